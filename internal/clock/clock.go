@@ -1,0 +1,31 @@
+// Package clock measures ages on one machine, with a clock that never steps and keeps running through suspend.
+package clock
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Now returns the time since the machine booted. Go's own monotonic clock stops during suspend,
+// which would make an old confirmation look fresh.
+func Now() time.Duration {
+	var ts unix.Timespec
+	if err := unix.ClockGettime(throughSuspend, &ts); err != nil {
+		panic(err) // every supported kernel has this clock
+	}
+	return time.Duration(ts.Nano())
+}
+
+// Sleep waits for d, and reports false if ctx ended first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,71 @@
+// Package fleet describes what exists: plants, their lines and nodes, and the limits that hold for them.
+package fleet
+
+import "time"
+
+// Fleet is the roster and its settings, with every default filled in.
+type Fleet struct {
+	Settings Settings `json:"settings"`
+	Plants   []Plant  `json:"plants"`
+}
+
+// Settings are the limits that hold in every plant.
+type Settings struct {
+	// HealthMaxAge is how long a report counts as fresh, and how long a node keeps a candidate without word from HQ.
+	HealthMaxAge time.Duration `json:"health_max_age"`
+	// VerdictDeadline is the time after which a verdict counts as late.
+	VerdictDeadline time.Duration `json:"verdict_deadline"`
+	// MinServing is how many nodes of a line must stay in service while another leaves to swap.
+	MinServing int `json:"min_serving_per_line"`
+	// MaxUnavailable is how many nodes of a line may be out for a swap at once.
+	MaxUnavailable int `json:"max_unavailable_per_line"`
+}
+
+// DefaultSettings returns the settings of a fleet file that states none.
+func DefaultSettings() Settings {
+	return Settings{HealthMaxAge: 5 * time.Minute, VerdictDeadline: 80 * time.Millisecond, MinServing: 1, MaxUnavailable: 1}
+}
+
+// Plant is one site with its own link to HQ.
+type Plant struct {
+	ID PlantID `json:"id"`
+	Site
+	Lines []Line `json:"lines"`
+}
+
+// Site holds the settings that differ from plant to plant.
+type Site struct {
+	// NoLabels marks a plant that sends no labels, and so gives no evidence on recall.
+	NoLabels bool `json:"no_labels,omitempty"`
+	// Retention is how long the plant keeps per-part records.
+	Retention time.Duration `json:"retention,omitempty"`
+}
+
+// Line is a group of nodes that judge the same stream of parts. Their order breaks ties between swaps.
+type Line struct {
+	ID    LineID `json:"id"`
+	Nodes []Node `json:"nodes"`
+}
+
+// Node is one inference machine.
+type Node struct {
+	ID NodeID `json:"id"`
+	// OneSlot marks a node whose memory fits only one model, so that it must leave service to swap.
+	OneSlot bool `json:"one_slot,omitempty"`
+	// Maintenance marks a node that no gate waits for and no swap counts on.
+	Maintenance bool `json:"maintenance,omitempty"`
+}
+
+// CanSwap reports whether the node could ever change models without breaking its line's minimum.
+func (l Line) CanSwap(n Node, s Settings) bool {
+	if !n.OneSlot {
+		return true
+	}
+	mates := 0
+	for _, m := range l.Nodes {
+		if m.ID != n.ID && !m.Maintenance {
+			mates++
+		}
+	}
+	return mates >= s.MinServing
+}

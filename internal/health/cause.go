@@ -1,0 +1,38 @@
+package health
+
+// Cause is a code for why a node or a download is not where its plan wants it.
+type Cause string
+
+// The causes. Words gives each in plain words.
+const (
+	NoPlan         Cause = "no_plan"
+	NotInRoster    Cause = "not_in_roster"
+	CatchingUp     Cause = "catching_up"
+	Downloading    Cause = "downloading"
+	Loading        Cause = "loading"
+	LoadFailed     Cause = "load_failed"
+	Unconfirmed    Cause = "unconfirmed"
+	WaitingForTurn Cause = "waiting_for_turn"
+	LineMinimum    Cause = "line_minimum"
+	NoGoodVersion  Cause = "no_good_version"
+	DiskFull       Cause = "disk_full"
+	SourceFailing  Cause = "source_failing"
+)
+
+var words = map[Cause]string{
+	NoPlan:         "has no plan yet",
+	NotInRoster:    "is not in the fleet file",
+	CatchingUp:     "has restarted, and waits for HQ or for all of its site agents",
+	Downloading:    "is downloading the model",
+	Loading:        "is loading the model",
+	LoadFailed:     "failed to load or run the model",
+	Unconfirmed:    "waits for HQ to confirm its plan",
+	WaitingForTurn: "waits for its turn to leave the line",
+	LineMinimum:    "cannot swap without taking its line below min_serving_per_line",
+	NoGoodVersion:  "has no good version left to fall back to",
+	DiskFull:       "cannot write to its disk",
+	SourceFailing:  "cannot get the model from any source",
+}
+
+// Words returns the cause as a phrase that follows the machine's name, or "" for an unknown code.
+func (c Cause) Words() string { return words[c] }

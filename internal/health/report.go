@@ -1,0 +1,72 @@
+// Package health defines all that ever leaves a plant: names from the roster, versions, epochs, states, codes and counts.
+// No field may hold a part's id, time, score or image, or free text.
+package health
+
+import (
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// Beacon is a random number from HQ's leader. A report that names one was taken after it was issued. Zero is none.
+type Beacon uint64
+
+// Report is what one site agent tells HQ. Nodes and Tallies hold only the entries that have changed since this leader
+// last answered this agent.
+type Report struct {
+	Agent   Agent       `json:"agent"`
+	Nodes   []Node      `json:"nodes,omitempty"`
+	Tallies []Tally     `json:"tallies,omitempty"`
+	Locals  plan.Locals `json:"locals,omitempty"`
+}
+
+// Agent is a site agent's own state.
+type Agent struct {
+	Beacon Beacon         `json:"beacon,omitempty"`
+	Epoch  plan.Epoch     `json:"epoch"`
+	Holds  []plan.Version `json:"holds,omitempty"`
+	Fetch  Fetch          `json:"fetch,omitzero"`
+	// ClockUnix is the agent's wall clock in seconds. It serves to report skew, and decides nothing.
+	ClockUnix int64 `json:"clock_unix"`
+}
+
+// Fetch is a download in progress.
+type Fetch struct {
+	Version plan.Version `json:"version"`
+	Have    int64        `json:"have"`
+	// Trouble is DiskFull or SourceFailing while the download cannot go on.
+	Trouble Cause `json:"trouble,omitempty"`
+}
+
+// Node is a node's state at one moment.
+type Node struct {
+	ID fleet.NodeID `json:"id"`
+	// Boot is random for each start of the node. Seq orders its reports within that boot.
+	Boot uint64 `json:"boot"`
+	Seq  uint64 `json:"seq"`
+	// Beacon dates this report.
+	Beacon Beacon `json:"beacon,omitempty"`
+	// Counted dates the plant's tallies: they include all that the node had judged when it got this beacon.
+	Counted Beacon     `json:"counted,omitempty"`
+	Epoch   plan.Epoch `json:"epoch"`
+	// Serving is the version that stamps the node's verdicts, and is empty while the node answers 503.
+	Serving plan.Version `json:"serving,omitempty"`
+	// Second is the version that gives the second opinion.
+	Second plan.Version `json:"second,omitempty"`
+	State  State        `json:"state"`
+	// Cause says why the node is not Current, and About names the version that it concerns.
+	Cause Cause          `json:"cause,omitempty"`
+	About plan.Version   `json:"about,omitempty"`
+	Holds []plan.Version `json:"holds,omitempty"`
+	Fetch Fetch          `json:"fetch,omitzero"`
+}
+
+// State says how a node stands towards its plan.
+type State string
+
+// A node reports one of the first three states. Unknown is what others conclude from its silence.
+const (
+	Current State = "current"
+	Pending State = "pending"
+	Refused State = "refused"
+	Unknown State = "unknown"
+)

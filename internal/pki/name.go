@@ -1,0 +1,76 @@
+// Package pki makes and checks identities: the cluster's CA, machines' certificates, plan signatures and tokens.
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"kestrel/internal/fleet"
+)
+
+// Role is the part that a machine plays.
+type Role string
+
+// The roles of machines.
+const (
+	HQ   Role = "hq"
+	Site Role = "site"
+	Node Role = "node"
+)
+
+// Name is what a certificate says of its holder. The zero Name is nobody.
+type Name struct {
+	Role Role
+	// ID is "hq/1", "p01/site/1" or "p01/l01/n1".
+	ID string
+}
+
+// ReplicaName returns the name of the nth HQ replica, counting from 1.
+func ReplicaName(n int) Name { return Name{HQ, fmt.Sprintf("hq/%d", n)} }
+
+// AgentName returns the name of a plant's nth site agent, counting from 1.
+func AgentName(plant fleet.PlantID, n int) Name {
+	return Name{Site, fmt.Sprintf("%s/site/%d", plant, n)}
+}
+
+// NodeName returns the name of a node.
+func NodeName(id fleet.NodeID) Name { return Name{Node, string(id)} }
+
+func (n Name) String() string { return n.ID }
+
+// Plant returns the plant of an agent or node, and "" for anyone else.
+func (n Name) Plant() fleet.PlantID {
+	if n.Role != Site && n.Role != Node {
+		return ""
+	}
+	return fleet.NodeID(n.ID).Plant()
+}
+
+// Number returns the number of a replica or agent, counting from 1.
+func (n Name) Number() int {
+	number, _ := strconv.Atoi(n.ID[strings.LastIndexByte(n.ID, '/')+1:])
+	return number
+}
+
+// Peer returns the name of the machine at the other end of a connection that an Identity has verified.
+func Peer(state *tls.ConnectionState) Name {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return Name{}
+	}
+	return nameOf(state.PeerCertificates[0])
+}
+
+func (n Name) uri() *url.URL {
+	return &url.URL{Scheme: "kestrel", Host: string(n.Role), Path: "/" + n.ID}
+}
+
+func nameOf(cert *x509.Certificate) Name {
+	if len(cert.URIs) != 1 || cert.URIs[0].Scheme != "kestrel" {
+		return Name{}
+	}
+	return Name{Role(cert.URIs[0].Host), strings.TrimPrefix(cert.URIs[0].Path, "/")}
+}

@@ -1,0 +1,22 @@
+package plan
+
+import "time"
+
+// Criteria are what a candidate must show at each gate. A nil criterion is off.
+type Criteria struct {
+	MinSoak            time.Duration `json:"min_soak"`
+	MinLabelledDefects int           `json:"min_labelled_defects"`
+	Confidence         float64       `json:"confidence"`
+	MaxRecallDrop      *float64      `json:"max_recall_drop,omitempty"`
+	MinRecall          *float64      `json:"min_recall,omitempty"`
+	MaxFalseRejectRate *float64      `json:"max_false_reject_rate,omitempty"`
+	MaxLateFraction    *float64      `json:"max_late_fraction,omitempty"`
+}
+
+// DefaultCriteria returns the criteria of a rollout file that states none.
+func DefaultCriteria() Criteria {
+	return Criteria{
+		MinSoak: 5 * time.Minute, MinLabelledDefects: 100, Confidence: 0.95,
+		MaxRecallDrop: new(0.02), MaxFalseRejectRate: new(0.05), MaxLateFraction: new(0.01),
+	}
+}

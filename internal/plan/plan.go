@@ -1,0 +1,101 @@
+// Package plan holds a plant's desired state: what HQ signs, and what the plant adds by itself.
+package plan
+
+import (
+	"slices"
+
+	"kestrel/internal/fleet"
+)
+
+// Format is the version of the plan's encoding.
+const Format = 1
+
+// MaxGood is how many good versions a plan lists for a line.
+const MaxGood = 3
+
+// Plan is one plant's whole desired state at an epoch. It is never changed once made.
+type Plan struct {
+	Format   int            `json:"format"`
+	Cluster  string         `json:"cluster"`
+	Plant    fleet.PlantID  `json:"plant"`
+	Epoch    Epoch          `json:"epoch"`
+	Settings fleet.Settings `json:"settings"`
+	Site     fleet.Site     `json:"site"`
+	Lines    []Line         `json:"lines"`
+	// Models has an entry for every candidate, good and prefetched version.
+	Models map[Version]Model `json:"models"`
+	// Rollouts has an entry for every rollout with a candidate on one of the lines.
+	Rollouts []Rollout `json:"rollouts,omitempty"`
+	// Withdrawn lists every version that HQ has ever rolled back.
+	Withdrawn []Version `json:"withdrawn,omitempty"`
+	// Tokens are the plant's own tokens that are in force.
+	Tokens []Token `json:"tokens,omitempty"`
+}
+
+// Line is a line's roster and the versions that it may run.
+type Line struct {
+	fleet.Line
+	Candidate *Candidate `json:"candidate,omitempty"`
+	// Good lists the newest good versions that HQ has not withdrawn, newest first.
+	Good []Release `json:"good"`
+	// Prefetch is a version that a later wave will bring here.
+	Prefetch Version `json:"prefetch,omitempty"`
+}
+
+// Release is a version with its place in a line's history.
+type Release struct {
+	Version Version `json:"version"`
+	// Since orders a line's versions. It is the epoch at which the version's rollout started, which also identifies
+	// that rollout, or the epoch at which the version was made good without one. Promotion leaves it unchanged.
+	Since Epoch `json:"since"`
+}
+
+// Candidate is a version in a running rollout.
+type Candidate struct {
+	Release
+	// Wave is the rollout's current wave, which is the wave that this line's parts count towards.
+	Wave int `json:"wave"`
+	// Shadow keeps the good version giving the verdict, while the candidate only gives its opinion.
+	Shadow bool `json:"shadow,omitempty"`
+}
+
+// Rollout is what a plant needs to run a rollout's rollback tests by itself.
+type Rollout struct {
+	Release
+	Criteria Criteria `json:"criteria"`
+	// Strata is the number of strata across the fleet, among which the chance of a false rollback is shared.
+	Strata int `json:"strata"`
+}
+
+// Token is the hash of a bearer token, and what its holder may do.
+type Token struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	Hash Digest `json:"hash"`
+}
+
+// Role is what a token's holder may do.
+type Role string
+
+// The first three roles are for HQ's API, and the others for one plant's.
+const (
+	Viewer        Role = "viewer"
+	Operator      Role = "operator"
+	Admin         Role = "admin"
+	Labels        Role = "labels"
+	PlantOperator Role = "plant-operator"
+)
+
+// Line returns the line with the given id, or nil.
+func (p *Plan) Line(id fleet.LineID) *Line {
+	if i := slices.IndexFunc(p.Lines, func(l Line) bool { return l.ID == id }); i >= 0 {
+		return &p.Lines[i]
+	}
+	return nil
+}
+
+// Signed is a plan as it travels and is stored: the exact bytes that HQ signed.
+type Signed struct {
+	Body      []byte `json:"body"`
+	Signature []byte `json:"signature"`
+}

@@ -1,0 +1,44 @@
+package wire
+
+import (
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// The calls that a site agent makes to HQ. The agent's certificate says which plant is asking.
+const (
+	// PathPlan takes a PlanRequest and gives a PlanAnswer. Any replica answers it.
+	PathPlan = "/plant/v1/plan"
+	// PathExchange takes an Exchange and gives a Confirmation. Only the leader answers it; the others refuse at once.
+	PathExchange = "/plant/v1/exchange"
+)
+
+// PlanRequest asks for the plant's plan once its epoch exceeds After.
+type PlanRequest struct {
+	After plan.Epoch `json:"after"`
+}
+
+// PlanAnswer has no plan if none came within MaxHold.
+type PlanAnswer struct {
+	Plan *plan.Signed `json:"plan,omitempty"`
+}
+
+// Exchange carries a plant's report up. Its answer belongs to this request alone, which makes the request its nonce.
+type Exchange struct {
+	Report health.Report `json:"report"`
+	// Plan is the agent's newest plan, sent when HQ has asked for it.
+	Plan *plan.Signed `json:"plan,omitempty"`
+}
+
+// Confirmation says that Epoch was current at some moment after the exchange was sent.
+type Confirmation struct {
+	// Epoch is zero if HQ can vouch for no plan of this plant.
+	Epoch  plan.Epoch    `json:"epoch"`
+	Beacon health.Beacon `json:"beacon"`
+	// Tenure is random for each spell of leadership. A new one means that HQ has forgotten every report.
+	Tenure uint64 `json:"tenure"`
+	// Starts lists the candidates that nodes may start to serve: those whose earlier waves' required nodes are fresh.
+	Starts []plan.Version `json:"starts,omitempty"`
+	// WantPlan asks for the agent's newest plan, which an HQ restored from a backup must merge before it issues another.
+	WantPlan bool `json:"want_plan,omitempty"`
+}

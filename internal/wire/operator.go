@@ -1,0 +1,62 @@
+package wire
+
+import (
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// The calls that a plant's own operator makes to a site agent, with a bearer token. They work while HQ is cut off.
+const (
+	// PathPlantStatus answers a GET with a PlantStatus.
+	PathPlantStatus = "/v1/status"
+	// PathPlantOrder takes a posted Order and gives its Audit entry, once two disks hold the decision.
+	// 503 means that the outcome is unknown; sending the order again is safe.
+	PathPlantOrder = "/v1/orders"
+)
+
+// Order is a decision by a plant's operator.
+type Order struct {
+	// Kind is OperatorRollback with a Version, AllowStop with a Line, or StartNode with a Node.
+	Kind    plan.LocalKind `json:"kind"`
+	Version plan.Version   `json:"version,omitempty"`
+	Line    fleet.LineID   `json:"line,omitempty"`
+	Node    fleet.NodeID   `json:"node,omitempty"`
+	Reason  string         `json:"reason"`
+}
+
+// Audit records who took a local decision and why. It stays in the plant.
+type Audit struct {
+	Order
+	Time time.Time `json:"time"`
+	By   string    `json:"by"`
+}
+
+// PlantStatus is one site agent's view of its plant.
+type PlantStatus struct {
+	Plant fleet.PlantID `json:"plant"`
+	Agent string        `json:"agent"`
+	Epoch plan.Epoch    `json:"epoch"`
+	// Connected says whether HQ has answered lately. HQAge is the time since it last did, or since the agent started.
+	Connected bool         `json:"connected"`
+	HQAge     float64      `json:"hq_age_s"`
+	Fetch     health.Fetch `json:"fetch,omitzero"`
+	Nodes     []NodeStatus `json:"nodes"`
+	// Withdrawn lists the versions that HQ or the plant has rolled back.
+	Withdrawn []plan.Version `json:"withdrawn"`
+	Locals    plan.Locals    `json:"local_decisions"`
+	Audit     []Audit        `json:"audit"`
+}
+
+// NodeStatus is one node as its site agent sees it.
+type NodeStatus struct {
+	ID      fleet.NodeID `json:"id"`
+	State   health.State `json:"state"`
+	Version plan.Version `json:"version"`
+	Epoch   plan.Epoch   `json:"epoch"`
+	// Age is the time since the node was last heard, or since the agent started.
+	Age    float64 `json:"age_s"`
+	Reason string  `json:"reason,omitempty"`
+}
