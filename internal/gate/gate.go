@@ -1,0 +1,108 @@
+// Package gate turns counts of parts and labels into a decision: wait, advance or roll back.
+//
+// HQ calls Decide. A plant feeds a Counter for each tally and a Watch for each release, and calls Check on its own
+// tallies. All of them rest on one betting test, which may be looked at as often as one likes. The package does no I/O
+// and reads no clock: freshness, required nodes and soak are for its callers to check.
+package gate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// Outcome is what a gate decides.
+type Outcome int
+
+// The outcomes. The zero value is the safe one.
+const (
+	Wait Outcome = iota
+	Advance
+	RollBack
+)
+
+var outcomeNames = [...]string{"wait", "advance", "roll_back"}
+
+func (o Outcome) String() string { return outcomeNames[o] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (o Outcome) MarshalText() ([]byte, error) { return []byte(o.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (o *Outcome) UnmarshalText(text []byte) error {
+	i := slices.Index(outcomeNames[:], string(text))
+	if i < 0 {
+		return fmt.Errorf("%.40q is not a gate's outcome", text)
+	}
+	*o = Outcome(i)
+	return nil
+}
+
+// Input is all that a gate knows of a rollout.
+type Input struct {
+	Criteria plan.Criteria
+	// Waves lists all of the rollout's waves, those still to come too.
+	Waves []Wave
+	// Wave is the current wave, counted from 1.
+	Wave int
+	// Tallies are this rollout's, of all waves so far, with one for each key and in any order.
+	Tallies []health.Tally
+}
+
+// Wave says who must give evidence in a wave.
+type Wave struct {
+	// Shadow marks a wave in which the incumbent gives the verdicts.
+	Shadow bool
+	// Strata are the required lines in the first wave, and the wave's plants in later ones.
+	// Lines in no stratum still count towards the wave as a whole.
+	Strata []Stratum
+}
+
+// Stratum is a line or plant that must pass by itself, so that the others' results cannot hide its own.
+type Stratum struct {
+	// Scope is the line or the plant. The tallies of every line in it count towards the stratum.
+	Scope fleet.Scope
+	// NoLabels marks a plant that sends no labels. Only its lateness is tested.
+	NoLabels bool
+}
+
+// Decision is an outcome, with why.
+type Decision struct {
+	Outcome Outcome `json:"outcome"`
+	// Reason is one clause in plain words, and is never empty.
+	Reason   string   `json:"reason"`
+	Evidence Evidence `json:"evidence"`
+}
+
+// CountStrata returns the number of strata that share the chance of a false rollback, for plan.Rollout.Strata.
+func CountStrata(waves []Wave) int {
+	scopes := map[fleet.Scope]bool{}
+	for _, w := range waves {
+		for _, s := range w.Strata {
+			scopes[s.Scope] = true
+		}
+	}
+	return max(1, len(scopes))
+}
+
+// CanJudge reports whether the criteria could ever pass a stratum that sends labels, and if not, what to set.
+// secondOpinion says whether any of its nodes has two slots.
+func CanJudge(c plan.Criteria, secondOpinion bool) error {
+	switch {
+	case c.MinRecall != nil || c.MaxRecallDrop != nil && secondOpinion:
+		return nil
+	case c.MaxRecallDrop == nil:
+		return errNoRecallCriterion
+	default:
+		return errNoSecondOpinion
+	}
+}
+
+var (
+	errNoRecallCriterion = errors.New("max_recall_drop and min_recall cannot both be off")
+	errNoSecondOpinion   = errors.New("its nodes have one slot, so they cannot compare two versions: set min_recall in the gate")
+)
