@@ -1,0 +1,86 @@
+package oip
+
+import (
+	"encoding/json"
+	"fmt"
+)
+
+const (
+	// headerJSONLength gives the length of a body's JSON part, when binary tensors follow it.
+	headerJSONLength = "Inference-Header-Content-Length"
+	inputName        = "image"
+	outputName       = "reject"
+	typeBytes        = "BYTES"
+	typeBool         = "BOOL"
+	// lengthPrefix is the size of the number before each binary BYTES element.
+	lengthPrefix = 4
+)
+
+type inferRequest struct {
+	ID         string `json:"id"`
+	Parameters struct {
+		BinaryOutput bool `json:"binary_data_output,omitempty"`
+	} `json:"parameters,omitzero"`
+	// Two places are enough to see that there are too many, and the decoder skips the rest without storing them.
+	Inputs  [2]*inputTensor            `json:"inputs"`
+	Outputs shortList[requestedOutput] `json:"outputs"`
+}
+
+type inputTensor struct {
+	Name       string           `json:"name"`
+	Datatype   string           `json:"datatype"`
+	Shape      shortList[int64] `json:"shape"`
+	Parameters tensorParameters `json:"parameters"`
+	Data       json.RawMessage  `json:"data,omitempty"`
+}
+
+type tensorParameters struct {
+	BinarySize *int `json:"binary_data_size"`
+}
+
+type requestedOutput struct {
+	Name       string `json:"name"`
+	Parameters struct {
+		Binary *bool `json:"binary_data"`
+	} `json:"parameters"`
+}
+
+// shortList is a list that cannot be used to make the decoder spend much memory.
+type shortList[T any] []T
+
+const maxListText = 4 << 10
+
+func (l *shortList[T]) UnmarshalJSON(text []byte) error {
+	if len(text) > maxListText {
+		return fmt.Errorf("a shape or a list of outputs may take at most %d bytes", maxListText)
+	}
+	return json.Unmarshal(text, (*[]T)(l))
+}
+
+type inferResponse struct {
+	ID         string `json:"id"`
+	Model      string `json:"model_name"`
+	Version    string `json:"model_version"`
+	Parameters struct {
+		Epoch     uint64 `json:"epoch"`
+		Node      string `json:"node"`
+		Reinspect bool   `json:"reinspect"`
+	} `json:"parameters"`
+	Outputs [1]outputTensor `json:"outputs"`
+}
+
+type outputTensor struct {
+	Name       string           `json:"name"`
+	Datatype   string           `json:"datatype"`
+	Shape      [1]int           `json:"shape"`
+	Parameters tensorParameters `json:"parameters,omitzero"`
+	Data       []bool           `json:"data,omitempty"`
+}
+
+type errorResponse struct {
+	Error string `json:"error"`
+}
+
+func badInput(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrBadInput, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,67 @@
+package station
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// How long a node goes to the back of the queue. Trying a silent node costs a part some of its deadline, and trying
+// one that refuses costs almost nothing.
+const (
+	avoidSilent   = 2 * time.Second
+	avoidRefusing = 200 * time.Millisecond
+)
+
+// roster is what a line remembers about its nodes.
+type roster struct {
+	deadline time.Duration
+
+	mu    sync.Mutex
+	nodes []*node // the next to get a part comes first
+	// typical is a moving average of the time that a verdict takes.
+	typical time.Duration
+}
+
+type node struct {
+	url        string
+	avoidUntil time.Time
+}
+
+// order returns every node in the order in which to try them, and how long to wait for one before asking the next too.
+func (r *roster) order(now time.Time) (nodes []*node, patience time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	nodes = slices.Clone(r.nodes)
+	slices.SortStableFunc(nodes, func(a, b *node) int {
+		if !a.avoidUntil.After(now) && !b.avoidUntil.After(now) {
+			return 0
+		}
+		return a.avoidUntil.Compare(b.avoidUntil)
+	})
+	first := slices.Index(r.nodes, nodes[0])
+	r.nodes = append(slices.Delete(r.nodes, first, first+1), nodes[0])
+	// A line on which every node is slow must not double its own load.
+	return nodes, max(r.deadline/4, r.typical*3/2)
+}
+
+func (r *roster) avoid(n *node, until time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if until.After(n.avoidUntil) {
+		n.avoidUntil = until
+	}
+}
+
+func (r *roster) trust(n *node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n.avoidUntil = time.Time{}
+}
+
+// timed notes how long a verdict took. The cap keeps one long stall from delaying the hedges of the parts that follow.
+func (r *roster) timed(took time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.typical += (min(took, r.deadline) - r.typical) / 8
+}
