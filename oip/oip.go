@@ -15,7 +15,7 @@ const (
 	// MaxBody is the most bytes in a request, image included.
 	MaxBody = 64 << 20
 	// MaxPartID is the most bytes in a part's id.
-	MaxPartID = 128
+	MaxPartID = 1024
 )
 
 // ErrBadInput marks a request that no node could judge, so that trying a line mate is pointless.

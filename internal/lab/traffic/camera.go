@@ -1,0 +1,107 @@
+package traffic
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/oip"
+	"kestrel/station"
+)
+
+// maxBacklog is how overdue a part may be and still be sent. It bounds the burst after this process has been stalled.
+const maxBacklog = 5 * time.Second
+
+var errBacklog = errors.New("never sent: the traffic generator fell behind")
+
+// camera is the station of one line.
+type camera struct {
+	*factory
+	line     fleet.LineID
+	nodes    map[string]fleet.NodeID // by URL
+	client   *station.Line
+	labeller *labeller
+	period   time.Duration
+}
+
+func (f *factory) newCamera(line Line, index int, labeller *labeller) (*camera, error) {
+	// Steps of the golden ratio cover the range of rates evenly for any number of lines, and alike in every run.
+	_, place := math.Modf(0.5 + float64(index)*math.Phi)
+	rate := f.Rate * (1 + f.Spread*(2*place-1))
+	c := &camera{
+		factory: f, line: line.ID, nodes: map[string]fleet.NodeID{}, labeller: labeller,
+		period: time.Duration(float64(time.Second) / rate),
+	}
+	var urls []string
+	for _, node := range line.Nodes {
+		c.nodes[strings.TrimSuffix(node.URL, "/")] = node.ID
+		urls = append(urls, node.URL)
+	}
+	var err error
+	c.client, err = station.New(urls, station.Options{Deadline: f.Deadline, Trace: c.trace})
+	return c, err
+}
+
+func (c *camera) run(ctx context.Context) {
+	var parts sync.WaitGroup
+	defer c.client.Close()
+	defer parts.Wait()
+	prefix := fmt.Sprintf("%s-%s-", c.name, strings.ReplaceAll(string(c.line), "/", "_"))
+	// Lines start out of step, as real ones are.
+	due := clock.Now() + rand.N(c.period)
+	for serial := 1; clock.Sleep(ctx, due-clock.Now()); serial++ {
+		part := Part{ID: prefix + strconv.Itoa(serial), Line: c.line, Due: due}
+		// The end of the run is no fault of the nodes, so a part that is under way gets to finish.
+		parts.Go(func() { c.send(context.WithoutCancel(ctx), part) })
+		due += c.period
+	}
+}
+
+func (c *camera) send(ctx context.Context, part Part) {
+	image := c.good
+	if part.Defective = c.isDefective(part.ID); part.Defective {
+		image = c.defective
+	}
+	verdict, err := oip.Verdict{}, errBacklog
+	if clock.Now()-part.Due < maxBacklog {
+		verdict, err = c.client.Judge(ctx, part.ID, image)
+	}
+	part.Done, part.Node, part.Verdict, part.Error = clock.Now(), fleet.NodeID(verdict.Node), verdictOf(verdict), errorText(err)
+	if err == nil {
+		part.Late = part.Latency() > c.Deadline
+		c.labeller.consider(part)
+	}
+	for _, o := range c.observers {
+		if o.Part != nil {
+			o.Part(part)
+		}
+	}
+}
+
+func (c *camera) trace(part, url string) func(oip.Verdict, error) {
+	sent := clock.Now()
+	return func(verdict oip.Verdict, err error) {
+		attempt := Attempt{
+			Part: part, Node: c.nodes[url], Sent: sent, Received: clock.Now(),
+			Verdict: verdictOf(verdict), Defective: c.isDefective(part), Error: errorText(err),
+		}
+		for _, o := range c.observers {
+			if o.Attempt != nil {
+				o.Attempt(attempt)
+			}
+		}
+	}
+}
+
+func verdictOf(v oip.Verdict) Verdict {
+	return Verdict{Version: plan.Version(v.Version), Epoch: plan.Epoch(v.Epoch), Reject: v.Reject, Reinspect: v.Reinspect}
+}

@@ -1,0 +1,152 @@
+package traffic
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/pki"
+	"kestrel/internal/wire"
+)
+
+const (
+	labelInterval = 250 * time.Millisecond
+	labelTimeout  = 3 * time.Second
+	maxBatch      = 2000
+	// maxWaiting bounds a plant's unsent labels. While its agents take none, further parts go unlabelled.
+	maxWaiting = 500_000
+)
+
+// labeller is the quality lab of one plant.
+type labeller struct {
+	*factory
+	plant  Plant
+	client *http.Client
+
+	mu      sync.Mutex
+	waiting []waitingLabel
+}
+
+type waitingLabel struct {
+	Label
+	due time.Duration
+}
+
+func (f *factory) newLabeller(plant Plant) (*labeller, error) {
+	l := &labeller{factory: f, plant: plant}
+	if len(plant.Agents) == 0 {
+		return l, nil
+	}
+	config, err := pki.OperatorTLS(f.CA, pki.Site)
+	if err != nil {
+		return nil, err
+	}
+	l.client = wire.NewClient(config, nil)
+	return l, nil
+}
+
+// consider decides whether a part gets a label. It goes by the verdict alone, since nobody knows the truth before looking.
+func (l *labeller) consider(part Part) {
+	how := l.Passes
+	if part.Reinspect {
+		how = Labelling{Share: 1, Delay: l.Rejects.Delay}
+	} else if part.Reject {
+		how = l.Rejects
+	}
+	if l.client == nil || rand.Float64() >= how.Share {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.waiting) < maxWaiting {
+		label := Label{Part: part.ID, Line: path.Base(string(part.Line)), Defective: part.Defective}
+		l.waiting = append(l.waiting, waitingLabel{label, part.Done + how.Delay})
+	}
+}
+
+// takeDue removes and returns a batch of the labels that are due.
+func (l *labeller) takeDue() []Label {
+	now := clock.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var batch []Label
+	l.waiting = slices.DeleteFunc(l.waiting, func(w waitingLabel) bool {
+		take := w.due <= now && len(batch) < maxBatch
+		if take {
+			batch = append(batch, w.Label)
+		}
+		return take
+	})
+	return batch
+}
+
+// run stays with an agent until it fails, and sends a batch again until some agent acknowledges it.
+func (l *labeller) run(ctx context.Context) {
+	if l.client == nil {
+		return
+	}
+	defer l.client.CloseIdleConnections()
+	agent := rand.N(len(l.plant.Agents))
+	for pause := rand.N(labelInterval); clock.Sleep(ctx, pause); {
+		batch := l.takeDue()
+		for len(batch) > 0 && !l.deliver(ctx, l.plant.Agents[agent], batch) {
+			agent = (agent + 1) % len(l.plant.Agents)
+			if !clock.Sleep(ctx, labelInterval) {
+				return
+			}
+		}
+		if pause = labelInterval; len(batch) == maxBatch {
+			pause = 0
+		}
+	}
+}
+
+func (l *labeller) deliver(ctx context.Context, agent string, batch []Label) bool {
+	sent := clock.Now()
+	err := l.post(ctx, agent, batch)
+	if err != nil && ctx.Err() != nil {
+		return false
+	}
+	event := Labels{Plant: l.plant.ID, Agent: agent, Sent: sent, Received: clock.Now(), Labels: batch, Error: errorText(err)}
+	for _, o := range l.observers {
+		if o.Labels != nil {
+			o.Labels(event)
+		}
+	}
+	return err == nil
+}
+
+func (l *labeller) post(ctx context.Context, agent string, batch []Label) error {
+	ctx, cancel := context.WithTimeout(ctx, labelTimeout)
+	defer cancel()
+	body, err := json.Marshal(map[string][]Label{"labels": batch})
+	if err != nil {
+		return err
+	}
+	url := "https://" + strings.TrimPrefix(agent, "https://") + "/v1/labels"
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Authorization", "Bearer "+l.plant.LabelToken)
+	req.Header.Set("Content-Type", "application/json")
+	resp, err := l.client.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return wire.ReadError(resp)
+	}
+	_, _ = io.Copy(io.Discard, resp.Body) // the status was the acknowledgement
+	return nil
+}

@@ -1,0 +1,142 @@
+package traffic
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrel/internal/plan"
+)
+
+// Meter sums up traffic as it happens. The zero value is ready for use.
+type Meter struct {
+	mu            sync.Mutex
+	total, recent tally
+}
+
+// Summary is the traffic of a stretch of time.
+type Summary struct {
+	Parts int64 `json:"parts"`
+	// Late parts got their verdict after the deadline, and Unjudged ones got none.
+	Late     int64 `json:"late"`
+	Unjudged int64 `json:"unjudged"`
+	// Escaped parts were defective, passed and not marked for reinspection.
+	Escaped  int64                  `json:"escaped"`
+	Attempts int64                  `json:"attempts"`
+	Labels   int64                  `json:"labels"`
+	Versions map[plan.Version]int64 `json:"versions"`
+	// The latencies of the judged parts. The percentiles are up to 5% high.
+	P50 time.Duration `json:"p50_ns"`
+	P99 time.Duration `json:"p99_ns"`
+	Max time.Duration `json:"max_ns"`
+	// Trouble is the latest reason for which a part got no verdict or labels were not taken.
+	Trouble string `json:"trouble,omitempty"`
+}
+
+// Bucket i counts the latencies up to bucketStep^i nanoseconds. The last reaches past an hour.
+const (
+	bucketStep = 1.05
+	buckets    = 600
+)
+
+type tally struct {
+	Summary
+	latencies [buckets]int64
+}
+
+// Observer returns the observer that feeds the meter.
+func (m *Meter) Observer() Observer {
+	return Observer{
+		Attempt: func(Attempt) { m.count(func(t *tally) { t.Attempts++ }) },
+		Part:    func(p Part) { m.count(func(t *tally) { t.addPart(p) }) },
+		Labels:  func(l Labels) { m.count(func(t *tally) { t.addLabels(l) }) },
+	}
+}
+
+func (m *Meter) count(add func(*tally)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	add(&m.total)
+	add(&m.recent)
+}
+
+// Total sums up all traffic so far.
+func (m *Meter) Total() Summary {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.total.summary()
+}
+
+// Lap sums up the traffic since the last call.
+func (m *Meter) Lap() Summary {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	summary := m.recent.summary()
+	m.recent = tally{}
+	return summary
+}
+
+func (t *tally) addPart(p Part) {
+	t.Parts++
+	if p.Error != "" {
+		t.Unjudged++
+		t.Trouble = fmt.Sprintf("%s: %s", p.Line, p.Error)
+		return
+	}
+	if p.Late {
+		t.Late++
+	}
+	if p.Escaped() {
+		t.Escaped++
+	}
+	if t.Versions == nil {
+		t.Versions = map[plan.Version]int64{}
+	}
+	t.Versions[p.Version]++
+	t.Max = max(t.Max, p.Latency())
+	t.latencies[min(buckets-1, int(math.Ceil(math.Log(float64(max(1, p.Latency())))/math.Log(bucketStep))))]++
+}
+
+func (t *tally) addLabels(l Labels) {
+	if l.Error != "" {
+		t.Trouble = fmt.Sprintf("labels for %s: %s", l.Plant, l.Error)
+		return
+	}
+	t.Labels += int64(len(l.Labels))
+}
+
+func (t *tally) summary() Summary {
+	s := t.Summary
+	s.Versions, s.P50, s.P99 = maps.Clone(s.Versions), t.percentile(0.5), t.percentile(0.99)
+	return s
+}
+
+func (t *tally) percentile(share float64) time.Duration {
+	remaining := share * float64(t.Parts-t.Unjudged)
+	for i, n := range t.latencies {
+		if remaining -= float64(n); remaining <= 0 {
+			return min(t.Max, time.Duration(math.Pow(bucketStep, float64(i))))
+		}
+	}
+	return t.Max
+}
+
+// String puts the summary on one line.
+func (s Summary) String() string {
+	var out strings.Builder
+	fmt.Fprintf(&out, "%d parts", s.Parts)
+	for _, version := range slices.Sorted(maps.Keys(s.Versions)) {
+		fmt.Fprintf(&out, "  %s: %d", version, s.Versions[version])
+	}
+	ms := func(d time.Duration) float64 { return d.Seconds() * 1000 }
+	fmt.Fprintf(&out, "  p50 %.1f ms  p99 %.1f ms  max %.1f ms  late %d  unjudged %d  escaped %d  labels %d",
+		ms(s.P50), ms(s.P99), ms(s.Max), s.Late, s.Unjudged, s.Escaped, s.Labels)
+	if s.Trouble != "" {
+		fmt.Fprintf(&out, "  (%s)", s.Trouble)
+	}
+	return out.String()
+}

@@ -1,0 +1,85 @@
+package traffic
+
+import (
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// Observer hears what happens. Any of its functions may be nil. They are called from many goroutines at once,
+// on the path of the parts, so they must be quick. All times are readings of clock.Now.
+type Observer struct {
+	// Attempt hears of every request to a node, those that failed or lost a race included.
+	Attempt func(Attempt)
+	// Part hears once of every part, when its station has a verdict or has given up.
+	Part func(Part)
+	// Labels hears of every attempt to post a batch of labels.
+	Labels func(Labels)
+}
+
+// Verdict is what a node said. It is zero where there is an error.
+type Verdict struct {
+	Version   plan.Version `json:"version,omitempty"`
+	Epoch     plan.Epoch   `json:"epoch,omitempty"`
+	Reject    bool         `json:"reject,omitempty"`
+	Reinspect bool         `json:"reinspect,omitempty"`
+}
+
+// Attempt is one request to one node. Its verdict was stamped between Sent and Received.
+type Attempt struct {
+	Part string `json:"part"`
+	// Node is the node that was asked.
+	Node     fleet.NodeID  `json:"node"`
+	Sent     time.Duration `json:"sent_ns"`
+	Received time.Duration `json:"received_ns"`
+	Verdict
+	Defective bool   `json:"defective,omitempty"`
+	Error     string `json:"error,omitempty"`
+}
+
+// Part is what became of one part, as its station saw it.
+type Part struct {
+	ID   string       `json:"part"`
+	Line fleet.LineID `json:"line"`
+	// Node is the node whose verdict the station acted on.
+	Node fleet.NodeID  `json:"node,omitempty"`
+	Due  time.Duration `json:"due_ns"`
+	Done time.Duration `json:"done_ns"`
+	Verdict
+	// Late marks a verdict that came after the deadline.
+	Late      bool `json:"late,omitempty"`
+	Defective bool `json:"defective,omitempty"`
+	// Error says why the part got no verdict.
+	Error string `json:"error,omitempty"`
+}
+
+// Latency counts from when the part was due, so that a station that has fallen behind hides nothing.
+func (p Part) Latency() time.Duration { return p.Done - p.Due }
+
+// Escaped reports whether a defective part went on with nobody asked to look again.
+func (p Part) Escaped() bool { return p.Defective && p.Error == "" && !p.Reject && !p.Reinspect }
+
+// Labels is one batch posted to one agent. Without an Error, the agent has acknowledged every label in it.
+type Labels struct {
+	Plant    fleet.PlantID `json:"plant"`
+	Agent    string        `json:"agent"`
+	Sent     time.Duration `json:"sent_ns"`
+	Received time.Duration `json:"received_ns"`
+	Labels   []Label       `json:"labels"`
+	Error    string        `json:"error,omitempty"`
+}
+
+// Label is the truth about one part. Line is the line's name within its plant.
+type Label struct {
+	Part      string `json:"part"`
+	Line      string `json:"line"`
+	Defective bool   `json:"defective"`
+}
+
+func errorText(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
