@@ -1,0 +1,33 @@
+package durable
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// ErrLocked means that another process is using the folder.
+var ErrLocked = errors.New("another kestrel process is using it")
+
+// Lock makes the data folder if need be, and claims it until Close or the end of the process.
+// The caller must hold on to the result: the garbage collector would close it.
+func Lock(dir string) (io.Closer, error) {
+	if err := MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		_ = f.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	return f, nil
+}
