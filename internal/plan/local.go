@@ -29,6 +29,8 @@ const (
 	OperatorRollback LocalKind = "operator_rollback"
 	// CountsRollback withdraws the version in this plant on a proven loss. HQ rolls back the fleet.
 	CountsRollback LocalKind = "counts_rollback"
+	// Remembered withdraws a version that an earlier plan withdrew and the newest one omits. HQ rolls back the fleet.
+	Remembered LocalKind = "remembered"
 	// Tripwire returns the plant's lines to shadow, because the candidate disagrees too often with the incumbent.
 	Tripwire LocalKind = "tripwire"
 	// AllowStop lets the line's nodes leave the version even if that empties the line.
@@ -38,7 +40,9 @@ const (
 )
 
 // Withdraws reports whether the decision is a local rollback.
-func (l Local) Withdraws() bool { return l.Kind == OperatorRollback || l.Kind == CountsRollback }
+func (l Local) Withdraws() bool {
+	return l.Kind == OperatorRollback || l.Kind == CountsRollback || l.Kind == Remembered
+}
 
 // Locals is a set that only grows, so that any two copies merge without conflict.
 type Locals []Local

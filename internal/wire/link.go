@@ -30,15 +30,5 @@ type Exchange struct {
 	Plan *plan.Signed `json:"plan,omitempty"`
 }
 
-// Confirmation says that Epoch was current at some moment after the exchange was sent.
-type Confirmation struct {
-	// Epoch is zero if HQ can vouch for no plan of this plant.
-	Epoch  plan.Epoch    `json:"epoch"`
-	Beacon health.Beacon `json:"beacon"`
-	// Tenure is random for each spell of leadership. A new one means that HQ has forgotten every report.
-	Tenure uint64 `json:"tenure"`
-	// Starts lists the candidates that nodes may start to serve: those whose earlier waves' required nodes are fresh.
-	Starts []plan.Version `json:"starts,omitempty"`
-	// WantPlan asks for the agent's newest plan, which an HQ restored from a backup must merge before it issues another.
-	WantPlan bool `json:"want_plan,omitempty"`
-}
+// Confirmation is the answer to an Exchange.
+type Confirmation = health.Confirmation

@@ -1,0 +1,146 @@
+// Package fence decides which versions a node may stamp on its verdicts.
+//
+// A node asks about its own plan. Its agent asks the same questions about a newer plan, to learn whether the node
+// could obey that plan and keep serving.
+package fence
+
+import (
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// Fence is one line's part of a plan, with the withdrawals that outlive any plan.
+type Fence struct {
+	line      *plan.Line
+	memory    *Memory
+	withdrawn []plan.Version
+}
+
+// Line returns the fence of a line under the remembered plan. A line that the plan lacks allows nothing.
+// also lists further versions that count as withdrawn by HQ.
+func (m *Memory) Line(id fleet.LineID, also ...plan.Version) Fence {
+	f := Fence{line: &plan.Line{}, memory: m, withdrawn: also}
+	if m.Plan != nil {
+		if line := m.Plan.Line(id); line != nil {
+			f.line = line
+		}
+	}
+	return f
+}
+
+// Roster returns the line's nodes.
+func (f Fence) Roster() fleet.Line { return f.line.Line }
+
+// Node returns a node's entry in the roster.
+func (f Fence) Node(id fleet.NodeID) (fleet.Node, bool) {
+	i := slices.IndexFunc(f.line.Nodes, func(n fleet.Node) bool { return n.ID == id })
+	if i < 0 {
+		return fleet.Node{}, false
+	}
+	return f.line.Nodes[i], true
+}
+
+// Banned reports whether a plan has withdrawn the version.
+func (f Fence) Banned(v plan.Version) bool {
+	return slices.Contains(f.memory.Withdrawn, v) || slices.Contains(f.withdrawn, v)
+}
+
+// Withdrawn reports whether a plan or the plant itself has withdrawn the version.
+func (f Fence) Withdrawn(v plan.Version) bool { return f.Banned(v) || f.memory.Locals.Withdrawn(v) }
+
+// MayStamp is the one rule that guards every verdict: no plan has withdrawn the version, and it is good on the line or
+// is its candidate outside a shadow wave. A local rollback does not count here, because it reaches all of a line's nodes
+// at once, ready or not. It starts a fall-back instead.
+func (f Fence) MayStamp(v plan.Version) bool {
+	c := f.line.Candidate
+	listed := c != nil && c.Version == v && !c.Shadow || slices.ContainsFunc(f.line.Good, is(v))
+	return listed && !f.Banned(v)
+}
+
+// Good returns the line's good versions that are not withdrawn, newest first.
+func (f Fence) Good() []plan.Release {
+	return slices.DeleteFunc(slices.Clone(f.line.Good), func(r plan.Release) bool { return f.Withdrawn(r.Version) })
+}
+
+// IsGood reports whether the version is good on the line and not withdrawn.
+func (f Fence) IsGood(v plan.Version) bool {
+	return slices.ContainsFunc(f.line.Good, is(v)) && !f.Withdrawn(v)
+}
+
+// Candidate returns the line's candidate unless it is withdrawn. The plant's tripwire puts it in shadow.
+func (f Fence) Candidate() (plan.Candidate, bool) {
+	if f.line.Candidate == nil || f.Withdrawn(f.line.Candidate.Version) {
+		return plan.Candidate{}, false
+	}
+	c := *f.line.Candidate
+	c.Shadow = c.Shadow || slices.ContainsFunc(f.memory.Locals, func(l plan.Local) bool {
+		return l.Kind == plan.Tripwire && l.Rollout == c.Since && l.Wave == c.Wave
+	})
+	return c, true
+}
+
+// Prefetch returns the version that a later wave will bring, or "".
+func (f Fence) Prefetch() plan.Version {
+	if f.Withdrawn(f.line.Prefetch) {
+		return ""
+	}
+	return f.line.Prefetch
+}
+
+// Place returns the release with the place that the plan gives its version now, if the plan lists it.
+func (f Fence) Place(r plan.Release) plan.Release {
+	if i := slices.IndexFunc(f.line.Good, is(r.Version)); i >= 0 {
+		return f.line.Good[i]
+	}
+	if c := f.line.Candidate; c != nil && c.Version == r.Version {
+		return c.Release
+	}
+	return r
+}
+
+// LastKnownGood returns the version to fall back to, which needs nobody's permission. It is a good version no newer than
+// the one last served: the newest that is loaded, or else the newest on disk. Failing both, it is the line's newest good
+// version. It is zero if the line has none left.
+func (f Fence) LastKnownGood(served plan.Release, loaded, held []plan.Version) plan.Release {
+	good, limit := f.Good(), f.Place(served).Since
+	for _, have := range [][]plan.Version{loaded, held} {
+		for _, r := range good {
+			if r.Since <= limit && slices.Contains(have, r.Version) {
+				return r
+			}
+		}
+	}
+	if len(good) == 0 {
+		return plan.Release{}
+	}
+	return good[0]
+}
+
+// MayStop reports whether the plant's operator has allowed the line to stop in order to leave the version.
+func (f Fence) MayStop(v plan.Version) bool {
+	return slices.Contains(f.memory.Locals, plan.Local{Kind: plan.AllowStop, Line: f.line.ID, Version: v})
+}
+
+// Stock returns the good versions to keep on disk, at most keep of them, newest first. They are the newest one and the
+// older ones that are held already. A version that was skipped is added only if there would be no fallback without it,
+// and then only one that is to be had.
+func (f Fence) Stock(keep int, held, available func(plan.Version) bool) []plan.Version {
+	var stock, skipped []plan.Version
+	for i, r := range f.Good() {
+		if i == 0 || held(r.Version) {
+			stock = append(stock, r.Version)
+		} else if available(r.Version) {
+			skipped = append(skipped, r.Version)
+		}
+	}
+	if len(stock) == 1 && len(skipped) > 0 {
+		stock = append(stock, skipped[0])
+	}
+	return stock[:min(keep, len(stock))]
+}
+
+func is(v plan.Version) func(plan.Release) bool {
+	return func(r plan.Release) bool { return r.Version == v }
+}

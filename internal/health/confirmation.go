@@ -1,0 +1,16 @@
+package health
+
+import "kestrel/internal/plan"
+
+// Confirmation is HQ's answer to a report. It says that Epoch was current at some moment after the report was sent.
+type Confirmation struct {
+	// Epoch is zero if HQ can vouch for no plan of this plant.
+	Epoch  plan.Epoch `json:"epoch"`
+	Beacon Beacon     `json:"beacon"`
+	// Tenure is random for each spell of leadership. A new one means that HQ has forgotten every report.
+	Tenure uint64 `json:"tenure"`
+	// Starts lists the candidates that nodes may start to serve: those whose earlier waves' required nodes are fresh.
+	Starts []plan.Version `json:"starts,omitempty"`
+	// WantPlan asks for the agent's newest plan, which an HQ restored from a backup must merge before it issues another.
+	WantPlan bool `json:"want_plan,omitempty"`
+}

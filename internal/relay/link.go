@@ -1,0 +1,154 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// The pace of exchanges with HQ when nothing has changed.
+const (
+	busyPace = time.Second
+	restPace = 3 * time.Second
+	// linkSilence is how long HQ may be silent before the agent counts as cut off.
+	linkSilence = 3 * restPace
+)
+
+// link is the state of the agent's exchanges with HQ.
+type link struct {
+	// begun counts the exchanges. last is the newest answer, to exchange number answered, which began at asked.
+	begun, answered uint64
+	last            health.Confirmation
+	asked           time.Duration
+	// revision rises with each node's report. This leader has the reports up to delivered, and these tallies.
+	revision, delivered uint64
+	tallies             map[health.Key]health.Counts
+}
+
+// Exchange is one report on its way to HQ.
+type Exchange struct {
+	Report health.Report
+	// Plan is set when HQ has asked for it.
+	Plan             *plan.Signed
+	number, revision uint64
+	asked            time.Duration
+}
+
+// Begin returns the next exchange. counted dates the tallies, and so must have been read before them.
+//
+// The report is built anew, field by field, from values that the plan or this program defines, so that nothing
+// else can leave the plant through it.
+func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon, tallies []health.Tally) Exchange {
+	a.link.begun++
+	e := Exchange{number: a.link.begun, revision: a.link.revision, asked: now}
+	if a.link.last.WantPlan {
+		e.Plan = a.memory.Signed
+	}
+	e.Report.Agent = health.Agent{Beacon: a.link.last.Beacon, Epoch: a.memory.Epoch(), Holds: a.stock.holds, Fetch: a.stock.fetch}
+	for _, f := range a.lines() {
+		for _, listed := range f.Roster().Nodes {
+			if n := a.nodes[listed.ID]; n != nil && n.revision > a.link.delivered {
+				e.Report.Nodes = append(e.Report.Nodes, a.clean(n.said.Report, counted[listed.ID]))
+			}
+		}
+	}
+	for _, t := range tallies {
+		if a.link.tallies[t.Key] != t.Counts {
+			e.Report.Tallies = append(e.Report.Tallies, t)
+		}
+	}
+	for _, l := range a.memory.Locals {
+		if a.fitToLeave(l) {
+			e.Report.Locals = append(e.Report.Locals, l)
+		}
+	}
+	return e
+}
+
+// Confirmed takes HQ's answer to an exchange.
+func (a *Agent) Confirmed(e Exchange, c health.Confirmation) {
+	l := &a.link
+	if e.number <= l.answered {
+		return
+	}
+	if c.Tenure != l.last.Tenure || !a.hasCandidate() {
+		l.tallies = map[health.Key]health.Counts{}
+	}
+	if c.Tenure != l.last.Tenure || c.WantPlan && e.Plan == nil && a.memory.Signed != nil {
+		l.delivered = 0
+		a.urgent++
+	} else {
+		l.delivered = e.revision
+		for _, t := range e.Report.Tallies {
+			l.tallies[t.Key] = t.Counts
+		}
+	}
+	l.answered, l.last, l.asked = e.number, c, e.asked
+	a.news++
+}
+
+// Pace returns the time between exchanges when nothing has changed.
+func (a *Agent) Pace() time.Duration {
+	pace := restPace
+	for _, n := range a.nodes {
+		if n.said.Confirm || n.said.Report.Fetch.Version != "" {
+			pace = busyPace
+		}
+	}
+	if a.stock.fetch.Version != "" {
+		pace = busyPace
+	}
+	return min(pace, a.settings().HealthMaxAge/8)
+}
+
+// Link returns how long HQ has been silent, and whether the agent still counts as connected.
+func (a *Agent) Link(now time.Duration) (silence time.Duration, connected bool) {
+	if a.link.answered == 0 {
+		return now - a.booted, false
+	}
+	return now - a.link.asked, now-a.link.asked < linkSilence
+}
+
+func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
+	c := health.Node{
+		ID: r.ID, Boot: r.Boot, Seq: r.Seq, Beacon: r.Beacon, Counted: counted, Epoch: r.Epoch,
+		Serving: a.known(r.Serving), Second: a.known(r.Second), About: a.known(r.About),
+		State: health.Pending, Cause: knownCause(r.Cause),
+	}
+	if r.State == health.Current || r.State == health.Refused {
+		c.State = r.State
+	}
+	for _, v := range r.Holds {
+		if a.known(v) != "" {
+			c.Holds = append(c.Holds, v)
+		}
+	}
+	if a.known(r.Fetch.Version) != "" {
+		c.Fetch = health.Fetch{Version: r.Fetch.Version, Have: r.Fetch.Have, Trouble: knownCause(r.Fetch.Trouble)}
+	}
+	return c
+}
+
+// known returns the version if a plan has named it, and otherwise "".
+func (a *Agent) known(v plan.Version) plan.Version {
+	if slices.Contains(a.memory.Known, v) || a.memory.Plan != nil && slices.Contains(a.memory.Plan.Withdrawn, v) {
+		return v
+	}
+	return ""
+}
+
+func knownCause(c health.Cause) health.Cause {
+	if c.Words() == "" {
+		return ""
+	}
+	return c
+}
+
+func (a *Agent) fitToLeave(l plan.Local) bool {
+	kinds := []plan.LocalKind{plan.OperatorRollback, plan.CountsRollback, plan.Remembered, plan.Tripwire, plan.AllowStop, plan.StartNode}
+	return a.memory.Plan != nil && slices.Contains(kinds, l.Kind) && a.known(l.Version) == l.Version &&
+		(l.Line == "" || a.memory.Plan.Line(l.Line) != nil)
+}
