@@ -1,0 +1,153 @@
+package fleet
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"kestrel/internal/yamlfile"
+)
+
+// The most that a fleet file may list.
+const (
+	MaxPlants        = 1000
+	MaxNodes         = 100_000
+	MaxNodesPerPlant = 5000
+	MaxNodesPerLine  = 256
+)
+
+// DefaultRetention is how long a plant keeps per-part records unless its entry says otherwise.
+const DefaultRetention = 7 * 24 * time.Hour
+
+// BitRate is a speed in bits a second.
+type BitRate int64
+
+func (r BitRate) String() string { return fmt.Sprintf("%gMbps", float64(r)/1e6) }
+
+// File is what a fleet file says.
+type File struct {
+	Fleet
+	// LinkRates holds the speeds of the plants' links where the file states them. They serve only for estimates.
+	LinkRates map[PlantID]BitRate `json:"link_rates,omitempty"`
+	Lab       Lab                 `json:"-"`
+}
+
+// Parse reads a fleet file. Its errors are of type *yamlfile.Error.
+func Parse(name string, data []byte) (*File, error) {
+	root, err := yamlfile.Parse(name, data)
+	if err != nil {
+		return nil, err
+	}
+	fields := root.Fields("settings", "plants", "lab")
+	r := reader{taken: map[string]int{}}
+	r.file.Settings = readSettings(fields["settings"])
+	for _, v := range fields["plants"].Required().List() {
+		r.readPlant(v)
+	}
+	if len(r.file.Plants) == 0 {
+		fields["plants"].Failf("plants lists no plant")
+	}
+	r.file.Lab = readLab(fields["lab"], r.file.Plants)
+	if err := root.Err(); err != nil {
+		return nil, err
+	}
+	return &r.file, nil
+}
+
+func readSettings(v yamlfile.Value) Settings {
+	f := v.Fields("health_max_age", "verdict_deadline", "min_serving_per_line", "max_unavailable_per_line")
+	d := DefaultSettings()
+	return Settings{
+		HealthMaxAge:    f["health_max_age"].Duration(d.HealthMaxAge, time.Second, time.Hour),
+		VerdictDeadline: f["verdict_deadline"].Duration(d.VerdictDeadline, time.Millisecond, time.Minute),
+		MinServing:      f["min_serving_per_line"].Int(d.MinServing, 1, MaxNodesPerLine),
+		MaxUnavailable:  f["max_unavailable_per_line"].Int(d.MaxUnavailable, 1, MaxNodesPerLine),
+	}
+}
+
+// reader builds a File, and keeps what is needed to refuse repeated names and too many nodes.
+type reader struct {
+	file File
+	// taken gives the line of each id. Ids name folders, so two that differ only in case are the same.
+	taken             map[string]int
+	nodes, plantNodes int
+}
+
+// id reads a name, and returns it behind its parent's. A reserved name would clash with those of replicas or agents.
+func (r *reader) id(v yamlfile.Value, kind, parent, reserved string) string {
+	name := v.Required().Text("")
+	v.Check(CheckName(name))
+	if strings.EqualFold(name, reserved) {
+		v.Failf("a %s may not be named %q", kind, name)
+	}
+	key := strings.ToLower(parent + name)
+	if line, ok := r.taken[key]; ok {
+		v.Failf("%s %s is already listed on line %d", kind, parent+name, line)
+	}
+	r.taken[key] = v.Position().Line
+	return parent + name
+}
+
+func (r *reader) readPlant(v yamlfile.Value) {
+	f := v.Fields("id", "labels", "retention", "link_rate", "lines")
+	p := Plant{ID: PlantID(r.id(f["id"], "plant", "", "hq"))}
+	p.NoLabels = f["labels"].Is("none")
+	if f["labels"].Present() && !p.NoLabels {
+		f["labels"].Failf("labels can only be none: leave it out for a plant that sends labels")
+	}
+	p.Retention = f["retention"].Duration(DefaultRetention, time.Minute, 3650*24*time.Hour)
+	if rate := f["link_rate"].BitRate(0); rate > 0 {
+		if r.file.LinkRates == nil {
+			r.file.LinkRates = map[PlantID]BitRate{}
+		}
+		r.file.LinkRates[p.ID] = BitRate(rate)
+	}
+	r.plantNodes = 0
+	for _, line := range f["lines"].Required().List() {
+		p.Lines = append(p.Lines, r.readLine(line, p.ID))
+	}
+	if len(p.Lines) == 0 {
+		f["lines"].Failf("plant %s has no lines", p.ID)
+	}
+	if r.file.Plants = append(r.file.Plants, p); len(r.file.Plants) > MaxPlants {
+		v.Failf("the fleet has more than the limit of %d plants", MaxPlants)
+	}
+}
+
+func (r *reader) readLine(v yamlfile.Value, plant PlantID) Line {
+	f := v.Fields("id", "nodes")
+	l := Line{ID: LineID(r.id(f["id"], "line", string(plant)+"/", "site"))}
+	nodes := f["nodes"].Required()
+	if nodes.IsScalar() {
+		for n := range nodes.Int(0, 1, MaxNodesPerLine) {
+			l.Nodes = append(l.Nodes, Node{ID: NodeID(fmt.Sprintf("%s/n%d", l.ID, n+1))})
+		}
+	} else {
+		for _, node := range nodes.List() {
+			l.Nodes = append(l.Nodes, r.readNode(node, l.ID))
+		}
+	}
+	r.nodes += len(l.Nodes)
+	r.plantNodes += len(l.Nodes)
+	switch {
+	case len(l.Nodes) == 0 || len(l.Nodes) > MaxNodesPerLine:
+		nodes.Failf("line %s must have 1 to %d nodes", l.ID, MaxNodesPerLine)
+	case r.plantNodes > MaxNodesPerPlant:
+		nodes.Failf("plant %s has more than the limit of %d nodes", plant, MaxNodesPerPlant)
+	case r.nodes > MaxNodes:
+		nodes.Failf("the fleet has more than the limit of %d nodes", MaxNodes)
+	}
+	return l
+}
+
+func (r *reader) readNode(v yamlfile.Value, line LineID) Node {
+	if v.IsScalar() {
+		return Node{ID: NodeID(r.id(v, "node", string(line)+"/", ""))}
+	}
+	f := v.Fields("id", "slots", "maintenance")
+	return Node{
+		ID:          NodeID(r.id(f["id"], "node", string(line)+"/", "")),
+		OneSlot:     f["slots"].Int(2, 1, 64) == 1,
+		Maintenance: f["maintenance"].Bool(),
+	}
+}

@@ -1,0 +1,146 @@
+package rollout
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// Format is the version of the encodings of State and Change.
+const Format = 1
+
+// Errors from Apply and from decoding.
+var (
+	// ErrStale means that another change came first. Nothing has changed, and the request may be decided again.
+	ErrStale = errors.New("the state has changed since this was decided")
+	// ErrNewerFormat means that a later release wrote the bytes.
+	ErrNewerFormat = errors.New("written by a newer release of kestrel: upgrade this machine")
+)
+
+// Change is a decided result, as it enters the log.
+type Change struct {
+	// After is the Seq of the state that it was decided against, and the only one that it applies to.
+	After   uint64     `json:"after"`
+	Epoch   plan.Epoch `json:"epoch"`
+	Patches []Patch    `json:"patches,omitempty"`
+	Entry   *Entry     `json:"entry"`
+}
+
+// Patch assigns to the State's fields of the same names. In a map it sets only the keys that it has.
+type Patch struct {
+	Fleet    *fleet.File               `json:"fleet,omitempty"`
+	Models   map[plan.Version]Model    `json:"models,omitempty"`
+	Good     []GoodLines               `json:"good,omitempty"`
+	Rollouts map[plan.Version]*Rollout `json:"rollouts,omitempty"`
+	// A nil value in Targets deletes its key.
+	Targets   map[plan.Version]*Targets     `json:"targets,omitempty"`
+	Withdrawn map[plan.Version]Withdrawal   `json:"withdrawn,omitempty"`
+	Tokens    map[string]Token              `json:"tokens,omitempty"`
+	Locals    map[fleet.PlantID]plan.Locals `json:"locals,omitempty"`
+	Paces     map[fleet.LineID]Pace         `json:"paces,omitempty"`
+	Recovery  *Recovery                     `json:"recovery,omitempty"`
+	// Retired lists lines to delete from Good and Paces.
+	Retired []fleet.LineID `json:"retired,omitempty"`
+}
+
+// GoodLines gives several lines the same good versions.
+type GoodLines struct {
+	Lines    []fleet.LineID `json:"lines"`
+	Releases []plan.Release `json:"releases"`
+}
+
+// Apply returns the state that follows from the change. With ErrStale it returns s itself.
+func (s *State) Apply(c *Change) (*State, error) {
+	if c.After != s.Seq {
+		return s, ErrStale
+	}
+	next := *s
+	for _, p := range c.Patches {
+		next.assign(p)
+	}
+	next.Seq, next.Epoch = s.Seq+1, c.Epoch
+	next.History = append(slices.Clip(s.History), c.Entry)
+	return &next, nil
+}
+
+// assign replaces each field that the patch touches, and so leaves alone the states that share the old one.
+func (s *State) assign(p Patch) {
+	if p.Fleet != nil {
+		s.Fleet = p.Fleet
+	}
+	if p.Recovery != nil {
+		s.Recovery = p.Recovery
+	}
+	good := map[fleet.LineID][]plan.Release{}
+	for _, group := range p.Good {
+		for _, line := range group.Lines {
+			good[line] = group.Releases
+		}
+	}
+	var ended []plan.Version
+	for v, t := range p.Targets {
+		if t == nil {
+			ended = append(ended, v)
+		}
+	}
+	s.Good = overlay(s.Good, good, p.Retired...)
+	s.Paces = overlay(s.Paces, p.Paces, p.Retired...)
+	s.Targets = overlay(s.Targets, p.Targets, ended...)
+	s.Models = overlay(s.Models, p.Models)
+	s.Rollouts = overlay(s.Rollouts, p.Rollouts)
+	s.Withdrawn = overlay(s.Withdrawn, p.Withdrawn)
+	s.Tokens = overlay(s.Tokens, p.Tokens)
+	s.Locals = overlay(s.Locals, p.Locals)
+}
+
+// overlay returns base with the keys of set assigned and those in drop deleted. It modifies neither map.
+func overlay[K comparable, V any](base, set map[K]V, drop ...K) map[K]V {
+	if len(set)+len(drop) == 0 {
+		return base
+	}
+	next := make(map[K]V, len(base)+len(set))
+	maps.Copy(next, base)
+	maps.Copy(next, set)
+	for _, key := range drop {
+		delete(next, key)
+	}
+	return next
+}
+
+// Encode returns the change as it is written to the log.
+func (c *Change) Encode() ([]byte, error) { return encode(c) }
+
+// Encode returns a snapshot of the state.
+func (s *State) Encode() ([]byte, error) { return encode(s) }
+
+// DecodeChange reads what Change.Encode wrote.
+func DecodeChange(data []byte) (*Change, error) { return decode[Change](data) }
+
+// DecodeState reads what State.Encode wrote.
+func DecodeState(data []byte) (*State, error) { return decode[State](data) }
+
+type envelope[T any] struct {
+	Format int `json:"format"`
+	Body   *T  `json:"body"`
+}
+
+func encode[T any](body *T) ([]byte, error) { return json.Marshal(envelope[T]{Format, body}) }
+
+func decode[T any](data []byte) (*T, error) {
+	var e envelope[T]
+	err := json.Unmarshal(data, &e)
+	switch {
+	case e.Format > Format:
+		return nil, fmt.Errorf("HQ's state in format %d: %w", e.Format, ErrNewerFormat)
+	case err != nil:
+		return nil, fmt.Errorf("decode HQ's state: %w", err)
+	case e.Body == nil:
+		return nil, errors.New("decode HQ's state: it is empty")
+	}
+	return e.Body, nil
+}

@@ -1,0 +1,101 @@
+package rollout
+
+import (
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+)
+
+// Command is something to decide: one of the types in this file.
+type Command interface {
+	decide(d *draft) error
+}
+
+// Publish names a model whose verified bytes a majority of replicas holds.
+type Publish struct {
+	Version plan.Version
+	Model   plan.Model
+}
+
+// Republish gives a published model's bytes a new name, after a false alarm. It needs a reason.
+type Republish struct{ From, Version plan.Version }
+
+// DeleteModel frees the bytes of a version that no line can need.
+type DeleteModel struct{ Version plan.Version }
+
+// ApplyFleet replaces the roster. Initial becomes the good version of the lines that have none.
+// For a dry run, decide it and drop the change: the result's details are the diff.
+type ApplyFleet struct {
+	File    *fleet.File
+	Initial plan.Version
+}
+
+// Start starts a rollout.
+type Start struct{ Spec Spec }
+
+// Pause keeps a rollout from advancing. Its gate can still roll it back.
+type Pause struct{ Version plan.Version }
+
+// Resume undoes a pause.
+type Resume struct{ Version plan.Version }
+
+// Approve lets the next wave begin once the current one has passed.
+type Approve struct{ Version plan.Version }
+
+// Cancel ends a rollout without withdrawing its version.
+type Cancel struct{ Version plan.Version }
+
+// Excuse frees the nodes in a scope from being required, in this wave and later ones. It needs a reason.
+type Excuse struct {
+	Version plan.Version
+	Scope   fleet.Scope
+}
+
+// Advance waives the current wave's soak and evidence. The wave passes as soon as its reports are fresh.
+// It needs a reason.
+type Advance struct{ Version plan.Version }
+
+// Rollback withdraws a version for ever. To, if set, becomes the newest good version of the lines that it leaves.
+type Rollback struct{ Version, To plan.Version }
+
+// CreateToken records a token's hash. A retry must carry the same hash. Plant is for the two roles of a plant.
+type CreateToken struct {
+	Name  string
+	Role  plan.Role
+	Plant fleet.PlantID
+	Hash  plan.Digest
+}
+
+// RevokeToken ends a token.
+type RevokeToken struct{ Name string }
+
+// Restore must be the first change to a state that comes from a backup. It jumps the epoch to the request's time in
+// Unix milliseconds, pauses the rollouts, and withholds each plant's plan until a Merge.
+type Restore struct{}
+
+// Note records in the history something that happened outside the state, such as an override of the boot rule.
+type Note struct{ Summary string }
+
+// Judgement is the gate's decision on a wave. It is refused unless the rollout is still where the gate found it.
+type Judgement struct {
+	Rollout plan.Release
+	Wave    int
+	// Seq is that of the state that the gate read. An advance holds for no other.
+	Seq      uint64
+	Decision gate.Decision
+	// Paces is what the wave measured.
+	Paces map[fleet.LineID]Pace
+}
+
+// Heard brings in a plant's local decisions.
+type Heard struct {
+	Plant  fleet.PlantID
+	Locals plan.Locals
+}
+
+// Merge takes in the newest plan that a plant got before a restore, whose signature the caller has checked.
+// Plan is nil for a plant that has never had one.
+type Merge struct {
+	Plant fleet.PlantID
+	Plan  *plan.Plan
+}

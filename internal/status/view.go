@@ -1,0 +1,220 @@
+package status
+
+import (
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+)
+
+// Status is the fleet as the leader sees it. Ages are in seconds. Of a machine that this leader has never heard, the age
+// is the time since it became leader.
+type Status struct {
+	Epoch plan.Epoch `json:"epoch"`
+	// Rollouts has those that have not ended and the latest few that have, newest first.
+	Rollouts []RolloutStatus `json:"rollouts"`
+	// Rollbacks has the withdrawals that some node has not confirmed.
+	Rollbacks []RollbackStatus `json:"rollbacks,omitempty"`
+	Totals    Totals           `json:"totals"`
+	Plants    []PlantStatus    `json:"plants"`
+	// Refused lists the lines on which a swap would break the minimum, and Held those with no good version.
+	Refused []Obstacle   `json:"refused_lines,omitempty"`
+	Held    []Obstacle   `json:"held_lines,omitempty"`
+	Nodes   []NodeStatus `json:"nodes"`
+}
+
+// Totals counts nodes by state.
+type Totals struct {
+	Nodes   int `json:"nodes"`
+	Current int `json:"current"`
+	Pending int `json:"pending"`
+	Refused int `json:"refused"`
+	Unknown int `json:"unknown"`
+	// Serving counts the nodes with a fresh report by the version that stamps their verdicts.
+	Serving map[plan.Version]int `json:"serving,omitempty"`
+}
+
+// NodeStatus is one node. For an unknown one, all but its state and age are what it last reported.
+type NodeStatus struct {
+	ID    fleet.NodeID `json:"id"`
+	State health.State `json:"state"`
+	// Version stamps the node's verdicts, and Second gives the second opinion.
+	Version     plan.Version `json:"version"`
+	Second      plan.Version `json:"second,omitempty"`
+	Epoch       plan.Epoch   `json:"epoch"`
+	Age         float64      `json:"age_s"`
+	Reason      string       `json:"reason,omitempty"`
+	Maintenance bool         `json:"maintenance,omitempty"`
+}
+
+// PlantStatus is one plant.
+type PlantStatus struct {
+	ID fleet.PlantID `json:"id"`
+	// State is unknown without a fresh report from either agent, and pending until one has the newest plan.
+	State health.State `json:"state"`
+	Epoch plan.Epoch   `json:"epoch"`
+	// Age is that of the newest report over the plant's link.
+	Age    float64       `json:"age_s"`
+	Reason string        `json:"reason,omitempty"`
+	Agents []AgentStatus `json:"agents,omitempty"`
+	Totals Totals        `json:"totals"`
+	// Deliveries has an entry for each rollout that reaches the plant.
+	Deliveries []Delivery `json:"deliveries,omitempty"`
+	// Withdrawn lists the versions that the plant has rolled back and HQ has not.
+	Withdrawn []plan.Version `json:"withdrawn_locally,omitempty"`
+}
+
+// AgentStatus is one site agent that the leader has heard.
+type AgentStatus struct {
+	Number int        `json:"number"`
+	Epoch  plan.Epoch `json:"epoch"`
+	Age    float64    `json:"age_s"`
+	// Skew is how far the agent's wall clock is ahead of the leader's.
+	Skew float64 `json:"clock_skew_s"`
+}
+
+// Delivery is how far a model has come into a plant.
+type Delivery struct {
+	Version plan.Version `json:"version"`
+	// Have is how many of the Size bytes have crossed the link.
+	Have int64 `json:"have"`
+	Size int64 `json:"size"`
+	// Holding is how many of the Nodes that need the model hold it.
+	Holding int    `json:"holding"`
+	Nodes   int    `json:"nodes"`
+	Trouble string `json:"trouble,omitempty"`
+}
+
+// Obstacle is a plant, line or node, with what is the matter with it.
+type Obstacle struct {
+	Scope  fleet.Scope `json:"scope"`
+	Reason string      `json:"reason"`
+}
+
+// RolloutStatus is one rollout.
+type RolloutStatus struct {
+	Version plan.Version  `json:"version"`
+	State   rollout.Phase `json:"state"`
+	Wave    int           `json:"wave"`
+	// Reason says in plain words what the rollout waits for, or why it ended.
+	Reason string `json:"reason"`
+	// Blockers lists the first of the required nodes and lines that hold the wave back, out of Blocked.
+	Blockers []Obstacle `json:"blockers,omitempty"`
+	Blocked  int        `json:"blocked,omitempty"`
+	// NeedsApproval says that the next wave waits for a person.
+	NeedsApproval bool          `json:"needs_approval,omitempty"`
+	Waves         []WaveStatus  `json:"waves"`
+	Excused       []fleet.Scope `json:"excused,omitempty"`
+	// Epoch is the one at which it started.
+	Epoch   plan.Epoch `json:"epoch"`
+	Started time.Time  `json:"started"`
+	Ended   time.Time  `json:"ended,omitzero"`
+}
+
+// WaveStatus is one wave. Its counts are zero once the rollout has ended.
+type WaveStatus struct {
+	On      []fleet.Scope `json:"on"`
+	Shadow  bool          `json:"shadow,omitempty"`
+	Approve bool          `json:"approve,omitempty"`
+	State   WaveState     `json:"state"`
+	Lines   int           `json:"lines"`
+	// Running is how many of the wave's Required nodes have a fresh report that shows them running the candidate.
+	Required int `json:"required"`
+	Running  int `json:"running"`
+}
+
+// WaveState says how far a rollout has come with a wave.
+type WaveState string
+
+// The states of a wave. A rollout that ends early leaves its current wave stopped.
+const (
+	WavePassed  WaveState = "passed"
+	WaveCurrent WaveState = "current"
+	WaveStopped WaveState = "stopped"
+	WaveAhead   WaveState = "ahead"
+)
+
+// RollbackStatus is how far a withdrawal has come, among the nodes that may have run the version.
+type RollbackStatus struct {
+	Version plan.Version `json:"version"`
+	Epoch   plan.Epoch   `json:"epoch"`
+	// Done says that all have confirmed. A node in maintenance counts only while it reports the version.
+	Done      bool `json:"done"`
+	Nodes     int  `json:"nodes"`
+	Confirmed int  `json:"confirmed"`
+	// Serving counts the nodes whose latest report, however old, shows the version.
+	Serving int `json:"serving"`
+	// Waiting names what has not confirmed but still may: whole plants or lines where none has, otherwise nodes.
+	Waiting []Obstacle `json:"waiting,omitempty"`
+	// Refused names the lines that will stay on the version until an operator acts.
+	Refused []Obstacle `json:"refused,omitempty"`
+}
+
+// Explanation is a rollout's evidence, for a quality engineer.
+type Explanation struct {
+	RolloutStatus
+	Gate plan.Criteria `json:"gate"`
+	// GateReason is what the counts alone say.
+	GateReason string `json:"gate_reason,omitempty"`
+	// Evidence is the current wave's, or for a rollout that has ended, that of its last decision.
+	Evidence *gate.Evidence `json:"evidence,omitempty"`
+	// Soaked is how long the current wave has run under this leader's eyes, in seconds.
+	Soaked float64 `json:"soaked_s"`
+	// Missing lists the wave as a whole and the strata that lack labels.
+	Missing []Shortfall `json:"missing,omitempty"`
+	// Remaining is roughly how many seconds the wave still needs. It is nil if there is no telling.
+	Remaining *float64 `json:"remaining_s,omitempty"`
+	// Decisions is the rollout's audit history, oldest first.
+	Decisions []*rollout.Entry `json:"decisions"`
+}
+
+// Shortfall is the labels that a wave or stratum lacks.
+type Shortfall struct {
+	Scope   fleet.Scope `json:"scope"`
+	Defects int         `json:"labelled_defects"`
+	PerHour float64     `json:"labelled_defects_per_hour"`
+	// Seconds is nil while no labelled defects arrive.
+	Seconds *float64 `json:"remaining_s,omitempty"`
+}
+
+// Preview is what starting a rollout would do.
+type Preview struct {
+	Version plan.Version  `json:"version"`
+	Size    int64         `json:"size"`
+	Gate    plan.Criteria `json:"gate"`
+	Waves   []WavePreview `json:"waves"`
+	// LeftOut lists the nodes that no gate will wait for, and Refused the lines with a node that can never swap.
+	LeftOut []Obstacle    `json:"left_out,omitempty"`
+	Refused []Obstacle    `json:"refused_lines,omitempty"`
+	Links   []LinkPreview `json:"links"`
+	// Warnings names canary lines that could never decide, and whatever else is likely to block.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// WavePreview is one wave of a Preview.
+type WavePreview struct {
+	On            []fleet.Scope  `json:"on"`
+	Shadow        bool           `json:"shadow,omitempty"`
+	Approve       bool           `json:"approve,omitempty"`
+	Plants        int            `json:"plants"`
+	Lines         int            `json:"lines"`
+	Nodes         int            `json:"nodes"`
+	RequiredLines []fleet.LineID `json:"required_lines"`
+	RequiredNodes int            `json:"required_nodes"`
+	// Defects is about how many labelled defects a candidate as good as the incumbent needs.
+	Defects int `json:"labelled_defects"`
+	// Seconds is roughly how long the wave will take. It is nil until a rollout has measured these lines.
+	Seconds *float64 `json:"estimate_s,omitempty"`
+}
+
+// LinkPreview is the time that the whole model needs on a plant's link. Without a known rate it has only the plant.
+type LinkPreview struct {
+	Plant fleet.PlantID `json:"plant"`
+	Rate  fleet.BitRate `json:"bits_per_s,omitempty"`
+	// Measured says that the rate comes from an earlier download, and not from the fleet file.
+	Measured bool    `json:"measured,omitempty"`
+	Seconds  float64 `json:"wire_time_s,omitempty"`
+}

@@ -1,0 +1,176 @@
+// Package yamlfile reads the YAML files that people write, strictly, and with the file and line in every error.
+//
+// A caller walks the document and says what it expects at each place, so a scalar's meaning never depends on what YAML
+// would guess: the id 01 stays "01", and 5.9 is no whole number. The first fault is kept and later calls return their
+// defaults, so a caller checks Value.Err once, at the end.
+package yamlfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/lexer"
+	"github.com/goccy/go-yaml/parser"
+	"github.com/goccy/go-yaml/token"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// MaxSize is the most bytes that a file may have.
+const MaxSize = 4 << 20
+
+const (
+	// maxDepth bounds nesting, on which the parser spends quadratic time.
+	maxDepth = 32
+	// maxValues bounds the values read, aliases expanded, so that a small file cannot stand for a huge one.
+	maxValues = 1_000_000
+)
+
+// Position is a place in a file. Line is zero for the file as a whole.
+type Position struct {
+	File string
+	Line int
+}
+
+// Errorf returns an *Error at this place.
+func (p Position) Errorf(format string, args ...any) error {
+	return &Error{p, fmt.Sprintf(format, args...)}
+}
+
+// Error is a fault in a file.
+type Error struct {
+	Position
+	Message string
+}
+
+func (e *Error) Error() string {
+	switch {
+	case e.File == "":
+		return e.Message
+	case e.Line == 0:
+		return e.File + ": " + e.Message
+	}
+	return fmt.Sprintf("%s:%d: %s", e.File, e.Line, e.Message)
+}
+
+// Read returns a file's text as UTF-8, however an editor saved it. It refuses a file larger than MaxSize.
+func Read(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, MaxSize+1))
+	if err != nil {
+		return nil, err
+	}
+	return decode(path, data)
+}
+
+func decode(name string, data []byte) ([]byte, error) {
+	if len(data) > MaxSize {
+		return nil, Position{File: name}.Errorf("the file is larger than the limit of %d MiB", MaxSize>>20)
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
+	return bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), err
+}
+
+// Parse checks the syntax of a file that holds one document, and returns its top value.
+func Parse(name string, data []byte) (Value, error) {
+	text, err := decode(name, data)
+	if err != nil {
+		return Value{}, err
+	}
+	body, err := parseDocument(name, string(text))
+	if err != nil {
+		return Value{}, err
+	}
+	doc := &document{name: name, anchors: map[string]ast.Node{}}
+	ast.Walk(doc, body)
+	return doc.value("the file", 1, body), doc.err
+}
+
+func parseDocument(name, text string) (body ast.Node, err error) {
+	whole := Position{File: name}
+	defer func() {
+		// The parser panics on some malformed input, and input must never end a process.
+		if recover() != nil {
+			err = whole.Errorf("this is not valid YAML")
+		}
+	}()
+	tokens := lexer.Tokenize(text)
+	if line := tooDeep(tokens); line > 0 {
+		return nil, Position{name, line}.Errorf("values are nested more than %d deep", maxDepth)
+	}
+	file, err := parser.Parse(tokens, 0)
+	if err != nil {
+		return nil, syntaxError(name, text, err)
+	}
+	for _, doc := range file.Docs {
+		if doc.Body == nil || doc.Body.Type() == ast.DirectiveType {
+			continue
+		}
+		if body != nil {
+			return nil, Position{name, lineOf(doc.Body)}.Errorf("a second document starts here, but the file may hold only one")
+		}
+		body = doc.Body
+	}
+	if body == nil {
+		return nil, whole.Errorf("the file is empty")
+	}
+	return body, nil
+}
+
+// tooDeep returns the line on which nesting passes the limit, or zero.
+func tooDeep(tokens token.Tokens) int {
+	brackets, prefixes := 0, 0
+	for _, t := range tokens {
+		switch t.Type {
+		case token.SequenceStartType, token.MappingStartType:
+			brackets++
+		case token.SequenceEndType, token.MappingEndType:
+			brackets = max(0, brackets-1)
+		case token.SequenceEntryType, token.MappingKeyType, token.TagType:
+			prefixes++
+		default:
+			prefixes = 0
+		}
+		if brackets+prefixes > maxDepth {
+			return t.Position.Line
+		}
+	}
+	return 0
+}
+
+func syntaxError(name, text string, err error) error {
+	fault, ok := errors.AsType[yaml.Error](err)
+	if !ok || fault.GetToken() == nil {
+		return Position{File: name}.Errorf("this is not valid YAML")
+	}
+	at := Position{name, fault.GetToken().Position.Line}
+	hint := ""
+	if lines := strings.Split(text, "\n"); at.Line >= 1 && at.Line <= len(lines) {
+		switch line := lines[at.Line-1]; {
+		case strings.HasPrefix(strings.TrimLeft(line, " "), "\t"):
+			hint = "; indent with spaces, not tabs"
+		case strings.Contains(line, "*"):
+			hint = quoteStar
+		}
+	}
+	return at.Errorf("this is not valid YAML (%.120q)%s", fault.GetMessage(), hint)
+}
+
+const quoteStar = `; for the whole fleet write "*", with the quotes`
+
+func lineOf(n ast.Node) int {
+	if t := n.GetToken(); t != nil && t.Position != nil {
+		return t.Position.Line
+	}
+	return 0
+}
