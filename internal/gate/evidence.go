@@ -12,6 +12,7 @@ type Evidence struct {
 	// Lines has the rates of each line with parts in the current wave, the lowest recall first.
 	Lines []Rates `json:"lines,omitempty"`
 	// Missing estimates how many more labelled defects the wave needs, if the candidate is as good as it looks so far.
+	// It is zero if it needs none, or if no number would do.
 	Missing int `json:"missing_labelled_defects,omitempty"`
 	// Alerts name faults in the labels that someone must put right.
 	Alerts []string `json:"alerts,omitempty"`
@@ -38,7 +39,7 @@ type Rates struct {
 	Late      int64       `json:"late,omitempty"`
 	Candidate Performance `json:"candidate,omitzero"`
 	Incumbent Performance `json:"incumbent,omitzero"`
-	// OfCaught says that parts which both versions passed have no labels, so that each recall is a share of only the
+	// OfCaught says that parts which both versions passed have few labels, so that each recall is a share of only the
 	// defects that at least one version rejected.
 	OfCaught bool `json:"recall_of_caught,omitempty"`
 }

@@ -32,10 +32,12 @@ type Counts struct {
 	// The two cells of the parts that only the candidate scored.
 	Rejected Cell `json:"rejected,omitzero"`
 	Passed   Cell `json:"passed,omitzero"`
-	// Late counts the parts in the cells that the candidate scored after the deadline.
+	// Late counts the parts in the cells on which the candidate gave its verdict after the deadline.
 	Late int64 `json:"late,omitempty"`
 	// Errors counts the parts that the candidate failed to score. They are in no cell.
 	Errors int64 `json:"errors,omitempty"`
+	// LatePairs counts the pairs of late or failed parts that came in one run.
+	LatePairs int64 `json:"late_pairs,omitempty"`
 }
 
 // Cell counts the parts on which the versions said the same.
@@ -43,6 +45,29 @@ type Cell struct {
 	Judged    int64 `json:"judged"`
 	Labelled  int64 `json:"labelled,omitempty"`
 	Defective int64 `json:"defective,omitempty"`
+	// DefectPairs counts the pairs of the cell's labelled defects that came in one run, close behind each other on the
+	// line, and GoodPairs those of its parts labelled good. They tell how much of the evidence repeats itself.
+	DefectPairs int64 `json:"defect_pairs,omitempty"`
+	GoodPairs   int64 `json:"good_pairs,omitempty"`
+}
+
+func (c *Cell) add(other *Cell) {
+	c.Judged += other.Judged
+	c.Labelled += other.Labelled
+	c.Defective += other.Defective
+	c.DefectPairs += other.DefectPairs
+	c.GoodPairs += other.GoodPairs
+}
+
+// Add adds the counts of other parts.
+func (c *Counts) Add(other *Counts) {
+	theirs := other.Cells()
+	for i, cell := range c.Cells() {
+		cell.add(theirs[i])
+	}
+	c.Late += other.Late
+	c.Errors += other.Errors
+	c.LatePairs += other.LatePairs
 }
 
 // Cells returns the six cells, for code that treats them alike.
@@ -54,9 +79,7 @@ func (c *Counts) Cells() [6]*Cell {
 func (c *Counts) Total() Cell {
 	var sum Cell
 	for _, cell := range c.Cells() {
-		sum.Judged += cell.Judged
-		sum.Labelled += cell.Labelled
-		sum.Defective += cell.Defective
+		sum.add(cell)
 	}
 	return sum
 }

@@ -1,0 +1,179 @@
+package gate
+
+import "kestrel/internal/health"
+
+// cell is an index into health.Counts.Cells.
+type cell int
+
+const (
+	both cell = iota
+	onlyIncumbent
+	onlyCandidate
+	neither
+	rejected
+	passed
+	cells
+)
+
+var cellWords = [cells]string{
+	"both versions rejected", "only the incumbent rejected", "only the candidate rejected", "both versions passed",
+	"the candidate rejected", "the candidate passed",
+}
+
+// clean reports whether no version rejected the cell's parts.
+func (c cell) clean() bool { return c == neither || c == passed }
+
+// group is one stratum's counts in one production window of one wave. Only within a group do labels stand in for
+// unlabelled parts, since the defect rate and the share labelled both change with place and time.
+type group struct {
+	health.Counts
+	// usual is the stratum's coverage of each cell in all of its groups.
+	usual *coverages
+}
+
+// coverages holds each cell's share of parts that have a label.
+type coverages [cells]float64
+
+// coveragesOf returns the counts' own coverages, with 1 for an empty cell.
+func coveragesOf(c *health.Counts) *coverages {
+	var all coverages
+	for i, n := range c.Cells() {
+		all[i] = coverage(n, 1)
+	}
+	return &all
+}
+
+// alone makes a group of counts that have no stratum to be compared with.
+func alone(c *health.Counts) *group { return &group{Counts: *c, usual: coveragesOf(c)} }
+
+func coverage(c *health.Cell, ifEmpty float64) float64 {
+	if c.Judged <= 0 {
+		return ifEmpty
+	}
+	return min(1, max(0, float64(c.Labelled)/float64(c.Judged)))
+}
+
+// onlyDefects reports whether the labels on a clean cell say that the plant is not labelling the parts it finds good.
+func onlyDefects(c *health.Cell) bool { return c.Defective > c.Labelled/2 }
+
+// payoff is the harm that one part in a cell shows.
+type payoff struct {
+	cell cell
+	x    float64
+}
+
+// measure says which labelled parts bear on a harm, and their payoffs.
+type measure struct {
+	// ofGood marks a measure of the good parts. The others are of the defects.
+	ofGood bool
+	// paired is for the parts that both versions scored, and solo for those that only the candidate did.
+	paired, solo []payoff
+}
+
+var (
+	lostDefects     = measure{paired: []payoff{{both, 0}, {onlyIncumbent, 1}, {onlyCandidate, -1}}}
+	extraRejects    = measure{ofGood: true, paired: []payoff{{neither, 0}, {onlyCandidate, 1}, {onlyIncumbent, -1}}}
+	candidateMisses = measure{
+		paired: []payoff{{both, 0}, {onlyCandidate, 0}, {onlyIncumbent, 1}, {neither, 1}},
+		solo:   []payoff{{rejected, 0}, {passed, 1}},
+	}
+	candidateFalseRejects = measure{
+		ofGood: true,
+		paired: []payoff{{both, 1}, {onlyCandidate, 1}, {onlyIncumbent, 0}, {neither, 0}},
+		solo:   []payoff{{rejected, 1}, {passed, 0}},
+	}
+)
+
+// needsLabels reports whether the cell tells nothing without labels. Nearly all passed parts are good, so a measure of
+// the good parts takes them as such.
+func (m *measure) needsLabels(p payoff) bool { return !m.ofGood || p.x != 0 }
+
+// appendTo adds the group's parts to a sample.
+func (m *measure) appendTo(s sample, g *group) sample {
+	counts := g.Cells()
+	if !onlyDefects(counts[neither]) {
+		s = m.appendCells(s, g, m.paired)
+	}
+	if !onlyDefects(counts[passed]) {
+		s = m.appendCells(s, g, m.solo)
+	}
+	return s
+}
+
+// appendCells weighs the cells down to the coverage of the least labelled, since plants label rejects far more often
+// than passes. An empty cell has its usual coverage: otherwise the windows in which the candidate happened to lose
+// nothing would weigh more than the others.
+func (m *measure) appendCells(s sample, g *group, payoffs []payoff) sample {
+	counts := g.Cells()
+	var covered coverages
+	lowest := 1.0
+	for _, p := range payoffs {
+		covered[p.cell] = 1
+		if m.needsLabels(p) {
+			covered[p.cell] = coverage(counts[p.cell], g.usual[p.cell])
+		}
+		lowest = min(lowest, covered[p.cell])
+	}
+	if lowest == 0 {
+		return s
+	}
+	for _, p := range payoffs {
+		n, pairs := m.parts(counts[p.cell], p)
+		if n <= 0 {
+			continue
+		}
+		t := term{x: p.x, w: lowest / covered[p.cell], n: float64(n), run: 1}
+		if m.needsLabels(p) {
+			t.run = runLength(t.n, float64(pairs), t.n/covered[p.cell]/max(1, g.scored()))
+		}
+		s = append(s, t)
+	}
+	return s
+}
+
+// parts returns how many of the cell's parts bear on the measure, and how many pairs of them share a run.
+func (m *measure) parts(c *health.Cell, p payoff) (n, pairs int64) {
+	switch {
+	case !m.ofGood:
+		return c.Defective, c.DefectPairs
+	case m.needsLabels(p):
+		return c.Labelled - c.Defective, c.GoodPairs
+	default:
+		return c.Judged - c.Defective, 0
+	}
+}
+
+func (g *group) scored() float64 {
+	return float64(g.Both.Judged + g.OnlyIncumbent.Judged + g.OnlyCandidate.Judged + g.Neither.Judged +
+		g.Rejected.Judged + g.Passed.Judged)
+}
+
+// unlabelled returns a cell that the measure needs and that has parts but no label.
+func (m *measure) unlabelled(c *health.Counts) (cell, bool) {
+	counts := c.Cells()
+	for _, payoffs := range [][]payoff{m.paired, m.solo} {
+		for _, p := range payoffs {
+			if m.needsLabels(p) && coverage(counts[p.cell], 1) == 0 {
+				return p.cell, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// minuteOfParts is about how many parts a line judges in a minute.
+const minuteOfParts = 2400
+
+// appendLateness adds the group's late and timely parts to a sample. A stall is set against at least a minute's parts,
+// so that one just after a swap counts as a run and not as the candidate's habit.
+func appendLateness(s sample, g *group) sample {
+	asked := g.scored() + float64(g.Errors)
+	late := min(asked, float64(g.Late+g.Errors))
+	if late > 0 {
+		s = append(s, term{x: 1, w: 1, n: late, run: runLength(late, float64(g.LatePairs), late/max(asked, minuteOfParts))})
+	}
+	if asked > late {
+		s = append(s, term{x: 0, w: 1, n: asked - late, run: 1})
+	}
+	return s
+}

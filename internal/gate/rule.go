@@ -1,0 +1,130 @@
+package gate
+
+import (
+	"fmt"
+	"math"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// alpha is the chance of a false rollback that each criterion may take. Half goes to the wave as a whole, and the strata
+// share the rest.
+const alpha = 0.01
+
+// limits are the harms that a candidate must prove itself below to pass, and be proven above to fail.
+type limits struct{ pass, fail float64 }
+
+// rule is one criterion, ready to apply.
+type rule struct {
+	criterion Criterion
+	// measure is nil for lateness, which needs no labels.
+	measure *measure
+	// A stratum has fewer parts than its wave, so its limits are wider.
+	wave, stratum limits
+	// compares marks a comparison with the incumbent. The other rules are floors.
+	compares bool
+	// harm says in words what share of what the rule is about, with a verb for the share.
+	harm string
+}
+
+func rulesOf(c plan.Criteria) []rule {
+	var rules []rule
+	if drop := c.MaxRecallDrop; drop != nil {
+		rules = append(rules,
+			rule{RecallDrop, &lostDefects, limits{*drop, 0}, limits{3 * *drop, 0.01}, true,
+				"misses %s more of the defects than the incumbent"},
+			rule{FalseRejectRise, &extraRejects, limits{0.005, 0.001}, limits{0.02, 0.005}, true,
+				"rejects %s more of the good parts than the incumbent"})
+	}
+	floor := func(criterion Criterion, m *measure, limit, slack float64, harm string) {
+		rules = append(rules, rule{criterion, m, limits{limit, limit}, limits{limit + slack, limit}, false, harm})
+	}
+	if c.MinRecall != nil {
+		floor(MinRecall, &candidateMisses, 1-*c.MinRecall, 0.03, "misses %s of the defects")
+	}
+	if c.MaxFalseRejectRate != nil {
+		floor(FalseRejectRate, &candidateFalseRejects, *c.MaxFalseRejectRate, 0.02, "rejects %s of the good parts")
+	}
+	if c.MaxLateFraction != nil {
+		floor(LateFraction, nil, *c.MaxLateFraction, 0.02, "is late or fails on %s of the parts")
+	}
+	return rules
+}
+
+// ofRecall reports whether the rule's evidence is labelled defects.
+func (r *rule) ofRecall() bool { return r.measure != nil && !r.measure.ofGood }
+
+func (r *rule) sample(groups []*group) sample {
+	s := make(sample, 0, 4*len(groups))
+	for _, g := range groups {
+		if r.measure == nil {
+			s = appendLateness(s, g)
+		} else {
+			s = r.measure.appendTo(s, g)
+		}
+	}
+	return s
+}
+
+// passThreshold is the ln E that passes a test. Every test must pass, so they need not share the chance of an error.
+func passThreshold(c plan.Criteria) float64 { return -math.Log(max(1-c.Confidence, 1e-12)) }
+
+// failThreshold is the ln E that fails one of so many tests.
+func failThreshold(tests int) float64 { return math.Log(2 * float64(max(1, tests)) / alpha) }
+
+// clears bets that the harm is below the limit.
+func (r *rule) clears(s sample, limit float64) wealth {
+	if r.measure == nil {
+		// A late verdict is seen, not sampled. One stall must not multiply the time that the wave takes.
+		return s.play(limit, below)
+	}
+	return s.bet(limit, below)
+}
+
+// fail tests whether the harm is above the limit, and if that is proven, says so in words.
+func (r *rule) fail(s sample, limit, threshold float64, where string) (b Bet, proof string) {
+	b = Bet{Limit: limit, LnE: s.bet(limit, above).lnE(), Threshold: threshold}
+	if !b.Proven() {
+		return b, ""
+	}
+	harm, _ := s.mean()
+	return b, fmt.Sprintf("%s, the candidate %s (%s: ln E %.1f from %.0f parts, where %.1f is proof)",
+		where, r.says(percent(harm)), r.criterion, b.LnE, s.size(), threshold)
+}
+
+// lacks says why the sample does not pass yet. missing is the estimate of the labelled defects still needed.
+func (r *rule) lacks(s sample, total *health.Counts, limit float64, missing int) string {
+	if r.compares && paired(total) == 0 {
+		return "has no part with a second opinion yet"
+	}
+	if r.measure != nil {
+		if total.Total().Labelled == 0 {
+			return "has no labels yet"
+		}
+		if c, ok := r.measure.unlabelled(total); ok {
+			return fmt.Sprintf("needs labels on the parts that %s", cellWords[c])
+		}
+	}
+	harm, _ := s.mean()
+	claim := "that the candidate " + r.says("at most "+percent(limit))
+	switch {
+	case missing > 0:
+		return fmt.Sprintf("needs about %d more labelled defects to show %s", missing, claim)
+	case harm > r.wave.pass || r.ofRecall():
+		return fmt.Sprintf("has not passed %s: so far the candidate %s", r.criterion, r.says(percent(harm)))
+	case r.measure == nil:
+		return "needs more parts to show " + claim
+	default:
+		return "needs more labelled rejects to show " + claim
+	}
+}
+
+func (r *rule) says(share string) string { return fmt.Sprintf(r.harm, share) }
+
+func percent(share float64) string { return fmt.Sprintf("%.3g%%", 100*share) }
+
+// paired returns how many parts both versions scored.
+func paired(c *health.Counts) int64 {
+	return c.Both.Judged + c.OnlyIncumbent.Judged + c.OnlyCandidate.Judged + c.Neither.Judged
+}

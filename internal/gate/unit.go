@@ -1,0 +1,103 @@
+package gate
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+)
+
+// unit is the counts of one line or plant, or of the whole rollout.
+type unit struct {
+	scope fleet.Scope
+	// all holds the groups of every wave, and now those of the current one, whose sum is total.
+	all, now []*group
+	total    health.Counts
+}
+
+// where names the unit at the head of a sentence.
+func (u *unit) where() string {
+	if u.scope == fleet.Everything {
+		return "on all lines together"
+	}
+	return "in " + string(u.scope)
+}
+
+type groupKey struct {
+	scope  fleet.Scope
+	wave   int
+	window int64
+}
+
+// sortTallies gives each tally to one unit: to its line if that stands alone in the tally's wave, else to its plant.
+// The units and their groups come in a fixed order, so that sums do not depend on the order of the tallies.
+func sortTallies(tallies []health.Tally, wave int, standsAlone func(health.Key) bool) []*unit {
+	groups := map[groupKey]*group{}
+	for i := range tallies {
+		t := &tallies[i]
+		if t.Wave < 1 || t.Wave > wave {
+			continue
+		}
+		key := groupKey{fleet.Scope(t.Line.Plant()), t.Wave, t.Window}
+		if standsAlone(t.Key) {
+			key.scope = fleet.Scope(t.Line)
+		}
+		g := groups[key]
+		if g == nil {
+			g = &group{}
+			groups[key] = g
+		}
+		g.Add(&t.Counts)
+	}
+	var units []*unit
+	for _, key := range slices.SortedFunc(maps.Keys(groups), compareKeys) {
+		if len(units) == 0 || units[len(units)-1].scope != key.scope {
+			units = append(units, &unit{scope: key.scope})
+		}
+		u, g := units[len(units)-1], groups[key]
+		u.all = append(u.all, g)
+		if key.wave == wave {
+			u.now = append(u.now, g)
+			u.total.Add(&g.Counts)
+		}
+	}
+	for _, u := range units {
+		// A shadow wave swaps which disagreements the stations reject, and so which of them get labels.
+		setUsual(u.all[:len(u.all)-len(u.now)])
+		setUsual(u.now)
+	}
+	return units
+}
+
+func compareKeys(a, b groupKey) int {
+	return cmp.Or(cmp.Compare(a.scope, b.scope), cmp.Compare(a.wave, b.wave), cmp.Compare(a.window, b.window))
+}
+
+func setUsual(groups []*group) {
+	var sum health.Counts
+	for _, g := range groups {
+		sum.Add(&g.Counts)
+	}
+	usual := coveragesOf(&sum)
+	for _, g := range groups {
+		g.usual = usual
+	}
+}
+
+// together returns the units as one.
+func together(units []*unit) *unit {
+	whole := &unit{scope: fleet.Everything}
+	for _, u := range units {
+		whole.all = append(whole.all, u.all...)
+		whole.now = append(whole.now, u.now...)
+		whole.total.Add(&u.total)
+	}
+	return whole
+}
+
+// onlyDefects reports whether a window of the current wave is left out because only its defects were labelled.
+func (u *unit) onlyDefects() bool {
+	return slices.ContainsFunc(u.now, func(g *group) bool { return onlyDefects(&g.Neither) || onlyDefects(&g.Passed) })
+}
