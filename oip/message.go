@@ -22,8 +22,19 @@ type inferRequest struct {
 		BinaryOutput bool `json:"binary_data_output,omitempty"`
 	} `json:"parameters,omitzero"`
 	// Two places are enough to see that there are too many, and the decoder skips the rest without storing them.
-	Inputs  [2]*inputTensor            `json:"inputs"`
+	Inputs  [2]listedInput             `json:"inputs"`
 	Outputs shortList[requestedOutput] `json:"outputs"`
+}
+
+// listedInput tells a place in the list that holds null from one past the list's end.
+type listedInput struct {
+	inputTensor
+	present bool
+}
+
+func (in *listedInput) UnmarshalJSON(text []byte) error {
+	in.present = true
+	return json.Unmarshal(text, &in.inputTensor)
 }
 
 type inputTensor struct {

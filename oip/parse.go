@@ -38,7 +38,7 @@ func parse(body []byte, jsonLength string) (inference, error) {
 	if err := checkPart(req.ID); err != nil {
 		return inference{}, err
 	}
-	if req.Inputs[0] == nil || req.Inputs[1] != nil {
+	if !req.Inputs[0].present || req.Inputs[1].present {
 		return inference{}, badInput("inputs must hold exactly one tensor, the image")
 	}
 	binaryOutput, err := req.wantsBinaryOutput()
