@@ -1,0 +1,85 @@
+// Package runtime loads a model's folder and judges parts with it. The folder's model.json names the runtime.
+package runtime
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"kestrel/internal/fleet"
+	"kestrel/oip"
+)
+
+// SpecFile is the file in a model's folder that says how to run it.
+const SpecFile = "model.json"
+
+var (
+	// ErrBadInput means that the model cannot judge this image. The station is at fault, and the model is fine.
+	ErrBadInput = errors.New("the model cannot judge this input")
+	// ErrCrashed means that the model is gone, and will judge nothing more.
+	ErrCrashed = errors.New("the model has crashed")
+)
+
+// Model is a loaded model. Its methods may be called concurrently.
+type Model interface {
+	// Judge says whether to reject the part. It does not keep the image.
+	Judge(ctx context.Context, part string, image oip.Tensor) (reject bool, err error)
+	// Close gives the model's memory back. Judge then returns ErrCrashed.
+	Close() error
+}
+
+// spec is a checked model.json. Each runtime has its own kind.
+type spec interface {
+	load(ctx context.Context, dir string, node fleet.NodeID) (Model, error)
+}
+
+// Load loads the model in dir, whose bytes the caller has verified, for the node.
+// It returns as soon as ctx ends, even if the load hangs.
+func Load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
+	type result struct {
+		model Model
+		err   error
+	}
+	done := make(chan result)
+	// Nothing can interrupt a read from a hung disk, so the load cleans up after itself if its caller has left.
+	go func() {
+		var r result
+		var s spec
+		if s, r.err = readSpec(filepath.Join(dir, SpecFile)); r.err == nil {
+			r.model, r.err = s.load(ctx, dir, node)
+		}
+		select {
+		case done <- r:
+		case <-ctx.Done():
+			if r.err == nil {
+				_ = r.model.Close()
+			}
+		}
+	}()
+	select {
+	case r := <-done:
+		return r.model, r.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Check reports why no node could load the folder or single file at path, as far as that shows without loading it.
+// A single file can only be a model.json that needs nothing else. No runtime is guessed for bare weights:
+// nothing in them says what to feed the model, or which output means "reject".
+func Check(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if info.IsDir() {
+		path = filepath.Join(path, SpecFile)
+	} else if filepath.Base(path) != SpecFile {
+		return fmt.Errorf("%s: a node cannot run this file alone; put it in a folder with a %s, such as %s, and publish the folder",
+			path, SpecFile, exampleSpec)
+	}
+	_, err = readSpec(path)
+	return err
+}

@@ -1,0 +1,72 @@
+package runtime
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/oip"
+)
+
+// simModel is a loaded simulated model. It never looks at its bytes; it holds them to cost what a real model does.
+type simModel struct {
+	behaviour
+	memory resident
+	closed atomic.Bool
+}
+
+func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
+	m := &simModel{behaviour: s.on(node)}
+	ready := time.Now().Add(time.Duration(m.LoadMS) * time.Millisecond)
+	var err error
+	if m.memory, err = readResident(ctx, dir); err != nil {
+		return nil, err
+	}
+	switch err = sleep(ctx, time.Until(ready)); {
+	case err != nil:
+	case m.loadKills:
+		err = errors.Join(errors.New("the model kills its node, as its load_kills says"), syscall.Kill(os.Getpid(), syscall.SIGKILL))
+	case m.loadFails:
+		err = errors.New("the model fails to load, as its load_fails says")
+	default:
+		return m, nil
+	}
+	return nil, errors.Join(err, m.Close())
+}
+
+func (m *simModel) Judge(ctx context.Context, part string, image oip.Tensor) (bool, error) {
+	if m.closed.Load() || m.judgeCrashes {
+		return false, ErrCrashed
+	}
+	if len(image.Data) == 0 {
+		return false, fmt.Errorf("%w: the image is empty", ErrBadInput)
+	}
+	if err := sleep(ctx, time.Duration(m.JudgeMS)*time.Millisecond); err != nil {
+		return false, err
+	}
+	return m.rejects(part, image.Data[0] == 'D'), nil
+}
+
+func (m *simModel) Close() error {
+	if m.closed.Swap(true) {
+		return nil
+	}
+	return m.memory.release()
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 {
+		return nil
+	}
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,210 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/pki"
+	"kestrel/internal/wire"
+)
+
+var (
+	errNotComing = errors.New("it lacks the next chunk, and is not getting it")
+	errRing      = errors.New("it is waiting for this machine")
+	errStalled   = errors.New("it has gone silent")
+)
+
+// localError is a fault that no other source would cure.
+type localError struct{ error }
+
+func (e localError) Unwrap() error { return e.error }
+
+// call is the use of one source, for a transfer or a probe. It gives up on a source that is silent for too long,
+// but never on one that is merely slow. Its counters may be read while it runs.
+type call struct {
+	Source
+	patience time.Duration
+	// bytes counts what has been read, chunks what has been stored, and waits how often the source had to wait itself.
+	bytes, chunks, waits atomic.Int64
+	// far says that the source has turned out to be an HQ replica, and so across the plant's link.
+	far atomic.Bool
+}
+
+// get asks for a path below the model's, and hands the answer to read. Each time that bytes arrive it calls heard.
+func (c *call) get(ctx context.Context, d *download, path string, heard func(), read func(io.Reader) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(c.patience, func() { cancel(errStalled) })
+	defer silence.Stop()
+	err := func() error {
+		req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+c.Addr+PathPrefix+d.model.Digest.String()+path, nil)
+		if err != nil {
+			return err
+		}
+		resp, err := c.Client.Do(req)
+		if err != nil {
+			return errors.Unwrap(err) // without the URL
+		}
+		defer resp.Body.Close()
+		c.far.Store(pki.Peer(resp.TLS).Role == pki.HQ)
+		if resp.StatusCode != http.StatusOK {
+			return wire.ReadError(resp)
+		}
+		return read(readerFunc(func(p []byte) (int, error) {
+			// Only time spent waiting for the source counts against it, not time spent on this machine's disk.
+			silence.Reset(c.patience)
+			n, err := resp.Body.Read(p)
+			silence.Stop()
+			if n > 0 {
+				c.bytes.Add(int64(n))
+				heard()
+			}
+			return n, err
+		}))
+	}()
+	if _, local := errors.AsType[localError](err); err != nil && !local && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+// probe asks what the source has from chunk from on.
+func (d *download) probe(ctx context.Context, c *call, from int) (o offer, err error) {
+	err = c.get(ctx, d, fmt.Sprintf("/offer?from=%d", from), func() {}, func(r io.Reader) error {
+		body, err := io.ReadAll(io.LimitReader(r, 1<<20))
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(body, &o)
+	})
+	return o, err
+}
+
+func (d *download) pullManifest(ctx context.Context, c *call) error {
+	return c.get(ctx, d, "/manifest", func() {}, func(r io.Reader) error {
+		raw, err := io.ReadAll(io.LimitReader(r, maxManifest))
+		if err == nil {
+			d.m, err = parseManifestOf(d.model, raw)
+		}
+		if errors.Is(err, ErrBadModel) {
+			return localError{err} // it is the right manifest, so every source has the same
+		}
+		return err
+	})
+}
+
+// pullChunks gets every missing chunk, with one request for each run of them.
+func (d *download) pullChunks(ctx context.Context, c *call) error {
+	defer d.e.update(func() { d.e.feed.via = nil })
+	heard := func() {
+		d.e.mu.Lock()
+		defer d.e.mu.Unlock()
+		if !d.e.feed.until.IsZero() {
+			d.e.feed.until = d.liveUntil()
+		}
+	}
+	for {
+		var from, to int
+		d.e.update(func() {
+			from = d.e.find(0, false)
+			to, d.e.feed.next = d.e.find(from, true), from
+		})
+		if from == to {
+			return nil
+		}
+		if d.partialOf != from {
+			d.partial, d.partialOf = d.partial[:0], from
+		}
+		path := fmt.Sprintf("/chunks?from=%d&to=%d&skip=%d", from, to, len(d.partial))
+		if err := c.get(ctx, d, path, heard, func(r io.Reader) error { return d.readStream(c, r, to) }); err != nil {
+			return err
+		}
+	}
+}
+
+// readStream reads frames until chunk to-1 is stored.
+func (d *download) readStream(c *call, r io.Reader, to int) error {
+	var kind [1]byte
+	for d.partialOf < to {
+		_, err := io.ReadFull(r, kind[:])
+		switch {
+		case err != nil:
+		case kind[0] == frameChunk:
+			err = d.readChunk(c, r)
+		case kind[0] == frameVia || kind[0] == frameWait:
+			err = d.readVia(c, r, kind[0] == frameWait)
+		case kind[0] == frameEnd:
+			_, _ = r.Read(kind[:])
+			err = errNotComing
+		default:
+			err = fmt.Errorf("a frame of unknown kind: %w", errWrongBytes)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, _ = r.Read(kind[:]) // a connection is reused only if its answer was read to the end
+	return nil
+}
+
+func (d *download) readChunk(c *call, r io.Reader) error {
+	i := d.partialOf
+	chunk := d.m.chunks[i]
+	data := d.partial[:chunk.Len]
+	if n, err := io.ReadFull(r, data[len(d.partial):]); err != nil {
+		d.partial = data[:len(d.partial)+n]
+		return err
+	}
+	d.partial = d.partial[:0]
+	if !chunk.matches(data) {
+		return fmt.Errorf("%s at byte %d: %w", chunk.path, chunk.offset, errWrongBytes)
+	}
+	if err := d.w.write(chunk, data); err != nil {
+		return localError{err}
+	}
+	d.partialOf++
+	d.e.update(func() {
+		d.e.mark(i, true)
+		d.e.feed.next, d.e.feed.until = i+1, d.liveUntil()
+	})
+	c.chunks.Add(1)
+	d.report(nil)
+	return nil
+}
+
+func (d *download) readVia(c *call, r io.Reader, waiting bool) error {
+	via, err := readChain(r)
+	if err != nil {
+		return err
+	}
+	before, leave := via.upTo(d.s.id)
+	if waiting && leave {
+		return errRing
+	}
+	if waiting {
+		c.waits.Add(1)
+	}
+	var revived bool
+	d.e.update(func() {
+		d.e.feed.via = before
+		if !slices.Contains(via, d.s.id) {
+			revived = d.e.feed.until.IsZero()
+			d.e.feed.until = d.liveUntil()
+		}
+	})
+	if revived {
+		d.report(nil)
+	}
+	return nil
+}
