@@ -47,3 +47,9 @@ type Model struct {
 	Index Digest `json:"index"`
 	Size  int64  `json:"size"`
 }
+
+// Item is a version with its bytes. The zero Item is none.
+type Item struct {
+	Version Version
+	Model   Model
+}

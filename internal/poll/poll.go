@@ -15,6 +15,9 @@ import (
 // Window is how long after asking an answer still says something about the present.
 const Window = 3 * time.Second
 
+// MaxHold is the longest that an agent holds a node's poll, and so the pace of reports at rest.
+const MaxHold = 10 * time.Second
+
 // Statement is what a node says of itself. Report.Seq rises whenever anything in it changes but the beacon and a
 // download's progress, and the node then drops its open polls unread, because their answers rest on the old statement.
 type Statement struct {

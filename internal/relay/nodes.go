@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// MaxHold is the longest that an agent holds a node's poll, and so the pace of reports at rest.
-	MaxHold = 10 * time.Second
 	// confirmHold leaves the answer time to arrive within poll.Window.
 	confirmHold = 2 * time.Second
 	// busyHold is the pace at which notices are repeated and downloads report their progress.
@@ -90,7 +88,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	case !answer.View.Settled:
 		due = a.booted + settleTime
 	default:
-		due = h.arrived + MaxHold
+		due = h.arrived + poll.MaxHold
 	}
 	if due = min(due, h.arrived+a.hold(p, answer)); due <= now {
 		answer.Mates = a.mates(f, p.Report.ID)
@@ -100,7 +98,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 
 // hold returns how long a poll may wait when there is no news.
 func (a *Agent) hold(p poll.Poll, answer poll.Answer) time.Duration {
-	hold := min(MaxHold, a.settings().HealthMaxAge/6)
+	hold := min(poll.MaxHold, a.settings().HealthMaxAge/6)
 	switch {
 	case p.Confirm:
 		return confirmHold

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"reflect"
+	"slices"
 	"time"
 
 	"kestrel/internal/poll"
@@ -61,3 +62,8 @@ func (a *Agent) LostPeer(number int) {
 }
 
 func (p *peer) alive(now time.Duration) bool { return !p.lost && now-p.heard < peerSilence }
+
+// SilentPeers returns the numbers of the other agents that this one does not hear.
+func (a *Agent) SilentPeers(now time.Duration) []int {
+	return slices.DeleteFunc(sortedKeys(a.peers), func(number int) bool { return a.peers[number].alive(now) })
+}

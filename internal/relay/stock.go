@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/poll"
 )
 
 // stock is the state of the agent's model cache.
@@ -13,11 +14,14 @@ type stock struct {
 	holds   []plan.Version
 	fetch   health.Fetch
 	pulling bool
+	// wanted is as of these changes to the agent's memory.
+	wanted  []plan.Version
+	changes uint64
 }
 
-// Wanted returns the versions that belong in the plant's cache, most urgent first: what nodes must serve, then
+// wanted returns the versions that belong in the plant's cache, most urgent first: what nodes must serve, then
 // candidates, then what later waves will bring, then the fallbacks.
-func (a *Agent) Wanted() []plan.Version {
+func (a *Agent) wanted() []plan.Version {
 	var newest, candidates, prefetch, fallbacks []plan.Version
 	held := func(v plan.Version) bool { return slices.Contains(a.stock.holds, v) }
 	for _, f := range a.lines() {
@@ -27,7 +31,7 @@ func (a *Agent) Wanted() []plan.Version {
 		c, _ := f.Candidate()
 		candidates, prefetch = append(candidates, c.Version), append(prefetch, f.Prefetch())
 	}
-	var wanted []plan.Version
+	wanted := []plan.Version{}
 	for _, v := range slices.Concat(newest, candidates, prefetch, fallbacks) {
 		if v != "" && !slices.Contains(wanted, v) {
 			wanted = append(wanted, v)
@@ -36,27 +40,30 @@ func (a *Agent) Wanted() []plan.Version {
 	return wanted
 }
 
-// TakeStock notes which of the plan's models are whole on disk, and returns the most urgent one that is not, or "".
-func (a *Agent) TakeStock(held func(plan.Digest) bool) plan.Version {
+// TakeStock notes which of the plan's models are whole on disk. It returns the most urgent one that is not, if any,
+// and all that belong there.
+func (a *Agent) TakeStock(held func(plan.Digest) bool) (fetch plan.Item, keep []plan.Model) {
 	if a.memory.Plan == nil {
-		return ""
+		return plan.Item{}, nil
 	}
 	models := a.memory.Plan.Models
 	holds := slices.DeleteFunc(sortedKeys(models), func(v plan.Version) bool { return !held(models[v].Digest) })
-	if !slices.Equal(holds, a.stock.holds) {
+	if !slices.Equal(holds, a.stock.holds) || a.stock.changes != a.changes || a.stock.wanted == nil {
 		a.stock.holds = holds
+		a.stock.wanted, a.stock.changes = a.wanted(), a.changes
 		a.news++
 		a.urgent++
 	}
-	var missing plan.Version
-	if wanted := slices.DeleteFunc(a.Wanted(), func(v plan.Version) bool { return held(models[v].Digest) }); len(wanted) > 0 {
-		missing = wanted[0]
+	for _, v := range a.stock.wanted {
+		if fetch.Version == "" && !slices.Contains(holds, v) {
+			fetch = plan.Item{Version: v, Model: models[v]}
+		}
+		keep = append(keep, models[v])
 	}
-	if missing != a.stock.fetch.Version {
-		a.stock.fetch, a.stock.pulling = health.Fetch{Version: missing}, false
-		a.news++
+	if fetch.Version != a.stock.fetch.Version {
+		a.stock.fetch, a.stock.pulling = health.Fetch{Version: fetch.Version}, false
 	}
-	return missing
+	return fetch, keep
 }
 
 // Fetching reports the progress of the download.
@@ -96,7 +103,7 @@ func (a *Agent) Sources(now time.Duration) Sources {
 	}
 	for _, id := range sortedKeys(a.nodes) {
 		n := a.nodes[id]
-		if len(s.Nodes) < maxNodeSources && now-n.heard < 2*MaxHold && ahead(n.said.Report.Holds, n.said.Report.Fetch) {
+		if len(s.Nodes) < maxNodeSources && now-n.heard < 2*poll.MaxHold && ahead(n.said.Report.Holds, n.said.Report.Fetch) {
 			s.Nodes = append(s.Nodes, n.addr)
 		}
 	}
@@ -123,6 +130,9 @@ func (a *Agent) yieldsTo(now time.Duration, number int) bool {
 		return mine.Trouble != health.SourceFailing
 	case p.said.Fetch.Trouble != "" || !p.said.Connected && !p.said.Pulling:
 		return false
+	case p.said.Fetch.Version == "" && p.said.Epoch >= a.memory.Epoch():
+		// It has all that it wants, since it keeps another fallback.
+		return false
 	case mine.Trouble != "":
 		return true
 	case p.said.Pulling != a.stock.pulling:
@@ -130,3 +140,6 @@ func (a *Agent) yieldsTo(now time.Duration, number int) bool {
 	}
 	return number < a.number
 }
+
+// Fetch returns the download in progress.
+func (a *Agent) Fetch() health.Fetch { return a.stock.fetch }

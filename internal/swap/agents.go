@@ -137,3 +137,12 @@ func (n *Node) needsConfirmation() bool {
 func (n *Node) agentHolds(v plan.Version) bool {
 	return slices.ContainsFunc(n.agents, func(a agent) bool { return slices.Contains(a.holds, v) })
 }
+
+// Sources returns the agents to download from, best first. Nodes differ in their first choice, to share the load.
+func (n *Node) Sources() []int {
+	order := make([]int, len(n.agents))
+	for i := range order {
+		order[i] = (i + int(n.boot%uint64(len(order)))) % len(order)
+	}
+	return order
+}

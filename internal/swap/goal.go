@@ -18,7 +18,7 @@ const (
 
 // goal is the version that the node needs in memory next.
 type goal struct {
-	Item
+	plan.Item
 	why    motive
 	shadow bool
 }
@@ -41,7 +41,7 @@ func (n *Node) goal() goal {
 	case !listed:
 		return goal{}
 	case n.notice != nil && n.notice.Load != "":
-		return goal{Item: Item{n.notice.Load, n.notice.Model}, why: backward}
+		return goal{Item: plan.Item{Version: n.notice.Load, Model: n.notice.Model}, why: backward}
 	case n.notice != nil && n.fit():
 		return goal{why: stranded}
 	case !n.fit() && !n.leftFor(next.Version):

@@ -47,7 +47,7 @@ type Node struct {
 	turn     turn
 	serving  plan.Version
 	switched time.Duration
-	slots    []Item
+	slots    []plan.Item
 	load     *attempt
 	loads    uint64
 	failedAt map[plan.Version]time.Duration
@@ -67,8 +67,8 @@ type Orders struct {
 	// Save is to be written if its Seq is newer than the last one written. Report the outcome to Saved.
 	Save Save
 	// Fetch is the download to run, and Keep the only models to leave on disk.
-	Fetch Item
-	Keep  []plan.Digest
+	Fetch plan.Item
+	Keep  []plan.Model
 	Ask   Ask
 	// Seq is the statement's. When it changes, open polls are to be dropped and made anew.
 	Seq uint64
@@ -80,12 +80,6 @@ type Orders struct {
 type Save struct {
 	Seq    uint64
 	Memory Memory
-}
-
-// Item is a version with its bytes. The zero Item is none.
-type Item struct {
-	Version plan.Version
-	Model   plan.Model
 }
 
 // New returns a node that has just booted. boot is random, and memory is what its disk held, which may be old or empty.
@@ -149,11 +143,11 @@ func (n *Node) synced() bool { return n.saved.Memory.Epoch() == n.memory.Epoch()
 // epoch is the epoch that the node stamps and reports. It never falls, because it is on disk or was vouched for at boot.
 func (n *Node) epoch() plan.Epoch { return max(n.saved.Memory.Epoch(), n.catchUp.epoch) }
 
-func (n *Node) item(v plan.Version) Item {
+func (n *Node) item(v plan.Version) plan.Item {
 	if v == "" {
-		return Item{}
+		return plan.Item{}
 	}
-	return Item{v, n.memory.Plan.Models[v]}
+	return plan.Item{Version: v, Model: n.memory.Plan.Models[v]}
 }
 
 // state renews the statement, and raises its Seq if the agents need to hear it.
@@ -207,11 +201,11 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 }
 
 // downloads returns the most urgent model that is missing from the disk, and all those that belong there.
-func (n *Node) downloads(g goal, held func(plan.Digest) bool) (fetch Item, keep []plan.Digest) {
+func (n *Node) downloads(g goal, held func(plan.Digest) bool) (fetch plan.Item, keep []plan.Model) {
 	f := n.fence()
 	candidate, _ := n.candidate()
 	stock := f.Stock(goodOnDisk, func(v plan.Version) bool { return held(n.item(v).Model.Digest) }, n.agentHolds)
-	wanted := []Item{g.Item, n.item(n.lastKnownGood().Version)}
+	wanted := []plan.Item{g.Item, n.item(n.lastKnownGood().Version)}
 	for _, v := range slices.Concat(stock, []plan.Version{candidate.Version, f.Prefetch()}) {
 		wanted = append(wanted, n.item(v))
 	}
@@ -222,10 +216,10 @@ func (n *Node) downloads(g goal, held func(plan.Digest) bool) (fetch Item, keep 
 		if fetch.Version == "" && !held(item.Model.Digest) {
 			fetch = item
 		}
-		keep = append(keep, item.Model.Digest)
+		keep = append(keep, item.Model)
 	}
 	for _, s := range n.slots {
-		keep = append(keep, s.Model.Digest)
+		keep = append(keep, s.Model)
 	}
 	return fetch, keep
 }

@@ -11,7 +11,7 @@ import (
 // Load is an order to verify a version, load it and warm it up. Report the outcome to Loaded. The zero Load is none.
 type Load struct {
 	ID uint64
-	Item
+	plan.Item
 }
 
 // Outcome is how a load ended.
@@ -65,7 +65,7 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 
 // Crashed reports that a version has stopped working.
 func (n *Node) Crashed(now time.Duration, v plan.Version) {
-	n.unload(func(s Item) bool { return s.Version == v })
+	n.unload(func(s plan.Item) bool { return s.Version == v })
 	n.strike(v, failure)
 	n.failedAt[v] = now
 	n.holds = slices.DeleteFunc(slices.Clone(n.holds), func(h plan.Version) bool { return h == v })
@@ -84,19 +84,19 @@ func (n *Node) loaded() []plan.Version {
 }
 
 func (n *Node) isLoaded(v plan.Version) bool {
-	return slices.ContainsFunc(n.slots, func(s Item) bool { return s.Version == v })
+	return slices.ContainsFunc(n.slots, func(s plan.Item) bool { return s.Version == v })
 }
 
 func (n *Node) isLoading(v plan.Version) bool { return n.load != nil && n.load.Version == v }
 
-func (n *Node) unload(which func(Item) bool) {
+func (n *Node) unload(which func(plan.Item) bool) {
 	n.slots = slices.DeleteFunc(n.slots, which)
 	n.confirm.loaded = slices.DeleteFunc(slices.Clone(n.confirm.loaded), func(v plan.Version) bool { return !n.isLoaded(v) })
 }
 
 // dropImpostors unloads any version whose bytes are not those that the signed plan names. A notice is not signed.
 func (n *Node) dropImpostors() {
-	n.unload(func(s Item) bool {
+	n.unload(func(s plan.Item) bool {
 		model, listed := n.memory.Plan.Models[s.Version]
 		return listed && model.Digest != s.Model.Digest
 	})
@@ -107,7 +107,7 @@ func (n *Node) unloadUseless(g goal) {
 	f := n.fence()
 	candidate, _ := n.candidate()
 	self, _ := f.Node(n.id)
-	n.unload(func(s Item) bool {
+	n.unload(func(s plan.Item) bool {
 		useful := !self.OneSlot && (f.IsGood(s.Version) || s.Version == candidate.Version)
 		return s.Version != n.serving && s.Version != g.Version && !useful
 	})
@@ -121,7 +121,7 @@ func (n *Node) startLoad(g goal) {
 		return
 	}
 	n.cancelLoad()
-	n.unload(func(s Item) bool { return s.Version != n.serving })
+	n.unload(func(s plan.Item) bool { return s.Version != n.serving })
 	n.loads++
 	n.load = &attempt{Load: Load{ID: n.loads, Item: g.Item}}
 	if g.why != backward {

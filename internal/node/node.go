@@ -1,0 +1,202 @@
+// Package node is the role that judges parts. It is a thin loop around the rules in package swap: each event goes to
+// the rules under one lock, and a goroutine for each kind of work follows their orders.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/internal/cache"
+	"kestrel/internal/clock"
+	"kestrel/internal/config"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/machine"
+	"kestrel/internal/node/journal"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/store"
+	"kestrel/internal/swap"
+	"kestrel/internal/watch"
+	"kestrel/internal/wire"
+	"kestrel/oip"
+)
+
+type node struct {
+	*machine.Machine
+	id      fleet.NodeID
+	addr    string
+	journal *journal.Journal
+	cache   cache.Cache
+	share   share
+	// background owns the goroutines that finish a second opinion or close a model.
+	background sync.WaitGroup
+
+	// mu is never held across I/O, because every verdict takes it.
+	mu     sync.Mutex
+	rules  *swap.Node
+	orders swap.Orders
+	plan   *plan.Plan
+	slots  map[plan.Version]*slot
+	// closing holds a channel for each model that is on its way out of memory.
+	closing []chan struct{}
+	timer   *time.Timer
+
+	statement, save, ask watch.Value[uint64]
+	load                 watch.Value[swap.Load]
+}
+
+// Run runs a node until ctx ends.
+func Run(ctx context.Context, cfg config.Machine) error {
+	if cfg.Camera == "" {
+		return errors.New("the configuration has no `camera`: give the address on which to take parts")
+	}
+	m, err := machine.Start(cfg, pki.Node)
+	if err != nil {
+		return err
+	}
+	defer m.Close()
+	n, err := newNode(m)
+	if err != nil {
+		return err
+	}
+	camera, err := net.Listen("tcp", cfg.Camera)
+	if err != nil {
+		return err
+	}
+	slog.Info("node started", "id", n.id, "camera", cfg.Camera)
+
+	// The journal outlives the rest, so that it gets the last verdict.
+	journalCtx, stopJournal := context.WithCancel(context.WithoutCancel(ctx))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.journal.Run(journalCtx) })
+	group.Go(func() error {
+		defer stopJournal()
+		return n.run(ctx, camera)
+	})
+	return group.Wait()
+}
+
+func newNode(m *machine.Machine) (*node, error) {
+	var memory swap.Memory
+	if err := m.Recall(&memory, &memory.Memory); err != nil {
+		return nil, err
+	}
+	n := &node{
+		Machine: m, id: fleet.NodeID(m.Identity.Name.ID), addr: cmp.Or(m.Config.Advertise, m.Config.Listen),
+		slots: map[plan.Version]*slot{},
+	}
+	var err error
+	n.journal, err = journal.Open(journal.Options{
+		Dir: filepath.Join(m.Config.Data, "journal"), Node: n.id, Agents: m.Config.Agents, Client: m.LAN,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.rules = swap.New(clock.Now(), n.id, m.Boot, len(m.Config.Agents), memory)
+	n.cache = cache.Cache{
+		Store: m.Store, Sources: n.sources, Changed: n.tick,
+		Progress: func(f health.Fetch) { n.update(func(time.Duration) { n.rules.Fetching(f) }) },
+	}
+	n.timer = time.AfterFunc(swap.Never, n.tick)
+	n.tick()
+	return n, nil
+}
+
+func (n *node) run(ctx context.Context, camera net.Listener) error {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+wire.PathMate, wire.Only(wire.Handle(n.answerMate), pki.Node))
+	mux.Handle(journal.PathPrefix, n.journal.Handler())
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.Serve(ctx, mux) })
+	group.Go(func() error { return wire.Serve(ctx, camera, nil, oip.Handler(n)) })
+	var workers sync.WaitGroup
+	workers.Go(func() { n.cache.Run(ctx) })
+	workers.Go(func() { n.save.Follow(ctx, n.remember) })
+	workers.Go(func() { n.load.Follow(ctx, n.loadModel) })
+	workers.Go(func() { n.ask.Follow(ctx, n.askMates) })
+	for agent := range n.Config.Agents {
+		workers.Go(func() { n.pollAgent(ctx, agent) })
+	}
+	err := group.Wait()
+	workers.Wait()
+	n.shutDown()
+	return err
+}
+
+// update hands an event to the rules, and passes their new orders on.
+func (n *node) update(event func(now time.Duration)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := clock.Now()
+	event(now)
+	n.step(now)
+}
+
+func (n *node) tick() { n.update(func(time.Duration) {}) }
+
+func (n *node) step(now time.Duration) {
+	if n.slots == nil {
+		return // shut down
+	}
+	before := n.orders.Duty
+	n.orders = n.rules.Step(now, n.Store.Has)
+	n.timer.Reset(n.orders.Wake - now)
+	n.unloadAllBut(n.orders.Loaded)
+	n.statement.Set(n.orders.Seq)
+	n.save.Set(n.orders.Save.Seq)
+	n.load.Set(n.orders.Load)
+	n.ask.Set(n.orders.Ask.Nonce)
+	n.cache.Want(n.orders.Fetch, n.orders.Keep)
+	if p := n.rules.Plan(); p != n.plan {
+		n.plan = p
+		n.journal.SetPlan(p)
+	}
+	if duty := n.orders.Duty; duty.Version != before.Version {
+		// The log may be on the disk that has stalled.
+		n.background.Go(func() { slog.Info("serving", "version", duty.Version, "was", before.Version) })
+	}
+}
+
+func (n *node) current() swap.Orders {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.orders
+}
+
+func (n *node) remember(ctx context.Context, seq uint64) {
+	if seq == 0 {
+		return
+	}
+	save := n.current().Save
+	n.Remember(ctx, save.Memory, func(err error) { n.update(func(time.Duration) { n.rules.Saved(save, err) }) })
+}
+
+func (n *node) sources() []store.Source {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var sources []store.Source
+	for _, agent := range n.rules.Sources() {
+		sources = append(sources, store.Source{Addr: n.Config.Agents[agent], Client: n.BulkLAN})
+	}
+	return sources
+}
+
+func (n *node) shutDown() {
+	n.mu.Lock()
+	n.timer.Stop()
+	n.unloadAllBut(nil)
+	n.slots, n.orders = nil, swap.Orders{Wake: swap.Never}
+	n.mu.Unlock()
+	n.background.Wait()
+}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/pki"
+	"kestrel/internal/poll"
+	"kestrel/internal/swap"
+	"kestrel/internal/wire"
+)
+
+// pollAgent keeps one poll open on an agent, and drops it whenever the node's statement changes.
+func (n *node) pollAgent(ctx context.Context, agent int) {
+	var backoff clock.Backoff
+	failing := false
+	n.statement.Follow(ctx, func(ctx context.Context, _ uint64) {
+		for {
+			err := n.pollOnce(ctx, agent)
+			switch {
+			case ctx.Err() != nil:
+				return
+			case err == nil:
+				failing = false
+				backoff.Reset()
+				continue
+			case !failing:
+				failing = true
+				slog.Warn("no answer from a site agent", "addr", n.Config.Agents[agent], "error", err)
+			}
+			if !backoff.Wait(ctx) {
+				return
+			}
+		}
+	})
+}
+
+func (n *node) pollOnce(ctx context.Context, agent int) error {
+	n.mu.Lock()
+	question := n.rules.Poll(clock.Now(), agent)
+	n.mu.Unlock()
+	question.Poll.Addr = n.addr
+
+	ctx, cancel := context.WithTimeout(ctx, poll.MaxHold+poll.Window)
+	defer cancel()
+	answer, err := wire.Call[poll.Answer](ctx, n.LAN, n.Config.Agents[agent], wire.PathPoll, question.Poll)
+	if err != nil {
+		if errors.Is(err, context.DeadlineExceeded) {
+			// A connection that has been cut for long may take minutes to notice that it is back. A new one does not.
+			n.LAN.CloseIdleConnections()
+		}
+		return err
+	}
+	opened, err := n.OpenPlan(answer.Plan)
+	if err != nil {
+		return err
+	}
+	n.update(func(now time.Duration) {
+		// After a pause, the timer that should have changed the statement may not have run yet.
+		if now >= n.orders.Wake {
+			n.step(now)
+		}
+		if n.rules.Answered(now, question, answer, opened) {
+			n.journal.SetBeacon(agent, answer.Beacon)
+		}
+	})
+	return nil
+}
+
+func (n *node) answerMate(context.Context, pki.Name, struct{}) (poll.Mate, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.rules.Mate(), nil
+}
+
+// askMates runs one round of asking whether the line can spare this node.
+func (n *node) askMates(ctx context.Context, nonce uint64) {
+	ask := n.current().Ask
+	if nonce == 0 || ask.Nonce != nonce {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, swap.AskTimeout)
+	defer cancel()
+	answers := make([]poll.Mate, len(ask.Addrs))
+	var wg sync.WaitGroup
+	for i, addr := range ask.Addrs {
+		wg.Go(func() {
+			if mate, err := wire.Call[poll.Mate](ctx, n.LAN, addr, wire.PathMate, struct{}{}); err == nil {
+				answers[i] = mate
+			}
+		})
+	}
+	wg.Wait()
+	n.update(func(time.Duration) { n.rules.MatesAnswered(nonce, answers) })
+}

@@ -1,0 +1,116 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+	"kestrel/internal/store"
+	"kestrel/internal/swap"
+)
+
+// loadTimeout is when a load that hangs counts as failed.
+const loadTimeout = 10 * time.Minute
+
+// slot is a version in memory.
+type slot struct {
+	version plan.Version
+	model   runtime.Model
+	// users counts the parts that the model is scoring. It only rises while the slot is in the node's map.
+	users sync.WaitGroup
+}
+
+func (n *node) loadModel(ctx context.Context, load swap.Load) {
+	if load.ID == 0 || !n.waitForMemory(ctx) {
+		return
+	}
+	began := clock.Now()
+	model, err := n.verifyAndLoad(ctx, load.Model)
+	outcome := swap.Succeeded
+	switch {
+	case err == nil:
+		slog.Info("loaded", "version", load.Version, "took", clock.Now()-began)
+	case ctx.Err() != nil:
+		return
+	case errors.Is(err, store.ErrDamaged) || !n.Store.Has(load.Model.Digest):
+		outcome = swap.Damaged
+		slog.Warn("the model on disk is damaged, and will be fetched again", "version", load.Version, "error", err)
+	default:
+		outcome = swap.Failed
+		slog.Error("load failed", "version", load.Version, "error", err)
+	}
+	n.update(func(now time.Duration) {
+		s := &slot{version: load.Version, model: model}
+		if n.rules.Loaded(now, load.ID, outcome) {
+			n.slots[load.Version] = s
+		} else if err == nil {
+			n.release(s)
+		}
+	})
+}
+
+func (n *node) verifyAndLoad(ctx context.Context, model plan.Model) (runtime.Model, error) {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	if err := n.Store.Verify(ctx, model); err != nil {
+		return nil, err
+	}
+	return runtime.Load(ctx, n.Store.Dir(model.Digest), n.id)
+}
+
+// waitForMemory waits until the models that were unloaded have really gone, since the next one needs their room.
+func (n *node) waitForMemory(ctx context.Context) bool {
+	n.mu.Lock()
+	closing := slices.Clone(n.closing)
+	n.mu.Unlock()
+	for _, closed := range closing {
+		select {
+		case <-closed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// unloadAllBut needs n.mu.
+func (n *node) unloadAllBut(keep []plan.Version) {
+	for version, s := range n.slots {
+		if !slices.Contains(keep, version) {
+			delete(n.slots, version)
+			n.release(s)
+		}
+	}
+}
+
+// release closes a model once it has scored its last part. It needs n.mu.
+func (n *node) release(s *slot) {
+	closed := make(chan struct{})
+	n.closing = append(n.closing, closed)
+	n.background.Go(func() {
+		s.users.Wait()
+		if err := s.model.Close(); err != nil {
+			slog.Warn("unload failed", "version", s.version, "error", err)
+		}
+		close(closed)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.closing = slices.DeleteFunc(n.closing, func(c chan struct{}) bool { return c == closed })
+	})
+}
+
+// crashed takes a model that has stopped working out of its slot.
+func (n *node) crashed(s *slot, err error) {
+	n.update(func(now time.Duration) {
+		if n.slots[s.version] == s {
+			n.background.Go(func() { slog.Error("the model crashed", "version", s.version, "error", err) })
+			n.rules.Crashed(now, s.version)
+		}
+	})
+}

@@ -1,0 +1,108 @@
+package site
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/pki"
+	"kestrel/internal/poll"
+	"kestrel/internal/relay"
+	"kestrel/internal/wire"
+)
+
+func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll.Answer, error) {
+	var answer poll.Answer
+	if string(p.Report.ID) != from.ID {
+		return answer, wire.Errorf(http.StatusForbidden, "%s may report only for itself", from)
+	}
+	if err := s.take(p.Plan); err != nil {
+		return answer, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	var held relay.Held
+	s.update(func(now time.Duration) { held = s.rules.Hear(now, p) })
+	err := s.await(ctx, func(now time.Duration) (due time.Duration) {
+		answer, due = s.rules.Answer(now, held)
+		return due
+	})
+	return answer, err
+}
+
+func (s *site) nodeAddrs() map[fleet.NodeID]string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	addrs := map[fleet.NodeID]string{}
+	for id, heard := range s.rules.Nodes() {
+		addrs[id] = heard.Addr
+	}
+	return addrs
+}
+
+// peerQuestion asks the other agent to answer once it has something to say beyond its last answer.
+type peerQuestion struct {
+	poll.Peer
+	SeenBoot uint64 `json:"seen_boot"`
+	SeenSeq  uint64 `json:"seen_seq"`
+	// SeenAudit is the length that the other agent's audit log had.
+	SeenAudit int `json:"seen_audit"`
+}
+
+type peerAnswer struct {
+	poll.Peer
+	// Audit is the part of the audit log that the question had not seen.
+	Audit []wire.Audit `json:"audit,omitempty"`
+}
+
+// pollPeer holds a long poll on the other agent, which does the same in return.
+func (s *site) pollPeer(ctx context.Context, number int) {
+	var backoff clock.Backoff
+	var q peerQuestion
+	for ctx.Err() == nil {
+		s.update(func(now time.Duration) { q.Peer = s.rules.Tell(now, number) })
+		call, cancel := context.WithTimeout(ctx, 2*relay.PeerHold)
+		answer, err := wire.Call[peerAnswer](call, s.LAN, s.Config.Agents[number-1], wire.PathPeer, q)
+		cancel()
+		if err != nil {
+			s.update(func(time.Duration) { s.rules.LostPeer(number) })
+			backoff.Wait(ctx)
+			continue
+		}
+		if answer.Boot != q.SeenBoot {
+			q.SeenAudit = 0
+		}
+		q.SeenBoot, q.SeenSeq, q.SeenAudit = answer.Boot, answer.Seq, q.SeenAudit+len(answer.Audit)
+		if s.hearPeer(number, answer.Peer) == nil {
+			backoff.Reset()
+		} else {
+			backoff.Wait(ctx)
+		}
+		s.audit.add(answer.Audit...)
+	}
+}
+
+func (s *site) hearPeer(number int, said poll.Peer) error {
+	err := s.take(said.Plan)
+	s.update(func(now time.Duration) { s.rules.HearPeer(now, number, said) })
+	return err
+}
+
+func (s *site) answerPeer(ctx context.Context, from pki.Name, q peerQuestion) (peerAnswer, error) {
+	var answer peerAnswer
+	if err := s.hearPeer(from.Number(), q.Peer); err != nil {
+		return answer, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	if q.SeenBoot != s.Boot {
+		q.SeenAudit = 0
+	}
+	deadline := clock.Now() + relay.PeerHold
+	err := s.await(ctx, func(now time.Duration) time.Duration {
+		if answer.Peer = s.rules.Tell(now, from.Number()); answer.Boot != q.SeenBoot || answer.Seq != q.SeenSeq {
+			return now
+		}
+		return deadline
+	})
+	answer.Audit = s.audit.from(q.SeenAudit)
+	return answer, err
+}

@@ -1,0 +1,132 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/relay"
+	"kestrel/internal/wire"
+)
+
+const (
+	// exchangeGap gathers the reports of nodes that change together into one exchange.
+	exchangeGap = 50 * time.Millisecond
+	// exchangeTimeout is when an exchange is given up and made anew, with newer reports.
+	exchangeTimeout = 5 * time.Second
+	// leaderPatience is how long the last leader has an exchange to itself.
+	leaderPatience = 500 * time.Millisecond
+)
+
+// pollPlans holds a long poll on one replica. There is one for each, so a dead or frozen replica costs no time.
+func (s *site) pollPlans(ctx context.Context, replica string) {
+	var backoff clock.Backoff
+	for ctx.Err() == nil {
+		s.mu.Lock()
+		memory := s.rules.Memory()
+		s.mu.Unlock()
+		call, cancel := context.WithTimeout(ctx, wire.MaxHold+exchangeTimeout)
+		answer, err := wire.Call[wire.PlanAnswer](call, s.link, replica, wire.PathPlan, wire.PlanRequest{After: memory.Epoch()})
+		cancel()
+		if err == nil {
+			if err = s.take(answer.Plan); err != nil {
+				slog.Error("refused a plan", "replica", replica, "error", err)
+			}
+		}
+		if err == nil {
+			backoff.Reset()
+		}
+		if err != nil || answer.Plan == nil {
+			backoff.Wait(ctx)
+		}
+	}
+}
+
+// exchange reports to HQ at once when something has changed, and otherwise at the rules' pace.
+func (s *site) exchange(ctx context.Context) {
+	failing := false
+	for ctx.Err() == nil {
+		_, current := s.urgent.Get()
+		began := clock.Now()
+		err := s.exchangeOnce(ctx)
+		if (err != nil) != failing && ctx.Err() == nil {
+			if failing = err != nil; failing {
+				slog.Warn("no answer from HQ", "error", err)
+			} else {
+				slog.Info("HQ answers again")
+			}
+		}
+		s.mu.Lock()
+		next := began + s.rules.Pace()
+		s.mu.Unlock()
+		timer := time.NewTimer(next - clock.Now())
+		select {
+		case <-timer.C:
+		case <-current.Done():
+			clock.Sleep(ctx, began+exchangeGap-clock.Now())
+		case <-ctx.Done():
+		}
+		timer.Stop()
+	}
+}
+
+func (s *site) exchangeOnce(ctx context.Context) error {
+	counted := map[fleet.NodeID]health.Beacon{}
+	for id := range s.nodeAddrs() {
+		counted[id] = s.ledger.Counted(id)
+	}
+	tallies := s.ledger.Tallies()
+	var e relay.Exchange
+	var leader int
+	s.update(func(now time.Duration) { e, leader = s.rules.Begin(now, counted, tallies), s.leader })
+	e.Report.Agent.ClockUnix = time.Now().Unix()
+
+	confirmation, leader, err := s.callLeader(ctx, leader, wire.Exchange{Report: e.Report, Plan: e.Plan})
+	if err != nil {
+		return err
+	}
+	s.update(func(time.Duration) {
+		s.leader = leader
+		s.rules.Confirmed(e, confirmation)
+	})
+	return nil
+}
+
+// callLeader sends the exchange to the last leader, and to every other replica as soon as that one fails or is slow.
+func (s *site) callLeader(ctx context.Context, last int, e wire.Exchange) (answer health.Confirmation, leader int, err error) {
+	ctx, finish := context.WithTimeout(ctx, exchangeTimeout)
+	defer finish()
+	alone, widen := context.WithTimeout(ctx, leaderPatience)
+	defer widen()
+	var wg sync.WaitGroup
+	var won sync.Once
+	leader = -1
+	errs := make([]error, len(s.Config.Replicas))
+	for i, replica := range s.Config.Replicas {
+		wg.Go(func() {
+			if i != last {
+				<-alone.Done()
+			}
+			for backoff := (clock.Backoff{}); ctx.Err() == nil; backoff.Wait(ctx) {
+				c, err := wire.Call[health.Confirmation](ctx, s.link, replica, wire.PathExchange, e)
+				if err == nil {
+					won.Do(func() { answer, leader = c, i })
+					finish()
+				} else if errs[i] == nil || ctx.Err() == nil {
+					errs[i] = err
+				}
+				widen()
+			}
+		})
+	}
+	wg.Wait()
+	if leader < 0 {
+		return answer, last, errors.Join(append(errs, ctx.Err())...)
+	}
+	return answer, leader, nil
+}

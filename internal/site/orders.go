@@ -1,0 +1,149 @@
+package site
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/wire"
+)
+
+const (
+	// orderTimeout is how long an order waits for its second disk.
+	orderTimeout = 10 * time.Second
+	maxReason    = 2000
+)
+
+// authorize checks a request's token against the plan, and returns the token's name.
+func (s *site) authorize(r *http.Request, roles ...plan.Role) (string, error) {
+	s.mu.Lock()
+	p := s.plan
+	s.mu.Unlock()
+	if p == nil {
+		return "", wire.Errorf(http.StatusServiceUnavailable, "this agent has no plan yet, so it knows no tokens")
+	}
+	hash := pki.HashToken(pki.BearerToken(r.Header))
+	i := slices.IndexFunc(p.Tokens, func(t plan.Token) bool { return t.Hash == hash })
+	if i < 0 {
+		return "", wire.Errorf(http.StatusUnauthorized, "the token is not one of plant %s, or has been revoked", p.Plant)
+	}
+	if token := p.Tokens[i]; !slices.Contains(roles, token.Role) {
+		return "", wire.Errorf(http.StatusForbidden, "token %s has the role %s, and this needs one of %v", token.Name, token.Role, roles)
+	}
+	return p.Tokens[i].Name, nil
+}
+
+func (s *site) serveOrder(w http.ResponseWriter, r *http.Request) {
+	who, err := s.authorize(r, plan.PlantOperator)
+	if err != nil {
+		wire.WriteError(w, err)
+		return
+	}
+	wire.Handle(func(ctx context.Context, _ pki.Name, o wire.Order) (wire.Audit, error) { return s.order(ctx, who, o) }).ServeHTTP(w, r)
+}
+
+// order carries out an operator's decision, and returns once two disks hold it.
+func (s *site) order(ctx context.Context, who string, o wire.Order) (wire.Audit, error) {
+	if strings.TrimSpace(o.Reason) == "" || len(o.Reason) > maxReason {
+		return wire.Audit{}, wire.Errorf(http.StatusBadRequest, "give a reason of at most %d bytes, for the audit log", maxReason)
+	}
+	s.mu.Lock()
+	locals, err := s.interpret(o)
+	s.mu.Unlock()
+	if err != nil {
+		return wire.Audit{}, err
+	}
+	entry := wire.Audit{Order: o, Time: time.Now().UTC(), By: who}
+	s.decide(entry, locals...)
+
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	err = s.await(ctx, func(now time.Duration) time.Duration {
+		if slices.ContainsFunc(locals, func(l plan.Local) bool { return !s.rules.OnTwoDisks(l) }) {
+			return now + orderTimeout
+		}
+		return now
+	})
+	if err != nil {
+		return entry, wire.Errorf(http.StatusServiceUnavailable, "the order is in force, but no second machine has saved it yet; send it again")
+	}
+	return entry, nil
+}
+
+// decide puts local decisions in force, and audits them unless they were in force already.
+func (s *site) decide(entry wire.Audit, locals ...plan.Local) {
+	var fresh bool
+	s.update(func(time.Duration) {
+		fresh = len(s.rules.Memory().Locals.Missing(locals)) > 0
+		s.rules.Decide(locals...)
+	})
+	if fresh {
+		s.audit.add(entry)
+		slog.Warn("local decision", "kind", entry.Kind, "version", entry.Version, "line", entry.Line, "node", entry.Node, "by", entry.By, "reason", entry.Reason)
+	}
+}
+
+func (s *site) decideByCounts(l plan.Local, evidence string) {
+	order := wire.Order{Kind: l.Kind, Version: l.Version, Line: l.Line, Reason: evidence}
+	s.decide(wire.Audit{Order: order, Time: time.Now().UTC(), By: s.Identity.Name.ID}, l)
+}
+
+// interpret turns an order into decisions. It needs s.mu.
+func (s *site) interpret(o wire.Order) ([]plan.Local, error) {
+	switch o.Kind {
+	case plan.OperatorRollback:
+		if _, listed := s.plan.Models[o.Version]; !listed && !slices.Contains(s.rules.Memory().Withdrawn, o.Version) {
+			return nil, wire.Errorf(http.StatusBadRequest, "plant %s has no version %.80q", s.plan.Plant, o.Version)
+		}
+		return []plan.Local{{Kind: o.Kind, Version: o.Version}}, nil
+	case plan.AllowStop:
+		return s.allowStop(o.Line)
+	case plan.StartNode:
+		return s.startNode(o.Node)
+	default:
+		return nil, wire.Errorf(http.StatusBadRequest, "%.80q is not an order that an operator can give", o.Kind)
+	}
+}
+
+// allowStop covers only the versions that the line is refused to leave now, so that it does not outlast its cause.
+func (s *site) allowStop(line fleet.LineID) ([]plan.Local, error) {
+	if s.plan.Line(line) == nil {
+		return nil, wire.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", s.plan.Plant, line)
+	}
+	var locals []plan.Local
+	for _, l := range s.rules.Memory().Locals {
+		if l.Kind == plan.AllowStop && l.Line == line {
+			locals = append(locals, l)
+		}
+	}
+	for id, heard := range s.rules.Nodes() {
+		if r := heard.Report; id.Line() == line && r.State == health.Refused && r.Serving != "" {
+			locals = append(locals, plan.Local{Kind: plan.AllowStop, Line: line, Version: r.Serving})
+		}
+	}
+	if len(locals) == 0 {
+		return nil, wire.Errorf(http.StatusConflict, "no node of %s has refused a swap, so the line need not stop", line)
+	}
+	return locals, nil
+}
+
+// startNode covers only the node's present boot.
+func (s *site) startNode(id fleet.NodeID) ([]plan.Local, error) {
+	memory := s.rules.Memory()
+	if _, listed := memory.Line(id.Line()).Node(id); !listed {
+		return nil, wire.Errorf(http.StatusBadRequest, "plant %s has no node %.80q", s.plan.Plant, id)
+	}
+	report := s.rules.Nodes()[id].Report
+	start := plan.Local{Kind: plan.StartNode, Boot: report.Boot}
+	if report.Cause != health.CatchingUp && !slices.Contains(memory.Locals, start) {
+		return nil, wire.Errorf(http.StatusConflict, "%s is not waiting at %s to be started", id, s.Identity.Name)
+	}
+	return []plan.Local{start}, nil
+}

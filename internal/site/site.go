@@ -1,0 +1,214 @@
+// Package site is the role that stands between HQ and a plant's nodes. It is a thin loop around the rules in package
+// relay. A plant runs two agents, and each does the whole job.
+package site
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/internal/cache"
+	"kestrel/internal/clock"
+	"kestrel/internal/config"
+	"kestrel/internal/health"
+	"kestrel/internal/machine"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/relay"
+	"kestrel/internal/site/ledger"
+	"kestrel/internal/store"
+	"kestrel/internal/watch"
+	"kestrel/internal/wire"
+)
+
+type site struct {
+	*machine.Machine
+	// link carries messages to HQ, and bulkLink model bytes.
+	link, bulkLink *http.Client
+	booted         time.Duration
+	ledger         *ledger.Ledger
+	audit          *auditLog
+	cache          cache.Cache
+
+	// mu is never held across I/O.
+	mu    sync.Mutex
+	rules *relay.Agent
+	plan  *plan.Plan
+	// leader is the index of the replica that answered the last exchange.
+	leader int
+
+	news, urgent, save watch.Value[uint64]
+}
+
+// Run runs a site agent until ctx ends.
+func Run(ctx context.Context, cfg config.Machine) error {
+	if len(cfg.Replicas) == 0 {
+		return errors.New("the configuration lists no `replicas`: give the address of each of HQ's replicas")
+	}
+	m, err := machine.Start(cfg, pki.Site)
+	if err != nil {
+		return err
+	}
+	defer m.Close()
+	s, err := newSite(m)
+	if err != nil {
+		return err
+	}
+	slog.Info("site agent started", "id", m.Identity.Name.ID, "listen", cfg.Listen)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.Serve(ctx, s.routes()) })
+	group.Go(func() error { return s.ledger.Run(ctx) })
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { s.cache.Run(ctx) })
+	workers.Go(func() { s.save.Follow(ctx, s.remember) })
+	workers.Go(func() { s.exchange(ctx) })
+	for _, replica := range cfg.Replicas {
+		workers.Go(func() { s.pollPlans(ctx, replica) })
+	}
+	for i := range cfg.Agents {
+		if i+1 != m.Identity.Name.Number() {
+			workers.Go(func() { s.pollPeer(ctx, i+1) })
+		}
+	}
+	return group.Wait()
+}
+
+func newSite(m *machine.Machine) (*site, error) {
+	cfg, name := m.Config, m.Identity.Name
+	if name.Number() > len(cfg.Agents) {
+		return nil, fmt.Errorf("this is %s, but the configuration lists only %d `agents`", name, len(cfg.Agents))
+	}
+	var memory relay.Memory
+	if err := m.Recall(&memory, &memory.Memory); err != nil {
+		return nil, err
+	}
+	s := &site{
+		Machine: m, booted: clock.Now(),
+		link:     wire.NewClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
+		bulkLink: wire.NewBulkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
+	}
+	var err error
+	if s.audit, err = openAuditLog(filepath.Join(cfg.Data, "audit")); err != nil {
+		return nil, err
+	}
+	s.ledger, err = ledger.Open(ledger.Options{
+		Dir: filepath.Join(cfg.Data, "ledger"), Self: name, Agents: cfg.Agents, Client: m.LAN,
+		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts,
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The time to be shown newer plans starts only now, because nobody could reach the agent while its ledger opened.
+	s.rules = relay.New(clock.Now(), name.Number(), len(cfg.Agents), m.Boot, memory)
+	s.cache = cache.Cache{
+		Store: m.Store, Sources: s.sources, Changed: s.tick,
+		Progress: func(f health.Fetch) { s.update(func(time.Duration) { s.rules.Fetching(f) }) },
+	}
+	s.tick()
+	return s, nil
+}
+
+func (s *site) routes() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+wire.PathPoll, wire.Only(wire.Handle(s.answerNode), pki.Node))
+	mux.Handle("POST "+wire.PathPeer, wire.Only(wire.Handle(s.answerPeer), pki.Site))
+	mux.HandleFunc("GET "+wire.PathPlantStatus, s.serveStatus)
+	mux.HandleFunc("POST "+wire.PathPlantOrder, s.serveOrder)
+	s.ledger.Mount(mux)
+	return mux
+}
+
+// update hands an event to the rules, and wakes whoever it concerns.
+func (s *site) update(event func(now time.Duration)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	event(clock.Now())
+	s.cache.Want(s.rules.TakeStock(s.Store.Has))
+	s.save.Set(s.rules.Unsaved().Seq)
+	news, urgent := s.rules.News()
+	s.news.Set(news)
+	s.urgent.Set(urgent)
+	if p := s.rules.Memory().Plan; p != s.plan {
+		s.plan = p
+		s.ledger.SetPlan(p)
+	}
+}
+
+func (s *site) tick() { s.update(func(time.Duration) {}) }
+
+// await calls check, under the lock, whenever there is news or the time that it last returned has come.
+// It ends when that time is not in the future.
+func (s *site) await(ctx context.Context, check func(now time.Duration) (due time.Duration)) error {
+	for {
+		s.mu.Lock()
+		_, current := s.news.Get()
+		now := clock.Now()
+		wait := check(now) - now
+		s.mu.Unlock()
+		if wait <= 0 {
+			return nil
+		}
+		timer := time.NewTimer(wait)
+		select {
+		case <-timer.C:
+		case <-current.Done():
+		case <-ctx.Done():
+		}
+		timer.Stop()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// take accepts a plan from any source, since its signature is all that counts.
+func (s *site) take(signed *plan.Signed) error {
+	p, err := s.OpenPlan(signed)
+	if p != nil {
+		s.update(func(now time.Duration) { s.rules.Take(now, p, signed) })
+	}
+	return err
+}
+
+func (s *site) remember(ctx context.Context, seq uint64) {
+	if seq == 0 {
+		return
+	}
+	s.mu.Lock()
+	save := s.rules.Unsaved()
+	s.mu.Unlock()
+	s.Remember(ctx, save.Memory, func(err error) {
+		if err == nil {
+			s.update(func(time.Duration) { s.rules.Saved(save) })
+		}
+	})
+}
+
+func (s *site) sources() []store.Source {
+	var from relay.Sources
+	var leader int
+	s.update(func(now time.Duration) { from, leader = s.rules.Sources(now), s.leader })
+	var sources []store.Source
+	for _, number := range from.Agents {
+		sources = append(sources, store.Source{Addr: s.Config.Agents[number-1], Client: s.BulkLAN})
+	}
+	for _, addr := range from.Nodes {
+		sources = append(sources, store.Source{Addr: addr, Client: s.BulkLAN})
+	}
+	if replicas := s.Config.Replicas; from.HQ {
+		// The leader is the one replica that is known to be up.
+		for i := range replicas {
+			sources = append(sources, store.Source{Addr: replicas[(leader+i)%len(replicas)], Client: s.bulkLink})
+		}
+	}
+	return sources
+}

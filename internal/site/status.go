@@ -1,0 +1,68 @@
+package site
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/poll"
+	"kestrel/internal/relay"
+	"kestrel/internal/wire"
+)
+
+func (s *site) serveStatus(w http.ResponseWriter, r *http.Request) {
+	if _, err := s.authorize(r, plan.PlantOperator); err != nil {
+		wire.WriteError(w, err)
+		return
+	}
+	wire.WriteJSON(w, http.StatusOK, s.status())
+}
+
+// status needs a plan, as does any token.
+func (s *site) status() wire.PlantStatus {
+	audit := s.audit.from(0)
+	slices.SortStableFunc(audit, func(a, b wire.Audit) int { return a.Time.Compare(b.Time) })
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, memory := clock.Now(), s.rules.Memory()
+	silence, connected := s.rules.Link(now)
+	status := wire.PlantStatus{
+		Plant: s.plan.Plant, Agent: s.Identity.Name.ID, Epoch: s.plan.Epoch, Connected: connected, HQAge: silence.Seconds(),
+		Fetch: s.rules.Fetch(), Withdrawn: slices.Clone(memory.Withdrawn), Locals: memory.Locals, Audit: audit,
+	}
+	for _, l := range memory.Locals {
+		if l.Withdraws() && !slices.Contains(status.Withdrawn, l.Version) {
+			status.Withdrawn = append(status.Withdrawn, l.Version)
+		}
+	}
+	heard := s.rules.Nodes()
+	for _, line := range s.plan.Lines {
+		for _, node := range line.Nodes {
+			status.Nodes = append(status.Nodes, s.nodeStatus(now, node.ID, heard[node.ID]))
+		}
+	}
+	return status
+}
+
+func (s *site) nodeStatus(now time.Duration, id fleet.NodeID, heard relay.Heard) wire.NodeStatus {
+	r, age := heard.Report, now-max(heard.At, s.booted)
+	status := wire.NodeStatus{ID: id, State: r.State, Version: r.Serving, Epoch: r.Epoch, Age: age.Seconds(), Reason: r.Cause.Words()}
+	switch {
+	case r.ID == "" || age > min(s.plan.Settings.HealthMaxAge, poll.MaxHold+poll.Window):
+		status.State, status.Reason = health.Unknown, fmt.Sprintf("no report for %s", age.Round(time.Second))
+	case r.Cause == health.CatchingUp:
+		for _, number := range s.rules.SilentPeers(now) {
+			status.Reason += fmt.Sprintf("; %s is silent", pki.AgentName(s.plan.Plant, number))
+		}
+	case r.About != "":
+		status.Reason += fmt.Sprintf(" (%s)", r.About)
+	}
+	return status
+}
