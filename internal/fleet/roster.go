@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"kestrel/internal/yamlfile"
 )
@@ -47,6 +48,11 @@ func (f *Fleet) Has(s Scope) bool {
 
 // Touches reports whether the scope covers the plant, line or node named id, or lies within it.
 func (s Scope) Touches(id string) bool { return s.Covers(id) || Scope(id).Covers(string(s)) }
+
+// Kind returns "plant", "line" or "node", by the scope's form.
+func (s Scope) Kind() string {
+	return [...]string{"plant", "line", "node"}[min(2, strings.Count(string(s), "/"))]
+}
 
 // Scopes is a set of scopes.
 type Scopes map[Scope]bool

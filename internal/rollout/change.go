@@ -46,6 +46,8 @@ type Patch struct {
 	Recovery  *Recovery                     `json:"recovery,omitempty"`
 	// Retired lists lines to delete from Good and Paces.
 	Retired []fleet.LineID `json:"retired,omitempty"`
+	// Thinned replaces the history's entry of the same Seq.
+	Thinned *Entry `json:"thinned,omitempty"`
 }
 
 // GoodLines gives several lines the same good versions.
@@ -75,6 +77,10 @@ func (s *State) assign(p Patch) {
 	}
 	if p.Recovery != nil {
 		s.Recovery = p.Recovery
+	}
+	if p.Thinned != nil {
+		s.History = slices.Clone(s.History)
+		s.History[p.Thinned.Seq-1] = p.Thinned
 	}
 	good := map[fleet.LineID][]plan.Release{}
 	for _, group := range p.Good {

@@ -87,10 +87,10 @@ type Judgement struct {
 	Paces map[fleet.LineID]Pace
 }
 
-// Heard brings in a plant's local decisions.
+// Heard brings in a plant's local decision.
 type Heard struct {
-	Plant  fleet.PlantID
-	Locals plan.Locals
+	Plant fleet.PlantID
+	Local plan.Local
 }
 
 // Merge takes in the newest plan that a plant got before a restore, whose signature the caller has checked.

@@ -83,8 +83,8 @@ func (s *State) Decide(req Request) (*Change, Result, error) {
 	if req.ID != "" {
 		entry.Command = fingerprint(req.Command).String()[:16]
 		if i := slices.IndexFunc(s.History, func(e *Entry) bool { return e.Request == req.ID }); i >= 0 {
-			if first := s.History[i]; first.Command == entry.Command && first.By == req.By {
-				return nil, first.result(true), nil
+			if done := s.History[i]; done.Command == entry.Command && done.By == req.By {
+				return nil, done.result(true), nil
 			}
 			return nil, Result{}, BadInput("the request id %q was used for another request", req.ID)
 		}
@@ -168,12 +168,20 @@ func byAge(a, b plan.Release) int {
 // Some names the first few of a list, and counts the rest.
 func Some[T ~string](names []T) string {
 	const shown = 3
-	var first []string
-	for _, name := range names[:min(len(names), shown)] {
-		first = append(first, string(name))
+	var words []string
+	for _, name := range first(names, shown) {
+		words = append(words, string(name))
 	}
 	if len(names) > shown {
-		return fmt.Sprintf("%s and %d more", strings.Join(first, ", "), len(names)-shown)
+		return fmt.Sprintf("%s and %d more", strings.Join(words, ", "), len(names)-shown)
 	}
-	return strings.Join(first, ", ")
+	return strings.Join(words, ", ")
+}
+
+// Count writes a number with its noun, as in "1 line" or "2 lines".
+func Count(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
 }

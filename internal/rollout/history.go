@@ -74,3 +74,35 @@ func (s *State) Entries(version plan.Version, before uint64, limit int) []*Entry
 	slices.Reverse(page)
 	return page
 }
+
+const (
+	// fullDecisions is how many of the newest decisions keep their evidence on every stratum.
+	fullDecisions = 100
+	// thinParts is how many strata and lines an older one keeps.
+	thinParts = 3
+)
+
+// keepEvidence attaches evidence to the change. To keep years of history small, it also cuts one old decision's evidence
+// down to the wave as a whole, the strata that proved a loss and the worst lines.
+func (d *draft) keepEvidence(e gate.Evidence) {
+	d.entry.Evidence = new(e.Brief())
+	newer := 0
+	for _, entry := range slices.Backward(d.History) {
+		if entry.Evidence == nil {
+			continue
+		}
+		if newer++; newer < fullDecisions {
+			continue
+		}
+		old, thin := *entry, *entry.Evidence
+		failed := without(thin.Strata, func(f gate.Finding) bool {
+			return !slices.ContainsFunc(f.Tests, func(t gate.Test) bool { return t.Fail.Proven() })
+		})
+		thin.Strata, thin.Lines = slices.Clone(first(failed, thinParts)), slices.Clone(first(thin.Lines, thinParts))
+		old.Evidence = &thin
+		d.put(Patch{Thinned: &old})
+		return
+	}
+}
+
+func first[T any](list []T, n int) []T { return list[:min(len(list), n)] }

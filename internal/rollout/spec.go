@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"strings"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -86,7 +85,7 @@ func (s Spec) readScopes(v yamlfile.Value, m mention) []fleet.Scope {
 	for _, item := range v.List() {
 		scope, err := fleet.ParseScope(item.Text(""))
 		item.Check(err)
-		if strings.Count(string(scope), "/") > 1 {
+		if scope.Kind() == "node" {
 			item.Failf("%s is a node, but a rollout moves whole lines: name its line", scope)
 		}
 		m.scope = scope

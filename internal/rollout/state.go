@@ -92,6 +92,8 @@ type Rollout struct {
 	// File is the hash of the file as it was given, by which a repeat is known.
 	File  plan.Digest `json:"file"`
 	Phase Phase       `json:"phase"`
+	// Again says that the version had a rollout before this one.
+	Again bool `json:"again,omitempty"`
 	// Why says why it is paused or has ended.
 	Why string `json:"why,omitempty"`
 	// Began has the epoch at which each wave so far began. It is empty while the first waits for approval.

@@ -1,0 +1,75 @@
+package rollout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// Plan returns a plant's plan. It is the same for every state of one epoch. It is nil for a plant that the fleet lacks,
+// and after a restore for one whose own newest plan HQ has yet to merge.
+func (s *State) Plan(id fleet.PlantID) *plan.Plan {
+	plant := s.Fleet.Plant(id)
+	if plant == nil || s.Unmerged(id) {
+		return nil
+	}
+	p := &plan.Plan{
+		Format: plan.Format, Cluster: s.Cluster, Plant: id, Epoch: s.Epoch,
+		Settings: s.Fleet.Settings, Site: plant.Site,
+		Lines:     make([]plan.Line, len(plant.Lines)),
+		Models:    map[plan.Version]plan.Model{},
+		Withdrawn: s.withdrawals(),
+		Tokens:    s.plantTokens(id),
+	}
+	for i, line := range plant.Lines {
+		p.Lines[i] = plan.Line{Line: line, Good: s.goodInPlan(line.ID)}
+		for _, r := range p.Lines[i].Good {
+			p.Models[r.Version] = s.Models[r.Version].Model
+		}
+	}
+	for _, r := range s.Active() {
+		s.addRollout(p, r)
+	}
+	return p
+}
+
+// goodInPlan keeps what only the plant has withdrawn: the plant falls back from that by itself, line by line.
+func (s *State) goodInPlan(line fleet.LineID) []plan.Release {
+	return without(s.Good[line], func(r plan.Release) bool { return s.IsWithdrawn(r.Version) })
+}
+
+func (s *State) addRollout(p *plan.Plan, r *Rollout) {
+	t, arrived := s.Targets[r.Version], false
+	for i := range p.Lines {
+		line := &p.Lines[i]
+		place, ok := t.Lines[line.ID]
+		if !ok {
+			continue
+		}
+		p.Models[r.Version] = s.Models[r.Version].Model
+		if place.First > r.Wave() {
+			line.Prefetch = r.Version
+			continue
+		}
+		line.Candidate, arrived = &plan.Candidate{Release: r.Release, Wave: r.Wave(), Shadow: place.Live > r.Wave()}, true
+	}
+	if arrived {
+		p.Rollouts = append(p.Rollouts, plan.Rollout{Release: r.Release, Criteria: r.Spec.Gate, Strata: t.Strata})
+	}
+}
+
+func (s *State) withdrawals() []plan.Version { return slices.Sorted(maps.Keys(s.Withdrawn)) }
+
+func (s *State) plantTokens(id fleet.PlantID) []plan.Token {
+	var tokens []plan.Token
+	for _, t := range s.Tokens {
+		if t.Plant == id && t.Revoked.IsZero() {
+			tokens = append(tokens, t.Token)
+		}
+	}
+	slices.SortFunc(tokens, func(a, b plan.Token) int { return cmp.Compare(a.Name, b.Name) })
+	return tokens
+}

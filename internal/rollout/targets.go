@@ -1,0 +1,217 @@
+package rollout
+
+import (
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+)
+
+// Targets is a rollout's file, worked out against the fleet.
+type Targets struct {
+	Lines map[fleet.LineID]Place `json:"lines"`
+	// Required has each wave's required nodes in roster order. A wave that has begun can only lose nodes, and only
+	// through an operator: by an excuse, or by a fleet file.
+	Required [][]fleet.NodeID `json:"required"`
+	// Strata is the number of strata, for the plans.
+	Strata int `json:"strata"`
+}
+
+// Place says when a line gets the candidate. A wave past the last means that it gets it only once it is good.
+type Place struct {
+	// First is the wave from which the line runs the candidate, and Live the one from which it gives the verdicts.
+	First int `json:"first"`
+	Live  int `json:"live"`
+}
+
+// In reports whether the wave is one that changes something on the line.
+func (p Place) In(wave int) bool { return p.First == wave || p.Live == wave }
+
+// Deciding returns the wave whose required lines must give the evidence for the given one. That is the wave itself,
+// unless all of its nodes have been excused or retired: then it is the latest before it with any left, or zero.
+func (t *Targets) Deciding(wave int) int {
+	for wave > 0 && len(t.Required[wave-1]) == 0 {
+		wave--
+	}
+	return wave
+}
+
+// RequiredLines returns the lines of a wave's required nodes.
+func (t *Targets) RequiredLines(wave int) []fleet.LineID {
+	var lines []fleet.LineID
+	for _, n := range t.Required[wave-1] {
+		if line := n.Line(); len(lines) == 0 || lines[len(lines)-1] != line {
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
+// GateWaves returns the waves as the gate sees them. A wave with no stratum that sends labels borrows those of the wave
+// before it, whose lines still run the candidate, so that no wave passes without evidence on recall.
+func (t *Targets) GateWaves(f *fleet.Fleet, spec Spec) []gate.Wave {
+	unlabelled := map[fleet.PlantID]bool{}
+	for _, p := range f.Plants {
+		unlabelled[p.ID] = p.NoLabels
+	}
+	noLabels := func(s gate.Stratum) bool { return s.NoLabels }
+	waves := make([]gate.Wave, len(spec.Waves))
+	for i, w := range spec.Waves {
+		var strata []gate.Stratum
+		for _, line := range t.RequiredLines(i + 1) {
+			s := gate.Stratum{Scope: fleet.Scope(line.Plant()), NoLabels: unlabelled[line.Plant()]}
+			if i == 0 {
+				s.Scope = fleet.Scope(line)
+			}
+			strata = append(strata, s)
+		}
+		strata = slices.Compact(strata)
+		if i > 0 && len(without(strata, noLabels)) == 0 {
+			strata = append(strata, without(waves[i-1].Strata, noLabels)...)
+		}
+		waves[i] = gate.Wave{Shadow: w.Shadow, Strata: strata}
+	}
+	return waves
+}
+
+// LeftOut says why a node cannot be required, or returns "" if it can.
+func LeftOut(l fleet.Line, n fleet.Node, s fleet.Settings, shadow bool) string {
+	switch {
+	case n.Maintenance:
+		return "is in maintenance"
+	case !l.CanSwap(n, s):
+		return "has one slot and too few line mates, so it can never swap"
+	case shadow && n.OneSlot:
+		return "has one slot, so it cannot run a shadow wave"
+	}
+	return ""
+}
+
+// layout works out a rollout's targets.
+type layout struct {
+	*State
+	rollout *Rollout
+	// on and require hold each wave's scopes.
+	on, require     []fleet.Scopes
+	except, excused fleet.Scopes
+}
+
+func (s *State) layout(r *Rollout) layout {
+	l := layout{State: s, rollout: r, except: fleet.NewScopes(r.Spec.Except...), excused: fleet.NewScopes(r.Excused...)}
+	for _, w := range r.Spec.Waves {
+		l.on, l.require = append(l.on, fleet.NewScopes(w.On...)), append(l.require, fleet.NewScopes(w.Require...))
+	}
+	return l
+}
+
+// wants reports whether the rollout has anything to bring to the line.
+func (l layout) wants(line fleet.LineID) bool {
+	good := l.Fallbacks(line)
+	return !l.except.CoversLine(line) && (len(good) == 0 || good[0].Version != l.rollout.Version)
+}
+
+// place finds the waves that name a line. One that joins the fleet after its wave has begun waits for the next wave that
+// names it, or for the promotion, because no gate would have looked at it otherwise.
+func (l layout) place(line fleet.LineID) (Place, bool) {
+	end := len(l.on) + 1
+	place, named := Place{end, end}, false
+	for i, on := range slices.Backward(l.on) {
+		if !on.CoversLine(line) {
+			continue
+		}
+		named = true
+		if i >= l.rollout.Wave() {
+			place.First = i + 1
+			if !l.rollout.Spec.Waves[i].Shadow {
+				place.Live = i + 1
+			}
+		}
+	}
+	return place, named && l.wants(line)
+}
+
+// targets lays the rollout over the fleet. The lines in old keep their places, and its begun waves gain no nodes.
+// free says whether a further line may join.
+func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
+	t := &Targets{Lines: map[fleet.LineID]Place{}}
+	for line := range l.Fleet.Lines(fleet.Everything) {
+		if place, ok := old.Lines[line.ID]; ok {
+			t.Lines[line.ID] = place
+		} else if place, ok := l.place(line.ID); ok && free(line.ID) {
+			t.Lines[line.ID] = place
+		}
+	}
+	for i := range l.on {
+		var nodes []fleet.NodeID
+		if i < min(l.rollout.Wave(), len(old.Required)) {
+			nodes = l.stillRequired(i+1, old.Required[i])
+		} else {
+			for _, p := range l.Fleet.Plants {
+				nodes = append(nodes, l.required(t, p, i+1)...)
+			}
+		}
+		t.Required = append(t.Required, without(nodes, l.excused.CoversNode))
+	}
+	t.Strata = gate.CountStrata(t.GateWaves(&l.Fleet.Fleet, l.rollout.Spec))
+	return t
+}
+
+// eligible returns the plant's nodes that a wave could require, on the chosen lines.
+func (l layout) eligible(p fleet.Plant, wave int, chosen func(fleet.LineID) bool) []fleet.NodeID {
+	var nodes []fleet.NodeID
+	for _, line := range p.Lines {
+		if !chosen(line.ID) {
+			continue
+		}
+		for _, n := range line.Nodes {
+			if LeftOut(line, n, l.Fleet.Settings, l.rollout.Spec.Waves[wave-1].Shadow) == "" {
+				nodes = append(nodes, n.ID)
+			}
+		}
+	}
+	return nodes
+}
+
+// canaries returns the plant's nodes that the wave's require names.
+func (l layout) canaries(t *Targets, p fleet.Plant, wave int) []fleet.NodeID {
+	return l.eligible(p, wave, func(line fleet.LineID) bool {
+		place, ok := t.Lines[line]
+		return ok && place.First <= wave && l.require[wave-1].CoversLine(line)
+	})
+}
+
+// required returns the plant's canaries, or if it has none, all of its nodes in the wave.
+func (l layout) required(t *Targets, p fleet.Plant, wave int) []fleet.NodeID {
+	if nodes := l.canaries(t, p, wave); len(nodes) > 0 {
+		return nodes
+	}
+	return l.eligible(p, wave, func(line fleet.LineID) bool { return t.Lines[line].In(wave) })
+}
+
+func (l layout) stillRequired(wave int, before []fleet.NodeID) []fleet.NodeID {
+	was, lines := make(map[fleet.NodeID]bool, len(before)), map[fleet.LineID]bool{}
+	for _, n := range before {
+		was[n], lines[n.Line()] = true, true
+	}
+	var nodes []fleet.NodeID
+	for _, p := range l.Fleet.Plants {
+		nodes = append(nodes, l.eligible(p, wave, func(line fleet.LineID) bool { return lines[line] })...)
+	}
+	return without(nodes, func(n fleet.NodeID) bool { return !was[n] })
+}
+
+// Occupant returns the rollout that a line is in, or nil.
+func (s *State) Occupant(line fleet.LineID) (*Rollout, Place) {
+	for v, t := range s.Targets {
+		if place, ok := t.Lines[line]; ok {
+			return s.Rollouts[v], place
+		}
+	}
+	return nil, Place{}
+}
+
+// vacant reports whether a line can join a rollout: it is in none, and has a version to fall back to.
+func (s *State) vacant(line fleet.LineID) bool {
+	r, _ := s.Occupant(line)
+	return r == nil && len(s.Fallbacks(line)) > 0
+}

@@ -1,0 +1,98 @@
+package rollout
+
+import (
+	"fmt"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// MaxTokens bounds the tokens in force, each of which a request is compared with.
+const MaxTokens = 10_000
+
+func (c CreateToken) decide(d *draft) error {
+	if err := c.check(&d.State); err != nil {
+		return err
+	}
+	t := Token{Token: plan.Token{Name: c.Name, Role: c.Role, Hash: c.Hash}, Plant: c.Plant, Created: d.entry.Time}
+	d.say(ActionCreateToken, "", "token %s has the role %s", c.Name, c.Role)
+	if c.Plant != "" {
+		d.entry.Summary += fmt.Sprintf(" in %s", c.Plant)
+	}
+	if old, taken := d.Tokens[c.Name]; taken {
+		if old.Token == t.Token && old.Plant == t.Plant && old.Revoked.IsZero() {
+			return nil
+		}
+		return refused("there is or was a token named %s, and the history must tell them apart: choose another name", c.Name)
+	}
+	inForce := 0
+	for _, other := range d.Tokens {
+		if other.Hash == c.Hash {
+			return refused("that secret has been used for another token")
+		}
+		if other.Revoked.IsZero() {
+			inForce++
+		}
+	}
+	if inForce >= MaxTokens {
+		return refused("the limit of %d tokens is reached: revoke some", MaxTokens)
+	}
+	t.Since = d.Epoch
+	d.saveToken(t)
+	return nil
+}
+
+func (c CreateToken) check(s *State) error {
+	if err := fleet.CheckName(c.Name); err != nil {
+		return BadInput("token name: %w", err)
+	}
+	if c.Name == ByGate {
+		return BadInput("%q stands for HQ itself in the history: choose another name", c.Name)
+	}
+	switch c.Role {
+	case plan.Viewer, plan.Operator, plan.Admin:
+		if c.Plant != "" {
+			return BadInput("the role %s is for the whole fleet, so it takes no plant", c.Role)
+		}
+	case plan.Labels, plan.PlantOperator:
+		if c.Plant == "" {
+			return BadInput("the role %s is for one plant: name it", c.Role)
+		}
+		if s.Fleet.Plant(c.Plant) == nil {
+			return BadInput("the fleet has no plant %.80q", c.Plant)
+		}
+	default:
+		return BadInput("%.40q is not a role: use %s, %s, %s, %s or %s", c.Role, plan.Viewer, plan.Operator, plan.Admin, plan.Labels, plan.PlantOperator)
+	}
+	return nil
+}
+
+func (c RevokeToken) decide(d *draft) error {
+	t, ok := d.Tokens[c.Name]
+	if !ok {
+		return BadInput("there is no token named %.80q", c.Name)
+	}
+	d.say(ActionRevokeToken, "", "token %s is revoked", t.Name)
+	if !t.Revoked.IsZero() {
+		return nil
+	}
+	d.revoke(t)
+	for _, other := range d.Tokens {
+		if other.Role == plan.Admin && other.Revoked.IsZero() {
+			return nil
+		}
+	}
+	return refused("%s is the last admin token: create another first", t.Name)
+}
+
+func (d *draft) revoke(t Token) {
+	t.Revoked = d.entry.Time
+	d.saveToken(t)
+}
+
+func (d *draft) saveToken(t Token) {
+	if t.Plant != "" {
+		d.raise()
+	}
+	d.put(Patch{Tokens: map[string]Token{t.Name: t}})
+}
