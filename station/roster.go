@@ -13,6 +13,10 @@ const (
 	avoidRefusing = 200 * time.Millisecond
 )
 
+// partsPerHedge limits hedging in the long run. When all nodes stall, hedges only add load, and unlimited ones keep the
+// line from ever catching up.
+const partsPerHedge = 5
+
 // roster is what a line remembers about its nodes.
 type roster struct {
 	deadline time.Duration
@@ -21,6 +25,8 @@ type roster struct {
 	nodes []*node // the next to get a part comes first
 	// typical is a moving average of the time that a verdict takes.
 	typical time.Duration
+	// debt is the number of parts that have yet to pay for recent hedges.
+	debt int
 }
 
 type node struct {
@@ -39,10 +45,22 @@ func (r *roster) order(now time.Time) (nodes []*node, patience time.Duration) {
 		}
 		return a.avoidUntil.Compare(b.avoidUntil)
 	})
+	r.debt = max(0, r.debt-1)
 	first := slices.Index(r.nodes, nodes[0])
 	r.nodes = append(slices.Delete(r.nodes, first, first+1), nodes[0])
 	// A line on which every node is slow must not double its own load.
 	return nodes, max(r.deadline/4, r.typical*3/2)
+}
+
+// mayHedge takes one hedge from the budget, which holds enough for two parts to try every node.
+func (r *roster) mayHedge() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.debt >= 2*len(r.nodes)*partsPerHedge {
+		return false
+	}
+	r.debt += partsPerHedge
+	return true
 }
 
 func (r *roster) avoid(n *node, until time.Time) {

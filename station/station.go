@@ -19,6 +19,9 @@ import (
 // ErrNoVerdict means that no node of the line judged the part. The station must not let it pass.
 var ErrNoVerdict = errors.New("no verdict")
 
+// lineConnections bounds the parts that a line's nodes are given at once. Any more wait their turn.
+const lineConnections = 16
+
 // Options are a line's settings. The zero value suits a fleet with the default verdict_deadline.
 type Options struct {
 	// Deadline is the time within which a verdict is wanted; 80 ms by default. Hedges and retries are paced to fit it.
@@ -48,11 +51,14 @@ func New(nodes []string, options Options) (*Line, error) {
 	}
 	options.Deadline = cmp.Or(options.Deadline, 80*time.Millisecond)
 	options.Timeout = cmp.Or(options.Timeout, max(2*time.Second, options.Deadline))
+	connections := max(2, lineConnections/len(nodes))
 	line := &Line{
 		options: options,
 		roster:  &roster{deadline: options.Deadline},
 		// No proxy, whatever the environment says: images stay in the plant.
-		transport: &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute, DisableCompression: true},
+		transport: &http.Transport{
+			MaxConnsPerHost: connections, MaxIdleConnsPerHost: connections, IdleConnTimeout: time.Minute, DisableCompression: true,
+		},
 	}
 	for _, address := range nodes {
 		if u, err := url.Parse(address); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
@@ -120,6 +126,10 @@ func (l *Line) Judge(ctx context.Context, part string, image oip.Tensor) (oip.Ve
 		case now := <-timer.C:
 			if awaited != nil {
 				l.roster.avoid(awaited, now.Add(avoidSilent))
+				if len(queue) > 0 && !l.roster.mayHedge() {
+					timer.Reset(patience)
+					continue
+				}
 				awaited = nil
 			}
 			// A node that refused may be back: two that swap in turn can each be caught out of service.

@@ -149,3 +149,21 @@ func TestNewRefusesWhatIsNoURL(t *testing.T) {
 		}
 	}
 }
+
+func TestALineThatIsSlowAllOverDoesNotMultiplyItsLoad(t *testing.T) {
+	const parts = 50
+	var nodes []*node
+	for range 4 {
+		nodes = append(nodes, &node{before: func(int64) error { time.Sleep(20 * time.Millisecond); return nil }})
+	}
+	line := start(t, station.Options{Deadline: 2 * time.Millisecond, Timeout: time.Minute}, nodes...)
+	judge(t, line, parts)
+	line.Close()
+	var asked int64
+	for _, n := range nodes {
+		asked += n.asked.Load()
+	}
+	if asked > parts*3/2 {
+		t.Errorf("%d parts took %d requests", parts, asked)
+	}
+}

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"kestrel/internal/wire"
+)
+
+// The exit statuses.
+const (
+	exitDone     = 0
+	exitFailed   = 1
+	exitBadInput = 2
+	exitUnknown  = 3
+)
+
+// exitError is an error with the exit status that it deserves.
+type exitError struct {
+	error
+	status int
+}
+
+func (e *exitError) Unwrap() error { return e.error }
+
+func exitWith(status int, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &exitError{err, status}
+}
+
+// badInput marks an error in what the user typed or wrote: exit status 2. Nil stays nil.
+func badInput(err error) error { return exitWith(exitBadInput, err) }
+
+// outcomeUnknown marks a timeout, or a result that may be incomplete: exit status 3. Nil stays nil.
+func outcomeUnknown(err error) error { return exitWith(exitUnknown, err) }
+
+// withStatus gives an unmarked error its exit status.
+func withStatus(err error) error {
+	if _, marked := errors.AsType[*exitError](err); marked {
+		return err
+	}
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+		return outcomeUnknown(err)
+	}
+	if refusal, ok := errors.AsType[*wire.Error](err); ok {
+		return exitWith(exitForHTTP(refusal.Status), err)
+	}
+	return exitWith(exitFailed, err)
+}
+
+func exitForHTTP(status int) int {
+	switch status {
+	case http.StatusBadRequest, http.StatusNotFound, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
+		return exitBadInput
+	case http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return exitUnknown
+	}
+	return exitFailed
+}

@@ -1,0 +1,172 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/term"
+)
+
+// tone is a terminal's code for how text looks. No meaning rests on tone alone.
+type tone string
+
+const (
+	plain  tone = ""
+	strong tone = "1"
+	faint  tone = "2"
+	alarm  tone = "1;31"
+	well   tone = "32"
+	wary   tone = "33"
+	active tone = "36"
+)
+
+// span is a piece of one line. Making one renders its text harmless, so a page can hold anything that a user typed.
+type span struct {
+	text string
+	tone tone
+}
+
+func (t tone) of(format string, args ...any) span {
+	return span{inert(strings.NewReplacer("\n", " ", "\t", " ").Replace(fmt.Sprintf(format, args...))), t}
+}
+
+func (s span) width() int { return utf8.RuneCountInString(s.text) }
+
+// page is output for people.
+type page struct{ lines [][]span }
+
+func (p *page) line(spans ...span) { p.lines = append(p.lines, spans) }
+
+// gap starts a new section.
+func (p *page) gap() {
+	if len(p.lines) > 0 {
+		p.line()
+	}
+}
+
+func header(names ...string) []span {
+	row := make([]span, len(names))
+	for i, name := range names {
+		row[i] = faint.of("%s", name)
+	}
+	return row
+}
+
+// table adds rows with aligned columns. text/tabwriter would count the colour codes as text.
+func (p *page) table(indent string, rows [][]span) {
+	widths := map[int]int{}
+	for _, row := range rows {
+		for i, cell := range row {
+			widths[i] = max(widths[i], cell.width())
+		}
+	}
+	for _, row := range rows {
+		var line []span
+		pad := indent
+		for i, cell := range row {
+			if cell.text != "" {
+				line, pad = append(line, span{text: pad}, cell), ""
+			}
+			if widths[i] > 0 {
+				pad += strings.Repeat(" ", widths[i]-cell.width()+2)
+			}
+		}
+		p.line(line...)
+	}
+}
+
+// screen describes where a page goes. The zero value is a file or a pipe.
+type screen struct {
+	terminal, colour bool
+	width, height    int
+}
+
+func screenOf(w io.Writer) screen {
+	file, ok := w.(*os.File)
+	if !ok || os.Getenv("TERM") == "dumb" {
+		return screen{}
+	}
+	width, height, err := term.GetSize(int(file.Fd()))
+	if err != nil {
+		return screen{}
+	}
+	return screen{terminal: true, colour: os.Getenv("NO_COLOR") == "", width: width, height: height}
+}
+
+func (s screen) render(line []span) string {
+	var out strings.Builder
+	for _, piece := range line {
+		if s.colour && piece.tone != plain {
+			fmt.Fprintf(&out, "\x1b[%sm%s\x1b[0m", piece.tone, piece.text)
+		} else {
+			out.WriteString(piece.text)
+		}
+	}
+	return out.String()
+}
+
+// show prints a command's result: v under -o json, and otherwise the page that draw fills.
+func (a *app) show(v any, draw func(*page)) error {
+	if a.wantsJSON() {
+		return a.print(v, nil)
+	}
+	var p page
+	draw(&p)
+	var out strings.Builder
+	screen := screenOf(a.stdout)
+	for _, line := range p.lines {
+		out.WriteString(screen.render(line) + "\n")
+	}
+	_, err := io.WriteString(a.stdout, out.String())
+	return err
+}
+
+// bar draws how much of a whole is done. It is full only when all is.
+func bar(done, whole int64) string {
+	const cells = 20
+	filled := int(min(cells, cells*done/max(1, whole)))
+	return strings.Repeat("█", filled) + strings.Repeat("░", cells-filled)
+}
+
+// brief writes a duration with as much precision as a person wants.
+func brief(d time.Duration) string {
+	switch {
+	case d < time.Second:
+		return fmt.Sprintf("%dms", d.Milliseconds())
+	case d < 10*time.Second:
+		return fmt.Sprintf("%.1fs", d.Seconds())
+	case d < time.Minute:
+		return fmt.Sprintf("%ds", d/time.Second)
+	case d < time.Hour:
+		return fmt.Sprintf("%dm%02ds", d/time.Minute, d%time.Minute/time.Second)
+	case d < 48*time.Hour:
+		return fmt.Sprintf("%dh%02dm", d/time.Hour, d%time.Hour/time.Minute)
+	}
+	return fmt.Sprintf("%dd", d/(24*time.Hour))
+}
+
+func briefSeconds(s float64) string { return brief(time.Duration(s * float64(time.Second))) }
+
+// count writes a number with its noun, as in "1 node" and "2 nodes".
+func count(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}
+
+// some lists the first few names, and counts the rest.
+func some[T ~string](names []T, limit int) string {
+	var shown []string
+	for _, name := range names[:min(limit, len(names))] {
+		shown = append(shown, string(name))
+	}
+	if len(names) > limit {
+		return fmt.Sprintf("%s and %d more", strings.Join(shown, ", "), len(names)-limit)
+	}
+	return strings.Join(shown, ", ")
+}

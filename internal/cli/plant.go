@@ -1,0 +1,212 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/wire"
+)
+
+func (a *app) plantCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "plant",
+		Short: "Work inside one plant, with or without HQ",
+		Long: `These commands talk to a plant's own site agents, so they work while the plant is cut off.
+They need the plant's configuration file, which lists its agents.`,
+	}
+	cmd.AddCommand(
+		a.plantStatusCommand(),
+		a.plantRollbackCommand(),
+		a.plantAllowStopCommand(),
+		a.plantStartNodeCommand(),
+	)
+	return cmd
+}
+
+func (a *app) plantStatusCommand() *cobra.Command {
+	var everyNode bool
+	cmd := &cobra.Command{
+		Use:     "status",
+		Short:   "Show the plant as its site agent sees it",
+		Example: "  kestrel plant status --config p01.yaml",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			client, err := a.plant()
+			if err != nil {
+				return err
+			}
+			var status wire.PlantStatus
+			if err := client.call(cmd.Context(), http.MethodGet, wire.PathPlantStatus, nil, &status); err != nil {
+				return err
+			}
+			return a.show(status, func(p *page) { drawPlant(p, status, everyNode) })
+		},
+	}
+	cmd.Flags().BoolVar(&everyNode, "nodes", false, "list every node, not only those that need attention")
+	return cmd
+}
+
+func drawPlant(p *page, s wire.PlantStatus, everyNode bool) {
+	link := well.of("HQ answered %s ago", briefSeconds(s.HQAge))
+	if !s.Connected {
+		link = alarm.of("CUT OFF: no answer from HQ for %s", briefSeconds(s.HQAge))
+	}
+	p.line(strong.of("Plant %s", s.Plant), plain.of("  epoch %d  seen by %s  ", s.Epoch, s.Agent), link)
+	p.line(append([]span{plain.of("Nodes: ")}, takeCensus(s.Nodes).totals()...)...)
+	if s.Fetch.Version != "" {
+		p.line(fetchNote(s.Fetch))
+	}
+	if len(s.Withdrawn) > 0 {
+		p.line(plain.of("Rolled back: %s", latest(s.Withdrawn, 8)))
+	}
+	p.gap()
+	if everyNode {
+		nodeTable(p, s.Nodes)
+	} else {
+		groupTable(p, "LINE", s.Nodes, lineOf, nil)
+		troubleTable(p, s.Nodes, len(s.Nodes))
+	}
+	drawLocalDecisions(p, s)
+}
+
+// latest lists the end of a list that only grows.
+func latest(versions []plan.Version, limit int) string {
+	if hidden := len(versions) - limit; hidden > 0 {
+		return fmt.Sprintf("%s and %d earlier", some(versions[hidden:], limit), hidden)
+	}
+	return some(versions, limit)
+}
+
+func fetchNote(f health.Fetch) span {
+	if f.Trouble != "" {
+		return alarm.of("download of %s stuck at %s: %s", f.Version, byteSize(f.Have), f.Trouble.Words())
+	}
+	return active.of("downloading %s: %s", f.Version, byteSize(f.Have))
+}
+
+func byteSize(n int64) string { return humanize.Bytes(uint64(max(0, n))) }
+
+func drawLocalDecisions(p *page, s wire.PlantStatus) {
+	const shown = 10
+	var rows [][]span
+	for _, l := range s.Locals {
+		if l.Kind == plan.CountsRollback || l.Kind == plan.Tripwire {
+			rows = append(rows, []span{{}, plain.of("the plant's counts"), plain.of("%s", describeOrder(wire.Order{Kind: l.Kind, Version: l.Version}))})
+		}
+	}
+	rows = rows[max(0, len(rows)-shown):]
+	for _, entry := range s.Audit[max(0, len(s.Audit)-shown):] {
+		rows = append(rows, []span{
+			faint.of("%s", entry.Time.Local().Format(time.DateTime)), plain.of("%s", entry.By),
+			plain.of("%s: %s", describeOrder(entry.Order), entry.Reason),
+		})
+	}
+	if len(rows) > 0 {
+		p.gap()
+		p.line(strong.of("Latest local decisions"))
+		p.table("  ", rows)
+	}
+}
+
+func describeOrder(o wire.Order) string {
+	switch o.Kind {
+	case plan.OperatorRollback, plan.CountsRollback:
+		return fmt.Sprintf("rolled back %s in this plant", o.Version)
+	case plan.Tripwire:
+		return fmt.Sprintf("returned %s to shadow", o.Version)
+	case plan.AllowStop:
+		return fmt.Sprintf("allowed line %s to stop", o.Line)
+	case plan.StartNode:
+		return fmt.Sprintf("let node %s start", o.Node)
+	}
+	return string(o.Kind)
+}
+
+func (a *app) plantRollbackCommand() *cobra.Command {
+	return a.orderCommand(&cobra.Command{
+		Use:   "rollback VERSION",
+		Short: "Withdraw a version in this plant, without HQ",
+		Long: `Withdraws a version in this plant for ever. Each line returns to its last good version.
+When HQ hears of it, it holds the version's rollout; it does not roll back other plants.`,
+		Example: `  kestrel plant rollback v2 --reason "passes cracked hubs on line 3"`,
+	}, func(_ context.Context, _ *plantClient, arg string) (wire.Order, error) {
+		version, err := plan.ParseVersion(arg)
+		return wire.Order{Kind: plan.OperatorRollback, Version: version}, badInput(err)
+	})
+}
+
+func (a *app) plantAllowStopCommand() *cobra.Command {
+	return a.orderCommand(&cobra.Command{
+		Use:   "allow-stop LINE",
+		Short: "Let a line stop judging so that it can leave a withdrawn version",
+		Long: `A line refuses a swap that would leave it too few serving nodes, even to leave a withdrawn version.
+This lets it swap all the same. Parts get no verdict until a node is back.`,
+		Example: `  kestrel plant allow-stop l03 --reason "belt is stopped"`,
+	}, func(ctx context.Context, client *plantClient, arg string) (wire.Order, error) {
+		id, err := client.qualify(ctx, arg, "PLANT/LINE")
+		return wire.Order{Kind: plan.AllowStop, Line: fleet.LineID(id)}, err
+	})
+}
+
+func (a *app) plantStartNodeCommand() *cobra.Command {
+	return a.orderCommand(&cobra.Command{
+		Use:   "start-node NODE",
+		Short: "Let a restarted node serve although HQ and a site agent are out of reach",
+		Long: `A restarted node waits for HQ or for all of its site agents, since any of them may know of a rollback that it missed.
+This vouches for the node until its next restart. Check first that the version it will serve has not been rolled back.`,
+		Example: `  kestrel plant start-node l03/n2 --reason "link is down and agent 2 is dead"`,
+	}, func(ctx context.Context, client *plantClient, arg string) (wire.Order, error) {
+		id, err := client.qualify(ctx, arg, "PLANT/LINE/NODE")
+		return wire.Order{Kind: plan.StartNode, Node: fleet.NodeID(id)}, err
+	})
+}
+
+// orderCommand completes a command that turns its one argument into an audited order.
+func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *plantClient, string) (wire.Order, error)) *cobra.Command {
+	reason := reasonFlag(cmd, true)
+	cmd.Args = arguments(1, 1)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		client, err := a.plant()
+		if err != nil {
+			return err
+		}
+		order, err := makeOrder(cmd.Context(), client, args[0])
+		if err != nil {
+			return err
+		}
+		order.Reason = *reason
+		var entry wire.Audit
+		if err := client.call(cmd.Context(), http.MethodPost, wire.PathPlantOrder, order, &entry); err != nil {
+			return err
+		}
+		return a.show(entry, func(p *page) {
+			p.line(plain.of("Saved: %s %s. Follow it with 'kestrel plant status'.", entry.By, describeOrder(entry.Order)))
+		})
+	}
+	return cmd
+}
+
+// qualify returns a name in the full form, which the people of a plant may give without their plant.
+func (c *plantClient) qualify(ctx context.Context, name, form string) (string, error) {
+	if _, err := fleet.ParseScope(name); err != nil {
+		return "", badInput(err)
+	}
+	switch strings.Count(form, "/") - strings.Count(name, "/") {
+	case 0:
+		return name, nil
+	case 1:
+		var status wire.PlantStatus
+		err := c.call(ctx, http.MethodGet, wire.PathPlantStatus, nil, &status)
+		return string(status.Plant) + "/" + name, err
+	}
+	return "", badInput(fmt.Errorf("%q must have the form %s, with or without the plant", name, form))
+}

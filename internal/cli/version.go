@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+func (a *app) versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print this program's version",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			version, platform := buildVersion(), runtime.GOOS+"/"+runtime.GOARCH
+			return a.show(map[string]string{"version": version, "go": runtime.Version(), "platform": platform}, func(p *page) {
+				p.line(plain.of("kestrel %s (%s, %s)", version, runtime.Version(), platform))
+			})
+		},
+	}
+}
+
+// buildVersion returns the tag or commit that the Go toolchain recorded.
+func buildVersion() string {
+	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
+		return build.Main.Version
+	}
+	return "unknown"
+}
