@@ -9,7 +9,7 @@ import (
 )
 
 // MaxID is the longest part id in bytes.
-const MaxID = 1024
+const MaxID = 128
 
 // Side names one of the two versions in a Record.
 type Side uint8
@@ -50,3 +50,17 @@ type Record struct {
 	// Reinspect is the flag that the verdict carried.
 	Reinspect bool
 }
+
+// CandidateVersion returns the version on trial, or "".
+func (r *Record) CandidateVersion() plan.Version {
+	switch r.Candidate {
+	case VerdictSide:
+		return r.Version
+	case OtherSide:
+		return r.Other
+	}
+	return ""
+}
+
+// HasSecond reports whether a second version gave its opinion.
+func (r *Record) HasSecond() bool { return r.Other != "" && !r.Failed }

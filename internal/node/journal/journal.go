@@ -1,18 +1,43 @@
-// Package journal keeps a node's records of the parts that it judged, and ships them to the plant's site agents.
+// Package journal keeps a node's records of the parts that it judged, and ships them to every site agent of its plant.
+// It also lends its disk to an agent that needs a second copy of some labels, and passes those on in the same way.
+//
+// Records gather in memory and are sealed into numbered blocks. The disk and each agent follow the blocks at their own
+// pace, so that none of them can hold up a verdict or another. A block that none of them got leaves a hole in the numbers.
 package journal
 
 import (
 	"context"
+	"log/slog"
+	"math/rand/v2"
 	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/part"
+	"kestrel/internal/part/seglog"
 	"kestrel/internal/plan"
 )
 
-// PathPrefix is where the node mounts Handler.
-const PathPrefix = "/journal/"
+const (
+	// A gate waits for the records of a line with a candidate. Other records can gather for longer, which saves CPU.
+	candidatePace = 250 * time.Millisecond
+	restPace      = 3 * time.Second
+
+	segmentSize = 1 << 20
+	// diskLimit bounds the records, and the held labels, each.
+	diskLimit = 64 << 20
+	// maxSegments bounds the boots, since each starts a segment.
+	maxSegments = part.MaxBoots / 2
+	// tailLimit bounds the blocks in memory, which are all that the node has while its disk is full or frozen.
+	tailLimit = 256 << 10
+	// stopTimeout bounds the wait for the disk and the agents to take the last block.
+	stopTimeout = time.Second
+)
 
 // Options configure a Journal.
 type Options struct {
@@ -26,22 +51,235 @@ type Options struct {
 }
 
 // Journal is one node's journal.
-type Journal struct{}
+type Journal struct {
+	node           fleet.NodeID
+	boot, previous uint64
+	records        *seglog.Log
+	labels         *seglog.Log
+	labelsTurn     chan struct{} // a lock on changing labels, which a waiter can give up on
+	shippers       []*shipper
+	candidate      atomic.Bool
+	news           signal // there is something to seal or ship
+	hurry          signal // the pace has changed
+	unwritten      signal
+
+	mu        sync.Mutex // never held during I/O
+	pending   []part.Record
+	tail      [][]byte // the newest blocks; the last has the number next-1
+	tailSize  int
+	next      uint64
+	beacons   []health.Beacon
+	epoch     plan.Epoch
+	withdrawn int
+}
+
+// signal wakes one goroutine, and never blocks the sender.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
 
 // Open opens the journal.
-func Open(Options) (*Journal, error) { return &Journal{}, nil }
+func Open(o Options) (*Journal, error) {
+	j := &Journal{
+		node: o.Node, boot: rand.Uint64() | 1, beacons: make([]health.Beacon, len(o.Agents)),
+		labelsTurn: make(chan struct{}, 1), news: newSignal(), hurry: newSignal(), unwritten: newSignal(),
+	}
+	var err error
+	if j.records, err = seglog.Open(filepath.Join(o.Dir, "records"), segmentSize); err != nil {
+		return nil, err
+	}
+	if j.labels, err = seglog.Open(filepath.Join(o.Dir, "labels"), segmentSize); err != nil {
+		return nil, err
+	}
+	j.previous = lastBoot(j.records)
+	for i, addr := range o.Agents {
+		j.shippers = append(j.shippers, &shipper{journal: j, agent: i, addr: addr, client: o.Client, due: newSignal(), turn: make(chan struct{}, 1)})
+	}
+	j.seal(false) // block 0 shows that this boot happened, whatever becomes of its records
+	return j, nil
+}
+
+// lastBoot returns the boot that wrote last, or zero. Each boot has segments of its own.
+func lastBoot(records *seglog.Log) uint64 {
+	for _, segment := range slices.Backward(records.Segments()) {
+		for entry := range records.ReadSegment(segment) {
+			if h, err := part.DecodeHeader(entry.Data); err == nil {
+				return h.Boot
+			}
+		}
+	}
+	return 0
+}
 
 // Record notes a judged part. It never waits for a disk or the network.
-func (j *Journal) Record(part.Record) {}
+func (j *Journal) Record(r part.Record) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.pending = append(j.pending, r)
+	switch len(j.pending) {
+	case 1:
+		j.news.raise()
+	case part.MaxBlock:
+		j.seal(false)
+	}
+}
 
 // SetBeacon notes the newest beacon from the agent with the given index in Options.Agents.
-func (j *Journal) SetBeacon(int, health.Beacon) {}
+func (j *Journal) SetBeacon(agent int, b health.Beacon) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.beacons[agent] != b && j.candidate.Load() {
+		j.news.raise()
+	}
+	j.beacons[agent] = b
+}
 
-// SetPlan notes the node's newest plan.
-func (j *Journal) SetPlan(*plan.Plan) {}
+// SetPlan notes the plan that the node now obeys.
+func (j *Journal) SetPlan(p *plan.Plan) {
+	line := p.Line(j.node.Line())
+	candidate := line != nil && line.Candidate != nil
+	if !j.candidate.Swap(candidate) && candidate {
+		j.news.raise()
+		j.hurry.raise()
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.epoch == 0 || len(p.Withdrawn) != j.withdrawn {
+		j.news.raise() // so that the agents can tell which versions a gap may hide
+	}
+	j.epoch, j.withdrawn = p.Epoch, len(p.Withdrawn)
+}
 
-// Handler serves the site agents, and refuses everyone else.
-func (j *Journal) Handler() http.Handler { return http.NotFoundHandler() }
+// seal turns the pending records into a block. The caller holds mu.
+func (j *Journal) seal(last bool) {
+	h := part.Header{Node: j.node, Boot: j.boot, Seq: j.next, Last: last, Sealed: time.Now()}
+	if j.next == 0 {
+		h.Previous = j.previous
+	}
+	block := part.EncodeBlock(h, j.pending)
+	j.pending = j.pending[:0]
+	j.next++
+	j.tail = append(j.tail, block)
+	for j.tailSize += cap(block); j.tailSize > tailLimit && len(j.tail) > 1; j.tail = j.tail[1:] {
+		j.tailSize -= cap(j.tail[0])
+	}
+	j.unwritten.raise()
+}
+
+// cut is the journal at one moment.
+type cut struct {
+	// blocks are those in memory, numbered from first.
+	blocks [][]byte
+	first  uint64
+	// The node got these before the moment.
+	beacons []health.Beacon
+	epoch   plan.Epoch
+}
+
+func (c cut) end() uint64 { return c.first + uint64(len(c.blocks)) }
+
+// from returns the blocks in memory whose number is at least seq.
+func (c cut) from(seq uint64) [][]byte { return c.blocks[min(max(seq, c.first), c.end())-c.first:] }
+
+// cut returns the blocks in memory, first sealing the pending records if asked to.
+func (j *Journal) cut(seal bool) cut {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if seal && len(j.pending) > 0 {
+		j.seal(false)
+	}
+	return cut{blocks: j.tail, first: j.next - uint64(len(j.tail)), beacons: slices.Clone(j.beacons), epoch: j.epoch}
+}
 
 // Run writes and ships records until ctx ends. End it only after the last call of Record.
-func (j *Journal) Run(ctx context.Context) error { <-ctx.Done(); return nil }
+func (j *Journal) Run(ctx context.Context) error {
+	stop, written := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(written)
+		j.write(stop)
+	}()
+	var wg sync.WaitGroup
+	for _, s := range j.shippers {
+		wg.Go(func() { s.follow(ctx) })
+	}
+	j.pace(ctx)
+	wg.Wait()
+
+	j.mu.Lock()
+	j.seal(true)
+	j.mu.Unlock()
+	close(stop)
+	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
+	defer cancel()
+	for _, s := range j.shippers {
+		wg.Go(func() { _ = s.ship(last, j.cut(false)) }) // an agent that misses this gets it after the next start
+	}
+	wg.Wait()
+	select {
+	case <-written:
+	case <-last.Done(): // a write to a frozen disk cannot be interrupted
+	}
+	return nil
+}
+
+// pace lets news gather, and then has it sealed and shipped.
+func (j *Journal) pace(ctx context.Context) {
+	for ctx.Err() == nil {
+		c := j.cut(true)
+		for _, s := range j.shippers {
+			s.latest.Store(&c)
+			s.due.raise()
+		}
+		select {
+		case <-ctx.Done():
+		case <-j.news:
+		}
+		pause := restPace
+		if j.candidate.Load() {
+			pause = candidatePace
+		}
+		select {
+		case <-ctx.Done():
+		case <-j.hurry:
+		case <-time.After(pause):
+		}
+	}
+}
+
+// write copies blocks to the disk. Only a boot's first and last are synced: the agents have the others within seconds.
+func (j *Journal) write(stop <-chan struct{}) {
+	var next uint64
+	failing := false
+	for stopping := false; !stopping; {
+		select {
+		case <-stop:
+			stopping = true
+		case <-j.unwritten:
+		}
+		c := j.cut(false)
+		err := j.records.Trim(diskLimit, maxSegments)
+		if err == nil {
+			err = j.records.Append(c.from(next)...)
+		}
+		if err == nil {
+			if next == 0 {
+				err = j.records.Sync()
+			}
+			next = c.end()
+		}
+		if err != nil && !failing {
+			slog.Warn("cannot write the part journal; records go to the site agents from memory", "err", err)
+		}
+		failing = err != nil
+	}
+	if err := j.records.Close(); err != nil {
+		slog.Warn("close the part journal", "err", err)
+	}
+}

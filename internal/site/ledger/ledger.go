@@ -1,14 +1,38 @@
-// Package ledger is a site agent's account of its plant's parts.
+// Package ledger is a site agent's account of its plant's parts. It stores the nodes' records, takes labels, joins the
+// two, counts them for HQ, watches them for a bad model, and answers traces.
+//
+// Two logs hold the facts: records and labels. All else is derived from them, and is saved now and then together with
+// the positions in the logs that it covers. So a restart replays only the logs' ends, and a damaged index is rebuilt.
+// Every agent of a plant keeps a whole ledger of its own.
 package ledger
 
 import (
 	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
 	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/part"
+	"kestrel/internal/part/seglog"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
+	"kestrel/internal/wire"
+)
+
+const (
+	segmentSize = 8 << 20
+	tick        = time.Second
+	// turnTimeout bounds a request's wait for the disk.
+	turnTimeout = 5 * time.Second
 )
 
 // Options configure a Ledger.
@@ -29,23 +53,165 @@ type Options struct {
 }
 
 // Ledger is one agent's ledger.
-type Ledger struct{}
+type Ledger struct {
+	Options
+	peers           []string
+	plan            atomic.Pointer[plan.Plan]
+	records, labels *seglog.Log
+	counts          *counts
+	watches         *watches
+	// damaged says that the last trace met damage, so that the next can prefer the other agent.
+	damaged atomic.Bool
 
-// Open opens the ledger.
-func Open(Options) (*Ledger, error) { return &Ledger{}, nil }
+	// turn is the lock on changing the logs and on the fields below. It is held during I/O, so a waiter can give up.
+	turn chan struct{}
+	// run is zero while the logs have not been replayed, and so nothing may be added to them.
+	run     uint64
+	index   *index
+	state   state
+	unsaved bool
+	// Ages on clock.Now.
+	savedAt, expiredAt time.Duration
+}
+
+// Open opens the ledger. It takes requests once Run has replayed its logs.
+func Open(o Options) (*Ledger, error) {
+	l := &Ledger{Options: o, turn: make(chan struct{}, 1), counts: newCounts(), watches: newWatches()}
+	for i, addr := range o.Agents {
+		if i+1 != o.Self.Number() {
+			l.peers = append(l.peers, addr)
+			l.counts.setBehind(addr, true)
+		}
+	}
+	var err error
+	if l.records, err = seglog.Open(filepath.Join(o.Dir, "records"), segmentSize); err != nil {
+		return nil, err
+	}
+	if l.labels, err = seglog.Open(filepath.Join(o.Dir, "labels"), segmentSize); err != nil {
+		return nil, err
+	}
+	l.index = &index{dir: filepath.Join(o.Dir, "index")}
+	if err := l.index.checkFormat(); err != nil {
+		return nil, err
+	}
+	l.turn <- struct{}{} // Run gives it up
+	return l, nil
+}
 
 // SetPlan notes the agent's newest plan. It never waits for the disk.
-func (l *Ledger) SetPlan(*plan.Plan) {}
-
-// Run does the ledger's background work until ctx ends, and then closes it.
-func (l *Ledger) Run(ctx context.Context) error { <-ctx.Done(); return nil }
+func (l *Ledger) SetPlan(p *plan.Plan) {
+	l.plan.Store(p)
+	l.counts.learn(p)
+}
 
 // Mount adds the ledger's calls: /v1/labels, /v1/trace and all under /parts/.
-func (l *Ledger) Mount(*http.ServeMux) {}
+func (l *Ledger) Mount(mux *http.ServeMux) {
+	mux.HandleFunc("POST "+part.PathLabels, l.serveLabels)
+	mux.HandleFunc("POST "+part.PathTrace, l.serveTrace)
+	mux.Handle("POST "+part.PathShip, wire.Only(wire.Handle(l.receive), pki.Node))
+	mux.Handle("POST "+pathCopy, wire.Only(wire.Handle(l.serveCopy), pki.Site))
+	mux.Handle("POST "+pathPull, wire.Only(wire.Handle(l.servePull), pki.Site))
+}
 
 // Tallies returns the running rollouts' counts, fit to leave the plant. It never waits for the disk.
-func (l *Ledger) Tallies() []health.Tally { return nil }
+func (l *Ledger) Tallies() []health.Tally {
+	p := l.plan.Load()
+	if p == nil {
+		return nil
+	}
+	var all []health.Tally
+	for _, r := range p.Rollouts {
+		all = append(all, l.counts.of(r.Release)...)
+	}
+	return slices.DeleteFunc(all, func(t health.Tally) bool { return p.Line(t.Line) == nil })
+}
 
 // Counted returns the newest beacon such that all that the node judged before it got that beacon is counted.
 // Call it before Tallies, so that the tallies are at least as new.
-func (l *Ledger) Counted(fleet.NodeID) health.Beacon { return 0 }
+func (l *Ledger) Counted(node fleet.NodeID) health.Beacon { return l.counts.counted(node) }
+
+// Run does the ledger's background work until ctx ends, and then closes it. A disk fault does not end it:
+// the agent has plans to relay, and the other agent can count meanwhile.
+func (l *Ledger) Run(ctx context.Context) error {
+	var wg sync.WaitGroup
+	wg.Go(func() { l.watches.deliver(ctx, l.Decide) })
+	wg.Go(func() { every(ctx, tick, l.check) })
+	wg.Go(func() { every(ctx, tick, func() { l.refill(ctx) }) })
+	for _, peer := range l.peers {
+		wg.Go(func() { every(ctx, tick, func() { l.pull(ctx, peer) }) })
+	}
+	for failing := false; ctx.Err() == nil; l.turn <- struct{}{} {
+		err := l.maintain(ctx)
+		<-l.turn
+		if err != nil && !failing && ctx.Err() == nil {
+			slog.Warn("cannot keep the ledger of parts", "err", err)
+		}
+		failing = err != nil
+		clock.Sleep(ctx, tick)
+	}
+	wg.Wait()
+	return l.close()
+}
+
+// close needs the turn.
+func (l *Ledger) close() error {
+	defer func() { <-l.turn }()
+	var err error
+	if l.run != 0 {
+		err = l.save()
+	}
+	if l.run = 0; err != nil {
+		slog.Warn("cannot save the ledger's index; the next start replays more", "err", err)
+	}
+	return errors.Join(l.index.close(), l.records.Close(), l.labels.Close())
+}
+
+// every calls work at once and then after each pause, until ctx ends.
+func every(ctx context.Context, pause time.Duration, work func()) {
+	for work(); clock.Sleep(ctx, pause); {
+		work()
+	}
+}
+
+// withTurn runs change while no other change runs.
+func (l *Ledger) withTurn(ctx context.Context, change func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, turnTimeout)
+	defer cancel()
+	select {
+	case l.turn <- struct{}{}:
+		defer func() { <-l.turn }()
+	case <-ctx.Done():
+		return errors.New("this site agent is still starting, or its disk is too slow")
+	}
+	if l.run == 0 {
+		return errors.New("this site agent cannot read its ledger of parts at present")
+	}
+	return l.stopIfDamaged(change())
+}
+
+// stopIfDamaged makes the next call of maintain rebuild a damaged index.
+func (l *Ledger) stopIfDamaged(err error) error {
+	if errors.Is(err, errDamaged) {
+		l.run, l.index.condemned = 0, true
+		l.counts.setBehind(replaying, true)
+	}
+	return err
+}
+
+// maintain needs the turn.
+func (l *Ledger) maintain(ctx context.Context) error {
+	if l.run == 0 {
+		if err := l.load(ctx); err != nil {
+			return l.stopIfDamaged(err)
+		}
+		l.run = rand.Uint64() | 1
+		l.counts.setBehind(replaying, false)
+	}
+	if err := l.expire(); err != nil {
+		return l.stopIfDamaged(err)
+	}
+	if l.unsaved && clock.Now()-l.savedAt > saveEvery {
+		return l.stopIfDamaged(l.save())
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package journal
+
+import (
+	"context"
+	"net/http"
+
+	"kestrel/internal/part"
+	"kestrel/internal/pki"
+	"kestrel/internal/wire"
+)
+
+// PathPrefix is where the node mounts Handler.
+const PathPrefix = "/journal/"
+
+// Handler serves the plant's site agents, and refuses everyone else.
+func (j *Journal) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+part.PathFlush, wire.Handle(j.flush))
+	mux.Handle("POST "+part.PathHold, wire.Handle(j.hold))
+	return wire.Only(mux, pki.Site)
+}
+
+func (j *Journal) shipperFor(agent pki.Name) (*shipper, error) {
+	if n := agent.Number(); agent.Plant() == j.node.Plant() && n >= 1 && n <= len(j.shippers) {
+		return j.shippers[n-1], nil
+	}
+	return nil, wire.Errorf(http.StatusForbidden, "%s is not one of the site agents of %s", agent, j.node)
+}
+
+func (j *Journal) flush(ctx context.Context, from pki.Name, _ struct{}) (part.Flushed, error) {
+	s, err := j.shipperFor(from)
+	if err != nil {
+		return part.Flushed{}, err
+	}
+	return part.Flushed{Node: j.node}, s.ship(ctx, j.cut(true))
+}
+
+func (j *Journal) hold(ctx context.Context, from pki.Name, batch part.Batch) (part.Saved, error) {
+	if _, err := j.shipperFor(from); err != nil {
+		return part.Saved{}, err
+	}
+	select {
+	case j.labelsTurn <- struct{}{}:
+		defer func() { <-j.labelsTurn }()
+	case <-ctx.Done():
+		return part.Saved{}, ctx.Err()
+	}
+	if err := j.labels.Trim(diskLimit, maxSegments); err != nil {
+		return part.Saved{}, err
+	}
+	defer j.news.raise()
+	return part.Saved{Saved: len(batch.Labels)}, part.SaveLabels(j.labels, batch.Labels)
+}

@@ -1,0 +1,136 @@
+package journal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/part"
+	"kestrel/internal/part/seglog"
+	"kestrel/internal/wire"
+)
+
+const (
+	shipmentSize = 256 << 10
+	shipTimeout  = 10 * time.Second
+	// An agent that returns asks for a flush, so retries can be slow.
+	retryPause = 5 * time.Second
+)
+
+// shipper keeps one agent up to date.
+type shipper struct {
+	journal *Journal
+	agent   int
+	addr    string
+	client  *http.Client
+	latest  atomic.Pointer[cut]
+	due     signal
+
+	turn      chan struct{} // a lock on the fields below, which a waiter can give up on
+	receipt   part.Receipt
+	firstDisk uint64
+	// scanned is how far the disk is known to hold nothing that the agent wants. Once current is set, that goes for
+	// all of the earlier boots.
+	scanned seglog.Position
+	current bool
+}
+
+func (s *shipper) follow(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.due:
+		}
+		c := *s.latest.Load()
+		if err := s.ship(ctx, c); err != nil {
+			slog.Debug("ship part records", "agent", s.addr, "err", err)
+			clock.Sleep(ctx, retryPause)
+			s.due.raise()
+		}
+	}
+}
+
+// ship returns once the agent has everything up to the cut.
+func (s *shipper) ship(ctx context.Context, c cut) error {
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for {
+		shipment, scanned := s.pack(c)
+		callCtx, cancel := context.WithTimeout(ctx, shipTimeout)
+		receipt, err := wire.Call[part.Receipt](callCtx, s.client, s.addr, part.PathShip, shipment)
+		cancel()
+		if err != nil {
+			return err
+		}
+		if receipt.Run == 0 {
+			return errors.New("the agent gave no receipt")
+		}
+		s.receipt, s.firstDisk = receipt, cmp.Or(s.firstDisk, receipt.Disk)
+		if receipt.Run != shipment.Run {
+			s.scanned, s.current = seglog.Position{}, false
+			continue
+		}
+		s.scanned = scanned
+		if shipment.Complete {
+			s.current = true
+			return nil
+		}
+	}
+}
+
+// pack returns the next shipment, and what scanned will be once it has arrived.
+func (s *shipper) pack(c cut) (part.Shipment, seglog.Position) {
+	j := s.journal
+	shipment := part.Shipment{Run: s.receipt.Run, FirstDisk: s.firstDisk, Boot: j.boot, LabelsTo: s.receipt.LabelsTo}
+	if shipment.Run == 0 {
+		return shipment, s.scanned
+	}
+	if shipment.LabelsTo != j.labels.End() {
+		var err error
+		if shipment.Labels, shipment.LabelsTo, err = part.LoadLabels(j.labels, shipment.LabelsTo); err != nil {
+			slog.Warn("read held labels", "err", err)
+		} else if len(shipment.Labels) > 0 {
+			return shipment, s.scanned
+		}
+	}
+	scanned := s.scanned
+	if !s.current || s.receipt.Next[j.boot] < c.first {
+		if shipment.Blocks, scanned = s.backlog(c); len(shipment.Blocks) > 0 {
+			return shipment, scanned
+		}
+	}
+	shipment.Blocks = c.from(s.receipt.Next[j.boot])
+	shipment.Complete, shipment.Beacon, shipment.Epoch = true, c.beacons[s.agent], c.epoch
+	return shipment, scanned
+}
+
+// backlog returns the next blocks that the agent wants and that only the disk has.
+func (s *shipper) backlog(c cut) (blocks [][]byte, scanned seglog.Position) {
+	scanned = s.scanned
+	size := 0
+	for entry, err := range s.journal.records.Read(scanned) {
+		if err != nil {
+			slog.Warn("read the part journal; the agent will show a gap", "err", err)
+			break
+		}
+		h, err := part.DecodeHeader(entry.Data)
+		if err == nil && h.Boot == s.journal.boot && h.Seq >= c.first || size >= shipmentSize {
+			break
+		}
+		if err == nil && h.Seq >= s.receipt.Next[h.Boot] {
+			blocks, size = append(blocks, entry.Data), size+len(entry.Data)
+		}
+		scanned = entry.Next
+	}
+	return blocks, scanned
+}

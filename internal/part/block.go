@@ -1,0 +1,222 @@
+package part
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+const blockFormat = 1
+
+// MaxBlock is the most records in a block.
+const MaxBlock = 512
+
+// Header says where a block of records belongs. The blocks of one boot of one node are numbered without holes, and
+// each boot names the one before, so that whatever is missing can be seen to be.
+type Header struct {
+	Node fleet.NodeID
+	// Boot is random for each start of the node. Seq counts its blocks from 0.
+	Boot, Seq uint64
+	// Previous is set in block 0. It is the boot before this one, or zero if the node's disk knew of none.
+	Previous uint64
+	// Last marks the last block of a boot that ended in good order.
+	Last bool
+	// Sealed is the node's wall clock when it made the block.
+	Sealed time.Time
+}
+
+// The flags that start each record. The commonest come first, so that most records need one byte for them.
+const (
+	flagReject = 1 << iota
+	flagOther
+	flagOtherReject
+	flagCandidateGave
+	flagCandidateOther
+	flagContext // epoch, versions, rollout and wave follow, because they differ from the record before
+	flagReinspect
+	flagLate
+	flagFailed
+)
+
+// context is what seldom changes from one record to the next.
+type context struct {
+	epoch, rollout plan.Epoch
+	version, other plan.Version
+	wave           int
+}
+
+func flag(bit uint64, set bool) uint64 {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+// EncodeBlock returns the form in which records are stored and shipped. Times are differences and ids omit the start
+// that they share with the one before, so a record with a serial number takes about six bytes.
+func EncodeBlock(h Header, records []Record) []byte {
+	buf := make([]byte, 0, 64+8*len(records))
+	buf = appendText(append(buf, blockFormat), string(h.Node))
+	at := h.Sealed.UnixMilli()
+	buf = appendNumbers(buf, h.Boot, h.Seq, h.Previous, flag(1, h.Last), uint64(at), uint64(len(records)))
+	var last context
+	var id string
+	for i := range records {
+		r := &records[i]
+		c := context{epoch: r.Epoch, rollout: r.Rollout, version: r.Version, other: r.Other, wave: r.Wave}
+		if r.Other == "" {
+			c.other = last.other
+		}
+		buf = appendNumbers(buf, flag(flagReject, r.Reject)|flag(flagOther, r.Other != "")|flag(flagOtherReject, r.OtherReject)|
+			flag(flagCandidateGave, r.Candidate == VerdictSide)|flag(flagCandidateOther, r.Candidate == OtherSide)|
+			flag(flagContext, c != last)|flag(flagReinspect, r.Reinspect)|flag(flagLate, r.Late)|flag(flagFailed, r.Failed))
+		if c != last {
+			buf = appendNumbers(buf, uint64(c.epoch), uint64(c.rollout), uint64(c.wave))
+			buf = appendText(appendText(buf, string(c.version)), string(c.other))
+		}
+		buf = binary.AppendVarint(buf, r.Time.UnixMilli()-at)
+		next := r.ID[:min(len(r.ID), MaxID)]
+		shared := 0
+		for shared < min(len(id), len(next)) && id[shared] == next[shared] {
+			shared++
+		}
+		buf = appendText(appendNumbers(buf, uint64(shared)), next[shared:])
+		last, id, at = c, next, r.Time.UnixMilli()
+	}
+	return buf
+}
+
+func appendNumbers(buf []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		buf = binary.AppendUvarint(buf, n)
+	}
+	return buf
+}
+
+func appendText(buf []byte, s string) []byte { return append(appendNumbers(buf, uint64(len(s))), s...) }
+
+var errMalformed = errors.New("a block of part records is malformed")
+
+// reader takes values from the start of buf. After a fault it returns zeros.
+type reader struct {
+	buf []byte
+	err error
+}
+
+func (r *reader) number() uint64 {
+	n, size := binary.Uvarint(r.buf)
+	if size <= 0 {
+		r.fail()
+		return 0
+	}
+	r.buf = r.buf[size:]
+	return n
+}
+
+func (r *reader) signed() int64 {
+	n := r.number()
+	return int64(n>>1) ^ -int64(n&1)
+}
+
+func (r *reader) bytes() []byte {
+	size := r.number()
+	if size > uint64(len(r.buf)) {
+		r.fail()
+		return nil
+	}
+	text := r.buf[:size]
+	r.buf = r.buf[size:]
+	return text
+}
+
+func (r *reader) fail() {
+	if r.buf = nil; r.err == nil {
+		r.err = errMalformed
+	}
+}
+
+func (r *reader) header() Header {
+	if format := r.number(); format > blockFormat {
+		r.buf, r.err = nil, fmt.Errorf("part records have format %d, and this release reads only %d: run a newer kestrel", format, blockFormat)
+	}
+	return Header{
+		Node: fleet.NodeID(r.bytes()), Boot: r.number(), Seq: r.number(), Previous: r.number(), Last: r.number() == 1,
+		Sealed: time.UnixMilli(int64(r.number())),
+	}
+}
+
+// DecodeHeader returns a block's header.
+func DecodeHeader(block []byte) (Header, error) {
+	r := reader{buf: block}
+	h := r.header()
+	return h, r.err
+}
+
+// Decoder decodes blocks, and reuses its memory. The zero value is ready.
+type Decoder struct {
+	records []Record
+	ids     []byte
+	ends    []int
+}
+
+// Decode returns a block's header and records. The slice is valid until the next call.
+func (d *Decoder) Decode(block []byte) (Header, []Record, error) {
+	r := reader{buf: block}
+	h := r.header()
+	count := r.number()
+	if count > MaxBlock {
+		r.fail()
+	}
+	d.records, d.ids, d.ends = d.records[:0], d.ids[:0], d.ends[:0]
+	var c context
+	var id []byte
+	at := h.Sealed.UnixMilli()
+	for ; count > 0 && r.err == nil; count-- {
+		flags := r.number()
+		if flags&flagContext != 0 {
+			c = context{
+				epoch: plan.Epoch(r.number()), rollout: plan.Epoch(r.number()), wave: int(r.number()),
+				version: plan.Version(r.bytes()), other: plan.Version(r.bytes()),
+			}
+		}
+		at += r.signed()
+		shared, rest := r.number(), r.bytes()
+		if shared > uint64(len(id)) || int(shared)+len(rest) > MaxID {
+			r.fail()
+			break
+		}
+		start := len(d.ids)
+		d.ids = append(append(d.ids, id[:shared]...), rest...)
+		id, d.ends = d.ids[start:], append(d.ends, len(d.ids))
+		d.records = append(d.records, c.record(flags, at))
+	}
+	if r.err != nil {
+		return h, nil, r.err
+	}
+	ids, start := string(d.ids), 0 // one allocation for all of the block's ids
+	for i, end := range d.ends {
+		d.records[i].ID, start = ids[start:end], end
+	}
+	return h, d.records, nil
+}
+
+func (c *context) record(flags uint64, unixMilli int64) Record {
+	r := Record{
+		Time: time.UnixMilli(unixMilli), Epoch: c.epoch, Version: c.version, Rollout: c.rollout, Wave: c.wave,
+		Reject: flags&flagReject != 0, OtherReject: flags&flagOtherReject != 0,
+		Late: flags&flagLate != 0, Failed: flags&flagFailed != 0, Reinspect: flags&flagReinspect != 0,
+	}
+	if flags&flagOther != 0 {
+		r.Other = c.other
+	}
+	if flags&flagCandidateGave != 0 {
+		r.Candidate = VerdictSide
+	} else if flags&flagCandidateOther != 0 {
+		r.Candidate = OtherSide
+	}
+	return r
+}

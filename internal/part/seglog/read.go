@@ -1,0 +1,146 @@
+package seglog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+)
+
+// A frame is magic, the entry's checksum, its length and the entry. After damage a reader looks for the next magic.
+const (
+	magic      = "\xf5K"
+	headerSize = len(magic) + 8
+)
+
+func appendFrame(buf, entry []byte) []byte {
+	buf = append(buf, magic...)
+	buf = binary.LittleEndian.AppendUint32(buf, crc32.ChecksumIEEE(entry))
+	buf = binary.LittleEndian.AppendUint32(buf, uint32(len(entry)))
+	return append(buf, entry...)
+}
+
+// cutFrame returns the entry at the start of buf, or nil. No entry is empty.
+func cutFrame(buf []byte) []byte {
+	if len(buf) <= headerSize || string(buf[:len(magic)]) != magic {
+		return nil
+	}
+	sum, size := binary.LittleEndian.Uint32(buf[len(magic):]), binary.LittleEndian.Uint32(buf[len(magic)+4:])
+	if buf = buf[headerSize:]; size == 0 || uint64(size) > uint64(len(buf)) || crc32.ChecksumIEEE(buf[:size]) != sum {
+		return nil
+	}
+	return buf[:size:size]
+}
+
+// Entry is an entry, or a stretch of the log that cannot be read.
+type Entry struct {
+	// Data is the caller's to keep. It is nil if Damaged is set.
+	Data    []byte
+	Damaged bool
+	// Next is where to go on reading.
+	Next Position
+}
+
+// Read yields the entries after the position, as far as the log went when it was called. If the log has no such
+// position, it yields all that it has. It ends after an error.
+func (l *Log) Read(from Position) iter.Seq2[Entry, error] {
+	segments := l.Segments()
+	if i := find(segments, from); i >= 0 {
+		return l.read(segments[i:], from.Offset)
+	}
+	return l.read(segments, 0)
+}
+
+// ReadSegment yields the entries of one segment.
+func (l *Log) ReadSegment(s Segment) iter.Seq2[Entry, error] { return l.read([]Segment{s}, 0) }
+
+// Batch returns the entries after the position, up to about size bytes, and the position after them.
+func (l *Log) Batch(from Position, size int) (entries [][]byte, next Position, err error) {
+	next = l.End()
+	for entry, err := range l.Read(from) {
+		if err != nil {
+			return nil, from, err
+		}
+		if !entry.Damaged {
+			entries = append(entries, entry.Data)
+		}
+		if size -= len(entry.Data); size <= 0 {
+			return entries, entry.Next, nil
+		}
+	}
+	return entries, next, nil
+}
+
+func (l *Log) read(segments []Segment, offset int64) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for i, s := range segments {
+			at := s.End
+			if at.Offset = 0; i == 0 {
+				at.Offset = offset
+			} else if at.Segment != segments[i-1].End.Segment+1 && !yield(Entry{Damaged: true, Next: at}, nil) {
+				return
+			}
+			buf, err := l.load(at, s.End.Offset)
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			if !split(buf, at, yield) {
+				return
+			}
+		}
+	}
+}
+
+// load returns the segment's bytes from the position to end. Those that are gone read as zeros, and so as damage.
+func (l *Log) load(from Position, end int64) ([]byte, error) {
+	if from.Offset < 0 || from.Offset >= end {
+		return nil, nil
+	}
+	buf := make([]byte, end-from.Offset)
+	file, err := os.Open(l.path(from))
+	if errors.Is(err, fs.ErrNotExist) {
+		return buf, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if _, err = file.ReadAt(buf, from.Offset); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return buf, nil
+}
+
+func split(buf []byte, at Position, yield func(Entry, error) bool) bool {
+	for len(buf) > 0 {
+		data := cutFrame(buf)
+		size := headerSize + len(data)
+		if data == nil {
+			size = damagedBytes(buf)
+		}
+		buf = buf[size:]
+		at.Offset += int64(size)
+		if !yield(Entry{Data: data, Damaged: data == nil, Next: at}, nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// damagedBytes returns the distance to the next whole frame.
+func damagedBytes(buf []byte) int {
+	for at := 1; at < len(buf); at++ {
+		i := bytes.Index(buf[at:], []byte(magic))
+		if i < 0 {
+			break
+		}
+		if at += i; cutFrame(buf[at:]) != nil {
+			return at
+		}
+	}
+	return len(buf)
+}

@@ -1,0 +1,264 @@
+// Package seglog is an append-only log of checksummed entries in a folder of segment files. Old segments can be
+// dropped whole, and a damaged entry costs only itself.
+package seglog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	format     = 1
+	nameLayout = "%010d-%08x.v%d"
+)
+
+// Position is a place between two entries. The zero Position is the start.
+type Position struct {
+	// Segment counts from 1. Tag is random, so that a position from a lost or rewound disk matches nothing.
+	Segment uint64 `json:"segment"`
+	Tag     uint32 `json:"tag"`
+	Offset  int64  `json:"offset"`
+}
+
+func (p Position) name() string { return fmt.Sprintf(nameLayout, p.Segment, p.Tag, format) }
+
+// Segment is one file of the log.
+type Segment struct {
+	// End is the position after its last entry.
+	End      Position
+	Modified time.Time
+}
+
+// Log is a log. One goroutine at a time may change it, while any number read.
+type Log struct {
+	dir         string
+	segmentSize int64
+	file        *os.File // the last segment, once this process has written to it
+	started     time.Time
+	listed      bool // the folder has been synced since file was made
+
+	mu       sync.Mutex // never held during I/O
+	segments []Segment
+}
+
+// Open reads the list of segments, and forgets an entry that a crash cut short. It writes nothing to a full disk.
+func Open(dir string, segmentSize int64) (*Log, error) {
+	l := &Log{dir: dir, segmentSize: segmentSize}
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, file := range files {
+		var end Position
+		var version int
+		if _, err := fmt.Sscanf(file.Name(), nameLayout, &end.Segment, &end.Tag, &version); err != nil {
+			continue
+		}
+		if version > format {
+			return nil, fmt.Errorf("%s has format %d, and this release reads only %d: run a newer kestrel", filepath.Join(dir, file.Name()), version, format)
+		}
+		info, err := file.Info()
+		if err != nil {
+			return nil, err
+		}
+		if end.Offset = info.Size(); end.name() == file.Name() {
+			l.segments = append(l.segments, Segment{End: end, Modified: info.ModTime()})
+		}
+	}
+	return l, l.cutTornTail()
+}
+
+// cutTornTail also syncs what the last process left unsynced, so that only the last segment can ever be torn.
+func (l *Log) cutTornTail() error {
+	if len(l.segments) == 0 {
+		return nil
+	}
+	last := &l.segments[len(l.segments)-1]
+	whole := int64(0)
+	for entry, err := range l.ReadSegment(*last) {
+		if err != nil {
+			return err
+		}
+		if !entry.Damaged {
+			whole = entry.Next.Offset
+		}
+	}
+	file, err := os.OpenFile(l.path(last.End), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if whole < last.End.Offset {
+		last.End.Offset = whole
+		err = file.Truncate(whole)
+	}
+	return errors.Join(err, file.Sync())
+}
+
+func (l *Log) path(p Position) string { return filepath.Join(l.dir, p.name()) }
+
+// Segments returns the segments, oldest first.
+func (l *Log) Segments() []Segment {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.segments)
+}
+
+// End returns the position after the last entry.
+func (l *Log) End() Position {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.segments) == 0 {
+		return Position{}
+	}
+	return l.segments[len(l.segments)-1].End
+}
+
+// Size returns the bytes that the log takes on disk, counting whole pages.
+func (l *Log) Size() (size int64) {
+	const page = 4096
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.segments {
+		size += s.End.Offset/page*page + page
+	}
+	return size
+}
+
+// Reaches reports whether the log has, or had and dropped, everything before the position.
+func (l *Log) Reaches(p Position) bool {
+	segments := l.Segments()
+	if i := find(segments, p); i >= 0 {
+		return p.Offset <= segments[i].End.Offset
+	}
+	return p.Segment == 0 || len(segments) > 0 && p.Segment < segments[0].End.Segment
+}
+
+func find(segments []Segment, p Position) int {
+	return slices.IndexFunc(segments, func(s Segment) bool { return s.End.Segment == p.Segment && s.End.Tag == p.Tag })
+}
+
+// Append adds all of the entries or none. It does not sync them.
+func (l *Log) Append(entries ...[]byte) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	if l.file == nil || l.End().Offset >= l.segmentSize {
+		if err := l.Rotate(); err != nil {
+			return err
+		}
+	}
+	var frames []byte
+	for _, entry := range entries {
+		frames = appendFrame(frames, entry)
+	}
+	end := l.End()
+	if _, err := l.file.WriteAt(frames, end.Offset); err != nil {
+		return errors.Join(err, l.file.Truncate(end.Offset))
+	}
+	end.Offset += int64(len(frames))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments[len(l.segments)-1] = Segment{End: end, Modified: time.Now()}
+	return nil
+}
+
+// Rotate starts a new segment. Every process starts one of its own, so an offset is never used twice.
+func (l *Log) Rotate() error {
+	if err := errors.Join(l.Close(), os.MkdirAll(l.dir, 0o700)); err != nil {
+		return err
+	}
+	end := Position{Segment: l.End().Segment + 1, Tag: rand.Uint32()}
+	file, err := os.OpenFile(l.path(end), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	l.file, l.started, l.listed = file, time.Now(), false
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments = append(l.segments, Segment{End: end, Modified: l.started})
+	return nil
+}
+
+// RotateAfter starts a new segment if the last has entries and is older than age, so that a quiet log can expire too.
+func (l *Log) RotateAfter(age time.Duration) error {
+	if l.End().Offset == 0 || time.Since(l.started) < age {
+		return nil
+	}
+	return l.Rotate()
+}
+
+// Sync makes all entries durable.
+func (l *Log) Sync() error {
+	if l.file == nil {
+		return nil
+	}
+	if err := l.file.Sync(); err != nil || l.listed {
+		return err
+	}
+	for _, path := range []string{l.dir, filepath.Dir(l.dir)} {
+		dir, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+			return err
+		}
+	}
+	l.listed = true
+	return nil
+}
+
+// Oldest returns the segment that Drop would remove. The last segment is never removed.
+func (l *Log) Oldest() (Segment, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.segments) < 2 {
+		return Segment{}, false
+	}
+	return l.segments[0], true
+}
+
+// Drop removes the oldest segment.
+func (l *Log) Drop() error {
+	oldest, ok := l.Oldest()
+	if !ok {
+		return nil
+	}
+	if err := os.Remove(l.path(oldest.End)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments = l.segments[1:]
+	return nil
+}
+
+// Trim drops old segments until the log fits in size bytes and that many segments.
+func (l *Log) Trim(size int64, segments int) error {
+	for {
+		if oldest, ok := l.Oldest(); !ok || l.Size() <= size && l.End().Segment-oldest.End.Segment < uint64(segments) {
+			return nil
+		}
+		if err := l.Drop(); err != nil {
+			return err
+		}
+	}
+}
+
+// Close syncs and closes the last segment. A later Append starts a new one.
+func (l *Log) Close() error {
+	if l.file == nil {
+		return nil
+	}
+	err := errors.Join(l.Sync(), l.file.Close())
+	l.file = nil
+	return err
+}

@@ -1,0 +1,241 @@
+package ledger
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/part"
+	"kestrel/internal/plan"
+	"kestrel/internal/wire"
+)
+
+func TestEachPartAndLabelCountsOnce(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 3)
+	p.label(p.agents[0], truth(0, 100)) // before their records
+	p.judge(0, 1000)
+	for n := range 300 {
+		p.nodes[0].journal.Record(verdict(n))
+	}
+	p.label(p.agents[1], truth(50, 200))
+	p.label(p.agents[0], append(truth(0, 200), truth(0, 200)...))
+	p.expect(1000, 200, 20, p.agents...)
+
+	contrary := truth(0, 30)
+	for i := range contrary {
+		contrary[i].Defective, contrary[i].Line = true, "p01/l01"
+	}
+	if saved := p.label(p.agents[1], contrary); saved.Contradicted != 27 {
+		t.Errorf("got %+v, want 27 contradicted", saved)
+	}
+	p.expect(1000, 200, 20, p.agents...)
+}
+
+func TestOnlyTheRunningRolloutsPartsCount(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 2)
+	p.judge(0, 100)
+	p.judge(100, 200, func(_ int, r *part.Record) { r.Version = "v9" })
+	p.judge(200, 300, func(_ int, r *part.Record) { r.Rollout-- })
+	p.judge(300, 400, func(_ int, r *part.Record) { r.Rollout, r.Wave = 0, 0 })
+	p.label(p.agents[0], truth(0, 400))
+	p.expect(100, 100, 10, p.agents...)
+
+	p.setPlan(func(next *plan.Plan) { // cancelled, and started again
+		again := plan.Release{Version: "v2", Since: next.Epoch}
+		next.Lines[0].Candidate = &plan.Candidate{Release: again, Wave: 1}
+		next.Rollouts = []plan.Rollout{{Release: again, Criteria: plan.DefaultCriteria(), Strata: 1}}
+	})
+	p.judge(400, 500)
+	p.expect(0, 0, 0, p.agents...)
+	p.judge(0, 50, func(_ int, r *part.Record) { r.Epoch, r.Rollout = p.plan.Epoch, p.plan.Epoch })
+	p.expect(50, 50, 5, p.agents...)
+}
+
+func TestWrongClocksMakeFewTallies(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	p.judge(0, 5000, func(n int, r *part.Record) { r.Time = time.Unix(int64(n/10-250)*1_234_567, 0) })
+	p.expect(5000, 0, 0, p.agents...)
+	if got := len(p.agents[0].ledger.Tallies()); got > windows {
+		t.Errorf("%d tallies for one line and wave", got)
+	}
+}
+
+func TestCountsSurvive(t *testing.T) {
+	t.Parallel()
+	damage := func(p *plant, m *machine, pattern string, change func([]byte) []byte) {
+		m.stop()
+		for _, path := range must(filepath.Glob(filepath.Join(m.dir, pattern))) {
+			p.check(os.WriteFile(path, change(must(os.ReadFile(path))), 0o600))
+		}
+	}
+	halve := func(data []byte) []byte { return data[:len(data)/2] }
+	scramble := func(data []byte) []byte {
+		for i := 2 * os.Getpagesize(); i < len(data); i++ {
+			data[i] = byte(i * 7)
+		}
+		return data
+	}
+	for name, fault := range map[string]func(*plant, *machine){
+		"restart":           func(_ *plant, m *machine) { m.stop() },
+		"crash":             (*plant).crash,
+		"wipe":              (*plant).wipe,
+		"scrambled index":   func(p *plant, m *machine) { damage(p, m, "index/*", scramble) },
+		"truncated index":   func(p *plant, m *machine) { damage(p, m, "index/*", func(data []byte) []byte { return data[:100] }) },
+		"truncated records": func(p *plant, m *machine) { damage(p, m, "records/*", halve) },
+		"truncated labels":  func(p *plant, m *machine) { damage(p, m, "labels/*", halve) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, 2, 2)
+			p.judge(0, 3000)
+			p.settle(p.agents...)
+			p.judge(3000, 3005)
+			p.label(p.agents[0], truth(0, 1005))
+			p.settle(p.agents...)
+			for _, a := range p.agents {
+				fault(p, a)
+				p.start(a)
+				p.await("the labels", func() bool { return total(a).Labelled == 1000 })
+			}
+			p.judge(3000, 3010)
+			p.label(p.agents[1], truth(1000, 1010))
+			p.expect(3010, 1010, 101, p.agents...)
+			if ids, gaps := p.trace(p.agents[0], part.Query{Version: "v2"}); len(ids) != 2709+4 || len(gaps) > 0 {
+				t.Errorf("the trace has %d parts and the gaps %v", len(ids), gaps)
+			}
+		})
+	}
+}
+
+func TestAcknowledgedLabelsOutliveTheirAgent(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		agents int
+		fault  func(*plant)
+	}{
+		"alone":        {1, func(*plant) {}},
+		"other dead":   {2, func(p *plant) { p.agents[1].stop() }},
+		"other frozen": {2, func(p *plant) { p.agents[1].frozen.Store(true) }},
+		"split":        {2, func(p *plant) { p.agents[0].deaf.Store(true); p.agents[1].deaf.Store(true) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, test.agents, 2)
+			p.judge(0, 500)
+			p.settle(p.agents...)
+			test.fault(p)
+			p.label(p.agents[0], truth(0, 200))
+			for _, n := range p.nodes {
+				n.stop()
+			}
+			p.wipe(p.agents[0])
+			p.start(p.agents[0], p.nodes[0], p.nodes[1])
+			p.expect(500, 200, 20, p.agents[0])
+			if name == "split" {
+				p.expect(500, 200, 20, p.agents[1])
+			}
+		})
+	}
+}
+
+func TestLabelsOnOneDiskAreNotAcknowledged(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	p.settle(p.agents...)
+	p.agents[1].stop()
+	p.nodes[0].stop()
+	resp := p.post(p.agents[0], part.PathLabels, plan.Labels, []byte(`{"labels":[{"part":"A","line":"l01","defective":true}]}`))
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("got %s", resp.Status)
+	}
+}
+
+func TestBadLabelsChangeNothing(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	p.judge(0, 10)
+	p.label(p.agents[0], truth(0, 9))
+	const tenth = `{"labels":[{"part":"A-0000009","line":"l01","defective":false},`
+	for body, want := range map[string]string{
+		tenth + `{"part":"B","line":"l07","defective":true}]}`:                                `label 2: plant p01 has no line "l07"`,
+		tenth + `{"part":"B","line":"p02/l01","defective":true}]}`:                            "has no line",
+		tenth + `{"part":"B","line":"l01"}]}`:                                                 `"defective" is missing`,
+		tenth + `{"part":"B","line":"l01","defective":"no"}]}`:                                "defective cannot be a JSON string",
+		tenth + `{"line":"l01","defective":true}]}`:                                           "part id is missing",
+		tenth + `{"part":"` + strings.Repeat("x", 129) + `","line":"l01","defective":true}]}`: "the limit is 128",
+		tenth + strings.Repeat("{},", part.MaxBatch) + "{}]}":                                 "the limit is 100000",
+		tenth:          "must be JSON",
+		`{"label":[]}`: `"labels" is missing`,
+	} {
+		resp := p.post(p.agents[0], part.PathLabels, plan.Labels, []byte(body))
+		if err := wire.ReadError(resp); resp.StatusCode/100 != 4 || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.100s: got %s, %v; want %s", body, resp.Status, err, want)
+		}
+		resp.Body.Close()
+	}
+	for path, role := range map[string]plan.Role{part.PathLabels: plan.Viewer, part.PathTrace: plan.Labels, part.PathShip: plan.PlantOperator, pathPull: plan.PlantOperator, pathCopy: plan.Labels} {
+		resp := p.post(p.agents[0], path, role, []byte("{}"))
+		if resp.Body.Close(); resp.StatusCode != http.StatusForbidden {
+			t.Errorf("%s as %s: got %s", path, role, resp.Status)
+		}
+	}
+	p.expect(10, 0, 0, p.agents...)
+}
+
+func TestTalliesMoveInTens(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var counted tally
+		var open []gate.Part
+		verdicts := int64(0)
+		for _, n := range rapid.SliceOfN(rapid.IntRange(0, 999), 100, 300).Draw(t, "events") {
+			if i := n / 2 % max(1, len(open)); n%2 == 0 && len(open) > 0 {
+				counted.label(labelled{Part: open[i], Defective: n%3 == 0})
+				open = append(open[:i], open[i+1:]...)
+			} else {
+				p := gate.Part{Position: verdicts, Candidate: opinion(n%3 == 0), Incumbent: opinion(n%5 == 0), Failed: n%41 == 0}
+				counted.judge(p)
+				open, verdicts = append(open, p), verdicts+1
+			}
+			checkSteps(t, counted.Counter.Counts, verdicts)
+		}
+	})
+}
+
+func checkSteps(t *rapid.T, c health.Counts, verdicts int64) {
+	if sum := c.Total(); sum.Judged+c.Errors != verdicts/step*step || sum.Labelled%step != 0 {
+		t.Fatalf("after %d verdicts: %+v", verdicts, c)
+	}
+	for _, cell := range c.Cells() {
+		if cell.Labelled > cell.Judged {
+			t.Fatalf("more labels than parts: %+v", c)
+		}
+	}
+}
+
+func FuzzParseLabels(f *testing.F) {
+	f.Add([]byte(`{"labels":[{"part":"A","line":"p01/l01","defective":true}]}`))
+	p := &plan.Plan{Plant: "p01", Lines: make([]plan.Line, 1)}
+	p.Lines[0].ID = "p01/l01"
+	f.Fuzz(func(t *testing.T, body []byte) {
+		labels, _ := parseLabels(body, p)
+		for _, l := range labels {
+			if l.Check() != nil || l.Line != "l01" {
+				t.Fatalf("accepted %+v", l)
+			}
+		}
+		if e := decodeEntry(body); decodeEntry(e.encode()) != e {
+			t.Fatalf("%+v changes in the index", e)
+		}
+	})
+}

@@ -1,0 +1,171 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// replaying is a reason to be behind. The others are the addresses of agents with labels that are not yet here.
+const replaying = "replaying"
+
+// counts is the part of a ledger that the agent reads. Its lock is never held during I/O.
+// Only the holder of the ledger's turn changes a tally.
+type counts struct {
+	mu       sync.Mutex
+	tallies  map[tallyKey]*tally
+	releases map[plan.Version]release
+	// current has the nodes that have shipped all they had since this run began, each with the beacon that dates that.
+	current map[fleet.NodeID]health.Beacon
+	// behind holds the reasons why the tallies lack what is known to exist. While there is one, nothing is given out.
+	behind map[string]bool
+}
+
+// release is what plans have said of a version.
+type release struct {
+	// No node served the version before the epoch Since, or from the epoch Withdrawn on. Zero is unknown.
+	Since     plan.Epoch `json:"since,omitempty"`
+	Withdrawn plan.Epoch `json:"withdrawn,omitempty"`
+	// Unwatched says that its rollout turned the comparison with the incumbent off.
+	Unwatched bool `json:"unwatched,omitempty"`
+}
+
+func newCounts() *counts {
+	return &counts{
+		releases: map[plan.Version]release{}, current: map[fleet.NodeID]health.Beacon{}, behind: map[string]bool{replaying: true},
+	}
+}
+
+func earlier(a, b plan.Epoch) plan.Epoch { return cmp.Or(min(a, b), a, b) }
+
+// note needs mu.
+func (c *counts) note(v plan.Version, r release) {
+	old := c.releases[v]
+	c.releases[v] = release{Since: earlier(old.Since, r.Since), Withdrawn: earlier(old.Withdrawn, r.Withdrawn), Unwatched: old.Unwatched}
+}
+
+func (c *counts) learn(p *plan.Plan) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, line := range p.Lines {
+		for _, r := range line.Good {
+			c.note(r.Version, release{Since: r.Since})
+		}
+	}
+	for _, r := range p.Rollouts {
+		c.releases[r.Version] = release{Since: earlier(c.releases[r.Version].Since, r.Since), Unwatched: r.Criteria.MaxRecallDrop == nil}
+	}
+	for _, v := range p.Withdrawn {
+		c.note(v, release{Withdrawn: p.Epoch})
+	}
+}
+
+func (c *counts) release(v plan.Version) release {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.releases[v]
+}
+
+func (c *counts) restore(tallies []*tally, releases map[plan.Version]release) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	clear(c.current)
+	c.tallies = map[tallyKey]*tally{}
+	for _, t := range tallies {
+		c.tallies[t.Key] = t
+	}
+	for v, saved := range releases {
+		if now := c.releases[v]; now.Since <= saved.Since && !now.Unwatched {
+			now.Unwatched = saved.Unwatched
+			c.releases[v] = now
+		}
+		c.note(v, saved)
+	}
+}
+
+// snapshot forgets the tallies of the rollouts that the plan shows to have ended, and returns what to save.
+func (c *counts) snapshot(p *plan.Plan) ([]*tally, map[plan.Version]release) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.tallies, func(key tallyKey, _ *tally) bool {
+		return p != nil && key.Rollout <= p.Epoch && !running(p, plan.Release{Version: key.Candidate, Since: key.Rollout})
+	})
+	return slices.Collect(maps.Values(c.tallies)), maps.Clone(c.releases)
+}
+
+func running(p *plan.Plan, r plan.Release) bool {
+	return slices.ContainsFunc(p.Rollouts, func(rollout plan.Rollout) bool { return rollout.Release == r })
+}
+
+func (c *counts) judge(line fleet.LineID, e entry) {
+	if e.rollout == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	key := e.tallyKey(line)
+	if c.tallies[key] == nil {
+		c.tallies[key] = &tally{Key: key}
+	}
+	c.tallies[key].judge(e.part)
+}
+
+func (c *counts) label(line fleet.LineID, e entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t := c.tallies[e.tallyKey(line)]; t != nil {
+		t.label(labelled{Part: e.part, Defective: e.label == defective})
+	}
+}
+
+// of returns a rollout's tallies, in a fixed order.
+func (c *counts) of(r plan.Release) []health.Tally {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var tallies []health.Tally
+	for key, t := range c.tallies {
+		counts := t.Counter.Counts
+		if len(c.behind) == 0 && key.Rollout == r.Since && key.Candidate == r.Version && counts.Total().Judged+counts.Errors > 0 {
+			tallies = append(tallies, health.Tally{Key: key.Key, Counts: counts})
+		}
+	}
+	slices.SortFunc(tallies, func(a, b health.Tally) int {
+		return cmp.Or(cmp.Compare(a.Line, b.Line), cmp.Compare(a.Wave, b.Wave), cmp.Compare(a.Window, b.Window))
+	})
+	return tallies
+}
+
+func (c *counts) setBehind(reason string, behind bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if delete(c.behind, reason); behind {
+		c.behind[reason] = true
+	}
+}
+
+func (c *counts) setCurrent(node fleet.NodeID, b health.Beacon) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.current[node] = cmp.Or(b, c.current[node])
+}
+
+func (c *counts) isCurrent(node fleet.NodeID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, ok := c.current[node]
+	return ok
+}
+
+func (c *counts) counted(node fleet.NodeID) health.Beacon {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.behind) > 0 {
+		return 0
+	}
+	return c.current[node]
+}

@@ -1,0 +1,177 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/part"
+	"kestrel/internal/plan"
+	"kestrel/internal/wire"
+)
+
+func (l *Ledger) serveLabels(w http.ResponseWriter, r *http.Request) {
+	saved, err := l.postLabels(w, r)
+	if err != nil {
+		wire.WriteError(w, err)
+		return
+	}
+	wire.WriteJSON(w, http.StatusOK, saved)
+}
+
+func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved, error) {
+	if _, err := l.Authorize(r, plan.Labels, plan.PlantOperator); err != nil {
+		return part.Saved{}, err
+	}
+	p := l.plan.Load()
+	if p == nil {
+		return part.Saved{}, errors.New("this site agent has no plan yet")
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, part.MaxBatchBytes))
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return part.Saved{}, wire.Errorf(http.StatusRequestEntityTooLarge, "a batch may have at most %d MiB", part.MaxBatchBytes>>20)
+	} else if err != nil {
+		return part.Saved{}, err
+	}
+	labels, err := parseLabels(body, p)
+	if err != nil || len(labels) == 0 {
+		return part.Saved{}, err
+	}
+	saved, err := l.saveLabels(r.Context(), labels)
+	if err == nil {
+		err = l.copyLabels(r.Context(), labels)
+	}
+	if err != nil {
+		return saved, fmt.Errorf("send the batch again: %w", err)
+	}
+	return saved, nil
+}
+
+// parseLabels returns a request's labels, with their lines' short names, if every one is right.
+func parseLabels(body []byte, p *plan.Plan) ([]part.Label, error) {
+	var batch struct {
+		Labels []json.RawMessage `json:"labels"`
+	}
+	const form = `{"labels": [{"part": "A-1041", "line": "l01", "defective": true}]}`
+	if err := json.Unmarshal(body, &batch); err != nil || batch.Labels == nil {
+		return nil, wire.Errorf(http.StatusBadRequest, "the body must be JSON like %s: %v", form, cmp.Or(plainly(err), errors.New(`"labels" is missing`)))
+	}
+	if len(batch.Labels) > part.MaxBatch {
+		return nil, wire.Errorf(http.StatusRequestEntityTooLarge, "the batch has %d labels, and the limit is %d", len(batch.Labels), part.MaxBatch)
+	}
+	labels := make([]part.Label, len(batch.Labels))
+	for i, raw := range batch.Labels {
+		var err error
+		if labels[i], err = parseLabel(raw, p); err != nil {
+			return nil, wire.Errorf(http.StatusBadRequest, "label %d: %v; nothing was saved", i+1, err)
+		}
+	}
+	return labels, nil
+}
+
+func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
+	var in struct {
+		part.Label
+		Defective *bool `json:"defective"` // left out, it must not pass for a good part
+	}
+	if err := json.Unmarshal(raw, &in); err != nil {
+		return part.Label{}, plainly(err)
+	}
+	if err := in.Check(); err != nil {
+		return part.Label{}, err
+	}
+	if in.Defective == nil {
+		return part.Label{}, errors.New(`"defective" is missing`)
+	}
+	line := strings.TrimPrefix(in.Line, string(p.Plant)+"/")
+	if p.Line(fleet.LineID(string(p.Plant)+"/"+line)) == nil {
+		return part.Label{}, fmt.Errorf("plant %s has no line %.80q", p.Plant, in.Line)
+	}
+	return part.Label{Part: in.Part, Line: line, Defective: *in.Defective}, nil
+}
+
+// plainly keeps the names of Go's types out of a message.
+func plainly(err error) error {
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		field := wrong.Field[strings.LastIndexByte(wrong.Field, '.')+1:]
+		return fmt.Errorf("%s cannot be a JSON %s", cmp.Or(field, "it"), wrong.Value)
+	}
+	return err
+}
+
+// saveLabels takes labels that have just come in, and returns once they are on this agent's disk.
+func (l *Ledger) saveLabels(ctx context.Context, labels []part.Label) (saved part.Saved, err error) {
+	saved.Saved = len(labels)
+	err = l.withTurn(ctx, func() (err error) {
+		saved.Contradicted, err = l.addLabels(labels)
+		return err
+	})
+	return saved, err
+}
+
+// addLabels syncs and counts the labels of parts that have none. So a label in the index is always on disk, and one that
+// goes from agent to agent is logged once by each.
+func (l *Ledger) addLabels(labels []part.Label) (contradicted int, err error) {
+	if len(labels) == 0 {
+		return 0, nil
+	}
+	var news []part.Label
+	err = l.index.view(func(find func(string) entry) {
+		inBatch := map[string]finding{}
+		for _, label := range labels {
+			key := keyOf(label.Line, label.Part)
+			if first := cmp.Or(inBatch[key], find(key).label); first == unlabelled {
+				news, inBatch[key] = append(news, label), findingOf(label)
+			} else if first != findingOf(label) {
+				contradicted++
+			}
+		}
+	})
+	if err != nil || len(news) == 0 {
+		return contradicted, err
+	}
+	if err := l.makeRoom(); err != nil {
+		return 0, err
+	}
+	if err := part.SaveLabels(l.labels, news); err != nil {
+		return 0, err
+	}
+	l.state.Labels = l.labels.End()
+	return contradicted, l.countLabels(news)
+}
+
+func (l *Ledger) countLabels(labels []part.Label) error {
+	type joined struct {
+		line fleet.LineID
+		entry
+	}
+	var judged []joined
+	l.unsaved = true
+	err := l.index.view(func(find func(string) entry) {
+		for _, label := range labels {
+			key := keyOf(label.Line, label.Part)
+			e := find(key)
+			if e.label != unlabelled {
+				continue
+			}
+			e.label = findingOf(label)
+			if l.index.unsaved[key] = e; e.candidate != "" {
+				judged = append(judged, joined{fleet.LineID(string(l.Self.Plant()) + "/" + label.Line), e})
+			}
+		}
+	})
+	// In the order of judging, so that a file which is sorted by result does not show the watch all of the bad news first.
+	slices.SortStableFunc(judged, func(a, b joined) int { return cmp.Compare(a.part.Position, b.part.Position) })
+	for _, j := range judged {
+		l.counts.label(j.line, j.entry)
+		l.watchLabel(j.line, j.entry)
+	}
+	return err
+}

@@ -1,0 +1,340 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/node/journal"
+	"kestrel/internal/part"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/wire"
+)
+
+const (
+	rollout  plan.Epoch = 5
+	patience            = time.Minute
+)
+
+var shift = time.Date(2026, 3, 2, 6, 0, 0, 0, time.UTC)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// machine is an agent or node with a real TLS port, which outlives its restarts.
+type machine struct {
+	name   pki.Name
+	id     *pki.Identity
+	dir    string
+	addr   string
+	serves atomic.Pointer[http.Handler]
+	// frozen holds requests unanswered, deaf refuses those of agents, and mute fails those that it sends.
+	frozen, deaf, mute atomic.Bool
+	stop               func()
+
+	ledger  *Ledger
+	journal *journal.Journal
+}
+
+func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	for m.frozen.Load() && r.Context().Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	h := m.serves.Load()
+	if h == nil || r.Context().Err() != nil || m.deaf.Load() && pki.Peer(r.TLS).Role == pki.Site {
+		panic(http.ErrAbortHandler)
+	}
+	(*h).ServeHTTP(w, r)
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func (m *machine) client() *http.Client {
+	inner := wire.NewClient(m.id.ClientTLS(pki.Site, pki.Node), nil).Transport
+	return &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+		if m.mute.Load() || m.frozen.Load() {
+			return nil, net.ErrClosed
+		}
+		return inner.RoundTrip(r)
+	})}
+}
+
+// plant is p01, with one line whose candidate is v2.
+type plant struct {
+	testing.TB
+	plan          *plan.Plan
+	agents, nodes []*machine
+	person        *http.Client
+	beacon        health.Beacon
+
+	mu        sync.Mutex
+	decisions []plan.Local
+}
+
+func newPlant(t testing.TB, agents, nodes int) *plant {
+	p := &plant{TB: t}
+	ca, root := must(pki.NewAuthority()), t.TempDir()
+	ctx, cancel := context.WithCancel(context.Background())
+	var wg sync.WaitGroup
+	add := func(name pki.Name) *machine {
+		dir := filepath.Join(root, name.ID)
+		p.check(ca.Issue(filepath.Join(dir, "id"), name))
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		m := &machine{name: name, id: must(pki.Load(filepath.Join(dir, "id"))), dir: filepath.Join(dir, "data"), addr: listener.Addr().String(), stop: func() {}}
+		wg.Go(func() { _ = wire.Serve(ctx, listener, m.id.ServerTLS(), m) })
+		return m
+	}
+	v2 := plan.Release{Version: "v2", Since: rollout}
+	line := plan.Line{Line: fleet.Line{ID: "p01/l01"}, Good: []plan.Release{{Version: "v1", Since: 1}}, Candidate: &plan.Candidate{Release: v2, Wave: 1}}
+	for i := range agents {
+		p.agents = append(p.agents, add(pki.AgentName("p01", i+1)))
+	}
+	for i := range nodes {
+		id := fleet.NodeID(fmt.Sprintf("p01/l01/n%d", i+1))
+		p.nodes, line.Nodes = append(p.nodes, add(pki.NodeName(id))), append(line.Nodes, fleet.Node{ID: id})
+	}
+	p.plan = &plan.Plan{Plant: "p01", Epoch: rollout, Lines: []plan.Line{line}, Rollouts: []plan.Rollout{{Release: v2, Criteria: plan.DefaultCriteria(), Strata: 1}}}
+	p.person = wire.NewClient(must(pki.OperatorTLS(filepath.Join(root, "p01/site/1/id/ca.pem"), pki.Site)), nil)
+	t.Cleanup(func() {
+		for _, m := range slices.Concat(p.nodes, p.agents) {
+			m.stop()
+		}
+		cancel()
+		wg.Wait()
+	})
+	p.start(slices.Concat(p.agents, p.nodes)...)
+	return p
+}
+
+func (p *plant) check(err error) {
+	p.Helper()
+	if err != nil {
+		p.Fatal(err)
+	}
+}
+
+func (p *plant) start(machines ...*machine) {
+	var agents []string
+	for _, a := range p.agents {
+		agents = append(agents, a.addr)
+	}
+	for _, m := range machines {
+		var handler http.Handler
+		var run func(context.Context) error
+		if m.name.Role == pki.Node {
+			m.journal = must(journal.Open(journal.Options{Dir: m.dir, Node: fleet.NodeID(m.name.ID), Agents: agents, Client: m.client()}))
+			m.journal.SetPlan(p.plan)
+			handler, run = m.journal.Handler(), m.journal.Run
+		} else {
+			m.ledger = must(Open(Options{
+				Dir: m.dir, Self: m.name, Agents: agents, Client: m.client(), NodeAddrs: p.nodeAddrs, Authorize: authorize, Decide: p.decide,
+			}))
+			m.ledger.SetPlan(p.plan)
+			mux := http.NewServeMux()
+			m.ledger.Mount(mux)
+			handler, run = mux, m.ledger.Run
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		done := make(chan error)
+		go func() { done <- run(ctx) }()
+		m.serves.Store(&handler)
+		m.stop = sync.OnceFunc(func() {
+			m.serves.Store(nil)
+			cancel()
+			p.check(<-done)
+		})
+	}
+}
+
+// crash stops a machine, and leaves its disk and its neighbours as they were just before.
+func (p *plant) crash(m *machine) {
+	m.mute.Store(true)
+	p.check(os.CopyFS(m.dir+".crashed", os.DirFS(m.dir)))
+	p.wipe(m)
+	p.check(os.Rename(m.dir+".crashed", m.dir))
+}
+
+func (p *plant) wipe(m *machine) {
+	m.mute.Store(true)
+	m.stop()
+	m.mute.Store(false)
+	p.check(os.RemoveAll(m.dir))
+}
+
+func (p *plant) setPlan(change func(next *plan.Plan)) {
+	next := *p.plan
+	next.Epoch, next.Lines = next.Epoch+1, slices.Clone(next.Lines)
+	change(&next)
+	p.plan = &next
+	for _, m := range p.agents {
+		m.ledger.SetPlan(p.plan)
+	}
+	for _, m := range p.nodes {
+		m.journal.SetPlan(p.plan)
+	}
+}
+
+func (p *plant) nodeAddrs() map[fleet.NodeID]string {
+	addrs := map[fleet.NodeID]string{}
+	for _, m := range p.nodes {
+		addrs[fleet.NodeID(m.name.ID)] = m.addr
+	}
+	return addrs
+}
+
+// authorize takes a role's name for its token.
+func authorize(r *http.Request, roles ...plan.Role) (string, error) {
+	if token := pki.BearerToken(r.Header); slices.Contains(roles, plan.Role(token)) {
+		return token, nil
+	}
+	return "", wire.Errorf(http.StatusForbidden, "wrong role")
+}
+
+func (p *plant) decide(l plan.Local, evidence string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if evidence == "" {
+		p.Errorf("%v came without evidence", l)
+	}
+	p.decisions = append(p.decisions, l)
+}
+
+func (p *plant) decided(kind plan.LocalKind) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.decisions, func(l plan.Local) bool { return l.Kind == kind && l.Version == "v2" })
+}
+
+func (p *plant) await(what string, done func() bool) {
+	p.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			p.Fatalf("timed out waiting for %s", what)
+		}
+	}
+}
+
+func id(n int) string { return fmt.Sprintf("A-%07d", n) }
+
+// verdict is part n as v2 judged it in its rollout. Both versions reject every tenth part.
+func verdict(n int) part.Record {
+	return part.Record{
+		ID: id(n), Time: shift.Add(time.Duration(n) * time.Millisecond), Epoch: rollout, Version: "v2", Reject: n%10 == 0,
+		Other: "v1", OtherReject: n%10 == 0, Candidate: part.VerdictSide, Rollout: rollout, Wave: 1,
+	}
+}
+
+// judge deals the parts from..to-1 to the nodes in turn.
+func (p *plant) judge(from, to int, changes ...func(n int, r *part.Record)) {
+	for n := from; n < to; n++ {
+		r := verdict(n)
+		for _, change := range changes {
+			change(n, &r)
+		}
+		p.nodes[n%len(p.nodes)].journal.Record(r)
+	}
+}
+
+// settle returns once the agents say that they have counted all that was judged.
+func (p *plant) settle(agents ...*machine) {
+	p.Helper()
+	p.beacon++
+	for _, a := range agents {
+		for _, n := range p.nodes {
+			n.journal.SetBeacon(a.name.Number()-1, p.beacon)
+		}
+	}
+	for _, a := range agents {
+		for _, n := range p.nodes {
+			p.await("a fresh count", func() bool { return a.ledger.Counted(fleet.NodeID(n.name.ID)) == p.beacon })
+		}
+	}
+}
+
+func total(a *machine) (sum health.Cell) {
+	for _, t := range a.ledger.Tallies() {
+		cell := t.Total()
+		sum.Judged, sum.Labelled, sum.Defective = sum.Judged+cell.Judged, sum.Labelled+cell.Labelled, sum.Defective+cell.Defective
+	}
+	return sum
+}
+
+// expect checks the agents' counts at the first moment at which they claim to be fresh.
+func (p *plant) expect(judged, labelled, defective int64, agents ...*machine) {
+	p.Helper()
+	p.settle(agents...)
+	for _, a := range agents {
+		if got, want := total(a), (health.Cell{Judged: judged, Labelled: labelled, Defective: defective}); got != want {
+			p.Fatalf("%s counts %+v, want %+v", a.name, got, want)
+		}
+	}
+}
+
+func (p *plant) post(a *machine, path string, role plan.Role, body []byte) *http.Response {
+	req := must(http.NewRequest(http.MethodPost, "https://"+a.addr+path, bytes.NewReader(body)))
+	req.Header.Set("Authorization", "Bearer "+string(role))
+	return must(p.person.Do(req))
+}
+
+// truth labels the parts from..to-1. Every tenth is defective.
+func truth(from, to int) (labels []part.Label) {
+	for n := from; n < to; n++ {
+		labels = append(labels, part.Label{Part: id(n), Line: "l01", Defective: n%10 == 0})
+	}
+	return labels
+}
+
+// label sends the labels until they are acknowledged.
+func (p *plant) label(a *machine, labels []part.Label) (saved part.Saved) {
+	p.Helper()
+	p.await("labels to be saved", func() bool {
+		resp := p.post(a, part.PathLabels, plan.Labels, must(json.Marshal(part.Batch{Labels: labels})))
+		defer resp.Body.Close()
+		if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusServiceUnavailable {
+			p.Fatal(wire.ReadError(resp))
+		}
+		return resp.StatusCode == http.StatusOK && json.NewDecoder(resp.Body).Decode(&saved) == nil
+	})
+	return saved
+}
+
+func (p *plant) trace(a *machine, q part.Query) (ids []string, gaps []part.Gap) {
+	p.Helper()
+	p.await("a trace", func() bool {
+		resp := p.post(a, part.PathTrace, plan.PlantOperator, must(json.Marshal(q)))
+		defer resp.Body.Close()
+		if resp.StatusCode == http.StatusServiceUnavailable {
+			return false
+		} else if resp.StatusCode != http.StatusOK {
+			p.Fatal(wire.ReadError(resp))
+		}
+		trace := must(part.OpenTrace(resp.Body))
+		p.check(trace.Each(q, func(_ fleet.NodeID, r *part.Record) error {
+			ids = append(ids, r.ID)
+			return nil
+		}))
+		gaps = trace.Gaps
+		return true
+	})
+	slices.Sort(ids)
+	return ids, gaps
+}

@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/part"
+	"kestrel/internal/part/seglog"
+	"kestrel/internal/plan"
+)
+
+const (
+	// These bound the replay after a crash, and the memory for index entries.
+	saveEvery  = 30 * time.Second
+	maxUnsaved = 100_000
+)
+
+// state is what the ledger derives from its logs, besides the index and the counts.
+type state struct {
+	// Records and Labels are how far the logs are covered.
+	Records seglog.Position `json:"records"`
+	Labels  seglog.Position `json:"labels"`
+	// Disk is random. Replaced says that someone has known this agent with another.
+	Disk     uint64 `json:"disk"`
+	Replaced bool   `json:"replaced"`
+	// Oldest is the time of the plant's oldest record that this agent has heard of.
+	Oldest time.Time               `json:"oldest"`
+	Nodes  map[fleet.NodeID]*chain `json:"nodes"`
+	// Judged numbers each line's parts.
+	Judged map[fleet.LineID]int64 `json:"judged"`
+	// Pulled is how far each other agent's labels are here, by address. FirstDisks has the first Disk of each, by name.
+	Pulled     map[string]seglog.Position `json:"pulled"`
+	FirstDisks map[string]uint64          `json:"first_disks"`
+	// Stamped has the versions that have given a verdict.
+	Stamped map[plan.Version]bool `json:"stamped"`
+	// Expired spans the parts that each version judged and whose records are gone.
+	Expired map[plan.Version]part.Gap `json:"expired"`
+}
+
+// checkpoint is what is saved with the index, in the same transaction.
+type checkpoint struct {
+	state
+	Tallies  []*tally                 `json:"tallies"`
+	Releases map[plan.Version]release `json:"releases"`
+}
+
+func newCheckpoint() checkpoint {
+	return checkpoint{state: state{
+		Disk: rand.Uint64() | 1, Nodes: map[fleet.NodeID]*chain{}, Judged: map[fleet.LineID]int64{}, Stamped: map[plan.Version]bool{},
+		Pulled: map[string]seglog.Position{}, FirstDisks: map[string]uint64{}, Expired: map[plan.Version]part.Gap{},
+	}}
+}
+
+// load takes up the last checkpoint, and replays what the logs have gained since.
+func (l *Ledger) load(ctx context.Context) error {
+	saved, err := l.readCheckpoint()
+	if errors.Is(err, errDamaged) {
+		slog.Warn("rebuilding the index of parts from the stored records and labels", "err", err)
+		l.index.condemned = true
+		saved, err = l.readCheckpoint()
+	}
+	if err != nil {
+		return err
+	}
+	l.state = saved.state
+	l.counts.restore(saved.Tallies, saved.Releases)
+	if err := l.replayRecords(ctx); err != nil {
+		return err
+	}
+	for l.state.Labels != l.labels.End() && err == nil {
+		var labels []part.Label
+		if labels, l.state.Labels, err = part.LoadLabels(l.labels, l.state.Labels); err == nil {
+			err = errors.Join(l.countLabels(labels), l.makeRoom(), ctx.Err())
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return l.save()
+}
+
+func (l *Ledger) readCheckpoint() (checkpoint, error) {
+	saved := newCheckpoint()
+	data, err := l.index.open()
+	if err != nil || data == nil {
+		return saved, err
+	}
+	if err := json.Unmarshal(data, &saved); err != nil {
+		return saved, fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	if !l.records.Reaches(saved.Records) || !l.labels.Reaches(saved.Labels) {
+		return saved, fmt.Errorf("%w: it covers more than the logs hold", errDamaged)
+	}
+	return saved, nil
+}
+
+func (l *Ledger) replayRecords(ctx context.Context) error {
+	var decoder part.Decoder
+	for entry, err := range l.records.Read(l.state.Records) {
+		if err != nil {
+			return err
+		}
+		if h, records, err := decoder.Decode(entry.Data); err == nil { // the next block shows a bad one as a gap
+			if err := l.countBlock(h, records, false); err != nil {
+				return err
+			}
+		}
+		l.state.Records = entry.Next
+		if err := errors.Join(l.makeRoom(), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	l.state.Records = l.records.End()
+	return nil
+}
+
+// makeRoom saves a checkpoint if too much is unsaved.
+func (l *Ledger) makeRoom() error {
+	if len(l.index.unsaved) < maxUnsaved {
+		return nil
+	}
+	return l.save()
+}
+
+func (l *Ledger) save() error {
+	l.savedAt = clock.Now()
+	// Synced first, or after a power cut the checkpoint could count records that the log has lost.
+	if err := l.records.Sync(); err != nil {
+		return err
+	}
+	saved := checkpoint{state: l.state}
+	saved.Tallies, saved.Releases = l.counts.snapshot(l.plan.Load())
+	data, err := json.Marshal(saved)
+	if err != nil {
+		return err
+	}
+	err = l.index.save(data)
+	l.unsaved = err != nil
+	return err
+}

@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/part"
+	"kestrel/internal/part/seglog"
+	"kestrel/internal/plan"
+	"kestrel/internal/wire"
+)
+
+func (l *Ledger) serveTrace(w http.ResponseWriter, r *http.Request) {
+	q, gaps, err := l.prepareTrace(w, r)
+	if err != nil {
+		wire.WriteError(w, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	buffered := bufio.NewWriterSize(w, 64<<10)
+	out := part.TraceWriter{W: buffered}
+	// The gaps go out at once, so that the caller can choose between the agents.
+	if err = errors.Join(out.Gaps(gaps), buffered.Flush(), http.NewResponseController(w).Flush()); err == nil {
+		err = errors.Join(l.scan(r.Context(), q, out, gaps), buffered.Flush())
+	}
+	if err != nil && r.Context().Err() == nil {
+		slog.Warn("a trace was cut short", "err", err)
+	}
+}
+
+// prepareTrace brings the ledger up to date, and returns the query with its gaps.
+func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (q part.Query, gaps []part.Gap, err error) {
+	if _, err := l.Authorize(r, plan.PlantOperator); err != nil {
+		return q, nil, err
+	}
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 1<<16)).Decode(&q); err != nil {
+		return q, nil, wire.Errorf(http.StatusBadRequest, "read the query: %v", plainly(err))
+	}
+	if _, err := plan.ParseVersion(string(q.Version)); err != nil {
+		return q, nil, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	p := l.plan.Load()
+	if p == nil {
+		return q, nil, errors.New("this site agent has no plan yet")
+	}
+	flushed := l.flush(r.Context(), func(fleet.NodeID) bool { return true })
+	err = l.withTurn(r.Context(), func() error {
+		// A mistyped name must not read as a version that passed nothing.
+		if _, planned := p.Models[q.Version]; !planned && !l.state.Stamped[q.Version] && l.counts.release(q.Version) == (release{}) {
+			return wire.Errorf(http.StatusNotFound, "plant %s knows of no version %s", p.Plant, q.Version)
+		}
+		if gaps = l.state.gaps(q, l.counts.release(q.Version), p, flushed); l.damaged.Load() {
+			gaps = append(gaps, part.Gap{Cause: part.Damaged})
+		}
+		return nil
+	})
+	return q, gaps, err
+}
+
+// gaps returns the stretches that may hide parts which the query selects.
+func (s *state) gaps(q part.Query, r release, p *plan.Plan, flushed map[fleet.NodeID]bool) []part.Gap {
+	var holes []hole
+	roster := map[fleet.NodeID]bool{}
+	for _, line := range p.Lines {
+		for _, node := range line.Nodes {
+			roster[node.ID] = true
+			if c := s.Nodes[node.ID]; c == nil && !node.Maintenance {
+				holes = append(holes, hole{Gap: part.Gap{Node: node.ID, Cause: part.Unreachable}})
+			}
+		}
+	}
+	for node, c := range s.Nodes {
+		holes = append(holes, c.Holes...)
+		if s.Replaced && c.Origin != nil && !s.Oldest.IsZero() && c.Origin.To.After(s.Oldest) {
+			holes = append(holes, *c.Origin)
+		}
+		if !flushed[node] && (roster[node] || !c.Closed) {
+			holes = append(holes, hole{Gap: part.Gap{Node: node, From: c.Time, Cause: part.Unreachable}, After: c.Epoch})
+		}
+	}
+	var gaps []part.Gap
+	if expired, ok := s.Expired[q.Version]; ok && q.Overlaps(expired.From, expired.To) {
+		gaps = append(gaps, expired)
+	}
+	for _, h := range holes {
+		stepped := !h.To.IsZero() && h.To.Before(h.From) // the node's clock went back, so the times bound nothing
+		if h.mayHide(r) && (stepped || q.Overlaps(h.From, h.To)) {
+			gaps = append(gaps, h.Gap)
+		}
+	}
+	slices.SortFunc(gaps, func(a, b part.Gap) int { return cmp.Or(cmp.Compare(a.Node, b.Node), a.From.Compare(b.From)) })
+	return gaps
+}
+
+// scan writes the blocks that match, and ends the trace. known are the gaps that it began with.
+func (l *Ledger) scan(ctx context.Context, q part.Query, out part.TraceWriter, known []part.Gap) error {
+	var decoder part.Decoder
+	var found []part.Gap
+	for entry, err := range l.records.Read(seglog.Position{}) {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		// A block spells out its versions, so most can be passed over without decoding.
+		if !entry.Damaged && !bytes.Contains(entry.Data, []byte(q.Version)) {
+			continue
+		}
+		_, records, err := decoder.Decode(entry.Data)
+		if err != nil {
+			found = []part.Gap{{Cause: part.Damaged}}
+		}
+		for i := range records {
+			if q.Matches(&records[i]) {
+				if err := out.Block(entry.Data); err != nil {
+					return err
+				}
+				break
+			}
+		}
+	}
+	l.damaged.Store(found != nil)
+	if slices.Contains(known, part.Gap{Cause: part.Damaged}) {
+		return out.End(nil)
+	}
+	return out.End(found)
+}
