@@ -100,10 +100,10 @@ func (s *State) exposed(v plan.Version) []fleet.Scope {
 
 // running returns the lines whose plan puts them on the version, or did until it was withdrawn.
 func (s *State) running(v plan.Version) map[fleet.LineID]bool {
-	lines := map[fleet.LineID]bool{}
+	lines, reached := map[fleet.LineID]bool{}, s.reached(v)
 	for line := range s.Good {
 		r, place := s.Occupant(line)
-		lines[line] = s.newestGood(line, v) || r != nil && r.Version == v && place.First <= r.Wave()
+		lines[line] = s.newestGood(line, v) || r != nil && r.Version == v && place.First <= r.Wave() || reached(line) && s.Held(line)
 	}
 	return lines
 }

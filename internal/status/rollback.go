@@ -1,0 +1,124 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+)
+
+// Rollback returns the progress of a version's withdrawal.
+func (t *Tracker) Rollback(s *rollout.State, v plan.Version, now time.Duration) (RollbackStatus, error) {
+	t.follow(s)
+	if !s.IsWithdrawn(v) {
+		return RollbackStatus{}, rollout.BadInput("%.80q has not been rolled back", v)
+	}
+	return t.rollback(s, v, now), nil
+}
+
+// rollbacks returns those that are not done, among the latest few and any whose version some node still reports.
+// A node that is gone for good would otherwise keep every rollback ever made on show.
+func (t *Tracker) rollbacks(s *rollout.State, now time.Duration) []RollbackStatus {
+	const latest = 3
+	if len(s.Withdrawn) == 0 {
+		return nil
+	}
+	reported := map[plan.Version]bool{}
+	for _, n := range t.nodes {
+		reported[n.Serving] = true
+	}
+	newestFirst := slices.SortedFunc(maps.Keys(s.Withdrawn), func(a, b plan.Version) int {
+		return cmp.Or(cmp.Compare(s.Withdrawn[b].Epoch, s.Withdrawn[a].Epoch), cmp.Compare(a, b))
+	})
+	var open []RollbackStatus
+	for i, v := range newestFirst {
+		if i >= latest && !reported[v] {
+			continue
+		}
+		if view := t.rollback(s, v, now); !view.Done {
+			open = append(open, view)
+		}
+	}
+	return open
+}
+
+// survey is one pass over the nodes for a rollback.
+type survey struct {
+	*Tracker
+	RollbackStatus
+	s       *rollout.State
+	exposed fleet.Scopes
+	now     time.Duration
+}
+
+func (t *Tracker) rollback(s *rollout.State, v plan.Version, now time.Duration) RollbackStatus {
+	w := s.Withdrawn[v]
+	u := survey{Tracker: t, RollbackStatus: RollbackStatus{Version: v, Epoch: w.Epoch}, s: s, exposed: fleet.NewScopes(w.Exposed...), now: now}
+	for _, p := range s.Fleet.Plants {
+		before := u.RollbackStatus
+		for _, line := range p.Lines {
+			u.countLine(line)
+		}
+		taken, epoch := t.plant(p.ID).newest()
+		if epoch < w.Epoch && u.Confirmed == before.Confirmed && len(u.Waiting) > len(before.Waiting) {
+			u.Waiting = append(u.Waiting[:len(before.Waiting)], Obstacle{fleet.Scope(p.ID), u.unconfirmed(taken)})
+		}
+	}
+	u.Done = u.Confirmed == u.Nodes
+	return u.RollbackStatus
+}
+
+func (u *survey) countLine(line fleet.Line) {
+	exposed, before := u.exposed.CoversLine(line.ID), u.RollbackStatus
+	var waiting []fleet.NodeID
+	refusal := ""
+	for _, roster := range line.Nodes {
+		n := u.node(roster.ID)
+		serves, fresh := n.Serving == u.Version, n.taken > freshSince(u.s, u.now)
+		if !(serves && fresh) && (roster.Maintenance || !exposed && !serves) {
+			continue
+		}
+		u.Nodes++
+		if serves {
+			u.Serving++
+		}
+		switch {
+		case n.Epoch >= u.Epoch && !serves:
+			u.Confirmed++
+		case serves && u.s.Held(line.ID):
+			refusal = heldReason(u.s, line.ID)
+		case serves && fresh && n.State == health.Refused && n.Cause != health.NoGoodVersion:
+			refusal = fmt.Sprintf("%s %s", roster.ID, trouble(u.s, n))
+		default:
+			waiting = append(waiting, roster.ID)
+		}
+	}
+	if refusal != "" {
+		u.Refused = append(u.Refused, Obstacle{fleet.Scope(line.ID), refusal})
+	}
+	if len(waiting) > 1 && len(waiting) == u.Nodes-before.Nodes {
+		u.Waiting = append(u.Waiting, Obstacle{fleet.Scope(line.ID), u.why(waiting[0])})
+		return
+	}
+	for _, id := range waiting {
+		u.Waiting = append(u.Waiting, Obstacle{fleet.Scope(id), u.why(id)})
+	}
+}
+
+func (u *survey) why(id fleet.NodeID) string {
+	n := u.node(id)
+	if n.State == health.Pending && n.Cause.Words() != "" && n.taken > freshSince(u.s, u.now) {
+		return fmt.Sprintf("%s %s", id, trouble(u.s, n))
+	}
+	return u.unconfirmed(n.taken)
+}
+
+func (u *survey) unconfirmed(taken time.Duration) string {
+	return "has not confirmed; no report for " + roughly(u.age(taken, u.now))
+}
