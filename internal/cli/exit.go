@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 
+	"kestrel/internal/api"
 	"kestrel/internal/wire"
 )
 
@@ -42,7 +43,7 @@ func withStatus(err error) error {
 	if _, marked := errors.AsType[*exitError](err); marked {
 		return err
 	}
-	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+	if errors.Is(err, api.ErrOutcomeUnknown) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return outcomeUnknown(err)
 	}
 	if refusal, ok := errors.AsType[*wire.Error](err); ok {

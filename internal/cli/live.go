@@ -122,9 +122,26 @@ func (v *liveView) log(now time.Time, facts []fact) {
 	v.told = told
 }
 
-// wording returns a text without its quantities: the words that begin with a digit.
+// wording returns a text without its quantities: the words that begin with a digit, unless they number a wave or an epoch.
 func wording(text string) string {
-	return strings.Join(slices.DeleteFunc(strings.Fields(text), func(word string) bool {
-		return unicode.IsDigit(rune(word[0]))
-	}), " ")
+	var kept []string
+	previous := ""
+	for word := range strings.FieldsSeq(text) {
+		if !unicode.IsDigit(rune(word[0])) || previous == "wave" || previous == "epoch" {
+			kept = append(kept, word)
+		}
+		previous = word
+	}
+	return strings.Join(kept, " ")
+}
+
+// standing returns the facts told so far, but for one subject. Repeating them keeps the log from calling them cleared.
+func (v *liveView) standing(except string) []fact {
+	var facts []fact
+	for subject, told := range v.told {
+		if subject != except {
+			facts = append(facts, fact{subject, told.text})
+		}
+	}
+	return facts
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -106,7 +105,7 @@ func drawLocalDecisions(p *page, s wire.PlantStatus) {
 	rows = rows[max(0, len(rows)-shown):]
 	for _, entry := range s.Audit[max(0, len(s.Audit)-shown):] {
 		rows = append(rows, []span{
-			faint.of("%s", entry.Time.Local().Format(time.DateTime)), plain.of("%s", entry.By),
+			faint.of("%s", localTime(entry.Time)), plain.of("%s", entry.By),
 			plain.of("%s: %s", describeOrder(entry.Order), entry.Reason),
 		})
 	}

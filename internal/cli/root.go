@@ -73,6 +73,12 @@ Exit status: 0 done, 1 failed or refused, 2 bad usage or input, 3 timed out or o
 	root.PersistentFlags().VarP(&a.output, "output", "o", "how to print results: text or json")
 	root.PersistentFlags().StringVar(&a.configPath, "config", "", "configuration `file` (default $KESTREL_CONFIG)")
 	root.AddCommand(
+		a.statusCommand(),
+		a.rollbackCommand(),
+		a.rolloutCommand(),
+		a.fleetCommand(),
+		a.historyCommand(),
+		a.tokenCommand(),
 		a.plantCommand(),
 		a.versionCommand(),
 	)

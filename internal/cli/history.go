@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/api"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+)
+
+func (a *app) historyCommand() *cobra.Command {
+	var limit uint
+	cmd := &cobra.Command{
+		Use:   "history [VERSION]",
+		Short: "Show who changed what, and why",
+		Long:  "Shows the audit history, oldest first. With -o json, each of the gate's decisions comes with its evidence.",
+		Example: `  kestrel history
+  kestrel history v2 --limit 0 -o json`,
+		Args: arguments(0, 1),
+	}
+	cmd.Flags().UintVar(&limit, "limit", 100, "show the newest `N` entries; 0 is all")
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) (err error) {
+		var version plan.Version
+		if len(args) > 0 {
+			if version, err = plan.ParseVersion(args[0]); err != nil {
+				return badInput(err)
+			}
+		}
+		entries, more, err := readHistory(ctx, hq, version, limit)
+		if err != nil {
+			return err
+		}
+		if more {
+			a.notef("These are the newest %d entries. --limit 0 shows all.\n", limit)
+		}
+		return a.show(entries, func(p *page) { drawHistory(p, entries) })
+	})
+	return cmd
+}
+
+// readHistory returns the newest entries, and whether there are older ones.
+func readHistory(ctx context.Context, hq *api.Client, version plan.Version, limit uint) (entries []*rollout.Entry, more bool, err error) {
+	query := api.HistoryQuery{Version: version, Limit: api.MaxPage}
+	if limit > 0 && limit < api.MaxPage {
+		query.Limit = int(limit) + 1
+	}
+	for {
+		older, err := hq.History(ctx, query)
+		if err != nil {
+			return nil, false, err
+		}
+		entries = append(older, entries...)
+		if limit > 0 && uint(len(entries)) > limit {
+			return entries[uint(len(entries))-limit:], true, nil
+		}
+		if len(older) < query.Limit {
+			return append([]*rollout.Entry{}, entries...), false, nil
+		}
+		query.Before = older[0].Seq
+	}
+}
+
+func drawHistory(p *page, entries []*rollout.Entry) {
+	rows := [][]span{header("TIME", "EPOCH", "BY", "WHAT")}
+	for _, e := range entries {
+		rows = append(rows, []span{faint.of("%s", localTime(e.Time)), plain.of("%d", e.Epoch), plain.of("%s", e.By), plain.of("%s", e.Summary)})
+		if e.Reason != "" {
+			rows = append(rows, []span{{}, {}, {}, faint.of("reason: %s", e.Reason)})
+		}
+	}
+	p.table("", rows)
+}

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/api"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/yamlfile"
+)
+
+// runE is the type of a command's RunE.
+type runE = func(*cobra.Command, []string) error
+
+// atHQ makes the body of a command that talks to HQ.
+func (a *app) atHQ(run func(ctx context.Context, hq *api.Client, args []string) error) runE {
+	return func(cmd *cobra.Command, args []string) error {
+		operator, err := a.operator()
+		if err != nil {
+			return err
+		}
+		if len(operator.Replicas) == 0 {
+			return badInput(errors.New("the configuration lists no replicas: this command needs HQ's operator file, not a plant's"))
+		}
+		hq, err := api.NewClient(operator)
+		if err != nil {
+			return badInput(err)
+		}
+		defer hq.Close()
+		return run(cmd.Context(), hq, args)
+	}
+}
+
+// onVersion is atHQ for a command whose first argument is a version.
+func (a *app) onVersion(run func(ctx context.Context, hq *api.Client, v plan.Version, rest []string) error) runE {
+	return a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+		version, err := plan.ParseVersion(args[0])
+		if err != nil {
+			return badInput(err)
+		}
+		return run(ctx, hq, version, args[1:])
+	})
+}
+
+// versionFlag is a flag that names a version.
+type versionFlag struct{ plan.Version }
+
+func (f *versionFlag) String() string { return string(f.Version) }
+func (f *versionFlag) Type() string   { return "version" }
+
+func (f *versionFlag) Set(s string) (err error) {
+	f.Version, err = plan.ParseVersion(s)
+	return err
+}
+
+// changeFlags adds the flags that go with every change at HQ.
+func changeFlags(cmd *cobra.Command, needsReason bool) func() api.Options {
+	reason := reasonFlag(cmd, needsReason)
+	expect := cmd.Flags().Uint64("expect-epoch", 0, "refuse the change unless the fleet is still at this `epoch`")
+	return func() api.Options {
+		options := api.Options{Reason: *reason}
+		if cmd.Flags().Changed("expect-epoch") {
+			options.Expect = new(plan.Epoch(*expect))
+		}
+		return options
+	}
+}
+
+// showChange prints what came of a change.
+func (a *app) showChange(result rollout.Result, err error) error {
+	if errors.Is(err, api.ErrOutcomeUnknown) {
+		return fmt.Errorf("%w\n'kestrel history' shows whether HQ made the change", err)
+	}
+	if err != nil {
+		return err
+	}
+	return a.show(result, func(p *page) { drawChange(p, result) })
+}
+
+func drawChange(p *page, result rollout.Result) {
+	note := faint.of("  (epoch %d)", result.Epoch)
+	if !result.Changed {
+		note = faint.of("  (nothing changed; epoch %d)", result.Epoch)
+	}
+	p.line(plain.of("%s", result.Summary), note)
+	drawDetails(p, result.Details)
+}
+
+func drawDetails(p *page, details []string) {
+	for _, detail := range details {
+		p.line(plain.of("  %s", detail))
+	}
+}
+
+// readFile reads a YAML file for HQ to parse.
+func readFile(path string) (api.File, error) {
+	text, err := yamlfile.Read(path)
+	return api.File{Name: path, Text: string(text)}, badInput(err)
+}

@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/api"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+const (
+	// rollbackPromise is the time within which connected nodes must have obeyed a rollback.
+	rollbackPromise = 5 * time.Minute
+	// rollbackLull is how long nothing must have confirmed before the stragglers are worth naming.
+	rollbackLull = 500 * time.Millisecond
+	// shownStragglers limits a live view. The final report names all.
+	shownStragglers = 10
+)
+
+func (a *app) rollbackCommand() *cobra.Command {
+	var to versionFlag
+	var wait bool
+	cmd := &cobra.Command{
+		Use:   "rollback VERSION",
+		Short: "Withdraw a version everywhere, for ever",
+		Long: `Withdraws a version. Each line returns to its newest good version, and a plant that is cut off does so on its return.
+Repeating a rollback changes nothing, so it is also the way to see how far one has come.
+
+With --wait it exits 0 once every node has confirmed, 1 if a line refuses the swap, and 3 at the timeout.`,
+		Example: `  kestrel rollback v2 --reason "misses cracks on p03" --wait
+  kestrel rollback v2 --to v1`,
+		Args: arguments(1, 1),
+	}
+	cmd.Flags().Var(&to, "to", "the version to return to, instead of each line's newest good one")
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every node has confirmed, and name those that have not")
+	withTimeout := timeoutFlag(cmd, rollbackPromise)
+	options := changeFlags(cmd, false)
+	cmd.RunE = a.onVersion(func(ctx context.Context, hq *api.Client, v plan.Version, _ []string) error {
+		ctx, cancel := withTimeout(ctx)
+		defer cancel()
+		result, err := hq.Rollback(ctx, v, to.Version, options())
+		if err != nil || !wait {
+			return a.showChange(result, err)
+		}
+		return a.awaitRollback(ctx, hq, v, result)
+	})
+	return cmd
+}
+
+// rollbackReport is the result of rollback --wait. Its times count from the start of the command.
+type rollbackReport struct {
+	status.RollbackStatus
+	Changed bool `json:"changed"`
+	// Saved is when HQ acknowledged the rollback, and Took when the last of the confirmed nodes was heard to confirm it.
+	Saved float64 `json:"saved_s"`
+	Took  float64 `json:"took_s"`
+}
+
+func (a *app) awaitRollback(ctx context.Context, hq *api.Client, v plan.Version, result rollout.Result) error {
+	w := &rollbackWait{started: a.started}
+	w.Version, w.Epoch, w.Changed, w.Saved = v, result.Epoch, result.Changed, w.elapsed()
+	if !a.wantsJSON() {
+		// Shown before the wait, so that whoever interrupts it knows that the rollback stands.
+		if err := a.showChange(result, nil); err != nil {
+			return err
+		}
+	}
+	last, err := follow(a.stderr, hq.WatchRollback(ctx, v), w, w.observe)
+	if last == nil {
+		return outcomeUnknown(fmt.Errorf("HQ has saved the rollback, but could not say how far it has come: %w", err))
+	}
+	if err := a.show(w.rollbackReport, w.drawReport); err != nil {
+		return err
+	}
+	switch {
+	case len(last.Refused) > 0:
+		return exitWith(exitFailed, errors.New(count(len(last.Refused), "line")+" will stay on "+string(v)+" until an operator acts"))
+	case err != nil:
+		return outcomeUnknown(fmt.Errorf("the rollback stands, and the nodes that have not confirmed will obey it when they hear of it: %w", err))
+	}
+	return nil
+}
+
+// rollbackWait follows one rollback.
+type rollbackWait struct {
+	rollbackReport
+	started time.Time
+	// slow says that there has been a lull. A rollback without one is over before a log of its stragglers could be read.
+	slow bool
+}
+
+func (w *rollbackWait) elapsed() float64 { return time.Since(w.started).Seconds() }
+
+// observe takes in HQ's latest view, and reports whether there is nothing more to wait for.
+func (w *rollbackWait) observe(r status.RollbackStatus) bool {
+	if r.Confirmed > w.Confirmed || w.Took == 0 {
+		w.Took = w.elapsed()
+	}
+	w.RollbackStatus = r
+	return r.Done || len(r.Refused) > 0 && len(r.Waiting) == 0
+}
+
+func (w *rollbackWait) confirmed() string {
+	if w.Confirmed == 0 {
+		return fmt.Sprintf("0 of %s confirmed", count(w.Nodes, "node"))
+	}
+	return fmt.Sprintf("%d of %s confirmed within %s", w.Confirmed, count(w.Nodes, "node"), briefSeconds(w.Took))
+}
+
+func (w *rollbackWait) draw(p *page, r status.RollbackStatus) {
+	p.line(active.of("%s", bar(int64(r.Confirmed), int64(r.Nodes))), plain.of("  %s", w.confirmed()))
+	drawStragglers(p, r, shownStragglers)
+}
+
+func (w *rollbackWait) facts(r status.RollbackStatus) []fact {
+	subject := "rollback " + string(r.Version)
+	if w.slow = w.slow || w.elapsed()-w.Took >= rollbackLull.Seconds(); !w.slow {
+		return []fact{{subject, fmt.Sprintf("waiting for %s", count(r.Nodes-r.Confirmed, "node"))}}
+	}
+	return append([]fact{{subject, w.confirmed()}}, obstacleFacts(shownStragglers, r.Refused, r.Waiting)...)
+}
+
+func (w *rollbackWait) drawReport(p *page) {
+	drawStragglers(p, w.RollbackStatus, math.MaxInt)
+	switch {
+	case !w.Done:
+		p.line(wary.of("%s; %d did not.", w.confirmed(), w.Nodes-w.Confirmed))
+	case w.Nodes == 0:
+		p.line(well.of("No node was running %s. Took %s.", w.Version, briefSeconds(w.Took)))
+	default:
+		p.line(well.of("%s is out of service: %s.", w.Version, w.confirmed()))
+	}
+}
+
+func drawStragglers(p *page, r status.RollbackStatus, limit int) {
+	drawSection(p, alarm.of("Refused, and still on %s:", r.Version), r.Refused, limit)
+	drawSection(p, wary.of("Not confirmed:"), r.Waiting, limit)
+}
+
+func obstacleFacts(limit int, lists ...[]status.Obstacle) []fact {
+	var facts []fact
+	for _, list := range lists {
+		for _, o := range list[:min(limit, len(list))] {
+			facts = append(facts, fact{string(o.Scope), o.Reason})
+		}
+	}
+	return facts
+}

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+func (a *app) rolloutCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rollout",
+		Short: "Take a version to the fleet in gated waves",
+		Long:  "A rollout takes a published version to the fleet wave by wave, with a gate after each. It is named by its version.",
+	}
+	cmd.AddCommand(
+		a.rolloutPlanCommand(),
+		a.rolloutStartCommand(),
+		a.rolloutWaitCommand(),
+		a.rolloutExplainCommand(),
+		a.rolloutExcuseCommand(),
+		a.steerCommand(api.Pause, "Keep a rollout from advancing", "Its gate keeps watching, and can still roll it back."),
+		a.steerCommand(api.Resume, "Let a paused rollout go on", "It advances once its gate passes."),
+		a.steerCommand(api.Approve, "Approve the next wave", "The wave begins once the current one has passed its gate."),
+		a.steerCommand(api.Cancel, "End a rollout, and return its lines to their good version",
+			"The version is not withdrawn, and may start again. To take a bad version back for good, use 'kestrel rollback'."),
+		a.steerCommand(api.Advance, "Waive the current wave's soak and evidence, for an urgent fix",
+			"The wave still needs fresh reports from its required nodes, and its gate can still roll it back."),
+	)
+	return cmd
+}
+
+func (a *app) rolloutStartCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "start FILE",
+		Short: "Start the rollout in a file",
+		Long:  "Starts a rollout and returns once HQ has saved it. Starting the same file again changes nothing.",
+		Example: `  echo 'version: v2' > rollout.yaml    # the default waves and gate
+  kestrel rollout start rollout.yaml && kestrel rollout wait v2`,
+		Args: arguments(1, 1),
+	}
+	options := changeFlags(cmd, false)
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+		file, err := readFile(args[0])
+		if err != nil {
+			return err
+		}
+		return a.showChange(hq.Start(ctx, file, options()))
+	})
+	return cmd
+}
+
+func (a *app) steerCommand(verb api.Verb, short, more string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     string(verb) + " VERSION",
+		Short:   short,
+		Long:    short + ".\n" + more,
+		Example: fmt.Sprintf(`  kestrel rollout %s v2 --reason "agreed with the quality lab"`, verb),
+		Args:    arguments(1, 1),
+	}
+	options := changeFlags(cmd, verb == api.Advance)
+	cmd.RunE = a.onVersion(func(ctx context.Context, hq *api.Client, v plan.Version, _ []string) error {
+		return a.showChange(hq.Steer(ctx, verb, v, options()))
+	})
+	return cmd
+}
+
+func (a *app) rolloutExcuseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "excuse VERSION SCOPE",
+		Short:   "Stop waiting for a plant, line or node",
+		Long:    "Frees the nodes in the scope from being required, in this wave and later ones. They still get the version.",
+		Example: `  kestrel rollout excuse v2 p01/l01/n2 --reason "power supply failed"`,
+		Args:    arguments(2, 2),
+	}
+	options := changeFlags(cmd, true)
+	cmd.RunE = a.onVersion(func(ctx context.Context, hq *api.Client, v plan.Version, rest []string) error {
+		scope, err := fleet.ParseScope(rest[0])
+		if err != nil {
+			return badInput(err)
+		}
+		return a.showChange(hq.Excuse(ctx, v, scope, options()))
+	})
+	return cmd
+}
+
+func (a *app) rolloutWaitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "wait VERSION",
+		Short:   "Follow a rollout until it ends",
+		Long:    "Shows what the rollout waits for. Exits 0 when it is done, 1 when it was rolled back or cancelled, and 3 at the timeout.",
+		Example: "  kestrel rollout wait v2 --timeout 10m",
+		Args:    arguments(1, 1),
+	}
+	withTimeout := timeoutFlag(cmd, 0)
+	cmd.RunE = a.onVersion(func(ctx context.Context, hq *api.Client, v plan.Version, _ []string) error {
+		ctx, cancel := withTimeout(ctx)
+		defer cancel()
+		last, err := follow(a.stderr, hq.WatchRollout(ctx, v), rolloutViewer{}, func(r status.RolloutStatus) bool { return !r.State.Active() })
+		if last == nil {
+			return err
+		}
+		if err := a.show(last, func(p *page) { drawRollout(p, *last) }); err != nil {
+			return err
+		}
+		switch {
+		case err != nil:
+			return fmt.Errorf("stopped waiting for %s after %s: %w", v, brief(time.Since(a.started)), err)
+		case last.State != rollout.Done:
+			return errors.New(string(v) + " was " + phaseWords(last.State))
+		}
+		return nil
+	})
+	return cmd
+}
+
+type rolloutViewer struct{}
+
+func (rolloutViewer) draw(p *page, r status.RolloutStatus) { drawRollout(p, r) }
+func (rolloutViewer) facts(r status.RolloutStatus) []fact  { return []fact{rolloutFact(r)} }

@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+	"kestrel/internal/status"
+)
+
+// shownLines is how many lines an explanation lists for people. They come with the lowest recall first.
+const shownLines = 15
+
+func (a *app) rolloutExplainCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "explain VERSION",
+		Short: "Show the evidence behind a rollout's gate",
+		Long: `Shows both versions' recall and false rejects with 95% intervals, by plant and line; how far each test has come;
+what is still missing and roughly how long that will take; or why the rollout ended.`,
+		Example: "  kestrel rollout explain v2",
+		Args:    arguments(1, 1),
+		RunE: a.onVersion(func(ctx context.Context, hq *api.Client, v plan.Version, _ []string) error {
+			explanation, err := hq.Explain(ctx, v)
+			if err != nil {
+				return err
+			}
+			return a.show(explanation, func(p *page) { drawExplanation(p, explanation) })
+		}),
+	}
+}
+
+func drawExplanation(p *page, e status.Explanation) {
+	drawRollout(p, e.RolloutStatus)
+	if e.GateReason != "" && e.GateReason != e.Reason {
+		p.line(plain.of("  the counts say: %s", e.GateReason))
+	}
+	if e.Evidence != nil {
+		drawEvidence(p, e.Version, *e.Evidence)
+	}
+	if e.State.Active() {
+		p.gap()
+		p.line(strong.of("Still needed"), plain.of("  time left in this wave: %s; soaked %s of %s",
+			estimate(e.Remaining), briefSeconds(e.Soaked), brief(e.Gate.MinSoak)))
+		var rows [][]span
+		for _, m := range e.Missing {
+			rows = append(rows, []span{
+				plain.of("%s", scopeName(m.Scope)), plain.of("~%d more labelled defects", m.Defects),
+				plain.of("%.0f an hour", m.PerHour), plain.of("time: %s", estimate(m.Seconds)),
+			})
+		}
+		p.table("  ", rows)
+	}
+	p.gap()
+	p.line(strong.of("Decisions"))
+	drawHistory(p, e.Decisions)
+}
+
+func scopeName(scope fleet.Scope) string {
+	if scope == fleet.Everything {
+		return "whole wave"
+	}
+	return string(scope)
+}
+
+func drawEvidence(p *page, candidate plan.Version, e gate.Evidence) {
+	p.gap()
+	p.line(strong.of("Evidence of wave %d", e.Wave), faint.of("  percentages, with 95%% intervals"))
+	for _, alert := range e.Alerts {
+		p.line(alarm.of("  %s", alert))
+	}
+	rates := []gate.Rates{e.Whole.Rates}
+	for _, stratum := range e.Strata {
+		rates = append(rates, stratum.Rates)
+	}
+	for _, line := range e.Lines[:min(shownLines, len(e.Lines))] {
+		if !slices.ContainsFunc(rates, func(r gate.Rates) bool { return r.Scope == line.Scope }) {
+			rates = append(rates, line)
+		}
+	}
+	drawRates(p, candidate, rates)
+	if len(e.Lines) > shownLines {
+		p.line(faint.of("  and %d lines with higher recall: -o json has all", len(e.Lines)-shownLines))
+	}
+	drawTests(p, e)
+}
+
+func drawRates(p *page, candidate plan.Version, rates []gate.Rates) {
+	rows := [][]span{header("SCOPE", "PARTS", "DEFECTS", "RECALL "+string(candidate), "INCUMBENT", "FALSE REJECTS "+string(candidate), "INCUMBENT")}
+	partial := false
+	for _, r := range rates {
+		name := scopeName(r.Scope)
+		if r.OfCaught {
+			name, partial = name+" *", true
+		}
+		rows = append(rows, []span{
+			plain.of("%s", name), plain.of("%d", r.Judged), plain.of("%d", r.LabelledDefects),
+			interval(r.Candidate.Recall), interval(r.Incumbent.Recall), interval(r.Candidate.FalseRejects), interval(r.Incumbent.FalseRejects),
+		})
+	}
+	p.table("  ", rows)
+	if partial {
+		p.line(faint.of("  * few passed parts have labels, so recall counts only the defects that at least one version caught"))
+	}
+}
+
+func interval(i *gate.Interval) span {
+	if i == nil {
+		return faint.of("-")
+	}
+	return plain.of("%.1f (%.1f-%.1f)", 100*i.Value, 100*i.Low, 100*i.High)
+}
+
+// drawTests shows the whole wave's tests, and those that have proven a harm in a stratum.
+func drawTests(p *page, e gate.Evidence) {
+	rows := [][]span{header("TEST", "SCOPE", "HARM", "")}
+	for i, finding := range append([]gate.Finding{e.Whole}, e.Strata...) {
+		for _, test := range finding.Tests {
+			if i == 0 || test.Fail.Proven() {
+				rows = append(rows, []span{
+					plain.of("%s", test.Criterion), plain.of("%s", scopeName(finding.Scope)), plain.of("%s", percent(test.Harm)), testState(test),
+				})
+			}
+		}
+	}
+	if len(rows) > 1 {
+		p.gap()
+		p.table("  ", rows)
+	}
+}
+
+func testState(t gate.Test) span {
+	switch {
+	case t.Fail.Proven():
+		return alarm.of("failed: proven above %s", percent(t.Fail.Limit))
+	case t.Pass.Proven():
+		return well.of("passed: proven below %s", percent(t.Pass.Limit))
+	}
+	return wary.of("open: %.0f%% of the evidence that it is below %s", 100*max(0, t.Pass.LnE/t.Pass.Threshold), percent(t.Pass.Limit))
+}
+
+func percent(share float64) string { return fmt.Sprintf("%.2f%%", 100*share) }

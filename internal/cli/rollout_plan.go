@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/api"
+	"kestrel/internal/plan"
+	"kestrel/internal/status"
+	"kestrel/internal/yamlfile"
+)
+
+func (a *app) rolloutPlanCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "plan FILE",
+		Short:   "Show what a rollout would do, and change nothing",
+		Long:    "Shows the waves, the required and refused lines, the whole gate with its defaults, and the time on each plant's link.",
+		Example: "  kestrel rollout plan rollout.yaml",
+		Args:    arguments(1, 1),
+		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+			file, err := readFile(args[0])
+			if err != nil {
+				return err
+			}
+			preview, err := hq.Preview(ctx, file)
+			if err != nil {
+				return err
+			}
+			return a.show(preview, func(p *page) { drawPreview(p, preview) })
+		}),
+	}
+}
+
+func drawPreview(p *page, v status.Preview) {
+	p.line(strong.of("Plan for %s", v.Version), plain.of("  %s in %s", byteSize(v.Size), count(len(v.Waves), "wave")))
+	p.gap()
+	rows := [][]span{header("WAVE", "ON", "", "LINES", "NODES", "DEFECTS NEEDED", "TAKES", "REQUIRED")}
+	for i, w := range v.Waves {
+		rows = append(rows, []span{
+			plain.of("%d", i+1), plain.of("%s", some(w.On, 4)), faint.of("%s", waveKind(w.Shadow, w.Approve)),
+			plain.of("%d", w.Lines), plain.of("%d", w.Nodes), plain.of("~%d", w.Defects), plain.of("%s", estimate(w.Seconds)),
+			plain.of("%s on %s", count(w.RequiredNodes, "node"), some(w.RequiredLines, 4)),
+		})
+	}
+	p.table("", rows)
+	drawGate(p, v.Gate)
+	drawLinks(p, v.Links)
+	if len(v.Refused)+len(v.LeftOut)+len(v.Warnings) > 0 {
+		p.gap()
+	}
+	drawSection(p, alarm.of("Lines that would refuse the swap"), v.Refused, len(v.Refused))
+	drawSection(p, wary.of("Nodes that no gate would wait for"), v.LeftOut, shownPlants)
+	for _, warning := range v.Warnings {
+		p.line(wary.of("Warning: %s", warning))
+	}
+}
+
+func estimate(seconds *float64) string {
+	if seconds == nil {
+		return "unknown"
+	}
+	return "~" + briefSeconds(*seconds)
+}
+
+// drawGate uses the names and notation of a rollout file.
+func drawGate(p *page, c plan.Criteria) {
+	limit := func(x *float64) any {
+		if x == nil {
+			return "off"
+		}
+		return *x
+	}
+	row := func(name string, value any) []span { return []span{plain.of("%s:", name), plain.of("%v", value)} }
+	p.gap()
+	p.line(strong.of("Gate after every wave"))
+	p.table("  ", [][]span{
+		row("min_soak", yamlfile.FormatDuration(c.MinSoak)),
+		row("min_labelled_defects", c.MinLabelledDefects),
+		row("confidence", c.Confidence),
+		row("max_recall_drop", limit(c.MaxRecallDrop)),
+		row("min_recall", limit(c.MinRecall)),
+		row("max_false_reject_rate", limit(c.MaxFalseRejectRate)),
+		row("max_late_fraction", limit(c.MaxLateFraction)),
+	})
+}
+
+// drawLinks gives one row to all plants whose links are alike.
+func drawLinks(p *page, links []status.LinkPreview) {
+	var times []string
+	plants := map[string][]string{}
+	for _, link := range links {
+		time := "unknown until the plant has downloaded a model"
+		if link.Rate > 0 {
+			time = fmt.Sprintf("%s at %.4g Mbps", briefSeconds(link.Seconds), float64(link.Rate)/1e6)
+			if link.Measured {
+				time += ", as last measured"
+			}
+		}
+		if plants[time] == nil {
+			times = append(times, time)
+		}
+		plants[time] = append(plants[time], string(link.Plant))
+	}
+	var rows [][]span
+	for _, time := range times {
+		rows = append(rows, []span{plain.of("%s", some(plants[time], 6)), plain.of("%s", time)})
+	}
+	p.gap()
+	p.line(strong.of("Time on each plant's link"))
+	p.table("  ", rows)
+}

@@ -1,0 +1,242 @@
+package cli
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/status"
+	"kestrel/internal/wire"
+)
+
+const (
+	// shownPlants is the most plants that each get a row. In a larger fleet, the quiet ones share rows.
+	shownPlants   = 30
+	shownTroubles = 12
+	shownEnded    = 2
+	// worryingSkew is the clock error, in seconds, from which a plant's times would mislead a trace.
+	worryingSkew = 60
+)
+
+// statusViewer shows the status of a scope.
+type statusViewer struct {
+	scope fleet.Scope
+	// window is set in a live view, which has to fit it.
+	window func() screen
+}
+
+func (v statusViewer) draw(p *page, s api.Status) {
+	nodes := nodesOf(s)
+	drawHeadline(p, v.scope, s, takeCensus(nodes))
+	for _, r := range s.Rollbacks {
+		p.gap()
+		p.line(alarm.of("Rollback %s  ", r.Version), plain.of("%s  %d/%d nodes confirmed", bar(int64(r.Confirmed), int64(r.Nodes)), r.Confirmed, r.Nodes))
+		drawStragglers(p, r, shownBlockers)
+	}
+	drawRollouts(p, s.Rollouts)
+	if len(s.Refused)+len(s.Held) > 0 {
+		p.gap()
+		drawSection(p, alarm.of("Lines that refuse a swap"), s.Refused, shownTroubles)
+		drawSection(p, alarm.of("Lines with no good version"), s.Held, shownTroubles)
+	}
+	if len(nodes) == 0 {
+		return
+	}
+	p.gap()
+	switch {
+	case v.scope == fleet.Everything:
+		var troubles page
+		troubleTable(&troubles, slices.DeleteFunc(slices.Clone(nodes), inSilentPlant(s.Plants)), shownTroubles)
+		room := shownPlants
+		if v.window != nil {
+			room = max(shownBlockers, v.window().height-len(p.lines)-len(troubles.lines)-4)
+		}
+		drawPlants(p, s.Plants, nodes, room)
+		if len(troubles.lines) > 0 {
+			p.gap()
+			p.lines = append(p.lines, troubles.lines...)
+		}
+	case !strings.Contains(string(v.scope), "/"):
+		for _, plant := range s.Plants {
+			drawAgents(p, plant)
+		}
+		groupTable(p, "LINE", nodes, lineOf, nil)
+		troubleTable(p, nodes, math.MaxInt)
+	default:
+		nodeTable(p, nodes)
+	}
+}
+
+// nodesOf gives HQ's view of the nodes the form of a plant's own, so that both are drawn alike.
+func nodesOf(s api.Status) []wire.NodeStatus {
+	nodes := make([]wire.NodeStatus, len(s.Nodes))
+	for i, n := range s.Nodes {
+		nodes[i] = wire.NodeStatus{ID: n.ID, State: n.State, Version: n.Version, Epoch: n.Epoch, Age: n.Age, Reason: n.Reason}
+		if n.Maintenance {
+			nodes[i].Reason = strings.TrimSpace("(in maintenance) " + n.Reason)
+		}
+	}
+	return nodes
+}
+
+// inSilentPlant finds the nodes whose plant's own row already says it all.
+func inSilentPlant(plants []status.PlantStatus) func(wire.NodeStatus) bool {
+	silent := map[fleet.PlantID]bool{}
+	for _, plant := range plants {
+		silent[plant.ID] = plant.State == health.Unknown
+	}
+	return func(n wire.NodeStatus) bool { return n.State == health.Unknown && silent[n.ID.Plant()] }
+}
+
+func drawHeadline(p *page, scope fleet.Scope, s api.Status, c census) {
+	if trouble := hqTrouble(s); trouble.text != "" {
+		p.line(trouble)
+	}
+	title := strong.of("%s", scope)
+	if scope == fleet.Everything {
+		title = strong.of("Fleet")
+	}
+	if c.nodes == 0 {
+		p.line(title, plain.of("  epoch %d  no nodes yet: publish a model, then 'kestrel fleet apply fleet.yaml --initial VERSION'", s.Epoch))
+		return
+	}
+	line := append([]span{title, plain.of("  epoch %d  %s: ", s.Epoch, count(c.nodes, "node"))}, c.totals()...)
+	if serving := c.serving(); serving != "" {
+		line = append(line, plain.of("  (%s)", serving))
+	}
+	p.line(line...)
+}
+
+func hqTrouble(s api.Status) span {
+	switch {
+	case s.Stale:
+		return alarm.of("STALE: hq/%d has no majority, so this plan may be old. %s", s.HQ.Number, s.HQ.Trouble)
+	case len(s.HQ.Silent) > 0:
+		var names []string
+		for _, n := range s.HQ.Silent {
+			names = append(names, fmt.Sprintf("hq/%d", n))
+		}
+		return wary.of("HQ works, but gets no answer from %s", strings.Join(names, ", "))
+	}
+	return span{}
+}
+
+// drawRollouts shows those under way in full, and the latest that have ended on a line each.
+func drawRollouts(p *page, rollouts []status.RolloutStatus) {
+	var ended [][]span
+	for _, r := range rollouts {
+		if r.State.Active() {
+			p.gap()
+			drawRollout(p, r)
+		} else if len(ended) < shownEnded {
+			ended = append(ended, append(rolloutHeading(r), plain.of("  %s", r.Reason)))
+		}
+	}
+	if len(ended) > 0 {
+		p.gap()
+		p.lines = append(p.lines, ended...)
+	}
+}
+
+// drawPlants gives each plant a row if there is room. If not, plants that are alike share one.
+func drawPlants(p *page, plants []status.PlantStatus, nodes []wire.NodeStatus, room int) {
+	rowOf, notes := map[fleet.PlantID]string{}, map[string]span{}
+	for _, plant := range plants {
+		rowOf[plant.ID], notes[string(plant.ID)] = string(plant.ID), plantNote(plant)
+	}
+	if len(plants) > room {
+		alike := map[string][]fleet.PlantID{}
+		for _, plant := range plants {
+			kind := plantKind(plant)
+			alike[kind] = append(alike[kind], plant.ID)
+		}
+		for _, ids := range alike {
+			name := some(ids, 3)
+			notes[name] = notes[string(ids[0])]
+			if len(ids) > 1 && notes[name].text != "" {
+				notes[name] = notes[name].tone.of("%s: %s", ids[0], notes[name].text)
+			}
+			for _, id := range ids {
+				rowOf[id] = name
+			}
+		}
+	}
+	groupTable(p, "PLANT", nodes, func(id fleet.NodeID) string { return rowOf[id.Plant()] }, func(row string) span { return notes[row] })
+}
+
+// plantKind is the same for plants that differ only in their numbers.
+func plantKind(plant status.PlantStatus) string {
+	t := plant.Totals
+	versions := slices.Sorted(maps.Keys(t.Serving))
+	return fmt.Sprint(plant.State, t.Pending > 0, t.Refused > 0, t.Unknown > 0, versions, wording(plantNote(plant).text))
+}
+
+// plantNote says the one thing that matters most about a plant, beyond its nodes.
+func plantNote(plant status.PlantStatus) span {
+	if plant.State == health.Unknown {
+		return alarm.of("%s", plant.Reason)
+	}
+	if len(plant.Withdrawn) > 0 {
+		return alarm.of("rolled back %s locally", latest(plant.Withdrawn, 3))
+	}
+	for _, d := range plant.Deliveries {
+		switch {
+		case d.Trouble != "":
+			return alarm.of("%s: %s", d.Version, d.Trouble)
+		case d.Have < d.Size:
+			return active.of("%s: %d%% over the link", d.Version, 100*d.Have/d.Size)
+		case d.Holding < d.Nodes:
+			return active.of("%s: on %d/%d disks", d.Version, d.Holding, d.Nodes)
+		}
+	}
+	for _, agent := range plant.Agents {
+		if math.Abs(agent.Skew) >= worryingSkew && plant.Reason == "" {
+			return wary.of("site/%d's clock is off by %s", agent.Number, briefSeconds(math.Abs(agent.Skew)))
+		}
+	}
+	return wary.of("%s", plant.Reason)
+}
+
+func drawAgents(p *page, plant status.PlantStatus) {
+	var rows [][]span
+	for _, agent := range plant.Agents {
+		rows = append(rows, []span{
+			plain.of("%s/site/%d", plant.ID, agent.Number), plain.of("epoch %d", agent.Epoch),
+			plain.of("heard %s ago", briefSeconds(agent.Age)), faint.of("clock %+.0fs", agent.Skew),
+		})
+	}
+	p.table("", rows)
+	if note := plantNote(plant); note.text != "" {
+		p.line(note)
+	}
+	p.gap()
+}
+
+func (v statusViewer) facts(s api.Status) []fact {
+	facts := []fact{{"fleet", fmt.Sprintf("epoch %d", s.Epoch)}}
+	if trouble := hqTrouble(s); trouble.text != "" {
+		facts = append(facts, fact{"HQ", trouble.text})
+	}
+	for _, r := range slices.Backward(s.Rollouts) {
+		facts = append(facts, rolloutFact(r))
+	}
+	for _, r := range s.Rollbacks {
+		facts = append(facts, fact{"rollback " + string(r.Version), fmt.Sprintf("%d/%d nodes confirmed", r.Confirmed, r.Nodes)})
+	}
+	nodes := nodesOf(s)
+	_, byPlant := groupNodes(nodes, plantOf)
+	for _, plant := range s.Plants {
+		c := takeCensus(byPlant[string(plant.ID)])
+		parts := []string{screen{}.render(c.totals()), c.serving(), plantNote(plant).text}
+		if list := troubles(byPlant[string(plant.ID)]); len(list) > 0 && plant.State != health.Unknown {
+			parts = append(parts, some(list[0].nodes, 2)+" "+list[0].why())
+		}
+		facts = append(facts, fact{string(plant.ID), strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), "; ")})
+	}
+	return append(facts, obstacleFacts(shownTroubles, s.Refused, s.Held)...)
+}

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+)
+
+func (a *app) tokenCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "token", Short: "Say who may do what"}
+	cmd.AddCommand(a.tokenCreateCommand(), a.tokenListCommand(), a.tokenRevokeCommand())
+	return cmd
+}
+
+func (a *app) tokenCreateCommand() *cobra.Command {
+	var role, plant string
+	cmd := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Make a token and print it",
+		Long: `Prints a new token. HQ keeps only its hash, so it cannot be shown again. The name appears in the audit history.
+
+Roles at HQ: viewer, operator, admin. Roles in one plant, which need --plant: labels, plant-operator.`,
+		Example: `  kestrel token create dana --role operator
+  kestrel token create p01-lab --role labels --plant p01`,
+		Args: arguments(1, 1),
+	}
+	cmd.Flags().StringVar(&role, "role", "", "what its holder may do (required)")
+	cmd.Flags().StringVar(&plant, "plant", "", "the plant in which it holds")
+	_ = cmd.MarkFlagRequired("role") // the flag exists
+	options := changeFlags(cmd, false)
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+		if err := fleet.CheckName(args[0]); err != nil {
+			return badInput(err)
+		}
+		secret, result, err := hq.CreateToken(ctx, args[0], plan.Role(role), fleet.PlantID(plant), options())
+		if errors.Is(err, api.ErrOutcomeUnknown) {
+			return fmt.Errorf("%w\nif 'kestrel token list' shows %s, revoke it and make another", err, args[0])
+		}
+		if err != nil {
+			return err
+		}
+		a.notef("%s. Keep it now: it cannot be shown again.\n", oneLine(result.Summary))
+		return a.show(struct {
+			rollout.Result
+			Token string `json:"token"`
+		}{result, secret}, func(p *page) { p.line(plain.of("%s", secret)) })
+	})
+	return cmd
+}
+
+func (a *app) tokenListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the tokens, revoked ones too",
+		Args:  cobra.NoArgs,
+		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, _ []string) error {
+			tokens, err := hq.Tokens(ctx)
+			if err != nil {
+				return err
+			}
+			return a.show(tokens, func(p *page) {
+				rows := [][]span{header("NAME", "ROLE", "PLANT", "STATE")}
+				for _, t := range tokens {
+					state := well.of("in force")
+					if !t.Revoked.IsZero() {
+						state = faint.of("revoked %s", localTime(t.Revoked))
+					}
+					rows = append(rows, []span{plain.of("%s", t.Name), plain.of("%s", t.Role), plain.of("%s", t.Plant), state})
+				}
+				p.table("", rows)
+			})
+		}),
+	}
+}
+
+func (a *app) tokenRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "revoke NAME",
+		Short:   "End a token",
+		Long:    "Ends a token. A plant that is cut off accepts one of its own tokens until it next hears from HQ.",
+		Example: `  kestrel token revoke dana --reason "left the company"`,
+		Args:    arguments(1, 1),
+	}
+	options := changeFlags(cmd, false)
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+		if err := fleet.CheckName(args[0]); err != nil {
+			return badInput(err)
+		}
+		return a.showChange(hq.RevokeToken(ctx, args[0], options()))
+	})
+	return cmd
+}
