@@ -28,6 +28,8 @@ type transfer struct {
 	call *call
 	stop context.CancelFunc
 	done chan error
+	// displaced says that a working source was left for this one.
+	displaced bool
 	// The counters' values when the present window began, and what the last whole one showed.
 	since             time.Time
 	bytes, waits      int64
@@ -140,12 +142,13 @@ func (v *driver) ended(err error) (finished bool, _ error) {
 	if t.call.chunks.Load() > 0 {
 		p.err, p.delay, p.stalls = nil, 0, 0
 	}
-	if errors.Is(err, errStalled) || errors.Is(err, errWrongBytes) {
+	if errors.Is(err, context.Canceled) {
+		return false, nil
+	}
+	if t.displaced || errors.Is(err, errStalled) || errors.Is(err, errWrongBytes) {
 		p.shun(v.s.timing, now, 0) // it may well go on making good offers
 	}
-	if !errors.Is(err, context.Canceled) {
-		p.fail(v.s.timing, now, rand.Float64(), err)
-	}
+	p.fail(v.s.timing, now, rand.Float64(), err)
 	return false, nil
 }
 
@@ -219,6 +222,7 @@ func (v *driver) consider(ctx context.Context, a answer) (finished bool, err err
 	}
 	if finished, err = v.halt(); !finished {
 		v.start(ctx, p)
+		v.active.displaced = s.current != nil
 	}
 	return finished, err
 }

@@ -110,6 +110,9 @@ func (d *download) takeTurn(ctx context.Context) error {
 func (d *download) getManifest(ctx context.Context) error {
 	var err error
 	if d.m, err = d.e.readManifest(d.model); err != nil {
+		d.m = d.e.manifest()
+	}
+	if d.m == nil || d.m.model != d.model {
 		if err := d.drive(ctx, d.pullManifest); err != nil {
 			return err
 		}
