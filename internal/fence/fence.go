@@ -18,10 +18,12 @@ type Fence struct {
 	withdrawn []plan.Version
 }
 
+var noLine plan.Line
+
 // Line returns the fence of a line under the remembered plan. A line that the plan lacks allows nothing.
 // also lists further versions that count as withdrawn by HQ.
 func (m *Memory) Line(id fleet.LineID, also ...plan.Version) Fence {
-	f := Fence{line: &plan.Line{}, memory: m, withdrawn: also}
+	f := Fence{line: &noLine, memory: m, withdrawn: also}
 	if m.Plan != nil {
 		if line := m.Plan.Line(id); line != nil {
 			f.line = line
@@ -61,7 +63,11 @@ func (f Fence) MayStamp(v plan.Version) bool {
 
 // Good returns the line's good versions that are not withdrawn, newest first.
 func (f Fence) Good() []plan.Release {
-	return slices.DeleteFunc(slices.Clone(f.line.Good), func(r plan.Release) bool { return f.Withdrawn(r.Version) })
+	withdrawn := func(r plan.Release) bool { return f.Withdrawn(r.Version) }
+	if !slices.ContainsFunc(f.line.Good, withdrawn) {
+		return f.line.Good
+	}
+	return slices.DeleteFunc(slices.Clone(f.line.Good), withdrawn)
 }
 
 // IsGood reports whether the version is good on the line and not withdrawn.

@@ -42,7 +42,7 @@ func (n *Node) goal() goal {
 		return goal{}
 	case n.notice != nil && n.notice.Load != "":
 		return goal{Item: plan.Item{Version: n.notice.Load, Model: n.notice.Model}, why: backward}
-	case n.notice != nil && n.fit():
+	case n.notice != nil && n.serving != "":
 		return goal{why: stranded}
 	case !n.fit() && !n.leftFor(next.Version):
 		if fallback := n.lastKnownGood(); fallback.Version != "" {

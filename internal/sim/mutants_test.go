@@ -1,0 +1,75 @@
+//go:build mutants
+
+package sim
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// mutants removes each safety rule in turn, by replacing one piece of the production source at build time.
+var mutants = []struct{ rule, file, from, to string }{
+	{"a lower epoch is refused", "fence/memory.go", "p.Epoch <= m.Epoch()", "p.Epoch == m.Epoch()"},
+	{"a withdrawn version is never stamped", "fence/fence.go", "return listed && !f.Banned(v)", "return listed || v != \"\""},
+	{"last-known-good is no newer than the last served", "fence/fence.go", "r.Since <= limit && ", "limit >= 0 && "},
+	{"an epoch is saved before it is stamped", "swap/node.go", "max(n.saved.Memory.Epoch(), n.catchUp.epoch)", "n.memory.Epoch()"},
+	{"a booted node catches up first", "swap/agents.go", "(confirmed || n.allAgentsVouch(now) || n.operatorVouches())", "true"},
+	{"catching up needs all agents", "swap/agents.go", "return !a.view.Settled || now-a.asked > poll.Window || a.view.Epoch > n.memory.Epoch()",
+		"return a.view.Boot != 0 && (!a.view.Settled || a.view.Epoch > n.memory.Epoch())"},
+	{"a booted agent waits to be shown a plan", "relay/nodes.go", "Settled: now >= a.booted+settleTime", "Settled: true"},
+	{"nodes show their plan to an agent that is behind", "swap/agents.go", "p.Plan = n.memory.Signed", "p.Plan = nil"},
+	{"an agent saves a plan before it relays it", "relay/agent.go", "syncPatience = 2 * time.Second", "syncPatience = 0"},
+	{"a start needs a confirmation", "swap/serve.go", "slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version)",
+		"slices.Contains(n.loaded(), next.Version) && n.confirmed()"},
+	{"the confirmation is asked for after the load", "swap/serve.go", "slices.Contains(n.confirm.loaded, next.Version)", "slices.Contains(n.loaded(), next.Version)"},
+	{"a confirmation ages from the asking", "swap/agents.go", "n.agents[q.Agent] = agent{", "q.asked = now\n\tn.agents[q.Agent] = agent{"},
+	{"a confirmation is for the node's own plan", "swap/agents.go", "confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()",
+		"a.Confirmed = min(a.Confirmed, n.memory.Epoch())\n\tconfirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()"},
+	{"an agent shares a confirmation only with earlier polls", "relay/nodes.go", "a.link.answered > h.exchanges", "a.link.answered > 0"},
+	{"a candidate expires", "swap/serve.go", "return !c.Shadow && n.confirmed()", "return !c.Shadow"},
+	{"loading a newer version needs a young confirmation", "swap/goal.go", "(!n.confirmed() || !n.synced() && !n.isLoading(g.Version))", "false"},
+	{"starts wait for the earlier waves' nodes", "swap/agents.go", "slices.Contains(n.confirm.starts, v)", "true"},
+	{"a plan that would stall the node becomes a notice", "relay/nodes.go", "if slices.Contains(s.Loaded, fallback) {", "if fallback != \"\" {"},
+	{"the answer to a dropped poll is not read", "swap/agents.go", "if q.Poll.Report.Seq != n.statement.Report.Seq {", "if false {"},
+	{"a line keeps its minimum", "swap/turn.go", "room := staying >= settings.MinServing && ", "room := staying >= 0 && "},
+	{"a line has a cap on swaps", "swap/turn.go", " && leaving < settings.MaxUnavailable", ""},
+	{"a node marks itself before it asks", "swap/turn.go", "Leaving: n.turn.marked || n.turn.out", "Leaving: n.turn.out"},
+	{"silence counts as not serving", "swap/turn.go", "case i < 0:", "case i < 0:\n\t\t\tstaying++"},
+	{"the later mate gives way", "swap/turn.go", "t.yielding = !room && earlierWaits", "t.yielding = !room && earlierWaits && false"},
+	{"a local decision waits for two disks", "relay/agent.go", "return disks >= 2", "return disks >= 1"},
+	{"a report is as old as its beacon", "relay/link.go", "Beacon: r.Beacon, Counted: counted,", "Beacon: a.link.last.Beacon, Counted: a.link.last.Beacon,"},
+	{"silence blocks a wave", "status/step.go", "case a.blocked > 0:", "case len(a.others) > 0:"},
+}
+
+func TestEachRuleIsNeeded(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.rule, func(t *testing.T) {
+			original, err := filepath.Abs(filepath.Join("..", m.file))
+			if err != nil {
+				t.Fatal(err)
+			}
+			source, err := os.ReadFile(original)
+			if n := strings.Count(string(source), m.from); err != nil || n != 1 {
+				t.Fatalf("%s has %q %d times, not once (%v)", m.file, m.from, n, err)
+			}
+			changed, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
+			replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
+			for path, data := range map[string][]byte{changed: []byte(strings.Replace(string(source), m.from, m.to, 1)), overlay: replace} {
+				if err := os.WriteFile(path, data, 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "TestSchedules", ".", "-schedules", "20000", "-breaches", "1").CombinedOutput()
+			breach := regexp.MustCompile(`breach in .*`).Find(out)
+			if breach == nil {
+				t.Fatalf("no schedule missed the rule:\n%s", out)
+			}
+			t.Logf("%s", breach)
+		})
+	}
+}

@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// world is one schedule. Everything in it follows from the seed.
+type world struct {
+	*rand.Rand
+	now    time.Duration
+	queue  events
+	serial uint64
+	// log, if set, gets the trace, and digest sums it up.
+	log    func(format string, args ...any)
+	digest uint64
+	breach string
+
+	settings fleet.Settings
+	hq       *hq
+	plants   []*plant
+	// stormy is set while messages are lost, repeated and held up.
+	stormy bool
+	// held has the messages that a cut will deliver when it heals.
+	held []func()
+	seen map[string]int
+}
+
+type plant struct {
+	id     fleet.PlantID
+	agents []*agent
+	nodes  []*node
+	// cutUp and cutDown are the two directions of the link.
+	cutUp, cutDown bool
+	// spared keeps faults away from the plant's LAN and machines until then.
+	spared time.Duration
+	// acknowledged lists the local decisions that an agent has reported as safe.
+	acknowledged []plan.Local
+}
+
+// process is what HQ, agents and nodes have in common.
+type process struct {
+	w     *world
+	name  string
+	plant *plant
+	up    bool
+	boots int
+	// offset makes each boot's clock unlike any other.
+	offset      time.Duration
+	pausedUntil time.Duration
+	// side says which processes of the plant this one can reach.
+	side int
+}
+
+func (p *process) clock() time.Duration { return p.w.now + p.offset }
+
+func (p *process) powerOn() {
+	p.up, p.offset, p.pausedUntil = true, p.w.between(0, 100*time.Hour)-p.w.now, 0
+	p.boots++
+}
+
+// after runs do in this boot of the process, once it is not paused.
+func (p *process) after(d time.Duration, do func()) { p.w.after(d, p.within(do)) }
+
+func (p *process) within(do func()) func() {
+	boot := p.boots
+	var run func()
+	run = func() {
+		switch {
+		case !p.up || p.boots != boot:
+		case p.pausedUntil > p.w.now:
+			p.w.after(p.pausedUntil-p.w.now+p.w.between(0, time.Millisecond), run)
+		default:
+			do()
+		}
+	}
+	return run
+}
+
+// reaches reports whether a message would get through now.
+func (p *process) reaches(to *process) bool {
+	switch {
+	case p.plant == nil:
+		return !to.plant.cutDown
+	case to.plant == nil:
+		return !p.plant.cutUp
+	}
+	return p.side == to.side
+}
+
+// send delivers a message to whichever boot of the receiver is running when it arrives.
+func (p *process) send(to *process, deliver func()) {
+	w := p.w
+	arrive := func() { to.within(deliver)() }
+	rough := w.stormy && (p.plant == nil || to.plant == nil || p.plant.spared < w.now)
+	switch {
+	case !p.reaches(to):
+		if w.chance(0.3) && len(w.held) < 200 {
+			w.held = append(w.held, arrive)
+		}
+	case rough && w.chance(0.02):
+	case rough && w.chance(0.02):
+		w.after(w.between(0, 12*time.Second), arrive)
+	case rough && w.chance(0.02):
+		w.after(w.between(0, time.Minute), arrive)
+		fallthrough
+	default:
+		w.after(w.between(time.Millisecond, 30*time.Millisecond), arrive)
+	}
+}
+
+// replyTo returns the way to answer this boot of the caller.
+func (p *process) replyTo(caller *process) func(deliver func()) {
+	boot := caller.boots
+	return func(deliver func()) {
+		p.send(caller, func() {
+			if caller.boots == boot {
+				deliver()
+			}
+		})
+	}
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	w.serial++
+	heap.Push(&w.queue, event{at: w.now + max(d, 0), serial: w.serial, do: do})
+}
+
+func (w *world) runFor(d time.Duration) {
+	end := w.now + d
+	for w.breach == "" && len(w.queue) > 0 && w.queue[0].at <= end {
+		e := heap.Pop(&w.queue).(event)
+		w.now = e.at
+		e.do()
+	}
+	w.now = end
+}
+
+func (w *world) chance(p float64) bool { return w.Float64() < p }
+
+func (w *world) between(lo, hi time.Duration) time.Duration {
+	return lo + time.Duration(w.Int64N(int64(hi-lo)+1))
+}
+
+func pick[T any](w *world, from []T) T { return from[w.IntN(len(from))] }
+
+func (w *world) trace(format string, args ...any) {
+	line := fmt.Sprintf("%10.3f ", w.now.Seconds()) + fmt.Sprintf(format, args...)
+	h := fnv.New64a()
+	fmt.Fprint(h, w.digest, line)
+	w.digest = h.Sum64()
+	if w.log != nil {
+		w.log("%s", line)
+	}
+}
+
+func (w *world) fail(format string, args ...any) {
+	if w.breach == "" {
+		w.breach = fmt.Sprintf(format, args...)
+		w.trace("BREACH: %s", w.breach)
+	}
+}
+
+type event struct {
+	at     time.Duration
+	serial uint64
+	do     func()
+}
+
+type events []event
+
+func (q events) Len() int      { return len(q) }
+func (q events) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *events) Push(e any)   { *q = append(*q, e.(event)) }
+
+func (q events) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].serial < q[j].serial
+}
+
+func (q *events) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
