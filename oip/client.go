@@ -14,11 +14,10 @@ import (
 	"strings"
 )
 
-const (
-	inferPath = "/v2/models/" + ModelName + "/infer"
-	// maxAnswer bounds what a client reads from a server that is not a node.
-	maxAnswer = 64 << 10
-)
+const inferPath = "/v2/models/" + ModelName + "/infer"
+
+// MaxAnswer is the most bytes that a client reads of an answer. No node's is longer.
+const MaxAnswer = 64 << 10
 
 // Bytes returns the tensor for an encoded image, such as a PNG or JPEG file's content.
 func Bytes(image []byte) Tensor {
@@ -72,7 +71,7 @@ func (r *Request) Send(ctx context.Context, transport http.RoundTripper, node st
 		return Verdict{}, err
 	}
 	defer resp.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
+	text, err := io.ReadAll(io.LimitReader(resp.Body, MaxAnswer))
 	if err != nil {
 		return Verdict{}, err
 	}

@@ -31,6 +31,7 @@ type roster struct {
 
 type node struct {
 	url        string
+	pool       *pool
 	avoidUntil time.Time
 }
 

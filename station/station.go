@@ -7,7 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
+	"net"
 	"net/url"
 	"strings"
 	"sync"
@@ -35,10 +35,9 @@ type Options struct {
 
 // Line sends parts to the nodes of one line. It is safe for concurrent use.
 type Line struct {
-	options   Options
-	transport *http.Transport
-	roster    *roster
-	attempts  sync.WaitGroup
+	options  Options
+	roster   *roster
+	attempts sync.WaitGroup
 }
 
 // New returns a client for the nodes at URLs such as "http://10.1.2.3:8000".
@@ -51,20 +50,16 @@ func New(nodes []string, options Options) (*Line, error) {
 	}
 	options.Deadline = cmp.Or(options.Deadline, 80*time.Millisecond)
 	options.Timeout = cmp.Or(options.Timeout, max(2*time.Second, options.Deadline))
-	connections := max(2, lineConnections/len(nodes))
-	line := &Line{
-		options: options,
-		roster:  &roster{deadline: options.Deadline},
-		// No proxy, whatever the environment says: images stay in the plant.
-		transport: &http.Transport{
-			MaxConnsPerHost: connections, MaxIdleConnsPerHost: connections, IdleConnTimeout: time.Minute, DisableCompression: true,
-		},
-	}
+	line := &Line{options: options, roster: &roster{deadline: options.Deadline}}
 	for _, address := range nodes {
-		if u, err := url.Parse(address); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		u, err := url.Parse(address)
+		if err != nil || u.Scheme != "http" || u.Host == "" {
 			return nil, fmt.Errorf("node %q: want a URL such as http://10.1.2.3:8000", address)
 		}
-		line.roster.nodes = append(line.roster.nodes, &node{url: strings.TrimSuffix(address, "/")})
+		line.roster.nodes = append(line.roster.nodes, &node{url: strings.TrimSuffix(address, "/"), pool: &pool{
+			addr: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80")),
+			busy: make(chan struct{}, max(2, lineConnections/len(nodes))),
+		}})
 	}
 	return line, nil
 }
@@ -73,7 +68,9 @@ func New(nodes []string, options Options) (*Line, error) {
 // Call it after the last Judge has returned.
 func (l *Line) Close() {
 	l.attempts.Wait()
-	l.transport.CloseIdleConnections()
+	for _, n := range l.roster.nodes {
+		n.pool.close()
+	}
 }
 
 type answer struct {
@@ -157,7 +154,7 @@ func (l *Line) ask(ctx context.Context, part string, req *oip.Request, n *node, 
 			done = l.options.Trace(part, n.url)
 		}
 		sent := time.Now()
-		verdict, err := req.Send(ctx, l.transport, n.url)
+		verdict, err := req.Send(ctx, n.pool, n.url)
 		now := time.Now()
 		done(verdict, err)
 		if err == nil || errors.Is(err, oip.ErrBadInput) {

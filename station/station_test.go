@@ -167,3 +167,19 @@ func TestALineThatIsSlowAllOverDoesNotMultiplyItsLoad(t *testing.T) {
 		t.Errorf("%d parts took %d requests", parts, asked)
 	}
 }
+
+func TestAConnectionThatTheNodeClosedCostsNoAttempt(t *testing.T) {
+	options := patient
+	options.Trace = func(string, string) func(oip.Verdict, error) {
+		return func(_ oip.Verdict, err error) {
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	lone := &node{}
+	line := start(t, options, lone)
+	judge(t, line, 1)
+	lone.server.CloseClientConnections()
+	judge(t, line, 1)
+}

@@ -21,6 +21,9 @@ import (
 // maxBacklog is how overdue a part may be and still be sent. It bounds the burst after this process has been stalled.
 const maxBacklog = 5 * time.Second
 
+// stagger is the time between the starts of two lines. Opening thousands of connections at once would make parts late.
+const stagger = 3 * time.Millisecond
+
 var errBacklog = errors.New("never sent: the traffic generator fell behind")
 
 // camera is the station of one line.
@@ -31,6 +34,8 @@ type camera struct {
 	client   *station.Line
 	labeller *labeller
 	period   time.Duration
+	// delay holds back the line's first part.
+	delay time.Duration
 }
 
 func (f *factory) newCamera(line Line, index int, labeller *labeller) (*camera, error) {
@@ -39,7 +44,7 @@ func (f *factory) newCamera(line Line, index int, labeller *labeller) (*camera, 
 	rate := f.Rate * (1 + f.Spread*(2*place-1))
 	c := &camera{
 		factory: f, line: line.ID, nodes: map[string]fleet.NodeID{}, labeller: labeller,
-		period: time.Duration(float64(time.Second) / rate),
+		period: time.Duration(float64(time.Second) / rate), delay: time.Duration(index) * stagger,
 	}
 	var urls []string
 	for _, node := range line.Nodes {
@@ -57,7 +62,7 @@ func (c *camera) run(ctx context.Context) {
 	defer parts.Wait()
 	prefix := fmt.Sprintf("%s-%s-", c.name, strings.ReplaceAll(string(c.line), "/", "_"))
 	// Lines start out of step, as real ones are.
-	due := clock.Now() + rand.N(c.period)
+	due := clock.Now() + c.delay + rand.N(c.period)
 	for serial := 1; clock.Sleep(ctx, due-clock.Now()); serial++ {
 		part := Part{ID: prefix + strconv.Itoa(serial), Line: c.line, Due: due}
 		// The end of the run is no fault of the nodes, so a part that is under way gets to finish.

@@ -1,0 +1,108 @@
+package station
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+
+	"kestrel/oip"
+)
+
+// pool is the connections to one node, as an http.RoundTripper that does its I/O on the caller's goroutine.
+// http.Transport keeps two goroutines for each connection, and in a process that feeds thousands of nodes,
+// collecting garbage among their stacks makes parts late. A pool heeds a request's deadline, but not its cancellation.
+type pool struct {
+	addr string
+	// busy holds a token for each request under way.
+	busy chan struct{}
+
+	mu   sync.Mutex
+	idle []*conn
+}
+
+type conn struct {
+	net.Conn
+	in  *bufio.Reader
+	out *bufio.Writer
+}
+
+func (p *pool) RoundTrip(req *http.Request) (*http.Response, error) {
+	select {
+	case p.busy <- struct{}{}:
+		defer func() { <-p.busy }()
+	case <-req.Context().Done():
+		return nil, req.Context().Err()
+	}
+	if c := p.take(); c != nil {
+		resp, err := p.exchange(c, req)
+		if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			return resp, err
+		}
+		// The node has restarted, or closed what lay idle. Sending again is safe: a part judged twice counts once.
+		p.close()
+		if req.Body, err = req.GetBody(); err != nil {
+			return nil, err
+		}
+	}
+	socket, err := new(net.Dialer).DialContext(req.Context(), "tcp", p.addr)
+	if err != nil {
+		return nil, err
+	}
+	return p.exchange(&conn{socket, bufio.NewReader(socket), bufio.NewWriter(socket)}, req)
+}
+
+// exchange reads the whole answer, so that the connection is free again when it returns.
+func (p *pool) exchange(c *conn, req *http.Request) (resp *http.Response, err error) {
+	defer func() {
+		if err != nil || resp.Close {
+			c.Close()
+			return
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.idle = append(p.idle, c)
+	}()
+	deadline, _ := req.Context().Deadline()
+	if err := c.SetDeadline(deadline); err != nil {
+		return nil, err
+	}
+	if err := req.Write(c.out); err != nil {
+		return nil, err
+	}
+	if err := c.out.Flush(); err != nil {
+		return nil, err
+	}
+	if resp, err = http.ReadResponse(c.in, req); err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, oip.MaxAnswer))
+	if err != nil {
+		return nil, err
+	}
+	resp.Body = io.NopCloser(bytes.NewReader(body))
+	return resp, nil
+}
+
+// take returns the connection that was used last, or nil.
+func (p *pool) take() *conn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.idle) == 0 {
+		return nil
+	}
+	c := p.idle[len(p.idle)-1]
+	p.idle = p.idle[:len(p.idle)-1]
+	return c
+}
+
+// close closes the idle connections.
+func (p *pool) close() {
+	for c := p.take(); c != nil; c = p.take() {
+		c.Close()
+	}
+}
