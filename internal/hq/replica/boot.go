@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel/internal/wire"
+)
+
+const (
+	// surveyPause separates the attempts of a boot.
+	surveyPause = 50 * time.Millisecond
+	// stragglerWait is how long a boot waits for the other answers once a running replica's shows that there
+	// may be a leader. It doubles with each attempt, in case there is none and they are only slow.
+	stragglerWait = 50 * time.Millisecond
+)
+
+// boot follows the boot rule until it has a log to vote with. It returns nil if ctx ends first.
+func (r *Replica) boot(ctx context.Context) *image {
+	var earlier []report
+	logged, patience := time.Now(), stragglerWait
+	for ctx.Err() == nil {
+		reports, refusals := r.survey(ctx, patience)
+		v := decide(r.size(), earlier, reports)
+		v.refusals, earlier = refusals, reports
+		if v.step == confirm {
+			continue
+		}
+		r.mu.Lock()
+		r.waiting = v
+		r.mu.Unlock()
+
+		var err error
+		switch v.step {
+		case found:
+			return &r.genesis
+		case join, adopt:
+			var log image
+			if log, err = r.fetch(ctx, v.from, v.step == join); err == nil {
+				log.Term = max(log.Term, v.term)
+				slog.Info("took the log", "from", names(v.from.Number), "term", log.Term, "index", log.last().Index)
+				return &log
+			}
+		}
+		patience = min(2*patience, silenceLimit/2)
+		if time.Since(logged) > 10*time.Second {
+			logged = time.Now()
+			slog.Warn(bootTrouble(r.self, r.size(), v), "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(surveyPause):
+		}
+	}
+	return nil
+}
+
+// survey asks every replica for its report, and returns them in order of number, with the reasons of any that refused.
+// After a running replica's answer, it waits only for patience for the rest.
+func (r *Replica) survey(ctx context.Context, patience time.Duration) (reports []report, refusals []string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		mu    sync.Mutex
+		calls sync.WaitGroup
+	)
+	for _, peer := range r.peers() {
+		calls.Go(func() {
+			answer, err := call[report](ctx, r, peer, reportPath, reportRequest{Nonce: r.nonce, To: peer, Size: r.size()}, silenceLimit)
+			mu.Lock()
+			defer mu.Unlock()
+			if refusal, ok := errors.AsType[*wire.Error](err); ok {
+				refusals = append(refusals, fmt.Sprintf("%s answers: %s.", r.addrs[peer-1], refusal))
+			} else if err == nil {
+				reports = append(reports, answer)
+			}
+			if answer.Running {
+				time.AfterFunc(patience, cancel)
+			}
+		})
+	}
+	calls.Wait()
+	r.mu.Lock()
+	reports = append(reports, r.report())
+	r.mu.Unlock()
+	slices.SortFunc(reports, func(a, b report) int { return cmp.Compare(a.Number, b.Number) })
+	slices.Sort(refusals)
+	return reports, refusals
+}
+
+// report needs the lock.
+func (r *Replica) report() report {
+	answer := report{Number: r.self, Nonce: r.nonce, Damaged: r.damaged}
+	if s := r.session; s != nil {
+		answer.History, answer.Term, answer.Last = s.history, s.term, s.last()
+		answer.Running, answer.Leading = true, r.leadership.Self
+	} else {
+		answer.History, answer.Term, answer.Last = r.held.History, r.held.Term, r.held.last()
+	}
+	return answer
+}
+
+// image returns the replica's log. It needs the lock.
+func (r *Replica) image() image {
+	if r.session != nil {
+		return r.session.image()
+	}
+	return r.held
+}
+
+// fetch copies the whole log of the replica that made the report. With mark, that replica first commits an entry.
+func (r *Replica) fetch(ctx context.Context, from report, mark bool) (image, error) {
+	r.mu.Lock()
+	own := r.image()
+	r.mu.Unlock()
+	if from.Number == r.self {
+		return own, nil
+	}
+	request := logRequest{Reported: from, Mark: mark, Snapshot: sha256.Sum256(own.Snapshot.Data)}
+	answer, err := call[logAnswer](ctx, r, from.Number, logPath, request, transferSilenceLimit)
+	if answer.SameSnapshot {
+		answer.Log.Snapshot.Data = own.Snapshot.Data
+	}
+	return answer.Log, err
+}
+
+// loadStale gives the machine the state that the disk knows to be committed, so that it can answer while the replica waits.
+func (r *Replica) loadStale() error {
+	if r.held.History.Number == 0 {
+		return nil
+	}
+	if err := r.machine.Restore(r.held.Snapshot.Data); err != nil {
+		return fmt.Errorf("restore the snapshot in %s: %w", r.disk.path(), err)
+	}
+	for _, e := range r.held.Entries[:r.held.Commit-r.held.Snapshot.Last.Index] {
+		if _, _, err := applyEntry(r.machine, e.Data); err != nil {
+			return err
+		}
+	}
+	return nil
+}

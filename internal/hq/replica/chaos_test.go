@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+var schedules = flag.Int("schedules", 4, "how many random fault schedules to run")
+
+// witness checks clients' results. The machine only appends, so a history is linearizable if nobody sees the list
+// shorter than it was known to be before they called, and all that anybody saw is in the final list.
+type witness struct {
+	mu     sync.Mutex
+	length int
+	seen   map[int]string
+	never  []string
+	faults []string
+}
+
+func (w *witness) begin() (floor int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.length
+}
+
+// saw records that the list held the items from the place on, and no more.
+func (w *witness) saw(floor, place int, items ...string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if place+len(items) < floor {
+		w.faults = append(w.faults, fmt.Sprintf("saw %d items after %d were known", place+len(items), floor))
+	}
+	w.length = max(w.length, place+len(items))
+	for i, item := range items {
+		if before, ok := w.seen[place+i]; ok && before != item {
+			w.faults = append(w.faults, fmt.Sprintf("place %d held %s, then %s", place+i, before, item))
+		}
+		w.seen[place+i] = item
+	}
+}
+
+func (w *witness) client(ctx context.Context, c *cluster, name int) {
+	for i := 0; ctx.Err() == nil; i++ {
+		time.Sleep(5 * time.Millisecond)
+		p := c.at(1 + rand.N(len(c.addrs)))
+		if p == nil {
+			continue
+		}
+		call, cancel := context.WithTimeout(ctx, 150*time.Millisecond)
+		floor, item := w.begin(), fmt.Sprint(name, "-", i)
+		if i%2 == 0 {
+			if p.Barrier(call) == nil {
+				w.saw(floor, 0, p.list.read()...)
+			}
+		} else if place, err := p.Propose(call, []byte(item)); err == nil {
+			w.saw(floor+1, place.(int), item)
+		} else if errors.Is(err, ErrNotApplied) {
+			w.mu.Lock()
+			w.never = append(w.never, item)
+			w.mu.Unlock()
+		}
+		cancel()
+	}
+}
+
+func TestWitnessFindsBrokenHistories(t *testing.T) {
+	for name, read := range map[string][]string{"lost or stale": {"a"}, "replaced": {"a", "c"}} {
+		w := &witness{seen: map[int]string{}}
+		w.saw(0, 0, "a", "b")
+		if w.saw(w.begin(), 0, read...); len(w.faults) == 0 {
+			t.Errorf("%s: no fault found", name)
+		}
+	}
+}
+
+// saboteur injects any faults at all, except that at most a minority are between losing a disk and finishing a boot.
+type saboteur struct {
+	*cluster
+	random *rand.Rand
+	disks  map[int][][]byte
+	lost   map[int]bool
+}
+
+func (s *saboteur) crash(n int) {
+	if p := s.at(n); p != nil && !p.Status().Booting {
+		delete(s.lost, n)
+	}
+	s.stop(n)
+	s.disks[n] = append(s.disks[n], s.copyDisk(n))
+}
+
+func (s *saboteur) spoilDisk(n int) {
+	maps.DeleteFunc(s.lost, func(m int, _ bool) bool { return s.at(m) != nil && !s.at(m).Status().Booting })
+	if !s.lost[n] && len(s.lost) == len(s.addrs)/2 {
+		return
+	}
+	s.lost[n] = true
+	disk := slices.Clone(s.disks[n][s.random.IntN(len(s.disks[n]))])
+	switch s.random.IntN(4) {
+	case 0:
+		disk = nil
+	case 1:
+		clear(disk[len(disk)/8:])
+	}
+	s.setDisk(n, disk)
+}
+
+func (s *saboteur) restart(n int) {
+	if s.at(n) == nil {
+		s.start(n)
+	}
+}
+
+func (s *saboteur) strike() {
+	n := 1 + s.random.IntN(len(s.addrs))
+	if p := s.at(n); p != nil && p.Status().Leader != 0 && s.random.IntN(3) == 0 {
+		n = max(1, p.Status().Leader)
+	}
+	switch s.random.IntN(12) {
+	case 0:
+		s.crash(n)
+	case 1, 2, 3:
+		s.crash(n)
+		s.spoilDisk(n)
+		s.start(n)
+	case 4:
+		s.isolate(n)
+	case 5:
+		s.cutOneWay(n, 1+s.random.IntN(len(s.addrs)))
+	case 6:
+		for _, m := range s.others(n)[s.random.IntN(len(s.addrs)-1):] {
+			s.crash(m)
+		}
+		s.spoilDisk(s.others(n)[len(s.addrs)-2])
+		fallthrough
+	case 7, 8:
+		for _, m := range s.all() {
+			s.restart(m)
+		}
+	default:
+		s.heal()
+	}
+}
+
+func TestRandomFaultsLoseNothing(t *testing.T) {
+	for i := range *schedules {
+		seed, size := rand.Uint64(), 3+i%2*2
+		t.Run(fmt.Sprintf("%d replicas, seed %d", size, seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, size)
+			c.tune = func(r *Replica) { r.tuning.snapshotEntries, r.tuning.electionTicks = 16, 12 }
+			c.start(c.all()...)
+			c.settle()
+			w := &witness{seen: map[int]string{}}
+			ctx, stop := context.WithCancel(t.Context())
+			var clients sync.WaitGroup
+			for name := range 6 {
+				clients.Go(func() { w.client(ctx, c, name) })
+			}
+			s := saboteur{c, rand.New(rand.NewPCG(seed, 0)), map[int][][]byte{}, map[int]bool{}}
+			for range 60 {
+				s.strike()
+				time.Sleep(time.Duration(s.random.ExpFloat64() * float64(100*time.Millisecond)))
+			}
+			c.heal()
+			for _, n := range c.all() {
+				s.restart(n)
+			}
+			c.await("the clients to get through", func() bool { return w.begin() > 0 })
+			stop()
+			clients.Wait()
+
+			c.write(1, "last")
+			for _, n := range c.all() {
+				final := c.read(n)
+				w.saw(w.begin(), 0, final...)
+				if i := slices.IndexFunc(w.never, func(item string) bool { return slices.Contains(final, item) }); i >= 0 {
+					t.Errorf("%s was applied after ErrNotApplied", w.never[i])
+				}
+			}
+			if len(w.faults) > 0 {
+				t.Error(len(w.faults), "faults; the first:", w.faults[0])
+			}
+			t.Log(w.length, "entries")
+		})
+	}
+}

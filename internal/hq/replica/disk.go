@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrel/internal/durable"
+)
+
+const diskFormat = 1
+
+var errDamaged = errors.New("damaged")
+
+// Each record has a bucket to itself, or bbolt would write a large one out again whenever a neighbour changed.
+// An entry's bucket is named by its index.
+const (
+	headerRecord   = "header"
+	snapshotRecord = "snapshot"
+	valueKey       = "v"
+)
+
+func entryRecord(index uint64) string { return string(binary.BigEndian.AppendUint64(nil, index)) }
+
+// header says what else the file must hold.
+type header struct {
+	Format       int
+	Size         int
+	History      history
+	Term, Commit uint64
+	Snapshot     position
+	Last         uint64
+}
+
+// write is one step of the log's growth.
+type write struct {
+	term, commit uint64
+	snapshot     *snapshot
+	// restart says that the snapshot replaces the whole log, and not only the entries that it covers.
+	restart bool
+	// entries replace any from the first one's index on.
+	entries []*pb.Entry
+	// flush asks for the commit index to be saved even if nothing else has changed.
+	flush bool
+	// then holds the promises that may be made once this is synced.
+	then []*pb.Message
+}
+
+// disk keeps the log in one bbolt file. It is read only by Open, and written afresh by every boot.
+type disk struct {
+	dir    string
+	size   int
+	db     *bolt.DB
+	header header
+}
+
+func (d *disk) path() string { return filepath.Join(d.dir, "log.db") }
+
+// read returns the stored log, which is empty if there is none, or errDamaged.
+func (d *disk) read() (log image, err error) {
+	// bbolt checks only its two root pages, and panics or faults on damage to the others.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if p := recover(); p != nil {
+			log, err = image{}, fmt.Errorf("%w: %v", errDamaged, p)
+		}
+		if err != nil {
+			err = fmt.Errorf("read %s: %w", d.path(), err)
+		}
+	}()
+	db, err := bolt.Open(d.path(), 0o600, &bolt.Options{ReadOnly: true, Timeout: time.Second})
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return image{}, nil
+	case errors.Is(err, bolterrors.ErrTimeout):
+		return image{}, errors.New("another process is using it")
+	case errors.Is(err, fs.ErrPermission):
+		return image{}, err
+	case err != nil:
+		return image{}, fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	defer db.Close()
+	err = db.View(func(tx *bolt.Tx) error {
+		log, err = d.readLog(tx)
+		return err
+	})
+	return log, err
+}
+
+func (d *disk) readLog(tx *bolt.Tx) (image, error) {
+	var h header
+	if data, err := get(tx, headerRecord); err != nil || json.Unmarshal(data, &h) != nil {
+		return image{}, fmt.Errorf("%w: no header", errDamaged)
+	}
+	if h.Format > diskFormat {
+		return image{}, fmt.Errorf("it has format %d, and this release reads up to %d; upgrade this replica", h.Format, diskFormat)
+	}
+	if h.Size != d.size {
+		return image{}, fmt.Errorf("it belongs to a cluster of %d replicas, and %d are listed; "+
+			"to change the number, restore a backup on empty data folders", h.Size, d.size)
+	}
+	state, err := get(tx, snapshotRecord)
+	if err != nil {
+		return image{}, err
+	}
+	log := image{History: h.History, Term: h.Term, Commit: h.Commit, Snapshot: snapshot{h.Snapshot, state}}
+	for index := h.Snapshot.Index + 1; index <= h.Last; index++ {
+		data, err := get(tx, entryRecord(index))
+		if err != nil {
+			return image{}, err
+		}
+		log.Entries = append(log.Entries, entry{binary.BigEndian.Uint64(data), data[8:]})
+	}
+	return log, nil
+}
+
+// replace swaps the file for a new one that holds the log, and leaves it open for save. A damaged file is set aside.
+func (d *disk) replace(log image, damaged bool) (err error) {
+	fresh := d.path() + ".new"
+	if err := errors.Join(durable.MkdirAll(d.dir), os.RemoveAll(fresh)); err != nil {
+		return err
+	}
+	// The file is never opened for writing a second time, so nothing would read a saved free list.
+	if d.db, err = bolt.Open(fresh, 0o600, &bolt.Options{NoFreelistSync: true, Timeout: time.Second}); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			d.close()
+		}
+	}()
+	d.header = header{Format: diskFormat, Size: d.size, History: log.History}
+	first := write{term: log.Term, commit: log.Commit, snapshot: &log.Snapshot, restart: true, entries: log.raftEntries()}
+	if err := d.save([]write{first}); err != nil {
+		return err
+	}
+	if damaged {
+		_ = os.Rename(d.path(), d.path()+".damaged") // it is kept only for a post-mortem
+	}
+	if err := os.Rename(fresh, d.path()); err != nil {
+		return err
+	}
+	return durable.Sync(d.dir)
+}
+
+// close has nothing to report, since every transaction was synced.
+func (d *disk) close() { _ = d.db.Close() }
+
+// save syncs a batch in one transaction, or in none if it changes nothing that must survive.
+func (d *disk) save(batch []write) error {
+	if !slices.ContainsFunc(batch, func(w write) bool {
+		return w.term != d.header.Term || w.snapshot != nil || len(w.entries) > 0 || w.flush && w.commit != d.header.Commit
+	}) {
+		return nil
+	}
+	return d.db.Update(func(tx *bolt.Tx) error {
+		for _, w := range batch {
+			if err := d.header.apply(tx, w); err != nil {
+				return err
+			}
+		}
+		data, err := json.Marshal(d.header)
+		return errors.Join(err, put(tx, headerRecord, data))
+	})
+}
+
+func (h *header) apply(tx *bolt.Tx, w write) error {
+	h.Term, h.Commit = w.term, w.commit
+	if w.snapshot != nil {
+		covered, last := w.snapshot.Last.Index, h.Last
+		if w.restart {
+			covered, last = h.Last, w.snapshot.Last.Index
+		}
+		if err := errors.Join(dropEntries(tx, h.Snapshot.Index+1, covered), put(tx, snapshotRecord, w.snapshot.Data)); err != nil {
+			return err
+		}
+		h.Snapshot, h.Last = w.snapshot.Last, last
+	}
+	for _, e := range w.entries {
+		data := append(binary.BigEndian.AppendUint64(nil, e.GetTerm()), e.GetData()...)
+		if err := errors.Join(dropEntries(tx, e.GetIndex(), h.Last), put(tx, entryRecord(e.GetIndex()), data)); err != nil {
+			return err
+		}
+		h.Last = e.GetIndex()
+	}
+	return nil
+}
+
+func dropEntries(tx *bolt.Tx, first, last uint64) error {
+	for index := first; index <= last; index++ {
+		if err := tx.DeleteBucket([]byte(entryRecord(index))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checksum(record string, data []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE([]byte(record)), crc32.IEEETable, data)
+}
+
+func put(tx *bolt.Tx, record string, data []byte) error {
+	bucket, err := tx.CreateBucketIfNotExists([]byte(record))
+	if err != nil {
+		return err
+	}
+	return bucket.Put([]byte(valueKey), append(binary.BigEndian.AppendUint32(nil, checksum(record, data)), data...))
+}
+
+func get(tx *bolt.Tx, record string) ([]byte, error) {
+	var value []byte
+	if bucket := tx.Bucket([]byte(record)); bucket != nil {
+		value = bucket.Get([]byte(valueKey))
+	}
+	if len(value) < crc32.Size || binary.BigEndian.Uint32(value) != checksum(record, value[crc32.Size:]) {
+		return nil, fmt.Errorf("%w: record %q is missing or fails its checksum", errDamaged, record)
+	}
+	return slices.Clone(value[crc32.Size:]), nil
+}

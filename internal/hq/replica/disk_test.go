@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func sampleDisk(t *testing.T) (*disk, image) {
+	t.Helper()
+	d, log := &disk{dir: t.TempDir(), size: 3}, founding([]byte(strings.Repeat("state", 2000)))
+	for _, item := range numbered(strings.Repeat("x", 200), 60) {
+		log.Entries = append(log.Entries, entry{2, []byte(item)})
+	}
+	if err := d.replace(log, false); err != nil {
+		t.Fatal(err)
+	}
+	return d, log
+}
+
+func TestDiskFollowsTheLog(t *testing.T) {
+	d, log := sampleDisk(t)
+	want := image{History: log.History, Term: 3, Commit: 9, Snapshot: snapshot{position{2, 9}, []byte("later")}, Entries: []entry{{3, []byte("new")}}}
+	err := d.save([]write{{term: 3, commit: 9, entries: want.raftEntries()}, {term: 3, commit: 9, snapshot: &want.Snapshot}})
+	d.close()
+	if got, readErr := d.read(); err != nil || readErr != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v, %v", got, err, readErr)
+	}
+}
+
+func TestDamageNeverGivesAnotherLog(t *testing.T) {
+	d, want := sampleDisk(t)
+	d.close()
+	clean, err := os.ReadFile(d.path())
+	if err != nil {
+		t.Fatal(err)
+	}
+	random, noticed := rand.New(rand.NewPCG(1, 2)), 0
+	for i := range 600 {
+		data, at := slices.Clone(clean), random.IntN(len(clean))
+		switch i % 3 {
+		case 0:
+			data[at] ^= 1 << random.IntN(8)
+		case 1:
+			clear(data[at:min(at+4096, len(data))])
+		default:
+			data = data[:at]
+		}
+		if err := os.WriteFile(d.path(), data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := d.read(); errors.Is(err, errDamaged) {
+			noticed++
+		} else if err != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("damage %d at %d: got another log, or %v", i, at, err)
+		}
+	}
+	if noticed == 0 {
+		t.Error("no damage was noticed")
+	}
+}
+
+func TestNewerFormatsAreRefused(t *testing.T) {
+	d, _ := sampleDisk(t)
+	d.header.Format++
+	if err := d.save([]write{{term: 9}}); err != nil {
+		t.Fatal(err)
+	}
+	d.close()
+	if _, err := d.read(); err == nil || errors.Is(err, errDamaged) || !strings.Contains(err.Error(), "upgrade") {
+		t.Errorf("a newer file: %v", err)
+	}
+	if _, _, err := applyEntry(&list{}, envelop(kindMark+1, ticket{}, nil)); err == nil {
+		t.Error("a newer entry was applied")
+	}
+}

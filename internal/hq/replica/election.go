@@ -1,0 +1,74 @@
+package replica
+
+import "time"
+
+// tickEvery is the unit of Raft's time. Timers count ticks, so a replica that was frozen or starved blames nobody for it.
+const tickEvery = 10 * time.Millisecond
+
+const (
+	heartbeatTicks = 5
+	// forgetTicks lets the other followers give up on the leader too, before the first asks for their votes.
+	forgetTicks = 2
+	// turnTicks separates the followers' turns to campaign.
+	turnTicks = 4
+	// retryTicks separates pre-votes, which cost nothing when they fail.
+	retryTicks = 20
+	// maxPatience bounds the doubling of the wait for an election to finish.
+	maxPatience = 16
+)
+
+type move int
+
+const (
+	stay move = iota
+	forgetLeader
+	campaign
+)
+
+// election is the timer of a replica that does not lead. It replaces the library's, which waits at random between one
+// and two timeouts, and as long again after a split vote. Here all give up on the leader after one timeout, and then
+// campaign in turn, counting on from the leader's number. It bears on speed only: any timing is safe in Raft.
+type election struct {
+	self, size, timeout int
+	// turn is this replica's place in the order of campaigns, from 0.
+	turn      int
+	following bool
+	left      int
+	// patience is how many timeouts the next election is given. It grows so that slow disks can finish one.
+	patience int
+}
+
+func newElection(self, size, timeout int) election {
+	return election{self: self, size: size, timeout: timeout, turn: self - 1, left: 1 + (self-1)*turnTicks, patience: 1}
+}
+
+// heard notes a sign of life from the leader, which may be this replica.
+func (e *election) heard(leader int) {
+	e.turn = (e.self - leader - 1 + e.size) % e.size
+	e.following, e.left, e.patience = true, e.timeout, 1
+}
+
+// suspect gives up on the leader early. If it is alive, the others still hear it and refuse the pre-vote.
+func (e *election) suspect() {
+	if e.following {
+		e.left = 1
+	}
+}
+
+// begun notes that someone, perhaps this replica, is gathering votes in a new term.
+func (e *election) begun() {
+	e.following, e.left = false, e.patience*(e.timeout+e.turn*turnTicks)
+	e.patience = min(2*e.patience, maxPatience)
+}
+
+func (e *election) tick() move {
+	if e.left--; e.left > 0 {
+		return stay
+	}
+	if e.following {
+		e.following, e.left = false, forgetTicks+e.turn*turnTicks
+		return forgetLeader
+	}
+	e.left = retryTicks + e.turn
+	return campaign
+}

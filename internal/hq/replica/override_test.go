@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"errors"
+	"strings"
+	"testing"
+)
+
+func (c *cluster) refuseForce(n int, words string) {
+	c.Helper()
+	err := c.at(n).Force(c.within(patience), []byte("refused"))
+	if !errors.Is(err, ErrNotApplied) || !strings.Contains(err.Error(), words) {
+		c.Fatalf("Force: %v, want a refusal that says %q", err, words)
+	}
+}
+
+func TestForceStartsTheSurvivors(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.refuseForce(1, "needs no forced start")
+	c.write(1, "x")
+	c.expect("x")
+	c.stop(c.all()...)
+
+	c.start(1)
+	c.refuseForce(1, "no answer from hq/2 and hq/3")
+	c.start(2)
+	c.awaitTrouble(2, "force a start")
+	c.must(c.at(2).Force(c.within(patience), []byte("forced")))
+	c.write(1, "y")
+	c.expect("x", "forced", "y")
+
+	c.start(3)
+	c.expect("x", "forced", "y")
+}
+
+func TestEntriesThatAForcedStartLostStayLost(t *testing.T) {
+	t.Parallel()
+	c, holder, rewound, behind := loseOneOfTwoCopies(t)
+	c.start(rewound)
+	c.must(c.at(behind).Force(c.within(patience), []byte("forced")))
+	c.stop(c.all()...)
+	c.start(holder, rewound, behind)
+	c.expect("before", "forced")
+}
+
+func TestLosingMostDisksNeedsAnOperator(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.write(1, "x")
+	c.expect("x")
+	c.stop(2, 3)
+	c.setDisk(2, nil)
+	c.setDisk(3, []byte("not a database"))
+	c.start(2, 3)
+	c.awaitTrouble(2, "missing or damaged on hq/2 and hq/3")
+	c.must(c.at(2).Force(c.within(patience), []byte("forced")))
+	c.expect("x", "forced")
+}
+
+func TestLoneDamagedReplicaWaitsForABackup(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.setDisk(1, []byte{})
+	c.start(1)
+	c.awaitTrouble(1, "from a backup")
+	c.refuseForce(1, "from a backup")
+	c.must(c.at(1).Seed(c.within(patience), []byte(`["backup"]`), []byte("restored")))
+	c.expect("backup", "restored")
+}
+
+func TestSeedBeatsALongerOlderHistory(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	leader := c.settle()
+	down, seeder := c.others(leader)[0], c.others(leader)[1]
+	c.write(leader, numbered("old", 40)...)
+	c.stop(down)
+	c.isolate(leader)
+	c.must(c.at(seeder).Seed(c.within(patience), []byte(`["backup"]`), []byte("restored")))
+	c.write(seeder, "new")
+
+	old := c.copyDisk(down)
+	c.heal()
+	c.start(down)
+	c.expect("backup", "restored", "new")
+
+	c.stop(c.all()...)
+	c.setDisk(down, old)
+	c.start(c.all()...)
+	c.expect("backup", "restored", "new")
+}
+
+func TestOverrideThatReachedOneReplicaUndoesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.tune = func(r *Replica) { r.tuning.trialTicks = 20 }
+	c.start(c.all()...)
+	c.write(1, "x")
+	stray := founding([]byte(`["backup"]`))
+	stray.History, stray.Term = history{Number: 99, Term: 50}, 50
+	_, err := c.at(3).serveInvitation(c.within(patience), 3, invitation{c.at(3).nonce, stray})
+	c.must(err)
+	c.await("it to take the override", func() bool {
+		c.at(3).mu.Lock()
+		defer c.at(3).mu.Unlock()
+		return c.at(3).newest == 99
+	})
+	c.write(1, "y")
+	c.expect("x", "y")
+	if _, err := c.at(3).serveInvitation(c.within(patience), 3, invitation{c.at(3).nonce, stray}); err == nil {
+		t.Error("it took the same invitation twice")
+	}
+}

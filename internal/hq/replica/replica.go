@@ -1,0 +1,209 @@
+// Package replica keeps one log on 1, 3 or 5 machines and applies it to a state machine on each. It is Raft, with one
+// addition: a replica never trusts its own disk. On every boot it takes a log from its peers before it votes (rule.go).
+//
+// It assumes that one process at a time answers at each replica's address.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+
+	"kestrel/internal/pki"
+	"kestrel/internal/wire"
+)
+
+// PathPrefix is where Handler must be mounted (without stripping it).
+const PathPrefix = "/replica/"
+
+// MaxEntry is the size of the largest entry.
+const MaxEntry = 32 << 20
+
+var (
+	// ErrNotApplied means that nothing was changed, and nothing will be.
+	ErrNotApplied = errors.New("nothing was changed")
+	// ErrUnknown means that the change may have been made, or may yet be.
+	ErrUnknown = errors.New("the outcome is unknown")
+	// ErrNoMajority means that no majority confirmed a read in time.
+	ErrNoMajority = errors.New("no majority of HQ's replicas answered")
+)
+
+// StateMachine is what the log drives. Its methods are called one at a time; it does its own locking against its readers.
+// From Open on it holds what the local disk had, which is stale and may go back at a Restore. Only a Barrier makes it current.
+type StateMachine interface {
+	// Apply applies a committed entry, alike on every replica. The result goes to the local Propose that waits for it.
+	// An entry can be committed more than once, also after its Propose has returned.
+	Apply(entry []byte) (result any)
+	// Snapshot returns the whole state. Open calls it once on the initial state.
+	Snapshot() ([]byte, error)
+	// Restore replaces the whole state with one that Snapshot returned.
+	Restore(snapshot []byte) error
+}
+
+// Options configure a replica.
+type Options struct {
+	// Dir is a folder for this package alone.
+	Dir string
+	// Identity says which replica this is.
+	Identity *pki.Identity
+	// Replicas lists every replica's address, hq/1 first.
+	Replicas []string
+	// Proxy is an HTTP proxy for calls to the other replicas, or nil.
+	Proxy   *url.URL
+	Machine StateMachine
+}
+
+// Replica is one member of the cluster.
+type Replica struct {
+	self    int
+	addrs   []string
+	machine StateMachine
+	client  *http.Client
+	disk    *disk
+	tuning  tuning
+	// nonce tells this process from every other that has had its number.
+	nonce uint64
+	// genesis is the log with which a cluster is founded.
+	genesis image
+
+	// mu guards the fields below, and all of the session.
+	mu sync.Mutex
+	// session is nil while the replica boots. It then reports the log in held.
+	session *session
+	held    image
+	damaged bool
+	// waiting is the outcome of the last survey during a boot.
+	waiting verdict
+	// newest is the highest history in which this process has run Raft.
+	newest uint64
+	// invited is the start of a new history that an override has sent. interrupt makes Run look at it.
+	invited   *image
+	interrupt context.CancelCauseFunc
+	// peerNonces holds the nonce with which each peer last called.
+	peerNonces map[int]uint64
+	// serial counts tickets.
+	serial     uint64
+	leadership Leadership
+	changed    chan struct{}
+}
+
+// tuning holds the limits that tests and benchmarks vary.
+type tuning struct {
+	// electionTicks is how long a follower bears its leader's silence.
+	electionTicks int
+	// snapshotEntries is how many entries may follow a snapshot before the next is taken.
+	snapshotEntries int
+	// trialTicks is how long a new history may go without a leader before it gives way to an older one that works.
+	trialTicks int
+}
+
+// errNewHistory ends a boot or a session without ending Run.
+var errNewHistory = errors.New("the cluster has moved to another history")
+
+// Open reads the disk and loads its stale state into the machine.
+func Open(o Options) (*Replica, error) {
+	size, name := len(o.Replicas), o.Identity.Name
+	switch {
+	case size != 1 && size != 3 && size != 5:
+		return nil, fmt.Errorf("HQ needs 1, 3 or 5 replicas, and %d are listed", size)
+	case len(slices.Compact(slices.Sorted(slices.Values(o.Replicas)))) != size:
+		return nil, fmt.Errorf("the list of replicas %v has an address twice", o.Replicas)
+	case name.Role != pki.HQ || name.Number() < 1 || name.Number() > size:
+		return nil, fmt.Errorf("the certificate is for %s, which is not one of the %d replicas listed", name, size)
+	}
+	initial, err := o.Machine.Snapshot()
+	if err != nil {
+		return nil, fmt.Errorf("take a snapshot of the initial state: %w", err)
+	}
+	r := &Replica{
+		self: name.Number(), addrs: o.Replicas, machine: o.Machine,
+		// This client gives each call a connection of its own, so giving up on a call also drops a dead connection.
+		client: wire.NewBulkClient(o.Identity.ClientTLS(pki.HQ), o.Proxy),
+		disk:   &disk{dir: o.Dir, size: size},
+		tuning: tuning{electionTicks: 30, snapshotEntries: 1024, trialTicks: 1500},
+		nonce:  rand.Uint64(), genesis: founding(initial),
+		interrupt: func(error) {}, peerNonces: map[int]uint64{}, changed: make(chan struct{}),
+	}
+	r.held, err = r.disk.read()
+	if errors.Is(err, errDamaged) {
+		slog.Error("this replica's log is unusable; it will take another replica's", "error", err)
+		r.damaged = true
+	} else if err != nil {
+		return nil, err
+	}
+	return r, r.loadStale()
+}
+
+// Run takes part in the cluster until ctx ends (nil) or the disk fails.
+func (r *Replica) Run(ctx context.Context) error {
+	defer r.client.CloseIdleConnections()
+	for {
+		err := r.live(ctx)
+		select {
+		case <-ctx.Done():
+			return nil
+		default:
+		}
+		if !errors.Is(err, errNewHistory) {
+			return err
+		}
+	}
+}
+
+// live gets a log that is safe to vote with, and runs Raft on it until something interrupts.
+func (r *Replica) live(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r.mu.Lock()
+	log := r.invited
+	if log != nil && log.History.Number <= r.newest {
+		log = nil // it has voted in that history since it was invited
+	}
+	r.invited, r.interrupt, r.waiting = nil, cancel, verdict{}
+	damaged := r.damaged
+	r.mu.Unlock()
+
+	if log == nil {
+		if log = r.boot(ctx); log == nil {
+			return context.Cause(ctx)
+		}
+	}
+	if err := r.disk.replace(*log, damaged); err != nil {
+		return fmt.Errorf("save the log: %w", err)
+	}
+	defer r.disk.close()
+	s, err := newSession(r, *log, cancel)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	r.session, r.held, r.damaged, r.newest = s, image{}, false, max(r.newest, log.History.Number)
+	r.mu.Unlock()
+
+	s.run(ctx)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.session, r.held = nil, s.image()
+	r.announce(Leadership{})
+	return context.Cause(ctx)
+}
+
+func (r *Replica) size() int { return len(r.addrs) }
+
+// peers returns the other replicas' numbers.
+func (r *Replica) peers() []int {
+	var peers []int
+	for n := 1; n <= r.size(); n++ {
+		if n != r.self {
+			peers = append(peers, n)
+		}
+	}
+	return peers
+}

@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"kestrel/internal/pki"
+	"kestrel/internal/wire"
+)
+
+// Raft's messages go to each peer on two endless requests, so that no heartbeat or vote waits behind a large entry.
+// The answer to each is a trickle of bytes that shows the peer to be reading.
+type lane int
+
+const (
+	urgent lane = iota
+	bulk
+	lanes
+)
+
+func laneOf(m *pb.Message) lane {
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgSnap, pb.MsgProp:
+		return bulk
+	}
+	return urgent
+}
+
+const (
+	helloHeader = "Kestrel-Replica"
+	pingEvery   = silenceLimit / 8
+	redialPause = 100 * time.Millisecond
+	linkQueue   = 1024
+	maxMessage  = 1 << 30
+)
+
+// hello opens a stream.
+type hello struct {
+	Sender report
+	Lane   lane
+}
+
+// link carries one lane to one peer. It loses messages sooner than make the sender wait; Raft sends them again.
+type link struct {
+	r     *Replica
+	peer  int
+	lane  lane
+	queue chan *pb.Message
+	kick  chan struct{}
+	up    atomic.Bool
+}
+
+func newLink(r *Replica, peer int, lane lane) *link {
+	return &link{r: r, peer: peer, lane: lane, queue: make(chan *pb.Message, linkQueue), kick: make(chan struct{}, 1)}
+}
+
+func (l *link) send(m *pb.Message) { offer(l.queue, m) }
+
+func (l *link) redial() { offer(l.kick, struct{}{}) }
+
+// offer sends the value if the channel has room.
+func offer[T any](ch chan<- T, v T) {
+	select {
+	case ch <- v:
+	default:
+	}
+}
+
+func (l *link) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		kicked := l.connect(ctx)
+		l.up.Store(false)
+		if !kicked {
+			select {
+			case <-ctx.Done():
+			case <-l.kick:
+			case <-time.After(redialPause):
+			}
+		}
+		for len(l.queue) > 0 {
+			<-l.queue
+		}
+	}
+}
+
+// connect keeps one stream until it fails or redial is called.
+func (l *link) connect(ctx context.Context) (kicked bool) {
+	l.r.mu.Lock()
+	greeting, _ := json.Marshal(hello{l.r.report(), l.lane}) // numbers always marshal
+	l.r.mu.Unlock()
+	var halves sync.WaitGroup
+	defer halves.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	body, pipe := io.Pipe()
+	halves.Go(func() {
+		defer cancel()
+		err := l.r.post(ctx, l.peer, streamPath, http.Header{helloHeader: {string(greeting)}}, body, silenceLimit, func(echo io.Reader) error {
+			l.up.Store(true)
+			_, err := io.Copy(io.Discard, echo)
+			return err
+		})
+		slog.Debug("a stream to a replica ended", "replica", l.peer, "error", err)
+	})
+	halves.Go(func() { _ = pipe.CloseWithError(l.pump(ctx, bufio.NewWriter(pipe))) })
+	select {
+	case <-ctx.Done():
+		return false
+	case <-l.kick:
+		return true
+	}
+}
+
+func (l *link) pump(ctx context.Context, w *bufio.Writer) error {
+	ping := time.NewTicker(pingEvery)
+	defer ping.Stop()
+	for {
+		m := &pb.Message{} // a ping is a message for nobody
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case m = <-l.queue:
+		case <-ping.C:
+		}
+		if _, err := protodelim.MarshalTo(w, m); err != nil {
+			return err
+		}
+		if len(l.queue) == 0 {
+			if err := w.Flush(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (r *Replica) serveStream(w http.ResponseWriter, req *http.Request) {
+	control := http.NewResponseController(w)
+	w.Header().Set("Connection", "close")
+	var h hello
+	err := errors.Join(control.EnableFullDuplex(), json.Unmarshal([]byte(req.Header.Get(helloHeader)), &h))
+	if err != nil {
+		wire.WriteError(w, wire.Errorf(http.StatusBadRequest, "open a stream: %v", err))
+		return
+	}
+	from := pki.Peer(req.TLS).Number()
+	var echoed time.Time
+	echo := func() {
+		if now := time.Now(); now.Sub(echoed) > pingEvery/2 {
+			echoed = now
+			// These fail only on a dead connection, which the next read finds too.
+			_ = control.SetReadDeadline(now.Add(2 * silenceLimit))
+			_ = control.SetWriteDeadline(now.Add(2 * silenceLimit))
+			_, _ = w.Write([]byte{0})
+			_ = control.Flush()
+		}
+	}
+	echo()
+	messages := bufio.NewReader(progress{req.Body, echo})
+	for {
+		m := &pb.Message{}
+		if (protodelim.UnmarshalOptions{MaxSize: maxMessage}).UnmarshalFrom(messages, m) != nil {
+			break
+		}
+		if !r.deliver(from, h.Sender, m) {
+			return
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	// A process that is killed closes its sockets, which is quicker news than its silence.
+	if s := r.session; s != nil && h.Lane == urgent && s.history == h.Sender.History && s.leader == from {
+		s.election.suspect()
+	}
+}
+
+// deliver hands a peer's message to Raft, and reports whether the stream should go on. A booting replica drops messages
+// but keeps the stream, to have it ready.
+func (r *Replica) deliver(from int, sender report, m *pb.Message) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := r.session
+	switch {
+	case s == nil:
+	case s.history != sender.History:
+		if yields(r.report(), sender, s.ticks > r.tuning.trialTicks) {
+			s.stop(errNewHistory)
+		}
+		return false
+	case m.GetTo() == uint64(r.self) && m.GetFrom() == uint64(from) && s.links[from] != nil:
+		s.receive(m)
+	}
+	return true
+}
