@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"syscall"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -95,7 +96,10 @@ func (x *index) open() (checkpoint []byte, err error) {
 		return nil, err
 	}
 	for _, number := range numbers {
-		if err := x.add(number); err != nil {
+		err := x.add(number)
+		if _, system := errors.AsType[syscall.Errno](err); system || errors.Is(err, errDamaged) {
+			return nil, err
+		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", errDamaged, err)
 		}
 		// A crash can leave a newest generation that has no checkpoint yet.

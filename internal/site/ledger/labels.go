@@ -90,11 +90,29 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 	if in.Defective == nil {
 		return part.Label{}, errors.New(`"defective" is missing`)
 	}
-	line := strings.TrimPrefix(in.Line, string(p.Plant)+"/")
-	if p.Line(fleet.LineID(string(p.Plant)+"/"+line)) == nil {
+	line := findLine(p, in.Line)
+	if line == "" {
 		return part.Label{}, fmt.Errorf("plant %s has no line %.80q", p.Plant, in.Line)
 	}
 	return part.Label{Part: in.Part, Line: line, Defective: *in.Defective}, nil
+}
+
+// findLine returns the short name of the line that a name means, or "". Case matters only if it must.
+func findLine(p *plan.Plan, name string) string {
+	var alike []string
+	for _, line := range p.Lines {
+		_, short, _ := strings.Cut(string(line.ID), "/")
+		if name == short || name == string(line.ID) {
+			return short
+		}
+		if strings.EqualFold(name, short) || strings.EqualFold(name, string(line.ID)) {
+			alike = append(alike, short)
+		}
+	}
+	if len(alike) == 1 {
+		return alike[0]
+	}
+	return ""
 }
 
 // plainly keeps the names of Go's types out of a message.

@@ -13,8 +13,12 @@ import (
 	"kestrel/internal/wire"
 )
 
-// flushTimeout bounds the wait for a node to ship what it has.
-const flushTimeout = 4 * time.Second
+const (
+	// flushTimeout bounds the wait for a node to ship what it has.
+	flushTimeout = 4 * time.Second
+	// A shipment whose blocks span liveSpan or more was held up, and is a backlog.
+	liveSpan = 10 * time.Second
+)
 
 // receive takes a node's shipment. It does not sync the records: if they are lost, the next run asks for them again.
 func (l *Ledger) receive(ctx context.Context, from pki.Name, s part.Shipment) (receipt part.Receipt, err error) {
@@ -50,7 +54,7 @@ func (l *Ledger) take(node fleet.NodeID, c *chain, s part.Shipment) error {
 		return err
 	}
 	c.Labels = s.LabelsTo
-	live := s.Complete && l.counts.isCurrent(node)
+	live := s.Complete && l.counts.isCurrent(node) && span(s.Blocks) < liveSpan
 	var decoder part.Decoder
 	for _, block := range s.Blocks {
 		h, records, err := decoder.Decode(block)
@@ -81,12 +85,21 @@ func (l *Ledger) take(node fleet.NodeID, c *chain, s part.Shipment) error {
 	return nil
 }
 
+func span(blocks [][]byte) time.Duration {
+	if len(blocks) == 0 {
+		return 0
+	}
+	first, _ := part.DecodeHeader(blocks[0]) // the caller refuses a malformed block
+	last, _ := part.DecodeHeader(blocks[len(blocks)-1])
+	return last.Sealed.Sub(first.Sealed)
+}
+
 // countBlock counts each of a block's parts that no node has reported before. live is false for a backlog.
 func (l *Ledger) countBlock(h part.Header, records []part.Record, live bool) error {
 	l.unsaved = true
 	l.chain(h.Node).add(h, records)
 	if len(records) > 0 {
-		l.state.noteOldest(records[0].Time)
+		l.state.noteOldest(h.Sealed)
 	}
 	line := h.Node.Line()
 	return l.index.view(func(find func(string) entry) {

@@ -8,12 +8,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
 	"kestrel/internal/part"
 	"kestrel/internal/part/seglog"
 )
 
 const (
-	defaultRetention = 14 * 24 * time.Hour
 	// Whatever the retention, each log is cut to maxLog. While the disk has less than minFree left for plans and
 	// models, each is cut to minLog.
 	maxLog  = 64 << 30
@@ -27,7 +27,7 @@ func (l *Ledger) expire() error {
 	if p == nil {
 		return nil
 	}
-	retention := cmp.Or(p.Site.Retention, defaultRetention)
+	retention := cmp.Or(p.Site.Retention, fleet.DefaultRetention)
 	limit := int64(maxLog)
 	if disk := (unix.Statfs_t{}); unix.Statfs(l.Dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < minFree {
 		limit = minLog
@@ -51,13 +51,12 @@ func (l *Ledger) expire() error {
 	if err != nil || !byAge {
 		return err
 	}
-	if aged, err := l.index.age(retention); err != nil {
-		return err
-	} else if aged {
-		return l.save()
+	aged, err := l.index.age(retention)
+	if aged && err == nil {
+		err = l.save()
 	}
 	age := min(time.Hour, retention/10)
-	return errors.Join(l.records.RotateAfter(age), l.labels.RotateAfter(age))
+	return errors.Join(err, l.records.RotateAfter(age), l.labels.RotateAfter(age))
 }
 
 // dropRecords first saves which traces will now have a gap.

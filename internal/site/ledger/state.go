@@ -80,10 +80,9 @@ func (l *Ledger) load(ctx context.Context) error {
 			err = errors.Join(l.countLabels(labels), l.makeRoom(), ctx.Err())
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return l.save()
+	// Saving is left to maintain, so that an agent with a full disk can still trace, and make room.
+	l.unsaved, l.savedAt = true, -saveEvery
+	return err
 }
 
 func (l *Ledger) readCheckpoint() (checkpoint, error) {

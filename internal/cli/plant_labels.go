@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/part"
+	"kestrel/internal/wire"
+)
+
+// labelBatch is small enough for an agent to answer before the client asks the other as well.
+const labelBatch = 5000
+
+func (a *app) plantLabelsCommand() *cobra.Command {
+	var line string
+	cmd := &cobra.Command{
+		Use:   "labels FILE.csv",
+		Short: "Send the results of re-inspections and audits",
+		Long: `Reads a CSV file with the columns part, line and defective, in any order and among others, and sends it to the
+plant's site agents. Include the parts that were found good. Sending a file again is safe.`,
+		Example: "  kestrel plant labels audit.csv --config p01.yaml",
+		Args:    arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			rows, err := readLabelFile(args[0], line)
+			if err != nil {
+				return badInput(err)
+			}
+			client, err := a.plant()
+			if err != nil {
+				return err
+			}
+			result, err := sendLabels(cmd.Context(), client, args[0], rows)
+			if err != nil {
+				return err
+			}
+			return a.print(result, result.write)
+		},
+	}
+	cmd.Flags().StringVar(&line, "line", "", "the production line of rows that name none")
+	return cmd
+}
+
+func readLabelFile(path, line string) ([]part.Row, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return part.ReadLabelCSV(path, file, line)
+}
+
+type labelsResult struct {
+	part.Saved
+	Defective int `json:"defective"`
+}
+
+func (r labelsResult) write(w io.Writer) {
+	fmt.Fprintf(w, "Labels saved: %d (%d defective, %d good).\n", r.Saved.Saved, r.Defective, r.Saved.Saved-r.Defective)
+	if r.Contradicted > 0 {
+		fmt.Fprintf(w, "%d of them contradict a part's first label, which stands.\n", r.Contradicted)
+	}
+}
+
+func sendLabels(ctx context.Context, client *plantClient, path string, rows []part.Row) (result labelsResult, err error) {
+	// Only the agents know the lines. With a row of each in the first batch, a wrong one is refused before any is saved.
+	var firsts, rest []part.Row
+	seen := map[string]bool{}
+	for _, row := range rows {
+		if seen[row.Line] {
+			rest = append(rest, row)
+		} else {
+			firsts, seen[row.Line] = append(firsts, row), true
+		}
+	}
+	for chunk := range slices.Chunk(append(firsts, rest...), labelBatch) {
+		var batch part.Batch
+		for _, row := range chunk {
+			if batch.Labels = append(batch.Labels, row.Label); row.Defective {
+				result.Defective++
+			}
+		}
+		var saved part.Saved
+		if err := client.call(ctx, http.MethodPost, part.PathLabels, batch, &saved); err != nil {
+			return result, locateRefusal(err, path, chunk)
+		}
+		result.Saved.Saved += saved.Saved
+		result.Contradicted += saved.Contradicted
+	}
+	return result, nil
+}
+
+// locateRefusal turns the number of a refused label into its line of the file.
+func locateRefusal(err error, path string, batch []part.Row) error {
+	if refusal, ok := errors.AsType[*wire.Error](err); ok {
+		var n int
+		label, cause, _ := strings.Cut(refusal.Message, ": ")
+		if _, err := fmt.Sscanf(label, "label %d", &n); err == nil && n >= 1 && n <= len(batch) {
+			return badInput(fmt.Errorf("%s:%d: %s", path, batch[n-1].At, cause))
+		}
+	}
+	return err
+}

@@ -1,0 +1,70 @@
+package journal
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/part"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/wire"
+)
+
+// The tests of the journal together with real agents are in internal/site/ledger.
+
+func TestRecordNeedsNoDiskAndBoundedMemory(t *testing.T) {
+	j, err := Open(Options{Dir: t.TempDir(), Node: "p01/l01/n1"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for n := range 200_000 { // without Run nothing is written, as on a frozen disk
+		j.Record(part.Record{ID: strconv.Itoa(n), Version: "v1"})
+	}
+	if c := j.cut(true); j.tailSize > tailLimit || c.first == 0 {
+		t.Errorf("%d bytes in memory, from block %d", j.tailSize, c.first)
+	}
+}
+
+func TestIdleNodeShipsBeaconsOnlyWithACandidate(t *testing.T) {
+	var beacon atomic.Uint64
+	agent := httptest.NewTLSServer(wire.Handle(func(_ context.Context, _ pki.Name, s part.Shipment) (part.Receipt, error) {
+		beacon.Store(uint64(s.Beacon))
+		return part.Receipt{Run: 1}, nil
+	}))
+	defer agent.Close()
+	j, err := Open(Options{Dir: t.TempDir(), Node: "p01/l01/n1", Agents: []string{agent.Listener.Addr().String()}, Client: agent.Client()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if j.SetBeacon(0, 1); len(j.news) > 0 {
+		t.Error("a beacon woke a node at rest")
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- j.Run(ctx) }()
+	line := plan.Line{Candidate: &plan.Candidate{}}
+	line.ID = "p01/l01"
+	j.SetPlan(&plan.Plan{Epoch: 1, Lines: []plan.Line{line}})
+	for b, deadline := uint64(2), time.Now().Add(time.Minute); b < 5 && !t.Failed(); b++ {
+		for j.SetBeacon(0, health.Beacon(b)); beacon.Load() != b && !t.Failed(); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Errorf("beacon %d never came", b)
+			}
+		}
+	}
+	cancel()
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+
+	refusal := httptest.NewRecorder()
+	if j.Handler().ServeHTTP(refusal, httptest.NewRequest(http.MethodPost, part.PathHold, nil)); refusal.Code != http.StatusForbidden {
+		t.Errorf("a stranger got %d", refusal.Code)
+	}
+}

@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/part"
+	"kestrel/internal/plan"
+)
+
+func (p *plant) expectTrace(a *machine, q part.Query, parts int, causes ...part.GapCause) {
+	p.Helper()
+	ids, gaps := p.trace(a, q)
+	if len(ids) != parts || !slices.EqualFunc(gaps, causes, func(g part.Gap, c part.GapCause) bool { return g.Cause == c }) {
+		p.Fatalf("%+v gives %d parts and the gaps %v, want %d and %v", q, len(ids), gaps, parts, causes)
+	}
+}
+
+var v2 = part.Query{Version: "v2"}
+
+func TestTraceSelectsAndIsUpToDate(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 3)
+	p.settle(p.agents...)
+	p.judge(0, 100)
+	p.judge(100, 110, func(_ int, r *part.Record) { r.OtherReject = true })
+	p.judge(110, 120, func(_ int, r *part.Record) { r.Other = "" })
+	p.judge(120, 130, func(_ int, r *part.Record) { r.Version, r.Other, r.Candidate = "v1", "v2", part.OtherSide })
+	a := p.agents[1]
+	p.expectTrace(a, v2, 108)
+	p.expectTrace(a, part.Query{Version: "v1"}, 9)
+	p.expectTrace(a, part.Query{Version: "v2", Suspect: true}, 18)
+	p.expectTrace(a, part.Query{Version: "v2", Part: id(7)}, 1)
+	p.expectTrace(a, part.Query{Version: "v2", From: verdict(11).Time, To: verdict(15).Time}, 5)
+	resp := p.post(a, part.PathTrace, plan.PlantOperator, []byte(`{"version":"v22"}`))
+	if resp.Body.Close(); resp.StatusCode != http.StatusNotFound {
+		t.Errorf("an unknown version: got %s", resp.Status)
+	}
+}
+
+func TestMissingRecordsShowAsGaps(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		fault  func(p *plant, agent, node *machine)
+		parts  int
+		causes []part.GapCause
+	}{
+		"node restarts":    {func(p *plant, _, n *machine) { p.judge(100, 200); n.stop(); p.start(n) }, 180, nil},
+		"node is off":      {func(_ *plant, _, n *machine) { n.stop() }, 90, []part.GapCause{part.Unreachable}},
+		"node crashes":     {func(p *plant, _, n *machine) { p.crash(n); p.start(n) }, 90, []part.GapCause{part.Crashed}},
+		"node loses disk":  {func(p *plant, _, n *machine) { p.wipe(n); p.start(n) }, 90, []part.GapCause{part.Lost}},
+		"agent loses disk": {func(p *plant, a, _ *machine) { p.wipe(a); p.start(a) }, 90, nil},
+		"both lose theirs": {func(p *plant, a, n *machine) { p.wipe(n); p.wipe(a); p.start(a, n) }, 40, []part.GapCause{part.Lost}},
+		"agent's disk rots": {func(p *plant, a, _ *machine) {
+			path := must(filepath.Glob(filepath.Join(a.dir, "records/*")))[0]
+			file := must(os.OpenFile(path, os.O_WRONLY, 0))
+			must(file.WriteAt([]byte("rot"), 12)) // in a block 0, which has no records
+			p.check(file.Close())
+		}, 90, []part.GapCause{part.Damaged}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, 1, 2)
+			p.judge(0, 100)
+			p.settle(p.agents...)
+			test.fault(p, p.agents[0], p.nodes[1])
+			p.expectTrace(p.agents[0], v2, test.parts, test.causes...)
+		})
+	}
+}
+
+func TestGapsConcernOnlyTheVersionsThatCouldHaveServed(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	p.judge(0, 100)
+	p.settle(p.agents...)
+	p.crash(p.nodes[0])
+	p.start(p.nodes[0])
+	p.expectTrace(p.agents[0], v2, 90, part.Crashed)
+	p.expectTrace(p.agents[0], part.Query{Version: "v2", To: verdict(9).Time}, 9)
+	p.setPlan(func(next *plan.Plan) {
+		next.Withdrawn = []plan.Version{"v1"}
+		next.Lines[0].Good = []plan.Release{{Version: "v3", Since: next.Epoch}}
+	})
+	p.expectTrace(p.agents[0], part.Query{Version: "v3"}, 0)
+	p.nodes[0].stop()
+	p.expectTrace(p.agents[0], part.Query{Version: "v1"}, 0, part.Crashed)
+}
+
+func TestNodeWithoutADiskShipsFromMemory(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	n, a := p.nodes[0], p.agents[0]
+	a.stop()
+	p.wipe(n)
+	p.check(os.MkdirAll(n.dir, 0o700))
+	p.check(os.Symlink("nowhere", filepath.Join(n.dir, "records"))) // reads as empty, and cannot be made
+	p.start(n, a)
+	p.judge(0, 100)
+	p.expect(100, 0, 0, a)
+
+	a.stop()
+	p.judge(100, 100_000)
+	p.start(a)
+	p.settle(a)
+	ids, gaps := p.trace(a, v2)
+	if len(ids) >= 90_000 || !slices.Contains(ids, id(99_999)) || !slices.ContainsFunc(gaps, func(g part.Gap) bool { return g.Cause == part.Lost && !g.From.IsZero() }) {
+		t.Errorf("after an overflow the trace has %d parts and the gaps %v", len(ids), gaps)
+	}
+}
+
+func TestExpiredRecordsShowAsAGap(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 100)
+	p.label(a, truth(0, 100))
+	p.expect(100, 100, 10, a)
+	p.setPlan(func(next *plan.Plan) { next.Site.Retention = time.Millisecond })
+	p.await("old files to go", func() bool {
+		return len(must(filepath.Glob(filepath.Join(a.dir, "*/0000000001*")))) == 0
+	})
+	a.stop()
+	p.start(a)
+	p.expectTrace(a, v2, 0, part.Expired)
+	p.expectTrace(a, part.Query{Version: "v2", From: shift.Add(time.Hour)}, 0)
+	p.expect(100, 100, 10, a)
+}
+
+// BenchmarkTrace times a trace from the request to the last row of CSV, over TLS. Blocks have 24 records, as those of
+// a node that judges 8 parts a second.
+func BenchmarkTrace(b *testing.B) {
+	const parts, perBlock = 2_400_000, 24
+	p := newPlant(b, 1, 1)
+	a := p.agents[0]
+	p.settle(a)
+	records := make([]part.Record, perBlock)
+	p.check(a.ledger.withTurn(b.Context(), func() error {
+		for seq := range parts / perBlock {
+			for i := range records {
+				records[i] = verdict(seq*perBlock + i)
+				records[i].Time, records[i].Reject = shift.Add(time.Duration(seq*perBlock+i)*125*time.Millisecond), false
+			}
+			p.check(a.ledger.records.Append(part.EncodeBlock(part.Header{Node: "p01/l01/n1", Boot: 1 << 63, Seq: uint64(seq), Sealed: records[perBlock-1].Time}, records)))
+		}
+		return nil
+	}))
+	for b.Loop() {
+		resp := p.post(a, part.PathTrace, plan.PlantOperator, must(json.Marshal(v2)))
+		table := part.NewTraceCSV(io.Discard)
+		p.check(must(part.OpenTrace(resp.Body)).Each(v2, table.Write))
+		resp.Body.Close()
+	}
+	b.ReportMetric(parts*float64(b.N)/b.Elapsed().Seconds(), "records/s")
+	b.ReportMetric(float64(a.ledger.records.Size())/parts, "B/record")
+}
