@@ -25,6 +25,8 @@ They need the plant's configuration file, which lists its agents.`,
 	cmd.AddCommand(
 		a.plantStatusCommand(),
 		a.plantRollbackCommand(),
+		a.plantLabelsCommand(),
+		a.plantTraceCommand(),
 		a.plantAllowStopCommand(),
 		a.plantStartNodeCommand(),
 	)
@@ -87,12 +89,12 @@ func latest(versions []plan.Version, limit int) string {
 
 func fetchNote(f health.Fetch) span {
 	if f.Trouble != "" {
-		return alarm.of("download of %s stuck at %s: %s", f.Version, byteSize(f.Have), f.Trouble.Words())
+		return alarm.of("download of %s stuck at %s: %s", f.Version, sizeText(f.Have), f.Trouble.Words())
 	}
-	return active.of("downloading %s: %s", f.Version, byteSize(f.Have))
+	return active.of("downloading %s: %s", f.Version, sizeText(f.Have))
 }
 
-func byteSize(n int64) string { return humanize.Bytes(uint64(max(0, n))) }
+func sizeText(n int64) string { return humanize.Bytes(uint64(max(0, n))) }
 
 func drawLocalDecisions(p *page, s wire.PlantStatus) {
 	const shown = 10

@@ -34,7 +34,7 @@ func (a *app) rolloutPlanCommand() *cobra.Command {
 }
 
 func drawPreview(p *page, v status.Preview) {
-	p.line(strong.of("Plan for %s", v.Version), plain.of("  %s in %s", byteSize(v.Size), count(len(v.Waves), "wave")))
+	p.line(strong.of("Plan for %s", v.Version), plain.of("  %s in %s", sizeText(v.Size), count(len(v.Waves), "wave")))
 	p.gap()
 	rows := [][]span{header("WAVE", "ON", "", "LINES", "NODES", "DEFECTS NEEDED", "TAKES", "REQUIRED")}
 	for i, w := range v.Waves {

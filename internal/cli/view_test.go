@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+// troubledFleet has 125 nodes a plant, a rollout under way, p007 cut off and one node of p002 stuck.
+func troubledFleet(plants int) api.Status {
+	var s api.Status
+	s.Epoch = 17
+	s.Rollouts = []status.RolloutStatus{{Version: "v2", State: rollout.Running, Wave: 2, Reason: "no report from p007 for 6m", Waves: []status.WaveStatus{
+		{On: []fleet.Scope{"p001/l01"}, State: status.WavePassed, Shadow: true, Required: 5, Running: 5},
+		{On: []fleet.Scope{"p001", "p007"}, State: status.WaveCurrent, Required: 250, Running: 125},
+		{On: []fleet.Scope{"*"}, State: status.WaveAhead, Lines: 550},
+	}}}
+	for p := 1; p <= plants; p++ {
+		plant := status.PlantStatus{ID: fleet.PlantID(fmt.Sprintf("p%03d", p)), State: health.Current}
+		for i := range 125 {
+			n := status.NodeStatus{ID: fleet.NodeID(fmt.Sprintf("%s/l%02d/n%d", plant.ID, i/5+1, i%5+1)), State: health.Current, Version: "v1"}
+			switch {
+			case p == 1:
+				n.Version = "v2"
+			case p == 7:
+				n.State, n.Age, plant.State = health.Unknown, 372, health.Unknown
+			case p == 2 && i == 0:
+				n.State, n.Reason, plant.Totals.Pending = health.Pending, "cannot write to its disk", 1
+			}
+			plant.Totals.Serving = map[plan.Version]int{n.Version: 125}
+			s.Nodes = append(s.Nodes, n)
+		}
+		s.Plants = append(s.Plants, plant)
+	}
+	return s
+}
+
+func pageText(p page) string {
+	var out strings.Builder
+	for _, line := range p.lines {
+		out.WriteString(screen{}.render(line) + "\n")
+	}
+	return out.String()
+}
+
+func TestStatusStaysShortAndKeepsSilenceOutOfTheHealthyTotals(t *testing.T) {
+	for _, plants := range []int{24, 240} {
+		var p page
+		statusViewer{scope: fleet.Everything}.draw(&p, troubledFleet(plants))
+		text, heard := pageText(p), (plants-1)*125
+		t.Log("\n" + text)
+		wantPhrases(t, text, fmt.Sprintf("125 unknown, 1 pending, %d current  (%d on v1, 125 on v2)", heard-1, heard-125),
+			"unknown for 6m12s", "p002/l01/n1  cannot write to its disk", "125/250 required nodes", "no report from p007")
+		if len(p.lines) > 40 {
+			t.Errorf("%d plants take %d lines", plants, len(p.lines))
+		}
+	}
+}
+
+func TestLiveStatusFitsASmallWindowWithoutLosingTrouble(t *testing.T) {
+	window := screen{terminal: true, width: 100, height: 24}
+	var p page
+	statusViewer{scope: fleet.Everything, window: func() screen { return window }}.draw(&p, troubledFleet(24))
+	var out strings.Builder
+	live := liveView{out: &out}
+	live.redraw(window, p)
+	wantPhrases(t, out.String(), "unknown for 6m12s", "cannot write to its disk")
+	first := strings.Count(out.String(), "\n")
+	out.Reset()
+	live.redraw(window, p)
+	if first >= window.height || !strings.HasPrefix(out.String(), fmt.Sprintf("\r\x1b[%dA", first)) {
+		t.Errorf("a frame of %d lines was followed by %.20q", first, out.String())
+	}
+}
+
+func TestStaleStatusSaysSoFirst(t *testing.T) {
+	s := troubledFleet(2)
+	s.Stale, s.HQ = true, api.Replica{Number: 2, Trouble: "start hq/1"}
+	var p page
+	statusViewer{scope: "p001/l01"}.draw(&p, s)
+	first, _, _ := strings.Cut(pageText(p), "\n")
+	wantPhrases(t, first, "STALE", "start hq/1")
+}
+
+func TestWrapKeepsEveryLetterWithinTheWidth(t *testing.T) {
+	line := []span{plain.of("some words, then "), alarm.of("%s", strings.Repeat("é", 70)), plain.of(" and more")}
+	var letters string
+	for _, row := range wrap(line, 20) {
+		text := screen{}.render(row)
+		if letters += strings.TrimPrefix(text, "    "); len([]rune(text)) > 20 {
+			t.Errorf("too wide: %q", text)
+		}
+	}
+	if letters != (screen{}).render(line) {
+		t.Errorf("got %q", letters)
+	}
+}
+
+func TestALogPrintsChangesAndNotTheTickingOfAges(t *testing.T) {
+	var out strings.Builder
+	live := liveView{out: &out}
+	var start time.Time
+	for second, facts := range [][]fact{
+		{{"v2", "wave 1 silent for 1s"}, {"p07", "cut"}},
+		{{"v2", "wave 1 silent for 2s"}, {"p07", "cut"}},
+		{{"v2", "wave 2 silent for 3s"}},
+		{{"v2", "wave 2 silent for 4s"}},
+	} {
+		live.log(start.Add(time.Duration(second)*time.Second), facts)
+	}
+	live.log(start.Add(time.Minute), []fact{{"v2", "wave 2 silent for 1m"}})
+	want := []string{
+		"00:00:00  v2: wave 1 silent for 1s", "00:00:00  p07: cut", "00:00:02  v2: wave 2 silent for 3s",
+		"00:00:02  p07: cleared", "00:01:00  v2: wave 2 silent for 1m", "",
+	}
+	if !slices.Equal(strings.Split(out.String(), "\n"), want) {
+		t.Errorf("got:\n%s", &out)
+	}
+}
