@@ -1,0 +1,139 @@
+// Package api holds the messages of HQ's REST API, and a client that finds a working replica by itself.
+// The views come from package status, and the results of changes from package rollout.
+package api
+
+import (
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+// The API's own headers.
+const (
+	// HeaderRequestID makes a repeated change the same change.
+	HeaderRequestID = "Idempotency-Key"
+	// HeaderStale marks an answer from a replica that has no majority.
+	HeaderStale = "Kestrel-Stale"
+	// HeaderCursor comes with a view. Given back as the parameter "after", it holds the call until the view may have changed.
+	HeaderCursor = "Kestrel-Cursor"
+)
+
+// The API's limits.
+const (
+	// MaxBody is the size of the largest JSON request.
+	MaxBody = 16 << 20
+	// Patience is the longest that a replica works on a JSON request.
+	Patience = 10 * time.Second
+	// MaxWatch is the longest that it holds a call with a cursor. Ages grow even when nothing else changes.
+	MaxWatch = time.Second
+	// MaxStall ends an upload, backup or restore in which no byte moves.
+	MaxStall = time.Minute
+)
+
+// Options go with every change.
+type Options struct {
+	Reason string      `json:"reason,omitempty" doc:"Why, for the audit history."`
+	Expect *plan.Epoch `json:"expect_epoch,omitempty" doc:"Refuse the change unless the fleet is at this epoch."`
+}
+
+// File is a YAML file. HQ parses it.
+type File struct {
+	Name string `json:"name" maxLength:"4096" doc:"The name to use in messages about the file."`
+	Text string `json:"text"`
+}
+
+// FleetRequest replaces the roster.
+type FleetRequest struct {
+	Options
+	File    File         `json:"file"`
+	Initial plan.Version `json:"initial,omitempty" doc:"The good version of the lines that have none."`
+}
+
+// StartRequest starts a rollout.
+type StartRequest struct {
+	Options
+	File File `json:"file"`
+}
+
+// ExcuseRequest frees nodes from being required.
+type ExcuseRequest struct {
+	Options
+	Scope fleet.Scope `json:"scope"`
+}
+
+// RollbackRequest withdraws a version.
+type RollbackRequest struct {
+	Options
+	To plan.Version `json:"to,omitempty" doc:"The version to fall back to, if not each line's newest good one."`
+}
+
+// PublishRequest gives a version's name to bytes that have been uploaded.
+type PublishRequest struct {
+	Options
+	Model plan.Model `json:"model" doc:"What the upload returned."`
+}
+
+// RepublishRequest gives a published model's bytes a new name.
+type RepublishRequest struct {
+	Options
+	From plan.Version `json:"from"`
+}
+
+// TokenRequest creates a token. The caller makes the secret, so that it never reaches HQ's log and a retry cannot lose it.
+type TokenRequest struct {
+	Options
+	Role  plan.Role     `json:"role" enum:"viewer,operator,admin,labels,plant-operator"`
+	Plant fleet.PlantID `json:"plant,omitempty" doc:"The plant, for the roles labels and plant-operator."`
+	Hash  plan.Digest   `json:"hash" doc:"The SHA-256 of a random secret, in hex."`
+}
+
+// Status is the fleet as the leader sees it, or what a replica without a majority remembers of it.
+type Status struct {
+	status.Status
+	// Stale says that the replica has no majority: the plan may be old, and every node is unknown.
+	Stale bool `json:"stale"`
+	// HQ is the replica that answered. If the status is stale, its Trouble says what to do.
+	HQ Replica `json:"hq"`
+}
+
+// Replica is one HQ replica's own view. Replicas count from 1.
+type Replica struct {
+	Number int `json:"number"`
+	// Leader is zero while it knows of none.
+	Leader int `json:"leader"`
+	// Booting says that it may not take part yet.
+	Booting bool       `json:"booting"`
+	Epoch   plan.Epoch `json:"epoch"`
+	// Silent lists the replicas that do not answer this one.
+	Silent []int `json:"silent,omitempty"`
+	// Trouble says whom it waits for and what to do.
+	Trouble string `json:"trouble,omitempty"`
+	// Lacks lists the models that it should hold, and has yet to copy from the others.
+	Lacks []plan.Version `json:"lacks_models,omitempty"`
+}
+
+// Model is a published version and where it stands.
+type Model struct {
+	rollout.Model
+	// Rollout is the state of its latest rollout, if it has had one.
+	Rollout   rollout.Phase `json:"rollout,omitempty"`
+	Withdrawn bool          `json:"withdrawn"`
+	// GoodOn is the number of lines whose newest good version it is.
+	GoodOn int `json:"good_on_lines"`
+}
+
+// RestoreQuery goes with a backup that is to be restored.
+type RestoreQuery struct {
+	Reason  string `query:"reason" doc:"Why, for the audit history."`
+	Replace bool   `query:"replace" doc:"Go ahead although HQ is not empty."`
+}
+
+// HistoryQuery selects a page of the audit history. The zero value means the newest 100 entries.
+type HistoryQuery struct {
+	Version plan.Version `query:"version" doc:"Keep only the entries about this version."`
+	Before  uint64       `query:"before" doc:"Keep only the entries with a lower seq. To page back, give the first seq of the last page."`
+	Limit   int          `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+}

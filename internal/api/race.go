@@ -1,0 +1,170 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/wire"
+)
+
+const (
+	// connectPatience is how long a call waits for its first connection to any replica.
+	connectPatience = 5 * time.Second
+	// answerPatience outlasts a replica's own Patience, so that the replica's explanation arrives first.
+	answerPatience = Patience + MaxWatch + 2*time.Second
+	// staleGrace is how long a stale answer waits to be bettered by a replica that has a majority.
+	staleGrace = time.Second
+	// maxAnswer is several times the status of 30,000 nodes.
+	maxAnswer = 256 << 20
+)
+
+// request is one call, as it is sent to every replica.
+type request struct {
+	method, path string
+	body         []byte
+	// changes says that the call is no mere read.
+	changes bool
+	// headStart is how long the replica that answered last has the call to itself.
+	headStart time.Duration
+}
+
+// attempt is what came of sending a request to one replica.
+type attempt struct {
+	replica int
+	header  http.Header
+	body    []byte
+	err     error
+	// sent says that the replica may have received the request.
+	sent bool
+}
+
+// statusOf returns the HTTP status of a refusal, or 0.
+func statusOf(err error) int {
+	if refusal, ok := errors.AsType[*wire.Error](err); ok {
+		return refusal.Status
+	}
+	return 0
+}
+
+// answered reports whether the replica gave a result or a refusal, rather than an excuse.
+func (a attempt) answered() bool {
+	return !a.lost() && statusOf(a.err) != http.StatusServiceUnavailable
+}
+
+// lost reports whether the request may have done anything, for all that the client knows.
+func (a attempt) lost() bool {
+	return a.err != nil && statusOf(a.err) == 0 || statusOf(a.err) == http.StatusGatewayTimeout
+}
+
+// race sends the request to all replicas under one request id, and takes the first answer that has a majority behind it.
+// Trying them in turn would lose a timeout to each frozen one.
+func (c *Client) race(parent context.Context, req request) attempt {
+	ctx, cancel := context.WithTimeoutCause(parent, req.headStart+answerPatience, errors.New("no answer"))
+	var racers sync.WaitGroup
+	defer racers.Wait()
+	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	unconnected := time.AfterFunc(req.headStart+connectPatience, func() { giveUp(errors.New("no connection")) })
+	defer unconnected.Stop()
+
+	id, favourite := rand.Text(), int(c.favourite.Load())
+	attempts := make(chan attempt, len(c.replicas))
+	headStart, endHeadStart := context.WithCancel(ctx)
+	defer endHeadStart()
+	for i := range c.replicas {
+		racers.Go(func() {
+			if i != favourite && req.headStart > 0 {
+				clock.Sleep(headStart, req.headStart)
+			}
+			attempts <- c.send(ctx, i, id, req, func() { unconnected.Stop() })
+		})
+	}
+
+	var failed []attempt
+	var stale *attempt
+	for range c.replicas {
+		a := <-attempts
+		endHeadStart()
+		switch {
+		case !a.answered():
+			failed = append(failed, a)
+		case a.header.Get(HeaderStale) == "":
+			c.favourite.Store(int32(a.replica))
+			return a
+		case stale == nil || stale.err != nil:
+			stale = &a
+			defer time.AfterFunc(staleGrace, cancel).Stop()
+		}
+	}
+	if stale != nil && (stale.err == nil || !req.changes) {
+		return *stale
+	}
+	if stale != nil {
+		failed = append(failed, *stale)
+	}
+	return attempt{err: c.explain(parent, req, failed)}
+}
+
+func (c *Client) send(ctx context.Context, replica int, id string, req request, connected func()) attempt {
+	var sent atomic.Bool
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		sent.Store(true)
+		connected()
+	}})
+	a := attempt{replica: replica}
+	resp, err := c.do(traced, c.calls, replica, req.method, req.path, id, bytes.NewReader(req.body))
+	if err == nil {
+		defer resp.Body.Close()
+		a.header = resp.Header
+		if resp.StatusCode == http.StatusOK {
+			a.body, err = io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
+		} else {
+			err = wire.ReadError(resp)
+		}
+	}
+	a.err, a.sent = err, sent.Load()
+	return a
+}
+
+func (c *Client) do(ctx context.Context, client *http.Client, replica int, method, path, id string, body io.Reader) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, "https://"+c.replicas[replica]+path, body)
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Authorization", "Bearer "+c.token)
+	req.Header.Set(HeaderRequestID, id)
+	resp, err := client.Do(req)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		err = failure.Err
+	}
+	return resp, err
+}
+
+// explain says why no replica answered, and whether a change may have been made all the same.
+func (c *Client) explain(ctx context.Context, req request, failed []attempt) error {
+	kind := ErrUnavailable
+	lines := make([]string, len(c.replicas))
+	for _, a := range failed {
+		if req.changes && a.sent && a.lost() {
+			kind = ErrOutcomeUnknown
+		}
+		lines[a.replica] = fmt.Sprintf("\n  %s: %v", c.replicas[a.replica], a.err)
+	}
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", kind, ctx.Err())
+	}
+	return fmt.Errorf("%w:%s", kind, strings.Join(lines, ""))
+}
