@@ -63,7 +63,7 @@ func good(line *plan.Line, v plan.Version) (plan.Release, bool) {
 func (n *node) check(before swap.Orders) {
 	d, was := n.orders.Duty, before.Duty.Version
 	if d.Version != was {
-		n.w.trace("%s: serves %q at epoch %d", n.ID, d.Version, d.Epoch)
+		n.w.trace("%s: serves %q at epoch %d, with %v loaded", n.ID, d.Version, d.Epoch, n.orders.Loaded)
 	}
 	slots := 2
 	if n.OneSlot {

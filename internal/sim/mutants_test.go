@@ -17,7 +17,7 @@ var mutants = []struct{ rule, file, from, to string }{
 	{"a lower epoch is refused", "fence/memory.go", "p.Epoch <= m.Epoch()", "p.Epoch == m.Epoch()"},
 	{"a withdrawn version is never stamped", "fence/fence.go", "return listed && !f.Banned(v)", "return listed || v != \"\""},
 	{"last-known-good is no newer than the last served", "fence/fence.go", "r.Since <= limit && ", "limit >= 0 && "},
-	{"an epoch is saved before it is stamped", "swap/node.go", "max(n.saved.Memory.Epoch(), n.catchUp.epoch)", "n.memory.Epoch()"},
+	{"an epoch is saved before it is stamped", "swap/node.go", "max(n.saved.Memory.Epoch(), n.caughtUp)", "n.memory.Epoch()"},
 	{"a booted node catches up first", "swap/agents.go", "(confirmed || n.allAgentsVouch(now) || n.operatorVouches())", "true"},
 	{"catching up needs all agents", "swap/agents.go", "return !a.view.Settled || now-a.asked > poll.Window || a.view.Epoch > n.memory.Epoch()",
 		"return a.view.Boot != 0 && (!a.view.Settled || a.view.Epoch > n.memory.Epoch())"},

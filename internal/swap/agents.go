@@ -10,12 +10,8 @@ import (
 	"kestrel/internal/poll"
 )
 
-const (
-	// noticeLife is how long a notice stands without being repeated.
-	noticeLife = 5 * time.Second
-	// bootSync is how long a booting node waits for its disk before it serves without it.
-	bootSync = 2 * time.Second
-)
+// noticeLife is how long a notice stands without being repeated.
+const noticeLife = 5 * time.Second
 
 // agent is what one site agent said last.
 type agent struct {
@@ -23,12 +19,6 @@ type agent struct {
 	beacon health.Beacon
 	holds  []plan.Version
 	asked  time.Duration
-}
-
-// catchUp records when a booted node learned that its disk hides no newer plan, and that plan's epoch.
-type catchUp struct {
-	at    time.Duration
-	epoch plan.Epoch
 }
 
 type notice struct {
@@ -84,8 +74,8 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	if confirmed && q.asked >= n.confirm.asked {
 		n.confirm = confirmation{asked: q.asked, epoch: a.Confirmed, starts: a.Starts, loaded: q.Poll.Loaded}
 	}
-	if n.catchUp.epoch == 0 && (confirmed || n.allAgentsVouch(now) || n.operatorVouches()) {
-		n.catchUp = catchUp{at: now, epoch: n.memory.Epoch()}
+	if n.caughtUp == 0 && (confirmed || n.allAgentsVouch(now) || n.operatorVouches()) {
+		n.caughtUp = n.memory.Epoch()
 	}
 	return true
 }
@@ -112,9 +102,9 @@ func (n *Node) operatorVouches() bool {
 	return slices.Contains(n.memory.Locals, plan.Local{Kind: plan.StartNode, Boot: n.boot})
 }
 
-// ready reports whether the node may give its first verdict.
+// ready reports whether the node may give its first verdict. A full disk does not keep it from that.
 func (n *Node) ready() bool {
-	return n.catchUp.epoch != 0 && (n.saved.Memory.Epoch() >= n.catchUp.epoch || n.diskFailed || !n.before(n.catchUp.at+bootSync))
+	return n.caughtUp != 0 && (n.saved.Memory.Epoch() >= n.caughtUp || n.diskFailed)
 }
 
 // confirmed reports whether the node has heard from HQ lately enough to load a newer version or keep a candidate.
@@ -131,7 +121,7 @@ func (n *Node) cleared(v plan.Version) bool {
 func (n *Node) needsConfirmation() bool {
 	_, candidate := n.candidate()
 	next, _ := n.next()
-	return n.catchUp.epoch == 0 || candidate || next.Version != ""
+	return n.caughtUp == 0 || candidate || next.Version != ""
 }
 
 func (n *Node) agentHolds(v plan.Version) bool {

@@ -39,8 +39,9 @@ type Node struct {
 	saved      Save
 	diskFailed bool
 
-	agents   []agent
-	catchUp  catchUp
+	agents []agent
+	// caughtUp is the epoch at which the booted node learned that its disk hides no newer plan, or zero.
+	caughtUp plan.Epoch
 	notice   *notice
 	confirm  confirmation
 	mates    map[fleet.NodeID]string
@@ -141,7 +142,7 @@ func (n *Node) fence() fence.Fence { return n.memory.Line(n.id.Line()) }
 func (n *Node) synced() bool { return n.saved.Memory.Epoch() == n.memory.Epoch() }
 
 // epoch is the epoch that the node stamps and reports. It never falls, because it is on disk or was vouched for at boot.
-func (n *Node) epoch() plan.Epoch { return max(n.saved.Memory.Epoch(), n.catchUp.epoch) }
+func (n *Node) epoch() plan.Epoch { return max(n.saved.Memory.Epoch(), n.caughtUp) }
 
 func (n *Node) item(v plan.Version) plan.Item {
 	if v == "" {
