@@ -144,22 +144,29 @@ func (r roster) prefers(p *peer, s standing, now time.Time) bool {
 }
 
 // escapes reports whether the current source is so slow that p should be tried, if p is well ahead.
-func (s standing) escapes(t timing, p *peer, now time.Time) bool {
+func (r roster) escapes(t timing, p *peer, s standing, now time.Time) bool {
 	switch {
 	case !s.measured || now.Before(p.shunUntil) && p.rate <= 2*s.rate:
 		return false
 	case p.far:
 		// A relay that waits is as fast as the link. Going round it would only send the model across twice.
-		return s.rate < slowFar && !s.starved && float64(s.left) > s.rate*t.worthTrial.Seconds()
+		return s.rate < slowFar && !s.starved && !r.linkBound(s) && float64(s.left) > s.rate*t.worthTrial.Seconds()
 	case s.current.far:
 		return s.rate < slowFar
 	}
 	return s.rate < slowNear
 }
 
+// linkBound reports whether another replica was about as slow as the current one, which puts the blame on the link.
+func (r roster) linkBound(s standing) bool {
+	return s.current.far && slices.ContainsFunc(r, func(p *peer) bool {
+		return p != s.current && p.far && p.rate > s.rate/2 && p.rate <= 2*s.rate
+	})
+}
+
 // wants reports whether it is worth asking p for an offer.
 func (r roster) wants(t timing, p *peer, s standing, now time.Time) bool {
-	return s.current == nil || p != s.current && (r.prefers(p, s, now) || s.escapes(t, p, now))
+	return s.current == nil || p != s.current && (r.prefers(p, s, now) || r.escapes(t, p, s, now))
 }
 
 // probeFrom is the chunk to ask about. A store that is a little behind will do, since it passes chunks on as they come.
@@ -176,5 +183,5 @@ func (r roster) accepts(t timing, p *peer, o offer, s standing, now time.Time) b
 	if s.current == nil || r.prefers(p, s, now) {
 		return s.serves(o)
 	}
-	return s.escapes(t, p, now) && o.Next >= min(s.next+margin, s.total)
+	return r.escapes(t, p, s, now) && o.Next >= min(s.next+margin, s.total)
 }

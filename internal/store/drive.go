@@ -209,20 +209,18 @@ func (v *driver) consider(ctx context.Context, a answer) (finished bool, err err
 	p.probing, p.far = false, a.call.far.Load()
 	switch {
 	case p == s.current || !slices.Contains(v.roster, p):
-		return false, nil
 	case a.err != nil:
 		p.fail(v.s.timing, now, rand.Float64(), a.err)
-		return false, nil
 	case !v.roster.accepts(v.s.timing, p, a.offer, s, now):
 		p.postpone(v.s.timing, now, rand.Float64())
-		return false, nil
-	}
-	if s.current != nil && !v.roster.prefers(p, s, now) {
-		s.current.shun(v.s.timing, now, s.rate)
-	}
-	if finished, err = v.halt(); !finished {
-		v.start(ctx, p)
-		v.active.displaced = s.current != nil
+	default:
+		if s.current != nil && !v.roster.prefers(p, s, now) {
+			s.current.shun(v.s.timing, now, s.rate)
+		}
+		if finished, err = v.halt(); !finished {
+			v.start(ctx, p)
+			v.active.displaced = s.current != nil
+		}
 	}
 	return finished, err
 }

@@ -135,11 +135,12 @@ func (d *download) round(ctx context.Context) error {
 	if err := d.audit(ctx); err != nil {
 		return err
 	}
+	missing := d.model.Size - d.held()
+	if err := d.s.disk.checkRoom(d.s.dir, missing); err != nil {
+		return err
+	}
 	d.report(nil)
-	if missing := d.model.Size - d.held(); missing > 0 {
-		if err := d.s.disk.checkRoom(d.s.dir, missing); err != nil {
-			return err
-		}
+	if missing > 0 {
 		d.w = newWriter(d.e.dir, d.s.disk)
 		err := d.drive(ctx, d.pullChunks)
 		if syncErr := d.w.close(); syncErr != nil {

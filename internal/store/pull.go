@@ -48,7 +48,7 @@ func (c *call) get(ctx context.Context, d *download, path string, heard func(), 
 		if err != nil {
 			return err
 		}
-		resp, err := c.Client.Do(req)
+		resp, err := c.Client.Do(req) //nolint:bodyclose // it is closed below
 		if err != nil {
 			return errors.Unwrap(err) // without the URL
 		}

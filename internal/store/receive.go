@@ -58,7 +58,7 @@ func (s *Store) stage(r io.Reader, dir folder, claimed *manifest) (*manifest, er
 		return nil, err
 	}
 	w := newWriter(dir, s.disk)
-	defer w.close()
+	defer func() { _ = w.close() }()
 	var files []file
 	buf := make([]byte, chunkSize)
 	for _, want := range claimed.files {
