@@ -27,6 +27,19 @@ type term struct {
 // sample is the parts that bear on one test.
 type sample []term
 
+// add appends the term. Most terms have full weight, and merging those keeps a long wave's sample short.
+func (s sample) add(t term) sample {
+	const lookAt = 8
+	for i := range min(len(s), lookAt) {
+		if u := &s[i]; u.x == t.x && u.w == t.w {
+			u.run = (u.n*u.run + t.n*t.run) / (u.n + t.n)
+			u.n += t.n
+			return s
+		}
+	}
+	return append(s, t)
+}
+
 // wealth is the logarithm of each gambler's wealth.
 type wealth [len(stakes)]float64
 

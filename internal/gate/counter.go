@@ -15,7 +15,7 @@ const (
 // Part is what the gate needs to know of one judged part.
 type Part struct {
 	// Position is the part's place in its line's order of judging: the next part's is one more. It may start
-	// anywhere, and be a few places out.
+	// anywhere, and be some places out.
 	Position int64
 	// Candidate is the newer version's opinion, whichever gave the verdict. After promotion the newer version is still
 	// the candidate here.
@@ -44,17 +44,11 @@ func (p Part) cell() (cell, bool) {
 	return ifPassed, true
 }
 
-// releaseStep is the fewest verdicts, and the fewest labels, by which two released counts differ.
-const releaseStep = 10
-
 // Counter builds the counts of one health.Key. Give it each part once and each part's label at most once, after the
 // part. Their order does not change the result. The zero value is ready, and to resume after a restart it is enough to
-// set the exported fields: only a run that spans the restart is then cut in two.
+// set Counts: only a run that spans the restart is then cut in two.
 type Counter struct {
-	// Counts are exact, and must stay in the plant.
 	Counts health.Counts
-	// Sent is what Released last returned.
-	Sent health.Counts
 
 	defects, goods [cells]runs
 	late           runs
@@ -75,7 +69,7 @@ func (c *Counter) Judge(p Part) {
 		}
 		c.Counts.Late++
 	}
-	c.Counts.LatePairs += c.late.add(p.Position)
+	c.Counts.LatePairs += c.late.add(p.Position, tallyGap)
 }
 
 // Label counts a part's label.
@@ -89,31 +83,8 @@ func (c *Counter) Label(p Part, defective bool) {
 	switch {
 	case defective:
 		n.Defective++
-		n.DefectPairs += c.defects[i].add(p.Position)
+		n.DefectPairs += c.defects[i].add(p.Position, tallyGap)
 	case !i.clean():
-		n.GoodPairs += c.goods[i].add(p.Position)
+		n.GoodPairs += c.goods[i].add(p.Position, tallyGap)
 	}
-}
-
-// Released returns counts that may leave the plant. Its verdict counts move only after ten further verdicts, and its
-// label counts after ten further labels, so that the difference of two reports never shows one part.
-func (c *Counter) Released() health.Counts {
-	have, sent := c.Counts.Total(), c.Sent.Total()
-	verdicts := have.Judged+c.Counts.Errors >= sent.Judged+c.Sent.Errors+releaseStep
-	labels := have.Labelled >= sent.Labelled+releaseStep
-	exact := c.Counts.Cells()
-	for i, out := range c.Sent.Cells() {
-		judged := out.Judged
-		if verdicts {
-			judged = exact[i].Judged
-		}
-		if labels {
-			*out = *exact[i]
-		}
-		out.Judged = judged
-	}
-	if verdicts {
-		c.Sent.Late, c.Sent.Errors, c.Sent.LatePairs = c.Counts.Late, c.Counts.Errors, c.Counts.LatePairs
-	}
-	return c.Sent
 }

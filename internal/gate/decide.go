@@ -78,7 +78,11 @@ func Check(r plan.Rollout, tallies []health.Tally) *Alarm {
 // failure returns the proof, if there is one, that a stratum fails a rule.
 func failure(rules []rule, u *unit, strata int) string {
 	for _, r := range rules {
-		if _, proof := r.fail(r.sample(u.all), r.stratum.fail, failThreshold(strata), u.where()); proof != "" {
+		s := r.sample(u.all)
+		if harm, _ := s.mean(); harm <= r.stratum.fail {
+			continue // Every gambler is behind.
+		}
+		if _, proof := r.fail(s, r.stratum.fail, failThreshold(strata), u.where()); proof != "" {
 			return proof
 		}
 	}

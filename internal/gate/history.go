@@ -18,7 +18,11 @@ const (
 
 // history is a CUSUM of the lost defects over blocks of production. A CUSUM over labels in their order of arrival
 // would take a batch of labels on the passed parts for a loss.
-type history struct{ blocks []*block }
+type history struct {
+	blocks []*block
+	// total counts the parts and labels of all blocks there have been.
+	total health.Counts
+}
 
 // block holds the parts of a few minutes that at least one version rejected.
 type block struct {
@@ -49,13 +53,15 @@ func (h *history) begin(number int) {
 	h.blocks = append(h.blocks, &block{number: number})
 }
 
-func (b *block) judge(c cell, agreed int64) {
+func (h *history) judge(b *block, c cell, agreed int64) {
+	h.total.Cells()[c].Judged++
 	b.cells[c].Judged++
 	b.agreed += agreed
 	b.stale = true
 }
 
-func (b *block) label(c cell, defective bool, pairs int64) {
+func (h *history) label(b *block, c cell, defective bool, pairs int64) {
+	h.total.Cells()[c].Labelled++
 	b.cells[c].Labelled++
 	if defective {
 		b.cells[c].Defective++
@@ -64,11 +70,11 @@ func (b *block) label(c cell, defective bool, pairs int64) {
 	b.stale = true
 }
 
-func (b *block) refresh() {
-	s := lostDefects.appendTo(nil, alone(&health.Counts{
+func (b *block) refresh(total *health.Counts) {
+	s := lostDefects.appendTo(nil, &group{stratum: total, gap: watchGap, Counts: health.Counts{
 		Both: b.cells[both], OnlyIncumbent: b.cells[onlyIncumbent], OnlyCandidate: b.cells[onlyCandidate],
 		Neither: health.Cell{Judged: b.agreed},
-	}))
+	}})
 	b.gain, b.spread, b.stale = s.play(lossLimit, above), s.spread(lossLimit), false
 }
 
@@ -79,7 +85,7 @@ func (h *history) loss() string {
 	var lost, gained int64
 	for _, b := range slices.Backward(h.blocks) {
 		if b.stale {
-			b.refresh()
+			b.refresh(&h.total)
 		}
 		sum = sum.plus(b.gain, 1)
 		v = spread{v.independent + b.spread.independent, v.withRuns + b.spread.withRuns}

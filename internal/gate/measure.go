@@ -27,25 +27,16 @@ func (c cell) clean() bool { return c == neither || c == passed }
 // unlabelled parts, since the defect rate and the share labelled both change with place and time.
 type group struct {
 	health.Counts
-	// usual is the stratum's coverage of each cell in all of its groups.
-	usual *coverages
+	// stratum is the sum of this group and the stratum's others.
+	stratum *health.Counts
+	// gap is the one by which the runs were counted.
+	gap gap
 }
 
-// coverages holds each cell's share of parts that have a label.
-type coverages [cells]float64
+// alone makes a group of counts that have no others to be compared with.
+func alone(c *health.Counts) *group { return &group{Counts: *c, stratum: c, gap: tallyGap} }
 
-// coveragesOf returns the counts' own coverages, with 1 for an empty cell.
-func coveragesOf(c *health.Counts) *coverages {
-	var all coverages
-	for i, n := range c.Cells() {
-		all[i] = coverage(n, 1)
-	}
-	return &all
-}
-
-// alone makes a group of counts that have no stratum to be compared with.
-func alone(c *health.Counts) *group { return &group{Counts: *c, usual: coveragesOf(c)} }
-
+// coverage returns the share of the cell's parts that have a label.
 func coverage(c *health.Cell, ifEmpty float64) float64 {
 	if c.Judged <= 0 {
 		return ifEmpty
@@ -90,27 +81,26 @@ func (m *measure) needsLabels(p payoff) bool { return !m.ofGood || p.x != 0 }
 
 // appendTo adds the group's parts to a sample.
 func (m *measure) appendTo(s sample, g *group) sample {
-	counts := g.Cells()
-	if !onlyDefects(counts[neither]) {
+	if !onlyDefects(&g.Neither) {
 		s = m.appendCells(s, g, m.paired)
 	}
-	if !onlyDefects(counts[passed]) {
+	if g.Rejected.Judged+g.Passed.Judged > 0 && !onlyDefects(&g.Passed) {
 		s = m.appendCells(s, g, m.solo)
 	}
 	return s
 }
 
 // appendCells weighs the cells down to the coverage of the least labelled, since plants label rejects far more often
-// than passes. An empty cell has its usual coverage: otherwise the windows in which the candidate happened to lose
+// than passes. An empty cell has the stratum's coverage: otherwise the windows in which the candidate happened to lose
 // nothing would weigh more than the others.
 func (m *measure) appendCells(s sample, g *group, payoffs []payoff) sample {
-	counts := g.Cells()
-	var covered coverages
+	counts, usual := g.Cells(), g.stratum.Cells()
+	var covered [cells]float64
 	lowest := 1.0
 	for _, p := range payoffs {
 		covered[p.cell] = 1
 		if m.needsLabels(p) {
-			covered[p.cell] = coverage(counts[p.cell], g.usual[p.cell])
+			covered[p.cell] = coverage(counts[p.cell], coverage(usual[p.cell], 1))
 		}
 		lowest = min(lowest, covered[p.cell])
 	}
@@ -124,9 +114,9 @@ func (m *measure) appendCells(s sample, g *group, payoffs []payoff) sample {
 		}
 		t := term{x: p.x, w: lowest / covered[p.cell], n: float64(n), run: 1}
 		if m.needsLabels(p) {
-			t.run = runLength(t.n, float64(pairs), t.n/covered[p.cell]/max(1, g.scored()))
+			t.run = g.gap.runLength(t.n, float64(pairs), t.n/covered[p.cell]/max(1, g.scored()))
 		}
-		s = append(s, t)
+		s = s.add(t)
 	}
 	return s
 }
@@ -144,8 +134,7 @@ func (m *measure) parts(c *health.Cell, p payoff) (n, pairs int64) {
 }
 
 func (g *group) scored() float64 {
-	return float64(g.Both.Judged + g.OnlyIncumbent.Judged + g.OnlyCandidate.Judged + g.Neither.Judged +
-		g.Rejected.Judged + g.Passed.Judged)
+	return float64(paired(&g.Counts) + g.Rejected.Judged + g.Passed.Judged)
 }
 
 // unlabelled returns a cell that the measure needs and that has parts but no label.
@@ -170,10 +159,10 @@ func appendLateness(s sample, g *group) sample {
 	asked := g.scored() + float64(g.Errors)
 	late := min(asked, float64(g.Late+g.Errors))
 	if late > 0 {
-		s = append(s, term{x: 1, w: 1, n: late, run: runLength(late, float64(g.LatePairs), late/max(asked, minuteOfParts))})
+		s = s.add(term{x: 1, w: 1, n: late, run: g.gap.runLength(late, float64(g.LatePairs), late/max(asked, minuteOfParts))})
 	}
 	if asked > late {
-		s = append(s, term{x: 0, w: 1, n: asked - late, run: 1})
+		s = s.add(term{x: 0, w: 1, n: asked - late, run: 1})
 	}
 	return s
 }

@@ -51,7 +51,8 @@ func ratesOf(scope fleet.Scope, c *health.Counts) Rates {
 	r := Rates{Scope: scope, Judged: sum.Judged, Labelled: sum.Labelled, LabelledDefects: sum.Defective, Late: c.Late + c.Errors}
 	candidate, incumbent := &candidateMisses, &incumbentMisses
 	// With few audits, the defects that both versions miss would widen both intervals and hide the difference.
-	if r.OfCaught = paired(c) > 0 && g.usual[neither] <= min(g.usual[both], g.usual[onlyIncumbent], g.usual[onlyCandidate])/2; r.OfCaught {
+	ofRejects := min(coverage(&c.Both, 1), coverage(&c.OnlyIncumbent, 1), coverage(&c.OnlyCandidate, 1))
+	if r.OfCaught = paired(c) > 0 && coverage(&c.Neither, 1) <= ofRejects/2; r.OfCaught {
 		candidate, incumbent = &candidateMissesCaught, &incumbentMissesCaught
 	}
 	r.Candidate = Performance{Recall: candidate.estimate(g).complement(), FalseRejects: candidateFalseRejects.estimate(g)}

@@ -56,7 +56,7 @@ func rulesOf(c plan.Criteria) []rule {
 func (r *rule) ofRecall() bool { return r.measure != nil && !r.measure.ofGood }
 
 func (r *rule) sample(groups []*group) sample {
-	s := make(sample, 0, 4*len(groups))
+	s := make(sample, 0, 8)
 	for _, g := range groups {
 		if r.measure == nil {
 			s = appendLateness(s, g)

@@ -46,44 +46,36 @@ func sortTallies(tallies []health.Tally, wave int, standsAlone func(health.Key) 
 		}
 		g := groups[key]
 		if g == nil {
-			g = &group{}
+			g = &group{gap: tallyGap}
 			groups[key] = g
 		}
 		g.Add(&t.Counts)
 	}
 	var units []*unit
+	var previous groupKey
+	var sum *health.Counts
 	for _, key := range slices.SortedFunc(maps.Keys(groups), compareKeys) {
-		if len(units) == 0 || units[len(units)-1].scope != key.scope {
+		if len(units) == 0 || key.scope != previous.scope {
 			units = append(units, &unit{scope: key.scope})
 		}
+		// Each wave has its own sum, as leaving shadow swaps which disagreements the stations reject, and so label.
+		if key.scope != previous.scope || key.wave != previous.wave {
+			sum = &health.Counts{}
+		}
 		u, g := units[len(units)-1], groups[key]
+		sum.Add(&g.Counts)
+		g.stratum, previous = sum, key
 		u.all = append(u.all, g)
 		if key.wave == wave {
 			u.now = append(u.now, g)
-			u.total.Add(&g.Counts)
+			u.total = *sum
 		}
-	}
-	for _, u := range units {
-		// A shadow wave swaps which disagreements the stations reject, and so which of them get labels.
-		setUsual(u.all[:len(u.all)-len(u.now)])
-		setUsual(u.now)
 	}
 	return units
 }
 
 func compareKeys(a, b groupKey) int {
 	return cmp.Or(cmp.Compare(a.scope, b.scope), cmp.Compare(a.wave, b.wave), cmp.Compare(a.window, b.window))
-}
-
-func setUsual(groups []*group) {
-	var sum health.Counts
-	for _, g := range groups {
-		sum.Add(&g.Counts)
-	}
-	usual := coveragesOf(&sum)
-	for _, g := range groups {
-		g.usual = usual
-	}
 }
 
 // together returns the units as one.

@@ -61,8 +61,8 @@ func (w *Watch) Judge(line fleet.LineID, p Part) *Alarm {
 	w.turnBlock(l, p.Position)
 	own, shared := w.blocksAt(l, p.Position)
 	if own != nil {
-		own.judge(c, agreed)
-		shared.judge(c, agreed)
+		l.judge(own, c, agreed)
+		w.plant.judge(shared, c, agreed)
 	}
 	onLine, inPlant := l.step(c, agreed), w.plant.step(c, agreed)
 	return alarm(plan.Tripwire, line, onLine, inPlant)
@@ -82,10 +82,10 @@ func (w *Watch) Label(line fleet.LineID, p Part, defective bool) *Alarm {
 	}
 	var pairs int64
 	if defective && c != both {
-		pairs = own.defects[c].add(p.Position)
+		pairs = own.defects[c].add(p.Position, watchGap)
 	}
-	own.label(c, defective, pairs)
-	shared.label(c, defective, pairs)
+	l.label(own, c, defective, pairs)
+	w.plant.label(shared, c, defective, pairs)
 	if !defective || c != onlyIncumbent {
 		return nil
 	}
