@@ -66,7 +66,7 @@ func (s *State) Apply(c *Change) (*State, error) {
 		next.assign(p)
 	}
 	next.Seq, next.Epoch = s.Seq+1, c.Epoch
-	next.History = append(slices.Clip(s.History), c.Entry)
+	next.History = append(slices.Clip(next.History), c.Entry)
 	return &next, nil
 }
 

@@ -71,7 +71,10 @@ type RevokeToken struct{ Name string }
 
 // Restore must be the first change to a state that comes from a backup. It jumps the epoch to the request's time in
 // Unix milliseconds, pauses the rollouts, and withholds each plant's plan until a Merge.
-type Restore struct{}
+type Restore struct {
+	// Forced says that the state comes from one replica's log, by an override of the boot rule. Only the words differ.
+	Forced bool
+}
 
 // Note records in the history something that happened outside the state, such as an override of the boot rule.
 type Note struct{ Summary string }

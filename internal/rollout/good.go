@@ -8,6 +8,10 @@ import (
 	"kestrel/internal/plan"
 )
 
+// oldest is the Since of a version given to a line that had no good one. Whatever else turns out to be meant for the line
+// must count as newer: a rollout that is already running, or what its plant got after a backup.
+const oldest plan.Epoch = 1
+
 // makeGood makes a release the newest good version of the chosen lines.
 func (d *draft) makeGood(r plan.Release, chosen func(fleet.LineID) bool) {
 	d.setGood(func(line fleet.LineID) []plan.Release {

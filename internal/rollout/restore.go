@@ -12,15 +12,23 @@ import (
 // epochLead is how far the epoch jumps past one that HQ is known to have issued, when the clock gives no higher one.
 const epochLead = 1_000_000
 
-func (Restore) decide(d *draft) error {
+func (c Restore) decide(d *draft) error {
 	backup := d.Epoch
 	d.Epoch, d.raised = max(plan.Epoch(max(0, d.entry.Time.UnixMilli())), backup+epochLead), true
-	d.put(Patch{Recovery: &Recovery{Backup: backup, Epoch: d.Epoch}})
+	r := Recovery{Backup: backup, Epoch: d.Epoch}
+	if d.recovering() {
+		r.Backup = d.Recovery.Backup // this backup still lacks what some plant got after the one before
+	}
+	d.put(Patch{Recovery: &r})
+	what := "restored from a backup"
+	if c.Forced {
+		what = "started by force from a log"
+	}
 	for _, r := range d.Active() {
-		d.pause(*r, "paused because HQ was restored from a backup")
+		d.pause(*r, "paused because HQ was "+what)
 		d.detail("paused the rollout of %s", r.Version)
 	}
-	d.say(ActionRestore, "", "restored HQ from a backup of epoch %d", backup)
+	d.say(ActionRestore, "", "HQ was %s at epoch %d", what, backup)
 	return nil
 }
 
@@ -194,8 +202,7 @@ func (d *draft) adopt(p *plan.Plan, theirs plan.Rollout) {
 	}
 	before := len(on)
 	for _, line := range p.Lines {
-		c, good := line.Candidate, d.Fallbacks(line.ID)
-		if c != nil && c.Release == r.Release && !c.Shadow && d.vacant(line.ID) && good[0].Since < r.Since {
+		if c := line.Candidate; c != nil && c.Release == r.Release && !c.Shadow && d.mayJoin(line.ID, r.Release) {
 			on = append(on, fleet.Scope(line.ID))
 		}
 	}
@@ -206,7 +213,7 @@ func (d *draft) adopt(p *plan.Plan, theirs plan.Rollout) {
 	unbegun := r
 	unbegun.Began = nil
 	d.saveTargets(r.Version, nil)
-	t := d.layout(&unbegun).targets(&Targets{}, d.vacant)
+	t := d.layout(&unbegun).targets(&Targets{}, func(line fleet.LineID) bool { return d.mayJoin(line, r.Release) })
 	d.save(&r)
 	d.saveTargets(r.Version, t)
 	d.detail("%s stays a candidate in %s, in a paused rollout", r.Version, p.Plant)

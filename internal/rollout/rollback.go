@@ -111,20 +111,28 @@ func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 // redirect makes a version the newest good one of the lines. A version that no gate has passed goes only where
 // there is nothing else: otherwise a rollback would be a way around the gates.
 func (d *draft) redirect(lines map[fleet.LineID]bool, to plan.Version) {
-	proven, moved, spared := d.Models[to].Proven, map[fleet.LineID]bool{}, map[fleet.LineID]bool{}
+	held, moved, spared := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]bool{}
 	for line, leaving := range lines {
 		good := d.Fallbacks(line)
-		switch {
-		case !leaving || len(good) > 0 && good[0].Version == to:
-		case proven || len(good) == 0:
+		switch later, _ := d.Occupant(line); {
+		case !leaving:
+		case len(good) == 0:
+			held[line] = true
+		case good[0].Version == to || later != nil: // a rollout that started since has overtaken the rollback
+		case d.Models[to].Proven:
 			moved[line] = true
 		default:
 			spared[line] = true
 		}
 	}
+	if len(held) > 0 {
+		d.makeGood(plan.Release{Version: to, Since: oldest}, in(held))
+	}
 	if len(moved) > 0 {
 		d.makeGood(plan.Release{Version: to, Since: d.raise()}, in(moved))
-		d.entry.Summary += fmt.Sprintf("; %s is now the good version of %s", to, Some(d.Fleet.Cover(in(moved))))
+	}
+	if changed := d.Fleet.Cover(func(line fleet.LineID) bool { return held[line] || moved[line] }); len(changed) > 0 {
+		d.entry.Summary += fmt.Sprintf("; %s is now the good version of %s", to, Some(changed))
 	}
 	if len(spared) > 0 {
 		d.entry.Summary += fmt.Sprintf("; %s has passed no gate, so the last good version stays on %s", to, Some(d.Fleet.Cover(in(spared))))

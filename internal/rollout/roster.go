@@ -102,11 +102,7 @@ func (d *draft) initialise(v plan.Version) error {
 			}
 		}
 	}
-	d.makeGood(plan.Release{Version: v, Since: d.raise()}, func(line fleet.LineID) bool { return bare(line) && !d.Unmerged(line.Plant()) })
-	if d.recovering() {
-		// A plant that HQ has yet to catch up with may have good versions of its own, and those must count as newer.
-		d.makeGood(plan.Release{Version: v, Since: 1}, bare)
-	}
+	d.makeGood(plan.Release{Version: v, Since: oldest}, bare)
 	d.detail("make %s the good version of %s", v, Some(scopes))
 	return nil
 }
@@ -115,7 +111,7 @@ func (d *draft) initialise(v plan.Version) error {
 func (d *draft) retarget() (orphans []*Rollout) {
 	for _, r := range d.Active() {
 		old := d.Targets[r.Version]
-		t := d.layout(r).targets(old, d.vacant)
+		t := d.layout(r).targets(old, func(line fleet.LineID) bool { return d.mayJoin(line, r.Release) })
 		d.saveTargets(r.Version, t)
 		if t.Deciding(max(1, r.Wave())) == 0 {
 			orphans = append(orphans, r)

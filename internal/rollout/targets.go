@@ -5,6 +5,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/plan"
 )
 
 // Targets is a rollout's file, worked out against the fleet.
@@ -210,8 +211,10 @@ func (s *State) Occupant(line fleet.LineID) (*Rollout, Place) {
 	return nil, Place{}
 }
 
-// vacant reports whether a line can join a rollout: it is in none, and has a version to fall back to.
-func (s *State) vacant(line fleet.LineID) bool {
-	r, _ := s.Occupant(line)
-	return r == nil && len(s.Fallbacks(line)) > 0
+// mayJoin reports whether a line can join a rollout that has started: it is in none, and has an older version to fall
+// back to.
+func (s *State) mayJoin(line fleet.LineID, r plan.Release) bool {
+	other, _ := s.Occupant(line)
+	good := s.Fallbacks(line)
+	return other == nil && len(good) > 0 && good[0].Since < r.Since
 }

@@ -96,7 +96,8 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	complete, allWell := forever, true
 	for _, id := range nodes {
 		n := in.node(id)
-		if shadow && n.oneSlot {
+		if shadow && n.oneSlot && n.taken > in.since {
+			// A tripwire has put its plant in shadow, which it cannot run. It must still be heard from.
 			continue
 		}
 		// A report from before the wave began may show the same version from an earlier rollout.

@@ -120,5 +120,9 @@ func (u *survey) why(id fleet.NodeID) string {
 }
 
 func (u *survey) unconfirmed(taken time.Duration) string {
-	return "has not confirmed; no report for " + roughly(u.age(taken, u.now))
+	const usual = 3 * time.Second
+	if age := u.age(taken, u.now); age > usual {
+		return "has not confirmed; no report for " + roughly(age)
+	}
+	return "has not confirmed yet"
 }

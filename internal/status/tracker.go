@@ -124,6 +124,9 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 func (t *Tracker) offerPlan(s *rollout.State, a Arrival, now time.Duration) {
 	var shown plan.Epoch
 	if a.Plan != nil {
+		if a.Plan.Plant != a.Plant || a.Plan.Cluster != s.Cluster {
+			return
+		}
 		shown = a.Plan.Epoch
 	}
 	since, p := freshSince(s, now), t.plant(a.Plant)

@@ -1,0 +1,62 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/goccy/go-yaml"
+	"github.com/google/go-cmp/cmp"
+)
+
+func write(t *testing.T, text string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "kestrel.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestMachineReadsWhatMarshalWrites(t *testing.T) {
+	want := Machine{
+		Identity: "/etc/kestrel", Data: "/var/lib/kestrel", Listen: ":7443", Advertise: "[fd00::1]:7443", Camera: "n1:8000",
+		Replicas: []string{"hq1:7443"}, Agents: []string{"a:7443", "b:7443"}, Proxy: "http://proxy:3128", PlantProxy: "http://lan:3128",
+	}
+	text, err := yaml.Marshal(want)
+	if err != nil {
+		t.Fatal(err)
+	}
+	got, err := LoadMachine(write(t, string(text)))
+	if diff := cmp.Diff(want, got); diff != "" || err != nil {
+		t.Fatal(diff, err)
+	}
+	if got.HQProxy().Host != "proxy:3128" || got.LANProxy().Host != "lan:3128" || (Machine{}).HQProxy() != nil {
+		t.Errorf("the proxies are %v and %v", got.HQProxy(), got.LANProxy())
+	}
+}
+
+func TestPathsAreRelativeToTheFile(t *testing.T) {
+	path := write(t, "replicas: hq1:7443\nca: keys/ca.pem\ntoken: kst_x\n")
+	got, err := LoadOperator(path)
+	want := Operator{Replicas: []string{"hq1:7443"}, CA: filepath.Join(filepath.Dir(path), "keys", "ca.pem"), Token: "kst_x"}
+	if diff := cmp.Diff(want, got); diff != "" || err != nil {
+		t.Error(diff, err)
+	}
+}
+
+func TestFaultsNameTheLine(t *testing.T) {
+	const start = "identity: i\ndata: d\n"
+	for text, want := range map[string]string{
+		start:                    "kestrel.yaml:1: listen is missing",
+		start + "listen: 7443\n": `kestrel.yaml:3: "7443" is not an address`,
+		start + "listen: a:1\nagents: [https://a:1]": `kestrel.yaml:4: "https://a:1" is not an address`,
+		start + "listen: a:1\nproxy: proxy:3128":     "kestrel.yaml:4: a proxy is written as",
+		start + "lisen: a:1":                         `kestrel.yaml:3: unknown field "lisen"`,
+	} {
+		if _, err := LoadMachine(write(t, text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v; want %q", text, err, want)
+		}
+	}
+}

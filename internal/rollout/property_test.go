@@ -1,0 +1,149 @@
+package rollout
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+)
+
+// TestRandomCommands checks what must hold after any sequence of commands. A follower that knows the state and the
+// changes only by their encodings must keep up.
+func TestRandomCommands(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := commit(t, founded(t, grid(3, 2)), publish("v3"), publish("v4"))
+		past := []*State{s}
+		for range 40 {
+			c := drawCommand(t, s, past)
+			if _, restore := c.(Restore); restore {
+				s = rapid.SampledFrom(past).Draw(t, "backup")
+			}
+			snapshot := marshal(t, s)
+			change, _, err := s.Decide(request(c))
+			if err != nil && !errors.Is(err, ErrBadInput) && !errors.Is(err, ErrRefused) {
+				t.Fatalf("%T gives an error of no known kind: %v", c, err)
+			}
+			if change == nil {
+				continue
+			}
+			next, _ := s.Apply(change)
+			if !bytes.Equal(snapshot, marshal(t, s)) {
+				t.Fatalf("%T modified the state before it", c)
+			}
+			if !bytes.Equal(marshal(t, follow(t, s, change)), marshal(t, next)) {
+				t.Fatalf("a follower disagrees after %T", c)
+			}
+			checkChange(t, s, next)
+			s, past = next, append(past, next)
+		}
+	})
+}
+
+func marshal(t *rapid.T, v any) []byte {
+	data, err := json.Marshal(v)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+func follow(t *rapid.T, s *State, c *Change) *State {
+	snapshot, _ := s.Encode()
+	entry, _ := c.Encode()
+	s, stateErr := DecodeState(snapshot)
+	c, changeErr := DecodeChange(entry)
+	if stateErr != nil || changeErr != nil {
+		t.Fatal(stateErr, changeErr)
+	}
+	next, _ := s.Apply(c)
+	return next
+}
+
+func drawCommand(t *rapid.T, s *State, past []*State) Command {
+	version := rapid.SampledFrom([]plan.Version{"v1", "v2", "v3", "v4", "v5"})
+	v, other := version.Draw(t, "version"), version.Draw(t, "other")
+	plant := rapid.SampledFrom([]fleet.PlantID{"p1", "p2", "p3"}).Draw(t, "plant")
+	waves := rapid.SampledFrom([]string{
+		"", "waves: [{on: p1/l1}]", "waves: [{on: p2, shadow: true}, {on: p2, approve: true}]", `waves: [{on: p1/l2}, {on: "*"}]`,
+	}).Draw(t, "waves")
+	begin := start(t, fmt.Sprintf("version: %s\n%s", v, waves))
+	file := fleetFile(t, grid(rapid.IntRange(2, 3).Draw(t, "plants"), rapid.IntRange(1, 3).Draw(t, "lines")))
+	kind := rapid.SampledFrom([]plan.LocalKind{plan.OperatorRollback, plan.CountsRollback, plan.Tripwire}).Draw(t, "kind")
+	commands := []Command{
+		begin, begin, publish(v), ApplyFleet{file, v}, Pause{v}, Resume{v}, Approve{v}, Cancel{v}, Advance{v},
+		Excuse{v, fleet.Scope(plant)}, Rollback{Version: v}, Rollback{v, other}, DeleteModel{v},
+		CreateToken{string(v), plan.Labels, plant, publish(v).Model.Digest}, RevokeToken{string(v)},
+		Heard{plant, plan.Local{Kind: kind, Version: v}}, Restore{},
+	}
+	var moves []Command
+	for _, r := range s.Active() {
+		moves = append(moves, judgement(s, r.Version, gate.Advance))
+	}
+	if s.Unmerged(plant) {
+		moves = append(moves, Merge{plant, rapid.SampledFrom(past).Draw(t, "shown").Plan(plant)})
+	}
+	if len(moves) > 0 && rapid.Bool().Draw(t, "move") {
+		commands = moves
+	}
+	return rapid.SampledFrom(commands).Draw(t, "command")
+}
+
+func checkChange(t *rapid.T, before, after *State) {
+	if after.Epoch < before.Epoch {
+		t.Fatalf("the epoch fell from %d to %d", before.Epoch, after.Epoch)
+	}
+	for v := range before.Withdrawn {
+		if !after.IsWithdrawn(v) {
+			t.Fatalf("%s is no longer withdrawn", v)
+		}
+	}
+	for _, plant := range after.Fleet.Plants {
+		p := after.Plan(plant.ID)
+		if after.Epoch == before.Epoch && !bytes.Equal(marshal(t, p), marshal(t, before.Plan(plant.ID))) {
+			t.Fatalf("the plan of %s changed within epoch %d", plant.ID, after.Epoch)
+		}
+		if p == nil {
+			continue
+		}
+		for _, line := range p.Lines {
+			checkLine(t, after, p, line)
+		}
+		for v := range p.Models {
+			if slices.Contains(p.Withdrawn, v) || after.Models[v].Deleted && after.Recovery == nil {
+				t.Fatalf("the plan of %s names %s, which is withdrawn or deleted", plant.ID, v)
+			}
+		}
+	}
+}
+
+func checkLine(t *rapid.T, s *State, p *plan.Plan, line plan.Line) {
+	rollouts := 0
+	for _, targets := range s.Targets {
+		if _, ok := targets.Lines[line.ID]; ok {
+			rollouts++
+		}
+	}
+	if rollouts > 1 || len(line.Good) > plan.MaxGood {
+		t.Fatalf("%s is in %d rollouts, with the good versions %v", line.ID, rollouts, line.Good)
+	}
+	releases := line.Good
+	if line.Candidate != nil {
+		releases = append([]plan.Release{line.Candidate.Release}, releases...)
+	}
+	for i, r := range releases {
+		if p.Models[r.Version].Size == 0 {
+			t.Fatalf("%s may run %s, which its plan does not describe", line.ID, r.Version)
+		}
+		if i > 0 && r.Since > releases[i-1].Since && s.Recovery == nil {
+			t.Fatalf("the versions of %s are not newest first: %v", line.ID, releases)
+		}
+	}
+}
