@@ -1,0 +1,68 @@
+package hq
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/wire"
+)
+
+// pathRevoked takes a token's hash from another replica, and says whether this one knows it to be revoked.
+const pathRevoked = "/peer/v1/revoked"
+
+func errBadToken() error {
+	return wire.Errorf(http.StatusUnauthorized, "the token is missing, unknown or revoked")
+}
+
+// authorize returns the name of the request's token, if it has the role or a higher one.
+func authorize(state *rollout.State, r *http.Request, need plan.Role) (string, error) {
+	hash := pki.HashToken(pki.BearerToken(r.Header))
+	token, ok := state.Authenticate(hash)
+	if !ok {
+		// A token may revoke itself, and the other copies of that very request deserve the same answer as the first.
+		e := madeBy(state, r.Header.Get(api.HeaderRequestID))
+		if e == nil || e.Action != rollout.ActionRevokeToken || r.Method != http.MethodDelete ||
+			r.PathValue("name") != e.By || state.Tokens[e.By].Hash != hash {
+			return "", errBadToken()
+		}
+		token = state.Tokens[e.By]
+	}
+	ranks := []plan.Role{plan.Viewer, plan.Operator, plan.Admin}
+	if slices.Index(ranks, token.Role) < slices.Index(ranks, need) {
+		return "", wire.Errorf(http.StatusForbidden, "this needs the role %s, and the token %s has the role %s", need, token.Name, token.Role)
+	}
+	return token.Name, nil
+}
+
+// authorizeStale is for a replica without a majority. Its disk may be from before the token was revoked, so it also asks
+// the replicas that it can reach.
+func (s *server) authorizeStale(ctx context.Context, r *http.Request, need plan.Role) (string, error) {
+	name, err := authorize(s.machine.state(), r, need)
+	if err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	revoked := func(answers []peerAnswer[bool]) bool {
+		return slices.ContainsFunc(answers, func(a peerAnswer[bool]) bool { return a.value })
+	}
+	if revoked(askAll(ctx, s, pathRevoked, s.serveRevoked, pki.HashToken(pki.BearerToken(r.Header)), revoked)) {
+		return "", errBadToken()
+	}
+	return name, nil
+}
+
+func (s *server) serveRevoked(_ context.Context, _ pki.Name, hash plan.Digest) (bool, error) {
+	for _, token := range s.machine.state().Tokens {
+		if token.Hash == hash && !token.Revoked.IsZero() {
+			return true, nil
+		}
+	}
+	return false, nil
+}

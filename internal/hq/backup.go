@@ -1,0 +1,151 @@
+package hq
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/store"
+)
+
+// A backup is a tar archive of these files, in this order. Each model is in the form of an upload.
+const (
+	labelFile   = "backup.json"
+	stateFile   = "state.json"
+	modelPrefix = "models/"
+
+	backupFormat = 1
+	maxLabel     = 1 << 10
+	maxState     = 1 << 30
+)
+
+// backupLabel is a backup's first file.
+type backupLabel struct {
+	Format  int         `json:"format"`
+	Cluster string      `json:"cluster"`
+	Epoch   plan.Epoch  `json:"epoch"`
+	Time    time.Time   `json:"time"`
+	State   plan.Digest `json:"state_sha256"`
+}
+
+func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, models *store.Store) error {
+	encoded, err := state.Encode()
+	if err != nil {
+		return err
+	}
+	now := time.Now().UTC()
+	label, err := json.Marshal(backupLabel{backupFormat, state.Cluster, state.Epoch, now, sha256.Sum256(encoded)})
+	if err != nil {
+		return err
+	}
+	archive := tar.NewWriter(w)
+	add := func(name string, size int64, content io.Reader) error {
+		if err := archive.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o600, ModTime: now}); err != nil {
+			return err
+		}
+		_, err := io.Copy(archive, content)
+		return err
+	}
+	if err := add(labelFile, int64(len(label)), bytes.NewReader(label)); err != nil {
+		return err
+	}
+	if err := add(stateFile, int64(len(encoded)), bytes.NewReader(encoded)); err != nil {
+		return err
+	}
+	for _, model := range state.Keep() {
+		upload, err := store.Scan(models.Dir(model.Digest))
+		if err != nil || upload.Model.Digest != model.Digest {
+			// This starts its repair, so that the next backup can succeed.
+			return errors.Join(fmt.Errorf("model %s: %w", model.Digest, store.ErrDamaged), err, models.Verify(ctx, model))
+		}
+		content := upload.Open()
+		if err := errors.Join(add(modelPrefix+model.Digest.String(), upload.Len(), content), content.Close()); err != nil {
+			return err
+		}
+	}
+	return archive.Close()
+}
+
+// readBackupState reads a backup up to its models.
+func readBackupState(archive *tar.Reader, cluster string) (*rollout.State, error) {
+	raw, err := readNext(archive, labelFile, maxLabel)
+	if err != nil {
+		return nil, err
+	}
+	var label backupLabel
+	err = json.Unmarshal(raw, &label)
+	switch {
+	case label.Format > backupFormat:
+		return nil, rollout.BadInput("the backup has format %d: %w", label.Format, rollout.ErrNewerFormat)
+	case err != nil:
+		return nil, badBackup(err)
+	case label.Cluster != cluster:
+		return nil, rollout.BadInput("the backup is of cluster %.80q, and this is %s: the replicas need the identity folders of that cluster", label.Cluster, cluster)
+	}
+	if raw, err = readNext(archive, stateFile, maxState); err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(raw) != label.State {
+		return nil, badBackup(fmt.Errorf("%s does not match its checksum", stateFile))
+	}
+	state, err := rollout.DecodeState(raw)
+	if err != nil {
+		return nil, badBackup(err)
+	}
+	if state.Cluster != cluster || state.Fleet == nil {
+		return nil, badBackup(fmt.Errorf("%s does not go with %s", stateFile, labelFile))
+	}
+	return state, nil
+}
+
+// readBackupModels stores the rest of a backup, which must be exactly the models that its state names.
+func readBackupModels(ctx context.Context, archive *tar.Reader, state *rollout.State, shelf *shelf) error {
+	// No state names these models yet, so a clean-up would remove them.
+	shelf.receiving.RLock()
+	defer shelf.receiving.RUnlock()
+	for _, want := range state.Keep() {
+		if _, err := archive.Next(); err != nil {
+			return badBackup(err)
+		}
+		got, err := shelf.store.Receive(ctx, archive)
+		switch {
+		case errors.Is(err, store.ErrBadModel):
+			return badBackup(err)
+		case err != nil:
+			return err
+		case got.Digest != want.Digest:
+			return badBackup(fmt.Errorf("model %s is missing", want.Digest))
+		}
+	}
+	for _, model := range state.Keep() {
+		shelf.pinHeld(model)
+	}
+	return nil
+}
+
+func readNext(archive *tar.Reader, name string, limit int64) ([]byte, error) {
+	header, err := archive.Next()
+	if err != nil {
+		return nil, badBackup(err)
+	}
+	if header.Name != name || header.Size > limit {
+		return nil, badBackup(fmt.Errorf("it has %.80q of %d bytes in the place of %s", header.Name, header.Size, name))
+	}
+	raw, err := io.ReadAll(archive)
+	if err != nil {
+		return nil, badBackup(err)
+	}
+	return raw, nil
+}
+
+func badBackup(cause error) error {
+	return rollout.BadInput("the file is not a whole, undamaged backup: %w", cause)
+}

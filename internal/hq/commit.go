@@ -1,0 +1,116 @@
+package hq
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"kestrel/internal/hq/replica"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/wire"
+)
+
+// proposal is a request on its way into the log.
+type proposal struct {
+	rollout.Request
+	// call is the hash of who asked for what. Only a request with an ID needs it.
+	call plan.Digest
+	// veto, if set, is the answer unless the rules refuse the request first.
+	veto error
+}
+
+// commit decides a request against the newest state, and returns once a majority has the outcome.
+func (s *server) commit(ctx context.Context, p proposal) (rollout.Result, error) {
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+	case <-ctx.Done():
+		return rollout.Result{}, fmt.Errorf("HQ is busy: %w", replica.ErrNotApplied)
+	}
+	for {
+		p.Time = time.Now()
+		e, answer, err := p.decide(s.machine.current.Load())
+		if err == nil && e != nil {
+			err = s.propose(ctx, e)
+		}
+		switch {
+		case errors.Is(err, rollout.ErrStale):
+			continue
+		case err != nil:
+			return rollout.Result{}, err
+		case answer.Status != 0:
+			return rollout.Result{}, wire.Errorf(answer.Status, "%s", answer.Refusal)
+		case e != nil && e.Change != nil:
+			slog.Info("change committed", "by", p.By, "epoch", answer.Result.Epoch, "summary", answer.Result.Summary)
+		}
+		return answer.Result, nil
+	}
+}
+
+// decide returns the answer to the proposal, and the entry, if any, that must be committed before it holds.
+func (p proposal) decide(now *committed) (*entry, *settled, error) {
+	if first := now.answerTo(p.ID); first != nil {
+		if first.Call != p.call {
+			return nil, nil, rollout.BadInput("the request id %q was used for another request", p.ID)
+		}
+		return nil, first, nil
+	}
+	change, result, err := now.Decide(p.Request)
+	answer := &settled{ID: p.ID, Call: p.call, Result: result}
+	if change == nil && result.Changed {
+		return nil, answer, nil // a retry, which the history has answered
+	}
+	if err == nil {
+		err = p.veto
+	}
+	if err != nil {
+		change, answer.Result, answer.Status, answer.Refusal = nil, rollout.Result{}, statusOf(err), err.Error()
+	}
+	switch {
+	case change != nil:
+		e, err := changeEntry(now.State, change)
+		return e, answer, err
+	case p.ID == "" || madeBy(now.State, p.ID) != nil:
+		return nil, answer, nil
+	}
+	return &entry{Format: logFormat, Seq: now.Seq, Epoch: now.Epoch, ID: p.ID, Settled: answer}, answer, nil
+}
+
+// madeBy returns the change that the request with the given id made, or nil.
+func madeBy(state *rollout.State, id string) *rollout.Entry {
+	for _, e := range state.History {
+		if e.Request == id {
+			return e
+		}
+	}
+	return nil
+}
+
+func changeEntry(state *rollout.State, change *rollout.Change) (*entry, error) {
+	data, err := change.Encode()
+	return &entry{Format: logFormat, Seq: state.Seq, Epoch: state.Epoch, ID: change.Entry.Request, Change: data}, err
+}
+
+func (s *server) propose(ctx context.Context, e *entry) error {
+	data, err := json.Marshal(e)
+	if err != nil {
+		return err
+	}
+	if len(data) > replica.MaxEntry {
+		return wire.Errorf(http.StatusRequestEntityTooLarge, "the change is larger than the limit of %d MiB", replica.MaxEntry>>20)
+	}
+	result, err := s.log.Propose(ctx, data)
+	if err != nil {
+		return err
+	}
+	err, _ = result.(error)
+	if err != nil && !errors.Is(err, rollout.ErrStale) {
+		return fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+	}
+	return err
+}

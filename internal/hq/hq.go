@@ -1,0 +1,165 @@
+// Package hq is one replica of the control plane: a thin loop that feeds operators' requests and plants' reports to the
+// rules in packages rollout and status, commits what they decide, and hands out the plans and models that follow.
+package hq
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/config"
+	"kestrel/internal/durable"
+	"kestrel/internal/hq/replica"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/store"
+	"kestrel/internal/wire"
+)
+
+// server is one running replica.
+type server struct {
+	identity  *pki.Identity
+	authority *pki.Authority
+	// number is this replica's place in replicas, counting from 1.
+	number   int
+	replicas []string
+	// peers calls the other replicas.
+	peers   *http.Client
+	machine *machine
+	log     *replica.Replica
+	shelf   *shelf
+	// turn is held by the one request that is being decided and committed.
+	turn chan struct{}
+
+	mu     sync.Mutex
+	tenure *tenure
+	// leaderless is when this replica last knew of a leader, or else when it started.
+	leaderless time.Duration
+}
+
+// Run runs a replica until ctx ends.
+func Run(ctx context.Context, cfg config.Machine) error {
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return err
+	}
+	return serve(ctx, cfg, listener)
+}
+
+func serve(ctx context.Context, cfg config.Machine, listener net.Listener) error {
+	defer listener.Close()
+	lock, err := durable.Lock(cfg.Data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	s, err := open(cfg)
+	if err != nil {
+		return err
+	}
+	defer s.peers.CloseIdleConnections()
+	slog.Info("HQ replica started", "name", s.identity.Name, "listen", listener.Addr(), "epoch", s.machine.state().Epoch)
+
+	group, ctx := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.shelf.repair, s.shelf.scrub, s.sweep} {
+		group.Go(func() error { return run(ctx) })
+	}
+	group.Go(func() error { return wire.Serve(ctx, listener, s.identity.ServerTLS(), s.handler()) })
+	return group.Wait()
+}
+
+func open(cfg config.Machine) (*server, error) {
+	identity, err := pki.Load(cfg.Identity)
+	if err != nil {
+		return nil, err
+	}
+	number := identity.Name.Number()
+	if identity.Name.Role != pki.HQ || number < 1 || number > len(cfg.Replicas) {
+		return nil, fmt.Errorf("%s is the identity of %s, which is not one of the %d replicas in the configuration", cfg.Identity, identity.Name, len(cfg.Replicas))
+	}
+	authority, err := pki.LoadAuthority(cfg.Identity)
+	if err != nil {
+		return nil, err
+	}
+	var firstToken plan.Digest
+	if err := durable.Load(filepath.Join(cfg.Identity, firstTokenFile), firstTokenFormat, &firstToken); err != nil {
+		return nil, err
+	}
+	models, err := store.Open(filepath.Join(cfg.Data, "models"))
+	if err != nil {
+		return nil, err
+	}
+	s := &server{
+		identity: identity, authority: authority, number: number, replicas: cfg.Replicas,
+		peers:   wire.NewClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
+		machine: newMachine(rollout.New(identity.Cluster(), firstToken)),
+		turn:    make(chan struct{}, 1), leaderless: clock.Now(),
+	}
+	var sources []store.Source
+	bulk := wire.NewBulkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy())
+	for i := 1; i < len(cfg.Replicas); i++ {
+		sources = append(sources, store.Source{Addr: cfg.Replicas[(number-1+i)%len(cfg.Replicas)], Client: bulk})
+	}
+	s.shelf = newShelf(models, sources, func() []plan.Model { return s.machine.state().Keep() })
+	s.log, err = replica.Open(replica.Options{
+		Dir: filepath.Join(cfg.Data, "log"), Identity: identity, Replicas: cfg.Replicas, Proxy: cfg.HQProxy(), Machine: s.machine,
+	})
+	return s, err
+}
+
+func (s *server) handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(replica.PathPrefix, s.log.Handler())
+	mux.Handle(store.PathPrefix, wire.Only(s.shelf.store.Handler(), pki.HQ, pki.Site))
+	mux.Handle("POST "+wire.PathPlan, wire.Only(wire.Handle(s.servePlan), pki.Site))
+	mux.Handle("POST "+wire.PathExchange, wire.Only(wire.Handle(s.serveExchange), pki.Site))
+	mux.Handle("POST "+pathHold, wire.Only(wire.Handle(s.serveHold), pki.HQ))
+	mux.Handle("POST "+pathRevoked, wire.Only(wire.Handle(s.serveRevoked), pki.HQ))
+	s.mountAPI(mux)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		wire.WriteError(w, wire.Errorf(http.StatusNotFound, "HQ has no call %.20s %.200q: see %s.json", r.Method, r.URL.Path, pathOpenAPI))
+	})
+	return mux
+}
+
+// peerAnswer is one replica's answer to a call that went to all.
+type peerAnswer[T any] struct {
+	replica pki.Name
+	value   T
+	err     error
+}
+
+// askAll calls every replica, this one through local, and returns their answers once enough says so or all are in.
+func askAll[In, Out any](ctx context.Context, s *server, path string, local func(context.Context, pki.Name, In) (Out, error), in In,
+	enough func([]peerAnswer[Out]) bool) []peerAnswer[Out] {
+	ctx, cancel := context.WithCancel(ctx)
+	var askers sync.WaitGroup
+	defer askers.Wait()
+	defer cancel()
+	arriving := make(chan peerAnswer[Out], len(s.replicas))
+	for i, addr := range s.replicas {
+		askers.Go(func() {
+			a := peerAnswer[Out]{replica: pki.ReplicaName(i + 1)}
+			if i+1 == s.number {
+				a.value, a.err = local(ctx, a.replica, in)
+			} else {
+				a.value, a.err = wire.Call[Out](ctx, s.peers, addr, path, in)
+			}
+			arriving <- a
+		})
+	}
+	var answers []peerAnswer[Out]
+	for len(answers) < len(s.replicas) && !enough(answers) {
+		answers = append(answers, <-arriving)
+	}
+	return answers
+}

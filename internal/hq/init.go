@@ -1,0 +1,66 @@
+package hq
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+
+	"kestrel/internal/durable"
+	"kestrel/internal/pki"
+)
+
+const (
+	// firstTokenFile, in a replica's identity folder, holds the hash of the token that Init returned.
+	firstTokenFile   = "first-token.json"
+	firstTokenFormat = 1
+)
+
+// Init founds a cluster whose replicas have the given addresses. It writes their identity folders dir/hq1, dir/hq2, ...
+// and dir/ca.pem, and returns the first admin token, of which it keeps only the hash.
+func Init(dir string, replicas []string) (adminToken string, err error) {
+	hosts, err := hostsOf(replicas)
+	if err != nil {
+		return "", err
+	}
+	caPath := filepath.Join(dir, pki.CAFile)
+	if _, err := os.Stat(caPath); !errors.Is(err, fs.ErrNotExist) {
+		return "", errors.Join(fmt.Errorf("%s exists, and a new cluster would overwrite the old one's keys", caPath), err)
+	}
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return "", err
+	}
+	adminToken = pki.NewToken()
+	for i, host := range hosts {
+		folder := filepath.Join(dir, fmt.Sprintf("hq%d", i+1))
+		if err := authority.Issue(folder, pki.ReplicaName(i+1), host); err != nil {
+			return "", err
+		}
+		if err := durable.Save(filepath.Join(folder, firstTokenFile), firstTokenFormat, pki.HashToken(adminToken)); err != nil {
+			return "", err
+		}
+	}
+	ca, err := os.ReadFile(filepath.Join(dir, "hq1", pki.CAFile))
+	if err != nil {
+		return "", err
+	}
+	return adminToken, durable.WriteFile(caPath, ca)
+}
+
+func hostsOf(replicas []string) ([]string, error) {
+	if n := len(replicas); n != 1 && n != 3 && n != 5 {
+		return nil, fmt.Errorf("a cluster has 1, 3 or 5 replicas, not %d", n)
+	}
+	hosts := make([]string, len(replicas))
+	for i, addr := range replicas {
+		host, _, err := net.SplitHostPort(addr)
+		if err != nil {
+			return nil, fmt.Errorf("replica %d: %w", i+1, err)
+		}
+		hosts[i] = host
+	}
+	return hosts, nil
+}

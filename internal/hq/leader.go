@@ -1,0 +1,157 @@
+package hq
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/clock"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+const (
+	// stepInterval is the longest between two looks at the gates, and stepGap the shortest.
+	stepInterval = 250 * time.Millisecond
+	stepGap      = 10 * time.Millisecond
+)
+
+var errNotLeader = errors.New("this replica is not the leader")
+
+// tenure is one spell of leadership, with all that the plants have reported during it.
+type tenure struct {
+	// ended is closed when the spell is over.
+	ended <-chan struct{}
+	name  string
+	// urgent asks for a step at once.
+	urgent chan struct{}
+
+	mu      sync.Mutex
+	tracker *status.Tracker
+	// reports counts those that brought news. news is closed by the next.
+	reports uint64
+	news    chan struct{}
+}
+
+func newTracker(since time.Duration) *status.Tracker {
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // it never fails
+	return status.New(seed, since)
+}
+
+// leading returns the current tenure, or nil if this replica does not lead, and a channel that is closed when that changes.
+func (s *server) leading() (*tenure, <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	leadership, changed := s.log.Leader()
+	switch {
+	case !leadership.Self:
+		s.tenure = nil
+	case s.tenure == nil || s.tenure.ended != changed:
+		s.tenure = &tenure{
+			ended: changed, name: rand.Text()[:8], urgent: make(chan struct{}, 1),
+			tracker: newTracker(clock.Now()), news: make(chan struct{}),
+		}
+	}
+	return s.tenure, changed
+}
+
+// lead makes HQ's own decisions whenever this replica leads.
+func (s *server) lead(ctx context.Context) error {
+	for ctx.Err() == nil {
+		known, _ := s.log.Leader()
+		t, changed := s.leading()
+		spell, cancel := until(ctx, changed)
+		for t != nil && spell.Err() == nil {
+			s.step(spell, t)
+		}
+		<-spell.Done()
+		cancel()
+		if known.Leader != 0 {
+			s.mu.Lock()
+			s.leaderless = clock.Now()
+			s.mu.Unlock()
+		}
+	}
+	return nil
+}
+
+// step commits what is due, and waits until more may be.
+func (s *server) step(ctx context.Context, t *tenure) {
+	t.mu.Lock()
+	now := s.machine.current.Load()
+	due := t.tracker.Step(now.State, clock.Now())
+	t.mu.Unlock()
+	for _, req := range due {
+		bounded, cancel := context.WithTimeout(ctx, api.Patience)
+		if _, err := s.commit(bounded, proposal{Request: req}); err != nil {
+			slog.Debug("decision dropped; it is taken again if it is still due", "command", fmt.Sprintf("%T", req.Command), "error", err)
+		}
+		cancel()
+	}
+	clock.Sleep(ctx, stepGap)
+	select {
+	case <-ctx.Done():
+	case <-now.replaced:
+	case <-t.urgent:
+	case <-time.After(stepInterval):
+	}
+}
+
+// look gives a view of the fleet and its cursor. If after is the current cursor, it first waits a while for news.
+func look[View any](ctx context.Context, s *server, after string,
+	view func(*status.Tracker, *rollout.State, time.Duration) (View, error)) (_ View, cursor string, _ error) {
+	t, _ := s.leading()
+	if t == nil {
+		return *new(View), "", errNotLeader
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now := s.machine.current.Load(); after == t.cursor(now) {
+		news := t.news
+		t.mu.Unlock()
+		select {
+		case <-ctx.Done():
+		case <-news:
+		case <-now.replaced:
+		case <-time.After(api.MaxWatch):
+		}
+		t.mu.Lock()
+	}
+	if err := ctx.Err(); err != nil {
+		return *new(View), "", err
+	}
+	now := s.machine.current.Load()
+	v, err := view(t.tracker, now.State, clock.Now())
+	return v, t.cursor(now), err
+}
+
+func (t *tenure) cursor(now *committed) string {
+	return fmt.Sprintf("%s.%d.%d", t.name, now.Seq, t.reports)
+}
+
+// until returns a context that also ends when the channel is closed.
+func until(ctx context.Context, closed <-chan struct{}) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		select {
+		case <-closed:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}
+
+// nudge wakes the reader of a channel that has room for one.
+func nudge(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,91 @@
+package hq
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/status"
+	"kestrel/internal/wire"
+)
+
+// servePlan holds an agent's poll until its plant has a newer plan. Every replica does, from what it has applied.
+func (s *server) servePlan(ctx context.Context, from pki.Name, req wire.PlanRequest) (wire.PlanAnswer, error) {
+	if s.log.Status().Booting {
+		// Its disk may be old, and an agent that has lost its own would take an old plan for the newest.
+		return wire.PlanAnswer{}, errors.New("this replica has not caught up since it started")
+	}
+	ctx, cancel := context.WithTimeout(ctx, wire.MaxHold)
+	defer cancel()
+	for {
+		now := s.machine.current.Load()
+		if now.Epoch > req.After {
+			if signed, err := s.signedPlan(now, from.Plant()); signed != nil || err != nil {
+				return wire.PlanAnswer{Plan: signed}, err
+			}
+		}
+		select {
+		case <-now.replaced:
+		case <-ctx.Done():
+			return wire.PlanAnswer{}, nil
+		}
+	}
+}
+
+// signedPlan returns nil if HQ may give the plant no plan.
+func (s *server) signedPlan(now *committed, plant fleet.PlantID) (*plan.Signed, error) {
+	sign, _ := now.signed.LoadOrStore(plant, sync.OnceValues(func() (*plan.Signed, error) {
+		if p := now.Plan(plant); p != nil {
+			return s.authority.Sign(*p)
+		}
+		return nil, nil
+	}))
+	return sign.(func() (*plan.Signed, error))()
+}
+
+// serveExchange takes in an agent's report and confirms the current epoch.
+func (s *server) serveExchange(ctx context.Context, from pki.Name, in wire.Exchange) (wire.Confirmation, error) {
+	t, _ := s.leading()
+	if t == nil {
+		return wire.Confirmation{}, errNotLeader
+	}
+	arrival := status.Arrival{Plant: from.Plant(), Agent: from.Number(), Report: in.Report, Wall: time.Now()}
+	if in.Plan != nil {
+		var err error
+		if arrival.Plan, err = s.identity.OpenPlan(in.Plan, from.Plant()); err != nil {
+			return wire.Confirmation{}, wire.Errorf(http.StatusBadRequest, "%v", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, api.Patience)
+	defer cancel()
+	ctx, cancel = until(ctx, t.ended)
+	defer cancel()
+	if err := s.log.Barrier(ctx); err != nil {
+		return wire.Confirmation{}, err
+	}
+	// A follower passes the barrier too, but its tracker would be that of a tenure that is over.
+	if still, _ := s.leading(); still != t {
+		return wire.Confirmation{}, errNotLeader
+	}
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	state := s.machine.state()
+	answer := t.tracker.Exchange(state, arrival, clock.Now())
+	if len(in.Report.Nodes)+len(in.Report.Tallies) > 0 {
+		t.reports++
+		close(t.news)
+		t.news = make(chan struct{})
+	}
+	if arrival.Plan != nil || len(in.Report.Locals) > len(state.Locals[arrival.Plant]) {
+		nudge(t.urgent)
+	}
+	return answer, nil
+}

@@ -1,0 +1,200 @@
+package hq
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+)
+
+const (
+	// logFormat is the version of the encodings of entry and snapshot.
+	logFormat = 1
+	// maxSettled is how many requests that changed nothing are remembered.
+	maxSettled = 2000
+)
+
+// entry is one entry of the log. It has a Change, a Settled or an Override.
+type entry struct {
+	Format int `json:"format"`
+	// Seq and Epoch are those of the state that it was decided against, and the only one that it applies to.
+	Seq   uint64     `json:"seq"`
+	Epoch plan.Epoch `json:"epoch"`
+	// ID is that of the request.
+	ID       string          `json:"id,omitempty"`
+	Change   json.RawMessage `json:"change,omitempty"`
+	Settled  *settled        `json:"settled,omitempty"`
+	Override *override       `json:"override,omitempty"`
+}
+
+// settled is the answer to a request that changed nothing. It is committed like a change, because copies of the request
+// may still be on their way through other replicas, and one that arrived after a later command must not undo that.
+type settled struct {
+	ID string `json:"id"`
+	// Call is the hash of who asked for what.
+	Call   plan.Digest    `json:"call"`
+	Result rollout.Result `json:"result,omitzero"`
+	// Status and Refusal are set if the request was refused.
+	Status  int    `json:"status,omitempty"`
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// override records a start by force. Nobody knows beforehand which log will survive it, so unlike every other entry
+// it is decided where it is applied.
+type override struct {
+	By     string    `json:"by"`
+	Time   time.Time `json:"time"`
+	Reason string    `json:"reason"`
+}
+
+type snapshot struct {
+	Format  int             `json:"format"`
+	State   json.RawMessage `json:"state"`
+	Settled []*settled      `json:"settled,omitempty"`
+}
+
+// committed is what the log has made so far. It is never modified.
+type committed struct {
+	*rollout.State
+	settled []*settled
+	// signed caches the plants' plans at this epoch.
+	signed *sync.Map
+	// replaced is closed once there is a newer one.
+	replaced chan struct{}
+}
+
+func (c *committed) answerTo(id string) *settled {
+	if i := slices.IndexFunc(c.settled, func(s *settled) bool { return s.ID == id }); i >= 0 {
+		return c.settled[i]
+	}
+	return nil
+}
+
+// machine is the replica.StateMachine.
+type machine struct {
+	current atomic.Pointer[committed]
+	// broken ends when an entry cannot be read. Going on without it would part this replica from the others.
+	broken context.Context
+	fail   context.CancelCauseFunc
+}
+
+func newMachine(initial *rollout.State) *machine {
+	m := &machine{}
+	m.broken, m.fail = context.WithCancelCause(context.Background())
+	m.current.Store(&committed{State: initial, signed: &sync.Map{}, replaced: make(chan struct{})})
+	return m
+}
+
+func (m *machine) state() *rollout.State { return m.current.Load().State }
+
+// watch returns an error as soon as the machine can go no further.
+func (m *machine) watch(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-m.broken.Done():
+		return context.Cause(m.broken)
+	}
+}
+
+func (m *machine) publish(next committed) {
+	next.replaced = make(chan struct{})
+	close(m.current.Swap(&next).replaced)
+}
+
+// Apply returns nil, or an error that matches rollout.ErrStale if another entry came first.
+func (m *machine) Apply(data []byte) any {
+	if err := context.Cause(m.broken); err != nil {
+		return err
+	}
+	now := m.current.Load()
+	next, err := now.apply(data)
+	if err != nil {
+		if !errors.Is(err, rollout.ErrStale) {
+			m.fail(fmt.Errorf("apply a log entry: %w", err))
+		}
+		return err
+	}
+	if next.Epoch != now.Epoch {
+		next.signed = &sync.Map{}
+	}
+	m.publish(next)
+	return nil
+}
+
+func (c *committed) apply(data []byte) (committed, error) {
+	next := *c
+	var e entry
+	err := json.Unmarshal(data, &e)
+	switch {
+	case e.Format > logFormat:
+		err = rollout.ErrNewerFormat
+	case err != nil:
+	case e.Override != nil:
+		o := e.Override
+		next.State, _, err = enact(c.State, rollout.Request{ID: e.ID, By: o.By, Time: o.Time, Reason: o.Reason, Command: rollout.Restore{Forced: true}})
+	case e.Seq != c.Seq || e.Epoch != c.Epoch || c.answerTo(e.ID) != nil:
+		err = rollout.ErrStale
+	case e.Settled != nil:
+		next.settled = append(slices.Clone(c.settled[max(0, len(c.settled)-maxSettled+1):]), e.Settled)
+	default:
+		var change *rollout.Change
+		if change, err = rollout.DecodeChange(e.Change); err == nil {
+			next.State, err = c.Apply(change)
+		}
+	}
+	return next, err
+}
+
+// enact decides a request and applies it in one step, outside the log.
+func enact(state *rollout.State, req rollout.Request) (*rollout.State, rollout.Result, error) {
+	change, result, err := state.Decide(req)
+	if change != nil {
+		state, err = state.Apply(change)
+	}
+	return state, result, err
+}
+
+// Snapshot implements replica.StateMachine.
+func (m *machine) Snapshot() ([]byte, error) {
+	if err := context.Cause(m.broken); err != nil {
+		return nil, err
+	}
+	return m.current.Load().encode()
+}
+
+func (c *committed) encode() ([]byte, error) {
+	state, err := c.Encode()
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(snapshot{logFormat, state, c.settled})
+}
+
+// Restore implements replica.StateMachine.
+func (m *machine) Restore(data []byte) error {
+	var snap snapshot
+	err := json.Unmarshal(data, &snap)
+	if snap.Format > logFormat {
+		err = rollout.ErrNewerFormat
+	}
+	if err != nil {
+		return fmt.Errorf("read a snapshot: %w", err)
+	}
+	state, err := rollout.DecodeState(snap.State)
+	if err != nil {
+		return err
+	}
+	if own := m.state().Cluster; state.Cluster != own {
+		return fmt.Errorf("the data is that of cluster %s, and this replica belongs to %s", state.Cluster, own)
+	}
+	m.publish(committed{State: state, settled: snap.Settled, signed: &sync.Map{}})
+	return nil
+}

@@ -1,0 +1,168 @@
+package hq
+
+import (
+	"archive/tar"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"kestrel/internal/api"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/wire"
+)
+
+// rescuePatience bounds a restore's last step, and a start by force.
+const rescuePatience = 30 * time.Second
+
+type forceQuery struct {
+	Reason string `query:"reason" doc:"Why, for the audit history."`
+}
+
+func (r rest) recoveryCalls() {
+	backup := r.operation("backup", "GET /v1/backup", access{role: plan.Admin, local: true}, "Stream HQ's state, history and models")
+	backup.Responses = map[string]*huma.Response{"200": {Description: "A tar archive.", Content: map[string]*huma.MediaType{"application/x-tar": {}}}}
+	register(r, backup, r.backup)
+
+	rescuing := access{role: plan.Admin, local: true, stale: true}
+	restore := r.operation("restore", "PUT /v1/backup", rescuing, "Make a backup HQ's state")
+	restore.RequestBody = octetStream("What GET /v1/backup gave.")
+	answer(r, restore, r.restore)
+	answer(r, r.operation("force-start", "POST /v1/force-start", rescuing, "Start without the replicas that HQ waits for"), r.forceStart)
+}
+
+func (s *server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
+	state := s.machine.state()
+	if lacking := s.lacking(state); len(lacking) > 0 {
+		return nil, fmt.Errorf("this replica has yet to copy %s from the others; if none has them, publish or delete them", rollout.Some(lacking))
+	}
+	return &huma.StreamResponse{Body: func(out huma.Context) {
+		out.SetHeader("Content-Type", "application/x-tar")
+		if err := writeBackup(ctx, out.BodyWriter(), state, s.shelf.store); err != nil {
+			slog.Error("backup failed", "error", err)
+			// The status has been sent. This breaks the stream, so that no client takes it for whole.
+			panic(http.ErrAbortHandler)
+		}
+	}}, nil
+}
+
+func checkReason(reason string) error {
+	if strings.TrimSpace(reason) == "" || len(reason) > rollout.MaxReason {
+		return rollout.BadInput("this needs a reason of at most %d bytes for the audit history: give --reason", rollout.MaxReason)
+	}
+	return nil
+}
+
+func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (rollout.Result, error) {
+	c := callerOf(ctx)
+	if err := checkReason(in.Reason); err != nil {
+		return rollout.Result{}, err
+	}
+	archive := tar.NewReader(c.stream)
+	backup, err := readBackupState(archive, s.identity.Cluster())
+	if err != nil {
+		return rollout.Result{}, err
+	}
+	// Without a majority, other replicas may hold what this one does not.
+	if !in.Replace && (c.stale || s.machine.state().Seq > 0) {
+		return rollout.Result{}, wire.Errorf(http.StatusConflict, "HQ may hold changes that the backup of epoch %d lacks: give --replace to discard them", backup.Epoch)
+	}
+	if err := readBackupModels(ctx, archive, backup, s.shelf); err != nil {
+		return rollout.Result{}, err
+	}
+	current := s.machine.state()
+	state, result, err := restored(backup, current, rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
+	if err != nil {
+		return rollout.Result{}, err
+	}
+	snapshot, err := (&committed{State: state}).encode()
+	if err != nil {
+		return rollout.Result{}, err
+	}
+	// The snapshot has the whole restore, so the entry that must follow it only settles the request.
+	last, err := json.Marshal(entry{Format: logFormat, Seq: state.Seq, Epoch: state.Epoch, ID: c.id, Settled: &settled{ID: c.id, Result: result}})
+	if err != nil {
+		return rollout.Result{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
+	defer cancel()
+	slog.Warn("restoring HQ from a backup", "by", c.name, "backup_epoch", backup.Epoch, "replaced_epoch", current.Epoch)
+	return result, s.log.Seed(ctx, snapshot, last)
+}
+
+// restored returns the state that a restore leaves. What HQ still knows of tokens and rollbacks outlives it:
+// nobody is locked out or let back in, and a plant that was cut off still gets the rollback that it missed.
+func restored(backup, current *rollout.State, req rollout.Request) (*rollout.State, rollout.Result, error) {
+	state := new(*backup)
+	state.Tokens = maps.Clone(current.Tokens)
+	for name, token := range backup.Tokens {
+		if now, known := current.Tokens[name]; !known || now.Hash == token.Hash && !token.Revoked.IsZero() {
+			state.Tokens[name] = token
+		}
+	}
+	state.Models = map[plan.Version]rollout.Model{}
+	for v, m := range current.Models {
+		// The backup lacks these bytes, but their name must never come to mean others.
+		m.Deleted = true
+		state.Models[v] = m
+	}
+	maps.Copy(state.Models, backup.Models)
+	// The new epoch comes from the time, so a clock that is behind must not take it below one that is known.
+	if floor := time.UnixMilli(int64(current.Epoch) + 1); req.Time.Before(floor) {
+		req.Time = floor
+	}
+	req.Command = rollout.Restore{}
+	state, result, err := enact(state, req)
+	if err != nil {
+		return nil, result, err
+	}
+	for _, v := range slices.Sorted(maps.Keys(current.Withdrawn)) {
+		if state.IsWithdrawn(v) {
+			continue
+		}
+		req.Command, req.Reason = rollout.Rollback{Version: v}, "it was rolled back after the backup was taken"
+		if state, _, err = enact(state, req); err != nil {
+			return nil, result, err
+		}
+		result.Details = append(slices.Clip(result.Details), fmt.Sprintf("%s stays rolled back", v))
+	}
+	result.Epoch = state.Epoch
+	return state, result, nil
+}
+
+func (s *server) forceStart(ctx context.Context, in *forceQuery) (rollout.Result, error) {
+	c := callerOf(ctx)
+	if err := checkReason(in.Reason); err != nil {
+		return rollout.Result{}, err
+	}
+	if !c.stale {
+		return rollout.Result{}, wire.Errorf(http.StatusConflict, "HQ has a majority, so there is nothing to force")
+	}
+	// The id is not the caller's, since a repeated one would leave the override out of the history.
+	id := rand.Text()
+	data, err := json.Marshal(entry{Format: logFormat, ID: id, Override: &override{By: c.name, Time: time.Now(), Reason: in.Reason}})
+	if err != nil {
+		return rollout.Result{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
+	defer cancel()
+	slog.Warn("starting HQ by force", "by", c.name, "reason", in.Reason)
+	if err := s.log.Force(ctx, data); err != nil {
+		return rollout.Result{}, err
+	}
+	err = s.log.Barrier(ctx)
+	e := madeBy(s.machine.state(), id)
+	if e == nil {
+		return rollout.Result{}, wire.Errorf(http.StatusGatewayTimeout, "the replicas were told to start, but this one has not seen them do it: %v", err)
+	}
+	return rollout.Result{Epoch: e.Epoch, Changed: true, Summary: e.Summary, Details: e.Details}, nil
+}

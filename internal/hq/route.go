@@ -1,0 +1,238 @@
+package hq
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/wire"
+)
+
+const (
+	// stalePatience is how long a call that can do without a majority waits for one. It covers an election.
+	stalePatience = 2 * time.Second
+	// forwardRetry is the pause before another try at a leader that has failed and has not been replaced.
+	forwardRetry = 50 * time.Millisecond
+)
+
+// access says who may make a call, and where it runs.
+type access struct {
+	role plan.Role
+	// changes marks a call whose outcome is unknown if its answer is lost.
+	changes bool
+	// local calls run on the replica that they reach, and all others on the leader.
+	local bool
+	// stale calls also run without a majority.
+	stale bool
+}
+
+// caller is an admitted request. Handlers find it in their context.
+type caller struct {
+	name, id string
+	// call is the hash of who asked for what.
+	call plan.Digest
+	// stale says that no majority has vouched for the state.
+	stale bool
+	// stream is the body of a local call.
+	stream io.Reader
+}
+
+type callerKey struct{}
+
+func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
+
+// route takes a request to where it can be answered, and admits it there.
+func (s *server) route(w http.ResponseWriter, r *http.Request, a access, next http.HandlerFunc) {
+	if r.Header.Get(api.HeaderRequestID) == "" {
+		r.Header.Set(api.HeaderRequestID, rand.Text())
+	}
+	switch {
+	case pki.BearerToken(r.Header) == "":
+		wire.WriteError(w, errBadToken())
+	case len(r.Header.Get(api.HeaderRequestID)) > rollout.MaxRequestID:
+		wire.WriteError(w, wire.Errorf(http.StatusBadRequest, "%s may have at most %d bytes", api.HeaderRequestID, rollout.MaxRequestID))
+	case a.local:
+		s.routeLocal(w, r, a, next)
+	default:
+		s.routeToLeader(w, r, a, next)
+	}
+}
+
+func (s *server) routeLocal(w http.ResponseWriter, r *http.Request, a access, next http.HandlerFunc) {
+	patience := api.Patience
+	if a.stale {
+		patience = stalePatience
+	}
+	c := caller{stale: s.barrier(r.Context(), patience) != nil, stream: patientReader{r.Body, http.NewResponseController(w)}}
+	if c.stale && !a.stale {
+		wire.WriteError(w, s.noMajority(false))
+		return
+	}
+	s.admit(w, r, a, c, next)
+}
+
+func (s *server) routeToLeader(w http.ResponseWriter, r *http.Request, a access, next http.HandlerFunc) {
+	body, err := io.ReadAll(patientReader{http.MaxBytesReader(w, r.Body, api.MaxBody), http.NewResponseController(w)})
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		wire.WriteError(w, wire.Errorf(http.StatusRequestEntityTooLarge, "the request is larger than the limit of %d MiB", api.MaxBody>>20))
+		return
+	} else if err != nil {
+		wire.WriteError(w, wire.Errorf(http.StatusBadRequest, "read the request: %v", err))
+		return
+	}
+	c := caller{call: sha256.Sum256(fmt.Appendf(nil, "%s %s %s %s", pki.BearerToken(r.Header), r.Method, r.RequestURI, body))}
+	serve := func(ctx context.Context, w http.ResponseWriter) {
+		again := r.WithContext(ctx)
+		again.Body = io.NopCloser(bytes.NewReader(body))
+		s.admit(w, again, a, c, next)
+	}
+	answer, lost := s.findLeader(r, body, a, serve)
+	switch {
+	case answer != nil:
+		answer.replay(w)
+	case a.stale && !forwarded(r):
+		c.stale = true
+		serve(r.Context(), w)
+	default:
+		wire.WriteError(w, s.noMajority(lost && a.changes))
+	}
+}
+
+// forwarded reports whether the request comes from another replica. Such a one is never passed on.
+func forwarded(r *http.Request) bool { return pki.Peer(r.TLS).Role == pki.HQ }
+
+// findLeader tries the request on whoever leads, and starts again the moment that changes, so that a frozen leader
+// holds nothing up. If it gets no answer, lost says whether a try may have had an effect.
+func (s *server) findLeader(r *http.Request, body []byte, a access, serve func(context.Context, http.ResponseWriter)) (_ *reply, lost bool) {
+	ctx, cancel := context.WithTimeout(r.Context(), api.Patience)
+	defer cancel()
+	for start := time.Now(); ctx.Err() == nil; {
+		leadership, changed := s.log.Leader()
+		try, cancel := until(ctx, changed)
+		answer := &reply{header: http.Header{}, status: http.StatusServiceUnavailable}
+		switch {
+		case leadership.Self:
+			if s.log.Barrier(try) == nil {
+				serve(try, answer)
+			}
+		case leadership.Leader != 0 && leadership.Leader != s.number && !forwarded(r):
+			s.forward(try, leadership.Leader, r, body, answer)
+		}
+		cancel()
+		if answer.status != http.StatusServiceUnavailable && answer.status != http.StatusGatewayTimeout {
+			return answer, false
+		}
+		lost = lost || answer.status == http.StatusGatewayTimeout
+		if a.stale && leadership.Leader == 0 && time.Since(start) > stalePatience {
+			break
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-time.After(forwardRetry):
+		}
+	}
+	return nil, lost
+}
+
+// forward leaves the answer as it is if the request was not sent.
+func (s *server) forward(ctx context.Context, leader int, r *http.Request, body []byte, answer *reply) {
+	var sent atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent.Store(true) }})
+	req, err := http.NewRequestWithContext(ctx, r.Method, "https://"+s.replicas[leader-1]+r.URL.RequestURI(), bytes.NewReader(body))
+	if err != nil {
+		return
+	}
+	for _, name := range []string{"Authorization", api.HeaderRequestID} {
+		req.Header.Set(name, r.Header.Get(name))
+	}
+	resp, err := s.peers.Do(req)
+	if err == nil {
+		defer resp.Body.Close()
+		answer.status, answer.header = resp.StatusCode, resp.Header
+		_, err = answer.ReadFrom(resp.Body)
+	}
+	if err != nil && sent.Load() {
+		answer.status = http.StatusGatewayTimeout
+	}
+}
+
+// admit checks the token and calls the handler. Unless the caller is stale, the state must be current.
+func (s *server) admit(w http.ResponseWriter, r *http.Request, a access, c caller, next http.HandlerFunc) {
+	var err error
+	if c.stale {
+		w.Header().Set(api.HeaderStale, "true")
+		c.name, err = s.authorizeStale(r.Context(), r, a.role)
+	} else {
+		c.name, err = authorize(s.machine.state(), r, a.role)
+	}
+	if err != nil {
+		wire.WriteError(w, err)
+		return
+	}
+	c.id = r.Header.Get(api.HeaderRequestID)
+	// There is only one encoding, and curl names another unless it is told.
+	r.Header.Set("Content-Type", "application/json")
+	next(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
+}
+
+func (s *server) barrier(ctx context.Context, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return s.log.Barrier(ctx)
+}
+
+// trouble says why this replica can reach no majority.
+func (s *server) trouble() string {
+	return cmp.Or(s.log.Status().Trouble, "the leader did not answer in time")
+}
+
+func (s *server) noMajority(outcomeUnknown bool) error {
+	if outcomeUnknown {
+		return wire.Errorf(http.StatusGatewayTimeout, "the change may have been made: %s", s.trouble())
+	}
+	return wire.Errorf(http.StatusServiceUnavailable, "%s", s.trouble())
+}
+
+// reply is an answer that is kept until it is known to be final.
+type reply struct {
+	bytes.Buffer
+	header http.Header
+	status int
+}
+
+func (r *reply) Header() http.Header    { return r.header }
+func (r *reply) WriteHeader(status int) { r.status = status }
+
+func (r *reply) replay(w http.ResponseWriter) {
+	maps.Copy(w.Header(), r.header)
+	w.WriteHeader(r.status)
+	_, _ = r.WriteTo(w) // a caller that has gone away will ask again
+}
+
+// patientReader fails once the sender has been silent for api.MaxStall.
+type patientReader struct {
+	body    io.Reader
+	control *http.ResponseController
+}
+
+func (p patientReader) Read(buf []byte) (int, error) {
+	// Both of HQ's protocols have deadlines. One left standing would end the request while it is being worked on.
+	_ = p.control.SetReadDeadline(time.Now().Add(api.MaxStall))
+	defer func() { _ = p.control.SetReadDeadline(time.Time{}) }()
+	return p.body.Read(buf)
+}

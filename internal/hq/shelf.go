@@ -1,0 +1,184 @@
+package hq
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/plan"
+	"kestrel/internal/store"
+)
+
+const (
+	// pinLife is how long bytes that no version names yet are kept after a publish last asked for them.
+	pinLife = 10 * time.Minute
+	// repairInterval is the time between looks for models that are missing, and scrubInterval between readings of them all.
+	repairInterval = time.Second
+	scrubInterval  = 6 * time.Hour
+)
+
+// shelf keeps this replica's store in step with the models that HQ must hold.
+type shelf struct {
+	store   *store.Store
+	sources []store.Source
+	// named returns the models that the state names.
+	named func() []plan.Model
+	wake  chan struct{}
+	// receiving is held shared from before bytes are stored until they are pinned, and exclusively to remove any.
+	receiving sync.RWMutex
+
+	mu      sync.Mutex
+	pins    map[plan.Digest]pin
+	fetches map[plan.Digest]*fetch
+}
+
+type pin struct {
+	model plan.Model
+	until time.Duration
+}
+
+type fetch struct {
+	cancel  context.CancelFunc
+	trouble error
+	ended   bool
+}
+
+func newShelf(s *store.Store, sources []store.Source, named func() []plan.Model) *shelf {
+	return &shelf{
+		store: s, sources: sources, named: named, wake: make(chan struct{}, 1),
+		pins: map[plan.Digest]pin{}, fetches: map[plan.Digest]*fetch{},
+	}
+}
+
+// receive stores an upload, and pins it.
+func (s *shelf) receive(ctx context.Context, upload io.Reader) (plan.Model, error) {
+	s.receiving.RLock()
+	defer s.receiving.RUnlock()
+	model, err := s.store.Receive(ctx, upload)
+	if err == nil {
+		s.pinHeld(model)
+	}
+	return model, err
+}
+
+// pin keeps the model for a while, and has it fetched if need be.
+func (s *shelf) pin(model plan.Model) {
+	s.receiving.RLock()
+	defer s.receiving.RUnlock()
+	s.pinHeld(model)
+	nudge(s.wake)
+}
+
+func (s *shelf) pinHeld(model plan.Model) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pins[model.Digest] = pin{model, clock.Now() + pinLife}
+}
+
+// trouble returns why the model's fetch cannot go on, or nil.
+func (s *shelf) trouble(digest plan.Digest) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.fetches[digest]; f != nil {
+		return f.trouble
+	}
+	return nil
+}
+
+// wanted returns the models that are named or pinned.
+func (s *shelf) wanted(now time.Duration) map[plan.Digest]plan.Model {
+	wanted := map[plan.Digest]plan.Model{}
+	s.mu.Lock()
+	maps.DeleteFunc(s.pins, func(_ plan.Digest, p pin) bool { return p.until < now })
+	for digest, p := range s.pins {
+		wanted[digest] = p.model
+	}
+	s.mu.Unlock()
+	for _, model := range s.named() {
+		wanted[model.Digest] = model
+	}
+	return wanted
+}
+
+// repair copies from the other replicas whatever this one lacks or finds damaged.
+func (s *shelf) repair(ctx context.Context) error {
+	var fetchers sync.WaitGroup
+	defer fetchers.Wait()
+	for {
+		wanted := s.wanted(clock.Now())
+		s.mu.Lock()
+		for digest, f := range s.fetches {
+			if _, ok := wanted[digest]; !ok || f.ended {
+				f.cancel()
+				delete(s.fetches, digest)
+			}
+		}
+		for digest, model := range wanted {
+			if s.fetches[digest] == nil && !s.store.Has(digest) {
+				fetching, cancel := context.WithCancel(ctx)
+				f := &fetch{cancel: cancel}
+				s.fetches[digest] = f
+				fetchers.Go(func() { s.fetch(fetching, model, f) })
+			}
+		}
+		s.mu.Unlock()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.wake:
+		case <-time.After(repairInterval):
+		}
+	}
+}
+
+func (s *shelf) fetch(ctx context.Context, model plan.Model, f *fetch) {
+	report := func(_ int64, trouble error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		f.trouble = trouble
+	}
+	for warned := false; ; warned = true {
+		err := s.store.Fetch(ctx, model, store.FetchOptions{Sources: func() []store.Source { return s.sources }, Progress: report})
+		report(0, err)
+		if err == nil || !clock.Sleep(ctx, repairInterval) {
+			break
+		}
+		if !warned {
+			slog.Error("cannot copy a model from the other replicas", "digest", model.Digest, "error", err)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f.ended = true
+}
+
+// scrub reads every model now and then, so that damage is repaired while the other replicas still have sound copies.
+func (s *shelf) scrub(ctx context.Context) error {
+	for {
+		for _, model := range s.named() {
+			if s.store.Has(model.Digest) {
+				if err := s.store.Verify(ctx, model); errors.Is(err, store.ErrDamaged) {
+					slog.Warn("a stored model is damaged, and will be repaired", "digest", model.Digest, "error", err)
+				}
+			}
+		}
+		if !clock.Sleep(ctx, scrubInterval) {
+			return nil
+		}
+	}
+}
+
+// tidy removes the models that are not wanted, unless an upload is under way. The state must be current.
+func (s *shelf) tidy(now time.Duration) error {
+	if !s.receiving.TryLock() {
+		return nil
+	}
+	defer s.receiving.Unlock()
+	return s.store.Keep(slices.Collect(maps.Keys(s.wanted(now)))...)
+}
