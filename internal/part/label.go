@@ -9,7 +9,7 @@ import (
 	"kestrel/internal/part/seglog"
 )
 
-// PathLabels, on a site agent, takes a posted Batch with a bearer token and gives Saved.
+// PathLabels is where a site agent takes a posted Batch with a bearer token and gives Saved.
 const PathLabels = "/v1/labels"
 
 // MaxBatch is the most labels in one request, and MaxBatchBytes the most bytes.

@@ -13,7 +13,7 @@ import (
 	"kestrel/internal/plan"
 )
 
-// PathTrace, on a site agent, takes a posted Query with a bearer token. It streams what a TraceWriter writes.
+// PathTrace is where a site agent takes a posted Query with a bearer token. It streams what a TraceWriter writes.
 const PathTrace = "/v1/trace"
 
 // Query selects parts that a version passed.

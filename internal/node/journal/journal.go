@@ -109,7 +109,10 @@ func Open(o Options) (*Journal, error) {
 // lastBoot returns the boot that wrote last, or zero. Each boot has segments of its own.
 func lastBoot(records *seglog.Log) uint64 {
 	for _, segment := range slices.Backward(records.Segments()) {
-		for entry := range records.ReadSegment(segment) {
+		for entry, err := range records.ReadSegment(segment) {
+			if err != nil {
+				return 0
+			}
 			if h, err := part.DecodeHeader(entry.Data); err == nil {
 				return h.Boot
 			}

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	shipmentSize = 256 << 10
+	// shipmentSize is small so that labels need not wait long at an agent that all of its nodes are refilling.
+	shipmentSize = 64 << 10
 	shipTimeout  = 10 * time.Second
 	// An agent that returns asks for a flush, so retries can be slow.
 	retryPause = 5 * time.Second

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -59,11 +60,13 @@ func (w *watches) deliver(ctx context.Context, decide func(plan.Local, string)) 
 
 // watchFor returns the watch on the entry's candidate, or nil if it has none on this line.
 func (l *Ledger) watchFor(line fleet.LineID, e entry) *watch {
-	if p := l.plan.Load(); p == nil || !inUse(p.Line(line), e) || l.counts.release(e.candidate).Unwatched {
+	p := l.plan.Load()
+	if p == nil || !inUse(p.Line(line), e) || l.counts.release(e.candidate).Unwatched {
 		return nil
 	}
 	all := l.watches.byVersion
 	if all[e.candidate] == nil {
+		maps.DeleteFunc(all, func(v plan.Version, _ *watch) bool { return p.Models[v] == plan.Model{} })
 		all[e.candidate] = &watch{}
 	}
 	return all[e.candidate]

@@ -68,7 +68,7 @@ func TestLabelsRollBackALoss(t *testing.T) {
 			p.settle(a)
 			p.setPlan(test.plan)
 			var labels []part.Label
-			p.judge(0, 15_000, func(n int, r *part.Record) {
+			p.judge(0, 15_000, func(_ int, r *part.Record) {
 				draw := sha256.Sum256([]byte(r.ID))
 				r.OtherReject = draw[0] < 8
 				if r.Reject = r.OtherReject && draw[1] < 128; r.OtherReject {

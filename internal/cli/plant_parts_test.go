@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/part"
+	"kestrel/internal/pki"
+)
+
+// tracing answers with two passed parts and the gaps, and breaks off before the end unless whole is set.
+func tracing(whole bool, gaps ...part.Gap) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		at := time.Date(2026, 3, 2, 6, 0, 30, 7e6, time.UTC)
+		out := part.TraceWriter{W: w}
+		_ = out.Gaps(gaps)
+		_ = out.Block(part.EncodeBlock(part.Header{Node: "p01/l01/n1"}, []part.Record{
+			{ID: "A-1", Time: at, Version: "v2", Other: "v1"},
+			{ID: "A-2", Time: at, Version: "v2", Reject: true},
+			{ID: "=A-3", Time: at.Add(time.Minute), Version: "v2", Other: "v1", OtherReject: true},
+		}))
+		if whole {
+			_ = out.End(nil)
+		}
+	}
+}
+
+func TestPlantTrace(t *testing.T) {
+	const header = "part,time,line,node,second_opinion\n"
+	const first, third = "A-1,2026-03-02T06:00:30.007Z,p01/l01,p01/l01/n1,pass\n", "'=A-3,2026-03-02T06:01:30.007Z,p01/l01,p01/l01/n1,reject\n"
+	agent, gap := pki.AgentName("p01", 1), part.Gap{Node: "p01/l01/n2", Cause: part.Unreachable}
+	pretend(t, agent, tracing(true, gap), nil, tracing(true))
+	for flags, want := range map[string]string{
+		"": first + third, "--suspect": third, "--part A-1": first, "--to 2026-03-02T06:00Z": first, "--from 2026-03-02T07:01:00+01:00": third,
+	} {
+		got := kestrel(t, strings.Fields("plant trace v2 "+flags)...)
+		if got.want(t, exitDone); got.stdout != header+want {
+			t.Errorf("%s: got %s", flags, got.stdout)
+		}
+	}
+	kestrel(t, "plant", "trace", "v2", "--from", "03/02/2026").want(t, exitBadInput, "is not a time")
+
+	pretend(t, agent, tracing(true, gap, gap), tracing(true, gap))
+	kestrel(t, "plant", "trace", "v2").want(t, exitUnknown, first, "gap: p01/l01/n2: the node cannot be reached")
+	var got struct{ Parts, Gaps []map[string]string }
+	mustSucceed(t, json.Unmarshal([]byte(kestrel(t, "plant", "trace", "v2", "-o", "json").stdout), &got))
+	if len(got.Parts) != 2 || got.Parts[1]["part"] != "=A-3" || len(got.Gaps) != 1 {
+		t.Errorf("got %v", got)
+	}
+
+	pretend(t, agent, tracing(false))
+	kestrel(t, "plant", "trace", "v2").want(t, exitUnknown, "cut short")
+}
+
+func TestPlantLabels(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.csv")
+	mustSucceed(t, os.WriteFile(path, []byte("part;line;result\nA-1;l01;NOK\nA-2;l01;OK\nA-3;l09;OK\n"), 0o600))
+	pretend(t, pki.AgentName("p01", 1), answering(part.Saved{Saved: 3, Contradicted: 1}))
+	kestrel(t, "plant", "labels", path).want(t, exitDone, "3 (1 defective, 2 good)", "1 of them contradict")
+	pretend(t, pki.AgentName("p01", 1), refusing(http.StatusBadRequest, `label 2: plant p01 has no line "l09"`))
+	kestrel(t, "plant", "labels", path).want(t, exitBadInput, `audit.csv:4: plant p01 has no line "l09"`)
+}
