@@ -25,6 +25,8 @@ const (
 const (
 	// MaxBody is the size of the largest JSON request.
 	MaxBody = 16 << 20
+	// MaxPage is the most history entries in one answer.
+	MaxPage = 1000
 	// Patience is the longest that a replica works on a JSON request.
 	Patience = 10 * time.Second
 	// MaxWatch is the longest that it holds a call with a cursor. Ages grow even when nothing else changes.
