@@ -1,0 +1,81 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/lab"
+	"kestrel/internal/lab/traffic"
+)
+
+// shape is what a benchmark asks of the fleet besides its size.
+type shape struct {
+	// oneSlot gives one slot to every node that has a line mate. A lone one could never swap.
+	oneSlot bool
+	// spare adds a line of one node to each plant, which can run a second rollout.
+	spare bool
+}
+
+func spareLine(plant fleet.PlantID) string { return string(plant) + "/spare" }
+
+// lineSizes divides a plant's nodes into uneven lines of 1 to 8, five to a line on average.
+func lineSizes(nodes int) []int {
+	pattern := [...]int{3, 1, 8, 5, 2, 6, 7, 4, 8, 6}
+	var sizes []int
+	for ; nodes > 0; nodes -= sizes[len(sizes)-1] {
+		sizes = append(sizes, min(nodes, pattern[len(sizes)%len(pattern)]))
+	}
+	return sizes
+}
+
+// fleetFile returns the text of the benchmark's fleet file, and what it says.
+func (s Setup) fleetFile(shape shape) (string, *fleet.File, error) {
+	if err := s.check(); err != nil {
+		return "", nil, lab.BadInput("%w", err)
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "lab:\n  link: {rate: %q, rtt: %q, queue: %q}\n", s.Link, s.RTT, s.Queue)
+	for key, rate := range map[string]string{"lan": s.LAN, "hq_uplink": s.Uplink} {
+		if rate != "" {
+			fmt.Fprintf(&text, "  %s: %q\n", key, rate)
+		}
+	}
+	text.WriteString("plants:\n")
+	for p := range s.Plants {
+		fmt.Fprintf(&text, "  - id: p%02d\n    lines:\n", p+1)
+		for l, size := range lineSizes((s.Nodes + s.Plants - 1 - p) / s.Plants) {
+			fmt.Fprintf(&text, "      - {id: l%02d, nodes: %s}\n", l+1, shape.nodes(size))
+		}
+		if shape.spare {
+			text.WriteString("      - {id: spare, nodes: 1}\n")
+		}
+	}
+	file, err := fleet.Parse("the fleet that these flags describe", []byte(text.String()))
+	if err != nil {
+		return "", nil, lab.BadInput("%w", err)
+	}
+	return text.String(), file, nil
+}
+
+func (s shape) nodes(size int) string {
+	if !s.oneSlot || size == 1 {
+		return fmt.Sprint(size)
+	}
+	nodes := make([]string, size)
+	for n := range nodes {
+		nodes[n] = fmt.Sprintf("{id: n%d, slots: 1}", n+1)
+	}
+	return "[" + strings.Join(nodes, ", ") + "]"
+}
+
+func (s Setup) check() error {
+	switch {
+	case s.Plants < 1 || s.Nodes < s.Plants || s.Nodes > fleet.MaxNodes:
+		return fmt.Errorf("the fleet needs at least one plant, a node for each, and at most %d nodes", fleet.MaxNodes)
+	case s.Size < 1:
+		return errors.New("the model needs a size")
+	}
+	return s.shapeTraffic(traffic.Defaults()).Check()
+}

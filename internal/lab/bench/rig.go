@@ -1,0 +1,161 @@
+// Package bench measures rollback and delivery on a lab of real processes, from the cameras' side and at the links.
+// Every verdict is checked, and a run with a breach gives no figure.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/lab"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+)
+
+// Setup is what both benchmarks need.
+type Setup struct {
+	// Binary is the path of kestrel.
+	Binary string
+	// Dir is where the lab's folder is made, and removed afterwards. Empty means the folder for temporary files.
+	Dir string
+	// Nodes is the number in all plants together.
+	Plants, Nodes int
+	// Size is the size of a model.
+	Size int64
+	// The rates are written as in a fleet file. Empty means no limit, except for Link.
+	Link, LAN, Uplink string
+	RTT, Queue        time.Duration
+	// Rate is the parts a second on each line.
+	Rate      float64
+	ImageSize int64
+	// Logf hears of progress.
+	Logf func(format string, args ...any)
+}
+
+// Missed counts the parts that got no verdict within the deadline.
+type Missed struct {
+	Parts  int64 `json:"parts"`
+	Missed int64 `json:"missed"`
+}
+
+func (m *Missed) add(s traffic.Summary) {
+	m.Parts += s.Parts
+	m.Missed += s.Late + s.Unjudged
+}
+
+func (m Missed) String() string { return fmt.Sprintf("%d of %d", m.Missed, m.Parts) }
+
+// holdingGate keeps a rollout in its first wave. Its floor on recall is for one-slot nodes, which give no second opinion.
+const holdingGate = "gate: {min_soak: 24h, min_recall: 0.5, max_late_fraction: off}\n"
+
+// rig is a lab under traffic, in a folder of its own.
+type rig struct {
+	Setup
+	*lab.Watched
+	dir   string
+	fleet *fleet.File
+}
+
+// with runs measure on a new lab for the shape, and returns the number of verdicts that it has checked.
+// The lab's folder stays if something failed, for its logs.
+func (s Setup) with(ctx context.Context, shape shape, first runtime.Sim, firstSize int64, measure func(*rig) error) (checked int64, err error) {
+	text, file, err := s.fleetFile(shape)
+	if err != nil {
+		return 0, err
+	}
+	r := &rig{Setup: s, fleet: file}
+	if r.dir, err = os.MkdirTemp(s.Dir, "kestrel-bench-"); err != nil {
+		return 0, err
+	}
+	checked, err = r.run(ctx, text, first, firstSize, measure)
+	if err != nil && ctx.Err() == nil {
+		return checked, fmt.Errorf("%w\nthe lab's files are kept in %s", err, r.dir)
+	}
+	return checked, errors.Join(err, os.RemoveAll(r.dir))
+}
+
+func (r *rig) run(ctx context.Context, text string, first runtime.Sim, firstSize int64, measure func(*rig) error) (checked int64, err error) {
+	options := lab.Options{Binary: r.Binary, Dir: r.dir, Fleet: filepath.Join(r.dir, "fleet.yaml"), Model: r.modelDir(lab.FirstVersion), Logf: r.Logf}
+	if err := errors.Join(os.WriteFile(options.Fleet, []byte(text), 0o644), runtime.WriteSim(options.Model, first, firstSize)); err != nil {
+		return 0, err
+	}
+	l, err := lab.Up(ctx, options)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, l.Down()) }()
+	if r.Watched, err = l.Watch(options.Model, r.shapeTraffic(l.Traffic())); err != nil {
+		return 0, err
+	}
+	if err = r.AwaitServing(ctx, r.patience(), r.nodes(), lab.FirstVersion, 0); err == nil {
+		err = measure(r)
+	}
+	if err := errors.Join(err, r.Stop()); err != nil {
+		return 0, err
+	}
+	return r.Verdicts.Finish()
+}
+
+func (s Setup) shapeTraffic(options traffic.Options) traffic.Options {
+	options.Rate, options.ImageSize = s.Rate, int(s.ImageSize)
+	return options
+}
+
+func (r *rig) modelDir(version plan.Version) string {
+	return filepath.Join(r.dir, "models", string(version))
+}
+
+// model returns a version's model. Later versions are a little better than the first, so that no gate cuts a run short,
+// and each has its own seed, so that a verdict under the wrong stamp shows.
+func model(version plan.Version, load time.Duration) runtime.Sim {
+	sim := runtime.Sim{Seed: string(version), Recall: 0.99, FalseRejectRate: 0.004, LoadMS: int(load.Milliseconds())}
+	if version == lab.FirstVersion {
+		sim.Recall, sim.FalseRejectRate = 0.97, 0.005
+	}
+	return sim
+}
+
+func (r *rig) publish(ctx context.Context, version plan.Version, load time.Duration, size int64) error {
+	dir := r.modelDir(version)
+	if err := runtime.WriteSim(dir, model(version, load), size); err != nil {
+		return err
+	}
+	return errors.Join(r.Publish(ctx, dir, version), os.RemoveAll(dir))
+}
+
+// rolloutText is one wave over all but the excepted lines, with the first line of each plant as its canary.
+func (r *rig) rolloutText(except []string) string {
+	var canaries []string
+	for _, p := range r.fleet.Plants {
+		canaries = append(canaries, string(p.Lines[0].ID))
+	}
+	return fmt.Sprintf("waves: [{on: ['*'], require: [%s]}]\nexcept: [%s]\n%s", strings.Join(canaries, ", "), strings.Join(except, ", "), holdingGate)
+}
+
+// nodes returns all nodes but those of the spare lines.
+func (r *rig) nodes() []fleet.NodeID {
+	return slices.DeleteFunc(r.Watched.Nodes(fleet.Everything), func(node fleet.NodeID) bool { return string(node.Line()) == spareLine(node.Plant()) })
+}
+
+// linkRate is the bytes a second that reach one plant while all plants download.
+func (r *rig) linkRate() float64 {
+	rate := r.fleet.Lab.Links[r.fleet.Plants[0].ID].Rate
+	if uplink := r.fleet.Lab.HQUplink; uplink > 0 {
+		rate = min(rate, uplink/fleet.BitRate(r.Plants))
+	}
+	return float64(rate) / 8
+}
+
+func (r *rig) wireTime() time.Duration {
+	return time.Duration(float64(r.Size) / r.linkRate() * float64(time.Second))
+}
+
+// patience is the five minutes that a rollback may take, and then some for the download.
+func (r *rig) patience() time.Duration { return 5*time.Minute + 10*r.wireTime() }

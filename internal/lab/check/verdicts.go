@@ -1,0 +1,177 @@
+// Package check holds what cameras saw against the promises.
+package check
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+)
+
+// maxBreaches is how many breaches Err spells out.
+const maxBreaches = 10
+
+// Verdicts checks every verdict as it comes, and keeps a summary of fixed size for each node and stamp,
+// so that it can follow a whole fleet. The order in which it hears of them does not matter.
+type Verdicts struct {
+	mu       sync.Mutex
+	versions map[plan.Version]*version
+	nodes    map[fleet.NodeID]map[stamp]span
+	checked  int64
+	breaches []error
+	broken   int
+}
+
+type version struct {
+	model runtime.Sim
+	// The version may be stamped with epochs from allowed up to, but not including, withdrawn. Zero means never.
+	allowed, withdrawn plan.Epoch
+}
+
+type stamp struct {
+	version plan.Version
+	epoch   plan.Epoch
+}
+
+// span says when a node used a stamp. A camera knows only that a verdict was stamped between its sending and its receipt.
+type span struct {
+	firstReceived, lastSent, lastReceived time.Duration
+}
+
+// NewVerdicts returns a checker that knows no version yet.
+func NewVerdicts() *Verdicts {
+	return &Verdicts{versions: map[plan.Version]*version{}, nodes: map[fleet.NodeID]map[stamp]span{}}
+}
+
+// Publish says how a version judges. Call it before any node can serve that version.
+func (v *Verdicts) Publish(name plan.Version, model runtime.Sim) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.versions[name] = &version{model: model}
+}
+
+// Allow gives the epoch at which a published version first entered a plan.
+func (v *Verdicts) Allow(name plan.Version, epoch plan.Epoch) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.versions[name].allowed = epoch
+}
+
+// Withdraw gives the epoch at which a published version was rolled back.
+func (v *Verdicts) Withdraw(name plan.Version, epoch plan.Epoch) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.versions[name].withdrawn = epoch
+}
+
+// Observer returns the observer that feeds the checker.
+func (v *Verdicts) Observer() traffic.Observer {
+	return traffic.Observer{Attempt: v.attempt, Part: v.part}
+}
+
+func (v *Verdicts) attempt(a traffic.Attempt) {
+	if a.Error != "" {
+		return
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.checked++
+	switch known := v.versions[a.Version]; {
+	case known == nil:
+		v.breach("%s stamped part %s with %q, which was never published", a.Node, a.Part, a.Version)
+		return
+	case known.model.Rejects(a.Node, a.Part, a.Defective) != a.Reject:
+		v.breach("%s gave part %s a verdict that %s would not give", a.Node, a.Part, a.Version)
+	}
+	if v.nodes[a.Node] == nil {
+		v.nodes[a.Node] = map[stamp]span{}
+	}
+	key := stamp{a.Version, a.Epoch}
+	s, seen := v.nodes[a.Node][key]
+	if !seen || a.Received < s.firstReceived {
+		s.firstReceived = a.Received
+	}
+	s.lastSent, s.lastReceived = max(s.lastSent, a.Sent), max(s.lastReceived, a.Received)
+	v.nodes[a.Node][key] = s
+}
+
+func (v *Verdicts) part(p traffic.Part) {
+	if p.Error != "" {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.breach("line %s stalled: part %s: %s", p.Line, p.ID, p.Error)
+	}
+}
+
+func (v *Verdicts) breach(format string, args ...any) {
+	if v.broken++; v.broken <= maxBreaches {
+		v.breaches = append(v.breaches, fmt.Errorf(format, args...))
+	}
+}
+
+// Finish judges the stamps, and returns the number of verdicts checked and the breaches, if any.
+// Call it once, when the traffic has stopped and every epoch is known.
+func (v *Verdicts) Finish() (checked int64, err error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for node, stamps := range v.nodes {
+		for key, when := range stamps {
+			v.judgeStamp(node, key, when)
+		}
+	}
+	switch {
+	case v.broken > 0:
+		return v.checked, fmt.Errorf("%d breaches in %d verdicts:\n%w", v.broken, v.checked, errors.Join(v.breaches...))
+	case v.checked == 0:
+		return 0, errors.New("the cameras got no verdict to check")
+	}
+	return v.checked, nil
+}
+
+func (v *Verdicts) judgeStamp(node fleet.NodeID, key stamp, when span) {
+	switch known := v.versions[key.version]; {
+	case known.allowed == 0 || key.epoch < known.allowed:
+		v.breach("%s served %s at epoch %d, before any plan allowed it", node, key.version, key.epoch)
+	case known.withdrawn != 0 && key.epoch >= known.withdrawn:
+		v.breach("%s served %s at epoch %d, though epoch %d withdrew it", node, key.version, key.epoch, known.withdrawn)
+	}
+	for other, then := range v.nodes[node] {
+		if other.epoch > key.epoch && then.firstReceived < when.lastSent {
+			v.breach("%s fell from epoch %d to %d", node, other.epoch, key.epoch)
+		}
+	}
+}
+
+// Last returns when the cameras last got a verdict of the version from a node in the scope, or zero if they never did.
+func (v *Verdicts) Last(scope fleet.Scope, name plan.Version) time.Duration {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	var last time.Duration
+	for node, stamps := range v.nodes {
+		for key, when := range stamps {
+			if key.version == name && scope.Covers(string(node)) {
+				last = max(last, when.lastReceived)
+			}
+		}
+	}
+	return last
+}
+
+// Serves reports whether the node's latest verdict was the version's, at the epoch or a later one.
+func (v *Verdicts) Serves(node fleet.NodeID, name plan.Version, epoch plan.Epoch) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	var latest stamp
+	var sent time.Duration
+	for key, when := range v.nodes[node] {
+		if when.lastSent > sent {
+			latest, sent = key, when.lastSent
+		}
+	}
+	return latest.version == name && latest.epoch >= epoch
+}

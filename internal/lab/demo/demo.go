@@ -1,0 +1,172 @@
+// Package demo tells the system's story on a small lab. Nothing in it is staged: it gives ordinary commands,
+// the gates decide from real traffic and labels, and the narration reports what HQ and the cameras show.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/lab"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+)
+
+// Options say how to run the demo.
+type Options struct {
+	// Binary is the path of kestrel.
+	Binary string
+	// Stay keeps the fleet running after the story, until the context ends.
+	Stay   bool
+	Printf func(format string, args ...any)
+}
+
+// The files differ from a real fleet's only in scale and in their times.
+const (
+	fleetFile = `settings: {health_max_age: 8s}
+plants:
+  - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}
+  - {id: p02, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}
+  - {id: p03, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}
+`
+	plantByPlant = `waves:
+  - on: [p01/l01, p02/l01]
+  - on: [p01]
+  - on: [p02]
+  - on: [p03]
+`
+	// Lateness is tolerated, since the machine that runs the demo may be busy with other things.
+	quickGate = "gate: {min_soak: 2s, max_late_fraction: 0.25}\n"
+	// This soak outlasts health_max_age, as the default does.
+	canaryInP03 = `waves:
+  - on: [p01/l01, p03/l01]
+  - on: ["*"]
+gate: {min_soak: 15s, max_late_fraction: 0.25}
+`
+	modelSize = 2e6
+)
+
+func models() map[plan.Version]runtime.Sim {
+	return map[plan.Version]runtime.Sim{
+		"v1": {Recall: 0.93, FalseRejectRate: 0.03},
+		"v2": {Recall: 0.97, FalseRejectRate: 0.012},
+		"v3": {Recall: 0.70, FalseRejectRate: 0.012},
+		"v4": {Recall: 0.98, FalseRejectRate: 0.012},
+		// The spares.
+		"v5": {Recall: 0.998, FalseRejectRate: 0.001},
+		"v6": {Recall: 0.70, FalseRejectRate: 0.012},
+	}
+}
+
+type demo struct {
+	Options
+	*lab.Watched
+	dir   string
+	began time.Time
+}
+
+// Run runs the demo in a temporary folder, which it keeps only after a failure. It leaves no process behind.
+func Run(ctx context.Context, options Options) error {
+	dir, err := os.MkdirTemp("", "kestrel-demo-")
+	if err != nil {
+		return err
+	}
+	d := &demo{Options: options, began: time.Now()}
+	if d.dir, err = filepath.Abs(dir); err == nil {
+		err = d.run(ctx)
+	}
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w\nthe demo's files are kept in %s", err, dir)
+	}
+	return errors.Join(err, os.RemoveAll(dir))
+}
+
+func (d *demo) run(ctx context.Context) (err error) {
+	d.Printf("Starting 3 HQ replicas and 3 plants, each with 2 site agents and 2 lines of 2 nodes.\n" +
+		"All are real processes, with TLS between them and a 100 Mbps link to each plant.\n")
+	options := lab.Options{Binary: d.Binary, Dir: d.dir, Fleet: filepath.Join(d.dir, "fleet.yaml"), Model: d.modelDir(lab.FirstVersion)}
+	if err := d.writeFiles(options.Fleet); err != nil {
+		return err
+	}
+	l, err := lab.Up(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, l.Down()) }()
+	if d.Watched, err = l.Watch(options.Model, busyDay(l.Traffic())); err != nil {
+		return err
+	}
+	if err := errors.Join(d.tell(ctx), d.Stop()); err != nil {
+		return err
+	}
+	checked, err := d.Verdicts.Finish()
+	if err != nil {
+		return err
+	}
+	d.Printf("\nThe cameras checked all %d verdicts: each was the right answer of an allowed version,\n"+
+		"no node's epoch fell, and no part went unjudged.\n", checked)
+	if d.Stay {
+		return d.stay(ctx)
+	}
+	return nil
+}
+
+// busyDay has far more defects and quicker labels than a real plant, so that gates decide in seconds.
+func busyDay(options traffic.Options) traffic.Options {
+	options.DefectRate = 0.3
+	options.Rejects = traffic.Labelling{Share: 1, Delay: 300 * time.Millisecond}
+	options.Passes = traffic.Labelling{Share: 0.9, Delay: 500 * time.Millisecond}
+	return options
+}
+
+func (d *demo) modelDir(version plan.Version) string {
+	return filepath.Join(d.dir, "models", string(version))
+}
+
+func (d *demo) writeFiles(fleetPath string) error {
+	err := os.WriteFile(fleetPath, []byte(fleetFile), 0o644)
+	for version, sim := range models() {
+		sim.Seed = string(version)
+		err = errors.Join(err, runtime.WriteSim(d.modelDir(version), sim, modelSize))
+	}
+	return err
+}
+
+// stay prints commands to try, and sends traffic until ctx ends.
+func (d *demo) stay(ctx context.Context) error {
+	// The binary may have a long, passing name, as under `go run`.
+	kestrel := filepath.Join(d.dir, "kestrel")
+	good, err1 := d.WriteRollout("v5", plantByPlant+quickGate)
+	bad, err2 := d.WriteRollout("v6", plantByPlant+quickGate)
+	if err := errors.Join(err1, err2, os.Symlink(d.Binary, kestrel)); err != nil {
+		return err
+	}
+	for _, version := range []plan.Version{"v5", "v6"} {
+		if err := d.Publish(ctx, d.modelDir(version), version); err != nil {
+			return err
+		}
+	}
+	operator := func(args ...string) string {
+		return lab.ShellLine(slices.Concat([]string{kestrel}, args, []string{"--config", d.OperatorConfig()})...)
+	}
+	fault := func(args ...string) string {
+		return lab.ShellLine(slices.Concat([]string{kestrel, "lab"}, args, []string{"--dir", d.dir})...)
+	}
+	d.Printf("\nThe fleet keeps running under traffic, with two spare models published. In another terminal, try:\n")
+	for _, try := range [][]string{
+		{"Look around (status also has --watch)", operator("status"), operator("history")},
+		{"Roll out v5, which is good, and then take it back", operator("rollout", "start", good), operator("rollout", "wait", "v5"), operator("rollback", "v5", "--wait")},
+		{"Start v6, which is bad, and see what the gate makes of it", operator("rollout", "start", bad), operator("rollout", "explain", "v6")},
+		{"Break things", fault("cut", "p02"), fault("heal", "p02"), fault("kill", lab.LeaderName), fault("start", "hq")},
+	} {
+		d.Printf("\n%s:\n  %s\n", try[0], strings.Join(try[1:], "\n  "))
+	}
+	d.Printf("\nCtrl-C ends the demo and removes %s.\n", d.dir)
+	return traffic.Run(ctx, busyDay(d.Traffic()))
+}

@@ -1,0 +1,206 @@
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/lab"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+const (
+	// patience bounds each step, with room for a machine that is badly overloaded.
+	patience = 3 * time.Minute
+	cutPlant = "p03"
+)
+
+func (d *demo) tell(ctx context.Context) error {
+	d.say("Every node judges with v1. Cameras send 40 parts a second on each line, and labels follow.")
+	d.say("To save you hours, 3 parts in 10 are defective, and soaks last seconds.")
+	for _, scene := range []func(context.Context) error{d.goodModel, d.badModel, d.cutLink} {
+		if err := scene(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *demo) goodModel(ctx context.Context) error {
+	d.Printf("\n1. A good model goes to two canary lines, then plant by plant.\n")
+	if err := d.start(ctx, "v2", plantByPlant+quickGate); err != nil {
+		return err
+	}
+	if _, err := d.follow(ctx, "v2", rollout.Done); err != nil {
+		return err
+	}
+	return d.awaitServing(ctx, fleet.Everything, "v2")
+}
+
+func (d *demo) badModel(ctx context.Context) error {
+	d.Printf("\n2. A bad model is caught by its gate. Nobody lifts a finger.\n")
+	if err := d.start(ctx, "v3", plantByPlant+quickGate); err != nil {
+		return err
+	}
+	epoch, err := d.follow(ctx, "v3", rollout.RolledBack)
+	if err != nil {
+		return err
+	}
+	d.Verdicts.Withdraw("v3", epoch)
+	return d.awaitServing(ctx, fleet.Everything, "v2")
+}
+
+func (d *demo) cutLink(ctx context.Context) error {
+	d.Printf("\n3. A plant loses its link, blocks a wave, misses a rollback and returns safely.\n")
+	if err := d.start(ctx, "v4", canaryInP03); err != nil {
+		return err
+	}
+	if err := d.awaitServing(ctx, cutPlant+"/l01", "v4"); err != nil {
+		return err
+	}
+	d.command("lab", "cut", cutPlant)
+	if err := d.Cut(ctx, cutPlant, lab.Both, lab.Blackhole); err != nil {
+		return err
+	}
+	if err := d.awaitBlocked(ctx, "v4"); err != nil {
+		return err
+	}
+	d.say("Without word from HQ, %s gives up the candidate by itself.", cutPlant)
+	if err := d.awaitServing(ctx, cutPlant, "v2"); err != nil {
+		return err
+	}
+
+	const reason = "second thoughts"
+	d.command("rollback", "v4", "--reason", reason)
+	result, err := d.Rollback(ctx, "v4", reason)
+	if err != nil {
+		return err
+	}
+	if err := d.awaitOnlyCutPlantLags(ctx, "v4"); err != nil {
+		return err
+	}
+	return d.heal(ctx, result.Epoch)
+}
+
+func (d *demo) heal(ctx context.Context, rolledBack plan.Epoch) error {
+	d.command("lab", "heal", cutPlant)
+	healed := clock.Now()
+	if err := errors.Join(d.Heal(ctx, cutPlant), d.AwaitWhole(ctx)); err != nil {
+		return err
+	}
+	d.say("The link delivers its old messages, and %s catches up with epoch %d.", cutPlant, rolledBack)
+	if err := d.awaitServing(ctx, fleet.Everything, "v2"); err != nil {
+		return err
+	}
+	if d.Verdicts.Last(cutPlant, "v4") > healed {
+		return fmt.Errorf("%s served v4 after its return", cutPlant)
+	}
+	d.say("Since its return, %s has judged no part with v4.", cutPlant)
+	return nil
+}
+
+func (d *demo) start(ctx context.Context, version plan.Version, text string) error {
+	d.command("model", "publish", "models/"+string(version), "--version", string(version))
+	if err := d.Publish(ctx, d.modelDir(version), version); err != nil {
+		return err
+	}
+	d.command("rollout", "start", fmt.Sprintf("rollout-%s.yaml", version))
+	_, err := d.StartRollout(ctx, version, text)
+	return err
+}
+
+// follow narrates a rollout's waves until it ends, and returns an epoch by which it had ended in the expected way.
+func (d *demo) follow(ctx context.Context, version plan.Version, expected rollout.Phase) (epoch plan.Epoch, err error) {
+	var r status.RolloutStatus
+	told := 0
+	err = d.AwaitFleet(ctx, patience, func(s status.Status) error {
+		r, epoch = rolloutOf(s, version), s.Epoch
+		for ; told < r.Wave; told++ {
+			passed := ""
+			if told > 0 {
+				passed = "The gate passes. "
+			}
+			d.say("%sWave %d of %d: %s goes to %s.", passed, told+1, len(r.Waves), version, join(r.Waves[told].On))
+		}
+		if r.State != rollout.Done && r.State != rollout.RolledBack {
+			return fmt.Errorf("%s is %s: %s", version, r.State, r.Reason)
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	d.say("%s is %s: %s", version, strings.ReplaceAll(string(r.State), "_", " "), r.Reason)
+	if r.State != expected {
+		return 0, fmt.Errorf("the rollout of %s ended as %s", version, r.State)
+	}
+	return epoch, nil
+}
+
+func (d *demo) awaitBlocked(ctx context.Context, version plan.Version) error {
+	return d.AwaitFleet(ctx, patience, func(s status.Status) error {
+		r := rolloutOf(s, version)
+		silent := slices.ContainsFunc(s.Plants, func(p status.PlantStatus) bool { return p.ID == cutPlant && p.State == health.Unknown })
+		if !silent || r.Wave != 1 || !strings.Contains(r.Reason, cutPlant) {
+			return fmt.Errorf("%s does not block wave %d: %s", cutPlant, r.Wave, r.Reason)
+		}
+		d.say("HQ does not take silence for health. Wave 1 is blocked: %s", r.Reason)
+		return nil
+	})
+}
+
+func (d *demo) awaitOnlyCutPlantLags(ctx context.Context, version plan.Version) error {
+	return d.AwaitFleet(ctx, patience, func(s status.Status) error {
+		for _, r := range s.Rollbacks {
+			if r.Version == version && len(r.Waiting) == 1 && fleet.Scope(cutPlant).Covers(string(r.Waiting[0].Scope)) {
+				d.say("%d of %d nodes have confirmed. %s has not: %s", r.Confirmed, r.Nodes, r.Waiting[0].Scope, r.Waiting[0].Reason)
+				return nil
+			}
+		}
+		return fmt.Errorf("the rollback should wait for %s alone: %+v", cutPlant, s.Rollbacks)
+	})
+}
+
+// awaitServing waits until the cameras see the version on every node in the scope.
+func (d *demo) awaitServing(ctx context.Context, scope fleet.Scope, version plan.Version) error {
+	nodes := d.Nodes(scope)
+	if err := d.AwaitServing(ctx, patience, nodes, version, 0); err != nil {
+		return err
+	}
+	where := "of " + string(scope)
+	if scope == fleet.Everything {
+		where = "of the fleet"
+	}
+	d.say("The cameras see %s on all %d nodes %s.", version, len(nodes), where)
+	return nil
+}
+
+func rolloutOf(s status.Status, version plan.Version) status.RolloutStatus {
+	if i := slices.IndexFunc(s.Rollouts, func(r status.RolloutStatus) bool { return r.Version == version }); i >= 0 {
+		return s.Rollouts[i]
+	}
+	return status.RolloutStatus{}
+}
+
+func join(scopes []fleet.Scope) string {
+	words := make([]string, len(scopes))
+	for i, scope := range scopes {
+		words[i] = string(scope)
+	}
+	return strings.Join(words, " and ")
+}
+
+func (d *demo) say(format string, args ...any) {
+	d.Printf("%5.0fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// command shows what an operator would type for the next step.
+func (d *demo) command(args ...string) { d.say("$ kestrel %s", lab.ShellLine(args...)) }

@@ -1,0 +1,123 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/config"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/status"
+)
+
+// leaderLimit outlasts an election on a loaded machine.
+const leaderLimit = 15 * time.Second
+
+// HQ returns the lab's client for HQ's API, with an admin's token. Down closes it.
+func (l *Lab) HQ() (*api.Client, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hq != nil {
+		return l.hq, nil
+	}
+	operator, err := config.LoadOperator(l.OperatorConfig())
+	if err == nil {
+		l.hq, err = api.NewClient(operator)
+	}
+	return l.hq, err
+}
+
+// view returns a status that has a majority behind it.
+func (l *Lab) view(ctx context.Context, scope fleet.Scope) (api.Status, error) {
+	client, err := l.HQ()
+	if err != nil {
+		return api.Status{}, fatal{err}
+	}
+	view, err := client.Status(ctx, scope)
+	if err == nil && view.Stale {
+		err = fmt.Errorf("HQ has no majority: %s", view.HQ.Trouble)
+	}
+	return view, err
+}
+
+// Leader returns the name of the replica that leads HQ. It waits out an election.
+func (l *Lab) Leader(ctx context.Context) (name string, err error) {
+	err = Await(ctx, leaderLimit, func(ctx context.Context) error {
+		view, err := l.view(ctx, fleet.Scope(l.layout.Plants[0].Nodes[0].Name.ID))
+		if err == nil && view.HQ.Leader == 0 {
+			return errors.New("HQ has no leader")
+		}
+		name = pki.ReplicaName(view.HQ.Leader).ID
+		return err
+	})
+	return name, err
+}
+
+// AwaitFleet is Await for a check of HQ's view of the fleet.
+func (l *Lab) AwaitFleet(ctx context.Context, limit time.Duration, check func(status.Status) error) error {
+	return Await(ctx, limit, func(ctx context.Context) error {
+		view, err := l.view(ctx, fleet.Everything)
+		if err != nil {
+			return err
+		}
+		return check(view.Status)
+	})
+}
+
+// AwaitWhole waits until every replica takes part, every agent has its plant's plan, and HQ sees every node as current.
+func (l *Lab) AwaitWhole(ctx context.Context) error {
+	if err := Await(ctx, stepLimit, l.replicasWhole); err != nil {
+		return err
+	}
+	return l.AwaitFleet(ctx, stepLimit, func(s status.Status) error {
+		for _, p := range s.Plants {
+			if made := l.layout.plant(p.ID); made != nil && agentsAt(p, s.Epoch) < len(made.Agents) {
+				return fmt.Errorf("not every agent of %s has reported epoch %d", p.ID, s.Epoch)
+			}
+		}
+		for _, node := range s.Nodes {
+			if node.State != health.Current {
+				return fmt.Errorf("HQ sees %s as %s: %s", node.ID, node.State, node.Reason)
+			}
+		}
+		return nil
+	})
+}
+
+func agentsAt(p status.PlantStatus, epoch plan.Epoch) (n int) {
+	for _, agent := range p.Agents {
+		if agent.Epoch >= epoch {
+			n++
+		}
+	}
+	return n
+}
+
+func (l *Lab) replicasWhole(ctx context.Context) error {
+	client, err := l.HQ()
+	if err != nil {
+		return fatal{err}
+	}
+	views := client.Replicas(ctx)
+	for _, view := range views {
+		if view.Booting || view.Leader == 0 || view.Leader != views[0].Leader {
+			return fmt.Errorf("%s does not follow a leader yet: %s", pki.ReplicaName(view.Number), view.Trouble)
+		}
+	}
+	return nil
+}
+
+// failsToLoad reports a node that has told HQ of a failed load, which no waiting will mend.
+func (l *Lab) failsToLoad(ctx context.Context, m machine) error {
+	view, err := l.view(ctx, fleet.Scope(m.Name.ID))
+	if err == nil && len(view.Nodes) == 1 && strings.Contains(view.Nodes[0].Reason, health.LoadFailed.Words()) {
+		return fatal{fmt.Errorf("%s %s%s", m.Name, health.LoadFailed.Words(), l.logTail(m.Name.ID))}
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// settleLimit bounds the wait for a signal's effect, which only a stuck disk can hold up.
+const settleLimit = time.Minute
+
+type child struct {
+	Program
+	Status
+}
+
+// family is the keeper's children. It avoids os/exec, which spends a thread on waiting for each one.
+type family struct {
+	byName map[string]*child
+
+	mu      sync.Mutex
+	byPID   map[int]*child
+	changed chan struct{}
+	ending  bool
+}
+
+func newFamily(programs []Program) *family {
+	f := &family{byName: map[string]*child{}, byPID: map[int]*child{}, changed: make(chan struct{})}
+	for _, program := range programs {
+		f.byName[program.Name] = &child{program, Status{State: Stopped}}
+	}
+	return f
+}
+
+func (f *family) status() map[string]Status {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	all := make(map[string]Status, len(f.byName))
+	for name, c := range f.byName {
+		all[name] = c.Status
+	}
+	return all
+}
+
+func (f *family) do(ctx context.Context, order Order) error {
+	before := make(map[*child]Status, len(order.Names))
+	for _, name := range order.Names {
+		c, known := f.byName[name]
+		if !known {
+			return fmt.Errorf("no process %q", name)
+		}
+		var err error
+		if before[c], err = f.apply(order.Action, c); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	if order.NoWait || order.Action == Start {
+		return nil
+	}
+	goal := map[Action]State{Kill: Stopped, Pause: Paused, Resume: Running}[order.Action]
+	return f.await(ctx, func() bool {
+		maps.DeleteFunc(before, func(c *child, was Status) bool { return c.State == goal || c.PID != was.PID })
+		return len(before) == 0
+	})
+}
+
+// apply acts on one child, and returns its status from before.
+func (f *family) apply(action Action, c *child) (Status, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	sig, isSignal := map[Action]syscall.Signal{Kill: syscall.SIGKILL, Pause: syscall.SIGSTOP, Resume: syscall.SIGCONT}[action]
+	switch was := c.Status; {
+	case action == Start:
+		return was, f.start(c)
+	case !isSignal:
+		return was, errors.New("unknown action")
+	case c.PID != 0:
+		return was, syscall.Kill(-c.PID, sig) // the whole group, since a machine's fault hits its helpers too
+	case action != Kill:
+		return was, errors.New("it is not running")
+	default:
+		return was, nil
+	}
+}
+
+func (f *family) start(c *child) error {
+	switch {
+	case f.ending:
+		return errors.New("the lab is going down")
+	case c.State == Paused:
+		return errors.New("it is paused: resume it, or kill it first")
+	case c.State == Running:
+		return nil
+	}
+	log, err := os.OpenFile(c.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	null, err := os.Open(os.DevNull)
+	if err != nil {
+		return err
+	}
+	defer null.Close()
+	pid, err := syscall.ForkExec(c.Args[0], c.Args, &syscall.ProcAttr{
+		Env: append(os.Environ(), c.Env...), Files: []uintptr{null.Fd(), log.Fd(), log.Fd()}, Sys: childAttributes(),
+	})
+	if err != nil {
+		return fmt.Errorf("run %s: %w", c.Args[0], err)
+	}
+	c.Status, f.byPID[pid] = Status{PID: pid, State: Running}, c
+	return nil
+}
+
+// reap takes note of every child that has ended, stopped or continued, whoever caused it.
+func (f *family) reap() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for {
+		var status syscall.WaitStatus
+		pid, err := syscall.Wait4(-1, &status, syscall.WNOHANG|syscall.WUNTRACED|syscall.WCONTINUED, nil)
+		if err != nil || pid == 0 {
+			break
+		}
+		switch c := f.byPID[pid]; {
+		case c == nil:
+		case status.Exited():
+			f.bury(c, fmt.Sprintf("exit status %d", status.ExitStatus()))
+		case status.Signaled():
+			f.bury(c, status.Signal().String())
+		case status.Continued():
+			c.State = Running
+		default:
+			c.State = Paused
+		}
+	}
+	close(f.changed)
+	f.changed = make(chan struct{})
+}
+
+func (f *family) bury(c *child, how string) {
+	delete(f.byPID, c.PID)
+	c.Status = Status{State: Stopped, Ended: how}
+}
+
+// await waits until done, which is called under the lock.
+func (f *family) await(ctx context.Context, done func() bool) error {
+	ctx, cancel := context.WithTimeout(ctx, settleLimit)
+	defer cancel()
+	for {
+		f.mu.Lock()
+		finished, changed := done(), f.changed
+		f.mu.Unlock()
+		if finished {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("wait for the signal's effect: %w", ctx.Err())
+		}
+	}
+}
+
+// end kills every child and lets no other start.
+func (f *family) end() error {
+	f.mu.Lock()
+	f.ending = true
+	f.mu.Unlock()
+	return f.do(context.Background(), Order{Action: Kill, Names: slices.Collect(maps.Keys(f.byName))})
+}

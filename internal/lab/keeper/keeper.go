@@ -1,0 +1,142 @@
+// Package keeper is the parent of a lab's processes. It starts, signals and reaps them, and restarts nothing by itself.
+//
+// A pid cannot be reused until its parent has reaped it. The keeper reaps and signals under one lock,
+// so it never signals a stranger, and it leaves no zombie.
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+
+	"kestrel/internal/lab/control"
+	"kestrel/internal/wire"
+)
+
+// Program is a process that the keeper can start.
+type Program struct {
+	Name string
+	// Args begins with the path of the executable.
+	Args []string
+	// Env is added to the keeper's own environment, which takes precedence.
+	Env []string
+	// Log is the file to which the output is appended.
+	Log string
+}
+
+// Action is something done to a process. Doing it twice is the same as doing it once.
+type Action string
+
+// The actions.
+const (
+	Start  Action = "start"
+	Kill   Action = "kill"
+	Pause  Action = "pause"
+	Resume Action = "resume"
+)
+
+// State is what a process is doing.
+type State string
+
+// The states.
+const (
+	Stopped State = "stopped"
+	Running State = "running"
+	Paused  State = "paused"
+)
+
+// Status is a program's state. PID is zero while it is stopped.
+type Status struct {
+	PID   int   `json:"pid"`
+	State State `json:"state"`
+	// Ended says how its last process ended.
+	Ended string `json:"ended,omitempty"`
+}
+
+// Order applies an action to processes, all at nearly the same moment.
+type Order struct {
+	Action Action   `json:"action"`
+	Names  []string `json:"names"`
+	// NoWait returns once the signals are sent, without waiting for their effect.
+	NoWait bool `json:"no_wait,omitempty"`
+}
+
+const (
+	pathStatus = "/status"
+	pathOrder  = "/order"
+	pathQuit   = "/quit"
+)
+
+// Client steers a running keeper.
+type Client control.Endpoint
+
+// Status returns every program's status by name.
+func (c Client) Status(ctx context.Context) (map[string]Status, error) {
+	return control.Call[map[string]Status](ctx, control.Endpoint(c), pathStatus, struct{}{})
+}
+
+// Do carries out the order.
+func (c Client) Do(ctx context.Context, order Order) error {
+	_, err := control.Call[struct{}](ctx, control.Endpoint(c), pathOrder, order)
+	return err
+}
+
+// Quit makes the keeper kill every process and exit. It may exit before it has answered, so an error proves nothing.
+func (c Client) Quit(ctx context.Context) error {
+	_, err := control.Call[struct{}](ctx, control.Endpoint(c), pathQuit, struct{}{})
+	return err
+}
+
+// Serve keeps the programs until ctx ends, a client says Quit or the leash drops, and then kills them all.
+// It reaps every child of this process, so it needs a process of its own.
+//
+// The leash is a pipe from the lab's owner. The kernel closes it however the owner ends.
+// An owner that writes a byte to it first lets the lab live on.
+func Serve(ctx context.Context, listener net.Listener, e control.Endpoint, programs []Program, leash io.Reader) error {
+	ctx, quit := context.WithCancel(ctx)
+	defer quit()
+	go func() { // ends with the process at the latest: a read from an inherited pipe cannot be interrupted
+		if n, _ := leash.Read(make([]byte, 1)); n == 0 {
+			quit()
+		}
+	}()
+
+	f := newFamily(programs)
+	changes := make(chan os.Signal, 1)
+	signal.Notify(changes, syscall.SIGCHLD)
+	var reaper sync.WaitGroup
+	reaper.Go(func() {
+		for range changes {
+			f.reap()
+		}
+	})
+	defer reaper.Wait()
+	defer close(changes)
+	defer signal.Stop(changes)
+
+	mux := http.NewServeMux()
+	mux.Handle(pathStatus, control.Handle(e, func(context.Context, struct{}) (map[string]Status, error) {
+		return f.status(), nil
+	}))
+	mux.Handle(pathOrder, control.Handle(e, func(ctx context.Context, order Order) (struct{}, error) {
+		if err := f.do(ctx, order); err != nil {
+			return struct{}{}, wire.Errorf(http.StatusConflict, "%s: %v", order.Action, err)
+		}
+		return struct{}{}, nil
+	}))
+	mux.Handle(pathQuit, control.Handle(e, func(context.Context, struct{}) (struct{}, error) {
+		quit()
+		return struct{}{}, nil
+	}))
+	if err := errors.Join(wire.Serve(ctx, listener, nil, mux), f.end()); err != nil {
+		return fmt.Errorf("keeper: %w", err)
+	}
+	return nil
+}

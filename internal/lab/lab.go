@@ -1,0 +1,162 @@
+// Package lab runs a whole fleet as real processes on one machine, on loopback, with shaped links and faults on demand.
+// The roles know nothing of it: it gives them ordinary configuration files, in which the links are HTTP proxies.
+package lab
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/clock"
+	"kestrel/internal/durable"
+	"kestrel/internal/fleet"
+	"kestrel/internal/lab/keeper"
+	"kestrel/internal/pki"
+)
+
+var (
+	// ErrBadInput matches an error in what the caller asked for, such as a name that the lab does not have.
+	ErrBadInput = errors.New("bad input")
+	// ErrDown matches the error of a call that needs the lab to be running.
+	ErrDown = errors.New("not running")
+)
+
+type inputError struct{ error }
+
+func (e inputError) Unwrap() []error { return []error{e.error, ErrBadInput} }
+
+// BadInput returns an error that matches ErrBadInput.
+func BadInput(format string, args ...any) error { return inputError{fmt.Errorf(format, args...)} }
+
+// Lab is a handle on the lab in one folder. It is safe for concurrent use.
+type Lab struct {
+	dir    string
+	layout layout
+	// leash and keeperGone are set in the handle that started the lab.
+	leash      io.WriteCloser
+	keeperGone chan struct{}
+
+	mu sync.Mutex
+	hq *api.Client
+}
+
+// Open returns a handle on the lab in dir, whether or not it is running.
+func Open(dir string) (*Lab, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	l := &Lab{dir: dir}
+	if err := durable.Load(l.layoutFile(), layoutFormat, &l.layout); errors.Is(err, fs.ErrNotExist) {
+		return nil, BadInput("there is no lab in %s: start one with kestrel lab up", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+// Dir returns the lab's folder.
+func (l *Lab) Dir() string { return l.dir }
+
+// Binary returns the path of the kestrel that the lab runs.
+func (l *Lab) Binary() string { return l.layout.Binary }
+
+// CA returns the path of the cluster's CA certificate.
+func (l *Lab) CA() string { return filepath.Join(l.dir, pki.CAFile) }
+
+// OperatorConfig returns the path of the configuration for HQ's commands. Its token is an admin's.
+func (l *Lab) OperatorConfig() string { return filepath.Join(l.dir, "operator.yaml") }
+
+// PlantConfig returns the path of the configuration for a plant's own commands.
+func (l *Lab) PlantConfig(plant fleet.PlantID) string {
+	return filepath.Join(l.dir, string(plant)+".yaml")
+}
+
+func (l *Lab) layoutFile() string  { return filepath.Join(l.dir, "lab.json") }
+func (l *Lab) machinesDir() string { return filepath.Join(l.dir, "machines") }
+func (l *Lab) ownDir() string      { return filepath.Join(l.dir, ".lab") }
+
+// machineFile returns a path in the folder of one replica, agent or node.
+func (l *Lab) machineFile(name, file string) string {
+	return filepath.Join(l.machinesDir(), name, file)
+}
+
+// logFile returns the log of a machine, or of one of the lab's own processes.
+func (l *Lab) logFile(name string) string {
+	if own, ok := strings.CutPrefix(name, ownPrefix); ok {
+		return filepath.Join(l.ownDir(), own+".log")
+	}
+	return l.machineFile(name, "log")
+}
+
+// Command returns a kestrel command that acts as the lab's operator, unless it is given another --config.
+func (l *Lab) Command(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, l.layout.Binary, args...)
+	cmd.Env = append(os.Environ(), "KESTREL_CONFIG="+l.OperatorConfig())
+	return cmd
+}
+
+// Run runs a Command and returns its output. The error of one that fails wraps its *exec.ExitError and quotes its stderr.
+func (l *Lab) Run(ctx context.Context, args ...string) ([]byte, error) {
+	out, err := l.Command(ctx, args...).Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		err = fmt.Errorf("kestrel %s: %w\n%s", strings.Join(args, " "), err, bytes.TrimSpace(exit.Stderr))
+	}
+	return out, err
+}
+
+// running reports whether the keeper lives. Unlike a pid or a port, its lock cannot have passed to a stranger.
+func (l *Lab) running() bool {
+	lock, err := durable.Lock(l.ownDir())
+	if err == nil {
+		_ = lock.Close()
+	}
+	return errors.Is(err, durable.ErrLocked)
+}
+
+func (l *Lab) checkRunning() error {
+	if !l.running() {
+		return fmt.Errorf("the lab in %s is %w", l.dir, ErrDown)
+	}
+	return nil
+}
+
+func (l *Lab) keeper() keeper.Client { return keeper.Client(l.layout.endpoint(l.layout.Keeper)) }
+
+// Down kills every process, and returns once they are gone. The folder stays. A lab that is down already is no error.
+func (l *Lab) Down() error {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	l.mu.Lock()
+	if l.hq != nil {
+		l.hq.Close()
+	}
+	l.mu.Unlock()
+	if l.leash != nil {
+		_ = l.leash.Close()
+	}
+	for l.running() {
+		err := l.keeper().Quit(ctx)
+		if !clock.Sleep(ctx, pollInterval) {
+			return errors.Join(fmt.Errorf("the lab in %s does not stop", l.dir), err)
+		}
+	}
+	if l.keeperGone != nil {
+		select {
+		case <-l.keeperGone:
+		case <-ctx.Done():
+			return fmt.Errorf("the keeper of the lab in %s does not exit", l.dir)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/durable"
+	"kestrel/internal/lab/keeper"
+	"kestrel/internal/lab/network"
+	"kestrel/internal/pki"
+)
+
+const (
+	// firstClaim is the descriptor of the first port claim that the keeper inherits.
+	firstClaim = 3
+	// crowd is the number of nodes above which each gets one core, which keeps 3,000 well under the usual 32,768 threads.
+	crowd = 1000
+)
+
+// Serve runs one of the lab's own processes, the keeper or a network, until ctx ends.
+// The lab starts them as `kestrel lab serve NAME --dir DIR`.
+func (l *Lab) Serve(ctx context.Context, name string) error {
+	if name == keeperName {
+		return l.keep(ctx)
+	}
+	config, known := l.layout.networks()[name]
+	if !known {
+		return BadInput("the lab has no network %q", name)
+	}
+	listener, err := net.Listen("tcp", config.Addr)
+	if err != nil {
+		return err
+	}
+	return network.Serve(ctx, listener, config)
+}
+
+func (l *Lab) keep(ctx context.Context) error {
+	for i := range l.layout.Claims {
+		syscall.CloseOnExec(firstClaim + i)
+	}
+	// Whoever asks whether the lab is running holds the lock for an instant.
+	lock, err := durable.Lock(l.ownDir())
+	for tries := 0; errors.Is(err, durable.ErrLocked) && tries < 50 && clock.Sleep(ctx, pollInterval); tries++ {
+		lock, err = durable.Lock(l.ownDir())
+	}
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	listener, err := net.Listen("tcp", l.layout.Keeper)
+	if err != nil {
+		return err
+	}
+	return keeper.Serve(ctx, listener, l.layout.endpoint(l.layout.Keeper), l.programs(), os.Stdin)
+}
+
+func (l *Lab) serveArgs(name string) []string {
+	return []string{l.layout.Binary, "lab", "serve", name, "--dir", l.dir}
+}
+
+func (l *Lab) programs() []keeper.Program {
+	var all []keeper.Program
+	for name := range l.layout.networks() {
+		all = append(all, keeper.Program{Name: name, Args: l.serveArgs(name), Log: l.logFile(name)})
+	}
+	cores := map[pki.Role][]string{pki.Site: {"GOMAXPROCS=4"}, pki.Node: {"GOMAXPROCS=2"}}
+	if len(l.layout.withRole(pki.Node)) > crowd {
+		cores[pki.Node] = []string{"GOMAXPROCS=1"}
+	}
+	for _, m := range l.layout.machines() {
+		all = append(all, keeper.Program{
+			Name: m.Name.ID, Env: cores[m.Name.Role], Log: l.logFile(m.Name.ID),
+			Args: []string{l.layout.Binary, string(m.Name.Role), "--config", l.machineFile(m.Name.ID, configFile)},
+		})
+	}
+	return all
+}
+
+// startKeeper starts the keeper on a leash, and hands it the port claims.
+func (l *Lab) startKeeper(ctx context.Context, claims []*os.File) error {
+	log, err := os.Create(l.logFile(keeperName))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	args := l.serveArgs(keeperName)
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = l.dir, log, log, claims
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // so that the terminal's signals reach only the owner
+	if l.leash, err = cmd.StdinPipe(); err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	l.keeperGone = make(chan struct{})
+	go func() {
+		defer close(l.keeperGone)
+		_ = cmd.Wait() // its log says more than its exit status
+	}()
+	for {
+		_, err := l.keeper().Status(ctx)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-l.keeperGone:
+			return fmt.Errorf("the lab's keeper has ended%s", l.logTail(keeperName))
+		default:
+		}
+		if !clock.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("wait for the lab's keeper: %w", err)
+		}
+	}
+}
