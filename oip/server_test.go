@@ -155,7 +155,7 @@ func (zeros) Read(p []byte) (int, error) { return len(p), nil }
 
 func TestBodyLimitHoldsWithAndWithoutContentLength(t *testing.T) {
 	for _, length := range []int64{oip.MaxBody + 1, -1} {
-		r, w := httptest.NewRequest("POST", infer, zeros{}), httptest.NewRecorder()
+		r, w := httptest.NewRequest(http.MethodPost, infer, zeros{}), httptest.NewRecorder()
 		r.ContentLength = length
 		oip.Handler(healthy()).ServeHTTP(w, r)
 		wantError(t, w, 413, "at most 64 MiB")

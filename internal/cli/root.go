@@ -72,17 +72,22 @@ Exit status: 0 done, 1 failed or refused, 2 bad usage or input, 3 timed out or o
 	}
 	root.PersistentFlags().VarP(&a.output, "output", "o", "how to print results: text or json")
 	root.PersistentFlags().StringVar(&a.configPath, "config", "", "configuration `file` (default $KESTREL_CONFIG)")
-	root.AddCommand(
-		a.statusCommand(),
-		a.rollbackCommand(),
-		a.rolloutCommand(),
-		a.fleetCommand(),
-		a.historyCommand(),
-		a.tokenCommand(),
-		a.plantCommand(),
-		a.versionCommand(),
-	)
+	addGroup(root, "At HQ:", a.statusCommand(), a.rollbackCommand(), a.rolloutCommand(), a.modelCommand(), a.fleetCommand(),
+		a.historyCommand(), a.tokenCommand())
+	addGroup(root, "In a plant:", a.plantCommand())
+	addGroup(root, "On a machine:", a.hqCommand(), a.siteCommand(), a.nodeCommand())
+	addGroup(root, "To try it out:", a.demoCommand(), a.labCommand())
+	root.AddCommand(a.versionCommand())
 	return root
+}
+
+// addGroup adds commands under a heading of the help.
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
 }
 
 // configFile returns the path that --config or KESTREL_CONFIG gives.

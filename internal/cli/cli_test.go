@@ -1,0 +1,219 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"kestrel/internal/health"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+	"kestrel/internal/wire"
+)
+
+// outcome is what a command line printed, and its exit status.
+type outcome struct {
+	status         int
+	stdout, stderr string
+}
+
+func kestrel(t *testing.T, args ...string) outcome {
+	t.Helper()
+	var stdout, stderr bytes.Buffer
+	status := Run(t.Context(), args, &stdout, &stderr)
+	return outcome{status, stdout.String(), stderr.String()}
+}
+
+func (o outcome) want(t *testing.T, status int, phrases ...string) {
+	t.Helper()
+	if o.status != status {
+		t.Errorf("exit status %d, want %d\n%s%s", o.status, status, o.stdout, o.stderr)
+	}
+	wantPhrases(t, o.stdout+o.stderr, phrases...)
+}
+
+func wantPhrases(t *testing.T, text string, phrases ...string) {
+	t.Helper()
+	for _, phrase := range phrases {
+		if !strings.Contains(text, phrase) {
+			t.Errorf("no %q in:\n%s", phrase, text)
+		}
+	}
+}
+
+func mustSucceed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// pretend starts a server with the machine's certificate for each handler, and points KESTREL_CONFIG at them.
+// A nil handler is a machine that is switched off.
+func pretend(t *testing.T, machine pki.Name, handlers ...http.HandlerFunc) {
+	t.Helper()
+	dir := t.TempDir()
+	authority, err := pki.NewAuthority()
+	mustSucceed(t, err)
+	mustSucceed(t, authority.Issue(dir, machine))
+	identity, err := pki.Load(dir)
+	mustSucceed(t, err)
+	text := "ca: ca.pem\ntoken: secret\n" + map[pki.Role]string{pki.HQ: "replicas:\n", pki.Site: "agents:\n"}[machine.Role]
+	for _, handler := range handlers {
+		server := httptest.NewUnstartedServer(handler)
+		server.TLS, server.EnableHTTP2 = identity.ServerTLS(), true
+		server.StartTLS()
+		t.Cleanup(server.Close)
+		if handler == nil {
+			server.Close()
+		}
+		text += fmt.Sprintf("  - %s\n", server.Listener.Addr())
+	}
+	path := filepath.Join(dir, "operator.yaml")
+	mustSucceed(t, os.WriteFile(path, []byte(text), 0o600))
+	t.Setenv("KESTREL_CONFIG", path)
+}
+
+func answering(v any) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { wire.WriteJSON(w, http.StatusOK, v) }
+}
+
+func refusing(status int, message string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { wire.WriteError(w, wire.Errorf(status, "%s", message)) }
+}
+
+// progressing accepts any change, and answers reads with the views in turn, the last for ever.
+func progressing[T any](views ...T) http.HandlerFunc {
+	var reads atomic.Int64
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			wire.WriteJSON(w, http.StatusOK, rollout.Result{Epoch: 9, Changed: true, Summary: "rolled back v2"})
+			return
+		}
+		wire.WriteJSON(w, http.StatusOK, views[min(int(reads.Add(1)), len(views))-1])
+	}
+}
+
+func TestBadUsageExitsTwo(t *testing.T) {
+	pretend(t, pki.ReplicaName(1), func(http.ResponseWriter, *http.Request) { t.Error("HQ was called") })
+	for line, phrase := range map[string]string{
+		"statsu":                         "Did you mean",
+		"rollout":                        "needs one of",
+		"rollout begin x --wait":         `no command "begin"`,
+		"rollback":                       "an argument is missing",
+		"rollback v2 too many":           `"too" is one argument too many`,
+		"rollback ../v2":                 "not a valid name",
+		"rollback v2 --to a/b":           "not a valid name",
+		"status a/b/c/d":                 "not a scope",
+		"status -o yaml":                 "use text or json",
+		"rollout advance v2":             "needs --reason",
+		"rollout wait v2 --timeout 10":   "with its unit",
+		"rollout start missing.yaml":     "missing.yaml",
+		"model publish --version v2":     "give either",
+		"model publish gone --version v": "gone",
+		"plant status":                   "lists no agents",
+		"status --config missing.yaml":   "missing.yaml",
+	} {
+		t.Run(line, func(t *testing.T) { kestrel(t, strings.Fields(line)...).want(t, exitBadInput, phrase) })
+	}
+}
+
+func TestHQsAnswerSetsTheExitStatus(t *testing.T) {
+	for answer, exit := range map[int]int{400: exitBadInput, 403: exitFailed, 409: exitFailed, 503: exitFailed, 504: exitUnknown} {
+		pretend(t, pki.ReplicaName(1), refusing(answer, "because"))
+		kestrel(t, "rollout", "pause", "v2").want(t, exit, "because")
+	}
+}
+
+func TestRollbackWait(t *testing.T) {
+	started := status.RollbackStatus{Version: "v2", Nodes: 100, Waiting: []status.Obstacle{{Scope: "p01", Reason: "has yet to confirm"}}}
+	done := status.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 100, Done: true}
+	cut := status.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 90, Waiting: []status.Obstacle{{Scope: "p07", Reason: "no report for 6m"}}}
+	stuck := status.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 99, Refused: []status.Obstacle{{Scope: "p02/l04", Reason: "a lone node"}}}
+
+	pretend(t, pki.ReplicaName(1), nil, progressing(started, done))
+	kestrel(t, "rollback", "v2", "--wait").want(t, exitDone, "rolled back v2", "v2 is out of service: 100 of 100 nodes confirmed within")
+
+	pretend(t, pki.ReplicaName(1), progressing(stuck))
+	kestrel(t, "rollback", "v2", "--wait").want(t, exitFailed, "p02/l04  a lone node", "1 line will stay on v2")
+
+	pretend(t, pki.ReplicaName(1), progressing(cut))
+	got := kestrel(t, "rollback", "v2", "--wait", "--timeout", "3s", "-o", "json")
+	got.want(t, exitUnknown, "timed out")
+	wantPhrases(t, got.stderr, "90 of 100 nodes confirmed within", "p07: no report for 6m")
+	var report rollbackReport
+	mustSucceed(t, json.Unmarshal([]byte(got.stdout), &report))
+	if report.Done || len(report.Waiting) != 1 || report.Took >= 3 {
+		t.Errorf("the cut plant hides how quick the others were: %+v", report)
+	}
+}
+
+func TestRolloutWait(t *testing.T) {
+	blocked := status.RolloutStatus{Version: "v2", State: rollout.Running, Wave: 1, Waves: make([]status.WaveStatus, 2), Reason: "no report from p01/l01/n2"}
+	for phase, exit := range map[rollout.Phase]int{rollout.Done: exitDone, rollout.RolledBack: exitFailed, rollout.Cancelled: exitFailed} {
+		ended := blocked
+		ended.State, ended.Reason = phase, "the end"
+		pretend(t, pki.ReplicaName(1), progressing(blocked, ended))
+		kestrel(t, "rollout", "wait", "v2").want(t, exit, blocked.Reason, "the end")
+	}
+	pretend(t, pki.ReplicaName(1), progressing(blocked))
+	kestrel(t, "rollout", "wait", "v2", "--timeout", "10ms").want(t, exitUnknown, "timed out")
+}
+
+func TestUsersTextCannotSteerTheTerminal(t *testing.T) {
+	const hostile = "a\x1b[2J\u009b2J\r\u202eb\nforged row"
+	pretend(t, pki.ReplicaName(1), answering([]rollout.Entry{{By: "dana", Summary: hostile, Reason: hostile}}))
+	text, asJSON := kestrel(t, "history"), kestrel(t, "history", "-o", "json")
+	pretend(t, pki.ReplicaName(1), refusing(409, hostile))
+	for _, out := range []string{text.stdout, asJSON.stdout, kestrel(t, "history").stderr} {
+		if strings.ContainsAny(out, "\x1b\u009b\r\u202e") || !strings.Contains(out, "forged row") {
+			t.Errorf("got %q", out)
+		}
+	}
+	if strings.Contains(text.stdout, "\nforged") {
+		t.Errorf("a reason made a row of its own: %q", text.stdout)
+	}
+	var entries []rollout.Entry
+	mustSucceed(t, json.Unmarshal([]byte(asJSON.stdout), &entries))
+	if entries[0].Reason != hostile {
+		t.Errorf("JSON changed the text to %q", entries[0].Reason)
+	}
+}
+
+func TestPlantCommandsUseWhicheverAgentAnswers(t *testing.T) {
+	agent := pki.AgentName("p01", 1)
+	working := answering(wire.PlantStatus{Plant: "p01", HQAge: 400, Nodes: []wire.NodeStatus{{ID: "p01/l01/n1", State: health.Current, Version: "v1"}}})
+	frozen := func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
+	for _, first := range []http.HandlerFunc{nil, frozen, refusing(503, "starting")} {
+		pretend(t, agent, first, working)
+		kestrel(t, "plant", "status").want(t, exitDone, "CUT OFF", "6m40s", "1 on v1")
+	}
+	pretend(t, agent, nil, refusing(503, "only one disk holds it"))
+	kestrel(t, "plant", "rollback", "v2", "--reason", "x").want(t, exitUnknown, "only one disk", "refused", "safe to repeat")
+	pretend(t, agent, refusing(403, "not a plant operator"))
+	kestrel(t, "plant", "rollback", "v2", "--reason", "x").want(t, exitFailed, "not a plant operator")
+}
+
+func TestAPlantsPeopleMayLeaveOutThePlant(t *testing.T) {
+	pretend(t, pki.AgentName("p01", 1), func(w http.ResponseWriter, r *http.Request) {
+		var order wire.Order
+		if json.NewDecoder(r.Body).Decode(&order) != nil {
+			wire.WriteJSON(w, http.StatusOK, wire.PlantStatus{Plant: "p01"})
+		} else if order.Kind == plan.AllowStop && order.Reason == "x" && pki.BearerToken(r.Header) == "secret" {
+			wire.WriteJSON(w, http.StatusOK, wire.Audit{Order: order, By: "dana"})
+		}
+	})
+	for _, line := range []string{"l03", "p01/l03"} {
+		kestrel(t, "plant", "allow-stop", line, "--reason", "x").want(t, exitDone, "dana allowed line p01/l03 to stop")
+	}
+	kestrel(t, "plant", "start-node", "n1", "--reason", "x").want(t, exitBadInput, "PLANT/LINE/NODE")
+}

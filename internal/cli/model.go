@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/api"
+	"kestrel/internal/clock"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/store"
+)
+
+func (a *app) modelCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "model", Short: "Publish, list and delete model versions"}
+	cmd.AddCommand(a.modelPublishCommand(), a.modelListCommand(), a.modelDeleteCommand())
+	return cmd
+}
+
+func (a *app) modelPublishCommand() *cobra.Command {
+	var version, from versionFlag
+	cmd := &cobra.Command{
+		Use:   "publish DIR_OR_FILE --version VERSION",
+		Short: "Store a model at HQ under a name",
+		Long: `Uploads a model, and returns once a majority of HQ's replicas holds its verified bytes. No node gets it until a rollout.
+A name stands for the same bytes for ever. After a false alarm, --from gives a withdrawn version's bytes a new name.`,
+		Example: `  kestrel model publish ./model --version v2
+  kestrel model publish --from v2 --version v2b --reason "the labels were wrong, not the model"`,
+		Args: arguments(0, 1),
+	}
+	cmd.Flags().Var(&version, "version", "the new version's name (required)")
+	_ = cmd.MarkFlagRequired("version") // the flag exists
+	cmd.Flags().Var(&from, "from", "take the bytes of this published version; needs --reason")
+	options := changeFlags(cmd, false)
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+		switch {
+		case (len(args) == 0) == (from.Version == ""):
+			return badInput(errors.New("give either a model's folder or file, or --from VERSION"))
+		case len(args) == 0:
+			return a.showChange(hq.Republish(ctx, from.Version, version.Version, options()))
+		}
+		return a.showChange(a.upload(ctx, hq, args[0], version.Version, options()))
+	})
+	return cmd
+}
+
+// progressInterval is the time between two frames of an upload's progress. A quicker upload shows none.
+const progressInterval = 200 * time.Millisecond
+
+func (a *app) upload(ctx context.Context, hq *api.Client, path string, v plan.Version, options api.Options) (rollout.Result, error) {
+	var sent, size atomic.Int64
+	showing, stop := context.WithCancel(ctx)
+	var shower sync.WaitGroup
+	defer shower.Wait()
+	defer stop()
+	shower.Go(func() {
+		live := liveView{out: a.stderr}
+		defer live.erase()
+		for clock.Sleep(showing, progressInterval) {
+			live.progress(string(v), sent.Load(), size.Load(), uploadStage(sent.Load(), size.Load()))
+		}
+	})
+	if err := runtime.Check(path); err != nil {
+		return rollout.Result{}, badInput(err)
+	}
+	model, err := store.Scan(path)
+	if err != nil {
+		return rollout.Result{}, badInput(err)
+	}
+	size.Store(model.Len())
+	return hq.Publish(ctx, v, model, options, sent.Store)
+}
+
+func uploadStage(sent, size int64) string {
+	switch {
+	case size == 0:
+		return "reading the model"
+	case sent < size:
+		return fmt.Sprintf("uploading, %d%% of %s", 100*sent/size, sizeText(size))
+	}
+	return "waiting for a majority of replicas to hold it"
+}
+
+func (a *app) modelListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the published versions and where each stands",
+		Args:  cobra.NoArgs,
+		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, _ []string) error {
+			models, err := hq.Models(ctx)
+			if err != nil {
+				return err
+			}
+			return a.show(models, func(p *page) {
+				rows := [][]span{header("VERSION", "SIZE", "DIGEST", "PUBLISHED", "BY", "STATE")}
+				for _, m := range models {
+					rows = append(rows, []span{
+						plain.of("%s", m.Version), plain.of("%s", sizeText(m.Size)), faint.of("%.12s", m.Digest),
+						plain.of("%s", localTime(m.Published)), plain.of("%s", m.By), modelState(m),
+					})
+				}
+				p.table("", rows)
+			})
+		}),
+	}
+}
+
+func modelState(m api.Model) span {
+	switch {
+	case m.Withdrawn && m.Deleted:
+		return alarm.of("withdrawn, deleted")
+	case m.Withdrawn:
+		return alarm.of("withdrawn")
+	case m.Deleted:
+		return faint.of("deleted")
+	case m.Rollout.Active():
+		return active.of("candidate (%s)", m.Rollout)
+	case m.GoodOn > 0:
+		return well.of("good on %s", count(m.GoodOn, "line"))
+	case m.Proven:
+		return plain.of("superseded")
+	}
+	return plain.of("published")
+}
+
+func (a *app) modelDeleteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "delete VERSION",
+		Short:   "Free a version's bytes at HQ",
+		Long:    "Frees a version's bytes at HQ; its name stays taken. HQ refuses while any line runs it or could fall back to it.",
+		Example: "  kestrel model delete v2",
+		Args:    arguments(1, 1),
+	}
+	options := changeFlags(cmd, false)
+	cmd.RunE = a.onVersion(func(ctx context.Context, hq *api.Client, v plan.Version, _ []string) error {
+		return a.showChange(hq.DeleteModel(ctx, v, options()))
+	})
+	return cmd
+}

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/config"
+	"kestrel/internal/hq"
+	"kestrel/internal/node"
+	"kestrel/internal/site"
+)
+
+func (a *app) hqCommand() *cobra.Command {
+	cmd := a.roleCommand("hq", "Run an HQ replica, or found a cluster", hq.Run)
+	cmd.AddCommand(a.hqInitCommand(), a.hqReplicasCommand(), a.hqBackupCommand(), a.hqRestoreCommand(), a.hqForceStartCommand())
+	return cmd
+}
+
+func (a *app) siteCommand() *cobra.Command {
+	return a.roleCommand("site", "Run one of a plant's site agents", site.Run)
+}
+
+func (a *app) nodeCommand() *cobra.Command {
+	return a.roleCommand("node", "Run an inspection node", node.Run)
+}
+
+func (a *app) roleCommand(role, short string, run func(context.Context, config.Machine) error) *cobra.Command {
+	var level slog.Level
+	cmd := &cobra.Command{
+		Use:     role + " --config FILE",
+		Short:   short,
+		Long:    short + ".\nIt runs until SIGTERM or SIGINT, and logs to stderr: key=value pairs, or JSON with -o json.",
+		Example: "  kestrel " + role + " --config /etc/kestrel/" + role + ".yaml",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			path, err := a.configFile()
+			if err != nil {
+				return err
+			}
+			machine, err := config.LoadMachine(path)
+			if err != nil {
+				return badInput(err)
+			}
+			a.startLogging(level)
+			slog.Info("starting", "role", role, "build", buildVersion(), "config", path)
+			err = run(cmd.Context(), machine)
+			if stop := cmd.Context().Err(); err != nil && (stop == nil || !errors.Is(err, stop)) {
+				return exitWith(exitFailed, err)
+			}
+			slog.Info("stopped")
+			return nil
+		},
+	}
+	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	return cmd
+}
+
+func (a *app) startLogging(level slog.Level) {
+	options := &slog.HandlerOptions{Level: level}
+	if a.wantsJSON() {
+		slog.SetDefault(slog.New(slog.NewJSONHandler(a.stderr, options)))
+	} else {
+		slog.SetDefault(slog.New(slog.NewTextHandler(a.stderr, options)))
+	}
+}
