@@ -174,8 +174,11 @@ func (c columns) holdsNoLabel(cells []string) bool {
 	return blank(cells) || slices.Equal(cells, c.header) || strings.HasPrefix(cells[0], "#") && blank(cells[1:])
 }
 
-// rounded matches what a spreadsheet makes of a long number.
-var rounded = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`) })
+// reformatted matches what a spreadsheet makes of an id that it takes for a number: 1.2E+11, 1041.0 or 1,041.
+// Such a label would match no part. Groups between points are left alone, since real ids have that form.
+var reformatted = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^(\d([.,]\d+)?[eE]\+\d+|\d+[.,]00?|[1-9]\d{0,2}([,\x{a0}\x{202f}]\d{3})+)$`)
+})
 
 func (c columns) read(cells []string) (Label, error) {
 	if len(cells) > len(c.header) && !blank(cells[len(c.header):]) {
@@ -191,21 +194,21 @@ func (c columns) read(cells []string) (Label, error) {
 	if err := label.Check(); err != nil {
 		return label, err
 	}
-	if rounded().MatchString(label.Part) {
-		return label, fmt.Errorf("a spreadsheet has rounded the part id to %s: format that column as text, and fill it in again", label.Part)
+	if reformatted().MatchString(strings.TrimSpace(cells[c.part])) {
+		return label, fmt.Errorf("a spreadsheet seems to have turned the part id into the number %s: format that column as text and fill it in again, or put an apostrophe before an id that is right", label.Part)
 	}
 	var err error
 	label.Defective, err = readResult(c.header[c.result], cell(c.result))
 	return label, err
 }
 
-// plainCell undoes the two ways in which a cell is kept as text: ="00123", and the apostrophe that a trace adds.
+// plainCell undoes the two ways in which a cell is kept as text: ="00123", and an apostrophe before a formula or a number.
 func plainCell(cell string) string {
 	cell = strings.TrimSpace(cell)
 	if inner, ok := strings.CutPrefix(cell, `="`); ok && strings.HasSuffix(inner, `"`) {
 		return strings.TrimSuffix(inner, `"`)
 	}
-	if inner, ok := strings.CutPrefix(cell, "'"); ok && disarm(inner) == cell {
+	if inner, ok := strings.CutPrefix(cell, "'"); ok && (disarm(inner) == cell || reformatted().MatchString(inner)) {
 		return inner
 	}
 	return cell

@@ -114,6 +114,13 @@ func TestLabelFilesAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
+func TestApostropheKeepsAnIDThatLooksLikeANumber(t *testing.T) {
+	rows, err := ReadLabelCSV("f.csv", strings.NewReader("part,ok\n'1041.0,1\n'=A,1\n"), "l01")
+	if err != nil || rows[0].Part != "1041.0" || rows[1].Part != "=A" {
+		t.Errorf("got %v, %v", rows, err)
+	}
+}
+
 func TestBadLabelFilesNameTheCause(t *testing.T) {
 	const header = "part,line,defective\n"
 	for text, want := range map[string]string{
@@ -127,7 +134,9 @@ func TestBadLabelFilesNameTheCause(t *testing.T) {
 		header + "\nA,l01\n":                   `f.csv:3: the column "defective" is empty`,
 		header + ",l01,1\n":                    "f.csv:2: the part id is missing",
 		header + "A,l01,1,0\n":                 "f.csv:2: the row has 4 cells",
-		header + "1.23457E+11,l01,1\n":         "f.csv:2: a spreadsheet has rounded",
+		header + "1.23457E+11,l01,1\n":         "f.csv:2: a spreadsheet seems",
+		header + "1041.0,l01,1\n":              "f.csv:2: a spreadsheet seems",
+		header + "\"1,041\",l01,1\n":           "f.csv:2: a spreadsheet seems",
 		header + "A\xe9,l01,1\n":               "f.csv:2: the part id \"A\\xe9\" is not UTF-8",
 		header + "\"A,l01,1\nB,l01,1\n":        `f.csv:2: extraneous or missing "`,
 		header + "A,l01,1\nB,l01,1\nA,l01,0\n": `f.csv:4: part "A" has the opposite result on line 2`,
