@@ -73,7 +73,7 @@ func TestParseRefuses(t *testing.T) {
 		{"nodes: 2", "nodes: []", ":11: line 01/l02 must have 1 to 256 nodes"},
 		{"[{id: l01, nodes: 1}]", "[]", ":12: plant p02 has no lines"},
 		{"slots: 1", "slots: 0", ":10: slots must be"},
-		{"maintenance", "maintainance", `:10: unknown field "maintainance"`},
+		{"maintenance", "maint", `:10: unknown field "maint"`},
 		{"labels: none", "labels: some", ":5: labels can only be none"},
 		{"health_max_age: 2m", "min_serving_per_line: 0", ":2: min_serving_per_line must be"},
 		{"hq_replicas: 5", "hq_replicas: 4", ":14: hq_replicas must be 3 or 5"},

@@ -76,9 +76,6 @@ type Restore struct {
 	Forced bool
 }
 
-// Note records in the history something that happened outside the state, such as an override of the boot rule.
-type Note struct{ Summary string }
-
 // Judgement is the gate's decision on a wave. It is refused unless the rollout is still where the gate found it.
 type Judgement struct {
 	Rollout plan.Release

@@ -39,8 +39,9 @@ func refused(format string, args ...any) error {
 }
 
 const (
-	// MaxReason is the most bytes that a reason may have, and MaxRequestID the most for a request's id.
-	MaxReason    = 2000
+	// MaxReason is the most bytes that a reason may have.
+	MaxReason = 2000
+	// MaxRequestID is the most bytes that a request's id may have.
 	MaxRequestID = 128
 	// maxDetails is how many details the history keeps of a change. Its first result has them all.
 	maxDetails = 50
@@ -152,12 +153,6 @@ func (d *draft) needReason() error {
 	if d.entry.Reason == "" {
 		return BadInput("this needs a reason for the audit history: give --reason")
 	}
-	return nil
-}
-
-func (c Note) decide(d *draft) error {
-	d.put(Patch{})
-	d.say(ActionNote, "", "%s", c.Summary)
 	return nil
 }
 

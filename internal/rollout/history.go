@@ -53,7 +53,6 @@ const (
 	ActionCreateToken Action = "create_token"
 	ActionRevokeToken Action = "revoke_token"
 	ActionRestore     Action = "restore"
-	ActionNote        Action = "note"
 	ActionPass        Action = "pass_wave"
 	ActionLocal       Action = "local_decision"
 	ActionMerge       Action = "merge_plan"

@@ -81,7 +81,7 @@ func (u *survey) countLine(line fleet.Line) {
 	for _, roster := range line.Nodes {
 		n := u.node(roster.ID)
 		serves, fresh := n.Serving == u.Version, n.taken > freshSince(u.s, u.now)
-		if !(serves && fresh) && (roster.Maintenance || !exposed && !serves) {
+		if counts := serves && fresh || !roster.Maintenance && (exposed || serves); !counts {
 			continue
 		}
 		u.Nodes++

@@ -26,8 +26,9 @@ import (
 const MaxSize = 4 << 20
 
 const (
-	// maxDepth bounds nesting, on which the parser spends quadratic time.
-	maxDepth = 32
+	// maxDepth bounds nesting, and maxFields one mapping's size. The parser spends quadratic time on both.
+	maxDepth  = 32
+	maxFields = 1000
 	// maxValues bounds the values read, aliases expanded, so that a small file cannot stand for a huge one.
 	maxValues = 1_000_000
 )
@@ -108,6 +109,9 @@ func parseDocument(name, text string) (body ast.Node, err error) {
 	if line := tooDeep(tokens); line > 0 {
 		return nil, Position{name, line}.Errorf("values are nested more than %d deep", maxDepth)
 	}
+	if line := tooWide(tokens); line > 0 {
+		return nil, Position{name, line}.Errorf("more than the limit of %d fields stand side by side", maxFields)
+	}
 	file, err := parser.Parse(tokens, 0)
 	if err != nil {
 		return nil, syntaxError(name, text, err)
@@ -144,6 +148,36 @@ func tooDeep(tokens token.Tokens) int {
 		if brackets+prefixes > maxDepth {
 			return t.Position.Line
 		}
+	}
+	return 0
+}
+
+// tooWide returns the line on which an indented mapping passes the limit, or zero.
+func tooWide(tokens token.Tokens) int {
+	type mapping struct{ column, fields int }
+	open := []mapping{{}}
+	line, column := 0, 0
+	for _, t := range tokens {
+		if t.Position.Line != line {
+			line, column = t.Position.Line, max(1, t.Position.Column)
+			for open[len(open)-1].column > column {
+				open = open[:len(open)-1]
+			}
+			if t.Type == token.SequenceEntryType {
+				column = 0 // an item's first field belongs to a new mapping, so it is not counted
+			}
+		}
+		if t.Type != token.MappingValueType && t.Type != token.MappingKeyType || column == 0 {
+			continue
+		}
+		if open[len(open)-1].column < column {
+			open = append(open, mapping{column: column})
+		}
+		top := &open[len(open)-1]
+		if top.fields++; top.fields > maxFields {
+			return line
+		}
+		column = 0 // further fields on this line are inside brackets
 	}
 	return 0
 }

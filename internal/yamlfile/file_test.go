@@ -98,6 +98,7 @@ func TestFaultsNameTheLine(t *testing.T) {
 		{bomb, "once its aliases are expanded"},
 		{"list: " + strings.Repeat("[", 100_000), "f.yaml:1: values are nested"},
 		{strings.Repeat("- ", 100_000), "f.yaml:1: values are nested"},
+		{strings.Repeat("a:\n  b: 1\n", 5000), "f.yaml:2001: more than the limit of 1000 fields"},
 		{strings.Repeat("#", MaxSize+1), "larger than the limit of 4 MiB"},
 	} {
 		if _, err := read(c.text); err == nil || !strings.Contains(err.Error(), c.want) {
