@@ -104,12 +104,17 @@ func waveKind(shadow, approve bool) string {
 func drawObstacles(p *page, indent string, obstacles []status.Obstacle, total int) {
 	var rows [][]span
 	for _, o := range obstacles {
-		rows = append(rows, []span{wary.of("%s", o.Scope), plain.of("%s", o.Reason)})
+		rows = append(rows, []span{wary.of("%s", o.Scope), plain.of("%s", withoutSubject(o))})
 	}
 	p.table(indent, rows)
 	if total > len(obstacles) {
 		p.line(faint.of("%sand %d more", indent, total-len(obstacles)))
 	}
+}
+
+// withoutSubject shortens a reason that stands beside the name of what it is about.
+func withoutSubject(o status.Obstacle) string {
+	return strings.Replace(strings.TrimPrefix(o.Reason, string(o.Scope)+" "), " from "+string(o.Scope)+" ", " ", 1)
 }
 
 // drawSection lists at most limit obstacles under a title, if there are any.

@@ -51,7 +51,7 @@ func (v statusViewer) draw(p *page, s api.Status) {
 	switch {
 	case v.scope == fleet.Everything:
 		var troubles page
-		troubleTable(&troubles, slices.DeleteFunc(slices.Clone(nodes), inSilentPlant(s.Plants)), shownTroubles)
+		troubleTable(&troubles, slices.DeleteFunc(slices.Clone(nodes), explainedByPlant(s.Plants)), shownTroubles)
 		room := shownPlants
 		if v.window != nil {
 			room = max(shownBlockers, v.window().height-len(p.lines)-len(troubles.lines)-4)
@@ -84,13 +84,16 @@ func nodesOf(s api.Status) []wire.NodeStatus {
 	return nodes
 }
 
-// inSilentPlant finds the nodes whose plant's own row already says it all.
-func inSilentPlant(plants []status.PlantStatus) func(wire.NodeStatus) bool {
-	silent := map[fleet.PlantID]bool{}
+// explainedByPlant finds the nodes whose plant's own row already says it all: it is silent, or lacks the newest plan.
+func explainedByPlant(plants []status.PlantStatus) func(wire.NodeStatus) bool {
+	byID := map[fleet.PlantID]status.PlantStatus{}
 	for _, plant := range plants {
-		silent[plant.ID] = plant.State == health.Unknown
+		byID[plant.ID] = plant
 	}
-	return func(n wire.NodeStatus) bool { return n.State == health.Unknown && silent[n.ID.Plant()] }
+	return func(n wire.NodeStatus) bool {
+		plant := byID[n.ID.Plant()]
+		return n.State == plant.State && (n.State == health.Unknown || n.Reason != "" && strings.HasSuffix(plant.Reason, n.Reason))
+	}
 }
 
 func drawHeadline(p *page, scope fleet.Scope, s api.Status, c census) {
@@ -147,7 +150,11 @@ func drawRollouts(p *page, rollouts []status.RolloutStatus) {
 func drawPlants(p *page, plants []status.PlantStatus, nodes []wire.NodeStatus, room int) {
 	rowOf, notes := map[fleet.PlantID]string{}, map[string]span{}
 	for _, plant := range plants {
-		rowOf[plant.ID], notes[string(plant.ID)] = string(plant.ID), plantNote(plant)
+		rowOf[plant.ID] = string(plant.ID)
+		// A silent plant's row says for how long by itself.
+		if plant.State != health.Unknown || plant.Totals.Unknown < plant.Totals.Nodes {
+			notes[string(plant.ID)] = plantNote(plant)
+		}
 	}
 	if len(plants) > room {
 		alike := map[string][]fleet.PlantID{}
@@ -173,7 +180,7 @@ func drawPlants(p *page, plants []status.PlantStatus, nodes []wire.NodeStatus, r
 func plantKind(plant status.PlantStatus) string {
 	t := plant.Totals
 	versions := slices.Sorted(maps.Keys(t.Serving))
-	return fmt.Sprint(plant.State, t.Pending > 0, t.Refused > 0, t.Unknown > 0, versions, wording(plantNote(plant).text))
+	return fmt.Sprint(plant.State, t.Pending > 0, t.Refused > 0, t.Unknown > 0, versions, wording(strings.ReplaceAll(plantNote(plant).text, string(plant.ID), "")))
 }
 
 // plantNote says the one thing that matters most about a plant, beyond its nodes.
@@ -183,6 +190,9 @@ func plantNote(plant status.PlantStatus) span {
 	}
 	if len(plant.Withdrawn) > 0 {
 		return alarm.of("rolled back %s locally", latest(plant.Withdrawn, 3))
+	}
+	if plant.State == health.Pending {
+		return wary.of("heard %s ago; %s", briefSeconds(plant.Age), plant.Reason)
 	}
 	for _, d := range plant.Deliveries {
 		switch {
@@ -233,8 +243,8 @@ func (v statusViewer) facts(s api.Status) []fact {
 	for _, plant := range s.Plants {
 		c := takeCensus(byPlant[string(plant.ID)])
 		parts := []string{screen{}.render(c.totals()), c.serving(), plantNote(plant).text}
-		if list := troubles(byPlant[string(plant.ID)]); len(list) > 0 && plant.State != health.Unknown {
-			parts = append(parts, some(list[0].nodes, 2)+" "+list[0].why())
+		if list := troubles(byPlant[string(plant.ID)]); len(list) > 0 && plant.State == health.Current {
+			parts = append(parts, some(list[0].nodes, 1)+": "+list[0].why())
 		}
 		facts = append(facts, fact{string(plant.ID), strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), "; ")})
 	}
