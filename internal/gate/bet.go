@@ -43,6 +43,14 @@ func (s sample) add(t term) sample {
 // wealth is the logarithm of each gambler's wealth.
 type wealth [len(stakes)]float64
 
+// bold returns a start that gives most of the wealth to the large stakes. Any start with a mean of one keeps the test valid.
+func bold() (w wealth) {
+	for i, share := range [len(w)]float64{0.05, 0.05, 0.2, 0.35, 0.35} {
+		w[i] = math.Log(share * float64(len(w)))
+	}
+	return w
+}
+
 // lnE returns the logarithm of the gamblers' mean wealth, which is the e-value. If the claim is false, the chance that
 // the e-value ever reaches 1/p is at most p.
 func (w wealth) lnE() float64 {

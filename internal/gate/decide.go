@@ -122,7 +122,7 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 	for i := range h.rules {
 		r := &h.rules[i]
 		s := r.sample(u.now)
-		t, passed := h.test(r, u, s)
+		t, passed := h.test(r, u, s) // Even a rule that need not be passed here can be failed.
 		if !h.applies(r, u, labelled) {
 			continue
 		}
@@ -131,7 +131,7 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 		if r.ofRecall() {
 			_, mass := s.mean()
 			defects = max(defects, mass)
-			missing = r.missing(s, t.Pass)
+			missing = r.missing(s, r.limitsOf(u), t.Pass.Threshold)
 		}
 		f.Missing = max(f.Missing, missing)
 		if !passed && lacks == "" {
@@ -162,16 +162,16 @@ func (h *hearing) applies(r *rule, u *unit, labelled bool) bool {
 // test places a rule's two bets, and notes any proof of a loss. now is the rule's sample of the current wave.
 func (h *hearing) test(r *rule, u *unit, now sample) (t Test, passed bool) {
 	whole := u.scope == fleet.Everything
-	limit, sharing, against := r.stratum, h.strata, now
+	limit, sharing, against := r.limitsOf(u), h.strata, now
 	if whole {
-		limit, sharing = r.wave, 1
+		sharing = 1
 	}
 	if len(u.all) > len(u.now) && (r.compares || !whole) {
 		against = r.sample(u.all)
 	}
 	t.Criterion = r.criterion
 	t.Harm, _ = now.mean()
-	t.Pass = Bet{Limit: limit.pass, LnE: r.clears(now, limit.pass).lnE(), Threshold: passThreshold(h.criteria)}
+	t.Pass = Bet{Limit: limit.pass, LnE: r.clears(now, limit).lnE(), Threshold: passThreshold(h.criteria)}
 	var proof string
 	t.Fail, proof = r.fail(against, limit.fail, failThreshold(sharing), u.where())
 	h.proof = cmp.Or(h.proof, proof)

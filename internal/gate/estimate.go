@@ -27,8 +27,8 @@ func Needed(c plan.Criteria, strata int) (each, all int) {
 	all = c.MinLabelledDefects
 	for _, r := range rulesOf(c) {
 		if r.ofRecall() {
-			each = max(each, r.missing(nil, Bet{Limit: r.stratum.pass, Threshold: passThreshold(c)}))
-			all = max(all, r.missing(nil, Bet{Limit: r.wave.pass, Threshold: passThreshold(c)}))
+			each = max(each, r.missing(nil, r.stratum, passThreshold(c)))
+			all = max(all, r.missing(nil, r.wave, passThreshold(c)))
 		}
 	}
 	// The wave waits for its unluckiest stratum.
@@ -46,15 +46,15 @@ func (r *rule) typical() sample {
 	return sample{{0, 1, typicalDefects - 2*misses, 1}, {1, 1, misses, 1}, {-1, 1, misses, 1}}
 }
 
-// missing estimates how many more labelled defects would prove the bet, if they were like those so far.
-// It returns zero if it is proven, or if no number would do.
-func (r *rule) missing(s sample, pass Bet) int {
-	if pass.Proven() {
+// missing estimates how many more labelled defects would clear the limit, if they were like those so far.
+// It returns zero if it is cleared, or if no number would do.
+func (r *rule) missing(s sample, l limits, threshold float64) int {
+	have := r.clears(s, l)
+	if have.lnE() >= threshold {
 		return 0
 	}
-	have := r.clears(s, pass.Limit)
 	expected := slices.Concat(s, r.typical())
-	growth, size := r.clears(expected, pass.Limit), expected.size()
-	n := sort.Search(mostLabels, func(n int) bool { return have.plus(growth, float64(n)/size).lnE() >= pass.Threshold })
+	growth, size := expected.bet(l.pass, below), expected.size()
+	n := sort.Search(mostLabels, func(n int) bool { return have.plus(growth, float64(n)/size).lnE() >= threshold })
 	return n % mostLabels
 }

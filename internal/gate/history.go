@@ -71,7 +71,7 @@ func (h *history) label(b *block, c cell, defective bool, pairs int64) {
 }
 
 func (b *block) refresh(total *health.Counts) {
-	s := lostDefects.appendTo(nil, &group{stratum: total, gap: watchGap, Counts: health.Counts{
+	s := lostDefects.appendTo(nil, &group{stratum: total, run: watchRun, Counts: health.Counts{
 		Both: b.cells[both], OnlyIncumbent: b.cells[onlyIncumbent], OnlyCandidate: b.cells[onlyCandidate],
 		Neither: health.Cell{Judged: b.agreed},
 	}})

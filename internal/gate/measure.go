@@ -29,12 +29,12 @@ type group struct {
 	health.Counts
 	// stratum is the sum of this group and the stratum's others.
 	stratum *health.Counts
-	// gap is the one by which the runs were counted.
-	gap gap
+	// run is tallyRun or watchRun.
+	run func(n, pairs, share float64) float64
 }
 
 // alone makes a group of counts that have no others to be compared with.
-func alone(c *health.Counts) *group { return &group{Counts: *c, stratum: c, gap: tallyGap} }
+func alone(c *health.Counts) *group { return &group{Counts: *c, stratum: c, run: tallyRun} }
 
 // coverage returns the share of the cell's parts that have a label.
 func coverage(c *health.Cell, ifEmpty float64) float64 {
@@ -114,7 +114,7 @@ func (m *measure) appendCells(s sample, g *group, payoffs []payoff) sample {
 		}
 		t := term{x: p.x, w: lowest / covered[p.cell], n: float64(n), run: 1}
 		if m.needsLabels(p) {
-			t.run = g.gap.runLength(t.n, float64(pairs), t.n/covered[p.cell]/max(1, g.scored()))
+			t.run = g.run(t.n, float64(pairs), t.n/covered[p.cell]/max(1, g.scored()))
 		}
 		s = s.add(t)
 	}
@@ -159,7 +159,7 @@ func appendLateness(s sample, g *group) sample {
 	asked := g.scored() + float64(g.Errors)
 	late := min(asked, float64(g.Late+g.Errors))
 	if late > 0 {
-		s = s.add(term{x: 1, w: 1, n: late, run: g.gap.runLength(late, float64(g.LatePairs), late/max(asked, minuteOfParts))})
+		s = s.add(term{x: 1, w: 1, n: late, run: g.run(late, float64(g.LatePairs), late/max(asked, minuteOfParts))})
 	}
 	if asked > late {
 		s = s.add(term{x: 0, w: 1, n: asked - late, run: 1})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
@@ -13,7 +14,11 @@ import (
 const alpha = 0.01
 
 // limits are the harms that a candidate must prove itself below to pass, and be proven above to fail.
-type limits struct{ pass, fail float64 }
+type limits struct {
+	pass, fail float64
+	// start is the gamblers' wealth before the bet to pass.
+	start wealth
+}
 
 // rule is one criterion, ready to apply.
 type rule struct {
@@ -32,13 +37,14 @@ func rulesOf(c plan.Criteria) []rule {
 	var rules []rule
 	if drop := c.MaxRecallDrop; drop != nil {
 		rules = append(rules,
-			rule{RecallDrop, &lostDefects, limits{*drop, 0}, limits{3 * *drop, 0.01}, true,
+			// A sound candidate clears a stratum's wide limit by far, and the slowest stratum sets the wave's length.
+			rule{RecallDrop, &lostDefects, limits{pass: *drop}, limits{pass: 3 * *drop, fail: 0.01, start: bold()}, true,
 				"misses %s more of the defects than the incumbent"},
-			rule{FalseRejectRise, &extraRejects, limits{0.005, 0.001}, limits{0.02, 0.005}, true,
+			rule{FalseRejectRise, &extraRejects, limits{pass: 0.005, fail: 0.001}, limits{pass: 0.02, fail: 0.005}, true,
 				"rejects %s more of the good parts than the incumbent"})
 	}
 	floor := func(criterion Criterion, m *measure, limit, slack float64, harm string) {
-		rules = append(rules, rule{criterion, m, limits{limit, limit}, limits{limit + slack, limit}, false, harm})
+		rules = append(rules, rule{criterion, m, limits{pass: limit, fail: limit}, limits{pass: limit + slack, fail: limit}, false, harm})
 	}
 	if c.MinRecall != nil {
 		floor(MinRecall, &candidateMisses, 1-*c.MinRecall, 0.03, "misses %s of the defects")
@@ -73,13 +79,21 @@ func passThreshold(c plan.Criteria) float64 { return -math.Log(max(1-c.Confidenc
 // failThreshold is the ln E that fails one of so many tests.
 func failThreshold(tests int) float64 { return math.Log(2 * float64(max(1, tests)) / alpha) }
 
+// limitsOf returns the limits for a stratum or for the whole.
+func (r *rule) limitsOf(u *unit) limits {
+	if u.scope == fleet.Everything {
+		return r.wave
+	}
+	return r.stratum
+}
+
 // clears bets that the harm is below the limit.
-func (r *rule) clears(s sample, limit float64) wealth {
+func (r *rule) clears(s sample, l limits) wealth {
 	if r.measure == nil {
 		// A late verdict is seen, not sampled. One stall must not multiply the time that the wave takes.
-		return s.play(limit, below)
+		return s.play(l.pass, below)
 	}
-	return s.bet(limit, below)
+	return l.start.plus(s.bet(l.pass, below), 1)
 }
 
 // fail tests whether the harm is above the limit, and if that is proven, says so in words.

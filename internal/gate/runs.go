@@ -36,10 +36,29 @@ func (r *runs) add(position int64, g gap) (pairs int64) {
 	return pairs
 }
 
-// runLength returns the length of the run that a typical one of n parts came in, over the length that chance would give
-// if such parts made up the given share of the line's.
-func (g gap) runLength(n, pairs, share float64) float64 {
+// byChance returns the length of the run that a typical part comes in, if such parts make up the given share of a
+// line's and fall independently.
+func (g gap) byChance(share float64) float64 {
 	apart := math.Exp(float64(g) * math.Log1p(-min(1, share)))
-	byChance := min(n, (2-apart)/apart)
-	return (1 + 2*max(0, pairs)/n) / byChance
+	return (2 - apart) / apart
+}
+
+// typicalRun returns the length of the run that a typical one of n parts came in.
+func typicalRun(n, pairs float64) float64 { return 1 + 2*max(0, pairs)/n }
+
+// tallyRun returns how many times longer than by chance the runs of n parts in a tally are. Such parts make up the
+// given share of the line's.
+func tallyRun(n, pairs, share float64) float64 {
+	return typicalRun(n, pairs) / min(n, tallyGap.byChance(share))
+}
+
+// longestRun is the most lost defects that the watch puts down to one cause. A model that has stopped working loses
+// one endless run.
+const longestRun = 20
+
+// watchRun is tallyRun for a block of the watch. A block is so short, and its gap so long, that a few runs would pass
+// for chance by raising the share themselves. So it takes chance from the number of runs.
+func watchRun(n, pairs, share float64) float64 {
+	length := typicalRun(n, pairs)
+	return min(longestRun, length/min(n, watchGap.byChance(share/length)))
 }

@@ -46,7 +46,7 @@ func sortTallies(tallies []health.Tally, wave int, standsAlone func(health.Key) 
 		}
 		g := groups[key]
 		if g == nil {
-			g = &group{gap: tallyGap}
+			g = &group{run: tallyRun}
 			groups[key] = g
 		}
 		g.Add(&t.Counts)

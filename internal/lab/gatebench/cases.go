@@ -1,0 +1,152 @@
+package gatebench
+
+import "kestrel/internal/fleet"
+
+// labelling is the share of one kind of part that gets a label, and how many seconds later.
+type labelling struct {
+	share float64
+	delay int
+}
+
+// habits is how a plant labels the parts that its stations reject, those that carry reinspect, and the other passes.
+type habits struct{ rejects, reinspect, passes labelling }
+
+// driftedRecall is both versions' recall in a spell of other steel.
+const driftedRecall = 0.92
+
+// scenario is what happens on the lines.
+type scenario struct {
+	trial func(*world) trial
+	// recall is the candidate's, on the lines in only if that is set, and after soundUntil. At zero it passes every part.
+	recall     float64
+	only       fleet.Scope
+	soundUntil int
+	// falseRejects is each version's rate.
+	defectRate, falseRejects float64
+	// hard is the share of defects that both versions miss for one reason. Otherwise they err independently, which gives
+	// the most noise.
+	hard float64
+	// Defects come runLength at a time, runStride places apart, and get the same verdicts.
+	runLength int
+	runStride int64
+	// batch is how many parts of a line reach the site agent together, out of order.
+	batch int64
+	// Spells last 10 to 40 minutes. With drifts, one in three lowers both versions' recall. With surges, every other
+	// one has four times the defects.
+	drifts, surges bool
+	labels         habits
+	// step is the time between two looks at the gate. Unless the case is timed, that grows to a tenth of the wave's age.
+	step  int
+	timed bool
+}
+
+// change makes a scenario differ from the usual one.
+type change func(*scenario)
+
+// usual returns the scenario in which each line has three defects a minute, and every part that a version rejects is
+// labelled two minutes later.
+func usual(trial func(*world) trial, recall float64, changes ...change) *scenario {
+	all := labelling{1, 2 * minute}
+	s := &scenario{
+		trial: trial, recall: recall, defectRate: 0.00125, falseRejects: 0.0025, runLength: 1, runStride: 1, batch: 20,
+		labels: habits{all, all, labelling{0.02, 2 * minute}}, step: 30,
+	}
+	for _, c := range changes {
+		c(s)
+	}
+	return s
+}
+
+func drifting(s *scenario) { s.drifts = true }
+
+func surging(s *scenario) {
+	s.surges = true
+	s.labels.rejects.delay, s.labels.reinspect.delay, s.labels.passes.delay = 20*minute, 20*minute, 20*minute
+}
+
+// biased labels nine rejects in ten within a minute, and one pass in ten, reinspect or not, after ten minutes.
+func biased(s *scenario) {
+	audit := labelling{0.1, 10 * minute}
+	s.labels, s.defectRate = habits{labelling{0.9, minute}, audit, audit}, 0.005
+}
+
+// sparse is biased with so few disagreements that many windows have none.
+func sparse(s *scenario) {
+	biased(s)
+	s.defectRate, s.falseRejects, s.step = 0.001, 0, 2*minute
+}
+
+func inRuns(length int, stride int64) change {
+	return func(s *scenario) { s.runLength, s.runStride = length, stride }
+}
+
+func onlyIn(scope fleet.Scope) change { return func(s *scenario) { s.only = scope } }
+
+func afterSixHours(s *scenario) { s.soundUntil = 6 * hour }
+
+func unlabelled(s *scenario) {
+	s.labels, s.defectRate, s.falseRejects, s.step = habits{}, 0.02, 0.01, 1
+}
+
+// row is one figure to report. A negative target is none.
+type row struct {
+	name     string
+	scenario *scenario
+	figure   figure
+	target   float64
+}
+
+const noTarget = -1
+
+func rows() []row {
+	six := wave{plants: 3, lines: 2}
+	waves := []wave{{3, 2, true}, six, {1, linesPerPlant, false}, {6, linesPerPlant, false}, {plants, linesPerPlant, false}}
+	rollout := through(waves, 1, len(waves))
+	canary := through(waves[1:], 1, 1)
+	lastWave := through(waves, len(waves), len(waves))
+	steady, bad, slight := usual(rollout, 0.98), usual(canary, 0.90, everyFiveSeconds), usual(canary, 0.975)
+	return []row{
+		{"Equal model, whole rollout: steady", steady, rolledBack, 1},
+		{"Equal model, whole rollout: drifting", usual(rollout, 0.98, drifting), rolledBack, 1},
+		{"Equal model, whole rollout: biased labels", usual(rollout, 0.98, biased), rolledBack, 1},
+		{"Equal model, whole rollout: runs of 5", usual(rollout, 0.98, inRuns(5, 1)), rolledBack, 1},
+		{"Equal model, whole rollout: steady", steady, tripped, noTarget},
+		{"Equal model: runs of 20, every 4th part", usual(canary, 0.98, inRuns(20, 4), fourfold), rolledBack, noTarget},
+		{"Equal model: defect rate changes fourfold", usual(canary, 0.98, surging), rolledBack, noTarget},
+		{"Recall 0.96", usual(canary, 0.96), passed, 5},
+		{"Recall 0.96: defect rate changes fourfold", usual(canary, 0.96, surging), passed, 5},
+		{"Recall 0.96: biased labels", usual(canary, 0.96, biased), passed, 5},
+		{"Recall 0.96: biased labels, few disagreements", usual(canary, 0.96, sparse), passed, 5},
+		{"Recall 0.96: runs of 5", usual(canary, 0.96, inRuns(5, 1)), passed, 5},
+		{"Recall 0.95", usual(canary, 0.95), passed, 0.5},
+		{"One line of 6 at 0.90", usual(canary, 0.90, onlyIn("p02/l01")), passed, 0.5},
+		{"One line of 6 at 0.90: half the misses shared", usual(canary, 0.90, onlyIn("p02/l01"), sharedMisses), passed, 0.5},
+		{"One plant of 18 at 0.90", usual(lastWave, 0.90, onlyIn("p24")), passed, 0.5},
+		{"One line of 6 at 0.95", usual(canary, 0.95, onlyIn("p02/l01")), passed, noTarget},
+		{"Recall 0.975", slight, rolledBack, noTarget},
+		{"Recall 0.90", bad, labelsToStop, 200},
+		{"Recall 0.90: half the misses shared", usual(canary, 0.90, everyFiveSeconds, sharedMisses), labelsToStop, 200},
+		{"Recall 0.50", usual(canary, 0.50, everyFiveSeconds), labelsToStop, 25},
+		{"Equal model", usual(canary, 0.98, timed), labelsToPass, 1000},
+		{"Equal model: half the misses shared", usual(canary, 0.98, timed, sharedMisses), labelsToPass, 1000},
+		{"Passes everything, no labels", usual(untilTripped(six), 0, unlabelled), slowestTrip, 30},
+		{"Passes everything, no labels, a lone line", usual(untilTripped(wave{plants: 1, lines: 1}), 0, unlabelled), slowestTrip, noTarget},
+		{"Recall 0.90, shadow first", usual(rollout, 0.90), escaped, 0},
+		{"Recall 0.90, no shadow, reinspect ignored", bad, escaped, noTarget},
+		{"After promotion, a day: equal model, runs of 5", usual(promoted, 0.98, inRuns(5, 1), atRest), watchAlarms, noTarget},
+		{"After promotion, a day: equal model, runs of 20", usual(promoted, 0.98, inRuns(20, 4), fourfold, atRest), watchAlarms, noTarget},
+		{"After promotion, a day: equal model, biased labels", usual(promoted, 0.98, sparse, atRest), watchAlarms, noTarget},
+		{"After promotion: falls to 0.90", usual(promoted, 0.90, afterSixHours, atRest), labelsToAlarm, noTarget},
+		{"After promotion: falls to 0.50", usual(promoted, 0.50, afterSixHours, fourfold, atRest), labelsToAlarm, noTarget},
+	}
+}
+
+func everyFiveSeconds(s *scenario) { s.timed, s.step = true, 5 }
+
+func sharedMisses(s *scenario) { s.hard = (1 - incumbentRecall) / 2 }
+
+func fourfold(s *scenario) { s.defectRate *= 4 }
+
+func atRest(s *scenario) { s.step, s.batch = minute, 240 }
+
+func timed(s *scenario) { s.timed = true }

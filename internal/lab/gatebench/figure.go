@@ -1,0 +1,71 @@
+package gatebench
+
+import (
+	"slices"
+
+	"kestrel/internal/gate"
+)
+
+// figure sums up how the runs of a scenario ended.
+type figure struct {
+	name, unit string
+	// of returns false if no run bears on the figure.
+	of func([]ending) (float64, bool)
+	// ownOnly marks a figure that a threshold gate has no counterpart of.
+	ownOnly bool
+}
+
+var (
+	rolledBack    = figure{name: "rolled back", unit: "%", of: share(endedIn(gate.RollBack))}
+	passed        = figure{name: "passed", unit: "%", of: share(endedIn(gate.Advance))}
+	labelsToStop  = figure{name: "labelled defects to stop, median", of: medianDefects(gate.RollBack)}
+	labelsToPass  = figure{name: "labelled defects to pass, median", of: medianDefects(gate.Advance)}
+	escaped       = figure{name: "extra escaped defects, mean", of: meanShipped}
+	tripped       = figure{name: "tripwire went off", unit: "%", of: share(func(e ending) bool { return e.tripped }), ownOnly: true}
+	slowestTrip   = figure{name: "out of service, slowest run", unit: " s", of: mostSeconds, ownOnly: true}
+	watchAlarms   = figure{name: rolledBack.name, unit: "%", of: rolledBack.of, ownOnly: true}
+	labelsToAlarm = figure{name: labelsToStop.name, of: labelsToStop.of, ownOnly: true}
+)
+
+func endedIn(o gate.Outcome) func(ending) bool { return func(e ending) bool { return e.outcome == o } }
+
+func share(counts func(ending) bool) func([]ending) (float64, bool) {
+	return func(all []ending) (float64, bool) {
+		n := 0
+		for _, e := range all {
+			if counts(e) {
+				n++
+			}
+		}
+		return 100 * float64(n) / float64(len(all)), true
+	}
+}
+
+// medianDefects ranks the runs that ended otherwise as the slowest.
+func medianDefects(o gate.Outcome) func([]ending) (float64, bool) {
+	return func(all []ending) (float64, bool) {
+		var defects []int
+		for _, e := range all {
+			if e.outcome == o {
+				defects = append(defects, e.defects)
+			}
+		}
+		if len(defects) <= len(all)/2 {
+			return 0, false
+		}
+		slices.Sort(defects)
+		return float64(defects[len(all)/2]), true
+	}
+}
+
+func meanShipped(all []ending) (float64, bool) {
+	sum := 0
+	for _, e := range all {
+		sum += e.shipped
+	}
+	return float64(sum) / float64(len(all)), true
+}
+
+func mostSeconds(all []ending) (float64, bool) {
+	return float64(slices.MaxFunc(all, func(a, b ending) int { return a.seconds - b.seconds }).seconds), true
+}

@@ -1,0 +1,63 @@
+package gatebench
+
+import (
+	"reflect"
+	"testing"
+)
+
+func measure(t *testing.T, o Options) []Result {
+	t.Helper()
+	var results []Result
+	if err := Run(t.Context(), o, func(r Result) { results = append(results, r) }); err != nil {
+		t.Fatal(err)
+	}
+	return results
+}
+
+// The bounds are loose enough for so few runs.
+func TestGateOnSimulatedParts(t *testing.T) {
+	for _, tc := range []struct {
+		name   string
+		figure figure
+		runs   int
+		most   float64
+	}{
+		{"Equal model, whole rollout: drifting", rolledBack, 2, 0},
+		{"Equal model: runs of 20, every 4th part", rolledBack, 12, 0},
+		{"Recall 0.96: defect rate changes fourfold", passed, 40, 5},
+		{"Recall 0.96: biased labels, few disagreements", passed, 12, 0},
+		{"One line of 6 at 0.90: half the misses shared", passed, 20, 0},
+		{"Recall 0.90: half the misses shared", labelsToStop, 20, 250},
+		{"Equal model: half the misses shared", labelsToPass, 20, 1200},
+		{"Passes everything, no labels", slowestTrip, 20, 30},
+		{"Recall 0.90, shadow first", escaped, 20, 0},
+		{"After promotion: falls to 0.90", labelsToAlarm, 3, 2000},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			t.Parallel()
+			r := measure(t, Options{Seed: 42, Runs: tc.runs, Workers: 1, Match: tc.name})[0]
+			if r.Figure != tc.figure.name || r.Paired == nil {
+				t.Fatalf("got %+v, want a figure for %q", r, tc.figure.name)
+			}
+			if *r.Paired > tc.most {
+				t.Errorf("%s = %v, want at most %v", r.Figure, *r.Paired, tc.most)
+			}
+		})
+	}
+}
+
+func TestThresholdGateMissesOneBadLine(t *testing.T) {
+	r := measure(t, Options{Seed: 42, Runs: 20, Workers: 2, Match: "0.90: half the misses shared"})[0]
+	if *r.Threshold < 50 || *r.Paired > 0 {
+		t.Errorf("%s: the threshold gate passed %v%% and ours %v%%", r.Case, *r.Threshold, *r.Paired)
+	}
+}
+
+func TestWorkersDoNotChangeTheFigures(t *testing.T) {
+	o := Options{Seed: 42, Runs: 16, Workers: 1, Match: "Recall 0.50"}
+	one := measure(t, o)
+	o.Workers = 4
+	if four := measure(t, o); !reflect.DeepEqual(one, four) {
+		t.Errorf("one worker: %v labels, four: %v", *one[0].Paired, *four[0].Paired)
+	}
+}

@@ -1,0 +1,253 @@
+package gatebench
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+)
+
+// The simulated fleet. Times are in seconds.
+const (
+	plants          = 24
+	linesPerPlant   = 25
+	nodesPerLine    = 4
+	partsPerSecond  = 40
+	incumbentRecall = 0.98
+	minute          = 60
+	hour            = 60 * minute
+	window          = 10 * minute
+)
+
+// plant is what a site agent holds.
+type plant struct {
+	lines []*line
+	watch gate.Watch
+	// tripped says that the tripwire has returned the plant to shadow for this wave.
+	tripped bool
+	tallies []*tally
+}
+
+// tally is a counter, and the labels that wait to enter it ten at a time.
+type tally struct {
+	key health.Key
+	gate.Counter
+	waiting []label
+	audits  int64
+}
+
+// line is a stream of parts. Only those that are defective or rejected are drawn one by one.
+type line struct {
+	id    fleet.LineID
+	plant *plant
+	// next is the position of the next such part.
+	next  int64
+	tally *tally
+}
+
+// label is a label on its way, or with audits above zero, that many on good parts that both versions passed.
+type label struct {
+	line      *line
+	tally     *tally
+	part      gate.Part
+	defective bool
+	audits    int64
+}
+
+// world is one run of a scenario.
+type world struct {
+	*scenario
+	random *rand.Rand
+	plants []*plant
+	now    int
+	// pending holds the labels due at each step, in a ring.
+	pending [][]label
+	// drifted and surging say which spell the fleet is in until spellEnds.
+	drifted, surging bool
+	spellEnds        int
+
+	wave      int
+	shadow    bool
+	threshold thresholdGate
+	// defects counts the labelled defects so far, and lost the defects that only the incumbent rejected. Those in
+	// shipped had the candidate's verdict.
+	defects, lost, shipped int
+	// proof says that a plant's watch has called for a rollback.
+	proof bool
+}
+
+func newWorld(s *scenario, random *rand.Rand) *world {
+	longest := max(s.labels.rejects.delay, s.labels.reinspect.delay, s.labels.passes.delay)
+	w := &world{scenario: s, random: random, pending: make([][]label, longest/s.step+1), surging: random.IntN(2) == 0}
+	for range plants {
+		w.plants = append(w.plants, &plant{})
+	}
+	return w
+}
+
+// widen gives the candidate to the first lines of the first plants.
+func (w *world) widen(plants, lines int) {
+	for i, p := range w.plants[:plants] {
+		p.tripped = false
+		for len(p.lines) < lines {
+			l := &line{id: lineID(i, len(p.lines)), plant: p}
+			l.next = int64(w.now*partsPerSecond) + w.skip(w.defectRate+2*w.falseRejects)
+			p.lines = append(p.lines, l)
+		}
+	}
+}
+
+func plantID(p int) string { return fmt.Sprintf("p%02d", p+1) }
+
+func lineID(p, l int) fleet.LineID { return fleet.LineID(fmt.Sprintf("%s/l%02d", plantID(p), l+1)) }
+
+// skip draws how many parts pass before the next one with the given chance.
+func (w *world) skip(chance float64) int64 {
+	return int64(w.random.ExpFloat64() / -math.Log1p(-chance))
+}
+
+// advance runs every line for one step, and delivers the labels that fall due.
+func (w *world) advance() {
+	if w.now >= w.spellEnds {
+		w.spellEnds = w.now + 10*minute + w.random.IntN(30*minute)
+		w.drifted, w.surging = w.random.IntN(3) == 0, !w.surging
+	}
+	for _, p := range w.plants {
+		for _, l := range p.lines {
+			w.produce(l)
+		}
+	}
+	due := &w.pending[w.now/w.step%len(w.pending)]
+	for _, l := range *due {
+		w.deliver(l)
+	}
+	*due = (*due)[:0]
+	w.now += w.step
+}
+
+// recalls returns the two versions' recall on the line at present.
+func (w *world) recalls(l *line) (candidate, incumbent float64) {
+	if w.drifts && w.drifted {
+		return driftedRecall, driftedRecall
+	}
+	if w.now < w.soundUntil || w.only != "" && !w.only.Covers(string(l.id)) {
+		return incumbentRecall, incumbentRecall
+	}
+	return w.recall, incumbentRecall
+}
+
+func (w *world) produce(l *line) {
+	if key := (health.Key{Line: l.id, Rollout: 1, Wave: w.wave, Window: int64(w.now / window)}); l.tally == nil || key != l.tally.key {
+		l.tally = &tally{key: key}
+		l.plant.tallies = append(l.plant.tallies, l.tally)
+	}
+	runs := w.defectRate / float64(w.runLength)
+	if w.surges && w.surging {
+		runs *= 4
+	}
+	byCandidate := w.falseRejects
+	if w.recall == 0 {
+		byCandidate = 0
+	}
+	rejects := w.falseRejects + byCandidate*(1-w.falseRejects)
+	candidate, incumbent := w.recalls(l)
+	quiet := int64(w.step * partsPerSecond)
+	for end := int64((w.now + w.step) * partsPerSecond); l.next < end; l.next += 1 + w.skip(runs+rejects) {
+		draw := w.random.Float64() * (runs + rejects)
+		part, parts := gate.Part{Position: l.next, Candidate: gate.Reject, Incumbent: gate.Pass}, 1
+		switch {
+		case draw < runs*w.hard:
+			part.Candidate, parts = gate.Pass, w.runLength
+		case draw < runs:
+			part.Candidate, part.Incumbent, parts = w.opinion(candidate/(1-w.hard)), w.opinion(incumbent/(1-w.hard)), w.runLength
+		case draw < runs+w.falseRejects:
+			part.Candidate, part.Incumbent = w.opinion(byCandidate), gate.Reject
+		}
+		for range parts {
+			w.judge(l, part, draw < runs)
+			l.next = part.Position
+			part.Position += w.runStride
+			quiet--
+		}
+	}
+	l.tally.Counts.Neither.Judged += quiet
+	w.send(label{tally: l.tally, audits: int64(float64(quiet)*w.labels.passes.share + w.random.Float64())}, w.labels.passes)
+}
+
+// arrival returns a part's place in the order that the site agent sees: the line's nodes take parts in turn, and each
+// hands in its share of a batch at once.
+func (w *world) arrival(position int64) int64 {
+	within := position % w.batch
+	return position - within + within%nodesPerLine*(w.batch/nodesPerLine) + within/nodesPerLine
+}
+
+func (w *world) opinion(rejects float64) gate.Opinion {
+	if w.random.Float64() < rejects {
+		return gate.Reject
+	}
+	return gate.Pass
+}
+
+func (w *world) judge(l *line, part gate.Part, defective bool) {
+	part.Position = w.arrival(part.Position)
+	verdict, other := part.Candidate, part.Incumbent
+	shadow := w.shadow || l.plant.tripped
+	if shadow {
+		verdict, other = other, verdict
+	}
+	if defective && part.Candidate == gate.Pass && part.Incumbent == gate.Reject {
+		w.lost++
+		if !shadow {
+			w.shipped++
+		}
+	}
+	l.tally.Judge(part)
+	if l.plant.watch.Judge(l.id, part) != nil && !w.shadow {
+		l.plant.tripped = true
+	}
+	by := w.labels.passes
+	if verdict == gate.Reject {
+		by = w.labels.rejects
+	} else if other == gate.Reject {
+		by = w.labels.reinspect
+	}
+	if w.random.Float64() < by.share {
+		w.send(label{line: l, tally: l.tally, part: part, defective: defective}, by)
+	}
+}
+
+func (w *world) send(l label, by labelling) {
+	due := &w.pending[(w.now+by.delay)/w.step%len(w.pending)]
+	*due = append(*due, l)
+}
+
+func (w *world) deliver(l label) {
+	if l.tally.label(l); l.line == nil {
+		return
+	}
+	if l.line.plant.watch.Label(l.line.id, l.part, l.defective) != nil {
+		w.proof = true
+	}
+	if l.defective {
+		w.defects++
+		w.threshold.observe(l.part.Candidate == gate.Reject, w.defects, w.lost)
+	}
+}
+
+func (t *tally) label(l label) {
+	const step = 10
+	if t.audits += l.audits; l.line != nil {
+		t.waiting = append(t.waiting, l)
+	}
+	if int64(len(t.waiting))+t.audits < step {
+		return
+	}
+	for _, l := range t.waiting {
+		t.Label(l.part, l.defective)
+	}
+	t.Counts.Neither.Labelled += t.audits
+	t.waiting, t.audits = t.waiting[:0], 0
+}
