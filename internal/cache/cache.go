@@ -21,6 +21,8 @@ import (
 const (
 	// cleanDelay keeps the removal of files out of the way of the rollback that made them useless.
 	cleanDelay = 3 * time.Second
+	// sourceGrace lets a source that heard of the model at the same moment begin its own download.
+	sourceGrace = 3 * time.Second
 	// scrubEvery is the mean time between checks of every stored byte.
 	scrubEvery = time.Hour
 )
@@ -82,8 +84,18 @@ func (c *Cache) download(ctx context.Context, o order) {
 	if o.Version == "" {
 		return
 	}
+	state, fine := health.Fetch{Version: o.Version}, clock.Now()
 	progress := func(have int64, trouble error) {
-		c.Progress(health.Fetch{Version: o.Version, Have: have, Trouble: cause(trouble)})
+		state.Have, state.Trouble = have, ""
+		switch now := clock.Now(); {
+		case trouble == nil:
+			fine = now
+		case errors.Is(trouble, store.ErrDiskFull):
+			state.Trouble = health.DiskFull
+		case now-fine >= sourceGrace:
+			state.Trouble = health.SourceFailing
+		}
+		c.Progress(state)
 	}
 	for began := clock.Now(); ; {
 		err := c.Store.Fetch(ctx, o.Model, store.FetchOptions{Sources: c.Sources, Progress: progress})
@@ -95,7 +107,7 @@ func (c *Cache) download(ctx context.Context, o order) {
 			return
 		}
 		slog.Warn("download failed", "version", o.Version, "error", err)
-		progress(0, err)
+		progress(state.Have, err)
 		if !clock.Sleep(ctx, time.Second) {
 			return
 		}
@@ -106,16 +118,6 @@ func (c *Cache) download(ctx context.Context, o order) {
 	if ctx.Err() == nil {
 		c.fetch.Set(order{o.Item, o.round + 1})
 	}
-}
-
-func cause(trouble error) health.Cause {
-	switch {
-	case trouble == nil:
-		return ""
-	case errors.Is(trouble, store.ErrDiskFull):
-		return health.DiskFull
-	}
-	return health.SourceFailing
 }
 
 func (c *Cache) clean(ctx context.Context, _ uint64) {

@@ -46,7 +46,9 @@ type Line struct {
 type Release struct {
 	Version Version `json:"version"`
 	// Since orders a line's versions. It is the epoch at which the version's rollout started, which also identifies
-	// that rollout, or the epoch at which the version was made good without one. Promotion leaves it unchanged.
+	// that rollout, or the epoch at which the version was made good without one.
+	// It is 1 for a version given to a line that had no good one, so that a running rollout still counts as newer.
+	// Promotion leaves it unchanged.
 	Since Epoch `json:"since"`
 }
 
