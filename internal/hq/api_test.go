@@ -157,7 +157,7 @@ func TestLateCopiesOfARequestChangeNothing(t *testing.T) {
 	}
 	first := func(path, id string) { calls = append(calls, call{path, id, send(1, path, id)}) }
 	first("/v1/rollouts/v2/cancel", "refused")
-	c.startRollout("v2")
+	c.startRollout()
 	first("/v1/rollouts/v2/resume", "nothing to do")
 	first("/v1/rollouts/v2/pause", "paused")
 	first("/v1/rollouts/v2/resume", "resumed")
@@ -196,7 +196,7 @@ func TestLateCopiesOfARequestChangeNothing(t *testing.T) {
 
 func TestALaggingReplicaNeverShowsOldStateAsCurrent(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
-	c.startRollout("v2")
+	c.startRollout()
 	for _, verb := range []api.Verb{api.Pause, api.Resume, api.Pause, api.Resume} {
 		leader, lagging, _ := c.leader()
 		c.fronts[lagging-1].freeze(true)
@@ -218,7 +218,7 @@ func TestRollbackOutlivesTheLeader(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newFleet(t)
-			c.startRollout("v2")
+			c.startRollout()
 			leader, _, _ := c.leader()
 			fail(c, leader)
 			if result := must(c.admin.Rollback(t.Context(), "v2", "", api.Options{})); !result.Changed {
@@ -239,7 +239,7 @@ func TestWithoutAMajority(t *testing.T) {
 
 	got := must(c.admin.Status(ctx, "*"))
 	if !got.Stale || got.Epoch != epoch || got.Totals.Unknown != 4 || got.HQ.Number != leader || !strings.Contains(got.HQ.Trouble, fmt.Sprint("hq/", a)) {
-		t.Errorf("status: %+v", got)
+		t.Errorf("status: stale %v, from %+v, at epoch %d with %+v", got.Stale, got.HQ, got.Epoch, got.Totals)
 	}
 	c.wantRefusal(second(c.client("kst_wrong").Status(ctx, "*")), http.StatusUnauthorized, "unknown")
 	// A new client has no connection on which a dead replica could have received the request.

@@ -2,11 +2,15 @@ package hq
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/replica"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
@@ -56,6 +60,19 @@ func (s *server) authorizeStale(ctx context.Context, r *http.Request, need plan.
 		return "", errBadToken()
 	}
 	return name, nil
+}
+
+// commitToken commits a change to a token, and then an entry that does nothing. A disk learns that an entry is committed
+// only with the next one, and a replica that restarts without a majority must judge tokens by its disk.
+func (s *server) commitToken(ctx context.Context, p proposal) (rollout.Result, error) {
+	result, err := s.commit(ctx, p)
+	if err != nil {
+		return result, err
+	}
+	if err := s.propose(ctx, &entry{Format: logFormat, Seq: math.MaxUint64}); !errors.Is(err, rollout.ErrStale) {
+		return result, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+	}
+	return result, nil
 }
 
 func (s *server) serveRevoked(_ context.Context, _ pki.Name, hash plan.Digest) (bool, error) {

@@ -212,10 +212,10 @@ func (r rest) tokenCalls() {
 	answer(r, r.operation("create-token", "PUT /v1/tokens/{name}", administering, "Create a token"),
 		func(ctx context.Context, in *onToken[api.TokenRequest]) (rollout.Result, error) {
 			t := in.Body
-			return r.commit(ctx, propose(ctx, &t.Options, rollout.CreateToken{Name: in.Name, Role: t.Role, Plant: t.Plant, Hash: t.Hash}))
+			return r.commitToken(ctx, propose(ctx, &t.Options, rollout.CreateToken{Name: in.Name, Role: t.Role, Plant: t.Plant, Hash: t.Hash}))
 		})
 	answer(r, r.operation("revoke-token", "DELETE /v1/tokens/{name}", administering, "Revoke a token"),
 		func(ctx context.Context, in *onToken[*api.Options]) (rollout.Result, error) {
-			return r.commit(ctx, propose(ctx, in.Body, rollout.RevokeToken{Name: in.Name}))
+			return r.commitToken(ctx, propose(ctx, in.Body, rollout.RevokeToken{Name: in.Name}))
 		})
 }

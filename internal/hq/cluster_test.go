@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -162,8 +163,8 @@ func (c *cluster) publish(v plan.Version) {
 	must(c.admin.Publish(c.Context(), v, c.model(string(v)), api.Options{}, nil))
 }
 
-func (c *cluster) startRollout(v plan.Version) {
-	text := fmt.Sprintf("version: %s\nwaves: [{on: [p01]}, {on: ['*']}]\n", v)
+func (c *cluster) startRollout() {
+	text := "version: v2\nwaves: [{on: [p01]}, {on: ['*']}]\n"
 	must(c.admin.Start(c.Context(), api.File{Name: "rollout.yaml", Text: text}, api.Options{}))
 }
 
@@ -286,3 +287,5 @@ func (f *front) relay(outer net.Conn) {
 	go pump(inner, outer)
 	pump(outer, inner)
 }
+
+func jsonBody(v any) io.Reader { return bytes.NewReader(must(json.Marshal(v))) }

@@ -47,6 +47,9 @@ func (s *server) serveHold(ctx context.Context, _ pki.Name, model plan.Model) (h
 		}
 		return holding{}, nil
 	}
+	if !s.shelf.matches(ctx, model) {
+		return holding{Trouble: "its copy has another index or size"}, nil
+	}
 	return holding{Has: true}, nil
 }
 

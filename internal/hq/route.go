@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// stalePatience is how long a call that can do without a majority waits for one. It covers an election.
+	// stalePatience is how long a call that can do without a majority waits for an election.
 	stalePatience = 2 * time.Second
 	// forwardRetry is the pause before another try at a leader that has failed and has not been replaced.
 	forwardRetry = 50 * time.Millisecond
@@ -120,7 +120,7 @@ func forwarded(r *http.Request) bool { return pki.Peer(r.TLS).Role == pki.HQ }
 func (s *server) findLeader(r *http.Request, body []byte, a access, serve func(context.Context, http.ResponseWriter)) (_ *reply, lost bool) {
 	ctx, cancel := context.WithTimeout(r.Context(), api.Patience)
 	defer cancel()
-	for start := time.Now(); ctx.Err() == nil; {
+	for lastLed := time.Now(); ctx.Err() == nil; {
 		leadership, changed := s.log.Leader()
 		try, cancel := until(ctx, changed)
 		answer := &reply{header: http.Header{}, status: http.StatusServiceUnavailable}
@@ -137,7 +137,9 @@ func (s *server) findLeader(r *http.Request, body []byte, a access, serve func(c
 			return answer, false
 		}
 		lost = lost || answer.status == http.StatusGatewayTimeout
-		if a.stale && leadership.Leader == 0 && time.Since(start) > stalePatience {
+		if leadership.Leader != 0 {
+			lastLed = time.Now()
+		} else if a.stale && time.Since(lastLed) > stalePatience {
 			break
 		}
 		select {

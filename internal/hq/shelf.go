@@ -2,10 +2,13 @@ package hq
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"io"
 	"log/slog"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -79,6 +82,24 @@ func (s *shelf) pinHeld(model plan.Model) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.pins[model.Digest] = pin{model, clock.Now() + pinLife}
+}
+
+// matches reports whether the stored model has the given index and size. Nobody could fetch it under any others.
+func (s *shelf) matches(ctx context.Context, model plan.Model) bool {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, store.PathPrefix+model.Digest.String()+"/manifest", nil)
+	if err != nil {
+		return false
+	}
+	manifest := &reply{header: http.Header{}}
+	s.store.Handler().ServeHTTP(manifest, req)
+	var listing struct{ Files []struct{ Size int64 } }
+	if sha256.Sum256(manifest.Bytes()) != model.Index || json.Unmarshal(manifest.Bytes(), &listing) != nil {
+		return false
+	}
+	for _, file := range listing.Files {
+		model.Size -= file.Size
+	}
+	return model.Size == 0
 }
 
 // trouble returns why the model's fetch cannot go on, or nil.

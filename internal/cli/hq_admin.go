@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/dustin/go-humanize"
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/api"
+	"kestrel/internal/durable"
+)
+
+func (a *app) hqBackupCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save HQ's plans, history and models to a file",
+		Long: `Saves HQ's plans, history and models as a tar file. FILE is replaced only once the new backup is whole.
+The backup has no keys: a restore also needs the replicas' identity folders.`,
+		Example: "  kestrel hq backup hq-monday.tar",
+		Args:    arguments(1, 1),
+		RunE: a.atHQ(func(ctx context.Context, client *api.Client, args []string) error {
+			size, err := saveBackup(ctx, client, args[0])
+			if err != nil {
+				return err
+			}
+			return a.show(map[string]any{"file": args[0], "size": size}, func(p *page) {
+				p.line(plain.of("saved a backup of %s to %s", humanize.Bytes(uint64(size)), args[0]))
+			})
+		}),
+	}
+}
+
+func saveBackup(ctx context.Context, client *api.Client, path string) (size int64, err error) {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return 0, badInput(fmt.Errorf("%s is not a plain file", path))
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
+	if err != nil {
+		return 0, badInput(err)
+	}
+	defer func() { _ = file.Cleanup() }() // it leaves a finished file alone
+	if err := client.Backup(ctx, file); err != nil {
+		return 0, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return 0, err
+	}
+	return info.Size(), durable.Sync(filepath.Dir(path))
+}
+
+func (a *app) hqRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore FILE --reason TEXT",
+		Short: "Make a backup HQ's state",
+		Long: `Makes a backup HQ's state. A majority of replicas must be running; their disks may be empty.
+The epoch jumps ahead and rollouts are paused. Each plant gets a plan again once HQ has learned from it
+what was rolled back or made good since the backup.`,
+		Example: `  kestrel hq restore hq-monday.tar --reason "all three disks were lost"`,
+		Args:    arguments(1, 1),
+	}
+	reason := reasonFlag(cmd, true)
+	replace := cmd.Flags().Bool("replace", false, "go ahead although HQ may hold changes that the backup lacks")
+	cmd.RunE = a.atHQ(func(ctx context.Context, client *api.Client, args []string) error {
+		file, err := os.Open(args[0])
+		if err != nil {
+			return badInput(err)
+		}
+		defer file.Close()
+		if info, err := file.Stat(); err == nil && info.IsDir() {
+			return badInput(fmt.Errorf("%s is a folder, not a backup", args[0]))
+		}
+		return a.showChange(client.Restore(ctx, file, api.RestoreQuery{Reason: *reason, Replace: *replace}))
+	})
+	return cmd
+}
+
+func (a *app) hqForceStartCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "force-start --reason TEXT",
+		Short: "Start HQ without the replicas that it waits for",
+		Long: `Starts HQ from the best log among the replicas that answer, which must be a majority; empty disks count.
+The latest acknowledged changes may be lost, so HQ goes on as after a restore. Use it only if the missing replicas cannot
+be brought back: 'kestrel hq replicas' says whom HQ waits for.`,
+		Example: `  kestrel hq force-start --reason "hq/3 burnt out during the power cut"`,
+		Args:    cobra.NoArgs,
+	}
+	reason := reasonFlag(cmd, true)
+	cmd.RunE = a.atHQ(func(ctx context.Context, client *api.Client, _ []string) error {
+		return a.showChange(client.ForceStart(ctx, *reason))
+	})
+	return cmd
+}

@@ -1,0 +1,155 @@
+package hq
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/wire"
+)
+
+// agent speaks for a plant of the test fleet.
+type agent struct {
+	*cluster
+	plant    fleet.PlantID
+	identity *pki.Identity
+	http     *http.Client
+	signed   *plan.Signed
+	plan     *plan.Plan
+	last     health.Confirmation
+	seq      uint64
+}
+
+func (c *cluster) machine(name pki.Name) *agent {
+	dir := c.TempDir()
+	must(0, must(pki.LoadAuthority(filepath.Join(c.dir, "hq1"))).Issue(dir, name))
+	identity := must(pki.Load(dir))
+	a := &agent{cluster: c, plant: name.Plant(), identity: identity, http: wire.NewClient(identity.ClientTLS(pki.HQ), nil), plan: &plan.Plan{}}
+	c.Cleanup(a.http.CloseIdleConnections)
+	return a
+}
+
+func (c *cluster) agent(plant fleet.PlantID) *agent { return c.machine(pki.AgentName(plant, 1)) }
+
+// poll takes a newer plan from the replica, if one comes.
+func (a *agent) poll(ctx context.Context, n int) error {
+	answer, err := wire.Call[wire.PlanAnswer](ctx, a.http, a.addrs[n-1], wire.PathPlan, wire.PlanRequest{After: a.plan.Epoch})
+	if err == nil && answer.Plan != nil {
+		a.signed, a.plan = answer.Plan, must(a.identity.OpenPlan(answer.Plan, a.plant))
+	}
+	return err
+}
+
+func (a *agent) catchUp(n int) {
+	epoch := must(a.admin.Status(a.Context(), "*")).Epoch
+	a.await("the newest plan", func() bool { return a.plan.Epoch >= epoch || a.poll(a.Context(), n) == nil && a.plan.Epoch >= epoch })
+}
+
+// report tells the leader that the named nodes serve v1.
+func (a *agent) report(locals plan.Locals, nodes ...fleet.NodeID) {
+	a.seq++
+	exchange := wire.Exchange{Report: health.Report{Agent: health.Agent{Beacon: a.last.Beacon, Epoch: a.plan.Epoch}, Locals: locals}}
+	for _, id := range nodes {
+		exchange.Report.Nodes = append(exchange.Report.Nodes, health.Node{
+			ID: id, Boot: 1, Seq: a.seq, Beacon: a.last.Beacon, Epoch: a.plan.Epoch, Serving: "v1", State: health.Current,
+		})
+	}
+	if a.last.WantPlan {
+		exchange.Plan = a.signed
+	}
+	for _, addr := range a.addrs {
+		if answer, err := wire.Call[wire.Confirmation](a.Context(), a.http, addr, wire.PathExchange, exchange); err == nil {
+			a.last = answer
+		}
+	}
+}
+
+func TestARollbackReachesPollsOnEveryReplicaAndIsConfirmed(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	c.startRollout()
+	polled := make(chan *agent)
+	for n := 1; n <= 3; n++ {
+		a := c.agent("p01")
+		a.catchUp(n)
+		if a.plan.Lines[0].Candidate.Version != "v2" {
+			t.Errorf("plan from hq/%d: %+v", n, a.plan)
+		}
+		go func() {
+			for len(a.plan.Withdrawn) == 0 && a.poll(ctx, n) == nil {
+				continue
+			}
+			polled <- a
+		}()
+	}
+	result := must(c.admin.Rollback(ctx, "v2", "", api.Options{}))
+	var a *agent
+	for range 3 {
+		if a = <-polled; a.plan.Epoch != result.Epoch || !slices.Equal(a.plan.Withdrawn, []plan.Version{"v2"}) {
+			t.Errorf("plan after the rollback: %+v", a.plan)
+		}
+	}
+
+	views := 0
+	for progress, err := range c.admin.WatchRollback(ctx, "v2") {
+		if must(progress, err).Done {
+			break
+		}
+		views++
+		a.report(nil, "p01/l01/n1", "p01/l01/n2")
+	}
+	if views == 0 || a.last.Epoch != result.Epoch {
+		t.Errorf("done after %d views, with the confirmation %+v", views, a.last)
+	}
+}
+
+func TestAPlantSpeaksOnlyForItself(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	a := c.agent("p01")
+	a.catchUp(1)
+	var nodes map[fleet.NodeID]health.State
+	c.await("a fresh report", func() bool {
+		a.report(nil, "p01/l01/n1", "p02/l01/n1")
+		nodes = map[fleet.NodeID]health.State{}
+		for _, n := range must(c.admin.Status(ctx, "*")).Nodes {
+			nodes[n.ID] = n.State
+		}
+		return nodes["p01/l01/n1"] == health.Current
+	})
+	if nodes["p02/l01/n1"] != health.Unknown {
+		t.Errorf("p01 reported for p02: %v", nodes)
+	}
+	c.wantRefusal(c.machine(pki.NodeName("p01/l01/n1")).poll(ctx, 1), http.StatusForbidden, "site")
+
+	other := c.agent("p02")
+	c.await("a refusal of another plant's plan", func() bool {
+		leader, _, _ := c.leader()
+		_, err := wire.Call[wire.Confirmation](ctx, other.http, c.addrs[leader-1], wire.PathExchange, wire.Exchange{Plan: a.signed})
+		refusal, ok := errors.AsType[*wire.Error](err)
+		return ok && refusal.Status == http.StatusBadRequest
+	})
+}
+
+func TestAPlantsProvenLossRollsBackTheFleet(t *testing.T) {
+	c := newFleet(t)
+	c.startRollout()
+	a := c.agent("p01")
+	for view, err := range c.admin.WatchRollout(t.Context(), "v2") {
+		if must(view, err).State == rollout.RolledBack {
+			break
+		}
+		a.report(plan.Locals{{Kind: plan.CountsRollback, Version: "v2"}})
+	}
+	other := c.agent("p02")
+	if other.catchUp(2); !slices.Equal(other.plan.Withdrawn, []plan.Version{"v2"}) {
+		t.Errorf("the other plant's plan: %+v", other.plan)
+	}
+}

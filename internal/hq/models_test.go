@@ -1,0 +1,115 @@
+package hq
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/clock"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/store"
+	"kestrel/internal/wire"
+)
+
+func TestAPublishedModelOutlivesAnyOneReplica(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	_, up, down := c.leader()
+	c.stop(down)
+	upload, sent := c.model("v1"), make(chan int64, 1000)
+	must(c.client(c.token, up).Publish(ctx, "v1", upload, api.Options{}, func(n int64) { sent <- n }))
+	var last int64
+	for len(sent) > 0 {
+		last = <-sent
+	}
+	if last != upload.Len() {
+		t.Errorf("progress ended at %d of %d", last, upload.Len())
+	}
+	for n := 1; n <= 3; n++ {
+		if c.holds(n, upload.Model) != (n != down) {
+			t.Errorf("when the publish returned, hq/%d held the model: %v", n, n == down)
+		}
+	}
+	if must(c.admin.Publish(ctx, "v1", upload, api.Options{}, func(int64) { t.Error("the model was uploaded again") })).Changed {
+		t.Error("publishing again changed something")
+	}
+
+	c.start(down)
+	c.await("the replica that was down to copy the model", func() bool { return c.holds(down, upload.Model) })
+	c.leader()
+	c.stop(up)
+	weights := must(filepath.Glob(filepath.Join(c.data(up), "models", "*", "*", "weights.bin")))[0]
+	damaged := must(os.ReadFile(weights))
+	damaged[len(damaged)/2] ^= 1
+	must(0, os.WriteFile(weights, damaged, 0o600))
+	c.start(up)
+	c.await("the damage to be repaired", func() bool { return c.holds(up, upload.Model) })
+
+	source := store.Source{Addr: c.addrs[up-1], Client: wire.NewBulkClient(c.agent("p01").identity.ClientTLS(pki.HQ), nil)}
+	must(0, must(store.Open(t.TempDir())).Fetch(ctx, upload.Model, store.FetchOptions{Sources: func() []store.Source { return []store.Source{source} }}))
+}
+
+func TestAnUploadCutShortPublishesNothing(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	upload := c.model("v1")
+	body := upload.Open()
+	defer body.Close()
+	if status, text := c.raw(1, http.MethodPost, "/v1/uploads", "", io.LimitReader(body, upload.Len()-1)); status != http.StatusBadRequest {
+		t.Errorf("upload: %d %s", status, text)
+	}
+	if status, text := c.raw(2, http.MethodPut, "/v1/models/v1", "", jsonBody(api.PublishRequest{Model: upload.Model})); status != http.StatusPreconditionFailed {
+		t.Errorf("publish: %d %s", status, text)
+	}
+	if models := must(c.admin.Models(ctx)); len(models) != 0 {
+		t.Errorf("models: %+v", models)
+	}
+	c.publish("v1")
+
+	// Plants could never fetch a model whose index or size is wrong.
+	m := upload.Model
+	for _, wrong := range []plan.Model{{Digest: m.Digest, Size: m.Size}, {Digest: m.Digest, Index: m.Index, Size: 1}} {
+		if status, text := c.raw(2, http.MethodPut, "/v1/models/v2", "", jsonBody(api.PublishRequest{Model: wrong})); status != http.StatusPreconditionFailed {
+			t.Errorf("publish of %+v: %d %s", wrong, status, text)
+		}
+	}
+}
+
+func TestCleanUpSparesWhatIsNamedPinnedOrArriving(t *testing.T) {
+	c := &cluster{T: t}
+	var named []plan.Model
+	s := newShelf(must(store.Open(t.TempDir())), nil, func() []plan.Model { return named })
+	receive := func(ctx context.Context, body io.ReadCloser) plan.Model {
+		defer body.Close()
+		return must(s.receive(ctx, body))
+	}
+	kept, abandoned := receive(t.Context(), c.model("kept").Open()), receive(t.Context(), c.model("abandoned").Open())
+	named = append(named, kept)
+	want := func(when string, held ...bool) {
+		t.Helper()
+		if got := []bool{s.store.Has(kept.Digest), s.store.Has(abandoned.Digest)}; !slices.Equal(got, held) {
+			t.Errorf("%s: held %v, want %v", when, got, held)
+		}
+	}
+	must(0, s.tidy(clock.Now()))
+	want("just after the upload", true, true)
+
+	body, rest := c.model("slow").Open(), make(chan plan.Model)
+	r, w := io.Pipe()
+	go func() { rest <- receive(t.Context(), r) }()
+	must(io.CopyN(w, body, 1<<20))
+	must(0, s.tidy(clock.Now()+2*pinLife))
+	must(io.Copy(w, body))
+	must(0, w.Close())
+	slow := <-rest
+	must(0, s.tidy(clock.Now()))
+	if !s.store.Has(slow.Digest) {
+		t.Error("an upload that was under way is gone")
+	}
+	must(0, s.tidy(clock.Now()+2*pinLife))
+	want("once the pins have run out", true, false)
+}
