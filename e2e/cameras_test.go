@@ -1,0 +1,164 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/lab"
+	"kestrel/internal/lab/check"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/plan"
+)
+
+// cameras is the record of all that a rig's stations and quality labs sent and got back.
+type cameras struct {
+	// stop ends the traffic, once the parts that are under way have their verdicts.
+	stop func() error
+
+	mu       sync.Mutex
+	attempts []traffic.Attempt
+	parts    []traffic.Part
+	labels   []traffic.Labels
+	outages  []*outage
+}
+
+// outage is a time in which the lines of a scope may stall. It is open while to is zero.
+type outage struct {
+	scope    fleet.Scope
+	from, to time.Duration
+}
+
+// startCameras sends far more defects and quicker labels than a real plant has, so that gates decide in seconds.
+func (r *rig) startCameras() {
+	r.t.Helper()
+	options := r.Traffic()
+	options.DefectRate = 0.4
+	options.Rejects = traffic.Labelling{Share: 1, Delay: 200 * time.Millisecond}
+	options.Passes = traffic.Labelling{Share: 1, Delay: 200 * time.Millisecond}
+	if r.setup.traffic != nil {
+		r.setup.traffic(&options)
+	}
+	r.Verdicts, r.cameras = check.NewVerdicts(), &cameras{}
+	r.Verdicts.Publish(lab.FirstVersion, seeded(firstModel, lab.FirstVersion))
+	r.Verdicts.Allow(lab.FirstVersion, 1)
+
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	go func() { done <- traffic.Run(ctx, options, r.cameras.observer(r.Verdicts.Observer())) }()
+	r.cameras.stop = sync.OnceValue(func() error {
+		cancel()
+		return <-done
+	})
+	r.t.Cleanup(func() {
+		must(r.t, r.cameras.stop())
+		_, err := r.Verdicts.Finish()
+		must(r.t, err)
+	})
+	r.awaitParts(fleet.Everything, 1)
+}
+
+// observer records everything, and hides from the checker only the stalls that a test has allowed.
+func (c *cameras) observer(checker traffic.Observer) traffic.Observer {
+	return traffic.Observer{
+		Attempt: func(a traffic.Attempt) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.attempts = append(c.attempts, a)
+			checker.Attempt(a)
+		},
+		Part: func(p traffic.Part) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.parts = append(c.parts, p)
+			if !slices.ContainsFunc(c.outages, func(o *outage) bool {
+				return o.scope.Covers(string(p.Line)) && p.Done >= o.from && (o.to == 0 || p.Due <= o.to)
+			}) {
+				checker.Part(p)
+			}
+		},
+		Labels: func(l traffic.Labels) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.labels = append(c.labels, l)
+		},
+	}
+}
+
+// allowStall lets the scope's lines stall, as they must when the test takes all their nodes, until end is called.
+func (r *rig) allowStall(scope fleet.Scope) (end func()) {
+	o := &outage{scope: scope, from: clock.Now()}
+	r.cameras.mu.Lock()
+	defer r.cameras.mu.Unlock()
+	r.cameras.outages = append(r.cameras.outages, o)
+	return func() {
+		r.cameras.mu.Lock()
+		defer r.cameras.mu.Unlock()
+		o.to = clock.Now()
+	}
+}
+
+// verdicts returns the verdicts of the scope's nodes on the parts that were sent at or after since, a reading of clock.Now.
+func (r *rig) verdicts(scope fleet.Scope, since time.Duration) []traffic.Attempt {
+	r.cameras.mu.Lock()
+	defer r.cameras.mu.Unlock()
+	var found []traffic.Attempt
+	for _, a := range r.cameras.attempts {
+		if a.Error == "" && a.Sent >= since && scope.Covers(string(a.Node)) {
+			found = append(found, a)
+		}
+	}
+	return found
+}
+
+// awaitParts waits until the scope has judged n more parts, and returns their verdicts.
+func (r *rig) awaitParts(scope fleet.Scope, n int) (found []traffic.Attempt) {
+	r.t.Helper()
+	since := clock.Now()
+	r.await(func() error {
+		if found = r.verdicts(scope, since); len(found) < n {
+			return fmt.Errorf("%s has judged %d of %d parts", scope, len(found), n)
+		}
+		return nil
+	})
+	return found
+}
+
+// awaitServing waits until each node in the scope stamps a new part with the version.
+func (r *rig) awaitServing(scope fleet.Scope, version plan.Version) {
+	r.t.Helper()
+	r.awaitStamp(scope, version, 0)
+}
+
+// awaitStamp is awaitServing at the epoch or a later one.
+func (r *rig) awaitStamp(scope fleet.Scope, version plan.Version, epoch plan.Epoch) {
+	r.t.Helper()
+	since := clock.Now()
+	r.await(func() error {
+		latest := map[fleet.NodeID]traffic.Verdict{}
+		for _, a := range r.verdicts(scope, since) {
+			latest[a.Node] = a.Verdict
+		}
+		for _, node := range r.Nodes(scope) {
+			if v := latest[node]; v.Version != version || v.Epoch < epoch {
+				return fmt.Errorf("%s stamps %q at epoch %d, want %s at %d or later", node, v.Version, v.Epoch, version, epoch)
+			}
+		}
+		return nil
+	})
+	r.step("%s serves %s", scope, version)
+}
+
+// neverServed fails if a node in the scope has stamped the version on a part that was sent at or after since.
+func (r *rig) neverServed(scope fleet.Scope, version plan.Version, since time.Duration) {
+	r.t.Helper()
+	for _, a := range r.verdicts(scope, since) {
+		if a.Version == version {
+			r.t.Fatalf("%s stamped part %s with %s at epoch %d", a.Node, a.Part, version, a.Epoch)
+		}
+	}
+}

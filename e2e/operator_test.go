@@ -1,0 +1,228 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+// Gates. Neither tests lateness, which on a loaded machine says nothing about a model.
+const (
+	// quickGate is the default gate with a short soak.
+	quickGate = "gate: {min_soak: 1s, max_late_fraction: off}\n"
+	// heldGate never passes by itself, so that the version stays a candidate.
+	heldGate = "gate: {min_soak: 1h, max_late_fraction: off}\n"
+	// atOnce is one wave for the whole fleet.
+	atOnce = "waves: [{on: ['*']}]\n"
+)
+
+// output is what a command printed.
+type output struct {
+	t              *testing.T
+	stdout, stderr string
+}
+
+// says fails unless each of the words was printed, on either stream.
+func (o output) says(words ...string) output {
+	o.t.Helper()
+	for _, word := range words {
+		if !strings.Contains(o.stdout+o.stderr, word) {
+			o.t.Fatalf("want %q in:\n%s%s", word, o.stdout, o.stderr)
+		}
+	}
+	return o
+}
+
+// decode reads the JSON on a command's stdout.
+func decode[T any](o output) (v T) {
+	o.t.Helper()
+	if err := json.Unmarshal([]byte(o.stdout), &v); err != nil {
+		o.t.Fatalf("%v in:\n%s", err, o.stdout)
+	}
+	return v
+}
+
+// runCommand runs a command that must end with the exit status.
+func runCommand(t *testing.T, cmd *exec.Cmd, want int) output {
+	t.Helper()
+	var stdout, stderr strings.Builder
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	err := cmd.Run()
+	if cmd.ProcessState.ExitCode() != want || crashReport.MatchString(stderr.String()) {
+		t.Fatalf("kestrel %s: want exit status %d, got %v\n%s%s", strings.Join(cmd.Args[1:], " "), want, err, &stdout, &stderr)
+	}
+	return output{t, stdout.String(), stderr.String()}
+}
+
+// exits runs kestrel as HQ's admin, and wants the exit status.
+func (r *rig) exits(want int, args ...string) output {
+	r.t.Helper()
+	r.step("kestrel %s", strings.ReplaceAll(strings.Join(args, " "), r.Dir()+"/", ""))
+	ctx, cancel := context.WithTimeout(r.t.Context(), patience)
+	defer cancel()
+	return runCommand(r.t, r.Command(ctx, args...), want)
+}
+
+// run runs kestrel as HQ's admin, and wants it to succeed.
+func (r *rig) run(args ...string) output {
+	r.t.Helper()
+	return r.exits(0, args...)
+}
+
+// inPlant runs a `kestrel plant` command as that plant's operator, and wants the exit status.
+func (r *rig) inPlant(plant fleet.PlantID, want int, args ...string) output {
+	r.t.Helper()
+	return r.exits(want, slices.Concat([]string{"plant"}, args, []string{"--config", r.PlantConfig(plant)})...)
+}
+
+// change runs a command that changes the plan.
+func (r *rig) change(args ...string) rollout.Result {
+	r.t.Helper()
+	return decode[rollout.Result](r.run(append(args, "-o", "json")...))
+}
+
+// model writes a simulated model, tells the checker how the version judges, and returns the folder.
+func (r *rig) model(version plan.Version, sim runtime.Sim, size int64) string {
+	r.t.Helper()
+	dir := filepath.Join(r.Dir(), "models", string(version))
+	must(r.t, runtime.WriteSim(dir, seeded(sim, version), size))
+	r.Verdicts.Publish(version, seeded(sim, version))
+	return dir
+}
+
+// publish publishes a small simulated model.
+func (r *rig) publish(version plan.Version, sim runtime.Sim) {
+	r.t.Helper()
+	r.publishSized(version, sim, smallModel)
+}
+
+func (r *rig) publishSized(version plan.Version, sim runtime.Sim, size int64) {
+	r.t.Helper()
+	r.run("model", "publish", r.model(version, sim, size), "--version", string(version))
+}
+
+// rolloutFile writes a rollout file. The text is all but its version.
+func (r *rig) rolloutFile(version plan.Version, text string) string {
+	r.t.Helper()
+	path, err := r.WriteRollout(version, text)
+	must(r.t, err)
+	return path
+}
+
+// start starts a rollout, and returns its epoch.
+func (r *rig) start(version plan.Version, text string) plan.Epoch {
+	r.t.Helper()
+	epoch := r.change("rollout", "start", r.rolloutFile(version, text)).Epoch
+	if r.Verdicts != nil && !r.started[version] {
+		r.started[version] = true
+		r.Verdicts.Allow(version, epoch)
+	}
+	return epoch
+}
+
+// rollBack withdraws a version without waiting for the nodes, and returns the epoch.
+func (r *rig) rollBack(version plan.Version, flags ...string) plan.Epoch {
+	r.t.Helper()
+	epoch := r.change(append([]string{"rollback", string(version)}, flags...)...).Epoch
+	if r.Verdicts != nil {
+		r.Verdicts.Withdraw(version, epoch)
+	}
+	return epoch
+}
+
+// awaitStatus waits until HQ's view passes the check, and returns that view.
+func (r *rig) awaitStatus(check func(status.Status) error) (seen status.Status) {
+	r.t.Helper()
+	must(r.t, r.AwaitFleet(r.t.Context(), patience, func(s status.Status) error {
+		seen = s
+		return check(s)
+	}))
+	return seen
+}
+
+// view returns HQ's view, once it has a majority.
+func (r *rig) view() status.Status {
+	r.t.Helper()
+	return r.awaitStatus(func(status.Status) error { return nil })
+}
+
+func rolloutOf(s status.Status, version plan.Version) status.RolloutStatus {
+	if i := slices.IndexFunc(s.Rollouts, func(r status.RolloutStatus) bool { return r.Version == version }); i >= 0 {
+		return s.Rollouts[i]
+	}
+	return status.RolloutStatus{}
+}
+
+// awaitRollout waits until the rollout is in the state and wave, and its reason has the words. Wave 0 is any wave.
+func (r *rig) awaitRollout(version plan.Version, state rollout.Phase, wave int, words ...string) status.RolloutStatus {
+	r.t.Helper()
+	var got status.RolloutStatus
+	var unlike error
+	r.awaitStatus(func(s status.Status) error {
+		got, unlike = rolloutOf(s, version), nil
+		if got.State != state || wave != 0 && got.Wave != wave || !hasAll(got.Reason, words) {
+			unlike = fmt.Errorf("%s is %s in wave %d: %s\nwant %s in wave %d with %q", version, got.State, got.Wave, got.Reason, state, wave, words)
+		}
+		if !got.Ended.IsZero() && state != rollout.RolledBack || got.State == rollout.RolledBack {
+			return nil // no waiting will change it
+		}
+		return unlike
+	})
+	must(r.t, unlike)
+	if state == rollout.RolledBack && r.Verdicts != nil {
+		r.Verdicts.Withdraw(version, r.withdrawnAt(version))
+	}
+	r.step("%s is %s in wave %d: %s", version, got.State, got.Wave, got.Reason)
+	return got
+}
+
+// withdrawnAt returns the epoch at which HQ withdrew the version.
+func (r *rig) withdrawnAt(version plan.Version) (epoch plan.Epoch) {
+	r.t.Helper()
+	hq, err := r.HQ()
+	must(r.t, err)
+	r.await(func() error {
+		for rollback, err := range hq.WatchRollback(r.t.Context(), version) {
+			epoch = rollback.Epoch
+			return err
+		}
+		return r.t.Context().Err()
+	})
+	return epoch
+}
+
+// awaitNodes waits until HQ shows every node of the scope in the state, with the words in its reason.
+func (r *rig) awaitNodes(scope fleet.Scope, state health.State, words ...string) status.Status {
+	r.t.Helper()
+	s := r.awaitStatus(func(s status.Status) error {
+		err := errors.New("HQ knows no such node")
+		for _, n := range s.Nodes {
+			if !scope.Covers(string(n.ID)) {
+				continue
+			}
+			if err = nil; n.State != state || !hasAll(n.Reason, words) {
+				return fmt.Errorf("%s is %s (%s), want %s with %q", n.ID, n.State, n.Reason, state, words)
+			}
+		}
+		return err
+	})
+	r.step("HQ shows %s as %s", scope, state)
+	return s
+}
+
+func hasAll(text string, words []string) bool {
+	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+}

@@ -1,0 +1,192 @@
+package e2e
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/lab"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+)
+
+// Small fleets.
+const (
+	onePlant  = "plants:\n  - {id: p01, lines: [{id: l01, nodes: 2}]}\n"
+	twoPlants = onePlant + "  - {id: p02, lines: [{id: l01, nodes: 2}]}\n"
+)
+
+// Models. They differ so much that a gate decides in seconds. The good one rejects about as many parts as the first,
+// so that it trips no wire.
+var (
+	firstModel = runtime.Sim{Recall: 0.80, FalseRejectRate: 0.10}
+	goodModel  = runtime.Sim{Recall: 0.92, FalseRejectRate: 0.002}
+	badModel   = runtime.Sim{Recall: 0.60, FalseRejectRate: 0.002}
+)
+
+const smallModel = 100_000
+
+// setup says which lab a test needs. Only fleet is required.
+type setup struct {
+	// fleet is the fleet file without its settings.
+	fleet string
+	// maxAge is health_max_age; five minutes by default.
+	maxAge time.Duration
+	// size is that of the first model, which is simulated.
+	size int64
+	// model is the folder of a first model that is not simulated. No cameras run then.
+	model string
+	// traffic changes what the cameras and quality labs send.
+	traffic func(*traffic.Options)
+}
+
+// rig is a running lab under traffic. Its methods fail the test instead of returning an error.
+type rig struct {
+	*lab.Watched
+	t       *testing.T
+	setup   setup
+	began   time.Time
+	cameras *cameras
+	started map[plan.Version]bool
+}
+
+// up starts a lab for a parallel test. When the test ends it checks the verdicts and the logs, and stops the lab.
+func up(t *testing.T, s setup) *rig {
+	t.Helper()
+	takeTurn(t)
+	dir := t.TempDir()
+	r := &rig{t: t, setup: s, began: time.Now(), started: map[plan.Version]bool{}}
+	options := lab.Options{Binary: binary, Dir: dir, Fleet: filepath.Join(dir, "fleet.yaml"), Model: cmp.Or(s.model, filepath.Join(dir, "models", "v1"))}
+	must(t, os.WriteFile(options.Fleet, []byte(r.fleetText(s.fleet)), 0o644))
+	if s.model == "" {
+		must(t, runtime.WriteSim(options.Model, seeded(firstModel, "v1"), cmp.Or(s.size, smallModel)))
+	}
+	t.Cleanup(func() { checkLogs(t, dir) })
+	l, err := lab.Up(t.Context(), options)
+	must(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			r.describe()
+		}
+		must(t, l.Down())
+	})
+	r.Watched = &lab.Watched{Lab: l}
+	if s.model == "" {
+		r.startCameras()
+	}
+	return r
+}
+
+// fleetText gives a fleet its settings. The deadline is long, so that a loaded machine still gives second opinions.
+func (r *rig) fleetText(fleet string) string {
+	return fmt.Sprintf("settings: {health_max_age: %s, verdict_deadline: 1s}\n%s", cmp.Or(r.setup.maxAge, 5*time.Minute), fleet)
+}
+
+func seeded(sim runtime.Sim, version plan.Version) runtime.Sim {
+	sim.Seed = cmp.Or(sim.Seed, string(version))
+	return sim
+}
+
+// step logs what the test does next, with its age.
+func (r *rig) step(format string, args ...any) {
+	r.t.Helper()
+	r.t.Logf("%5.1fs %s", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// file writes a file into the lab's folder, and returns its path.
+func (r *rig) file(name, text string) string {
+	r.t.Helper()
+	path := filepath.Join(r.Dir(), name)
+	must(r.t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(text), 0o644)))
+	return path
+}
+
+// await waits until check passes.
+func (r *rig) await(check func() error) {
+	r.t.Helper()
+	must(r.t, lab.Await(r.t.Context(), patience, func(context.Context) error { return check() }))
+}
+
+// process returns the lab's view of one replica, agent or node.
+func (r *rig) process(name string) lab.Process {
+	r.t.Helper()
+	s, err := r.Status(r.t.Context())
+	must(r.t, err)
+	i := slices.IndexFunc(s.Processes, func(p lab.Process) bool { return p.Name == name })
+	if i < 0 {
+		r.t.Fatalf("the lab has no %s", name)
+	}
+	return s.Processes[i]
+}
+
+func (r *rig) kill(targets ...string)   { r.t.Helper(); r.fault("kill", r.Kill, targets) }
+func (r *rig) boot(targets ...string)   { r.t.Helper(); r.fault("start", r.Start, targets) }
+func (r *rig) freeze(targets ...string) { r.t.Helper(); r.fault("pause", r.Pause, targets) }
+func (r *rig) thaw(targets ...string)   { r.t.Helper(); r.fault("resume", r.Resume, targets) }
+func (r *rig) wipe(targets ...string)   { r.t.Helper(); r.fault("wipe", r.Wipe, targets) }
+
+func (r *rig) fault(name string, do func(context.Context, ...string) error, targets []string) {
+	r.t.Helper()
+	r.step("lab %s %s", name, strings.Join(targets, " "))
+	must(r.t, do(r.t.Context(), targets...))
+}
+
+// cut holds all bytes to and from the target until it heals.
+func (r *rig) cut(target string) {
+	r.t.Helper()
+	r.step("lab cut %s", target)
+	must(r.t, r.Cut(r.t.Context(), target, lab.Both, lab.Blackhole))
+}
+
+func (r *rig) heal(target string) {
+	r.t.Helper()
+	r.step("lab heal %s", target)
+	must(r.t, r.Heal(r.t.Context(), target))
+}
+
+// describe logs the fleet's state after a failure.
+func (r *rig) describe() {
+	ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
+	defer cancel()
+	for _, args := range [][]string{{"status"}, {"history", "--limit", "12"}} {
+		out, err := r.Run(ctx, args...)
+		r.t.Logf("kestrel %s:\n%s%v", args[0], out, err)
+	}
+}
+
+var crashReport = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )|http2?: panic serving`)
+
+// checkLogs fails the test on a race or a panic in any process. If the test has failed, it shows the end of each log.
+func checkLogs(t *testing.T, dir string) {
+	logs := map[string]string{}
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && (entry.Name() == "log" || filepath.Base(filepath.Dir(path)) == ".lab" && filepath.Ext(path) == ".log") {
+			text, _ := os.ReadFile(path)
+			logs[strings.TrimPrefix(path, dir)] = string(text)
+		}
+		return nil
+	})
+	var tails []string
+	for name, text := range logs {
+		if at := crashReport.FindStringIndex(text); at != nil {
+			t.Errorf("%s:\n%.8000s", name, text[at[0]:])
+		}
+		if lines := strings.Split(strings.TrimSpace(text), "\n"); text != "" {
+			tails = append(tails, name+"\n  "+strings.Join(lines[max(0, len(lines)-8):], "\n  "))
+		}
+	}
+	if t.Failed() {
+		slices.Sort(tails)
+		t.Log("the logs end:\n" + strings.Join(tails, "\n"))
+	}
+}
