@@ -18,13 +18,14 @@ import (
 	"kestrel/station"
 )
 
-// maxBacklog is how overdue a part may be and still be sent. It bounds the burst after this process has been stalled.
-const maxBacklog = 5 * time.Second
+// maxBacklog is how many seconds' worth of a line's parts may wait for verdicts. Further parts go unjudged: without a
+// bound, an overloaded machine spends ever more of its time and memory on parts that are long overdue.
+const maxBacklog = 3
 
 // stagger is the time between the starts of two lines. Opening thousands of connections at once would make parts late.
 const stagger = 3 * time.Millisecond
 
-var errBacklog = errors.New("never sent: the traffic generator fell behind")
+var errBacklog = errors.New("never sent: too many of the line's parts are waiting")
 
 // camera is the station of one line.
 type camera struct {
@@ -61,25 +62,36 @@ func (c *camera) run(ctx context.Context) {
 	defer c.client.Close()
 	defer parts.Wait()
 	prefix := fmt.Sprintf("%s-%s-", c.name, strings.ReplaceAll(string(c.line), "/", "_"))
+	waiting := make(chan struct{}, maxBacklog*(1+time.Second/c.period))
 	// Lines start out of step, as real ones are.
 	due := clock.Now() + c.delay + rand.N(c.period)
 	for serial := 1; clock.Sleep(ctx, due-clock.Now()); serial++ {
 		part := Part{ID: prefix + strconv.Itoa(serial), Line: c.line, Due: due}
-		// The end of the run is no fault of the nodes, so a part that is under way gets to finish.
-		parts.Go(func() { c.send(context.WithoutCancel(ctx), part) })
+		part.Defective = c.isDefective(part.ID)
+		select {
+		case waiting <- struct{}{}:
+			parts.Go(func() {
+				// The end of the run is no fault of the nodes, so a part that is under way gets to finish.
+				c.send(context.WithoutCancel(ctx), part)
+				<-waiting
+			})
+		default:
+			c.finish(part, oip.Verdict{}, errBacklog)
+		}
 		due += c.period
 	}
 }
 
 func (c *camera) send(ctx context.Context, part Part) {
 	image := c.good
-	if part.Defective = c.isDefective(part.ID); part.Defective {
+	if part.Defective {
 		image = c.defective
 	}
-	verdict, err := oip.Verdict{}, errBacklog
-	if clock.Now()-part.Due < maxBacklog {
-		verdict, err = c.client.Judge(ctx, part.ID, image)
-	}
+	verdict, err := c.client.Judge(ctx, part.ID, image)
+	c.finish(part, verdict, err)
+}
+
+func (c *camera) finish(part Part, verdict oip.Verdict, err error) {
 	part.Done, part.Node, part.Verdict, part.Error = clock.Now(), fleet.NodeID(verdict.Node), verdictOf(verdict), errorText(err)
 	if err == nil {
 		part.Late = part.Latency() > c.Deadline
