@@ -25,7 +25,7 @@ import (
 
 const (
 	// A gate waits for the records of a line with a candidate. Other records can gather for longer, which saves CPU.
-	candidatePace = 250 * time.Millisecond
+	candidatePace = time.Second
 	restPace      = 3 * time.Second
 
 	segmentSize = 1 << 20
