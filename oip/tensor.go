@@ -9,8 +9,8 @@ import (
 	"strings"
 )
 
-// elementSize returns the bytes in one element of a numeric datatype, or 0.
-func elementSize(datatype string) int {
+// ElementSize returns the bytes in one element of a numeric datatype, or 0.
+func ElementSize(datatype string) int {
 	switch datatype {
 	case typeBool, "UINT8", "INT8":
 		return 1
@@ -34,7 +34,7 @@ func (t Tensor) dataSize() (int, error) {
 		}
 		return 0, nil
 	}
-	size := int64(elementSize(t.Datatype))
+	size := int64(ElementSize(t.Datatype))
 	if size == 0 {
 		return 0, badInput("%.40q is not a datatype: use BYTES, or a numeric one such as UINT8 or FP32", t.Datatype)
 	}
@@ -70,7 +70,7 @@ func decodeElements(datatype string, data []byte, limit int) ([]byte, error) {
 	case "FP16", "BF16":
 		return nil, badInput("%s has no JSON form: send it as a binary tensor", datatype)
 	}
-	size := elementSize(datatype)
+	size := ElementSize(datatype)
 	raw := make([]byte, 0, min(limit, len(data)))
 	for field := range bytes.FieldsFuncSeq(data, isListSyntax) {
 		bits, err := parseElement(datatype, 8*size, string(field))

@@ -49,6 +49,7 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 		s := &slot{version: load.Version, model: model}
 		if n.rules.Loaded(now, load.ID, outcome) {
 			n.slots[load.Version] = s
+			n.background.Go(func() { n.watch(s) })
 		} else if err == nil {
 			n.release(s)
 		}
@@ -103,6 +104,13 @@ func (n *node) release(s *slot) {
 		defer n.mu.Unlock()
 		n.closing = slices.DeleteFunc(n.closing, func(c chan struct{}) bool { return c == closed })
 	})
+}
+
+// watch notices a model that dies while no part needs it, or a rollback could come to rely on it.
+func (n *node) watch(s *slot) {
+	if err := s.model.Wait(); err != nil {
+		n.crashed(s, err)
+	}
 }
 
 // crashed takes a model that has stopped working out of its slot.

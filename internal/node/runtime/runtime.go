@@ -1,4 +1,5 @@
-// Package runtime loads a model's folder and judges parts with it. The folder's model.json names the runtime.
+// Package runtime loads a model's folder and judges parts with it. The folder's model.json names the runtime:
+// the simulated one, or a runner in a child process.
 package runtime
 
 import (
@@ -26,6 +27,8 @@ var (
 type Model interface {
 	// Judge says whether to reject the part. It does not keep the image.
 	Judge(ctx context.Context, part string, image oip.Tensor) (reject bool, err error)
+	// Wait returns ErrCrashed as soon as the model dies, even between parts, and nil once it is closed or if it cannot die.
+	Wait() error
 	// Close gives the model's memory back. Judge then returns ErrCrashed.
 	Close() error
 }
@@ -33,6 +36,8 @@ type Model interface {
 // spec is a checked model.json. Each runtime has its own kind.
 type spec interface {
 	load(ctx context.Context, dir string, node fleet.NodeID) (Model, error)
+	// check looks at the model's other files. dir is empty if the model.json is published alone.
+	check(dir string) error
 }
 
 // Load loads the model in dir, whose bytes the caller has verified, for the node.
@@ -74,12 +79,16 @@ func Check(path string) error {
 	if err != nil {
 		return err
 	}
+	var dir string
 	if info.IsDir() {
-		path = filepath.Join(path, SpecFile)
+		dir, path = path, filepath.Join(path, SpecFile)
 	} else if filepath.Base(path) != SpecFile {
 		return fmt.Errorf("%s: a node cannot run this file alone; put it in a folder with a %s, such as %s, and publish the folder",
 			path, SpecFile, exampleSpec)
 	}
-	_, err = readSpec(path)
-	return err
+	s, err := readSpec(path)
+	if err != nil {
+		return err
+	}
+	return s.check(dir)
 }

@@ -20,6 +20,8 @@ type simModel struct {
 	closed atomic.Bool
 }
 
+func (Sim) check(string) error { return nil }
+
 func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
 	m := &simModel{behaviour: s.on(node)}
 	ready := time.Now().Add(time.Duration(m.LoadMS) * time.Millisecond)
@@ -51,6 +53,8 @@ func (m *simModel) Judge(ctx context.Context, part string, image oip.Tensor) (bo
 	}
 	return m.rejects(part, image.Data[0] == 'D'), nil
 }
+
+func (m *simModel) Wait() error { return nil }
 
 func (m *simModel) Close() error {
 	if m.closed.Swap(true) {

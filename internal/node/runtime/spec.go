@@ -18,7 +18,8 @@ import (
 
 const (
 	maxSpecSize = 1 << 20
-	exampleSpec = `{"runtime": "sim", "seed": "any text", "recall": 0.98, "false_reject_rate": 0.01}`
+	exampleSpec = `{"runtime": "onnx", "file": "model.onnx", "input": {"name": "image", "datatype": "FP32", "shape": [1, 3, 224, 224]}, ` +
+		`"output": {"name": "score", "reject_above": 0.5}}`
 )
 
 func readSpec(path string) (spec, error) {
@@ -56,14 +57,14 @@ func parseSpec(name string, raw []byte) (spec, error) {
 	}
 	i := slices.IndexFunc(members, func(v value) bool { return v.name == "runtime" })
 	if i < 0 {
-		return nil, root.errorf(`"runtime" is missing; this release has "sim"`)
+		return nil, root.errorf(`"runtime" is missing; give "onnx", "sim" or the name of another runner`)
 	}
 	var runtime string
-	if err := into(&runtime, "text", nil)(members[i]); err != nil {
+	if err := into(&runtime, `"onnx", "sim" or the name of another runner, in lower case`, validRuntime)(members[i]); err != nil {
 		return nil, err
 	}
 	if runtime != "sim" {
-		return nil, members[i].errorf(`unknown runtime %.40q; this release has "sim"`, runtime)
+		return parseChild(root, runtime)
 	}
 	return parseSim(root)
 }
@@ -112,7 +113,7 @@ func (v value) members(open json.Delim, want string) ([]value, error) {
 // fields says how to read each field that an object may have.
 type fields map[string]func(value) error
 
-func (v value) object(known fields) error {
+func (v value) object(known fields, required ...string) error {
 	members, err := v.members('{', "an object")
 	if err != nil {
 		return err
@@ -131,15 +132,25 @@ func (v value) object(known fields) error {
 			return err
 		}
 	}
+	for _, name := range required {
+		if !seen[name] {
+			return v.errorf("%s needs the field %q", v.name, name)
+		}
+	}
 	return nil
 }
 
 // into reads a field into target. want describes the values that have its type and pass valid, which may be nil.
 func into[T any](target *T, want string, valid func(T) bool) func(value) error {
 	return func(v value) error {
-		if string(v.raw) == "null" || json.Unmarshal(v.raw, target) != nil || valid != nil && !valid(*target) {
+		if hasNull(v.raw) || json.Unmarshal(v.raw, target) != nil || valid != nil && !valid(*target) {
 			return v.errorf("%s must be %s", v.name, want)
 		}
 		return nil
 	}
+}
+
+// hasNull reports whether a value is null, or a list with one. The decoder would leave a zero in its place.
+func hasNull(raw []byte) bool {
+	return string(raw) == "null" || raw[0] == '[' && bytes.Contains(raw, []byte("null"))
 }

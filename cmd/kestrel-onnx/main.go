@@ -1,0 +1,39 @@
+//go:build cgo
+
+// Command kestrel-onnx runs one ONNX model for a node, which starts it. It is apart from kestrel because it needs cgo.
+// With --version it says which ONNX Runtime it would use.
+package main
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+
+	ort "github.com/yalue/onnxruntime_go"
+
+	"kestrel/internal/node/runtime/runner"
+)
+
+// Inference keeps the main thread, so that the load cannot land on it and lower its priority.
+func init() { runtime.LockOSThread() }
+
+func main() {
+	if err := run(os.Args[1:]); err != nil {
+		fmt.Fprintln(os.Stderr, "kestrel-onnx:", err)
+		os.Exit(1)
+	}
+}
+
+func run(args []string) error {
+	if len(args) == 0 {
+		return runner.Serve(load)
+	}
+	if len(args) > 1 || args[0] != "--version" {
+		return fmt.Errorf("a node starts this program; its only option is --version, not %q", args)
+	}
+	library, err := openLibrary()
+	if err == nil {
+		fmt.Printf("kestrel-onnx: protocol %d, ONNX Runtime %s (%s)\n", runner.Protocol, ort.GetVersion(), library)
+	}
+	return err
+}

@@ -1,0 +1,102 @@
+package runtime
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	goruntime "runtime"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/node/runtime/runner"
+	"kestrel/oip"
+)
+
+const (
+	// warmUps covers the first run, which allocates, and the second, in which ONNX Runtime plans its memory anew.
+	warmUps = 3
+	// maxQueueing is how long a part waits for its turn. It ends well before the node would take the wait for a hang:
+	// too many parts are no reason to unload a model.
+	maxQueueing = time.Second
+)
+
+var errBusy = errors.New("the model has more parts than it can judge; try another node of the line")
+
+// child is a model that runs in a process of its own.
+type child struct {
+	spec    *childSpec
+	process *runner.Process
+	// decoding bounds the memory in decoded pictures, and running gives the process one part at a time.
+	decoding, running turns
+}
+
+func (s *childSpec) load(ctx context.Context, dir string, _ fleet.NodeID) (Model, error) {
+	program, err := runner.Find(s.runtime)
+	if err != nil {
+		return nil, err
+	}
+	process, err := runner.Start(ctx, program, dir, runner.Load{File: s.file, Input: s.input.Input, Output: s.output.name, Options: s.options})
+	if err != nil {
+		return nil, err
+	}
+	sample := s.input.sample()
+	for range warmUps {
+		values, err := process.WarmUp(ctx, sample)
+		if err == nil {
+			err = s.output.fits(len(values))
+		}
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("warm-up: %w", err), process.Close())
+		}
+	}
+	return &child{spec: s, process: process, decoding: make(turns, goruntime.GOMAXPROCS(0)), running: make(turns, 1)}, nil
+}
+
+func (c *child) Judge(ctx context.Context, _ string, image oip.Tensor) (bool, error) {
+	var input []byte
+	err := c.decoding.take(ctx, func() (err error) {
+		if input, err = c.spec.input.prepare(image); err != nil {
+			return fmt.Errorf("%w: %w", ErrBadInput, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return false, err
+	}
+	var values []float32
+	err = c.running.take(ctx, func() (err error) {
+		values, err = c.process.Run(ctx, input)
+		if _, refused := errors.AsType[runner.Refusal](err); err != nil && !refused {
+			return fmt.Errorf("%w: %w", ErrCrashed, err)
+		}
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	return c.spec.output.rejects(values)
+}
+
+func (c *child) Wait() error {
+	if err := c.process.Wait(); !errors.Is(err, runner.ErrClosed) {
+		return fmt.Errorf("%w: %w", ErrCrashed, err)
+	}
+	return nil
+}
+
+func (c *child) Close() error { return c.process.Close() }
+
+// turns lets as many callers work at once as it has room for, in their order of arrival.
+type turns chan struct{}
+
+func (t turns) take(ctx context.Context, work func() error) error {
+	select {
+	case t <- struct{}{}:
+		defer func() { <-t }()
+		return work()
+	case <-time.After(maxQueueing):
+		return errBusy
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,86 @@
+package runtime
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// childSpec is the model.json of a model that a runner runs. It is the same for every runner, but for its options.
+type childSpec struct {
+	runtime string
+	file    string
+	input   input
+	output  output
+	options json.RawMessage
+	// at holds the fields, so that a fault found later can name its line.
+	at struct{ file, input, output value }
+}
+
+const (
+	onnx       = "onnx"
+	maxThreads = 256
+)
+
+// validRuntime keeps a runtime's name from reaching any program but a runner.
+func validRuntime(name string) bool {
+	return name != "" && len(name) <= 32 && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789-") == ""
+}
+
+func parseChild(root value, runtime string) (spec, error) {
+	s := &childSpec{runtime: runtime, options: json.RawMessage("{}")}
+	return s, root.object(fields{
+		"runtime": func(value) error { return nil },
+		"file": noting(&s.at.file, into(&s.file, `the path of a file within the model's folder, such as "model.onnx"`, func(path string) bool {
+			return filepath.IsLocal(path) && !strings.Contains(path, `\`)
+		})),
+		"input":   noting(&s.at.input, s.input.parse),
+		"output":  noting(&s.at.output, s.output.parse),
+		"options": s.parseOptions,
+	}, "file", "input", "output")
+}
+
+func noting(at *value, read func(value) error) func(value) error {
+	return func(v value) error {
+		*at = v
+		return read(v)
+	}
+}
+
+func (s *childSpec) parseOptions(v value) error {
+	s.options = v.raw
+	if s.runtime != onnx {
+		_, err := v.members('{', "an object")
+		return err
+	}
+	return v.object(fields{"threads": into(new(int), "a whole number from 1 to 256", func(n int) bool { return n >= 1 && n <= maxThreads })})
+}
+
+func (s *childSpec) check(dir string) error {
+	if dir == "" {
+		return s.at.file.errorf("this model needs %q as well; publish the folder", s.file)
+	}
+	switch info, err := os.Stat(filepath.Join(dir, s.file)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return s.at.file.errorf("the folder has no file %q", s.file)
+	case err != nil:
+		return s.at.file.errorf("%v", err)
+	case !info.Mode().IsRegular():
+		return s.at.file.errorf("%q is not a plain file", s.file)
+	case s.runtime == onnx:
+		return s.checkONNX(dir)
+	}
+	return nil
+}
+
+func name(target *string) func(value) error {
+	return into(target, "the tensor's name in the model", func(s string) bool { return s != "" && !strings.Contains(s, "\x00") })
+}
+
+func oneOf(target *string, choices ...string) func(value) error {
+	return into(target, `one of "`+strings.Join(choices, `", "`)+`"`, func(s string) bool { return slices.Contains(choices, s) })
+}

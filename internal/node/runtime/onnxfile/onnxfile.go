@@ -1,0 +1,199 @@
+// Package onnxfile reads what an ONNX file says of its inputs, outputs and external data. It needs no ONNX Runtime,
+// and does not touch the weights.
+package onnxfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Dynamic stands for a dimension that the model leaves open.
+const Dynamic = -1
+
+// Graph is what a model needs and gives.
+type Graph struct {
+	// Inputs leaves out those that have a default among the weights.
+	Inputs, Outputs []Tensor
+	External        []External
+}
+
+// Tensor is an input or an output.
+type Tensor struct {
+	Name string
+	// Datatype is a name of the Open Inference Protocol, or "other".
+	Datatype string
+	// Shape is nil if the model does not say.
+	Shape []int64
+}
+
+func (t Tensor) String() string {
+	dims := make([]string, len(t.Shape))
+	for i, dim := range t.Shape {
+		if dims[i] = "any"; dim != Dynamic {
+			dims[i] = strconv.FormatInt(dim, 10)
+		}
+	}
+	return fmt.Sprintf("%.80q as %s [%s]", t.Name, t.Datatype, strings.Join(dims, ", "))
+}
+
+// External is a weight that lies in another file, and ends at End or later.
+type External struct {
+	Location string
+	End      uint64
+}
+
+// datatypes is indexed by the numbers of TensorProto.DataType.
+var datatypes = [...]string{
+	1: "FP32", 2: "UINT8", 3: "INT8", 4: "UINT16", 5: "INT16", 6: "INT32", 7: "INT64", 9: "BOOL", 10: "FP16", 11: "FP64",
+}
+
+// ElementType returns ONNX's number for a datatype, or -1.
+func ElementType(datatype string) int { return slices.Index(datatypes[:], datatype) }
+
+// The field numbers of onnx.proto.
+const (
+	modelGraph                                          = 7
+	graphNode, graphWeight, graphInput, graphOutput     = 1, 5, 11, 12
+	nodeAttribute, attributeTensor, attributeGraph      = 5, 5, 6
+	weightName, weightExternal                          = 8, 13
+	entryKey, entryValue                                = 1, 2
+	infoName, infoType, typeTensor                      = 1, 2, 1
+	tensorElement, tensorShape, shapeDim, dimensionSize = 1, 2, 1, 1
+)
+
+// maxDepth bounds graphs within graphs, as the branches of an If are.
+const maxDepth = 32
+
+var errNotONNX = errors.New("this is not an ONNX model, or it is cut short")
+
+// Read reads the ONNX file at path.
+func Read(path string) (Graph, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return Graph{}, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return Graph{}, cmp.Or(err, errNotONNX)
+	}
+	data, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_PRIVATE)
+	if err != nil {
+		return Graph{}, err
+	}
+	graph, err := parse(data)
+	return graph, errors.Join(err, unix.Munmap(data))
+}
+
+func parse(model []byte) (Graph, error) {
+	if strings.HasPrefix(string(model[:min(len(model), 64)]), "version https://git-lfs") {
+		return Graph{}, errors.New("this is a Git LFS pointer; run `git lfs pull` to get the model")
+	}
+	var r reader
+	graph := r.last(model, modelGraph)
+	weights := map[string]bool{}
+	for weight := range r.each(graph, graphWeight) {
+		weights[string(r.last(weight, weightName))] = true
+	}
+	for info := range r.each(graph, graphInput) {
+		if t := r.tensor(info); !weights[t.Name] {
+			r.Inputs = append(r.Inputs, t)
+		}
+	}
+	for info := range r.each(graph, graphOutput) {
+		r.Outputs = append(r.Outputs, r.tensor(info))
+	}
+	r.findExternal(graph, 0)
+	if r.malformed || len(r.Outputs) == 0 {
+		return Graph{}, errNotONNX
+	}
+	return r.Graph, nil
+}
+
+type reader struct {
+	Graph
+	malformed bool
+}
+
+func (r *reader) tensor(info []byte) Tensor {
+	t := Tensor{Name: string(r.last(info, infoName)), Datatype: "other"}
+	kind := r.last(r.last(info, infoType), typeTensor)
+	if element, _ := protowire.ConsumeVarint(r.last(kind, tensorElement)); element < uint64(len(datatypes)) {
+		t.Datatype = cmp.Or(datatypes[element], t.Datatype)
+	}
+	for dim := range r.each(r.last(kind, tensorShape), shapeDim) {
+		size, _ := protowire.ConsumeVarint(r.last(dim, dimensionSize))
+		if t.Shape = append(t.Shape, int64(size)); int64(size) <= 0 {
+			t.Shape[len(t.Shape)-1] = Dynamic
+		}
+	}
+	return t
+}
+
+func (r *reader) findExternal(graph []byte, depth int) {
+	if depth > maxDepth {
+		r.malformed = true
+		return
+	}
+	for weight := range r.each(graph, graphWeight) {
+		r.noteExternal(weight)
+	}
+	for node := range r.each(graph, graphNode) {
+		for attribute := range r.each(node, nodeAttribute) {
+			r.noteExternal(r.last(attribute, attributeTensor))
+			for inner := range r.each(attribute, attributeGraph) {
+				r.findExternal(inner, depth+1)
+			}
+		}
+	}
+}
+
+func (r *reader) noteExternal(weight []byte) {
+	entries := map[string]string{}
+	for entry := range r.each(weight, weightExternal) {
+		entries[string(r.last(entry, entryKey))] = string(r.last(entry, entryValue))
+	}
+	if location, ok := entries["location"]; ok {
+		// Either may be left out.
+		offset, _ := strconv.ParseUint(entries["offset"], 10, 63)
+		length, _ := strconv.ParseUint(entries["length"], 10, 63)
+		r.External = append(r.External, External{location, offset + length})
+	}
+}
+
+// each yields the values of one field of a message: the contents of a message or string, or the bytes of a number.
+func (r *reader) each(message []byte, field protowire.Number) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := message; len(rest) > 0; {
+			number, kind, size := protowire.ConsumeField(rest)
+			if size < 0 {
+				r.malformed = true
+				return
+			}
+			_, _, tag := protowire.ConsumeTag(rest)
+			value := rest[tag:size]
+			if rest = rest[size:]; kind == protowire.BytesType {
+				value, _ = protowire.ConsumeBytes(value)
+			}
+			if number == field && !yield(value) {
+				return
+			}
+		}
+	}
+}
+
+func (r *reader) last(message []byte, field protowire.Number) (value []byte) {
+	for value = range r.each(message, field) {
+		continue
+	}
+	return value
+}
