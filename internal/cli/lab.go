@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/lab"
+	"kestrel/internal/words"
 )
 
 func (a *app) labCommand() *cobra.Command {
@@ -142,7 +143,7 @@ func writeLabStatus(w io.Writer, status lab.Status) {
 	}
 	fmt.Fprintln(table, "\nLINK\tTO PLANT\tTO HQ")
 	for _, p := range status.Plants {
-		fmt.Fprintf(table, "%s\t%s\t%s\n", p.ID, sizeText(p.BytesToPlant), sizeText(p.BytesToHQ))
+		fmt.Fprintf(table, "%s\t%s\t%s\n", p.ID, words.Size(p.BytesToPlant), words.Size(p.BytesToHQ))
 	}
 	if len(status.Cuts) > 0 {
 		fmt.Fprintln(table, "\nCUT\tDIRECTION\tSTYLE")

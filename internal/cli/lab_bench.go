@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/lab/bench"
+	"kestrel/internal/words"
 )
 
 func (a *app) labBenchCommand() *cobra.Command {
@@ -93,7 +94,7 @@ func (a *app) benchDeliveryCommand() *cobra.Command {
 }
 
 func writeDelivery(w io.Writer, b bench.Delivery, r bench.DeliveryResult) {
-	fmt.Fprintf(w, "%s to %d nodes; %d verdicts checked, no breach, no line stalled\n", sizeText(b.Size), b.Nodes, r.Verdicts)
+	fmt.Fprintf(w, "%s to %d nodes; %d verdicts checked, no breach, no line stalled\n", words.Size(b.Size), b.Nodes, r.Verdicts)
 	if b.Fault {
 		fmt.Fprintf(w, "killed half-way: %s\n", strings.Join(r.Killed, ", "))
 	}

@@ -11,12 +11,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/words"
 )
 
 // sizeFlag is a flag such as 600MB.
 type sizeFlag int64
 
-func (s *sizeFlag) String() string { return sizeText(int64(*s)) }
+func (s *sizeFlag) String() string { return words.Size(int64(*s)) }
 func (s *sizeFlag) Type() string   { return "size" }
 
 func (s *sizeFlag) Set(text string) error {

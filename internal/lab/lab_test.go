@@ -27,6 +27,7 @@ const (
 	patience = 2 * time.Minute
 	// asKestrel makes the test binary play kestrel. All that a test starts inherits it.
 	asKestrel  = "KESTREL_LAB_TEST_CHILD"
+	node       = "p01/l01/n1"
 	smallFleet = "plants: [{id: p01, lines: [{id: l01, nodes: 2}]}]\n"
 )
 
@@ -66,11 +67,11 @@ func prepare(t *testing.T, fleet string) lab.Options {
 	return options
 }
 
-func process(t *testing.T, l *lab.Lab, name string) lab.Process {
+func nodeProcess(t *testing.T, l *lab.Lab) lab.Process {
 	t.Helper()
 	s, err := l.Status(t.Context())
 	must(t, err)
-	return s.Processes[slices.IndexFunc(s.Processes, func(p lab.Process) bool { return p.Name == name })]
+	return s.Processes[slices.IndexFunc(s.Processes, func(p lab.Process) bool { return p.Name == node })]
 }
 
 // awaitNoProcess waits until no command line mentions the folder. A zombie has none.
@@ -89,27 +90,26 @@ func awaitNoProcess(t *testing.T, dir string) {
 
 func TestFaultsOnARunningLab(t *testing.T) {
 	t.Parallel()
-	const node = "p01/l01/n1"
 	ctx, options := t.Context(), prepare(t, smallFleet+"lab: {lan: 1Gbps}\nsettings: {health_max_age: 3s}\n")
 	l, err := lab.Up(ctx, options)
 	must(t, err)
-	defer l.Down()
+	defer func() { must(t, l.Down()) }()
 	if _, err := lab.Up(ctx, options); err == nil || !strings.Contains(err.Error(), "is running") {
 		t.Errorf("a second lab in one folder: %v", err)
 	}
-	if err := l.Kill(ctx, node, "p09"); !errors.Is(err, lab.ErrBadInput) || process(t, l, node).State != keeper.Running {
+	if err := l.Kill(ctx, node, "p09"); !errors.Is(err, lab.ErrBadInput) || nodeProcess(t, l).State != keeper.Running {
 		t.Errorf("an unknown name must change nothing: %v", err)
 	}
 
-	before := process(t, l, node)
+	before := nodeProcess(t, l)
 	must(t, l.Pause(ctx, node))
-	if state := process(t, l, node).State; state != keeper.Paused {
+	if state := nodeProcess(t, l).State; state != keeper.Paused {
 		t.Errorf("after a pause: %s", state)
 	}
 	must(t, l.Resume(ctx, node))
 	must(t, l.Wipe(ctx, node))
-	if files, _ := os.ReadDir(before.Data); len(files) > 0 || process(t, l, node).PID != 0 || syscall.Kill(before.PID, 0) == nil {
-		t.Errorf("after a wipe: %v, %+v", files, process(t, l, node))
+	if files, _ := os.ReadDir(before.Data); len(files) > 0 || nodeProcess(t, l).PID != 0 || syscall.Kill(before.PID, 0) == nil {
+		t.Errorf("after a wipe: %v, %+v", files, nodeProcess(t, l))
 	}
 	must(t, l.Start(ctx, node))
 	conn, err := net.Dial("tcp", strings.TrimPrefix(before.URL, "http://"))

@@ -18,6 +18,9 @@ import (
 	"kestrel/internal/rollout"
 )
 
+// drainLimit is far longer than a station waits for a node.
+const drainLimit = 30 * time.Second
+
 // Watched is a lab under traffic, whose verdicts are all checked. The checker learns of the changes made through it.
 type Watched struct {
 	*Lab
@@ -41,7 +44,12 @@ func (l *Lab) Watch(firstModel string, options traffic.Options) (*Watched, error
 	go func() { done <- traffic.Run(ctx, options, w.Verdicts.Observer(), w.Meter.Observer()) }()
 	w.stop = sync.OnceValue(func() error {
 		cancel()
-		return <-done
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(drainLimit):
+			return fmt.Errorf("parts are still under way %v after the traffic ended: this machine is overloaded", drainLimit)
+		}
 	})
 	return w, nil
 }

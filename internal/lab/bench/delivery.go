@@ -58,7 +58,7 @@ func (b Delivery) Run(ctx context.Context) (result DeliveryResult, err error) {
 	if b.Shared > 0 {
 		firstSize = b.Size
 	}
-	result.Verdicts, err = b.with(ctx, shape{}, model(lab.FirstVersion, 0), firstSize, func(r *rig) error {
+	result.Verdicts, err = b.with(ctx, shape{}, model(lab.FirstVersion, 0), firstSize, func(ctx context.Context, r *rig) error {
 		dir := r.modelDir(delivered)
 		if err := runtime.WriteSim(dir, model(delivered, 0), b.Size); err != nil {
 			return err

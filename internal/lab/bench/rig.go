@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
@@ -65,7 +67,7 @@ type rig struct {
 
 // with runs measure on a new lab for the shape, and returns the number of verdicts that it has checked.
 // The lab's folder stays if something failed, for its logs.
-func (s Setup) with(ctx context.Context, shape shape, first runtime.Sim, firstSize int64, measure func(*rig) error) (checked int64, err error) {
+func (s Setup) with(ctx context.Context, shape shape, first runtime.Sim, firstSize int64, measure func(context.Context, *rig) error) (checked int64, err error) {
 	text, file, err := s.fleetFile(shape)
 	if err != nil {
 		return 0, err
@@ -81,7 +83,7 @@ func (s Setup) with(ctx context.Context, shape shape, first runtime.Sim, firstSi
 	return checked, errors.Join(err, os.RemoveAll(r.dir))
 }
 
-func (r *rig) run(ctx context.Context, text string, first runtime.Sim, firstSize int64, measure func(*rig) error) (checked int64, err error) {
+func (r *rig) run(ctx context.Context, text string, first runtime.Sim, firstSize int64, measure func(context.Context, *rig) error) (checked int64, err error) {
 	options := lab.Options{Binary: r.Binary, Dir: r.dir, Fleet: filepath.Join(r.dir, "fleet.yaml"), Model: r.modelDir(lab.FirstVersion), Logf: r.Logf}
 	if err := errors.Join(os.WriteFile(options.Fleet, []byte(text), 0o644), runtime.WriteSim(options.Model, first, firstSize)); err != nil {
 		return 0, err
@@ -94,13 +96,33 @@ func (r *rig) run(ctx context.Context, text string, first runtime.Sim, firstSize
 	if r.Watched, err = l.Watch(options.Model, r.shapeTraffic(l.Traffic())); err != nil {
 		return 0, err
 	}
-	if err = r.AwaitServing(ctx, r.patience(), r.nodes(), lab.FirstVersion, 0); err == nil {
-		err = measure(r)
-	}
-	if err := errors.Join(err, r.Stop()); err != nil {
+	if err := errors.Join(r.untilBreach(ctx, measure), r.Stop()); err != nil {
 		return 0, err
 	}
 	return r.Verdicts.Finish()
+}
+
+// untilBreach ends the measurement at the first breach. It can then give no figure, and the cause may be
+// a machine that is too small for the fleet, which more traffic would only bury deeper.
+func (r *rig) untilBreach(ctx context.Context, measure func(context.Context, *rig) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	measured := make(chan struct{})
+	group.Go(func() error {
+		select {
+		case err := <-r.Verdicts.FirstBreach():
+			return err
+		case <-measured:
+			return nil
+		}
+	})
+	group.Go(func() error {
+		defer close(measured)
+		if err := r.AwaitServing(ctx, r.patience(), r.nodes(), lab.FirstVersion, 0); err != nil {
+			return err
+		}
+		return measure(ctx, r)
+	})
+	return group.Wait()
 }
 
 func (s Setup) shapeTraffic(options traffic.Options) traffic.Options {

@@ -75,7 +75,7 @@ func (b Rollback) Run(ctx context.Context) (result RollbackResult, err error) {
 		return result, lab.BadInput("there must be at least one run, and times cannot be negative")
 	}
 	shape := shape{oneSlot: b.OneSlot, spare: b.Download}
-	result.Verdicts, err = b.with(ctx, shape, model(lab.FirstVersion, b.Load), b.Size, func(r *rig) error {
+	result.Verdicts, err = b.with(ctx, shape, model(lab.FirstVersion, b.Load), b.Size, func(ctx context.Context, r *rig) error {
 		clock.Sleep(ctx, rest)
 		r.Meter.Lap()
 		clock.Sleep(ctx, b.Idle)

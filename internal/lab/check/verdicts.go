@@ -13,7 +13,7 @@ import (
 	"kestrel/internal/plan"
 )
 
-// maxBreaches is how many breaches Err spells out.
+// maxBreaches is how many breaches Finish spells out.
 const maxBreaches = 10
 
 // Verdicts checks every verdict as it comes, and keeps a summary of fixed size for each node and stamp,
@@ -25,6 +25,7 @@ type Verdicts struct {
 	checked  int64
 	breaches []error
 	broken   int
+	first    chan error
 }
 
 type version struct {
@@ -45,7 +46,7 @@ type span struct {
 
 // NewVerdicts returns a checker that knows no version yet.
 func NewVerdicts() *Verdicts {
-	return &Verdicts{versions: map[plan.Version]*version{}, nodes: map[fleet.NodeID]map[stamp]span{}}
+	return &Verdicts{versions: map[plan.Version]*version{}, nodes: map[fleet.NodeID]map[stamp]span{}, first: make(chan error, 1)}
 }
 
 // Publish says how a version judges. Call it before any node can serve that version.
@@ -112,7 +113,13 @@ func (v *Verdicts) breach(format string, args ...any) {
 	if v.broken++; v.broken <= maxBreaches {
 		v.breaches = append(v.breaches, fmt.Errorf(format, args...))
 	}
+	if v.broken == 1 {
+		v.first <- v.breaches[0]
+	}
 }
+
+// FirstBreach delivers the first breach once, as soon as it shows. Those that concern epochs show only at Finish.
+func (v *Verdicts) FirstBreach() <-chan error { return v.first }
 
 // Finish judges the stamps, and returns the number of verdicts checked and the breaches, if any.
 // Call it once, when the traffic has stopped and every epoch is known.

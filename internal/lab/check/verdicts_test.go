@@ -66,6 +66,9 @@ func TestEachBreachIsFound(t *testing.T) {
 		if _, err := v.Finish(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got %v", want, err)
 		}
+		if len(v.FirstBreach()) != 1 {
+			t.Errorf("%q was not delivered", want)
+		}
 	}
 	if _, err := NewVerdicts().Finish(); err == nil {
 		t.Error("an empty history passed")

@@ -54,7 +54,7 @@ gate: {min_soak: 15s, max_late_fraction: 0.25}
 
 func models() map[plan.Version]runtime.Sim {
 	return map[plan.Version]runtime.Sim{
-		"v1": {Recall: 0.93, FalseRejectRate: 0.03},
+		"v1": {Recall: 0.90, FalseRejectRate: 0.05},
 		"v2": {Recall: 0.97, FalseRejectRate: 0.012},
 		"v3": {Recall: 0.70, FalseRejectRate: 0.012},
 		"v4": {Recall: 0.98, FalseRejectRate: 0.012},
@@ -67,8 +67,9 @@ func models() map[plan.Version]runtime.Sim {
 type demo struct {
 	Options
 	*lab.Watched
-	dir   string
-	began time.Time
+	dir string
+	// began and spoke are when the demo started, and when it last said something.
+	began, spoke time.Time
 }
 
 // Run runs the demo in a temporary folder, which it keeps only after a failure. It leaves no process behind.

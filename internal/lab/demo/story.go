@@ -19,8 +19,9 @@ import (
 
 const (
 	// patience bounds each step, with room for a machine that is badly overloaded.
-	patience = 3 * time.Minute
-	cutPlant = "p03"
+	patience       = 3 * time.Minute
+	longestSilence = 4 * time.Second
+	cutPlant       = "p03"
 )
 
 func (d *demo) tell(ctx context.Context) error {
@@ -131,6 +132,9 @@ func (d *demo) follow(ctx context.Context, version plan.Version, expected rollou
 			d.say("%sWave %d of %d: %s goes to %s.", passed, told+1, len(r.Waves), version, join(r.Waves[told].On))
 		}
 		if r.State != rollout.Done && r.State != rollout.RolledBack {
+			if time.Since(d.spoke) > longestSilence {
+				d.say("The gate waits: %s.", r.Reason)
+			}
 			return fmt.Errorf("%s is %s: %s", version, r.State, r.Reason)
 		}
 		return nil
@@ -138,7 +142,7 @@ func (d *demo) follow(ctx context.Context, version plan.Version, expected rollou
 	if err != nil {
 		return 0, err
 	}
-	d.say("%s is %s: %s", version, strings.ReplaceAll(string(r.State), "_", " "), r.Reason)
+	d.say("The rollout of %s ends: %s.", version, r.Reason)
 	if r.State != expected {
 		return 0, fmt.Errorf("the rollout of %s ended as %s", version, r.State)
 	}
@@ -152,7 +156,7 @@ func (d *demo) awaitBlocked(ctx context.Context, version plan.Version) error {
 		if !silent || r.Wave != 1 || !strings.Contains(r.Reason, cutPlant) {
 			return fmt.Errorf("%s does not block wave %d: %s", cutPlant, r.Wave, r.Reason)
 		}
-		d.say("HQ does not take silence for health. Wave 1 is blocked: %s", r.Reason)
+		d.say("HQ does not take silence for health. Wave 1 is blocked: %s.", r.Reason)
 		return nil
 	})
 }
@@ -161,7 +165,7 @@ func (d *demo) awaitOnlyCutPlantLags(ctx context.Context, version plan.Version) 
 	return d.AwaitFleet(ctx, patience, func(s status.Status) error {
 		for _, r := range s.Rollbacks {
 			if r.Version == version && len(r.Waiting) == 1 && fleet.Scope(cutPlant).Covers(string(r.Waiting[0].Scope)) {
-				d.say("%d of %d nodes have confirmed. %s has not: %s", r.Confirmed, r.Nodes, r.Waiting[0].Scope, r.Waiting[0].Reason)
+				d.say("The connected nodes have confirmed. %s %s.", r.Waiting[0].Scope, r.Waiting[0].Reason)
 				return nil
 			}
 		}
@@ -199,7 +203,8 @@ func join(scopes []fleet.Scope) string {
 }
 
 func (d *demo) say(format string, args ...any) {
-	d.Printf("%5.0fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
+	d.spoke = time.Now()
+	d.Printf("%5.0fs  %s\n", d.spoke.Sub(d.began).Seconds(), fmt.Sprintf(format, args...))
 }
 
 // command shows what an operator would type for the next step.

@@ -186,7 +186,7 @@ func TestBlackholeHoldsBytesAndDialsUntilHealed(t *testing.T) {
 	must(t, r.Cut(t.Context(), Cut{Name: "p01", Side: []fleet.Scope{"p01"}, In: true}))
 
 	say(t, server, "old plan")
-	server.(*net.TCPConn).CloseWrite()
+	must(t, server.(*net.TCPConn).CloseWrite())
 	dialling := r.ask("p01/site/1", r.Secret, r.addr("hq/2"))
 	for from, to := range map[net.Conn]net.Conn{client: server, otherServer: other, agent: node} {
 		say(t, from, "open")
