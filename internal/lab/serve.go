@@ -20,7 +20,7 @@ const (
 	// firstClaim is the descriptor of the first port claim that the keeper inherits.
 	firstClaim = 3
 	// crowd is the number of nodes above which each gets one core, which keeps 3,000 well under the usual 32,768 threads.
-	crowd = 1000
+	crowd = 500
 )
 
 // Serve runs one of the lab's own processes, the keeper or a network, until ctx ends.
@@ -70,12 +70,14 @@ func (l *Lab) programs() []keeper.Program {
 		all = append(all, keeper.Program{Name: name, Args: l.serveArgs(name), Log: l.logFile(name)})
 	}
 	cores := map[pki.Role][]string{pki.Site: {"GOMAXPROCS=4"}, pki.Node: {"GOMAXPROCS=2"}}
+	nice := map[pki.Role]int{}
 	if len(l.layout.withRole(pki.Node)) > crowd {
-		cores[pki.Node] = []string{"GOMAXPROCS=1"}
+		// HQ, agents and links have machines of their own in a real fleet, so they must not queue behind the crowd.
+		cores[pki.Node], nice[pki.Node] = []string{"GOMAXPROCS=1"}, 10
 	}
 	for _, m := range l.layout.machines() {
 		all = append(all, keeper.Program{
-			Name: m.Name.ID, Env: cores[m.Name.Role], Log: l.logFile(m.Name.ID),
+			Name: m.Name.ID, Env: cores[m.Name.Role], Nice: nice[m.Name.Role], Log: l.logFile(m.Name.ID),
 			Args: []string{l.layout.Binary, string(m.Name.Role), "--config", l.machineFile(m.Name.ID, configFile)},
 		})
 	}

@@ -115,6 +115,9 @@ func (f *family) start(c *child) error {
 		return fmt.Errorf("run %s: %w", c.Args[0], err)
 	}
 	c.Status, f.byPID[pid] = Status{PID: pid, State: Running}, c
+	if c.Nice != 0 {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, c.Nice) // it fails only if the keeper's is lower already
+	}
 	return nil
 }
 

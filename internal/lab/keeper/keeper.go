@@ -27,6 +27,8 @@ type Program struct {
 	Args []string
 	// Env is added to the keeper's own environment, which takes precedence.
 	Env []string
+	// Nice lowers the process's priority.
+	Nice int
 	// Log is the file to which the output is appended.
 	Log string
 }
