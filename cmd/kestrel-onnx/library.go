@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 
 	ort "github.com/yalue/onnxruntime_go"
@@ -25,7 +26,10 @@ func openLibrary() (string, error) {
 		names = []string{"libonnxruntime.dylib"}
 	}
 	beside := filepath.Dir(self)
-	dirs := []string{beside, filepath.Join(beside, "../lib"), runner.Home}
+	dirs := []string{beside, runner.Home}
+	if filepath.Base(beside) == "bin" {
+		dirs = slices.Insert(dirs, 1, filepath.Join(beside, "../lib"))
+	}
 	for _, dir := range dirs {
 		for _, name := range names {
 			// A link is followed first, since the library looks for its own dependencies beside the path that opened it.

@@ -87,6 +87,9 @@ func (c *camera) send(ctx context.Context, part Part) {
 	if part.Defective {
 		image = c.defective
 	}
+	if c.Image != nil {
+		image = c.Image(part.Defective)
+	}
 	verdict, err := c.client.Judge(ctx, part.ID, image)
 	c.finish(part, verdict, err)
 }

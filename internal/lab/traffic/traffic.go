@@ -47,6 +47,8 @@ type Options struct {
 	Spread     float64
 	ImageSize  int
 	DefectRate float64
+	// Image, if set, draws each part. Otherwise images are ImageSize bytes that only a simulated model can judge.
+	Image func(defective bool) oip.Tensor
 	// Deadline is the time from when a part is due within which its verdict is wanted.
 	Deadline time.Duration
 	// Rejects and Passes say how parts with each verdict get labels. A part marked reinspect always gets one, as soon as a reject.

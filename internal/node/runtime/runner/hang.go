@@ -22,7 +22,7 @@ type activity struct {
 // Waiting for a processor or a disk is the machine's doing, and killing the runner for it would only add a load.
 func ownTime(before, after activity) time.Duration {
 	if after.busy {
-		return min(lookInterval, after.cpu-before.cpu)
+		return min(lookInterval, max(0, after.cpu-before.cpu))
 	}
 	return lookInterval
 }

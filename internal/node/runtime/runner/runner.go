@@ -103,9 +103,12 @@ func Serve(load func(Load) (Infer, error)) error {
 	// A service manager signals all of a service's processes at once. A runner that went first would look like a crash.
 	signal.Ignore(syscall.SIGTERM, syscall.SIGINT)
 	node := os.NewFile(Socket, "the node's socket")
+	if info, err := node.Stat(); err != nil || info.Mode().Type() != os.ModeSocket {
+		return errors.New("this program is started by a node, not by hand")
+	}
 	frame, err := readFrame(node, nil)
 	if err != nil {
-		return fmt.Errorf("a node starts this program, and nobody else need: %w", err)
+		return err
 	}
 	infer, err := start(frame, load)
 	if err := errors.Join(err, reply(node, nil, err)); err != nil {

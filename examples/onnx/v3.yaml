@@ -1,0 +1,3 @@
+# The default waves and limits, with a soak that is short enough to watch.
+version: v3
+gate: {min_soak: 10s}

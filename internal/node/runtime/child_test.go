@@ -1,0 +1,279 @@
+package runtime
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"kestrel/internal/node/runtime/runner"
+	"kestrel/oip"
+)
+
+// TestMain lets the test binary play the runner of the runtime "fake", and a node that is about to be killed.
+func TestMain(m *testing.M) {
+	if filepath.Base(os.Args[0]) == "kestrel-fake" {
+		_ = runner.Serve(loadFake)
+		return
+	}
+	if dir := os.Getenv("DOOMED_NODE_MODEL"); dir != "" {
+		_, _ = Load(context.Background(), dir, node)
+		time.Sleep(time.Hour)
+	}
+	bin, _ := os.MkdirTemp("", "runner")
+	defer os.RemoveAll(bin)
+	self, _ := os.Executable()
+	_ = os.Symlink(self, filepath.Join(bin, "kestrel-fake"))
+	os.Setenv("PATH", bin+":"+os.Getenv("PATH"))
+	m.Run()
+}
+
+// The fake's score is its input, but for these.
+const (
+	crashes = 100 + iota
+	sleeps
+	spins
+	refuses
+	givesNaN
+	babbles
+	dawdles
+)
+
+// loadFake does what its options say, and leaves its process id in the model's file.
+func loadFake(order runner.Load) (runner.Infer, error) {
+	var options struct{ Load string }
+	if err := errors.Join(json.Unmarshal(order.Options, &options), os.WriteFile(order.File, fmt.Append(nil, os.Getpid()), 0o600)); err != nil {
+		return nil, err
+	}
+	fmt.Println("libraries print on stdout")
+	switch options.Load {
+	case "fails":
+		return nil, errors.New("no such operator")
+	case "crashes":
+		fmt.Fprintln(os.Stderr, "out of memory")
+		os.Exit(7)
+	case "hangs":
+		time.Sleep(time.Hour)
+	case "two values":
+		return func([]byte) ([]float32, error) { return []float32{0, 0}, nil }, nil
+	}
+	return inferFake, nil
+}
+
+func inferFake(input []byte) ([]float32, error) {
+	score := math.Float32frombits(binary.LittleEndian.Uint32(input))
+	switch score {
+	case crashes:
+		os.Exit(7)
+	case sleeps:
+		time.Sleep(time.Hour)
+	case spins:
+		for began := time.Now(); time.Since(began) < time.Hour; {
+			continue
+		}
+	case refuses:
+		return nil, errors.New("index out of range")
+	case givesNaN:
+		score = float32(math.NaN())
+	case babbles:
+		_, _ = syscall.Write(runner.Socket, []byte("Hello, world"))
+	case dawdles:
+		time.Sleep(5 * time.Millisecond)
+	}
+	return []float32{score}, nil
+}
+
+func fakeFolder(t *testing.T, load string) string {
+	return folder(t, `{"runtime": "fake", "file": "pid", "options": {"load": "`+load+`"},
+		"input": {"name": "x", "datatype": "FP32", "shape": [1]}, "output": {"name": "y", "reject_above": 0.5}}`)
+}
+
+func fakePID(t *testing.T, dir string) (pid int) {
+	t.Helper()
+	eventually(t, "the runner starts", func() bool {
+		text, _ := os.ReadFile(filepath.Join(dir, "pid"))
+		_, err := fmt.Sscan(string(text), &pid)
+		return err == nil
+	})
+	return pid
+}
+
+func eventually(t *testing.T, what string, check func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !check(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+// ended counts a zombie too, since nothing need reap an orphan in a container.
+func ended(pid int) bool {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	return syscall.Kill(pid, 0) != nil || strings.Contains(string(stat), ") Z ")
+}
+
+func floats(values ...float32) oip.Tensor {
+	data, _ := binary.Append(nil, binary.LittleEndian, values)
+	return oip.Tensor{Datatype: "FP32", Shape: []int64{int64(len(values))}, Data: data}
+}
+
+func TestEachPartGetsItsOwnAnswer(t *testing.T) {
+	m := load(t, fakeFolder(t, ""), node)
+	var stations sync.WaitGroup
+	for station := range 8 {
+		stations.Go(func() {
+			for range 50 {
+				if got, err := m.Judge(t.Context(), "A", floats(float32(station%2))); !errors.Is(err, errBusy) && (err != nil || got != (station%2 == 1)) {
+					t.Errorf("station %d: %v, %v", station, got, err)
+				}
+			}
+		})
+	}
+	stations.Wait()
+}
+
+func TestFailuresThatLeaveTheModelWorking(t *testing.T) {
+	m := load(t, fakeFolder(t, ""), node)
+	for _, c := range []struct {
+		image oip.Tensor
+		want  string
+	}{
+		{floats(refuses), "index out of range"},
+		{floats(givesNaN), "output holds NaN"},
+		{floats(float32(math.NaN())), ErrBadInput.Error()},
+		{floats(1, 2), ErrBadInput.Error() + ": it takes FP32 [1], not FP32 [2]"},
+	} {
+		_, err := m.Judge(t.Context(), "A", c.image)
+		wantError(t, err, c.want)
+		if reject, next := m.Judge(t.Context(), "B", floats(1)); errors.Is(err, ErrCrashed) || next != nil || !reject {
+			t.Errorf("after %v: %v, %v", err, reject, next)
+		}
+	}
+}
+
+// The context has no deadline, so only the watch for hangs can end these calls.
+func TestCrashesAndHangsEndTheRunner(t *testing.T) {
+	for name, c := range map[string]struct {
+		score  float32
+		signal syscall.Signal
+		want   string
+	}{
+		"exit": {score: crashes, want: "exit status 7"}, "babble": {score: babbles, want: "breaks the protocol"},
+		"deadlock": {score: sleeps, want: "hung"}, "endless loop": {score: spins, want: "hung"},
+		"frozen": {score: sleeps, signal: syscall.SIGSTOP, want: "hung"}, "killed": {score: sleeps, signal: syscall.SIGKILL, want: "killed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := fakeFolder(t, "")
+			m, pid := load(t, dir, node), fakePID(t, dir)
+			if err := syscall.Kill(pid, c.signal); err != nil {
+				t.Fatal(err)
+			}
+			_, first := m.Judge(t.Context(), "A", floats(c.score))
+			_, next := m.Judge(t.Context(), "B", floats(0))
+			for _, err := range []error{first, next, m.Wait()} {
+				if !errors.Is(err, ErrCrashed) {
+					t.Errorf("got %v", err)
+				}
+			}
+			// On a slow machine, a runner's socket may close well before its exit shows.
+			if !strings.Contains(first.Error(), "stopped answering") {
+				wantError(t, first, c.want)
+			}
+			if !ended(pid) {
+				t.Error("the runner lives on")
+			}
+		})
+	}
+}
+
+func TestTooManyPartsAreRefusedAndHarmNothing(t *testing.T) {
+	m := load(t, fakeFolder(t, ""), node)
+	results := make(chan error, 1000)
+	for range cap(results) {
+		go func() {
+			_, err := m.Judge(t.Context(), "A", floats(dawdles))
+			results <- err
+		}()
+	}
+	for range cap(results) {
+		if err := <-results; err != nil && !errors.Is(err, errBusy) {
+			t.Error(err)
+		}
+	}
+	if _, err := m.Judge(t.Context(), "B", floats(0)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCloseEndsAFrozenRunnerAndIsNoCrash(t *testing.T) {
+	dir := fakeFolder(t, "")
+	m, pid := load(t, dir, node), fakePID(t, dir)
+	if err := errors.Join(syscall.Kill(pid, syscall.SIGSTOP), m.Close(), m.Wait(), m.Close()); err != nil || !ended(pid) {
+		t.Errorf("ended: %v, %v", ended(pid), err)
+	}
+}
+
+func TestARunnerOutlivesTheSignalThatStopsItsService(t *testing.T) {
+	dir := fakeFolder(t, "")
+	m := load(t, dir, node)
+	if err := syscall.Kill(fakePID(t, dir), syscall.SIGTERM); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := m.Judge(t.Context(), "A", floats(dawdles)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFailedLoadsSayWhyAndLeaveNoProcess(t *testing.T) {
+	for how, want := range map[string]string{"fails": "no such operator", "crashes": "kestrel-fake", "two values": `say with "index"`} {
+		dir := fakeFolder(t, how)
+		_, err := Load(t.Context(), dir, node)
+		wantError(t, err, want)
+		if !ended(fakePID(t, dir)) {
+			t.Errorf("%s: the runner lives on", how)
+		}
+	}
+	_, err := Load(t.Context(), folder(t, strings.Replace(exampleSpec, `"onnx"`, `"absent"`, 1)), node)
+	wantError(t, err, "needs the program kestrel-absent")
+}
+
+func TestACancelledLoadEndsItsRunner(t *testing.T) {
+	dir := fakeFolder(t, "hangs")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	result := make(chan error, 1)
+	go func() {
+		_, err := Load(ctx, dir, node)
+		result <- err
+	}()
+	pid := fakePID(t, dir)
+	if cancel(); !errors.Is(<-result, context.Canceled) {
+		t.Error("the load did not say that it was cancelled")
+	}
+	eventually(t, "the runner ends", func() bool { return ended(pid) })
+}
+
+// A runner that is stuck in its load never looks at its socket, so only the kernel can end it.
+func TestARunnerDiesWithAKilledNode(t *testing.T) {
+	dir := fakeFolder(t, "hangs")
+	parent := exec.CommandContext(t.Context(), os.Args[0])
+	parent.Env = append(os.Environ(), "DOOMED_NODE_MODEL="+dir)
+	if err := parent.Start(); err != nil {
+		t.Fatal(err)
+	}
+	pid := fakePID(t, dir)
+	_, _ = parent.Process.Kill(), parent.Wait()
+	eventually(t, "the runner ends", func() bool { return ended(pid) })
+}
