@@ -47,14 +47,19 @@ type Setup struct {
 type Missed struct {
 	Parts  int64 `json:"parts"`
 	Missed int64 `json:"missed"`
+	// Unjudged is how many of the missed parts got no verdict at all.
+	Unjudged int64 `json:"unjudged"`
 }
 
 func (m *Missed) add(s traffic.Summary) {
 	m.Parts += s.Parts
 	m.Missed += s.Late + s.Unjudged
+	m.Unjudged += s.Unjudged
 }
 
-func (m Missed) String() string { return fmt.Sprintf("%d of %d", m.Missed, m.Parts) }
+func (m Missed) String() string {
+	return fmt.Sprintf("%d of %d (%d unjudged)", m.Missed, m.Parts, m.Unjudged)
+}
 
 // holdingGate keeps a rollout in its first wave. Its floor on recall is for one-slot nodes, which give no second opinion.
 const holdingGate = "gate: {min_soak: 24h, min_recall: 0.5, max_late_fraction: off}\n"

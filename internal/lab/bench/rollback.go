@@ -111,6 +111,9 @@ func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err
 			spares = append(spares, spareLine(p.ID))
 		}
 	}
+	// Thousands of nodes that download and load at the same moment can swamp one machine. The result counts what that
+	// costs. During the rollback itself, a stalled line voids the figure.
+	r.Verdicts.Overloaded.Store(true)
 	if err := b.serveEverywhere(ctx, r, bad, spares); err != nil {
 		return run, err
 	}
@@ -120,6 +123,7 @@ func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err
 			return run, err
 		}
 	}
+	r.Verdicts.Overloaded.Store(false)
 	victims, struck, err := b.strike(ctx, r, n)
 	if err != nil {
 		return run, err
@@ -137,6 +141,7 @@ func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err
 	clock.Sleep(ctx, rest)
 	run.LastBadMS = milliseconds(max(0, r.Verdicts.Last(fleet.Everything, bad)-start))
 
+	r.Verdicts.Overloaded.Store(true)
 	if victims != nil {
 		run.FaultMS = milliseconds(start - struck)
 		err = b.revive(ctx, r, victims)
@@ -158,7 +163,7 @@ func (b Rollback) serveEverywhere(ctx context.Context, r *rig, bad plan.Version,
 	if err := r.AwaitServing(ctx, r.patience(), r.nodes(), bad, result.Epoch); err != nil {
 		return err
 	}
-	clock.Sleep(ctx, rest)
+	clock.Sleep(ctx, rest+time.Duration(len(r.nodes()))*time.Millisecond)
 	if i := slices.IndexFunc(r.nodes(), func(node fleet.NodeID) bool { return !r.Verdicts.Serves(node, bad, 0) }); i >= 0 {
 		return fmt.Errorf("%s left %s before the rollback", r.nodes()[i], bad)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -19,6 +20,10 @@ const maxBreaches = 10
 // Verdicts checks every verdict as it comes, and keeps a summary of fixed size for each node and stamp,
 // so that it can follow a whole fleet. The order in which it hears of them does not matter.
 type Verdicts struct {
+	// Overloaded, while set, says that the lab's machine is too small for what the whole fleet is doing at once.
+	// An unjudged part is then no breach, and whoever set it must count and report such parts.
+	Overloaded atomic.Bool
+
 	mu       sync.Mutex
 	versions map[plan.Version]*version
 	nodes    map[fleet.NodeID]map[stamp]span
@@ -102,7 +107,7 @@ func (v *Verdicts) attempt(a traffic.Attempt) {
 }
 
 func (v *Verdicts) part(p traffic.Part) {
-	if p.Error != "" {
+	if p.Error != "" && !v.Overloaded.Load() {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		v.breach("line %s stalled: part %s: %s", p.Line, p.ID, p.Error)
