@@ -1,0 +1,77 @@
+package words
+
+import (
+	"fmt"
+	"strings"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+// Phase names where a rollout stands.
+func Phase(phase rollout.Phase) Note {
+	tone := Wary
+	switch phase {
+	case rollout.Done:
+		tone = Well
+	case rollout.Running:
+		tone = Active
+	case rollout.RolledBack:
+		tone = Alarm
+	}
+	return Note{strings.ReplaceAll(string(phase), "_", " "), tone}
+}
+
+// Wave says which wave a rollout is in.
+func Wave(r status.RolloutStatus) string {
+	if r.Wave == 0 {
+		return "before its first wave"
+	}
+	return fmt.Sprintf("wave %d of %d", r.Wave, len(r.Waves))
+}
+
+// WaveKind says how a wave differs from an ordinary one.
+func WaveKind(shadow, approve bool) string {
+	var kinds []string
+	if shadow {
+		kinds = append(kinds, "shadow")
+	}
+	if approve {
+		kinds = append(kinds, "on approval")
+	}
+	return strings.Join(kinds, ", ")
+}
+
+// WithoutSubject shortens a reason that stands beside the name of what it is about.
+func WithoutSubject(o status.Obstacle) string {
+	return strings.Replace(strings.TrimPrefix(o.Reason, string(o.Scope)+" "), " from "+string(o.Scope)+" ", " ", 1)
+}
+
+// Stratum names a part of a wave.
+func Stratum(scope fleet.Scope) string {
+	if scope == fleet.Everything {
+		return "whole wave"
+	}
+	return string(scope)
+}
+
+// Test says how far one of the gate's tests has come.
+func Test(t gate.Test) Note {
+	switch {
+	case t.Fail.Proven():
+		return Alarm.Of("failed: proven above %s", Percent(t.Fail.Limit))
+	case t.Pass.Proven():
+		return Well.Of("passed: proven below %s", Percent(t.Pass.Limit))
+	}
+	return Wary.Of("open: %.0f%% of the evidence that it is below %s", 100*max(0, t.Pass.LnE/t.Pass.Threshold), Percent(t.Pass.Limit))
+}
+
+// Interval writes an estimate and its interval as percentages.
+func Interval(i gate.Interval) string {
+	return fmt.Sprintf("%.1f (%.1f-%.1f)", 100*i.Value, 100*i.Low, 100*i.High)
+}
+
+// OfCaught explains the rates that have gate.Rates.OfCaught set.
+const OfCaught = "few passed parts have labels, so recall counts only the defects that at least one version caught"
