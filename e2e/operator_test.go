@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/node/runtime"
@@ -25,6 +26,8 @@ const (
 	quickGate = "gate: {min_soak: 1s, max_late_fraction: off}\n"
 	// heldGate never passes by itself, so that the version stays a candidate.
 	heldGate = "gate: {min_soak: 1h, max_late_fraction: off}\n"
+	// oneSlotGate is heldGate for nodes that can give no second opinion.
+	oneSlotGate = "gate: {min_soak: 1h, max_late_fraction: off, min_recall: 0.5}\n"
 	// atOnce is one wave for the whole fleet.
 	atOnce = "waves: [{on: ['*']}]\n"
 )
@@ -133,6 +136,44 @@ func (r *rig) start(version plan.Version, text string) plan.Epoch {
 	return epoch
 }
 
+// trial publishes a good model and starts it as a candidate everywhere. It returns once every node serves it.
+func (r *rig) trial(version plan.Version) {
+	r.t.Helper()
+	r.publish(version, goodModel)
+	r.start(version, atOnce+heldGate)
+	r.awaitServing(fleet.Everything, version)
+}
+
+// advance waives the current wave's soak and evidence.
+func (r *rig) advance(version plan.Version) {
+	r.t.Helper()
+	r.run("rollout", "advance", string(version), "--reason", "an urgent fix")
+}
+
+// promote ends a rollout that is in its last wave, and returns once every node knows that the version is good.
+func (r *rig) promote(version plan.Version) {
+	r.t.Helper()
+	r.advance(version)
+	r.run("rollout", "wait", string(version))
+	r.awaitWhole()
+}
+
+// rollBackAndWait withdraws a version, and checks that no node stamps it once the command has said so.
+func (r *rig) rollBackAndWait(version plan.Version, flags ...string) {
+	r.t.Helper()
+	r.run(append([]string{"rollback", string(version), "--wait"}, flags...)...)
+	confirmed := clock.Now()
+	r.Verdicts.Withdraw(version, r.withdrawnAt(version))
+	r.awaitParts(fleet.Everything, 40)
+	r.neverServed(fleet.Everything, version, confirmed)
+}
+
+// history returns the whole audit history, oldest first.
+func (r *rig) history() []rollout.Entry {
+	r.t.Helper()
+	return decode[[]rollout.Entry](r.run("history", "--limit", "0", "-o", "json"))
+}
+
 // rollBack withdraws a version without waiting for the nodes, and returns the epoch.
 func (r *rig) rollBack(version plan.Version, flags ...string) plan.Epoch {
 	r.t.Helper()
@@ -189,6 +230,15 @@ func (r *rig) awaitRollout(version plan.Version, state rollout.Phase, wave int, 
 	return got
 }
 
+// staysInWave checks that a rollout does not move while the scope judges five seconds' worth of a line's parts.
+func (r *rig) staysInWave(version plan.Version, wave int, scope fleet.Scope) {
+	r.t.Helper()
+	r.awaitParts(scope, 200)
+	if got := rolloutOf(r.view(), version); got.Wave != wave || !got.Ended.IsZero() {
+		r.t.Fatalf("%s has left wave %d: it is %s in wave %d: %s", version, wave, got.State, got.Wave, got.Reason)
+	}
+}
+
 // withdrawnAt returns the epoch at which HQ withdrew the version.
 func (r *rig) withdrawnAt(version plan.Version) (epoch plan.Epoch) {
 	r.t.Helper()
@@ -225,4 +275,23 @@ func (r *rig) awaitNodes(scope fleet.Scope, state health.State, words ...string)
 
 func hasAll(text string, words []string) bool {
 	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+}
+
+// holds reports whether HQ knows that every node of the plant has the version on disk.
+func (r *rig) holds(plant fleet.PlantID, version plan.Version) error {
+	if d := deliveryOf(r.view(), plant, version); d.Nodes == 0 || d.Holding < d.Nodes {
+		return fmt.Errorf("%s does not hold %s yet: %+v", plant, version, d)
+	}
+	return nil
+}
+
+func deliveryOf(s status.Status, plant fleet.PlantID, version plan.Version) status.Delivery {
+	for _, p := range s.Plants {
+		for _, d := range p.Deliveries {
+			if p.ID == plant && d.Version == version {
+				return d
+			}
+		}
+	}
+	return status.Delivery{}
 }

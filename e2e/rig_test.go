@@ -14,7 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
+	"kestrel/internal/lab/network"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
@@ -34,7 +36,11 @@ var (
 	badModel   = runtime.Sim{Recall: 0.60, FalseRejectRate: 0.002}
 )
 
-const smallModel = 100_000
+const (
+	smallModel = 100_000
+	// shortAge is a health_max_age that a test can wait out, and that a loaded machine can still keep to.
+	shortAge = 8 * time.Second
+)
 
 // setup says which lab a test needs. Only fleet is required.
 type setup struct {
@@ -42,8 +48,9 @@ type setup struct {
 	fleet string
 	// maxAge is health_max_age; five minutes by default.
 	maxAge time.Duration
-	// size is that of the first model, which is simulated.
-	size int64
+	// size and loadMS are those of the first model, which is simulated.
+	size   int64
+	loadMS int
 	// model is the folder of a first model that is not simulated. No cameras run then.
 	model string
 	// traffic changes what the cameras and quality labs send.
@@ -69,7 +76,7 @@ func up(t *testing.T, s setup) *rig {
 	options := lab.Options{Binary: binary, Dir: dir, Fleet: filepath.Join(dir, "fleet.yaml"), Model: cmp.Or(s.model, filepath.Join(dir, "models", "v1"))}
 	must(t, os.WriteFile(options.Fleet, []byte(r.fleetText(s.fleet)), 0o644))
 	if s.model == "" {
-		must(t, runtime.WriteSim(options.Model, seeded(firstModel, "v1"), cmp.Or(s.size, smallModel)))
+		must(t, runtime.WriteSim(options.Model, seeded(loading(firstModel, s.loadMS), "v1"), cmp.Or(s.size, smallModel)))
 	}
 	t.Cleanup(func() { checkLogs(t, dir) })
 	l, err := lab.Up(t.Context(), options)
@@ -94,6 +101,18 @@ func (r *rig) fleetText(fleet string) string {
 
 func seeded(sim runtime.Sim, version plan.Version) runtime.Sim {
 	sim.Seed = cmp.Or(sim.Seed, string(version))
+	return sim
+}
+
+// loading returns the model with a load that takes at least this long.
+func loading(sim runtime.Sim, ms int) runtime.Sim {
+	sim.LoadMS = ms
+	return sim
+}
+
+// except returns the model with a change in one scope.
+func except(sim runtime.Sim, override runtime.Override) runtime.Sim {
+	sim.Overrides = append(slices.Clone(sim.Overrides), override)
 	return sim
 }
 
@@ -152,6 +171,28 @@ func (r *rig) heal(target string) {
 	r.t.Helper()
 	r.step("lab heal %s", target)
 	must(r.t, r.Heal(r.t.Context(), target))
+}
+
+// link returns what has crossed a plant's link so far.
+func (r *rig) link(plant fleet.PlantID) network.Counters {
+	r.t.Helper()
+	links, err := r.Links(r.t.Context())
+	must(r.t, err)
+	return links[plant]
+}
+
+// logged counts the lines of a process's log that have the text.
+func (r *rig) logged(name, text string) int {
+	r.t.Helper()
+	log, err := os.ReadFile(r.process(name).Log)
+	must(r.t, err)
+	return strings.Count(string(log), text)
+}
+
+// awaitWhole waits until every replica takes part and HQ sees every node as current.
+func (r *rig) awaitWhole() {
+	r.t.Helper()
+	must(r.t, r.AwaitWhole(r.t.Context()))
 }
 
 // describe logs the fleet's state after a failure.

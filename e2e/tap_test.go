@@ -1,0 +1,114 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"sync"
+
+	"github.com/goccy/go-yaml"
+
+	"kestrel/internal/config"
+	"kestrel/internal/pki"
+	"kestrel/internal/wire"
+)
+
+// tap stands between a plant's agents and HQ, with the lab's own certificates, and sees their plain text.
+type tap struct {
+	mu   sync.Mutex
+	sent bytes.Buffer
+	// meddle, if set, may change an answer of HQ.
+	meddle func(*http.Response)
+}
+
+// tap restarts the agents so that they reach HQ through a tap, in place of their link.
+func (r *rig) tap(agents ...string) *tap {
+	r.t.Helper()
+	tap := &tap{}
+	r.kill(agents...)
+	for _, agent := range agents {
+		r.reconfigure(agent, func(c *config.Machine) {
+			client := wire.NewClient(r.identity(agent).ClientTLS(pki.HQ), nil)
+			c.Proxy = ""
+			for i, replica := range c.Replicas {
+				c.Replicas[i] = r.serve(r.identity(pki.ReplicaName(i+1).ID), tap.towards(replica, client.Transport))
+			}
+		})
+	}
+	r.boot(agents...)
+	r.awaitWhole()
+	return tap
+}
+
+func (t *tap) towards(replica string, transport http.RoundTripper) http.Handler {
+	return &httputil.ReverseProxy{
+		Transport: transport, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0),
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.SetURL(&url.URL{Scheme: "https", Host: replica})
+			text, _ := httputil.DumpRequest(p.Out, true)
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.sent.Write(text)
+		},
+		ModifyResponse: func(response *http.Response) error {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			if t.meddle != nil {
+				t.meddle(response)
+			}
+			return nil
+		},
+	}
+}
+
+// leftThePlant returns every request that the agents have sent.
+func (t *tap) leftThePlant() []byte {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return bytes.Clone(t.sent.Bytes())
+}
+
+// serve serves TLS as one of the lab's machines until the test ends, and returns the address.
+func (r *rig) serve(as *pki.Identity, handler http.Handler) string {
+	r.t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(r.t, err)
+	var server sync.WaitGroup
+	ctx, stop := context.WithCancel(r.t.Context())
+	server.Go(func() { _ = wire.Serve(ctx, listener, as.ServerTLS(), handler) })
+	r.t.Cleanup(func() {
+		stop()
+		server.Wait()
+	})
+	return listener.Addr().String()
+}
+
+func (r *rig) config(name string) config.Machine {
+	r.t.Helper()
+	c, err := config.LoadMachine(r.process(name).Config)
+	must(r.t, err)
+	return c
+}
+
+func (r *rig) identity(name string) *pki.Identity {
+	r.t.Helper()
+	id, err := pki.Load(r.config(name).Identity)
+	must(r.t, err)
+	return id
+}
+
+// reconfigure changes the file that a process reads at its next start.
+func (r *rig) reconfigure(name string, change func(*config.Machine)) {
+	r.t.Helper()
+	c := r.config(name)
+	change(&c)
+	text, err := yaml.Marshal(c)
+	must(r.t, err)
+	must(r.t, os.WriteFile(r.process(name).Config, text, 0o600))
+}
