@@ -23,7 +23,7 @@ import (
 // Client calls HQ. It is safe for concurrent use, and every call is bounded even if its context is not.
 type Client struct {
 	replicas    []string
-	token       string
+	token, ca   string
 	calls, bulk *http.Client
 	// favourite is the index of the replica that answered last.
 	favourite atomic.Int32
@@ -39,7 +39,7 @@ func NewClient(operator config.Operator) (*Client, error) {
 		return nil, err
 	}
 	return &Client{
-		replicas: operator.Replicas, token: operator.Token,
+		replicas: operator.Replicas, token: operator.Token, ca: operator.CA,
 		calls: wire.NewClient(tlsConfig, nil), bulk: wire.NewBulkClient(tlsConfig, nil),
 	}, nil
 }
@@ -136,10 +136,10 @@ func (c *Client) Rollback(ctx context.Context, v, to plan.Version, o Options) (r
 	return c.change(ctx, http.MethodPut, pathOf("rollbacks", v), RollbackRequest{o, to})
 }
 
-// CreateToken makes a token and returns its secret, which HQ cannot show again. plant is for the two roles of a plant.
+// CreateToken makes a token and returns its secret, which HQ cannot show again. plant is for the roles of a plant.
 func (c *Client) CreateToken(ctx context.Context, name string, role plan.Role, plant fleet.PlantID, o Options) (secret string, _ rollout.Result, _ error) {
 	secret = pki.NewToken()
-	result, err := c.change(ctx, http.MethodPut, pathOf("tokens", name), TokenRequest{o, role, plant, pki.HashToken(secret)})
+	result, err := c.change(ctx, http.MethodPut, pathOf("tokens", name), TokenRequest{Options: o, Role: role, Plant: plant, Hash: pki.HashToken(secret)})
 	return secret, result, err
 }
 

@@ -3,19 +3,26 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/config"
 	"kestrel/internal/hq"
+	"kestrel/internal/logs"
 	"kestrel/internal/node"
+	"kestrel/internal/pki"
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/site"
 )
 
 func (a *app) hqCommand() *cobra.Command {
-	cmd := a.roleCommand("hq", "Run an HQ replica, or found a cluster", hq.Run)
-	cmd.AddCommand(a.hqInitCommand(), a.hqReplicasCommand(), a.hqBackupCommand(), a.hqRestoreCommand(), a.hqForceStartCommand())
+	cmd := a.roleCommand("hq", "Run an HQ replica, or found a cluster", func(ctx context.Context, cfg config.Machine) error {
+		return hq.Run(ctx, cfg, runtime.Check)
+	})
+	cmd.AddCommand(a.hqInitCommand(), a.hqReplicasCommand(), a.hqBackupCommand(), a.hqRestoreCommand(), a.hqForceStartCommand(),
+		a.hqRotateKeyCommand())
 	return cmd
 }
 
@@ -44,7 +51,7 @@ func (a *app) roleCommand(role, short string, run func(context.Context, config.M
 			if err != nil {
 				return badInput(err)
 			}
-			a.startLogging(level)
+			defer logs.Start(a.stderr, a.wantsJSON(), level)()
 			slog.Info("starting", "role", role, "build", buildVersion(), "config", path)
 			err = run(cmd.Context(), machine)
 			if stop := cmd.Context().Err(); err != nil && (stop == nil || !errors.Is(err, stop)) {
@@ -56,13 +63,4 @@ func (a *app) roleCommand(role, short string, run func(context.Context, config.M
 	}
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	return cmd
-}
-
-func (a *app) startLogging(level slog.Level) {
-	options := &slog.HandlerOptions{Level: level}
-	if a.wantsJSON() {
-		slog.SetDefault(slog.New(slog.NewJSONHandler(a.stderr, options)))
-	} else {
-		slog.SetDefault(slog.New(slog.NewTextHandler(a.stderr, options)))
-	}
 }

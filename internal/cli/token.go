@@ -26,7 +26,7 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 		Short: "Make a token and print it",
 		Long: `Prints a new token. HQ keeps only its hash, so it cannot be shown again. The name appears in the audit history.
 
-Roles at HQ: viewer, operator, admin. Roles in one plant, which need --plant: labels, plant-operator.`,
+Roles at HQ: viewer, operator, admin. Roles in one plant, which need --plant: labels, metrics, plant-operator.`,
 		Example: `  kestrel token create dana --role operator
   kestrel token create p01-lab --role labels --plant p01`,
 		Args: arguments(1, 1),

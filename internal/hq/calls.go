@@ -112,7 +112,11 @@ func (r rest) modelCalls() {
 	upload := r.operation("upload", "POST /v1/uploads", access{role: plan.Operator, local: true}, "Store a model's bytes until they are published")
 	upload.RequestBody = octetStream("The manifest's length as 4 bytes, big-endian; the manifest; then each file's bytes.")
 	answer(r, upload, func(ctx context.Context, _ *struct{}) (plan.Model, error) {
-		return r.shelf.receive(ctx, callerOf(ctx).stream)
+		model, err := r.shelf.receive(ctx, callerOf(ctx).stream)
+		if err != nil {
+			return model, err
+		}
+		return model, r.shelf.check(model)
 	})
 
 	publish := func(ctx context.Context, in *onVersion[api.PublishRequest]) proposal {
@@ -212,7 +216,9 @@ func (r rest) tokenCalls() {
 	answer(r, r.operation("create-token", "PUT /v1/tokens/{name}", administering, "Create a token"),
 		func(ctx context.Context, in *onToken[api.TokenRequest]) (rollout.Result, error) {
 			t := in.Body
-			return r.commitToken(ctx, propose(ctx, &t.Options, rollout.CreateToken{Name: in.Name, Role: t.Role, Plant: t.Plant, Hash: t.Hash}))
+			return r.commitToken(ctx, propose(ctx, &t.Options, rollout.CreateToken{
+				Name: in.Name, Role: t.Role, Plant: t.Plant, Hash: t.Hash, Life: time.Duration(t.Life) * time.Second,
+			}))
 		})
 	answer(r, r.operation("revoke-token", "DELETE /v1/tokens/{name}", administering, "Revoke a token"),
 		func(ctx context.Context, in *onToken[*api.Options]) (rollout.Result, error) {

@@ -85,10 +85,10 @@ func (c *cluster) start(numbers ...int) {
 	for _, n := range numbers {
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		c.fronts[n-1].pointAt(listener.Addr().String())
-		cfg := config.Machine{Identity: filepath.Join(c.dir, fmt.Sprintf("hq%d", n)), Data: c.data(n), Replicas: c.addrs}
+		cfg := config.Machine{Name: pki.ReplicaName(n).ID, Identity: filepath.Join(c.dir, fmt.Sprintf("hq%d", n)), Data: c.data(n), Replicas: c.addrs}
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan error, 1)
-		go func() { done <- serve(ctx, cfg, listener) }()
+		go func() { done <- serve(ctx, cfg, needWeights, listener) }()
 		c.stops[n-1] = sync.OnceFunc(func() {
 			c.fronts[n-1].pointAt("")
 			cancel()
@@ -97,6 +97,12 @@ func (c *cluster) start(numbers ...int) {
 			}
 		})
 	}
+}
+
+// needWeights stands in for the runtimes' check of a model.
+func needWeights(dir string) error {
+	_, err := os.Stat(filepath.Join(dir, "weights.bin"))
+	return err
 }
 
 func (c *cluster) stop(numbers ...int) {

@@ -4,6 +4,7 @@ package hq
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"kestrel/internal/clock"
 	"kestrel/internal/config"
 	"kestrel/internal/durable"
+	"kestrel/internal/enrol"
 	"kestrel/internal/hq/replica"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -39,6 +41,8 @@ type server struct {
 	shelf   *shelf
 	// turn is held by the one request that is being decided and committed.
 	turn chan struct{}
+	// applicants has the machines that wait to be enrolled.
+	applicants chan waiting
 
 	mu     sync.Mutex
 	tenure *tenure
@@ -46,16 +50,17 @@ type server struct {
 	leaderless time.Duration
 }
 
-// Run runs a replica until ctx ends.
-func Run(ctx context.Context, cfg config.Machine) error {
+// Run runs a replica until ctx ends. checkModel says why no node could load a model's folder. It is passed in because
+// the runtimes know of parts, and HQ may import nothing that does.
+func Run(ctx context.Context, cfg config.Machine, checkModel func(dir string) error) error {
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return err
 	}
-	return serve(ctx, cfg, listener)
+	return serve(ctx, cfg, checkModel, listener)
 }
 
-func serve(ctx context.Context, cfg config.Machine, listener net.Listener) error {
+func serve(ctx context.Context, cfg config.Machine, checkModel func(dir string) error, listener net.Listener) error {
 	defer listener.Close()
 	lock, err := durable.Lock(cfg.Data)
 	if err != nil {
@@ -66,20 +71,23 @@ func serve(ctx context.Context, cfg config.Machine, listener net.Listener) error
 	if err != nil {
 		return err
 	}
+	s.shelf.checkModel = checkModel
 	defer s.peers.CloseIdleConnections()
-	slog.Info("HQ replica started", "name", s.identity.Name, "listen", listener.Addr(), "epoch", s.machine.state().Epoch)
+	slog.Info("HQ replica started", "id", s.identity.Name.ID, "listen", listener.Addr().String(), "epoch", s.machine.state().Epoch)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.shelf.repair, s.shelf.scrub, s.sweep} {
+	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.shelf.repair, s.shelf.scrub, s.sweep, s.enrol, s.keepTrust, s.renewSelf} {
 		group.Go(func() error { return run(ctx) })
 	}
-	group.Go(func() error { return wire.Serve(ctx, listener, s.identity.ServerTLS(), s.handler()) })
+	group.Go(func() error { return wire.Serve(ctx, listener, s.identity.ServerTLS(), s.handler(cfg.Data)) })
 	return group.Wait()
 }
 
 func open(cfg config.Machine) (*server, error) {
-	identity, err := pki.Load(cfg.Identity)
-	if err != nil {
+	identity, err := enrol.Load(cfg)
+	if errors.Is(err, pki.ErrNotEnrolled) {
+		return nil, fmt.Errorf("%w: copy there the folder that 'kestrel hq init' made for %s", err, cfg.Name)
+	} else if err != nil {
 		return nil, err
 	}
 	number := identity.Name.Number()
@@ -102,7 +110,7 @@ func open(cfg config.Machine) (*server, error) {
 		identity: identity, authority: authority, number: number, replicas: cfg.Replicas,
 		peers:   wire.NewClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 		machine: newMachine(rollout.New(identity.Cluster(), firstToken)),
-		turn:    make(chan struct{}, 1), leaderless: clock.Now(),
+		turn:    make(chan struct{}, 1), applicants: make(chan waiting, rollout.MaxApplicants), leaderless: clock.Now(),
 	}
 	var sources []store.Source
 	bulk := wire.NewBulkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy())
@@ -116,7 +124,7 @@ func open(cfg config.Machine) (*server, error) {
 	return s, err
 }
 
-func (s *server) handler() http.Handler {
+func (s *server) handler(data string) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(replica.PathPrefix, s.log.Handler())
 	mux.Handle(store.PathPrefix, wire.Only(s.shelf.store.Handler(), pki.HQ, pki.Site))
@@ -124,7 +132,9 @@ func (s *server) handler() http.Handler {
 	mux.Handle("POST "+wire.PathExchange, wire.Only(wire.Handle(s.serveExchange), pki.Site))
 	mux.Handle("POST "+pathHold, wire.Only(wire.Handle(s.serveHold), pki.HQ))
 	mux.Handle("POST "+pathRevoked, wire.Only(wire.Handle(s.serveRevoked), pki.HQ))
+	wire.MountEnrol(mux, s.serveEnrol)
 	s.mountAPI(mux)
+	s.mountMetrics(mux, data)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		wire.WriteError(w, wire.Errorf(http.StatusNotFound, "HQ has no call %.20s %.200q: see %s.json", r.Method, r.URL.Path, pathOpenAPI))
 	})

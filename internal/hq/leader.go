@@ -11,6 +11,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/clock"
+	"kestrel/internal/hq/webhook"
 	"kestrel/internal/rollout"
 	"kestrel/internal/status"
 )
@@ -29,7 +30,8 @@ type tenure struct {
 	ended <-chan struct{}
 	name  string
 	// urgent asks for a step at once.
-	urgent chan struct{}
+	urgent   chan struct{}
+	webhooks webhook.Dispatcher
 
 	mu      sync.Mutex
 	tracker *status.Tracker
@@ -67,10 +69,15 @@ func (s *server) lead(ctx context.Context) error {
 		known, _ := s.log.Leader()
 		t, changed := s.leading()
 		spell, cancel := until(ctx, changed)
+		var dispatcher sync.WaitGroup
+		if t != nil {
+			dispatcher.Go(func() { s.dispatch(spell, t) })
+		}
 		for t != nil && spell.Err() == nil {
 			s.step(spell, t)
 		}
 		<-spell.Done()
+		dispatcher.Wait()
 		cancel()
 		if known.Leader != 0 {
 			s.mu.Lock()

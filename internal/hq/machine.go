@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel/internal/hq/webhook"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 )
@@ -21,7 +22,7 @@ const (
 	maxSettled = 2000
 )
 
-// entry is one entry of the log. It has a Change, a Settled or an Override.
+// entry is one entry of the log. It has a Change, a Settled, an Override or a Feed.
 type entry struct {
 	Format int `json:"format"`
 	// Seq and Epoch are those of the state that it was decided against, and the only one that it applies to.
@@ -32,6 +33,7 @@ type entry struct {
 	Change   json.RawMessage `json:"change,omitempty"`
 	Settled  *settled        `json:"settled,omitempty"`
 	Override *override       `json:"override,omitempty"`
+	Feed     *webhook.Update `json:"feed,omitempty"`
 }
 
 // settled is the answer to a request that changed nothing. It is committed like a change, because copies of the request
@@ -58,12 +60,14 @@ type snapshot struct {
 	Format  int             `json:"format"`
 	State   json.RawMessage `json:"state"`
 	Settled []*settled      `json:"settled,omitempty"`
+	Feeds   webhook.Feeds   `json:"feeds,omitempty"`
 }
 
 // committed is what the log has made so far. It is never modified.
 type committed struct {
 	*rollout.State
 	settled []*settled
+	feeds   webhook.Feeds
 	// signed caches the plants' plans at this epoch.
 	signed *sync.Map
 	// replaced is closed once there is a newer one.
@@ -137,6 +141,8 @@ func (c *committed) apply(data []byte) (committed, error) {
 	case e.Format > logFormat:
 		err = rollout.ErrNewerFormat
 	case err != nil:
+	case e.Feed != nil:
+		next.feeds, err = c.feeds.Apply(*e.Feed)
 	case e.Override != nil:
 		o := e.Override
 		next.State, _, err = enact(c.State, rollout.Request{ID: e.ID, By: o.By, Time: o.Time, Reason: o.Reason, Command: rollout.Restore{Forced: true}})
@@ -175,7 +181,7 @@ func (c *committed) encode() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(snapshot{logFormat, state, c.settled})
+	return json.Marshal(snapshot{logFormat, state, c.settled, c.feeds})
 }
 
 // Restore implements replica.StateMachine.
@@ -195,6 +201,6 @@ func (m *machine) Restore(data []byte) error {
 	if own := m.state().Cluster; state.Cluster != own {
 		return fmt.Errorf("the data is that of cluster %s, and this replica belongs to %s", state.Cluster, own)
 	}
-	m.publish(committed{State: state, settled: snap.Settled, signed: &sync.Map{}})
+	m.publish(committed{State: state, settled: snap.Settled, feeds: snap.Feeds, signed: &sync.Map{}})
 	return nil
 }

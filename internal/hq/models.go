@@ -47,8 +47,11 @@ func (s *server) serveHold(ctx context.Context, _ pki.Name, model plan.Model) (h
 		}
 		return holding{}, nil
 	}
-	if !s.shelf.matches(ctx, model) {
+	if !s.shelf.matches(model) {
 		return holding{Trouble: "its copy has another index or size"}, nil
+	}
+	if err := s.shelf.check(model); err != nil {
+		return holding{Trouble: err.Error()}, nil //nolint:nilerr // the trouble is the answer
 	}
 	return holding{Has: true}, nil
 }

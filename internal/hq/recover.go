@@ -99,16 +99,19 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (rollout.Res
 	return result, s.log.Seed(ctx, snapshot, last)
 }
 
-// restored returns the state that a restore leaves. What HQ still knows of tokens and rollbacks outlives it:
+// restored returns the state that a restore leaves. What HQ still knows of tokens, machines and rollbacks outlives it:
 // nobody is locked out or let back in, and a plant that was cut off still gets the rollback that it missed.
 func restored(backup, current *rollout.State, req rollout.Request) (*rollout.State, rollout.Result, error) {
-	state := new(*backup)
+	state := backup.KeepTrust(current)
 	state.Tokens = maps.Clone(current.Tokens)
 	for name, token := range backup.Tokens {
 		if now, known := current.Tokens[name]; !known || now.Hash == token.Hash && !token.Revoked.IsZero() {
 			state.Tokens[name] = token
 		}
 	}
+	state.Webhooks = map[string]rollout.Webhook{}
+	maps.Copy(state.Webhooks, backup.Webhooks)
+	maps.Copy(state.Webhooks, current.Webhooks)
 	state.Models = map[plan.Version]rollout.Model{}
 	for v, m := range current.Models {
 		// The backup lacks these bytes, but their name must never come to mean others.

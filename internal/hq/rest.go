@@ -87,6 +87,8 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	r.modelCalls()
 	r.rolloutCalls()
 	r.tokenCalls()
+	r.machineCalls()
+	r.webhookCalls()
 	r.recoveryCalls()
 }
 

@@ -2,14 +2,14 @@ package hq
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"maps"
-	"net/http"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,8 +31,9 @@ type shelf struct {
 	store   *store.Store
 	sources []store.Source
 	// named returns the models that the state names.
-	named func() []plan.Model
-	wake  chan struct{}
+	named      func() []plan.Model
+	checkModel func(dir string) error
+	wake       chan struct{}
 	// receiving is held shared from before bytes are stored until they are pinned, and exclusively to remove any.
 	receiving sync.RWMutex
 
@@ -85,21 +86,19 @@ func (s *shelf) pinHeld(model plan.Model) {
 }
 
 // matches reports whether the stored model has the given index and size. Nobody could fetch it under any others.
-func (s *shelf) matches(ctx context.Context, model plan.Model) bool {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, store.PathPrefix+model.Digest.String()+"/manifest", nil)
-	if err != nil {
-		return false
+func (s *shelf) matches(model plan.Model) bool {
+	stored, ok := s.store.Model(model.Digest)
+	return ok && stored == model
+}
+
+// check says why no node could load a stored model.
+func (s *shelf) check(model plan.Model) error {
+	dir := s.store.Dir(model.Digest)
+	if err := s.checkModel(dir); err != nil {
+		text := strings.NewReplacer(dir+string(filepath.Separator), "", dir, "the upload").Replace(err.Error())
+		return fmt.Errorf("%w: %s", store.ErrBadModel, text)
 	}
-	manifest := &reply{header: http.Header{}}
-	s.store.Handler().ServeHTTP(manifest, req)
-	var listing struct{ Files []struct{ Size int64 } }
-	if sha256.Sum256(manifest.Bytes()) != model.Index || json.Unmarshal(manifest.Bytes(), &listing) != nil {
-		return false
-	}
-	for _, file := range listing.Files {
-		model.Size -= file.Size
-	}
-	return model.Size == 0
+	return nil
 }
 
 // trouble returns why the model's fetch cannot go on, or nil.

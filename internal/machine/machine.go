@@ -13,11 +13,16 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"sync/atomic"
 
 	"kestrel/internal/clock"
 	"kestrel/internal/config"
 	"kestrel/internal/durable"
+	"kestrel/internal/enrol"
 	"kestrel/internal/fence"
+	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/store"
@@ -38,34 +43,41 @@ type Machine struct {
 	LAN, BulkLAN *http.Client
 	listener     net.Listener
 	lock         io.Closer
+	address atomic.Pointer[string]
+	saveFailing  atomic.Bool
 }
 
-// Start starts a machine whose certificate must have the role.
-func Start(cfg config.Machine, role pki.Role) (*Machine, error) {
-	id, err := pki.Load(cfg.Identity)
+// Start starts a site agent or node. At the first start it enrols, which waits for HQ.
+func Start(ctx context.Context, cfg config.Machine) (*Machine, error) {
+	lock, err := durable.Lock(cfg.Data)
 	if err != nil {
 		return nil, err
-	}
-	if id.Name.Role != role {
-		return nil, fmt.Errorf("%s holds the identity of %s, whose role is %s, not %s", cfg.Identity, id.Name, id.Name.Role, role)
-	}
-	if len(cfg.Agents) == 0 {
-		return nil, errors.New("the configuration lists no `agents`: give the address of each of the plant's site agents")
 	}
 	// Boot stays within the integers that any reader of JSON keeps exact.
-	m := &Machine{Config: cfg, Identity: id, Boot: 1 + rand.Uint64N(1<<53-1)}
-	m.LAN = wire.NewClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy())
-	m.BulkLAN = wire.NewBulkClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy())
-	if m.lock, err = durable.Lock(cfg.Data); err != nil {
-		return nil, err
-	}
-	if m.Store, err = store.Open(filepath.Join(cfg.Data, "models")); err == nil {
-		m.listener, err = net.Listen("tcp", cfg.Listen)
-	}
-	if err != nil {
-		return nil, errors.Join(err, m.lock.Close())
+	m := &Machine{Config: cfg, Boot: 1 + rand.Uint64N(1<<53-1), lock: lock}
+	if err := m.open(ctx); err != nil {
+		return nil, errors.Join(err, lock.Close())
 	}
 	return m, nil
+}
+
+func (m *Machine) open(ctx context.Context) error {
+	cfg := m.Config
+	id, err := enrol.Ensure(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	m.Identity = id
+	m.LAN = wire.CallTrusted(id, wire.NewClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy()))
+	m.BulkLAN = wire.CallTrusted(id, wire.NewBulkClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy()))
+	if m.Store, err = store.Open(filepath.Join(cfg.Data, "models")); err != nil {
+		return err
+	}
+	if m.listener, err = net.Listen("tcp", cfg.Listen); err != nil {
+		return err
+	}
+	m.findAddress(ctx)
+	return nil
 }
 
 // Close gives up the port and the data folder.
@@ -76,18 +88,32 @@ func (m *Machine) Close() {
 	m.BulkLAN.CloseIdleConnections()
 }
 
-// Serve serves the calls in mux, and the machine's models, until ctx ends.
+// Serve serves the calls in mux, and the machine's models, and keeps its certificate and address current, until ctx ends.
 func (m *Machine) Serve(ctx context.Context, mux *http.ServeMux) error {
 	mux.Handle(store.PathPrefix, wire.Only(m.Store.Handler(), pki.Site, pki.Node))
-	return wire.Serve(ctx, m.listener, m.Identity.ServerTLS(), mux)
+	var upkeep sync.WaitGroup
+	defer upkeep.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	upkeep.Go(func() { enrol.Keep(ctx, m.Config, m.Identity) })
+	upkeep.Go(func() { m.followAddress(ctx) })
+	return wire.Serve(ctx, m.listener, m.Identity.ServerTLS(), wire.ServeTrusted(m.Identity, mux))
 }
 
-// OpenPlan verifies a plan for this machine's plant. It returns nil for no plan.
+// OpenPlan verifies a plan for this machine's plant, and puts its revocations in force. It returns nil for no plan.
 func (m *Machine) OpenPlan(signed *plan.Signed) (*plan.Plan, error) {
+	return m.openWith(m.Identity.OpenPlan, signed)
+}
+
+func (m *Machine) openWith(open func(*plan.Signed, fleet.PlantID) (*plan.Plan, error), signed *plan.Signed) (*plan.Plan, error) {
 	if signed == nil {
 		return nil, nil
 	}
-	return m.Identity.OpenPlan(signed, m.Identity.Name.Plant())
+	p, err := open(signed, m.Identity.Name.Plant())
+	if err == nil {
+		m.Identity.Revoke(p.Revoked...)
+	}
+	return p, err
 }
 
 // Recall reads the machine's memory into whole, of which core is a part. A damaged file counts as an empty disk,
@@ -103,7 +129,7 @@ func (m *Machine) Recall(whole any, core *fence.Memory) error {
 	case err != nil:
 		return err
 	}
-	if core.Plan, err = m.OpenPlan(core.Signed); err != nil {
+	if core.Plan, err = m.openWith(m.Identity.OpenPastPlan, core.Signed); err != nil {
 		return fmt.Errorf("%s: %w; if this machine has a new identity, empty its data folder", m.memoryPath(), err)
 	}
 	return nil
@@ -114,13 +140,18 @@ func (m *Machine) Remember(ctx context.Context, whole any, outcome func(error)) 
 	var backoff clock.Backoff
 	for first := true; ; first = false {
 		err := durable.Save(m.memoryPath(), memoryFormat, whole)
+		m.saveFailing.Store(err != nil)
 		outcome(err)
 		if err != nil && first {
 			slog.Error("cannot save the plan", "error", err)
 		}
 		if err == nil || !backoff.Wait(ctx) {
-			return
+			break
 		}
+	}
+	// The saved plan has all of this too, so a failure matters only if the data folder is lost as well.
+	if err := m.Identity.SaveTrust(); err != nil {
+		slog.Error("cannot save plan keys and revocations in the identity folder", "error", err)
 	}
 }
 

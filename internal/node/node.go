@@ -3,9 +3,7 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -21,6 +19,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/machine"
+	"kestrel/internal/metrics"
 	"kestrel/internal/node/journal"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -33,11 +32,12 @@ import (
 
 type node struct {
 	*machine.Machine
-	id      fleet.NodeID
-	addr    string
-	journal *journal.Journal
-	cache   cache.Cache
-	share   share
+	id       fleet.NodeID
+	addr     string
+	journal  *journal.Journal
+	cache    cache.Cache
+	share    share
+	counters *metrics.Node
 	// background owns the goroutines that finish a second opinion or close a model.
 	background sync.WaitGroup
 
@@ -57,10 +57,7 @@ type node struct {
 
 // Run runs a node until ctx ends.
 func Run(ctx context.Context, cfg config.Machine) error {
-	if cfg.Camera == "" {
-		return errors.New("the configuration has no `camera`: give the address on which to take parts")
-	}
-	m, err := machine.Start(cfg, pki.Node)
+	m, err := machine.Start(ctx, cfg)
 	if err != nil {
 		return err
 	}
@@ -92,8 +89,8 @@ func newNode(m *machine.Machine) (*node, error) {
 		return nil, err
 	}
 	n := &node{
-		Machine: m, id: fleet.NodeID(m.Identity.Name.ID), addr: cmp.Or(m.Config.Advertise, m.Config.Listen),
-		slots: map[plan.Version]*slot{},
+		Machine: m, id: fleet.NodeID(m.Identity.Name.ID),
+		slots: map[plan.Version]*slot{}, counters: metrics.NewNode(),
 	}
 	var err error
 	n.journal, err = journal.Open(journal.Options{
@@ -116,10 +113,11 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+wire.PathMate, wire.Only(wire.Handle(n.answerMate), pki.Node))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
+	n.MountMetrics(mux, n.currentPlan, n.report)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Serve(ctx, mux) })
-	group.Go(func() error { return wire.Serve(ctx, camera, nil, oip.Handler(n)) })
+	group.Go(func() error { return wire.Serve(ctx, camera, nil, oip.Handler(counted{n})) })
 	var workers sync.WaitGroup
 	workers.Go(func() { n.cache.Run(ctx) })
 	workers.Go(func() { n.save.Follow(ctx, n.remember) })
@@ -163,8 +161,7 @@ func (n *node) step(now time.Duration) {
 		n.journal.SetPlan(p)
 	}
 	if duty := n.orders.Duty; duty.Version != before.Version {
-		// The log may be on the disk that has stalled.
-		n.background.Go(func() { slog.Info("serving", "version", duty.Version, "was", before.Version) })
+		slog.Info("serving", "version", duty.Version, "was", before.Version, "epoch", duty.Epoch)
 	}
 }
 

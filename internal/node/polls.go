@@ -30,7 +30,7 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 				continue
 			case !failing:
 				failing = true
-				slog.Warn("no answer from a site agent", "addr", n.Config.Agents[agent], "error", err)
+				slog.Warn("no answer from a site agent", "agent", n.Config.Agents[agent], "error", err)
 			}
 			if !backoff.Wait(ctx) {
 				return
@@ -43,7 +43,7 @@ func (n *node) pollOnce(ctx context.Context, agent int) error {
 	n.mu.Lock()
 	question := n.rules.Poll(clock.Now(), agent)
 	n.mu.Unlock()
-	question.Poll.Addr = n.addr
+	question.Poll.Addr = n.Address()
 
 	ctx, cancel := context.WithTimeout(ctx, poll.MaxHold+poll.Window)
 	defer cancel()

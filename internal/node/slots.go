@@ -35,14 +35,18 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 	outcome := swap.Succeeded
 	switch {
 	case err == nil:
+		n.counters.Loaded.Add(1)
+		n.counters.LoadTime.Store(int64(clock.Now() - began))
 		slog.Info("loaded", "version", load.Version, "took", clock.Now()-began)
 	case ctx.Err() != nil:
 		return
 	case errors.Is(err, store.ErrDamaged) || !n.Store.Has(load.Model.Digest):
 		outcome = swap.Damaged
+		n.counters.Damaged.Add(1)
 		slog.Warn("the model on disk is damaged, and will be fetched again", "version", load.Version, "error", err)
 	default:
 		outcome = swap.Failed
+		n.counters.LoadFailed.Add(1)
 		slog.Error("load failed", "version", load.Version, "error", err)
 	}
 	n.update(func(now time.Duration) {
@@ -117,7 +121,8 @@ func (n *node) watch(s *slot) {
 func (n *node) crashed(s *slot, err error) {
 	n.update(func(now time.Duration) {
 		if n.slots[s.version] == s {
-			n.background.Go(func() { slog.Error("the model crashed", "version", s.version, "error", err) })
+			n.counters.Crashes.Add(1)
+			slog.Error("the model crashed", "version", s.version, "error", err)
 			n.rules.Crashed(now, s.version)
 		}
 	})

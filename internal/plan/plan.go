@@ -30,7 +30,14 @@ type Plan struct {
 	Withdrawn []Version `json:"withdrawn,omitempty"`
 	// Tokens are the plant's own tokens that are in force.
 	Tokens []Token `json:"tokens,omitempty"`
+	// Revoked lists the keys of the plant's machines that have been revoked.
+	Revoked []KeyID `json:"revoked,omitempty"`
+	// Key is the number of the key that signs the plan. It starts at zero, and each rotation raises it.
+	Key int `json:"key,omitempty"`
 }
+
+// KeyID is the hash of a machine's public key, which stays the same when its certificate is renewed.
+type KeyID string
 
 // Line is a line's roster and the versions that it may run.
 type Line struct {
@@ -86,7 +93,17 @@ const (
 	Admin         Role = "admin"
 	Labels        Role = "labels"
 	PlantOperator Role = "plant-operator"
+	Metrics       Role = "metrics"
 )
+
+// The roles of join tokens, which can only enrol one plant's site agents, or its nodes.
+const (
+	JoinSite Role = "join-site"
+	JoinNode Role = "join-node"
+)
+
+// Joins reports whether the role is that of a join token.
+func (r Role) Joins() bool { return r == JoinSite || r == JoinNode }
 
 // Line returns the line with the given id, or nil.
 func (p *Plan) Line(id fleet.LineID) *Line {

@@ -44,6 +44,11 @@ type Patch struct {
 	Locals    map[fleet.PlantID]plan.Locals `json:"locals,omitempty"`
 	Paces     map[fleet.LineID]Pace         `json:"paces,omitempty"`
 	Recovery  *Recovery                     `json:"recovery,omitempty"`
+	Webhooks  map[string]Webhook            `json:"webhooks,omitempty"`
+	Machines map[string]Machine `json:"machines,omitempty"`
+	Revoked map[plan.KeyID]Revocation `json:"revoked,omitempty"`
+	// PlanKey is assigned only if it is higher.
+	PlanKey int `json:"plan_key,omitempty"`
 	// Retired lists lines to delete from Good and Paces.
 	Retired []fleet.LineID `json:"retired,omitempty"`
 	// Thinned replaces the history's entry of the same Seq.
@@ -101,6 +106,10 @@ func (s *State) assign(p Patch) {
 	s.Rollouts = overlay(s.Rollouts, p.Rollouts)
 	s.Withdrawn = overlay(s.Withdrawn, p.Withdrawn)
 	s.Tokens = overlay(s.Tokens, p.Tokens)
+	s.Webhooks = overlay(s.Webhooks, p.Webhooks)
+	s.Machines = overlay(s.Machines, p.Machines)
+	s.Revoked = overlay(s.Revoked, p.Revoked)
+	s.PlanKey = max(s.PlanKey, p.PlanKey)
 	s.Locals = overlay(s.Locals, p.Locals)
 }
 

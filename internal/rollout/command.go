@@ -1,6 +1,8 @@
 package rollout
 
 import (
+	"time"
+
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
@@ -58,12 +60,14 @@ type Advance struct{ Version plan.Version }
 // Rollback withdraws a version for ever. To, if set, becomes the newest good version of the lines that it leaves.
 type Rollback struct{ Version, To plan.Version }
 
-// CreateToken records a token's hash. A retry must carry the same hash. Plant is for the two roles of a plant.
+// CreateToken records a token's hash. A retry must carry the same hash. Plant is for the roles of a plant.
 type CreateToken struct {
 	Name  string
 	Role  plan.Role
 	Plant fleet.PlantID
 	Hash  plan.Digest
+	// Life is how long a join token lasts.
+	Life time.Duration `json:",omitempty"`
 }
 
 // RevokeToken ends a token.

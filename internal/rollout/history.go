@@ -16,7 +16,7 @@ type Entry struct {
 	Epoch plan.Epoch `json:"epoch"`
 	// Time is the leader's wall clock. It is for people, and decides nothing.
 	Time time.Time `json:"time"`
-	// By is a token's name, ByGate, or a plant's id.
+	// By is a token's name, ByGate, a plant's id, or the name of the replica that enrolled machines.
 	By      string       `json:"by"`
 	Action  Action       `json:"action"`
 	Version plan.Version `json:"version,omitempty"`
@@ -39,23 +39,28 @@ type Action string
 
 // The actions. Those from ActionPass on are not an operator's commands at HQ.
 const (
-	ActionPublish     Action = "publish"
-	ActionDeleteModel Action = "delete_model"
-	ActionApplyFleet  Action = "apply_fleet"
-	ActionStart       Action = "start"
-	ActionPause       Action = "pause"
-	ActionResume      Action = "resume"
-	ActionApprove     Action = "approve"
-	ActionCancel      Action = "cancel"
-	ActionExcuse      Action = "excuse"
-	ActionAdvance     Action = "advance"
-	ActionRollback    Action = "rollback"
-	ActionCreateToken Action = "create_token"
-	ActionRevokeToken Action = "revoke_token"
-	ActionRestore     Action = "restore"
-	ActionPass        Action = "pass_wave"
-	ActionLocal       Action = "local_decision"
-	ActionMerge       Action = "merge_plan"
+	ActionPublish       Action = "publish"
+	ActionDeleteModel   Action = "delete_model"
+	ActionApplyFleet    Action = "apply_fleet"
+	ActionStart         Action = "start"
+	ActionPause         Action = "pause"
+	ActionResume        Action = "resume"
+	ActionApprove       Action = "approve"
+	ActionCancel        Action = "cancel"
+	ActionExcuse        Action = "excuse"
+	ActionAdvance       Action = "advance"
+	ActionRollback      Action = "rollback"
+	ActionCreateToken   Action = "create_token"
+	ActionRevokeToken   Action = "revoke_token"
+	ActionAddWebhook    Action = "add_webhook"
+	ActionRemoveWebhook Action = "remove_webhook"
+	ActionRevokeMachine Action = "revoke_machine"
+	ActionRotateKey Action = "rotate_plan_key"
+	ActionRestore       Action = "restore"
+	ActionPass          Action = "pass_wave"
+	ActionLocal         Action = "local_decision"
+	ActionMerge         Action = "merge_plan"
+	ActionEnrol Action = "enrol"
 )
 
 // Entries returns up to limit entries from before the one numbered before, oldest first. A before of zero means the

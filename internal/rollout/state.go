@@ -31,6 +31,13 @@ type State struct {
 	Withdrawn map[plan.Version]Withdrawal `json:"withdrawn"`
 	// Tokens has every token by name, revoked ones too.
 	Tokens map[string]Token `json:"tokens"`
+	// Webhooks has every webhook by name, removed ones too.
+	Webhooks map[string]Webhook `json:"webhooks,omitempty"`
+	// Machines has each name that has been enrolled, and Revoked every key that has been ended.
+	Machines map[string]Machine        `json:"machines,omitempty"`
+	Revoked  map[plan.KeyID]Revocation `json:"revoked,omitempty"`
+	// PlanKey is the number of the key that signs plans.
+	PlanKey int `json:"plan_key,omitempty"`
 	// Locals has the decisions that plants have reported.
 	Locals map[fleet.PlantID]plan.Locals `json:"locals"`
 	// Paces has what earlier rollouts measured of each line.
@@ -132,6 +139,8 @@ type Token struct {
 	Plant   fleet.PlantID `json:"plant,omitempty"`
 	Created time.Time     `json:"created,omitzero"`
 	Revoked time.Time     `json:"revoked,omitzero"`
+	// Expires is set for a join token.
+	Expires time.Time `json:"expires,omitzero"`
 	// Since is the epoch that was current when the token was made.
 	Since plan.Epoch `json:"since,omitempty"`
 }

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -19,6 +20,10 @@ func (c CreateToken) decide(d *draft) error {
 	if c.Plant != "" {
 		d.entry.Summary += fmt.Sprintf(" in %s", c.Plant)
 	}
+	if c.Role.Joins() {
+		t.Expires = d.entry.Time.Add(c.Life)
+		d.entry.Summary += " until " + t.Expires.Format(time.RFC3339)
+	}
 	if old, taken := d.Tokens[c.Name]; taken {
 		if old.Token == t.Token && old.Plant == t.Plant && old.Revoked.IsZero() {
 			return nil
@@ -30,7 +35,7 @@ func (c CreateToken) decide(d *draft) error {
 		if other.Hash == c.Hash {
 			return refused("that secret has been used for another token")
 		}
-		if other.Revoked.IsZero() {
+		if other.Revoked.IsZero() && !other.Expired(d.entry.Time) {
 			inForce++
 		}
 	}
@@ -54,7 +59,7 @@ func (c CreateToken) check(s *State) error {
 		if c.Plant != "" {
 			return BadInput("the role %s is for the whole fleet, so it takes no plant", c.Role)
 		}
-	case plan.Labels, plan.PlantOperator:
+	case plan.Labels, plan.PlantOperator, plan.Metrics:
 		if c.Plant == "" {
 			return BadInput("the role %s is for one plant: name it", c.Role)
 		}
@@ -62,7 +67,7 @@ func (c CreateToken) check(s *State) error {
 			return BadInput("the fleet has no plant %.80q", c.Plant)
 		}
 	default:
-		return BadInput("%.40q is not a role: use %s, %s, %s, %s or %s", c.Role, plan.Viewer, plan.Operator, plan.Admin, plan.Labels, plan.PlantOperator)
+		return BadInput("%.40q is not a role: use %s, %s, %s, %s, %s or %s", c.Role, plan.Viewer, plan.Operator, plan.Admin, plan.Labels, plan.Metrics, plan.PlantOperator)
 	}
 	return nil
 }
@@ -91,7 +96,7 @@ func (d *draft) revoke(t Token) {
 }
 
 func (d *draft) saveToken(t Token) {
-	if t.Plant != "" {
+	if t.Plant != "" && !t.Role.Joins() {
 		d.raise()
 	}
 	d.put(Patch{Tokens: map[string]Token{t.Name: t}})

@@ -10,6 +10,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/machine"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/wire"
@@ -23,21 +24,13 @@ const (
 
 // authorize checks a request's token against the plan, and returns the token's name.
 func (s *site) authorize(r *http.Request, roles ...plan.Role) (string, error) {
+	return machine.Authorize(s.currentPlan(), r, roles...)
+}
+
+func (s *site) currentPlan() *plan.Plan {
 	s.mu.Lock()
-	p := s.plan
-	s.mu.Unlock()
-	if p == nil {
-		return "", wire.Errorf(http.StatusServiceUnavailable, "this agent has no plan yet, so it knows no tokens")
-	}
-	hash := pki.HashToken(pki.BearerToken(r.Header))
-	i := slices.IndexFunc(p.Tokens, func(t plan.Token) bool { return t.Hash == hash })
-	if i < 0 {
-		return "", wire.Errorf(http.StatusUnauthorized, "the token is not one of plant %s, or has been revoked", p.Plant)
-	}
-	if token := p.Tokens[i]; !slices.Contains(roles, token.Role) {
-		return "", wire.Errorf(http.StatusForbidden, "token %s has the role %s, and this needs one of %v", token.Name, token.Role, roles)
-	}
-	return p.Tokens[i].Name, nil
+	defer s.mu.Unlock()
+	return s.plan
 }
 
 func (s *site) serveOrder(w http.ResponseWriter, r *http.Request) {

@@ -5,7 +5,6 @@ package site
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 	"kestrel/internal/config"
 	"kestrel/internal/health"
 	"kestrel/internal/machine"
+	"kestrel/internal/metrics"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/relay"
@@ -49,10 +49,7 @@ type site struct {
 
 // Run runs a site agent until ctx ends.
 func Run(ctx context.Context, cfg config.Machine) error {
-	if len(cfg.Replicas) == 0 {
-		return errors.New("the configuration lists no `replicas`: give the address of each of HQ's replicas")
-	}
-	m, err := machine.Start(cfg, pki.Site)
+	m, err := machine.Start(ctx, cfg)
 	if err != nil {
 		return err
 	}
@@ -84,9 +81,6 @@ func Run(ctx context.Context, cfg config.Machine) error {
 
 func newSite(m *machine.Machine) (*site, error) {
 	cfg, name := m.Config, m.Identity.Name
-	if name.Number() > len(cfg.Agents) {
-		return nil, fmt.Errorf("this is %s, but the configuration lists only %d `agents`", name, len(cfg.Agents))
-	}
 	var memory relay.Memory
 	if err := m.Recall(&memory, &memory.Memory); err != nil {
 		return nil, err
@@ -123,7 +117,9 @@ func (s *site) routes() *http.ServeMux {
 	mux.Handle("POST "+wire.PathPeer, wire.Only(wire.Handle(s.answerPeer), pki.Site))
 	mux.HandleFunc("GET "+wire.PathPlantStatus, s.serveStatus)
 	mux.HandleFunc("POST "+wire.PathPlantOrder, s.serveOrder)
+	wire.MountEnrol(mux, s.relayEnrolment)
 	s.ledger.Mount(mux)
+	s.MountMetrics(mux, s.currentPlan, func(o metrics.Out) { o.Site(s.status()) })
 	return mux
 }
 
@@ -173,6 +169,9 @@ func (s *site) await(ctx context.Context, check func(now time.Duration) (due tim
 // take accepts a plan from any source, since its signature is all that counts.
 func (s *site) take(signed *plan.Signed) error {
 	p, err := s.OpenPlan(signed)
+	if errors.Is(err, pki.ErrRetiredKey) {
+		return nil // whoever shows it is behind, and needs an answer
+	}
 	if p != nil {
 		s.update(func(now time.Duration) { s.rules.Take(now, p, signed) })
 	}

@@ -85,6 +85,9 @@ func (t *Tracker) nodeStatus(s *rollout.State, roster fleet.Node, now time.Durat
 		view.State = n.State
 	}
 	view.Reason = trouble(s, n)
+	if cause := cmp.Or(n.Fetch.Trouble, n.Cause); n.State != health.Current && cause.Words() != "" {
+		view.Cause = cause
+	}
 	return view
 }
 
@@ -114,7 +117,7 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 	taken, epoch := p.newest()
 	view := PlantStatus{ID: roster.ID, State: health.Current, Epoch: epoch, Age: seconds(t.age(taken, now))}
 	for _, g := range p.agents {
-		view.Agents = append(view.Agents, AgentStatus{g.number, g.Epoch, seconds(t.age(g.taken, now)), seconds(g.skew)})
+		view.Agents = append(view.Agents, AgentStatus{g.number, g.Epoch, seconds(t.age(g.taken, now)), seconds(g.skew), g.Fetch.Trouble})
 		if g.taken <= since {
 			view.Reason = t.silence(fmt.Sprintf("%s/site/%d", roster.ID, g.number), g.taken, now)
 		} else if g.skew.Abs() > notableSkew {

@@ -48,6 +48,8 @@ type NodeStatus struct {
 	Age         float64      `json:"age_s"`
 	Reason      string       `json:"reason,omitempty"`
 	Maintenance bool         `json:"maintenance,omitempty"`
+	// Cause is the code behind Reason, if a fresh report gave one.
+	Cause health.Cause `json:"cause,omitempty"`
 }
 
 // PlantStatus is one plant.
@@ -74,6 +76,8 @@ type AgentStatus struct {
 	Age    float64    `json:"age_s"`
 	// Skew is how far the agent's wall clock is ahead of the leader's.
 	Skew float64 `json:"clock_skew_s"`
+	// Trouble is what keeps its download from going on.
+	Trouble health.Cause `json:"trouble,omitempty"`
 }
 
 // Delivery is how far a model has come into a plant.

@@ -128,7 +128,7 @@ func (e *entry) unseal(cause error) {
 	if e.alive.Err() != nil {
 		return // the files are being removed, and the folder may soon be another entry's
 	}
-	slog.Warn("a stored model is damaged, and must be repaired", "dir", string(e.dir), "cause", cause)
+	slog.Warn("a stored model is damaged, and must be repaired", "dir", string(e.dir), "error", cause)
 	e.complete.Store(false)
 	e.audited = false
 	_ = os.Remove(e.dir.sealPath()) // if it stays, the damage is found again after a restart

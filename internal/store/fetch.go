@@ -190,6 +190,7 @@ func (d *download) audit(ctx context.Context) error {
 func (d *download) finish() (done bool) {
 	d.e.update(func() {
 		if done = d.e.audited && d.e.bytes == d.model.Size; done {
+			d.e.sealed = d.model
 			d.e.complete.Store(true)
 		} else {
 			d.e.unseal(fmt.Errorf("%w during the download", ErrDamaged))

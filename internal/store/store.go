@@ -92,6 +92,17 @@ func (s *Store) Has(digest plan.Digest) bool {
 	return e != nil && e.complete.Load()
 }
 
+// Model returns the stored model's index and size, while Has is true.
+func (s *Store) Model(digest plan.Digest) (plan.Model, bool) {
+	e := s.lookup(digest)
+	if e == nil {
+		return plan.Model{}, false
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.sealed, e.complete.Load()
+}
+
 // Dir returns the folder that has the model's files, and nothing else, while Has is true.
 func (s *Store) Dir(digest plan.Digest) string { return s.folder(digest).files() }
 

@@ -52,7 +52,7 @@ func (r *Replica) boot(ctx context.Context) *image {
 		patience = min(2*patience, silenceLimit/2)
 		if time.Since(logged) > 10*time.Second {
 			logged = time.Now()
-			slog.Warn(bootTrouble(r.self, r.size(), v), "error", err)
+			slog.Warn("this replica cannot take part yet", "reason", bootTrouble(r.self, r.size(), v), "error", err)
 		}
 		select {
 		case <-ctx.Done():

@@ -278,11 +278,11 @@ func (j *Journal) write(stop <-chan struct{}) {
 			next = c.end()
 		}
 		if err != nil && !failing {
-			slog.Warn("cannot write the part journal; records go to the site agents from memory", "err", err)
+			slog.Warn("cannot write the part journal; records go to the site agents from memory", "error", err)
 		}
 		failing = err != nil
 	}
 	if err := j.records.Close(); err != nil {
-		slog.Warn("close the part journal", "err", err)
+		slog.Warn("close the part journal", "error", err)
 	}
 }

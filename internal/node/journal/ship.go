@@ -50,7 +50,7 @@ func (s *shipper) follow(ctx context.Context) {
 		}
 		c := *s.latest.Load()
 		if err := s.ship(ctx, c); err != nil {
-			slog.Debug("ship part records", "agent", s.addr, "err", err)
+			slog.Debug("ship part records", "agent", s.addr, "error", err)
 			clock.Sleep(ctx, retryPause)
 			s.due.raise()
 		}
@@ -99,7 +99,7 @@ func (s *shipper) pack(c cut) (part.Shipment, seglog.Position) {
 	if shipment.LabelsTo != j.labels.End() {
 		var err error
 		if shipment.Labels, shipment.LabelsTo, err = part.LoadLabels(j.labels, shipment.LabelsTo); err != nil {
-			slog.Warn("read held labels", "err", err)
+			slog.Warn("read held labels", "error", err)
 		} else if len(shipment.Labels) > 0 {
 			return shipment, s.scanned
 		}
@@ -121,7 +121,7 @@ func (s *shipper) backlog(c cut) (blocks [][]byte, scanned seglog.Position) {
 	size := 0
 	for entry, err := range s.journal.records.Read(scanned) {
 		if err != nil {
-			slog.Warn("read the part journal; the agent will show a gap", "err", err)
+			slog.Warn("read the part journal; the agent will show a gap", "error", err)
 			break
 		}
 		h, err := part.DecodeHeader(entry.Data)

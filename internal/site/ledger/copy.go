@@ -114,7 +114,7 @@ func (l *Ledger) pull(ctx context.Context, peer string) {
 		p, err := wire.Call[page](callCtx, l.Client, peer, pathPull, req)
 		cancel()
 		if err != nil {
-			slog.Debug("pull labels", "agent", peer, "err", err)
+			slog.Debug("pull labels", "agent", peer, "error", err)
 			more = false // the plant must go on with one agent
 			continue
 		}

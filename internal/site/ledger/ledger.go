@@ -144,7 +144,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 		err := l.maintain(ctx)
 		<-l.turn
 		if err != nil && !failing && ctx.Err() == nil {
-			slog.Warn("cannot keep the ledger of parts", "err", err)
+			slog.Warn("cannot keep the ledger of parts", "error", err)
 		}
 		failing = err != nil
 		clock.Sleep(ctx, tick)
@@ -161,7 +161,7 @@ func (l *Ledger) close() error {
 		err = l.save()
 	}
 	if l.run = 0; err != nil {
-		slog.Warn("cannot save the ledger's index; the next start replays more", "err", err)
+		slog.Warn("cannot save the ledger's index; the next start replays more", "error", err)
 	}
 	return errors.Join(l.index.close(), l.records.Close(), l.labels.Close())
 }

@@ -157,7 +157,7 @@ func (l *Ledger) flush(ctx context.Context, chosen func(fleet.NodeID) bool) map[
 		wg.Go(func() {
 			got, err := wire.Call[part.Flushed](ctx, l.Client, addr, part.PathFlush, struct{}{})
 			if err != nil {
-				slog.Debug("flush a node's journal", "node", node, "err", err)
+				slog.Debug("flush a node's journal", "node", node, "error", err)
 				return
 			}
 			mu.Lock()

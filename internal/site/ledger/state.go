@@ -62,7 +62,7 @@ func newCheckpoint() checkpoint {
 func (l *Ledger) load(ctx context.Context) error {
 	saved, err := l.readCheckpoint()
 	if errors.Is(err, errDamaged) {
-		slog.Warn("rebuilding the index of parts from the stored records and labels", "err", err)
+		slog.Warn("rebuilding the index of parts from the stored records and labels", "error", err)
 		l.index.condemned = true
 		saved, err = l.readCheckpoint()
 	}

@@ -32,7 +32,7 @@ func (l *Ledger) serveTrace(w http.ResponseWriter, r *http.Request) {
 		err = errors.Join(l.scan(r.Context(), q, out, gaps), buffered.Flush())
 	}
 	if err != nil && r.Context().Err() == nil {
-		slog.Warn("a trace was cut short", "err", err)
+		slog.Warn("a trace was cut short", "error", err)
 	}
 }
 

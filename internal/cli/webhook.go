@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/rollout"
+)
+
+func (a *app) webhookCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "webhook", Short: "Tell other systems of blocks, advances, rollbacks and silent plants"}
+	cmd.AddCommand(a.webhookAddCommand(), a.webhookListCommand(), a.webhookTestCommand(), a.webhookRemoveCommand())
+	return cmd
+}
+
+// onWebhook is atHQ for a command whose first argument is a webhook's name.
+func (a *app) onWebhook(run func(ctx context.Context, hq *api.Client, name string, rest []string) error) runE {
+	return a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+		if err := fleet.CheckName(args[0]); err != nil {
+			return badInput(err)
+		}
+		return run(ctx, hq, args[0], args[1:])
+	})
+}
+
+func (a *app) webhookAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "add NAME URL",
+		Short:   "Add a receiver of events, and print its secret",
+		Long:    "Adds a receiver, and prints the secret with which it checks signatures. The secret and the URL's path are not shown again.",
+		Example: "  kestrel webhook add on-call https://alerts.example.com/kestrel",
+		Args:    arguments(2, 2),
+	}
+	options := changeFlags(cmd, false)
+	cmd.RunE = a.onWebhook(func(ctx context.Context, hq *api.Client, name string, rest []string) error {
+		secret, result, err := hq.AddWebhook(ctx, name, rest[0], options())
+		if errors.Is(err, api.ErrOutcomeUnknown) {
+			return fmt.Errorf("%w\nif 'kestrel webhook list' shows %s, remove it and add it again", err, name)
+		}
+		if err != nil {
+			return err
+		}
+		a.notef("%s. Keep its secret now: it is not shown again.\n", oneLine(result.Summary))
+		return a.show(struct {
+			rollout.Result
+			Secret string `json:"secret"`
+		}{result, secret}, func(p *page) { p.line(plain.of("%s", secret)) })
+	})
+	return cmd
+}
+
+func (a *app) webhookListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the receivers, and say which are failing",
+		Args:  cobra.NoArgs,
+		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, _ []string) error {
+			hooks, err := hq.Webhooks(ctx)
+			if err != nil {
+				return err
+			}
+			return a.show(hooks, func(p *page) {
+				rows := [][]span{header("NAME", "RECEIVER", "ADDED", "STATE")}
+				for _, h := range hooks {
+					state := well.of("no failure")
+					if h.Trouble != "" {
+						state = alarm.of("%s", h.Trouble)
+					}
+					rows = append(rows, []span{plain.of("%s", h.Name), plain.of("%s", h.Origin), plain.of("%s", localTime(h.Created)), state})
+				}
+				p.table("", rows)
+			})
+		}),
+	}
+}
+
+func (a *app) webhookTestCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "test NAME",
+		Short: "Have HQ's leader send a test event",
+		Args:  arguments(1, 1),
+		RunE: a.onWebhook(func(ctx context.Context, hq *api.Client, name string, _ []string) error {
+			test, err := hq.TestWebhook(ctx, name)
+			if err != nil {
+				return err
+			}
+			if !test.Delivered {
+				return exitWith(exitFailed, fmt.Errorf("%s did not take the test event: %s", name, test.Trouble))
+			}
+			return a.show(test, func(p *page) { p.line(well.of("%s took the test event", name)) })
+		}),
+	}
+}
+
+func (a *app) webhookRemoveCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "remove NAME", Short: "Stop sending events to a receiver", Args: arguments(1, 1)}
+	options := changeFlags(cmd, false)
+	cmd.RunE = a.onWebhook(func(ctx context.Context, hq *api.Client, name string, _ []string) error {
+		return a.showChange(hq.RemoveWebhook(ctx, name, options()))
+	})
+	return cmd
+}

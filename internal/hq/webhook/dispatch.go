@@ -1,0 +1,183 @@
+package webhook
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	mathrand "math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/rollout"
+)
+
+const (
+	// lookInterval is the time between two looks for something to tell.
+	lookInterval = 500 * time.Millisecond
+	// The pause after a failed attempt doubles from firstPause up to longestPause.
+	firstPause   = time.Second
+	longestPause = 5 * time.Minute
+)
+
+// HQ is what a dispatcher needs of the leader.
+type HQ struct {
+	// Read returns what is committed.
+	Read func() (*rollout.State, Feeds)
+	See  func() Sight
+	// Commit returns nil once Read shows the update.
+	Commit func(context.Context, Update) error
+}
+
+// Dispatcher delivers events during one spell of leadership. The zero value is ready.
+type Dispatcher struct {
+	mu         sync.Mutex
+	conditions conditions
+	couriers   map[string]*courier
+}
+
+// courier serves one webhook, so that a slow receiver delays no other.
+type courier struct {
+	*Dispatcher
+	hq   HQ
+	name string
+	hook rollout.Webhook
+	stop context.CancelFunc
+	// trouble is why the last attempt failed. It needs the dispatcher's lock.
+	trouble string
+}
+
+// Run delivers until ctx ends.
+func (d *Dispatcher) Run(ctx context.Context, hq HQ) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	var w watch
+	for ok := true; ok; ok = clock.Sleep(ctx, lookInterval) {
+		state, _ := hq.Read()
+		hooks := state.LiveWebhooks()
+		var seen conditions
+		if len(hooks) == 0 {
+			w = watch{}
+		} else {
+			seen = w.update(hq.See(), state.Fleet.Settings.HealthMaxAge, clock.Now())
+		}
+		d.mu.Lock()
+		d.conditions = seen
+		d.staff(ctx, hq, hooks, &running)
+		d.mu.Unlock()
+	}
+}
+
+// staff gives each webhook a courier, and stops the others. It needs mu.
+func (d *Dispatcher) staff(ctx context.Context, hq HQ, hooks map[string]rollout.Webhook, running *sync.WaitGroup) {
+	before := d.couriers
+	d.couriers = map[string]*courier{}
+	for name, c := range before {
+		if hooks[name].Since == c.hook.Since {
+			d.couriers[name] = c
+		} else {
+			c.stop()
+		}
+	}
+	for name, hook := range hooks {
+		if d.couriers[name] == nil {
+			ctx, stop := context.WithCancel(ctx)
+			c := &courier{Dispatcher: d, hq: hq, name: name, hook: hook, stop: stop}
+			d.couriers[name] = c
+			running.Go(func() { c.run(ctx) })
+		}
+	}
+}
+
+// Trouble says why the webhook's events do not arrive, or "" if nothing is known to be wrong.
+func (d *Dispatcher) Trouble(name string) string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if c := d.couriers[name]; c != nil {
+		return c.trouble
+	}
+	return ""
+}
+
+func (c *courier) run(ctx context.Context) {
+	// delivered keeps a commit that has failed from causing a second delivery.
+	var delivered string
+	for ctx.Err() == nil {
+		state, feeds := c.hq.Read()
+		feed := feeds[c.name]
+		update, changed := Update{Name: c.name, Feed: feed}, true
+		switch {
+		case state.LiveWebhooks()[c.name].Since != c.hook.Since:
+			changed = false
+		case feed.Webhook != c.hook.Since:
+			update.Feed = begin(state, c.hook)
+		case feed.Gone:
+			c.report("the receiver answered 410 Gone, so it gets nothing more: remove the webhook, or add it again")
+			return
+		case feed.Pending == nil:
+			update.Feed = c.stage(feed, state)
+			changed = update.Feed.Pending != nil
+		case feed.Pending.ID == delivered:
+			update.Feed.Pending = nil
+		default:
+			err := c.deliver(ctx, *feed.Pending)
+			if ctx.Err() != nil {
+				return
+			}
+			update.Feed.Pending, update.Feed.Gone = nil, err != nil
+			if err == nil {
+				delivered = feed.Pending.ID
+			}
+		}
+		update.Feed.Revision = feed.Revision + 1
+		if !changed || c.hq.Commit(ctx, update) != nil {
+			clock.Sleep(ctx, lookInterval)
+		}
+	}
+}
+
+// stage returns the feed with its next message, if there is one. It is committed before it is sent, which fixes its id.
+func (c *courier) stage(feed Feed, state *rollout.State) Feed {
+	c.mu.Lock()
+	seen := c.conditions
+	c.mu.Unlock()
+	feed, event := feed.next(state, seen, time.Now())
+	if event != nil {
+		feed.Pending = &Message{ID: "msg_" + rand.Text(), Event: *event}
+	}
+	return feed
+}
+
+// deliver tries until the receiver takes the message or is gone, or ctx ends.
+func (c *courier) deliver(ctx context.Context, m Message) error {
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		err := Send(ctx, c.hook, m)
+		if err == nil {
+			c.report("")
+			slog.Info("webhook delivered", "webhook", c.name, "type", m.Event.Type, "message", m.ID)
+		}
+		wait := pause/2 + mathrand.N(pause/2)
+		if r, ok := errors.AsType[*refusal](err); ok {
+			if r.status == http.StatusGone {
+				return err
+			}
+			wait = max(wait, min(r.wait, longestPause))
+		}
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		c.report(err.Error())
+		clock.Sleep(ctx, wait)
+	}
+}
+
+func (c *courier) report(trouble string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if trouble != "" && c.trouble == "" {
+		slog.Warn("cannot deliver a webhook", "webhook", c.name, "error", trouble)
+	}
+	c.trouble = trouble
+}

@@ -1,0 +1,174 @@
+// Package webhook tells receivers what happens to the fleet, in the form that Standard Webhooks specifies.
+//
+// There is no queue. For each receiver HQ replicates a Feed: how far it has been told of the history, which rollouts and
+// plants it believes to be in trouble, and the one message that is on its way. The next message is whatever sets that
+// apart from the truth, so a new leader repeats at most one, and a receiver that was down gets no backlog of old alarms.
+package webhook
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+// Type is a kind of event.
+type Type string
+
+// The types of event.
+const (
+	Advanced     Type = "rollout.advanced"
+	RolledBack   Type = "rollout.rolled_back"
+	Blocked      Type = "rollout.blocked"
+	Unblocked    Type = "rollout.unblocked"
+	PlantSilent  Type = "plant.silent"
+	SilenceEnded Type = "plant.silence_ended"
+	Test         Type = "webhook.test"
+)
+
+// Event is the body of a message.
+type Event struct {
+	Type Type      `json:"type"`
+	Time time.Time `json:"timestamp"`
+	Data Data      `json:"data"`
+}
+
+// Data says what an event is about.
+type Data struct {
+	Cluster string          `json:"cluster"`
+	Epoch   plan.Epoch      `json:"epoch"`
+	Summary string          `json:"summary"`
+	Version plan.Version    `json:"version,omitempty"`
+	By      string          `json:"by,omitempty"`
+	Reason  string          `json:"reason,omitempty"`
+	Plants  []fleet.PlantID `json:"plants,omitempty"`
+}
+
+// Message is an event with the id that it keeps through every attempt.
+type Message struct {
+	ID    string `json:"id"`
+	Event Event  `json:"event"`
+}
+
+// Feed is what one receiver has been told, counting the pending message. It is never modified.
+type Feed struct {
+	// Revision counts the feed's changes. Each applies only to the one before it.
+	Revision uint64 `json:"revision"`
+	// Webhook is the Since of the webhook, which tells it from an earlier one of the same name.
+	Webhook uint64 `json:"webhook"`
+	// Seen is the Seq of the last entry of the history that is dealt with.
+	Seen    uint64          `json:"seen"`
+	Blocked []plan.Version  `json:"blocked,omitempty"`
+	Silent  []fleet.PlantID `json:"silent,omitempty"`
+	Pending *Message        `json:"pending,omitempty"`
+	// Gone says that the receiver has answered 410, and so gets nothing more.
+	Gone bool `json:"gone,omitempty"`
+}
+
+// Feeds holds the feeds by their webhooks' names. It is never modified.
+type Feeds map[string]Feed
+
+// Update replaces one feed. It is what enters HQ's log.
+type Update struct {
+	Name string `json:"name"`
+	Feed Feed   `json:"feed"`
+}
+
+// Apply returns the feeds after the update, or rollout.ErrStale if another came first.
+func (f Feeds) Apply(u Update) (Feeds, error) {
+	if u.Feed.Revision != f[u.Name].Revision+1 {
+		return f, rollout.ErrStale
+	}
+	next := Feeds{}
+	maps.Copy(next, f)
+	next[u.Name] = u.Feed
+	return next, nil
+}
+
+// begin returns a webhook's first feed. A backup holds no feeds, so after a restore they start from there.
+func begin(s *rollout.State, hook rollout.Webhook) Feed {
+	for _, e := range slices.Backward(s.History) {
+		if e.Action == rollout.ActionRestore || e.Action == rollout.ActionAddWebhook && e.Seq == hook.Since {
+			return Feed{Webhook: hook.Since, Seen: e.Seq}
+		}
+	}
+	return Feed{Webhook: hook.Since, Seen: s.Seq}
+}
+
+// next returns the event that the receiver lacks, if any, and the feed that counts it as told.
+func (f Feed) next(s *rollout.State, c conditions, wall time.Time) (Feed, *Event) {
+	f, e := f.nextChange(s)
+	if e != nil {
+		return f, e
+	}
+	if f, e = f.nextPlants(c); e == nil {
+		f, e = f.nextBlock(s, c)
+	}
+	if e != nil {
+		e.Time, e.Data.Cluster, e.Data.Epoch = wall.UTC(), s.Cluster, s.Epoch
+	}
+	return f, e
+}
+
+func (f Feed) nextChange(s *rollout.State) (Feed, *Event) {
+	types := map[rollout.Action]Type{rollout.ActionPass: Advanced, rollout.ActionRollback: RolledBack}
+	for _, e := range s.History[min(f.Seen, uint64(len(s.History))):] {
+		f.Seen = e.Seq
+		// A rollback that only names another version to fall back to withdraws nothing.
+		if t := types[e.Action]; t == Advanced || t == RolledBack && s.Withdrawn[e.Version].Epoch == e.Epoch {
+			return f, &Event{t, e.Time, Data{Cluster: s.Cluster, Epoch: e.Epoch, Summary: e.Summary, Version: e.Version, By: e.By, Reason: e.Reason}}
+		}
+	}
+	return f, nil
+}
+
+func (f Feed) nextPlants(c conditions) (Feed, *Event) {
+	var fallen, ended, still []fleet.PlantID
+	for _, id := range slices.Sorted(maps.Keys(c.contacts)) {
+		if c.contacts[id] == status.Silent && !slices.Contains(f.Silent, id) {
+			fallen = append(fallen, id)
+		}
+	}
+	if len(fallen) > 0 {
+		f.Silent = slices.Concat(f.Silent, fallen)
+		return f, &Event{Type: PlantSilent, Data: Data{Plants: fallen, Summary: "HQ gets no reports from " + rollout.Some(fallen)}}
+	}
+	for _, id := range f.Silent {
+		if contact, listed := c.contacts[id]; contact == status.InTouch || !listed && c.contacts != nil {
+			ended = append(ended, id)
+		} else {
+			still = append(still, id)
+		}
+	}
+	if len(ended) == 0 {
+		return f, nil
+	}
+	f.Silent = still
+	return f, &Event{Type: SilenceEnded, Data: Data{Plants: ended, Summary: "HQ no longer misses reports from " + rollout.Some(ended)}}
+}
+
+func (f Feed) nextBlock(s *rollout.State, c conditions) (Feed, *Event) {
+	for i, v := range f.Blocked {
+		summary := fmt.Sprintf("the rollout of %s is no longer blocked", v)
+		if s.Targets[v] == nil {
+			summary += ": it has ended"
+		} else if !c.free[v] {
+			continue
+		}
+		f.Blocked = slices.Concat(f.Blocked[:i], f.Blocked[i+1:])
+		return f, &Event{Type: Unblocked, Data: Data{Version: v, Summary: summary}}
+	}
+	for _, r := range s.Active() {
+		if view, ok := c.blocked[r.Version]; ok && !slices.Contains(f.Blocked, r.Version) {
+			f.Blocked = append(slices.Clip(f.Blocked), r.Version)
+			summary := fmt.Sprintf("the rollout of %s is blocked in wave %d", r.Version, view.Wave)
+			return f, &Event{Type: Blocked, Data: Data{Version: r.Version, Summary: summary, Reason: view.Reason}}
+		}
+	}
+	return f, nil
+}

@@ -1,0 +1,84 @@
+package hq
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/clock"
+	"kestrel/internal/hq/webhook"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+)
+
+// dispatch delivers webhooks until the tenure's context ends. Its entries change nothing that a request is decided on,
+// so they take no turn, and hold up no rollback.
+func (s *server) dispatch(ctx context.Context, t *tenure) {
+	t.webhooks.Run(ctx, webhook.HQ{
+		Read: func() (*rollout.State, webhook.Feeds) {
+			now := s.machine.current.Load()
+			return now.State, now.feeds
+		},
+		See: func() webhook.Sight {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			return webhook.See(t.tracker, s.machine.state(), clock.Now())
+		},
+		Commit: func(ctx context.Context, u webhook.Update) error {
+			ctx, cancel := context.WithTimeout(ctx, api.Patience)
+			defer cancel()
+			return s.propose(ctx, &entry{Format: logFormat, Feed: &u})
+		},
+	})
+}
+
+func (r rest) webhookCalls() {
+	reading, changing := access{role: plan.Admin}, access{role: plan.Admin, changes: true}
+	answer(r, r.operation("webhooks", "GET /v1/webhooks", reading, "List the webhooks, without their paths and secrets"),
+		func(context.Context, *struct{}) ([]api.Webhook, error) {
+			t, _ := r.leading()
+			if t == nil {
+				return nil, errNotLeader
+			}
+			return t.listWebhooks(r.machine.state()), nil
+		})
+	answer(r, r.operation("add-webhook", "PUT /v1/webhooks/{name}", changing, "Add a webhook"),
+		func(ctx context.Context, in *onToken[api.WebhookRequest]) (rollout.Result, error) {
+			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.AddWebhook{Name: in.Name, URL: in.Body.URL, Secret: in.Body.Secret}))
+		})
+	answer(r, r.operation("remove-webhook", "DELETE /v1/webhooks/{name}", changing, "Remove a webhook"),
+		func(ctx context.Context, in *onToken[*api.Options]) (rollout.Result, error) {
+			return r.commit(ctx, propose(ctx, in.Body, rollout.RemoveWebhook{Name: in.Name}))
+		})
+	answer(r, r.operation("test-webhook", "POST /v1/webhooks/{name}/test", reading, "Send a webhook a test event"), r.testWebhook)
+}
+
+func (t *tenure) listWebhooks(state *rollout.State) []api.Webhook {
+	list, hooks := []api.Webhook{}, state.LiveWebhooks()
+	for _, name := range slices.Sorted(maps.Keys(hooks)) {
+		list = append(list, api.Webhook{Name: name, Origin: hooks[name].Origin(), Created: hooks[name].Created, Trouble: t.webhooks.Trouble(name)})
+	}
+	return list
+}
+
+func (s *server) testWebhook(ctx context.Context, in *struct {
+	Name string `path:"name"`
+}) (api.WebhookTest, error) {
+	state, c := s.machine.state(), callerOf(ctx)
+	hook, ok := state.LiveWebhooks()[in.Name]
+	if !ok {
+		return api.WebhookTest{}, rollout.BadInput("there is no webhook named %.80q", in.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, api.Patience/2)
+	defer cancel()
+	// A client may send one request through several replicas. The receiver then sees one id.
+	id := "msg_" + pki.HashToken(c.id).String()[:26]
+	data := webhook.Data{Cluster: state.Cluster, Epoch: state.Epoch, By: c.name, Summary: "this is a test of the webhook " + in.Name}
+	if err := webhook.Send(ctx, hook, webhook.Message{ID: id, Event: webhook.Event{Type: webhook.Test, Time: time.Now().UTC(), Data: data}}); err != nil {
+		return api.WebhookTest{Trouble: err.Error()}, nil //nolint:nilerr // the trouble is the answer
+	}
+	return api.WebhookTest{Delivered: true}, nil
+}

@@ -1,0 +1,213 @@
+package metrics
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+// recent is how long a rollback that all have confirmed keeps its series.
+const recent = 24 * time.Hour
+
+// Replica adds one replica's own view. majority says that one has just vouched for it.
+func (o Out) Replica(r api.Replica, majority bool) {
+	o.gauge("kestrel_hq_has_majority", "1 if a majority of replicas answered this one during the scrape.", flag(majority))
+	o.gauge("kestrel_hq_replicas_silent", "Replicas that do not answer this one.", float64(len(r.Silent)))
+	o.gauge("kestrel_hq_epoch", "The newest epoch that this replica has applied.", float64(r.Epoch))
+	o.gauge("kestrel_hq_models_missing", "Models that this replica has yet to copy from the others.", float64(len(r.Lacks)))
+}
+
+// Webhooks adds the leader's view of the webhooks.
+func (o Out) Webhooks(hooks []api.Webhook) {
+	for _, h := range hooks {
+		o.gauge("kestrel_webhook_failing", "1 while the webhook's events do not arrive.", flag(h.Trouble != ""), "webhook", h.Name)
+	}
+}
+
+// Fleet is the leader's views at one moment.
+type Fleet struct {
+	state    *rollout.State
+	view     status.Status
+	contacts map[fleet.PlantID]status.Contact
+	active   []status.Explanation
+	wall     time.Time
+}
+
+// TakeFleet takes the views. It is apart from Out.Fleet so that the tracker is not locked while samples are made.
+func TakeFleet(t *status.Tracker, s *rollout.State, now time.Duration, wall time.Time) Fleet {
+	f := Fleet{state: s, contacts: t.Contacts(s, now), wall: wall}
+	f.view, _ = t.Status(s, fleet.Everything, now) // only a narrower scope can be refused
+	for _, r := range s.Active() {
+		if e, err := t.Explain(s, r.Version, now); err == nil {
+			f.active = append(f.active, e)
+		}
+	}
+	return f
+}
+
+// Fleet adds plants, rollouts and rollbacks. Only the leader has them.
+func (o Out) Fleet(f Fleet) {
+	o.gauge("kestrel_fleet_plants", "Plants in the fleet file. Only the leader has this.", float64(len(f.view.Plants)))
+	tallies := map[fleet.PlantID]*plantTally{}
+	for _, p := range f.view.Plants {
+		tallies[p.ID] = &plantTally{states: map[health.State]int{}, causes: map[health.Cause]int{}}
+	}
+	for _, n := range f.view.Nodes {
+		tallies[n.ID.Plant()].add(n)
+	}
+	for _, line := range f.view.Refused {
+		tallies[fleet.LineID(line.Scope).Plant()].refused++
+	}
+	for _, line := range f.view.Held {
+		tallies[fleet.LineID(line.Scope).Plant()].held++
+	}
+	for _, p := range f.view.Plants {
+		o.link(f, p)
+		o.plant(f.state, p, tallies[p.ID])
+	}
+	for _, e := range f.active {
+		o.rollout(e, f.wall)
+		if e.Evidence != nil {
+			o.evidence(e.Version, e.Evidence)
+		}
+	}
+	o.rollbacks(f)
+}
+
+// maintenance stands in for the state of a node that is expected to be away.
+const maintenance health.State = "maintenance"
+
+type plantTally struct {
+	states        map[health.State]int
+	causes        map[health.Cause]int
+	refused, held int
+}
+
+func (t *plantTally) add(n status.NodeStatus) {
+	if n.Maintenance {
+		t.states[maintenance]++
+		return
+	}
+	t.states[n.State]++
+	if n.Cause != "" {
+		t.causes[n.Cause]++
+	}
+}
+
+func (o Out) link(f Fleet, p status.PlantStatus) {
+	plant := string(p.ID)
+	o.gauge("kestrel_plant_silent", "1 unless this leader has a recent report from the plant.", flag(f.contacts[p.ID] != status.InTouch), "plant", plant)
+	o.gauge("kestrel_plant_report_age_seconds", "The age of the plant's newest report, or of this leadership if it has had none.", p.Age, "plant", plant)
+	o.gauge("kestrel_plant_epoch", "The newest epoch that an agent of the plant has reported.", float64(p.Epoch), "plant", plant)
+	reporting := 0
+	for _, a := range p.Agents {
+		if a.Age >= status.SilentAfter(f.state).Seconds() {
+			continue
+		}
+		reporting++
+		agent := strconv.Itoa(a.Number)
+		o.gauge("kestrel_agent_clock_skew_seconds", "How far the agent's clock is ahead of the leader's.", a.Skew, "plant", plant, "agent", agent)
+		o.gauge("kestrel_agent_disk_full", "1 while the agent has no room for a model.", flag(a.Trouble == health.DiskFull), "plant", plant, "agent", agent)
+	}
+	o.gauge("kestrel_plant_agents_reporting", "The plant's site agents with a recent report.", float64(reporting), "plant", plant)
+}
+
+func (o Out) plant(s *rollout.State, p status.PlantStatus, t *plantTally) {
+	plant := string(p.ID)
+	for _, state := range [...]health.State{health.Current, health.Pending, health.Refused, health.Unknown, maintenance} {
+		o.gauge("kestrel_plant_nodes", "The plant's nodes by state.", float64(t.states[state]), "plant", plant, "state", string(state))
+	}
+	for cause, n := range t.causes {
+		o.gauge("kestrel_plant_nodes_hindered", "Nodes that are not current, by the cause in a fresh report.", float64(n), "plant", plant, "cause", string(cause))
+	}
+	for v, n := range p.Totals.Serving {
+		o.gauge("kestrel_plant_nodes_serving", "Nodes with a fresh report, by the version that stamps their verdicts.", float64(n), "plant", plant, "version", string(v))
+	}
+	o.gauge("kestrel_plant_lines_refused", "Lines on which a swap would break the minimum.", float64(t.refused), "plant", plant)
+	o.gauge("kestrel_plant_lines_held", "Lines with no good version.", float64(t.held), "plant", plant)
+	withdrawn := slices.Compact(slices.Sorted(slices.Values(p.Withdrawn)))
+	for _, v := range withdrawn {
+		// A local rollback lasts for ever, but matters only while the version is in use elsewhere.
+		if s.Targets[v] != nil || inUse(s, v) {
+			o.gauge("kestrel_plant_local_rollback", "1 for a version in use that the plant has rolled back and HQ has not.", 1, "plant", plant, "version", string(v))
+		}
+	}
+	for _, d := range p.Deliveries {
+		labels := []string{"plant", plant, "version", string(d.Version)}
+		o.gauge("kestrel_plant_delivery_missing_bytes", "Bytes of a candidate that have yet to cross the link.", float64(d.Size-d.Have), labels...)
+		o.gauge("kestrel_plant_tripwire", "1 while the plant's tripwire holds the candidate in shadow.", flag(s.Tripped(s.Rollouts[d.Version], p.ID)), labels...)
+	}
+}
+
+// inUse reports whether some line's newest good version is v, or would be but for its plant's own rollback.
+func inUse(s *rollout.State, v plan.Version) bool {
+	for _, good := range s.Good {
+		if i := slices.IndexFunc(good, func(r plan.Release) bool { return !s.IsWithdrawn(r.Version) }); i >= 0 && good[i].Version == v {
+			return true
+		}
+	}
+	return false
+}
+
+func (o Out) rollout(e status.Explanation, wall time.Time) {
+	version, began := string(e.Version), e.Started
+	for _, d := range e.Decisions {
+		if d.Action == rollout.ActionPass {
+			began = d.Time
+		}
+	}
+	o.gauge("kestrel_rollout_wave", "The current wave of a rollout that has not ended.", float64(e.Wave), "version", version)
+	o.gauge("kestrel_rollout_wave_age_seconds", "The time since that wave began.", wall.Sub(began).Seconds(), "version", version)
+	o.gauge("kestrel_rollout_paused", "1 while the rollout is paused.", flag(e.State == rollout.Paused), "version", version)
+	o.gauge("kestrel_rollout_blockers", "Required nodes and lines that hold the wave back.", float64(e.Blocked), "version", version)
+}
+
+func (o Out) evidence(v plan.Version, e *gate.Evidence) {
+	version := string(v)
+	o.gauge("kestrel_rollout_label_faults", "Lines or plants in which only defects are being labelled.", float64(len(e.Alerts)), "version", version)
+	for model, p := range map[string]gate.Performance{"candidate": e.Whole.Candidate, "incumbent": e.Whole.Incumbent} {
+		if p.Recall != nil {
+			o.gauge("kestrel_wave_recall_ratio", "The estimate of recall in the current wave.", p.Recall.Value, "version", version, "model", model)
+		}
+		if p.FalseRejects != nil {
+			o.gauge("kestrel_wave_false_reject_ratio", "The estimate of false rejects in the current wave.", p.FalseRejects.Value, "version", version, "model", model)
+		}
+	}
+	sums := map[fleet.PlantID]gate.Rates{}
+	for _, line := range e.Lines {
+		plant := fleet.LineID(line.Scope).Plant()
+		sum := sums[plant]
+		sums[plant] = gate.Rates{
+			Judged: sum.Judged + line.Judged, Labelled: sum.Labelled + line.Labelled,
+			LabelledDefects: sum.LabelledDefects + line.LabelledDefects, Late: sum.Late + line.Late,
+		}
+	}
+	for plant, sum := range sums {
+		for kind, n := range map[string]int64{"judged": sum.Judged, "labelled": sum.Labelled, "defective": sum.LabelledDefects, "late": sum.Late} {
+			o.gauge("kestrel_wave_parts", "The plant's counts in the current wave.", float64(n), "version", version, "plant", string(plant), "kind", kind)
+		}
+	}
+}
+
+func (o Out) rollbacks(f Fleet) {
+	open := map[plan.Version]status.RollbackStatus{}
+	for _, r := range f.view.Rollbacks {
+		open[r.Version] = r
+	}
+	for v, w := range f.state.Withdrawn {
+		r, isOpen := open[v]
+		if age := f.wall.Sub(w.Time); isOpen || age < recent {
+			o.gauge("kestrel_rollback_age_seconds", "The time since a rollback that is recent or not confirmed.", age.Seconds(), "version", string(v))
+			o.gauge("kestrel_rollback_unconfirmed_nodes", "Nodes that have not confirmed it.", float64(r.Nodes-r.Confirmed), "version", string(v))
+			o.gauge("kestrel_rollback_refused_lines", "Lines that stay on the version until an operator acts.", float64(len(r.Refused)), "version", string(v))
+		}
+	}
+}

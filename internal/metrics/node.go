@@ -1,0 +1,54 @@
+package metrics
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrel/internal/plan"
+)
+
+// Node holds a node's counters. None has a label that grows, so a node that runs for years has the same few series.
+type Node struct {
+	Passed, Rejected, Reinspect atomic.Uint64
+	// Unavailable counts the parts answered with 503, and BadInput those that the model could not read.
+	Unavailable, BadInput atomic.Uint64
+	// Loaded, LoadFailed and Damaged count the outcomes of loads.
+	Loaded, LoadFailed, Damaged atomic.Uint64
+	Crashes                     atomic.Uint64
+	// LoadTime is that of the last load that worked, in nanoseconds.
+	LoadTime atomic.Int64
+	Latency  prometheus.Histogram
+}
+
+// NewNode returns counters at zero.
+func NewNode() *Node {
+	return &Node{Latency: prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "kestrel_node_verdict_seconds", Help: "The time from a part's arrival to its verdict.",
+		Buckets: []float64{.001, .005, .01, .02, .04, .06, .08, .16, .5, 2},
+	})}
+}
+
+// Node adds the counters, and the node's duty: its epoch, the version that gives verdicts, and the second opinion's.
+func (o Out) Node(n *Node, epoch plan.Epoch, serving, second plan.Version) {
+	by := func(name, help, label string, counts map[string]*atomic.Uint64) {
+		for value, count := range counts {
+			o.counter(name, help, float64(count.Load()), label, value)
+		}
+	}
+	by("kestrel_node_verdicts_total", "Verdicts given.", "verdict", map[string]*atomic.Uint64{"pass": &n.Passed, "reject": &n.Rejected})
+	by("kestrel_node_errors_total", "Parts that got no verdict, by HTTP status.", "code", map[string]*atomic.Uint64{"400": &n.BadInput, "503": &n.Unavailable})
+	by("kestrel_node_loads_total", "Loads of a model.", "outcome", map[string]*atomic.Uint64{"loaded": &n.Loaded, "failed": &n.LoadFailed, "damaged": &n.Damaged})
+	o.counter("kestrel_node_reinspect_total", "Verdicts that asked for a second look.", float64(n.Reinspect.Load()))
+	o.counter("kestrel_node_model_crashes_total", "Models that crashed or hung.", float64(n.Crashes.Load()))
+	o.gauge("kestrel_node_last_load_seconds", "How long the last load that worked took.", time.Duration(n.LoadTime.Load()).Seconds())
+	n.Latency.Collect(o.samples)
+	o.gauge("kestrel_node_epoch", "The epoch that stamps the node's verdicts.", float64(epoch))
+	o.gauge("kestrel_node_serving", "1 if the node would give a verdict now.", flag(serving != ""))
+	for duty, v := range map[string]plan.Version{"verdict": serving, "second_opinion": second} {
+		if v != "" {
+			o.gauge("kestrel_node_version_info", "The versions at work.", 1, "duty", duty, "version", string(v))
+		}
+	}
+}
