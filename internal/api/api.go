@@ -87,10 +87,10 @@ type RepublishRequest struct {
 // TokenRequest creates a token. The caller makes the secret, so that it never reaches HQ's log and a retry cannot lose it.
 type TokenRequest struct {
 	Options
-	Role  plan.Role     `json:"role" enum:"viewer,operator,admin,labels,metrics,plant-operator"`
-	Plant fleet.PlantID `json:"plant,omitempty" doc:"The plant, for the roles labels, metrics and plant-operator."`
+	Role  plan.Role     `json:"role" enum:"viewer,operator,admin,labels,metrics,plant-operator,join-site,join-node"`
+	Plant fleet.PlantID `json:"plant,omitempty" doc:"The plant, for all roles but viewer, operator and admin."`
 	Hash  plan.Digest   `json:"hash" doc:"The SHA-256 of a random secret, in hex."`
-	Life int32 `json:"life_s,omitempty" doc:"How many seconds a join token lasts."`
+	Life  int32         `json:"life_s,omitempty" doc:"How many seconds a join token lasts."`
 }
 
 // Status is the fleet as the leader sees it, or what a replica without a majority remembers of it.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -70,8 +71,8 @@ func pretend(t *testing.T, machine pki.Name, handlers ...http.HandlerFunc) {
 	text := "ca: ca.pem\ntoken: secret\n" + map[pki.Role]string{pki.HQ: "replicas:\n", pki.Site: "agents:\n"}[machine.Role]
 	for _, handler := range handlers {
 		server := httptest.NewUnstartedServer(handler)
-		server.TLS, server.EnableHTTP2 = identity.ServerTLS(), true
-		server.StartTLS()
+		server.Listener = tls.NewListener(server.Listener, identity.ServerTLS())
+		server.Start()
 		t.Cleanup(server.Close)
 		if handler == nil {
 			server.Close()

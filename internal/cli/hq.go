@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/config"
 	"kestrel/internal/hq"
 	"kestrel/internal/pki"
+	"kestrel/internal/words"
 )
 
 // founded names the files that hq init has written.
@@ -68,7 +69,7 @@ func found(dir string, replicas []string) (founded, error) {
 	for i, addr := range replicas {
 		name := fmt.Sprintf("hq%d", i+1)
 		path := filepath.Join(dir, name+".yaml")
-		if err := writeYAML(path, config.Machine{Identity: name, Data: name + "-data", Listen: listenAddress(addr), Replicas: replicas}); err != nil {
+		if err := writeYAML(path, config.Machine{Name: pki.ReplicaName(i + 1).ID, Identity: name, Data: name + "-data", Listen: listenAddress(addr), Replicas: replicas}); err != nil {
 			return files, err
 		}
 		files.Replicas = append(files.Replicas, path)
@@ -106,7 +107,7 @@ func (a *app) hqReplicasCommand() *cobra.Command {
 				for _, r := range replicas {
 					note := r.Trouble
 					if note == "" && len(r.Lacks) > 0 {
-						note = "has yet to copy " + some(r.Lacks, shownBlockers)
+						note = "has yet to copy " + words.Some(r.Lacks, shownBlockers)
 					}
 					rows = append(rows, []span{plain.of("hq/%d", r.Number), replicaState(r), plain.of("%d", r.Epoch), plain.of("%s", note)})
 				}

@@ -12,8 +12,8 @@ import (
 	"kestrel/internal/hq"
 	"kestrel/internal/logs"
 	"kestrel/internal/node"
-	"kestrel/internal/pki"
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/pki"
 	"kestrel/internal/site"
 )
 
@@ -50,6 +50,9 @@ func (a *app) roleCommand(role, short string, run func(context.Context, config.M
 			machine, err := config.LoadMachine(path)
 			if err != nil {
 				return badInput(err)
+			}
+			if name, _ := pki.ParseName(machine.Name); string(name.Role) != role {
+				return badInput(fmt.Errorf("%s is the configuration of %s: start it with 'kestrel %s'", path, name, name.Role))
 			}
 			defer logs.Start(a.stderr, a.wantsJSON(), level)()
 			slog.Info("starting", "role", role, "build", buildVersion(), "config", path)

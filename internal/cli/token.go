@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,20 +27,30 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 		Short: "Make a token and print it",
 		Long: `Prints a new token. HQ keeps only its hash, so it cannot be shown again. The name appears in the audit history.
 
-Roles at HQ: viewer, operator, admin. Roles in one plant, which need --plant: labels, metrics, plant-operator.`,
+Roles at HQ: viewer, operator, admin. Roles in one plant, which need --plant: labels, metrics, plant-operator.
+Join tokens enrol a plant's new machines until they expire: join-site, join-node.`,
 		Example: `  kestrel token create dana --role operator
-  kestrel token create p01-lab --role labels --plant p01`,
+  kestrel token create p01-lab --role labels --plant p01
+  kestrel token create p01-nodes --role join-node --plant p01 --expires 8h`,
 		Args: arguments(1, 1),
 	}
 	cmd.Flags().StringVar(&role, "role", "", "what its holder may do (required)")
 	cmd.Flags().StringVar(&plant, "plant", "", "the plant in which it holds")
+	life := cmd.Flags().Duration("expires", 24*time.Hour, "how long a join token lasts, at most 720h")
 	_ = cmd.MarkFlagRequired("role") // the flag exists
 	options := changeFlags(cmd, false)
 	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
 		if err := fleet.CheckName(args[0]); err != nil {
 			return badInput(err)
 		}
-		secret, result, err := hq.CreateToken(ctx, args[0], plan.Role(role), fleet.PlantID(plant), options())
+		var secret string
+		var result rollout.Result
+		var err error
+		if plan.Role(role).Joins() || cmd.Flags().Changed("expires") {
+			secret, result, err = hq.CreateJoinToken(ctx, args[0], plan.Role(role), fleet.PlantID(plant), *life, options())
+		} else {
+			secret, result, err = hq.CreateToken(ctx, args[0], plan.Role(role), fleet.PlantID(plant), options())
+		}
 		if errors.Is(err, api.ErrOutcomeUnknown) {
 			return fmt.Errorf("%w\nif 'kestrel token list' shows %s, revoke it and make another", err, args[0])
 		}
@@ -69,8 +80,13 @@ func (a *app) tokenListCommand() *cobra.Command {
 				rows := [][]span{header("NAME", "ROLE", "PLANT", "STATE")}
 				for _, t := range tokens {
 					state := well.of("in force")
-					if !t.Revoked.IsZero() {
+					switch {
+					case !t.Revoked.IsZero():
 						state = faint.of("revoked %s", localTime(t.Revoked))
+					case t.Expired(time.Now()):
+						state = faint.of("expired %s", localTime(t.Expires))
+					case t.Role.Joins():
+						state = well.of("in force until %s", localTime(t.Expires))
 					}
 					rows = append(rows, []span{plain.of("%s", t.Name), plain.of("%s", t.Role), plain.of("%s", t.Plant), state})
 				}

@@ -1,15 +1,19 @@
 // Package config defines the files that tell a machine or an operator where everything is.
 package config
 
-// Machine configures one HQ replica, site agent or node. Its name and role are in its certificate.
+// Machine configures one HQ replica, site agent or node. LoadMachine fills in what its file leaves out.
 type Machine struct {
+	// Name is hq/1, p01/site/1 or p01/l01/n1. Its form gives the role.
+	Name string `yaml:"name"`
+	// Join is the token with which a site agent or node enrols at its first start.
+	Join string `yaml:"join,omitempty"`
 	// Identity is the folder with the machine's keys and certificates. It lies outside Data, and outlives a lost disk.
 	Identity string `yaml:"identity"`
 	// Data is the folder for all that the machine stores.
 	Data string `yaml:"data"`
 	// Listen is the address of the machine's one TLS port.
 	Listen string `yaml:"listen"`
-	// Advertise is the address at which a node's neighbours reach that port. The default is Listen.
+	// Advertise is the address at which a node's neighbours reach that port. Without it the node finds its own.
 	Advertise string `yaml:"advertise,omitempty"`
 	// Camera is the address of a node's inference port.
 	Camera string `yaml:"camera,omitempty"`

@@ -1,12 +1,23 @@
 package config
 
 import (
+	"cmp"
 	"net"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 
+	"kestrel/internal/pki"
 	"kestrel/internal/yamlfile"
+)
+
+// The defaults of a machine's file. A replica or agent listens on the port of its own place in the list.
+const (
+	stateDir   = "/var/lib/kestrel"
+	nodeListen = ":7402"
+	nodeCamera = ":8000"
 )
 
 // LoadMachine reads a machine's file. Relative paths in it are relative to the file.
@@ -15,22 +26,58 @@ func LoadMachine(path string) (Machine, error) {
 	if err != nil {
 		return Machine{}, err
 	}
-	f := root.Fields("identity", "data", "listen", "advertise", "camera", "replicas", "agents", "proxy", "plant_proxy")
+	f := root.Fields("name", "join", "identity", "data", "listen", "advertise", "camera", "replicas", "agents", "proxy", "plant_proxy")
+	name, err := pki.ParseName(f["name"].Required().Text(""))
+	f["name"].Check(err)
 	m := Machine{
-		Identity:   beside(path, f["identity"]),
-		Data:       beside(path, f["data"]),
-		Listen:     address(f["listen"].Required()),
-		Advertise:  address(f["advertise"]),
+		Name:       name.ID,
+		Join:       f["join"].Text(""),
+		Identity:   beside(path, f["identity"], filepath.Join(stateDir, string(name.Role), "identity")),
+		Data:       beside(path, f["data"], filepath.Join(stateDir, string(name.Role), "data")),
+		Listen:     address(f["listen"]),
+		Advertise:  remoteAddress(f["advertise"]),
 		Camera:     address(f["camera"]),
 		Replicas:   addresses(f["replicas"]),
 		Agents:     addresses(f["agents"]),
 		Proxy:      proxy(f["proxy"]),
 		PlantProxy: proxy(f["plant_proxy"]),
 	}
-	if m.Advertise == "" {
-		m.Advertise = m.Listen
+	if rel, err := filepath.Rel(m.Data, m.Identity); err == nil && filepath.IsLocal(rel) {
+		f["identity"].Failf("the identity folder must lie outside the data folder, which may be wiped")
 	}
+	m.fitRole(name, f)
 	return m, root.Err()
+}
+
+// fitRole checks for what the machine's role needs, and fills in its ports.
+func (m *Machine) fitRole(name pki.Name, f map[string]yamlfile.Value) {
+	if name.Role != pki.Node && len(m.Replicas) == 0 {
+		f["replicas"].Failf("list the address of each of HQ's replicas under replicas")
+	}
+	if name.Role != pki.HQ && (len(m.Agents) == 0 || len(m.Agents) > pki.MaxAgents) {
+		f["agents"].Failf("list the addresses of the plant's one or two site agents under agents")
+	}
+	key, own := "agents", m.Agents
+	switch name.Role {
+	case pki.HQ:
+		key, own = "replicas", m.Replicas
+	case pki.Site:
+	default:
+		m.Listen, m.Camera = cmp.Or(m.Listen, nodeListen), cmp.Or(m.Camera, nodeCamera)
+		return
+	}
+	if name.Number() > len(own) {
+		f[key].Failf("this is %s, so its own address must be number %d under %s", name, name.Number(), key)
+		return
+	}
+	_, port, _ := net.SplitHostPort(own[name.Number()-1])
+	m.Listen = cmp.Or(m.Listen, ":"+port)
+}
+
+// IsOperator reports whether a file is meant to be an operator's rather than a machine's.
+func IsOperator(path string) bool {
+	root, err := open(path)
+	return err == nil && slices.ContainsFunc(root.Entries(), func(e yamlfile.Entry) bool { return e.Key == "ca" || e.Key == "token" })
 }
 
 // LoadOperator reads an operator's file. A relative path in it is relative to the file.
@@ -43,7 +90,7 @@ func LoadOperator(path string) (Operator, error) {
 	o := Operator{
 		Replicas: addresses(f["replicas"]),
 		Agents:   addresses(f["agents"]),
-		CA:       beside(path, f["ca"]),
+		CA:       beside(path, f["ca"].Required(), ""),
 		Token:    f["token"].Required().Text(""),
 	}
 	if len(o.Replicas)+len(o.Agents) == 0 {
@@ -66,13 +113,13 @@ func open(path string) (yamlfile.Value, error) {
 	return yamlfile.Parse(path, text)
 }
 
-func beside(file string, v yamlfile.Value) string {
-	path := v.Required().Text("")
+func beside(file string, v yamlfile.Value, absent string) string {
+	path := v.Text(absent)
 	if path == "" {
 		v.Failf("this path is empty")
 	}
 	if filepath.IsAbs(path) {
-		return path
+		return filepath.Clean(path)
 	}
 	path, err := filepath.Abs(filepath.Join(filepath.Dir(file), path))
 	v.Check(err)
@@ -88,10 +135,23 @@ func address(v yamlfile.Value) string {
 	return text
 }
 
+// remoteAddress reads an address that other machines will dial.
+func remoteAddress(v yamlfile.Value) string {
+	text := address(v)
+	if host, _, err := net.SplitHostPort(text); err == nil && (host == "" || net.ParseIP(host).IsUnspecified() || strings.ContainsAny(host, " ,;/@")) {
+		v.Failf("%.80q names no machine: write HOST:PORT", text)
+	}
+	return text
+}
+
 func addresses(v yamlfile.Value) []string {
 	var list []string
 	for _, item := range v.List() {
-		list = append(list, address(item))
+		addr := remoteAddress(item)
+		if slices.Contains(list, addr) {
+			item.Failf("%.80s is listed twice", addr)
+		}
+		list = append(list, addr)
 	}
 	return list
 }

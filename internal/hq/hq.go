@@ -79,7 +79,9 @@ func serve(ctx context.Context, cfg config.Machine, checkModel func(dir string) 
 	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.shelf.repair, s.shelf.scrub, s.sweep, s.enrol, s.keepTrust, s.renewSelf} {
 		group.Go(func() error { return run(ctx) })
 	}
-	group.Go(func() error { return wire.Serve(ctx, listener, s.identity.ServerTLS(), s.handler(cfg.Data)) })
+	group.Go(func() error {
+		return wire.Serve(ctx, listener, s.identity.ServerTLS(), wire.ServeTrusted(s.identity, s.handler(cfg.Data)))
+	})
 	return group.Wait()
 }
 

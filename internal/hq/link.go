@@ -59,7 +59,7 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in wire.Excha
 	arrival := status.Arrival{Plant: from.Plant(), Agent: from.Number(), Report: in.Report, Wall: time.Now()}
 	if in.Plan != nil {
 		var err error
-		if arrival.Plan, err = s.identity.OpenPlan(in.Plan, from.Plant()); err != nil {
+		if arrival.Plan, err = s.identity.OpenPastPlan(in.Plan, from.Plant()); err != nil {
 			return wire.Confirmation{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 		}
 	}

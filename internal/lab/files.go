@@ -1,16 +1,17 @@
 package lab
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
+	"time"
 
 	"github.com/goccy/go-yaml"
-	"golang.org/x/sync/errgroup"
 
+	"kestrel/internal/api"
 	"kestrel/internal/config"
 	"kestrel/internal/durable"
 	"kestrel/internal/hq"
@@ -61,46 +62,54 @@ func (l *Lab) clearFolder() error {
 
 func (l *Lab) saveLayout() error { return durable.Save(l.layoutFile(), layoutFormat, l.layout) }
 
-// found founds the cluster, and writes every machine's identity and configuration, and the operator's.
+// found founds the cluster, and writes the replicas' configurations and the operator's.
 func (l *Lab) found() error {
 	replicas := addrs(l.layout.Replicas)
 	token, err := hq.Init(l.ownDir(), replicas)
 	if err != nil {
 		return err
 	}
-	authority, err := pki.LoadAuthority(filepath.Join(l.ownDir(), "hq1"))
-	if err != nil {
+	if err := l.configure(l.layout.Replicas, ""); err != nil {
 		return err
 	}
-	var group errgroup.Group
-	group.SetLimit(4 * runtime.GOMAXPROCS(0))
-	for _, m := range l.layout.machines() {
-		group.Go(func() error { return l.install(m, authority) })
+	for i, m := range l.layout.Replicas {
+		if err := os.Rename(filepath.Join(l.ownDir(), fmt.Sprintf("hq%d", i+1)), l.machineFile(m.Name.ID, identityDir)); err != nil {
+			return err
+		}
 	}
 	return errors.Join(
-		group.Wait(),
 		os.Rename(filepath.Join(l.ownDir(), pki.CAFile), l.CA()),
 		writeYAML(l.OperatorConfig(), config.Operator{Replicas: replicas, CA: l.CA(), Token: token}),
 	)
 }
 
-func (l *Lab) install(m machine, authority *pki.Authority) error {
-	if err := os.MkdirAll(l.machineFile(m.Name.ID, ""), 0o755); err != nil {
+// invite gives machines of one role and plant a join token, with which each enrols at its first start.
+func (l *Lab) invite(ctx context.Context, client *api.Client, tokenName string, machines []machine) error {
+	name := machines[0].Name
+	token, _, err := client.CreateJoinToken(ctx, tokenName, name.Role.JoinRole(), name.Plant(), time.Hour, api.Options{})
+	if err != nil {
 		return err
 	}
-	c := l.machineConfig(m)
-	if err := writeYAML(l.machineFile(m.Name.ID, configFile), c); err != nil {
-		return err
+	return l.configure(machines, token)
+}
+
+func (l *Lab) configure(machines []machine, joinToken string) error {
+	for _, m := range machines {
+		c := l.machineConfig(m)
+		c.Join = joinToken
+		if err := os.MkdirAll(l.machineFile(m.Name.ID, ""), 0o755); err != nil {
+			return err
+		}
+		if err := writeYAML(l.machineFile(m.Name.ID, configFile), c); err != nil {
+			return err
+		}
 	}
-	if m.Name.Role == pki.HQ {
-		return os.Rename(filepath.Join(l.ownDir(), fmt.Sprintf("hq%d", m.Name.Number())), c.Identity)
-	}
-	return authority.Issue(c.Identity, m.Name, loopback.String())
+	return nil
 }
 
 func (l *Lab) machineConfig(m machine) config.Machine {
 	c := config.Machine{
-		Identity: l.machineFile(m.Name.ID, identityDir), Data: l.machineFile(m.Name.ID, dataDir), Listen: m.Addr, Camera: m.Camera,
+		Name: m.Name.ID, Identity: l.machineFile(m.Name.ID, identityDir), Data: l.machineFile(m.Name.ID, dataDir), Listen: m.Addr, Camera: m.Camera,
 	}
 	if m.Name.Role != pki.Node {
 		c.Replicas = addrs(l.layout.Replicas)

@@ -166,7 +166,9 @@ func (l *Lab) prime(ctx context.Context, options Options, fleetText []byte) erro
 		p := &l.layout.Plants[i]
 		labels, _, err1 := client.CreateToken(ctx, fmt.Sprintf("lab-labels-%d", i+1), plan.Labels, p.ID, api.Options{})
 		operator, _, err2 := client.CreateToken(ctx, fmt.Sprintf("lab-operator-%d", i+1), plan.PlantOperator, p.ID, api.Options{})
-		if err := errors.Join(err1, err2); err != nil {
+		err3 := l.invite(ctx, client, fmt.Sprintf("lab-agents-%d", i+1), p.Agents)
+		err4 := l.invite(ctx, client, fmt.Sprintf("lab-nodes-%d", i+1), p.Nodes)
+		if err := errors.Join(err1, err2, err3, err4); err != nil {
 			return fmt.Errorf("create the tokens of %s: %w", p.ID, err)
 		}
 		p.LabelToken = labels

@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"sync/atomic"
 
 	"kestrel/internal/clock"
 	"kestrel/internal/config"
@@ -43,7 +42,7 @@ type Machine struct {
 	LAN, BulkLAN *http.Client
 	listener     net.Listener
 	lock         io.Closer
-	address atomic.Pointer[string]
+	address      atomic.Pointer[string]
 	saveFailing  atomic.Bool
 }
 

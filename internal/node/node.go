@@ -33,7 +33,6 @@ import (
 type node struct {
 	*machine.Machine
 	id       fleet.NodeID
-	addr     string
 	journal  *journal.Journal
 	cache    cache.Cache
 	share    share

@@ -3,36 +3,38 @@ package pki
 import (
 	"crypto/ecdsa"
 	"crypto/ed25519"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
-	"net"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 )
 
 const (
-	caLife   = 30 * 365 * 24 * time.Hour
-	certLife = 365 * 24 * time.Hour
-	// backdate lets a machine whose clock is behind accept a new certificate.
-	backdate = 48 * time.Hour
+	caLife = 30 * 365 * 24 * time.Hour
+	// CertificateLife is how long a machine's certificate lasts. It is renewed when half of that is left.
+	CertificateLife = 365 * 24 * time.Hour
+	// Backdate lets a machine whose clock is behind accept a new certificate.
+	Backdate = 48 * time.Hour
 )
 
 // Authority holds a cluster's two secrets: the key of its CA and the key that signs its plans.
 type Authority struct {
-	ca      *x509.Certificate
-	caKey   *ecdsa.PrivateKey
+	ca    *x509.Certificate
+	caKey *ecdsa.PrivateKey
+	// planKey is the first plan key.
 	planKey ed25519.PrivateKey
+	// lineages caches a Lineage for each key's number.
+	lineages sync.Map
 }
 
 // NewAuthority founds a cluster.
 func NewAuthority() (*Authority, error) {
-	caKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	caKey, err := newKey()
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +44,7 @@ func NewAuthority() (*Authority, error) {
 	}
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: "kestrel-" + strings.ToLower(rand.Text()[:12])},
-		NotBefore: time.Now().Add(-backdate), NotAfter: time.Now().Add(caLife),
+		NotBefore: time.Now().Add(-Backdate), NotAfter: time.Now().Add(caLife),
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, caKey.Public(), caKey)
@@ -56,7 +58,7 @@ func NewAuthority() (*Authority, error) {
 // LoadAuthority reads the cluster's secrets from an HQ replica's identity folder.
 func LoadAuthority(dir string) (*Authority, error) {
 	ca, err1 := readCert(filepath.Join(dir, CAFile))
-	caKey, err2 := readPEM[*ecdsa.PrivateKey](filepath.Join(dir, caKeyFile), x509.ParsePKCS8PrivateKey)
+	caKey, err2 := readKey(filepath.Join(dir, caKeyFile))
 	planKey, err3 := readPEM[ed25519.PrivateKey](filepath.Join(dir, planKeyFile), x509.ParsePKCS8PrivateKey)
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, err
@@ -67,48 +69,46 @@ func LoadAuthority(dir string) (*Authority, error) {
 // Cluster returns the cluster's name.
 func (a *Authority) Cluster() string { return a.ca.Subject.CommonName }
 
-// Issue writes a machine's identity folder. hosts are the names and addresses by which ordinary HTTPS clients reach it.
+// Grant is all that a machine needs besides its own key.
+type Grant struct {
+	CA          []byte  `json:"ca"`
+	Certificate []byte  `json:"certificate"`
+	PlanKeys    Lineage `json:"plan_keys"`
+}
+
+// Grant certifies the claim until the given time. planKey is the number of the plan key in force.
+func (a *Authority) Grant(c Claim, until time.Time, planKey int) (Grant, error) {
+	cert, err := a.certify(c, until)
+	if err != nil {
+		return Grant{}, err
+	}
+	lineage, err := a.lineage(planKey)
+	return Grant{CA: a.ca.Raw, Certificate: cert, PlanKeys: lineage}, err
+}
+
+// Issue writes an identity folder without an enrolment, as HQ's own replicas need.
 func (a *Authority) Issue(dir string, name Name, hosts ...string) error {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	key, err := OwnKey(dir)
 	if err != nil {
 		return err
 	}
-	cert, err := a.certify(name, &key.PublicKey, hosts)
+	grant, err := a.Grant(Claim{Name: name, Hosts: hosts, key: key.Public()}, time.Now().Add(CertificateLife), 0)
 	if err != nil {
 		return err
 	}
-	planPublic, err := x509.MarshalPKIXPublicKey(a.planKey.Public())
-	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	err = errors.Join(
-		writePEM(dir, CAFile, "CERTIFICATE", a.ca.Raw),
-		writePEM(dir, planPublicFile, "PUBLIC KEY", planPublic),
-		writeKey(dir, keyFile, key),
-		writePEM(dir, certFile, "CERTIFICATE", cert),
-	)
-	if err != nil || name.Role != HQ {
+	if err := Install(dir, grant); err != nil || name.Role != HQ {
 		return err
 	}
 	return errors.Join(writeKey(dir, caKeyFile, a.caKey), writeKey(dir, planKeyFile, a.planKey))
 }
 
-func (a *Authority) certify(name Name, key *ecdsa.PublicKey, hosts []string) ([]byte, error) {
+func (a *Authority) certify(c Claim, until time.Time) ([]byte, error) {
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: name.ID}, URIs: []*url.URL{name.uri()},
-		NotBefore: time.Now().Add(-backdate), NotAfter: time.Now().Add(certLife),
+		Subject: pkix.Name{CommonName: c.Name.ID}, URIs: []*url.URL{c.Name.uri()},
+		NotBefore: time.Now().Add(-Backdate), NotAfter: until,
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	for _, host := range hosts {
-		if ip := net.ParseIP(host); ip != nil {
-			template.IPAddresses = append(template.IPAddresses, ip)
-		} else {
-			template.DNSNames = append(template.DNSNames, host)
-		}
-	}
-	return x509.CreateCertificate(rand.Reader, template, a.ca, key, a.caKey)
+	template.DNSNames, template.IPAddresses = splitHosts(c.Hosts)
+	return x509.CreateCertificate(rand.Reader, template, a.ca, c.key, a.caKey)
 }

@@ -1,98 +1,143 @@
 package pki
 
 import (
-	"crypto/ed25519"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
-	"slices"
+	"sync/atomic"
 	"time"
+
+	"kestrel/internal/durable"
+	"kestrel/internal/plan"
 )
 
-// Identity is a machine's own certificate, and what it trusts.
+// ErrNotEnrolled means that an identity folder has no certificate yet.
+var ErrNotEnrolled = errors.New("it holds no certificate")
+
+// Identity is a machine's own certificate, and what it trusts. Both change while it runs.
 type Identity struct {
-	Name       Name
-	cert       tls.Certificate
-	ca         *x509.Certificate
-	planPublic ed25519.PublicKey
+	Name Name
+	dir  string
+	ca   *x509.Certificate
+	key  crypto.Signer
+	cert atomic.Pointer[tls.Certificate]
+	trust
+}
+
+// OwnKey returns the key in an identity folder, and makes it if there is none. It never leaves the folder.
+func OwnKey(dir string) (crypto.Signer, error) {
+	key, err := readKey(filepath.Join(dir, keyFile))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	if key, err = newKey(); err != nil {
+		return nil, err
+	}
+	return key, writeKey(dir, keyFile, key)
+}
+
+// TrialKey is OwnKey for a trial that must write nothing.
+func TrialKey(dir string) (crypto.Signer, error) {
+	if key, err := readKey(filepath.Join(dir, keyFile)); err == nil {
+		return key, nil
+	}
+	return newKey()
+}
+
+func newKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
+
+// Install completes an identity folder that has its key.
+func Install(dir string, g Grant) error {
+	ca, err := x509.ParseCertificate(g.CA)
+	if err != nil {
+		return err
+	}
+	if err := g.PlanKeys.check(ca); err != nil {
+		return err
+	}
+	err = errors.Join(
+		writePEM(dir, CAFile, "CERTIFICATE", g.CA),
+		durable.Save(filepath.Join(dir, trustFile), trustFormat, savedTrust{PlanKeys: g.PlanKeys}),
+	)
+	if err != nil {
+		return err
+	}
+	// The certificate comes last, since it marks the folder as complete.
+	return writePEM(dir, certFile, "CERTIFICATE", g.Certificate)
 }
 
 // Load reads an identity folder.
 func Load(dir string) (*Identity, error) {
-	cert, err1 := tls.LoadX509KeyPair(filepath.Join(dir, certFile), filepath.Join(dir, keyFile))
-	ca, err2 := readCert(filepath.Join(dir, CAFile))
-	planPublic, err3 := readPEM[ed25519.PublicKey](filepath.Join(dir, planPublicFile), x509.ParsePKIXPublicKey)
-	if err := errors.Join(err1, err2, err3); err != nil {
-		return nil, fmt.Errorf("load identity: %w", err)
+	if _, err := os.Stat(filepath.Join(dir, certFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("identity folder %s: %w", dir, ErrNotEnrolled)
 	}
-	return &Identity{Name: nameOf(cert.Leaf), cert: cert, ca: ca, planPublic: planPublic}, nil
+	leaf, err1 := readCert(filepath.Join(dir, certFile))
+	key, err2 := readKey(filepath.Join(dir, keyFile))
+	ca, err3 := readCert(filepath.Join(dir, CAFile))
+	id := &Identity{dir: dir, ca: ca, key: key}
+	err := errors.Join(err1, err2, err3, id.loadTrust())
+	if err == nil {
+		id.Name = nameOf(leaf.URIs)
+		err = id.use(leaf)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the identity in %s: %w", dir, err)
+	}
+	return id, nil
+}
+
+// use makes the certificate the one that new connections show.
+func (id *Identity) use(leaf *x509.Certificate) error {
+	if !certifies(id.ca, leaf, id.Name, id.key.Public()) {
+		return fmt.Errorf("the certificate is not one of cluster %s for %s and its key", id.Cluster(), id.Name)
+	}
+	// The CA goes along, for a new machine that knows only its hash.
+	id.cert.Store(&tls.Certificate{Certificate: [][]byte{leaf.Raw, id.ca.Raw}, PrivateKey: id.key, Leaf: leaf})
+	return nil
+}
+
+func certifies(ca, leaf *x509.Certificate, name Name, key crypto.PublicKey) bool {
+	held, ok := leaf.PublicKey.(*ecdsa.PublicKey)
+	return ok && held.Equal(key) && nameOf(leaf.URIs) == name && leaf.CheckSignatureFrom(ca) == nil
+}
+
+// Renew takes a new certificate into use, and then saves it.
+func (id *Identity) Renew(der []byte) error {
+	leaf, err := x509.ParseCertificate(der)
+	if err != nil {
+		return err
+	}
+	if err := id.use(leaf); err != nil {
+		return err
+	}
+	return writePEM(id.dir, certFile, "CERTIFICATE", der)
 }
 
 // Cluster returns the cluster's name.
 func (id *Identity) Cluster() string { return id.ca.Subject.CommonName }
 
-// ServerTLS returns the configuration of the machine's port. A client may show no certificate, as people with tokens do;
-// one that shows a bad certificate is refused. Handlers learn who called from Peer.
-func (id *Identity) ServerTLS() *tls.Config {
-	// Naming our CA keeps browsers from offering their users' other certificates.
-	pool := x509.NewCertPool()
-	pool.AddCert(id.ca)
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{id.cert}, SessionTicketsDisabled: true,
-		ClientAuth: tls.RequestClientCert, ClientCAs: pool,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 {
-				return nil
-			}
-			return verify(id.ca, id.Name, state.PeerCertificates[0], HQ, Site, Node)
-		},
-	}
-}
+// Certificate returns the certificate in use.
+func (id *Identity) Certificate() *x509.Certificate { return id.cert.Load().Leaf }
 
-// ClientTLS returns the configuration for calling machines that have one of the roles.
-func (id *Identity) ClientTLS(roles ...Role) *tls.Config {
-	config := clientTLS(id.ca, id.Name, roles)
-	config.Certificates = []tls.Certificate{id.cert}
-	return config
-}
+// Expires returns when the certificate in use ends.
+func (id *Identity) Expires() time.Time { return id.Certificate().NotAfter }
 
-// OperatorTLS returns the configuration with which a person calls a machine of the role.
-func OperatorTLS(caPath string, role Role) (*tls.Config, error) {
-	ca, err := readCert(caPath)
-	if err != nil {
-		return nil, err
-	}
-	return clientTLS(ca, Name{}, []Role{role}), nil
-}
+// RenewalDue reports whether a certificate that ends at the given time should be replaced.
+func RenewalDue(expires, now time.Time) bool { return expires.Sub(now) < CertificateLife/2 }
 
-func clientTLS(ca *x509.Certificate, self Name, roles []Role) *tls.Config {
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		// The standard check goes by host name and date. Ours goes by role and plant.
-		InsecureSkipVerify: true,
-		VerifyConnection:   func(state tls.ConnectionState) error { return verify(ca, self, state.PeerCertificates[0], roles...) },
-	}
-}
+// KeyID returns the hash of the machine's key.
+func (id *Identity) KeyID() plan.KeyID { return keyID(id.Certificate().RawSubjectPublicKeyInfo) }
 
-func verify(ca *x509.Certificate, self Name, cert *x509.Certificate, roles ...Role) error {
-	if err := cert.CheckSignatureFrom(ca); err != nil {
-		return fmt.Errorf("certificate is not from cluster %s: %w", ca.Subject.CommonName, err)
-	}
-	peer := nameOf(cert)
-	switch {
-	case !slices.Contains(roles, peer.Role):
-		return fmt.Errorf("%s has the role %q, not one of %v", peer, peer.Role, roles)
-	case self.Plant() != "" && peer.Plant() != "" && peer.Plant() != self.Plant():
-		return fmt.Errorf("%s is not in plant %s", peer, self.Plant())
-	case self.Role != HQ && peer.Role != HQ:
-		// An expiry or a wrong clock may cost a plant its link, never its inspection.
-		return nil
-	}
-	if now := time.Now(); now.Before(cert.NotBefore) || now.After(cert.NotAfter) {
-		return fmt.Errorf("the certificate of %s is valid from %s to %s, and this machine's clock says %s", peer,
-			cert.NotBefore.Format(time.DateOnly), cert.NotAfter.Format(time.DateOnly), now.Format(time.DateOnly))
-	}
-	return nil
+// Claim returns what the certificate in use says.
+func (id *Identity) Claim() Claim {
+	leaf := id.Certificate()
+	return Claim{Name: id.Name, Hosts: joinHosts(leaf.DNSNames, leaf.IPAddresses), Key: id.KeyID(), Certified: true, key: leaf.PublicKey}
 }

@@ -3,7 +3,6 @@ package pki
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"net/url"
 	"strconv"
@@ -22,6 +21,9 @@ const (
 	Node Role = "node"
 )
 
+// MaxAgents is how many site agents a plant may have.
+const MaxAgents = 2
+
 // Name is what a certificate says of its holder. The zero Name is nobody.
 type Name struct {
 	Role Role
@@ -39,6 +41,24 @@ func AgentName(plant fleet.PlantID, n int) Name {
 
 // NodeName returns the name of a node.
 func NodeName(id fleet.NodeID) Name { return Name{Node, string(id)} }
+
+// ParseName reads a machine's name, whose form gives its role.
+func ParseName(text string) (Name, error) {
+	parts := strings.Split(text, "/")
+	number := Name{ID: text}.Number()
+	_, err := fleet.ParseScope(text)
+	switch {
+	case err != nil:
+	case number >= 1 && text == ReplicaName(number).ID:
+		return ReplicaName(number), nil
+	case len(parts) != 3 || parts[0] == string(HQ):
+	case parts[1] != string(Site):
+		return NodeName(fleet.NodeID(text)), nil
+	case number >= 1 && number <= MaxAgents && parts[2] == strconv.Itoa(number):
+		return Name{Site, text}, nil
+	}
+	return Name{}, fmt.Errorf("%.80q is not a machine's name: write hq/NUMBER, PLANT/site/1, PLANT/site/2 or PLANT/LINE/NODE", text)
+}
 
 func (n Name) String() string { return n.ID }
 
@@ -61,16 +81,16 @@ func Peer(state *tls.ConnectionState) Name {
 	if state == nil || len(state.PeerCertificates) == 0 {
 		return Name{}
 	}
-	return nameOf(state.PeerCertificates[0])
+	return nameOf(state.PeerCertificates[0].URIs)
 }
 
 func (n Name) uri() *url.URL {
 	return &url.URL{Scheme: "kestrel", Host: string(n.Role), Path: "/" + n.ID}
 }
 
-func nameOf(cert *x509.Certificate) Name {
-	if len(cert.URIs) != 1 || cert.URIs[0].Scheme != "kestrel" {
+func nameOf(uris []*url.URL) Name {
+	if len(uris) != 1 || uris[0].Scheme != "kestrel" {
 		return Name{}
 	}
-	return Name{Role(cert.URIs[0].Host), strings.TrimPrefix(cert.URIs[0].Path, "/")}
+	return Name{Role(uris[0].Host), strings.TrimPrefix(uris[0].Path, "/")}
 }

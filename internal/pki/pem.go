@@ -1,31 +1,28 @@
 package pki
 
 import (
+	"crypto/ecdsa"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"kestrel/internal/durable"
 )
 
 // The files of an identity folder. Only HQ's has the last two.
 const (
-	CAFile         = "ca.pem"
-	certFile       = "cert.pem"
-	keyFile        = "key.pem"
-	planPublicFile = "plan.pem"
-	caKeyFile      = "ca-key.pem"
-	planKeyFile    = "plan-key.pem"
+	CAFile      = "ca.pem"
+	certFile    = "cert.pem"
+	keyFile     = "key.pem"
+	trustFile   = "trust.json"
+	caKeyFile   = "ca-key.pem"
+	planKeyFile = "plan-key.pem"
 )
 
 func writePEM(dir, name, kind string, der []byte) error {
-	mode := os.FileMode(0o644)
-	if kind == "PRIVATE KEY" {
-		mode = 0o600
-	}
-	return renameio.WriteFile(filepath.Join(dir, name), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode, renameio.WithTempDir(dir))
+	return durable.WriteFile(filepath.Join(dir, name), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
 }
 
 func writeKey(dir, name string, key any) error {
@@ -60,4 +57,8 @@ func readPEM[T, P any](path string, parse func([]byte) (P, error)) (T, error) {
 
 func readCert(path string) (*x509.Certificate, error) {
 	return readPEM[*x509.Certificate](path, x509.ParseCertificate)
+}
+
+func readKey(path string) (*ecdsa.PrivateKey, error) {
+	return readPEM[*ecdsa.PrivateKey](path, x509.ParsePKCS8PrivateKey)
 }

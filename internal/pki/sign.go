@@ -1,9 +1,7 @@
 package pki
 
 import (
-	"crypto/ed25519"
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"kestrel/internal/fleet"
@@ -17,14 +15,32 @@ func (a *Authority) Sign(p plan.Plan) (*plan.Signed, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &plan.Signed{Body: body, Signature: ed25519.Sign(a.planKey, body)}, nil
+	signature, err := a.signature(body, p.Key)
+	return &plan.Signed{Body: body, Signature: signature}, err
 }
 
-// OpenPlan returns the plan if this cluster's HQ signed it for the plant.
+// OpenPlan returns the plan if this cluster's HQ signed it for the plant, with the newest key that the machine knows
+// or a successor. The error for an earlier key is ErrRetiredKey.
 func (id *Identity) OpenPlan(signed *plan.Signed, plant fleet.PlantID) (*plan.Plan, error) {
-	if !ed25519.Verify(id.planPublic, signed.Body, signed.Signature) {
-		return nil, errors.New("the plan's signature is not HQ's")
+	retired, err := id.checkSignature(signed)
+	if retired {
+		err = ErrRetiredKey
 	}
+	if err != nil {
+		return nil, err
+	}
+	return id.readPlan(signed, plant)
+}
+
+// OpenPastPlan is OpenPlan for a record of what was once in force, such as a machine's own disk. Any of HQ's keys will do.
+func (id *Identity) OpenPastPlan(signed *plan.Signed, plant fleet.PlantID) (*plan.Plan, error) {
+	if _, err := id.checkSignature(signed); err != nil {
+		return nil, err
+	}
+	return id.readPlan(signed, plant)
+}
+
+func (id *Identity) readPlan(signed *plan.Signed, plant fleet.PlantID) (*plan.Plan, error) {
 	var p plan.Plan
 	if err := json.Unmarshal(signed.Body, &p); err != nil {
 		return nil, fmt.Errorf("read plan: %w", err)

@@ -45,8 +45,8 @@ type Patch struct {
 	Paces     map[fleet.LineID]Pace         `json:"paces,omitempty"`
 	Recovery  *Recovery                     `json:"recovery,omitempty"`
 	Webhooks  map[string]Webhook            `json:"webhooks,omitempty"`
-	Machines map[string]Machine `json:"machines,omitempty"`
-	Revoked map[plan.KeyID]Revocation `json:"revoked,omitempty"`
+	Machines  map[string]Machine            `json:"machines,omitempty"`
+	Revoked   map[plan.KeyID]Revocation     `json:"revoked,omitempty"`
 	// PlanKey is assigned only if it is higher.
 	PlanKey int `json:"plan_key,omitempty"`
 	// Retired lists lines to delete from Good and Paces.

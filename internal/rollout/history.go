@@ -55,12 +55,12 @@ const (
 	ActionAddWebhook    Action = "add_webhook"
 	ActionRemoveWebhook Action = "remove_webhook"
 	ActionRevokeMachine Action = "revoke_machine"
-	ActionRotateKey Action = "rotate_plan_key"
+	ActionRotateKey     Action = "rotate_plan_key"
 	ActionRestore       Action = "restore"
 	ActionPass          Action = "pass_wave"
 	ActionLocal         Action = "local_decision"
 	ActionMerge         Action = "merge_plan"
-	ActionEnrol Action = "enrol"
+	ActionEnrol         Action = "enrol"
 )
 
 // Entries returns up to limit entries from before the one numbered before, oldest first. A before of zero means the

@@ -23,6 +23,8 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		Models:    map[plan.Version]plan.Model{},
 		Withdrawn: s.withdrawals(),
 		Tokens:    s.plantTokens(id),
+		Revoked:   s.revokedIn(id),
+		Key:       s.PlanKey,
 	}
 	for i, line := range plant.Lines {
 		p.Lines[i] = plan.Line{Line: line, Good: s.goodInPlan(line.ID)}
@@ -66,7 +68,7 @@ func (s *State) withdrawals() []plan.Version { return slices.Sorted(maps.Keys(s.
 func (s *State) plantTokens(id fleet.PlantID) []plan.Token {
 	var tokens []plan.Token
 	for _, t := range s.Tokens {
-		if t.Plant == id && t.Revoked.IsZero() {
+		if t.Plant == id && t.Revoked.IsZero() && !t.Role.Joins() {
 			tokens = append(tokens, t.Token)
 		}
 	}

@@ -77,6 +77,7 @@ func (c Merge) decide(d *draft) error {
 		d.mergeGood(p)
 		d.mergeRollouts(p)
 		d.mergeTokens(p)
+		d.mergeTrust(p)
 		for _, r := range d.retarget() {
 			d.end(*r, Cancelled, "cancelled because none of its required nodes is left in the fleet")
 		}

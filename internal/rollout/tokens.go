@@ -59,7 +59,7 @@ func (c CreateToken) check(s *State) error {
 		if c.Plant != "" {
 			return BadInput("the role %s is for the whole fleet, so it takes no plant", c.Role)
 		}
-	case plan.Labels, plan.PlantOperator, plan.Metrics:
+	case plan.Labels, plan.PlantOperator, plan.Metrics, plan.JoinSite, plan.JoinNode:
 		if c.Plant == "" {
 			return BadInput("the role %s is for one plant: name it", c.Role)
 		}
@@ -67,10 +67,14 @@ func (c CreateToken) check(s *State) error {
 			return BadInput("the fleet has no plant %.80q", c.Plant)
 		}
 	default:
-		return BadInput("%.40q is not a role: use %s, %s, %s, %s, %s or %s", c.Role, plan.Viewer, plan.Operator, plan.Admin, plan.Labels, plan.Metrics, plan.PlantOperator)
+		return BadInput("%.40q is not a role: use %s, %s, %s, %s, %s, %s, %s or %s", c.Role,
+			plan.Viewer, plan.Operator, plan.Admin, plan.Labels, plan.Metrics, plan.PlantOperator, plan.JoinSite, plan.JoinNode)
 	}
-	return nil
+	return c.checkLife()
 }
+
+// Expired reports whether the token is a join token whose time is over.
+func (t Token) Expired(now time.Time) bool { return t.Role.Joins() && now.After(t.Expires) }
 
 func (c RevokeToken) decide(d *draft) error {
 	t, ok := d.Tokens[c.Name]

@@ -3,6 +3,7 @@ package traffic_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"math"
@@ -61,10 +62,10 @@ func agents(t *testing.T, options *traffic.Options, take func([]traffic.Label)) 
 			}
 			take(body.Labels)
 		}))
-		agent.TLS = identity.ServerTLS()
-		agent.StartTLS()
+		agent.Listener = tls.NewListener(agent.Listener, identity.ServerTLS())
+		agent.Start()
 		t.Cleanup(agent.Close)
-		options.Plants[0].Agents = append(options.Plants[0].Agents, agent.URL)
+		options.Plants[0].Agents = append(options.Plants[0].Agents, "https://"+agent.Listener.Addr().String())
 	}
 	options.CA, options.Plants[0].LabelToken = filepath.Join(dir, pki.CAFile), "secret"
 }

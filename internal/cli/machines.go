@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+)
+
+func (a *app) machineCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "machine", Short: "List and revoke site agents and nodes"}
+	cmd.AddCommand(a.machineListCommand(), a.machineRevokeCommand())
+	return cmd
+}
+
+func (a *app) machineListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "list [SCOPE]",
+		Short:   "List the site agents and nodes that have enrolled",
+		Example: "  kestrel machine list p01",
+		Args:    arguments(0, 1),
+		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+			scope, err := fleet.ParseScope(append(args, string(fleet.Everything))[0])
+			if err != nil {
+				return badInput(err)
+			}
+			machines, err := hq.Machines(ctx)
+			if err != nil {
+				return err
+			}
+			machines = slices.DeleteFunc(machines, func(m api.Machine) bool { return !scope.Covers(m.Name) })
+			return a.show(machines, func(p *page) {
+				rows := [][]span{header("NAME", "ENROLLED", "TOKEN", "CERTIFICATE UNTIL", "STATE")}
+				for _, m := range machines {
+					rows = append(rows, []span{
+						plain.of("%s", m.Name), plain.of("%s", localTime(m.Enrolled)), plain.of("%s", m.Token),
+						plain.of("%s", m.Expires.Format(time.DateOnly)), machineState(m),
+					})
+				}
+				p.table("", rows)
+			})
+		}),
+	}
+}
+
+func machineState(m api.Machine) span {
+	switch {
+	case !m.Revoked.IsZero():
+		return faint.of("revoked %s", localTime(m.Revoked))
+	case !m.InFleet:
+		return plain.of("not in the fleet file, but still trusted: revoke it")
+	}
+	return well.of("trusted")
+}
+
+func (a *app) machineRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke NAME... --reason TEXT",
+		Short: "End the trust in a machine, and free its name for a replacement",
+		Long: `HQ and the machine's plant refuse it from now on, also on open connections. A plant that is cut off does so once it
+hears from HQ. A replacement enrols under the same name, with a join token that is made after this command.
+A revoked node that still runs gets no more rollbacks, so switch it off.`,
+		Example: `  kestrel machine revoke p01/l01/n2 --reason "disk failed"`,
+		Args:    arguments(1, 1000),
+	}
+	options := changeFlags(cmd, true)
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, names []string) error {
+		return a.showChange(hq.RevokeMachines(ctx, names, options()))
+	})
+	return cmd
+}
+
+func (a *app) hqRotateKeyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "rotate-key --reason TEXT",
+		Short:   "Sign plans with a new key",
+		Long:    "Each machine takes the new key from the next plan that it gets, and from then on refuses all earlier keys.",
+		Example: `  kestrel hq rotate-key --reason "yearly rotation"`,
+		Args:    cobra.NoArgs,
+	}
+	options := changeFlags(cmd, true)
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, _ []string) error {
+		return a.showChange(hq.RotatePlanKey(ctx, options()))
+	})
+	return cmd
+}

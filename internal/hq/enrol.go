@@ -1,0 +1,219 @@
+package hq
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/clock"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/wire"
+)
+
+const (
+	// enrolGap gathers the machines that start together into one entry of the log.
+	enrolGap = 100 * time.Millisecond
+	// renewalCheck is how often a replica looks at its own certificate.
+	renewalCheck = time.Hour
+)
+
+// waiting is an applicant in the queue. done has room for the outcome of its batch.
+type waiting struct {
+	rollout.Applicant
+	done chan error
+}
+
+func (s *server) serveEnrol(ctx context.Context, from pki.Name, in wire.Enrolment) (pki.Grant, error) {
+	if t, _ := s.leading(); t == nil {
+		return pki.Grant{}, errNotLeader
+	}
+	claim, err := s.authority.Examine(in.Application)
+	if err != nil {
+		return pki.Grant{}, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	if err := s.checkRoute(claim, from); err != nil {
+		return pki.Grant{}, err
+	}
+	a := rollout.Applicant{
+		Name: claim.Name.ID, Role: claim.Name.Role.JoinRole(), Key: claim.Key, Token: pki.HashToken(in.Token), Certified: claim.Certified,
+	}
+	ctx, cancel := context.WithTimeout(ctx, api.Patience)
+	defer cancel()
+	if err := s.log.Barrier(ctx); err != nil {
+		return pki.Grant{}, err
+	}
+	// Only those who will be admitted get into the queue, so strangers cannot hold it up.
+	if _, err := s.admitted(a); err != nil || in.Trial {
+		return pki.Grant{}, err
+	}
+	if err := s.queueUp(ctx, a); err != nil {
+		return pki.Grant{}, err
+	}
+	state, err := s.admitted(a)
+	if err != nil {
+		return pki.Grant{}, err
+	}
+	m := state.Machines[a.Name]
+	if m.Key != a.Key {
+		return pki.Grant{}, errNotLeader // a restore has come in between
+	}
+	claim.Hosts = s.vouchFor(claim)
+	return s.authority.Grant(claim, m.Expires, state.PlanKey)
+}
+
+// checkRoute makes a node's token useless outside its plant's network.
+func (s *server) checkRoute(claim pki.Claim, from pki.Name) error {
+	switch name := claim.Name; {
+	case name.Role == pki.HQ:
+		return wire.Errorf(http.StatusForbidden, "replicas do not enrol: 'kestrel hq init' makes their identities")
+	case name.Role == pki.Node && (from.Role != pki.Site || from.Plant() != name.Plant()):
+		return wire.Errorf(http.StatusForbidden, "%s can enrol only through a site agent of %s", name, name.Plant())
+	case name.Role == pki.Site && from.Role != "":
+		return wire.Errorf(http.StatusForbidden, "a site agent must call HQ itself to enrol")
+	}
+	return nil
+}
+
+func (s *server) admitted(a rollout.Applicant) (*rollout.State, error) {
+	state := s.machine.state()
+	_, err := state.Admit(a, time.Now())
+	if err == nil && s.identity.IsRevoked(a.Key) {
+		err = pki.ErrRevoked // after the backup that HQ was restored from
+	}
+	if err != nil {
+		return nil, wire.Errorf(http.StatusForbidden, "%v", err)
+	}
+	return state, nil
+}
+
+// vouchFor returns the hosts that a certificate may name: none for a node, and for an agent one that cannot pass for
+// HQ in a browser.
+func (s *server) vouchFor(claim pki.Claim) []string {
+	if claim.Name.Role != pki.Site || len(claim.Hosts) != 1 {
+		return nil
+	}
+	host := claim.Hosts[0]
+	ofHQ := slices.ContainsFunc(s.replicas, func(addr string) bool {
+		own, _, _ := net.SplitHostPort(addr)
+		return strings.EqualFold(strings.TrimSuffix(own, "."), strings.TrimSuffix(host, "."))
+	})
+	if local := host == "localhost" || net.ParseIP(host).IsLoopback(); ofHQ && !local || strings.Contains(host, "*") {
+		return nil
+	}
+	return claim.Hosts
+}
+
+func (s *server) queueUp(ctx context.Context, a rollout.Applicant) error {
+	w := waiting{a, make(chan error, 1)}
+	select {
+	case s.applicants <- w:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	select {
+	case err := <-w.done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// enrol commits the waiting applicants in batches, so that a plant's first start takes a few entries of the log.
+func (s *server) enrol(ctx context.Context) error {
+	for {
+		var batch []waiting
+		select {
+		case w := <-s.applicants:
+			batch = append(batch, w)
+		case <-ctx.Done():
+			return nil
+		}
+		for len(batch) < rollout.MaxApplicants && len(s.applicants) > 0 {
+			batch = append(batch, <-s.applicants)
+		}
+		now := time.Now().UTC().Truncate(time.Second)
+		// A machine whose clock is somewhat ahead asks early, and must not be sent away with the old date.
+		command := rollout.Enrol{Expires: now.Add(pki.CertificateLife), RenewBefore: now.Add(pki.CertificateLife/2 + pki.Backdate)}
+		for _, w := range batch {
+			command.Applicants = append(command.Applicants, w.Applicant)
+		}
+		bounded, cancel := context.WithTimeout(ctx, api.Patience)
+		result, err := s.commit(bounded, proposal{Request: rollout.Request{By: s.identity.Name.ID, Command: command}})
+		cancel()
+		for _, w := range batch {
+			w.done <- err
+		}
+		if result.Changed && len(batch) < rollout.MaxApplicants {
+			clock.Sleep(ctx, enrolGap)
+		}
+	}
+}
+
+// keepTrust makes the replica's port refuse the machines that have been revoked.
+func (s *server) keepTrust(ctx context.Context) error {
+	for {
+		now := s.machine.current.Load()
+		s.identity.Revoke(slices.Collect(maps.Keys(now.Revoked))...)
+		if err := s.identity.SaveTrust(); err != nil {
+			slog.Error("cannot save the revocations in the identity folder", "error", err)
+		}
+		select {
+		case <-now.replaced:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// renewSelf needs nobody else, since a replica holds the CA's key.
+func (s *server) renewSelf(ctx context.Context) error {
+	for ok := true; ok; ok = clock.Sleep(ctx, renewalCheck) {
+		now, cert := time.Now(), s.identity.Certificate()
+		// A certificate from the future was made while the clock was wrong.
+		if !pki.RenewalDue(cert.NotAfter, now) && now.After(cert.NotBefore) {
+			continue
+		}
+		grant, err := s.authority.Grant(s.identity.Claim(), now.Add(pki.CertificateLife), 0)
+		if err == nil {
+			err = s.identity.Renew(grant.Certificate)
+		}
+		if err != nil {
+			slog.Error("cannot renew the certificate", "error", err)
+		} else {
+			slog.Info("certificate renewed", "expires", s.identity.Expires())
+		}
+	}
+	return nil
+}
+
+func (r rest) machineCalls() {
+	administering := access{role: plan.Admin, changes: true}
+	answer(r, r.operation("machines", "GET /v1/machines", viewing, "List the site agents and nodes that have enrolled"),
+		func(context.Context, *struct{}) ([]api.Machine, error) { return listMachines(r.machine.state()), nil })
+	answer(r, r.operation("revoke-machines", "POST /v1/machines/revoke", administering, "Revoke site agents or nodes"),
+		func(ctx context.Context, in *struct{ Body api.RevokeRequest }) (rollout.Result, error) {
+			return r.commitToken(ctx, propose(ctx, &in.Body.Options, rollout.RevokeMachines{Names: in.Body.Names}))
+		})
+	answer(r, r.operation("rotate-plan-key", "POST /v1/plan-key/rotate", administering, "Sign plans with a new key"),
+		func(ctx context.Context, in *struct{ Body api.Options }) (rollout.Result, error) {
+			return r.commit(ctx, propose(ctx, &in.Body, rollout.RotatePlanKey{}))
+		})
+}
+
+func listMachines(state *rollout.State) []api.Machine {
+	list := make([]api.Machine, 0, len(state.Machines))
+	for _, m := range state.Machines {
+		list = append(list, api.Machine{Machine: m, Revoked: state.Revoked[m.Key].Time, InFleet: state.InFleet(m.Name)})
+	}
+	slices.SortFunc(list, func(a, b api.Machine) int { return cmp.Compare(a.Name, b.Name) })
+	return list
+}

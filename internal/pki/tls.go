@@ -1,0 +1,87 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// ServerTLS returns the configuration of the machine's port. A client may show no certificate, as people with tokens do;
+// one that shows a bad certificate is refused. Handlers learn who called from Peer.
+func (id *Identity) ServerTLS() *tls.Config {
+	// Naming our CA keeps browsers from offering their users' other certificates.
+	pool := x509.NewCertPool()
+	pool.AddCert(id.ca)
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.cert.Load(), nil },
+		ClientAuth:     tls.RequestClientCert, ClientCAs: pool,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 {
+				return nil
+			}
+			return id.admit(state, HQ, Site, Node)
+		},
+	}
+}
+
+// ClientTLS returns the configuration for calling machines that have one of the roles.
+func (id *Identity) ClientTLS(roles ...Role) *tls.Config {
+	config := id.AnonymousTLS(roles...)
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		shown := *id.cert.Load()
+		shown.Certificate = shown.Certificate[:1]
+		return &shown, nil
+	}
+	return config
+}
+
+// AnonymousTLS is ClientTLS without showing a certificate, so it works when the machine's own has expired.
+func (id *Identity) AnonymousTLS(roles ...Role) *tls.Config {
+	return clientTLS(func(state tls.ConnectionState) error { return id.admit(state, roles...) })
+}
+
+// OperatorTLS returns the configuration with which a person calls a machine of the role.
+func OperatorTLS(caPath string, role Role) (*tls.Config, error) {
+	ca, err := readCert(caPath)
+	if err != nil {
+		return nil, err
+	}
+	return clientTLS(func(state tls.ConnectionState) error { return verify(ca, Name{}, state.PeerCertificates[0], role) }), nil
+}
+
+// clientTLS replaces the standard check, which goes by host name and date, with one that goes by role and plant.
+func clientTLS(check func(tls.ConnectionState) error) *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true, VerifyConnection: check}
+}
+
+func (id *Identity) admit(state tls.ConnectionState, roles ...Role) error {
+	cert := state.PeerCertificates[0]
+	if id.IsRevoked(keyID(cert.RawSubjectPublicKeyInfo)) {
+		return fmt.Errorf("%s: %w", nameOf(cert.URIs), ErrRevoked)
+	}
+	return verify(id.ca, id.Name, cert, roles...)
+}
+
+func verify(ca *x509.Certificate, self Name, cert *x509.Certificate, roles ...Role) error {
+	if err := cert.CheckSignatureFrom(ca); err != nil {
+		return fmt.Errorf("certificate is not from cluster %s: %w", ca.Subject.CommonName, err)
+	}
+	peer := nameOf(cert.URIs)
+	switch {
+	case !slices.Contains(roles, peer.Role):
+		return fmt.Errorf("%s has the role %q, not one of %v", peer, peer.Role, roles)
+	case self.Plant() != "" && peer.Plant() != "" && peer.Plant() != self.Plant():
+		return fmt.Errorf("%s is not in plant %s", peer, self.Plant())
+	case self.Role != HQ && peer.Role != HQ:
+		// An expiry or a wrong clock may cost a plant its link, never its inspection.
+		return nil
+	}
+	if now := time.Now(); now.Before(cert.NotBefore) || now.After(cert.NotAfter) {
+		return fmt.Errorf("the certificate of %s is valid from %s to %s, and this machine's clock says %s", peer,
+			cert.NotBefore.Format(time.DateOnly), cert.NotAfter.Format(time.DateOnly), now.Format(time.DateOnly))
+	}
+	return nil
+}

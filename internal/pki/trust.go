@@ -1,0 +1,132 @@
+package pki
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"kestrel/internal/durable"
+	"kestrel/internal/plan"
+)
+
+const trustFormat = 1
+
+// ErrRevoked means that a machine's key has been revoked.
+var ErrRevoked = errors.New("the machine has been revoked")
+
+// trust is what a machine has learned since it enrolled. It only grows, and it is saved in the identity folder so that
+// an old or empty data folder cannot bring a key back.
+type trust struct {
+	mu       sync.Mutex
+	planKeys Lineage
+	revoked  map[plan.KeyID]bool
+	// calls has the calls in progress with other machines.
+	calls   map[*call]bool
+	unsaved bool
+	// saving keeps an older copy from overtaking a newer one.
+	saving sync.Mutex
+}
+
+type call struct {
+	peer plan.KeyID
+	end  context.CancelCauseFunc
+}
+
+type savedTrust struct {
+	PlanKeys Lineage      `json:"plan_keys"`
+	Revoked  []plan.KeyID `json:"revoked,omitempty"`
+}
+
+func keyID(publicKeyInfo []byte) plan.KeyID {
+	sum := sha256.Sum256(publicKeyInfo)
+	return plan.KeyID(base64.RawURLEncoding.EncodeToString(sum[:18]))
+}
+
+func (id *Identity) loadTrust() error {
+	var saved savedTrust
+	path := filepath.Join(id.dir, trustFile)
+	if err := durable.Load(path, trustFormat, &saved); err != nil {
+		return err
+	}
+	if len(saved.PlanKeys.Keys) == 0 {
+		return fmt.Errorf("%s: %w", path, durable.ErrDamaged)
+	}
+	id.planKeys, id.revoked, id.calls = saved.PlanKeys, map[plan.KeyID]bool{}, map[*call]bool{}
+	for _, key := range saved.Revoked {
+		id.revoked[key] = true
+	}
+	return nil
+}
+
+// SaveTrust writes any plan keys and revocations that the machine has learned.
+func (id *Identity) SaveTrust() error {
+	id.saving.Lock()
+	defer id.saving.Unlock()
+	id.mu.Lock()
+	if !id.unsaved {
+		id.mu.Unlock()
+		return nil
+	}
+	saved := savedTrust{id.planKeys, slices.Sorted(maps.Keys(id.revoked))}
+	id.unsaved = false
+	id.mu.Unlock()
+
+	err := durable.Save(filepath.Join(id.dir, trustFile), trustFormat, saved)
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	id.unsaved = id.unsaved || err != nil
+	return err
+}
+
+// Revoke refuses the keys from now on, and ends the calls in progress with their holders.
+func (id *Identity) Revoke(keys ...plan.KeyID) {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	known := len(id.revoked)
+	for _, key := range keys {
+		id.revoked[key] = true
+	}
+	if len(id.revoked) == known {
+		return
+	}
+	id.unsaved = true
+	for c := range id.calls {
+		if id.revoked[c.peer] {
+			c.end(ErrRevoked)
+		}
+	}
+}
+
+// IsRevoked reports whether the machine knows the key to be revoked.
+func (id *Identity) IsRevoked(key plan.KeyID) bool {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	return id.revoked[key]
+}
+
+// WhileTrusted returns a context that ends, with the cause ErrRevoked, once the connection's peer is revoked.
+func (id *Identity) WhileTrusted(ctx context.Context, state *tls.ConnectionState) (context.Context, context.CancelFunc) {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return ctx, func() {}
+	}
+	ctx, end := context.WithCancelCause(ctx)
+	c := &call{keyID(state.PeerCertificates[0].RawSubjectPublicKeyInfo), end}
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	if id.calls[c] = true; id.revoked[c.peer] {
+		end(ErrRevoked)
+	}
+	return ctx, func() {
+		end(nil)
+		id.mu.Lock()
+		defer id.mu.Unlock()
+		delete(id.calls, c)
+	}
+}

@@ -1,0 +1,224 @@
+package rollout
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// MaxApplicants is the most machines in one Enrol, so that the history has room to name each.
+const MaxApplicants = maxDetails
+
+// Machine is the site agent or node that holds a name, or held it last.
+type Machine struct {
+	Name string     `json:"name"`
+	Key  plan.KeyID `json:"key"`
+	// Token is the name of the join token that it showed. It is empty if HQ lost the record in a restore.
+	Token    string    `json:"token,omitempty"`
+	Enrolled time.Time `json:"enrolled"`
+	// Expires is when its newest certificate ends.
+	Expires time.Time `json:"expires"`
+}
+
+// Revocation ends a machine's key for ever.
+type Revocation struct {
+	Plant fleet.PlantID `json:"plant"`
+	Epoch plan.Epoch    `json:"epoch"`
+	Time  time.Time     `json:"time"`
+}
+
+// Applicant is a machine that asks for a certificate, and has proved that it holds the key.
+type Applicant struct {
+	Name string
+	// Role is that of the join tokens that are for it.
+	Role plan.Role
+	Key  plan.KeyID
+	// Token is the hash of the token that it shows, if any.
+	Token plan.Digest
+	// Certified says that it shows a certificate of this cluster for the name and key.
+	Certified bool
+}
+
+// Enrol records those of the applicants that Admit accepts. It changes no plan.
+type Enrol struct {
+	Applicants []Applicant
+	// New certificates end at Expires. A known machine gets one if its own ends before RenewBefore.
+	Expires, RenewBefore time.Time
+}
+
+// RevokeMachines ends the keys that hold the names, and frees the names for replacements. It needs a reason.
+type RevokeMachines struct{ Names []string }
+
+// RotatePlanKey has the next plan key sign from now on. It needs a reason.
+type RotatePlanKey struct{}
+
+// InFleet reports whether the fleet has the named node, or the plant of the named site agent.
+func (s *State) InFleet(name string) bool {
+	id := fleet.NodeID(name)
+	if id.Line() == fleet.LineID(id.Plant()+"/site") {
+		return s.Fleet.Plant(id.Plant()) != nil
+	}
+	return s.Fleet.Has(fleet.Scope(name))
+}
+
+// Admit returns the name of the join token that lets the applicant in, "" if it needs none, or why it is refused.
+func (s *State) Admit(a Applicant, now time.Time) (token string, err error) {
+	holder, taken := s.Machines[a.Name]
+	vacated, free := s.Revoked[holder.Key]
+	if _, revoked := s.Revoked[a.Key]; revoked {
+		return "", refused("this machine was revoked as %s: to enrol it anew, empty its identity folder and give it a new join token", a.Name)
+	}
+	var t Token
+	if holder.Key != a.Key && !a.Certified {
+		if t, err = s.joinToken(a, now); err != nil {
+			return "", err
+		}
+	}
+	switch {
+	case !s.InFleet(a.Name):
+		return "", refused("the fleet file has no place for %s: correct the name, or add it and run 'kestrel fleet apply'", a.Name)
+	case holder.Key == a.Key:
+	case taken && !free:
+		return "", refused("another machine has enrolled as %s: if this one replaces it, run 'kestrel machine revoke %[1]s' and then make a new join token", a.Name)
+	case taken && !a.Certified && t.Since < vacated.Epoch:
+		// The revoked machine knows the older tokens, and could otherwise come back with a new key.
+		return "", refused("the join token %s was made before %s was revoked: make a new one for its replacement", t.Name, a.Name)
+	}
+	return t.Name, nil
+}
+
+func (s *State) joinToken(a Applicant, now time.Time) (Token, error) {
+	t, known := s.Authenticate(a.Token)
+	switch {
+	case !known:
+		return t, refused("the join token is unknown or revoked: make a new one with 'kestrel token create'")
+	case t.Role != a.Role || t.Plant != fleet.NodeID(a.Name).Plant():
+		return t, refused("the token %s cannot enrol %s, which needs the role %s in its own plant", t.Name, a.Name, a.Role)
+	case t.Expired(now):
+		return t, refused("the join token %s expired at %s: make a new one with 'kestrel token create'", t.Name, t.Expires.Format(time.RFC3339))
+	}
+	return t, nil
+}
+
+func (c Enrol) decide(d *draft) error {
+	changed := map[string]Machine{}
+	enrolled := 0
+	for _, a := range c.Applicants {
+		token, refusal := d.Admit(a, d.entry.Time)
+		if _, twice := changed[a.Name]; refusal != nil || twice {
+			continue
+		}
+		m := d.Machines[a.Name]
+		switch {
+		case m.Key != a.Key && token == "":
+			d.detail("%s is known again by its certificate", a.Name)
+		case m.Key != a.Key:
+			d.detail("%s enrolled with the token %s", a.Name, token)
+		case m.Expires.Before(c.RenewBefore):
+			d.detail("%s renewed its certificate", a.Name)
+		default:
+			continue
+		}
+		if m.Key != a.Key {
+			m = Machine{Name: a.Name, Key: a.Key, Token: token, Enrolled: d.entry.Time}
+			enrolled++
+		}
+		m.Expires = c.Expires
+		changed[a.Name] = m
+	}
+	if len(changed) > 0 {
+		d.put(Patch{Machines: changed})
+	}
+	var words []string
+	if enrolled > 0 {
+		words = append(words, "enrolled "+Count(enrolled, "machine"))
+	}
+	if renewed := len(changed) - enrolled; renewed > 0 {
+		words = append(words, "renewed "+Count(renewed, "certificate"))
+	}
+	d.say(ActionEnrol, "", "%s", strings.Join(words, " and "))
+	return nil
+}
+
+func (c RevokeMachines) decide(d *draft) error {
+	if err := d.needReason(); err != nil {
+		return err
+	}
+	revoked := map[plan.KeyID]Revocation{}
+	for _, name := range c.Names {
+		m, known := d.Machines[name]
+		if !known {
+			return BadInput("no site agent or node has enrolled as %.80q: see 'kestrel machine list'", name)
+		}
+		if _, done := d.Revoked[m.Key]; !done {
+			revoked[m.Key] = Revocation{Plant: fleet.NodeID(name).Plant(), Epoch: d.raise(), Time: d.entry.Time}
+			d.detail("%s had the key %s", name, m.Key)
+		}
+	}
+	if len(revoked) > 0 {
+		d.put(Patch{Revoked: revoked})
+	}
+	d.say(ActionRevokeMachine, "", "revoked %s", Some(c.Names))
+	return nil
+}
+
+// maxPlanKey bounds the proof of succession that goes with every plan.
+const maxPlanKey = 200
+
+func (RotatePlanKey) decide(d *draft) error {
+	if err := d.needReason(); err != nil {
+		return err
+	}
+	if d.PlanKey >= maxPlanKey {
+		return refused("the plan key has been rotated %d times, which is the limit", maxPlanKey)
+	}
+	d.raise()
+	d.put(Patch{PlanKey: d.PlanKey + 1})
+	d.say(ActionRotateKey, "", "plans are now signed with key %d", d.PlanKey)
+	return nil
+}
+
+func (s *State) revokedIn(plant fleet.PlantID) []plan.KeyID {
+	var keys []plan.KeyID
+	for key, r := range s.Revoked {
+		if r.Plant == plant {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// mergeTrust learns the rotations and revocations that a plant has seen since the backup.
+func (d *draft) mergeTrust(p *plan.Plan) {
+	revoked := map[plan.KeyID]Revocation{}
+	for _, key := range p.Revoked {
+		if _, known := d.Revoked[key]; !known {
+			revoked[key] = Revocation{Plant: p.Plant, Epoch: d.Epoch, Time: d.entry.Time}
+		}
+	}
+	d.put(Patch{Revoked: revoked, PlanKey: p.Key})
+}
+
+// KeepTrust returns a backup's state with what the current one knows of machines and plan keys.
+func (s *State) KeepTrust(current *State) *State {
+	next := *s
+	next.assign(Patch{Machines: current.Machines, Revoked: current.Revoked, PlanKey: current.PlanKey})
+	return &next
+}
+
+// MaxJoinLife is the longest that a join token may last.
+const MaxJoinLife = 30 * 24 * time.Hour
+
+func (c CreateToken) checkLife() error {
+	if c.Role.Joins() && (c.Life <= 0 || c.Life > MaxJoinLife) {
+		return BadInput("a join token must expire, within %.0f days", MaxJoinLife.Hours()/24)
+	}
+	if !c.Role.Joins() && c.Life != 0 {
+		return BadInput("only join tokens expire: a token with the role %s lasts until it is revoked", c.Role)
+	}
+	return nil
+}
