@@ -31,3 +31,13 @@ func Lock(dir string) (io.Closer, error) {
 	}
 	return f, nil
 }
+
+// Locked reports whether a process has claimed the folder. It makes no file.
+func Locked(dir string) bool {
+	f, err := os.Open(filepath.Join(dir, "lock"))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return errors.Is(syscall.Flock(int(f.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
+}

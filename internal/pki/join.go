@@ -66,7 +66,7 @@ func (t JoinToken) TLS(self Name, role Role) *tls.Config {
 	return clientTLS(func(state tls.ConnectionState) error {
 		ca := state.PeerCertificates[len(state.PeerCertificates)-1]
 		if !t.Pins(ca.Raw) {
-			return errors.New("the machine at this address is not of the join token's cluster")
+			return fmt.Errorf("%w: its certificate is not from the join token's cluster", ErrStranger)
 		}
 		return verify(ca, self, state.PeerCertificates[0], role)
 	})

@@ -3,9 +3,16 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
+)
+
+// Why a certificate is refused, besides ErrRevoked.
+var (
+	ErrStranger = errors.New("not the machine that was expected")
+	ErrDates    = errors.New("certificate out of date")
 )
 
 // ServerTLS returns the configuration of the machine's port. A client may show no certificate, as people with tokens do;
@@ -66,21 +73,21 @@ func (id *Identity) admit(state tls.ConnectionState, roles ...Role) error {
 }
 
 func verify(ca *x509.Certificate, self Name, cert *x509.Certificate, roles ...Role) error {
-	if err := cert.CheckSignatureFrom(ca); err != nil {
-		return fmt.Errorf("certificate is not from cluster %s: %w", ca.Subject.CommonName, err)
+	if cert.CheckSignatureFrom(ca) != nil {
+		return fmt.Errorf("%w: its certificate is not from cluster %s", ErrStranger, ca.Subject.CommonName)
 	}
 	peer := nameOf(cert.URIs)
 	switch {
 	case !slices.Contains(roles, peer.Role):
-		return fmt.Errorf("%s has the role %q, not one of %v", peer, peer.Role, roles)
+		return fmt.Errorf("%w: %s has the role %q, not one of %v", ErrStranger, peer, peer.Role, roles)
 	case self.Plant() != "" && peer.Plant() != "" && peer.Plant() != self.Plant():
-		return fmt.Errorf("%s is not in plant %s", peer, self.Plant())
+		return fmt.Errorf("%w: %s is not in plant %s", ErrStranger, peer, self.Plant())
 	case self.Role != HQ && peer.Role != HQ:
 		// An expiry or a wrong clock may cost a plant its link, never its inspection.
 		return nil
 	}
 	if now := time.Now(); now.Before(cert.NotBefore) || now.After(cert.NotAfter) {
-		return fmt.Errorf("the certificate of %s is valid from %s to %s, and this machine's clock says %s", peer,
+		return fmt.Errorf("%w: that of %s is valid from %s to %s, and this machine's clock says %s", ErrDates, peer,
 			cert.NotBefore.Format(time.DateOnly), cert.NotAfter.Format(time.DateOnly), now.Format(time.DateOnly))
 	}
 	return nil

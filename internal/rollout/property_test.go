@@ -80,7 +80,7 @@ func drawCommand(t *rapid.T, s *State, past []*State) Command {
 	commands := []Command{
 		begin, begin, publish(v), ApplyFleet{file, v}, Pause{v}, Resume{v}, Approve{v}, Cancel{v}, Advance{v},
 		Excuse{v, fleet.Scope(plant)}, Rollback{Version: v}, Rollback{v, other}, DeleteModel{v},
-		CreateToken{string(v), plan.Labels, plant, publish(v).Model.Digest}, RevokeToken{string(v), 0},
+		CreateToken{string(v), plan.Labels, plant, publish(v).Model.Digest, 0}, RevokeToken{string(v)},
 		Heard{plant, plan.Local{Kind: kind, Version: v}}, Restore{},
 	}
 	var moves []Command
