@@ -70,12 +70,18 @@ func (e envelope) sum() uint32 {
 
 // Save writes v as JSON with a format number and a checksum, in the way of WriteFile.
 func Save(path string, format int, v any) error {
-	data, err := json.Marshal(v)
+	raw, err := seal(format, v)
 	if err != nil {
 		return fmt.Errorf("save %s: %w", path, err)
 	}
+	return WriteFile(path, raw)
+}
+
+// seal returns v in an envelope, as one line.
+func seal(format int, v any) ([]byte, error) {
+	data, err := json.Marshal(v)
 	sum := envelope{Format: format, Data: data}.sum()
-	return WriteFile(path, fmt.Appendf(nil, `{"format":%d,"crc32":%d,"data":%s}`+"\n", format, sum, data))
+	return fmt.Appendf(nil, `{"format":%d,"crc32":%d,"data":%s}`+"\n", format, sum, data), err
 }
 
 // Load reads what Save wrote in this format or an older one.
@@ -85,6 +91,10 @@ func Load(path string, format int, v any) error {
 	if err != nil {
 		return err
 	}
+	return unseal(path, raw, format, v)
+}
+
+func unseal(path string, raw []byte, format int, v any) error {
 	var e envelope
 	if json.Unmarshal(raw, &e) != nil || e.Checksum != e.sum() {
 		return fmt.Errorf("%s: %w", path, ErrDamaged)

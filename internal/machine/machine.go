@@ -42,6 +42,7 @@ type Machine struct {
 	LAN, BulkLAN *http.Client
 	listener     net.Listener
 	lock         io.Closer
+	memory       durable.Register
 	address      atomic.Pointer[string]
 	saveFailing  atomic.Bool
 }
@@ -66,7 +67,7 @@ func (m *Machine) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.Identity = id
+	m.Identity, m.memory = id, durable.Register{Path: filepath.Join(cfg.Data, "memory"), Format: memoryFormat}
 	m.LAN = wire.CallTrusted(id, wire.NewClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy()))
 	m.BulkLAN = wire.CallTrusted(id, wire.NewBulkClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy()))
 	if m.Store, err = store.Open(filepath.Join(cfg.Data, "models")); err != nil {
@@ -118,7 +119,7 @@ func (m *Machine) openWith(open func(*plan.Signed, fleet.PlantID) (*plan.Plan, e
 // Recall reads the machine's memory into whole, of which core is a part. A damaged file counts as an empty disk,
 // which the rules already have to allow for.
 func (m *Machine) Recall(whole any, core *fence.Memory) error {
-	err := durable.Load(m.memoryPath(), memoryFormat, whole)
+	err := m.memory.Load(whole)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
@@ -129,7 +130,7 @@ func (m *Machine) Recall(whole any, core *fence.Memory) error {
 		return err
 	}
 	if core.Plan, err = m.openWith(m.Identity.OpenPastPlan, core.Signed); err != nil {
-		return fmt.Errorf("%s: %w; if this machine has a new identity, empty its data folder", m.memoryPath(), err)
+		return fmt.Errorf("%s: %w; if this machine has a new identity, empty its data folder", m.memory.Path, err)
 	}
 	return nil
 }
@@ -138,7 +139,7 @@ func (m *Machine) Recall(whole any, core *fence.Memory) error {
 func (m *Machine) Remember(ctx context.Context, whole any, outcome func(error)) {
 	var backoff clock.Backoff
 	for first := true; ; first = false {
-		err := durable.Save(m.memoryPath(), memoryFormat, whole)
+		err := m.memory.Save(whole)
 		m.saveFailing.Store(err != nil)
 		outcome(err)
 		if err != nil && first {
@@ -153,5 +154,3 @@ func (m *Machine) Remember(ctx context.Context, whole any, outcome func(error)) 
 		slog.Error("cannot save plan keys and revocations in the identity folder", "error", err)
 	}
 }
-
-func (m *Machine) memoryPath() string { return filepath.Join(m.Config.Data, "memory") }
