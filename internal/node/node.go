@@ -47,8 +47,9 @@ type node struct {
 	plan   *plan.Plan
 	slots  map[plan.Version]*slot
 	// closing holds a channel for each model that is on its way out of memory.
-	closing []chan struct{}
-	timer   *time.Timer
+	closing   []chan struct{}
+	timer     *time.Timer
+	hushUntil time.Duration
 
 	statement, save, ask watch.Value[uint64]
 	load                 watch.Value[swap.Load]
@@ -174,6 +175,7 @@ func (n *node) remember(ctx context.Context, seq uint64) {
 	if seq == 0 {
 		return
 	}
+	n.awaitHush(ctx)
 	save := n.current().Save
 	n.Remember(ctx, save.Memory, func(err error) { n.update(func(time.Duration) { n.rules.Saved(save, err) }) })
 }

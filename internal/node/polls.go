@@ -40,6 +40,7 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 }
 
 func (n *node) pollOnce(ctx context.Context, agent int) error {
+	n.awaitHush(ctx)
 	n.mu.Lock()
 	question := n.rules.Poll(clock.Now(), agent)
 	n.mu.Unlock()
@@ -66,9 +67,20 @@ func (n *node) pollOnce(ctx context.Context, agent int) error {
 		}
 		if n.rules.Answered(now, question, answer, opened) {
 			n.journal.SetBeacon(agent, answer.Beacon)
+			n.hushUntil = now + min(answer.Hush, poll.Window)
 		}
 	})
 	return nil
+}
+
+// awaitHush holds back what can wait while the rest of the plant falls back.
+func (n *node) awaitHush(ctx context.Context) {
+	n.mu.Lock()
+	left := n.hushUntil - clock.Now()
+	n.mu.Unlock()
+	if left > 0 {
+		clock.Sleep(ctx, left)
+	}
 }
 
 func (n *node) answerMate(context.Context, pki.Name, struct{}) (poll.Mate, error) {

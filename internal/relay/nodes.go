@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/fence"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/poll"
 )
@@ -17,6 +18,8 @@ const (
 	confirmHold = 2 * time.Second
 	// busyHold is the pace at which notices are repeated and downloads report their progress.
 	busyHold = time.Second
+	// hushPerNode is ample time for an agent to tell one node to retreat.
+	hushPerNode = time.Millisecond
 )
 
 type node struct {
@@ -67,6 +70,12 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	answer = poll.Answer{Beacon: a.link.last.Beacon, Holds: a.stock.holds, Locals: p.Locals.Missing(memory.Locals)}
 	// The view gives the highest epoch, saved or not, so that no booting node takes a lower one for the newest.
 	answer.View = poll.View{Boot: a.boot, Epoch: a.memory.Epoch(), Settled: now >= a.booted+settleTime, Tenure: a.link.last.Tenure}
+	if to := a.retreat(p); to != "" && to != p.Seen.Retreat {
+		// Nothing else goes with it, since every byte and every answer that it prompts would delay other nodes' retreats.
+		view := p.Seen
+		view.Retreat = to
+		return poll.Answer{View: view, Beacon: answer.Beacon, Holds: answer.Holds, Hush: time.Duration(len(a.nodes)) * hushPerNode}, now
+	}
 	if memory.Epoch() > p.Epoch {
 		if answer.Notice = notice(memory, f, p.Statement); answer.Notice == nil {
 			answer.Plan = memory.Signed
@@ -78,13 +87,22 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	if confirmed {
 		answer.Confirmed, answer.Starts = a.link.last.Epoch, a.link.last.Starts
 	}
-	news := answer.Plan != nil || len(answer.Locals) > 0 || p.Confirm && confirmed || answer.View != p.Seen
+	answer.View.Retreat = p.Seen.Retreat
+	if a.retreat(p) == "" {
+		answer.View.Retreat, p.Seen.Retreat = "", ""
+	}
+	news := answer.Plan != nil || len(answer.Locals) > 0 || answer.View != p.Seen
 	switch {
 	case relayAt != 0 && len(answer.Locals) == 0:
 		// An answer now would only put the node between two polls when the plan is ready.
 		due = relayAt
 	case news:
 		due = now
+	case p.Confirm && confirmed && p.Report.State != health.Current:
+		due = now
+	case p.Confirm && confirmed:
+		// The node only needs its confirmation renewed.
+		due = h.arrived + a.settings().HealthMaxAge/6
 	case !answer.View.Settled:
 		due = a.booted + settleTime
 	default:
@@ -106,6 +124,18 @@ func (a *Agent) hold(p poll.Poll, answer poll.Answer) time.Duration {
 		return min(hold, busyHold)
 	}
 	return hold
+}
+
+// retreat returns the loaded version that the newest plan, saved or not, will make the node switch to.
+func (a *Agent) retreat(p poll.Poll) plan.Version {
+	f, serving := a.memory.Line(p.Report.ID.Line(), p.Withdrawn...), p.Report.Serving
+	if a.memory.Epoch() <= p.Epoch || serving == "" || f.MayStamp(serving) {
+		return ""
+	}
+	if to := f.LastKnownGood(p.Served, p.Loaded, p.Report.Holds).Version; slices.Contains(p.Loaded, to) {
+		return to
+	}
+	return ""
 }
 
 // notice returns nil if the node can have the plan: it can obey it and keep serving, or has no service to keep.

@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/poll"
 	"kestrel/internal/rollout"
 	"kestrel/internal/swap"
 )
@@ -23,6 +24,8 @@ type witness struct {
 	// spoke is when the node last reported, and showed when it last reported that it ran each candidate.
 	spoke  time.Duration
 	showed map[plan.Version]time.Duration
+	// held is what it last reported to hold.
+	held []plan.Version
 	// failedAt is when it last went out of service through a fault.
 	failedAt time.Duration
 	// crashed is set while a crash of its model is being handled, and unlucky once any model has failed on it.
@@ -38,8 +41,8 @@ func (o *witness) received(p *plan.Plan) {
 	}
 }
 
-func (o *witness) reported(n *node) {
-	o.spoke = n.w.now
+func (o *witness) reported(n *node, p poll.Poll) {
+	o.spoke, o.held = n.w.now, p.Report.Holds
 	if d := n.orders.Duty; d.Rollout != 0 {
 		o.showed[d.Newer] = n.w.now
 	}
@@ -82,7 +85,7 @@ func (n *node) check(before swap.Orders) {
 	}
 	n.checkVerdict(d)
 	if d.Version != was {
-		n.checkStart(d.Version, was)
+		n.checkStart(d.Version, before)
 	}
 }
 
@@ -134,12 +137,21 @@ func (h *hq) allowedSince(then time.Duration, id fleet.LineID, v plan.Version) b
 }
 
 // checkStart checks a switch to a version that is not a fall-back.
-func (n *node) checkStart(v, was plan.Version) {
+func (n *node) checkStart(v plan.Version, before swap.Orders) {
 	w, line := n.w, n.witness.newest.Line(n.ID.Line())
 	to, isGood := good(line, v)
-	from, wasGood := good(line, was)
-	locals := n.orders.Save.Memory.Locals
-	if isGood && (!wasGood || to.Since < from.Since || locals.Withdrawn(was) || n.witness.crashed) {
+	last := before.Save.Memory.Served
+	if listed, ok := good(line, last.Version); ok {
+		last = listed
+	} else if c := line.Candidate; c != nil && c.Version == last.Version {
+		last = c.Release
+	}
+	// A node on which some version has failed may have had to pass over it.
+	hasOlder := !n.witness.unlucky && slices.ContainsFunc(line.Good, func(r plan.Release) bool {
+		return r.Since <= last.Since && !n.orders.Save.Memory.Locals.Withdrawn(r.Version) && slices.Contains(n.witness.held, r.Version) &&
+			n.disk.has(n.witness.newest.Models[r.Version].Digest)
+	})
+	if isGood && (to.Since <= last.Since || !hasOlder) {
 		w.seen["fall-back"]++
 		return
 	}

@@ -26,6 +26,8 @@ func (w *world) fault() {
 		func() { w.restartAgent(a) },
 		func() { w.powerCut(p) },
 		func() { w.amnesia(p) },
+		func() { p.fuse = true },
+		func() { w.strand(p, n) },
 		func() { w.damage(n) },
 		n.crashModel,
 		w.changeLeader,
@@ -158,6 +160,31 @@ func (w *world) powerCut(p *plant) {
 		n.kill()
 		w.after(down+w.between(0, 3*time.Second), n.revive)
 	}
+}
+
+func (w *world) blowFuse(p *plant) {
+	if p.fuse = false; w.stormy && p.spared < w.now {
+		w.cut(p, 10*time.Second+w.outage())
+		w.after(0, func() { w.powerCut(p) })
+	}
+}
+
+// strand lets one agent fall behind, and then has a node boot from an old disk where it hears only that agent.
+func (w *world) strand(p *plant, n *node) {
+	behind := pick(w, p.agents)
+	behind.up = false
+	w.trace("%s: killed", behind.name)
+	w.after(w.between(5*time.Second, 30*time.Second), func() {
+		if w.stormy && p.spared < w.now {
+			w.cut(p, 10*time.Second)
+			w.restartNode(n, time.Second)
+			p.join()
+			behind.side, n.side = 1, 1
+			w.trace("%s and %s: split off", behind.name, n.ID)
+			w.after(10*time.Second, p.join)
+		}
+		behind.revive()
+	})
 }
 
 // amnesia gives both agents and a node old disks at once while the link is cut, and leaves one node that remembers.

@@ -86,7 +86,7 @@ func (n *node) poll(i int) {
 	number, a := n.open[i], n.plant.agents[i]
 	q := n.rules.Poll(n.clock(), i)
 	q.Poll.Addr = string(n.ID)
-	n.witness.reported(n)
+	n.witness.reported(n, q.Poll)
 	reply := a.replyTo(&n.process)
 	n.send(&a.process, func() {
 		a.hearNode(q.Poll, func(answer poll.Answer) { reply(func() { n.answered(q, number, answer) }) })
@@ -113,6 +113,9 @@ func (n *node) answered(q swap.Question, number int, answer poll.Answer) {
 	if n.rules.Answered(n.clock(), q, answer, opened) {
 		n.witness.received(opened)
 		n.step()
+		if opened != nil && n.plant.fuse {
+			n.w.blowFuse(n.plant)
+		}
 	}
 	n.pollAgain(q.Agent, number)
 }

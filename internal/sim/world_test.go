@@ -40,6 +40,8 @@ type plant struct {
 	cutUp, cutDown bool
 	// spared keeps faults away from the plant's LAN and machines until then.
 	spared time.Duration
+	// fuse cuts the power and the link at the moment when a node next receives a plan.
+	fuse bool
 	// acknowledged lists the local decisions that an agent has reported as safe.
 	acknowledged []plan.Local
 }

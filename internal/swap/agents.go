@@ -70,6 +70,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 		n.forgetOldStrikes()
 	}
 	n.hearNotice(now, q.Agent, a.Notice)
+	n.retreat(a.View.Retreat)
 	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch() && now-q.asked <= poll.Window
 	if confirmed && q.asked >= n.confirm.asked {
 		n.confirm = confirmation{asked: q.asked, epoch: a.Confirmed, starts: a.Starts, loaded: q.Poll.Loaded}
