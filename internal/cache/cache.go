@@ -85,13 +85,15 @@ func (c *Cache) download(ctx context.Context, o order) {
 		return
 	}
 	state, fine := health.Fetch{Version: o.Version}, clock.Now()
+	// A disk that has failed stays the cause until it takes more than it did, however well each retry begins.
+	failedAt := int64(-1)
 	progress := func(have int64, trouble error) {
 		state.Have, state.Trouble = have, ""
 		switch now := clock.Now(); {
+		case have <= failedAt || errors.Is(trouble, store.ErrDiskFull):
+			state.Trouble = health.DiskFull
 		case trouble == nil:
 			fine = now
-		case errors.Is(trouble, store.ErrDiskFull):
-			state.Trouble = health.DiskFull
 		case now-fine >= sourceGrace:
 			state.Trouble = health.SourceFailing
 		}
@@ -107,6 +109,9 @@ func (c *Cache) download(ctx context.Context, o order) {
 			return
 		}
 		slog.Warn("download failed", "version", o.Version, "error", err)
+		if !errors.Is(err, store.ErrRemoved) {
+			failedAt = max(failedAt, state.Have)
+		}
 		progress(state.Have, err)
 		if !clock.Sleep(ctx, time.Second) {
 			return
