@@ -73,7 +73,7 @@ func (r *Replica) Status() Status {
 	return status
 }
 
-const forceAdvice = "an admin can force a start, which may lose the latest acknowledged changes"
+const forceAdvice = "an admin can force a start (kestrel hq force-start), which may lose the latest acknowledged changes"
 
 func bootTrouble(self, size int, v verdict) string {
 	booting := names(self) + " has restarted and does not trust its own disk"
