@@ -169,7 +169,9 @@ func TestStatusHasItsDocumentedFields(t *testing.T) {
 
 	lines := bufio.NewScanner(views)
 	for lines.Scan() {
-		var view struct{ Nodes []struct{ Version plan.Version } }
+		var view struct {
+			Nodes []struct{ Version plan.Version }
+		}
 		must(t, json.Unmarshal(lines.Bytes(), &view))
 		if view.Nodes[0].Version == "v2" {
 			return

@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"errors"
+	"testing"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/rollout"
+)
+
+func TestFleetChangesDuringARollout(t *testing.T) {
+	const (
+		all = `plants:
+  - {id: p01, lines: [{id: l01, nodes: 3}, {id: l02, nodes: 2}, {id: l03, nodes: 1}]}
+  - {id: p02, lines: [{id: l01, nodes: 1}]}
+  - {id: p03, lines: [{id: l01, nodes: 1}]}
+`
+		early = `plants:
+  - {id: p01, lines: [{id: l01, nodes: 3}, {id: l02, nodes: 1}]}
+  - {id: p02, lines: [{id: l01, nodes: 1}]}
+`
+		// A node has moved from l01 to l02, l03 is new, and p03 has taken the place of p02.
+		late = `plants:
+  - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}, {id: l03, nodes: 1}]}
+  - {id: p03, lines: [{id: l01, nodes: 1}]}
+`
+	)
+	// The lab has a process for every machine. Those that are yet to be added start again on empty disks.
+	r := up(t, setup{fleet: all})
+	added := []string{"p01/l02/n2", "p01/l03", "p03"}
+	endL03, endP03 := r.allowStall("p01/l03"), r.allowStall("p03")
+	r.wipe(added...)
+	r.run("fleet", "apply", r.file("early.yaml", r.fleetText(early)))
+
+	r.publish("v2", goodModel)
+	r.start("v2", "waves: [{on: [p01/l01]}, {on: ['*']}]\n"+heldGate)
+	r.awaitServing("p01/l01", "v2")
+	r.boot(added...)
+
+	file := r.file("late.yaml", r.fleetText(late))
+	before := r.view().Epoch
+	r.run("fleet", "apply", file, "--dry-run").says("no good version on p03", "--initial")
+	r.run("fleet", "apply", file, "--initial", "v1", "--dry-run").says("p01/l01/n3", "p01/l02/n2", "p01/l03", "p02", "p03")
+	if epoch := r.view().Epoch; epoch != before {
+		t.Fatalf("a dry run moved the epoch from %d to %d", before, epoch)
+	}
+	r.allowStall("p02")
+	r.run("fleet", "apply", file, "--initial", "v1")
+	for _, scope := range []fleet.Scope{"p01/l02", "p01/l03", "p03"} {
+		r.awaitServing(scope, "v1")
+	}
+	endL03()
+	endP03()
+	r.await(func() error {
+		if !refuses(t.Context(), r.process("p01/l01/n3").URL) {
+			return errors.New("a retired node still judges")
+		}
+		return nil
+	})
+	retired := clock.Now()
+
+	r.advance("v2")
+	r.awaitRollout("v2", rollout.Running, 2)
+	r.advance("v2")
+	r.run("rollout", "wait", "v2")
+	for _, scope := range []fleet.Scope{"p01/l01/n1", "p01/l01/n2", "p01/l02", "p01/l03", "p03"} {
+		r.awaitServing(scope, "v2")
+	}
+	r.neverServed("p01/l01/n3", "v2", retired)
+	r.neverServed("p02", "v2", 0)
+	r.rollBackAndWait("v2")
+}

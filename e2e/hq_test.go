@@ -1,0 +1,125 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/clock"
+	"kestrel/internal/config"
+	"kestrel/internal/rollout"
+)
+
+var replicas = []string{"hq/1", "hq/2", "hq/3"}
+
+func TestLaggingReplicaNeverShowsOldStateAsCurrent(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.trial("v2")
+	old := r.leader()
+	only, err := config.LoadOperator(r.OperatorConfig())
+	must(t, err)
+	only.Replicas = []string{only.Replicas[slices.Index(replicas, old)]}
+	client, err := api.NewClient(only)
+	must(t, err)
+	defer client.Close()
+
+	// It wakes up cut off, and still takes itself for the leader.
+	r.freeze(old)
+	r.cut(old)
+	epoch := r.rollBack("v2")
+	r.thaw(old)
+	current := func() error {
+		s, err := client.Status(t.Context(), "*")
+		if err == nil && !s.Stale && s.Epoch < epoch {
+			t.Fatalf("%s shows epoch %d as current, after %d", old, s.Epoch, epoch)
+		}
+		if err == nil && s.Stale {
+			return fmt.Errorf("%s is stale", old)
+		}
+		return err
+	}
+	if current() == nil {
+		t.Fatalf("%s is cut off, and does not say so", old)
+	}
+	r.heal(old)
+	r.await(current)
+}
+
+func TestEveryReplicaIsReplacedInTurnAndNothingIsLost(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.publish("v2", goodModel)
+	before := r.history()
+	for _, name := range replicas {
+		r.wipe(name)
+		r.boot(name)
+		r.awaitWhole()
+		r.await(func() error { return errors.Join(r.sound(name, "v1"), r.sound(name, "v2")) })
+	}
+	if after := r.history(); len(after) != len(before) {
+		t.Fatalf("the history had %d entries, and has %d", len(before), len(after))
+	}
+	r.start("v2", atOnce+heldGate)
+	r.awaitServing("*", "v2")
+}
+
+func TestRestoreFromABackupOlderThanTheFleetUndoesNothing(t *testing.T) {
+	r := up(t, setup{fleet: twoPlants})
+	r.trial("v2")
+	backup := filepath.Join(r.Dir(), "backup.tar")
+	r.run("hq", "backup", backup)
+	r.rollBackAndWait("v2")
+	withdrawn := clock.Now()
+	r.trial("v3")
+	r.promote("v3")
+	before := r.view().Epoch
+
+	r.cut("p02")
+	r.wipe("hq")
+	r.boot("hq")
+	epoch := r.change("hq", "restore", backup, "--reason", "all three disks were lost").Epoch
+	if epoch <= before {
+		t.Fatalf("the epoch went from %d to %d", before, epoch)
+	}
+	r.awaitStamp("p01", "v3", epoch)
+	r.awaitRollout("v2", rollout.RolledBack, 0)
+	r.heal("p02")
+	r.awaitStamp("*", "v3", epoch)
+	r.audited(rollout.ActionRestore, "all three disks")
+
+	r.rollBackAndWait("v3")
+	r.awaitServing("*", "v1")
+	r.neverServed("*", "v2", withdrawn)
+	r.trial("v4")
+}
+
+func TestForceStartWithoutAReplicaThatNeverReturns(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.trial("v2")
+	before := r.view().Epoch
+	r.kill("hq")
+	r.boot("hq/1", "hq/2")
+	r.await(func() error {
+		if s := decode[api.Status](r.run("status", "-o", "json")); !s.Stale || !hasAll(s.HQ.Trouble, []string{"hq/3", "force-start"}) {
+			return fmt.Errorf("HQ does not say whom it waits for: %+v", s.HQ)
+		}
+		return nil
+	})
+	r.exits(1, "rollback", "v2")
+
+	epoch := r.change("hq", "force-start", "--reason", "hq/3 burnt out").Epoch
+	if epoch <= before {
+		t.Fatalf("the epoch went from %d to %d", before, epoch)
+	}
+	r.awaitRollout("v2", rollout.Paused, 1)
+	r.awaitStamp("*", "v2", epoch)
+	r.audited(rollout.ActionRestore, "burnt out")
+	r.run("rollout", "resume", "v2")
+	r.rollBackAndWait("v2")
+
+	r.boot("hq/3")
+	r.awaitWhole()
+	r.awaitRollout("v2", rollout.RolledBack, 1)
+}

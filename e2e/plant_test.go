@@ -1,0 +1,153 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/health"
+	"kestrel/internal/lab"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/wire"
+)
+
+// withLAN lets a test cut inside a plant.
+const withLAN = "lab: {lan: 1Gbps}\n"
+
+func TestRollbackNeedsOnlyOneAgent(t *testing.T) {
+	r := up(t, setup{fleet: mixedLine + withLAN})
+	r.limitOutages("p01/l01", 1)
+	for _, fault := range []struct {
+		version  plan.Version
+		do, undo func()
+	}{
+		{"killed", func() { r.kill("p01/site/1") }, func() { r.boot("p01/site/1") }},
+		{"frozen", func() { r.freeze("p01/site/2") }, func() { r.thaw("p01/site/2") }},
+		{"cut", func() { r.cut("p01/site/1") }, func() { r.heal("p01") }},
+		{"split", func() { must(t, r.Split(t.Context(), lab.Blackhole, "p01/site/1")) }, func() { r.heal("p01") }},
+	} {
+		r.publish(fault.version, goodModel)
+		r.start(fault.version, atOnce+oneSlotGate)
+		r.awaitServing("*", fault.version)
+		fault.do()
+		r.rollBackAndWait(fault.version)
+		r.awaitServing("*", "v1")
+		fault.undo()
+		r.awaitWhole()
+	}
+}
+
+func TestLineThatIsSplitWithItsAgentsNeverEmpties(t *testing.T) {
+	r := up(t, setup{loadMS: 500, fleet: "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, {id: n3, slots: 1}]}]}]\n" + withLAN})
+	r.publish("v2", goodModel)
+	r.start("v2", atOnce+oneSlotGate)
+	r.awaitServing("*", "v2")
+	must(t, r.Split(t.Context(), lab.Blackhole, "p01/site/1", "p01/l01/n1"))
+
+	// The two that hear each other take turns. The lone one cannot know that they serve.
+	r.rollBack("v2")
+	r.awaitServing("p01/l01/n2", "v1")
+	r.awaitServing("p01/l01/n3", "v1")
+	r.awaitNodes("p01/l01/n1", health.Refused)
+	r.heal("p01")
+	r.awaitServing("*", "v1")
+}
+
+func TestAcknowledgedLabelSurvivesEitherAgentsDisk(t *testing.T) {
+	r := up(t, setup{fleet: onePlant, traffic: noLabels})
+	label := func(part, result string) output {
+		return r.inPlant("p01", 0, "labels", r.file("labels.csv", "part,line,defective\n"+part+",l01,"+result+"\n"))
+	}
+	// A part's first label stands, so an agent that holds it says that the opposite one contradicts it.
+	held := func(part string) {
+		r.await(func() error {
+			if out := label(part, "no"); !strings.Contains(out.stdout+out.stderr, "contradict") {
+				return fmt.Errorf("the first label of %s is gone: %s", part, out.stdout)
+			}
+			return nil
+		})
+	}
+	label("A-1", "yes")
+	r.wipe("p01/site/1")
+	held("A-1")
+
+	// With one agent down, a node is the second disk.
+	label("A-2", "yes")
+	r.wipe("p01/site/2")
+	r.boot("p01/site/1")
+	r.awaitParts("*", 200)
+	held("A-2")
+}
+
+func TestCutOffPlantShowsItsStateAndRollsBackByItself(t *testing.T) {
+	r := up(t, setup{fleet: twoPlants})
+	r.trial("v2")
+	r.cut("p01")
+	r.inPlant("p01", 0, "rollback", "v2", "--reason", "it misses cracks")
+	r.awaitServing("p01", "v1")
+	fellBack := clock.Now()
+
+	// The decision outlives the disk of the agent that took it.
+	r.wipe("p01/site/1")
+	r.boot("p01/site/1")
+	r.awaitPlant(func(s wire.PlantStatus) bool { return !s.Connected && len(s.Withdrawn) == 1 && len(s.Audit) == 1 })
+	r.inPlant("p01", 0, "status").says("it misses cracks", "v2")
+
+	r.heal("p01")
+	r.awaitRollout("v2", rollout.Paused, 1, "p01")
+	r.awaitServing("p02", "v2")
+	r.neverServed("p01", "v2", fellBack)
+}
+
+// awaitPlant waits until `plant status` in p01 passes the check.
+func (r *rig) awaitPlant(check func(wire.PlantStatus) bool) {
+	r.t.Helper()
+	r.await(func() error {
+		out, err := r.Run(r.t.Context(), "plant", "status", "-o", "json", "--config", r.PlantConfig("p01"))
+		if err == nil && !check(decode[wire.PlantStatus](output{t: r.t, stdout: string(out)})) {
+			return fmt.Errorf("plant status says %s", out)
+		}
+		return err
+	})
+}
+
+func TestPlantColdStartsWhileCutOff(t *testing.T) {
+	r := up(t, setup{fleet: mixedLine})
+	r.publish("v2", goodModel)
+	epoch := r.start("v2", atOnce+oneSlotGate)
+	r.awaitStamp("*", "v2", epoch)
+	r.cut("p01")
+	end := r.allowStall("p01")
+	r.kill("p01")
+	restarted := clock.Now()
+	r.boot("p01")
+
+	// A candidate needs word from HQ, and a good version does not.
+	r.awaitStamp("*", "v1", epoch)
+	end()
+	r.neverServed("*", "v2", restarted)
+	r.heal("p01")
+	r.awaitServing("*", "v2")
+}
+
+func TestOperatorStartsANodeThatNobodyCanVouchFor(t *testing.T) {
+	const node = "p01/l01/n1"
+	r := up(t, setup{fleet: onePlant})
+	r.cut("p01")
+	r.kill("p01/site/2", node)
+	restarted := clock.Now()
+	r.boot(node)
+	r.awaitPlant(func(s wire.PlantStatus) bool { return strings.Contains(s.Nodes[0].Reason, "p01/site/2 is silent") })
+	r.awaitParts("*", 160)
+	r.neverServed(node, "v1", restarted)
+
+	r.inPlant("p01", 1, "start-node", "l01/n2", "--reason", "this one is not waiting")
+	r.inPlant("p01", 0, "start-node", "l01/n1", "--reason", "the other agent is in repair")
+	r.awaitServing(node, "v1")
+	r.heal("p01")
+	r.boot("p01/site/2")
+	r.awaitWhole()
+	r.run("history").says("p01", "start")
+}

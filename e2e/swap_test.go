@@ -1,0 +1,167 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/lab/keeper"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+// forever is a load time, in milliseconds, that outlasts any test.
+const forever = 9 * 60_000
+
+// mixedLine has two nodes that must leave service to swap, and one that need not.
+const mixedLine = "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, n3]}]}]\n"
+
+func TestModelThatKillsItsNodeDoesNotLoop(t *testing.T) {
+	const victim = "p01/l01/n1"
+	r := up(t, setup{fleet: twoPlants})
+	r.publish("v2", except(goodModel, runtime.Override{Scope: victim, LoadKills: new(true)}))
+	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+heldGate)
+	r.advance("v2")
+
+	// The first death could have been a power cut, so the node tries once more.
+	for range 2 {
+		r.await(func() error {
+			if r.process(victim).State != keeper.Stopped {
+				return errors.New("the model has not killed its node")
+			}
+			return nil
+		})
+		r.boot(victim)
+	}
+	r.awaitRollout("v2", rollout.Running, 1, victim, "failed to load")
+	r.staysInWave("v2", 1, "p02")
+	r.awaitServing(victim, "v1")
+	r.neverServed("p02", "v2", 0)
+}
+
+func TestModelThatLoadsNowhereIsRolledBack(t *testing.T) {
+	r := up(t, setup{fleet: mixedLine})
+	r.limitOutages("p01/l01", 1)
+	r.publish("v2", except(goodModel, runtime.Override{Scope: "*", LoadFails: new(true)}))
+	r.start("v2", atOnce+oneSlotGate)
+	r.awaitRollout("v2", rollout.RolledBack, 1, "failed to load")
+	r.awaitServing("*", "v1")
+}
+
+func TestHQShowsWhatANodeFellBackTo(t *testing.T) {
+	const victim = "p01/l01/n1"
+	r := up(t, setup{fleet: onePlant})
+	r.publish("v2", except(goodModel, runtime.Override{Scope: victim, JudgeCrashes: new(true)}))
+	r.start("v2", atOnce+quickGate)
+	if s := r.awaitNodes(victim, health.Pending, "failed to load or run"); s.Nodes[0].Version != "v1" {
+		t.Fatalf("HQ shows %+v", s.Nodes[0])
+	}
+	r.awaitServing(victim, "v1")
+	r.awaitServing("p01/l01/n2", "v2")
+	r.awaitRollout("v2", rollout.Running, 1, victim)
+}
+
+// awaitTurns waits until a one-slot node has left service to load and another waits for its turn, and returns both.
+func (r *rig) awaitTurns() (out, waiting string) {
+	r.t.Helper()
+	r.awaitStatus(func(s status.Status) error {
+		i := slices.IndexFunc(s.Nodes, func(n status.NodeStatus) bool { return n.Version == "" })
+		j := slices.IndexFunc(s.Nodes, func(n status.NodeStatus) bool { return strings.Contains(n.Reason, health.WaitingForTurn.Words()) })
+		if i < 0 || j < 0 {
+			return fmt.Errorf("no node waits for another: %+v", s.Nodes)
+		}
+		out, waiting = string(s.Nodes[i].ID), string(s.Nodes[j].ID)
+		return nil
+	})
+	return out, waiting
+}
+
+func TestRollbackPreemptsALoadThatHangs(t *testing.T) {
+	r := up(t, setup{fleet: mixedLine})
+	r.publish("v2", loading(goodModel, forever))
+	r.start("v2", atOnce+oneSlotGate)
+	r.awaitTurns()
+	r.awaitNodes("p01/l01/n3", health.Pending, "is loading")
+	r.rollBackAndWait("v2")
+	r.awaitServing("*", "v1")
+
+	r.publish("v3", goodModel)
+	r.start("v3", atOnce+oneSlotGate)
+	r.awaitServing("*", "v3")
+}
+
+func TestNodeChecksThePlanAgainWhenItsTurnComes(t *testing.T) {
+	r := up(t, setup{fleet: mixedLine})
+	r.publish("v2", loading(goodModel, forever))
+	r.start("v2", atOnce+oneSlotGate)
+	out, waiting := r.awaitTurns()
+	r.freeze(waiting)
+	epoch := r.change("rollout", "cancel", "v2").Epoch
+	r.awaitStamp(fleet.Scope(out), "v1", epoch)
+	r.awaitParts("*", 160) // longer than HQ's last word to the frozen node counts
+
+	r.thaw(waiting)
+	r.awaitStamp("*", "v1", epoch)
+	if r.logged(waiting, "was=v1") > 0 {
+		t.Fatalf("%s left service for a rollout that had been cancelled", waiting)
+	}
+}
+
+func TestSwapsGoOnWhenANodeAndThenItsAgentDieMidSwap(t *testing.T) {
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, {id: n3, slots: 1}]}]}]\n"})
+	r.limitOutages("p01/l01", 1)
+	r.publish("v2", loading(goodModel, 2500))
+	r.start("v2", atOnce+oneSlotGate)
+	out, _ := r.awaitTurns()
+	r.kill(out)
+	r.kill("p01/site/1")
+	for _, node := range r.Nodes("*") {
+		if string(node) != out {
+			r.awaitServing(fleet.Scope(node), "v2")
+		}
+	}
+}
+
+func TestKillsAtAnyStepOfASwapOrRollbackUndoNothing(t *testing.T) {
+	const node = "p01/l01/n1"
+	r := up(t, setup{fleet: onePlant})
+	restart := func(after time.Duration) {
+		clock.Sleep(t.Context(), after)
+		r.kill(node, "p01/site")
+		r.boot(node, "p01/site")
+	}
+	// The pauses fall into the plan's way down, the download, the load and the wait for HQ's word.
+	for i, pause := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond} {
+		version := plan.Version(fmt.Sprint("v", i+2))
+		r.publish(version, loading(goodModel, 300))
+		r.start(version, atOnce+heldGate)
+		restart(pause)
+		r.awaitServing("*", version)
+		epoch := r.rollBack(version)
+		restart(pause / 20)
+		r.awaitStamp("*", "v1", epoch)
+	}
+}
+
+func TestNoVerdictFailsWhileALargeModelLoads(t *testing.T) {
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}]}]\nlab: {link: {rate: 1Gbps}}\n"})
+	r.limitOutages("p01/l01", 0)
+	r.publishSized("v2", loading(goodModel, 1000), 64_000_000)
+	r.start("v2", atOnce+heldGate)
+	r.awaitServing("*", "v2")
+	r.rollBackAndWait("v2")
+	must(t, r.cameras.stop())
+	for _, a := range r.cameras.attempts {
+		if a.Error != "" {
+			t.Fatalf("part %s: %s", a.Part, a.Error)
+		}
+	}
+}
