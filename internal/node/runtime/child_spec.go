@@ -51,13 +51,21 @@ func noting(at *value, read func(value) error) func(value) error {
 	}
 }
 
-func (s *childSpec) parseOptions(v value) error {
-	s.options = v.raw
+func (s *childSpec) parseOptions(v value) (err error) {
 	if s.runtime != onnx {
-		_, err := v.members('{', "an object")
+		s.options = v.raw
+		_, err = v.members('{', "an object")
 		return err
 	}
-	return v.object(fields{"threads": into(new(int), "a whole number from 1 to 256", func(n int) bool { return n >= 1 && n <= maxThreads })})
+	// The runner gets the options as they were understood here, so that it cannot refuse what publishing accepted.
+	var options struct {
+		Threads int `json:"threads,omitempty"`
+	}
+	threads := into(&options.Threads, "a whole number from 1 to 256", func(n int) bool { return n >= 1 && n <= maxThreads })
+	if err = v.object(fields{"threads": threads}); err == nil {
+		s.options, err = json.Marshal(options)
+	}
+	return err
 }
 
 func (s *childSpec) check(dir string) error {

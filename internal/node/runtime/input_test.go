@@ -11,6 +11,7 @@ import (
 	"image/jpeg"
 	"image/png"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -139,4 +140,24 @@ func FuzzPicture(f *testing.F) {
 			t.Errorf("got %v", data)
 		}
 	})
+}
+
+// BenchmarkPicture times the decoding of a noisy JPEG for a model that takes 224x224.
+func BenchmarkPicture(b *testing.B) {
+	in := inputOf(b, `"datatype": "FP32", "shape": [1, 3, 224, 224], "image": {"layout": "NCHW", "colors": "RGB", "divide_by": 255, "resize": true}`)
+	for _, size := range []image.Point{{224, 224}, {1280, 1024}} {
+		img := image.NewRGBA(image.Rectangle{Max: size})
+		for i := range img.Pix {
+			img.Pix[i] = byte(120 + rand.IntN(16))
+		}
+		var file bytes.Buffer
+		_ = jpeg.Encode(&file, img, &jpeg.Options{Quality: 90})
+		b.Run(fmt.Sprintf("%dx%d", size.X, size.Y), func(b *testing.B) {
+			for b.Loop() {
+				if _, err := in.prepare(oip.Bytes(file.Bytes())); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }

@@ -33,10 +33,15 @@ func onnxFolder(t *testing.T, spec string) string {
 }
 
 func TestPublishingFindsSlipsInModelJSON(t *testing.T) {
-	if err := Check(onnxFolder(t, onnxSpec)); err != nil {
-		t.Fatal(err)
+	for _, spec := range []string{onnxSpec, strings.Replace(onnxSpec, "8, 8]", "8.0, 8.00]", 1)} {
+		if err := Check(onnxFolder(t, spec)); err != nil {
+			t.Fatal(err)
+		}
 	}
 	for _, c := range [][3]string{
+		{`8, 8]`, `8, 8.05]`, `:3: shape must be a list`},
+		{`8, 8]`, `8, 8, ]`, `:3: invalid character ']' looking for beginning of value; remove the comma`},
+		{`"file"`, `// "file"`, `:2: invalid character '/' looking for beginning of object key string; JSON has no comments`},
 		{`"file": "model.onnx",`, ``, `:1: the file needs the field "file"`},
 		{`model.onnx`, `modle.onnx`, `:2: the folder has no file "modle.onnx"`},
 		{`model.onnx`, `../model.onnx`, `:2: file must be the path of a file within`},

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -48,7 +49,8 @@ func parseSpec(name string, raw []byte) (spec, error) {
 	}
 	file := &specFile{name: name, text: text}
 	if syntax, ok := errors.AsType[*json.SyntaxError](json.Unmarshal(text, new(json.RawMessage))); ok {
-		return nil, value{file: file, offset: max(0, int(syntax.Offset)-1)}.errorf("%v", syntax)
+		at := max(0, int(syntax.Offset)-1)
+		return nil, value{file: file, offset: at}.errorf("%v%s", syntax, syntaxHint(text[:at], text[at:]))
 	}
 	root := value{file: file, name: "the file", raw: text}
 	members, err := root.members('{', "an object, such as "+exampleSpec)
@@ -67,6 +69,18 @@ func parseSpec(name string, raw []byte) (spec, error) {
 		return parseChild(root, runtime)
 	}
 	return parseSim(root)
+}
+
+// syntaxHint names the habits from other formats that JSON forbids.
+func syntaxHint(before, from []byte) string {
+	switch {
+	case len(from) == 0:
+	case from[0] == '/' || from[0] == '#':
+		return "; JSON has no comments"
+	case (from[0] == '}' || from[0] == ']') && bytes.HasSuffix(bytes.TrimSpace(before), []byte(",")):
+		return "; remove the comma before it"
+	}
+	return ""
 }
 
 type specFile struct {
@@ -143,7 +157,7 @@ func (v value) object(known fields, required ...string) error {
 // into reads a field into target. want describes the values that have its type and pass valid, which may be nil.
 func into[T any](target *T, want string, valid func(T) bool) func(value) error {
 	return func(v value) error {
-		if hasNull(v.raw) || json.Unmarshal(v.raw, target) != nil || valid != nil && !valid(*target) {
+		if hasNull(v.raw) || json.Unmarshal(wholeNumbers(v.raw), target) != nil || valid != nil && !valid(*target) {
 			return v.errorf("%s must be %s", v.name, want)
 		}
 		return nil
@@ -153,4 +167,12 @@ func into[T any](target *T, want string, valid func(T) bool) func(value) error {
 // hasNull reports whether a value is null, or a list with one. The decoder would leave a zero in its place.
 func hasNull(raw []byte) bool {
 	return string(raw) == "null" || raw[0] == '[' && bytes.Contains(raw, []byte("null"))
+}
+
+// wholeNumbers turns 224.0, as scripts write it, into 224, alone or in a list.
+func wholeNumbers(raw []byte) []byte {
+	if bytes.ContainsRune(raw, '"') || !bytes.Contains(raw, []byte(".0")) {
+		return raw
+	}
+	return regexp.MustCompile(`\.0+\b`).ReplaceAll(raw, nil)
 }

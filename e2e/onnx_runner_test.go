@@ -1,0 +1,227 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"kestrel/examples/onnx/graph"
+	"kestrel/examples/onnx/plate"
+	"kestrel/internal/lab"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/node/runtime/onnxfile"
+	"kestrel/oip"
+)
+
+func onnxLoad(t testing.TB, dir string) runtime.Model {
+	t.Helper()
+	if err := runtime.Check(dir); err != nil {
+		t.Fatal(err)
+	}
+	model, err := runtime.Load(t.Context(), dir, "p01/l01/n1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { model.Close() })
+	return model
+}
+
+func onnxSave(t testing.TB, g *graph.Graph, datatype, shape string) string {
+	t.Helper()
+	dir := t.TempDir()
+	if err := g.Save(dir, fmt.Sprintf(`{"runtime": "onnx", "file": "model.onnx", "options": {"threads": 4.0},
+		"input": {"name": "x", "datatype": %q, "shape": %s}, "output": {"name": "y", "index": 0, "reject_above": 0.5}}`, datatype, shape)); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+// onnxDense writes a model of fully connected layers, each of 4 MiB.
+func onnxDense(t testing.TB, layers int) string {
+	const width = 1024
+	g, weights, from := &graph.Graph{External: true}, make([]float32, width*width), "x"
+	g.Input("x", "FP32", 1, width)
+	for i := range layers {
+		for j := range weights {
+			weights[j] = (rand.Float32() - 0.5) / 9
+		}
+		name := strconv.Itoa(i)
+		g.Weights("w"+name, weights, width, width)
+		g.Op(name, "MatMul", []string{from, "w" + name})
+		from = name
+	}
+	g.Op("y", "Sigmoid", []string{from})
+	g.Output("y", "FP32", 1, width)
+	return onnxSave(t, g, "FP32", "[1, 1024]")
+}
+
+func TestONNXOutputsOfEveryKind(t *testing.T) {
+	needsONNX(t)
+	for _, datatype := range []string{"FP32", "FP64", "INT32", "INT64", "UINT8", "BOOL"} {
+		var g graph.Graph
+		g.Input("x", "UINT8", 1)
+		g.Op("y", "Cast", []string{"x"}, graph.Int("to", int64(onnxfile.ElementType(datatype))))
+		g.Output("y", datatype, 1)
+		model := onnxLoad(t, onnxSave(t, &g, "UINT8", "[1]"))
+		for level := range byte(2) {
+			if got, err := model.Judge(t.Context(), "A", oip.Tensor{Datatype: "UINT8", Shape: []int64{1}, Data: []byte{level}}); err != nil || got != (level == 1) {
+				t.Errorf("%s of %d: %v, %v", datatype, level, got, err)
+			}
+		}
+	}
+}
+
+func TestONNXNaNGivesNoVerdict(t *testing.T) {
+	needsONNX(t)
+	var g graph.Graph
+	g.Input("x", "FP32", 1)
+	g.Op("y", "Div", []string{"x", "x"})
+	g.Output("y", "FP32", 1)
+	_, err := onnxLoad(t, onnxSave(t, &g, "FP32", "[1]")).Judge(t.Context(), "A", oip.Tensor{Datatype: "FP32", Shape: []int64{1}, Data: make([]byte, 4)})
+	if err == nil || !strings.Contains(err.Error(), "NaN") || errors.Is(err, runtime.ErrCrashed) {
+		t.Errorf("0/0: %v", err)
+	}
+}
+
+func TestONNXLoadErrorsReachTheNode(t *testing.T) {
+	needsONNX(t)
+	var g graph.Graph
+	g.Input("x", "FP32", 1)
+	g.Op("y", "Conjure", []string{"x"})
+	g.Output("y", "FP32", 1)
+	if _, err := runtime.Load(t.Context(), onnxSave(t, &g, "FP32", "[1]"), "p01/l01/n1"); err == nil || !strings.Contains(err.Error(), "Conjure") {
+		t.Errorf("an unknown operator: %v", err)
+	}
+}
+
+// onnxThreads returns the niceness of each thread of this process's runners that loads or infers.
+func onnxThreads() (niceness []int) {
+	for _, pid := range onnxChildren(os.Getpid(), graph.DataFile) {
+		stats, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+		for _, path := range stats {
+			stat, _ := os.ReadFile(path)
+			if f := strings.Fields(string(stat)); len(f) > 18 && (f[1] == "(onnx-worker)" || f[0] == strconv.Itoa(pid)) {
+				nice, _ := strconv.Atoi(f[18])
+				niceness = append(niceness, nice)
+			}
+		}
+	}
+	return niceness
+}
+
+func TestONNXLoadsAtLowPriorityAndInfersAtNormal(t *testing.T) {
+	needsONNX(t)
+	priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0)
+	must(t, err)
+	own, dir := 20-priority, onnxDense(t, 25)
+	lowered := min(19, own+10)
+	// On a loaded machine a whole load can pass between two looks.
+	must(t, lab.Await(t.Context(), patience, func(ctx context.Context) error {
+		seen, loaded := false, make(chan runtime.Model, 1)
+		go func() {
+			model, err := runtime.Load(ctx, dir, "p01/l01/n1")
+			if loaded <- model; err != nil {
+				t.Error(err)
+			}
+		}()
+		for len(loaded) == 0 {
+			seen = seen || slices.Contains(onnxThreads(), lowered)
+		}
+		model := <-loaded
+		if model == nil {
+			return nil
+		}
+		defer model.Close()
+		// The loading thread may still be on its way out.
+		if got := slices.Sorted(slices.Values(onnxThreads())); len(got) < 4 || got[3] != own {
+			t.Fatalf("the four inference threads have the niceness %v, want %d", got, own)
+		}
+		if !seen {
+			return errors.New("the load kept its normal priority")
+		}
+		return nil
+	}))
+	if left := onnxChildren(os.Getpid(), graph.DataFile); len(left) > 0 {
+		t.Errorf("the runners %v still hold their memory", left)
+	}
+}
+
+// onnxReport reports percentiles of the times in microseconds.
+func onnxReport(b *testing.B, times []time.Duration) {
+	slices.Sort(times)
+	for name, share := range map[string]float64{"p50-µs": 0.5, "p99-µs": 0.99, "max-µs": 1} {
+		b.ReportMetric(float64(times[int(share*float64(len(times)-1))].Microseconds()), name)
+	}
+}
+
+// BenchmarkONNXVerdict times verdicts whose models do next to nothing, which leaves what kestrel adds.
+func BenchmarkONNXVerdict(b *testing.B) {
+	needsONNX(b)
+	var g graph.Graph
+	g.Input("x", "FP32", 1, 3, 224, 224)
+	g.Op("y", "Shape", []string{"x"})
+	g.Output("y", "INT64", 4)
+	for _, c := range []struct {
+		name, dir string
+		image     oip.Tensor
+	}{
+		{"example", onnxExample + "v2", oip.Bytes(plate.PNG(true))},
+		{"tensor", onnxSave(b, &g, "FP32", "[1, 3, 224, 224]"), oip.Tensor{Datatype: "FP32", Shape: []int64{1, 3, 224, 224}, Data: make([]byte, 3*224*224*4)}},
+	} {
+		model := onnxLoad(b, c.dir)
+		b.Run(c.name, func(b *testing.B) {
+			var times []time.Duration
+			for b.Loop() {
+				times = append(times, onnxTime(b, model, c.image))
+			}
+			onnxReport(b, times)
+		})
+	}
+}
+
+func onnxTime(b *testing.B, model runtime.Model, image oip.Tensor) time.Duration {
+	began := time.Now()
+	if _, err := model.Judge(b.Context(), "A", image); err != nil {
+		b.Fatal(err)
+	}
+	return time.Since(began)
+}
+
+// BenchmarkONNXBesideALoad times a 100 MB model's verdicts, 25 ms apart, while an 800 MB one is loaded and unloaded.
+func BenchmarkONNXBesideALoad(b *testing.B) {
+	needsONNX(b)
+	serving, large := onnxLoad(b, onnxDense(b, 24)), onnxDense(b, 191)
+	image := oip.Tensor{Datatype: "FP32", Shape: []int64{1024}, Data: make([]byte, 4096)}
+	beside := func(name string, work func(*testing.B)) {
+		b.Run(name, func(b *testing.B) {
+			var times []time.Duration
+			for b.Loop() {
+				done := make(chan bool, 1)
+				go func() {
+					work(b)
+					done <- true
+				}()
+				for ; len(done) == 0; time.Sleep(25 * time.Millisecond) {
+					times = append(times, onnxTime(b, serving, image))
+				}
+			}
+			onnxReport(b, times)
+		})
+	}
+	beside("rest", func(*testing.B) { time.Sleep(time.Second) })
+	beside("load", func(b *testing.B) {
+		model, err := runtime.Load(b.Context(), large, "p01/l01/n1")
+		if err != nil || model.Close() != nil {
+			b.Error("the large model failed:", err)
+		}
+	})
+}

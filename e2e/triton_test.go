@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"bufio"
+	"context"
+	"image/png"
+	"math/rand/v2"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"kestrel/examples/onnx/plate"
+)
+
+// tritonWays is three kinds of call, each with a PNG, a binary tensor and a JSON tensor.
+const tritonWays = 9
+
+func TestStockTritonClientThroughASwapAndARollback(t *testing.T) {
+	needsONNX(t)
+	python, err := exec.LookPath(onnxInstalled("bin/python3"))
+	if err != nil {
+		python = "python3"
+	}
+	needs(t, "Python with tritonclient, geventhttpclient and aiohttp",
+		onnxExplain(exec.Command(python, "-c", "import tritonclient.http.aio").CombinedOutput()), onnxHowTo)
+
+	r := up(t, setup{fleet: onnxOneNode, model: onnxExample + "v1"})
+	picture := func(name string, defect plate.Defect) string {
+		var file strings.Builder
+		must(t, png.Encode(&file, plate.Draw(rand.New(rand.NewPCG(1, 1)), defect)))
+		return r.file(name, file.String())
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	defer cancel()
+	client := exec.CommandContext(ctx, python, "triton_station.py", strings.TrimPrefix(r.process("p01/l01/n1").URL, "http://"),
+		picture("good.png", plate.None), picture("scratched.png", plate.Scratch))
+	client.Stderr = t.Output()
+	stdin, err := client.StdinPipe()
+	must(t, err)
+	stdout, err := client.StdoutPipe()
+	must(t, err)
+	must(t, client.Start())
+	defer func() {
+		stdin.Close()
+		if err := client.Wait(); err != nil {
+			t.Errorf("the station: %v", err)
+		}
+	}()
+	changes := bufio.NewScanner(stdout)
+	allMoveTo := func(version string) {
+		t.Helper()
+		for range tritonWays {
+			if !changes.Scan() || !strings.HasSuffix(changes.Text(), " "+version) {
+				t.Fatalf("want a move to %s, got %q", version, changes.Text())
+			}
+		}
+	}
+
+	allMoveTo("v1")
+	r.onnxPublish("v2")
+	r.start("v2", atOnce+heldGate)
+	allMoveTo("v2")
+	r.run("rollback", "v2", "--wait")
+	allMoveTo("v1")
+}
