@@ -35,7 +35,7 @@ func TestModelThatPassesEverythingLeavesServiceWithoutLabels(t *testing.T) {
 		t.Fatal("v2 never served, so nothing was tested")
 	}
 	// A better model can trip the wire too, so labels have the last word.
-	r.staysInWave("v2", 1, "*")
+	r.staysInWave(1, "*")
 	r.inPlant("p01", 0, "status").says("returned v2 to shadow")
 }
 

@@ -45,7 +45,7 @@ func TestOnlyTheRestCrossesTheLinkAfterBothAgentsDie(t *testing.T) {
 	r.kill("p01/site")
 	r.boot("p01/site")
 	r.awaitServing("*", "v2")
-	r.crossedOnce("p01", before, slowModel)
+	r.crossedOnce(before, slowModel)
 }
 
 func TestOtherAgentFinishesADownload(t *testing.T) {
@@ -63,7 +63,7 @@ func TestOtherAgentFinishesADownload(t *testing.T) {
 			}
 			fault(r, fetcher)
 			r.awaitServing("*", "v2")
-			r.crossedOnce("p01", before, slowModel)
+			r.crossedOnce(before, slowModel)
 		})
 	}
 }

@@ -56,5 +56,5 @@ func TestAgentWhoseDiskFillsLeavesTheDownloadToTheOther(t *testing.T) {
 	before := r.link("p01").BytesToPlant
 	r.start("v2", atOnce+heldGate)
 	r.awaitServing("*", "v2")
-	r.crossedOnce("p01", before, slowModel)
+	r.crossedOnce(before, slowModel)
 }

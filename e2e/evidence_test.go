@@ -27,8 +27,8 @@ func TestWaveWithoutDefectsNeverAdvances(t *testing.T) {
 	r.publish("v2", goodModel)
 	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\ngate: {min_soak: 1s, min_labelled_defects: off, max_late_fraction: off}\n")
 	r.awaitRollout("v2", rollout.Running, 1, "defect")
-	r.staysInWave("v2", 1, "p01")
-	r.staysInWave("v2", 1, "p01")
+	r.staysInWave(1, "p01")
+	r.staysInWave(1, "p01")
 	r.neverServed("p02", "v2", 0)
 }
 
@@ -53,7 +53,7 @@ func TestLateReportsOfAnEarlierRolloutDoNotCount(t *testing.T) {
 	epoch := r.start("v2", atOnce+quickGate)
 	r.heal("p01")
 	r.awaitStamp("*", "v2", epoch)
-	r.staysInWave("v2", 1, "*")
+	r.staysInWave(1, "*")
 	r.awaitRollout("v2", rollout.Running, 1, "no labels yet")
 }
 
@@ -65,7 +65,7 @@ func TestWaveWhoseNodesAreAllOfflineWaits(t *testing.T) {
 	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+quickGate)
 	r.advance("v2")
 	r.awaitRollout("v2", rollout.Running, 1, "p01/l01/n1")
-	r.staysInWave("v2", 1, "p02")
+	r.staysInWave(1, "p02")
 	r.neverServed("p02", "v2", 0)
 
 	r.boot("p01/l01")
@@ -102,7 +102,7 @@ func TestOldReportsAreNotFreshWhenAllPlantsReturnAtOnce(t *testing.T) {
 		}
 		return nil
 	})
-	r.staysInWave("v2", 1, "p03")
+	r.staysInWave(1, "p03")
 	r.neverServed("p03", "v2", 0)
 }
 

@@ -123,3 +123,24 @@ func TestForceStartWithoutAReplicaThatNeverReturns(t *testing.T) {
 	r.awaitWhole()
 	r.awaitRollout("v2", rollout.RolledBack, 1)
 }
+
+func TestReplicaOnAnOldDiskCannotUndoAnAcknowledgedChange(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.trial("v2")
+	putBack := r.image("hq/2")
+	r.cut("hq/3")
+	epoch := r.rollBack("v2")
+
+	// Only hq/1 still has the rollback. The other two are a majority, and must not act as one.
+	r.kill("hq/1")
+	putBack()
+	r.boot("hq/2")
+	r.heal("hq/3")
+	r.awaitParts("*", 120)
+	if s := decode[api.Status](r.run("status", "-o", "json")); !s.Stale {
+		t.Fatalf("HQ works at epoch %d without the rollback of epoch %d", s.Epoch, epoch)
+	}
+	r.boot("hq/1")
+	r.awaitWhole()
+	r.awaitRollout("v2", rollout.RolledBack, 1)
+}

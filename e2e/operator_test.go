@@ -208,7 +208,7 @@ func rolloutOf(s status.Status, version plan.Version) status.RolloutStatus {
 }
 
 // awaitRollout waits until the rollout is in the state and wave, and its reason has the words. Wave 0 is any wave.
-func (r *rig) awaitRollout(version plan.Version, state rollout.Phase, wave int, words ...string) status.RolloutStatus {
+func (r *rig) awaitRollout(version plan.Version, state rollout.Phase, wave int, words ...string) {
 	r.t.Helper()
 	var got status.RolloutStatus
 	var unlike error
@@ -227,15 +227,14 @@ func (r *rig) awaitRollout(version plan.Version, state rollout.Phase, wave int, 
 		r.Verdicts.Withdraw(version, r.withdrawnAt(version))
 	}
 	r.step("%s is %s in wave %d: %s", version, got.State, got.Wave, got.Reason)
-	return got
 }
 
-// staysInWave checks that a rollout does not move while the scope judges five seconds' worth of a line's parts.
-func (r *rig) staysInWave(version plan.Version, wave int, scope fleet.Scope) {
+// staysInWave checks that the rollout of v2 does not move while the scope judges five seconds' worth of a line's parts.
+func (r *rig) staysInWave(wave int, scope fleet.Scope) {
 	r.t.Helper()
 	r.awaitParts(scope, 200)
-	if got := rolloutOf(r.view(), version); got.Wave != wave || !got.Ended.IsZero() {
-		r.t.Fatalf("%s has left wave %d: it is %s in wave %d: %s", version, wave, got.State, got.Wave, got.Reason)
+	if got := rolloutOf(r.view(), "v2"); got.Wave != wave || !got.Ended.IsZero() {
+		r.t.Fatalf("v2 has left wave %d: it is %s in wave %d: %s", wave, got.State, got.Wave, got.Reason)
 	}
 }
 

@@ -151,3 +151,29 @@ func TestOperatorStartsANodeThatNobodyCanVouchFor(t *testing.T) {
 	r.awaitWhole()
 	r.run("history").says("p01", "start")
 }
+
+func TestCandidateExpiresWhereverWordFromHQStops(t *testing.T) {
+	r := up(t, setup{fleet: twoPlants + "  - {id: p03, lines: [{id: l01, nodes: 2}]}\n", maxAge: shortAge})
+	r.trial("v2")
+	must(t, r.Cut(t.Context(), "p01", lab.ToPlant, lab.Blackhole))
+	r.kill("p02/site")
+	r.freeze("p03/l01/n1")
+	r.awaitServing("p01", "v1")
+	r.awaitServing("p02", "v1")
+	r.awaitNodes("p01", health.Unknown)
+	r.awaitNodes("p03/l01/n1", health.Unknown)
+	r.inPlant("p02", 3, "status")
+
+	// A node that wakes up must not serve one more part on the word that it had.
+	r.freeze("p03/site")
+	r.awaitServing("p03/l01/n2", "v1")
+	r.thaw("p03/l01/n1")
+	woke := clock.Now()
+	r.awaitServing("p03", "v1")
+	r.neverServed("p03", "v2", woke)
+
+	r.heal("p01")
+	r.boot("p02/site")
+	r.thaw("p03/site")
+	r.awaitServing("*", "v2")
+}

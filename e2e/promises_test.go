@@ -122,7 +122,7 @@ func TestSilentCanaryBlocksItsWaveUntilItReturns(t *testing.T) {
 	r.advance("v2")
 	r.awaitRollout("v2", rollout.Running, 1, "no report from "+canary)
 	r.exits(3, "rollout", "wait", "v2", "--timeout", "2s").says(canary)
-	r.staysInWave("v2", 1, "p01")
+	r.staysInWave(1, "p01")
 	r.neverServed("p02", "v2", 0)
 
 	r.thaw(canary)

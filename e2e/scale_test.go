@@ -23,14 +23,14 @@ func TestPlantFetchesAModelOnce(t *testing.T) {
 	before := r.link("p01").BytesToPlant
 	r.start("v2", atOnce+heldGate)
 	r.awaitServing("*", "v2")
-	r.crossedOnce("p01", before, size)
+	r.crossedOnce(before, size)
 }
 
-// crossedOnce checks that one copy of a model has entered the plant. The margin is for plans and for chunks in flight.
-func (r *rig) crossedOnce(plant fleet.PlantID, before, size int64) {
+// crossedOnce checks that one copy of a model has entered p01. The margin is for plans and for chunks in flight.
+func (r *rig) crossedOnce(before, size int64) {
 	r.t.Helper()
-	if copies := float64(r.link(plant).BytesToPlant-before) / float64(size); copies < 1 || copies > 1.35 {
-		r.t.Fatalf("%.2f copies crossed the link of %s", copies, plant)
+	if copies := float64(r.link("p01").BytesToPlant-before) / float64(size); copies < 1 || copies > 1.35 {
+		r.t.Fatalf("%.2f copies crossed the link", copies)
 	}
 }
 
@@ -51,7 +51,7 @@ func TestPlantThatMissedARollbackNeverAppliesTheOldWave(t *testing.T) {
 		t.Fatalf("silence must count as unknown, with its age: %+v, %+v", s.Totals, s.Nodes[3])
 	}
 	r.run("status").says("p02", "unknown")
-	r.staysInWave("v2", 2, "p02")
+	r.staysInWave(2, "p02")
 
 	epoch := r.rollBack("v2")
 	r.awaitStamp("p01", "v1", epoch)

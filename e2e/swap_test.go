@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab/keeper"
+	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
@@ -42,7 +43,7 @@ func TestModelThatKillsItsNodeDoesNotLoop(t *testing.T) {
 		r.boot(victim)
 	}
 	r.awaitRollout("v2", rollout.Running, 1, victim, "failed to load")
-	r.staysInWave("v2", 1, "p02")
+	r.staysInWave(1, "p02")
 	r.awaitServing(victim, "v1")
 	r.neverServed("p02", "v2", 0)
 }
@@ -163,5 +164,23 @@ func TestNoVerdictFailsWhileALargeModelLoads(t *testing.T) {
 		if a.Error != "" {
 			t.Fatalf("part %s: %s", a.Part, a.Error)
 		}
+	}
+}
+
+func TestRollbackThatNeedsALoadKeepsJudgingAndMarksItsVerdicts(t *testing.T) {
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}]}]\n", loadMS: 1500})
+	r.limitOutages("p01/l01", 0)
+	r.trial("v2")
+	r.promote("v2")
+	r.publishSized("v3", seeded(goodModel, "v2"), 2*smallModel)
+	r.start("v3", atOnce+heldGate)
+	r.awaitServing("*", "v3")
+
+	// The slots hold v2 and v3, and without its incumbent the rollout of v3 cannot go on.
+	r.rollBackAndWait("v2")
+	r.awaitRollout("v3", rollout.Cancelled, 1)
+	r.awaitServing("*", "v1")
+	if !slices.ContainsFunc(r.verdicts("*", 0), func(v traffic.Attempt) bool { return v.Version == "v3" && v.Reinspect }) {
+		t.Fatal("no verdict was marked while the node loaded v1")
 	}
 }
