@@ -7,7 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
+
+	"kestrel/internal/words"
 )
 
 // liveView shows something that changes: redrawn in place on a terminal, and as a log of changes elsewhere.
@@ -109,7 +110,7 @@ func (v *liveView) log(now time.Time, facts []fact) {
 	told := make(map[string]toldFact, len(facts))
 	for _, f := range facts {
 		last, known := v.told[f.subject]
-		if !known || wording(last.text) != wording(f.text) || last.text != f.text && now.Sub(last.at) >= recount {
+		if !known || words.Gist(last.text) != words.Gist(f.text) || last.text != f.text && now.Sub(last.at) >= recount {
 			say(f)
 			last = toldFact{f.text, now}
 		}
@@ -120,19 +121,6 @@ func (v *liveView) log(now time.Time, facts []fact) {
 		say(fact{subject, "cleared"})
 	}
 	v.told = told
-}
-
-// wording returns a text without its quantities: the words that begin with a digit, unless they number a wave or an epoch.
-func wording(text string) string {
-	var kept []string
-	previous := ""
-	for word := range strings.FieldsSeq(text) {
-		if !unicode.IsDigit(rune(word[0])) || previous == "wave" || previous == "epoch" {
-			kept = append(kept, word)
-		}
-		previous = word
-	}
-	return strings.Join(kept, " ")
 }
 
 // standing returns the facts told so far, but for one subject. Repeating them keeps the log from calling them cleared.

@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 	"kestrel/internal/store"
+	"kestrel/internal/words"
 )
 
 func (a *app) modelCommand() *cobra.Command {
@@ -83,7 +84,7 @@ func uploadStage(sent, size int64) string {
 	case size == 0:
 		return "reading the model"
 	case sent < size:
-		return fmt.Sprintf("uploading, %d%% of %s", 100*sent/size, sizeText(size))
+		return fmt.Sprintf("uploading, %d%% of %s", 100*sent/size, words.Size(size))
 	}
 	return "waiting for a majority of replicas to hold it"
 }
@@ -102,7 +103,7 @@ func (a *app) modelListCommand() *cobra.Command {
 				rows := [][]span{header("VERSION", "SIZE", "DIGEST", "PUBLISHED", "BY", "STATE")}
 				for _, m := range models {
 					rows = append(rows, []span{
-						plain.of("%s", m.Version), plain.of("%s", sizeText(m.Size)), faint.of("%.12s", m.Digest),
+						plain.of("%s", m.Version), plain.of("%s", words.Size(m.Size)), faint.of("%.12s", m.Digest),
 						plain.of("%s", localTime(m.Published)), plain.of("%s", m.By), modelState(m),
 					})
 				}
@@ -123,7 +124,7 @@ func modelState(m api.Model) span {
 	case m.Rollout.Active():
 		return active.of("candidate (%s)", m.Rollout)
 	case m.GoodOn > 0:
-		return well.of("good on %s", count(m.GoodOn, "line"))
+		return well.of("good on %s", words.Count(m.GoodOn, "line"))
 	case m.Proven:
 		return plain.of("superseded")
 	}

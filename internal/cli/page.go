@@ -5,8 +5,9 @@ import (
 	"io"
 	"os"
 	"strings"
-	"time"
 	"unicode/utf8"
+
+	"kestrel/internal/words"
 
 	"golang.org/x/term"
 )
@@ -33,6 +34,12 @@ type span struct {
 func (t tone) of(format string, args ...any) span {
 	return span{inert(strings.NewReplacer("\n", " ", "\t", " ").Replace(fmt.Sprintf(format, args...))), t}
 }
+
+func toneOf(t words.Tone) tone {
+	return map[words.Tone]tone{words.Well: well, words.Active: active, words.Wary: wary, words.Alarm: alarm}[t]
+}
+
+func noted(n words.Note) span { return toneOf(n.Tone).of("%s", n.Text) }
 
 func (s span) width() int { return utf8.RuneCountInString(s.text) }
 
@@ -130,43 +137,4 @@ func bar(done, whole int64) string {
 	const cells = 20
 	filled := int(min(cells, cells*done/max(1, whole)))
 	return strings.Repeat("█", filled) + strings.Repeat("░", cells-filled)
-}
-
-// brief writes a duration with as much precision as a person wants.
-func brief(d time.Duration) string {
-	switch {
-	case d < time.Second:
-		return fmt.Sprintf("%dms", d.Milliseconds())
-	case d < 10*time.Second:
-		return fmt.Sprintf("%.1fs", d.Seconds())
-	case d < time.Minute:
-		return fmt.Sprintf("%ds", d/time.Second)
-	case d < time.Hour:
-		return fmt.Sprintf("%dm%02ds", d/time.Minute, d%time.Minute/time.Second)
-	case d < 48*time.Hour:
-		return fmt.Sprintf("%dh%02dm", d/time.Hour, d%time.Hour/time.Minute)
-	}
-	return fmt.Sprintf("%dd", d/(24*time.Hour))
-}
-
-func briefSeconds(s float64) string { return brief(time.Duration(s * float64(time.Second))) }
-
-// count writes a number with its noun, as in "1 node" and "2 nodes".
-func count(n int, noun string) string {
-	if n == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", n, noun)
-}
-
-// some lists the first few names, and counts the rest.
-func some[T ~string](names []T, limit int) string {
-	var shown []string
-	for _, name := range names[:min(limit, len(names))] {
-		shown = append(shown, string(name))
-	}
-	if len(names) > limit {
-		return fmt.Sprintf("%s and %d more", strings.Join(shown, ", "), len(names)-limit)
-	}
-	return strings.Join(shown, ", ")
 }

@@ -6,13 +6,12 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/wire"
+	"kestrel/internal/words"
 )
 
 func (a *app) plantCommand() *cobra.Command {
@@ -57,17 +56,13 @@ func (a *app) plantStatusCommand() *cobra.Command {
 }
 
 func drawPlant(p *page, s wire.PlantStatus, everyNode bool) {
-	link := well.of("HQ answered %s ago", briefSeconds(s.HQAge))
-	if !s.Connected {
-		link = alarm.of("CUT OFF: no answer from HQ for %s", briefSeconds(s.HQAge))
-	}
-	p.line(strong.of("Plant %s", s.Plant), plain.of("  epoch %d  seen by %s  ", s.Epoch, s.Agent), link)
-	p.line(append([]span{plain.of("Nodes: ")}, takeCensus(s.Nodes).totals()...)...)
+	p.line(strong.of("Plant %s", s.Plant), plain.of("  epoch %d  seen by %s  ", s.Epoch, s.Agent), noted(words.Link(s)))
+	p.line(append([]span{plain.of("Nodes: ")}, totals(words.TakeCensus(s.Nodes))...)...)
 	if s.Fetch.Version != "" {
-		p.line(fetchNote(s.Fetch))
+		p.line(noted(words.Fetch(s.Fetch)))
 	}
 	if len(s.Withdrawn) > 0 {
-		p.line(plain.of("Rolled back: %s", latest(s.Withdrawn, 8)))
+		p.line(plain.of("Rolled back: %s", words.Latest(s.Withdrawn, 8)))
 	}
 	p.gap()
 	if everyNode {
@@ -79,36 +74,19 @@ func drawPlant(p *page, s wire.PlantStatus, everyNode bool) {
 	drawLocalDecisions(p, s)
 }
 
-// latest lists the end of a list that only grows.
-func latest(versions []plan.Version, limit int) string {
-	if hidden := len(versions) - limit; hidden > 0 {
-		return fmt.Sprintf("%s and %d earlier", some(versions[hidden:], limit), hidden)
-	}
-	return some(versions, limit)
-}
-
-func fetchNote(f health.Fetch) span {
-	if f.Trouble != "" {
-		return alarm.of("download of %s stuck at %s: %s", f.Version, sizeText(f.Have), f.Trouble.Words())
-	}
-	return active.of("downloading %s: %s", f.Version, sizeText(f.Have))
-}
-
-func sizeText(n int64) string { return humanize.Bytes(uint64(max(0, n))) }
-
 func drawLocalDecisions(p *page, s wire.PlantStatus) {
 	const shown = 10
 	var rows [][]span
 	for _, l := range s.Locals {
 		if l.Kind == plan.CountsRollback || l.Kind == plan.Tripwire {
-			rows = append(rows, []span{{}, plain.of("the plant's counts"), plain.of("%s", describeOrder(wire.Order{Kind: l.Kind, Version: l.Version}))})
+			rows = append(rows, []span{{}, plain.of("the plant's counts"), plain.of("%s", words.Order(wire.Order{Kind: l.Kind, Version: l.Version}))})
 		}
 	}
 	rows = rows[max(0, len(rows)-shown):]
 	for _, entry := range s.Audit[max(0, len(s.Audit)-shown):] {
 		rows = append(rows, []span{
 			faint.of("%s", localTime(entry.Time)), plain.of("%s", entry.By),
-			plain.of("%s: %s", describeOrder(entry.Order), entry.Reason),
+			plain.of("%s: %s", words.Order(entry.Order), entry.Reason),
 		})
 	}
 	if len(rows) > 0 {
@@ -116,20 +94,6 @@ func drawLocalDecisions(p *page, s wire.PlantStatus) {
 		p.line(strong.of("Latest local decisions"))
 		p.table("  ", rows)
 	}
-}
-
-func describeOrder(o wire.Order) string {
-	switch o.Kind {
-	case plan.OperatorRollback, plan.CountsRollback:
-		return fmt.Sprintf("rolled back %s in this plant", o.Version)
-	case plan.Tripwire:
-		return fmt.Sprintf("returned %s to shadow", o.Version)
-	case plan.AllowStop:
-		return fmt.Sprintf("allowed line %s to stop", o.Line)
-	case plan.StartNode:
-		return fmt.Sprintf("let node %s start", o.Node)
-	}
-	return string(o.Kind)
 }
 
 func (a *app) plantRollbackCommand() *cobra.Command {
@@ -190,7 +154,7 @@ func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *
 			return err
 		}
 		return a.show(entry, func(p *page) {
-			p.line(plain.of("Saved: %s %s. Follow it with 'kestrel plant status'.", entry.By, describeOrder(entry.Order)))
+			p.line(plain.of("Saved: %s %s. Follow it with 'kestrel plant status'.", entry.By, words.Order(entry.Order)))
 		})
 	}
 	return cmd

@@ -35,8 +35,8 @@ second opinion. If records may be missing, it names the gaps on standard error a
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var faults [3]error
 			q.Version, faults[0] = plan.ParseVersion(args[0])
-			q.From, _, faults[1] = parseSpan("--from", from)
-			_, q.To, faults[2] = parseSpan("--to", to)
+			q.From, _, faults[1] = part.ParseSpan("--from", from)
+			_, q.To, faults[2] = part.ParseSpan("--to", to)
 			if err := errors.Join(faults[:]...); err != nil {
 				return badInput(err)
 			}
@@ -51,28 +51,6 @@ second opinion. If records may be missing, it names the gaps on standard error a
 	cmd.Flags().StringVar(&from, "from", "", "only parts judged at or after this time, such as \"2026-03-02 06:00\" (local) or 2026-03-02T05:00:00Z")
 	cmd.Flags().StringVar(&to, "to", "", "only parts judged up to the end of this day, minute or second")
 	return cmd
-}
-
-// parseSpan returns the first and last instant of the day, minute or second that the text names. Empty text gives zeros.
-func parseSpan(flag, text string) (first, last time.Time, err error) {
-	if text == "" {
-		return first, last, nil
-	}
-	if day, err := time.ParseInLocation(time.DateOnly, text, time.Local); err == nil {
-		return day, day.AddDate(0, 0, 1).Add(-1), nil
-	}
-	for layout, length := range map[string]time.Duration{"15:04": time.Minute, "15:04:05": time.Second} {
-		for _, form := range []string{"2006-01-02T%s", "2006-01-02 %s", "2006-01-02T%sZ07:00", "2006-01-02 %sZ07:00"} {
-			if first, err = time.ParseInLocation(fmt.Sprintf(form, layout), text, time.Local); err != nil {
-				continue
-			}
-			if first.Nanosecond() != 0 {
-				return first.Truncate(time.Millisecond), first, nil
-			}
-			return first, first.Add(length - 1), nil
-		}
-	}
-	return first, last, fmt.Errorf("%s: %.60q is not a time: write 2026-03-02, \"2026-03-02 06:00\" or 2026-03-02T05:00:00Z", flag, text)
 }
 
 func (a *app) trace(ctx context.Context, q part.Query) error {

@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 	"kestrel/internal/status"
+	"kestrel/internal/words"
 )
 
 const (
@@ -81,7 +82,7 @@ func (a *app) awaitRollback(ctx context.Context, hq *api.Client, v plan.Version,
 	}
 	switch {
 	case len(last.Refused) > 0:
-		return exitWith(exitFailed, errors.New(count(len(last.Refused), "line")+" will stay on "+string(v)+" until an operator acts"))
+		return exitWith(exitFailed, errors.New(words.Count(len(last.Refused), "line")+" will stay on "+string(v)+" until an operator acts"))
 	case err != nil:
 		return outcomeUnknown(fmt.Errorf("the rollback stands, and the nodes that have not confirmed will obey it when they hear of it: %w", err))
 	}
@@ -109,9 +110,9 @@ func (w *rollbackWait) observe(r status.RollbackStatus) bool {
 
 func (w *rollbackWait) confirmed() string {
 	if w.Confirmed == 0 {
-		return fmt.Sprintf("0 of %s confirmed", count(w.Nodes, "node"))
+		return fmt.Sprintf("0 of %s confirmed", words.Count(w.Nodes, "node"))
 	}
-	return fmt.Sprintf("%d of %s confirmed within %s", w.Confirmed, count(w.Nodes, "node"), briefSeconds(w.Took))
+	return fmt.Sprintf("%d of %s confirmed within %s", w.Confirmed, words.Count(w.Nodes, "node"), words.Seconds(w.Took))
 }
 
 func (w *rollbackWait) draw(p *page, r status.RollbackStatus) {
@@ -122,7 +123,7 @@ func (w *rollbackWait) draw(p *page, r status.RollbackStatus) {
 func (w *rollbackWait) facts(r status.RollbackStatus) []fact {
 	subject := "rollback " + string(r.Version)
 	if w.slow = w.slow || w.elapsed()-w.Took >= rollbackLull.Seconds(); !w.slow {
-		return []fact{{subject, fmt.Sprintf("waiting for %s", count(r.Nodes-r.Confirmed, "node"))}}
+		return []fact{{subject, fmt.Sprintf("waiting for %s", words.Count(r.Nodes-r.Confirmed, "node"))}}
 	}
 	return append([]fact{{subject, w.confirmed()}}, obstacleFacts(shownStragglers, r.Refused, r.Waiting)...)
 }
@@ -133,7 +134,7 @@ func (w *rollbackWait) drawReport(p *page) {
 	case !w.Done:
 		p.line(wary.of("%s; %d did not.", w.confirmed(), w.Nodes-w.Confirmed))
 	case w.Nodes == 0:
-		p.line(well.of("No node was running %s. Took %s.", w.Version, briefSeconds(w.Took)))
+		p.line(well.of("No node was running %s. Took %s.", w.Version, words.Seconds(w.Took)))
 	default:
 		p.line(well.of("%s is out of service: %s.", w.Version, w.confirmed()))
 	}

@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 	"kestrel/internal/status"
+	"kestrel/internal/words"
 )
 
 func (a *app) rolloutCommand() *cobra.Command {
@@ -113,9 +114,9 @@ func (a *app) rolloutWaitCommand() *cobra.Command {
 		}
 		switch {
 		case err != nil:
-			return fmt.Errorf("stopped waiting for %s after %s: %w", v, brief(time.Since(a.started)), err)
+			return fmt.Errorf("stopped waiting for %s after %s: %w", v, words.Duration(time.Since(a.started)), err)
 		case last.State != rollout.Done:
-			return errors.New(string(v) + " was " + phaseWords(last.State))
+			return errors.New(string(v) + " was " + words.Phase(last.State).Text)
 		}
 		return nil
 	})

@@ -2,16 +2,15 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
-	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/status"
+	"kestrel/internal/words"
 )
 
 // shownLines is how many lines an explanation lists for people. They come with the lowest recall first.
@@ -46,12 +45,12 @@ func drawExplanation(p *page, e status.Explanation) {
 	if e.State.Active() {
 		p.gap()
 		p.line(strong.of("Still needed"), plain.of("  time left in this wave: %s; soaked %s of %s",
-			estimate(e.Remaining), briefSeconds(e.Soaked), brief(e.Gate.MinSoak)))
+			words.Estimate(e.Remaining), words.Seconds(e.Soaked), words.Duration(e.Gate.MinSoak)))
 		var rows [][]span
 		for _, m := range e.Missing {
 			rows = append(rows, []span{
-				plain.of("%s", scopeName(m.Scope)), plain.of("~%d more labelled defects", m.Defects),
-				plain.of("%.0f an hour", m.PerHour), plain.of("time: %s", estimate(m.Seconds)),
+				plain.of("%s", words.Stratum(m.Scope)), plain.of("~%d more labelled defects", m.Defects),
+				plain.of("%.0f an hour", m.PerHour), plain.of("time: %s", words.Estimate(m.Seconds)),
 			})
 		}
 		p.table("  ", rows)
@@ -59,13 +58,6 @@ func drawExplanation(p *page, e status.Explanation) {
 	p.gap()
 	p.line(strong.of("Decisions"))
 	drawHistory(p, e.Decisions)
-}
-
-func scopeName(scope fleet.Scope) string {
-	if scope == fleet.Everything {
-		return "whole wave"
-	}
-	return string(scope)
 }
 
 func drawEvidence(p *page, candidate plan.Version, e gate.Evidence) {
@@ -94,7 +86,7 @@ func drawRates(p *page, candidate plan.Version, rates []gate.Rates) {
 	rows := [][]span{header("SCOPE", "PARTS", "DEFECTS", "RECALL "+string(candidate), "INCUMBENT", "FALSE REJECTS "+string(candidate), "INCUMBENT")}
 	partial := false
 	for _, r := range rates {
-		name := scopeName(r.Scope)
+		name := words.Stratum(r.Scope)
 		if r.OfCaught {
 			name, partial = name+" *", true
 		}
@@ -105,7 +97,7 @@ func drawRates(p *page, candidate plan.Version, rates []gate.Rates) {
 	}
 	p.table("  ", rows)
 	if partial {
-		p.line(faint.of("  * few passed parts have labels, so recall counts only the defects that at least one version caught"))
+		p.line(faint.of("  * %s", words.OfCaught))
 	}
 }
 
@@ -113,7 +105,7 @@ func interval(i *gate.Interval) span {
 	if i == nil {
 		return faint.of("-")
 	}
-	return plain.of("%.1f (%.1f-%.1f)", 100*i.Value, 100*i.Low, 100*i.High)
+	return plain.of("%s", words.Interval(*i))
 }
 
 // drawTests shows the whole wave's tests, and those that have proven a harm in a stratum.
@@ -123,7 +115,7 @@ func drawTests(p *page, e gate.Evidence) {
 		for _, test := range finding.Tests {
 			if i == 0 || test.Fail.Proven() {
 				rows = append(rows, []span{
-					plain.of("%s", test.Criterion), plain.of("%s", scopeName(finding.Scope)), plain.of("%s", percent(test.Harm)), testState(test),
+					plain.of("%s", test.Criterion), plain.of("%s", words.Stratum(finding.Scope)), plain.of("%s", words.Percent(test.Harm)), noted(words.Test(test)),
 				})
 			}
 		}
@@ -133,15 +125,3 @@ func drawTests(p *page, e gate.Evidence) {
 		p.table("  ", rows)
 	}
 }
-
-func testState(t gate.Test) span {
-	switch {
-	case t.Fail.Proven():
-		return alarm.of("failed: proven above %s", percent(t.Fail.Limit))
-	case t.Pass.Proven():
-		return well.of("passed: proven below %s", percent(t.Pass.Limit))
-	}
-	return wary.of("open: %.0f%% of the evidence that it is below %s", 100*max(0, t.Pass.LnE/t.Pass.Threshold), percent(t.Pass.Limit))
-}
-
-func percent(share float64) string { return fmt.Sprintf("%.2f%%", 100*share) }

@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
 	"kestrel/internal/status"
+	"kestrel/internal/words"
 	"kestrel/internal/yamlfile"
 )
 
@@ -34,14 +35,14 @@ func (a *app) rolloutPlanCommand() *cobra.Command {
 }
 
 func drawPreview(p *page, v status.Preview) {
-	p.line(strong.of("Plan for %s", v.Version), plain.of("  %s in %s", sizeText(v.Size), count(len(v.Waves), "wave")))
+	p.line(strong.of("Plan for %s", v.Version), plain.of("  %s in %s", words.Size(v.Size), words.Count(len(v.Waves), "wave")))
 	p.gap()
 	rows := [][]span{header("WAVE", "ON", "", "LINES", "NODES", "DEFECTS NEEDED", "TAKES", "REQUIRED")}
 	for i, w := range v.Waves {
 		rows = append(rows, []span{
-			plain.of("%d", i+1), plain.of("%s", some(w.On, 4)), faint.of("%s", waveKind(w.Shadow, w.Approve)),
-			plain.of("%d", w.Lines), plain.of("%d", w.Nodes), plain.of("~%d", w.Defects), plain.of("%s", estimate(w.Seconds)),
-			plain.of("%s on %s", count(w.RequiredNodes, "node"), some(w.RequiredLines, 4)),
+			plain.of("%d", i+1), plain.of("%s", words.Some(w.On, 4)), faint.of("%s", words.WaveKind(w.Shadow, w.Approve)),
+			plain.of("%d", w.Lines), plain.of("%d", w.Nodes), plain.of("~%d", w.Defects), plain.of("%s", words.Estimate(w.Seconds)),
+			plain.of("%s on %s", words.Count(w.RequiredNodes, "node"), words.Some(w.RequiredLines, 4)),
 		})
 	}
 	p.table("", rows)
@@ -55,13 +56,6 @@ func drawPreview(p *page, v status.Preview) {
 	for _, warning := range v.Warnings {
 		p.line(wary.of("Warning: %s", warning))
 	}
-}
-
-func estimate(seconds *float64) string {
-	if seconds == nil {
-		return "unknown"
-	}
-	return "~" + briefSeconds(*seconds)
 }
 
 // drawGate uses the names and notation of a rollout file.
@@ -93,7 +87,7 @@ func drawLinks(p *page, links []status.LinkPreview) {
 	for _, link := range links {
 		time := "unknown until the plant has downloaded a model"
 		if link.Rate > 0 {
-			time = fmt.Sprintf("%s at %.4g Mbps", briefSeconds(link.Seconds), float64(link.Rate)/1e6)
+			time = fmt.Sprintf("%s at %.4g Mbps", words.Seconds(link.Seconds), float64(link.Rate)/1e6)
 			if link.Measured {
 				time += ", as last measured"
 			}
@@ -105,7 +99,7 @@ func drawLinks(p *page, links []status.LinkPreview) {
 	}
 	var rows [][]span
 	for _, time := range times {
-		rows = append(rows, []span{plain.of("%s", some(plants[time], 6)), plain.of("%s", time)})
+		rows = append(rows, []span{plain.of("%s", words.Some(plants[time], 6)), plain.of("%s", time)})
 	}
 	p.gap()
 	p.line(strong.of("Time on each plant's link"))

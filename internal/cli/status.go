@@ -11,6 +11,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/words"
 )
 
 func (a *app) statusCommand() *cobra.Command {
@@ -84,10 +85,10 @@ func (a *app) streamStatus(ctx context.Context, hq *api.Client, scope fleet.Scop
 func essence(s api.Status) []string {
 	lines := []string{fmt.Sprint(s.Epoch, s.Stale)}
 	for _, r := range s.Rollouts {
-		lines = append(lines, wording(rolloutFact(r).text))
+		lines = append(lines, words.Gist(rolloutFact(r).text))
 	}
 	for _, n := range s.Nodes {
-		lines = append(lines, strings.Join([]string{string(n.State), string(n.Version), wording(n.Reason)}, " "))
+		lines = append(lines, strings.Join([]string{string(n.State), string(n.Version), words.Gist(n.Reason)}, " "))
 	}
 	return lines
 }

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/status"
 	"kestrel/internal/wire"
+	"kestrel/internal/words"
 )
 
 const (
@@ -19,8 +20,6 @@ const (
 	shownPlants   = 30
 	shownTroubles = 12
 	shownEnded    = 2
-	// worryingSkew is the clock error, in seconds, from which a plant's times would mislead a trace.
-	worryingSkew = 60
 )
 
 // statusViewer shows the status of a scope.
@@ -31,8 +30,8 @@ type statusViewer struct {
 }
 
 func (v statusViewer) draw(p *page, s api.Status) {
-	nodes := nodesOf(s)
-	drawHeadline(p, v.scope, s, takeCensus(nodes))
+	nodes := words.Nodes(s)
+	drawHeadline(p, v.scope, s, words.TakeCensus(nodes))
 	for _, r := range s.Rollbacks {
 		p.gap()
 		p.line(alarm.of("Rollback %s  ", r.Version), plain.of("%s  %d/%d nodes confirmed", bar(int64(r.Confirmed), int64(r.Nodes)), r.Confirmed, r.Nodes))
@@ -51,7 +50,7 @@ func (v statusViewer) draw(p *page, s api.Status) {
 	switch {
 	case v.scope == fleet.Everything:
 		var troubles page
-		troubleTable(&troubles, slices.DeleteFunc(slices.Clone(nodes), explainedByPlant(s.Plants)), shownTroubles)
+		troubleTable(&troubles, slices.DeleteFunc(slices.Clone(nodes), words.ExplainedByPlant(s.Plants)), shownTroubles)
 		room := shownPlants
 		if v.window != nil {
 			room = max(shownBlockers, v.window().height-len(p.lines)-len(troubles.lines)-4)
@@ -72,61 +71,23 @@ func (v statusViewer) draw(p *page, s api.Status) {
 	}
 }
 
-// nodesOf gives HQ's view of the nodes the form of a plant's own, so that both are drawn alike.
-func nodesOf(s api.Status) []wire.NodeStatus {
-	nodes := make([]wire.NodeStatus, len(s.Nodes))
-	for i, n := range s.Nodes {
-		nodes[i] = wire.NodeStatus{ID: n.ID, State: n.State, Version: n.Version, Epoch: n.Epoch, Age: n.Age, Reason: n.Reason}
-		if n.Maintenance {
-			nodes[i].Reason = strings.TrimSpace("(in maintenance) " + n.Reason)
-		}
-	}
-	return nodes
-}
-
-// explainedByPlant finds the nodes whose plant's own row already says it all: it is silent, or lacks the newest plan.
-func explainedByPlant(plants []status.PlantStatus) func(wire.NodeStatus) bool {
-	byID := map[fleet.PlantID]status.PlantStatus{}
-	for _, plant := range plants {
-		byID[plant.ID] = plant
-	}
-	return func(n wire.NodeStatus) bool {
-		plant := byID[n.ID.Plant()]
-		return n.State == plant.State && (n.State == health.Unknown || n.Reason != "" && strings.HasSuffix(plant.Reason, n.Reason))
-	}
-}
-
-func drawHeadline(p *page, scope fleet.Scope, s api.Status, c census) {
-	if trouble := hqTrouble(s); trouble.text != "" {
+func drawHeadline(p *page, scope fleet.Scope, s api.Status, c words.Census) {
+	if trouble := noted(words.HQ(s)); trouble.text != "" {
 		p.line(trouble)
 	}
 	title := strong.of("%s", scope)
 	if scope == fleet.Everything {
 		title = strong.of("Fleet")
 	}
-	if c.nodes == 0 {
+	if c.Nodes == 0 {
 		p.line(title, plain.of("  epoch %d  no nodes yet: publish a model, then 'kestrel fleet apply fleet.yaml --initial VERSION'", s.Epoch))
 		return
 	}
-	line := append([]span{title, plain.of("  epoch %d  %s: ", s.Epoch, count(c.nodes, "node"))}, c.totals()...)
-	if serving := c.serving(); serving != "" {
+	line := append([]span{title, plain.of("  epoch %d  %s: ", s.Epoch, words.Count(c.Nodes, "node"))}, totals(c)...)
+	if serving := c.Serving(); serving != "" {
 		line = append(line, plain.of("  (%s)", serving))
 	}
 	p.line(line...)
-}
-
-func hqTrouble(s api.Status) span {
-	switch {
-	case s.Stale:
-		return alarm.of("STALE: hq/%d has no majority, so this plan may be old. %s", s.HQ.Number, s.HQ.Trouble)
-	case len(s.HQ.Silent) > 0:
-		var names []string
-		for _, n := range s.HQ.Silent {
-			names = append(names, fmt.Sprintf("hq/%d", n))
-		}
-		return wary.of("HQ works, but gets no answer from %s", strings.Join(names, ", "))
-	}
-	return span{}
 }
 
 // drawRollouts shows those under way in full, and the latest that have ended on a line each.
@@ -153,7 +114,7 @@ func drawPlants(p *page, plants []status.PlantStatus, nodes []wire.NodeStatus, r
 		rowOf[plant.ID] = string(plant.ID)
 		// A silent plant's row says for how long by itself.
 		if plant.State != health.Unknown || plant.Totals.Unknown < plant.Totals.Nodes {
-			notes[string(plant.ID)] = plantNote(plant)
+			notes[string(plant.ID)] = noted(words.Plant(plant))
 		}
 	}
 	if len(plants) > room {
@@ -163,7 +124,7 @@ func drawPlants(p *page, plants []status.PlantStatus, nodes []wire.NodeStatus, r
 			alike[kind] = append(alike[kind], plant.ID)
 		}
 		for _, ids := range alike {
-			name := some(ids, 3)
+			name := words.Some(ids, 3)
 			notes[name] = notes[string(ids[0])]
 			if len(ids) > 1 && notes[name].text != "" {
 				notes[name] = notes[name].tone.of("%s: %s", ids[0], notes[name].text)
@@ -180,36 +141,7 @@ func drawPlants(p *page, plants []status.PlantStatus, nodes []wire.NodeStatus, r
 func plantKind(plant status.PlantStatus) string {
 	t := plant.Totals
 	versions := slices.Sorted(maps.Keys(t.Serving))
-	return fmt.Sprint(plant.State, t.Pending > 0, t.Refused > 0, t.Unknown > 0, versions, wording(strings.ReplaceAll(plantNote(plant).text, string(plant.ID), "")))
-}
-
-// plantNote says the one thing that matters most about a plant, beyond its nodes.
-func plantNote(plant status.PlantStatus) span {
-	if plant.State == health.Unknown {
-		return alarm.of("%s", plant.Reason)
-	}
-	if len(plant.Withdrawn) > 0 {
-		return alarm.of("rolled back %s locally", latest(plant.Withdrawn, 3))
-	}
-	if plant.State == health.Pending {
-		return wary.of("heard %s ago; %s", briefSeconds(plant.Age), plant.Reason)
-	}
-	for _, d := range plant.Deliveries {
-		switch {
-		case d.Trouble != "":
-			return alarm.of("%s: %s", d.Version, d.Trouble)
-		case d.Have < d.Size:
-			return active.of("%s: %d%% over the link", d.Version, 100*d.Have/d.Size)
-		case d.Holding < d.Nodes:
-			return active.of("%s: on %d/%d disks", d.Version, d.Holding, d.Nodes)
-		}
-	}
-	for _, agent := range plant.Agents {
-		if math.Abs(agent.Skew) >= worryingSkew && plant.Reason == "" {
-			return wary.of("site/%d's clock is off by %s", agent.Number, briefSeconds(math.Abs(agent.Skew)))
-		}
-	}
-	return wary.of("%s", plant.Reason)
+	return fmt.Sprint(plant.State, t.Pending > 0, t.Refused > 0, t.Unknown > 0, versions, words.Gist(strings.ReplaceAll(words.Plant(plant).Text, string(plant.ID), "")))
 }
 
 func drawAgents(p *page, plant status.PlantStatus) {
@@ -217,11 +149,11 @@ func drawAgents(p *page, plant status.PlantStatus) {
 	for _, agent := range plant.Agents {
 		rows = append(rows, []span{
 			plain.of("%s/site/%d", plant.ID, agent.Number), plain.of("epoch %d", agent.Epoch),
-			plain.of("heard %s ago", briefSeconds(agent.Age)), faint.of("clock %+.0fs", agent.Skew),
+			plain.of("heard %s ago", words.Seconds(agent.Age)), faint.of("clock %+.0fs", agent.Skew),
 		})
 	}
 	p.table("", rows)
-	if note := plantNote(plant); note.text != "" {
+	if note := noted(words.Plant(plant)); note.text != "" {
 		p.line(note)
 	}
 	p.gap()
@@ -229,7 +161,7 @@ func drawAgents(p *page, plant status.PlantStatus) {
 
 func (v statusViewer) facts(s api.Status) []fact {
 	facts := []fact{{"fleet", fmt.Sprintf("epoch %d", s.Epoch)}}
-	if trouble := hqTrouble(s); trouble.text != "" {
+	if trouble := noted(words.HQ(s)); trouble.text != "" {
 		facts = append(facts, fact{"HQ", trouble.text})
 	}
 	for _, r := range slices.Backward(s.Rollouts) {
@@ -238,13 +170,13 @@ func (v statusViewer) facts(s api.Status) []fact {
 	for _, r := range s.Rollbacks {
 		facts = append(facts, fact{"rollback " + string(r.Version), fmt.Sprintf("%d/%d nodes confirmed", r.Confirmed, r.Nodes)})
 	}
-	nodes := nodesOf(s)
-	_, byPlant := groupNodes(nodes, plantOf)
+	nodes := words.Nodes(s)
+	_, byPlant := words.GroupNodes(nodes, plantOf)
 	for _, plant := range s.Plants {
-		c := takeCensus(byPlant[string(plant.ID)])
-		parts := []string{screen{}.render(c.totals()), c.serving(), plantNote(plant).text}
-		if list := troubles(byPlant[string(plant.ID)]); len(list) > 0 && plant.State == health.Current {
-			parts = append(parts, some(list[0].nodes, 1)+": "+list[0].why())
+		c := words.TakeCensus(byPlant[string(plant.ID)])
+		parts := []string{screen{}.render(totals(c)), c.Serving(), words.Plant(plant).Text}
+		if list := words.Troubles(byPlant[string(plant.ID)]); len(list) > 0 && plant.State == health.Current {
+			parts = append(parts, words.Some(list[0].Nodes, 1)+": "+list[0].Why())
 		}
 		facts = append(facts, fact{string(plant.ID), strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), "; ")})
 	}
