@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 	"kestrel/internal/status"
@@ -116,6 +117,10 @@ func (o Out) link(f Fleet, p status.PlantStatus) {
 		agent := strconv.Itoa(a.Number)
 		o.gauge("kestrel_agent_clock_skew_seconds", "How far the agent's clock is ahead of the leader's.", a.Skew, "plant", plant, "agent", agent)
 		o.gauge("kestrel_agent_disk_full", "1 while the agent has no room for a model.", flag(a.Trouble == health.DiskFull), "plant", plant, "agent", agent)
+		if m, ok := f.state.Machines[pki.AgentName(p.ID, a.Number).ID]; ok {
+			o.gauge("kestrel_agent_certificate_expiry_timestamp_seconds", "When the newest certificate that HQ gave the agent expires.",
+				float64(m.Expires.Unix()), "plant", plant, "agent", agent)
+		}
 	}
 	o.gauge("kestrel_plant_agents_reporting", "The plant's site agents with a recent report.", float64(reporting), "plant", plant)
 }

@@ -5,7 +5,6 @@
 package metrics
 
 import (
-	"crypto/tls"
 	"net/http"
 	"sync"
 	"syscall"
@@ -84,25 +83,11 @@ func (o Out) sample(kind prometheus.ValueType, name, help string, value float64,
 func (o Out) machine(id *pki.Identity, data string) {
 	o.gauge("kestrel_machine_info", "The machine's name and role.", 1, "machine", id.Name.ID, "role", string(id.Name.Role))
 	o.gauge("kestrel_clock_seconds", "The machine's wall clock, in Unix time.", float64(time.Now().UnixMilli())/1000)
-	o.gauge("kestrel_certificate_expiry_timestamp_seconds", "When the machine's own certificate expires.", float64(expiry(id).Unix()))
+	o.gauge("kestrel_certificate_expiry_timestamp_seconds", "When the machine's own certificate expires.", float64(id.Expires().Unix()))
 	o.counter("kestrel_log_lines_dropped_total", "Log lines that stderr did not take.", float64(logs.Dropped()))
 	var disk syscall.Statfs_t
 	_ = syscall.Statfs(data, &disk) // a disk that cannot say has no room
 	o.gauge("kestrel_disk_free_bytes", "Room on the data folder's disk.", float64(disk.Bavail)*float64(disk.Bsize))
-}
-
-// expiry returns the end of the certificate that the machine's port shows now.
-func expiry(id *pki.Identity) time.Time {
-	config := id.ServerTLS()
-	if config.GetCertificate != nil {
-		if cert, err := config.GetCertificate(&tls.ClientHelloInfo{}); err == nil && cert != nil {
-			return cert.Leaf.NotAfter
-		}
-	}
-	for _, cert := range config.Certificates {
-		return cert.Leaf.NotAfter
-	}
-	return time.Time{}
 }
 
 // Saving adds whether an agent or node has failed to write its plan to disk.

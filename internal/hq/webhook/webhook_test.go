@@ -1,0 +1,224 @@
+package webhook
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+var testKey = []byte("twenty-four bytes of key")
+
+// audience follows a feed in virtual time.
+type audience struct {
+	t     *testing.T
+	state *rollout.State
+	watch watch
+	feed  Feed
+	now   time.Duration
+}
+
+func newAudience(t *testing.T) *audience {
+	return &audience{t: t, state: rollout.New("test", plan.Digest{})}
+}
+
+// sees shows the leader one sight for a while, and wants the receiver to be told just these events.
+func (a *audience) sees(sight Sight, span time.Duration, want ...string) {
+	a.t.Helper()
+	var got []string
+	for end := a.now + span; a.now < end; a.now += lookInterval {
+		c := a.watch.update(sight, 5*time.Minute, a.now)
+		for {
+			var e *Event
+			if a.feed, e = a.feed.next(a.state, c, time.Time{}); e == nil {
+				break
+			}
+			got = append(got, fmt.Sprintf("%s %s%d", e.Type, e.Data.Version, len(e.Data.Plants)))
+		}
+	}
+	if !slices.Equal(got, want) {
+		a.t.Fatalf("by %s the receiver was told %q, want %q", a.now, got, want)
+	}
+}
+
+// plants returns a sight of 24 plants, of which the first n have one kind of contact, and the rest are in touch.
+func plants(n int, first status.Contact) Sight {
+	sight := Sight{Contacts: map[fleet.PlantID]status.Contact{}}
+	for i := range 24 {
+		id := fleet.PlantID(fmt.Sprintf("p%02d", i))
+		if sight.Contacts[id] = status.InTouch; i < n {
+			sight.Contacts[id] = first
+		}
+	}
+	return sight
+}
+
+func TestPlantsThatFallSilentTogetherShareOneEvent(t *testing.T) {
+	a := newAudience(t)
+	a.sees(plants(0, status.Silent), time.Minute)
+	a.sees(plants(3, status.Silent), time.Second)
+	a.sees(plants(17, status.Silent), 2*time.Second)
+	a.sees(plants(24, status.Silent), time.Hour, "plant.silent 24")
+	a.sees(plants(1, status.Silent), time.Minute, "plant.silence_ended 23")
+
+	a.watch = watch{} // a new leader
+	a.sees(plants(24, status.Undecided), 10*time.Second)
+	a.sees(plants(1, status.Undecided), time.Minute)
+	a.sees(plants(1, status.Silent), time.Hour)
+
+	retired := plants(0, status.Silent)
+	delete(retired.Contacts, "p00")
+	a.sees(retired, time.Minute, "plant.silence_ended 1")
+}
+
+func TestOnlyALongBlockIsNews(t *testing.T) {
+	a := newAudience(t)
+	a.state.Rollouts = map[plan.Version]*rollout.Rollout{"v2": {Release: plan.Release{Version: "v2"}}}
+	a.state.Targets = map[plan.Version]*rollout.Targets{"v2": {}}
+	wave := func(n, blocked int) Sight {
+		return Sight{Rollouts: []status.RolloutStatus{{Version: "v2", Wave: n, Blocked: blocked}}}
+	}
+	a.sees(wave(1, 5), 4*time.Minute)
+	a.sees(wave(2, 5), 4*time.Minute)
+	a.sees(wave(2, 1), time.Hour, "rollout.blocked v20")
+	a.watch = watch{}
+	a.sees(wave(2, 100), time.Hour)
+	a.sees(wave(2, 0), time.Second, "rollout.unblocked v20")
+	a.sees(wave(2, 1), time.Hour, "rollout.blocked v20")
+
+	a.state.Targets, a.state.Withdrawn = nil, map[plan.Version]rollout.Withdrawal{"v2": {Epoch: 7}}
+	a.state.History = []*rollout.Entry{
+		{Seq: 1, Epoch: 6, Action: rollout.ActionPass, Version: "v2"},
+		{Seq: 2, Epoch: 7, Action: rollout.ActionRollback, Version: "v2"},
+		{Seq: 3, Epoch: 8, Action: rollout.ActionRollback, Version: "v2"}, // only --to
+	}
+	a.sees(Sight{}, time.Minute, "rollout.advanced v20", "rollout.rolled_back v20", "rollout.unblocked v20")
+}
+
+func TestAFeedBeginsAtItsWebhookOrAtARestore(t *testing.T) {
+	s := &rollout.State{Seq: 4, History: []*rollout.Entry{
+		{Seq: 1, Action: rollout.ActionAddWebhook}, {Seq: 2, Action: rollout.ActionRestore},
+		{Seq: 3, Action: rollout.ActionAddWebhook}, {Seq: 4, Action: rollout.ActionPass},
+	}}
+	for since, want := range map[uint64]uint64{1: 2, 3: 3, 99: 2} {
+		if got := begin(s, rollout.Webhook{Since: since}).Seen; got != want {
+			t.Errorf("the feed of the webhook of change %d begins after %d, want %d", since, got, want)
+		}
+	}
+}
+
+func TestAnUpdateFromAnOldLeaderIsRefused(t *testing.T) {
+	first := Update{Name: "chat", Feed: Feed{Revision: 1}}
+	feeds, err := Feeds(nil).Apply(first)
+	if _, again := feeds.Apply(first); err != nil || !errors.Is(again, rollout.ErrStale) {
+		t.Errorf("the first gave %v, and its repeat %v", err, again)
+	}
+}
+
+func receiver(t *testing.T, handle http.HandlerFunc) rollout.Webhook {
+	server := httptest.NewServer(handle)
+	t.Cleanup(server.Close)
+	return rollout.Webhook{URL: server.URL + "/hidden", Key: testKey, Since: 1}
+}
+
+func TestTheStandardsOwnLibraryAcceptsOnlyTheRightKey(t *testing.T) {
+	verifier, err := standard.NewWebhook(rollout.SecretPrefix + base64.StdEncoding.EncodeToString(testKey))
+	if err != nil {
+		t.Fatal(err)
+	}
+	hook := receiver(t, func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); verifier.Verify(body, r.Header) != nil {
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+	})
+	m := Message{ID: "msg_1", Event: Event{Type: Test, Data: Data{Reason: "Riß <b> 100%s\n"}}}
+	if err := Send(t.Context(), hook, m); err != nil {
+		t.Error(err)
+	}
+	hook.Key = []byte("another key")
+	if err := Send(t.Context(), hook, m); err == nil || !strings.Contains(err.Error(), "401") {
+		t.Errorf("with another key: %v", err)
+	}
+}
+
+func TestAFailureFollowsNoRedirectAndShowsNoPath(t *testing.T) {
+	other := receiver(t, func(http.ResponseWriter, *http.Request) { t.Error("the redirect was followed") })
+	for words, hook := range map[string]rollout.Webhook{
+		"redirects are not followed": receiver(t, func(w http.ResponseWriter, r *http.Request) {
+			http.Redirect(w, r, other.URL, http.StatusTemporaryRedirect)
+		}),
+		"": receiver(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }),
+	} {
+		if err := Send(t.Context(), hook, Message{}); err == nil || !strings.Contains(err.Error(), words) || strings.Contains(err.Error(), "hidden") {
+			t.Errorf("got %v, want a failure with %q and no path", err, words)
+		}
+	}
+}
+
+// The check is a function of the text alone, so this dials nothing.
+func TestLinkLocalAddressesAreRefused(t *testing.T) {
+	for address, allowed := range map[string]bool{"127.0.0.1:1": true, "[fe80::1%lo]:1": false, "169.254.0.1:1": false, "[::ffff:169.254.0.1]:1": false} {
+		if err := refuseLinkLocal("tcp", address, nil); (err == nil) != allowed {
+			t.Errorf("%s: %v", address, err)
+		}
+	}
+}
+
+func TestAHungOrGoneReceiverDelaysNoOther(t *testing.T) {
+	arrived, release := make(chan string, 10), make(chan struct{})
+	defer close(release)
+	state := rollout.New("test", plan.Digest{})
+	state.Seq, state.History = 3, []*rollout.Entry{
+		{Seq: 1, Action: rollout.ActionAddWebhook}, {Seq: 2, Action: rollout.ActionPass}, {Seq: 3, Action: rollout.ActionPass},
+	}
+	state.Webhooks = map[string]rollout.Webhook{
+		"hung": receiver(t, func(http.ResponseWriter, *http.Request) { <-release }),
+		"gone": receiver(t, func(w http.ResponseWriter, _ *http.Request) { arrived <- "gone"; w.WriteHeader(http.StatusGone) }),
+		"well": receiver(t, func(http.ResponseWriter, *http.Request) { arrived <- "well" }),
+	}
+	var mu sync.Mutex
+	var feeds Feeds
+	var d Dispatcher
+	var running sync.WaitGroup
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+	running.Go(func() {
+		d.Run(ctx, HQ{
+			Read: func() (*rollout.State, Feeds) { mu.Lock(); defer mu.Unlock(); return state, feeds },
+			See:  func() Sight { return Sight{} },
+			Commit: func(_ context.Context, u Update) (err error) {
+				mu.Lock()
+				defer mu.Unlock()
+				feeds, err = feeds.Apply(u)
+				return err
+			},
+		})
+	})
+	for ctx.Err() == nil && (len(arrived) < 3 || !strings.Contains(d.Trouble("gone"), "410")) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	stop()
+	running.Wait()
+	close(arrived)
+	counts := map[string]int{}
+	for name := range arrived {
+		counts[name]++
+	}
+	if counts["well"] != 2 || counts["gone"] != 1 || !feeds["gone"].Gone || feeds["hung"].Seen > 2 {
+		t.Errorf("the receivers got %v, and the feeds are %+v", counts, feeds)
+	}
+}
