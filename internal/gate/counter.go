@@ -12,6 +12,17 @@ const (
 	Reject
 )
 
+// Reinspect reports whether a verdict asks for a second look at its part: it passes what the other version rejects.
+func Reinspect(verdict, second Opinion) bool { return verdict == Pass && second == Reject }
+
+// OpinionOf returns the opinion of a version that scored a part.
+func OpinionOf(reject bool) Opinion {
+	if reject {
+		return Reject
+	}
+	return Pass
+}
+
 // Part is what the gate needs to know of one judged part.
 type Part struct {
 	// Position is the part's place in its line's order of judging: the next part's is one more. It may start
@@ -20,7 +31,7 @@ type Part struct {
 	// Candidate is the newer version's opinion, whichever gave the verdict. After promotion the newer version is still
 	// the candidate here.
 	Candidate, Incumbent Opinion
-	// Late says that the candidate gave the verdict, and gave it after the deadline.
+	// Late says that the candidate scored the part after the deadline.
 	Late bool
 	// Failed says that the candidate was asked and failed to score the part.
 	Failed bool

@@ -1,7 +1,7 @@
 // Package gate turns counts of parts and labels into a decision: wait, advance or roll back.
 //
-// HQ calls Decide. A plant feeds a Counter for each tally and a Watch for each release, and calls Check on its own
-// tallies. All of them rest on one betting test, which may be looked at as often as one likes. The package does no I/O
+// HQ calls Decide. A plant feeds a Counter for each tally, and a Watch and a Tripwire for each release, and calls Check on
+// its own tallies. All of them rest on one betting test, which may be looked at as often as one likes. The package does no I/O
 // and reads no clock: freshness, required nodes and soak are for its callers to check.
 package gate
 

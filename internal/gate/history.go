@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -8,9 +9,9 @@ import (
 )
 
 const (
-	// blockParts is how many parts of the busiest line make a block, and keptBlocks makes the history about a day long.
-	blockParts = 2 * minuteOfParts
-	keptBlocks = 720
+	// blockMillis is the production time in a block, and keptBlocks makes the history a day long.
+	blockMillis = 2 * 60 * 1000
+	keptBlocks  = 720
 	// The watch looks at every line for weeks, so it asks for far more evidence than a wave's test does.
 	lossLimit     = 0.01
 	lossThreshold = 24
@@ -19,63 +20,89 @@ const (
 // history is a CUSUM of the lost defects over blocks of production. A CUSUM over labels in their order of arrival
 // would take a batch of labels on the passed parts for a loss.
 type history struct {
+	// blocks are in the order of their numbers.
 	blocks []*block
-	// total counts the parts and labels of all blocks there have been.
+	// total counts the parts and labels of the blocks.
 	total health.Counts
+	// doubted says that a label has borne on a lost defect since the last look.
+	doubted bool
 }
 
-// block holds the parts of a few minutes that at least one version rejected.
+// block holds the parts of a few minutes. Its times are milliseconds from its start.
 type block struct {
-	number int
-	cells  [neither]health.Cell
-	agreed int64
-	// defects is kept for a line's two cells of disagreement. Runs in the third add almost nothing to the variance.
-	defects [neither]runs
-	// gain and spread are the block's part in the bet, unless stale.
+	number int64
+	// parts counts those that both versions scored, of which the earliest came at first and the latest at last.
+	parts, first, last int64
+	cells              [neither]health.Cell
+	// defects has the times of a line's labelled defects in the two cells of disagreement. Runs in the third add almost
+	// nothing to the variance.
+	defects [neither][]int64
+	// gain and spread are the block's part in the bet, if it is fresh.
 	gain   wealth
 	spread spread
-	stale  bool
+	fresh  bool
 }
 
-func (h *history) last() *block { return h.blocks[len(h.blocks)-1] }
-
-func (h *history) nextNumber() int {
-	if len(h.blocks) == 0 {
-		return 0
+func (h *history) search(number int64) (int, bool) {
+	if last := len(h.blocks) - 1; last >= 0 && h.blocks[last].number == number {
+		return last, true
 	}
-	return h.last().number + 1
+	return slices.BinarySearchFunc(h.blocks, number, func(b *block, n int64) int { return cmp.Compare(b.number, n) })
 }
 
-func (h *history) begin(number int) {
-	if len(h.blocks) == keptBlocks {
-		h.blocks = slices.Delete(h.blocks, 0, 1)
+// block returns the block with the number, which it adds if need be.
+func (h *history) block(number int64) *block {
+	i, found := h.search(number)
+	if !found {
+		h.blocks = slices.Insert(h.blocks, i, &block{number: number, first: blockMillis})
 	}
-	h.blocks = append(h.blocks, &block{number: number})
+	return h.blocks[i]
 }
 
-func (h *history) judge(b *block, c cell, agreed int64) {
-	h.total.Cells()[c].Judged++
-	b.cells[c].Judged++
-	b.agreed += agreed
-	b.stale = true
-}
-
-func (h *history) label(b *block, c cell, defective bool, pairs int64) {
-	h.total.Cells()[c].Labelled++
-	b.cells[c].Labelled++
-	if defective {
-		b.cells[c].Defective++
-		b.cells[c].DefectPairs += pairs
+// forget keeps the blocks nearest to the present one, so that a clock which was once ahead cannot crowd out the new.
+func (h *history) forget(present int64) {
+	if len(h.blocks) <= keptBlocks {
+		return
 	}
-	b.stale = true
+	for last := len(h.blocks) - 1; last >= keptBlocks; last-- {
+		if h.blocks[last].number-present > present-h.blocks[0].number {
+			h.blocks = h.blocks[:last]
+		} else {
+			h.blocks = h.blocks[1:]
+		}
+	}
+	h.total = health.Counts{}
+	for _, b := range h.blocks {
+		h.total.Add(b.counts())
+	}
+}
+
+func (b *block) counts() *health.Counts {
+	c := &health.Counts{Both: b.cells[both], OnlyIncumbent: b.cells[onlyIncumbent], OnlyCandidate: b.cells[onlyCandidate]}
+	c.Neither.Judged = b.parts - paired(c)
+	return c
+}
+
+// findRuns chains a line's defects by their times. The block's own pace says how long the gap of so many places is.
+func (b *block) findRuns() {
+	within := int64(watchGap) * (b.last - b.first) / max(1, b.parts-1)
+	for c, times := range b.defects {
+		slices.Sort(times)
+		var pairs, before int64
+		for i := 1; i < len(times); i++ {
+			if before++; times[i]-times[i-1] > within {
+				before = 0
+			}
+			pairs += before
+		}
+		b.cells[c].DefectPairs = pairs
+	}
 }
 
 func (b *block) refresh(total *health.Counts) {
-	s := lostDefects.appendTo(nil, &group{stratum: total, run: watchRun, Counts: health.Counts{
-		Both: b.cells[both], OnlyIncumbent: b.cells[onlyIncumbent], OnlyCandidate: b.cells[onlyCandidate],
-		Neither: health.Cell{Judged: b.agreed},
-	}})
-	b.gain, b.spread, b.stale = s.play(lossLimit, above), s.spread(lossLimit), false
+	var room [neither]term
+	s := lostDefects.appendTo(room[:0], &group{stratum: total, run: watchRun, Counts: *b.counts()})
+	b.gain, b.spread, b.fresh = s.play(lossLimit, above), s.spread(lossLimit), true
 }
 
 // loss looks for a block since which the release has been losing defects. It says what it found, if anything.
@@ -84,9 +111,6 @@ func (h *history) loss() string {
 	var v spread
 	var lost, gained int64
 	for _, b := range slices.Backward(h.blocks) {
-		if b.stale {
-			b.refresh(&h.total)
-		}
 		sum = sum.plus(b.gain, 1)
 		v = spread{v.independent + b.spread.independent, v.withRuns + b.spread.withRuns}
 		lost += b.cells[onlyIncumbent].Defective

@@ -11,9 +11,9 @@ import (
 type gap int64
 
 const (
-	tallyGap gap = 24
-	// After promotion the batches are longer. The watch follows only rare parts, which seldom fall so close by chance.
-	watchGap gap = 256
+	tallyGap gap = 48
+	// The watch orders parts by their nodes' clocks, which may differ by a second.
+	watchGap gap = 48
 )
 
 // run is a chain of like parts, each within a gap of the next.
@@ -56,7 +56,7 @@ func tallyRun(n, pairs, share float64) float64 {
 // one endless run.
 const longestRun = 20
 
-// watchRun is tallyRun for a block of the watch. A block is so short, and its gap so long, that a few runs would pass
+// watchRun is tallyRun for a block of the watch. A block is so short that a few runs would pass
 // for chance by raising the share themselves. So it takes chance from the number of runs.
 func watchRun(n, pairs, share float64) float64 {
 	length := typicalRun(n, pairs)

@@ -1,6 +1,11 @@
 package gate
 
-import "slices"
+import (
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
 
 // The tripwire's limits: on the share of rejects that the candidate loses, net of those that it gains, and on the net
 // share of all parts that it alone rejects.
@@ -10,7 +15,45 @@ const (
 	tripwireThreshold = 12
 )
 
-// tripwire notices, without labels, a candidate that disagrees with the incumbent in one direction.
+// Tripwire notices, without labels, a candidate that disagrees with the incumbent in one direction, on a line or in the
+// whole of one plant. It trips within seconds, so it need not be saved. The zero value is ready.
+type Tripwire struct {
+	lines map[fleet.LineID]*lineWire
+	plant tripwire
+}
+
+type lineWire struct {
+	tripwire
+	// newest is the highest position so far.
+	newest int64
+}
+
+// Judge takes each part that the candidate has just given the verdict on, roughly in its line's order. Parts that both
+// versions passed may be left out, since the positions of the others imply them. It returns a plan.Tripwire alarm, or nil.
+func (t *Tripwire) Judge(line fleet.LineID, p Part) *Alarm {
+	c, scored := p.cell()
+	if !scored || c >= neither {
+		return nil
+	}
+	l := t.lines[line]
+	if l == nil {
+		if t.lines == nil {
+			t.lines = map[fleet.LineID]*lineWire{}
+		}
+		l = &lineWire{newest: p.Position - 1}
+		t.lines[line] = l
+	}
+	agreed := max(0, p.Position-l.newest-1)
+	l.newest = max(l.newest, p.Position)
+	switch onLine, inPlant := l.step(c, agreed), t.plant.step(c, agreed); {
+	case onLine != "":
+		return lineAlarm(plan.Tripwire, line, onLine)
+	case inPlant != "":
+		return plantAlarm(plan.Tripwire, line.Plant(), inPlant)
+	}
+	return nil
+}
+
 type tripwire struct{ lost, extra cusum }
 
 // cusum is a bet that starts afresh whenever it is behind, so that a long good past cannot hide a change.

@@ -1,10 +1,15 @@
 package gate
 
 import (
-	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -18,115 +23,194 @@ type Alarm struct {
 	Reason string
 }
 
-// Watch follows one release against its predecessor in one plant, part by part, for a change that cumulative counts
-// would be slow to show. Keep one for each release from its first wave on, and after promotion too, unless the rollout
-// turned max_recall_drop off. The zero value is ready. It need not be saved: a new one is only slower to its first alarm.
-// It is not safe for concurrent use.
+func lineAlarm(kind plan.LocalKind, line fleet.LineID, finding string) *Alarm {
+	return &Alarm{Kind: kind, Line: line, Reason: fmt.Sprintf("in %s, the new version %s", line, finding)}
+}
+
+func plantAlarm(kind plan.LocalKind, plant fleet.PlantID, finding string) *Alarm {
+	return &Alarm{Kind: kind, Reason: fmt.Sprintf("in %s, the new version %s", plant, finding)}
+}
+
+// Watch follows one release against its predecessor in one plant, for a loss of defects that cumulative counts would be
+// slow to show. It sorts parts by their time of production, so they may come in any order and at any delay. It can be
+// saved as JSON. The zero value is ready. It is not safe for concurrent use.
 type Watch struct {
-	lines map[fleet.LineID]*watchedLine
-	plant watched
+	lines map[fleet.LineID]*history
+	// plant is derived from the lines.
+	plant history
 }
 
-// watched is the state of the watch on a line or on the plant.
-type watched struct {
-	tripwire
-	history
-}
-
-type watchedLine struct {
-	watched
-	// newest is the highest position so far, and starts holds the line's first position in each block of its history.
-	newest int64
-	starts []int64
-}
-
-// Judge takes each part once, roughly in its line's order. It returns a plan.Tripwire alarm when the versions disagree
-// too often, and may do so again for as long as they do. The caller ignores that for a version that is not serving as a
-// candidate. Parts that both versions passed may be left out, since the positions of the others imply them.
-func (w *Watch) Judge(line fleet.LineID, p Part) *Alarm {
-	c, scored := p.cell()
-	if !scored || c >= neither {
-		return nil
-	}
-	l := w.lines[line]
-	if l == nil {
+func (w *Watch) line(id fleet.LineID) *history {
+	h := w.lines[id]
+	if h == nil {
 		if w.lines == nil {
-			w.lines = map[fleet.LineID]*watchedLine{}
+			w.lines = map[fleet.LineID]*history{}
 		}
-		l = &watchedLine{newest: p.Position - 1}
-		w.lines[line] = l
+		h = &history{}
+		w.lines[id] = h
 	}
-	agreed := max(0, p.Position-l.newest-1)
-	l.newest = max(l.newest, p.Position)
-	w.turnBlock(l, p.Position)
-	own, shared := w.blocksAt(l, p.Position)
-	if own != nil {
-		l.judge(own, c, agreed)
-		w.plant.judge(shared, c, agreed)
-	}
-	onLine, inPlant := l.step(c, agreed), w.plant.step(c, agreed)
-	return alarm(plan.Tripwire, line, onLine, inPlant)
+	return h
 }
 
-// Label takes each part's label once, in any order. It returns a plan.CountsRollback alarm when the labels show that
-// the release loses defects.
-func (w *Watch) Label(line fleet.LineID, p Part, defective bool) *Alarm {
+func split(at time.Time) (block, millis int64) {
+	since := max(0, at.UnixMilli())
+	return since / blockMillis, since % blockMillis
+}
+
+// Judge takes so many like parts, judged at the given time. Give it each part once.
+func (w *Watch) Judge(line fleet.LineID, p Part, at time.Time, parts int64) {
 	c, scored := p.cell()
-	l := w.lines[line]
-	if !scored || c >= neither || l == nil {
-		return nil
-	}
-	own, shared := w.blocksAt(l, p.Position)
-	if own == nil {
-		return nil
-	}
-	var pairs int64
-	if defective && c != both {
-		pairs = own.defects[c].add(p.Position, watchGap)
-	}
-	l.label(own, c, defective, pairs)
-	w.plant.label(shared, c, defective, pairs)
-	if !defective || c != onlyIncumbent {
-		return nil
-	}
-	return alarm(plan.CountsRollback, line, l.loss(), w.plant.loss())
-}
-
-// turnBlock starts a new block for the plant when any line has filled its own, and brings the line into that block.
-func (w *Watch) turnBlock(l *watchedLine, position int64) {
-	current := len(l.blocks) > 0 && l.last().number == w.plant.last().number
-	if len(w.plant.blocks) == 0 || current && position-l.starts[len(l.starts)-1] >= blockParts {
-		w.plant.begin(w.plant.nextNumber())
-	} else if current {
+	if !scored || c > neither {
 		return
 	}
-	l.begin(w.plant.last().number)
-	l.starts = append(l.starts, position)
-	l.starts = l.starts[len(l.starts)-len(l.blocks):]
+	number, millis := split(at)
+	h := w.line(line)
+	b := h.block(number)
+	b.parts, b.first, b.last, b.fresh = b.parts+parts, min(b.first, millis), max(b.last, millis), false
+	if c != neither {
+		b.cells[c].Judged += parts
+		h.total.Cells()[c].Judged += parts
+	}
 }
 
-// blocksAt returns the line's and the plant's block of the part at the position, or nil if they are too old to be kept.
-func (w *Watch) blocksAt(l *watchedLine, position int64) (own, shared *block) {
-	for i := len(l.starts) - 1; i >= 0; i-- {
-		if l.starts[i] <= position {
-			own = l.blocks[i]
-			if at := own.number - w.plant.blocks[0].number; at >= 0 {
-				return own, w.plant.blocks[at]
-			}
-			break
+// Label takes a part's label once, after the part and with the same time.
+func (w *Watch) Label(line fleet.LineID, p Part, at time.Time, defective bool) {
+	c, scored := p.cell()
+	if !scored || c >= neither {
+		return
+	}
+	number, millis := split(at)
+	h := w.line(line)
+	i, kept := h.search(number)
+	if !kept {
+		return
+	}
+	b := h.blocks[i]
+	h.total.Cells()[c].Labelled++
+	b.cells[c].Labelled++
+	if b.fresh = false; defective {
+		b.cells[c].Defective++
+		if c != both {
+			b.defects[c] = append(b.defects[c], millis)
 		}
 	}
-	return nil, nil
+	h.doubted = h.doubted || b.cells[onlyIncumbent].Defective > 0
 }
 
-// alarm returns the alarm for what was found on the line or else in the plant, or nil if nothing was.
-func alarm(kind plan.LocalKind, line fleet.LineID, onLine, inPlant string) *Alarm {
-	if onLine == "" && inPlant == "" {
+// Loss returns a plan.CountsRollback alarm if the labels since the last call have shown that the release loses defects.
+func (w *Watch) Loss() *Alarm {
+	var doubted []fleet.LineID
+	for id, h := range w.lines {
+		if h.doubted {
+			doubted, h.doubted = append(doubted, id), false
+		}
+	}
+	if len(doubted) == 0 {
 		return nil
 	}
-	where := string(line)
-	if onLine == "" {
-		where, line = string(line.Plant()), ""
+	w.refresh()
+	slices.Sort(doubted)
+	for _, id := range doubted {
+		if finding := w.lines[id].loss(); finding != "" {
+			return lineAlarm(plan.CountsRollback, id, finding)
+		}
 	}
-	return &Alarm{Kind: kind, Line: line, Reason: fmt.Sprintf("in %s, the new version %s", where, cmp.Or(onLine, inPlant))}
+	if finding := w.plant.loss(); finding != "" {
+		return plantAlarm(plan.CountsRollback, doubted[0].Plant(), finding)
+	}
+	return nil
+}
+
+// refresh places the bets of the blocks that have changed, on the lines and then for the plant.
+func (w *Watch) refresh() {
+	changed := map[int64]bool{}
+	w.plant.total = health.Counts{}
+	for _, h := range w.lines {
+		w.plant.total.Add(&h.total)
+		for _, b := range h.blocks {
+			if !b.fresh {
+				b.findRuns()
+				b.refresh(&h.total)
+				changed[b.number] = true
+			}
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(changed)) {
+		var sum health.Counts
+		for _, h := range w.lines {
+			if i, found := h.search(number); found {
+				sum.Add(h.blocks[i].counts())
+			}
+		}
+		b := w.plant.block(number)
+		b.parts, b.cells = paired(&sum), [...]health.Cell{sum.Both, sum.OnlyIncumbent, sum.OnlyCandidate}
+		b.refresh(&w.plant.total)
+	}
+}
+
+// Forget drops all but about a day of production. Call it now and then.
+func (w *Watch) Forget(now time.Time) {
+	present, _ := split(now)
+	for _, h := range w.lines {
+		h.forget(present)
+	}
+	w.plant.forget(present)
+}
+
+// saved lists the numbers of a block that are not derived from others. The times of its defects follow them.
+func (b *block) saved() []*int64 {
+	fields := append(make([]*int64, 0, 13), &b.number, &b.parts, &b.first, &b.last)
+	for i := range b.cells {
+		fields = append(fields, &b.cells[i].Judged, &b.cells[i].Labelled, &b.cells[i].Defective)
+	}
+	return fields
+}
+
+// MarshalJSON writes a bare list of numbers for each line, since a large plant has 30,000 blocks.
+func (w *Watch) MarshalJSON() ([]byte, error) {
+	lines := map[fleet.LineID][]int64{}
+	for id, h := range w.lines {
+		var numbers []int64
+		for _, b := range h.blocks {
+			for _, field := range b.saved() {
+				numbers = append(numbers, *field)
+			}
+			numbers = append(append(numbers, b.defects[onlyIncumbent]...), b.defects[onlyCandidate]...)
+		}
+		lines[id] = numbers
+	}
+	return json.Marshal(lines)
+}
+
+var errCutShort = errors.New("a saved watch is cut short")
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (w *Watch) UnmarshalJSON(data []byte) error {
+	var lines map[fleet.LineID][]int64
+	if err := json.Unmarshal(data, &lines); err != nil {
+		return err
+	}
+	*w = Watch{}
+	for id, numbers := range lines {
+		h := w.line(id)
+		for h.doubted = true; len(numbers) > 0; {
+			b := &block{}
+			for _, field := range b.saved() {
+				if len(numbers) == 0 {
+					return errCutShort
+				}
+				*field, numbers = numbers[0], numbers[1:]
+			}
+			for _, c := range [...]cell{onlyIncumbent, onlyCandidate} {
+				n := b.cells[c].Defective
+				if n < 0 || n > int64(len(numbers)) {
+					return errCutShort
+				}
+				b.defects[c], numbers = slices.Clone(numbers[:n]), numbers[n:]
+			}
+			h.blocks = append(h.blocks, b)
+			h.total.Add(b.counts())
+		}
+	}
+	return nil
 }

@@ -1,8 +1,11 @@
 package gate
 
 import (
+	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -32,7 +35,7 @@ func TestTripwire(t *testing.T) {
 	}{"passes everything": {Pass, 1500}, "rejects everything": {Reject, 30}} {
 		t.Run(name, func(t *testing.T) {
 			const sound = 500000
-			var w Watch
+			var w Tripwire
 			for at := range sound + tc.within {
 				p, _ := partAt(at, 1)
 				if at >= sound {
@@ -51,7 +54,7 @@ func TestTripwire(t *testing.T) {
 }
 
 func TestTripwireAddsUpAPlantsLines(t *testing.T) {
-	var w Watch
+	var w Tripwire
 	for l := range 30 {
 		if a := w.Judge(fleet.LineID(fmt.Sprint("p01/l", l)), Part{Candidate: Pass, Incumbent: Reject}); a != nil {
 			if a.Line != "" {
@@ -63,18 +66,32 @@ func TestTripwireAddsUpAPlantsLines(t *testing.T) {
 	t.Error("no alarm")
 }
 
+const line1 = "p01/l01"
+
+// timeOf is when a line of 40 parts a second makes a part.
+func timeOf(position int64) time.Time { return time.UnixMilli(position * 25) }
+
+// show gives the watch a part, the 49 good ones after it, and its label.
+func show(w *Watch, p Part) {
+	w.Judge(line1, p, timeOf(p.Position), 1)
+	w.Judge(line1, Part{Candidate: Pass, Incumbent: Pass}, timeOf(p.Position+49), 49)
+	w.Label(line1, p, timeOf(p.Position), true)
+}
+
 func TestWatchFindsALossAfterALongGoodPast(t *testing.T) {
-	const sound = 2 * keptBlocks * blockParts
+	const sound = 2 * keptBlocks * blockMillis / 25
 	var w Watch
 	for at := int64(0); at < sound+100000; at += 50 {
-		p, defective := partAt(at, 1+4*min(1, at/sound))
-		w.Judge("p01/l01", p)
-		if a := w.Label("p01/l01", p, defective); a != nil {
+		p, _ := partAt(at, 1+4*min(1, at/sound))
+		if show(&w, p); at%5000 != 0 {
+			continue
+		}
+		if w.Forget(timeOf(at)); len(w.plant.blocks) > keptBlocks || len(w.lines[line1].blocks) > keptBlocks {
+			t.Fatalf("the watch keeps %d blocks", len(w.plant.blocks))
+		}
+		if a := w.Loss(); a != nil {
 			if at < sound || a.Kind != plan.CountsRollback {
 				t.Errorf("at part %d: %+v", at, a)
-			}
-			if n := len(w.plant.blocks); n > keptBlocks {
-				t.Errorf("the watch keeps %d blocks", n)
 			}
 			return
 		}
@@ -89,16 +106,68 @@ func TestWatchIgnoresTheOrderOfLabels(t *testing.T) {
 		byCell := map[cell][]Part{}
 		for at := int64(0); at < 1e6; at += 50 {
 			p, _ := partAt(at, 1)
-			w.Judge("p01/l01", p)
+			w.Judge(line1, p, timeOf(at), 1)
+			w.Judge(line1, Part{Candidate: Pass, Incumbent: Pass}, timeOf(at), 49)
 			c, _ := p.cell()
 			byCell[c] = append(byCell[c], p)
 		}
 		for _, c := range order {
 			for _, p := range byCell[c] {
-				if a := w.Label("p01/l01", p, true); a != nil {
+				w.Label(line1, p, timeOf(p.Position), true)
+				if a := w.Loss(); a != nil {
 					t.Fatalf("order %v: %+v", order, a)
 				}
 			}
 		}
+	}
+}
+
+// Sixty lost defects prove a loss if they are apart, and nothing if they are three runs. That holds on a line of any
+// speed, however the parts arrive, and across a restart.
+func TestWatchTellsRunsFromLosses(t *testing.T) {
+	for _, pace := range []time.Duration{time.Millisecond, 25 * time.Millisecond, time.Second} {
+		for _, inRuns := range []bool{false, true} {
+			partAt := func(at int) (Part, time.Time) {
+				p := Part{Candidate: Pass, Incumbent: Pass}
+				if inRuns && at%1600 < 20 || !inRuns && at%80 == 0 {
+					p.Incumbent = Reject
+				}
+				return p, time.UnixMilli(0).Add(time.Duration(at) * pace)
+			}
+			var before, w Watch
+			order := rand.New(rand.NewPCG(1, 1)).Perm(4800)
+			for _, at := range order {
+				p, when := partAt(at)
+				before.Judge(line1, p, when, 1)
+			}
+			for i, at := range order {
+				if i == len(order)/2 {
+					if saved, err := json.Marshal(&before); err != nil || json.Unmarshal(saved, &w) != nil {
+						t.Fatalf("cannot restore %s: %v", saved, err)
+					}
+				}
+				p, when := partAt(at)
+				before.Label(line1, p, when, true)
+				w.Label(line1, p, when, true)
+			}
+			if a := w.Loss(); (a == nil) != inRuns {
+				t.Errorf("a part every %s, in runs %t: got %+v", pace, inRuns, a)
+			}
+		}
+	}
+}
+
+func TestWatchOutlivesAClockThatWasAhead(t *testing.T) {
+	var w Watch
+	for block := range int64(keptBlocks) {
+		show(&w, Part{Position: 1e9 + block*blockMillis/25, Candidate: Pass, Incumbent: Pass})
+	}
+	for at := int64(0); at < 20000; at += 50 {
+		p, _ := partAt(at, 25)
+		show(&w, p)
+		w.Forget(timeOf(at))
+	}
+	if w.Loss() == nil {
+		t.Error("no alarm")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/internal/clock"
+	"kestrel/internal/gate"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/part"
 	"kestrel/internal/swap"
@@ -81,7 +82,7 @@ func (n *node) Judge(_ context.Context, id string, image oip.Tensor) (oip.Verdic
 			n.mu.Unlock()
 			continue
 		}
-		reinspect := now.Reinspect || inTime && second.err == nil && second.reject && !verdict.reject
+		reinspect := now.Reinspect || inTime && second.err == nil && gate.Reinspect(gate.OpinionOf(verdict.reject), gate.OpinionOf(second.reject))
 		n.record(j, part.Record{Epoch: now.Epoch, Reinspect: reinspect}, verdict, second, inTime)
 		n.mu.Unlock()
 		return oip.Verdict{

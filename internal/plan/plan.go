@@ -57,6 +57,8 @@ type Release struct {
 	// It is 1 for a version given to a line that had no good one, so that a running rollout still counts as newer.
 	// Promotion leaves it unchanged.
 	Since Epoch `json:"since"`
+	// Unwatched says that its rollout turned the comparison with the incumbent off, so no plant may withdraw it on one.
+	Unwatched bool `json:"unwatched,omitempty"`
 }
 
 // Candidate is a version in a running rollout.

@@ -12,6 +12,12 @@ import (
 // must count as newer: a rollout that is already running, or what its plant got after a backup.
 const oldest plan.Epoch = 1
 
+// release returns a version that becomes good without a rollout. What was accepted without a comparison stays so.
+func (s *State) release(v plan.Version, since plan.Epoch) plan.Release {
+	r := s.Rollouts[v]
+	return plan.Release{Version: v, Since: since, Unwatched: r != nil && r.Phase == Done && r.Unwatched}
+}
+
 // makeGood makes a release the newest good version of the chosen lines.
 func (d *draft) makeGood(r plan.Release, chosen func(fleet.LineID) bool) {
 	d.setGood(func(line fleet.LineID) []plan.Release {

@@ -126,10 +126,10 @@ func (d *draft) redirect(lines map[fleet.LineID]bool, to plan.Version) {
 		}
 	}
 	if len(held) > 0 {
-		d.makeGood(plan.Release{Version: to, Since: oldest}, in(held))
+		d.makeGood(d.release(to, oldest), in(held))
 	}
 	if len(moved) > 0 {
-		d.makeGood(plan.Release{Version: to, Since: d.raise()}, in(moved))
+		d.makeGood(d.release(to, d.raise()), in(moved))
 	}
 	if changed := d.Fleet.Cover(func(line fleet.LineID) bool { return held[line] || moved[line] }); len(changed) > 0 {
 		d.entry.Summary += fmt.Sprintf("; %s is now the good version of %s", to, Some(changed))

@@ -39,7 +39,7 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 	if err := s.checkScopes(spec); err != nil {
 		return nil, nil, err
 	}
-	r := &Rollout{Release: plan.Release{Version: spec.Version}, Spec: spec, File: fingerprint(spec), Phase: Running}
+	r := &Rollout{Release: plan.Release{Version: spec.Version, Unwatched: spec.Gate.MaxRecallDrop == nil}, Spec: spec, File: fingerprint(spec), Phase: Running}
 	if len(spec.Waves) == 0 {
 		if r.Spec.Waves = s.layout(r).defaultWaves(); len(r.Spec.Waves) == 0 {
 			return nil, nil, s.noCanary(r)

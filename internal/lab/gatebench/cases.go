@@ -35,6 +35,10 @@ type scenario struct {
 	// one has four times the defects.
 	drifts, surges bool
 	labels         habits
+	// diverts says that the stations hold back the parts that carry reinspect.
+	diverts bool
+	// shed is the share of the rejected and defective parts that get no second opinion, in a wave without shadow.
+	shed float64
 	// step is the time between two looks at the gate. Unless the case is timed, that grows to a tenth of the wave's age.
 	step  int
 	timed bool
@@ -48,7 +52,7 @@ type change func(*scenario)
 func usual(trial func(*world) trial, recall float64, changes ...change) *scenario {
 	all := labelling{1, 2 * minute}
 	s := &scenario{
-		trial: trial, recall: recall, defectRate: 0.00125, falseRejects: 0.0025, runLength: 1, runStride: 1, batch: 20,
+		trial: trial, recall: recall, defectRate: 0.00125, falseRejects: 0.0025, runLength: 1, runStride: 1, batch: 40,
 		labels: habits{all, all, labelling{0.02, 2 * minute}}, step: 30,
 	}
 	for _, c := range changes {
@@ -75,6 +79,22 @@ func sparse(s *scenario) {
 	biased(s)
 	s.defectRate, s.falseRejects, s.step = 0.001, 0, 2*minute
 }
+
+// slow gives a line six labels in ten minutes, an hour late: three defects, three false rejects and no audits.
+func slow(s *scenario) {
+	late := labelling{1, hour}
+	s.labels, s.defectRate, s.falseRejects, s.step = habits{rejects: late, reinspect: late}, 0.000125, 0.0000625, 5*minute
+}
+
+// slowAndBiased labels only half of the parts that carry reinspect, and those later still.
+func slowAndBiased(s *scenario) {
+	slow(s)
+	s.labels.reinspect = labelling{0.5, 2 * hour}
+}
+
+func diverting(s *scenario) { s.diverts = true }
+
+func pressed(s *scenario) { s.shed = 0.1 }
 
 func inRuns(length int, stride int64) change {
 	return func(s *scenario) { s.runLength, s.runStride = length, stride }
@@ -105,6 +125,7 @@ func rows() []row {
 	canary := through(waves[1:], 1, 1)
 	lastWave := through(waves, len(waves), len(waves))
 	steady, bad, slight := usual(rollout, 0.98), usual(canary, 0.90, everyFiveSeconds), usual(canary, 0.975)
+	slowly := usual(canary, 0.98, slow, timed)
 	return []row{
 		{"Equal model, whole rollout: steady", steady, rolledBack, 1},
 		{"Equal model, whole rollout: drifting", usual(rollout, 0.98, drifting), rolledBack, 1},
@@ -129,9 +150,16 @@ func rows() []row {
 		{"Recall 0.50", usual(canary, 0.50, everyFiveSeconds), labelsToStop, 25},
 		{"Equal model", usual(canary, 0.98, timed), labelsToPass, 1000},
 		{"Equal model: half the misses shared", usual(canary, 0.98, timed, sharedMisses), labelsToPass, 1000},
+		{"Slow labels: equal model", slowly, labelsToPass, noTarget},
+		{"Slow labels: equal model", slowly, rolledBack, noTarget},
+		{"Slow labels: recall 0.96", usual(canary, 0.96, slow), passed, 5},
+		{"Slow labels: recall 0.96, biased", usual(canary, 0.96, slowAndBiased), passed, 5},
+		{"Slow labels: recall 0.90", usual(canary, 0.90, slow, timed), labelsToStop, 200},
 		{"Passes everything, no labels", usual(untilTripped(six), 0, unlabelled), slowestTrip, 30},
 		{"Passes everything, no labels, a lone line", usual(untilTripped(wave{plants: 1, lines: 1}), 0, unlabelled), slowestTrip, noTarget},
 		{"Recall 0.90, shadow first", usual(rollout, 0.90), escaped, 0},
+		{"Recall 0.90, no shadow, reinspect honoured", usual(canary, 0.90, everyFiveSeconds, diverting), escaped, 0},
+		{"Recall 0.90, no shadow, reinspect honoured, 10% scored once", usual(canary, 0.90, everyFiveSeconds, diverting, pressed), escaped, noTarget},
 		{"Recall 0.90, no shadow, reinspect ignored", bad, escaped, noTarget},
 		{"After promotion, a day: equal model, runs of 5", usual(promoted, 0.98, inRuns(5, 1), atRest), watchAlarms, noTarget},
 		{"After promotion, a day: equal model, runs of 20", usual(promoted, 0.98, inRuns(20, 4), fourfold, atRest), watchAlarms, noTarget},
@@ -147,6 +175,6 @@ func sharedMisses(s *scenario) { s.hard = (1 - incumbentRecall) / 2 }
 
 func fourfold(s *scenario) { s.defectRate *= 4 }
 
-func atRest(s *scenario) { s.step, s.batch = minute, 240 }
+func atRest(s *scenario) { s.step = minute }
 
 func timed(s *scenario) { s.timed = true }

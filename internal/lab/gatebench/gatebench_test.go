@@ -31,6 +31,8 @@ func TestGateOnSimulatedParts(t *testing.T) {
 		{"Equal model: half the misses shared", labelsToPass, 20, 1200},
 		{"Passes everything, no labels", slowestTrip, 20, 30},
 		{"Recall 0.90, shadow first", escaped, 20, 0},
+		{"Recall 0.90, no shadow, reinspect honoured", escaped, 20, 0},
+		{"Slow labels: equal model", labelsToPass, 10, 1800},
 		{"After promotion: falls to 0.90", labelsToAlarm, 3, 2000},
 	} {
 		t.Run(tc.name, func(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 )
 
 // longestWave is when a wave is given up as undecided.
-const longestWave = 24 * hour
+const longestWave = 48 * hour
 
 // ending is how a gate ended a run.
 type ending struct {

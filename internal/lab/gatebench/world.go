@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
@@ -20,23 +21,23 @@ const (
 	minute          = 60
 	hour            = 60 * minute
 	window          = 10 * minute
+	// skew is how far the clocks of a line's nodes differ.
+	skew = time.Second
 )
 
 // plant is what a site agent holds.
 type plant struct {
 	lines []*line
 	watch gate.Watch
+	wire  gate.Tripwire
 	// tripped says that the tripwire has returned the plant to shadow for this wave.
 	tripped bool
 	tallies []*tally
 }
 
-// tally is a counter, and the labels that wait to enter it ten at a time.
 type tally struct {
 	key health.Key
 	gate.Counter
-	waiting []label
-	audits  int64
 }
 
 // line is a stream of parts. Only those that are defective or rejected are drawn one by one.
@@ -46,6 +47,9 @@ type line struct {
 	// next is the position of the next such part.
 	next  int64
 	tally *tally
+	// waiting holds the labels, so many in all, that have yet to enter the tallies ten at a time.
+	waiting []label
+	labels  int64
 }
 
 // label is a label on its way, or with audits above zero, that many on good parts that both versions passed.
@@ -53,6 +57,7 @@ type label struct {
 	line      *line
 	tally     *tally
 	part      gate.Part
+	at        time.Time
 	defective bool
 	audits    int64
 }
@@ -73,7 +78,7 @@ type world struct {
 	shadow    bool
 	threshold thresholdGate
 	// defects counts the labelled defects so far, and lost the defects that only the incumbent rejected. Those in
-	// shipped had the candidate's verdict.
+	// shipped left the station.
 	defects, lost, shipped int
 	// proof says that a plant's watch has called for a rollback.
 	proof bool
@@ -126,6 +131,9 @@ func (w *world) advance() {
 	}
 	*due = (*due)[:0]
 	w.now += w.step
+	for _, p := range w.plants {
+		w.proof = w.proof || len(p.lines) > 0 && p.watch.Loss() != nil
+	}
 }
 
 // recalls returns the two versions' recall on the line at present.
@@ -174,8 +182,15 @@ func (w *world) produce(l *line) {
 		}
 	}
 	l.tally.Counts.Neither.Judged += quiet
-	w.send(label{tally: l.tally, audits: int64(float64(quiet)*w.labels.passes.share + w.random.Float64())}, w.labels.passes)
+	agreed := gate.Part{Candidate: gate.Pass, Incumbent: gate.Pass}
+	l.plant.watch.Judge(l.id, agreed, timeOf(int64(w.now*partsPerSecond)), quiet/2)
+	l.plant.watch.Judge(l.id, agreed, timeOf(int64((w.now+w.step)*partsPerSecond)-1), quiet-quiet/2)
+	if audits := int64(float64(quiet)*w.labels.passes.share + w.random.Float64()); audits > 0 {
+		w.send(label{line: l, tally: l.tally, audits: audits}, w.labels.passes)
+	}
 }
+
+func timeOf(position int64) time.Time { return time.UnixMilli(position * 1000 / partsPerSecond) }
 
 // arrival returns a part's place in the order that the site agent sees: the line's nodes take parts in turn, and each
 // hands in its share of a batch at once.
@@ -192,30 +207,38 @@ func (w *world) opinion(rejects float64) gate.Opinion {
 }
 
 func (w *world) judge(l *line, part gate.Part, defective bool) {
+	// The node's clock is off by its share of the skew.
+	at := timeOf(part.Position).Add(time.Duration(part.Position%nodesPerLine) * skew / nodesPerLine)
 	part.Position = w.arrival(part.Position)
-	verdict, other := part.Candidate, part.Incumbent
 	shadow := w.shadow || l.plant.tripped
-	if shadow {
-		verdict, other = other, verdict
+	lost := defective && part.Candidate == gate.Pass && part.Incumbent == gate.Reject
+	if w.shed > 0 && w.random.Float64() < w.shed {
+		part.Incumbent = gate.NoOpinion
 	}
-	if defective && part.Candidate == gate.Pass && part.Incumbent == gate.Reject {
+	verdict, second := part.Candidate, part.Incumbent
+	if shadow {
+		verdict, second = second, verdict
+	}
+	reinspect := gate.Reinspect(verdict, second)
+	if lost && verdict == gate.Pass && (!reinspect || !w.diverts) {
+		w.shipped++
+	}
+	if lost {
 		w.lost++
-		if !shadow {
-			w.shipped++
-		}
 	}
 	l.tally.Judge(part)
-	if l.plant.watch.Judge(l.id, part) != nil && !w.shadow {
-		l.plant.tripped = true
+	l.plant.watch.Judge(l.id, part, at, 1)
+	if !shadow && l.plant.wire.Judge(l.id, part) != nil {
+		l.plant.tripped, l.plant.wire = true, gate.Tripwire{}
 	}
 	by := w.labels.passes
 	if verdict == gate.Reject {
 		by = w.labels.rejects
-	} else if other == gate.Reject {
+	} else if reinspect {
 		by = w.labels.reinspect
 	}
 	if w.random.Float64() < by.share {
-		w.send(label{line: l, tally: l.tally, part: part, defective: defective}, by)
+		w.send(label{line: l, tally: l.tally, part: part, at: at, defective: defective}, by)
 	}
 }
 
@@ -225,29 +248,26 @@ func (w *world) send(l label, by labelling) {
 }
 
 func (w *world) deliver(l label) {
-	if l.tally.label(l); l.line == nil {
+	if l.line.take(l); l.audits > 0 {
 		return
 	}
-	if l.line.plant.watch.Label(l.line.id, l.part, l.defective) != nil {
-		w.proof = true
-	}
+	l.line.plant.watch.Label(l.line.id, l.part, l.at, l.defective)
 	if l.defective {
 		w.defects++
 		w.threshold.observe(l.part.Candidate == gate.Reject, w.defects, w.lost)
 	}
 }
 
-func (t *tally) label(l label) {
+// take holds labels back as a site agent does.
+func (l *line) take(next label) {
 	const step = 10
-	if t.audits += l.audits; l.line != nil {
-		t.waiting = append(t.waiting, l)
-	}
-	if int64(len(t.waiting))+t.audits < step {
+	l.waiting = append(l.waiting, next)
+	if l.labels += max(1, next.audits); l.labels < step {
 		return
 	}
-	for _, l := range t.waiting {
-		t.Label(l.part, l.defective)
+	for _, each := range l.waiting {
+		each.tally.Label(each.part, each.defective)
+		each.tally.Counts.Neither.Labelled += each.audits
 	}
-	t.Counts.Neither.Labelled += t.audits
-	t.waiting, t.audits = t.waiting[:0], 0
+	l.waiting, l.labels = l.waiting[:0], 0
 }

@@ -25,6 +25,8 @@ type chain struct {
 	// agent that has lost a disk itself: another would have seen what came before.
 	Origin *hole  `json:"origin,omitempty"`
 	Holes  []hole `json:"holes,omitempty"`
+	// Lag is how far the node's clock was behind the agent's when it last shipped live.
+	Lag time.Duration `json:"lag,omitempty"`
 	// Labels is how far the labels that the node holds are here.
 	Labels seglog.Position `json:"labels"`
 }

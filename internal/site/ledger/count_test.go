@@ -196,31 +196,44 @@ func TestBadLabelsChangeNothing(t *testing.T) {
 func TestTalliesMoveInTens(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var counted tally
-		var open []gate.Part
+		var open []judged
 		verdicts := int64(0)
 		for _, n := range rapid.SliceOfN(rapid.IntRange(0, 999), 100, 300).Draw(t, "events") {
 			if i := n / 2 % max(1, len(open)); n%2 == 0 && len(open) > 0 {
-				counted.label(labelled{Part: open[i], Defective: n%3 == 0})
+				counted.label(labelled{open[i], n%3 == 0})
 				open = append(open[:i], open[i+1:]...)
 			} else {
-				p := gate.Part{Position: verdicts, Candidate: opinion(n%3 == 0), Incumbent: opinion(n%5 == 0), Failed: n%41 == 0}
+				p := judged{period{1, verdicts / 7}, gate.Part{Position: verdicts, Candidate: gate.OpinionOf(n%3 == 0), Incumbent: gate.OpinionOf(n%5 == 0), Failed: n%41 == 0}}
 				counted.judge(p)
 				open, verdicts = append(open, p), verdicts+1
 			}
-			checkSteps(t, counted.Counter.Counts, verdicts)
+			checkSteps(t, &counted, verdicts)
 		}
 	})
 }
 
-func checkSteps(t *rapid.T, c health.Counts, verdicts int64) {
-	if sum := c.Total(); sum.Judged+c.Errors != verdicts/step*step || sum.Labelled%step != 0 {
-		t.Fatalf("after %d verdicts: %+v", verdicts, c)
-	}
-	for _, cell := range c.Cells() {
-		if cell.Labelled > cell.Judged {
-			t.Fatalf("more labels than parts: %+v", c)
+func checkSteps(t *rapid.T, counted *tally, verdicts int64) {
+	var all health.Counts
+	for _, c := range counted.Counters {
+		all.Add(&c.Counts)
+		for _, cell := range c.Counts.Cells() {
+			if cell.Labelled > cell.Judged {
+				t.Fatalf("more labels than parts: %+v", c)
+			}
 		}
 	}
+	if sum := all.Total(); sum.Judged+all.Errors != verdicts/step*step || sum.Labelled%step != 0 {
+		t.Fatalf("after %d verdicts: %+v", verdicts, all)
+	}
+}
+
+// The line makes three parts in each window.
+func TestSlowLinesGiveEvidence(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	p.judge(0, 100, func(n int, r *part.Record) { r.Time = shift.Add(time.Duration(n) * windowLength / 3) })
+	p.label(p.agents[0], truth(0, 59))
+	p.expect(100, 50, 5, p.agents...)
 }
 
 func FuzzParseLabels(f *testing.F) {
@@ -234,7 +247,7 @@ func FuzzParseLabels(f *testing.F) {
 				t.Fatalf("accepted %+v", l)
 			}
 		}
-		if e := decodeEntry(body); decodeEntry(e.encode()) != e {
+		if e := decodeEntry(body); decodeEntry(e.appendTo(nil)) != e {
 			t.Fatalf("%+v changes in the index", e)
 		}
 	})

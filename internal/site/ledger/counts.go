@@ -31,8 +31,6 @@ type release struct {
 	// No node served the version before the epoch Since, or from the epoch Withdrawn on. Zero is unknown.
 	Since     plan.Epoch `json:"since,omitempty"`
 	Withdrawn plan.Epoch `json:"withdrawn,omitempty"`
-	// Unwatched says that its rollout turned the comparison with the incumbent off.
-	Unwatched bool `json:"unwatched,omitempty"`
 }
 
 func newCounts() *counts {
@@ -46,7 +44,7 @@ func earlier(a, b plan.Epoch) plan.Epoch { return cmp.Or(min(a, b), a, b) }
 // note needs mu.
 func (c *counts) note(v plan.Version, r release) {
 	old := c.releases[v]
-	c.releases[v] = release{Since: earlier(old.Since, r.Since), Withdrawn: earlier(old.Withdrawn, r.Withdrawn), Unwatched: old.Unwatched}
+	c.releases[v] = release{Since: earlier(old.Since, r.Since), Withdrawn: earlier(old.Withdrawn, r.Withdrawn)}
 }
 
 func (c *counts) learn(p *plan.Plan) {
@@ -58,7 +56,7 @@ func (c *counts) learn(p *plan.Plan) {
 		}
 	}
 	for _, r := range p.Rollouts {
-		c.releases[r.Version] = release{Since: earlier(c.releases[r.Version].Since, r.Since), Unwatched: r.Criteria.MaxRecallDrop == nil}
+		c.note(r.Version, release{Since: r.Since})
 	}
 	for _, v := range p.Withdrawn {
 		c.note(v, release{Withdrawn: p.Epoch})
@@ -80,10 +78,6 @@ func (c *counts) restore(tallies []*tally, releases map[plan.Version]release) {
 		c.tallies[t.Key] = t
 	}
 	for v, saved := range releases {
-		if now := c.releases[v]; now.Since <= saved.Since && !now.Unwatched {
-			now.Unwatched = saved.Unwatched
-			c.releases[v] = now
-		}
 		c.note(v, saved)
 	}
 }
@@ -93,45 +87,49 @@ func (c *counts) snapshot(p *plan.Plan) ([]*tally, map[plan.Version]release) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.tallies, func(key tallyKey, _ *tally) bool {
-		return p != nil && key.Rollout <= p.Epoch && !running(p, plan.Release{Version: key.Candidate, Since: key.Rollout})
+		return p != nil && key.Rollout <= p.Epoch && !running(p, key.trial)
 	})
 	return slices.Collect(maps.Values(c.tallies)), maps.Clone(c.releases)
 }
 
-func running(p *plan.Plan, r plan.Release) bool {
-	return slices.ContainsFunc(p.Rollouts, func(rollout plan.Rollout) bool { return rollout.Release == r })
+func running(p *plan.Plan, t trial) bool {
+	return slices.ContainsFunc(p.Rollouts, func(r plan.Rollout) bool { return trialOf(r.Release) == t })
 }
 
 func (c *counts) judge(line fleet.LineID, e entry) {
-	if e.rollout == 0 {
+	if e.Rollout == 0 {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	key := e.tallyKey(line)
-	if c.tallies[key] == nil {
-		c.tallies[key] = &tally{Key: key}
+	key := tallyKey{e.trial, line}
+	t := c.tallies[key]
+	if t == nil {
+		t = &tally{Key: key}
+		c.tallies[key] = t
 	}
-	c.tallies[key].judge(e.part)
+	t.judge(e.judged)
 }
 
 func (c *counts) label(line fleet.LineID, e entry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if t := c.tallies[e.tallyKey(line)]; t != nil {
-		t.label(labelled{Part: e.part, Defective: e.label == defective})
+	if t := c.tallies[tallyKey{e.trial, line}]; t != nil {
+		t.label(labelled{e.judged, e.label == defective})
 	}
 }
 
 // of returns a rollout's tallies, in a fixed order.
-func (c *counts) of(r plan.Release) []health.Tally {
+func (c *counts) of(rollout trial) []health.Tally {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var tallies []health.Tally
 	for key, t := range c.tallies {
-		counts := t.Counter.Counts
-		if len(c.behind) == 0 && key.Rollout == r.Since && key.Candidate == r.Version && counts.Total().Judged+counts.Errors > 0 {
-			tallies = append(tallies, health.Tally{Key: key.Key, Counts: counts})
+		if len(c.behind) > 0 || key.trial != rollout {
+			continue
+		}
+		for _, n := range t.Counters {
+			tallies = append(tallies, health.Tally{Key: health.Key{Line: key.Line, Rollout: key.Rollout, Wave: n.Wave, Window: n.Window}, Counts: n.Counts})
 		}
 	}
 	slices.SortFunc(tallies, func(a, b health.Tally) int {

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/part"
 	"kestrel/internal/plan"
@@ -37,61 +36,50 @@ func findingOf(l part.Label) finding {
 // entry is what the index knows of a part: its label, the judgement that counts, or both.
 type entry struct {
 	label finding
-	// candidate is empty while no judgement counts.
-	candidate      plan.Version
-	epoch, rollout plan.Epoch
-	wave           int
-	window         int64
-	part           gate.Part
+	// trial has no candidate while no judgement counts.
+	trial
+	judged
+	epoch plan.Epoch
+	// millis is when the part was judged, on the agent's clock.
+	millis int64
 }
 
 // keyOf takes a line's full name or its short one.
 func keyOf(line, id string) string { return line[strings.IndexByte(line, '/')+1:] + "/" + id }
 
-func opinion(reject bool) gate.Opinion {
-	if reject {
-		return gate.Reject
-	}
-	return gate.Pass
-}
-
-// entryOf returns a record's judgement. Its candidate is empty if the record bears on no candidate.
+// entryOf returns a record's judgement. It has no candidate if the record bears on none.
 func entryOf(r *part.Record) entry {
-	e := entry{
-		candidate: r.CandidateVersion(), epoch: r.Epoch, rollout: r.Rollout, wave: r.Wave,
-		window: int64(uint64(r.Time.Unix()) / uint64(windowLength/time.Second) % windows),
-		part:   gate.Part{Late: r.Late, Failed: r.Failed},
-	}
-	verdict, second := opinion(r.Reject), gate.NoOpinion
+	e := entry{trial: trial{r.CandidateVersion(), r.Rollout}, epoch: r.Epoch}
+	e.Wave, e.Window = r.Wave, int64(uint64(r.Time.Unix())/uint64(windowLength/time.Second)%windows)
+	e.Part = gate.Part{Late: r.Late, Failed: r.Failed}
+	verdict, second := gate.OpinionOf(r.Reject), gate.NoOpinion
 	if r.HasSecond() {
-		second = opinion(r.OtherReject)
+		second = gate.OpinionOf(r.OtherReject)
 	}
 	switch {
 	case r.Failed:
 	case r.Candidate == part.VerdictSide:
-		e.part.Candidate, e.part.Incumbent = verdict, second
+		e.Part.Candidate, e.Part.Incumbent = verdict, second
 	case r.Candidate == part.OtherSide:
-		e.part.Candidate, e.part.Incumbent = second, verdict
+		e.Part.Candidate, e.Part.Incumbent = second, verdict
 	}
-	// After promotion only the comparison of recall goes on, and it has no use for the parts that both versions pass.
-	// That keeps nearly all of a plant's parts out of the index.
-	compared := r.HasSecond() && (r.Reject || r.OtherReject)
-	if r.Rollout == 0 && !compared || e.part.Candidate == gate.NoOpinion && !r.Failed {
-		e.candidate = ""
+	if e.Part.Candidate == gate.NoOpinion && !r.Failed {
+		e.Candidate = ""
 	}
 	return e
 }
 
-// supersedes reports whether e is a judgement of the same part in a later trial than old's, and so counts afresh.
-func (e entry) supersedes(old entry) bool {
-	sameTrial := e.candidate == old.candidate && (e.rollout == old.rollout || e.rollout == 0)
-	return old.candidate == "" || !sameTrial && e.epoch >= old.epoch
+// takesLabel reports whether a label could change a count. After promotion only the comparison of recall goes on, which
+// needs none on the parts that both versions pass. That keeps nearly all of a plant's parts out of the index.
+func (e entry) takesLabel() bool {
+	p := e.Part
+	return e.Rollout != 0 || p.Incumbent != gate.NoOpinion && (p.Candidate == gate.Reject || p.Incumbent == gate.Reject)
 }
 
-func (e entry) tallyKey(line fleet.LineID) tallyKey {
-	key := tallyKey{Candidate: e.candidate}
-	key.Line, key.Rollout, key.Wave, key.Window = line, e.rollout, e.wave, e.window
-	return key
+// supersedes reports whether e is a judgement of the same part in a later trial than old's, and so counts afresh.
+func (e entry) supersedes(old entry) bool {
+	sameTrial := e.Candidate == old.Candidate && (e.Rollout == old.Rollout || e.Rollout == 0)
+	return old.Candidate == "" || !sameTrial && e.epoch >= old.epoch
 }
 
 func bit(set bool) byte {
@@ -101,13 +89,13 @@ func bit(set bool) byte {
 	return 0
 }
 
-func (e entry) encode() []byte {
-	buf := make([]byte, 1, 16+len(e.candidate))
-	buf[0] = byte(e.label) | byte(e.part.Candidate)<<2 | byte(e.part.Incumbent)<<4 | bit(e.part.Late)<<6 | bit(e.part.Failed)<<7
-	for _, n := range [...]uint64{uint64(e.epoch), uint64(e.rollout), uint64(e.wave), uint64(e.window), uint64(e.part.Position)} {
+func (e entry) appendTo(buf []byte) []byte {
+	p := e.Part
+	buf = append(buf, byte(e.label)|byte(p.Candidate)<<2|byte(p.Incumbent)<<4|bit(p.Late)<<6|bit(p.Failed)<<7)
+	for _, n := range [...]uint64{uint64(e.epoch), uint64(e.Rollout), uint64(e.Wave), uint64(e.Window), uint64(p.Position), uint64(e.millis)} {
 		buf = binary.AppendUvarint(buf, n)
 	}
-	return append(buf, e.candidate...)
+	return append(buf, e.Candidate...)
 }
 
 // decodeEntry returns the zero entry for a value that is too short.
@@ -116,7 +104,7 @@ func decodeEntry(value []byte) entry {
 		return entry{}
 	}
 	flags, value := value[0], value[1:]
-	var n [5]uint64
+	var n [6]uint64
 	for i := range n {
 		size := 0
 		if n[i], size = binary.Uvarint(value); size <= 0 {
@@ -125,11 +113,10 @@ func decodeEntry(value []byte) entry {
 		value = value[size:]
 	}
 	return entry{
-		label: finding(flags & 3), candidate: plan.Version(value),
-		epoch: plan.Epoch(n[0]), rollout: plan.Epoch(n[1]), wave: int(n[2]), window: int64(n[3]),
-		part: gate.Part{
+		label: finding(flags & 3), epoch: plan.Epoch(n[0]), trial: trial{plan.Version(value), plan.Epoch(n[1])}, millis: int64(n[5]),
+		judged: judged{period{int(n[2]), int64(n[3])}, gate.Part{
 			Position: int64(n[4]), Candidate: gate.Opinion(flags >> 2 & 3), Incumbent: gate.Opinion(flags >> 4 & 3),
 			Late: flags>>6&1 == 1, Failed: flags>>7 == 1,
-		},
+		}},
 	}
 }

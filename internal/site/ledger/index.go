@@ -196,7 +196,7 @@ func (x *index) save(checkpoint []byte) error {
 			}
 			parts.FillPercent = 0.9 // ids are mostly serial numbers, which only append
 			for _, key := range slices.Sorted(maps.Keys(x.unsaved)) {
-				if err := parts.Put([]byte(key), x.unsaved[key].encode()); err != nil {
+				if err := parts.Put([]byte(key), x.unsaved[key].appendTo(nil)); err != nil {
 					return err
 				}
 			}

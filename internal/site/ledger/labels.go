@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/part"
@@ -166,13 +166,8 @@ func (l *Ledger) addLabels(labels []part.Label) (contradicted int, err error) {
 }
 
 func (l *Ledger) countLabels(labels []part.Label) error {
-	type joined struct {
-		line fleet.LineID
-		entry
-	}
-	var judged []joined
 	l.unsaved = true
-	err := l.index.view(func(find func(string) entry) {
+	return l.index.view(func(find func(string) entry) {
 		for _, label := range labels {
 			key := keyOf(label.Line, label.Part)
 			e := find(key)
@@ -180,16 +175,15 @@ func (l *Ledger) countLabels(labels []part.Label) error {
 				continue
 			}
 			e.label = findingOf(label)
-			if l.index.unsaved[key] = e; e.candidate != "" {
-				judged = append(judged, joined{fleet.LineID(string(l.Self.Plant()) + "/" + label.Line), e})
+			if l.index.unsaved[key] = e; e.Candidate != "" {
+				l.countLabel(fleet.LineID(string(l.Self.Plant())+"/"+label.Line), e)
 			}
 		}
 	})
-	// In the order of judging, so that a file which is sorted by result does not show the watch all of the bad news first.
-	slices.SortStableFunc(judged, func(a, b joined) int { return cmp.Compare(a.part.Position, b.part.Position) })
-	for _, j := range judged {
-		l.counts.label(j.line, j.entry)
-		l.watchLabel(j.line, j.entry)
-	}
-	return err
+}
+
+// countLabel takes a part that has just got both its judgement and its label.
+func (l *Ledger) countLabel(line fleet.LineID, e entry) {
+	l.counts.label(line, e)
+	l.state.watch(e.trial).Loss.Label(line, e.Part, time.UnixMilli(e.millis), e.label == defective)
 }

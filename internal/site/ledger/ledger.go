@@ -59,10 +59,12 @@ type Ledger struct {
 	plan            atomic.Pointer[plan.Plan]
 	records, labels *seglog.Log
 	counts          *counts
-	watches         *watches
+	alarms          *alarms
 	// damaged says that the last trace met damage, so that the next can prefer the other agent.
 	damaged atomic.Bool
 
+	// backlogs lets one large shipment at a time queue for the turn, so that labels and new records wait behind no more.
+	backlogs chan struct{}
 	// turn is the lock on changing the logs and on the fields below. It is held during I/O, so a waiter can give up.
 	turn chan struct{}
 	// run is zero while the logs have not been replayed, and so nothing may be added to them.
@@ -70,13 +72,14 @@ type Ledger struct {
 	index   *index
 	state   state
 	unsaved bool
+	decoder part.Decoder
 	// Ages on clock.Now.
 	savedAt, expiredAt time.Duration
 }
 
 // Open opens the ledger. It takes requests once Run has replayed its logs.
 func Open(o Options) (*Ledger, error) {
-	l := &Ledger{Options: o, turn: make(chan struct{}, 1), counts: newCounts(), watches: newWatches()}
+	l := &Ledger{Options: o, turn: make(chan struct{}, 1), counts: newCounts(), alarms: newAlarms(), backlogs: make(chan struct{}, 1)}
 	for i, addr := range o.Agents {
 		if i+1 != o.Self.Number() {
 			l.peers = append(l.peers, addr)
@@ -121,7 +124,7 @@ func (l *Ledger) Tallies() []health.Tally {
 	}
 	var all []health.Tally
 	for _, r := range p.Rollouts {
-		all = append(all, l.counts.of(r.Release)...)
+		all = append(all, l.counts.of(trialOf(r.Release))...)
 	}
 	return slices.DeleteFunc(all, func(t health.Tally) bool { return p.Line(t.Line) == nil })
 }
@@ -134,7 +137,7 @@ func (l *Ledger) Counted(node fleet.NodeID) health.Beacon { return l.counts.coun
 // the agent has plans to relay, and the other agent can count meanwhile.
 func (l *Ledger) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
-	wg.Go(func() { l.watches.deliver(ctx, l.Decide) })
+	wg.Go(func() { l.alarms.deliver(ctx, l.Decide) })
 	wg.Go(func() { every(ctx, tick, l.check) })
 	wg.Go(func() { every(ctx, tick, func() { l.refill(ctx) }) })
 	for _, peer := range l.peers {
@@ -207,6 +210,7 @@ func (l *Ledger) maintain(ctx context.Context) error {
 		l.run = rand.Uint64() | 1
 		l.counts.setBehind(replaying, false)
 	}
+	l.checkWatches()
 	if err := l.expire(); err != nil {
 		return l.stopIfDamaged(err)
 	}

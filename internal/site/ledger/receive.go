@@ -18,11 +18,25 @@ const (
 	flushTimeout = 4 * time.Second
 	// A shipment whose blocks span liveSpan or more was held up, and is a backlog.
 	liveSpan = 10 * time.Second
+	// smallShipment is the bytes of about a thousand records.
+	smallShipment = 8 << 10
+	// clockSlack is the lag of a node's clock that is put down to the shipment's time on the way.
+	clockSlack = time.Second
+	// placeMillis is the time between two parts that is assumed of a backlog.
+	placeMillis = 25
 )
 
 // receive takes a node's shipment. It does not sync the records: if they are lost, the next run asks for them again.
 func (l *Ledger) receive(ctx context.Context, from pki.Name, s part.Shipment) (receipt part.Receipt, err error) {
 	node := fleet.NodeID(from.ID)
+	if size(s.Blocks) > smallShipment {
+		select {
+		case l.backlogs <- struct{}{}:
+			defer func() { <-l.backlogs }()
+		case <-ctx.Done():
+			return receipt, ctx.Err()
+		}
+	}
 	err = l.withTurn(ctx, func() error {
 		c := l.chain(node)
 		l.state.Replaced = l.state.Replaced || s.FirstDisk != 0 && s.FirstDisk != l.state.Disk
@@ -54,10 +68,13 @@ func (l *Ledger) take(node fleet.NodeID, c *chain, s part.Shipment) error {
 		return err
 	}
 	c.Labels = s.LabelsTo
-	live := s.Complete && l.counts.isCurrent(node) && span(s.Blocks) < liveSpan
-	var decoder part.Decoder
+	first, last := sealed(s.Blocks)
+	live := s.Complete && l.counts.isCurrent(node) && last.Sub(first) < liveSpan
+	if live && len(s.Blocks) > 0 {
+		c.Lag = time.Since(last).Truncate(clockSlack)
+	}
 	for _, block := range s.Blocks {
-		h, records, err := decoder.Decode(block)
+		h, records, err := l.decoder.Decode(block)
 		if err != nil || h.Node != node {
 			return wire.Errorf(http.StatusBadRequest, "%s sent a block that is another node's, or unreadable: %v", node, err)
 		}
@@ -85,23 +102,33 @@ func (l *Ledger) take(node fleet.NodeID, c *chain, s part.Shipment) error {
 	return nil
 }
 
-func span(blocks [][]byte) time.Duration {
-	if len(blocks) == 0 {
-		return 0
+func size(blocks [][]byte) (bytes int) {
+	for _, block := range blocks {
+		bytes += len(block)
 	}
-	first, _ := part.DecodeHeader(blocks[0]) // the caller refuses a malformed block
-	last, _ := part.DecodeHeader(blocks[len(blocks)-1])
-	return last.Sealed.Sub(first.Sealed)
+	return bytes
+}
+
+// sealed returns when the first and the last of the blocks were made.
+func sealed(blocks [][]byte) (first, last time.Time) {
+	if len(blocks) == 0 {
+		return first, last
+	}
+	a, _ := part.DecodeHeader(blocks[0]) // the caller refuses a malformed block
+	z, _ := part.DecodeHeader(blocks[len(blocks)-1])
+	return a.Sealed, z.Sealed
 }
 
 // countBlock counts each of a block's parts that no node has reported before. live is false for a backlog.
 func (l *Ledger) countBlock(h part.Header, records []part.Record, live bool) error {
 	l.unsaved = true
-	l.chain(h.Node).add(h, records)
+	c, line := l.chain(h.Node), h.Node.Line()
+	c.add(h, records)
 	if len(records) > 0 {
 		l.state.noteOldest(h.Sealed)
 	}
-	line := h.Node.Line()
+	position := l.state.Judged[line]
+	defer func() { l.state.Judged[line] = position }()
 	return l.index.view(func(find func(string) entry) {
 		for i := range records {
 			r := &records[i]
@@ -109,8 +136,12 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record, live bool) err
 				l.state.Stamped[r.Version] = true
 			}
 			e := entryOf(r)
-			e.part.Position = l.state.Judged[line]
-			if e.candidate != "" && r.ID != "" {
+			e.millis, e.Part.Position = r.Time.UnixMilli()+c.Lag.Milliseconds(), position
+			if !live {
+				// A backlog comes node by node, so only the times show which parts were neighbours.
+				e.Part.Position = e.millis / placeMillis
+			}
+			if e.Candidate != "" && e.takesLabel() && r.ID != "" {
 				key := keyOf(string(line), r.ID)
 				old := find(key)
 				if !e.supersedes(old) {
@@ -119,17 +150,27 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record, live bool) err
 				e.label = old.label
 				l.index.unsaved[key] = e
 			}
-			if l.state.Judged[line]++; e.candidate == "" {
-				continue
+			if live {
+				position++
 			}
-			l.counts.judge(line, e)
-			l.watchPart(line, e, r.Candidate == part.VerdictSide, live)
-			if e.label != unlabelled {
-				l.counts.label(line, e)
-				l.watchLabel(line, e)
+			if e.Candidate != "" {
+				l.countPart(line, e, live && r.Candidate == part.VerdictSide)
 			}
 		}
 	})
+}
+
+// countPart takes a judgement that counts. justServed says that the candidate has just given the verdict.
+func (l *Ledger) countPart(line fleet.LineID, e entry, justServed bool) {
+	l.counts.judge(line, e)
+	w := l.state.watch(e.trial)
+	w.Loss.Judge(line, e.Part, time.UnixMilli(e.millis), 1)
+	if justServed && e.Rollout != 0 {
+		l.trip(w, line, e)
+	}
+	if e.label != unlabelled {
+		l.countLabel(line, e)
+	}
 }
 
 func (s *state) noteOldest(t time.Time) {

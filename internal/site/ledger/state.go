@@ -33,7 +33,7 @@ type state struct {
 	// Oldest is the time of the plant's oldest record that this agent has heard of.
 	Oldest time.Time               `json:"oldest"`
 	Nodes  map[fleet.NodeID]*chain `json:"nodes"`
-	// Judged numbers each line's parts.
+	// Judged numbers each line's parts that came live.
 	Judged map[fleet.LineID]int64 `json:"judged"`
 	// Pulled is how far each other agent's labels are here, by address. FirstDisks has the first Disk of each, by name.
 	Pulled     map[string]seglog.Position `json:"pulled"`
@@ -42,6 +42,7 @@ type state struct {
 	Stamped map[plan.Version]bool `json:"stamped"`
 	// Expired spans the parts that each version judged and whose records are gone.
 	Expired map[plan.Version]part.Gap `json:"expired"`
+	Watches []*watch                  `json:"watches"`
 }
 
 // checkpoint is what is saved with the index, in the same transaction.
@@ -134,6 +135,7 @@ func (l *Ledger) save() error {
 	if err := l.records.Sync(); err != nil {
 		return err
 	}
+	l.state.forgetWatches(l.plan.Load())
 	saved := checkpoint{state: l.state}
 	saved.Tallies, saved.Releases = l.counts.snapshot(l.plan.Load())
 	data, err := json.Marshal(saved)

@@ -3,41 +3,77 @@ package ledger
 import (
 	"slices"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
-	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
-// step is how many verdicts, or labels, enter a tally at once, so that no two reports differ by one part.
+// step is how many of a line's verdicts, or labels, enter its counts at once, so that no two reports differ by one part.
 const step = 10
 
-// tallyKey has the candidate too, so that a record counts only for the rollout of the version that scored it.
-type tallyKey struct {
-	health.Key
+// trial is a version in one rollout, or outside any if rollout is zero. A record counts only for the trial of the
+// version that scored it.
+type trial struct {
 	Candidate plan.Version `json:"candidate"`
+	Rollout   plan.Epoch   `json:"rollout"`
+}
+
+func trialOf(r plan.Release) trial { return trial{r.Version, r.Since} }
+
+type tallyKey struct {
+	trial
+	Line fleet.LineID `json:"line"`
+}
+
+// period is a production window of a wave.
+type period struct {
+	Wave   int   `json:"wave"`
+	Window int64 `json:"window"`
+}
+
+type judged struct {
+	period
+	Part gate.Part `json:"part"`
 }
 
 type labelled struct {
-	Part      gate.Part `json:"part"`
-	Defective bool      `json:"defective"`
+	judged
+	Defective bool `json:"defective"`
 }
 
-// tally is counts that may leave the plant, and what has yet to enter them.
+type counter struct {
+	period
+	gate.Counter
+}
+
+// tally is a line's counts that may leave the plant, and what has yet to enter them. A step may span periods, since a
+// slow line would never fill one within ten minutes of production.
 type tally struct {
-	Key      tallyKey     `json:"key"`
-	Counter  gate.Counter `json:"counter"`
-	Verdicts []gate.Part  `json:"verdicts,omitempty"`
+	Key      tallyKey   `json:"key"`
+	Counters []*counter `json:"counters"`
+	Verdicts []judged   `json:"verdicts,omitempty"`
 	// Early labels are for parts in Verdicts. They wait for those, or a cell could have more labels than parts.
 	Early  []labelled `json:"early,omitempty"`
 	Labels []labelled `json:"labels,omitempty"`
 }
 
-func (t *tally) judge(p gate.Part) {
-	if t.Verdicts = append(t.Verdicts, p); len(t.Verdicts) < step {
+func (t *tally) counter(p period) *counter {
+	for _, c := range slices.Backward(t.Counters) {
+		if c.period == p {
+			return c
+		}
+	}
+	c := &counter{period: p}
+	t.Counters = append(t.Counters, c)
+	return c
+}
+
+func (t *tally) judge(j judged) {
+	if t.Verdicts = append(t.Verdicts, j); len(t.Verdicts) < step {
 		return
 	}
-	for _, p := range t.Verdicts {
-		t.Counter.Judge(p)
+	for _, j := range t.Verdicts {
+		t.counter(j.period).Judge(j.Part)
 	}
 	early := t.Early
 	t.Verdicts, t.Early = t.Verdicts[:0], nil
@@ -50,7 +86,7 @@ func (t *tally) label(l labelled) {
 	if l.Part.Failed { // it is in no cell, so it would make a step of nine
 		return
 	}
-	if slices.Contains(t.Verdicts, l.Part) {
+	if slices.Contains(t.Verdicts, l.judged) {
 		t.Early = append(t.Early, l)
 		return
 	}
@@ -58,7 +94,7 @@ func (t *tally) label(l labelled) {
 		return
 	}
 	for _, l := range t.Labels {
-		t.Counter.Label(l.Part, l.Defective)
+		t.counter(l.period).Label(l.Part, l.Defective)
 	}
 	t.Labels = t.Labels[:0]
 }

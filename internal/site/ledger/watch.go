@@ -2,123 +2,142 @@ package ledger
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 )
 
-// watches holds the plant's part-by-part tests, and the decisions that they and the rollback tests lead to.
-type watches struct {
-	byVersion map[plan.Version]*watch // needs the ledger's turn
-
+// alarms holds the decisions that the watches and the rollback tests lead to.
+type alarms struct {
 	mu      sync.Mutex
 	raised  map[plan.Local]bool
 	pending chan decision
 }
-
-// watch follows one version. The tripwire has a watch of its own, because parts scored in shadow must not move it.
-type watch struct{ all, served gate.Watch }
 
 type decision struct {
 	local    plan.Local
 	evidence string
 }
 
-func newWatches() *watches {
-	return &watches{byVersion: map[plan.Version]*watch{}, raised: map[plan.Local]bool{}, pending: make(chan decision, 64)}
+func newAlarms() *alarms {
+	return &alarms{raised: map[plan.Local]bool{}, pending: make(chan decision, 64)}
 }
 
 // raise queues a decision once. One that finds the queue full is raised again later.
-func (w *watches) raise(local plan.Local, evidence string) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+func (a *alarms) raise(local plan.Local, evidence string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	key := local
-	if key.Line = ""; w.raised[key] {
+	if key.Line = ""; a.raised[key] {
 		return
 	}
 	select {
-	case w.pending <- decision{local, evidence}:
-		w.raised[key] = true
+	case a.pending <- decision{local, evidence}:
+		a.raised[key] = true
 	default:
 	}
 }
 
-func (w *watches) deliver(ctx context.Context, decide func(plan.Local, string)) {
+func (a *alarms) deliver(ctx context.Context, decide func(plan.Local, string)) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case d := <-w.pending:
+		case d := <-a.pending:
 			decide(d.local, d.evidence)
 		}
 	}
 }
 
-// watchFor returns the watch on the entry's candidate, or nil if it has none on this line.
-func (l *Ledger) watchFor(line fleet.LineID, e entry) *watch {
+// watch follows one trial. It takes every part whatever the plan says, since a wiped agent may get parts before a plan.
+type watch struct {
+	trial
+	Loss *gate.Watch `json:"loss"`
+	wire gate.Tripwire
+}
+
+// watch returns the trial's watch, which it adds if need be.
+func (s *state) watch(t trial) *watch {
+	for _, w := range slices.Backward(s.Watches) {
+		if w.trial == t {
+			return w
+		}
+	}
+	w := &watch{trial: t, Loss: &gate.Watch{}}
+	s.Watches = append(s.Watches, w)
+	return w
+}
+
+// forgetWatches drops old production, and the trials that the plan shows to be over.
+func (s *state) forgetWatches(p *plan.Plan) {
+	s.Watches = slices.DeleteFunc(s.Watches, func(w *watch) bool {
+		w.Loss.Forget(time.Now())
+		return p != nil && w.Rollout <= p.Epoch && len(w.releases(p)) == 0
+	})
+}
+
+// releases returns the trial's release on each line that still has it.
+func (t trial) releases(p *plan.Plan) (found []plan.Release) {
+	note := func(r plan.Release) {
+		if r.Version == t.Candidate && (t.Rollout == 0 || r.Since == t.Rollout) {
+			found = append(found, r)
+		}
+	}
+	for _, line := range p.Lines {
+		if line.Candidate != nil {
+			note(line.Candidate.Release)
+		}
+		for _, r := range line.Good {
+			note(r)
+		}
+	}
+	return found
+}
+
+// watched reports whether the plant may act on the trial. Late labels must not withdraw a version whose rollout was
+// cancelled, nor one that was accepted without a comparison.
+func (t trial) watched(p *plan.Plan) bool {
+	releases := t.releases(p)
+	return len(releases) > 0 && !slices.ContainsFunc(releases, func(r plan.Release) bool { return r.Unwatched })
+}
+
+// trip shows the tripwire a verdict that the candidate has just given. A backlog says nothing of what it does now.
+func (l *Ledger) trip(w *watch, line fleet.LineID, e entry) {
+	alarm := w.wire.Judge(line, e.Part)
+	if alarm == nil {
+		return
+	}
+	w.wire = gate.Tripwire{} // the next wave must trip on its own parts
+	if p := l.plan.Load(); p != nil && running(p, w.trial) && w.watched(p) {
+		l.alarms.raise(plan.Local{Kind: plan.Tripwire, Version: e.Candidate, Rollout: e.Rollout, Wave: e.Wave}, alarm.Reason)
+	}
+}
+
+// checkWatches needs the turn.
+func (l *Ledger) checkWatches() {
 	p := l.plan.Load()
-	if p == nil || !inUse(p.Line(line), e) || l.counts.release(e.candidate).Unwatched {
-		return nil
-	}
-	all := l.watches.byVersion
-	if all[e.candidate] == nil {
-		maps.DeleteFunc(all, func(v plan.Version, _ *watch) bool { return p.Models[v] == plan.Model{} })
-		all[e.candidate] = &watch{}
-	}
-	return all[e.candidate]
-}
-
-// inUse reports whether the line still has the release that the entry is about. Late labels must not withdraw one
-// whose rollout was cancelled.
-func inUse(line *plan.Line, e entry) bool {
-	is := func(r plan.Release) bool { return r.Version == e.candidate && (e.rollout == 0 || r.Since == e.rollout) }
-	return line != nil && (line.Candidate != nil && is(line.Candidate.Release) || slices.ContainsFunc(line.Good, is))
-}
-
-// watchPart shows a part to its candidate's watch. served says that the candidate gave the verdict.
-//
-// A backlog comes node by node and not in the order of production, so no watch sees it. It also ends the watch:
-// one that went on across the break could raise an alarm that the parts left out would have prevented.
-func (l *Ledger) watchPart(line fleet.LineID, e entry, served, live bool) {
-	if !live {
-		delete(l.watches.byVersion, e.candidate)
-		return
-	}
-	w := l.watchFor(line, e)
-	if w == nil {
-		return
-	}
-	w.all.Judge(line, e.part)
-	if !served || !running(l.plan.Load(), plan.Release{Version: e.candidate, Since: e.rollout}) {
-		return
-	}
-	if alarm := w.served.Judge(line, e.part); alarm != nil {
-		w.served = gate.Watch{} // the next wave must trip on its own parts
-		l.watches.raise(plan.Local{Kind: plan.Tripwire, Version: e.candidate, Rollout: e.rollout, Wave: e.wave}, alarm.Reason)
+	for _, w := range l.state.Watches {
+		if p != nil && w.watched(p) {
+			l.rollBack(w.Candidate, w.Loss.Loss())
+		}
 	}
 }
 
-func (l *Ledger) watchLabel(line fleet.LineID, e entry) {
-	if w := l.watchFor(line, e); w != nil {
-		l.rollBack(e.candidate, w.all.Label(line, e.part, e.label == defective))
-	}
-}
-
-// check runs the rollback tests of the running rollouts. They rest on sums, so order cannot mislead them.
+// check runs the rollback tests of the running rollouts.
 func (l *Ledger) check() {
 	if p := l.plan.Load(); p != nil {
 		for _, r := range p.Rollouts {
-			l.rollBack(r.Version, gate.Check(r, l.counts.of(r.Release)))
+			l.rollBack(r.Version, gate.Check(r, l.counts.of(trialOf(r.Release))))
 		}
 	}
 }
 
 func (l *Ledger) rollBack(v plan.Version, alarm *gate.Alarm) {
 	if alarm != nil {
-		l.watches.raise(plan.Local{Kind: plan.CountsRollback, Version: v, Line: alarm.Line}, alarm.Reason)
+		l.alarms.raise(plan.Local{Kind: plan.CountsRollback, Version: v, Line: alarm.Line}, alarm.Reason)
 	}
 }

@@ -18,9 +18,9 @@ func inShadow(_ int, r *part.Record) {
 
 // raised reports whether an agent has raised an alarm, even one that it has yet to deliver.
 func raised(a *machine) bool {
-	a.ledger.watches.mu.Lock()
-	defer a.ledger.watches.mu.Unlock()
-	return len(a.ledger.watches.raised) > 0
+	a.ledger.alarms.mu.Lock()
+	defer a.ledger.alarms.mu.Unlock()
+	return len(a.ledger.alarms.raised) > 0
 }
 
 func TestTripwireNeedsVerdictsGivenLive(t *testing.T) {
