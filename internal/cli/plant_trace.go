@@ -33,15 +33,11 @@ second opinion. If records may be missing, it names the gaps on standard error a
 		Example: "  kestrel plant trace v2 --suspect > reinspect.csv\n  kestrel plant trace v2 --from \"2026-03-02 06:00\" --to \"2026-03-02 14:00\"",
 		Args:    arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var faults [3]error
+			var faults [2]error
 			q.Version, faults[0] = plan.ParseVersion(args[0])
-			q.From, _, faults[1] = part.ParseSpan("--from", from)
-			_, q.To, faults[2] = part.ParseSpan("--to", to)
+			q.From, q.To, faults[1] = part.ParseRange("--from", from, "--to", to)
 			if err := errors.Join(faults[:]...); err != nil {
 				return badInput(err)
-			}
-			if !q.To.IsZero() && q.To.Before(q.From) {
-				return badInput(errors.New("--to is before --from"))
 			}
 			return a.trace(cmd.Context(), q)
 		},

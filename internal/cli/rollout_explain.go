@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -66,16 +65,7 @@ func drawEvidence(p *page, candidate plan.Version, e gate.Evidence) {
 	for _, alert := range e.Alerts {
 		p.line(alarm.of("  %s", alert))
 	}
-	rates := []gate.Rates{e.Whole.Rates}
-	for _, stratum := range e.Strata {
-		rates = append(rates, stratum.Rates)
-	}
-	for _, line := range e.Lines[:min(shownLines, len(e.Lines))] {
-		if !slices.ContainsFunc(rates, func(r gate.Rates) bool { return r.Scope == line.Scope }) {
-			rates = append(rates, line)
-		}
-	}
-	drawRates(p, candidate, rates)
+	drawRates(p, candidate, words.Rates(e, shownLines))
 	if len(e.Lines) > shownLines {
 		p.line(faint.of("  and %d lines with higher recall: -o json has all", len(e.Lines)-shownLines))
 	}
@@ -108,17 +98,12 @@ func interval(i *gate.Interval) span {
 	return plain.of("%s", words.Interval(*i))
 }
 
-// drawTests shows the whole wave's tests, and those that have proven a harm in a stratum.
 func drawTests(p *page, e gate.Evidence) {
 	rows := [][]span{header("TEST", "SCOPE", "HARM", "")}
-	for i, finding := range append([]gate.Finding{e.Whole}, e.Strata...) {
-		for _, test := range finding.Tests {
-			if i == 0 || test.Fail.Proven() {
-				rows = append(rows, []span{
-					plain.of("%s", test.Criterion), plain.of("%s", words.Stratum(finding.Scope)), plain.of("%s", words.Percent(test.Harm)), noted(words.Test(test)),
-				})
-			}
-		}
+	for _, f := range words.Findings(e) {
+		rows = append(rows, []span{
+			plain.of("%s", f.Criterion), plain.of("%s", words.Stratum(f.Scope)), plain.of("%s", words.Percent(f.Harm)), noted(words.Test(f.Test)),
+		})
 	}
 	if len(rows) > 1 {
 		p.gap()

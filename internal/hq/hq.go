@@ -129,13 +129,14 @@ func open(cfg config.Machine) (*server, error) {
 func (s *server) handler(data string) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(replica.PathPrefix, s.log.Handler())
-	mux.Handle(store.PathPrefix, wire.Only(s.shelf.store.Handler(), pki.HQ, pki.Site))
+	mux.Handle(store.PathPrefix, wire.Only(s.shelf.store.Handler(paceModels(s.machine.state)), pki.HQ, pki.Site))
 	mux.Handle("POST "+wire.PathPlan, wire.Only(wire.Handle(s.servePlan), pki.Site))
 	mux.Handle("POST "+wire.PathExchange, wire.Only(wire.Handle(s.serveExchange), pki.Site))
 	mux.Handle("POST "+pathHold, wire.Only(wire.Handle(s.serveHold), pki.HQ))
 	mux.Handle("POST "+pathRevoked, wire.Only(wire.Handle(s.serveRevoked), pki.HQ))
 	wire.MountEnrol(mux, s.serveEnrol)
 	s.mountAPI(mux)
+	s.mountPages(mux)
 	s.mountMetrics(mux, data)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		wire.WriteError(w, wire.Errorf(http.StatusNotFound, "HQ has no call %.20s %.200q: see %s.json", r.Method, r.URL.Path, pathOpenAPI))

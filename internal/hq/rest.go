@@ -90,6 +90,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	r.machineCalls()
 	r.webhookCalls()
 	r.recoveryCalls()
+	r.pageCalls()
 }
 
 // schemaName includes the package, since several have a type Model or Status.

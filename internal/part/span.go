@@ -1,13 +1,25 @@
 package part
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
 
-// ParseSpan returns the first and last instant of the day, minute or second that the text names. Empty text gives zeros.
-// field names the text in an error.
-func ParseSpan(field, text string) (first, last time.Time, err error) {
+// ParseRange reads a query's From and To as people write them. A bound covers all of the day, minute or second that it
+// names, and is local time unless it has a zone. The fields name the texts in an error.
+func ParseRange(fromField, from, toField, to string) (first, last time.Time, _ error) {
+	var faults [2]error
+	first, _, faults[0] = parseSpan(fromField, from)
+	_, last, faults[1] = parseSpan(toField, to)
+	if !last.IsZero() && last.Before(first) {
+		return first, last, fmt.Errorf("%s is before %s", toField, fromField)
+	}
+	return first, last, errors.Join(faults[:]...)
+}
+
+// parseSpan returns the first and last instant of the day, minute or second that the text names. Empty text gives zeros.
+func parseSpan(field, text string) (first, last time.Time, err error) {
 	if text == "" {
 		return first, last, nil
 	}

@@ -119,6 +119,7 @@ func (s *site) routes() *http.ServeMux {
 	mux.HandleFunc("POST "+wire.PathPlantOrder, s.serveOrder)
 	wire.MountEnrol(mux, s.relayEnrolment)
 	s.ledger.Mount(mux)
+	s.mountPages(mux)
 	s.MountMetrics(mux, s.currentPlan, func(o metrics.Out) { o.Site(s.status()) })
 	return mux
 }
@@ -136,6 +137,7 @@ func (s *site) update(event func(now time.Duration)) {
 	if p := s.rules.Memory().Plan; p != s.plan {
 		s.plan = p
 		s.ledger.SetPlan(p)
+		s.CapLAN(p.Site.LANCap)
 	}
 }
 
@@ -198,7 +200,7 @@ func (s *site) sources() []store.Source {
 	s.update(func(now time.Duration) { from, leader = s.rules.Sources(now), s.leader })
 	var sources []store.Source
 	for _, number := range from.Agents {
-		sources = append(sources, store.Source{Addr: s.Config.Agents[number-1], Client: s.BulkLAN})
+		sources = append(sources, store.Source{Addr: s.Config.Agents[number-1], Client: s.BulkLAN, Expected: !from.HQ})
 	}
 	for _, addr := range from.Nodes {
 		sources = append(sources, store.Source{Addr: addr, Client: s.BulkLAN})

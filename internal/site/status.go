@@ -45,15 +45,18 @@ func (s *site) status() wire.PlantStatus {
 	heard := s.rules.Nodes()
 	for _, line := range s.plan.Lines {
 		for _, node := range line.Nodes {
-			status.Nodes = append(status.Nodes, s.nodeStatus(now, node.ID, heard[node.ID]))
+			status.Nodes = append(status.Nodes, s.nodeStatus(now, node, heard[node.ID]))
 		}
 	}
 	return status
 }
 
-func (s *site) nodeStatus(now time.Duration, id fleet.NodeID, heard relay.Heard) wire.NodeStatus {
+func (s *site) nodeStatus(now time.Duration, node fleet.Node, heard relay.Heard) wire.NodeStatus {
 	r, age := heard.Report, now-max(heard.At, s.booted)
-	status := wire.NodeStatus{ID: id, State: r.State, Version: r.Serving, Epoch: r.Epoch, Age: age.Seconds(), Reason: r.Cause.Words()}
+	status := wire.NodeStatus{
+		ID: node.ID, State: r.State, Version: r.Serving, Second: r.Second, Epoch: r.Epoch,
+		Age: age.Seconds(), Reason: r.Cause.Words(), Maintenance: node.Maintenance,
+	}
 	switch {
 	case r.ID == "" || age > min(s.plan.Settings.HealthMaxAge, poll.MaxHold+poll.Window):
 		status.State, status.Reason = health.Unknown, fmt.Sprintf("no report for %s", age.Round(time.Second))

@@ -59,4 +59,7 @@ type NodeStatus struct {
 	// Age is the time since the node was last heard, or since the agent started.
 	Age    float64 `json:"age_s"`
 	Reason string  `json:"reason,omitempty"`
+	// Second is the version that gives the second opinion.
+	Second      plan.Version `json:"second,omitempty"`
+	Maintenance bool         `json:"maintenance,omitempty"`
 }

@@ -18,7 +18,7 @@ import (
 func Nodes(s api.Status) []wire.NodeStatus {
 	nodes := make([]wire.NodeStatus, len(s.Nodes))
 	for i, n := range s.Nodes {
-		nodes[i] = wire.NodeStatus{ID: n.ID, State: n.State, Version: n.Version, Epoch: n.Epoch, Age: n.Age, Reason: n.Reason}
+		nodes[i] = wire.NodeStatus{ID: n.ID, State: n.State, Version: n.Version, Epoch: n.Epoch, Age: n.Age, Reason: n.Reason, Second: n.Second, Maintenance: n.Maintenance}
 		if n.Maintenance {
 			nodes[i].Reason = strings.TrimSpace("(in maintenance) " + n.Reason)
 		}

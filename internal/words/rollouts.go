@@ -2,6 +2,7 @@ package words
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"kestrel/internal/fleet"
@@ -75,3 +76,35 @@ func Interval(i gate.Interval) string {
 
 // OfCaught explains the rates that have gate.Rates.OfCaught set.
 const OfCaught = "few passed parts have labels, so recall counts only the defects that at least one version caught"
+
+// Rates lists the rates worth showing: the whole wave's, each stratum's, and those of the lines with the lowest recall.
+func Rates(e gate.Evidence, lines int) []gate.Rates {
+	rates := []gate.Rates{e.Whole.Rates}
+	for _, stratum := range e.Strata {
+		rates = append(rates, stratum.Rates)
+	}
+	for _, line := range e.Lines[:min(lines, len(e.Lines))] {
+		if !slices.ContainsFunc(rates, func(r gate.Rates) bool { return r.Scope == line.Scope }) {
+			rates = append(rates, line)
+		}
+	}
+	return rates
+}
+
+// Finding is one of the gate's tests, with where it was made.
+type Finding struct {
+	Scope fleet.Scope
+	gate.Test
+}
+
+// Findings lists the tests worth showing: the whole wave's, and those that have proven a harm in a stratum.
+func Findings(e gate.Evidence) (findings []Finding) {
+	for i, finding := range append([]gate.Finding{e.Whole}, e.Strata...) {
+		for _, test := range finding.Tests {
+			if i == 0 || test.Fail.Proven() {
+				findings = append(findings, Finding{finding.Scope, test})
+			}
+		}
+	}
+	return findings
+}

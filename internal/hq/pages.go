@@ -1,0 +1,42 @@
+package hq
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/hq/web"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+// mountPages adds the control room, which is one more client of the API on the same mux.
+func (s *server) mountPages(mux *http.ServeMux) {
+	others := slices.Delete(slices.Clone(s.replicas), s.number-1, s.number)
+	web.Mount(mux, s.identity.Cluster(), others)
+}
+
+// pageCalls adds the calls that the control room needs beyond the command line's.
+func (r rest) pageCalls() {
+	answer(r, r.operation("caller", "GET /v1/caller", access{role: plan.Viewer, local: true, stale: true}, "Say whose token this is"),
+		func(ctx context.Context, _ *struct{}) (api.Caller, error) {
+			c, state := callerOf(ctx), r.machine.state()
+			out := api.Caller{Name: c.name, Role: state.Tokens[c.name].Role, Epoch: state.Epoch, Seq: state.Seq}
+			if c.stale {
+				out.NoMajority = r.trouble()
+			}
+			return out, nil
+		})
+	answer(r, r.operation("preview-rollback", "POST /v1/previews/rollbacks/{version}", viewing, "Say what withdrawing a version would do"),
+		func(ctx context.Context, in *struct {
+			Version plan.Version `path:"version"`
+		}) (status.RollbackPreview, error) {
+			preview, _, err := look(ctx, r.server, "", func(t *status.Tracker, state *rollout.State, now time.Duration) (status.RollbackPreview, error) {
+				return t.PreviewRollback(state, in.Version, now)
+			})
+			return preview, err
+		})
+}

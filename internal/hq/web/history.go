@@ -1,0 +1,81 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+
+	"kestrel/internal/api"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/web"
+	"kestrel/internal/wire"
+)
+
+const historyPage = 50
+
+func (p *pages) models(v *web.Visit) (web.Page, error) {
+	models, err := share(p, v, "models", usual, func(ctx context.Context, hq *api.Client) ([]api.Model, error) {
+		models, err := hq.Models(ctx)
+		return newestFirst(models), err
+	})
+	return web.Page{Template: "models", Title: "Models", Section: "Models", Every: usual, Data: models}, err
+}
+
+// entries is a page of the history, newest first.
+type entries struct {
+	Version plan.Version
+	Entries []*rollout.Entry
+	// Older is the number before which the next page starts, or zero.
+	Older uint64
+}
+
+func (p *pages) history(v *web.Visit) (web.Page, error) {
+	before, err := entryNumber(cmp.Or(v.FormValue("before"), "0"))
+	if err != nil {
+		return web.Page{}, err
+	}
+	page := entries{Version: plan.Version(v.FormValue("version"))}
+	page.Entries, err = p.entries(v, api.HistoryQuery{Version: page.Version, Before: before, Limit: historyPage + 1})
+	if len(page.Entries) > historyPage {
+		page.Entries, page.Older = page.Entries[:historyPage], page.Entries[historyPage-1].Seq
+	}
+	return web.Page{Template: "history", Title: "History", Section: "History", Every: 2 * usual, Data: page}, err
+}
+
+// decision shows one entry with its evidence.
+func (p *pages) decision(v *web.Visit) (web.Page, error) {
+	seq, err := entryNumber(v.PathValue("seq"))
+	if err != nil {
+		return web.Page{}, err
+	}
+	found, err := p.entries(v, api.HistoryQuery{Before: seq + 1, Limit: 1})
+	if err != nil {
+		return web.Page{}, err
+	}
+	if len(found) == 0 || found[0].Seq != seq {
+		return web.Page{}, wire.Errorf(http.StatusNotFound, "the history has no entry %d", seq)
+	}
+	return web.Page{Template: "decision", Title: found[0].Summary, Section: "History", Data: struct {
+		*rollout.Entry
+		Proof *proof
+	}{found[0], newProof(found[0].Version, found[0].Evidence)}}, nil
+}
+
+func (p *pages) entries(v *web.Visit, q api.HistoryQuery) ([]*rollout.Entry, error) {
+	hq, err := p.client(v)
+	if err != nil {
+		return nil, err
+	}
+	list, err := hq.History(v.Context(), q)
+	return newestFirst(list), err
+}
+
+func entryNumber(text string) (uint64, error) {
+	n, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, wire.Errorf(http.StatusNotFound, "%.80q is not the number of an entry", text)
+	}
+	return n, nil
+}

@@ -1,0 +1,134 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+	"kestrel/internal/web"
+	"kestrel/internal/wire"
+)
+
+func (p *pages) rollouts(v *web.Visit) (web.Page, error) {
+	o, err := p.overview(v)
+	return web.Page{Template: "rollouts", Title: "Rollouts", Section: "Rollouts", Every: usual, Data: o}, err
+}
+
+// rolloutPage is a rollout with its evidence.
+type rolloutPage struct {
+	status.Explanation
+	Proof      *proof
+	Deliveries []delivery
+	// Entries has the decisions, newest first.
+	Entries []*rollout.Entry
+}
+
+type delivery struct {
+	Plant fleet.Scope
+	status.Delivery
+	// Silent says that the figures are old.
+	Silent bool
+}
+
+func (p *pages) rollout(v *web.Visit) (web.Page, error) {
+	name, err := version(v)
+	if err != nil {
+		return web.Page{}, err
+	}
+	page, err := share(p, v, "rollout "+string(name), usual, func(ctx context.Context, hq *api.Client) (rolloutPage, error) {
+		e, err := hq.Explain(ctx, name)
+		return rolloutPage{Explanation: e, Proof: newProof(name, e.Evidence), Entries: newestFirst(e.Decisions)}, err
+	})
+	if err == nil && page.State.Active() {
+		page.Deliveries, err = p.deliveries(v, name)
+	}
+	return web.Page{Template: "rollout", Title: "Rollout " + string(name), Section: "Rollouts", Every: usual, Data: page}, err
+}
+
+func (p *pages) deliveries(v *web.Visit, name plan.Version) (list []delivery, _ error) {
+	o, err := p.overview(v)
+	if err != nil {
+		return nil, err
+	}
+	for _, plant := range o.Plants {
+		for _, d := range plant.Deliveries {
+			if d.Version == name {
+				list = append(list, delivery{fleet.Scope(plant.ID), d, plant.State == health.Unknown})
+			}
+		}
+	}
+	return list, nil
+}
+
+func newestFirst[T any](list []T) []T {
+	list = slices.Clone(list)
+	slices.Reverse(list)
+	return list
+}
+
+func (p *pages) steer(v *web.Visit, verb api.Verb) (next string, _ error) {
+	name, err := version(v)
+	hq, unavailable := p.client(v)
+	if err = cmp.Or(err, unavailable); err != nil {
+		return "", err
+	}
+	var options api.Options
+	if verb == api.Approve {
+		// A second click, or one on an old page, must not approve a wave that the visitor has not seen.
+		epoch, err := strconv.ParseUint(v.PostFormValue("epoch"), 10, 64)
+		if err != nil {
+			return "", wire.Errorf(http.StatusBadRequest, "the form lacks the epoch that it was shown at")
+		}
+		options.Expect = new(plan.Epoch(epoch))
+	}
+	_, err = hq.Steer(v.Context(), verb, name, options)
+	return "/rollouts/" + string(name), err
+}
+
+func (p *pages) chooseRollback(v *web.Visit) (web.Page, error) {
+	o, err := p.overview(v)
+	if err != nil {
+		return web.Page{}, err
+	}
+	return web.Page{Template: "choose", Title: "Roll back", Data: o.Choices}, nil
+}
+
+// rollback shows what a rollback would do, or once it is made, how far it has come.
+func (p *pages) rollback(v *web.Visit) (web.Page, error) {
+	name, err := version(v)
+	if err != nil {
+		return web.Page{}, err
+	}
+	preview, err := share(p, v, "preview "+string(name), usual, func(ctx context.Context, hq *api.Client) (status.RollbackPreview, error) {
+		return hq.PreviewRollback(ctx, name)
+	})
+	if err != nil || !preview.Withdrawn {
+		return web.Page{Template: "confirm", Title: "Roll back " + string(name) + "?", Every: usual, Data: preview}, err
+	}
+	progress, err := share(p, v, "rollback "+string(name), urgent, func(ctx context.Context, hq *api.Client) (status.RollbackStatus, error) {
+		return hq.RollbackProgress(ctx, name)
+	})
+	page := web.Page{Template: "rollback", Title: "Rollback of " + string(name), Every: urgent, Data: progress}
+	if progress.Done {
+		page.Every = usual
+	}
+	return page, err
+}
+
+func (p *pages) rollBack(v *web.Visit) (next string, _ error) {
+	name, err := version(v)
+	hq, unavailable := p.client(v)
+	if err = cmp.Or(err, unavailable); err != nil {
+		return "", err
+	}
+	_, err = hq.Rollback(v.Context(), name, "", api.Options{Reason: v.PostFormValue("reason")})
+	return "/rollbacks/" + string(name), err
+}

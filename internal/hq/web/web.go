@@ -1,0 +1,83 @@
+// Package web is HQ's control room. It is a client of the REST API that happens to run inside a replica: every page is
+// made of the API's views and every button is one of its calls, made with the visitor's own token.
+package web
+
+import (
+	"context"
+	"embed"
+	"net/http"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/web"
+	"kestrel/internal/wire"
+)
+
+//go:embed templates
+var templates embed.FS
+
+// The pauses between live updates.
+const (
+	usual  = time.Second
+	urgent = 250 * time.Millisecond
+)
+
+type pages struct {
+	*web.Room
+	api   http.Handler
+	views shared
+}
+
+// Mount adds the pages to a mux that serves the API. others has the addresses of the other replicas.
+func Mount(mux *http.ServeMux, cluster string, others []string) {
+	p := &pages{api: mux}
+	p.Room = web.New(mux, web.Options{
+		Realm: cluster, Place: "HQ", Server: "HQ", Others: others, Templates: templates,
+		Nav: []web.Link{
+			{Name: "Fleet", Path: "/"}, {Name: "Rollouts", Path: "/rollouts"}, {Name: "Models", Path: "/models"}, {Name: "History", Path: "/history"},
+		},
+		PlantPath: func(id fleet.PlantID) string { return "/plants/" + string(id) },
+		Identify: func(ctx context.Context, token string) (api.Caller, error) {
+			return api.NewLocalClient(mux, token).Caller(ctx)
+		},
+	})
+	p.Show("/{$}", p.fleet)
+	p.Show("/plants/{plant}", p.plant)
+	p.Show("/rollouts", p.rollouts)
+	p.Show("/rollouts/{version}", p.rollout)
+	p.Show("/rollbacks", p.chooseRollback)
+	p.Show("/rollbacks/{version}", p.rollback)
+	p.Show("/models", p.models)
+	p.Show("/history", p.history)
+	p.Show("/history/{seq}", p.decision)
+	for _, verb := range []api.Verb{api.Approve, api.Pause, api.Resume} {
+		p.Act("/rollouts/{version}/"+string(verb), func(v *web.Visit) (string, error) { return p.steer(v, verb) })
+	}
+	p.Act("/rollbacks/{version}", p.rollBack)
+}
+
+// client returns the API as the visitor may use it. Without a majority it says so at once, where the API would wait.
+func (p *pages) client(v *web.Visit) (*api.Client, error) {
+	if v.NoMajority != "" {
+		return nil, noMajority(v.NoMajority)
+	}
+	return api.NewLocalClient(p.api, v.Token), nil
+}
+
+func noMajority(cause string) error {
+	return &web.Problem{
+		Status: http.StatusServiceUnavailable, Title: "HQ has no majority",
+		Cause: "HQ cannot see the fleet or change anything: " + cause + ". Nodes keep inspecting, and each plant can roll back by itself.",
+	}
+}
+
+// version returns the version in the request's path.
+func version(v *web.Visit) (plan.Version, error) {
+	version, err := plan.ParseVersion(v.PathValue("version"))
+	if err != nil {
+		return "", wire.Errorf(http.StatusNotFound, "%v", err)
+	}
+	return version, nil
+}

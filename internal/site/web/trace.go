@@ -1,0 +1,134 @@
+package web
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/part"
+	"kestrel/internal/plan"
+	"kestrel/internal/web"
+	"kestrel/internal/wire"
+)
+
+// shownParts is how many parts the page lists. A trace may have many millions, which are for the download.
+const shownParts = 50
+
+var errEnough = errors.New("the page is full")
+
+// tracePage is the trace's form, and the start of its result.
+type tracePage struct {
+	Versions []plan.Version
+	Zone     string
+	Asked    bool
+	Refusal  string
+	Parts    []tracedPart
+	// More says that the download has more than Parts.
+	More     bool
+	Gaps     web.Folded[part.Gap]
+	Download string
+}
+
+type tracedPart struct {
+	ID, Second string
+	Time       time.Time
+	Node       fleet.NodeID
+}
+
+func parseQuery(v *web.Visit) (q part.Query, _ error) {
+	var faults [2]error
+	q.Suspect, q.Part = v.FormValue("suspect") != "", strings.TrimSpace(v.FormValue("part"))
+	q.Version, faults[0] = plan.ParseVersion(strings.TrimSpace(v.FormValue("version")))
+	q.From, q.To, faults[1] = part.ParseRange("From", v.FormValue("from"), "To", v.FormValue("to"))
+	if err := errors.Join(faults[:]...); err != nil {
+		return q, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	return q, nil
+}
+
+// read asks the agent's API for the visit's trace, and hands it to use.
+func (p *pages) read(v *web.Visit, use func(part.Query, *part.TraceReader) error) error {
+	q, err := parseQuery(v)
+	if err != nil {
+		return err
+	}
+	body, err := json.Marshal(q)
+	if err != nil {
+		return err
+	}
+	req, err := http.NewRequestWithContext(v.Context(), http.MethodPost, "https://agent"+part.PathTrace, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	resp, err := wire.Loopback(p.api, v.Token).Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return wire.ReadError(resp)
+	}
+	trace, err := part.OpenTrace(resp.Body)
+	if err != nil {
+		return err
+	}
+	return use(q, trace)
+}
+
+func (p *pages) trace(v *web.Visit) (web.Page, error) {
+	versions := slices.Concat(p.Status().Withdrawn, slices.Collect(maps.Keys(p.Memory().Plan.Models)))
+	slices.Sort(versions)
+	page := tracePage{Versions: slices.Compact(versions), Download: "/trace.csv?" + v.URL.Query().Encode()}
+	page.Zone, _ = time.Now().Zone()
+	if v.FormValue("version") != "" {
+		err := p.read(v, page.fill)
+		if page.Asked = err == nil; err != nil {
+			page.Refusal = err.Error()
+		}
+	}
+	return web.Page{Template: "trace", Title: "Trace", Section: "Trace", Data: page}, nil
+}
+
+func (page *tracePage) fill(q part.Query, trace *part.TraceReader) error {
+	err := trace.Each(q, func(node fleet.NodeID, r *part.Record) error {
+		if page.More = len(page.Parts) == shownParts; page.More {
+			return errEnough
+		}
+		page.Parts = append(page.Parts, tracedPart{strings.Clone(r.ID), r.SecondOpinion(), r.Time, node})
+		return nil
+	})
+	if page.Gaps = web.Fold(trace.Gaps); page.More {
+		return nil
+	}
+	return err
+}
+
+// download streams the trace as CSV. A file that may lack parts says so in its name.
+func (p *pages) download(w http.ResponseWriter, v *web.Visit) error {
+	return p.read(v, func(q part.Query, trace *part.TraceReader) error {
+		name, known := fmt.Sprintf("%s-%s", p.Identity.Name.Plant(), q.Version), len(trace.Gaps)
+		if q.Suspect {
+			name += "-suspect"
+		}
+		if known > 0 {
+			name += "-WITH-GAPS"
+		}
+		w.Header().Set("Content-Type", "text/csv; charset=utf-8")
+		w.Header().Set("Content-Disposition", `attachment; filename="`+name+`.csv"`)
+		table := part.NewTraceCSV(w)
+		if cmp.Or(trace.Each(q, table.Write), table.Flush()) != nil || len(trace.Gaps) > known {
+			// The name has been sent, so only a failed download keeps this file from passing for whole. The agent
+			// remembers damage that it found, and the next try names it at the start.
+			panic(http.ErrAbortHandler)
+		}
+		return nil
+	})
+}

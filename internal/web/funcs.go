@@ -1,0 +1,75 @@
+package web
+
+import (
+	"html/template"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/status"
+	"kestrel/internal/words"
+)
+
+// shownRows is how many rows a list shows before it folds the rest away, and maxRows how many it holds at all.
+const (
+	shownRows = 5
+	maxRows   = 300
+)
+
+func (room *Room) funcs() template.FuncMap {
+	return template.FuncMap{
+		"count": Count, "number": Number, "size": words.Size, "percent": words.Percent,
+		"duration": words.Duration, "seconds": words.Seconds, "estimate": words.Estimate,
+		"phase": words.Phase, "wave": words.Wave, "waveKind": words.WaveKind, "stratum": words.Stratum, "test": words.Test,
+		"order": words.Order, "stateTone": words.StateTone, "some": words.Some[fleet.Scope], "interval": words.Interval,
+		"next": func(n int) int { return n + 1 },
+		// The server's zone is named, since the reader may be in another.
+		"when":      func(t time.Time) string { return t.Local().Format("2 Jan 2006, 15:04:05 MST") },
+		"link":      room.link,
+		"fold":      Fold[fleet.Scope],
+		"obstacles": func(tone words.Tone, list []status.Obstacle) Folded[Concern] { return Fold(Obstacles(tone, list)) },
+	}
+}
+
+// Number writes a number with its thousands set apart.
+func Number(n any) string {
+	if small, ok := n.(int); ok {
+		return humanize.Comma(int64(small))
+	}
+	return humanize.Comma(n.(int64))
+}
+
+// Count writes a Number with its noun.
+func Count(n int, noun string) string {
+	_, noun, _ = strings.Cut(words.Count(n, noun), " ")
+	return Number(n) + " " + noun
+}
+
+// link returns the address at which a plant, line or node is shown.
+func (room *Room) link(scope fleet.Scope) string {
+	plant, _, inside := strings.Cut(string(scope), "/")
+	switch {
+	case scope == fleet.Everything:
+		return "/"
+	case inside:
+		return room.PlantPath(fleet.PlantID(plant)) + "#at-" + string(scope)
+	}
+	return room.PlantPath(fleet.PlantID(plant))
+}
+
+// Folded is a list whose First rows are shown, and the Rest on request. Beyond counts those that are left out.
+type Folded[T any] struct {
+	First, Rest  []T
+	More, Beyond int
+}
+
+// Fold folds a list.
+func Fold[T any](list []T) Folded[T] {
+	shown, kept := min(len(list), shownRows), min(len(list), maxRows)
+	if len(list) == shownRows+1 {
+		shown++ // the row takes no more room than the offer of it
+	}
+	return Folded[T]{First: list[:shown], Rest: list[shown:kept], More: len(list) - shown, Beyond: len(list) - kept}
+}

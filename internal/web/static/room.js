@@ -1,0 +1,129 @@
+// @ts-check
+// Keeps a page up to date by asking for it again, and says so when it cannot.
+
+/** How long an answer may take before the server counts as lost. One without a majority needs 3 s to say so. */
+const LOST_MS = 4000;
+/** How long to wait for an answer before asking anew. */
+const GIVE_UP_MS = 15000;
+const RETRY_MS = 1000;
+
+/** @type {(id: string) => HTMLElement} */
+const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+/** @type {(ms: number) => Promise<void>} */
+const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+/** @type {(node: Node) => string} */
+const idOf = (node) => (node instanceof Element && node.getAttribute("id")) || "";
+
+/**
+ * Makes a node like another, touching only what differs, so that focus, selection, typed text and open folds survive.
+ * @param {Node} shown
+ * @param {Node} fresh
+ */
+function patch(shown, fresh) {
+  if (!(shown instanceof Element && fresh instanceof Element)) {
+    if (shown.nodeValue !== fresh.nodeValue) shown.nodeValue = fresh.nodeValue;
+    return;
+  }
+  // The server leaves a part empty if the page holds it.
+  const hash = fresh.getAttribute("data-hash");
+  if (hash && hash === shown.getAttribute("data-hash")) return;
+  for (const name of shown.getAttributeNames()) {
+    if (name !== "open" && !fresh.hasAttribute(name)) shown.removeAttribute(name);
+  }
+  for (const { name, value } of fresh.attributes) {
+    if (shown.getAttribute(name) !== value) shown.setAttribute(name, value);
+  }
+  patchChildren(shown, fresh);
+}
+
+/**
+ * Pairs children by id, and those without one by their order.
+ * @param {Element} shown
+ * @param {ParentNode} fresh
+ */
+function patchChildren(shown, fresh) {
+  const children = [...fresh.childNodes];
+  const named = new Map([...shown.children].map((child) => [idOf(child), child]));
+  const spare = [...shown.childNodes].filter((child) => !idOf(child));
+  const kept = children.map((child) => {
+    const at = idOf(child) ? -1 : spare.findIndex((old) => old.nodeName === child.nodeName);
+    const old = at < 0 ? idOf(child) && named.get(idOf(child)) : spare.splice(at, 1)[0];
+    if (!old || old.nodeName !== child.nodeName) return child;
+    patch(old, child);
+    return old;
+  });
+  const wanted = new Set(kept);
+  for (const child of [...shown.childNodes]) if (!wanted.has(child)) child.remove();
+  // Moving a node would take its focus away, so those that are in place stay.
+  let next = shown.firstChild;
+  for (const child of kept) {
+    if (child === next) next = next.nextSibling;
+    else shown.insertBefore(child, next);
+  }
+}
+
+/**
+ * Shows a banner above a page that is out of date, or with no markup, removes it.
+ * @param {string} markup
+ * @param {Date} asOf
+ */
+function warn(markup, asOf) {
+  const banner = document.createElement("template");
+  banner.innerHTML = markup;
+  const when = banner.content.querySelector(".as-of");
+  if (when) when.textContent = `What you see below is from ${asOf.toLocaleTimeString()}, and may no longer be true.`;
+  patchChildren(byId("notice"), banner.content);
+  document.body.classList.toggle("stale", markup !== "");
+  const pulse = byId("pulse");
+  if (pulse) Object.assign(pulse, { hidden: false, textContent: markup ? "Not live" : "Live" });
+}
+
+/** @returns {Promise<void>} */
+function visible() {
+  return new Promise((wake) => (document.hidden ? document.addEventListener("visibilitychange", () => wake(), { once: true }) : wake()));
+}
+
+/** @param {HTMLElement} main */
+async function follow(main) {
+  let asOf = new Date();
+  const lost = () => warn(byId("lost").innerHTML, asOf);
+  if (Number(main.dataset.every)) warn("", asOf);
+  while (Number(main.dataset.every)) {
+    await sleep(document.body.classList.contains("stale") ? RETRY_MS : Number(main.dataset.every));
+    await visible();
+    // After a sleep or a spell in the background, the page must not pass for current while it asks.
+    const old = Date.now() - asOf.getTime() > GIVE_UP_MS && !document.body.classList.contains("stale");
+    const watchdog = setTimeout(lost, old ? RETRY_MS : LOST_MS);
+    try {
+      const have = [...main.querySelectorAll("[data-hash]")].map((part) => part.getAttribute("data-hash"));
+      const response = await fetch(location.href, { headers: { "Kestrel-Have": have.join(" ") || "-" }, signal: AbortSignal.timeout(GIVE_UP_MS) });
+      const markup = await response.text();
+      if (response.status === 401) return location.reload();
+      if (response.ok) {
+        const page = new DOMParser().parseFromString(markup, "text/html");
+        patch(main, /** @type {HTMLElement} */ (page.getElementById("main")));
+        document.title = page.title;
+        asOf = new Date();
+      }
+      warn(response.ok ? "" : markup, asOf);
+    } catch {
+      lost();
+    } finally {
+      clearTimeout(watchdog);
+    }
+  }
+  byId("pulse")?.remove();
+}
+
+/** Trades the ticket in a link's fragment for a cookie. */
+function redeem() {
+  const form = byId("sign-in");
+  if (!(form instanceof HTMLFormElement) || location.pathname !== "/sign-in" || !location.hash) return;
+  form.ticket.value = location.hash.slice(1);
+  history.replaceState(null, "", location.pathname);
+  form.submit();
+}
+
+addEventListener("hashchange", redeem);
+redeem();
+follow(byId("main"));
