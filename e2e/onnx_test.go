@@ -115,11 +115,16 @@ func TestONNXExampleRollsOutTheBetterModelAndRollsBackTheWorse(t *testing.T) {
 	camera.Stdout, camera.Stderr, camera.Cancel = &printed, &printed, func() error { return camera.Process.Signal(os.Interrupt) }
 	must(t, camera.Start())
 
-	r.onnxPublish("v2")
-	r.run("rollout", "start", onnxExample+"v2.yaml")
+	start := func(version plan.Version) {
+		text, err := os.ReadFile(onnxExample + string(version) + ".yaml")
+		must(t, err)
+		r.onnxPublish(version)
+		// On a loaded machine, lateness says nothing about a model.
+		r.run("rollout", "start", r.file("rollout.yaml", strings.Replace(string(text), "gate: {", "gate: {max_late_fraction: off, ", 1)))
+	}
+	start("v2")
 	r.awaitRollout("v2", rollout.Done, 0)
-	r.onnxPublish("v3")
-	r.run("rollout", "start", onnxExample+"v3.yaml")
+	start("v3")
 	r.awaitRollout("v3", rollout.RolledBack, 0, "recall")
 	r.run("rollback", "v3", "--wait")
 
