@@ -50,7 +50,8 @@ func TestRolesImportNeitherEachOtherNorTheLab(t *testing.T) {
 
 func TestRulesDoNoIO(t *testing.T) {
 	for _, rules := range []string{"fence", "swap", "relay", "gate", "rollout", "status"} {
-		forbid(t, goList(t, "Imports", rules), rules+" holds rules",
+		parsesOnly := func(path string) bool { return path == "net/netip" || path == "net/url" }
+		forbid(t, slices.DeleteFunc(goList(t, "Imports", rules), parsesOnly), rules+" holds rules",
 			"os", "net", "log", "crypto/rand", "kestrel/internal/clock", "kestrel/internal/wire", "kestrel/internal/store")
 	}
 }

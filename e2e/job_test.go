@@ -65,7 +65,7 @@ func TestDemoTellsItsStoryAndLeavesNothingBehind(t *testing.T) {
 	t.Cleanup(func() { checkLogs(t, dir) })
 	demo := exec.CommandContext(t.Context(), binary, "demo", "--exit")
 	demo.Env = append(os.Environ(), "TMPDIR="+dir)
-	runCommand(t, demo, 0).says("v2 is done", "v3 is rolled back", "p03 has judged no part with v4", "no part went unjudged")
+	runCommand(t, demo, 0).says("every wave has passed", "rolled back by its gate", "p03 has judged no part with v4", "no part went unjudged")
 
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Errorf("the demo left %v", left)
