@@ -23,6 +23,10 @@ const (
 	cleanDelay = 3 * time.Second
 	// sourceGrace lets a source that heard of the model at the same moment begin its own download.
 	sourceGrace = 3 * time.Second
+	// syncDelay lets the kernel write an unsynced model at its own pace first.
+	syncDelay = time.Minute
+	// progressEvery is the least time between two reports of mere progress, each of which runs the owner's rules.
+	progressEvery = 100 * time.Millisecond
 	// scrubEvery is the mean time between checks of every stored byte.
 	scrubEvery = time.Hour
 )
@@ -36,12 +40,17 @@ type Cache struct {
 	Progress func(health.Fetch)
 	// Changed says that the store has gained or lost a model.
 	Changed func()
+	// SyncLater lets a model count as held a minute before it is synced. A node can afford that: it checks
+	// every byte before a load, and what a power cut has spoilt comes again from the agents, which sync first.
+	SyncLater bool
 
 	fetch watch.Value[order]
 	// lists counts the changes to keep.
 	lists watch.Value[uint64]
-	mu    sync.Mutex
-	keep  []plan.Model
+	// arrived is the last download that succeeded.
+	arrived watch.Value[order]
+	mu      sync.Mutex
+	keep    []plan.Model
 }
 
 // order is a download. round tells it from an earlier one of the same model, whose result has been damaged since.
@@ -68,6 +77,7 @@ func (c *Cache) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { c.fetch.Follow(ctx, c.download) })
 	wg.Go(func() { c.lists.Follow(ctx, c.clean) })
+	wg.Go(func() { c.arrived.Follow(ctx, c.sync) })
 	for pause := time.Minute; clock.Sleep(ctx, pause/2+rand.N(pause)); pause = scrubEvery {
 		c.scrub(ctx)
 	}
@@ -87,9 +97,11 @@ func (c *Cache) download(ctx context.Context, o order) {
 	state, fine := health.Fetch{Version: o.Version}, clock.Now()
 	// A disk that has failed stays the cause until it takes more than it did, however well each retry begins.
 	failedAt := int64(-1)
+	var nextReport time.Duration
 	progress := func(have int64, trouble error) {
+		was, now := state.Trouble, clock.Now()
 		state.Have, state.Trouble = have, ""
-		switch now := clock.Now(); {
+		switch {
 		case have <= failedAt || errors.Is(trouble, store.ErrDiskFull):
 			state.Trouble = health.DiskFull
 		case trouble == nil:
@@ -97,10 +109,13 @@ func (c *Cache) download(ctx context.Context, o order) {
 		case now-fine >= sourceGrace:
 			state.Trouble = health.SourceFailing
 		}
-		c.Progress(state)
+		if state.Trouble != was || now >= nextReport {
+			nextReport = now + progressEvery
+			c.Progress(state)
+		}
 	}
 	for began := clock.Now(); ; {
-		err := c.Store.Fetch(ctx, o.Model, store.FetchOptions{Sources: c.Sources, Progress: progress})
+		err := c.Store.Fetch(ctx, o.Model, store.FetchOptions{Sources: c.Sources, Progress: progress, Unsynced: c.SyncLater})
 		if err == nil {
 			slog.Info("downloaded", "version", o.Version, "took", clock.Now()-began)
 			break
@@ -118,10 +133,17 @@ func (c *Cache) download(ctx context.Context, o order) {
 		}
 	}
 	c.Changed()
+	c.arrived.Set(o)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if ctx.Err() == nil {
 		c.fetch.Set(order{o.Item, o.round + 1})
+	}
+}
+
+func (c *Cache) sync(ctx context.Context, o order) {
+	if o.Version != "" && clock.Sleep(ctx, syncDelay/2+rand.N(syncDelay)) {
+		c.Store.Sync()
 	}
 }
 

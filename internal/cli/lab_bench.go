@@ -80,7 +80,12 @@ func (a *app) benchDeliveryCommand() *cobra.Command {
 	}
 	b := bench.Delivery{Setup: bench.Setup{Plants: 1, Nodes: 20, Size: 100e6, LAN: "1Gbps"}}
 	a.benchFlags(cmd, &b.Setup)
-	cmd.Flags().BoolVar(&b.Fault, "fault", false, "kill the fetching agent and a tenth of the nodes half-way")
+	cmd.Flags().StringVar(&b.Fault, "fault", "none", "kill or freeze the fetching agent and a tenth of the nodes half-way")
+	cmd.Flags().BoolVar(&b.Widen, "widen", false, "roll out to the first plant while the others prefetch, and then time the widening")
+	cmd.Flags().DurationVar(&b.Load, "load", 0, "the least time that loading the model takes")
+	cmd.Flags().StringVar(&b.LinkCap, "link-cap", "", "each plant's link_cap, a `rate`")
+	cmd.Flags().StringVar(&b.LANCap, "lan-cap", "", "each plant's lan_cap, a `rate`")
+	cmd.Flags().StringVar(&b.UplinkCap, "uplink-cap", "", "the fleet's uplink_cap, a `rate`")
 	cmd.Flags().Float64Var(&b.Shared, "shared", 0, "the `part` of the model that is long runs of the previous one, such as 0.9")
 	cmd.Flags().BoolVar(&b.Shift, "shift", false, "move the shared runs to other offsets")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -95,8 +100,8 @@ func (a *app) benchDeliveryCommand() *cobra.Command {
 
 func writeDelivery(w io.Writer, b bench.Delivery, r bench.DeliveryResult) {
 	fmt.Fprintf(w, "%s to %d nodes; %d verdicts checked, no breach, no line stalled\n", words.Size(b.Size), b.Nodes, r.Verdicts)
-	if b.Fault {
-		fmt.Fprintf(w, "killed half-way: %s\n", strings.Join(r.Killed, ", "))
+	if len(r.Struck) > 0 {
+		fmt.Fprintf(w, "struck half-way: %s\n", strings.Join(r.Struck, ", "))
 	}
 	fmt.Fprintf(w, "parts with no verdict in time: %v\n", r.Missed)
 	fmt.Fprintf(w, "held by all after %.2f s and served by all after %.2f s; the wire time is %.2f s\n", r.Seconds, r.ServingSeconds, r.WireSeconds)
@@ -105,4 +110,7 @@ func writeDelivery(w io.Writer, b bench.Delivery, r bench.DeliveryResult) {
 		before, last = last, before
 	}
 	fmt.Fprintf(w, "%s\n%s\n", before, last)
+	if b.Widen {
+		fmt.Fprintf(w, "held by the first plant after %.2f s\nwidening: %.3f s\n", r.Widening.CanarySeconds, r.Widening.Seconds)
+	}
 }

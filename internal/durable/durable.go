@@ -70,15 +70,15 @@ func (e envelope) sum() uint32 {
 
 // Save writes v as JSON with a format number and a checksum, in the way of WriteFile.
 func Save(path string, format int, v any) error {
-	raw, err := seal(format, v)
+	raw, err := Encode(format, v)
 	if err != nil {
 		return fmt.Errorf("save %s: %w", path, err)
 	}
 	return WriteFile(path, raw)
 }
 
-// seal returns v in an envelope, as one line.
-func seal(format int, v any) ([]byte, error) {
+// Encode returns what Save writes: v in an envelope, as one line.
+func Encode(format int, v any) ([]byte, error) {
 	data, err := json.Marshal(v)
 	sum := envelope{Format: format, Data: data}.sum()
 	return fmt.Appendf(nil, `{"format":%d,"crc32":%d,"data":%s}`+"\n", format, sum, data), err

@@ -59,7 +59,7 @@ func (r *Register) Load(v any) error {
 // Save replaces the value. After a crash the file has the old value or the new; once Save has returned nil it has the new.
 func (r *Register) Save(v any) error {
 	seq := r.seq + 1
-	line, err := seal(r.Format, numbered[any]{seq, v})
+	line, err := Encode(r.Format, numbered[any]{seq, v})
 	if err != nil {
 		return fmt.Errorf("save %s: %w", r.Path, err)
 	}

@@ -22,7 +22,20 @@ const DefaultRetention = 7 * 24 * time.Hour
 // BitRate is a speed in bits a second.
 type BitRate int64
 
-func (r BitRate) String() string { return fmt.Sprintf("%gMbps", float64(r)/1e6) }
+func (r BitRate) String() string {
+	if r == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%gMbps", float64(r)/1e6)
+}
+
+// Capped returns the lower of two rates, where zero is no limit.
+func (r BitRate) Capped(limit BitRate) BitRate {
+	if r == 0 || limit == 0 {
+		return max(r, limit)
+	}
+	return min(r, limit)
+}
 
 // File is what a fleet file says.
 type File struct {
@@ -55,13 +68,14 @@ func Parse(name string, data []byte) (*File, error) {
 }
 
 func readSettings(v yamlfile.Value) Settings {
-	f := v.Fields("health_max_age", "verdict_deadline", "min_serving_per_line", "max_unavailable_per_line")
+	f := v.Fields("health_max_age", "verdict_deadline", "min_serving_per_line", "max_unavailable_per_line", "uplink_cap")
 	d := DefaultSettings()
 	return Settings{
 		HealthMaxAge:    f["health_max_age"].Duration(d.HealthMaxAge, time.Second, time.Hour),
 		VerdictDeadline: f["verdict_deadline"].Duration(d.VerdictDeadline, time.Millisecond, time.Minute),
 		MinServing:      f["min_serving_per_line"].Int(d.MinServing, 1, MaxNodesPerLine),
 		MaxUnavailable:  f["max_unavailable_per_line"].Int(d.MaxUnavailable, 1, MaxNodesPerLine),
+		UplinkCap:       BitRate(f["uplink_cap"].BitRate(0)),
 	}
 }
 
@@ -89,13 +103,14 @@ func (r *reader) id(v yamlfile.Value, kind, parent, reserved string) string {
 }
 
 func (r *reader) readPlant(v yamlfile.Value) {
-	f := v.Fields("id", "labels", "retention", "link_rate", "lines")
+	f := v.Fields("id", "labels", "retention", "link_rate", "link_cap", "lan_cap", "lines")
 	p := Plant{ID: PlantID(r.id(f["id"], "plant", "", "hq"))}
 	p.NoLabels = f["labels"].Is("none")
 	if f["labels"].Present() && !p.NoLabels {
 		f["labels"].Failf("labels can only be none: leave it out for a plant that sends labels")
 	}
 	p.Retention = f["retention"].Duration(DefaultRetention, time.Minute, 3650*24*time.Hour)
+	p.LinkCap, p.LANCap = BitRate(f["link_cap"].BitRate(0)), BitRate(f["lan_cap"].BitRate(0))
 	if rate := f["link_rate"].BitRate(0); rate > 0 {
 		if r.file.LinkRates == nil {
 			r.file.LinkRates = map[PlantID]BitRate{}

@@ -19,6 +19,8 @@ type Settings struct {
 	MinServing int `json:"min_serving_per_line"`
 	// MaxUnavailable is how many nodes of a line may be out for a swap at once.
 	MaxUnavailable int `json:"max_unavailable_per_line"`
+	// UplinkCap is the most model bytes that a replica sends to all plants together. Zero is no limit.
+	UplinkCap BitRate `json:"uplink_cap,omitempty"`
 }
 
 // DefaultSettings returns the settings of a fleet file that states none.
@@ -39,6 +41,10 @@ type Site struct {
 	NoLabels bool `json:"no_labels,omitempty"`
 	// Retention is how long the plant keeps per-part records.
 	Retention time.Duration `json:"retention,omitempty"`
+	// LinkCap is the most model bytes that HQ sends to the plant, and LANCap that any one machine sends within it.
+	// Zero is no limit.
+	LinkCap BitRate `json:"link_cap,omitempty"`
+	LANCap  BitRate `json:"lan_cap,omitempty"`
 }
 
 // Line is a group of nodes that judge the same stream of parts. Their order breaks ties between swaps.

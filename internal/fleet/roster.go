@@ -104,6 +104,7 @@ func (f *File) Diff(next *File) []string {
 	diff = changed(diff, "verdict_deadline", f.Settings.VerdictDeadline, next.Settings.VerdictDeadline)
 	diff = changed(diff, "min_serving_per_line", f.Settings.MinServing, next.Settings.MinServing)
 	diff = changed(diff, "max_unavailable_per_line", f.Settings.MaxUnavailable, next.Settings.MaxUnavailable)
+	diff = changed(diff, "uplink_cap", f.Settings.UplinkCap, next.Settings.UplinkCap)
 	if !maps.Equal(f.LinkRates, next.LinkRates) {
 		diff = append(diff, "change the plants' link_rate")
 	}
@@ -114,6 +115,8 @@ func diffPlant(old, next Plant) []string {
 	diff := diffEach(old.Lines, next.Lines, string(old.ID), "line", func(l Line) string { return string(l.ID) }, diffLine)
 	diff = changed(diff, string(old.ID)+" sends labels", !old.NoLabels, !next.NoLabels)
 	diff = changed(diff, string(old.ID)+" retention", yamlfile.FormatDuration(old.Retention), yamlfile.FormatDuration(next.Retention))
+	diff = changed(diff, string(old.ID)+" link_cap", old.LinkCap, next.LinkCap)
+	diff = changed(diff, string(old.ID)+" lan_cap", old.LANCap, next.LANCap)
 	if len(diff) == 0 && old.Site != next.Site {
 		diff = append(diff, fmt.Sprintf("change the settings of %s", old.ID))
 	}

@@ -45,6 +45,8 @@ type Machine struct {
 	memory       durable.Register
 	address      atomic.Pointer[string]
 	saveFailing  atomic.Bool
+	lanCap       atomic.Int64
+	lanMeter     store.Meter
 }
 
 // Start starts a site agent or node. At the first start it enrols, which waits for HQ.
@@ -90,7 +92,7 @@ func (m *Machine) Close() {
 
 // Serve serves the calls in mux, and the machine's models, and keeps its certificate and address current, until ctx ends.
 func (m *Machine) Serve(ctx context.Context, mux *http.ServeMux) error {
-	mux.Handle(store.PathPrefix, wire.Only(m.Store.Handler(), pki.Site, pki.Node))
+	mux.Handle(store.PathPrefix, wire.Only(m.Store.Handler(m.paceModels), pki.Site, pki.Node))
 	var upkeep sync.WaitGroup
 	defer upkeep.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -98,6 +100,13 @@ func (m *Machine) Serve(ctx context.Context, mux *http.ServeMux) error {
 	upkeep.Go(func() { enrol.Keep(ctx, m.Config, m.Identity) })
 	upkeep.Go(func() { m.followAddress(ctx) })
 	return wire.Serve(ctx, m.listener, m.Identity.ServerTLS(), wire.ServeTrusted(m.Identity, mux))
+}
+
+// CapLAN limits the model bytes that the machine sends. Zero is no limit.
+func (m *Machine) CapLAN(rate fleet.BitRate) { m.lanCap.Store(int64(rate)) }
+
+func (m *Machine) paceModels(*http.Request, plan.Digest) []store.Limit {
+	return []store.Limit{{Meter: &m.lanMeter, Rate: fleet.BitRate(m.lanCap.Load())}}
 }
 
 // OpenPlan verifies a plan for this machine's plant, and puts its revocations in force. It returns nil for no plan.

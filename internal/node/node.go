@@ -101,7 +101,7 @@ func newNode(m *machine.Machine) (*node, error) {
 	}
 	n.rules = swap.New(clock.Now(), n.id, m.Boot, len(m.Config.Agents), memory)
 	n.cache = cache.Cache{
-		Store: m.Store, Sources: n.sources, Changed: n.tick,
+		Store: m.Store, Sources: n.sources, Changed: n.tick, SyncLater: true,
 		Progress: func(f health.Fetch) { n.update(func(time.Duration) { n.rules.Fetching(f) }) },
 	}
 	n.timer = time.AfterFunc(swap.Never, n.tick)
@@ -159,6 +159,7 @@ func (n *node) step(now time.Duration) {
 	if p := n.rules.Plan(); p != n.plan {
 		n.plan = p
 		n.journal.SetPlan(p)
+		n.CapLAN(p.Site.LANCap)
 	}
 	if duty := n.orders.Duty; duty.Version != before.Version {
 		slog.Info("serving", "version", duty.Version, "was", before.Version, "epoch", duty.Epoch)
@@ -180,12 +181,23 @@ func (n *node) remember(ctx context.Context, seq uint64) {
 	n.Remember(ctx, save.Memory, func(err error) { n.update(func(time.Duration) { n.rules.Saved(save, err) }) })
 }
 
+// tinyModel is the size up to which a model comes over the open connection for messages. It is through
+// in about the time that a handshake would take, and the agent is spared one with every node at once.
+const tinyModel = 2 << 20
+
 func (n *node) sources() []store.Source {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var sources []store.Source
+	for _, addr := range n.rules.Feeders(n.orders.Fetch.Version) {
+		sources = append(sources, store.Source{Addr: addr, Client: n.BulkLAN, Expected: true})
+	}
+	client := n.BulkLAN
+	if n.orders.Fetch.Model.Size <= tinyModel {
+		client = n.LAN
+	}
 	for _, agent := range n.rules.Sources() {
-		sources = append(sources, store.Source{Addr: n.Config.Agents[agent], Client: n.BulkLAN})
+		sources = append(sources, store.Source{Addr: n.Config.Agents[agent], Client: client, Expected: true})
 	}
 	return sources
 }

@@ -79,6 +79,8 @@ type Answer struct {
 	Hush time.Duration `json:"hush,omitempty"`
 	// Mates gives a one-slot node the addresses of its line mates.
 	Mates map[fleet.NodeID]string `json:"mates,omitempty"`
+	// Feeders gives, for each large model that the node lacks, the addresses of the nodes to get it from, best first.
+	Feeders map[plan.Version][]string `json:"feeders,omitempty"`
 }
 
 // Notice stands in for a plan that would put the node out of service, since the node has no version loaded that the

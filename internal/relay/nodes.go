@@ -110,6 +110,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	}
 	if due = min(due, h.arrived+a.hold(p, answer)); due <= now {
 		answer.Mates = a.mates(f, p.Report.ID)
+		answer.Feeders = a.feeders(now, f, p.Report)
 	}
 	return answer, due
 }

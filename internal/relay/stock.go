@@ -17,6 +17,7 @@ type stock struct {
 	// wanted is as of these changes to the agent's memory.
 	wanted  []plan.Version
 	changes uint64
+	trees   map[plan.Version]tree
 }
 
 // wanted returns the versions that belong in the plant's cache, most urgent first: what nodes must serve, then
@@ -51,6 +52,7 @@ func (a *Agent) TakeStock(held func(plan.Digest) bool) (fetch plan.Item, keep []
 	if !slices.Equal(holds, a.stock.holds) || a.stock.changes != a.changes || a.stock.wanted == nil {
 		a.stock.holds = holds
 		a.stock.wanted, a.stock.changes = a.wanted(), a.changes
+		a.stock.trees = nil
 		a.news++
 		a.urgent++
 	}

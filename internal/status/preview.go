@@ -135,6 +135,9 @@ func (f *forecast) addLink(plant fleet.PlantID, measured fleet.BitRate) {
 	if link.Rate == 0 && measured > 0 {
 		link.Rate, link.Measured = measured, true
 	}
+	if capped := link.Rate.Capped(f.s.Fleet.Plant(plant).LinkCap); capped != link.Rate {
+		link.Rate, link.Measured = capped, false
+	}
 	if link.Rate > 0 {
 		link.Seconds = 8 * float64(f.Size) / float64(link.Rate)
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"slices"
@@ -18,6 +19,8 @@ type timing struct {
 	stall time.Duration
 	// dead is how long a download may hear nothing before others stop waiting for it.
 	dead time.Duration
+	// grace is how long a store keeps others waiting while it has no source, or has not begun. It is less than stall.
+	grace time.Duration
 	// window is the time over which a source's rate is measured.
 	window time.Duration
 	// leastDelay and mostDelay bound the pause before a source is asked again.
@@ -32,7 +35,7 @@ type timing struct {
 
 func defaultTiming() timing {
 	return timing{
-		beat: 250 * time.Millisecond, stall: 3 * time.Second, dead: 15 * time.Second, window: 2 * time.Second,
+		beat: 250 * time.Millisecond, stall: 3 * time.Second, dead: 15 * time.Second, grace: 2 * time.Second, window: 2 * time.Second,
 		leastDelay: 20 * time.Millisecond, mostDelay: 2 * time.Second, shun: 10 * time.Second, worthTrial: time.Minute,
 	}
 }
@@ -115,9 +118,21 @@ func (r roster) fresh() *peer {
 	return nil
 }
 
+// doubt is for when a source has cost seconds. The others must now answer a probe, all at once, or each could cost as much.
+func (r roster) doubt() {
+	for _, p := range r {
+		p.err = cmp.Or(p.err, errUntried)
+	}
+}
+
+func lacksModel(err error) bool {
+	refusal, ok := errors.AsType[*wire.Error](err)
+	return ok && refusal.Status == http.StatusNotFound
+}
+
 func (r roster) forgetRefusals() {
 	for _, p := range r {
-		if refusal, ok := errors.AsType[*wire.Error](p.err); ok && refusal.Status == http.StatusNotFound {
+		if lacksModel(p.err) || errors.Is(p.err, errUntried) {
 			p.err, p.delay = nil, 0
 		}
 	}
@@ -148,9 +163,11 @@ func (r roster) escapes(t timing, p *peer, s standing, now time.Time) bool {
 	switch {
 	case !s.measured || now.Before(p.shunUntil) && p.rate <= 2*s.rate:
 		return false
+	case s.starved:
+		// A source that waits is as fast as the link or a cap allows. If a relay further up is slow, its own reader leaves it.
+		return false
 	case p.far:
-		// A relay that waits is as fast as the link. Going round it would only send the model across twice.
-		return s.rate < slowFar && !s.starved && !r.linkBound(s) && float64(s.left) > s.rate*t.worthTrial.Seconds()
+		return s.rate < slowFar && !r.linkBound(s) && float64(s.left) > s.rate*t.worthTrial.Seconds()
 	case s.current.far:
 		return s.rate < slowFar
 	}

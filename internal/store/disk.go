@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"kestrel/internal/durable"
@@ -51,7 +52,7 @@ func diskError(err error) error {
 type writer struct {
 	dir      folder
 	disk     disk
-	unsynced int
+	unsynced atomic.Int64
 	dirty    chan string
 	// close waits for the sync under way, and returns the first error of any.
 	close func() error
@@ -85,10 +86,10 @@ func (w *writer) write(c chunk, data []byte) error {
 	if err := errors.Join(err, f.Close()); err != nil {
 		return err
 	}
-	if w.unsynced += len(data); w.unsynced >= syncEvery {
+	if w.unsynced.Add(int64(len(data))) >= syncEvery {
 		select {
 		case w.dirty <- f.Name():
-			w.unsynced = 0
+			w.unsynced.Store(0)
 		default: // the disk is busy already
 		}
 	}

@@ -148,13 +148,25 @@ func (v *driver) ended(err error) (finished bool, _ error) {
 	if t.displaced || errors.Is(err, errStalled) || errors.Is(err, errWrongBytes) {
 		p.shun(v.s.timing, now, 0) // it may well go on making good offers
 	}
+	if errors.Is(err, errStalled) || p.Expected && lacksModel(err) {
+		v.roster.doubt()
+	}
 	p.fail(v.s.timing, now, rand.Float64(), err)
 	return false, nil
 }
 
-// starve tells the owner, and the stores that wait for this one, that no source works.
+// starve tells the owner that no source works. The stores that wait for this one are told only if that lasts:
+// each would turn to its other sources, which most likely wait for the same chunk. In a ring they are the way out.
 func (v *driver) starve() {
-	v.e.update(func() { v.e.feed.until = time.Time{} })
+	until := time.Now()
+	if !slices.ContainsFunc(v.roster, func(p *peer) bool { return errors.Is(p.err, errRing) }) {
+		until = until.Add(v.s.timing.grace)
+	}
+	v.e.update(func() {
+		if v.e.feed.starving = true; until.Before(v.e.feed.until) {
+			v.e.feed.until = until
+		}
+	})
 	causes := []string{"no source has the model"}
 	for _, p := range v.roster {
 		causes = append(causes, fmt.Sprintf("%s: %v", p.Addr, p.err))
@@ -174,7 +186,10 @@ func (v *driver) standing() standing {
 	defer v.e.mu.Unlock()
 	s.left = v.model.Size - v.e.bytes
 	if v.w != nil {
-		s.next, s.total = v.e.find(0, false), len(v.e.have)
+		s.next, s.total = v.e.feed.next, len(v.e.chunks)
+		for s.next < s.total && v.e.chunks[s.next] != missing {
+			s.next++
+		}
 	}
 	return s
 }

@@ -23,24 +23,39 @@ type entry struct {
 	end   context.CancelFunc
 	// complete is written under mu, and read without it.
 	complete atomic.Bool
+	// unsynced says that the model waits for Sync.
+	unsynced atomic.Bool
 
 	mu sync.Mutex
 	// sealed is the model that the seal named, by which the manifest is checked when it is first needed.
 	sealed plan.Model
 	m      *manifest
-	have   []bool
-	bytes  int64
-	// audited says that have was learnt from the disk, and that no damage has been seen since.
+	chunks []presence
+	// bytes is the size of the chunks that are held.
+	bytes int64
+	// audited says that chunks was learnt from the disk, and that no damage has been seen since.
 	audited bool
 	feed    feed
 	// changed is closed and replaced when a waiting stream should look again.
 	changed chan struct{}
 }
 
+// presence says where a chunk is.
+type presence uint8
+
+const (
+	missing presence = iota
+	// borrowed chunks are being copied from the store's other models.
+	borrowed
+	held
+)
+
 // feed describes the download under way, for the stores that would wait on it.
 type feed struct {
-	// until is when the download counts as dead, unless it hears more. It is zero while no source works.
+	// until is when the download counts as dead, unless it hears more.
 	until time.Time
+	// starving says that no source works.
+	starving bool
 	// next is the chunk that the download is getting. It will not come back for earlier ones soon.
 	next int
 	// via lists the stores that it gets chunks through, nearest first.
@@ -76,7 +91,7 @@ func (e *entry) retire() {
 	e.work <- struct{}{}
 	e.update(func() {
 		e.complete.Store(false)
-		clear(e.have)
+		clear(e.chunks)
 	})
 }
 
@@ -92,7 +107,7 @@ func (e *entry) manifest() *manifest {
 		e.unseal(err)
 		return nil
 	}
-	e.m, e.have, e.bytes = m, slices.Repeat([]bool{true}, len(m.chunks)), m.model.Size
+	e.m, e.chunks, e.bytes = m, slices.Repeat([]presence{held}, len(m.chunks)), m.model.Size
 	return m
 }
 
@@ -106,21 +121,32 @@ func (e *entry) readManifest(model plan.Model) (*manifest, error) {
 
 // mark records whether chunk i is on the disk. The caller holds mu.
 func (e *entry) mark(i int, have bool) {
-	switch size := int64(e.m.chunks[i].Len); {
-	case have && !e.have[i]:
-		e.bytes += size
-	case !have && e.have[i]:
+	size := int64(e.m.chunks[i].Len)
+	if e.chunks[i] == held {
 		e.bytes -= size
 	}
-	e.have[i] = have
+	if e.chunks[i] = missing; have {
+		e.chunks[i], e.bytes = held, e.bytes+size
+	}
 }
 
-// find returns the first chunk at or after from that is held, or that is not, or else the number of chunks. The caller holds mu.
-func (e *entry) find(from int, held bool) int {
-	for from < len(e.have) && e.have[from] != held {
-		from++
+// run is the chunks from from up to to.
+type run struct{ from, to int }
+
+// gaps returns the first runs of missing chunks, at most so many. The caller holds mu.
+func (e *entry) gaps(most int) (runs []run) {
+	for i, where := range e.chunks {
+		switch last := len(runs) - 1; {
+		case where != missing:
+		case last >= 0 && runs[last].to == i:
+			runs[last].to++
+		case len(runs) == most:
+			return runs
+		default:
+			runs = append(runs, run{i, i + 1})
+		}
 	}
-	return from
+	return runs
 }
 
 // unseal records damage, so that the next Fetch looks at everything again. The caller holds mu.
@@ -147,6 +173,20 @@ func (e *entry) read(m *manifest, i int, buf []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return data, nil
+}
+
+// readToSend leaves the hash to the reader while a download runs, which has just checked the chunk itself.
+// That is two of the three hashes that a relay would take.
+func (e *entry) readToSend(m *manifest, i int, buf []byte) ([]byte, error) {
+	e.mu.Lock()
+	downloading := !e.feed.starving && !e.feed.until.IsZero()
+	e.mu.Unlock()
+	if downloading {
+		if data, err := e.dir.readUnchecked(m.chunks[i], buf); err == nil {
+			return data, nil
+		}
+	}
+	return e.read(m, i, buf)
 }
 
 func (e *entry) verify(ctx context.Context) error {
@@ -185,9 +225,10 @@ func (e *entry) offer(self storeID, from, limit int) (offer, <-chan struct{}) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	o := offer{Next: from, Via: append(chain{self}, e.feed.via...)}
-	for o.Next < min(limit, len(e.have)) && e.have[o.Next] {
+	for o.Next < min(limit, len(e.chunks)) && e.chunks[o.Next] == held {
 		o.Next++
 	}
-	o.Coming = o.Next >= e.feed.next && time.Now().Before(e.feed.until)
+	copying := o.Next < len(e.chunks) && e.chunks[o.Next] == borrowed
+	o.Coming = copying || o.Next >= e.feed.next && time.Now().Before(e.feed.until)
 	return o, e.changed
 }

@@ -2,12 +2,16 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
-	"kestrel/internal/durable"
+	"golang.org/x/sync/errgroup"
+
 	"kestrel/internal/plan"
 )
 
@@ -15,8 +19,10 @@ import (
 type Source struct {
 	// Addr is its host:port.
 	Addr string
-	// Client should come from wire.NewBulkClient, so that no message queues behind model bytes.
+	// Client should come from wire.NewBulkClient unless the model is tiny, so that no message queues behind its bytes.
 	Client *http.Client
+	// Expected says that it is about to fetch the model too. It then holds a request that comes a moment too early.
+	Expected bool
 }
 
 // FetchOptions says where to get a model, and whom to tell.
@@ -27,6 +33,8 @@ type FetchOptions struct {
 	// Progress, which may be nil, hears how many bytes are held. trouble is nil unless every source is failing
 	// or the disk is. Calls do not overlap, and must be quick.
 	Progress func(have int64, trouble error)
+	// Unsynced leaves the wait for the disk to a later Sync. It suits a store whose copy is easily replaced.
+	Unsynced bool
 }
 
 // Fetch gets the chunks of the model that the store lacks, and returns nil once Has is true.
@@ -118,14 +126,17 @@ func (d *download) getManifest(ctx context.Context) error {
 		}
 		d.roster.forgetRefusals() // stores that lacked the manifest a moment ago may have it too by now
 	}
+	_, statErr := os.Lstat(d.e.dir.files())
+	fresh := errors.Is(statErr, fs.ErrNotExist)
 	d.e.update(func() {
 		if e := d.e; e.m == nil || e.m.model != d.model {
-			e.m, e.have, e.bytes, e.audited = d.m, make([]bool, len(d.m.chunks)), 0, false
+			e.m, e.chunks, e.bytes, e.audited = d.m, make([]presence, len(d.m.chunks)), 0, fresh
 		}
 		d.e.feed = feed{until: d.liveUntil()}
 	})
+	d.s.announce()
 	if err != nil {
-		return durable.WriteFile(d.e.dir.manifest(), d.m.raw)
+		return d.e.dir.writeManifest(d.m)
 	}
 	return nil
 }
@@ -135,25 +146,44 @@ func (d *download) round(ctx context.Context) error {
 	if err := d.audit(ctx); err != nil {
 		return err
 	}
-	missing := d.model.Size - d.held()
-	if err := d.s.disk.checkRoom(d.s.dir, missing); err != nil {
+	if err := d.s.disk.checkRoom(d.s.dir, d.model.Size-d.held()); err != nil {
 		return err
 	}
 	d.report(nil)
-	if missing > 0 {
-		d.w = newWriter(d.e.dir, d.s.disk)
-		err := d.drive(ctx, d.pullChunks)
-		if syncErr := d.w.close(); syncErr != nil {
-			return d.distrust(syncErr)
-		}
-		if err != nil {
-			return err
-		}
+	d.w = newWriter(d.e.dir, d.s.disk)
+	err := d.fill(ctx)
+	if syncErr := d.w.close(); syncErr != nil {
+		return d.distrust(syncErr)
 	}
-	if err := d.e.dir.seal(d.m); err != nil {
+	if err != nil {
+		return err
+	}
+	seal := d.e.dir.seal
+	if d.options.Unsynced {
+		seal = d.e.dir.sealUnsynced
+	}
+	if err := seal(d.m); err != nil {
 		return d.distrust(err)
 	}
 	return nil
+}
+
+// fill gets every missing chunk: from the store's other models if they have it, and otherwise from a source.
+func (d *download) fill(ctx context.Context) error {
+	pull := func(ctx context.Context) error {
+		if len(d.aim()) == 0 {
+			return nil
+		}
+		return d.drive(ctx, d.pullChunks)
+	}
+	loans := d.borrow()
+	group, together := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.copyLoans(together, loans) })
+	group.Go(func() error { return pull(together) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return pull(ctx) // for the loans that fell through
 }
 
 // distrust makes the next Fetch look at the disk again: after a failed sync or write, it may not hold what was written.
@@ -192,6 +222,7 @@ func (d *download) finish() (done bool) {
 		if done = d.e.audited && d.e.bytes == d.model.Size; done {
 			d.e.sealed = d.model
 			d.e.complete.Store(true)
+			d.e.unsynced.Store(d.options.Unsynced)
 		} else {
 			d.e.unseal(fmt.Errorf("%w during the download", ErrDamaged))
 		}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -19,7 +18,7 @@ const sealFormat = 1
 //
 //	manifest.json   the manifest's exact bytes
 //	files/          the model as it was published; chunks are written straight into place
-//	complete        the seal: present only while every chunk is there and synced
+//	complete        the seal: written once every chunk is there
 //
 // No record says which chunks a partial download has. Their hashes do, and cannot be out of date after a power cut.
 type folder string
@@ -31,6 +30,14 @@ func (d folder) file(name string) string { return filepath.Join(d.files(), name)
 
 // read returns a chunk's bytes in buf, if they are right.
 func (d folder) read(c chunk, buf []byte) ([]byte, error) {
+	data, err := d.readUnchecked(c, buf)
+	if err == nil && !c.matches(data) {
+		return nil, fmt.Errorf("%s at byte %d: %w", c.path, c.offset, errWrongBytes)
+	}
+	return data, err
+}
+
+func (d folder) readUnchecked(c chunk, buf []byte) ([]byte, error) {
 	f, err := os.Open(d.file(c.path))
 	if err != nil {
 		return nil, err
@@ -39,9 +46,6 @@ func (d folder) read(c chunk, buf []byte) ([]byte, error) {
 	data := buf[:c.Len]
 	if _, err := f.ReadAt(data, c.offset); err != nil {
 		return nil, fmt.Errorf("%s at byte %d: %w", c.path, c.offset, err)
-	}
-	if !c.matches(data) {
-		return nil, fmt.Errorf("%s at byte %d: %w", c.path, c.offset, errWrongBytes)
 	}
 	return data, nil
 }
@@ -141,16 +145,41 @@ func create(path string) error {
 	return f.Close()
 }
 
-// seal syncs every file and folder, and only then records that the model is complete.
-func (d folder) seal(m *manifest) error {
+// sync makes all that has been written to the folder survive a power cut.
+func (d folder) sync(m *manifest) error {
+	paths := []string{filepath.Dir(string(d)), string(d), d.files(), d.manifest()}
+	for name := range m.layout() {
+		paths = append(paths, d.file(name))
+	}
 	var g errgroup.Group
 	g.SetLimit(16) // a file system commits concurrent syncs together
-	g.Go(func() error { return errors.Join(durable.Sync(d.files()), durable.Sync(string(d))) })
-	for name := range m.layout() {
-		g.Go(func() error { return durable.Sync(d.file(name)) })
+	for _, path := range paths {
+		g.Go(func() error { return durable.Sync(path) })
 	}
-	if err := g.Wait(); err != nil {
+	return g.Wait()
+}
+
+// seal syncs the model, and only then records that it is complete.
+func (d folder) seal(m *manifest) error {
+	if err := d.sync(m); err != nil {
 		return err
 	}
 	return durable.Save(d.sealPath(), sealFormat, m.model)
+}
+
+// sealUnsynced waits for no disk. After a power cut the seal may be lost, or be wrong, which Verify finds.
+func (d folder) sealUnsynced(m *manifest) error {
+	seal, err := durable.Encode(sealFormat, m.model)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(d.sealPath(), seal, 0o600)
+}
+
+// writeManifest needs no care: a manifest is checked against its hash whenever it is read.
+func (d folder) writeManifest(m *manifest) error {
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(d.manifest(), m.raw, 0o600)
 }

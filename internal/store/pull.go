@@ -19,6 +19,7 @@ var (
 	errNotComing = errors.New("it lacks the next chunk, and is not getting it")
 	errRing      = errors.New("it is waiting for this machine")
 	errStalled   = errors.New("it has gone silent")
+	errUntried   = errors.New("it has not answered yet")
 )
 
 // localError is a fault that no other source would cure.
@@ -92,7 +93,7 @@ func (d *download) probe(ctx context.Context, c *call, from int) (o offer, err e
 }
 
 func (d *download) pullManifest(ctx context.Context, c *call) error {
-	return c.get(ctx, d, "/manifest", func() {}, func(r io.Reader) error {
+	return c.get(ctx, d, fmt.Sprintf("/manifest?wait=%t", c.Expected), func() {}, func(r io.Reader) error {
 		raw, err := io.ReadAll(io.LimitReader(r, maxManifest))
 		if err == nil {
 			d.m, err = parseManifestOf(d.model, raw)
@@ -104,58 +105,68 @@ func (d *download) pullManifest(ctx context.Context, c *call) error {
 	})
 }
 
-// pullChunks gets every missing chunk, with one request for each run of them.
+// aim returns the runs of chunks to ask for next, and lets the stores that wait for this one know where they begin.
+func (d *download) aim() (runs []run) {
+	d.e.update(func() {
+		if runs = d.e.gaps(maxRuns); len(runs) > 0 {
+			d.e.feed.next = runs[0].from
+		}
+	})
+	return runs
+}
+
+// pullChunks gets every missing chunk.
 func (d *download) pullChunks(ctx context.Context, c *call) error {
 	defer d.e.update(func() { d.e.feed.via = nil })
 	heard := func() {
 		d.e.mu.Lock()
 		defer d.e.mu.Unlock()
-		if !d.e.feed.until.IsZero() {
+		if !d.e.feed.starving {
 			d.e.feed.until = d.liveUntil()
 		}
 	}
-	for {
-		var from, to int
-		d.e.update(func() {
-			from = d.e.find(0, false)
-			to, d.e.feed.next = d.e.find(from, true), from
-		})
-		if from == to {
-			return nil
+	for runs := d.aim(); len(runs) > 0; runs = d.aim() {
+		if d.partialOf != runs[0].from {
+			d.partial = d.partial[:0]
 		}
-		if d.partialOf != from {
-			d.partial, d.partialOf = d.partial[:0], from
+		path := fmt.Appendf(nil, "/chunks?wait=%t&skip=%d", c.Expected, len(d.partial))
+		for _, r := range runs {
+			path = fmt.Appendf(path, "&from=%d&to=%d", r.from, r.to)
 		}
-		path := fmt.Sprintf("/chunks?from=%d&to=%d&skip=%d", from, to, len(d.partial))
-		if err := c.get(ctx, d, path, heard, func(r io.Reader) error { return d.readStream(c, r, to) }); err != nil {
+		if err := c.get(ctx, d, string(path), heard, func(r io.Reader) error { return d.readStream(c, r, runs) }); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
-// readStream reads frames until chunk to-1 is stored.
-func (d *download) readStream(c *call, r io.Reader, to int) error {
-	var kind [1]byte
-	for d.partialOf < to {
-		_, err := io.ReadFull(r, kind[:])
-		switch {
-		case err != nil:
-		case kind[0] == frameChunk:
-			err = d.readChunk(c, r)
-		case kind[0] == frameVia || kind[0] == frameWait:
-			err = d.readVia(c, r, kind[0] == frameWait)
-		case kind[0] == frameEnd:
-			_, _ = r.Read(kind[:])
-			err = errNotComing
-		default:
-			err = fmt.Errorf("a frame of unknown kind: %w", errWrongBytes)
-		}
-		if err != nil {
-			return err
+func (d *download) readStream(c *call, r io.Reader, runs []run) error {
+	for _, run := range runs {
+		for d.partialOf = run.from; d.partialOf < run.to; {
+			if err := d.readFrame(c, r); err != nil {
+				return err
+			}
 		}
 	}
-	_, _ = r.Read(kind[:]) // a connection is reused only if its answer was read to the end
+	_, _ = r.Read(make([]byte, 1)) // a connection is reused only if its answer was read to the end
 	return nil
+}
+
+func (d *download) readFrame(c *call, r io.Reader) error {
+	var kind [1]byte
+	if _, err := io.ReadFull(r, kind[:]); err != nil {
+		return err
+	}
+	switch kind[0] {
+	case frameChunk:
+		return d.readChunk(c, r)
+	case frameVia, frameWait:
+		return d.readVia(c, r, kind[0] == frameWait)
+	case frameEnd:
+		_, _ = r.Read(kind[:])
+		return errNotComing
+	}
+	return fmt.Errorf("a frame of unknown kind: %w", errWrongBytes)
 }
 
 func (d *download) readChunk(c *call, r io.Reader) error {
@@ -176,7 +187,7 @@ func (d *download) readChunk(c *call, r io.Reader) error {
 	d.partialOf++
 	d.e.update(func() {
 		d.e.mark(i, true)
-		d.e.feed.next, d.e.feed.until = i+1, d.liveUntil()
+		d.e.feed.next, d.e.feed.until, d.e.feed.starving = i+1, d.liveUntil(), false
 	})
 	c.chunks.Add(1)
 	d.report(nil)
@@ -199,8 +210,8 @@ func (d *download) readVia(c *call, r io.Reader, waiting bool) error {
 	d.e.update(func() {
 		d.e.feed.via = before
 		if !slices.Contains(via, d.s.id) {
-			revived = d.e.feed.until.IsZero()
-			d.e.feed.until = d.liveUntil()
+			revived = d.e.feed.starving
+			d.e.feed.until, d.e.feed.starving = d.liveUntil(), false
 		}
 	})
 	if revived {

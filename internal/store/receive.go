@@ -81,7 +81,7 @@ func (s *Store) stage(r io.Reader, dir folder, claimed *manifest) (*manifest, er
 	if err := w.close(); err != nil {
 		return nil, err
 	}
-	if err := durable.WriteFile(dir.manifest(), m.raw); err != nil {
+	if err := dir.writeManifest(m); err != nil {
 		return nil, err
 	}
 	return m, dir.seal(m)

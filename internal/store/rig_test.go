@@ -78,6 +78,7 @@ type machine struct {
 	addr     string
 	identity *pki.Identity
 	client   *http.Client
+	limits   []Limit
 	// fault, if set, answers in place of the store.
 	fault atomic.Pointer[fault]
 	// sent counts the bytes of its streams, and asked its requests.
@@ -118,7 +119,7 @@ func (m *machine) open(dir string) {
 	must(t, err)
 	// A busy test machine must not make a source look slow or silent. The tests of those shorten the times again.
 	s.timing.stall, s.timing.dead, s.timing.window, s.timing.beat = patience, patience, patience, 20*time.Millisecond
-	listener, handler := listen(t), s.Handler()
+	listener, handler := listen(t), s.Handler(func(*http.Request, plan.Digest) []Limit { return m.limits })
 	m.Store, m.addr = s, listener.Addr().String()
 	counted := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		tapped(func(_ int, data []byte) []byte {
@@ -219,7 +220,7 @@ func (m *machine) awaitTrouble(text string) {
 
 func (m *machine) sources(from ...*machine) (sources []Source) {
 	for _, other := range from {
-		sources = append(sources, Source{other.addr, m.client})
+		sources = append(sources, Source{Addr: other.addr, Client: m.client})
 	}
 	return sources
 }

@@ -2,7 +2,9 @@ package store
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -11,11 +13,15 @@ import (
 	"kestrel/internal/wire"
 )
 
-// sendTimeout ends a stream whose reader takes less than a chunk in this time.
-const sendTimeout = 5 * time.Minute
+const (
+	// sendTimeout ends a stream whose reader takes less than a chunk in this time.
+	sendTimeout = 5 * time.Minute
+	// turnJitter gives the streams that wait for one Meter an equal chance.
+	turnJitter = 5 * time.Millisecond
+)
 
 // Handler serves the store's models, and its downloads as far as they have come. Its owner decides who may call it.
-func (s *Store) Handler() http.Handler {
+func (s *Store) Handler(pace Pace) http.Handler {
 	mux := http.NewServeMux()
 	handle := func(name string, serve func(http.ResponseWriter, *http.Request, *entry, *manifest) error) {
 		mux.HandleFunc("GET "+PathPrefix+"{digest}/"+name, func(w http.ResponseWriter, r *http.Request) {
@@ -30,7 +36,9 @@ func (s *Store) Handler() http.Handler {
 	}
 	handle("manifest", serveManifest)
 	handle("offer", s.serveOffer)
-	handle("chunks", s.serveChunks)
+	handle("chunks", func(w http.ResponseWriter, r *http.Request, e *entry, m *manifest) error {
+		return (&sender{s: s, e: e, m: m, w: w, r: r, pace: pace}).serve()
+	})
 	return mux
 }
 
@@ -39,17 +47,30 @@ func (s *Store) requested(r *http.Request) (*entry, *manifest, error) {
 	if err := digest.UnmarshalText([]byte(r.PathValue("digest"))); err != nil {
 		return nil, nil, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	if e := s.lookup(digest); e != nil {
-		if m := e.manifest(); m != nil {
-			return e, m, nil
+	var patience time.Duration
+	if r.URL.Query().Get("wait") == "true" {
+		patience = s.timing.grace
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	for {
+		_, same := s.begun.Get()
+		if e := s.lookup(digest); e != nil {
+			if m := e.manifest(); m != nil {
+				return e, m, nil
+			}
+		}
+		select {
+		case <-same.Done():
+		case <-ctx.Done():
+			return nil, nil, wire.Errorf(http.StatusNotFound, "it does not have the model")
 		}
 	}
-	return nil, nil, wire.Errorf(http.StatusNotFound, "it does not have the model")
 }
 
 // number reads a parameter that must lie between least and most.
-func number(r *http.Request, name string, least, most int) (int, error) {
-	n, err := strconv.Atoi(r.URL.Query().Get(name))
+func number(name, text string, least, most int) (int, error) {
+	n, err := strconv.Atoi(text)
 	if err != nil || n < least || n > most {
 		return 0, wire.Errorf(http.StatusBadRequest, "%s must be a number from %d to %d", name, least, most)
 	}
@@ -63,7 +84,7 @@ func serveManifest(w http.ResponseWriter, _ *http.Request, _ *entry, m *manifest
 }
 
 func (s *Store) serveOffer(w http.ResponseWriter, r *http.Request, e *entry, m *manifest) error {
-	from, err := number(r, "from", 0, len(m.chunks))
+	from, err := number("from", r.URL.Query().Get("from"), 0, len(m.chunks))
 	if err != nil {
 		return err
 	}
@@ -72,75 +93,100 @@ func (s *Store) serveOffer(w http.ResponseWriter, r *http.Request, e *entry, m *
 	return nil
 }
 
-func (s *Store) serveChunks(w http.ResponseWriter, r *http.Request, e *entry, m *manifest) error {
-	from, err := number(r, "from", 0, len(m.chunks)-1)
-	if err != nil {
-		return err
+func readRuns(query url.Values, m *manifest) (runs []run, skip int, err error) {
+	froms, tos := query["from"], query["to"]
+	if len(froms) == 0 || len(froms) != len(tos) {
+		return nil, 0, wire.Errorf(http.StatusBadRequest, "from and to must come in pairs")
 	}
-	to, err := number(r, "to", from+1, len(m.chunks))
-	if err != nil {
-		return err
-	}
-	skip, err := number(r, "skip", 0, m.chunks[from].Len-1)
-	if err != nil {
-		return err
-	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	out := sender{s: s, e: e, w: w}
-	buf := make([]byte, 1+m.longest)
-	for i := from; i < to; i, skip = i+1, 0 {
-		var data []byte
-		if err = out.await(r.Context(), i); err == nil {
-			data, err = e.read(m, i, buf[1:])
+	var r run
+	for i := range froms {
+		if r.from, err = number("from", froms[i], r.to, len(m.chunks)-1); err != nil {
+			return nil, 0, err
 		}
-		if err == nil {
+		if r.to, err = number("to", tos[i], r.from+1, len(m.chunks)); err != nil {
+			return nil, 0, err
+		}
+		runs = append(runs, r)
+	}
+	skip, err = number("skip", query.Get("skip"), 0, m.chunks[runs[0].from].Len-1)
+	return runs, skip, err
+}
+
+// sender is the serving end of a stream.
+type sender struct {
+	s    *Store
+	e    *entry
+	m    *manifest
+	w    http.ResponseWriter
+	r    *http.Request
+	pace Pace
+	// told is the last chain sent, and nextBeat is when the reader should next hear of a wait.
+	told     chain
+	nextBeat time.Time
+}
+
+func (out *sender) serve() error {
+	runs, skip, err := readRuns(out.r.URL.Query(), out.m)
+	if err != nil {
+		return err
+	}
+	out.w.Header().Set("Content-Type", "application/octet-stream")
+	if out.sendRuns(runs, skip) != nil {
+		_ = send(out.w, []byte{frameEnd})
+	}
+	return nil
+}
+
+func (out *sender) sendRuns(runs []run, skip int) error {
+	buf := make([]byte, 1+out.m.longest)
+	for _, r := range runs {
+		for i := r.from; i < r.to; i, skip = i+1, 0 {
+			if err := out.await(i); err != nil {
+				return err
+			}
+			data, err := out.e.readToSend(out.m, i, buf[1:])
+			if err != nil {
+				return err
+			}
 			buf[skip] = frameChunk // the byte before those to send
-			err = send(w, buf[skip:1+len(data)])
-		}
-		if err != nil {
-			_ = send(w, []byte{frameEnd})
-			break
+			if err := send(out.w, buf[skip:1+len(data)]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// sender is the serving end of a stream.
-type sender struct {
-	s *Store
-	e *entry
-	w http.ResponseWriter
-	// told is the last chain sent.
-	told chain
-}
-
-// await returns nil once chunk i is on the disk. Until then it tells the reader why nothing comes.
-func (out *sender) await(ctx context.Context, i int) error {
-	var nextBeat time.Time
-	for {
+// await returns nil once chunk i is on the disk and may be sent. Until then it tells the reader why nothing comes.
+func (out *sender) await(i int) error {
+	for ctx := out.r.Context(); ctx.Err() == nil; {
 		o, changed := out.e.offer(out.s.id, i, i+1)
-		held, news := o.Next > i, !slices.Equal(o.Via, out.told)
+		news := !slices.Equal(o.Via, out.told)
 		out.told = o.Via
-		switch {
-		case held && news:
-			return send(out.w, appendChain(nil, frameVia, o.Via))
-		case held:
-			return nil
-		case !o.Coming:
+		wait := out.s.timing.beat
+		if o.Next > i {
+			wait, changed = out.pace.admit(out.r, out.m.model.Digest, out.m.chunks[i].Len), nil
+		} else if !o.Coming {
 			return errNotComing
-		case news || !time.Now().Before(nextBeat):
+		}
+		switch {
+		case wait == 0 && news:
+			return send(out.w, appendChain(nil, frameVia, o.Via))
+		case wait == 0:
+			return nil
+		case news || !time.Now().Before(out.nextBeat):
 			if err := send(out.w, appendChain(nil, frameWait, o.Via)); err != nil {
 				return err
 			}
-			nextBeat = time.Now().Add(out.s.timing.beat)
+			out.nextBeat = time.Now().Add(out.s.timing.beat)
 		}
 		select {
 		case <-changed:
-		case <-time.After(time.Until(nextBeat)):
+		case <-time.After(min(wait+rand.N(turnJitter), time.Until(out.nextBeat))):
 		case <-ctx.Done():
-			return ctx.Err()
 		}
 	}
+	return out.r.Context().Err()
 }
 
 func send(w http.ResponseWriter, data []byte) error {

@@ -18,6 +18,7 @@ import (
 
 	"kestrel/internal/durable"
 	"kestrel/internal/plan"
+	"kestrel/internal/watch"
 )
 
 var (
@@ -46,6 +47,8 @@ type Store struct {
 	moving  sync.Mutex
 	mu      sync.Mutex
 	entries map[plan.Digest]*entry
+	// begun counts the downloads that have got their manifest.
+	begun watch.Value[uint64]
 }
 
 // Open opens or makes a store. It reads no model's bytes: Verify does.
@@ -86,7 +89,7 @@ func (s *Store) reopen(digest plan.Digest) error {
 	return nil
 }
 
-// Has reports whether the model is complete and synced, with no damage found. It never waits for the disk.
+// Has reports whether the model is complete, with no damage found. It never waits for the disk.
 func (s *Store) Has(digest plan.Digest) bool {
 	e := s.lookup(digest)
 	return e != nil && e.complete.Load()
@@ -123,15 +126,31 @@ func (s *Store) Verify(ctx context.Context, model plan.Model) error {
 	}
 }
 
+// Sync makes the models that were fetched with Unsynced survive a power cut.
+func (s *Store) Sync() {
+	s.moving.Lock() // or the seal could bring back the folder of a model that is being removed
+	defer s.moving.Unlock()
+	for _, e := range s.all() {
+		if !e.unsynced.Swap(false) {
+			continue
+		}
+		if m := e.manifest(); m != nil && e.complete.Load() {
+			if err := e.dir.seal(m); err != nil {
+				e.update(func() { e.unseal(err) })
+			}
+		}
+	}
+}
+
 // Keep removes every model but these, and partial downloads of others too. A Fetch of one returns ErrRemoved.
 func (s *Store) Keep(digests ...plan.Digest) error {
 	s.moving.Lock()
 	defer s.moving.Unlock()
 	s.mu.Lock()
-	held := slices.Collect(maps.Keys(s.entries))
+	stored := slices.Collect(maps.Keys(s.entries))
 	s.mu.Unlock()
 	var errs []error
-	for _, digest := range held {
+	for _, digest := range stored {
 		if !slices.Contains(digests, digest) {
 			errs = append(errs, s.remove(digest))
 		}
@@ -170,6 +189,20 @@ func (s *Store) lookup(digest plan.Digest) *entry {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.entries[digest]
+}
+
+func (s *Store) all() []*entry {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Values(s.entries))
+}
+
+// announce wakes the requests that wait for a download to begin.
+func (s *Store) announce() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	begun, _ := s.begun.Get()
+	s.begun.Set(begun + 1)
 }
 
 // entry returns the model's entry, and adds it if need be. The caller holds s.moving.

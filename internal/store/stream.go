@@ -13,8 +13,12 @@ import (
 //	GET DIGEST/offer?from=N                 an offer, as JSON
 //	GET DIGEST/chunks?from=N&to=M&skip=B    a stream of chunks N to M-1, less the first B bytes
 //
-// One request brings a whole run of chunks, so TCP alone keeps the link full whatever its round trip.
+// from and to may repeat, so one request brings all that is missing, and TCP alone keeps the link full whatever its
+// round trip. With wait=true, a store that lacks the manifest gives its own download a moment to get it.
 const PathPrefix = "/v1/store/"
+
+// maxRuns keeps a request's URL within what proxies accept.
+const maxRuns = 256
 
 // A stream is a series of frames, each starting with one of these bytes.
 const (
@@ -22,7 +26,7 @@ const (
 	frameChunk = 'c'
 	// frameVia is followed by a chain. It starts a stream, and comes again when the chain changes.
 	frameVia = 'v'
-	// frameWait is the same, and says that the sender is waiting for the next chunk itself.
+	// frameWait is the same, and says that the sender is waiting for the next chunk itself, or for its Pace.
 	// It repeats, which tells a relay behind a slow link from a frozen one.
 	frameWait = 'w'
 	// frameEnd says that the sender neither has the next chunk nor expects it.

@@ -62,6 +62,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	}
 	n.agents[q.Agent] = agent{view: a.View, beacon: a.Beacon, holds: a.Holds, asked: q.asked}
 	maps.Copy(n.mates, a.Mates)
+	n.hearFeeders(a.Feeders)
 	if n.memory.Merge(a.Locals) {
 		n.changes++
 	}

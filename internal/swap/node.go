@@ -54,6 +54,7 @@ type Node struct {
 	failedAt map[plan.Version]time.Duration
 	holds    []plan.Version
 	fetch    health.Fetch
+	feeders  map[plan.Version][]string
 
 	statement poll.Statement
 }

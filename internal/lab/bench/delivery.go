@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,8 +22,12 @@ import (
 // the last node holds the verified model, and what crosses the links meanwhile.
 type Delivery struct {
 	Setup
-	// Fault kills each plant's fetching agent and a tenth of its nodes half-way. They stay dead.
-	Fault bool
+	// Fault is "none", or "kill" or "freeze" for each plant's fetching agent and a tenth of its nodes half-way. They stay so.
+	Fault string
+	// Widen makes the first plant a wave of its own, and times the next once the other plants have prefetched.
+	Widen bool
+	// Load is the least time that loading the model takes.
+	Load time.Duration
 	// Shared is the part of the model that is long runs of the previous one. Shift moves those runs to other offsets.
 	Shared float64
 	Shift  bool
@@ -40,7 +43,8 @@ type DeliveryResult struct {
 	// Payload is the most TCP payload that crossed one link, both directions together.
 	Payload  int64    `json:"link_payload_bytes"`
 	OverSize float64  `json:"payload_over_size"`
-	Killed   []string `json:"killed,omitempty"`
+	Struck   []string `json:"struck,omitempty"`
+	Widening Widening `json:"widening,omitzero"`
 	Missed   Missed   `json:"missed"`
 	Verdicts int64    `json:"verdicts_checked"`
 }
@@ -51,8 +55,13 @@ type links = map[fleet.PlantID]network.Counters
 
 // Run runs the benchmark.
 func (b Delivery) Run(ctx context.Context) (result DeliveryResult, err error) {
-	if !(b.Shared >= 0 && b.Shared < 1) || b.Shift && b.Shared == 0 {
+	switch {
+	case !(b.Shared >= 0 && b.Shared < 1) || b.Shift && b.Shared == 0:
 		return result, lab.BadInput("the shared part must be from 0 to below 1, and a shift needs one")
+	case !slices.Contains([]string{"none", "kill", "freeze"}, b.Fault):
+		return result, lab.BadInput("the fault must be none, kill or freeze")
+	case b.Widen && (b.Plants < 2 || b.Fault != "none"):
+		return result, lab.BadInput("widening needs at least two plants, and no fault")
 	}
 	firstSize := min(b.Size, 1e6)
 	if b.Shared > 0 {
@@ -60,7 +69,7 @@ func (b Delivery) Run(ctx context.Context) (result DeliveryResult, err error) {
 	}
 	result.Verdicts, err = b.with(ctx, shape{}, model(lab.FirstVersion, 0), firstSize, func(ctx context.Context, r *rig) error {
 		dir := r.modelDir(delivered)
-		if err := runtime.WriteSim(dir, model(delivered, 0), b.Size); err != nil {
+		if err := runtime.WriteSim(dir, model(delivered, b.Load), b.Size); err != nil {
 			return err
 		}
 		if err := shareRuns(dir, r.modelDir(lab.FirstVersion), b.Size, b.Shared, b.Shift); err != nil {
@@ -80,29 +89,49 @@ func (b Delivery) measure(ctx context.Context, r *rig, result *DeliveryResult) e
 	if err != nil {
 		return err
 	}
+	text := r.rolloutText(nil)
+	if b.Widen {
+		text = r.twoWaves()
+	}
 	r.Meter.Lap()
 	start := clock.Now()
-	if _, err := r.StartRollout(ctx, delivered, r.rolloutText(nil)); err != nil {
+	if _, err := r.StartRollout(ctx, delivered, text); err != nil {
 		return err
 	}
-	var doomed []string
-	if b.Fault {
-		doomed = r.tenthOfNodes()
-	}
-	survivors := slices.DeleteFunc(r.nodes(), func(node fleet.NodeID) bool { return slices.Contains(doomed, string(node)) })
+	survivors := r.nodes()
 	group, together := errgroup.WithContext(ctx)
-	if b.Fault {
+	if b.Fault != "none" {
+		doomed := r.tenthOfNodes()
+		survivors = slices.DeleteFunc(survivors, func(node fleet.NodeID) bool { return slices.Contains(doomed, string(node)) })
+		strike := r.Kill
+		if b.Fault == "freeze" {
+			strike = r.Pause
+		}
 		group.Go(func() (err error) {
-			result.Killed, err = r.killHalfWay(together, before, int64(float64(b.Size)*(1-b.Shared)/2), doomed)
+			if result.Struck, err = r.awaitHalfWay(together, before, int64(float64(b.Size)*(1-b.Shared)/2), doomed); err != nil {
+				return err
+			}
+			return strike(together, result.Struck...)
+		})
+	}
+	awaitHeld := func(plants int, nodes []fleet.NodeID, seconds *float64) {
+		group.Go(func() error {
+			err := r.AwaitFleet(together, r.patience(), func(s status.Status) error { return held(s, r.fleet.Plants[:plants], len(nodes)) })
+			*seconds = (clock.Now() - start).Seconds()
 			return err
 		})
 	}
-	group.Go(func() error {
-		err := r.AwaitFleet(together, r.patience(), func(s status.Status) error { return held(s, len(survivors)) })
-		result.Seconds = (clock.Now() - start).Seconds()
+	awaitHeld(b.Plants, survivors, &result.Seconds)
+	if b.Widen {
+		awaitHeld(1, r.Watched.Nodes(fleet.Scope(r.fleet.Plants[0].ID)), &result.Widening.CanarySeconds)
+	}
+	if err = group.Wait(); err == nil && b.Widen {
+		result.Widening.Seconds, err = r.widen(ctx)
+	}
+	if err != nil {
 		return err
-	})
-	if err := errors.Join(group.Wait(), r.AwaitServing(ctx, r.patience(), survivors, delivered, 0)); err != nil {
+	}
+	if err := r.AwaitServing(ctx, r.patience(), survivors, delivered, 0); err != nil {
 		return err
 	}
 	result.ServingSeconds = (clock.Now() - start).Seconds()
@@ -117,11 +146,11 @@ func (b Delivery) measure(ctx context.Context, r *rig, result *DeliveryResult) e
 	return err
 }
 
-func held(s status.Status, want int) error {
+func held(s status.Status, plants []fleet.Plant, want int) error {
 	holding := 0
 	for _, p := range s.Plants {
 		for _, d := range p.Deliveries {
-			if d.Version == delivered {
+			if d.Version == delivered && slices.ContainsFunc(plants, func(listed fleet.Plant) bool { return listed.ID == p.ID }) {
 				holding += d.Holding
 			}
 		}
@@ -149,8 +178,8 @@ func (r *rig) tenthOfNodes() []string {
 	return doomed
 }
 
-// killHalfWay waits until half has crossed every link, and kills the nodes and the agents that fetched the most of it.
-func (r *rig) killHalfWay(ctx context.Context, before links, half int64, nodes []string) ([]string, error) {
+// awaitHalfWay waits until half has crossed every link, and returns the nodes and the agents that fetched the most of it.
+func (r *rig) awaitHalfWay(ctx context.Context, before links, half int64, nodes []string) ([]string, error) {
 	var now links
 	err := lab.Await(ctx, r.patience(), func(ctx context.Context) (err error) {
 		now, err = r.Links(ctx)
@@ -170,5 +199,5 @@ func (r *rig) killHalfWay(ctx context.Context, before links, half int64, nodes [
 		agents := slices.Collect(maps.Keys(link.BytesToHost))
 		victims = append(victims, slices.MaxFunc(agents, func(a, b string) int { return int(fetched(a) - fetched(b)) }))
 	}
-	return victims, r.Kill(ctx, victims...)
+	return victims, nil
 }

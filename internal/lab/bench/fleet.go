@@ -37,14 +37,20 @@ func (s Setup) fleetFile(shape shape) (string, *fleet.File, error) {
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "lab:\n  link: {rate: %q, rtt: %q, queue: %q}\n", s.Link, s.RTT, s.Queue)
-	for key, rate := range map[string]string{"lan": s.LAN, "hq_uplink": s.Uplink} {
+	writeRate := func(key, rate string) {
 		if rate != "" {
-			fmt.Fprintf(&text, "  %s: %q\n", key, rate)
+			fmt.Fprintf(&text, "%s: %q\n", key, rate)
 		}
 	}
+	writeRate("  lan", s.LAN)
+	writeRate("  hq_uplink", s.Uplink)
+	writeRate("settings:\n  uplink_cap", s.UplinkCap)
 	text.WriteString("plants:\n")
 	for p := range s.Plants {
-		fmt.Fprintf(&text, "  - id: p%02d\n    lines:\n", p+1)
+		fmt.Fprintf(&text, "  - id: p%02d\n", p+1)
+		writeRate("    link_cap", s.LinkCap)
+		writeRate("    lan_cap", s.LANCap)
+		text.WriteString("    lines:\n")
 		for l, size := range lineSizes((s.Nodes + s.Plants - 1 - p) / s.Plants) {
 			fmt.Fprintf(&text, "      - {id: l%02d, nodes: %s}\n", l+1, shape.nodes(size))
 		}

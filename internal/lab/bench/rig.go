@@ -35,7 +35,9 @@ type Setup struct {
 	Size int64
 	// The rates are written as in a fleet file. Empty means no limit, except for Link.
 	Link, LAN, Uplink string
-	RTT, Queue        time.Duration
+	// The caps are those of the fleet file, the same for every plant.
+	LinkCap, LANCap, UplinkCap string
+	RTT, Queue                 time.Duration
 	// Rate is the parts a second on each line.
 	Rate      float64
 	ImageSize int64
@@ -178,11 +180,9 @@ func (r *rig) nodes() []fleet.NodeID {
 
 // linkRate is the bytes a second that reach one plant while all plants download.
 func (r *rig) linkRate() float64 {
-	rate := r.fleet.Lab.Links[r.fleet.Plants[0].ID].Rate
-	if uplink := r.fleet.Lab.HQUplink; uplink > 0 {
-		rate = min(rate, uplink/fleet.BitRate(r.Plants))
-	}
-	return float64(rate) / 8
+	plant := r.fleet.Plants[0]
+	uplink := r.fleet.Lab.HQUplink.Capped(r.fleet.Settings.UplinkCap)
+	return float64(r.fleet.Lab.Links[plant.ID].Rate.Capped(plant.LinkCap).Capped(uplink/fleet.BitRate(r.Plants))) / 8
 }
 
 func (r *rig) wireTime() time.Duration {

@@ -1,0 +1,48 @@
+package hq
+
+import (
+	"net/http"
+	"slices"
+	"sync"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/store"
+)
+
+// paceModels keeps this replica's model bytes within each plant's link_cap and the fleet's uplink_cap.
+// Under the latter, a plant that only prefetches gets what the others leave.
+func paceModels(state func() *rollout.State) store.Pace {
+	var uplink store.Meter
+	var links sync.Map
+	return func(r *http.Request, model plan.Digest) []store.Limit {
+		s := state()
+		plant := s.Fleet.Plant(pki.Peer(r.TLS).Plant())
+		if plant == nil {
+			return nil // another replica
+		}
+		link, _ := links.LoadOrStore(plant.ID, new(store.Meter))
+		return []store.Limit{
+			{Meter: link.(*store.Meter), Rate: plant.LinkCap},
+			{Meter: &uplink, Rate: s.Fleet.Settings.UplinkCap, Yield: s.Fleet.Settings.UplinkCap > 0 && onlyPrefetches(s, plant, model)},
+		}
+	}
+}
+
+// onlyPrefetches reports whether the model is in a rollout that has reached no line of the plant, and no line there falls back to it.
+func onlyPrefetches(s *rollout.State, plant *fleet.Plant, model plan.Digest) bool {
+	isModel := func(r plan.Release) bool { return s.Models[r.Version].Digest == model }
+	active := slices.DeleteFunc(s.Active(), func(r *rollout.Rollout) bool { return !isModel(r.Release) })
+	for _, line := range plant.Lines {
+		reached := func(r *rollout.Rollout) bool {
+			place, ok := s.Targets[r.Version].Lines[line.ID]
+			return ok && place.First <= r.Wave()
+		}
+		if slices.ContainsFunc(active, reached) || slices.ContainsFunc(s.Good[line.ID], isModel) {
+			return false
+		}
+	}
+	return true
+}
