@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"kestrel/internal/config"
 	"kestrel/internal/durable"
 	"kestrel/internal/enrol"
+	"kestrel/internal/node/runtime/runner"
 	"kestrel/internal/pki"
 )
 
@@ -32,7 +35,10 @@ func (r *Report) machine(ctx context.Context, path string) error {
 	r.ok("configuration", "%s is that of %s", path, name)
 	r.folder("identity", cfg.Identity)
 	r.folder("data", cfg.Data)
-	r.ports(cfg)
+	r.ports(cfg, name.Role)
+	if name.Role == pki.Node {
+		r.onnx(ctx)
+	}
 
 	id, tlsFor := r.identity(cfg, name, path)
 	if tlsFor == nil {
@@ -140,13 +146,29 @@ func tryWriting(dir string) error {
 	return errors.Join(durable.WriteFile(filepath.Join(trial, "trial"), []byte("trial")), os.RemoveAll(trial))
 }
 
+// onnx only warns, since a fleet may use another runtime.
+func (r *Report) onnx(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var said []byte
+	path, err := runner.Find("onnx")
+	if err == nil {
+		said, err = exec.CommandContext(ctx, path, "--version").CombinedOutput()
+	}
+	if said = bytes.TrimSpace(said); err != nil {
+		r.add(Warn, "runner", fmt.Sprintf("%v %s", err, said), "ONNX models need the package kestrel-onnx")
+	} else {
+		r.ok("runner", "%s", said)
+	}
+}
+
 // ports tries the ports, unless the service has them.
-func (r *Report) ports(cfg config.Machine) {
+func (r *Report) ports(cfg config.Machine, role pki.Role) {
 	if durable.Locked(cfg.Data) {
 		r.ok("service", "it is running")
 		return
 	}
-	r.add(Warn, "service", "it is not running", "")
+	r.add(Warn, "service", "it is not running", "start it: sudo systemctl enable --now kestrel-"+string(role))
 	for _, addr := range []string{cfg.Listen, cfg.Camera} {
 		if addr == "" {
 			continue

@@ -166,8 +166,8 @@ func Token(cfg config.Machine) (pki.Name, pki.JoinToken, error) {
 
 // Hosts returns what a machine's certificate should name: for an agent, the host that label senders call.
 func Hosts(cfg config.Machine, name pki.Name) []string {
-	if name.Role != pki.Site || name.Number() > len(cfg.Agents) {
-		return nil
+	if name.Role == pki.Node {
+		return []string{pki.NodeHost}
 	}
 	host, _, _ := net.SplitHostPort(cfg.Agents[name.Number()-1])
 	return []string{host}

@@ -95,10 +95,12 @@ func (s *server) admitted(a rollout.Applicant) (*rollout.State, error) {
 	return state, nil
 }
 
-// vouchFor returns the hosts that a certificate may name: none for a node, and for an agent one that cannot pass for
-// HQ in a browser.
+// vouchFor returns the hosts that a certificate may name. None of them lets a plant's machine pass for HQ in a browser.
 func (s *server) vouchFor(claim pki.Claim) []string {
-	if claim.Name.Role != pki.Site || len(claim.Hosts) != 1 {
+	if claim.Name.Role == pki.Node {
+		return []string{pki.NodeHost}
+	}
+	if len(claim.Hosts) != 1 {
 		return nil
 	}
 	host := claim.Hosts[0]

@@ -24,6 +24,9 @@ const (
 // MaxAgents is how many site agents a plant may have.
 const MaxAgents = 2
 
+// NodeHost is the one host that every node's certificate names, for ordinary HTTPS clients to check. It resolves nowhere.
+const NodeHost = "node.kestrel.invalid"
+
 // Name is what a certificate says of its holder. The zero Name is nobody.
 type Name struct {
 	Role Role

@@ -193,6 +193,10 @@ func syntaxError(name, text string, err error) error {
 		switch line := lines[at.Line-1]; {
 		case strings.HasPrefix(strings.TrimLeft(line, " "), "\t"):
 			hint = "; indent with spaces, not tabs"
+		case strings.HasPrefix(line, "```"):
+			hint = "; remove the lines of backticks that came with the copied text"
+		case strings.ContainsRune(line, '\u00a0'):
+			hint = "; the line has a no-break space, as text from a web page may: type its spaces again"
 		case strings.Contains(line, "*"):
 			hint = quoteStar
 		}
