@@ -143,7 +143,7 @@ func TestBadInputGoesToNoLineMate(t *testing.T) {
 }
 
 func TestNewRefusesWhatIsNoURL(t *testing.T) {
-	for _, nodes := range [][]string{nil, {"10.0.0.1:8000"}, {"node1:8000"}, {""}} {
+	for _, nodes := range [][]string{nil, {"127.0.0.1:8000"}, {"localhost:8000"}, {""}} {
 		if _, err := station.New(nodes, station.Options{}); err == nil {
 			t.Errorf("%q was accepted", nodes)
 		}

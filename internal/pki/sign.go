@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/klauspost/compress/s2"
+
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
@@ -11,10 +13,11 @@ import (
 // Sign stamps a committed plan with its format and cluster, and signs it.
 func (a *Authority) Sign(p plan.Plan) (*plan.Signed, error) {
 	p.Format, p.Cluster = plan.Format, a.Cluster()
-	body, err := json.Marshal(p)
+	text, err := json.Marshal(p)
 	if err != nil {
 		return nil, err
 	}
+	body := s2.EncodeSnappyBetter(nil, text)
 	signature, err := a.signature(body, p.Key)
 	return &plan.Signed{Body: body, Signature: signature}, err
 }
@@ -42,7 +45,11 @@ func (id *Identity) OpenPastPlan(signed *plan.Signed, plant fleet.PlantID) (*pla
 
 func (id *Identity) readPlan(signed *plan.Signed, plant fleet.PlantID) (*plan.Plan, error) {
 	var p plan.Plan
-	if err := json.Unmarshal(signed.Body, &p); err != nil {
+	text, err := s2.Decode(nil, signed.Body)
+	if err == nil {
+		err = json.Unmarshal(text, &p)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("read plan: %w", err)
 	}
 	if p.Format > plan.Format {

@@ -117,6 +117,7 @@ func (p *Plan) Line(id fleet.LineID) *Line {
 
 // Signed is a plan as it travels and is stored: the exact bytes that HQ signed.
 type Signed struct {
+	// Body is the plan as JSON in one Snappy block. A roster repeats itself, and a rollback waits for every byte of it.
 	Body      []byte `json:"body"`
 	Signature []byte `json:"signature"`
 }
