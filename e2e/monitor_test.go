@@ -142,7 +142,7 @@ func startPrometheus(r *rig, tokens map[pki.Role]string) prometheus {
 	rules, err := filepath.Abs(alertRules)
 	must(r.t, err)
 	text := fmt.Sprintf("global: {scrape_interval: 5s, evaluation_interval: 1s}\nrule_files: [%q]\nscrape_configs:\n", rules)
-	serverNames := map[pki.Role]string{pki.Node: "node.kestrel.invalid"}
+	serverNames := map[pki.Role]string{pki.Node: pki.NodeHost}
 	for role, token := range tokens {
 		text += fmt.Sprintf("  - {job_name: kestrel-%s, scheme: https, tls_config: {ca_file: %q, server_name: %q}, authorization: {credentials: %s}, static_configs: [{targets: ['%s']}]}\n",
 			role, r.CA(), serverNames[role], token, strings.Join(monitorTargets(r, role), "', '"))
