@@ -30,8 +30,12 @@ func (a *app) labProcessCommands() []*cobra.Command {
 		command("kill", "killed", "End processes with SIGKILL", (*lab.Lab).Kill),
 		command("start", "started", "Start stopped processes again, on their old ports", (*lab.Lab).Start),
 		command("pause", "paused", "Freeze processes, leaving their ports open", (*lab.Lab).Pause),
+		command("suspend", "suspended", "Freeze processes and stop their clocks, until they are resumed", (*lab.Lab).Suspend),
 		command("resume", "resumed", "Let paused processes go on", (*lab.Lab).Resume),
 		command("wipe", "wiped and stopped", "Kill processes and empty their data folders", (*lab.Lab).Wipe),
+		command("snapshot", "snapshot taken", "Copy the processes' data folders, for a later rewind", (*lab.Lab).Snapshot),
+		command("rewind", "rewound and stopped", "Kill processes and put their snapshots back, as old disks", (*lab.Lab).Rewind),
+		a.labDamageCommand(), a.labClockCommand(), a.labTapCommand(), a.labReplayCommand(),
 	}
 }
 
@@ -63,7 +67,7 @@ func (a *app) labCutCommand() *cobra.Command {
 func (a *app) labSplitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "split LINE_OR_PROCESS... --dir DIR",
-		Short: "Part these from the rest of their plant, until the plant is healed; needs lab.lan",
+		Short: "Part these from the rest of HQ or, with lab.lan, of their plant, until that is healed",
 		Args:  arguments(1, math.MaxInt),
 	}
 	style := cutStyleFlag(cmd)
@@ -78,7 +82,7 @@ func (a *app) labSplitCommand() *cobra.Command {
 func (a *app) labHealCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "heal PLANT_OR_PROCESS --dir DIR",
-		Short: "End its cut and every cut inside it; '*' ends all",
+		Short: "End its cut or replay, and every cut inside it; '*' ends all",
 		Args:  arguments(1, 1),
 	}
 	return onLab(cmd, func(ctx context.Context, l *lab.Lab, args []string) error {

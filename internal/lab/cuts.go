@@ -67,21 +67,25 @@ func (l *Lab) Cut(ctx context.Context, target string, direction Direction, style
 	return l.network(l.layout.WAN).Cut(ctx, cut)
 }
 
-// Split parts some of a plant's processes from the rest of that plant. Agents on both sides still reach HQ.
-// Healing the plant ends it. It needs lab.lan.
+// Split parts some replicas from the rest of HQ, or with lab.lan some of a plant's processes from the rest of that plant.
+// The plant links still reach both sides. Healing HQ or the plant ends it.
 func (l *Lab) Split(ctx context.Context, style Style, side ...string) error {
 	machines, err := l.resolve(ctx, side)
 	if err != nil {
 		return err
 	}
 	plants := slices.Compact(each(machines, func(m machine) fleet.PlantID { return m.Name.Plant() }))
-	if len(plants) != 1 || plants[0] == "" {
-		return BadInput("one side of a split is some lines or processes of one plant")
+	if len(plants) != 1 {
+		return BadInput("one side of a split is some replicas, or some lines or processes of one plant")
 	}
 	scopes := each(machines, func(m machine) fleet.Scope { return fleet.Scope(m.Name.ID) })
-	cut, err := newCut(string(plants[0])+"/(split)", scopes, Both, style)
+	within := cmp.Or(string(plants[0]), string(pki.HQ))
+	cut, err := newCut(within+"/(split)", scopes, Both, style)
 	if err != nil {
 		return err
+	}
+	if cut.Within = fleet.Scope(within); plants[0] == "" {
+		return l.network(l.layout.WAN).Cut(ctx, cut)
 	}
 	return l.cutInside(ctx, l.layout.plant(plants[0]), cut)
 }
@@ -93,7 +97,7 @@ func (l *Lab) cutInside(ctx context.Context, p *plant, cut network.Cut) error {
 	return l.network(p.LAN).Cut(ctx, cut)
 }
 
-// Heal ends the target's cut and every cut within it, so that "*" ends them all. What was not cut stays as it is.
+// Heal ends the target's cut or replay and every one within it, so that "*" ends them all. What was not cut stays as it is.
 func (l *Lab) Heal(ctx context.Context, target string) error {
 	if err := l.checkRunning(); err != nil {
 		return err
@@ -143,6 +147,9 @@ func (l *Lab) cuts(ctx context.Context) ([]CutStatus, error) {
 		}
 		for _, cut := range status.Cuts {
 			all = append(all, describe(cut))
+		}
+		for _, plant := range status.Replays {
+			all = append(all, CutStatus{Name: string(plant), Direction: Both, Style: Replay})
 		}
 	}
 	slices.SortFunc(all, func(a, b CutStatus) int { return cmp.Compare(a.Name, b.Name) })

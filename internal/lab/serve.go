@@ -33,6 +33,9 @@ func (l *Lab) Serve(ctx context.Context, name string) error {
 	if !known {
 		return BadInput("the lab has no network %q", name)
 	}
+	for i, host := range config.Hosts {
+		config.Hosts[i].Identity = l.machineFile(host.Name, identityDir)
+	}
 	listener, err := net.Listen("tcp", config.Addr)
 	if err != nil {
 		return err

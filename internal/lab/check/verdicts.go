@@ -1,4 +1,4 @@
-// Package check holds what cameras saw against the promises.
+// Package check holds what cameras, operators and taps saw against the promises.
 package check
 
 import (

@@ -18,6 +18,8 @@ const settleLimit = time.Minute
 type child struct {
 	Program
 	Status
+	// slept is how long its clocks have stood still so far. suspended is since when they do now, or zero.
+	slept, suspended time.Duration
 }
 
 // family is the keeper's children. It avoids os/exec, which spends a thread on waiting for each one.
@@ -33,7 +35,7 @@ type family struct {
 func newFamily(programs []Program) *family {
 	f := &family{byName: map[string]*child{}, byPID: map[int]*child{}, changed: make(chan struct{})}
 	for _, program := range programs {
-		f.byName[program.Name] = &child{program, Status{State: Stopped}}
+		f.byName[program.Name] = &child{Program: program, Status: Status{State: Stopped}}
 	}
 	return f
 }
@@ -49,6 +51,9 @@ func (f *family) status() map[string]Status {
 }
 
 func (f *family) do(ctx context.Context, order Order) error {
+	if order.Action == Suspend || order.Action == SetClock {
+		return f.shift(ctx, order)
+	}
 	before := make(map[*child]Status, len(order.Names))
 	for _, name := range order.Names {
 		c, known := f.byName[name]
@@ -80,6 +85,8 @@ func (f *family) apply(action Action, c *child) (Status, error) {
 		return was, f.start(c)
 	case !isSignal:
 		return was, errors.New("unknown action")
+	case c.PID != 0 && action == Resume:
+		return was, errors.Join(c.wake(), syscall.Kill(-c.PID, sig))
 	case c.PID != 0:
 		return was, syscall.Kill(-c.PID, sig) // the whole group, since a machine's fault hits its helpers too
 	case action != Kill:
@@ -149,7 +156,7 @@ func (f *family) reap() {
 
 func (f *family) bury(c *child, how string) {
 	delete(f.byPID, c.PID)
-	c.Status = Status{State: Stopped, Ended: how}
+	c.Status, c.slept, c.suspended = Status{State: Stopped, Ended: how}, 0, 0
 }
 
 // await waits until done, which is called under the lock.

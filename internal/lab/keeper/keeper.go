@@ -15,6 +15,7 @@ import (
 	"os/signal"
 	"sync"
 	"syscall"
+	"time"
 
 	"kestrel/internal/lab/control"
 	"kestrel/internal/wire"
@@ -42,6 +43,10 @@ const (
 	Kill   Action = "kill"
 	Pause  Action = "pause"
 	Resume Action = "resume"
+	// Suspend is a Pause during which the process's clocks stand still.
+	Suspend Action = "suspend"
+	// SetClock steps the process's wall clock.
+	SetClock Action = "set the clock"
 )
 
 // State is what a process is doing.
@@ -60,6 +65,8 @@ type Status struct {
 	State State `json:"state"`
 	// Ended says how its last process ended.
 	Ended string `json:"ended,omitempty"`
+	// Clock is how far its wall clock is ahead of the machine's.
+	Clock time.Duration `json:"clock_ahead_ns,omitempty"`
 }
 
 // Order applies an action to processes, all at nearly the same moment.
@@ -68,6 +75,8 @@ type Order struct {
 	Names  []string `json:"names"`
 	// NoWait returns once the signals are sent, without waiting for their effect.
 	NoWait bool `json:"no_wait,omitempty"`
+	// Ahead is for SetClock.
+	Ahead time.Duration `json:"ahead,omitempty"`
 }
 
 const (

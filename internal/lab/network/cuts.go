@@ -14,6 +14,8 @@ type Cut struct {
 	// Name is what Heal knows the cut by. A second cut of the same name replaces the first.
 	Name string        `json:"name"`
 	Side []fleet.Scope `json:"side"`
+	// Within, if set, limits the cut to the paths that have both ends in it.
+	Within fleet.Scope `json:"within,omitempty"`
 	// In and Out say whether bytes are held on their way into the side, and out of it.
 	In  bool `json:"in"`
 	Out bool `json:"out"`
@@ -28,12 +30,15 @@ func (c Cut) inside(host Host) bool {
 	return slices.ContainsFunc(c.Side, func(s fleet.Scope) bool { return s.Covers(host.Name) })
 }
 
-func (c Cut) holds(p path) bool {
-	from, to := c.inside(p.from), c.inside(p.to)
-	return c.Out && from && !to || c.In && to && !from
+func (c Cut) crosses(p path) bool {
+	return c.inside(p.from) != c.inside(p.to) && (c.Within == "" || c.Within.Covers(p.from.Name) && c.Within.Covers(p.to.Name))
 }
 
-func (c Cut) resets(p path) bool { return c.Reset && c.inside(p.from) != c.inside(p.to) }
+func (c Cut) holds(p path) bool {
+	return c.crosses(p) && (c.Out && c.inside(p.from) || c.In && c.inside(p.to))
+}
+
+func (c Cut) resets(p path) bool { return c.Reset && c.crosses(p) }
 
 // cuts is the cuts in force, and the connections that a reset would end.
 type cuts struct {
@@ -71,6 +76,17 @@ func (c *cuts) change(drop func(Cut) bool, add ...Cut) {
 	}
 	close(c.changed)
 	c.changed = make(chan struct{})
+}
+
+// resetOnce ends the connections that the cut would, and lets new ones be.
+func (c *cuts) resetOnce(cut Cut) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for p, end := range c.live {
+		if cut.resets(*p) {
+			end(errReset)
+		}
+	}
 }
 
 func (c *cuts) resetIfCut(p *path) {

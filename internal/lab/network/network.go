@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab/control"
+	"kestrel/internal/lab/tap"
 	"kestrel/internal/wire"
 )
 
@@ -35,6 +36,8 @@ type Host struct {
 	Addr string `json:"addr"`
 	// Plant is empty for an HQ replica.
 	Plant fleet.PlantID `json:"plant,omitempty"`
+	// Identity is the path of its identity folder, which only a tap needs.
+	Identity string `json:"identity,omitempty"`
 }
 
 // Link is a wire, the same in each direction.
@@ -63,14 +66,20 @@ type network struct {
 	endpoint control.Endpoint
 	topology *topology
 	cuts     *cuts
+	taps     taps
 }
 
 // Serve runs the network on the listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	n := &network{endpoint: config.Endpoint, topology: newTopology(config), cuts: newCuts()}
-	steering := n.steering()
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	n := &network{endpoint: config.Endpoint, topology: newTopology(config), cuts: newCuts(), taps: taps{ctx: ctx, byPlant: map[fleet.PlantID]*tap.Tap{}}}
+	steering := n.steering()
+	defer func() {
+		cancel()
+		for _, t := range n.taps.all() {
+			t.Wait()
+		}
+	}()
 	return wire.Serve(ctx, listener, nil, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodConnect {
 			steering.ServeHTTP(w, r)
@@ -114,5 +123,16 @@ func (n *network) dial(ctx context.Context, out, back path) (net.Conn, error) {
 			return nil, context.Cause(ctx)
 		}
 	}
-	return (&net.Dialer{Timeout: 10 * time.Second}).DialContext(ctx, "tcp", out.to.Addr)
+	dialer := net.Dialer{Timeout: 10 * time.Second}
+	conn, err := dialer.DialContext(ctx, "tcp", out.to.Addr)
+	t := n.taps.all()[out.from.Plant]
+	if err != nil || t == nil {
+		return conn, err
+	}
+	_ = conn.Close() // it has shown that the replica listens, which the tap must not hide
+	front, err := t.Front(out.from.end(), out.to.end())
+	if err != nil {
+		return nil, err
+	}
+	return dialer.DialContext(ctx, "tcp", front)
 }

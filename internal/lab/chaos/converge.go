@@ -1,0 +1,133 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/lab"
+	"kestrel/internal/lab/check"
+	"kestrel/internal/part"
+	"kestrel/internal/part/seglog"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+)
+
+// patience bounds each wait of a fleet without faults, with room for a machine that is badly overloaded.
+const patience = 3 * time.Minute
+
+// converge waits until every node judges, HQ sees them all as current, and every disk holds again what it should.
+func (r *run) converge(ctx context.Context) error {
+	if err := r.awaitJudging(ctx, func(plan.Version, plan.Epoch) bool { return true }); err != nil {
+		return err
+	}
+	if err := r.lab.AwaitWhole(ctx); err != nil {
+		return err
+	}
+	err := lab.Await(ctx, patience, func(ctx context.Context) error {
+		for _, replica := range r.desk.hq.Replicas(ctx) {
+			if replica.Trouble != "" || len(replica.Lacks) > 0 {
+				return fmt.Errorf("hq/%d is not whole: it lacks the models %v; %s", replica.Number, replica.Lacks, replica.Trouble)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.awaitLabels(ctx)
+}
+
+func (r *run) awaitJudging(ctx context.Context, test func(plan.Version, plan.Epoch) bool) error {
+	since := clock.Now()
+	return lab.Await(ctx, patience, func(context.Context) error { return r.record.Judging(since, test) })
+}
+
+// close shows that the fleet still does its job: a version goes to every node, and is rolled back from every node.
+func (r *run) close(ctx context.Context) error {
+	last, err := r.desk.newRelease(rand.New(rand.NewPCG(r.Seed, 0)), goodRecall)
+	if err != nil {
+		return err
+	}
+	r.Logf("closing with a rollout of %s, and its rollback", last.Version)
+	if err := r.desk.ship(ctx, last, patience); err != nil {
+		return err
+	}
+	if err := r.awaitJudging(ctx, func(v plan.Version, _ plan.Epoch) bool { return v == last.Version }); err != nil {
+		return err
+	}
+	done, err := r.desk.insist(ctx, rollout.ActionRollback, last)
+	if err != nil {
+		return err
+	}
+	return r.awaitJudging(ctx, func(v plan.Version, epoch plan.Epoch) bool { return v != last.Version && epoch >= done.Epoch })
+}
+
+// awaitLabels waits until each agent holds every label that either has acknowledged so far.
+func (r *run) awaitLabels(ctx context.Context) error {
+	for _, p := range r.processes {
+		if p.Role != pki.Site {
+			continue
+		}
+		wanted := r.record.Acknowledged(fleet.PlantID(siteOf(p.Name)))
+		err := lab.Await(ctx, patience, func(context.Context) error {
+			stored, err := r.storedLabels(p)
+			if err != nil {
+				return err
+			}
+			return check.Holds(stored, wanted)
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %w", p.Name, err)
+		}
+	}
+	return nil
+}
+
+// storedLabels reads a copy of an agent's log of labels, since opening a log may mend it.
+func (r *run) storedLabels(agent lab.Process) ([]part.Label, error) {
+	scratch := filepath.Join(r.lab.Dir(), "labels")
+	defer os.RemoveAll(scratch)
+	if err := os.CopyFS(scratch, os.DirFS(filepath.Join(agent.Data, "ledger", "labels"))); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	log, err := seglog.Open(scratch, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	var all []part.Label
+	for from := (seglog.Position{}); ; {
+		labels, next, err := part.LoadLabels(log, from)
+		if all = append(all, labels...); err != nil || next == from {
+			return all, err
+		}
+		from = next
+	}
+}
+
+// searchDisks hands the stopped machines' folders to the checks, and returns an error for each that logged a crash.
+func (r *run) searchDisks() (err error) {
+	crash := regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: ).*|http2?: panic serving.*`)
+	for _, p := range r.processes {
+		log, readErr := os.ReadFile(p.Log)
+		if found := crash.Find(log); found != nil {
+			readErr = fmt.Errorf("%s has crashed: %s", p.Name, found)
+		}
+		err = errors.Join(err, readErr, r.record.SearchFolder(p.Name, p.Role == pki.HQ, os.DirFS(filepath.Dir(p.Data))))
+		if p.Role == pki.Site {
+			stored, readErr := r.storedLabels(p)
+			r.record.Stored(p.Name, fleet.PlantID(siteOf(p.Name)), stored)
+			err = errors.Join(err, readErr)
+		}
+	}
+	return err
+}

@@ -1,0 +1,174 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/lab"
+	"kestrel/internal/lab/check"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/store"
+)
+
+const (
+	goodRecall = 0.97
+	badRecall  = 0.4
+	// readPace bounds how exactly the record dates the changes that HQ makes by itself.
+	readPace = 200 * time.Millisecond
+	gateText = "gate: {min_soak: 1s, min_labelled_defects: 10, max_recall_drop: 0.3, min_recall: 0.6, max_false_reject_rate: 0.3, max_late_fraction: off}\n"
+)
+
+// desk is where the operators make their calls. Each is recorded.
+type desk struct {
+	*run
+	hq *api.Client
+	// stormy lets the operators do what ends or holds up a rollout.
+	stormy atomic.Bool
+	calls  atomic.Int64
+	// epoch is the one that was read last.
+	epoch atomic.Uint64
+
+	shelf    sync.Mutex
+	releases []release
+}
+
+// release is a version that the operators know of. It may not have been published yet.
+type release struct {
+	check.Release
+	upload *store.Upload
+}
+
+func newDesk(r *run) (*desk, error) {
+	hq, err := r.lab.HQ()
+	return &desk{run: r, hq: hq}, err
+}
+
+// newRelease writes the next version, and removes the files of one that nobody will publish any more.
+func (d *desk) newRelease(random *rand.Rand, recall float64) (release, error) {
+	d.shelf.Lock()
+	defer d.shelf.Unlock()
+	name := func(i int) string { return fmt.Sprintf("v%d", i+2) }
+	folder := func(i int) string { return filepath.Join(d.lab.Dir(), "releases", name(i)) }
+	i, canary := len(d.releases), pick(random, canaries)
+	waves := []check.Wave{{On: canary, Shadow: true}, {On: canary}, {On: "p01"}, {On: fleet.Everything}}
+	next := release{Release: check.Release{Version: plan.Version(name(i)), Time: clock.Now(), Model: model(name(i), recall), Waves: waves[random.IntN(len(waves)):]}}
+	err := errors.Join(os.RemoveAll(folder(i-10)), runtime.WriteSim(folder(i), next.Model, modelSize))
+	if err == nil {
+		next.upload, err = store.Scan(folder(i))
+	}
+	if err != nil {
+		return next, err
+	}
+	d.record.add(check.Event{Release: &next.Release})
+	d.releases = append(d.releases, next)
+	return next, nil
+}
+
+// recent returns one of the two newest versions. Nobody touches an older one, so every line keeps a good version.
+func (d *desk) recent(random *rand.Rand) (release, bool) {
+	d.shelf.Lock()
+	defer d.shelf.Unlock()
+	i := len(d.releases) - 1 - random.IntN(4)/3
+	if i < 0 {
+		return release{}, false
+	}
+	return d.releases[i], true
+}
+
+func (d *desk) begin(action rollout.Action, v plan.Version) check.Call {
+	return check.Call{ID: fmt.Sprintf("call %d", d.calls.Add(1)), Action: action, Version: v, Sent: clock.Now()}
+}
+
+func (d *desk) finish(c check.Call, err error, unknown bool) check.Call {
+	if c.Received = clock.Now(); err != nil {
+		if c.Outcome, c.Text = check.Refused, err.Error(); unknown {
+			c.Outcome = check.Unknown
+		}
+	}
+	d.record.add(check.Event{Call: &c})
+	return c
+}
+
+// change makes one change at HQ. A guarded one expects the epoch that was read last.
+func (d *desk) change(ctx context.Context, action rollout.Action, r release, guarded bool) check.Call {
+	c := d.begin(action, r.Version)
+	if guarded {
+		c.Expect = new(plan.Epoch(d.epoch.Load()))
+	}
+	options := api.Options{Reason: c.ID, Expect: c.Expect}
+	var result rollout.Result
+	var err error
+	switch action {
+	case rollout.ActionPublish:
+		result, err = d.hq.Publish(ctx, r.Version, r.upload, options, nil)
+	case rollout.ActionStart:
+		result, err = d.hq.Start(ctx, api.File{Name: "rollout.yaml", Text: rolloutText(r.Release)}, options)
+	case rollout.ActionRollback:
+		result, err = d.hq.Rollback(ctx, r.Version, "", options)
+	case rollout.ActionApplyFleet:
+		c.Version = ""
+		text := fleetText(replicasFor(d.Seed), 7+int(d.calls.Load()%3))
+		result, err = d.hq.ApplyFleet(ctx, api.FleetRequest{Options: options, File: api.File{Name: "fleet.yaml", Text: text}})
+	default:
+		result, err = d.hq.Steer(ctx, api.Verb(action), r.Version, options)
+	}
+	if c.Outcome, c.Epoch, c.Text = check.Unchanged, result.Epoch, result.Summary; result.Changed {
+		c.Outcome = check.Changed
+	}
+	return d.finish(c, err, errors.Is(err, api.ErrOutcomeUnknown))
+}
+
+func rolloutText(r check.Release) string {
+	text := fmt.Sprintf("version: %s\n%swaves:\n", r.Version, gateText)
+	for _, w := range r.Waves {
+		text += fmt.Sprintf("  - {on: [%q], shadow: %t}\n", w.On, w.Shadow)
+	}
+	return text
+}
+
+func (d *desk) localRollback(ctx context.Context, plant fleet.PlantID, v plan.Version) {
+	const exitBadInput = 2
+	c := d.begin(check.LocalRollback, v)
+	c.Plant, c.Outcome = plant, check.Changed
+	_, err := d.lab.Run(ctx, "plant", "rollback", string(v), "--reason", c.ID, "--config", d.lab.PlantConfig(plant))
+	exit, ran := errors.AsType[*exec.ExitError](err)
+	d.finish(c, err, !ran || exit.ExitCode() != exitBadInput)
+}
+
+// read keeps reading the newest entry of the history.
+func (d *desk) read(ctx context.Context) error {
+	for clock.Sleep(ctx, readPace) {
+		c := d.begin(check.Read, "")
+		page, err := d.hq.History(ctx, api.HistoryQuery{Limit: 1})
+		if c.Outcome = check.Unchanged; len(page) > 0 {
+			c.Seq, c.Epoch, c.Text = page[0].Seq, page[0].Epoch, page[0].Summary
+			d.epoch.Store(uint64(c.Epoch))
+		}
+		d.finish(c, err, false)
+	}
+	return nil
+}
+
+// insist repeats a change until HQ has taken it.
+func (d *desk) insist(ctx context.Context, action rollout.Action, r release) (c check.Call, err error) {
+	err = lab.Await(ctx, patience, func(ctx context.Context) error {
+		if c = d.change(ctx, action, r, false); c.Outcome == check.Refused || c.Outcome == check.Unknown {
+			return fmt.Errorf("%s %s: %s", action, r.Version, c.Text)
+		}
+		return nil
+	})
+	return c, err
+}

@@ -1,0 +1,96 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/lab"
+	"kestrel/internal/lab/check"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/node/runtime"
+)
+
+const (
+	// maxAge is health_max_age. Faults must be able to outlast it, and a loaded machine must be able to keep to it.
+	maxAge = 8 * time.Second
+	// rollbackLimit stands for the promised five minutes, which a short run could never exceed.
+	rollbackLimit = time.Minute
+	modelSize     = 300_000
+	// loadMS keeps a one-slot node out for longer than a station waits.
+	loadMS = 300
+)
+
+// canaries are the lines of which any can be a first wave.
+var canaries = []fleet.Scope{"p01/l01", "p02/l01", "p03/l01"}
+
+func replicasFor(seed uint64) int { return 5 - 2*int(seed%2) }
+
+// fleetText has lines with two slots, with one, and with both. Operators vary the retention, which alters no rule.
+func fleetText(replicas, retentionDays int) string {
+	return fmt.Sprintf(`settings: {health_max_age: %s, verdict_deadline: 1s}
+lab: {hq_replicas: %d, lan: 1Gbps, link: {rate: 20Mbps, rtt: 30ms}}
+plants:
+  - id: p01
+    retention: %dd
+    lines:
+      - {id: l01, nodes: 2}
+      - {id: l02, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, {id: n3, slots: 1}]}
+  - id: p02
+    lines:
+      - {id: l01, nodes: [n1, {id: n2, slots: 1}]}
+      - {id: l02, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}
+  - id: p03
+    lines:
+      - {id: l01, nodes: 1}
+`, maxAge, replicas, retentionDays)
+}
+
+func model(version string, recall float64) runtime.Sim {
+	return runtime.Sim{Seed: version, Recall: recall, FalseRejectRate: 0.005, LoadMS: loadMS}
+}
+
+// up starts the lab with its taps on, and with a snapshot of every disk.
+func (r *run) up(ctx context.Context, dir string) (err error) {
+	options := lab.Options{Binary: r.Binary, Dir: dir, Fleet: filepath.Join(dir, "fleet.yaml"), Model: filepath.Join(dir, "first"), Logf: r.Logf}
+	text, first := []byte(fleetText(r.result.Replicas, 7)), model(string(lab.FirstVersion), goodRecall)
+	r.roster, err = fleet.Parse(options.Fleet, text)
+	if err := errors.Join(err, os.WriteFile(options.Fleet, text, 0o644), runtime.WriteSim(options.Model, first, modelSize)); err != nil {
+		return err
+	}
+	r.record.add(check.Event{Setup: &check.Setup{
+		Format: check.Format, Lines: slices.Collect(r.roster.Lines(fleet.Everything)), First: lab.FirstVersion, MaxAge: maxAge, RollbackLimit: rollbackLimit,
+	}})
+	r.record.add(check.Event{Release: &check.Release{Version: lab.FirstVersion, Model: first}})
+	if r.lab, err = lab.Up(ctx, options); err != nil {
+		return err
+	}
+	status, err := r.lab.Status(ctx)
+	r.processes = status.Processes
+	for _, p := range r.roster.Plants {
+		_, tapErr := r.lab.Tap(ctx, p.ID, math.MaxInt)
+		err = errors.Join(err, tapErr)
+	}
+	if err = errors.Join(err, r.lab.Snapshot(ctx, string(fleet.Everything))); err == nil {
+		r.desk, err = newDesk(r)
+	}
+	if err != nil {
+		return errors.Join(err, r.lab.Down())
+	}
+	return nil
+}
+
+// traffic has so many defects and labels that a gate can decide within a calm spell.
+func (r *run) traffic() traffic.Options {
+	options := r.lab.Traffic()
+	options.Rate, options.DefectRate, options.Deadline = 30, 0.4, fleet.DefaultSettings().VerdictDeadline
+	options.Rejects = traffic.Labelling{Share: 0.9, Delay: 200 * time.Millisecond}
+	options.Passes = traffic.Labelling{Share: 0.6, Delay: 400 * time.Millisecond}
+	return options
+}

@@ -1,0 +1,115 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/lab/check"
+	"kestrel/internal/rollout"
+	"kestrel/internal/wire"
+)
+
+const (
+	meddlers = 3
+	// beat is when the meddlers act. They share it, so that their calls meet at HQ.
+	beat = 1500 * time.Millisecond
+	// A wave's evidence is waived after wavePatience, and a rollout is given up after rolloutPatience.
+	wavePatience    = 3 * time.Second
+	rolloutPatience = 40 * time.Second
+)
+
+// operate runs the operators until ctx ends: one who ships release after release, and others who meddle.
+func (d *desk) operate(ctx context.Context) error {
+	var others sync.WaitGroup
+	defer others.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for i := range uint64(meddlers) {
+		others.Go(func() { d.meddle(ctx, rand.New(rand.NewPCG(d.Seed, 2+i))) })
+	}
+	for random := rand.New(rand.NewPCG(d.Seed, 1)); ctx.Err() == nil; {
+		next, err := d.newRelease(random, pick(random, []float64{goodRecall, goodRecall, goodRecall, badRecall}))
+		if err != nil {
+			return err
+		}
+		if d.ship(ctx, next, rolloutPatience) != nil && ctx.Err() == nil {
+			d.change(ctx, pick(random, []rollout.Action{rollout.ActionCancel, rollout.ActionRollback}), next, false)
+		}
+	}
+	return nil
+}
+
+// ship publishes a version and sees its rollout through. It returns nil once the version is good.
+func (d *desk) ship(ctx context.Context, r release, limit time.Duration) error {
+	deadline := clock.Now() + limit
+	if _, err := d.insist(ctx, rollout.ActionPublish, r); err != nil {
+		return err
+	}
+	wave, since, why := 0, clock.Now(), "HQ does not answer"
+	for clock.Now() < deadline && clock.Sleep(ctx, readPace) {
+		view, err := d.hq.Rollout(ctx, r.Version)
+		refusal, _ := errors.AsType[*wire.Error](err)
+		switch {
+		case refusal != nil && refusal.Status < http.StatusInternalServerError:
+			if c := d.change(ctx, rollout.ActionStart, r, false); c.Outcome == check.Refused {
+				why = c.Text
+				d.clearWay(ctx, r)
+			}
+			continue
+		case err != nil:
+			continue
+		case view.State == rollout.Done:
+			return nil
+		case !view.State.Active():
+			return fmt.Errorf("the rollout of %s is %s: %s", r.Version, view.State, view.Reason)
+		case view.Wave != wave:
+			wave, since = view.Wave, clock.Now()
+		case clock.Now()-since < wavePatience:
+		case view.State == rollout.Paused:
+			d.change(ctx, rollout.ActionResume, r, false)
+		default:
+			d.change(ctx, rollout.ActionAdvance, r, false)
+			since = clock.Now()
+		}
+		why = view.Reason
+	}
+	return fmt.Errorf("the rollout of %s has not ended: %s", r.Version, why)
+}
+
+// clearWay cancels any other rollout, which a meddler may have started again.
+func (d *desk) clearWay(ctx context.Context, r release) {
+	view, _ := d.hq.Status(ctx, "*") // without a view, the next try clears the way
+	for _, other := range view.Rollouts {
+		if other.State.Active() && other.Version != r.Version {
+			d.change(ctx, rollout.ActionCancel, release{Release: check.Release{Version: other.Version}}, false)
+		}
+	}
+}
+
+func (d *desk) meddle(ctx context.Context, random *rand.Rand) {
+	for clock.Sleep(ctx, beat-clock.Now()%beat) {
+		r, ok := d.recent(random)
+		roll, guarded, plant := random.IntN(100), random.IntN(3) == 0, pick(random, d.roster.Plants).ID
+		harmless := []rollout.Action{rollout.ActionPublish, rollout.ActionStart, rollout.ActionResume, rollout.ActionAdvance, rollout.ActionApplyFleet}
+		switch stormy := d.stormy.Load(); {
+		case !ok:
+		case roll < 60:
+			d.change(ctx, harmless[roll%len(harmless)], r, guarded)
+		case !stormy:
+		case roll < 66:
+			d.change(ctx, rollout.ActionPause, r, guarded)
+		case roll < 68:
+			d.change(ctx, rollout.ActionCancel, r, guarded)
+		case roll < 71:
+			d.change(ctx, rollout.ActionRollback, r, guarded)
+		case roll < 72:
+			d.localRollback(ctx, plant, r.Version)
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+)
+
+const searchLimit = 5 * time.Minute
+
+// checkChanges holds the first promise: what HQ has acknowledged stays, in one order, and no epoch ever falls.
+func (r *Record) checkChanges() Finding {
+	f := Finding{Promise: "saved changes survive, and epochs only rise"}
+	r.checkOrder(&f)
+	operations, acknowledged := r.operations(&f)
+	if f.Breaches == 0 {
+		model := porcupine.Model{
+			Init: func() any { return 0 },
+			Step: func(state, call, _ any) (bool, any) { return r.step(state.(int), call.(operation)) },
+			Hash: func(state any) uint64 { return uint64(state.(int)) },
+		}
+		switch porcupine.CheckOperationsTimeout(model, operations, searchLimit) {
+		case porcupine.Illegal:
+			f.breach("the operators' calls fit no single order that HQ's history allows")
+		case porcupine.Unknown:
+			f.Untested = append(f.Untested, "search for an order of the calls that ended in time")
+		case porcupine.Ok:
+		}
+	}
+	f.count(acknowledged, "acknowledged changes")
+	f.count(len(operations), "calls and entries put in one order")
+	rises := 0
+	for _, node := range r.nodes {
+		rises += node.checkEpochs(&f)
+	}
+	f.count(rises, "rises of a node's epoch")
+	return f
+}
+
+func (r *Record) checkOrder(f *Finding) {
+	planChanges := []rollout.Action{rollout.ActionStart, rollout.ActionPass, rollout.ActionCancel, rollout.ActionRollback, rollout.ActionApplyFleet}
+	var before plan.Epoch
+	for i, e := range r.history {
+		switch {
+		case e.Seq != uint64(i+1):
+			f.breach("entry %d of HQ's history has the number %d", i+1, e.Seq)
+		case e.Epoch < before || e.Epoch == before && slices.Contains(planChanges, e.Action):
+			f.breach("entry %d (%s) has epoch %d, after %d", e.Seq, e.Summary, e.Epoch, before)
+		}
+		before = e.Epoch
+	}
+}
+
+// operation is a call, with the entry that it made if it made one. The entries that no operator made have no call.
+type operation struct {
+	Call
+	entry *rollout.Entry
+}
+
+// operations matches calls with entries. The history settles each unknown outcome, so the search need not try both.
+func (r *Record) operations(f *Finding) (all []porcupine.Operation, acknowledged int) {
+	made, calls := r.entriesByReason(), map[string]Call{}
+	for _, c := range r.calls {
+		calls[c.ID] = c
+		switch e := made[c.ID]; {
+		case c.Action == LocalRollback:
+		case e == nil && c.Outcome == Changed:
+			f.breach("HQ acknowledged %s (%s) at epoch %d, and its history lacks it", c.ID, c.Text, c.Epoch)
+		case e != nil && (c.Outcome == Refused || c.Outcome == Unchanged):
+			f.breach("HQ answered %s with %q, and made the change all the same", c.ID, c.Text)
+		case c.Outcome == Unchanged:
+			all = append(all, porcupine.Operation{Input: operation{Call: c}, Call: int64(c.Sent), Return: int64(c.Received)})
+		}
+	}
+	var after time.Duration // no entry is older than the calls behind those before it
+	for _, e := range r.history {
+		c, called := calls[e.Reason]
+		if called && made[e.Reason] != e {
+			f.breach("%s was carried out twice", c.ID)
+		}
+		op := porcupine.Operation{Input: operation{c, e}, Call: int64(after), Return: int64(forever)}
+		if called {
+			op.Call, after = int64(c.Sent), max(after, c.Sent)
+		}
+		if c.Outcome == Changed {
+			op.Return = int64(c.Received)
+			acknowledged++
+		}
+		all = append(all, op)
+	}
+	return all, acknowledged
+}
+
+// step is HQ as one machine, whose state is how many entries of the history it has made.
+func (r *Record) step(made int, op operation) (ok bool, next int) {
+	var newest rollout.Entry
+	if made > 0 {
+		newest = *r.history[made-1]
+	}
+	switch e := op.entry; {
+	case op.Expect != nil && *op.Expect != newest.Epoch:
+		return false, made
+	case e != nil:
+		same := op.Outcome != Changed || op.Epoch == e.Epoch && op.Action == e.Action && op.Version == e.Version
+		return same && e.Seq == newest.Seq+1, made + 1
+	case op.Action == Read:
+		return op.Seq == newest.Seq && op.Epoch == newest.Epoch && op.Text == newest.Summary, made
+	case op.Action == rollout.ActionRollback:
+		done := func(e *rollout.Entry) bool { return e.Action == op.Action && e.Version == op.Version }
+		return op.Epoch == newest.Epoch && slices.ContainsFunc(r.history[:made], done), made
+	}
+	return op.Epoch == newest.Epoch, made
+}
+
+// checkEpochs finds each verdict with a lower epoch than one that had been received before it was asked for.
+func (n *seen) checkEpochs(f *Finding) (rises int) {
+	var highs []verdict
+	for _, v := range slices.SortedFunc(slices.Values(n.verdicts), func(a, b verdict) int { return cmp.Compare(a.received, b.received) }) {
+		if len(highs) == 0 || v.epoch > highs[len(highs)-1].epoch {
+			highs = append(highs, v)
+		}
+	}
+	for _, v := range n.verdicts {
+		if i := sort.Search(len(highs), func(i int) bool { return highs[i].received >= v.sent }); i > 0 && v.epoch < highs[i-1].epoch {
+			f.breach("%s fell from epoch %d to %d at %s", n.ID, highs[i-1].epoch, v.epoch, stamped(v.sent))
+		}
+	}
+	return max(0, len(highs)-1)
+}

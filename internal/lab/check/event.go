@@ -1,0 +1,117 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/lab/tap"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+)
+
+// Format is the version of a record's layout.
+const Format = 1
+
+// Event is one line of a record, with one field set. Setup comes first. All times are readings of clock.Now.
+type Event struct {
+	Setup   *Setup           `json:"setup,omitempty"`
+	Release *Release         `json:"release,omitempty"`
+	Call    *Call            `json:"call,omitempty"`
+	Fault   *Fault           `json:"fault,omitempty"`
+	Attempt *traffic.Attempt `json:"attempt,omitempty"`
+	// Unjudged is a part that got no verdict.
+	Unjudged *traffic.Part   `json:"unjudged,omitempty"`
+	Labels   *traffic.Labels `json:"labels,omitempty"`
+	Message  *tap.Message    `json:"message,omitempty"`
+	// Entry is HQ's history as it stands at the end, oldest first.
+	Entry *rollout.Entry `json:"entry,omitempty"`
+}
+
+// Setup is the fleet, which runs First when the record begins. Its roster never changes.
+type Setup struct {
+	Format int           `json:"format"`
+	Lines  []fleet.Line  `json:"lines"`
+	First  plan.Version  `json:"first"`
+	MaxAge time.Duration `json:"health_max_age_ns"`
+	// RollbackLimit is how long a connected node may take over a rollback.
+	RollbackLimit time.Duration `json:"rollback_limit_ns"`
+}
+
+// Release is a version before it is published: how it judges, and the waves of any rollout of it.
+type Release struct {
+	Version plan.Version  `json:"version"`
+	Time    time.Duration `json:"time_ns"`
+	Model   runtime.Sim   `json:"model"`
+	Waves   []Wave        `json:"waves,omitempty"`
+}
+
+// Wave requires all of its lines. The last one is the whole fleet.
+type Wave struct {
+	On     fleet.Scope `json:"on"`
+	Shadow bool        `json:"shadow,omitempty"`
+}
+
+// The actions of calls that HQ's history has no entry for.
+const (
+	// Read asks for the newest entry of the history.
+	Read rollout.Action = "read"
+	// LocalRollback is a plant operator's rollback.
+	LocalRollback rollout.Action = "local_rollback"
+)
+
+// Outcome is what a caller was told.
+type Outcome string
+
+// The outcomes.
+const (
+	Changed   Outcome = "changed"
+	Unchanged Outcome = "unchanged"
+	// Refused covers every error which says that nothing was done.
+	Refused Outcome = "refused"
+	Unknown Outcome = "unknown"
+)
+
+// Call is what an operator asked for, and got.
+type Call struct {
+	// ID is unique, and goes into HQ's history as the reason.
+	ID       string         `json:"id"`
+	Action   rollout.Action `json:"action"`
+	Version  plan.Version   `json:"version,omitempty"`
+	Plant    fleet.PlantID  `json:"plant,omitempty"`
+	Expect   *plan.Epoch    `json:"expect_epoch,omitempty"`
+	Sent     time.Duration  `json:"sent_ns"`
+	Received time.Duration  `json:"received_ns"`
+	Outcome  Outcome        `json:"outcome"`
+	Epoch    plan.Epoch     `json:"epoch,omitempty"`
+	// Seq is the entry that a Read got.
+	Seq uint64 `json:"seq,omitempty"`
+	// Text is the summary of the result or entry, or the error.
+	Text string `json:"text,omitempty"`
+}
+
+// Fault is something that was done to processes. It may have acted from Began, and did from InForce until Ending.
+// It was over at Ended.
+type Fault struct {
+	Kind    string        `json:"kind"`
+	Targets []string      `json:"targets"`
+	Began   time.Duration `json:"began_ns"`
+	InForce time.Duration `json:"in_force_ns"`
+	Ending  time.Duration `json:"ending_ns"`
+	Ended   time.Duration `json:"ended_ns"`
+	Effect
+}
+
+// Effect is what a fault does to its targets.
+type Effect struct {
+	// Down says that they do not run.
+	Down bool `json:"down,omitempty"`
+	// CutOff says that they are a whole plant, and that it completes no exchange with HQ.
+	CutOff bool `json:"cut_off,omitempty"`
+	// Lossy says that their disks lose something.
+	Lossy bool `json:"lossy,omitempty"`
+}
+
+func (f Fault) hits(scope fleet.Scope) bool { return slices.ContainsFunc(f.Targets, scope.Covers) }

@@ -1,0 +1,88 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/poll"
+)
+
+const (
+	// promptly tells a refusal from a timeout.
+	promptly = time.Second
+	// hang tells a node that has stopped answering from a machine that is slow for a moment.
+	hang = 5 * time.Second
+)
+
+// checkLines holds the fifth promise: swaps leave each line a serving node, and no per-part data leaves a plant.
+func (r *Record) checkLines() Finding {
+	f := Finding{Promise: "lines keep serving, and parts stay in their plant"}
+	excused := 0
+	for _, part := range r.unjudged {
+		line := r.setup.Lines[slices.IndexFunc(r.setup.Lines, func(l fleet.Line) bool { return l.ID == part.Line })]
+		switch {
+		case slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return r.wasServing(r.nodes[n.ID], part) }):
+		case r.excuses(line, part):
+			excused++
+		default:
+			f.breach("%s had no serving node at %s: %s", line.ID, stamped(part.Due), part.Error)
+		}
+	}
+	swaps := 0
+	for _, node := range r.nodes {
+		for i := 1; node.OneSlot && i < len(node.verdicts); i++ {
+			if node.verdicts[i].version != node.verdicts[i-1].version {
+				swaps++
+			}
+		}
+	}
+	f.count(swaps, "swaps of one-slot nodes")
+	f.note("%d parts unjudged through faults and %d through delay", excused, len(r.unjudged)-excused-f.Breaches)
+	r.leaks.report(&f)
+	return f
+}
+
+// wasServing reports whether the node was serving while the part waited, so that only a delay can have cost the verdict.
+func (r *Record) wasServing(node *seen, part traffic.Part) bool {
+	if len(node.between(part.Due, part.Done)) > 0 {
+		return true
+	}
+	i, _ := slices.BinarySearch(node.refusals, part.Due)
+	refused := i < len(node.refusals) && node.refusals[i] <= part.Done
+	_, out := r.takenOut(node, part)
+	return !refused && !out && len(node.between(part.Due-hang, part.Done+hang)) > 0
+}
+
+// takenOut reports whether a fault had taken the node out while the part waited, and since when.
+// A node that has been down is out until its next verdict.
+func (r *Record) takenOut(node *seen, part traffic.Part) (since time.Duration, out bool) {
+	for _, x := range r.faults {
+		if !x.Down || x.Began > part.Done || !x.hits(fleet.Scope(node.ID)) {
+			continue
+		}
+		if back := node.between(x.Ending, part.Due); len(back) == 0 || back[0].received >= part.Due {
+			since, out = max(since, x.InForce), true
+		}
+	}
+	return since, out
+}
+
+// excuses reports whether faults alone emptied the line. One node with one slot may be away for a swap as well, if it
+// left while a mate's word that it was serving still held.
+func (r *Record) excuses(line fleet.Line, part traffic.Part) bool {
+	var away []*seen
+	var lastLoss time.Duration
+	for _, n := range line.Nodes {
+		if since, out := r.takenOut(r.nodes[n.ID], part); out {
+			lastLoss = max(lastLoss, since)
+		} else {
+			away = append(away, r.nodes[n.ID])
+		}
+	}
+	if len(away) == 1 && len(line.Nodes) > 1 {
+		return away[0].OneSlot && len(away[0].between(lastLoss+poll.Window, part.Due)) == 0
+	}
+	return len(away) == 0
+}

@@ -1,0 +1,187 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+	"unique"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+)
+
+// Record takes the events of a run, and keeps what the checks need of them: under 100 bytes of each verdict and report.
+// The checks work out what was allowed from the events alone, and share no rule with the system.
+type Record struct {
+	mu       sync.Mutex
+	setup    Setup
+	releases map[plan.Version]Release
+	calls    []Call
+	faults   []Fault
+	history  []*rollout.Entry
+	nodes    map[fleet.NodeID]*seen
+	unjudged []traffic.Part
+	// labels has those that an agent has acknowledged.
+	labels map[fleet.PlantID][]traffic.Label
+	// beacons has when each first left HQ.
+	beacons map[health.Beacon]time.Duration
+	leaks   leaks
+	// What shows in a single event is noted at once.
+	misjudged, unreadable, lostLabels Finding
+	labelsFound                       int
+}
+
+// seen is what was seen of one node.
+type seen struct {
+	fleet.Node
+	// verdicts is in the order of sending once the checks begin.
+	verdicts []verdict
+	// refusals has when each attempt was sent that failed at once.
+	refusals []time.Duration
+	reports  []report
+}
+
+type verdict struct {
+	sent, received time.Duration
+	version        unique.Handle[plan.Version]
+	epoch          plan.Epoch
+	reinspect      bool
+}
+
+// Finding is the outcome of checking one promise.
+type Finding struct {
+	Promise string `json:"promise"`
+	// Checked says how much was checked.
+	Checked string `json:"checked"`
+	// Untested lists what the run never did, although the promise is about it.
+	Untested []string `json:"untested,omitempty"`
+	Breaches int      `json:"breaches"`
+	// Examples spells out the first few breaches.
+	Examples []string `json:"examples,omitempty"`
+}
+
+// Held reports whether the promise was put to the test, and passed it.
+func (f Finding) Held() bool { return f.Breaches == 0 && len(f.Untested) == 0 }
+
+func (f *Finding) breach(format string, args ...any) {
+	if f.Breaches++; f.Breaches <= maxBreaches {
+		f.Examples = append(f.Examples, fmt.Sprintf(format, args...))
+	}
+}
+
+func (f *Finding) include(other Finding) {
+	f.Breaches, f.Examples = f.Breaches+other.Breaches, append(f.Examples, other.Examples...)
+}
+
+// count adds to what was checked, and notes if that is nothing.
+func (f *Finding) count(n int, what string) {
+	if f.note("%d %s", n, what); n == 0 {
+		f.Untested = append(f.Untested, what)
+	}
+}
+
+func (f *Finding) note(format string, args ...any) {
+	if f.Checked != "" {
+		f.Checked += ", "
+	}
+	f.Checked += fmt.Sprintf(format, args...)
+}
+
+// NewRecord returns an empty record.
+func NewRecord() *Record {
+	return &Record{
+		releases: map[plan.Version]Release{}, nodes: map[fleet.NodeID]*seen{},
+		labels: map[fleet.PlantID][]traffic.Label{}, beacons: map[health.Beacon]time.Duration{},
+	}
+}
+
+// Add takes an event.
+func (r *Record) Add(e Event) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case e.Setup != nil:
+		r.setup = *e.Setup
+		for _, line := range e.Setup.Lines {
+			for _, node := range line.Nodes {
+				r.nodes[node.ID] = &seen{Node: node}
+			}
+		}
+	case e.Release != nil:
+		r.releases[e.Release.Version] = *e.Release
+	case e.Call != nil:
+		r.calls = append(r.calls, *e.Call)
+	case e.Fault != nil:
+		r.faults = append(r.faults, *e.Fault)
+	case e.Attempt != nil:
+		r.addAttempt(*e.Attempt)
+	case e.Unjudged != nil:
+		r.unjudged = append(r.unjudged, *e.Unjudged)
+	case e.Labels != nil && e.Labels.Error == "":
+		r.labels[e.Labels.Plant] = append(r.labels[e.Labels.Plant], e.Labels.Labels...)
+	case e.Message != nil:
+		r.leaks.searchMessage(*e.Message)
+		r.addMessage(*e.Message)
+	case e.Entry != nil:
+		r.history = append(r.history, e.Entry)
+	}
+}
+
+func (r *Record) addAttempt(a traffic.Attempt) {
+	r.leaks.learn(a.Part)
+	node := r.nodes[a.Node]
+	if a.Error != "" {
+		if a.Received-a.Sent < promptly {
+			node.refusals = append(node.refusals, a.Sent)
+		}
+		return
+	}
+	if release, known := r.releases[a.Version]; !known || release.Model.Rejects(a.Node, a.Part, a.Defective) != a.Reject {
+		r.misjudged.breach("%s gave part %s a verdict that is not that of %q, its stamp", a.Node, a.Part, a.Version)
+	}
+	node.verdicts = append(node.verdicts, verdict{a.Sent, a.Received, unique.Make(a.Version), a.Epoch, a.Reinspect})
+}
+
+// Judging returns an error unless the latest verdict of every node was asked for after the given time, and passes the test.
+func (r *Record) Judging(after time.Duration, test func(plan.Version, plan.Epoch) bool) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id, node := range r.nodes {
+		if len(node.verdicts) == 0 || node.verdicts[len(node.verdicts)-1].sent < after {
+			return fmt.Errorf("%s gives no verdict", id)
+		}
+		if v := node.verdicts[len(node.verdicts)-1]; !test(v.version.Value(), v.epoch) {
+			return fmt.Errorf("%s still stamps %s at epoch %d", id, v.version.Value(), v.epoch)
+		}
+	}
+	return nil
+}
+
+// Findings checks the five promises, and that no acknowledged label was lost. Call it once, after the last event.
+func (r *Record) Findings() []Finding {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, node := range r.nodes {
+		slices.SortFunc(node.verdicts, func(a, b verdict) int { return cmp.Compare(a.sent, b.sent) })
+		slices.Sort(node.refusals)
+	}
+	t := r.timeline()
+	return []Finding{r.checkChanges(), r.checkStamps(t), r.checkRollbacks(t), r.checkWaves(t), r.checkLines(), r.checkLabels()}
+}
+
+// between returns the verdicts that were asked for within the times.
+func (n *seen) between(from, to time.Duration) []verdict {
+	at := func(t time.Duration) int {
+		i, _ := slices.BinarySearchFunc(n.verdicts, t, func(v verdict, t time.Duration) int { return cmp.Compare(v.sent, t) })
+		return i
+	}
+	return n.verdicts[at(from):max(at(from), at(to))]
+}
+
+// stamped writes a time as the record's lines have it, but in seconds.
+func stamped(t time.Duration) string { return fmt.Sprintf("%.3f", t.Seconds()) }

@@ -1,0 +1,72 @@
+package check
+
+import (
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/rollout"
+)
+
+// checkStamps holds the second promise: a verdict's version is the one that its epoch authorises, or last-known-good.
+func (r *Record) checkStamps(t *timeline) Finding {
+	f := Finding{Promise: "every verdict has an authorised version"}
+	f.include(r.misjudged)
+	verdicts, switches := 0, 0
+	for _, node := range r.nodes {
+		verdicts += len(node.verdicts)
+		var last verdict
+		for i, v := range node.verdicts {
+			if v.version != last.version || v.epoch != last.epoch {
+				r.checkStamp(&f, t, node.ID, v)
+			}
+			if i > 0 && v.version != last.version {
+				switches++
+				r.checkStepBack(&f, t, node.ID, last, v)
+			}
+			last = v
+		}
+	}
+	f.count(verdicts, "verdicts")
+	f.count(switches, "switches of version")
+	return f
+}
+
+func (r *Record) checkStamp(f *Finding, t *timeline, node fleet.NodeID, v verdict) {
+	version := v.version.Value()
+	first := slices.IndexFunc(r.history, func(e *rollout.Entry) bool { return e.Epoch == v.epoch })
+	switch {
+	case first < 0 || t.earliest[r.history[first].Seq] > v.received:
+		f.breach("%s stamped epoch %d at %s, which HQ had not committed", node, v.epoch, stamped(v.sent))
+	case t.isWithdrawn(version, v.epoch):
+		f.breach("%s stamped %s with epoch %d at %s, though epoch %d withdrew it", node, version, v.epoch, stamped(v.sent), t.withdrawn[version].Epoch)
+	case !t.isGood(version, v.epoch) && !r.isCandidate(t, version, node.Line(), v.epoch):
+		f.breach("%s stamped %s with epoch %d at %s, when it was neither good nor its line's candidate", node, version, v.epoch, stamped(v.sent))
+	}
+}
+
+// checkStepBack makes sure that last-known-good is not just any good version: a node leaves one for an older one only
+// because it is rolled back, or because a fault has cost the node what it had.
+func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from, to verdict) {
+	left := from.version.Value()
+	if to.sent <= from.received || !t.isGood(left, from.epoch) || !t.isGood(to.version.Value(), t.promoted[left]) {
+		return
+	}
+	withdrawal := t.withdrawn[left]
+	if withdrawal != nil && (t.earliest[withdrawal.Seq] < to.received || r.fromPlant(withdrawal)) {
+		return
+	}
+	local := func(c Call) bool {
+		return c.Action == LocalRollback && c.Version == left && c.Plant == node.Plant() && c.Sent < to.received
+	}
+	lost := func(x Fault) bool {
+		return x.hits(fleet.Scope(node)) && x.Began < to.received && (x.Down && x.Ended > from.sent || x.Lossy && x.Ended > r.releases[left].Time)
+	}
+	if !slices.ContainsFunc(r.calls, local) && !slices.ContainsFunc(r.faults, lost) {
+		f.breach("%s left the good %s for the older %s at %s, without cause", node, left, to.version.Value(), stamped(to.sent))
+	}
+}
+
+// fromPlant reports whether a plant's counts made the entry, and so acted there before HQ knew.
+func (r *Record) fromPlant(e *rollout.Entry) bool {
+	return slices.ContainsFunc(r.setup.Lines, func(l fleet.Line) bool { return string(l.ID.Plant()) == e.By })
+}

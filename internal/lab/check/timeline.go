@@ -1,0 +1,132 @@
+package check
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+)
+
+const forever = time.Duration(math.MaxInt64 / 2)
+
+// timeline is what HQ's history means for each version.
+type timeline struct {
+	waves     []wave
+	passes    []pass
+	promoted  map[plan.Version]plan.Epoch
+	withdrawn map[plan.Version]*rollout.Entry
+	// earliest and latest bound when each entry was committed, by what the operators saw. Leaders' clocks may be wrong.
+	earliest, latest map[uint64]time.Duration
+}
+
+// wave is a rollout's stay in one wave, from an epoch up to another.
+type wave struct {
+	version  plan.Version
+	number   int
+	from, to plan.Epoch
+}
+
+type pass struct {
+	wave
+	entry *rollout.Entry
+}
+
+func (r *Record) timeline() *timeline {
+	t := &timeline{promoted: map[plan.Version]plan.Epoch{r.setup.First: 1}, withdrawn: map[plan.Version]*rollout.Entry{}}
+	running := map[plan.Version]wave{}
+	end := func(v plan.Version, at plan.Epoch) {
+		if w, ok := running[v]; ok {
+			w.to = at
+			t.waves = append(t.waves, w)
+			delete(running, v)
+		}
+	}
+	for _, e := range r.history {
+		switch w := running[e.Version]; e.Action {
+		case rollout.ActionStart:
+			running[e.Version] = wave{version: e.Version, number: 1, from: e.Epoch}
+		case rollout.ActionPass:
+			t.passes = append(t.passes, pass{w, e})
+			if end(e.Version, e.Epoch); w.number < len(r.releases[e.Version].Waves) {
+				running[e.Version] = wave{version: e.Version, number: w.number + 1, from: e.Epoch}
+			} else if t.promoted[e.Version] == 0 {
+				t.promoted[e.Version] = e.Epoch
+			}
+		case rollout.ActionCancel:
+			end(e.Version, e.Epoch)
+		case rollout.ActionRollback:
+			t.withdrawn[e.Version] = e
+			for v := range running {
+				if v == e.Version || strings.Contains(strings.Join(e.Details, "\n"), "cancelled the rollout of "+string(v)+",") {
+					end(v, e.Epoch)
+				}
+			}
+		default:
+		}
+	}
+	for _, v := range slices.Collect(maps.Keys(running)) {
+		end(v, math.MaxUint64)
+	}
+	t.date(r)
+	return t
+}
+
+func (t *timeline) date(r *Record) {
+	t.earliest, t.latest = map[uint64]time.Duration{}, map[uint64]time.Duration{}
+	made := r.entriesByReason()
+	for _, c := range r.calls {
+		seq := c.Seq
+		if e := made[c.ID]; e != nil && c.Outcome == Changed {
+			seq = e.Seq
+		}
+		if old, known := t.latest[seq]; seq > 0 && (!known || c.Received < old) {
+			t.latest[seq] = c.Received
+		}
+		t.earliest[seq+1] = max(t.earliest[seq+1], c.Sent)
+	}
+	delete(t.earliest, 1)
+	for _, e := range r.history {
+		t.earliest[e.Seq] = max(t.earliest[e.Seq], t.earliest[e.Seq-1])
+	}
+	next := forever
+	for _, e := range slices.Backward(r.history) {
+		if at, known := t.latest[e.Seq]; known {
+			next = min(next, at)
+		}
+		t.latest[e.Seq] = next
+	}
+}
+
+func (r *Record) entriesByReason() map[string]*rollout.Entry {
+	made := map[string]*rollout.Entry{}
+	for _, e := range r.history {
+		made[e.Reason] = e
+	}
+	return made
+}
+
+// isCandidate reports whether a rollout had the version give the line's verdicts at the epoch.
+func (r *Record) isCandidate(t *timeline, v plan.Version, line fleet.LineID, at plan.Epoch) bool {
+	return slices.ContainsFunc(t.waves, func(w wave) bool {
+		return w.version == v && w.from <= at && at < w.to &&
+			slices.ContainsFunc(r.wavesSoFar(w), func(w Wave) bool { return !w.Shadow && w.On.Covers(string(line)) })
+	})
+}
+
+func (r *Record) wavesSoFar(w wave) []Wave {
+	all := r.releases[w.version].Waves
+	return all[:min(w.number, len(all))]
+}
+
+func (t *timeline) isWithdrawn(v plan.Version, at plan.Epoch) bool {
+	return t.withdrawn[v] != nil && t.withdrawn[v].Epoch <= at
+}
+
+func (t *timeline) isGood(v plan.Version, at plan.Epoch) bool {
+	return t.promoted[v] != 0 && t.promoted[v] <= at && !t.isWithdrawn(v, at)
+}

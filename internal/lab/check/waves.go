@@ -1,0 +1,119 @@
+package check
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+	"unique"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/lab/tap"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/wire"
+)
+
+// report is a node's report as it passed the tap.
+type report struct {
+	arrived         time.Duration
+	beacon, counted health.Beacon
+	serving, second unique.Handle[plan.Version]
+}
+
+func (r *Record) addMessage(m tap.Message) {
+	var err error
+	switch {
+	case m.Path != wire.PathExchange:
+	case m.ToHQ:
+		var exchange wire.Exchange
+		err = json.Unmarshal(m.Body, &exchange)
+		for _, n := range exchange.Report.Nodes {
+			if node := r.nodes[n.ID]; node != nil {
+				node.reports = append(node.reports, report{m.Time, n.Beacon, n.Counted, unique.Make(n.Serving), unique.Make(n.Second)})
+			}
+		}
+	case strings.HasPrefix(m.Head, "200"):
+		var answer wire.Confirmation
+		err = json.Unmarshal(m.Body, &answer)
+		if first, known := r.beacons[answer.Beacon]; answer.Beacon != 0 && (!known || m.Time < first) {
+			r.beacons[answer.Beacon] = m.Time
+		}
+	}
+	if err != nil {
+		r.unreadable.breach("cannot read what %s sent at %s: %v", m.From, stamped(m.Time), err)
+	}
+}
+
+// checkWaves holds the fourth promise: when a wave passed, HQ had a fresh report and fresh counts from every required node.
+// A report is no older than the beacon that it names, and the tap has seen when that left HQ.
+func (r *Record) checkWaves(t *timeline) Finding {
+	f := Finding{Promise: "no wave passes without fresh health"}
+	f.include(r.unreadable)
+	required, waited := 0, 0
+	for _, p := range t.passes {
+		if p.number == 0 {
+			f.breach("entry %d passed a wave of %s, which had no rollout", p.entry.Seq, p.entry.Version)
+		}
+		since, until := t.earliest[p.entry.Seq]-r.setup.MaxAge, t.latest[p.entry.Seq]
+		for _, node := range r.nodes {
+			if !r.requires(p.wave, node.Node) {
+				continue
+			}
+			required++
+			silenced := func(x Fault) bool {
+				return (x.Down || x.CutOff) && x.hits(fleet.Scope(node.ID)) && x.InForce < since && until < x.Ending
+			}
+			if slices.ContainsFunc(r.faults, silenced) || !r.reported(node, p, since, until) {
+				f.breach("wave %d of %s passed by %s (entry %d) with no fresh report from %s", p.number, p.version, stamped(until), p.entry.Seq, node.ID)
+			}
+		}
+	}
+	for _, w := range t.waves {
+		if r.lostNodeDuring(t, w) {
+			waited++
+		}
+	}
+	f.count(len(t.passes), "passed waves")
+	f.count(required, "reports of required nodes")
+	f.note("%d waves in which a required node went silent", waited)
+	return f
+}
+
+func (r *Record) requires(w wave, node fleet.Node) bool {
+	return slices.ContainsFunc(r.wavesSoFar(w), func(w Wave) bool { return w.On.Covers(string(node.ID)) && (!w.Shadow || !node.OneSlot) })
+}
+
+func (r *Record) reported(node *seen, p pass, since, until time.Duration) bool {
+	fresh := func(b health.Beacon) bool {
+		left, known := r.beacons[b]
+		return known && left >= since
+	}
+	// A tripwire puts a plant back in shadow, which a node with one slot cannot run. It must still be heard from.
+	spared := node.OneSlot && slices.ContainsFunc(r.history, func(e *rollout.Entry) bool {
+		return e.Action == rollout.ActionLocal && e.Version == p.version && e.By == string(node.ID.Plant()) && e.Seq < p.entry.Seq
+	})
+	return slices.ContainsFunc(node.reports, func(x report) bool {
+		return x.arrived >= since && x.arrived <= until && fresh(x.beacon) &&
+			(spared || fresh(x.counted) && (x.serving.Value() == p.version || x.second.Value() == p.version))
+	})
+}
+
+// lostNodeDuring reports whether a fault silenced one of the wave's required nodes for so long that the wave had to wait.
+func (r *Record) lostNodeDuring(t *timeline, w wave) bool {
+	at := func(epoch plan.Epoch) time.Duration {
+		if i := slices.IndexFunc(r.history, func(e *rollout.Entry) bool { return e.Epoch == epoch }); i >= 0 {
+			return t.latest[r.history[i].Seq]
+		}
+		return forever
+	}
+	from, to := at(w.from), at(w.to)
+	return slices.ContainsFunc(r.faults, func(x Fault) bool {
+		return (x.Down || x.CutOff) && max(from, x.InForce+r.setup.MaxAge) < min(to, x.Ending) &&
+			slices.ContainsFunc(x.Targets, func(name string) bool {
+				node := r.nodes[fleet.NodeID(name)]
+				return node != nil && r.requires(w, node.Node)
+			})
+	})
+}
