@@ -105,6 +105,7 @@ func writeDelivery(w io.Writer, b bench.Delivery, r bench.DeliveryResult) {
 	}
 	fmt.Fprintf(w, "parts with no verdict in time: %v\n", r.Missed)
 	fmt.Fprintf(w, "held by all after %.2f s and served by all after %.2f s; the wire time is %.2f s\n", r.Seconds, r.ServingSeconds, r.WireSeconds)
+	fmt.Fprintf(w, "over the link: %s down, %s up\n", words.Size(r.Payload-r.Upward), words.Size(r.Upward))
 	before, last := fmt.Sprintf("link payload: %.3f x the model", r.OverSize), fmt.Sprintf("delivery: %.3f x wire time", r.OverWire)
 	if b.Shared > 0 {
 		before, last = last, before

@@ -328,3 +328,55 @@ func TestConcurrentFetchesShareOneDownload(t *testing.T) {
 	}
 	hq.sentAbout(4)
 }
+
+func TestAnExpectedSourceHoldsARequestThatComesEarly(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	hq, relay, m := r.holder(pki.HQ), r.machine(pki.Site), r.machine(pki.Site)
+	relay.timing.grace = patience
+	sources := m.sources(relay, hq)
+	sources[0].Expected = true
+	f := m.fetchFrom(func() []Source { return sources })
+	eventually(t, "the relay has been asked", func() bool { return relay.asked.Load() > 0 })
+	relay.fetch(hq).succeeds()
+	f.succeeds()
+	if hq.sentAbout(4); relay.asked.Load() != 2 {
+		t.Errorf("the relay was asked %d times", relay.asked.Load())
+	}
+}
+
+func TestReadersStayWithARelayThatChangesItsSource(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	first, second, relay, m := r.holder(pki.HQ), r.holder(pki.HQ), r.machine(pki.Site), r.machine(pki.Site)
+	relay.timing.grace = patience
+	first.holdAfter(2)
+	var listed atomic.Pointer[[]Source]
+	listed.Store(new(relay.sources(first)))
+	relay.fetchFrom(func() []Source { return *listed.Load() })
+	relay.awaitChunks(2)
+	f := m.fetch(relay, second)
+	m.awaitChunks(2)
+	listed.Store(new([]Source))
+	relay.awaitTrouble("no source")
+	listed.Store(new(relay.sources(second)))
+	f.succeeds()
+	second.sentAbout(2)
+}
+
+func TestAnUnsyncedModelIsHeldAtOnceAndCheckedAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	hq, m := r.holder(pki.HQ), r.machine(pki.Site)
+	must(t, m.Fetch(t.Context(), r.model, FetchOptions{Sources: func() []Source { return m.sources(hq) }, Unsynced: true}))
+	m.holdsModel()
+	must(t, os.Truncate(m.weights(), 0)) // the seal has reached the disk, and the weights have not
+	m.open(m.dir)
+	if m.Verify(t.Context(), r.model) == nil {
+		t.Fatal("the loss was not found")
+	}
+	must(t, m.Fetch(t.Context(), r.model, FetchOptions{Sources: func() []Source { return m.sources(hq) }, Unsynced: true}))
+	m.Sync()
+	m.open(m.dir)
+	m.holdsModel()
+}

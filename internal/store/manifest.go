@@ -26,8 +26,6 @@ const (
 	manifestFormat = 1
 	// maxManifest has room for a model at all of the limits at once.
 	maxManifest = 32 << 20
-	// chunkSize is how files are cut. A relay holds the stream up by one chunk's time, and a chunk costs 90 bytes of manifest.
-	chunkSize = 256 << 10
 	// maxChunk is the longest chunk that a manifest may have, however it was cut.
 	maxChunk = 4 << 20
 )

@@ -60,9 +60,8 @@ func (s *Store) stage(r io.Reader, dir folder, claimed *manifest) (*manifest, er
 	w := newWriter(dir, s.disk)
 	defer func() { _ = w.close() }()
 	var files []file
-	buf := make([]byte, chunkSize)
 	for _, want := range claimed.files {
-		got, err := cut(r, want, buf, w.write)
+		got, err := s.cuts.cut(r, want, w.write)
 		if err != nil {
 			return nil, err
 		}
@@ -71,7 +70,7 @@ func (s *Store) stage(r io.Reader, dir folder, claimed *manifest) (*manifest, er
 		}
 		files = append(files, got)
 	}
-	if n, _ := io.ReadFull(r, buf[:1]); n > 0 {
+	if n, _ := io.ReadFull(r, make([]byte, 1)); n > 0 {
 		return nil, badModel("the upload is longer than its manifest says")
 	}
 	m, err := newManifest(files)

@@ -22,7 +22,11 @@ import (
 	"kestrel/internal/wire"
 )
 
-const patience = time.Minute
+const (
+	patience = time.Minute
+	// chunkSize is the length of every chunk in most tests, so that they can count them.
+	chunkSize = 256 << 10
+)
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -55,6 +59,7 @@ type rig struct {
 	authority *pki.Authority
 	files     map[string][]byte
 	upload    *Upload
+	cuts      cuts
 	model     plan.Model
 }
 
@@ -65,10 +70,18 @@ func newRig(t testing.TB, chunks int) *rig {
 	var err error
 	r.authority, err = pki.NewAuthority()
 	must(t, err)
-	r.upload, err = Scan(writeFiles(t, r.files))
-	must(t, err)
-	r.model = r.upload.Model
+	r.cuts = cuts{chunkSize, chunkSize}
+	r.setWeights(weights)
 	return r
+}
+
+// setWeights makes the rig's model another one.
+func (r *rig) setWeights(weights []byte) {
+	var err error
+	r.files["weights.bin"] = weights
+	r.upload, err = scan(writeFiles(r.t, r.files), r.cuts)
+	must(r.t, err)
+	r.model = r.upload.Model
 }
 
 // machine is a store behind a TLS port.
@@ -119,6 +132,7 @@ func (m *machine) open(dir string) {
 	must(t, err)
 	// A busy test machine must not make a source look slow or silent. The tests of those shorten the times again.
 	s.timing.stall, s.timing.dead, s.timing.window, s.timing.beat = patience, patience, patience, 20*time.Millisecond
+	s.cuts, s.timing.grace = m.r.cuts, 0
 	listener, handler := listen(t), s.Handler(func(*http.Request, plan.Digest) []Limit { return m.limits })
 	m.Store, m.addr = s, listener.Addr().String()
 	counted := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

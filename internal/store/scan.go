@@ -1,7 +1,6 @@
 package store
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,7 +24,9 @@ type Upload struct {
 
 // Scan reads and hashes a folder, or a single file as a folder that holds only that file. Empty folders and permissions
 // are no part of a model. Whatever cannot be a model gives ErrBadModel before any byte is read.
-func Scan(path string) (*Upload, error) {
+func Scan(path string) (*Upload, error) { return scan(path, defaultCuts()) }
+
+func scan(path string, c cuts) (*Upload, error) {
 	dir, files, err := list(path)
 	if err == nil {
 		_, err = checkFiles(files)
@@ -33,10 +34,9 @@ func Scan(path string) (*Upload, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	buf := make([]byte, chunkSize)
 	for i, f := range files {
 		err := readFile(dir, f, func(r io.Reader) (err error) {
-			files[i], err = cut(r, f, buf, func(chunk, []byte) error { return nil })
+			files[i], err = c.cut(r, f, func(chunk, []byte) error { return nil })
 			return err
 		})
 		if err != nil {
@@ -83,26 +83,6 @@ func list(path string) (dir string, files []file, err error) {
 	})
 	slices.SortFunc(files, func(a, b file) int { return strings.Compare(a.Path, b.Path) })
 	return dir, files, err
-}
-
-// cut reads f.Size bytes, hands them to each as chunks, and returns f with its hashes. buf has room for a chunk.
-func cut(r io.Reader, f file, buf []byte, each func(chunk, []byte) error) (file, error) {
-	whole := sha256.New()
-	f.Chunks = nil
-	for offset := int64(0); offset < f.Size; offset += chunkSize {
-		data := buf[:min(chunkSize, f.Size-offset)]
-		if _, err := io.ReadFull(r, data); err != nil {
-			return f, err
-		}
-		whole.Write(data)
-		p := piece{len(data), sha256.Sum256(data)}
-		f.Chunks = append(f.Chunks, p)
-		if err := each(chunk{p, f.Path, offset}, data); err != nil {
-			return f, err
-		}
-	}
-	f.Hash = plan.Digest(whole.Sum(nil))
-	return f, nil
 }
 
 // uploadHeader is the size of the number that starts an upload: the length of its manifest.

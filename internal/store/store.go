@@ -42,6 +42,7 @@ type Store struct {
 	id     storeID
 	disk   disk
 	timing timing
+	cuts   cuts
 
 	// moving is held to add or remove an entry with its folder. It is taken before mu, which never waits for the disk.
 	moving  sync.Mutex
@@ -53,7 +54,10 @@ type Store struct {
 
 // Open opens or makes a store. It reads no model's bytes: Verify does.
 func Open(dir string) (*Store, error) {
-	s := &Store{dir: dir, id: storeID(rand.Uint64()), disk: realDisk(), timing: defaultTiming(), entries: map[plan.Digest]*entry{}}
+	s := &Store{
+		dir: dir, id: storeID(rand.Uint64()), disk: realDisk(), timing: defaultTiming(), cuts: defaultCuts(),
+		entries: map[plan.Digest]*entry{},
+	}
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}

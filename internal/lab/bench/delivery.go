@@ -41,8 +41,10 @@ type DeliveryResult struct {
 	// ServingSeconds ends when the cameras have seen every node serve the model.
 	ServingSeconds float64 `json:"serving_seconds"`
 	// Payload is the most TCP payload that crossed one link, both directions together.
-	Payload  int64    `json:"link_payload_bytes"`
-	OverSize float64  `json:"payload_over_size"`
+	Payload  int64   `json:"link_payload_bytes"`
+	OverSize float64 `json:"payload_over_size"`
+	// Upward is the part of Payload that left the plant: its reports.
+	Upward   int64    `json:"upward_bytes"`
 	Struck   []string `json:"struck,omitempty"`
 	Widening Widening `json:"widening,omitzero"`
 	Missed   Missed   `json:"missed"`
@@ -139,7 +141,10 @@ func (b Delivery) measure(ctx context.Context, r *rig, result *DeliveryResult) e
 
 	after, err := r.Links(ctx)
 	for plant, link := range after {
-		result.Payload = max(result.Payload, link.BytesToPlant+link.BytesToHQ-before[plant].BytesToPlant-before[plant].BytesToHQ)
+		down, up := link.BytesToPlant-before[plant].BytesToPlant, link.BytesToHQ-before[plant].BytesToHQ
+		if down+up > result.Payload {
+			result.Payload, result.Upward = down+up, up
+		}
 	}
 	result.WireSeconds = r.wireTime().Seconds()
 	result.OverWire, result.OverSize = result.Seconds/result.WireSeconds, float64(result.Payload)/float64(b.Size)
