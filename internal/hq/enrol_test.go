@@ -1,0 +1,104 @@
+package hq
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/internal/api"
+	"kestrel/internal/clock"
+	"kestrel/internal/enrol"
+	"kestrel/internal/fleet"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/wire"
+)
+
+// apply asks with a new key until HQ decides.
+func (c *cluster) apply(client *http.Client, name pki.Name, token string, hosts ...string) (pki.Grant, error) {
+	ctx, cancel := context.WithTimeout(c.Context(), 3*time.Minute)
+	defer cancel()
+	application := must(pki.Apply(must(pki.TrialKey(c.dir)), name, hosts))
+	for backoff := (clock.Backoff{}); ; {
+		grant, err := enrol.Upstream{Role: pki.HQ, Addrs: c.addrs}.Ask(ctx, client, wire.Enrolment{Application: application, Token: token})
+		if err == nil || enrol.Refused(err) || !backoff.Wait(ctx) {
+			return grant, err
+		}
+	}
+}
+
+func (c *cluster) joinToken(role plan.Role) string {
+	token, _, err := c.admin.CreateJoinToken(c.Context(), string(role), role, "p01", time.Hour, api.Options{})
+	return must(token, err)
+}
+
+func TestThousandsEnrolWithoutAnEpoch(t *testing.T) {
+	const lines, each = 600, 5
+	c := newCluster(t)
+	var text strings.Builder
+	text.WriteString("plants:\n  - id: p01\n    lines:\n")
+	for line := range lines {
+		fmt.Fprintf(&text, "      - {id: l%d, nodes: %d}\n", line, each)
+	}
+	before := must(c.admin.ApplyFleet(t.Context(), api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: text.String()}}))
+	token, agent, began := c.joinToken(plan.JoinNode), c.agent("p01"), time.Now()
+	var nodes errgroup.Group
+	nodes.SetLimit(200)
+	for i := range lines * each {
+		nodes.Go(func() error {
+			_, err := c.apply(agent.http, pki.NodeName(fleet.NodeID(fmt.Sprintf("p01/l%d/n%d", i/each, i%each+1))), token)
+			return err
+		})
+	}
+	must(0, nodes.Wait())
+	last := must(c.admin.History(t.Context(), api.HistoryQuery{Limit: 1}))[0]
+	t.Logf("%d nodes enrolled in %s; the history has %d entries", lines*each, time.Since(began), last.Seq)
+	if listed := len(must(c.admin.Machines(t.Context()))); listed != lines*each || last.Epoch != before.Epoch {
+		t.Errorf("HQ lists %d machines, and went from epoch %d to %d", listed, before.Epoch, last.Epoch)
+	}
+}
+
+func TestOfManyWhoAskForANameOneGetsIt(t *testing.T) {
+	c := newFleet(t)
+	token, agent := c.joinToken(plan.JoinNode), c.agent("p01")
+	var granted atomic.Int32
+	var rivals errgroup.Group
+	for range 20 {
+		rivals.Go(func() error {
+			_, err := c.apply(agent.http, pki.NodeName("p01/l01/n1"), token)
+			if err == nil {
+				granted.Add(1)
+			} else if enrol.Refused(err) {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := rivals.Wait(); err != nil || granted.Load() != 1 {
+		t.Errorf("%d got the name: %v", granted.Load(), err)
+	}
+}
+
+func TestNoCertificateOfAPlantNamesHQsHost(t *testing.T) {
+	s := server{replicas: []string{"hq1.example:7400", "10.0.0.2:7400"}}
+	for host, want := range map[string][]string{
+		"site1.example": {"site1.example"}, "HQ1.example.": nil, "10.0.0.2": nil, "*.example": nil,
+	} {
+		if got := s.vouchFor(pki.Claim{Name: pki.AgentName("p01", 1), Hosts: []string{host}}); !slices.Equal(got, want) {
+			t.Errorf("an agent that asks for %s gets %q", host, got)
+		}
+	}
+	c := newFleet(t)
+	grant := must(c.apply(c.agent("p01").http, pki.NodeName("p01/l01/n1"), c.joinToken(plan.JoinNode), "hq1.example"))
+	if got := must(x509.ParseCertificate(grant.Certificate)).DNSNames; !slices.Equal(got, []string{pki.NodeHost}) {
+		t.Errorf("a node gets %q", got)
+	}
+}
