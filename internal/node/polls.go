@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -13,6 +14,9 @@ import (
 	"kestrel/internal/swap"
 	"kestrel/internal/wire"
 )
+
+// syncPatience is how long a poll waits for the node's disk.
+const syncPatience = 50 * time.Millisecond
 
 // pollAgent keeps one poll open on an agent, and drops it whenever the node's statement changes.
 func (n *node) pollAgent(ctx context.Context, agent int) {
@@ -41,6 +45,13 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 
 func (n *node) pollOnce(ctx context.Context, agent int) error {
 	n.awaitHush(ctx)
+	if n.current().Unsynced {
+		// The statement will change when the plan is on disk, and this poll would be dropped.
+		clock.Sleep(ctx, syncPatience)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	n.mu.Lock()
 	question := n.rules.Poll(clock.Now(), agent)
 	n.mu.Unlock()
@@ -49,7 +60,7 @@ func (n *node) pollOnce(ctx context.Context, agent int) error {
 	ctx, cancel := context.WithTimeout(ctx, poll.MaxHold+poll.Window)
 	defer cancel()
 	answer, err := wire.Call[poll.Answer](ctx, n.LAN, n.Config.Agents[agent], wire.PathPoll, question.Poll)
-	if err != nil {
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		if errors.Is(err, context.DeadlineExceeded) {
 			// A connection that has been cut for long may take minutes to notice that it is back. A new one does not.
 			n.LAN.CloseIdleConnections()

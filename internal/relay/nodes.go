@@ -91,7 +91,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	if a.retreat(p) == "" {
 		answer.View.Retreat, p.Seen.Retreat = "", ""
 	}
-	news := answer.Plan != nil || len(answer.Locals) > 0 || answer.View != p.Seen
+	news := answer.Plan != nil || len(answer.Locals) > 0 || answer.View != p.Seen || answer.View.Epoch < p.Epoch && p.Plan == nil
 	switch {
 	case relayAt != 0 && len(answer.Locals) == 0:
 		// An answer now would only put the node between two polls when the plan is ready.

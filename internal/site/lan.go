@@ -18,8 +18,10 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll
 	if string(p.Report.ID) != from.ID {
 		return answer, wire.Errorf(http.StatusForbidden, "%s may report only for itself", from)
 	}
-	if err := s.take(p.Plan); err != nil {
-		return answer, wire.Errorf(http.StatusBadRequest, "%v", err)
+	if mine := s.currentPlan(); p.Plan != nil && (mine == nil || mine.Epoch < p.Epoch) {
+		if err := s.take(p.Plan); err != nil {
+			return answer, wire.Errorf(http.StatusBadRequest, "%v", err)
+		}
 	}
 	var held relay.Held
 	s.update(func(now time.Duration) { held = s.rules.Hear(now, p) })

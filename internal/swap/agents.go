@@ -19,6 +19,8 @@ type agent struct {
 	beacon health.Beacon
 	holds  []plan.Version
 	asked  time.Duration
+	// behind says that it answered with a lower epoch than the node had told it of.
+	behind bool
 }
 
 type notice struct {
@@ -48,7 +50,7 @@ func (n *Node) Poll(now time.Duration, agent int) Question {
 	a := n.agents[agent]
 	p := poll.Poll{Statement: n.statement, Seen: a.view}
 	p.Report.Beacon = a.beacon
-	if a.view.Boot != 0 && a.view.Epoch < n.memory.Epoch() {
+	if a.behind {
 		p.Plan = n.memory.Signed
 	}
 	return Question{Poll: p, Agent: agent, asked: now}
@@ -60,7 +62,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	if q.Poll.Report.Seq != n.statement.Report.Seq {
 		return false
 	}
-	n.agents[q.Agent] = agent{view: a.View, beacon: a.Beacon, holds: a.Holds, asked: q.asked}
+	n.agents[q.Agent] = agent{view: a.View, beacon: a.Beacon, holds: a.Holds, asked: q.asked, behind: a.View.Epoch < q.Poll.Epoch}
 	maps.Copy(n.mates, a.Mates)
 	n.hearFeeders(a.Feeders)
 	if n.memory.Merge(a.Locals) {

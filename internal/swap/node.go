@@ -68,6 +68,8 @@ type Orders struct {
 	Load   Load
 	// Save is to be written if its Seq is newer than the last one written. Report the outcome to Saved.
 	Save Save
+	// Unsynced says that the newest plan is not on disk yet.
+	Unsynced bool
 	// Fetch is the download to run, and Keep the only models to leave on disk.
 	Fetch plan.Item
 	Keep  []plan.Model
@@ -110,7 +112,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	orders := Orders{Duty: n.duty(), Loaded: n.loaded(), Load: n.loadOrder(), Ask: n.turn.ask}
 	orders.Fetch, orders.Keep = n.downloads(goal, held)
 	n.state(goal, cause, orders)
-	orders.Save = Save{Seq: n.changes, Memory: n.memory}
+	orders.Save, orders.Unsynced = Save{Seq: n.changes, Memory: n.memory}, !n.synced()
 	orders.Seq, orders.Wake = n.statement.Report.Seq, n.wake
 	return orders
 }

@@ -13,7 +13,8 @@ func ServeTrusted(id *pki.Identity, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, release := id.WhileTrusted(r.Context(), r.TLS)
 		defer release()
-		if ctx.Err() != nil {
+		// A caller that has merely dropped its poll keeps its connection.
+		if ctx.Err() != nil && r.Context().Err() == nil {
 			w.Header().Set("Connection", "close")
 			WriteError(w, Errorf(http.StatusForbidden, "%v", context.Cause(ctx)))
 			return
