@@ -43,9 +43,9 @@ func (s sample) add(t term) sample {
 // wealth is the logarithm of each gambler's wealth.
 type wealth [len(stakes)]float64
 
-// bold returns a start that gives most of the wealth to the large stakes. Any start with a mean of one keeps the test valid.
-func bold() (w wealth) {
-	for i, share := range [len(w)]float64{0.05, 0.05, 0.2, 0.35, 0.35} {
+// shared returns a start that gives each stake its share of the wealth. Any shares that sum to one keep the test valid.
+func shared(shares ...float64) (w wealth) {
+	for i, share := range shares {
 		w[i] = math.Log(share * float64(len(w)))
 	}
 	return w

@@ -80,7 +80,7 @@ func (c *Counter) Judge(p Part) {
 		}
 		c.Counts.Late++
 	}
-	c.Counts.LatePairs += c.late.add(p.Position, tallyGap)
+	c.Counts.LatePairs += c.late.add(p.Position)
 }
 
 // Label counts a part's label.
@@ -94,8 +94,8 @@ func (c *Counter) Label(p Part, defective bool) {
 	switch {
 	case defective:
 		n.Defective++
-		n.DefectPairs += c.defects[i].add(p.Position, tallyGap)
+		n.DefectPairs += c.defects[i].add(p.Position)
 	case !i.clean():
-		n.GoodPairs += c.goods[i].add(p.Position, tallyGap)
+		n.GoodPairs += c.goods[i].add(p.Position)
 	}
 }

@@ -34,8 +34,8 @@ func TestRunsDoNotDependOnTheOrderOfLabels(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var positions []int64
 		var at, length, want int64
-		for _, step := range rapid.SliceOf(rapid.Int64Range(1, 2*int64(tallyGap))).Draw(t, "steps") {
-			if at += step; step > int64(tallyGap) {
+		for _, step := range rapid.SliceOf(rapid.Int64Range(1, 2*gap)).Draw(t, "steps") {
+			if at += step; step > gap {
 				length = 0
 			}
 			positions, want, length = append(positions, at), want+length, length+1

@@ -78,7 +78,7 @@ func Check(r plan.Rollout, tallies []health.Tally) *Alarm {
 // failure returns the proof, if there is one, that a stratum fails a rule.
 func failure(rules []rule, u *unit, strata int) string {
 	for _, r := range rules {
-		s := r.sample(u.all)
+		s := r.charges(u.all)
 		if harm, _ := s.mean(); harm <= r.stratum.fail {
 			continue // Every gambler is behind.
 		}
@@ -121,7 +121,7 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 	var defects float64
 	for i := range h.rules {
 		r := &h.rules[i]
-		s := r.sample(u.now)
+		s := r.measure.sample(u.now)
 		t, passed := h.test(r, u, s) // Even a rule that need not be passed here can be failed.
 		if !h.applies(r, u, labelled) {
 			continue
@@ -166,8 +166,8 @@ func (h *hearing) test(r *rule, u *unit, now sample) (t Test, passed bool) {
 	if whole {
 		sharing = 1
 	}
-	if len(u.all) > len(u.now) && (r.compares || !whole) {
-		against = r.sample(u.all)
+	if r.accuser != nil || len(u.all) > len(u.now) && (r.compares || !whole) {
+		against = r.charges(u.all)
 	}
 	t.Criterion = r.criterion
 	t.Harm, _ = now.mean()

@@ -85,7 +85,7 @@ func (b *block) counts() *health.Counts {
 
 // findRuns chains a line's defects by their times. The block's own pace says how long the gap of so many places is.
 func (b *block) findRuns() {
-	within := int64(watchGap) * (b.last - b.first) / max(1, b.parts-1)
+	within := gap * (b.last - b.first) / max(1, b.parts-1)
 	for c, times := range b.defects {
 		slices.Sort(times)
 		var pairs, before int64

@@ -59,10 +59,15 @@ type measure struct {
 	ofGood bool
 	// paired is for the parts that both versions scored, and solo for those that only the candidate did.
 	paired, solo []payoff
+	// extra is how far above one each cell's weight may go.
+	extra [cells]float64
 }
 
 var (
-	lostDefects     = measure{paired: []payoff{{both, 0}, {onlyIncumbent, 1}, {onlyCandidate, -1}}}
+	lostDefects = measure{paired: []payoff{{both, 0}, {onlyIncumbent, 1}, {onlyCandidate, -1}}}
+	// provenLosses is lostDefects for the bet that there is a loss. Only a gained defect can ruin that bet, so the other
+	// cells may weigh more than one. Otherwise the noisiest of three shares would hold it back while labels are few.
+	provenLosses    = measure{paired: lostDefects.paired, extra: [cells]float64{both: 3, onlyIncumbent: 1}}
 	extraRejects    = measure{ofGood: true, paired: []payoff{{neither, 0}, {onlyCandidate, 1}, {onlyIncumbent, -1}}}
 	candidateMisses = measure{
 		paired: []payoff{{both, 0}, {onlyCandidate, 0}, {onlyIncumbent, 1}, {neither, 1}},
@@ -102,7 +107,7 @@ func (m *measure) appendCells(s sample, g *group, payoffs []payoff) sample {
 		if m.needsLabels(p) {
 			covered[p.cell] = coverage(counts[p.cell], coverage(usual[p.cell], 1))
 		}
-		lowest = min(lowest, covered[p.cell])
+		lowest = min(lowest, covered[p.cell]*(1+m.extra[p.cell]))
 	}
 	if lowest == 0 {
 		return s

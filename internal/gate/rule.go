@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -25,6 +26,9 @@ type rule struct {
 	criterion Criterion
 	// measure is nil for lateness, which needs no labels.
 	measure *measure
+	// accuser, if set, is the measure for the bet to fail, and suspicion the gamblers' wealth before that bet.
+	accuser   *measure
+	suspicion wealth
 	// A stratum has fewer parts than its wave, so its limits are wider.
 	wave, stratum limits
 	// compares marks a comparison with the incumbent. The other rules are floors.
@@ -36,15 +40,21 @@ type rule struct {
 func rulesOf(c plan.Criteria) []rule {
 	var rules []rule
 	if drop := c.MaxRecallDrop; drop != nil {
-		rules = append(rules,
+		rules = append(rules, rule{
+			criterion: RecallDrop, measure: &lostDefects, compares: true, harm: "misses %s more of the defects than the incumbent",
+			// The worse the candidate, the larger the best stake and the more each label's delay costs.
+			accuser: &provenLosses, suspicion: shared(0.05, 0.05, 0.1, 0.3, 0.5),
 			// A sound candidate clears a stratum's wide limit by far, and the slowest stratum sets the wave's length.
-			rule{RecallDrop, &lostDefects, limits{pass: *drop}, limits{pass: 3 * *drop, fail: 0.01, start: bold()}, true,
-				"misses %s more of the defects than the incumbent"},
-			rule{FalseRejectRise, &extraRejects, limits{pass: 0.005, fail: 0.001}, limits{pass: 0.02, fail: 0.005}, true,
-				"rejects %s more of the good parts than the incumbent"})
+			wave: limits{pass: *drop}, stratum: limits{pass: 3 * *drop, fail: 0.01, start: shared(0.05, 0.05, 0.2, 0.35, 0.35)},
+		}, rule{
+			criterion: FalseRejectRise, measure: &extraRejects, compares: true, harm: "rejects %s more of the good parts than the incumbent",
+			wave: limits{pass: 0.005, fail: 0.001}, stratum: limits{pass: 0.02, fail: 0.005},
+		})
 	}
 	floor := func(criterion Criterion, m *measure, limit, slack float64, harm string) {
-		rules = append(rules, rule{criterion, m, limits{pass: limit, fail: limit}, limits{pass: limit + slack, fail: limit}, false, harm})
+		rules = append(rules, rule{
+			criterion: criterion, measure: m, harm: harm, wave: limits{pass: limit, fail: limit}, stratum: limits{pass: limit + slack, fail: limit},
+		})
 	}
 	if c.MinRecall != nil {
 		floor(MinRecall, &candidateMisses, 1-*c.MinRecall, 0.03, "misses %s of the defects")
@@ -61,13 +71,17 @@ func rulesOf(c plan.Criteria) []rule {
 // ofRecall reports whether the rule's evidence is labelled defects.
 func (r *rule) ofRecall() bool { return r.measure != nil && !r.measure.ofGood }
 
-func (r *rule) sample(groups []*group) sample {
+// charges returns the sample for the bet to fail.
+func (r *rule) charges(groups []*group) sample { return cmp.Or(r.accuser, r.measure).sample(groups) }
+
+// sample of a nil measure is that of lateness.
+func (m *measure) sample(groups []*group) sample {
 	s := make(sample, 0, 8)
 	for _, g := range groups {
-		if r.measure == nil {
+		if m == nil {
 			s = appendLateness(s, g)
 		} else {
-			s = r.measure.appendTo(s, g)
+			s = m.appendTo(s, g)
 		}
 	}
 	return s
@@ -98,7 +112,7 @@ func (r *rule) clears(s sample, l limits) wealth {
 
 // fail tests whether the harm is above the limit, and if that is proven, says so in words.
 func (r *rule) fail(s sample, limit, threshold float64, where string) (b Bet, proof string) {
-	b = Bet{Limit: limit, LnE: s.bet(limit, above).lnE(), Threshold: threshold}
+	b = Bet{Limit: limit, LnE: r.suspicion.plus(s.bet(limit, above), 1).lnE(), Threshold: threshold}
 	if !b.Proven() {
 		return b, ""
 	}

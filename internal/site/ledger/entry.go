@@ -44,8 +44,11 @@ type entry struct {
 	millis int64
 }
 
-// keyOf takes a line's full name or its short one.
-func keyOf(line, id string) string { return line[strings.IndexByte(line, '/')+1:] + "/" + id }
+// keyOf takes a line's full name or its short one. The id's length comes before the id, so that serial numbers sort in
+// their own order with or without leading zeros.
+func keyOf(line, id string) string {
+	return line[strings.IndexByte(line, '/')+1:] + "/" + string(rune(len(id))) + id
+}
 
 // entryOf returns a record's judgement. It has no candidate if the record bears on none.
 func entryOf(r *part.Record) entry {

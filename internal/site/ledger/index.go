@@ -39,6 +39,8 @@ type index struct {
 	condemned bool
 	files     []generation // oldest first
 	unsaved   map[string]entry
+	// highest remembers each line's highest key in the files. Most new ids are beyond it, and so need no search.
+	highest map[string]string
 }
 
 type generation struct {
@@ -90,7 +92,7 @@ func (x *index) open() (checkpoint []byte, err error) {
 			return nil, err
 		}
 	}
-	x.condemned, x.unsaved = false, map[string]entry{}
+	x.condemned, x.unsaved, x.highest = false, map[string]entry{}, map[string]string{}
 	numbers, err := x.list()
 	if err != nil {
 		return nil, err
@@ -117,13 +119,16 @@ func (x *index) open() (checkpoint []byte, err error) {
 
 func (x *index) newest() *generation { return &x.files[len(x.files)-1] }
 
+func (x *index) path(number int) string {
+	return filepath.Join(x.dir, fmt.Sprintf(indexLayout, number, indexFormat))
+}
+
 func (x *index) add(number int) error {
 	if err := os.MkdirAll(x.dir, 0o700); err != nil {
 		return err
 	}
 	return guard(func() error {
-		path := filepath.Join(x.dir, fmt.Sprintf(indexLayout, number, indexFormat))
-		db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
+		db, err := bolt.Open(x.path(number), 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
 		if err == nil {
 			x.files = append(x.files, generation{number: number, db: db, began: time.Now()})
 		}
@@ -150,35 +155,6 @@ func (g *generation) checkpoint() (data []byte, err error) {
 	return data, err
 }
 
-// view calls use with a function that finds entries. The zero entry stands for an unknown part.
-func (x *index) view(use func(find func(key string) entry)) error {
-	return guard(func() error {
-		var buckets []*bolt.Bucket
-		for _, g := range slices.Backward(x.files) {
-			tx, err := g.db.Begin(false)
-			if err != nil {
-				return err
-			}
-			defer func() { _ = tx.Rollback() }()
-			if parts := tx.Bucket([]byte(partsBucket)); parts != nil {
-				buckets = append(buckets, parts)
-			}
-		}
-		use(func(key string) entry {
-			if e, ok := x.unsaved[key]; ok {
-				return e
-			}
-			for _, parts := range buckets {
-				if value := parts.Get([]byte(key)); value != nil {
-					return decodeEntry(value)
-				}
-			}
-			return entry{}
-		})
-		return nil
-	})
-}
-
 // save writes the unsaved entries and the checkpoint, all or nothing.
 func (x *index) save(checkpoint []byte) error {
 	g := x.newest()
@@ -195,8 +171,14 @@ func (x *index) save(checkpoint []byte) error {
 				return err
 			}
 			parts.FillPercent = 0.9 // ids are mostly serial numbers, which only append
-			for _, key := range slices.Sorted(maps.Keys(x.unsaved)) {
-				if err := parts.Put([]byte(key), x.unsaved[key].appendTo(nil)); err != nil {
+			keys := slices.AppendSeq(make([]string, 0, len(x.unsaved)), maps.Keys(x.unsaved))
+			slices.Sort(keys)
+			values := make([]byte, 0, 24*len(keys)) // bbolt keeps them until the commit, and copies only the keys
+			var name []byte
+			for _, key := range keys {
+				start := len(values)
+				name, values = append(name[:0], key...), x.unsaved[key].appendTo(values)
+				if err := parts.Put(name, values[start:]); err != nil {
 					return err
 				}
 			}
@@ -204,7 +186,8 @@ func (x *index) save(checkpoint []byte) error {
 		})
 	})
 	if err == nil {
-		x.unsaved = map[string]entry{}
+		clear(x.unsaved)
+		clear(x.highest)
 	}
 	return err
 }
@@ -221,13 +204,25 @@ func (x *index) age(retention time.Duration) (bool, error) {
 	if info.Size() < generationSize && time.Since(x.newest().began) < retention/generations {
 		return false, nil
 	}
-	for ; len(x.files) > generations; x.files = x.files[1:] {
-		path := x.files[0].db.Path()
-		if err := errors.Join(x.files[0].db.Close(), os.Remove(path)); err != nil {
-			return false, fmt.Errorf("%w: %w", errDamaged, err)
+	if err := x.keep(generations); err != nil {
+		return false, err
+	}
+	next := x.newest().number + 1
+	if err := x.add(next); err != nil {
+		// What a full disk left of the file would pass for damage.
+		return false, errors.Join(err, os.RemoveAll(x.path(next)))
+	}
+	return true, nil
+}
+
+// keep drops all but the newest generations.
+func (x *index) keep(newest int) error {
+	for ; len(x.files) > newest; x.files = x.files[1:] {
+		if err := errors.Join(x.files[0].db.Close(), os.Remove(x.path(x.files[0].number))); err != nil {
+			return fmt.Errorf("%w: %w", errDamaged, err)
 		}
 	}
-	return true, x.add(x.newest().number + 1)
+	return nil
 }
 
 func (x *index) close() (err error) {

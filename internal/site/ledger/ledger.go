@@ -178,18 +178,29 @@ func every(ctx context.Context, pause time.Duration, work func()) {
 
 // withTurn runs change while no other change runs.
 func (l *Ledger) withTurn(ctx context.Context, change func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, turnTimeout)
-	defer cancel()
-	select {
-	case l.turn <- struct{}{}:
-		defer func() { <-l.turn }()
-	case <-ctx.Done():
+	if !l.takeTurn(ctx) {
 		return errors.New("this site agent is still starting, or its disk is too slow")
 	}
+	defer func() { <-l.turn }()
 	if l.run == 0 {
 		return errors.New("this site agent cannot read its ledger of parts at present")
 	}
 	return l.stopIfDamaged(change())
+}
+
+func (l *Ledger) takeTurn(ctx context.Context) bool {
+	select {
+	case l.turn <- struct{}{}: // the usual case needs no timer
+		return true
+	default:
+	}
+	select {
+	case l.turn <- struct{}{}:
+		return true
+	case <-ctx.Done():
+	case <-time.After(turnTimeout):
+	}
+	return false
 }
 
 // stopIfDamaged makes the next call of maintain rebuild a damaged index.

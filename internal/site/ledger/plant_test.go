@@ -78,7 +78,7 @@ func (m *machine) client() *http.Client {
 	})}
 }
 
-// plant is p01, with one line whose candidate is v2.
+// plant is p01, whose candidate is v2. It has a line for every eight nodes.
 type plant struct {
 	testing.TB
 	plan          *plan.Plan
@@ -104,15 +104,20 @@ func newPlant(t testing.TB, agents, nodes int) *plant {
 		return m
 	}
 	v2 := plan.Release{Version: "v2", Since: rollout}
-	line := plan.Line{Line: fleet.Line{ID: "p01/l01"}, Good: []plan.Release{{Version: "v1", Since: 1}}, Candidate: &plan.Candidate{Release: v2, Wave: 1}}
 	for i := range agents {
 		p.agents = append(p.agents, add(pki.AgentName("p01", i+1)))
 	}
+	p.plan = &plan.Plan{Plant: "p01", Epoch: rollout, Rollouts: []plan.Rollout{{Release: v2, Criteria: plan.DefaultCriteria(), Strata: 1}}}
 	for i := range nodes {
-		id := fleet.NodeID(fmt.Sprintf("p01/l01/n%d", i+1))
+		id := fleet.NodeID(fmt.Sprintf("p01/l%02d/n%d", i/8+1, i%8+1))
+		if i%8 == 0 {
+			p.plan.Lines = append(p.plan.Lines, plan.Line{
+				Line: fleet.Line{ID: id.Line()}, Good: []plan.Release{{Version: "v1", Since: 1}}, Candidate: &plan.Candidate{Release: v2, Wave: 1},
+			})
+		}
+		line := &p.plan.Lines[i/8]
 		p.nodes, line.Nodes = append(p.nodes, add(pki.NodeName(id))), append(line.Nodes, fleet.Node{ID: id})
 	}
-	p.plan = &plan.Plan{Plant: "p01", Epoch: rollout, Lines: []plan.Line{line}, Rollouts: []plan.Rollout{{Release: v2, Criteria: plan.DefaultCriteria(), Strata: 1}}}
 	p.person = wire.NewClient(must(pki.OperatorTLS(filepath.Join(root, "p01/site/1/id/ca.pem"), pki.Site)), nil)
 	t.Cleanup(func() {
 		for _, m := range slices.Concat(p.nodes, p.agents) {

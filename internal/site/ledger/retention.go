@@ -31,6 +31,10 @@ func (l *Ledger) expire() error {
 	limit := int64(maxLog)
 	if disk := (unix.Statfs_t{}); unix.Statfs(l.Dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < minFree {
 		limit = minLog
+		// The index is the larger, and only late labels need its old files.
+		if err := l.index.keep(2); err != nil {
+			return err
+		}
 	}
 	// Age drops little at a time, so that a clock that jumps ahead for a while cannot empty the ledger.
 	byAge := clock.Now()-l.expiredAt > min(time.Minute, retention/100)

@@ -18,7 +18,7 @@ import (
 
 const (
 	// These bound the replay after a crash, and the memory for index entries.
-	saveEvery  = 30 * time.Second
+	saveEvery  = time.Minute
 	maxUnsaved = 100_000
 )
 

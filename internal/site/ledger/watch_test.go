@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"testing"
 	"time"
 
@@ -54,12 +53,9 @@ func TestLabelsRollBackALoss(t *testing.T) {
 		record func(int, *part.Record)
 		want   bool
 	}{
-		"in shadow": {func(*plan.Plan) {}, inShadow, true},
-		"after promotion": {func(next *plan.Plan) {
-			next.Lines[0].Good = append([]plan.Release{next.Lines[0].Candidate.Release}, next.Lines[0].Good...)
-			next.Lines[0].Candidate, next.Rollouts = nil, nil
-		}, func(_ int, r *part.Record) { r.Rollout, r.Wave = 0, 0 }, true},
-		"cancelled": {func(next *plan.Plan) { next.Lines[0].Candidate, next.Rollouts = nil, nil }, inShadow, false},
+		"in shadow":       {func(*plan.Plan) {}, inShadow, true},
+		"after promotion": {promote, func(_ int, r *part.Record) { r.Rollout, r.Wave = 0, 0 }, true},
+		"cancelled":       {func(next *plan.Plan) { next.Lines[0].Candidate, next.Rollouts = nil, nil }, inShadow, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -79,39 +75,116 @@ func TestLabelsRollBackALoss(t *testing.T) {
 			p.label(a, labels)
 			if test.want {
 				p.await("a rollback", func() bool { return p.decided(plan.CountsRollback) })
-			} else if a.ledger.check(); raised(a) {
+				return
+			}
+			a.ledger.check()
+			if p.look(a); raised(a) {
 				t.Error("late labels withdrew a version whose rollout was cancelled")
 			}
 		})
 	}
 }
 
-// BenchmarkCount times an agent's work on the parts of a rollout, from the block to the saved index.
-func BenchmarkCount(b *testing.B) {
-	const parts = 1_000_000
-	for name, id := range map[string]func(int) string{
-		"serial": id,
-		"random": func(n int) string { return fmt.Sprintf("%.16x", sha256.Sum256([]byte(id(n)))) },
+func promote(next *plan.Plan) {
+	next.Lines[0].Good = append([]plan.Release{next.Lines[0].Candidate.Release}, next.Lines[0].Good...)
+	next.Lines[0].Candidate, next.Rollouts = nil, nil
+}
+
+// judgePromoted has v2 judge ten minutes of parts after its promotion, and returns the labels of the defects. It
+// misses every other one.
+func (p *plant) judgePromoted() (labels []part.Label) {
+	p.judge(0, 24_000, func(n int, r *part.Record) {
+		r.Rollout, r.Wave, r.Time = 0, 0, shift.Add(time.Duration(n)*25*time.Millisecond)
+		r.OtherReject = n%41 == 0
+		if r.Reject = r.OtherReject && len(labels)%2 == 0; r.OtherReject {
+			labels = append(labels, part.Label{Part: r.ID, Line: "l01", Defective: true})
+		}
+	})
+	return labels
+}
+
+// look has the agent look at its watches now.
+func (p *plant) look(a *machine) {
+	p.check(a.ledger.withTurn(p.Context(), func() error { a.ledger.checkWatches(); return nil }))
+}
+
+// Labels come hours after their parts, and machines restart meanwhile.
+func TestWatchOutlivesFaultsBeforeTheLabels(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(p *plant, agent, node *machine){
+		"node restarts":  func(p *plant, _, n *machine) { n.journal.Record(promoted(1 << 20)); n.stop(); p.start(n) },
+		"agent restarts": func(p *plant, a, _ *machine) { a.stop(); p.start(a) },
+		"agent crashes":  func(p *plant, a, _ *machine) { p.crash(a); p.start(a) },
+		"agent is wiped": func(p *plant, a, _ *machine) { p.wipe(a); p.start(a) },
+		"node has a backlog": func(p *plant, a, n *machine) {
+			n.mute.Store(true)
+			n.journal.Record(promoted(1 << 20))
+			n.stop()
+			n.mute.Store(false)
+			p.start(n)
+		},
 	} {
-		b.Run(name, func(b *testing.B) {
-			p := newPlant(b, 1, 1)
-			l := p.agents[0].ledger
-			p.settle(p.agents...)
-			records, n := make([]part.Record, 10), 0
-			for b.Loop() {
-				for range parts / len(records) {
-					for i := range records {
-						records[i] = verdict(n)
-						records[i].ID = id(n)
-						n++
-					}
-					block := part.EncodeBlock(part.Header{Node: "p01/l01/n2", Boot: 1, Seq: uint64(n/len(records) - 1), Sealed: time.Now()}, records)
-					p.check(l.withTurn(b.Context(), func() error {
-						return l.take("p01/l01/n2", l.chain("p01/l01/n2"), part.Shipment{Blocks: [][]byte{block}, Complete: true})
-					}))
-				}
-			}
-			b.ReportMetric(float64(n)/b.Elapsed().Seconds(), "records/s")
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, 1, 3)
+			a := p.agents[0]
+			p.settle(a)
+			labels := p.judgePromoted()
+			p.settle(a)
+			fault(p, a, p.nodes[0])
+			p.settle(a)
+			p.setPlan(promote)
+			p.label(a, labels)
+			p.await("a rollback", func() bool { return p.decided(plan.CountsRollback) })
 		})
+	}
+}
+
+func promoted(n int) part.Record {
+	r := verdict(n * 10)
+	r.Rollout, r.Wave = 0, 0
+	return r
+}
+
+func TestWipedAgentSparesAVersionAcceptedWithoutComparison(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	labels := p.judgePromoted()
+	p.settle(a)
+	p.setPlan(func(next *plan.Plan) { promote(next); next.Lines[0].Good[0].Unwatched = true })
+	p.wipe(a)
+	p.start(a)
+	p.trace(a, v2) // flushes
+	p.label(a, labels)
+	if p.look(a); raised(a) {
+		t.Fatal("the watch withdrew a version whose loss was accepted")
+	}
+	p.setPlan(func(next *plan.Plan) { next.Lines[0].Good = []plan.Release{{Version: "v2", Since: rollout}} })
+	p.await("a rollback of the same parts in a watched release", func() bool { return p.decided(plan.CountsRollback) })
+}
+
+// A backlog comes node by node, which tears each run of defects into one piece for each node.
+func TestRunsAreSeenInABacklog(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 4)
+	a := p.agents[0]
+	a.stop()
+	var labels []part.Label
+	p.judge(0, 8000, func(n int, r *part.Record) {
+		r.Time, r.Reject = shift.Add(time.Duration(n)*25*time.Millisecond), false
+		if r.OtherReject = n%1600 < 8; r.OtherReject {
+			labels = append(labels, part.Label{Part: r.ID, Line: "l01", Defective: true})
+		}
+	})
+	for _, n := range p.nodes {
+		n.stop()
+		p.start(n)
+	}
+	p.start(a)
+	p.settle(a)
+	p.label(a, labels)
+	if got := a.ledger.Tallies()[0].OnlyIncumbent.DefectPairs; got != 5*8*7/2 {
+		t.Errorf("five runs of eight make %d pairs", got)
 	}
 }
