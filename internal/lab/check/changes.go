@@ -120,8 +120,8 @@ func (r *Record) step(made int, op operation) (ok bool, next int) {
 
 // checkEpochs finds each verdict with a lower epoch than one that had been received before it was asked for.
 func (n *seen) checkEpochs(f *Finding) (rises int) {
-	var highs []verdict
-	for _, v := range slices.SortedFunc(slices.Values(n.verdicts), func(a, b verdict) int { return cmp.Compare(a.received, b.received) }) {
+	var highs []judged
+	for _, v := range slices.SortedFunc(slices.Values(n.verdicts), func(a, b judged) int { return cmp.Compare(a.received, b.received) }) {
 		if len(highs) == 0 || v.epoch > highs[len(highs)-1].epoch {
 			highs = append(highs, v)
 		}

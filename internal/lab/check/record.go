@@ -40,13 +40,13 @@ type Record struct {
 type seen struct {
 	fleet.Node
 	// verdicts is in the order of sending once the checks begin.
-	verdicts []verdict
+	verdicts []judged
 	// refusals has when each attempt was sent that failed at once.
 	refusals []time.Duration
 	reports  []report
 }
 
-type verdict struct {
+type judged struct {
 	sent, received time.Duration
 	version        unique.Handle[plan.Version]
 	epoch          plan.Epoch
@@ -144,7 +144,7 @@ func (r *Record) addAttempt(a traffic.Attempt) {
 	if release, known := r.releases[a.Version]; !known || release.Model.Rejects(a.Node, a.Part, a.Defective) != a.Reject {
 		r.misjudged.breach("%s gave part %s a verdict that is not that of %q, its stamp", a.Node, a.Part, a.Version)
 	}
-	node.verdicts = append(node.verdicts, verdict{a.Sent, a.Received, unique.Make(a.Version), a.Epoch, a.Reinspect})
+	node.verdicts = append(node.verdicts, judged{a.Sent, a.Received, unique.Make(a.Version), a.Epoch, a.Reinspect})
 }
 
 // Judging returns an error unless the latest verdict of every node was asked for after the given time, and passes the test.
@@ -167,7 +167,7 @@ func (r *Record) Findings() []Finding {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, node := range r.nodes {
-		slices.SortFunc(node.verdicts, func(a, b verdict) int { return cmp.Compare(a.sent, b.sent) })
+		slices.SortFunc(node.verdicts, func(a, b judged) int { return cmp.Compare(a.sent, b.sent) })
 		slices.Sort(node.refusals)
 	}
 	t := r.timeline()
@@ -175,9 +175,9 @@ func (r *Record) Findings() []Finding {
 }
 
 // between returns the verdicts that were asked for within the times.
-func (n *seen) between(from, to time.Duration) []verdict {
+func (n *seen) between(from, to time.Duration) []judged {
 	at := func(t time.Duration) int {
-		i, _ := slices.BinarySearchFunc(n.verdicts, t, func(v verdict, t time.Duration) int { return cmp.Compare(v.sent, t) })
+		i, _ := slices.BinarySearchFunc(n.verdicts, t, func(v judged, t time.Duration) int { return cmp.Compare(v.sent, t) })
 		return i
 	}
 	return n.verdicts[at(from):max(at(from), at(to))]

@@ -73,7 +73,7 @@ func (r *Record) checkCutOff(f *Finding, t *timeline) (verdicts int) {
 			}
 			during := node.between(x.InForce, x.Ending)
 			verdicts += len(during)
-			i := slices.IndexFunc(during, func(v verdict) bool {
+			i := slices.IndexFunc(during, func(v judged) bool {
 				return v.sent > x.InForce+r.setup.MaxAge && v.received < x.Ending && !v.reinspect && !t.isGood(v.version.Value(), v.epoch)
 			})
 			if i >= 0 {

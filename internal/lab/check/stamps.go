@@ -14,7 +14,7 @@ func (r *Record) checkStamps(t *timeline) Finding {
 	verdicts, switches := 0, 0
 	for _, node := range r.nodes {
 		verdicts += len(node.verdicts)
-		var last verdict
+		var last judged
 		for i, v := range node.verdicts {
 			if v.version != last.version || v.epoch != last.epoch {
 				r.checkStamp(&f, t, node.ID, v)
@@ -31,7 +31,7 @@ func (r *Record) checkStamps(t *timeline) Finding {
 	return f
 }
 
-func (r *Record) checkStamp(f *Finding, t *timeline, node fleet.NodeID, v verdict) {
+func (r *Record) checkStamp(f *Finding, t *timeline, node fleet.NodeID, v judged) {
 	version := v.version.Value()
 	first := slices.IndexFunc(r.history, func(e *rollout.Entry) bool { return e.Epoch == v.epoch })
 	switch {
@@ -46,7 +46,7 @@ func (r *Record) checkStamp(f *Finding, t *timeline, node fleet.NodeID, v verdic
 
 // checkStepBack makes sure that last-known-good is not just any good version: a node leaves one for an older one only
 // because it is rolled back, or because a fault has cost the node what it had.
-func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from, to verdict) {
+func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from, to judged) {
 	left := from.version.Value()
 	if to.sent <= from.received || !t.isGood(left, from.epoch) || !t.isGood(to.version.Value(), t.promoted[left]) {
 		return
