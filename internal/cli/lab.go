@@ -81,7 +81,8 @@ func (a *app) labUpCommand() *cobra.Command {
 			return labError(err)
 		}
 		status, err := l.Status(cmd.Context())
-		if err != nil {
+		invitation, noLink := l.Invitation(cmd.Context())
+		if err = errors.Join(err, noLink); err != nil {
 			return errors.Join(err, l.Down())
 		}
 		kestrel := os.Args[0]
@@ -93,6 +94,7 @@ func (a *app) labUpCommand() *cobra.Command {
 			fmt.Fprintf(w, "  %s\n", lab.ShellLine(kestrel, "lab", "traffic", "--dir", l.Dir()))
 			fmt.Fprintf(w, "  %s\n", lab.ShellLine(kestrel, "status", "--config", l.OperatorConfig()))
 			fmt.Fprintf(w, "  %s\n", lab.ShellLine(kestrel, "lab", "down", "--dir", l.Dir()))
+			fmt.Fprintf(w, "\n%s\n", invitation)
 		})
 	}
 	return cmd

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -99,15 +100,17 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 	e.Decisions = slices.DeleteFunc(s.Entries(v, 0, mostDecisions), func(entry *rollout.Entry) bool { return entry.Epoch < r.Since })
 	if !r.Phase.Active() || r.Wave() == 0 {
 		for _, entry := range e.Decisions {
-			if entry.Evidence != nil {
-				e.Evidence, e.GateReason = entry.Evidence, entry.Reason
-			}
+			e.Evidence = cmp.Or(entry.Evidence, e.Evidence)
 		}
 		return e, nil
 	}
 	w := t.watch(r)
 	d := w.decide(s, r, now)
 	e.Evidence, e.GateReason, e.Soaked = &d.Evidence, d.Reason, seconds(w.wave.soaked)
+	if r.Waived == r.Wave() {
+		e.Remaining = new(0.0)
+		return e, nil
+	}
 	e.Missing = shortfalls(d.Evidence, w.wave.paces(now))
 	if d.Outcome == gate.Advance || len(e.Missing) > 0 {
 		e.Remaining = longest(r.Spec.Gate.MinSoak-w.wave.soaked, e.Missing)

@@ -37,7 +37,7 @@ func Troubles(nodes []wire.NodeStatus) []Concern {
 	for _, t := range words.Troubles(slices.DeleteFunc(slices.Clone(nodes), Resting)) {
 		note := words.StateTone(t.State).Of("%s", t.Why())
 		if t.State != health.Unknown {
-			note.Text = fmt.Sprintf("%s (heard %s ago)", note.Text, words.Seconds(t.Silent))
+			note.Text += " · " + Heard(t.Silent)
 		}
 		concerns = append(concerns, Concern{fleet.Scope(t.Nodes[0]), len(t.Nodes) - 1, t.State, note})
 	}

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"fmt"
 	"html/template"
 	"strings"
 	"time"
@@ -12,23 +13,24 @@ import (
 	"kestrel/internal/words"
 )
 
-// shownRows is how many rows a list shows before it folds the rest away, and maxRows how many it holds at all.
+// How many rows or names a list shows before it folds the rest away, and how many it holds at all.
 const (
-	shownRows = 5
-	maxRows   = 300
+	shownNames = 12
+	shownRows  = 5
+	maxRows    = 300
 )
 
 func (room *Room) funcs() template.FuncMap {
 	return template.FuncMap{
-		"count": Count, "number": Number, "size": words.Size, "percent": words.Percent,
+		"count": Count, "number": Number, "heard": Heard, "size": words.Size, "percent": words.Percent,
 		"duration": words.Duration, "seconds": words.Seconds, "estimate": words.Estimate,
 		"phase": words.Phase, "wave": words.Wave, "waveKind": words.WaveKind, "stratum": words.Stratum, "test": words.Test,
-		"order": words.Order, "stateTone": words.StateTone, "some": words.Some[fleet.Scope], "interval": words.Interval,
+		"order": words.Order, "stateTone": words.StateTone, "some": words.Some[fleet.Scope],
 		"next": func(n int) int { return n + 1 },
 		// The server's zone is named, since the reader may be in another.
 		"when":      func(t time.Time) string { return t.Local().Format("2 Jan 2006, 15:04:05 MST") },
 		"link":      room.link,
-		"fold":      Fold[fleet.Scope],
+		"fold":      func(list []fleet.Scope) Folded[fleet.Scope] { return foldAt(list, shownNames) },
 		"obstacles": func(tone words.Tone, list []status.Obstacle) Folded[Concern] { return Fold(Obstacles(tone, list)) },
 	}
 }
@@ -39,6 +41,14 @@ func Number(n any) string {
 		return humanize.Comma(int64(small))
 	}
 	return humanize.Comma(n.(int64))
+}
+
+// Heard writes the age of a report in whole seconds, so that a live page does not flicker.
+func Heard(seconds float64) string {
+	if seconds < 10 {
+		return fmt.Sprintf("heard %.0fs ago", max(1, seconds))
+	}
+	return "heard " + words.Seconds(seconds) + " ago"
 }
 
 // Count writes a Number with its noun.
@@ -66,9 +76,11 @@ type Folded[T any] struct {
 }
 
 // Fold folds a list.
-func Fold[T any](list []T) Folded[T] {
-	shown, kept := min(len(list), shownRows), min(len(list), maxRows)
-	if len(list) == shownRows+1 {
+func Fold[T any](list []T) Folded[T] { return foldAt(list, shownRows) }
+
+func foldAt[T any](list []T, limit int) Folded[T] {
+	shown, kept := min(len(list), limit), min(len(list), maxRows)
+	if len(list) == limit+1 {
 		shown++ // the row takes no more room than the offer of it
 	}
 	return Folded[T]{First: list[:shown], Rest: list[shown:kept], More: len(list) - shown, Beyond: len(list) - kept}

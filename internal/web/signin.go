@@ -187,7 +187,7 @@ func (room *Room) signIn(w http.ResponseWriter, r *http.Request) {
 	if _, err := room.identify(r.Context(), token); err != nil {
 		form := signInForm{Next: next, Refusal: "Not signed in: " + err.Error()}
 		if id != "" && !redeemed {
-			form.Refusal = "This link has been used, or has expired. kestrel web prints a new one."
+			form.Refusal = "This link has been used, or has expired. The command 'kestrel web' prints a new one."
 		}
 		room.askToken(w, r, http.StatusUnauthorized, form)
 		return

@@ -120,7 +120,7 @@ func cardNote(plant status.PlantStatus, nodes []wire.NodeStatus) words.Note {
 	if t.State == health.Unknown {
 		return words.Alarm.Of("%d unknown for %s", len(t.Nodes), words.Seconds(t.Silent))
 	}
-	return words.StateTone(t.State).Of("%d %s, heard %s ago", len(t.Nodes), t.State, words.Seconds(t.Silent))
+	return words.StateTone(t.State).Of("%d %s, %s", len(t.Nodes), t.State, web.Heard(t.Silent))
 }
 
 func (p *pages) fleet(v *web.Visit) (web.Page, error) {

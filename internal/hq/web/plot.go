@@ -9,11 +9,15 @@ import (
 
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
+	"kestrel/internal/web"
 	"kestrel/internal/words"
 )
 
-// shownRates is how many strata and lines a plot has room for.
-const shownRates = 8
+// How many strata, and how many other lines, a plot has room for.
+const (
+	shownStrata = 8
+	shownLines  = 3
+)
 
 // proof is a gate's evidence, ready to be shown.
 type proof struct {
@@ -37,6 +41,8 @@ type tick struct{ At, Label string }
 
 type plotRow struct {
 	gate.Rates
+	// Basis says how many labels the row rests on.
+	Basis    string
 	New, Old *whisker
 }
 
@@ -47,21 +53,30 @@ func newProof(v plan.Version, e *gate.Evidence) *proof {
 		return nil
 	}
 	p := &proof{Evidence: *e, Version: v, Findings: words.Findings(*e)}
-	rates := words.Rates(*e, len(e.Lines))
-	// The whole wave stays first. Among the rest, the worst must not be the ones left out.
-	slices.SortStableFunc(rates[1:], func(a, b gate.Rates) int { return cmp.Compare(recallOf(a), recallOf(b)) })
-	p.Hidden = max(0, len(rates)-1-shownRates)
-	rates = rates[:len(rates)-p.Hidden]
-	// Rows in the order of their names do not jump about as the counts come in.
-	slices.SortFunc(rates[1:], func(a, b gate.Rates) int { return cmp.Compare(a.Scope, b.Scope) })
+	all := words.Rates(*e, len(e.Lines))
+	strata, lines := all[1:1+len(e.Strata)], all[1+len(e.Strata):]
+	rates := slices.Concat(all[:1], worst(strata, shownStrata), worst(lines, shownLines))
+	p.Hidden = len(all) - len(rates)
 	if slices.ContainsFunc(rates, func(r gate.Rates) bool { return r.OfCaught }) {
 		p.Footnote = words.OfCaught
 	}
 	p.Plots = [...]plot{
-		newPlot("Recall", "higher", rates, func(p gate.Performance) *gate.Interval { return p.Recall }),
-		newPlot("False rejects", "lower", rates, func(p gate.Performance) *gate.Interval { return p.FalseRejects }),
+		newPlot("Recall", "higher", rates, func(r gate.Rates) (string, *gate.Interval, *gate.Interval) {
+			return web.Count(int(r.LabelledDefects), "defect"), r.Candidate.Recall, r.Incumbent.Recall
+		}),
+		newPlot("False rejects", "lower", rates, func(r gate.Rates) (string, *gate.Interval, *gate.Interval) {
+			return web.Count(int(r.Labelled-r.LabelledDefects), "part"), r.Candidate.FalseRejects, r.Incumbent.FalseRejects
+		}),
 	}
 	return p
+}
+
+// worst returns the n with the lowest recall. They come in the order of their names, so that rows do not jump about.
+func worst(rates []gate.Rates, n int) []gate.Rates {
+	slices.SortStableFunc(rates, func(a, b gate.Rates) int { return cmp.Compare(recallOf(a), recallOf(b)) })
+	rates = rates[:min(n, len(rates))]
+	slices.SortFunc(rates, func(a, b gate.Rates) int { return cmp.Compare(a.Scope, b.Scope) })
+	return rates
 }
 
 func recallOf(r gate.Rates) float64 {
@@ -71,10 +86,11 @@ func recallOf(r gate.Rates) float64 {
 	return r.Candidate.Recall.Value
 }
 
-func newPlot(title, better string, rates []gate.Rates, rate func(gate.Performance) *gate.Interval) plot {
+func newPlot(title, better string, rates []gate.Rates, pick func(gate.Rates) (basis string, candidate, incumbent *gate.Interval)) plot {
 	low, high := 1.0, 0.0
 	for _, r := range rates {
-		for _, i := range []*gate.Interval{rate(r.Candidate), rate(r.Incumbent)} {
+		_, candidate, incumbent := pick(r)
+		for _, i := range []*gate.Interval{candidate, incumbent} {
 			if i != nil {
 				low, high = min(low, i.Low), max(high, i.High)
 			}
@@ -98,7 +114,8 @@ func newPlot(title, better string, rates []gate.Rates, rate func(gate.Performanc
 		p.Ticks = append(p.Ticks, tick{at(float64(n) / perMille), strconv.FormatFloat(float64(n)/10, 'f', -1, 64) + "%"})
 	}
 	for _, r := range rates {
-		p.Rows = append(p.Rows, plotRow{r, draw(rate(r.Candidate)), draw(rate(r.Incumbent))})
+		basis, candidate, incumbent := pick(r)
+		p.Rows = append(p.Rows, plotRow{r, basis, draw(candidate), draw(incumbent)})
 	}
 	return p
 }

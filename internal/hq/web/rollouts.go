@@ -31,6 +31,9 @@ type rolloutPage struct {
 	Entries []*rollout.Entry
 }
 
+// Due reports whether the wave needs neither more time nor more labels.
+func (p rolloutPage) Due() bool { return p.Remaining != nil && *p.Remaining == 0 }
+
 type delivery struct {
 	Plant fleet.Scope
 	status.Delivery

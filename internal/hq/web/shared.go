@@ -71,7 +71,7 @@ func share[View any](p *pages, v *web.Visit, key string, life time.Duration, fet
 			return none, err
 		}
 		now := clock.Now()
-		view.value, view.seq, view.expires = value, v.Seq, now+min(max(life*3/4, restFactor*(now-start)), maxRest)
+		view.value, view.seq, view.expires = value, v.Seq, now+max(life*3/4, min(restFactor*(now-start), maxRest))
 	}
 	return view.value.(View), nil
 }

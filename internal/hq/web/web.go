@@ -6,6 +6,7 @@ import (
 	"context"
 	"embed"
 	"net/http"
+	"strings"
 	"time"
 
 	"kestrel/internal/api"
@@ -69,7 +70,7 @@ func (p *pages) client(v *web.Visit) (*api.Client, error) {
 func noMajority(cause string) error {
 	return &web.Problem{
 		Status: http.StatusServiceUnavailable, Title: "HQ has no majority",
-		Cause: "HQ cannot see the fleet or change anything: " + cause + ". Nodes keep inspecting, and each plant can roll back by itself.",
+		Cause: "HQ cannot see the fleet or change anything: " + strings.TrimSuffix(cause, ".") + ". Nodes keep inspecting, and each plant can roll back by itself.",
 	}
 }
 

@@ -100,6 +100,11 @@ func (d *demo) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, l.Down()) }()
+	invitation, err := l.Invitation(ctx)
+	if err != nil {
+		return err
+	}
+	d.Printf("\n%s\n", invitation)
 	if d.Watched, err = l.Watch(options.Model, busyDay(l.Traffic())); err != nil {
 		return err
 	}
@@ -162,6 +167,7 @@ func (d *demo) stay(ctx context.Context) error {
 	d.Printf("\nThe fleet keeps running under traffic, with two spare models published. In another terminal, try:\n")
 	for _, try := range [][]string{
 		{"Look around (status also has --watch)", operator("status"), operator("history")},
+		{"Get a link to HQ's control room, or to a plant's own", operator("web"), lab.ShellLine(kestrel, "web", "--config", d.PlantConfig("p02"))},
 		{"Roll out v5, which is good, and then take it back", operator("rollout", "start", good), operator("rollout", "wait", "v5"), operator("rollback", "v5", "--wait")},
 		{"Start v6, which is bad, and see what the gate makes of it", operator("rollout", "start", bad), operator("rollout", "explain", "v6")},
 		{"Break things", fault("cut", "p02"), fault("heal", "p02"), fault("kill", lab.LeaderName), fault("start", "hq")},

@@ -31,7 +31,7 @@ function patch(shown, fresh) {
     if (name !== "open" && !fresh.hasAttribute(name)) shown.removeAttribute(name);
   }
   for (const { name, value } of fresh.attributes) {
-    if (shown.getAttribute(name) !== value) shown.setAttribute(name, value);
+    if (name !== "open" && shown.getAttribute(name) !== value) shown.setAttribute(name, value);
   }
   patchChildren(shown, fresh);
 }
@@ -74,6 +74,7 @@ function warn(markup, asOf) {
   if (when) when.textContent = `What you see below is from ${asOf.toLocaleTimeString()}, and may no longer be true.`;
   patchChildren(byId("notice"), banner.content);
   document.body.classList.toggle("stale", markup !== "");
+  if (markup && !document.title.startsWith("Not live")) document.title = `Not live · ${document.title}`;
   const pulse = byId("pulse");
   if (pulse) Object.assign(pulse, { hidden: false, textContent: markup ? "Not live" : "Live" });
 }

@@ -1,0 +1,18 @@
+package lab
+
+import (
+	"context"
+
+	"kestrel/internal/config"
+	"kestrel/internal/web"
+)
+
+// Invitation returns a link that signs in to HQ's control room as the admin, with what a newcomer should expect of it.
+func (l *Lab) Invitation(ctx context.Context) (string, error) {
+	operator, err := config.LoadOperator(l.OperatorConfig())
+	if err != nil {
+		return "", err
+	}
+	link, err := web.SignInLink(ctx, operator)
+	return "Watch it in the control room:\n  " + link + "\n" + web.LinkNote(l.CA()), err
+}

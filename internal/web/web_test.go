@@ -1,0 +1,104 @@
+package web
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/wire"
+)
+
+func TestTicketWorksOnceAndExpires(t *testing.T) {
+	var box tickets
+	first, _ := box.issue("a", 0)
+	second, _ := box.issue("a", 0)
+	if token, ok := box.redeem(first, ticketLife-1); !ok || token != "a" {
+		t.Errorf("a fresh ticket gave %q, %v", token, ok)
+	}
+	for _, id := range []string{first, "", "made-up"} {
+		if _, ok := box.redeem(id, 1); ok {
+			t.Errorf("ticket %q was taken", id)
+		}
+	}
+	if _, ok := box.redeem(second, ticketLife); ok {
+		t.Error("an expired ticket was taken")
+	}
+}
+
+func TestOneTokensTicketsCrowdOutNoOthers(t *testing.T) {
+	var box tickets
+	for i := range maxTickets + 1 {
+		if _, err := box.issue("a", 0); (err == nil) != (i < maxTickets) {
+			t.Fatalf("ticket %d: %v", i, err)
+		}
+	}
+	_, other := box.issue("b", 0)
+	if _, later := box.issue("a", ticketLife); other != nil || later != nil {
+		t.Errorf("another token got %v, and the same one later %v", other, later)
+	}
+}
+
+func TestSignInLeadsToNoOtherSite(t *testing.T) {
+	for _, path := range []string{"", "//a.invalid", `/\a.invalid`, "https://a.invalid", "/\t/a.invalid", "javascript:x"} {
+		if got := ownPath(path); got != "/" {
+			t.Errorf("%q leads to %q", path, got)
+		}
+	}
+	if path := "/history?version=v2"; ownPath(path) != path {
+		t.Errorf("%q leads to %q", path, ownPath(path))
+	}
+}
+
+func TestShapeAloneTellsVersionsAndStatesApart(t *testing.T) {
+	nodes := []wire.NodeStatus{
+		{State: health.Current, Version: "v1"}, {State: health.Current, Version: "v2"}, {State: health.Current, Version: "v3"},
+		{State: health.Current, Version: "new"}, {State: health.Current, Version: "newer"}, {State: health.Current, Version: "bad"},
+		{State: health.Current, Version: "v1", Second: "new"}, {State: health.Pending, Version: "v1"}, {State: health.Pending},
+		{State: health.Refused, Version: "v1"}, {State: health.Unknown, Version: "v1"}, {State: health.Unknown, Maintenance: true},
+	}
+	palette, seen := NewPalette(nodes, []plan.Version{"new", "newer"}, []plan.Version{"bad"}), map[string]wire.NodeStatus{}
+	for _, n := range nodes {
+		marks, _ := palette.look(n)
+		outline := fmt.Sprint(marks[0].Class == "pending", marks[0].Shape, len(marks))
+		if other, taken := seen[outline]; taken {
+			t.Errorf("%+v looks like %+v", n, other)
+		}
+		seen[outline] = n
+	}
+	if legend := palette.Legend(nodes); len(legend) != len(nodes) {
+		t.Errorf("the legend has %d keys for %d looks", len(legend), len(nodes))
+	}
+}
+
+func TestHeadlineNamesTheWorst(t *testing.T) {
+	var nodes []wire.NodeStatus
+	for _, step := range []struct {
+		add  wire.NodeStatus
+		want string
+	}{
+		{wire.NodeStatus{State: health.Unknown, Maintenance: true}, "No nodes are in service"},
+		{wire.NodeStatus{State: health.Current, Version: "v1"}, "The one node is current"},
+		{wire.NodeStatus{State: health.Pending, Version: "v1"}, "1 of 2 nodes is pending"},
+		{wire.NodeStatus{State: health.Unknown, Version: "bad"}, "1 of 3 nodes needs attention"},
+		{wire.NodeStatus{State: health.Pending, Version: "bad"}, "1 of 4 nodes is still on bad, which was rolled back"},
+	} {
+		nodes = append(nodes, step.add)
+		if got := Headline(nodes, NewPalette(nodes, nil, []plan.Version{"bad"})).Text; got != step.want {
+			t.Errorf("got %q, want %q", got, step.want)
+		}
+	}
+}
+
+func TestLineLongerThanARowWraps(t *testing.T) {
+	var nodes []wire.NodeStatus
+	for i := range 25 {
+		nodes = append(nodes, wire.NodeStatus{ID: fleet.NodeID(fmt.Sprint("p/l/n", i)), State: health.Current, Version: "v1"})
+	}
+	picture := NewPalette(nodes, nil, nil).Picture(nodes, 10)
+	if path := picture.Paths[0].Shape; strings.Count(path, "M") != 25 || strings.Count(path, "M1 ") != 3 {
+		t.Errorf("25 nodes in rows of 10 are drawn as %s", path)
+	}
+}
