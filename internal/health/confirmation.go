@@ -4,6 +4,8 @@ import "kestrel/internal/plan"
 
 // Confirmation is HQ's answer to a report. It says that Epoch was current at some moment after the report was sent.
 type Confirmation struct {
+	// Nonce is that of the exchange which this answers.
+	Nonce uint64 `json:"nonce"`
 	// Epoch is zero if HQ can vouch for no plan of this plant.
 	Epoch  plan.Epoch `json:"epoch"`
 	Beacon Beacon     `json:"beacon"`

@@ -79,6 +79,7 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in wire.Excha
 	defer t.mu.Unlock()
 	state := s.machine.state()
 	answer := t.tracker.Exchange(state, arrival, clock.Now())
+	answer.Nonce = in.Nonce
 	if len(in.Report.Nodes)+len(in.Report.Tallies) > 0 {
 		t.reports++
 		close(t.news)

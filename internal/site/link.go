@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -86,7 +87,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	s.update(func(now time.Duration) { e, leader = s.rules.Begin(now, counted, tallies), s.leader })
 	e.Report.Agent.ClockUnix = time.Now().Unix()
 
-	confirmation, leader, err := s.callLeader(ctx, leader, wire.Exchange{Report: e.Report, Plan: e.Plan})
+	confirmation, leader, err := s.callLeader(ctx, leader, wire.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan})
 	if err != nil {
 		return err
 	}
@@ -114,6 +115,9 @@ func (s *site) callLeader(ctx context.Context, last int, e wire.Exchange) (answe
 			}
 			for backoff := (clock.Backoff{}); ctx.Err() == nil; backoff.Wait(ctx) {
 				c, err := wire.Call[health.Confirmation](ctx, s.link, replica, wire.PathExchange, e)
+				if err == nil && c.Nonce != e.Nonce {
+					err = errors.New("the answer is to an earlier exchange")
+				}
 				if err == nil {
 					won.Do(func() { answer, leader = c, i })
 					finish()

@@ -23,8 +23,10 @@ type PlanAnswer struct {
 	Plan *plan.Signed `json:"plan,omitempty"`
 }
 
-// Exchange carries a plant's report up. Its answer belongs to this request alone, which makes the request its nonce.
+// Exchange carries a plant's report up.
 type Exchange struct {
+	// Nonce is random. An answer that repeats it was made after the request, whatever lies between the two machines.
+	Nonce  uint64        `json:"nonce"`
 	Report health.Report `json:"report"`
 	// Plan is the agent's newest plan, sent when HQ has asked for it.
 	Plan *plan.Signed `json:"plan,omitempty"`
