@@ -30,7 +30,7 @@ func (n *network) tapOn(plant fleet.PlantID) *tap.Tap {
 	defer n.taps.mu.Unlock()
 	if n.taps.byPlant[plant] == nil {
 		n.taps.byPlant[plant] = tap.New(n.taps.ctx)
-		n.cuts.resetOnce(Cut{Side: []fleet.Scope{fleet.Scope(plant)}, Reset: true})
+		n.resetLink(plant)
 	}
 	return n.taps.byPlant[plant]
 }
@@ -39,7 +39,12 @@ func (n *network) replay(plant fleet.PlantID) error {
 	if t := n.taps.all()[plant]; t == nil || !t.Replay(true) {
 		return wire.Errorf(http.StatusConflict, "nothing of %s has been recorded yet: tap its link for a while first", plant)
 	}
+	n.resetLink(plant) // or the long polls that are open would still get new plans
 	return nil
+}
+
+func (n *network) resetLink(plant fleet.PlantID) {
+	n.cuts.resetOnce(Cut{Side: []fleet.Scope{fleet.Scope(plant)}, Reset: true})
 }
 
 func (h Host) end() tap.End { return tap.End{Name: h.Name, Addr: h.Addr, Identity: h.Identity} }
