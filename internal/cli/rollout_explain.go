@@ -2,6 +2,10 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -35,33 +39,57 @@ what is still missing and roughly how long that will take; or why the rollout en
 
 func drawExplanation(p *page, e status.Explanation) {
 	drawRollout(p, e.RolloutStatus)
-	if e.GateReason != "" && e.GateReason != e.Reason {
+	if !strings.Contains(e.Reason, e.GateReason) {
 		p.line(plain.of("  the counts say: %s", e.GateReason))
 	}
 	if e.Evidence != nil {
 		drawEvidence(p, e.Version, *e.Evidence)
 	}
 	if e.State.Active() {
-		p.gap()
-		p.line(strong.of("Still needed"), plain.of("  time left in this wave: %s; soaked %s of %s",
-			words.Estimate(e.Remaining), words.Seconds(e.Soaked), words.Duration(e.Gate.MinSoak)))
-		var rows [][]span
-		for _, m := range e.Missing {
-			rows = append(rows, []span{
-				plain.of("%s", words.Stratum(m.Scope)), plain.of("~%d more labelled defects", m.Defects),
-				plain.of("%.0f an hour", m.PerHour), plain.of("time: %s", words.Estimate(m.Seconds)),
-			})
-		}
-		p.table("  ", rows)
+		drawNeeds(p, e)
 	}
 	p.gap()
 	p.line(strong.of("Decisions"))
 	drawHistory(p, e.Decisions)
 }
 
+func drawNeeds(p *page, e status.Explanation) {
+	soak := fmt.Sprintf("soaked %s of %s", words.Seconds(e.Soaked), words.Duration(e.Gate.MinSoak))
+	if e.Soaked >= e.Gate.MinSoak.Seconds() {
+		soak = "min_soak is over"
+	}
+	p.gap()
+	p.line(strong.of("Still needed"), plain.of("  time left in this wave: %s; %s", words.Estimate(e.Remaining), soak))
+	if e.Evidence == nil {
+		return
+	}
+	var rows [][]span
+	for _, f := range append([]gate.Finding{e.Evidence.Whole}, e.Evidence.Strata...) {
+		name := plain.of("%s", words.Stratum(f.Scope))
+		if i := slices.IndexFunc(e.Missing, func(m status.Shortfall) bool { return m.Scope == f.Scope }); i >= 0 {
+			rows = append(rows, []span{name, plain.of("%s", shortfall(e.Missing[i], f.Lacks))})
+		} else if f.Lacks != "" {
+			rows = append(rows, []span{name, plain.of("%s", f.Lacks)})
+		}
+	}
+	p.table("  ", rows)
+}
+
+// shortfall gives the time that the missing labels will take, or else what stands in their way.
+func shortfall(m status.Shortfall, lacks string) string {
+	text := fmt.Sprintf("~%d more labelled defects", m.Defects)
+	switch {
+	case m.Seconds != nil:
+		return fmt.Sprintf("%s, which takes %s at %.0f an hour", text, words.Estimate(m.Seconds), math.Ceil(m.PerHour))
+	case lacks == "" || strings.Contains(lacks, "more labelled defects"):
+		return text + ", and none has come lately"
+	}
+	return text + ": it " + lacks
+}
+
 func drawEvidence(p *page, candidate plan.Version, e gate.Evidence) {
 	p.gap()
-	p.line(strong.of("Evidence of wave %d", e.Wave), faint.of("  percentages, with 95%% intervals"))
+	p.line(strong.of("Evidence of wave %d", e.Wave), faint.of("  percentages, with 95%% intervals; OLD is the incumbent, on the same parts"))
 	for _, alert := range e.Alerts {
 		p.line(alarm.of("  %s", alert))
 	}
@@ -73,15 +101,15 @@ func drawEvidence(p *page, candidate plan.Version, e gate.Evidence) {
 }
 
 func drawRates(p *page, candidate plan.Version, rates []gate.Rates) {
-	rows := [][]span{header("SCOPE", "PARTS", "DEFECTS", "RECALL "+string(candidate), "INCUMBENT", "FALSE REJECTS "+string(candidate), "INCUMBENT")}
+	rows := [][]span{header("SCOPE", "PARTS", "LABELS", "DEFECTS", "RECALL "+string(candidate), "RECALL OLD", "FALSE REJ. "+string(candidate), "FALSE REJ. OLD")}
 	partial := false
 	for _, r := range rates {
 		name := words.Stratum(r.Scope)
-		if r.OfCaught {
+		if r.OfCaught && r.Candidate.Recall != nil {
 			name, partial = name+" *", true
 		}
 		rows = append(rows, []span{
-			plain.of("%s", name), plain.of("%d", r.Judged), plain.of("%d", r.LabelledDefects),
+			plain.of("%s", name), plain.of("%d", r.Judged), plain.of("%d", r.Labelled), plain.of("%d", r.LabelledDefects),
 			interval(r.Candidate.Recall), interval(r.Incumbent.Recall), interval(r.Candidate.FalseRejects), interval(r.Incumbent.FalseRejects),
 		})
 	}
@@ -99,10 +127,11 @@ func interval(i *gate.Interval) span {
 }
 
 func drawTests(p *page, e gate.Evidence) {
-	rows := [][]span{header("TEST", "SCOPE", "HARM", "")}
+	rows := [][]span{header("TEST", "SCOPE", "SO FAR", "", "")}
 	for _, f := range words.Findings(e) {
 		rows = append(rows, []span{
-			plain.of("%s", f.Criterion), plain.of("%s", words.Stratum(f.Scope)), plain.of("%s", words.Percent(f.Harm)), noted(words.Test(f.Test)),
+			plain.of("%s", f.Criterion), plain.of("%s", words.Stratum(f.Scope)), plain.of("%s", words.Percent(f.Harm)),
+			faint.of("%s", words.Harm(f.Criterion)), noted(words.Test(f.Test)),
 		})
 	}
 	if len(rows) > 1 {

@@ -46,6 +46,10 @@ func drawPreview(p *page, v status.Preview) {
 		})
 	}
 	p.table("", rows)
+	p.line(faint.of("DEFECTS NEEDED counts labelled defects, for a candidate as good as the incumbent."))
+	if !v.Measured {
+		p.line(faint.of("No rollout has measured the label rates yet. Once this one runs, kestrel rollout explain gives the time."))
+	}
 	drawGate(p, v.Gate)
 	drawLinks(p, v.Links)
 	if len(v.Refused)+len(v.LeftOut)+len(v.Warnings) > 0 {

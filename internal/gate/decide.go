@@ -82,7 +82,7 @@ func failure(rules []rule, u *unit, strata int) string {
 		if harm, _ := s.mean(); harm <= r.stratum.fail {
 			continue // Every gambler is behind.
 		}
-		if _, proof := r.fail(s, r.stratum.fail, failThreshold(strata), u.where()); proof != "" {
+		if proof := r.proof(r.fail(s, r.stratum.fail, strata), u.all, u.where()); proof != "" {
 			return proof
 		}
 	}
@@ -144,7 +144,7 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 		lacks = cmp.Or(lacks, fmt.Sprintf("has %.0f of the %d labelled defects that min_labelled_defects asks for",
 			math.Floor(defects), h.criteria.MinLabelledDefects))
 	}
-	if f.Passed = lacks == ""; !f.Passed {
+	if f.Passed, f.Lacks = lacks == "", lacks; !f.Passed {
 		h.waits = append(h.waits, name+" "+lacks)
 	}
 	return f
@@ -162,19 +162,18 @@ func (h *hearing) applies(r *rule, u *unit, labelled bool) bool {
 // test places a rule's two bets, and notes any proof of a loss. now is the rule's sample of the current wave.
 func (h *hearing) test(r *rule, u *unit, now sample) (t Test, passed bool) {
 	whole := u.scope == fleet.Everything
-	limit, sharing, against := r.limitsOf(u), h.strata, now
+	limit, sharing, groups, charges := r.limitsOf(u), h.strata, u.now, now
 	if whole {
 		sharing = 1
 	}
 	if r.accuser != nil || len(u.all) > len(u.now) && (r.compares || !whole) {
-		against = r.charges(u.all)
+		groups, charges = u.all, r.charges(u.all)
 	}
 	t.Criterion = r.criterion
 	t.Harm, _ = now.mean()
 	t.Pass = Bet{Limit: limit.pass, LnE: r.clears(now, limit).lnE(), Threshold: passThreshold(h.criteria)}
-	var proof string
-	t.Fail, proof = r.fail(against, limit.fail, failThreshold(sharing), u.where())
-	h.proof = cmp.Or(h.proof, proof)
+	t.Fail = r.fail(charges, limit.fail, sharing)
+	h.proof = cmp.Or(h.proof, r.proof(t.Fail, groups, u.where()))
 	// A floor is a promise about every stratum, so the slack in its limit is only for the uncertainty.
 	return t, len(now) > 0 && t.Pass.Proven() && (r.compares || t.Harm <= r.wave.pass)
 }

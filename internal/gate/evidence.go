@@ -24,6 +24,8 @@ type Finding struct {
 	Tests []Test `json:"tests,omitempty"`
 	// Passed says that nothing here holds the wave back.
 	Passed bool `json:"passed"`
+	// Lacks says what does, in words that follow the scope's name.
+	Lacks string `json:"lacks,omitempty"`
 	// Missing estimates how many more labelled defects it needs.
 	Missing int `json:"missing_labelled_defects,omitempty"`
 }

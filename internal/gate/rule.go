@@ -110,15 +110,23 @@ func (r *rule) clears(s sample, l limits) wealth {
 	return l.start.plus(s.bet(l.pass, below), 1)
 }
 
-// fail tests whether the harm is above the limit, and if that is proven, says so in words.
-func (r *rule) fail(s sample, limit, threshold float64, where string) (b Bet, proof string) {
-	b = Bet{Limit: limit, LnE: r.suspicion.plus(s.bet(limit, above), 1).lnE(), Threshold: threshold}
+// fail tests whether the harm is above the limit.
+func (r *rule) fail(charges sample, limit float64, sharing int) Bet {
+	return Bet{Limit: limit, LnE: r.suspicion.plus(charges.bet(limit, above), 1).lnE(), Threshold: failThreshold(sharing)}
+}
+
+// proof says in words what a bet to fail has proven of the groups, or is empty.
+func (r *rule) proof(b Bet, groups []*group, where string) string {
 	if !b.Proven() {
-		return b, ""
+		return ""
+	}
+	s, basis := r.measure.sample(groups), "parts"
+	if r.ofRecall() {
+		basis = "labelled defects"
 	}
 	harm, _ := s.mean()
-	return b, fmt.Sprintf("%s, the candidate %s (%s: ln E %.1f from %.0f parts, where %.1f is proof)",
-		where, r.says(percent(harm)), r.criterion, b.LnE, s.size(), threshold)
+	return fmt.Sprintf("%s, the candidate %s (%s: ln E %.1f from %.0f %s, where %.1f is proof)",
+		where, r.says(percent(harm)), r.criterion, b.LnE, s.size(), basis, b.Threshold)
 }
 
 // lacks says why the sample does not pass yet. missing is the estimate of the labelled defects still needed.

@@ -95,6 +95,8 @@ type Judgement struct {
 type Heard struct {
 	Plant fleet.PlantID
 	Local plan.Local
+	// Evidence is what HQ has of the counts, if the plant has stopped a running rollout on them.
+	Evidence *gate.Evidence
 }
 
 // Merge takes in the newest plan that a plant got before a restore, whose signature the caller has checked.

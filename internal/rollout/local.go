@@ -56,6 +56,9 @@ func (c Heard) decide(d *draft) error {
 	case !l.Withdraws() || d.IsWithdrawn(l.Version):
 	case l.Kind != plan.OperatorRollback:
 		d.entry.Reason = words
+		if c.Evidence != nil {
+			d.keepEvidence(*c.Evidence)
+		}
 		d.withdraw(l.Version, d.why("rolled back"))
 		d.say(ActionRollback, l.Version, "rolled back %s everywhere", l.Version)
 	case r != nil && r.Phase.Active():

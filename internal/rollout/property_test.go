@@ -81,7 +81,7 @@ func drawCommand(t *rapid.T, s *State, past []*State) Command {
 		begin, begin, publish(v), ApplyFleet{file, v}, Pause{v}, Resume{v}, Approve{v}, Cancel{v}, Advance{v},
 		Excuse{v, fleet.Scope(plant)}, Rollback{Version: v}, Rollback{v, other}, DeleteModel{v},
 		CreateToken{string(v), plan.Labels, plant, publish(v).Model.Digest, 0}, RevokeToken{string(v)},
-		Heard{plant, plan.Local{Kind: kind, Version: v}}, Restore{},
+		Heard{Plant: plant, Local: plan.Local{Kind: kind, Version: v}}, Restore{},
 	}
 	var moves []Command
 	for _, r := range s.Active() {

@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ type forecast struct {
 	Preview
 	s       *rollout.State
 	targets *rollout.Targets
+	paces   map[fleet.LineID]rollout.Pace
 	// typical stands in for the lines that no rollout has measured.
 	typical float64
 }
@@ -30,8 +32,10 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 		return Preview{}, err
 	}
 	f := forecast{Preview: Preview{Version: r.Version, Size: s.Models[r.Version].Size, Gate: r.Spec.Gate}, s: s, targets: targets}
+	f.paces = t.recentPaces(s)
+	f.Measured = len(f.paces) > 0
 	for line := range s.Fleet.Lines(fleet.Everything) {
-		f.typical += s.Paces[line.ID].Defects / float64(max(1, len(s.Paces)))
+		f.typical += f.paces[line.ID].Defects / float64(max(1, len(f.paces)))
 		f.checkLine(line)
 	}
 	for i, w := range targets.GateWaves(&s.Fleet.Fleet, r.Spec) {
@@ -50,6 +54,17 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 		f.warn("%s already has a rollout, which is %s", r.Version, old.Phase)
 	}
 	return f.Preview, nil
+}
+
+// recentPaces returns the latest that is known of each line.
+func (t *Tracker) recentPaces(s *rollout.State) map[fleet.LineID]rollout.Pace {
+	paces := map[fleet.LineID]rollout.Pace{}
+	maps.Copy(paces, s.Paces)
+	maps.Copy(paces, t.paces)
+	for _, w := range t.watches {
+		w.wave.addPaces(paces)
+	}
+	return paces
 }
 
 func (f *forecast) warn(format string, args ...any) {
@@ -102,7 +117,7 @@ func (f *forecast) addWave(wave int, spec rollout.WaveSpec, strata []gate.Stratu
 	strata = slices.DeleteFunc(strata, func(s gate.Stratum) bool { return s.NoLabels })
 	each, all := gate.Needed(f.Gate, len(strata))
 	w.Defects = all
-	if len(f.s.Paces) > 0 {
+	if f.Measured {
 		needs := []Shortfall{rates.shortfall(fleet.Everything, all)}
 		for _, s := range strata {
 			need := rates.shortfall(s.Scope, each)
@@ -115,7 +130,7 @@ func (f *forecast) addWave(wave int, spec rollout.WaveSpec, strata []gate.Stratu
 }
 
 func (f *forecast) defectRate(line fleet.LineID) float64 {
-	if pace, measured := f.s.Paces[line]; measured {
+	if pace, measured := f.paces[line]; measured {
 		return pace.Defects
 	}
 	return f.typical

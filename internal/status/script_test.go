@@ -228,7 +228,9 @@ func (s *script) showPlan(p *plan.Plan) {
 	for _, line := range p.Lines {
 		fmt.Fprintf(s.out, "%s good", line.ID)
 		for _, r := range line.Good {
-			fmt.Fprint(s.out, " ", r.Version)
+			if fmt.Fprint(s.out, " ", r.Version); r.Unwatched {
+				fmt.Fprint(s.out, "(unwatched)")
+			}
 		}
 		if c := line.Candidate; c != nil {
 			fmt.Fprintf(s.out, " candidate %s shadow=%t", c.Version, c.Shadow)

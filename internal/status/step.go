@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel/internal/gate"
+	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 	"kestrel/internal/yamlfile"
 )
@@ -23,7 +24,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 	if s.Seq < t.seq {
 		return nil
 	}
-	rollbacks, chores := t.news(s)
+	rollbacks, chores := t.news(s, now)
 	var advances []rollout.Request
 	for _, r := range s.Active() {
 		a := t.assess(s, r, now)
@@ -53,12 +54,12 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 }
 
 // news returns what plants have brought that the state lacks.
-func (t *Tracker) news(s *rollout.State) (rollbacks, chores []rollout.Request) {
+func (t *Tracker) news(s *rollout.State, now time.Duration) (rollbacks, chores []rollout.Request) {
 	for _, id := range slices.Sorted(maps.Keys(t.plants)) {
 		p := t.plants[id]
 		p.unheard = s.Unheard(id, p.unheard)
 		for _, l := range p.unheard {
-			request := rollout.Request{By: string(id), Command: rollout.Heard{Plant: id, Local: l}}
+			request := rollout.Request{By: string(id), Command: rollout.Heard{Plant: id, Local: l, Evidence: t.evidenceFor(s, l, now)}}
 			if l.Withdraws() {
 				rollbacks = append(rollbacks, request)
 			} else {
@@ -72,6 +73,17 @@ func (t *Tracker) news(s *rollout.State) (rollbacks, chores []rollout.Request) {
 		}
 	}
 	return rollbacks, chores
+}
+
+// evidenceFor returns the counts behind a plant's own rollback of a running rollout, or nil.
+func (t *Tracker) evidenceFor(s *rollout.State, l plan.Local, now time.Duration) *gate.Evidence {
+	r := s.Rollouts[l.Version]
+	if l.Kind != plan.CountsRollback || r == nil || !r.Phase.Active() || r.Wave() == 0 {
+		return nil
+	}
+	w := t.watch(r)
+	w.renew(s, r, now)
+	return new(w.gate.Evidence)
 }
 
 // judge decides a rollout's next move. Its rollback tests come first, so that nothing that holds back an advance can

@@ -28,6 +28,9 @@ type Tracker struct {
 	nodes   map[fleet.NodeID]*node
 	plants  map[fleet.PlantID]*plant
 	watches map[plan.Epoch]*watch
+	// paces has what the last waves of ended rollouts measured. The state has only the waves that passed, and so
+	// nothing on a line that could not decide.
+	paces map[fleet.LineID]rollout.Pace
 }
 
 // New returns a tracker that knows nothing. The seed must be random: beacons and the tenure come from it.
@@ -36,7 +39,7 @@ func New(seed [32]byte, now time.Duration) *Tracker {
 	return &Tracker{
 		born: now, tenure: random.Uint64()>>1 | 1,
 		beacons: beacons{random: random, issued: map[health.Beacon]time.Duration{}},
-		plants:  map[fleet.PlantID]*plant{}, watches: map[plan.Epoch]*watch{},
+		plants:  map[fleet.PlantID]*plant{}, watches: map[plan.Epoch]*watch{}, paces: map[fleet.LineID]rollout.Pace{},
 	}
 }
 
@@ -79,8 +82,9 @@ func (t *Tracker) follow(s *rollout.State) {
 	}
 	t.seq = s.Seq
 	active := s.Active()
-	for since := range t.watches {
+	for since, w := range t.watches {
 		if !slices.ContainsFunc(active, func(r *rollout.Rollout) bool { return r.Since == since }) {
+			w.wave.addPaces(t.paces)
 			delete(t.watches, since)
 		}
 	}

@@ -161,7 +161,7 @@ type RollbackStatus struct {
 type Explanation struct {
 	RolloutStatus
 	Gate plan.Criteria `json:"gate"`
-	// GateReason is what the counts alone say.
+	// GateReason is what the counts alone say of a running rollout.
 	GateReason string `json:"gate_reason,omitempty"`
 	// Evidence is the current wave's, or for a rollout that has ended, that of its last decision.
 	Evidence *gate.Evidence `json:"evidence,omitempty"`
@@ -190,6 +190,8 @@ type Preview struct {
 	Size    int64         `json:"size"`
 	Gate    plan.Criteria `json:"gate"`
 	Waves   []WavePreview `json:"waves"`
+	// Measured says that a rollout has measured some lines' label rates, on which the estimates rest.
+	Measured bool `json:"label_rates_measured"`
 	// LeftOut lists the nodes that no gate will wait for, and Refused the lines with a node that can never swap.
 	LeftOut []Obstacle    `json:"left_out,omitempty"`
 	Refused []Obstacle    `json:"refused_lines,omitempty"`

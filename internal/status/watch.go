@@ -11,6 +11,8 @@ import (
 	"kestrel/internal/rollout"
 )
 
+const sampleEvery = 10 * time.Minute
+
 // watch is the leader's knowledge of one rollout that has not ended.
 type watch struct {
 	// tallies has the fullest of each key, and index their places.
@@ -41,6 +43,8 @@ type waveWatch struct {
 	soaked, readyAt time.Duration
 	// samples has the sums at up to two earlier dates, oldest first.
 	samples []sample
+	// tickedAt is the date of the latest step.
+	tickedAt time.Duration
 }
 
 // sum is a line's counts in one wave.
@@ -128,8 +132,7 @@ func (w *waveWatch) note(line fleet.LineID, complete time.Duration) time.Duratio
 
 // tick counts the time since the last step as soak, if the wave was ready at both ends of it.
 func (w *waveWatch) tick(ready bool, now time.Duration) {
-	const sampleEvery = 10 * time.Minute
-	if !ready {
+	if w.tickedAt = now; !ready {
 		w.readyAt = never
 		return
 	}
@@ -139,6 +142,15 @@ func (w *waveWatch) tick(ready bool, now time.Duration) {
 	w.readyAt = now
 	if n := len(w.samples); n == 0 || now-w.samples[n-1].at >= sampleEvery {
 		w.samples = append(w.samples[max(0, n-1):], sample{now, maps.Clone(w.sums)})
+	}
+}
+
+// addPaces notes the rates of a wave that has not passed. A young one may have no labels only because they come late.
+func (w *waveWatch) addPaces(to map[fleet.LineID]rollout.Pace) {
+	for line, pace := range w.paces(w.tickedAt) {
+		if pace.Defects > 0 || w.soaked >= sampleEvery {
+			to[line] = pace
+		}
 	}
 }
 

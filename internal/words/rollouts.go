@@ -69,6 +69,14 @@ func Test(t gate.Test) Note {
 	return Wary.Of("open: %.0f%% of the evidence that it is below %s", 100*max(0, t.Pass.LnE/t.Pass.Threshold), Percent(t.Pass.Limit))
 }
 
+// Harm says what one of the gate's tests measures.
+func Harm(c gate.Criterion) string {
+	return map[gate.Criterion]string{
+		gate.RecallDrop: "defects lost, net", gate.FalseRejectRise: "more good parts rejected", gate.MinRecall: "defects missed",
+		gate.FalseRejectRate: "good parts rejected", gate.LateFraction: "parts late or failed",
+	}[c]
+}
+
 // Interval writes an estimate and its interval as percentages.
 func Interval(i gate.Interval) string {
 	return fmt.Sprintf("%.1f (%.1f-%.1f)", 100*i.Value, 100*i.Low, 100*i.High)
