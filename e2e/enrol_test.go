@@ -26,10 +26,10 @@ func (r *rig) token(name string, role plan.Role, flags ...string) string {
 	return strings.TrimSpace(r.run(slices.Concat([]string{"token", "create", name, "--role", string(role)}, flags)...).stdout)
 }
 
-// newcomer writes the configuration of a new machine that sits where the model does, and returns its path.
-func (r *rig) newcomer(model, name, token string) string {
+// newcomer writes the configuration of a new machine in p01, and returns its path.
+func (r *rig) newcomer(name, token string) string {
 	r.t.Helper()
-	c, dir := r.config(model), r.t.TempDir()
+	c, dir := r.config("p01/site/1"), r.t.TempDir()
 	text := fmt.Sprintf("name: %s\njoin: %s\nidentity: identity\ndata: data\nlisten: 127.0.0.1:0\ncamera: 127.0.0.1:0\nagents: [%s]\nreplicas: [%s]\n",
 		name, token, strings.Join(c.Agents, ", "), strings.Join(r.config("hq/1").Replicas, ", "))
 	path := filepath.Join(dir, "machine.yaml")
@@ -103,18 +103,18 @@ func TestAJoinTokenEnrolsOnlyFreeNamesOfItsPlantAndRole(t *testing.T) {
 	r.run("fleet", "apply", r.file("more.yaml", r.fleetText(strings.Replace(twoPlants, "nodes: 2", "nodes: 3", 1))))
 	time.Sleep(time.Second)
 
-	r.exits(1, "node", "--config", r.newcomer(node, node, leaked)).says("another machine has enrolled as " + node)
-	r.exits(1, "site", "--config", r.newcomer(node, "p01/site/2", agents)).says("another machine has enrolled")
-	r.exits(1, "node", "--config", r.newcomer(node, "p01/l01/n9", leaked)).says("no place for p01/l01/n9")
-	r.exits(1, "site", "--config", r.newcomer(node, "p01/site/2", leaked)).says("cannot enrol p01/site/2")
-	r.exits(1, "node", "--config", r.newcomer(node, "p01/l01/n3", brief)).says("expired")
-	r.exits(1, "node", "--config", r.newcomer(node, "p01/l01/n3", ended)).says("unknown or revoked")
-	r.exits(1, "node", "--config", r.newcomer(node, "p01/l01/n3", leaked[:len(leaked)-1])).says("not whole")
+	r.exits(1, "node", "--config", r.newcomer(node, leaked)).says("another machine has enrolled as " + node)
+	r.exits(1, "site", "--config", r.newcomer("p01/site/2", agents)).says("another machine has enrolled")
+	r.exits(1, "node", "--config", r.newcomer("p01/l01/n9", leaked)).says("no place for p01/l01/n9")
+	r.exits(1, "site", "--config", r.newcomer("p01/site/2", leaked)).says("cannot enrol p01/site/2")
+	r.exits(1, "node", "--config", r.newcomer("p01/l01/n3", brief)).says("expired")
+	r.exits(1, "node", "--config", r.newcomer("p01/l01/n3", ended)).says("unknown or revoked")
+	r.exits(1, "node", "--config", r.newcomer("p01/l01/n3", leaked[:len(leaked)-1])).says("not whole")
 	// What a token says of itself counts for nothing at HQ.
-	r.exits(1, "site", "--config", r.newcomer(node, "p01/site/2", strings.Replace(leaked, "/node/", "/site/", 1))).says("unknown or revoked")
-	r.exits(2, "site", "--config", r.newcomer(node, "p01/l01/n3", leaked)).says("kestrel node")
+	r.exits(1, "site", "--config", r.newcomer("p01/site/2", strings.Replace(leaked, "/node/", "/site/", 1))).says("unknown or revoked")
+	r.exits(2, "site", "--config", r.newcomer("p01/l01/n3", leaked)).says("kestrel node")
 
-	fresh := r.newcomer(node, "p01/l01/n3", leaked)
+	fresh := r.newcomer("p01/l01/n3", leaked)
 	r.run("doctor", "--config", fresh).says("none yet", "HQ accepts this machine as p01/l01/n3")
 	if listed := r.run("machine", "list", "p01").stdout; strings.Contains(listed, "n3") {
 		t.Errorf("the doctor enrolled the machine:\n%s", listed)
@@ -146,7 +146,7 @@ func TestAReplacementTakesTheNameAndTheOldKeyStopsWorking(t *testing.T) {
 		return nil
 	})
 	r.exits(1, "doctor", "--config", r.process(node).Config).says("was revoked")
-	r.exits(1, "node", "--config", r.newcomer(node, node, oldToken)).says("was made before")
+	r.exits(1, "node", "--config", r.newcomer(node, oldToken)).says("was made before")
 
 	r.replace(node, r.token("spare", plan.JoinNode, "--plant", "p01"))
 	r.awaitServing(node, "v1")

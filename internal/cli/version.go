@@ -21,8 +21,14 @@ func (a *app) versionCommand() *cobra.Command {
 	}
 }
 
-// buildVersion returns the tag or commit that the Go toolchain recorded.
+// packaged is set by the linker when a package is built.
+var packaged string
+
+// buildVersion returns the package's version, or else the tag or commit that the Go toolchain recorded.
 func buildVersion() string {
+	if packaged != "" {
+		return packaged
+	}
 	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
 		return build.Main.Version
 	}

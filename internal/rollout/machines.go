@@ -103,7 +103,7 @@ func (s *State) joinToken(a Applicant, now time.Time) (Token, error) {
 	return t, nil
 }
 
-func (c Enrol) decide(d *draft) error {
+func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the result
 	changed := map[string]Machine{}
 	enrolled := 0
 	for _, a := range c.Applicants {
