@@ -48,6 +48,8 @@ type setup struct {
 	fleet string
 	// maxAge is health_max_age; five minutes by default.
 	maxAge time.Duration
+	// settings are further ones, such as "uplink_cap: 1Mbps".
+	settings string
 	// size and loadMS are those of the first model, which is simulated.
 	size   int64
 	loadMS int
@@ -96,7 +98,7 @@ func up(t *testing.T, s setup) *rig {
 
 // fleetText gives a fleet its settings. The deadline is long, so that a loaded machine still gives second opinions.
 func (r *rig) fleetText(fleet string) string {
-	return fmt.Sprintf("settings: {health_max_age: %s, verdict_deadline: 1s}\n%s", cmp.Or(r.setup.maxAge, 5*time.Minute), fleet)
+	return fmt.Sprintf("settings: {health_max_age: %s, verdict_deadline: 1s, %s}\n%s", cmp.Or(r.setup.maxAge, 5*time.Minute), r.setup.settings, fleet)
 }
 
 func seeded(sim runtime.Sim, version plan.Version) runtime.Sim {

@@ -25,8 +25,6 @@ const (
 	sourceGrace = 3 * time.Second
 	// syncDelay lets the kernel write an unsynced model at its own pace first.
 	syncDelay = time.Minute
-	// progressEvery is the least time between two reports of mere progress, each of which runs the owner's rules.
-	progressEvery = 100 * time.Millisecond
 	// scrubEvery is the mean time between checks of every stored byte.
 	scrubEvery = time.Hour
 )
@@ -38,6 +36,8 @@ type Cache struct {
 	Sources func() []store.Source
 	// Progress reports on the download.
 	Progress func(health.Fetch)
+	// ProgressEvery is the least time between two reports that differ only in their count of bytes.
+	ProgressEvery time.Duration
 	// Changed says that the store has gained or lost a model.
 	Changed func()
 	// SyncLater lets a model count as held a minute before it is synced. A node can afford that: it checks
@@ -110,7 +110,7 @@ func (c *Cache) download(ctx context.Context, o order) {
 			state.Trouble = health.SourceFailing
 		}
 		if state.Trouble != was || now >= nextReport {
-			nextReport = now + progressEvery
+			nextReport = now + c.ProgressEvery
 			c.Progress(state)
 		}
 	}

@@ -102,7 +102,8 @@ func newNode(m *machine.Machine) (*node, error) {
 	n.rules = swap.New(clock.Now(), n.id, m.Boot, len(m.Config.Agents), memory)
 	n.cache = cache.Cache{
 		Store: m.Store, Sources: n.sources, Changed: n.tick, SyncLater: true,
-		Progress: func(f health.Fetch) { n.update(func(time.Duration) { n.rules.Fetching(f) }) },
+		ProgressEvery: 250 * time.Millisecond, // each report takes the lock that verdicts need
+		Progress:      func(f health.Fetch) { n.update(func(time.Duration) { n.rules.Fetching(f) }) },
 	}
 	n.timer = time.AfterFunc(swap.Never, n.tick)
 	n.tick()

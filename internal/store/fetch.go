@@ -195,7 +195,12 @@ func (d *download) distrust(err error) error {
 // audit hashes what an earlier run, or the damage, has left.
 func (d *download) audit(ctx context.Context) error {
 	var audited bool
-	d.e.update(func() { audited, d.e.audited, d.e.feed.next = d.e.audited, true, 0 })
+	d.e.update(func() {
+		if audited, d.e.audited, d.e.feed.next = d.e.audited, true, 0; !audited {
+			clear(d.e.chunks) // a download passes on what it holds without another look
+			d.e.bytes = 0
+		}
+	})
 	if err := d.e.dir.prepare(d.m); err != nil {
 		return d.distrust(err)
 	}

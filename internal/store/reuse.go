@@ -2,8 +2,6 @@ package store
 
 import (
 	"context"
-
-	"kestrel/internal/plan"
 )
 
 // loan says that chunk to of a download is chunk from of another model in the same store.
@@ -15,21 +13,21 @@ type loan struct {
 
 // borrow finds the missing chunks that the store's other models have, and marks them so that no source is asked for them.
 func (d *download) borrow() []loan {
-	held := map[plan.Digest]loan{}
+	known := map[piece]loan{}
 	for _, e := range d.s.all() {
 		if !e.complete.Load() {
 			continue
 		}
 		if m := e.manifest(); m != nil {
 			for i, c := range m.chunks {
-				held[c.Hash] = loan{lender: e, m: m, from: i}
+				known[c.piece] = loan{lender: e, m: m, from: i}
 			}
 		}
 	}
 	var loans []loan
 	d.e.update(func() {
 		for i, c := range d.m.chunks {
-			if l, ok := held[c.Hash]; ok && d.e.chunks[i] == missing {
+			if l, ok := known[c.piece]; ok && d.e.chunks[i] == missing {
 				l.to, d.e.chunks[i] = i, borrowed
 				loans = append(loans, l)
 			}

@@ -1,20 +1,29 @@
 package swap
 
-import "kestrel/internal/plan"
+import (
+	"maps"
+	"slices"
 
-// hearFeeders keeps the place that the node was given first, for as long as an agent names the version.
+	"kestrel/internal/plan"
+)
+
+// hearFeeders keeps the place that the node was given first, until it holds the version or no longer needs it.
 // The two agents may lay out different trees, and a download should not follow them to and fro.
 func (n *Node) hearFeeders(heard map[plan.Version][]string) {
-	old := n.feeders
-	n.feeders = map[plan.Version][]string{}
-	for v, addrs := range heard {
-		if n.feeders[v] = old[v]; len(old[v]) == 0 {
-			n.feeders[v] = addrs
+	kept := maps.Clone(heard)
+	for v, addrs := range n.feeders {
+		_, named := heard[v]
+		if p := n.memory.Plan; p != nil && !named {
+			_, named = p.Models[v]
+		}
+		if named && !slices.Contains(n.holds, v) {
+			if kept == nil {
+				kept = map[plan.Version][]string{}
+			}
+			kept[v] = addrs
 		}
 	}
-	if v := n.statement.Report.Fetch.Version; len(old[v]) > 0 {
-		n.feeders[v] = old[v]
-	}
+	n.feeders = kept
 }
 
 // Feeders returns the addresses of the nodes to ask for a version before the agents, best first.

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"kestrel/internal/clock"
 	"kestrel/internal/lab"
@@ -16,10 +17,19 @@ type Widening struct {
 	Seconds float64 `json:"seconds"`
 }
 
+// canaries returns the first line of each plant.
+func (r *rig) canaries() (lines []string) {
+	for _, p := range r.fleet.Plants {
+		lines = append(lines, string(p.Lines[0].ID))
+	}
+	return lines
+}
+
 // twoWaves is a rollout to the first plant, and then to the others, which prefetch meanwhile.
 func (r *rig) twoWaves() string {
-	first := r.fleet.Plants[0]
-	return fmt.Sprintf("waves: [{on: [%s], require: [%s]}, {on: ['*'], require: [%[2]s]}]\n%s", first.ID, first.Lines[0].ID, holdingGate)
+	canaries := r.canaries()
+	return fmt.Sprintf("waves: [{on: [%s], require: [%s]}, {on: ['*'], require: [%s]}]\n%s",
+		r.fleet.Plants[0].ID, canaries[0], strings.Join(canaries, ", "), holdingGate)
 }
 
 // widen starts the second wave, once HQ sees the whole first plant run the model.
