@@ -73,6 +73,8 @@ type Ledger struct {
 	state   state
 	unsaved bool
 	decoder part.Decoder
+	// labelHoles is the damage that the log of labels had when it was last read.
+	labelHoles []seglog.Position
 	// Ages on clock.Now.
 	savedAt, expiredAt time.Duration
 }
@@ -140,6 +142,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	wg.Go(func() { l.alarms.deliver(ctx, l.Decide) })
 	wg.Go(func() { every(ctx, tick, l.check) })
 	wg.Go(func() { every(ctx, tick, func() { l.refill(ctx) }) })
+	wg.Go(func() { l.scrubLabels(ctx) })
 	for _, peer := range l.peers {
 		wg.Go(func() { every(ctx, tick, func() { l.pull(ctx, peer) }) })
 	}

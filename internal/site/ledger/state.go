@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"kestrel/internal/clock"
@@ -27,6 +28,8 @@ type state struct {
 	// Records and Labels are how far the logs are covered.
 	Records seglog.Position `json:"records"`
 	Labels  seglog.Position `json:"labels"`
+	// LabelHoles is the damage that the log of labels was known to have when the index was built.
+	LabelHoles []seglog.Position `json:"label_holes,omitempty"`
 	// Disk is random. Replaced says that someone has known this agent with another.
 	Disk     uint64 `json:"disk"`
 	Replaced bool   `json:"replaced"`
@@ -48,8 +51,10 @@ type state struct {
 // checkpoint is what is saved with the index, in the same transaction.
 type checkpoint struct {
 	state
-	Tallies  []*tally                 `json:"tallies"`
-	Releases map[plan.Version]release `json:"releases"`
+	// LabelEnds has the end of each segment of labels, which shows one that has been cut short between two entries.
+	LabelEnds []seglog.Position        `json:"label_ends,omitempty"`
+	Tallies   []*tally                 `json:"tallies"`
+	Releases  map[plan.Version]release `json:"releases"`
 }
 
 func newCheckpoint() checkpoint {
@@ -90,12 +95,14 @@ func (l *Ledger) readCheckpoint() (checkpoint, error) {
 	saved := newCheckpoint()
 	data, err := l.index.open()
 	if err != nil || data == nil {
+		saved.LabelHoles = l.labelHoles
 		return saved, err
 	}
 	if err := json.Unmarshal(data, &saved); err != nil {
 		return saved, fmt.Errorf("%w: %w", errDamaged, err)
 	}
-	if !l.records.Reaches(saved.Records) || !l.labels.Reaches(saved.Labels) {
+	lost := func(end seglog.Position) bool { return !l.labels.Reaches(end) }
+	if !l.records.Reaches(saved.Records) || lost(saved.Labels) || slices.ContainsFunc(saved.LabelEnds, lost) {
 		return saved, fmt.Errorf("%w: it covers more than the logs hold", errDamaged)
 	}
 	return saved, nil
@@ -137,6 +144,9 @@ func (l *Ledger) save() error {
 	}
 	l.state.forgetWatches(l.plan.Load())
 	saved := checkpoint{state: l.state}
+	for _, segment := range l.labels.Segments() {
+		saved.LabelEnds = append(saved.LabelEnds, segment.End)
+	}
 	saved.Tallies, saved.Releases = l.counts.snapshot(l.plan.Load())
 	data, err := json.Marshal(saved)
 	if err != nil {
