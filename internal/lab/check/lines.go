@@ -23,10 +23,9 @@ func (r *Record) checkLines() Finding {
 	for _, part := range r.unjudged {
 		line := r.setup.Lines[slices.IndexFunc(r.setup.Lines, func(l fleet.Line) bool { return l.ID == part.Line })]
 		switch {
-		case slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return r.wasServing(r.nodes[n.ID], part) }):
 		case r.excuses(line, part):
 			excused++
-		default:
+		case !slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return r.wasServing(r.nodes[n.ID], part) }):
 			f.breach("%s had no serving node at %s: %s", line.ID, stamped(part.Due), part.Error)
 		}
 	}
