@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
-	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/status"
 	"kestrel/internal/store"
@@ -25,12 +24,12 @@ const (
 	slowModel = 12_000_000
 )
 
-// awaitCrossed waits until so many bytes have entered the plant since the counter read before.
-func (r *rig) awaitCrossed(plant fleet.PlantID, before, n int64) {
+// awaitCrossed waits until so many bytes have entered p01 since the counter read before.
+func (r *rig) awaitCrossed(before, n int64) {
 	r.t.Helper()
 	r.await(func() error {
-		if crossed := r.link(plant).BytesToPlant - before; crossed < n {
-			return fmt.Errorf("%d of %d bytes have entered %s", crossed, n, plant)
+		if crossed := r.link("p01").BytesToPlant - before; crossed < n {
+			return fmt.Errorf("%d of %d bytes have entered p01", crossed, n)
 		}
 		return nil
 	})
@@ -41,7 +40,7 @@ func TestOnlyTheRestCrossesTheLinkAfterBothAgentsDie(t *testing.T) {
 	r.publishSized("v2", goodModel, slowModel)
 	before := r.link("p01").BytesToPlant
 	r.start("v2", atOnce+heldGate)
-	r.awaitCrossed("p01", before, slowModel*9/10)
+	r.awaitCrossed(before, slowModel*9/10)
 	r.kill("p01/site")
 	r.boot("p01/site")
 	r.awaitServing("*", "v2")
@@ -56,7 +55,7 @@ func TestOtherAgentFinishesADownload(t *testing.T) {
 			r.publishSized("v2", goodModel, slowModel)
 			before := r.link("p01").BytesToPlant
 			r.start("v2", atOnce+heldGate)
-			r.awaitCrossed("p01", before, slowModel*3/4) // the socket of a frozen agent still takes a few megabytes
+			r.awaitCrossed(before, slowModel*3/4) // the socket of a frozen agent still takes a few megabytes
 			fetcher := "p01/site/1"
 			if to := r.link("p01").BytesToHost; to["p01/site/2"] > to[fetcher] {
 				fetcher = "p01/site/2"
@@ -77,7 +76,7 @@ func TestRollbackOvertakesADownloadThatFillsTheLink(t *testing.T) {
 	r.publishSized("big", goodModel, size)
 	before := r.link("p01").BytesToPlant
 	r.start("big", "waves: [{on: [p01/l02]}]\n"+heldGate)
-	r.awaitCrossed("p01", before, 200_000)
+	r.awaitCrossed(before, 200_000)
 
 	r.rollBackAndWait("v2")
 	if crossed := r.link("p01").BytesToPlant - before; crossed >= size {

@@ -15,7 +15,7 @@ func TestWithdrawalStopsItsDownload(t *testing.T) {
 	r.publishSized("v2", goodModel, size)
 	before := r.link("p01").BytesToPlant
 	r.start("v2", atOnce+heldGate)
-	r.awaitCrossed("p01", before, 500_000)
+	r.awaitCrossed(before, 500_000)
 	r.rollBackAndWait("v2")
 	r.await(func() error {
 		quiet := r.link("p01").BytesToPlant
@@ -52,9 +52,9 @@ func TestPrefetchYieldsToTheCanaryPlant(t *testing.T) {
 	r.publishSized("v2", goodModel, size)
 	canary := r.link("p01").BytesToPlant
 	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+heldGate)
-	r.awaitCrossed("p01", canary, size/4)
+	r.awaitCrossed(canary, size/4)
 	canary, yielding := r.link("p01").BytesToPlant, r.link("p02").BytesToPlant
-	r.awaitCrossed("p01", canary, size/4)
+	r.awaitCrossed(canary, size/4)
 	if got, first := r.link("p02").BytesToPlant-yielding, r.link("p01").BytesToPlant-canary; got > first/2 {
 		t.Fatalf("the prefetch got %d bytes while the canary plant got %d", got, first)
 	}
