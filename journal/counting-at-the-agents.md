@@ -31,11 +31,10 @@ These were weighed on paper. Only the chosen one was built, so only it has figur
   which would show one part to HQ. Two agents that are split and sent opposite labels for a part keep different ones.
 - **Events wait, and enter a tally ten at a time.** Copying exact counts at every tenth event would let a cell show more
   labels than parts. The two agents may get parts in different orders, so their tallies at one total can differ by a
-  few parts exchanged between cells; the totals are always multiples of ten. The last few labels of a window are never
-  released early, since that is exactly a small difference. Window numbers wrap, so a long wave picks them up.
-- **Watches see only live parts.** A backlog arrives node by node, so it ends the watch and a new one starts. That can
-  delay an alarm, and late labels for the parts before the break no longer reach the watch. The rollback tests on the
-  tallies see everything.
+  few parts exchanged between cells; the totals are always multiples of ten. A line's last few labels are never
+  released early, since that is exactly a small difference.
+- **Only the tripwire needs live parts.** The loss watch adds parts up by their time of production, and is saved with the
+  index. It keeps counting while there is no plan, and the plan says only whether it may act.
 
 ## What went wrong
 
@@ -44,3 +43,29 @@ These were weighed on paper. Only the chosen one was built, so only it has figur
 - An agent that has lost its disk cannot tell a node with a new disk from a new node. It now learns of its own loss from
   the other agent or from any running node, and then shows a gap for each node whose journal starts after the plant's
   oldest record. If every disk in a plant is lost at once, nothing is left to show that there was a past.
+- The loss watch first lived in memory, and any backlog ended it. With daily reboots and labels hours late, it would
+  seldom have held the part that a label was about.
+- Labels first waited for nine more of their own window. A line with six labels in ten minutes then gave almost no
+  evidence. They now wait for nine more of their line, and HQ may see one window's count move by one.
+
+  | Slow labels, seed 777, 200 runs | Ten of a window | Ten of a line |
+  |---|---|---|
+  | Labelled defects to pass an equal model, median | undecided after 48 hours | 1,302 |
+  | Labelled defects to stop 0.90, median | 1,404 | 225 |
+
+- When 200 nodes refilled a wiped agent with 4 million records on two cores, labels queued behind all of them: the
+  slowest batch waited out its 5 s and got 503. Now one large shipment at a time may queue. The slowest batch took 0.6 s,
+  and the refill 18 s where it had taken 21.
+
+## The cost of the index
+
+`BenchmarkCount` on one core of a busy machine, one run each. The index was three quarters of the profile: a search and a
+read transaction for each new part, and inserts all over the tree, as `1000` sorts before `999`.
+
+| | Serial ids | Random ids | After promotion |
+|---|---|---|---|
+| At first | 5.2 µs a record | 19.0 | 1.3 |
+| The id's length before the id; no search beyond a line's highest key; buffers reused; a save a minute, not two | 2.8 | 10.9 | 0.7 |
+
+The changes were measured together, and the machine's load varied. Packing many parts into one value might halve it
+again. It was not built: 24,000 parts a second on two agents each now take about a seventh of a core.

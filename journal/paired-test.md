@@ -34,18 +34,54 @@ The wave waits for the slowest of its six lines, so we worked on the strata's be
 Moving the wealth costs no guarantee, so we took it. Halving the threshold would make `confidence: 0.95` mean 0.90 for a stratum,
 and still would not reach 1,000. Latching gains nothing, and would pass a line that has since gone bad.
 
+A second round (800 runs each, errors independent) looked for the rest:
+
+| Option, each on top of the one before unless indented | Labels to pass |
+|---|---|
+| As above | 1,254 |
+| Let the weight of the defects that both caught exceed 1 | 1,254 |
+| The whole wave's wealth on the middle stakes (3, 22, 55, 17, 3%) | 1,244 |
+| The strata's wealth still bolder (1, 2, 12, 45, 40%) | 1,218 |
+| - and no weights at all | 1,217 |
+| - and half the threshold for strata | 1,037 |
+| - and a stratum's margin at 3.5 times the wave's | 973 |
+| - at 4 times | 812 |
+| - no test of strata, in effect | 573 |
+
+Only the margin reaches the target. At 3.5 times, with a look every 10 s and 2,000 runs, one line at 0.90 passed 0.55% of the time, and 1.2% with
+shared misses, against a target of 0.5%. A bad line that passes costs more than 250 labels do, so the margin stays and the target is missed. We left
+the two changes of wealth as well: they gain 3%, and are tuned to one value of `max_recall_drop`.
+
 ## Stopping a model at 0.50
 
-It takes about 31 labelled defects, against a target of 25. The bet needs eleven lost defects, so about 22 labelled ones. With every weight
-forced to 1 it took 27 (400 runs): counts move ten labels at a time, and the bench looks every 5 s. The rest is the weights. In a wave's
-first minutes each line's coverages rest on a few parts, and the lowest of three noisy numbers is too low. Treating coverages that are
-close as equal would win those four labels, 13 s of production, but would let a small real bias through. We did not build it.
+It first took about 31 labelled defects, against a target of 25. The bet needed eleven lost defects, so about 22 labelled ones. Counts move ten
+labels at a time, and the bench looks every 5 s. The rest was the weights: in a wave's first minutes each line's shares labelled rest on a few
+parts, and the lowest of three noisy numbers is too low.
+
+| Option (600 runs each) | Labels to stop 0.50 / 0.90 |
+|---|---|
+| Equal shares, weights down to the lowest share | 32 / 189 |
+| A: the defects that both caught may weigh up to 4 | 29 / 189 |
+| B: wealth of 5, 5, 10, 30, 50% | 29 / 166 |
+| C: no weights while a chi-squared test finds the shares alike | 25 / 188 |
+| A and B | 27 / 168 |
+| A, and wealth of 2, 3, 5, 20, 70% | 26 / 169 |
+| The same with weights up to 10 | 26 / 169 |
+| A and B, with a top stake of 0.97 | 26 / 182 |
+| Weights up to 10, and 80% on a top stake of 0.95 | 25 / 189 |
+| A, B and C | 21 / 173 |
+| **A and B, and lost defects may weigh up to 2** | **25 / 173** |
+| That with wealth of 2, 3, 5, 20, 70%, and a limit of 1.5, 2 or 3 | 25 / 173 |
+
+C is the fastest, but a slow line's windows are too small for the test to see a real bias, which would then go uncorrected for ever. The chosen
+weights keep their ratios, so they add no bias. They need only keep a gambler from losing more than it has, and only a gained defect costs much.
+The target is met with nothing to spare.
 
 ## How often the bench looks
 
 With a look at every step, 200 runs a case took seven minutes, so most cases look less often as a wave ages. That hides some crossings: on one
-wave, an equal model was rolled back in 0.15% of 4,000 runs, but in 0.5% of 1,000 with a look every 5 s. So we ran the cases nearest
-their targets with a look every 10 s, 2,000 runs each:
+wave, an equal model was rolled back in 0.15% of 4,000 runs, but in 0.5% of 1,000 with a look every 5 s. So, before the change to the bet
+to roll back, we ran the cases nearest their targets with a look every 10 s, 2,000 runs each:
 
 | Case | Result | Target |
 |---|---|---|

@@ -26,9 +26,13 @@ We did not build "count each run once". It changes the mean, and would excuse a 
 The gap began at 8. We widened it, without comparing the two, on learning that a line's nodes hand in their parts in batches, which moves a part
 by about ten places, and by over a hundred after promotion. The bench now shuffles parts in that way.
 
+Nodes then went from four shipments a second to one, and the gap stayed. With the bench's batches raised from 20 parts to 40 to match, an equal model with
+runs of 20 was rolled back in 6.75% of 400 runs. A gap of 48 restored 0.5%. A backlog is worse still, since it comes node by node, so its parts
+are placed by their times.
+
 ## The watch needed its own rule
 
-The watch uses a gap of 256 and blocks of 4,800 parts. There, three runs in one block raise the share of lost defects so far that they pass for
+The watch first used a gap of 256 and blocks of 4,800 parts. There, three runs in one block raise the share of lost defects so far that they pass for
 chance. A seeded test with runs of 20 failed, and the alarms' reasons pointed at the watch.
 
 | Chance taken from | False rollbacks in a day on six lines, runs of 20 (500 runs) | Labels to stop 0.90 / 0.50 |
@@ -37,6 +41,11 @@ chance. A seeded test with runs of 20 failed, and the alarms' reasons pointed at
 | **The number of runs, with the effect capped at 20** | **0%** | **1,104 / 349** |
 
 The cap is there because a model that has stopped working loses one endless run.
+
+That choice had a hole, which a ledger test showed by timing out. We first blamed the machine's load, and then backlogs. It failed in five runs of five:
+with 3% defects and half of them lost, lost defects lie 64 places apart, so a gap of 256 chains them all, and 234 of them counted as about twelve.
+The gap was wide only because parts arrive in long batches after promotion. The watch now keeps the times of the disputed defects, and chains those
+within 48 places at the block's own pace. That needs no order of arrival. The agent corrects a node's clock if it is a second or more off.
 
 ## Lateness
 

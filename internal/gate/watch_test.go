@@ -13,10 +13,10 @@ import (
 
 // partAt returns a line's part. One in 50 is a defect. Of each 50 defects the incumbent misses one, and the candidate
 // misses so many others.
-func partAt(position, misses int64) (p Part, defective bool) {
-	p = Part{Position: position, Candidate: Pass, Incumbent: Pass}
+func partAt(position, misses int64) Part {
+	p := Part{Position: position, Candidate: Pass, Incumbent: Pass}
 	if position%50 != 0 {
-		return p, false
+		return p
 	}
 	turn := position / 50 * 7 % 50
 	if turn >= misses {
@@ -25,7 +25,7 @@ func partAt(position, misses int64) (p Part, defective bool) {
 	if turn != 49 {
 		p.Incumbent = Reject
 	}
-	return p, true
+	return p
 }
 
 func TestTripwire(t *testing.T) {
@@ -37,7 +37,7 @@ func TestTripwire(t *testing.T) {
 			const sound = 500000
 			var w Tripwire
 			for at := range sound + tc.within {
-				p, _ := partAt(at, 1)
+				p := partAt(at, 1)
 				if at >= sound {
 					p.Candidate = tc.candidate
 				}
@@ -82,7 +82,7 @@ func TestWatchFindsALossAfterALongGoodPast(t *testing.T) {
 	const sound = 2 * keptBlocks * blockMillis / 25
 	var w Watch
 	for at := int64(0); at < sound+100000; at += 50 {
-		p, _ := partAt(at, 1+4*min(1, at/sound))
+		p := partAt(at, 1+4*min(1, at/sound))
 		if show(&w, p); at%5000 != 0 {
 			continue
 		}
@@ -105,7 +105,7 @@ func TestWatchIgnoresTheOrderOfLabels(t *testing.T) {
 		var w Watch
 		byCell := map[cell][]Part{}
 		for at := int64(0); at < 1e6; at += 50 {
-			p, _ := partAt(at, 1)
+			p := partAt(at, 1)
 			w.Judge(line1, p, timeOf(at), 1)
 			w.Judge(line1, Part{Candidate: Pass, Incumbent: Pass}, timeOf(at), 49)
 			c, _ := p.cell()
@@ -163,7 +163,7 @@ func TestWatchOutlivesAClockThatWasAhead(t *testing.T) {
 		show(&w, Part{Position: 1e9 + block*blockMillis/25, Candidate: Pass, Incumbent: Pass})
 	}
 	for at := int64(0); at < 20000; at += 50 {
-		p, _ := partAt(at, 25)
+		p := partAt(at, 25)
 		show(&w, p)
 		w.Forget(timeOf(at))
 	}

@@ -116,7 +116,7 @@ func TestWatchOutlivesFaultsBeforeTheLabels(t *testing.T) {
 		"agent restarts": func(p *plant, a, _ *machine) { a.stop(); p.start(a) },
 		"agent crashes":  func(p *plant, a, _ *machine) { p.crash(a); p.start(a) },
 		"agent is wiped": func(p *plant, a, _ *machine) { p.wipe(a); p.start(a) },
-		"node has a backlog": func(p *plant, a, n *machine) {
+		"node has a backlog": func(p *plant, _, n *machine) {
 			n.mute.Store(true)
 			n.journal.Record(promoted(1 << 20))
 			n.stop()
