@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -14,8 +15,8 @@ import (
 )
 
 func (a *app) labBenchCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "bench", Short: "Measure rollback, delivery or the gate"}
-	cmd.AddCommand(a.benchRollbackCommand(), a.benchDeliveryCommand(), a.benchGateCommand())
+	cmd := &cobra.Command{Use: "bench", Short: "Measure rollback, delivery, the gate, commands or a node"}
+	cmd.AddCommand(a.benchRollbackCommand(), a.benchDeliveryCommand(), a.benchGateCommand(), a.benchCommandsCommand(), a.benchNodeCommand())
 	return cmd
 }
 
@@ -31,7 +32,7 @@ func (a *app) benchFlags(cmd *cobra.Command, s *bench.Setup) {
 	flags.StringVar(&s.LAN, "lan", s.LAN, "the `rate` at which each process may send within its plant; empty for no limit")
 	flags.StringVar(&s.Uplink, "uplink", "", "the `rate` of HQ's uplink; empty for no limit")
 	flags.Float64Var(&s.Rate, "rate", 40, "parts a second on each line")
-	s.ImageSize = 1000
+	s.ImageSize = cmp.Or(s.ImageSize, 1000)
 	flags.Var((*sizeFlag)(&s.ImageSize), "image-size", "the size of an image")
 	flags.StringVar(&s.Dir, "dir", "", "the `folder` in which to make the lab's, such as /dev/shm (default $TMPDIR)")
 	s.Logf = a.progressf
@@ -56,7 +57,10 @@ func (a *app) benchRollbackCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&b.OneSlot, "one-slot", false, "give one slot to every node that has a line mate, so that the rollback needs loading")
 	cmd.Flags().DurationVar(&b.Load, "load", 0, "the least time that loading a model takes")
 	cmd.Flags().DurationVar(&b.Idle, "idle", 3*time.Second, "how long to watch the fleet at rest first")
+	cmd.Flags().BoolVar(&b.ShareProcesses, "share-processes", false, "run up to 250 nodes of a plant in one process")
+	busy := cmd.Flags().Float64("traffic", 1, "the `share` of lines that get traffic")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		b.Quiet = 1 - *busy
 		result, err := b.Run(cmd.Context())
 		if err != nil {
 			return labError(err)
@@ -64,6 +68,8 @@ func (a *app) benchRollbackCommand() *cobra.Command {
 		return a.print(result, func(w io.Writer) {
 			fmt.Fprintf(w, "%d nodes in %d plants; %d verdicts checked, no breach, no line stalled\n", b.Nodes, b.Plants, result.Verdicts)
 			fmt.Fprintf(w, "parts with no verdict in time: %v through the runs, %v at rest\n", result.Busy, result.Idle)
+			fmt.Fprintf(w, "a link at rest: %.1f kbit/s on average, %.1f at most\n", result.Rest.MeanLinkKbits, result.Rest.WorstLinkKbits)
+			fmt.Fprintf(w, "HQ's leader at rest: %v\nHQ's leader through the runs: %v\n", result.Rest.Leader, result.Leader)
 			fmt.Fprintf(w, "rollback, median of %d: %.1f ms\n", b.Runs, result.MedianMS)
 			fmt.Fprintf(w, "rollback, worst of %d: %.1f ms\n", b.Runs, result.WorstMS)
 		})

@@ -70,9 +70,12 @@ func (l *Lab) AwaitFleet(ctx context.Context, limit time.Duration, check func(st
 	})
 }
 
+// AwaitReplicas waits until every replica follows the same leader.
+func (l *Lab) AwaitReplicas(ctx context.Context) error { return Await(ctx, stepLimit, l.replicasWhole) }
+
 // AwaitWhole waits until every replica takes part, every agent has its plant's plan, and HQ sees every node as current.
 func (l *Lab) AwaitWhole(ctx context.Context) error {
-	if err := Await(ctx, stepLimit, l.replicasWhole); err != nil {
+	if err := l.AwaitReplicas(ctx); err != nil {
 		return err
 	}
 	return l.AwaitFleet(ctx, stepLimit, func(s status.Status) error {

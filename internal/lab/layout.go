@@ -30,6 +30,7 @@ type layout struct {
 	WAN      string    `json:"wan"`
 	Replicas []machine `json:"replicas"`
 	Plants   []plant   `json:"plants"`
+	Nodes    Hosting   `json:"nodes,omitempty"`
 	// Claims is the number of port claims that the keeper inherits.
 	Claims int `json:"claims"`
 	// Uplink has the shortest of the links' queues, so that no link's bound on waiting is broken.
@@ -57,10 +58,10 @@ type machine struct {
 }
 
 // newLayout lays out the fleet, and gives each part an address from the ports.
-func newLayout(binary string, roster *fleet.File, ports *ports) (layout, error) {
+func newLayout(binary string, roster *fleet.File, nodes Hosting, ports *ports) (layout, error) {
 	settings := roster.Lab
 	y := layout{
-		Binary: binary, Secret: rand.Text(), Deadline: roster.Settings.VerdictDeadline,
+		Binary: binary, Secret: rand.Text(), Nodes: nodes, Deadline: roster.Settings.VerdictDeadline,
 		Uplink: network.Link{BitsPerSecond: int64(settings.HQUplink), Queue: time.Hour},
 		Port:   network.Link{BitsPerSecond: int64(settings.LAN), Queue: lanQueue},
 	}
@@ -83,6 +84,9 @@ func newLayout(binary string, roster *fleet.File, ports *ports) (layout, error) 
 	}
 	if y.plant("operator") != nil {
 		return y, BadInput("in the lab, a plant cannot be named operator: its file would replace operator.yaml")
+	}
+	if err := y.placeSharedNodes(ports); err != nil {
+		return y, err
 	}
 	wanted := y.addresses()
 	addrs, err := ports.take(len(wanted))
@@ -108,7 +112,9 @@ func (y *layout) addresses() []*string {
 			all = append(all, &p.Agents[j].Addr)
 		}
 		for j := range p.Nodes {
-			all = append(all, &p.Nodes[j].Addr, &p.Nodes[j].Camera)
+			if p.Nodes[j].Addr == "" {
+				all = append(all, &p.Nodes[j].Addr, &p.Nodes[j].Camera)
+			}
 		}
 	}
 	return all

@@ -21,13 +21,20 @@ const (
 	firstClaim = 3
 	// crowd is the number of nodes above which each gets one core, which keeps 3,000 well under the usual 32,768 threads.
 	crowd = 500
+	// crowdNice keeps HQ, agents and links, which have machines of their own in a real fleet, from queueing behind the crowd.
+	crowdNice = 10
 )
 
-// Serve runs one of the lab's own processes, the keeper or a network, until ctx ends.
+// Serve runs one of the lab's own processes, the keeper, a network or a host of nodes, until ctx ends.
 // The lab starts them as `kestrel lab serve NAME --dir DIR`.
 func (l *Lab) Serve(ctx context.Context, name string) error {
 	if name == keeperName {
 		return l.keep(ctx)
+	}
+	for _, host := range l.layout.nodeHosts() {
+		if host.name == name {
+			return l.serveNodes(ctx, host.nodes)
+		}
 	}
 	config, known := l.layout.networks()[name]
 	if !known {
@@ -68,17 +75,19 @@ func (l *Lab) serveArgs(name string) []string {
 }
 
 func (l *Lab) programs() []keeper.Program {
-	var all []keeper.Program
+	all := l.hostPrograms()
 	for name := range l.layout.networks() {
 		all = append(all, keeper.Program{Name: name, Args: l.serveArgs(name), Log: l.logFile(name)})
 	}
 	cores := map[pki.Role][]string{pki.Site: {"GOMAXPROCS=4"}, pki.Node: {"GOMAXPROCS=2"}}
 	nice := map[pki.Role]int{}
 	if len(l.layout.withRole(pki.Node)) > crowd {
-		// HQ, agents and links have machines of their own in a real fleet, so they must not queue behind the crowd.
-		cores[pki.Node], nice[pki.Node] = []string{"GOMAXPROCS=1"}, 10
+		cores[pki.Node], nice[pki.Node] = []string{"GOMAXPROCS=1"}, crowdNice
 	}
 	for _, m := range l.layout.machines() {
+		if m.Name.Role == pki.Node && l.layout.Nodes == SharedProcesses {
+			continue
+		}
 		all = append(all, keeper.Program{
 			Name: m.Name.ID, Env: cores[m.Name.Role], Nice: nice[m.Name.Role], Log: l.logFile(m.Name.ID),
 			Args: []string{l.layout.Binary, string(m.Name.Role), "--config", l.machineFile(m.Name.ID, configFile)},

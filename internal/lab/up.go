@@ -24,6 +24,15 @@ import (
 // FirstVersion is the name under which a lab publishes its first model.
 const FirstVersion plan.Version = "v1"
 
+// Hosting says how a lab runs its nodes.
+type Hosting string
+
+// The ways. Faults reach only nodes that have processes of their own.
+const (
+	OwnProcesses    Hosting = ""
+	SharedProcesses Hosting = "shared"
+)
+
 // Options say which lab to start.
 type Options struct {
 	// Binary is the path of kestrel, which plays every role.
@@ -32,6 +41,7 @@ type Options struct {
 	Dir string
 	// Fleet is the path of the fleet file, and Model that of the first model.
 	Fleet, Model string
+	Nodes        Hosting
 	// Detach lets the lab outlive this process once Up has succeeded. Otherwise it dies with it, however that ends.
 	Detach bool
 	// Logf, if set, hears of progress.
@@ -74,7 +84,7 @@ func Up(ctx context.Context, options Options) (*Lab, error) {
 func create(options Options, roster *fleet.File, ports *ports) (*Lab, error) {
 	dir, err1 := filepath.Abs(options.Dir)
 	binary, err2 := filepath.Abs(options.Binary)
-	layout, err3 := newLayout(binary, roster, ports)
+	layout, err3 := newLayout(binary, roster, options.Nodes, ports)
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, err
 	}
@@ -120,10 +130,16 @@ func (l *Lab) bringUp(ctx context.Context, options Options, fleetText []byte) er
 		return errors.Join(err, l.checkAlive(ctx, names(l.layout.Replicas)))
 	}
 	options.Logf("starting %d site agents and %d nodes", len(agents), len(nodes))
+	if options.Nodes == SharedProcesses {
+		nodes = nil
+	}
+	limit, others := stepLimit+2*l.layout.deliveryTime(folderSize(options.Model)), names(slices.Concat(l.layout.Replicas, agents))
 	if err := l.start(ctx, slices.Concat(agents, nodes)); err != nil {
 		return err
 	}
-	limit, others := stepLimit+2*l.layout.deliveryTime(folderSize(options.Model)), names(slices.Concat(l.layout.Replicas, agents))
+	if err := l.startSharedNodes(ctx, limit); err != nil {
+		return err
+	}
 	for _, m := range nodes {
 		if err := l.awaitProcess(ctx, m.Name.ID, others, limit, func(ctx context.Context) error { return l.judges(ctx, m) }); err != nil {
 			return err

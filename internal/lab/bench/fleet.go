@@ -80,6 +80,8 @@ func (s Setup) check() error {
 	switch {
 	case s.Plants < 1 || s.Nodes < s.Plants || s.Nodes > fleet.MaxNodes:
 		return fmt.Errorf("the fleet needs at least one plant, a node for each, and at most %d nodes", fleet.MaxNodes)
+	case !(s.Quiet >= 0 && s.Quiet < 1):
+		return errors.New("the share of lines with traffic must be above 0, and at most 1")
 	case s.Size < 1:
 		return errors.New("the model needs a size")
 	}

@@ -41,6 +41,10 @@ type Setup struct {
 	// Rate is the parts a second on each line.
 	Rate      float64
 	ImageSize int64
+	// Quiet is the share of lines that get no traffic.
+	Quiet float64
+	// ShareProcesses runs each plant's nodes in one process.
+	ShareProcesses bool
 	// Logf hears of progress.
 	Logf func(format string, args ...any)
 }
@@ -72,6 +76,8 @@ type rig struct {
 	*lab.Watched
 	dir   string
 	fleet *fleet.File
+	// quiet has the camera ports of the nodes without traffic.
+	quiet map[fleet.NodeID]string
 }
 
 // with runs measure on a new lab for the shape, and returns the number of verdicts that it has checked.
@@ -100,14 +106,19 @@ func (r *rig) run(ctx context.Context, text string, first runtime.Sim, firstSize
 	if err := errors.Join(os.WriteFile(options.Fleet, []byte(text), 0o644), runtime.WriteSim(options.Model, first, firstSize)); err != nil {
 		return 0, err
 	}
+	if r.ShareProcesses {
+		options.Nodes = lab.SharedProcesses
+	}
 	l, err := lab.Up(ctx, options)
 	if err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, l.Down()) }()
-	if r.Watched, err = l.Watch(options.Model, r.shapeTraffic(l.Traffic())); err != nil {
+	if r.Watched, err = l.Watch(options.Model, r.thinTraffic(r.shapeTraffic(l.Traffic()))); err != nil {
 		return 0, err
 	}
+	// Nodes that share a process stall together when the machine is busy. That shows in the count of missed parts.
+	r.Verdicts.Overloaded.Store(r.ShareProcesses)
 	if err := errors.Join(r.untilBreach(ctx, measure), r.Stop()); err != nil {
 		return 0, err
 	}
@@ -164,18 +175,16 @@ func (r *rig) publish(ctx context.Context, version plan.Version, load time.Durat
 	return errors.Join(r.Publish(ctx, dir, version), os.RemoveAll(dir))
 }
 
-// rolloutText is one wave over all but the excepted lines, with the first line of each plant as its canary.
+// rolloutText is one wave over all but the excepted lines.
 func (r *rig) rolloutText(except []string) string {
-	var canaries []string
-	for _, p := range r.fleet.Plants {
-		canaries = append(canaries, string(p.Lines[0].ID))
-	}
-	return fmt.Sprintf("waves: [{on: ['*'], require: [%s]}]\nexcept: [%s]\n%s", strings.Join(canaries, ", "), strings.Join(except, ", "), holdingGate)
+	return fmt.Sprintf("waves: [{on: ['*'], require: [%s]}]\nexcept: [%s]\n%s", strings.Join(r.canaries(), ", "), strings.Join(except, ", "), holdingGate)
 }
 
-// nodes returns all nodes but those of the spare lines.
+// nodes returns all nodes that get traffic, but those of the spare lines.
 func (r *rig) nodes() []fleet.NodeID {
-	return slices.DeleteFunc(r.Watched.Nodes(fleet.Everything), func(node fleet.NodeID) bool { return string(node.Line()) == spareLine(node.Plant()) })
+	return slices.DeleteFunc(r.Watched.Nodes(fleet.Everything), func(node fleet.NodeID) bool {
+		return r.quiet[node] != "" || string(node.Line()) == spareLine(node.Plant())
+	})
 }
 
 // linkRate is the bytes a second that reach one plant while all plants download.

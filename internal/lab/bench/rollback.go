@@ -41,6 +41,9 @@ type RollbackResult struct {
 	Idle     Missed `json:"idle"`
 	Busy     Missed `json:"busy"`
 	Verdicts int64  `json:"verdicts_checked"`
+	// Rest is the fleet before the runs, and Leader is HQ's first leader through all of them.
+	Rest   Rest  `json:"rest"`
+	Leader Usage `json:"leader"`
 }
 
 // RollbackRun is one rollback. Its times count from the start of the command.
@@ -49,12 +52,16 @@ type RollbackRun struct {
 	CommandMS float64 `json:"command_ms"`
 	// FaultMS is the most by which the fault came before the command.
 	FaultMS float64 `json:"fault_before_ms,omitempty"`
+	Census  *Census `json:"census,omitempty"`
 }
 
 func (r RollbackRun) String() string {
 	text := fmt.Sprintf("last bad verdict after %.0f ms, command done after %.0f ms", r.LastBadMS, r.CommandMS)
 	if r.FaultMS > 0 {
 		text += fmt.Sprintf(", fault at most %.1f ms before", r.FaultMS)
+	}
+	if r.Census != nil {
+		text += ", " + r.Census.String()
 	}
 	return text
 }
@@ -75,21 +82,26 @@ func (b Rollback) Run(ctx context.Context) (result RollbackResult, err error) {
 		return result, lab.BadInput("there must be at least one run, and times cannot be negative")
 	}
 	shape := shape{oneSlot: b.OneSlot, spare: b.Download}
-	result.Verdicts, err = b.with(ctx, shape, model(lab.FirstVersion, b.Load), b.Size, func(ctx context.Context, r *rig) error {
+	result.Verdicts, err = b.with(ctx, shape, model(lab.FirstVersion, b.Load), b.Size, func(ctx context.Context, r *rig) (err error) {
 		clock.Sleep(ctx, rest)
 		r.Meter.Lap()
-		clock.Sleep(ctx, b.Idle)
-		result.Idle.add(r.Meter.Lap())
-		for n := 1; n <= b.Runs; n++ {
-			run, err := b.once(ctx, r, n)
-			if err != nil {
-				return fmt.Errorf("run %d: %w", n, err)
-			}
-			b.Logf("run %d: %v", n, run)
-			result.Runs = append(result.Runs, run)
+		if result.Rest, err = r.atRest(ctx, b.Idle); err != nil {
+			return err
 		}
+		result.Idle.add(r.Meter.Lap())
+		result.Leader, err = leaderUsage(ctx, r.Lab, func() error {
+			for n := 1; n <= b.Runs; n++ {
+				run, err := b.once(ctx, r, n)
+				if err != nil {
+					return fmt.Errorf("run %d: %w", n, err)
+				}
+				b.Logf("run %d: %v", n, run)
+				result.Runs = append(result.Runs, run)
+			}
+			return nil
+		})
 		result.Busy.add(r.Meter.Lap())
-		return nil
+		return err
 	})
 	if err != nil {
 		return result, err
@@ -97,6 +109,9 @@ func (b Rollback) Run(ctx context.Context) (result RollbackResult, err error) {
 	times := make([]float64, len(result.Runs))
 	for i, run := range result.Runs {
 		times[i] = run.LastBadMS
+		if run.Census != nil {
+			times[i] = max(times[i], run.Census.LastSwitchMS)
+		}
 	}
 	slices.Sort(times)
 	result.MedianMS, result.WorstMS = (times[(b.Runs-1)/2]+times[b.Runs/2])/2, times[b.Runs-1]
@@ -135,6 +150,9 @@ func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err
 		return run, err
 	}
 	run.CommandMS = milliseconds(clock.Now() - start)
+	if run.Census, err = r.takeCensus(ctx, bad, start); err != nil {
+		return run, err
+	}
 	if err := r.AwaitServing(ctx, r.patience(), r.nodes(), lab.FirstVersion, result.Epoch); err != nil {
 		return run, err
 	}
@@ -161,6 +179,9 @@ func (b Rollback) serveEverywhere(ctx context.Context, r *rig, bad plan.Version,
 		return err
 	}
 	if err := r.AwaitServing(ctx, r.patience(), r.nodes(), bad, result.Epoch); err != nil {
+		return err
+	}
+	if err := r.awaitQuietNodes(ctx, bad); err != nil {
 		return err
 	}
 	clock.Sleep(ctx, rest+time.Duration(len(r.nodes()))*time.Millisecond)

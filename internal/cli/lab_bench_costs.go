@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/lab/bench"
+	"kestrel/internal/words"
+)
+
+func (a *app) benchCommandsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "commands",
+		Short:   "Time commands, API calls and pages, with a fleet and years of history",
+		Long:    "The first plant is real. The others are played by the benchmark, which enrols their machines and sends their reports.",
+		Example: "  kestrel lab bench commands --plants 240 --nodes 30000 --weeks 260",
+		Args:    arguments(0, 0),
+	}
+	b := bench.Commands{Setup: bench.Setup{Plants: 3, Nodes: 30, Size: 1e6}}
+	a.benchFlags(cmd, &b.Setup)
+	cmd.Flags().IntVar(&b.Weeks, "weeks", 1, "the length of the history, with a rollout a week")
+	cmd.Flags().IntVar(&b.Runs, "runs", 3, "how often to make each call")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		result, err := b.Run(cmd.Context())
+		if err != nil {
+			return labError(err)
+		}
+		return a.print(result, func(w io.Writer) {
+			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "CALL\tMEDIAN MS\tWORST MS")
+			for _, t := range result.Timings {
+				fmt.Fprintf(table, "%s\t%9.1f\t%8.1f\n", t.Name, t.Median(), slices.Max(t.MS))
+			}
+			_ = table.Flush()
+			fmt.Fprintf(w, "%d nodes in %d plants, %d entries of history, a backup of %.1f MB\n", b.Nodes, b.Plants, result.Entries, result.BackupMB)
+			fmt.Fprintf(w, "HQ's leader meanwhile: %v\n", result.Leader)
+		})
+	}
+	return cmd
+}
+
+func (a *app) benchNodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "node",
+		Short:   "Measure a node's own latency, memory and idle CPU",
+		Example: "  kestrel lab bench node --busy 1m --idle 1m",
+		Args:    arguments(0, 0),
+	}
+	b := bench.Node{Setup: bench.Setup{Plants: 1, Nodes: 12, Size: 10e3, ImageSize: 150e3}}
+	a.benchFlags(cmd, &b.Setup)
+	cmd.Flags().DurationVar(&b.Busy, "busy", 30*time.Second, "how long to watch the nodes under traffic")
+	cmd.Flags().DurationVar(&b.Idle, "idle", 30*time.Second, "how long to watch them without any")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		r, err := b.Run(cmd.Context())
+		if err != nil {
+			return labError(err)
+		}
+		return a.print(r, func(w io.Writer) {
+			fmt.Fprintf(w, "memory of the largest of %d nodes: %.1f MB PSS, %.1f MB private\n", b.Nodes, r.PSSMB, r.PrivateMB)
+			fmt.Fprintf(w, "idle: %.3f%% of a core\n", r.IdlePercent)
+			fmt.Fprintf(w, "%d parts of %s, with a second opinion: p50 %.2f ms, p99 %.2f ms\n", r.Parts, words.Size(b.ImageSize), r.P50MS, r.P99MS)
+		})
+	}
+	return cmd
+}

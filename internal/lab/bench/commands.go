@@ -1,0 +1,204 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/internal/api"
+	"kestrel/internal/clock"
+	"kestrel/internal/config"
+	"kestrel/internal/fleet"
+	"kestrel/internal/lab"
+	"kestrel/internal/plan"
+)
+
+// Commands times the commands, API calls and pages of an HQ with a fleet and a history. The first plant is real.
+// The others are extras, which exist only as what their agents would say to HQ.
+type Commands struct {
+	Setup
+	// Weeks is the length of the history, with one rollout a week.
+	Weeks int
+	Runs  int
+}
+
+// CommandsResult is what Commands measured.
+type CommandsResult struct {
+	Timings []Timing `json:"timings"`
+	// Entries is the length of the history before the first timing.
+	Entries  uint64  `json:"history_entries"`
+	BackupMB float64 `json:"backup_mb"`
+	// Leader is HQ's leader while the commands ran.
+	Leader Usage `json:"leader"`
+}
+
+// Timing is one kind of call. A command's time is that of its whole process.
+type Timing struct {
+	Name string    `json:"name"`
+	MS   []float64 `json:"ms"`
+}
+
+// Median returns the middle time.
+func (t Timing) Median() float64 {
+	sorted := slices.Sorted(slices.Values(t.MS))
+	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
+}
+
+// session is one run of Commands.
+type session struct {
+	*rig
+	CommandsResult
+	operator config.Operator
+	hq       *api.Client
+	// whole is the fleet with the extras, and roster its file.
+	whole  *fleet.File
+	roster string
+	grown  bool
+	// good is the newest version that has been rolled out.
+	good   plan.Version
+	sparse atomic.Bool
+	// err is the first failure. No call is timed after it.
+	err error
+}
+
+// Run runs the benchmark.
+func (b Commands) Run(ctx context.Context) (CommandsResult, error) {
+	if b.Plants < 3 || b.Weeks < 1 || b.Runs < 1 {
+		return CommandsResult{}, lab.BadInput("there must be at least three plants, one week and one run")
+	}
+	// Each extra would log its enrolment.
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelWarn))
+	s := &session{good: lab.FirstVersion}
+	var err error
+	if s.roster, s.whole, err = b.fleetFile(shape{}); err != nil {
+		return CommandsResult{}, err
+	}
+	first := b.Setup
+	first.Plants, first.Nodes, first.ShareProcesses = 1, (b.Nodes+b.Plants-1)/b.Plants, true
+	_, err = first.with(ctx, shape{}, model(lab.FirstVersion, 0), b.Size, func(ctx context.Context, r *rig) error {
+		var extras sync.WaitGroup
+		defer extras.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		s.rig = r
+		if err := s.castExtras(ctx, &extras); err != nil {
+			return err
+		}
+		if err := s.liveThrough(ctx, b.Weeks); err != nil {
+			return err
+		}
+		return s.measure(ctx, b.Runs)
+	})
+	return s.CommandsResult, err
+}
+
+func (s *session) castExtras(ctx context.Context, running *sync.WaitGroup) (err error) {
+	const atOnce = 4
+	if s.operator, err = config.LoadOperator(s.OperatorConfig()); err != nil {
+		return err
+	}
+	if s.hq, err = s.HQ(); err != nil {
+		return err
+	}
+	if _, err := s.hq.ApplyFleet(ctx, api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: s.roster}, Initial: s.good}); err != nil {
+		return err
+	}
+	s.Logf("enrolling the machines of %d more plants", len(s.whole.Plants)-1)
+	extras := make([]*extra, len(s.whole.Plants)-1)
+	group, enrolling := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i := range extras {
+		group.Go(func() (err error) {
+			extras[i], err = s.newExtra(enrolling, s.hq, s.operator, s.whole.Plants[i+1], &s.sparse)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, e := range extras {
+		running.Go(func() { e.pollPlans(ctx) })
+		running.Go(func() { e.report(ctx) })
+	}
+	return nil
+}
+
+func (s *session) measure(ctx context.Context, runs int) error {
+	caller, err := s.hq.Caller(ctx)
+	if err != nil {
+		return err
+	}
+	s.Entries = caller.Seq
+	s.Logf("timing the commands")
+	s.Leader, err = leaderUsage(ctx, s.Lab, func() error {
+		for n := 1; n <= runs; n++ {
+			s.rolloutRound(ctx, n)
+			s.adminRound(ctx, n)
+			s.plantRound(ctx)
+		}
+		s.rollbacksBehindSnapshots(ctx)
+		return s.err
+	})
+	if err != nil {
+		return err
+	}
+	s.recovery(ctx)
+	return s.err
+}
+
+// do runs a step that is not timed.
+func (s *session) do(step func() error) {
+	if s.err == nil {
+		s.err = step()
+	}
+}
+
+func (s *session) time(name string, step func() error) {
+	start := clock.Now()
+	s.do(func() error {
+		if err := step(); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		i := slices.IndexFunc(s.Timings, func(t Timing) bool { return t.Name == name })
+		if i < 0 {
+			i, s.Timings = len(s.Timings), append(s.Timings, Timing{Name: name})
+		}
+		s.Timings[i].MS = append(s.Timings[i].MS, milliseconds(clock.Now()-start))
+		return nil
+	})
+}
+
+// command times kestrel with the words of name, in which each word in capitals stands for the next of the values.
+func (s *session) command(ctx context.Context, name string, values ...any) {
+	args := strings.Fields(name)
+	for i, arg := range args {
+		if arg[0] >= 'A' && arg[0] <= 'Z' {
+			args[i], values = fmt.Sprint(values[0]), values[1:]
+		}
+	}
+	s.time(name, func() error {
+		_, err := s.Run(ctx, args...)
+		return err
+	})
+}
+
+// settle waits until HQ has heard every node at the newest epoch, so that the next call meets a whole fleet at ease.
+func (s *session) settle(ctx context.Context) {
+	s.do(func() error { return s.AwaitWhole(ctx) })
+	clock.Sleep(ctx, 10*firstPause)
+}
+
+// file writes a file for a command to read, and returns its path.
+func (s *session) file(name, text string) string {
+	path := filepath.Join(s.dir, name)
+	s.do(func() error { return os.WriteFile(path, []byte(text), 0o644) })
+	return path
+}

@@ -1,0 +1,106 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/lab"
+)
+
+// Node measures what a node costs besides its models, which are tiny and take no time to judge.
+type Node struct {
+	Setup
+	// Busy is how long the nodes are watched under traffic, and Idle how long without any.
+	Busy, Idle time.Duration
+}
+
+// NodeResult is what Node measured.
+type NodeResult struct {
+	// The latencies are a camera's, from when a part is due, with the second opinion on. They are up to 5% high.
+	Parts int64   `json:"parts"`
+	P50MS float64 `json:"p50_ms"`
+	P99MS float64 `json:"p99_ms"`
+	// The sizes are the largest node's, under traffic. PSS has its share of the binary, which depends on the number of
+	// processes, and Private has none of it.
+	PSSMB     float64 `json:"pss_mb"`
+	PrivateMB float64 `json:"private_mb"`
+	// IdlePercent is the nodes' mean share of one core, with no parts and no rollout.
+	IdlePercent float64 `json:"idle_percent"`
+}
+
+// Run runs the benchmark.
+func (b Node) Run(ctx context.Context) (result NodeResult, err error) {
+	if b.Busy <= 0 || b.Idle <= 0 {
+		return result, lab.BadInput("the times must be positive")
+	}
+	_, err = b.with(ctx, shape{}, model(lab.FirstVersion, 0), b.Size, func(ctx context.Context, r *rig) error {
+		var nodes []procfs.Proc
+		for _, id := range r.nodes() {
+			node, err := process(ctx, r.Lab, string(id))
+			if err != nil {
+				return err
+			}
+			nodes = append(nodes, node)
+		}
+		if err := b.underTraffic(ctx, r, nodes, &result); err != nil {
+			return err
+		}
+		return b.idle(ctx, nodes, &result)
+	})
+	return result, err
+}
+
+// underTraffic measures during a rollout, which it then ends along with the traffic.
+func (b Node) underTraffic(ctx context.Context, r *rig, nodes []procfs.Proc, result *NodeResult) error {
+	const candidate = "v2"
+	if err := (Rollback{Setup: b.Setup}).serveEverywhere(ctx, r, candidate, nil); err != nil {
+		return err
+	}
+	r.Meter.Lap()
+	clock.Sleep(ctx, b.Busy)
+	lap := r.Meter.Lap()
+	result.Parts, result.P50MS, result.P99MS = lap.Parts, milliseconds(lap.P50), milliseconds(lap.P99)
+	for _, node := range nodes {
+		memory, err := node.ProcSMapsRollup()
+		if err != nil {
+			return fmt.Errorf("read a node's memory: %w", err)
+		}
+		result.PSSMB, result.PrivateMB = max(result.PSSMB, float64(memory.Pss)/1e6), max(result.PrivateMB, float64(memory.PrivateDirty)/1e6)
+	}
+	_, err := r.Rollback(ctx, candidate, why)
+	return errors.Join(err, r.Stop(), r.AwaitWhole(ctx))
+}
+
+func (b Node) idle(ctx context.Context, nodes []procfs.Proc, result *NodeResult) error {
+	// The last records and labels are on their way for a few seconds.
+	clock.Sleep(ctx, 5*rest)
+	before, err1 := cpuTime(nodes)
+	start := clock.Now()
+	clock.Sleep(ctx, b.Idle)
+	after, err2 := cpuTime(nodes)
+	result.IdlePercent = 100 * (after - before).Seconds() / (clock.Now() - start).Seconds() / float64(len(nodes))
+	return errors.Join(err1, err2)
+}
+
+// cpuTime adds up the scheduler's account of each thread. A process's own total moves in steps of 10 ms, too coarse here.
+func cpuTime(processes []procfs.Proc) (total time.Duration, err error) {
+	for _, p := range processes {
+		threads, err := procfs.AllThreads(p.PID)
+		if err != nil {
+			return 0, err
+		}
+		for _, thread := range threads {
+			stat, err := thread.Schedstat()
+			if err != nil {
+				return 0, err
+			}
+			total += time.Duration(stat.RunningNanoseconds)
+		}
+	}
+	return total, nil
+}
