@@ -22,7 +22,7 @@ const (
 	// crowd is the number of nodes above which each gets one core, which keeps 3,000 well under the usual 32,768 threads.
 	crowd = 500
 	// crowdNice keeps HQ, agents and links, which have machines of their own in a real fleet, from queueing behind the crowd.
-	crowdNice = 10
+	crowdNice = 19
 )
 
 // Serve runs one of the lab's own processes, the keeper, a network or a host of nodes, until ctx ends.

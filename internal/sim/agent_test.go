@@ -98,7 +98,11 @@ func (a *agent) update() {
 
 func (a *agent) take(signed *plan.Signed) {
 	if p := a.w.hq.open(signed); p != nil {
+		before := a.rules.Memory()
 		a.rules.Take(a.clock(), p, signed)
+		if after := a.rules.Memory(); after.Epoch() < before.Epoch() {
+			a.w.fail("%s moved from epoch %d to %d", a.name, before.Epoch(), after.Epoch())
+		}
 	}
 }
 

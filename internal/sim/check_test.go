@@ -68,6 +68,9 @@ func (n *node) check(before swap.Orders) {
 	if d.Version != was {
 		n.w.trace("%s: serves %q at epoch %d, with %v loaded", n.ID, d.Version, d.Epoch, n.orders.Loaded)
 	}
+	if was, is := before.Save.Memory.Epoch(), n.orders.Save.Memory.Epoch(); is < was {
+		n.w.fail("%s moved from epoch %d to %d", n.ID, was, is)
+	}
 	slots := 2
 	if n.OneSlot {
 		slots = 1

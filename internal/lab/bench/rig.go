@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
@@ -117,8 +118,7 @@ func (r *rig) run(ctx context.Context, text string, first runtime.Sim, firstSize
 	if r.Watched, err = l.Watch(options.Model, r.thinTraffic(r.shapeTraffic(l.Traffic()))); err != nil {
 		return 0, err
 	}
-	// Nodes that share a process stall together when the machine is busy. That shows in the count of missed parts.
-	r.Verdicts.Overloaded.Store(r.ShareProcesses)
+	r.Verdicts.Overloaded.Store(true)
 	if err := errors.Join(r.untilBreach(ctx, measure), r.Stop()); err != nil {
 		return 0, err
 	}
@@ -143,9 +143,28 @@ func (r *rig) untilBreach(ctx context.Context, measure func(context.Context, *ri
 		if err := r.AwaitServing(ctx, r.patience(), r.nodes(), lab.FirstVersion, 0); err != nil {
 			return err
 		}
+		if err := r.awaitCalm(ctx); err != nil {
+			return err
+		}
+		// Nodes that share a process stall together when the machine is busy. That shows in the count of missed parts.
+		r.Verdicts.Overloaded.Store(r.ShareProcesses)
 		return measure(ctx, r)
 	})
 	return group.Wait()
+}
+
+// awaitCalm waits for a second in which the machine keeps up with the traffic, after the whole fleet has started or swapped.
+func (r *rig) awaitCalm(ctx context.Context) error {
+	return lab.Await(ctx, time.Minute, func(ctx context.Context) error {
+		before := r.Meter.Total()
+		clock.Sleep(ctx, time.Second)
+		after := r.Meter.Total()
+		parts, late, unjudged := after.Parts-before.Parts, after.Late-before.Late, after.Unjudged-before.Unjudged
+		if unjudged > 0 || late > parts/100 {
+			return fmt.Errorf("this machine does not keep up: %d of %d parts were late, and %d unjudged", late, parts, unjudged)
+		}
+		return nil
+	})
 }
 
 func (s Setup) shapeTraffic(options traffic.Options) traffic.Options {

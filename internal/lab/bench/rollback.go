@@ -134,7 +134,7 @@ func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err
 	}
 	filler := plan.Version(fmt.Sprintf("filler%d", n))
 	if b.Download {
-		if err := r.fillLinks(ctx, filler, spares); err != nil {
+		if err := errors.Join(r.fillLinks(ctx, filler, spares), r.awaitCalm(ctx)); err != nil {
 			return run, err
 		}
 	}
@@ -184,7 +184,10 @@ func (b Rollback) serveEverywhere(ctx context.Context, r *rig, bad plan.Version,
 	if err := r.awaitQuietNodes(ctx, bad); err != nil {
 		return err
 	}
-	clock.Sleep(ctx, rest+time.Duration(len(r.nodes()))*time.Millisecond)
+	clock.Sleep(ctx, rest)
+	if err := r.awaitCalm(ctx); err != nil {
+		return err
+	}
 	if i := slices.IndexFunc(r.nodes(), func(node fleet.NodeID) bool { return !r.Verdicts.Serves(node, bad, 0) }); i >= 0 {
 		return fmt.Errorf("%s left %s before the rollback", r.nodes()[i], bad)
 	}
