@@ -124,6 +124,7 @@ func TestControlRoomFollowsARolloutAndRollsItBack(t *testing.T) {
 	b.sees("#headline", "running")
 	r.advance("v2")
 	b.sees("#decisions", "an urgent fix")
+	b.sees("#needed", "Time left in this wave: none")
 	b.look("small-rollout")
 	b.press("#approve-v2 button")
 	b.sees("#headline", "wave 2 of 2")

@@ -45,10 +45,11 @@ func Number(n any) string {
 
 // Heard writes the age of a report in whole seconds, so that a live page does not flicker.
 func Heard(seconds float64) string {
+	age := words.Seconds(seconds)
 	if seconds < 10 {
-		return fmt.Sprintf("heard %.0fs ago", max(1, seconds))
+		age = fmt.Sprintf("%.0fs", max(1, seconds))
 	}
-	return "heard " + words.Seconds(seconds) + " ago"
+	return "heard\u00a0" + age + "\u00a0ago"
 }
 
 // Count writes a Number with its noun.

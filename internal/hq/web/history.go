@@ -57,10 +57,12 @@ func (p *pages) decision(v *web.Visit) (web.Page, error) {
 	if len(found) == 0 || found[0].Seq != seq {
 		return web.Page{}, wire.Errorf(http.StatusNotFound, "the history has no entry %d", seq)
 	}
-	return web.Page{Template: "decision", Title: found[0].Summary, Section: "History", Data: struct {
+	entry, evidence := found[0], newProof(found[0].Version, found[0].Evidence)
+	entry.Evidence = nil // the page needs no link to itself
+	return web.Page{Template: "decision", Title: entry.Summary, Section: "History", Data: struct {
 		*rollout.Entry
 		Proof *proof
-	}{found[0], newProof(found[0].Version, found[0].Evidence)}}, nil
+	}{entry, evidence}}, nil
 }
 
 func (p *pages) entries(v *web.Visit, q api.HistoryQuery) ([]*rollout.Entry, error) {

@@ -88,7 +88,7 @@ function visible() {
 async function follow(main) {
   let asOf = new Date();
   const lost = () => warn(byId("lost").innerHTML, asOf);
-  if (Number(main.dataset.every)) warn("", asOf);
+  if (Number(main.dataset.every) && !byId("problem")) warn("", asOf);
   while (Number(main.dataset.every)) {
     await sleep(document.body.classList.contains("stale") ? RETRY_MS : Number(main.dataset.every));
     await visible();
