@@ -112,6 +112,9 @@ func parseDocument(name, text string) (body ast.Node, err error) {
 	if line := tooWide(tokens); line > 0 {
 		return nil, Position{name, line}.Errorf("more than the limit of %d fields stand side by side", maxFields)
 	}
+	if line := tooEmpty(tokens); line > 0 {
+		return nil, Position{name, line}.Errorf("more than the limit of %d values are left empty", maxEmpty)
+	}
 	file, err := parser.Parse(tokens, 0)
 	if err != nil {
 		return nil, syntaxError(name, text, err)

@@ -99,6 +99,11 @@ func TestFaultsNameTheLine(t *testing.T) {
 		{"list: " + strings.Repeat("[", 100_000), "f.yaml:1: values are nested"},
 		{strings.Repeat("- ", 100_000), "f.yaml:1: values are nested"},
 		{strings.Repeat("a:\n  b: 1\n", 5000), "f.yaml:2001: more than the limit of 1000 fields"},
+		{"{" + strings.Repeat("a, ", 5000) + "}", "f.yaml:1: more than the limit of 1000 values are left empty"},
+		{"[" + strings.Repeat("{a}, {a: }, ", 501) + "]", "values are left empty"},
+		{strings.Repeat("- a:\n  b: 1\n", 5000), "f.yaml:2002: more than the limit of 1000 values are left empty"},
+		{strings.Repeat("- a: &x # none\n", 5000), "values are left empty"},
+		{strings.Repeat("-\n- 1\n", 5000), "values are left empty"},
 		{strings.Repeat("#", MaxSize+1), "larger than the limit of 4 MiB"},
 	} {
 		if _, err := read(c.text); err == nil || !strings.Contains(err.Error(), c.want) {
@@ -125,4 +130,11 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("the error %q is not one plain line that names the file", err)
 		}
 	})
+}
+
+func TestOrdinaryStylesLeaveNoValueEmpty(t *testing.T) {
+	item := "- id: p\n  lines:\n  - {id: l, nodes: [a, b, {id: c,}], more: {}}\n  site: # comment\n    cap: 1\n  other:\n    - c\n-\n  id: q\n"
+	if _, err := Parse("f.yaml", []byte(strings.Repeat(item, 2000))); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -1,0 +1,78 @@
+package yamlfile
+
+import "github.com/goccy/go-yaml/token"
+
+// maxEmpty bounds the values that are left out, as in "{a, b}" or a bare "a:". For each, the parser copies the rest of the file.
+const maxEmpty = 1000
+
+// tooEmpty returns the line on which the values left out pass the limit, or zero.
+func tooEmpty(tokens token.Tokens) int {
+	var open brackets
+	// waiting is the last ":" or "-" if its value has yet to begin, and column that of its key or its own.
+	var waiting, previous *token.Token
+	empty, column := 0, 0
+	for _, t := range tokens {
+		switch {
+		case t.Type == token.CommentType, t.Type == token.AnchorType, previous != nil && previous.Type == token.AnchorType:
+			previous = t
+			continue
+		case t.Type == token.TagType, t.Type == token.MappingKeyType:
+			empty++ // either may stand alone, and no file needs many
+		case open.endsBareKey(t), waiting != nil && endsValue(waiting, column, t):
+			empty++
+		}
+		if empty > maxEmpty {
+			return t.Position.Line
+		}
+		waiting = nil
+		if t.Type == token.SequenceEntryType {
+			waiting, column = t, t.Position.Column
+		} else if t.Type == token.MappingValueType && previous != nil {
+			waiting, column = t, previous.Position.Column
+		}
+		previous = t
+	}
+	return 0
+}
+
+// endsValue reports whether t, which follows the mark, cannot be the start of its value.
+func endsValue(mark *token.Token, column int, t *token.Token) bool {
+	switch {
+	case t.Type == token.CollectEntryType, t.Type == token.MappingEndType, t.Type == token.SequenceEndType:
+		return true
+	case t.Position.Line == mark.Position.Line:
+		return false
+	case mark.Type == token.MappingValueType && t.Type == token.SequenceEntryType:
+		return t.Position.Column < column // a list need not be indented under its key
+	}
+	return t.Position.Column <= column
+}
+
+// brackets holds the brackets that are open.
+type brackets []bracket
+
+type bracket struct {
+	mapping bool
+	// begun and valued say whether the current entry has a token yet, and a colon.
+	begun, valued bool
+}
+
+// endsBareKey takes in the next token, and reports whether it ends a field in braces that has no colon.
+func (b *brackets) endsBareKey(t *token.Token) (bare bool) {
+	if n := len(*b); n > 0 {
+		top := &(*b)[n-1]
+		switch t.Type {
+		case token.MappingEndType, token.SequenceEndType:
+			*b = (*b)[:n-1]
+			return top.mapping && top.begun && !top.valued
+		case token.CollectEntryType:
+			bare, *top = top.mapping && top.begun && !top.valued, bracket{mapping: top.mapping}
+		default:
+			top.begun, top.valued = true, top.valued || t.Type == token.MappingValueType
+		}
+	}
+	if t.Type == token.MappingStartType || t.Type == token.SequenceStartType {
+		*b = append(*b, bracket{mapping: t.Type == token.MappingStartType})
+	}
+	return bare
+}
