@@ -169,11 +169,11 @@ func enact(state *rollout.State, req rollout.Request) (*rollout.State, rollout.R
 }
 
 // Snapshot implements replica.StateMachine.
-func (m *machine) Snapshot() ([]byte, error) {
+func (m *machine) Snapshot() func() ([]byte, error) {
 	if err := context.Cause(m.broken); err != nil {
-		return nil, err
+		return func() ([]byte, error) { return nil, err }
 	}
-	return m.current.Load().encode()
+	return m.current.Load().encode
 }
 
 func (c *committed) encode() ([]byte, error) {

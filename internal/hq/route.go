@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// stalePatience is how long a call that can do without a majority waits for an election.
+	// stalePatience is how long a call that can do without a majority waits for an election, and any other for a lost replica.
 	stalePatience = 2 * time.Second
 	// forwardRetry is the pause before another try at a leader that has failed and has not been replaced.
 	forwardRetry = 50 * time.Millisecond
@@ -120,7 +120,7 @@ func forwarded(r *http.Request) bool { return pki.Peer(r.TLS).Role == pki.HQ }
 func (s *server) findLeader(r *http.Request, body []byte, a access, serve func(context.Context, http.ResponseWriter)) (_ *reply, lost bool) {
 	ctx, cancel := context.WithTimeout(r.Context(), api.Patience)
 	defer cancel()
-	for lastLed := time.Now(); ctx.Err() == nil; {
+	for lastHope := time.Now(); ctx.Err() == nil; {
 		leadership, changed := s.log.Leader()
 		try, cancel := until(ctx, changed)
 		answer := &reply{header: http.Header{}, status: http.StatusServiceUnavailable}
@@ -137,9 +137,10 @@ func (s *server) findLeader(r *http.Request, body []byte, a access, serve func(c
 			return answer, false
 		}
 		lost = lost || answer.status == http.StatusGatewayTimeout
-		if leadership.Leader != 0 {
-			lastLed = time.Now()
-		} else if a.stale && time.Since(lastLed) > stalePatience {
+		// A change waits out a slow election. If there can be none, its sender must hear that soon, and turn to the plants.
+		if leadership.Leader != 0 || !a.stale && !s.log.Status().Stranded {
+			lastHope = time.Now()
+		} else if time.Since(lastHope) > stalePatience {
 			break
 		}
 		select {

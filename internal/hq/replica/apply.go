@@ -3,11 +3,9 @@ package replica
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -97,12 +95,8 @@ func (a *applier) do(w work) error {
 		if a.entries < a.r.tuning.snapshotEntries && a.bytes < snapshotBytes {
 			continue
 		}
-		state, err := a.r.machine.Snapshot()
-		if err != nil {
-			return fmt.Errorf("take a snapshot: %w", err)
-		}
 		a.entries, a.bytes = 0, 0
-		a.locked(func() { a.compact(snapshot{at, state}) })
+		a.snapshots.push(dueSnapshot{at, a.r.machine.Snapshot()})
 	}
 	a.locked(func() {
 		for _, m := range w.then {
@@ -118,18 +112,4 @@ func (s *session) reached(at position, t ticket, result any) {
 		offer(s.proposals[t], result)
 		s.settle()
 	})
-}
-
-// compact drops what a snapshot covers. Memory keeps the entries since the one before, for a follower just behind.
-func (s *session) compact(next snapshot) {
-	if next.Last.Index <= s.snapshot.Last.Index {
-		return // the leader has sent a later one meanwhile
-	}
-	_, err := s.log.CreateSnapshot(next.Last.Index, s.voters, next.Data)
-	must(err)
-	if err := s.log.Compact(s.snapshot.Last.Index); !errors.Is(err, raft.ErrCompacted) {
-		must(err)
-	}
-	s.snapshot = next
-	s.save(write{snapshot: &next})
 }

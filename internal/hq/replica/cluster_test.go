@@ -31,6 +31,8 @@ func TestMain(m *testing.M) {
 type list struct {
 	mu    sync.Mutex
 	items []string
+	// encoding lets a test hold snapshots up.
+	encoding sync.Mutex
 }
 
 func (l *list) Apply(entry []byte) any {
@@ -42,7 +44,14 @@ func (l *list) Apply(entry []byte) any {
 	return slices.Index(l.items, string(entry))
 }
 
-func (l *list) Snapshot() ([]byte, error) { return json.Marshal(l.read()) }
+func (l *list) Snapshot() func() ([]byte, error) {
+	items := l.read()
+	return func() ([]byte, error) {
+		l.encoding.Lock()
+		defer l.encoding.Unlock()
+		return json.Marshal(items)
+	}
+}
 
 func (l *list) Restore(snapshot []byte) error {
 	l.mu.Lock()

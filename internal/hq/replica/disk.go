@@ -47,9 +47,10 @@ type header struct {
 // write is one step of the log's growth.
 type write struct {
 	term, commit uint64
-	snapshot     *snapshot
-	// restart says that the snapshot replaces the whole log, and not only the entries that it covers.
-	restart bool
+	// snapshot replaces the whole log.
+	snapshot *snapshot
+	// switched asks for a switch to the prepared file, and is closed after it.
+	switched chan struct{}
 	// entries replace any from the first one's index on.
 	entries []*pb.Entry
 	// flush asks for the commit index to be saved even if nothing else has changed.
@@ -58,12 +59,15 @@ type write struct {
 	then []*pb.Message
 }
 
-// disk keeps the log in one bbolt file. It is read only by Open, and written afresh by every boot.
+// disk keeps the log in one bbolt file. It is read only by Open, and written afresh by every boot and snapshot.
 type disk struct {
 	dir    string
 	size   int
 	db     *bolt.DB
 	header header
+	// next is the file that will take over from db. It holds only the snapshot at nextAt.
+	next   *bolt.DB
+	nextAt position
 }
 
 func (d *disk) path() string { return filepath.Join(d.dir, "log.db") }
@@ -128,12 +132,7 @@ func (d *disk) readLog(tx *bolt.Tx) (image, error) {
 
 // replace swaps the file for a new one that holds the log, and leaves it open for save. A damaged file is set aside.
 func (d *disk) replace(log image, damaged bool) (err error) {
-	fresh := d.path() + ".new"
-	if err := errors.Join(durable.MkdirAll(d.dir), os.RemoveAll(fresh)); err != nil {
-		return err
-	}
-	// The file is never opened for writing a second time, so nothing would read a saved free list.
-	if d.db, err = bolt.Open(fresh, 0o600, &bolt.Options{NoFreelistSync: true, Timeout: time.Second}); err != nil {
+	if d.db, err = d.create(); err != nil {
 		return err
 	}
 	defer func() {
@@ -142,21 +141,38 @@ func (d *disk) replace(log image, damaged bool) (err error) {
 		}
 	}()
 	d.header = header{Format: diskFormat, Size: d.size, History: log.History}
-	first := write{term: log.Term, commit: log.Commit, snapshot: &log.Snapshot, restart: true, entries: log.raftEntries()}
+	first := write{term: log.Term, commit: log.Commit, snapshot: &log.Snapshot, entries: log.raftEntries()}
 	if err := d.save([]write{first}); err != nil {
 		return err
 	}
 	if damaged {
 		_ = os.Rename(d.path(), d.path()+".damaged") // it is kept only for a post-mortem
 	}
-	if err := os.Rename(fresh, d.path()); err != nil {
+	return d.install()
+}
+
+func (d *disk) freshPath() string { return d.path() + ".new" }
+
+func (d *disk) create() (*bolt.DB, error) {
+	if err := errors.Join(durable.MkdirAll(d.dir), os.RemoveAll(d.freshPath())); err != nil {
+		return nil, err
+	}
+	// The file is never opened for writing a second time, so nothing would read a saved free list.
+	return bolt.Open(d.freshPath(), 0o600, &bolt.Options{NoFreelistSync: true, Timeout: time.Second})
+}
+
+func (d *disk) install() error {
+	if err := os.Rename(d.freshPath(), d.path()); err != nil {
 		return err
 	}
 	return durable.Sync(d.dir)
 }
 
 // close has nothing to report, since every transaction was synced.
-func (d *disk) close() { _ = d.db.Close() }
+func (d *disk) close() {
+	_ = d.db.Close()
+	d.dropNext()
+}
 
 // save syncs a batch in one transaction, or in none if it changes nothing that must survive.
 func (d *disk) save(batch []write) error {
@@ -171,22 +187,22 @@ func (d *disk) save(batch []write) error {
 				return err
 			}
 		}
-		data, err := json.Marshal(d.header)
-		return errors.Join(err, put(tx, headerRecord, data))
+		return d.header.store(tx)
 	})
+}
+
+func (h *header) store(tx *bolt.Tx) error {
+	data, err := json.Marshal(h)
+	return errors.Join(err, put(tx, headerRecord, data))
 }
 
 func (h *header) apply(tx *bolt.Tx, w write) error {
 	h.Term, h.Commit = w.term, w.commit
 	if w.snapshot != nil {
-		covered, last := w.snapshot.Last.Index, h.Last
-		if w.restart {
-			covered, last = h.Last, w.snapshot.Last.Index
-		}
-		if err := errors.Join(dropEntries(tx, h.Snapshot.Index+1, covered), put(tx, snapshotRecord, w.snapshot.Data)); err != nil {
+		if err := errors.Join(dropEntries(tx, h.Snapshot.Index+1, h.Last), put(tx, snapshotRecord, w.snapshot.Data)); err != nil {
 			return err
 		}
-		h.Snapshot, h.Last = w.snapshot.Last, last
+		h.Snapshot, h.Last = w.snapshot.Last, w.snapshot.Last.Index
 	}
 	for _, e := range w.entries {
 		data := append(binary.BigEndian.AppendUint64(nil, e.GetTerm()), e.GetData()...)

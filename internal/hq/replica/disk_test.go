@@ -25,7 +25,10 @@ func sampleDisk(t *testing.T) (*disk, image) {
 func TestDiskFollowsTheLog(t *testing.T) {
 	d, log := sampleDisk(t)
 	want := image{History: log.History, Term: 3, Commit: 9, Snapshot: snapshot{position{2, 9}, []byte("later")}, Entries: []entry{{3, []byte("new")}}}
-	err := d.save([]write{{term: 3, commit: 9, entries: want.raftEntries()}, {term: 3, commit: 9, snapshot: &want.Snapshot}})
+	// The entry arrives while the snapshot is being written, and an older snapshot comes too late.
+	err := errors.Join(d.prepare(want.Snapshot), d.save([]write{{term: 3, commit: 9, entries: want.raftEntries()}}), d.switchOver())
+	d.dropNext()
+	err = errors.Join(err, d.prepare(snapshot{position{2, 5}, []byte("earlier")}), d.switchOver())
 	d.close()
 	if got, readErr := d.read(); err != nil || readErr != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v, %v", got, err, readErr)

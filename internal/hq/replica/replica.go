@@ -40,9 +40,9 @@ type StateMachine interface {
 	// Apply applies a committed entry, alike on every replica. The result goes to the local Propose that waits for it.
 	// An entry can be committed more than once, also after its Propose has returned.
 	Apply(entry []byte) (result any)
-	// Snapshot returns the whole state. Open calls it once on the initial state.
-	Snapshot() ([]byte, error)
-	// Restore replaces the whole state with one that Snapshot returned.
+	// Snapshot fixes the whole state at once. encode gives it later, beside further calls. Open takes one of the initial state.
+	Snapshot() (encode func() ([]byte, error))
+	// Restore replaces the whole state with one that a Snapshot encoded.
 	Restore(snapshot []byte) error
 }
 
@@ -117,7 +117,7 @@ func Open(o Options) (*Replica, error) {
 	case name.Role != pki.HQ || name.Number() < 1 || name.Number() > size:
 		return nil, fmt.Errorf("the certificate is for %s, which is not one of the %d replicas listed", name, size)
 	}
-	initial, err := o.Machine.Snapshot()
+	initial, err := o.Machine.Snapshot()()
 	if err != nil {
 		return nil, fmt.Errorf("take a snapshot of the initial state: %w", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -117,13 +118,36 @@ func TestFollowerFarBehindGetsASnapshot(t *testing.T) {
 	c.heal()
 	c.expect(items...)
 
-	c.stop(c.all()...)
-	for _, n := range c.all() {
-		r, err := Open(c.options(n))
-		c.must(err)
-		if r.damaged || len(r.held.Entries) > 48 {
-			t.Errorf("hq/%d keeps %d entries (damaged: %v)", n, len(r.held.Entries), r.damaged)
+	c.awaitShortLogs()
+}
+
+func TestEntriesDoNotWaitForASnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader, items := c.settle(), numbered("x", 80)
+	func() {
+		for _, n := range c.all() {
+			machine := c.at(n).machine.(*list)
+			machine.encoding.Lock()
+			defer machine.encoding.Unlock()
 		}
+		c.write(leader, items...)
+	}()
+	c.awaitShortLogs()
+	c.stop(c.all()...)
+	c.start(c.all()...)
+	c.expect(items...)
+}
+
+// awaitShortLogs waits until a snapshot has taken the place of most entries on every disk.
+func (c *cluster) awaitShortLogs() {
+	for _, n := range c.all() {
+		c.await("a snapshot on disk", func() bool {
+			copied := &disk{dir: c.TempDir(), size: len(c.addrs)}
+			c.must(os.WriteFile(copied.path(), c.copyDisk(n), 0o600))
+			log, err := copied.read()
+			return err == nil && len(log.Entries) <= 48
+		})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,9 +44,10 @@ type session struct {
 	ticks    int
 	election election
 
-	links   map[int][]*link
-	writes  *queue[write]
-	applies *queue[work]
+	links     map[int][]*link
+	writes    *queue[write]
+	applies   *queue[work]
+	snapshots *queue[dueSnapshot]
 
 	proposals map[ticket]chan<- any
 	reads     reads
@@ -56,7 +58,7 @@ func newSession(r *Replica, start image, stop context.CancelCauseFunc) (*session
 		r: r, history: start.History, stop: stop, ended: make(chan struct{}),
 		voters: &pb.ConfState{}, log: raft.NewMemoryStorage(), snapshot: start.Snapshot, term: start.Term, commit: start.Commit,
 		election: newElection(r.self, r.size(), r.tuning.electionTicks),
-		links:    map[int][]*link{}, writes: newQueue[write](), applies: newQueue[work](),
+		links:    map[int][]*link{}, writes: newQueue[write](), applies: newQueue[work](), snapshots: newQueue[dueSnapshot](),
 		proposals: map[ticket]chan<- any{},
 	}
 	for n := range r.size() {
@@ -98,6 +100,7 @@ func (s *session) run(ctx context.Context) {
 	defer workers.Wait()
 	workers.Go(func() { s.stop(s.writeLoop(ctx)) })
 	workers.Go(func() { s.stop(s.applyLoop(ctx)) })
+	workers.Go(func() { s.stop(s.snapshotLoop(ctx)) })
 	for _, links := range s.links {
 		for _, l := range links {
 			workers.Go(func() { l.run(ctx) })
@@ -219,7 +222,7 @@ func (s *session) append(m *pb.Message) {
 	if !raft.IsEmptySnap(m.GetSnapshot()) {
 		must(s.log.ApplySnapshot(m.GetSnapshot()))
 		received := snapshotOf(m.GetSnapshot())
-		s.snapshot, w.snapshot, w.restart = received, &received, true
+		s.snapshot, w.snapshot = received, &received
 		s.applies.push(work{restore: &received})
 	}
 	must(s.log.Append(w.entries))
@@ -256,6 +259,12 @@ func (s *session) writeLoop(ctx context.Context) error {
 				}
 			}
 		})
+		if i := slices.IndexFunc(batch, func(w write) bool { return w.switched != nil }); i >= 0 {
+			if err := s.r.disk.switchOver(); err != nil {
+				return fmt.Errorf("save a snapshot: %w", err)
+			}
+			close(batch[i].switched)
+		}
 	}
 }
 

@@ -28,6 +28,8 @@ type Status struct {
 	Applied uint64
 	// Silent lists the replicas that do not answer this one.
 	Silent []int
+	// Stranded says that no election will help it: a replica must come back first, or an admin must act.
+	Stranded bool
 	// Trouble says in plain words whom the replica waits for and what to do. It is empty when there is a leader.
 	Trouble string
 }
@@ -59,6 +61,7 @@ func (r *Replica) Status() Status {
 	if r.session == nil {
 		status.Booting, status.Applied, status.Silent = true, r.held.Commit, r.waiting.silent
 		status.Trouble = bootTrouble(r.self, r.size(), r.waiting)
+		status.Stranded = r.waiting.step == stuck || r.waiting.step != join && len(status.Silent) > 0
 		return status
 	}
 	status.Applied = r.session.applied.Index
@@ -69,6 +72,7 @@ func (r *Replica) Status() Status {
 	}
 	if status.Leader == 0 {
 		status.Trouble = leaderlessTrouble(r.self, r.size(), status.Silent)
+		status.Stranded = r.size()-len(status.Silent) < majority(r.size())
 	}
 	return status
 }
