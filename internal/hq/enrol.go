@@ -52,15 +52,17 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in wire.Enrolmen
 		return pki.Grant{}, err
 	}
 	// Only those who will be admitted get into the queue, so strangers cannot hold it up.
-	if _, err := s.admitted(a); err != nil || in.Trial {
-		return pki.Grant{}, err
-	}
-	if err := s.queueUp(ctx, a); err != nil {
-		return pki.Grant{}, err
-	}
 	state, err := s.admitted(a)
-	if err != nil {
+	if err != nil || in.Trial {
 		return pki.Grant{}, err
+	}
+	if !s.renewals.canWait(state.Machines[a.Name], a, time.Now()) {
+		if err := s.queueUp(ctx, a); err != nil {
+			return pki.Grant{}, err
+		}
+		if state, err = s.admitted(a); err != nil {
+			return pki.Grant{}, err
+		}
 	}
 	m := state.Machines[a.Name]
 	if m.Key != a.Key {
@@ -142,15 +144,11 @@ func (s *server) enrol(ctx context.Context) error {
 		for len(batch) < rollout.MaxApplicants && len(s.applicants) > 0 {
 			batch = append(batch, <-s.applicants)
 		}
-		now := time.Now().UTC().Truncate(time.Second)
-		// A machine whose clock is somewhat ahead asks early, and must not be sent away with the old date.
-		command := rollout.Enrol{Expires: now.Add(pki.CertificateLife), RenewBefore: now.Add(pki.CertificateLife/2 + pki.Backdate)}
+		var applicants []rollout.Applicant
 		for _, w := range batch {
-			command.Applicants = append(command.Applicants, w.Applicant)
+			applicants = append(applicants, w.Applicant)
 		}
-		bounded, cancel := context.WithTimeout(ctx, api.Patience)
-		result, err := s.commit(bounded, proposal{Request: rollout.Request{By: s.identity.Name.ID, Command: command}})
-		cancel()
+		result, err := s.commitEnrolment(ctx, applicants)
 		for _, w := range batch {
 			w.done <- err
 		}
@@ -158,6 +156,14 @@ func (s *server) enrol(ctx context.Context) error {
 			clock.Sleep(ctx, enrolGap)
 		}
 	}
+}
+
+func (s *server) commitEnrolment(ctx context.Context, applicants []rollout.Applicant) (rollout.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, api.Patience)
+	defer cancel()
+	now := time.Now().UTC().Truncate(time.Second)
+	command := rollout.Enrol{Applicants: applicants, Expires: now.Add(pki.CertificateLife), RenewBefore: renewBefore(now)}
+	return s.commit(ctx, proposal{Request: rollout.Request{By: s.identity.Name.ID, Command: command}})
 }
 
 // keepTrust makes the replica's port refuse the machines that have been revoked.

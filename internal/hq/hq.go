@@ -43,6 +43,7 @@ type server struct {
 	turn chan struct{}
 	// applicants has the machines that wait to be enrolled.
 	applicants chan waiting
+	renewals   renewals
 
 	mu     sync.Mutex
 	tenure *tenure
@@ -76,7 +77,7 @@ func serve(ctx context.Context, cfg config.Machine, checkModel func(dir string) 
 	slog.Info("HQ replica started", "id", s.identity.Name.ID, "listen", listener.Addr().String(), "epoch", s.machine.state().Epoch)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.shelf.repair, s.shelf.scrub, s.sweep, s.enrol, s.keepTrust, s.renewSelf} {
+	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.shelf.repair, s.shelf.scrub, s.sweep, s.enrol, s.renew, s.keepTrust, s.renewSelf} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error {

@@ -1,0 +1,68 @@
+package hq
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/pki"
+	"kestrel/internal/rollout"
+)
+
+const (
+	// renewalGap is how long renewals are gathered.
+	renewalGap = 10 * time.Minute
+	// urgentLife is the life below which a certificate is renewed while its machine waits.
+	urgentLife = pki.CertificateLife / 4
+)
+
+// renewals gathers the machines that have asked for a new certificate with months to spare. They call one by one, and an
+// entry for each would bury the history twice a year. Each gets its certificate at a later call, or is noted again then.
+type renewals struct {
+	mu  sync.Mutex
+	due map[string]rollout.Applicant
+}
+
+// renewBefore leaves a margin: a machine whose clock is somewhat ahead asks early, and must not be sent away with the old date.
+func renewBefore(now time.Time) time.Time { return now.Add(pki.CertificateLife/2 + pki.Backdate) }
+
+// canWait reports whether the record will do for the applicant for now, and notes a renewal that is due.
+func (r *renewals) canWait(record rollout.Machine, a rollout.Applicant, now time.Time) bool {
+	if record.Key != a.Key || record.Expires.Sub(now) < urgentLife {
+		return false
+	}
+	if record.Expires.Before(renewBefore(now)) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.due == nil {
+			r.due = map[string]rollout.Applicant{}
+		}
+		r.due[a.Name] = a
+	}
+	return true
+}
+
+// take returns what has been gathered, in batches that each fit one entry.
+func (r *renewals) take() [][]rollout.Applicant {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	due := slices.Collect(maps.Values(r.due))
+	r.due = nil
+	return slices.Collect(slices.Chunk(due, rollout.MaxApplicants))
+}
+
+func (s *server) renew(ctx context.Context) error {
+	for clock.Sleep(ctx, renewalGap) {
+		for _, batch := range s.renewals.take() {
+			if _, err := s.commitEnrolment(ctx, batch); err != nil {
+				slog.Debug("renewals dropped; the machines ask again", "error", err)
+				break
+			}
+		}
+	}
+	return nil
+}

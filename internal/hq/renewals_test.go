@@ -1,0 +1,33 @@
+package hq
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrel/internal/pki"
+	"kestrel/internal/rollout"
+)
+
+func TestOnlyTimelyRenewalsAreGathered(t *testing.T) {
+	var r renewals
+	now := time.Now()
+	record := func(life time.Duration) rollout.Machine { return rollout.Machine{Key: "key", Expires: now.Add(life)} }
+	if r.canWait(record(pki.CertificateLife), rollout.Applicant{Key: "other"}, now) {
+		t.Error("a new key was put off")
+	}
+	if r.canWait(record(24*time.Hour), rollout.Applicant{Key: "key"}, now) {
+		t.Error("a certificate with a day left was put off")
+	}
+	if !r.canWait(record(pki.CertificateLife), rollout.Applicant{Key: "key"}, now) || len(r.take()) > 0 {
+		t.Error("a new certificate was renewed")
+	}
+	for call := range 4 * rollout.MaxApplicants {
+		if !r.canWait(record(pki.CertificateLife/3), rollout.Applicant{Name: fmt.Sprint(call / 2), Key: "key"}, now) {
+			t.Fatal("a timely renewal did not wait")
+		}
+	}
+	if batches := r.take(); len(batches) != 2 || len(r.take()) > 0 {
+		t.Errorf("machines for two entries, which each called twice, made %d", len(batches))
+	}
+}
