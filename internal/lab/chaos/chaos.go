@@ -151,10 +151,7 @@ func (r *run) storms(ctx context.Context) error {
 			return nil
 		}
 		r.result.Storms++
-		r.desk.stormy.Store(true)
-		err := r.storm(ctx, s)
-		r.desk.stormy.Store(false)
-		if err != nil {
+		if err := r.storm(ctx, s); err != nil {
 			return err
 		}
 		healed := clock.Now()

@@ -37,7 +37,9 @@ type desk struct {
 	hq *api.Client
 	// stormy lets the operators do what ends or holds up a rollout.
 	stormy atomic.Bool
-	calls  atomic.Int64
+	// holding keeps them from all that would move or end a rollout.
+	holding atomic.Bool
+	calls   atomic.Int64
 	// epoch is the one that was read last.
 	epoch atomic.Uint64
 

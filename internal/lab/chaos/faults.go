@@ -36,7 +36,10 @@ type blow struct {
 	random *rand.Rand
 }
 
-var linkCut = kind{name: "link cut", aims: []aim{aPlant}, Effect: check.Effect{CutOff: true}, wires: true, begin: blow.cut, end: blow.heal}
+var (
+	linkCut = kind{name: "link cut", aims: []aim{aPlant}, Effect: check.Effect{CutOff: true}, wires: true, begin: blow.cut, end: blow.heal}
+	replay  = kind{name: "replay", aims: []aim{aPlant}, Effect: check.Effect{CutOff: true}, wires: true, begin: blow.replay, end: blow.heal}
+)
 
 func kinds() []*kind {
 	anyOne := []aim{aReplica, theLeader, anAgent, anAgent, aNode, aNode}
@@ -52,13 +55,13 @@ func kinds() []*kind {
 		{name: "clock step", aims: append(anyOne, aPlant), clocks: true, begin: blow.stepClock, end: blow.resetClock},
 		{name: "snapshot", aims: anyOne, Effect: down, brief: true, begin: all((*lab.Lab).Snapshot)},
 		{name: "old disk", aims: anyOne, Effect: lossy, begin: all((*lab.Lab).Rewind), end: start},
+		{name: "old disk behind a cut", aims: inPlant, Effect: lossy, begin: all((*lab.Lab).Rewind), end: blow.startAlone},
 		{name: "empty disk", aims: anyOne, Effect: lossy, begin: all((*lab.Lab).Wipe), end: start},
 		{name: "damaged log", aims: anyOne, Effect: lossy, begin: killAndDamage(lab.Logs), end: start},
 		{name: "damaged plan", aims: inPlant, Effect: lossy, begin: killAndDamage(lab.SavedPlan), end: start},
 		{name: "damaged model", aims: anyOne, Effect: lossy, begin: killAndDamage(lab.Models), end: start},
 		{name: "model damaged in use", aims: inPlant, Effect: check.Effect{Lossy: true}, brief: true, begin: func(b blow) error { return b.damage(lab.Models) }},
-		&linkCut,
-		{name: "replay", aims: []aim{aPlant}, Effect: check.Effect{CutOff: true}, wires: true, begin: blow.replay, end: blow.heal},
+		&linkCut, &replay,
 		{name: "cut of a process", aims: anyOne, wires: true, begin: blow.cut, end: blow.heal},
 		{name: "split", aims: []aim{aPlant}, wires: true, begin: blow.split, end: blow.heal},
 		{name: "split", aims: []aim{allOfHQ}, wires: true, begin: blow.split, end: blow.heal},
@@ -90,6 +93,15 @@ func (b blow) replay() error {
 
 func (b blow) heal() error { return b.Heal(b.ctx, b.target) }
 
+// startAlone gives a machine time to act on what its disk says, before any other can put it right.
+func (b blow) startAlone() error {
+	if err := errors.Join(b.Cut(b.ctx, b.target, lab.Both, b.style()), b.Start(b.ctx, b.target)); err != nil {
+		return err
+	}
+	clock.Sleep(b.ctx, maxAge/2)
+	return b.heal()
+}
+
 func (b blow) stepClock() error {
 	const day = 24 * time.Hour
 	return b.SetClock(b.ctx, pick(b.random, []time.Duration{time.Until(time.Unix(1, 0)), -day, day, -time.Minute, time.Minute}), b.names...)
@@ -112,6 +124,15 @@ func (b blow) damage(files lab.Files) error {
 // storm returns once every fault has come and gone.
 func (r *run) storm(ctx context.Context, s storm) error {
 	var faults errgroup.Group
+	if s.ambush != "" && r.desk.hold(ctx, s.ambush) {
+		faults.Go(func() error {
+			clock.Sleep(ctx, maxAge+time.Second)
+			r.desk.holding.Store(false)
+			return nil
+		})
+	}
+	r.desk.stormy.Store(true)
+	defer r.desk.stormy.Store(false)
 	for _, f := range s.faults {
 		faults.Go(func() error {
 			clock.Sleep(ctx, f.at)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
@@ -64,10 +65,6 @@ func (r *run) up(ctx context.Context, dir string) (err error) {
 	if err := errors.Join(err, os.WriteFile(options.Fleet, text, 0o644), runtime.WriteSim(options.Model, first, modelSize)); err != nil {
 		return err
 	}
-	r.record.add(check.Event{Setup: &check.Setup{
-		Format: check.Format, Lines: slices.Collect(r.roster.Lines(fleet.Everything)), First: lab.FirstVersion, MaxAge: maxAge, RollbackLimit: rollbackLimit,
-	}})
-	r.record.add(check.Event{Release: &check.Release{Version: lab.FirstVersion, Model: first}})
 	if r.lab, err = lab.Up(ctx, options); err != nil {
 		return err
 	}
@@ -77,6 +74,11 @@ func (r *run) up(ctx context.Context, dir string) (err error) {
 		_, tapErr := r.lab.Tap(ctx, p.ID, math.MaxInt)
 		err = errors.Join(err, tapErr)
 	}
+	r.record.add(check.Event{Setup: &check.Setup{
+		Format: check.Format, Lines: slices.Collect(r.roster.Lines(fleet.Everything)), First: lab.FirstVersion, MaxAge: maxAge, RollbackLimit: rollbackLimit,
+		Tapped: clock.Now(),
+	}})
+	r.record.add(check.Event{Release: &check.Release{Version: lab.FirstVersion, Model: first}})
 	if err = errors.Join(err, r.lab.Snapshot(ctx, string(fleet.Everything))); err == nil {
 		r.desk, err = newDesk(r)
 	}

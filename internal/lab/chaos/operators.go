@@ -10,7 +10,10 @@ import (
 	"time"
 
 	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
+	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 	"kestrel/internal/wire"
 )
@@ -70,6 +73,8 @@ func (d *desk) ship(ctx context.Context, r release, limit time.Duration) error {
 			return fmt.Errorf("the rollout of %s is %s: %s", r.Version, view.State, view.Reason)
 		case view.Wave != wave:
 			wave, since = view.Wave, clock.Now()
+		case d.holding.Load():
+			deadline, since = max(deadline, clock.Now()+maxAge), 0
 		case clock.Now()-since < wavePatience:
 		case view.State == rollout.Paused:
 			d.change(ctx, rollout.ActionResume, r, false)
@@ -84,13 +89,35 @@ func (d *desk) ship(ctx context.Context, r release, limit time.Duration) error {
 
 // clearWay cancels any other rollout, which a meddler may have started again.
 func (d *desk) clearWay(ctx context.Context, r release) {
-	view, _ := d.hq.Status(ctx, "*") // without a view, the next try clears the way
+	view, _ := d.hq.Status(ctx, fleet.Everything) // without a view, the next try clears the way
 	for _, other := range view.Rollouts {
 		if other.State.Active() && other.Version != r.Version {
-			d.change(ctx, rollout.ActionCancel, release{Release: check.Release{Version: other.Version}}, false)
+			d.change(ctx, rollout.ActionCancel, named(other.Version), false)
 		}
 	}
 }
+
+// hold pauses a rollout at a moment when the plant's nodes give their verdicts with its candidate, and reports whether it did.
+func (d *desk) hold(ctx context.Context, plant fleet.PlantID) bool {
+	return lab.Await(ctx, rolloutPatience, func(ctx context.Context) error {
+		view, err := d.hq.Status(ctx, fleet.Everything)
+		for _, r := range view.Rollouts {
+			if !r.State.Active() || r.Wave == 0 || r.Blocked > 0 {
+				continue
+			}
+			if w := r.Waves[r.Wave-1]; !w.Shadow && w.On[0].Covers(string(plant)) {
+				d.holding.Store(true)
+				if d.change(ctx, rollout.ActionPause, named(r.Version), false).Outcome != check.Refused {
+					return nil
+				}
+				d.holding.Store(false)
+			}
+		}
+		return errors.Join(errors.New("no wave is ready"), err)
+	}) == nil
+}
+
+func named(v plan.Version) release { return release{Release: check.Release{Version: v}} }
 
 func (d *desk) meddle(ctx context.Context, random *rand.Rand) {
 	for clock.Sleep(ctx, beat-clock.Now()%beat) {
@@ -98,7 +125,7 @@ func (d *desk) meddle(ctx context.Context, random *rand.Rand) {
 		roll, guarded, plant := random.IntN(100), random.IntN(3) == 0, pick(random, d.roster.Plants).ID
 		harmless := []rollout.Action{rollout.ActionPublish, rollout.ActionStart, rollout.ActionResume, rollout.ActionAdvance, rollout.ActionApplyFleet}
 		switch stormy := d.stormy.Load(); {
-		case !ok:
+		case !ok || d.holding.Load():
 		case roll < 60:
 			d.change(ctx, harmless[roll%len(harmless)], r, guarded)
 		case !stormy:

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/skew"
 	"kestrel/internal/pki"
@@ -21,6 +22,9 @@ const (
 type storm struct {
 	calm   time.Duration
 	faults []fault
+	// ambush, if set, is a plant that the storm cuts off for longer than maxAge, at a moment when only a pause keeps its wave
+	// from passing. Chance alone seldom leaves a wave with nothing to wait for but a fresh report.
+	ambush fleet.PlantID
 }
 
 // fault is one planned fault.
@@ -38,7 +42,8 @@ type weather struct {
 	random  *rand.Rand
 	targets map[aim][]string
 	// deck deals every kind once before any comes again.
-	deck []*kind
+	deck   []*kind
+	storms int
 }
 
 // aim is a kind of target.
@@ -93,7 +98,12 @@ func (w *weather) next() storm {
 		}
 	}
 	// Every storm cuts a plant off, so that the shortest run tests that too.
-	s.faults = append(s.faults, fault{kind: &linkCut, target: pick(w.random, w.targets[aPlant]), lasts: w.between(time.Second, maxAge/2), dice: w.random.Uint64()})
+	cut := fault{kind: &linkCut, target: pick(w.random, w.targets[aPlant]), lasts: w.between(time.Second, maxAge/2), dice: w.random.Uint64()}
+	if w.storms++; w.storms%2 == 1 {
+		s.ambush, cut.lasts = fleet.PlantID(cut.target), w.between(maxAge+5*time.Second, 2*maxAge)
+		cut.kind = pick(w.random, []*kind{&linkCut, &replay})
+	}
+	s.faults = append(s.faults, cut)
 	return s
 }
 

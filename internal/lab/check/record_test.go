@@ -53,6 +53,7 @@ type story struct {
 	unjudged []traffic.Part
 	messages []tap.Message
 	atHQ     string
+	tapped   time.Duration
 	stored   []part.Label
 }
 
@@ -135,7 +136,7 @@ func (s *story) stall(when float64, line fleet.LineID, refusing ...fleet.NodeID)
 
 func (s *story) findings(t *testing.T) []Finding {
 	r := NewRecord()
-	r.Add(Event{Setup: &Setup{First: "v1", MaxAge: at(8), RollbackLimit: at(60), Lines: []fleet.Line{
+	r.Add(Event{Setup: &Setup{First: "v1", Tapped: s.tapped, MaxAge: at(8), RollbackLimit: at(60), Lines: []fleet.Line{
 		{ID: "p01/l01", Nodes: []fleet.Node{{ID: n1, OneSlot: true}, {ID: n2, OneSlot: true}}},
 		{ID: "p02/l01", Nodes: []fleet.Node{{ID: lone}}},
 	}}})
@@ -206,16 +207,17 @@ func TestBrokenHistoriesAreFound(t *testing.T) {
 			s.fault(50, 200, Effect{CutOff: true}, lone)
 			s.judge(121, lone, "v1", 5)
 		}},
-		"candidate outlives a cut": {rollbacks, "served the candidate", func(s *story) { s.fault(16, 26, Effect{CutOff: true}, n1) }},
-		"silent canary":            {waves, "no fresh report from p02/l01/n1", func(s *story) { s.reportAnew(28, 27, "v2", n1, n2) }},
-		"silent earlier wave":      {waves, "no fresh report from p01/l01/n2", func(s *story) { s.reportAnew(28, 27, "v2", n1, lone) }},
-		"old report, just arrived": {waves, "no fresh report", func(s *story) { s.reportAnew(28, 21, "v2", n1, n2, lone) }},
-		"report after the pass":    {waves, "no fresh report", func(s *story) { s.reportAnew(31, 27, "v2", n1, n2, lone) }},
-		"report of the incumbent":  {waves, "no fresh report", func(s *story) { s.reportAnew(28, 27, "v1", n1, n2, lone) }},
-		"report of a dead node":    {waves, "no fresh report from p02/l01/n1", func(s *story) { s.fault(21, 31, down, lone) }},
-		"both nodes swap":          {lines, "no serving node", func(s *story) { s.stall(50.5, "p01/l01", n1, n2) }},
-		"two-slot node stops":      {lines, "no serving node", func(s *story) { s.stall(50.5, "p02/l01", lone) }},
-		"line hangs":               {lines, "no serving node", func(s *story) { s.stall(70, "p01/l01") }},
+		"candidate outlives a cut":  {rollbacks, "served the candidate", func(s *story) { s.fault(16, 26, Effect{CutOff: true}, n1) }},
+		"silent canary":             {waves, "no fresh report from p02/l01/n1", func(s *story) { s.reportAnew(28, 27, "v2", n1, n2) }},
+		"silent earlier wave":       {waves, "no fresh report from p01/l01/n2", func(s *story) { s.reportAnew(28, 27, "v2", n1, lone) }},
+		"old report, just arrived":  {waves, "no fresh report", func(s *story) { s.reportAnew(28, 21, "v2", n1, n2, lone) }},
+		"beacon that HQ never gave": {waves, "no fresh report", func(s *story) { s.messages = slices.Delete(s.messages, 2, 3) }},
+		"report after the pass":     {waves, "no fresh report", func(s *story) { s.reportAnew(31, 27, "v2", n1, n2, lone) }},
+		"report of the incumbent":   {waves, "no fresh report", func(s *story) { s.reportAnew(28, 27, "v1", n1, n2, lone) }},
+		"report of a dead node":     {waves, "no fresh report from p02/l01/n1", func(s *story) { s.fault(21, 31, down, lone) }},
+		"both nodes swap":           {lines, "no serving node", func(s *story) { s.stall(50.5, "p01/l01", n1, n2) }},
+		"two-slot node stops":       {lines, "no serving node", func(s *story) { s.stall(50.5, "p02/l01", lone) }},
+		"line hangs":                {lines, "no serving node", func(s *story) { s.stall(70, "p01/l01") }},
 		"swap beside a dead mate": {lines, "no serving node", func(s *story) {
 			s.fault(45, 50.9, down, n2)
 			s.stall(50.5, "p01/l01", n1, n2)
@@ -243,10 +245,11 @@ func TestBrokenHistoriesAreFound(t *testing.T) {
 
 func TestSoundHistoriesPass(t *testing.T) {
 	for name, change := range map[string]func(*story){
-		"as it is":                  func(*story) {},
-		"unknown outcome, made":     func(s *story) { s.call("change 5").Outcome = Unknown },
-		"unknown outcome, not made": func(s *story) { s.call("read 30.5").Outcome = Unknown },
-		"answers that cross":        func(s *story) { s.judge(50.995, n1, "v1", 4) },
+		"as it is":                   func(*story) {},
+		"unknown outcome, made":      func(s *story) { s.call("change 5").Outcome = Unknown },
+		"unknown outcome, not made":  func(s *story) { s.call("read 30.5").Outcome = Unknown },
+		"beacon from before the tap": func(s *story) { s.messages, s.tapped = s.messages[1:], at(17.5) },
+		"answers that cross":         func(s *story) { s.judge(50.995, n1, "v1", 4) },
 		"mate dies in mid-swap": func(s *story) {
 			s.fault(50, 50.9, Effect{Down: true}, n2)
 			s.stall(50.5, "p01/l01", n1, n2)

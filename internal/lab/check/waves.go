@@ -87,8 +87,10 @@ func (r *Record) requires(w wave, node fleet.Node) bool {
 
 func (r *Record) reported(node *seen, p pass, since, until time.Duration) bool {
 	fresh := func(b health.Beacon) bool {
-		left, known := r.beacons[b]
-		return known && left >= since
+		if left, known := r.beacons[b]; known {
+			return left >= since
+		}
+		return b != 0 && r.setup.Tapped >= since // it can only have left before the taps were on
 	}
 	// A tripwire puts a plant back in shadow, which a node with one slot cannot run. It must still be heard from.
 	spared := node.OneSlot && slices.ContainsFunc(r.history, func(e *rollout.Entry) bool {
