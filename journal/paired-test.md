@@ -88,3 +88,6 @@ to roll back, we ran the cases nearest their targets with a look every 10 s, 2,0
 | Equal model rolled back, whole rollout, steady | 0.45% | 1% |
 | 0.96 passes | 1.1% | 5% |
 | One line at 0.90 passes | 0.1% | 0.5% |
+
+After that change, again with a look every 10 s and 2,000 runs, an equal model was rolled back in its first wave in 0.55%, and one line at 0.90
+with shared misses passed in 0.2%. The whole rollout was not run again at that pace.
