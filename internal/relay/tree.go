@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,8 +13,8 @@ import (
 )
 
 const (
-	// fanOut is how many nodes each node feeds, and the agents together.
-	fanOut = 2
+	// sample is how many nodes a node may choose from.
+	sample = 8
 	// A model comes straight from the agents if one port could send every copy within directTime.
 	// A tree costs each node a handshake, and a second pass over the bytes.
 	directTime               = 2 * time.Second
@@ -80,16 +81,10 @@ func (a *Agent) tree(now time.Duration, v plan.Version, asker fleet.NodeID) tree
 	return t
 }
 
-// feeders returns the node's parent, its neighbour and its grandparent. The neighbour comes second so that
-// orphans spread along their own level, instead of gathering at the few machines near the top.
+// feeders returns a random sample of the other nodes. The node finds out by itself which of them has chunks and room.
 func (t tree) feeders(id fleet.NodeID) (addrs []string) {
-	place := t.places[id]
-	if place < fanOut {
-		return nil
-	}
-	parent := place/fanOut - 1
-	for _, i := range []int{parent, place - 1, parent/fanOut - 1} {
-		if i >= 0 {
+	for _, i := range rand.Perm(len(t.addrs)) {
+		if i != t.places[id] && len(addrs) < sample {
 			addrs = append(addrs, t.addrs[i])
 		}
 	}

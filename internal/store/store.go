@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"kestrel/internal/durable"
 	"kestrel/internal/plan"
@@ -50,6 +51,8 @@ type Store struct {
 	entries map[plan.Digest]*entry
 	// begun counts the downloads that have got their manifest.
 	begun watch.Value[uint64]
+	// readers counts the streams to nodes.
+	readers atomic.Int64
 }
 
 // Open opens or makes a store. It reads no model's bytes: Verify does.
