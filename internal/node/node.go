@@ -191,7 +191,7 @@ func (n *node) sources() []store.Source {
 	defer n.mu.Unlock()
 	var sources []store.Source
 	for _, addr := range n.rules.Feeders(n.orders.Fetch.Version) {
-		sources = append(sources, store.Source{Addr: addr, Client: n.BulkLAN})
+		sources = append(sources, store.Source{Addr: addr, Client: n.BulkLAN, Expected: true})
 	}
 	client := n.BulkLAN
 	if n.orders.Fetch.Model.Size <= tinyModel {

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,8 +12,8 @@ import (
 )
 
 const (
-	// sample is how many nodes a node may choose from.
-	sample = 8
+	// fanOut is how many nodes each node feeds, and the agents together.
+	fanOut = 2
 	// A model comes straight from the agents if one port could send every copy within directTime.
 	// A tree costs each node a handshake, and a second pass over the bytes.
 	directTime               = 2 * time.Second
@@ -81,10 +80,16 @@ func (a *Agent) tree(now time.Duration, v plan.Version, asker fleet.NodeID) tree
 	return t
 }
 
-// feeders returns a random sample of the other nodes. The node finds out by itself which of them has chunks and room.
+// feeders returns the node's parent, its neighbour and its grandparent. The neighbour comes second so that
+// orphans spread along their own level, instead of gathering at the few machines near the top.
 func (t tree) feeders(id fleet.NodeID) (addrs []string) {
-	for _, i := range rand.Perm(len(t.addrs)) {
-		if i != t.places[id] && len(addrs) < sample {
+	place := t.places[id]
+	if place < fanOut {
+		return nil
+	}
+	parent := place/fanOut - 1
+	for _, i := range []int{parent, place - 1, parent/fanOut - 1} {
+		if i >= 0 {
 			addrs = append(addrs, t.addrs[i])
 		}
 	}

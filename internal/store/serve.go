@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/wire"
 )
@@ -20,15 +19,6 @@ const (
 	// turnJitter gives the streams that wait for one Meter an equal chance.
 	turnJitter = 5 * time.Millisecond
 )
-
-// maxReaders is how many nodes a store feeds. The others must look elsewhere.
-const maxReaders = 4
-
-var errBusy = wire.Errorf(http.StatusServiceUnavailable, "it has enough readers")
-
-func limited(r *http.Request, m *manifest) bool {
-	return pki.Peer(r.TLS).Role == pki.Node && m.model.Size > 2<<20
-}
 
 // Handler serves the store's models, and its downloads as far as they have come. Its owner decides who may call it.
 func (s *Store) Handler(pace Pace) http.Handler {
@@ -47,10 +37,6 @@ func (s *Store) Handler(pace Pace) http.Handler {
 	handle("manifest", serveManifest)
 	handle("offer", s.serveOffer)
 	handle("chunks", func(w http.ResponseWriter, r *http.Request, e *entry, m *manifest) error {
-		defer s.readers.Add(-1)
-		if s.readers.Add(1) > maxReaders && limited(r, m) {
-			return errBusy
-		}
 		return (&sender{s: s, e: e, m: m, w: w, r: r, pace: pace}).serve()
 	})
 	return mux
@@ -101,9 +87,6 @@ func (s *Store) serveOffer(w http.ResponseWriter, r *http.Request, e *entry, m *
 	from, err := number("from", r.URL.Query().Get("from"), 0, len(m.chunks))
 	if err != nil {
 		return err
-	}
-	if s.readers.Load() >= maxReaders && limited(r, m) {
-		return errBusy
 	}
 	o, _ := e.offer(s.id, from, len(m.chunks))
 	wire.WriteJSON(w, http.StatusOK, o)

@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"kestrel/internal/durable"
 	"kestrel/internal/plan"
@@ -51,8 +50,6 @@ type Store struct {
 	entries map[plan.Digest]*entry
 	// begun counts the downloads that have got their manifest.
 	begun watch.Value[uint64]
-	// readers counts the streams to nodes.
-	readers atomic.Int64
 }
 
 // Open opens or makes a store. It reads no model's bytes: Verify does.
