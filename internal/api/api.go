@@ -139,4 +139,5 @@ type HistoryQuery struct {
 	Version plan.Version `query:"version" doc:"Keep only the entries about this version."`
 	Before  uint64       `query:"before" doc:"Keep only the entries with a lower seq. To page back, give the first seq of the last page."`
 	Limit   int          `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	Brief   bool         `query:"brief" doc:"Leave out the evidence, which is most of the bytes."`
 }

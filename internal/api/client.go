@@ -58,6 +58,9 @@ func (c *Client) Status(ctx context.Context, scope fleet.Scope) (Status, error) 
 // History returns a page of the audit history, oldest first.
 func (c *Client) History(ctx context.Context, q HistoryQuery) ([]*rollout.Entry, error) {
 	query := url.Values{"version": {string(q.Version)}, "before": {strconv.FormatUint(q.Before, 10)}}
+	if q.Brief {
+		query.Set("brief", "true")
+	}
 	if q.Limit != 0 {
 		query.Set("limit", strconv.Itoa(q.Limit))
 	}

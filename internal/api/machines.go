@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -36,9 +37,9 @@ func (c *Client) CreateJoinToken(ctx context.Context, name string, role plan.Rol
 	return secret, result, err
 }
 
-// Machines returns the machines that have enrolled, by name.
-func (c *Client) Machines(ctx context.Context) ([]Machine, error) {
-	return get[[]Machine](ctx, c, "/v1/machines")
+// Machines returns the machines in the scope that have enrolled, by name.
+func (c *Client) Machines(ctx context.Context, scope fleet.Scope) ([]Machine, error) {
+	return get[[]Machine](ctx, c, "/v1/machines?scope="+url.QueryEscape(string(scope)))
 }
 
 // RevokeMachines ends the machines' keys. It needs a reason.

@@ -28,7 +28,7 @@ func (a *app) historyCommand() *cobra.Command {
 				return badInput(err)
 			}
 		}
-		entries, more, err := readHistory(ctx, hq, version, limit)
+		entries, more, err := readHistory(ctx, hq, api.HistoryQuery{Version: version, Brief: !a.wantsJSON()}, limit)
 		if err != nil {
 			return err
 		}
@@ -41,8 +41,8 @@ func (a *app) historyCommand() *cobra.Command {
 }
 
 // readHistory returns the newest entries, and whether there are older ones.
-func readHistory(ctx context.Context, hq *api.Client, version plan.Version, limit uint) (entries []*rollout.Entry, more bool, err error) {
-	query := api.HistoryQuery{Version: version, Limit: api.MaxPage}
+func readHistory(ctx context.Context, hq *api.Client, query api.HistoryQuery, limit uint) (entries []*rollout.Entry, more bool, err error) {
+	query.Limit = api.MaxPage
 	if limit > 0 && limit < api.MaxPage {
 		query.Limit = int(limit) + 1
 	}

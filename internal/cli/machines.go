@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,11 +27,10 @@ func (a *app) machineListCommand() *cobra.Command {
 			if err != nil {
 				return badInput(err)
 			}
-			machines, err := hq.Machines(ctx)
+			machines, err := hq.Machines(ctx, scope)
 			if err != nil {
 				return err
 			}
-			machines = slices.DeleteFunc(machines, func(m api.Machine) bool { return !scope.Covers(m.Name) })
 			return a.show(machines, func(p *page) {
 				rows := [][]span{header("NAME", "ENROLLED", "TOKEN", "CERTIFICATE UNTIL", "STATE")}
 				for _, m := range machines {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -17,8 +19,14 @@ import (
 	"kestrel/internal/site"
 )
 
+// hqGCPercent trades a little CPU for a lower peak of memory, which comes when a large fleet's file or snapshot is at hand.
+const hqGCPercent = 50
+
 func (a *app) hqCommand() *cobra.Command {
 	cmd := a.roleCommand("hq", "Run an HQ replica, or found a cluster", func(ctx context.Context, cfg config.Machine) error {
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(hqGCPercent)
+		}
 		return hq.Run(ctx, cfg, runtime.Check)
 	})
 	cmd.AddCommand(a.hqInitCommand(), a.hqReplicasCommand(), a.hqBackupCommand(), a.hqRestoreCommand(), a.hqForceStartCommand(),

@@ -50,7 +50,14 @@ func (r rest) viewCalls() {
 	versionView(r, r.operation("rollback-progress", "GET /v1/rollbacks/{version}", viewing, "Show how far a rollback has come"), (*status.Tracker).Rollback)
 	answer(r, r.operation("history", "GET /v1/history", viewing, "List a page of the audit history, oldest first"),
 		func(_ context.Context, in *api.HistoryQuery) ([]*rollout.Entry, error) {
-			return r.machine.state().Entries(in.Version, in.Before, in.Limit), nil
+			page := r.machine.state().Entries(in.Version, in.Before, in.Limit)
+			for i, entry := range page {
+				if in.Brief {
+					page[i] = new(*entry)
+					page[i].Evidence = nil
+				}
+			}
+			return page, nil
 		})
 	answer(r, r.operation("replica", "GET /v1/replica", access{role: plan.Viewer, local: true, stale: true}, "Show this replica's own view"),
 		func(context.Context, *struct{}) (api.Replica, error) { return r.ownView(), nil })

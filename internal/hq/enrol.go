@@ -13,6 +13,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
@@ -206,7 +207,15 @@ func (s *server) renewSelf(ctx context.Context) error {
 func (r rest) machineCalls() {
 	administering := access{role: plan.Admin, changes: true}
 	answer(r, r.operation("machines", "GET /v1/machines", viewing, "List the site agents and nodes that have enrolled"),
-		func(context.Context, *struct{}) ([]api.Machine, error) { return listMachines(r.machine.state()), nil })
+		func(_ context.Context, in *struct {
+			Scope string `query:"scope" default:"*" doc:"*, a plant, a line or a machine."`
+		}) ([]api.Machine, error) {
+			scope, err := fleet.ParseScope(in.Scope)
+			if err != nil {
+				return nil, rollout.BadInput("%w", err)
+			}
+			return listMachines(r.machine.state(), scope), nil
+		})
 	answer(r, r.operation("revoke-machines", "POST /v1/machines/revoke", administering, "Revoke site agents or nodes"),
 		func(ctx context.Context, in *struct{ Body api.RevokeRequest }) (rollout.Result, error) {
 			return r.commitToken(ctx, propose(ctx, &in.Body.Options, rollout.RevokeMachines{Names: in.Body.Names}))
@@ -217,10 +226,12 @@ func (r rest) machineCalls() {
 		})
 }
 
-func listMachines(state *rollout.State) []api.Machine {
-	list := make([]api.Machine, 0, len(state.Machines))
+func listMachines(state *rollout.State, scope fleet.Scope) []api.Machine {
+	list := []api.Machine{}
 	for _, m := range state.Machines {
-		list = append(list, api.Machine{Machine: m, Revoked: state.Revoked[m.Key].Time, InFleet: state.InFleet(m.Name)})
+		if scope.Covers(m.Name) {
+			list = append(list, api.Machine{Machine: m, Revoked: state.Revoked[m.Key].Time, InFleet: state.InFleet(m.Name)})
+		}
 	}
 	slices.SortFunc(list, func(a, b api.Machine) int { return cmp.Compare(a.Name, b.Name) })
 	return list

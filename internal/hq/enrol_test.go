@@ -61,7 +61,7 @@ func TestThousandsEnrolWithoutAnEpoch(t *testing.T) {
 	must(0, nodes.Wait())
 	last := must(c.admin.History(t.Context(), api.HistoryQuery{Limit: 1}))[0]
 	t.Logf("%d nodes enrolled in %s; the history has %d entries", lines*each, time.Since(began), last.Seq)
-	if listed := len(must(c.admin.Machines(t.Context()))); listed != lines*each || last.Epoch != before.Epoch {
+	if listed := len(must(c.admin.Machines(t.Context(), "*"))); listed != lines*each || last.Epoch != before.Epoch {
 		t.Errorf("HQ lists %d machines, and went from epoch %d to %d", listed, before.Epoch, last.Epoch)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"kestrel/internal/clock"
 	"kestrel/internal/config"
@@ -44,6 +45,7 @@ type server struct {
 	// applicants has the machines that wait to be enrolled.
 	applicants chan waiting
 	renewals   renewals
+	copies     singleflight.Group
 
 	mu     sync.Mutex
 	tenure *tenure

@@ -57,10 +57,10 @@ type override struct {
 }
 
 type snapshot struct {
-	Format  int             `json:"format"`
-	State   json.RawMessage `json:"state"`
-	Settled []*settled      `json:"settled,omitempty"`
-	Feeds   webhook.Feeds   `json:"feeds,omitempty"`
+	Format  int                           `json:"format"`
+	State   rollout.Stored[rollout.State] `json:"state"`
+	Settled []*settled                    `json:"settled,omitempty"`
+	Feeds   webhook.Feeds                 `json:"feeds,omitempty"`
 }
 
 // committed is what the log has made so far. It is never modified.
@@ -177,24 +177,20 @@ func (m *machine) Snapshot() func() ([]byte, error) {
 }
 
 func (c *committed) encode() ([]byte, error) {
-	state, err := c.Encode()
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(snapshot{logFormat, state, c.settled, c.feeds})
+	return json.Marshal(snapshot{logFormat, c.Stored(), c.settled, c.feeds})
 }
 
 // Restore implements replica.StateMachine.
 func (m *machine) Restore(data []byte) error {
 	var snap snapshot
 	err := json.Unmarshal(data, &snap)
-	if snap.Format > logFormat {
+	if snap.Format > logFormat || snap.State.Format > rollout.Format {
 		err = rollout.ErrNewerFormat
 	}
 	if err != nil {
 		return fmt.Errorf("read a snapshot: %w", err)
 	}
-	state, err := rollout.DecodeState(snap.State)
+	state, err := snap.State.Open()
 	if err != nil {
 		return err
 	}

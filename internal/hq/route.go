@@ -100,7 +100,7 @@ func (s *server) routeToLeader(w http.ResponseWriter, r *http.Request, a access,
 		again.Body = io.NopCloser(bytes.NewReader(body))
 		s.admit(w, again, a, c, next)
 	}
-	answer, lost := s.findLeader(r, body, a, serve)
+	answer, lost := s.findLeader(r, body, c.call.String()+r.Header.Get(api.HeaderRequestID), a, serve)
 	switch {
 	case answer != nil:
 		answer.replay(w)
@@ -117,7 +117,7 @@ func forwarded(r *http.Request) bool { return pki.Peer(r.TLS).Role == pki.HQ }
 
 // findLeader tries the request on whoever leads, and starts again the moment that changes, so that a frozen leader
 // holds nothing up. If it gets no answer, lost says whether a try may have had an effect.
-func (s *server) findLeader(r *http.Request, body []byte, a access, serve func(context.Context, http.ResponseWriter)) (_ *reply, lost bool) {
+func (s *server) findLeader(r *http.Request, body []byte, key string, a access, serve func(context.Context, http.ResponseWriter)) (_ *reply, lost bool) {
 	ctx, cancel := context.WithTimeout(r.Context(), api.Patience)
 	defer cancel()
 	for lastHope := time.Now(); ctx.Err() == nil; {
@@ -126,9 +126,14 @@ func (s *server) findLeader(r *http.Request, body []byte, a access, serve func(c
 		answer := &reply{header: http.Header{}, status: http.StatusServiceUnavailable}
 		switch {
 		case leadership.Self:
-			if s.log.Barrier(try) == nil {
-				serve(try, answer)
-			}
+			// The copies of one request, which a client sends through every replica, share the work and the answer.
+			shared, _, _ := s.copies.Do(key, func() (any, error) {
+				if s.log.Barrier(try) == nil {
+					serve(try, answer)
+				}
+				return answer, nil
+			})
+			answer = shared.(*reply)
 		case leadership.Leader != 0 && leadership.Leader != s.number && !forwarded(r):
 			s.forward(try, leadership.Leader, r, body, answer)
 		}
@@ -224,7 +229,7 @@ func (r *reply) WriteHeader(status int) { r.status = status }
 func (r *reply) replay(w http.ResponseWriter) {
 	maps.Copy(w.Header(), r.header)
 	w.WriteHeader(r.status)
-	_, _ = r.WriteTo(w) // a caller that has gone away will ask again
+	_, _ = w.Write(r.Bytes()) // a caller that has gone away will ask again
 }
 
 // patientReader fails once the sender has been silent for api.MaxStall.

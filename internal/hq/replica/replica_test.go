@@ -303,3 +303,19 @@ func TestOnlyReplicasMayCall(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAReplicaThatNoElectionCanHelpIsStranded(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader := c.settle()
+	left, other := c.others(leader)[0], c.others(leader)[1]
+	c.await("all links", func() bool { return len(c.at(left).Status().Silent) == 0 })
+	c.stop(leader)
+	if status := c.at(left).Status(); status.Stranded && !slices.Contains(status.Silent, other) {
+		t.Errorf("stranded beside a peer that answers: %+v", status)
+	}
+	c.stop(other)
+	c.await("the last replica to be stranded", func() bool { return c.at(left).Status().Stranded })
+	c.start(other)
+	c.await("a restart without a leader to be stranded", func() bool { return c.at(other).Status().Stranded })
+}
