@@ -221,9 +221,9 @@ func TestDeliveryBenchmark(t *testing.T) {
 	t.Parallel()
 	setup := benchSetup(t)
 	setup.Size = 6e6
-	result, err := bench.Delivery{Setup: setup, Fault: true}.Run(t.Context())
+	result, err := bench.Delivery{Setup: setup, Fault: "kill"}.Run(t.Context())
 	must(t, err)
-	if result.OverWire < 1 || result.OverSize < 1 || result.OverSize >= 2 || len(result.Killed) != 2 {
+	if result.OverWire < 1 || result.OverSize < 1 || result.OverSize >= 2 || len(result.Struck) != 2 {
 		t.Errorf("%+v", result)
 	}
 }

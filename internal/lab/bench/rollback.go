@@ -89,6 +89,7 @@ func (b Rollback) Run(ctx context.Context) (result RollbackResult, err error) {
 			return err
 		}
 		result.Idle.add(r.Meter.Lap())
+		b.Logf("at rest: at most %.1f kbit/s on a link; HQ's leader %v", result.Rest.WorstLinkKbits, result.Rest.Leader)
 		result.Leader, err = leaderUsage(ctx, r.Lab, func() error {
 			for n := 1; n <= b.Runs; n++ {
 				run, err := b.once(ctx, r, n)
