@@ -1,0 +1,59 @@
+# Chaos on real processes
+
+## The problem
+
+The simulation runs the rules, and the end-to-end tests run one fault at a time. Neither runs the real I/O under faults that overlap.
+The roles may hold no lab code, so every fault has to act from outside them.
+
+## Clocks
+
+| Option | Verdict |
+|---|---|
+| libfaketime | Not tried: Go does not read clocks through libc |
+| A time namespace | `unshare -U -r -T --boottime` ran here. It cannot shift the wall clock, nor step any clock of a running process |
+| An offset inside `internal/clock` | Not tried: a hook in production, and it would miss Go's timers and every `time.Now` in a library |
+| Rewriting the process's pointer to the vDSO's `clock_gettime` | Chosen: a parent may write to its child's memory, and the shipped binary runs unchanged |
+
+The price is 58 bytes of amd64 machine code. Elsewhere chaos leaves out the two clock faults. The boot clock is read by a system call and
+stays true, so a pause that stops that clock too, as some virtual machines' do, is neither tested nor promised.
+
+## The checks
+
+They rebuild what was allowed from HQ's history and the operators' own files, and share no rule with the system. Leaders' clocks are stepped,
+so a change is dated by the reads on either side of it. Each call carries a unique reason, so the final history settles unknown outcomes
+before Porcupine searches.
+
+## What it found
+
+**A replayed confirmation kept a candidate alive.** Only TLS tied an answer to its request. With old confirmations replayed, nodes served
+a candidate past `health_max_age` (seed 6). An exchange now carries a nonce that HQ repeats. I had suspected this from the code.
+
+**Damaged labels stayed on one disk.** After one flipped bit or a cut in an agent's log of labels, its index still listed them, so it turned
+away the other agent's copies. Seed 5 lacked 9 of 7,357 labels three minutes after the storm, and seed 4 hung after the same fault. The
+loss of the other disk would then have lost them. An agent now reads that log at each start and every hour, and new damage rebuilds the
+index, which fetches them again.
+
+## Where chaos was wrong
+
+**Random faults were too blunt.** I removed rules from the system one at a time, and ran seed 1 for 90 s. Every check passed its tests on
+broken histories, but the run seldom made such a history: a wave passed, or was blocked for another reason, long before a silent node's report
+went stale.
+
+| Rule removed | Random faults | With aimed faults |
+|---|---|---|
+| A one-slot node counts its mates before it leaves | Found | Not run |
+| A wave needs fresh reports | Missed | Found |
+| A candidate expires without word from HQ | Missed | Found |
+| A booted node catches up before it judges | Missed, with only part of the rule removed | Found, with all of it removed |
+| A confirmation repeats the nonce | Found by one of six runs of 4 minutes | Found |
+
+So every other storm now pauses a wave that is ready, cuts one of its plants off, and resumes it once the reports are stale. A new fault
+boots an old disk behind a cut.
+
+**One false alarm.** In seed 10 the first wave passed 2 s after the taps went on, on counts whose beacon had left HQ before that. The check
+took a beacon that it had not seen for a stale one. It now dates such a beacon to the moment when the taps went on.
+
+## Not covered
+
+Killed processes lose no unsynced write. Full disks, restores, excuses, roster changes and messages replayed within a plant are not among
+the faults. The search for leaks knows part ids and images in three spellings, and would miss a hash or a compressed copy.
