@@ -7,7 +7,8 @@ freeze or hold damaged copies, and links are cut. An earlier prototype (60 nodes
 wire time when one machine served every node, and 1.06 to 1.15 times when nodes passed chunks on as they arrived. So one store serves
 every role, and serves a download while it is still under way.
 
-Only the design below was built. The alternatives were set aside by reasoning, not by measurement.
+Chunks have since been cut [by their content](chunking.md), nodes [relay them down a tree](relay-tree.md) and sync later.
+Only the design below was built at first. The alternatives were set aside by reasoning, not by measurement.
 
 ## Choices
 
@@ -29,7 +30,7 @@ link, and never leaves a working replica for a preferred one. The start of a chu
 
 ## Figures
 
-`go test -run xxx -bench Delivery -benchtime 1x ./internal/store`, on a 32-core AMD EPYC virtual machine that was busy with other work.
+`go test -run xxx -bench Delivery -benchtime 1x ./internal/store` at commit c2f9eac, on a 32-core AMD EPYC virtual machine that was busy with other work.
 Three replicas, and two agents that each list the other and then HQ, with mutual TLS and fsync on, over the lab's shaped link with a
 100 ms queue. Relays form a chain behind the second agent, on unshaped loopback. All stores are in one process.
 

@@ -2,18 +2,20 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"kestrel/internal/clock"
-	"kestrel/internal/lab"
+	"kestrel/internal/status"
 )
 
 // Widening is what a rollout in two waves adds to a DeliveryResult.
 type Widening struct {
 	// CanarySeconds ends when HQ knows that the first plant's nodes hold the model.
 	CanarySeconds float64 `json:"canary_seconds"`
-	// Seconds runs from the start of the `kestrel rollout advance` process until the cameras have seen every node serve.
+	// Seconds runs from HQ's last answer that showed the first wave until the cameras have seen every node serve.
 	Seconds float64 `json:"seconds"`
 }
 
@@ -32,17 +34,19 @@ func (r *rig) twoWaves() string {
 		r.fleet.Plants[0].ID, canaries[0], strings.Join(canaries, ", "), holdingGate)
 }
 
-// widen starts the second wave, once HQ sees the whole first plant run the model.
+// widen ends the first wave, and times the second.
 func (r *rig) widen(ctx context.Context) (seconds float64, err error) {
-	if err := r.AwaitWhole(ctx); err != nil {
+	start := clock.Now()
+	if _, err := r.Run(ctx, "rollout", "advance", string(delivered), "--reason", "benchmark"); err != nil {
 		return 0, err
 	}
-	start := clock.Now()
-	// HQ refuses while the canary line's parts have yet to be counted.
-	err = lab.Await(ctx, r.patience(), func(ctx context.Context) error {
+	// The wave still waits for its canary's counts, which is no part of the widening.
+	err = r.AwaitFleet(ctx, r.patience(), func(s status.Status) error {
+		if slices.ContainsFunc(s.Rollouts, func(r status.RolloutStatus) bool { return r.Version == delivered && r.Wave == 2 }) {
+			return nil
+		}
 		start = clock.Now()
-		_, err := r.Run(ctx, "rollout", "advance", string(delivered), "--reason", "benchmark")
-		return err
+		return errors.New("the second wave has not begun")
 	})
 	if err == nil {
 		err = r.AwaitServing(ctx, r.patience(), r.nodes(), delivered, 0)
