@@ -26,6 +26,8 @@ type node struct {
 	said  poll.Statement
 	addr  string
 	heard time.Duration
+	// changed is when its statement last changed.
+	changed time.Duration
 	// tenure is that of the leader whose beacon the report names.
 	tenure uint64
 	// revision is the link's revision at which the report last changed.
@@ -36,6 +38,8 @@ type node struct {
 type Held struct {
 	poll    poll.Poll
 	arrived time.Duration
+	// steady is how long the node had been making this statement by then.
+	steady time.Duration
 	// exchanges is how many exchanges with HQ had begun when the poll arrived. Only a later one confirms anything for it.
 	exchanges uint64
 }
@@ -44,6 +48,10 @@ type Held struct {
 func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 	old, known := a.nodes[p.Report.ID]
 	sameBoot := known && old.said.Report.Boot == p.Report.Boot
+	changed := now
+	if sameBoot && old.said.Report.Seq == p.Report.Seq {
+		changed = old.changed
+	}
 	if !sameBoot || old.said.Report.Seq <= p.Report.Seq {
 		if !sameBoot || old.said.Report.Seq < p.Report.Seq || p.Seen.Tenure != old.tenure {
 			a.urgent++
@@ -52,14 +60,14 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 			a.news++
 		}
 		a.link.revision++
-		a.nodes[p.Report.ID] = &node{said: p.Statement, addr: p.Addr, heard: now, revision: a.link.revision, tenure: p.Seen.Tenure}
+		a.nodes[p.Report.ID] = &node{said: p.Statement, addr: p.Addr, heard: now, changed: changed, revision: a.link.revision, tenure: p.Seen.Tenure}
 	}
 	a.Decide(p.Locals...)
 	if a.memory.Plan != nil && p.Epoch <= a.memory.Epoch() && a.memory.Withdraw(p.Withdrawn) {
 		a.recallWithdrawals()
 		a.changed()
 	}
-	return Held{poll: p, arrived: now, exchanges: a.link.begun}
+	return Held{poll: p, arrived: now, steady: now - changed, exchanges: a.link.begun}
 }
 
 // Answer returns the answer to a held poll, and when it is due. Ask again then, or sooner if News changes.
@@ -108,7 +116,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	default:
 		due = h.arrived + poll.MaxHold
 	}
-	if due = min(due, h.arrived+a.hold(p, answer)); due <= now {
+	if due = min(due, h.arrived+a.hold(h, answer)); due <= now {
 		answer.Mates = a.mates(f, p.Report.ID)
 		answer.Feeders = a.feeders(now, f, p.Report)
 	}
@@ -116,9 +124,12 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 }
 
 // hold returns how long a poll may wait when there is no news.
-func (a *Agent) hold(p poll.Poll, answer poll.Answer) time.Duration {
-	hold := min(poll.MaxHold, a.settings().HealthMaxAge/6)
+func (a *Agent) hold(h Held, answer poll.Answer) time.Duration {
+	p, hold := h.poll, min(poll.MaxHold, a.settings().HealthMaxAge/6)
 	switch {
+	case p.Confirm && p.Report.State == health.Current:
+		// It only renews its confirmation. Its reports are frequent while a gate may wait for the first ones, and then thin out.
+		return max(confirmHold, min(hold, h.steady/2))
 	case p.Confirm:
 		return confirmHold
 	case answer.Notice != nil || p.Report.Fetch.Version != "":

@@ -74,11 +74,12 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	}
 	n.hearNotice(now, q.Agent, a.Notice)
 	n.retreat(a.View.Retreat)
-	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch() && now-q.asked <= poll.Window
+	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()
+	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
 	if confirmed && q.asked >= n.confirm.asked {
 		n.confirm = confirmation{asked: q.asked, epoch: a.Confirmed, starts: a.Starts, loaded: q.Poll.Loaded}
 	}
-	if n.caughtUp == 0 && (confirmed || n.allAgentsVouch(now) || n.operatorVouches()) {
+	if n.caughtUp == 0 && (confirmed && now-q.asked <= poll.Window || n.allAgentsVouch(now) || n.operatorVouches()) {
 		n.caughtUp = n.memory.Epoch()
 	}
 	return true
