@@ -66,7 +66,7 @@ func (a *app) benchRollbackCommand() *cobra.Command {
 			return labError(err)
 		}
 		return a.print(result, func(w io.Writer) {
-			fmt.Fprintf(w, "%d nodes in %d plants; %d verdicts checked, no breach, no line stalled\n", b.Nodes, b.Plants, result.Verdicts)
+			fmt.Fprintf(w, "%d nodes in %d plants; %d verdicts checked, no breach\n", b.Nodes, b.Plants, result.Verdicts)
 			fmt.Fprintf(w, "parts with no verdict in time: %v through the runs, %v at rest\n", result.Busy, result.Idle)
 			fmt.Fprintf(w, "a link at rest: %.1f kbit/s on average, %.1f at most\n", result.Rest.MeanLinkKbits, result.Rest.WorstLinkKbits)
 			fmt.Fprintf(w, "HQ's leader at rest: %v\nHQ's leader through the runs: %v\n", result.Rest.Leader, result.Leader)

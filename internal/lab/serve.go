@@ -84,6 +84,10 @@ func (l *Lab) programs() []keeper.Program {
 	if len(l.layout.withRole(pki.Node)) > crowd {
 		cores[pki.Node], nice[pki.Node] = []string{"GOMAXPROCS=1"}, crowdNice
 	}
+	if l.layout.Nodes == SharedProcesses {
+		// Hundreds of agents are a crowd too. Ahead of the nodes, their work would keep every node from hearing of it.
+		cores[pki.Site], nice[pki.Site] = []string{"GOMAXPROCS=1"}, crowdNice
+	}
 	for _, m := range l.layout.machines() {
 		if m.Name.Role == pki.Node && l.layout.Nodes == SharedProcesses {
 			continue

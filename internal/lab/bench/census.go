@@ -75,7 +75,7 @@ func (r *rig) awaitQuietNodes(ctx context.Context, version plan.Version) error {
 
 // takeCensus follows a rollback that began at start. It returns nil if the cameras see every node anyway.
 func (r *rig) takeCensus(ctx context.Context, bad plan.Version, start time.Duration) (*Census, error) {
-	if len(r.quiet) == 0 {
+	if len(r.quiet) == 0 && !r.ShareProcesses {
 		return nil, nil
 	}
 	began := time.Now().Add(start - clock.Now())

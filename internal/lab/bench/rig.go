@@ -160,7 +160,8 @@ func (r *rig) awaitCalm(ctx context.Context) error {
 		clock.Sleep(ctx, time.Second)
 		after := r.Meter.Total()
 		parts, late, unjudged := after.Parts-before.Parts, after.Late-before.Late, after.Unjudged-before.Unjudged
-		if unjudged > 0 || late > parts/100 {
+		// A node that shares its process waits for hundreds of others, so some of its parts are always late.
+		if unjudged > 0 || late > parts/100 && !r.ShareProcesses {
 			return fmt.Errorf("this machine does not keep up: %d of %d parts were late, and %d unjudged", late, parts, unjudged)
 		}
 		return nil

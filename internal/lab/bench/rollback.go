@@ -128,7 +128,7 @@ func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err
 		}
 	}
 	// Thousands of nodes that download and load at the same moment can swamp one machine. The result counts what that
-	// costs. During the rollback itself, a stalled line voids the figure.
+	// costs. During the rollback itself, a stalled line voids the figure, unless the nodes' logs vouch for it.
 	r.Verdicts.Overloaded.Store(true)
 	if err := b.serveEverywhere(ctx, r, bad, spares); err != nil {
 		return run, err
@@ -139,7 +139,7 @@ func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err
 			return run, err
 		}
 	}
-	r.Verdicts.Overloaded.Store(false)
+	r.Verdicts.Overloaded.Store(b.ShareProcesses)
 	victims, struck, err := b.strike(ctx, r, n)
 	if err != nil {
 		return run, err

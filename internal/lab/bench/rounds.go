@@ -165,19 +165,25 @@ func (s *session) plantRound(ctx context.Context) {
 	s.command(ctx, "plant trace V --config FILE", lab.FirstVersion, cfg)
 }
 
-// rollbacksBehindSnapshots sends each rollback the moment that a change of the fleet is acknowledged. Those are the
+// rollbacksBehindSnapshots sends rollbacks from the moment that a change of the fleet is acknowledged. Those are the
 // log's largest entries, so in a large fleet every few of them bring a snapshot, and the worst time shows its cost.
 func (s *session) rollbacksBehindSnapshots(ctx context.Context) {
-	const changes = 12
-	for n := range changes {
-		v := plan.Version(fmt.Sprintf("behind%d", n))
-		s.do(func() error { return s.publish(ctx, v, 0, s.Size) })
+	const changes, each, gap = 8, 6, 80 * time.Millisecond
+	for change := range changes {
+		var versions []plan.Version
+		for n := range each {
+			versions = append(versions, plan.Version(fmt.Sprintf("behind%d-%d", change, n)))
+			s.do(func() error { return s.publish(ctx, versions[n], 0, s.Size) })
+		}
 		s.settle(ctx)
 		s.do(func() error { return s.changeFleet(ctx) })
-		s.time("PUT /v1/rollbacks/V, right behind a fleet change", func() error {
-			_, err := s.hq.Rollback(ctx, v, "", api.Options{Reason: why})
-			return err
-		})
+		for _, v := range versions {
+			s.time("PUT /v1/rollbacks/V, just behind a fleet change", func() error {
+				_, err := s.hq.Rollback(ctx, v, "", api.Options{Reason: why})
+				return err
+			})
+			clock.Sleep(ctx, gap)
+		}
 	}
 }
 
