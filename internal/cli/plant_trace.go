@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,9 +17,6 @@ import (
 	"kestrel/internal/part"
 	"kestrel/internal/plan"
 )
-
-// traceGrace is how long a trace with gaps waits for another agent that may have fewer.
-const traceGrace = 5 * time.Second
 
 func (a *app) plantTraceCommand() *cobra.Command {
 	var q part.Query
@@ -54,20 +50,17 @@ func (a *app) trace(ctx context.Context, q part.Query) error {
 	if err != nil {
 		return err
 	}
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	trace, err := openTrace(ctx, &wg, client, q)
+	trace, err := client.trace(ctx, q)
 	if err != nil {
 		return err
 	}
+	defer trace.Close()
 	out := bufio.NewWriterSize(a.stdout, 64<<10)
 	if a.wantsJSON() {
-		err = writeTraceJSON(out, trace, q)
+		err = writeTraceJSON(out, trace)
 	} else {
 		table := part.NewTraceCSV(out)
-		err = cmp.Or(trace.Each(q, table.Write), table.Flush())
+		err = cmp.Or(trace.Each(table.Write), table.Flush())
 	}
 	if err := out.Flush(); err != nil {
 		return err
@@ -81,57 +74,28 @@ func (a *app) trace(ctx context.Context, q part.Query) error {
 	return outcomeUnknown(err)
 }
 
-// openTrace asks every agent, since each has a ledger of its own, and returns the trace with the fewest gaps.
-// The answers stay open until ctx ends.
-func openTrace(ctx context.Context, wg *sync.WaitGroup, client *plantClient, q part.Query) (*part.TraceReader, error) {
+func (c *plantClient) trace(ctx context.Context, q part.Query) (*part.Trace, error) {
 	body, err := json.Marshal(q)
 	if err != nil {
 		return nil, err
 	}
-	type answer struct {
-		trace *part.TraceReader
-		err   error
-	}
-	answers := make(chan answer, len(client.agents))
-	for _, agent := range client.agents {
-		one := *client
+	trace, err := part.OpenTrace(ctx, q, c.agents, func(ctx context.Context, agent string) (io.ReadCloser, error) {
+		one := *c
 		one.agents = []string{agent}
-		wg.Go(func() {
-			resp, err := one.do(ctx, http.MethodPost, part.PathTrace, body)
-			if err != nil {
-				answers <- answer{err: err}
-				return
-			}
-			defer resp.Body.Close()
-			trace, err := part.OpenTrace(resp.Body)
-			answers <- answer{trace, outcomeUnknown(err)}
-			<-ctx.Done()
-		})
-	}
-	var best *part.TraceReader
-	var grace <-chan time.Time
-	for range client.agents {
-		select {
-		case <-grace:
-			return best, nil
-		case got := <-answers:
-			if got.err != nil {
-				err = cmp.Or(err, got.err)
-			} else if len(got.trace.Gaps) == 0 {
-				return got.trace, nil
-			} else if best == nil || len(got.trace.Gaps) < len(best.Gaps) {
-				best, grace = got.trace, time.After(traceGrace)
-			}
+		resp, err := one.do(ctx, http.MethodPost, part.PathTrace, body)
+		if err != nil {
+			return nil, err
 		}
+		return resp.Body, nil
+	})
+	if errors.Is(err, part.ErrCutShort) {
+		err = outcomeUnknown(err)
 	}
-	if best == nil {
-		return nil, err
-	}
-	return best, nil
+	return trace, err
 }
 
 // writeTraceJSON streams {"parts": [...], "gaps": [...]}. A trace that is cut short leaves it unfinished.
-func writeTraceJSON(out io.Writer, trace *part.TraceReader, q part.Query) error {
+func writeTraceJSON(out io.Writer, trace *part.Trace) error {
 	type row struct {
 		Part   string       `json:"part"`
 		Time   time.Time    `json:"time"`
@@ -148,7 +112,7 @@ func writeTraceJSON(out io.Writer, trace *part.TraceReader, q part.Query) error 
 	}
 	fmt.Fprint(out, `{"parts":[`)
 	separator := "\n"
-	err := trace.Each(q, func(node fleet.NodeID, r *part.Record) error {
+	err := trace.Each(func(node fleet.NodeID, r *part.Record) error {
 		defer func() { separator = ",\n" }()
 		return write(separator, row{r.ID, r.Time.UTC(), node.Line(), node, r.SecondOpinion()})
 	})

@@ -15,4 +15,6 @@ type Confirmation struct {
 	Starts []plan.Version `json:"starts,omitempty"`
 	// WantPlan asks for the agent's newest plan, which an HQ restored from a backup must merge before it issues another.
 	WantPlan bool `json:"want_plan,omitempty"`
+	// Witness is what HQ remembers of the plant's ledgers.
+	Witness Witness `json:"witness,omitzero"`
 }

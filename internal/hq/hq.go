@@ -32,6 +32,8 @@ import (
 type server struct {
 	identity  *pki.Identity
 	authority *pki.Authority
+	// witnessing is held while an agent's claim is being committed.
+	witnessing sync.Mutex
 	// number is this replica's place in replicas, counting from 1.
 	number   int
 	replicas []string

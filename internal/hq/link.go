@@ -3,6 +3,7 @@ package hq
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
 	"kestrel/internal/status"
 	"kestrel/internal/wire"
 )
@@ -67,6 +69,7 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in wire.Excha
 	defer cancel()
 	ctx, cancel = until(ctx, t.ended)
 	defer cancel()
+	s.witness(ctx, rollout.Witnessed{Plant: arrival.Plant, Agent: arrival.Agent, Claim: in.Report.Claim})
 	if err := s.log.Barrier(ctx); err != nil {
 		return wire.Confirmation{}, err
 	}
@@ -79,7 +82,7 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in wire.Excha
 	defer t.mu.Unlock()
 	state := s.machine.state()
 	answer := t.tracker.Exchange(state, arrival, clock.Now())
-	answer.Nonce = in.Nonce
+	answer.Nonce, answer.Witness = in.Nonce, state.Witnesses[arrival.Plant]
 	if len(in.Report.Nodes)+len(in.Report.Tallies) > 0 {
 		t.reports++
 		close(t.news)
@@ -89,4 +92,16 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in wire.Excha
 		nudge(t.urgent)
 	}
 	return answer, nil
+}
+
+// witness commits a new claim. An agent repeats its claim in every exchange, so while one is being committed the others
+// are passed over, and a rollback never queues behind a whole fleet's.
+func (s *server) witness(ctx context.Context, c rollout.Witnessed) {
+	if !s.machine.state().Unwitnessed(c) || !s.witnessing.TryLock() {
+		return
+	}
+	defer s.witnessing.Unlock()
+	if _, err := s.commit(ctx, proposal{Request: rollout.Request{By: string(c.Plant), Command: c}}); err != nil {
+		slog.Debug("remember an agent's start", "plant", c.Plant, "error", err)
+	}
 }

@@ -42,8 +42,8 @@ const (
 	flagFailed
 )
 
-// context is what seldom changes from one record to the next.
-type context struct {
+// setting is what seldom changes from one record to the next.
+type setting struct {
 	epoch, rollout plan.Epoch
 	version, other plan.Version
 	wave           int
@@ -63,11 +63,11 @@ func EncodeBlock(h Header, records []Record) []byte {
 	buf = appendText(append(buf, blockFormat), string(h.Node))
 	at := h.Sealed.UnixMilli()
 	buf = appendNumbers(buf, h.Boot, h.Seq, h.Previous, flag(1, h.Last), uint64(at), uint64(len(records)))
-	var last context
+	var last setting
 	var id string
 	for i := range records {
 		r := &records[i]
-		c := context{epoch: r.Epoch, rollout: r.Rollout, version: r.Version, other: r.Other, wave: r.Wave}
+		c := setting{epoch: r.Epoch, rollout: r.Rollout, version: r.Version, other: r.Other, wave: r.Wave}
 		if r.Other == "" {
 			c.other = last.other
 		}
@@ -172,13 +172,13 @@ func (d *Decoder) Decode(block []byte) (Header, []Record, error) {
 		r.fail()
 	}
 	d.records, d.ids, d.ends = d.records[:0], d.ids[:0], d.ends[:0]
-	var c context
+	var c setting
 	var id []byte
 	at := h.Sealed.UnixMilli()
 	for ; count > 0 && r.err == nil; count-- {
 		flags := r.number()
 		if flags&flagContext != 0 {
-			c = context{
+			c = setting{
 				epoch: plan.Epoch(r.number()), rollout: plan.Epoch(r.number()), wave: int(r.number()),
 				version: plan.Version(r.bytes()), other: plan.Version(r.bytes()),
 			}
@@ -204,7 +204,7 @@ func (d *Decoder) Decode(block []byte) (Header, []Record, error) {
 	return h, d.records, nil
 }
 
-func (c *context) record(flags uint64, unixMilli int64) Record {
+func (c *setting) record(flags uint64, unixMilli int64) Record {
 	r := Record{
 		Time: time.UnixMilli(unixMilli), Epoch: c.epoch, Version: c.version, Rollout: c.rollout, Wave: c.wave,
 		Reject: flags&flagReject != 0, OtherReject: flags&flagOtherReject != 0,

@@ -2,7 +2,9 @@ package part
 
 import (
 	"bytes"
+	"context"
 	"encoding/csv"
+	"io"
 	"reflect"
 	"slices"
 	"strings"
@@ -62,12 +64,17 @@ func TestTraceCutShortIsAnError(t *testing.T) {
 	w := TraceWriter{W: &whole}
 	_, _, _ = w.Gaps(nil), w.Block(EncodeBlock(Header{}, []Record{{Version: "v2"}})), w.End([]Gap{{Cause: Damaged}})
 	for size := range whole.Len() + 1 {
-		trace, err := OpenTrace(bytes.NewReader(whole.Bytes()[:size]))
+		trace, err := OpenTrace(t.Context(), Query{Version: "v2"}, []string{"agent"}, func(context.Context, string) (io.ReadCloser, error) {
+			return io.NopCloser(bytes.NewReader(whole.Bytes()[:size])), nil
+		})
+		var gaps []Gap
 		if err == nil {
-			err = trace.Each(Query{Version: "v2"}, func(fleet.NodeID, *Record) error { return nil })
+			err = trace.Each(func(fleet.NodeID, *Record) error { return nil })
+			trace.Close()
+			gaps = trace.Gaps
 		}
-		if (err == nil) != (size == whole.Len()) || err == nil && len(trace.Gaps) != 1 {
-			t.Errorf("%d of %d bytes: %v, %v", size, whole.Len(), trace.Gaps, err)
+		if (err == nil) != (size == whole.Len()) || err == nil && len(gaps) != 1 {
+			t.Errorf("%d of %d bytes: %v, %v", size, whole.Len(), gaps, err)
 		}
 	}
 }

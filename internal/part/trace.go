@@ -48,6 +48,9 @@ type Gap struct {
 	Cause GapCause  `json:"cause"`
 }
 
+// Stepped reports whether the node's clock went back, so that the times bound nothing.
+func (g Gap) Stepped() bool { return !g.To.IsZero() && g.To.Before(g.From) }
+
 // GapCause says why records are missing.
 type GapCause string
 
@@ -58,6 +61,7 @@ const (
 	Unreachable GapCause = "unreachable"
 	Expired     GapCause = "expired"
 	Damaged     GapCause = "damaged"
+	Forgotten   GapCause = "forgotten"
 )
 
 func (c GapCause) words() string {
@@ -65,13 +69,15 @@ func (c GapCause) words() string {
 	case Crashed:
 		return "the node stopped without warning, and its last records may be lost"
 	case Lost:
-		return "records were lost before they reached this site agent"
+		return "records were lost before they reached a site agent, or with its disk"
 	case Unreachable:
 		return "the node cannot be reached, and may hold more records"
 	case Expired:
 		return "the records are beyond retention"
 	case Damaged:
-		return "records on this site agent's disk are damaged"
+		return "records on a site agent's disk are damaged"
+	case Forgotten:
+		return "no site agent remembers this time, because of a crash or a new or restored disk"
 	}
 	return string(c)
 }
@@ -93,6 +99,9 @@ func (g Gap) String() string {
 // A trace travels as frames, each after its length: the gaps known at the start as JSON, every block with a record
 // that matches, an empty frame, and the gaps found on the way. So one that is cut short cannot pass for whole.
 const maxFrame = 16 << 20
+
+// ErrCutShort means that an agent's answer broke off.
+var ErrCutShort = errors.New("the trace was cut short")
 
 // TraceWriter writes a trace: Gaps, any number of Block, and End.
 type TraceWriter struct{ W io.Writer }
@@ -118,53 +127,41 @@ func (t TraceWriter) Block(block []byte) error {
 // End ends the trace with the gaps that were found on the way.
 func (t TraceWriter) End(gaps []Gap) error { return errors.Join(t.Block(nil), t.Gaps(gaps)) }
 
-// TraceReader reads a trace.
-type TraceReader struct {
-	// Gaps is complete once Each has returned nil.
-	Gaps  []Gap
+// traceReader reads one agent's trace.
+type traceReader struct {
+	// gaps is complete once next has returned false and err is nil.
+	gaps  []Gap
+	err   error
 	r     *bufio.Reader
 	frame []byte
 }
 
-// OpenTrace reads the start of a trace, with the gaps that the agent knows of beforehand.
-func OpenTrace(r io.Reader) (*TraceReader, error) {
-	t := &TraceReader{r: bufio.NewReaderSize(r, 64<<10)}
+// newTraceReader reads the start of a trace, with the gaps that the agent knows of beforehand.
+func newTraceReader(r io.Reader) (*traceReader, error) {
+	t := &traceReader{r: bufio.NewReaderSize(r, 64<<10)}
 	return t, t.readGaps()
 }
 
-// Each calls visit with every record that matches the query. The record is valid only during the call.
-func (t *TraceReader) Each(q Query, visit func(fleet.NodeID, *Record) error) error {
-	var decoder Decoder
-	for {
-		if err := t.readFrame(); err != nil {
-			return err
-		}
-		if len(t.frame) == 0 {
-			return t.readGaps()
-		}
-		h, records, err := decoder.Decode(t.frame)
-		for i := 0; i < len(records) && err == nil; i++ {
-			if q.Matches(&records[i]) {
-				err = visit(h.Node, &records[i])
-			}
-		}
-		if err != nil {
-			return err
-		}
+// next reads a block into frame, and reports whether there was one.
+func (t *traceReader) next() bool {
+	if t.err = t.readFrame(); t.err == nil && len(t.frame) == 0 {
+		t.err = t.readGaps()
+		return false
 	}
+	return t.err == nil
 }
 
-func (t *TraceReader) readGaps() error {
+func (t *traceReader) readGaps() error {
 	var gaps []Gap
 	if err := t.readFrame(); err != nil {
 		return err
 	}
 	err := json.Unmarshal(t.frame, &gaps)
-	t.Gaps = append(t.Gaps, gaps...)
+	t.gaps = append(t.gaps, gaps...)
 	return err
 }
 
-func (t *TraceReader) readFrame() error {
+func (t *traceReader) readFrame() error {
 	size, err := binary.ReadUvarint(t.r)
 	if size > maxFrame {
 		return errMalformed
@@ -174,7 +171,7 @@ func (t *TraceReader) readFrame() error {
 		_, err = io.ReadFull(t.r, t.frame)
 	}
 	if err != nil {
-		return fmt.Errorf("the trace was cut short: %w", err)
+		return fmt.Errorf("%w: %w", ErrCutShort, err)
 	}
 	return nil
 }

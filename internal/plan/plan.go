@@ -76,6 +76,8 @@ type Rollout struct {
 	Criteria Criteria `json:"criteria"`
 	// Strata is the number of strata across the fleet, among which the chance of a false rollback is shared.
 	Strata int `json:"strata"`
+	// Again says that the version had a rollout before this one, and so may have served before Since.
+	Again bool `json:"again,omitempty"`
 }
 
 // Token is the hash of a bearer token, and what its holder may do.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -38,15 +39,16 @@ type Patch struct {
 	Good     []GoodLines               `json:"good,omitempty"`
 	Rollouts map[plan.Version]*Rollout `json:"rollouts,omitempty"`
 	// A nil value in Targets deletes its key.
-	Targets   map[plan.Version]*Targets     `json:"targets,omitempty"`
-	Withdrawn map[plan.Version]Withdrawal   `json:"withdrawn,omitempty"`
-	Tokens    map[string]Token              `json:"tokens,omitempty"`
-	Locals    map[fleet.PlantID]plan.Locals `json:"locals,omitempty"`
-	Paces     map[fleet.LineID]Pace         `json:"paces,omitempty"`
-	Recovery  *Recovery                     `json:"recovery,omitempty"`
-	Webhooks  map[string]Webhook            `json:"webhooks,omitempty"`
-	Machines  map[string]Machine            `json:"machines,omitempty"`
-	Revoked   map[plan.KeyID]Revocation     `json:"revoked,omitempty"`
+	Targets   map[plan.Version]*Targets        `json:"targets,omitempty"`
+	Withdrawn map[plan.Version]Withdrawal      `json:"withdrawn,omitempty"`
+	Tokens    map[string]Token                 `json:"tokens,omitempty"`
+	Locals    map[fleet.PlantID]plan.Locals    `json:"locals,omitempty"`
+	Paces     map[fleet.LineID]Pace            `json:"paces,omitempty"`
+	Recovery  *Recovery                        `json:"recovery,omitempty"`
+	Webhooks  map[string]Webhook               `json:"webhooks,omitempty"`
+	Machines  map[string]Machine               `json:"machines,omitempty"`
+	Revoked   map[plan.KeyID]Revocation        `json:"revoked,omitempty"`
+	Witnesses map[fleet.PlantID]health.Witness `json:"witnesses,omitempty"`
 	// PlanKey is assigned only if it is higher.
 	PlanKey int `json:"plan_key,omitempty"`
 	// Retired lists lines to delete from Good and Paces.
@@ -110,6 +112,7 @@ func (s *State) assign(p Patch) {
 	s.Machines = overlay(s.Machines, p.Machines)
 	s.Revoked = overlay(s.Revoked, p.Revoked)
 	s.PlanKey = max(s.PlanKey, p.PlanKey)
+	s.Witnesses = overlay(s.Witnesses, p.Witnesses)
 	s.Locals = overlay(s.Locals, p.Locals)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -97,6 +98,13 @@ type Heard struct {
 	Local plan.Local
 	// Evidence is what HQ has of the counts, if the plant has stopped a running rollout on them.
 	Evidence *gate.Evidence
+}
+
+// Witnessed remembers a site agent's claim about its ledger of parts.
+type Witnessed struct {
+	Plant fleet.PlantID
+	Agent int
+	Claim health.Claim
 }
 
 // Merge takes in the newest plan that a plant got before a restore, whose signature the caller has checked.

@@ -61,6 +61,7 @@ const (
 	ActionLocal         Action = "local_decision"
 	ActionMerge         Action = "merge_plan"
 	ActionEnrol         Action = "enrol"
+	ActionWitness       Action = "agent_start"
 )
 
 // Entries returns up to limit entries from before the one numbered before, oldest first. A before of zero means the

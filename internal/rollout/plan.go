@@ -59,7 +59,7 @@ func (s *State) addRollout(p *plan.Plan, r *Rollout) {
 		line.Candidate, arrived = &plan.Candidate{Release: r.Release, Wave: r.Wave(), Shadow: place.Live > r.Wave()}, true
 	}
 	if arrived {
-		p.Rollouts = append(p.Rollouts, plan.Rollout{Release: r.Release, Criteria: r.Spec.Gate, Strata: t.Strata})
+		p.Rollouts = append(p.Rollouts, plan.Rollout{Release: r.Release, Criteria: r.Spec.Gate, Strata: t.Strata, Again: r.Again})
 	}
 }
 

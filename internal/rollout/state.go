@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -40,6 +41,8 @@ type State struct {
 	PlanKey int `json:"plan_key,omitempty"`
 	// Locals has the decisions that plants have reported.
 	Locals map[fleet.PlantID]plan.Locals `json:"locals"`
+	// Witnesses has what HQ remembers for the site agents of each plant that has judged parts.
+	Witnesses map[fleet.PlantID]health.Witness `json:"witnesses,omitempty"`
 	// Paces has what earlier rollouts measured of each line.
 	Paces map[fleet.LineID]Pace `json:"paces"`
 	// Recovery is set once HQ has been restored from a backup.

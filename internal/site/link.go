@@ -53,6 +53,7 @@ func (s *site) exchange(ctx context.Context) {
 	failing := false
 	for ctx.Err() == nil {
 		_, current := s.urgent.Get()
+		_, newClaim := s.ledger.Claim()
 		began := clock.Now()
 		err := s.exchangeOnce(ctx)
 		if (err != nil) != failing && ctx.Err() == nil {
@@ -68,6 +69,7 @@ func (s *site) exchange(ctx context.Context) {
 		timer := time.NewTimer(next - clock.Now())
 		select {
 		case <-timer.C:
+		case <-newClaim:
 		case <-current.Done():
 			clock.Sleep(ctx, began+exchangeGap-clock.Now())
 		case <-ctx.Done():
@@ -86,11 +88,13 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	var leader int
 	s.update(func(now time.Duration) { e, leader = s.rules.Begin(now, counted, tallies), s.leader })
 	e.Report.Agent.ClockUnix = time.Now().Unix()
+	e.Report.Claim, _ = s.ledger.Claim()
 
 	confirmation, leader, err := s.callLeader(ctx, leader, wire.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan})
 	if err != nil {
 		return err
 	}
+	s.ledger.Hear(confirmation.Witness)
 	s.update(func(time.Duration) {
 		s.leader = leader
 		s.rules.Confirmed(e, confirmation)

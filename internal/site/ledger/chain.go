@@ -25,6 +25,10 @@ type chain struct {
 	// agent that has lost a disk itself: another would have seen what came before.
 	Origin *hole  `json:"origin,omitempty"`
 	Holes  []hole `json:"holes,omitempty"`
+	// Rests are the times between a boot that ended in good order and the next. They too are holes only for an agent
+	// that has forgotten something. Heard is the agent's start in which the node last shipped all that it had.
+	Rests []hole `json:"rests,omitempty"`
+	Heard int64  `json:"heard,omitempty"`
 	// Lag is how far the node's clock was behind the agent's when it last shipped live.
 	Lag time.Duration `json:"lag,omitempty"`
 	// Labels is how far the labels that the node holds are here.
@@ -41,6 +45,9 @@ type hole struct {
 	part.Gap
 	After  plan.Epoch `json:"after"`
 	Before plan.Epoch `json:"before"`
+	// Heard is the chain's before the hole, and Learned the agent's start in which it saw the hole's end.
+	Heard   int64 `json:"heard,omitempty"`
+	Learned int64 `json:"learned,omitempty"`
 }
 
 // mayHide reports whether the release could have served during the hole. Epochs decide that, since clocks can be wrong.
@@ -63,8 +70,8 @@ func (c *chain) has(h part.Header) bool {
 	return b != nil && h.Seq < b.Next
 }
 
-// add takes a block that the chain does not have.
-func (c *chain) add(h part.Header, records []part.Record) {
+// add takes a block that the chain does not have, during the agent's given start.
+func (c *chain) add(h part.Header, records []part.Record, start int64) {
 	missing := hole{Gap: part.Gap{Node: h.Node, From: c.Time, To: h.Sealed, Cause: part.Lost}, After: c.Epoch}
 	b := c.find(h.Boot)
 	switch {
@@ -73,15 +80,18 @@ func (c *chain) add(h part.Header, records []part.Record) {
 		return
 	case b != nil:
 		if h.Seq > b.Next {
-			c.addHole(missing)
+			c.Holes = appendHole(c.Holes, missing)
 		}
 	case h.Seq == 0 && h.Previous == 0 && len(c.Boots) == 0:
 		c.Origin = &missing
 	case h.Seq > 0 || len(c.Boots) == 0 || h.Previous != c.Boots[len(c.Boots)-1].ID:
-		c.addHole(missing)
+		c.Holes = appendHole(c.Holes, missing)
 	case !c.Closed:
 		missing.Cause = part.Crashed
-		c.addHole(missing)
+		c.Holes = appendHole(c.Holes, missing)
+	default:
+		missing.Cause, missing.Heard, missing.Learned = part.Forgotten, c.Heard, start
+		c.Rests = appendHole(c.Rests, missing)
 	}
 	if b == nil {
 		c.Boots = append(c.Boots[max(0, len(c.Boots)+1-part.MaxBoots):], boot{ID: h.Boot})
@@ -92,12 +102,12 @@ func (c *chain) add(h part.Header, records []part.Record) {
 	}
 }
 
-func (c *chain) addHole(h hole) {
-	if len(c.Holes) == maxHoles {
-		c.Holes[1].From, c.Holes[1].After = c.Holes[0].From, c.Holes[0].After
-		c.Holes = slices.Delete(c.Holes, 0, 1)
+func appendHole(holes []hole, h hole) []hole {
+	if len(holes) == maxHoles {
+		holes[1].From, holes[1].After, holes[1].Heard = holes[0].From, holes[0].After, holes[0].Heard
+		holes = slices.Delete(holes, 0, 1)
 	}
-	c.Holes = append(c.Holes, h)
+	return append(holes, h)
 }
 
 // reach notes that the node had this epoch at the end of the chain, which bounds the holes before it.
@@ -106,7 +116,9 @@ func (c *chain) reach(epoch plan.Epoch) {
 	if c.Origin != nil && c.Origin.Before == 0 {
 		c.Origin.Before = c.Epoch
 	}
-	for i := len(c.Holes) - 1; i >= 0 && c.Holes[i].Before == 0; i-- {
-		c.Holes[i].Before = c.Epoch
+	for _, holes := range [][]hole{c.Holes, c.Rests} {
+		for i := len(holes) - 1; i >= 0 && holes[i].Before == 0; i-- {
+			holes[i].Before = c.Epoch
+		}
 	}
 }

@@ -56,6 +56,9 @@ func (c *counts) learn(p *plan.Plan) {
 		}
 	}
 	for _, r := range p.Rollouts {
+		if r.Again {
+			r.Since = 1 // this disk may be too new to have seen the earlier rollout
+		}
 		c.note(r.Version, release{Since: r.Since})
 	}
 	for _, v := range p.Withdrawn {

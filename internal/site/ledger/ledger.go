@@ -60,8 +60,12 @@ type Ledger struct {
 	records, labels *seglog.Log
 	counts          *counts
 	alarms          *alarms
-	// damaged says that the last trace met damage, so that the next can prefer the other agent.
+	// damaged says that the last trace met damage, so that the next can name it at the start.
 	damaged atomic.Bool
+	// witness is HQ's latest word, and claimed what HQ may be told.
+	witness   atomic.Pointer[health.Witness]
+	claimed   atomic.Pointer[health.Claim]
+	claimNews chan struct{}
 
 	// backlogs lets one large shipment at a time queue for the turn, so that labels and new records wait behind no more.
 	backlogs chan struct{}
@@ -73,6 +77,8 @@ type Ledger struct {
 	state   state
 	unsaved bool
 	decoder part.Decoder
+	// claiming becomes claimed at the next save.
+	claiming health.Claim
 	// labelHoles is the damage that the log of labels had when it was last read.
 	labelHoles []seglog.Position
 	// Ages on clock.Now.
@@ -81,7 +87,10 @@ type Ledger struct {
 
 // Open opens the ledger. It takes requests once Run has replayed its logs.
 func Open(o Options) (*Ledger, error) {
-	l := &Ledger{Options: o, turn: make(chan struct{}, 1), counts: newCounts(), alarms: newAlarms(), backlogs: make(chan struct{}, 1)}
+	l := &Ledger{
+		Options: o, counts: newCounts(), alarms: newAlarms(),
+		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), claimNews: make(chan struct{}, 1),
+	}
 	for i, addr := range o.Agents {
 		if i+1 != o.Self.Number() {
 			l.peers = append(l.peers, addr)
@@ -164,6 +173,7 @@ func (l *Ledger) close() error {
 	defer func() { <-l.turn }()
 	var err error
 	if l.run != 0 {
+		l.state.Closed = true
 		err = l.save()
 	}
 	if l.run = 0; err != nil {
@@ -224,6 +234,7 @@ func (l *Ledger) maintain(ctx context.Context) error {
 		l.run = rand.Uint64() | 1
 		l.counts.setBehind(replaying, false)
 	}
+	l.heed()
 	l.checkWatches()
 	if err := l.expire(); err != nil {
 		return l.stopIfDamaged(err)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -85,13 +87,15 @@ type plant struct {
 	agents, nodes []*machine
 	person        *http.Client
 	beacon        health.Beacon
+	// witness is what HQ tells an agent that starts, or nil if the plant is cut off.
+	witness *health.Witness
 
 	mu        sync.Mutex
 	decisions []plan.Local
 }
 
 func newPlant(t testing.TB, agents, nodes int) *plant {
-	p := &plant{TB: t}
+	p := &plant{TB: t, witness: &health.Witness{}}
 	ca, root := must(pki.NewAuthority()), t.TempDir()
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
@@ -154,6 +158,9 @@ func (p *plant) start(machines ...*machine) {
 				Dir: m.dir, Self: m.name, Agents: agents, Client: m.client(), NodeAddrs: p.nodeAddrs, Authorize: authorize, Decide: p.decide,
 			}))
 			m.ledger.SetPlan(p.plan)
+			if p.witness != nil {
+				m.ledger.Hear(*p.witness)
+			}
 			mux := http.NewServeMux()
 			m.ledger.Mount(mux)
 			handler, run = mux, m.ledger.Run
@@ -322,18 +329,31 @@ func (p *plant) label(a *machine, labels []part.Label) (saved part.Saved) {
 	return saved
 }
 
+func (p *plant) openTrace(q part.Query, agents ...*machine) (*part.Trace, error) {
+	var addrs []string
+	for _, a := range agents {
+		addrs = append(addrs, a.addr)
+	}
+	return part.OpenTrace(p.Context(), q, addrs, func(_ context.Context, addr string) (io.ReadCloser, error) {
+		resp := p.post(&machine{addr: addr}, part.PathTrace, plan.PlantOperator, must(json.Marshal(q)))
+		if resp.StatusCode != http.StatusOK {
+			defer resp.Body.Close()
+			return nil, wire.ReadError(resp)
+		}
+		return resp.Body, nil
+	})
+}
+
 func (p *plant) trace(a *machine, q part.Query) (ids []string, gaps []part.Gap) {
 	p.Helper()
 	p.await("a trace", func() bool {
-		resp := p.post(a, part.PathTrace, plan.PlantOperator, must(json.Marshal(q)))
-		defer resp.Body.Close()
-		if resp.StatusCode == http.StatusServiceUnavailable {
+		trace, err := p.openTrace(q, a)
+		if refusal, ok := errors.AsType[*wire.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
 			return false
-		} else if resp.StatusCode != http.StatusOK {
-			p.Fatal(wire.ReadError(resp))
 		}
-		trace := must(part.OpenTrace(resp.Body))
-		p.check(trace.Each(q, func(_ fleet.NodeID, r *part.Record) error {
+		p.check(err)
+		defer trace.Close()
+		p.check(trace.Each(func(_ fleet.NodeID, r *part.Record) error {
 			ids = append(ids, r.ID)
 			return nil
 		}))

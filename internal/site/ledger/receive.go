@@ -93,7 +93,7 @@ func (l *Ledger) take(node fleet.NodeID, c *chain, s part.Shipment) error {
 		l.state.Records = l.records.End()
 	}
 	if s.Complete {
-		l.unsaved = l.unsaved || s.Epoch > c.Epoch
+		l.unsaved, c.Heard = l.unsaved || s.Epoch > c.Epoch, l.state.start()
 		if s.Epoch != 0 {
 			c.reach(s.Epoch)
 		}
@@ -123,7 +123,7 @@ func sealed(blocks [][]byte) (first, last time.Time) {
 func (l *Ledger) countBlock(h part.Header, records []part.Record, live bool) error {
 	l.unsaved = true
 	c, line := l.chain(h.Node), h.Node.Line()
-	c.add(h, records)
+	c.add(h, records, l.state.start())
 	if len(records) > 0 {
 		l.state.noteOldest(h.Sealed)
 	}

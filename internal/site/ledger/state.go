@@ -25,15 +25,16 @@ const (
 
 // state is what the ledger derives from its logs, besides the index and the counts.
 type state struct {
+	past
 	// Records and Labels are how far the logs are covered.
 	Records seglog.Position `json:"records"`
 	Labels  seglog.Position `json:"labels"`
 	// LabelHoles is the damage that the log of labels was known to have when the index was built.
 	LabelHoles []seglog.Position `json:"label_holes,omitempty"`
-	// Disk is random. Replaced says that someone has known this agent with another.
+	// Disk is random. Replaced says that someone has known this agent with another, or that the plant is older.
 	Disk     uint64 `json:"disk"`
 	Replaced bool   `json:"replaced"`
-	// Oldest is the time of the plant's oldest record that this agent has heard of.
+	// Oldest is no later than any of the plant's records that this agent has heard of.
 	Oldest time.Time               `json:"oldest"`
 	Nodes  map[fleet.NodeID]*chain `json:"nodes"`
 	// Judged numbers each line's parts that came live.
@@ -86,6 +87,7 @@ func (l *Ledger) load(ctx context.Context) error {
 			err = errors.Join(l.countLabels(labels), l.makeRoom(), ctx.Err())
 		}
 	}
+	l.state.begin(time.Now())
 	// Saving is left to maintain, so that an agent with a full disk can still trace, and make room.
 	l.unsaved, l.savedAt = true, -saveEvery
 	return err
@@ -153,6 +155,8 @@ func (l *Ledger) save() error {
 		return err
 	}
 	err = l.index.save(data)
-	l.unsaved = err != nil
+	if l.unsaved = err != nil; err == nil {
+		l.offerClaim()
+	}
 	return err
 }

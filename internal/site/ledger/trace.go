@@ -27,7 +27,7 @@ func (l *Ledger) serveTrace(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	buffered := bufio.NewWriterSize(w, 64<<10)
 	out := part.TraceWriter{W: buffered}
-	// The gaps go out at once, so that the caller can choose between the agents.
+	// The gaps go out at once, so that the caller knows of them before the first part.
 	if err = errors.Join(out.Gaps(gaps), buffered.Flush(), http.NewResponseController(w).Flush()); err == nil {
 		err = errors.Join(l.scan(r.Context(), q, out, gaps), buffered.Flush())
 	}
@@ -57,6 +57,7 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (q part.Qu
 		if _, planned := p.Models[q.Version]; !planned && !l.state.Stamped[q.Version] && l.counts.release(q.Version) == (release{}) {
 			return wire.Errorf(http.StatusNotFound, "plant %s knows of no version %s", p.Plant, q.Version)
 		}
+		l.heed()
 		if gaps = l.state.gaps(q, l.counts.release(q.Version), p, flushed); l.damaged.Load() {
 			gaps = append(gaps, part.Gap{Cause: part.Damaged})
 		}
@@ -67,21 +68,18 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (q part.Qu
 
 // gaps returns the stretches that may hide parts which the query selects.
 func (s *state) gaps(q part.Query, r release, p *plan.Plan, flushed map[fleet.NodeID]bool) []part.Gap {
-	var holes []hole
+	holes := s.blindSpots()
 	roster := map[fleet.NodeID]bool{}
 	for _, line := range p.Lines {
 		for _, node := range line.Nodes {
 			roster[node.ID] = true
-			if c := s.Nodes[node.ID]; c == nil && !node.Maintenance {
+			if c := s.Nodes[node.ID]; c == nil && (!node.Maintenance || s.Replaced) {
 				holes = append(holes, hole{Gap: part.Gap{Node: node.ID, Cause: part.Unreachable}})
 			}
 		}
 	}
 	for node, c := range s.Nodes {
-		holes = append(holes, c.Holes...)
-		if s.Replaced && c.Origin != nil && !s.Oldest.IsZero() && c.Origin.To.After(s.Oldest) {
-			holes = append(holes, *c.Origin)
-		}
+		holes = append(append(holes, c.Holes...), s.doubts(c)...)
 		if !flushed[node] && (roster[node] || !c.Closed) {
 			holes = append(holes, hole{Gap: part.Gap{Node: node, From: c.Time, Cause: part.Unreachable}, After: c.Epoch})
 		}
@@ -91,12 +89,10 @@ func (s *state) gaps(q part.Query, r release, p *plan.Plan, flushed map[fleet.No
 		gaps = append(gaps, expired)
 	}
 	for _, h := range holes {
-		stepped := !h.To.IsZero() && h.To.Before(h.From) // the node's clock went back, so the times bound nothing
-		if h.mayHide(r) && (stepped || q.Overlaps(h.From, h.To)) {
+		if h.mayHide(r) && (h.Stepped() || q.Overlaps(h.From, h.To)) {
 			gaps = append(gaps, h.Gap)
 		}
 	}
-	slices.SortFunc(gaps, func(a, b part.Gap) int { return cmp.Or(cmp.Compare(a.Node, b.Node), a.From.Compare(b.From)) })
 	return gaps
 }
 

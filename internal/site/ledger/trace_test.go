@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"encoding/json"
 	"io"
 	"net/http"
 	"os"
@@ -133,8 +132,8 @@ func TestExpiredRecordsShowAsAGap(t *testing.T) {
 	p.expect(100, 100, 10, a)
 }
 
-// BenchmarkTrace times a trace from the request to the last row of CSV, over TLS. Blocks have 24 records, as those of
-// a node that judges 8 parts a second.
+// BenchmarkTrace times a trace from the request to the last row of CSV, over TLS, with two answers to merge. Blocks have 24
+// records, as those of a node that judges 8 parts a second.
 func BenchmarkTrace(b *testing.B) {
 	const parts, perBlock = 2_400_000, 24
 	p := newPlant(b, 1, 1)
@@ -152,10 +151,9 @@ func BenchmarkTrace(b *testing.B) {
 		return nil
 	}))
 	for b.Loop() {
-		resp := p.post(a, part.PathTrace, plan.PlantOperator, must(json.Marshal(v2)))
-		table := part.NewTraceCSV(io.Discard)
-		p.check(must(part.OpenTrace(resp.Body)).Each(v2, table.Write))
-		resp.Body.Close()
+		trace := must(p.openTrace(v2, a, a))
+		p.check(trace.Each(part.NewTraceCSV(io.Discard).Write))
+		trace.Close()
 	}
 	b.ReportMetric(parts*float64(b.N)/b.Elapsed().Seconds(), "records/s")
 	b.ReportMetric(float64(a.ledger.records.Size())/parts, "B/record")

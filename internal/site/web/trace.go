@@ -3,9 +3,11 @@ package web
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -54,8 +56,8 @@ func parseQuery(v *web.Visit) (q part.Query, _ error) {
 	return q, nil
 }
 
-// read asks the agent's API for the visit's trace, and hands it to use.
-func (p *pages) read(v *web.Visit, use func(part.Query, *part.TraceReader) error) error {
+// read asks every agent's API for the visit's trace, and hands it to use.
+func (p *pages) read(v *web.Visit, use func(part.Query, *part.Trace) error) error {
 	q, err := parseQuery(v)
 	if err != nil {
 		return err
@@ -64,22 +66,31 @@ func (p *pages) read(v *web.Visit, use func(part.Query, *part.TraceReader) error
 	if err != nil {
 		return err
 	}
-	req, err := http.NewRequestWithContext(v.Context(), http.MethodPost, "https://agent"+part.PathTrace, bytes.NewReader(body))
+	const self = "agent"
+	trace, err := part.OpenTrace(v.Context(), q, append([]string{self}, p.Others...), func(ctx context.Context, agent string) (io.ReadCloser, error) {
+		req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+agent+part.PathTrace, bytes.NewReader(body))
+		if err != nil {
+			return nil, err
+		}
+		req.Header.Set("Authorization", "Bearer "+v.Token)
+		client := p.LAN
+		if agent == self {
+			client = wire.Loopback(p.api, v.Token)
+		}
+		resp, err := client.Do(req)
+		if err != nil {
+			return nil, err
+		}
+		if resp.StatusCode != http.StatusOK {
+			defer resp.Body.Close()
+			return nil, wire.ReadError(resp)
+		}
+		return resp.Body, nil
+	})
 	if err != nil {
 		return err
 	}
-	resp, err := wire.Loopback(p.api, v.Token).Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return wire.ReadError(resp)
-	}
-	trace, err := part.OpenTrace(resp.Body)
-	if err != nil {
-		return err
-	}
+	defer trace.Close()
 	return use(q, trace)
 }
 
@@ -97,8 +108,8 @@ func (p *pages) trace(v *web.Visit) (web.Page, error) {
 	return web.Page{Template: "trace", Title: "Trace", Section: "Trace", Data: page}, nil
 }
 
-func (page *tracePage) fill(q part.Query, trace *part.TraceReader) error {
-	err := trace.Each(q, func(node fleet.NodeID, r *part.Record) error {
+func (page *tracePage) fill(_ part.Query, trace *part.Trace) error {
+	err := trace.Each(func(node fleet.NodeID, r *part.Record) error {
 		if page.More = len(page.Parts) == shownParts; page.More {
 			return errEnough
 		}
@@ -113,7 +124,7 @@ func (page *tracePage) fill(q part.Query, trace *part.TraceReader) error {
 
 // download streams the trace as CSV. A file that may lack parts says so in its name.
 func (p *pages) download(w http.ResponseWriter, v *web.Visit) error {
-	return p.read(v, func(q part.Query, trace *part.TraceReader) error {
+	return p.read(v, func(q part.Query, trace *part.Trace) error {
 		name, known := fmt.Sprintf("%s-%s", p.Identity.Name.Plant(), q.Version), len(trace.Gaps)
 		if q.Suspect {
 			name += "-suspect"
@@ -124,7 +135,7 @@ func (p *pages) download(w http.ResponseWriter, v *web.Visit) error {
 		w.Header().Set("Content-Type", "text/csv; charset=utf-8")
 		w.Header().Set("Content-Disposition", `attachment; filename="`+name+`.csv"`)
 		table := part.NewTraceCSV(w)
-		if cmp.Or(trace.Each(q, table.Write), table.Flush()) != nil || len(trace.Gaps) > known {
+		if cmp.Or(trace.Each(table.Write), table.Flush()) != nil || known == 0 && len(trace.Gaps) > 0 {
 			// The name has been sent, so only a failed download keeps this file from passing for whole. The agent
 			// remembers damage that it found, and the next try names it at the start.
 			panic(http.ErrAbortHandler)

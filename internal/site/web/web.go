@@ -30,8 +30,9 @@ var templates embed.FS
 // Agent is what the pages need of the site agent.
 type Agent struct {
 	Identity *pki.Identity
-	// Others has the addresses of the plant's other agents.
+	// Others has the addresses of the plant's other agents, and LAN calls them.
 	Others    []string
+	LAN       *http.Client
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Status and Memory are called only once a token has been accepted, and so once there is a plan.
 	Status func() wire.PlantStatus
