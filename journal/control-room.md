@@ -26,8 +26,9 @@ small pictures, and an update carries only those that changed. The price is that
 **The link holds a one-time ticket.** A token in a URL's fragment stays out of server logs, but a script cannot be sure to remove it
 from the browser's history. A spent ticket is worthless there.
 
-**The cookie holds the token.** Server-side sessions would have to be replicated, or would sign everyone out when a replica restarts,
-which is when they are watching.
+**The cookie holds the token under seal.** Server-side sessions would have to be replicated, or would sign everyone out when a replica restarts,
+which is when they are watching. At first the cookie held the bare token, which gave any other service on the host a lasting key to the API.
+It is now encrypted with its expiry, under a key derived from one that the machine already has. The price is that signing out cannot end a copy.
 
 ## What the screenshots changed
 

@@ -16,7 +16,7 @@ import (
 // mountPages adds the control room, which is one more client of the API on the same mux.
 func (s *server) mountPages(mux *http.ServeMux) {
 	others := slices.Delete(slices.Clone(s.replicas), s.number-1, s.number)
-	web.Mount(mux, s.identity.Cluster(), others)
+	web.Mount(mux, s.authority.SessionKey(), others)
 }
 
 // pageCalls adds the calls that the control room needs beyond the command line's.

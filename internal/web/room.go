@@ -2,7 +2,7 @@
 // look, the pictures of nodes, and live updates.
 //
 // Pages are rendered on the server and work without script. The script asks for the page again and again, and patches
-// what it shows. Every request is checked against the token anew, so there are no sessions to expire or replicate.
+// what it shows. Every request is checked against the token anew, which its cookie holds under seal.
 package web
 
 import (
@@ -40,8 +40,8 @@ const (
 
 // Options describe one control room.
 type Options struct {
-	// Realm is the same for all machines that take the same tokens, and differs for any others.
-	Realm string
+	// Key seals the sessions. Machines that share it accept each other's.
+	Key [32]byte
 	// Place names the room, and Server the machine behind it, as the start of a sentence.
 	Place, Server string
 	// Others has the addresses of the machines that serve the same room.
@@ -64,11 +64,12 @@ type Room struct {
 	mux       *http.ServeMux
 	templates func() *template.Template
 	tickets   tickets
+	sessions  sessions
 }
 
 // New mounts a room's sign-in and static files.
 func New(mux *http.ServeMux, options Options) *Room {
-	room := &Room{Options: options, mux: mux}
+	room := &Room{Options: options, mux: mux, sessions: newSessions(options.Key)}
 	room.templates = sync.OnceValue(func() *template.Template {
 		shared := template.Must(template.New("").Funcs(room.funcs()).ParseFS(files, "templates/*.html"))
 		return template.Must(shared.ParseFS(options.Templates, "templates/*.html"))
@@ -132,7 +133,7 @@ func (v view) About(data any) view {
 // Serve adds a handler for people who are signed in. Its error becomes a page.
 func (room *Room) Serve(pattern string, serve func(http.ResponseWriter, *Visit) error) {
 	room.handle(pattern, func(w http.ResponseWriter, r *http.Request) {
-		v := &Visit{Request: r, Token: room.token(r), Live: r.Header[headerHave] != nil, have: map[string]bool{}}
+		v := &Visit{Request: r, Token: room.sessions.token(r, time.Now()), Live: r.Header[headerHave] != nil, have: map[string]bool{}}
 		for hash := range strings.FieldsSeq(r.Header.Get(headerHave)) {
 			v.have[hash] = true
 		}

@@ -3,7 +3,6 @@ package web
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -108,25 +107,6 @@ func (t *tickets) redeem(id string, now time.Duration) (token string, ok bool) {
 	return found.token, now < found.expires
 }
 
-// cookie has a name of its realm's own, because a browser does not tell a host's ports apart.
-// It is Lax so that a link in an alert opens the page: no GET changes anything.
-func (room *Room) cookie(token string) *http.Cookie {
-	sum := sha256.Sum256([]byte(room.Realm))
-	return &http.Cookie{
-		Name: fmt.Sprintf("__Host-kestrel-%x", sum[:6]), Value: url.QueryEscape(token),
-		Path: "/", Secure: true, HttpOnly: true, SameSite: http.SameSiteLaxMode,
-	}
-}
-
-func (room *Room) token(r *http.Request) string {
-	cookie, err := r.Cookie(room.cookie("").Name)
-	if err != nil {
-		return ""
-	}
-	token, _ := url.QueryUnescape(cookie.Value) // a damaged cookie is no token
-	return token
-}
-
 func (room *Room) identify(ctx context.Context, token string) (api.Caller, error) {
 	if token == "" {
 		return api.Caller{}, wire.Errorf(http.StatusUnauthorized, "the token is missing")
@@ -162,7 +142,7 @@ func (room *Room) mountSignIn() {
 	room.handle("GET "+pathSignIn, func(w http.ResponseWriter, r *http.Request) { room.askToken(w, r, http.StatusOK, signInForm{}) })
 	room.handle("POST "+pathSignIn, room.signIn)
 	room.handle("POST /sign-out", func(w http.ResponseWriter, r *http.Request) {
-		gone := room.cookie("")
+		gone := room.sessions.cookie("")
 		gone.MaxAge = -1
 		http.SetCookie(w, gone)
 		http.Redirect(w, r, pathSignIn, http.StatusSeeOther)
@@ -181,7 +161,7 @@ func (room *Room) signIn(w http.ResponseWriter, r *http.Request) {
 	if id != "" {
 		if token, redeemed = room.tickets.redeem(id, clock.Now()); !redeemed {
 			// Whoever opens their link again is usually still signed in.
-			token = room.token(r)
+			token = room.sessions.token(r, time.Now())
 		}
 	}
 	if _, err := room.identify(r.Context(), token); err != nil {
@@ -192,7 +172,9 @@ func (room *Room) signIn(w http.ResponseWriter, r *http.Request) {
 		room.askToken(w, r, http.StatusUnauthorized, form)
 		return
 	}
-	http.SetCookie(w, room.cookie(token))
+	if id == "" || redeemed { // a session must not be able to renew itself
+		http.SetCookie(w, room.sessions.begin(token, time.Now()))
+	}
 	http.Redirect(w, r, next, http.StatusSeeOther)
 }
 

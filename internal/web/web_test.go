@@ -1,10 +1,16 @@
 package web
 
 import (
+	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/fstest"
+	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
@@ -100,5 +106,53 @@ func TestLineLongerThanARowWraps(t *testing.T) {
 	picture := NewPalette(nodes, nil, nil).Picture(nodes, 10)
 	if path := picture.Paths[0].Shape; strings.Count(path, "M") != 25 || strings.Count(path, "M1 ") != 3 {
 		t.Errorf("25 nodes in rows of 10 are drawn as %s", path)
+	}
+}
+
+func TestSessionIsNoTokenAndEndsInTimeOrWithItsToken(t *testing.T) {
+	valid := "kst_secret"
+	replica := func(key byte) *Room {
+		room := New(http.NewServeMux(), Options{
+			Key: [32]byte{key}, Templates: fstest.MapFS{"templates/none.html": {}},
+			Identify: func(_ context.Context, token string) (api.Caller, error) {
+				if token != valid {
+					return api.Caller{}, wire.Errorf(http.StatusUnauthorized, "unknown token")
+				}
+				return api.Caller{}, nil
+			},
+		})
+		room.Serve("/page", func(http.ResponseWriter, *Visit) error { return nil })
+		return room
+	}
+	post := func(room *Room, path, form string, cookies ...*http.Cookie) *httptest.ResponseRecorder {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, path, strings.NewReader(form))
+		r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+		for _, c := range cookies {
+			r.AddCookie(c)
+		}
+		room.mux.ServeHTTP(w, r)
+		return w
+	}
+	room := replica(1)
+	session, err := http.ParseSetCookie(post(room, pathSignIn, "token="+valid).Header().Get("Set-Cookie"))
+	if err != nil || strings.Contains(session.Value, valid) || post(replica(1), "/page", "", session).Code != http.StatusOK {
+		t.Fatalf("the session %v shows its token, or another replica refuses it: %v", session, err)
+	}
+	if again := post(room, pathSignIn, "ticket=spent", session); again.Code != http.StatusSeeOther || again.Header().Get("Set-Cookie") != "" {
+		t.Errorf("a spent link gave a signed-in visitor %d and %v", again.Code, again.Header())
+	}
+	refusals := map[string]*httptest.ResponseRecorder{
+		"as a token":      post(room, pathSignIn, "token="+session.Value),
+		"expired":         post(room, "/page", "", room.sessions.begin(valid, time.Now().Add(-sessionLife))),
+		"cut short":       post(room, "/page", "", room.sessions.cookie(session.Value[:8])),
+		"a bare token":    post(room, "/page", "", room.sessions.cookie(valid)),
+		"in another room": post(replica(2), "/page", "", replica(2).sessions.cookie(session.Value)),
+	}
+	valid = "kst_other"
+	refusals["revoked"] = post(room, "/page", "", session)
+	for name, got := range refusals {
+		if got.Code != http.StatusUnauthorized || !strings.Contains(got.Body.String(), "Sign in") {
+			t.Errorf("%s: got %d", name, got.Code)
+		}
 	}
 }

@@ -1,0 +1,26 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/x509"
+)
+
+// SessionKey returns the key that seals HQ's browser sessions. It is the same on every replica.
+func (a *Authority) SessionKey() [32]byte { return sessionKey(a.caKey) }
+
+// SessionKey returns the key that seals this machine's browser sessions. It outlasts restarts and renewals.
+func (id *Identity) SessionKey() [32]byte { return sessionKey(id.key) }
+
+func sessionKey(private crypto.Signer) [32]byte {
+	der, err := x509.MarshalPKCS8PrivateKey(private)
+	if err != nil {
+		panic(err) // it was read in this form
+	}
+	key, err := hkdf.Key(sha256.New, der, nil, "kestrel browser sessions 1", 32)
+	if err != nil {
+		panic(err) // only a far longer key fails
+	}
+	return [32]byte(key)
+}
