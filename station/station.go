@@ -124,7 +124,8 @@ func (l *Line) Judge(ctx context.Context, part string, image oip.Tensor) (oip.Ve
 			if awaited != nil {
 				l.roster.avoid(awaited, now.Add(avoidSilent))
 				if len(queue) > 0 && !l.roster.mayHedge() {
-					timer.Reset(patience)
+					// Parts that are overdue look ever less often, or a backlog would spend the CPU that could clear it.
+					timer.Reset(max(patience, 2*(now.Sub(start)-l.options.Deadline)))
 					continue
 				}
 				awaited = nil

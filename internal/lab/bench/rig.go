@@ -90,7 +90,7 @@ func (s Setup) with(ctx context.Context, shape shape, first runtime.Sim, firstSi
 	}
 	// One process plays every camera. Its collections, and its idle threads' search for work, would be charged to the fleet.
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
-	defer goruntime.GOMAXPROCS(goruntime.GOMAXPROCS(max(2, goruntime.GOMAXPROCS(0)/4)))
+	defer goruntime.GOMAXPROCS(goruntime.GOMAXPROCS(max(2, goruntime.GOMAXPROCS(0)/2)))
 	r := &rig{Setup: s, fleet: file}
 	if r.dir, err = os.MkdirTemp(s.Dir, "kestrel-bench-"); err != nil {
 		return 0, err
