@@ -1,15 +1,20 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"kestrel/internal/clock"
 	"kestrel/internal/lab"
+	"kestrel/internal/lab/traffic"
+	"kestrel/oip"
 )
 
 // Node measures what a node costs besides its models, which are tiny and take no time to judge.
@@ -21,8 +26,8 @@ type Node struct {
 
 // NodeResult is what Node measured.
 type NodeResult struct {
-	// The latencies are a camera's, from when a part is due, with the second opinion on. They are up to 5% high.
-	Parts int64   `json:"parts"`
+	// The latencies run from sending a part to having its verdict, with the second opinion on.
+	Parts int     `json:"parts"`
 	P50MS float64 `json:"p50_ms"`
 	P99MS float64 `json:"p99_ms"`
 	// The sizes are the largest node's, under traffic. PSS has its share of the binary, which depends on the number of
@@ -61,10 +66,12 @@ func (b Node) underTraffic(ctx context.Context, r *rig, nodes []procfs.Proc, res
 	if err := (Rollback{Setup: b.Setup}).serveEverywhere(ctx, r, candidate, nil); err != nil {
 		return err
 	}
-	r.Meter.Lap()
-	clock.Sleep(ctx, b.Busy)
-	lap := r.Meter.Lap()
-	result.Parts, result.P50MS, result.P99MS = lap.Parts, milliseconds(lap.P50), milliseconds(lap.P99)
+	times, err := b.probe(ctx, r)
+	if err != nil {
+		return err
+	}
+	slices.Sort(times)
+	result.Parts, result.P50MS, result.P99MS = len(times), milliseconds(times[len(times)/2]), milliseconds(times[len(times)*99/100])
 	for _, node := range nodes {
 		memory, err := node.ProcSMapsRollup()
 		if err != nil {
@@ -72,8 +79,31 @@ func (b Node) underTraffic(ctx context.Context, r *rig, nodes []procfs.Proc, res
 		}
 		result.PSSMB, result.PrivateMB = max(result.PSSMB, float64(memory.Pss)/1e6), max(result.PrivateMB, float64(memory.PrivateDirty)/1e6)
 	}
-	_, err := r.Rollback(ctx, candidate, why)
+	_, err = r.Rollback(ctx, candidate, why)
 	return errors.Join(err, r.Stop(), r.AwaitWhole(ctx))
+}
+
+// probe times parts of its own beside the cameras', whose latency counts from when a timer should have woken them.
+func (b Node) probe(ctx context.Context, r *rig) (times []time.Duration, err error) {
+	const gap = 5 * time.Millisecond
+	var nodes []traffic.Node
+	for _, line := range r.Traffic().Plants[0].Lines {
+		nodes = append(nodes, line.Nodes...)
+	}
+	image, transport := oip.Bytes(bytes.Repeat([]byte("G"), int(b.ImageSize))), &http.Transport{ResponseHeaderTimeout: time.Minute}
+	defer transport.CloseIdleConnections()
+	for end := clock.Now() + b.Busy; len(times) == 0 || clock.Now() < end; clock.Sleep(ctx, gap) {
+		request, err := oip.NewRequest(fmt.Sprintf("probe-%d", len(times)), image)
+		if err != nil {
+			return nil, err
+		}
+		start := clock.Now()
+		if _, err := request.Send(ctx, transport, nodes[len(times)%len(nodes)].URL); err != nil {
+			return nil, err
+		}
+		times = append(times, clock.Now()-start)
+	}
+	return times, nil
 }
 
 func (b Node) idle(ctx context.Context, nodes []procfs.Proc, result *NodeResult) error {
