@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrel/internal/api"
@@ -157,6 +159,26 @@ func TestSwapThatWouldEmptyALineIsRefused(t *testing.T) {
 	r.inPlant("p01", 0, "status").says("the shift lead agrees")
 	r.boot("p01/l01/n2")
 	r.rollBackAndWait("v2")
+}
+
+func TestLoneOneSlotNodeRefusesAWaveAndHoldsUpNoRollback(t *testing.T) {
+	const lone = "p01/l02/n1"
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}, {id: l02, nodes: [{id: n1, slots: 1}]}]}]\n"})
+	r.publish("v2", goodModel)
+	r.start("v2", atOnce+heldGate)
+	r.awaitServing("p01/l01", "v2")
+	r.awaitNodes(lone, health.Refused, "min_serving_per_line", "v2")
+	r.run("status").says("Lines that refuse a swap", "p01/l02", "min_serving_per_line")
+	r.await(func() error {
+		if out := r.inPlant("p01", 1, "allow-stop", "l02", "--reason", "try it"); !strings.Contains(out.stderr, "too small to try v2") {
+			return errors.New(out.stderr)
+		}
+		return nil
+	})
+
+	r.rollBackAndWait("v2")
+	r.awaitNodes(lone, health.Current)
+	r.neverServed("p01/l02", "v2", 0)
 }
 
 func TestNoPerPartDataLeavesThePlant(t *testing.T) {

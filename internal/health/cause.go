@@ -14,6 +14,7 @@ const (
 	Unconfirmed    Cause = "unconfirmed"
 	WaitingForTurn Cause = "waiting_for_turn"
 	LineMinimum    Cause = "line_minimum"
+	LineTooSmall   Cause = "line_too_small"
 	NoGoodVersion  Cause = "no_good_version"
 	DiskFull       Cause = "disk_full"
 	SourceFailing  Cause = "source_failing"
@@ -29,6 +30,7 @@ var words = map[Cause]string{
 	Unconfirmed:    "waits for HQ to confirm its plan",
 	WaitingForTurn: "waits for its turn to leave the line",
 	LineMinimum:    "cannot swap without taking its line below min_serving_per_line",
+	LineTooSmall:   "has one slot and too few line mates for min_serving_per_line, so it stays out of the rollout",
 	NoGoodVersion:  "has no good version left to fall back to",
 	DiskFull:       "cannot write to its disk",
 	SourceFailing:  "cannot get the model from any source",

@@ -61,11 +61,18 @@ func (o Out) Fleet(f Fleet) {
 	for _, p := range f.view.Plants {
 		tallies[p.ID] = &plantTally{states: map[health.State]int{}, causes: map[health.Cause]int{}}
 	}
+	// A line that only sits out a rollout is as the fleet file made it, and is no cause for an alert.
+	stuck := map[fleet.LineID]bool{}
 	for _, n := range f.view.Nodes {
 		tallies[n.ID.Plant()].add(n)
+		if n.State == health.Refused && n.Cause != health.LineTooSmall {
+			stuck[n.ID.Line()] = true
+		}
 	}
 	for _, line := range f.view.Refused {
-		tallies[fleet.LineID(line.Scope).Plant()].refused++
+		if id := fleet.LineID(line.Scope); stuck[id] {
+			tallies[id.Plant()].refused++
+		}
 	}
 	for _, line := range f.view.Held {
 		tallies[fleet.LineID(line.Scope).Plant()].held++

@@ -116,10 +116,21 @@ func (s *site) allowStop(line fleet.LineID) ([]plan.Local, error) {
 			locals = append(locals, l)
 		}
 	}
+	var declined plan.Version
+	earlier := len(locals)
 	for id, heard := range s.rules.Nodes() {
-		if r := heard.Report; id.Line() == line && r.State == health.Refused && r.Serving != "" {
+		switch r := heard.Report; {
+		case id.Line() != line || r.State != health.Refused || r.Serving == "":
+		case r.Cause == health.LineTooSmall:
+			// Leave to stop would do nothing now, and would stop the line unannounced at some later promotion or rollback.
+			declined = r.About
+		default:
 			locals = append(locals, plan.Local{Kind: plan.AllowStop, Line: line, Version: r.Serving})
 		}
+	}
+	if declined != "" && len(locals) == earlier {
+		return nil, wire.Errorf(http.StatusConflict,
+			"%s is too small to try %s, and stopping would not change that: add a node, or give this order once %[2]s is promoted", line, declined)
 	}
 	if len(locals) == 0 {
 		return nil, wire.Errorf(http.StatusConflict, "no node of %s has refused a swap, so the line need not stop", line)

@@ -93,7 +93,7 @@ func (u *survey) countLine(line fleet.Line) {
 			u.Confirmed++
 		case serves && u.s.Held(line.ID):
 			refusal = heldReason(u.s, line.ID)
-		case serves && fresh && n.State == health.Refused && n.Cause != health.NoGoodVersion:
+		case serves && fresh && n.State == health.Refused && n.Cause != health.NoGoodVersion && n.Cause != health.LineTooSmall:
 			refusal = fmt.Sprintf("%s %s", roster.ID, trouble(u.s, n))
 		default:
 			waiting = append(waiting, roster.ID)

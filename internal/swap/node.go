@@ -179,6 +179,7 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 // standing says how the node stands towards its plan, and why.
 func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.State, health.Cause, plan.Version) {
 	_, listed := n.fence().Node(n.id)
+	declined := n.declined()
 	switch {
 	case n.memory.Plan == nil:
 		return health.Pending, health.NoPlan, ""
@@ -192,6 +193,8 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Refused, cause, g.Version
 	case n.diskFailed:
 		return health.Pending, health.DiskFull, ""
+	case g.why == idle && declined != "":
+		return health.Refused, health.LineTooSmall, declined
 	case g.why == idle || g.why == spare:
 		return health.Current, "", ""
 	case cause == health.Downloading && fetch.Trouble != "":

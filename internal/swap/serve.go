@@ -35,6 +35,15 @@ func (n *Node) candidate() (plan.Candidate, bool) {
 	return c, true
 }
 
+// declined returns the candidate that the line's wave asks for and that this node can never swap to, or "".
+func (n *Node) declined() plan.Version {
+	c, offered := n.fence().Candidate()
+	if _, taken := n.candidate(); !offered || taken || c.Shadow {
+		return ""
+	}
+	return c.Version
+}
+
 func (n *Node) lastKnownGood() plan.Release {
 	return n.fence().LastKnownGood(n.memory.Served, n.loaded(), n.holds)
 }
