@@ -145,7 +145,7 @@ func (c *committed) apply(data []byte) (committed, error) {
 		next.feeds, err = c.feeds.Apply(*e.Feed)
 	case e.Override != nil:
 		o := e.Override
-		next.State, _, err = enact(c.State, rollout.Request{ID: e.ID, By: o.By, Time: o.Time, Reason: o.Reason, Command: rollout.Restore{Forced: true}})
+		next.State, _, err = c.Enact(rollout.Request{ID: e.ID, By: o.By, Time: o.Time, Reason: o.Reason, Command: rollout.Restore{Forced: true}})
 	case e.Seq != c.Seq || e.Epoch != c.Epoch || c.answerTo(e.ID) != nil:
 		err = rollout.ErrStale
 	case e.Settled != nil:
@@ -157,15 +157,6 @@ func (c *committed) apply(data []byte) (committed, error) {
 		}
 	}
 	return next, err
-}
-
-// enact decides a request and applies it in one step, outside the log.
-func enact(state *rollout.State, req rollout.Request) (*rollout.State, rollout.Result, error) {
-	change, result, err := state.Decide(req)
-	if change != nil {
-		state, err = state.Apply(change)
-	}
-	return state, result, err
 }
 
 // Snapshot implements replica.StateMachine.

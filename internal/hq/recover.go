@@ -7,9 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -80,7 +78,7 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (rollout.Res
 		return rollout.Result{}, err
 	}
 	current := s.machine.state()
-	state, result, err := restored(backup, current, rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
+	state, result, err := backup.RestoreOver(current, rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
 	if err != nil {
 		return rollout.Result{}, err
 	}
@@ -97,49 +95,6 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (rollout.Res
 	defer cancel()
 	slog.Warn("restoring HQ from a backup", "by", c.name, "backup_epoch", backup.Epoch, "replaced_epoch", current.Epoch)
 	return result, s.log.Seed(ctx, snapshot, last)
-}
-
-// restored returns the state that a restore leaves. What HQ still knows of tokens, machines and rollbacks outlives it:
-// nobody is locked out or let back in, and a plant that was cut off still gets the rollback that it missed.
-func restored(backup, current *rollout.State, req rollout.Request) (*rollout.State, rollout.Result, error) {
-	state := backup.KeepTrust(current)
-	state.Tokens = maps.Clone(current.Tokens)
-	for name, token := range backup.Tokens {
-		if now, known := current.Tokens[name]; !known || now.Hash == token.Hash && !token.Revoked.IsZero() {
-			state.Tokens[name] = token
-		}
-	}
-	state.Webhooks = map[string]rollout.Webhook{}
-	maps.Copy(state.Webhooks, backup.Webhooks)
-	maps.Copy(state.Webhooks, current.Webhooks)
-	state.Models = map[plan.Version]rollout.Model{}
-	for v, m := range current.Models {
-		// The backup lacks these bytes, but their name must never come to mean others.
-		m.Deleted = true
-		state.Models[v] = m
-	}
-	maps.Copy(state.Models, backup.Models)
-	// The new epoch comes from the time, so a clock that is behind must not take it below one that is known.
-	if floor := time.UnixMilli(int64(current.Epoch) + 1); req.Time.Before(floor) {
-		req.Time = floor
-	}
-	req.Command = rollout.Restore{}
-	state, result, err := enact(state, req)
-	if err != nil {
-		return nil, result, err
-	}
-	for _, v := range slices.Sorted(maps.Keys(current.Withdrawn)) {
-		if state.IsWithdrawn(v) {
-			continue
-		}
-		req.Command, req.Reason = rollout.Rollback{Version: v}, "it was rolled back after the backup was taken"
-		if state, _, err = enact(state, req); err != nil {
-			return nil, result, err
-		}
-		result.Details = append(slices.Clip(result.Details), fmt.Sprintf("%s stays rolled back", v))
-	}
-	result.Epoch = state.Epoch
-	return state, result, nil
 }
 
 func (s *server) forceStart(ctx context.Context, in *forceQuery) (rollout.Result, error) {

@@ -109,6 +109,16 @@ func (s *State) Decide(req Request) (*Change, Result, error) {
 	return &Change{After: s.Seq, Epoch: d.Epoch, Patches: d.patches, Entry: new(d.entry)}, result, nil
 }
 
+// Enact decides a request and applies it in one step, outside the log.
+func (s *State) Enact(req Request) (*State, Result, error) {
+	change, result, err := s.Decide(req)
+	if change == nil {
+		return s, result, err
+	}
+	next, err := s.Apply(change)
+	return next, result, err
+}
+
 func (e *Entry) result(changed bool) Result {
 	return Result{Epoch: e.Epoch, Changed: changed, Version: e.Version, Summary: e.Summary, Details: e.Details}
 }

@@ -203,13 +203,6 @@ func (d *draft) mergeTrust(p *plan.Plan) {
 	d.put(Patch{Revoked: revoked, PlanKey: p.Key})
 }
 
-// KeepTrust returns a backup's state with what the current one knows of machines and plan keys.
-func (s *State) KeepTrust(current *State) *State {
-	next := *s
-	next.assign(Patch{Machines: current.Machines, Revoked: current.Revoked, PlanKey: current.PlanKey})
-	return &next
-}
-
 // MaxJoinLife is the longest that a join token may last.
 const MaxJoinLife = 30 * 24 * time.Hour
 

@@ -26,11 +26,8 @@ func request(c Command) Request {
 func commit(t fataler, s *State, commands ...Command) *State {
 	t.Helper()
 	for _, c := range commands {
-		change, _, err := s.Decide(request(c))
-		if change != nil {
-			s, err = s.Apply(change)
-		}
-		if err != nil {
+		var err error
+		if s, _, err = s.Enact(request(c)); err != nil {
 			t.Fatal(err)
 		}
 	}
