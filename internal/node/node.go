@@ -152,8 +152,13 @@ func (n *node) step(now time.Duration) {
 	n.orders = n.rules.Step(now, n.Store.Has)
 	n.timer.Reset(n.orders.Wake - now)
 	n.unloadAllBut(n.orders.Loaded)
-	n.statement.Set(n.orders.Seq)
-	n.save.Set(n.orders.Save.Seq)
+	if hush := n.hushUntil - now; hush > 0 {
+		// The rest of the plant is still falling back, and what this node has to say or save can wait.
+		n.timer.Reset(min(hush, n.orders.Wake-now))
+	} else {
+		n.statement.Set(n.orders.Seq)
+		n.save.Set(n.orders.Save.Seq)
+	}
 	n.load.Set(n.orders.Load)
 	n.ask.Set(n.orders.Ask.Nonce)
 	n.cache.Want(n.orders.Fetch, n.orders.Keep)
@@ -177,7 +182,6 @@ func (n *node) remember(ctx context.Context, seq uint64) {
 	if seq == 0 {
 		return
 	}
-	n.awaitHush(ctx)
 	save := n.current().Save
 	n.Remember(ctx, save.Memory, func(err error) { n.update(func(time.Duration) { n.rules.Saved(save, err) }) })
 }

@@ -44,10 +44,15 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 }
 
 func (n *node) pollOnce(ctx context.Context, agent int) error {
-	n.awaitHush(ctx)
-	if n.current().Unsynced {
-		// The statement will change when the plan is on disk, and this poll would be dropped.
-		clock.Sleep(ctx, syncPatience)
+	n.mu.Lock()
+	pause := n.hushUntil - clock.Now()
+	if n.orders.Unsynced {
+		pause = max(pause, syncPatience)
+	}
+	n.mu.Unlock()
+	if pause > 0 {
+		// The statement is about to change, and this poll would be dropped.
+		clock.Sleep(ctx, pause)
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -78,20 +83,12 @@ func (n *node) pollOnce(ctx context.Context, agent int) error {
 		}
 		if n.rules.Answered(now, question, answer, opened) {
 			n.journal.SetBeacon(agent, answer.Beacon)
-			n.hushUntil = now + min(answer.Hush, poll.Window)
+			if answer.Hush > 0 {
+				n.hushUntil = now + min(answer.Hush, poll.Window)
+			}
 		}
 	})
 	return nil
-}
-
-// awaitHush holds back what can wait while the rest of the plant falls back.
-func (n *node) awaitHush(ctx context.Context) {
-	n.mu.Lock()
-	left := n.hushUntil - clock.Now()
-	n.mu.Unlock()
-	if left > 0 {
-		clock.Sleep(ctx, left)
-	}
 }
 
 func (n *node) answerMate(context.Context, pki.Name, struct{}) (poll.Mate, error) {

@@ -19,7 +19,7 @@ const (
 	// busyHold is the pace at which notices are repeated and downloads report their progress.
 	busyHold = time.Second
 	// hushPerNode is ample time for an agent to tell one node to retreat.
-	hushPerNode = time.Millisecond
+	hushPerNode = 3 * time.Millisecond
 )
 
 type node struct {
