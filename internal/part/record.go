@@ -8,8 +8,8 @@ import (
 	"kestrel/internal/plan"
 )
 
-// MaxID is the longest part id in bytes.
-const MaxID = 128
+// MaxID is the longest part id in bytes. It is the camera port's limit too, so every judged part can be traced and labelled.
+const MaxID = 1024
 
 // Side names one of the two versions in a Record.
 type Side uint8

@@ -168,13 +168,13 @@ func TestBadLabelsChangeNothing(t *testing.T) {
 	p.label(p.agents[0], truth(0, 9))
 	const tenth = `{"labels":[{"part":"A-0000009","line":"l01","defective":false},`
 	for body, want := range map[string]string{
-		tenth + `{"part":"B","line":"l07","defective":true}]}`:                                `label 2: plant p01 has no line "l07"`,
-		tenth + `{"part":"B","line":"p02/l01","defective":true}]}`:                            "has no line",
-		tenth + `{"part":"B","line":"l01"}]}`:                                                 `"defective" is missing`,
-		tenth + `{"part":"B","line":"l01","defective":"no"}]}`:                                "defective cannot be a JSON string",
-		tenth + `{"line":"l01","defective":true}]}`:                                           "part id is missing",
-		tenth + `{"part":"` + strings.Repeat("x", 129) + `","line":"l01","defective":true}]}`: "the limit is 128",
-		tenth + strings.Repeat("{},", part.MaxBatch) + "{}]}":                                 "the limit is 100000",
+		tenth + `{"part":"B","line":"l07","defective":true}]}`:                                         `label 2: plant p01 has no line "l07"`,
+		tenth + `{"part":"B","line":"p02/l01","defective":true}]}`:                                     "has no line",
+		tenth + `{"part":"B","line":"l01"}]}`:                                                          `"defective" is missing`,
+		tenth + `{"part":"B","line":"l01","defective":"no"}]}`:                                         "defective cannot be a JSON string",
+		tenth + `{"line":"l01","defective":true}]}`:                                                    "part id is missing",
+		tenth + `{"part":"` + strings.Repeat("x", part.MaxID+1) + `","line":"l01","defective":true}]}`: "the limit is 1024",
+		tenth + strings.Repeat("{},", part.MaxBatch) + "{}]}":                                          "the limit is 100000",
 		tenth:          "must be JSON",
 		`{"label":[]}`: `"labels" is missing`,
 	} {
