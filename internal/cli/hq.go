@@ -109,7 +109,11 @@ func (a *app) hqReplicasCommand() *cobra.Command {
 					if note == "" && len(r.Lacks) > 0 {
 						note = "has yet to copy " + words.Some(r.Lacks, shownBlockers)
 					}
-					rows = append(rows, []span{plain.of("hq/%d", r.Number), replicaState(r), plain.of("%d", r.Epoch), plain.of("%s", note)})
+					epoch := plain.of("%d", r.Epoch)
+					if r.Epoch == 0 && r.Trouble != "" {
+						epoch = faint.of("-")
+					}
+					rows = append(rows, []span{plain.of("hq/%d", r.Number), replicaState(r), epoch, plain.of("%s", note)})
 				}
 				p.table("", rows)
 			})

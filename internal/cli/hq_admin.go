@@ -15,15 +15,16 @@ import (
 )
 
 func (a *app) hqBackupCommand() *cobra.Command {
-	return &cobra.Command{
+	var replace bool
+	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save HQ's plans, history and models to a file",
-		Long: `Saves HQ's plans, history and models as a tar file. FILE is replaced only once the new backup is whole.
+		Long: `Saves HQ's plans, history and models as a tar file. FILE appears only once the backup is whole.
 The backup has no keys: a restore also needs the replicas' identity folders.`,
 		Example: "  kestrel hq backup hq-monday.tar",
 		Args:    arguments(1, 1),
 		RunE: a.atHQ(func(ctx context.Context, client *api.Client, args []string) error {
-			size, err := saveBackup(ctx, client, args[0])
+			size, err := saveBackup(ctx, client, args[0], replace)
 			if err != nil {
 				return err
 			}
@@ -32,11 +33,18 @@ The backup has no keys: a restore also needs the replicas' identity folders.`,
 			})
 		}),
 	}
+	cmd.Flags().BoolVar(&replace, "replace", false, "overwrite FILE if it exists")
+	return cmd
 }
 
-func saveBackup(ctx context.Context, client *api.Client, path string) (size int64, err error) {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+func saveBackup(ctx context.Context, client *api.Client, path string, replace bool) (size int64, err error) {
+	switch info, err := os.Lstat(path); {
+	case err != nil:
+	case !info.Mode().IsRegular():
 		return 0, badInput(fmt.Errorf("%s is not a plain file", path))
+	case info.Size() > 0 && !replace:
+		// Typing backup for restore on an emptied HQ would destroy the only copy.
+		return 0, badInput(fmt.Errorf("%s exists: choose another name, or give --replace to overwrite it", path))
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
 	if err != nil {

@@ -20,7 +20,7 @@ import (
 )
 
 func (a *app) modelCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "model", Short: "Publish, list and delete model versions"}
+	cmd := &cobra.Command{Use: "model", Short: "Publish, list and delete model versions", SuggestFor: []string{"publish"}}
 	cmd.AddCommand(a.modelPublishCommand(), a.modelListCommand(), a.modelDeleteCommand())
 	return cmd
 }

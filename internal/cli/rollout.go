@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,13 +53,22 @@ func (a *app) rolloutStartCommand() *cobra.Command {
 	}
 	options := changeFlags(cmd, false)
 	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
-		file, err := readFile(args[0])
+		file, err := readRolloutFile(args[0])
 		if err != nil {
 			return err
 		}
 		return a.showChange(hq.Start(ctx, file, options()))
 	})
 	return cmd
+}
+
+// readRolloutFile has a hint for those who give a version, as every other rollout command wants.
+func readRolloutFile(path string) (api.File, error) {
+	file, err := readFile(path)
+	if _, notVersion := plan.ParseVersion(path); errors.Is(err, fs.ErrNotExist) && notVersion == nil && !slices.Contains([]string{".yaml", ".yml"}, filepath.Ext(path)) {
+		return file, badInput(fmt.Errorf("there is no file %s: this command takes a rollout file, which may be just the line \"version: %[1]s\"", path))
+	}
+	return file, err
 }
 
 func (a *app) steerCommand(verb api.Verb, short, more string) *cobra.Command {

@@ -82,7 +82,7 @@ func shortfall(m status.Shortfall, lacks string) string {
 	case m.Seconds != nil:
 		return fmt.Sprintf("%s, which takes %s at %.0f an hour", text, words.Estimate(m.Seconds), math.Ceil(m.PerHour))
 	case lacks == "" || strings.Contains(lacks, "more labelled defects"):
-		return text + ", and none has come lately"
+		return text + ", at a rate that is not known yet"
 	}
 	return text + ": it " + lacks
 }

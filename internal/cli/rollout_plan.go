@@ -21,7 +21,7 @@ func (a *app) rolloutPlanCommand() *cobra.Command {
 		Example: "  kestrel rollout plan rollout.yaml",
 		Args:    arguments(1, 1),
 		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
-			file, err := readFile(args[0])
+			file, err := readRolloutFile(args[0])
 			if err != nil {
 				return err
 			}
@@ -89,7 +89,7 @@ func drawLinks(p *page, links []status.LinkPreview) {
 	var times []string
 	plants := map[string][]string{}
 	for _, link := range links {
-		time := "unknown until the plant has downloaded a model"
+		time := "unknown until a download has taken a few seconds, or the fleet file gives link_rate"
 		if link.Rate > 0 {
 			time = fmt.Sprintf("%s at %.4g Mbps", words.Seconds(link.Seconds), float64(link.Rate)/1e6)
 			if link.Measured {

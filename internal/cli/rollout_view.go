@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"time"
 
 	"kestrel/internal/status"
@@ -41,8 +42,9 @@ func drawRollout(p *page, r status.RolloutStatus) {
 	if len(r.Excused) > 0 {
 		p.line(faint.of("  excused: %s", words.Some(r.Excused, shownBlockers)))
 	}
-	if r.NeedsApproval && r.State.Active() {
-		p.line(wary.of("  wave %d needs approval: kestrel rollout approve %s", r.Wave+1, r.Version))
+	// Once the approval is what the wave waits for, the reason has the command.
+	if command := "kestrel rollout approve " + string(r.Version); r.NeedsApproval && r.State.Active() && !strings.Contains(r.Reason, command) {
+		p.line(wary.of("  wave %d needs approval: %s", r.Wave+1, command))
 	}
 }
 

@@ -67,9 +67,11 @@ Exit status: 0 done, 1 failed or refused, 2 bad usage or input, 3 timed out or o
   kestrel rollout start rollout.yaml
   kestrel status --watch
   kestrel rollback v2 --reason "misses cracks" --wait`,
+		Version:       buildVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.SetVersionTemplate("kestrel {{.Version}}\n")
 	root.PersistentFlags().VarP(&a.output, "output", "o", "how to print results: text or json")
 	root.PersistentFlags().StringVar(&a.configPath, "config", "", "configuration `file` (default $KESTREL_CONFIG)")
 	addGroup(root, "At HQ:", a.statusCommand(), a.rollbackCommand(), a.rolloutCommand(), a.modelCommand(), a.fleetCommand(),
@@ -94,7 +96,7 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 func (a *app) configFile() (string, error) {
 	path := cmp.Or(a.configPath, os.Getenv("KESTREL_CONFIG"))
 	if path == "" {
-		return "", badInput(errors.New("no configuration: pass --config FILE or set KESTREL_CONFIG"))
+		return "", badInput(errors.New("no configuration: pass --config FILE or set KESTREL_CONFIG; 'lab up' and 'hq init' write one, as operator.yaml"))
 	}
 	return path, nil
 }
@@ -124,6 +126,15 @@ func classifyErrors(cmd *cobra.Command) {
 	}
 }
 
+// mistaken names the commands that people look for in the wrong group.
+var mistaken = map[string]string{
+	"rollout status":   "'kestrel status', or 'kestrel rollout explain VERSION'",
+	"rollout list":     "'kestrel status', or 'kestrel model list'",
+	"rollout rollback": "'kestrel rollback VERSION'",
+	"model rollback":   "'kestrel rollback VERSION'",
+	"fleet status":     "'kestrel status'",
+}
+
 func missingSubcommand(cmd *cobra.Command, args []string) error {
 	var names []string
 	for _, sub := range cmd.Commands() {
@@ -131,6 +142,9 @@ func missingSubcommand(cmd *cobra.Command, args []string) error {
 	}
 	if len(args) == 0 {
 		return fmt.Errorf("%s needs one of: %s", cmd.Name(), strings.Join(names, ", "))
+	}
+	if meant, ok := mistaken[cmd.Name()+" "+args[0]]; ok {
+		return fmt.Errorf("%s has no command %q: use %s", cmd.Name(), args[0], meant)
 	}
 	return fmt.Errorf("%s has no command %q: use one of %s", cmd.Name(), args[0], strings.Join(names, ", "))
 }

@@ -32,11 +32,7 @@ type statusViewer struct {
 func (v statusViewer) draw(p *page, s api.Status) {
 	nodes := words.Nodes(s)
 	drawHeadline(p, v.scope, s, words.TakeCensus(nodes))
-	for _, r := range s.Rollbacks {
-		p.gap()
-		p.line(alarm.of("Rollback %s  ", r.Version), plain.of("%s  %d/%d nodes confirmed", bar(int64(r.Confirmed), int64(r.Nodes)), r.Confirmed, r.Nodes))
-		drawStragglers(p, r, shownBlockers)
-	}
+	drawRollbacks(p, s)
 	drawRollouts(p, s.Rollouts)
 	if len(s.Refused)+len(s.Held) > 0 {
 		p.gap()
@@ -88,6 +84,23 @@ func drawHeadline(p *page, scope fleet.Scope, s api.Status, c words.Census) {
 		line = append(line, plain.of("  (%s)", serving))
 	}
 	p.line(line...)
+}
+
+// drawRollbacks shows those that some node has not confirmed. Without a majority there are no reports, and finished ones
+// would look as if they had not begun.
+func drawRollbacks(p *page, s api.Status) {
+	for i, r := range s.Rollbacks {
+		if i == 0 || !s.Stale {
+			p.gap()
+		}
+		title := alarm.of("Rollback %s  ", r.Version)
+		if s.Stale {
+			p.line(title, plain.of("saved; who has confirmed it is unknown without a majority"))
+			continue
+		}
+		p.line(title, plain.of("%s  %d/%d nodes confirmed", bar(int64(r.Confirmed), int64(r.Nodes)), r.Confirmed, r.Nodes))
+		drawStragglers(p, r, shownBlockers)
+	}
 }
 
 // drawRollouts shows those under way in full, and the latest that have ended on a line each.

@@ -103,7 +103,7 @@ func (l *Lab) Heal(ctx context.Context, target string) error {
 		return err
 	}
 	if target == LeaderName {
-		return BadInput("a replica that is cut off does not stay the leader: heal it by its number, or heal hq")
+		target = "hq" // the replica that was cut off under this name leads no more
 	}
 	scope, err := l.scope(ctx, l.layout.machines(), target)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
@@ -25,7 +26,7 @@ func (d *draft) active(v plan.Version) (*Rollout, error) {
 		return nil, err
 	}
 	if !r.Phase.Active() {
-		return nil, refused("the rollout of %s has ended: it is %s", v, r.Phase)
+		return nil, refused("the rollout of %s has ended: it is %s", v, strings.ReplaceAll(string(r.Phase), "_", " "))
 	}
 	return new(*r), nil
 }

@@ -34,7 +34,7 @@ const (
 func LinkNote(ca string) string {
 	return "The link signs you in once, within an hour; `kestrel web` prints another. Your browser will warn that the connection is\n" +
 		"not private, because it does not know this cluster's own CA (" + ca + ").\n" +
-		"For a lab on this machine, choose Advanced and go on. For a real fleet, have the browser trust that file."
+		"For a lab on this machine, choose Advanced and go on. For a real fleet, trust that file in a browser profile\nthat you keep for the control room."
 }
 
 // SignInLink returns a link that signs its first visitor in with the configuration's token: at HQ, or if the
