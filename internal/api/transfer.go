@@ -87,6 +87,15 @@ func (c *Client) intervene(ctx context.Context, method, path string, body io.Rea
 	}
 	var answer bytes.Buffer
 	a := attempt{replica: probe.replica, sent: true}
+	if probe.header.Get(HeaderStale) != "" {
+		// What the replica knows outlives the change, and without a majority the first to answer may know nothing.
+		views := c.Replicas(ctx)
+		for i, view := range views {
+			if view.Epoch > views[a.replica].Epoch {
+				a.replica = i
+			}
+		}
+	}
 	if a.err = c.transfer(ctx, a.replica, method, path, body, &answer, nil); !a.answered() {
 		return rollout.Result{}, c.explain(ctx, request{changes: true}, []attempt{a})
 	}

@@ -44,14 +44,14 @@ func authorize(state *rollout.State, r *http.Request, need plan.Role) (string, e
 	return token.Name, nil
 }
 
-// authorizeStale is for a replica without a majority. Its disk may be from before the token was revoked, so it also asks
-// the replicas that it can reach.
-func (s *server) authorizeStale(ctx context.Context, r *http.Request, need plan.Role) (string, error) {
+// identify authorizes by this replica's state. Without a majority that may be from before the token was revoked, so the
+// replicas within reach are asked too.
+func (s *server) identify(r *http.Request, need plan.Role, stale bool) (string, error) {
 	name, err := authorize(s.machine.state(), r, need)
-	if err != nil {
-		return "", err
+	if err != nil || !stale {
+		return name, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(r.Context(), time.Second)
 	defer cancel()
 	revoked := func(answers []peerAnswer[bool]) bool {
 		return slices.ContainsFunc(answers, func(a peerAnswer[bool]) bool { return a.value })

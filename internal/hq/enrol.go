@@ -3,8 +3,6 @@ package hq
 import (
 	"cmp"
 	"context"
-	"log/slog"
-	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -20,12 +18,8 @@ import (
 	"kestrel/internal/wire"
 )
 
-const (
-	// enrolGap gathers the machines that start together into one entry of the log.
-	enrolGap = 100 * time.Millisecond
-	// renewalCheck is how often a replica looks at its own certificate.
-	renewalCheck = time.Hour
-)
+// enrolGap gathers the machines that start together into one entry of the log.
+const enrolGap = 100 * time.Millisecond
 
 // waiting is an applicant in the queue. done has room for the outcome of its batch.
 type waiting struct {
@@ -165,43 +159,6 @@ func (s *server) commitEnrolment(ctx context.Context, applicants []rollout.Appli
 	now := time.Now().UTC().Truncate(time.Second)
 	command := rollout.Enrol{Applicants: applicants, Expires: now.Add(pki.CertificateLife), RenewBefore: renewBefore(now)}
 	return s.commit(ctx, proposal{Request: rollout.Request{By: s.identity.Name.ID, Command: command}})
-}
-
-// keepTrust makes the replica's port refuse the machines that have been revoked.
-func (s *server) keepTrust(ctx context.Context) error {
-	for {
-		now := s.machine.current.Load()
-		s.identity.Revoke(slices.Collect(maps.Keys(now.Revoked))...)
-		if err := s.identity.SaveTrust(); err != nil {
-			slog.Error("cannot save the revocations in the identity folder", "error", err)
-		}
-		select {
-		case <-now.replaced:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-}
-
-// renewSelf needs nobody else, since a replica holds the CA's key.
-func (s *server) renewSelf(ctx context.Context) error {
-	for ok := true; ok; ok = clock.Sleep(ctx, renewalCheck) {
-		now, cert := time.Now(), s.identity.Certificate()
-		// A certificate from the future was made while the clock was wrong.
-		if !pki.RenewalDue(cert.NotAfter, now) && now.After(cert.NotBefore) {
-			continue
-		}
-		grant, err := s.authority.Grant(s.identity.Claim(), now.Add(pki.CertificateLife), 0)
-		if err == nil {
-			err = s.identity.Renew(grant.Certificate)
-		}
-		if err != nil {
-			slog.Error("cannot renew the certificate", "error", err)
-		} else {
-			slog.Info("certificate renewed", "expires", s.identity.Expires())
-		}
-	}
-	return nil
 }
 
 func (r rest) machineCalls() {

@@ -32,6 +32,7 @@ import (
 type server struct {
 	identity  *pki.Identity
 	authority *pki.Authority
+	endings   *endings
 	// witnessing is held while an agent's claim is being committed.
 	witnessing sync.Mutex
 	// number is this replica's place in replicas, counting from 1.
@@ -109,12 +110,16 @@ func open(cfg config.Machine) (*server, error) {
 	if err := durable.Load(filepath.Join(cfg.Identity, firstTokenFile), firstTokenFormat, &firstToken); err != nil {
 		return nil, err
 	}
+	endings, err := loadEndings(filepath.Join(cfg.Identity, endedFile))
+	if err != nil {
+		return nil, err
+	}
 	models, err := store.Open(filepath.Join(cfg.Data, "models"))
 	if err != nil {
 		return nil, err
 	}
 	s := &server{
-		identity: identity, authority: authority, number: number, replicas: cfg.Replicas,
+		identity: identity, authority: authority, endings: endings, number: number, replicas: cfg.Replicas,
 		peers:   wire.NewClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 		machine: newMachine(rollout.New(identity.Cluster(), firstToken)),
 		turn:    make(chan struct{}, 1), applicants: make(chan waiting, rollout.MaxApplicants), leaderless: clock.Now(),

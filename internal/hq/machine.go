@@ -51,9 +51,10 @@ type settled struct {
 // override records a start by force. Nobody knows beforehand which log will survive it, so unlike every other entry
 // it is decided where it is applied.
 type override struct {
-	By     string    `json:"by"`
-	Time   time.Time `json:"time"`
-	Reason string    `json:"reason"`
+	By     string        `json:"by"`
+	Time   time.Time     `json:"time"`
+	Reason string        `json:"reason"`
+	Ended  rollout.Ended `json:"ended,omitzero"`
 }
 
 type snapshot struct {
@@ -145,7 +146,7 @@ func (c *committed) apply(data []byte) (committed, error) {
 		next.feeds, err = c.feeds.Apply(*e.Feed)
 	case e.Override != nil:
 		o := e.Override
-		next.State, _, err = c.Enact(rollout.Request{ID: e.ID, By: o.By, Time: o.Time, Reason: o.Reason, Command: rollout.Restore{Forced: true}})
+		next.State, _, err = c.Enact(rollout.Request{ID: e.ID, By: o.By, Time: o.Time, Reason: o.Reason, Command: rollout.Restore{Forced: true, Ended: o.Ended}})
 	case e.Seq != c.Seq || e.Epoch != c.Epoch || c.answerTo(e.ID) != nil:
 		err = rollout.ErrStale
 	case e.Settled != nil:

@@ -2,6 +2,7 @@ package hq
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -60,6 +61,14 @@ func checkReason(reason string) error {
 	return nil
 }
 
+func checkReplace(in *api.RestoreQuery, c caller, current, backup *rollout.State) error {
+	// Without a majority, other replicas may hold what this one does not.
+	if !in.Replace && (c.stale || current.Seq > 0) {
+		return wire.Errorf(http.StatusConflict, "HQ may hold changes that the backup of epoch %d lacks: give --replace to discard them", backup.Epoch)
+	}
+	return nil
+}
+
 func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (rollout.Result, error) {
 	c := callerOf(ctx)
 	if err := checkReason(in.Reason); err != nil {
@@ -70,15 +79,20 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (rollout.Res
 	if err != nil {
 		return rollout.Result{}, err
 	}
-	// Without a majority, other replicas may hold what this one does not.
-	if !in.Replace && (c.stale || s.machine.state().Seq > 0) {
-		return rollout.Result{}, wire.Errorf(http.StatusConflict, "HQ may hold changes that the backup of epoch %d lacks: give --replace to discard them", backup.Epoch)
+	if err := checkReplace(in, c, s.machine.state(), backup); err != nil {
+		return rollout.Result{}, err
 	}
 	if err := readBackupModels(ctx, archive, backup, s.shelf); err != nil {
 		return rollout.Result{}, err
 	}
+	// An upload can take hours, in which HQ may have taken changes, revoked the token or lost its majority.
+	c.stale = s.barrier(ctx, stalePatience) != nil
+	_, err = s.identify(c.request, plan.Admin, c.stale)
 	current := s.machine.state()
-	state, result, err := backup.RestoreOver(current, rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
+	if err := cmp.Or(err, checkReplace(in, c, current, backup)); err != nil {
+		return rollout.Result{}, err
+	}
+	state, result, err := backup.RestoreOver(current, *s.endings.known.Load(), s.shelf.store.Has, rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
 	if err != nil {
 		return rollout.Result{}, err
 	}
@@ -107,7 +121,7 @@ func (s *server) forceStart(ctx context.Context, in *forceQuery) (rollout.Result
 	}
 	// The id is not the caller's, since a repeated one would leave the override out of the history.
 	id := rand.Text()
-	data, err := json.Marshal(entry{Format: logFormat, ID: id, Override: &override{By: c.name, Time: time.Now(), Reason: in.Reason}})
+	data, err := json.Marshal(entry{Format: logFormat, ID: id, Override: &override{By: c.name, Time: time.Now(), Reason: in.Reason, Ended: *s.endings.known.Load()}})
 	if err != nil {
 		return rollout.Result{}, err
 	}

@@ -3,12 +3,15 @@ package hq
 import (
 	"bytes"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 )
@@ -141,4 +144,108 @@ func TestForceStartWithoutAReplicaThatNeverReturns(t *testing.T) {
 		t.Errorf("status: %+v", got)
 	}
 	must(c.admin.Rollback(ctx, "v2", "", api.Options{}))
+}
+
+func (c *cluster) newAdmin(name string) *api.Client {
+	secret, _, err := c.admin.CreateToken(c.Context(), name, plan.Admin, "", api.Options{})
+	return c.client(must(secret, err))
+}
+
+func TestRestoreKeepsTheFilesThatHQStillHolds(t *testing.T) {
+	c := newFleet(t)
+	backup := c.backup()
+	c.publish("v3")
+	for n := 1; n <= 3; n++ {
+		c.await("the model on every replica", func() bool { return c.holds(n, c.model("v3").Model) })
+	}
+	must(c.restore(backup, true))
+	for _, m := range must(c.admin.Models(t.Context())) {
+		if m.Deleted {
+			t.Errorf("the files of %s are to be removed", m.Version)
+		}
+	}
+}
+
+func TestRestoreToEmptyDisksLetsNobodyBackIn(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	leaver := c.newAdmin("leaver")
+	must(c.apply(c.agent("p01").http, pki.NodeName("p01/l01/n1"), c.joinToken(plan.JoinNode)))
+	backup := c.backup()
+	must(c.admin.RevokeMachines(ctx, []string{"p01/l01/n1"}, api.Options{Reason: "stolen"}))
+	must(c.admin.RotatePlanKey(ctx, api.Options{Reason: "yearly"}))
+	c.admin = c.newAdmin("next")
+	for _, name := range []string{"admin", "leaver"} {
+		must(c.admin.RevokeToken(ctx, name, api.Options{}))
+	}
+	c.leader() // each replica has now applied it all
+
+	c.wipe(1, 2, 3)
+	c.admin = c.client(c.token)
+	c.start(1, 2, 3)
+	c.leader()
+	must(c.restore(backup, false))
+	c.wantRefusal(second(leaver.Status(ctx, "*")), http.StatusUnauthorized, "revoked")
+	// This plant has lost its plan, so HQ learns nothing from it. The first token works because it is the last admin's.
+	a := c.agent("p01")
+	c.await("HQ to vouch for the plant again", func() bool {
+		a.report(nil)
+		return a.last.Epoch > 0
+	})
+	if a.catchUp(1); len(a.plan.Revoked) != 1 || a.plan.Key != 1 {
+		t.Errorf("the plan revokes %v, and is signed with key %d", a.plan.Revoked, a.plan.Key)
+	}
+}
+
+// readerFunc runs when a stream has been read up to it.
+type readerFunc func()
+
+func (f readerFunc) Read([]byte) (int, error) {
+	f()
+	return 0, io.EOF
+}
+
+func TestRestoreHeedsWhatHappensDuringItsUpload(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	backup := c.backup()
+	// Once one replica holds the first of the two models, the restore has been admitted.
+	restore := func(client *api.Client, replace bool, meanwhile func()) error {
+		pause := readerFunc(func() {
+			c.await("the first model", func() bool {
+				return slices.ContainsFunc([]int{1, 2, 3}, func(n int) bool { return c.holds(n, c.model("v2").Model) })
+			})
+			meanwhile()
+		})
+		cut := len(backup) * 3 / 4
+		body := io.MultiReader(bytes.NewReader(backup[:cut]), pause, bytes.NewReader(backup[cut:]))
+		return second(client.Restore(ctx, body, api.RestoreQuery{Reason: "a test", Replace: replace}))
+	}
+	empty := func() {
+		c.wipe(1, 2, 3)
+		c.start(1, 2, 3)
+		c.leader()
+	}
+
+	empty()
+	c.wantRefusal(restore(c.admin, false, func() { c.newAdmin("other") }), http.StatusConflict, "--replace")
+	empty()
+	revoke := func() { must(c.admin.RevokeToken(ctx, "leaver", api.Options{})) }
+	c.wantRefusal(restore(c.newAdmin("leaver"), true, revoke), http.StatusUnauthorized, "revoked")
+}
+
+func TestRestoreWithoutAMajorityGoesToTheReplicaThatKnowsMost(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	backup := c.backup()
+	must(c.admin.Rollback(ctx, "v2", "", api.Options{}))
+	c.newAdmin("next") // after which the disks know that the rollback is committed
+	leader, empty, _ := c.leader()
+	c.stop(1, 2, 3)
+	c.wipe(empty)
+	c.start(leader, empty)
+	// The empty replica is the first to answer.
+	c.fronts[leader-1].freeze(true)
+	time.AfterFunc(3*time.Second, func() { c.fronts[leader-1].freeze(false) })
+	must(c.restore(backup, true))
+	if models := must(c.admin.Models(ctx)); !models[1].Withdrawn {
+		t.Errorf("after the restore: %+v", models[1])
+	}
 }

@@ -47,6 +47,8 @@ type caller struct {
 	call plan.Digest
 	// stale says that no majority has vouched for the state.
 	stale bool
+	// request is what was admitted, for a long call to have its token checked again.
+	request *http.Request
 	// stream is the body of a local call.
 	stream io.Reader
 }
@@ -181,18 +183,15 @@ func (s *server) forward(ctx context.Context, leader int, r *http.Request, body 
 
 // admit checks the token and calls the handler. Unless the caller is stale, the state must be current.
 func (s *server) admit(w http.ResponseWriter, r *http.Request, a access, c caller, next http.HandlerFunc) {
-	var err error
 	if c.stale {
 		w.Header().Set(api.HeaderStale, "true")
-		c.name, err = s.authorizeStale(r.Context(), r, a.role)
-	} else {
-		c.name, err = authorize(s.machine.state(), r, a.role)
 	}
-	if err != nil {
+	var err error
+	if c.name, err = s.identify(r, a.role, c.stale); err != nil {
 		wire.WriteError(w, err)
 		return
 	}
-	c.id = r.Header.Get(api.HeaderRequestID)
+	c.id, c.request = r.Header.Get(api.HeaderRequestID), r
 	// There is only one encoding, and curl names another unless it is told.
 	r.Header.Set("Content-Type", "application/json")
 	next(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))

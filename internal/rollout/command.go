@@ -79,6 +79,9 @@ type RevokeToken struct{ Name string }
 type Restore struct {
 	// Forced says that the state comes from one replica's log, by an override of the boot rule. Only the words differ.
 	Forced bool
+	// Past is the epoch of the state that is being replaced, which a clock that is behind must not take the new one below.
+	Past  plan.Epoch
+	Ended Ended
 }
 
 // Judgement is the gate's decision on a wave. It is refused unless the rollout is still where the gate found it.

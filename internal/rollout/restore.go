@@ -14,7 +14,7 @@ const epochLead = 1_000_000
 
 func (c Restore) decide(d *draft) error {
 	backup := d.Epoch
-	d.Epoch, d.raised = max(plan.Epoch(max(0, d.entry.Time.UnixMilli())), backup+epochLead), true
+	d.Epoch, d.raised = max(plan.Epoch(max(0, d.entry.Time.UnixMilli())), max(backup, c.Past)+epochLead), true
 	r := Recovery{Backup: backup, Epoch: d.Epoch}
 	if d.recovering() {
 		r.Backup = d.Recovery.Backup // this backup still lacks what some plant got after the one before
@@ -28,6 +28,7 @@ func (c Restore) decide(d *draft) error {
 		d.pause(*r, "paused because HQ was "+what)
 		d.detail("paused the rollout of %s", r.Version)
 	}
+	d.endAgain(c.Ended)
 	d.say(ActionRestore, "", "HQ was %s at epoch %d", what, backup)
 	return nil
 }
@@ -220,10 +221,10 @@ func (d *draft) adopt(p *plan.Plan, theirs plan.Rollout) {
 	d.detail("%s stays a candidate in %s, in a paused rollout", r.Version, p.Plant)
 }
 
-// mergeTokens follows the plan for the plant's tokens, except for what operators have done since the restore.
+// mergeTokens follows the plan for the plant's tokens, except for those made after it or since the restore.
 func (d *draft) mergeTokens(p *plan.Plan) {
 	for _, t := range d.plantTokens(p.Plant) {
-		if held := d.Tokens[t.Name]; held.Since < d.Recovery.Epoch && !slices.Contains(p.Tokens, t) {
+		if held := d.Tokens[t.Name]; held.Since < min(p.Epoch, d.Recovery.Epoch) && !slices.Contains(p.Tokens, t) {
 			d.revoke(held)
 		}
 	}

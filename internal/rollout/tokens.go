@@ -85,13 +85,20 @@ func (c RevokeToken) decide(d *draft) error {
 	if !t.Revoked.IsZero() {
 		return nil
 	}
+	if d.lastAdmin(t) {
+		return refused("%s is the last admin token: create another first", t.Name)
+	}
 	d.revoke(t)
-	for _, other := range d.Tokens {
-		if other.Role == plan.Admin && other.Revoked.IsZero() {
-			return nil
+	return nil
+}
+
+func (s *State) lastAdmin(t Token) bool {
+	for _, other := range s.Tokens {
+		if other.Name != t.Name && other.Role == plan.Admin && other.Revoked.IsZero() {
+			return false
 		}
 	}
-	return refused("%s is the last admin token: create another first", t.Name)
+	return t.Role == plan.Admin
 }
 
 func (d *draft) revoke(t Token) {

@@ -1,0 +1,92 @@
+package hq
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/clock"
+	"kestrel/internal/durable"
+	"kestrel/internal/pki"
+	"kestrel/internal/rollout"
+)
+
+const (
+	// endedFile, in a replica's identity folder, holds its rollout.Ended.
+	endedFile   = "ended.json"
+	endedFormat = 1
+	// renewalCheck is how often a replica looks at its own certificate.
+	renewalCheck = time.Hour
+)
+
+// endings is every revocation and rotation that this replica has seen, whatever has become of its data folder since.
+type endings struct {
+	path    string
+	known   atomic.Pointer[rollout.Ended]
+	unsaved bool
+}
+
+func loadEndings(path string) (*endings, error) {
+	var known rollout.Ended
+	if err := durable.Load(path, endedFormat, &known); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	e := &endings{path: path}
+	e.known.Store(&known)
+	return e, nil
+}
+
+// note is for one goroutine at a time.
+func (e *endings) note(state *rollout.State) error {
+	known, grown := e.known.Load().With(state)
+	if e.known.Store(&known); !grown && !e.unsaved {
+		return nil
+	}
+	err := durable.Save(e.path, endedFormat, known)
+	e.unsaved = err != nil
+	return err
+}
+
+// keepTrust makes the replica's port refuse the machines that have been revoked, and keeps its endings up to date.
+func (s *server) keepTrust(ctx context.Context) error {
+	for {
+		last, now := ctx.Err() != nil, s.machine.current.Load()
+		s.identity.Revoke(slices.Collect(maps.Keys(now.Revoked))...)
+		if err := errors.Join(s.identity.SaveTrust(), s.endings.note(now.State)); err != nil {
+			slog.Error("cannot save the revocations in the identity folder", "error", err)
+		}
+		if last {
+			return nil
+		}
+		select {
+		case <-now.replaced:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// renewSelf needs nobody else, since a replica holds the CA's key.
+func (s *server) renewSelf(ctx context.Context) error {
+	for ok := true; ok; ok = clock.Sleep(ctx, renewalCheck) {
+		now, cert := time.Now(), s.identity.Certificate()
+		// A certificate from the future was made while the clock was wrong.
+		if !pki.RenewalDue(cert.NotAfter, now) && now.After(cert.NotBefore) {
+			continue
+		}
+		grant, err := s.authority.Grant(s.identity.Claim(), now.Add(pki.CertificateLife), 0)
+		if err == nil {
+			err = s.identity.Renew(grant.Certificate)
+		}
+		if err != nil {
+			slog.Error("cannot renew the certificate", "error", err)
+		} else {
+			slog.Info("certificate renewed", "expires", s.identity.Expires())
+		}
+	}
+	return nil
+}

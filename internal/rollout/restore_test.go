@@ -1,0 +1,75 @@
+package rollout
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/internal/plan"
+)
+
+const testSecret = SecretPrefix + "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
+
+func restoreOver(t *testing.T, backup, current *State) *State {
+	t.Helper()
+	s, _, err := backup.RestoreOver(current, Ended{}, func(plan.Digest) bool { return false }, request(nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func enrolled(name string, key plan.KeyID) Enrol {
+	return Enrol{Applicants: []Applicant{{Name: name, Key: key, Certified: true}}, Expires: time.Unix(3e9, 0)}
+}
+
+func TestAnOldDiskUndoesNothingInABackup(t *testing.T) {
+	const node = "p1/l1/n1"
+	old := commit(t, founded(t, grid(1, 1)), enrolled(node, "first"), AddWebhook{"chat", "https://chat.example", testSecret})
+	newer := commit(t, old, RevokeMachines{[]string{node}}, enrolled(node, "second"), RemoveWebhook{"chat"})
+	for name, s := range map[string]*State{"old disk": restoreOver(t, newer, old), "old backup": restoreOver(t, old, newer)} {
+		if key := s.Machines[node].Key; key != "second" {
+			t.Errorf("%s: revoking %s would end the key %q, and leave the one in use", name, node, key)
+		}
+		if len(s.LiveWebhooks()) > 0 {
+			t.Errorf("%s: a removed webhook is back", name)
+		}
+	}
+}
+
+func TestAWebhookAddedAfterARestoreIsToldFromTheOneBefore(t *testing.T) {
+	backup, add := founded(t, grid(1, 1)), AddWebhook{"chat", "https://chat.example", testSecret}
+	before := restoreOver(t, backup, commit(t, backup, publish("v3"), publish("v4"), add))
+	if after := commit(t, before, RemoveWebhook{"chat"}, add); after.Webhooks["chat"].Since == before.Webhooks["chat"].Since {
+		t.Error("the new webhook would be served as the removed one")
+	}
+}
+
+func TestAMergeKeepsATokenThatThePlantHasYetToHearOf(t *testing.T) {
+	backup := founded(t, grid(1, 1))
+	cut := commit(t, backup, start(t, "version: v2"))
+	current := commit(t, cut, CreateToken{Name: "lab", Role: plan.Labels, Plant: "p1", Hash: plan.Digest{2}})
+	s := commit(t, restoreOver(t, backup, current), Merge{"p1", cut.Plan("p1")})
+	if len(s.Plan("p1").Tokens) != 1 {
+		t.Errorf("the token is now %+v", s.Tokens["lab"])
+	}
+}
+
+func TestARestoreLeapsPastTheEpochThatItReplaces(t *testing.T) {
+	backup := founded(t, grid(1, 1))
+	current := *backup
+	current.Epoch = 9e12 // from an earlier restore, with a clock that was ahead
+	s := restoreOver(t, backup, &current)
+	if e := s.History[len(s.History)-1]; s.Epoch < current.Epoch+epochLead || !e.Time.Equal(request(nil).Time) {
+		t.Errorf("the restore is at epoch %d, dated %s", s.Epoch, e.Time)
+	}
+}
+
+func TestAForcedStartAndAnOldPlanBringNoTokenBack(t *testing.T) {
+	log := founded(t, grid(1, 1))
+	cut := commit(t, log, CreateToken{Name: "lab", Role: plan.Labels, Plant: "p1", Hash: plan.Digest{2}})
+	ended, _ := Ended{}.With(commit(t, cut, RevokeToken{"lab"}))
+	s := commit(t, log, Restore{Forced: true, Ended: ended}, Merge{"p1", cut.Plan("p1")})
+	if tokens := s.Plan("p1").Tokens; len(tokens) > 0 {
+		t.Errorf("the plan has %+v", tokens)
+	}
+}
