@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
+	"kestrel/internal/status"
 )
 
 // hasFields fails unless the JSON object has every one of the fields.
@@ -121,6 +123,16 @@ func TestLineWithNoGoodVersionIsHeldUntilOneIsNamed(t *testing.T) {
 	r.exits(1, "rollback", "v1", "--wait").says("p01/l01")
 	r.awaitServing("*", "v1")
 	r.neverServed("*", "v2", 0)
+
+	// A node that restarts does not take up the withdrawn version again, and its mate carries the line.
+	r.kill("p01/l01/n1")
+	r.boot("p01/l01/n1")
+	r.awaitStatus(func(s status.Status) error {
+		if n := s.Nodes[0]; n.State != health.Refused || n.Version != "" {
+			return fmt.Errorf("%s is %s on %q", n.ID, n.State, n.Version)
+		}
+		return nil
+	})
 
 	// A node falls back before it has synced the plan, and stamps the epoch that is on its disk until then.
 	r.Verdicts.Allow("v2", 1)

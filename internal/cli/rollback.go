@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -31,7 +30,8 @@ func (a *app) rollbackCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rollback VERSION",
 		Short: "Withdraw a version everywhere, for ever",
-		Long: `Withdraws a version. Each line returns to its newest good version, and a plant that is cut off does so on its return.
+		Long: `Withdraws VERSION, the bad one. Each line returns to its newest good version, and a plant that is cut off does so on its return.
+It cannot be undone: to go back to v1, roll back v2.
 Repeating a rollback changes nothing, so it is also the way to see how far one has come.
 
 With --wait it exits 0 once every node has confirmed, 1 if a line refuses the swap, and 3 at the timeout.`,
@@ -82,7 +82,7 @@ func (a *app) awaitRollback(ctx context.Context, hq *api.Client, v plan.Version,
 	}
 	switch {
 	case len(last.Refused) > 0:
-		return exitWith(exitFailed, errors.New(words.Count(len(last.Refused), "line")+" will stay on "+string(v)+" until an operator acts"))
+		return exitWith(exitFailed, fmt.Errorf("%s cannot leave %s yet. %s", words.Count(len(last.Refused), "line"), v, words.WaysOut))
 	case err != nil:
 		return outcomeUnknown(fmt.Errorf("the rollback stands, and the nodes that have not confirmed will obey it when they hear of it: %w", err))
 	}

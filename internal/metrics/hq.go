@@ -219,7 +219,7 @@ func (o Out) rollbacks(f Fleet) {
 		if age := f.wall.Sub(w.Time); isOpen || age < recent {
 			o.gauge("kestrel_rollback_age_seconds", "The time since a rollback that is recent or not confirmed.", age.Seconds(), "version", string(v))
 			o.gauge("kestrel_rollback_unconfirmed_nodes", "Nodes that have not confirmed it.", float64(r.Nodes-r.Confirmed), "version", string(v))
-			o.gauge("kestrel_rollback_refused_lines", "Lines that stay on the version until an operator acts.", float64(len(r.Refused)), "version", string(v))
+			o.gauge("kestrel_rollback_refused_lines", "Lines that cannot leave the version, for want of a serving mate or of a good version.", float64(len(r.Refused)), "version", string(v))
 		}
 	}
 }

@@ -22,7 +22,7 @@ type RollbackPreview struct {
 	Serving   int        `json:"serving"`
 	Fallbacks []Fallback `json:"fallbacks,omitempty"`
 	// Refused names the lines with a node that cannot swap, and Held covers those that would have no good version left.
-	// Both would stay on the version until an operator acts.
+	// Both would stay on the version until the line gets another node or a good version, or may stop.
 	Refused []Obstacle    `json:"refused_lines,omitempty"`
 	Held    []fleet.Scope `json:"held_lines,omitempty"`
 	// Silent names the plants that may be running the version and would not hear of the rollback now.

@@ -153,7 +153,7 @@ type RollbackStatus struct {
 	Serving int `json:"serving"`
 	// Waiting names what has not confirmed but still may: whole plants or lines where none has, otherwise nodes.
 	Waiting []Obstacle `json:"waiting,omitempty"`
-	// Refused names the lines that will stay on the version until an operator acts.
+	// Refused names the lines that cannot leave the version now, for want of a serving mate or of a good version.
 	Refused []Obstacle `json:"refused,omitempty"`
 }
 

@@ -26,7 +26,8 @@ func (room *Room) funcs() template.FuncMap {
 		"duration": words.Duration, "seconds": words.Seconds, "estimate": words.Estimate,
 		"phase": words.Phase, "wave": words.Wave, "waveKind": words.WaveKind, "stratum": words.Stratum, "test": words.Test,
 		"order": words.Order, "stateTone": words.StateTone, "some": words.Some[fleet.Scope],
-		"next": func(n int) int { return n + 1 },
+		"waysOut": func() string { return words.WaysOut },
+		"next":    func(n int) int { return n + 1 },
 		// The server's zone is named, since the reader may be in another.
 		"when":      func(t time.Time) string { return t.Local().Format("2 Jan 2006, 15:04:05 MST") },
 		"link":      room.link,

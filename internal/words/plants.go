@@ -67,6 +67,10 @@ func Fetch(f health.Fetch) Note {
 	return Active.Of("downloading %s: %s", f.Version, Size(f.Have))
 }
 
+// WaysOut says how a line that is refused comes to leave a withdrawn version.
+const WaysOut = "A line with too few nodes serving leaves by itself once a mate is back or added, or at once after 'kestrel plant allow-stop'. " +
+	"One with no good version left needs 'kestrel rollback --to'."
+
 // Order says what a plant decided, to follow the name of who did.
 func Order(o wire.Order) string {
 	switch o.Kind {
