@@ -77,17 +77,13 @@ func drawPlant(p *page, s wire.PlantStatus, everyNode bool) {
 func drawLocalDecisions(p *page, s wire.PlantStatus) {
 	const shown = 10
 	var rows [][]span
-	for _, l := range s.Locals {
-		if l.Kind == plan.CountsRollback || l.Kind == plan.Tripwire {
-			rows = append(rows, []span{{}, plain.of("the plant's counts"), plain.of("%s", words.Order(wire.Order{Kind: l.Kind, Version: l.Version}))})
+	decisions := s.Decisions()
+	for _, entry := range decisions[max(0, len(decisions)-shown):] {
+		when, what := "time unknown", words.Order(entry.Order)
+		if !entry.Time.IsZero() {
+			when, what = localTime(entry.Time), what+": "+entry.Reason
 		}
-	}
-	rows = rows[max(0, len(rows)-shown):]
-	for _, entry := range s.Audit[max(0, len(s.Audit)-shown):] {
-		rows = append(rows, []span{
-			faint.of("%s", localTime(entry.Time)), plain.of("%s", entry.By),
-			plain.of("%s: %s", words.Order(entry.Order), entry.Reason),
-		})
+		rows = append(rows, []span{faint.of("%s", when), plain.of("%s", entry.By), plain.of("%s", what)})
 	}
 	if len(rows) > 0 {
 		p.gap()

@@ -85,7 +85,7 @@ func (s *site) decide(entry wire.Audit, locals ...plan.Local) {
 
 func (s *site) decideByCounts(l plan.Local, evidence string) {
 	order := wire.Order{Kind: l.Kind, Version: l.Version, Line: l.Line, Reason: evidence}
-	s.decide(wire.Audit{Order: order, Time: time.Now().UTC(), By: s.Identity.Name.ID}, l)
+	s.decide(wire.Audit{Order: order, Time: time.Now().UTC(), By: s.Identity.Name.ID, Rollout: l.Rollout, Wave: l.Wave}, l)
 }
 
 // interpret turns an order into decisions. It needs s.mu.

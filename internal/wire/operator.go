@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -32,6 +33,9 @@ type Audit struct {
 	Order
 	Time time.Time `json:"time"`
 	By   string    `json:"by"`
+	// Rollout and Wave tell one tripwire from the next.
+	Rollout plan.Epoch `json:"rollout,omitempty"`
+	Wave    int        `json:"wave,omitempty"`
 }
 
 // PlantStatus is one site agent's view of its plant.
@@ -48,6 +52,30 @@ type PlantStatus struct {
 	Withdrawn []plan.Version `json:"withdrawn"`
 	Locals    plan.Locals    `json:"local_decisions"`
 	Audit     []Audit        `json:"audit"`
+}
+
+// Decisions returns the audit with each decision of the plant's counts once, although every agent takes it by itself.
+// One whose entry this agent lacks comes first, without a time.
+func (s PlantStatus) Decisions() []Audit {
+	var all []Audit
+	listed := func(e Audit) bool {
+		return slices.ContainsFunc(all, func(o Audit) bool {
+			return o.Kind == e.Kind && o.Version == e.Version && o.Rollout == e.Rollout && o.Wave == e.Wave
+		})
+	}
+	byCounts := func(kind plan.LocalKind) bool { return kind == plan.CountsRollback || kind == plan.Tripwire }
+	for _, e := range s.Audit {
+		if !byCounts(e.Kind) || !listed(e) {
+			all = append(all, e)
+		}
+	}
+	for _, l := range slices.Backward(s.Locals) {
+		e := Audit{Order: Order{Kind: l.Kind, Version: l.Version, Line: l.Line}, By: "the plant's counts", Rollout: l.Rollout, Wave: l.Wave}
+		if byCounts(e.Kind) && !listed(e) {
+			all = slices.Insert(all, 0, e)
+		}
+	}
+	return all
 }
 
 // NodeStatus is one node as its site agent sees it.

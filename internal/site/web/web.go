@@ -86,6 +86,7 @@ type plantPage struct {
 func (p *pages) plant(*web.Visit) (web.Page, error) {
 	const shownDecisions = 50
 	s := p.Status()
+	s.Audit = s.Decisions()
 	slices.Reverse(s.Audit)
 	s.Audit = s.Audit[:min(len(s.Audit), shownDecisions)]
 	palette := p.palette(s)
