@@ -2,16 +2,18 @@ package cli
 
 import (
 	"bytes"
-	"crypto/tls"
+	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
@@ -30,7 +32,13 @@ type outcome struct {
 func kestrel(t *testing.T, args ...string) outcome {
 	t.Helper()
 	var stdout, stderr bytes.Buffer
-	status := Run(t.Context(), args, &stdout, &stderr)
+	// Some commands wait for ever by design.
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	status := Run(ctx, args, &stdout, &stderr)
+	if ctx.Err() != nil {
+		t.Fatalf("%v did not end:\n%s%s", args, &stdout, &stderr)
+	}
 	return outcome{status, stdout.String(), stderr.String()}
 }
 
@@ -69,15 +77,18 @@ func pretend(t *testing.T, machine pki.Name, handlers ...http.HandlerFunc) {
 	identity, err := pki.Load(dir)
 	mustSucceed(t, err)
 	text := "ca: ca.pem\ntoken: secret\n" + map[pki.Role]string{pki.HQ: "replicas:\n", pki.Site: "agents:\n"}[machine.Role]
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
 	for _, handler := range handlers {
-		server := httptest.NewUnstartedServer(handler)
-		server.Listener = tls.NewListener(server.Listener, identity.ServerTLS())
-		server.Start()
-		t.Cleanup(server.Close)
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		mustSucceed(t, err)
+		text += fmt.Sprintf("  - %s\n", listener.Addr())
 		if handler == nil {
-			server.Close()
+			defer listener.Close() // only once the others have their ports
+			continue
 		}
-		text += fmt.Sprintf("  - %s\n", server.Listener.Addr())
+		// Unlike httptest's, this server ends its handlers' contexts when it stops, and does not wait for them.
+		servers.Go(func() { _ = wire.Serve(t.Context(), listener, identity.ServerTLS(), handler) })
 	}
 	path := filepath.Join(dir, "operator.yaml")
 	mustSucceed(t, os.WriteFile(path, []byte(text), 0o600))
@@ -145,7 +156,7 @@ func TestRollbackWait(t *testing.T) {
 	kestrel(t, "rollback", "v2", "--wait").want(t, exitDone, "rolled back v2", "v2 is out of service: 100 of 100 nodes confirmed within")
 
 	pretend(t, pki.ReplicaName(1), progressing(stuck))
-	kestrel(t, "rollback", "v2", "--wait").want(t, exitFailed, "p02/l04  a lone node", "1 line will stay on v2")
+	kestrel(t, "rollback", "v2", "--wait").want(t, exitFailed, "p02/l04  a lone node", "1 line cannot leave v2 yet", "by itself once a mate is back", "rollback --to")
 
 	pretend(t, pki.ReplicaName(1), progressing(cut))
 	got := kestrel(t, "rollback", "v2", "--wait", "--timeout", "3s", "-o", "json")
@@ -217,4 +228,28 @@ func TestAPlantsPeopleMayLeaveOutThePlant(t *testing.T) {
 		kestrel(t, "plant", "allow-stop", line, "--reason", "x").want(t, exitDone, "dana allowed line p01/l03 to stop")
 	}
 	kestrel(t, "plant", "start-node", "n1", "--reason", "x").want(t, exitBadInput, "PLANT/LINE/NODE")
+}
+
+func TestPlantStatusListsEachDecisionOnce(t *testing.T) {
+	trip := func(by string, wave int) wire.Audit {
+		return wire.Audit{Order: wire.Order{Kind: plan.Tripwire, Version: "v2", Reason: by + " saw it"}, Time: time.Now(), By: by, Rollout: 5, Wave: wave}
+	}
+	pretend(t, pki.AgentName("p01", 1), answering(wire.PlantStatus{
+		Audit: []wire.Audit{trip("p01/site/1", 1), trip("p01/site/2", 1), trip("p01/site/2", 2)},
+		Locals: plan.Locals{
+			{Kind: plan.Tripwire, Version: "v2", Rollout: 5, Wave: 1, Line: "p01/l01"}, {Kind: plan.Tripwire, Version: "v2", Rollout: 5, Wave: 2},
+			{Kind: plan.CountsRollback, Version: "v3"},
+		},
+	}))
+	got := kestrel(t, "plant", "status")
+	got.want(t, exitDone, "rolled back v3")
+	if strings.Count(got.stdout, "returned v2 to shadow") != 2 || strings.Count(got.stdout, "time unknown") != 1 {
+		t.Errorf("want a tripwire for each wave, and only the rollback without a time:\n%s", got.stdout)
+	}
+}
+
+func TestAgentThatNeverReadsAnOrderHoldsUpNeitherTheCommandNorTheTest(t *testing.T) {
+	frozen := func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
+	pretend(t, pki.AgentName("p01", 1), frozen, answering(wire.Audit{By: "dana"}))
+	kestrel(t, "plant", "rollback", "v2", "--reason", "x").want(t, exitDone, "Saved: dana")
 }
