@@ -3,10 +3,11 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
@@ -30,9 +31,6 @@ type cameras struct {
 	slow map[string]bool
 }
 
-// timedOut matches the error of a part or attempt that ran out of time, as any may on a machine that is overloaded.
-var timedOut = regexp.MustCompile(`deadline exceeded|i/o timeout|never sent`)
-
 // outage is a time in which the lines of a scope may stall. It is open while to is zero.
 type outage struct {
 	scope    fleet.Scope
@@ -54,11 +52,15 @@ func (r *rig) startCameras() {
 	r.Verdicts.Allow(lab.FirstVersion, 1)
 
 	ctx, cancel := context.WithCancel(context.Background())
-	done := make(chan error, 1)
-	go func() { done <- traffic.Run(ctx, options, r.cameras.observer(r.Verdicts.Observer())) }()
+	var running errgroup.Group
+	hangs := newHangs()
+	running.Go(func() error { return hangs.watch(ctx, options.Plants) })
+	running.Go(func() error {
+		return traffic.Run(ctx, options, r.cameras.observer(r.Verdicts.Observer()), traffic.Observer{Attempt: hangs.attempt})
+	})
 	r.cameras.stop = sync.OnceValue(func() error {
 		cancel()
-		return <-done
+		return running.Wait()
 	})
 	r.t.Cleanup(func() {
 		must(r.t, r.cameras.stop())
@@ -69,14 +71,14 @@ func (r *rig) startCameras() {
 }
 
 // observer records everything, and hides from the checker the stalls that a test has allowed and those that are only
-// slowness. So a stall is a part that every node of its line refused.
+// slowness. So a stall is a part that every node of its line refused, and a node that hangs is left to hangs.
 func (c *cameras) observer(checker traffic.Observer) traffic.Observer {
 	return traffic.Observer{
 		Attempt: func(a traffic.Attempt) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.attempts = append(c.attempts, a)
-			if timedOut.MatchString(a.Error) {
+			if traffic.TimedOut(a.Error) {
 				c.slow[a.Part] = true
 			}
 			checker.Attempt(a)
@@ -88,7 +90,7 @@ func (c *cameras) observer(checker traffic.Observer) traffic.Observer {
 			allowed := slices.ContainsFunc(c.outages, func(o *outage) bool {
 				return o.scope.Covers(string(p.Line)) && p.Done >= o.from && (o.to == 0 || p.Due <= o.to)
 			})
-			if !allowed && !c.slow[p.ID] && !timedOut.MatchString(p.Error) {
+			if !allowed && !c.slow[p.ID] && !traffic.TimedOut(p.Error) {
 				checker.Part(p)
 			}
 		},

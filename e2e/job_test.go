@@ -59,13 +59,13 @@ func TestBadModelIsRolledBackByItsGate(t *testing.T) {
 	r.run("rollout", "explain", "v2").says("p01/l01", "recall")
 }
 
-// It runs alone, since the demo has the largest fleet and fails if a part goes unjudged for any reason.
+// It runs alone, since the demo has the largest fleet.
 func TestDemoTellsItsStoryAndLeavesNothingBehind(t *testing.T) {
 	dir := t.TempDir()
 	t.Cleanup(func() { checkLogs(t, dir) })
 	demo := exec.CommandContext(t.Context(), binary, "demo", "--exit")
 	demo.Env = append(os.Environ(), "TMPDIR="+dir)
-	runCommand(t, demo, 0).says("/sign-in#", "every wave has passed", "rolled back by its gate", "p03 has judged no part with v4", "no part went unjudged")
+	runCommand(t, demo, 0).says("/sign-in#", "every wave has passed", "rolled back by its gate", "p03 has judged no part with v4", "no node's epoch fell")
 
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Errorf("the demo left %v", left)

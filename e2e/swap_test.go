@@ -162,7 +162,7 @@ func TestNoVerdictFailsWhileALargeModelLoads(t *testing.T) {
 	r.rollBackAndWait("v2")
 	must(t, r.cameras.stop())
 	for _, a := range r.cameras.attempts {
-		if a.Error != "" && !timedOut.MatchString(a.Error) {
+		if a.Error != "" && !traffic.TimedOut(a.Error) {
 			t.Fatalf("part %s: %s", a.Part, a.Error)
 		}
 	}

@@ -17,12 +17,18 @@ import (
 // maxBreaches is how many breaches Finish spells out.
 const maxBreaches = 10
 
+// longestLull is how long a line may go without any verdict before a slow machine is no excuse.
+const longestLull = 15 * time.Second
+
 // Verdicts checks every verdict as it comes, and keeps a summary of fixed size for each node and stamp,
 // so that it can follow a whole fleet. The order in which it hears of them does not matter.
 type Verdicts struct {
 	// Overloaded, while set, says that the lab's machine is too small for what the whole fleet is doing at once.
 	// An unjudged part is then no breach, and whoever set it must count and report such parts.
 	Overloaded atomic.Bool
+	// Patient, while set, counts a part that only ran out of time instead of taking it for a breach. It is still a breach
+	// if every node refuses a part, or if a line has no verdict for longestLull.
+	Patient atomic.Bool
 
 	mu       sync.Mutex
 	versions map[plan.Version]*version
@@ -31,6 +37,10 @@ type Verdicts struct {
 	breaches []error
 	broken   int
 	first    chan error
+	// slow holds the parts for which a request ran out of time, and lulls when each line's run of such parts began.
+	slow     map[string]bool
+	lulls    map[fleet.LineID]time.Duration
+	timedOut int
 }
 
 type version struct {
@@ -51,7 +61,10 @@ type span struct {
 
 // NewVerdicts returns a checker that knows no version yet.
 func NewVerdicts() *Verdicts {
-	return &Verdicts{versions: map[plan.Version]*version{}, nodes: map[fleet.NodeID]map[stamp]span{}, first: make(chan error, 1)}
+	return &Verdicts{
+		versions: map[plan.Version]*version{}, nodes: map[fleet.NodeID]map[stamp]span{}, first: make(chan error, 1),
+		slow: map[string]bool{}, lulls: map[fleet.LineID]time.Duration{},
+	}
 }
 
 // Publish says how a version judges. Call it before any node can serve that version.
@@ -81,11 +94,14 @@ func (v *Verdicts) Observer() traffic.Observer {
 }
 
 func (v *Verdicts) attempt(a traffic.Attempt) {
-	if a.Error != "" {
-		return
-	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if a.Error != "" {
+		if v.Patient.Load() && traffic.TimedOut(a.Error) {
+			v.slow[a.Part] = true
+		}
+		return
+	}
 	v.checked++
 	switch known := v.versions[a.Version]; {
 	case known == nil:
@@ -107,11 +123,32 @@ func (v *Verdicts) attempt(a traffic.Attempt) {
 }
 
 func (v *Verdicts) part(p traffic.Part) {
-	if p.Error != "" && !v.Overloaded.Load() {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		v.breach("line %s stalled: part %s: %s", p.Line, p.ID, p.Error)
+	patient := v.Patient.Load()
+	if v.Overloaded.Load() || p.Error == "" && !patient {
+		return
 	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	since, lull := v.lulls[p.Line]
+	switch {
+	case p.Error == "":
+		delete(v.lulls, p.Line)
+	case !patient || !v.slow[p.ID] && !traffic.TimedOut(p.Error):
+		v.breach("line %s stalled: part %s: %s", p.Line, p.ID, p.Error)
+	case lull && p.Done-since > longestLull:
+		v.breach("line %s stalled: no verdict for %s: part %s: %s", p.Line, (p.Done - since).Round(time.Second), p.ID, p.Error)
+	default:
+		if v.timedOut++; !lull {
+			v.lulls[p.Line] = p.Done
+		}
+	}
+}
+
+// TimedOut returns how many parts went unjudged and were excused by Patient.
+func (v *Verdicts) TimedOut() int {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.timedOut
 }
 
 func (v *Verdicts) breach(format string, args ...any) {

@@ -74,3 +74,30 @@ func TestEachBreachIsFound(t *testing.T) {
 		t.Error("an empty history passed")
 	}
 }
+
+func TestPatienceExcusesASlowMachineAndNoStall(t *testing.T) {
+	late := func(at time.Duration) traffic.Part {
+		return traffic.Part{Line: "p01/l01", Done: at, Error: "no verdict: context deadline exceeded"}
+	}
+	judged, otherLine := traffic.Part{Line: "p01/l01"}, traffic.Part{Line: "p01/l02"}
+	for name, test := range map[string]struct {
+		parts    []traffic.Part
+		timedOut int
+		stalled  bool
+	}{
+		"now and then":       {[]traffic.Part{late(0), late(longestLull), judged, late(time.Hour)}, 3, false},
+		"one node is slow":   {[]traffic.Part{{ID: "slow", Error: "503"}}, 1, false},
+		"every node refuses": {[]traffic.Part{{ID: "A-2", Error: "503"}}, 0, true},
+		"a line is frozen":   {[]traffic.Part{late(0), otherLine, late(longestLull + 1)}, 1, true},
+	} {
+		v := soundHistory()
+		v.Patient.Store(true)
+		v.attempt(traffic.Attempt{Part: "slow", Error: "i/o timeout"})
+		for _, p := range test.parts {
+			v.part(p)
+		}
+		if _, err := v.Finish(); (err != nil) != test.stalled || v.TimedOut() != test.timedOut {
+			t.Errorf("%s: %d parts timed out, and %v", name, v.TimedOut(), err)
+		}
+	}
+}

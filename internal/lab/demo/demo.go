@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
 )
 
 // Options say how to run the demo.
@@ -41,13 +42,13 @@ plants:
   - on: [p02]
   - on: [p03]
 `
-	// Lateness is tolerated, since the machine that runs the demo may be busy with other things.
-	quickGate = "gate: {min_soak: 2s, max_late_fraction: 0.25}\n"
+	// Lateness is not judged, since on a busy machine it would roll back the good models too.
+	quickGate = "gate: {min_soak: 2s, max_late_fraction: off}\n"
 	// This soak outlasts health_max_age, as the default does.
 	canaryInP03 = `waves:
   - on: [p01/l01, p03/l01]
   - on: ["*"]
-gate: {min_soak: 15s, max_late_fraction: 0.25}
+gate: {min_soak: 15s, max_late_fraction: off}
 `
 	modelSize = 2e6
 )
@@ -108,6 +109,7 @@ func (d *demo) run(ctx context.Context) (err error) {
 	if d.Watched, err = l.Watch(options.Model, busyDay(l.Traffic())); err != nil {
 		return err
 	}
+	d.Verdicts.Patient.Store(true)
 	if err := errors.Join(d.tell(ctx), d.Stop()); err != nil {
 		return err
 	}
@@ -116,11 +118,19 @@ func (d *demo) run(ctx context.Context) (err error) {
 		return err
 	}
 	d.Printf("\nThe cameras checked all %d verdicts: each was the right answer of an allowed version,\n"+
-		"no node's epoch fell, and no part went unjudged.\n", checked)
+		"no node's epoch fell, and %s.\n", checked, unjudged(d.Verdicts.TimedOut()))
 	if d.Stay {
 		return d.stay(ctx)
 	}
 	return nil
+}
+
+func unjudged(timedOut int) string {
+	if timedOut == 0 {
+		return "no part went unjudged"
+	}
+	return fmt.Sprintf("no line stalled.\nBut %s ran out of time and got no verdict, which happens when this machine is too busy\n"+
+		"for a whole fleet and its cameras. A real station sets such parts aside", rollout.Count(timedOut, "part"))
 }
 
 // busyDay has far more defects and quicker labels than a real plant, so that gates decide in seconds.

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"strings"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -75,6 +76,11 @@ type Label struct {
 	Part      string `json:"part"`
 	Line      string `json:"line"`
 	Defective bool   `json:"defective"`
+}
+
+// TimedOut reports whether the error of a part or attempt says that it ran out of time, as any may on an overloaded machine.
+func TimedOut(text string) bool {
+	return strings.Contains(text, "deadline exceeded") || strings.Contains(text, "i/o timeout") || strings.Contains(text, errBacklog.Error())
 }
 
 func errorText(err error) string {
