@@ -41,6 +41,8 @@ type session struct {
 	commit   uint64
 	leader   int
 	applied  position
+	// booted is the commit index that the session began with. Until that is applied, the machine may be far behind.
+	booted   uint64
 	ticks    int
 	election election
 
@@ -57,8 +59,8 @@ func newSession(r *Replica, start image, stop context.CancelCauseFunc) (*session
 	s := &session{
 		r: r, history: start.History, stop: stop, ended: make(chan struct{}),
 		voters: &pb.ConfState{}, log: raft.NewMemoryStorage(), snapshot: start.Snapshot, term: start.Term, commit: start.Commit,
-		election: newElection(r.self, r.size(), r.tuning.electionTicks),
-		links:    map[int][]*link{}, writes: newQueue[write](), applies: newQueue[work](), snapshots: newQueue[dueSnapshot](),
+		booted: start.Commit, election: newElection(r.self, r.size(), r.tuning.electionTicks),
+		links: map[int][]*link{}, writes: newQueue[write](), applies: newQueue[work](), snapshots: newQueue[dueSnapshot](),
 		proposals: map[ticket]chan<- any{},
 	}
 	for n := range r.size() {

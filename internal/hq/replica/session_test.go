@@ -51,3 +51,18 @@ func TestContradictionIsAnErrorAndNoPanic(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestABootLastsUntilTheMachineHoldsTheLogThatWasTaken(t *testing.T) {
+	s, ctx := idleSession(t)
+	s.r.session = s
+	if !s.r.Status().Booting {
+		t.Error("the boot is over while the machine still holds what its own disk had")
+	}
+	batch, err := s.applies.take(ctx)
+	if err == nil {
+		err = (&applier{session: s}).do(batch[0])
+	}
+	if err != nil || s.r.Status().Booting {
+		t.Errorf("it is still booting: %v", err)
+	}
+}

@@ -22,7 +22,7 @@ type Status struct {
 	// Number counts from 1.
 	Number int
 	Leadership
-	// Booting is true until the boot rule lets the replica take part.
+	// Booting is true until the boot rule lets the replica take part, and the machine holds the log that it took.
 	Booting bool
 	// Applied is the index of the last entry applied.
 	Applied uint64
@@ -65,6 +65,7 @@ func (r *Replica) Status() Status {
 		return status
 	}
 	status.Applied = r.session.applied.Index
+	status.Booting = status.Applied < r.session.booted
 	for _, peer := range r.peers() {
 		if !r.session.links[peer][urgent].up.Load() {
 			status.Silent = append(status.Silent, peer)
