@@ -67,14 +67,18 @@ func onnxDense(t testing.TB, layers int) string {
 func TestONNXOutputsOfEveryKind(t *testing.T) {
 	needsONNX(t)
 	for _, datatype := range []string{"FP32", "FP64", "INT32", "INT64", "UINT8", "BOOL"} {
-		var g graph.Graph
-		g.Input("x", "UINT8", 1)
-		g.Op("y", "Cast", []string{"x"}, graph.Int("to", int64(onnxfile.ElementType(datatype))))
-		g.Output("y", datatype, 1)
-		model := onnxLoad(t, onnxSave(t, &g, "UINT8", "[1]"))
-		for level := range byte(2) {
-			if got, err := model.Judge(t.Context(), "A", oip.Tensor{Datatype: "UINT8", Shape: []int64{1}, Data: []byte{level}}); err != nil || got != (level == 1) {
-				t.Errorf("%s of %d: %v, %v", datatype, level, got, err)
+		// A score that is reduced from a map of anomalies has no dimension at all.
+		for op, shape := range map[string][]int64{"Identity": {1}, "Squeeze": {}} {
+			var g graph.Graph
+			g.Input("x", "UINT8", 1)
+			g.Op("cast", "Cast", []string{"x"}, graph.Int("to", int64(onnxfile.ElementType(datatype))))
+			g.Op("y", op, []string{"cast"})
+			g.Output("y", datatype, shape...)
+			model := onnxLoad(t, onnxSave(t, &g, "UINT8", "[1]"))
+			for level := range byte(2) {
+				if got, err := model.Judge(t.Context(), "A", oip.Tensor{Datatype: "UINT8", Shape: []int64{1}, Data: []byte{level}}); err != nil || got != (level == 1) {
+					t.Errorf("%s %v of %d: %v, %v", datatype, shape, level, got, err)
+				}
 			}
 		}
 	}
