@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// startPatience is how long a one-slot node stays out of service with a newer version that it may not start.
+	// startPatience is how long a one-slot node stays out of service for a newer version that it may not start,
+	// or cannot begin to load because its disk does not take the strike.
 	startPatience = 2 * poll.Window
 	// spareDelay keeps the load of a spare fallback out of the way of the switch before it.
 	spareDelay = 5 * time.Second
@@ -67,7 +68,7 @@ func (n *Node) leftFor(v plan.Version) bool {
 	if v == "" || n.turn.leftFor != v {
 		return false
 	}
-	if n.confirmed() && !n.resting(v) && (n.isLoading(v) || n.before(n.turn.since+startPatience)) {
+	if n.confirmed() && !n.resting(v) && (n.loadOrder().Version == v || n.before(n.turn.since+startPatience)) {
 		return true
 	}
 	n.turn.leftFor = ""

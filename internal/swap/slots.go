@@ -33,7 +33,7 @@ type Strike struct {
 }
 
 const (
-	// failure is the number of strikes that a failed load or a crash earns, and from which the node reports one.
+	// failure is the number of strikes from which the node reports one. A failed load or a crash reaches it at once.
 	failure = 2
 	// fallbackRetry is the pause between attempts to load a version that the node cannot do without.
 	fallbackRetry = 2 * time.Second
@@ -66,7 +66,7 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 // Crashed reports that a version has stopped working.
 func (n *Node) Crashed(now time.Duration, v plan.Version) {
 	n.unload(func(s plan.Item) bool { return s.Version == v })
-	n.strike(v, failure)
+	n.strike(v, max(1, failure-n.strikes(v)))
 	n.failedAt[v] = now
 	n.holds = slices.DeleteFunc(slices.Clone(n.holds), func(h plan.Version) bool { return h == v })
 	if n.turn.leftFor != v {

@@ -77,7 +77,8 @@ func (n *Node) takeTurn(g goal) health.Cause {
 		n.giveWay()
 		return health.LineMinimum
 	}
-	if g.why == forward && !n.cleared(g.Version) {
+	// A disk that is behind would keep the load from beginning, with the node out of service.
+	if g.why == forward && (!n.cleared(g.Version) || n.saved.Seq < n.changes) {
 		n.giveWay()
 		return health.Unconfirmed
 	}
