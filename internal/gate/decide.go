@@ -34,8 +34,12 @@ func Decide(in Input) Decision {
 	if err := CanJudge(in.Criteria, true); err != nil {
 		h.waits = append(h.waits, err.Error())
 	}
+	labelled := slices.ContainsFunc(wave.Strata, func(s Stratum) bool { return !s.NoLabels })
 	if len(wave.Strata) == 0 {
 		h.waits = append(h.waits, "the wave has no line to judge")
+	} else if !labelled {
+		// No rollout starts like this, but a fleet file, an excuse or a restore can leave it so.
+		h.waits = append(h.waits, "no required line is in a plant that sends labels, so nothing can judge recall: cancel the rollout")
 	}
 	ev := Evidence{Wave: in.Wave, Shadow: wave.Shadow, Lines: lineRates(in.Tallies, in.Wave)}
 	for _, s := range wave.Strata {
@@ -43,7 +47,6 @@ func Decide(in Input) Decision {
 		ev.Strata = append(ev.Strata, f)
 		ev.Missing += f.Missing
 	}
-	labelled := slices.ContainsFunc(wave.Strata, func(s Stratum) bool { return !s.NoLabels })
 	ev.Whole = h.examine(together(units), labelled)
 	ev.Missing = max(ev.Missing, ev.Whole.Missing)
 	for _, u := range units {
