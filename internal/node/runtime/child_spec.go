@@ -18,7 +18,7 @@ type childSpec struct {
 	output  output
 	options json.RawMessage
 	// at holds the fields, so that a fault found later can name its line.
-	at struct{ file, input, output value }
+	at struct{ runtime, file, input, output value }
 }
 
 const (
@@ -34,7 +34,7 @@ func validRuntime(name string) bool {
 func parseChild(root value, runtime string) (spec, error) {
 	s := &childSpec{runtime: runtime, options: json.RawMessage("{}")}
 	return s, root.object(fields{
-		"runtime": func(value) error { return nil },
+		"runtime": noting(&s.at.runtime, func(value) error { return nil }),
 		"file": noting(&s.at.file, into(&s.file, `the path of a file within the model's folder, such as "model.onnx"`, func(path string) bool {
 			return filepath.IsLocal(path) && !strings.Contains(path, `\`)
 		})),
@@ -69,6 +69,10 @@ func (s *childSpec) parseOptions(v value) (err error) {
 }
 
 func (s *childSpec) check(dir string) error {
+	// Any name may be a runner's, so only the slips that are easy to make can be told from one.
+	if s.runtime != onnx && strings.Trim(strings.TrimSuffix(s.runtime, "runtime"), "onx-") == "" {
+		return s.at.runtime.errorf("there is no runtime %q; for ONNX models write %q", s.runtime, onnx)
+	}
 	if dir == "" {
 		return s.at.file.errorf("this model needs %q as well; publish the folder", s.file)
 	}

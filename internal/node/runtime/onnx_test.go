@@ -66,6 +66,9 @@ func TestPublishingFindsSlipsInModelJSON(t *testing.T) {
 	} {
 		wantError(t, Check(onnxFolder(t, strings.Replace(onnxSpec, c[0], c[1], 1))), SpecFile+c[2])
 	}
+	for _, slip := range []string{`"onxx"`, `"onx"`, `"onnxruntime"`} {
+		wantError(t, Check(onnxFolder(t, strings.Replace(onnxSpec, `"onnx"`, slip, 1))), SpecFile+":1: there is no runtime "+slip)
+	}
 	wantError(t, Check(filepath.Join(onnxFolder(t, onnxSpec), SpecFile)), "publish the folder")
 }
 
