@@ -59,8 +59,9 @@ type Journal struct {
 	labelsTurn     chan struct{} // a lock on changing labels, which a waiter can give up on
 	shippers       []*shipper
 	candidate      atomic.Bool
-	news           signal // there is something to seal or ship
-	hurry          signal // the pace has changed
+	taken          atomic.Uint64 // an agent has the blocks before this one
+	news           signal        // there is something to seal or ship
+	hurry          signal        // the pace has changed
 	unwritten      signal
 
 	mu        sync.Mutex // never held during I/O
@@ -256,7 +257,8 @@ func (j *Journal) pace(ctx context.Context) {
 	}
 }
 
-// write copies blocks to the disk. Only a boot's first and last are synced: the agents have the others within seconds.
+// write copies blocks to the disk. It syncs a boot's first and last, and the others only while no agent keeps up:
+// an agent syncs those of all its nodes at once.
 func (j *Journal) write(stop <-chan struct{}) {
 	var next uint64
 	failing := false
@@ -272,7 +274,7 @@ func (j *Journal) write(stop <-chan struct{}) {
 			err = j.records.Append(c.from(next)...)
 		}
 		if err == nil {
-			if next == 0 {
+			if next == 0 || j.taken.Load() < next {
 				err = j.records.Sync()
 			}
 			next = c.end()

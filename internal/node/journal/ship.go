@@ -84,6 +84,9 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 		s.scanned = scanned
 		if shipment.Complete {
 			s.current = true
+			if c.end() > s.journal.taken.Load() { // losing a race to the other shipper costs one sync
+				s.journal.taken.Store(c.end())
+			}
 			return nil
 		}
 	}

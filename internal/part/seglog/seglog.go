@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -43,6 +44,7 @@ type Log struct {
 	file        *os.File // the last segment, once this process has written to it
 	started     time.Time
 	listed      bool // the folder has been synced since file was made
+	unsynced    atomic.Bool
 
 	mu       sync.Mutex // never held during I/O
 	segments []Segment
@@ -160,6 +162,7 @@ func (l *Log) Append(entries ...[]byte) error {
 		frames = appendFrame(frames, entry)
 	}
 	end := l.End()
+	l.unsynced.Store(true)
 	if _, err := l.file.WriteAt(frames, end.Offset); err != nil {
 		return errors.Join(err, l.file.Truncate(end.Offset))
 	}
@@ -195,8 +198,17 @@ func (l *Log) RotateAfter(age time.Duration) error {
 	return l.Rotate()
 }
 
+// Unsynced reports whether a power cut could cost any entry.
+func (l *Log) Unsynced() bool { return l.unsynced.Load() }
+
 // Sync makes all entries durable.
 func (l *Log) Sync() error {
+	err := l.sync()
+	l.unsynced.Store(err != nil)
+	return err
+}
+
+func (l *Log) sync() error {
 	if l.file == nil {
 		return nil
 	}

@@ -242,5 +242,9 @@ func (l *Ledger) maintain(ctx context.Context) error {
 	if l.unsaved && clock.Now()-l.savedAt > saveEvery {
 		return l.stopIfDamaged(l.save())
 	}
+	// Nodes do not sync what an agent has taken, and a power cut may take the whole plant.
+	if l.records.Unsynced() {
+		return l.records.Sync()
+	}
 	return nil
 }
