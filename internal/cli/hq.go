@@ -15,7 +15,7 @@ import (
 	"kestrel/internal/config"
 	"kestrel/internal/hq"
 	"kestrel/internal/pki"
-	"kestrel/internal/words"
+	"kestrel/internal/prose"
 )
 
 // founded names the files that hq init has written.
@@ -107,7 +107,7 @@ func (a *app) hqReplicasCommand() *cobra.Command {
 				for _, r := range replicas {
 					note := r.Trouble
 					if note == "" && len(r.Lacks) > 0 {
-						note = "has yet to copy " + words.Some(r.Lacks, shownBlockers)
+						note = "has yet to copy " + prose.List(r.Lacks, shownBlockers)
 					}
 					epoch := plain.of("%d", r.Epoch)
 					if r.Epoch == 0 && r.Trouble != "" {

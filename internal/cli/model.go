@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/clock"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 	"kestrel/internal/rollout"
 	"kestrel/internal/store"
 	"kestrel/internal/words"
@@ -124,7 +125,7 @@ func modelState(m api.Model) span {
 	case m.Rollout.Active():
 		return active.of("candidate (%s)", m.Rollout)
 	case m.GoodOn > 0:
-		return well.of("good on %s", words.Count(m.GoodOn, "line"))
+		return well.of("good on %s", prose.Count(m.GoodOn, "line"))
 	case m.Proven:
 		return plain.of("superseded")
 	}

@@ -5,6 +5,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/prose"
 	"kestrel/internal/wire"
 	"kestrel/internal/words"
 )
@@ -47,7 +48,7 @@ func troubleTable(p *page, nodes []wire.NodeStatus, limit int) {
 	}
 	var rows [][]span
 	for _, t := range list[:min(limit, len(list))] {
-		rows = append(rows, []span{toneOf(words.StateTone(t.State)).of("%s", t.State), plain.of("%s", words.Some(t.Nodes, 2)), plain.of("%s", t.Why())})
+		rows = append(rows, []span{toneOf(words.StateTone(t.State)).of("%s", t.State), plain.of("%s", prose.List(t.Nodes, 2)), plain.of("%s", t.Why())})
 	}
 	p.gap()
 	p.line(strong.of("Needs attention"))

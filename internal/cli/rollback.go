@@ -10,6 +10,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 	"kestrel/internal/rollout"
 	"kestrel/internal/status"
 	"kestrel/internal/words"
@@ -82,7 +83,7 @@ func (a *app) awaitRollback(ctx context.Context, hq *api.Client, v plan.Version,
 	}
 	switch {
 	case len(last.Refused) > 0:
-		return exitWith(exitFailed, fmt.Errorf("%s cannot leave %s yet. %s", words.Count(len(last.Refused), "line"), v, words.WaysOut))
+		return exitWith(exitFailed, fmt.Errorf("%s cannot leave %s yet. %s", prose.Count(len(last.Refused), "line"), v, words.WaysOut))
 	case err != nil:
 		return outcomeUnknown(fmt.Errorf("the rollback stands, and the nodes that have not confirmed will obey it when they hear of it: %w", err))
 	}
@@ -110,9 +111,9 @@ func (w *rollbackWait) observe(r status.RollbackStatus) bool {
 
 func (w *rollbackWait) confirmed() string {
 	if w.Confirmed == 0 {
-		return fmt.Sprintf("0 of %s confirmed", words.Count(w.Nodes, "node"))
+		return fmt.Sprintf("0 of %s confirmed", prose.Count(w.Nodes, "node"))
 	}
-	return fmt.Sprintf("%d of %s confirmed within %s", w.Confirmed, words.Count(w.Nodes, "node"), words.Seconds(w.Took))
+	return fmt.Sprintf("%d of %s confirmed within %s", w.Confirmed, prose.Count(w.Nodes, "node"), words.Seconds(w.Took))
 }
 
 func (w *rollbackWait) draw(p *page, r status.RollbackStatus) {
@@ -123,7 +124,7 @@ func (w *rollbackWait) draw(p *page, r status.RollbackStatus) {
 func (w *rollbackWait) facts(r status.RollbackStatus) []fact {
 	subject := "rollback " + string(r.Version)
 	if w.slow = w.slow || w.elapsed()-w.Took >= rollbackLull.Seconds(); !w.slow {
-		return []fact{{subject, fmt.Sprintf("waiting for %s", words.Count(r.Nodes-r.Confirmed, "node"))}}
+		return []fact{{subject, fmt.Sprintf("waiting for %s", prose.Count(r.Nodes-r.Confirmed, "node"))}}
 	}
 	return append([]fact{{subject, w.confirmed()}}, obstacleFacts(shownStragglers, r.Refused, r.Waiting)...)
 }

@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 	"kestrel/internal/status"
 	"kestrel/internal/words"
 	"kestrel/internal/yamlfile"
@@ -35,14 +36,14 @@ func (a *app) rolloutPlanCommand() *cobra.Command {
 }
 
 func drawPreview(p *page, v status.Preview) {
-	p.line(strong.of("Plan for %s", v.Version), plain.of("  %s in %s", words.Size(v.Size), words.Count(len(v.Waves), "wave")))
+	p.line(strong.of("Plan for %s", v.Version), plain.of("  %s in %s", words.Size(v.Size), prose.Count(len(v.Waves), "wave")))
 	p.gap()
 	rows := [][]span{header("WAVE", "ON", "", "LINES", "NODES", "DEFECTS NEEDED", "TAKES", "REQUIRED")}
 	for i, w := range v.Waves {
 		rows = append(rows, []span{
-			plain.of("%d", i+1), plain.of("%s", words.Some(w.On, 4)), faint.of("%s", words.WaveKind(w.Shadow, w.Approve)),
+			plain.of("%d", i+1), plain.of("%s", prose.List(w.On, 4)), faint.of("%s", words.WaveKind(w.Shadow, w.Approve)),
 			plain.of("%d", w.Lines), plain.of("%d", w.Nodes), plain.of("~%d", w.Defects), plain.of("%s", words.Estimate(w.Seconds)),
-			plain.of("%s on %s", words.Count(w.RequiredNodes, "node"), words.Some(w.RequiredLines, 4)),
+			plain.of("%s on %s", prose.Count(w.RequiredNodes, "node"), prose.List(w.RequiredLines, 4)),
 		})
 	}
 	p.table("", rows)
@@ -103,7 +104,7 @@ func drawLinks(p *page, links []status.LinkPreview) {
 	}
 	var rows [][]span
 	for _, time := range times {
-		rows = append(rows, []span{plain.of("%s", words.Some(plants[time], 6)), plain.of("%s", time)})
+		rows = append(rows, []span{plain.of("%s", prose.List(plants[time], 6)), plain.of("%s", time)})
 	}
 	p.gap()
 	p.line(strong.of("Time on each plant's link"))

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrel/internal/prose"
 	"kestrel/internal/status"
 	"kestrel/internal/words"
 )
@@ -40,7 +41,7 @@ func drawRollout(p *page, r status.RolloutStatus) {
 		drawObstacles(p, "    ", r.Blockers[:min(shownBlockers, len(r.Blockers))], r.Blocked)
 	}
 	if len(r.Excused) > 0 {
-		p.line(faint.of("  excused: %s", words.Some(r.Excused, shownBlockers)))
+		p.line(faint.of("  excused: %s", prose.List(r.Excused, shownBlockers)))
 	}
 	// Once the approval is what the wave waits for, the reason has the command.
 	if command := "kestrel rollout approve " + string(r.Version); r.NeedsApproval && r.State.Active() && !strings.Contains(r.Reason, command) {
@@ -58,12 +59,12 @@ func waveRow(number int, w status.WaveStatus) []span {
 	case status.WaveStopped:
 		mark = alarm.of("✘")
 	}
-	row := []span{mark, plain.of("%d", number), plain.of("%s", words.Some(w.On, 3)), faint.of("%s", words.WaveKind(w.Shadow, w.Approve))}
+	row := []span{mark, plain.of("%d", number), plain.of("%s", prose.List(w.On, 3)), faint.of("%s", words.WaveKind(w.Shadow, w.Approve))}
 	switch {
 	case w.Required > 0 && w.State != status.WaveAhead:
 		return append(row, mark.tone.of("%s", bar(int64(w.Running), int64(w.Required))), plain.of("%d/%d required nodes", w.Running, w.Required))
 	case w.Lines > 0:
-		return append(row, faint.of("%s", words.Count(w.Lines, "line")))
+		return append(row, faint.of("%s", prose.Count(w.Lines, "line")))
 	}
 	return row
 }

@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/prose"
 	"kestrel/internal/status"
 	"kestrel/internal/wire"
 	"kestrel/internal/words"
@@ -79,7 +80,7 @@ func drawHeadline(p *page, scope fleet.Scope, s api.Status, c words.Census) {
 		p.line(title, plain.of("  epoch %d  no nodes yet: publish a model, then 'kestrel fleet apply fleet.yaml --initial VERSION'", s.Epoch))
 		return
 	}
-	line := append([]span{title, plain.of("  epoch %d  %s: ", s.Epoch, words.Count(c.Nodes, "node"))}, totals(c)...)
+	line := append([]span{title, plain.of("  epoch %d  %s: ", s.Epoch, prose.Count(c.Nodes, "node"))}, totals(c)...)
 	if serving := c.Serving(); serving != "" {
 		line = append(line, plain.of("  (%s)", serving))
 	}
@@ -137,7 +138,7 @@ func drawPlants(p *page, plants []status.PlantStatus, nodes []wire.NodeStatus, r
 			alike[kind] = append(alike[kind], plant.ID)
 		}
 		for _, ids := range alike {
-			name := words.Some(ids, 3)
+			name := prose.List(ids, 3)
 			notes[name] = notes[string(ids[0])]
 			if len(ids) > 1 && notes[name].text != "" {
 				notes[name] = notes[name].tone.of("%s: %s", ids[0], notes[name].text)
@@ -189,7 +190,7 @@ func (v statusViewer) facts(s api.Status) []fact {
 		c := words.TakeCensus(byPlant[string(plant.ID)])
 		parts := []string{screen{}.render(totals(c)), c.Serving(), words.Plant(plant).Text}
 		if list := words.Troubles(byPlant[string(plant.ID)]); len(list) > 0 && plant.State == health.Current {
-			parts = append(parts, words.Some(list[0].Nodes, 1)+": "+list[0].Why())
+			parts = append(parts, prose.List(list[0].Nodes, 1)+": "+list[0].Why())
 		}
 		facts = append(facts, fact{string(plant.ID), strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), "; ")})
 	}

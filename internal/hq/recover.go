@@ -16,6 +16,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 	"kestrel/internal/rollout"
 	"kestrel/internal/wire"
 )
@@ -42,7 +43,7 @@ func (r rest) recoveryCalls() {
 func (s *server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
 	state := s.machine.state()
 	if lacking := s.lacking(state); len(lacking) > 0 {
-		return nil, fmt.Errorf("this replica has yet to copy %s from the others; if none has them, publish or delete them", rollout.Some(lacking))
+		return nil, fmt.Errorf("this replica has yet to copy %s from the others; if none has them, publish or delete them", prose.Some(lacking))
 	}
 	return &huma.StreamResponse{Body: func(out huma.Context) {
 		out.SetHeader("Content-Type", "application/x-tar")

@@ -169,24 +169,3 @@ func (d *draft) needReason() error {
 func byAge(a, b plan.Release) int {
 	return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.Version, b.Version))
 }
-
-// Some names the first few of a list, and counts the rest.
-func Some[T ~string](names []T) string {
-	const shown = 3
-	var words []string
-	for _, name := range first(names, shown) {
-		words = append(words, string(name))
-	}
-	if len(names) > shown {
-		return fmt.Sprintf("%s and %d more", strings.Join(words, ", "), len(names)-shown)
-	}
-	return strings.Join(words, ", ")
-}
-
-// Count writes a number with its noun, as in "1 line" or "2 lines".
-func Count(n int, noun string) string {
-	if n == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", n, noun)
-}

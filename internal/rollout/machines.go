@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 )
 
 // MaxApplicants is the most machines in one Enrol, so that the history has room to name each.
@@ -134,10 +135,10 @@ func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the re
 	}
 	var words []string
 	if enrolled > 0 {
-		words = append(words, "enrolled "+Count(enrolled, "machine"))
+		words = append(words, "enrolled "+prose.Count(enrolled, "machine"))
 	}
 	if renewed := len(changed) - enrolled; renewed > 0 {
-		words = append(words, "renewed "+Count(renewed, "certificate"))
+		words = append(words, "renewed "+prose.Count(renewed, "certificate"))
 	}
 	d.say(ActionEnrol, "", "%s", strings.Join(words, " and "))
 	return nil
@@ -161,7 +162,7 @@ func (c RevokeMachines) decide(d *draft) error {
 	if len(revoked) > 0 {
 		d.put(Patch{Revoked: revoked})
 	}
-	d.say(ActionRevokeMachine, "", "revoked %s", Some(c.Names))
+	d.say(ActionRevokeMachine, "", "revoked %s", prose.Some(c.Names))
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 )
 
 // RestoreOver returns the state that a restore of s leaves. What HQ still knows of tokens, machines, webhooks, models and
@@ -103,7 +104,7 @@ func missing[K comparable, V any](all, known map[K]V) map[K]V {
 func (d *draft) endAgain(e Ended) {
 	machines := missing(e.Machines, d.Revoked)
 	if len(machines) > 0 {
-		d.detail("the revocation of %s still holds", Count(len(machines), "machine"))
+		d.detail("the revocation of %s still holds", prose.Count(len(machines), "machine"))
 	}
 	d.put(Patch{Revoked: machines, PlanKey: e.PlanKey})
 	// The caller's token comes last, so that it is the one to be spared.

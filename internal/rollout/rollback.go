@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 )
 
 func (c Rollback) decide(d *draft) error {
@@ -35,7 +36,7 @@ func (c Rollback) decide(d *draft) error {
 		d.redirect(leaving, c.To)
 	}
 	if held := d.Fleet.Cover(d.Held); len(held) > 0 {
-		d.detail("no good version is left on %s: name one with rollback --to", Some(held))
+		d.detail("no good version is left on %s: name one with rollback --to", prose.Some(held))
 	}
 	return nil
 }
@@ -132,9 +133,9 @@ func (d *draft) redirect(lines map[fleet.LineID]bool, to plan.Version) {
 		d.makeGood(d.release(to, d.raise()), in(moved))
 	}
 	if changed := d.Fleet.Cover(func(line fleet.LineID) bool { return held[line] || moved[line] }); len(changed) > 0 {
-		d.entry.Summary += fmt.Sprintf("; %s is now the good version of %s", to, Some(changed))
+		d.entry.Summary += fmt.Sprintf("; %s is now the good version of %s", to, prose.Some(changed))
 	}
 	if len(spared) > 0 {
-		d.entry.Summary += fmt.Sprintf("; %s has passed no gate, so the last good version stays on %s", to, Some(d.Fleet.Cover(in(spared))))
+		d.entry.Summary += fmt.Sprintf("; %s has passed no gate, so the last good version stays on %s", to, prose.Some(d.Fleet.Cover(in(spared))))
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 )
 
 func (c ApplyFleet) decide(d *draft) error {
@@ -33,7 +34,7 @@ func (c ApplyFleet) decide(d *draft) error {
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		lines, nodes = lines+1, nodes+len(line.Nodes)
 	}
-	d.say(ActionApplyFleet, "", "the fleet has %s, %s and %s", Count(len(d.Fleet.Plants), "plant"), Count(lines, "line"), Count(nodes, "node"))
+	d.say(ActionApplyFleet, "", "the fleet has %s, %s and %s", prose.Count(len(d.Fleet.Plants), "plant"), prose.Count(lines, "line"), prose.Count(nodes, "node"))
 	return nil
 }
 
@@ -90,7 +91,7 @@ func (d *draft) initialise(v plan.Version) error {
 		return nil
 	}
 	if v == "" {
-		d.detail("no good version on %s, so nothing is judged there: name one with --initial", Some(scopes))
+		d.detail("no good version on %s, so nothing is judged there: name one with --initial", prose.Some(scopes))
 		return nil
 	}
 	if err := d.available(v); err != nil {
@@ -104,7 +105,7 @@ func (d *draft) initialise(v plan.Version) error {
 		}
 	}
 	d.makeGood(plan.Release{Version: v, Since: oldest}, bare)
-	d.detail("make %s the good version of %s", v, Some(scopes))
+	d.detail("make %s the good version of %s", v, prose.Some(scopes))
 	return nil
 }
 
@@ -120,7 +121,7 @@ func (d *draft) retarget() (orphans []*Rollout) {
 		for i := range r.Wave() {
 			if lost := len(old.Required[i]) - len(t.Required[i]); lost > 0 {
 				gone := slices.DeleteFunc(slices.Clone(old.Required[i]), among(t.Required[i]))
-				d.detail("wave %d of %s no longer requires %s", i+1, r.Version, Some(gone))
+				d.detail("wave %d of %s no longer requires %s", i+1, r.Version, prose.Some(gone))
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 )
 
 func (c Start) decide(d *draft) error {
@@ -27,7 +28,7 @@ func (c Start) decide(d *draft) error {
 		r.Began = []plan.Epoch{r.Since}
 	}
 	d.put(Patch{Rollouts: map[plan.Version]*Rollout{v: r}, Targets: map[plan.Version]*Targets{v: t}})
-	d.say(ActionStart, v, "started the rollout of %s to %s in %s", v, Count(len(t.Lines), "line"), Count(len(r.Spec.Waves), "wave"))
+	d.say(ActionStart, v, "started the rollout of %s to %s in %s", v, prose.Count(len(t.Lines), "line"), prose.Count(len(r.Spec.Waves), "wave"))
 	return nil
 }
 
@@ -151,7 +152,7 @@ func (l layout) checkRequire(t *Targets, wave int) error {
 	}
 	if len(lacking) > 0 {
 		return spec.fault(mention{wave: wave, field: "require"},
-			"wave %d must require a line that can run the candidate in each of its plants, and has none in %s", wave, Some(lacking))
+			"wave %d must require a line that can run the candidate in each of its plants, and has none in %s", wave, prose.Some(lacking))
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 )
 
 // Rollout returns the version's latest rollout, or an ErrBadInput.
@@ -185,7 +186,7 @@ func (c Judgement) decide(d *draft) error {
 		return nil
 	}
 	d.begin(*r, c.Wave+1)
-	d.say(ActionPass, r.Version, "wave %d of %s began, on %s", c.Wave+1, r.Version, Some(r.Spec.Waves[c.Wave].On))
+	d.say(ActionPass, r.Version, "wave %d of %s began, on %s", c.Wave+1, r.Version, prose.Some(r.Spec.Waves[c.Wave].On))
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/prose"
 	"kestrel/internal/rollout"
 )
 
@@ -42,7 +43,7 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 		f.addWave(i+1, r.Spec.Waves[i], w.Strata)
 		silent := slices.DeleteFunc(slices.Clone(targets.Required[i]), func(id fleet.NodeID) bool { return t.node(id).taken > freshSince(s, now) })
 		if len(silent) > 0 {
-			f.warn("wave %d would wait for required nodes with no fresh report: %s", i+1, rollout.Some(silent))
+			f.warn("wave %d would wait for required nodes with no fresh report: %s", i+1, prose.Some(silent))
 		}
 	}
 	for _, p := range s.Fleet.Plants {
@@ -91,7 +92,7 @@ func (f *forecast) checkLine(line fleet.Line) {
 	}
 	if len(stuck) > 0 {
 		f.Refused = append(f.Refused, Obstacle{fleet.Scope(line.ID),
-			fmt.Sprintf("%s would keep the old version: one slot, and too few line mates for min_serving_per_line", rollout.Some(stuck))})
+			fmt.Sprintf("%s would keep the old version: one slot, and too few line mates for min_serving_per_line", prose.Some(stuck))})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/prose"
 	"kestrel/internal/rollout"
 )
 
@@ -41,9 +42,9 @@ func (a *assessment) reason() string {
 	}
 	switch more := a.blocked - 1 - len(next); {
 	case more > 0:
-		return fmt.Sprintf("%s (also waiting for %s and %d more)", reason, rollout.Some(next), more)
+		return fmt.Sprintf("%s (also waiting for %s and %d more)", reason, prose.Some(next), more)
 	case len(next) > 0:
-		return fmt.Sprintf("%s (also waiting for %s)", reason, rollout.Some(next))
+		return fmt.Sprintf("%s (also waiting for %s)", reason, prose.Some(next))
 	}
 	return reason
 }
@@ -64,13 +65,14 @@ type inspection struct {
 	r          *rollout.Rollout
 	now, since time.Duration
 	// seen has the nodes that block, since one that two waves require blocks once.
-	seen map[fleet.NodeID]bool
+	seen     map[fleet.NodeID]bool
+	standIns map[fleet.PlantID]bool
 }
 
 // assess checks that each required node of the waves so far freshly shows the candidate, and that each required line of
 // the deciding wave has lately judged parts with it.
 func (t *Tracker) assess(s *rollout.State, r *rollout.Rollout, now time.Duration) assessment {
-	in := inspection{Tracker: t, s: s, r: r, now: now, since: freshSince(s, now), seen: map[fleet.NodeID]bool{}}
+	in := inspection{Tracker: t, s: s, r: r, now: now, since: freshSince(s, now), seen: map[fleet.NodeID]bool{}, standIns: map[fleet.PlantID]bool{}}
 	targets := s.Targets[r.Version]
 	in.running = make([]int, r.Wave())
 	deciding := targets.Deciding(r.Wave())
@@ -96,7 +98,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	complete, allWell := forever, true
 	for _, id := range nodes {
 		n := in.node(id)
-		if shadow && n.oneSlot && n.taken > in.since {
+		if shadow && n.oneSlot && min(n.taken, n.counted) > in.since && in.hasStandIn(line.Plant()) {
 			// A tripwire has put its plant in shadow, which it cannot run. It must still be heard from.
 			continue
 		}
@@ -125,6 +127,19 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 			return fmt.Sprintf("%s has judged no parts with %s for %s", line, r.Version, roughly(in.age(after, in.now)))
 		})
 	}
+}
+
+// hasStandIn reports whether some required node of the plant can run the candidate in shadow. Without one, a wave would
+// pass on no sign of the candidate from the very plant that distrusts it.
+func (in *inspection) hasStandIn(plant fleet.PlantID) bool {
+	has, known := in.standIns[plant]
+	if !known {
+		has = slices.ContainsFunc(in.s.Targets[in.r.Version].Required[:in.r.Wave()], func(nodes []fleet.NodeID) bool {
+			return slices.ContainsFunc(nodes, func(id fleet.NodeID) bool { return id.Plant() == plant && !in.node(id).oneSlot })
+		})
+		in.standIns[plant] = has
+	}
+	return has
 }
 
 func (in *inspection) failedToLoad(n *node) bool {
@@ -159,6 +174,8 @@ func (in *inspection) whyNot(id fleet.NodeID, n *node, runs bool) string {
 	switch v := in.r.Version; {
 	case in.withdrew(id):
 		return fmt.Sprintf("%s has rolled back %s by itself: excuse the plant, or roll back everywhere", id.Plant(), v)
+	case n.oneSlot && in.s.Tripped(in.r, id.Plant()) && !in.hasStandIn(id.Plant()):
+		return fmt.Sprintf("the tripwire of %s has put %s in shadow, which none of its required nodes can run: excuse the plant, or roll back", id.Plant(), v)
 	case runs && !in.failedToLoad(n):
 		return fmt.Sprintf("no complete counts from %s for %s", id, roughly(in.age(n.counted, in.now)))
 	case n.Epoch < in.s.Epoch && in.age(n.taken, in.now) >= notableSilence:

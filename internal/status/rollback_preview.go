@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 	"kestrel/internal/rollout"
 )
 
@@ -80,7 +81,7 @@ func (p *RollbackPreview) AddPlant(memory fence.Memory, serves func(fleet.NodeID
 		p.Serving += serving
 		to := newest(memory.Line(line.ID, p.Version).Good())
 		if to != "" && len(stuck) > 0 {
-			p.Refused = append(p.Refused, Obstacle{fleet.Scope(line.ID), fmt.Sprintf("%s %s", rollout.Some(stuck), health.LineMinimum.Words())})
+			p.Refused = append(p.Refused, Obstacle{fleet.Scope(line.ID), fmt.Sprintf("%s %s", prose.Some(stuck), health.LineMinimum.Words())})
 			continue
 		}
 		moves[to] = append(moves[to], fleet.Scope(line.ID))

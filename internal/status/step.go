@@ -10,6 +10,7 @@ import (
 
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 	"kestrel/internal/rollout"
 	"kestrel/internal/yamlfile"
 )
@@ -102,7 +103,7 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 		return counts
 	case 2*len(a.failed) > a.deciding:
 		return decided(gate.RollBack, fmt.Sprintf("%d of the wave's %s failed to load or run it (%s)",
-			len(a.failed), rollout.Count(a.deciding, "required node"), rollout.Some(a.failed)))
+			len(a.failed), prose.Count(a.deciding, "required node"), prose.Some(a.failed)))
 	case r.Phase == rollout.Paused:
 		return decided(gate.Wait, r.Why)
 	case a.blocked > 0:

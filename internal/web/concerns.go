@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 	"kestrel/internal/status"
 	"kestrel/internal/wire"
 	"kestrel/internal/words"
@@ -72,7 +73,7 @@ func Headline(nodes []wire.NodeStatus, palette *Palette) words.Note {
 	case working == 0:
 		return words.Wary.Of("No nodes are in service")
 	case exposed > 0:
-		return words.Alarm.Of("%s still on %s, which was rolled back", of(exposed, "is", "are"), words.Some(slices.Sorted(maps.Keys(withdrawn)), 3))
+		return words.Alarm.Of("%s still on %s, which was rolled back", of(exposed, "is", "are"), prose.List(slices.Sorted(maps.Keys(withdrawn)), 3))
 	case troubled > 0:
 		return words.Alarm.Of("%s attention", of(troubled, "needs", "need"))
 	case states[health.Pending] > 0:

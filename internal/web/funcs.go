@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/prose"
 	"kestrel/internal/status"
 	"kestrel/internal/words"
 )
@@ -25,7 +26,7 @@ func (room *Room) funcs() template.FuncMap {
 		"count": Count, "number": Number, "heard": Heard, "size": words.Size, "percent": words.Percent,
 		"duration": words.Duration, "seconds": words.Seconds, "estimate": words.Estimate,
 		"phase": words.Phase, "wave": words.Wave, "waveKind": words.WaveKind, "stratum": words.Stratum, "test": words.Test,
-		"order": words.Order, "stateTone": words.StateTone, "some": words.Some[fleet.Scope],
+		"order": words.Order, "stateTone": words.StateTone, "some": prose.List[fleet.Scope],
 		"waysOut": func() string { return words.WaysOut },
 		"next":    func(n int) int { return n + 1 },
 		// The server's zone is named, since the reader may be in another.
@@ -55,7 +56,7 @@ func Heard(seconds float64) string {
 
 // Count writes a Number with its noun.
 func Count(n int, noun string) string {
-	_, noun, _ = strings.Cut(words.Count(n, noun), " ")
+	_, noun, _ = strings.Cut(prose.Count(n, noun), " ")
 	return Number(n) + " " + noun
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 )
 
 // Tone is how much a note should alarm its reader. No meaning rests on tone alone.
@@ -67,32 +68,12 @@ func Size(n int64) string { return humanize.Bytes(uint64(max(0, n))) }
 // Percent writes a share.
 func Percent(share float64) string { return fmt.Sprintf("%.2f%%", 100*share) }
 
-// Count writes a number with its noun, as in "1 node" and "2 nodes".
-func Count(n int, noun string) string {
-	if n == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", n, noun)
-}
-
-// Some lists the first few names, and counts the rest.
-func Some[T ~string](names []T, limit int) string {
-	var shown []string
-	for _, name := range names[:min(limit, len(names))] {
-		shown = append(shown, string(name))
-	}
-	if len(names) > limit {
-		return fmt.Sprintf("%s and %d more", strings.Join(shown, ", "), len(names)-limit)
-	}
-	return strings.Join(shown, ", ")
-}
-
 // Latest lists the end of a list that only grows.
 func Latest(versions []plan.Version, limit int) string {
 	if hidden := len(versions) - limit; hidden > 0 {
-		return fmt.Sprintf("%s and %d earlier", Some(versions[hidden:], limit), hidden)
+		return fmt.Sprintf("%s and %d earlier", prose.List(versions[hidden:], limit), hidden)
 	}
-	return Some(versions, limit)
+	return prose.List(versions, limit)
 }
 
 // Gist returns a text without its quantities: the words that begin with a digit, unless they number a wave or an epoch.

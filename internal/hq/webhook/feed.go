@@ -13,6 +13,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 	"kestrel/internal/rollout"
 	"kestrel/internal/status"
 )
@@ -136,7 +137,7 @@ func (f Feed) nextPlants(c conditions) (Feed, *Event) {
 	}
 	if len(fallen) > 0 {
 		f.Silent = slices.Concat(f.Silent, fallen)
-		return f, &Event{Type: PlantSilent, Data: Data{Plants: fallen, Summary: "HQ gets no reports from " + rollout.Some(fallen)}}
+		return f, &Event{Type: PlantSilent, Data: Data{Plants: fallen, Summary: "HQ gets no reports from " + prose.Some(fallen)}}
 	}
 	for _, id := range f.Silent {
 		if contact, listed := c.contacts[id]; contact == status.InTouch || !listed && c.contacts != nil {
@@ -149,7 +150,7 @@ func (f Feed) nextPlants(c conditions) (Feed, *Event) {
 		return f, nil
 	}
 	f.Silent = still
-	return f, &Event{Type: SilenceEnded, Data: Data{Plants: ended, Summary: "HQ no longer misses reports from " + rollout.Some(ended)}}
+	return f, &Event{Type: SilenceEnded, Data: Data{Plants: ended, Summary: "HQ no longer misses reports from " + prose.Some(ended)}}
 }
 
 func (f Feed) nextBlock(s *rollout.State, c conditions) (Feed, *Event) {

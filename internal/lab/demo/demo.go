@@ -16,7 +16,7 @@ import (
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
+	"kestrel/internal/prose"
 )
 
 // Options say how to run the demo.
@@ -130,7 +130,7 @@ func unjudged(timedOut int) string {
 		return "no part went unjudged"
 	}
 	return fmt.Sprintf("no line stalled.\nBut %s ran out of time and got no verdict, which happens when this machine is too busy\n"+
-		"for a whole fleet and its cameras. A real station sets such parts aside", rollout.Count(timedOut, "part"))
+		"for a whole fleet and its cameras. A real station sets such parts aside", prose.Count(timedOut, "part"))
 }
 
 // busyDay has far more defects and quicker labels than a real plant, so that gates decide in seconds.
