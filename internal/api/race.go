@@ -50,22 +50,14 @@ type attempt struct {
 	sent bool
 }
 
-// statusOf returns the HTTP status of a refusal, or 0.
-func statusOf(err error) int {
-	if refusal, ok := errors.AsType[*wire.Error](err); ok {
-		return refusal.Status
-	}
-	return 0
-}
-
 // answered reports whether the replica gave a result or a refusal, rather than an excuse.
 func (a attempt) answered() bool {
-	return !a.lost() && statusOf(a.err) != http.StatusServiceUnavailable
+	return !a.lost() && wire.StatusOf(a.err) != http.StatusServiceUnavailable
 }
 
 // lost reports whether the request may have done anything, for all that the client knows.
 func (a attempt) lost() bool {
-	return a.err != nil && statusOf(a.err) == 0 || statusOf(a.err) == http.StatusGatewayTimeout
+	return a.err != nil && wire.StatusOf(a.err) == 0 || wire.StatusOf(a.err) == http.StatusGatewayTimeout
 }
 
 // race sends the request to all replicas under one request id, and takes the first answer that has a majority behind it.

@@ -32,7 +32,7 @@ func (c *Client) Publish(ctx context.Context, v plan.Version, upload *store.Uplo
 		return rollout.Result{}, err
 	}
 	if !preview.Changed {
-		if result, err := c.name(ctx, v, req); statusOf(err) != http.StatusPreconditionFailed {
+		if result, err := c.name(ctx, v, req); wire.StatusOf(err) != http.StatusPreconditionFailed {
 			return result, err
 		}
 	}
@@ -50,7 +50,7 @@ func (c *Client) Publish(ctx context.Context, v plan.Version, upload *store.Uplo
 func (c *Client) name(ctx context.Context, v plan.Version, req PublishRequest) (rollout.Result, error) {
 	for deadline := time.Now().Add(copyPatience); ; {
 		result, err := c.change(ctx, http.MethodPut, pathOf("models", v), req)
-		if statusOf(err) != http.StatusTooEarly || time.Now().After(deadline) {
+		if wire.StatusOf(err) != http.StatusTooEarly || time.Now().After(deadline) {
 			return result, err
 		}
 	}
@@ -119,7 +119,7 @@ func (c *Client) inTurn(ctx context.Context, try func(replica int) error) error 
 		if last, ok := errors.AsType[final](a.err); ok {
 			return last.error
 		}
-		if errors.Is(a.err, store.ErrBadModel) || a.answered() && statusOf(a.err) != http.StatusInsufficientStorage {
+		if errors.Is(a.err, store.ErrBadModel) || a.answered() && wire.StatusOf(a.err) != http.StatusInsufficientStorage {
 			return a.err
 		}
 		failed = append(failed, a)

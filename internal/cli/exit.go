@@ -46,10 +46,7 @@ func withStatus(err error) error {
 	if errors.Is(err, api.ErrOutcomeUnknown) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return outcomeUnknown(err)
 	}
-	if refusal, ok := errors.AsType[*wire.Error](err); ok {
-		return exitWith(exitForHTTP(refusal.Status), err)
-	}
-	return exitWith(exitFailed, err)
+	return exitWith(exitForHTTP(wire.StatusOf(err)), err)
 }
 
 func exitForHTTP(status int) int {

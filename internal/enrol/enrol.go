@@ -76,8 +76,8 @@ func (u Upstream) askOnce(ctx context.Context, config *tls.Config, e wire.Enrolm
 
 // Refused reports whether the error is HQ's answer, so that asking again will not help.
 func Refused(err error) bool {
-	refusal, ok := errors.AsType[*wire.Error](err)
-	return ok && (refusal.Status == http.StatusForbidden || refusal.Status == http.StatusBadRequest)
+	status := wire.StatusOf(err)
+	return status == http.StatusForbidden || status == http.StatusBadRequest
 }
 
 // Load returns the identity in the machine's folder, which must be the one that its configuration names.

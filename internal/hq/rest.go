@@ -56,8 +56,8 @@ func newFailure(status int, message string, causes ...error) huma.StatusError {
 
 // statusOf returns the HTTP status that an error deserves. 503 promises that nothing was changed.
 func statusOf(err error) int {
-	if refusal, ok := errors.AsType[*wire.Error](err); ok {
-		return refusal.Status
+	if status := wire.StatusOf(err); status != 0 {
+		return status
 	}
 	_, badFile := errors.AsType[*yamlfile.Error](err)
 	switch {

@@ -4,6 +4,7 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -99,11 +100,15 @@ func Handle[In, Out any](serve func(ctx context.Context, from pki.Name, in In) (
 
 // WriteError answers with the error. One that is no *Error becomes a 503, which tells the caller to try again.
 func WriteError(w http.ResponseWriter, err error) {
-	status := http.StatusServiceUnavailable
+	WriteJSON(w, cmp.Or(StatusOf(err), http.StatusServiceUnavailable), Error{Message: err.Error()})
+}
+
+// StatusOf returns the HTTP status of a refusal, and zero for any other error.
+func StatusOf(err error) int {
 	if refusal, ok := errors.AsType[*Error](err); ok {
-		status = refusal.Status
+		return refusal.Status
 	}
-	WriteJSON(w, status, Error{Message: err.Error()})
+	return 0
 }
 
 // WriteJSON answers with the value.
