@@ -1,9 +1,11 @@
 package hq
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -82,4 +84,23 @@ func (s *server) serveRevoked(_ context.Context, _ pki.Name, hash plan.Digest) (
 		}
 	}
 	return false, nil
+}
+
+func (r rest) tokenCalls() {
+	answer(r, r.operation("tokens", "GET /v1/tokens", access{role: plan.Admin}, "List every token, revoked ones too"),
+		func(context.Context, *struct{}) ([]rollout.Token, error) {
+			byName := func(a, b rollout.Token) int { return cmp.Compare(a.Name, b.Name) }
+			return slices.SortedFunc(maps.Values(r.machine.state().Tokens), byName), nil
+		})
+	answer(r, r.operation("create-token", "PUT /v1/tokens/{name}", administering, "Create a token"),
+		func(ctx context.Context, in *onName[api.TokenRequest]) (rollout.Result, error) {
+			t := in.Body
+			return r.commitToken(ctx, propose(ctx, &t.Options, rollout.CreateToken{
+				Name: in.Name, Role: t.Role, Plant: t.Plant, Hash: t.Hash, Life: time.Duration(t.Life) * time.Second,
+			}))
+		})
+	answer(r, r.operation("revoke-token", "DELETE /v1/tokens/{name}", administering, "Revoke a token"),
+		func(ctx context.Context, in *onName[*api.Options]) (rollout.Result, error) {
+			return r.commitToken(ctx, propose(ctx, in.Body, rollout.RevokeToken{Name: in.Name}))
+		})
 }

@@ -3,8 +3,6 @@ package hq
 import (
 	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -18,14 +16,21 @@ import (
 )
 
 var (
-	viewing   = access{role: plan.Viewer}
-	operating = access{role: plan.Operator, changes: true}
+	viewing       = access{role: plan.Viewer}
+	operating     = access{role: plan.Operator, changes: true}
+	administering = access{role: plan.Admin, changes: true}
 )
 
 // onVersion is the input of a call about one version.
 type onVersion[Body any] struct {
 	Version plan.Version `path:"version"`
 	Body    Body
+}
+
+// onName is the input of a call about one token or webhook.
+type onName[Body any] struct {
+	Name string `path:"name"`
+	Body Body
 }
 
 type watchVersion struct {
@@ -206,29 +211,4 @@ func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest })
 		return rollout.Result{}, err
 	}
 	return s.commit(ctx, propose(ctx, &in.Body.Options, rollout.Start{Spec: spec}))
-}
-
-type onToken[Body any] struct {
-	Name string `path:"name"`
-	Body Body
-}
-
-func (r rest) tokenCalls() {
-	administering := access{role: plan.Admin, changes: true}
-	answer(r, r.operation("tokens", "GET /v1/tokens", access{role: plan.Admin}, "List every token, revoked ones too"),
-		func(context.Context, *struct{}) ([]rollout.Token, error) {
-			byName := func(a, b rollout.Token) int { return cmp.Compare(a.Name, b.Name) }
-			return slices.SortedFunc(maps.Values(r.machine.state().Tokens), byName), nil
-		})
-	answer(r, r.operation("create-token", "PUT /v1/tokens/{name}", administering, "Create a token"),
-		func(ctx context.Context, in *onToken[api.TokenRequest]) (rollout.Result, error) {
-			t := in.Body
-			return r.commitToken(ctx, propose(ctx, &t.Options, rollout.CreateToken{
-				Name: in.Name, Role: t.Role, Plant: t.Plant, Hash: t.Hash, Life: time.Duration(t.Life) * time.Second,
-			}))
-		})
-	answer(r, r.operation("revoke-token", "DELETE /v1/tokens/{name}", administering, "Revoke a token"),
-		func(ctx context.Context, in *onToken[*api.Options]) (rollout.Result, error) {
-			return r.commitToken(ctx, propose(ctx, in.Body, rollout.RevokeToken{Name: in.Name}))
-		})
 }

@@ -13,7 +13,6 @@ import (
 	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
-	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 	"kestrel/internal/wire"
 )
@@ -162,7 +161,6 @@ func (s *server) commitEnrolment(ctx context.Context, applicants []rollout.Appli
 }
 
 func (r rest) machineCalls() {
-	administering := access{role: plan.Admin, changes: true}
 	answer(r, r.operation("machines", "GET /v1/machines", viewing, "List the site agents and nodes that have enrolled"),
 		func(_ context.Context, in *struct {
 			Scope string `query:"scope" default:"*" doc:"*, a plant, a line or a machine."`

@@ -68,7 +68,7 @@ func (s *server) lead(ctx context.Context) error {
 	for ctx.Err() == nil {
 		known, _ := s.log.Leader()
 		t, changed := s.leading()
-		spell, cancel := until(ctx, changed)
+		spell, cancel := clock.Until(ctx, changed)
 		var dispatcher sync.WaitGroup
 		if t != nil {
 			dispatcher.Go(func() { s.dispatch(spell, t) })
@@ -140,19 +140,6 @@ func look[View any](ctx context.Context, s *server, after string,
 
 func (t *tenure) cursor(now *committed) string {
 	return fmt.Sprintf("%s.%d.%d", t.name, now.Seq, t.reports)
-}
-
-// until returns a context that also ends when the channel is closed.
-func until(ctx context.Context, closed <-chan struct{}) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	go func() {
-		select {
-		case <-closed:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
-	return ctx, cancel
 }
 
 // nudge wakes the reader of a channel that has room for one.

@@ -67,7 +67,7 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in wire.Excha
 	}
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
-	ctx, cancel = until(ctx, t.ended)
+	ctx, cancel = clock.Until(ctx, t.ended)
 	defer cancel()
 	s.witness(ctx, rollout.Witnessed{Plant: arrival.Plant, Agent: arrival.Agent, Claim: in.Report.Claim})
 	if err := s.log.Barrier(ctx); err != nil {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/clock"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
@@ -124,7 +125,7 @@ func (s *server) findLeader(r *http.Request, body []byte, key string, a access, 
 	defer cancel()
 	for lastHope := time.Now(); ctx.Err() == nil; {
 		leadership, changed := s.log.Leader()
-		try, cancel := until(ctx, changed)
+		try, cancel := clock.Until(ctx, changed)
 		answer := &reply{header: http.Header{}, status: http.StatusServiceUnavailable}
 		switch {
 		case leadership.Self:

@@ -36,7 +36,7 @@ func (s *server) dispatch(ctx context.Context, t *tenure) {
 }
 
 func (r rest) webhookCalls() {
-	reading, changing := access{role: plan.Admin}, access{role: plan.Admin, changes: true}
+	reading := access{role: plan.Admin}
 	answer(r, r.operation("webhooks", "GET /v1/webhooks", reading, "List the webhooks, without their paths and secrets"),
 		func(context.Context, *struct{}) ([]api.Webhook, error) {
 			t, _ := r.leading()
@@ -45,12 +45,12 @@ func (r rest) webhookCalls() {
 			}
 			return t.listWebhooks(r.machine.state()), nil
 		})
-	answer(r, r.operation("add-webhook", "PUT /v1/webhooks/{name}", changing, "Add a webhook"),
-		func(ctx context.Context, in *onToken[api.WebhookRequest]) (rollout.Result, error) {
+	answer(r, r.operation("add-webhook", "PUT /v1/webhooks/{name}", administering, "Add a webhook"),
+		func(ctx context.Context, in *onName[api.WebhookRequest]) (rollout.Result, error) {
 			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.AddWebhook{Name: in.Name, URL: in.Body.URL, Secret: in.Body.Secret}))
 		})
-	answer(r, r.operation("remove-webhook", "DELETE /v1/webhooks/{name}", changing, "Remove a webhook"),
-		func(ctx context.Context, in *onToken[*api.Options]) (rollout.Result, error) {
+	answer(r, r.operation("remove-webhook", "DELETE /v1/webhooks/{name}", administering, "Remove a webhook"),
+		func(ctx context.Context, in *onName[*api.Options]) (rollout.Result, error) {
 			return r.commit(ctx, propose(ctx, in.Body, rollout.RemoveWebhook{Name: in.Name}))
 		})
 	answer(r, r.operation("test-webhook", "POST /v1/webhooks/{name}/test", reading, "Send a webhook a test event"), r.testWebhook)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"kestrel/internal/clock"
 	"kestrel/internal/pki"
 	"kestrel/internal/wire"
 )
@@ -94,7 +95,8 @@ func (r *Replica) serveLog(ctx context.Context, _ int, in logRequest) (logAnswer
 		if !leadership.Self {
 			return logAnswer{}, errors.New("it no longer leads")
 		}
-		defer onClose(changed, cancel)() // a deposed leader would only keep the caller from asking the others
+		ctx, cancel = clock.Until(ctx, changed) // a deposed leader would only keep the caller from asking the others
+		defer cancel()
 		if _, _, err := r.commit(ctx, kindMark, nil); err != nil {
 			return logAnswer{}, err
 		}
@@ -109,19 +111,6 @@ func (r *Replica) serveLog(ctx context.Context, _ int, in logRequest) (logAnswer
 		answer.Log.Snapshot.Data, answer.SameSnapshot = nil, true
 	}
 	return answer, nil
-}
-
-// onClose calls f if the channel closes before stop is called.
-func onClose(ch <-chan struct{}, f func()) (stop func()) {
-	stopped := make(chan struct{})
-	go func() {
-		select {
-		case <-ch:
-			f()
-		case <-stopped:
-		}
-	}()
-	return func() { close(stopped) }
 }
 
 func (r *Replica) serveInvitation(_ context.Context, _ int, in invitation) (bool, error) {
