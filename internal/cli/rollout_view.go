@@ -45,7 +45,7 @@ func drawRollout(p *page, r status.RolloutStatus) {
 	}
 	// Once the approval is what the wave waits for, the reason has the command.
 	if command := "kestrel rollout approve " + string(r.Version); r.NeedsApproval && r.State.Active() && !strings.Contains(r.Reason, command) {
-		p.line(wary.of("  wave %d needs approval: %s", r.Wave+1, command))
+		p.line(wary.of("  wave %d needs approval: %s", words.NextWave(r), command))
 	}
 }
 

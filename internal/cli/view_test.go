@@ -126,3 +126,13 @@ func TestALogPrintsChangesAndNotTheTickingOfAges(t *testing.T) {
 		t.Errorf("got:\n%s", &out)
 	}
 }
+
+func TestARolloutPausedBeforeItsFirstWaveNamesTheWaveToApprove(t *testing.T) {
+	var p page
+	drawRollout(&p, status.RolloutStatus{Version: "v2", State: rollout.Paused, Wave: 1, NeedsApproval: true, Waves: []status.WaveStatus{
+		{Approve: true, State: status.WaveAhead}, {State: status.WaveAhead},
+	}})
+	if text := pageText(p); !strings.Contains(text, "before its first wave") || !strings.Contains(text, "wave 1 needs approval") {
+		t.Errorf("got:\n%s", text)
+	}
+}

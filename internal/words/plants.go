@@ -2,7 +2,6 @@ package words
 
 import (
 	"fmt"
-	"math"
 	"strings"
 
 	"kestrel/internal/api"
@@ -11,9 +10,6 @@ import (
 	"kestrel/internal/status"
 	"kestrel/internal/wire"
 )
-
-// worryingSkew is the clock error, in seconds, from which a plant's times would mislead a trace.
-const worryingSkew = 60
 
 // HQ says what is wrong with HQ itself.
 func HQ(s api.Status) Note {
@@ -49,11 +45,6 @@ func Plant(plant status.PlantStatus) Note {
 			return Active.Of("%s: %d%% over the link", d.Version, 100*d.Have/d.Size)
 		case d.Holding < d.Nodes:
 			return Active.Of("%s: on %d/%d disks", d.Version, d.Holding, d.Nodes)
-		}
-	}
-	for _, agent := range plant.Agents {
-		if math.Abs(agent.Skew) >= worryingSkew && plant.Reason == "" {
-			return Wary.Of("site/%d's clock is off by %s", agent.Number, Seconds(math.Abs(agent.Skew)))
 		}
 	}
 	return Wary.Of("%s", plant.Reason)

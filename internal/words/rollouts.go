@@ -27,10 +27,19 @@ func Phase(phase rollout.Phase) Note {
 
 // Wave says which wave a rollout is in.
 func Wave(r status.RolloutStatus) string {
-	if r.Wave == 0 {
+	if NextWave(r) == 1 {
 		return "before its first wave"
 	}
 	return fmt.Sprintf("wave %d of %d", r.Wave, len(r.Waves))
+}
+
+// NextWave returns the number of the first wave that has not begun.
+func NextWave(r status.RolloutStatus) int {
+	// A rollout whose first wave waits for approval is in wave 1 too.
+	if len(r.Waves) > 0 && r.Waves[0].State == status.WaveAhead {
+		return 1
+	}
+	return r.Wave + 1
 }
 
 // WaveKind says how a wave differs from an ordinary one.
