@@ -20,7 +20,7 @@ func (a *app) hqBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save HQ's plans, history and models to a file",
 		Long: `Saves HQ's plans, history and models as a tar file. FILE appears only once the backup is whole.
-The backup has no keys: a restore also needs the replicas' identity folders.`,
+It holds the webhooks' secrets, but none of the cluster's keys: a restore also needs the replicas' identity folders.`,
 		Example: "  kestrel hq backup hq-monday.tar",
 		Args:    arguments(1, 1),
 		RunE: a.atHQ(func(ctx context.Context, client *api.Client, args []string) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 	"kestrel/internal/yamlfile"
@@ -43,6 +44,16 @@ func (a *app) onVersion(run func(ctx context.Context, hq *api.Client, v plan.Ver
 			return badInput(err)
 		}
 		return run(ctx, hq, version, args[1:])
+	})
+}
+
+// onName is atHQ for a command whose first argument is a token's or webhook's name.
+func (a *app) onName(run func(ctx context.Context, hq *api.Client, name string, rest []string) error) runE {
+	return a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+		if err := fleet.CheckName(args[0]); err != nil {
+			return badInput(err)
+		}
+		return run(ctx, hq, args[0], args[1:])
 	})
 }
 

@@ -39,20 +39,17 @@ Join tokens enrol a plant's new machines until they expire: join-site, join-node
 	life := cmd.Flags().Duration("expires", 24*time.Hour, "how long a join token lasts, at most 720h")
 	_ = cmd.MarkFlagRequired("role") // the flag exists
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
-		if err := fleet.CheckName(args[0]); err != nil {
-			return badInput(err)
-		}
+	cmd.RunE = a.onName(func(ctx context.Context, hq *api.Client, name string, _ []string) error {
 		var secret string
 		var result rollout.Result
 		var err error
 		if plan.Role(role).Joins() || cmd.Flags().Changed("expires") {
-			secret, result, err = hq.CreateJoinToken(ctx, args[0], plan.Role(role), fleet.PlantID(plant), *life, options())
+			secret, result, err = hq.CreateJoinToken(ctx, name, plan.Role(role), fleet.PlantID(plant), *life, options())
 		} else {
-			secret, result, err = hq.CreateToken(ctx, args[0], plan.Role(role), fleet.PlantID(plant), options())
+			secret, result, err = hq.CreateToken(ctx, name, plan.Role(role), fleet.PlantID(plant), options())
 		}
 		if errors.Is(err, api.ErrOutcomeUnknown) {
-			return fmt.Errorf("%w\nif 'kestrel token list' shows %s, revoke it and make another", err, args[0])
+			return fmt.Errorf("%w\nif 'kestrel token list' shows %s, revoke it and make another", err, name)
 		}
 		if err != nil {
 			return err
@@ -105,11 +102,8 @@ func (a *app) tokenRevokeCommand() *cobra.Command {
 		Args:    arguments(1, 1),
 	}
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
-		if err := fleet.CheckName(args[0]); err != nil {
-			return badInput(err)
-		}
-		return a.showChange(hq.RevokeToken(ctx, args[0], options()))
+	cmd.RunE = a.onName(func(ctx context.Context, hq *api.Client, name string, _ []string) error {
+		return a.showChange(hq.RevokeToken(ctx, name, options()))
 	})
 	return cmd
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
-	"kestrel/internal/fleet"
 	"kestrel/internal/rollout"
 )
 
@@ -16,16 +15,6 @@ func (a *app) webhookCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "webhook", Short: "Tell other systems of blocks, advances, rollbacks and silent plants"}
 	cmd.AddCommand(a.webhookAddCommand(), a.webhookListCommand(), a.webhookTestCommand(), a.webhookRemoveCommand())
 	return cmd
-}
-
-// onWebhook is atHQ for a command whose first argument is a webhook's name.
-func (a *app) onWebhook(run func(ctx context.Context, hq *api.Client, name string, rest []string) error) runE {
-	return a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
-		if err := fleet.CheckName(args[0]); err != nil {
-			return badInput(err)
-		}
-		return run(ctx, hq, args[0], args[1:])
-	})
 }
 
 func (a *app) webhookAddCommand() *cobra.Command {
@@ -37,7 +26,7 @@ func (a *app) webhookAddCommand() *cobra.Command {
 		Args:    arguments(2, 2),
 	}
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.onWebhook(func(ctx context.Context, hq *api.Client, name string, rest []string) error {
+	cmd.RunE = a.onName(func(ctx context.Context, hq *api.Client, name string, rest []string) error {
 		secret, result, err := hq.AddWebhook(ctx, name, rest[0], options())
 		if errors.Is(err, api.ErrOutcomeUnknown) {
 			return fmt.Errorf("%w\nif 'kestrel webhook list' shows %s, remove it and add it again", err, name)
@@ -84,7 +73,7 @@ func (a *app) webhookTestCommand() *cobra.Command {
 		Use:   "test NAME",
 		Short: "Have HQ's leader send a test event",
 		Args:  arguments(1, 1),
-		RunE: a.onWebhook(func(ctx context.Context, hq *api.Client, name string, _ []string) error {
+		RunE: a.onName(func(ctx context.Context, hq *api.Client, name string, _ []string) error {
 			test, err := hq.TestWebhook(ctx, name)
 			if err != nil {
 				return err
@@ -100,7 +89,7 @@ func (a *app) webhookTestCommand() *cobra.Command {
 func (a *app) webhookRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "remove NAME", Short: "Stop sending events to a receiver", Args: arguments(1, 1)}
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.onWebhook(func(ctx context.Context, hq *api.Client, name string, _ []string) error {
+	cmd.RunE = a.onName(func(ctx context.Context, hq *api.Client, name string, _ []string) error {
 		return a.showChange(hq.RemoveWebhook(ctx, name, options()))
 	})
 	return cmd
