@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/poll"
 	"kestrel/internal/rollout"
@@ -21,7 +22,9 @@ type witness struct {
 	withdrawn []plan.Version
 	stamped   plan.Epoch
 	loadedAt  map[plan.Version]time.Duration
-	// spoke is when the node last reported, and showed when it last reported that it ran each candidate.
+	// sent has what the node was really doing when it first made each report.
+	sent map[reportID]moment
+	// spoke is when the node made the newest report that has reached HQ, and showed the newest at which it ran each candidate.
 	spoke  time.Duration
 	showed map[plan.Version]time.Duration
 	// held is what it last reported to hold.
@@ -30,6 +33,16 @@ type witness struct {
 	failedAt time.Duration
 	// crashed is set while a crash of its model is being handled, and unlucky once any model has failed on it.
 	crashed, unlucky bool
+}
+
+type reportID struct {
+	boot, seq uint64
+	beacon    health.Beacon
+}
+
+type moment struct {
+	at   time.Duration
+	duty swap.Duty
 }
 
 func (o *witness) boot() { o.loadedAt = map[plan.Version]time.Duration{} }
@@ -42,9 +55,17 @@ func (o *witness) received(p *plan.Plan) {
 }
 
 func (o *witness) reported(n *node, p poll.Poll) {
-	o.spoke, o.held = n.w.now, p.Report.Holds
-	if d := n.orders.Duty; d.Rollout != 0 {
-		o.showed[d.Newer] = n.w.now
+	o.held = p.Report.Holds
+	if id := (reportID{p.Report.Boot, p.Report.Seq, p.Report.Beacon}); o.sent[id] == (moment{}) {
+		o.sent[id] = moment{n.w.now, n.orders.Duty}
+	}
+}
+
+func (o *witness) reachedHQ(r health.Node) {
+	m := o.sent[reportID{r.Boot, r.Seq, r.Beacon}]
+	o.spoke = max(o.spoke, m.at)
+	if d := m.duty; d.Rollout != 0 {
+		o.showed[d.Newer] = max(o.showed[d.Newer], m.at)
 	}
 }
 
@@ -218,10 +239,12 @@ func (n *node) checkLeave(was plan.Version) {
 // checkPass checks a decision to pass a wave.
 func (w *world) checkPass(s *rollout.State, v plan.Version) {
 	r := s.Rollouts[v]
-	for _, n := range w.among(slices.Concat(s.Targets[v].Required[:r.Wave()]...)) {
+	required := w.among(slices.Concat(s.Targets[v].Required[:r.Wave()]...))
+	for _, n := range required {
 		at, showed := n.witness.showed[v]
-		if n.OneSlot && s.Tripped(r, n.plant.id) {
-			// It has no room for a candidate in shadow, but must still be heard.
+		standsIn := func(other *node) bool { return other.plant == n.plant && !other.OneSlot }
+		if n.OneSlot && s.Tripped(r, n.plant.id) && slices.ContainsFunc(required, standsIn) {
+			// It has no room for a candidate in shadow. It must still be heard, and another must run it for the plant.
 			at, showed = n.witness.spoke, true
 		}
 		if !showed || w.now-at > w.settings.HealthMaxAge {

@@ -143,6 +143,9 @@ func (h *hq) offerPlan(a *agent) {
 func (h *hq) open(signed *plan.Signed) *plan.Plan { return h.opened[signed] }
 
 func (h *hq) exchange(a *agent, e relay.Exchange) health.Confirmation {
+	for _, r := range e.Report.Nodes {
+		a.plant.node(string(r.ID)).witness.reachedHQ(r)
+	}
 	arrival := status.Arrival{Plant: a.plant.id, Agent: a.number, Report: e.Report, Plan: h.open(e.Plan)}
 	return health.Confirmation(h.tracker.Exchange(h.state(), arrival, h.clock()))
 }

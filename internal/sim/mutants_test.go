@@ -18,7 +18,7 @@ var mutants = []struct{ rule, file, from, to string }{
 	{"a withdrawn version is never stamped", "fence/fence.go", "return listed && !f.Banned(v)", "return listed || v != \"\""},
 	{"last-known-good is no newer than the last served", "fence/fence.go", "r.Since <= limit && ", "limit >= 0 && "},
 	{"an epoch is saved before it is stamped", "swap/node.go", "max(n.saved.Memory.Epoch(), n.caughtUp)", "n.memory.Epoch()"},
-	{"a booted node catches up first", "swap/agents.go", "(confirmed || n.allAgentsVouch(now) || n.operatorVouches())", "true"},
+	{"a booted node catches up first", "swap/agents.go", "(confirmed && now-q.asked <= poll.Window || n.allAgentsVouch(now) || n.operatorVouches())", "true"},
 	{"catching up needs all agents", "swap/agents.go", "return !a.view.Settled || now-a.asked > poll.Window || a.view.Epoch > n.memory.Epoch()",
 		"return a.view.Boot != 0 && (!a.view.Settled || a.view.Epoch > n.memory.Epoch())"},
 	{"a booted agent waits to be shown a plan", "relay/nodes.go", "Settled: now >= a.booted+settleTime", "Settled: true"},
@@ -43,6 +43,7 @@ var mutants = []struct{ rule, file, from, to string }{
 	{"the later mate gives way", "swap/turn.go", "t.yielding = !room && earlierWaits", "t.yielding = !room && earlierWaits && false"},
 	{"a local decision waits for two disks", "relay/agent.go", "return disks >= 2", "return disks >= 1"},
 	{"a report is as old as its beacon", "relay/link.go", "Beacon: r.Beacon, Counted: counted,", "Beacon: a.link.last.Beacon, Counted: a.link.last.Beacon,"},
+	{"a tripped plant must still run the candidate", "status/required.go", " && in.hasStandIn(line.Plant())", ""},
 	{"silence blocks a wave", "status/step.go", "case a.blocked > 0:", "case len(a.others) > 0:"},
 }
 

@@ -129,7 +129,7 @@ func (w *world) newPlant(listed fleet.Plant) *plant {
 	for _, line := range listed.Lines {
 		for _, entry := range line.Nodes {
 			n := &node{process: process{w: w, name: string(entry.ID), plant: p}, Node: entry}
-			n.disk.models, n.witness.showed = map[plan.Digest]bool{}, map[plan.Version]time.Duration{}
+			n.disk.models, n.witness.showed, n.witness.sent = map[plan.Digest]bool{}, map[plan.Version]time.Duration{}, map[reportID]moment{}
 			p.nodes = append(p.nodes, n)
 		}
 	}
