@@ -51,7 +51,8 @@ So every other storm now pauses a wave that is ready, cuts one of its plants off
 boots an old disk behind a cut.
 
 **One false alarm.** In seed 10 the first wave passed 2 s after the taps went on, on counts whose beacon had left HQ before that. The check
-took a beacon that it had not seen for a stale one. It now dates such a beacon to the moment when the taps went on.
+took a beacon that it had not seen for a stale one. Dating such a beacon to the moment when the taps went on
+would have let one of any age pass, so a run now waits out `health_max_age` after that moment.
 
 ## Not covered
 

@@ -74,9 +74,10 @@ func (r *run) up(ctx context.Context, dir string) (err error) {
 		_, tapErr := r.lab.Tap(ctx, p.ID, math.MaxInt)
 		err = errors.Join(err, tapErr)
 	}
+	// The checks cannot date a beacon that left HQ before the taps were on, so the run begins once all of those are stale.
+	clock.Sleep(ctx, maxAge)
 	r.record.add(check.Event{Setup: &check.Setup{
 		Format: check.Format, Lines: slices.Collect(r.roster.Lines(fleet.Everything)), First: lab.FirstVersion, MaxAge: maxAge, RollbackLimit: rollbackLimit,
-		Tapped: clock.Now(),
 	}})
 	r.record.add(check.Event{Release: &check.Release{Version: lab.FirstVersion, Model: first}})
 	if err = errors.Join(err, r.lab.Snapshot(ctx, string(fleet.Everything))); err == nil {

@@ -36,8 +36,6 @@ type Setup struct {
 	Lines  []fleet.Line  `json:"lines"`
 	First  plan.Version  `json:"first"`
 	MaxAge time.Duration `json:"health_max_age_ns"`
-	// Tapped is when the last tap was put on.
-	Tapped time.Duration `json:"tapped_ns"`
 	// RollbackLimit is how long a connected node may take over a rollback.
 	RollbackLimit time.Duration `json:"rollback_limit_ns"`
 }

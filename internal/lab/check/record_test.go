@@ -53,7 +53,6 @@ type story struct {
 	unjudged []traffic.Part
 	messages []tap.Message
 	atHQ     string
-	tapped   time.Duration
 	stored   []part.Label
 }
 
@@ -136,7 +135,7 @@ func (s *story) stall(when float64, line fleet.LineID, refusing ...fleet.NodeID)
 
 func (s *story) findings(t *testing.T) []Finding {
 	r := NewRecord()
-	r.Add(Event{Setup: &Setup{First: "v1", Tapped: s.tapped, MaxAge: at(8), RollbackLimit: at(60), Lines: []fleet.Line{
+	r.Add(Event{Setup: &Setup{First: "v1", MaxAge: at(8), RollbackLimit: at(60), Lines: []fleet.Line{
 		{ID: "p01/l01", Nodes: []fleet.Node{{ID: n1, OneSlot: true}, {ID: n2, OneSlot: true}}},
 		{ID: "p02/l01", Nodes: []fleet.Node{{ID: lone}}},
 	}}})
@@ -245,11 +244,10 @@ func TestBrokenHistoriesAreFound(t *testing.T) {
 
 func TestSoundHistoriesPass(t *testing.T) {
 	for name, change := range map[string]func(*story){
-		"as it is":                   func(*story) {},
-		"unknown outcome, made":      func(s *story) { s.call("change 5").Outcome = Unknown },
-		"unknown outcome, not made":  func(s *story) { s.call("read 30.5").Outcome = Unknown },
-		"beacon from before the tap": func(s *story) { s.messages, s.tapped = s.messages[1:], at(17.5) },
-		"answers that cross":         func(s *story) { s.judge(50.995, n1, "v1", 4) },
+		"as it is":                  func(*story) {},
+		"unknown outcome, made":     func(s *story) { s.call("change 5").Outcome = Unknown },
+		"unknown outcome, not made": func(s *story) { s.call("read 30.5").Outcome = Unknown },
+		"answers that cross":        func(s *story) { s.judge(50.995, n1, "v1", 4) },
 		"mate dies in mid-swap": func(s *story) {
 			s.fault(50, 50.9, Effect{Down: true}, n2)
 			s.stall(50.5, "p01/l01", n1, n2)

@@ -87,18 +87,17 @@ func (r *Record) requires(w wave, node fleet.Node) bool {
 
 func (r *Record) reported(node *seen, p pass, since, until time.Duration) bool {
 	fresh := func(b health.Beacon) bool {
-		if left, known := r.beacons[b]; known {
-			return left >= since
-		}
-		return b != 0 && r.setup.Tapped >= since // it can only have left before the taps were on
+		left, known := r.beacons[b]
+		return known && left >= since
 	}
-	// A tripwire puts a plant back in shadow, which a node with one slot cannot run. It must still be heard from.
+	// A tripwire puts a plant back in shadow for one wave, which a node with one slot cannot run. It must still be heard from.
 	spared := node.OneSlot && slices.ContainsFunc(r.history, func(e *rollout.Entry) bool {
-		return e.Action == rollout.ActionLocal && e.Version == p.version && e.By == string(node.ID.Plant()) && e.Seq < p.entry.Seq
+		return e.Action == rollout.ActionLocal && e.Version == p.version && e.By == string(node.ID.Plant()) &&
+			e.Epoch >= p.from && e.Seq < p.entry.Seq
 	})
 	return slices.ContainsFunc(node.reports, func(x report) bool {
-		return x.arrived >= since && x.arrived <= until && fresh(x.beacon) &&
-			(spared || fresh(x.counted) && (x.serving.Value() == p.version || x.second.Value() == p.version))
+		return x.arrived >= since && x.arrived <= until && fresh(x.beacon) && fresh(x.counted) &&
+			(spared || x.serving.Value() == p.version || x.second.Value() == p.version)
 	})
 }
 
