@@ -46,8 +46,8 @@ type Agent struct {
 	memory  Memory
 	changes uint64
 	saved   Save
-	// unsavedSince is when the oldest plan that is not on disk arrived.
-	unsavedSince time.Duration
+	// taken is when the newest plan arrived, and unsavedSince since when a plan has waited with none reaching the disk.
+	taken, unsavedSince time.Duration
 
 	nodes map[fleet.NodeID]*node
 	peers map[int]*peer
@@ -82,6 +82,7 @@ func (a *Agent) Take(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	if !a.memory.Take(p, signed) {
 		return
 	}
+	a.taken = now
 	known := slices.DeleteFunc(slices.Clone(a.memory.Known), func(v plan.Version) bool { _, again := p.Models[v]; return again })
 	known = append(known, sortedKeys(p.Models)...)
 	a.memory.Known = known[max(0, len(known)-max(knownVersions, len(p.Models))):]
@@ -117,6 +118,9 @@ func (a *Agent) Unsaved() Save { return Save{Seq: a.changes, Memory: a.memory} }
 // Saved reports that a snapshot is on disk.
 func (a *Agent) Saved(save Save) {
 	if save.Seq > a.saved.Seq {
+		if save.Memory.Epoch() > a.saved.Memory.Epoch() {
+			a.unsavedSince = a.taken
+		}
 		a.saved = save
 		a.news++
 	}
