@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/oip"
 )
@@ -29,8 +30,9 @@ func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID) (Model, er
 	if m.memory, err = readResident(ctx, dir); err != nil {
 		return nil, err
 	}
-	switch err = sleep(ctx, time.Until(ready)); {
-	case err != nil:
+	switch {
+	case !clock.Sleep(ctx, time.Until(ready)):
+		err = ctx.Err()
 	case m.loadKills:
 		err = errors.Join(errors.New("the model kills its node, as its load_kills says"), syscall.Kill(os.Getpid(), syscall.SIGKILL))
 	case m.loadFails:
@@ -48,8 +50,8 @@ func (m *simModel) Judge(ctx context.Context, part string, image oip.Tensor) (bo
 	if len(image.Data) == 0 {
 		return false, fmt.Errorf("%w: the image is empty", ErrBadInput)
 	}
-	if err := sleep(ctx, time.Duration(m.JudgeMS)*time.Millisecond); err != nil {
-		return false, err
+	if m.JudgeMS > 0 && !clock.Sleep(ctx, time.Duration(m.JudgeMS)*time.Millisecond) {
+		return false, ctx.Err()
 	}
 	return m.rejects(part, image.Data[0] == 'D'), nil
 }
@@ -61,16 +63,4 @@ func (m *simModel) Close() error {
 		return nil
 	}
 	return m.memory.release()
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 {
-		return nil
-	}
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -1,14 +1,10 @@
 package runner
 
 import (
-	"bytes"
-	"fmt"
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // childAttributes make even a frozen runner die with a node that is killed, and keep a terminal's Ctrl-C from it.
@@ -16,26 +12,16 @@ func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// The fields of /proc/PID/stat, counted from the one after the name, and the unit of its times.
-const (
-	statState, statUser, statSystem = 0, 11, 12
-	statTick                        = 10 * time.Millisecond
-)
-
 // look takes a process that it cannot see for a busy one, which leaves it to the node's own time limit.
 func look(pid int) activity {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	threads, _ := procfs.AllThreads(pid)
 	a := activity{busy: len(threads) == 0}
-	for _, path := range threads {
-		stat, _ := os.ReadFile(path) // a thread may end meanwhile
-		fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
-		if len(fields) <= statSystem {
-			continue
+	for _, thread := range threads {
+		// A thread may end meanwhile.
+		if stat, err := thread.Stat(); err == nil {
+			a.cpu += time.Duration(stat.CPUTime() * float64(time.Second))
+			a.busy = a.busy || stat.State == "R" || stat.State == "D"
 		}
-		user, _ := strconv.Atoi(fields[statUser])
-		system, _ := strconv.Atoi(fields[statSystem])
-		a.cpu += time.Duration(user+system) * statTick
-		a.busy = a.busy || fields[statState] == "R" || fields[statState] == "D"
 	}
 	return a
 }
