@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/prose"
 )
@@ -29,7 +30,9 @@ func (s *State) RestoreOver(current *State, ended Ended, holds func(plan.Digest)
 		w.Since = min(w.Since, s.Seq+1) // the later numbers will be given out again
 		state.Webhooks[name] = w
 	}
-	state.Models = combine(s.Models, current.Models, func(Model, Model) bool { return true })
+	backupIsLater := cmp.Or(cmp.Compare(s.Epoch, current.Epoch), cmp.Compare(s.Seq, current.Seq)) > 0
+	state.Witnesses = combine(s.Witnesses, current.Witnesses, func(_, _ health.Witness) bool { return backupIsLater })
+	state.Models = combine(s.Models, current.Models, func(_, _ Model) bool { return true })
 	for v, m := range state.Models {
 		if _, inBackup := s.Models[v]; !inBackup && !holds(m.Digest) {
 			m.Deleted = true // the name must still never come to mean other bytes

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -71,5 +72,15 @@ func TestAForcedStartAndAnOldPlanBringNoTokenBack(t *testing.T) {
 	s := commit(t, log, Restore{Forced: true, Ended: ended}, Merge{"p1", cut.Plan("p1")})
 	if tokens := s.Plan("p1").Tokens; len(tokens) > 0 {
 		t.Errorf("the plan has %+v", tokens)
+	}
+}
+
+func TestARestoreKeepsTheLaterWitnessOfAnAgent(t *testing.T) {
+	old := commit(t, founded(t, grid(1, 1)), Witnessed{"p1", 1, health.Claim{Start: 10}})
+	newer := commit(t, old, Witnessed{"p1", 1, health.Claim{Start: 20}})
+	for _, s := range []*State{restoreOver(t, newer, old), restoreOver(t, old, newer)} {
+		if start := s.Witnesses["p1"].Starts[1]; start != 20 {
+			t.Errorf("HQ remembers the start %d, so a disk put back to then would go unnoticed", start)
+		}
 	}
 }
