@@ -160,7 +160,7 @@ func (f *paperFleet) report(ctx context.Context, identity *pki.Identity) {
 	client, plant := wire.NewClient(identity.ClientTLS(pki.HQ), nil), identity.Name.Plant()
 	defer client.CloseIdleConnections()
 	var memory fence.Memory
-	var last wire.Confirmation
+	var last health.Confirmation
 	var refreshed time.Duration
 	sent, replica := map[fleet.NodeID]health.Node{}, 0
 	for seq := uint64(1); clock.Sleep(ctx, 250*time.Millisecond); seq++ {
@@ -180,7 +180,7 @@ func (f *paperFleet) report(ctx context.Context, identity *pki.Identity) {
 			}
 			f.describe(&report, &memory, seq, sent)
 		}
-		answer, err := wire.Call[wire.Confirmation](ctx, client, addr, wire.PathExchange, wire.Exchange{Report: report})
+		answer, err := wire.Call[health.Confirmation](ctx, client, addr, wire.PathExchange, wire.Exchange{Report: report})
 		if err != nil {
 			replica = (replica + 1) % len(f.operator.Replicas)
 		}

@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
@@ -53,16 +54,16 @@ func (s *server) signedPlan(now *committed, plant fleet.PlantID) (*plan.Signed, 
 }
 
 // serveExchange takes in an agent's report and confirms the current epoch.
-func (s *server) serveExchange(ctx context.Context, from pki.Name, in wire.Exchange) (wire.Confirmation, error) {
+func (s *server) serveExchange(ctx context.Context, from pki.Name, in wire.Exchange) (health.Confirmation, error) {
 	t, _ := s.leading()
 	if t == nil {
-		return wire.Confirmation{}, errNotLeader
+		return health.Confirmation{}, errNotLeader
 	}
 	arrival := status.Arrival{Plant: from.Plant(), Agent: from.Number(), Report: in.Report, Wall: time.Now()}
 	if in.Plan != nil {
 		var err error
 		if arrival.Plan, err = s.identity.OpenPastPlan(in.Plan, from.Plant()); err != nil {
-			return wire.Confirmation{}, wire.Errorf(http.StatusBadRequest, "%v", err)
+			return health.Confirmation{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
@@ -71,11 +72,11 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in wire.Excha
 	defer cancel()
 	s.witness(ctx, rollout.Witnessed{Plant: arrival.Plant, Agent: arrival.Agent, Claim: in.Report.Claim})
 	if err := s.log.Barrier(ctx); err != nil {
-		return wire.Confirmation{}, err
+		return health.Confirmation{}, err
 	}
 	// A follower passes the barrier too, but its tracker would be that of a tenure that is over.
 	if still, _ := s.leading(); still != t {
-		return wire.Confirmation{}, errNotLeader
+		return health.Confirmation{}, errNotLeader
 	}
 
 	t.mu.Lock()

@@ -67,7 +67,7 @@ func (a *agent) report(locals plan.Locals, nodes ...fleet.NodeID) {
 		exchange.Plan = a.signed
 	}
 	for _, addr := range a.addrs {
-		if answer, err := wire.Call[wire.Confirmation](a.Context(), a.http, addr, wire.PathExchange, exchange); err == nil {
+		if answer, err := wire.Call[health.Confirmation](a.Context(), a.http, addr, wire.PathExchange, exchange); err == nil {
 			a.last = answer
 		}
 	}
@@ -132,7 +132,7 @@ func TestAPlantSpeaksOnlyForItself(t *testing.T) {
 	other := c.agent("p02")
 	c.await("a refusal of another plant's plan", func() bool {
 		leader, _, _ := c.leader()
-		_, err := wire.Call[wire.Confirmation](ctx, other.http, c.addrs[leader-1], wire.PathExchange, wire.Exchange{Plan: a.signed})
+		_, err := wire.Call[health.Confirmation](ctx, other.http, c.addrs[leader-1], wire.PathExchange, wire.Exchange{Plan: a.signed})
 		refusal, ok := errors.AsType[*wire.Error](err)
 		return ok && refusal.Status == http.StatusBadRequest
 	})

@@ -126,7 +126,7 @@ func (e *extra) pollPlans(ctx context.Context) {
 func (e *extra) report(ctx context.Context) {
 	defer e.client.CloseIdleConnections()
 	var current signedPlan
-	var last wire.Confirmation
+	var last health.Confirmation
 	// HQ lacks the reports of all nodes until one exchange with a beacon of its tenure has brought them.
 	pause, owed, leader := lastPause, true, 0
 	for seq := uint64(1); ; seq++ {
@@ -145,7 +145,7 @@ func (e *extra) report(ctx context.Context) {
 		if last.WantPlan {
 			exchange.Plan = current.signed
 		}
-		answer, err := call[wire.Confirmation](ctx, e, &leader, wire.PathExchange, exchange)
+		answer, err := call[health.Confirmation](ctx, e, &leader, wire.PathExchange, exchange)
 		if owed = err != nil || answer.Tenure != last.Tenure; owed {
 			pause = firstPause
 		}
