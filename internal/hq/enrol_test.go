@@ -35,8 +35,8 @@ func (c *cluster) apply(client *http.Client, name pki.Name, token string, hosts 
 	}
 }
 
-func (c *cluster) joinToken(role plan.Role) string {
-	token, _, err := c.admin.CreateJoinToken(c.Context(), string(role), role, "p01", time.Hour, api.Options{})
+func (c *cluster) joinToken() string {
+	token, _, err := c.admin.CreateJoinToken(c.Context(), "nodes", plan.JoinNode, "p01", time.Hour, api.Options{})
 	return must(token, err)
 }
 
@@ -49,7 +49,7 @@ func TestThousandsEnrolWithoutAnEpoch(t *testing.T) {
 		fmt.Fprintf(&text, "      - {id: l%d, nodes: %d}\n", line, each)
 	}
 	before := must(c.admin.ApplyFleet(t.Context(), api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: text.String()}}))
-	token, agent, began := c.joinToken(plan.JoinNode), c.agent("p01"), time.Now()
+	token, agent, began := c.joinToken(), c.agent("p01"), time.Now()
 	var nodes errgroup.Group
 	nodes.SetLimit(200)
 	for i := range lines * each {
@@ -68,7 +68,7 @@ func TestThousandsEnrolWithoutAnEpoch(t *testing.T) {
 
 func TestOfManyWhoAskForANameOneGetsIt(t *testing.T) {
 	c := newFleet(t)
-	token, agent := c.joinToken(plan.JoinNode), c.agent("p01")
+	token, agent := c.joinToken(), c.agent("p01")
 	var granted atomic.Int32
 	var rivals errgroup.Group
 	for range 20 {
@@ -97,7 +97,7 @@ func TestNoCertificateOfAPlantNamesHQsHost(t *testing.T) {
 		}
 	}
 	c := newFleet(t)
-	grant := must(c.apply(c.agent("p01").http, pki.NodeName("p01/l01/n1"), c.joinToken(plan.JoinNode), "hq1.example"))
+	grant := must(c.apply(c.agent("p01").http, pki.NodeName("p01/l01/n1"), c.joinToken(), "hq1.example"))
 	if got := must(x509.ParseCertificate(grant.Certificate)).DNSNames; !slices.Equal(got, []string{pki.NodeHost}) {
 		t.Errorf("a node gets %q", got)
 	}

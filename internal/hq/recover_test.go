@@ -169,7 +169,7 @@ func TestRestoreKeepsTheFilesThatHQStillHolds(t *testing.T) {
 func TestRestoreToEmptyDisksLetsNobodyBackIn(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
 	leaver := c.newAdmin("leaver")
-	must(c.apply(c.agent("p01").http, pki.NodeName("p01/l01/n1"), c.joinToken(plan.JoinNode)))
+	must(c.apply(c.agent("p01").http, pki.NodeName("p01/l01/n1"), c.joinToken()))
 	backup := c.backup()
 	must(c.admin.RevokeMachines(ctx, []string{"p01/l01/n1"}, api.Options{Reason: "stolen"}))
 	must(c.admin.RotatePlanKey(ctx, api.Options{Reason: "yearly"}))

@@ -55,18 +55,21 @@ func (e *endings) note(state *rollout.State) error {
 // keepTrust makes the replica's port refuse the machines that have been revoked, and keeps its endings up to date.
 func (s *server) keepTrust(ctx context.Context) error {
 	for {
-		last, now := ctx.Err() != nil, s.machine.current.Load()
-		s.identity.Revoke(slices.Collect(maps.Keys(now.Revoked))...)
-		if err := errors.Join(s.identity.SaveTrust(), s.endings.note(now.State)); err != nil {
-			slog.Error("cannot save the revocations in the identity folder", "error", err)
-		}
-		if last {
-			return nil
-		}
+		now := s.machine.current.Load()
+		s.noteTrust(now.State)
 		select {
 		case <-now.replaced:
 		case <-ctx.Done():
+			s.noteTrust(s.machine.state())
+			return nil
 		}
+	}
+}
+
+func (s *server) noteTrust(state *rollout.State) {
+	s.identity.Revoke(slices.Collect(maps.Keys(state.Revoked))...)
+	if err := errors.Join(s.identity.SaveTrust(), s.endings.note(state)); err != nil {
+		slog.Error("cannot save the revocations in the identity folder", "error", err)
 	}
 }
 
