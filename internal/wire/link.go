@@ -9,7 +9,7 @@ import (
 const (
 	// PathPlan takes a PlanRequest and gives a PlanAnswer. Any replica answers it.
 	PathPlan = "/plant/v1/plan"
-	// PathExchange takes an Exchange and gives a Confirmation. Only the leader answers it; the others refuse at once.
+	// PathExchange takes an Exchange and gives a health.Confirmation. Only the leader answers it; the others refuse at once.
 	PathExchange = "/plant/v1/exchange"
 )
 
@@ -31,6 +31,3 @@ type Exchange struct {
 	// Plan is the agent's newest plan, sent when HQ has asked for it.
 	Plan *plan.Signed `json:"plan,omitempty"`
 }
-
-// Confirmation is the answer to an Exchange.
-type Confirmation = health.Confirmation

@@ -104,7 +104,7 @@ func (s *story) report(when, beaconAt float64, serving plan.Version, nodes ...fl
 	for _, id := range nodes {
 		exchange.Report.Nodes = append(exchange.Report.Nodes, health.Node{ID: id, Beacon: beacon, Counted: beacon, Serving: serving})
 	}
-	down, _ := json.Marshal(wire.Confirmation{Beacon: beacon})
+	down, _ := json.Marshal(health.Confirmation{Beacon: beacon})
 	up, _ := json.Marshal(exchange)
 	s.messages = append(s.messages,
 		tap.Message{Time: at(beaconAt), Path: wire.PathExchange, Head: "200 OK", Body: down},

@@ -35,7 +35,7 @@ func (r *Record) addMessage(m tap.Message) {
 			}
 		}
 	case strings.HasPrefix(m.Head, "200"):
-		var answer wire.Confirmation
+		var answer health.Confirmation
 		err = json.Unmarshal(m.Body, &answer)
 		if first, known := r.beacons[answer.Beacon]; answer.Beacon != 0 && (!known || m.Time < first) {
 			r.beacons[answer.Beacon] = m.Time
