@@ -5,7 +5,7 @@
 A shift lead needs the fleet at a glance and a rollback button. A web front end easily becomes a second copy of the roles, the rules
 and the wording. It can also hurt the leader, which works out each view under the lock that plants' reports need.
 
-Only the chosen design was built. The options below were weighed and not measured; the figures are in docs/web.md.
+Only the chosen design was built. The options below were weighed and not measured.
 
 ## Choices
 
@@ -42,6 +42,24 @@ It is now encrypted with its expiry, under a key derived from one that the machi
 ## Measured twice
 
 The first run of the benchmark, at a load average of 300 to 550, drew the page in a median of 355 ms at 3,000 nodes and 443 ms at 30,000
-(worst 615). It acknowledged rollbacks in 7 and 13 ms unwatched, and in 4 and 12 ms with 20 viewers. The second run, in the docs, has the
+(worst 615). It acknowledged rollbacks in 7 and 13 ms unwatched, and in 4 and 12 ms with 20 viewers. The second run, below, has the
 watched ones 2 ms slower, so any cost of viewers is within this machine's noise. The benchmark times the acknowledgement, and not the nodes'
 confirmations, which simulated plants cannot show.
+
+## The second run
+
+```
+go test ./e2e -run '^$' -bench ControlRoom -benchtime 7x
+```
+
+The benchmark feeds three real replicas with simulated reports during a rollout, and drives headless Chromium over loopback.
+These figures are from a 32-core AMD EPYC that other work kept overloaded (load average about 200).
+
+| Median (worst) | 3,000 nodes | 30,000 nodes |
+|---|---|---|
+| Fleet page loaded and drawn, with no view cached at HQ; 7 loads | 112 ms (159) | 430 ms (497) |
+| The page | 61 kB | 498 kB |
+| An update in which no plant has changed | 4 kB | 15 kB |
+| Longest frame in 5 s of such updates | 20 ms | 26 ms |
+| HQ acknowledges a rollback, with nobody watching; 15 rollbacks | 3 ms (9) | 7 ms (45) |
+| The same, while 20 viewers each fetch the whole page every second | 5 ms (14) | 9 ms (28) |

@@ -8,7 +8,7 @@ work when the node that judged the parts is dead. A 200-node plant judges about 
 
 ## Options
 
-These were weighed on paper. Only the chosen one was built, so only it has figures (in docs/parts.md).
+These were weighed on paper. Only the chosen one was built, so only it has [figures](#measured).
 
 | Option | For | Against |
 |---|---|---|
@@ -69,3 +69,14 @@ read transaction for each new part, and inserts all over the tree, as `1000` sor
 
 The changes were measured together, and the machine's load varied. Packing many parts into one value might halve it
 again. It was not built: 24,000 parts a second on two agents each now take about a seventh of a core.
+
+## Measured
+
+`go test -run '^$' -bench . -benchtime 1x ./internal/site/ledger`, one run, on a 32-core AMD EPYC machine that was busy
+with other work. The counts of the table above ran with `GOMAXPROCS=1`, on 1.2 million parts of 25 lines in shipments of eight, and leave
+out the network. A plant of 40 lines produces 1,600 records a second.
+
+| What | Result |
+|---|---|
+| Trace of 2.4 million records in the page cache, merged from two answers of one agent, from the request over TLS to the last row of CSV (`-benchtime 3x`) | 3.4 million records/s |
+| Disk for a record with a serial number, without the index | 8.6 bytes |

@@ -16,7 +16,16 @@ Rollback time under a download depends on how a link queues, so a limit on each 
 
 A queue stores no bytes, only the time at which its wire becomes free. A sender books about a millisecond of wire at once,
 and sleeps until the backlog is no longer than the queue. A late timer therefore costs no throughput, and a small message
-waits for the queue plus one segment of each download. The figures in docs/lab.md come from the first version, untuned.
+waits for the queue plus one segment of each download. The figures below come from the first version, untuned.
+
+`go test -run '^$' -bench Link -benchtime 1x ./internal/lab/network` checks a link with four 3-second downloads and a 100 ms queue.
+On a 32-core AMD EPYC virtual machine:
+
+| Rate | Time over wire time | Longest wait of a small message |
+|---|---|---|
+| 20 Mbps | 1.000 | 104 ms |
+| 100 Mbps | 1.000 | 105 ms |
+| 1 Gbps | 1.000 | 102 ms |
 
 A path over HQ's uplink and a plant's link books both at the same moment and takes the later result. Booking them in turn
 would let one slow plant's backlog reserve the shared uplink's future. This was reasoned, not measured.

@@ -13,8 +13,8 @@ model down too, and a call that hangs could not be ended. The node must also loa
 | A child that gets the station's request and gives the verdict | The node knows nothing of images | Every further runner must repeat decoding, scaling, thresholds and the NaN rule, and may get them wrong. Not built |
 | **A child that turns one tensor into another** | A runner is about a hundred lines, and the rules are tested once, without ONNX | The tensor crosses a socket, and both loaded versions decode the same picture |
 
-Sending a 602 kB tensor and getting the answer costs 0.27 ms (the method is in [models.md](../docs/models.md#figures)), so shared
-memory was not tried. The second decoding is the larger cost: 33 ms of processor time for a 1280×1024 JPEG.
+Sending a 602 kB tensor and getting the answer costs [a fraction of a millisecond](#figures), so shared
+memory was not tried. The second decoding of a large JPEG is the greater cost.
 
 The protocol has its own socket because native libraries print on stdout. There is one part in flight, which makes "no answer"
 well defined and leaves the cores to the model's own threads.
@@ -62,3 +62,20 @@ Parts wait at most 1 s for their turn. Without that bound, plain overload would 
 - The binding copies an FP16 output as if each element were one byte (seen in its source, v1.27.0), so publishing refuses such outputs.
 - The example's worse model never saw a pit and still finds 81% of them. The gate rolled it back in shadow, 13 s after its start on one
   line of 40 parts a second.
+
+## Figures
+
+On two cores (`taskset`) of a 32-core AMD EPYC virtual machine that other work shared, with
+`go test ./e2e -run '^$' -bench ONNX`. Times run from the node's call of the model to its verdict, so they leave out HTTP.
+
+| Verdict | Median | 99th percentile | Longest |
+|---|---|---|---|
+| The example's `v2`, from a PNG | 0.12 ms | 0.63 ms | 9 ms |
+| A 3×224×224 `FP32` tensor (602 kB) and a model that does nothing: the cost of the child process | 0.27 ms | 0.64 ms | 3 ms |
+| A 100 MB model with four threads, every 25 ms | 4.9 ms | 8.6 ms | 12 ms |
+| The same while an 800 MB model is loaded and unloaded, about once a second | 5.2 ms | 15 ms | 23 ms |
+
+Each row is three runs: the middle value of each percentile, and the longest time of all.
+
+Turning a JPEG into a 3×224×224 input takes 1.8 ms from 224×224 pixels and 33 ms from 1280×1024
+(`go test ./internal/node/runtime -run '^$' -bench Picture`).

@@ -91,3 +91,7 @@ to roll back, we ran the cases nearest their targets with a look every 10 s, 2,0
 
 After that change, again with a look every 10 s and 2,000 runs, an equal model was rolled back in its first wave in 0.55%, and one line at 0.90
 with shared misses passed in 0.2%. The whole rollout was not run again at that pace.
+
+## The cost of a decision
+
+`go test -bench Decide ./internal/gate`: one decision on 6,000 lines, an hour into a wave, takes about 21 ms.
