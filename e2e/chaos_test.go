@@ -15,7 +15,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab/skew"
-	labtap "kestrel/internal/lab/tap"
+	"kestrel/internal/lab/tap"
 	"kestrel/internal/rollout"
 	"kestrel/internal/status"
 	"kestrel/internal/wire"
@@ -110,14 +110,14 @@ func TestReplayedMessagesMakeNothingFresh(t *testing.T) {
 	r := up(t, setup{fleet: twoPlants, maxAge: shortAge})
 	r.inLab(1, "replay", "p01").says("tap its link")
 	r.inLab(2, "tap", "p09").says("no plant")
-	seen := func(want func(labtap.Message) bool) error {
+	seen := func(want func(tap.Message) bool) error {
 		page, err := r.Tap(t.Context(), "p01", 0)
 		if !slices.ContainsFunc(page.Messages, want) {
 			return errors.Join(errors.New("no such message has passed the tap"), err)
 		}
 		return nil
 	}
-	r.await(func() error { return seen(func(m labtap.Message) bool { return m.ToHQ }) })
+	r.await(func() error { return seen(func(m tap.Message) bool { return m.ToHQ }) })
 	r.trial("v2")
 
 	ctx, stop := context.WithCancel(t.Context())
@@ -140,8 +140,8 @@ func TestReplayedMessagesMakeNothingFresh(t *testing.T) {
 	r.advance("v2")
 	r.staysInWave(1, "p01")
 	r.neverServed("p01", "v2", began+shortAge)
-	must(t, seen(func(m labtap.Message) bool { return m.Replayed && m.ToHQ && m.Path == wire.PathExchange }))
-	must(t, seen(func(m labtap.Message) bool { return m.Replayed && !m.ToHQ && m.Path == wire.PathPlan }))
+	must(t, seen(func(m tap.Message) bool { return m.Replayed && m.ToHQ && m.Path == wire.PathExchange }))
+	must(t, seen(func(m tap.Message) bool { return m.Replayed && !m.ToHQ && m.Path == wire.PathPlan }))
 	r.heal("p01")
 	r.awaitRollout("v2", rollout.Done, 0)
 }

@@ -15,7 +15,6 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
 	"kestrel/internal/status"
-	"kestrel/internal/store"
 )
 
 // slowLink takes eight seconds for slowModel.
@@ -113,17 +112,6 @@ func TestPlantSkipsTheEpochsAndModelsThatItMissed(t *testing.T) {
 	}
 }
 
-// meddleWithModels lets change alter HQ's answers to requests for models. Nil ends it.
-func (t *tap) meddleWithModels(change func(*http.Response)) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.meddle = func(response *http.Response) {
-		if change != nil && strings.HasPrefix(response.Request.URL.Path, store.PathPrefix) {
-			change(response)
-		}
-	}
-}
-
 func (r *rig) awaitDeliveryTrouble(version plan.Version, words string) {
 	r.t.Helper()
 	r.awaitStatus(func(s status.Status) error {
@@ -136,9 +124,9 @@ func (r *rig) awaitDeliveryTrouble(version plan.Version, words string) {
 
 func TestFailingSourceIsShownAndRetriedUntilThePlanChanges(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
-	tap := r.tap("p01/site/1", "p01/site/2")
+	meddler := r.meddler("p01/site/1", "p01/site/2")
 	var asked atomic.Int64
-	tap.meddleWithModels(func(response *http.Response) {
+	meddler.alter(func(response *http.Response) {
 		response.StatusCode = []int{http.StatusNotFound, http.StatusServiceUnavailable}[asked.Add(1)%2]
 	})
 	r.publish("v2", goodModel)
@@ -160,7 +148,7 @@ func TestFailingSourceIsShownAndRetriedUntilThePlanChanges(t *testing.T) {
 	r.publish("v3", goodModel)
 	r.start("v3", atOnce+heldGate)
 	r.awaitDeliveryTrouble("v3", "cannot get the model")
-	tap.meddleWithModels(nil)
+	meddler.alter(nil)
 	r.awaitServing("*", "v3")
 }
 
@@ -186,7 +174,7 @@ func TestBytesDamagedInFlightAreFetchedAgain(t *testing.T) {
 	spoils <- func(p []byte) (int, error) { p[0] ^= 1; return len(p), nil }
 	spoils <- func(p []byte) (int, error) { return copy(p, p[1:]), nil }
 	spoils <- func([]byte) (int, error) { return 0, io.EOF }
-	r.tap("p01/site/1", "p01/site/2").meddleWithModels(func(response *http.Response) {
+	r.meddler("p01/site/1", "p01/site/2").alter(func(response *http.Response) {
 		response.Body = &spoiler{ReadCloser: response.Body, spoil: func(p []byte) (int, error) {
 			select {
 			case spoil := <-spoils:

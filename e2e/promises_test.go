@@ -183,7 +183,19 @@ func TestLoneOneSlotNodeRefusesAWaveAndHoldsUpNoRollback(t *testing.T) {
 
 func TestNoPerPartDataLeavesThePlant(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
-	tap := r.tap("p01/site/1", "p01/site/2")
+	leftThePlant := func() (text []byte) {
+		page, err := r.Tap(t.Context(), "p01", 0)
+		if err != nil || page.First != 0 {
+			t.Fatalf("the tap has lost %d messages: %v", page.First, err)
+		}
+		for _, m := range page.Messages {
+			if m.ToHQ {
+				text = append(append(text, m.Head...), m.Body...)
+			}
+		}
+		return text
+	}
+	leftThePlant() // puts the tap on
 	r.publish("v2", badModel)
 	r.start("v2", atOnce+quickGate)
 	r.awaitRollout("v2", rollout.RolledBack, 1)
@@ -191,7 +203,7 @@ func TestNoPerPartDataLeavesThePlant(t *testing.T) {
 	r.inPlant("p01", 0, "rollback", "v2", "--reason", "it passed "+part)
 	r.awaitWhole()
 
-	outside := tap.leftThePlant()
+	outside := leftThePlant()
 	if !bytes.Contains(outside, []byte("p01/l01/n1")) || !bytes.Contains(outside, []byte("tallies")) {
 		t.Fatalf("the tap has not seen reports and counts:\n%.2000s", outside)
 	}

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"log"
@@ -10,68 +9,62 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"strings"
 	"sync"
 
 	"github.com/goccy/go-yaml"
 
 	"kestrel/internal/config"
 	"kestrel/internal/pki"
+	"kestrel/internal/store"
 	"kestrel/internal/wire"
 )
 
-// tap stands between a plant's agents and HQ, with the lab's own certificates, and sees their plain text.
-type tap struct {
-	mu   sync.Mutex
-	sent bytes.Buffer
-	// meddle, if set, may change an answer of HQ.
-	meddle func(*http.Response)
+// meddler stands between a plant's agents and HQ, with the lab's own certificates, and may alter models on their way.
+type meddler struct {
+	mu     sync.Mutex
+	change func(*http.Response)
 }
 
-// tap restarts the agents so that they reach HQ through a tap, in place of their link.
-func (r *rig) tap(agents ...string) *tap {
+// meddler restarts the agents so that they reach HQ through a meddler, in place of their link.
+func (r *rig) meddler(agents ...string) *meddler {
 	r.t.Helper()
-	tap := &tap{}
+	m := &meddler{}
 	r.kill(agents...)
 	for _, agent := range agents {
 		r.reconfigure(agent, func(c *config.Machine) {
 			client := wire.NewClient(r.identity(agent).ClientTLS(pki.HQ), nil)
 			c.Proxy = ""
 			for i, replica := range c.Replicas {
-				c.Replicas[i] = r.serve(r.identity(pki.ReplicaName(i+1).ID), tap.towards(replica, client.Transport))
+				c.Replicas[i] = r.serve(r.identity(pki.ReplicaName(i+1).ID), m.towards(replica, client.Transport))
 			}
 		})
 	}
 	r.boot(agents...)
 	r.awaitWhole()
-	return tap
+	return m
 }
 
-func (t *tap) towards(replica string, transport http.RoundTripper) http.Handler {
+func (m *meddler) towards(replica string, transport http.RoundTripper) http.Handler {
 	return &httputil.ReverseProxy{
 		Transport: transport, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0),
-		Rewrite: func(p *httputil.ProxyRequest) {
-			p.SetURL(&url.URL{Scheme: "https", Host: replica})
-			text, _ := httputil.DumpRequest(p.Out, true)
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			t.sent.Write(text)
-		},
+		Rewrite: func(p *httputil.ProxyRequest) { p.SetURL(&url.URL{Scheme: "https", Host: replica}) },
 		ModifyResponse: func(response *http.Response) error {
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			if t.meddle != nil {
-				t.meddle(response)
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			if m.change != nil && strings.HasPrefix(response.Request.URL.Path, store.PathPrefix) {
+				m.change(response)
 			}
 			return nil
 		},
 	}
 }
 
-// leftThePlant returns every request that the agents have sent.
-func (t *tap) leftThePlant() []byte {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return bytes.Clone(t.sent.Bytes())
+// alter lets change alter HQ's answers to requests for models. Nil ends it.
+func (m *meddler) alter(change func(*http.Response)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.change = change
 }
 
 // serve serves TLS as one of the lab's machines until the test ends, and returns the address.
