@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -58,8 +59,12 @@ func TestEveryReplicaIsReplacedInTurnAndNothingIsLost(t *testing.T) {
 		r.awaitWhole()
 		r.await(func() error { return errors.Join(r.sound(name, "v1"), r.sound(name, "v2")) })
 	}
-	if after := r.history(); len(after) != len(before) {
-		t.Fatalf("the history had %d entries, and has %d", len(before), len(after))
+	// The agents may make themselves known meanwhile.
+	after := slices.DeleteFunc(r.history(), func(e rollout.Entry) bool {
+		return e.Action == rollout.ActionWitness && !slices.ContainsFunc(before, func(old rollout.Entry) bool { return old.Seq == e.Seq })
+	})
+	if !reflect.DeepEqual(after, before) {
+		t.Fatalf("the history was\n%+v\nand is\n%+v", before, after)
 	}
 	r.start("v2", atOnce+heldGate)
 	r.awaitServing("*", "v2")

@@ -149,7 +149,13 @@ func TestOperatorStartsANodeThatNobodyCanVouchFor(t *testing.T) {
 	r.heal("p01")
 	r.boot("p01/site/2")
 	r.awaitWhole()
-	r.run("history").says("p01", "start")
+	// HQ's view from before the cut is still fresh, so the fleet can look whole before HQ has heard anything.
+	r.await(func() error {
+		if history := r.run("history").stdout; !strings.Contains(history, "the operator of p01 started a node") {
+			return fmt.Errorf("the history lacks the start:\n%s", history)
+		}
+		return nil
+	})
 }
 
 func TestCandidateExpiresWhereverWordFromHQStops(t *testing.T) {
