@@ -116,13 +116,7 @@ func (l *Lab) Run(ctx context.Context, args ...string) ([]byte, error) {
 }
 
 // running reports whether the keeper lives. Unlike a pid or a port, its lock cannot have passed to a stranger.
-func (l *Lab) running() bool {
-	lock, err := durable.Lock(l.ownDir())
-	if err == nil {
-		_ = lock.Close()
-	}
-	return errors.Is(err, durable.ErrLocked)
-}
+func (l *Lab) running() bool { return durable.Locked(l.ownDir()) }
 
 func (l *Lab) checkRunning() error {
 	if !l.running() {

@@ -147,5 +147,5 @@ func (h *hq) exchange(a *agent, e relay.Exchange) health.Confirmation {
 		a.plant.node(string(r.ID)).witness.reachedHQ(r)
 	}
 	arrival := status.Arrival{Plant: a.plant.id, Agent: a.number, Report: e.Report, Plan: h.open(e.Plan)}
-	return health.Confirmation(h.tracker.Exchange(h.state(), arrival, h.clock()))
+	return h.tracker.Exchange(h.state(), arrival, h.clock())
 }
