@@ -88,7 +88,7 @@ func (f *family) apply(action Action, c *child) (Status, error) {
 	case c.PID != 0 && action == Resume:
 		return was, errors.Join(c.wake(), syscall.Kill(-c.PID, sig))
 	case c.PID != 0:
-		return was, syscall.Kill(-c.PID, sig) // the whole group, since a machine's fault hits its helpers too
+		return was, syscall.Kill(-c.PID, sig) // the whole group, since a machine's fault hits its runners too
 	case action != Kill:
 		return was, errors.New("it is not running")
 	default:
