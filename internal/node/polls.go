@@ -15,23 +15,35 @@ import (
 	"kestrel/internal/wire"
 )
 
-// syncPatience is how long a poll waits for the node's disk.
-const syncPatience = 50 * time.Millisecond
+const (
+	// syncPatience is how long a poll waits for the node's disk.
+	syncPatience = 50 * time.Millisecond
+	// firstRetry is the pause after an agent stops answering. It is well within the time that a restarted one waits for its nodes.
+	firstRetry = time.Second
+)
 
 // pollAgent keeps one poll open on an agent, and drops it whenever the node's statement changes.
 func (n *node) pollAgent(ctx context.Context, agent int) {
 	var backoff clock.Backoff
-	failing := false
+	var failing, answered bool
+	var retryAt time.Duration
 	n.statement.Follow(ctx, func(ctx context.Context, _ uint64) {
 		for {
+			if wait := retryAt - clock.Now(); wait > 0 && !clock.Sleep(ctx, wait) {
+				return
+			}
 			err := n.pollOnce(ctx, agent)
 			switch {
 			case ctx.Err() != nil:
 				return
 			case err == nil:
-				failing = false
+				failing, answered = false, true
 				backoff.Reset()
 				continue
+			case !failing && answered:
+				// An agent that has just died needs time to return, and a rollback may be on its way through the other.
+				retryAt = clock.Now() + firstRetry
+				fallthrough
 			case !failing:
 				failing = true
 				slog.Warn("no answer from a site agent", "agent", n.Config.Agents[agent], "error", err)
