@@ -78,10 +78,13 @@ func drawNeeds(p *page, e status.Explanation) {
 // shortfall gives the time that the missing labels will take, or else what stands in their way.
 func shortfall(m status.Shortfall, lacks string) string {
 	text := fmt.Sprintf("~%d more labelled defects", m.Defects)
+	if m.Defects == 1 {
+		text = "~1 more labelled defect"
+	}
 	switch {
 	case m.Seconds != nil:
 		return fmt.Sprintf("%s, which takes %s at %.0f an hour", text, words.Estimate(m.Seconds), math.Ceil(m.PerHour))
-	case lacks == "" || strings.Contains(lacks, "more labelled defects"):
+	case lacks == "" || strings.Contains(lacks, "more labelled defect"):
 		return text + ", at a rate that is not known yet"
 	}
 	return text + ": it " + lacks

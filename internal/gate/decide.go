@@ -17,6 +17,7 @@ func Decide(in Input) Decision {
 	if in.Wave < 1 || in.Wave > len(in.Waves) {
 		return Decision{Reason: fmt.Sprintf("the rollout has no wave %d", in.Wave)}
 	}
+	in.Tallies = distinct(in.Tallies)
 	wave := in.Waves[in.Wave-1]
 	lastWave := map[fleet.Scope]int{}
 	standsAlone := map[health.Key]bool{}

@@ -145,6 +145,8 @@ func (r *rule) lacks(s sample, total *health.Counts, limit float64, missing int)
 	harm, _ := s.mean()
 	claim := "that the candidate " + r.says("at most "+percent(limit))
 	switch {
+	case missing == 1:
+		return "needs about 1 more labelled defect to show " + claim
 	case missing > 0:
 		return fmt.Sprintf("needs about %d more labelled defects to show %s", missing, claim)
 	case harm > r.wave.pass || r.ofRecall():

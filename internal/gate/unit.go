@@ -29,6 +29,7 @@ type groupKey struct {
 	scope  fleet.Scope
 	wave   int
 	window int64
+	level  uint8
 }
 
 // sortTallies gives each tally to one unit: to its line if that stands alone in the tally's wave, else to its plant.
@@ -40,7 +41,7 @@ func sortTallies(tallies []health.Tally, wave int, standsAlone func(health.Key) 
 		if t.Wave < 1 || t.Wave > wave {
 			continue
 		}
-		key := groupKey{fleet.Scope(t.Line.Plant()), t.Wave, t.Window}
+		key := groupKey{fleet.Scope(t.Line.Plant()), t.Wave, t.Window, t.Level}
 		if standsAlone(t.Key) {
 			key.scope = fleet.Scope(t.Line)
 		}
@@ -75,7 +76,7 @@ func sortTallies(tallies []health.Tally, wave int, standsAlone func(health.Key) 
 }
 
 func compareKeys(a, b groupKey) int {
-	return cmp.Or(cmp.Compare(a.scope, b.scope), cmp.Compare(a.wave, b.wave), cmp.Compare(a.window, b.window))
+	return cmp.Or(cmp.Compare(a.scope, b.scope), cmp.Compare(a.wave, b.wave), cmp.Compare(a.level, b.level), cmp.Compare(a.window, b.window))
 }
 
 // together returns the units as one.

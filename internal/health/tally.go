@@ -18,8 +18,10 @@ type Key struct {
 	// Rollout is the epoch at which the rollout started.
 	Rollout plan.Epoch `json:"rollout"`
 	Wave    int        `json:"wave"`
-	// Window numbers the production windows of about ten minutes.
+	// Window numbers the production windows, whose length is ten minutes doubled Level times. A line's windows lengthen
+	// as its wave ages, so tallies of different levels count the same parts.
 	Window int64 `json:"window"`
+	Level  uint8 `json:"level,omitempty"`
 }
 
 // Counts sorts parts into cells by what each version said of them.

@@ -24,6 +24,8 @@ type Label struct {
 	// Line is the line's name within its plant, such as "l01". Its full name, "p01/l01", will do too.
 	Line      string `json:"line"`
 	Defective bool   `json:"defective"`
+	// Received is when a site agent first took the label, in Unix milliseconds. It tells apart the parts that share an id.
+	Received int64 `json:"received,omitempty"`
 }
 
 // Check reports whether the label names a part and a line. It does not know which lines exist.

@@ -158,6 +158,9 @@ func (g Gap) meet(other Gap) (_ Gap, ok bool) {
 	if g.Stepped() || other.Stepped() {
 		return g, true
 	}
+	if g.adjoins(other) || other.adjoins(g) {
+		return g, false
+	}
 	if other.From.After(g.From) {
 		g.From = other.From
 	}
@@ -165,4 +168,10 @@ func (g Gap) meet(other Gap) (_ Gap, ok bool) {
 		g.To = other.To
 	}
 	return g, !g.Stepped()
+}
+
+// adjoins reports whether g ends with the start of a node after which next begins. Such gaps share an instant, but no record.
+func (g Gap) adjoins(next Gap) bool {
+	return (g.Cause == Crashed || g.Cause == Forgotten) && next.Cause != Expired &&
+		!g.To.IsZero() && g.To.Equal(next.From) && !g.From.Equal(g.To) && !next.From.Equal(next.To)
 }

@@ -37,6 +37,8 @@ func TestTraceHasEveryAgentsPartsAndOnlyTheirCommonGaps(t *testing.T) {
 		"apart":            {answer(true, []uint64{65}, gap("a", 40, 50, Lost), gap("c", 10, 20, Lost)), nil},
 		"overlap":          {answer(true, []uint64{65}, gap("a", 20, 50, Crashed)), []Gap{gap("a", 20, 30, Crashed)}},
 		"clock went back":  {answer(true, []uint64{65}, gap("a", 50, 40, Lost)), []Gap{gap("a", 50, 40, Lost)}},
+		"only touch":       {answer(true, []uint64{65}, gap("b", 20, 30, Crashed), gap("b", 5, 10, Crashed)), nil},
+		"touch expired":    {answer(true, []uint64{65}, gap("", 20, 20, Expired), gap("a", 5, 10, Lost)), []Gap{gap("a", 10, 10, Lost), gap("a", 20, 20, Lost), gap("b", 20, 20, Crashed)}},
 		"all nodes":        {answer(true, []uint64{65}, gap("", 25, 50, Expired)), []Gap{gap("a", 25, 30, Lost)}},
 		"one is cut short": {answer(false, []uint64{65}), []Gap{gap("a", 10, 30, Lost), gap("b", 10, 20, Crashed)}},
 	} {

@@ -115,7 +115,7 @@ func TestLabelFilesAsPeopleSaveThem(t *testing.T) {
 		for _, row := range rows {
 			got = append(got, row.Label)
 		}
-		if want := []Label{{"007", "l01", true}, {"A-2", "l01", false}}; err != nil || !reflect.DeepEqual(got, want) {
+		if want := []Label{{Part: "007", Line: "l01", Defective: true}, {Part: "A-2", Line: "l01", Defective: false}}; err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %v, %v", name, got, err)
 		}
 	}

@@ -37,7 +37,9 @@ type watch struct {
 
 type waveWatch struct {
 	number int
+	// sums has each line's highest among levels, whose tallies count the same parts in windows of different lengths.
 	sums   map[fleet.LineID]sum
+	levels map[health.Key]sum
 	work   map[fleet.LineID]work
 	// soaked is how long the wave has been ready, up to the step at readyAt. That is never if the latest step found it not.
 	soaked, readyAt time.Duration
@@ -70,7 +72,7 @@ func (t *Tracker) watch(r *rollout.Rollout) *watch {
 		t.watches[r.Since] = w
 	}
 	if r.Wave() > w.wave.number {
-		w.wave = waveWatch{number: r.Wave(), sums: map[fleet.LineID]sum{}, work: map[fleet.LineID]work{}, readyAt: never}
+		w.wave = waveWatch{number: r.Wave(), sums: map[fleet.LineID]sum{}, levels: map[health.Key]sum{}, work: map[fleet.LineID]work{}, readyAt: never}
 	}
 	return w
 }
@@ -90,8 +92,10 @@ func (w *watch) take(tally *health.Tally) {
 		return
 	}
 	if tally.Wave == w.wave.number {
-		s, before, after := w.wave.sums[tally.Line], held.Total(), tally.Total()
-		w.wave.sums[tally.Line] = sum{s.judged + after.Judged - before.Judged, s.defects + after.Defective - before.Defective}
+		level := health.Key{Line: tally.Line, Level: tally.Level}
+		s, line, before, after := w.wave.levels[level], w.wave.sums[tally.Line], held.Total(), tally.Total()
+		s = sum{s.judged + after.Judged - before.Judged, s.defects + after.Defective - before.Defective}
+		w.wave.levels[level], w.wave.sums[tally.Line] = s, sum{max(line.judged, s.judged), max(line.defects, s.defects)}
 	}
 	*held, w.gate.outdated = *tally, true
 }

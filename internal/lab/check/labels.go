@@ -20,7 +20,7 @@ func (r *Record) Acknowledged(plant fleet.PlantID) []traffic.Label {
 func Holds(stored []part.Label, wanted []traffic.Label) error {
 	have := make(map[traffic.Label]bool, len(stored))
 	for _, label := range stored {
-		have[traffic.Label(label)] = true
+		have[traffic.Label{Part: label.Part, Line: label.Line, Defective: label.Defective}] = true
 	}
 	missing := slices.DeleteFunc(slices.Clone(wanted), func(l traffic.Label) bool { return have[l] })
 	if len(missing) > 0 {

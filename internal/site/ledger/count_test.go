@@ -70,6 +70,59 @@ func TestWrongClocksMakeFewTallies(t *testing.T) {
 	}
 }
 
+// The line makes ten parts in each ten minutes, for two days. Its two nodes' backlogs come in any order.
+func TestLongWavesKeepOldAndNewPartsApart(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 2)
+	p.judge(0, 2880, func(n int, r *part.Record) { r.Time = shift.Add(time.Duration(n) * time.Minute) })
+	p.settle(p.agents...)
+	p.label(p.agents[0], truth(0, 1000))
+	p.expect(2880, 1000, 100, p.agents...)
+	for _, a := range p.agents {
+		tallies, mixed := a.ledger.Tallies(), 0
+		for _, n := range tallies {
+			if sum := n.Total(); sum.Labelled > 0 && sum.Labelled < sum.Judged {
+				mixed++
+			}
+		}
+		if len(tallies) > windows || tallies[0].Level != 3 || mixed > 1 {
+			t.Errorf("%d windows of level %d, and %d have both labelled and later parts", len(tallies), tallies[0].Level, mixed)
+		}
+	}
+}
+
+func TestAnIDUsedAgainLaterIsANewPart(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 2)
+	now := time.Now()
+	ago := func(d time.Duration) func(int, *part.Record) {
+		return func(_ int, r *part.Record) { r.Time = now.Add(-d) }
+	}
+	yesterday := truth(0, 50)
+	for i := range yesterday {
+		yesterday[i].Defective, yesterday[i].Received = true, now.Add(-23*time.Hour).UnixMilli()
+	}
+	p.judge(0, 100, ago(24*time.Hour))
+	p.settle(p.agents...)
+	for _, a := range p.agents {
+		must(a.ledger.saveLabels(t.Context(), yesterday))
+	}
+	p.judge(0, 100, ago(10*time.Minute))
+	p.judge(0, 100, ago(5*time.Minute))
+	p.expect(200, 50, 50, p.agents...)
+	for range 2 {
+		if saved := p.label(p.agents[0], truth(0, 100)); saved.Contradicted != 0 {
+			t.Errorf("got %+v", saved)
+		}
+		p.expect(200, 150, 60, p.agents...)
+	}
+	a := p.agents[1]
+	a.stop()
+	p.check(os.RemoveAll(filepath.Join(a.dir, "index")))
+	p.start(a)
+	p.expect(200, 150, 60, a)
+}
+
 func TestCountsSurvive(t *testing.T) {
 	t.Parallel()
 	damage := func(p *plant, m *machine, pattern string, change func([]byte) []byte) {

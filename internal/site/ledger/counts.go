@@ -20,6 +20,8 @@ type counts struct {
 	mu       sync.Mutex
 	tallies  map[tallyKey]*tally
 	releases map[plan.Version]release
+	// learned says that releases has changed since the last snapshot.
+	learned bool
 	// current has the nodes that have shipped all they had since this run began, each with the beacon that dates that.
 	current map[fleet.NodeID]health.Beacon
 	// behind holds the reasons why the tallies lack what is known to exist. While there is one, nothing is given out.
@@ -45,6 +47,13 @@ func earlier(a, b plan.Epoch) plan.Epoch { return cmp.Or(min(a, b), a, b) }
 func (c *counts) note(v plan.Version, r release) {
 	old := c.releases[v]
 	c.releases[v] = release{Since: earlier(old.Since, r.Since), Withdrawn: earlier(old.Withdrawn, r.Withdrawn)}
+	c.learned = c.learned || c.releases[v] != old
+}
+
+func (c *counts) hasLearned() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.learned
 }
 
 func (c *counts) learn(p *plan.Plan) {
@@ -89,6 +98,7 @@ func (c *counts) restore(tallies []*tally, releases map[plan.Version]release) {
 func (c *counts) snapshot(p *plan.Plan) ([]*tally, map[plan.Version]release) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.learned = false
 	maps.DeleteFunc(c.tallies, func(key tallyKey, _ *tally) bool {
 		return p != nil && key.Rollout <= p.Epoch && !running(p, key.trial)
 	})
@@ -132,7 +142,7 @@ func (c *counts) of(rollout trial) []health.Tally {
 			continue
 		}
 		for _, n := range t.Counters {
-			tallies = append(tallies, health.Tally{Key: health.Key{Line: key.Line, Rollout: key.Rollout, Wave: n.Wave, Window: n.Window}, Counts: n.Counts})
+			tallies = append(tallies, health.Tally{Key: health.Key{Line: key.Line, Rollout: key.Rollout, Wave: n.Wave, Window: n.Window, Level: n.Level}, Counts: n.Counts})
 		}
 	}
 	slices.SortFunc(tallies, func(a, b health.Tally) int {

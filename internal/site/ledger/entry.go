@@ -10,8 +10,8 @@ import (
 	"kestrel/internal/plan"
 )
 
-// A part's window comes from the time in its record alone, so every agent finds the same one. The numbers wrap
-// round, which bounds a wave's tallies however long it lasts and whatever a clock says.
+// A part's window comes from the time in its record alone, so every agent finds the same one. A line has at most
+// so many windows in a wave, however long it lasts and whatever a clock says: beyond that they lengthen.
 const (
 	windowLength = 10 * time.Minute
 	windows      = 48
@@ -40,8 +40,11 @@ type entry struct {
 	trial
 	judged
 	epoch plan.Epoch
-	// millis is when the part was judged, on the agent's clock.
+	// millis is when the part was judged, on the agent's clock, or else when its label came.
 	millis int64
+	// seen says that the part's record has come. earlier counts the parts that had its id and were noted before it.
+	seen    bool
+	earlier uint64
 }
 
 // keyOf takes a line's full name or its short one. The id's length comes before the id, so that serial numbers sort in
@@ -52,8 +55,8 @@ func keyOf(line, id string) string {
 
 // entryOf returns a record's judgement. It has no candidate if the record bears on none.
 func entryOf(r *part.Record) entry {
-	e := entry{trial: trial{r.CandidateVersion(), r.Rollout}, epoch: r.Epoch}
-	e.Wave, e.Window = r.Wave, int64(uint64(r.Time.Unix())/uint64(windowLength/time.Second)%windows)
+	e := entry{trial: trial{r.CandidateVersion(), r.Rollout}, epoch: r.Epoch, seen: true}
+	e.Wave, e.Window = r.Wave, int64(uint64(r.Time.Unix())/uint64(windowLength/time.Second))
 	e.Part = gate.Part{Late: r.Late, Failed: r.Failed}
 	verdict, second := gate.OpinionOf(r.Reject), gate.NoOpinion
 	if r.HasSecond() {
@@ -95,7 +98,7 @@ func bit(set bool) byte {
 func (e entry) appendTo(buf []byte) []byte {
 	p := e.Part
 	buf = append(buf, byte(e.label)|byte(p.Candidate)<<2|byte(p.Incumbent)<<4|bit(p.Late)<<6|bit(p.Failed)<<7)
-	for _, n := range [...]uint64{uint64(e.epoch), uint64(e.Rollout), uint64(e.Wave), uint64(e.Window), uint64(p.Position), uint64(e.millis)} {
+	for _, n := range [...]uint64{uint64(e.epoch), uint64(e.Rollout), uint64(e.Wave), uint64(e.Window), uint64(p.Position), uint64(e.millis), e.earlier<<1 | uint64(bit(e.seen))} {
 		buf = binary.AppendUvarint(buf, n)
 	}
 	return append(buf, e.Candidate...)
@@ -107,7 +110,7 @@ func decodeEntry(value []byte) entry {
 		return entry{}
 	}
 	flags, value := value[0], value[1:]
-	var n [6]uint64
+	var n [7]uint64
 	for i := range n {
 		size := 0
 		if n[i], size = binary.Uvarint(value); size <= 0 {
@@ -117,6 +120,7 @@ func decodeEntry(value []byte) entry {
 	}
 	return entry{
 		label: finding(flags & 3), epoch: plan.Epoch(n[0]), trial: trial{plan.Version(value), plan.Epoch(n[1])}, millis: int64(n[5]),
+		seen: n[6]&1 == 1, earlier: n[6] >> 1,
 		judged: judged{period{int(n[2]), int64(n[3])}, gate.Part{
 			Position: int64(n[4]), Candidate: gate.Opinion(flags >> 2 & 3), Incumbent: gate.Opinion(flags >> 4 & 3),
 			Late: flags>>6&1 == 1, Failed: flags>>7 == 1,

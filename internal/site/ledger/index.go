@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	indexFormat = 1
+	indexFormat = 2
 	indexLayout = "%010d.v%d"
 	// A new generation begins once the newest has this size, or spans its share of the retention.
 	generationSize = 4 << 30
@@ -74,6 +74,7 @@ func (x *index) list() (numbers []int, err error) {
 		if format > indexFormat {
 			return nil, fmt.Errorf("%s has format %d, and this release reads only %d: run a newer kestrel", filepath.Join(x.dir, file.Name()), format, indexFormat)
 		}
+		x.condemned = x.condemned || format < indexFormat // the logs have all that it takes to build it again
 		numbers = append(numbers, number)
 	}
 	return numbers, err

@@ -44,6 +44,10 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	if err != nil || len(labels) == 0 {
 		return part.Saved{}, err
 	}
+	now := time.Now().UnixMilli()
+	for i := range labels {
+		labels[i].Received = now
+	}
 	saved, err := l.saveLabels(r.Context(), labels)
 	if err == nil {
 		err = l.copyLabels(r.Context(), labels)
@@ -142,10 +146,15 @@ func (l *Ledger) addLabels(labels []part.Label) (contradicted int, err error) {
 	}
 	var news []part.Label
 	err = l.index.view(func(find func(string) entry) {
-		inBatch := map[string]finding{}
+		type use struct {
+			key    string
+			millis int64
+		}
+		inBatch := map[use]finding{}
 		for _, label := range labels {
-			key := keyOf(label.Line, label.Part)
-			if first := cmp.Or(inBatch[key], find(key).label); first == unlabelled {
+			slot, e := labelledBy(find, label)
+			key := use{cmp.Or(slot, keyOf(label.Line, label.Part)), e.millis}
+			if first := cmp.Or(inBatch[key], e.label); first == unlabelled {
 				news, inBatch[key] = append(news, label), findingOf(label)
 			} else if first != findingOf(label) {
 				contradicted++
@@ -169,13 +178,12 @@ func (l *Ledger) countLabels(labels []part.Label) error {
 	l.unsaved = true
 	return l.index.view(func(find func(string) entry) {
 		for _, label := range labels {
-			key := keyOf(label.Line, label.Part)
-			e := find(key)
+			slot, e := labelledBy(find, label)
 			if e.label != unlabelled {
 				continue
 			}
 			e.label = findingOf(label)
-			if l.index.unsaved[key] = e; e.Candidate != "" {
+			if l.index.put(find, keyOf(label.Line, label.Part), slot, e); e.Candidate != "" {
 				l.countLabel(fleet.LineID(string(l.Self.Plant())+"/"+label.Line), e)
 			}
 		}

@@ -239,7 +239,9 @@ func (l *Ledger) maintain(ctx context.Context) error {
 	if err := l.expire(); err != nil {
 		return l.stopIfDamaged(err)
 	}
-	if l.unsaved && clock.Now()-l.savedAt > saveEvery {
+	// No log has a version's first epoch, and nor has the plan once the version is withdrawn. Without it, the version's
+	// trace would name every gap from before it.
+	if l.counts.hasLearned() || l.unsaved && clock.Now()-l.savedAt > saveEvery {
 		return l.stopIfDamaged(l.save())
 	}
 	// Nodes do not sync what an agent has taken, and a power cut may take the whole plant.

@@ -141,14 +141,8 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record, live bool) err
 				// A backlog comes node by node, so only the times show which parts were neighbours.
 				e.Part.Position = e.millis / placeMillis
 			}
-			if e.Candidate != "" && e.takesLabel() && r.ID != "" {
-				key := keyOf(string(line), r.ID)
-				old := find(key)
-				if !e.supersedes(old) {
-					continue
-				}
-				e.label = old.label
-				l.index.unsaved[key] = e
+			if r.ID != "" && !l.index.note(find, keyOf(string(line), r.ID), &e) {
+				continue
 			}
 			if live {
 				position++

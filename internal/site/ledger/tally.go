@@ -25,7 +25,7 @@ type tallyKey struct {
 	Line fleet.LineID `json:"line"`
 }
 
-// period is a production window of a wave.
+// period is ten minutes of production in a wave.
 type period struct {
 	Wave   int   `json:"wave"`
 	Window int64 `json:"window"`
@@ -41,8 +41,10 @@ type labelled struct {
 	Defective bool `json:"defective"`
 }
 
+// counter counts a window that is a period doubled Level times. All of a wave's counters have the same level.
 type counter struct {
 	period
+	Level uint8 `json:"level,omitempty"`
 	gate.Counter
 }
 
@@ -58,14 +60,40 @@ type tally struct {
 }
 
 func (t *tally) counter(p period) *counter {
+	level, inWave := uint8(0), 0
 	for _, c := range slices.Backward(t.Counters) {
-		if c.period == p {
+		if c.Wave != p.Wave {
+			continue
+		}
+		if c.Window == p.Window>>c.Level {
 			return c
 		}
+		level, inWave = c.Level, inWave+1
 	}
-	c := &counter{period: p}
+	if inWave >= windows {
+		t.lengthen(p.Wave)
+		return t.counter(p)
+	}
+	c := &counter{period: period{p.Wave, p.Window >> level}, Level: level}
 	t.Counters = append(t.Counters, c)
 	return c
+}
+
+// lengthen doubles a wave's windows. They end up as the shortest that fit its parts, in whatever order those came.
+func (t *tally) lengthen(wave int) {
+	longer := map[int64]*counter{}
+	for _, c := range slices.Backward(t.Counters) { // the newest of a pair keeps its runs, which may yet grow
+		if c.Wave != wave {
+			continue
+		}
+		c.Window, c.Level = c.Window>>1, c.Level+1
+		if twin := longer[c.Window]; twin != nil {
+			twin.Counts.Add(&c.Counts)
+		} else {
+			longer[c.Window] = c
+		}
+	}
+	t.Counters = slices.DeleteFunc(t.Counters, func(c *counter) bool { return c.Wave == wave && longer[c.Window] != c })
 }
 
 func (t *tally) judge(j judged) {

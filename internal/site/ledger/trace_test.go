@@ -92,6 +92,27 @@ func TestGapsConcernOnlyTheVersionsThatCouldHaveServed(t *testing.T) {
 	p.expectTrace(p.agents[0], part.Query{Version: "v1"}, 0, part.Crashed)
 }
 
+func TestGapsFromBeforeAVersionStayOutAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	p.judge(0, 100)
+	p.settle(a)
+	p.crash(n)
+	p.start(n)
+	p.expectTrace(a, v2, 90, part.Crashed)
+	p.setPlan(func(next *plan.Plan) {
+		next.Rollouts = []plan.Rollout{{Release: plan.Release{Version: "v3", Since: next.Epoch}}}
+	})
+	p.setPlan(func(next *plan.Plan) { next.Rollouts, next.Withdrawn = nil, []plan.Version{"v3"} })
+	p.await("a save", func() bool { return !a.ledger.counts.hasLearned() })
+	p.expectTrace(a, part.Query{Version: "v3"}, 0)
+	p.crash(a)
+	p.start(a)
+	p.expectTrace(a, part.Query{Version: "v3"}, 0)
+	p.expectTrace(a, v2, 90, part.Crashed)
+}
+
 func TestNodeWithoutADiskShipsFromMemory(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
