@@ -32,10 +32,10 @@ func (a *app) machineListCommand() *cobra.Command {
 				return err
 			}
 			return a.show(machines, func(p *page) {
-				rows := [][]span{header("NAME", "ENROLLED", "TOKEN", "CERTIFICATE UNTIL", "STATE")}
+				rows := [][]span{header("NAME", "HOST", "ENROLLED", "TOKEN", "CERTIFICATE UNTIL", "STATE")}
 				for _, m := range machines {
 					rows = append(rows, []span{
-						plain.of("%s", m.Name), plain.of("%s", localTime(m.Enrolled)), plain.of("%s", m.Token),
+						plain.of("%s", m.Name), plain.of("%s", m.Host), plain.of("%s", localTime(m.Enrolled)), plain.of("%s", m.Token),
 						plain.of("%s", m.Expires.Format(time.DateOnly)), machineState(m),
 					})
 				}

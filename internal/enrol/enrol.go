@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"kestrel/internal/clock"
@@ -197,8 +196,11 @@ func Keep(ctx context.Context, cfg config.Machine, id *pki.Identity) {
 	due := func() bool {
 		return pki.RenewalDue(id.Expires(), time.Now()) || time.Now().Before(id.Certificate().NotBefore)
 	}
-	// An agent's address may have changed while it was stopped.
-	urgent := due() || !slices.Equal(id.Claim().Hosts, Hosts(cfg, id.Name))
+	if host := Hosts(cfg, id.Name)[0]; id.Name.Role == pki.Site && id.Certificate().VerifyHostname(host) != nil {
+		slog.Warn("the certificate does not name this agent's host, so browsers and ordinary HTTPS clients will refuse it: "+
+			"give the agent a host that neither HQ nor another plant has, revoke it and enrol it anew", "host", host, "certified", id.Claim().Hosts)
+	}
+	urgent := due()
 	var retry time.Duration
 	for {
 		pause := retry

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"kestrel/internal/api"
@@ -39,6 +38,7 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in wire.Enrolmen
 	}
 	a := rollout.Applicant{
 		Name: claim.Name.ID, Role: claim.Name.Role.JoinRole(), Key: claim.Key, Token: pki.HashToken(in.Token), Certified: claim.Certified,
+		Host: s.vouchFor(claim),
 	}
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
@@ -62,7 +62,12 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in wire.Enrolmen
 	if m.Key != a.Key {
 		return pki.Grant{}, errNotLeader // a restore has come in between
 	}
-	claim.Hosts = s.vouchFor(claim)
+	switch claim.Hosts = nil; {
+	case claim.Name.Role == pki.Node:
+		claim.Hosts = []string{pki.NodeHost}
+	case m.Host != "":
+		claim.Hosts = []string{m.Host}
+	}
 	return s.authority.Grant(claim, m.Expires, state.PlanKey)
 }
 
@@ -91,23 +96,20 @@ func (s *server) admitted(a rollout.Applicant) (*rollout.State, error) {
 	return state, nil
 }
 
-// vouchFor returns the hosts that a certificate may name. None of them lets a plant's machine pass for HQ in a browser.
-func (s *server) vouchFor(claim pki.Claim) []string {
-	if claim.Name.Role == pki.Node {
-		return []string{pki.NodeHost}
+// vouchFor returns the host that a site agent may enrol with, if any. None lets it pass for HQ or for a node.
+func (s *server) vouchFor(claim pki.Claim) string {
+	if claim.Name.Role != pki.Site || len(claim.Hosts) != 1 {
+		return ""
 	}
-	if len(claim.Hosts) != 1 {
-		return nil
-	}
-	host := claim.Hosts[0]
+	host := pki.CanonicalHost(claim.Hosts[0])
 	ofHQ := slices.ContainsFunc(s.replicas, func(addr string) bool {
 		own, _, _ := net.SplitHostPort(addr)
-		return strings.EqualFold(strings.TrimSuffix(own, "."), strings.TrimSuffix(host, "."))
+		return pki.CanonicalHost(own) == host
 	})
-	if local := host == "localhost" || net.ParseIP(host).IsLoopback(); ofHQ && !local || strings.Contains(host, "*") {
-		return nil
+	if ofHQ && !rollout.Loopback(host) || host == pki.NodeHost {
+		return ""
 	}
-	return claim.Hosts
+	return host
 }
 
 func (s *server) queueUp(ctx context.Context, a rollout.Applicant) error {

@@ -2,7 +2,10 @@ package hq
 
 import (
 	"context"
+	"crypto"
+	"crypto/rand"
 	"crypto/x509"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -24,11 +27,14 @@ import (
 
 // apply asks with a new key until HQ decides.
 func (c *cluster) apply(client *http.Client, name pki.Name, token string, hosts ...string) (pki.Grant, error) {
+	return c.submit(client, wire.Enrolment{Application: must(pki.Apply(must(pki.TrialKey(c.dir)), name, hosts)), Token: token})
+}
+
+func (c *cluster) submit(client *http.Client, e wire.Enrolment) (pki.Grant, error) {
 	ctx, cancel := context.WithTimeout(c.Context(), 3*time.Minute)
 	defer cancel()
-	application := must(pki.Apply(must(pki.TrialKey(c.dir)), name, hosts))
 	for backoff := (clock.Backoff{}); ; {
-		grant, err := enrol.Upstream{Role: pki.HQ, Addrs: c.addrs}.Ask(ctx, client, wire.Enrolment{Application: application, Token: token})
+		grant, err := enrol.Upstream{Role: pki.HQ, Addrs: c.addrs}.Ask(ctx, client, e)
 		if err == nil || enrol.Refused(err) || !backoff.Wait(ctx) {
 			return grant, err
 		}
@@ -89,10 +95,10 @@ func TestOfManyWhoAskForANameOneGetsIt(t *testing.T) {
 
 func TestNoCertificateOfAPlantNamesHQsHost(t *testing.T) {
 	s := server{replicas: []string{"hq1.example:7400", "10.0.0.2:7400"}}
-	for host, want := range map[string][]string{
-		"site1.example": {"site1.example"}, "HQ1.example.": nil, "10.0.0.2": nil, "*.example": nil,
+	for host, want := range map[string]string{
+		"Site1.example.": "site1.example", "HQ1.example.": "", "10.0.0.2": "", "::ffff:10.0.0.2": "", "*.example": "", pki.NodeHost: "", "a\nb": "",
 	} {
-		if got := s.vouchFor(pki.Claim{Name: pki.AgentName("p01", 1), Hosts: []string{host}}); !slices.Equal(got, want) {
+		if got := s.vouchFor(pki.Claim{Name: pki.AgentName("p01", 1), Hosts: []string{host}}); got != want {
 			t.Errorf("an agent that asks for %s gets %q", host, got)
 		}
 	}
@@ -100,5 +106,51 @@ func TestNoCertificateOfAPlantNamesHQsHost(t *testing.T) {
 	grant := must(c.apply(c.agent("p01").http, pki.NodeName("p01/l01/n1"), c.joinToken(), "hq1.example"))
 	if got := must(x509.ParseCertificate(grant.Certificate)).DNSNames; !slices.Equal(got, []string{pki.NodeHost}) {
 		t.Errorf("a node gets %q", got)
+	}
+}
+
+func TestAnAgentsHostIsFixedAtEnrolmentAndIsNoOtherPlants(t *testing.T) {
+	c := newCluster(t)
+	text := "plants:\n  - {id: p01, lines: [{id: l01, nodes: 2}]}\n  - {id: p02, lines: [{id: l01, nodes: 2}]}\n"
+	must(c.admin.ApplyFleet(t.Context(), api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: text}}))
+	// ask applies as the agent, always with the same key, and returns the names in the certificate.
+	keys, held := map[pki.Name]crypto.Signer{}, map[pki.Name][]byte{}
+	ask := func(name pki.Name, host string, showHeld bool) string {
+		secret, _, err := c.admin.CreateJoinToken(t.Context(), "t"+strings.ToLower(rand.Text()[:8]), plan.JoinSite, name.Plant(), time.Hour, api.Options{})
+		client := wire.NewClient(must(pki.ParseJoinToken(must(secret, err))).TLS(name, pki.HQ), nil)
+		defer client.CloseIdleConnections()
+		if keys[name] == nil {
+			keys[name] = must(pki.TrialKey(c.dir))
+		}
+		application := must(pki.Apply(keys[name], name, []string{host}))
+		if showHeld {
+			application.Held = held[name]
+		}
+		held[name] = must(c.submit(client, wire.Enrolment{Application: application, Token: secret})).Certificate
+		return strings.Join(must(x509.ParseCertificate(held[name])).DNSNames, " ")
+	}
+	for i, step := range []struct {
+		name        pki.Name
+		asks, wants string
+		showHeld    bool
+	}{
+		{pki.AgentName("p01", 1), "site.example", "site.example", false},
+		{pki.AgentName("p01", 1), "bank.example", "site.example", true},
+		{pki.AgentName("p01", 1), "bank.example", "site.example", false},
+		{pki.AgentName("p02", 1), "SITE.example.", "", false},
+		{pki.AgentName("p02", 1), "bank.example", "", true},
+		{pki.AgentName("p01", 2), "localhost", "localhost", false},
+		{pki.AgentName("p02", 2), "localhost", "localhost", false},
+	} {
+		if got := ask(step.name, step.asks, step.showHeld); got != step.wants {
+			t.Errorf("step %d: %s asks for %s and gets %q", i, step.name, step.asks, got)
+		}
+	}
+	if first := must(c.admin.Machines(t.Context(), "p01"))[0]; first.Host != "site.example" {
+		t.Errorf("HQ lists %+v", first)
+	}
+	history := string(must(json.Marshal(must(c.admin.History(t.Context(), api.HistoryQuery{})))))
+	if !strings.Contains(history, "for the host site.example") || !strings.Contains(history, "which p01/site/1 has") {
+		t.Errorf("the history says %s", history)
 	}
 }

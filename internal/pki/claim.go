@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"strings"
 
 	"kestrel/internal/plan"
 )
@@ -27,6 +28,7 @@ type Application struct {
 type Claim struct {
 	Name Name
 	// Hosts are the names and addresses by which ordinary HTTPS clients reach the machine.
+	// Those of a Certified claim are its certificate's, whatever it asks for.
 	Hosts []string
 	Key   plan.KeyID
 	// Certified says that this cluster has given the name to the key before.
@@ -69,10 +71,23 @@ func (a *Authority) Examine(application Application) (Claim, error) {
 		return Claim{}, err
 	}
 	held, unreadable := x509.ParseCertificate(application.Held)
-	return Claim{
-		Name: name, Hosts: joinHosts(request.DNSNames, request.IPAddresses), Key: keyID(info),
-		Certified: unreadable == nil && certifies(a.ca, held, name, key), key: key,
-	}, nil
+	claim := Claim{Name: name, Hosts: joinHosts(request.DNSNames, request.IPAddresses), Key: keyID(info), key: key}
+	if unreadable == nil && certifies(a.ca, held, name, key) {
+		claim.Certified, claim.Hosts = true, joinHosts(held.DNSNames, held.IPAddresses)
+	}
+	return claim, nil
+}
+
+// CanonicalHost returns the one spelling of a host name or address, or "" if it is neither.
+func CanonicalHost(host string) string {
+	host = strings.ToLower(strings.TrimRight(host, "."))
+	if ip := net.ParseIP(host); ip != nil {
+		return ip.String()
+	}
+	if len(host) > 253 || strings.Trim(host, "abcdefghijklmnopqrstuvwxyz0123456789.-_") != "" {
+		return ""
+	}
+	return host
 }
 
 func splitHosts(hosts []string) (names []string, ips []net.IP) {

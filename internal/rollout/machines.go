@@ -1,6 +1,8 @@
 package rollout
 
 import (
+	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +19,8 @@ const MaxApplicants = maxDetails
 type Machine struct {
 	Name string     `json:"name"`
 	Key  plan.KeyID `json:"key"`
+	// Host is the name or address that a site agent's certificates carry, if any. It is fixed when the key enrols.
+	Host string `json:"host,omitempty"`
 	// Token is the name of the join token that it showed. It is empty if HQ lost the record in a restore.
 	Token    string    `json:"token,omitempty"`
 	Enrolled time.Time `json:"enrolled"`
@@ -37,6 +41,8 @@ type Applicant struct {
 	// Role is that of the join tokens that are for it.
 	Role plan.Role
 	Key  plan.KeyID
+	// Host is what a site agent would have its certificate name, in canonical form.
+	Host string
 	// Token is the hash of the token that it shows, if any.
 	Token plan.Digest
 	// Certified says that it shows a certificate of this cluster for the name and key.
@@ -113,18 +119,19 @@ func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the re
 			continue
 		}
 		m := d.Machines[a.Name]
+		host, naming := d.hostFor(a, changed)
 		switch {
 		case m.Key != a.Key && token == "":
-			d.detail("%s is known again by its certificate", a.Name)
+			d.detail("%s is known again by its certificate%s", a.Name, naming)
 		case m.Key != a.Key:
-			d.detail("%s enrolled with the token %s", a.Name, token)
+			d.detail("%s enrolled with the token %s%s", a.Name, token, naming)
 		case m.Expires.Before(c.RenewBefore):
 			d.detail("%s renewed its certificate", a.Name)
 		default:
 			continue
 		}
 		if m.Key != a.Key {
-			m = Machine{Name: a.Name, Key: a.Key, Token: token, Enrolled: d.entry.Time}
+			m = Machine{Name: a.Name, Key: a.Key, Host: host, Token: token, Enrolled: d.entry.Time}
 			enrolled++
 		}
 		m.Expires = c.Expires
@@ -143,6 +150,28 @@ func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the re
 	d.say(ActionEnrol, "", "%s", strings.Join(words, " and "))
 	return nil
 }
+
+// hostFor returns the host that a new machine gets, and words for the history. batch has those that enrol with it.
+func (s *State) hostFor(a Applicant, batch map[string]Machine) (host, words string) {
+	if a.Host == "" {
+		return "", ""
+	}
+	var rivals []string
+	for _, machines := range []map[string]Machine{s.Machines, batch} {
+		for _, m := range machines {
+			if _, revoked := s.Revoked[m.Key]; m.Host == a.Host && !revoked && fleet.NodeID(m.Name).Plant() != fleet.NodeID(a.Name).Plant() {
+				rivals = append(rivals, m.Name)
+			}
+		}
+	}
+	if len(rivals) > 0 && !Loopback(a.Host) {
+		return "", fmt.Sprintf(", without the host %s, which %s has", a.Host, slices.Min(rivals))
+	}
+	return a.Host, ", for the host " + a.Host
+}
+
+// Loopback reports whether a host means the caller's own machine, so that any number of machines may be certified for it.
+func Loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func (c RevokeMachines) decide(d *draft) error {
 	if err := d.needReason(); err != nil {
