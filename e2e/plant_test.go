@@ -101,6 +101,19 @@ func TestCutOffPlantShowsItsStateAndRollsBackByItself(t *testing.T) {
 	r.neverServed("p01", "v2", fellBack)
 }
 
+func TestPlantRollbackSaysWhatIsMissing(t *testing.T) {
+	r := up(t, setup{fleet: twoPlants})
+	r.awaitServing("p01", "v1")
+	r.inPlant("p01", 0, "rollback", "v1", "--reason", "it misses cracks").says("No good version is left on p01/l01", "kestrel rollback v1 --to")
+	r.await(func() error {
+		out := r.inPlant("p01", 0, "rollback", "v1", "--reason", "again", "-o", "json")
+		if disks := decode[wire.Receipt](out).AuditDisks; disks != 2 {
+			return fmt.Errorf("the audit entry is on %d disks", disks)
+		}
+		return nil
+	})
+}
+
 // awaitPlant waits until `plant status` in p01 passes the check.
 func (r *rig) awaitPlant(check func(wire.PlantStatus) bool) {
 	r.t.Helper()

@@ -251,5 +251,5 @@ func TestPlantStatusListsEachDecisionOnce(t *testing.T) {
 func TestAgentThatNeverReadsAnOrderHoldsUpNeitherTheCommandNorTheTest(t *testing.T) {
 	frozen := func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
 	pretend(t, pki.AgentName("p01", 1), frozen, answering(wire.Audit{By: "dana"}))
-	kestrel(t, "plant", "rollback", "v2", "--reason", "x").want(t, exitDone, "Saved: dana")
+	kestrel(t, "plant", "rollback", "v2", "--reason", "x").want(t, exitDone, "Saved: dana", "on 0 of 2 disks")
 }

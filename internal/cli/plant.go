@@ -10,6 +10,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/prose"
 	"kestrel/internal/wire"
 	"kestrel/internal/words"
 )
@@ -145,12 +146,18 @@ func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *
 			return err
 		}
 		order.Reason = *reason
-		var entry wire.Audit
+		var entry wire.Receipt
 		if err := client.call(cmd.Context(), http.MethodPost, wire.PathPlantOrder, order, &entry); err != nil {
 			return err
 		}
 		return a.show(entry, func(p *page) {
 			p.line(plain.of("Saved: %s %s. Follow it with 'kestrel plant status'.", entry.By, words.Order(entry.Order)))
+			if entry.AuditDisks < 2 {
+				p.line(wary.of("The record of who gave the order and why is on %d of 2 disks so far. Only site agents keep it.", entry.AuditDisks))
+			}
+			if len(entry.Held) > 0 {
+				p.line(alarm.of("No good version is left on %s. Have HQ name one with 'kestrel rollback %s --to VERSION'.", prose.Some(entry.Held), order.Version))
+			}
 		})
 	}
 	return cmd

@@ -1,25 +1,33 @@
 package site
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
 
+	"kestrel/internal/clock"
 	"kestrel/internal/durable"
+	"kestrel/internal/watch"
 	"kestrel/internal/wire"
 )
 
 const auditFormat = 1
 
 // auditLog records the plant's local decisions, with the reasons that may not leave it. The agents copy each other's.
+// Only keep touches the disk, so one that hangs holds up nothing else.
 type auditLog struct {
 	path string
-	// saving orders the writes, so that readers need not wait for the disk.
-	saving  sync.Mutex
+	// length is that of entries, and changes counts every change to what follows.
+	length, changes watch.Value[int]
+
 	mu      sync.Mutex
 	entries []wire.Audit
+	// saved is how many of the entries are on this agent's disk, and savedByPeer those on the other's.
+	saved       int
+	savedByPeer []wire.Audit
 }
 
 func openAuditLog(path string) (*auditLog, error) {
@@ -30,34 +38,87 @@ func openAuditLog(path string) (*auditLog, error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	l.saved = len(l.entries)
 	return l, nil
 }
 
-// add appends the entries that the log lacks, and saves it. A disk that fails holds up no decision:
-// the entry is still logged, served and copied.
-func (l *auditLog) add(entries ...wire.Audit) {
-	l.mu.Lock()
-	before := len(l.entries)
-	for _, e := range entries {
-		if !slices.ContainsFunc(l.entries, func(o wire.Audit) bool { return o.Order == e.Order && o.By == e.By && o.Time.Equal(e.Time) }) {
-			l.entries = append(l.entries, e)
-		}
-	}
-	grew := len(l.entries) > before
-	l.mu.Unlock()
-	if !grew {
-		return
-	}
-	l.saving.Lock()
-	defer l.saving.Unlock()
-	if err := durable.Save(l.path, auditFormat, l.from(0)); err != nil {
-		slog.Error("cannot save the audit log", "error", err, "entries", entries)
-	}
-}
-
-// from returns the entries after the first n, in the order in which this agent learned them.
-func (l *auditLog) from(n int) []wire.Audit {
+func (l *auditLog) change(edit func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.Clone(l.entries[min(max(n, 0), len(l.entries)):])
+	edit()
+	l.length.Set(len(l.entries))
+	n, _ := l.changes.Get()
+	l.changes.Set(n + 1)
+}
+
+// add appends the entries that the log lacks.
+func (l *auditLog) add(entries ...wire.Audit) {
+	l.change(func() {
+		for _, e := range entries {
+			if !holds(l.entries, e) {
+				l.entries = append(l.entries, e)
+			}
+		}
+	})
+}
+
+func holds(entries []wire.Audit, e wire.Audit) bool {
+	return slices.ContainsFunc(entries, func(o wire.Audit) bool { return o.Order == e.Order && o.By == e.By && o.Time.Equal(e.Time) })
+}
+
+// hearPeer takes the other agent's whole log, of which the last few may not be on its disk yet.
+func (l *auditLog) hearPeer(entries []wire.Audit, unsaved int) {
+	l.add(entries...)
+	l.change(func() { l.savedByPeer = entries[:len(entries)-min(max(unsaved, 0), len(entries))] })
+}
+
+// keep saves the log whenever it has grown, until ctx ends.
+func (l *auditLog) keep(ctx context.Context) {
+	l.length.Follow(ctx, func(ctx context.Context, _ int) {
+		var backoff clock.Backoff
+		for first := true; ; first = false {
+			entries, unsaved := l.from(0)
+			if unsaved == 0 {
+				return
+			}
+			err := durable.Save(l.path, auditFormat, entries)
+			if err == nil {
+				l.change(func() { l.saved = len(entries) })
+				return
+			}
+			if first {
+				slog.Error("cannot save the audit log", "error", err)
+			}
+			if !backoff.Wait(ctx) {
+				return
+			}
+		}
+	})
+}
+
+// from returns the entries after the first n, in the order in which this agent learned them, and how many at the end of
+// the log are not saved yet.
+func (l *auditLog) from(n int) (entries []wire.Audit, unsaved int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.entries[min(max(n, 0), len(l.entries)):]), len(l.entries) - l.saved
+}
+
+// disks counts those that hold the newest entry for an order. A repeated order has no entry of its own.
+func (l *auditLog) disks(o wire.Order) (n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, e := range slices.Backward(l.entries) {
+		if o.Reason = e.Reason; o != e.Order {
+			continue
+		}
+		if i < l.saved {
+			n++
+		}
+		if holds(l.savedByPeer, e) {
+			n++
+		}
+		break
+	}
+	return n
 }

@@ -47,20 +47,24 @@ type peerQuestion struct {
 	poll.Peer
 	SeenBoot uint64 `json:"seen_boot"`
 	SeenSeq  uint64 `json:"seen_seq"`
-	// SeenAudit is the length that the other agent's audit log had.
-	SeenAudit int `json:"seen_audit"`
+	// SeenAudit is the length that the other agent's audit log had, and SeenUnsaved its Unsaved.
+	SeenAudit   int `json:"seen_audit"`
+	SeenUnsaved int `json:"seen_unsaved,omitempty"`
 }
 
 type peerAnswer struct {
 	poll.Peer
 	// Audit is the part of the audit log that the question had not seen.
 	Audit []wire.Audit `json:"audit,omitempty"`
+	// Unsaved is how many entries at the end of the whole log are not on the agent's disk yet.
+	Unsaved int `json:"unsaved,omitempty"`
 }
 
 // pollPeer holds a long poll on the other agent, which does the same in return.
 func (s *site) pollPeer(ctx context.Context, number int) {
 	var backoff clock.Backoff
 	var q peerQuestion
+	var audit []wire.Audit
 	for ctx.Err() == nil {
 		s.update(func(now time.Duration) { q.Peer = s.rules.Tell(now, number) })
 		call, cancel := context.WithTimeout(ctx, 2*relay.PeerHold)
@@ -72,15 +76,18 @@ func (s *site) pollPeer(ctx context.Context, number int) {
 			continue
 		}
 		if answer.Boot != q.SeenBoot {
-			q.SeenAudit = 0
+			audit = nil
 		}
-		q.SeenBoot, q.SeenSeq, q.SeenAudit = answer.Boot, answer.Seq, q.SeenAudit+len(answer.Audit)
+		if answer.Boot != q.SeenBoot || len(answer.Audit) > 0 || answer.Unsaved != q.SeenUnsaved {
+			audit = append(audit, answer.Audit...)
+			s.audit.hearPeer(audit, answer.Unsaved)
+		}
+		q.SeenBoot, q.SeenSeq, q.SeenAudit, q.SeenUnsaved = answer.Boot, answer.Seq, len(audit), answer.Unsaved
 		if s.hearPeer(number, answer.Peer) == nil {
 			backoff.Reset()
 		} else {
 			backoff.Wait(ctx)
 		}
-		s.audit.add(answer.Audit...)
 	}
 }
 
@@ -100,11 +107,12 @@ func (s *site) answerPeer(ctx context.Context, from pki.Name, q peerQuestion) (p
 	}
 	deadline := clock.Now() + relay.PeerHold
 	err := s.await(ctx, func(now time.Duration) time.Duration {
-		if answer.Peer = s.rules.Tell(now, from.Number()); answer.Boot != q.SeenBoot || answer.Seq != q.SeenSeq {
+		answer.Peer = s.rules.Tell(now, from.Number())
+		answer.Audit, answer.Unsaved = s.audit.from(q.SeenAudit)
+		if answer.Boot != q.SeenBoot || answer.Seq != q.SeenSeq || len(answer.Audit) > 0 || answer.Unsaved != q.SeenUnsaved {
 			return now
 		}
 		return deadline
 	})
-	answer.Audit = s.audit.from(q.SeenAudit)
 	return answer, err
 }

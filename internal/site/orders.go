@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/machine"
@@ -19,6 +20,8 @@ import (
 const (
 	// orderTimeout is how long an order waits for its second disk.
 	orderTimeout = 10 * time.Second
+	// auditTimeout is how much longer it waits for its audit entry to reach the agents' disks.
+	auditTimeout = time.Second
 	maxReason    = 2000
 )
 
@@ -39,19 +42,19 @@ func (s *site) serveOrder(w http.ResponseWriter, r *http.Request) {
 		wire.WriteError(w, err)
 		return
 	}
-	wire.Handle(func(ctx context.Context, _ pki.Name, o wire.Order) (wire.Audit, error) { return s.order(ctx, who, o) }).ServeHTTP(w, r)
+	wire.Handle(func(ctx context.Context, _ pki.Name, o wire.Order) (wire.Receipt, error) { return s.order(ctx, who, o) }).ServeHTTP(w, r)
 }
 
 // order carries out an operator's decision, and returns once two disks hold it.
-func (s *site) order(ctx context.Context, who string, o wire.Order) (wire.Audit, error) {
+func (s *site) order(ctx context.Context, who string, o wire.Order) (wire.Receipt, error) {
 	if strings.TrimSpace(o.Reason) == "" || len(o.Reason) > maxReason {
-		return wire.Audit{}, wire.Errorf(http.StatusBadRequest, "give a reason of at most %d bytes, for the audit log", maxReason)
+		return wire.Receipt{}, wire.Errorf(http.StatusBadRequest, "give a reason of at most %d bytes, for the audit log", maxReason)
 	}
 	s.mu.Lock()
 	locals, err := s.interpret(o)
 	s.mu.Unlock()
 	if err != nil {
-		return wire.Audit{}, err
+		return wire.Receipt{}, err
 	}
 	entry := wire.Audit{Order: o, Time: time.Now().UTC(), By: who}
 	s.decide(entry, locals...)
@@ -65,9 +68,36 @@ func (s *site) order(ctx context.Context, who string, o wire.Order) (wire.Audit,
 		return now
 	})
 	if err != nil {
-		return entry, wire.Errorf(http.StatusServiceUnavailable, "the order is in force, but no second machine has saved it yet; send it again")
+		return wire.Receipt{}, wire.Errorf(http.StatusServiceUnavailable, "the order is in force, but no second machine has saved it yet; send it again")
 	}
-	return entry, nil
+	return wire.Receipt{Audit: entry, AuditDisks: s.awaitAudit(ctx, o), Held: s.leftWithNothing(o)}, nil
+}
+
+// awaitAudit gives the agents a moment to save an order's audit entry, and returns how many have.
+func (s *site) awaitAudit(ctx context.Context, o wire.Order) (disks int) {
+	deadline := clock.Now() + auditTimeout
+	_ = s.await(ctx, func(now time.Duration) time.Duration { // the count is true however the wait ends
+		if disks = s.audit.disks(o); disks >= len(s.Config.Agents) {
+			return now
+		}
+		return deadline
+	})
+	return disks
+}
+
+// leftWithNothing returns the lines on which a rollback has withdrawn the last good version.
+func (s *site) leftWithNothing(o wire.Order) (lines []fleet.LineID) {
+	if o.Kind != plan.OperatorRollback {
+		return nil
+	}
+	withdrawn := s.status().Withdrawn
+	for _, line := range s.currentPlan().Lines {
+		had := slices.ContainsFunc(line.Good, func(r plan.Release) bool { return r.Version == o.Version })
+		if had && !slices.ContainsFunc(line.Good, func(r plan.Release) bool { return !slices.Contains(withdrawn, r.Version) }) {
+			lines = append(lines, line.ID)
+		}
+	}
+	return lines
 }
 
 // decide puts local decisions in force, and audits them unless they were in force already.
@@ -76,9 +106,11 @@ func (s *site) decide(entry wire.Audit, locals ...plan.Local) {
 	s.update(func(time.Duration) {
 		fresh = len(s.rules.Memory().Locals.Missing(locals)) > 0
 		s.rules.Decide(locals...)
+		if fresh {
+			s.audit.add(entry)
+		}
 	})
 	if fresh {
-		s.audit.add(entry)
 		slog.Warn("local decision", "kind", entry.Kind, "version", entry.Version, "line", entry.Line, "node", entry.Node, "by", entry.By, "reason", entry.Reason)
 	}
 }

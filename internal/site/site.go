@@ -67,6 +67,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	defer workers.Wait()
 	workers.Go(func() { s.cache.Run(ctx) })
 	workers.Go(func() { s.save.Follow(ctx, s.remember) })
+	workers.Go(func() { s.audit.keep(ctx) })
 	workers.Go(func() { s.exchange(ctx) })
 	for _, replica := range cfg.Replicas {
 		workers.Go(func() { s.pollPlans(ctx, replica) })
@@ -149,6 +150,7 @@ func (s *site) await(ctx context.Context, check func(now time.Duration) (due tim
 	for {
 		s.mu.Lock()
 		_, current := s.news.Get()
+		_, audited := s.audit.changes.Get()
 		now := clock.Now()
 		wait := check(now) - now
 		s.mu.Unlock()
@@ -159,6 +161,7 @@ func (s *site) await(ctx context.Context, check func(now time.Duration) (due tim
 		select {
 		case <-timer.C:
 		case <-current.Done():
+		case <-audited.Done():
 		case <-ctx.Done():
 		}
 		timer.Stop()

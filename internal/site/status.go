@@ -26,7 +26,7 @@ func (s *site) serveStatus(w http.ResponseWriter, r *http.Request) {
 
 // status needs a plan, as does any token.
 func (s *site) status() wire.PlantStatus {
-	audit := s.audit.from(0)
+	audit, _ := s.audit.from(0)
 	slices.SortStableFunc(audit, func(a, b wire.Audit) int { return a.Time.Compare(b.Time) })
 
 	s.mu.Lock()

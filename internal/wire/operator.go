@@ -13,7 +13,7 @@ import (
 const (
 	// PathPlantStatus answers a GET with a PlantStatus.
 	PathPlantStatus = "/v1/status"
-	// PathPlantOrder takes a posted Order and gives its Audit entry, once two disks hold the decision.
+	// PathPlantOrder takes a posted Order and gives a Receipt, once two disks hold the decision.
 	// 503 means that the outcome is unknown; sending the order again is safe.
 	PathPlantOrder = "/v1/orders"
 )
@@ -36,6 +36,15 @@ type Audit struct {
 	// Rollout and Wave tell one tripwire from the next.
 	Rollout plan.Epoch `json:"rollout,omitempty"`
 	Wave    int        `json:"wave,omitempty"`
+}
+
+// Receipt is the answer to an order that two disks hold.
+type Receipt struct {
+	Audit
+	// AuditDisks is how many site agents have saved who gave the order and why. Nodes keep only the decision.
+	AuditDisks int `json:"audit_disks"`
+	// Held lists the lines that a rollback has left with no good version.
+	Held []fleet.LineID `json:"held,omitempty"`
 }
 
 // PlantStatus is one site agent's view of its plant.
