@@ -26,6 +26,8 @@ const (
 	answerPatience = Patience + MaxWatch + 2*time.Second
 	// staleGrace is how long a stale answer waits to be bettered by a replica that has a majority.
 	staleGrace = time.Second
+	// resendGap is the pause before a request whose connection was lost is sent again.
+	resendGap = 200 * time.Millisecond
 	// maxAnswer is several times the status of 30,000 nodes.
 	maxAnswer = 256 << 20
 )
@@ -81,7 +83,7 @@ func (c *Client) race(parent context.Context, req request) attempt {
 			if i != favourite && req.headStart > 0 {
 				clock.Sleep(headStart, req.headStart)
 			}
-			attempts <- c.send(ctx, i, id, req, func() { unconnected.Stop() })
+			attempts <- c.insist(ctx, i, id, req, func() { unconnected.Stop() })
 		})
 	}
 
@@ -108,6 +110,21 @@ func (c *Client) race(parent context.Context, req request) attempt {
 		failed = append(failed, *stale)
 	}
 	return attempt{err: c.explain(parent, req, failed)}
+}
+
+// insist sends the request again if its connection is lost, which the request id makes safe. A read gets one more try.
+// A change gets them until ctx ends, because only a majority can say what became of the first.
+func (c *Client) insist(ctx context.Context, replica int, id string, req request, connected func()) attempt {
+	first := c.send(ctx, replica, id, req, connected)
+	if !first.sent || first.err == nil || wire.StatusOf(first.err) != 0 {
+		return first
+	}
+	for clock.Sleep(ctx, resendGap) {
+		if a := c.send(ctx, replica, id, req, connected); !req.changes || a.answered() && a.header.Get(HeaderStale) == "" {
+			return a
+		}
+	}
+	return first
 }
 
 func (c *Client) send(ctx context.Context, replica int, id string, req request, connected func()) attempt {

@@ -27,6 +27,15 @@ func NewClient(config *tls.Config, proxy *url.URL) *http.Client {
 	return &http.Client{Transport: transport}
 }
 
+// NewCommandClient returns a client for a caller who is waiting. It drops a silent connection within seconds, and its
+// pings draw a reset from a machine that has come back from a power cut.
+func NewCommandClient(config *tls.Config) *http.Client {
+	transport := newTransport(config, nil)
+	transport.ForceAttemptHTTP2 = true
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 1500 * time.Millisecond, PingTimeout: 4 * time.Second}
+	return &http.Client{Transport: transport}
+}
+
 // NewBulkClient returns a client for model bytes. It has connections of its own, so that no message queues behind them.
 func NewBulkClient(config *tls.Config, proxy *url.URL) *http.Client {
 	return &http.Client{Transport: newTransport(config, proxy)}
