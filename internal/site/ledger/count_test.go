@@ -139,9 +139,13 @@ func TestCountsSurvive(t *testing.T) {
 		return data
 	}
 	for name, fault := range map[string]func(*plant, *machine){
-		"restart":           func(_ *plant, m *machine) { m.stop() },
-		"crash":             (*plant).crash,
-		"wipe":              (*plant).wipe,
+		"restart": func(_ *plant, m *machine) { m.stop() },
+		"crash":   (*plant).crash,
+		"wipe":    (*plant).wipe,
+		"older index": func(p *plant, m *machine) {
+			m.stop()
+			p.check(os.Rename(m.ledger.index.path(1), filepath.Join(m.dir, "index/0000000001.v1")))
+		},
 		"scrambled index":   func(p *plant, m *machine) { damage(p, m, "index/*", scramble) },
 		"truncated index":   func(p *plant, m *machine) { damage(p, m, "index/*", func(data []byte) []byte { return data[:100] }) },
 		"truncated records": func(p *plant, m *machine) { damage(p, m, "records/*", halve) },
