@@ -36,9 +36,10 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in wire.Enrolmen
 	if err := s.checkRoute(claim, from); err != nil {
 		return pki.Grant{}, err
 	}
+	host := s.vouchFor(claim)
 	a := rollout.Applicant{
 		Name: claim.Name.ID, Role: claim.Name.Role.JoinRole(), Key: claim.Key, Token: pki.HashToken(in.Token), Certified: claim.Certified,
-		Host: s.vouchFor(claim),
+		Host: host, Loopback: loopback(host),
 	}
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
@@ -106,11 +107,13 @@ func (s *server) vouchFor(claim pki.Claim) string {
 		own, _, _ := net.SplitHostPort(addr)
 		return pki.CanonicalHost(own) == host
 	})
-	if ofHQ && !rollout.Loopback(host) || host == pki.NodeHost {
+	if ofHQ && !loopback(host) || host == pki.NodeHost {
 		return ""
 	}
 	return host
 }
+
+func loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func (s *server) queueUp(ctx context.Context, a rollout.Applicant) error {
 	w := waiting{a, make(chan error, 1)}

@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"time"
@@ -43,6 +42,8 @@ type Applicant struct {
 	Key  plan.KeyID
 	// Host is what a site agent would have its certificate name, in canonical form.
 	Host string
+	// Loopback says that Host means the caller's own machine, so that any number of plants may have it.
+	Loopback bool
 	// Token is the hash of the token that it shows, if any.
 	Token plan.Digest
 	// Certified says that it shows a certificate of this cluster for the name and key.
@@ -164,14 +165,11 @@ func (s *State) hostFor(a Applicant, batch map[string]Machine) (host, words stri
 			}
 		}
 	}
-	if len(rivals) > 0 && !Loopback(a.Host) {
+	if len(rivals) > 0 && !a.Loopback {
 		return "", fmt.Sprintf(", without the host %s, which %s has", a.Host, slices.Min(rivals))
 	}
 	return a.Host, ", for the host " + a.Host
 }
-
-// Loopback reports whether a host means the caller's own machine, so that any number of machines may be certified for it.
-func Loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func (c RevokeMachines) decide(d *draft) error {
 	if err := d.needReason(); err != nil {
