@@ -45,6 +45,7 @@ func TestOperatorSteersARollout(t *testing.T) {
 	r.publish("v2", goodModel)
 	const waves = "waves: [{on: [p01]}, {on: [p02], approve: true}]\n" + heldGate
 	r.run("rollout", "plan", r.rolloutFile("v2", waves)).says("p01/l01", "p02", "min_soak")
+	r.run("rollout", "plan", r.rolloutFile("v2", waves), "-o", "json").says(`"min_soak_s":3600,`)
 	r.start("v2", waves)
 	r.awaitServing("p01", "v2")
 	if r.change("rollout", "start", r.rolloutFile("v2", waves)).Changed {

@@ -54,8 +54,8 @@ func drawExplanation(p *page, e status.Explanation) {
 }
 
 func drawNeeds(p *page, e status.Explanation) {
-	soak := fmt.Sprintf("soaked %s of %s", words.Seconds(e.Soaked), words.Duration(e.Gate.MinSoak))
-	if e.Soaked >= e.Gate.MinSoak.Seconds() {
+	soak := fmt.Sprintf("soaked %s of %s", words.Seconds(e.Soaked), words.Seconds(e.Gate.MinSoak))
+	if e.Soaked >= e.Gate.MinSoak {
 		soak = "min_soak is over"
 	}
 	p.gap()

@@ -3,11 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
-	"kestrel/internal/plan"
 	"kestrel/internal/prose"
 	"kestrel/internal/status"
 	"kestrel/internal/words"
@@ -64,7 +65,7 @@ func drawPreview(p *page, v status.Preview) {
 }
 
 // drawGate uses the names and notation of a rollout file.
-func drawGate(p *page, c plan.Criteria) {
+func drawGate(p *page, c status.Criteria) {
 	limit := func(x *float64) any {
 		if x == nil {
 			return "off"
@@ -75,7 +76,7 @@ func drawGate(p *page, c plan.Criteria) {
 	p.gap()
 	p.line(strong.of("Gate after every wave"))
 	p.table("  ", [][]span{
-		row("min_soak", yamlfile.FormatDuration(c.MinSoak)),
+		row("min_soak", yamlfile.FormatDuration(time.Duration(math.Round(c.MinSoak*float64(time.Second))))),
 		row("min_labelled_defects", c.MinLabelledDefects),
 		row("confidence", c.Confidence),
 		row("max_recall_drop", limit(c.MaxRecallDrop)),

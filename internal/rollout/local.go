@@ -59,7 +59,7 @@ func (c Heard) decide(d *draft) error {
 		if c.Evidence != nil {
 			d.keepEvidence(*c.Evidence)
 		}
-		d.withdraw(l.Version, d.why("rolled back"))
+		d.withdraw(l.Version, words)
 		d.say(ActionRollback, l.Version, "rolled back %s everywhere", l.Version)
 	case r != nil && r.Phase.Active():
 		d.pause(*r, "held because "+words)

@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/plan"
 	"kestrel/internal/prose"
 	"kestrel/internal/rollout"
 )
@@ -18,9 +19,10 @@ const hopeless = 7 * 24 * time.Hour
 // forecast is a Preview being made.
 type forecast struct {
 	Preview
-	s       *rollout.State
-	targets *rollout.Targets
-	paces   map[fleet.LineID]rollout.Pace
+	criteria plan.Criteria
+	s        *rollout.State
+	targets  *rollout.Targets
+	paces    map[fleet.LineID]rollout.Pace
 	// typical stands in for the lines that no rollout has measured.
 	typical float64
 }
@@ -32,7 +34,7 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 	if err != nil {
 		return Preview{}, err
 	}
-	f := forecast{Preview: Preview{Version: r.Version, Size: s.Models[r.Version].Size, Gate: r.Spec.Gate}, s: s, targets: targets}
+	f := forecast{Preview: Preview{Version: r.Version, Size: s.Models[r.Version].Size, Gate: criteriaOf(r.Spec.Gate)}, criteria: r.Spec.Gate, s: s, targets: targets}
 	f.paces = t.recentPaces(s)
 	f.Measured = len(f.paces) > 0
 	for line := range s.Fleet.Lines(fleet.Everything) {
@@ -116,7 +118,7 @@ func (f *forecast) addWave(wave int, spec rollout.WaveSpec, strata []gate.Stratu
 		w.Plants += min(1, w.Lines-before)
 	}
 	strata = slices.DeleteFunc(strata, func(s gate.Stratum) bool { return s.NoLabels })
-	each, all := gate.Needed(f.Gate, len(strata))
+	each, all := gate.Needed(f.criteria, len(strata))
 	w.Defects = all
 	if f.Measured {
 		needs := []Shortfall{rates.shortfall(fleet.Everything, all)}
@@ -125,7 +127,7 @@ func (f *forecast) addWave(wave int, spec rollout.WaveSpec, strata []gate.Stratu
 			f.checkPace(wave, need)
 			needs = append(needs, need)
 		}
-		w.Seconds = longest(f.Gate.MinSoak, needs)
+		w.Seconds = longest(f.criteria.MinSoak, needs)
 	}
 	f.Waves = append(f.Waves, w)
 }

@@ -96,7 +96,7 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 		return Explanation{}, err
 	}
 	r := s.Rollouts[v]
-	e := Explanation{RolloutStatus: view, Gate: r.Spec.Gate}
+	e := Explanation{RolloutStatus: view, Gate: criteriaOf(r.Spec.Gate)}
 	e.Decisions = slices.DeleteFunc(s.Entries(v, 0, mostDecisions), func(entry *rollout.Entry) bool { return entry.Epoch < r.Since })
 	if !r.Phase.Active() || r.Wave() == 0 {
 		for _, entry := range e.Decisions {

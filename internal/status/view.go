@@ -157,10 +157,25 @@ type RollbackStatus struct {
 	Refused []Obstacle `json:"refused,omitempty"`
 }
 
+// Criteria is a plan.Criteria with its duration in seconds, like all others in a view. A nil criterion is off.
+type Criteria struct {
+	MinSoak            float64  `json:"min_soak_s"`
+	MinLabelledDefects int      `json:"min_labelled_defects"`
+	Confidence         float64  `json:"confidence"`
+	MaxRecallDrop      *float64 `json:"max_recall_drop,omitempty"`
+	MinRecall          *float64 `json:"min_recall,omitempty"`
+	MaxFalseRejectRate *float64 `json:"max_false_reject_rate,omitempty"`
+	MaxLateFraction    *float64 `json:"max_late_fraction,omitempty"`
+}
+
+func criteriaOf(c plan.Criteria) Criteria {
+	return Criteria{c.MinSoak.Seconds(), c.MinLabelledDefects, c.Confidence, c.MaxRecallDrop, c.MinRecall, c.MaxFalseRejectRate, c.MaxLateFraction}
+}
+
 // Explanation is a rollout's evidence, for a quality engineer.
 type Explanation struct {
 	RolloutStatus
-	Gate plan.Criteria `json:"gate"`
+	Gate Criteria `json:"gate"`
 	// GateReason is what the counts alone say of a running rollout.
 	GateReason string `json:"gate_reason,omitempty"`
 	// Evidence is the current wave's, or for a rollout that has ended, that of its last decision.
@@ -188,7 +203,7 @@ type Shortfall struct {
 type Preview struct {
 	Version plan.Version  `json:"version"`
 	Size    int64         `json:"size"`
-	Gate    plan.Criteria `json:"gate"`
+	Gate    Criteria      `json:"gate"`
 	Waves   []WavePreview `json:"waves"`
 	// Measured says that a rollout has measured some lines' label rates, on which the estimates rest.
 	Measured bool `json:"label_rates_measured"`

@@ -24,7 +24,7 @@ const (
 func (room *Room) funcs() template.FuncMap {
 	return template.FuncMap{
 		"count": Count, "number": Number, "heard": Heard, "size": words.Size, "percent": words.Percent,
-		"duration": words.Duration, "seconds": words.Seconds, "estimate": words.Estimate,
+		"seconds": words.Seconds, "estimate": words.Estimate,
 		"phase": words.Phase, "wave": words.Wave, "waveKind": words.WaveKind, "stratum": words.Stratum, "test": words.Test,
 		"order": words.Order, "stateTone": words.StateTone, "some": prose.List[fleet.Scope],
 		"waysOut": func() string { return words.WaysOut },
