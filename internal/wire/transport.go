@@ -65,6 +65,8 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	// The listener closes before the connections do. A role that has stopped must not go on answering on those.
+	defer server.Close()
 	var err error
 	if config == nil {
 		err = server.Serve(listener)
