@@ -2,14 +2,17 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
 	"kestrel/internal/store"
 )
 
@@ -20,7 +23,15 @@ func TestBadInputChangesNothing(t *testing.T) {
 	r.rollBack("gone")
 	escapes := r.model("escapes", goodModel, smallModel)
 	must(t, os.Symlink(r.file("outside.txt", "not the model's"), filepath.Join(escapes, "link")))
-	before := r.history()
+	// Each agent adds one entry of its own when it first keeps a part.
+	var before []rollout.Entry
+	r.await(func() error {
+		before = r.history()
+		if starts := slices.DeleteFunc(slices.Clone(before), func(e rollout.Entry) bool { return e.Action != rollout.ActionWitness }); len(starts) < 2 {
+			return fmt.Errorf("%d of 2 agents have started to keep records", len(starts))
+		}
+		return nil
+	})
 
 	apply := func(name, text string) []string { return []string{"fleet", "apply", r.file(name, text)} }
 	start := func(name, text string) []string { return []string{"rollout", "start", r.file(name, text)} }
