@@ -135,7 +135,7 @@ func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err
 	}
 	filler := plan.Version(fmt.Sprintf("filler%d", n))
 	if b.Download {
-		if err := errors.Join(r.fillLinks(ctx, filler, spares), r.awaitCalm(ctx)); err != nil {
+		if err := r.fillLinks(ctx, filler, spares); err != nil {
 			return run, err
 		}
 	}
@@ -206,6 +206,9 @@ func (r *rig) fillLinks(ctx context.Context, filler plan.Version, spares []strin
 		return err
 	}
 	if _, err := r.StartRollout(ctx, filler, fmt.Sprintf("waves: [{on: [%s]}]\n%s", strings.Join(spares, ", "), holdingGate)); err != nil {
+		return err
+	}
+	if err := r.awaitCalm(ctx); err != nil {
 		return err
 	}
 	var furthest int64
