@@ -123,6 +123,51 @@ func TestAnIDUsedAgainLaterIsANewPart(t *testing.T) {
 	p.expect(200, 150, 60, a)
 }
 
+func TestClocksDoNotMatterToAnIDUsedOnce(t *testing.T) {
+	t.Parallel()
+	const year = 365 * 24 * time.Hour
+	for _, off := range []time.Duration{-20 * year, -10 * time.Minute, 3 * time.Hour, 20 * year} {
+		t.Run(off.String(), func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, 2, 2)
+			send := func(to int, clockOff time.Duration, opposite bool, contradicted int) {
+				t.Helper()
+				labels := truth(0, to)
+				for i := range labels {
+					labels[i].Defective, labels[i].Received = labels[i].Defective != opposite, time.Now().Add(clockOff).UnixMilli()
+				}
+				for _, a := range p.agents {
+					var saved part.Saved
+					p.await("labels to be saved", func() bool {
+						var err error
+						saved, err = a.ledger.saveLabels(t.Context(), labels)
+						return err == nil
+					})
+					if saved.Contradicted != contradicted {
+						t.Errorf("got %+v, want %d contradicted", saved, contradicted)
+					}
+				}
+			}
+			send(50, off, false, 0) // before their records
+			send(50, 0, true, 50)
+			p.judge(0, 100, func(_ int, r *part.Record) { r.Time = time.Now() })
+			p.expect(100, 50, 5, p.agents...)
+			send(100, off, false, 0)
+			for _, clockOff := range []time.Duration{0, off, -off} {
+				send(100, clockOff, true, 100)
+				send(100, clockOff, false, 0)
+			}
+			p.expect(100, 100, 10, p.agents...)
+			a := p.agents[1]
+			p.wipe(a)
+			p.start(a)
+			p.await("the labels", func() bool { return total(a).Labelled == 100 })
+			send(100, -off, true, 100)
+			p.expect(100, 100, 10, p.agents...)
+		})
+	}
+}
+
 func TestCountsSurvive(t *testing.T) {
 	t.Parallel()
 	damage := func(p *plant, m *machine, pattern string, change func([]byte) []byte) {

@@ -146,14 +146,10 @@ func (l *Ledger) addLabels(labels []part.Label) (contradicted int, err error) {
 	}
 	var news []part.Label
 	err = l.index.view(func(find func(string) entry) {
-		type use struct {
-			key    string
-			millis int64
-		}
-		inBatch := map[use]finding{}
+		inBatch := map[string]finding{}
 		for _, label := range labels {
 			slot, e := labelledBy(find, label)
-			key := use{cmp.Or(slot, keyOf(label.Line, label.Part)), e.millis}
+			key := cmp.Or(slot, keyOf(label.Line, label.Part))
 			if first := cmp.Or(inBatch[key], e.label); first == unlabelled {
 				news, inBatch[key] = append(news, label), findingOf(label)
 			} else if first != findingOf(label) {

@@ -38,28 +38,35 @@ func uses(find func(string) entry, key string) iter.Seq2[string, entry] {
 
 func near(a, b int64) bool { return max(a-b, b-a) <= samePart }
 
-// labelledBy returns the part that a label is for: the last with its id to be judged before the label came.
-// The slot is empty if the index does not have that part.
+// labelledBy returns the part that a label is for. The slot is empty only if the index has no part with its id:
+// any clock may be wrong, so times choose among parts and never rule out the only one.
 func labelledBy(find func(string) entry, label part.Label) (slot string, found entry) {
 	found.millis = cmp.Or(label.Received, time.Now().UnixMilli())
-	at := found.millis
+	by := found.millis + labelLead
 	for s, e := range uses(find, keyOf(label.Line, label.Part)) {
-		if e.seen && e.millis <= at+labelLead && (!found.seen || e.millis > found.millis) || !e.seen && !found.seen && near(e.millis, at) {
+		if !found.seen || e.seen && fitsBetter(e.millis, found.millis, by) {
 			slot, found = s, e
 		}
 	}
 	return slot, found
 }
 
-// judgedAt returns the part that a judgement is of: one judged at about that time, or else one known only by the first
-// label to come afterwards. The slot is empty for a new part.
+// fitsBetter prefers the last part to be judged by a given time, and failing that the first to be judged after it.
+func fitsBetter(a, b, by int64) bool {
+	if max(a, b) <= by {
+		return a > b
+	}
+	return a < b
+}
+
+// judgedAt returns the part that a judgement is of: one judged at about that time, or else the first that is known only
+// by its label, whenever that came. The slot is empty for a new part.
 func judgedAt(find func(string) entry, key string, at int64) (slot string, found entry) {
 	for s, e := range uses(find, key) {
-		if e.seen && near(e.millis, at) {
-			return s, e
-		}
-		if !e.seen && at <= e.millis+labelLead && (slot == "" || e.millis < found.millis) {
+		if !e.seen {
 			slot, found = s, e
+		} else if near(e.millis, at) {
+			return s, e
 		}
 	}
 	return slot, found
