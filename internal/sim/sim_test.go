@@ -182,6 +182,15 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
+// TestSeedsThatOnceBreached replays what long runs have found.
+func TestSeedsThatOnceBreached(t *testing.T) {
+	for _, seed := range []uint64{16876} {
+		if w := run(seed, nil); w.breach != "" {
+			t.Errorf("-seed %d: %s", seed, w.breach)
+		}
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := uint64(2); seed < 12; seed++ {
 		if a, b := run(seed, nil), run(seed, nil); a.digest != b.digest || a.serial != b.serial {

@@ -103,7 +103,9 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 			continue
 		}
 		// A report from before the wave began may show the same version from an earlier rollout.
-		runs := n.taken > in.since && n.Epoch >= r.Began[wave-1] && (n.Serving == r.Version || shadow && n.Second == r.Version)
+		// A node that is not current may still show the candidate, but is on its way back from it.
+		runs := n.taken > in.since && n.Epoch >= r.Began[wave-1] && n.State == health.Current &&
+			(n.Serving == r.Version || shadow && n.Second == r.Version)
 		if runs {
 			in.running[wave-1]++
 		}
