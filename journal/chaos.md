@@ -58,3 +58,9 @@ would have let one of any age pass, so a run now waits out `health_max_age` afte
 
 Killed processes lose no unsynced write. Full disks, restores, excuses, roster changes and messages replayed within a plant are not among
 the faults. The search for leaks knows part ids and images in three spellings, and would miss a hash or a compressed copy.
+
+## One hour
+
+Seed 2027 ran for an hour at `6139e1c`, with 3 replicas and 118 storms, on a machine that other work swamped at times. Every promise held: 2,116 acknowledged
+changes, 535,152 verdicts, 702 nodes rolled back (the slowest in 1.5 s of connected time), 470 passed waves, 2,105 one-slot swaps and 770,814 copies of labels.
+9,140 parts went unjudged, all on lines whose nodes the faults had taken out.
