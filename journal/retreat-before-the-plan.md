@@ -28,7 +28,7 @@ A node that has retreated keeps quiet for a time that grows with its plant. Runs
 | 3 ms a node; dropping the other poll waits too | 170, 177, 359 (folders in memory); later 330 to 1,256 on disk |
 
 Two things changed between those rows, and the first had its folders on disk, so the gain cannot all be given to the hush. At 30,000 nodes, 8 ms gave 1.1 s and
-1 ms gave 4.0 s. The hush mostly serves nodes that share a machine; elsewhere it only lets the agent finish its fan-out first. Its price is that
+1 ms gave 4.0 s; the 3 ms in use gave 7.7 s in one later run, which we cannot explain. The hush mostly serves nodes that share a machine; elsewhere it only lets the agent finish its fan-out first. Its price is that
 `rollback --wait` ends up to 375 ms later for a plant of 125 nodes, so we did not take 8 ms.
 
 ## Smaller things that the profile showed
