@@ -19,6 +19,8 @@ the loops around the rules are written a second time in the test, so their fault
 | 7 in 2,500 | A wave passed with no required node of a plant in shadow running the candidate. The checker had excused this, until a review. |
 | 1 in 100,000 | A wave passed on a node that still served the candidate but was falling back from it. Seed 16876 is now a test. |
 
+With those fixed, seeds 1 to 100,000 passed at `42da2d6`, in 94 minutes of CPU: 1.9 million faults, 200 six-hour cuts, 293,004 rollbacks and 147,483 passed waves.
+
 ## Showing that it can fail
 
 `mutants_test.go` removes each safety rule from the source at build time and expects a breach. At first 2 of 27 survived 20,000 schedules, and one needed 15,833:
