@@ -59,6 +59,10 @@ func (c Heard) decide(d *draft) error {
 		if c.Evidence != nil {
 			d.keepEvidence(*c.Evidence)
 		}
+		if l.Kind == plan.CountsRollback {
+			// A plant runs the gate's tests too, and chance decides whether it or HQ is first.
+			words = d.why("rolled back by its gate within %s", c.Plant)
+		}
 		d.withdraw(l.Version, words)
 		d.say(ActionRollback, l.Version, "rolled back %s everywhere", l.Version)
 	case r != nil && r.Phase.Active():
