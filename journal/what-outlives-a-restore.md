@@ -24,3 +24,20 @@ The file only grows. A restore or a forced start repeats what the new state lack
   therefore unknown until it calls.
 
 Where the backup and the replica both have a record, the one that has been ended wins, whichever side it is on.
+
+## Changes that race the restore
+
+The restoring replica first read its own state, and then sent the result to the others. HQ went on acknowledging changes in between: for
+two seconds if a replica was silent. Without a majority it also missed the end of its own log, which a disk learns late to be committed.
+`TestChangesAcknowledgedDuringARestoreOutliveIt` lost a published version in this way.
+
+| Option | Why not, or why |
+|---|---|
+| The restore as an ordinary entry | It needs a leader, so there would be two ways to restore. And it begins no new history, so an old disk's longer log could win over it. |
+| An entry that seals the old log | A restore that died would leave HQ refusing rollbacks, and unsealing races the late invitation again. |
+| Each replica refuses if its log has grown | Safe, but the leader leaves first, the next one appends an entry, and the rest refuse. |
+| **Pause the replicas, then read their logs** | Chosen. |
+
+A paused replica drops Raft's messages and proposes nothing, which Raft bears like any lost message. It joins the new history only within
+that pause. Any commit in the old history needs one of the majority that joined, so it is in the best log that they reported. The pause ends
+by itself after 15 s. Only the chosen option was built.

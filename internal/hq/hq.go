@@ -39,7 +39,9 @@ type server struct {
 	number   int
 	replicas []string
 	// peers calls the other replicas.
-	peers   *http.Client
+	peers *http.Client
+	// founded is the state that the cluster began with.
+	founded *rollout.State
 	machine *machine
 	log     *replica.Replica
 	shelf   *shelf
@@ -118,11 +120,12 @@ func open(cfg config.Machine) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	founded := rollout.New(identity.Cluster(), firstToken)
 	s := &server{
 		identity: identity, authority: authority, endings: endings, number: number, replicas: cfg.Replicas,
 		peers:   wire.NewClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
-		machine: newMachine(rollout.New(identity.Cluster(), firstToken)),
-		turn:    make(chan struct{}, 1), applicants: make(chan waiting, rollout.MaxApplicants), leaderless: clock.Now(),
+		founded: founded, machine: newMachine(founded),
+		turn: make(chan struct{}, 1), applicants: make(chan waiting, rollout.MaxApplicants), leaderless: clock.Now(),
 	}
 	var sources []store.Source
 	bulk := wire.NewBulkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy())

@@ -86,30 +86,31 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (rollout.Res
 	if err := readBackupModels(ctx, archive, backup, s.shelf); err != nil {
 		return rollout.Result{}, err
 	}
-	// An upload can take hours, in which HQ may have taken changes, revoked the token or lost its majority.
-	c.stale = s.barrier(ctx, stalePatience) != nil
-	_, err = s.identify(c.request, plan.Admin, c.stale)
-	current := s.machine.state()
-	if err := cmp.Or(err, checkReplace(in, c, current, backup)); err != nil {
-		return rollout.Result{}, err
-	}
-	state, result, err := backup.RestoreOver(current, *s.endings.known.Load(), s.shelf.store.Has, rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
-	if err != nil {
-		return rollout.Result{}, err
-	}
-	snapshot, err := (&committed{State: state}).encode()
-	if err != nil {
-		return rollout.Result{}, err
-	}
-	// The snapshot has the whole restore, so the entry that must follow it only settles the request.
-	last, err := json.Marshal(entry{Format: logFormat, Seq: state.Seq, Epoch: state.Epoch, ID: c.id, Settled: &settled{ID: c.id, Result: result}})
-	if err != nil {
-		return rollout.Result{}, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
 	defer cancel()
-	slog.Warn("restoring HQ from a backup", "by", c.name, "backup_epoch", backup.Epoch, "replaced_epoch", current.Epoch)
-	return result, s.log.Seed(ctx, snapshot, last)
+	past := newMachine(s.founded)
+	var result rollout.Result
+	err = s.log.Seed(ctx, past, func() (snapshot, last []byte, err error) {
+		// An upload can take hours, in which HQ may have taken changes or revoked the token.
+		current := past.state()
+		_, err = authorize(current, c.request, plan.Admin)
+		if err := cmp.Or(err, checkReplace(in, c, current, backup)); err != nil {
+			return nil, nil, err
+		}
+		var state *rollout.State
+		state, result, err = backup.RestoreOver(current, *s.endings.known.Load(), rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
+		if err != nil {
+			return nil, nil, err
+		}
+		if snapshot, err = (&committed{State: state}).encode(); err != nil {
+			return nil, nil, err
+		}
+		slog.Warn("restoring HQ from a backup", "by", c.name, "backup_epoch", backup.Epoch, "replaced_epoch", current.Epoch)
+		// The snapshot has the whole restore, so the entry that must follow it only settles the request.
+		last, err = json.Marshal(entry{Format: logFormat, Seq: state.Seq, Epoch: state.Epoch, ID: c.id, Settled: &settled{ID: c.id, Result: result}})
+		return snapshot, last, err
+	})
+	return result, err
 }
 
 func (s *server) forceStart(ctx context.Context, in *forceQuery) (rollout.Result, error) {

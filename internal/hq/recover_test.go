@@ -3,6 +3,7 @@ package hq
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -236,7 +237,6 @@ func TestRestoreWithoutAMajorityGoesToTheReplicaThatKnowsMost(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
 	backup := c.backup()
 	must(c.admin.Rollback(ctx, "v2", "", api.Options{}))
-	c.newAdmin("next") // after which the disks know that the rollback is committed
 	leader, empty, _ := c.leader()
 	c.stop(1, 2, 3)
 	c.wipe(empty)
@@ -247,5 +247,32 @@ func TestRestoreWithoutAMajorityGoesToTheReplicaThatKnowsMost(t *testing.T) {
 	must(c.restore(backup, true))
 	if models := must(c.admin.Models(ctx)); !models[1].Withdrawn {
 		t.Errorf("after the restore: %+v", models[1])
+	}
+}
+
+func TestChangesAcknowledgedDuringARestoreOutliveIt(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	backup := c.backup()
+	leader, restorer, frozen := c.leader()
+	c.admin = c.client(c.token, leader, restorer)
+	// The restore's last step now takes seconds, in which it waits for this replica.
+	c.fronts[frozen-1].freeze(true)
+	restored := make(chan error, 1)
+	go func() {
+		restored <- second(c.client(c.token, restorer).Restore(ctx, bytes.NewReader(backup), api.RestoreQuery{Reason: "a test", Replace: true}))
+	}()
+	var acknowledged []plan.Version
+	for i := 0; len(restored) == 0; i++ {
+		v := plan.Version(fmt.Sprint("w", i))
+		if second(c.admin.Republish(ctx, "v2", v, api.Options{Reason: "a test"})) == nil {
+			acknowledged = append(acknowledged, v)
+		}
+	}
+	must(0, <-restored)
+	models := must(c.admin.Models(ctx))
+	for _, v := range acknowledged {
+		if !slices.ContainsFunc(models, func(m api.Model) bool { return m.Version == v && !m.Deleted }) {
+			t.Fatalf("%s, of %d that were acknowledged, is lost", v, len(acknowledged))
+		}
 	}
 }

@@ -13,8 +13,8 @@ import (
 
 // RestoreOver returns the state that a restore of s leaves. What HQ still knows of tokens, machines, webhooks, models and
 // rollbacks outlives it: nobody is locked out or let back in, and a plant that was cut off still gets the rollback that it
-// missed. Either state may be the newer, since current may come from an old disk. holds says which models are at hand.
-func (s *State) RestoreOver(current *State, ended Ended, holds func(plan.Digest) bool, req Request) (*State, Result, error) {
+// missed. Either state may be the newer, since current may come from an old disk.
+func (s *State) RestoreOver(current *State, ended Ended, req Request) (*State, Result, error) {
 	state := new(*s)
 	state.assign(Patch{Revoked: current.Revoked, PlanKey: current.PlanKey})
 	state.Tokens = combine(s.Tokens, current.Tokens, func(kept, now Token) bool { return kept.Hash == now.Hash && !kept.Revoked.IsZero() })
@@ -33,12 +33,6 @@ func (s *State) RestoreOver(current *State, ended Ended, holds func(plan.Digest)
 	backupIsLater := cmp.Or(cmp.Compare(s.Epoch, current.Epoch), cmp.Compare(s.Seq, current.Seq)) > 0
 	state.Witnesses = combine(s.Witnesses, current.Witnesses, func(_, _ health.Witness) bool { return backupIsLater })
 	state.Models = combine(s.Models, current.Models, func(_, _ Model) bool { return true })
-	for v, m := range state.Models {
-		if _, inBackup := s.Models[v]; !inBackup && !holds(m.Digest) {
-			m.Deleted = true // the name must still never come to mean other bytes
-			state.Models[v] = m
-		}
-	}
 
 	req.Command = Restore{Past: current.Epoch, Ended: ended}
 	state, result, err := state.Enact(req)

@@ -12,7 +12,7 @@ const testSecret = SecretPrefix + "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
 
 func restoreOver(t *testing.T, backup, current *State) *State {
 	t.Helper()
-	s, _, err := backup.RestoreOver(current, Ended{}, func(plan.Digest) bool { return false }, request(nil))
+	s, _, err := backup.RestoreOver(current, Ended{}, request(nil))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -45,6 +45,22 @@ func applyEntry(machine StateMachine, data []byte) (t ticket, result any, err er
 	return ticket(data[1:]), result, nil
 }
 
+// replay gives a machine the state after the entry at an index. An empty log leaves it as it is.
+func (m image) replay(machine StateMachine, index uint64) error {
+	if m.History.Number == 0 {
+		return nil
+	}
+	if err := machine.Restore(m.Snapshot.Data); err != nil {
+		return fmt.Errorf("restore a snapshot: %w", err)
+	}
+	for _, e := range m.Entries[:index-m.Snapshot.Last.Index] {
+		if _, _, err := applyEntry(machine, e.Data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // work is a snapshot to restore, or committed entries to apply.
 type work struct {
 	restore *snapshot

@@ -27,7 +27,7 @@ func (r *Replica) boot(ctx context.Context) *image {
 	var earlier []report
 	logged, patience := time.Now(), stragglerWait
 	for ctx.Err() == nil {
-		reports, refusals := r.survey(ctx, patience)
+		reports, refusals := r.survey(ctx, patience, pause{})
 		v := decide(r.size(), earlier, reports)
 		v.refusals, earlier = refusals, reports
 		if v.step == confirm {
@@ -63,8 +63,8 @@ func (r *Replica) boot(ctx context.Context) *image {
 }
 
 // survey asks every replica for its report, and returns them in order of number, with the reasons of any that refused.
-// After a running replica's answer, it waits only for patience for the rest.
-func (r *Replica) survey(ctx context.Context, patience time.Duration) (reports []report, refusals []string) {
+// After a running replica's answer, it waits only for patience for the rest. Each takes the pause before it reports.
+func (r *Replica) survey(ctx context.Context, patience time.Duration, p pause) (reports []report, refusals []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
@@ -73,7 +73,7 @@ func (r *Replica) survey(ctx context.Context, patience time.Duration) (reports [
 	)
 	for _, peer := range r.peers() {
 		calls.Go(func() {
-			answer, err := call[report](ctx, r, peer, reportPath, reportRequest{Nonce: r.nonce, To: peer, Size: r.size()}, silenceLimit)
+			answer, err := call[report](ctx, r, peer, reportPath, reportRequest{Nonce: r.nonce, To: peer, Size: r.size(), Pause: p}, silenceLimit)
 			mu.Lock()
 			defer mu.Unlock()
 			if refusal, ok := errors.AsType[*wire.Error](err); ok {
@@ -88,6 +88,7 @@ func (r *Replica) survey(ctx context.Context, patience time.Duration) (reports [
 	}
 	calls.Wait()
 	r.mu.Lock()
+	r.takePause(p)
 	reports = append(reports, r.report())
 	r.mu.Unlock()
 	slices.SortFunc(reports, func(a, b report) int { return cmp.Compare(a.Number, b.Number) })
@@ -129,20 +130,4 @@ func (r *Replica) fetch(ctx context.Context, from report, mark bool) (image, err
 		answer.Log.Snapshot.Data = own.Snapshot.Data
 	}
 	return answer.Log, err
-}
-
-// loadStale gives the machine the state that the disk knows to be committed, so that it can answer while the replica waits.
-func (r *Replica) loadStale() error {
-	if r.held.History.Number == 0 {
-		return nil
-	}
-	if err := r.machine.Restore(r.held.Snapshot.Data); err != nil {
-		return fmt.Errorf("restore the snapshot in %s: %w", r.disk.path(), err)
-	}
-	for _, e := range r.held.Entries[:r.held.Commit-r.held.Snapshot.Last.Index] {
-		if _, _, err := applyEntry(r.machine, e.Data); err != nil {
-			return err
-		}
-	}
-	return nil
 }

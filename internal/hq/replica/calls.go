@@ -34,6 +34,7 @@ type reportRequest struct {
 	Nonce uint64
 	// To and Size are what the caller's list of replicas says, which must agree with the callee's.
 	To, Size int
+	Pause    pause
 }
 
 type logRequest struct {
@@ -54,7 +55,8 @@ type logAnswer struct {
 // invitation starts a replica in a new history without the boot rule. That is safe for a process that was alive before
 // the history began and has not run in it, since it can have forgotten no promise.
 type invitation struct {
-	Nonce uint64
+	// Pause is the ID of the override's pause, which only such a process can be in.
+	Pause uint64
 	Log   image
 }
 
@@ -82,6 +84,7 @@ func (r *Replica) serveReport(_ context.Context, from int, in reportRequest) (re
 		}
 	}
 	r.peerNonces[from] = in.Nonce
+	r.takePause(in.Pause)
 	return r.report(), nil
 }
 
@@ -117,10 +120,10 @@ func (r *Replica) serveInvitation(_ context.Context, _ int, in invitation) (bool
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	number := in.Log.History.Number
-	if in.Nonce != r.nonce || number <= r.newest || r.invited != nil && number <= r.invited.History.Number {
-		return false, errors.New("it has restarted, or has taken this or a later override")
+	if in.Pause != r.pausedBy || !r.paused() || number <= max(r.newest, r.invited.Log.History.Number) {
+		return false, errors.New("it has restarted or gone on, or has taken this or a later override")
 	}
-	r.invited = &in.Log
+	r.invited = in
 	r.interrupt(errNewHistory)
 	return true, nil
 }

@@ -4,41 +4,77 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 )
 
-// inviteLimit bounds the time from an override's survey to its last invitation, so that an override that was frozen
-// half-way cannot wake up and undo what the cluster has done since.
+// inviteLimit is the longest that an override may pause a replica. So one that dies half-way stops HQ only for that long,
+// and one that was frozen cannot wake up and undo what the cluster has done since.
 const inviteLimit = 15 * time.Second
+
+// pause keeps a replica's log still for an override: it hears no peer, proposes nothing and starts no election.
+// A replica takes an invitation only within the pause in which it reported. A new history needs a majority of those,
+// so whatever the old one commits, however late, is in the best log that was reported.
+type pause struct {
+	// ID names the override.
+	ID  uint64
+	For time.Duration
+}
+
+// paused also covers the time from taking an invitation to leaving the old history. It needs the lock, as does takePause.
+func (r *Replica) paused() bool { return r.invited.Pause != 0 || time.Now().Before(r.pausedUntil) }
+
+// takePause lets a later override take the pause over. Only the one that has it can end it.
+func (r *Replica) takePause(p pause) {
+	if p.For > 0 || p.ID == r.pausedBy {
+		r.pausedBy, r.pausedUntil = p.ID, time.Now().Add(p.For)
+	}
+}
 
 // Force starts a waiting cluster from the best log among the replicas that answer, which must be a majority (empty disks count).
 // Acknowledged entries may be lost, so every replica applies the caller's entry before any later one: it should audit
 // the override and treat it as a restore. The error is ErrNotApplied or ErrUnknown.
 func (r *Replica) Force(ctx context.Context, entry []byte) error {
-	return r.override(ctx, entry, func(ctx context.Context, reports []report) (image, error) {
+	return r.override(ctx, func(ctx context.Context, reports []report) (image, []byte, error) {
 		source, err := forcedSource(r.size(), reports)
 		if err != nil || source.Number == 0 {
-			return r.genesis, err
+			return r.genesis, entry, err
 		}
-		return r.fetch(ctx, source, false)
+		log, err := r.fetch(ctx, source, false)
+		return log, entry, err
 	})
 }
 
-// Seed replaces the whole cluster's state with the snapshot followed by the entry, whether it is waiting or working.
-// A majority must answer; the rest drop what they hold when they return. The caller must have checked that Restore
-// accepts the snapshot. The error is ErrNotApplied or ErrUnknown.
-func (r *Replica) Seed(ctx context.Context, snapshot, entry []byte) error {
-	return r.override(ctx, entry, func(context.Context, []report) (image, error) { return founding(snapshot), nil })
+// Seed replaces the whole cluster's state, whether it is waiting or working. A majority must answer; the rest drop what
+// they hold when they return. It applies the best of their logs to past, a spare machine, which then has every entry that
+// was or will be acknowledged, unless disks were lost. next returns the new state, as a snapshot that Restore accepts, and
+// an entry to follow it. The error is ErrNotApplied or ErrUnknown.
+func (r *Replica) Seed(ctx context.Context, past StateMachine, next func() (snapshot, entry []byte, err error)) error {
+	return r.override(ctx, func(ctx context.Context, reports []report) (image, []byte, error) {
+		if holders := inForce(r.size(), reports); len(holders) > 0 {
+			log, err := r.fetch(ctx, best(holders), false)
+			if err == nil {
+				// A disk learns late that an entry is committed, so all of them count.
+				err = log.replay(past, log.last().Index)
+			}
+			if err != nil {
+				return image{}, nil, err
+			}
+		}
+		snapshot, entry, err := next()
+		return founding(snapshot), entry, err
+	})
 }
 
-// override begins a new history, with the log that base returns followed by the first entry.
-func (r *Replica) override(ctx context.Context, first []byte, base func(context.Context, []report) (image, error)) error {
+// override begins a new history, with the log that base returns followed by its first entry.
+func (r *Replica) override(ctx context.Context, base func(context.Context, []report) (log image, first []byte, err error)) error {
 	inviteCtx, cancel := context.WithTimeout(ctx, inviteLimit)
 	defer cancel()
-	reports, _ := r.survey(inviteCtx, silenceLimit)
-	log, err := base(inviteCtx, reports)
+	id := rand.Uint64() | 1
+	reports, _ := r.survey(inviteCtx, silenceLimit, pause{id, inviteLimit})
+	log, first, err := base(inviteCtx, reports)
 	if err == nil {
 		log.History, err = nextHistory(r.size(), r.self, reports, log.Term, uint64(time.Now().UnixMilli()))
 	}
@@ -46,11 +82,12 @@ func (r *Replica) override(ctx context.Context, first []byte, base func(context.
 		err = inviteCtx.Err()
 	}
 	if err != nil {
+		r.survey(context.WithoutCancel(ctx), silenceLimit, pause{ID: id})
 		return fmt.Errorf("%w: %w", ErrNotApplied, err)
 	}
 	log.Term = log.History.Term
 	log.Entries = append(slices.Clip(log.Entries), entry{log.Term, envelop(kindEntry, ticket{}, first)})
-	r.invite(inviteCtx, reports, log)
+	r.invite(inviteCtx, reports, invitation{id, log})
 
 	// An entry that commits in the new history shows that a majority has moved to it.
 	for ctx.Err() == nil {
@@ -65,12 +102,12 @@ func (r *Replica) override(ctx context.Context, first []byte, base func(context.
 	return fmt.Errorf("%w: %s", ErrUnknown, r.Status().Trouble)
 }
 
-func (r *Replica) invite(ctx context.Context, guests []report, log image) {
+func (r *Replica) invite(ctx context.Context, guests []report, in invitation) {
 	var calls sync.WaitGroup
 	for _, guest := range guests {
 		calls.Go(func() {
 			var err error
-			if in := (invitation{guest.Nonce, log}); guest.Number == r.self {
+			if guest.Number == r.self {
 				_, err = r.serveInvitation(ctx, r.self, in)
 			} else {
 				_, err = call[bool](ctx, r, guest.Number, invitePath, in, transferSilenceLimit)

@@ -1,9 +1,14 @@
 package replica
 
 import (
+	"context"
 	"errors"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 )
 
 func (c *cluster) refuseForce(n int, words string) {
@@ -58,6 +63,10 @@ func TestLosingMostDisksNeedsAnOperator(t *testing.T) {
 	c.expect("x", "forced")
 }
 
+func fromBackup() (snapshot, entry []byte, err error) {
+	return []byte(`["backup"]`), []byte("restored"), nil
+}
+
 func TestLoneDamagedReplicaWaitsForABackup(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
@@ -65,7 +74,7 @@ func TestLoneDamagedReplicaWaitsForABackup(t *testing.T) {
 	c.start(1)
 	c.awaitTrouble(1, "from a backup")
 	c.refuseForce(1, "from a backup")
-	c.must(c.at(1).Seed(c.within(patience), []byte(`["backup"]`), []byte("restored")))
+	c.must(c.at(1).Seed(c.within(patience), &list{}, fromBackup))
 	c.expect("backup", "restored")
 }
 
@@ -77,7 +86,7 @@ func TestSeedBeatsALongerOlderHistory(t *testing.T) {
 	c.write(leader, numbered("old", 40)...)
 	c.stop(down)
 	c.isolate(leader)
-	c.must(c.at(seeder).Seed(c.within(patience), []byte(`["backup"]`), []byte("restored")))
+	c.must(c.at(seeder).Seed(c.within(patience), &list{}, fromBackup))
 	c.write(seeder, "new")
 
 	old := c.copyDisk(down)
@@ -99,8 +108,7 @@ func TestOverrideThatReachedOneReplicaUndoesNothing(t *testing.T) {
 	c.write(1, "x")
 	stray := founding([]byte(`["backup"]`))
 	stray.History, stray.Term = history{Number: 99, Term: 50}, 50
-	_, err := c.at(3).serveInvitation(c.within(patience), 3, invitation{c.at(3).nonce, stray})
-	c.must(err)
+	c.must(c.invite(3, pause{1, patience}, stray))
 	c.await("it to take the override", func() bool {
 		c.at(3).mu.Lock()
 		defer c.at(3).mu.Unlock()
@@ -108,7 +116,69 @@ func TestOverrideThatReachedOneReplicaUndoesNothing(t *testing.T) {
 	})
 	c.write(1, "y")
 	c.expect("x", "y")
-	if _, err := c.at(3).serveInvitation(c.within(patience), 3, invitation{c.at(3).nonce, stray}); err == nil {
+	if c.invite(3, pause{1, patience}, stray) == nil {
 		t.Error("it took the same invitation twice")
+	}
+}
+
+func (c *cluster) invite(n int, p pause, log image) error {
+	r := c.at(n)
+	r.mu.Lock()
+	r.takePause(p)
+	r.mu.Unlock()
+	_, err := r.serveInvitation(c.within(patience), n, invitation{p.ID, log})
+	return err
+}
+
+func TestReplicaThatHasGoneOnRefusesAnInvitation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	late := founding([]byte(`["backup"]`))
+	late.History = history{Number: 99, Term: 1}
+	if c.invite(1, pause{1, time.Nanosecond}, late) == nil {
+		t.Error("it took an invitation after its pause")
+	}
+}
+
+func TestSeedSeesEveryEntryThatIsAcknowledged(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		c := startCluster(t, size)
+		leader := c.settle()
+		ctx, stop := context.WithCancel(t.Context())
+		var acknowledged []string
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			for i := 0; ctx.Err() == nil; i++ {
+				if _, err := c.at(leader).Propose(ctx, []byte(strconv.Itoa(i))); err == nil {
+					acknowledged = append(acknowledged, strconv.Itoa(i))
+				}
+			}
+		})
+		past, seeder := &list{}, c.at(leader%size+1)
+		c.must(seeder.Seed(c.within(patience), past, func() ([]byte, []byte, error) {
+			time.Sleep(200 * time.Millisecond) // the writer's chance
+			snapshot, err := past.Snapshot()()
+			return snapshot, []byte("restored"), err
+		}))
+		stop()
+		writer.Wait()
+		c.must(seeder.Barrier(c.within(patience)))
+		if kept := seeder.list.read(); slices.ContainsFunc(acknowledged, func(e string) bool { return !slices.Contains(kept, e) }) {
+			t.Errorf("%d replicas acknowledged %v, and kept %v", size, acknowledged, kept)
+		}
+	}
+}
+
+func TestOverrideThatIsRefusedEndsItsPause(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.refuseForce(2, "needs no forced start")
+	for _, n := range c.all() {
+		r := c.at(n)
+		r.mu.Lock()
+		if r.paused() {
+			t.Errorf("hq/%d is still paused", n)
+		}
+		r.mu.Unlock()
 	}
 }

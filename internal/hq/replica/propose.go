@@ -44,7 +44,7 @@ func (r *Replica) commit(ctx context.Context, kind byte, body []byte) (*session,
 			if changed = r.changed; r.leadership.Leader == 0 {
 				return
 			}
-			taken := s.node.Propose(data) == nil
+			taken := !r.paused() && s.node.Propose(data) == nil
 			if taken {
 				outcome = ErrUnknown
 			}

@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrel/internal/pki"
 	"kestrel/internal/wire"
@@ -83,8 +84,11 @@ type Replica struct {
 	// newest is the highest history in which this process has run Raft.
 	newest uint64
 	// invited is the start of a new history that an override has sent. interrupt makes Run look at it.
-	invited   *image
+	invited   invitation
 	interrupt context.CancelCauseFunc
+	// pausedBy is the override that last paused this replica.
+	pausedBy    uint64
+	pausedUntil time.Time
 	// peerNonces holds the nonce with which each peer last called.
 	peerNonces map[int]uint64
 	// serial counts tickets.
@@ -137,7 +141,11 @@ func Open(o Options) (*Replica, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return r, r.loadStale()
+	// The machine gets what the disk knows to be committed, so that it can answer while the replica waits.
+	if err := r.held.replay(r.machine, r.held.Commit); err != nil {
+		return nil, fmt.Errorf("load %s: %w", r.disk.path(), err)
+	}
+	return r, nil
 }
 
 // Run takes part in the cluster until ctx ends (nil) or the disk fails.
@@ -161,11 +169,12 @@ func (r *Replica) live(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r.mu.Lock()
-	log := r.invited
-	if log != nil && log.History.Number <= r.newest {
-		log = nil // it has voted in that history since it was invited
+	invited := r.invited
+	var log *image
+	if invited.Log.History.Number > r.newest { // or else it has voted in that history since it was invited
+		log = &invited.Log
 	}
-	r.invited, r.interrupt, r.waiting = nil, cancel, verdict{}
+	r.invited, r.interrupt, r.waiting = invitation{}, cancel, verdict{}
 	damaged := r.damaged
 	r.mu.Unlock()
 
@@ -184,6 +193,7 @@ func (r *Replica) live(ctx context.Context) error {
 	}
 	r.mu.Lock()
 	r.session, r.held, r.damaged, r.newest = s, image{}, false, max(r.newest, log.History.Number)
+	r.takePause(pause{ID: invited.Pause})
 	r.mu.Unlock()
 
 	s.run(ctx)

@@ -229,7 +229,7 @@ func loseOneOfTwoCopies(t *testing.T) (c *cluster, holder, rewound, behind int) 
 func TestOldDiskLosesAnEntryWithoutTheBootRule(t *testing.T) {
 	t.Parallel()
 	c, _, rewound, _ := loseOneOfTwoCopies(t)
-	c.tune = func(r *Replica) { r.invited = new(r.held) } // it starts from its own disk, as in plain Raft
+	c.tune = func(r *Replica) { r.invited = invitation{Log: r.held} } // it starts from its own disk, as in plain Raft
 	c.start(rewound)
 	c.expect("before")
 }

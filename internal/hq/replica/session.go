@@ -148,6 +148,9 @@ func (s *session) drive(f func()) {
 }
 
 func (s *session) tick() {
+	if s.r.paused() {
+		return
+	}
 	if s.ticks++; s.ticks%flushTicks == 0 {
 		s.save(write{flush: true})
 	}

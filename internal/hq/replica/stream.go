@@ -197,7 +197,7 @@ func (r *Replica) deliver(from int, sender report, m *pb.Message) bool {
 			s.stop(errNewHistory)
 		}
 		return false
-	case m.GetTo() == uint64(r.self) && m.GetFrom() == uint64(from) && s.links[from] != nil:
+	case m.GetTo() == uint64(r.self) && m.GetFrom() == uint64(from) && s.links[from] != nil && !r.paused():
 		s.receive(m)
 	}
 	return true
