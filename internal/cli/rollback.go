@@ -35,7 +35,7 @@ func (a *app) rollbackCommand() *cobra.Command {
 It cannot be undone: to go back to v1, roll back v2.
 Repeating a rollback changes nothing, so it is also the way to see how far one has come.
 
-With --wait it exits 0 once every node has confirmed, 1 if a line refuses the swap, and 3 at the timeout.`,
+With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave the version yet, and 3 at the timeout.`,
 		Example: `  kestrel rollback v2 --reason "misses cracks on p03" --wait
   kestrel rollback v2 --to v1`,
 		Args: arguments(1, 1),

@@ -16,19 +16,25 @@ type node struct {
 	health.Node
 	// taken is a date before the report was taken, and counted one before which all its parts are in the tallies.
 	taken, counted time.Duration
-	oneSlot        bool
+	// moved is when HQ heard that the node had restarted, or serves something else.
+	moved   time.Duration
+	oneSlot bool
 }
 
 // take keeps the report if it is newer. Within a boot its number tells; across boots only its beacon can.
-func (n *node) take(report *health.Node, taken, counted time.Duration) {
+func (n *node) take(report *health.Node, taken, counted, now time.Duration) {
 	n.counted = max(n.counted, counted)
 	newer := taken > n.taken || n.taken == never
 	if n.ID != "" && report.Boot == n.Boot && report.Seq != n.Seq {
 		newer = report.Seq > n.Seq
 	}
-	if newer {
-		n.Node, n.taken = *report, max(n.taken, taken)
+	if !newer {
+		return
 	}
+	if report.Boot != n.Boot || report.Serving != n.Serving {
+		n.moved = now
+	}
+	n.Node, n.taken = *report, max(n.taken, taken)
 }
 
 // plant is what a plant's agents have said of themselves.

@@ -93,7 +93,7 @@ func (u *survey) countLine(line fleet.Line) {
 			u.Confirmed++
 		case serves && u.s.Held(line.ID):
 			refusal = heldReason(u.s, line.ID)
-		case serves && fresh && n.State == health.Refused && n.Cause != health.NoGoodVersion && n.Cause != health.LineTooSmall:
+		case serves && fresh && n.State == health.Refused && n.Cause == health.LineMinimum && !u.overtaken(line, roster):
 			refusal = fmt.Sprintf("%s %s", roster.ID, trouble(u.s, n))
 		default:
 			waiting = append(waiting, roster.ID)
@@ -111,8 +111,22 @@ func (u *survey) countLine(line fleet.Line) {
 	}
 }
 
+// overtaken reports whether a mate has come into service since the node, which refuses to swap, last asked around.
+func (u *survey) overtaken(line fleet.Line, refuser fleet.Node) bool {
+	// noticeWithin is the longest that such a node takes to find a mate.
+	const noticeWithin = 2 * time.Second
+	asked := u.node(refuser.ID).taken - noticeWithin
+	return line.CanSwap(refuser, u.s.Fleet.Settings) && slices.ContainsFunc(line.Nodes, func(roster fleet.Node) bool {
+		mate := u.node(roster.ID)
+		return roster.ID != refuser.ID && mate.Serving != "" && mate.moved > asked
+	})
+}
+
 func (u *survey) why(id fleet.NodeID) string {
 	n := u.node(id)
+	if n.Cause == health.LineMinimum && n.Serving == u.Version && n.taken > freshSince(u.s, u.now) {
+		return "has yet to notice that a line mate is back"
+	}
 	if n.State == health.Pending && n.Cause.Words() != "" && n.taken > freshSince(u.s, u.now) {
 		return fmt.Sprintf("%s %s", id, trouble(u.s, n))
 	}

@@ -109,7 +109,7 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 	for i := range a.Report.Nodes {
 		report := &a.Report.Nodes[i]
 		if n := t.nodes[report.ID]; n != nil && own.Covers(string(report.ID)) {
-			n.take(report, t.beacons.date(report.Beacon), t.beacons.date(report.Counted))
+			n.take(report, t.beacons.date(report.Beacon), t.beacons.date(report.Counted), now)
 		}
 	}
 	for _, r := range s.Active() {
