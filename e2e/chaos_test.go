@@ -22,7 +22,7 @@ import (
 )
 
 func TestShortChaosRunKeepsEveryPromise(t *testing.T) {
-	takeTurn(t)
+	t.Parallel()
 	dir := t.TempDir()
 	t.Cleanup(func() { checkLogs(t, dir) })
 	out := runCommand(t, exec.CommandContext(t.Context(), binary, "lab", "chaos", "--seed", "1", "--duration", "25s", "--dir", dir), 0)

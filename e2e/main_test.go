@@ -5,8 +5,12 @@
 package e2e
 
 import (
+	"flag"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -20,12 +24,8 @@ const (
 	asKestrel = "KESTREL_E2E_CHILD"
 )
 
-var (
-	// binary is the path of kestrel.
-	binary string
-	// turns bounds the labs that run at once, since each is a dozen or more processes.
-	turns = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
-)
+// binary is the path of kestrel.
+var binary string
 
 func TestMain(m *testing.M) {
 	if os.Getenv(asKestrel) != "" {
@@ -34,14 +34,19 @@ func TestMain(m *testing.M) {
 	binary, _ = os.Executable()
 	os.Setenv(asKestrel, "1")
 	os.Setenv("GORACE", "atexit_sleep_ms=0")
+	_ = flag.Set("test.parallel", strconv.Itoa(roomForLabs())) // m.Run parses the command line, which overrides it
 	os.Exit(m.Run())
 }
 
-// takeTurn makes the test parallel, and waits until the machine has room for another lab.
-func takeTurn(t *testing.T) {
-	t.Parallel()
-	turns <- struct{}{}
-	t.Cleanup(func() { <-turns })
+// roomForLabs is the default of -parallel. A lab mostly waits: it keeps a third of a core busy, and twice that under
+// the race detector. The cores that are left over absorb its bursts, and the other packages' tests.
+func roomForLabs() int {
+	const most = 16 // they share one disk
+	perCore := 2
+	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		perCore = 1
+	}
+	return min(perCore*runtime.GOMAXPROCS(0), most)
 }
 
 func must(t *testing.T, err error) {

@@ -138,6 +138,7 @@ func TestONNXExampleRollsOutTheBetterModelAndRollsBackTheWorse(t *testing.T) {
 // The line has one node and the station never asks twice, so only the node's own retry can give these verdicts.
 func TestONNXRunnerThatDiesOrFreezesCostsOneRetry(t *testing.T) {
 	needsONNX(t)
+	t.Parallel()
 	for name, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "frozen": syscall.SIGSTOP} {
 		t.Run(name, func(t *testing.T) {
 			r := up(t, setup{fleet: onnxOneNode, model: onnxExample + "v1"})

@@ -72,7 +72,7 @@ type rig struct {
 // up starts a lab for a parallel test. When the test ends it checks the verdicts and the logs, and stops the lab.
 func up(t *testing.T, s setup) *rig {
 	t.Helper()
-	takeTurn(t)
+	t.Parallel()
 	dir := t.TempDir()
 	r := &rig{t: t, setup: s, began: time.Now(), started: map[plan.Version]bool{}}
 	options := lab.Options{Binary: binary, Dir: dir, Fleet: filepath.Join(dir, "fleet.yaml"), Model: cmp.Or(s.model, filepath.Join(dir, "models", "v1"))}

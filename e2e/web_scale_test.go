@@ -20,7 +20,7 @@ import (
 )
 
 func TestControlRoomShowsThreeThousandNodesAndTheirTroubles(t *testing.T) {
-	takeTurn(t)
+	t.Parallel()
 	b := newBrowser(t)
 	f := newPaperFleet(t, 24, 12*time.Second)
 	room := b.signIn(f.link())
