@@ -1,16 +1,22 @@
 package e2e
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
 	"testing"
+	"time"
 
+	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 	"kestrel/internal/status"
+	"kestrel/internal/wire"
 )
 
 // Missing, stale and foreign evidence passes no wave.
@@ -76,34 +82,97 @@ func TestWaveWhoseNodesAreAllOfflineWaits(t *testing.T) {
 
 func TestOldReportsAreNotFreshWhenAllPlantsReturnAtOnce(t *testing.T) {
 	const dead = "p02/l01/n2"
-	r := up(t, setup{fleet: twoPlants + "  - {id: p03, lines: [{id: l01, nodes: 1}]}\n", maxAge: shortAge})
+	r := up(t, setup{fleet: twoPlants + "  - {id: p03, lines: [{id: l01, nodes: 1}]}\n  - {id: p04, lines: [{id: l01, nodes: 1}]}\n", maxAge: shortAge})
+	r.tapped("p04") // puts the tap on
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01, p02]}, {on: [p03]}]\n"+heldGate)
-	r.awaitServing("p01", "v2")
-	r.awaitServing("p02", "v2")
+	r.start("v2", "waves: [{on: [p01, p02, p04]}, {on: [p03]}]\n"+heldGate)
+	away := []fleet.Scope{"p01", "p02", "p04"}
+	for _, plant := range away {
+		r.awaitServing(plant, "v2")
+	}
 	r.awaitWhole()
+	r.neverLooksDown("p03")
 
-	// The links hold reports which say that the dead node is well, and its agents remember the same.
+	// Two links hold reports which say that the dead node is well, and its agents remember the same.
+	// The third holds nothing, so whatever comes over it later is what its agents have kept.
 	for _, plant := range []string{"p01", "p02"} {
 		must(t, r.Cut(t.Context(), plant, lab.ToHQ, lab.Blackhole))
 	}
+	must(t, r.Cut(t.Context(), "p04", lab.Both, lab.Reset))
 	r.awaitParts("p02", 60)
 	r.kill(dead)
-	for _, plant := range []fleet.Scope{"p01", "p02"} {
+	for _, plant := range away {
 		r.awaitNodes(plant, health.Unknown)
 	}
 	r.advance("v2")
+	healed := clock.Now()
 	r.heal("*")
 
 	r.awaitRollout("v2", rollout.Running, 1, "no report from "+dead)
 	r.awaitStatus(func(s status.Status) error {
-		if s.Totals.Unknown != 1 || s.Totals.Current != 4 {
+		if s.Totals.Unknown != 1 || s.Totals.Current != 5 {
 			return fmt.Errorf("only %s should be unknown: %+v", dead, s.Totals)
 		}
 		return nil
 	})
 	r.staysInWave(1, "p03")
 	r.neverServed("p03", "v2", 0)
+	r.keptNoBacklog("p04", healed)
+}
+
+// neverLooksDown fails the test if HQ ever shows that a node of the scope has been silent for health_max_age.
+func (r *rig) neverLooksDown(scope fleet.Scope) {
+	hq, err := r.HQ()
+	must(r.t, err)
+	r.always(100*time.Millisecond, func(ctx context.Context) error {
+		s, _ := hq.Status(ctx, scope) // a call that fails shows no node
+		for _, n := range s.Nodes {
+			// A new leader has yet to hear from anyone, and shows that with a lower age.
+			if n.State == health.Unknown && n.Age >= r.setup.maxAge.Seconds() {
+				return fmt.Errorf("%s looks down: %s", n.ID, n.Reason)
+			}
+		}
+		return nil
+	})
+}
+
+// keptNoBacklog checks that the agents of a tapped plant came back from a cut with their latest state, and not with a queue.
+func (r *rig) keptNoBacklog(plant fleet.PlantID, healed time.Duration) {
+	r.t.Helper()
+	// The cut was worth eight reports. An agent sends the one that was under way, and another if that one runs out of time.
+	const mostOld = 3
+	issued, old := map[health.Beacon]bool{}, map[string]map[uint64]bool{}
+	for _, m := range r.tapped(plant) {
+		if m.Path != wire.PathExchange || m.Time < healed {
+			continue
+		}
+		if !m.ToHQ {
+			var answer health.Confirmation
+			_ = json.Unmarshal(m.Body, &answer) // a refusal issues no beacon
+			issued[answer.Beacon] = true
+			continue
+		}
+		var e wire.Exchange
+		must(r.t, json.Unmarshal(m.Body, &e))
+		keys := map[health.Key]bool{}
+		for _, tally := range e.Report.Tallies {
+			keys[tally.Key] = true
+		}
+		if len(e.Report.Nodes) > len(r.Nodes(fleet.Scope(plant))) || len(e.Report.Tallies) > len(keys) {
+			r.t.Fatalf("%s reported a node or a tally twice: %s", m.From, m.Body)
+		}
+		if old[m.From] == nil {
+			old[m.From] = map[uint64]bool{}
+		}
+		if !issued[e.Report.Agent.Beacon] {
+			old[m.From][e.Nonce] = true
+		}
+	}
+	for n := range 2 {
+		if agent := pki.AgentName(plant, n+1).ID; len(old[agent]) == 0 || len(old[agent]) > mostOld {
+			r.t.Errorf("%s sent %d reports that it had made before HQ answered again, want 1 to %d", agent, len(old[agent]), mostOld)
+		}
+	}
 }
 
 func TestRollbackWaitsForNoSoakPauseOrApproval(t *testing.T) {

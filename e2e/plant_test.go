@@ -145,6 +145,42 @@ func TestPlantColdStartsWhileCutOff(t *testing.T) {
 	r.awaitServing("*", "v2")
 }
 
+func TestPlantColdStartsOnAVerySlowLink(t *testing.T) {
+	const size = 12_000_000 // over six minutes on this link
+	r := up(t, setup{size: 1000, fleet: `plants:
+  - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, n3]}]}
+  - {id: p02, lines: [{id: l01, nodes: 1}]}
+lab: {links: {p01: {rate: 256kbps, rtt: 300ms}}}
+`})
+	end := r.allowStall("p01")
+	r.kill("p01")
+	r.publishSized("v2", goodModel, size)
+	r.start("v2", atOnce+oneSlotGate)
+	for _, node := range r.Nodes("p01") {
+		r.run("rollout", "excuse", "v2", string(node), "--reason", "its plant has no power")
+	}
+	r.advance("v2")
+	r.run("rollout", "wait", "v2")
+	epoch, before := r.view().Epoch, r.link("p01").BytesToPlant
+
+	// The plant learns that its version is no longer the newest good one, and judges with it until the download ends.
+	r.boot("p01")
+	r.awaitStamp("p01", "v1", epoch)
+	end()
+	r.awaitCrossed(before, 100_000)
+
+	// So it does after a second power cut, when its own disks name a version that it lacks.
+	end = r.allowStall("p01")
+	r.kill("p01")
+	r.boot("p01")
+	r.awaitStamp("p01", "v1", epoch)
+	end()
+	r.awaitParts("p01", 80)
+	if crossed := r.link("p01").BytesToPlant - before; crossed >= size {
+		t.Fatalf("the lines waited for the download: %d bytes crossed", crossed)
+	}
+}
+
 func TestOperatorStartsANodeThatNobodyCanVouchFor(t *testing.T) {
 	const node = "p01/l01/n1"
 	r := up(t, setup{fleet: onePlant})

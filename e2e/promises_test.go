@@ -184,11 +184,7 @@ func TestLoneOneSlotNodeRefusesAWaveAndHoldsUpNoRollback(t *testing.T) {
 func TestNoPerPartDataLeavesThePlant(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	leftThePlant := func() (text []byte) {
-		page, err := r.Tap(t.Context(), "p01", 0)
-		if err != nil || page.First != 0 {
-			t.Fatalf("the tap has lost %d messages: %v", page.First, err)
-		}
-		for _, m := range page.Messages {
+		for _, m := range r.tapped("p01") {
 			if m.ToHQ {
 				text = append(append(text, m.Head...), m.Body...)
 			}

@@ -11,12 +11,15 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/network"
+	"kestrel/internal/lab/tap"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
@@ -138,6 +141,21 @@ func (r *rig) await(check func() error) {
 	must(r.t, lab.Await(r.t.Context(), patience, func(context.Context) error { return check() }))
 }
 
+// always runs the check at this pace until the test ends, and fails the test at its first error.
+func (r *rig) always(pace time.Duration, check func(context.Context) error) {
+	ctx := r.t.Context()
+	var watcher sync.WaitGroup
+	r.t.Cleanup(watcher.Wait)
+	watcher.Go(func() {
+		for clock.Sleep(ctx, pace) {
+			if err := check(ctx); err != nil {
+				r.t.Error(err)
+				return
+			}
+		}
+	})
+}
+
 // process returns the lab's view of one replica, agent or node.
 func (r *rig) process(name string) lab.Process {
 	r.t.Helper()
@@ -181,6 +199,16 @@ func (r *rig) link(plant fleet.PlantID) network.Counters {
 	links, err := r.Links(r.t.Context())
 	must(r.t, err)
 	return links[plant]
+}
+
+// tapped returns every message that has crossed a plant's link since the first call.
+func (r *rig) tapped(plant fleet.PlantID) []tap.Message {
+	r.t.Helper()
+	page, err := r.Tap(r.t.Context(), plant, 0)
+	if err != nil || page.First != 0 {
+		r.t.Fatalf("the tap has lost %d messages: %v", page.First, err)
+	}
+	return page.Messages
 }
 
 // logged counts the lines of a process's log that have the text.

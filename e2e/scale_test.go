@@ -2,13 +2,12 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/rollout"
@@ -87,18 +86,13 @@ func (r *rig) limitOutages(line fleet.Scope, limit int) {
 	for _, node := range r.Nodes(line) {
 		urls = append(urls, r.process(string(node)).URL)
 	}
-	ctx := r.t.Context()
-	serves := func(url string) bool { return !refuses(ctx, url) }
-	var watcher sync.WaitGroup
-	r.t.Cleanup(watcher.Wait)
-	watcher.Go(func() {
-		for clock.Sleep(ctx, 25*time.Millisecond) {
-			// Nodes that are out in two rounds were all out between the rounds.
-			if out := slices.DeleteFunc(slices.DeleteFunc(slices.Clone(urls), serves), serves); len(out) > limit {
-				r.t.Errorf("%d nodes of %s were out of service at once", len(out), line)
-				return
-			}
+	r.always(25*time.Millisecond, func(ctx context.Context) error {
+		serves := func(url string) bool { return !refuses(ctx, url) }
+		// Nodes that are out in two rounds were all out between the rounds.
+		if out := slices.DeleteFunc(slices.DeleteFunc(slices.Clone(urls), serves), serves); len(out) > limit {
+			return fmt.Errorf("%d nodes of %s were out of service at once", len(out), line)
 		}
+		return nil
 	})
 }
 
