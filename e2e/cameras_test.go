@@ -53,10 +53,10 @@ func (r *rig) startCameras() {
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running errgroup.Group
-	hangs := newHangs()
-	running.Go(func() error { return hangs.watch(ctx, options.Plants) })
+	hangs := traffic.NewHangs()
+	running.Go(func() error { return hangs.Watch(ctx, options.Plants) })
 	running.Go(func() error {
-		return traffic.Run(ctx, options, r.cameras.observer(r.Verdicts.Observer()), traffic.Observer{Attempt: hangs.attempt})
+		return traffic.Run(ctx, options, r.cameras.observer(r.Verdicts.Observer()), hangs.Observer())
 	})
 	r.cameras.stop = sync.OnceValue(func() error {
 		cancel()
@@ -71,7 +71,7 @@ func (r *rig) startCameras() {
 }
 
 // observer records everything, and hides from the checker the stalls that a test has allowed and those that are only
-// slowness. So a stall is a part that every node of its line refused, and a node that hangs is left to hangs.
+// slowness. So a stall is a part that every node of its line refused, and a node that hangs is left to traffic.Hangs.
 func (c *cameras) observer(checker traffic.Observer) traffic.Observer {
 	return traffic.Observer{
 		Attempt: func(a traffic.Attempt) {

@@ -31,7 +31,7 @@ type Watched struct {
 }
 
 // Watch starts the traffic on a lab that still runs the simulated model in firstModel as v1.
-func (l *Lab) Watch(firstModel string, options traffic.Options) (*Watched, error) {
+func (l *Lab) Watch(firstModel string, options traffic.Options, others ...traffic.Observer) (*Watched, error) {
 	sim, err := runtime.ReadSim(firstModel)
 	if err := errors.Join(err, options.Check()); err != nil {
 		return nil, err
@@ -41,7 +41,9 @@ func (l *Lab) Watch(firstModel string, options traffic.Options) (*Watched, error
 	w.Verdicts.Allow(FirstVersion, 1)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
-	go func() { done <- traffic.Run(ctx, options, w.Verdicts.Observer(), w.Meter.Observer()) }()
+	go func() {
+		done <- traffic.Run(ctx, options, append(others, w.Verdicts.Observer(), w.Meter.Observer())...)
+	}()
 	w.stop = sync.OnceValue(func() error {
 		cancel()
 		select {

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
@@ -106,11 +108,7 @@ func (d *demo) run(ctx context.Context) (err error) {
 		return err
 	}
 	d.Printf("\n%s\n", invitation)
-	if d.Watched, err = l.Watch(options.Model, busyDay(l.Traffic())); err != nil {
-		return err
-	}
-	d.Verdicts.Patient.Store(true)
-	if err := errors.Join(d.tell(ctx), d.Stop()); err != nil {
+	if err := d.tellUnderTraffic(ctx, l); err != nil {
 		return err
 	}
 	checked, err := d.Verdicts.Finish()
@@ -125,11 +123,26 @@ func (d *demo) run(ctx context.Context) (err error) {
 	return nil
 }
 
+// tellUnderTraffic excuses a part that ran out of time on a busy machine, but not one that a node sat on.
+func (d *demo) tellUnderTraffic(ctx context.Context, l *lab.Lab) (err error) {
+	cameras, hangs := busyDay(l.Traffic()), traffic.NewHangs()
+	if d.Watched, err = l.Watch(d.modelDir(lab.FirstVersion), cameras, hangs.Observer()); err != nil {
+		return err
+	}
+	d.Verdicts.Patient.Store(true)
+	watching, stop := context.WithCancel(ctx)
+	var pulses errgroup.Group
+	pulses.Go(func() error { return hangs.Watch(watching, cameras.Plants) })
+	err = errors.Join(d.tell(ctx), d.Stop())
+	stop()
+	return errors.Join(err, pulses.Wait())
+}
+
 func unjudged(timedOut int) string {
 	if timedOut == 0 {
 		return "no part went unjudged"
 	}
-	return fmt.Sprintf("no line stalled.\nBut %s ran out of time and got no verdict, which happens when this machine is too busy\n"+
+	return fmt.Sprintf("no node hung.\nBut %s ran out of time and got no verdict, which happens when this machine is too busy\n"+
 		"for a whole fleet and its cameras. A real station sets such parts aside", prose.Count(timedOut, "part"))
 }
 

@@ -1,4 +1,4 @@
-package e2e
+package traffic
 
 import (
 	"context"
@@ -6,15 +6,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
-	"testing"
 	"time"
 
 	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
-	"kestrel/internal/lab/traffic"
 )
 
 const (
@@ -23,25 +20,29 @@ const (
 	hungPulses = 20
 )
 
-// hangs tells a node that hangs from a machine that is starved, without asserting any speed.
+// Hangs tells a node that hangs from a machine that is starved, without asserting any speed.
 //
 // It asks each node in a loop whether it is alive. That call needs the same two processes and the same port as a part,
 // but no lock, disk or model. A starved machine slows both alike, so only a node that hangs can answer many such calls,
 // one after another, while it owes a verdict and gives none.
-type hangs struct {
+type Hangs struct {
 	mu sync.Mutex
 	// pulses has the times at which a node's answered calls began, since it last answered a part.
 	pulses map[fleet.NodeID][]time.Duration
 	found  map[fleet.NodeID]error
 }
 
-func newHangs() *hangs {
-	return &hangs{pulses: map[fleet.NodeID][]time.Duration{}, found: map[fleet.NodeID]error{}}
+// NewHangs returns a detector that has seen nothing yet.
+func NewHangs() *Hangs {
+	return &Hangs{pulses: map[fleet.NodeID][]time.Duration{}, found: map[fleet.NodeID]error{}}
 }
 
-// watch takes the pulse of every node until ctx ends, and returns the hangs.
-func (h *hangs) watch(ctx context.Context, plants []traffic.Plant) (err error) {
-	client := &http.Client{Transport: &http.Transport{}, Timeout: patience}
+// Observer returns the observer that tells the detector of each answer.
+func (h *Hangs) Observer() Observer { return Observer{Attempt: h.attempt} }
+
+// Watch takes the pulse of every node until ctx ends, and returns the hangs.
+func (h *Hangs) Watch(ctx context.Context, plants []Plant) (err error) {
+	client := &http.Client{Transport: &http.Transport{}}
 	defer client.CloseIdleConnections()
 	var nodes sync.WaitGroup
 	for _, plant := range plants {
@@ -64,7 +65,7 @@ func (h *hangs) watch(ctx context.Context, plants []traffic.Plant) (err error) {
 	return err
 }
 
-func (h *hangs) pulse(ctx context.Context, client *http.Client, node traffic.Node) {
+func (h *Hangs) pulse(ctx context.Context, client *http.Client, node Node) {
 	began := clock.Now()
 	req, _ := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+"/v2/health/live", nil) // the lab's URLs are sound
 	resp, err := client.Do(req)
@@ -78,10 +79,10 @@ func (h *hangs) pulse(ctx context.Context, client *http.Client, node traffic.Nod
 	h.pulses[node.ID] = append(h.pulses[node.ID], began)
 }
 
-func (h *hangs) attempt(a traffic.Attempt) {
+func (h *Hangs) attempt(a Attempt) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !traffic.TimedOut(a.Error) {
+	if !TimedOut(a.Error) {
 		h.pulses[a.Node] = nil
 		return
 	}
@@ -90,38 +91,5 @@ func (h *hangs) attempt(a traffic.Attempt) {
 	end, _ := slices.BinarySearch(pulses, a.Received)
 	if end-first >= hungPulses {
 		h.found[a.Node] = fmt.Errorf("%s hung: it answered no part while it sat on %s, but said %d times that it was alive", a.Node, a.Part, end-first)
-	}
-}
-
-func TestHangIsToldFromAStarvedMachine(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	defer server.Close()
-	node := traffic.Node{ID: "p01/l01/n1", URL: server.URL}
-	for name, test := range map[string]struct {
-		before, during int
-		answersOthers  bool
-		hung           bool
-	}{
-		"alive, and sits on the part":    {during: hungPulses, hung: true},
-		"slow to answer anything":        {before: hungPulses, during: 2},
-		"works through a long backlog":   {during: hungPulses, answersOthers: true},
-		"frozen or dead since some time": {before: hungPulses},
-	} {
-		h := newHangs()
-		pulse := func(times int) {
-			for range times {
-				h.pulse(t.Context(), server.Client(), node)
-			}
-		}
-		pulse(test.before)
-		sent := clock.Now()
-		pulse(test.during)
-		if test.answersOthers {
-			h.attempt(traffic.Attempt{Node: node.ID})
-		}
-		h.attempt(traffic.Attempt{Node: node.ID, Sent: sent, Received: clock.Now(), Error: context.DeadlineExceeded.Error()})
-		if err := h.watch(t.Context(), nil); (err != nil) != test.hung {
-			t.Errorf("%s: %v", name, err)
-		}
 	}
 }
