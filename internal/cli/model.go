@@ -32,8 +32,10 @@ func (a *app) modelPublishCommand() *cobra.Command {
 		Use:   "publish DIR_OR_FILE --version VERSION",
 		Short: "Store a model at HQ under a name",
 		Long: `Uploads a model, and returns once a majority of HQ's replicas holds its verified bytes. No node gets it until a rollout.
+A folder is uploaded whole, and needs a model.json. A file brings the model.json beside it and the model's other files, and no more.
 A name stands for the same bytes for ever. After a false alarm, --from gives a withdrawn version's bytes a new name.`,
 		Example: `  kestrel model publish ./model --version v2
+  kestrel model publish export/model.onnx --version v2
   kestrel model publish --from v2 --version v2b --reason "the labels were wrong, not the model"`,
 		Args: arguments(0, 1),
 	}
@@ -69,10 +71,12 @@ func (a *app) upload(ctx context.Context, hq *api.Client, path string, v plan.Ve
 			live.progress(string(v), sent.Load(), size.Load(), uploadStage(sent.Load(), size.Load()))
 		}
 	})
-	if err := runtime.Check(path); err != nil {
+	dir, discard, err := runtime.Gather(path)
+	if err != nil {
 		return rollout.Result{}, badInput(err)
 	}
-	model, err := store.Scan(path)
+	defer discard()
+	model, err := store.Scan(dir)
 	if err != nil {
 		return rollout.Result{}, badInput(err)
 	}

@@ -33,7 +33,7 @@ func validRuntime(name string) bool {
 
 func parseChild(root value, runtime string) (spec, error) {
 	s := &childSpec{runtime: runtime, options: json.RawMessage("{}")}
-	return s, root.object(fields{
+	err := root.object(fields{
 		"runtime": noting(&s.at.runtime, func(value) error { return nil }),
 		"file": noting(&s.at.file, into(&s.file, `the path of a file within the model's folder, such as "model.onnx"`, func(path string) bool {
 			return filepath.IsLocal(path) && !strings.Contains(path, `\`)
@@ -42,6 +42,8 @@ func parseChild(root value, runtime string) (spec, error) {
 		"output":  noting(&s.at.output, s.output.parse),
 		"options": s.parseOptions,
 	}, "file", "input", "output")
+	s.file = filepath.Clean(s.file)
+	return s, err
 }
 
 func noting(at *value, read func(value) error) func(value) error {
@@ -68,25 +70,22 @@ func (s *childSpec) parseOptions(v value) (err error) {
 	return err
 }
 
-func (s *childSpec) check(dir string) error {
+func (s *childSpec) needs(dir string) ([]string, error) {
 	// Any name may be a runner's, so only the slips that are easy to make can be told from one.
 	if s.runtime != onnx && strings.Trim(strings.TrimSuffix(s.runtime, "runtime"), "onx-") == "" {
-		return s.at.runtime.errorf("there is no runtime %q; for ONNX models write %q", s.runtime, onnx)
-	}
-	if dir == "" {
-		return s.at.file.errorf("this model needs %q as well; publish the folder", s.file)
+		return nil, s.at.runtime.errorf("there is no runtime %q; for ONNX models write %q", s.runtime, onnx)
 	}
 	switch info, err := os.Stat(filepath.Join(dir, s.file)); {
 	case errors.Is(err, fs.ErrNotExist):
-		return s.at.file.errorf("the folder has no file %q", s.file)
+		return nil, s.at.file.errorf("the folder has no file %q", s.file)
 	case err != nil:
-		return s.at.file.errorf("%v", err)
+		return nil, s.at.file.errorf("%v", err)
 	case !info.Mode().IsRegular():
-		return s.at.file.errorf("%q is not a plain file", s.file)
+		return nil, s.at.file.errorf("%q is not a plain file", s.file)
 	case s.runtime == onnx:
 		return s.checkONNX(dir)
 	}
-	return nil
+	return []string{s.file}, nil
 }
 
 func name(target *string) func(value) error {

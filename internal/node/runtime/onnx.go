@@ -13,24 +13,27 @@ import (
 )
 
 // checkONNX compares the model.json with the ONNX file, so that a slip shows at the desk and not on the canary lines.
-func (s *childSpec) checkONNX(dir string) error {
+// It returns that file and those with its external data.
+func (s *childSpec) checkONNX(dir string) ([]string, error) {
 	path := filepath.Join(dir, s.file)
 	graph, err := onnxfile.Read(path)
 	if err != nil {
-		return s.at.file.errorf("%q: %v", s.file, err)
+		return nil, s.at.file.errorf("%q: %v", s.file, err)
 	}
+	files := []string{s.file}
 	for _, data := range graph.External {
 		if err := checkExternal(filepath.Dir(path), data); err != nil {
-			return s.at.file.errorf("%q keeps weights in %.200q, %v", s.file, data.Location, err)
+			return nil, s.at.file.errorf("%q keeps weights in %.200q, %v", s.file, data.Location, err)
 		}
+		files = append(files, filepath.Join(filepath.Dir(s.file), data.Location))
 	}
 	if err := s.input.matches(graph.Inputs); err != nil {
-		return s.at.input.errorf("%v", err)
+		return nil, s.at.input.errorf("%v", err)
 	}
 	if err := s.output.matches(graph.Outputs); err != nil {
-		return s.at.output.errorf("%v", err)
+		return nil, s.at.output.errorf("%v", err)
 	}
-	return nil
+	return files, nil
 }
 
 func checkExternal(dir string, data onnxfile.External) error {

@@ -69,7 +69,6 @@ func TestPublishingFindsSlipsInModelJSON(t *testing.T) {
 	for _, slip := range []string{`"onxx"`, `"onx"`, `"onnxruntime"`} {
 		wantError(t, Check(onnxFolder(t, strings.Replace(onnxSpec, `"onnx"`, slip, 1))), SpecFile+":1: there is no runtime "+slip)
 	}
-	wantError(t, Check(filepath.Join(onnxFolder(t, onnxSpec), SpecFile)), "publish the folder")
 }
 
 func TestPublishingFindsDamagedFiles(t *testing.T) {

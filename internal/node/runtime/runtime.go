@@ -5,8 +5,6 @@ package runtime
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
 	"path/filepath"
 
 	"kestrel/internal/fleet"
@@ -36,8 +34,8 @@ type Model interface {
 // spec is a checked model.json. Each runtime has its own kind.
 type spec interface {
 	load(ctx context.Context, dir string, node fleet.NodeID) (Model, error)
-	// check looks at the model's other files. dir is empty if the model.json is published alone.
-	check(dir string) error
+	// needs checks the model's other files in dir, and returns their paths within it.
+	needs(dir string) ([]string, error)
 }
 
 // Load loads the model in dir, whose bytes the caller has verified, for the node.
@@ -69,26 +67,4 @@ func Load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-}
-
-// Check reports why no node could load the folder or single file at path, as far as that shows without loading it.
-// A single file can only be a model.json that needs nothing else. No runtime is guessed for bare weights:
-// nothing in them says what to feed the model, or which output means "reject".
-func Check(path string) error {
-	info, err := os.Stat(path)
-	if err != nil {
-		return err
-	}
-	var dir string
-	if info.IsDir() {
-		dir, path = path, filepath.Join(path, SpecFile)
-	} else if filepath.Base(path) != SpecFile {
-		return fmt.Errorf("%s: a node cannot run this file alone; put it in a folder with a %s, such as %s, and publish the folder",
-			path, SpecFile, exampleSpec)
-	}
-	s, err := readSpec(path)
-	if err != nil {
-		return err
-	}
-	return s.check(dir)
 }

@@ -198,18 +198,6 @@ func TestSpecsAsEditorsSaveThem(t *testing.T) {
 	}
 }
 
-func TestCheckSaysWhatToPublish(t *testing.T) {
-	dir := t.TempDir()
-	wantError(t, Check(dir), "has no model.json")
-	if err := WriteSim(dir, DefaultSim(), 10); err != nil {
-		t.Fatal(err)
-	}
-	wantError(t, Check(filepath.Join(dir, "weights.bin")), "put it in a folder with a model.json")
-	if err := errors.Join(Check(dir), Check(filepath.Join(dir, SpecFile))); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestWriteSim(t *testing.T) {
 	dir, sim := t.TempDir(), DefaultSim()
 	sim.Overrides = []Override{{Scope: "p03", Recall: new(0.0)}}

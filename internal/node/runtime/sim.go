@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,7 +22,12 @@ type simModel struct {
 	closed atomic.Bool
 }
 
-func (Sim) check(string) error { return nil }
+func (Sim) needs(dir string) ([]string, error) {
+	if info, err := os.Stat(filepath.Join(dir, simWeights)); err == nil && info.Mode().IsRegular() {
+		return []string{simWeights}, nil
+	}
+	return nil, nil
+}
 
 func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
 	m := &simModel{behaviour: s.on(node)}

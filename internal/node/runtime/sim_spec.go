@@ -46,7 +46,11 @@ type Override struct {
 // DefaultSim returns the values of the fields that a model.json leaves out.
 func DefaultSim() Sim { return Sim{Recall: 0.98, FalseRejectRate: 0.01} }
 
-const maxDelayMS = 24 * 60 * 60 * 1000
+const (
+	maxDelayMS = 24 * 60 * 60 * 1000
+	// simWeights is the file that gives a simulated model its size.
+	simWeights = "weights.bin"
+)
 
 func parseSim(root value) (spec, error) {
 	s := DefaultSim()
@@ -181,7 +185,7 @@ func WriteSim(dir string, s Sim, size int64) error {
 	if _, err := parseSpec(SpecFile, text); err != nil {
 		return err
 	}
-	specPath, weightsPath := filepath.Join(dir, SpecFile), filepath.Join(dir, "weights.bin")
+	specPath, weightsPath := filepath.Join(dir, SpecFile), filepath.Join(dir, simWeights)
 	if _, err := ReadSim(dir); err != nil {
 		for _, path := range []string{specPath, weightsPath} {
 			if _, err := os.Lstat(path); err == nil {

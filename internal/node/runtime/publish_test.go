@@ -1,0 +1,81 @@
+package runtime
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrel/examples/onnx/graph"
+)
+
+// contents returns every file under dir by its path.
+func contents(t *testing.T, dir string) map[string]string {
+	t.Helper()
+	files := map[string]string{}
+	err := fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		text, err := os.ReadFile(filepath.Join(dir, path))
+		files[path] = string(text)
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return files
+}
+
+func TestAFileStandsForItsModelAndNothingElse(t *testing.T) {
+	sim, nested := t.TempDir(), folder(t, strings.Replace(onnxSpec, graph.File, "./export/"+graph.File, 1))
+	export := filepath.Join(nested, "export")
+	err := errors.Join(WriteSim(sim, DefaultSim(), 10), os.CopyFS(export, os.DirFS(onnxFolder(t, onnxSpec))), os.Remove(filepath.Join(export, SpecFile)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for dir, names := range map[string][]string{
+		onnxFolder(t, onnxSpec):         {SpecFile, graph.File, graph.DataFile},
+		nested:                          {SpecFile},
+		sim:                             {SpecFile, simWeights},
+		folder(t, `{"runtime": "sim"}`): {SpecFile},
+	} {
+		want, stranger := contents(t, dir), filepath.Join(dir, "parts.csv")
+		if err := os.WriteFile(stranger, []byte("A-1041"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		wantError(t, Check(stranger), "is not a file of the model that")
+		t.Chdir(dir)
+		for _, name := range append(names, filepath.Join(dir, SpecFile)) {
+			gathered, discard, err := Gather(name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if got := contents(t, gathered); !maps.Equal(got, want) {
+				t.Errorf("%s brings %q, want %q", name, got, want)
+			}
+			discard()
+			if _, err := os.Stat(gathered); !errors.Is(err, fs.ErrNotExist) {
+				t.Errorf("the copy is left behind: %v", err)
+			}
+		}
+		whole, discard, err := Gather(dir)
+		if discard(); err != nil || len(contents(t, whole)) != len(want)+1 {
+			t.Errorf("the folder is not taken whole and left alone: %v", err)
+		}
+	}
+}
+
+func TestWeightsWithoutModelJSONAreRefused(t *testing.T) {
+	dir := onnxFolder(t, onnxSpec)
+	if err := os.Remove(filepath.Join(dir, SpecFile)); err != nil {
+		t.Fatal(err)
+	}
+	wantError(t, Check(dir), "has no model.json")
+	wantError(t, Check(filepath.Join(dir, graph.DataFile)), "needs a model.json beside it")
+	wantError(t, Check(filepath.Join(dir, graph.File)), `takes "image" as FP32 [any, 3, 8, 8], and gives "scores" as FP32 [any, 2]`)
+	wantError(t, Check(os.DevNull), "neither a folder nor a plain file")
+}
