@@ -149,7 +149,7 @@ func TestHQsAnswerSetsTheExitStatus(t *testing.T) {
 func TestRollbackWait(t *testing.T) {
 	started := status.RollbackStatus{Version: "v2", Nodes: 100, Waiting: []status.Obstacle{{Scope: "p01", Reason: "has yet to confirm"}}}
 	done := status.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 100, Done: true}
-	cut := status.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 90, Waiting: []status.Obstacle{{Scope: "p07", Reason: "no report for 6m"}}}
+	cut := status.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 90, Waiting: []status.Obstacle{{Scope: "p07", Reason: "no report from p07 for 6m"}}}
 	stuck := status.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 99, Refused: []status.Obstacle{{Scope: "p02/l04", Reason: "a lone node"}}}
 
 	pretend(t, pki.ReplicaName(1), nil, progressing(started, done))

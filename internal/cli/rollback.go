@@ -150,7 +150,7 @@ func obstacleFacts(limit int, lists ...[]status.Obstacle) []fact {
 	var facts []fact
 	for _, list := range lists {
 		for _, o := range list[:min(limit, len(list))] {
-			facts = append(facts, fact{string(o.Scope), o.Reason})
+			facts = append(facts, fact{string(o.Scope), words.WithoutSubject(o)})
 		}
 	}
 	return facts

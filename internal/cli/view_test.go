@@ -82,6 +82,14 @@ func TestLiveStatusFitsASmallWindowWithoutLosingTrouble(t *testing.T) {
 	}
 }
 
+func TestADeadNodeDoesNotLookMerelySlow(t *testing.T) {
+	s := troubledFleet(2)
+	s.Nodes[125].Age = 27
+	var p page
+	statusViewer{scope: fleet.Everything}.draw(&p, s)
+	wantPhrases(t, pageText(p), "p002/l01/n1  last heard 27s ago; cannot write to its disk")
+}
+
 func TestStaleStatusSaysSoFirst(t *testing.T) {
 	s := troubledFleet(2)
 	s.Stale, s.HQ = true, api.Replica{Number: 2, Trouble: "start hq/1"}

@@ -136,10 +136,17 @@ func Troubles(nodes []wire.NodeStatus) []*Trouble {
 	return list
 }
 
-// Why gives the reason that the nodes share.
+// notableSilence is how many seconds without a report are worth a mention.
+const notableSilence = 10
+
+// Why gives the reason that the nodes share. A node that has died keeps its last reason until its report is stale,
+// which takes minutes, and would look merely slow without its silence.
 func (t *Trouble) Why() string {
-	if t.State == health.Unknown {
+	switch {
+	case t.State == health.Unknown:
 		return "no report for " + Seconds(t.Silent)
+	case t.Silent >= notableSilence:
+		return fmt.Sprintf("last heard %s ago; %s", Seconds(t.Silent), t.Reason)
 	}
 	return t.Reason
 }
