@@ -169,7 +169,9 @@ func TestEachCertificateIsRefusedWhatIsNotItsOwn(t *testing.T) {
 		t.Errorf("an agent of p02 does not get its own plan: %v", err)
 	}
 	inAnothersName := poll.Poll{Statement: poll.Statement{Report: health.Node{ID: "p01/l01/n1"}}}
-	if _, err := wire.Call[poll.Answer](t.Context(), call(node), r.config(agent).Listen, wire.PathPoll, inAnothersName); err == nil || !strings.Contains(err.Error(), "only for itself") {
+	polls := wire.NewStream[poll.Poll, poll.Answer](t.Context(), wire.NewBulkClient(callers[node], nil), r.config(agent).Listen, wire.PathPoll)
+	defer polls.Close()
+	if _, err := polls.Ask(t.Context(), inAnothersName); err == nil || !strings.Contains(err.Error(), "only for itself") {
 		t.Errorf("a node's report for another gives %v", err)
 	}
 

@@ -38,15 +38,15 @@ type Machine struct {
 	Store    *store.Store
 	// Boot is random for each start, and not zero.
 	Boot uint64
-	// LAN carries messages within the plant, and BulkLAN model bytes.
-	LAN, BulkLAN *http.Client
-	listener     net.Listener
-	lock         io.Closer
-	memory       durable.Register
-	address      atomic.Pointer[string]
-	saveFailing  atomic.Bool
-	lanCap       atomic.Int64
-	lanMeter     store.Meter
+	// LAN carries all calls within the plant, each on a connection of its own.
+	LAN         *http.Client
+	listener    net.Listener
+	lock        io.Closer
+	memory      durable.Register
+	address     atomic.Pointer[string]
+	saveFailing atomic.Bool
+	lanCap      atomic.Int64
+	lanMeter    store.Meter
 }
 
 // Start starts a site agent or node. At the first start it enrols, which waits for HQ.
@@ -70,8 +70,7 @@ func (m *Machine) open(ctx context.Context) error {
 		return err
 	}
 	m.Identity, m.memory = id, durable.Register{Path: filepath.Join(cfg.Data, "memory"), Format: memoryFormat}
-	m.LAN = wire.CallTrusted(id, wire.NewClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy()))
-	m.BulkLAN = wire.CallTrusted(id, wire.NewBulkClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy()))
+	m.LAN = wire.CallTrusted(id, wire.NewBulkClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy()))
 	if m.Store, err = store.Open(filepath.Join(cfg.Data, "models")); err != nil {
 		return err
 	}
@@ -87,7 +86,6 @@ func (m *Machine) Close() {
 	_ = m.listener.Close() // Serve may have closed it
 	_ = m.lock.Close()
 	m.LAN.CloseIdleConnections()
-	m.BulkLAN.CloseIdleConnections()
 }
 
 // Serve serves the calls in mux, and the machine's models, and keeps its certificate and address current, until ctx ends.

@@ -186,23 +186,15 @@ func (n *node) remember(ctx context.Context, seq uint64) {
 	n.Remember(ctx, save.Memory, func(err error) { n.update(func(time.Duration) { n.rules.Saved(save, err) }) })
 }
 
-// tinyModel is the size up to which a model comes over the open connection for messages. It is through
-// in about the time that a handshake would take, and the agent is spared one with every node at once.
-const tinyModel = 2 << 20
-
 func (n *node) sources() []store.Source {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var sources []store.Source
 	for _, addr := range n.rules.Feeders(n.orders.Fetch.Version) {
-		sources = append(sources, store.Source{Addr: addr, Client: n.BulkLAN, Expected: true})
-	}
-	client := n.BulkLAN
-	if n.orders.Fetch.Model.Size <= tinyModel {
-		client = n.LAN
+		sources = append(sources, store.Source{Addr: addr, Client: n.LAN, Expected: true})
 	}
 	for _, agent := range n.rules.Sources() {
-		sources = append(sources, store.Source{Addr: n.Config.Agents[agent], Client: client, Expected: true})
+		sources = append(sources, store.Source{Addr: n.Config.Agents[agent], Client: n.LAN, Expected: true})
 	}
 	return sources
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -24,6 +23,8 @@ const (
 
 // pollAgent keeps one poll open on an agent, and drops it whenever the node's statement changes.
 func (n *node) pollAgent(ctx context.Context, agent int) {
+	polls := wire.NewStream[poll.Poll, poll.Answer](ctx, n.LAN, n.Config.Agents[agent], wire.PathPoll)
+	defer polls.Close()
 	var backoff clock.Backoff
 	var failing, answered bool
 	var retryAt time.Duration
@@ -32,7 +33,7 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 			if wait := retryAt - clock.Now(); wait > 0 && !clock.Sleep(ctx, wait) {
 				return
 			}
-			err := n.pollOnce(ctx, agent)
+			err := n.pollOnce(ctx, agent, polls)
 			switch {
 			case ctx.Err() != nil:
 				return
@@ -55,7 +56,7 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 	})
 }
 
-func (n *node) pollOnce(ctx context.Context, agent int) error {
+func (n *node) pollOnce(ctx context.Context, agent int, polls *wire.Stream[poll.Poll, poll.Answer]) error {
 	n.mu.Lock()
 	pause := n.hushUntil - clock.Now()
 	if n.orders.Unsynced {
@@ -76,12 +77,8 @@ func (n *node) pollOnce(ctx context.Context, agent int) error {
 
 	ctx, cancel := context.WithTimeout(ctx, poll.MaxHold+poll.Window)
 	defer cancel()
-	answer, err := wire.Call[poll.Answer](ctx, n.LAN, n.Config.Agents[agent], wire.PathPoll, question.Poll)
+	answer, err := polls.Ask(ctx, question.Poll)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
-		if errors.Is(err, context.DeadlineExceeded) {
-			// A connection that has been cut for long may take minutes to notice that it is back. A new one does not.
-			n.LAN.CloseIdleConnections()
-		}
 		return err
 	}
 	opened, err := n.OpenPlan(answer.Plan)

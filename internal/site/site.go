@@ -114,7 +114,7 @@ func newSite(m *machine.Machine) (*site, error) {
 
 func (s *site) routes() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+wire.PathPoll, wire.Only(wire.Handle(s.answerNode), pki.Node))
+	mux.Handle("POST "+wire.PathPoll, wire.Only(wire.HandleStream(s.answerNode), pki.Node))
 	mux.Handle("POST "+wire.PathPeer, wire.Only(wire.Handle(s.answerPeer), pki.Site))
 	mux.HandleFunc("GET "+wire.PathPlantStatus, s.serveStatus)
 	mux.HandleFunc("POST "+wire.PathPlantOrder, s.serveOrder)
@@ -203,10 +203,10 @@ func (s *site) sources() []store.Source {
 	s.update(func(now time.Duration) { from, leader = s.rules.Sources(now), s.leader })
 	var sources []store.Source
 	for _, number := range from.Agents {
-		sources = append(sources, store.Source{Addr: s.Config.Agents[number-1], Client: s.BulkLAN, Expected: !from.HQ})
+		sources = append(sources, store.Source{Addr: s.Config.Agents[number-1], Client: s.LAN, Expected: !from.HQ})
 	}
 	for _, addr := range from.Nodes {
-		sources = append(sources, store.Source{Addr: addr, Client: s.BulkLAN})
+		sources = append(sources, store.Source{Addr: addr, Client: s.LAN})
 	}
 	if replicas := s.Config.Replicas; from.HQ {
 		// The leader is the one replica that is known to be up.

@@ -19,7 +19,7 @@ import (
 type Source struct {
 	// Addr is its host:port.
 	Addr string
-	// Client should come from wire.NewBulkClient unless the model is tiny, so that no message queues behind its bytes.
+	// Client should come from wire.NewBulkClient, so that no message queues behind its bytes.
 	Client *http.Client
 	// Expected says that it is about to fetch the model too. It then holds a request that comes a moment too early.
 	Expected bool

@@ -1,5 +1,5 @@
-// Package wire holds the messages that pass between roles, and the one way in which they are sent and served:
-// JSON over HTTP/2 with mutual TLS. Readers ignore unknown fields, so that releases can be mixed.
+// Package wire holds the messages that pass between roles, and the ways in which they are sent and served:
+// JSON over HTTP with mutual TLS, as single calls or on a Stream. Readers ignore unknown fields, so that releases can be mixed.
 package wire
 
 import (

@@ -2,7 +2,7 @@ package wire
 
 // The calls within a plant. Package poll has their messages.
 const (
-	// PathPoll, on a site agent, takes a node's poll.Poll and gives a poll.Answer.
+	// PathPoll, on a site agent, is a Stream of a node's poll.Poll, each answered by a poll.Answer.
 	PathPoll = "/lan/v1/poll"
 	// PathPeer, on a site agent, is held open by the other agent.
 	PathPeer = "/lan/v1/peer"

@@ -41,7 +41,12 @@ func (t trustedTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	ctx, release := t.id.WhileTrusted(context.Background(), resp.TLS)
-	resp.Body = trustedBody{resp.Body, ctx, release}
+	body := trustedBody{resp.Body, ctx, release}
+	if w, upgraded := resp.Body.(io.Writer); upgraded {
+		resp.Body = trustedConn{body, w}
+	} else {
+		resp.Body = body
+	}
 	if err := context.Cause(ctx); err != nil {
 		_ = resp.Body.Close()
 		// Otherwise the connection would be used for ever, in the place of one to the machine's replacement.
@@ -55,6 +60,11 @@ type trustedBody struct {
 	io.ReadCloser
 	trusted context.Context
 	release context.CancelFunc
+}
+
+type trustedConn struct {
+	trustedBody
+	io.Writer
 }
 
 func (b trustedBody) Read(p []byte) (int, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 
@@ -12,8 +13,9 @@ import (
 )
 
 func TestARevocationEndsACallInProgressAtEitherEnd(t *testing.T) {
-	for _, end := range []string{"server", "client"} {
-		t.Run(end, func(t *testing.T) {
+	for _, name := range []string{"server/call", "client/call", "server/stream", "client/stream"} {
+		t.Run(name, func(t *testing.T) {
+			end, kind, _ := strings.Cut(name, "/")
 			authority, err := pki.NewAuthority()
 			identity := func(name pki.Name) *pki.Identity {
 				dir := t.TempDir()
@@ -27,7 +29,11 @@ func TestARevocationEndsACallInProgressAtEitherEnd(t *testing.T) {
 			if err := errors.Join(err, listening); err != nil {
 				t.Fatal(err)
 			}
-			handler := Handle(func(ctx context.Context, _ pki.Name, _ struct{}) (bool, error) {
+			handle, newClient := Handle[struct{}, bool], NewClient
+			if kind == "stream" {
+				handle, newClient = HandleStream[struct{}, bool], NewBulkClient
+			}
+			handler := handle(func(ctx context.Context, _ pki.Name, _ struct{}) (bool, error) {
 				if end == "client" {
 					node.Revoke(agent.KeyID())
 					return true, nil
@@ -40,10 +46,18 @@ func TestARevocationEndsACallInProgressAtEitherEnd(t *testing.T) {
 			t.Cleanup(server.Wait)
 			server.Go(func() { _ = Serve(t.Context(), listener, agent.ServerTLS(), ServeTrusted(agent, handler)) })
 
-			client := CallTrusted(node, NewClient(node.ClientTLS(pki.Site), nil))
+			client := CallTrusted(node, newClient(node.ClientTLS(pki.Site), nil))
 			defer client.CloseIdleConnections()
+			ask := func(ctx context.Context, in struct{}) (bool, error) {
+				return Call[bool](ctx, client, listener.Addr().String(), "/", in)
+			}
+			if kind == "stream" {
+				stream := NewStream[struct{}, bool](t.Context(), client, listener.Addr().String(), "/")
+				defer stream.Close()
+				ask = stream.Ask
+			}
 			for range 3 {
-				if answered, err := Call[bool](t.Context(), client, listener.Addr().String(), "/", struct{}{}); answered || err == nil {
+				if answered, err := ask(t.Context(), struct{}{}); answered || err == nil {
 					t.Fatal("the call went through")
 				}
 			}

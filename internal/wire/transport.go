@@ -36,7 +36,8 @@ func NewCommandClient(config *tls.Config) *http.Client {
 	return &http.Client{Transport: transport}
 }
 
-// NewBulkClient returns a client for model bytes. It has connections of its own, so that no message queues behind them.
+// NewBulkClient returns an HTTP/1.1 client. Each call in progress has a connection of its own, so none queues behind
+// another's bytes, and a call costs half as much CPU as over HTTP/2. But dropping a call closes its connection.
 func NewBulkClient(config *tls.Config, proxy *url.URL) *http.Client {
 	return &http.Client{Transport: newTransport(config, proxy)}
 }
