@@ -28,7 +28,12 @@ from the browser's history. A spent ticket is worthless there.
 
 **The cookie holds the token under seal.** Server-side sessions would have to be replicated, or would sign everyone out when a replica restarts,
 which is when they are watching. At first the cookie held the bare token, which gave any other service on the host a lasting key to the API.
-It is now encrypted with its expiry, under a key derived from one that the machine already has. The price is that signing out cannot end a copy.
+It is now encrypted with its expiry, under a key derived from one that the machine already has.
+
+**A sign-out is stored, and a sign-in is not.** At first signing out only removed the browser's cookie, and a copy worked for 12 hours. HQ now
+puts the ended session in its log, so a replica that was down learns of it too; an agent keeps a file. Storing sign-ins instead would lock people
+out of the page that says why HQ has no majority. A counter for each token would be smaller, but one person would sign out a whole shift's
+screens. Each token keeps its 32 latest ended sessions, and any older one counts as ended, so a viewer cannot grow HQ's state.
 
 ## What the screenshots changed
 

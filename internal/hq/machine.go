@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/hq/webhook"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
+	"kestrel/internal/web"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 	maxSettled = 2000
 )
 
-// entry is one entry of the log. It has a Change, a Settled, an Override or a Feed.
+// entry is one entry of the log. It has a Change, a Settled, an Override, a Feed or a SignOut.
 type entry struct {
 	Format int `json:"format"`
 	// Seq and Epoch are those of the state that it was decided against, and the only one that it applies to.
@@ -34,6 +35,7 @@ type entry struct {
 	Settled  *settled        `json:"settled,omitempty"`
 	Override *override       `json:"override,omitempty"`
 	Feed     *webhook.Update `json:"feed,omitempty"`
+	SignOut  *web.Session    `json:"sign_out,omitempty"`
 }
 
 // settled is the answer to a request that changed nothing. It is committed like a change, because copies of the request
@@ -58,17 +60,19 @@ type override struct {
 }
 
 type snapshot struct {
-	Format  int                           `json:"format"`
-	State   rollout.Stored[rollout.State] `json:"state"`
-	Settled []*settled                    `json:"settled,omitempty"`
-	Feeds   webhook.Feeds                 `json:"feeds,omitempty"`
+	Format   int                           `json:"format"`
+	State    rollout.Stored[rollout.State] `json:"state"`
+	Settled  []*settled                    `json:"settled,omitempty"`
+	Feeds    webhook.Feeds                 `json:"feeds,omitempty"`
+	SignOuts web.SignOuts                  `json:"sign_outs,omitempty"`
 }
 
 // committed is what the log has made so far. It is never modified.
 type committed struct {
 	*rollout.State
-	settled []*settled
-	feeds   webhook.Feeds
+	settled  []*settled
+	feeds    webhook.Feeds
+	signOuts web.SignOuts
 	// signed caches the plants' plans at this epoch.
 	signed *sync.Map
 	// replaced is closed once there is a newer one.
@@ -144,6 +148,8 @@ func (c *committed) apply(data []byte) (committed, error) {
 	case err != nil:
 	case e.Feed != nil:
 		next.feeds, err = c.feeds.Apply(*e.Feed)
+	case e.SignOut != nil:
+		next.signOuts = c.signOuts.With(*e.SignOut)
 	case e.Override != nil:
 		o := e.Override
 		next.State, _, err = c.Enact(rollout.Request{ID: e.ID, By: o.By, Time: o.Time, Reason: o.Reason, Command: rollout.Restore{Forced: true, Ended: o.Ended}})
@@ -169,7 +175,7 @@ func (m *machine) Snapshot() func() ([]byte, error) {
 }
 
 func (c *committed) encode() ([]byte, error) {
-	return json.Marshal(snapshot{logFormat, c.Stored(), c.settled, c.feeds})
+	return json.Marshal(snapshot{logFormat, c.Stored(), c.settled, c.feeds, c.signOuts})
 }
 
 // Restore implements replica.StateMachine.
@@ -189,6 +195,6 @@ func (m *machine) Restore(data []byte) error {
 	if own := m.state().Cluster; state.Cluster != own {
 		return fmt.Errorf("the data is that of cluster %s, and this replica belongs to %s", state.Cluster, own)
 	}
-	m.publish(committed{State: state, settled: snap.Settled, feeds: snap.Feeds, signed: &sync.Map{}})
+	m.publish(committed{State: state, settled: snap.Settled, feeds: snap.Feeds, signOuts: snap.SignOuts, signed: &sync.Map{}})
 	return nil
 }

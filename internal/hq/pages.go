@@ -7,16 +7,25 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/hq/web"
+	hqweb "kestrel/internal/hq/web"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 	"kestrel/internal/status"
+	"kestrel/internal/web"
 )
 
 // mountPages adds the control room, which is one more client of the API on the same mux.
 func (s *server) mountPages(mux *http.ServeMux) {
 	others := slices.Delete(slices.Clone(s.replicas), s.number-1, s.number)
-	web.Mount(mux, s.authority.SessionKey(), others)
+	hqweb.Mount(mux, s.authority.SessionKey(), s, others)
+}
+
+// SignOuts implements web.SignOutStore.
+func (s *server) SignOuts() web.SignOuts { return s.machine.current.Load().signOuts }
+
+// SignOut implements web.SignOutStore.
+func (s *server) SignOut(ctx context.Context, session web.Session) error {
+	return s.propose(ctx, &entry{Format: logFormat, SignOut: &session})
 }
 
 // pageCalls adds the calls that the control room needs beyond the command line's.

@@ -102,7 +102,7 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (rollout.Res
 		if err != nil {
 			return nil, nil, err
 		}
-		if snapshot, err = (&committed{State: state}).encode(); err != nil {
+		if snapshot, err = (&committed{State: state, signOuts: past.current.Load().signOuts}).encode(); err != nil {
 			return nil, nil, err
 		}
 		slog.Warn("restoring HQ from a backup", "by", c.name, "backup_epoch", backup.Epoch, "replaced_epoch", current.Epoch)

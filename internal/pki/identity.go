@@ -121,6 +121,9 @@ func (id *Identity) Renew(der []byte) error {
 	return writePEM(id.dir, certFile, "CERTIFICATE", der)
 }
 
+// Dir returns the identity folder, which is the place for what an old or empty data folder must not undo.
+func (id *Identity) Dir() string { return id.dir }
+
 // Cluster returns the cluster's name.
 func (id *Identity) Cluster() string { return id.ca.Subject.CommonName }
 

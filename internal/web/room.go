@@ -41,7 +41,8 @@ const (
 // Options describe one control room.
 type Options struct {
 	// Key seals the sessions. Machines that share it accept each other's.
-	Key [32]byte
+	Key      [32]byte
+	SignOuts SignOutStore
 	// Place names the room, and Server the machine behind it, as the start of a sentence.
 	Place, Server string
 	// Others has the addresses of the machines that serve the same room.
@@ -99,8 +100,9 @@ type Visit struct {
 	api.Caller
 	Token string
 	// Live says that the script asks, for a page that is on show.
-	Live bool
-	have map[string]bool
+	Live    bool
+	have    map[string]bool
+	session Session
 }
 
 // Operates reports whether to offer the visitor any buttons. The API decides what happens when one is pressed.
@@ -130,15 +132,28 @@ func (v view) About(data any) view {
 	return v
 }
 
+// visit says who makes the request. It returns the visit with an error too.
+func (room *Room) visit(r *http.Request) (_ *Visit, err error) {
+	v := &Visit{Request: r, Live: r.Header[headerHave] != nil, have: map[string]bool{}}
+	for hash := range strings.FieldsSeq(r.Header.Get(headerHave)) {
+		v.have[hash] = true
+	}
+	v.Token, v.session.Expires = room.sessions.open(r, time.Now())
+	if v.Caller, err = room.identify(r.Context(), v.Token); err != nil {
+		return v, err
+	}
+	if v.session.Name = v.Name; room.SignOuts.SignOuts().Has(v.session) {
+		v.Caller = api.Caller{}
+		return v, wire.Errorf(http.StatusUnauthorized, "this session has been ended")
+	}
+	return v, nil
+}
+
 // Serve adds a handler for people who are signed in. Its error becomes a page.
 func (room *Room) Serve(pattern string, serve func(http.ResponseWriter, *Visit) error) {
 	room.handle(pattern, func(w http.ResponseWriter, r *http.Request) {
-		v := &Visit{Request: r, Token: room.sessions.token(r, time.Now()), Live: r.Header[headerHave] != nil, have: map[string]bool{}}
-		for hash := range strings.FieldsSeq(r.Header.Get(headerHave)) {
-			v.have[hash] = true
-		}
-		var err error
-		if v.Caller, err = room.identify(r.Context(), v.Token); refusesEntry(err) {
+		v, err := room.visit(r)
+		if refusesEntry(err) {
 			room.turnAway(w, v, err)
 			return
 		}

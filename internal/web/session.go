@@ -15,7 +15,7 @@ import (
 const sessionLife = 12 * time.Hour
 
 // sessions seals tokens into cookies. A browser sends a cookie to every port of its host, so the cookie must be of no
-// use at the API. The token inside is checked at each request, so the session ends with it, and nothing is stored.
+// use at the API. The token inside is checked at each request, so the session ends with it, or with a sign-out.
 type sessions struct {
 	name string
 	aead cipher.AEAD
@@ -35,21 +35,21 @@ func (s sessions) cookie(value string) *http.Cookie {
 }
 
 func (s sessions) begin(token string, now time.Time) *http.Cookie {
-	plain := append(binary.AppendVarint(nil, now.Add(sessionLife).Unix()), token...)
+	plain := append(binary.AppendVarint(nil, now.Add(sessionLife).UnixNano()), token...)
 	return s.cookie(base64.RawURLEncoding.EncodeToString(s.aead.Seal(nil, nil, plain, nil)))
 }
 
-// token returns the token of the request's session, or "" if it has none that is whole and in date.
-func (s sessions) token(r *http.Request, now time.Time) string {
+// open returns the token and expiry of the request's session, or "" if it has none that is whole and in date.
+func (s sessions) open(r *http.Request, now time.Time) (token string, expires int64) {
 	cookie, err := r.Cookie(s.name)
 	if err != nil {
-		return ""
+		return "", 0
 	}
 	sealed, _ := base64.RawURLEncoding.DecodeString(cookie.Value) // what is left of a damaged one does not open
 	plain, err := s.aead.Open(nil, nil, sealed, nil)
 	expires, size := binary.Varint(plain)
-	if err != nil || size <= 0 || now.Unix() >= expires {
-		return ""
+	if err != nil || size <= 0 || now.UnixNano() >= expires {
+		return "", 0
 	}
-	return string(plain[size:])
+	return string(plain[size:]), expires
 }

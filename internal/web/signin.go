@@ -141,12 +141,7 @@ func (room *Room) turnAway(w http.ResponseWriter, v *Visit, err error) {
 func (room *Room) mountSignIn() {
 	room.handle("GET "+pathSignIn, func(w http.ResponseWriter, r *http.Request) { room.askToken(w, r, http.StatusOK, signInForm{}) })
 	room.handle("POST "+pathSignIn, room.signIn)
-	room.handle("POST /sign-out", func(w http.ResponseWriter, r *http.Request) {
-		gone := room.sessions.cookie("")
-		gone.MaxAge = -1
-		http.SetCookie(w, gone)
-		http.Redirect(w, r, pathSignIn, http.StatusSeeOther)
-	})
+	room.handle("POST /sign-out", room.signOut)
 	room.handle("POST "+pathTickets, wire.Handle(func(ctx context.Context, _ pki.Name, token string) (string, error) {
 		if _, err := room.identify(ctx, token); err != nil {
 			return "", err
@@ -161,7 +156,9 @@ func (room *Room) signIn(w http.ResponseWriter, r *http.Request) {
 	if id != "" {
 		if token, redeemed = room.tickets.redeem(id, clock.Now()); !redeemed {
 			// Whoever opens their link again is usually still signed in.
-			token = room.sessions.token(r, time.Now())
+			if v, err := room.visit(r); err == nil {
+				token = v.Token
+			}
 		}
 	}
 	if _, err := room.identify(r.Context(), token); err != nil {

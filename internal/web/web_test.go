@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -109,11 +110,11 @@ func TestLineLongerThanARowWraps(t *testing.T) {
 	}
 }
 
-func TestSessionIsNoTokenAndEndsInTimeOrWithItsToken(t *testing.T) {
-	valid := "kst_secret"
+func TestSessionIsNoTokenAndEndsInTimeOrWithItsTokenOrASignOut(t *testing.T) {
+	valid, file := "kst_secret", filepath.Join(t.TempDir(), "sign-outs.json")
 	replica := func(key byte) *Room {
 		room := New(http.NewServeMux(), Options{
-			Key: [32]byte{key}, Templates: fstest.MapFS{"templates/none.html": {}},
+			Key: [32]byte{key}, SignOuts: SignOutFile(file), Templates: fstest.MapFS{"templates/none.html": {}},
 			Identify: func(_ context.Context, token string) (api.Caller, error) {
 				if token != valid {
 					return api.Caller{}, wire.Errorf(http.StatusUnauthorized, "unknown token")
@@ -148,11 +149,33 @@ func TestSessionIsNoTokenAndEndsInTimeOrWithItsToken(t *testing.T) {
 		"a bare token":    post(room, "/page", "", room.sessions.cookie(valid)),
 		"in another room": post(replica(2), "/page", "", replica(2).sessions.cookie(session.Value)),
 	}
+	copied := room.sessions.begin(valid, time.Now())
+	post(room, "/sign-out", "", copied)
+	refusals["signed out"], refusals["signed out before a restart"] = post(room, "/page", "", copied), post(replica(1), "/page", "", copied)
+	refusals["signed out, with a spent link"] = post(room, pathSignIn, "ticket=spent", copied)
+	if got := post(room, "/page", "", session); got.Code != http.StatusOK {
+		t.Errorf("a sign-out ended another session of its token: %d", got.Code)
+	}
 	valid = "kst_other"
 	refusals["revoked"] = post(room, "/page", "", session)
 	for name, got := range refusals {
 		if got.Code != http.StatusUnauthorized || !strings.Contains(got.Body.String(), "Sign in") {
 			t.Errorf("%s: got %d", name, got.Code)
 		}
+	}
+}
+
+func TestSignOutsAreBoundedAndForgetNone(t *testing.T) {
+	var all SignOuts
+	for i := range int64(3 * maxSignOuts) {
+		all = all.With(Session{"ann", 2 * i})
+	}
+	for i := range int64(3 * maxSignOuts) {
+		if !all.Has(Session{"ann", 2 * i}) || all.Has(Session{"bob", 2 * i}) {
+			t.Errorf("session %d is back, or has ended another token's", i)
+		}
+	}
+	if len(all["ann"]) != maxSignOuts || all.Has(Session{"ann", 6*maxSignOuts - 3}) {
+		t.Errorf("the list is %v", all)
 	}
 }

@@ -32,10 +32,10 @@ type pages struct {
 }
 
 // Mount adds the pages to a mux that serves the API. others has the addresses of the other replicas.
-func Mount(mux *http.ServeMux, sessionKey [32]byte, others []string) {
+func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts web.SignOutStore, others []string) {
 	p := &pages{api: mux}
 	p.Room = web.New(mux, web.Options{
-		Key: sessionKey, Place: "HQ", Server: "HQ", Others: others, Templates: templates,
+		Key: sessionKey, SignOuts: signOuts, Place: "HQ", Server: "HQ", Others: others, Templates: templates,
 		Nav: []web.Link{
 			{Name: "Fleet", Path: "/"}, {Name: "Rollouts", Path: "/rollouts"}, {Name: "Models", Path: "/models"}, {Name: "History", Path: "/history"},
 		},

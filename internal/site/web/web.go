@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -48,7 +49,8 @@ type pages struct {
 func Mount(mux *http.ServeMux, agent Agent) {
 	p, plant := &pages{agent, mux}, string(agent.Identity.Name.Plant())
 	room := web.New(mux, web.Options{
-		Key: agent.Identity.SessionKey(), Place: "Plant " + plant, Server: "This site agent",
+		Key: agent.Identity.SessionKey(), SignOuts: web.SignOutFile(filepath.Join(agent.Identity.Dir(), "sign-outs.json")),
+		Place: "Plant " + plant, Server: "This site agent",
 		Others: agent.Others, Templates: templates, Identify: p.identify,
 		Nav:       []web.Link{{Name: "Plant", Path: "/"}, {Name: "Trace", Path: "/trace"}},
 		PlantPath: func(fleet.PlantID) string { return "/" },
