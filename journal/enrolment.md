@@ -28,6 +28,11 @@ The price of renewing by key is that expiry ends nothing: a stolen machine stays
 already so, since dates are ignored there to keep the lines running. The price of deriving plan keys is that rotation does not help
 once the CA's key is stolen; the two lie in one folder, so little is lost.
 
+A replica cannot be revoked for the same reason: its thief can certify a new key. Two remedies were weighed and not built. With the root key
+offline and an intermediate on each replica, the operator must guard and fetch one more secret, and plan keys and the first admin token
+must be replaced too. A new CA announced in a plan can be announced by the thief first. So the manual gives a move to a new cluster, which
+needs no trust in the old one, and a test follows it. Machines move with empty data folders, because counts are keyed by epochs, which start again.
+
 The proof of succession follows the signature of every plan. A machine checks it only when it is longer than the one it knows, so a
 rollback stays one signature check.
 

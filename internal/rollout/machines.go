@@ -178,6 +178,9 @@ func (c RevokeMachines) decide(d *draft) error {
 	revoked := map[plan.KeyID]Revocation{}
 	for _, name := range c.Names {
 		m, known := d.Machines[name]
+		if !known && strings.HasPrefix(name, "hq/") {
+			return BadInput("a replica holds the CA's key, so revoking it would end nothing: erase a retired one's disk, and after a theft found a new cluster (docs/hq.md)")
+		}
 		if !known {
 			return BadInput("no site agent or node has enrolled as %.80q: see 'kestrel machine list'", name)
 		}
