@@ -64,6 +64,20 @@ bbolt has no checksums on data pages and panics on bad ones. So each record has 
 caught, and every boot writes a new file. No vote is stored, since a boot spends it. `TestDamageNeverGivesAnotherLog` flips, zeroes and
 truncates a file 600 times: each read gives the same log or reports damage.
 
+We then checked our assumptions against the source of bbolt 1.5.0 and raft 3.7.0. Two were wrong, and random damage had shown neither.
+
+| Assumed | Found |
+|---|---|
+| Any damage ends in a panic that can be caught | **Wrong.** A branch page that names itself, which one flipped bit can cause, overflows the stack at every start. The pages are now walked first (`TestPageThatLeadsToItselfIsDamage`) |
+| Damage never gives another log | **Wrong.** If the newer root page is damaged, bbolt silently reads the transaction before. That is an old disk, which the boot rule covers; a lone replica loses its last write (`TestDamagedRootGivesAWholeEarlierLog`) |
+| A commit is synced by default | Yes: pages, then root, and a file that has grown before both. bbolt never syncs the folder; we do after each rename |
+| The free list need not be saved | Yes: a read-only open never loads it, and a failed commit rebuilds it |
+| Growing the map cannot wait for our own reader | Yes: the only read beside a write is of the other file. What it returns is copied |
+| A full disk gives an error, and no fault | Yes: the map is read-only, and writes are system calls. The replica exits, and the last transaction stands. Models leave it 32 MiB |
+| Raft's storage answer may come before the sync | Yes: it only frees memory. Votes and acknowledgements, the leader's own too, are separate messages that wait |
+| A read may be asked again under the same ticket | Yes: the leader numbers reads itself, so an old heartbeat confirms no later one |
+| A logger that discards hides nothing fatal | Yes: the library panics, and never calls `Fatal` |
+
 A bbolt transaction syncs twice, its pages and then its root. A commit therefore costs two syncs in a row, on all replicas at once, and
 one round trip. An append-only file of our own would save one sync; at the times below, that is not worth a second storage format.
 

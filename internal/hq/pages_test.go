@@ -21,7 +21,10 @@ func (c *cluster) browse(n int, method, path string, cookies []*http.Cookie) (in
 	for _, cookie := range cookies {
 		req.AddCookie(cookie)
 	}
-	resp := must(client.Transport.RoundTrip(req))
+	resp, err := client.Transport.RoundTrip(req)
+	if err != nil {
+		c.Fatal(err)
+	}
 	defer resp.Body.Close()
 	return resp.StatusCode, resp.Cookies()
 }

@@ -97,10 +97,36 @@ func (d *disk) read() (log image, err error) {
 	}
 	defer db.Close()
 	err = db.View(func(tx *bolt.Tx) error {
-		log, err = d.readLog(tx)
+		if err = checkTree(tx); err == nil {
+			log, err = d.readLog(tx)
+		}
 		return err
 	})
 	return log, err
+}
+
+// checkTree looks for the one kind of damage that recover cannot catch. bbolt follows a page that leads back to itself
+// until the stack overflows, as its own Check does, and that would end the process at every start.
+func checkTree(tx *bolt.Tx) error {
+	// A page begins with its number, kind and count. In a branch, each element then ends with a child's number.
+	const kindAt, countAt, headerSize, elementSize, branch = 8, 10, 16, 16, 1
+	file, err := os.ReadFile(tx.DB().Path())
+	if err != nil {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	seen, pageSize := map[uint64]bool{}, uint64(tx.DB().Info().PageSize)
+	for todo := []uint64{uint64(tx.Cursor().Bucket().Root())}; len(todo) > 0; todo = todo[1:] {
+		if seen[todo[0]] {
+			return fmt.Errorf("%w: page %d is reached twice", errDamaged, todo[0])
+		}
+		seen[todo[0]] = true
+		if page := file[todo[0]*pageSize:]; binary.NativeEndian.Uint16(page[kindAt:]) == branch {
+			for i := range int(binary.NativeEndian.Uint16(page[countAt:])) {
+				todo = append(todo, binary.NativeEndian.Uint64(page[headerSize+(i+1)*elementSize-8:]))
+			}
+		}
+	}
+	return nil
 }
 
 func (d *disk) readLog(tx *bolt.Tx) (image, error) {

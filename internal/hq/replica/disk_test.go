@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -8,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 func sampleDisk(t *testing.T) (*disk, image) {
@@ -79,5 +82,47 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	}
 	if _, _, err := applyEntry(&list{}, envelop(kindMark+1, ticket{}, nil)); err == nil {
 		t.Error("a newer entry was applied")
+	}
+}
+
+// spoil changes the closed file, and returns what a read then gives.
+func spoil(t *testing.T, d *disk, change func(pages [][]byte)) (image, error) {
+	t.Helper()
+	data, err := os.ReadFile(d.path())
+	if err == nil {
+		change(slices.Collect(slices.Chunk(data, os.Getpagesize())))
+		err = os.WriteFile(d.path(), data, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d.read()
+}
+
+func TestPageThatLeadsToItselfIsDamage(t *testing.T) {
+	d, _ := sampleDisk(t)
+	d.close()
+	_, err := spoil(t, d, func(pages [][]byte) {
+		for _, page := range pages {
+			if binary.NativeEndian.Uint16(page[8:]) == 1 { // a branch
+				copy(page[24:32], page[:8]) // its first child, and its own number
+			}
+		}
+	})
+	if !errors.Is(err, errDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// bbolt falls back to its other root without a word, so this damage makes an old disk, which the boot rule allows for.
+func TestDamagedRootGivesAWholeEarlierLog(t *testing.T) {
+	d, want := sampleDisk(t)
+	err := d.save([]write{{term: 3, commit: 1, entries: []*pb.Entry{{Term: new(uint64(3)), Index: new(uint64(9))}}}})
+	if d.close(); err != nil {
+		t.Fatal(err)
+	}
+	// Transactions use the two roots in turn, and this was the third.
+	if got, err := spoil(t, d, func(pages [][]byte) { clear(pages[1]) }); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %d entries, and %v", len(got.Entries), err)
 	}
 }
