@@ -32,7 +32,7 @@ func (s *State) RestoreOver(current *State, ended Ended, req Request) (*State, R
 	}
 	backupIsLater := cmp.Or(cmp.Compare(s.Epoch, current.Epoch), cmp.Compare(s.Seq, current.Seq)) > 0
 	state.Witnesses = combine(s.Witnesses, current.Witnesses, func(_, _ health.Witness) bool { return backupIsLater })
-	state.Models = combine(s.Models, current.Models, func(_, _ Model) bool { return true })
+	state.Models = combine(s.Models, current.Models, func(kept, now Model) bool { return !kept.Deleted || now.Deleted || kept.Digest != now.Digest })
 
 	req.Command = Restore{Past: current.Epoch, Ended: ended}
 	state, result, err := state.Enact(req)

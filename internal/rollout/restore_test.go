@@ -84,3 +84,10 @@ func TestARestoreKeepsTheLaterWitnessOfAnAgent(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreKeepsFilesThatWerePublishedAgain(t *testing.T) {
+	backup := commit(t, founded(t, grid(1, 1)), DeleteModel{"v2"})
+	if m := restoreOver(t, backup, commit(t, backup, publish("v2"))).Models["v2"]; m.Deleted {
+		t.Errorf("the files of %s are to be removed", m.Version)
+	}
+}
