@@ -1,6 +1,6 @@
 # What outlives a restore
 
-The code is `internal/rollout/restore_over.go` and `internal/hq/trust.go`.
+The code is `restore.go` and `ended.go` in `internal/rollout`, and `internal/hq/trust.go`.
 
 ## The problem
 

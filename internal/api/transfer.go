@@ -88,7 +88,7 @@ func (c *Client) intervene(ctx context.Context, method, path string, body io.Rea
 	var answer bytes.Buffer
 	a := attempt{replica: probe.replica, sent: true}
 	if probe.header.Get(HeaderStale) != "" {
-		// What the replica knows outlives the change, and without a majority the first to answer may know nothing.
+		// Without a majority the first to answer may be on an empty disk, and know neither the token nor what has been revoked.
 		views := c.Replicas(ctx)
 		for i, view := range views {
 			if view.Epoch > views[a.replica].Epoch {

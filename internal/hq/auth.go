@@ -1,11 +1,9 @@
 package hq
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -32,7 +30,7 @@ func authorize(state *rollout.State, r *http.Request, need plan.Role) (string, e
 	token, ok := state.Authenticate(hash)
 	if !ok {
 		// A token may revoke itself, and the other copies of that very request deserve the same answer as the first.
-		e := madeBy(state, r.Header.Get(api.HeaderRequestID))
+		e := state.MadeBy(r.Header.Get(api.HeaderRequestID))
 		if e == nil || e.Action != rollout.ActionRevokeToken || r.Method != http.MethodDelete ||
 			r.PathValue("name") != e.By || state.Tokens[e.By].Hash != hash {
 			return "", errBadToken()
@@ -64,9 +62,9 @@ func (s *server) identify(r *http.Request, need plan.Role, stale bool) (string, 
 	return name, nil
 }
 
-// commitToken commits a change to a token, and then an entry that does nothing. A disk learns that an entry is committed
-// only with the next one, and a replica that restarts without a majority must judge tokens by its disk.
-func (s *server) commitToken(ctx context.Context, p proposal) (rollout.Result, error) {
+// commitTrust commits a change to who is trusted, and then an entry that does nothing. A disk learns that an entry is
+// committed only with the next one, and a replica that restarts without a majority must judge callers by its disk.
+func (s *server) commitTrust(ctx context.Context, p proposal) (rollout.Result, error) {
 	result, err := s.commit(ctx, p)
 	if err != nil {
 		return result, err
@@ -84,23 +82,4 @@ func (s *server) serveRevoked(_ context.Context, _ pki.Name, hash plan.Digest) (
 		}
 	}
 	return false, nil
-}
-
-func (r rest) tokenCalls() {
-	answer(r, r.operation("tokens", "GET /v1/tokens", access{role: plan.Admin}, "List every token, revoked ones too"),
-		func(context.Context, *struct{}) ([]rollout.Token, error) {
-			byName := func(a, b rollout.Token) int { return cmp.Compare(a.Name, b.Name) }
-			return slices.SortedFunc(maps.Values(r.machine.state().Tokens), byName), nil
-		})
-	answer(r, r.operation("create-token", "PUT /v1/tokens/{name}", administering, "Create a token"),
-		func(ctx context.Context, in *onName[api.TokenRequest]) (rollout.Result, error) {
-			t := in.Body
-			return r.commitToken(ctx, propose(ctx, &t.Options, rollout.CreateToken{
-				Name: in.Name, Role: t.Role, Plant: t.Plant, Hash: t.Hash, Life: time.Duration(t.Life) * time.Second,
-			}))
-		})
-	answer(r, r.operation("revoke-token", "DELETE /v1/tokens/{name}", administering, "Revoke a token"),
-		func(ctx context.Context, in *onName[*api.Options]) (rollout.Result, error) {
-			return r.commitToken(ctx, propose(ctx, in.Body, rollout.RevokeToken{Name: in.Name}))
-		})
 }

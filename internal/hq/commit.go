@@ -75,20 +75,10 @@ func (p proposal) decide(now *committed) (*entry, *settled, error) {
 	case change != nil:
 		e, err := changeEntry(now.State, change)
 		return e, answer, err
-	case p.ID == "" || madeBy(now.State, p.ID) != nil:
+	case p.ID == "" || now.MadeBy(p.ID) != nil:
 		return nil, answer, nil
 	}
 	return &entry{Format: logFormat, Seq: now.Seq, Epoch: now.Epoch, ID: p.ID, Settled: answer}, answer, nil
-}
-
-// madeBy returns the change that the request with the given id made, or nil.
-func madeBy(state *rollout.State, id string) *rollout.Entry {
-	for _, e := range state.History {
-		if e.Request == id {
-			return e
-		}
-	}
-	return nil
 }
 
 func changeEntry(state *rollout.State, change *rollout.Change) (*entry, error) {
@@ -113,4 +103,11 @@ func (s *server) propose(ctx context.Context, e *entry) error {
 		return fmt.Errorf("%w: %w", replica.ErrUnknown, err)
 	}
 	return err
+}
+
+// preview says what a proposal would do.
+func (s *server) preview(p proposal) (rollout.Result, error) {
+	p.ID, p.Time = "", time.Now()
+	_, result, err := s.machine.state().Decide(p.Request)
+	return result, err
 }

@@ -12,7 +12,6 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/clock"
 	"kestrel/internal/hq/webhook"
-	"kestrel/internal/rollout"
 	"kestrel/internal/status"
 )
 
@@ -108,38 +107,6 @@ func (s *server) step(ctx context.Context, t *tenure) {
 	case <-t.urgent:
 	case <-time.After(stepInterval):
 	}
-}
-
-// look gives a view of the fleet and its cursor. If after is the current cursor, it first waits a while for news.
-func look[View any](ctx context.Context, s *server, after string,
-	view func(*status.Tracker, *rollout.State, time.Duration) (View, error)) (_ View, cursor string, _ error) {
-	t, _ := s.leading()
-	if t == nil {
-		return *new(View), "", errNotLeader
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if now := s.machine.current.Load(); after == t.cursor(now) {
-		news := t.news
-		t.mu.Unlock()
-		select {
-		case <-ctx.Done():
-		case <-news:
-		case <-now.replaced:
-		case <-time.After(api.MaxWatch):
-		}
-		t.mu.Lock()
-	}
-	if err := ctx.Err(); err != nil {
-		return *new(View), "", err
-	}
-	now := s.machine.current.Load()
-	v, err := view(t.tracker, now.State, clock.Now())
-	return v, t.cursor(now), err
-}
-
-func (t *tenure) cursor(now *committed) string {
-	return fmt.Sprintf("%s.%d.%d", t.name, now.Seq, t.reports)
 }
 
 // nudge wakes the reader of a channel that has room for one.

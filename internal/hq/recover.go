@@ -134,9 +134,9 @@ func (s *server) forceStart(ctx context.Context, in *forceQuery) (rollout.Result
 		return rollout.Result{}, err
 	}
 	err = s.log.Barrier(ctx)
-	e := madeBy(s.machine.state(), id)
+	e := s.machine.state().MadeBy(id)
 	if e == nil {
 		return rollout.Result{}, wire.Errorf(http.StatusGatewayTimeout, "the replicas were told to start, but this one has not seen them do it: %v", err)
 	}
-	return rollout.Result{Epoch: e.Epoch, Changed: true, Summary: e.Summary, Details: e.Details}, nil
+	return e.Result(), nil
 }

@@ -18,6 +18,8 @@ const (
 	renewalGap = 10 * time.Minute
 	// urgentLife is the life below which a certificate is renewed while its machine waits.
 	urgentLife = pki.CertificateLife / 4
+	// renewalCheck is how often a replica looks at its own certificate.
+	renewalCheck = time.Hour
 )
 
 // renewals gathers the machines that have asked for a new certificate with months to spare. They call one by one, and an
@@ -62,6 +64,27 @@ func (s *server) renew(ctx context.Context) error {
 				slog.Debug("renewals dropped; the machines ask again", "error", err)
 				break
 			}
+		}
+	}
+	return nil
+}
+
+// renewSelf needs nobody else, since a replica holds the CA's key.
+func (s *server) renewSelf(ctx context.Context) error {
+	for ok := true; ok; ok = clock.Sleep(ctx, renewalCheck) {
+		now, cert := time.Now(), s.identity.Certificate()
+		// A certificate from the future was made while the clock was wrong.
+		if !pki.RenewalDue(cert.NotAfter, now) && now.After(cert.NotBefore) {
+			continue
+		}
+		grant, err := s.authority.Grant(s.identity.Claim(), now.Add(pki.CertificateLife), 0)
+		if err == nil {
+			err = s.identity.Renew(grant.Certificate)
+		}
+		if err != nil {
+			slog.Error("cannot renew the certificate", "error", err)
+		} else {
+			slog.Info("certificate renewed", "expires", s.identity.Expires())
 		}
 	}
 	return nil

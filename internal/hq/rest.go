@@ -15,6 +15,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/replica"
+	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 	"kestrel/internal/store"
 	"kestrel/internal/wire"
@@ -22,6 +23,24 @@ import (
 )
 
 const pathOpenAPI = "/v1/openapi"
+
+var (
+	viewing       = access{role: plan.Viewer}
+	operating     = access{role: plan.Operator, changes: true}
+	administering = access{role: plan.Admin, changes: true}
+)
+
+// onVersion is the input of a call about one version.
+type onVersion[Body any] struct {
+	Version plan.Version `path:"version"`
+	Body    Body
+}
+
+// onName is the input of a call about one token or webhook.
+type onName[Body any] struct {
+	Name string `path:"name"`
+	Body Body
+}
 
 // rest is the API under construction.
 type rest struct {
@@ -154,4 +173,8 @@ func propose(ctx context.Context, o *api.Options, command rollout.Command) propo
 		p.Reason, p.Expect = o.Reason, o.Expect
 	}
 	return p
+}
+
+func octetStream(description string) *huma.RequestBody {
+	return &huma.RequestBody{Description: description, Required: true, Content: map[string]*huma.MediaType{"application/octet-stream": {}}}
 }

@@ -8,11 +8,8 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
-	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/durable"
-	"kestrel/internal/pki"
 	"kestrel/internal/rollout"
 )
 
@@ -20,8 +17,6 @@ const (
 	// endedFile, in a replica's identity folder, holds its rollout.Ended.
 	endedFile   = "ended.json"
 	endedFormat = 1
-	// renewalCheck is how often a replica looks at its own certificate.
-	renewalCheck = time.Hour
 )
 
 // endings is every revocation and rotation that this replica has seen, whatever has become of its data folder since.
@@ -71,25 +66,4 @@ func (s *server) noteTrust(state *rollout.State) {
 	if err := errors.Join(s.identity.SaveTrust(), s.endings.note(state)); err != nil {
 		slog.Error("cannot save the revocations in the identity folder", "error", err)
 	}
-}
-
-// renewSelf needs nobody else, since a replica holds the CA's key.
-func (s *server) renewSelf(ctx context.Context) error {
-	for ok := true; ok; ok = clock.Sleep(ctx, renewalCheck) {
-		now, cert := time.Now(), s.identity.Certificate()
-		// A certificate from the future was made while the clock was wrong.
-		if !pki.RenewalDue(cert.NotAfter, now) && now.After(cert.NotBefore) {
-			continue
-		}
-		grant, err := s.authority.Grant(s.identity.Claim(), now.Add(pki.CertificateLife), 0)
-		if err == nil {
-			err = s.identity.Renew(grant.Certificate)
-		}
-		if err != nil {
-			slog.Error("cannot renew the certificate", "error", err)
-		} else {
-			slog.Info("certificate renewed", "expires", s.identity.Expires())
-		}
-	}
-	return nil
 }

@@ -1,10 +1,7 @@
 package rollout
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 
 	"kestrel/internal/fleet"
@@ -12,16 +9,8 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Format is the version of the encodings of State and Change.
-const Format = 1
-
-// Errors from Apply and from decoding.
-var (
-	// ErrStale means that another change came first. Nothing has changed, and the request may be decided again.
-	ErrStale = errors.New("the state has changed since this was decided")
-	// ErrNewerFormat means that a later release wrote the bytes.
-	ErrNewerFormat = errors.New("written by a newer release of kestrel: upgrade this machine")
-)
+// ErrStale means that another change came first. Nothing has changed, and the request may be decided again.
+var ErrStale = errors.New("the state has changed since this was decided")
 
 // Change is a decided result, as it enters the log.
 type Change struct {
@@ -114,60 +103,4 @@ func (s *State) assign(p Patch) {
 	s.PlanKey = max(s.PlanKey, p.PlanKey)
 	s.Witnesses = overlay(s.Witnesses, p.Witnesses)
 	s.Locals = overlay(s.Locals, p.Locals)
-}
-
-// overlay returns base with the keys of set assigned and those in drop deleted. It modifies neither map.
-func overlay[K comparable, V any](base, set map[K]V, drop ...K) map[K]V {
-	if len(set)+len(drop) == 0 {
-		return base
-	}
-	next := make(map[K]V, len(base)+len(set))
-	maps.Copy(next, base)
-	maps.Copy(next, set)
-	for _, key := range drop {
-		delete(next, key)
-	}
-	return next
-}
-
-// Encode returns the change as it is written to the log.
-func (c *Change) Encode() ([]byte, error) { return encode(c) }
-
-// Encode returns a snapshot of the state.
-func (s *State) Encode() ([]byte, error) { return encode(s) }
-
-// DecodeChange reads what Change.Encode wrote.
-func DecodeChange(data []byte) (*Change, error) { return decode[Change](data) }
-
-// DecodeState reads what State.Encode wrote.
-func DecodeState(data []byte) (*State, error) { return decode[State](data) }
-
-// Stored is the form in which a State or Change is written. A file that holds it as a field is read in one pass.
-type Stored[T any] struct {
-	Format int `json:"format"`
-	Body   *T  `json:"body"`
-}
-
-// Stored returns what Encode writes.
-func (s *State) Stored() Stored[State] { return Stored[State]{Format, s} }
-
-// Open returns the value, if this release can use it.
-func (e Stored[T]) Open() (*T, error) {
-	switch {
-	case e.Format > Format:
-		return nil, fmt.Errorf("HQ's state in format %d: %w", e.Format, ErrNewerFormat)
-	case e.Body == nil:
-		return nil, errors.New("decode HQ's state: it is empty")
-	}
-	return e.Body, nil
-}
-
-func encode[T any](body *T) ([]byte, error) { return json.Marshal(Stored[T]{Format, body}) }
-
-func decode[T any](data []byte) (*T, error) {
-	var e Stored[T]
-	if err := json.Unmarshal(data, &e); err != nil && e.Format <= Format {
-		return nil, fmt.Errorf("decode HQ's state: %w", err)
-	}
-	return e.Open()
 }

@@ -9,7 +9,7 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Command is something to decide: one of the types in this file.
+// Command is something to decide: one of the types in this file, machines.go or webhooks.go.
 type Command interface {
 	decide(d *draft) error
 }

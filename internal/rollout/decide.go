@@ -83,9 +83,9 @@ func (s *State) Decide(req Request) (*Change, Result, error) {
 	entry := Entry{Seq: s.Seq + 1, Time: req.Time.UTC(), By: req.By, Reason: strings.TrimSpace(req.Reason), Request: req.ID}
 	if req.ID != "" {
 		entry.Command = fingerprint(req.Command).String()[:16]
-		if i := slices.IndexFunc(s.History, func(e *Entry) bool { return e.Request == req.ID }); i >= 0 {
-			if done := s.History[i]; done.Command == entry.Command && done.By == req.By {
-				return nil, done.result(true), nil
+		if done := s.MadeBy(req.ID); done != nil {
+			if done.Command == entry.Command && done.By == req.By {
+				return nil, done.Result(), nil
 			}
 			return nil, Result{}, BadInput("the request id %q was used for another request", req.ID)
 		}
@@ -98,8 +98,8 @@ func (s *State) Decide(req Request) (*Change, Result, error) {
 		return nil, Result{}, err
 	}
 	d.entry.Epoch = d.Epoch
-	result := d.entry.result(len(d.patches) > 0)
-	if !result.Changed {
+	result := d.entry.Result()
+	if result.Changed = len(d.patches) > 0; !result.Changed {
 		return nil, result, nil
 	}
 	if more := len(d.entry.Details) - maxDetails; more > 0 {
@@ -119,8 +119,9 @@ func (s *State) Enact(req Request) (*State, Result, error) {
 	return next, result, err
 }
 
-func (e *Entry) result(changed bool) Result {
-	return Result{Epoch: e.Epoch, Changed: changed, Version: e.Version, Summary: e.Summary, Details: e.Details}
+// Result returns the answer to the request that made the change.
+func (e *Entry) Result() Result {
+	return Result{Epoch: e.Epoch, Changed: true, Version: e.Version, Summary: e.Summary, Details: e.Details}
 }
 
 func fingerprint(v any) plan.Digest {

@@ -83,16 +83,6 @@ func (l layout) busier(a, b fleet.Line) int {
 	)
 }
 
-func trueFirst(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return -1
-	}
-	return 1
-}
-
 // pickCanaries takes lines from the best plants in turn, so that one plant's steel or lighting does not decide alone.
 func (l layout) pickCanaries(plants []ranked, shadow bool) []fleet.Scope {
 	total := 0

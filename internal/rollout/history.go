@@ -64,6 +64,14 @@ const (
 	ActionWitness       Action = "agent_start"
 )
 
+// MadeBy returns the change that the request with the given id made, or nil.
+func (s *State) MadeBy(request string) *Entry {
+	if i := slices.IndexFunc(s.History, func(e *Entry) bool { return e.Request == request }); i >= 0 && request != "" {
+		return s.History[i]
+	}
+	return nil
+}
+
 // Entries returns up to limit entries from before the one numbered before, oldest first. A before of zero means the
 // newest entries, and a version other than "" keeps only those about it.
 func (s *State) Entries(version plan.Version, before uint64, limit int) []*Entry {
@@ -109,5 +117,3 @@ func (d *draft) keepEvidence(e gate.Evidence) {
 		return
 	}
 }
-
-func first[T any](list []T, n int) []T { return list[:min(len(list), n)] }

@@ -222,27 +222,3 @@ func (s *State) revokedIn(plant fleet.PlantID) []plan.KeyID {
 	slices.Sort(keys)
 	return keys
 }
-
-// mergeTrust learns the rotations and revocations that a plant has seen since the backup.
-func (d *draft) mergeTrust(p *plan.Plan) {
-	revoked := map[plan.KeyID]Revocation{}
-	for _, key := range p.Revoked {
-		if _, known := d.Revoked[key]; !known {
-			revoked[key] = Revocation{Plant: p.Plant, Epoch: d.Epoch, Time: d.entry.Time}
-		}
-	}
-	d.put(Patch{Revoked: revoked, PlanKey: p.Key})
-}
-
-// MaxJoinLife is the longest that a join token may last.
-const MaxJoinLife = 30 * 24 * time.Hour
-
-func (c CreateToken) checkLife() error {
-	if c.Role.Joins() && (c.Life <= 0 || c.Life > MaxJoinLife) {
-		return BadInput("a join token must expire, within %.0f days", MaxJoinLife.Hours()/24)
-	}
-	if !c.Role.Joins() && c.Life != 0 {
-		return BadInput("only join tokens expire: a token with the role %s lasts until it is revoked", c.Role)
-	}
-	return nil
-}

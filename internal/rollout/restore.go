@@ -1,11 +1,12 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
-	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -33,204 +34,56 @@ func (c Restore) decide(d *draft) error {
 	return nil
 }
 
-// Unmerged reports whether HQ has been restored, and has yet to see the plant's own newest plan.
-func (s *State) Unmerged(plant fleet.PlantID) bool {
-	if s.Recovery == nil {
-		return false
-	}
-	_, merged := s.Recovery.Merged[plant]
-	return !merged
-}
-
-// WantsPlan reports whether a plant whose agent is at the given epoch must show its plan. That is also so for a plant
-// that the backup lacks, and for one whose second agent has a newer plan than the first one showed.
-func (s *State) WantsPlan(plant fleet.PlantID, epoch plan.Epoch) bool {
-	r := s.Recovery
-	if r == nil || r.FleetApplied && s.Fleet.Plant(plant) == nil {
-		return false
-	}
-	return s.Unmerged(plant) || epoch > max(r.Backup, r.Merged[plant]) && (epoch < r.Epoch || epoch > s.Epoch)
-}
-
-func (s *State) recovering() bool {
-	return s.Recovery != nil && slices.ContainsFunc(s.Fleet.Plants, func(p fleet.Plant) bool { return s.Unmerged(p.ID) })
-}
-
-func (c Merge) decide(d *draft) error {
-	p := c.Plan
-	if p == nil {
-		p = &plan.Plan{Cluster: d.Cluster, Plant: c.Plant}
-	}
-	if p.Cluster != d.Cluster || p.Plant != c.Plant {
-		return BadInput("%s showed a plan that is not its own", c.Plant)
-	}
-	d.say(ActionMerge, "", "caught up with the plan that %s had at epoch %d", c.Plant, p.Epoch)
-	if !d.WantsPlan(c.Plant, p.Epoch) {
-		return nil
-	}
-	if p.Epoch > d.Epoch {
-		d.Epoch = p.Epoch + epochLead // the clock was wrong at the restore
-	}
-	d.raise()
-	if p.Epoch > d.Recovery.Backup {
-		d.mergeRoster(p)
-		d.mergeModels(p)
-		d.mergeGood(p)
-		d.mergeRollouts(p)
-		d.mergeTokens(p)
-		d.mergeTrust(p)
-		for _, r := range d.retarget() {
-			d.end(*r, Cancelled, "cancelled because none of its required nodes is left in the fleet")
-		}
-	}
-	r := *d.Recovery
-	r.Merged = overlay(r.Merged, map[fleet.PlantID]plan.Epoch{c.Plant: p.Epoch})
-	d.put(Patch{Recovery: &r})
-	return nil
-}
-
-// mergeRoster takes the plant's lines from its plan, or the nodes added since the backup would stop judging.
-func (d *draft) mergeRoster(p *plan.Plan) {
-	if d.Recovery.FleetApplied {
-		return
-	}
-	next := *d.Fleet
-	next.Plants = slices.Clone(next.Plants)
-	if next.Plant(p.Plant) == nil {
-		next.Plants = append(next.Plants, fleet.Plant{ID: p.Plant})
-	}
-	plant := next.Plant(p.Plant)
-	plant.Site, plant.Lines = p.Site, nil
-	for _, line := range p.Lines {
-		plant.Lines = append(plant.Lines, line.Line)
-	}
-	if !slices.ContainsFunc(slices.Collect(maps.Values(d.Recovery.Merged)), func(e plan.Epoch) bool { return e > p.Epoch }) {
-		next.Settings = p.Settings
-	}
-	if diff := d.Fleet.Diff(&next); len(diff) > 0 {
-		d.entry.Details = append(d.entry.Details, diff...)
-		d.setFleet(&next)
-	}
-}
-
-// mergeModels learns the plan's versions and withdrawals.
-func (d *draft) mergeModels(p *plan.Plan) {
-	withdrawn := slices.Clone(p.Withdrawn)
-	for _, v := range slices.Sorted(maps.Keys(p.Models)) {
-		old, known := d.Models[v]
-		switch {
-		case known && old.Digest == p.Models[v].Digest:
-		case known && (old.Proven || d.Rollouts[v] != nil):
-			// The name was published again since the restore, and both meanings have reached lines.
-			withdrawn = append(withdrawn, v)
-			d.detail("%s names other files in %s than at HQ, so it is withdrawn", v, p.Plant)
-		default:
-			d.saveModel(Model{Model: p.Models[v], Version: v, By: string(p.Plant), Used: d.entry.Seq, Deleted: true})
-			d.detail("learned of %s: publish its files again, so that HQ can send them to new machines", v)
-		}
-	}
-	for _, v := range withdrawn {
-		if !d.IsWithdrawn(v) {
-			d.withdraw(v, fmt.Sprintf("rolled back, as the plan of %s shows", p.Plant))
-			d.detail("rolled back %s", v)
-		}
-	}
-}
-
-func (d *draft) mergeGood(p *plan.Plan) {
-	for _, line := range p.Lines {
-		for _, good := range line.Good {
-			if r := d.Rollouts[good.Version]; r != nil && r.Release == good && r.Phase.Active() {
-				d.promote(*r, fmt.Sprintf("it had passed every wave, as the plan of %s shows", p.Plant))
-			}
-			if m := d.Models[good.Version]; !m.Proven {
-				m.Proven = true
-				d.saveModel(m)
-			}
-		}
-	}
-	d.setGood(func(id fleet.LineID) []plan.Release {
-		if id.Plant() != p.Plant || p.Line(id) == nil {
-			return nil
-		}
-		return d.newest(id, slices.Concat(p.Line(id).Good, d.Good[id]))
+// RestoreOver returns the state that a restore of s leaves. What HQ still knows of tokens, machines, webhooks, models and
+// rollbacks outlives it: nobody is locked out or let back in, and a plant that was cut off still gets the rollback that it
+// missed. Either state may be the newer, since current may come from an old disk.
+func (s *State) RestoreOver(current *State, ended Ended, req Request) (*State, Result, error) {
+	state := new(*s)
+	state.assign(Patch{Revoked: current.Revoked, PlanKey: current.PlanKey})
+	state.Tokens = combine(s.Tokens, current.Tokens, func(kept, now Token) bool { return kept.Hash == now.Hash && !kept.Revoked.IsZero() })
+	state.Machines = combine(s.Machines, current.Machines, func(kept, now Machine) bool {
+		_, replaced := state.Revoked[now.Key]
+		_, revoked := state.Revoked[kept.Key]
+		return replaced && !revoked || kept.Key == now.Key && kept.Expires.After(now.Expires)
 	})
+	state.Webhooks = combine(s.Webhooks, current.Webhooks, func(kept, now Webhook) bool {
+		return kept.Created.After(now.Created) || kept.Created.Equal(now.Created) && kept.Removed
+	})
+	for name, w := range state.Webhooks {
+		w.Since = min(w.Since, s.Seq+1) // the later numbers will be given out again
+		state.Webhooks[name] = w
+	}
+	backupIsLater := cmp.Or(cmp.Compare(s.Epoch, current.Epoch), cmp.Compare(s.Seq, current.Seq)) > 0
+	state.Witnesses = combine(s.Witnesses, current.Witnesses, func(_, _ health.Witness) bool { return backupIsLater })
+	state.Models = combine(s.Models, current.Models, func(kept, now Model) bool { return !kept.Deleted || now.Deleted || kept.Digest != now.Digest })
+
+	req.Command = Restore{Past: current.Epoch, Ended: ended}
+	state, result, err := state.Enact(req)
+	if err != nil {
+		return nil, result, err
+	}
+	for _, v := range current.withdrawals() {
+		if state.IsWithdrawn(v) {
+			continue
+		}
+		req.Command, req.Reason = Rollback{Version: v}, "it was rolled back after the backup was taken"
+		if state, _, err = state.Enact(req); err != nil {
+			return nil, result, err
+		}
+		result.Details = append(slices.Clip(result.Details), fmt.Sprintf("%s stays rolled back", v))
+	}
+	result.Epoch = state.Epoch
+	return state, result, nil
 }
 
-// mergeRollouts brings the backup's rollouts to where the plan shows them, and takes on those that began after it.
-func (d *draft) mergeRollouts(p *plan.Plan) {
-	for _, r := range d.Active() {
-		if r.Since <= d.Recovery.Backup {
-			d.catchUp(p, r)
+// combine returns a new map with the records of both. Of two with one key it takes the current, unless the backup's wins.
+func combine[K comparable, V any](backup, current map[K]V, wins func(kept, now V) bool) map[K]V {
+	both := map[K]V{}
+	maps.Copy(both, current)
+	for key, kept := range backup {
+		if now, known := current[key]; !known || wins(kept, now) {
+			both[key] = kept
 		}
 	}
-	for _, theirs := range p.Rollouts {
-		if theirs.Since > d.Recovery.Backup && !d.IsWithdrawn(theirs.Version) {
-			d.adopt(p, theirs)
-		}
-	}
-}
-
-func (d *draft) catchUp(p *plan.Plan, r *Rollout) {
-	for _, line := range p.Lines {
-		_, member := d.Targets[r.Version].Lines[line.ID]
-		switch c := line.Candidate; {
-		case c != nil && c.Release == r.Release:
-			if c.Wave > r.Wave() && c.Wave <= len(r.Spec.Waves) {
-				d.begin(*r, c.Wave)
-				return
-			}
-		case member && (c != nil || line.Prefetch != r.Version):
-			d.end(*r, Cancelled, fmt.Sprintf("it had ended, as the plan of %s shows", p.Plant))
-			return
-		}
-	}
-}
-
-// adopt keeps a candidate that HQ has forgotten on the lines where it gives verdicts. It does so in a paused rollout of
-// one wave, so that a gate watches it and an operator decides.
-func (d *draft) adopt(p *plan.Plan, theirs plan.Rollout) {
-	r := Rollout{
-		Release: theirs.Release, Spec: Spec{Version: theirs.Version, Gate: theirs.Criteria},
-		Phase: Paused, Why: "paused because it started after the backup that HQ was restored from",
-		Again: true, Began: []plan.Epoch{d.Epoch}, Started: d.entry.Time,
-	}
-	var on []fleet.Scope
-	if old := d.Rollouts[r.Version]; old != nil && old.Since >= r.Since {
-		if old.Since > r.Since || !old.Phase.Active() {
-			return
-		}
-		r, on = *old, slices.Clone(old.Spec.Waves[0].On)
-	}
-	before := len(on)
-	for _, line := range p.Lines {
-		if c := line.Candidate; c != nil && c.Release == r.Release && !c.Shadow && d.mayJoin(line.ID, r.Release) {
-			on = append(on, fleet.Scope(line.ID))
-		}
-	}
-	if len(on) == before {
-		return
-	}
-	r.Spec.Waves = []WaveSpec{{On: on}}
-	unbegun := r
-	unbegun.Began = nil
-	d.saveTargets(r.Version, nil)
-	t := d.layout(&unbegun).targets(&Targets{}, func(line fleet.LineID) bool { return d.mayJoin(line, r.Release) })
-	d.save(&r)
-	d.saveTargets(r.Version, t)
-	d.detail("%s stays a candidate in %s, in a paused rollout", r.Version, p.Plant)
-}
-
-// mergeTokens follows the plan for the plant's tokens, except for those made after it or since the restore.
-func (d *draft) mergeTokens(p *plan.Plan) {
-	for _, t := range d.plantTokens(p.Plant) {
-		if held := d.Tokens[t.Name]; held.Since < min(p.Epoch, d.Recovery.Epoch) && !slices.Contains(p.Tokens, t) {
-			d.revoke(held)
-		}
-	}
-	for _, t := range p.Tokens {
-		if _, known := d.Tokens[t.Name]; !known {
-			d.saveToken(Token{Token: t, Plant: p.Plant, Created: d.entry.Time, Since: p.Epoch})
-		}
-	}
+	return both
 }

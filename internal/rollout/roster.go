@@ -127,11 +127,3 @@ func (d *draft) retarget() (orphans []*Rollout) {
 	}
 	return orphans
 }
-
-func among[T comparable](list []T) func(T) bool {
-	set := make(map[T]bool, len(list))
-	for _, item := range list {
-		set[item] = true
-	}
-	return func(item T) bool { return set[item] }
-}

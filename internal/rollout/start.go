@@ -27,7 +27,8 @@ func (c Start) decide(d *draft) error {
 	if !r.NeedsApproval() {
 		r.Began = []plan.Epoch{r.Since}
 	}
-	d.put(Patch{Rollouts: map[plan.Version]*Rollout{v: r}, Targets: map[plan.Version]*Targets{v: t}})
+	d.save(r)
+	d.saveTargets(v, t)
 	d.say(ActionStart, v, "started the rollout of %s to %s in %s", v, prose.Count(len(t.Lines), "line"), prose.Count(len(r.Spec.Waves), "wave"))
 	return nil
 }

@@ -204,11 +204,3 @@ func (s *State) usable(plant fleet.PlantID, releases []plan.Release) []plan.Rele
 		return s.IsWithdrawn(r.Version) || s.Locals[plant].Withdrawn(r.Version)
 	})
 }
-
-// without filters a shared list, and copies it only if it must.
-func without[T any](list []T, drop func(T) bool) []T {
-	if !slices.ContainsFunc(list, drop) {
-		return slices.Clip(list)
-	}
-	return slices.DeleteFunc(slices.Clone(list), drop)
-}

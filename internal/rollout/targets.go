@@ -190,15 +190,15 @@ func (l layout) required(t *Targets, p fleet.Plant, wave int) []fleet.NodeID {
 }
 
 func (l layout) stillRequired(wave int, before []fleet.NodeID) []fleet.NodeID {
-	was, lines := make(map[fleet.NodeID]bool, len(before)), map[fleet.LineID]bool{}
+	was, lines := among(before), map[fleet.LineID]bool{}
 	for _, n := range before {
-		was[n], lines[n.Line()] = true, true
+		lines[n.Line()] = true
 	}
 	var nodes []fleet.NodeID
 	for _, p := range l.Fleet.Plants {
-		nodes = append(nodes, l.eligible(p, wave, func(line fleet.LineID) bool { return lines[line] })...)
+		nodes = append(nodes, l.eligible(p, wave, in(lines))...)
 	}
-	return without(nodes, func(n fleet.NodeID) bool { return !was[n] })
+	return without(nodes, func(n fleet.NodeID) bool { return !was(n) })
 }
 
 // Occupant returns the rollout that a line is in, or nil.

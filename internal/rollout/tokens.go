@@ -112,3 +112,16 @@ func (d *draft) saveToken(t Token) {
 	}
 	d.put(Patch{Tokens: map[string]Token{t.Name: t}})
 }
+
+// MaxJoinLife is the longest that a join token may last.
+const MaxJoinLife = 30 * 24 * time.Hour
+
+func (c CreateToken) checkLife() error {
+	if c.Role.Joins() && (c.Life <= 0 || c.Life > MaxJoinLife) {
+		return BadInput("a join token must expire, within %.0f days", MaxJoinLife.Hours()/24)
+	}
+	if !c.Role.Joins() && c.Life != 0 {
+		return BadInput("only join tokens expire: a token with the role %s lasts until it is revoked", c.Role)
+	}
+	return nil
+}

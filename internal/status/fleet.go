@@ -66,15 +66,6 @@ func (t *Tracker) addLine(view *Status, plant *PlantStatus, s *rollout.State, li
 	}
 }
 
-func heldReason(s *rollout.State, line fleet.LineID) string {
-	v := s.Good[line][0].Version
-	reason := fmt.Sprintf("it has no good version left: name one with kestrel rollback %s --to VERSION", v)
-	if !s.IsWithdrawn(v) {
-		reason += fmt.Sprintf(", which withdraws %s in the other plants too", v)
-	}
-	return reason
-}
-
 func (t *Tracker) nodeStatus(s *rollout.State, roster fleet.Node, now time.Duration) NodeStatus {
 	n := t.node(roster.ID)
 	age := t.age(n.taken, now)

@@ -186,22 +186,3 @@ func (in *inspection) whyNot(id fleet.NodeID, n *node, runs bool) string {
 		return fmt.Sprintf("%s %s", id, cmp.Or(trouble(in.s, n), fmt.Sprintf("is not running %s yet", v)))
 	}
 }
-
-// trouble says why a node with a fresh report is not current, as a phrase that follows its name. It is "" if it is.
-func trouble(s *rollout.State, n *node) string {
-	words := cmp.Or(n.Fetch.Trouble.Words(), n.Cause.Words())
-	_, named := s.Models[n.About]
-	switch {
-	case n.State != health.Current && words != "" && named:
-		return fmt.Sprintf("%s (%s)", words, n.About)
-	case n.State != health.Current && words != "":
-		return words
-	case n.Epoch < s.Epoch:
-		return fmt.Sprintf("does not have the plan of epoch %d yet", s.Epoch)
-	}
-	return ""
-}
-
-func (t *Tracker) silence(id string, taken, now time.Duration) string {
-	return fmt.Sprintf("no report from %s for %s", id, roughly(t.age(taken, now)))
-}

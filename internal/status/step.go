@@ -128,12 +128,3 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 	}
 	return decided(gate.Advance, cmp.Or(counts.Reason, "its gate has passed"))
 }
-
-// roughly writes a time in at most two units, rounded down.
-func roughly(d time.Duration) string {
-	unit := time.Second
-	if d >= 5*time.Minute {
-		unit = time.Minute
-	}
-	return yamlfile.FormatDuration(d.Truncate(unit))
-}

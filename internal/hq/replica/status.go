@@ -24,8 +24,6 @@ type Status struct {
 	Leadership
 	// Booting is true until the boot rule lets the replica take part, and the machine holds the log that it took.
 	Booting bool
-	// Applied is the index of the last entry applied.
-	Applied uint64
 	// Silent lists the replicas that do not answer this one.
 	Silent []int
 	// Stranded says that no election will help it: a replica must come back first, or an admin must act.
@@ -59,13 +57,12 @@ func (r *Replica) Status() Status {
 	defer r.mu.Unlock()
 	status := Status{Number: r.self, Leadership: r.leadership}
 	if r.session == nil {
-		status.Booting, status.Applied, status.Silent = true, r.held.Commit, r.waiting.silent
+		status.Booting, status.Silent = true, r.waiting.silent
 		status.Trouble = bootTrouble(r.self, r.size(), r.waiting)
 		status.Stranded = r.waiting.step == stuck || r.waiting.step != join && len(status.Silent) > 0
 		return status
 	}
-	status.Applied = r.session.applied.Index
-	status.Booting = status.Applied < r.session.booted
+	status.Booting = r.session.applied.Index < r.session.booted
 	for _, peer := range r.peers() {
 		if !r.session.links[peer][urgent].up.Load() {
 			status.Silent = append(status.Silent, peer)

@@ -1,0 +1,113 @@
+package hq
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/clock"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/wire"
+)
+
+const (
+	// pathHold takes a plan.Model from the leader, and gives a holding.
+	pathHold = "/peer/v1/hold"
+	// holdPatience is how long one call waits for a copy to finish. It leaves time to commit within api.Patience.
+	holdPatience = 3 * time.Second
+	// sweepInterval is the time between clean-ups. The first is as long after the start, since pins do not survive one.
+	sweepInterval = time.Minute
+)
+
+// holding says whether a replica has a model's verified bytes on its disk, and if not, what keeps it from copying them.
+type holding struct {
+	Has     bool   `json:"has"`
+	Trouble string `json:"trouble,omitempty"`
+}
+
+func (s *server) serveHold(ctx context.Context, _ pki.Name, model plan.Model) (holding, error) {
+	ctx, cancel := context.WithTimeout(ctx, holdPatience)
+	defer cancel()
+	s.shelf.pin(model)
+	for !s.shelf.store.Has(model.Digest) {
+		if clock.Sleep(ctx, 5*time.Millisecond) {
+			continue
+		}
+		if err := s.shelf.trouble(model.Digest); err != nil {
+			return holding{Trouble: err.Error()}, nil //nolint:nilerr // the trouble is the answer
+		}
+		return holding{}, nil
+	}
+	if !s.shelf.matches(model) {
+		return holding{Trouble: "its copy has another index or size"}, nil
+	}
+	if err := s.shelf.check(model); err != nil {
+		return holding{Trouble: err.Error()}, nil //nolint:nilerr // the trouble is the answer
+	}
+	return holding{Has: true}, nil
+}
+
+// secure has all replicas copy the model, and returns nil once a majority holds it.
+func (s *server) secure(ctx context.Context, model plan.Model) error {
+	ctx, cancel := context.WithTimeout(ctx, holdPatience+2*time.Second)
+	defer cancel()
+	majority := len(s.replicas)/2 + 1
+	holders := func(answers []peerAnswer[holding]) (n int) {
+		for _, a := range answers {
+			if a.value.Has {
+				n++
+			}
+		}
+		return n
+	}
+	answers := askAll(ctx, s, pathHold, s.serveHold, model, func(answers []peerAnswer[holding]) bool { return holders(answers) >= majority })
+	var troubles []string
+	for _, a := range answers {
+		if a.err != nil {
+			troubles = append(troubles, fmt.Sprintf("%s does not answer", a.replica))
+		} else if a.value.Trouble != "" {
+			troubles = append(troubles, fmt.Sprintf("%s: %s", a.replica, a.value.Trouble))
+		}
+	}
+	switch held := holders(answers); {
+	case held >= majority:
+		return nil
+	case held == 0:
+		return wire.Errorf(http.StatusPreconditionFailed, "no replica that answers holds these files: upload them first")
+	case len(s.replicas)-len(troubles) < majority:
+		return wire.Errorf(http.StatusInsufficientStorage, "a majority of replicas cannot store the model: %s", strings.Join(troubles, "; "))
+	default:
+		return wire.Errorf(http.StatusTooEarly, "%d of the %d replicas needed hold the model, and others are copying it: ask again", held, majority)
+	}
+}
+
+// sweep removes the models that HQ no longer needs.
+func (s *server) sweep(ctx context.Context) error {
+	for clock.Sleep(ctx, sweepInterval) {
+		// A stale state would not name the newest models.
+		if s.barrier(ctx, api.Patience) != nil {
+			continue
+		}
+		if err := s.shelf.tidy(clock.Now()); err != nil {
+			slog.Error("cannot remove old models", "error", err)
+		}
+	}
+	return nil
+}
+
+// lacking lists the versions whose bytes this replica should hold and does not.
+func (s *server) lacking(state *rollout.State) []plan.Version {
+	var versions []plan.Version
+	for _, m := range state.Catalogue() {
+		if !m.Deleted && !s.shelf.store.Has(m.Digest) {
+			versions = append(versions, m.Version)
+		}
+	}
+	return versions
+}

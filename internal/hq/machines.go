@@ -1,0 +1,43 @@
+package hq
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/rollout"
+)
+
+func (r rest) machineCalls() {
+	answer(r, r.operation("machines", "GET /v1/machines", viewing, "List the site agents and nodes that have enrolled"),
+		func(_ context.Context, in *struct {
+			Scope string `query:"scope" default:"*" doc:"*, a plant, a line or a machine."`
+		}) ([]api.Machine, error) {
+			scope, err := fleet.ParseScope(in.Scope)
+			if err != nil {
+				return nil, rollout.BadInput("%w", err)
+			}
+			return listMachines(r.machine.state(), scope), nil
+		})
+	answer(r, r.operation("revoke-machines", "POST /v1/machines/revoke", administering, "Revoke site agents or nodes"),
+		func(ctx context.Context, in *struct{ Body api.RevokeRequest }) (rollout.Result, error) {
+			return r.commitTrust(ctx, propose(ctx, &in.Body.Options, rollout.RevokeMachines{Names: in.Body.Names}))
+		})
+	answer(r, r.operation("rotate-plan-key", "POST /v1/plan-key/rotate", administering, "Sign plans with a new key"),
+		func(ctx context.Context, in *struct{ Body api.Options }) (rollout.Result, error) {
+			return r.commit(ctx, propose(ctx, &in.Body, rollout.RotatePlanKey{}))
+		})
+}
+
+func listMachines(state *rollout.State, scope fleet.Scope) []api.Machine {
+	list := []api.Machine{}
+	for _, m := range state.Machines {
+		if scope.Covers(m.Name) {
+			list = append(list, api.Machine{Machine: m, Revoked: state.Revoked[m.Key].Time, InFleet: state.InFleet(m.Name)})
+		}
+	}
+	slices.SortFunc(list, func(a, b api.Machine) int { return cmp.Compare(a.Name, b.Name) })
+	return list
+}

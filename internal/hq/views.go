@@ -1,0 +1,121 @@
+package hq
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"kestrel/internal/api"
+	"kestrel/internal/clock"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/rollout"
+	"kestrel/internal/status"
+)
+
+type watchVersion struct {
+	Version plan.Version `path:"version"`
+	After   string       `query:"after" doc:"The last answer's Kestrel-Cursor. The call then waits up to a second for news."`
+}
+
+type watchScope struct {
+	Scope string `query:"scope" default:"*" doc:"*, a plant, a line or a node."`
+	After string `query:"after" doc:"The last answer's Kestrel-Cursor. The call then waits up to a second for news."`
+}
+
+type watched[View any] struct {
+	Cursor string `header:"Kestrel-Cursor"`
+	Body   View
+}
+
+func (r rest) viewCalls() {
+	register(r, r.operation("status", "GET /v1/status", access{role: plan.Viewer, stale: true}, "Show rollouts, plants and nodes"), r.status)
+	versionView(r, r.operation("rollout", "GET /v1/rollouts/{version}", viewing, "Show a version's latest rollout"), (*status.Tracker).Rollout)
+	versionView(r, r.operation("explain", "GET /v1/rollouts/{version}/explanation", viewing, "Show a rollout's evidence"), (*status.Tracker).Explain)
+	versionView(r, r.operation("rollback-progress", "GET /v1/rollbacks/{version}", viewing, "Show how far a rollback has come"), (*status.Tracker).Rollback)
+	answer(r, r.operation("history", "GET /v1/history", viewing, "List a page of the audit history, oldest first"),
+		func(_ context.Context, in *api.HistoryQuery) ([]*rollout.Entry, error) {
+			page := r.machine.state().Entries(in.Version, in.Before, in.Limit)
+			for i, entry := range page {
+				if in.Brief {
+					page[i] = new(*entry)
+					page[i].Evidence = nil
+				}
+			}
+			return page, nil
+		})
+	answer(r, r.operation("replica", "GET /v1/replica", access{role: plan.Viewer, local: true, stale: true}, "Show this replica's own view"),
+		func(context.Context, *struct{}) (api.Replica, error) { return r.ownView(), nil })
+}
+
+func versionView[View any](r rest, op huma.Operation, view func(*status.Tracker, *rollout.State, plan.Version, time.Duration) (View, error)) {
+	register(r, op, func(ctx context.Context, in *watchVersion) (*watched[View], error) {
+		body, cursor, err := look(ctx, r.server, in.After, func(t *status.Tracker, state *rollout.State, now time.Duration) (View, error) {
+			return view(t, state, in.Version, now)
+		})
+		return &watched[View]{cursor, body}, err
+	})
+}
+
+func (s *server) status(ctx context.Context, in *watchScope) (*watched[api.Status], error) {
+	scope, err := fleet.ParseScope(in.Scope)
+	if err != nil {
+		return nil, rollout.BadInput("%w", err)
+	}
+	view := func(t *status.Tracker, state *rollout.State, now time.Duration) (status.Status, error) {
+		return t.Status(state, scope, now)
+	}
+	out := &watched[api.Status]{Body: api.Status{Stale: callerOf(ctx).stale, HQ: s.ownView()}}
+	if !out.Body.Stale {
+		out.Body.Status, out.Cursor, err = look(ctx, s, in.After, view)
+		return out, err
+	}
+	s.mu.Lock()
+	silentSince := s.leaderless
+	s.mu.Unlock()
+	out.Body.HQ.Trouble = s.trouble()
+	out.Body.Status, err = view(newTracker(silentSince), s.machine.state(), clock.Now())
+	return out, err
+}
+
+func (s *server) ownView() api.Replica {
+	own, state := s.log.Status(), s.machine.state()
+	return api.Replica{
+		Number: own.Number, Leader: own.Leader, Booting: own.Booting, Epoch: state.Epoch,
+		Silent: own.Silent, Trouble: own.Trouble, Lacks: s.lacking(state),
+	}
+}
+
+// look gives a view of the fleet and its cursor. If after is the current cursor, it first waits a while for news.
+func look[View any](ctx context.Context, s *server, after string,
+	view func(*status.Tracker, *rollout.State, time.Duration) (View, error)) (_ View, cursor string, _ error) {
+	t, _ := s.leading()
+	if t == nil {
+		return *new(View), "", errNotLeader
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now := s.machine.current.Load(); after == t.cursor(now) {
+		news := t.news
+		t.mu.Unlock()
+		select {
+		case <-ctx.Done():
+		case <-news:
+		case <-now.replaced:
+		case <-time.After(api.MaxWatch):
+		}
+		t.mu.Lock()
+	}
+	if err := ctx.Err(); err != nil {
+		return *new(View), "", err
+	}
+	now := s.machine.current.Load()
+	v, err := view(t.tracker, now.State, clock.Now())
+	return v, t.cursor(now), err
+}
+
+func (t *tenure) cursor(now *committed) string {
+	return fmt.Sprintf("%s.%d.%d", t.name, now.Seq, t.reports)
+}

@@ -1,0 +1,59 @@
+package rollout
+
+import (
+	"maps"
+	"slices"
+)
+
+// overlay returns base with the keys of set assigned and those in drop deleted. It modifies neither map.
+func overlay[K comparable, V any](base, set map[K]V, drop ...K) map[K]V {
+	if len(set)+len(drop) == 0 {
+		return base
+	}
+	next := make(map[K]V, len(base)+len(set))
+	maps.Copy(next, base)
+	maps.Copy(next, set)
+	for _, key := range drop {
+		delete(next, key)
+	}
+	return next
+}
+
+// missing returns the records of all whose keys known lacks.
+func missing[K comparable, V any](all, known map[K]V) map[K]V {
+	rest := map[K]V{}
+	for key, value := range all {
+		if _, ok := known[key]; !ok {
+			rest[key] = value
+		}
+	}
+	return rest
+}
+
+// without filters a shared list, and copies it only if it must.
+func without[T any](list []T, drop func(T) bool) []T {
+	if !slices.ContainsFunc(list, drop) {
+		return slices.Clip(list)
+	}
+	return slices.DeleteFunc(slices.Clone(list), drop)
+}
+
+func first[T any](list []T, n int) []T { return list[:min(len(list), n)] }
+
+func among[T comparable](list []T) func(T) bool {
+	set := make(map[T]bool, len(list))
+	for _, item := range list {
+		set[item] = true
+	}
+	return func(item T) bool { return set[item] }
+}
+
+func trueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
