@@ -17,7 +17,6 @@ import (
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/parser"
-	"github.com/goccy/go-yaml/token"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -25,13 +24,8 @@ import (
 // MaxSize is the most bytes that a file may have.
 const MaxSize = 4 << 20
 
-const (
-	// maxDepth bounds nesting, and maxFields one mapping's size. The parser spends quadratic time on both.
-	maxDepth  = 32
-	maxFields = 1000
-	// maxValues bounds the values read, aliases expanded, so that a small file cannot stand for a huge one.
-	maxValues = 1_000_000
-)
+// maxValues bounds the values read, aliases expanded, so that a small file cannot stand for a huge one.
+const maxValues = 1_000_000
 
 // Position is a place in a file. Line is zero for the file as a whole.
 type Position struct {
@@ -88,13 +82,24 @@ func Parse(name string, data []byte) (Value, error) {
 	if err != nil {
 		return Value{}, err
 	}
-	body, err := parseDocument(name, string(text))
+	body, err := parseDocument(name, spaced(string(text)))
 	if err != nil {
 		return Value{}, err
 	}
 	doc := &document{name: name, anchors: map[string]ast.Node{}}
 	ast.Walk(doc, body)
 	return doc.value("the file", 1, body), doc.err
+}
+
+// spaced turns each tab that follows a line's indentation into a space. The parser would drop one within a value, and
+// read the two spreadsheet cells 1 and 2 as 12.
+func spaced(text string) string {
+	var out strings.Builder
+	for line := range strings.Lines(text) {
+		rest := strings.TrimLeft(line, " \t")
+		out.WriteString(line[:len(line)-len(rest)] + strings.ReplaceAll(rest, "\t", " "))
+	}
+	return out.String()
 }
 
 func parseDocument(name, text string) (body ast.Node, err error) {
@@ -106,14 +111,8 @@ func parseDocument(name, text string) (body ast.Node, err error) {
 		}
 	}()
 	tokens := lexer.Tokenize(text)
-	if line := tooDeep(tokens); line > 0 {
-		return nil, Position{name, line}.Errorf("values are nested more than %d deep", maxDepth)
-	}
-	if line := tooWide(tokens); line > 0 {
-		return nil, Position{name, line}.Errorf("more than the limit of %d fields stand side by side", maxFields)
-	}
-	if line := tooEmpty(tokens); line > 0 {
-		return nil, Position{name, line}.Errorf("more than the limit of %d values are left empty", maxEmpty)
+	if err := checkLimits(name, tokens); err != nil {
+		return nil, err
 	}
 	file, err := parser.Parse(tokens, 0)
 	if err != nil {
@@ -132,57 +131,6 @@ func parseDocument(name, text string) (body ast.Node, err error) {
 		return nil, whole.Errorf("the file is empty")
 	}
 	return body, nil
-}
-
-// tooDeep returns the line on which nesting passes the limit, or zero.
-func tooDeep(tokens token.Tokens) int {
-	brackets, prefixes := 0, 0
-	for _, t := range tokens {
-		switch t.Type {
-		case token.SequenceStartType, token.MappingStartType:
-			brackets++
-		case token.SequenceEndType, token.MappingEndType:
-			brackets = max(0, brackets-1)
-		case token.SequenceEntryType, token.MappingKeyType, token.TagType:
-			prefixes++
-		default:
-			prefixes = 0
-		}
-		if brackets+prefixes > maxDepth {
-			return t.Position.Line
-		}
-	}
-	return 0
-}
-
-// tooWide returns the line on which an indented mapping passes the limit, or zero.
-func tooWide(tokens token.Tokens) int {
-	type mapping struct{ column, fields int }
-	open := []mapping{{}}
-	line, column := 0, 0
-	for _, t := range tokens {
-		if t.Position.Line != line {
-			line, column = t.Position.Line, max(1, t.Position.Column)
-			for open[len(open)-1].column > column {
-				open = open[:len(open)-1]
-			}
-			if t.Type == token.SequenceEntryType {
-				column = 0 // an item's first field belongs to a new mapping, so it is not counted
-			}
-		}
-		if t.Type != token.MappingValueType && t.Type != token.MappingKeyType || column == 0 {
-			continue
-		}
-		if open[len(open)-1].column < column {
-			open = append(open, mapping{column: column})
-		}
-		top := &open[len(open)-1]
-		if top.fields++; top.fields > maxFields {
-			return line
-		}
-		column = 0 // further fields on this line are inside brackets
-	}
-	return 0
 }
 
 func syntaxError(name, text string, err error) error {

@@ -56,7 +56,7 @@ func TestValuesAsPeopleTypeThem(t *testing.T) {
 		"list: a": "a", "list: [a, b,]": "a,b", "list:\n- a\n- b": "a,b", "list: [&x [a], *x]": "a,a", "list:": "",
 		"sub:\n  <<: {a: 1}\n  b: 2": "1", "sub:\n  a: 2\n  <<: {a: 1}": "2",
 		"\ufefftext: a": "a", "# note\r\ntext: a # why\r\n": "a", utf16: "größe", "---\ntext: a\n...\n": "a", "%YAML 1.2\n---\ntext: a\n---\n": "a",
-		"{\n\t\"text\": \"a\"\n}": "a", "# gr\xf6\xdfe\ntext: a": "a",
+		"sub: {b: 2,\ta:\t1}\t# why": "1", "{\n\t\"text\": \"a\"\n}": "a", "# gr\xf6\xdfe\ntext: a": "a",
 	} {
 		if got, err := read(text); got != want || err != nil {
 			t.Errorf("%q gives %q, %v; want %q", text, got, err, want)
@@ -80,6 +80,7 @@ func TestFaultsNameTheLine(t *testing.T) {
 		{"time: 99999999999999999999h", "f.yaml:1: time must be"},
 		{"rate: 100", "f.yaml:1: rate must be a rate such as"},
 		{"rate: 100M", "f.yaml:1: rate must be a rate such as"},
+		{"int: 1\t2", `f.yaml:1: int must be a whole number from 0 to 100, not "1 2"`},
 		{"bool: maybe", "f.yaml:1: bool must be true or false"},
 		{"text:\nint: 1", "f.yaml:1: text has no value"},
 		{"text: [a]", "f.yaml:1: text must be a single value"},

@@ -2,8 +2,78 @@ package yamlfile
 
 import "github.com/goccy/go-yaml/token"
 
-// maxEmpty bounds the values that are left out, as in "{a, b}" or a bare "a:". For each, the parser copies the rest of the file.
-const maxEmpty = 1000
+// The parser spends quadratic time on each of these.
+const (
+	maxDepth = 32
+	// maxFields bounds the size of one mapping.
+	maxFields = 1000
+	// maxEmpty bounds the values that are left out, as in "{a, b}" or a bare "a:".
+	maxEmpty = 1000
+)
+
+func checkLimits(name string, tokens token.Tokens) error {
+	if line := tooDeep(tokens); line > 0 {
+		return Position{name, line}.Errorf("values are nested more than %d deep", maxDepth)
+	}
+	if line := tooWide(tokens); line > 0 {
+		return Position{name, line}.Errorf("more than the limit of %d fields stand side by side", maxFields)
+	}
+	if line := tooEmpty(tokens); line > 0 {
+		return Position{name, line}.Errorf("more than the limit of %d values are left empty", maxEmpty)
+	}
+	return nil
+}
+
+// tooDeep returns the line on which nesting passes the limit, or zero.
+func tooDeep(tokens token.Tokens) int {
+	brackets, prefixes := 0, 0
+	for _, t := range tokens {
+		switch t.Type {
+		case token.SequenceStartType, token.MappingStartType:
+			brackets++
+		case token.SequenceEndType, token.MappingEndType:
+			brackets = max(0, brackets-1)
+		case token.SequenceEntryType, token.MappingKeyType, token.TagType:
+			prefixes++
+		default:
+			prefixes = 0
+		}
+		if brackets+prefixes > maxDepth {
+			return t.Position.Line
+		}
+	}
+	return 0
+}
+
+// tooWide returns the line on which an indented mapping passes the limit, or zero.
+func tooWide(tokens token.Tokens) int {
+	type mapping struct{ column, fields int }
+	open := []mapping{{}}
+	line, column := 0, 0
+	for _, t := range tokens {
+		if t.Position.Line != line {
+			line, column = t.Position.Line, max(1, t.Position.Column)
+			for open[len(open)-1].column > column {
+				open = open[:len(open)-1]
+			}
+			if t.Type == token.SequenceEntryType {
+				column = 0 // an item's first field belongs to a new mapping, so it is not counted
+			}
+		}
+		if t.Type != token.MappingValueType && t.Type != token.MappingKeyType || column == 0 {
+			continue
+		}
+		if open[len(open)-1].column < column {
+			open = append(open, mapping{column: column})
+		}
+		top := &open[len(open)-1]
+		if top.fields++; top.fields > maxFields {
+			return line
+		}
+		column = 0 // further fields on this line are inside brackets
+	}
+	return 0
+}
 
 // tooEmpty returns the line on which the values left out pass the limit, or zero.
 func tooEmpty(tokens token.Tokens) int {
