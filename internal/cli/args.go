@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 
+	"kestrel/internal/fleet"
+
 	"github.com/spf13/cobra"
 )
 
@@ -20,6 +22,15 @@ func arguments(least, most int) cobra.PositionalArgs {
 	}
 }
 
+// optionalScope reads a command's only argument, which is the whole fleet if it is left out.
+func optionalScope(args []string) (fleet.Scope, error) {
+	if len(args) == 0 {
+		return fleet.Everything, nil
+	}
+	scope, err := fleet.ParseScope(args[0])
+	return scope, badInput(err)
+}
+
 // reasonFlag adds --reason.
 func reasonFlag(cmd *cobra.Command, required bool) *string {
 	usage := "why, as `text` for the audit history"
@@ -34,4 +45,27 @@ func reasonFlag(cmd *cobra.Command, required bool) *string {
 		return nil
 	}
 	return reason
+}
+
+// mistaken names the commands that people look for in the wrong group.
+var mistaken = map[string]string{
+	"rollout status":   "'kestrel status', or 'kestrel rollout explain VERSION'",
+	"rollout list":     "'kestrel status', or 'kestrel model list'",
+	"rollout rollback": "'kestrel rollback VERSION'",
+	"model rollback":   "'kestrel rollback VERSION'",
+	"fleet status":     "'kestrel status'",
+}
+
+func missingSubcommand(cmd *cobra.Command, args []string) error {
+	var names []string
+	for _, sub := range cmd.Commands() {
+		names = append(names, sub.Name())
+	}
+	if len(args) == 0 {
+		return fmt.Errorf("%s needs one of: %s", cmd.Name(), strings.Join(names, ", "))
+	}
+	if meant, ok := mistaken[cmd.Name()+" "+args[0]]; ok {
+		return fmt.Errorf("%s has no command %q: use %s", cmd.Name(), args[0], meant)
+	}
+	return fmt.Errorf("%s has no command %q: use one of %s", cmd.Name(), args[0], strings.Join(names, ", "))
 }

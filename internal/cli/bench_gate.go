@@ -16,7 +16,7 @@ const mostGateRuns = 1_000_000
 func (a *app) benchGateCommand() *cobra.Command {
 	o := gatebench.Options{Workers: runtime.GOMAXPROCS(0)}
 	cmd := &cobra.Command{
-		Use: "gate", Short: "Measure how often and how soon the gate decides rightly, on simulated parts", Args: cobra.NoArgs,
+		Use: "gate", Short: "Measure how often and how soon the gate decides rightly, on simulated parts", Args: arguments(0, 0),
 		Example: "  kestrel lab bench gate --runs 200 --match 0.96",
 	}
 	cmd.Flags().IntVar(&o.Runs, "runs", 2000, "runs of each case")

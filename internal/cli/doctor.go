@@ -17,7 +17,7 @@ and the clock. It changes nothing, and works before the first start and while th
 It exits 1 if a check fails.`,
 		Example: `  sudo -u kestrel kestrel doctor --config /etc/kestrel/node.yaml
   kestrel doctor --config operator.yaml`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			path, err := a.configFile()
 			if err != nil {

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/spf13/cobra"
+
 	"kestrel/internal/api"
+	"kestrel/internal/lab"
 	"kestrel/internal/wire"
 )
 
@@ -43,6 +46,9 @@ func withStatus(err error) error {
 	if _, marked := errors.AsType[*exitError](err); marked {
 		return err
 	}
+	if errors.Is(err, lab.ErrBadInput) {
+		return badInput(err)
+	}
 	if errors.Is(err, api.ErrOutcomeUnknown) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return outcomeUnknown(err)
 	}
@@ -57,4 +63,19 @@ func exitForHTTP(status int) int {
 		return exitUnknown
 	}
 	return exitFailed
+}
+
+// classifyErrors gives an exit status to every error that a command's own code returns.
+// Any error without one must then be cobra's, about usage.
+func classifyErrors(cmd *cobra.Command) {
+	for _, sub := range cmd.Commands() {
+		classifyErrors(sub)
+	}
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error { return withStatus(run(cmd, args)) }
+	} else if cmd.HasParent() {
+		// Left to itself, cobra answers a mistyped subcommand with help and exit status 0.
+		cmd.RunE = missingSubcommand
+		cmd.FParseErrWhitelist.UnknownFlags = true
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -32,14 +31,6 @@ func (a *app) labCommand() *cobra.Command {
 	return cmd
 }
 
-// labError gives the lab's errors their exit status.
-func labError(err error) error {
-	if errors.Is(err, lab.ErrBadInput) {
-		return badInput(err)
-	}
-	return err
-}
-
 // labDirFlag adds the required --dir.
 func labDirFlag(cmd *cobra.Command) *string {
 	dir := cmd.Flags().String("dir", "", "the lab's `folder` (required)")
@@ -52,10 +43,10 @@ func onLab(cmd *cobra.Command, run func(ctx context.Context, l *lab.Lab, args []
 	dir := labDirFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		l, err := lab.Open(*dir)
-		if err == nil {
-			err = run(cmd.Context(), l, args)
+		if err != nil {
+			return err
 		}
-		return labError(err)
+		return run(cmd.Context(), l, args)
 	}
 	return cmd
 }
@@ -78,7 +69,7 @@ func (a *app) labUpCommand() *cobra.Command {
 		}
 		l, err := lab.Up(cmd.Context(), lab.Options{Binary: binary, Dir: *dir, Fleet: args[0], Model: *model, Detach: true, Logf: a.progressf})
 		if err != nil {
-			return labError(err)
+			return err
 		}
 		status, err := l.Status(cmd.Context())
 		invitation, noLink := l.Invitation(cmd.Context())
@@ -129,29 +120,32 @@ func (a *app) labStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.print(status, func(w io.Writer) { writeLabStatus(w, status) })
+		return a.show(status, func(p *page) { drawLabStatus(p, status) })
 	})
 }
 
-func writeLabStatus(w io.Writer, status lab.Status) {
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PROCESS\tSTATE\tURL")
-	for _, p := range status.Processes {
-		detail := p.Ended
-		if p.PID != 0 {
-			detail = fmt.Sprintf("pid %d", p.PID)
+func drawLabStatus(p *page, status lab.Status) {
+	processes := [][]span{header("PROCESS", "STATE", "URL")}
+	for _, process := range status.Processes {
+		detail := process.Ended
+		if process.PID != 0 {
+			detail = fmt.Sprintf("pid %d", process.PID)
 		}
-		fmt.Fprintf(table, "%s\t%s (%s)\t%s\n", p.Name, p.State, detail, p.URL)
+		processes = append(processes, cells(process.Name, fmt.Sprintf("%s (%s)", process.State, detail), process.URL))
 	}
-	fmt.Fprintln(table, "\nLINK\tTO PLANT\tTO HQ")
-	for _, p := range status.Plants {
-		fmt.Fprintf(table, "%s\t%s\t%s\n", p.ID, words.Size(p.BytesToPlant), words.Size(p.BytesToHQ))
+	p.table("", processes)
+	links := [][]span{header("LINK", "TO PLANT", "TO HQ")}
+	for _, plant := range status.Plants {
+		links = append(links, cells(plant.ID, words.Size(plant.BytesToPlant), words.Size(plant.BytesToHQ)))
+	}
+	p.gap()
+	p.table("", links)
+	cuts := [][]span{header("CUT", "DIRECTION", "STYLE")}
+	for _, cut := range status.Cuts {
+		cuts = append(cuts, cells(cut.Name, cut.Direction, cut.Style))
 	}
 	if len(status.Cuts) > 0 {
-		fmt.Fprintln(table, "\nCUT\tDIRECTION\tSTYLE")
+		p.gap()
+		p.table("", cuts)
 	}
-	for _, cut := range status.Cuts {
-		fmt.Fprintf(table, "%s\t%s\t%s\n", cut.Name, cut.Direction, cut.Style)
-	}
-	_ = table.Flush() // w is a buffer
 }

@@ -63,7 +63,7 @@ func (a *app) benchRollbackCommand() *cobra.Command {
 		b.Quiet = 1 - *busy
 		result, err := b.Run(cmd.Context())
 		if err != nil {
-			return labError(err)
+			return err
 		}
 		return a.print(result, func(w io.Writer) {
 			fmt.Fprintf(w, "%d nodes in %d plants; %d verdicts checked, no breach\n", b.Nodes, b.Plants, result.Verdicts)
@@ -97,7 +97,7 @@ func (a *app) benchDeliveryCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		result, err := b.Run(cmd.Context())
 		if err != nil {
-			return labError(err)
+			return err
 		}
 		return a.print(result, func(w io.Writer) { writeDelivery(w, b, result) })
 	}

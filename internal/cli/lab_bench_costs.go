@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,17 +27,16 @@ func (a *app) benchCommandsCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		result, err := b.Run(cmd.Context())
 		if err != nil {
-			return labError(err)
+			return err
 		}
-		return a.print(result, func(w io.Writer) {
-			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "CALL\tMEDIAN MS\tWORST MS")
+		return a.show(result, func(p *page) {
+			rows := [][]span{header("CALL", "MEDIAN MS", "WORST MS")}
 			for _, t := range result.Timings {
-				fmt.Fprintf(table, "%s\t%9.1f\t%8.1f\n", t.Name, t.Median(), slices.Max(t.MS))
+				rows = append(rows, cells(t.Name, fmt.Sprintf("%9.1f", t.Median()), fmt.Sprintf("%8.1f", slices.Max(t.MS))))
 			}
-			_ = table.Flush()
-			fmt.Fprintf(w, "%d nodes in %d plants, %d entries of history, a backup of %.1f MB\n", b.Nodes, b.Plants, result.Entries, result.BackupMB)
-			fmt.Fprintf(w, "HQ's leader meanwhile: %v\n", result.Leader)
+			p.table("", rows)
+			p.line(plain.of("%d nodes in %d plants, %d entries of history, a backup of %.1f MB", b.Nodes, b.Plants, result.Entries, result.BackupMB))
+			p.line(plain.of("HQ's leader meanwhile: %v", result.Leader))
 		})
 	}
 	return cmd
@@ -58,7 +56,7 @@ func (a *app) benchNodeCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		r, err := b.Run(cmd.Context())
 		if err != nil {
-			return labError(err)
+			return err
 		}
 		return a.print(r, func(w io.Writer) {
 			fmt.Fprintf(w, "memory of the largest of %d nodes: %.1f MB PSS, %.1f MB private\n", b.Nodes, r.PSSMB, r.PrivateMB)

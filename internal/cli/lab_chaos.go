@@ -35,7 +35,7 @@ func (a *app) labChaosCommand() *cobra.Command {
 		}
 		result, err := chaos.Run(cmd.Context(), options)
 		if err != nil {
-			return labError(err)
+			return err
 		}
 		if err := a.print(result, func(w io.Writer) { writeChaos(w, result) }); err != nil || result.Passed() {
 			return err

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
-	"kestrel/internal/fleet"
 )
 
 func (a *app) machineCommand() *cobra.Command {
@@ -23,9 +22,9 @@ func (a *app) machineListCommand() *cobra.Command {
 		Example: "  kestrel machine list p01",
 		Args:    arguments(0, 1),
 		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
-			scope, err := fleet.ParseScope(append(args, string(fleet.Everything))[0])
+			scope, err := optionalScope(args)
 			if err != nil {
-				return badInput(err)
+				return err
 			}
 			machines, err := hq.Machines(ctx, scope)
 			if err != nil {
@@ -34,10 +33,7 @@ func (a *app) machineListCommand() *cobra.Command {
 			return a.show(machines, func(p *page) {
 				rows := [][]span{header("NAME", "HOST", "ENROLLED", "TOKEN", "CERTIFICATE UNTIL", "STATE")}
 				for _, m := range machines {
-					rows = append(rows, []span{
-						plain.of("%s", m.Name), plain.of("%s", m.Host), plain.of("%s", localTime(m.Enrolled)), plain.of("%s", m.Token),
-						plain.of("%s", m.Expires.Format(time.DateOnly)), machineState(m),
-					})
+					rows = append(rows, append(cells(m.Name, m.Host, localTime(m.Enrolled), m.Token, m.Expires.Format(time.DateOnly)), machineState(m)))
 				}
 				p.table("", rows)
 			})
@@ -68,21 +64,6 @@ A revoked node that still runs gets no more rollbacks, so switch it off.`,
 	options := changeFlags(cmd, true)
 	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, names []string) error {
 		return a.showChange(hq.RevokeMachines(ctx, names, options()))
-	})
-	return cmd
-}
-
-func (a *app) hqRotateKeyCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "rotate-key --reason TEXT",
-		Short:   "Sign plans with a new key",
-		Long:    "Each machine takes the new key from the next plan that it gets, and from then on refuses all earlier keys.",
-		Example: `  kestrel hq rotate-key --reason "yearly rotation"`,
-		Args:    cobra.NoArgs,
-	}
-	options := changeFlags(cmd, true)
-	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, _ []string) error {
-		return a.showChange(hq.RotatePlanKey(ctx, options()))
 	})
 	return cmd
 }

@@ -40,7 +40,7 @@ A name stands for the same bytes for ever. After a false alarm, --from gives a w
 		Args: arguments(0, 1),
 	}
 	cmd.Flags().Var(&version, "version", "the new version's name (required)")
-	_ = cmd.MarkFlagRequired("version") // the flag exists
+	cobra.CheckErr(cmd.MarkFlagRequired("version"))
 	cmd.Flags().Var(&from, "from", "take the bytes of this published version; needs --reason")
 	options := changeFlags(cmd, false)
 	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
@@ -98,7 +98,7 @@ func (a *app) modelListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
 		Short: "List the published versions and where each stands",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, _ []string) error {
 			models, err := hq.Models(ctx)
 			if err != nil {

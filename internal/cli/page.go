@@ -63,6 +63,15 @@ func header(names ...string) []span {
 	return row
 }
 
+// cells returns a row of plain values.
+func cells(values ...any) []span {
+	row := make([]span, len(values))
+	for i, value := range values {
+		row[i] = plain.of("%v", value)
+	}
+	return row
+}
+
 // table adds rows with aligned columns. text/tabwriter would count the colour codes as text.
 func (p *page) table(indent string, rows [][]span) {
 	widths := map[int]int{}
@@ -134,7 +143,7 @@ func (a *app) show(v any, draw func(*page)) error {
 
 // bar draws how much of a whole is done. It is full only when all is.
 func bar(done, whole int64) string {
-	const cells = 20
-	filled := int(min(cells, cells*done/max(1, whole)))
-	return strings.Repeat("█", filled) + strings.Repeat("░", cells-filled)
+	const width = 20
+	filled := int(min(width, width*done/max(1, whole)))
+	return strings.Repeat("█", filled) + strings.Repeat("░", width-filled)
 }

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"kestrel/internal/pki"
 	"kestrel/internal/wire"
 )
@@ -27,6 +29,17 @@ type plantClient struct {
 	client *http.Client
 }
 
+// inPlant makes the body of a command that talks to a plant's site agents.
+func (a *app) inPlant(run func(ctx context.Context, client *plantClient, args []string) error) runE {
+	return func(cmd *cobra.Command, args []string) error {
+		client, err := a.plant()
+		if err != nil {
+			return err
+		}
+		return run(cmd.Context(), client, args)
+	}
+}
+
 // plant returns a client for the site agents in the operator's configuration.
 func (a *app) plant() (*plantClient, error) {
 	operator, err := a.operator()
@@ -41,6 +54,11 @@ func (a *app) plant() (*plantClient, error) {
 		return nil, badInput(err)
 	}
 	return &plantClient{agents: operator.Agents, token: operator.Token, client: wire.NewClient(tlsConfig, nil)}, nil
+}
+
+func (c *plantClient) status(ctx context.Context) (status wire.PlantStatus, err error) {
+	err = c.call(ctx, http.MethodGet, wire.PathPlantStatus, nil, &status)
+	return status, err
 }
 
 // call sends in as JSON, unless it is nil, and decodes the answer into out.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -109,42 +108,4 @@ func (a *app) operator() (config.Operator, error) {
 	}
 	operator, err := config.LoadOperator(path)
 	return operator, badInput(err)
-}
-
-// classifyErrors gives an exit status to every error that a command's own code returns.
-// Any error without one must then be cobra's, about usage.
-func classifyErrors(cmd *cobra.Command) {
-	for _, sub := range cmd.Commands() {
-		classifyErrors(sub)
-	}
-	if run := cmd.RunE; run != nil {
-		cmd.RunE = func(cmd *cobra.Command, args []string) error { return withStatus(run(cmd, args)) }
-	} else if cmd.HasParent() {
-		// Left to itself, cobra answers a mistyped subcommand with help and exit status 0.
-		cmd.RunE = missingSubcommand
-		cmd.FParseErrWhitelist.UnknownFlags = true
-	}
-}
-
-// mistaken names the commands that people look for in the wrong group.
-var mistaken = map[string]string{
-	"rollout status":   "'kestrel status', or 'kestrel rollout explain VERSION'",
-	"rollout list":     "'kestrel status', or 'kestrel model list'",
-	"rollout rollback": "'kestrel rollback VERSION'",
-	"model rollback":   "'kestrel rollback VERSION'",
-	"fleet status":     "'kestrel status'",
-}
-
-func missingSubcommand(cmd *cobra.Command, args []string) error {
-	var names []string
-	for _, sub := range cmd.Commands() {
-		names = append(names, sub.Name())
-	}
-	if len(args) == 0 {
-		return fmt.Errorf("%s needs one of: %s", cmd.Name(), strings.Join(names, ", "))
-	}
-	if meant, ok := mistaken[cmd.Name()+" "+args[0]]; ok {
-		return fmt.Errorf("%s has no command %q: use %s", cmd.Name(), args[0], meant)
-	}
-	return fmt.Errorf("%s has no command %q: use one of %s", cmd.Name(), args[0], strings.Join(names, ", "))
 }

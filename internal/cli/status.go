@@ -28,9 +28,9 @@ A plant as the scope shows its lines, and a line its nodes. A node without a fre
 	}
 	cmd.Flags().BoolVarP(&watch, "watch", "w", false, "keep the view live; when not on a terminal, print each change")
 	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
-		scope, err := fleet.ParseScope(append(args, string(fleet.Everything))[0])
+		scope, err := optionalScope(args)
 		if err != nil {
-			return badInput(err)
+			return err
 		}
 		if watch {
 			return a.watchStatus(ctx, hq, scope)

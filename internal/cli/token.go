@@ -37,7 +37,7 @@ Join tokens enrol a plant's new machines until they expire: join-site, join-node
 	cmd.Flags().StringVar(&role, "role", "", "what its holder may do (required)")
 	cmd.Flags().StringVar(&plant, "plant", "", "the plant in which it holds")
 	life := cmd.Flags().Duration("expires", 24*time.Hour, "how long a join token lasts, at most 720h")
-	_ = cmd.MarkFlagRequired("role") // the flag exists
+	cobra.CheckErr(cmd.MarkFlagRequired("role"))
 	options := changeFlags(cmd, false)
 	cmd.RunE = a.onName(func(ctx context.Context, hq *api.Client, name string, _ []string) error {
 		var secret string
@@ -67,7 +67,7 @@ func (a *app) tokenListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
 		Short: "List the tokens, revoked ones too",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, _ []string) error {
 			tokens, err := hq.Tokens(ctx)
 			if err != nil {
@@ -85,7 +85,7 @@ func (a *app) tokenListCommand() *cobra.Command {
 					case t.Role.Joins():
 						state = well.of("in force until %s", localTime(t.Expires))
 					}
-					rows = append(rows, []span{plain.of("%s", t.Name), plain.of("%s", t.Role), plain.of("%s", t.Plant), state})
+					rows = append(rows, append(cells(t.Name, t.Role, t.Plant), state))
 				}
 				p.table("", rows)
 			})

@@ -22,7 +22,7 @@ func (a *app) labTrafficCommand() *cobra.Command {
 Latency counts from when a part was due. Labels come late, for most rejects, every reinspection and some passes.`,
 		Example: `  kestrel lab traffic --dir ./lab
   kestrel lab traffic --dir ./lab --duration 1m --image-size 150kB --record parts.jsonl`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	options := traffic.Defaults()
 	trafficFlags(cmd.Flags(), &options)

@@ -11,7 +11,7 @@ func (a *app) versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print this program's version",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 		RunE: func(*cobra.Command, []string) error {
 			version, platform := buildVersion(), runtime.GOOS+"/"+runtime.GOARCH
 			return a.show(map[string]string{"version": version, "go": runtime.Version(), "platform": platform}, func(p *page) {

@@ -47,7 +47,7 @@ func (a *app) webhookListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
 		Short: "List the receivers, and say which are failing",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, _ []string) error {
 			hooks, err := hq.Webhooks(ctx)
 			if err != nil {
@@ -60,7 +60,7 @@ func (a *app) webhookListCommand() *cobra.Command {
 					if h.Trouble != "" {
 						state = alarm.of("%s", h.Trouble)
 					}
-					rows = append(rows, []span{plain.of("%s", h.Name), plain.of("%s", h.Origin), plain.of("%s", localTime(h.Created)), state})
+					rows = append(rows, append(cells(h.Name, h.Origin, localTime(h.Created)), state))
 				}
 				p.table("", rows)
 			})

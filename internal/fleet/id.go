@@ -15,12 +15,6 @@ type LineID string
 // NodeID names a node within the fleet, as in "p01/l01/n1".
 type NodeID string
 
-// Scope selects part of the fleet: "*", a plant, a line or a node.
-type Scope string
-
-// Everything is the scope of the whole fleet.
-const Everything Scope = "*"
-
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 const maxName = 64
@@ -32,29 +26,6 @@ func CheckName(s string) error {
 		return fmt.Errorf("%.80q is not a valid name: use 1 to %d letters, digits, '.', '_' or '-', starting with a letter or digit", s, maxName)
 	}
 	return nil
-}
-
-// ParseScope checks the form of a scope. It does not check that the fleet has it.
-func ParseScope(s string) (Scope, error) {
-	if Scope(s) == Everything {
-		return Everything, nil
-	}
-	parts := strings.Split(s, "/")
-	if len(parts) > 3 {
-		return "", fmt.Errorf("%.80q is not a scope: use *, PLANT, PLANT/LINE or PLANT/LINE/NODE", s)
-	}
-	for _, part := range parts {
-		if err := CheckName(part); err != nil {
-			return "", fmt.Errorf("scope %.80q: %w", s, err)
-		}
-	}
-	return Scope(s), nil
-}
-
-// Covers reports whether the plant, line or node named id lies wholly within the scope.
-func (s Scope) Covers(id string) bool {
-	rest, ok := strings.CutPrefix(id, string(s))
-	return s == Everything || ok && (rest == "" || rest[0] == '/')
 }
 
 // Plant returns the plant that the line is in.

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 )
 
@@ -46,13 +45,6 @@ func parseChild(root value, runtime string) (spec, error) {
 	return s, err
 }
 
-func noting(at *value, read func(value) error) func(value) error {
-	return func(v value) error {
-		*at = v
-		return read(v)
-	}
-}
-
 func (s *childSpec) parseOptions(v value) (err error) {
 	if s.runtime != onnx {
 		s.options = v.raw
@@ -90,8 +82,4 @@ func (s *childSpec) needs(dir string) ([]string, error) {
 
 func name(target *string) func(value) error {
 	return into(target, "the tensor's name in the model", func(s string) bool { return s != "" && !strings.Contains(s, "\x00") })
-}
-
-func oneOf(target *string, choices ...string) func(value) error {
-	return into(target, `one of "`+strings.Join(choices, `", "`)+`"`, func(s string) bool { return slices.Contains(choices, s) })
 }

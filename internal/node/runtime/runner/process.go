@@ -1,14 +1,12 @@
 package runner
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -181,41 +179,4 @@ func (p *Process) Close() error {
 	case <-time.After(exitWait):
 		return fmt.Errorf("%s (process %d) has not ended %s after it was killed", p.output.runner, p.cmd.Process.Pid, exitWait)
 	}
-}
-
-// lastWords logs the start of what a runner prints, and keeps the end to explain a crash.
-type lastWords struct {
-	runner string
-
-	mu      sync.Mutex
-	written int
-	tail    []byte
-}
-
-const (
-	// maxLogged keeps a library that warns on every part from filling the node's disk.
-	maxLogged = 16 << 10
-	maxTail   = 500
-)
-
-func (w *lastWords) Write(text []byte) (int, error) {
-	w.mu.Lock()
-	room := maxLogged - w.written
-	w.written += len(text)
-	w.tail = append(w.tail, text...)
-	w.tail = w.tail[max(0, len(w.tail)-maxTail):]
-	w.mu.Unlock()
-	if room > 0 {
-		slog.Info("runner output", "runner", w.runner, "text", string(bytes.TrimSpace(text[:min(room, len(text))])))
-	}
-	return len(text), nil
-}
-
-func (w *lastWords) quote() string {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if len(w.tail) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("; it last printed %q", bytes.TrimSpace(w.tail))
 }

@@ -6,12 +6,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/dustin/go-humanize"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
 	"kestrel/internal/durable"
+	"kestrel/internal/words"
 )
 
 func (a *app) hqBackupCommand() *cobra.Command {
@@ -29,7 +29,7 @@ It holds the webhooks' secrets, but none of the cluster's keys: a restore also n
 				return err
 			}
 			return a.show(map[string]any{"file": args[0], "size": size}, func(p *page) {
-				p.line(plain.of("saved a backup of %s to %s", humanize.Bytes(uint64(size)), args[0]))
+				p.line(plain.of("saved a backup of %s to %s", words.Size(size), args[0]))
 			})
 		}),
 	}
@@ -86,23 +86,6 @@ what was rolled back or made good since the backup.`,
 			return badInput(fmt.Errorf("%s is a folder, not a backup", args[0]))
 		}
 		return a.showChange(client.Restore(ctx, file, api.RestoreQuery{Reason: *reason, Replace: *replace}))
-	})
-	return cmd
-}
-
-func (a *app) hqForceStartCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "force-start --reason TEXT",
-		Short: "Start HQ without the replicas that it waits for",
-		Long: `Starts HQ from the best log among the replicas that answer, which must be a majority; empty disks count.
-The latest acknowledged changes may be lost, so HQ goes on as after a restore. Use it only if the missing replicas cannot
-be brought back: 'kestrel hq replicas' says whom HQ waits for.`,
-		Example: `  kestrel hq force-start --reason "hq/3 burnt out during the power cut"`,
-		Args:    cobra.NoArgs,
-	}
-	reason := reasonFlag(cmd, true)
-	cmd.RunE = a.atHQ(func(ctx context.Context, client *api.Client, _ []string) error {
-		return a.showChange(client.ForceStart(ctx, *reason))
 	})
 	return cmd
 }

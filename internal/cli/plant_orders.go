@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/prose"
+	"kestrel/internal/wire"
+	"kestrel/internal/words"
+)
+
+func (a *app) plantRollbackCommand() *cobra.Command {
+	return a.orderCommand(&cobra.Command{
+		Use:   "rollback VERSION",
+		Short: "Withdraw a version in this plant, without HQ",
+		Long: `Withdraws a version in this plant for ever. Each line returns to its last good version.
+When HQ hears of it, it holds the version's rollout; it does not roll back other plants.`,
+		Example: `  kestrel plant rollback v2 --reason "passes cracked hubs on line 3"`,
+	}, func(_ context.Context, _ *plantClient, arg string) (wire.Order, error) {
+		version, err := plan.ParseVersion(arg)
+		return wire.Order{Kind: plan.OperatorRollback, Version: version}, badInput(err)
+	})
+}
+
+func (a *app) plantAllowStopCommand() *cobra.Command {
+	return a.orderCommand(&cobra.Command{
+		Use:   "allow-stop LINE",
+		Short: "Let a line stop judging so that it can leave a withdrawn version",
+		Long: `A line refuses a swap that would leave it too few serving nodes, even to leave a withdrawn version.
+This lets it swap all the same. Parts get no verdict until a node is back.`,
+		Example: `  kestrel plant allow-stop l03 --reason "belt is stopped"`,
+	}, func(ctx context.Context, client *plantClient, arg string) (wire.Order, error) {
+		id, err := client.qualify(ctx, arg, "PLANT/LINE")
+		return wire.Order{Kind: plan.AllowStop, Line: fleet.LineID(id)}, err
+	})
+}
+
+func (a *app) plantStartNodeCommand() *cobra.Command {
+	return a.orderCommand(&cobra.Command{
+		Use:   "start-node NODE",
+		Short: "Let a restarted node serve although HQ and a site agent are out of reach",
+		Long: `A restarted node waits for HQ or for all of its site agents, since any of them may know of a rollback that it missed.
+This vouches for the node until its next restart. Check first that the version it will serve has not been rolled back.`,
+		Example: `  kestrel plant start-node l03/n2 --reason "link is down and agent 2 is dead"`,
+	}, func(ctx context.Context, client *plantClient, arg string) (wire.Order, error) {
+		id, err := client.qualify(ctx, arg, "PLANT/LINE/NODE")
+		return wire.Order{Kind: plan.StartNode, Node: fleet.NodeID(id)}, err
+	})
+}
+
+// orderCommand completes a command that turns its one argument into an audited order.
+func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *plantClient, string) (wire.Order, error)) *cobra.Command {
+	reason := reasonFlag(cmd, true)
+	cmd.Args = arguments(1, 1)
+	cmd.RunE = a.inPlant(func(ctx context.Context, client *plantClient, args []string) error {
+		order, err := makeOrder(ctx, client, args[0])
+		if err != nil {
+			return err
+		}
+		order.Reason = *reason
+		var entry wire.Receipt
+		if err := client.call(ctx, http.MethodPost, wire.PathPlantOrder, order, &entry); err != nil {
+			return err
+		}
+		return a.show(entry, func(p *page) {
+			p.line(plain.of("Saved: %s %s. Follow it with 'kestrel plant status'.", entry.By, words.Order(entry.Order)))
+			if entry.AuditDisks < 2 {
+				p.line(wary.of("The record of who gave the order and why is on %d of 2 disks so far. Only site agents keep it.", entry.AuditDisks))
+			}
+			if len(entry.Held) > 0 {
+				p.line(alarm.of("No good version is left on %s. Have HQ name one with 'kestrel rollback %s --to VERSION'.", prose.Some(entry.Held), order.Version))
+			}
+		})
+	})
+	return cmd
+}
+
+// qualify returns a name in the full form, which the people of a plant may give without their plant.
+func (c *plantClient) qualify(ctx context.Context, name, form string) (string, error) {
+	if _, err := fleet.ParseScope(name); err != nil {
+		return "", badInput(err)
+	}
+	switch strings.Count(form, "/") - strings.Count(name, "/") {
+	case 0:
+		return name, nil
+	case 1:
+		status, err := c.status(ctx)
+		return string(status.Plant) + "/" + name, err
+	}
+	return "", badInput(fmt.Errorf("%q must have the form %s, with or without the plant", name, form))
+}
