@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,11 +30,15 @@ func TestModelThatPassesEverythingLeavesServiceWithoutLabels(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, traffic: noLabels})
 	r.publish("v2", runtime.Sim{})
 	r.start("v2", atOnce+quickGate)
+	// A node also runs v2 in shadow for a moment before it first serves it.
+	r.await(func() error {
+		if r.Verdicts.Last("*", "v2") == 0 {
+			return errors.New("v2 never served, so nothing was tested")
+		}
+		return nil
+	})
 	r.awaitShadow("*")
 	r.awaitServing("*", "v1")
-	if !slices.ContainsFunc(r.verdicts("*", 0), func(v traffic.Attempt) bool { return v.Version == "v2" }) {
-		t.Fatal("v2 never served, so nothing was tested")
-	}
 	// A better model can trip the wire too, so labels have the last word.
 	r.staysInWave(1, "*")
 	r.inPlant("p01", 0, "status").says("returned v2 to shadow")

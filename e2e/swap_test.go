@@ -33,15 +33,19 @@ func TestModelThatKillsItsNodeDoesNotLoop(t *testing.T) {
 	r.advance("v2")
 
 	// The first death could have been a power cut, so the node tries once more.
-	for range 2 {
-		r.await(func() error {
-			if r.process(victim).State != keeper.Stopped {
-				return errors.New("the model has not killed its node")
-			}
-			return nil
-		})
-		r.boot(victim)
+	dead := func() error {
+		if r.process(victim).State != keeper.Stopped {
+			return errors.New("the model has not killed its node")
+		}
+		return nil
 	}
+	r.await(dead)
+	// It may be dead again before the lab has seen it listen.
+	if err := r.Start(t.Context(), victim); err != nil && !strings.Contains(err.Error(), "has ended") {
+		t.Fatal(err)
+	}
+	r.await(dead)
+	r.boot(victim)
 	r.awaitRollout("v2", rollout.Running, 1, victim, "failed to load")
 	r.staysInWave(1, "p02")
 	r.awaitServing(victim, "v1")
