@@ -39,10 +39,10 @@ func TestMain(m *testing.M) {
 }
 
 // roomForLabs is the default of -parallel. A lab mostly waits: it keeps a third of a core busy, and twice that under
-// the race detector. The cores that are left over absorb its bursts, and the other packages' tests.
+// the race detector.
 func roomForLabs() int {
 	const most = 16 // they share one disk
-	perCore := 2
+	perCore := 3
 	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		perCore = 1
 	}
