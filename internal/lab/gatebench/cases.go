@@ -92,6 +92,12 @@ func slowAndBiased(s *scenario) {
 	s.labels.reinspect = labelling{0.5, 2 * hour}
 }
 
+// slowAndSurging is slowAndBiased with jumps in the defect rate, which are then shorter than a window.
+func slowAndSurging(s *scenario) {
+	slowAndBiased(s)
+	s.surges, s.defectRate = true, s.defectRate/2
+}
+
 func diverting(s *scenario) { s.diverts = true }
 
 func pressed(s *scenario) { s.shed = 0.1 }
@@ -155,6 +161,8 @@ func rows() []row {
 		{"Slow labels: equal model", slowly, rolledBack, noTarget},
 		{"Slow labels: recall 0.96", usual(canary, 0.96, slow), passed, 5},
 		{"Slow labels: recall 0.96, biased", usual(canary, 0.96, slowAndBiased), passed, 5},
+		{"Slow labels: recall 0.96, biased, fourfold", usual(canary, 0.96, slowAndSurging), passed, 5},
+		{"Slow labels: equal model, biased, fourfold", usual(canary, 0.98, slowAndSurging), rolledBack, 1},
 		{"Slow labels: recall 0.90", usual(canary, 0.90, slow, timed), labelsToStop, noTarget},
 		{"Passes everything, no labels", usual(untilTripped(six), 0, unlabelled), slowestTrip, 30},
 		{"Passes everything, no labels, a lone line", usual(untilTripped(wave{plants: 1, lines: 1}), 0, unlabelled), slowestTrip, noTarget},

@@ -110,14 +110,28 @@ func (w *world) runWave(this wave, in gate.Input) ending {
 func (w *world) report(r plan.Rollout, all []health.Tally) []health.Tally {
 	for _, p := range w.plants {
 		from := len(all)
-		for _, t := range p.tallies {
-			all = append(all, health.Tally{Key: t.key, Counts: t.Counts})
+		for _, l := range p.lines {
+			all = append(all, l.report()...)
 		}
 		if len(all) > from && gate.Check(r, all[from:]) != nil {
 			w.proof = true
 		}
+		for _, l := range p.lines {
+			all = append(all, l.shorter...)
+		}
 	}
 	return all
+}
+
+// report returns the line's tallies, and sets aside those of its last report that longer ones have replaced.
+func (l *line) report() []health.Tally {
+	before := len(l.shorter)
+	l.shorter = append(l.shorter, l.reported...)
+	l.reported = l.windows.AppendTallies(l.reported[:0], l.id, 1)
+	newest := l.reported[len(l.reported)-1] // only the current wave's windows can lengthen
+	replaced := slices.DeleteFunc(l.shorter[before:], func(t health.Tally) bool { return t.Wave != newest.Wave || t.Level == newest.Level })
+	l.shorter = l.shorter[:before+len(replaced)]
+	return l.reported
 }
 
 // untilTripped returns a trial that ends when every plant of the wave has taken the candidate out of service.

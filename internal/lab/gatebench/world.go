@@ -20,7 +20,6 @@ const (
 	incumbentRecall = 0.98
 	minute          = 60
 	hour            = 60 * minute
-	window          = 10 * minute
 	// skew is how far the clocks of a line's nodes differ.
 	skew = time.Second
 )
@@ -32,12 +31,6 @@ type plant struct {
 	wire  gate.Tripwire
 	// tripped says that the tripwire has returned the plant to shadow for this wave.
 	tripped bool
-	tallies []*tally
-}
-
-type tally struct {
-	key health.Key
-	gate.Counter
 }
 
 // line is a stream of parts. Only those that are defective or rejected are drawn one by one.
@@ -45,8 +38,10 @@ type line struct {
 	id    fleet.LineID
 	plant *plant
 	// next is the position of the next such part.
-	next  int64
-	tally *tally
+	next    int64
+	windows gate.Windows
+	// reported is what HQ last heard. It also keeps the shorter windows from before they lengthened.
+	reported, shorter []health.Tally
 	// waiting holds the labels, so many in all, that have yet to enter the tallies ten at a time.
 	waiting []label
 	labels  int64
@@ -55,7 +50,7 @@ type line struct {
 // label is a label on its way, or with audits above zero, that many on good parts that both versions passed.
 type label struct {
 	line      *line
-	tally     *tally
+	period    gate.Period
 	part      gate.Part
 	at        time.Time
 	defective bool
@@ -148,10 +143,6 @@ func (w *world) recalls(l *line) (candidate, incumbent float64) {
 }
 
 func (w *world) produce(l *line) {
-	if key := (health.Key{Line: l.id, Rollout: 1, Wave: w.wave, Window: int64(w.now / window)}); l.tally == nil || key != l.tally.key {
-		l.tally = &tally{key: key}
-		l.plant.tallies = append(l.plant.tallies, l.tally)
-	}
 	runs := w.defectRate / float64(w.runLength)
 	if w.surges && w.surging {
 		runs *= 4
@@ -181,13 +172,17 @@ func (w *world) produce(l *line) {
 			quiet--
 		}
 	}
-	l.tally.Counts.Neither.Judged += quiet
+	l.windows.At(w.period()).Counts.Neither.Judged += quiet
 	agreed := gate.Part{Candidate: gate.Pass, Incumbent: gate.Pass}
 	l.plant.watch.Judge(l.id, agreed, timeOf(int64(w.now*partsPerSecond)), quiet/2)
 	l.plant.watch.Judge(l.id, agreed, timeOf(int64((w.now+w.step)*partsPerSecond)-1), quiet-quiet/2)
 	if audits := int64(float64(quiet)*w.labels.passes.share + w.random.Float64()); audits > 0 {
-		w.send(label{line: l, tally: l.tally, audits: audits}, w.labels.passes)
+		w.send(label{line: l, period: w.period(), audits: audits}, w.labels.passes)
 	}
+}
+
+func (w *world) period() gate.Period {
+	return gate.Period{Wave: w.wave, Window: gate.WindowOf(time.Unix(int64(w.now), 0))}
 }
 
 func timeOf(position int64) time.Time { return time.UnixMilli(position * 1000 / partsPerSecond) }
@@ -226,7 +221,7 @@ func (w *world) judge(l *line, part gate.Part, defective bool) {
 	if lost {
 		w.lost++
 	}
-	l.tally.Judge(part)
+	l.windows.At(w.period()).Judge(part)
 	l.plant.watch.Judge(l.id, part, at, 1)
 	if !shadow && l.plant.wire.Judge(l.id, part) != nil {
 		l.plant.tripped, l.plant.wire = true, gate.Tripwire{}
@@ -238,7 +233,7 @@ func (w *world) judge(l *line, part gate.Part, defective bool) {
 		by = w.labels.reinspect
 	}
 	if w.random.Float64() < by.share {
-		w.send(label{line: l, tally: l.tally, part: part, at: at, defective: defective}, by)
+		w.send(label{line: l, period: w.period(), part: part, at: at, defective: defective}, by)
 	}
 }
 
@@ -266,8 +261,9 @@ func (l *line) take(next label) {
 		return
 	}
 	for _, each := range l.waiting {
-		each.tally.Label(each.part, each.defective)
-		each.tally.Counts.Neither.Labelled += each.audits
+		counter := l.windows.At(each.period)
+		counter.Label(each.part, each.defective)
+		counter.Counts.Neither.Labelled += each.audits
 	}
 	l.waiting, l.labels = l.waiting[:0], 0
 }

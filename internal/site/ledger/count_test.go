@@ -65,7 +65,7 @@ func TestWrongClocksMakeFewTallies(t *testing.T) {
 	p := newPlant(t, 1, 1)
 	p.judge(0, 5000, func(n int, r *part.Record) { r.Time = time.Unix(int64(n/10-250)*1_234_567, 0) })
 	p.expect(5000, 0, 0, p.agents...)
-	if got := len(p.agents[0].ledger.Tallies()); got > windows {
+	if got := len(p.agents[0].ledger.Tallies()); got > gate.MaxWindows {
 		t.Errorf("%d tallies for one line and wave", got)
 	}
 }
@@ -85,7 +85,7 @@ func TestLongWavesKeepOldAndNewPartsApart(t *testing.T) {
 				mixed++
 			}
 		}
-		if len(tallies) > windows || tallies[0].Level != 3 || mixed > 1 {
+		if len(tallies) > gate.MaxWindows || tallies[0].Level != 3 || mixed > 1 {
 			t.Errorf("%d windows of level %d, and %d have both labelled and later parts", len(tallies), tallies[0].Level, mixed)
 		}
 	}
@@ -305,7 +305,7 @@ func TestTalliesMoveInTens(t *testing.T) {
 				counted.label(labelled{open[i], n%3 == 0})
 				open = append(open[:i], open[i+1:]...)
 			} else {
-				p := judged{period{1, verdicts / 7}, gate.Part{Position: verdicts, Candidate: gate.OpinionOf(n%3 == 0), Incumbent: gate.OpinionOf(n%5 == 0), Failed: n%41 == 0}}
+				p := judged{gate.Period{Wave: 1, Window: verdicts / 7}, gate.Part{Position: verdicts, Candidate: gate.OpinionOf(n%3 == 0), Incumbent: gate.OpinionOf(n%5 == 0), Failed: n%41 == 0}}
 				counted.judge(p)
 				open, verdicts = append(open, p), verdicts+1
 			}
@@ -333,7 +333,7 @@ func checkSteps(t *rapid.T, counted *tally, verdicts int64) {
 func TestSlowLinesGiveEvidence(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
-	p.judge(0, 100, func(n int, r *part.Record) { r.Time = shift.Add(time.Duration(n) * windowLength / 3) })
+	p.judge(0, 100, func(n int, r *part.Record) { r.Time = shift.Add(time.Duration(n) * gate.WindowLength / 3) })
 	p.label(p.agents[0], truth(0, 59))
 	p.expect(100, 50, 5, p.agents...)
 }

@@ -138,11 +138,8 @@ func (c *counts) of(rollout trial) []health.Tally {
 	defer c.mu.Unlock()
 	var tallies []health.Tally
 	for key, t := range c.tallies {
-		if len(c.behind) > 0 || key.trial != rollout {
-			continue
-		}
-		for _, n := range t.Counters {
-			tallies = append(tallies, health.Tally{Key: health.Key{Line: key.Line, Rollout: key.Rollout, Wave: n.Wave, Window: n.Window, Level: n.Level}, Counts: n.Counts})
+		if len(c.behind) == 0 && key.trial == rollout {
+			tallies = t.Counters.AppendTallies(tallies, key.Line, key.Rollout)
 		}
 	}
 	slices.SortFunc(tallies, func(a, b health.Tally) int {

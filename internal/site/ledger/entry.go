@@ -3,18 +3,10 @@ package ledger
 import (
 	"encoding/binary"
 	"strings"
-	"time"
 
 	"kestrel/internal/gate"
 	"kestrel/internal/part"
 	"kestrel/internal/plan"
-)
-
-// A part's window comes from the time in its record alone, so every agent finds the same one. A line has at most
-// so many windows in a wave, however long it lasts and whatever a clock says: beyond that they lengthen.
-const (
-	windowLength = 10 * time.Minute
-	windows      = 48
 )
 
 // finding is a part's label.
@@ -56,7 +48,8 @@ func keyOf(line, id string) string {
 // entryOf returns a record's judgement. It has no candidate if the record bears on none.
 func entryOf(r *part.Record) entry {
 	e := entry{trial: trial{r.CandidateVersion(), r.Rollout}, epoch: r.Epoch, seen: true}
-	e.Wave, e.Window = r.Wave, int64(uint64(r.Time.Unix())/uint64(windowLength/time.Second))
+	// The window comes from the record alone, so every agent finds the same one.
+	e.Wave, e.Window = r.Wave, gate.WindowOf(r.Time)
 	e.Part = gate.Part{Late: r.Late, Failed: r.Failed}
 	verdict, second := gate.OpinionOf(r.Reject), gate.NoOpinion
 	if r.HasSecond() {
@@ -121,7 +114,7 @@ func decodeEntry(value []byte) entry {
 	return entry{
 		label: finding(flags & 3), epoch: plan.Epoch(n[0]), trial: trial{plan.Version(value), plan.Epoch(n[1])}, millis: int64(n[5]),
 		seen: n[6]&1 == 1, earlier: n[6] >> 1,
-		judged: judged{period{int(n[2]), int64(n[3])}, gate.Part{
+		judged: judged{gate.Period{Wave: int(n[2]), Window: int64(n[3])}, gate.Part{
 			Position: int64(n[4]), Candidate: gate.Opinion(flags >> 2 & 3), Incumbent: gate.Opinion(flags >> 4 & 3),
 			Late: flags>>6&1 == 1, Failed: flags>>7 == 1,
 		}},

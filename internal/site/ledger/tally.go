@@ -25,14 +25,8 @@ type tallyKey struct {
 	Line fleet.LineID `json:"line"`
 }
 
-// period is ten minutes of production in a wave.
-type period struct {
-	Wave   int   `json:"wave"`
-	Window int64 `json:"window"`
-}
-
 type judged struct {
-	period
+	gate.Period
 	Part gate.Part `json:"part"`
 }
 
@@ -41,59 +35,15 @@ type labelled struct {
 	Defective bool `json:"defective"`
 }
 
-// counter counts a window that is a period doubled Level times. All of a wave's counters have the same level.
-type counter struct {
-	period
-	Level uint8 `json:"level,omitempty"`
-	gate.Counter
-}
-
 // tally is a line's counts that may leave the plant, and what has yet to enter them. A step may span periods, since a
 // slow line would never fill one within ten minutes of production.
 type tally struct {
-	Key      tallyKey   `json:"key"`
-	Counters []*counter `json:"counters"`
-	Verdicts []judged   `json:"verdicts,omitempty"`
+	Key      tallyKey     `json:"key"`
+	Counters gate.Windows `json:"counters"`
+	Verdicts []judged     `json:"verdicts,omitempty"`
 	// Early labels are for parts in Verdicts. They wait for those, or a cell could have more labels than parts.
 	Early  []labelled `json:"early,omitempty"`
 	Labels []labelled `json:"labels,omitempty"`
-}
-
-func (t *tally) counter(p period) *counter {
-	level, inWave := uint8(0), 0
-	for _, c := range slices.Backward(t.Counters) {
-		if c.Wave != p.Wave {
-			continue
-		}
-		if c.Window == p.Window>>c.Level {
-			return c
-		}
-		level, inWave = c.Level, inWave+1
-	}
-	if inWave >= windows {
-		t.lengthen(p.Wave)
-		return t.counter(p)
-	}
-	c := &counter{period: period{p.Wave, p.Window >> level}, Level: level}
-	t.Counters = append(t.Counters, c)
-	return c
-}
-
-// lengthen doubles a wave's windows. They end up as the shortest that fit its parts, in whatever order those came.
-func (t *tally) lengthen(wave int) {
-	longer := map[int64]*counter{}
-	for _, c := range slices.Backward(t.Counters) { // the newest of a pair keeps its runs, which may yet grow
-		if c.Wave != wave {
-			continue
-		}
-		c.Window, c.Level = c.Window>>1, c.Level+1
-		if twin := longer[c.Window]; twin != nil {
-			twin.Counts.Add(&c.Counts)
-		} else {
-			longer[c.Window] = c
-		}
-	}
-	t.Counters = slices.DeleteFunc(t.Counters, func(c *counter) bool { return c.Wave == wave && longer[c.Window] != c })
 }
 
 func (t *tally) judge(j judged) {
@@ -101,7 +51,7 @@ func (t *tally) judge(j judged) {
 		return
 	}
 	for _, j := range t.Verdicts {
-		t.counter(j.period).Judge(j.Part)
+		t.Counters.At(j.Period).Judge(j.Part)
 	}
 	early := t.Early
 	t.Verdicts, t.Early = t.Verdicts[:0], nil
@@ -122,7 +72,7 @@ func (t *tally) label(l labelled) {
 		return
 	}
 	for _, l := range t.Labels {
-		t.counter(l.period).Label(l.Part, l.Defective)
+		t.Counters.At(l.Period).Label(l.Part, l.Defective)
 	}
 	t.Labels = t.Labels[:0]
 }
