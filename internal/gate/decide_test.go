@@ -120,6 +120,19 @@ func TestLuckyWindowsDoNotPassAWave(t *testing.T) {
 	}
 }
 
+// A slow line has one audit in each window. Every fifth finds a miss, so the candidate's recall is a third.
+func TestSparseAuditsThatFindMissesCount(t *testing.T) {
+	in := canary(health.Counts{})
+	in.Criteria.MinRecall, in.Criteria.MinLabelledDefects, in.Criteria.MaxLateFraction = new(0.9), 10, nil
+	for w := range int64(1000) {
+		c := health.Counts{Rejected: cellOf(1, 1, 1), Passed: cellOf(10, 1, w%5/4)}
+		in.Tallies = append(in.Tallies, health.Tally{Key: health.Key{Line: "p01/l01", Wave: 1, Window: w + 1}, Counts: c})
+	}
+	if d := Decide(in); d.Outcome != RollBack || len(d.Evidence.Alerts) > 0 {
+		t.Errorf("got %v: %s", d.Outcome, d.Reason)
+	}
+}
+
 func TestEvidence(t *testing.T) {
 	ev := Decide(canary(sound, compared(90, 6, 4))).Evidence
 	worst := ev.Lines[0]

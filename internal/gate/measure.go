@@ -45,7 +45,13 @@ func coverage(c *health.Cell, ifEmpty float64) float64 {
 }
 
 // onlyDefects reports whether the labels on a clean cell say that the plant is not labelling the parts it finds good.
-func onlyDefects(c *health.Cell) bool { return c.Defective > c.Labelled/2 }
+// A window's few audits cannot say so alone: leaving out just those that found a miss would hide every miss.
+func (g *group) onlyDefects(c cell) bool {
+	const beyondChance = 10
+	mostly := func(n *health.Cell) bool { return n.Defective > n.Labelled/2 }
+	own := g.Cells()[c]
+	return mostly(own) && (own.Defective >= beyondChance || mostly(g.stratum.Cells()[c]))
+}
 
 // payoff is the harm that one part in a cell shows.
 type payoff struct {
@@ -86,10 +92,10 @@ func (m *measure) needsLabels(p payoff) bool { return !m.ofGood || p.x != 0 }
 
 // appendTo adds the group's parts to a sample.
 func (m *measure) appendTo(s sample, g *group) sample {
-	if !onlyDefects(&g.Neither) {
+	if !g.onlyDefects(neither) {
 		s = m.appendCells(s, g, m.paired)
 	}
-	if g.Rejected.Judged+g.Passed.Judged > 0 && !onlyDefects(&g.Passed) {
+	if g.Rejected.Judged+g.Passed.Judged > 0 && !g.onlyDefects(passed) {
 		s = m.appendCells(s, g, m.solo)
 	}
 	return s

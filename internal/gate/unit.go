@@ -92,5 +92,5 @@ func together(units []*unit) *unit {
 
 // onlyDefects reports whether a window of the current wave is left out because only its defects were labelled.
 func (u *unit) onlyDefects() bool {
-	return slices.ContainsFunc(u.now, func(g *group) bool { return onlyDefects(&g.Neither) || onlyDefects(&g.Passed) })
+	return slices.ContainsFunc(u.now, func(g *group) bool { return g.onlyDefects(neither) || g.onlyDefects(passed) })
 }
