@@ -45,7 +45,7 @@ func rulesOf(c plan.Criteria) []rule {
 			// The worse the candidate, the larger the best stake and the more each label's delay costs.
 			accuser: &provenLosses, suspicion: shared(0.05, 0.05, 0.1, 0.3, 0.5),
 			// A sound candidate clears a stratum's wide limit by far, and the slowest stratum sets the wave's length.
-			wave: limits{pass: *drop}, stratum: limits{pass: 3 * *drop, fail: 0.01, start: shared(0.05, 0.05, 0.2, 0.35, 0.35)},
+			wave: limits{pass: *drop}, stratum: limits{pass: 3 * *drop, fail: 0.01, start: shared(0.02, 0.03, 0.15, 0.6, 0.2)},
 		}, rule{
 			criterion: FalseRejectRise, measure: &extraRejects, compares: true, harm: "rejects %s more of the good parts than the incumbent",
 			wave: limits{pass: 0.005, fail: 0.001}, stratum: limits{pass: 0.02, fail: 0.005},
