@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 	"unicode/utf8"
 
 	"kestrel/internal/part/seglog"
@@ -24,7 +25,9 @@ type Label struct {
 	// Line is the line's name within its plant, such as "l01". Its full name, "p01/l01", will do too.
 	Line      string `json:"line"`
 	Defective bool   `json:"defective"`
-	// Received is when a site agent first took the label, in Unix milliseconds. It tells apart the parts that share an id.
+	// Judged is when the part got its verdict, by the node's clock. It tells apart the parts that share an id.
+	Judged time.Time `json:"judged,omitzero"`
+	// Received is when a site agent first took the label, in Unix milliseconds.
 	Received int64 `json:"received,omitempty"`
 }
 
@@ -39,6 +42,8 @@ func (l Label) Check() error {
 		return fmt.Errorf("the part id %q is not UTF-8 text", l.Part)
 	case l.Line == "":
 		return errors.New("the production line is missing")
+	case !l.Judged.IsZero() && (l.Judged.Unix() < 0 || l.Judged.Year() > 9000):
+		return fmt.Errorf("no part can have been judged in the year %d", l.Judged.Year())
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -77,6 +78,8 @@ func findHeader(text []byte) (*csv.Reader, []string) {
 const (
 	partNames = "part partid | serial serialno serialnumber partserial sn | partno partnr partnumber | id"
 	lineNames = "line lineid lineno linename linenumber productionline"
+	// A column "time" or "date" is more likely about the re-inspection.
+	judgedNames = "judged judgedat"
 	// Under defectNames "yes" means defective, under goodNames it means good, and under the others it means nothing.
 	defectNames = "defective isdefective defect defectfound nok ng bad faulty failed"
 	goodNames   = "good isgood ok isok pass passed"
@@ -116,16 +119,16 @@ func named(header []string, names string) (columns []int) {
 	return columns
 }
 
-// columns says where a table has what. line is -1 if it has none.
+// columns says where a table has what. line and judged are -1 if it has none.
 type columns struct {
-	header             []string
-	part, line, result int
-	defaultLine        string
+	header                     []string
+	part, line, result, judged int
+	defaultLine                string
 }
 
 func readColumns(header []string, defaultLine string) (columns, error) {
-	at := [3]int{-1, -1, -1}
-	for i, names := range [...]string{partNames, lineNames, resultNames} {
+	at := [4]int{-1, -1, -1, -1}
+	for i, names := range [...]string{partNames, lineNames, resultNames, judgedNames} {
 		found := named(header, names)
 		if len(found) > 1 {
 			return columns{}, fmt.Errorf("the columns %.40q and %.40q seem to say the same: rename or remove one", header[found[0]], header[found[1]])
@@ -136,12 +139,12 @@ func readColumns(header []string, defaultLine string) (columns, error) {
 	if at[1] < 0 && defaultLine == "" {
 		return columns{}, errors.New(`the header has no column "line": add one, or give --line`)
 	}
-	return columns{header: header, part: at[0], line: at[1], result: at[2], defaultLine: defaultLine}, nil
+	return columns{header: header, part: at[0], line: at[1], result: at[2], judged: at[3], defaultLine: defaultLine}, nil
 }
 
 // readRows also returns the line of the file at which it stopped.
 func (c columns) readRows(table *csv.Reader) (rows []Row, at int, err error) {
-	first := map[[2]string]Row{}
+	first := map[Label]Row{}
 	for {
 		cells, err := table.Read()
 		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -157,7 +160,7 @@ func (c columns) readRows(table *csv.Reader) (rows []Row, at int, err error) {
 		if err != nil {
 			return nil, at, err
 		}
-		key := [2]string{label.Line, label.Part}
+		key := Label{Part: label.Part, Line: label.Line, Judged: label.Judged}
 		if earlier, ok := first[key]; !ok {
 			first[key] = Row{label, at}
 			rows = append(rows, first[key])
@@ -190,14 +193,17 @@ func (c columns) read(cells []string) (Label, error) {
 		}
 		return plainCell(cells[i])
 	}
-	label := Label{Part: cell(c.part), Line: cmp.Or(cell(c.line), c.defaultLine)}
+	judged, end, err := parseSpan("judged", cell(c.judged))
+	if err != nil || end.Sub(judged) > time.Minute {
+		return Label{}, fmt.Errorf("%.60q is not the time of a verdict: write 2026-03-02 06:00:30 or 2026-03-02T05:00:30Z", cell(c.judged))
+	}
+	label := Label{Part: cell(c.part), Line: cmp.Or(cell(c.line), c.defaultLine), Judged: judged.UTC()}
 	if err := label.Check(); err != nil {
 		return label, err
 	}
 	if reformatted().MatchString(strings.TrimSpace(cells[c.part])) {
 		return label, fmt.Errorf("a spreadsheet seems to have turned the part id into the number %s: format that column as text and fill it in again, or put an apostrophe before an id that is right", label.Part)
 	}
-	var err error
 	label.Defective, err = readResult(c.header[c.result], cell(c.result))
 	return label, err
 }

@@ -128,25 +128,33 @@ func TestApostropheKeepsAnIDThatLooksLikeANumber(t *testing.T) {
 	}
 }
 
+func TestTheTimeOfTheVerdictTellsRowsWithOneIDApart(t *testing.T) {
+	rows, err := ReadLabelCSV("f.csv", strings.NewReader("part,ok,judged at\nA,1,2026-03-02T06:00+01:00\nA,0,2026-03-03T05:00:30.007Z\nB,1,\n"), "l01")
+	if err != nil || len(rows) != 3 || !rows[0].Judged.Equal(time.Date(2026, 3, 2, 5, 0, 0, 0, time.UTC)) || !rows[2].Judged.IsZero() {
+		t.Errorf("got %v, %v", rows, err)
+	}
+}
+
 func TestBadLabelFilesNameTheCause(t *testing.T) {
 	const header = "part,line,defective\n"
 	for text, want := range map[string]string{
-		"":                                     "f.csv: found no header",
-		"A-1,l01,true\n":                       "f.csv: found no header",
-		"part,defective\nA,1\n":                `f.csv:1: the header has no column "line"`,
-		"part,line,ok,result\n":                `f.csv:1: the columns "ok" and "result"`,
-		"part,line,result\nA,l01,1\n":          `f.csv:2: "1" in the column "result" could mean`,
-		header + "A,l01,maybe\n":               `f.csv:2: cannot tell whether "maybe"`,
-		header + "A,l01,-1\n":                  `f.csv:2: cannot tell whether "-1"`,
-		header + "\nA,l01\n":                   `f.csv:3: the column "defective" is empty`,
-		header + ",l01,1\n":                    "f.csv:2: the part id is missing",
-		header + "A,l01,1,0\n":                 "f.csv:2: the row has 4 cells",
-		header + "1.23457E+11,l01,1\n":         "f.csv:2: a spreadsheet seems",
-		header + "1041.0,l01,1\n":              "f.csv:2: a spreadsheet seems",
-		header + "\"1,041\",l01,1\n":           "f.csv:2: a spreadsheet seems",
-		header + "A\xe9,l01,1\n":               "f.csv:2: the part id \"A\\xe9\" is not UTF-8",
-		header + "\"A,l01,1\nB,l01,1\n":        `f.csv:2: extraneous or missing "`,
-		header + "A,l01,1\nB,l01,1\nA,l01,0\n": `f.csv:4: part "A" has the opposite result on line 2`,
+		"":                                      "f.csv: found no header",
+		"A-1,l01,true\n":                        "f.csv: found no header",
+		"part,defective\nA,1\n":                 `f.csv:1: the header has no column "line"`,
+		"part,line,ok,result\n":                 `f.csv:1: the columns "ok" and "result"`,
+		"part,line,result\nA,l01,1\n":           `f.csv:2: "1" in the column "result" could mean`,
+		"id,line,ok,judged\nA,l01,1,2026-03-02": `f.csv:2: "2026-03-02" is not the time of a verdict`,
+		header + "A,l01,maybe\n":                `f.csv:2: cannot tell whether "maybe"`,
+		header + "A,l01,-1\n":                   `f.csv:2: cannot tell whether "-1"`,
+		header + "\nA,l01\n":                    `f.csv:3: the column "defective" is empty`,
+		header + ",l01,1\n":                     "f.csv:2: the part id is missing",
+		header + "A,l01,1,0\n":                  "f.csv:2: the row has 4 cells",
+		header + "1.23457E+11,l01,1\n":          "f.csv:2: a spreadsheet seems",
+		header + "1041.0,l01,1\n":               "f.csv:2: a spreadsheet seems",
+		header + "\"1,041\",l01,1\n":            "f.csv:2: a spreadsheet seems",
+		header + "A\xe9,l01,1\n":                "f.csv:2: the part id \"A\\xe9\" is not UTF-8",
+		header + "\"A,l01,1\nB,l01,1\n":         `f.csv:2: extraneous or missing "`,
+		header + "A,l01,1\nB,l01,1\nA,l01,0\n":  `f.csv:4: part "A" has the opposite result on line 2`,
 	} {
 		if _, err := ReadLabelCSV("f.csv", strings.NewReader(text), ""); err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)

@@ -52,7 +52,7 @@ type hole struct {
 
 // mayHide reports whether the release could have served during the hole. Epochs decide that, since clocks can be wrong.
 func (h hole) mayHide(r release) bool {
-	return (h.Before == 0 || h.Before >= r.Since) && (r.Withdrawn == 0 || h.After < r.Withdrawn)
+	return (h.Before == 0 || h.Before >= r.first()) && (r.Withdrawn == 0 || h.After < r.Withdrawn)
 }
 
 func (c *chain) find(id uint64) *boot {

@@ -84,8 +84,12 @@ func (l *Ledger) copyLabels(ctx context.Context, labels []part.Label) error {
 	return fmt.Errorf("neither another site agent nor a node took a second copy: %w", err)
 }
 
-func (l *Ledger) serveCopy(ctx context.Context, _ pki.Name, batch part.Batch) (part.Saved, error) {
-	return l.saveLabels(ctx, batch.Labels)
+func (l *Ledger) serveCopy(ctx context.Context, _ pki.Name, batch part.Batch) (saved part.Saved, err error) {
+	err = l.withTurn(ctx, func() (err error) {
+		saved, err = l.addLabels(batch.Labels)
+		return err
+	})
+	return saved, err
 }
 
 func (l *Ledger) servePull(ctx context.Context, from pki.Name, req pullRequest) (p page, err error) {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -91,38 +92,6 @@ func TestLongWavesKeepOldAndNewPartsApart(t *testing.T) {
 	}
 }
 
-func TestAnIDUsedAgainLaterIsANewPart(t *testing.T) {
-	t.Parallel()
-	p := newPlant(t, 2, 2)
-	now := time.Now()
-	ago := func(d time.Duration) func(int, *part.Record) {
-		return func(_ int, r *part.Record) { r.Time = now.Add(-d) }
-	}
-	yesterday := truth(0, 50)
-	for i := range yesterday {
-		yesterday[i].Defective, yesterday[i].Received = true, now.Add(-23*time.Hour).UnixMilli()
-	}
-	p.judge(0, 100, ago(24*time.Hour))
-	p.settle(p.agents...)
-	for _, a := range p.agents {
-		must(a.ledger.saveLabels(t.Context(), yesterday))
-	}
-	p.judge(0, 100, ago(10*time.Minute))
-	p.judge(0, 100, ago(5*time.Minute))
-	p.expect(200, 50, 50, p.agents...)
-	for range 2 {
-		if saved := p.label(p.agents[0], truth(0, 100)); saved.Contradicted != 0 {
-			t.Errorf("got %+v", saved)
-		}
-		p.expect(200, 150, 60, p.agents...)
-	}
-	a := p.agents[1]
-	a.stop()
-	p.check(os.RemoveAll(filepath.Join(a.dir, "index")))
-	p.start(a)
-	p.expect(200, 150, 60, a)
-}
-
 func TestClocksDoNotMatterToAnIDUsedOnce(t *testing.T) {
 	t.Parallel()
 	const year = 365 * 24 * time.Hour
@@ -140,7 +109,7 @@ func TestClocksDoNotMatterToAnIDUsedOnce(t *testing.T) {
 					var saved part.Saved
 					p.await("labels to be saved", func() bool {
 						var err error
-						saved, err = a.ledger.saveLabels(t.Context(), labels)
+						saved, err = a.ledger.serveCopy(t.Context(), a.name, part.Batch{Labels: slices.Clone(labels)})
 						return err == nil
 					})
 					if saved.Contradicted != contradicted {

@@ -28,11 +28,22 @@ type counts struct {
 	behind map[string]bool
 }
 
-// release is what plans have said of a version.
+// release is what plans and records have said of a version. Zero is unknown.
 type release struct {
-	// No node served the version before the epoch Since, or from the epoch Withdrawn on. Zero is unknown.
-	Since     plan.Epoch `json:"since,omitempty"`
+	// Since is the earliest start of a rollout, and Again that of one which was not the version's first.
+	Since plan.Epoch `json:"since,omitempty"`
+	Again plan.Epoch `json:"again,omitempty"`
+	// Stamped is the earliest epoch on one of its verdicts. No node served it from the epoch Withdrawn on.
+	Stamped   plan.Epoch `json:"stamped,omitempty"`
 	Withdrawn plan.Epoch `json:"withdrawn,omitempty"`
+}
+
+// first returns an epoch before which no node served the version. It is zero if the disk has missed the first rollout.
+func (r release) first() plan.Epoch {
+	if r.Again == r.Since || r.Stamped != 0 && r.Stamped < r.Since {
+		return 0
+	}
+	return r.Since
 }
 
 func newCounts() *counts {
@@ -46,7 +57,10 @@ func earlier(a, b plan.Epoch) plan.Epoch { return cmp.Or(min(a, b), a, b) }
 // note needs mu.
 func (c *counts) note(v plan.Version, r release) {
 	old := c.releases[v]
-	c.releases[v] = release{Since: earlier(old.Since, r.Since), Withdrawn: earlier(old.Withdrawn, r.Withdrawn)}
+	c.releases[v] = release{
+		Since: earlier(old.Since, r.Since), Again: earlier(old.Again, r.Again),
+		Stamped: earlier(old.Stamped, r.Stamped), Withdrawn: earlier(old.Withdrawn, r.Withdrawn),
+	}
 	c.learned = c.learned || c.releases[v] != old
 }
 
@@ -65,14 +79,19 @@ func (c *counts) learn(p *plan.Plan) {
 		}
 	}
 	for _, r := range p.Rollouts {
-		if r.Again {
-			r.Since = 1 // this disk may be too new to have seen the earlier rollout
+		if c.note(r.Version, release{Since: r.Since}); r.Again {
+			c.note(r.Version, release{Again: r.Since})
 		}
-		c.note(r.Version, release{Since: r.Since})
 	}
 	for _, v := range p.Withdrawn {
 		c.note(v, release{Withdrawn: p.Epoch})
 	}
+}
+
+func (c *counts) stamped(v plan.Version, epoch plan.Epoch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.note(v, release{Stamped: epoch})
 }
 
 func (c *counts) release(v plan.Version) release {

@@ -16,6 +16,8 @@ const (
 	unlabelled finding = iota
 	good
 	defective
+	// contested is no label, on a part whose id may have passed to another.
+	contested
 )
 
 func findingOf(l part.Label) finding {
@@ -32,12 +34,15 @@ type entry struct {
 	trial
 	judged
 	epoch plan.Epoch
-	// millis is when the part was judged, on the agent's clock, or else when its label came.
+	// millis is when the part was judged, on the agent's clock. While only its label is known, it is when that came, or
+	// zero if the label gave the window.
 	millis int64
-	// seen says that the part's record has come. earlier counts the parts that had its id and were noted before it.
-	seen    bool
-	earlier uint64
+	// seen says that the part's record has come, and shared that another part has had its id.
+	seen, shared bool
 }
+
+// undated reports whether the entry is only a label, which did not say when its part was judged.
+func (e entry) undated() bool { return !e.seen && e.millis != 0 }
 
 // keyOf takes a line's full name or its short one. The id's length comes before the id, so that serial numbers sort in
 // their own order with or without leading zeros.
@@ -68,17 +73,10 @@ func entryOf(r *part.Record) entry {
 	return e
 }
 
-// takesLabel reports whether a label could change a count. After promotion only the comparison of recall goes on, which
-// needs none on the parts that both versions pass. That keeps nearly all of a plant's parts out of the index.
-func (e entry) takesLabel() bool {
-	p := e.Part
-	return e.Rollout != 0 || p.Incumbent != gate.NoOpinion && (p.Candidate == gate.Reject || p.Incumbent == gate.Reject)
-}
-
 // supersedes reports whether e is a judgement of the same part in a later trial than old's, and so counts afresh.
 func (e entry) supersedes(old entry) bool {
 	sameTrial := e.Candidate == old.Candidate && (e.Rollout == old.Rollout || e.Rollout == 0)
-	return old.Candidate == "" || !sameTrial && e.epoch >= old.epoch
+	return e.Candidate != "" && (old.Candidate == "" || !sameTrial && e.epoch >= old.epoch)
 }
 
 func bit(set bool) byte {
@@ -91,7 +89,7 @@ func bit(set bool) byte {
 func (e entry) appendTo(buf []byte) []byte {
 	p := e.Part
 	buf = append(buf, byte(e.label)|byte(p.Candidate)<<2|byte(p.Incumbent)<<4|bit(p.Late)<<6|bit(p.Failed)<<7)
-	for _, n := range [...]uint64{uint64(e.epoch), uint64(e.Rollout), uint64(e.Wave), uint64(e.Window), uint64(p.Position), uint64(e.millis), e.earlier<<1 | uint64(bit(e.seen))} {
+	for _, n := range [...]uint64{uint64(e.epoch), uint64(e.Rollout), uint64(e.Wave), uint64(e.Window), uint64(p.Position), uint64(e.millis), uint64(bit(e.shared)<<1 | bit(e.seen))} {
 		buf = binary.AppendUvarint(buf, n)
 	}
 	return append(buf, e.Candidate...)
@@ -113,7 +111,7 @@ func decodeEntry(value []byte) entry {
 	}
 	return entry{
 		label: finding(flags & 3), epoch: plan.Epoch(n[0]), trial: trial{plan.Version(value), plan.Epoch(n[1])}, millis: int64(n[5]),
-		seen: n[6]&1 == 1, earlier: n[6] >> 1,
+		seen: n[6]&1 == 1, shared: n[6] > 1,
 		judged: judged{gate.Period{Wave: int(n[2]), Window: int64(n[3])}, gate.Part{
 			Position: int64(n[4]), Candidate: gate.Opinion(flags >> 2 & 3), Incumbent: gate.Opinion(flags >> 4 & 3),
 			Late: flags>>6&1 == 1, Failed: flags>>7 == 1,

@@ -8,12 +8,12 @@ import (
 	bolt "go.etcd.io/bbolt"
 )
 
-// view calls use with a function that finds entries. The zero entry stands for an unknown part.
-func (x *index) view(use func(find func(key string) entry)) error {
+// view calls use with a finder.
+func (x *index) view(use func(*finder)) error {
 	f := finder{index: x}
 	return guard(func() error {
 		defer f.close()
-		use(f.find)
+		use(&f)
 		return nil
 	})
 }
@@ -26,6 +26,7 @@ type finder struct {
 	cursors []*bolt.Cursor
 }
 
+// find returns the zero entry for an unknown part.
 func (f *finder) find(key string) entry {
 	if e, ok := f.unsaved[key]; ok {
 		return e

@@ -48,14 +48,29 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	for i := range labels {
 		labels[i].Received = now
 	}
-	saved, err := l.saveLabels(r.Context(), labels)
-	if err == nil {
-		err = l.copyLabels(r.Context(), labels)
-	}
+	saved, refusal, err := l.takeLabels(r.Context(), p, labels)
 	if err != nil {
 		return saved, fmt.Errorf("send the batch again: %w", err)
 	}
-	return saved, nil
+	return saved, refusal
+}
+
+// takeLabels returns once two disks have all of the labels that it does not refuse.
+func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, labels []part.Label) (saved part.Saved, refusal, err error) {
+	behind, err := l.catchUp(ctx, p, labels)
+	if err != nil {
+		return saved, nil, err
+	}
+	err = l.withTurn(ctx, func() (err error) {
+		if labels, refusal, err = l.place(labels, behind); err == nil {
+			saved, err = l.addLabels(labels)
+		}
+		return err
+	})
+	if err == nil && len(labels) > 0 {
+		err = l.copyLabels(ctx, labels)
+	}
+	return saved, refusal, err
 }
 
 // parseLabels returns a request's labels, with their lines' short names, if every one is right.
@@ -98,7 +113,7 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 	if line == "" {
 		return part.Label{}, fmt.Errorf("plant %s has no line %.80q", p.Plant, in.Line)
 	}
-	return part.Label{Part: in.Part, Line: line, Defective: *in.Defective}, nil
+	return part.Label{Part: in.Part, Line: line, Defective: *in.Defective, Judged: in.Judged.UTC()}, nil
 }
 
 // findLine returns the short name of the line that a name means, or "". Case matters only if it must.
@@ -128,59 +143,56 @@ func plainly(err error) error {
 	return err
 }
 
-// saveLabels takes labels that have just come in, and returns once they are on this agent's disk.
-func (l *Ledger) saveLabels(ctx context.Context, labels []part.Label) (saved part.Saved, err error) {
-	saved.Saved = len(labels)
-	err = l.withTurn(ctx, func() (err error) {
-		saved.Contradicted, err = l.addLabels(labels)
-		return err
-	})
-	return saved, err
+func (l *Ledger) lineOf(label part.Label) fleet.LineID {
+	return fleet.LineID(string(l.Self.Plant()) + "/" + label.Line)
 }
 
 // addLabels syncs and counts the labels of parts that have none. So a label in the index is always on disk, and one that
-// goes from agent to agent is logged once by each.
-func (l *Ledger) addLabels(labels []part.Label) (contradicted int, err error) {
-	if len(labels) == 0 {
-		return 0, nil
-	}
+// goes from agent to agent is logged once by each. It corrects those that contradict a part's first, since a copy of
+// one could reach an agent that lacks the first.
+func (l *Ledger) addLabels(labels []part.Label) (saved part.Saved, err error) {
+	saved.Saved = len(labels)
 	var news []part.Label
-	err = l.index.view(func(find func(string) entry) {
+	err = l.index.view(func(f *finder) {
 		inBatch := map[string]finding{}
-		for _, label := range labels {
-			slot, e := labelledBy(find, label)
-			key := cmp.Or(slot, keyOf(label.Line, label.Part))
+		for i, label := range labels {
+			slot, e, ok := f.labelledBy(label, l.state.reuses(l.lineOf(label)))
+			if !ok {
+				continue
+			}
+			key := cmp.Or(slot, slotOf(keyOf(label.Line, label.Part), e.Window))
 			if first := cmp.Or(inBatch[key], e.label); first == unlabelled {
 				news, inBatch[key] = append(news, label), findingOf(label)
 			} else if first != findingOf(label) {
-				contradicted++
+				saved.Contradicted, labels[i].Defective = saved.Contradicted+1, first == defective
 			}
 		}
 	})
 	if err != nil || len(news) == 0 {
-		return contradicted, err
+		return saved, err
 	}
 	if err := l.makeRoom(); err != nil {
-		return 0, err
+		return saved, err
 	}
 	if err := part.SaveLabels(l.labels, news); err != nil {
-		return 0, err
+		return saved, err
 	}
 	l.state.Labels = l.labels.End()
-	return contradicted, l.countLabels(news)
+	return saved, l.countLabels(news)
 }
 
 func (l *Ledger) countLabels(labels []part.Label) error {
 	l.unsaved = true
-	return l.index.view(func(find func(string) entry) {
+	return l.index.view(func(f *finder) {
 		for _, label := range labels {
-			slot, e := labelledBy(find, label)
-			if e.label != unlabelled {
+			line := l.lineOf(label)
+			slot, e, ok := f.labelledBy(label, l.state.reuses(line))
+			if !ok || e.label != unlabelled {
 				continue
 			}
 			e.label = findingOf(label)
-			if l.index.put(find, keyOf(label.Line, label.Part), slot, e); e.Candidate != "" {
-				l.countLabel(fleet.LineID(string(l.Self.Plant())+"/"+label.Line), e)
+			if f.put(keyOf(label.Line, label.Part), slot, e); e.Candidate != "" {
+				l.countLabel(line, e)
 			}
 		}
 	})

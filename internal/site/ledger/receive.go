@@ -129,11 +129,11 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record, live bool) err
 	}
 	position := l.state.Judged[line]
 	defer func() { l.state.Judged[line] = position }()
-	return l.index.view(func(find func(string) entry) {
+	return l.index.view(func(f *finder) {
 		for i := range records {
 			r := &records[i]
 			if i == 0 || r.Version != records[i-1].Version {
-				l.state.Stamped[r.Version] = true
+				l.counts.stamped(r.Version, r.Epoch)
 			}
 			e := entryOf(r)
 			e.millis, e.Part.Position = r.Time.UnixMilli()+c.Lag.Milliseconds(), position
@@ -141,8 +141,15 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record, live bool) err
 				// A backlog comes node by node, so only the times show which parts were neighbours.
 				e.Part.Position = e.millis / placeMillis
 			}
-			if r.ID != "" && !l.index.note(find, keyOf(string(line), r.ID), &e) {
-				continue
+			// Even a part that counts for nothing is noted, or its label could go to another with its id.
+			if r.ID != "" {
+				fresh, reused := f.note(keyOf(string(line), r.ID), &e, l.state.reuses(line))
+				if reused {
+					l.state.Reused[line] = time.Now()
+				}
+				if !fresh {
+					continue
+				}
 			}
 			if live {
 				position++
@@ -162,7 +169,7 @@ func (l *Ledger) countPart(line fleet.LineID, e entry, justServed bool) {
 	if justServed && e.Rollout != 0 {
 		l.trip(w, line, e)
 	}
-	if e.label != unlabelled {
+	if e.label == good || e.label == defective {
 		l.countLabel(line, e)
 	}
 }

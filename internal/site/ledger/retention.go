@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -55,6 +56,7 @@ func (l *Ledger) expire() error {
 	if err != nil || !byAge {
 		return err
 	}
+	maps.DeleteFunc(l.state.Reused, func(_ fleet.LineID, at time.Time) bool { return time.Since(at) > retention })
 	aged, err := l.index.age(retention)
 	if aged && err == nil {
 		err = l.save()

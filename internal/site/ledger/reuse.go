@@ -2,101 +2,111 @@ package ledger
 
 import (
 	"cmp"
-	"iter"
 	"strconv"
 	"time"
 
+	"kestrel/internal/gate"
 	"kestrel/internal/part"
 )
 
-// Serial numbers wrap and restart, so an id may name many parts. Their times tell them apart.
+// Serial numbers wrap and restart, so an id may name many parts. The index has the last one noted under the id's key,
+// and the others under their windows.
 const (
-	// samePart is how far apart two judgements of one part may be, in milliseconds.
-	samePart = int64(30 * time.Minute / time.Millisecond)
-	// labelLead is how long a label may seem to come before its part, since the agents' clocks differ.
-	labelLead = int64(5 * time.Minute / time.Millisecond)
-	// maxUses bounds the search among the parts that share an id.
-	maxUses = 16
+	// samePart is how far apart two judgements of one part may be, and retry how far those of one pass by the camera.
+	samePart = 30 * time.Minute
+	retry    = time.Minute
+	// reach is how many windows from a time its part's slot may be.
+	reach = int64(samePart/gate.WindowLength) + 1
 )
 
 // slotOf is the key of a part whose id has been used again. It is no id's key, since those state their length.
-func slotOf(key string, earlier uint64) string { return key + "/" + strconv.FormatUint(earlier, 10) }
+func slotOf(key string, window int64) string { return key + "/" + strconv.FormatInt(window, 10) }
 
-// uses yields the parts that have had an id, each with its key, the last noted first.
-func uses(find func(string) entry, key string) iter.Seq2[string, entry] {
-	return func(yield func(string, entry) bool) {
-		slot := key
-		for range maxUses {
-			e := find(slot)
-			if e == (entry{}) || !yield(slot, e) || e.earlier == 0 {
-				return
-			}
-			slot = slotOf(key, e.earlier-1)
+func within(d time.Duration, a, b int64) bool { return max(a-b, b-a) <= d.Milliseconds() }
+
+// adjacent reports whether two windows can be one part's. Parts that share an id are too far apart to be mixed up.
+func adjacent(a, b int64) bool { return max(a-b, b-a) <= 1 }
+
+// search returns an entry of the id that fits, and is the last noted or near the window. The slot is empty if none does.
+func (f *finder) search(key string, window int64, fits func(entry) bool) (slot string, found entry) {
+	last := f.find(key)
+	if last != (entry{}) && fits(last) {
+		return key, last
+	}
+	for w := window - reach; last.shared && w <= window+reach; w++ {
+		if e := f.find(slotOf(key, w)); e != (entry{}) && fits(e) {
+			return slotOf(key, w), e
 		}
 	}
-}
-
-func near(a, b int64) bool { return max(a-b, b-a) <= samePart }
-
-// labelledBy returns the part that a label is for. The slot is empty only if the index has no part with its id:
-// any clock may be wrong, so times choose among parts and never rule out the only one.
-func labelledBy(find func(string) entry, label part.Label) (slot string, found entry) {
-	found.millis = cmp.Or(label.Received, time.Now().UnixMilli())
-	by := found.millis + labelLead
-	for s, e := range uses(find, keyOf(label.Line, label.Part)) {
-		if !found.seen || e.seen && fitsBetter(e.millis, found.millis, by) {
-			slot, found = s, e
-		}
-	}
-	return slot, found
-}
-
-// fitsBetter prefers the last part to be judged by a given time, and failing that the first to be judged after it.
-func fitsBetter(a, b, by int64) bool {
-	if max(a, b) <= by {
-		return a > b
-	}
-	return a < b
-}
-
-// judgedAt returns the part that a judgement is of: one judged at about that time, or else the first that is known only
-// by its label, whenever that came. The slot is empty for a new part.
-func judgedAt(find func(string) entry, key string, at int64) (slot string, found entry) {
-	for s, e := range uses(find, key) {
-		if !e.seen {
-			slot, found = s, e
-		} else if near(e.millis, at) {
-			return s, e
-		}
-	}
-	return slot, found
+	return "", entry{}
 }
 
 // put writes a part to its slot, or adds it to those of its id if it has none.
-func (x *index) put(find func(string) entry, key, slot string, e entry) {
+func (f *finder) put(key, slot string, e entry) {
 	if slot == "" {
 		slot = key
-		if last := find(key); last != (entry{}) {
-			x.unsaved[slotOf(key, last.earlier)], e.earlier = last, last.earlier+1
+		if last := f.find(key); last != (entry{}) {
+			f.unsaved[slotOf(key, last.Window)], e.shared = last, true
 		}
 	}
-	x.unsaved[slot] = e
+	f.unsaved[slot] = e
 }
 
-// note enters a judgement and gives it its part's label. It reports false if the part has been counted before.
-func (x *index) note(find func(string) entry, key string, e *entry) bool {
-	slot, old := judgedAt(find, key, e.millis)
-	if e.Candidate == "" || !e.takesLabel() {
-		// Its label counts for nothing, but must not go to another part with its id.
-		if !old.seen && find(key) != (entry{}) {
-			x.put(find, key, slot, entry{seen: true, millis: e.millis, label: old.label, earlier: old.earlier})
+// labelledBy returns the part that a label is for, or false if it could be for several. The slot is empty for a part
+// that the index does not know. reuses says that the line has been seen to use ids again.
+func (f *finder) labelledBy(label part.Label, reuses bool) (slot string, e entry, ok bool) {
+	key := keyOf(label.Line, label.Part)
+	if label.Judged.IsZero() {
+		// Any clock may be wrong, so none is asked.
+		if e = f.find(key); e == (entry{}) {
+			return "", entry{millis: cmp.Or(label.Received, 1)}, true
 		}
-		return true
+		return key, e, !e.shared && e.label != contested
 	}
-	if !e.supersedes(old) {
-		return false
+	window := gate.WindowOf(label.Judged)
+	slot, e = f.search(key, window, func(e entry) bool {
+		if e.undated() {
+			return !reuses
+		}
+		return adjacent(e.Window, window)
+	})
+	if slot == "" {
+		e.Window = window
+	} else if e.label == contested && within(retry/2, e.millis, label.Judged.UnixMilli()) {
+		e.label = unlabelled
 	}
-	e.label, e.earlier = old.label, old.earlier
-	x.put(find, key, slot, *e)
-	return true
+	return slot, e, e.label != contested
+}
+
+// note enters a judgement and gives it its part's label. It reports whether the judgement is new, and whether it
+// shows that the line uses ids again.
+func (f *finder) note(key string, e *entry, reuses bool) (fresh, reused bool) {
+	slot, old := f.search(key, e.Window, func(old entry) bool {
+		switch {
+		case old.seen:
+			return within(samePart, old.millis, e.millis)
+		case old.undated():
+			// If the label's own part has been lost, the next one with its id must not take it.
+			return !reuses || e.millis <= old.millis+samePart.Milliseconds()
+		}
+		return adjacent(old.Window, e.Window)
+	})
+	if slot == "" {
+		reused = f.find(key).seen
+		f.put(key, slot, *e)
+		return true, reused
+	}
+	// A second pass with another outcome may be another part's, and its label would land in the wrong cell.
+	reused = old.seen && !within(retry, old.millis, e.millis) &&
+		(old.trial != e.trial || old.Part.Candidate != e.Part.Candidate || old.Part.Incumbent != e.Part.Incumbent)
+	if fresh = !old.seen || e.supersedes(old); fresh {
+		if e.label, e.shared = old.label, old.shared; reused {
+			e.label = contested
+		}
+		f.put(key, slot, *e)
+	} else if reused && old.label == unlabelled {
+		old.label = contested
+		f.put(key, slot, old)
+	}
+	return fresh, reused
 }

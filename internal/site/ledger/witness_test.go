@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"os"
-	"slices"
 	"testing"
 
 	"kestrel/internal/health"
@@ -65,11 +64,29 @@ func TestPlantThatHasForgottenPartsSaysSo(t *testing.T) {
 	}
 }
 
-func TestNewDiskDoesNotTakeASecondRolloutForTheFirst(t *testing.T) {
-	c := newCounts()
-	c.learn(&plan.Plan{Rollouts: []plan.Rollout{{Release: plan.Release{Version: "v2", Since: 9}, Again: true}, {Release: plan.Release{Version: "v3", Since: 9}}}})
-	h := hole{Before: 7}
-	if got := []bool{h.mayHide(c.release("v2")), h.mayHide(c.release("v3"))}; !slices.Equal(got, []bool{true, false}) {
-		t.Errorf("a hole before both rollouts may hide v2 and v3: %v", got)
+func TestOnlyAVersionsFirstRolloutBoundsItsGaps(t *testing.T) {
+	rollout := func(since plan.Epoch, again bool) *plan.Plan {
+		return &plan.Plan{Rollouts: []plan.Rollout{{Release: plan.Release{Version: "v2", Since: since}, Again: again}}}
+	}
+	promoted := &plan.Plan{Lines: []plan.Line{{Good: []plan.Release{{Version: "v2", Since: 12}}}}}
+	for name, test := range map[string]struct {
+		plans   []*plan.Plan
+		stamped plan.Epoch
+		want    bool
+	}{
+		"one rollout":                    {[]*plan.Plan{rollout(9, false)}, 9, false},
+		"the disk saw both rollouts":     {[]*plan.Plan{rollout(9, false), rollout(12, true)}, 9, false},
+		"it saw only the second":         {[]*plan.Plan{rollout(12, true)}, 0, true},
+		"it saw the second and third":    {[]*plan.Plan{rollout(12, true), rollout(15, true)}, 0, true},
+		"only records tell of the first": {[]*plan.Plan{promoted}, 9, true},
+	} {
+		c := newCounts()
+		for _, p := range test.plans {
+			c.learn(p)
+		}
+		c.stamped("v2", test.stamped)
+		if got := (hole{Before: 7}).mayHide(c.release("v2")); got != test.want {
+			t.Errorf("%s: a hole before epoch 7 may hide v2: %v", name, got)
+		}
 	}
 }

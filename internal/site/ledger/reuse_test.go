@@ -1,0 +1,157 @@
+package ledger
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/part"
+	"kestrel/internal/plan"
+	"kestrel/internal/wire"
+)
+
+func at(t time.Time) func(int, *part.Record) { return func(_ int, r *part.Record) { r.Time = t } }
+
+func outsideARollout(_ int, r *part.Record) {
+	r.Version, r.Other, r.Candidate, r.Rollout, r.Wave = "v1", "", part.NoSide, 0, 0
+}
+
+// allDefective labels the parts from..to-1 that were judged at the time, which may be zero.
+func allDefective(from, to int, judged time.Time) []part.Label {
+	labels := truth(from, to)
+	for i := range labels {
+		labels[i].Defective, labels[i].Judged = true, judged
+	}
+	return labels
+}
+
+func (p *plant) expectRefusal(labels []part.Label, want ...string) {
+	p.Helper()
+	resp := p.post(p.agents[0], part.PathLabels, plan.Labels, must(json.Marshal(part.Batch{Labels: labels})))
+	defer resp.Body.Close()
+	err := wire.ReadError(resp)
+	for _, text := range want {
+		if resp.StatusCode != http.StatusConflict || !strings.Contains(err.Error(), text) {
+			p.Fatalf("got %s, %v; want %q", resp.Status, err, text)
+		}
+	}
+}
+
+// awaitLabels is expect for labels that may still be on their way.
+func (p *plant) awaitLabels(judged, labelled, defective int64, a *machine) {
+	p.Helper()
+	p.await("the labels", func() bool { return total(a).Labelled >= labelled })
+	p.expect(judged, labelled, defective, a)
+}
+
+func TestALabelOfAReusedIDMustSayWhichPart(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 2)
+	today := time.Now()
+	yesterday := today.Add(-24 * time.Hour)
+	p.judge(0, 100, at(yesterday))
+	p.settle(p.agents...)
+	p.label(p.agents[0], allDefective(0, 50, time.Time{}))
+	p.judge(0, 110, at(today.Add(-10*time.Minute)))
+	p.judge(0, 110, at(today.Add(-5*time.Minute))) // the same parts
+	p.expect(210, 50, 50, p.agents...)
+
+	p.expectRefusal(truth(90, 110), `label 1: the id "A-0000090"`, `"judged"`, "10 of the batch's 20")
+	p.expect(210, 60, 51, p.agents...)
+	p.expectRefusal(allDefective(0, 10, today.Add(-3*time.Hour)), "names no part that was judged at")
+	for range 2 {
+		p.label(p.agents[0], append(allDefective(50, 60, yesterday), allDefective(50, 60, today.Add(-9*time.Minute))...))
+		p.expect(210, 80, 71, p.agents...)
+	}
+
+	a := p.agents[1]
+	want := a.ledger.Tallies()
+	for _, lose := range []string{"index", ""} {
+		a.stop()
+		p.check(os.RemoveAll(filepath.Join(a.dir, lose)))
+		p.start(a)
+		p.awaitLabels(210, 80, 71, a)
+		for i, got := range a.ledger.Tallies() {
+			if got.Key != want[i].Key || got.Total().Defective != want[i].Total().Defective {
+				t.Errorf("without its %q the agent has %+v, want %+v", lose, got, want[i])
+			}
+		}
+	}
+}
+
+func TestAPartThatCountsForNothingKeepsItsLabel(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	p.judge(0, 100, at(time.Now().Add(-24*time.Hour)), outsideARollout)
+	p.settle(p.agents...)
+	p.label(p.agents[0], allDefective(0, 50, time.Time{}))
+	p.judge(0, 100, at(time.Now()))
+	p.expect(100, 0, 0, p.agents...)
+	p.expectRefusal(allDefective(50, 100, time.Time{}), "more than once")
+	p.expect(100, 0, 0, p.agents...)
+}
+
+func TestALabelAheadOfItsRecordGoesToNoEarlierPart(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	now := time.Now()
+	p.judge(0, 100, at(now.Add(-time.Hour)))
+	p.judge(0, 10, at(now))
+	p.expect(110, 0, 0, p.agents...)
+	p.judge(10, 20, at(now))
+	p.expectRefusal(allDefective(10, 20, time.Time{}), "label 1")
+
+	p.nodes[0].mute.Store(true)
+	p.judge(20, 30, at(now))
+	p.expectRefusal(allDefective(20, 30, time.Time{}), "a node that does not answer")
+	p.label(p.agents[0], allDefective(20, 30, now))
+	p.nodes[0].mute.Store(false)
+	p.expect(130, 10, 10, p.agents...)
+	if first := p.agents[0].ledger.Tallies()[0]; first.Total().Labelled > 0 {
+		t.Errorf("the earlier parts have labels: %+v", first)
+	}
+}
+
+func TestTheLabelOfALostPartGoesToNoLaterOne(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	now := time.Now()
+	p.judge(0, 10, at(now))
+	p.settle(p.agents...)
+	p.label(p.agents[0], allDefective(10, 20, time.Time{}))
+	p.judge(0, 20, at(now.Add(time.Hour)))
+	p.expect(30, 0, 0, p.agents...)
+}
+
+// The ids come round after five minutes, and this time their parts are rejected.
+func TestAnIDThatComesRoundSoonTakesNoLabelIntoTheWrongCell(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	second := time.Now()
+	first := second.Add(-5 * time.Minute)
+	p.judge(0, 10, at(first), func(_ int, r *part.Record) { r.Reject, r.OtherReject = false, false })
+	p.judge(0, 10, at(second), func(_ int, r *part.Record) { r.Reject, r.OtherReject = true, true })
+	p.settle(p.agents...)
+	p.expectRefusal(allDefective(0, 10, time.Time{}), "more than once")
+	p.expectRefusal(allDefective(0, 10, second), "label 1")
+	p.expect(10, 0, 0, p.agents...)
+	p.label(p.agents[0], allDefective(0, 10, first))
+	p.expect(10, 10, 10, p.agents...)
+}
+
+func TestAContradictionIsNotCopiedAsAFirstLabel(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 10)
+	p.settle(a, b)
+	b.mute.Store(true) // it takes copies, but cannot pull
+	must(a.ledger.serveCopy(t.Context(), b.name, part.Batch{Labels: truth(0, 10)}))
+	p.label(a, allDefective(0, 10, time.Time{}))
+	b.mute.Store(false)
+	p.awaitLabels(10, 10, 1, b)
+}
