@@ -134,13 +134,15 @@ func (l *Log) Size() (size int64) {
 	return size
 }
 
-// Reaches reports whether the log has, or had and dropped, everything before the position.
-func (l *Log) Reaches(p Position) bool {
+// Reaches reports whether the log has, or had and dropped, everything before each of the positions.
+func (l *Log) Reaches(positions ...Position) bool {
 	segments := l.Segments()
-	if i := find(segments, p); i >= 0 {
-		return p.Offset <= segments[i].End.Offset
-	}
-	return p.Segment == 0 || len(segments) > 0 && p.Segment < segments[0].End.Segment
+	return !slices.ContainsFunc(positions, func(p Position) bool {
+		if i := find(segments, p); i >= 0 {
+			return p.Offset > segments[i].End.Offset
+		}
+		return p.Segment != 0 && (len(segments) == 0 || p.Segment >= segments[0].End.Segment)
+	})
 }
 
 func find(segments []Segment, p Position) int {

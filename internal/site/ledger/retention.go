@@ -86,6 +86,7 @@ func (l *Ledger) dropRecords(oldest seglog.Segment) error {
 			l.state.Expired[r.Version] = gap
 		}
 	}
-	// A full disk fails the save, and only the drop can cure that. The next save then has the gap.
+	l.state.Dropped = oldest.End.Segment
+	// A full disk fails the save, and only the drop can cure that. The next save has the gap, or else a start misses the segment.
 	return errors.Join(l.save(), l.records.Drop())
 }

@@ -1,13 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"kestrel/internal/clock"
@@ -44,8 +44,9 @@ type state struct {
 	FirstDisks map[string]uint64          `json:"first_disks"`
 	// Reused is when each line was last seen to use an id again.
 	Reused map[fleet.LineID]time.Time `json:"reused"`
-	// Expired spans the parts that each version judged and whose records are gone.
+	// Expired spans the parts that each version judged and whose records are gone, up to the segment Dropped.
 	Expired map[plan.Version]part.Gap `json:"expired"`
+	Dropped uint64                    `json:"dropped,omitempty"`
 	Watches []*watch                  `json:"watches"`
 }
 
@@ -54,10 +55,11 @@ func (s *state) reuses(line fleet.LineID) bool { return !s.Reused[line].IsZero()
 // checkpoint is what is saved with the index, in the same transaction.
 type checkpoint struct {
 	state
-	// LabelEnds has the end of each segment of labels, which shows one that has been cut short between two entries.
-	LabelEnds []seglog.Position        `json:"label_ends,omitempty"`
-	Tallies   []*tally                 `json:"tallies"`
-	Releases  map[plan.Version]release `json:"releases"`
+	// LabelEnds and RecordEnds have the end of each segment, which shows one that is gone or cut short between two entries.
+	LabelEnds  []seglog.Position        `json:"label_ends,omitempty"`
+	RecordEnds []seglog.Position        `json:"record_ends,omitempty"`
+	Tallies    []*tally                 `json:"tallies"`
+	Releases   map[plan.Version]release `json:"releases"`
 }
 
 func newCheckpoint() checkpoint {
@@ -105,8 +107,9 @@ func (l *Ledger) readCheckpoint() (checkpoint, error) {
 	if err := json.Unmarshal(data, &saved); err != nil {
 		return saved, fmt.Errorf("%w: %w", errDamaged, err)
 	}
-	lost := func(end seglog.Position) bool { return !l.labels.Reaches(end) }
-	if !l.records.Reaches(saved.Records) || lost(saved.Labels) || slices.ContainsFunc(saved.LabelEnds, lost) {
+	oldest, _ := l.records.Oldest()
+	removed := len(saved.RecordEnds) > 0 && saved.RecordEnds[0].Segment < cmp.Or(oldest.End, l.records.End()).Segment
+	if removed || !l.records.Reaches(append(saved.RecordEnds, saved.Records)...) || !l.labels.Reaches(append(saved.LabelEnds, saved.Labels)...) {
 		return saved, fmt.Errorf("%w: it covers more than the logs hold", errDamaged)
 	}
 	return saved, nil
@@ -140,6 +143,16 @@ func (l *Ledger) makeRoom() error {
 	return l.save()
 }
 
+// ends returns the ends of the segments after a given one. An empty one is not synced, so a power cut may take it.
+func ends(log *seglog.Log, after uint64) (list []seglog.Position) {
+	for _, segment := range log.Segments() {
+		if segment.End.Segment > after && segment.End.Offset > 0 {
+			list = append(list, segment.End)
+		}
+	}
+	return list
+}
+
 func (l *Ledger) save() error {
 	l.savedAt = clock.Now()
 	// Synced first, or after a power cut the checkpoint could count records that the log has lost.
@@ -147,10 +160,7 @@ func (l *Ledger) save() error {
 		return err
 	}
 	l.state.forgetWatches(l.plan.Load())
-	saved := checkpoint{state: l.state}
-	for _, segment := range l.labels.Segments() {
-		saved.LabelEnds = append(saved.LabelEnds, segment.End)
-	}
+	saved := checkpoint{state: l.state, LabelEnds: ends(l.labels, 0), RecordEnds: ends(l.records, l.state.Dropped)}
 	saved.Tallies, saved.Releases = l.counts.snapshot(l.plan.Load())
 	data, err := json.Marshal(saved)
 	if err != nil {

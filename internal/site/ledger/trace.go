@@ -7,9 +7,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"iter"
 	"log/slog"
 	"net/http"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/part"
@@ -18,8 +20,18 @@ import (
 	"kestrel/internal/wire"
 )
 
+// recordDelay is how long a node may hold a verdict's record back for the second opinion.
+const recordDelay = 5 * time.Second
+
+// trace is a query with the gaps and the records of one moment, so that none can expire unnoticed in between.
+type trace struct {
+	part.Query
+	gaps    []part.Gap
+	records iter.Seq2[seglog.Entry, error]
+}
+
 func (l *Ledger) serveTrace(w http.ResponseWriter, r *http.Request) {
-	q, gaps, err := l.prepareTrace(w, r)
+	t, err := l.prepareTrace(w, r)
 	if err != nil {
 		wire.WriteError(w, err)
 		return
@@ -28,28 +40,29 @@ func (l *Ledger) serveTrace(w http.ResponseWriter, r *http.Request) {
 	buffered := bufio.NewWriterSize(w, 64<<10)
 	out := part.TraceWriter{W: buffered}
 	// The gaps go out at once, so that the caller knows of them before the first part.
-	if err = errors.Join(out.Gaps(gaps), buffered.Flush(), http.NewResponseController(w).Flush()); err == nil {
-		err = errors.Join(l.scan(r.Context(), q, out, gaps), buffered.Flush())
+	if err = errors.Join(out.Gaps(t.gaps), buffered.Flush(), http.NewResponseController(w).Flush()); err == nil {
+		err = errors.Join(l.scan(r.Context(), t, out), buffered.Flush())
 	}
 	if err != nil && r.Context().Err() == nil {
 		slog.Warn("a trace was cut short", "error", err)
 	}
 }
 
-// prepareTrace brings the ledger up to date, and returns the query with its gaps.
-func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (q part.Query, gaps []part.Gap, err error) {
+// prepareTrace brings the ledger up to date for the request's query.
+func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, err error) {
+	var q part.Query
 	if _, err := l.Authorize(r, plan.PlantOperator); err != nil {
-		return q, nil, err
+		return t, err
 	}
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 1<<16)).Decode(&q); err != nil {
-		return q, nil, wire.Errorf(http.StatusBadRequest, "read the query: %v", plainly(err))
+		return t, wire.Errorf(http.StatusBadRequest, "read the query: %v", plainly(err))
 	}
 	if _, err := plan.ParseVersion(string(q.Version)); err != nil {
-		return q, nil, wire.Errorf(http.StatusBadRequest, "%v", err)
+		return t, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	p := l.plan.Load()
 	if p == nil {
-		return q, nil, errors.New("this site agent has no plan yet")
+		return t, errors.New("this site agent has no plan yet")
 	}
 	flushed := l.flush(r.Context(), func(fleet.NodeID) bool { return true })
 	err = l.withTurn(r.Context(), func() error {
@@ -58,12 +71,13 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (q part.Qu
 			return wire.Errorf(http.StatusNotFound, "plant %s knows of no version %s", p.Plant, q.Version)
 		}
 		l.heed()
-		if gaps = l.state.gaps(q, l.counts.release(q.Version), p, flushed); l.damaged.Load() {
-			gaps = append(gaps, part.Gap{Cause: part.Damaged})
+		t = trace{q, l.state.gaps(q, l.counts.release(q.Version), p, flushed), l.records.Read(seglog.Position{})}
+		if l.damaged.Load() {
+			t.gaps = append(t.gaps, part.Gap{Cause: part.Damaged})
 		}
 		return nil
 	})
-	return q, gaps, err
+	return t, err
 }
 
 // gaps returns the stretches that may hide parts which the query selects.
@@ -89,23 +103,23 @@ func (s *state) gaps(q part.Query, r release, p *plan.Plan, flushed map[fleet.No
 		gaps = append(gaps, expired)
 	}
 	for _, h := range holes {
-		if h.mayHide(r) && (h.Stepped() || q.Overlaps(h.From, h.To)) {
+		if h.mayHide(r) && (h.Stepped() || q.Overlaps(h.From.Add(-recordDelay), h.To)) {
 			gaps = append(gaps, h.Gap)
 		}
 	}
 	return gaps
 }
 
-// scan writes the blocks that match, and ends the trace. known are the gaps that it began with.
-func (l *Ledger) scan(ctx context.Context, q part.Query, out part.TraceWriter, known []part.Gap) error {
+// scan writes the blocks that match, and ends the trace.
+func (l *Ledger) scan(ctx context.Context, t trace, out part.TraceWriter) error {
 	var decoder part.Decoder
 	var found []part.Gap
-	for entry, err := range l.records.Read(seglog.Position{}) {
+	for entry, err := range t.records {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		// A block spells out its versions, so most can be passed over without decoding.
-		if !entry.Damaged && !bytes.Contains(entry.Data, []byte(q.Version)) {
+		if !entry.Damaged && !bytes.Contains(entry.Data, []byte(t.Version)) {
 			continue
 		}
 		_, records, err := decoder.Decode(entry.Data)
@@ -113,7 +127,7 @@ func (l *Ledger) scan(ctx context.Context, q part.Query, out part.TraceWriter, k
 			found = []part.Gap{{Cause: part.Damaged}}
 		}
 		for i := range records {
-			if q.Matches(&records[i]) {
+			if t.Matches(&records[i]) {
 				if err := out.Block(entry.Data); err != nil {
 					return err
 				}
@@ -122,7 +136,7 @@ func (l *Ledger) scan(ctx context.Context, q part.Query, out part.TraceWriter, k
 		}
 	}
 	l.damaged.Store(found != nil)
-	if slices.Contains(known, part.Gap{Cause: part.Damaged}) {
+	if slices.Contains(t.gaps, part.Gap{Cause: part.Damaged}) {
 		return out.End(nil)
 	}
 	return out.End(found)

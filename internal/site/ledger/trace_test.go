@@ -113,6 +113,72 @@ func TestGapsFromBeforeAVersionStayOutAfterAPowerCut(t *testing.T) {
 	p.expectTrace(a, v2, 90, part.Crashed)
 }
 
+// The node's journal is gone too, so that it cannot mend the loss.
+func TestAFileOfRecordsThatIsEmptiedOrRemovedShowsAsAGap(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(string) error{"emptied": func(path string) error { return os.Truncate(path, 0) }, "removed": os.Remove} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, 1, 1)
+			a, n := p.agents[0], p.nodes[0]
+			for from := 0; from < 200; from += 100 {
+				p.judge(from, from+100)
+				p.settle(a)
+				a.stop()
+				p.start(a)
+			}
+			p.settle(a)
+			n.stop()
+			p.setPlan(func(next *plan.Plan) { next.Lines[0].Nodes = nil })
+			a.stop()
+			p.check(lose(must(filepath.Glob(filepath.Join(a.dir, "records/*")))[0]))
+			p.start(a)
+			p.expectTrace(a, v2, 90, part.Lost)
+		})
+	}
+}
+
+// A record waits for its second opinion, so it can be older than the last block that left the node.
+func TestAGapMayHidePartsFromJustBeforeIt(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	p.judge(0, 100)
+	p.settle(p.agents...)
+	p.nodes[0].stop()
+	_, gaps := p.trace(p.agents[0], v2)
+	if len(gaps) != 1 {
+		t.Fatalf("got the gaps %v", gaps)
+	}
+	p.expectTrace(p.agents[0], part.Query{Version: "v2", To: gaps[0].From.Add(-time.Second)}, 90, part.Unreachable)
+}
+
+func TestPowerCutsLeaveNoEmptyGapAndNoneForALaterVersion(t *testing.T) {
+	t.Parallel()
+	const cuts = 4
+	p := newPlant(t, 2, 2)
+	all := slices.Concat(p.agents, p.nodes)
+	for i := range cuts {
+		p.judge(100*i, 100*i+100)
+		p.settle(p.agents...)
+		for _, m := range all {
+			p.crash(m)
+		}
+		p.start(all...)
+	}
+	p.settle(p.agents...)
+	p.setPlan(func(next *plan.Plan) {
+		next.Rollouts = []plan.Rollout{{Release: plan.Release{Version: "v3", Since: next.Epoch}}}
+	})
+	p.setPlan(func(next *plan.Plan) { next.Rollouts, next.Withdrawn = nil, []plan.Version{"v3"} })
+	for version, want := range map[plan.Version]int{"v2": cuts * len(p.nodes), "v3": 0} {
+		trace := must(p.openTrace(part.Query{Version: version}, p.agents...))
+		trace.Close()
+		if len(trace.Gaps) != want || slices.ContainsFunc(trace.Gaps, func(g part.Gap) bool { return g.From.Equal(g.To) }) {
+			t.Errorf("%s has the gaps %v, want %d with a length", version, trace.Gaps, want)
+		}
+	}
+}
+
 func TestNodeWithoutADiskShipsFromMemory(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
