@@ -40,7 +40,7 @@ With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave t
   kestrel rollback v2 --to v1`,
 		Args: arguments(1, 1),
 	}
-	cmd.Flags().Var(&to, "to", "the version to return to, instead of each line's newest good one")
+	cmd.Flags().Var(&to, "to", "the version to return to, instead of each line's newest good one; if it has passed no gate, only for lines that have none")
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every node has confirmed, and name those that have not")
 	withTimeout := timeoutFlag(cmd, rollbackPromise)
 	options := changeFlags(cmd, false)
