@@ -105,6 +105,7 @@ func TestOverrideThatReachedOneReplicaUndoesNothing(t *testing.T) {
 	c := newCluster(t, 3)
 	c.tune = func(r *Replica) { r.tuning.trialTicks = 20 }
 	c.start(c.all()...)
+	c.settle() // with one replica still to boot, the override would leave a majority without the log
 	c.write(1, "x")
 	stray := founding([]byte(`["backup"]`))
 	stray.History, stray.Term = history{Number: 99, Term: 50}, 50
