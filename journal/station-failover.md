@@ -23,6 +23,12 @@ Lines now also start 3 ms apart.
 
 A request that loses the race is left to finish. Cancelling it closes an HTTP/1 connection, which adds cost just when the line is slow.
 
+## A last round of refusals
+
+Two one-slot nodes swap in turn, and the second leaves 10 to 50 ms after the first is back. On an overloaded machine a station asked the
+first while it was out, stood still, asked the second while that was out, and gave up at its deadline: one part in 1,642, on a line that
+never emptied. It now asks every node that refused once more. A pause between the turns would only have made this rarer, and every rollback slower.
+
 ## Not http.Transport
 
 It keeps two goroutines for each connection. A profile showed a quarter of the CPU time in the garbage collector, scanning stacks.

@@ -98,6 +98,7 @@ func (l *Line) Judge(ctx context.Context, part string, image oip.Tensor) (oip.Ve
 		out     int
 		refused []*node
 		lastErr error
+		overdue bool
 	)
 	for {
 		if awaited == nil && len(queue) > 0 {
@@ -116,7 +117,10 @@ func (l *Line) Judge(ctx context.Context, part string, image oip.Tensor) (oip.Ve
 				return oip.Verdict{}, got.err
 			}
 			out--
-			refused, lastErr = append(refused, got.node), fmt.Errorf("%s: %w", got.node.url, got.err)
+			lastErr = fmt.Errorf("%s: %w", got.node.url, got.err)
+			if got.took < max(l.options.Timeout, l.options.Deadline) { // a frozen node is not waited for twice
+				refused = append(refused, got.node)
+			}
 			if got.node == awaited {
 				awaited = nil
 			}
@@ -139,7 +143,11 @@ func (l *Line) Judge(ctx context.Context, part string, image oip.Tensor) (oip.Ve
 			return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, ctx.Err())
 		}
 		if out == 0 && len(queue) == 0 && time.Since(start)+patience >= l.options.Deadline {
-			return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, lastErr)
+			if overdue || len(refused) == 0 {
+				return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, lastErr)
+			}
+			// The refusals came at different moments, so only one more round shows that the line has no node in service.
+			queue, refused, overdue = refused, nil, true
 		}
 	}
 }
@@ -148,13 +156,13 @@ func (l *Line) Judge(ctx context.Context, part string, image oip.Tensor) (oip.Ve
 // line that is slow from load would then pay for a new one with each part.
 func (l *Line) ask(ctx context.Context, part string, req *oip.Request, n *node, answers chan<- answer) {
 	l.attempts.Go(func() {
+		sent := time.Now()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), l.options.Timeout)
 		defer cancel()
 		done := func(oip.Verdict, error) {}
 		if l.options.Trace != nil {
 			done = l.options.Trace(part, n.url)
 		}
-		sent := time.Now()
 		verdict, err := req.Send(ctx, n.pool, n.url)
 		now := time.Now()
 		done(verdict, err)

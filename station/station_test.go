@@ -183,3 +183,21 @@ func TestAConnectionThatTheNodeClosedCostsNoAttempt(t *testing.T) {
 	lone.server.CloseClientConnections()
 	judge(t, line, 1)
 }
+
+// The first node is out when it is asked, and by the time that the second has said the same, it is back.
+func TestNodesThatSwapInTurnCostNoPartOnASlowStation(t *testing.T) {
+	const deadline = 100 * time.Millisecond
+	var back atomic.Bool
+	first := &node{before: func(n int64) error {
+		if back.Load() {
+			return nil
+		}
+		return refusing(n)
+	}}
+	second := &node{before: func(n int64) error {
+		time.Sleep(2 * deadline)
+		back.Store(true)
+		return refusing(n)
+	}}
+	judge(t, start(t, station.Options{Deadline: deadline, Timeout: time.Minute}, first, second), 1)
+}
