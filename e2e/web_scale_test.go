@@ -19,8 +19,8 @@ import (
 	"kestrel/internal/plan"
 )
 
+// It runs alone: its HQ and plants are in this process, where they would starve the other tests' cameras.
 func TestControlRoomShowsThreeThousandNodesAndTheirTroubles(t *testing.T) {
-	t.Parallel()
 	b := newBrowser(t)
 	f := newPaperFleet(t, 24, 12*time.Second)
 	room := b.signIn(f.link())
