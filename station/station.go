@@ -88,24 +88,17 @@ func (l *Line) Judge(ctx context.Context, part string, image oip.Tensor) (oip.Ve
 	if err != nil {
 		return oip.Verdict{}, err
 	}
-	start := time.Now()
-	queue, patience := l.roster.order(start)
-	answers := make(chan answer, len(queue)) // a node is never asked twice at once, so no send blocks
-	timer := time.NewTimer(patience)
+	s := search{Line: l, start: time.Now()}
+	s.queue, s.patience = l.roster.order(s.start)
+	answers := make(chan answer, len(s.queue)) // a node is never asked twice at once, so no send blocks
+	timer := time.NewTimer(s.patience)
 	defer timer.Stop()
-	var (
-		awaited *node // the node asked last, until it answers or is given up on
-		out     int
-		refused []*node
-		lastErr error
-		overdue bool
-	)
-	for {
-		if awaited == nil && len(queue) > 0 {
-			awaited, queue = queue[0], queue[1:]
-			l.ask(ctx, part, req, awaited, answers)
-			out++
-			timer.Reset(patience)
+	for !s.hopeless() {
+		if s.awaited == nil && len(s.queue) > 0 {
+			s.awaited, s.queue = s.queue[0], s.queue[1:]
+			l.ask(ctx, part, req, s.awaited, answers)
+			s.out++
+			timer.Reset(s.patience)
 		}
 		select {
 		case got := <-answers:
@@ -116,40 +109,72 @@ func (l *Line) Judge(ctx context.Context, part string, image oip.Tensor) (oip.Ve
 			if errors.Is(got.err, oip.ErrBadInput) {
 				return oip.Verdict{}, got.err
 			}
-			out--
-			lastErr = fmt.Errorf("%s: %w", got.node.url, got.err)
-			if got.took < max(l.options.Timeout, l.options.Deadline) { // a frozen node is not waited for twice
-				refused = append(refused, got.node)
-			}
-			if got.node == awaited {
-				awaited = nil
-			}
+			s.failed(got)
 		case now := <-timer.C:
-			if awaited != nil {
-				l.roster.avoid(awaited, now.Add(avoidSilent))
-				if len(queue) > 0 && !l.roster.mayHedge() {
-					// Parts that are overdue look ever less often, or a backlog would spend the CPU that could clear it.
-					timer.Reset(max(patience, 2*(now.Sub(start)-l.options.Deadline)))
-					continue
-				}
-				awaited = nil
-			}
-			// A node that refused may be back: two that swap in turn can each be caught out of service.
-			if now.Sub(start) < l.options.Deadline {
-				queue, refused = append(queue, refused...), nil
-				timer.Reset(patience)
+			if again := s.losePatience(now); again > 0 {
+				timer.Reset(again)
 			}
 		case <-ctx.Done():
 			return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, ctx.Err())
 		}
-		if out == 0 && len(queue) == 0 && time.Since(start)+patience >= l.options.Deadline {
-			if overdue || len(refused) == 0 {
-				return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, lastErr)
-			}
-			// The refusals came at different moments, so only one more round shows that the line has no node in service.
-			queue, refused, overdue = refused, nil, true
-		}
 	}
+	return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, s.lastErr)
+}
+
+// search is one part's way through the line's nodes.
+type search struct {
+	*Line
+	start    time.Time
+	patience time.Duration
+	// queue holds the nodes yet to be asked, and refused those that may be asked again.
+	queue, refused []*node
+	// awaited is the node asked last, until it answers or is given up on.
+	awaited   *node
+	out       int
+	lastErr   error
+	lastRound bool
+}
+
+func (s *search) failed(got answer) {
+	s.out--
+	s.lastErr = fmt.Errorf("%s: %w", got.node.url, got.err)
+	if got.took < max(s.options.Timeout, s.options.Deadline) { // a frozen node is not waited for twice
+		s.refused = append(s.refused, got.node)
+	}
+	if got.node == s.awaited {
+		s.awaited = nil
+	}
+}
+
+// losePatience lets the next node be asked. It returns when to look again, or zero if only an answer can change anything.
+func (s *search) losePatience(now time.Time) (again time.Duration) {
+	overdue := now.Sub(s.start) - s.options.Deadline
+	if s.awaited != nil {
+		s.roster.avoid(s.awaited, now.Add(avoidSilent))
+		if len(s.queue) > 0 && !s.roster.mayHedge() {
+			// Parts that are overdue look ever less often, or a backlog would spend the CPU that could clear it.
+			return max(s.patience, 2*overdue)
+		}
+		s.awaited = nil
+	}
+	if overdue >= 0 {
+		return 0
+	}
+	// A node that refused may be back: two that swap in turn can each be caught out of service.
+	s.queue, s.refused = append(s.queue, s.refused...), nil
+	return s.patience
+}
+
+// hopeless reports whether to give up. The first time that nobody is left to ask in time, it queues those who refused
+// instead: they did so at different moments, so only one more round shows that no node is in service.
+func (s *search) hopeless() bool {
+	if s.out > 0 || len(s.queue) > 0 || time.Since(s.start)+s.patience < s.options.Deadline {
+		return false
+	}
+	if !s.lastRound {
+		s.queue, s.refused, s.lastRound = s.refused, nil, true
+	}
+	return len(s.queue) == 0
 }
 
 // ask sends the part to one node. The attempt outlives a lost race: cancelling it would close its connection, and a
