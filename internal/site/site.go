@@ -30,7 +30,7 @@ import (
 
 type site struct {
 	*machine.Machine
-	// link carries messages to HQ, and bulkLink model bytes.
+	// link carries messages to HQ, and bulkLink model bytes. Reports repeat themselves, so they go compressed.
 	link, bulkLink *http.Client
 	booted         time.Duration
 	ledger         *ledger.Ledger
@@ -88,7 +88,7 @@ func newSite(m *machine.Machine) (*site, error) {
 	}
 	s := &site{
 		Machine: m, booted: clock.Now(),
-		link:     wire.NewClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
+		link:     wire.Compressing(wire.NewClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy())),
 		bulkLink: wire.NewBulkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 	}
 	var err error
