@@ -1,6 +1,10 @@
 package health
 
-import "kestrel/internal/plan"
+import (
+	"time"
+
+	"kestrel/internal/plan"
+)
 
 // Confirmation is HQ's answer to a report. It says that Epoch was current at some moment after the report was sent.
 type Confirmation struct {
@@ -13,6 +17,8 @@ type Confirmation struct {
 	Tenure uint64 `json:"tenure"`
 	// Starts lists the candidates that nodes may start to serve: those whose earlier waves' required nodes are fresh.
 	Starts []plan.Version `json:"starts,omitempty"`
+	// Gap is the least time that HQ wants between an agent's exchanges, however much changes in the plant.
+	Gap time.Duration `json:"gap,omitempty"`
 	// WantPlan asks for the agent's newest plan, which an HQ restored from a backup must merge before it issues another.
 	WantPlan bool `json:"want_plan,omitempty"`
 	// Witness is what HQ remembers of the plant's ledgers.

@@ -37,6 +37,8 @@ type tenure struct {
 	// reports counts those that brought news. news is closed by the next.
 	reports uint64
 	news    chan struct{}
+	// lookTime is how long the last view took to make.
+	lookTime time.Duration
 }
 
 func newTracker(since time.Duration) *status.Tracker {

@@ -19,6 +19,9 @@ import (
 	"kestrel/internal/wire"
 )
 
+// gapPerPlant holds a fleet of any size to 2,000 exchanges a second, even when all of its nodes change at once.
+const gapPerPlant = time.Millisecond
+
 // servePlan holds an agent's poll until its plant has a newer plan. Every replica does, from what it has applied.
 func (s *server) servePlan(ctx context.Context, from pki.Name, req wire.PlanRequest) (wire.PlanAnswer, error) {
 	if s.log.Status().Booting {
@@ -84,6 +87,7 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in wire.Excha
 	state := s.machine.state()
 	answer := t.tracker.Exchange(state, arrival, clock.Now())
 	answer.Nonce, answer.Witness = in.Nonce, state.Witnesses[arrival.Plant]
+	answer.Gap = gapPerPlant * time.Duration(len(state.Fleet.Plants))
 	if len(in.Report.Nodes)+len(in.Report.Tallies) > 0 {
 		t.reports++
 		close(t.news)

@@ -88,6 +88,9 @@ func (s *server) ownView() api.Replica {
 	}
 }
 
+// lookRest is how much longer a watcher rests than its view takes. Reports wait while one is made, and a large fleet always has news.
+const lookRest = 4
+
 // look gives a view of the fleet and its cursor. If after is the current cursor, it first waits a while for news.
 func look[View any](ctx context.Context, s *server, after string,
 	view func(*status.Tracker, *rollout.State, time.Duration) (View, error)) (_ View, cursor string, _ error) {
@@ -97,6 +100,11 @@ func look[View any](ctx context.Context, s *server, after string,
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if rest := lookRest * t.lookTime; after != "" {
+		t.mu.Unlock()
+		clock.Sleep(ctx, rest)
+		t.mu.Lock()
+	}
 	if now := s.machine.current.Load(); after == t.cursor(now) {
 		news := t.news
 		t.mu.Unlock()
@@ -111,8 +119,9 @@ func look[View any](ctx context.Context, s *server, after string,
 	if err := ctx.Err(); err != nil {
 		return *new(View), "", err
 	}
-	now := s.machine.current.Load()
-	v, err := view(t.tracker, now.State, clock.Now())
+	now, began := s.machine.current.Load(), clock.Now()
+	v, err := view(t.tracker, now.State, began)
+	t.lookTime = clock.Now() - began
 	return v, t.cursor(now), err
 }
 

@@ -9,8 +9,10 @@ import (
 	"kestrel/internal/plan"
 )
 
-// The pace of exchanges with HQ when nothing has changed.
+// The time between exchanges with HQ.
 const (
+	// leastGap gathers the reports of nodes that change together into one exchange.
+	leastGap = 50 * time.Millisecond
 	busyPace = time.Second
 	restPace = 3 * time.Second
 	// linkSilence is how long HQ may be silent before the agent counts as cut off.
@@ -90,9 +92,9 @@ func (a *Agent) Confirmed(e Exchange, c health.Confirmation) {
 	a.news++
 }
 
-// Pace returns the time between exchanges when nothing has changed.
-func (a *Agent) Pace() time.Duration {
-	pace := restPace
+// Pace returns the time between exchanges when HQ should hear of something at once, and when nothing has changed.
+func (a *Agent) Pace() (gap, pace time.Duration) {
+	pace = restPace
 	for _, n := range a.nodes {
 		if n.said.Confirm || n.said.Report.Fetch.Version != "" {
 			pace = busyPace
@@ -101,7 +103,8 @@ func (a *Agent) Pace() time.Duration {
 	if a.stock.fetch.Version != "" {
 		pace = busyPace
 	}
-	return min(pace, a.settings().HealthMaxAge/8)
+	pace = min(pace, a.settings().HealthMaxAge/8)
+	return min(max(leastGap, a.link.last.Gap), pace), pace
 }
 
 // Link returns how long HQ has been silent, and whether the agent still counts as connected.

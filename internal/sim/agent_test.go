@@ -166,10 +166,11 @@ func (a *agent) exchange() {
 	end := func() {
 		if a.exchanges == number && a.busy {
 			a.busy = false
+			gap, pace := a.rules.Pace()
 			if a.hurry {
-				a.awaitExchange(50 * time.Millisecond)
+				a.awaitExchange(gap)
 			}
-			a.awaitExchange(a.rules.Pace())
+			a.awaitExchange(pace)
 		}
 	}
 	reply := hq.replyTo(&a.process)

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// exchangeGap gathers the reports of nodes that change together into one exchange.
-	exchangeGap = 50 * time.Millisecond
 	// exchangeTimeout is when an exchange is given up and made anew, with newer reports.
 	exchangeTimeout = 5 * time.Second
 	// leaderPatience is how long the last leader has an exchange to itself.
@@ -64,14 +62,14 @@ func (s *site) exchange(ctx context.Context) {
 			}
 		}
 		s.mu.Lock()
-		next := began + s.rules.Pace()
+		gap, pace := s.rules.Pace()
 		s.mu.Unlock()
-		timer := time.NewTimer(next - clock.Now())
+		timer := time.NewTimer(began + pace - clock.Now())
 		select {
 		case <-timer.C:
 		case <-newClaim:
 		case <-current.Done():
-			clock.Sleep(ctx, began+exchangeGap-clock.Now())
+			clock.Sleep(ctx, began+gap-clock.Now())
 		case <-ctx.Done():
 		}
 		timer.Stop()
