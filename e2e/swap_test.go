@@ -189,3 +189,16 @@ func TestRollbackThatNeedsALoadKeepsJudgingAndMarksItsVerdicts(t *testing.T) {
 		t.Fatal("no verdict was marked while the node loaded v1")
 	}
 }
+
+func TestStrandedCandidateGivesWayToTheVersionThatAnOperatorNames(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.publish("v2", goodModel)
+	r.publish("v3", loading(goodModel, 500))
+	r.start("v2", atOnce+heldGate)
+	r.awaitServing("*", "v2")
+	// This cancels v2 and leaves no good version, so the nodes hear of v3 only through a notice.
+	r.run("rollback", "v1")
+	r.Verdicts.Allow("v3", 1)
+	r.rollBackAndWait("v1", "--to", "v3", "--timeout", "1m")
+	r.awaitServing("*", "v3")
+}

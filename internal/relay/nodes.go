@@ -78,7 +78,9 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	answer = poll.Answer{Beacon: a.link.last.Beacon, Holds: a.stock.holds, Locals: p.Locals.Missing(memory.Locals)}
 	// The view gives the highest epoch, saved or not, so that no booting node takes a lower one for the newest.
 	answer.View = poll.View{Boot: a.boot, Epoch: a.memory.Epoch(), Settled: now >= a.booted+settleTime, Tenure: a.link.last.Tenure}
-	if to := a.retreat(p); to != "" && to != p.Seen.Retreat {
+	// A node that has loaded its fallback on a notice needs the plan. A bare retreat would end the notice, and the node
+	// would unload a version that its own plan does not know.
+	if to := a.retreat(p); to != "" && to != p.Seen.Retreat && p.Seen.Notice == "" {
 		// Nothing else goes with it, since every byte and every answer that it prompts would delay other nodes' retreats.
 		view := p.Seen
 		view.Retreat = to
