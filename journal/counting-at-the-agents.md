@@ -67,7 +67,7 @@ read transaction for each new part, and inserts all over the tree, as `1000` sor
 | At first | 5.2 µs a record | 19.0 | 1.3 |
 | The id's length before the id; no search beyond a line's highest key; buffers reused; a save a minute, not two | 2.8 | 10.9 | 0.7 |
 
-The changes were measured together, and the machine's load varied. Packing many parts into one value might halve it
+Since then the index has [every part](reused-ids.md), so the last column no longer holds. The changes were measured together, and the machine's load varied. Packing many parts into one value might halve it
 again. It was not built: 24,000 parts a second on two agents each now take about a seventh of a core.
 
 ## Measured

@@ -49,8 +49,38 @@ A second round (800 runs each, errors independent) looked for the rest:
 | - no test of strata, in effect | 573 |
 
 Only the margin reaches the target. At 3.5 times, with a look every 10 s and 2,000 runs, one line at 0.90 passed 0.55% of the time, and 1.2% with
-shared misses, against a target of 0.5%. A bad line that passes costs more than 250 labels do, so the margin stays and the target is missed. We left
-the two changes of wealth as well: they gain 3%, and are tuned to one value of `max_recall_drop`.
+shared misses, against a target of 0.5%. A bad line that passes costs more than 250 labels do, so the margin stays and the target is missed.
+
+## What bounds the labels to pass
+
+A third round used a throwaway model of the wave: six lines, no weights or delays, and a look every nine labelled defects. It gives 1,260 for
+the gate above, where the bench gave 1,292. Medians and means are of 8,000 runs, 2,000 with shared misses and 1,000 with near twins, which
+disagree on 0.4% of defects. Bad lines are of 20,000 runs or more.
+
+For a median of 1,000, each line must pass by its 167th defect in 89% of runs. A line's bet gains at most 0.029 a defect, with a spread of 2.2
+after 167, and needs 3.0. So the average line passes after about 105, and the slowest of six after about 200 at the best stake.
+
+The only slack is in being valid at every look. With one look at 780 defects in all, the most powerful test of a 6% loss at 95% passes up to 58% of
+waves (from the dual of the Neyman-Pearson problem over the rate of gained defects). But it never passes the others. So we tried to buy some of that:
+
+| A line's rule | Equal: median / mean | Shared misses / near twins | One line at 0.90 passes: independent / shared | Keeps 95% at a 6% loss |
+|---|---|---|---|---|
+| As before | 1,260 / 1,352 | 855 / 585 | 0.08% / 0.19% | Proved |
+| **Wealth of 2, 3, 15, 60, 20%** | **1,206 / 1,311** | **846 / 594** | **0.13% / 0.23%** | **Proved** |
+| Wealth of 1, 2, 7, 80, 10%, as in the next five rows | 1,188 / 1,292 | 837 / 594 | 0.15% / 0.30% | Proved |
+| ln E of 4.2, falling to 2.75 at 130 defects | 1,143 / 1,274 | 873 / 774 | 0.12% / 0.27% | By exact calculation |
+| 3.5, falling to 2.69 on a clock that gained defects speed up | 1,134 / 1,259 | 900 / 675 | 0.17% / 0.23% | By exact calculation |
+| A bet against 5%: 3.5, falling to 1.1 at 140 defects | 1,053 / 1,258 | 909 / 819 | 0.15% / 0.39% | About: 4.6% in simulation |
+| The same, falling to 0.9 at 125 | 990 / 1,189 | 828 / 756 | 0.31% / **0.57%** | No: 6.6% |
+| A margin of 7%, and the line's own estimate within 2% | 990 / 1,206 | 693 / not run | 0.48% / **0.68%** | No |
+| One exact look at 145 defects that takes 4%, and 1% for the bet | 1,080 / 1,382 | 927 / 855 | 0.38% / 0.47% | By exact calculation |
+
+Of about 200 rules, every one with a median of 1,000 or less passed the bad line with shared misses in over 0.5% of runs. None that kept the
+confidence came under 1,050. Those that came near it are up to 46% slower on near twins, and their thresholds hold for one margin and one
+confidence, without weights or runs. So we only moved the wealth, and the target is still missed. That is a search, and no proof that it cannot be met.
+
+We had expected the falling threshold to reach about 1.6. That reckoned with one rate of gained defects. A line that gains none
+gives half the information for each defect, and the threshold must hold for it too.
 
 ## Stopping a model at 0.50
 

@@ -30,6 +30,33 @@ none. We saw this by reasoning, and then built the case: no false rejects, and o
 
 `TestLuckyWindowsDoNotPassAWave` holds this.
 
+## Windows that lengthen
+
+A wave with slow labels lasts days, and a wrong clock can name any number of windows, so their number needs a bound: each is a tally in
+every report. The first bound let window numbers repeat. That put a part whose label had long since come in one group with parts whose
+labels were still on their way, which is what windows are there to prevent. Now a line's windows double whenever its wave would have
+more than 48. The level depends only on the parts' times, so both agents reach the same one. HQ keeps the shorter tallies that it
+has, and takes the fullest level for each long window.
+
+The change was made by reasoning, and the bench went on with ten-minute windows of its own. It now uses the agents' type, and we compared:
+
+| Slow labels, 2,000 runs | Ten minutes, no bound | Numbers repeat after 48 | **Windows lengthen** |
+|---|---|---|---|
+| Labelled defects to pass an equal model, median | 1,267 | 1,241 | 1,253 |
+| 0.96 passes | 0.85% | 0.8% | 0.8% |
+| 0.96 passes: biased labels, fourfold jumps | 0.2% | 0.3% | 0.3% |
+| Equal model rolled back: the same | 0.1% | 0.05% | 0.1% |
+
+So lengthening costs nothing that the bench can see. Nor does the bench show the harm that we had expected of repeating numbers,
+perhaps because its labels are at most two hours late. Labels that are days late were not tried.
+
+## One audit in a window
+
+A window was left out if over half of its audits said defective, as a sign that the plant labels only its finds. On a slow line a window
+has one audit, so that left out exactly the windows in which an audit had found a miss. Reading the code showed it: `min_recall: 0.9`
+passed counts with a recall of a third. The bench had no such case, as it never sets `min_recall`. A window is now left out only if the
+stratum's audits say the same, or it has ten such labels. `TestSparseAuditsThatFindMissesCount` holds this.
+
 ## The watch after promotion
 
 The plan was a CUSUM over labels as they arrive. We dropped it before building it: a shift's audits come as one file, and a few hundred

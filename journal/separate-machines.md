@@ -66,7 +66,8 @@ Every missing part lay within a named gap.
 - A `rollout start` was under way when all of HQ lost power. Two of its connections went silent, so it waited 13 s and exited 3, although
   HQ was back in under 2 s. The change had been made. That keeps the promise, but the client could send the request again by itself.
 - After many cuts, the trace of a withdrawn version named 56 gaps. Most were from before that version was published, and 15 had no length.
-  That is safe, but hides the five that mattered.
+  That is safe, but hides the five that mattered. Both have since been mended where the rollout reached the plant
+  (`TestPowerCutsLeaveNoEmptyGapAndNoneForALaterVersion`).
 
 ## The fleet
 

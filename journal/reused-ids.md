@@ -1,0 +1,40 @@
+# Labels for ids that are used again
+
+## Problem
+
+Serial numbers wrap, and many restart each day. A label named only an id and a line, and may come days late. At first an id was one part
+for as long as the index had it. Then it became a new part after 30 minutes, and a label went to the last part judged before the label came.
+
+That is a guess, and the manual listed the ways in which it went wrong. The worst needs no fault. Parts outside a rollout were not in the index, so
+yesterday's labels waited there, and went to today's parts with the same numbers. "Defective" then lands on parts that both versions passed, and the true
+labels are ignored as contradictions.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Choose by the time at which the label came | Built first. Wrong whenever a label is later than the id's next use |
+| Drop a waiting label after some time | A wrong clock then loses the labels of unique ids |
+| Require the time of the verdict on every label | Always right, but every plant with unique ids would pay for it |
+| Take a label back once it proves ambiguous | HQ keeps the fuller tally, so counts cannot fall |
+| Index a sample of ids, and distrust a line that repeats them | Cheap, but the first parts after a wrap still get wrong labels |
+| **Index every part, take an optional time, and refuse what is in doubt** | Chosen |
+
+Only the first and the last were built.
+
+## Decisions within it
+
+- **A refusal is a 409, and the rest of the batch is saved.** 200 promises that every label is saved, and a sender may never read a count
+  in its body. Refusing the whole batch would let one reworked part block all others.
+- **The agent that takes a label writes its part's time into it.** The other agent, and one that refills a new disk, get records in another
+  order. They need not choose again.
+- **Times are matched by window,** since the index had that from the node's clock already. Parts with one id are three windows apart, so one either way is safe.
+  The index kept its format, as a rebuild would make an agent forget its past.
+- **A line that has reused an id ships its records before its labels are placed.** Otherwise a quick label would go to the earlier part. Lines with
+  unique ids are spared the round trip, so a line's very first reuse can still be outrun.
+
+## Cost
+
+`BenchmarkCount` on one core of a busy machine, one run each: a part after promotion now takes 1.9 µs where it took 0.6, which is what it takes in a
+rollout. Random ids take 12 to 18 µs in a rollout, and will now do so at rest. The index also grows at rest, up to its limit. It is still unmeasured
+with an index larger than memory.
