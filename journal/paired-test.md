@@ -79,6 +79,8 @@ Of about 200 rules, every one with a median of 1,000 or less passed the bad line
 confidence came under 1,050. Those that came near it are up to 46% slower on near twins, and their thresholds hold for one margin and one
 confidence, without weights or runs. So we only moved the wealth, and the target is still missed. That is a search, and no proof that it cannot be met.
 
+In the bench itself (seed 2028, 20,000 runs, a look every 30 s), the chosen rule passed the bad line in 0.10% of runs, and 0.16% with shared misses.
+
 We had expected the falling threshold to reach about 1.6. That reckoned with one rate of gained defects. A line that gains none
 gives half the information for each defect, and the threshold must hold for it too.
 

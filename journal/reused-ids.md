@@ -32,6 +32,8 @@ Only the first and the last were built.
   The index kept its format, as a rebuild would make an agent forget its past.
 - **A line that has reused an id ships its records before its labels are placed.** Otherwise a quick label would go to the earlier part. Lines with
   unique ids are spared the round trip, so a line's very first reuse can still be outrun.
+- **A silent node holds up late labels only where ids wrap.** We first refused them on any line that had reused an id. One test piece and one
+  dead node would then have stopped a line's evidence. It now takes ten reused ids in a row.
 
 ## Cost
 

@@ -78,7 +78,7 @@ func (l *Ledger) partOf(f *finder, label part.Label, behind bool) (_ entry, doub
 		return e, "has been judged more than once" + remedy
 	case dated && slot == "" && !behind && f.find(keyOf(label.Line, label.Part)).seen:
 		return e, "names no part that was judged at " + label.Judged.Format(time.RFC3339)
-	case !dated && behind && l.state.reuses(l.lineOf(label)) && (!e.seen || !within(samePart, e.millis, label.Received)):
+	case !dated && behind && l.state.wraps(l.lineOf(label)) && e.seen && !within(samePart, e.millis, label.Received):
 		return e, "may have been used again on a node that does not answer" + remedy
 	}
 	return e, ""

@@ -144,8 +144,8 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record, live bool) err
 			// Even a part that counts for nothing is noted, or its label could go to another with its id.
 			if r.ID != "" {
 				fresh, reused := f.note(keyOf(string(line), r.ID), &e, l.state.reuses(line))
-				if reused {
-					l.state.Reused[line] = time.Now()
+				if fresh || reused {
+					l.state.noteID(line, r.ID, reused)
 				}
 				if !fresh {
 					continue

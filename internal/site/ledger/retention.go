@@ -56,7 +56,7 @@ func (l *Ledger) expire() error {
 	if err != nil || !byAge {
 		return err
 	}
-	maps.DeleteFunc(l.state.Reused, func(_ fleet.LineID, at time.Time) bool { return time.Since(at) > retention })
+	maps.DeleteFunc(l.state.Reused, func(_ fleet.LineID, r *reuse) bool { return time.Since(r.At) > retention })
 	aged, err := l.index.age(retention)
 	if aged && err == nil {
 		err = l.save()

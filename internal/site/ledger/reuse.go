@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/part"
 )
@@ -18,6 +19,36 @@ const (
 	// reach is how many windows from a time its part's slot may be.
 	reach = int64(samePart/gate.WindowLength) + 1
 )
+
+// reuse is what a line has shown of using ids again.
+type reuse struct {
+	At time.Time `json:"at"`
+	// Streak counts the reused ids since the last new one, up to wrapped. Last is the latest of them.
+	Streak int    `json:"streak"`
+	Last   string `json:"last"`
+}
+
+// wrapped is the streak that shows a counter coming round, and not just a reworked part or a test piece.
+const wrapped = 10
+
+func (s *state) reuses(line fleet.LineID) bool { return s.Reused[line] != nil }
+
+func (s *state) wraps(line fleet.LineID) bool {
+	return s.reuses(line) && s.Reused[line].Streak >= wrapped
+}
+
+// noteID takes the id of a line's next part.
+func (s *state) noteID(line fleet.LineID, id string, reused bool) {
+	r := s.Reused[line]
+	switch {
+	case reused && r == nil:
+		s.Reused[line] = &reuse{At: time.Now(), Streak: 1, Last: id}
+	case reused && id != r.Last:
+		*r = reuse{At: time.Now(), Streak: min(r.Streak+1, wrapped), Last: id}
+	case !reused && r != nil && r.Streak < wrapped:
+		r.Streak = 0
+	}
+}
 
 // slotOf is the key of a part whose id has been used again. It is no id's key, since those state their length.
 func slotOf(key string, window int64) string { return key + "/" + strconv.FormatInt(window, 10) }

@@ -116,6 +116,23 @@ func TestALabelAheadOfItsRecordGoesToNoEarlierPart(t *testing.T) {
 	}
 }
 
+func TestReworkedPartsDoNotHoldUpLabelsWhileANodeIsOff(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	now := time.Now()
+	p.judge(0, 100, at(now.Add(-time.Hour)))
+	for n := range 20 {
+		p.judge(n, n+1, at(now))
+		p.judge(100+n, 101+n, at(now))
+	}
+	p.settle(p.agents...)
+	p.nodes[0].mute.Store(true)
+	p.judge(200, 210, at(now))
+	p.label(p.agents[0], append(truth(50, 60), truth(200, 210)...))
+	p.nodes[0].mute.Store(false)
+	p.expect(150, 20, 2, p.agents...)
+}
+
 func TestTheLabelOfALostPartGoesToNoLaterOne(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)

@@ -42,15 +42,13 @@ type state struct {
 	// Pulled is how far each other agent's labels are here, by address. FirstDisks has the first Disk of each, by name.
 	Pulled     map[string]seglog.Position `json:"pulled"`
 	FirstDisks map[string]uint64          `json:"first_disks"`
-	// Reused is when each line was last seen to use an id again.
-	Reused map[fleet.LineID]time.Time `json:"reused"`
+	// Reused has the lines that have lately used an id again.
+	Reused map[fleet.LineID]*reuse `json:"reused"`
 	// Expired spans the parts that each version judged and whose records are gone, up to the segment Dropped.
 	Expired map[plan.Version]part.Gap `json:"expired"`
 	Dropped uint64                    `json:"dropped,omitempty"`
 	Watches []*watch                  `json:"watches"`
 }
-
-func (s *state) reuses(line fleet.LineID) bool { return !s.Reused[line].IsZero() }
 
 // checkpoint is what is saved with the index, in the same transaction.
 type checkpoint struct {
@@ -64,7 +62,7 @@ type checkpoint struct {
 
 func newCheckpoint() checkpoint {
 	return checkpoint{state: state{
-		Disk: rand.Uint64() | 1, Nodes: map[fleet.NodeID]*chain{}, Judged: map[fleet.LineID]int64{}, Reused: map[fleet.LineID]time.Time{},
+		Disk: rand.Uint64() | 1, Nodes: map[fleet.NodeID]*chain{}, Judged: map[fleet.LineID]int64{}, Reused: map[fleet.LineID]*reuse{},
 		Pulled: map[string]seglog.Position{}, FirstDisks: map[string]uint64{}, Expired: map[plan.Version]part.Gap{},
 	}}
 }
