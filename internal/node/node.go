@@ -47,9 +47,8 @@ type node struct {
 	plan   *plan.Plan
 	slots  map[plan.Version]*slot
 	// closing holds a channel for each model that is on its way out of memory.
-	closing   []chan struct{}
-	timer     *time.Timer
-	hushUntil time.Duration
+	closing []chan struct{}
+	timer   *time.Timer
 
 	statement, save, ask watch.Value[uint64]
 	load                 watch.Value[swap.Load]
@@ -152,13 +151,8 @@ func (n *node) step(now time.Duration) {
 	n.orders = n.rules.Step(now, n.Store.Has)
 	n.timer.Reset(n.orders.Wake - now)
 	n.unloadAllBut(n.orders.Loaded)
-	if hush := n.hushUntil - now; hush > 0 {
-		// The rest of the plant is still falling back, and what this node has to say or save can wait.
-		n.timer.Reset(min(hush, n.orders.Wake-now))
-	} else {
-		n.statement.Set(n.orders.Seq)
-		n.save.Set(n.orders.Save.Seq)
-	}
+	n.statement.Set(n.orders.Seq)
+	n.save.Set(n.orders.Save.Seq)
 	n.load.Set(n.orders.Load)
 	n.ask.Set(n.orders.Ask.Nonce)
 	n.cache.Want(n.orders.Fetch, n.orders.Keep)

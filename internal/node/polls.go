@@ -14,12 +14,8 @@ import (
 	"kestrel/internal/wire"
 )
 
-const (
-	// syncPatience is how long a poll waits for the node's disk.
-	syncPatience = 50 * time.Millisecond
-	// firstRetry is the pause after an agent stops answering. It is well within the time that a restarted one waits for its nodes.
-	firstRetry = time.Second
-)
+// firstRetry is the pause after an agent stops answering. It is well within the time that a restarted one waits for its nodes.
+const firstRetry = time.Second
 
 // pollAgent keeps one poll open on an agent, and drops it whenever the node's statement changes.
 func (n *node) pollAgent(ctx context.Context, agent int) {
@@ -28,8 +24,8 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 	var backoff clock.Backoff
 	var failing, answered bool
 	var retryAt time.Duration
-	n.statement.Follow(ctx, func(ctx context.Context, _ uint64) {
-		for {
+	n.statement.Follow(ctx, func(ctx context.Context, seq uint64) {
+		for seq != 0 && ctx.Err() == nil {
 			if wait := retryAt - clock.Now(); wait > 0 && !clock.Sleep(ctx, wait) {
 				return
 			}
@@ -58,19 +54,6 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 
 func (n *node) pollOnce(ctx context.Context, agent int, polls *wire.Stream[poll.Poll, poll.Answer]) error {
 	n.mu.Lock()
-	pause := n.hushUntil - clock.Now()
-	if n.orders.Unsynced {
-		pause = max(pause, syncPatience)
-	}
-	n.mu.Unlock()
-	if pause > 0 {
-		// The statement is about to change, and this poll would be dropped.
-		clock.Sleep(ctx, pause)
-	}
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	n.mu.Lock()
 	question := n.rules.Poll(clock.Now(), agent)
 	n.mu.Unlock()
 	question.Poll.Addr = n.Address()
@@ -92,9 +75,6 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *wire.Stream[poll.
 		}
 		if n.rules.Answered(now, question, answer, opened) {
 			n.journal.SetBeacon(agent, answer.Beacon)
-			if answer.Hush > 0 {
-				n.hushUntil = now + min(answer.Hush, poll.Window)
-			}
 		}
 	})
 	return nil

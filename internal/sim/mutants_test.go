@@ -35,6 +35,7 @@ var mutants = []struct{ rule, file, from, to string }{
 	{"loading a newer version needs a young confirmation", "swap/goal.go", "(!n.confirmed() || !n.synced() && !n.isLoading(g.Version))", "false"},
 	{"starts wait for the earlier waves' nodes", "swap/agents.go", "slices.Contains(n.confirm.starts, v)", "true"},
 	{"a plan that would stall the node becomes a notice", "relay/nodes.go", "if slices.Contains(s.Loaded, fallback) {", "if fallback != \"\" {"},
+	{"a retreat ends no notice", "relay/nodes.go", ` && p.Seen.Notice == ""`, ""},
 	{"the answer to a dropped poll is not read", "swap/agents.go", "if q.Poll.Report.Seq != n.statement.Report.Seq {", "if false {"},
 	{"a line keeps its minimum", "swap/turn.go", "room := staying >= settings.MinServing && ", "room := staying >= 0 && "},
 	{"a line has a cap on swaps", "swap/turn.go", " && leaving < settings.MaxUnavailable", ""},

@@ -82,7 +82,9 @@ func (n *node) save() {
 }
 
 func (n *node) poll(i int) {
-	n.open[i]++
+	if n.open[i]++; n.orders.Seq == 0 {
+		return
+	}
 	number, a := n.open[i], n.plant.agents[i]
 	q := n.rules.Poll(n.clock(), i)
 	q.Poll.Addr = string(n.ID)

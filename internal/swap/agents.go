@@ -70,10 +70,12 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	}
 	if opened != nil && n.memory.Take(opened, a.Plan) {
 		n.changes++
+		n.took = now
 		n.forgetOldStrikes()
 	}
 	n.hearNotice(now, q.Agent, a.Notice)
 	n.retreat(a.View.Retreat)
+	n.hushEnds = max(n.hushEnds, now+min(a.Hush, poll.Window))
 	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()
 	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
 	if confirmed && q.asked >= n.confirm.asked {

@@ -19,6 +19,9 @@ import (
 // Never is the Wake of a node that waits for nothing but events.
 const Never = time.Duration(1<<63 - 1)
 
+// syncPatience is how long polls wait for a new plan to reach the disk, which changes the statement again.
+const syncPatience = 50 * time.Millisecond
+
 // Memory is what a node keeps on disk.
 type Memory struct {
 	fence.Memory
@@ -38,6 +41,11 @@ type Node struct {
 	changes    uint64
 	saved      Save
 	diskFailed bool
+	// toSave is the snapshot last ordered, and took is when the newest plan came.
+	toSave Save
+	took   time.Duration
+	// hushEnds is when a node that has retreated may speak and save again.
+	hushEnds time.Duration
 
 	agents []agent
 	// caughtUp is the epoch at which the booted node learned that its disk hides no newer plan, or zero.
@@ -68,13 +76,11 @@ type Orders struct {
 	Load   Load
 	// Save is to be written if its Seq is newer than the last one written. Report the outcome to Saved.
 	Save Save
-	// Unsynced says that the newest plan is not on disk yet.
-	Unsynced bool
 	// Fetch is the download to run, and Keep the only models to leave on disk.
 	Fetch plan.Item
 	Keep  []plan.Model
 	Ask   Ask
-	// Seq is the statement's. When it changes, open polls are to be dropped and made anew.
+	// Seq is the statement's. When it changes, open polls are to be dropped and made anew. While it is zero, none is to be made.
 	Seq uint64
 	// Wake is when Step must run again. Duty is void from then on.
 	Wake time.Duration
@@ -112,8 +118,14 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	orders := Orders{Duty: n.duty(), Loaded: n.loaded(), Load: n.loadOrder(), Ask: n.turn.ask}
 	orders.Fetch, orders.Keep = n.downloads(goal, held)
 	n.state(goal, cause, orders)
-	orders.Save, orders.Unsynced = Save{Seq: n.changes, Memory: n.memory}, !n.synced()
-	orders.Seq, orders.Wake = n.statement.Report.Seq, n.wake
+	// While the rest of the plant is still falling back, what this node has to say or save can wait.
+	if !n.before(n.hushEnds) {
+		n.toSave = Save{Seq: n.changes, Memory: n.memory}
+		if n.synced() || !n.before(n.took+syncPatience) {
+			orders.Seq = n.statement.Report.Seq
+		}
+	}
+	orders.Save, orders.Wake = n.toSave, n.wake
 	return orders
 }
 
