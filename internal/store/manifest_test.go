@@ -34,6 +34,8 @@ func TestScanRefuses(t *testing.T) {
 		_, err := Scan(dir)
 		wantRefusal(t, err, want)
 	}
+	_, err := Scan(filepath.Join(writeFiles(t, map[string][]byte{"weights": x}), "weights"))
+	wantRefusal(t, err, "not a folder")
 	if _, err := Scan(filepath.Join(t.TempDir(), "absent")); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("a missing folder: %v", err)
 	}
@@ -76,8 +78,8 @@ func TestTheDigestCoversFilesAndTheIndexChunks(t *testing.T) {
 	if got := u.Model.Digest.String(); got != "adfaed390e05753944ef116a55b05f839bb1d319cb18602fed38c58062d4f84b" {
 		t.Errorf("digest %s", got)
 	}
-	if scan(dir+"/a").Model != u.Model || scan(link).Model != u.Model {
-		t.Error("the same file is another model when named alone or through a link")
+	if scan(link).Model != u.Model {
+		t.Error("the same folder is another model when named through a link")
 	}
 	files := slices.Clone(u.m.files)
 	files[0].Chunks = []piece{{Len: 1}, {Len: 1}}

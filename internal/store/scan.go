@@ -22,8 +22,8 @@ type Upload struct {
 	m     *manifest
 }
 
-// Scan reads and hashes a folder, or a single file as a folder that holds only that file. Empty folders and permissions
-// are no part of a model. Whatever cannot be a model gives ErrBadModel before any byte is read.
+// Scan reads and hashes a folder. Empty folders and permissions are no part of a model. Whatever cannot be a model gives
+// ErrBadModel before any byte is read.
 func Scan(path string) (*Upload, error) { return scan(path, defaultCuts()) }
 
 func scan(path string, c cuts) (*Upload, error) {
@@ -56,30 +56,25 @@ func list(path string) (dir string, files []file, err error) {
 	if err != nil {
 		return "", nil, errors.Unwrap(err)
 	}
-	add := func(name string, info fs.FileInfo) error {
+	if !info.IsDir() {
+		return "", nil, badModel("it is not a folder")
+	}
+	if dir, err = filepath.EvalSymlinks(path); err != nil {
+		return "", nil, err
+	}
+	err = walk(dir, func(name string, info fs.FileInfo) error {
 		switch {
+		case info.IsDir():
 		case info.Mode()&fs.ModeSymlink != 0:
 			return badModel("%q is a symbolic link; put a copy of the file in its place", name)
 		case !info.Mode().IsRegular():
 			return badModel("%q is not a plain file", name)
 		case len(files) > MaxFiles:
 			return fs.SkipAll
+		default:
+			files = append(files, file{Path: name, Size: info.Size()})
 		}
-		files = append(files, file{Path: name, Size: info.Size()})
 		return nil
-	}
-	if !info.IsDir() {
-		err = add(filepath.Base(path), info)
-		return filepath.Dir(path), files, err
-	}
-	if dir, err = filepath.EvalSymlinks(path); err != nil {
-		return "", nil, err
-	}
-	err = walk(dir, func(name string, info fs.FileInfo) error {
-		if info.IsDir() {
-			return nil
-		}
-		return add(name, info)
 	})
 	slices.SortFunc(files, func(a, b file) int { return strings.Compare(a.Path, b.Path) })
 	return dir, files, err
