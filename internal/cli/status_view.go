@@ -12,7 +12,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/prose"
 	"kestrel/internal/status"
-	"kestrel/internal/wire"
 	"kestrel/internal/words"
 )
 
@@ -122,7 +121,7 @@ func drawRollouts(p *page, rollouts []status.RolloutStatus) {
 }
 
 // drawPlants gives each plant a row if there is room. If not, plants that are alike share one.
-func drawPlants(p *page, plants []status.PlantStatus, nodes []wire.NodeStatus, room int) {
+func drawPlants(p *page, plants []status.PlantStatus, nodes []status.NodeStatus, room int) {
 	rowOf, notes := map[fleet.PlantID]string{}, map[string]span{}
 	for _, plant := range plants {
 		rowOf[plant.ID] = string(plant.ID)

@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/poll"
 	"kestrel/internal/relay"
+	"kestrel/internal/status"
 	"kestrel/internal/wire"
 )
 
@@ -33,39 +34,39 @@ func (s *site) status() wire.PlantStatus {
 	defer s.mu.Unlock()
 	now, memory := clock.Now(), s.rules.Memory()
 	silence, connected := s.rules.Link(now)
-	status := wire.PlantStatus{
+	view := wire.PlantStatus{
 		Plant: s.plan.Plant, Agent: s.Identity.Name.ID, Epoch: s.plan.Epoch, Connected: connected, HQAge: silence.Seconds(),
 		Fetch: s.rules.Fetch(), Withdrawn: slices.Clone(memory.Withdrawn), Locals: memory.Locals, Audit: audit,
 	}
 	for _, l := range memory.Locals {
-		if l.Withdraws() && !slices.Contains(status.Withdrawn, l.Version) {
-			status.Withdrawn = append(status.Withdrawn, l.Version)
+		if l.Withdraws() && !slices.Contains(view.Withdrawn, l.Version) {
+			view.Withdrawn = append(view.Withdrawn, l.Version)
 		}
 	}
 	heard := s.rules.Nodes()
 	for _, line := range s.plan.Lines {
 		for _, node := range line.Nodes {
-			status.Nodes = append(status.Nodes, s.nodeStatus(now, node, heard[node.ID]))
+			view.Nodes = append(view.Nodes, s.nodeStatus(now, node, heard[node.ID]))
 		}
 	}
-	return status
+	return view
 }
 
-func (s *site) nodeStatus(now time.Duration, node fleet.Node, heard relay.Heard) wire.NodeStatus {
+func (s *site) nodeStatus(now time.Duration, node fleet.Node, heard relay.Heard) status.NodeStatus {
 	r, age := heard.Report, now-max(heard.At, s.booted)
-	status := wire.NodeStatus{
+	view := status.NodeStatus{
 		ID: node.ID, State: r.State, Version: r.Serving, Second: r.Second, Epoch: r.Epoch,
 		Age: age.Seconds(), Reason: r.Cause.Words(), Maintenance: node.Maintenance,
 	}
 	switch {
 	case r.ID == "" || age > min(s.plan.Settings.HealthMaxAge, poll.MaxHold+poll.Window):
-		status.State, status.Reason = health.Unknown, fmt.Sprintf("no report for %s", age.Round(time.Second))
+		view.State, view.Reason = health.Unknown, fmt.Sprintf("no report for %s", age.Round(time.Second))
 	case r.Cause == health.CatchingUp:
 		for _, number := range s.rules.SilentPeers(now) {
-			status.Reason += fmt.Sprintf("; %s is silent", pki.AgentName(s.plan.Plant, number))
+			view.Reason += fmt.Sprintf("; %s is silent", pki.AgentName(s.plan.Plant, number))
 		}
 	case r.About != "":
-		status.Reason += fmt.Sprintf(" (%s)", r.About)
+		view.Reason += fmt.Sprintf(" (%s)", r.About)
 	}
-	return status
+	return view
 }

@@ -37,7 +37,7 @@ type Totals struct {
 	Serving map[plan.Version]int `json:"serving,omitempty"`
 }
 
-// NodeStatus is one node. For an unknown one, all but its state and age are what it last reported.
+// NodeStatus is one node, as HQ or its site agent sees it. For an unknown one, all but its state and age are what it last reported.
 type NodeStatus struct {
 	ID    fleet.NodeID `json:"id"`
 	State health.State `json:"state"`

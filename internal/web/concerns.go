@@ -10,7 +10,6 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/prose"
 	"kestrel/internal/status"
-	"kestrel/internal/wire"
 	"kestrel/internal/words"
 )
 
@@ -33,7 +32,7 @@ func Obstacles(tone words.Tone, list []status.Obstacle) []Concern {
 }
 
 // Troubles returns a concern for each group of nodes that is not current.
-func Troubles(nodes []wire.NodeStatus) []Concern {
+func Troubles(nodes []status.NodeStatus) []Concern {
 	var concerns []Concern
 	for _, t := range words.Troubles(slices.DeleteFunc(slices.Clone(nodes), Resting)) {
 		note := words.StateTone(t.State).Of("%s", t.Why())
@@ -46,10 +45,10 @@ func Troubles(nodes []wire.NodeStatus) []Concern {
 }
 
 // Resting reports whether a node's silence is expected.
-func Resting(n wire.NodeStatus) bool { return n.Maintenance && n.State == health.Unknown }
+func Resting(n status.NodeStatus) bool { return n.Maintenance && n.State == health.Unknown }
 
 // Headline says in one sentence how the nodes are.
-func Headline(nodes []wire.NodeStatus, palette *Palette) words.Note {
+func Headline(nodes []status.NodeStatus, palette *Palette) words.Note {
 	states, withdrawn := map[health.State]int{}, map[plan.Version]bool{}
 	var working, exposed int
 	for _, n := range nodes {

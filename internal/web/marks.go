@@ -11,7 +11,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/wire"
+	"kestrel/internal/status"
 	"kestrel/internal/words"
 )
 
@@ -49,7 +49,7 @@ type Key struct {
 type Palette struct{ looks map[plan.Version]Key }
 
 // NewPalette returns the palette for some nodes. Candidates come oldest first, so that each keeps its mark.
-func NewPalette(nodes []wire.NodeStatus, candidates, withdrawn []plan.Version) *Palette {
+func NewPalette(nodes []status.NodeStatus, candidates, withdrawn []plan.Version) *Palette {
 	p, census := &Palette{looks: map[plan.Version]Key{}}, words.TakeCensus(nodes)
 	goodMarks := []Mark{{"good", square}, {"good-2", slab}, {"good-3", pillar}}
 	for i, v := range candidates {
@@ -73,7 +73,7 @@ func mostFirst(c words.Census) []plan.Version {
 }
 
 // Legend explains the marks of the nodes: their versions, and each way in which some differ from their version's mark.
-func (p *Palette) Legend(nodes []wire.NodeStatus) (legend []Key) {
+func (p *Palette) Legend(nodes []status.NodeStatus) (legend []Key) {
 	census := words.TakeCensus(nodes)
 	for _, v := range mostFirst(census) {
 		legend = append(legend, Key{p.looks[v].Marks, string(v), p.looks[v].Meaning, census.Versions[v]})
@@ -96,7 +96,7 @@ func (p *Palette) Legend(nodes []wire.NodeStatus) (legend []Key) {
 }
 
 // look returns a node's marks, the lowest first, and unless they are simply its version's, what they mean.
-func (p *Palette) look(n wire.NodeStatus) (_ []Mark, meaning string) {
+func (p *Palette) look(n status.NodeStatus) (_ []Mark, meaning string) {
 	version, second := p.looks[n.Version], p.looks[n.Second]
 	switch {
 	case Resting(n):
@@ -124,7 +124,7 @@ type Line struct {
 
 // Node is a node with its marks.
 type Node struct {
-	wire.NodeStatus
+	status.NodeStatus
 	Name  string
 	Marks []Mark
 	// Troubled says that its state, age and reason need spelling out.
@@ -132,7 +132,7 @@ type Node struct {
 }
 
 // Lines groups a plant's nodes by line.
-func (p *Palette) Lines(nodes []wire.NodeStatus) []Line {
+func (p *Palette) Lines(nodes []status.NodeStatus) []Line {
 	ids, groups := words.GroupNodes(nodes, func(id fleet.NodeID) string { return string(id.Line()) })
 	lines := make([]Line, len(ids))
 	for i, id := range ids {
@@ -153,7 +153,7 @@ type Picture struct {
 }
 
 // Picture draws a plant's nodes, in rows of the given number of cells.
-func (p *Palette) Picture(nodes []wire.NodeStatus, cells int) Picture {
+func (p *Palette) Picture(nodes []status.NodeStatus, cells int) Picture {
 	const pitch, gap, rowHeight = 10, 6, 13
 	picture := Picture{Width: cells * pitch}
 	paths := map[Mark]*strings.Builder{}
@@ -184,7 +184,7 @@ func (p *Palette) Picture(nodes []wire.NodeStatus, cells int) Picture {
 
 // Choices returns the keys of the versions that could be rolled back, candidates first. A candidate is among them even
 // while it stamps no verdict.
-func (p *Palette) Choices(nodes []wire.NodeStatus) []Key {
+func (p *Palette) Choices(nodes []status.NodeStatus) []Key {
 	counts := map[plan.Version]int{}
 	for v, key := range p.looks {
 		if key.Meaning == onTrial {

@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/status"
 	"kestrel/internal/wire"
 )
 
@@ -60,13 +61,13 @@ func TestSignInLeadsToNoOtherSite(t *testing.T) {
 }
 
 func TestShapeAloneTellsVersionsAndStatesApart(t *testing.T) {
-	nodes := []wire.NodeStatus{
+	nodes := []status.NodeStatus{
 		{State: health.Current, Version: "v1"}, {State: health.Current, Version: "v2"}, {State: health.Current, Version: "v3"},
 		{State: health.Current, Version: "new"}, {State: health.Current, Version: "newer"}, {State: health.Current, Version: "bad"},
 		{State: health.Current, Version: "v1", Second: "new"}, {State: health.Pending, Version: "v1"}, {State: health.Pending},
 		{State: health.Refused, Version: "v1"}, {State: health.Unknown, Version: "v1"}, {State: health.Unknown, Maintenance: true},
 	}
-	palette, seen := NewPalette(nodes, []plan.Version{"new", "newer"}, []plan.Version{"bad"}), map[string]wire.NodeStatus{}
+	palette, seen := NewPalette(nodes, []plan.Version{"new", "newer"}, []plan.Version{"bad"}), map[string]status.NodeStatus{}
 	for _, n := range nodes {
 		marks, _ := palette.look(n)
 		outline := fmt.Sprint(marks[0].Class == "pending", marks[0].Shape, len(marks))
@@ -81,16 +82,16 @@ func TestShapeAloneTellsVersionsAndStatesApart(t *testing.T) {
 }
 
 func TestHeadlineNamesTheWorst(t *testing.T) {
-	var nodes []wire.NodeStatus
+	var nodes []status.NodeStatus
 	for _, step := range []struct {
-		add  wire.NodeStatus
+		add  status.NodeStatus
 		want string
 	}{
-		{wire.NodeStatus{State: health.Unknown, Maintenance: true}, "No nodes are in service"},
-		{wire.NodeStatus{State: health.Current, Version: "v1"}, "The one node is current"},
-		{wire.NodeStatus{State: health.Pending, Version: "v1"}, "1 of 2 nodes is pending"},
-		{wire.NodeStatus{State: health.Unknown, Version: "bad"}, "1 of 3 nodes needs attention"},
-		{wire.NodeStatus{State: health.Pending, Version: "bad"}, "1 of 4 nodes is still on bad, which was rolled back"},
+		{status.NodeStatus{State: health.Unknown, Maintenance: true}, "No nodes are in service"},
+		{status.NodeStatus{State: health.Current, Version: "v1"}, "The one node is current"},
+		{status.NodeStatus{State: health.Pending, Version: "v1"}, "1 of 2 nodes is pending"},
+		{status.NodeStatus{State: health.Unknown, Version: "bad"}, "1 of 3 nodes needs attention"},
+		{status.NodeStatus{State: health.Pending, Version: "bad"}, "1 of 4 nodes is still on bad, which was rolled back"},
 	} {
 		nodes = append(nodes, step.add)
 		if got := Headline(nodes, NewPalette(nodes, nil, []plan.Version{"bad"})).Text; got != step.want {
@@ -100,9 +101,9 @@ func TestHeadlineNamesTheWorst(t *testing.T) {
 }
 
 func TestLineLongerThanARowWraps(t *testing.T) {
-	var nodes []wire.NodeStatus
+	var nodes []status.NodeStatus
 	for i := range 25 {
-		nodes = append(nodes, wire.NodeStatus{ID: fleet.NodeID(fmt.Sprint("p/l/n", i)), State: health.Current, Version: "v1"})
+		nodes = append(nodes, status.NodeStatus{ID: fleet.NodeID(fmt.Sprint("p/l/n", i)), State: health.Current, Version: "v1"})
 	}
 	picture := NewPalette(nodes, nil, nil).Picture(nodes, 10)
 	if path := picture.Paths[0].Shape; strings.Count(path, "M") != 25 || strings.Count(path, "M1 ") != 3 {

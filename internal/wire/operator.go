@@ -7,6 +7,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/status"
 )
 
 // The calls that a plant's own operator makes to a site agent, with a bearer token. They work while HQ is cut off.
@@ -53,10 +54,10 @@ type PlantStatus struct {
 	Agent string        `json:"agent"`
 	Epoch plan.Epoch    `json:"epoch"`
 	// Connected says whether HQ has answered lately. HQAge is the time since it last did, or since the agent started.
-	Connected bool         `json:"connected"`
-	HQAge     float64      `json:"hq_age_s"`
-	Fetch     health.Fetch `json:"fetch,omitzero"`
-	Nodes     []NodeStatus `json:"nodes"`
+	Connected bool                `json:"connected"`
+	HQAge     float64             `json:"hq_age_s"`
+	Fetch     health.Fetch        `json:"fetch,omitzero"`
+	Nodes     []status.NodeStatus `json:"nodes"`
 	// Withdrawn lists the versions that HQ or the plant has rolled back.
 	Withdrawn []plan.Version `json:"withdrawn"`
 	Locals    plan.Locals    `json:"local_decisions"`
@@ -85,18 +86,4 @@ func (s PlantStatus) Decisions() []Audit {
 		}
 	}
 	return all
-}
-
-// NodeStatus is one node as its site agent sees it.
-type NodeStatus struct {
-	ID      fleet.NodeID `json:"id"`
-	State   health.State `json:"state"`
-	Version plan.Version `json:"version"`
-	Epoch   plan.Epoch   `json:"epoch"`
-	// Age is the time since the node was last heard, or since the agent started.
-	Age    float64 `json:"age_s"`
-	Reason string  `json:"reason,omitempty"`
-	// Second is the version that gives the second opinion.
-	Second      plan.Version `json:"second,omitempty"`
-	Maintenance bool         `json:"maintenance,omitempty"`
 }

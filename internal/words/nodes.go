@@ -11,14 +11,12 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/status"
-	"kestrel/internal/wire"
 )
 
-// Nodes gives HQ's view of the nodes the form of a plant's own, so that both are drawn alike.
-func Nodes(s api.Status) []wire.NodeStatus {
-	nodes := make([]wire.NodeStatus, len(s.Nodes))
-	for i, n := range s.Nodes {
-		nodes[i] = wire.NodeStatus{ID: n.ID, State: n.State, Version: n.Version, Epoch: n.Epoch, Age: n.Age, Reason: n.Reason, Second: n.Second, Maintenance: n.Maintenance}
+// Nodes returns HQ's view of the nodes, with maintenance put into their reasons.
+func Nodes(s api.Status) []status.NodeStatus {
+	nodes := slices.Clone(s.Nodes)
+	for i, n := range nodes {
 		if n.Maintenance {
 			nodes[i].Reason = strings.TrimSpace("(in maintenance) " + n.Reason)
 		}
@@ -27,12 +25,12 @@ func Nodes(s api.Status) []wire.NodeStatus {
 }
 
 // ExplainedByPlant finds the nodes whose plant's own row already says it all: it is silent, or lacks the newest plan.
-func ExplainedByPlant(plants []status.PlantStatus) func(wire.NodeStatus) bool {
+func ExplainedByPlant(plants []status.PlantStatus) func(status.NodeStatus) bool {
 	byID := map[fleet.PlantID]status.PlantStatus{}
 	for _, plant := range plants {
 		byID[plant.ID] = plant
 	}
-	return func(n wire.NodeStatus) bool {
+	return func(n status.NodeStatus) bool {
 		plant := byID[n.ID.Plant()]
 		return n.State == plant.State && (n.State == health.Unknown || n.Reason != "" && strings.HasSuffix(plant.Reason, n.Reason))
 	}
@@ -48,7 +46,7 @@ type Census struct {
 }
 
 // TakeCensus counts the nodes.
-func TakeCensus(nodes []wire.NodeStatus) Census {
+func TakeCensus(nodes []status.NodeStatus) Census {
 	c := Census{Nodes: len(nodes), States: map[health.State]int{}, Versions: map[plan.Version]int{}}
 	for i, n := range nodes {
 		c.States[n.State]++
@@ -110,7 +108,7 @@ type Trouble struct {
 }
 
 // Troubles groups the nodes that are not current, the worst first.
-func Troubles(nodes []wire.NodeStatus) []*Trouble {
+func Troubles(nodes []status.NodeStatus) []*Trouble {
 	type key struct {
 		plant   fleet.PlantID
 		state   health.State
@@ -152,9 +150,9 @@ func (t *Trouble) Why() string {
 }
 
 // GroupNodes sorts nodes into groups, which it names in the roster's order.
-func GroupNodes(nodes []wire.NodeStatus, groupOf func(fleet.NodeID) string) ([]string, map[string][]wire.NodeStatus) {
+func GroupNodes(nodes []status.NodeStatus, groupOf func(fleet.NodeID) string) ([]string, map[string][]status.NodeStatus) {
 	var names []string
-	groups := map[string][]wire.NodeStatus{}
+	groups := map[string][]status.NodeStatus{}
 	for _, n := range nodes {
 		name := groupOf(n.ID)
 		if groups[name] == nil {

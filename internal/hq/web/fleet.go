@@ -28,7 +28,7 @@ type overview struct {
 	Cards   []web.Part
 	Choices []web.Key
 	palette *web.Palette
-	nodes   map[string][]wire.NodeStatus
+	nodes   map[string][]status.NodeStatus
 }
 
 // card is one plant in the overview.
@@ -91,7 +91,7 @@ func (p *pages) survey(s api.Status) (*overview, error) {
 }
 
 // concerns lists what is wrong, alarms first, and each cause once.
-func concerns(s api.Status, nodes []wire.NodeStatus) []web.Concern {
+func concerns(s api.Status, nodes []status.NodeStatus) []web.Concern {
 	var list []web.Concern
 	for _, plant := range s.Plants {
 		if note := plantNote(plant); note.Text != "" && note.Tone != words.Active {
@@ -111,7 +111,7 @@ func plantNote(plant status.PlantStatus) words.Note {
 }
 
 // cardNote says the worst about a plant or its nodes, with its age.
-func cardNote(plant status.PlantStatus, nodes []wire.NodeStatus) words.Note {
+func cardNote(plant status.PlantStatus, nodes []status.NodeStatus) words.Note {
 	note, troubles := plantNote(plant), words.Troubles(slices.DeleteFunc(slices.Clone(nodes), web.Resting))
 	if len(troubles) == 0 || plant.State != health.Current || note.Tone == words.Alarm {
 		return note
