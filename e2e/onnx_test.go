@@ -106,7 +106,8 @@ func TestONNXExampleRollsOutTheBetterModelAndRollsBackTheWorse(t *testing.T) {
 	needsONNX(t)
 	program, err := onnxBuild("kestrel/examples/onnx/camera")
 	must(t, err)
-	r := up(t, setup{fleet: onePlant, model: onnxExample + "v1"})
+	// The example's camera cannot tell a starved node from one that hangs, so no part may time out.
+	r := up(t, setup{fleet: onePlant, model: onnxExample + "v1", alone: true})
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	camera := exec.CommandContext(ctx, program, "--config", r.PlantConfig("p01"), "--rate", "100",

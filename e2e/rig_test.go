@@ -60,6 +60,8 @@ type setup struct {
 	model string
 	// traffic changes what the cameras and quality labs send.
 	traffic func(*traffic.Options)
+	// alone keeps other labs from running beside this one.
+	alone bool
 }
 
 // rig is a running lab under traffic. Its methods fail the test instead of returning an error.
@@ -72,10 +74,12 @@ type rig struct {
 	started map[plan.Version]bool
 }
 
-// up starts a lab for a parallel test. When the test ends it checks the verdicts and the logs, and stops the lab.
+// up starts a lab, and makes the test parallel. When the test ends it checks the verdicts and the logs, and stops the lab.
 func up(t *testing.T, s setup) *rig {
 	t.Helper()
-	t.Parallel()
+	if !s.alone {
+		t.Parallel()
+	}
 	dir := t.TempDir()
 	r := &rig{t: t, setup: s, began: time.Now(), started: map[plan.Version]bool{}}
 	options := lab.Options{Binary: binary, Dir: dir, Fleet: filepath.Join(dir, "fleet.yaml"), Model: cmp.Or(s.model, filepath.Join(dir, "models", "v1"))}
