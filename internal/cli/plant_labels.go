@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/part"
+	"kestrel/internal/prose"
 	"kestrel/internal/wire"
 )
 
@@ -41,7 +42,13 @@ plant's site agents. Include the parts that were found good. Sending a file agai
 			if err != nil {
 				return err
 			}
-			return a.print(result, result.write)
+			if err := a.print(result, result.write); err != nil || len(result.Refused) == 0 {
+				return err
+			}
+			for _, row := range result.Refused {
+				a.notef("%s:%d: %s\n", args[0], row.Row, row.Why)
+			}
+			return badInput(fmt.Errorf("refused %s, and saved all others: correct the file and send it again", prose.Count(len(result.Refused), "label")))
 		},
 	}
 	cmd.Flags().StringVar(&line, "line", "", "the production line of rows that name none")
@@ -58,12 +65,19 @@ func readLabelFile(path, line string) ([]part.Row, error) {
 }
 
 type labelsResult struct {
-	part.Saved
-	Defective int `json:"defective"`
+	Saved        int          `json:"saved"`
+	Contradicted int          `json:"contradicted,omitempty"`
+	Defective    int          `json:"defective"`
+	Refused      []refusedRow `json:"refused,omitempty"`
+}
+
+type refusedRow struct {
+	Row int    `json:"row"`
+	Why string `json:"why"`
 }
 
 func (r labelsResult) write(w io.Writer) {
-	fmt.Fprintf(w, "Labels saved: %d (%d defective, %d good).\n", r.Saved.Saved, r.Defective, r.Saved.Saved-r.Defective)
+	fmt.Fprintf(w, "Labels saved: %d (%d defective, %d good).\n", r.Saved, r.Defective, r.Saved-r.Defective)
 	if r.Contradicted > 0 {
 		fmt.Fprintf(w, "%d of them contradict a part's first label, which stands.\n", r.Contradicted)
 	}
@@ -81,7 +95,7 @@ func sendLabels(ctx context.Context, client *plantClient, path string, rows []pa
 		}
 	}
 	for chunk := range slices.Chunk(append(firsts, rest...), labelBatch) {
-		var batch part.Batch
+		batch := part.Batch{Partial: true}
 		for _, row := range chunk {
 			if batch.Labels = append(batch.Labels, row.Label); row.Defective {
 				result.Defective++
@@ -91,9 +105,19 @@ func sendLabels(ctx context.Context, client *plantClient, path string, rows []pa
 		if err := client.call(ctx, http.MethodPost, part.PathLabels, batch, &saved); err != nil {
 			return result, locateRefusal(err, path, chunk)
 		}
-		result.Saved.Saved += saved.Saved
+		result.Saved += saved.Saved
 		result.Contradicted += saved.Contradicted
+		for _, refusal := range saved.Refused {
+			if refusal.Label < 1 || refusal.Label > len(chunk) {
+				return result, outcomeUnknown(fmt.Errorf("a site agent refused label %d of %d", refusal.Label, len(chunk)))
+			}
+			row := chunk[refusal.Label-1]
+			if result.Refused = append(result.Refused, refusedRow{row.At, refusal.Why}); row.Defective {
+				result.Defective--
+			}
+		}
 	}
+	slices.SortFunc(result.Refused, func(a, b refusedRow) int { return a.Row - b.Row })
 	return result, nil
 }
 

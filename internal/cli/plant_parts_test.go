@@ -2,9 +2,11 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -64,4 +66,29 @@ func TestPlantLabels(t *testing.T) {
 	kestrel(t, "plant", "labels", path).want(t, exitDone, "3 (1 defective, 2 good)", "1 of them contradict")
 	pretend(t, pki.AgentName("p01", 1), refusing(http.StatusBadRequest, `label 2: plant p01 has no line "l09"`))
 	kestrel(t, "plant", "labels", path).want(t, exitBadInput, `audit.csv:4: plant p01 has no line "l09"`)
+}
+
+func TestPlantLabelsSendsEverythingAndNamesTheRefusedRows(t *testing.T) {
+	path, text := filepath.Join(t.TempDir(), "audit.csv"), "part,line,defective\n"
+	for n := range 2*labelBatch + 1 {
+		text += fmt.Sprintf("A-%d,l01,yes\n", n)
+	}
+	mustSucceed(t, os.WriteFile(path, []byte(text), 0o600))
+	pretend(t, pki.AgentName("p01", 1), func(w http.ResponseWriter, r *http.Request) {
+		var batch part.Batch
+		var saved part.Saved
+		_ = json.NewDecoder(r.Body).Decode(&batch) // an empty batch fails the counts below
+		for i, label := range batch.Labels {
+			if saved.Saved++; slices.Contains([]string{"A-1", "A-7", "A-6000"}, label.Part) {
+				saved.Saved, saved.Refused = saved.Saved-1, append(saved.Refused, part.Refusal{Label: i + 1, Why: label.Part + " is in doubt"})
+			}
+		}
+		if len(saved.Refused) > 0 && !batch.Partial {
+			refusing(http.StatusConflict, "label 2: A-1 is in doubt")(w, r)
+			return
+		}
+		answering(saved)(w, r)
+	})
+	kestrel(t, "plant", "labels", path).want(t, exitBadInput, "9998 (9998 defective, 0 good)",
+		"audit.csv:3: A-1 is in doubt", "audit.csv:9: A-7 is in doubt", "audit.csv:6002: A-6000 is in doubt", "3 labels")
 }

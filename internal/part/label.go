@@ -51,6 +51,8 @@ func (l Label) Check() error {
 // Batch is labels that are saved together.
 type Batch struct {
 	Labels []Label `json:"labels"`
+	// Partial asks for Saved with its list of refusals, in place of a 409.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Saved acknowledges a Batch.
@@ -58,6 +60,15 @@ type Saved struct {
 	Saved int `json:"saved"`
 	// Contradicted counts the labels that were ignored, because the part's first label says the opposite.
 	Contradicted int `json:"contradicted,omitempty"`
+	// Refused is only for a Partial batch.
+	Refused []Refusal `json:"refused,omitempty"`
+}
+
+// Refusal names a label whose part is in doubt.
+type Refusal struct {
+	// Label is its place in the batch, counted from 1.
+	Label int    `json:"label"`
+	Why   string `json:"why"`
 }
 
 // SaveLabels appends the labels to a log of labels, and syncs it.

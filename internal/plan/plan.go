@@ -2,6 +2,7 @@
 package plan
 
 import (
+	"maps"
 	"slices"
 
 	"kestrel/internal/fleet"
@@ -28,6 +29,9 @@ type Plan struct {
 	Rollouts []Rollout `json:"rollouts,omitempty"`
 	// Withdrawn lists every version that HQ has ever rolled back.
 	Withdrawn []Version `json:"withdrawn,omitempty"`
+	// First has, for each of Versions, an epoch before which no node served it. It repeats no name, since a rollback
+	// waits for every byte. A plan of an earlier release lacks it.
+	First []Epoch `json:"first,omitempty"`
 	// Tokens are the plant's own tokens that are in force.
 	Tokens []Token `json:"tokens,omitempty"`
 	// Revoked lists the keys of the plant's machines that have been revoked.
@@ -76,8 +80,6 @@ type Rollout struct {
 	Criteria Criteria `json:"criteria"`
 	// Strata is the number of strata across the fleet, among which the chance of a false rollback is shared.
 	Strata int `json:"strata"`
-	// Again says that the version had a rollout before this one, and so may have served before Since.
-	Again bool `json:"again,omitempty"`
 }
 
 // Token is the hash of a bearer token, and what its holder may do.
@@ -115,6 +117,11 @@ func (p *Plan) Line(id fleet.LineID) *Line {
 		return &p.Lines[i]
 	}
 	return nil
+}
+
+// Versions returns the withdrawn versions, and then those of Models by name.
+func (p *Plan) Versions() []Version {
+	return slices.Concat(p.Withdrawn, slices.Sorted(maps.Keys(p.Models)))
 }
 
 // Signed is a plan as it travels and is stored: the exact bytes that HQ signed.

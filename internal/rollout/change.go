@@ -30,6 +30,7 @@ type Patch struct {
 	// A nil value in Targets deletes its key.
 	Targets   map[plan.Version]*Targets        `json:"targets,omitempty"`
 	Withdrawn map[plan.Version]Withdrawal      `json:"withdrawn,omitempty"`
+	First     map[plan.Version]plan.Epoch      `json:"first,omitempty"`
 	Tokens    map[string]Token                 `json:"tokens,omitempty"`
 	Locals    map[fleet.PlantID]plan.Locals    `json:"locals,omitempty"`
 	Paces     map[fleet.LineID]Pace            `json:"paces,omitempty"`
@@ -96,6 +97,7 @@ func (s *State) assign(p Patch) {
 	s.Models = overlay(s.Models, p.Models)
 	s.Rollouts = overlay(s.Rollouts, p.Rollouts)
 	s.Withdrawn = overlay(s.Withdrawn, p.Withdrawn)
+	s.First = overlay(s.First, p.First)
 	s.Tokens = overlay(s.Tokens, p.Tokens)
 	s.Webhooks = overlay(s.Webhooks, p.Webhooks)
 	s.Machines = overlay(s.Machines, p.Machines)

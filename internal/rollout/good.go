@@ -20,6 +20,7 @@ func (s *State) release(v plan.Version, since plan.Epoch) plan.Release {
 
 // makeGood makes a release the newest good version of the chosen lines.
 func (d *draft) makeGood(r plan.Release, chosen func(fleet.LineID) bool) {
+	d.noteFirst(r.Version)
 	d.setGood(func(line fleet.LineID) []plan.Release {
 		if !chosen(line) {
 			return nil

@@ -49,6 +49,7 @@ func (c Merge) decide(d *draft) error {
 	}
 	d.raise()
 	if p.Epoch > d.Recovery.Backup {
+		d.noteForgotten(p.Versions()...)
 		d.mergeRoster(p)
 		d.mergeModels(p)
 		d.mergeGood(p)

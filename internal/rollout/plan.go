@@ -35,6 +35,9 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 	for _, r := range s.Active() {
 		s.addRollout(p, r)
 	}
+	for _, v := range p.Versions() {
+		p.First = append(p.First, s.First[v])
+	}
 	return p
 }
 
@@ -59,7 +62,7 @@ func (s *State) addRollout(p *plan.Plan, r *Rollout) {
 		line.Candidate, arrived = &plan.Candidate{Release: r.Release, Wave: r.Wave(), Shadow: place.Live > r.Wave()}, true
 	}
 	if arrived {
-		p.Rollouts = append(p.Rollouts, plan.Rollout{Release: r.Release, Criteria: r.Spec.Gate, Strata: t.Strata, Again: r.Again})
+		p.Rollouts = append(p.Rollouts, plan.Rollout{Release: r.Release, Criteria: r.Spec.Gate, Strata: t.Strata})
 	}
 }
 

@@ -21,6 +21,7 @@ func (c Restore) decide(d *draft) error {
 		r.Backup = d.Recovery.Backup // this backup still lacks what some plant got after the one before
 	}
 	d.put(Patch{Recovery: &r})
+	d.noteRestore()
 	what := "restored from a backup"
 	if c.Forced {
 		what = "started by force from a log"

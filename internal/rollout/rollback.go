@@ -48,6 +48,7 @@ func (s *State) Held(line fleet.LineID) bool {
 
 // withdraw rolls a version back, and ends the rollouts that bring it or would fall back to it.
 func (d *draft) withdraw(v plan.Version, why string) {
+	d.noteFirst(v)
 	w := Withdrawal{Epoch: d.raise(), Time: d.entry.Time, By: d.entry.By, Reason: d.entry.Reason, Exposed: d.exposed(v)}
 	for _, r := range d.Active() {
 		if r.Version != v && d.fallsBackTo(r, v) {

@@ -23,6 +23,7 @@ func (c Start) decide(d *draft) error {
 	if err != nil {
 		return err
 	}
+	d.noteFirst(v)
 	r.Since, r.Started, r.Again = d.raise(), d.entry.Time, old != nil
 	if !r.NeedsApproval() {
 		r.Began = []plan.Epoch{r.Since}

@@ -30,6 +30,8 @@ type State struct {
 	Rollouts  map[plan.Version]*Rollout   `json:"rollouts"`
 	Targets   map[plan.Version]*Targets   `json:"targets"`
 	Withdrawn map[plan.Version]Withdrawal `json:"withdrawn"`
+	// First has an epoch before which no node served the version, by which a trace leaves out older gaps.
+	First map[plan.Version]plan.Epoch `json:"first,omitempty"`
 	// Tokens has every token by name, revoked ones too.
 	Tokens map[string]Token `json:"tokens"`
 	// Webhooks has every webhook by name, removed ones too.

@@ -89,7 +89,7 @@ func (l *labeller) takeDue() []Label {
 	return batch
 }
 
-// run stays with an agent until it fails, and sends a batch again until some agent acknowledges it.
+// run stays with an agent until it fails, and sends a batch again until some agent acknowledges it or answers 409.
 func (l *labeller) run(ctx context.Context) {
 	if l.client == nil {
 		return
@@ -122,7 +122,7 @@ func (l *labeller) deliver(ctx context.Context, agent string, batch []Label) boo
 			o.Labels(event)
 		}
 	}
-	return err == nil
+	return err == nil || wire.StatusOf(err) == http.StatusConflict // it has saved all that it ever will
 }
 
 func (l *labeller) post(ctx context.Context, agent string, batch []Label) error {

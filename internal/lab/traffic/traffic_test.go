@@ -46,7 +46,7 @@ func oneLine(t *testing.T, j *judge) traffic.Options {
 }
 
 // agents gives the plant one site agent that takes labels and one that never does.
-func agents(t *testing.T, options *traffic.Options, take func([]traffic.Label)) {
+func agents(t *testing.T, options *traffic.Options, take func([]traffic.Label) (status int)) {
 	dir := t.TempDir()
 	authority, err := pki.NewAuthority()
 	must(t, err)
@@ -60,7 +60,7 @@ func agents(t *testing.T, options *traffic.Options, take func([]traffic.Label)) 
 				w.WriteHeader(http.StatusServiceUnavailable)
 				return
 			}
-			take(body.Labels)
+			w.WriteHeader(take(body.Labels))
 		}))
 		agent.Listener = tls.NewListener(agent.Listener, identity.ServerTLS())
 		agent.Start()
@@ -109,10 +109,11 @@ func TestLabelsFollowVerdictsLateAndTellTheTruth(t *testing.T) {
 	options.DefectRate = 0.5
 	options.Rejects, options.Passes = traffic.Labelling{Share: 1, Delay: 300 * time.Millisecond}, traffic.Labelling{}
 	var taken sync.Map
-	agents(t, &options, func(labels []traffic.Label) {
+	agents(t, &options, func(labels []traffic.Label) int {
 		for _, label := range labels {
 			taken.Store(label, true)
 		}
+		return http.StatusOK
 	})
 	var meter traffic.Meter
 	parts := map[string]*traffic.Part{}
@@ -195,5 +196,24 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		if traffic.Run(t.Context(), options) == nil {
 			t.Errorf("%s was accepted", name)
 		}
+	}
+}
+
+func TestARefusedBatchIsNotSentAgain(t *testing.T) {
+	options := oneLine(t, &judge{})
+	options.Rejects, options.Passes = traffic.Labelling{Share: 1}, traffic.Labelling{Share: 1}
+	var taken sync.Map
+	var batches atomic.Int64
+	agents(t, &options, func(labels []traffic.Label) int {
+		if _, again := taken.LoadOrStore(labels[0], true); again {
+			t.Errorf("%v came again", labels[0])
+		}
+		batches.Add(1)
+		return http.StatusConflict
+	})
+	var meter traffic.Meter
+	runUntil(t, options, &meter, func() bool { return batches.Load() >= 3 })
+	if got := meter.Total(); got.Labels != 0 {
+		t.Errorf("refused labels pass for acknowledged: %s", got)
 	}
 }

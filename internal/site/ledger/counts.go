@@ -30,20 +30,20 @@ type counts struct {
 
 // release is what plans and records have said of a version. Zero is unknown.
 type release struct {
-	// Since is the earliest start of a rollout, and Again that of one which was not the version's first.
-	Since plan.Epoch `json:"since,omitempty"`
-	Again plan.Epoch `json:"again,omitempty"`
+	// First is the plan's: no node served the version before it.
+	First plan.Epoch `json:"first,omitempty"`
 	// Stamped is the earliest epoch on one of its verdicts. No node served it from the epoch Withdrawn on.
 	Stamped   plan.Epoch `json:"stamped,omitempty"`
 	Withdrawn plan.Epoch `json:"withdrawn,omitempty"`
 }
 
-// first returns an epoch before which no node served the version. It is zero if the disk has missed the first rollout.
+// first returns an epoch before which no node served the version. A verdict from before First shows that HQ has lost a
+// rollout in a restore, and has been given the name again.
 func (r release) first() plan.Epoch {
-	if r.Again == r.Since || r.Stamped != 0 && r.Stamped < r.Since {
+	if r.Stamped != 0 && r.Stamped < r.First {
 		return 0
 	}
-	return r.Since
+	return r.First
 }
 
 func newCounts() *counts {
@@ -58,8 +58,7 @@ func earlier(a, b plan.Epoch) plan.Epoch { return cmp.Or(min(a, b), a, b) }
 func (c *counts) note(v plan.Version, r release) {
 	old := c.releases[v]
 	c.releases[v] = release{
-		Since: earlier(old.Since, r.Since), Again: earlier(old.Again, r.Again),
-		Stamped: earlier(old.Stamped, r.Stamped), Withdrawn: earlier(old.Withdrawn, r.Withdrawn),
+		First: earlier(old.First, r.First), Stamped: earlier(old.Stamped, r.Stamped), Withdrawn: earlier(old.Withdrawn, r.Withdrawn),
 	}
 	c.learned = c.learned || c.releases[v] != old
 }
@@ -73,15 +72,12 @@ func (c *counts) hasLearned() bool {
 func (c *counts) learn(p *plan.Plan) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, line := range p.Lines {
-		for _, r := range line.Good {
-			c.note(r.Version, release{Since: r.Since})
+	for i, v := range p.Versions() {
+		var r release
+		if i < len(p.First) {
+			r.First = p.First[i]
 		}
-	}
-	for _, r := range p.Rollouts {
-		if c.note(r.Version, release{Since: r.Since}); r.Again {
-			c.note(r.Version, release{Again: r.Since})
-		}
+		c.note(v, r)
 	}
 	for _, v := range p.Withdrawn {
 		c.note(v, release{Withdrawn: p.Epoch})
@@ -98,6 +94,13 @@ func (c *counts) release(v plan.Version) release {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.releases[v]
+}
+
+func (c *counts) knows(v plan.Version) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, ok := c.releases[v]
+	return ok
 }
 
 func (c *counts) restore(tallies []*tally, releases map[plan.Version]release) {

@@ -40,7 +40,8 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	} else if err != nil {
 		return part.Saved{}, err
 	}
-	labels, err := parseLabels(body, p)
+	batch, err := parseBatch(body, p)
+	labels := batch.Labels
 	if err != nil || len(labels) == 0 {
 		return part.Saved{}, err
 	}
@@ -48,51 +49,58 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	for i := range labels {
 		labels[i].Received = now
 	}
-	saved, refusal, err := l.takeLabels(r.Context(), p, labels)
+	saved, err := l.takeLabels(r.Context(), p, labels)
 	if err != nil {
 		return saved, fmt.Errorf("send the batch again: %w", err)
 	}
-	return saved, refusal
+	if refused := saved.Refused; len(refused) > 0 && !batch.Partial {
+		return saved, wire.Errorf(http.StatusConflict, "label %d: %s. Refused: %d of the batch's %d labels; any others are saved",
+			refused[0].Label, refused[0].Why, len(refused), len(labels))
+	}
+	return saved, nil
 }
 
 // takeLabels returns once two disks have all of the labels that it does not refuse.
-func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, labels []part.Label) (saved part.Saved, refusal, err error) {
+func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, labels []part.Label) (saved part.Saved, err error) {
 	behind, err := l.catchUp(ctx, p, labels)
 	if err != nil {
-		return saved, nil, err
+		return saved, err
 	}
 	err = l.withTurn(ctx, func() (err error) {
-		if labels, refusal, err = l.place(labels, behind); err == nil {
+		var refused []part.Refusal
+		if labels, refused, err = l.place(labels, behind); err == nil {
 			saved, err = l.addLabels(labels)
+			saved.Refused = refused
 		}
 		return err
 	})
 	if err == nil && len(labels) > 0 {
 		err = l.copyLabels(ctx, labels)
 	}
-	return saved, refusal, err
+	return saved, err
 }
 
-// parseLabels returns a request's labels, with their lines' short names, if every one is right.
-func parseLabels(body []byte, p *plan.Plan) ([]part.Label, error) {
+// parseBatch returns a request's batch, with its lines' short names, if every label is right.
+func parseBatch(body []byte, p *plan.Plan) (part.Batch, error) {
 	var batch struct {
-		Labels []json.RawMessage `json:"labels"`
+		Labels  []json.RawMessage `json:"labels"`
+		Partial bool              `json:"partial"`
 	}
 	const form = `{"labels": [{"part": "A-1041", "line": "l01", "defective": true}]}`
 	if err := json.Unmarshal(body, &batch); err != nil || batch.Labels == nil {
-		return nil, wire.Errorf(http.StatusBadRequest, "the body must be JSON like %s: %v", form, cmp.Or(plainly(err), errors.New(`"labels" is missing`)))
+		return part.Batch{}, wire.Errorf(http.StatusBadRequest, "the body must be JSON like %s: %v", form, cmp.Or(plainly(err), errors.New(`"labels" is missing`)))
 	}
 	if len(batch.Labels) > part.MaxBatch {
-		return nil, wire.Errorf(http.StatusRequestEntityTooLarge, "the batch has %d labels, and the limit is %d", len(batch.Labels), part.MaxBatch)
+		return part.Batch{}, wire.Errorf(http.StatusRequestEntityTooLarge, "the batch has %d labels, and the limit is %d", len(batch.Labels), part.MaxBatch)
 	}
 	labels := make([]part.Label, len(batch.Labels))
 	for i, raw := range batch.Labels {
 		var err error
 		if labels[i], err = parseLabel(raw, p); err != nil {
-			return nil, wire.Errorf(http.StatusBadRequest, "label %d: %v; nothing was saved", i+1, err)
+			return part.Batch{}, wire.Errorf(http.StatusBadRequest, "label %d: %v; nothing was saved", i+1, err)
 		}
 	}
-	return labels, nil
+	return part.Batch{Labels: labels, Partial: batch.Partial}, nil
 }
 
 func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {

@@ -114,8 +114,8 @@ func Open(o Options) (*Ledger, error) {
 
 // SetPlan notes the agent's newest plan. It never waits for the disk.
 func (l *Ledger) SetPlan(p *plan.Plan) {
-	l.plan.Store(p)
 	l.counts.learn(p)
+	l.plan.Store(p)
 }
 
 // Mount adds the ledger's calls: /v1/labels, /v1/trace and all under /parts/.
@@ -239,8 +239,7 @@ func (l *Ledger) maintain(ctx context.Context) error {
 	if err := l.expire(); err != nil {
 		return l.stopIfDamaged(err)
 	}
-	// No log has a version's first epoch, and nor has the plan once the version is withdrawn. Without it, the version's
-	// trace would name every gap from before it.
+	// No log has the epochs that bound the gaps so far. After a crash, a new version's trace would name them.
 	if l.counts.hasLearned() || l.unsaved && clock.Now()-l.savedAt > saveEvery {
 		return l.stopIfDamaged(l.save())
 	}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/part"
 	"kestrel/internal/plan"
-	"kestrel/internal/wire"
 )
 
 // catchUpTimeout bounds a batch's wait for the records of its lines.
@@ -41,17 +39,14 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, labels []part.Label)
 	return behind, nil
 }
 
-// place returns the labels whose parts are not in doubt, and a refusal if there are others. Each gets its part's time
+// place returns the labels whose parts are not in doubt, and refusals for the others. Each gets its part's time
 // if that is known, so that the other agent and a rebuilt index choose the same part. It needs the turn.
-func (l *Ledger) place(labels []part.Label, behind map[fleet.LineID]bool) (placed []part.Label, refusal, err error) {
-	var first string
+func (l *Ledger) place(labels []part.Label, behind map[fleet.LineID]bool) (placed []part.Label, refused []part.Refusal, err error) {
 	err = l.index.view(func(f *finder) {
 		for i, label := range labels {
 			e, doubt := l.partOf(f, label, behind[l.lineOf(label)])
 			if doubt != "" {
-				if first == "" {
-					first = fmt.Sprintf("label %d: the id %.80q on line %s %s", i+1, label.Part, label.Line, doubt)
-				}
+				refused = append(refused, part.Refusal{Label: i + 1, Why: fmt.Sprintf("the id %.80q on line %s %s", label.Part, label.Line, doubt)})
 				continue
 			}
 			if e.seen && label.Judged.IsZero() {
@@ -60,10 +55,7 @@ func (l *Ledger) place(labels []part.Label, behind map[fleet.LineID]bool) (place
 			placed = append(placed, label)
 		}
 	})
-	if first != "" {
-		refusal = wire.Errorf(http.StatusConflict, "%s. Refused: %d of the batch's %d labels; any others are saved", first, len(labels)-len(placed), len(labels))
-	}
-	return placed, refusal, err
+	return placed, refused, err
 }
 
 // partOf returns a label's part, or says in words that follow the id why it cannot tell.

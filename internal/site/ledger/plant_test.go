@@ -112,6 +112,7 @@ func newPlant(t testing.TB, agents, nodes int) *plant {
 		p.agents = append(p.agents, add(pki.AgentName("p01", i+1)))
 	}
 	p.plan = &plan.Plan{Plant: "p01", Epoch: rollout, Rollouts: []plan.Rollout{{Release: v2, Criteria: plan.DefaultCriteria(), Strata: 1}}}
+	p.plan.Models, p.plan.First = map[plan.Version]plan.Model{"v1": {}, "v2": {}}, []plan.Epoch{1, rollout}
 	for i := range nodes {
 		id := fleet.NodeID(fmt.Sprintf("p01/l%02d/n%d", i/8+1, i%8+1))
 		if i%8 == 0 {

@@ -172,3 +172,19 @@ func TestAContradictionIsNotCopiedAsAFirstLabel(t *testing.T) {
 	b.mute.Store(false)
 	p.awaitLabels(10, 10, 1, b)
 }
+
+func TestASenderCanHaveEachRefusedLabelNamed(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	p.judge(0, 20, at(time.Now().Add(-time.Hour)))
+	p.judge(10, 20, at(time.Now()))
+	p.settle(p.agents...)
+	resp := p.post(p.agents[0], part.PathLabels, plan.Labels, must(json.Marshal(part.Batch{Labels: truth(0, 12), Partial: true})))
+	defer resp.Body.Close()
+	var saved part.Saved
+	p.check(json.NewDecoder(resp.Body).Decode(&saved))
+	if resp.StatusCode != http.StatusOK || saved.Saved != 10 || len(saved.Refused) != 2 || saved.Refused[1].Label != 12 || !strings.Contains(saved.Refused[1].Why, id(11)) {
+		t.Fatalf("got %s, %+v", resp.Status, saved)
+	}
+	p.expect(30, 10, 1, p.agents...)
+}

@@ -67,7 +67,7 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 	flushed := l.flush(r.Context(), func(fleet.NodeID) bool { return true })
 	err = l.withTurn(r.Context(), func() error {
 		// A mistyped name must not read as a version that passed nothing.
-		if _, planned := p.Models[q.Version]; !planned && l.counts.release(q.Version) == (release{}) {
+		if !l.counts.knows(q.Version) {
 			return wire.Errorf(http.StatusNotFound, "plant %s knows of no version %s", p.Plant, q.Version)
 		}
 		l.heed()

@@ -86,10 +86,16 @@ func TestGapsConcernOnlyTheVersionsThatCouldHaveServed(t *testing.T) {
 	p.setPlan(func(next *plan.Plan) {
 		next.Withdrawn = []plan.Version{"v1"}
 		next.Lines[0].Good = []plan.Release{{Version: "v3", Since: next.Epoch}}
+		next.Models, next.First = map[plan.Version]plan.Model{"v2": {}, "v3": {}}, []plan.Epoch{1, rollout, next.Epoch}
 	})
 	p.expectTrace(p.agents[0], part.Query{Version: "v3"}, 0)
 	p.nodes[0].stop()
 	p.expectTrace(p.agents[0], part.Query{Version: "v1"}, 0, part.Crashed)
+}
+
+// withdrawV3 rolls back a version whose rollout began at the epoch before.
+func withdrawV3(next *plan.Plan) {
+	next.Rollouts, next.Withdrawn, next.First = nil, []plan.Version{"v3"}, []plan.Epoch{next.Epoch - 1, 1, rollout}
 }
 
 func TestGapsFromBeforeAVersionStayOutAfterAPowerCut(t *testing.T) {
@@ -104,7 +110,7 @@ func TestGapsFromBeforeAVersionStayOutAfterAPowerCut(t *testing.T) {
 	p.setPlan(func(next *plan.Plan) {
 		next.Rollouts = []plan.Rollout{{Release: plan.Release{Version: "v3", Since: next.Epoch}}}
 	})
-	p.setPlan(func(next *plan.Plan) { next.Rollouts, next.Withdrawn = nil, []plan.Version{"v3"} })
+	p.setPlan(withdrawV3)
 	p.await("a save", func() bool { return !a.ledger.counts.hasLearned() })
 	p.expectTrace(a, part.Query{Version: "v3"}, 0)
 	p.crash(a)
@@ -169,7 +175,7 @@ func TestPowerCutsLeaveNoEmptyGapAndNoneForALaterVersion(t *testing.T) {
 	p.setPlan(func(next *plan.Plan) {
 		next.Rollouts = []plan.Rollout{{Release: plan.Release{Version: "v3", Since: next.Epoch}}}
 	})
-	p.setPlan(func(next *plan.Plan) { next.Rollouts, next.Withdrawn = nil, []plan.Version{"v3"} })
+	p.setPlan(withdrawV3)
 	for version, want := range map[plan.Version]int{"v2": cuts * len(p.nodes), "v3": 0} {
 		trace := must(p.openTrace(part.Query{Version: version}, p.agents...))
 		trace.Close()

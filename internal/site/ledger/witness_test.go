@@ -6,7 +6,6 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/part"
-	"kestrel/internal/plan"
 )
 
 // report has HQ remember the first agent's claim.
@@ -61,32 +60,5 @@ func TestPlantThatHasForgottenPartsSaysSo(t *testing.T) {
 			p.start(a, n)
 			p.expectTrace(a, v2, test.parts, test.causes...)
 		})
-	}
-}
-
-func TestOnlyAVersionsFirstRolloutBoundsItsGaps(t *testing.T) {
-	rollout := func(since plan.Epoch, again bool) *plan.Plan {
-		return &plan.Plan{Rollouts: []plan.Rollout{{Release: plan.Release{Version: "v2", Since: since}, Again: again}}}
-	}
-	promoted := &plan.Plan{Lines: []plan.Line{{Good: []plan.Release{{Version: "v2", Since: 12}}}}}
-	for name, test := range map[string]struct {
-		plans   []*plan.Plan
-		stamped plan.Epoch
-		want    bool
-	}{
-		"one rollout":                    {[]*plan.Plan{rollout(9, false)}, 9, false},
-		"the disk saw both rollouts":     {[]*plan.Plan{rollout(9, false), rollout(12, true)}, 9, false},
-		"it saw only the second":         {[]*plan.Plan{rollout(12, true)}, 0, true},
-		"it saw the second and third":    {[]*plan.Plan{rollout(12, true), rollout(15, true)}, 0, true},
-		"only records tell of the first": {[]*plan.Plan{promoted}, 9, true},
-	} {
-		c := newCounts()
-		for _, p := range test.plans {
-			c.learn(p)
-		}
-		c.stamped("v2", test.stamped)
-		if got := (hole{Before: 7}).mayHide(c.release("v2")); got != test.want {
-			t.Errorf("%s: a hole before epoch 7 may hide v2: %v", name, got)
-		}
 	}
 }

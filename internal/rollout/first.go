@@ -1,0 +1,41 @@
+package rollout
+
+import (
+	"maps"
+	"slices"
+
+	"kestrel/internal/plan"
+)
+
+// noteFirst comes before a change that lets a line have the version, or withdraws it.
+func (d *draft) noteFirst(v plan.Version) {
+	switch _, noted := d.First[v]; {
+	case noted:
+	case d.recovering():
+		d.noteForgotten(v)
+	default:
+		d.lowerFirst(v, d.raise())
+	}
+}
+
+// noteForgotten takes versions that may have served after the backup that HQ was restored from.
+func (d *draft) noteForgotten(versions ...plan.Version) {
+	for _, v := range versions {
+		d.lowerFirst(v, d.Recovery.Backup+1)
+	}
+}
+
+// noteRestore allows for rollouts that began and ended after the backup, which no plan will show.
+func (d *draft) noteRestore() { d.noteForgotten(slices.Sorted(maps.Keys(d.Models))...) }
+
+func (d *draft) lowerFirst(v plan.Version, epoch plan.Epoch) {
+	old, noted := d.First[v]
+	if noted && old <= epoch {
+		return
+	}
+	if !noted && (d.Models[v].Proven || d.Rollouts[v] != nil || d.IsWithdrawn(v)) { // an earlier release kept no note
+		epoch = oldest
+	}
+	d.raise()
+	d.put(Patch{First: map[plan.Version]plan.Epoch{v: epoch}})
+}

@@ -1,0 +1,100 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+	hq "kestrel/internal/rollout"
+)
+
+// story is HQ's state, with v1 good in two plants and v2 published.
+type story struct{ *hq.State }
+
+func newStory() *story {
+	s := &story{hq.New("test", plan.Digest{1})}
+	file := must(fleet.Parse("fleet.yaml", []byte("plants: [{id: p1, lines: [{id: l1, nodes: 5}]}, {id: p2, lines: [{id: l1, nodes: 5}]}]")))
+	s.do(publish("v1", 1), publish("v2", 2), publish("v3", 3), hq.ApplyFleet{File: file, Initial: "v1"}, start("v3"), hq.Cancel{Version: "v3"})
+	return s
+}
+
+func publish(v plan.Version, content byte) hq.Command {
+	return hq.Publish{Version: v, Model: plan.Model{Digest: plan.Digest{content}, Size: 1}}
+}
+
+func start(v string) hq.Command {
+	return hq.Start{Spec: must(hq.ParseSpec("rollout.yaml", []byte("version: "+v+"\nwaves: [{on: [p1]}, {on: [p2]}]")))}
+}
+
+// do returns the epoch after the first command.
+func (s *story) do(commands ...hq.Command) (first plan.Epoch) {
+	for _, c := range commands {
+		next, _, err := s.Enact(hq.Request{By: "ann", Time: time.Unix(2e9, 0), Reason: "a reason", Command: c})
+		s.State = must(next, err)
+		first = earlier(first, s.Epoch)
+	}
+	return first
+}
+
+func (s *story) promote(v plan.Version) {
+	for r := s.Rollouts[v]; r.Phase.Active(); r = s.Rollouts[v] {
+		s.do(hq.Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: gate.Decision{Outcome: gate.Advance}})
+	}
+}
+
+// Each story returns the epoch at which v2 could first have served. The agent has a new disk, and sees only the last plan.
+func TestGapsAreNamedFromAVersionsFirstRolloutOn(t *testing.T) {
+	cancel, rollback := hq.Cancel{Version: "v2"}, hq.Rollback{Version: "v2"}
+	restored := func(s *story) plan.Epoch {
+		backup := s.State
+		first := s.do(start("v2"), cancel)
+		p1, p2 := s.Plan("p1"), s.Plan("p2")
+		s.State = backup
+		s.do(hq.Restore{}, hq.Merge{Plant: "p1", Plan: p1}, hq.Merge{Plant: "p2", Plan: p2}, start("v2"))
+		return first
+	}
+	for name, tell := range map[string]func(*story) plan.Epoch{
+		"still to come here":      func(s *story) plan.Epoch { return s.do(start("v2")) },
+		"withdrawn before here":   func(s *story) plan.Epoch { return s.do(start("v2"), rollback) },
+		"withdrawn and never run": func(s *story) plan.Epoch { return s.do(rollback) },
+		"withdrawn once good":     func(s *story) plan.Epoch { defer s.do(rollback); defer s.promote("v2"); return s.do(start("v2")) },
+		"good at the second try":  func(s *story) plan.Epoch { defer s.promote("v2"); return s.do(start("v2"), cancel, start("v2")) },
+		"named by a rollback":     func(s *story) plan.Epoch { return s.do(start("v2"), cancel, hq.Rollback{Version: "v1", To: "v2"}) },
+		"good without a rollout":  func(s *story) plan.Epoch { return s.do(hq.Rollback{Version: "v1", To: "v2"}) },
+		"forgotten in a restore":  restored,
+		"known only to a plant": func(s *story) plan.Epoch {
+			backup := *s.State
+			backup.Models = map[plan.Version]hq.Model{"v1": s.Models["v1"]}
+			first := s.do(start("v2"), rollback)
+			p2 := s.Plan("p2")
+			s.State = &backup
+			s.do(hq.Restore{}, hq.Merge{Plant: "p1"}, hq.Merge{Plant: "p2", Plan: p2})
+			return first
+		},
+	} {
+		s, c := newStory(), newCounts()
+		first := tell(s)
+		c.learn(s.Plan("p2"))
+		if r := c.release("v2"); !(hole{Before: first}).mayHide(r) || (hole{Before: first - 1}).mayHide(r) {
+			t.Errorf("%s: v2 is first at epoch %d, and the agent has %+v", name, first, r)
+		}
+	}
+}
+
+func TestEveryGapIsNamedIfThePlanDoesNotSayOrTheRecordsKnowBetter(t *testing.T) {
+	s := newStory()
+	first := s.do(start("v2"))
+	stored := *s.Plan("p1")
+	stored.First = nil
+	older, stamped := newCounts(), newCounts()
+	older.learn(&stored)
+	stamped.learn(s.Plan("p1"))
+	stamped.stamped("v2", first-1)
+	for _, c := range []*counts{older, stamped} {
+		if r := c.release("v2"); !(hole{Before: 1}).mayHide(r) {
+			t.Errorf("got %+v", r)
+		}
+	}
+}
