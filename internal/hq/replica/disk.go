@@ -9,20 +9,19 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrel/internal/boltfile"
 	"kestrel/internal/durable"
 )
 
 const diskFormat = 1
 
-var errDamaged = errors.New("damaged")
+var errDamaged = durable.ErrDamaged
 
 // Each record has a bucket to itself, or bbolt would write a large one out again whenever a neighbour changed.
 // An entry's bucket is named by its index.
@@ -74,59 +73,14 @@ func (d *disk) path() string { return filepath.Join(d.dir, "log.db") }
 
 // read returns the stored log, which is empty if there is none, or errDamaged.
 func (d *disk) read() (log image, err error) {
-	// bbolt checks only its two root pages, and panics or faults on damage to the others.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if p := recover(); p != nil {
-			log, err = image{}, fmt.Errorf("%w: %v", errDamaged, p)
-		}
-		if err != nil {
-			err = fmt.Errorf("read %s: %w", d.path(), err)
-		}
-	}()
-	db, err := bolt.Open(d.path(), 0o600, &bolt.Options{ReadOnly: true, Timeout: time.Second})
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return image{}, nil
-	case errors.Is(err, bolterrors.ErrTimeout):
-		return image{}, errors.New("another process is using it")
-	case errors.Is(err, fs.ErrPermission):
-		return image{}, err
-	case err != nil:
-		return image{}, fmt.Errorf("%w: %w", errDamaged, err)
-	}
-	defer db.Close()
-	err = db.View(func(tx *bolt.Tx) error {
-		if err = checkTree(tx); err == nil {
-			log, err = d.readLog(tx)
-		}
+	err = boltfile.View(d.path(), func(tx *bolt.Tx) (err error) {
+		log, err = d.readLog(tx)
 		return err
 	})
-	return log, err
-}
-
-// checkTree looks for the one kind of damage that recover cannot catch. bbolt follows a page that leads back to itself
-// until the stack overflows, as its own Check does, and that would end the process at every start.
-func checkTree(tx *bolt.Tx) error {
-	// A page begins with its number, kind and count. In a branch, each element then ends with a child's number.
-	const kindAt, countAt, headerSize, elementSize, branch = 8, 10, 16, 16, 1
-	file, err := os.ReadFile(tx.DB().Path())
-	if err != nil {
-		return fmt.Errorf("%w: %w", errDamaged, err)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return image{}, fmt.Errorf("read %s: %w", d.path(), err)
 	}
-	seen, pageSize := map[uint64]bool{}, uint64(tx.DB().Info().PageSize)
-	for todo := []uint64{uint64(tx.Cursor().Bucket().Root())}; len(todo) > 0; todo = todo[1:] {
-		if seen[todo[0]] {
-			return fmt.Errorf("%w: page %d is reached twice", errDamaged, todo[0])
-		}
-		seen[todo[0]] = true
-		if page := file[todo[0]*pageSize:]; binary.NativeEndian.Uint16(page[kindAt:]) == branch {
-			for i := range int(binary.NativeEndian.Uint16(page[countAt:])) {
-				todo = append(todo, binary.NativeEndian.Uint64(page[headerSize+(i+1)*elementSize-8:]))
-			}
-		}
-	}
-	return nil
+	return log, nil
 }
 
 func (d *disk) readLog(tx *bolt.Tx) (image, error) {
