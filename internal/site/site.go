@@ -147,13 +147,16 @@ func (s *site) tick() { s.update(func(time.Duration) {}) }
 // await calls check, under the lock, whenever there is news or the time that it last returned has come.
 // It ends when that time is not in the future.
 func (s *site) await(ctx context.Context, check func(now time.Duration) (due time.Duration)) error {
-	for {
+	look := func() (wait time.Duration, current, audited context.Context) {
 		s.mu.Lock()
-		_, current := s.news.Get()
-		_, audited := s.audit.changes.Get()
+		defer s.mu.Unlock() // the server survives a handler's panic, so the lock must too
+		_, current = s.news.Get()
+		_, audited = s.audit.changes.Get()
 		now := clock.Now()
-		wait := check(now) - now
-		s.mu.Unlock()
+		return check(now) - now, current, audited
+	}
+	for {
+		wait, current, audited := look()
 		if wait <= 0 {
 			return nil
 		}

@@ -37,13 +37,14 @@ func Errorf(status int, format string, args ...any) error {
 }
 
 // Call posts in to the path at addr (host:port) and decodes the answer. A refusal comes back as an *Error.
+// The call must be harmless to repeat.
 func Call[Out any](ctx context.Context, client *http.Client, addr, path string, in any) (Out, error) {
 	var out Out
 	body, err := json.Marshal(in)
 	if err != nil {
 		return out, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, bytes.NewReader(body))
+	req, err := newPost(ctx, addr, path, body)
 	if err != nil {
 		return out, err
 	}
@@ -59,6 +60,16 @@ func Call[Out any](ctx context.Context, client *http.Client, addr, path string, 
 		return out, err
 	}
 	return out, json.Unmarshal(body, &out)
+}
+
+func newPost(ctx context.Context, addr, path string, body []byte) (*http.Request, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, bytes.NewReader(body))
+	if err == nil {
+		// This sends no header. It makes net/http try another connection if an idle one turns out to be dead,
+		// as all are that lead to a machine which has lost power and come back.
+		req.Header["Idempotency-Key"] = nil
+	}
+	return req, err
 }
 
 // ReadError returns the refusal in a response.

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"log/slog"
 	"net/http"
-	"runtime/debug"
 	"sync"
 )
 
@@ -31,14 +29,10 @@ func (l loopback) RoundTrip(req *http.Request) (*http.Response, error) {
 	w := &loopWriter{body: writer, header: http.Header{}, head: make(chan *http.Response, 1)}
 	body.handler.Go(func() {
 		defer req.Body.Close()
-		defer func() {
-			// As in a server, a handler's panic costs its request and not the process.
-			if p := recover(); p != nil {
-				slog.Error("a handler panicked", "path", req.URL.Path, "panic", p, "stack", string(debug.Stack()))
-				w.WriteHeader(http.StatusInternalServerError)
-				writer.CloseWithError(io.ErrUnexpectedEOF)
-			}
-		}()
+		defer survivePanic(req, func() {
+			w.WriteHeader(http.StatusInternalServerError)
+			writer.CloseWithError(io.ErrUnexpectedEOF)
+		})
 		l.handler.ServeHTTP(w, req)
 		w.Flush()
 		_ = writer.Close()

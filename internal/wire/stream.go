@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,28 +39,28 @@ func readFrames[T any](r io.Reader, each func(frame[T])) error {
 	for lines.Scan() {
 		var f frame[T]
 		if err := json.Unmarshal(lines.Bytes(), &f); err != nil {
-			return err
+			return cmp.Or(lines.Err(), err) // the scanner hands on what it has when a read fails
 		}
 		each(f)
 	}
-	return errors.Join(lines.Err(), io.ErrUnexpectedEOF)
+	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
 }
 
 // Stream asks one question after another on one connection, and each takes the place of the one before. It suits a long
 // poll that is often dropped: that costs no message, and a question costs a fraction of an HTTP request.
 // One goroutine at a time may use it.
 type Stream[In, Out any] struct {
-	life   context.Context
-	client *http.Client
-	url    string
-	asked  uint64
-	conn   *streamConn[Out]
+	life       context.Context
+	client     *http.Client
+	addr, path string
+	asked      uint64
+	conn       *streamConn[Out]
 }
 
 // NewStream returns a stream to the path at addr, which connects when it needs to until ctx ends.
 // The client must speak HTTP/1.1. Call Close when done.
 func NewStream[In, Out any](ctx context.Context, client *http.Client, addr, path string) *Stream[In, Out] {
-	return &Stream[In, Out]{life: ctx, client: client, url: "https://" + addr + path}
+	return &Stream[In, Out]{life: ctx, client: client, addr: addr, path: path}
 }
 
 type streamConn[Out any] struct {
@@ -117,11 +118,12 @@ func (s *Stream[In, Out]) connect() error {
 	s.Close()
 	ctx, cancel := context.WithTimeout(s.life, connectTimeout)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url, nil)
+	req, err := newPost(ctx, s.addr, s.path, nil)
 	if err != nil {
 		return err
 	}
-	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {streamProtocol}}
+	req.Header.Set("Connection", "Upgrade")
+	req.Header.Set("Upgrade", streamProtocol)
 	resp, err := s.client.Do(req)
 	if err != nil {
 		return err
@@ -182,6 +184,7 @@ func HandleStream[In, Out any](serve func(ctx context.Context, from pki.Name, in
 			ctx, cancel := context.WithCancel(r.Context())
 			if drop = cancel; ctx.Err() == nil {
 				answering.Go(func() {
+					defer survivePanic(r, func() { _ = conn.Close() })
 					answerFrame(ctx, conn, question.Number, func() (Out, error) { return serve(ctx, from, question.Body) })
 				})
 			}

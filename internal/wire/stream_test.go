@@ -1,20 +1,25 @@
 package wire
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"kestrel/internal/pki"
 )
 
-// echo serves a stream that repeats each question. It holds "hold" until that is replaced, and refuses "refuse".
+// echo serves a stream that repeats each question. It holds "hold" until that is replaced, refuses "refuse",
+// and panics at "panic".
 type echo struct {
 	*httptest.Server
 	heard       chan string
@@ -30,6 +35,8 @@ func newEcho(t *testing.T) (*echo, *Stream[string, string]) {
 			<-ctx.Done()
 		case "refuse":
 			return "", errors.New("not that")
+		case "panic":
+			panic("a bug")
 		}
 		return in, nil
 	}))
@@ -104,4 +111,48 @@ func TestAPlainCallToAStreamIsRefused(t *testing.T) {
 	if _, err := Call[string](t.Context(), e.Client(), e.Listener.Addr().String(), "/", "x"); StatusOf(err) != http.StatusUpgradeRequired {
 		t.Errorf("it gives %v", err)
 	}
+}
+
+func TestAPanicCostsOnlyItsQuestion(t *testing.T) {
+	_, stream := newEcho(t)
+	if _, err := stream.Ask(t.Context(), "panic"); err == nil {
+		t.Error("it was answered")
+	}
+	mustEcho(t, stream, "again")
+}
+
+func TestAStreamThatBreaksWithinAFrameSaysWhy(t *testing.T) {
+	torn := io.MultiReader(strings.NewReader(`{"n":1,"bo`), iotest.ErrReader(pki.ErrRevoked))
+	if err := readFrames(torn, func(f frame[string]) { t.Errorf("read %v", f) }); !errors.Is(err, pki.ErrRevoked) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+// Whatever is read must be read alike in pieces of any size, and after it has been written again.
+func FuzzReadFrames(f *testing.F) {
+	for _, seed := range []string{
+		`{"n":1,"body":"two\nlines"}` + "\n" + `{"n":2,"refusal":"no","later":[1]}` + "\r\n", `{"n":3,"body":"torn`, "null\n\n{}", `{"n":-1}`,
+	} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		read := func(r io.Reader) (frames []frame[string]) {
+			if readFrames(r, func(f frame[string]) { frames = append(frames, f) }) == nil {
+				t.Fatal("the stream ended for no reason")
+			}
+			return frames
+		}
+		frames := read(bytes.NewReader(raw))
+		var written bytes.Buffer
+		for _, f := range frames {
+			if err := writeFrame(&written, f); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, r := range []io.Reader{iotest.OneByteReader(bytes.NewReader(raw)), &written} {
+			if again := read(r); !slices.Equal(again, frames) {
+				t.Fatalf("read %v, and then %v", frames, again)
+			}
+		}
+	})
 }

@@ -57,7 +57,7 @@ func newTransport(config *tls.Config, proxy *url.URL) *http.Transport {
 // Serve serves on the listener until ctx ends. A nil config means plain HTTP.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
 	server := &http.Server{
-		Handler:           uncompressing(handler),
+		Handler:           loggingPanics(uncompressing(handler)),
 		TLSConfig:         config,
 		HTTP2:             pings(),
 		ReadHeaderTimeout: connectTimeout,

@@ -116,7 +116,7 @@ func (r *run) storedLabels(agent lab.Process) ([]part.Label, error) {
 
 // searchDisks hands the stopped machines' folders to the checks, and returns an error for each that logged a crash.
 func (r *run) searchDisks() (err error) {
-	crash := regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: ).*|http2?: panic serving.*`)
+	crash := regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: ).*|a handler panicked.*`)
 	for _, p := range r.processes {
 		log, readErr := os.ReadFile(p.Log)
 		if found := crash.Find(log); found != nil {
