@@ -11,7 +11,8 @@ import (
 )
 
 // cuts bounds the length of a chunk. Between the bounds the content decides where it ends, so a stretch that two models
-// share is cut alike in both, wherever it lies. Changing any of these numbers costs one model its reuse, and nothing else.
+// share is cut alike in both, wherever it lies. These numbers decide a model's index, on which a publisher and every store
+// that holds the same bytes must agree, so changing one is a change of format.
 type cuts struct{ least, most uint }
 
 const (

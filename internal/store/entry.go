@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -194,7 +195,7 @@ func (e *entry) verify(ctx context.Context) error {
 	if m == nil {
 		return fmt.Errorf("%w: its manifest is missing or wrong", ErrDamaged)
 	}
-	if err := e.dir.checkLayout(m); err != nil {
+	if err := cmp.Or(e.dir.checkManifest(m), e.dir.checkLayout(m)); err != nil {
 		e.update(func() { e.unseal(err) })
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}

@@ -194,9 +194,10 @@ func (d *download) distrust(err error) error {
 
 // audit hashes what an earlier run, or the damage, has left.
 func (d *download) audit(ctx context.Context) error {
-	var audited bool
+	// Someone may have deleted files since the last Fetch, above all if that failed for want of room.
+	audited := d.held() == 0 || d.e.dir.hasFiles(d.m)
 	d.e.update(func() {
-		if audited, d.e.audited, d.e.feed.next = d.e.audited, true, 0; !audited {
+		if audited, d.e.audited, d.e.feed.next = audited && d.e.audited, true, 0; !audited {
 			clear(d.e.chunks) // a download passes on what it holds without another look
 			d.e.bytes = 0
 		}

@@ -380,3 +380,31 @@ func TestAnUnsyncedModelIsHeldAtOnceAndCheckedAfterAPowerCut(t *testing.T) {
 	m.open(m.dir)
 	m.holdsModel()
 }
+
+func TestADownloadNoticesThatItsFilesWereDeletedToMakeRoom(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 6)
+	hq, m := r.holder(pki.HQ), r.machine(pki.Site)
+	release := hq.holdAfter(3)
+	f := m.fetch(hq)
+	m.awaitChunks(2)
+	f.cancel()
+	f.fails(context.Canceled)
+	release()
+	must(t, os.Remove(m.weights()))
+	m.fetch(hq).succeeds()
+}
+
+func TestSyncMakesNoFileSoThatItWorksOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	hq, m := r.holder(pki.HQ), r.machine(pki.Site)
+	must(t, m.Fetch(t.Context(), r.model, FetchOptions{Sources: func() []Source { return m.sources(hq) }, Unsynced: true}))
+	before, err := os.Stat(m.folder(r.model.Digest).sealPath())
+	must(t, err)
+	m.Sync()
+	if after, err := os.Stat(m.folder(r.model.Digest).sealPath()); err != nil || !os.SameFile(before, after) {
+		t.Errorf("the seal was written anew: %v", err)
+	}
+	m.holdsModel()
+}

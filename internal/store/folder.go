@@ -1,11 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -81,6 +83,23 @@ func (m *manifest) layout() map[string]int64 {
 func belongs(layout map[string]int64, name string, info fs.FileInfo) bool {
 	size, ok := layout[name]
 	return ok && (size == isFolder && info.IsDir() || size != isFolder && info.Mode().IsRegular())
+}
+
+// hasFiles reports whether each of the model's files exists, however little it holds.
+func (d folder) hasFiles(m *manifest) bool {
+	return !slices.ContainsFunc(m.files, func(f file) bool {
+		_, err := os.Lstat(d.file(f.Path))
+		return err != nil
+	})
+}
+
+// checkManifest checks the manifest on the disk, which only the next start would read otherwise.
+func (d folder) checkManifest(m *manifest) error {
+	raw, err := os.ReadFile(d.manifest())
+	if err == nil && !bytes.Equal(raw, m.raw) {
+		return fmt.Errorf("its manifest: %w", errWrongBytes)
+	}
+	return err
 }
 
 // checkLayout checks that the model's files are there with their sizes, and nothing else that a runtime might pick up.

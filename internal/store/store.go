@@ -130,16 +130,14 @@ func (s *Store) Verify(ctx context.Context, model plan.Model) error {
 	}
 }
 
-// Sync makes the models that were fetched with Unsynced survive a power cut.
+// Sync makes the models that were fetched with Unsynced survive a power cut. It needs no free space.
 func (s *Store) Sync() {
-	s.moving.Lock() // or the seal could bring back the folder of a model that is being removed
-	defer s.moving.Unlock()
 	for _, e := range s.all() {
 		if !e.unsynced.Swap(false) {
 			continue
 		}
 		if m := e.manifest(); m != nil && e.complete.Load() {
-			if err := e.dir.seal(m); err != nil {
+			if err := errors.Join(e.dir.sync(m), durable.Sync(e.dir.sealPath())); err != nil {
 				e.update(func() { e.unseal(err) })
 			}
 		}

@@ -149,3 +149,17 @@ func TestBadRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifyFindsAManifestThatRotsWhileTheStoreRuns(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	m := r.holder(pki.HQ)
+	must(t, m.Verify(t.Context(), r.model))
+	must(t, os.Truncate(m.folder(r.model.Digest).manifest(), 20))
+	if err := m.Verify(t.Context(), r.model); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("Verify gave %v", err)
+	}
+	m.fetch().succeeds() // from memory
+	m.open(m.dir)
+	must(t, m.Verify(t.Context(), r.model))
+}
