@@ -88,12 +88,15 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 }
 
 // hearNotice keeps one notice at a time, so that two agents with different plans cannot pull the spare slot to and fro.
+// The other agent may renew it, or the death of the first would cost the load that is under way.
 func (n *Node) hearNotice(now time.Duration, from int, heard *poll.Notice) {
 	if old := n.notice; old != nil && (old.agent == from || old.Epoch <= n.memory.Epoch()) {
 		n.notice = nil
 	}
 	if heard != nil && heard.Epoch > n.memory.Epoch() && (n.notice == nil || heard.Epoch > n.notice.Epoch) {
 		n.notice = &notice{Notice: *heard, agent: from, heard: now}
+	} else if heard != nil && n.notice != nil && heard.Epoch == n.notice.Epoch && heard.Load == n.notice.Load {
+		n.notice.heard = now
 	}
 }
 

@@ -196,3 +196,18 @@ func TestOneSlotNodeThatMayNotStartReturnsToItsOldVersion(t *testing.T) {
 	s.loads("v1")
 	s.serves("v1")
 }
+
+func TestALoadOnANoticeOutlivesTheAgentThatGaveIt(t *testing.T) {
+	s := serving(t, twoSlots)
+	notice := poll.Answer{Notice: &poll.Notice{Epoch: 2, Load: "v0", Model: modelOf("v0"), Suspect: true}}
+	s.hear(notice, nil)
+	s.loading("v0")
+	load := s.orders.Load
+	for range 2 * noticeLife / time.Second {
+		s.wait(time.Second)
+		if s.orders.Load != load || !s.orders.Duty.Reinspect {
+			t.Fatalf("after %v the node loads %v, and Reinspect is %v", s.now, s.orders.Load.Version, s.orders.Duty.Reinspect)
+		}
+		s.node.Answered(s.now, s.node.Poll(s.now, 1), notice, nil)
+	}
+}
