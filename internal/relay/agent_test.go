@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/poll"
 )
 
 func TestPlanWaitsForADiskThatIsBusyButNotForOneThatHasFailed(t *testing.T) {
@@ -30,4 +32,26 @@ func TestPlanWaitsForADiskThatIsBusyButNotForOneThatHasFailed(t *testing.T) {
 	take(6*time.Second, 7)
 	relays(5*time.Second+syncPatience-1, 5)
 	relays(5*time.Second+syncPatience, 7)
+}
+
+// A node that cannot load its only version tries again every two seconds, and drops its poll each time.
+// Without answers it would get no beacon, and HQ would see silence in place of the failed load.
+func TestANodeWhoseStatementKeepsChangingIsStillAnswered(t *testing.T) {
+	const retry = 2 * time.Second
+	a := New(0, 1, 2, 1, Memory{})
+	p := poll.Poll{Seen: poll.View{Boot: 1, Settled: true}}
+	p.Report = health.Node{ID: "p01/l01/n1", Boot: 1}
+	var answers int
+	for now := settleTime; now < settleTime+time.Minute; now += retry {
+		p.Report.Seq++
+		if _, due := a.Answer(now, a.Hear(now, p)); due < now+retry {
+			answers++
+			if _, next := a.Answer(due, a.Hear(due, p)); next != due+poll.MaxHold {
+				t.Fatalf("the poll after an answer is held for %v", next-due)
+			}
+		}
+	}
+	if want := int(time.Minute/poll.MaxHold) - 1; answers < want {
+		t.Errorf("%d answers in a minute, want %d", answers, want)
+	}
 }

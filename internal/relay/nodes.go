@@ -28,6 +28,8 @@ type node struct {
 	heard time.Duration
 	// changed is when its statement last changed.
 	changed time.Duration
+	// waiting is since when it has dropped each poll for a newer one, with no sign of having had an answer.
+	waiting time.Duration
 	// tenure is that of the leader whose beacon the report names.
 	tenure uint64
 	// revision is the link's revision at which the report last changed.
@@ -36,8 +38,8 @@ type node struct {
 
 // Held is a poll that waits for its answer.
 type Held struct {
-	poll    poll.Poll
-	arrived time.Duration
+	poll             poll.Poll
+	arrived, waiting time.Duration
 	// steady is how long the node had been making this statement by then.
 	steady time.Duration
 	// exchanges is how many exchanges with HQ had begun when the poll arrived. Only a later one confirms anything for it.
@@ -48,9 +50,12 @@ type Held struct {
 func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 	old, known := a.nodes[p.Report.ID]
 	sameBoot := known && old.said.Report.Boot == p.Report.Boot
-	changed := now
+	changed, waiting := now, now
 	if sameBoot && old.said.Report.Seq == p.Report.Seq {
 		changed = old.changed
+	}
+	if sameBoot && old.said.Report.Seq < p.Report.Seq && old.said.Report.Beacon == p.Report.Beacon {
+		waiting = old.waiting
 	}
 	if !sameBoot || old.said.Report.Seq <= p.Report.Seq {
 		if !sameBoot || old.said.Report.Seq < p.Report.Seq || p.Seen.Tenure != old.tenure {
@@ -60,14 +65,14 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 			a.news++
 		}
 		a.link.revision++
-		a.nodes[p.Report.ID] = &node{said: p.Statement, addr: p.Addr, heard: now, changed: changed, revision: a.link.revision, tenure: p.Seen.Tenure}
+		a.nodes[p.Report.ID] = &node{said: p.Statement, addr: p.Addr, heard: now, changed: changed, waiting: waiting, revision: a.link.revision, tenure: p.Seen.Tenure}
 	}
 	a.Decide(p.Locals...)
 	if a.memory.Plan != nil && p.Epoch <= a.memory.Epoch() && a.memory.Withdraw(p.Withdrawn) {
 		a.recallWithdrawals()
 		a.changed()
 	}
-	return Held{poll: p, arrived: now, steady: now - changed, exchanges: a.link.begun}
+	return Held{poll: p, arrived: now, waiting: waiting, steady: now - changed, exchanges: a.link.begun}
 }
 
 // Answer returns the answer to a held poll, and when it is due. Ask again then, or sooner if News changes.
@@ -118,16 +123,19 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	default:
 		due = h.arrived + poll.MaxHold
 	}
-	if due = min(due, h.arrived+a.hold(h, answer)); due <= now {
+	// A node whose statement keeps changing needs beacons too, or HQ would take it for silent.
+	if due = min(due, h.arrived+a.hold(h, answer), h.waiting+a.longestHold()); due <= now {
 		answer.Mates = a.mates(f, p.Report.ID)
 		answer.Feeders = a.feeders(now, f, p.Report)
 	}
 	return answer, due
 }
 
+func (a *Agent) longestHold() time.Duration { return min(poll.MaxHold, a.settings().HealthMaxAge/6) }
+
 // hold returns how long a poll may wait when there is no news.
 func (a *Agent) hold(h Held, answer poll.Answer) time.Duration {
-	p, hold := h.poll, min(poll.MaxHold, a.settings().HealthMaxAge/6)
+	p, hold := h.poll, a.longestHold()
 	switch {
 	case p.Confirm && p.Report.State == health.Current:
 		// It only renews its confirmation. Its reports are frequent while a gate may wait for the first ones, and then thin out.
