@@ -180,7 +180,7 @@ func (c *cluster) holds(n int, model plan.Model) bool {
 	if len(matches) != 1 {
 		return false
 	}
-	found, err := store.Scan(matches[0])
+	found, err := store.Scan(filepath.Dir(matches[0]))
 	return err == nil && found.Model.Digest == model.Digest
 }
 
