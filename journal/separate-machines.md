@@ -71,50 +71,137 @@ Every missing part lay within a named gap.
 
 ## The fleet
 
-The build was `7ed49c4`. Five replicas had a four-core machine each. So did each of 24 plants, with two agents, 125 node processes
-(`GOMAXPROCS=1`) and its cameras. There were 689 lines of 1 to 8 two-slot nodes at 40 parts a second, 27,560 in all, with labels. Each plant's
-machine was capped at 100 Mbps each way, with a round trip of 30 ms to HQ (measured: 30.2 ms). The operator had a two-core machine with no added delay.
+On one machine, large fleets measure the queue for a core. So three shapes were run on machines of their own: one plant with a machine for each
+node, 24 plants with a machine each, and 240 plants on 60 machines. Every run is listed, and none was repeated.
 
-**Clocks.** All times are boot clocks. Before and after each run, the operator's machine sent each plant 40 UDP probes and took the offset from
-the quickest. Its round trip was at most 2.2 ms, so an offset is wrong by at most 1.1 ms. Successive offsets differed by at most 0.6 ms.
+### Method
 
-### Rollbacks
+- The roles ran from ordinary configuration files, with TLS and fsync on and their folders on disk. Lines had 1 to 8 two-slot nodes.
+- Cameras were the lab's `traffic` package: 40 parts a second on a line, 1 kB images, with labels. A part is late after 80 ms.
+  Every verdict was checked against the model of its stamp, and every stamp against the epochs of its rollout and rollback and the node's other stamps.
+- Models were simulated. They share no chunk, and a load reads all their bytes into memory and takes no further time.
+- A rollout had one wave over all lines, which its gate held. Its rollback began once HQ saw every living node serve it.
+- Plants had a round trip of 30 ms to HQ. The operator had a two-core machine with no added delay.
+  Packets could be 60 kB and TCP used BBR, so a link's headers cost less than on Ethernet.
+- Each machine probed the operator's clock over UDP at least once a second. A time is corrected by the quickest probe within 10 s of it, and
+  is wrong by at most 1.1 ms. Times count from the start of the command's process.
 
-Each run began with all 3,000 nodes serving a 1 MB candidate, and cameras had seen it from every one. Times are in milliseconds from the start of
-the `kestrel rollback` process. Late parts took over 80 ms, and are counted among the 96,460 that were due in the 3.5 s around the command.
+In the 12.2 million verdicts of the three shapes, none was wrong for its stamp, no epoch fell, and no version was stamped at or after
+the epoch that withdrew it. No part went unjudged.
 
-| Run | Command done | Last bad verdict | Last switch in a node's log | Late parts |
-|---|---|---|---|---|
-| Plain 1 | 28 | 85 | 83 | 151 |
-| Plain 2 | 27 | 72 | 71 | 134 |
-| Plain 3 | 23 | **134** | 125 | 297 |
-| Plain 4 | 28 | 65 | 68 | 41 |
-| Plain 5 | 28 | 72 | 73 | 75 |
-| Plain 6 | 30 | 81 | 81 | 93 |
-| Plain 7 | 29 | 76 | 73 | 97 |
-| Plain 8 | 32 | 88 | 90 | 122 |
-| Leader's power cut 1 | 279 | 332 | 331 | 131 |
-| Leader's power cut 2 | 272 | **335** | 335 | 121 |
-| Leader's power cut 3 | 272 | 315 | 318 | 197 |
-| Leader's power cut 4 | 279 | 320 | 322 | 82 |
-| Leader's power cut 5 | 249 | 289 | 289 | 80 |
+### One plant of 200 nodes
 
-The medians are 79 and 320 ms. In the second group, the command started when a probe of the leader's port had been silent for 60 ms,
-65 to 67 ms after the last probe that was answered. So the election had that head start, and the worst run took at most 402 ms from the cut.
+The build was `17424ca`. Each node had a one-core machine, each agent four cores, and the cameras of the 40 lines four. Three replicas had two cores each.
+Ports were capped at 1 Gbps, and the link at 100 Mbps for the whole plant. The good version had 800 MB too, and stayed loaded.
 
-No part went unjudged in these runs, no epoch fell, and no version was stamped with its rollback's epoch. At rest, none of 206,700 parts was late.
-Each rollout before a rollback, in which 125 nodes on four cores load at once, made 1,000 to 2,100 parts late, and the first one 11,446.
-In all, 32,178 of 6.6 million parts were late.
+A node holds the model when it logs its download, with every chunk checked. Payload is what TCP counted on the agents' sockets to HQ.
 
-### Delivering 100 MB
+| Model | Last node holds it | Over wire time | Last node serves it | Payload down, up | Both over size | Late until the rollback |
+|---|---|---|---|---|---|---|
+| 800 MB | 65.39 s | 1.022 | 69.5 s | 802.1, 8.0 MB | 1.013 | 0 of 116,960 |
+| 800 MB | 65.19 s | 1.019 | 68.9 s | 802.1, 8.9 MB | 1.014 | 0 of 115,360 |
+| 100 MB | 8.21 s | 1.026 | 8.4 s | 100.3, 1.2 MB | 1.015 | 0 of 20,960 |
+| 100 MB | 8.21 s | 1.026 | 8.5 s | 100.3, 1.4 MB | 1.017 | 0 of 20,800 |
+| 100 MB | 8.22 s | 1.028 | 8.4 s | 100.3, 1.9 MB | **1.022** | 0 of 20,960 |
+| 800 MB, with kills | 65.56 s | 1.024 | 69.8 s | 802.1, 5.5 MB | 1.009 | 0 of 116,960 |
 
-The wire time is 8.0 s. Times run from the start of `kestrel rollout start` until the last node logged its download. Each was run once, under full traffic.
+- In the last run, the fetching agent and the first node of 20 lines were killed 32.3 to 32.6 s in, and stayed dead. Sockets were read every
+  100 ms, so that run's payload may lack up to 1.3 MB.
+- The last node held the model at most 0.1 s after the agents. A node's core was a quarter busy at the median and 52% at most, tunnel included.
+- This build did not yet compress the reports that go up. For each 800 MB, the leader's interface sent 830 to 833 MB, which
+  includes headers, packets sent again and its traffic to the other replicas.
 
-| To | Last agent | Last node | Parts meanwhile | Late | Unjudged |
+| Rollback of those six, in ms | | | | | | |
+|---|---|---|---|---|---|---|
+| Last bad verdict | 45 | 39 | 35 | 34 | 32 | 38 |
+| Last switch in a node's log | 46 | 43 | 39 | 37 | 36 | 42 |
+| `--wait` returned | 717 | 715 | 707 | 707 | 706 | not used |
+
+`--wait` is bound by [the hush](retreat-before-the-plan.md), which is 600 ms for 200 nodes. No part was late during a rollback. Of all 645,614 parts, three
+took 82 to 87 ms, five seconds after the last rollback and at about the time that the logs were collected.
+
+### 24 plants and 3,000 nodes
+
+The build was `8bb9134`. Five replicas had a four-core machine each. So did each plant, capped at 100 Mbps each way, with two agents, its cameras and
+125 node processes (`GOMAXPROCS=1`). One more node in each plant, on a spare line, took the download that fills the link. The 648 lines had 25,920 parts a second.
+Models had 1 MB, and cameras had seen the bad one from all 3,000 nodes before each run.
+
+Times are in milliseconds. Late parts are counted among the 90,720 that were due in the 3.5 s around the command.
+
+| Case | | Runs, in order |
+|---|---|---|
+| Plain | Last bad verdict | 59, 66, 59, 64, 55, **80**, 61, 56, 62, 59 |
+| | Last switch in a log | 62, 69, 59, 65, 58, 82, 68, 63, 69, 65 |
+| | Command done | 25, 31, 30, 23, 23, 25, 25, 28, 32, 27 |
+| | Late parts | 0, 2, 0, 0, 0, 0, 0, 0, 0, 5 |
+| A download fills every link | Last bad verdict | 105, 101, 102, 102, **244** |
+| | Last switch in a log | 106, 105, 105, 106, 253 |
+| | Command done | 23, 24, 23, 27, 26 |
+| | Late parts | 0, 1, 0, 0, 0 |
+| The leader loses power, and an agent in every plant is killed | Last bad verdict | 287, 274, **300**, 273, 280 |
+| | Last switch in a log | 290, 274, 306, 274, 280 |
+| | Command done | 263, 246, 271, 239, 250 |
+| | Late parts | 0, 4, 8, 0, 3 |
+
+**The download** had 125 MB, and the rollback came 5 s into it. Every plant received at least 99.8 Mbps in the two seconds around the command, and
+probes through its queue took 38 ms at the median. In the run of 244 ms, one plant's nodes all switched between 246 and 253 ms, and the others' by 102 ms.
+That fits a packet lost on the full link and sent again on TCP's timer, but the logs cannot show it.
+
+**The power cut** was seen through a heartbeat that the leader's machine sent every 5 ms. The command started after 60 ms of silence, so the election had
+that head start, and the worst run took at most 360 ms from the cut. The agents were killed 17 to 27 ms before the command, the first and the second in turn.
+
+At rest, none of 518,400 parts was late. In all, 3,573 of 9.5 million were. Seventeen of the 20 rollouts of 1 MB made 1 to 61 parts late, and the last three 894, 1,378 and 1,069.
+
+Those three came after both agents had been restarted, and we first suspected new TLS handshakes. Four such plants, built from `27e83ec`, gave these late parts in a rollout:
+
+| Agents | Late of about 17,500 |
+|---|---|
+| As first started, with pauses of up to 34 s | 8, 0, 2, 0, 0 |
+| Restarted from another shell than the nodes | 32, 34, 50 |
+| Restarted from the nodes' shell | 1, 4, 0, 20 |
+
+The effect outlasts the first rollout, so handshakes do not explain it. Linux shares the cores between sessions first, so agents from another shell weigh as much
+as all 126 nodes together. That is the likely cause, and it needs agents and nodes on one machine. The last row began with a restart of all nodes,
+and only those seconds left parts unjudged. The twelve rollbacks took 45 to 63 ms.
+
+### 240 plants and 30,000 nodes
+
+The build was `7a5824c`. Five replicas had a four-core machine each. Each of 60 eight-core machines ran four plants: 8 agents and 500 node processes
+(`GOMAXPROCS=1`). **Links were not capped one by one:** a machine's four plants shared 100 Mbps. Models had 10 kB, and 5% of lines had traffic, so cameras
+saw 1,518 nodes. All 30,000 logged each switch.
+
+| Run | 1 | 2 | 3 | 4 | 5 |
 |---|---|---|---|---|---|
-| All 3,000 nodes; 103 load it and the rest prefetch | 19.8 s | 28.7 s; 21.3 s in the best plant | 802,040 | 472,428 | **138,179** |
-| One line in each plant, 103 nodes | 9.0 s | 9.0 s; 8.3 s in 17 plants | 261,820 | 28 | 0 |
+| Rollout: the last node serves, s | 1.40 | 1.09 | 1.16 | 0.97 | 0.89 |
+| Rollback: HQ has saved it, ms | 22 | 30 | 22 | 22 | 19 |
+| Last bad verdict, ms | 77 | 87 | 73 | 74 | 68 |
+| Last switch in any node's log, ms | 89 | **101** | 90 | 88 | 78 |
+| `--wait` returned, ms | 914 | **1,012** | 944 | 958 | 956 |
+| Late in the rollout, of 154,000 | 144 | 71 | 219 | 34 | 48 |
+| Late in the rollback, of 43,820 | 14 | 36 | 23 | 10 | 4 |
 
-The first row is a failure: a sixth of the parts got no verdict. Each machine had to send, check and write 12.7 GB on the four cores that also
-judged its parts, and its memory was over 90% full. The second row, with the same links and 1 to 8 copies a machine, suggests that this sharing
-was the cause. It does not prove it: delivery to 125 nodes that each have a machine is unmeasured.
+| The leader | Cores | In its busiest second | Resident memory |
+|---|---|---|---|
+| At rest, for 30 s | 0.13 | 0.36 | 174 MB |
+| The 13 s of a rollout, with one `status` of all nodes | 0.35 to 0.47 | **1.13 to 1.55** | 200 to 286 MB |
+| The 10 s around a rollback | 0.13 to 0.17 | 0.43 to 0.80 | 206 to 241 MB |
+
+Through all five runs it averaged 0.29 cores. While the fleet was first set up and enrolled, its busiest second took 2.3.
+
+At rest, a link carried 12 kbit/s in both directions together, and none of 375,620 parts was late. That is a quarter of what a machine's interface
+counted, with headers and the clock's probes. During a rollout it was at most 80 kbit/s.
+
+### The earlier round
+
+The build was `7ed49c4`, on the same shape of 24 plants, with 689 lines. The rounds ran on different machines, so the differences are not all the code's.
+
+| Case | Result |
+|---|---|
+| 8 plain rollbacks | 65 to 134 ms, median 79 |
+| 5 with the leader's power cut, and no agent killed | 289 to 335 ms; at most 402 from the cut |
+| Late parts | 32,178 of 6.6 million, most of them in rollouts |
+| 100 MB to one line of each plant | 9.0 s, with 28 of 261,820 parts late |
+| 100 MB to all 125 nodes of each machine | 28.7 s, and **138,179 of 802,040 parts unjudged** |
+
+In the last, each machine had to send, check and write 12.7 GB on the four cores that also judged its parts. We guessed that this sharing was the cause.
+The plant of 200 machines above bears that out.
