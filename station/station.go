@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -138,7 +139,9 @@ type search struct {
 func (s *search) failed(got answer) {
 	s.out--
 	s.lastErr = fmt.Errorf("%s: %w", got.node.url, got.err)
-	if got.took < max(s.options.Timeout, s.options.Deadline) { // a frozen node is not waited for twice
+	// A frozen node is not waited for again once the part is overdue.
+	silent := errors.Is(got.err, context.DeadlineExceeded) || errors.Is(got.err, os.ErrDeadlineExceeded)
+	if !silent || time.Since(s.start) < s.options.Deadline {
 		s.refused = append(s.refused, got.node)
 	}
 	if got.node == s.awaited {
@@ -181,13 +184,13 @@ func (s *search) hopeless() bool {
 // line that is slow from load would then pay for a new one with each part.
 func (l *Line) ask(ctx context.Context, part string, req *oip.Request, n *node, answers chan<- answer) {
 	l.attempts.Go(func() {
-		sent := time.Now()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), l.options.Timeout)
 		defer cancel()
 		done := func(oip.Verdict, error) {}
 		if l.options.Trace != nil {
 			done = l.options.Trace(part, n.url)
 		}
+		sent := time.Now()
 		verdict, err := req.Send(ctx, n.pool, n.url)
 		now := time.Now()
 		done(verdict, err)
