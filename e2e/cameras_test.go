@@ -91,6 +91,9 @@ func (c *cameras) observer(checker traffic.Observer) traffic.Observer {
 				return o.scope.Covers(string(p.Line)) && p.Done >= o.from && (o.to == 0 || p.Due <= o.to)
 			})
 			if !allowed && !c.slow[p.ID] && !traffic.TimedOut(p.Error) {
+				if p.Error != "" {
+					p.Error += c.tried(p)
+				}
 				checker.Part(p)
 			}
 		},
@@ -100,6 +103,16 @@ func (c *cameras) observer(checker traffic.Observer) traffic.Observer {
 			c.labels = append(c.labels, l)
 		},
 	}
+}
+
+// tried lists the requests for a part, which tell an empty line from a station that gave up too soon.
+func (c *cameras) tried(p traffic.Part) (list string) {
+	for _, a := range c.attempts {
+		if a.Part == p.ID {
+			list += fmt.Sprintf("\n  %s, from %v to %v after it was due: %s", a.Node, a.Sent-p.Due, a.Received-p.Due, a.Error)
+		}
+	}
+	return list
 }
 
 // allowStall lets the scope's lines stall, as they must when the test takes all their nodes, until end is called.
