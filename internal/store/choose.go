@@ -125,10 +125,7 @@ func (r roster) doubt() {
 	}
 }
 
-func lacksModel(err error) bool {
-	refusal, ok := errors.AsType[*wire.Error](err)
-	return ok && refusal.Status == http.StatusNotFound
-}
+func lacksModel(err error) bool { return wire.StatusOf(err) == http.StatusNotFound }
 
 func (r roster) forgetRefusals() {
 	for _, p := range r {

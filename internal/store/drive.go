@@ -19,8 +19,6 @@ type driver struct {
 	probes  sync.WaitGroup
 	answers chan answer
 	active  *transfer
-	// trouble is what Progress was last told.
-	trouble string
 }
 
 type transfer struct {
@@ -106,7 +104,7 @@ func (v *driver) call(p *peer) *call {
 func (v *driver) start(ctx context.Context, p *peer) {
 	ctx, stop := context.WithCancel(ctx)
 	t := &transfer{peer: p, call: v.call(p), stop: stop, done: make(chan error, 1), since: time.Now()}
-	v.active, v.trouble = t, ""
+	v.active = t
 	go func() { t.done <- v.pull(ctx, t.call) }()
 }
 
@@ -171,10 +169,7 @@ func (v *driver) starve() {
 	for _, p := range v.roster {
 		causes = append(causes, fmt.Sprintf("%s: %v", p.Addr, p.err))
 	}
-	if trouble := strings.Join(causes, "; "); trouble != v.trouble {
-		v.trouble = trouble
-		v.report(errors.New(trouble))
-	}
+	v.report(errors.New(strings.Join(causes, "; ")))
 }
 
 func (v *driver) standing() standing {

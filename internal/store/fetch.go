@@ -31,7 +31,7 @@ type FetchOptions struct {
 	// Stores may list each other: those that would wait in a ring notice it, and one of them turns to its next source.
 	Sources func() []Source
 	// Progress, which may be nil, hears how many bytes are held. trouble is nil unless every source is failing
-	// or the disk is. Calls do not overlap, and must be quick.
+	// or the disk is. While the sources fail it hears so several times a second. Calls do not overlap, and must be quick.
 	Progress func(have int64, trouble error)
 	// Unsynced leaves the wait for the disk to a later Sync. It suits a store whose copy is easily replaced.
 	Unsynced bool
