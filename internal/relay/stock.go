@@ -128,8 +128,9 @@ func (a *Agent) yieldsTo(now time.Duration, number int) bool {
 	case p.said.Boot == 0:
 		return true
 	case slices.Contains(p.said.Holds, mine.Version):
-		// If the two cannot exchange bytes although they hear each other, HQ is the way round.
-		return mine.Trouble != health.SourceFailing
+		// If the two cannot exchange bytes although they hear each other, HQ is the way round. It stays open once it works,
+		// which ends the trouble. The other agent still comes first.
+		return mine.Trouble != health.SourceFailing && !a.stock.pulling
 	case p.said.Fetch.Trouble != "" || !p.said.Connected && !p.said.Pulling:
 		return false
 	case p.said.Fetch.Version == "" && p.said.Epoch >= a.memory.Epoch():
