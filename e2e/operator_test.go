@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/lab/check"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
@@ -64,7 +65,7 @@ func runCommand(t *testing.T, cmd *exec.Cmd, want int) output {
 	var stdout, stderr strings.Builder
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	err := cmd.Run()
-	if cmd.ProcessState.ExitCode() != want || crashReport.MatchString(stderr.String()) {
+	if cmd.ProcessState.ExitCode() != want || check.Crash(stderr.String()) != "" {
 		t.Fatalf("kestrel %s: want exit status %d, got %v\n%s%s", strings.Join(cmd.Args[1:], " "), want, err, &stdout, &stderr)
 	}
 	return output{t, stdout.String(), stderr.String()}

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +17,7 @@ import (
 	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
+	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/network"
 	"kestrel/internal/lab/tap"
 	"kestrel/internal/lab/traffic"
@@ -239,8 +239,6 @@ func (r *rig) describe() {
 	}
 }
 
-var crashReport = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )|http2?: panic serving`)
-
 // checkLogs fails the test on a race or a panic in any process. If the test has failed, it shows the end of each log.
 func checkLogs(t *testing.T, dir string) {
 	logs := map[string]string{}
@@ -253,8 +251,8 @@ func checkLogs(t *testing.T, dir string) {
 	})
 	var tails []string
 	for name, text := range logs {
-		if at := crashReport.FindStringIndex(text); at != nil {
-			t.Errorf("%s:\n%.8000s", name, text[at[0]:])
+		if crash := check.Crash(text); crash != "" {
+			t.Errorf("%s:\n%.8000s", name, crash)
 		}
 		if lines := strings.Split(strings.TrimSpace(text), "\n"); text != "" {
 			tails = append(tails, name+"\n  "+strings.Join(lines[max(0, len(lines)-8):], "\n  "))

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
+	"strings"
 	"time"
 
 	"kestrel/internal/clock"
@@ -116,10 +116,9 @@ func (r *run) storedLabels(agent lab.Process) ([]part.Label, error) {
 
 // searchDisks hands the stopped machines' folders to the checks, and returns an error for each that logged a crash.
 func (r *run) searchDisks() (err error) {
-	crash := regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: ).*|a handler panicked.*`)
 	for _, p := range r.processes {
 		log, readErr := os.ReadFile(p.Log)
-		if found := crash.Find(log); found != nil {
+		if found, _, _ := strings.Cut(check.Crash(string(log)), "\n"); found != "" {
 			readErr = fmt.Errorf("%s has crashed: %s", p.Name, found)
 		}
 		err = errors.Join(err, readErr, r.record.SearchFolder(p.Name, p.Role == pki.HQ, os.DirFS(filepath.Dir(p.Data))))
