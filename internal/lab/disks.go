@@ -68,8 +68,25 @@ func (l *Lab) Rewind(ctx context.Context, targets ...string) error {
 	return nil
 }
 
+// Wipe kills the processes and empties their data folders, as a new disk would. They keep their identities, and stay stopped.
+func (l *Lab) Wipe(ctx context.Context, targets ...string) error {
+	names, err := l.Resolve(ctx, targets...)
+	if err != nil {
+		return err
+	}
+	if err := l.Kill(ctx, names...); err != nil {
+		return err
+	}
+	for _, name := range names {
+		err = errors.Join(err, emptyFolder(l.machineFile(name, dataDir)))
+	}
+	return err
+}
+
+func emptyFolder(dir string) error { return errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)) }
+
 func replaceFolder(to, from string) error {
-	if err := errors.Join(os.RemoveAll(to), os.Mkdir(to, 0o700)); err != nil {
+	if err := emptyFolder(to); err != nil {
 		return err
 	}
 	return os.CopyFS(to, os.DirFS(from))

@@ -1,8 +1,8 @@
 package lab
 
 import (
+	"cmp"
 	"context"
-	"os"
 	"slices"
 
 	"kestrel/internal/fleet"
@@ -88,31 +88,5 @@ func (l *Lab) Start(ctx context.Context, targets ...string) error {
 }
 
 func (l *Lab) start(ctx context.Context, machines []machine) error {
-	return l.launch(ctx, names(machines), each(machines, func(m machine) string {
-		if m.Camera != "" {
-			return m.Camera
-		}
-		return m.Addr
-	}))
-}
-
-// Wipe kills the processes and empties their data folders, as a new disk would. They keep their identities, and stay stopped.
-func (l *Lab) Wipe(ctx context.Context, targets ...string) error {
-	names, err := l.Resolve(ctx, targets...)
-	if err != nil {
-		return err
-	}
-	if err := l.Kill(ctx, names...); err != nil {
-		return err
-	}
-	for _, name := range names {
-		data := l.machineFile(name, dataDir)
-		if err := os.RemoveAll(data); err != nil {
-			return err
-		}
-		if err := os.Mkdir(data, 0o700); err != nil {
-			return err
-		}
-	}
-	return nil
+	return l.launch(ctx, names(machines), each(machines, func(m machine) string { return cmp.Or(m.Camera, m.Addr) }))
 }
