@@ -90,8 +90,10 @@ func TestOperatorManagesVersions(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")
 	r.promote("v2")
-	if r.change("model", "publish", filepath.Join(r.Dir(), "models", "v2"), "--version", "v2").Changed {
-		t.Error("the same publish twice changed something")
+	for _, path := range []string{"v2", "v2/model.json", "v2/weights.bin"} {
+		if r.change("model", "publish", filepath.Join(r.Dir(), "models", path), "--version", "v2").Changed {
+			t.Errorf("publishing the same model again, as %s, changed something", path)
+		}
 	}
 	r.exits(1, "model", "delete", "v1").says("fallback")
 	r.rollBackAndWait("v2", "--reason", "a false alarm")

@@ -22,9 +22,16 @@ func outsideARollout(_ int, r *part.Record) {
 
 // allDefective labels the parts from..to-1 that were judged at the time, which may be zero.
 func allDefective(from, to int, judged time.Time) []part.Label {
-	labels := truth(from, to)
+	labels := judgedAt(truth(from, to), judged)
 	for i := range labels {
-		labels[i].Defective, labels[i].Judged = true, judged
+		labels[i].Defective = true
+	}
+	return labels
+}
+
+func judgedAt(labels []part.Label, judged time.Time) []part.Label {
+	for i := range labels {
+		labels[i].Judged = judged
 	}
 	return labels
 }
@@ -64,9 +71,18 @@ func TestALabelOfAReusedIDMustSayWhichPart(t *testing.T) {
 	p.expect(210, 60, 51, p.agents...)
 	p.expectRefusal(allDefective(0, 10, today.Add(-3*time.Hour)), "names no part that was judged at")
 	for range 2 {
-		p.label(p.agents[0], append(allDefective(50, 60, yesterday), allDefective(50, 60, today.Add(-9*time.Minute))...))
+		saved := p.label(p.agents[0], append(allDefective(50, 60, yesterday), allDefective(50, 60, today.Add(-9*time.Minute))...))
+		if saved.Saved != 20 || saved.Contradicted != 0 {
+			t.Errorf("got %+v", saved)
+		}
 		p.expect(210, 80, 71, p.agents...)
 	}
+
+	// Yesterday's part was defective, which says nothing of today's.
+	if saved := p.label(p.agents[0], judgedAt(truth(0, 10), today.Add(-9*time.Minute))); saved.Contradicted != 0 {
+		t.Errorf("got %+v", saved)
+	}
+	p.expect(210, 90, 72, p.agents...)
 
 	a := p.agents[1]
 	want := a.ledger.Tallies()
@@ -74,7 +90,7 @@ func TestALabelOfAReusedIDMustSayWhichPart(t *testing.T) {
 		a.stop()
 		p.check(os.RemoveAll(filepath.Join(a.dir, lose)))
 		p.start(a)
-		p.awaitLabels(210, 80, 71, a)
+		p.awaitLabels(210, 90, 72, a)
 		for i, got := range a.ledger.Tallies() {
 			if got.Key != want[i].Key || got.Total().Defective != want[i].Total().Defective {
 				t.Errorf("without its %q the agent has %+v, want %+v", lose, got, want[i])
