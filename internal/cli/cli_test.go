@@ -146,6 +146,20 @@ func TestHQsAnswerSetsTheExitStatus(t *testing.T) {
 	}
 }
 
+func TestRollbackToSaysWhatEachLineWillServe(t *testing.T) {
+	result := rollout.Result{Changed: true, Summary: "rolled back v2; 1 line will NOT serve v3", Details: []string{"p01/l01 will serve v1, not v3"}}
+	pretend(t, pki.ReplicaName(1), func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			answering(status.RollbackStatus{Version: "v2", Done: true})(w, r)
+		} else {
+			answering(result)(w, r)
+		}
+	})
+	for _, flags := range []string{"", "--wait", "-o json", "--wait -o json"} {
+		kestrel(t, strings.Fields("rollback v2 --to v3 "+flags)...).want(t, exitDone, result.Summary, result.Details[0])
+	}
+}
+
 func TestRollbackWait(t *testing.T) {
 	started := status.RollbackStatus{Version: "v2", Nodes: 100, Waiting: []status.Obstacle{{Scope: "p01", Reason: "has yet to confirm"}}}
 	done := status.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 100, Done: true}

@@ -33,6 +33,7 @@ func (a *app) rollbackCommand() *cobra.Command {
 		Short: "Withdraw a version everywhere, for ever",
 		Long: `Withdraws VERSION, the bad one. Each line returns to its newest good version, and a plant that is cut off does so on its return.
 It cannot be undone: to go back to v1, roll back v2.
+With --to it lists the version that each line will serve. One that has passed no gate goes only to lines with no good version left.
 Repeating a rollback changes nothing, so it is also the way to see how far one has come.
 
 With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave the version yet, and 3 at the timeout.`,
@@ -40,7 +41,7 @@ With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave t
   kestrel rollback v2 --to v1`,
 		Args: arguments(1, 1),
 	}
-	cmd.Flags().Var(&to, "to", "the version to return to, instead of each line's newest good one; if it has passed no gate, only for lines that have none")
+	cmd.Flags().Var(&to, "to", "the version to return to, instead of each line's newest good one")
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every node has confirmed, and name those that have not")
 	withTimeout := timeoutFlag(cmd, rollbackPromise)
 	options := changeFlags(cmd, false)
@@ -60,6 +61,9 @@ With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave t
 type rollbackReport struct {
 	status.RollbackStatus
 	Changed bool `json:"changed"`
+	// Summary and Details are HQ's answer, which says what each line will serve after --to.
+	Summary string   `json:"summary"`
+	Details []string `json:"details,omitempty"`
 	// Saved is when HQ acknowledged the rollback, and Took when the last of the confirmed nodes was heard to confirm it.
 	Saved float64 `json:"saved_s"`
 	Took  float64 `json:"took_s"`
@@ -68,6 +72,7 @@ type rollbackReport struct {
 func (a *app) awaitRollback(ctx context.Context, hq *api.Client, v plan.Version, result rollout.Result) error {
 	w := &rollbackWait{started: a.started}
 	w.Version, w.Epoch, w.Changed, w.Saved = v, result.Epoch, result.Changed, w.elapsed()
+	w.Summary, w.Details = result.Summary, result.Details
 	if !a.wantsJSON() {
 		// Shown before the wait, so that whoever interrupts it knows that the rollback stands.
 		if err := a.showChange(result, nil); err != nil {

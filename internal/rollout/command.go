@@ -61,6 +61,14 @@ type Advance struct{ Version plan.Version }
 // Rollback withdraws a version for ever. To, if set, becomes the newest good version of the lines that it leaves.
 type Rollback struct{ Version, To plan.Version }
 
+// Confirmed remembers who has confirmed a rollback, so that a new leader need not hear them again. On replaces what was
+// remembered before. Count and Nodes are for the history.
+type Confirmed struct {
+	Version      plan.Version
+	On           []fleet.Scope
+	Count, Nodes int
+}
+
 // CreateToken records a token's hash. A retry must carry the same hash. Plant is for the roles of a plant.
 type CreateToken struct {
 	Name  string

@@ -28,7 +28,7 @@ func (d *draft) makeGood(r plan.Release, chosen func(fleet.LineID) bool) {
 		return d.newest(line, append([]plan.Release{r}, d.Good[line]...))
 	})
 	m := d.Models[r.Version]
-	m.Proven, m.Used = true, d.entry.Seq
+	m.Proven, m.Stopgap, m.Used = true, false, d.entry.Seq
 	d.saveModel(m)
 }
 

@@ -58,6 +58,7 @@ const (
 	ActionRotateKey     Action = "rotate_plan_key"
 	ActionRestore       Action = "restore"
 	ActionPass          Action = "pass_wave"
+	ActionConfirm       Action = "confirm_rollback"
 	ActionLocal         Action = "local_decision"
 	ActionMerge         Action = "merge_plan"
 	ActionEnrol         Action = "enrol"

@@ -82,7 +82,8 @@ func (d *draft) publish(m Model) error {
 	case known && old.Model != m.Model:
 		d.raise() // plans may name it, and its chunks are now cut differently
 	}
-	m.Published, m.By, m.Used, m.Proven = d.entry.Time, d.entry.By, d.entry.Seq, old.Proven
+	m.Published, m.By, m.Used = d.entry.Time, d.entry.By, d.entry.Seq
+	m.Proven, m.Stopgap = old.Proven, old.Stopgap
 	d.saveModel(m)
 	d.say(ActionPublish, v, "published %s", v)
 	if m.From != "" {

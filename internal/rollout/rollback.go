@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -33,10 +34,23 @@ func (c Rollback) decide(d *draft) error {
 		d.say(ActionRollback, c.Version, "rolled back %s", c.Version)
 	}
 	if c.To != "" {
-		d.redirect(leaving, c.To)
+		d.redirect(leaving, c.Version, c.To)
 	}
-	if held := d.Fleet.Cover(d.Held); len(held) > 0 {
-		d.detail("no good version is left on %s: name one with rollback --to", prose.Some(held))
+	for remedy, held := range groupLines(d.Fleet, d.Remedy) {
+		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
+	}
+	return nil
+}
+
+func (c Confirmed) decide(d *draft) error {
+	w, withdrawn := d.Withdrawn[c.Version]
+	if !withdrawn {
+		return refused("%s has not been rolled back", c.Version)
+	}
+	d.say(ActionConfirm, c.Version, "%d of %s confirmed that %s is out of service", c.Count, prose.Count(c.Nodes, "node"), c.Version)
+	if !slices.Equal(w.Confirmed, c.On) {
+		w.Confirmed = c.On
+		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{c.Version: w}})
 	}
 	return nil
 }
@@ -44,6 +58,22 @@ func (c Rollback) decide(d *draft) error {
 // Held reports whether a line has had good versions, and all of them are withdrawn.
 func (s *State) Held(line fleet.LineID) bool {
 	return len(s.Good[line]) > 0 && len(s.Fallbacks(line)) == 0
+}
+
+// Remedy says how to give a held line a good version, and is "" for any other line. Its command names the last of the
+// line's versions that HQ withdrew, and one that only the plant has withdrawn if there is no other.
+func (s *State) Remedy(line fleet.LineID) string {
+	if !s.Held(line) {
+		return ""
+	}
+	v := slices.MaxFunc(s.Good[line], func(a, b plan.Release) int {
+		return cmp.Compare(s.Withdrawn[a.Version].Epoch, s.Withdrawn[b.Version].Epoch)
+	}).Version
+	remedy := fmt.Sprintf("name one with kestrel rollback %s --to VERSION", v)
+	if !s.IsWithdrawn(v) {
+		remedy += fmt.Sprintf(", which withdraws %s in the other plants too", v)
+	}
+	return remedy
 }
 
 // withdraw rolls a version back, and ends the rollouts that bring it or would fall back to it.
@@ -98,45 +128,4 @@ func (s *State) exposed(v plan.Version) []fleet.Scope {
 	}
 	reached := s.reached(v)
 	return s.Fleet.Cover(func(line fleet.LineID) bool { return reached(line) || slices.ContainsFunc(s.Good[line], named(v)) })
-}
-
-// running returns the lines whose plan puts them on the version, or did until it was withdrawn.
-func (s *State) running(v plan.Version) map[fleet.LineID]bool {
-	lines, reached := map[fleet.LineID]bool{}, s.reached(v)
-	for line := range s.Good {
-		r, place := s.Occupant(line)
-		lines[line] = s.newestGood(line, v) || r != nil && r.Version == v && place.First <= r.Wave() || reached(line) && s.Held(line)
-	}
-	return lines
-}
-
-// redirect makes a version the newest good one of the lines. A version that no gate has passed goes only where
-// there is nothing else: otherwise a rollback would be a way around the gates.
-func (d *draft) redirect(lines map[fleet.LineID]bool, to plan.Version) {
-	held, moved, spared := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]bool{}
-	for line, leaving := range lines {
-		good := d.Fallbacks(line)
-		switch later, _ := d.Occupant(line); {
-		case !leaving:
-		case len(good) == 0:
-			held[line] = true
-		case good[0].Version == to || later != nil: // a rollout that started since has overtaken the rollback
-		case d.Models[to].Proven:
-			moved[line] = true
-		default:
-			spared[line] = true
-		}
-	}
-	if len(held) > 0 {
-		d.makeGood(d.release(to, oldest), in(held))
-	}
-	if len(moved) > 0 {
-		d.makeGood(d.release(to, d.raise()), in(moved))
-	}
-	if changed := d.Fleet.Cover(func(line fleet.LineID) bool { return held[line] || moved[line] }); len(changed) > 0 {
-		d.entry.Summary += fmt.Sprintf("; %s is now the good version of %s", to, prose.Some(changed))
-	}
-	if len(spared) > 0 {
-		d.entry.Summary += fmt.Sprintf("; %s has passed no gate, so the last good version stays on %s", to, prose.Some(d.Fleet.Cover(in(spared))))
-	}
 }

@@ -77,6 +77,8 @@ type Model struct {
 	Used uint64 `json:"used"`
 	// Proven says that it has been good on some line.
 	Proven bool `json:"proven,omitempty"`
+	// Stopgap says that it became so only because those lines had nothing else.
+	Stopgap bool `json:"stopgap,omitempty"`
 	// Deleted says that HQ does not hold the bytes. Publishing them again undoes it.
 	Deleted bool `json:"deleted,omitempty"`
 }
@@ -135,6 +137,8 @@ type Withdrawal struct {
 	Reason string     `json:"reason,omitempty"`
 	// Exposed covers the lines on which the version may have been running.
 	Exposed []fleet.Scope `json:"exposed,omitempty"`
+	// Confirmed covers the nodes that some leader has heard to be off the version, and those that never had it.
+	Confirmed []fleet.Scope `json:"confirmed,omitempty"`
 }
 
 // Token is a bearer token's record.

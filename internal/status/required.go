@@ -168,10 +168,6 @@ func (in *inspection) withdrew(id fleet.NodeID) bool {
 	return len(in.s.Locals) > 0 && in.s.Locals[id.Plant()].Withdrawn(in.r.Version)
 }
 
-// notableSilence is longer than a living node goes unheard. A dead one's report stays fresh for much longer, and would
-// make it look merely slow.
-const notableSilence = 30 * time.Second
-
 func (in *inspection) whyNot(id fleet.NodeID, n *node, runs bool) string {
 	switch v := in.r.Version; {
 	case in.withdrew(id):
@@ -180,9 +176,7 @@ func (in *inspection) whyNot(id fleet.NodeID, n *node, runs bool) string {
 		return fmt.Sprintf("the tripwire of %s has put %s in shadow, which none of its required nodes can run: excuse the plant, or roll back", id.Plant(), v)
 	case runs && !in.failedToLoad(n):
 		return fmt.Sprintf("no complete counts from %s for %s", id, roughly(in.age(n.counted, in.now)))
-	case n.Epoch < in.s.Epoch && in.age(n.taken, in.now) >= notableSilence:
-		return fmt.Sprintf("%s %s, and was last heard %s ago", id, trouble(in.s, n), roughly(in.age(n.taken, in.now)))
 	default:
-		return fmt.Sprintf("%s %s", id, cmp.Or(trouble(in.s, n), fmt.Sprintf("is not running %s yet", v)))
+		return in.lately(id, n, cmp.Or(trouble(in.s, n), fmt.Sprintf("is not running %s yet", v)), in.now)
 	}
 }

@@ -2,7 +2,6 @@ package status
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -22,10 +21,18 @@ func (t *Tracker) Rollback(s *rollout.State, v plan.Version, now time.Duration) 
 	return t.rollback(s, v, now), nil
 }
 
+// latestRollbacks is how many stay on show for as long as some node has not confirmed them.
+const latestRollbacks = 3
+
+func newestWithdrawn(s *rollout.State) []plan.Version {
+	return slices.SortedFunc(maps.Keys(s.Withdrawn), func(a, b plan.Version) int {
+		return cmp.Or(cmp.Compare(s.Withdrawn[b].Epoch, s.Withdrawn[a].Epoch), cmp.Compare(a, b))
+	})
+}
+
 // rollbacks returns those that are not done, among the latest few and any whose version some node still reports.
 // A node that is gone for good would otherwise keep every rollback ever made on show.
 func (t *Tracker) rollbacks(s *rollout.State, now time.Duration) []RollbackStatus {
-	const latest = 3
 	if len(s.Withdrawn) == 0 {
 		return nil
 	}
@@ -33,12 +40,9 @@ func (t *Tracker) rollbacks(s *rollout.State, now time.Duration) []RollbackStatu
 	for _, n := range t.nodes {
 		reported[n.Serving] = true
 	}
-	newestFirst := slices.SortedFunc(maps.Keys(s.Withdrawn), func(a, b plan.Version) int {
-		return cmp.Or(cmp.Compare(s.Withdrawn[b].Epoch, s.Withdrawn[a].Epoch), cmp.Compare(a, b))
-	})
 	var open []RollbackStatus
-	for i, v := range newestFirst {
-		if i >= latest && !reported[v] {
+	for i, v := range newestWithdrawn(s) {
+		if i >= latestRollbacks && !reported[v] {
 			continue
 		}
 		if view := t.rollback(s, v, now); !view.Done {
@@ -52,21 +56,34 @@ func (t *Tracker) rollbacks(s *rollout.State, now time.Duration) []RollbackStatu
 type survey struct {
 	*Tracker
 	RollbackStatus
-	s       *rollout.State
-	exposed fleet.Scopes
-	now     time.Duration
+	s *rollout.State
+	// remembered covers those that the state has as confirmed.
+	exposed, remembered fleet.Scopes
+	now                 time.Duration
+}
+
+func (t *Tracker) survey(s *rollout.State, v plan.Version, now time.Duration) *survey {
+	w := s.Withdrawn[v]
+	return &survey{t, RollbackStatus{Version: v, Epoch: w.Epoch}, s, fleet.NewScopes(w.Exposed...), fleet.NewScopes(w.Confirmed...), now}
+}
+
+// confirmed goes by the node's report to this leader, and without one by what it has told an earlier leader.
+func (u *survey) confirmed(id fleet.NodeID, n *node) bool {
+	if n.ID == "" {
+		return u.remembered.CoversNode(id)
+	}
+	return n.Epoch >= u.Epoch && n.Serving != u.Version
 }
 
 func (t *Tracker) rollback(s *rollout.State, v plan.Version, now time.Duration) RollbackStatus {
-	w := s.Withdrawn[v]
-	u := survey{Tracker: t, RollbackStatus: RollbackStatus{Version: v, Epoch: w.Epoch}, s: s, exposed: fleet.NewScopes(w.Exposed...), now: now}
+	u := t.survey(s, v, now)
 	for _, p := range s.Fleet.Plants {
 		before := u.RollbackStatus
 		for _, line := range p.Lines {
 			u.countLine(line)
 		}
 		taken, epoch := t.plant(p.ID).newest()
-		if epoch < w.Epoch && u.Confirmed == before.Confirmed && len(u.Waiting) > len(before.Waiting) {
+		if epoch < u.Epoch && u.Confirmed == before.Confirmed && len(u.Waiting) > len(before.Waiting) {
 			u.Waiting = append(u.Waiting[:len(before.Waiting)], Obstacle{fleet.Scope(p.ID), u.unconfirmed(taken)})
 		}
 	}
@@ -89,12 +106,12 @@ func (u *survey) countLine(line fleet.Line) {
 			u.Serving++
 		}
 		switch {
-		case n.Epoch >= u.Epoch && !serves:
+		case u.confirmed(roster.ID, n):
 			u.Confirmed++
 		case serves && u.s.Held(line.ID):
 			refusal = heldReason(u.s, line.ID)
 		case serves && fresh && n.State == health.Refused && n.Cause == health.LineMinimum && !u.overtaken(line, roster):
-			refusal = fmt.Sprintf("%s %s", roster.ID, trouble(u.s, n))
+			refusal = u.lately(roster.ID, n, trouble(u.s, n), u.now)
 		default:
 			waiting = append(waiting, roster.ID)
 		}
@@ -128,7 +145,7 @@ func (u *survey) why(id fleet.NodeID) string {
 		return "has yet to notice that a line mate is back"
 	}
 	if n.State == health.Pending && n.Cause.Words() != "" && n.taken > freshSince(u.s, u.now) {
-		return fmt.Sprintf("%s %s", id, trouble(u.s, n))
+		return u.lately(id, n, trouble(u.s, n), u.now)
 	}
 	return u.unconfirmed(n.taken)
 }

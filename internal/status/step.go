@@ -26,6 +26,9 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		return nil
 	}
 	rollbacks, chores := t.news(s, now)
+	if len(rollbacks) == 0 {
+		chores = append(chores, t.confirmationsDue(s, now)...)
+	}
 	var advances []rollout.Request
 	for _, r := range s.Active() {
 		a := t.assess(s, r, now)

@@ -1,8 +1,8 @@
 // Package status is what HQ's leader knows beyond the committed state: the plants' reports and how old they are.
 // From the two it works out when a rollout moves, and the views that people read. It does no I/O and reads no clock.
 //
-// None of it is replicated. A new leader starts with nothing, and treats every node as unknown until a report names one
-// of its own beacons.
+// None of it is replicated, but for who has confirmed a rollback. A new leader treats every node as unknown until a report
+// names one of its own beacons.
 package status
 
 import (
@@ -30,7 +30,8 @@ type Tracker struct {
 	watches map[plan.Epoch]*watch
 	// paces has what the last waves of ended rollouts measured. The state has only the waves that passed, and so
 	// nothing on a line that could not decide.
-	paces map[fleet.LineID]rollout.Pace
+	paces         map[fleet.LineID]rollout.Pace
+	confirmations confirmations
 }
 
 // New returns a tracker that knows nothing. The seed must be random: beacons and the tenure come from it.

@@ -26,6 +26,18 @@ func trouble(s *rollout.State, n *node) string {
 	return ""
 }
 
+// NotableSilence is how long a node must have gone unheard for that to be worth a mention. A dead node's report stays
+// fresh for minutes, and would make it look merely slow.
+const NotableSilence = 10 * time.Second
+
+// lately puts what a node last said into a sentence, with its silence since if that is notable.
+func (t *Tracker) lately(id fleet.NodeID, n *node, said string, now time.Duration) string {
+	if age := t.age(n.taken, now); age >= NotableSilence {
+		return fmt.Sprintf("%s was last heard %s ago, and %s", id, roughly(age), said)
+	}
+	return fmt.Sprintf("%s %s", id, said)
+}
+
 func (t *Tracker) silence(id string, taken, now time.Duration) string {
 	return fmt.Sprintf("no report from %s for %s", id, roughly(t.age(taken, now)))
 }
@@ -40,10 +52,5 @@ func roughly(d time.Duration) string {
 }
 
 func heldReason(s *rollout.State, line fleet.LineID) string {
-	v := s.Good[line][0].Version
-	reason := fmt.Sprintf("it has no good version left: name one with kestrel rollback %s --to VERSION", v)
-	if !s.IsWithdrawn(v) {
-		reason += fmt.Sprintf(", which withdraws %s in the other plants too", v)
-	}
-	return reason
+	return "it has no good version left: " + s.Remedy(line)
 }

@@ -134,16 +134,12 @@ func Troubles(nodes []status.NodeStatus) []*Trouble {
 	return list
 }
 
-// notableSilence is how many seconds without a report are worth a mention.
-const notableSilence = 10
-
-// Why gives the reason that the nodes share. A node that has died keeps its last reason until its report is stale,
-// which takes minutes, and would look merely slow without its silence.
+// Why gives the reason that the nodes share. It names a notable silence first.
 func (t *Trouble) Why() string {
 	switch {
 	case t.State == health.Unknown:
 		return "no report for " + Seconds(t.Silent)
-	case t.Silent >= notableSilence:
+	case t.Silent >= status.NotableSilence.Seconds():
 		return fmt.Sprintf("last heard %s ago; %s", Seconds(t.Silent), t.Reason)
 	}
 	return t.Reason
