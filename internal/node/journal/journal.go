@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/part"
@@ -27,6 +28,8 @@ const (
 	// A gate waits for the records of a line with a candidate. Other records can gather for longer, which saves CPU.
 	candidatePace = time.Second
 	restPace      = 3 * time.Second
+	// pacePerNode slows a wave that has grown far beyond its canaries, so that an agent gets about 40 shipments a second.
+	pacePerNode = 25 * time.Millisecond
 
 	segmentSize = 1 << 20
 	// diskLimit bounds the records, and the held labels, each.
@@ -59,6 +62,7 @@ type Journal struct {
 	labelsTurn     chan struct{} // a lock on changing labels, which a waiter can give up on
 	shippers       []*shipper
 	candidate      atomic.Bool
+	gather         atomic.Int64  // the time between shipments
 	taken          atomic.Uint64 // an agent has the blocks before this one
 	news           signal        // there is something to seal or ship
 	hurry          signal        // the pace has changed
@@ -99,6 +103,7 @@ func Open(o Options) (*Journal, error) {
 	if j.labels, err = seglog.Open(filepath.Join(o.Dir, "labels"), segmentSize); err != nil {
 		return nil, err
 	}
+	j.gather.Store(int64(restPace))
 	j.previous = lastBoot(j.records)
 	for i, addr := range o.Agents {
 		j.shippers = append(j.shippers, &shipper{journal: j, agent: i, addr: addr, client: o.Client, due: newSignal(), turn: make(chan struct{}, 1)})
@@ -149,6 +154,7 @@ func (j *Journal) SetBeacon(agent int, b health.Beacon) {
 func (j *Journal) SetPlan(p *plan.Plan) {
 	line := p.Line(j.node.Line())
 	candidate := line != nil && line.Candidate != nil
+	j.gather.Store(int64(paceUnder(p, candidate)))
 	if !j.candidate.Swap(candidate) && candidate {
 		j.news.raise()
 		j.hurry.raise()
@@ -159,6 +165,19 @@ func (j *Journal) SetPlan(p *plan.Plan) {
 		j.news.raise() // so that the agents can tell which versions a gap may hide
 	}
 	j.epoch, j.withdrawn = p.Epoch, len(p.Withdrawn)
+}
+
+func paceUnder(p *plan.Plan, candidate bool) time.Duration {
+	if !candidate {
+		return restPace
+	}
+	var crowded time.Duration
+	for _, line := range p.Lines {
+		if line.Candidate != nil {
+			crowded += pacePerNode * time.Duration(len(line.Nodes))
+		}
+	}
+	return max(candidatePace, min(crowded, restPace, p.Settings.HealthMaxAge/8))
 }
 
 // seal turns the pending records into a block. The caller holds mu.
@@ -245,10 +264,9 @@ func (j *Journal) pace(ctx context.Context) {
 		case <-ctx.Done():
 		case <-j.news:
 		}
-		pause := restPace
-		if j.candidate.Load() {
-			pause = candidatePace
-		}
+		// Each node keeps a beat of its own, or a plan would bring a whole plant's shipments into step.
+		pause := time.Duration(j.gather.Load())
+		pause -= (clock.Now() + time.Duration(j.boot>>2)) % pause
 		select {
 		case <-ctx.Done():
 		case <-j.hurry:

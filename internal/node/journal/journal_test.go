@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/part"
 	"kestrel/internal/pki"
@@ -66,5 +67,24 @@ func TestIdleNodeShipsBeaconsOnlyWithACandidate(t *testing.T) {
 	refusal := httptest.NewRecorder()
 	if j.Handler().ServeHTTP(refusal, httptest.NewRequest(http.MethodPost, part.PathHold, nil)); refusal.Code != http.StatusForbidden {
 		t.Errorf("a stranger got %d", refusal.Code)
+	}
+}
+
+func TestCanariesShipEverySecondAndAWholePlantLessOften(t *testing.T) {
+	for _, c := range []struct {
+		nodes        int
+		maxAge, want time.Duration
+	}{
+		{8, 5 * time.Minute, time.Second},
+		{80, 5 * time.Minute, 2 * time.Second},
+		{200, 5 * time.Minute, restPace},
+		{200, 4 * time.Second, time.Second},
+	} {
+		p := &plan.Plan{Lines: []plan.Line{{Candidate: &plan.Candidate{}}, {}}}
+		p.Settings.HealthMaxAge = c.maxAge
+		p.Lines[0].Nodes, p.Lines[1].Nodes = make([]fleet.Node, c.nodes), make([]fleet.Node, 100)
+		if got := paceUnder(p, true); got != c.want {
+			t.Errorf("%d nodes with a candidate and a health_max_age of %v ship every %v", c.nodes, c.maxAge, got)
+		}
 	}
 }
