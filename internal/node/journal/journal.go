@@ -28,6 +28,8 @@ const (
 	// A gate waits for the records of a line with a candidate. Other records can gather for longer, which saves CPU.
 	candidatePace = time.Second
 	restPace      = 3 * time.Second
+	// idlePace keeps the counts of a node that has a candidate and no parts fresh.
+	idlePace = 10 * time.Second
 	// pacePerNode slows a wave that has grown far beyond its canaries, so that an agent gets about 40 shipments a second.
 	pacePerNode = 25 * time.Millisecond
 
@@ -76,6 +78,8 @@ type Journal struct {
 	beacons   []health.Beacon
 	epoch     plan.Epoch
 	withdrawn int
+	// A beacon alone is news again from beaconDue on.
+	beaconDue, beaconPace time.Duration
 }
 
 // signal wakes one goroutine, and never blocks the sender.
@@ -144,7 +148,8 @@ func (j *Journal) Record(r part.Record) {
 func (j *Journal) SetBeacon(agent int, b health.Beacon) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.beacons[agent] != b && j.candidate.Load() {
+	if now := clock.Now(); j.beacons[agent] != b && j.candidate.Load() && now >= j.beaconDue {
+		j.beaconDue = now + j.beaconPace
 		j.news.raise()
 	}
 	j.beacons[agent] = b
@@ -165,6 +170,7 @@ func (j *Journal) SetPlan(p *plan.Plan) {
 		j.news.raise() // so that the agents can tell which versions a gap may hide
 	}
 	j.epoch, j.withdrawn = p.Epoch, len(p.Withdrawn)
+	j.beaconDue, j.beaconPace = 0, min(idlePace, p.Settings.HealthMaxAge/8)
 }
 
 func paceUnder(p *plan.Plan, candidate bool) time.Duration {
