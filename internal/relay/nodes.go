@@ -113,10 +113,10 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 		due = relayAt
 	case news:
 		due = now
-	case p.Confirm && confirmed && p.Report.State != health.Current:
+	case p.Confirm && confirmed && p.Report.State != health.Current && p.Report.Cause != health.Downloading && p.Report.Cause != health.Loading:
 		due = now
 	case p.Confirm && confirmed:
-		// The node only needs its confirmation renewed.
+		// The node is not waiting for it. To answer each exchange would keep a whole plant polling through a download.
 		due = h.arrived + a.settings().HealthMaxAge/6
 	case !answer.View.Settled:
 		due = a.booted + settleTime
