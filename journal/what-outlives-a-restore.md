@@ -25,6 +25,16 @@ The file only grows. A restore or a forced start repeats what the new state lack
 
 Where the backup and the replica both have a record, the one that has been ended wins, whichever side it is on.
 
+## Epochs
+
+A restore jumped to the time in milliseconds, or to a million past the known epoch if that was higher. We took the million for a harmless margin.
+The independent check restored twice within a minute, which put the epoch 16 minutes ahead of the clock, then wiped HQ and restored again:
+the epoch fell from 1799123962017 to 1799122976448, and later ones were issued twice. A clock an hour slow did the same. No node's epoch
+fell, because plants show their plans first, but a cut-off plant stamped a withdrawn version with epochs above its rollback's.
+
+Now the margin is used only when the clock is not ahead of what is known, and the identity folder's file keeps the epoch too, in strides
+of 500 so that ordinary changes cost no second sync. Either is enough. A smaller margin alone would have failed with a clock at 1970 and an old backup.
+
 ## Changes that race the restore
 
 The restoring replica first read its own state, and then sent the result to the others. HQ went on acknowledging changes in between: for

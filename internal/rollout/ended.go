@@ -10,12 +10,14 @@ import (
 )
 
 // Ended is the trust that HQ has ended. Each replica keeps it apart from its log, so that a restore to empty disks or a
-// forced start cannot bring a token or key back. It is never modified.
+// forced start cannot bring a token, a key or an epoch back. It is never modified.
 type Ended struct {
 	Tokens   map[plan.Digest]Token     `json:"tokens,omitempty"`
 	Machines map[plan.KeyID]Revocation `json:"machines,omitempty"`
 	// PlanKey is the number of the oldest plan key that has not been retired.
 	PlanKey int `json:"plan_key,omitempty"`
+	// Epoch is less than epochStride below the highest that the replica has seen.
+	Epoch plan.Epoch `json:"epoch,omitempty"`
 }
 
 // With adds what the state has ended, and reports whether any of that is new.
@@ -26,8 +28,11 @@ func (e Ended) With(s *State) (_ Ended, grown bool) {
 			tokens[t.Hash] = t
 		}
 	}
-	next := Ended{overlay(e.Tokens, tokens), overlay(e.Machines, missing(s.Revoked, e.Machines)), max(e.PlanKey, s.PlanKey)}
-	return next, len(tokens) > 0 || len(next.Machines) > len(e.Machines) || next.PlanKey > e.PlanKey
+	next := Ended{overlay(e.Tokens, tokens), overlay(e.Machines, missing(s.Revoked, e.Machines)), max(e.PlanKey, s.PlanKey), e.Epoch}
+	if s.Epoch >= e.Epoch+epochStride {
+		next.Epoch = s.Epoch
+	}
+	return next, len(tokens) > 0 || len(next.Machines) > len(e.Machines) || next.PlanKey > e.PlanKey || next.Epoch > e.Epoch
 }
 
 // endAgain repeats the revocations and rotations that the state has lost.

@@ -5,17 +5,31 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
-// epochLead is how far the epoch jumps past one that HQ is known to have issued, when the clock gives no higher one.
-const epochLead = 1_000_000
+const (
+	// epochLead is how far the epoch jumps past one that HQ is known to have issued, when the clock gives no higher one.
+	epochLead = 1_000_000
+	// epochStride is the most by which the epoch in a replica's Ended is behind.
+	epochStride = 500
+)
+
+// leap returns an epoch above any that HQ can have issued. That is the time in milliseconds wherever it will do, since
+// an epoch that runs ahead of the clock is safe only while some disk remembers it.
+func leap(known plan.Epoch, now time.Time) plan.Epoch {
+	if clock := plan.Epoch(max(0, now.UnixMilli())); clock > known+epochStride {
+		return clock
+	}
+	return known + epochLead
+}
 
 func (c Restore) decide(d *draft) error {
 	backup := d.Epoch
-	d.Epoch, d.raised = max(plan.Epoch(max(0, d.entry.Time.UnixMilli())), max(backup, c.Past)+epochLead), true
+	d.Epoch, d.raised = leap(max(backup, c.Past, c.Ended.Epoch), d.entry.Time), true
 	r := Recovery{Backup: backup, Epoch: d.Epoch}
 	if d.recovering() {
 		r.Backup = d.Recovery.Backup // this backup still lacks what some plant got after the one before

@@ -65,6 +65,33 @@ func TestARestoreLeapsPastTheEpochThatItReplaces(t *testing.T) {
 	}
 }
 
+func TestRepeatedRestoresToEmptyDisksNeverLowerTheEpoch(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps     []time.Duration
+		remembers bool
+	}{
+		"a right clock is enough":             {[]time.Duration{0, 10 * time.Second, 10 * time.Second, 10 * time.Second}, false},
+		"so is the replica's identity folder": {[]time.Duration{0, 0, 0, -time.Hour, -50 * 365 * 24 * time.Hour, time.Second}, true},
+	} {
+		backup, req := founded(t, grid(1, 1)), request(nil)
+		last, ended := backup, Ended{}
+		for i, step := range c.steps {
+			current := last
+			if i >= 2 {
+				current = New(backup.Cluster, plan.Digest{})
+			}
+			req.Time = req.Time.Add(step)
+			s, _, err := backup.RestoreOver(current, ended, req)
+			if err != nil || s.Epoch <= last.Epoch {
+				t.Fatalf("%s: restore %d went from epoch %d to %+v, %v", name, i+1, last.Epoch, s.Epoch, err)
+			}
+			if last = s; c.remembers {
+				ended, _ = ended.With(s)
+			}
+		}
+	}
+}
+
 func TestAForcedStartAndAnOldPlanBringNoTokenBack(t *testing.T) {
 	log := founded(t, grid(1, 1))
 	cut := commit(t, log, CreateToken{Name: "lab", Role: plan.Labels, Plant: "p1", Hash: plan.Digest{2}})

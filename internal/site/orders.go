@@ -111,7 +111,8 @@ func (s *site) decide(entry wire.Audit, locals ...plan.Local) {
 		}
 	})
 	if fresh {
-		slog.Warn("local decision", "kind", entry.Kind, "version", entry.Version, "line", entry.Line, "node", entry.Node, "by", entry.By, "reason", entry.Reason)
+		// The reason stays in the audit log: it may name parts, and logs are often collected outside the plant.
+		slog.Warn("local decision", "kind", entry.Kind, "version", entry.Version, "line", entry.Line, "node", entry.Node, "by", entry.By)
 	}
 }
 
