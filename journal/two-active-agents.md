@@ -33,6 +33,14 @@ Two cases were wrong on paper before they ran:
 One showed only on a running lab: at the start of a rollout, a healthy plant reported that it could not get the model from
 any source, because the mirror asked before the puller had the manifest. Trouble is now reported only after 3 s.
 
+The hand-over rests on reported trouble, and a later reading found three holes in that. Each now has a test that failed:
+
+| Case | What happened | Now |
+|---|---|---|
+| Every source refuses at once, always in the same words | The store told of trouble only when its text changed, so nothing came after those 3 s, and the mirror waited for ever | The store repeats it |
+| The puller's disk hangs | It talks and has no trouble, so the mirror waited for ever | A mirror that gets nothing takes over after 30 s without progress. A wait for a cap is not taken for that, since it keeps the mirror's stream alive |
+| The agents talk, but no model bytes pass | HQ's first chunk ended the trouble, so the mirror dropped HQ and waited 3 s again | HQ stays on the list, behind the other agent |
+
 ## One call instead of three
 
 A node's poll carries its statement and its report, and the answer carries the plan or notice, the beacon and the

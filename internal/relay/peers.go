@@ -13,11 +13,15 @@ const (
 	PeerHold = time.Second
 	// peerSilence is how long the other agent may be silent before this one stops counting on it for downloads.
 	peerSilence = 2*PeerHold + PeerHold/2
+	// peerStall is how long its download may stand still, and feed nothing, before this agent takes over.
+	peerStall = 30 * time.Second
 )
 
 type peer struct {
 	said  poll.Peer
 	heard time.Duration
+	// moved is when its download last changed.
+	moved time.Duration
 	lost  bool
 }
 
@@ -48,7 +52,10 @@ func (a *Agent) HearPeer(now time.Duration, from int, said poll.Peer) {
 	if p.lost || p.said.Boot != said.Boot || p.said.Seq != said.Seq {
 		a.news++
 	}
-	*p = peer{said: said, heard: now}
+	if p.said.Fetch != said.Fetch {
+		p.moved = now
+	}
+	p.said, p.heard, p.lost = said, now, false
 	a.Decide(said.Locals...)
 }
 

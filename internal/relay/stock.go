@@ -136,6 +136,9 @@ func (a *Agent) yieldsTo(now time.Duration, number int) bool {
 	case p.said.Fetch.Version == "" && p.said.Epoch >= a.memory.Epoch():
 		// It has all that it wants, since it keeps another fallback.
 		return false
+	case now-p.moved >= peerStall && (mine.Trouble != "" || a.stock.pulling):
+		// An agent whose disk hangs reports no trouble.
+		return false
 	case mine.Trouble != "":
 		return true
 	case p.said.Pulling != a.stock.pulling:
