@@ -158,10 +158,11 @@ func TestCountsSurvive(t *testing.T) {
 		"wipe":    (*plant).wipe,
 		"older index": func(p *plant, m *machine) {
 			m.stop()
-			p.check(os.Rename(m.ledger.index.path(1), filepath.Join(m.dir, "index/0000000001.v1")))
+			p.check(os.Rename(m.ledger.index.path(0), filepath.Join(m.dir, "index/0000000001.v1")))
 		},
 		"scrambled index":   func(p *plant, m *machine) { damage(p, m, "index/*", scramble) },
 		"truncated index":   func(p *plant, m *machine) { damage(p, m, "index/*", func(data []byte) []byte { return data[:100] }) },
+		"truncated table":   func(p *plant, m *machine) { damage(p, m, "index/0000000001*", halve) },
 		"truncated records": func(p *plant, m *machine) { damage(p, m, "records/*", halve) },
 		"truncated labels":  func(p *plant, m *machine) { damage(p, m, "labels/*", halve) },
 	} {

@@ -44,8 +44,7 @@ type entry struct {
 // undated reports whether the entry is only a label, which did not say when its part was judged.
 func (e entry) undated() bool { return !e.seen && e.millis != 0 }
 
-// keyOf takes a line's full name or its short one. The id's length comes before the id, so that serial numbers sort in
-// their own order with or without leading zeros.
+// keyOf takes a line's full name or its short one. The id's length comes before the id, so that no slot looks like a key.
 func keyOf(line, id string) string {
 	return line[strings.IndexByte(line, '/')+1:] + "/" + string(rune(len(id))) + id
 }

@@ -1,88 +1,79 @@
 package ledger
 
 import (
-	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
-	"syscall"
 	"time"
 
-	bolt "go.etcd.io/bbolt"
+	"kestrel/internal/durable"
+	"kestrel/internal/fleet"
 )
 
 const (
-	indexFormat = 2
+	indexFormat = 3
+	// File 0 is the catalogue, and the others are tables.
 	indexLayout = "%010d.v%d"
-	// A new generation begins once the newest has this size, or spans its share of the retention.
-	generationSize = 4 << 30
-	generations    = 4
-
-	partsBucket   = "parts"
-	checkpointKey = "checkpoint"
-	metaBucket    = "meta"
 )
 
-var errDamaged = errors.New("the index of parts is damaged")
+var errDamaged = durable.ErrDamaged
 
-// index finds what is known of a part. It is a few generations of bbolt files, of which only the newest changes,
-// so that forgetting old parts is removing a file.
+// index finds what is known of a part. Each save adds a table, and nothing is written in place: with random ids, that
+// would cost a page for each part. Forgetting old parts is removing a file.
 type index struct {
-	dir string
+	catalogue
+	dir       string
+	retention time.Duration
 	// condemned makes open start from nothing.
 	condemned bool
-	files     []generation // oldest first
 	unsaved   map[string]entry
-	// highest remembers each line's highest key in the files. Most new ids are beyond it, and so need no search.
-	highest map[string]string
+	merge     *merge
+	// replaced has the files to remove once the saved catalogue no longer needs them.
+	replaced []string
+	buf      []byte
 }
 
-type generation struct {
-	number int
-	db     *bolt.DB
-	began  time.Time
+// catalogue says which files make up the index.
+type catalogue struct {
+	// Tables has the oldest first, and Last is the highest number given to one.
+	Tables []*table `json:"tables"`
+	Last   int      `json:"last"`
+	// Age is how old the index was At a time. It follows the clock in bounded steps, so that a jump cannot empty the index.
+	Age        time.Duration   `json:"age"`
+	At         time.Time       `json:"at"`
+	Checkpoint json.RawMessage `json:"checkpoint"`
 }
 
-// guard turns into errDamaged the panics and memory faults with which bbolt answers a damaged file.
-func guard(use func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", errDamaged, cause)
-		}
-	}()
-	return use()
+func newIndex(dir string) (*index, error) {
+	x := &index{dir: dir, retention: fleet.DefaultRetention}
+	_, err := x.list()
+	return x, err
 }
 
-// list returns the numbers of the generations on disk.
-func (x *index) list() (numbers []int, err error) {
+func (x *index) path(number int) string {
+	return filepath.Join(x.dir, fmt.Sprintf(indexLayout, number, indexFormat))
+}
+
+// list returns the paths in the folder by their format, which is zero for a stray file.
+func (x *index) list() (map[int][]string, error) {
 	files, err := os.ReadDir(x.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
+	paths := map[int][]string{}
 	for _, file := range files {
 		var number, format int
-		if _, err := fmt.Sscanf(file.Name(), indexLayout, &number, &format); err != nil {
-			continue
+		path := filepath.Join(x.dir, file.Name())
+		if _, err := fmt.Sscanf(file.Name(), indexLayout, &number, &format); err == nil && format > indexFormat {
+			return nil, fmt.Errorf("%s has format %d, and this release reads only %d: run a newer kestrel", path, format, indexFormat)
 		}
-		if format > indexFormat {
-			return nil, fmt.Errorf("%s has format %d, and this release reads only %d: run a newer kestrel", filepath.Join(x.dir, file.Name()), format, indexFormat)
-		}
-		x.condemned = x.condemned || format < indexFormat // the logs have all that it takes to build it again
-		numbers = append(numbers, number)
+		paths[format] = append(paths[format], path)
 	}
-	return numbers, err
-}
-
-func (x *index) checkFormat() error {
-	_, err := x.list()
-	return err
+	return paths, err
 }
 
 // open returns the last checkpoint, or nil.
@@ -93,143 +84,132 @@ func (x *index) open() (checkpoint []byte, err error) {
 			return nil, err
 		}
 	}
-	x.condemned, x.unsaved, x.highest = false, map[string]entry{}, map[string]string{}
-	numbers, err := x.list()
+	*x = index{dir: x.dir, retention: x.retention, unsaved: map[string]entry{}}
+	paths, err := x.list()
 	if err != nil {
 		return nil, err
 	}
-	for _, number := range numbers {
-		err := x.add(number)
-		if _, system := errors.AsType[syscall.Errno](err); system || errors.Is(err, errDamaged) {
+	var saved catalogue
+	if err := durable.Load(x.path(0), indexFormat, &saved); errors.Is(err, fs.ErrNotExist) {
+		saved.At = time.Now()
+	} else if err != nil {
+		return nil, err
+	}
+	x.catalogue, x.Tables, x.Checkpoint = saved, nil, nil
+	used := []string{x.path(0)}
+	for _, t := range saved.Tables {
+		if err := t.open(x.path(t.Number)); err != nil {
 			return nil, err
-		} else if err != nil {
-			return nil, fmt.Errorf("%w: %w", errDamaged, err)
 		}
-		// A crash can leave a newest generation that has no checkpoint yet.
-		if newer, err := x.newest().checkpoint(); err != nil {
+		x.Tables, used = append(x.Tables, t), append(used, x.path(t.Number))
+	}
+	if saved.Checkpoint == nil {
+		x.replaced = paths[boltFormat]
+	}
+	for _, some := range paths {
+		if err := remove(slices.DeleteFunc(slices.Clone(some), func(p string) bool { return slices.Contains(used, p) || slices.Contains(x.replaced, p) })); err != nil {
 			return nil, err
-		} else if newer != nil {
-			checkpoint = newer
 		}
 	}
-	if len(numbers) == 0 {
-		return nil, x.add(1)
+	if saved.Checkpoint == nil {
+		return x.upgrade(paths[boltFormat])
 	}
-	return checkpoint, nil
+	return saved.Checkpoint, nil
 }
 
-func (x *index) newest() *generation { return &x.files[len(x.files)-1] }
-
-func (x *index) path(number int) string {
-	return filepath.Join(x.dir, fmt.Sprintf(indexLayout, number, indexFormat))
-}
-
-func (x *index) add(number int) error {
-	if err := os.MkdirAll(x.dir, 0o700); err != nil {
-		return err
-	}
-	return guard(func() error {
-		db, err := bolt.Open(x.path(number), 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
-		if err == nil {
-			x.files = append(x.files, generation{number: number, db: db, began: time.Now()})
-		}
-		return err
-	})
-}
-
-// checkpoint reads the checkpoint, which is stored after its checksum and the time at which the generation began.
-func (g *generation) checkpoint() (data []byte, err error) {
-	err = guard(func() error {
-		return g.db.View(func(tx *bolt.Tx) error {
-			meta := tx.Bucket([]byte(metaBucket))
-			if meta == nil {
-				return nil
-			}
-			value := meta.Get([]byte(checkpointKey))
-			if len(value) < 12 || binary.BigEndian.Uint32(value) != crc32.ChecksumIEEE(value[4:]) {
-				return fmt.Errorf("%w: wrong checksum", errDamaged)
-			}
-			g.began, data = time.Unix(int64(binary.BigEndian.Uint64(value[4:])), 0), slices.Clone(value[12:])
-			return nil
-		})
-	})
-	return data, err
-}
-
-// save writes the unsaved entries and the checkpoint, all or nothing.
-func (x *index) save(checkpoint []byte) error {
-	g := x.newest()
-	value := append(binary.BigEndian.AppendUint64(make([]byte, 4), uint64(g.began.Unix())), checkpoint...)
-	binary.BigEndian.PutUint32(value, crc32.ChecksumIEEE(value[4:]))
-	err := guard(func() error {
-		return g.db.Update(func(tx *bolt.Tx) error {
-			meta, err := tx.CreateBucketIfNotExists([]byte(metaBucket))
-			if err != nil {
-				return err
-			}
-			parts, err := tx.CreateBucketIfNotExists([]byte(partsBucket))
-			if err != nil {
-				return err
-			}
-			parts.FillPercent = 0.9 // ids are mostly serial numbers, which only append
-			keys := slices.AppendSeq(make([]string, 0, len(x.unsaved)), maps.Keys(x.unsaved))
-			slices.Sort(keys)
-			values := make([]byte, 0, 24*len(keys)) // bbolt keeps them until the commit, and copies only the keys
-			var name []byte
-			for _, key := range keys {
-				start := len(values)
-				name, values = append(name[:0], key...), x.unsaved[key].appendTo(values)
-				if err := parts.Put(name, values[start:]); err != nil {
-					return err
-				}
-			}
-			return meta.Put([]byte(checkpointKey), value)
-		})
-	})
-	if err == nil {
-		clear(x.unsaved)
-		clear(x.highest)
+func remove(paths []string) (err error) {
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return err
 }
 
-// age begins a new generation if one is due, and drops the oldest.
-// It reports whether it did; the caller must then save.
-func (x *index) age(retention time.Duration) (bool, error) {
-	info, err := os.Stat(x.newest().db.Path())
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, fmt.Errorf("%w: %w", errDamaged, err)
-	} else if err != nil {
-		return false, err
+// save writes the unsaved entries and the checkpoint. After a crash the index has both or neither.
+func (x *index) save(checkpoint []byte) error {
+	if err := x.flush(); err != nil {
+		return err
 	}
-	if info.Size() < generationSize && time.Since(x.newest().began) < retention/generations {
-		return false, nil
+	saved := x.catalogue
+	saved.Checkpoint = checkpoint
+	if err := durable.Save(x.path(0), indexFormat, saved); err != nil {
+		return err
 	}
-	if err := x.keep(generations); err != nil {
-		return false, err
-	}
-	next := x.newest().number + 1
-	if err := x.add(next); err != nil {
-		// What a full disk left of the file would pass for damage.
-		return false, errors.Join(err, os.RemoveAll(x.path(next)))
-	}
-	return true, nil
+	replaced := x.replaced
+	x.replaced = nil
+	return remove(replaced)
 }
 
-// keep drops all but the newest generations.
-func (x *index) keep(newest int) error {
-	for ; len(x.files) > newest; x.files = x.files[1:] {
-		if err := errors.Join(x.files[0].db.Close(), os.Remove(x.path(x.files[0].number))); err != nil {
-			return fmt.Errorf("%w: %w", errDamaged, err)
+// flush turns the unsaved entries into a table.
+func (x *index) flush() error {
+	if err := x.endMerge(); err != nil {
+		return err
+	}
+	defer x.startMerge()
+	if len(x.unsaved) == 0 {
+		return nil
+	}
+	items, values := make([]item, 0, len(x.unsaved)), make([]byte, 0, 32*len(x.unsaved))
+	for key, e := range x.unsaved {
+		start := len(values)
+		values = e.appendTo(values)
+		items = append(items, item{digestOf(key), values[start:]})
+	}
+	slices.SortFunc(items, func(a, b item) int { return a.key.compare(&b.key) })
+	if err := durable.MkdirAll(x.dir); err != nil {
+		return err
+	}
+	t := &table{Number: x.Last + 1, From: x.Age, To: x.Age}
+	err := t.write(x.path(t.Number), len(items), func(yield func(item, error) bool) {
+		for i := 0; i < len(items) && yield(items[i], nil); i++ {
+		}
+	})
+	if err == nil {
+		x.Tables, x.Last = append(x.Tables, t), t.Number
+		clear(x.unsaved)
+	}
+	return err
+}
+
+func sizeOf(tables []*table) (size int64) {
+	for _, t := range tables {
+		size += t.Size
+	}
+	return size
+}
+
+// expire lets go of the oldest table if it is beyond the retention or the index beyond the limit. It returns the table's
+// path, which the caller removes after a save.
+func (x *index) expire(now time.Time, retention time.Duration, limit int64) (path string, err error) {
+	x.retention, x.Age, x.At = retention, x.Age+min(max(now.Sub(x.At), 0), retention/ageShares), now
+	due := func() bool {
+		return len(x.Tables) > 0 && (x.Age-x.Tables[0].To > retention || sizeOf(x.Tables) > limit)
+	}
+	if due() && x.merge != nil && x.merge.inputs[0] == x.Tables[0] {
+		err = x.stopMerge()
+	}
+	if err != nil || !due() {
+		return "", err
+	}
+	oldest := x.Tables[0]
+	x.Tables = x.Tables[1:]
+	return x.path(oldest.Number), oldest.close()
+}
+
+// check notices a file that has been removed while it was open.
+func (x *index) check() error {
+	for _, t := range x.Tables {
+		if err := t.check(x.path(t.Number)); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (x *index) close() (err error) {
-	for _, g := range x.files {
-		err = errors.Join(err, guard(g.db.Close))
+func (x *index) close() error {
+	err := x.stopMerge()
+	for _, t := range x.Tables {
+		err = errors.Join(err, t.close())
 	}
-	x.files = nil
+	x.Tables = nil
 	return err
 }

@@ -104,8 +104,7 @@ func Open(o Options) (*Ledger, error) {
 	if l.labels, err = seglog.Open(filepath.Join(o.Dir, "labels"), segmentSize); err != nil {
 		return nil, err
 	}
-	l.index = &index{dir: filepath.Join(o.Dir, "index")}
-	if err := l.index.checkFormat(); err != nil {
+	if l.index, err = newIndex(filepath.Join(o.Dir, "index")); err != nil {
 		return nil, err
 	}
 	l.turn <- struct{}{} // Run gives it up

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"testing"
 
@@ -78,4 +80,27 @@ func TestWholePlantRefillsAWipedAgent(t *testing.T) {
 		ids, gaps := p.trace(a, v2)
 		return len(ids) == parts*9/10 && len(gaps) == 0
 	})
+}
+
+// It counts the whole process's writes, so it must not be parallel.
+func TestRandomIDsCostNoPageEach(t *testing.T) {
+	const saves, perSave = 100, 1000
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	before := p.written()
+	for from := 0; from < saves*perSave; from += perSave {
+		p.judge(from, from+perSave, func(n int, r *part.Record) { r.ID = uuid(n) })
+		a.ledger.flush(t.Context(), func(fleet.NodeID) bool { return true })
+		p.check(a.ledger.withTurn(t.Context(), a.ledger.save))
+	}
+	p.expect(saves*perSave, 0, 0, a)
+	if each := (p.written() - before) / (saves * perSave); each > 500 {
+		t.Errorf("the node and the agent wrote %d bytes a part", each)
+	}
+}
+
+// written returns the bytes that the process has written to files and sockets.
+func (p *plant) written() (bytes int) {
+	must(fmt.Sscanf(string(must(os.ReadFile("/proc/self/io"))), "rchar: %d\nwchar: %d", new(int), &bytes))
+	return bytes
 }

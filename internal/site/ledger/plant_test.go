@@ -181,7 +181,14 @@ func (p *plant) start(machines ...*machine) {
 // crash stops a machine, and leaves its disk and its neighbours as they were just before.
 func (p *plant) crash(m *machine) {
 	m.mute.Store(true)
-	p.check(os.CopyFS(m.dir+".crashed", os.DirFS(m.dir)))
+	turn := make(chan struct{}, 1)
+	if m.ledger != nil { // a save in the middle of the copy would give a disk that no crash can
+		turn = m.ledger.turn
+	}
+	turn <- struct{}{}
+	err := os.CopyFS(m.dir+".crashed", os.DirFS(m.dir))
+	<-turn
+	p.check(err)
 	p.wipe(m)
 	p.check(os.Rename(m.dir+".crashed", m.dir))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,27 +16,33 @@ import (
 )
 
 const (
-	// Whatever the retention, each log is cut to maxLog. While the disk has less than minFree left for plans and
-	// models, each is cut to minLog.
-	maxLog  = 64 << 30
-	minLog  = 256 << 20
-	minFree = 2 << 30
+	// Whatever the retention, each log is cut to maxLog and the index to maxIndex, a twentieth of which wants to be in
+	// memory. While the disk has less than minFree left for plans and models, each is cut to minLog.
+	maxLog   = 64 << 30
+	maxIndex = 20 << 30
+	minLog   = 256 << 20
+	minFree  = 2 << 30
 )
+
+// limits returns what may be kept. The retention is zero while there is no plan.
+func (l *Ledger) limits() (retention time.Duration, log, index int64) {
+	if p := l.plan.Load(); p != nil {
+		retention = cmp.Or(p.Site.Retention, fleet.DefaultRetention)
+	}
+	if disk := (unix.Statfs_t{}); unix.Statfs(l.Dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < minFree {
+		return retention, minLog, minLog
+	}
+	return retention, maxLog, maxIndex
+}
 
 // expire drops the oldest records, labels and index entries once they are too old or too many.
 func (l *Ledger) expire() error {
-	p := l.plan.Load()
-	if p == nil {
+	retention, limit, _ := l.limits()
+	if retention == 0 {
 		return nil
 	}
-	retention := cmp.Or(p.Site.Retention, fleet.DefaultRetention)
-	limit := int64(maxLog)
-	if disk := (unix.Statfs_t{}); unix.Statfs(l.Dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < minFree {
-		limit = minLog
-		// The index is the larger, and only late labels need its old files.
-		if err := l.index.keep(2); err != nil {
-			return err
-		}
+	if err := l.expireIndex(); err != nil {
+		return err
 	}
 	// Age drops little at a time, so that a clock that jumps ahead for a while cannot empty the ledger.
 	byAge := clock.Now()-l.expiredAt > min(time.Minute, retention/100)
@@ -57,12 +64,21 @@ func (l *Ledger) expire() error {
 		return err
 	}
 	maps.DeleteFunc(l.state.Reused, func(_ fleet.LineID, r *reuse) bool { return time.Since(r.At) > retention })
-	aged, err := l.index.age(retention)
-	if aged && err == nil {
-		err = l.save()
-	}
 	age := min(time.Hour, retention/10)
-	return errors.Join(err, l.records.RotateAfter(age), l.labels.RotateAfter(age))
+	return errors.Join(l.index.check(), l.records.RotateAfter(age), l.labels.RotateAfter(age))
+}
+
+func (l *Ledger) expireIndex() error {
+	retention, _, limit := l.limits()
+	if retention == 0 {
+		return nil
+	}
+	path, err := l.index.expire(time.Now(), retention, limit)
+	if path == "" {
+		return err
+	}
+	// A full disk fails the save, and only the removal can cure that.
+	return errors.Join(err, l.save(), os.RemoveAll(path))
 }
 
 // dropRecords first saves which traces will now have a gap.

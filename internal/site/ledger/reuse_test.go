@@ -79,10 +79,12 @@ func TestALabelOfAReusedIDMustSayWhichPart(t *testing.T) {
 	}
 
 	// Yesterday's part was defective, which says nothing of today's.
-	if saved := p.label(p.agents[0], judgedAt(truth(0, 10), today.Add(-9*time.Minute))); saved.Contradicted != 0 {
-		t.Errorf("got %+v", saved)
+	for range 2 {
+		if saved := p.label(p.agents[0], judgedAt(truth(0, 50), today.Add(-9*time.Minute))); saved.Contradicted != 0 {
+			t.Errorf("got %+v", saved)
+		}
+		p.expect(210, 130, 76, p.agents...)
 	}
-	p.expect(210, 90, 72, p.agents...)
 
 	a := p.agents[1]
 	want := a.ledger.Tallies()
@@ -90,7 +92,10 @@ func TestALabelOfAReusedIDMustSayWhichPart(t *testing.T) {
 		a.stop()
 		p.check(os.RemoveAll(filepath.Join(a.dir, lose)))
 		p.start(a)
-		p.awaitLabels(210, 90, 72, a)
+		if lose == "index" { // its own logs have everything, so its first counts are whole
+			p.expect(210, 130, 76, a)
+		}
+		p.awaitLabels(210, 130, 76, a)
 		for i, got := range a.ledger.Tallies() {
 			if got.Key != want[i].Key || got.Total().Defective != want[i].Total().Defective {
 				t.Errorf("without its %q the agent has %+v, want %+v", lose, got, want[i])

@@ -50,7 +50,7 @@ type state struct {
 	Watches []*watch                  `json:"watches"`
 }
 
-// checkpoint is what is saved with the index, in the same transaction.
+// checkpoint is what is saved with the index, in its catalogue.
 type checkpoint struct {
 	state
 	// LabelEnds and RecordEnds have the end of each segment, which shows one that is gone or cut short between two entries.
@@ -133,12 +133,12 @@ func (l *Ledger) replayRecords(ctx context.Context) error {
 	return nil
 }
 
-// makeRoom saves a checkpoint if too much is unsaved.
+// makeRoom saves a checkpoint if too much is unsaved. It keeps the index within its limit, also during a rebuild.
 func (l *Ledger) makeRoom() error {
 	if len(l.index.unsaved) < maxUnsaved {
 		return nil
 	}
-	return l.save()
+	return errors.Join(l.save(), l.expireIndex())
 }
 
 // ends returns the ends of the segments after a given one. An empty one is not synced, so a power cut may take it.
