@@ -19,9 +19,8 @@ These were weighed on paper. Only the chosen one was built, so only it has [figu
 ## Decisions within it
 
 - **Logs are the truth, and the rest is derived.** The index, the tallies and the positions in the logs are saved in one
-  bbolt transaction. So a crash replays only the logs' ends, and any damage to the index has one cure. An index of our
-  own sorted files would write less for random ids, but needs merging and filters; bbolt counted random ids about 40
-  times faster than a plant makes them, over 3 million parts. It has not been measured with an index larger than memory.
+  step. So a crash replays only the logs' ends, and any damage to the index has one cure. The index was in bbolt at first, until
+  we [counted its writes](index-tables.md).
 - **Agents do not sync records before they answer.** Each run of an agent tells each node where it stands, so what a
   power cut takes is shipped again. Labels have no such source, and are synced on two disks.
 - **Gaps come from numbering, not from reports of loss.** A node that has lost records often cannot say so. Blocks are
@@ -57,9 +56,9 @@ These were weighed on paper. Only the chosen one was built, so only it has [figu
   slowest batch waited out its 5 s and got 503. Now one large shipment at a time may queue. The slowest batch took 0.6 s,
   and the refill 18 s where it had taken 21.
 
-## The cost of the index
+## The cost of the first index
 
-`BenchmarkCount` on one core of a busy machine, one run each. The index was three quarters of the profile: a search and a
+An earlier `BenchmarkCount` on one core of a busy machine, one run each. The index was three quarters of the profile: a search and a
 read transaction for each new part, and inserts all over the tree, as `1000` sorts before `999`.
 
 | | Serial ids | Random ids | After promotion |
@@ -67,12 +66,11 @@ read transaction for each new part, and inserts all over the tree, as `1000` sor
 | At first | 5.2 µs a record | 19.0 | 1.3 |
 | The id's length before the id; no search beyond a line's highest key; buffers reused; a save a minute, not two | 2.8 | 10.9 | 0.7 |
 
-Since then the index has [every part](reused-ids.md), so the last column no longer holds. The changes were measured together, and the machine's load varied. Packing many parts into one value might halve it
-again. It was not built: 24,000 parts a second on two agents each now take about a seventh of a core.
+Since then the index has [every part](reused-ids.md), and has [left bbolt](index-tables.md). The changes were measured together, and the machine's load varied.
 
 ## Measured
 
-`go test -run '^$' -bench . -benchtime 1x ./internal/site/ledger`, one run, on a 32-core AMD EPYC machine that was busy
+`go test -run '^$' -bench Trace -benchtime 1x ./internal/site/ledger`, one run, on a 32-core AMD EPYC machine that was busy
 with other work. The counts of the table above ran with `GOMAXPROCS=1`, on 1.2 million parts of 25 lines in shipments of eight, and leave
 out the network. A plant of 40 lines produces 1,600 records a second.
 

@@ -37,6 +37,5 @@ Only the first and the last were built.
 
 ## Cost
 
-`BenchmarkCount` on one core of a busy machine, one run each: a part after promotion now takes 1.9 µs where it took 0.6, which is what it takes in a
-rollout. Random ids take 12 to 18 µs in a rollout, and will now do so at rest. The index also grows at rest, up to its limit. It is still unmeasured
-with an index larger than memory.
+A part after promotion took 1.9 µs where it had taken 0.6, in one run on one core of a busy machine. The index also grows at rest, and with random ids that
+made its writes too costly: see [the index of parts](index-tables.md).

@@ -160,7 +160,10 @@ func (x *index) flush() error {
 	}
 	t := &table{Number: x.Last + 1, From: x.Age, To: x.Age}
 	err := t.write(x.path(t.Number), len(items), func(yield func(item, error) bool) {
-		for i := 0; i < len(items) && yield(items[i], nil); i++ {
+		for _, it := range items {
+			if !yield(it, nil) {
+				return
+			}
 		}
 	})
 	if err == nil {
