@@ -6,16 +6,16 @@ and that was without its ONNX, Prometheus and most of its browser tests.
 I expected the labs to be short of CPU. They were not: the two cores were about 30% busy once the other packages had ended. A lab mostly waits
 for soaks, slow links and reports to age.
 
-Each row is one run of `taskset -c 30,31 go test -count=1 ./...` on a 32-core AMD EPYC virtual machine whose other cores were busy.
+Each figure is one run of `taskset -c 30,31 go test -count=1 ./...` on a 32-core AMD EPYC virtual machine whose other cores were busy.
 
 | Labs at once | Outside programs | `e2e/` | Whole command |
 |---|---|---|---|
 | 2 | few | 430 s | 442 s |
 | 4 | all | 334 s | 346 s |
 | 6 | all | 274 s | 316 s |
-| **6, and two more tests run alone** | all | 331 s | 348 s |
+| **6, and two more tests run alone** | all | 286 and 331 s | 299 and 348 s |
 
-The command uses about 480 s of CPU, so two cores cannot go much below 240 s. Splitting `e2e/` into packages would give each its own ten
+The command uses 390 to 500 s of CPU, so two cores cannot go much below 200 s. Splitting `e2e/` into packages would give each its own ten
 minutes, but it would save no time, and the rig would have to export all its methods.
 
 ## What overload found
