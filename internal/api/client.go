@@ -40,7 +40,7 @@ func NewClient(operator config.Operator) (*Client, error) {
 	}
 	return &Client{
 		replicas: operator.Replicas, token: operator.Token, ca: operator.CA,
-		calls: wire.NewCommandClient(tlsConfig), bulk: wire.NewBulkClient(tlsConfig, nil),
+		calls: wire.NewCommandClient(tlsConfig, nil), bulk: wire.NewBulkClient(tlsConfig, nil),
 	}, nil
 }
 

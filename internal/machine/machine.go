@@ -38,7 +38,7 @@ type Machine struct {
 	Store    *store.Store
 	// Boot is random for each start, and not zero.
 	Boot uint64
-	// LAN carries all calls within the plant, each on a connection of its own.
+	// LAN carries calls within the plant, each on a connection of its own. It has no pings, so each needs a time limit.
 	LAN         *http.Client
 	listener    net.Listener
 	lock        io.Closer

@@ -13,7 +13,7 @@ func (s *site) mountPages(mux *http.ServeMux) {
 	number := s.Identity.Name.Number()
 	web.Mount(mux, web.Agent{
 		Identity: s.Identity, Others: slices.Delete(slices.Clone(s.Config.Agents), number-1, number),
-		LAN: s.LAN, Authorize: s.authorize, Status: s.status,
+		Proxy: s.Config.LANProxy(), Authorize: s.authorize, Status: s.status,
 		Memory: func() fence.Memory {
 			s.mu.Lock()
 			defer s.mu.Unlock()

@@ -29,8 +29,8 @@ func NewClient(config *tls.Config, proxy *url.URL) *http.Client {
 
 // NewCommandClient returns a client for a caller who is waiting. It drops a silent connection within seconds, and its
 // pings draw a reset from a machine that has come back from a power cut.
-func NewCommandClient(config *tls.Config) *http.Client {
-	transport := newTransport(config, nil)
+func NewCommandClient(config *tls.Config, proxy *url.URL) *http.Client {
+	transport := newTransport(config, proxy)
 	transport.ForceAttemptHTTP2 = true
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 1500 * time.Millisecond, PingTimeout: 4 * time.Second}
 	return &http.Client{Transport: transport}

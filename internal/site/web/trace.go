@@ -16,6 +16,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/part"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/web"
 	"kestrel/internal/wire"
@@ -66,6 +67,9 @@ func (p *pages) read(v *web.Visit, use func(part.Query, *part.Trace) error) erro
 	if err != nil {
 		return err
 	}
+	// A scan may find nothing to send for minutes, so only pings can tell it from an agent that has frozen.
+	others := wire.CallTrusted(p.Identity, wire.NewCommandClient(p.Identity.ClientTLS(pki.Site), p.Proxy))
+	defer others.CloseIdleConnections()
 	const self = "agent"
 	trace, err := part.OpenTrace(v.Context(), q, append([]string{self}, p.Others...), func(ctx context.Context, agent string) (io.ReadCloser, error) {
 		req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+agent+part.PathTrace, bytes.NewReader(body))
@@ -73,7 +77,7 @@ func (p *pages) read(v *web.Visit, use func(part.Query, *part.Trace) error) erro
 			return nil, err
 		}
 		req.Header.Set("Authorization", "Bearer "+v.Token)
-		client := p.LAN
+		client := others
 		if agent == self {
 			client = wire.Loopback(p.api, v.Token)
 		}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"time"
@@ -31,9 +32,9 @@ var templates embed.FS
 // Agent is what the pages need of the site agent.
 type Agent struct {
 	Identity *pki.Identity
-	// Others has the addresses of the plant's other agents, and LAN calls them.
+	// Others has the addresses of the plant's other agents, and Proxy, unless nil, leads to them.
 	Others    []string
-	LAN       *http.Client
+	Proxy     *url.URL
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Status and Memory are called only once a token has been accepted, and so once there is a plan.
 	Status func() wire.PlantStatus
