@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -138,5 +140,30 @@ func TestAMergeNoticesDamage(t *testing.T) {
 	<-s.merge.done
 	if err := s.save([]byte("1")); !errors.Is(err, errDamaged) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// Such a save would cover labels that were never counted, and a restart would trust it.
+func TestAReplayThatMeetsDamageSavesNothing(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 10)
+	p.settle(a)
+	a.stop()
+	l := must(Open(a.ledger.Options))
+	defer func() { p.check(l.close()) }()
+	p.check(l.labels.Append(must(json.Marshal(append(truth(10, 10+maxUnsaved), truth(0, 10)...)))))
+	for _, path := range must(filepath.Glob(filepath.Join(l.index.dir, "*")))[1:] {
+		data := must(os.ReadFile(path))
+		data[len(data)-1]++
+		p.check(os.WriteFile(path, data, 0o600))
+	}
+	before := must(os.ReadFile(l.index.path(0)))
+	if err := l.load(t.Context()); !errors.Is(err, errDamaged) {
+		t.Fatalf("got %v", err)
+	}
+	if !bytes.Equal(before, must(os.ReadFile(l.index.path(0)))) {
+		t.Error("the catalogue has changed")
 	}
 }

@@ -86,7 +86,10 @@ func (l *Ledger) load(ctx context.Context) error {
 	for l.state.Labels != l.labels.End() && err == nil {
 		var labels []part.Label
 		if labels, l.state.Labels, err = part.LoadLabels(l.labels, l.state.Labels); err == nil {
-			err = errors.Join(l.countLabels(labels), l.makeRoom(), ctx.Err())
+			err = l.countLabels(labels)
+		}
+		if err == nil {
+			err = errors.Join(l.makeRoom(), ctx.Err())
 		}
 	}
 	l.state.begin(time.Now())

@@ -12,6 +12,7 @@ import (
 	"iter"
 	"math/bits"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -61,10 +62,13 @@ type item struct {
 	value []byte
 }
 
-// cutItem takes the first item off a bucket.
+// cutItem takes the first item off a bucket, and panics if it is cut short.
 func cutItem(bucket []byte) (_ item, rest []byte) {
 	size, n := binary.Uvarint(bucket[len(digest{}):])
-	rest = bucket[len(digest{})+n:]
+	if n <= 0 {
+		panic("an item has no length")
+	}
+	rest = slices.Clip(bucket[len(digest{})+n:])
 	return item{digest(bucket), rest[:size]}, rest[size:]
 }
 
