@@ -32,6 +32,8 @@ type Plan struct {
 	// First has, for each of Versions, an epoch before which no node served it. It repeats no name, since a rollback
 	// waits for every byte. A plan of an earlier release lacks it.
 	First []Epoch `json:"first,omitempty"`
+	// Stopgaps lists those of Models that became good without a gate, so that a restored HQ does not take them for proven.
+	Stopgaps []Version `json:"stopgaps,omitempty"`
 	// Tokens are the plant's own tokens that are in force.
 	Tokens []Token `json:"tokens,omitempty"`
 	// Revoked lists the keys of the plant's machines that have been revoked.

@@ -120,8 +120,8 @@ func (d *draft) mergeGood(p *plan.Plan) {
 			if r := d.Rollouts[good.Version]; r != nil && r.Release == good && r.Phase.Active() {
 				d.promote(*r, fmt.Sprintf("it had passed every wave, as the plan of %s shows", p.Plant))
 			}
-			if m := d.Models[good.Version]; !m.Proven {
-				m.Proven = true
+			if m := d.Models[good.Version]; !m.Proven || m.Stopgap {
+				m.Proven, m.Stopgap = true, slices.Contains(p.Stopgaps, good.Version)
 				d.saveModel(m)
 			}
 		}

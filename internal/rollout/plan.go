@@ -37,6 +37,9 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 	}
 	for _, v := range p.Versions() {
 		p.First = append(p.First, s.First[v])
+		if s.Models[v].Stopgap && !s.IsWithdrawn(v) {
+			p.Stopgaps = append(p.Stopgaps, v)
+		}
 	}
 	return p
 }

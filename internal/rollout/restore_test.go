@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
@@ -116,5 +117,25 @@ func TestARestoreKeepsFilesThatWerePublishedAgain(t *testing.T) {
 	backup := commit(t, founded(t, grid(1, 1)), DeleteModel{"v2"})
 	if m := restoreOver(t, backup, commit(t, backup, publish("v2"))).Models["v2"]; m.Deleted {
 		t.Errorf("the files of %s are to be removed", m.Version)
+	}
+}
+
+func TestARestoreDoesNotTakeAStopgapForAProvenVersion(t *testing.T) {
+	backup := commit(t, founded(t, grid(1, 1)), publish("v3"))
+	stoodIn := commit(t, backup, Rollback{"v1", "v2"})
+	passed := commit(t, stoodIn, ApplyFleet{fleetFile(t, grid(2, 1)), "v3"}, start(t, "version: v2\nwaves: [{on: [p2]}]"))
+	passed = commit(t, passed, judgement(passed, "v2", gate.Advance))
+	for name, c := range map[string]struct {
+		backup, last *State
+		stopgap      bool
+	}{
+		"it only stood in":             {backup, stoodIn, true},
+		"it then passed a gate":        {backup, passed, false},
+		"it passed one since a backup": {stoodIn, passed, false},
+	} {
+		s := commit(t, c.backup, Restore{}, Merge{"p1", c.last.Plan("p1")})
+		if m := s.Models["v2"]; !m.Proven || m.Stopgap != c.stopgap {
+			t.Errorf("%s: got %+v", name, m)
+		}
 	}
 }
