@@ -61,10 +61,12 @@ network is included.
 - `rollback --to` with a version that no gate has passed applies only to lines with no good version left. Elsewhere it would be a
   way around the gates. The rollback itself still happens, so the command exits 0 and lists what each line will serve. Exit 1 was
   rejected: a script would take the bad version for still in service. At first a version given to such a line counted as proven, so
-  the same command, repeated, moved every other line to it. It is now marked as a stopgap until a gate passes it.
+  the same command, repeated, moved every other line to it. It is now marked as a stopgap until a gate passes it. Plans carry
+  the mark, or a restore would lose it: a release's epoch cannot tell a stopgap from a version given with `--initial`.
 - Who has confirmed a rollback is the one thing from reports that enters the log. Without it a new leader showed a finished rollback
   as 0 of 12 confirmed, for as long as a plant was cut off. A few seconds of grace after an election would have hidden only the
   short case. The record names plants, lines and nodes, and costs one entry for a rollback that all confirm within a minute.
+  A plant or line that gains a node loses its record, which would otherwise speak for a node that had left the fleet unheard.
 - The newest 100 decisions keep their evidence on every stratum. Older ones keep the wave as a whole, up to three strata that
   proved a loss, and the three worst lines.
 - After a restore, a candidate that only a plant's plan knows becomes a paused rollout of one wave. Its lines keep it, a gate

@@ -55,6 +55,32 @@ func (c Confirmed) decide(d *draft) error {
 	return nil
 }
 
+// doubtNewcomers forgets that a plant or line has confirmed a rollback if it gains a node, which may be one that left the
+// fleet unheard. The leader then records again who it has heard.
+func (d *draft) doubtNewcomers(next *fleet.File) {
+	known, grown := map[fleet.NodeID]bool{}, fleet.Scopes{}
+	for line := range d.Fleet.Lines(fleet.Everything) {
+		for _, n := range line.Nodes {
+			known[n.ID] = true
+		}
+	}
+	for line := range next.Lines(fleet.Everything) {
+		if slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return !known[n.ID] }) {
+			grown[fleet.Scope(line.ID)], grown[fleet.Scope(line.ID.Plant())] = true, true
+		}
+	}
+	doubted := map[plan.Version]Withdrawal{}
+	for v, w := range d.Withdrawn {
+		if kept := slices.DeleteFunc(slices.Clone(w.Confirmed), func(s fleet.Scope) bool { return grown[s] }); len(kept) < len(w.Confirmed) {
+			w.Confirmed = kept
+			doubted[v] = w
+		}
+	}
+	if len(doubted) > 0 {
+		d.put(Patch{Withdrawn: doubted})
+	}
+}
+
 // Held reports whether a line has had good versions, and all of them are withdrawn.
 func (s *State) Held(line fleet.LineID) bool {
 	return len(s.Good[line]) > 0 && len(s.Fallbacks(line)) == 0
