@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -165,5 +166,43 @@ func TestAReplayThatMeetsDamageSavesNothing(t *testing.T) {
 	}
 	if !bytes.Equal(before, must(os.ReadFile(l.index.path(0)))) {
 		t.Error("the catalogue has changed")
+	}
+}
+
+// The last save ends a merge and adds a table. Its new files come first, then the catalogue, and then the removals.
+func TestACrashWithinASaveKeepsAllOfItOrNone(t *testing.T) {
+	t.Parallel()
+	s := newShelf(t)
+	for i := range fanIn - 1 {
+		s.add(i, i+1, 1, 0)
+	}
+	s.unsaved[id(fanIn-1)] = entry{seen: true, millis: 1}
+	s.p.check(s.save([]byte("1")))
+	<-s.merge.done
+	before := t.TempDir()
+	s.p.check(os.CopyFS(before, os.DirFS(s.dir)))
+	s.unsaved[id(0)] = entry{seen: true, millis: 2}
+	s.p.check(s.save([]byte("2")))
+	for name, c := range map[string]struct {
+		written func([]byte) []byte
+		save    int64
+		files   int
+	}{
+		"within the tables":    {func(data []byte) []byte { return data[:len(data)/2] }, 1, 1 + fanIn},
+		"before the catalogue": {bytes.Clone, 1, 1 + fanIn},
+		"before the removals":  {bytes.Clone, 2, 3},
+	} {
+		crashed := newShelf(t)
+		s.p.check(os.CopyFS(crashed.dir, os.DirFS(before)))
+		for _, table := range s.Tables {
+			s.p.check(os.WriteFile(crashed.path(table.Number), c.written(must(os.ReadFile(s.path(table.Number)))), 0o600))
+		}
+		if c.save == 2 {
+			s.p.check(os.WriteFile(crashed.path(0), must(os.ReadFile(s.path(0))), 0o600))
+		}
+		checkpoint := string(must(crashed.open()))
+		if files, _ := crashed.onDisk(); checkpoint != fmt.Sprint(c.save) || crashed.mark(0) != c.save || crashed.mark(fanIn-1) != 1 || files != c.files {
+			t.Errorf("%s: got the checkpoint %s, the marks %d and %d, and %d files", name, checkpoint, crashed.mark(0), crashed.mark(fanIn-1), files)
+		}
 	}
 }
