@@ -67,6 +67,8 @@ type Confirmed struct {
 	Version      plan.Version
 	On           []fleet.Scope
 	Count, Nodes int
+	// Epoch is that of the state whose roster On was drawn from.
+	Epoch plan.Epoch
 }
 
 // CreateToken records a token's hash. A retry must carry the same hash. Plant is for the roles of a plant.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 )
@@ -130,5 +131,16 @@ func BenchmarkRollback(b *testing.B) {
 				b.ReportMetric(float64(len(data)), "log-bytes")
 			}
 		})
+	}
+}
+
+func TestAConfirmationCoversNoNodeThatJoinedSinceItWasCounted(t *testing.T) {
+	s := commit(t, founded(t, grid(1, 1)), Rollback{Version: "v2"})
+	counted := request(Confirmed{Version: "v2", On: []fleet.Scope{"p1"}, Count: 5, Nodes: 5, Epoch: s.Epoch})
+	if _, _, err := s.Enact(counted); err != nil {
+		t.Fatal(err)
+	}
+	if after, _, err := commit(t, s, ApplyFleet{fleetFile(t, grid(1, 2)), ""}).Enact(counted); err == nil {
+		t.Errorf("a new line counts as confirmed: %+v", after.Withdrawn["v2"])
 	}
 }

@@ -47,6 +47,9 @@ func (c Confirmed) decide(d *draft) error {
 	if !withdrawn {
 		return refused("%s has not been rolled back", c.Version)
 	}
+	if c.Epoch != d.Epoch {
+		return refused("the fleet may have gained nodes since the confirmations of %s were counted", c.Version)
+	}
 	d.say(ActionConfirm, c.Version, "%d of %s confirmed that %s is out of service", c.Count, prose.Count(c.Nodes, "node"), c.Version)
 	if !slices.Equal(w.Confirmed, c.On) {
 		w.Confirmed = c.On

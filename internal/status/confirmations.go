@@ -40,7 +40,7 @@ func (t *Tracker) confirmationsDue(s *rollout.State, now time.Duration) (due []r
 			since = now
 		}
 		if r := t.rollback(s, v, now); r.Done || now-since >= stragglerPatience {
-			due = append(due, rollout.Request{By: rollout.ByGate, Command: rollout.Confirmed{Version: v, On: on, Count: r.Confirmed, Nodes: r.Nodes}})
+			due = append(due, rollout.Request{By: rollout.ByGate, Command: rollout.Confirmed{Version: v, On: on, Count: r.Confirmed, Nodes: r.Nodes, Epoch: s.Epoch}})
 		} else {
 			t.confirmations.since[v] = since
 		}
