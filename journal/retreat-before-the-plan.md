@@ -12,7 +12,7 @@ taking the cores from those that had not.
 | Option | Result |
 |---|---|
 | Make the plan cheaper: a slice for each line under a Merkle root | Not built. It keeps the agent's sync and the signature on the path, and nodes could no longer show a whole plan to an agent that has lost its disk. |
-| A framed stream in place of HTTP/2 | Not built. HTTP/2 was about a sixth of the CPU in a burst, which is too little for a second transport. |
+| A framed stream in place of HTTP/2 | Not built. HTTP/2 was about a sixth of the CPU in a burst, which is too little for a second transport. [That was wrong](cheap-messages.md). |
 | **Retreat:** the agent names the loaded version to switch to, the moment it has verified the plan | 90, 110 and 145 ms, against 577, 778 and 782 |
 
 Falling back needs no permission, so a retreat needs neither a disk nor a signature. An agent could already withdraw a version in its plant, so it gains no
@@ -30,6 +30,14 @@ A node that has retreated keeps quiet for a time that grows with its plant. Runs
 Two things changed between those rows, and the first had its folders on disk, so the gain cannot all be given to the hush. At 30,000 nodes, 8 ms gave 1.1 s and
 1 ms gave 4.0 s; the 3 ms in use gave 7.7 s in one later run, which we cannot explain. The hush mostly serves nodes that share a machine; elsewhere it only lets the agent finish its fan-out first. Its price is that
 `rollback --wait` ends up to 375 ms later for a plant of 125 nodes, so we did not take 8 ms.
+
+## A retreat that never ended
+
+A new user's `rollback --to` hung. The node loaded the version on a notice, the agent saw it loaded and sent a retreat, and that answer carried no notice, so the
+node unloaded a version that its plan did not know, and began again. A node that has had a notice now gets the plan instead.
+
+100,000 simulated schedules had missed it, because the hush lived in the node's shell and not in its rules. Without a hush, the other agent's plan presumably
+arrived first often enough. The hush is now a rule, and the simulation finds the fault at seed 1,657 when the fix is removed.
 
 ## Smaller things that the profile showed
 
