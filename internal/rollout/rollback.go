@@ -51,8 +51,8 @@ func (c Confirmed) decide(d *draft) error {
 		return refused("the fleet may have gained nodes since the confirmations of %s were counted", c.Version)
 	}
 	d.say(ActionConfirm, c.Version, "%d of %s confirmed that %s is out of service", c.Count, prose.Count(c.Nodes, "node"), c.Version)
-	if !slices.Equal(w.Confirmed, c.On) {
-		w.Confirmed = c.On
+	if finished := w.Finished || c.Count == c.Nodes; finished != w.Finished || !slices.Equal(w.Confirmed, c.On) {
+		w.Confirmed, w.Finished = c.On, finished
 		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{c.Version: w}})
 	}
 	return nil
@@ -109,6 +109,7 @@ func (s *State) Remedy(line fleet.LineID) string {
 func (d *draft) withdraw(v plan.Version, why string) {
 	d.noteFirst(v)
 	w := Withdrawal{Epoch: d.raise(), Time: d.entry.Time, By: d.entry.By, Reason: d.entry.Reason, Exposed: d.exposed(v)}
+	w.Finished = len(w.Exposed) == 0
 	for _, r := range d.Active() {
 		if r.Version != v && d.fallsBackTo(r, v) {
 			d.end(*r, Cancelled, fmt.Sprintf("cancelled because its fallback %s was rolled back", v))

@@ -139,6 +139,8 @@ type Withdrawal struct {
 	Exposed []fleet.Scope `json:"exposed,omitempty"`
 	// Confirmed covers the nodes that some leader has heard to be off the version, and those that never had it.
 	Confirmed []fleet.Scope `json:"confirmed,omitempty"`
+	// Finished says that, at some time, no node of the fleet had yet to confirm it.
+	Finished bool `json:"finished,omitempty"`
 }
 
 // Token is a bearer token's record.

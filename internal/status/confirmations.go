@@ -29,17 +29,20 @@ func (t *Tracker) confirmationsDue(s *rollout.State, now time.Duration) (due []r
 		return nil
 	}
 	t.confirmations = confirmations{now + confirmationPace, map[plan.Version]time.Duration{}}
-	versions := newestWithdrawn(s)
-	for _, v := range versions[:min(len(versions), latestRollbacks)] {
+	for _, v := range followed(s, nil) {
 		on, grown := t.survey(s, v, now).cleared()
-		if !grown {
+		if !grown && s.Withdrawn[v].Finished {
+			continue
+		}
+		r := t.rollback(s, v, now)
+		if !grown && !r.Done {
 			continue
 		}
 		since, waiting := before.since[v]
 		if !waiting {
 			since = now
 		}
-		if r := t.rollback(s, v, now); r.Done || now-since >= stragglerPatience {
+		if r.Done || now-since >= stragglerPatience {
 			due = append(due, rollout.Request{By: rollout.ByGate, Command: rollout.Confirmed{Version: v, On: on, Count: r.Confirmed, Nodes: r.Nodes, Epoch: s.Epoch}})
 		} else {
 			t.confirmations.since[v] = since

@@ -21,17 +21,25 @@ func (t *Tracker) Rollback(s *rollout.State, v plan.Version, now time.Duration) 
 	return t.rollback(s, v, now), nil
 }
 
-// latestRollbacks is how many stay on show for as long as some node has not confirmed them.
+// latestRollbacks is how many a node that joins the fleet must confirm, although they had finished. It may be one that
+// left unheard. To ask it for all would put every rollback ever made on show until a new node is switched on.
 const latestRollbacks = 3
 
-func newestWithdrawn(s *rollout.State) []plan.Version {
-	return slices.SortedFunc(maps.Keys(s.Withdrawn), func(a, b plan.Version) int {
+// followed returns the rollbacks that may be open, newest first: those that never finished, the latest few, and any
+// whose version is reported.
+func followed(s *rollout.State, reported map[plan.Version]bool) (versions []plan.Version) {
+	newestFirst := slices.SortedFunc(maps.Keys(s.Withdrawn), func(a, b plan.Version) int {
 		return cmp.Or(cmp.Compare(s.Withdrawn[b].Epoch, s.Withdrawn[a].Epoch), cmp.Compare(a, b))
 	})
+	for i, v := range newestFirst {
+		if !s.Withdrawn[v].Finished || i < latestRollbacks || reported[v] {
+			versions = append(versions, v)
+		}
+	}
+	return versions
 }
 
-// rollbacks returns those that are not done, among the latest few and any whose version some node still reports.
-// A node that is gone for good would otherwise keep every rollback ever made on show.
+// rollbacks returns those that are not done.
 func (t *Tracker) rollbacks(s *rollout.State, now time.Duration) []RollbackStatus {
 	if len(s.Withdrawn) == 0 {
 		return nil
@@ -41,10 +49,7 @@ func (t *Tracker) rollbacks(s *rollout.State, now time.Duration) []RollbackStatu
 		reported[n.Serving] = true
 	}
 	var open []RollbackStatus
-	for i, v := range newestWithdrawn(s) {
-		if i >= latestRollbacks && !reported[v] {
-			continue
-		}
+	for _, v := range followed(s, reported) {
 		if view := t.rollback(s, v, now); !view.Done {
 			open = append(open, view)
 		}
