@@ -9,9 +9,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/goccy/go-yaml"
 
+	"kestrel/internal/clock"
 	"kestrel/internal/config"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
@@ -156,7 +158,25 @@ func TestRevokedTokensStopWorkingAtHQAndInThePlant(t *testing.T) {
 	local := r.configWith(r.PlantConfig("p01"), r.run("token", "create", "ben", "--role", "plant-operator", "--plant", "p01").stdout)
 	r.awaitWhole()
 	r.run("plant", "status", "--config", local)
+	const agent = "p01/site/1"
+	putBack := r.image(agent)
 	r.run("token", "revoke", "ben")
+	r.awaitWhole()
+	r.exits(1, "plant", "status", "--config", local).says("revoked")
+
+	// An agent's old disk lists the token. It believes that only after the rest have had their time to say otherwise.
+	r.allowStall("p01")
+	r.cut("p01")
+	r.kill("p01")
+	putBack()
+	booted := clock.Now()
+	r.boot(agent)
+	r.run("plant", "status", "--config", local)
+	if waited := clock.Now() - booted; waited < 3*time.Second {
+		t.Errorf("the agent took its old disk's word after %s", waited)
+	}
+	r.heal("p01")
+	r.boot("p01/site/2", "p01/l01")
 	r.awaitWhole()
 	r.exits(1, "plant", "status", "--config", local).says("revoked")
 }

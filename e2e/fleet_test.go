@@ -71,3 +71,20 @@ func TestFleetChangesDuringARollout(t *testing.T) {
 	r.neverServed("p02", "v2", 0)
 	r.rollBackAndWait("v2")
 }
+
+func TestRetirementThatWasTakenBackStopsNoLine(t *testing.T) {
+	const (
+		whole = "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 1}]}]\n"
+		less  = "plants: [{id: p01, lines: [{id: l02, nodes: 1}]}]\n"
+	)
+	r := up(t, setup{fleet: whole, loadMS: 400})
+	r.limitOutages("p01/l01", 0)
+	r.awaitWhole()
+
+	// The link keeps the plan without l01, and delivers it before the one that takes it back.
+	r.cut("p01")
+	r.run("fleet", "apply", r.file("less.yaml", r.fleetText(less)))
+	epoch := r.change("fleet", "apply", r.file("whole.yaml", r.fleetText(whole))).Epoch
+	r.heal("p01")
+	r.awaitStamp("p01", "v1", epoch)
+}

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"context"
 	"net/http"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 // Authorize returns the name of the request's token, if the plan gives it one of the roles. p may be nil.
 func Authorize(p *plan.Plan, r *http.Request, roles ...plan.Role) (string, error) {
 	if p == nil {
-		return "", wire.Errorf(http.StatusServiceUnavailable, "this machine has no plan yet, so it knows no tokens")
+		return "", wire.Errorf(http.StatusServiceUnavailable, "this machine has no current plan yet, so it knows no tokens")
 	}
 	hash := pki.HashToken(pki.BearerToken(r.Header))
 	i := slices.IndexFunc(p.Tokens, func(t plan.Token) bool { return t.Hash == hash })
@@ -27,13 +28,13 @@ func Authorize(p *plan.Plan, r *http.Request, roles ...plan.Role) (string, error
 }
 
 // MountMetrics serves what report gives to those whom the current plan allows. report is called only once there is a plan.
-func (m *Machine) MountMetrics(mux *http.ServeMux, current func() *plan.Plan, report func(metrics.Out)) {
+func (m *Machine) MountMetrics(mux *http.ServeMux, current func(context.Context) *plan.Plan, report func(metrics.Out)) {
 	handler := metrics.Handler(m.Identity, m.Config.Data, func(o metrics.Out) {
 		o.Saving(m.saveFailing.Load())
 		report(o)
 	})
 	mux.HandleFunc("GET "+metrics.Path, func(w http.ResponseWriter, r *http.Request) {
-		if _, err := Authorize(current(), r, plan.Metrics, plan.PlantOperator); err != nil {
+		if _, err := Authorize(current(r.Context()), r, plan.Metrics, plan.PlantOperator); err != nil {
 			wire.WriteError(w, err)
 			return
 		}

@@ -36,9 +36,12 @@ func (c counted) Judge(ctx context.Context, id string, image oip.Tensor) (oip.Ve
 	return verdict, err
 }
 
-func (n *node) currentPlan() *plan.Plan {
+func (n *node) settledPlan(context.Context) *plan.Plan {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if !n.rules.Settled(clock.Now()) {
+		return nil
+	}
 	return n.plan
 }
 

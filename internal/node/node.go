@@ -113,7 +113,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+wire.PathMate, wire.Only(wire.Handle(n.answerMate), pki.Node))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
-	n.MountMetrics(mux, n.currentPlan, n.report)
+	n.MountMetrics(mux, n.settledPlan, n.report)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Serve(ctx, mux) })

@@ -137,6 +137,9 @@ func (a *Agent) relayed(now time.Duration) (m fence.Memory, wake time.Duration) 
 	return m, 0
 }
 
+// Settles returns when the plant has had its time to show the agent a newer plan than the one on its disk.
+func (a *Agent) Settles() time.Duration { return a.booted + settleTime }
+
 // Memory returns all that the agent knows, saved or not.
 func (a *Agent) Memory() fence.Memory { return a.memory.Memory }
 

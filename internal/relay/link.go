@@ -7,6 +7,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/poll"
 )
 
 // The time between exchanges with HQ.
@@ -105,6 +106,11 @@ func (a *Agent) Pace() (gap, pace time.Duration) {
 	}
 	pace = min(pace, a.settings().HealthMaxAge/8)
 	return min(max(leastGap, a.link.last.Gap), pace), pace
+}
+
+// Current reports whether HQ has said, just now, that the epoch is its newest.
+func (a *Agent) Current(now time.Duration, epoch plan.Epoch) bool {
+	return a.link.answered > 0 && a.link.last.Epoch == epoch && now-a.link.asked <= poll.Window
 }
 
 // Link returns how long HQ has been silent, and whether the agent still counts as connected.

@@ -82,7 +82,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	f := memory.Line(p.Report.ID.Line(), p.Withdrawn...)
 	answer = poll.Answer{Beacon: a.link.last.Beacon, Holds: a.stock.holds, Locals: p.Locals.Missing(memory.Locals)}
 	// The view gives the highest epoch, saved or not, so that no booting node takes a lower one for the newest.
-	answer.View = poll.View{Boot: a.boot, Epoch: a.memory.Epoch(), Settled: now >= a.booted+settleTime, Tenure: a.link.last.Tenure}
+	answer.View = poll.View{Boot: a.boot, Epoch: a.memory.Epoch(), Settled: now >= a.Settles(), Tenure: a.link.last.Tenure}
 	// A node that has loaded its fallback on a notice needs the plan. A bare retreat would end the notice, and the node
 	// would unload a version that its own plan does not know.
 	if to := a.retreat(p); to != "" && to != p.Seen.Retreat && p.Seen.Notice == "" {
@@ -91,7 +91,15 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 		view.Retreat = to
 		return poll.Answer{View: view, Beacon: answer.Beacon, Holds: answer.Holds, Hush: time.Duration(len(a.nodes)) * hushPerNode}, now
 	}
-	if memory.Epoch() > p.Epoch {
+	_, listed := f.Node(p.Report.ID)
+	switch serving := p.Report.Serving; {
+	case memory.Epoch() <= p.Epoch:
+	case !listed && serving != "" && !a.Current(now, memory.Epoch()):
+		// A plan that retires the node stops it, and HQ may have taken that back while the plan was on its way.
+		if f.Banned(serving) {
+			answer.Notice = &poll.Notice{Epoch: memory.Epoch(), Suspect: true}
+		}
+	default:
 		if answer.Notice = notice(memory, f, p.Statement); answer.Notice == nil {
 			answer.Plan = memory.Signed
 		} else {
@@ -119,7 +127,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 		// The node is not waiting for it. To answer each exchange would keep a whole plant polling through a download.
 		due = h.arrived + a.settings().HealthMaxAge/6
 	case !answer.View.Settled:
-		due = a.booted + settleTime
+		due = a.Settles()
 	default:
 		due = h.arrived + poll.MaxHold
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -52,7 +53,30 @@ func run(seed uint64, log func(string, ...any)) *world {
 		w.hq.command(pick(w, []rollout.Command{rollout.Cancel{Version: r.Version}, rollout.Rollback{Version: r.Version}}))
 	}
 	w.converge()
+	if seed%4 == 1 {
+		w.retireByMistake()
+		w.converge()
+	}
 	return w
+}
+
+// retireByMistake takes a line out of the fleet and puts it back, behind a cut that may deliver both plans later.
+func (w *world) retireByMistake() {
+	whole, p := w.hq.state().Fleet, w.plants[0]
+	less := *whole
+	less.Plants = slices.Clone(whole.Plants)
+	less.Plants[0].Lines = whole.Plants[0].Lines[1:]
+	p.cutUp, p.cutDown = true, true
+	w.runFor(w.between(0, time.Second))
+	if w.hq.command(rollout.ApplyFleet{File: &less}) {
+		w.seen["retirement"]++
+		w.runFor(w.between(0, 5*time.Second))
+		if !w.hq.command(rollout.ApplyFleet{File: whole}) {
+			w.fail("the whole fleet was refused")
+		}
+	}
+	w.runFor(window)
+	w.heal()
 }
 
 // longCut has a plant miss six hours, and whatever the operators do meanwhile.
@@ -175,7 +199,7 @@ func TestSchedules(t *testing.T) {
 	}
 	wg.Wait()
 	t.Logf("%d schedules: %v", *schedules, seen)
-	for _, what := range []string{"start", "fall-back", "turn", "local", "amnesia", "six-hour cut", "pass_wave", "rollback"} {
+	for _, what := range []string{"start", "fall-back", "turn", "local", "amnesia", "six-hour cut", "retirement", "pass_wave", "rollback"} {
 		if seen[what] == 0 && !t.Failed() {
 			t.Errorf("no schedule had a %q, so its rules went untested", what)
 		}

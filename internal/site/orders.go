@@ -27,7 +27,19 @@ const (
 
 // authorize checks a request's token against the plan, and returns the token's name.
 func (s *site) authorize(r *http.Request, roles ...plan.Role) (string, error) {
-	return machine.Authorize(s.currentPlan(), r, roles...)
+	return machine.Authorize(s.settledPlan(r.Context()), r, roles...)
+}
+
+// settledPlan waits out the start of an agent, whose disk may list a token that has since been revoked.
+func (s *site) settledPlan(ctx context.Context) (p *plan.Plan) {
+	_ = s.await(ctx, func(now time.Duration) time.Duration { // a caller that has gone gets no plan
+		if !s.confirmed && now < s.rules.Settles() {
+			return s.rules.Settles()
+		}
+		p = s.plan
+		return now
+	})
+	return p
 }
 
 func (s *site) currentPlan() *plan.Plan {

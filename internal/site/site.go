@@ -41,6 +41,8 @@ type site struct {
 	mu    sync.Mutex
 	rules *relay.Agent
 	plan  *plan.Plan
+	// confirmed says that HQ has called one of this boot's plans current.
+	confirmed bool
 	// leader is the index of the replica that answered the last exchange.
 	leader int
 
@@ -121,7 +123,7 @@ func (s *site) routes() *http.ServeMux {
 	wire.MountEnrol(mux, s.relayEnrolment)
 	s.ledger.Mount(mux)
 	s.mountPages(mux)
-	s.MountMetrics(mux, s.currentPlan, func(o metrics.Out) { o.Site(s.status()) })
+	s.MountMetrics(mux, s.settledPlan, func(o metrics.Out) { o.Site(s.status()) })
 	return mux
 }
 
@@ -129,7 +131,8 @@ func (s *site) routes() *http.ServeMux {
 func (s *site) update(event func(now time.Duration)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	event(clock.Now())
+	now := clock.Now()
+	event(now)
 	s.cache.Want(s.rules.TakeStock(s.Store.Has))
 	s.save.Set(s.rules.Unsaved().Seq)
 	news, urgent := s.rules.News()
@@ -139,6 +142,10 @@ func (s *site) update(event func(now time.Duration)) {
 		s.plan = p
 		s.ledger.SetPlan(p)
 		s.CapLAN(p.Site.LANCap)
+	}
+	if s.plan != nil && s.rules.Current(now, s.plan.Epoch) {
+		s.confirmed = true
+		s.ledger.Confirm(s.plan)
 	}
 }
 

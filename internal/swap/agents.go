@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fence"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/poll"
@@ -57,10 +58,16 @@ func (n *Node) Poll(now time.Duration, agent int) Question {
 }
 
 // Answered takes an agent's answer. opened is the answer's plan, verified, or nil.
-// It reports false, and reads nothing, if the statement has changed since the question.
+// It reports false, and reads nothing, if the statement has changed since the question, or if a late answer would
+// retire the node: HQ may have taken that back meanwhile.
 func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *plan.Plan) bool {
 	if q.Poll.Report.Seq != n.statement.Report.Seq {
 		return false
+	}
+	if opened != nil && n.serving != "" && now-q.asked > poll.Window {
+		if _, listed := (&fence.Memory{Plan: opened}).Line(n.id.Line()).Node(n.id); !listed {
+			return false
+		}
 	}
 	n.agents[q.Agent] = agent{view: a.View, beacon: a.Beacon, holds: a.Holds, asked: q.asked, behind: a.View.Epoch < q.Poll.Epoch}
 	maps.Copy(n.mates, a.Mates)
@@ -111,6 +118,10 @@ func (n *Node) allAgentsVouch(now time.Duration) bool {
 func (n *Node) operatorVouches() bool {
 	return slices.Contains(n.memory.Locals, plan.Local{Kind: plan.StartNode, Boot: n.boot})
 }
+
+// Settled reports whether the node has had its chance to hear of a newer plan than the one on its disk, which may list a
+// token that has since been revoked.
+func (n *Node) Settled(now time.Duration) bool { return n.caughtUp != 0 || now >= n.booted+poll.Window }
 
 // ready reports whether the node may give its first verdict. A full disk does not keep it from that.
 func (n *Node) ready() bool {

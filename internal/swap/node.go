@@ -31,10 +31,9 @@ type Memory struct {
 
 // Node is the state of one node during one boot.
 type Node struct {
-	id   fleet.NodeID
-	boot uint64
-	now  time.Duration
-	wake time.Duration
+	id                fleet.NodeID
+	boot              uint64
+	booted, now, wake time.Duration
 
 	memory Memory
 	// changes counts the changes to memory, and saved is the newest state known to be on disk.
@@ -95,7 +94,7 @@ type Save struct {
 // New returns a node that has just booted. boot is random, and memory is what its disk held, which may be old or empty.
 func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Memory) *Node {
 	n := &Node{
-		id: id, boot: boot, now: now, memory: memory, saved: Save{Memory: memory}, switched: now,
+		id: id, boot: boot, booted: now, now: now, memory: memory, saved: Save{Memory: memory}, switched: now,
 		agents: make([]agent, agents), mates: map[fleet.NodeID]string{}, failedAt: map[plan.Version]time.Duration{},
 	}
 	for _, s := range memory.Strikes {

@@ -211,3 +211,13 @@ func TestALoadOnANoticeOutlivesTheAgentThatGaveIt(t *testing.T) {
 		s.node.Answered(s.now, s.node.Poll(s.now, 1), notice, nil)
 	}
 }
+
+func TestLateAnswerRetiresNoNode(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = []fleet.Node{{ID: mate}} })
+	question := s.node.Poll(s.now, 0)
+	s.wait(poll.Window + 1)
+	s.node.Answered(s.now, question, s.confirmation(), s.plan)
+	s.step()
+	s.serves("v1")
+}

@@ -64,8 +64,9 @@ func Mount(mux *http.ServeMux, agent Agent) {
 	room.Serve("GET /trace.csv", p.download)
 }
 
-func (p *pages) identify(_ context.Context, token string) (api.Caller, error) {
-	name, err := p.Authorize(&http.Request{Header: http.Header{"Authorization": {"Bearer " + token}}}, plan.PlantOperator)
+func (p *pages) identify(ctx context.Context, token string) (api.Caller, error) {
+	request := http.Request{Header: http.Header{"Authorization": {"Bearer " + token}}}
+	name, err := p.Authorize(request.WithContext(ctx), plan.PlantOperator)
 	return api.Caller{Name: name, Role: plan.PlantOperator}, err
 }
 
