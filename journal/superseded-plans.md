@@ -32,6 +32,8 @@ only a second, so on a link with a longer round trip none would ever be confirme
 drops such a plan if the answer took over 3 s: a frozen node would otherwise find it in its socket an hour later.
 
 The simulation now ends a quarter of its schedules with this mistake, after they have converged, so that earlier seeds replay as they did.
+Its first form failed in 10 of 1,070 such schedules. In each, the timer of an earlier cut had ended the new one while the retirement
+still stood, so the nodes were right to stop. The phase now waits for those timers.
 
 ## The same kind on disks
 

@@ -62,6 +62,8 @@ func run(seed uint64, log func(string, ...any)) *world {
 
 // retireByMistake takes a line out of the fleet and puts it back, behind a cut that may deliver both plans later.
 func (w *world) retireByMistake() {
+	// The timers that end the storm's cuts would end this one early, while the retirement still stands.
+	w.runFor(3 * w.settings.HealthMaxAge)
 	whole, p := w.hq.state().Fleet, w.plants[0]
 	less := *whole
 	less.Plants = slices.Clone(whole.Plants)
