@@ -39,3 +39,21 @@ Only the first and the last were built.
 
 A part after promotion took 1.9 µs where it had taken 0.6, in one run on one core of a busy machine. The index also grows at rest, and with random ids that
 made its writes too costly: see [the index of parts](index-tables.md).
+
+## One label in two forms
+
+**Problem.** After an agent had been cut off, it refused labels for ids that were judged once, on lines where other ids repeat.
+
+**Cause.** An agent that lacks a record keeps the label undated, even if it then answers 503. The sender turns to the other agent, which dates
+it. If that copy came before the record, the index took the two for two parts. On a line not yet known to reuse ids it did the opposite, and
+dropped the dated one. So an agent with a new disk could lose the label of an id's second part.
+
+| Option | Verdict |
+|---|---|
+| Take the two for one label, on every line | Loses a label, or gives it to the wrong part, when there are two parts |
+| Keep no label that got 503 | A node can hold an undated copy of one that got 200 |
+| Fetch records before labels | A silent node would hold up all labels |
+| **Keep both, and let the records show how many parts there are** | Chosen |
+
+The dated label takes the id's place and is logged. The undated one waits aside, for a record that has no dated label and was judged in the half hour
+before it came. The index keeps its format.

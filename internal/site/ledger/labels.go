@@ -155,9 +155,9 @@ func (l *Ledger) lineOf(label part.Label) fleet.LineID {
 	return fleet.LineID(string(l.Self.Plant()) + "/" + label.Line)
 }
 
-// addLabels syncs and counts the labels of parts that have none. So a label in the index is always on disk, and one that
-// goes from agent to agent is logged once by each. It corrects those that contradict a part's first, since a copy of
-// one could reach an agent that lacks the first.
+// addLabels syncs and counts the labels of parts that have none, and those that give a waiting label its time. So a label
+// in the index is always on disk, and one that goes from agent to agent is logged once by each. It corrects those that
+// contradict a part's first, since a copy of one could reach an agent that lacks the first.
 func (l *Ledger) addLabels(labels []part.Label) (saved part.Saved, err error) {
 	saved.Saved = len(labels)
 	var news []part.Label
@@ -169,10 +169,12 @@ func (l *Ledger) addLabels(labels []part.Label) (saved part.Saved, err error) {
 				continue
 			}
 			key := cmp.Or(slot, slotOf(keyOf(label.Line, label.Part), e.Window))
-			if first := cmp.Or(inBatch[key], e.label); first == unlabelled {
-				news, inBatch[key] = append(news, label), findingOf(label)
-			} else if first != findingOf(label) {
+			first := cmp.Or(inBatch[key], e.label, findingOf(label))
+			if first != findingOf(label) {
 				saved.Contradicted, labels[i].Defective = saved.Contradicted+1, first == defective
+			}
+			if inBatch[key] == unlabelled && (slot == "" || e.label == unlabelled) {
+				news, inBatch[key] = append(news, labels[i]), first
 			}
 		}
 	})
@@ -195,10 +197,10 @@ func (l *Ledger) countLabels(labels []part.Label) error {
 		for _, label := range labels {
 			line := l.lineOf(label)
 			slot, e, ok := f.labelledBy(label, l.state.reuses(line))
-			if !ok || e.label != unlabelled {
+			if !ok || slot != "" && e.label != unlabelled {
 				continue
 			}
-			e.label = findingOf(label)
+			e.label = cmp.Or(e.label, findingOf(label))
 			if f.put(keyOf(label.Line, label.Part), slot, e); e.Candidate != "" {
 				l.countLabel(line, e)
 			}

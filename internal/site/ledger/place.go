@@ -67,7 +67,7 @@ func (l *Ledger) partOf(f *finder, label part.Label, behind bool) (_ entry, doub
 	case !ok && dated:
 		return e, "was judged twice within half an hour, with different outcomes, and only the judgement at " + e.judgedAt().Format(time.RFC3339) + " counts"
 	case !ok:
-		return e, "has been judged more than once" + remedy
+		return e, "has been judged more than once, by its records or its labels' times" + remedy
 	case dated && slot == "" && !behind && f.find(keyOf(label.Line, label.Part)).seen:
 		return e, "names no part that was judged at " + label.Judged.Format(time.RFC3339)
 	case !dated && behind && l.state.wraps(l.lineOf(label)) && e.seen && !within(samePart, e.millis, label.Received):

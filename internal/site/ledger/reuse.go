@@ -11,7 +11,7 @@ import (
 )
 
 // Serial numbers wrap and restart, so an id may name many parts. The index has the last one noted under the id's key,
-// and the others under their windows.
+// and the others under their windows. An undated label that has had to give way is under window zero.
 const (
 	// samePart is how far apart two judgements of one part may be, and retry how far those of one pass by the camera.
 	samePart = 30 * time.Minute
@@ -77,14 +77,23 @@ func (f *finder) put(key, slot string, e entry) {
 	if slot == "" {
 		slot = key
 		if last := f.find(key); last != (entry{}) {
-			f.unsaved[slotOf(key, last.Window)], e.shared = last, true
+			// One label can come both with and without its time, so that is no sign of a second part.
+			f.unsaved[slotOf(key, last.Window)], e.shared = last, e.seen || !last.undated()
 		}
 	}
 	f.unsaved[slot] = e
 }
 
+// follows reports whether e is an undated label that came after a judgement at the time. If the id may have had other
+// parts, it must have come soon after.
+func (e entry) follows(millis int64, reuses bool) bool {
+	after := e.millis + retry.Milliseconds() - millis
+	return e.undated() && after >= 0 && (!reuses || after <= samePart.Milliseconds())
+}
+
 // labelledBy returns the part that a label is for, or false if it could be for several. The slot is empty for a part
-// that the index does not know. reuses says that the line has been seen to use ids again.
+// that the index does not know, though it may have a label that came undated. reuses says that the line has been seen
+// to use ids again.
 func (f *finder) labelledBy(label part.Label, reuses bool) (slot string, e entry, ok bool) {
 	key := keyOf(label.Line, label.Part)
 	if label.Judged.IsZero() {
@@ -95,14 +104,12 @@ func (f *finder) labelledBy(label part.Label, reuses bool) (slot string, e entry
 		return key, e, !e.shared && e.label != contested
 	}
 	window := gate.WindowOf(label.Judged)
-	slot, e = f.search(key, window, func(e entry) bool {
-		if e.undated() {
-			return !reuses
-		}
-		return adjacent(e.Window, window)
-	})
+	slot, e = f.search(key, window, func(e entry) bool { return !e.undated() && adjacent(e.Window, window) })
 	if slot == "" {
 		e.Window = window
+		if first := f.find(key); first.follows(min(label.Judged.UnixMilli(), label.Received), reuses) {
+			e.label = first.label
+		}
 	} else if e.label == contested && within(retry/2, e.millis, label.Judged.UnixMilli()) {
 		e.label = unlabelled
 	}
@@ -123,9 +130,14 @@ func (f *finder) note(key string, e *entry, reuses bool) (fresh, reused bool) {
 		return adjacent(old.Window, e.Window)
 	})
 	if slot == "" {
-		reused = f.find(key).seen
+		last := f.find(key)
+		if last != (entry{}) {
+			if waiting := f.find(slotOf(key, 0)); waiting.follows(e.millis, true) {
+				e.label = waiting.label
+			}
+		}
 		f.put(key, slot, *e)
-		return true, reused
+		return true, last.seen
 	}
 	// A second pass with another outcome may be another part's, and its label would land in the wrong cell.
 	reused = old.seen && !within(retry, old.millis, e.millis) &&

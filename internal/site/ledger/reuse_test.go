@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -208,4 +209,89 @@ func TestASenderCanHaveEachRefusedLabelNamed(t *testing.T) {
 		t.Fatalf("got %s, %+v", resp.Status, saved)
 	}
 	p.expect(30, 10, 1, p.agents...)
+}
+
+// arrive gives a line's only agent ten parts' labels and records, one step after the other. A label is "undated", as
+// from an agent that lacked its record, or "dated". A "wrong" one is dated, and says the opposite. An "old" step is of
+// the parts that had the ids a day before, none of which was defective.
+func (p *plant) arrive(from int, steps ...string) {
+	p.Helper()
+	a, now := p.agents[0], time.Now()
+	for _, step := range steps {
+		step, old := strings.CutPrefix(step, "old ")
+		judged := now
+		if old {
+			judged = now.Add(-24 * time.Hour)
+		}
+		if step == "record" {
+			p.judge(from, from+10, at(judged))
+			p.settle(a)
+			continue
+		}
+		var labels []part.Label
+		for n := from; n < from+10; n++ {
+			label := part.Label{Part: id(n), Line: "l01", Defective: !old && step != "wrong", Received: judged.Add(time.Second).UnixMilli()}
+			if step != "undated" {
+				label.Judged = judged
+			}
+			labels = append(labels, label)
+		}
+		must(a.ledger.serveCopy(p.Context(), a.name, part.Batch{Labels: labels}))
+	}
+}
+
+// plantThatReuses has counted 20 parts with 10 ids, or else 20 parts with ids of their own.
+func plantThatReuses(t *testing.T, reuses bool) *plant {
+	p := newPlant(t, 1, 1)
+	p.judge(0, 10, at(time.Now().Add(-time.Hour)))
+	second := 10 - 10*int(bit(reuses))
+	p.judge(second, second+10, at(time.Now()))
+	p.settle(p.agents...)
+	return p
+}
+
+func TestALabelThatComesWithAndWithoutItsTimeIsOneLabel(t *testing.T) {
+	t.Parallel()
+	for _, steps := range []string{
+		"undated,dated,record", "dated,undated,record", "undated,record,dated", "dated,record,undated", "undated,wrong,record",
+	} {
+		for _, reuses := range []bool{false, true} {
+			t.Run(fmt.Sprint(steps, " ", reuses), func(t *testing.T) {
+				t.Parallel()
+				p := plantThatReuses(t, reuses)
+				a := p.agents[0]
+				p.arrive(100, strings.Split(steps, ",")...)
+				for range 2 {
+					p.expect(30, 10, 10, a)
+					if saved := p.label(a, allDefective(100, 110, time.Time{})); saved.Saved != 10 || saved.Contradicted != 0 {
+						t.Errorf("got %+v", saved)
+					}
+					p.expect(30, 10, 10, a)
+					a.stop()
+					p.check(os.RemoveAll(filepath.Join(a.dir, "index")))
+					p.start(a)
+				}
+			})
+		}
+	}
+}
+
+func TestWaitingLabelsOfTwoPartsWithOneIDEachGetTheirOwn(t *testing.T) {
+	t.Parallel()
+	for _, steps := range []string{
+		"old undated,dated,old record,record", "old undated,dated,record,old record",
+		"undated,dated,old dated,old record,record", "undated,old dated,old record,record",
+	} {
+		t.Run(steps, func(t *testing.T) {
+			t.Parallel()
+			// An agent with a new disk gets the other's log before it knows that the line reuses ids.
+			p := plantThatReuses(t, !strings.HasPrefix(steps, "old"))
+			p.arrive(100, strings.Split(steps, ",")...)
+			p.expect(40, 20, 10, p.agents...)
+			p.expectRefusal(allDefective(100, 110, time.Time{}), "more than once")
+			if saved := p.label(p.agents[0], allDefective(100, 110, time.Now())); saved.Contradicted != 0 {
+				t.Errorf("the later parts have the earlier ones' labels: %+v", saved)
+			}
+		})
+	}
 }
