@@ -33,6 +33,26 @@ away the other agent's copies. Seed 5 lacked 9 of 7,357 labels three minutes aft
 loss of the other disk would then have lost them. An agent now reads that log at each start and every hour, and new damage rebuilds the
 index, which fetches them again.
 
+## A copy that fits no part
+
+**Problem.** Seed 20270106 put an agent's old disk back in storm 66. It fetched all but 3 of 92,896 labels, which then stayed on one disk.
+
+**Cause.** A camera had sent three parts to a suspended node, and then to a second whose clock was stepped to 1970. Both judged them.
+Live, the agents corrected for that clock and saw one part for each id, and acknowledged labels that had no time. A backlog
+gets no such correction, so the refilled agent saw two parts. It dropped each copy that it could not give to one part, and its pull moved on.
+A copy that looked like a repeat or a contradiction was dropped too, even if it was for another part with the same id.
+
+| Option | Verdict |
+|---|---|
+| Make both agents see the same parts | They cannot: records come in any order, and some are lost |
+| Give every label a time before it is acknowledged | A label may come before its record |
+| Store every copy that is in doubt, each time it comes | The agents would pass it to and fro for ever |
+| An index key for every label | A second entry for each labelled part, which shortens the index's reach |
+| A key only for a label that its part's entry does not show | Chosen: a label that follows its record costs no more room |
+
+**Choice.** Only the agent that a sender calls may refuse or correct a label. Any other stores the copy as it is, and counts it only if its part is
+not in doubt. So two agents' counts can differ by such labels.
+
 ## Where chaos was wrong
 
 **Random faults were too blunt.** I removed rules from the system one at a time, and ran seed 1 for 90 s. Every check passed its tests on

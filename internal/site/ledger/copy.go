@@ -84,12 +84,8 @@ func (l *Ledger) copyLabels(ctx context.Context, labels []part.Label) error {
 	return fmt.Errorf("neither another site agent nor a node took a second copy: %w", err)
 }
 
-func (l *Ledger) serveCopy(ctx context.Context, _ pki.Name, batch part.Batch) (saved part.Saved, err error) {
-	err = l.withTurn(ctx, func() (err error) {
-		saved, err = l.addLabels(batch.Labels)
-		return err
-	})
-	return saved, err
+func (l *Ledger) serveCopy(ctx context.Context, _ pki.Name, batch part.Batch) (part.Saved, error) {
+	return part.Saved{Saved: len(batch.Labels)}, l.withTurn(ctx, func() error { return l.addLabels(batch.Labels) })
 }
 
 func (l *Ledger) servePull(ctx context.Context, from pki.Name, req pullRequest) (p page, err error) {
@@ -123,7 +119,7 @@ func (l *Ledger) pull(ctx context.Context, peer string) {
 			continue
 		}
 		err = l.withTurn(ctx, func() error {
-			_, err := l.addLabels(p.Labels)
+			err := l.addLabels(p.Labels)
 			if err == nil && req.Disk == l.state.Disk {
 				l.state.Pulled[peer], l.state.Replaced = p.Next, l.state.Replaced || p.FirstDisk != req.Disk
 				l.state.noteOldest(p.Oldest)

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -109,7 +108,7 @@ func TestClocksDoNotMatterToAnIDUsedOnce(t *testing.T) {
 					var saved part.Saved
 					p.await("labels to be saved", func() bool {
 						var err error
-						saved, err = a.ledger.serveCopy(t.Context(), a.name, part.Batch{Labels: slices.Clone(labels)})
+						saved, err = a.ledger.takeLabels(t.Context(), p.plan, labels)
 						return err == nil
 					})
 					if saved.Contradicted != contradicted {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -67,12 +68,14 @@ func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, labels []part.Lab
 		return saved, err
 	}
 	err = l.withTurn(ctx, func() (err error) {
-		var refused []part.Refusal
-		if labels, refused, err = l.place(labels, behind); err == nil {
-			saved, err = l.addLabels(labels)
-			saved.Refused = refused
+		if labels, saved.Refused, err = l.place(labels, behind); err != nil {
+			return err
 		}
-		return err
+		if saved.Contradicted, err = l.correct(labels); err != nil {
+			return err
+		}
+		saved.Saved = len(labels)
+		return l.addLabels(labels)
 	})
 	if err == nil && len(labels) > 0 {
 		err = l.copyLabels(ctx, labels)
@@ -155,57 +158,84 @@ func (l *Ledger) lineOf(label part.Label) fleet.LineID {
 	return fleet.LineID(string(l.Self.Plant()) + "/" + label.Line)
 }
 
-// addLabels syncs and counts the labels of parts that have none, and those that give a waiting label its time. So a label
-// in the index is always on disk, and one that goes from agent to agent is logged once by each. It corrects those that
-// contradict a part's first, since a copy of one could reach an agent that lacks the first.
-func (l *Ledger) addLabels(labels []part.Label) (saved part.Saved, err error) {
-	saved.Saved = len(labels)
-	var news []part.Label
+// correct turns the labels that contradict a part's first into repeats of it, since a copy of one could reach an agent
+// that lacks the first.
+func (l *Ledger) correct(labels []part.Label) (contradicted int, err error) {
 	err = l.index.view(func(f *finder) {
 		inBatch := map[string]finding{}
 		for i, label := range labels {
-			slot, e, ok := f.labelledBy(label, l.state.reuses(l.lineOf(label)))
-			if !ok {
-				continue
-			}
+			slot, e, _ := f.labelledBy(label, l.state.reuses(l.lineOf(label))) // place has refused those in doubt
 			key := cmp.Or(slot, slotOf(keyOf(label.Line, label.Part), e.Window))
 			first := cmp.Or(inBatch[key], e.label, findingOf(label))
-			if first != findingOf(label) {
-				saved.Contradicted, labels[i].Defective = saved.Contradicted+1, first == defective
+			if inBatch[key] = first; first != findingOf(label) {
+				contradicted, labels[i].Defective = contradicted+1, first == defective
 			}
-			if inBatch[key] == unlabelled && (slot == "" || e.label == unlabelled) {
-				news, inBatch[key] = append(news, labels[i]), first
+		}
+	})
+	return contradicted, err
+}
+
+// addLabels syncs the labels that the log lacks, and then counts them. So a label in the index is always on disk.
+// It keeps even one that it cannot count: the agent that acknowledged it may have had another view of its id.
+func (l *Ledger) addLabels(labels []part.Label) error {
+	var news []part.Label
+	err := l.index.view(func(f *finder) {
+		inBatch := map[string]bool{}
+		for _, label := range labels {
+			slot, e, ok := f.labelledBy(label, l.state.reuses(l.lineOf(label)))
+			if mark := markOf(label); !inBatch[mark] && (ok && awaits(slot, e) || !f.logged(label, e)) {
+				news, inBatch[mark] = append(news, label), true
 			}
 		}
 	})
 	if err != nil || len(news) == 0 {
-		return saved, err
+		return err
 	}
 	if err := l.makeRoom(); err != nil {
-		return saved, err
+		return err
 	}
 	if err := part.SaveLabels(l.labels, news); err != nil {
-		return saved, err
+		return err
 	}
 	l.state.Labels = l.labels.End()
-	return saved, l.countLabels(news)
+	return l.countLabels(news)
 }
 
+// countLabels takes labels that are in the log.
 func (l *Ledger) countLabels(labels []part.Label) error {
 	l.unsaved = true
 	return l.index.view(func(f *finder) {
 		for _, label := range labels {
 			line := l.lineOf(label)
 			slot, e, ok := f.labelledBy(label, l.state.reuses(line))
-			if !ok || slot != "" && e.label != unlabelled {
-				continue
+			if ok && awaits(slot, e) {
+				e.label = cmp.Or(e.label, findingOf(label))
+				if f.put(keyOf(label.Line, label.Part), slot, e); e.Candidate != "" {
+					l.countLabel(line, e)
+				}
 			}
-			e.label = cmp.Or(e.label, findingOf(label))
-			if f.put(keyOf(label.Line, label.Part), slot, e); e.Candidate != "" {
-				l.countLabel(line, e)
+			if !f.logged(label, e) {
+				f.unsaved[markOf(label)] = entry{label: findingOf(label)}
 			}
 		}
 	})
+}
+
+// awaits reports whether a label would give its part a finding, or a waiting label its time.
+func awaits(slot string, e entry) bool { return slot == "" || e.label == unlabelled }
+
+// markOf is the key that says that the log has a label. Without it the agents would pass one to and fro for ever.
+func markOf(label part.Label) string {
+	return keyOf(label.Line, label.Part) + "#" + strconv.FormatInt(label.Judged.UnixMilli(), 10) + strconv.FormatBool(label.Defective)
+}
+
+// logged reports whether the log has a label that leads to e. The usual one, with a time, needs no mark: its part's
+// entry shows it, unless the finding there may have come from a label without a time, and so be another part's.
+func (f *finder) logged(label part.Label, e entry) bool {
+	marked := func(label part.Label) bool { return f.find(markOf(label)) != entry{} }
+	undated := label
+	undated.Judged = time.Time{}
+	return !label.Judged.IsZero() && e.label == findingOf(label) && !marked(undated) || marked(label)
 }
 
 // countLabel takes a part that has just got both its judgement and its label.

@@ -64,7 +64,7 @@ func (l *Ledger) chain(node fleet.NodeID) *chain {
 }
 
 func (l *Ledger) take(node fleet.NodeID, c *chain, s part.Shipment) error {
-	if _, err := l.addLabels(s.Labels); err != nil {
+	if err := l.addLabels(s.Labels); err != nil {
 		return err
 	}
 	c.Labels = s.LabelsTo

@@ -27,13 +27,7 @@ func TestDamagedLabelsAreFetchedAgain(t *testing.T) {
 				a.stop()
 				p.start(a)
 			}
-			p.await("a checkpoint that has pulled all", func() (done bool) {
-				_ = a.ledger.withTurn(t.Context(), func() error {
-					done = a.ledger.state.Pulled[p.agents[1].addr] == p.agents[1].ledger.labels.End()
-					return nil
-				})
-				return done
-			})
+			p.awaitPull(a, p.agents[1])
 			a.stop()
 			first := must(filepath.Glob(filepath.Join(a.dir, "labels", "*")))[0]
 			p.check(os.WriteFile(first, spoil(must(os.ReadFile(first))), 0o600))
