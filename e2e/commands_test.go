@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/rollout"
 	"kestrel/internal/status"
+	"kestrel/internal/wire"
 )
 
 // hasFields fails unless the JSON object has every one of the fields.
@@ -160,7 +161,7 @@ func TestRevokedTokensStopWorkingAtHQAndInThePlant(t *testing.T) {
 	r.run("plant", "status", "--config", local)
 	const agent = "p01/site/1"
 	putBack := r.image(agent)
-	r.run("token", "revoke", "ben")
+	revokedAt := r.change("token", "revoke", "ben").Epoch
 	r.awaitWhole()
 	r.exits(1, "plant", "status", "--config", local).says("revoked")
 
@@ -177,7 +178,7 @@ func TestRevokedTokensStopWorkingAtHQAndInThePlant(t *testing.T) {
 	}
 	r.heal("p01")
 	r.boot("p01/site/2", "p01/l01")
-	r.awaitWhole()
+	r.awaitPlant(func(s wire.PlantStatus) bool { return s.Epoch >= revokedAt })
 	r.exits(1, "plant", "status", "--config", local).says("revoked")
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
+	"kestrel/internal/lab"
 	"kestrel/internal/rollout"
 )
 
@@ -87,4 +88,18 @@ func TestRetirementThatWasTakenBackStopsNoLine(t *testing.T) {
 	epoch := r.change("fleet", "apply", r.file("whole.yaml", r.fleetText(whole))).Epoch
 	r.heal("p01")
 	r.awaitStamp("p01", "v1", epoch)
+}
+
+func TestPlantColdStartsWithARetirementThatHQCannotConfirm(t *testing.T) {
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 1}]}]\n"})
+	r.awaitWhole()
+
+	// The plan comes down, and nothing goes up.
+	must(t, r.Cut(t.Context(), "p01", lab.ToHQ, lab.Blackhole))
+	r.run("fleet", "apply", r.file("less.yaml", r.fleetText("plants: [{id: p01, lines: [{id: l02, nodes: 1}]}]\n")))
+	r.awaitParts("p01/l01", 40)
+	r.allowStall("p01")
+	r.kill("p01")
+	r.boot("p01")
+	r.awaitServing("p01", "v1")
 }

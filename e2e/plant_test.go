@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -99,6 +101,26 @@ func TestCutOffPlantShowsItsStateAndRollsBackByItself(t *testing.T) {
 	r.awaitRollout("v2", rollout.Paused, 1, "p01")
 	r.awaitServing("p02", "v2")
 	r.neverServed("p01", "v2", fellBack)
+}
+
+func TestHQReturnsALocalRollbackToAPlantThatLostEveryDisk(t *testing.T) {
+	r := up(t, setup{fleet: twoPlants})
+	r.trial("v2")
+	r.promote("v2")
+	r.inPlant("p01", 0, "rollback", "v2", "--reason", "it misses cracks")
+	r.awaitServing("p01", "v1")
+	r.await(func() error {
+		if !slices.ContainsFunc(r.history(), func(e rollout.Entry) bool { return e.Action == rollout.ActionLocal }) {
+			return errors.New("HQ has not heard of the rollback")
+		}
+		return nil
+	})
+	r.allowStall("p01")
+	r.wipe("p01")
+	wiped := clock.Now()
+	r.boot("p01")
+	r.awaitServing("p01", "v1")
+	r.neverServed("p01", "v2", wiped)
 }
 
 func TestPlantRollbackSaysWhatIsMissing(t *testing.T) {

@@ -45,11 +45,15 @@ func authorize(state *rollout.State, r *http.Request, need plan.Role) (string, e
 }
 
 // identify authorizes by this replica's state. Without a majority that may be from before the token was revoked, so the
-// replicas within reach are asked too.
+// identity folder and the replicas within reach are asked too.
 func (s *server) identify(r *http.Request, need plan.Role, stale bool) (string, error) {
-	name, err := authorize(s.machine.state(), r, need)
+	state := s.machine.state()
+	name, err := authorize(state, r, need)
 	if err != nil || !stale {
 		return name, err
+	}
+	if s.endings.known.Load().Ends(state, name) {
+		return "", errBadToken()
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), time.Second)
 	defer cancel()

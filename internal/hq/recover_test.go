@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -117,6 +119,31 @@ func TestRestoreOverAWorkingHQ(t *testing.T) {
 			t.Errorf("after the restore: %+v", m)
 		}
 	}
+}
+
+func TestLoneReplicaOnAnOldDiskRefusesARevokedToken(t *testing.T) {
+	c, ctx, image := newFleet(t), t.Context(), t.TempDir()
+	secret, _, err := c.admin.CreateToken(ctx, "leaver", plan.Viewer, "", api.Options{})
+	leaver := c.client(must(secret, err), 1)
+	c.await("replica 1 to know the token", func() bool { return second(leaver.Status(ctx, "*")) == nil })
+	c.stop(1)
+	must(0, os.CopyFS(image, os.DirFS(c.data(1))))
+	c.start(1)
+	must(c.admin.RevokeToken(ctx, "leaver", api.Options{}))
+	c.await("replica 1 to save the revocation", func() bool {
+		ended, _ := os.ReadFile(filepath.Join(c.dir, "hq1", "ended.json"))
+		return strings.Contains(string(ended), "leaver")
+	})
+
+	c.stop(1, 2, 3)
+	c.wipe(1)
+	must(0, os.CopyFS(c.data(1), os.DirFS(image)))
+	c.start(1)
+	c.await("replica 1 to read its disk", func() bool {
+		got, err := c.client(c.token, 1).Status(ctx, "*")
+		return err == nil && got.Totals.Nodes > 0
+	})
+	c.wantRefusal(second(leaver.Status(ctx, "*")), http.StatusUnauthorized, "revoked")
 }
 
 func TestForceStartWithoutAReplicaThatNeverReturns(t *testing.T) {

@@ -29,7 +29,7 @@ const (
 	OperatorRollback LocalKind = "operator_rollback"
 	// CountsRollback withdraws the version in this plant on a proven loss. HQ rolls back the fleet.
 	CountsRollback LocalKind = "counts_rollback"
-	// Remembered withdraws a version that an earlier plan withdrew and the newest one omits. HQ rolls back the fleet.
+	// Remembered withdraws a version that some plan withdrew and the one in force does not. HQ rolls back the fleet, unless it has.
 	Remembered LocalKind = "remembered"
 	// Tripwire returns the plant's lines to shadow, because the candidate disagrees too often with the incumbent.
 	Tripwire LocalKind = "tripwire"

@@ -52,6 +52,7 @@ type Agent struct {
 	nodes map[fleet.NodeID]*node
 	peers map[int]*peer
 	link  link
+	offer offer
 	stock stock
 	// news counts the events that may make a held poll due, and urgent those that HQ should hear of at once.
 	news, urgent uint64
@@ -74,7 +75,7 @@ func New(now time.Duration, number, agents int, boot uint64, memory Memory) *Age
 	return a
 }
 
-// Take accepts a verified plan from anywhere, if its epoch is higher.
+// Take accepts a verified plan that is in force elsewhere in the plant, if its epoch is higher.
 func (a *Agent) Take(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	if a.saved.Memory.Epoch() == a.memory.Epoch() {
 		a.unsavedSince = now
@@ -97,7 +98,15 @@ func (a *Agent) Decide(locals ...plan.Local) {
 	}
 }
 
-// recallWithdrawals tells the whole plant, and through it HQ, of a withdrawal that the plan has forgotten.
+// withdraw adds what a plan other than the one in force has withdrawn.
+func (a *Agent) withdraw(versions []plan.Version) {
+	if a.memory.Withdraw(versions) {
+		a.recallWithdrawals()
+		a.changed()
+	}
+}
+
+// recallWithdrawals tells the whole plant, and through it HQ, of a withdrawal that the plan in force lacks.
 func (a *Agent) recallWithdrawals() {
 	for _, v := range a.memory.Withdrawn {
 		if _, listed := a.memory.Plan.Models[v]; listed && !slices.Contains(a.memory.Plan.Withdrawn, v) {

@@ -7,7 +7,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/poll"
 )
 
 // The time between exchanges with HQ.
@@ -72,7 +71,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 }
 
 // Confirmed takes HQ's answer to an exchange.
-func (a *Agent) Confirmed(e Exchange, c health.Confirmation) {
+func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) {
 	l := &a.link
 	if e.number <= l.answered {
 		return
@@ -91,6 +90,8 @@ func (a *Agent) Confirmed(e Exchange, c health.Confirmation) {
 	}
 	l.answered, l.last, l.asked = e.number, c, e.asked
 	a.news++
+	a.Decide(c.Locals...)
+	a.settleOffer(now, e, c)
 }
 
 // Pace returns the time between exchanges when HQ should hear of something at once, and when nothing has changed.
@@ -108,9 +109,9 @@ func (a *Agent) Pace() (gap, pace time.Duration) {
 	return min(max(leastGap, a.link.last.Gap), pace), pace
 }
 
-// Current reports whether HQ has said, just now, that the epoch is its newest.
-func (a *Agent) Current(now time.Duration, epoch plan.Epoch) bool {
-	return a.link.answered > 0 && a.link.last.Epoch == epoch && now-a.link.asked <= poll.Window
+// Current reports whether the plan in force is the one that HQ last called current.
+func (a *Agent) Current() bool {
+	return a.link.last.Epoch != 0 && a.link.last.Epoch == a.memory.Epoch()
 }
 
 // Link returns how long HQ has been silent, and whether the agent still counts as connected.

@@ -68,9 +68,8 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 		a.nodes[p.Report.ID] = &node{said: p.Statement, addr: p.Addr, heard: now, changed: changed, waiting: waiting, revision: a.link.revision, tenure: p.Seen.Tenure}
 	}
 	a.Decide(p.Locals...)
-	if a.memory.Plan != nil && p.Epoch <= a.memory.Epoch() && a.memory.Withdraw(p.Withdrawn) {
-		a.recallWithdrawals()
-		a.changed()
+	if a.memory.Plan != nil && p.Epoch <= a.memory.Epoch() {
+		a.withdraw(p.Withdrawn)
 	}
 	return Held{poll: p, arrived: now, waiting: waiting, steady: now - changed, exchanges: a.link.begun}
 }
@@ -91,15 +90,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 		view.Retreat = to
 		return poll.Answer{View: view, Beacon: answer.Beacon, Holds: answer.Holds, Hush: time.Duration(len(a.nodes)) * hushPerNode}, now
 	}
-	_, listed := f.Node(p.Report.ID)
-	switch serving := p.Report.Serving; {
-	case memory.Epoch() <= p.Epoch:
-	case !listed && serving != "" && !a.Current(now, memory.Epoch()):
-		// A plan that retires the node stops it, and HQ may have taken that back while the plan was on its way.
-		if f.Banned(serving) {
-			answer.Notice = &poll.Notice{Epoch: memory.Epoch(), Suspect: true}
-		}
-	default:
+	if memory.Epoch() > p.Epoch {
 		if answer.Notice = notice(memory, f, p.Statement); answer.Notice == nil {
 			answer.Plan = memory.Signed
 		} else {

@@ -30,6 +30,7 @@ type Patch struct {
 	// A nil value in Targets deletes its key.
 	Targets   map[plan.Version]*Targets        `json:"targets,omitempty"`
 	Withdrawn map[plan.Version]Withdrawal      `json:"withdrawn,omitempty"`
+	Left      map[fleet.NodeID]plan.Epoch      `json:"left,omitempty"`
 	First     map[plan.Version]plan.Epoch      `json:"first,omitempty"`
 	Tokens    map[string]Token                 `json:"tokens,omitempty"`
 	Locals    map[fleet.PlantID]plan.Locals    `json:"locals,omitempty"`
@@ -97,6 +98,7 @@ func (s *State) assign(p Patch) {
 	s.Models = overlay(s.Models, p.Models)
 	s.Rollouts = overlay(s.Rollouts, p.Rollouts)
 	s.Withdrawn = overlay(s.Withdrawn, p.Withdrawn)
+	s.Left = overlay(s.Left, p.Left)
 	s.First = overlay(s.First, p.First)
 	s.Tokens = overlay(s.Tokens, p.Tokens)
 	s.Webhooks = overlay(s.Webhooks, p.Webhooks)

@@ -35,6 +35,14 @@ func (e Ended) With(s *State) (_ Ended, grown bool) {
 	return next, len(tokens) > 0 || len(next.Machines) > len(e.Machines) || next.PlanKey > e.PlanKey || next.Epoch > e.Epoch
 }
 
+// Ends reports whether the state's token of that name has been revoked. As in a restore, the state's last admin token is
+// spared, or nobody could bring HQ back.
+func (e Ended) Ends(s *State, name string) bool {
+	t := s.Tokens[name]
+	_, revoked := e.Tokens[t.Hash]
+	return revoked && !s.lastAdmin(t)
+}
+
 // endAgain repeats the revocations and rotations that the state has lost.
 func (d *draft) endAgain(e Ended) {
 	machines := missing(e.Machines, d.Revoked)

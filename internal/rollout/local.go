@@ -11,9 +11,20 @@ import (
 
 // Unheard returns those of a plant's local decisions that are well formed and not yet in the history, rollbacks first.
 func (s *State) Unheard(plant fleet.PlantID, locals plan.Locals) plan.Locals {
-	unheard := slices.DeleteFunc(s.Locals[plant].Missing(locals), func(l plan.Local) bool { return describe(plant, l) == "" })
+	unheard := slices.DeleteFunc(s.Locals[plant].Missing(locals), func(l plan.Local) bool {
+		return describe(plant, l) == "" || l.Kind == plan.Remembered && s.IsWithdrawn(l.Version)
+	})
 	slices.SortStableFunc(unheard, func(a, b plan.Local) int { return trueFirst(a.Withdraws(), b.Withdraws()) })
 	return unheard
+}
+
+// Forgotten returns the plant's decisions that still keep a version out of service, and that it no longer reports.
+func (s *State) Forgotten(plant fleet.PlantID, reported plan.Locals) plan.Locals {
+	return slices.DeleteFunc(reported.Missing(s.Locals[plant]), func(l plan.Local) bool {
+		r := s.Rollouts[l.Version]
+		tripped := l.Kind == plan.Tripwire && r != nil && r.Phase.Active() && r.Since == l.Rollout
+		return s.IsWithdrawn(l.Version) || !l.Withdraws() && !tripped
+	})
 }
 
 // describe words a local decision for the history. It returns "" for one that is malformed or of an unknown kind.

@@ -51,7 +51,11 @@ func (c Confirmed) decide(d *draft) error {
 		return refused("the fleet may have gained nodes since the confirmations of %s were counted", c.Version)
 	}
 	d.say(ActionConfirm, c.Version, "%d of %s confirmed that %s is out of service", c.Count, prose.Count(c.Nodes, "node"), c.Version)
-	if finished := w.Finished || c.Count == c.Nodes; finished != w.Finished || !slices.Equal(w.Confirmed, c.On) {
+	finished := w.Finished
+	if finished == 0 && c.Count == c.Nodes {
+		finished = d.Epoch
+	}
+	if finished != w.Finished || !slices.Equal(w.Confirmed, c.On) {
 		w.Confirmed, w.Finished = c.On, finished
 		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{c.Version: w}})
 	}
@@ -84,6 +88,42 @@ func (d *draft) doubtNewcomers(next *fleet.File) {
 	}
 }
 
+// reopenRollbacks asks a node that returns, to the fleet or from maintenance, about those that finished without it.
+func (d *draft) reopenRollbacks(next *fleet.File) {
+	before, after := atWork(d.Fleet), atWork(next)
+	left, reopened := map[fleet.NodeID]plan.Epoch{}, map[plan.Version]Withdrawal{}
+	for id := range before {
+		if !after[id] {
+			left[id] = d.Epoch
+		}
+	}
+	earliest := d.Epoch
+	for id, since := range d.Left {
+		if after[id] && !before[id] {
+			earliest = min(earliest, since)
+		}
+	}
+	for v, w := range d.Withdrawn {
+		if w.Finished >= earliest && len(w.Exposed) > 0 {
+			w.Finished = 0
+			reopened[v] = w
+		}
+	}
+	d.put(Patch{Left: left, Withdrawn: reopened})
+}
+
+func atWork(f *fleet.File) map[fleet.NodeID]bool {
+	nodes := map[fleet.NodeID]bool{}
+	for line := range f.Lines(fleet.Everything) {
+		for _, n := range line.Nodes {
+			if !n.Maintenance {
+				nodes[n.ID] = true
+			}
+		}
+	}
+	return nodes
+}
+
 // Held reports whether a line has had good versions, and all of them are withdrawn.
 func (s *State) Held(line fleet.LineID) bool {
 	return len(s.Good[line]) > 0 && len(s.Fallbacks(line)) == 0
@@ -109,7 +149,9 @@ func (s *State) Remedy(line fleet.LineID) string {
 func (d *draft) withdraw(v plan.Version, why string) {
 	d.noteFirst(v)
 	w := Withdrawal{Epoch: d.raise(), Time: d.entry.Time, By: d.entry.By, Reason: d.entry.Reason, Exposed: d.exposed(v)}
-	w.Finished = len(w.Exposed) == 0
+	if len(w.Exposed) == 0 {
+		w.Finished = w.Epoch
+	}
 	for _, r := range d.Active() {
 		if r.Version != v && d.fallsBackTo(r, v) {
 			d.end(*r, Cancelled, fmt.Sprintf("cancelled because its fallback %s was rolled back", v))

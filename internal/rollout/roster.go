@@ -57,6 +57,7 @@ func (d *draft) setFleet(next *fleet.File) {
 	d.raise()
 	d.noteRetired(next)
 	d.doubtNewcomers(next)
+	d.reopenRollbacks(next)
 	d.put(Patch{Fleet: &fleet.File{Fleet: next.Fleet, LinkRates: next.LinkRates}, Retired: retired})
 	d.setGood(func(line fleet.LineID) []plan.Release {
 		if len(d.Good[line]) > 0 {

@@ -30,6 +30,8 @@ type State struct {
 	Rollouts  map[plan.Version]*Rollout   `json:"rollouts"`
 	Targets   map[plan.Version]*Targets   `json:"targets"`
 	Withdrawn map[plan.Version]Withdrawal `json:"withdrawn"`
+	// Left has the epoch at which a node was last retired or put in maintenance.
+	Left map[fleet.NodeID]plan.Epoch `json:"left,omitempty"`
 	// First has an epoch before which no node served the version, by which a trace leaves out older gaps.
 	First map[plan.Version]plan.Epoch `json:"first,omitempty"`
 	// Tokens has every token by name, revoked ones too.
@@ -139,8 +141,8 @@ type Withdrawal struct {
 	Exposed []fleet.Scope `json:"exposed,omitempty"`
 	// Confirmed covers the nodes that some leader has heard to be off the version, and those that never had it.
 	Confirmed []fleet.Scope `json:"confirmed,omitempty"`
-	// Finished says that, at some time, no node of the fleet had yet to confirm it.
-	Finished bool `json:"finished,omitempty"`
+	// Finished is the epoch at which no node of the fleet had yet to confirm it, or zero.
+	Finished plan.Epoch `json:"finished,omitempty"`
 }
 
 // Token is a bearer token's record.

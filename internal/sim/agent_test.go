@@ -96,10 +96,12 @@ func (a *agent) update() {
 	}
 }
 
-func (a *agent) take(signed *plan.Signed) {
+func (a *agent) take(signed *plan.Signed) { a.open(signed, a.rules.Take) }
+
+func (a *agent) open(signed *plan.Signed, accept func(time.Duration, *plan.Plan, *plan.Signed)) {
 	if p := a.w.hq.open(signed); p != nil {
 		before := a.rules.Memory()
-		a.rules.Take(a.clock(), p, signed)
+		accept(a.clock(), p, signed)
 		if after := a.rules.Memory(); after.Epoch() < before.Epoch() {
 			a.w.fail("%s moved from epoch %d to %d", a.name, before.Epoch(), after.Epoch())
 		}
@@ -177,7 +179,7 @@ func (a *agent) exchange() {
 	a.send(&hq.process, func() {
 		c := hq.exchange(a, e)
 		reply(func() {
-			a.rules.Confirmed(e, c)
+			a.rules.Confirmed(a.clock(), e, c)
 			a.update()
 			end()
 		})

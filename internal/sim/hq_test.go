@@ -125,7 +125,7 @@ func (h *hq) offerPlan(a *agent) {
 		return
 	}
 	// A poll that was made before the agent got its plan elsewhere can still be answered.
-	if memory := a.rules.Memory(); s.Epoch <= memory.Epoch() && (!h.w.stormy || !h.w.chance(0.05)) {
+	if s.Epoch <= a.rules.Offered() && (!h.w.stormy || !h.w.chance(0.05)) {
 		return
 	}
 	key := planKey{a.plant.id, s.Epoch}
@@ -137,7 +137,7 @@ func (h *hq) offerPlan(a *agent) {
 		h.signed[key] = &plan.Signed{}
 		h.opened[h.signed[key]] = p
 	}
-	h.send(&a.process, func() { a.take(h.signed[key]); a.update() })
+	h.send(&a.process, func() { a.open(h.signed[key], a.rules.Offer); a.update() })
 }
 
 func (h *hq) open(signed *plan.Signed) *plan.Plan { return h.opened[signed] }

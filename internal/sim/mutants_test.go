@@ -35,7 +35,7 @@ var mutants = []struct{ rule, file, from, to string }{
 	{"loading a newer version needs a young confirmation", "swap/goal.go", "(!n.confirmed() || !n.synced() && !n.isLoading(g.Version))", "false"},
 	{"starts wait for the earlier waves' nodes", "swap/agents.go", "slices.Contains(n.confirm.starts, v)", "true"},
 	{"a plan that would stall the node becomes a notice", "relay/nodes.go", "if slices.Contains(s.Loaded, fallback) {", "if fallback != \"\" {"},
-	{"only a confirmed plan retires a node", "relay/nodes.go", "!a.Current(now, memory.Epoch())", "false"},
+	{"only a confirmed plan retires a node", "relay/offer.go", "case a.memory.Plan == nil ||", "case a.memory.Plan != nil || a.memory.Plan == nil ||"},
 	{"a retreat ends no notice", "relay/nodes.go", ` && p.Seen.Notice == ""`, ""},
 	{"the answer to a dropped poll is not read", "swap/agents.go", "if q.Poll.Report.Seq != n.statement.Report.Seq {", "if false {"},
 	{"a line keeps its minimum", "swap/turn.go", "room := staying >= settings.MinServing && ", "room := staying >= 0 && "},

@@ -60,7 +60,7 @@ func run(seed uint64, log func(string, ...any)) *world {
 	return w
 }
 
-// retireByMistake takes a line out of the fleet and puts it back, behind a cut that may deliver both plans later.
+// retireByMistake takes a line out of the fleet and puts it back, behind a cut that delivers the first plan at once or later.
 func (w *world) retireByMistake() {
 	// The timers that end the storm's cuts would end this one early, while the retirement still stands.
 	w.runFor(3 * w.settings.HealthMaxAge)
@@ -68,7 +68,7 @@ func (w *world) retireByMistake() {
 	less := *whole
 	less.Plants = slices.Clone(whole.Plants)
 	less.Plants[0].Lines = whole.Plants[0].Lines[1:]
-	p.cutUp, p.cutDown = true, true
+	p.cutUp, p.cutDown = true, w.chance(0.5)
 	w.runFor(w.between(0, time.Second))
 	if w.hq.command(rollout.ApplyFleet{File: &less}) {
 		w.seen["retirement"]++

@@ -27,13 +27,13 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 	var backoff clock.Backoff
 	for ctx.Err() == nil {
 		s.mu.Lock()
-		memory := s.rules.Memory()
+		newest := s.rules.Offered()
 		s.mu.Unlock()
 		call, cancel := context.WithTimeout(ctx, wire.MaxHold+exchangeTimeout)
-		answer, err := wire.Call[wire.PlanAnswer](call, s.link, replica, wire.PathPlan, wire.PlanRequest{After: memory.Epoch()})
+		answer, err := wire.Call[wire.PlanAnswer](call, s.link, replica, wire.PathPlan, wire.PlanRequest{After: newest})
 		cancel()
 		if err == nil {
-			if err = s.take(answer.Plan); err != nil {
+			if err = s.open(answer.Plan, s.rules.Offer); err != nil {
 				slog.Error("refused a plan", "replica", replica, "error", err)
 			}
 		}
@@ -93,9 +93,9 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 		return err
 	}
 	s.ledger.Hear(confirmation.Witness)
-	s.update(func(time.Duration) {
+	s.update(func(now time.Duration) {
 		s.leader = leader
-		s.rules.Confirmed(e, confirmation)
+		s.rules.Confirmed(now, e, confirmation)
 	})
 	return nil
 }

@@ -33,7 +33,7 @@ func (s *site) authorize(r *http.Request, roles ...plan.Role) (string, error) {
 // settledPlan waits out the start of an agent, whose disk may list a token that has since been revoked.
 func (s *site) settledPlan(ctx context.Context) (p *plan.Plan) {
 	_ = s.await(ctx, func(now time.Duration) time.Duration { // a caller that has gone gets no plan
-		if !s.confirmed && now < s.rules.Settles() {
+		if !s.rules.Current() && now < s.rules.Settles() {
 			return s.rules.Settles()
 		}
 		p = s.plan

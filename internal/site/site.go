@@ -41,8 +41,6 @@ type site struct {
 	mu    sync.Mutex
 	rules *relay.Agent
 	plan  *plan.Plan
-	// confirmed says that HQ has called one of this boot's plans current.
-	confirmed bool
 	// leader is the index of the replica that answered the last exchange.
 	leader int
 
@@ -131,8 +129,7 @@ func (s *site) routes() *http.ServeMux {
 func (s *site) update(event func(now time.Duration)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := clock.Now()
-	event(now)
+	event(clock.Now())
 	s.cache.Want(s.rules.TakeStock(s.Store.Has))
 	s.save.Set(s.rules.Unsaved().Seq)
 	news, urgent := s.rules.News()
@@ -142,10 +139,6 @@ func (s *site) update(event func(now time.Duration)) {
 		s.plan = p
 		s.ledger.SetPlan(p)
 		s.CapLAN(p.Site.LANCap)
-	}
-	if s.plan != nil && s.rules.Current(now, s.plan.Epoch) {
-		s.confirmed = true
-		s.ledger.Confirm(s.plan)
 	}
 }
 
@@ -181,14 +174,17 @@ func (s *site) await(ctx context.Context, check func(now time.Duration) (due tim
 	}
 }
 
-// take accepts a plan from any source, since its signature is all that counts.
-func (s *site) take(signed *plan.Signed) error {
+// take accepts a plan that another machine of the plant shows.
+func (s *site) take(signed *plan.Signed) error { return s.open(signed, s.rules.Take) }
+
+// open verifies a plan, and hands it to the rules.
+func (s *site) open(signed *plan.Signed, accept func(time.Duration, *plan.Plan, *plan.Signed)) error {
 	p, err := s.OpenPlan(signed)
 	if errors.Is(err, pki.ErrRetiredKey) {
 		return nil // whoever shows it is behind, and needs an answer
 	}
 	if p != nil {
-		s.update(func(now time.Duration) { s.rules.Take(now, p, signed) })
+		s.update(func(now time.Duration) { accept(now, p, signed) })
 	}
 	return err
 }

@@ -31,7 +31,7 @@ func (t *Tracker) confirmationsDue(s *rollout.State, now time.Duration) (due []r
 	t.confirmations = confirmations{now + confirmationPace, map[plan.Version]time.Duration{}}
 	for _, v := range followed(s, nil) {
 		on, grown := t.survey(s, v, now).cleared()
-		if !grown && s.Withdrawn[v].Finished {
+		if !grown && s.Withdrawn[v].Finished != 0 {
 			continue
 		}
 		r := t.rollback(s, v, now)

@@ -32,7 +32,7 @@ func followed(s *rollout.State, reported map[plan.Version]bool) (versions []plan
 		return cmp.Or(cmp.Compare(s.Withdrawn[b].Epoch, s.Withdrawn[a].Epoch), cmp.Compare(a, b))
 	})
 	for i, v := range newestFirst {
-		if !s.Withdrawn[v].Finished || i < latestRollbacks || reported[v] {
+		if s.Withdrawn[v].Finished == 0 || i < latestRollbacks || reported[v] {
 			versions = append(versions, v)
 		}
 	}

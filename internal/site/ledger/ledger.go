@@ -60,8 +60,6 @@ type Ledger struct {
 	records, labels *seglog.Log
 	counts          *counts
 	alarms          *alarms
-	// retention is a time.Duration, and zero while there is no plan.
-	retention atomic.Int64
 	// damaged says that the last trace met damage, so that the next can name it at the start.
 	damaged atomic.Bool
 	// witness is HQ's latest word, and claimed what HQ may be told.
@@ -116,12 +114,8 @@ func Open(o Options) (*Ledger, error) {
 // SetPlan notes the agent's newest plan. It never waits for the disk.
 func (l *Ledger) SetPlan(p *plan.Plan) {
 	l.counts.learn(p)
-	l.retention.Store(max(l.retention.Load(), int64(retentionOf(p))))
 	l.plan.Store(p)
 }
-
-// Confirm notes that HQ has just called the plan current. Only then may it shorten the retention, which deletes records.
-func (l *Ledger) Confirm(p *plan.Plan) { l.retention.Store(int64(retentionOf(p))) }
 
 // Mount adds the ledger's calls: /v1/labels, /v1/trace and all under /parts/.
 func (l *Ledger) Mount(mux *http.ServeMux) {

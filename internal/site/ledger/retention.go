@@ -13,7 +13,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/part"
 	"kestrel/internal/part/seglog"
-	"kestrel/internal/plan"
 )
 
 const (
@@ -25,11 +24,11 @@ const (
 	minFree  = 2 << 30
 )
 
-func retentionOf(p *plan.Plan) time.Duration { return cmp.Or(p.Site.Retention, fleet.DefaultRetention) }
-
 // limits returns what may be kept. The retention is zero while there is no plan.
 func (l *Ledger) limits() (retention time.Duration, log, index int64) {
-	retention = time.Duration(l.retention.Load())
+	if p := l.plan.Load(); p != nil {
+		retention = cmp.Or(p.Site.Retention, fleet.DefaultRetention)
+	}
 	if disk := (unix.Statfs_t{}); unix.Statfs(l.Dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < minFree {
 		return retention, minLog, minLog
 	}

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/fleet"
 	"kestrel/internal/part"
 	"kestrel/internal/plan"
 )
@@ -216,10 +215,6 @@ func TestExpiredRecordsShowAsAGap(t *testing.T) {
 	p.label(a, truth(0, 100))
 	p.expect(100, 100, 10, a)
 	p.setPlan(func(next *plan.Plan) { next.Site.Retention = time.Millisecond })
-	if retention, _, _ := a.ledger.limits(); retention != fleet.DefaultRetention {
-		t.Fatalf("a plan that HQ has not confirmed cut the retention to %s", retention)
-	}
-	a.ledger.Confirm(p.plan)
 	p.await("old files to go", func() bool {
 		return len(must(filepath.Glob(filepath.Join(a.dir, "*/0000000001*")))) == 0
 	})

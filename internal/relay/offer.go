@@ -1,0 +1,61 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// offer is a plan from HQ that waits for HQ's word that it is still current.
+type offer struct {
+	plan   *plan.Plan
+	signed *plan.Signed
+	// exchanges is how many had begun when it arrived. Only a later one confirms it.
+	exchanges uint64
+}
+
+// Offer hands over a verified plan that came down the link, where it may have been held while HQ took it back.
+//
+// A plan that changes the fleet file or adds a token is set aside until HQ confirms it, since the next plan could not
+// undo a line that had stopped or records that were deleted. Its withdrawals are for ever, and so take effect at once.
+func (a *Agent) Offer(now time.Duration, p *plan.Plan, signed *plan.Signed) {
+	switch {
+	case p.Epoch <= a.Offered():
+	case a.memory.Plan == nil || sameFleet(a.memory.Plan, p) && !addsToken(a.memory.Plan, p):
+		a.Take(now, p, signed)
+	default:
+		a.offer = offer{p, signed, a.link.begun}
+		a.urgent++
+		a.withdraw(p.Withdrawn)
+	}
+}
+
+// Offered returns the highest epoch that the agent has, in force or set aside.
+func (a *Agent) Offered() plan.Epoch {
+	if a.offer.plan == nil {
+		return a.memory.Epoch()
+	}
+	return max(a.memory.Epoch(), a.offer.plan.Epoch)
+}
+
+// settleOffer takes the plan that was set aside if HQ calls it current, and otherwise drops it.
+func (a *Agent) settleOffer(now time.Duration, e Exchange, c health.Confirmation) {
+	o := a.offer
+	if o.plan == nil || e.number <= o.exchanges || now-e.asked >= linkSilence {
+		return
+	}
+	if a.offer = (offer{}); c.Epoch == o.plan.Epoch {
+		a.Take(now, o.plan, o.signed)
+	}
+}
+
+func sameFleet(a, b *plan.Plan) bool {
+	return a.Settings == b.Settings && a.Site == b.Site &&
+		slices.EqualFunc(a.Lines, b.Lines, func(x, y plan.Line) bool { return slices.Equal(x.Nodes, y.Nodes) })
+}
+
+func addsToken(old, next *plan.Plan) bool {
+	return slices.ContainsFunc(next.Tokens, func(t plan.Token) bool { return !slices.Contains(old.Tokens, t) })
+}
