@@ -57,3 +57,6 @@ dropped the dated one. So an agent with a new disk could lose the label of an id
 
 The dated label takes the id's place and is logged. The undated one waits aside, for a record that has no dated label and was judged in the half hour
 before it came. The index keeps its format.
+
+We first let a dated label take over a waiting one's finding however long before it had been judged, unless the line was known to reuse ids. A review showed
+that an agent on a new disk does not know that yet, and counted one finding for two parts. The half hour now always applies.

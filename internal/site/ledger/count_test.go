@@ -120,6 +120,12 @@ func TestClocksDoNotMatterToAnIDUsedOnce(t *testing.T) {
 			send(50, 0, true, 50)
 			p.judge(0, 100, func(_ int, r *part.Record) { r.Time = time.Now() })
 			p.expect(100, 50, 5, p.agents...)
+			copies := truth(50, 70) // undated, and after their records
+			for i := range copies {
+				copies[i].Received = time.Now().Add(off).UnixMilli()
+			}
+			must(p.agents[0].ledger.serveCopy(t.Context(), p.agents[1].name, part.Batch{Labels: copies}))
+			p.await("the copies to count", func() bool { return total(p.agents[0]).Labelled == 70 })
 			send(100, off, false, 0)
 			for _, clockOff := range []time.Duration{0, off, -off} {
 				send(100, clockOff, true, 100)

@@ -164,7 +164,7 @@ func (l *Ledger) correct(labels []part.Label) (contradicted int, err error) {
 	err = l.index.view(func(f *finder) {
 		inBatch := map[string]finding{}
 		for i, label := range labels {
-			slot, e, _ := f.labelledBy(label, l.state.reuses(l.lineOf(label))) // place has refused those in doubt
+			slot, e, _ := f.labelledBy(label) // place has refused those in doubt
 			key := cmp.Or(slot, slotOf(keyOf(label.Line, label.Part), e.Window))
 			first := cmp.Or(inBatch[key], e.label, findingOf(label))
 			if inBatch[key] = first; first != findingOf(label) {
@@ -182,7 +182,7 @@ func (l *Ledger) addLabels(labels []part.Label) error {
 	err := l.index.view(func(f *finder) {
 		inBatch := map[string]bool{}
 		for _, label := range labels {
-			slot, e, ok := f.labelledBy(label, l.state.reuses(l.lineOf(label)))
+			slot, e, ok := f.labelledBy(label)
 			if mark := markOf(label); !inBatch[mark] && (ok && awaits(slot, e) || !f.logged(label, e)) {
 				news, inBatch[mark] = append(news, label), true
 			}
@@ -207,7 +207,7 @@ func (l *Ledger) countLabels(labels []part.Label) error {
 	return l.index.view(func(f *finder) {
 		for _, label := range labels {
 			line := l.lineOf(label)
-			slot, e, ok := f.labelledBy(label, l.state.reuses(line))
+			slot, e, ok := f.labelledBy(label)
 			if ok && awaits(slot, e) {
 				e.label = cmp.Or(e.label, findingOf(label))
 				if f.put(keyOf(label.Line, label.Part), slot, e); e.Candidate != "" {

@@ -61,7 +61,7 @@ func (l *Ledger) place(labels []part.Label, behind map[fleet.LineID]bool) (place
 // partOf returns a label's part, or says in words that follow the id why it cannot tell.
 func (l *Ledger) partOf(f *finder, label part.Label, behind bool) (_ entry, doubt string) {
 	const remedy = `: say which part is meant with "judged", the time of its verdict`
-	slot, e, ok := f.labelledBy(label, l.state.reuses(l.lineOf(label)))
+	slot, e, ok := f.labelledBy(label)
 	dated := !label.Judged.IsZero()
 	switch {
 	case !ok && dated:

@@ -84,17 +84,16 @@ func (f *finder) put(key, slot string, e entry) {
 	f.unsaved[slot] = e
 }
 
-// follows reports whether e is an undated label that came after a judgement at the time. If the id may have had other
-// parts, it must have come soon after.
-func (e entry) follows(millis int64, reuses bool) bool {
+// follows reports whether e is an undated label that came soon after a judgement at the time. A later one may be for
+// another part with that id.
+func (e entry) follows(millis int64) bool {
 	after := e.millis + retry.Milliseconds() - millis
-	return e.undated() && after >= 0 && (!reuses || after <= samePart.Milliseconds())
+	return e.undated() && after >= 0 && after <= samePart.Milliseconds()
 }
 
 // labelledBy returns the part that a label is for, or false if it could be for several. The slot is empty for a part
-// that the index does not know, though it may have a label that came undated. reuses says that the line has been seen
-// to use ids again.
-func (f *finder) labelledBy(label part.Label, reuses bool) (slot string, e entry, ok bool) {
+// that the index does not know, though it may have a label that came undated.
+func (f *finder) labelledBy(label part.Label) (slot string, e entry, ok bool) {
 	key := keyOf(label.Line, label.Part)
 	if label.Judged.IsZero() {
 		// Any clock may be wrong, so none is asked.
@@ -107,7 +106,7 @@ func (f *finder) labelledBy(label part.Label, reuses bool) (slot string, e entry
 	slot, e = f.search(key, window, func(e entry) bool { return !e.undated() && adjacent(e.Window, window) })
 	if slot == "" {
 		e.Window = window
-		if first := f.find(key); first.follows(min(label.Judged.UnixMilli(), label.Received), reuses) {
+		if first := f.find(key); first.follows(min(label.Judged.UnixMilli(), label.Received)) {
 			e.label = first.label
 		}
 	} else if e.label == contested && within(retry/2, e.millis, label.Judged.UnixMilli()) {
@@ -132,7 +131,7 @@ func (f *finder) note(key string, e *entry, reuses bool) (fresh, reused bool) {
 	if slot == "" {
 		last := f.find(key)
 		if last != (entry{}) {
-			if waiting := f.find(slotOf(key, 0)); waiting.follows(e.millis, true) {
+			if waiting := f.find(slotOf(key, 0)); waiting.follows(e.millis) {
 				e.label = waiting.label
 			}
 		}

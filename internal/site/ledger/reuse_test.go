@@ -279,13 +279,15 @@ func TestALabelThatComesWithAndWithoutItsTimeIsOneLabel(t *testing.T) {
 func TestWaitingLabelsOfTwoPartsWithOneIDEachGetTheirOwn(t *testing.T) {
 	t.Parallel()
 	for _, steps := range []string{
-		"old undated,dated,old record,record", "old undated,dated,record,old record",
+		"new disk,old undated,dated,old record,record", "new disk,old undated,dated,record,old record",
+		"new disk,undated,old dated,old record,record", "new disk,undated,old dated,record,old record",
 		"undated,dated,old dated,old record,record", "undated,old dated,old record,record",
 	} {
+		steps, newDisk := strings.CutPrefix(steps, "new disk,")
 		t.Run(steps, func(t *testing.T) {
 			t.Parallel()
 			// An agent with a new disk gets the other's log before it knows that the line reuses ids.
-			p := plantThatReuses(t, !strings.HasPrefix(steps, "old"))
+			p := plantThatReuses(t, !newDisk)
 			p.arrive(100, strings.Split(steps, ",")...)
 			p.expect(40, 20, 10, p.agents...)
 			p.expectRefusal(allDefective(100, 110, time.Time{}), "more than once")
