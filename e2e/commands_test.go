@@ -178,7 +178,7 @@ func TestRevokedTokensStopWorkingAtHQAndInThePlant(t *testing.T) {
 	}
 	r.heal("p01")
 	r.boot("p01/site/2", "p01/l01")
-	r.awaitPlant(func(s wire.PlantStatus) bool { return s.Epoch >= revokedAt })
+	r.awaitPlant(func(s wire.PlantStatus) bool { return s.Agent == agent && s.Epoch >= revokedAt })
 	r.exits(1, "plant", "status", "--config", local).says("revoked")
 }
 

@@ -12,7 +12,7 @@ plan which starts nothing needs no proof. The better question is whether the nex
 
 | Effect of a plan | Can the next plan undo it? | Needs |
 |---|---|---|
-| Withdraws a version, revokes a machine | HQ never takes these back | Nothing |
+| Withdraws a version, revokes a machine or a token | HQ never takes these back | Nothing |
 | Starts a version | No: verdicts were given | A confirmation at the node |
 | Retires a node, shortens the retention or `health_max_age`, adds a token | No: a line stood still, records are gone, a caller got in | A confirmation at the agent |
 | Drops a model from disks, changes a prefetch | Yes, at the cost of time | Nothing |
@@ -30,10 +30,10 @@ plan which starts nothing needs no proof. The better question is whether the nex
    - if the plan also withdrew the serving version, the nodes kept that for as long as the cut lasted, with the fallback loaded.
 3. **The agent sets the whole plan aside.** Chosen. The plant is then simply one that has not got the plan, a case that every rule covers, and
    the ledger and the answers to nodes know nothing of it. Withdrawals pass at once, by the way that already existed for those that a restored HQ has
-   forgotten. It costs one more exchange with HQ when the fleet file or a token changes.
+   forgotten. We first missed that revocations of tokens must pass too: a leaked token and its replacement often share a plan. It costs one more exchange with HQ when the fleet file or a token changes.
 4. **Every plan waits for a confirmation.** The simplest rule, but a rollback would then wait for an election. Not built.
 
-The confirming exchange must begin after the plan came, and may take up to 9 s. With the 3 s that a node allows for a start, a link with a longer
+The confirming exchange must begin after the plan came, and may take as long as any exchange, 5 s. With the 3 s that a node allows for a start, a link with a longer
 round trip would never take another plan. A node also drops a plan that retires it if the answer took over 3 s: a frozen node would otherwise find it in its
 socket an hour later. An agent with no plan at all takes the first at once, so that a plant on empty disks can start while HQ has no majority.
 

@@ -53,7 +53,9 @@ type Agent struct {
 	peers map[int]*peer
 	link  link
 	offer offer
-	stock stock
+	// latest is the highest plan that was ever set aside.
+	latest *plan.Plan
+	stock  stock
 	// news counts the events that may make a held poll due, and urgent those that HQ should hear of at once.
 	news, urgent uint64
 	// told is the last thing said to the other agent.

@@ -19,7 +19,8 @@ type offer struct {
 // Offer hands over a verified plan that came down the link, where it may have been held while HQ took it back.
 //
 // A plan that changes the fleet file or adds a token is set aside until HQ confirms it, since the next plan could not
-// undo a line that had stopped or records that were deleted. Its withdrawals are for ever, and so take effect at once.
+// undo a line that had stopped or records that were deleted. What it withdraws or revokes is gone for ever,
+// and so goes at once.
 func (a *Agent) Offer(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	switch {
 	case p.Epoch <= a.Offered():
@@ -27,6 +28,9 @@ func (a *Agent) Offer(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 		a.Take(now, p, signed)
 	default:
 		a.offer = offer{p, signed, a.link.begun}
+		if a.latest == nil || a.latest.Epoch < p.Epoch {
+			a.latest = p
+		}
 		a.urgent++
 		a.withdraw(p.Withdrawn)
 	}
@@ -38,6 +42,16 @@ func (a *Agent) Offered() plan.Epoch {
 		return a.memory.Epoch()
 	}
 	return max(a.memory.Epoch(), a.offer.plan.Epoch)
+}
+
+// ForCallers returns the plan in force, without the tokens that a later one has revoked. It is nil if there is none.
+func (a *Agent) ForCallers() *plan.Plan {
+	if a.latest == nil || a.latest.Epoch <= a.memory.Epoch() {
+		return a.memory.Plan
+	}
+	p := *a.memory.Plan
+	p.Tokens = slices.DeleteFunc(slices.Clone(p.Tokens), func(t plan.Token) bool { return !slices.Contains(a.latest.Tokens, t) })
+	return &p
 }
 
 // settleOffer takes the plan that was set aside if HQ calls it current, and otherwise drops it.

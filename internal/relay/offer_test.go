@@ -11,7 +11,8 @@ import (
 
 func firstPlan() *plan.Plan {
 	return &plan.Plan{
-		Epoch: 1, Settings: fleet.DefaultSettings(), Models: map[plan.Version]plan.Model{"v1": {}, "v2": {}},
+		Tokens: []plan.Token{{Name: "ben"}},
+		Epoch:  1, Settings: fleet.DefaultSettings(), Models: map[plan.Version]plan.Model{"v1": {}, "v2": {}},
 		Lines: []plan.Line{{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}}}}},
 	}
 }
@@ -25,6 +26,7 @@ func TestPlanThatCannotBeUndoneWaitsForHQ(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			a, next := New(0, 1, 2, 1, Memory{}), firstPlan()
+			next.Tokens = nil
 			change(next)
 			next.Epoch, next.Withdrawn = 2, []plan.Version{"v2"}
 			inForce := func(when string, want plan.Epoch) {
@@ -45,6 +47,9 @@ func TestPlanThatCannotBeUndoneWaitsForHQ(t *testing.T) {
 			inForce("after a late answer", 1)
 			a.Confirmed(linkSilence, a.Begin(linkSilence, nil, nil), health.Confirmation{Epoch: 3})
 			inForce("once HQ has moved on", 1)
+			if tokens := a.ForCallers().Tokens; len(tokens) > 0 {
+				t.Errorf("callers may use %v", tokens)
+			}
 
 			next.Epoch = 3
 			a.Offer(linkSilence, next, &plan.Signed{})

@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 	"kestrel/internal/relay"
 	"kestrel/internal/wire"
 )
@@ -26,9 +27,7 @@ const (
 func (s *site) pollPlans(ctx context.Context, replica string) {
 	var backoff clock.Backoff
 	for ctx.Err() == nil {
-		s.mu.Lock()
-		newest := s.rules.Offered()
-		s.mu.Unlock()
+		newest := s.offered()
 		call, cancel := context.WithTimeout(ctx, wire.MaxHold+exchangeTimeout)
 		answer, err := wire.Call[wire.PlanAnswer](call, s.link, replica, wire.PathPlan, wire.PlanRequest{After: newest})
 		cancel()
@@ -40,10 +39,16 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 		if err == nil {
 			backoff.Reset()
 		}
-		if err != nil || answer.Plan == nil {
+		if err != nil || s.offered() == newest {
 			backoff.Wait(ctx)
 		}
 	}
+}
+
+func (s *site) offered() plan.Epoch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rules.Offered()
 }
 
 // exchange reports to HQ at once when something has changed, and otherwise at the rules' pace.

@@ -36,7 +36,7 @@ func (s *site) settledPlan(ctx context.Context) (p *plan.Plan) {
 		if !s.rules.Current() && now < s.rules.Settles() {
 			return s.rules.Settles()
 		}
-		p = s.plan
+		p = s.rules.ForCallers()
 		return now
 	})
 	return p
