@@ -70,7 +70,7 @@ const (
 	// rest lets a run start from a fleet that has finished its swaps, and end with any straggling verdict seen.
 	rest = time.Second
 	// downloadTime is the wire time of the model that fills the links.
-	downloadTime = 10 * time.Second
+	downloadTime = 25 * time.Second
 )
 
 // Run runs the benchmark.
