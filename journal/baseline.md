@@ -14,9 +14,20 @@ a rollback from the whole signed plan.
 
 We did not run 600 MB to 60 nodes at this commit, only later. By the ratio above it would take over four minutes.
 
+## Beside the finished system
+
+These alternated on one 32-core machine, against `94ea2a9` for delivery and `51a9ea3` for rollback, with the baseline unchanged.
+
+| Benchmark | Baseline | Then |
+|---|---|---|
+| Rollback, 1,500 nodes, ms | 585, 670, 621; 346, 471, 502; 525, 422, 547 | 90, 120, 84; 81, 97, 86; 75, 90, 95 |
+| Delivery of 100 MB to 60 nodes, over wire time | 5.545, 5.112, 5.106 | 1.037, 1.028, 1.056 |
+
+Rollback is 5.8 times as fast by the medians, and delivery 4.9 times. The peers' figures that set our targets came from prototypes; we measured no peer ourselves.
+
 ## The baseline needs help to give a figure
 
-Unchanged, its 3,000-node benchmark stalled a line in all three tries on the quiet machine, and so gave no result. For the first two rows we
+Unchanged, its 3,000-node benchmark stalled a line in all three tries on the quiet machine, and so gave no result. For the first table's two top rows we
 built it with stalls excused (`!v.Overloaded.Load()` made `false` in `lab/check/verdicts.go`) and with nodes at niceness 19, as the lab now runs
 them; for the second, also with today's share of cores for the cameras. That favours the baseline. Those labs were ended by a time limit before their
 last run, so their checks of epochs did not run.

@@ -13,7 +13,8 @@ Packages built from `6139e1c` went on eight machines, as in `docs/install.md` an
 Of 2,980 parts none was late or unjudged.
 
 The machines had neither systemd as their init nor `sudo`, so the roles ran as the user `kestrel` in the way of "Without systemd".
-**The units have still never been started.** Files were copied without `scp`. The page now says what to do without `sudo`, points to the
+The units were started later, under systemd 252 on one Debian 12 machine, with the ONNX example. That showed that they did not restart
+a service after a panic (`d304869`). Files were copied without `scp`. The page now says what to do without `sudo`, points to the
 way without systemd at the top, and explains why `hq init` prints other steps than it gives.
 
 ## Power loss
