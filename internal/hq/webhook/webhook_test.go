@@ -213,10 +213,9 @@ func TestAHungOrGoneReceiverDelaysNoOther(t *testing.T) {
 	}
 	stop()
 	running.Wait()
-	close(arrived)
 	counts := map[string]int{}
-	for name := range arrived {
-		counts[name]++
+	for len(arrived) > 0 { // it stays open, since a receiver's handler may outlive the call
+		counts[<-arrived]++
 	}
 	if counts["well"] != 2 || counts["gone"] != 1 || !feeds["gone"].Gone || feeds["hung"].Seen > 2 {
 		t.Errorf("the receivers got %v, and the feeds are %+v", counts, feeds)
