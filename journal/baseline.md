@@ -37,6 +37,8 @@ last run, so their checks of epochs did not run.
 - **The cameras were the first bottleneck, twice.** An open-loop generator with no bound on waiting parts grew to over 60 GB once the machine fell
   behind. With a bound, the machine still never recovered from a burst although a quarter of it was idle: each overdue part woke 50 times a second to
   see whether it might ask another node. That was a fault of the station client, and overdue parts now look ever less often.
+- **A download of 10 s was too short to fill 24 links at once.** With 3,000 nodes on one machine, some were four fifths done before the rollback could
+  begin, and the benchmark gave no figure. It now lasts 25 s.
 - **A quarter of the fleet on a quarter of the cores is not a model of the whole.** 750 nodes left 8 cores 75% idle at rest and rolled back in 110 ms.
   3,000 nodes on 32 cores did anything from 170 ms to 4.8 s with the same design, depending on the machine and the minute. We did not find out
   how much of that is shared caches, hyperthreads, the one disk or the host's other tenants. Only separate machines gave a steady answer.
