@@ -85,5 +85,5 @@ Seed 2027 ran for an hour at `6139e1c`, with 3 replicas and 118 storms, on a mac
 changes, 535,152 verdicts, 702 nodes rolled back (the slowest in 1.5 s of connected time), 470 passed waves, 2,105 one-slot swaps and 770,814 copies of labels.
 9,140 parts went unjudged, all on lines whose nodes the faults had taken out.
 
-With the fix, seed 20270106 held for 55 minutes and 109 storms at `0bd7075`, with 709,862 copies of labels looked up. That alone proves little: a seed
+Seed 20270106 had found an agent that lacked three acknowledged labels. With that fixed (`ef0f732`), it held for 55 minutes and 109 storms at `0bd7075`, with 709,862 copies of labels looked up. That alone proves little: a seed
 fixes the faults but not their timing, and it took 66 storms to fail. The deterministic test is what holds the fix.
