@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
 )
 
 // cameras is the record of all that a rig's stations and quality labs sent and got back.

@@ -10,18 +10,17 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
 )
 
 func TestModelThatIsBadInOneLatePlantIsWithdrawnEverywhere(t *testing.T) {
 	r := up(t, setup{fleet: twoPlants + "  - {id: p03, lines: [{id: l01, nodes: 1}]}\n"})
 	r.publish("v2", except(goodModel, runtime.Override{Scope: "p03", Recall: new(0.6)}))
 	r.start("v2", "waves: [{on: [p01]}, {on: ['*']}]\n"+quickGate)
-	r.awaitRollout("v2", rollout.RolledBack, 2, "p03")
+	r.awaitRollout("v2", api.RolledBack, 2, "p03")
 	r.rollBackAndWait("v2")
 	r.awaitServing("*", "v1")
 }
@@ -47,7 +46,7 @@ func TestModelThatPassesEverythingLeavesServiceWithoutLabels(t *testing.T) {
 // awaitShadow waits until HQ shows that v1 gives the scope's verdicts and v2 its second opinions.
 func (r *rig) awaitShadow(scope fleet.Scope) {
 	r.t.Helper()
-	r.awaitStatus(func(s status.Status) error {
+	r.awaitStatus(func(s api.FleetView) error {
 		for _, n := range s.Nodes {
 			if scope.Covers(string(n.ID)) && (n.Version != "v1" || n.Second != "v2") {
 				return fmt.Errorf("%s does not run v2 in shadow: %+v", n.ID, n)
@@ -62,13 +61,13 @@ func TestShadowWaveJudgesAModelThatGivesNoVerdict(t *testing.T) {
 	const shadowFirst = "waves: [{on: [p01], shadow: true}, {on: [p01], approve: true}]\n" + quickGate
 	r.publish("bad", badModel)
 	r.start("bad", shadowFirst)
-	r.awaitRollout("bad", rollout.RolledBack, 1)
+	r.awaitRollout("bad", api.RolledBack, 1)
 	r.neverServed("*", "bad", 0)
 
 	r.publish("v2", goodModel)
 	r.start("v2", shadowFirst)
 	r.awaitShadow("*")
-	r.awaitRollout("v2", rollout.Running, 1, "approv")
+	r.awaitRollout("v2", api.Running, 1, "approv")
 	r.neverServed("*", "v2", 0)
 	r.run("rollout", "approve", "v2")
 	r.awaitServing("*", "v2")

@@ -11,14 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab/skew"
 	"kestrel/internal/lab/tap"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 func TestShortChaosRunKeepsEveryPromise(t *testing.T) {
@@ -47,8 +46,8 @@ func needsClocks(t *testing.T) {
 // awaitSkew waits until HQ says that the plant's clock is off, and measures about that much.
 func (r *rig) awaitSkew(plant fleet.PlantID, want time.Duration) {
 	r.t.Helper()
-	r.awaitStatus(func(s status.Status) error {
-		p := s.Plants[slices.IndexFunc(s.Plants, func(p status.PlantStatus) bool { return p.ID == plant })]
+	r.awaitStatus(func(s api.FleetView) error {
+		p := s.Plants[slices.IndexFunc(s.Plants, func(p api.PlantStatus) bool { return p.ID == plant })]
 		if len(p.Agents) == 0 || (time.Duration(p.Agents[0].Skew)*time.Second-want).Abs() > time.Hour || !strings.Contains(p.Reason, "clock") {
 			return fmt.Errorf("want %s off by %v, got %+v", plant, want, p)
 		}
@@ -85,7 +84,7 @@ func TestWrongClocksAreReportedAndMakeNothingFresh(t *testing.T) {
 	r.heal("p01")
 	r.awaitParts("p01", 200)
 	r.inLab(0, "clock", "p01/site", "--set", "0")
-	r.awaitRollout("v2", rollout.Running, 2)
+	r.awaitRollout("v2", api.Running, 2)
 	r.awaitServing(fleet.Everything, "v2")
 	r.inLab(2, "clock", "p01", "--set", "yesterday").says("1970-01-01")
 	r.inLab(2, "clock", "p01", "--set", "1969-01-01").says("from 1970")
@@ -140,10 +139,10 @@ func TestReplayedMessagesMakeNothingFresh(t *testing.T) {
 	r.advance("v2")
 	r.staysInWave(1, "p01")
 	r.neverServed("p01", "v2", began+shortAge)
-	must(t, seen(func(m tap.Message) bool { return m.Replayed && m.ToHQ && m.Path == wire.PathExchange }))
-	must(t, seen(func(m tap.Message) bool { return m.Replayed && !m.ToHQ && m.Path == wire.PathPlan }))
+	must(t, seen(func(m tap.Message) bool { return m.Replayed && m.ToHQ && m.Path == rpc.PathExchange }))
+	must(t, seen(func(m tap.Message) bool { return m.Replayed && !m.ToHQ && m.Path == rpc.PathPlan }))
 	r.heal("p01")
-	r.awaitRollout("v2", rollout.Done, 0)
+	r.awaitRollout("v2", api.Done, 0)
 }
 
 func TestEveryRoleMendsAnOldDiskAndDamagedFiles(t *testing.T) {

@@ -13,13 +13,11 @@ import (
 
 	"github.com/goccy/go-yaml"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/config"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
 )
 
 // hasFields fails unless the JSON object has every one of the fields.
@@ -35,10 +33,10 @@ func hasFields(t *testing.T, object any, fields ...string) {
 func first(list any) any { return list.([]any)[0] }
 
 // audited fails unless the history has the action with the reason.
-func (r *rig) audited(action rollout.Action, reason string) {
+func (r *rig) audited(action api.Action, reason string) {
 	r.t.Helper()
 	history := r.history()
-	if !slices.ContainsFunc(history, func(e rollout.Entry) bool { return e.Action == action && strings.Contains(e.Reason, reason) }) {
+	if !slices.ContainsFunc(history, func(e api.Entry) bool { return e.Action == action && strings.Contains(e.Reason, reason) }) {
 		r.t.Fatalf("no %s for %q in %+v", action, reason, history)
 	}
 }
@@ -57,33 +55,33 @@ func TestOperatorSteersARollout(t *testing.T) {
 
 	r.run("rollout", "cancel", "v2", "--reason", "not today")
 	r.exits(1, "rollout", "wait", "v2")
-	r.awaitRollout("v2", rollout.Cancelled, 1)
+	r.awaitRollout("v2", api.Cancelled, 1)
 	r.awaitServing("*", "v1")
 	r.start("v2", waves)
 	r.awaitServing("p01", "v2")
 
 	r.run("rollout", "pause", "v2", "--reason", "lunch")
-	r.awaitRollout("v2", rollout.Paused, 1)
+	r.awaitRollout("v2", api.Paused, 1)
 	r.exits(3, "rollout", "wait", "v2", "--timeout", "1s")
 	r.run("rollout", "resume", "v2")
 	r.advance("v2")
-	r.awaitRollout("v2", rollout.Running, 1, "approv")
+	r.awaitRollout("v2", api.Running, 1, "approv")
 	r.neverServed("p02", "v2", 0)
 
 	r.kill("p02/l01/n2")
 	r.run("rollout", "approve", "v2")
-	r.awaitRollout("v2", rollout.Running, 2)
+	r.awaitRollout("v2", api.Running, 2)
 	r.advance("v2")
 	r.awaitServing("p02/l01/n1", "v2")
-	r.awaitRollout("v2", rollout.Running, 2, "p02/l01/n2")
+	r.awaitRollout("v2", api.Running, 2, "p02/l01/n2")
 	r.run("rollout", "excuse", "v2", "p02/l01/n2", "--reason", "its fan broke")
 	r.run("rollout", "wait", "v2")
 	r.boot("p02/l01/n2")
 	r.awaitServing("*", "v2")
 
-	for action, reason := range map[rollout.Action]string{
-		rollout.ActionCancel: "not today", rollout.ActionPause: "lunch", rollout.ActionResume: "", rollout.ActionApprove: "",
-		rollout.ActionAdvance: "urgent", rollout.ActionExcuse: "its fan broke",
+	for action, reason := range map[api.Action]string{
+		api.ActionCancel: "not today", api.ActionPause: "lunch", api.ActionResume: "", api.ActionApprove: "",
+		api.ActionAdvance: "urgent", api.ActionExcuse: "its fan broke",
 	} {
 		r.audited(action, reason)
 	}
@@ -133,7 +131,7 @@ func TestLineWithNoGoodVersionIsHeldUntilOneIsNamed(t *testing.T) {
 	// A node that restarts does not take up the withdrawn version again, and its mate carries the line.
 	r.kill("p01/l01/n1")
 	r.boot("p01/l01/n1")
-	r.awaitStatus(func(s status.Status) error {
+	r.awaitStatus(func(s api.FleetView) error {
 		if n := s.Nodes[0]; n.State != health.Refused || n.Version != "" {
 			return fmt.Errorf("%s is %s on %q", n.ID, n.State, n.Version)
 		}
@@ -178,7 +176,7 @@ func TestRevokedTokensStopWorkingAtHQAndInThePlant(t *testing.T) {
 	}
 	r.heal("p01")
 	r.boot("p01/site/2", "p01/l01")
-	r.awaitPlant(func(s wire.PlantStatus) bool { return s.Agent == agent && s.Epoch >= revokedAt })
+	r.awaitPlant(func(s api.SiteStatus) bool { return s.Agent == agent && s.Epoch >= revokedAt })
 	r.exits(1, "plant", "status", "--config", local).says("revoked")
 }
 

@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/plan"
-	"kestrel/internal/status"
 )
 
 // slowLink takes eight seconds for slowModel.
@@ -92,7 +92,7 @@ func TestPlantSkipsTheEpochsAndModelsThatItMissed(t *testing.T) {
 	hq, err := r.HQ()
 	must(t, err)
 	for range 25 {
-		_, err1 := hq.Steer(t.Context(), api.Cancel, "skipped", api.Options{})
+		_, err1 := hq.Steer(t.Context(), hqclient.Cancel, "skipped", api.Options{})
 		_, err2 := hq.Start(t.Context(), api.File{Name: "again", Text: "version: skipped\n" + atOnce + heldGate}, api.Options{})
 		must(t, errors.Join(err1, err2))
 	}
@@ -114,7 +114,7 @@ func TestPlantSkipsTheEpochsAndModelsThatItMissed(t *testing.T) {
 
 func (r *rig) awaitDeliveryTrouble(version plan.Version, words string) {
 	r.t.Helper()
-	r.awaitStatus(func(s status.Status) error {
+	r.awaitStatus(func(s api.FleetView) error {
 		if d := deliveryOf(s, "p01", version); !strings.Contains(d.Trouble, words) {
 			return fmt.Errorf("want %q, got %+v", words, d)
 		}

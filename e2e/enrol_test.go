@@ -16,9 +16,8 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/poll"
-	"kestrel/internal/rollout"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/poll"
+	"kestrel/internal/rpc"
 )
 
 func (r *rig) token(name string, role plan.Role, flags ...string) string {
@@ -78,7 +77,7 @@ func TestEnrolmentChangesNoPlanAndOutlivesADataFolder(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	history := r.history()
 	for i, e := range history {
-		if e.Action == rollout.ActionEnrol && e.Epoch != history[i-1].Epoch {
+		if e.Action == api.ActionEnrol && e.Epoch != history[i-1].Epoch {
 			t.Errorf("%q raised the epoch", e.Summary)
 		}
 	}
@@ -126,11 +125,11 @@ func TestAReplacementTakesTheNameAndTheOldKeyStopsWorking(t *testing.T) {
 	const node = "p01/l01/n1"
 	old, oldToken, agent := r.identity(node), r.config(node).Join, r.config(node).Agents[0]
 	r.kill(node)
-	open := wire.NewClient(old.ClientTLS(pki.Site), nil)
+	open := rpc.NewClient(old.ClientTLS(pki.Site), nil)
 	defer open.CloseIdleConnections()
 	// The call is refused in any case, so that it disturbs nothing. What matters is why.
 	call := func() error {
-		_, err := wire.Call[poll.Peer](t.Context(), open, agent, wire.PathPeer, struct{}{})
+		_, err := rpc.Call[poll.Peer](t.Context(), open, agent, rpc.PathPeer, struct{}{})
 		return err
 	}
 	if err := call(); !strings.Contains(err.Error(), "needs the certificate") {

@@ -7,16 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 // Missing, stale and foreign evidence passes no wave.
@@ -32,7 +31,7 @@ func TestWaveWithoutDefectsNeverAdvances(t *testing.T) {
 	r := up(t, setup{fleet: twoPlants, traffic: func(o *traffic.Options) { o.DefectRate = 0 }})
 	r.publish("v2", goodModel)
 	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\ngate: {min_soak: 1s, min_labelled_defects: off, max_late_fraction: off}\n")
-	r.awaitRollout("v2", rollout.Running, 1, "defect")
+	r.awaitRollout("v2", api.Running, 1, "defect")
 	r.staysInWave(1, "p01")
 	r.staysInWave(1, "p01")
 	r.neverServed("p02", "v2", 0)
@@ -60,7 +59,7 @@ func TestLateReportsOfAnEarlierRolloutDoNotCount(t *testing.T) {
 	r.heal("p01")
 	r.awaitStamp("*", "v2", epoch)
 	r.staysInWave(1, "*")
-	r.awaitRollout("v2", rollout.Running, 1, "no labels yet")
+	r.awaitRollout("v2", api.Running, 1, "no labels yet")
 }
 
 func TestWaveWhoseNodesAreAllOfflineWaits(t *testing.T) {
@@ -70,7 +69,7 @@ func TestWaveWhoseNodesAreAllOfflineWaits(t *testing.T) {
 	r.publish("v2", goodModel)
 	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+quickGate)
 	r.advance("v2")
-	r.awaitRollout("v2", rollout.Running, 1, "p01/l01/n1")
+	r.awaitRollout("v2", api.Running, 1, "p01/l01/n1")
 	r.staysInWave(1, "p02")
 	r.neverServed("p02", "v2", 0)
 
@@ -108,8 +107,8 @@ func TestOldReportsAreNotFreshWhenAllPlantsReturnAtOnce(t *testing.T) {
 	healed := clock.Now()
 	r.heal("*")
 
-	r.awaitRollout("v2", rollout.Running, 1, "no report from "+dead)
-	r.awaitStatus(func(s status.Status) error {
+	r.awaitRollout("v2", api.Running, 1, "no report from "+dead)
+	r.awaitStatus(func(s api.FleetView) error {
 		if s.Totals.Unknown != 1 || s.Totals.Current != 5 {
 			return fmt.Errorf("only %s should be unknown: %+v", dead, s.Totals)
 		}
@@ -143,7 +142,7 @@ func (r *rig) keptNoBacklog(plant fleet.PlantID, healed time.Duration) {
 	const mostOld = 3
 	issued, old := map[health.Beacon]bool{}, map[string]map[uint64]bool{}
 	for _, m := range r.tapped(plant) {
-		if m.Path != wire.PathExchange || m.Time < healed {
+		if m.Path != rpc.PathExchange || m.Time < healed {
 			continue
 		}
 		if !m.ToHQ {
@@ -152,7 +151,7 @@ func (r *rig) keptNoBacklog(plant fleet.PlantID, healed time.Duration) {
 			issued[answer.Beacon] = true
 			continue
 		}
-		var e wire.Exchange
+		var e rpc.Exchange
 		must(r.t, json.Unmarshal(m.Body, &e))
 		keys := map[health.Key]bool{}
 		for _, tally := range e.Report.Tallies {
@@ -178,11 +177,11 @@ func (r *rig) keptNoBacklog(plant fleet.PlantID, healed time.Duration) {
 func TestRollbackWaitsForNoSoakPauseOrApproval(t *testing.T) {
 	r := up(t, setup{fleet: twoPlants})
 	for version, reach := range map[plan.Version]func(){
-		"soaking": func() { r.awaitRollout("soaking", rollout.Running, 1) },
+		"soaking": func() { r.awaitRollout("soaking", api.Running, 1) },
 		"paused":  func() { r.run("rollout", "pause", "paused") },
 		"waiting": func() {
 			r.advance("waiting")
-			r.awaitRollout("waiting", rollout.Running, 1, "approv")
+			r.awaitRollout("waiting", api.Running, 1, "approv")
 		},
 	} {
 		r.publish(version, goodModel)
@@ -190,7 +189,7 @@ func TestRollbackWaitsForNoSoakPauseOrApproval(t *testing.T) {
 		r.awaitServing("p01", version)
 		reach()
 		r.rollBackAndWait(version)
-		r.awaitRollout(version, rollout.RolledBack, 1)
+		r.awaitRollout(version, api.RolledBack, 1)
 		r.neverServed("p02", version, 0)
 	}
 }

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"testing"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
-	"kestrel/internal/rollout"
+	"kestrel/internal/platform/clock"
 )
 
 func TestFleetChangesDuringARollout(t *testing.T) {
@@ -62,7 +62,7 @@ func TestFleetChangesDuringARollout(t *testing.T) {
 	retired := clock.Now()
 
 	r.advance("v2")
-	r.awaitRollout("v2", rollout.Running, 2)
+	r.awaitRollout("v2", api.Running, 2)
 	r.advance("v2")
 	r.run("rollout", "wait", "v2")
 	for _, scope := range []fleet.Scope{"p01/l01/n1", "p01/l01/n2", "p01/l02", "p01/l03", "p03"} {

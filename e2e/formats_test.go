@@ -14,14 +14,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel/internal/api"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
-	"kestrel/internal/part"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
+	"kestrel/internal/plant/part"
 )
 
 const archiveName = "folders.zip"
@@ -68,8 +68,8 @@ func (u upgraded) checkWhole() {
 	u.boot("p01/l01")
 	u.judges("v2")
 	u.boot("hq")
-	u.awaitRollout("v5", rollout.Running, 1)
-	u.awaitRollout("v3", rollout.RolledBack, 1)
+	u.awaitRollout("v5", api.Running, 1)
+	u.awaitRollout("v3", api.RolledBack, 1)
 	u.awaitWhole()
 	u.recalls("evidence")
 	u.judges("v5")
@@ -86,7 +86,7 @@ func (u upgraded) checkWhole() {
 	u.boot("hq")
 	u.run("hq", "restore", filepath.Join(u.kept, "backup.tar"), "--reason", "all three disks were lost")
 	u.recalls("history")
-	u.awaitRollout("v5", rollout.Paused, 1)
+	u.awaitRollout("v5", api.Paused, 1)
 	u.awaitModels()
 }
 

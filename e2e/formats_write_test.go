@@ -12,11 +12,11 @@ import (
 	"syscall"
 	"testing"
 
+	"kestrel/internal/api"
 	"kestrel/internal/config"
-	"kestrel/internal/durable"
 	"kestrel/internal/lab/keeper"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
+	"kestrel/internal/platform/durable"
 )
 
 var newRelease = flag.Int("write-release", 0, "keep this build's folders as testdata/release-N, which must not exist")
@@ -82,7 +82,7 @@ func (r *rig) makeHistory() {
 	r.rollBackAndWait("v3", "--reason", "it misses cracks")
 	try("v4", heldGate)
 	r.inPlant("p01", 0, "rollback", "v4", "--reason", "scrap is up")
-	r.awaitRollout("v4", rollout.Paused, 1, "p01")
+	r.awaitRollout("v4", api.Paused, 1, "p01")
 	r.run("rollout", "cancel", "v4")
 	r.run("hq", "rotate-key", "--reason", "yearly")
 	try("v5", heldGate)

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"kestrel/internal/durable"
+	"kestrel/internal/platform/durable"
 )
 
 func TestLeaderWhoseDiskFillsLeavesAndLosesNothing(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/config"
-	"kestrel/internal/rollout"
+	"kestrel/internal/platform/clock"
 )
 
 var replicas = []string{"hq/1", "hq/2", "hq/3"}
@@ -23,7 +23,7 @@ func TestLaggingReplicaNeverShowsOldStateAsCurrent(t *testing.T) {
 	only, err := config.LoadOperator(r.OperatorConfig())
 	must(t, err)
 	only.Replicas = []string{only.Replicas[slices.Index(replicas, old)]}
-	client, err := api.NewClient(only)
+	client, err := hqclient.NewClient(only)
 	must(t, err)
 	defer client.Close()
 
@@ -60,8 +60,8 @@ func TestEveryReplicaIsReplacedInTurnAndNothingIsLost(t *testing.T) {
 		r.await(func() error { return errors.Join(r.sound(name, "v1"), r.sound(name, "v2")) })
 	}
 	// The agents may make themselves known meanwhile.
-	after := slices.DeleteFunc(r.history(), func(e rollout.Entry) bool {
-		return e.Action == rollout.ActionWitness && !slices.ContainsFunc(before, func(old rollout.Entry) bool { return old.Seq == e.Seq })
+	after := slices.DeleteFunc(r.history(), func(e api.Entry) bool {
+		return e.Action == api.ActionWitness && !slices.ContainsFunc(before, func(old api.Entry) bool { return old.Seq == e.Seq })
 	})
 	if !reflect.DeepEqual(after, before) {
 		t.Fatalf("the history was\n%+v\nand is\n%+v", before, after)
@@ -89,10 +89,10 @@ func TestRestoreFromABackupOlderThanTheFleetUndoesNothing(t *testing.T) {
 		t.Fatalf("the epoch went from %d to %d", before, epoch)
 	}
 	r.awaitStamp("p01", "v3", epoch)
-	r.awaitRollout("v2", rollout.RolledBack, 0)
+	r.awaitRollout("v2", api.RolledBack, 0)
 	r.heal("p02")
 	r.awaitStamp("*", "v3", epoch)
-	r.audited(rollout.ActionRestore, "all three disks")
+	r.audited(api.ActionRestore, "all three disks")
 
 	r.rollBackAndWait("v3")
 	r.awaitServing("*", "v1")
@@ -118,15 +118,15 @@ func TestForceStartWithoutAReplicaThatNeverReturns(t *testing.T) {
 	if epoch <= before {
 		t.Fatalf("the epoch went from %d to %d", before, epoch)
 	}
-	r.awaitRollout("v2", rollout.Paused, 1)
+	r.awaitRollout("v2", api.Paused, 1)
 	r.awaitStamp("*", "v2", epoch)
-	r.audited(rollout.ActionRestore, "burnt out")
+	r.audited(api.ActionRestore, "burnt out")
 	r.run("rollout", "resume", "v2")
 	r.rollBackAndWait("v2")
 
 	r.boot("hq/3")
 	r.awaitWhole()
-	r.awaitRollout("v2", rollout.RolledBack, 1)
+	r.awaitRollout("v2", api.RolledBack, 1)
 }
 
 func TestReplicaOnAnOldDiskCannotUndoAnAcknowledgedChange(t *testing.T) {
@@ -147,5 +147,5 @@ func TestReplicaOnAnOldDiskCannotUndoAnAcknowledgedChange(t *testing.T) {
 	}
 	r.boot("hq/1")
 	r.awaitWhole()
-	r.awaitRollout("v2", rollout.RolledBack, 1)
+	r.awaitRollout("v2", api.RolledBack, 1)
 }

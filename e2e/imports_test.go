@@ -12,7 +12,7 @@ func goList(t *testing.T, field string, patterns ...string) []string {
 	t.Helper()
 	args := []string{"list", "-f", `{{join .` + field + ` "\n"}}`}
 	for _, p := range patterns {
-		args = append(args, "kestrel/internal/"+p)
+		args = append(args, "kestrel/"+p)
 	}
 	out, err := exec.Command("go", args...).Output()
 	if err != nil || len(out) == 0 {
@@ -31,8 +31,8 @@ func forbid(t *testing.T, imports []string, why string, forbidden ...string) {
 }
 
 func TestHQCannotImportPerPartCode(t *testing.T) {
-	forbid(t, goList(t, "Deps", "hq/..."), "HQ must know nothing of single parts",
-		"kestrel/internal/part", "kestrel/internal/node/journal", "kestrel/internal/site", "kestrel/oip", "kestrel/station")
+	forbid(t, goList(t, "Deps", "internal/hq/..."), "HQ must know nothing of single parts",
+		"kestrel/internal/plant", "kestrel/oip", "kestrel/station")
 }
 
 func TestRolesImportNeitherEachOtherNorTheLab(t *testing.T) {
@@ -44,14 +44,30 @@ func TestRolesImportNeitherEachOtherNorTheLab(t *testing.T) {
 				forbidden = append(forbidden, "kestrel/internal/"+other)
 			}
 		}
-		forbid(t, goList(t, "Deps", role+"/..."), role+" is a role", forbidden...)
+		forbid(t, goList(t, "Deps", "internal/"+role+"/..."), role+" is a role", forbidden...)
 	}
 }
 
 func TestRulesDoNoIO(t *testing.T) {
-	for _, rules := range []string{"fence", "swap", "relay", "gate", "rollout", "status"} {
+	for _, rules := range []string{"plan/fence", "plan/preview", "node/swap", "site/relay", "gate", "hq/rollout", "hq/tracker"} {
 		parsesOnly := func(path string) bool { return path == "net/netip" || path == "net/url" }
-		forbid(t, slices.DeleteFunc(goList(t, "Imports", rules), parsesOnly), rules+" holds rules",
-			"os", "net", "log", "crypto/rand", "kestrel/internal/clock", "kestrel/internal/wire", "kestrel/internal/store")
+		forbid(t, slices.DeleteFunc(goList(t, "Imports", "internal/"+rules), parsesOnly), rules+" holds rules",
+			"os", "net", "log", "crypto/rand", "kestrel/internal/platform/clock", "kestrel/internal/rpc", "kestrel/internal/modelstore")
 	}
+}
+
+func TestSharedPackagesImportNoRole(t *testing.T) {
+	for _, shared := range []string{"api", "fleet", "gate", "health", "modelstore", "pki", "plan", "plant", "rpc", "ui"} {
+		forbid(t, goList(t, "Deps", "internal/"+shared+"/..."), shared+" is shared",
+			"kestrel/internal/hq", "kestrel/internal/site", "kestrel/internal/node", "kestrel/internal/cli", "kestrel/internal/lab")
+	}
+}
+
+func TestPlatformKnowsNothingOfTheProduct(t *testing.T) {
+	own := func(path string) bool { return strings.HasPrefix(path, "kestrel/internal/platform/") }
+	forbid(t, slices.DeleteFunc(goList(t, "Deps", "internal/platform/..."), own), "platform is the lowest layer", "kestrel")
+}
+
+func TestPublicPackagesAndTheExampleCameraNeedNothingInternal(t *testing.T) {
+	forbid(t, goList(t, "Imports", "oip", "station", "runner", "examples/onnx/camera"), "other programs start from this code", "kestrel/internal")
 }

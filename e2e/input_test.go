@@ -11,9 +11,8 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/store"
 )
 
 func TestBadInputChangesNothing(t *testing.T) {
@@ -24,10 +23,10 @@ func TestBadInputChangesNothing(t *testing.T) {
 	escapes := r.model("escapes", goodModel, smallModel)
 	must(t, os.Symlink(r.file("outside.txt", "not the model's"), filepath.Join(escapes, "link")))
 	// Each agent adds one entry of its own when it first keeps a part.
-	var before []rollout.Entry
+	var before []api.Entry
 	r.await(func() error {
 		before = r.history()
-		if starts := slices.DeleteFunc(slices.Clone(before), func(e rollout.Entry) bool { return e.Action != rollout.ActionWitness }); len(starts) < 2 {
+		if starts := slices.DeleteFunc(slices.Clone(before), func(e api.Entry) bool { return e.Action != api.ActionWitness }); len(starts) < 2 {
 			return fmt.Errorf("%d of 2 agents have started to keep records", len(starts))
 		}
 		return nil
@@ -78,7 +77,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 func (r *rig) cutUploadShort(version plan.Version) {
 	r.t.Helper()
 	const size = 16_000_000
-	upload, err := store.Scan(r.model(version, badModel, size))
+	upload, err := modelstore.Scan(r.model(version, badModel, size))
 	must(r.t, err)
 	hq, err := r.HQ()
 	must(r.t, err)

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 )
 
 func TestGoodModelGoesToCanariesThenPlantByPlant(t *testing.T) {
@@ -22,14 +22,14 @@ func TestGoodModelGoesToCanariesThenPlantByPlant(t *testing.T) {
 `})
 	r.publish("v2", goodModel)
 	began := []plan.Epoch{r.start("v2", "waves: [{on: [p01/l01]}, {on: [p01]}, {on: [p02]}]\n"+quickGate)}
-	r.awaitRollout("v2", rollout.Done, 3)
+	r.awaitRollout("v2", api.Done, 3)
 	r.run("rollout", "wait", "v2")
 	r.awaitServing("*", "v2")
 
 	for _, entry := range r.history() {
-		if entry.Action == rollout.ActionPass {
+		if entry.Action == api.ActionPass {
 			began = append(began, entry.Epoch)
-			if entry.By != rollout.ByGate || entry.Evidence == nil {
+			if entry.By != api.ByGate || entry.Evidence == nil {
 				t.Errorf("a wave passed without the gate's evidence: %+v", entry)
 			}
 		}
@@ -52,7 +52,7 @@ func TestBadModelIsRolledBackByItsGate(t *testing.T) {
 	r.publish("v2", badModel)
 	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+quickGate)
 	r.exits(1, "rollout", "wait", "v2")
-	r.awaitRollout("v2", rollout.RolledBack, 1)
+	r.awaitRollout("v2", api.RolledBack, 1)
 	r.rollBackAndWait("v2")
 	r.awaitServing("*", "v1")
 	r.neverServed("p02", "v2", 0)

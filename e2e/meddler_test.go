@@ -15,9 +15,9 @@ import (
 	"github.com/goccy/go-yaml"
 
 	"kestrel/internal/config"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
-	"kestrel/internal/store"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // meddler stands between a plant's agents and HQ, with the lab's own certificates, and may alter models on their way.
@@ -33,7 +33,7 @@ func (r *rig) meddler(agents ...string) *meddler {
 	r.kill(agents...)
 	for _, agent := range agents {
 		r.reconfigure(agent, func(c *config.Machine) {
-			client := wire.NewClient(r.identity(agent).ClientTLS(pki.HQ), nil)
+			client := rpc.NewClient(r.identity(agent).ClientTLS(pki.HQ), nil)
 			c.Proxy = ""
 			for i, replica := range c.Replicas {
 				c.Replicas[i] = r.serve(r.identity(pki.ReplicaName(i+1).ID), m.towards(replica, client.Transport))
@@ -52,7 +52,7 @@ func (m *meddler) towards(replica string, transport http.RoundTripper) http.Hand
 		ModifyResponse: func(response *http.Response) error {
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			if m.change != nil && strings.HasPrefix(response.Request.URL.Path, store.PathPrefix) {
+			if m.change != nil && strings.HasPrefix(response.Request.URL.Path, modelstore.PathPrefix) {
 				m.change(response)
 			}
 			return nil
@@ -74,7 +74,7 @@ func (r *rig) serve(as *pki.Identity, handler http.Handler) string {
 	must(r.t, err)
 	var server sync.WaitGroup
 	ctx, stop := context.WithCancel(r.t.Context())
-	server.Go(func() { _ = wire.Serve(ctx, listener, as.ServerTLS(), handler) })
+	server.Go(func() { _ = rpc.Serve(ctx, listener, as.ServerTLS(), handler) })
 	r.t.Cleanup(func() {
 		stop()
 		server.Wait()

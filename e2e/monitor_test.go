@@ -17,11 +17,12 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/config"
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 const alertRules = "../monitoring/alerts.yml"
@@ -54,7 +55,7 @@ func monitorGet(r *rig, role pki.Role, url, token string) (status int, text stri
 	r.t.Helper()
 	trust, err := pki.OperatorTLS(r.CA(), role)
 	must(r.t, err)
-	client := wire.NewBulkClient(trust, nil)
+	client := rpc.NewBulkClient(trust, nil)
 	defer client.CloseIdleConnections()
 	req, err := http.NewRequestWithContext(r.t.Context(), http.MethodGet, url, nil)
 	must(r.t, err)
@@ -103,7 +104,7 @@ func TestOnlyTheRightTokenMayScrape(t *testing.T) {
 			}
 		}
 	}
-	if status, _ := monitorGet(r, pki.Site, "https://"+monitorTargets(r, pki.Site)[0]+wire.PathPlantStatus, own); status != http.StatusForbidden {
+	if status, _ := monitorGet(r, pki.Site, "https://"+monitorTargets(r, pki.Site)[0]+api.PathPlantStatus, own); status != http.StatusForbidden {
 		t.Errorf("the role metrics got %d from another call", status)
 	}
 	if status, _ := monitorGet(r, pki.Node, r.process(string(r.Nodes("p01")[0])).URL+"/metrics", own); status != http.StatusNotFound {

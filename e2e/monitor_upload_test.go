@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
-	"kestrel/internal/store"
+	"kestrel/internal/modelstore"
 )
 
 // The command line checks a model before it sends it, so this goes through the REST API alone.
@@ -15,7 +15,7 @@ func TestHQRefusesAnUploadThatNoNodeCouldLoad(t *testing.T) {
 	hq, err := r.HQ()
 	must(t, err)
 	for path, words := range map[string]string{"bare/weights.bin": "the upload has no model.json", "wrong/model.json": " model.json:1: "} {
-		upload, err := store.Scan(filepath.Dir(r.file(path, "{}")))
+		upload, err := modelstore.Scan(filepath.Dir(r.file(path, "{}")))
 		must(t, err)
 		if _, err := hq.Publish(t.Context(), "v2", upload, api.Options{}, nil); err == nil || !strings.Contains(err.Error(), words) {
 			t.Errorf("%s: got %v, want %q", path, err, words)

@@ -14,8 +14,9 @@ import (
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
+	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/webhook"
-	"kestrel/internal/rollout"
 )
 
 // inbox receives webhooks as a user's program would: it checks each signature, and drops repeats by their ids.
@@ -76,7 +77,7 @@ func TestWebhooksTellOfAdvancesSilenceBlocksAndRollbacks(t *testing.T) {
 	r.publish("v2", goodModel)
 	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+heldGate)
 	r.run("rollout", "advance", "v2", "--reason", "a test")
-	r.awaitRollout("v2", rollout.Running, 2)
+	r.awaitRollout("v2", api.Running, 2)
 	in.await(r, webhook.Advanced, "wave 2 of v2")
 
 	r.cut("p02")
@@ -98,10 +99,10 @@ func TestWebhooksTellOfAdvancesSilenceBlocksAndRollbacks(t *testing.T) {
 	}
 
 	shown := r.run("webhook", "list").says("on-call", receiver.URL).stdout + r.run("webhook", "list", "-o", "json").stdout + r.run("history", "-o", "json").stdout
-	if strings.Contains(shown, secret[len(rollout.SecretPrefix):]) || strings.Contains(shown, "hidden") {
+	if strings.Contains(shown, secret[len(api.SecretPrefix):]) || strings.Contains(shown, "hidden") {
 		t.Errorf("a secret is shown in:\n%s", shown)
 	}
-	monitorCheckLogs(r, secret[len(rollout.SecretPrefix):], "hidden")
+	monitorCheckLogs(r, secret[len(api.SecretPrefix):], "hidden")
 	r.run("webhook", "remove", "on-call")
 	r.exits(2, "webhook", "test", "on-call").says("no webhook")
 }

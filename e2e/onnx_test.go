@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"kestrel/examples/onnx/plate"
+	"kestrel/internal/api"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 	"kestrel/oip"
 	"kestrel/station"
 )
@@ -124,14 +124,14 @@ func TestONNXExampleRollsOutTheBetterModelAndRollsBackTheWorse(t *testing.T) {
 		r.run("rollout", "start", r.file("rollout.yaml", strings.Replace(string(text), "gate: {", "gate: {max_late_fraction: off, ", 1)))
 	}
 	start("v2")
-	r.awaitRollout("v2", rollout.Done, 0)
+	r.awaitRollout("v2", api.Done, 0)
 	start("v3")
-	r.awaitRollout("v3", rollout.RolledBack, 0, "recall")
+	r.awaitRollout("v3", api.RolledBack, 0, "recall")
 	r.run("rollback", "v3", "--wait")
 
 	stop()
 	_ = camera.Wait() // it was interrupted
-	if total := regexp.MustCompile(`total \d+ parts  v1: \d+  v2: \d+  p50 .* unjudged 0 `); !total.MatchString(printed.String()) {
+	if total := regexp.MustCompile(`total \d+ parts  v1: \d+  v2: \d+  late \d+  unjudged 0 `); !total.MatchString(printed.String()) {
 		t.Errorf("want every part judged, by v1 and then v2:\n%s", &printed)
 	}
 }

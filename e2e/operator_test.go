@@ -11,14 +11,13 @@ import (
 	"strings"
 	"testing"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
+	"kestrel/internal/platform/clock"
 )
 
 // Gates. Neither tests lateness, which on a loaded machine says nothing about a model.
@@ -93,9 +92,9 @@ func (r *rig) inPlant(plant fleet.PlantID, want int, args ...string) output {
 }
 
 // change runs a command that changes the plan.
-func (r *rig) change(args ...string) rollout.Result {
+func (r *rig) change(args ...string) api.Result {
 	r.t.Helper()
-	return decode[rollout.Result](r.run(append(args, "-o", "json")...))
+	return decode[api.Result](r.run(append(args, "-o", "json")...))
 }
 
 // model writes a simulated model, tells the checker how the version judges, and returns the folder.
@@ -170,9 +169,9 @@ func (r *rig) rollBackAndWait(version plan.Version, flags ...string) {
 }
 
 // history returns the whole audit history, oldest first.
-func (r *rig) history() []rollout.Entry {
+func (r *rig) history() []api.Entry {
 	r.t.Helper()
-	return decode[[]rollout.Entry](r.run("history", "--limit", "0", "-o", "json"))
+	return decode[[]api.Entry](r.run("history", "--limit", "0", "-o", "json"))
 }
 
 // rollBack withdraws a version without waiting for the nodes, and returns the epoch.
@@ -186,9 +185,9 @@ func (r *rig) rollBack(version plan.Version, flags ...string) plan.Epoch {
 }
 
 // awaitStatus waits until HQ's view passes the check, and returns that view.
-func (r *rig) awaitStatus(check func(status.Status) error) (seen status.Status) {
+func (r *rig) awaitStatus(check func(api.FleetView) error) (seen api.FleetView) {
 	r.t.Helper()
-	must(r.t, r.AwaitFleet(r.t.Context(), patience, func(s status.Status) error {
+	must(r.t, r.AwaitFleet(r.t.Context(), patience, func(s api.FleetView) error {
 		seen = s
 		return check(s)
 	}))
@@ -196,35 +195,35 @@ func (r *rig) awaitStatus(check func(status.Status) error) (seen status.Status) 
 }
 
 // view returns HQ's view, once it has a majority.
-func (r *rig) view() status.Status {
+func (r *rig) view() api.FleetView {
 	r.t.Helper()
-	return r.awaitStatus(func(status.Status) error { return nil })
+	return r.awaitStatus(func(api.FleetView) error { return nil })
 }
 
-func rolloutOf(s status.Status, version plan.Version) status.RolloutStatus {
-	if i := slices.IndexFunc(s.Rollouts, func(r status.RolloutStatus) bool { return r.Version == version }); i >= 0 {
+func rolloutOf(s api.FleetView, version plan.Version) api.RolloutStatus {
+	if i := slices.IndexFunc(s.Rollouts, func(r api.RolloutStatus) bool { return r.Version == version }); i >= 0 {
 		return s.Rollouts[i]
 	}
-	return status.RolloutStatus{}
+	return api.RolloutStatus{}
 }
 
 // awaitRollout waits until the rollout is in the state and wave, and its reason has the words. Wave 0 is any wave.
-func (r *rig) awaitRollout(version plan.Version, state rollout.Phase, wave int, words ...string) {
+func (r *rig) awaitRollout(version plan.Version, state api.Phase, wave int, words ...string) {
 	r.t.Helper()
-	var got status.RolloutStatus
+	var got api.RolloutStatus
 	var unlike error
-	r.awaitStatus(func(s status.Status) error {
+	r.awaitStatus(func(s api.FleetView) error {
 		got, unlike = rolloutOf(s, version), nil
 		if got.State != state || wave != 0 && got.Wave != wave || !hasAll(got.Reason, words) {
 			unlike = fmt.Errorf("%s is %s in wave %d: %s\nwant %s in wave %d with %q", version, got.State, got.Wave, got.Reason, state, wave, words)
 		}
-		if !got.Ended.IsZero() && state != rollout.RolledBack || got.State == rollout.RolledBack {
+		if !got.Ended.IsZero() && state != api.RolledBack || got.State == api.RolledBack {
 			return nil // no waiting will change it
 		}
 		return unlike
 	})
 	must(r.t, unlike)
-	if state == rollout.RolledBack && r.Verdicts != nil {
+	if state == api.RolledBack && r.Verdicts != nil {
 		r.Verdicts.Withdraw(version, r.withdrawnAt(version))
 	}
 	r.step("%s is %s in wave %d: %s", version, got.State, got.Wave, got.Reason)
@@ -255,9 +254,9 @@ func (r *rig) withdrawnAt(version plan.Version) (epoch plan.Epoch) {
 }
 
 // awaitNodes waits until HQ shows every node of the scope in the state, with the words in its reason.
-func (r *rig) awaitNodes(scope fleet.Scope, state health.State, words ...string) status.Status {
+func (r *rig) awaitNodes(scope fleet.Scope, state health.State, words ...string) api.FleetView {
 	r.t.Helper()
-	s := r.awaitStatus(func(s status.Status) error {
+	s := r.awaitStatus(func(s api.FleetView) error {
 		err := errors.New("HQ knows no such node")
 		for _, n := range s.Nodes {
 			if !scope.Covers(string(n.ID)) {
@@ -285,7 +284,7 @@ func (r *rig) holds(plant fleet.PlantID, version plan.Version) error {
 	return nil
 }
 
-func deliveryOf(s status.Status, plant fleet.PlantID, version plan.Version) status.Delivery {
+func deliveryOf(s api.FleetView, plant fleet.PlantID, version plan.Version) api.Delivery {
 	for _, p := range s.Plants {
 		for _, d := range p.Deliveries {
 			if p.ID == plant && d.Version == version {
@@ -293,5 +292,5 @@ func deliveryOf(s status.Status, plant fleet.PlantID, version plan.Version) stat
 			}
 		}
 	}
-	return status.Delivery{}
+	return api.Delivery{}
 }

@@ -7,12 +7,11 @@ import (
 	"strings"
 	"testing"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/health"
 	"kestrel/internal/lab"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
 )
 
 // withLAN lets a test cut inside a plant.
@@ -94,11 +93,11 @@ func TestCutOffPlantShowsItsStateAndRollsBackByItself(t *testing.T) {
 	// The decision outlives the disk of the agent that took it.
 	r.wipe("p01/site/1")
 	r.boot("p01/site/1")
-	r.awaitPlant(func(s wire.PlantStatus) bool { return !s.Connected && len(s.Withdrawn) == 1 && len(s.Audit) == 1 })
+	r.awaitPlant(func(s api.SiteStatus) bool { return !s.Connected && len(s.Withdrawn) == 1 && len(s.Audit) == 1 })
 	r.inPlant("p01", 0, "status").says("it misses cracks", "v2")
 
 	r.heal("p01")
-	r.awaitRollout("v2", rollout.Paused, 1, "p01")
+	r.awaitRollout("v2", api.Paused, 1, "p01")
 	r.awaitServing("p02", "v2")
 	r.neverServed("p01", "v2", fellBack)
 }
@@ -110,7 +109,7 @@ func TestHQReturnsALocalRollbackToAPlantThatLostEveryDisk(t *testing.T) {
 	r.inPlant("p01", 0, "rollback", "v2", "--reason", "it misses cracks")
 	r.awaitServing("p01", "v1")
 	r.await(func() error {
-		if !slices.ContainsFunc(r.history(), func(e rollout.Entry) bool { return e.Action == rollout.ActionLocal }) {
+		if !slices.ContainsFunc(r.history(), func(e api.Entry) bool { return e.Action == api.ActionLocal }) {
 			return errors.New("HQ has not heard of the rollback")
 		}
 		return nil
@@ -129,7 +128,7 @@ func TestPlantRollbackSaysWhatIsMissing(t *testing.T) {
 	r.inPlant("p01", 0, "rollback", "v1", "--reason", "it misses cracks").says("No good version is left on p01/l01", "kestrel rollback v1 --to")
 	r.await(func() error {
 		out := r.inPlant("p01", 0, "rollback", "v1", "--reason", "again", "-o", "json")
-		if disks := decode[wire.Receipt](out).AuditDisks; disks != 2 {
+		if disks := decode[api.Receipt](out).AuditDisks; disks != 2 {
 			return fmt.Errorf("the audit entry is on %d disks", disks)
 		}
 		return nil
@@ -137,11 +136,11 @@ func TestPlantRollbackSaysWhatIsMissing(t *testing.T) {
 }
 
 // awaitPlant waits until `plant status` in p01 passes the check.
-func (r *rig) awaitPlant(check func(wire.PlantStatus) bool) {
+func (r *rig) awaitPlant(check func(api.SiteStatus) bool) {
 	r.t.Helper()
 	r.await(func() error {
 		out, err := r.Run(r.t.Context(), "plant", "status", "-o", "json", "--config", r.PlantConfig("p01"))
-		if err == nil && !check(decode[wire.PlantStatus](output{t: r.t, stdout: string(out)})) {
+		if err == nil && !check(decode[api.SiteStatus](output{t: r.t, stdout: string(out)})) {
 			return fmt.Errorf("plant status says %s", out)
 		}
 		return err
@@ -210,7 +209,7 @@ func TestOperatorStartsANodeThatNobodyCanVouchFor(t *testing.T) {
 	r.kill("p01/site/2", node)
 	restarted := clock.Now()
 	r.boot(node)
-	r.awaitPlant(func(s wire.PlantStatus) bool { return strings.Contains(s.Nodes[0].Reason, "p01/site/2 is silent") })
+	r.awaitPlant(func(s api.SiteStatus) bool { return strings.Contains(s.Nodes[0].Reason, "p01/site/2 is silent") })
 	r.awaitParts("*", 160)
 	r.neverServed(node, "v1", restarted)
 

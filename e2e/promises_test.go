@@ -11,11 +11,10 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
 	"kestrel/internal/health"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
-	"kestrel/internal/rollout"
+	"kestrel/internal/platform/clock"
 )
 
 // The five promises. Every test in this package also checks each verdict's stamp, and that no line stalls.
@@ -26,7 +25,7 @@ func TestAcknowledgedChangeSurvivesAnyMinorityAndNeedsAMajority(t *testing.T) {
 	leader := r.leader()
 	epoch := r.rollBack("v2")
 	r.wipe(leader)
-	if s := r.view(); s.Epoch < epoch || rolloutOf(s, "v2").State != rollout.RolledBack {
+	if s := r.view(); s.Epoch < epoch || rolloutOf(s, "v2").State != api.RolledBack {
 		t.Fatalf("the rollback at epoch %d died with the leader: epoch %d, %+v", epoch, s.Epoch, s.Rollouts)
 	}
 	r.awaitStamp("*", "v1", epoch)
@@ -51,7 +50,7 @@ func TestAcknowledgedChangeSurvivesAnyMinorityAndNeedsAMajority(t *testing.T) {
 	r.awaitWhole()
 	r.run("rollout", "start", r.rolloutFile("v3", atOnce+heldGate))
 	r.awaitServing("*", "v3")
-	if history := r.history(); !slices.IsSortedFunc(history, func(a, b rollout.Entry) int { return int(a.Epoch) - int(b.Epoch) }) {
+	if history := r.history(); !slices.IsSortedFunc(history, func(a, b api.Entry) int { return int(a.Epoch) - int(b.Epoch) }) {
 		t.Fatalf("an epoch fell: %+v", history)
 	}
 }
@@ -122,13 +121,13 @@ func TestSilentCanaryBlocksItsWaveUntilItReturns(t *testing.T) {
 	r.awaitNodes(canary, health.Unknown)
 
 	r.advance("v2")
-	r.awaitRollout("v2", rollout.Running, 1, "no report from "+canary)
+	r.awaitRollout("v2", api.Running, 1, "no report from "+canary)
 	r.exits(3, "rollout", "wait", "v2", "--timeout", "2s").says(canary)
 	r.staysInWave(1, "p01")
 	r.neverServed("p02", "v2", 0)
 
 	r.thaw(canary)
-	r.awaitRollout("v2", rollout.Running, 2)
+	r.awaitRollout("v2", api.Running, 2)
 	r.awaitServing("*", "v2")
 }
 
@@ -194,7 +193,7 @@ func TestNoPerPartDataLeavesThePlant(t *testing.T) {
 	leftThePlant() // puts the tap on
 	r.publish("v2", badModel)
 	r.start("v2", atOnce+quickGate)
-	r.awaitRollout("v2", rollout.RolledBack, 1)
+	r.awaitRollout("v2", api.RolledBack, 1)
 	part := r.verdicts("*", 0)[0].Part
 	r.inPlant("p01", 0, "rollback", "v2", "--reason", "it passed "+part)
 	r.awaitWhole()

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/status"
+	"kestrel/internal/api"
 )
 
 func TestWithdrawalStopsItsDownload(t *testing.T) {
@@ -58,7 +58,7 @@ func TestPrefetchYieldsToTheCanaryPlant(t *testing.T) {
 	if got, first := r.link("p02").BytesToPlant-yielding, r.link("p01").BytesToPlant-canary; got > first/2 {
 		t.Fatalf("the prefetch got %d bytes while the canary plant got %d", got, first)
 	}
-	r.awaitStatus(func(s status.Status) error {
+	r.awaitStatus(func(s api.FleetView) error {
 		if deliveryOf(s, "p02", "v2").Holding != 1 {
 			return errors.New("p02 has not prefetched")
 		}

@@ -10,15 +10,15 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/part"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/poll"
-	"kestrel/internal/rollout"
-	"kestrel/internal/store"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/poll"
+	"kestrel/internal/rpc"
 )
 
 // operatorFile writes a configuration with the token: for a plant's agents, or for HQ if plant is empty.
@@ -77,14 +77,14 @@ func TestEachTokenIsRefusedWhatIsNotItsOwn(t *testing.T) {
 	}
 
 	history := r.history()
-	for _, want := range []rollout.Entry{
-		{By: "admin", Action: rollout.ActionRevokeToken, Reason: "left the company"},
-		{By: "the-operator", Action: rollout.ActionPause, Reason: "lunch"},
-		{By: "the-admin", Action: rollout.ActionRotateKey, Reason: "yearly"},
-		{By: "the-operator", Action: rollout.ActionRollback, Reason: "misses cracks"},
-		{By: "the-admin", Action: rollout.ActionRevokeMachine, Reason: "stolen"},
+	for _, want := range []api.Entry{
+		{By: "admin", Action: api.ActionRevokeToken, Reason: "left the company"},
+		{By: "the-operator", Action: api.ActionPause, Reason: "lunch"},
+		{By: "the-admin", Action: api.ActionRotateKey, Reason: "yearly"},
+		{By: "the-operator", Action: api.ActionRollback, Reason: "misses cracks"},
+		{By: "the-admin", Action: api.ActionRevokeMachine, Reason: "stolen"},
 	} {
-		if !slices.ContainsFunc(history, func(e rollout.Entry) bool {
+		if !slices.ContainsFunc(history, func(e api.Entry) bool {
 			return e.By == want.By && e.Action == want.Action && e.Reason == want.Reason
 		}) {
 			t.Errorf("the history lacks %s by %s because of %q", want.Action, want.By, want.Reason)
@@ -103,7 +103,7 @@ func reaches(t *testing.T, config *tls.Config, addr, route string) int {
 	t.Helper()
 	// The caller takes any server, so that it is the server that refuses.
 	config.VerifyConnection = nil
-	client := wire.NewBulkClient(config, nil)
+	client := rpc.NewBulkClient(config, nil)
 	defer client.CloseIdleConnections()
 	method, path, _ := strings.Cut(route, " ")
 	req, err := http.NewRequestWithContext(t.Context(), method, "https://"+addr+path, nil)
@@ -131,23 +131,23 @@ func TestEachCertificateIsRefusedWhatIsNotItsOwn(t *testing.T) {
 	must(t, err)
 	callers["an agent of another cluster"] = foreign.ClientTLS()
 
-	model := "GET " + store.PathPrefix + "no-digest/manifest"
+	model := "GET " + modelstore.PathPrefix + "no-digest/manifest"
 	for _, c := range []struct {
 		at, route string
 		allowed   []string
 	}{
 		{"hq/2", "POST /replica/v1/log", []string{replica}},
-		{"hq/2", "POST " + wire.PathPlan, []string{agent, "p02/site/1"}},
-		{"hq/2", "POST " + wire.PathExchange, []string{agent, "p02/site/1"}},
+		{"hq/2", "POST " + rpc.PathPlan, []string{agent, "p02/site/1"}},
+		{"hq/2", "POST " + rpc.PathExchange, []string{agent, "p02/site/1"}},
 		{"hq/2", model, []string{replica, agent, "p02/site/1"}},
 		{"hq/2", "GET /v1/status", nil},
-		{"p01/site/1", "POST " + wire.PathPoll, []string{node}},
+		{"p01/site/1", "POST " + rpc.PathPoll, []string{node}},
 		{"p01/site/1", "POST " + part.PathShip, []string{node}},
-		{"p01/site/1", "POST " + wire.PathPeer, []string{agent}},
+		{"p01/site/1", "POST " + rpc.PathPeer, []string{agent}},
 		{"p01/site/1", model, []string{agent, node}},
 		{"p01/site/1", "POST " + part.PathTrace, nil},
-		{"p01/site/1", "POST " + wire.PathPlantOrder, nil},
-		{"p01/l01/n1", "POST " + wire.PathMate, []string{node}},
+		{"p01/site/1", "POST " + api.PathPlantOrder, nil},
+		{"p01/l01/n1", "POST " + rpc.PathMate, []string{node}},
 		{"p01/l01/n1", "POST " + part.PathFlush, []string{agent}},
 	} {
 		for name, config := range callers {
@@ -159,17 +159,17 @@ func TestEachCertificateIsRefusedWhatIsNotItsOwn(t *testing.T) {
 	}
 
 	call := func(as string) *http.Client {
-		client := wire.NewClient(callers[as], nil)
+		client := rpc.NewClient(callers[as], nil)
 		t.Cleanup(client.CloseIdleConnections)
 		return client
 	}
-	answer, err := wire.Call[wire.PlanAnswer](t.Context(), call("p02/site/1"), r.config(replica).Listen, wire.PathPlan, wire.PlanRequest{})
+	answer, err := rpc.Call[rpc.PlanAnswer](t.Context(), call("p02/site/1"), r.config(replica).Listen, rpc.PathPlan, rpc.PlanRequest{})
 	must(t, err)
 	if p, err := r.identity("p02/site/1").OpenPlan(answer.Plan, "p02"); err != nil || p.Plant != "p02" {
 		t.Errorf("an agent of p02 does not get its own plan: %v", err)
 	}
 	inAnothersName := poll.Poll{Statement: poll.Statement{Report: health.Node{ID: "p01/l01/n1"}}}
-	polls := wire.NewStream[poll.Poll, poll.Answer](t.Context(), wire.NewBulkClient(callers[node], nil), r.config(agent).Listen, wire.PathPoll)
+	polls := rpc.NewStream[poll.Poll, poll.Answer](t.Context(), rpc.NewBulkClient(callers[node], nil), r.config(agent).Listen, rpc.PathPoll)
 	defer polls.Close()
 	if _, err := polls.Ask(t.Context(), inAnothersName); err == nil || !strings.Contains(err.Error(), "only for itself") {
 		t.Errorf("a node's report for another gives %v", err)
@@ -182,7 +182,7 @@ func TestEachCertificateIsRefusedWhatIsNotItsOwn(t *testing.T) {
 	must(t, err)
 	for _, as := range []string{"nobody", node, "p02/site/1"} {
 		r.await(func() error {
-			_, err := wire.Call[pki.Grant](t.Context(), call(as), r.config(leader).Listen, wire.PathEnrol, wire.Enrolment{Application: application})
+			_, err := rpc.Call[pki.Grant](t.Context(), call(as), r.config(leader).Listen, rpc.PathEnrol, rpc.Enrolment{Application: application})
 			if err == nil || !strings.Contains(err.Error(), "only through a site agent of p01") {
 				leader, _ = r.Leader(t.Context())
 				return fmt.Errorf("a node's enrolment through %s gives %w", as, err)

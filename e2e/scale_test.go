@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/rollout"
 )
 
 // The three failures that bite at scale: the fetch stampede, the stale reconnect and the rollback storm.
@@ -43,7 +43,7 @@ func TestPlantThatMissedARollbackNeverAppliesTheOldWave(t *testing.T) {
 	// The link keeps the plan of the second wave, and delivers it after the rollback.
 	r.cut("p02")
 	r.advance("v2")
-	r.awaitRollout("v2", rollout.Running, 2, "no report from p02")
+	r.awaitRollout("v2", api.Running, 2, "no report from p02")
 	r.advance("v2")
 	s := r.awaitNodes("p02", health.Unknown)
 	if s.Totals.Unknown != 2 || s.Totals.Serving["v1"] != 0 || s.Nodes[3].Age < shortAge.Seconds() {

@@ -8,15 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab/keeper"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
+	"kestrel/internal/platform/clock"
 )
 
 // forever is a load time, in milliseconds, that outlasts any test.
@@ -46,7 +45,7 @@ func TestModelThatKillsItsNodeDoesNotLoop(t *testing.T) {
 	}
 	r.await(dead)
 	r.boot(victim)
-	r.awaitRollout("v2", rollout.Running, 1, victim, "failed to load")
+	r.awaitRollout("v2", api.Running, 1, victim, "failed to load")
 	r.staysInWave(1, "p02")
 	r.awaitServing(victim, "v1")
 	r.neverServed("p02", "v2", 0)
@@ -57,7 +56,7 @@ func TestModelThatLoadsNowhereIsRolledBack(t *testing.T) {
 	r.limitOutages("p01/l01", 1)
 	r.publish("v2", except(goodModel, runtime.Override{Scope: "*", LoadFails: new(true)}))
 	r.start("v2", atOnce+oneSlotGate)
-	r.awaitRollout("v2", rollout.RolledBack, 1, "failed to load")
+	r.awaitRollout("v2", api.RolledBack, 1, "failed to load")
 	r.awaitServing("*", "v1")
 }
 
@@ -71,15 +70,15 @@ func TestHQShowsWhatANodeFellBackTo(t *testing.T) {
 	}
 	r.awaitServing(victim, "v1")
 	r.awaitServing("p01/l01/n2", "v2")
-	r.awaitRollout("v2", rollout.Running, 1, victim)
+	r.awaitRollout("v2", api.Running, 1, victim)
 }
 
 // awaitTurns waits until a one-slot node has left service to load and another waits for its turn, and returns both.
 func (r *rig) awaitTurns() (out, waiting string) {
 	r.t.Helper()
-	r.awaitStatus(func(s status.Status) error {
-		i := slices.IndexFunc(s.Nodes, func(n status.NodeStatus) bool { return n.Version == "" })
-		j := slices.IndexFunc(s.Nodes, func(n status.NodeStatus) bool { return strings.Contains(n.Reason, health.WaitingForTurn.Words()) })
+	r.awaitStatus(func(s api.FleetView) error {
+		i := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Version == "" })
+		j := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return strings.Contains(n.Reason, health.WaitingForTurn.Words()) })
 		if i < 0 || j < 0 {
 			return fmt.Errorf("no node waits for another: %+v", s.Nodes)
 		}
@@ -183,7 +182,7 @@ func TestRollbackThatNeedsALoadKeepsJudgingAndMarksItsVerdicts(t *testing.T) {
 
 	// The slots hold v2 and v3, and without its incumbent the rollout of v3 cannot go on.
 	r.rollBackAndWait("v2")
-	r.awaitRollout("v3", rollout.Cancelled, 1)
+	r.awaitRollout("v3", api.Cancelled, 1)
 	r.awaitServing("*", "v1")
 	if !slices.ContainsFunc(r.verdicts("*", 0), func(v traffic.Attempt) bool { return v.Version == "v3" && v.Reinspect }) {
 		t.Fatal("no verdict was marked while the node loaded v1")

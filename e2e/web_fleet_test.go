@@ -16,19 +16,20 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/config"
-	"kestrel/internal/fence"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq"
 	"kestrel/internal/lab"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/store"
-	"kestrel/internal/web"
-	"kestrel/internal/wire"
+	"kestrel/internal/plan/fence"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+	"kestrel/internal/ui"
 )
 
 // paperFleet is three real HQ replicas in this process, and plants that exist only as the reports that they send.
@@ -37,7 +38,7 @@ type paperFleet struct {
 	t        testing.TB
 	dir      string
 	operator config.Operator
-	*api.Client
+	*hqclient.Client
 
 	mu sync.Mutex
 	// quirks has the plants and nodes that do not simply obey their plan.
@@ -98,7 +99,7 @@ func (f *paperFleet) startHQ(running *sync.WaitGroup) {
 		})
 	}
 	f.operator = config.Operator{Replicas: addrs, CA: filepath.Join(f.dir, pki.CAFile), Token: token}
-	f.Client, err = api.NewClient(f.operator)
+	f.Client, err = hqclient.NewClient(f.operator)
 	f.done(nil, err)
 	f.t.Cleanup(f.Close)
 	f.done(nil, lab.Await(f.t.Context(), patience, func(ctx context.Context) error {
@@ -125,7 +126,7 @@ func paperRoster(plants int, maxAge time.Duration) string {
 func (f *paperFleet) publish(version plan.Version) {
 	dir := filepath.Join(f.dir, string(version))
 	f.done(nil, runtime.WriteSim(dir, seeded(goodModel, version), smallModel))
-	upload, err := store.Scan(dir)
+	upload, err := modelstore.Scan(dir)
 	f.done(nil, err)
 	f.done(f.Publish(f.t.Context(), version, upload, api.Options{}, nil))
 }
@@ -136,7 +137,7 @@ func (f *paperFleet) start(version plan.Version, text string) {
 }
 
 func (f *paperFleet) link() string {
-	link, err := web.SignInLink(f.t.Context(), f.operator)
+	link, err := ui.SignInLink(f.t.Context(), f.operator)
 	f.done(nil, err)
 	return link
 }
@@ -157,7 +158,7 @@ func (f *paperFleet) quirk(id string) (_ quirk, silent bool) {
 
 // report plays a plant's agent. Like a real one, it sends a node's report when it changes, and now and then.
 func (f *paperFleet) report(ctx context.Context, identity *pki.Identity) {
-	client, plant := wire.NewClient(identity.ClientTLS(pki.HQ), nil), identity.Name.Plant()
+	client, plant := rpc.NewClient(identity.ClientTLS(pki.HQ), nil), identity.Name.Plant()
 	defer client.CloseIdleConnections()
 	var memory fence.Memory
 	var last health.Confirmation
@@ -169,7 +170,7 @@ func (f *paperFleet) report(ctx context.Context, identity *pki.Identity) {
 		}
 		addr := f.operator.Replicas[replica]
 		if last.Epoch > memory.Epoch() {
-			if answer, err := wire.Call[wire.PlanAnswer](ctx, client, addr, wire.PathPlan, wire.PlanRequest{After: memory.Epoch()}); err == nil && answer.Plan != nil {
+			if answer, err := rpc.Call[rpc.PlanAnswer](ctx, client, addr, rpc.PathPlan, rpc.PlanRequest{After: memory.Epoch()}); err == nil && answer.Plan != nil {
 				memory.Plan, _ = identity.OpenPlan(answer.Plan, plant)
 			}
 		}
@@ -180,7 +181,7 @@ func (f *paperFleet) report(ctx context.Context, identity *pki.Identity) {
 			}
 			f.describe(&report, &memory, seq, sent)
 		}
-		answer, err := wire.Call[health.Confirmation](ctx, client, addr, wire.PathExchange, wire.Exchange{Report: report})
+		answer, err := rpc.Call[health.Confirmation](ctx, client, addr, rpc.PathExchange, rpc.Exchange{Report: report})
 		if err != nil {
 			replica = (replica + 1) % len(f.operator.Replicas)
 		}

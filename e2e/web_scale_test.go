@@ -12,11 +12,12 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
 )
 
 // It runs alone: its HQ and plants are in this process, where they would starve the other tests' cameras.
@@ -34,7 +35,7 @@ func TestControlRoomShowsThreeThousandNodesAndTheirTroubles(t *testing.T) {
   - {on: ["*"], approve: true}
 `+heldGate)
 	for _, wave := range []string{"wave 2 of 4", "wave 3 of 4"} {
-		f.done(f.Steer(t.Context(), api.Advance, "v42", api.Options{Reason: "the quality lab has signed this wave off"}))
+		f.done(f.Steer(t.Context(), hqclient.Advance, "v42", api.Options{Reason: "the quality lab has signed this wave off"}))
 		b.sees("#rollout-v42", wave)
 	}
 	b.sees("#legend", "v42 candidate × 1,000", "v41 × 2,000")

@@ -16,8 +16,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // hostile is text that would act if a page took it for markup.
@@ -50,7 +49,7 @@ func webClient(t testing.TB, ca string, role pki.Role) *http.Client {
 	if err != nil {
 		t.Fatal(err)
 	}
-	client := wire.NewClient(tlsConfig, nil)
+	client := rpc.NewClient(tlsConfig, nil)
 	client.Jar, _ = cookiejar.New(nil)
 	t.Cleanup(client.CloseIdleConnections)
 	return client
@@ -295,7 +294,7 @@ func TestControlRoomAdmitsByRoleAndNeverForAnotherSite(t *testing.T) {
 	b.open(neighbour.URL)
 	b.press("button")
 	b.sees("body", "cross-origin")
-	r.awaitRollout("v2", rollout.Running, 1)
+	r.awaitRollout("v2", api.Running, 1)
 	b.open(hq)
 	b.press("footer button")
 	b.sees("#sign-in")

@@ -9,7 +9,7 @@ import (
 	ort "github.com/yalue/onnxruntime_go"
 
 	"kestrel/internal/node/runtime/onnxfile"
-	"kestrel/internal/node/runtime/runner"
+	"kestrel/runner"
 )
 
 // newInfer picks the code for the datatype that the file gives its output.

@@ -12,7 +12,7 @@ import (
 
 	ort "github.com/yalue/onnxruntime_go"
 
-	"kestrel/internal/node/runtime/runner"
+	"kestrel/runner"
 )
 
 // openLibrary opens the first ONNX Runtime that it finds, and returns its path.

@@ -11,7 +11,7 @@ import (
 
 	ort "github.com/yalue/onnxruntime_go"
 
-	"kestrel/internal/node/runtime/runner"
+	"kestrel/runner"
 )
 
 // Inference keeps the main thread, so that the load cannot land on it and lower its priority.

@@ -10,7 +10,7 @@ import (
 
 	ort "github.com/yalue/onnxruntime_go"
 
-	"kestrel/internal/node/runtime/runner"
+	"kestrel/runner"
 )
 
 func load(order runner.Load) (runner.Infer, error) {

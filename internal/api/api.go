@@ -1,5 +1,4 @@
-// Package api holds the messages of HQ's REST API, and a client that finds a working replica by itself.
-// The views come from package status, and the results of changes from package rollout.
+// Package api holds the messages and views that people and their programs exchange with HQ and with site agents. It has no rules.
 package api
 
 import (
@@ -7,8 +6,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
 )
 
 // The API's own headers.
@@ -95,7 +92,7 @@ type TokenRequest struct {
 
 // Status is the fleet as the leader sees it, or what a replica without a majority remembers of it.
 type Status struct {
-	status.Status
+	FleetView
 	// Stale says that the replica has no majority: the plan may be old, and every node is unknown.
 	Stale bool `json:"stale"`
 	// HQ is the replica that answered. If the status is stale, its Trouble says what to do.
@@ -120,10 +117,10 @@ type Replica struct {
 
 // Model is a published version and where it stands.
 type Model struct {
-	rollout.Model
+	ModelRecord
 	// Rollout is the state of its latest rollout, if it has had one.
-	Rollout   rollout.Phase `json:"rollout,omitempty"`
-	Withdrawn bool          `json:"withdrawn"`
+	Rollout   Phase `json:"rollout,omitempty"`
+	Withdrawn bool  `json:"withdrawn"`
 	// GoodOn is the number of lines whose newest good version it is.
 	GoodOn int `json:"good_on_lines"`
 }

@@ -1,13 +1,7 @@
 package api
 
 import (
-	"context"
-	"crypto/rand"
-	"encoding/base64"
-	"net/http"
 	"time"
-
-	"kestrel/internal/rollout"
 )
 
 // WebhookRequest adds a webhook. The caller makes the secret, so that a retry cannot lose it and no call returns one.
@@ -33,26 +27,5 @@ type WebhookTest struct {
 	Trouble   string `json:"trouble,omitempty"`
 }
 
-// AddWebhook adds a webhook and returns its secret, which HQ does not show again.
-func (c *Client) AddWebhook(ctx context.Context, name, url string, o Options) (secret string, _ rollout.Result, _ error) {
-	key := make([]byte, 32)
-	_, _ = rand.Read(key) // it never fails
-	secret = rollout.SecretPrefix + base64.StdEncoding.EncodeToString(key)
-	result, err := c.change(ctx, http.MethodPut, pathOf("webhooks", name), WebhookRequest{o, url, secret})
-	return secret, result, err
-}
-
-// Webhooks returns the webhooks by name.
-func (c *Client) Webhooks(ctx context.Context) ([]Webhook, error) {
-	return get[[]Webhook](ctx, c, "/v1/webhooks")
-}
-
-// RemoveWebhook removes a webhook.
-func (c *Client) RemoveWebhook(ctx context.Context, name string, o Options) (rollout.Result, error) {
-	return c.change(ctx, http.MethodDelete, pathOf("webhooks", name), o)
-}
-
-// TestWebhook has the leader send a test event.
-func (c *Client) TestWebhook(ctx context.Context, name string) (WebhookTest, error) {
-	return decode[WebhookTest](c.race(ctx, request{method: http.MethodPost, path: pathOf("webhooks", name) + "/test"}))
-}
+// SecretPrefix begins a webhook's secret. The rest is its key in base64.
+const SecretPrefix = "whsec_"

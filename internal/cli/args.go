@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"strings"
 
-	"kestrel/internal/fleet"
-
 	"github.com/spf13/cobra"
+
+	"kestrel/internal/fleet"
 )
 
 // arguments checks the number of arguments, and answers a mistake with the command's form.

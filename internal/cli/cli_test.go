@@ -15,12 +15,11 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // outcome is what a command line printed, and its exit status.
@@ -88,7 +87,7 @@ func pretend(t *testing.T, machine pki.Name, handlers ...http.HandlerFunc) {
 			continue
 		}
 		// Unlike httptest's, this server ends its handlers' contexts when it stops, and does not wait for them.
-		servers.Go(func() { _ = wire.Serve(t.Context(), listener, identity.ServerTLS(), handler) })
+		servers.Go(func() { _ = rpc.Serve(t.Context(), listener, identity.ServerTLS(), handler) })
 	}
 	path := filepath.Join(dir, "operator.yaml")
 	mustSucceed(t, os.WriteFile(path, []byte(text), 0o600))
@@ -96,11 +95,11 @@ func pretend(t *testing.T, machine pki.Name, handlers ...http.HandlerFunc) {
 }
 
 func answering(v any) http.HandlerFunc {
-	return func(w http.ResponseWriter, _ *http.Request) { wire.WriteJSON(w, http.StatusOK, v) }
+	return func(w http.ResponseWriter, _ *http.Request) { rpc.WriteJSON(w, http.StatusOK, v) }
 }
 
 func refusing(status int, message string) http.HandlerFunc {
-	return func(w http.ResponseWriter, _ *http.Request) { wire.WriteError(w, wire.Errorf(status, "%s", message)) }
+	return func(w http.ResponseWriter, _ *http.Request) { rpc.WriteError(w, rpc.Errorf(status, "%s", message)) }
 }
 
 // progressing accepts any change, and answers reads with the views in turn, the last for ever.
@@ -108,10 +107,10 @@ func progressing[T any](views ...T) http.HandlerFunc {
 	var reads atomic.Int64
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodGet {
-			wire.WriteJSON(w, http.StatusOK, rollout.Result{Epoch: 9, Changed: true, Summary: "rolled back v2"})
+			rpc.WriteJSON(w, http.StatusOK, api.Result{Epoch: 9, Changed: true, Summary: "rolled back v2"})
 			return
 		}
-		wire.WriteJSON(w, http.StatusOK, views[min(int(reads.Add(1)), len(views))-1])
+		rpc.WriteJSON(w, http.StatusOK, views[min(int(reads.Add(1)), len(views))-1])
 	}
 }
 
@@ -147,10 +146,10 @@ func TestHQsAnswerSetsTheExitStatus(t *testing.T) {
 }
 
 func TestRollbackToSaysWhatEachLineWillServe(t *testing.T) {
-	result := rollout.Result{Changed: true, Summary: "rolled back v2; 1 line will NOT serve v3", Details: []string{"p01/l01 will serve v1, not v3"}}
+	result := api.Result{Changed: true, Summary: "rolled back v2; 1 line will NOT serve v3", Details: []string{"p01/l01 will serve v1, not v3"}}
 	pretend(t, pki.ReplicaName(1), func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet {
-			answering(status.RollbackStatus{Version: "v2", Done: true})(w, r)
+			answering(api.RollbackStatus{Version: "v2", Done: true})(w, r)
 		} else {
 			answering(result)(w, r)
 		}
@@ -161,10 +160,10 @@ func TestRollbackToSaysWhatEachLineWillServe(t *testing.T) {
 }
 
 func TestRollbackWait(t *testing.T) {
-	started := status.RollbackStatus{Version: "v2", Nodes: 100, Waiting: []status.Obstacle{{Scope: "p01", Reason: "has yet to confirm"}}}
-	done := status.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 100, Done: true}
-	cut := status.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 90, Waiting: []status.Obstacle{{Scope: "p07", Reason: "no report from p07 for 6m"}}}
-	stuck := status.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 99, Refused: []status.Obstacle{{Scope: "p02/l04", Reason: "a lone node"}}}
+	started := api.RollbackStatus{Version: "v2", Nodes: 100, Waiting: []api.Obstacle{{Scope: "p01", Reason: "has yet to confirm"}}}
+	done := api.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 100, Done: true}
+	cut := api.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 90, Waiting: []api.Obstacle{{Scope: "p07", Reason: "no report from p07 for 6m"}}}
+	stuck := api.RollbackStatus{Version: "v2", Nodes: 100, Confirmed: 99, Refused: []api.Obstacle{{Scope: "p02/l04", Reason: "a lone node"}}}
 
 	pretend(t, pki.ReplicaName(1), nil, progressing(started, done))
 	kestrel(t, "rollback", "v2", "--wait").want(t, exitDone, "rolled back v2", "v2 is out of service: 100 of 100 nodes confirmed within")
@@ -184,8 +183,8 @@ func TestRollbackWait(t *testing.T) {
 }
 
 func TestRolloutWait(t *testing.T) {
-	blocked := status.RolloutStatus{Version: "v2", State: rollout.Running, Wave: 1, Waves: make([]status.WaveStatus, 2), Reason: "no report from p01/l01/n2"}
-	for phase, exit := range map[rollout.Phase]int{rollout.Done: exitDone, rollout.RolledBack: exitFailed, rollout.Cancelled: exitFailed} {
+	blocked := api.RolloutStatus{Version: "v2", State: api.Running, Wave: 1, Waves: make([]api.WaveStatus, 2), Reason: "no report from p01/l01/n2"}
+	for phase, exit := range map[api.Phase]int{api.Done: exitDone, api.RolledBack: exitFailed, api.Cancelled: exitFailed} {
 		ended := blocked
 		ended.State, ended.Reason = phase, "the end"
 		pretend(t, pki.ReplicaName(1), progressing(blocked, ended))
@@ -197,7 +196,7 @@ func TestRolloutWait(t *testing.T) {
 
 func TestUsersTextCannotSteerTheTerminal(t *testing.T) {
 	const hostile = "a\x1b[2J\u009b2J\r\u202eb\nforged row"
-	pretend(t, pki.ReplicaName(1), answering([]rollout.Entry{{By: "dana", Summary: hostile, Reason: hostile}}))
+	pretend(t, pki.ReplicaName(1), answering([]api.Entry{{By: "dana", Summary: hostile, Reason: hostile}}))
 	text, asJSON := kestrel(t, "history"), kestrel(t, "history", "-o", "json")
 	pretend(t, pki.ReplicaName(1), refusing(409, hostile))
 	for _, out := range []string{text.stdout, asJSON.stdout, kestrel(t, "history").stderr} {
@@ -208,7 +207,7 @@ func TestUsersTextCannotSteerTheTerminal(t *testing.T) {
 	if strings.Contains(text.stdout, "\nforged") {
 		t.Errorf("a reason made a row of its own: %q", text.stdout)
 	}
-	var entries []rollout.Entry
+	var entries []api.Entry
 	mustSucceed(t, json.Unmarshal([]byte(asJSON.stdout), &entries))
 	if entries[0].Reason != hostile {
 		t.Errorf("JSON changed the text to %q", entries[0].Reason)
@@ -217,7 +216,7 @@ func TestUsersTextCannotSteerTheTerminal(t *testing.T) {
 
 func TestPlantCommandsUseWhicheverAgentAnswers(t *testing.T) {
 	agent := pki.AgentName("p01", 1)
-	working := answering(wire.PlantStatus{Plant: "p01", HQAge: 400, Nodes: []status.NodeStatus{{ID: "p01/l01/n1", State: health.Current, Version: "v1"}}})
+	working := answering(api.SiteStatus{Plant: "p01", HQAge: 400, Nodes: []api.NodeStatus{{ID: "p01/l01/n1", State: health.Current, Version: "v1"}}})
 	frozen := func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
 	for _, first := range []http.HandlerFunc{nil, frozen, refusing(503, "starting")} {
 		pretend(t, agent, first, working)
@@ -231,11 +230,11 @@ func TestPlantCommandsUseWhicheverAgentAnswers(t *testing.T) {
 
 func TestAPlantsPeopleMayLeaveOutThePlant(t *testing.T) {
 	pretend(t, pki.AgentName("p01", 1), func(w http.ResponseWriter, r *http.Request) {
-		var order wire.Order
+		var order api.Order
 		if json.NewDecoder(r.Body).Decode(&order) != nil {
-			wire.WriteJSON(w, http.StatusOK, wire.PlantStatus{Plant: "p01"})
+			rpc.WriteJSON(w, http.StatusOK, api.SiteStatus{Plant: "p01"})
 		} else if order.Kind == plan.AllowStop && order.Reason == "x" && pki.BearerToken(r.Header) == "secret" {
-			wire.WriteJSON(w, http.StatusOK, wire.Audit{Order: order, By: "dana"})
+			rpc.WriteJSON(w, http.StatusOK, api.Audit{Order: order, By: "dana"})
 		}
 	})
 	for _, line := range []string{"l03", "p01/l03"} {
@@ -245,11 +244,11 @@ func TestAPlantsPeopleMayLeaveOutThePlant(t *testing.T) {
 }
 
 func TestPlantStatusListsEachDecisionOnce(t *testing.T) {
-	trip := func(by string, wave int) wire.Audit {
-		return wire.Audit{Order: wire.Order{Kind: plan.Tripwire, Version: "v2", Reason: by + " saw it"}, Time: time.Now(), By: by, Rollout: 5, Wave: wave}
+	trip := func(by string, wave int) api.Audit {
+		return api.Audit{Order: api.Order{Kind: plan.Tripwire, Version: "v2", Reason: by + " saw it"}, Time: time.Now(), By: by, Rollout: 5, Wave: wave}
 	}
-	pretend(t, pki.AgentName("p01", 1), answering(wire.PlantStatus{
-		Audit: []wire.Audit{trip("p01/site/1", 1), trip("p01/site/2", 1), trip("p01/site/2", 2)},
+	pretend(t, pki.AgentName("p01", 1), answering(api.SiteStatus{
+		Audit: []api.Audit{trip("p01/site/1", 1), trip("p01/site/2", 1), trip("p01/site/2", 2)},
 		Locals: plan.Locals{
 			{Kind: plan.Tripwire, Version: "v2", Rollout: 5, Wave: 1, Line: "p01/l01"}, {Kind: plan.Tripwire, Version: "v2", Rollout: 5, Wave: 2},
 			{Kind: plan.CountsRollback, Version: "v3"},
@@ -264,6 +263,6 @@ func TestPlantStatusListsEachDecisionOnce(t *testing.T) {
 
 func TestAgentThatNeverReadsAnOrderHoldsUpNeitherTheCommandNorTheTest(t *testing.T) {
 	frozen := func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
-	pretend(t, pki.AgentName("p01", 1), frozen, answering(wire.Audit{By: "dana"}))
+	pretend(t, pki.AgentName("p01", 1), frozen, answering(api.Audit{By: "dana"}))
 	kestrel(t, "plant", "rollback", "v2", "--reason", "x").want(t, exitDone, "Saved: dana", "on 0 of 2 disks")
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel/internal/doctor"
+	"kestrel/internal/cli/doctor"
 )
 
 func (a *app) doctorCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/lab"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // The exit statuses.
@@ -49,10 +49,10 @@ func withStatus(err error) error {
 	if errors.Is(err, lab.ErrBadInput) {
 		return badInput(err)
 	}
-	if errors.Is(err, api.ErrOutcomeUnknown) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+	if errors.Is(err, hqclient.ErrOutcomeUnknown) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return outcomeUnknown(err)
 	}
-	return exitWith(exitForHTTP(wire.StatusOf(err)), err)
+	return exitWith(exitForHTTP(rpc.StatusOf(err)), err)
 }
 
 func exitForHTTP(status int) int {

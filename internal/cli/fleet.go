@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 )
 
 func (a *app) fleetCommand() *cobra.Command {
@@ -22,7 +23,7 @@ func (a *app) fleetCommand() *cobra.Command {
 	apply.Flags().BoolVar(&dryRun, "dry-run", false, "show the differences and change nothing")
 	apply.Flags().Var(&initial, "initial", "the good version of the lines that have none")
 	options := changeFlags(apply, false)
-	apply.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+	apply.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
 		file, err := readFile(args[0])
 		if err != nil {
 			return err

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 )
 
 // viewer shows a changing value, as a picture for a terminal and as facts for a log.
@@ -26,7 +26,7 @@ func follow[T any](out io.Writer, watch iter.Seq2[T, error], view viewer[T], isE
 	var lost error
 	for value, err := range watch {
 		switch {
-		case errors.Is(err, api.ErrUnavailable):
+		case errors.Is(err, hqclient.ErrUnavailable):
 			lost = err
 			live.update(
 				func(p *page) { p.line(alarm.of("Trying again: %s", oneLine(err.Error()))) },

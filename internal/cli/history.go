@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 )
 
 func (a *app) historyCommand() *cobra.Command {
@@ -21,7 +21,7 @@ func (a *app) historyCommand() *cobra.Command {
 		Args: arguments(0, 1),
 	}
 	cmd.Flags().UintVar(&limit, "limit", 100, "show the newest `N` entries; 0 is all")
-	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) (err error) {
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) (err error) {
 		var version plan.Version
 		if len(args) > 0 {
 			if version, err = plan.ParseVersion(args[0]); err != nil {
@@ -41,7 +41,7 @@ func (a *app) historyCommand() *cobra.Command {
 }
 
 // readHistory returns the newest entries, and whether there are older ones.
-func readHistory(ctx context.Context, hq *api.Client, query api.HistoryQuery, limit uint) (entries []*rollout.Entry, more bool, err error) {
+func readHistory(ctx context.Context, hq *hqclient.Client, query api.HistoryQuery, limit uint) (entries []*api.Entry, more bool, err error) {
 	query.Limit = api.MaxPage
 	if limit > 0 && limit < api.MaxPage {
 		query.Limit = int(limit) + 1
@@ -56,13 +56,13 @@ func readHistory(ctx context.Context, hq *api.Client, query api.HistoryQuery, li
 			return entries[uint(len(entries))-limit:], true, nil
 		}
 		if len(older) < query.Limit {
-			return append([]*rollout.Entry{}, entries...), false, nil
+			return append([]*api.Entry{}, entries...), false, nil
 		}
 		query.Before = older[0].Seq
 	}
 }
 
-func drawHistory(p *page, entries []*rollout.Entry) {
+func drawHistory(p *page, entries []*api.Entry) {
 	rows := [][]span{header("TIME", "EPOCH", "BY", "WHAT")}
 	for _, e := range entries {
 		rows = append(rows, []span{faint.of("%s", localTime(e.Time)), plain.of("%d", e.Epoch), plain.of("%s", e.By), plain.of("%s", e.Summary)})

@@ -6,7 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
-	"kestrel/internal/prose"
+	"kestrel/internal/api/hqclient"
+	"kestrel/internal/platform/prose"
 )
 
 func (a *app) hqReplicasCommand() *cobra.Command {
@@ -14,7 +15,7 @@ func (a *app) hqReplicasCommand() *cobra.Command {
 		Use:   "replicas",
 		Short: "Ask each replica how it stands",
 		Args:  arguments(0, 0),
-		RunE: a.atHQ(func(ctx context.Context, client *api.Client, _ []string) error {
+		RunE: a.atHQ(func(ctx context.Context, client *hqclient.Client, _ []string) error {
 			replicas := client.Replicas(ctx)
 			return a.show(replicas, func(p *page) {
 				rows := [][]span{header("REPLICA", "STATE", "EPOCH", "")}
@@ -58,7 +59,7 @@ be brought back: 'kestrel hq replicas' says whom HQ waits for.`,
 		Args:    arguments(0, 0),
 	}
 	reason := reasonFlag(cmd, true)
-	cmd.RunE = a.atHQ(func(ctx context.Context, client *api.Client, _ []string) error {
+	cmd.RunE = a.atHQ(func(ctx context.Context, client *hqclient.Client, _ []string) error {
 		return a.showChange(client.ForceStart(ctx, *reason))
 	})
 	return cmd
@@ -73,7 +74,7 @@ func (a *app) hqRotateKeyCommand() *cobra.Command {
 		Args:    arguments(0, 0),
 	}
 	options := changeFlags(cmd, true)
-	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, _ []string) error {
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, _ []string) error {
 		return a.showChange(hq.RotatePlanKey(ctx, options()))
 	})
 	return cmd

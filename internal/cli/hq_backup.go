@@ -10,8 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
-	"kestrel/internal/durable"
-	"kestrel/internal/words"
+	"kestrel/internal/api/hqclient"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/ui/words"
 )
 
 func (a *app) hqBackupCommand() *cobra.Command {
@@ -23,7 +24,7 @@ func (a *app) hqBackupCommand() *cobra.Command {
 It holds the webhooks' secrets, but none of the cluster's keys: a restore also needs the replicas' identity folders.`,
 		Example: "  kestrel hq backup hq-monday.tar",
 		Args:    arguments(1, 1),
-		RunE: a.atHQ(func(ctx context.Context, client *api.Client, args []string) error {
+		RunE: a.atHQ(func(ctx context.Context, client *hqclient.Client, args []string) error {
 			size, err := saveBackup(ctx, client, args[0], replace)
 			if err != nil {
 				return err
@@ -37,7 +38,7 @@ It holds the webhooks' secrets, but none of the cluster's keys: a restore also n
 	return cmd
 }
 
-func saveBackup(ctx context.Context, client *api.Client, path string, replace bool) (size int64, err error) {
+func saveBackup(ctx context.Context, client *hqclient.Client, path string, replace bool) (size int64, err error) {
 	switch info, err := os.Lstat(path); {
 	case err != nil:
 	case !info.Mode().IsRegular():
@@ -76,7 +77,7 @@ what was rolled back or made good since the backup.`,
 	}
 	reason := reasonFlag(cmd, true)
 	replace := cmd.Flags().Bool("replace", false, "go ahead although HQ may hold changes that the backup lacks")
-	cmd.RunE = a.atHQ(func(ctx context.Context, client *api.Client, args []string) error {
+	cmd.RunE = a.atHQ(func(ctx context.Context, client *hqclient.Client, args []string) error {
 		file, err := os.Open(args[0])
 		if err != nil {
 			return badInput(err)

@@ -8,17 +8,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/yamlfile"
+	"kestrel/internal/platform/yamlfile"
 )
 
 // runE is the type of a command's RunE.
 type runE = func(*cobra.Command, []string) error
 
 // atHQ makes the body of a command that talks to HQ.
-func (a *app) atHQ(run func(ctx context.Context, hq *api.Client, args []string) error) runE {
+func (a *app) atHQ(run func(ctx context.Context, hq *hqclient.Client, args []string) error) runE {
 	return func(cmd *cobra.Command, args []string) error {
 		operator, err := a.operator()
 		if err != nil {
@@ -27,7 +27,7 @@ func (a *app) atHQ(run func(ctx context.Context, hq *api.Client, args []string) 
 		if len(operator.Replicas) == 0 {
 			return badInput(errors.New("the configuration lists no replicas: this command needs HQ's operator file, not a plant's"))
 		}
-		hq, err := api.NewClient(operator)
+		hq, err := hqclient.NewClient(operator)
 		if err != nil {
 			return badInput(err)
 		}
@@ -37,8 +37,8 @@ func (a *app) atHQ(run func(ctx context.Context, hq *api.Client, args []string) 
 }
 
 // onVersion is atHQ for a command whose first argument is a version.
-func (a *app) onVersion(run func(ctx context.Context, hq *api.Client, v plan.Version, rest []string) error) runE {
-	return a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+func (a *app) onVersion(run func(ctx context.Context, hq *hqclient.Client, v plan.Version, rest []string) error) runE {
+	return a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
 		version, err := plan.ParseVersion(args[0])
 		if err != nil {
 			return badInput(err)
@@ -48,8 +48,8 @@ func (a *app) onVersion(run func(ctx context.Context, hq *api.Client, v plan.Ver
 }
 
 // onName is atHQ for a command whose first argument is a token's or webhook's name.
-func (a *app) onName(run func(ctx context.Context, hq *api.Client, name string, rest []string) error) runE {
-	return a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+func (a *app) onName(run func(ctx context.Context, hq *hqclient.Client, name string, rest []string) error) runE {
+	return a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
 		if err := fleet.CheckName(args[0]); err != nil {
 			return badInput(err)
 		}
@@ -82,8 +82,8 @@ func changeFlags(cmd *cobra.Command, needsReason bool) func() api.Options {
 }
 
 // showChange prints what came of a change.
-func (a *app) showChange(result rollout.Result, err error) error {
-	if errors.Is(err, api.ErrOutcomeUnknown) {
+func (a *app) showChange(result api.Result, err error) error {
+	if errors.Is(err, hqclient.ErrOutcomeUnknown) {
 		return fmt.Errorf("%w\n'kestrel history' shows whether HQ made the change", err)
 	}
 	if err != nil {
@@ -92,7 +92,7 @@ func (a *app) showChange(result rollout.Result, err error) error {
 	return a.show(result, func(p *page) { drawChange(p, result) })
 }
 
-func drawChange(p *page, result rollout.Result) {
+func drawChange(p *page, result api.Result) {
 	note := faint.of("  (epoch %d)", result.Epoch)
 	if !result.Changed {
 		note = faint.of("  (nothing changed; epoch %d)", result.Epoch)

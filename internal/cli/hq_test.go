@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/config"
 	"kestrel/internal/pki"
 )
@@ -24,6 +24,6 @@ func TestInitWritesFilesThatLoadAndNeverOverwritesThem(t *testing.T) {
 	}
 	operator, err := config.LoadOperator(filepath.Join(dir, "operator.yaml"))
 	mustSucceed(t, err)
-	_, err = api.NewClient(operator)
+	_, err = hqclient.NewClient(operator)
 	mustSucceed(t, err)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/lab/bench"
-	"kestrel/internal/words"
+	"kestrel/internal/ui/words"
 )
 
 func (a *app) labBenchCommand() *cobra.Command {

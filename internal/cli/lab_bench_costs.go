@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/lab/bench"
-	"kestrel/internal/words"
+	"kestrel/internal/ui/words"
 )
 
 func (a *app) benchCommandsCommand() *cobra.Command {

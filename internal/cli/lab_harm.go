@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/tap"
+	"kestrel/internal/platform/clock"
 )
 
 func (a *app) labDamageCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/node/runtime"
-	"kestrel/internal/words"
+	"kestrel/internal/ui/words"
 )
 
 // sizeFlag is a flag such as 600MB.

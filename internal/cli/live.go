@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"kestrel/internal/words"
+	"kestrel/internal/ui/words"
 )
 
 // liveView shows something that changes: redrawn in place on a terminal, and as a log of changes elsewhere.

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 )
 
 func (a *app) machineCommand() *cobra.Command {
@@ -21,7 +22,7 @@ func (a *app) machineListCommand() *cobra.Command {
 		Short:   "List the site agents and nodes that have enrolled",
 		Example: "  kestrel machine list p01",
 		Args:    arguments(0, 1),
-		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+		RunE: a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
 			scope, err := optionalScope(args)
 			if err != nil {
 				return err
@@ -62,7 +63,7 @@ A revoked node that still runs gets no more rollbacks, so switch it off.`,
 		Args:    arguments(1, 1000),
 	}
 	options := changeFlags(cmd, true)
-	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, names []string) error {
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, names []string) error {
 		return a.showChange(hq.RevokeMachines(ctx, names, options()))
 	})
 	return cmd

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel/internal/api"
 	"kestrel/internal/pki"
-	"kestrel/internal/status"
 )
 
 func TestCommonMistakesNameTheWayOut(t *testing.T) {
@@ -39,7 +39,7 @@ func TestBackupOverwritesAnotherOnlyWhenTold(t *testing.T) {
 
 func TestStaleStatusDoesNotShowFinishedRollbacksAsUnconfirmed(t *testing.T) {
 	s := troubledFleet(2)
-	s.Stale, s.Rollbacks = true, []status.RollbackStatus{{Version: "v3", Nodes: 5}}
+	s.Stale, s.Rollbacks = true, []api.RollbackStatus{{Version: "v3", Nodes: 5}}
 	var p page
 	drawRollbacks(&p, s)
 	if text := pageText(p); strings.Contains(text, "0/5") || !strings.Contains(text, "unknown") {

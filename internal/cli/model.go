@@ -11,13 +11,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/api/hqclient"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/prose"
-	"kestrel/internal/rollout"
-	"kestrel/internal/store"
-	"kestrel/internal/words"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/prose"
+	"kestrel/internal/ui/words"
 )
 
 func (a *app) modelCommand() *cobra.Command {
@@ -43,7 +43,7 @@ A name stands for the same bytes for ever. After a false alarm, --from gives a w
 	cobra.CheckErr(cmd.MarkFlagRequired("version"))
 	cmd.Flags().Var(&from, "from", "take the bytes of this published version; needs --reason")
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
 		switch {
 		case (len(args) == 0) == (from.Version == ""):
 			return badInput(errors.New("give either a model's folder or file, or --from VERSION"))
@@ -58,7 +58,7 @@ A name stands for the same bytes for ever. After a false alarm, --from gives a w
 // progressInterval is the time between two frames of an upload's progress. A quicker upload shows none.
 const progressInterval = 200 * time.Millisecond
 
-func (a *app) upload(ctx context.Context, hq *api.Client, path string, v plan.Version, options api.Options) (rollout.Result, error) {
+func (a *app) upload(ctx context.Context, hq *hqclient.Client, path string, v plan.Version, options api.Options) (api.Result, error) {
 	var sent, size atomic.Int64
 	showing, stop := context.WithCancel(ctx)
 	var shower sync.WaitGroup
@@ -73,12 +73,12 @@ func (a *app) upload(ctx context.Context, hq *api.Client, path string, v plan.Ve
 	})
 	dir, discard, err := runtime.Gather(path)
 	if err != nil {
-		return rollout.Result{}, badInput(err)
+		return api.Result{}, badInput(err)
 	}
 	defer discard()
-	model, err := store.Scan(dir)
+	model, err := modelstore.Scan(dir)
 	if err != nil {
-		return rollout.Result{}, badInput(err)
+		return api.Result{}, badInput(err)
 	}
 	size.Store(model.Len())
 	return hq.Publish(ctx, v, model, options, sent.Store)
@@ -99,7 +99,7 @@ func (a *app) modelListCommand() *cobra.Command {
 		Use:   "list",
 		Short: "List the published versions and where each stands",
 		Args:  arguments(0, 0),
-		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, _ []string) error {
+		RunE: a.atHQ(func(ctx context.Context, hq *hqclient.Client, _ []string) error {
 			models, err := hq.Models(ctx)
 			if err != nil {
 				return err
@@ -145,7 +145,7 @@ func (a *app) modelDeleteCommand() *cobra.Command {
 		Args:    arguments(1, 1),
 	}
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.onVersion(func(ctx context.Context, hq *api.Client, v plan.Version, _ []string) error {
+	cmd.RunE = a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
 		return a.showChange(hq.DeleteModel(ctx, v, options()))
 	})
 	return cmd

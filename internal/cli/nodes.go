@@ -3,11 +3,11 @@ package cli
 import (
 	"cmp"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/prose"
-	"kestrel/internal/status"
-	"kestrel/internal/words"
+	"kestrel/internal/platform/prose"
+	"kestrel/internal/ui/words"
 )
 
 func totals(c words.Census) []span {
@@ -22,7 +22,7 @@ func totals(c words.Census) []span {
 }
 
 // nodeTable lists every node.
-func nodeTable(p *page, nodes []status.NodeStatus) {
+func nodeTable(p *page, nodes []api.NodeStatus) {
 	rows := [][]span{header("NODE", "STATE", "SERVING", "EPOCH", "HEARD", "")}
 	for _, n := range nodes {
 		serving := plain.of("%s", cmp.Or(n.Version, "nothing"))
@@ -41,7 +41,7 @@ func nodeTable(p *page, nodes []status.NodeStatus) {
 }
 
 // troubleTable lists the nodes that need attention, in at most limit rows.
-func troubleTable(p *page, nodes []status.NodeStatus, limit int) {
+func troubleTable(p *page, nodes []api.NodeStatus, limit int) {
 	list := words.Troubles(nodes)
 	if len(list) == 0 {
 		return
@@ -63,7 +63,7 @@ func troubleTable(p *page, nodes []status.NodeStatus, limit int) {
 }
 
 // groupTable gives a row to each plant or line. note may add a last column.
-func groupTable(p *page, title string, nodes []status.NodeStatus, groupOf func(fleet.NodeID) string, note func(group string) span) {
+func groupTable(p *page, title string, nodes []api.NodeStatus, groupOf func(fleet.NodeID) string, note func(group string) span) {
 	rows := [][]span{header(title, "NODES", "CURRENT", "PENDING", "REFUSED", "UNKNOWN", "SERVING")}
 	names, groups := words.GroupNodes(nodes, groupOf)
 	for _, name := range names {

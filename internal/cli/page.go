@@ -7,9 +7,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"kestrel/internal/words"
-
 	"golang.org/x/term"
+
+	"kestrel/internal/ui/words"
 )
 
 // tone is a terminal's code for how text looks. No meaning rests on tone alone.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel/internal/wire"
-	"kestrel/internal/words"
+	"kestrel/internal/api"
+	"kestrel/internal/ui/words"
 )
 
 func (a *app) plantCommand() *cobra.Command {
@@ -46,7 +46,7 @@ func (a *app) plantStatusCommand() *cobra.Command {
 	return cmd
 }
 
-func drawPlant(p *page, s wire.PlantStatus, everyNode bool) {
+func drawPlant(p *page, s api.SiteStatus, everyNode bool) {
 	p.line(strong.of("Plant %s", s.Plant), plain.of("  epoch %d  seen by %s  ", s.Epoch, s.Agent), noted(words.Link(s)))
 	p.line(append([]span{plain.of("Nodes: ")}, totals(words.TakeCensus(s.Nodes))...)...)
 	if s.Fetch.Version != "" {
@@ -65,7 +65,7 @@ func drawPlant(p *page, s wire.PlantStatus, everyNode bool) {
 	drawLocalDecisions(p, s)
 }
 
-func drawLocalDecisions(p *page, s wire.PlantStatus) {
+func drawLocalDecisions(p *page, s api.SiteStatus) {
 	const shown = 10
 	var rows [][]span
 	decisions := s.Decisions()

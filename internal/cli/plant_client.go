@@ -11,8 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel/internal/api"
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -53,11 +54,11 @@ func (a *app) plant() (*plantClient, error) {
 	if err != nil {
 		return nil, badInput(err)
 	}
-	return &plantClient{agents: operator.Agents, token: operator.Token, client: wire.NewClient(tlsConfig, nil)}, nil
+	return &plantClient{agents: operator.Agents, token: operator.Token, client: rpc.NewClient(tlsConfig, nil)}, nil
 }
 
-func (c *plantClient) status(ctx context.Context) (status wire.PlantStatus, err error) {
-	err = c.call(ctx, http.MethodGet, wire.PathPlantStatus, nil, &status)
+func (c *plantClient) status(ctx context.Context) (status api.SiteStatus, err error) {
+	err = c.call(ctx, http.MethodGet, api.PathPlantStatus, nil, &status)
 	return status, err
 }
 
@@ -103,7 +104,7 @@ func (c *plantClient) do(ctx context.Context, method, path string, body []byte) 
 		select {
 		case <-hedge:
 		case got := <-answers:
-			if refusal, ok := errors.AsType[*wire.Error](got.err); ok && refusal.Status < http.StatusInternalServerError {
+			if refusal, ok := errors.AsType[*rpc.Error](got.err); ok && refusal.Status < http.StatusInternalServerError {
 				return nil, refusal
 			}
 			if got.err == nil {
@@ -131,7 +132,7 @@ func (c *plantClient) ask(ctx, race context.Context, agent, method, path string,
 	}
 	if resp.StatusCode != http.StatusOK {
 		defer resp.Body.Close()
-		return nil, fmt.Errorf("%s: %w", agent, wire.ReadError(resp))
+		return nil, fmt.Errorf("%s: %w", agent, rpc.ReadError(resp))
 	}
 	return resp, nil
 }

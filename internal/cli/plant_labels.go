@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel/internal/part"
-	"kestrel/internal/prose"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/prose"
+	"kestrel/internal/rpc"
 )
 
 // labelBatch is small enough for an agent to answer before the client asks the other as well.
@@ -123,7 +123,7 @@ func sendLabels(ctx context.Context, client *plantClient, path string, rows []pa
 
 // locateRefusal turns the number of a refused label into its line of the file.
 func locateRefusal(err error, path string, batch []part.Row) error {
-	if refusal, ok := errors.AsType[*wire.Error](err); ok {
+	if refusal, ok := errors.AsType[*rpc.Error](err); ok {
 		var n int
 		label, cause, _ := strings.Cut(refusal.Message, ": ")
 		if _, err := fmt.Sscanf(label, "label %d", &n); err == nil && n >= 1 && n <= len(batch) {

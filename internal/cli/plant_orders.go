@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/prose"
-	"kestrel/internal/wire"
-	"kestrel/internal/words"
+	"kestrel/internal/platform/prose"
+	"kestrel/internal/ui/words"
 )
 
 func (a *app) plantRollbackCommand() *cobra.Command {
@@ -22,9 +22,9 @@ func (a *app) plantRollbackCommand() *cobra.Command {
 		Long: `Withdraws a version in this plant for ever. Each line returns to its last good version.
 When HQ hears of it, it holds the version's rollout; it does not roll back other plants.`,
 		Example: `  kestrel plant rollback v2 --reason "passes cracked hubs on line 3"`,
-	}, func(_ context.Context, _ *plantClient, arg string) (wire.Order, error) {
+	}, func(_ context.Context, _ *plantClient, arg string) (api.Order, error) {
 		version, err := plan.ParseVersion(arg)
-		return wire.Order{Kind: plan.OperatorRollback, Version: version}, badInput(err)
+		return api.Order{Kind: plan.OperatorRollback, Version: version}, badInput(err)
 	})
 }
 
@@ -35,9 +35,9 @@ func (a *app) plantAllowStopCommand() *cobra.Command {
 		Long: `A line refuses a swap that would leave it too few serving nodes, even to leave a withdrawn version.
 This lets it swap all the same. Parts get no verdict until a node is back.`,
 		Example: `  kestrel plant allow-stop l03 --reason "belt is stopped"`,
-	}, func(ctx context.Context, client *plantClient, arg string) (wire.Order, error) {
+	}, func(ctx context.Context, client *plantClient, arg string) (api.Order, error) {
 		id, err := client.qualify(ctx, arg, "PLANT/LINE")
-		return wire.Order{Kind: plan.AllowStop, Line: fleet.LineID(id)}, err
+		return api.Order{Kind: plan.AllowStop, Line: fleet.LineID(id)}, err
 	})
 }
 
@@ -48,14 +48,14 @@ func (a *app) plantStartNodeCommand() *cobra.Command {
 		Long: `A restarted node waits for HQ or for all of its site agents, since any of them may know of a rollback that it missed.
 This vouches for the node until its next restart. Check first that the version it will serve has not been rolled back.`,
 		Example: `  kestrel plant start-node l03/n2 --reason "link is down and agent 2 is dead"`,
-	}, func(ctx context.Context, client *plantClient, arg string) (wire.Order, error) {
+	}, func(ctx context.Context, client *plantClient, arg string) (api.Order, error) {
 		id, err := client.qualify(ctx, arg, "PLANT/LINE/NODE")
-		return wire.Order{Kind: plan.StartNode, Node: fleet.NodeID(id)}, err
+		return api.Order{Kind: plan.StartNode, Node: fleet.NodeID(id)}, err
 	})
 }
 
 // orderCommand completes a command that turns its one argument into an audited order.
-func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *plantClient, string) (wire.Order, error)) *cobra.Command {
+func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *plantClient, string) (api.Order, error)) *cobra.Command {
 	reason := reasonFlag(cmd, true)
 	cmd.Args = arguments(1, 1)
 	cmd.RunE = a.inPlant(func(ctx context.Context, client *plantClient, args []string) error {
@@ -64,8 +64,8 @@ func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *
 			return err
 		}
 		order.Reason = *reason
-		var entry wire.Receipt
-		if err := client.call(ctx, http.MethodPost, wire.PathPlantOrder, order, &entry); err != nil {
+		var entry api.Receipt
+		if err := client.call(ctx, http.MethodPost, api.PathPlantOrder, order, &entry); err != nil {
 			return err
 		}
 		return a.show(entry, func(p *page) {

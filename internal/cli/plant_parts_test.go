@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/part"
 	"kestrel/internal/pki"
+	"kestrel/internal/plant/part"
 )
 
 // tracing answers with two passed parts and the gaps, and breaks off before the end unless whole is set.

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/part"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
 )
 
 func (a *app) plantTraceCommand() *cobra.Command {

@@ -12,10 +12,10 @@ import (
 
 	"kestrel/internal/config"
 	"kestrel/internal/hq"
-	"kestrel/internal/logs"
 	"kestrel/internal/node"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/logs"
 	"kestrel/internal/site"
 )
 

@@ -9,11 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/plan"
-	"kestrel/internal/prose"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
-	"kestrel/internal/words"
+	"kestrel/internal/platform/prose"
+	"kestrel/internal/ui/words"
 )
 
 const (
@@ -45,7 +44,7 @@ With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave t
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every node has confirmed, and name those that have not")
 	withTimeout := timeoutFlag(cmd, rollbackPromise)
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.onVersion(func(ctx context.Context, hq *api.Client, v plan.Version, _ []string) error {
+	cmd.RunE = a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
 		ctx, cancel := withTimeout(ctx)
 		defer cancel()
 		result, err := hq.Rollback(ctx, v, to.Version, options())
@@ -59,7 +58,7 @@ With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave t
 
 // rollbackReport is the result of rollback --wait. Its times count from the start of the command.
 type rollbackReport struct {
-	status.RollbackStatus
+	api.RollbackStatus
 	Changed bool `json:"changed"`
 	// Summary and Details are HQ's answer, which says what each line will serve after --to.
 	Summary string   `json:"summary"`
@@ -69,7 +68,7 @@ type rollbackReport struct {
 	Took  float64 `json:"took_s"`
 }
 
-func (a *app) awaitRollback(ctx context.Context, hq *api.Client, v plan.Version, result rollout.Result) error {
+func (a *app) awaitRollback(ctx context.Context, hq *hqclient.Client, v plan.Version, result api.Result) error {
 	w := &rollbackWait{started: a.started}
 	w.Version, w.Epoch, w.Changed, w.Saved = v, result.Epoch, result.Changed, w.elapsed()
 	w.Summary, w.Details = result.Summary, result.Details
@@ -106,7 +105,7 @@ type rollbackWait struct {
 func (w *rollbackWait) elapsed() float64 { return time.Since(w.started).Seconds() }
 
 // observe takes in HQ's latest view, and reports whether there is nothing more to wait for.
-func (w *rollbackWait) observe(r status.RollbackStatus) bool {
+func (w *rollbackWait) observe(r api.RollbackStatus) bool {
 	if r.Confirmed > w.Confirmed || w.Took == 0 {
 		w.Took = w.elapsed()
 	}
@@ -121,12 +120,12 @@ func (w *rollbackWait) confirmed() string {
 	return fmt.Sprintf("%d of %s confirmed within %s", w.Confirmed, prose.Count(w.Nodes, "node"), words.Seconds(w.Took))
 }
 
-func (w *rollbackWait) draw(p *page, r status.RollbackStatus) {
+func (w *rollbackWait) draw(p *page, r api.RollbackStatus) {
 	p.line(active.of("%s", bar(int64(r.Confirmed), int64(r.Nodes))), plain.of("  %s", w.confirmed()))
 	drawStragglers(p, r, shownStragglers)
 }
 
-func (w *rollbackWait) facts(r status.RollbackStatus) []fact {
+func (w *rollbackWait) facts(r api.RollbackStatus) []fact {
 	subject := "rollback " + string(r.Version)
 	if w.slow = w.slow || w.elapsed()-w.Took >= rollbackLull.Seconds(); !w.slow {
 		return []fact{{subject, fmt.Sprintf("waiting for %s", prose.Count(r.Nodes-r.Confirmed, "node"))}}
@@ -146,12 +145,12 @@ func (w *rollbackWait) drawReport(p *page) {
 	}
 }
 
-func drawStragglers(p *page, r status.RollbackStatus, limit int) {
+func drawStragglers(p *page, r api.RollbackStatus, limit int) {
 	drawSection(p, alarm.of("Refused, and still on %s:", r.Version), r.Refused, limit)
 	drawSection(p, wary.of("Not confirmed:"), r.Waiting, limit)
 }
 
-func obstacleFacts(limit int, lists ...[]status.Obstacle) []fact {
+func obstacleFacts(limit int, lists ...[]api.Obstacle) []fact {
 	var facts []fact
 	for _, list := range lists {
 		for _, o := range list[:min(limit, len(list))] {

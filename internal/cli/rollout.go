@@ -12,11 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
-	"kestrel/internal/words"
+	"kestrel/internal/ui/words"
 )
 
 func (a *app) rolloutCommand() *cobra.Command {
@@ -31,12 +30,12 @@ func (a *app) rolloutCommand() *cobra.Command {
 		a.rolloutWaitCommand(),
 		a.rolloutExplainCommand(),
 		a.rolloutExcuseCommand(),
-		a.steerCommand(api.Pause, "Keep a rollout from advancing", "Its gate keeps watching, and can still roll it back."),
-		a.steerCommand(api.Resume, "Let a paused rollout go on", "It advances once its gate passes."),
-		a.steerCommand(api.Approve, "Approve the next wave", "The wave begins once the current one has passed its gate."),
-		a.steerCommand(api.Cancel, "End a rollout, and return its lines to their good version",
+		a.steerCommand(hqclient.Pause, "Keep a rollout from advancing", "Its gate keeps watching, and can still roll it back."),
+		a.steerCommand(hqclient.Resume, "Let a paused rollout go on", "It advances once its gate passes."),
+		a.steerCommand(hqclient.Approve, "Approve the next wave", "The wave begins once the current one has passed its gate."),
+		a.steerCommand(hqclient.Cancel, "End a rollout, and return its lines to their good version",
 			"The version is not withdrawn, and may start again. To take a bad version back for good, use 'kestrel rollback'."),
-		a.steerCommand(api.Advance, "Waive the current wave's soak and evidence, for an urgent fix",
+		a.steerCommand(hqclient.Advance, "Waive the current wave's soak and evidence, for an urgent fix",
 			"The wave still needs fresh reports from its required nodes, and its gate can still roll it back."),
 	)
 	return cmd
@@ -52,7 +51,7 @@ func (a *app) rolloutStartCommand() *cobra.Command {
 		Args: arguments(1, 1),
 	}
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
 		file, err := readRolloutFile(args[0])
 		if err != nil {
 			return err
@@ -71,7 +70,7 @@ func readRolloutFile(path string) (api.File, error) {
 	return file, err
 }
 
-func (a *app) steerCommand(verb api.Verb, short, more string) *cobra.Command {
+func (a *app) steerCommand(verb hqclient.Verb, short, more string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     string(verb) + " VERSION",
 		Short:   short,
@@ -79,8 +78,8 @@ func (a *app) steerCommand(verb api.Verb, short, more string) *cobra.Command {
 		Example: fmt.Sprintf(`  kestrel rollout %s v2 --reason "agreed with the quality lab"`, verb),
 		Args:    arguments(1, 1),
 	}
-	options := changeFlags(cmd, verb == api.Advance)
-	cmd.RunE = a.onVersion(func(ctx context.Context, hq *api.Client, v plan.Version, _ []string) error {
+	options := changeFlags(cmd, verb == hqclient.Advance)
+	cmd.RunE = a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
 		return a.showChange(hq.Steer(ctx, verb, v, options()))
 	})
 	return cmd
@@ -95,7 +94,7 @@ func (a *app) rolloutExcuseCommand() *cobra.Command {
 		Args:    arguments(2, 2),
 	}
 	options := changeFlags(cmd, true)
-	cmd.RunE = a.onVersion(func(ctx context.Context, hq *api.Client, v plan.Version, rest []string) error {
+	cmd.RunE = a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, rest []string) error {
 		scope, err := fleet.ParseScope(rest[0])
 		if err != nil {
 			return badInput(err)
@@ -114,10 +113,10 @@ func (a *app) rolloutWaitCommand() *cobra.Command {
 		Args:    arguments(1, 1),
 	}
 	withTimeout := timeoutFlag(cmd, 0)
-	cmd.RunE = a.onVersion(func(ctx context.Context, hq *api.Client, v plan.Version, _ []string) error {
+	cmd.RunE = a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
 		ctx, cancel := withTimeout(ctx)
 		defer cancel()
-		last, err := follow(a.stderr, hq.WatchRollout(ctx, v), rolloutViewer{}, func(r status.RolloutStatus) bool { return !r.State.Active() })
+		last, err := follow(a.stderr, hq.WatchRollout(ctx, v), rolloutViewer{}, func(r api.RolloutStatus) bool { return !r.State.Active() })
 		if last == nil {
 			return err
 		}
@@ -127,7 +126,7 @@ func (a *app) rolloutWaitCommand() *cobra.Command {
 		switch {
 		case err != nil:
 			return fmt.Errorf("stopped waiting for %s after %s: %w", v, words.Duration(time.Since(a.started)), err)
-		case last.State != rollout.Done:
+		case last.State != api.Done:
 			return errors.New(string(v) + " was " + words.Phase(last.State).Text)
 		}
 		return nil
@@ -137,5 +136,5 @@ func (a *app) rolloutWaitCommand() *cobra.Command {
 
 type rolloutViewer struct{}
 
-func (rolloutViewer) draw(p *page, r status.RolloutStatus) { drawRollout(p, r) }
-func (rolloutViewer) facts(r status.RolloutStatus) []fact  { return []fact{rolloutFact(r)} }
+func (rolloutViewer) draw(p *page, r api.RolloutStatus) { drawRollout(p, r) }
+func (rolloutViewer) facts(r api.RolloutStatus) []fact  { return []fact{rolloutFact(r)} }

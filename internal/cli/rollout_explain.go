@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
-	"kestrel/internal/status"
-	"kestrel/internal/words"
+	"kestrel/internal/ui/words"
 )
 
 // shownLines is how many lines an explanation lists for people. They come with the lowest recall first.
@@ -27,7 +27,7 @@ func (a *app) rolloutExplainCommand() *cobra.Command {
 what is still missing and roughly how long that will take; or why the rollout ended.`,
 		Example: "  kestrel rollout explain v2",
 		Args:    arguments(1, 1),
-		RunE: a.onVersion(func(ctx context.Context, hq *api.Client, v plan.Version, _ []string) error {
+		RunE: a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
 			explanation, err := hq.Explain(ctx, v)
 			if err != nil {
 				return err
@@ -37,7 +37,7 @@ what is still missing and roughly how long that will take; or why the rollout en
 	}
 }
 
-func drawExplanation(p *page, e status.Explanation) {
+func drawExplanation(p *page, e api.Explanation) {
 	drawRollout(p, e.RolloutStatus)
 	if !strings.Contains(e.Reason, e.GateReason) {
 		p.line(plain.of("  the counts say: %s", e.GateReason))
@@ -53,7 +53,7 @@ func drawExplanation(p *page, e status.Explanation) {
 	drawHistory(p, e.Decisions)
 }
 
-func drawNeeds(p *page, e status.Explanation) {
+func drawNeeds(p *page, e api.Explanation) {
 	soak := fmt.Sprintf("soaked %s of %s", words.Seconds(e.Soaked), words.Seconds(e.Gate.MinSoak))
 	if e.Soaked >= e.Gate.MinSoak {
 		soak = "min_soak is over"
@@ -66,7 +66,7 @@ func drawNeeds(p *page, e status.Explanation) {
 	var rows [][]span
 	for _, f := range append([]gate.Finding{e.Evidence.Whole}, e.Evidence.Strata...) {
 		name := plain.of("%s", words.Stratum(f.Scope))
-		if i := slices.IndexFunc(e.Missing, func(m status.Shortfall) bool { return m.Scope == f.Scope }); i >= 0 {
+		if i := slices.IndexFunc(e.Missing, func(m api.Shortfall) bool { return m.Scope == f.Scope }); i >= 0 {
 			rows = append(rows, []span{name, plain.of("%s", shortfall(e.Missing[i], f.Lacks))})
 		} else if f.Lacks != "" {
 			rows = append(rows, []span{name, plain.of("%s", f.Lacks)})
@@ -76,7 +76,7 @@ func drawNeeds(p *page, e status.Explanation) {
 }
 
 // shortfall gives the time that the missing labels will take, or else what stands in their way.
-func shortfall(m status.Shortfall, lacks string) string {
+func shortfall(m api.Shortfall, lacks string) string {
 	text := fmt.Sprintf("~%d more labelled defects", m.Defects)
 	if m.Defects == 1 {
 		text = "~1 more labelled defect"

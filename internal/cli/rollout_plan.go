@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
-	"kestrel/internal/prose"
-	"kestrel/internal/status"
-	"kestrel/internal/words"
-	"kestrel/internal/yamlfile"
+	"kestrel/internal/api/hqclient"
+	"kestrel/internal/platform/prose"
+	"kestrel/internal/platform/yamlfile"
+	"kestrel/internal/ui/words"
 )
 
 func (a *app) rolloutPlanCommand() *cobra.Command {
@@ -22,7 +22,7 @@ func (a *app) rolloutPlanCommand() *cobra.Command {
 		Long:    "Shows the waves, the required and refused lines, the whole gate with its defaults, and the time on each plant's link.",
 		Example: "  kestrel rollout plan rollout.yaml",
 		Args:    arguments(1, 1),
-		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+		RunE: a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
 			file, err := readRolloutFile(args[0])
 			if err != nil {
 				return err
@@ -36,7 +36,7 @@ func (a *app) rolloutPlanCommand() *cobra.Command {
 	}
 }
 
-func drawPreview(p *page, v status.Preview) {
+func drawPreview(p *page, v api.Preview) {
 	p.line(strong.of("Plan for %s", v.Version), plain.of("  %s in %s", words.Size(v.Size), prose.Count(len(v.Waves), "wave")))
 	p.gap()
 	rows := [][]span{header("WAVE", "ON", "", "LINES", "NODES", "DEFECTS NEEDED", "TAKES", "REQUIRED")}
@@ -65,7 +65,7 @@ func drawPreview(p *page, v status.Preview) {
 }
 
 // drawGate uses the names and notation of a rollout file.
-func drawGate(p *page, c status.Criteria) {
+func drawGate(p *page, c api.Criteria) {
 	limit := func(x *float64) any {
 		if x == nil {
 			return "off"
@@ -87,7 +87,7 @@ func drawGate(p *page, c status.Criteria) {
 }
 
 // drawLinks gives one row to all plants whose links are alike.
-func drawLinks(p *page, links []status.LinkPreview) {
+func drawLinks(p *page, links []api.LinkPreview) {
 	var times []string
 	plants := map[string][]string{}
 	for _, link := range links {

@@ -4,15 +4,15 @@ import (
 	"strings"
 	"time"
 
-	"kestrel/internal/prose"
-	"kestrel/internal/status"
-	"kestrel/internal/words"
+	"kestrel/internal/api"
+	"kestrel/internal/platform/prose"
+	"kestrel/internal/ui/words"
 )
 
 // shownBlockers is how many of a wave's blockers a view names.
 const shownBlockers = 5
 
-func rolloutHeading(r status.RolloutStatus) []span {
+func rolloutHeading(r api.RolloutStatus) []span {
 	when := "started " + localTime(r.Started)
 	if !r.Ended.IsZero() {
 		when = "ended " + localTime(r.Ended)
@@ -26,7 +26,7 @@ func rolloutHeading(r status.RolloutStatus) []span {
 func localTime(t time.Time) string { return t.Local().Format(time.DateTime) }
 
 // drawRollout shows a rollout's waves, and what it waits for or why it ended.
-func drawRollout(p *page, r status.RolloutStatus) {
+func drawRollout(p *page, r api.RolloutStatus) {
 	p.line(rolloutHeading(r)...)
 	var rows [][]span
 	for i, wave := range r.Waves {
@@ -49,19 +49,19 @@ func drawRollout(p *page, r status.RolloutStatus) {
 	}
 }
 
-func waveRow(number int, w status.WaveStatus) []span {
+func waveRow(number int, w api.WaveStatus) []span {
 	mark := faint.of("·")
 	switch w.State {
-	case status.WavePassed:
+	case api.WavePassed:
 		mark = well.of("✔")
-	case status.WaveCurrent:
+	case api.WaveCurrent:
 		mark = active.of("▶")
-	case status.WaveStopped:
+	case api.WaveStopped:
 		mark = alarm.of("✘")
 	}
 	row := []span{mark, plain.of("%d", number), plain.of("%s", prose.List(w.On, 3)), faint.of("%s", words.WaveKind(w.Shadow, w.Approve))}
 	switch {
-	case w.Required > 0 && w.State != status.WaveAhead:
+	case w.Required > 0 && w.State != api.WaveAhead:
 		return append(row, mark.tone.of("%s", bar(int64(w.Running), int64(w.Required))), plain.of("%d/%d required nodes", w.Running, w.Required))
 	case w.Lines > 0:
 		return append(row, faint.of("%s", prose.Count(w.Lines, "line")))
@@ -70,7 +70,7 @@ func waveRow(number int, w status.WaveStatus) []span {
 }
 
 // drawObstacles lists some obstacles out of a total.
-func drawObstacles(p *page, indent string, obstacles []status.Obstacle, total int) {
+func drawObstacles(p *page, indent string, obstacles []api.Obstacle, total int) {
 	var rows [][]span
 	for _, o := range obstacles {
 		rows = append(rows, []span{wary.of("%s", o.Scope), plain.of("%s", words.WithoutSubject(o))})
@@ -82,14 +82,14 @@ func drawObstacles(p *page, indent string, obstacles []status.Obstacle, total in
 }
 
 // drawSection lists at most limit obstacles under a title, if there are any.
-func drawSection(p *page, title span, obstacles []status.Obstacle, limit int) {
+func drawSection(p *page, title span, obstacles []api.Obstacle, limit int) {
 	if len(obstacles) > 0 {
 		p.line(title)
 		drawObstacles(p, "  ", obstacles[:min(limit, len(obstacles))], len(obstacles))
 	}
 }
 
-func rolloutFact(r status.RolloutStatus) fact {
+func rolloutFact(r api.RolloutStatus) fact {
 	text := words.Phase(r.State).Text + ", " + words.Wave(r)
 	if r.Reason != "" {
 		text += ": " + r.Reason

@@ -10,8 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
-	"kestrel/internal/words"
+	"kestrel/internal/ui/words"
 )
 
 func (a *app) statusCommand() *cobra.Command {
@@ -27,7 +28,7 @@ A plant as the scope shows its lines, and a line its nodes. A node without a fre
 		Args: arguments(0, 1),
 	}
 	cmd.Flags().BoolVarP(&watch, "watch", "w", false, "keep the view live; when not on a terminal, print each change")
-	cmd.RunE = a.atHQ(func(ctx context.Context, hq *api.Client, args []string) error {
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
 		scope, err := optionalScope(args)
 		if err != nil {
 			return err
@@ -45,7 +46,7 @@ A plant as the scope shows its lines, and a line its nodes. A node without a fre
 }
 
 // watchStatus runs until it is interrupted, which is its normal end.
-func (a *app) watchStatus(ctx context.Context, hq *api.Client, scope fleet.Scope) error {
+func (a *app) watchStatus(ctx context.Context, hq *hqclient.Client, scope fleet.Scope) error {
 	if a.wantsJSON() {
 		return a.streamStatus(ctx, hq, scope)
 	}
@@ -54,20 +55,20 @@ func (a *app) watchStatus(ctx context.Context, hq *api.Client, scope fleet.Scope
 	if !errors.Is(err, errInterrupted) {
 		return err
 	}
-	if last == nil || errors.Is(err, api.ErrUnavailable) || !screenOf(a.stdout).terminal {
+	if last == nil || errors.Is(err, hqclient.ErrUnavailable) || !screenOf(a.stdout).terminal {
 		return nil
 	}
 	return a.show(last, func(p *page) { view.draw(p, *last) })
 }
 
 // streamStatus prints a line of JSON whenever anything but the ages has changed.
-func (a *app) streamStatus(ctx context.Context, hq *api.Client, scope fleet.Scope) error {
+func (a *app) streamStatus(ctx context.Context, hq *hqclient.Client, scope fleet.Scope) error {
 	var printed []string
 	for status, err := range hq.WatchStatus(ctx, scope) {
 		switch {
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // an interrupt is the normal end
-		case errors.Is(err, api.ErrUnavailable):
+		case errors.Is(err, hqclient.ErrUnavailable):
 			a.notef("%v\n", err)
 		case err != nil:
 			return err

@@ -10,9 +10,8 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/prose"
-	"kestrel/internal/status"
-	"kestrel/internal/words"
+	"kestrel/internal/platform/prose"
+	"kestrel/internal/ui/words"
 )
 
 const (
@@ -104,7 +103,7 @@ func drawRollbacks(p *page, s api.Status) {
 }
 
 // drawRollouts shows those under way in full, and the latest that have ended on a line each.
-func drawRollouts(p *page, rollouts []status.RolloutStatus) {
+func drawRollouts(p *page, rollouts []api.RolloutStatus) {
 	var ended [][]span
 	for _, r := range rollouts {
 		if r.State.Active() {
@@ -121,7 +120,7 @@ func drawRollouts(p *page, rollouts []status.RolloutStatus) {
 }
 
 // drawPlants gives each plant a row if there is room. If not, plants that are alike share one.
-func drawPlants(p *page, plants []status.PlantStatus, nodes []status.NodeStatus, room int) {
+func drawPlants(p *page, plants []api.PlantStatus, nodes []api.NodeStatus, room int) {
 	rowOf, notes := map[fleet.PlantID]string{}, map[string]span{}
 	for _, plant := range plants {
 		rowOf[plant.ID] = string(plant.ID)
@@ -151,13 +150,13 @@ func drawPlants(p *page, plants []status.PlantStatus, nodes []status.NodeStatus,
 }
 
 // plantKind is the same for plants that differ only in their numbers.
-func plantKind(plant status.PlantStatus) string {
+func plantKind(plant api.PlantStatus) string {
 	t := plant.Totals
 	versions := slices.Sorted(maps.Keys(t.Serving))
 	return fmt.Sprint(plant.State, t.Pending > 0, t.Refused > 0, t.Unknown > 0, versions, words.Gist(strings.ReplaceAll(words.Plant(plant).Text, string(plant.ID), "")))
 }
 
-func drawAgents(p *page, plant status.PlantStatus) {
+func drawAgents(p *page, plant api.PlantStatus) {
 	var rows [][]span
 	for _, agent := range plant.Agents {
 		rows = append(rows, []span{

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 )
 
 func (a *app) tokenCommand() *cobra.Command {
@@ -39,16 +39,16 @@ Join tokens enrol a plant's new machines until they expire: join-site, join-node
 	life := cmd.Flags().Duration("expires", 24*time.Hour, "how long a join token lasts, at most 720h")
 	cobra.CheckErr(cmd.MarkFlagRequired("role"))
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.onName(func(ctx context.Context, hq *api.Client, name string, _ []string) error {
+	cmd.RunE = a.onName(func(ctx context.Context, hq *hqclient.Client, name string, _ []string) error {
 		var secret string
-		var result rollout.Result
+		var result api.Result
 		var err error
 		if plan.Role(role).Joins() || cmd.Flags().Changed("expires") {
 			secret, result, err = hq.CreateJoinToken(ctx, name, plan.Role(role), fleet.PlantID(plant), *life, options())
 		} else {
 			secret, result, err = hq.CreateToken(ctx, name, plan.Role(role), fleet.PlantID(plant), options())
 		}
-		if errors.Is(err, api.ErrOutcomeUnknown) {
+		if errors.Is(err, hqclient.ErrOutcomeUnknown) {
 			return fmt.Errorf("%w\nif 'kestrel token list' shows %s, revoke it and make another", err, name)
 		}
 		if err != nil {
@@ -56,7 +56,7 @@ Join tokens enrol a plant's new machines until they expire: join-site, join-node
 		}
 		a.notef("%s. Keep it now: it cannot be shown again.\n", oneLine(result.Summary))
 		return a.show(struct {
-			rollout.Result
+			api.Result
 			Token string `json:"token"`
 		}{result, secret}, func(p *page) { p.line(plain.of("%s", secret)) })
 	})
@@ -68,7 +68,7 @@ func (a *app) tokenListCommand() *cobra.Command {
 		Use:   "list",
 		Short: "List the tokens, revoked ones too",
 		Args:  arguments(0, 0),
-		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, _ []string) error {
+		RunE: a.atHQ(func(ctx context.Context, hq *hqclient.Client, _ []string) error {
 			tokens, err := hq.Tokens(ctx)
 			if err != nil {
 				return err
@@ -102,7 +102,7 @@ func (a *app) tokenRevokeCommand() *cobra.Command {
 		Args:    arguments(1, 1),
 	}
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.onName(func(ctx context.Context, hq *api.Client, name string, _ []string) error {
+	cmd.RunE = a.onName(func(ctx context.Context, hq *hqclient.Client, name string, _ []string) error {
 		return a.showChange(hq.RevokeToken(ctx, name, options()))
 	})
 	return cmd

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
+	"kestrel/internal/platform/clock"
 )
 
 func (a *app) labTrafficCommand() *cobra.Command {

@@ -11,23 +11,21 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
 )
 
 // troubledFleet has 125 nodes a plant, a rollout under way, p007 cut off and one node of p002 stuck.
 func troubledFleet(plants int) api.Status {
 	var s api.Status
 	s.Epoch = 17
-	s.Rollouts = []status.RolloutStatus{{Version: "v2", State: rollout.Running, Wave: 2, Reason: "no report from p007 for 6m", Waves: []status.WaveStatus{
-		{On: []fleet.Scope{"p001/l01"}, State: status.WavePassed, Shadow: true, Required: 5, Running: 5},
-		{On: []fleet.Scope{"p001", "p007"}, State: status.WaveCurrent, Required: 250, Running: 125},
-		{On: []fleet.Scope{"*"}, State: status.WaveAhead, Lines: 550},
+	s.Rollouts = []api.RolloutStatus{{Version: "v2", State: api.Running, Wave: 2, Reason: "no report from p007 for 6m", Waves: []api.WaveStatus{
+		{On: []fleet.Scope{"p001/l01"}, State: api.WavePassed, Shadow: true, Required: 5, Running: 5},
+		{On: []fleet.Scope{"p001", "p007"}, State: api.WaveCurrent, Required: 250, Running: 125},
+		{On: []fleet.Scope{"*"}, State: api.WaveAhead, Lines: 550},
 	}}}
 	for p := 1; p <= plants; p++ {
-		plant := status.PlantStatus{ID: fleet.PlantID(fmt.Sprintf("p%03d", p)), State: health.Current}
+		plant := api.PlantStatus{ID: fleet.PlantID(fmt.Sprintf("p%03d", p)), State: health.Current}
 		for i := range 125 {
-			n := status.NodeStatus{ID: fleet.NodeID(fmt.Sprintf("%s/l%02d/n%d", plant.ID, i/5+1, i%5+1)), State: health.Current, Version: "v1"}
+			n := api.NodeStatus{ID: fleet.NodeID(fmt.Sprintf("%s/l%02d/n%d", plant.ID, i/5+1, i%5+1)), State: health.Current, Version: "v1"}
 			switch {
 			case p == 1:
 				n.Version = "v2"
@@ -137,8 +135,8 @@ func TestALogPrintsChangesAndNotTheTickingOfAges(t *testing.T) {
 
 func TestARolloutPausedBeforeItsFirstWaveNamesTheWaveToApprove(t *testing.T) {
 	var p page
-	drawRollout(&p, status.RolloutStatus{Version: "v2", State: rollout.Paused, Wave: 1, NeedsApproval: true, Waves: []status.WaveStatus{
-		{Approve: true, State: status.WaveAhead}, {State: status.WaveAhead},
+	drawRollout(&p, api.RolloutStatus{Version: "v2", State: api.Paused, Wave: 1, NeedsApproval: true, Waves: []api.WaveStatus{
+		{Approve: true, State: api.WaveAhead}, {State: api.WaveAhead},
 	}})
 	if text := pageText(p); !strings.Contains(text, "before its first wave") || !strings.Contains(text, "wave 1 needs approval") {
 		t.Errorf("got:\n%s", text)

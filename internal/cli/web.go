@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel/internal/web"
+	"kestrel/internal/ui"
 )
 
 func (a *app) webCommand() *cobra.Command {
@@ -22,12 +22,12 @@ Whoever opens it first is signed in with the configuration's token.`,
 			if err != nil {
 				return err
 			}
-			link, err := web.SignInLink(cmd.Context(), operator)
+			link, err := ui.SignInLink(cmd.Context(), operator)
 			if err != nil {
 				return err
 			}
 			if !a.wantsJSON() {
-				defer a.notef("%s\n", web.LinkNote(operator.CA))
+				defer a.notef("%s\n", ui.LinkNote(operator.CA))
 			}
 			return a.print(map[string]string{"link": link}, func(w io.Writer) { fmt.Fprintln(w, link) })
 		},

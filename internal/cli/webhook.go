@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
-	"kestrel/internal/rollout"
+	"kestrel/internal/api/hqclient"
 )
 
 func (a *app) webhookCommand() *cobra.Command {
@@ -26,9 +26,9 @@ func (a *app) webhookAddCommand() *cobra.Command {
 		Args:    arguments(2, 2),
 	}
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.onName(func(ctx context.Context, hq *api.Client, name string, rest []string) error {
+	cmd.RunE = a.onName(func(ctx context.Context, hq *hqclient.Client, name string, rest []string) error {
 		secret, result, err := hq.AddWebhook(ctx, name, rest[0], options())
-		if errors.Is(err, api.ErrOutcomeUnknown) {
+		if errors.Is(err, hqclient.ErrOutcomeUnknown) {
 			return fmt.Errorf("%w\nif 'kestrel webhook list' shows %s, remove it and add it again", err, name)
 		}
 		if err != nil {
@@ -36,7 +36,7 @@ func (a *app) webhookAddCommand() *cobra.Command {
 		}
 		a.notef("%s. Keep its secret now: it is not shown again.\n", oneLine(result.Summary))
 		return a.show(struct {
-			rollout.Result
+			api.Result
 			Secret string `json:"secret"`
 		}{result, secret}, func(p *page) { p.line(plain.of("%s", secret)) })
 	})
@@ -48,7 +48,7 @@ func (a *app) webhookListCommand() *cobra.Command {
 		Use:   "list",
 		Short: "List the receivers, and say which are failing",
 		Args:  arguments(0, 0),
-		RunE: a.atHQ(func(ctx context.Context, hq *api.Client, _ []string) error {
+		RunE: a.atHQ(func(ctx context.Context, hq *hqclient.Client, _ []string) error {
 			hooks, err := hq.Webhooks(ctx)
 			if err != nil {
 				return err
@@ -73,7 +73,7 @@ func (a *app) webhookTestCommand() *cobra.Command {
 		Use:   "test NAME",
 		Short: "Have HQ's leader send a test event",
 		Args:  arguments(1, 1),
-		RunE: a.onName(func(ctx context.Context, hq *api.Client, name string, _ []string) error {
+		RunE: a.onName(func(ctx context.Context, hq *hqclient.Client, name string, _ []string) error {
 			test, err := hq.TestWebhook(ctx, name)
 			if err != nil {
 				return err
@@ -89,7 +89,7 @@ func (a *app) webhookTestCommand() *cobra.Command {
 func (a *app) webhookRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "remove NAME", Short: "Stop sending events to a receiver", Args: arguments(1, 1)}
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.onName(func(ctx context.Context, hq *api.Client, name string, _ []string) error {
+	cmd.RunE = a.onName(func(ctx context.Context, hq *hqclient.Client, name string, _ []string) error {
 		return a.showChange(hq.RemoveWebhook(ctx, name, options()))
 	})
 	return cmd

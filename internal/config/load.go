@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"kestrel/internal/pki"
-	"kestrel/internal/yamlfile"
+	"kestrel/internal/platform/yamlfile"
 )
 
 // The defaults of a machine's file. A replica or agent listens on the port of its own place in the list.

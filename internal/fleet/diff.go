@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"kestrel/internal/yamlfile"
+	"kestrel/internal/platform/yamlfile"
 )
 
 // Diff says in plain words how next differs from f, one change a line. It is empty only if they are the same.

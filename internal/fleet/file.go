@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"kestrel/internal/yamlfile"
+	"kestrel/internal/platform/yamlfile"
 )
 
 // The most that a fleet file may list.

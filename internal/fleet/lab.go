@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"kestrel/internal/yamlfile"
+	"kestrel/internal/platform/yamlfile"
 )
 
 // Lab is the part of a fleet file that only the lab uses, with every default filled in. A rate of zero is no limit.

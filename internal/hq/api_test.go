@@ -11,10 +11,10 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 )
 
 func TestOperatorsDay(t *testing.T) {
@@ -30,7 +30,7 @@ func TestOperatorsDay(t *testing.T) {
 	if !must(c.admin.Start(ctx, file, api.Options{})).Changed || must(c.admin.Start(ctx, file, api.Options{})).Changed {
 		t.Error("the first start must change something, and the second nothing")
 	}
-	for verb, want := range map[api.Verb]rollout.Phase{api.Pause: rollout.Paused, api.Resume: rollout.Running} {
+	for verb, want := range map[hqclient.Verb]api.Phase{hqclient.Pause: api.Paused, hqclient.Resume: api.Running} {
 		must(c.admin.Steer(ctx, verb, "v2", api.Options{}))
 		if got := must(c.admin.Rollout(ctx, "v2")).State; got != want {
 			t.Errorf("after %s the rollout is %s", verb, got)
@@ -111,23 +111,25 @@ func TestBadInputChangesNothing(t *testing.T) {
 
 func TestRoles(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
-	create := func(role plan.Role, plant fleet.PlantID) *api.Client {
+	create := func(role plan.Role, plant fleet.PlantID) *hqclient.Client {
 		secret, _, err := c.admin.CreateToken(ctx, "a-"+string(role), role, plant, api.Options{})
 		return c.client(must(secret, err))
 	}
-	clients := []*api.Client{create(plan.PlantOperator, "p01"), create(plan.Viewer, ""), create(plan.Operator, ""), create(plan.Admin, "")}
+	clients := []*hqclient.Client{create(plan.PlantOperator, "p01"), create(plan.Viewer, ""), create(plan.Operator, ""), create(plan.Admin, "")}
 	for name, call := range map[string]struct {
 		least int
-		try   func(*api.Client) error
+		try   func(*hqclient.Client) error
 	}{
-		"status":   {1, func(a *api.Client) error { return second(a.Status(ctx, "*")) }},
-		"publish":  {2, func(a *api.Client) error { return second(a.Publish(ctx, "v3", c.model("v3"), api.Options{}, nil)) }},
-		"rollback": {2, func(a *api.Client) error { return second(a.Rollback(ctx, "v2", "", api.Options{})) }},
-		"tokens":   {3, func(a *api.Client) error { return second(a.Tokens(ctx)) }},
-		"revoke":   {3, func(a *api.Client) error { return second(a.RevokeToken(ctx, "admin", api.Options{})) }},
-		"backup":   {3, func(a *api.Client) error { return a.Backup(ctx, io.Discard) }},
-		"force":    {4, func(a *api.Client) error { return second(a.ForceStart(ctx, "why")) }},
-		"restore":  {4, func(a *api.Client) error { return second(a.Restore(ctx, strings.NewReader(""), api.RestoreQuery{})) }},
+		"status":   {1, func(a *hqclient.Client) error { return second(a.Status(ctx, "*")) }},
+		"publish":  {2, func(a *hqclient.Client) error { return second(a.Publish(ctx, "v3", c.model("v3"), api.Options{}, nil)) }},
+		"rollback": {2, func(a *hqclient.Client) error { return second(a.Rollback(ctx, "v2", "", api.Options{})) }},
+		"tokens":   {3, func(a *hqclient.Client) error { return second(a.Tokens(ctx)) }},
+		"revoke":   {3, func(a *hqclient.Client) error { return second(a.RevokeToken(ctx, "admin", api.Options{})) }},
+		"backup":   {3, func(a *hqclient.Client) error { return a.Backup(ctx, io.Discard) }},
+		"force":    {4, func(a *hqclient.Client) error { return second(a.ForceStart(ctx, "why")) }},
+		"restore": {4, func(a *hqclient.Client) error {
+			return second(a.Restore(ctx, strings.NewReader(""), api.RestoreQuery{}))
+		}},
 	} {
 		for rank, client := range clients {
 			switch {
@@ -161,7 +163,7 @@ func TestLateCopiesOfARequestChangeNothing(t *testing.T) {
 	first("/v1/rollouts/v2/resume", "nothing to do")
 	first("/v1/rollouts/v2/pause", "paused")
 	first("/v1/rollouts/v2/resume", "resumed")
-	must(c.admin.Steer(ctx, api.Pause, "v2", api.Options{}))
+	must(c.admin.Steer(ctx, hqclient.Pause, "v2", api.Options{}))
 	before := c.history()
 
 	leader, a, b := c.leader()
@@ -197,7 +199,7 @@ func TestLateCopiesOfARequestChangeNothing(t *testing.T) {
 func TestALaggingReplicaNeverShowsOldStateAsCurrent(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
 	c.startRollout()
-	for _, verb := range []api.Verb{api.Pause, api.Resume, api.Pause, api.Resume} {
+	for _, verb := range []hqclient.Verb{hqclient.Pause, hqclient.Resume, hqclient.Pause, hqclient.Resume} {
 		leader, lagging, _ := c.leader()
 		c.fronts[lagging-1].freeze(true)
 		changed := must(c.client(c.token, leader).Steer(ctx, verb, "v2", api.Options{}))
@@ -243,13 +245,13 @@ func TestWithoutAMajority(t *testing.T) {
 	}
 	c.wantRefusal(second(c.client("kst_wrong").Status(ctx, "*")), http.StatusUnauthorized, "unknown")
 	// A new client has no connection on which a dead replica could have received the request.
-	if _, err := c.client(c.token).Rollback(ctx, "v2", "", api.Options{}); !errors.Is(err, api.ErrUnavailable) {
+	if _, err := c.client(c.token).Rollback(ctx, "v2", "", api.Options{}); !errors.Is(err, hqclient.ErrUnavailable) {
 		t.Errorf("rollback: %v", err)
 	}
 	c.fronts[leader-1].freeze(true)
 	cut, cancel := context.WithTimeout(ctx, api.MaxWatch)
 	defer cancel()
-	if _, err := c.admin.Steer(cut, api.Pause, "v9", api.Options{}); !errors.Is(err, api.ErrOutcomeUnknown) {
+	if _, err := c.admin.Steer(cut, hqclient.Pause, "v9", api.Options{}); !errors.Is(err, hqclient.ErrOutcomeUnknown) {
 		t.Errorf("a request that a frozen replica may have: %v", err)
 	}
 	c.fronts[leader-1].freeze(false)
@@ -260,7 +262,7 @@ func TestWithoutAMajority(t *testing.T) {
 		t.Errorf("status once the majority is back: %+v", got)
 	}
 	c.stop(1, 2, 3)
-	if _, err := c.client(c.token).Status(ctx, "*"); !errors.Is(err, api.ErrUnavailable) || !strings.Contains(err.Error(), c.addrs[2]) {
+	if _, err := c.client(c.token).Status(ctx, "*"); !errors.Is(err, hqclient.ErrUnavailable) || !strings.Contains(err.Error(), c.addrs[2]) {
 		t.Errorf("status with nothing running: %v", err)
 	}
 }

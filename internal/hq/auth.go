@@ -11,17 +11,17 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/replica"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // pathRevoked takes a token's hash from another replica, and says whether this one knows it to be revoked.
 const pathRevoked = "/peer/v1/revoked"
 
 func errBadToken() error {
-	return wire.Errorf(http.StatusUnauthorized, "the token is missing, unknown or revoked")
+	return rpc.Errorf(http.StatusUnauthorized, "the token is missing, unknown or revoked")
 }
 
 // authorize returns the name of the request's token, if it has the role or a higher one.
@@ -31,7 +31,7 @@ func authorize(state *rollout.State, r *http.Request, need plan.Role) (string, e
 	if !ok {
 		// A token may revoke itself, and the other copies of that very request deserve the same answer as the first.
 		e := state.MadeBy(r.Header.Get(api.HeaderRequestID))
-		if e == nil || e.Action != rollout.ActionRevokeToken || r.Method != http.MethodDelete ||
+		if e == nil || e.Action != api.ActionRevokeToken || r.Method != http.MethodDelete ||
 			r.PathValue("name") != e.By || state.Tokens[e.By].Hash != hash {
 			return "", errBadToken()
 		}
@@ -39,7 +39,7 @@ func authorize(state *rollout.State, r *http.Request, need plan.Role) (string, e
 	}
 	ranks := []plan.Role{plan.Viewer, plan.Operator, plan.Admin}
 	if slices.Index(ranks, token.Role) < slices.Index(ranks, need) {
-		return "", wire.Errorf(http.StatusForbidden, "this needs the role %s, and the token %s has the role %s", need, token.Name, token.Role)
+		return "", rpc.Errorf(http.StatusForbidden, "this needs the role %s, and the token %s has the role %s", need, token.Name, token.Role)
 	}
 	return token.Name, nil
 }
@@ -68,7 +68,7 @@ func (s *server) identify(r *http.Request, need plan.Role, stale bool) (string, 
 
 // commitTrust commits a change to who is trusted, and then an entry that does nothing. A disk learns that an entry is
 // committed only with the next one, and a replica that restarts without a majority must judge callers by its disk.
-func (s *server) commitTrust(ctx context.Context, p proposal) (rollout.Result, error) {
+func (s *server) commitTrust(ctx context.Context, p proposal) (api.Result, error) {
 	result, err := s.commit(ctx, p)
 	if err != nil {
 		return result, err

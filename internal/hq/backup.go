@@ -11,9 +11,9 @@ import (
 	"io"
 	"time"
 
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/store"
 )
 
 // A backup is a tar archive of these files, in this order. Each model is in the form of an upload.
@@ -36,7 +36,7 @@ type backupLabel struct {
 	State   plan.Digest `json:"state_sha256"`
 }
 
-func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, models *store.Store) error {
+func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, models *modelstore.Store) error {
 	encoded, err := state.Encode()
 	if err != nil {
 		return err
@@ -61,10 +61,10 @@ func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, models 
 		return err
 	}
 	for _, model := range state.Keep() {
-		upload, err := store.Scan(models.Dir(model.Digest))
+		upload, err := modelstore.Scan(models.Dir(model.Digest))
 		if err != nil || upload.Model.Digest != model.Digest {
 			// This starts its repair, so that the next backup can succeed.
-			return errors.Join(fmt.Errorf("model %s: %w", model.Digest, store.ErrDamaged), err, models.Verify(ctx, model))
+			return errors.Join(fmt.Errorf("model %s: %w", model.Digest, modelstore.ErrDamaged), err, models.Verify(ctx, model))
 		}
 		content := upload.Open()
 		if err := errors.Join(add(modelPrefix+model.Digest.String(), upload.Len(), content), content.Close()); err != nil {
@@ -117,7 +117,7 @@ func readBackupModels(ctx context.Context, archive *tar.Reader, state *rollout.S
 		}
 		got, err := shelf.store.Receive(ctx, archive)
 		switch {
-		case errors.Is(err, store.ErrBadModel):
+		case errors.Is(err, modelstore.ErrBadModel):
 			return badBackup(err)
 		case err != nil:
 			return err

@@ -19,11 +19,12 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/config"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/store"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 func TestMain(m *testing.M) {
@@ -45,7 +46,7 @@ type cluster struct {
 	fronts []*front
 	stops  []func()
 	token  string
-	admin  *api.Client
+	admin  *hqclient.Client
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -121,7 +122,7 @@ func (c *cluster) wipe(numbers ...int) {
 }
 
 // client returns a client of the given replicas, or of all.
-func (c *cluster) client(token string, numbers ...int) *api.Client {
+func (c *cluster) client(token string, numbers ...int) *hqclient.Client {
 	addrs := c.addrs
 	if len(numbers) > 0 {
 		addrs = nil
@@ -129,7 +130,7 @@ func (c *cluster) client(token string, numbers ...int) *api.Client {
 			addrs = append(addrs, c.addrs[n-1])
 		}
 	}
-	client := must(api.NewClient(config.Operator{Replicas: addrs, CA: filepath.Join(c.dir, pki.CAFile), Token: token}))
+	client := must(hqclient.NewClient(config.Operator{Replicas: addrs, CA: filepath.Join(c.dir, pki.CAFile), Token: token}))
 	c.Cleanup(client.Close)
 	return client
 }
@@ -155,14 +156,14 @@ func (c *cluster) leader() (leader, a, b int) {
 }
 
 // model returns a model of a few chunks, whose bytes follow from the seed.
-func (c *cluster) model(seed string) *store.Upload {
+func (c *cluster) model(seed string) *modelstore.Upload {
 	var key [32]byte
 	copy(key[:], seed)
 	weights := make([]byte, 3<<19)
 	must(rand.NewChaCha8(key).Read(weights))
 	dir := c.TempDir()
 	must(0, os.WriteFile(filepath.Join(dir, "weights.bin"), weights, 0o600))
-	return must(store.Scan(dir))
+	return must(modelstore.Scan(dir))
 }
 
 func (c *cluster) publish(v plan.Version) {
@@ -180,7 +181,7 @@ func (c *cluster) holds(n int, model plan.Model) bool {
 	if len(matches) != 1 {
 		return false
 	}
-	found, err := store.Scan(filepath.Dir(matches[0]))
+	found, err := modelstore.Scan(filepath.Dir(matches[0]))
 	return err == nil && found.Model.Digest == model.Digest
 }
 
@@ -195,7 +196,7 @@ func (c *cluster) history() []string {
 // raw makes one plain HTTP call to a replica as the admin.
 func (c *cluster) raw(n int, method, path, id string, body io.Reader) (status int, text string) {
 	c.Helper()
-	client := wire.NewBulkClient(must(pki.OperatorTLS(filepath.Join(c.dir, pki.CAFile), pki.HQ)), nil)
+	client := rpc.NewBulkClient(must(pki.OperatorTLS(filepath.Join(c.dir, pki.CAFile), pki.HQ)), nil)
 	defer client.CloseIdleConnections()
 	req := must(http.NewRequestWithContext(c.Context(), method, "https://"+c.addrs[n-1]+path, body))
 	req.Header.Set("Authorization", "Bearer "+c.token)
@@ -214,7 +215,7 @@ func (c *cluster) raw(n int, method, path, id string, body io.Reader) (status in
 
 func (c *cluster) wantRefusal(err error, status int, words string) {
 	c.Helper()
-	if refusal, ok := errors.AsType[*wire.Error](err); !ok || refusal.Status != status || !strings.Contains(refusal.Message, words) {
+	if refusal, ok := errors.AsType[*rpc.Error](err); !ok || refusal.Status != status || !strings.Contains(refusal.Message, words) {
 		c.Errorf("got %#v, want a refusal with status %d and the words %q", err, status, words)
 	}
 }

@@ -9,10 +9,11 @@ import (
 	"net/http"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/hq/replica"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // proposal is a request on its way into the log.
@@ -25,12 +26,12 @@ type proposal struct {
 }
 
 // commit decides a request against the newest state, and returns once a majority has the outcome.
-func (s *server) commit(ctx context.Context, p proposal) (rollout.Result, error) {
+func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
 	case <-ctx.Done():
-		return rollout.Result{}, fmt.Errorf("HQ is busy: %w", replica.ErrNotApplied)
+		return api.Result{}, fmt.Errorf("HQ is busy: %w", replica.ErrNotApplied)
 	}
 	for {
 		p.Time = time.Now()
@@ -42,9 +43,9 @@ func (s *server) commit(ctx context.Context, p proposal) (rollout.Result, error)
 		case errors.Is(err, rollout.ErrStale):
 			continue
 		case err != nil:
-			return rollout.Result{}, err
+			return api.Result{}, err
 		case answer.Status != 0:
-			return rollout.Result{}, wire.Errorf(answer.Status, "%s", answer.Refusal)
+			return api.Result{}, rpc.Errorf(answer.Status, "%s", answer.Refusal)
 		case e != nil && e.Change != nil:
 			slog.Info("change committed", "by", p.By, "epoch", answer.Result.Epoch, "summary", answer.Result.Summary)
 		}
@@ -69,7 +70,7 @@ func (p proposal) decide(now *committed) (*entry, *settled, error) {
 		err = p.veto
 	}
 	if err != nil {
-		change, answer.Result, answer.Status, answer.Refusal = nil, rollout.Result{}, statusOf(err), err.Error()
+		change, answer.Result, answer.Status, answer.Refusal = nil, api.Result{}, statusOf(err), err.Error()
 	}
 	switch {
 	case change != nil:
@@ -92,7 +93,7 @@ func (s *server) propose(ctx context.Context, e *entry) error {
 		return err
 	}
 	if len(data) > replica.MaxEntry {
-		return wire.Errorf(http.StatusRequestEntityTooLarge, "the change is larger than the limit of %d MiB", replica.MaxEntry>>20)
+		return rpc.Errorf(http.StatusRequestEntityTooLarge, "the change is larger than the limit of %d MiB", replica.MaxEntry>>20)
 	}
 	result, err := s.log.Propose(ctx, data)
 	if err != nil {
@@ -106,7 +107,7 @@ func (s *server) propose(ctx context.Context, e *entry) error {
 }
 
 // preview says what a proposal would do.
-func (s *server) preview(p proposal) (rollout.Result, error) {
+func (s *server) preview(p proposal) (api.Result, error) {
 	p.ID, p.Time = "", time.Now()
 	_, result, err := s.machine.state().Decide(p.Request)
 	return result, err

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/pki"
-	"kestrel/internal/rollout"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 // enrolGap gathers the machines that start together into one entry of the log.
@@ -23,13 +23,13 @@ type waiting struct {
 	done chan error
 }
 
-func (s *server) serveEnrol(ctx context.Context, from pki.Name, in wire.Enrolment) (pki.Grant, error) {
+func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment) (pki.Grant, error) {
 	if t, _ := s.leading(); t == nil {
 		return pki.Grant{}, errNotLeader
 	}
 	claim, err := s.authority.Examine(in.Application)
 	if err != nil {
-		return pki.Grant{}, wire.Errorf(http.StatusBadRequest, "%v", err)
+		return pki.Grant{}, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	if err := s.checkRoute(claim, from); err != nil {
 		return pki.Grant{}, err
@@ -74,11 +74,11 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in wire.Enrolmen
 func (s *server) checkRoute(claim pki.Claim, from pki.Name) error {
 	switch name := claim.Name; {
 	case name.Role == pki.HQ:
-		return wire.Errorf(http.StatusForbidden, "replicas do not enrol: 'kestrel hq init' makes their identities")
+		return rpc.Errorf(http.StatusForbidden, "replicas do not enrol: 'kestrel hq init' makes their identities")
 	case name.Role == pki.Node && (from.Role != pki.Site || from.Plant() != name.Plant()):
-		return wire.Errorf(http.StatusForbidden, "%s can enrol only through a site agent of %s", name, name.Plant())
+		return rpc.Errorf(http.StatusForbidden, "%s can enrol only through a site agent of %s", name, name.Plant())
 	case name.Role == pki.Site && from.Role != "":
-		return wire.Errorf(http.StatusForbidden, "a site agent must call HQ itself to enrol")
+		return rpc.Errorf(http.StatusForbidden, "a site agent must call HQ itself to enrol")
 	}
 	return nil
 }
@@ -90,7 +90,7 @@ func (s *server) admitted(a rollout.Applicant) (*rollout.State, error) {
 		err = pki.ErrRevoked // after the backup that HQ was restored from
 	}
 	if err != nil {
-		return nil, wire.Errorf(http.StatusForbidden, "%v", err)
+		return nil, rpc.Errorf(http.StatusForbidden, "%v", err)
 	}
 	return state, nil
 }
@@ -155,7 +155,7 @@ func (s *server) enrol(ctx context.Context) error {
 	}
 }
 
-func (s *server) commitEnrolment(ctx context.Context, applicants []rollout.Applicant) (rollout.Result, error) {
+func (s *server) commitEnrolment(ctx context.Context, applicants []rollout.Applicant) (api.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
 	now := time.Now().UTC().Truncate(time.Second)

@@ -17,20 +17,20 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
-	"kestrel/internal/enrol"
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
+	"kestrel/internal/pki/enrol"
 	"kestrel/internal/plan"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 // apply asks with a new key until HQ decides.
 func (c *cluster) apply(client *http.Client, name pki.Name, token string, hosts ...string) (pki.Grant, error) {
-	return c.submit(client, wire.Enrolment{Application: must(pki.Apply(must(pki.TrialKey(c.dir)), name, hosts)), Token: token})
+	return c.submit(client, rpc.Enrolment{Application: must(pki.Apply(must(pki.TrialKey(c.dir)), name, hosts)), Token: token})
 }
 
-func (c *cluster) submit(client *http.Client, e wire.Enrolment) (pki.Grant, error) {
+func (c *cluster) submit(client *http.Client, e rpc.Enrolment) (pki.Grant, error) {
 	ctx, cancel := context.WithTimeout(c.Context(), 3*time.Minute)
 	defer cancel()
 	for backoff := (clock.Backoff{}); ; {
@@ -117,7 +117,7 @@ func TestAnAgentsHostIsFixedAtEnrolmentAndIsNoOtherPlants(t *testing.T) {
 	keys, held := map[pki.Name]crypto.Signer{}, map[pki.Name][]byte{}
 	ask := func(name pki.Name, host string, showHeld bool) string {
 		secret, _, err := c.admin.CreateJoinToken(t.Context(), "t"+strings.ToLower(rand.Text()[:8]), plan.JoinSite, name.Plant(), time.Hour, api.Options{})
-		client := wire.NewClient(must(pki.ParseJoinToken(must(secret, err))).TLS(name, pki.HQ), nil)
+		client := rpc.NewClient(must(pki.ParseJoinToken(must(secret, err))).TLS(name, pki.HQ), nil)
 		defer client.CloseIdleConnections()
 		if keys[name] == nil {
 			keys[name] = must(pki.TrialKey(c.dir))
@@ -126,7 +126,7 @@ func TestAnAgentsHostIsFixedAtEnrolmentAndIsNoOtherPlants(t *testing.T) {
 		if showHeld {
 			application.Held = held[name]
 		}
-		held[name] = must(c.submit(client, wire.Enrolment{Application: application, Token: secret})).Certificate
+		held[name] = must(c.submit(client, rpc.Enrolment{Application: application, Token: secret})).Certificate
 		return strings.Join(must(x509.ParseCertificate(held[name])).DNSNames, " ")
 	}
 	for i, step := range []struct {

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -79,11 +79,11 @@ func (s *server) secure(ctx context.Context, model plan.Model) error {
 	case held >= majority:
 		return nil
 	case held == 0:
-		return wire.Errorf(http.StatusPreconditionFailed, "no replica that answers holds these files: upload them first")
+		return rpc.Errorf(http.StatusPreconditionFailed, "no replica that answers holds these files: upload them first")
 	case len(s.replicas)-len(troubles) < majority:
-		return wire.Errorf(http.StatusInsufficientStorage, "a majority of replicas cannot store the model: %s", strings.Join(troubles, "; "))
+		return rpc.Errorf(http.StatusInsufficientStorage, "a majority of replicas cannot store the model: %s", strings.Join(troubles, "; "))
 	default:
-		return wire.Errorf(http.StatusTooEarly, "%d of the %d replicas needed hold the model, and others are copying it: ask again", held, majority)
+		return rpc.Errorf(http.StatusTooEarly, "%d of the %d replicas needed hold the model, and others are copying it: ask again", held, majority)
 	}
 }
 

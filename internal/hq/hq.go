@@ -16,16 +16,16 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/config"
-	"kestrel/internal/durable"
-	"kestrel/internal/enrol"
 	"kestrel/internal/hq/replica"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
+	"kestrel/internal/pki/enrol"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/store"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/rpc"
 )
 
 // server is one running replica.
@@ -88,7 +88,7 @@ func serve(ctx context.Context, cfg config.Machine, checkModel func(dir string) 
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error {
-		return wire.Serve(ctx, listener, s.identity.ServerTLS(), wire.ServeTrusted(s.identity, s.handler(cfg.Data)))
+		return rpc.Serve(ctx, listener, s.identity.ServerTLS(), rpc.ServeTrusted(s.identity, s.handler(cfg.Data)))
 	})
 	return group.Wait()
 }
@@ -116,21 +116,21 @@ func open(cfg config.Machine) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	models, err := store.Open(filepath.Join(cfg.Data, "models"))
+	models, err := modelstore.Open(filepath.Join(cfg.Data, "models"))
 	if err != nil {
 		return nil, err
 	}
 	founded := rollout.New(identity.Cluster(), firstToken)
 	s := &server{
 		identity: identity, authority: authority, endings: endings, number: number, replicas: cfg.Replicas,
-		peers:   wire.NewClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
+		peers:   rpc.NewClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 		founded: founded, machine: newMachine(founded),
 		turn: make(chan struct{}, 1), applicants: make(chan waiting, rollout.MaxApplicants), leaderless: clock.Now(),
 	}
-	var sources []store.Source
-	bulk := wire.NewBulkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy())
+	var sources []modelstore.Source
+	bulk := rpc.NewBulkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy())
 	for i := 1; i < len(cfg.Replicas); i++ {
-		sources = append(sources, store.Source{Addr: cfg.Replicas[(number-1+i)%len(cfg.Replicas)], Client: bulk})
+		sources = append(sources, modelstore.Source{Addr: cfg.Replicas[(number-1+i)%len(cfg.Replicas)], Client: bulk})
 	}
 	s.shelf = newShelf(models, sources, func() []plan.Model { return s.machine.state().Keep() })
 	s.log, err = replica.Open(replica.Options{
@@ -142,17 +142,17 @@ func open(cfg config.Machine) (*server, error) {
 func (s *server) handler(data string) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(replica.PathPrefix, s.log.Handler())
-	mux.Handle(store.PathPrefix, wire.Only(s.shelf.store.Handler(paceModels(s.machine.state)), pki.HQ, pki.Site))
-	mux.Handle("POST "+wire.PathPlan, wire.Only(wire.Handle(s.servePlan), pki.Site))
-	mux.Handle("POST "+wire.PathExchange, wire.Only(wire.Handle(s.serveExchange), pki.Site))
-	mux.Handle("POST "+pathHold, wire.Only(wire.Handle(s.serveHold), pki.HQ))
-	mux.Handle("POST "+pathRevoked, wire.Only(wire.Handle(s.serveRevoked), pki.HQ))
-	wire.MountEnrol(mux, s.serveEnrol)
+	mux.Handle(modelstore.PathPrefix, rpc.Only(s.shelf.store.Handler(paceModels(s.machine.state)), pki.HQ, pki.Site))
+	mux.Handle("POST "+rpc.PathPlan, rpc.Only(rpc.Handle(s.servePlan), pki.Site))
+	mux.Handle("POST "+rpc.PathExchange, rpc.Only(rpc.Handle(s.serveExchange), pki.Site))
+	mux.Handle("POST "+pathHold, rpc.Only(rpc.Handle(s.serveHold), pki.HQ))
+	mux.Handle("POST "+pathRevoked, rpc.Only(rpc.Handle(s.serveRevoked), pki.HQ))
+	rpc.MountEnrol(mux, s.serveEnrol)
 	s.mountAPI(mux)
 	s.mountPages(mux)
 	s.mountMetrics(mux, data)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		wire.WriteError(w, wire.Errorf(http.StatusNotFound, "HQ has no call %.20s %.200q: see %s.json", r.Method, r.URL.Path, pathOpenAPI))
+		rpc.WriteError(w, rpc.Errorf(http.StatusNotFound, "HQ has no call %.20s %.200q: see %s.json", r.Method, r.URL.Path, pathOpenAPI))
 	})
 	return mux
 }

@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"kestrel/internal/durable"
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/durable"
 )
 
 const (

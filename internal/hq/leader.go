@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/hq/tracker"
 	"kestrel/internal/hq/webhook"
-	"kestrel/internal/status"
+	"kestrel/internal/platform/clock"
 )
 
 const (
@@ -33,7 +33,7 @@ type tenure struct {
 	webhooks webhook.Dispatcher
 
 	mu      sync.Mutex
-	tracker *status.Tracker
+	tracker *tracker.Tracker
 	// reports counts those that brought news. news is closed by the next.
 	reports uint64
 	news    chan struct{}
@@ -41,10 +41,10 @@ type tenure struct {
 	lookTime time.Duration
 }
 
-func newTracker(since time.Duration) *status.Tracker {
+func newTracker(since time.Duration) *tracker.Tracker {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // it never fails
-	return status.New(seed, since)
+	return tracker.New(seed, since)
 }
 
 // leading returns the current tenure, or nil if this replica does not lead, and a channel that is closed when that changes.

@@ -9,38 +9,38 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 // gapPerPlant holds a fleet of any size to 2,000 exchanges a second, even when all of its nodes change at once.
 const gapPerPlant = time.Millisecond
 
 // servePlan holds an agent's poll until its plant has a newer plan. Every replica does, from what it has applied.
-func (s *server) servePlan(ctx context.Context, from pki.Name, req wire.PlanRequest) (wire.PlanAnswer, error) {
+func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanRequest) (rpc.PlanAnswer, error) {
 	if s.log.Status().Booting {
 		// Its disk may be old, and an agent that has lost its own would take an old plan for the newest.
-		return wire.PlanAnswer{}, errors.New("this replica has not caught up since it started")
+		return rpc.PlanAnswer{}, errors.New("this replica has not caught up since it started")
 	}
-	ctx, cancel := context.WithTimeout(ctx, wire.MaxHold)
+	ctx, cancel := context.WithTimeout(ctx, rpc.MaxHold)
 	defer cancel()
 	for {
 		now := s.machine.current.Load()
 		if now.Epoch > req.After {
 			if signed, err := s.signedPlan(now, from.Plant()); signed != nil || err != nil {
-				return wire.PlanAnswer{Plan: signed}, err
+				return rpc.PlanAnswer{Plan: signed}, err
 			}
 		}
 		select {
 		case <-now.replaced:
 		case <-ctx.Done():
-			return wire.PlanAnswer{}, nil
+			return rpc.PlanAnswer{}, nil
 		}
 	}
 }
@@ -57,16 +57,16 @@ func (s *server) signedPlan(now *committed, plant fleet.PlantID) (*plan.Signed, 
 }
 
 // serveExchange takes in an agent's report and confirms the current epoch.
-func (s *server) serveExchange(ctx context.Context, from pki.Name, in wire.Exchange) (health.Confirmation, error) {
+func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchange) (health.Confirmation, error) {
 	t, _ := s.leading()
 	if t == nil {
 		return health.Confirmation{}, errNotLeader
 	}
-	arrival := status.Arrival{Plant: from.Plant(), Agent: from.Number(), Report: in.Report, Wall: time.Now()}
+	arrival := tracker.Arrival{Plant: from.Plant(), Agent: from.Number(), Report: in.Report, Wall: time.Now()}
 	if in.Plan != nil {
 		var err error
 		if arrival.Plan, err = s.identity.OpenPastPlan(in.Plan, from.Plant()); err != nil {
-			return health.Confirmation{}, wire.Errorf(http.StatusBadRequest, "%v", err)
+			return health.Confirmation{}, rpc.Errorf(http.StatusBadRequest, "%v", err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)

@@ -13,8 +13,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // agent speaks for a plant of the test fleet.
@@ -33,7 +32,7 @@ func (c *cluster) machine(name pki.Name) *agent {
 	dir := c.TempDir()
 	must(0, must(pki.LoadAuthority(filepath.Join(c.dir, "hq1"))).Issue(dir, name))
 	identity := must(pki.Load(dir))
-	a := &agent{cluster: c, plant: name.Plant(), identity: identity, http: wire.NewClient(identity.ClientTLS(pki.HQ), nil), plan: &plan.Plan{}}
+	a := &agent{cluster: c, plant: name.Plant(), identity: identity, http: rpc.NewClient(identity.ClientTLS(pki.HQ), nil), plan: &plan.Plan{}}
 	c.Cleanup(a.http.CloseIdleConnections)
 	return a
 }
@@ -42,7 +41,7 @@ func (c *cluster) agent(plant fleet.PlantID) *agent { return c.machine(pki.Agent
 
 // poll takes a newer plan from the replica, if one comes.
 func (a *agent) poll(ctx context.Context, n int) error {
-	answer, err := wire.Call[wire.PlanAnswer](ctx, a.http, a.addrs[n-1], wire.PathPlan, wire.PlanRequest{After: a.plan.Epoch})
+	answer, err := rpc.Call[rpc.PlanAnswer](ctx, a.http, a.addrs[n-1], rpc.PathPlan, rpc.PlanRequest{After: a.plan.Epoch})
 	if err == nil && answer.Plan != nil {
 		a.signed, a.plan = answer.Plan, must(a.identity.OpenPlan(answer.Plan, a.plant))
 	}
@@ -57,7 +56,7 @@ func (a *agent) catchUp(n int) {
 // report tells the leader that the named nodes serve v1.
 func (a *agent) report(locals plan.Locals, nodes ...fleet.NodeID) {
 	a.seq++
-	exchange := wire.Exchange{Report: health.Report{Agent: health.Agent{Beacon: a.last.Beacon, Epoch: a.plan.Epoch}, Locals: locals}}
+	exchange := rpc.Exchange{Report: health.Report{Agent: health.Agent{Beacon: a.last.Beacon, Epoch: a.plan.Epoch}, Locals: locals}}
 	for _, id := range nodes {
 		exchange.Report.Nodes = append(exchange.Report.Nodes, health.Node{
 			ID: id, Boot: 1, Seq: a.seq, Beacon: a.last.Beacon, Epoch: a.plan.Epoch, Serving: "v1", State: health.Current,
@@ -67,7 +66,7 @@ func (a *agent) report(locals plan.Locals, nodes ...fleet.NodeID) {
 		exchange.Plan = a.signed
 	}
 	for _, addr := range a.addrs {
-		if answer, err := wire.Call[health.Confirmation](a.Context(), a.http, addr, wire.PathExchange, exchange); err == nil {
+		if answer, err := rpc.Call[health.Confirmation](a.Context(), a.http, addr, rpc.PathExchange, exchange); err == nil {
 			a.last = answer
 		}
 	}
@@ -132,8 +131,8 @@ func TestAPlantSpeaksOnlyForItself(t *testing.T) {
 	other := c.agent("p02")
 	c.await("a refusal of another plant's plan", func() bool {
 		leader, _, _ := c.leader()
-		_, err := wire.Call[health.Confirmation](ctx, other.http, c.addrs[leader-1], wire.PathExchange, wire.Exchange{Plan: a.signed})
-		refusal, ok := errors.AsType[*wire.Error](err)
+		_, err := rpc.Call[health.Confirmation](ctx, other.http, c.addrs[leader-1], rpc.PathExchange, rpc.Exchange{Plan: a.signed})
+		refusal, ok := errors.AsType[*rpc.Error](err)
 		return ok && refusal.Status == http.StatusBadRequest
 	})
 }
@@ -143,7 +142,7 @@ func TestAPlantsProvenLossRollsBackTheFleet(t *testing.T) {
 	c.startRollout()
 	a := c.agent("p01")
 	for view, err := range c.admin.WatchRollout(t.Context(), "v2") {
-		if must(view, err).State == rollout.RolledBack {
+		if must(view, err).State == api.RolledBack {
 			break
 		}
 		a.report(plan.Locals{{Kind: plan.CountsRollback, Version: "v2"}})

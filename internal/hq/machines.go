@@ -7,7 +7,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/rollout"
+	"kestrel/internal/hq/rollout"
 )
 
 func (r rest) machineCalls() {
@@ -22,11 +22,11 @@ func (r rest) machineCalls() {
 			return listMachines(r.machine.state(), scope), nil
 		})
 	answer(r, r.operation("revoke-machines", "POST /v1/machines/revoke", administering, "Revoke site agents or nodes"),
-		func(ctx context.Context, in *struct{ Body api.RevokeRequest }) (rollout.Result, error) {
+		func(ctx context.Context, in *struct{ Body api.RevokeRequest }) (api.Result, error) {
 			return r.commitTrust(ctx, propose(ctx, &in.Body.Options, rollout.RevokeMachines{Names: in.Body.Names}))
 		})
 	answer(r, r.operation("rotate-plan-key", "POST /v1/plan-key/rotate", administering, "Sign plans with a new key"),
-		func(ctx context.Context, in *struct{ Body api.Options }) (rollout.Result, error) {
+		func(ctx context.Context, in *struct{ Body api.Options }) (api.Result, error) {
 			return r.commit(ctx, propose(ctx, &in.Body, rollout.RotatePlanKey{}))
 		})
 }
@@ -35,7 +35,7 @@ func listMachines(state *rollout.State, scope fleet.Scope) []api.Machine {
 	list := []api.Machine{}
 	for _, m := range state.Machines {
 		if scope.Covers(m.Name) {
-			list = append(list, api.Machine{Machine: m, Revoked: state.Revoked[m.Key].Time, InFleet: state.InFleet(m.Name)})
+			list = append(list, api.Machine{MachineRecord: m, Revoked: state.Revoked[m.Key].Time, InFleet: state.InFleet(m.Name)})
 		}
 	}
 	slices.SortFunc(list, func(a, b api.Machine) int { return cmp.Compare(a.Name, b.Name) })

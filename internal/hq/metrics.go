@@ -4,24 +4,25 @@ import (
 	"net/http"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/hq/fleetmetrics"
 	"kestrel/internal/metrics"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
 )
 
 // mountMetrics serves each replica's own view, with a majority or without. The leader adds the fleet, unless it has lost
 // its majority: no series at all is safer than one that has stopped moving.
 func (s *server) mountMetrics(mux *http.ServeMux, data string) {
-	alone := metrics.Handler(s.identity, data, func(o metrics.Out) { o.Replica(s.ownView(), false) })
+	alone := metrics.Handler(s.identity, data, func(o metrics.Out) { fleetmetrics.Replica(o, s.ownView(), false) })
 	backed := metrics.Handler(s.identity, data, func(o metrics.Out) {
-		o.Replica(s.ownView(), true)
+		fleetmetrics.Replica(o, s.ownView(), true)
 		if t, _ := s.leading(); t != nil {
 			t.mu.Lock()
 			state := s.machine.state()
-			fleet := metrics.TakeFleet(t.tracker, state, clock.Now(), time.Now())
+			fleet := fleetmetrics.Take(t.tracker, state, clock.Now(), time.Now())
 			t.mu.Unlock()
-			o.Fleet(fleet)
-			o.Webhooks(t.listWebhooks(state))
+			fleet.Add(o)
+			fleetmetrics.Webhooks(o, t.listWebhooks(state))
 		}
 	})
 	mux.HandleFunc("GET "+metrics.Path, func(w http.ResponseWriter, r *http.Request) {

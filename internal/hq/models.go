@@ -7,8 +7,8 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 )
 
 func (r rest) modelCalls() {
@@ -29,23 +29,23 @@ func (r rest) modelCalls() {
 		return propose(ctx, &in.Body.Options, rollout.Publish{Version: in.Version, Model: in.Body.Model})
 	}
 	answer(r, r.operation("preview-publish", "POST /v1/previews/models/{version}", access{role: plan.Operator}, "Say what publishing would do"),
-		func(ctx context.Context, in *onVersion[api.PublishRequest]) (rollout.Result, error) {
+		func(ctx context.Context, in *onVersion[api.PublishRequest]) (api.Result, error) {
 			return r.preview(publish(ctx, in))
 		})
 	answer(r, r.operation("publish", "PUT /v1/models/{version}", operating, "Name uploaded bytes, once a majority of replicas holds them"),
-		func(ctx context.Context, in *onVersion[api.PublishRequest]) (rollout.Result, error) {
+		func(ctx context.Context, in *onVersion[api.PublishRequest]) (api.Result, error) {
 			p := publish(ctx, in)
 			if p.veto = r.secure(ctx, in.Body.Model); ctx.Err() != nil {
-				return rollout.Result{}, ctx.Err()
+				return api.Result{}, ctx.Err()
 			}
 			return r.commit(ctx, p)
 		})
 	answer(r, r.operation("republish", "POST /v1/models/{version}/republish", operating, "Give a published model's bytes a new name"),
-		func(ctx context.Context, in *onVersion[api.RepublishRequest]) (rollout.Result, error) {
+		func(ctx context.Context, in *onVersion[api.RepublishRequest]) (api.Result, error) {
 			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.Republish{From: in.Body.From, Version: in.Version}))
 		})
 	answer(r, r.operation("delete-model", "DELETE /v1/models/{version}", operating, "Free the bytes of a version that no line can need"),
-		func(ctx context.Context, in *onVersion[*api.Options]) (rollout.Result, error) {
+		func(ctx context.Context, in *onVersion[*api.Options]) (api.Result, error) {
 			return r.commit(ctx, propose(ctx, in.Body, rollout.DeleteModel{Version: in.Version}))
 		})
 }
@@ -59,7 +59,7 @@ func listModels(state *rollout.State) []api.Model {
 	}
 	models := []api.Model{}
 	for v, m := range state.Models {
-		model := api.Model{Model: m, Withdrawn: state.IsWithdrawn(v), GoodOn: goodOn[v]}
+		model := api.Model{ModelRecord: m, Withdrawn: state.IsWithdrawn(v), GoodOn: goodOn[v]}
 		if r := state.Rollouts[v]; r != nil {
 			model.Rollout = r.Phase
 		}

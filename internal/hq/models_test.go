@@ -10,11 +10,11 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/store"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 func TestAPublishedModelOutlivesAnyOneReplica(t *testing.T) {
@@ -50,8 +50,8 @@ func TestAPublishedModelOutlivesAnyOneReplica(t *testing.T) {
 	c.start(up)
 	c.await("the damage to be repaired", func() bool { return c.holds(up, upload.Model) })
 
-	source := store.Source{Addr: c.addrs[up-1], Client: wire.NewBulkClient(c.agent("p01").identity.ClientTLS(pki.HQ), nil)}
-	must(0, must(store.Open(t.TempDir())).Fetch(ctx, upload.Model, store.FetchOptions{Sources: func() []store.Source { return []store.Source{source} }}))
+	source := modelstore.Source{Addr: c.addrs[up-1], Client: rpc.NewBulkClient(c.agent("p01").identity.ClientTLS(pki.HQ), nil)}
+	must(0, must(modelstore.Open(t.TempDir())).Fetch(ctx, upload.Model, modelstore.FetchOptions{Sources: func() []modelstore.Source { return []modelstore.Source{source} }}))
 }
 
 func TestAnUploadCutShortPublishesNothing(t *testing.T) {
@@ -82,7 +82,7 @@ func TestAnUploadCutShortPublishesNothing(t *testing.T) {
 func TestCleanUpSparesWhatIsNamedPinnedOrArriving(t *testing.T) {
 	c := &cluster{T: t}
 	var named []plan.Model
-	s := newShelf(must(store.Open(t.TempDir())), nil, func() []plan.Model { return named })
+	s := newShelf(must(modelstore.Open(t.TempDir())), nil, func() []plan.Model { return named })
 	receive := func(ctx context.Context, body io.ReadCloser) plan.Model {
 		defer body.Close()
 		return must(s.receive(ctx, body))

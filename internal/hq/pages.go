@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 	hqweb "kestrel/internal/hq/web"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
-	"kestrel/internal/web"
+	"kestrel/internal/ui"
 )
 
 // mountPages adds the control room, which is one more client of the API on the same mux.
@@ -21,10 +21,10 @@ func (s *server) mountPages(mux *http.ServeMux) {
 }
 
 // SignOuts implements web.SignOutStore.
-func (s *server) SignOuts() web.SignOuts { return s.machine.current.Load().signOuts }
+func (s *server) SignOuts() ui.SignOuts { return s.machine.current.Load().signOuts }
 
 // SignOut implements web.SignOutStore.
-func (s *server) SignOut(ctx context.Context, session web.Session) error {
+func (s *server) SignOut(ctx context.Context, session ui.Session) error {
 	return s.propose(ctx, &entry{Format: logFormat, SignOut: &session})
 }
 
@@ -42,8 +42,8 @@ func (r rest) pageCalls() {
 	answer(r, r.operation("preview-rollback", "POST /v1/previews/rollbacks/{version}", viewing, "Say what withdrawing a version would do"),
 		func(ctx context.Context, in *struct {
 			Version plan.Version `path:"version"`
-		}) (status.RollbackPreview, error) {
-			preview, _, err := look(ctx, r.server, "", func(t *status.Tracker, state *rollout.State, now time.Duration) (status.RollbackPreview, error) {
+		}) (api.RollbackPreview, error) {
+			preview, _, err := look(ctx, r.server, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.RollbackPreview, error) {
 				return t.PreviewRollback(state, in.Version, now)
 			})
 			return preview, err

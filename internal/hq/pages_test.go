@@ -8,12 +8,12 @@ import (
 	"testing"
 
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // browse makes one request of a replica's pages, and returns its status and the cookies that it sets.
 func (c *cluster) browse(n int, method, path string, cookies []*http.Cookie) (int, []*http.Cookie) {
-	client := wire.NewBulkClient(must(pki.OperatorTLS(filepath.Join(c.dir, pki.CAFile), pki.HQ)), nil)
+	client := rpc.NewBulkClient(must(pki.OperatorTLS(filepath.Join(c.dir, pki.CAFile), pki.HQ)), nil)
 	defer client.CloseIdleConnections()
 	form := strings.NewReader(url.Values{"token": {c.token}}.Encode())
 	req := must(http.NewRequestWithContext(c.Context(), method, "https://"+c.addrs[n-1]+path, form))

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // peerAnswer is one replica's answer to a call that went to all.
@@ -29,7 +29,7 @@ func askAll[In, Out any](ctx context.Context, s *server, path string, local func
 			if i+1 == s.number {
 				a.value, a.err = local(ctx, a.replica, in)
 			} else {
-				a.value, a.err = wire.Call[Out](ctx, s.peers, addr, path, in)
+				a.value, a.err = rpc.Call[Out](ctx, s.peers, addr, path, in)
 			}
 			arriving <- a
 		})

@@ -15,10 +15,10 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
-	"kestrel/internal/prose"
-	"kestrel/internal/rollout"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/prose"
+	"kestrel/internal/rpc"
 )
 
 // rescuePatience bounds a restore's last step, and a start by force.
@@ -65,31 +65,31 @@ func checkReason(reason string) error {
 func checkReplace(in *api.RestoreQuery, c caller, current, backup *rollout.State) error {
 	// Without a majority, other replicas may hold what this one does not.
 	if !in.Replace && (c.stale || current.Seq > 0) {
-		return wire.Errorf(http.StatusConflict, "HQ may hold changes that the backup of epoch %d lacks: give --replace to discard them", backup.Epoch)
+		return rpc.Errorf(http.StatusConflict, "HQ may hold changes that the backup of epoch %d lacks: give --replace to discard them", backup.Epoch)
 	}
 	return nil
 }
 
-func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (rollout.Result, error) {
+func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result, error) {
 	c := callerOf(ctx)
 	if err := checkReason(in.Reason); err != nil {
-		return rollout.Result{}, err
+		return api.Result{}, err
 	}
 	archive := tar.NewReader(c.stream)
 	backup, err := readBackupState(archive, s.identity.Cluster())
 	if err != nil {
-		return rollout.Result{}, err
+		return api.Result{}, err
 	}
 	if err := checkReplace(in, c, s.machine.state(), backup); err != nil {
-		return rollout.Result{}, err
+		return api.Result{}, err
 	}
 	if err := readBackupModels(ctx, archive, backup, s.shelf); err != nil {
-		return rollout.Result{}, err
+		return api.Result{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
 	defer cancel()
 	past := newMachine(s.founded)
-	var result rollout.Result
+	var result api.Result
 	err = s.log.Seed(ctx, past, func() (snapshot, last []byte, err error) {
 		// An upload can take hours, in which HQ may have taken changes or revoked the token.
 		current := past.state()
@@ -113,30 +113,30 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (rollout.Res
 	return result, err
 }
 
-func (s *server) forceStart(ctx context.Context, in *forceQuery) (rollout.Result, error) {
+func (s *server) forceStart(ctx context.Context, in *forceQuery) (api.Result, error) {
 	c := callerOf(ctx)
 	if err := checkReason(in.Reason); err != nil {
-		return rollout.Result{}, err
+		return api.Result{}, err
 	}
 	if !c.stale {
-		return rollout.Result{}, wire.Errorf(http.StatusConflict, "HQ has a majority, so there is nothing to force")
+		return api.Result{}, rpc.Errorf(http.StatusConflict, "HQ has a majority, so there is nothing to force")
 	}
 	// The id is not the caller's, since a repeated one would leave the override out of the history.
 	id := rand.Text()
 	data, err := json.Marshal(entry{Format: logFormat, ID: id, Override: &override{By: c.name, Time: time.Now(), Reason: in.Reason, Ended: *s.endings.known.Load()}})
 	if err != nil {
-		return rollout.Result{}, err
+		return api.Result{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
 	defer cancel()
 	slog.Warn("starting HQ by force", "by", c.name, "reason", in.Reason)
 	if err := s.log.Force(ctx, data); err != nil {
-		return rollout.Result{}, err
+		return api.Result{}, err
 	}
 	err = s.log.Barrier(ctx)
 	e := s.machine.state().MadeBy(id)
 	if e == nil {
-		return rollout.Result{}, wire.Errorf(http.StatusGatewayTimeout, "the replicas were told to start, but this one has not seen them do it: %v", err)
+		return api.Result{}, rpc.Errorf(http.StatusGatewayTimeout, "the replicas were told to start, but this one has not seen them do it: %v", err)
 	}
 	return e.Result(), nil
 }

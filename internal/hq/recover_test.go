@@ -14,16 +14,16 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 )
 
 func (c *cluster) backup() []byte {
 	var backup bytes.Buffer
 	c.await("a backup", func() bool {
 		err := c.admin.Backup(c.Context(), &backup)
-		if err != nil && !errors.Is(err, api.ErrUnavailable) {
+		if err != nil && !errors.Is(err, hqclient.ErrUnavailable) {
 			c.Fatal(err)
 		}
 		return err == nil
@@ -31,7 +31,7 @@ func (c *cluster) backup() []byte {
 	return backup.Bytes()
 }
 
-func (c *cluster) restore(backup []byte, replace bool) (rollout.Result, error) {
+func (c *cluster) restore(backup []byte, replace bool) (api.Result, error) {
 	return c.admin.Restore(c.Context(), bytes.NewReader(backup), api.RestoreQuery{Reason: "a test", Replace: replace})
 }
 
@@ -67,7 +67,7 @@ func TestRestoreFromABackupOlderThanTheFleet(t *testing.T) {
 	if result := must(c.restore(backup, false)); result.Epoch <= lost {
 		t.Errorf("the epoch went from %d to %d", lost, result.Epoch)
 	}
-	if after := c.history(); !slices.Equal(before, after[:len(before)]) || must(c.admin.Rollout(ctx, "v2")).State != rollout.Paused {
+	if after := c.history(); !slices.Equal(before, after[:len(before)]) || must(c.admin.Rollout(ctx, "v2")).State != api.Paused {
 		t.Errorf("history went from %q to %q, or the rollout is not paused", before, after)
 	}
 	c.await("HQ to vouch for the plant again", func() bool {
@@ -168,13 +168,13 @@ func TestForceStartWithoutAReplicaThatNeverReturns(t *testing.T) {
 	if e := entries[0]; result.Epoch <= epoch || e.By != "next" || e.Reason != "it burnt out" || !strings.Contains(e.Summary, "force") {
 		t.Errorf("result %+v, history %+v", result, e)
 	}
-	if got := must(c.admin.Status(ctx, "*")); got.Stale || got.Rollouts[0].State != rollout.Paused {
+	if got := must(c.admin.Status(ctx, "*")); got.Stale || got.Rollouts[0].State != api.Paused {
 		t.Errorf("status: %+v", got)
 	}
 	must(c.admin.Rollback(ctx, "v2", "", api.Options{}))
 }
 
-func (c *cluster) newAdmin(name string) *api.Client {
+func (c *cluster) newAdmin(name string) *hqclient.Client {
 	secret, _, err := c.admin.CreateToken(c.Context(), name, plan.Admin, "", api.Options{})
 	return c.client(must(secret, err))
 }
@@ -236,7 +236,7 @@ func TestRestoreHeedsWhatHappensDuringItsUpload(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
 	backup := c.backup()
 	// Once one replica holds the first of the two models, the restore has been admitted.
-	restore := func(client *api.Client, replace bool, meanwhile func()) error {
+	restore := func(client *hqclient.Client, replace bool, meanwhile func()) error {
 		pause := readerFunc(func() {
 			c.await("the first model", func() bool {
 				return slices.ContainsFunc([]int{1, 2, 3}, func(n int) bool { return c.holds(n, c.model("v2").Model) })

@@ -8,9 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/pki"
-	"kestrel/internal/rollout"
+	"kestrel/internal/platform/clock"
 )
 
 const (
@@ -33,7 +34,7 @@ type renewals struct {
 func renewBefore(now time.Time) time.Time { return now.Add(pki.CertificateLife/2 + pki.Backdate) }
 
 // canWait reports whether the record will do for the applicant for now, and notes a renewal that is due.
-func (r *renewals) canWait(record rollout.Machine, a rollout.Applicant, now time.Time) bool {
+func (r *renewals) canWait(record api.MachineRecord, a rollout.Applicant, now time.Time) bool {
 	if record.Key != a.Key || record.Expires.Sub(now) < urgentLife {
 		return false
 	}

@@ -5,14 +5,17 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/pki"
-	"kestrel/internal/rollout"
 )
 
 func TestOnlyTimelyRenewalsAreGathered(t *testing.T) {
 	var r renewals
 	now := time.Now()
-	record := func(life time.Duration) rollout.Machine { return rollout.Machine{Key: "key", Expires: now.Add(life)} }
+	record := func(life time.Duration) api.MachineRecord {
+		return api.MachineRecord{Key: "key", Expires: now.Add(life)}
+	}
 	if r.canWait(record(pki.CertificateLife), rollout.Applicant{Key: "other"}, now) {
 		t.Error("a new key was put off")
 	}

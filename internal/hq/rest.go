@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"path"
-	"reflect"
 	"strings"
 	"sync"
 
@@ -15,11 +13,11 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/replica"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/store"
-	"kestrel/internal/wire"
-	"kestrel/internal/yamlfile"
+	"kestrel/internal/platform/yamlfile"
+	"kestrel/internal/rpc"
 )
 
 const pathOpenAPI = "/v1/openapi"
@@ -75,16 +73,16 @@ func newFailure(status int, message string, causes ...error) huma.StatusError {
 
 // statusOf returns the HTTP status that an error deserves. 503 promises that nothing was changed.
 func statusOf(err error) int {
-	if status := wire.StatusOf(err); status != 0 {
+	if status := rpc.StatusOf(err); status != 0 {
 		return status
 	}
 	_, badFile := errors.AsType[*yamlfile.Error](err)
 	switch {
-	case badFile, errors.Is(err, rollout.ErrBadInput), errors.Is(err, store.ErrBadModel):
+	case badFile, errors.Is(err, rollout.ErrBadInput), errors.Is(err, modelstore.ErrBadModel):
 		return http.StatusBadRequest
 	case errors.Is(err, rollout.ErrRefused):
 		return http.StatusConflict
-	case errors.Is(err, store.ErrDiskFull):
+	case errors.Is(err, modelstore.ErrDiskFull):
 		return http.StatusInsufficientStorage
 	case errors.Is(err, replica.ErrUnknown):
 		return http.StatusGatewayTimeout
@@ -110,18 +108,6 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	r.webhookCalls()
 	r.recoveryCalls()
 	r.pageCalls()
-}
-
-// schemaName includes the package, since several have a type Model or Status.
-func schemaName(t reflect.Type, hint string) string {
-	for t.Kind() == reflect.Pointer {
-		t = t.Elem()
-	}
-	name := huma.DefaultSchemaNamer(t, hint)
-	if t.PkgPath() == "" {
-		return name
-	}
-	return path.Base(t.PkgPath()) + "." + name
 }
 
 // operation describes a call. route is a method and a path.

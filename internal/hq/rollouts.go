@@ -8,65 +8,66 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
 )
 
 func (r rest) rolloutCalls() {
-	fleetCall := func(op huma.Operation, decide func(context.Context, proposal) (rollout.Result, error)) {
-		answer(r, op, func(ctx context.Context, in *struct{ Body api.FleetRequest }) (rollout.Result, error) {
+	fleetCall := func(op huma.Operation, decide func(context.Context, proposal) (api.Result, error)) {
+		answer(r, op, func(ctx context.Context, in *struct{ Body api.FleetRequest }) (api.Result, error) {
 			file, err := fleet.Parse(in.Body.File.Name, []byte(in.Body.File.Text))
 			if err != nil {
-				return rollout.Result{}, err
+				return api.Result{}, err
 			}
 			return decide(ctx, propose(ctx, &in.Body.Options, rollout.ApplyFleet{File: file, Initial: in.Body.Initial}))
 		})
 	}
 	fleetCall(r.operation("apply-fleet", "PUT /v1/fleet", operating, "Replace the roster"), r.commit)
 	fleetCall(r.operation("preview-fleet", "POST /v1/previews/fleet", viewing, "Say what replacing the roster would do"),
-		func(_ context.Context, p proposal) (rollout.Result, error) { return r.preview(p) })
+		func(_ context.Context, p proposal) (api.Result, error) { return r.preview(p) })
 
 	answer(r, r.operation("preview-rollout", "POST /v1/previews/rollout", viewing, "Say what starting a rollout would do"), r.previewRollout)
 	answer(r, r.operation("start", "POST /v1/rollouts", operating, "Start a rollout"), r.start)
-	steer := func(verb api.Verb, summary string, command func(plan.Version) rollout.Command) {
+	steer := func(verb hqclient.Verb, summary string, command func(plan.Version) rollout.Command) {
 		answer(r, r.operation(string(verb), "POST /v1/rollouts/{version}/"+string(verb), operating, summary),
-			func(ctx context.Context, in *onVersion[*api.Options]) (rollout.Result, error) {
+			func(ctx context.Context, in *onVersion[*api.Options]) (api.Result, error) {
 				return r.commit(ctx, propose(ctx, in.Body, command(in.Version)))
 			})
 	}
-	steer(api.Pause, "Keep a rollout from advancing", func(v plan.Version) rollout.Command { return rollout.Pause{Version: v} })
-	steer(api.Resume, "Undo a pause", func(v plan.Version) rollout.Command { return rollout.Resume{Version: v} })
-	steer(api.Approve, "Let the next wave begin", func(v plan.Version) rollout.Command { return rollout.Approve{Version: v} })
-	steer(api.Cancel, "End a rollout without withdrawing its version", func(v plan.Version) rollout.Command { return rollout.Cancel{Version: v} })
-	steer(api.Advance, "Waive the current wave's soak and evidence", func(v plan.Version) rollout.Command { return rollout.Advance{Version: v} })
+	steer(hqclient.Pause, "Keep a rollout from advancing", func(v plan.Version) rollout.Command { return rollout.Pause{Version: v} })
+	steer(hqclient.Resume, "Undo a pause", func(v plan.Version) rollout.Command { return rollout.Resume{Version: v} })
+	steer(hqclient.Approve, "Let the next wave begin", func(v plan.Version) rollout.Command { return rollout.Approve{Version: v} })
+	steer(hqclient.Cancel, "End a rollout without withdrawing its version", func(v plan.Version) rollout.Command { return rollout.Cancel{Version: v} })
+	steer(hqclient.Advance, "Waive the current wave's soak and evidence", func(v plan.Version) rollout.Command { return rollout.Advance{Version: v} })
 	answer(r, r.operation("excuse", "POST /v1/rollouts/{version}/excuse", operating, "Free nodes from being required"),
-		func(ctx context.Context, in *onVersion[api.ExcuseRequest]) (rollout.Result, error) {
+		func(ctx context.Context, in *onVersion[api.ExcuseRequest]) (api.Result, error) {
 			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.Excuse{Version: in.Version, Scope: in.Body.Scope}))
 		})
 	answer(r, r.operation("rollback", "PUT /v1/rollbacks/{version}", operating, "Withdraw a version for ever"),
-		func(ctx context.Context, in *onVersion[*api.RollbackRequest]) (rollout.Result, error) {
+		func(ctx context.Context, in *onVersion[*api.RollbackRequest]) (api.Result, error) {
 			body := cmp.Or(in.Body, &api.RollbackRequest{})
 			return r.commit(ctx, propose(ctx, &body.Options, rollout.Rollback{Version: in.Version, To: body.To}))
 		})
 }
 
-func (s *server) previewRollout(ctx context.Context, in *struct{ Body api.StartRequest }) (status.Preview, error) {
+func (s *server) previewRollout(ctx context.Context, in *struct{ Body api.StartRequest }) (api.Preview, error) {
 	spec, err := rollout.ParseSpec(in.Body.File.Name, []byte(in.Body.File.Text))
 	if err != nil {
-		return status.Preview{}, err
+		return api.Preview{}, err
 	}
-	preview, _, err := look(ctx, s, "", func(t *status.Tracker, state *rollout.State, now time.Duration) (status.Preview, error) {
+	preview, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.Preview, error) {
 		return t.Preview(state, spec, now)
 	})
 	return preview, err
 }
 
-func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest }) (rollout.Result, error) {
+func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest }) (api.Result, error) {
 	spec, err := rollout.ParseSpec(in.Body.File.Name, []byte(in.Body.File.Text))
 	if err != nil {
-		return rollout.Result{}, err
+		return api.Result{}, err
 	}
 	return s.commit(ctx, propose(ctx, &in.Body.Options, rollout.Start{Spec: spec}))
 }

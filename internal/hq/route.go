@@ -16,11 +16,11 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -65,9 +65,9 @@ func (s *server) route(w http.ResponseWriter, r *http.Request, a access, next ht
 	}
 	switch {
 	case pki.BearerToken(r.Header) == "":
-		wire.WriteError(w, errBadToken())
+		rpc.WriteError(w, errBadToken())
 	case len(r.Header.Get(api.HeaderRequestID)) > rollout.MaxRequestID:
-		wire.WriteError(w, wire.Errorf(http.StatusBadRequest, "%s may have at most %d bytes", api.HeaderRequestID, rollout.MaxRequestID))
+		rpc.WriteError(w, rpc.Errorf(http.StatusBadRequest, "%s may have at most %d bytes", api.HeaderRequestID, rollout.MaxRequestID))
 	case a.local:
 		s.routeLocal(w, r, a, next)
 	default:
@@ -82,7 +82,7 @@ func (s *server) routeLocal(w http.ResponseWriter, r *http.Request, a access, ne
 	}
 	c := caller{stale: s.barrier(r.Context(), patience) != nil, stream: patientReader{r.Body, http.NewResponseController(w)}}
 	if c.stale && !a.stale {
-		wire.WriteError(w, s.noMajority(false))
+		rpc.WriteError(w, s.noMajority(false))
 		return
 	}
 	s.admit(w, r, a, c, next)
@@ -91,10 +91,10 @@ func (s *server) routeLocal(w http.ResponseWriter, r *http.Request, a access, ne
 func (s *server) routeToLeader(w http.ResponseWriter, r *http.Request, a access, next http.HandlerFunc) {
 	body, err := io.ReadAll(patientReader{http.MaxBytesReader(w, r.Body, api.MaxBody), http.NewResponseController(w)})
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		wire.WriteError(w, wire.Errorf(http.StatusRequestEntityTooLarge, "the request is larger than the limit of %d MiB", api.MaxBody>>20))
+		rpc.WriteError(w, rpc.Errorf(http.StatusRequestEntityTooLarge, "the request is larger than the limit of %d MiB", api.MaxBody>>20))
 		return
 	} else if err != nil {
-		wire.WriteError(w, wire.Errorf(http.StatusBadRequest, "read the request: %v", err))
+		rpc.WriteError(w, rpc.Errorf(http.StatusBadRequest, "read the request: %v", err))
 		return
 	}
 	c := caller{call: sha256.Sum256(fmt.Appendf(nil, "%s %s %s %s", pki.BearerToken(r.Header), r.Method, r.RequestURI, body))}
@@ -111,7 +111,7 @@ func (s *server) routeToLeader(w http.ResponseWriter, r *http.Request, a access,
 		c.stale = true
 		serve(r.Context(), w)
 	default:
-		wire.WriteError(w, s.noMajority(lost && a.changes))
+		rpc.WriteError(w, s.noMajority(lost && a.changes))
 	}
 }
 
@@ -189,7 +189,7 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, a access, c calle
 	}
 	var err error
 	if c.name, err = s.identify(r, a.role, c.stale); err != nil {
-		wire.WriteError(w, err)
+		rpc.WriteError(w, err)
 		return
 	}
 	c.id, c.request = r.Header.Get(api.HeaderRequestID), r
@@ -211,9 +211,9 @@ func (s *server) trouble() string {
 
 func (s *server) noMajority(outcomeUnknown bool) error {
 	if outcomeUnknown {
-		return wire.Errorf(http.StatusGatewayTimeout, "the change may have been made: %s", s.trouble())
+		return rpc.Errorf(http.StatusGatewayTimeout, "the change may have been made: %s", s.trouble())
 	}
-	return wire.Errorf(http.StatusServiceUnavailable, "%s", s.trouble())
+	return rpc.Errorf(http.StatusServiceUnavailable, "%s", s.trouble())
 }
 
 // reply is an answer that is kept until it is known to be final.

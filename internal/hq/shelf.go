@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/plan"
-	"kestrel/internal/store"
+	"kestrel/internal/platform/clock"
 )
 
 const (
@@ -28,8 +28,8 @@ const (
 
 // shelf keeps this replica's store in step with the models that HQ must hold.
 type shelf struct {
-	store   *store.Store
-	sources []store.Source
+	store   *modelstore.Store
+	sources []modelstore.Source
 	// named returns the models that the state names.
 	named      func() []plan.Model
 	checkModel func(dir string) error
@@ -53,7 +53,7 @@ type fetch struct {
 	ended   bool
 }
 
-func newShelf(s *store.Store, sources []store.Source, named func() []plan.Model) *shelf {
+func newShelf(s *modelstore.Store, sources []modelstore.Source, named func() []plan.Model) *shelf {
 	return &shelf{
 		store: s, sources: sources, named: named, wake: make(chan struct{}, 1),
 		pins: map[plan.Digest]pin{}, fetches: map[plan.Digest]*fetch{},
@@ -96,7 +96,7 @@ func (s *shelf) check(model plan.Model) error {
 	dir := s.store.Dir(model.Digest)
 	if err := s.checkModel(dir); err != nil {
 		text := strings.NewReplacer(dir+string(filepath.Separator), "", dir, "the upload").Replace(err.Error())
-		return fmt.Errorf("%w: %s", store.ErrBadModel, text)
+		return fmt.Errorf("%w: %s", modelstore.ErrBadModel, text)
 	}
 	return nil
 }
@@ -164,7 +164,7 @@ func (s *shelf) fetch(ctx context.Context, model plan.Model, f *fetch) {
 		f.trouble = trouble
 	}
 	for warned := false; ; warned = true {
-		err := s.store.Fetch(ctx, model, store.FetchOptions{Sources: func() []store.Source { return s.sources }, Progress: report})
+		err := s.store.Fetch(ctx, model, modelstore.FetchOptions{Sources: func() []modelstore.Source { return s.sources }, Progress: report})
 		report(0, err)
 		if err == nil || !clock.Sleep(ctx, repairInterval) {
 			break
@@ -183,7 +183,7 @@ func (s *shelf) scrub(ctx context.Context) error {
 	for {
 		for _, model := range s.named() {
 			if s.store.Has(model.Digest) {
-				if err := s.store.Verify(ctx, model); errors.Is(err, store.ErrDamaged) {
+				if err := s.store.Verify(ctx, model); errors.Is(err, modelstore.ErrDamaged) {
 					slog.Warn("a stored model is damaged, and will be repaired", "digest", model.Digest, "error", err)
 				}
 			}

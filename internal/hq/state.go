@@ -10,10 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/webhook"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/web"
+	"kestrel/internal/ui"
 )
 
 const (
@@ -35,7 +36,7 @@ type entry struct {
 	Settled  *settled        `json:"settled,omitempty"`
 	Override *override       `json:"override,omitempty"`
 	Feed     *webhook.Update `json:"feed,omitempty"`
-	SignOut  *web.Session    `json:"sign_out,omitempty"`
+	SignOut  *ui.Session     `json:"sign_out,omitempty"`
 }
 
 // settled is the answer to a request that changed nothing. It is committed like a change, because copies of the request
@@ -43,8 +44,8 @@ type entry struct {
 type settled struct {
 	ID string `json:"id"`
 	// Call is the hash of who asked for what.
-	Call   plan.Digest    `json:"call"`
-	Result rollout.Result `json:"result,omitzero"`
+	Call   plan.Digest `json:"call"`
+	Result api.Result  `json:"result,omitzero"`
 	// Status and Refusal are set if the request was refused.
 	Status  int    `json:"status,omitempty"`
 	Refusal string `json:"refusal,omitempty"`
@@ -64,7 +65,7 @@ type snapshot struct {
 	State    rollout.Stored[rollout.State] `json:"state"`
 	Settled  []*settled                    `json:"settled,omitempty"`
 	Feeds    webhook.Feeds                 `json:"feeds,omitempty"`
-	SignOuts web.SignOuts                  `json:"sign_outs,omitempty"`
+	SignOuts ui.SignOuts                   `json:"sign_outs,omitempty"`
 }
 
 // committed is what the log has made so far. It is never modified.
@@ -72,7 +73,7 @@ type committed struct {
 	*rollout.State
 	settled  []*settled
 	feeds    webhook.Feeds
-	signOuts web.SignOuts
+	signOuts ui.SignOuts
 	// signed caches the plants' plans at this epoch.
 	signed *sync.Map
 	// replaced is closed once there is a newer one.

@@ -8,25 +8,25 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 )
 
 func (r rest) tokenCalls() {
 	answer(r, r.operation("tokens", "GET /v1/tokens", access{role: plan.Admin}, "List every token, revoked ones too"),
-		func(context.Context, *struct{}) ([]rollout.Token, error) {
-			byName := func(a, b rollout.Token) int { return cmp.Compare(a.Name, b.Name) }
+		func(context.Context, *struct{}) ([]api.Token, error) {
+			byName := func(a, b api.Token) int { return cmp.Compare(a.Name, b.Name) }
 			return slices.SortedFunc(maps.Values(r.machine.state().Tokens), byName), nil
 		})
 	answer(r, r.operation("create-token", "PUT /v1/tokens/{name}", administering, "Create a token"),
-		func(ctx context.Context, in *onName[api.TokenRequest]) (rollout.Result, error) {
+		func(ctx context.Context, in *onName[api.TokenRequest]) (api.Result, error) {
 			t := in.Body
 			return r.commitTrust(ctx, propose(ctx, &t.Options, rollout.CreateToken{
 				Name: in.Name, Role: t.Role, Plant: t.Plant, Hash: t.Hash, Life: time.Duration(t.Life) * time.Second,
 			}))
 		})
 	answer(r, r.operation("revoke-token", "DELETE /v1/tokens/{name}", administering, "Revoke a token"),
-		func(ctx context.Context, in *onName[*api.Options]) (rollout.Result, error) {
+		func(ctx context.Context, in *onName[*api.Options]) (api.Result, error) {
 			return r.commitTrust(ctx, propose(ctx, in.Body, rollout.RevokeToken{Name: in.Name}))
 		})
 }

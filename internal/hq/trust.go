@@ -9,8 +9,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"kestrel/internal/durable"
-	"kestrel/internal/rollout"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/platform/durable"
 )
 
 const (

@@ -6,26 +6,26 @@ import (
 	"sync"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/store"
 )
 
 // paceModels keeps this replica's model bytes within each plant's link_cap and the fleet's uplink_cap.
 // Under the latter, a plant that only prefetches gets what the others leave.
-func paceModels(state func() *rollout.State) store.Pace {
-	var uplink store.Meter
+func paceModels(state func() *rollout.State) modelstore.Pace {
+	var uplink modelstore.Meter
 	var links sync.Map
-	return func(r *http.Request, model plan.Digest) []store.Limit {
+	return func(r *http.Request, model plan.Digest) []modelstore.Limit {
 		s := state()
 		plant := s.Fleet.Plant(pki.Peer(r.TLS).Plant())
 		if plant == nil {
 			return nil // another replica
 		}
-		link, _ := links.LoadOrStore(plant.ID, new(store.Meter))
-		return []store.Limit{
-			{Meter: link.(*store.Meter), Rate: plant.LinkCap},
+		link, _ := links.LoadOrStore(plant.ID, new(modelstore.Meter))
+		return []modelstore.Limit{
+			{Meter: link.(*modelstore.Meter), Rate: plant.LinkCap},
 			{Meter: &uplink, Rate: s.Fleet.Settings.UplinkCap, Yield: s.Fleet.Settings.UplinkCap > 0 && onlyPrefetches(s, plant, model)},
 		}
 	}

@@ -8,11 +8,11 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
+	"kestrel/internal/platform/clock"
 )
 
 type watchVersion struct {
@@ -32,11 +32,11 @@ type watched[View any] struct {
 
 func (r rest) viewCalls() {
 	register(r, r.operation("status", "GET /v1/status", access{role: plan.Viewer, stale: true}, "Show rollouts, plants and nodes"), r.status)
-	versionView(r, r.operation("rollout", "GET /v1/rollouts/{version}", viewing, "Show a version's latest rollout"), (*status.Tracker).Rollout)
-	versionView(r, r.operation("explain", "GET /v1/rollouts/{version}/explanation", viewing, "Show a rollout's evidence"), (*status.Tracker).Explain)
-	versionView(r, r.operation("rollback-progress", "GET /v1/rollbacks/{version}", viewing, "Show how far a rollback has come"), (*status.Tracker).Rollback)
+	versionView(r, r.operation("rollout", "GET /v1/rollouts/{version}", viewing, "Show a version's latest rollout"), (*tracker.Tracker).Rollout)
+	versionView(r, r.operation("explain", "GET /v1/rollouts/{version}/explanation", viewing, "Show a rollout's evidence"), (*tracker.Tracker).Explain)
+	versionView(r, r.operation("rollback-progress", "GET /v1/rollbacks/{version}", viewing, "Show how far a rollback has come"), (*tracker.Tracker).Rollback)
 	answer(r, r.operation("history", "GET /v1/history", viewing, "List a page of the audit history, oldest first"),
-		func(_ context.Context, in *api.HistoryQuery) ([]*rollout.Entry, error) {
+		func(_ context.Context, in *api.HistoryQuery) ([]*api.Entry, error) {
 			page := r.machine.state().Entries(in.Version, in.Before, in.Limit)
 			for i, entry := range page {
 				if in.Brief {
@@ -50,9 +50,9 @@ func (r rest) viewCalls() {
 		func(context.Context, *struct{}) (api.Replica, error) { return r.ownView(), nil })
 }
 
-func versionView[View any](r rest, op huma.Operation, view func(*status.Tracker, *rollout.State, plan.Version, time.Duration) (View, error)) {
+func versionView[View any](r rest, op huma.Operation, view func(*tracker.Tracker, *rollout.State, plan.Version, time.Duration) (View, error)) {
 	register(r, op, func(ctx context.Context, in *watchVersion) (*watched[View], error) {
-		body, cursor, err := look(ctx, r.server, in.After, func(t *status.Tracker, state *rollout.State, now time.Duration) (View, error) {
+		body, cursor, err := look(ctx, r.server, in.After, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (View, error) {
 			return view(t, state, in.Version, now)
 		})
 		return &watched[View]{cursor, body}, err
@@ -64,19 +64,19 @@ func (s *server) status(ctx context.Context, in *watchScope) (*watched[api.Statu
 	if err != nil {
 		return nil, rollout.BadInput("%w", err)
 	}
-	view := func(t *status.Tracker, state *rollout.State, now time.Duration) (status.Status, error) {
+	view := func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.FleetView, error) {
 		return t.Status(state, scope, now)
 	}
 	out := &watched[api.Status]{Body: api.Status{Stale: callerOf(ctx).stale, HQ: s.ownView()}}
 	if !out.Body.Stale {
-		out.Body.Status, out.Cursor, err = look(ctx, s, in.After, view)
+		out.Body.FleetView, out.Cursor, err = look(ctx, s, in.After, view)
 		return out, err
 	}
 	s.mu.Lock()
 	silentSince := s.leaderless
 	s.mu.Unlock()
 	out.Body.HQ.Trouble = s.trouble()
-	out.Body.Status, err = view(newTracker(silentSince), s.machine.state(), clock.Now())
+	out.Body.FleetView, err = view(newTracker(silentSince), s.machine.state(), clock.Now())
 	return out, err
 }
 
@@ -93,7 +93,7 @@ const lookRest = 4
 
 // look gives a view of the fleet and its cursor. If after is the current cursor, it first waits a while for news.
 func look[View any](ctx context.Context, s *server, after string,
-	view func(*status.Tracker, *rollout.State, time.Duration) (View, error)) (_ View, cursor string, _ error) {
+	view func(*tracker.Tracker, *rollout.State, time.Duration) (View, error)) (_ View, cursor string, _ error) {
 	t, _ := s.leading()
 	if t == nil {
 		return *new(View), "", errNotLeader

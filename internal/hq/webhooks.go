@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/webhook"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
+	"kestrel/internal/platform/clock"
 )
 
 // dispatch delivers webhooks until the tenure's context ends. Its entries change nothing that a request is decided on,
@@ -46,11 +46,11 @@ func (r rest) webhookCalls() {
 			return t.listWebhooks(r.machine.state()), nil
 		})
 	answer(r, r.operation("add-webhook", "PUT /v1/webhooks/{name}", administering, "Add a webhook"),
-		func(ctx context.Context, in *onName[api.WebhookRequest]) (rollout.Result, error) {
+		func(ctx context.Context, in *onName[api.WebhookRequest]) (api.Result, error) {
 			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.AddWebhook{Name: in.Name, URL: in.Body.URL, Secret: in.Body.Secret}))
 		})
 	answer(r, r.operation("remove-webhook", "DELETE /v1/webhooks/{name}", administering, "Remove a webhook"),
-		func(ctx context.Context, in *onName[*api.Options]) (rollout.Result, error) {
+		func(ctx context.Context, in *onName[*api.Options]) (api.Result, error) {
 			return r.commit(ctx, propose(ctx, in.Body, rollout.RemoveWebhook{Name: in.Name}))
 		})
 	answer(r, r.operation("test-webhook", "POST /v1/webhooks/{name}/test", reading, "Send a webhook a test event"), r.testWebhook)

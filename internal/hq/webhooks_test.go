@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/plan"
-	"kestrel/internal/store"
 )
 
 func TestAWebhookKeepsItsIDThroughFailuresAndALeaderChange(t *testing.T) {
@@ -83,7 +83,7 @@ func TestAModelThatNoNodeCouldLoadIsRefused(t *testing.T) {
 	c := newCluster(t)
 	dir := t.TempDir()
 	must(0, os.WriteFile(filepath.Join(dir, "notes.txt"), []byte("no weights"), 0o600))
-	upload := must(store.Scan(dir))
+	upload := must(modelstore.Scan(dir))
 	body := upload.Open()
 	defer body.Close()
 	if status, text := c.raw(1, http.MethodPost, "/v1/uploads", "", body); status != http.StatusBadRequest || !strings.Contains(text, " weights.bin") {

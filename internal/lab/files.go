@@ -12,11 +12,12 @@ import (
 	"github.com/goccy/go-yaml"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/config"
-	"kestrel/internal/durable"
 	"kestrel/internal/hq"
 	"kestrel/internal/lab/network"
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/durable"
 )
 
 // The contents of a machine's folder, besides its log.
@@ -84,7 +85,7 @@ func (l *Lab) found() error {
 }
 
 // invite gives machines of one role and plant a join token, with which each enrols at its first start.
-func (l *Lab) invite(ctx context.Context, client *api.Client, tokenName string, machines []machine) error {
+func (l *Lab) invite(ctx context.Context, client *hqclient.Client, tokenName string, machines []machine) error {
 	name := machines[0].Name
 	token, _, err := client.CreateJoinToken(ctx, tokenName, name.Role.JoinRole(), name.Plant(), time.Hour, api.Options{})
 	if err != nil {

@@ -8,19 +8,19 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/config"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/status"
 )
 
 // leaderLimit outlasts an election on a loaded machine.
 const leaderLimit = 15 * time.Second
 
 // HQ returns the lab's client for HQ's API, with an admin's token. Down closes it.
-func (l *Lab) HQ() (*api.Client, error) {
+func (l *Lab) HQ() (*hqclient.Client, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.hq != nil {
@@ -28,7 +28,7 @@ func (l *Lab) HQ() (*api.Client, error) {
 	}
 	operator, err := config.LoadOperator(l.OperatorConfig())
 	if err == nil {
-		l.hq, err = api.NewClient(operator)
+		l.hq, err = hqclient.NewClient(operator)
 	}
 	return l.hq, err
 }
@@ -60,13 +60,13 @@ func (l *Lab) Leader(ctx context.Context) (name string, err error) {
 }
 
 // AwaitFleet is Await for a check of HQ's view of the fleet.
-func (l *Lab) AwaitFleet(ctx context.Context, limit time.Duration, check func(status.Status) error) error {
+func (l *Lab) AwaitFleet(ctx context.Context, limit time.Duration, check func(api.FleetView) error) error {
 	return Await(ctx, limit, func(ctx context.Context) error {
 		view, err := l.view(ctx, fleet.Everything)
 		if err != nil {
 			return err
 		}
-		return check(view.Status)
+		return check(view.FleetView)
 	})
 }
 
@@ -78,7 +78,7 @@ func (l *Lab) AwaitWhole(ctx context.Context) error {
 	if err := l.AwaitReplicas(ctx); err != nil {
 		return err
 	}
-	return l.AwaitFleet(ctx, stepLimit, func(s status.Status) error {
+	return l.AwaitFleet(ctx, stepLimit, func(s api.FleetView) error {
 		for _, p := range s.Plants {
 			if made := l.layout.plant(p.ID); made != nil && agentsAt(p, s.Epoch) < len(made.Agents) {
 				return fmt.Errorf("not every agent of %s has reported epoch %d", p.ID, s.Epoch)
@@ -93,7 +93,7 @@ func (l *Lab) AwaitWhole(ctx context.Context) error {
 	})
 }
 
-func agentsAt(p status.PlantStatus, epoch plan.Epoch) (n int) {
+func agentsAt(p api.PlantStatus, epoch plan.Epoch) (n int) {
 	for _, agent := range p.Agents {
 		if agent.Epoch >= epoch {
 			n++

@@ -16,12 +16,12 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/api"
-	"kestrel/internal/clock"
-	"kestrel/internal/durable"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab/keeper"
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
 )
 
 var (
@@ -47,7 +47,7 @@ type Lab struct {
 	keeperGone chan struct{}
 
 	mu sync.Mutex
-	hq *api.Client
+	hq *hqclient.Client
 }
 
 // Open returns a handle on the lab in dir, whether or not it is running.

@@ -15,12 +15,12 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/cli"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/bench"
 	"kestrel/internal/lab/keeper"
 	"kestrel/internal/node/runtime"
-	"kestrel/internal/status"
 )
 
 const (
@@ -118,7 +118,7 @@ func TestFaultsOnARunningLab(t *testing.T) {
 
 	awaitUnknown := func(want int) {
 		t.Helper()
-		must(t, l.AwaitFleet(ctx, patience, func(s status.Status) error {
+		must(t, l.AwaitFleet(ctx, patience, func(s api.FleetView) error {
 			if s.Totals.Unknown != want {
 				return fmt.Errorf("HQ has %+v, want %d unknown", s.Totals, want)
 			}

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"kestrel/internal/config"
-	"kestrel/internal/web"
+	"kestrel/internal/ui"
 )
 
 // Invitation returns a link that signs in to HQ's control room as the admin, with what a newcomer should expect of it.
@@ -13,6 +13,6 @@ func (l *Lab) Invitation(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	link, err := web.SignInLink(ctx, operator)
-	return "Watch it in the control room:\n  " + link + "\n" + web.LinkNote(l.CA()), err
+	link, err := ui.SignInLink(ctx, operator)
+	return "Watch it in the control room:\n  " + link + "\n" + ui.LinkNote(l.CA()), err
 }

@@ -9,11 +9,11 @@ import (
 	"os/exec"
 	"syscall"
 
-	"kestrel/internal/clock"
-	"kestrel/internal/durable"
 	"kestrel/internal/lab/keeper"
 	"kestrel/internal/lab/network"
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
 )
 
 const (

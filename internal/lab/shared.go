@@ -16,9 +16,9 @@ import (
 
 	"kestrel/internal/config"
 	"kestrel/internal/lab/keeper"
-	"kestrel/internal/logs"
 	"kestrel/internal/node"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/logs"
 )
 
 // hostSize is the most nodes in one process. It keeps their open files far below the usual limits.

@@ -18,7 +18,7 @@ import (
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/yamlfile"
+	"kestrel/internal/platform/yamlfile"
 )
 
 // FirstVersion is the name under which a lab publishes its first model.

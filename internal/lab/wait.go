@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/lab/keeper"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -108,7 +108,7 @@ func (l *Lab) judges(ctx context.Context, m machine) error {
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
-		return cmp.Or(l.failsToLoad(ctx, m), wire.ReadError(resp))
+		return cmp.Or(l.failsToLoad(ctx, m), rpc.ReadError(resp))
 	}
 	return nil
 }

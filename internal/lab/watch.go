@@ -10,12 +10,12 @@ import (
 	"sync"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 )
 
 // drainLimit is far longer than a station waits for a node.
@@ -71,10 +71,10 @@ func (w *Watched) Publish(ctx context.Context, dir string, version plan.Version)
 }
 
 // StartRollout starts a rollout of a published version. The text is its file without the version.
-func (w *Watched) StartRollout(ctx context.Context, version plan.Version, text string) (rollout.Result, error) {
+func (w *Watched) StartRollout(ctx context.Context, version plan.Version, text string) (api.Result, error) {
 	path, err := w.WriteRollout(version, text)
 	if err != nil {
-		return rollout.Result{}, err
+		return api.Result{}, err
 	}
 	result, err := w.change(ctx, "rollout", "start", path)
 	if err == nil {
@@ -90,7 +90,7 @@ func (l *Lab) WriteRollout(version plan.Version, text string) (string, error) {
 }
 
 // Rollback withdraws a published version, and does not wait for the nodes.
-func (w *Watched) Rollback(ctx context.Context, version plan.Version, reason string) (rollout.Result, error) {
+func (w *Watched) Rollback(ctx context.Context, version plan.Version, reason string) (api.Result, error) {
 	result, err := w.change(ctx, "rollback", string(version), "--reason", reason)
 	if err == nil {
 		w.Verdicts.Withdraw(version, result.Epoch)
@@ -111,7 +111,7 @@ func (w *Watched) AwaitServing(ctx context.Context, limit time.Duration, nodes [
 	})
 }
 
-func (l *Lab) change(ctx context.Context, args ...string) (result rollout.Result, err error) {
+func (l *Lab) change(ctx context.Context, args ...string) (result api.Result, err error) {
 	out, err := l.Run(ctx, append(args, "-o", "json")...)
 	if err != nil {
 		return result, err

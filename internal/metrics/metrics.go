@@ -14,8 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"kestrel/internal/logs"
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/logs"
 )
 
 // Path is where each role's TLS port serves its metrics.
@@ -56,12 +56,13 @@ type Out struct {
 	descs   map[string]*prometheus.Desc
 }
 
-// gauge adds a sample. labels holds names and values in turn.
-func (o Out) gauge(name, help string, value float64, labels ...string) {
+// Gauge adds a sample. labels holds names and values in turn.
+func (o Out) Gauge(name, help string, value float64, labels ...string) {
 	o.sample(prometheus.GaugeValue, name, help, value, labels)
 }
 
-func (o Out) counter(name, help string, value float64, labels ...string) {
+// Counter adds a sample that only grows.
+func (o Out) Counter(name, help string, value float64, labels ...string) {
 	o.sample(prometheus.CounterValue, name, help, value, labels)
 }
 
@@ -81,21 +82,22 @@ func (o Out) sample(kind prometheus.ValueType, name, help string, value float64,
 }
 
 func (o Out) machine(id *pki.Identity, data string) {
-	o.gauge("kestrel_machine_info", "The machine's name and role.", 1, "machine", id.Name.ID, "role", string(id.Name.Role))
-	o.gauge("kestrel_clock_seconds", "The machine's wall clock, in Unix time.", float64(time.Now().UnixMilli())/1000)
-	o.gauge("kestrel_certificate_expiry_timestamp_seconds", "When the machine's own certificate expires.", float64(id.Expires().Unix()))
-	o.counter("kestrel_log_lines_dropped_total", "Log lines that stderr did not take.", float64(logs.Dropped()))
+	o.Gauge("kestrel_machine_info", "The machine's name and role.", 1, "machine", id.Name.ID, "role", string(id.Name.Role))
+	o.Gauge("kestrel_clock_seconds", "The machine's wall clock, in Unix time.", float64(time.Now().UnixMilli())/1000)
+	o.Gauge("kestrel_certificate_expiry_timestamp_seconds", "When the machine's own certificate expires.", float64(id.Expires().Unix()))
+	o.Counter("kestrel_log_lines_dropped_total", "Log lines that stderr did not take.", float64(logs.Dropped()))
 	var disk syscall.Statfs_t
 	_ = syscall.Statfs(data, &disk) // a disk that cannot say has no room
-	o.gauge("kestrel_disk_free_bytes", "Room on the data folder's disk.", float64(disk.Bavail)*float64(disk.Bsize))
+	o.Gauge("kestrel_disk_free_bytes", "Room on the data folder's disk.", float64(disk.Bavail)*float64(disk.Bsize))
 }
 
 // Saving adds whether an agent or node has failed to write its plan to disk.
 func (o Out) Saving(failing bool) {
-	o.gauge("kestrel_disk_write_failing", "1 while the machine cannot save its plan.", flag(failing))
+	o.Gauge("kestrel_disk_write_failing", "1 while the machine cannot save its plan.", Flag(failing))
 }
 
-func flag(set bool) float64 {
+// Flag is 1 if set, and otherwise 0.
+func Flag(set bool) float64 {
 	if set {
 		return 1
 	}

@@ -34,21 +34,21 @@ func NewNode() *Node {
 func (o Out) Node(n *Node, epoch plan.Epoch, serving, second plan.Version) {
 	by := func(name, help, label string, counts map[string]*atomic.Uint64) {
 		for value, count := range counts {
-			o.counter(name, help, float64(count.Load()), label, value)
+			o.Counter(name, help, float64(count.Load()), label, value)
 		}
 	}
 	by("kestrel_node_verdicts_total", "Verdicts given.", "verdict", map[string]*atomic.Uint64{"pass": &n.Passed, "reject": &n.Rejected})
 	by("kestrel_node_errors_total", "Parts that got no verdict, by HTTP status.", "code", map[string]*atomic.Uint64{"400": &n.BadInput, "503": &n.Unavailable})
 	by("kestrel_node_loads_total", "Loads of a model.", "outcome", map[string]*atomic.Uint64{"loaded": &n.Loaded, "failed": &n.LoadFailed, "damaged": &n.Damaged})
-	o.counter("kestrel_node_reinspect_total", "Verdicts that asked for a second look.", float64(n.Reinspect.Load()))
-	o.counter("kestrel_node_model_crashes_total", "Models that crashed or hung.", float64(n.Crashes.Load()))
-	o.gauge("kestrel_node_last_load_seconds", "How long the last load that worked took.", time.Duration(n.LoadTime.Load()).Seconds())
+	o.Counter("kestrel_node_reinspect_total", "Verdicts that asked for a second look.", float64(n.Reinspect.Load()))
+	o.Counter("kestrel_node_model_crashes_total", "Models that crashed or hung.", float64(n.Crashes.Load()))
+	o.Gauge("kestrel_node_last_load_seconds", "How long the last load that worked took.", time.Duration(n.LoadTime.Load()).Seconds())
 	n.Latency.Collect(o.samples)
-	o.gauge("kestrel_node_epoch", "The epoch that stamps the node's verdicts.", float64(epoch))
-	o.gauge("kestrel_node_serving", "1 if the node would give a verdict now.", flag(serving != ""))
+	o.Gauge("kestrel_node_epoch", "The epoch that stamps the node's verdicts.", float64(epoch))
+	o.Gauge("kestrel_node_serving", "1 if the node would give a verdict now.", Flag(serving != ""))
 	for duty, v := range map[string]plan.Version{"verdict": serving, "second_opinion": second} {
 		if v != "" {
-			o.gauge("kestrel_node_version_info", "The versions at work.", 1, "duty", duty, "version", string(v))
+			o.Gauge("kestrel_node_version_info", "The versions at work.", 1, "duty", duty, "version", string(v))
 		}
 	}
 }

@@ -1,27 +1,27 @@
 package metrics
 
 import (
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/wire"
 )
 
 // Site adds an agent's view of its plant, which is there while HQ is cut off too.
-func (o Out) Site(s wire.PlantStatus) {
-	o.gauge("kestrel_site_hq_connected", "1 if HQ has answered lately.", flag(s.Connected))
-	o.gauge("kestrel_site_hq_silence_seconds", "The time since HQ answered, or since the agent started.", s.HQAge)
-	o.gauge("kestrel_site_epoch", "The epoch of the agent's plan.", float64(s.Epoch))
-	o.gauge("kestrel_site_download_bytes", "Bytes that have arrived of the download under way.", float64(s.Fetch.Have))
-	o.gauge("kestrel_site_local_decisions", "Decisions that the plant has taken without HQ.", float64(len(s.Locals)))
+func (o Out) Site(s api.SiteStatus) {
+	o.Gauge("kestrel_site_hq_connected", "1 if HQ has answered lately.", Flag(s.Connected))
+	o.Gauge("kestrel_site_hq_silence_seconds", "The time since HQ answered, or since the agent started.", s.HQAge)
+	o.Gauge("kestrel_site_epoch", "The epoch of the agent's plan.", float64(s.Epoch))
+	o.Gauge("kestrel_site_download_bytes", "Bytes that have arrived of the download under way.", float64(s.Fetch.Have))
+	o.Gauge("kestrel_site_local_decisions", "Decisions that the plant has taken without HQ.", float64(len(s.Locals)))
 	states, serving := map[health.State]int{}, map[fleet.LineID]float64{}
 	for _, n := range s.Nodes {
 		states[n.State]++
-		serving[n.ID.Line()] += flag(n.State != health.Unknown && n.Version != "")
+		serving[n.ID.Line()] += Flag(n.State != health.Unknown && n.Version != "")
 	}
 	for _, state := range [...]health.State{health.Current, health.Pending, health.Refused, health.Unknown} {
-		o.gauge("kestrel_site_nodes", "The plant's nodes by state.", float64(states[state]), "state", string(state))
+		o.Gauge("kestrel_site_nodes", "The plant's nodes by state.", float64(states[state]), "state", string(state))
 	}
 	for line, n := range serving {
-		o.gauge("kestrel_site_line_nodes_serving", "The line's nodes that are known to give verdicts.", n, "line", string(line))
+		o.Gauge("kestrel_site_line_nodes_serving", "The line's nodes that are known to give verdicts.", n, "line", string(line))
 	}
 }

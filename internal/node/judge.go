@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/gate"
 	"kestrel/internal/node/runtime"
-	"kestrel/internal/part"
-	"kestrel/internal/swap"
+	"kestrel/internal/node/swap"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 )
 

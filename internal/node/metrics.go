@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/metrics"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 )
 

@@ -13,25 +13,25 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrel/internal/cache"
-	"kestrel/internal/clock"
 	"kestrel/internal/config"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/machine"
 	"kestrel/internal/metrics"
+	"kestrel/internal/modelstore"
+	"kestrel/internal/modelstore/cache"
 	"kestrel/internal/node/journal"
+	"kestrel/internal/node/swap"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/store"
-	"kestrel/internal/swap"
-	"kestrel/internal/watch"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/host"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/watch"
+	"kestrel/internal/rpc"
 	"kestrel/oip"
 )
 
 type node struct {
-	*machine.Machine
+	*host.Machine
 	id       fleet.NodeID
 	journal  *journal.Journal
 	cache    cache.Cache
@@ -56,7 +56,7 @@ type node struct {
 
 // Run runs a node until ctx ends.
 func Run(ctx context.Context, cfg config.Machine) error {
-	m, err := machine.Start(ctx, cfg)
+	m, err := host.Start(ctx, cfg)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	return group.Wait()
 }
 
-func newNode(m *machine.Machine) (*node, error) {
+func newNode(m *host.Machine) (*node, error) {
 	var memory swap.Memory
 	if err := m.Recall(&memory, &memory.Memory); err != nil {
 		return nil, err
@@ -111,13 +111,13 @@ func newNode(m *machine.Machine) (*node, error) {
 
 func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+wire.PathMate, wire.Only(wire.Handle(n.answerMate), pki.Node))
+	mux.Handle("POST "+rpc.PathMate, rpc.Only(rpc.Handle(n.answerMate), pki.Node))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
 	n.MountMetrics(mux, n.settledPlan, n.report)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Serve(ctx, mux) })
-	group.Go(func() error { return wire.Serve(ctx, camera, nil, oip.Handler(counted{n})) })
+	group.Go(func() error { return rpc.Serve(ctx, camera, nil, oip.Handler(counted{n})) })
 	var workers sync.WaitGroup
 	workers.Go(func() { n.cache.Run(ctx) })
 	workers.Go(func() { n.save.Follow(ctx, n.remember) })
@@ -180,15 +180,15 @@ func (n *node) remember(ctx context.Context, seq uint64) {
 	n.Remember(ctx, save.Memory, func(err error) { n.update(func(time.Duration) { n.rules.Saved(save, err) }) })
 }
 
-func (n *node) sources() []store.Source {
+func (n *node) sources() []modelstore.Source {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	var sources []store.Source
+	var sources []modelstore.Source
 	for _, addr := range n.rules.Feeders(n.orders.Fetch.Version) {
-		sources = append(sources, store.Source{Addr: addr, Client: n.LAN, Expected: true})
+		sources = append(sources, modelstore.Source{Addr: addr, Client: n.LAN, Expected: true})
 	}
 	for _, agent := range n.rules.Sources() {
-		sources = append(sources, store.Source{Addr: n.Config.Agents[agent], Client: n.LAN, Expected: true})
+		sources = append(sources, modelstore.Source{Addr: n.Config.Agents[agent], Client: n.LAN, Expected: true})
 	}
 	return sources
 }

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/node/swap"
 	"kestrel/internal/pki"
-	"kestrel/internal/poll"
-	"kestrel/internal/swap"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 // firstRetry is the pause after an agent stops answering. It is well within the time that a restarted one waits for its nodes.
@@ -19,7 +19,7 @@ const firstRetry = time.Second
 
 // pollAgent keeps one poll open on an agent, and drops it whenever the node's statement changes.
 func (n *node) pollAgent(ctx context.Context, agent int) {
-	polls := wire.NewStream[poll.Poll, poll.Answer](ctx, n.LAN, n.Config.Agents[agent], wire.PathPoll)
+	polls := rpc.NewStream[poll.Poll, poll.Answer](ctx, n.LAN, n.Config.Agents[agent], rpc.PathPoll)
 	defer polls.Close()
 	var backoff clock.Backoff
 	var failing, answered bool
@@ -52,7 +52,7 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 	})
 }
 
-func (n *node) pollOnce(ctx context.Context, agent int, polls *wire.Stream[poll.Poll, poll.Answer]) error {
+func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.Poll, poll.Answer]) error {
 	n.mu.Lock()
 	question := n.rules.Poll(clock.Now(), agent)
 	n.mu.Unlock()
@@ -98,7 +98,7 @@ func (n *node) askMates(ctx context.Context, nonce uint64) {
 	var wg sync.WaitGroup
 	for i, addr := range ask.Addrs {
 		wg.Go(func() {
-			if mate, err := wire.Call[poll.Mate](ctx, n.LAN, addr, wire.PathMate, struct{}{}); err == nil {
+			if mate, err := rpc.Call[poll.Mate](ctx, n.LAN, addr, rpc.PathMate, struct{}{}); err == nil {
 				answers[i] = mate
 			}
 		})

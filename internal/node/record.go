@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kestrel/internal/node/runtime"
-	"kestrel/internal/part"
+	"kestrel/internal/plant/part"
 )
 
 // record journals a verdict. A second opinion that missed the verdict is still waited for: leaving the slow ones out

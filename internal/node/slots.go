@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
-	"kestrel/internal/store"
-	"kestrel/internal/swap"
+	"kestrel/internal/platform/clock"
 )
 
 // loadTimeout is when a load that hangs counts as failed.
@@ -40,7 +40,7 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 		slog.Info("loaded", "version", load.Version, "took", clock.Now()-began)
 	case ctx.Err() != nil:
 		return
-	case errors.Is(err, store.ErrDamaged) || !n.Store.Has(load.Model.Digest):
+	case errors.Is(err, modelstore.ErrDamaged) || !n.Store.Has(load.Model.Digest):
 		outcome = swap.Damaged
 		n.counters.Damaged.Add(1)
 		slog.Warn("the model on disk is damaged, and will be fetched again", "version", load.Version, "error", err)

@@ -15,8 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrel/internal/durable"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/durable"
 )
 
 // ErrNotEnrolled means that an identity folder has no certificate yet.

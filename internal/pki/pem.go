@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"kestrel/internal/durable"
+	"kestrel/internal/platform/durable"
 )
 
 // The files of an identity folder. Only HQ's has the last two.

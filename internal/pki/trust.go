@@ -12,8 +12,8 @@ import (
 	"slices"
 	"sync"
 
-	"kestrel/internal/durable"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/durable"
 )
 
 const trustFormat = 1

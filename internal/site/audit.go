@@ -8,10 +8,10 @@ import (
 	"slices"
 	"sync"
 
-	"kestrel/internal/clock"
-	"kestrel/internal/durable"
-	"kestrel/internal/watch"
-	"kestrel/internal/wire"
+	"kestrel/internal/api"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/watch"
 )
 
 const auditFormat = 1
@@ -24,10 +24,10 @@ type auditLog struct {
 	length, changes watch.Value[int]
 
 	mu      sync.Mutex
-	entries []wire.Audit
+	entries []api.Audit
 	// saved is how many of the entries are on this agent's disk, and savedByPeer those on the other's.
 	saved       int
-	savedByPeer []wire.Audit
+	savedByPeer []api.Audit
 }
 
 func openAuditLog(path string) (*auditLog, error) {
@@ -52,7 +52,7 @@ func (l *auditLog) change(edit func()) {
 }
 
 // add appends the entries that the log lacks.
-func (l *auditLog) add(entries ...wire.Audit) {
+func (l *auditLog) add(entries ...api.Audit) {
 	l.change(func() {
 		for _, e := range entries {
 			if !holds(l.entries, e) {
@@ -62,12 +62,12 @@ func (l *auditLog) add(entries ...wire.Audit) {
 	})
 }
 
-func holds(entries []wire.Audit, e wire.Audit) bool {
-	return slices.ContainsFunc(entries, func(o wire.Audit) bool { return o.Order == e.Order && o.By == e.By && o.Time.Equal(e.Time) })
+func holds(entries []api.Audit, e api.Audit) bool {
+	return slices.ContainsFunc(entries, func(o api.Audit) bool { return o.Order == e.Order && o.By == e.By && o.Time.Equal(e.Time) })
 }
 
 // hearPeer takes the other agent's whole log, of which the last few may not be on its disk yet.
-func (l *auditLog) hearPeer(entries []wire.Audit, unsaved int) {
+func (l *auditLog) hearPeer(entries []api.Audit, unsaved int) {
 	l.add(entries...)
 	l.change(func() { l.savedByPeer = entries[:len(entries)-min(max(unsaved, 0), len(entries))] })
 }
@@ -98,14 +98,14 @@ func (l *auditLog) keep(ctx context.Context) {
 
 // from returns the entries after the first n, in the order in which this agent learned them, and how many at the end of
 // the log are not saved yet.
-func (l *auditLog) from(n int) (entries []wire.Audit, unsaved int) {
+func (l *auditLog) from(n int) (entries []api.Audit, unsaved int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.Clone(l.entries[min(max(n, 0), len(l.entries)):]), len(l.entries) - l.saved
 }
 
 // disks counts those that hold the newest entry for an order. A repeated order has no entry of its own.
-func (l *auditLog) disks(o wire.Order) (n int) {
+func (l *auditLog) disks(o api.Order) (n int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i, e := range slices.Backward(l.entries) {

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/plan"
-	"kestrel/internal/wire"
 )
 
 func TestAnAuditEntryIsServedAtOnceAndCountsOnlyDisksThatHaveIt(t *testing.T) {
@@ -17,23 +17,23 @@ func TestAnAuditEntryIsServedAtOnceAndCountsOnlyDisksThatHaveIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	entry := wire.Audit{Order: wire.Order{Kind: plan.OperatorRollback, Version: "v2", Reason: "cracks"}, Time: time.Now(), By: "dana"}
+	entry := api.Audit{Order: api.Order{Kind: plan.OperatorRollback, Version: "v2", Reason: "cracks"}, Time: time.Now(), By: "dana"}
 	want := func(disks int) {
 		t.Helper()
-		if got := log.disks(wire.Order{Kind: entry.Kind, Version: "v2", Reason: "again"}); got != disks {
+		if got := log.disks(api.Order{Kind: entry.Kind, Version: "v2", Reason: "again"}); got != disks {
 			t.Fatalf("%d disks, want %d", got, disks)
 		}
 	}
 
 	// Until keep runs, the log is as it would be on a frozen disk.
 	log.add(entry)
-	log.hearPeer([]wire.Audit{entry}, 1)
+	log.hearPeer([]api.Audit{entry}, 1)
 	entries, unsaved := log.from(0)
 	if _, err := os.Stat(path); err == nil || len(entries) != 1 || unsaved != 1 {
 		t.Fatalf("%d entries, %d unsaved, and the file: %v", len(entries), unsaved, err)
 	}
 	want(0)
-	log.hearPeer([]wire.Audit{entry}, 0)
+	log.hearPeer([]api.Audit{entry}, 0)
 	want(1)
 
 	_, changed := log.changes.Get()

@@ -5,22 +5,23 @@ import (
 	"net/http"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
-	"kestrel/internal/poll"
-	"kestrel/internal/relay"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+	"kestrel/internal/site/relay"
 )
 
 func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll.Answer, error) {
 	var answer poll.Answer
 	if string(p.Report.ID) != from.ID {
-		return answer, wire.Errorf(http.StatusForbidden, "%s may report only for itself", from)
+		return answer, rpc.Errorf(http.StatusForbidden, "%s may report only for itself", from)
 	}
 	if mine := s.currentPlan(); p.Plan != nil && (mine == nil || mine.Epoch < p.Epoch) {
 		if err := s.take(p.Plan); err != nil {
-			return answer, wire.Errorf(http.StatusBadRequest, "%v", err)
+			return answer, rpc.Errorf(http.StatusBadRequest, "%v", err)
 		}
 	}
 	var held relay.Held
@@ -55,7 +56,7 @@ type peerQuestion struct {
 type peerAnswer struct {
 	poll.Peer
 	// Audit is the part of the audit log that the question had not seen.
-	Audit []wire.Audit `json:"audit,omitempty"`
+	Audit []api.Audit `json:"audit,omitempty"`
 	// Unsaved is how many entries at the end of the whole log are not on the agent's disk yet.
 	Unsaved int `json:"unsaved,omitempty"`
 }
@@ -64,11 +65,11 @@ type peerAnswer struct {
 func (s *site) pollPeer(ctx context.Context, number int) {
 	var backoff clock.Backoff
 	var q peerQuestion
-	var audit []wire.Audit
+	var audit []api.Audit
 	for ctx.Err() == nil {
 		s.update(func(now time.Duration) { q.Peer = s.rules.Tell(now, number) })
 		call, cancel := context.WithTimeout(ctx, 2*relay.PeerHold)
-		answer, err := wire.Call[peerAnswer](call, s.LAN, s.Config.Agents[number-1], wire.PathPeer, q)
+		answer, err := rpc.Call[peerAnswer](call, s.LAN, s.Config.Agents[number-1], rpc.PathPeer, q)
 		cancel()
 		if err != nil {
 			s.update(func(time.Duration) { s.rules.LostPeer(number) })
@@ -100,7 +101,7 @@ func (s *site) hearPeer(number int, said poll.Peer) error {
 func (s *site) answerPeer(ctx context.Context, from pki.Name, q peerQuestion) (peerAnswer, error) {
 	var answer peerAnswer
 	if err := s.hearPeer(from.Number(), q.Peer); err != nil {
-		return answer, wire.Errorf(http.StatusBadRequest, "%v", err)
+		return answer, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	if q.SeenBoot != s.Boot {
 		q.SeenAudit = 0

@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/relay"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+	"kestrel/internal/site/relay"
 )
 
 const (
@@ -28,8 +28,8 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 	var backoff clock.Backoff
 	for ctx.Err() == nil {
 		newest := s.offered()
-		call, cancel := context.WithTimeout(ctx, wire.MaxHold+exchangeTimeout)
-		answer, err := wire.Call[wire.PlanAnswer](call, s.link, replica, wire.PathPlan, wire.PlanRequest{After: newest})
+		call, cancel := context.WithTimeout(ctx, rpc.MaxHold+exchangeTimeout)
+		answer, err := rpc.Call[rpc.PlanAnswer](call, s.link, replica, rpc.PathPlan, rpc.PlanRequest{After: newest})
 		cancel()
 		if err == nil {
 			if err = s.open(answer.Plan, s.rules.Offer); err != nil {
@@ -93,7 +93,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	e.Report.Agent.ClockUnix = time.Now().Unix()
 	e.Report.Claim, _ = s.ledger.Claim()
 
-	confirmation, leader, err := s.callLeader(ctx, leader, wire.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan})
+	confirmation, leader, err := s.callLeader(ctx, leader, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan})
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 }
 
 // callLeader sends the exchange to the last leader, and to every other replica as soon as that one fails or is slow.
-func (s *site) callLeader(ctx context.Context, last int, e wire.Exchange) (answer health.Confirmation, leader int, err error) {
+func (s *site) callLeader(ctx context.Context, last int, e rpc.Exchange) (answer health.Confirmation, leader int, err error) {
 	ctx, finish := context.WithTimeout(ctx, exchangeTimeout)
 	defer finish()
 	alone, widen := context.WithTimeout(ctx, leaderPatience)
@@ -121,7 +121,7 @@ func (s *site) callLeader(ctx context.Context, last int, e wire.Exchange) (answe
 				<-alone.Done()
 			}
 			for backoff := (clock.Backoff{}); ctx.Err() == nil; backoff.Wait(ctx) {
-				c, err := wire.Call[health.Confirmation](ctx, s.link, replica, wire.PathExchange, e)
+				c, err := rpc.Call[health.Confirmation](ctx, s.link, replica, rpc.PathExchange, e)
 				if err == nil && c.Nonce != e.Nonce {
 					err = errors.New("the answer is to an earlier exchange")
 				}

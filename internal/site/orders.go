@@ -8,13 +8,14 @@ import (
 	"strings"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/machine"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/host"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 
 // authorize checks a request's token against the plan, and returns the token's name.
 func (s *site) authorize(r *http.Request, roles ...plan.Role) (string, error) {
-	return machine.Authorize(s.settledPlan(r.Context()), r, roles...)
+	return host.Authorize(s.settledPlan(r.Context()), r, roles...)
 }
 
 // settledPlan waits out the start of an agent, whose disk may list a token that has since been revoked.
@@ -51,24 +52,24 @@ func (s *site) currentPlan() *plan.Plan {
 func (s *site) serveOrder(w http.ResponseWriter, r *http.Request) {
 	who, err := s.authorize(r, plan.PlantOperator)
 	if err != nil {
-		wire.WriteError(w, err)
+		rpc.WriteError(w, err)
 		return
 	}
-	wire.Handle(func(ctx context.Context, _ pki.Name, o wire.Order) (wire.Receipt, error) { return s.order(ctx, who, o) }).ServeHTTP(w, r)
+	rpc.Handle(func(ctx context.Context, _ pki.Name, o api.Order) (api.Receipt, error) { return s.order(ctx, who, o) }).ServeHTTP(w, r)
 }
 
 // order carries out an operator's decision, and returns once two disks hold it.
-func (s *site) order(ctx context.Context, who string, o wire.Order) (wire.Receipt, error) {
+func (s *site) order(ctx context.Context, who string, o api.Order) (api.Receipt, error) {
 	if strings.TrimSpace(o.Reason) == "" || len(o.Reason) > maxReason {
-		return wire.Receipt{}, wire.Errorf(http.StatusBadRequest, "give a reason of at most %d bytes, for the audit log", maxReason)
+		return api.Receipt{}, rpc.Errorf(http.StatusBadRequest, "give a reason of at most %d bytes, for the audit log", maxReason)
 	}
 	s.mu.Lock()
 	locals, err := s.interpret(o)
 	s.mu.Unlock()
 	if err != nil {
-		return wire.Receipt{}, err
+		return api.Receipt{}, err
 	}
-	entry := wire.Audit{Order: o, Time: time.Now().UTC(), By: who}
+	entry := api.Audit{Order: o, Time: time.Now().UTC(), By: who}
 	s.decide(entry, locals...)
 
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
@@ -80,13 +81,13 @@ func (s *site) order(ctx context.Context, who string, o wire.Order) (wire.Receip
 		return now
 	})
 	if err != nil {
-		return wire.Receipt{}, wire.Errorf(http.StatusServiceUnavailable, "the order is in force, but no second machine has saved it yet; send it again")
+		return api.Receipt{}, rpc.Errorf(http.StatusServiceUnavailable, "the order is in force, but no second machine has saved it yet; send it again")
 	}
-	return wire.Receipt{Audit: entry, AuditDisks: s.awaitAudit(ctx, o), Held: s.leftWithNothing(o)}, nil
+	return api.Receipt{Audit: entry, AuditDisks: s.awaitAudit(ctx, o), Held: s.leftWithNothing(o)}, nil
 }
 
 // awaitAudit gives the agents a moment to save an order's audit entry, and returns how many have.
-func (s *site) awaitAudit(ctx context.Context, o wire.Order) (disks int) {
+func (s *site) awaitAudit(ctx context.Context, o api.Order) (disks int) {
 	deadline := clock.Now() + auditTimeout
 	_ = s.await(ctx, func(now time.Duration) time.Duration { // the count is true however the wait ends
 		if disks = s.audit.disks(o); disks >= len(s.Config.Agents) {
@@ -98,7 +99,7 @@ func (s *site) awaitAudit(ctx context.Context, o wire.Order) (disks int) {
 }
 
 // leftWithNothing returns the lines on which a rollback has withdrawn the last good version.
-func (s *site) leftWithNothing(o wire.Order) (lines []fleet.LineID) {
+func (s *site) leftWithNothing(o api.Order) (lines []fleet.LineID) {
 	if o.Kind != plan.OperatorRollback {
 		return nil
 	}
@@ -113,7 +114,7 @@ func (s *site) leftWithNothing(o wire.Order) (lines []fleet.LineID) {
 }
 
 // decide puts local decisions in force, and audits them unless they were in force already.
-func (s *site) decide(entry wire.Audit, locals ...plan.Local) {
+func (s *site) decide(entry api.Audit, locals ...plan.Local) {
 	var fresh bool
 	s.update(func(time.Duration) {
 		fresh = len(s.rules.Memory().Locals.Missing(locals)) > 0
@@ -129,16 +130,16 @@ func (s *site) decide(entry wire.Audit, locals ...plan.Local) {
 }
 
 func (s *site) decideByCounts(l plan.Local, evidence string) {
-	order := wire.Order{Kind: l.Kind, Version: l.Version, Line: l.Line, Reason: evidence}
-	s.decide(wire.Audit{Order: order, Time: time.Now().UTC(), By: s.Identity.Name.ID, Rollout: l.Rollout, Wave: l.Wave}, l)
+	order := api.Order{Kind: l.Kind, Version: l.Version, Line: l.Line, Reason: evidence}
+	s.decide(api.Audit{Order: order, Time: time.Now().UTC(), By: s.Identity.Name.ID, Rollout: l.Rollout, Wave: l.Wave}, l)
 }
 
 // interpret turns an order into decisions. It needs s.mu.
-func (s *site) interpret(o wire.Order) ([]plan.Local, error) {
+func (s *site) interpret(o api.Order) ([]plan.Local, error) {
 	switch o.Kind {
 	case plan.OperatorRollback:
 		if _, listed := s.plan.Models[o.Version]; !listed && !slices.Contains(s.rules.Memory().Withdrawn, o.Version) {
-			return nil, wire.Errorf(http.StatusBadRequest, "plant %s has no version %.80q", s.plan.Plant, o.Version)
+			return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no version %.80q", s.plan.Plant, o.Version)
 		}
 		return []plan.Local{{Kind: o.Kind, Version: o.Version}}, nil
 	case plan.AllowStop:
@@ -146,14 +147,14 @@ func (s *site) interpret(o wire.Order) ([]plan.Local, error) {
 	case plan.StartNode:
 		return s.startNode(o.Node)
 	default:
-		return nil, wire.Errorf(http.StatusBadRequest, "%.80q is not an order that an operator can give", o.Kind)
+		return nil, rpc.Errorf(http.StatusBadRequest, "%.80q is not an order that an operator can give", o.Kind)
 	}
 }
 
 // allowStop covers only the versions that the line is refused to leave now, so that it does not outlast its cause.
 func (s *site) allowStop(line fleet.LineID) ([]plan.Local, error) {
 	if s.plan.Line(line) == nil {
-		return nil, wire.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", s.plan.Plant, line)
+		return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", s.plan.Plant, line)
 	}
 	var locals []plan.Local
 	for _, l := range s.rules.Memory().Locals {
@@ -174,11 +175,11 @@ func (s *site) allowStop(line fleet.LineID) ([]plan.Local, error) {
 		}
 	}
 	if declined != "" && len(locals) == earlier {
-		return nil, wire.Errorf(http.StatusConflict,
+		return nil, rpc.Errorf(http.StatusConflict,
 			"%s is too small to try %s, and stopping would not change that: add a node, or give this order once %[2]s is promoted", line, declined)
 	}
 	if len(locals) == 0 {
-		return nil, wire.Errorf(http.StatusConflict, "no node of %s has refused a swap, so the line need not stop", line)
+		return nil, rpc.Errorf(http.StatusConflict, "no node of %s has refused a swap, so the line need not stop", line)
 	}
 	return locals, nil
 }
@@ -187,12 +188,12 @@ func (s *site) allowStop(line fleet.LineID) ([]plan.Local, error) {
 func (s *site) startNode(id fleet.NodeID) ([]plan.Local, error) {
 	memory := s.rules.Memory()
 	if _, listed := memory.Line(id.Line()).Node(id); !listed {
-		return nil, wire.Errorf(http.StatusBadRequest, "plant %s has no node %.80q", s.plan.Plant, id)
+		return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no node %.80q", s.plan.Plant, id)
 	}
 	report := s.rules.Nodes()[id].Report
 	start := plan.Local{Kind: plan.StartNode, Boot: report.Boot}
 	if report.Cause != health.CatchingUp && !slices.Contains(memory.Locals, start) {
-		return nil, wire.Errorf(http.StatusConflict, "%s is not waiting at %s to be started", id, s.Identity.Name)
+		return nil, rpc.Errorf(http.StatusConflict, "%s is not waiting at %s to be started", id, s.Identity.Name)
 	}
 	return []plan.Local{start}, nil
 }

@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"slices"
 
-	"kestrel/internal/fence"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/site/web"
 )
 

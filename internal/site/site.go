@@ -13,23 +13,24 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrel/internal/cache"
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/config"
 	"kestrel/internal/health"
-	"kestrel/internal/machine"
 	"kestrel/internal/metrics"
+	"kestrel/internal/modelstore"
+	"kestrel/internal/modelstore/cache"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/relay"
+	"kestrel/internal/plant/host"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/watch"
+	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger"
-	"kestrel/internal/store"
-	"kestrel/internal/watch"
-	"kestrel/internal/wire"
+	"kestrel/internal/site/relay"
 )
 
 type site struct {
-	*machine.Machine
+	*host.Machine
 	// link carries messages to HQ, and bulkLink model bytes. Reports repeat themselves, so they go compressed.
 	link, bulkLink *http.Client
 	booted         time.Duration
@@ -49,7 +50,7 @@ type site struct {
 
 // Run runs a site agent until ctx ends.
 func Run(ctx context.Context, cfg config.Machine) error {
-	m, err := machine.Start(ctx, cfg)
+	m, err := host.Start(ctx, cfg)
 	if err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	return group.Wait()
 }
 
-func newSite(m *machine.Machine) (*site, error) {
+func newSite(m *host.Machine) (*site, error) {
 	cfg, name := m.Config, m.Identity.Name
 	var memory relay.Memory
 	if err := m.Recall(&memory, &memory.Memory); err != nil {
@@ -88,8 +89,8 @@ func newSite(m *machine.Machine) (*site, error) {
 	}
 	s := &site{
 		Machine: m, booted: clock.Now(),
-		link:     wire.Compressing(wire.NewClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy())),
-		bulkLink: wire.NewBulkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
+		link:     rpc.Compressing(rpc.NewClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy())),
+		bulkLink: rpc.NewBulkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 	}
 	var err error
 	if s.audit, err = openAuditLog(filepath.Join(cfg.Data, "audit")); err != nil {
@@ -114,11 +115,11 @@ func newSite(m *machine.Machine) (*site, error) {
 
 func (s *site) routes() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+wire.PathPoll, wire.Only(wire.HandleStream(s.answerNode), pki.Node))
-	mux.Handle("POST "+wire.PathPeer, wire.Only(wire.Handle(s.answerPeer), pki.Site))
-	mux.HandleFunc("GET "+wire.PathPlantStatus, s.serveStatus)
-	mux.HandleFunc("POST "+wire.PathPlantOrder, s.serveOrder)
-	wire.MountEnrol(mux, s.relayEnrolment)
+	mux.Handle("POST "+rpc.PathPoll, rpc.Only(rpc.HandleStream(s.answerNode), pki.Node))
+	mux.Handle("POST "+rpc.PathPeer, rpc.Only(rpc.Handle(s.answerPeer), pki.Site))
+	mux.HandleFunc("GET "+api.PathPlantStatus, s.serveStatus)
+	mux.HandleFunc("POST "+api.PathPlantOrder, s.serveOrder)
+	rpc.MountEnrol(mux, s.relayEnrolment)
 	s.ledger.Mount(mux)
 	s.mountPages(mux)
 	s.MountMetrics(mux, s.settledPlan, func(o metrics.Out) { o.Site(s.status()) })
@@ -203,21 +204,21 @@ func (s *site) remember(ctx context.Context, seq uint64) {
 	})
 }
 
-func (s *site) sources() []store.Source {
+func (s *site) sources() []modelstore.Source {
 	var from relay.Sources
 	var leader int
 	s.update(func(now time.Duration) { from, leader = s.rules.Sources(now), s.leader })
-	var sources []store.Source
+	var sources []modelstore.Source
 	for _, number := range from.Agents {
-		sources = append(sources, store.Source{Addr: s.Config.Agents[number-1], Client: s.LAN, Expected: !from.HQ})
+		sources = append(sources, modelstore.Source{Addr: s.Config.Agents[number-1], Client: s.LAN, Expected: !from.HQ})
 	}
 	for _, addr := range from.Nodes {
-		sources = append(sources, store.Source{Addr: addr, Client: s.LAN})
+		sources = append(sources, modelstore.Source{Addr: addr, Client: s.LAN})
 	}
 	if replicas := s.Config.Replicas; from.HQ {
 		// The leader is the one replica that is known to be up.
 		for i := range replicas {
-			sources = append(sources, store.Source{Addr: replicas[(leader+i)%len(replicas)], Client: s.bulkLink})
+			sources = append(sources, modelstore.Source{Addr: replicas[(leader+i)%len(replicas)], Client: s.bulkLink})
 		}
 	}
 	return sources

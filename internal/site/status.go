@@ -6,35 +6,35 @@ import (
 	"slices"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/poll"
-	"kestrel/internal/relay"
-	"kestrel/internal/status"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+	"kestrel/internal/site/relay"
 )
 
 func (s *site) serveStatus(w http.ResponseWriter, r *http.Request) {
 	if _, err := s.authorize(r, plan.PlantOperator); err != nil {
-		wire.WriteError(w, err)
+		rpc.WriteError(w, err)
 		return
 	}
-	wire.WriteJSON(w, http.StatusOK, s.status())
+	rpc.WriteJSON(w, http.StatusOK, s.status())
 }
 
 // status needs a plan, as does any token.
-func (s *site) status() wire.PlantStatus {
+func (s *site) status() api.SiteStatus {
 	audit, _ := s.audit.from(0)
-	slices.SortStableFunc(audit, func(a, b wire.Audit) int { return a.Time.Compare(b.Time) })
+	slices.SortStableFunc(audit, func(a, b api.Audit) int { return a.Time.Compare(b.Time) })
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, memory := clock.Now(), s.rules.Memory()
 	silence, connected := s.rules.Link(now)
-	view := wire.PlantStatus{
+	view := api.SiteStatus{
 		Plant: s.plan.Plant, Agent: s.Identity.Name.ID, Epoch: s.plan.Epoch, Connected: connected, HQAge: silence.Seconds(),
 		Fetch: s.rules.Fetch(), Withdrawn: slices.Clone(memory.Withdrawn), Locals: memory.Locals, Audit: audit,
 	}
@@ -52,9 +52,9 @@ func (s *site) status() wire.PlantStatus {
 	return view
 }
 
-func (s *site) nodeStatus(now time.Duration, node fleet.Node, heard relay.Heard) status.NodeStatus {
+func (s *site) nodeStatus(now time.Duration, node fleet.Node, heard relay.Heard) api.NodeStatus {
 	r, age := heard.Report, now-max(heard.At, s.booted)
-	view := status.NodeStatus{
+	view := api.NodeStatus{
 		ID: node.ID, State: r.State, Version: r.Serving, Second: r.Second, Epoch: r.Epoch,
 		Age: age.Seconds(), Reason: r.Cause.Words(), Maintenance: node.Maintenance,
 	}

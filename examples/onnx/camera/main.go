@@ -1,26 +1,29 @@
 // Command camera plays the camera stations and the quality lab of one plant for the example: it sends pictures of
 // plates to the nodes of each line, and tells the site agents afterwards which were defective.
+// It uses only kestrel's public packages, as a station's own program would.
 package main
 
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
+	"github.com/goccy/go-yaml"
 	"github.com/spf13/pflag"
 
 	"kestrel/examples/onnx/plate"
-	"kestrel/internal/clock"
-	"kestrel/internal/config"
-	"kestrel/internal/fleet"
-	"kestrel/internal/lab/traffic"
 	"kestrel/oip"
+	"kestrel/station"
 )
 
 const usage = `Sends generated plates to the lines of one plant, and labels to its site agents, until it is interrupted.
@@ -29,11 +32,24 @@ const usage = `Sends generated plates to the lines of one plant, and labels to i
 
 `
 
+// access is how the quality lab reaches its plant.
+type access struct {
+	Agents []string `yaml:"agents"`
+	CA     string   `yaml:"ca"`
+	Token  string   `yaml:"token"`
+}
+
+type options struct {
+	access
+	lines            map[string][]string
+	rate, defectRate float64
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	options, err := parse(os.Args[1:])
+	o, err := parse(os.Args[1:])
 	if err == nil {
-		err = run(ctx, options)
+		err = run(ctx, o)
 	}
 	stop()
 	if err != nil && !errors.Is(err, pflag.ErrHelp) {
@@ -42,73 +58,104 @@ func main() {
 	}
 }
 
-func parse(args []string) (traffic.Options, error) {
-	options := traffic.Defaults()
-	options.Image = func(defective bool) oip.Tensor { return oip.Bytes(plate.PNG(defective)) }
+func parse(args []string) (options, error) {
+	o := options{lines: map[string][]string{}}
 	flags := pflag.NewFlagSet("camera", pflag.ContinueOnError)
 	flags.Usage = func() { fmt.Print(usage, flags.FlagUsages()) }
 	lines := flags.StringArray("line", nil, "a line and the camera ports of its nodes, as `LINE=URL,URL`; repeat it for each line")
-	agents := flags.StringSlice("agents", nil, "the plant's site agents, as `HOST:PORT,HOST:PORT`")
-	ca := flags.String("ca", "", "the `file` with the cluster's CA certificate")
-	token := flags.String("token", "", "a token that may send the plant's labels")
+	flags.StringSliceVar(&o.Agents, "agents", nil, "the plant's site agents, as `HOST:PORT,HOST:PORT`")
+	flags.StringVar(&o.CA, "ca", "", "the `file` with the cluster's CA certificate")
+	flags.StringVar(&o.Token, "token", "", "a token that may send the plant's labels")
 	file := flags.String("config", "", "a `file` with agents, ca and token, as 'kestrel plant' takes; the flags come first")
-	flags.Float64Var(&options.Rate, "rate", options.Rate, "parts a second on each line")
-	flags.Float64Var(&options.DefectRate, "defect-rate", 0.25, "the share of parts that are defective")
+	flags.Float64Var(&o.rate, "rate", 40, "parts a second on each line")
+	flags.Float64Var(&o.defectRate, "defect-rate", 0.25, "the share of parts that are defective")
 	if err := flags.Parse(args); err != nil {
-		return options, err
+		return o, err
 	}
-	var saved config.Operator
 	if *file != "" {
-		var err error
-		if saved, err = config.LoadOperator(*file); err != nil {
-			return options, err
+		if err := o.fillFrom(*file); err != nil {
+			return o, err
 		}
 	}
-	plant := traffic.Plant{ID: "the plant", Agents: *agents, LabelToken: cmp.Or(*token, saved.Token)}
-	if plant.Agents == nil {
-		plant.Agents = saved.Agents
+	if flags.NArg() > 0 || len(*lines) == 0 || len(o.Agents) == 0 || o.CA == "" || o.Token == "" {
+		return o, errors.New("give --line, and either --config or --agents, --ca and --token; see --help")
 	}
-	options.CA = cmp.Or(*ca, saved.CA)
-	if flags.NArg() > 0 || len(*lines) == 0 || len(plant.Agents) == 0 || options.CA == "" || plant.LabelToken == "" {
-		return options, errors.New("give --line, and either --config or --agents, --ca and --token; see --help")
+	if !(o.rate > 0 && o.rate <= 10_000 && o.defectRate >= 0 && o.defectRate <= 1) {
+		return o, errors.New("--rate must be above 0 and at most 10000, and --defect-rate from 0 to 1")
 	}
 	for _, text := range *lines {
-		line, err := parseLine(text)
-		if err != nil {
-			return options, err
+		name, urls, _ := strings.Cut(text, "=")
+		if name == "" || urls == "" {
+			return o, fmt.Errorf("--line %q is not of the form l01=http://HOST:PORT,http://HOST:PORT", text)
 		}
-		plant.Lines = append(plant.Lines, line)
+		o.lines[name] = strings.Fields(strings.ReplaceAll(urls, ",", " "))
 	}
-	options.Plants = []traffic.Plant{plant}
-	return options, nil
+	return o, nil
 }
 
-func parseLine(text string) (traffic.Line, error) {
-	name, urls, _ := strings.Cut(text, "=")
-	if name == "" || urls == "" {
-		return traffic.Line{}, fmt.Errorf("--line %q is not of the form l01=http://HOST:PORT,http://HOST:PORT", text)
-	}
-	line := traffic.Line{ID: fleet.LineID(name)}
-	for url := range strings.SplitSeq(urls, ",") {
-		line.Nodes = append(line.Nodes, traffic.Node{URL: strings.TrimSpace(url)})
-	}
-	return line, nil
-}
-
-func run(ctx context.Context, options traffic.Options) error {
-	ctx, stop := context.WithCancel(ctx)
-	var meter traffic.Meter
-	ended := make(chan error, 1)
-	go func() {
-		defer stop()
-		ended <- traffic.Run(ctx, options, meter.Observer())
-	}()
-	for clock.Sleep(ctx, 5*time.Second) {
-		fmt.Println(time.Now().Format(time.TimeOnly), meter.Lap())
-	}
-	if err := <-ended; err != nil {
+// fillFrom takes from a file what the flags have left empty.
+func (a *access) fillFrom(file string) error {
+	text, err := os.ReadFile(file)
+	if err != nil {
 		return err
 	}
-	fmt.Println("total", meter.Total())
+	var saved access
+	if err := yaml.Unmarshal(text, &saved); err != nil {
+		return fmt.Errorf("%s: %w", file, err)
+	}
+	if saved.CA != "" && !filepath.IsAbs(saved.CA) {
+		saved.CA = filepath.Join(filepath.Dir(file), saved.CA)
+	}
+	if a.Agents == nil {
+		a.Agents = saved.Agents
+	}
+	a.CA = cmp.Or(a.CA, saved.CA)
+	a.Token = cmp.Or(a.Token, saved.Token)
 	return nil
+}
+
+func run(ctx context.Context, o options) error {
+	var counts tally
+	lab, err := newQualityLab(o.access, &counts)
+	if err != nil {
+		return err
+	}
+	var work sync.WaitGroup
+	for name, nodes := range o.lines {
+		line, err := station.New(nodes, station.Options{})
+		if err != nil {
+			return err
+		}
+		defer line.Close()
+		inspect := func() {
+			defective := mathrand.Float64() < o.defectRate
+			id, image := rand.Text(), oip.Bytes(plate.PNG(defective))
+			began := time.Now()
+			// A part that is under the camera gets its verdict, even if the program has been told to stop.
+			verdict, err := line.Judge(context.WithoutCancel(ctx), id, image)
+			counts.addPart(verdict, defective, time.Since(began), err)
+			if err == nil {
+				lab.consider(label{Part: id, Line: name, Defective: defective}, verdict)
+			}
+		}
+		work.Go(func() { every(ctx, time.Duration(float64(time.Second)/o.rate), func() { work.Go(inspect) }) })
+	}
+	work.Go(func() { every(ctx, time.Second, func() { lab.send(ctx) }) })
+	every(ctx, 5*time.Second, func() { fmt.Println(time.Now().Format(time.TimeOnly), counts.String()) })
+	work.Wait()
+	fmt.Println("total", counts.String())
+	return nil
+}
+
+func every(ctx context.Context, period time.Duration, do func()) {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			do()
+		}
+	}
 }

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -76,7 +76,7 @@ func (r *Replica) survey(ctx context.Context, patience time.Duration, p pause) (
 			answer, err := call[report](ctx, r, peer, reportPath, reportRequest{Nonce: r.nonce, To: peer, Size: r.size(), Pause: p}, silenceLimit)
 			mu.Lock()
 			defer mu.Unlock()
-			if refusal, ok := errors.AsType[*wire.Error](err); ok {
+			if refusal, ok := errors.AsType[*rpc.Error](err); ok {
 				refusals = append(refusals, fmt.Sprintf("%s answers: %s.", r.addrs[peer-1], refusal))
 			} else if err == nil {
 				reports = append(reports, answer)

@@ -10,9 +10,9 @@ import (
 	"net/http"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 // The calls between replicas carry whole logs, so they are gob, which has neither JSON's base64 nor wire's size limit.
@@ -67,12 +67,12 @@ func (r *Replica) Handler() http.Handler {
 	mux.Handle("POST "+logPath, handle(r.serveLog))
 	mux.Handle("POST "+invitePath, handle(r.serveInvitation))
 	mux.HandleFunc("POST "+streamPath, r.serveStream)
-	return wire.Only(mux, pki.HQ)
+	return rpc.Only(mux, pki.HQ)
 }
 
 func (r *Replica) serveReport(_ context.Context, from int, in reportRequest) (report, error) {
 	if in.To != r.self || in.Size != r.size() || from == r.self || from < 1 || from > r.size() {
-		return report{}, wire.Errorf(http.StatusConflict, "this is %s of %d, and %s expects %s of %d; give every replica the same list",
+		return report{}, rpc.Errorf(http.StatusConflict, "this is %s of %d, and %s expects %s of %d; give every replica the same list",
 			names(r.self), r.size(), names(from), names(in.To), in.Size)
 	}
 	r.mu.Lock()
@@ -136,12 +136,12 @@ func handle[In, Out any](serve func(ctx context.Context, from int, in In) (Out, 
 		extend()
 		var in In
 		if err := gob.NewDecoder(progress{req.Body, extend}).Decode(&in); err != nil {
-			wire.WriteError(w, wire.Errorf(http.StatusBadRequest, "read request: %v", err))
+			rpc.WriteError(w, rpc.Errorf(http.StatusBadRequest, "read request: %v", err))
 			return
 		}
 		out, err := serve(req.Context(), pki.Peer(req.TLS).Number(), in)
 		if err != nil {
-			wire.WriteError(w, err)
+			rpc.WriteError(w, err)
 			return
 		}
 		_ = gob.NewEncoder(w).Encode(out) // a caller that has gone away will ask again
@@ -193,7 +193,7 @@ func (r *Replica) post(ctx context.Context, peer int, path string, header http.H
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
-		return wire.ReadError(resp)
+		return rpc.ReadError(resp)
 	}
 	return read(progress{resp.Body, feed})
 }

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // patience bounds every wait for something that must happen.
@@ -165,7 +165,7 @@ func (c *cluster) startWith(o Options) {
 			c.Errorf("hq/%d: %v", r.self, err)
 		}
 	})
-	running.Go(func() { _ = wire.Serve(ctx, listener, o.Identity.ServerTLS(), r.Handler()) })
+	running.Go(func() { _ = rpc.Serve(ctx, listener, o.Identity.ServerTLS(), r.Handler()) })
 	p := &process{r, o.Machine.(*list), listener.Addr().String(), func() { cancel(); running.Wait() }}
 	c.route(r.self, p.addr)
 	c.mu.Lock()

@@ -15,8 +15,8 @@ import (
 	bolt "go.etcd.io/bbolt"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"kestrel/internal/boltfile"
-	"kestrel/internal/durable"
+	"kestrel/internal/platform/boltfile"
+	"kestrel/internal/platform/durable"
 )
 
 const diskFormat = 1

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // PathPrefix is where Handler must be mounted (without stripping it).
@@ -128,7 +128,7 @@ func Open(o Options) (*Replica, error) {
 	r := &Replica{
 		self: name.Number(), addrs: o.Replicas, machine: o.Machine,
 		// This client gives each call a connection of its own, so giving up on a call also drops a dead connection.
-		client: wire.NewBulkClient(o.Identity.ClientTLS(pki.HQ), o.Proxy),
+		client: rpc.NewBulkClient(o.Identity.ClientTLS(pki.HQ), o.Proxy),
 		disk:   &disk{dir: o.Dir, size: size},
 		tuning: tuning{electionTicks: 30, snapshotEntries: 1024, trialTicks: 1500},
 		nonce:  rand.Uint64(), genesis: founding(initial),

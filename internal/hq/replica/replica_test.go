@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // brief is how long a test tries something that must not succeed.
@@ -295,10 +295,10 @@ func TestOpenRefusesBadOptions(t *testing.T) {
 func TestOnlyReplicasMayCall(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	agent := wire.NewClient(c.identity(pki.AgentName("p01", 1)).ClientTLS(pki.HQ), nil)
+	agent := rpc.NewClient(c.identity(pki.AgentName("p01", 1)).ClientTLS(pki.HQ), nil)
 	for _, path := range []string{reportPath, logPath, invitePath, streamPath} {
-		_, err := wire.Call[any](c.within(patience), agent, c.at(1).addr, path, nil)
-		if refusal, ok := errors.AsType[*wire.Error](err); !ok || refusal.Status != http.StatusForbidden {
+		_, err := rpc.Call[any](c.within(patience), agent, c.at(1).addr, path, nil)
+		if refusal, ok := errors.AsType[*rpc.Error](err); !ok || refusal.Status != http.StatusForbidden {
 			t.Errorf("an agent's call to %s: %v", path, err)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // Raft's messages go to each peer on two endless requests, so that no heartbeat or vote waits behind a large entry.
@@ -150,7 +150,7 @@ func (r *Replica) serveStream(w http.ResponseWriter, req *http.Request) {
 	var h hello
 	err := errors.Join(control.EnableFullDuplex(), json.Unmarshal([]byte(req.Header.Get(helloHeader)), &h))
 	if err != nil {
-		wire.WriteError(w, wire.Errorf(http.StatusBadRequest, "open a stream: %v", err))
+		rpc.WriteError(w, rpc.Errorf(http.StatusBadRequest, "open a stream: %v", err))
 		return
 	}
 	from := pki.Peer(req.TLS).Number()

@@ -7,28 +7,27 @@ import (
 	"strings"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
-	"kestrel/internal/web"
-	"kestrel/internal/wire"
-	"kestrel/internal/words"
+	"kestrel/internal/rpc"
+	"kestrel/internal/ui"
+	"kestrel/internal/ui/words"
 )
 
 // overview is the status of the whole fleet, ready to be shown.
 type overview struct {
 	api.Status
 	Headline, Trouble words.Note
-	Legend            []web.Key
-	Concerns          web.Folded[web.Concern]
+	Legend            []ui.Key
+	Concerns          ui.Folded[ui.Concern]
 	// Active has the rollouts that have not ended.
-	Active  []status.RolloutStatus
-	Cards   []web.Part
-	Choices []web.Key
-	palette *web.Palette
-	nodes   map[string][]status.NodeStatus
+	Active  []api.RolloutStatus
+	Cards   []ui.Part
+	Choices []ui.Key
+	palette *ui.Palette
+	nodes   map[string][]api.NodeStatus
 }
 
 // card is one plant in the overview.
@@ -36,11 +35,11 @@ type card struct {
 	ID      fleet.PlantID
 	Serving string
 	Note    words.Note
-	Picture web.Picture
+	Picture ui.Picture
 }
 
-func (p *pages) overview(v *web.Visit) (*overview, error) {
-	return share(p, v, "fleet", usual, func(ctx context.Context, hq *api.Client) (*overview, error) {
+func (p *pages) overview(v *ui.Visit) (*overview, error) {
+	return share(p, v, "fleet", usual, func(ctx context.Context, hq *hqclient.Client) (*overview, error) {
 		s, err := hq.Status(ctx, fleet.Everything)
 		if err != nil {
 			return nil, err
@@ -58,15 +57,15 @@ func (p *pages) survey(s api.Status) (*overview, error) {
 	for _, r := range slices.Backward(s.Rollouts) {
 		if r.State.Active() {
 			o.Active, candidates = append(o.Active, r), append(candidates, r.Version)
-		} else if r.State == rollout.RolledBack {
+		} else if r.State == api.RolledBack {
 			withdrawn = append(withdrawn, r.Version)
 		}
 	}
 	for _, r := range s.Rollbacks {
 		withdrawn = append(withdrawn, r.Version)
 	}
-	o.palette = web.NewPalette(nodes, candidates, withdrawn)
-	o.Headline, o.Choices, o.Concerns = web.Headline(nodes, o.palette), o.palette.Choices(nodes), web.Fold(concerns(s, nodes))
+	o.palette = ui.NewPalette(nodes, candidates, withdrawn)
+	o.Headline, o.Choices, o.Concerns = ui.Headline(nodes, o.palette), o.palette.Choices(nodes), ui.Fold(concerns(s, nodes))
 	if o.Headline.Tone == words.Well && len(o.Concerns.First) > 0 {
 		o.Headline = words.Wary.Of("%s, but something needs attention", o.Headline.Text)
 	}
@@ -91,28 +90,28 @@ func (p *pages) survey(s api.Status) (*overview, error) {
 }
 
 // concerns lists what is wrong, alarms first, and each cause once.
-func concerns(s api.Status, nodes []status.NodeStatus) []web.Concern {
-	var list []web.Concern
+func concerns(s api.Status, nodes []api.NodeStatus) []ui.Concern {
+	var list []ui.Concern
 	for _, plant := range s.Plants {
 		if note := plantNote(plant); note.Text != "" && note.Tone != words.Active {
-			list = append(list, web.Concern{Scope: fleet.Scope(plant.ID), Note: note})
+			list = append(list, ui.Concern{Scope: fleet.Scope(plant.ID), Note: note})
 		}
 	}
-	list = slices.Concat(list, web.Obstacles(words.Alarm, s.Held), web.Troubles(slices.DeleteFunc(slices.Clone(nodes), words.ExplainedByPlant(s.Plants))))
-	slices.SortStableFunc(list, func(a, b web.Concern) int { return strings.Compare(string(a.Tone), string(b.Tone)) })
+	list = slices.Concat(list, ui.Obstacles(words.Alarm, s.Held), ui.Troubles(slices.DeleteFunc(slices.Clone(nodes), words.ExplainedByPlant(s.Plants))))
+	slices.SortStableFunc(list, func(a, b ui.Concern) int { return strings.Compare(string(a.Tone), string(b.Tone)) })
 	return list
 }
 
 // plantNote is for places that name the plant already.
-func plantNote(plant status.PlantStatus) words.Note {
+func plantNote(plant api.PlantStatus) words.Note {
 	note := words.Plant(plant)
-	note.Text = words.WithoutSubject(status.Obstacle{Scope: fleet.Scope(plant.ID), Reason: note.Text})
+	note.Text = words.WithoutSubject(api.Obstacle{Scope: fleet.Scope(plant.ID), Reason: note.Text})
 	return note
 }
 
 // cardNote says the worst about a plant or its nodes, with its age.
-func cardNote(plant status.PlantStatus, nodes []status.NodeStatus) words.Note {
-	note, troubles := plantNote(plant), words.Troubles(slices.DeleteFunc(slices.Clone(nodes), web.Resting))
+func cardNote(plant api.PlantStatus, nodes []api.NodeStatus) words.Note {
+	note, troubles := plantNote(plant), words.Troubles(slices.DeleteFunc(slices.Clone(nodes), ui.Resting))
 	if len(troubles) == 0 || plant.State != health.Current || note.Tone == words.Alarm {
 		return note
 	}
@@ -120,40 +119,40 @@ func cardNote(plant status.PlantStatus, nodes []status.NodeStatus) words.Note {
 	if t.State == health.Unknown {
 		return words.Alarm.Of("%d unknown for %s", len(t.Nodes), words.Seconds(t.Silent))
 	}
-	return words.StateTone(t.State).Of("%d %s, %s", len(t.Nodes), t.State, web.Heard(t.Silent))
+	return words.StateTone(t.State).Of("%d %s, %s", len(t.Nodes), t.State, ui.Heard(t.Silent))
 }
 
-func (p *pages) fleet(v *web.Visit) (web.Page, error) {
+func (p *pages) fleet(v *ui.Visit) (ui.Page, error) {
 	o, err := p.overview(v)
 	if err != nil {
-		return web.Page{}, err
+		return ui.Page{}, err
 	}
-	return web.Page{Template: "fleet", Title: o.Headline.Text, Section: "Fleet", Every: usual, Data: o}, nil
+	return ui.Page{Template: "fleet", Title: o.Headline.Text, Section: "Fleet", Every: usual, Data: o}, nil
 }
 
 // plantPage is HQ's view of one plant.
 type plantPage struct {
-	status.PlantStatus
+	api.PlantStatus
 	Headline words.Note
-	Legend   []web.Key
-	Lines    []web.Line
-	Concerns web.Folded[web.Concern]
+	Legend   []ui.Key
+	Lines    []ui.Line
+	Concerns ui.Folded[ui.Concern]
 }
 
-func (p *pages) plant(v *web.Visit) (web.Page, error) {
+func (p *pages) plant(v *ui.Visit) (ui.Page, error) {
 	o, err := p.overview(v)
 	if err != nil {
-		return web.Page{}, err
+		return ui.Page{}, err
 	}
 	id := v.PathValue("plant")
-	i := slices.IndexFunc(o.Plants, func(plant status.PlantStatus) bool { return string(plant.ID) == id })
+	i := slices.IndexFunc(o.Plants, func(plant api.PlantStatus) bool { return string(plant.ID) == id })
 	if i < 0 {
-		return web.Page{}, wire.Errorf(http.StatusNotFound, "the fleet has no plant %.80q", id)
+		return ui.Page{}, rpc.Errorf(http.StatusNotFound, "the fleet has no plant %.80q", id)
 	}
-	nodes, own := o.nodes[id], api.Status{Status: status.Status{Plants: o.Plants[i : i+1]}}
-	own.Held = slices.DeleteFunc(slices.Clone(o.Held), func(line status.Obstacle) bool { return !fleet.Scope(id).Covers(string(line.Scope)) })
-	return web.Page{Template: "plant", Title: "Plant " + id, Section: "Fleet", Every: usual, Data: plantPage{
-		PlantStatus: o.Plants[i], Headline: web.Headline(nodes, o.palette),
-		Legend: o.palette.Legend(nodes), Lines: o.palette.Lines(nodes), Concerns: web.Fold(concerns(own, nodes)),
+	nodes, own := o.nodes[id], api.Status{FleetView: api.FleetView{Plants: o.Plants[i : i+1]}}
+	own.Held = slices.DeleteFunc(slices.Clone(o.Held), func(line api.Obstacle) bool { return !fleet.Scope(id).Covers(string(line.Scope)) })
+	return ui.Page{Template: "plant", Title: "Plant " + id, Section: "Fleet", Every: usual, Data: plantPage{
+		PlantStatus: o.Plants[i], Headline: ui.Headline(nodes, o.palette),
+		Legend: o.palette.Legend(nodes), Lines: o.palette.Lines(nodes), Concerns: ui.Fold(concerns(own, nodes)),
 	}}, nil
 }

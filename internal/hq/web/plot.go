@@ -9,8 +9,8 @@ import (
 
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
-	"kestrel/internal/web"
-	"kestrel/internal/words"
+	"kestrel/internal/ui"
+	"kestrel/internal/ui/words"
 )
 
 // How many strata, and how many other lines, a plot has room for.
@@ -62,10 +62,10 @@ func newProof(v plan.Version, e *gate.Evidence) *proof {
 	}
 	p.Plots = [...]plot{
 		newPlot("Recall", "higher", rates, func(r gate.Rates) (string, *gate.Interval, *gate.Interval) {
-			return web.Count(int(r.LabelledDefects), "defect"), r.Candidate.Recall, r.Incumbent.Recall
+			return ui.Count(int(r.LabelledDefects), "defect"), r.Candidate.Recall, r.Incumbent.Recall
 		}),
 		newPlot("False rejects", "lower", rates, func(r gate.Rates) (string, *gate.Interval, *gate.Interval) {
-			return web.Count(int(r.Labelled-r.LabelledDefects), "part"), r.Candidate.FalseRejects, r.Incumbent.FalseRejects
+			return ui.Count(int(r.Labelled-r.LabelledDefects), "part"), r.Candidate.FalseRejects, r.Incumbent.FalseRejects
 		}),
 	}
 	return p

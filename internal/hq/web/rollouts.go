@@ -8,27 +8,26 @@ import (
 	"strconv"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
-	"kestrel/internal/web"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
+	"kestrel/internal/ui"
 )
 
-func (p *pages) rollouts(v *web.Visit) (web.Page, error) {
+func (p *pages) rollouts(v *ui.Visit) (ui.Page, error) {
 	o, err := p.overview(v)
-	return web.Page{Template: "rollouts", Title: "Rollouts", Section: "Rollouts", Every: usual, Data: o}, err
+	return ui.Page{Template: "rollouts", Title: "Rollouts", Section: "Rollouts", Every: usual, Data: o}, err
 }
 
 // rolloutPage is a rollout with its evidence.
 type rolloutPage struct {
-	status.Explanation
+	api.Explanation
 	Proof      *proof
 	Deliveries []delivery
 	// Entries has the decisions, newest first.
-	Entries []*rollout.Entry
+	Entries []*api.Entry
 }
 
 // Due reports whether the wave needs neither more time nor more labels.
@@ -36,27 +35,27 @@ func (p rolloutPage) Due() bool { return p.Remaining != nil && *p.Remaining == 0
 
 type delivery struct {
 	Plant fleet.Scope
-	status.Delivery
+	api.Delivery
 	// Silent says that the figures are old.
 	Silent bool
 }
 
-func (p *pages) rollout(v *web.Visit) (web.Page, error) {
+func (p *pages) rollout(v *ui.Visit) (ui.Page, error) {
 	name, err := version(v)
 	if err != nil {
-		return web.Page{}, err
+		return ui.Page{}, err
 	}
-	page, err := share(p, v, "rollout "+string(name), usual, func(ctx context.Context, hq *api.Client) (rolloutPage, error) {
+	page, err := share(p, v, "rollout "+string(name), usual, func(ctx context.Context, hq *hqclient.Client) (rolloutPage, error) {
 		e, err := hq.Explain(ctx, name)
 		return rolloutPage{Explanation: e, Proof: newProof(name, e.Evidence), Entries: newestFirst(e.Decisions)}, err
 	})
 	if err == nil && page.State.Active() {
 		page.Deliveries, err = p.deliveries(v, name)
 	}
-	return web.Page{Template: "rollout", Title: "Rollout " + string(name), Section: "Rollouts", Every: usual, Data: page}, err
+	return ui.Page{Template: "rollout", Title: "Rollout " + string(name), Section: "Rollouts", Every: usual, Data: page}, err
 }
 
-func (p *pages) deliveries(v *web.Visit, name plan.Version) (list []delivery, _ error) {
+func (p *pages) deliveries(v *ui.Visit, name plan.Version) (list []delivery, _ error) {
 	o, err := p.overview(v)
 	if err != nil {
 		return nil, err
@@ -77,18 +76,18 @@ func newestFirst[T any](list []T) []T {
 	return list
 }
 
-func (p *pages) steer(v *web.Visit, verb api.Verb) (next string, _ error) {
+func (p *pages) steer(v *ui.Visit, verb hqclient.Verb) (next string, _ error) {
 	name, err := version(v)
 	hq, unavailable := p.client(v)
 	if err = cmp.Or(err, unavailable); err != nil {
 		return "", err
 	}
 	var options api.Options
-	if verb == api.Approve {
+	if verb == hqclient.Approve {
 		// A second click, or one on an old page, must not approve a wave that the visitor has not seen.
 		epoch, err := strconv.ParseUint(v.PostFormValue("epoch"), 10, 64)
 		if err != nil {
-			return "", wire.Errorf(http.StatusBadRequest, "the form lacks the epoch that it was shown at")
+			return "", rpc.Errorf(http.StatusBadRequest, "the form lacks the epoch that it was shown at")
 		}
 		options.Expect = new(plan.Epoch(epoch))
 	}
@@ -96,37 +95,37 @@ func (p *pages) steer(v *web.Visit, verb api.Verb) (next string, _ error) {
 	return "/rollouts/" + string(name), err
 }
 
-func (p *pages) chooseRollback(v *web.Visit) (web.Page, error) {
+func (p *pages) chooseRollback(v *ui.Visit) (ui.Page, error) {
 	o, err := p.overview(v)
 	if err != nil {
-		return web.Page{}, err
+		return ui.Page{}, err
 	}
-	return web.Page{Template: "choose", Title: "Roll back", Data: o.Choices}, nil
+	return ui.Page{Template: "choose", Title: "Roll back", Data: o.Choices}, nil
 }
 
 // rollback shows what a rollback would do, or once it is made, how far it has come.
-func (p *pages) rollback(v *web.Visit) (web.Page, error) {
+func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 	name, err := version(v)
 	if err != nil {
-		return web.Page{}, err
+		return ui.Page{}, err
 	}
-	preview, err := share(p, v, "preview "+string(name), usual, func(ctx context.Context, hq *api.Client) (status.RollbackPreview, error) {
+	preview, err := share(p, v, "preview "+string(name), usual, func(ctx context.Context, hq *hqclient.Client) (api.RollbackPreview, error) {
 		return hq.PreviewRollback(ctx, name)
 	})
 	if err != nil || !preview.Withdrawn {
-		return web.Page{Template: "confirm", Title: "Roll back " + string(name) + "?", Every: usual, Data: preview}, err
+		return ui.Page{Template: "confirm", Title: "Roll back " + string(name) + "?", Every: usual, Data: preview}, err
 	}
-	progress, err := share(p, v, "rollback "+string(name), urgent, func(ctx context.Context, hq *api.Client) (status.RollbackStatus, error) {
+	progress, err := share(p, v, "rollback "+string(name), urgent, func(ctx context.Context, hq *hqclient.Client) (api.RollbackStatus, error) {
 		return hq.RollbackProgress(ctx, name)
 	})
-	page := web.Page{Template: "rollback", Title: "Rollback of " + string(name), Every: urgent, Data: progress}
+	page := ui.Page{Template: "rollback", Title: "Rollback of " + string(name), Every: urgent, Data: progress}
 	if progress.Done {
 		page.Every = usual
 	}
 	return page, err
 }
 
-func (p *pages) rollBack(v *web.Visit) (next string, _ error) {
+func (p *pages) rollBack(v *ui.Visit) (next string, _ error) {
 	name, err := version(v)
 	hq, unavailable := p.client(v)
 	if err = cmp.Or(err, unavailable); err != nil {

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/api"
-	"kestrel/internal/clock"
-	"kestrel/internal/web"
+	"kestrel/internal/api/hqclient"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/ui"
 )
 
 const (
@@ -53,7 +53,7 @@ func (s *shared) find(key string) *sharedView {
 
 // share returns the view of the given name, which every role may see. It is about as old as life at most, and never from
 // before a change that HQ made before the visit.
-func share[View any](p *pages, v *web.Visit, key string, life time.Duration, fetch func(context.Context, *api.Client) (View, error)) (none View, _ error) {
+func share[View any](p *pages, v *ui.Visit, key string, life time.Duration, fetch func(context.Context, *hqclient.Client) (View, error)) (none View, _ error) {
 	hq, err := p.client(v)
 	if err != nil {
 		return none, err

@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/web"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
+	"kestrel/internal/ui"
 )
 
 //go:embed templates
@@ -26,22 +27,22 @@ const (
 )
 
 type pages struct {
-	*web.Room
+	*ui.Room
 	api   http.Handler
 	views shared
 }
 
 // Mount adds the pages to a mux that serves the API. others has the addresses of the other replicas.
-func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts web.SignOutStore, others []string) {
+func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, others []string) {
 	p := &pages{api: mux}
-	p.Room = web.New(mux, web.Options{
+	p.Room = ui.New(mux, ui.Options{
 		Key: sessionKey, SignOuts: signOuts, Place: "HQ", Server: "HQ", Others: others, Templates: templates,
-		Nav: []web.Link{
+		Nav: []ui.Link{
 			{Name: "Fleet", Path: "/"}, {Name: "Rollouts", Path: "/rollouts"}, {Name: "Models", Path: "/models"}, {Name: "History", Path: "/history"},
 		},
 		PlantPath: func(id fleet.PlantID) string { return "/plants/" + string(id) },
 		Identify: func(ctx context.Context, token string) (api.Caller, error) {
-			return api.NewLocalClient(mux, token).Caller(ctx)
+			return hqclient.NewLocalClient(mux, token).Caller(ctx)
 		},
 	})
 	p.Show("/{$}", p.fleet)
@@ -53,32 +54,32 @@ func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts web.SignOutStore, o
 	p.Show("/models", p.models)
 	p.Show("/history", p.history)
 	p.Show("/history/{seq}", p.decision)
-	for _, verb := range []api.Verb{api.Approve, api.Pause, api.Resume} {
-		p.Act("/rollouts/{version}/"+string(verb), func(v *web.Visit) (string, error) { return p.steer(v, verb) })
+	for _, verb := range []hqclient.Verb{hqclient.Approve, hqclient.Pause, hqclient.Resume} {
+		p.Act("/rollouts/{version}/"+string(verb), func(v *ui.Visit) (string, error) { return p.steer(v, verb) })
 	}
 	p.Act("/rollbacks/{version}", p.rollBack)
 }
 
 // client returns the API as the visitor may use it. Without a majority it says so at once, where the API would wait.
-func (p *pages) client(v *web.Visit) (*api.Client, error) {
+func (p *pages) client(v *ui.Visit) (*hqclient.Client, error) {
 	if v.NoMajority != "" {
 		return nil, noMajority(v.NoMajority)
 	}
-	return api.NewLocalClient(p.api, v.Token), nil
+	return hqclient.NewLocalClient(p.api, v.Token), nil
 }
 
 func noMajority(cause string) error {
-	return &web.Problem{
+	return &ui.Problem{
 		Status: http.StatusServiceUnavailable, Title: "HQ has no majority",
 		Cause: "HQ cannot see the fleet or change anything: " + strings.TrimSuffix(cause, ".") + ". Nodes keep inspecting, and each plant can roll back by itself.",
 	}
 }
 
 // version returns the version in the request's path.
-func version(v *web.Visit) (plan.Version, error) {
+func version(v *ui.Visit) (plan.Version, error) {
 	version, err := plan.ParseVersion(v.PathValue("version"))
 	if err != nil {
-		return "", wire.Errorf(http.StatusNotFound, "%v", err)
+		return "", rpc.Errorf(http.StatusNotFound, "%v", err)
 	}
 	return version, nil
 }

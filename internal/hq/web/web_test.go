@@ -10,15 +10,16 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/web"
+	"kestrel/internal/api/hqclient"
+	"kestrel/internal/ui"
 )
 
 func TestVisitorsShareAViewUntilHQChangesSomething(t *testing.T) {
 	var p pages
 	fetches, failure := 0, error(nil)
 	look := func(seq uint64) (int, error) {
-		visit := &web.Visit{Request: httptest.NewRequest(http.MethodGet, "/", nil), Caller: api.Caller{Seq: seq}}
-		return share(&p, visit, "view", time.Hour, func(context.Context, *api.Client) (int, error) {
+		visit := &ui.Visit{Request: httptest.NewRequest(http.MethodGet, "/", nil), Caller: api.Caller{Seq: seq}}
+		return share(&p, visit, "view", time.Hour, func(context.Context, *hqclient.Client) (int, error) {
 			fetches++
 			return fetches, failure
 		})

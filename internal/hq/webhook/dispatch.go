@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
-	"kestrel/internal/rollout"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/platform/clock"
 )
 
 const (

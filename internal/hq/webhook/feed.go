@@ -11,11 +11,12 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
-	"kestrel/internal/prose"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
+	"kestrel/internal/platform/prose"
 )
 
 // Type is a kind of event.
@@ -94,7 +95,7 @@ func (f Feeds) Apply(u Update) (Feeds, error) {
 // begin returns a webhook's first feed. A backup holds no feeds, so after a restore they start from there.
 func begin(s *rollout.State, hook rollout.Webhook) Feed {
 	for _, e := range slices.Backward(s.History) {
-		if e.Action == rollout.ActionRestore || e.Action == rollout.ActionAddWebhook && e.Seq == hook.Since {
+		if e.Action == api.ActionRestore || e.Action == api.ActionAddWebhook && e.Seq == hook.Since {
 			return Feed{Webhook: hook.Since, Seen: e.Seq}
 		}
 	}
@@ -117,7 +118,7 @@ func (f Feed) next(s *rollout.State, c conditions, wall time.Time) (Feed, *Event
 }
 
 func (f Feed) nextChange(s *rollout.State) (Feed, *Event) {
-	types := map[rollout.Action]Type{rollout.ActionPass: Advanced, rollout.ActionRollback: RolledBack}
+	types := map[api.Action]Type{api.ActionPass: Advanced, api.ActionRollback: RolledBack}
 	for _, e := range s.History[min(f.Seen, uint64(len(s.History))):] {
 		f.Seen = e.Seq
 		// A rollback that only names another version to fall back to withdraws nothing.
@@ -131,7 +132,7 @@ func (f Feed) nextChange(s *rollout.State) (Feed, *Event) {
 func (f Feed) nextPlants(c conditions) (Feed, *Event) {
 	var fallen, ended, still []fleet.PlantID
 	for _, id := range slices.Sorted(maps.Keys(c.contacts)) {
-		if c.contacts[id] == status.Silent && !slices.Contains(f.Silent, id) {
+		if c.contacts[id] == tracker.Silent && !slices.Contains(f.Silent, id) {
 			fallen = append(fallen, id)
 		}
 	}
@@ -140,7 +141,7 @@ func (f Feed) nextPlants(c conditions) (Feed, *Event) {
 		return f, &Event{Type: PlantSilent, Data: Data{Plants: fallen, Summary: "HQ gets no reports from " + prose.Some(fallen)}}
 	}
 	for _, id := range f.Silent {
-		if contact, listed := c.contacts[id]; contact == status.InTouch || !listed && c.contacts != nil {
+		if contact, listed := c.contacts[id]; contact == tracker.InTouch || !listed && c.contacts != nil {
 			ended = append(ended, id)
 		} else {
 			still = append(still, id)

@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	"kestrel/internal/rollout"
+	"kestrel/internal/hq/rollout"
 )
 
 // sendTimeout bounds one attempt.

@@ -4,10 +4,11 @@ import (
 	"maps"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
 )
 
 // gather is how long a change of contact waits for others, so that plants which are cut off together share one event.
@@ -17,12 +18,12 @@ const gather = 5 * time.Second
 // Sight is what the leader sees at one moment.
 type Sight struct {
 	// Rollouts has those that have not ended.
-	Rollouts []status.RolloutStatus
-	Contacts map[fleet.PlantID]status.Contact
+	Rollouts []api.RolloutStatus
+	Contacts map[fleet.PlantID]tracker.Contact
 }
 
 // See takes a Sight.
-func See(t *status.Tracker, s *rollout.State, now time.Duration) Sight {
+func See(t *tracker.Tracker, s *rollout.State, now time.Duration) Sight {
 	sight := Sight{Contacts: t.Contacts(s, now)}
 	for _, r := range s.Active() {
 		if view, err := t.Rollout(s, r.Version, now); err == nil {
@@ -36,10 +37,10 @@ func See(t *status.Tracker, s *rollout.State, now time.Duration) Sight {
 // It is never modified.
 type conditions struct {
 	// blocked has the rollouts that have been blocked for long, and free those that are not blocked at all.
-	blocked map[plan.Version]status.RolloutStatus
+	blocked map[plan.Version]api.RolloutStatus
 	free    map[plan.Version]bool
 	// contacts is nil until the first have been gathered.
-	contacts map[fleet.PlantID]status.Contact
+	contacts map[fleet.PlantID]tracker.Contact
 }
 
 // stage is one wave of one rollout.
@@ -51,14 +52,14 @@ type stage struct {
 // watch turns one leader's sights into conditions. The zero value is ready.
 type watch struct {
 	blockedSince map[stage]time.Duration
-	contacts     map[fleet.PlantID]status.Contact
+	contacts     map[fleet.PlantID]tracker.Contact
 	// gathered is when the contacts that have begun to change are taken. It is zero while none has.
 	gathered time.Duration
 }
 
 // update takes a sight. Every wave is blocked while its nodes fetch and load, so that is news only after patience.
 func (w *watch) update(sight Sight, patience, now time.Duration) conditions {
-	c := conditions{blocked: map[plan.Version]status.RolloutStatus{}, free: map[plan.Version]bool{}}
+	c := conditions{blocked: map[plan.Version]api.RolloutStatus{}, free: map[plan.Version]bool{}}
 	blockedSince := map[stage]time.Duration{}
 	for _, r := range sight.Rollouts {
 		if r.Blocked == 0 {

@@ -16,10 +16,11 @@ import (
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
 )
 
 var testKey = []byte("twenty-four bytes of key")
@@ -57,11 +58,11 @@ func (a *audience) sees(sight Sight, span time.Duration, want ...string) {
 }
 
 // plants returns a sight of 24 plants, of which the first n have one kind of contact, and the rest are in touch.
-func plants(n int, first status.Contact) Sight {
-	sight := Sight{Contacts: map[fleet.PlantID]status.Contact{}}
+func plants(n int, first tracker.Contact) Sight {
+	sight := Sight{Contacts: map[fleet.PlantID]tracker.Contact{}}
 	for i := range 24 {
 		id := fleet.PlantID(fmt.Sprintf("p%02d", i))
-		if sight.Contacts[id] = status.InTouch; i < n {
+		if sight.Contacts[id] = tracker.InTouch; i < n {
 			sight.Contacts[id] = first
 		}
 	}
@@ -70,18 +71,18 @@ func plants(n int, first status.Contact) Sight {
 
 func TestPlantsThatFallSilentTogetherShareOneEvent(t *testing.T) {
 	a := newAudience(t)
-	a.sees(plants(0, status.Silent), time.Minute)
-	a.sees(plants(3, status.Silent), time.Second)
-	a.sees(plants(17, status.Silent), 2*time.Second)
-	a.sees(plants(24, status.Silent), time.Hour, "plant.silent 24")
-	a.sees(plants(1, status.Silent), time.Minute, "plant.silence_ended 23")
+	a.sees(plants(0, tracker.Silent), time.Minute)
+	a.sees(plants(3, tracker.Silent), time.Second)
+	a.sees(plants(17, tracker.Silent), 2*time.Second)
+	a.sees(plants(24, tracker.Silent), time.Hour, "plant.silent 24")
+	a.sees(plants(1, tracker.Silent), time.Minute, "plant.silence_ended 23")
 
 	a.watch = watch{} // a new leader
-	a.sees(plants(24, status.Undecided), 10*time.Second)
-	a.sees(plants(1, status.Undecided), time.Minute)
-	a.sees(plants(1, status.Silent), time.Hour)
+	a.sees(plants(24, tracker.Undecided), 10*time.Second)
+	a.sees(plants(1, tracker.Undecided), time.Minute)
+	a.sees(plants(1, tracker.Silent), time.Hour)
 
-	retired := plants(0, status.Silent)
+	retired := plants(0, tracker.Silent)
 	delete(retired.Contacts, "p00")
 	a.sees(retired, time.Minute, "plant.silence_ended 1")
 }
@@ -91,7 +92,7 @@ func TestOnlyALongBlockIsNews(t *testing.T) {
 	a.state.Rollouts = map[plan.Version]*rollout.Rollout{"v2": {Release: plan.Release{Version: "v2"}}}
 	a.state.Targets = map[plan.Version]*rollout.Targets{"v2": {}}
 	wave := func(n, blocked int) Sight {
-		return Sight{Rollouts: []status.RolloutStatus{{Version: "v2", Wave: n, Blocked: blocked}}}
+		return Sight{Rollouts: []api.RolloutStatus{{Version: "v2", Wave: n, Blocked: blocked}}}
 	}
 	a.sees(wave(1, 5), 4*time.Minute)
 	a.sees(wave(2, 5), 4*time.Minute)
@@ -102,18 +103,18 @@ func TestOnlyALongBlockIsNews(t *testing.T) {
 	a.sees(wave(2, 1), time.Hour, "rollout.blocked v20")
 
 	a.state.Targets, a.state.Withdrawn = nil, map[plan.Version]rollout.Withdrawal{"v2": {Epoch: 7}}
-	a.state.History = []*rollout.Entry{
-		{Seq: 1, Epoch: 6, Action: rollout.ActionPass, Version: "v2"},
-		{Seq: 2, Epoch: 7, Action: rollout.ActionRollback, Version: "v2"},
-		{Seq: 3, Epoch: 8, Action: rollout.ActionRollback, Version: "v2"}, // only --to
+	a.state.History = []*api.Entry{
+		{Seq: 1, Epoch: 6, Action: api.ActionPass, Version: "v2"},
+		{Seq: 2, Epoch: 7, Action: api.ActionRollback, Version: "v2"},
+		{Seq: 3, Epoch: 8, Action: api.ActionRollback, Version: "v2"}, // only --to
 	}
 	a.sees(Sight{}, time.Minute, "rollout.advanced v20", "rollout.rolled_back v20", "rollout.unblocked v20")
 }
 
 func TestAFeedBeginsAtItsWebhookOrAtARestore(t *testing.T) {
-	s := &rollout.State{Seq: 4, History: []*rollout.Entry{
-		{Seq: 1, Action: rollout.ActionAddWebhook}, {Seq: 2, Action: rollout.ActionRestore},
-		{Seq: 3, Action: rollout.ActionAddWebhook}, {Seq: 4, Action: rollout.ActionPass},
+	s := &rollout.State{Seq: 4, History: []*api.Entry{
+		{Seq: 1, Action: api.ActionAddWebhook}, {Seq: 2, Action: api.ActionRestore},
+		{Seq: 3, Action: api.ActionAddWebhook}, {Seq: 4, Action: api.ActionPass},
 	}}
 	for since, want := range map[uint64]uint64{1: 2, 3: 3, 99: 2} {
 		if got := begin(s, rollout.Webhook{Since: since}).Seen; got != want {
@@ -137,7 +138,7 @@ func receiver(t *testing.T, handle http.HandlerFunc) rollout.Webhook {
 }
 
 func TestTheStandardsOwnLibraryAcceptsOnlyTheRightKey(t *testing.T) {
-	verifier, err := standard.NewWebhook(rollout.SecretPrefix + base64.StdEncoding.EncodeToString(testKey))
+	verifier, err := standard.NewWebhook(api.SecretPrefix + base64.StdEncoding.EncodeToString(testKey))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -183,8 +184,8 @@ func TestAHungOrGoneReceiverDelaysNoOther(t *testing.T) {
 	arrived, release := make(chan string, 10), make(chan struct{})
 	defer close(release)
 	state := rollout.New("test", plan.Digest{})
-	state.Seq, state.History = 3, []*rollout.Entry{
-		{Seq: 1, Action: rollout.ActionAddWebhook}, {Seq: 2, Action: rollout.ActionPass}, {Seq: 3, Action: rollout.ActionPass},
+	state.Seq, state.History = 3, []*api.Entry{
+		{Seq: 1, Action: api.ActionAddWebhook}, {Seq: 2, Action: api.ActionPass}, {Seq: 3, Action: api.ActionPass},
 	}
 	state.Webhooks = map[string]rollout.Webhook{
 		"hung": receiver(t, func(http.ResponseWriter, *http.Request) { <-release }),

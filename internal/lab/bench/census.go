@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/plan"
-	"kestrel/internal/status"
+	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 )
 
@@ -65,7 +65,7 @@ func (r *rig) awaitQuietNodes(ctx context.Context, version plan.Version) error {
 		return nil
 	}
 	want := len(r.quiet) + len(r.nodes())
-	return r.AwaitFleet(ctx, r.patience(), func(s status.Status) error {
+	return r.AwaitFleet(ctx, r.patience(), func(s api.FleetView) error {
 		if got := s.Totals.Serving[version]; got < want {
 			return fmt.Errorf("HQ sees %d of %d nodes serve %s", got, want, version)
 		}
@@ -105,7 +105,7 @@ func (r *rig) awaitConfirmed(ctx context.Context, bad plan.Version) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.patience())
 	defer cancel()
-	var progress status.RollbackStatus
+	var progress api.RollbackStatus
 	for progress, err = range hq.WatchRollback(ctx, bad) {
 		if err == nil && progress.Done {
 			return nil

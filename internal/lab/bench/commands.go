@@ -14,11 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/config"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
 )
 
 // Commands times the commands, API calls and pages of an HQ with a fleet and a history. The first plant is real.
@@ -57,7 +58,7 @@ type session struct {
 	*rig
 	CommandsResult
 	operator config.Operator
-	hq       *api.Client
+	hq       *hqclient.Client
 	// whole is the fleet with the extras, and roster its file.
 	whole  *fleet.File
 	roster string

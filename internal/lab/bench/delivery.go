@@ -9,13 +9,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/network"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/status"
+	"kestrel/internal/platform/clock"
 )
 
 // Delivery measures the time from the start of a `kestrel rollout start` process until HQ knows that
@@ -118,7 +118,7 @@ func (b Delivery) measure(ctx context.Context, r *rig, result *DeliveryResult) e
 	}
 	awaitHeld := func(plants int, nodes []fleet.NodeID, seconds *float64) {
 		group.Go(func() error {
-			err := r.AwaitFleet(together, r.patience(), func(s status.Status) error { return held(s, r.fleet.Plants[:plants], len(nodes)) })
+			err := r.AwaitFleet(together, r.patience(), func(s api.FleetView) error { return held(s, r.fleet.Plants[:plants], len(nodes)) })
 			*seconds = (clock.Now() - start).Seconds()
 			return err
 		})
@@ -151,7 +151,7 @@ func (b Delivery) measure(ctx context.Context, r *rig, result *DeliveryResult) e
 	return err
 }
 
-func held(s status.Status, plants []fleet.Plant, want int) error {
+func held(s api.FleetView, plants []fleet.Plant, want int) error {
 	holding := 0
 	for _, p := range s.Plants {
 		for _, d := range p.Deliveries {

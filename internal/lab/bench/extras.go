@@ -15,15 +15,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/config"
-	"kestrel/internal/enrol"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab"
 	"kestrel/internal/pki"
+	"kestrel/internal/pki/enrol"
 	"kestrel/internal/plan"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 // The pause between an extra's reports doubles from the first to the last, and starts again with each plan.
@@ -32,7 +33,7 @@ const (
 	lastPause  = 3 * time.Second
 	// refreshTurns spreads the reports of unchanged nodes as real ones are spread.
 	refreshTurns = 3
-	callLimit    = wire.MaxHold + 5*time.Second
+	callLimit    = rpc.MaxHold + 5*time.Second
 )
 
 // extra stands in for a plant. It enrols and talks to HQ as one site agent, and reports nodes that obey at once.
@@ -51,7 +52,7 @@ type signedPlan struct {
 }
 
 // newExtra enrols the plant's first agent and all its nodes.
-func (r *rig) newExtra(ctx context.Context, hq *api.Client, operator config.Operator, p fleet.Plant, sparse *atomic.Bool) (*extra, error) {
+func (r *rig) newExtra(ctx context.Context, hq *hqclient.Client, operator config.Operator, p fleet.Plant, sparse *atomic.Bool) (*extra, error) {
 	siteToken, _, err1 := hq.CreateJoinToken(ctx, "agents-"+string(p.ID), pki.Site.JoinRole(), p.ID, time.Hour, api.Options{})
 	nodeToken, _, err2 := hq.CreateJoinToken(ctx, "nodes-"+string(p.ID), pki.Node.JoinRole(), p.ID, time.Hour, api.Options{})
 	if err := errors.Join(err1, err2); err != nil {
@@ -65,7 +66,7 @@ func (r *rig) newExtra(ctx context.Context, hq *api.Client, operator config.Oper
 	if err != nil {
 		return nil, err
 	}
-	e := &extra{identity, wire.NewClient(identity.ClientTLS(pki.HQ), nil), operator.Replicas, sparse, make(chan signedPlan)}
+	e := &extra{identity, rpc.NewClient(identity.ClientTLS(pki.HQ), nil), operator.Replicas, sparse, make(chan signedPlan)}
 	var group errgroup.Group
 	for _, line := range p.Lines {
 		for _, node := range line.Nodes {
@@ -79,7 +80,7 @@ func (r *rig) newExtra(ctx context.Context, hq *api.Client, operator config.Oper
 					return err
 				}
 				return lab.Await(ctx, time.Minute, func(ctx context.Context) error {
-					_, err := enrol.UpstreamOf(cfg, pki.Site).Ask(ctx, e.client, wire.Enrolment{Application: application, Token: nodeToken})
+					_, err := enrol.UpstreamOf(cfg, pki.Site).Ask(ctx, e.client, rpc.Enrolment{Application: application, Token: nodeToken})
 					return err
 				})
 			})
@@ -95,7 +96,7 @@ func (r *rig) newExtra(ctx context.Context, hq *api.Client, operator config.Oper
 func call[Out any](ctx context.Context, e *extra, turn *int, path string, in any) (Out, error) {
 	bounded, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	out, err := wire.Call[Out](bounded, e.client, e.replicas[*turn%len(e.replicas)], path, in)
+	out, err := rpc.Call[Out](bounded, e.client, e.replicas[*turn%len(e.replicas)], path, in)
 	if err != nil {
 		*turn++
 		clock.Sleep(ctx, 5*firstPause)
@@ -104,9 +105,9 @@ func call[Out any](ctx context.Context, e *extra, turn *int, path string, in any
 }
 
 func (e *extra) pollPlans(ctx context.Context) {
-	var request wire.PlanRequest
+	var request rpc.PlanRequest
 	for turn := rand.IntN(len(e.replicas)); ctx.Err() == nil; {
-		answer, err := call[wire.PlanAnswer](ctx, e, &turn, wire.PathPlan, request)
+		answer, err := call[rpc.PlanAnswer](ctx, e, &turn, rpc.PathPlan, request)
 		if err != nil || answer.Plan == nil {
 			continue
 		}
@@ -141,11 +142,11 @@ func (e *extra) report(ctx context.Context) {
 		if current.Plan == nil {
 			continue
 		}
-		exchange := wire.Exchange{Report: e.describe(current.Plan, last.Beacon, seq, owed)}
+		exchange := rpc.Exchange{Report: e.describe(current.Plan, last.Beacon, seq, owed)}
 		if last.WantPlan {
 			exchange.Plan = current.signed
 		}
-		answer, err := call[health.Confirmation](ctx, e, &leader, wire.PathExchange, exchange)
+		answer, err := call[health.Confirmation](ctx, e, &leader, rpc.PathExchange, exchange)
 		if owed = err != nil || answer.Tenure != last.Tenure; owed {
 			pause = firstPause
 		}

@@ -9,7 +9,6 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 )
 
 const (
@@ -93,7 +92,7 @@ func (s *session) awaitDone(ctx context.Context, version plan.Version) error {
 		if err != nil {
 			continue
 		}
-		if view.State == rollout.Done {
+		if view.State == api.Done {
 			return nil
 		}
 		if reason = view.Reason; !view.State.Active() {

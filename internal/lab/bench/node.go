@@ -11,9 +11,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
+	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 )
 

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/keeper"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
 )
 
 // Rollback measures the time from the start of a `kestrel rollback` process to the last verdict of the bad version.

@@ -15,14 +15,14 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/status"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 const why = "benchmark"
@@ -53,7 +53,7 @@ func (s *session) rolloutRound(ctx context.Context, n int) {
 		s.settle(ctx)
 		s.command(ctx, "rollout advance V --reason R", v, why)
 		s.do(func() error {
-			return s.AwaitFleet(ctx, s.patience(), func(view status.Status) error {
+			return s.AwaitFleet(ctx, s.patience(), func(view api.FleetView) error {
 				if r := view.Rollouts[0]; r.Wave == wave {
 					return fmt.Errorf("%s stays in wave %d: %s", v, wave, r.Reason)
 				}
@@ -111,7 +111,7 @@ func (s *session) signIn(ctx context.Context) (browser *http.Client, site string
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, "", err
 	}
-	browser, site = wire.NewClient(tlsConfig, nil), "https://"+s.operator.Replicas[view.HQ.Number-1]
+	browser, site = rpc.NewClient(tlsConfig, nil), "https://"+s.operator.Replicas[view.HQ.Number-1]
 	browser.Jar, browser.Timeout = jar, time.Minute
 	return browser, site, s.fetch(ctx, browser, http.MethodPost, site+"/sign-in", url.Values{"token": {s.operator.Token}, "next": {"/models"}})
 }
@@ -129,7 +129,7 @@ func (s *session) fetch(ctx context.Context, client *http.Client, method, addres
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
-		return wire.ReadError(resp)
+		return rpc.ReadError(resp)
 	}
 	_, err = io.Copy(io.Discard, resp.Body)
 	return err
@@ -206,7 +206,7 @@ func (s *session) recovery(ctx context.Context) {
 	s.do(func() error { return s.Kill(ctx, "hq/1", "hq/2") })
 	clock.Sleep(ctx, api.Patience/2)
 	s.time("rollback V, refused 5 s after the majority was lost", func() error {
-		if _, err := s.hq.Rollback(ctx, s.good, "", api.Options{}); !errors.Is(err, api.ErrUnavailable) {
+		if _, err := s.hq.Rollback(ctx, s.good, "", api.Options{}); !errors.Is(err, hqclient.ErrUnavailable) {
 			return errors.Join(errors.New("HQ did not say that it has no majority"), err)
 		}
 		return nil

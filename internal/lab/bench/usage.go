@@ -10,8 +10,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/lab"
+	"kestrel/internal/platform/clock"
 )
 
 // Usage is what a process took over a stretch of time.

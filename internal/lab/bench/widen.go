@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"kestrel/internal/clock"
-	"kestrel/internal/status"
+	"kestrel/internal/api"
+	"kestrel/internal/platform/clock"
 )
 
 // Widening is what a rollout in two waves adds to a DeliveryResult.
@@ -41,8 +41,8 @@ func (r *rig) widen(ctx context.Context) (seconds float64, err error) {
 		return 0, err
 	}
 	// The wave still waits for its canary's counts, which is no part of the widening.
-	err = r.AwaitFleet(ctx, r.patience(), func(s status.Status) error {
-		if slices.ContainsFunc(s.Rollouts, func(r status.RolloutStatus) bool { return r.Version == delivered && r.Wave == 2 }) {
+	err = r.AwaitFleet(ctx, r.patience(), func(s api.FleetView) error {
+		if slices.ContainsFunc(s.Rollouts, func(r api.RolloutStatus) bool { return r.Version == delivered && r.Wave == 2 }) {
 			return nil
 		}
 		start = clock.Now()

@@ -13,11 +13,11 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/traffic"
+	"kestrel/internal/platform/clock"
 )
 
 // Options say which run to make.

@@ -10,15 +10,15 @@ import (
 	"strings"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
-	"kestrel/internal/part"
-	"kestrel/internal/part/seglog"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/platform/clock"
 )
 
 // patience bounds each wait of a fleet without faults, with room for a machine that is badly overloaded.
@@ -64,7 +64,7 @@ func (r *run) close(ctx context.Context) error {
 	if err := r.awaitJudging(ctx, func(v plan.Version, _ plan.Epoch) bool { return v == last.Version }); err != nil {
 		return err
 	}
-	done, err := r.desk.insist(ctx, rollout.ActionRollback, last)
+	done, err := r.desk.insist(ctx, api.ActionRollback, last)
 	if err != nil {
 		return err
 	}

@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/store"
+	"kestrel/internal/platform/clock"
 )
 
 const (
@@ -34,7 +34,7 @@ const (
 // desk is where the operators make their calls. Each is recorded.
 type desk struct {
 	*run
-	hq *api.Client
+	hq *hqclient.Client
 	// stormy lets the operators do what ends or holds up a rollout.
 	stormy atomic.Bool
 	// holding keeps them from all that would move or end a rollout.
@@ -50,7 +50,7 @@ type desk struct {
 // release is a version that the operators know of. It may not have been published yet.
 type release struct {
 	check.Release
-	upload *store.Upload
+	upload *modelstore.Upload
 }
 
 func newDesk(r *run) (*desk, error) {
@@ -69,7 +69,7 @@ func (d *desk) newRelease(random *rand.Rand, recall float64) (release, error) {
 	next := release{Release: check.Release{Version: plan.Version(name(i)), Time: clock.Now(), Model: model(name(i), recall), Waves: waves[random.IntN(len(waves)):]}}
 	err := errors.Join(os.RemoveAll(folder(i-10)), runtime.WriteSim(folder(i), next.Model, modelSize))
 	if err == nil {
-		next.upload, err = store.Scan(folder(i))
+		next.upload, err = modelstore.Scan(folder(i))
 	}
 	if err != nil {
 		return next, err
@@ -90,7 +90,7 @@ func (d *desk) recent(random *rand.Rand) (release, bool) {
 	return d.releases[i], true
 }
 
-func (d *desk) begin(action rollout.Action, v plan.Version) check.Call {
+func (d *desk) begin(action api.Action, v plan.Version) check.Call {
 	return check.Call{ID: fmt.Sprintf("call %d", d.calls.Add(1)), Action: action, Version: v, Sent: clock.Now()}
 }
 
@@ -105,32 +105,32 @@ func (d *desk) finish(c check.Call, err error, unknown bool) check.Call {
 }
 
 // change makes one change at HQ. A guarded one expects the epoch that was read last.
-func (d *desk) change(ctx context.Context, action rollout.Action, r release, guarded bool) check.Call {
+func (d *desk) change(ctx context.Context, action api.Action, r release, guarded bool) check.Call {
 	c := d.begin(action, r.Version)
 	if guarded {
 		c.Expect = new(plan.Epoch(d.epoch.Load()))
 	}
 	options := api.Options{Reason: c.ID, Expect: c.Expect}
-	var result rollout.Result
+	var result api.Result
 	var err error
 	switch action {
-	case rollout.ActionPublish:
+	case api.ActionPublish:
 		result, err = d.hq.Publish(ctx, r.Version, r.upload, options, nil)
-	case rollout.ActionStart:
+	case api.ActionStart:
 		result, err = d.hq.Start(ctx, api.File{Name: "rollout.yaml", Text: rolloutText(r.Release)}, options)
-	case rollout.ActionRollback:
+	case api.ActionRollback:
 		result, err = d.hq.Rollback(ctx, r.Version, "", options)
-	case rollout.ActionApplyFleet:
+	case api.ActionApplyFleet:
 		c.Version = ""
 		text := fleetText(replicasFor(d.Seed), 7+int(d.calls.Load()%3))
 		result, err = d.hq.ApplyFleet(ctx, api.FleetRequest{Options: options, File: api.File{Name: "fleet.yaml", Text: text}})
 	default:
-		result, err = d.hq.Steer(ctx, api.Verb(action), r.Version, options)
+		result, err = d.hq.Steer(ctx, hqclient.Verb(action), r.Version, options)
 	}
 	if c.Outcome, c.Epoch, c.Text = check.Unchanged, result.Epoch, result.Summary; result.Changed {
 		c.Outcome = check.Changed
 	}
-	return d.finish(c, err, errors.Is(err, api.ErrOutcomeUnknown))
+	return d.finish(c, err, errors.Is(err, hqclient.ErrOutcomeUnknown))
 }
 
 func rolloutText(r check.Release) string {
@@ -165,7 +165,7 @@ func (d *desk) read(ctx context.Context) error {
 }
 
 // insist repeats a change until HQ has taken it.
-func (d *desk) insist(ctx context.Context, action rollout.Action, r release) (c check.Call, err error) {
+func (d *desk) insist(ctx context.Context, action api.Action, r release) (c check.Call, err error) {
 	err = lab.Await(ctx, patience, func(ctx context.Context) error {
 		if c = d.change(ctx, action, r, false); c.Outcome == check.Refused || c.Outcome == check.Unknown {
 			return fmt.Errorf("%s %s: %s", action, r.Version, c.Text)

@@ -10,12 +10,12 @@ import (
 	"slices"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/platform/clock"
 )
 
 const (

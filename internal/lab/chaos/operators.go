@@ -9,13 +9,13 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -42,7 +42,7 @@ func (d *desk) operate(ctx context.Context) error {
 			return err
 		}
 		if d.ship(ctx, next, rolloutPatience) != nil && ctx.Err() == nil {
-			d.change(ctx, pick(random, []rollout.Action{rollout.ActionCancel, rollout.ActionRollback}), next, false)
+			d.change(ctx, pick(random, []api.Action{api.ActionCancel, api.ActionRollback}), next, false)
 		}
 	}
 	return nil
@@ -51,23 +51,23 @@ func (d *desk) operate(ctx context.Context) error {
 // ship publishes a version and sees its rollout through. It returns nil once the version is good.
 func (d *desk) ship(ctx context.Context, r release, limit time.Duration) error {
 	deadline := clock.Now() + limit
-	if _, err := d.insist(ctx, rollout.ActionPublish, r); err != nil {
+	if _, err := d.insist(ctx, api.ActionPublish, r); err != nil {
 		return err
 	}
 	wave, since, why := 0, clock.Now(), "HQ does not answer"
 	for clock.Now() < deadline && clock.Sleep(ctx, readPace) {
 		view, err := d.hq.Rollout(ctx, r.Version)
-		refusal, _ := errors.AsType[*wire.Error](err)
+		refusal, _ := errors.AsType[*rpc.Error](err)
 		switch {
 		case refusal != nil && refusal.Status < http.StatusInternalServerError:
-			if c := d.change(ctx, rollout.ActionStart, r, false); c.Outcome == check.Refused {
+			if c := d.change(ctx, api.ActionStart, r, false); c.Outcome == check.Refused {
 				why = c.Text
 				d.clearWay(ctx, r)
 			}
 			continue
 		case err != nil:
 			continue
-		case view.State == rollout.Done:
+		case view.State == api.Done:
 			return nil
 		case !view.State.Active():
 			return fmt.Errorf("the rollout of %s is %s: %s", r.Version, view.State, view.Reason)
@@ -76,10 +76,10 @@ func (d *desk) ship(ctx context.Context, r release, limit time.Duration) error {
 		case d.holding.Load():
 			deadline, since = max(deadline, clock.Now()+maxAge), 0
 		case clock.Now()-since < wavePatience:
-		case view.State == rollout.Paused:
-			d.change(ctx, rollout.ActionResume, r, false)
+		case view.State == api.Paused:
+			d.change(ctx, api.ActionResume, r, false)
 		default:
-			d.change(ctx, rollout.ActionAdvance, r, false)
+			d.change(ctx, api.ActionAdvance, r, false)
 			since = clock.Now()
 		}
 		why = view.Reason
@@ -92,7 +92,7 @@ func (d *desk) clearWay(ctx context.Context, r release) {
 	view, _ := d.hq.Status(ctx, fleet.Everything) // without a view, the next try clears the way
 	for _, other := range view.Rollouts {
 		if other.State.Active() && other.Version != r.Version {
-			d.change(ctx, rollout.ActionCancel, named(other.Version), false)
+			d.change(ctx, api.ActionCancel, named(other.Version), false)
 		}
 	}
 }
@@ -107,7 +107,7 @@ func (d *desk) hold(ctx context.Context, plant fleet.PlantID) bool {
 			}
 			if w := r.Waves[r.Wave-1]; !w.Shadow && w.On[0].Covers(string(plant)) {
 				d.holding.Store(true)
-				if d.change(ctx, rollout.ActionPause, named(r.Version), false).Outcome != check.Refused {
+				if d.change(ctx, api.ActionPause, named(r.Version), false).Outcome != check.Refused {
 					return nil
 				}
 				d.holding.Store(false)
@@ -123,18 +123,18 @@ func (d *desk) meddle(ctx context.Context, random *rand.Rand) {
 	for clock.Sleep(ctx, beat-clock.Now()%beat) {
 		r, ok := d.recent(random)
 		roll, guarded, plant := random.IntN(100), random.IntN(3) == 0, pick(random, d.roster.Plants).ID
-		harmless := []rollout.Action{rollout.ActionPublish, rollout.ActionStart, rollout.ActionResume, rollout.ActionAdvance, rollout.ActionApplyFleet}
+		harmless := []api.Action{api.ActionPublish, api.ActionStart, api.ActionResume, api.ActionAdvance, api.ActionApplyFleet}
 		switch stormy := d.stormy.Load(); {
 		case !ok || d.holding.Load():
 		case roll < 60:
 			d.change(ctx, harmless[roll%len(harmless)], r, guarded)
 		case !stormy:
 		case roll < 66:
-			d.change(ctx, rollout.ActionPause, r, guarded)
+			d.change(ctx, api.ActionPause, r, guarded)
 		case roll < 68:
-			d.change(ctx, rollout.ActionCancel, r, guarded)
+			d.change(ctx, api.ActionCancel, r, guarded)
 		case roll < 71:
-			d.change(ctx, rollout.ActionRollback, r, guarded)
+			d.change(ctx, api.ActionRollback, r, guarded)
 		case roll < 72:
 			d.localRollback(ctx, plant, r.Version)
 		}

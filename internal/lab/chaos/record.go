@@ -12,12 +12,11 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/traffic"
-	"kestrel/internal/rollout"
+	"kestrel/internal/platform/clock"
 )
 
 const tapPace = 250 * time.Millisecond
@@ -84,7 +83,7 @@ func (r *run) followTaps(ctx context.Context) error {
 
 // recordHistory records all of HQ's history.
 func (r *run) recordHistory(ctx context.Context) error {
-	var history []*rollout.Entry
+	var history []*api.Entry
 	err := lab.Await(ctx, patience, func(ctx context.Context) error {
 		for query := (api.HistoryQuery{Limit: api.MaxPage}); ; {
 			if len(history) > 0 {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"kestrel/internal/api"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 )
 
 const searchLimit = 5 * time.Minute
@@ -44,7 +44,7 @@ func (r *Record) checkChanges() Finding {
 }
 
 func (r *Record) checkOrder(f *Finding) {
-	planChanges := []rollout.Action{rollout.ActionStart, rollout.ActionPass, rollout.ActionCancel, rollout.ActionRollback, rollout.ActionApplyFleet}
+	planChanges := []api.Action{api.ActionStart, api.ActionPass, api.ActionCancel, api.ActionRollback, api.ActionApplyFleet}
 	var before plan.Epoch
 	for i, e := range r.history {
 		switch {
@@ -60,7 +60,7 @@ func (r *Record) checkOrder(f *Finding) {
 // operation is a call, with the entry that it made if it made one. The entries that no operator made have no call.
 type operation struct {
 	Call
-	entry *rollout.Entry
+	entry *api.Entry
 }
 
 // operations matches calls with entries. The history settles each unknown outcome, so the search need not try both.
@@ -99,7 +99,7 @@ func (r *Record) operations(f *Finding) (all []porcupine.Operation, acknowledged
 
 // step is HQ as one machine, whose state is how many entries of the history it has made.
 func (r *Record) step(made int, op operation) (ok bool, next int) {
-	var newest rollout.Entry
+	var newest api.Entry
 	if made > 0 {
 		newest = *r.history[made-1]
 	}
@@ -111,8 +111,8 @@ func (r *Record) step(made int, op operation) (ok bool, next int) {
 		return same && e.Seq == newest.Seq+1, made + 1
 	case op.Action == Read:
 		return op.Seq == newest.Seq && op.Epoch == newest.Epoch && op.Text == newest.Summary, made
-	case op.Action == rollout.ActionRollback:
-		done := func(e *rollout.Entry) bool { return e.Action == op.Action && e.Version == op.Version }
+	case op.Action == api.ActionRollback:
+		done := func(e *api.Entry) bool { return e.Action == op.Action && e.Version == op.Version }
 		return op.Epoch == newest.Epoch && slices.ContainsFunc(r.history[:made], done), made
 	}
 	return op.Epoch == newest.Epoch, made

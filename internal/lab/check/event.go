@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab/tap"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 )
 
 // Format is the version of a record's layout.
@@ -27,7 +27,7 @@ type Event struct {
 	Labels   *traffic.Labels `json:"labels,omitempty"`
 	Message  *tap.Message    `json:"message,omitempty"`
 	// Entry is HQ's history as it stands at the end, oldest first.
-	Entry *rollout.Entry `json:"entry,omitempty"`
+	Entry *api.Entry `json:"entry,omitempty"`
 }
 
 // Setup is the fleet, which runs First when the record begins. Its roster never changes.
@@ -57,9 +57,9 @@ type Wave struct {
 // The actions of calls that HQ's history has no entry for.
 const (
 	// Read asks for the newest entry of the history.
-	Read rollout.Action = "read"
+	Read api.Action = "read"
 	// LocalRollback is a plant operator's rollback.
-	LocalRollback rollout.Action = "local_rollback"
+	LocalRollback api.Action = "local_rollback"
 )
 
 // Outcome is what a caller was told.
@@ -77,15 +77,15 @@ const (
 // Call is what an operator asked for, and got.
 type Call struct {
 	// ID is unique, and goes into HQ's history as the reason.
-	ID       string         `json:"id"`
-	Action   rollout.Action `json:"action"`
-	Version  plan.Version   `json:"version,omitempty"`
-	Plant    fleet.PlantID  `json:"plant,omitempty"`
-	Expect   *plan.Epoch    `json:"expect_epoch,omitempty"`
-	Sent     time.Duration  `json:"sent_ns"`
-	Received time.Duration  `json:"received_ns"`
-	Outcome  Outcome        `json:"outcome"`
-	Epoch    plan.Epoch     `json:"epoch,omitempty"`
+	ID       string        `json:"id"`
+	Action   api.Action    `json:"action"`
+	Version  plan.Version  `json:"version,omitempty"`
+	Plant    fleet.PlantID `json:"plant,omitempty"`
+	Expect   *plan.Epoch   `json:"expect_epoch,omitempty"`
+	Sent     time.Duration `json:"sent_ns"`
+	Received time.Duration `json:"received_ns"`
+	Outcome  Outcome       `json:"outcome"`
+	Epoch    plan.Epoch    `json:"epoch,omitempty"`
 	// Seq is the entry that a Read got.
 	Seq uint64 `json:"seq,omitempty"`
 	// Text is the summary of the result or entry, or the error.

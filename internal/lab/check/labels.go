@@ -6,7 +6,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab/traffic"
-	"kestrel/internal/part"
+	"kestrel/internal/plant/part"
 )
 
 // Acknowledged returns the labels that a plant's agents have acknowledged so far.

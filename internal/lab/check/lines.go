@@ -6,7 +6,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab/traffic"
-	"kestrel/internal/poll"
+	"kestrel/internal/plant/poll"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"time"
 	"unique"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 )
 
 // Record takes the events of a run, and keeps what the checks need of them: under 100 bytes of each verdict and report.
@@ -23,7 +23,7 @@ type Record struct {
 	releases map[plan.Version]Release
 	calls    []Call
 	faults   []Fault
-	history  []*rollout.Entry
+	history  []*api.Entry
 	nodes    map[fleet.NodeID]*seen
 	unjudged []traffic.Part
 	// labels has those that an agent has acknowledged.

@@ -10,15 +10,15 @@ import (
 	"testing/fstest"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab/tap"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
-	"kestrel/internal/part"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
 )
 
 // The findings, in their order.
@@ -46,7 +46,7 @@ func at(seconds float64) time.Duration { return time.Duration(seconds * float64(
 //	40 s  p02 is cut off for 5 s
 //	50 s  epoch 5  v2 is rolled back
 type story struct {
-	history  []*rollout.Entry
+	history  []*api.Entry
 	calls    []Call
 	faults   []Fault
 	attempts []traffic.Attempt
@@ -58,11 +58,11 @@ type story struct {
 
 func newStory() *story {
 	s := &story{stored: []part.Label{{Part: partID, Line: "l01", Defective: true}}}
-	s.commit(1, rollout.ActionApplyFleet, "", "admin")
-	s.commit(10, rollout.ActionStart, "v2", "admin")
-	s.commit(20, rollout.ActionPass, "v2", rollout.ByGate)
-	s.commit(30, rollout.ActionPass, "v2", rollout.ByGate)
-	s.commit(50, rollout.ActionRollback, "v2", "admin")
+	s.commit(1, api.ActionApplyFleet, "", "admin")
+	s.commit(10, api.ActionStart, "v2", "admin")
+	s.commit(20, api.ActionPass, "v2", api.ByGate)
+	s.commit(30, api.ActionPass, "v2", api.ByGate)
+	s.commit(50, api.ActionRollback, "v2", "admin")
 	s.report(18, 17, "v2", n1, n2)
 	s.report(28, 27, "v2", n1, n2, lone)
 	s.fault(40, 45, Effect{CutOff: true}, lone)
@@ -77,11 +77,11 @@ func newStory() *story {
 }
 
 // commit adds an entry with the next epoch, the call that made it, and reads just before and after it.
-func (s *story) commit(when float64, action rollout.Action, v plan.Version, by string) {
+func (s *story) commit(when float64, action api.Action, v plan.Version, by string) {
 	seq := uint64(len(s.history) + 1)
-	e := &rollout.Entry{Seq: seq, Epoch: plan.Epoch(seq), Action: action, Version: v, By: by}
+	e := &api.Entry{Seq: seq, Epoch: plan.Epoch(seq), Action: action, Version: v, By: by}
 	s.read(when-0.5, seq-1)
-	if by != rollout.ByGate {
+	if by != api.ByGate {
 		e.Reason = fmt.Sprint("change ", seq)
 		s.calls = append(s.calls, Call{ID: e.Reason, Action: action, Version: v, Sent: at(when - 0.1), Received: at(when), Outcome: Changed, Epoch: e.Epoch})
 	}
@@ -100,15 +100,15 @@ func (s *story) call(id string) *Call {
 // report has the nodes name a beacon that left HQ at the given time.
 func (s *story) report(when, beaconAt float64, serving plan.Version, nodes ...fleet.NodeID) {
 	beacon := health.Beacon(at(beaconAt))
-	var exchange wire.Exchange
+	var exchange rpc.Exchange
 	for _, id := range nodes {
 		exchange.Report.Nodes = append(exchange.Report.Nodes, health.Node{ID: id, Beacon: beacon, Counted: beacon, Serving: serving})
 	}
 	down, _ := json.Marshal(health.Confirmation{Beacon: beacon})
 	up, _ := json.Marshal(exchange)
 	s.messages = append(s.messages,
-		tap.Message{Time: at(beaconAt), Path: wire.PathExchange, Head: "200 OK", Body: down},
-		tap.Message{Time: at(when), Path: wire.PathExchange, ToHQ: true, Body: up})
+		tap.Message{Time: at(beaconAt), Path: rpc.PathExchange, Head: "200 OK", Body: down},
+		tap.Message{Time: at(when), Path: rpc.PathExchange, ToHQ: true, Body: up})
 }
 
 // reportAnew replaces the report on which the last wave passed.
@@ -142,7 +142,7 @@ func (s *story) findings(t *testing.T) []Finding {
 	for _, v := range []plan.Version{"v1", "v2", "v3"} {
 		r.Add(Event{Release: &Release{Version: v, Model: runtime.Sim{}, Waves: []Wave{{On: "p01"}, {On: fleet.Everything}}}})
 	}
-	add(r, s.history, func(e **rollout.Entry) Event { return Event{Entry: *e} })
+	add(r, s.history, func(e **api.Entry) Event { return Event{Entry: *e} })
 	add(r, s.calls, func(c *Call) Event { return Event{Call: c} })
 	add(r, s.faults, func(f *Fault) Event { return Event{Fault: f} })
 	add(r, s.attempts, func(a *traffic.Attempt) Event { return Event{Attempt: a} })
@@ -186,12 +186,12 @@ func TestBrokenHistoriesAreFound(t *testing.T) {
 		"read of another entry":  {changes, "no single order", func(s *story) { s.call("read 20.5").Text = "from a lost log" }},
 		"wrong epoch answered":   {changes, "no single order", func(s *story) { s.call("change 5").Epoch = 6 }},
 		"guard ignored":          {changes, "no single order", func(s *story) { s.call("change 5").Expect = new(plan.Epoch(3)) }},
-		"rollback only claimed":  {changes, "no single order", func(s *story) { c := s.call("read 30.5"); c.Action, c.Version = rollout.ActionRollback, "v2" }},
+		"rollback only claimed":  {changes, "no single order", func(s *story) { c := s.call("read 30.5"); c.Action, c.Version = api.ActionRollback, "v2" }},
 		"node's epoch falls":     {changes, "fell from epoch 4 to 3", func(s *story) { s.judge(43, n1, "v2", 3) }},
 		"withdrawn version":      {stamps, "withdrew it", func(s *story) { s.judge(52, n1, "v2", 5) }},
 		"before the line's wave": {stamps, "neither good nor", func(s *story) { s.judge(15, lone, "v2", 2) }},
 		"never rolled out":       {stamps, "neither good nor", func(s *story) { s.judge(52, n1, "v3", 5) }},
-		"cancelled candidate":    {stamps, "neither good nor", func(s *story) { s.history[3].Action = rollout.ActionCancel }},
+		"cancelled candidate":    {stamps, "neither good nor", func(s *story) { s.history[3].Action = api.ActionCancel }},
 		"invented epoch":         {stamps, "had not committed", func(s *story) { s.judge(52, n1, "v1", 6) }},
 		"epoch ahead of HQ":      {stamps, "had not committed", func(s *story) { s.judge(26, n1, "v2", 4) }},
 		"another's verdict":      {stamps, "not that of", func(s *story) { s.attempts[0].Reject = true }},

@@ -3,8 +3,8 @@ package check
 import (
 	"slices"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/rollout"
 )
 
 // checkStamps holds the second promise: a verdict's version is the one that its epoch authorises, or last-known-good.
@@ -33,7 +33,7 @@ func (r *Record) checkStamps(t *timeline) Finding {
 
 func (r *Record) checkStamp(f *Finding, t *timeline, node fleet.NodeID, v judged) {
 	version := v.version.Value()
-	first := slices.IndexFunc(r.history, func(e *rollout.Entry) bool { return e.Epoch == v.epoch })
+	first := slices.IndexFunc(r.history, func(e *api.Entry) bool { return e.Epoch == v.epoch })
 	switch {
 	case first < 0 || t.earliest[r.history[first].Seq] > v.received:
 		f.breach("%s stamped epoch %d at %s, which HQ had not committed", node, v.epoch, stamped(v.sent))
@@ -67,6 +67,6 @@ func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from,
 }
 
 // fromPlant reports whether a plant's counts made the entry, and so acted there before HQ knew.
-func (r *Record) fromPlant(e *rollout.Entry) bool {
+func (r *Record) fromPlant(e *api.Entry) bool {
 	return slices.ContainsFunc(r.setup.Lines, func(l fleet.Line) bool { return string(l.ID.Plant()) == e.By })
 }

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
 )
 
 const forever = time.Duration(math.MaxInt64 / 2)
@@ -19,7 +19,7 @@ type timeline struct {
 	waves     []wave
 	passes    []pass
 	promoted  map[plan.Version]plan.Epoch
-	withdrawn map[plan.Version]*rollout.Entry
+	withdrawn map[plan.Version]*api.Entry
 	// earliest and latest bound when each entry was committed, by what the operators saw. Leaders' clocks may be wrong.
 	earliest, latest map[uint64]time.Duration
 }
@@ -33,11 +33,11 @@ type wave struct {
 
 type pass struct {
 	wave
-	entry *rollout.Entry
+	entry *api.Entry
 }
 
 func (r *Record) timeline() *timeline {
-	t := &timeline{promoted: map[plan.Version]plan.Epoch{r.setup.First: 1}, withdrawn: map[plan.Version]*rollout.Entry{}}
+	t := &timeline{promoted: map[plan.Version]plan.Epoch{r.setup.First: 1}, withdrawn: map[plan.Version]*api.Entry{}}
 	running := map[plan.Version]wave{}
 	end := func(v plan.Version, at plan.Epoch) {
 		if w, ok := running[v]; ok {
@@ -48,18 +48,18 @@ func (r *Record) timeline() *timeline {
 	}
 	for _, e := range r.history {
 		switch w := running[e.Version]; e.Action {
-		case rollout.ActionStart:
+		case api.ActionStart:
 			running[e.Version] = wave{version: e.Version, number: 1, from: e.Epoch}
-		case rollout.ActionPass:
+		case api.ActionPass:
 			t.passes = append(t.passes, pass{w, e})
 			if end(e.Version, e.Epoch); w.number < len(r.releases[e.Version].Waves) {
 				running[e.Version] = wave{version: e.Version, number: w.number + 1, from: e.Epoch}
 			} else if t.promoted[e.Version] == 0 {
 				t.promoted[e.Version] = e.Epoch
 			}
-		case rollout.ActionCancel:
+		case api.ActionCancel:
 			end(e.Version, e.Epoch)
-		case rollout.ActionRollback:
+		case api.ActionRollback:
 			t.withdrawn[e.Version] = e
 			for v := range running {
 				if v == e.Version || strings.Contains(strings.Join(e.Details, "\n"), "cancelled the rollout of "+string(v)+",") {
@@ -102,8 +102,8 @@ func (t *timeline) date(r *Record) {
 	}
 }
 
-func (r *Record) entriesByReason() map[string]*rollout.Entry {
-	made := map[string]*rollout.Entry{}
+func (r *Record) entriesByReason() map[string]*api.Entry {
+	made := map[string]*api.Entry{}
 	for _, e := range r.history {
 		made[e.Reason] = e
 	}

@@ -7,12 +7,12 @@ import (
 	"time"
 	"unique"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab/tap"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // report is a node's report as it passed the tap.
@@ -25,9 +25,9 @@ type report struct {
 func (r *Record) addMessage(m tap.Message) {
 	var err error
 	switch {
-	case m.Path != wire.PathExchange:
+	case m.Path != rpc.PathExchange:
 	case m.ToHQ:
-		var exchange wire.Exchange
+		var exchange rpc.Exchange
 		err = json.Unmarshal(m.Body, &exchange)
 		for _, n := range exchange.Report.Nodes {
 			if node := r.nodes[n.ID]; node != nil {
@@ -91,8 +91,8 @@ func (r *Record) reported(node *seen, p pass, since, until time.Duration) bool {
 		return known && left >= since
 	}
 	// A tripwire puts a plant back in shadow for one wave, which a node with one slot cannot run. It must still be heard from.
-	spared := node.OneSlot && slices.ContainsFunc(r.history, func(e *rollout.Entry) bool {
-		return e.Action == rollout.ActionLocal && e.Version == p.version && e.By == string(node.ID.Plant()) &&
+	spared := node.OneSlot && slices.ContainsFunc(r.history, func(e *api.Entry) bool {
+		return e.Action == api.ActionLocal && e.Version == p.version && e.By == string(node.ID.Plant()) &&
 			e.Epoch >= p.from && e.Seq < p.entry.Seq
 	})
 	return slices.ContainsFunc(node.reports, func(x report) bool {
@@ -104,7 +104,7 @@ func (r *Record) reported(node *seen, p pass, since, until time.Duration) bool {
 // lostNodeDuring reports whether a fault silenced one of the wave's required nodes for so long that the wave had to wait.
 func (r *Record) lostNodeDuring(t *timeline, w wave) bool {
 	at := func(epoch plan.Epoch) time.Duration {
-		if i := slices.IndexFunc(r.history, func(e *rollout.Entry) bool { return e.Epoch == epoch }); i >= 0 {
+		if i := slices.IndexFunc(r.history, func(e *api.Entry) bool { return e.Epoch == epoch }); i >= 0 {
 			return t.latest[r.history[i].Seq]
 		}
 		return forever

@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // Endpoint is where one of the lab's own processes listens. The secret keeps one lab from steering another.
@@ -23,10 +23,10 @@ func (e Endpoint) Accepts(secret string) bool {
 
 // Handle serves the other end of Call.
 func Handle[In, Out any](e Endpoint, serve func(context.Context, In) (Out, error)) http.Handler {
-	next := wire.Handle(func(ctx context.Context, _ pki.Name, in In) (Out, error) { return serve(ctx, in) })
+	next := rpc.Handle(func(ctx context.Context, _ pki.Name, in In) (Out, error) { return serve(ctx, in) })
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !e.Accepts(pki.BearerToken(r.Header)) {
-			wire.WriteError(w, wire.Errorf(http.StatusUnauthorized, "%s belongs to another lab", e.Addr))
+			rpc.WriteError(w, rpc.Errorf(http.StatusUnauthorized, "%s belongs to another lab", e.Addr))
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -35,7 +35,7 @@ func Handle[In, Out any](e Endpoint, serve func(context.Context, In) (Out, error
 
 // Call posts in to the path at the endpoint and decodes the answer.
 func Call[Out any](ctx context.Context, e Endpoint, path string, in any) (Out, error) {
-	return wire.Call[Out](ctx, &http.Client{Transport: bearer(e.Secret)}, e.Addr, path, in)
+	return rpc.Call[Out](ctx, &http.Client{Transport: bearer(e.Secret)}, e.Addr, path, in)
 }
 
 // bearer sends each request in the clear, with the secret, on a connection of its own.

@@ -18,7 +18,7 @@ import (
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/prose"
+	"kestrel/internal/platform/prose"
 )
 
 // Options say how to run the demo.

@@ -8,13 +8,12 @@ import (
 	"strings"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab"
 	"kestrel/internal/plan"
-	"kestrel/internal/rollout"
-	"kestrel/internal/status"
+	"kestrel/internal/platform/clock"
 )
 
 const (
@@ -40,7 +39,7 @@ func (d *demo) goodModel(ctx context.Context) error {
 	if err := d.start(ctx, "v2", plantByPlant+quickGate); err != nil {
 		return err
 	}
-	if _, err := d.follow(ctx, "v2", rollout.Done); err != nil {
+	if _, err := d.follow(ctx, "v2", api.Done); err != nil {
 		return err
 	}
 	return d.awaitServing(ctx, fleet.Everything, "v2")
@@ -51,7 +50,7 @@ func (d *demo) badModel(ctx context.Context) error {
 	if err := d.start(ctx, "v3", plantByPlant+quickGate); err != nil {
 		return err
 	}
-	epoch, err := d.follow(ctx, "v3", rollout.RolledBack)
+	epoch, err := d.follow(ctx, "v3", api.RolledBack)
 	if err != nil {
 		return err
 	}
@@ -119,10 +118,10 @@ func (d *demo) start(ctx context.Context, version plan.Version, text string) err
 }
 
 // follow narrates a rollout's waves until it ends, and returns an epoch by which it had ended in the expected way.
-func (d *demo) follow(ctx context.Context, version plan.Version, expected rollout.Phase) (epoch plan.Epoch, err error) {
-	var r status.RolloutStatus
+func (d *demo) follow(ctx context.Context, version plan.Version, expected api.Phase) (epoch plan.Epoch, err error) {
+	var r api.RolloutStatus
 	told := 0
-	err = d.AwaitFleet(ctx, patience, func(s status.Status) error {
+	err = d.AwaitFleet(ctx, patience, func(s api.FleetView) error {
 		r, epoch = rolloutOf(s, version), s.Epoch
 		for ; told < r.Wave; told++ {
 			passed := ""
@@ -131,7 +130,7 @@ func (d *demo) follow(ctx context.Context, version plan.Version, expected rollou
 			}
 			d.say("%sWave %d of %d: %s goes to %s.", passed, told+1, len(r.Waves), version, join(r.Waves[told].On))
 		}
-		if r.State != rollout.Done && r.State != rollout.RolledBack {
+		if r.State != api.Done && r.State != api.RolledBack {
 			if time.Since(d.spoke) > longestSilence {
 				d.say("The gate waits: %s.", r.Reason)
 			}
@@ -150,9 +149,9 @@ func (d *demo) follow(ctx context.Context, version plan.Version, expected rollou
 }
 
 func (d *demo) awaitBlocked(ctx context.Context, version plan.Version) error {
-	return d.AwaitFleet(ctx, patience, func(s status.Status) error {
+	return d.AwaitFleet(ctx, patience, func(s api.FleetView) error {
 		r := rolloutOf(s, version)
-		silent := slices.ContainsFunc(s.Plants, func(p status.PlantStatus) bool { return p.ID == cutPlant && p.State == health.Unknown })
+		silent := slices.ContainsFunc(s.Plants, func(p api.PlantStatus) bool { return p.ID == cutPlant && p.State == health.Unknown })
 		if !silent || r.Wave != 1 || !strings.Contains(r.Reason, cutPlant) {
 			return fmt.Errorf("%s does not block wave %d: %s", cutPlant, r.Wave, r.Reason)
 		}
@@ -162,7 +161,7 @@ func (d *demo) awaitBlocked(ctx context.Context, version plan.Version) error {
 }
 
 func (d *demo) awaitOnlyCutPlantLags(ctx context.Context, version plan.Version) error {
-	return d.AwaitFleet(ctx, patience, func(s status.Status) error {
+	return d.AwaitFleet(ctx, patience, func(s api.FleetView) error {
 		for _, r := range s.Rollbacks {
 			if r.Version == version && len(r.Waiting) == 1 && fleet.Scope(cutPlant).Covers(string(r.Waiting[0].Scope)) {
 				d.say("The connected nodes have confirmed. %s %s.", r.Waiting[0].Scope, r.Waiting[0].Reason)
@@ -187,11 +186,11 @@ func (d *demo) awaitServing(ctx context.Context, scope fleet.Scope, version plan
 	return nil
 }
 
-func rolloutOf(s status.Status, version plan.Version) status.RolloutStatus {
-	if i := slices.IndexFunc(s.Rollouts, func(r status.RolloutStatus) bool { return r.Version == version }); i >= 0 {
+func rolloutOf(s api.FleetView, version plan.Version) api.RolloutStatus {
+	if i := slices.IndexFunc(s.Rollouts, func(r api.RolloutStatus) bool { return r.Version == version }); i >= 0 {
 		return s.Rollouts[i]
 	}
-	return status.RolloutStatus{}
+	return api.RolloutStatus{}
 }
 
 func join(scopes []fleet.Scope) string {

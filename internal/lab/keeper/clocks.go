@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/lab/skew"
+	"kestrel/internal/platform/clock"
 )
 
 // leaveVDSO is time for a thread to finish a reading of the true clock that it had begun.

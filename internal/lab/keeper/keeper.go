@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"kestrel/internal/lab/control"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // Program is a process that the keeper can start.
@@ -138,7 +138,7 @@ func Serve(ctx context.Context, listener net.Listener, e control.Endpoint, progr
 	}))
 	mux.Handle(pathOrder, control.Handle(e, func(ctx context.Context, order Order) (struct{}, error) {
 		if err := f.do(ctx, order); err != nil {
-			return struct{}{}, wire.Errorf(http.StatusConflict, "%s: %v", order.Action, err)
+			return struct{}{}, rpc.Errorf(http.StatusConflict, "%s: %v", order.Action, err)
 		}
 		return struct{}{}, nil
 	}))
@@ -146,7 +146,7 @@ func Serve(ctx context.Context, listener net.Listener, e control.Endpoint, progr
 		quit()
 		return struct{}{}, nil
 	}))
-	if err := errors.Join(wire.Serve(ctx, listener, nil, mux), f.end()); err != nil {
+	if err := errors.Join(rpc.Serve(ctx, listener, nil, mux), f.end()); err != nil {
 		return fmt.Errorf("keeper: %w", err)
 	}
 	return nil

@@ -11,11 +11,11 @@ import (
 	"net/url"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab/control"
 	"kestrel/internal/lab/tap"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 // Config describes one network: either HQ with the plant links, or the inside of one plant.
@@ -80,11 +80,11 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			t.Wait()
 		}
 	}()
-	return wire.Serve(ctx, listener, nil, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return rpc.Serve(ctx, listener, nil, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodConnect {
 			steering.ServeHTTP(w, r)
 		} else if err := n.connect(w, r); err != nil {
-			wire.WriteError(w, err)
+			rpc.WriteError(w, err)
 		}
 	}))
 }
@@ -94,17 +94,17 @@ func (n *network) connect(w http.ResponseWriter, r *http.Request) error {
 	credentials := http.Request{Header: http.Header{"Authorization": r.Header["Proxy-Authorization"]}}
 	user, secret, _ := credentials.BasicAuth()
 	if !n.endpoint.Accepts(secret) {
-		return wire.Errorf(http.StatusProxyAuthRequired, "this proxy belongs to another lab")
+		return rpc.Errorf(http.StatusProxyAuthRequired, "this proxy belongs to another lab")
 	}
 	out, back, err := n.topology.route(user, r.Host)
 	if err != nil {
-		return wire.Errorf(http.StatusForbidden, "%v", err)
+		return rpc.Errorf(http.StatusForbidden, "%v", err)
 	}
 	ctx, release := n.cuts.untilReset(r.Context(), out)
 	defer release()
 	server, err := n.dial(ctx, out, back)
 	if err != nil {
-		return wire.Errorf(http.StatusBadGateway, "%v", err)
+		return rpc.Errorf(http.StatusBadGateway, "%v", err)
 	}
 	client, _, err := http.NewResponseController(w).Hijack()
 	if err != nil {

@@ -8,7 +8,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab/tap"
-	"kestrel/internal/wire"
+	"kestrel/internal/rpc"
 )
 
 // taps is the taps on a network's plant links. Once on, a tap stays.
@@ -37,7 +37,7 @@ func (n *network) tapOn(plant fleet.PlantID) *tap.Tap {
 
 func (n *network) replay(plant fleet.PlantID) error {
 	if t := n.taps.all()[plant]; t == nil || !t.Replay(true) {
-		return wire.Errorf(http.StatusConflict, "nothing of %s has been recorded yet: tap its link for a while first", plant)
+		return rpc.Errorf(http.StatusConflict, "nothing of %s has been recorded yet: tap its link for a while first", plant)
 	}
 	n.resetLink(plant) // or the long polls that are open would still get new plans
 	return nil

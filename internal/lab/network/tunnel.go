@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/platform/clock"
 )
 
 const (

@@ -18,10 +18,10 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
-	"kestrel/internal/store"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 // replayPace keeps an agent that gets an answer to every poll from spinning.
@@ -68,7 +68,7 @@ func (t *Tap) Front(agent, replica End) (string, error) {
 	}
 	f := &front{tape: &t.Tape, agent: agent.Name, replica: replica.Name, clients: map[manner]*http.Client{}}
 	for anonymous, config := range map[bool]*tls.Config{false: asAgent.ClientTLS(pki.HQ), true: asAgent.AnonymousTLS(pki.HQ)} {
-		f.clients[manner{anonymous, false}], f.clients[manner{anonymous, true}] = wire.NewClient(config, nil), wire.NewBulkClient(config, nil)
+		f.clients[manner{anonymous, false}], f.clients[manner{anonymous, true}] = rpc.NewClient(config, nil), rpc.NewBulkClient(config, nil)
 	}
 	proxy := &httputil.ReverseProxy{
 		Transport: f, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0),
@@ -76,7 +76,7 @@ func (t *Tap) Front(agent, replica End) (string, error) {
 		// The agent must see a broken call, as it would without the tap, and not an answer.
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 	}
-	t.servers.Go(func() { _ = wire.Serve(t.ctx, listener, asReplica.ServerTLS(), proxy) }) // its end shows as a dead replica
+	t.servers.Go(func() { _ = rpc.Serve(t.ctx, listener, asReplica.ServerTLS(), proxy) }) // its end shows as a dead replica
 	t.fronts[[2]End{agent, replica}] = listener.Addr().String()
 	return listener.Addr().String(), nil
 }
@@ -105,7 +105,7 @@ func (f *front) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, isModel := &resp.Body, strings.HasPrefix(request.Path, store.PathPrefix)
+	content, isModel := &resp.Body, strings.HasPrefix(request.Path, modelstore.PathPrefix)
 	if isModel {
 		content = new(io.ReadCloser)
 	}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/platform/clock"
 )
 
 const (

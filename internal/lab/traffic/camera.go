@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 	"kestrel/station"
 )

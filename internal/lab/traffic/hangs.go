@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
+	"kestrel/internal/platform/clock"
 )
 
 const (

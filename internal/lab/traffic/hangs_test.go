@@ -6,7 +6,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"kestrel/internal/clock"
+	"kestrel/internal/platform/clock"
 )
 
 func TestHangIsToldFromAStarvedMachine(t *testing.T) {

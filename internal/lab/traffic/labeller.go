@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -50,7 +50,7 @@ func (f *factory) newLabeller(plant Plant) (*labeller, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.client = wire.NewClient(config, nil)
+	l.client = rpc.NewClient(config, nil)
 	return l, nil
 }
 
@@ -122,7 +122,7 @@ func (l *labeller) deliver(ctx context.Context, agent string, batch []Label) boo
 			o.Labels(event)
 		}
 	}
-	return err == nil || wire.StatusOf(err) == http.StatusConflict // it has saved all that it ever will
+	return err == nil || rpc.StatusOf(err) == http.StatusConflict // it has saved all that it ever will
 }
 
 func (l *labeller) post(ctx context.Context, agent string, batch []Label) error {
@@ -145,7 +145,7 @@ func (l *labeller) post(ctx context.Context, agent string, batch []Label) error 
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
-		return wire.ReadError(resp)
+		return rpc.ReadError(resp)
 	}
 	_, _ = io.Copy(io.Discard, resp.Body) // the status was the acknowledgement
 	return nil

@@ -4,9 +4,9 @@ import (
 	"context"
 	"net/http"
 
-	"kestrel/internal/part"
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
 )
 
 // PathPrefix is where the node mounts Handler.
@@ -15,16 +15,16 @@ const PathPrefix = "/journal/"
 // Handler serves the plant's site agents, and refuses everyone else.
 func (j *Journal) Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+part.PathFlush, wire.Handle(j.flush))
-	mux.Handle("POST "+part.PathHold, wire.Handle(j.hold))
-	return wire.Only(mux, pki.Site)
+	mux.Handle("POST "+part.PathFlush, rpc.Handle(j.flush))
+	mux.Handle("POST "+part.PathHold, rpc.Handle(j.hold))
+	return rpc.Only(mux, pki.Site)
 }
 
 func (j *Journal) shipperFor(agent pki.Name) (*shipper, error) {
 	if n := agent.Number(); agent.Plant() == j.node.Plant() && n >= 1 && n <= len(j.shippers) {
 		return j.shippers[n-1], nil
 	}
-	return nil, wire.Errorf(http.StatusForbidden, "%s is not one of the site agents of %s", agent, j.node)
+	return nil, rpc.Errorf(http.StatusForbidden, "%s is not one of the site agents of %s", agent, j.node)
 }
 
 func (j *Journal) flush(ctx context.Context, from pki.Name, _ struct{}) (part.Flushed, error) {

@@ -16,12 +16,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/part"
-	"kestrel/internal/part/seglog"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/platform/clock"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/part"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
 )
 
 // The tests of the journal together with real agents are in internal/site/ledger.
@@ -34,7 +34,7 @@ func TestRecordNeedsNoDiskAndBoundedMemory(t *testing.T) {
 
 func TestIdleNodeShipsBeaconsOnlyWithACandidate(t *testing.T) {
 	var beacon atomic.Uint64
-	agent := httptest.NewTLSServer(wire.Handle(func(_ context.Context, _ pki.Name, s part.Shipment) (part.Receipt, error) {
+	agent := httptest.NewTLSServer(rpc.Handle(func(_ context.Context, _ pki.Name, s part.Shipment) (part.Receipt, error) {
 		beacon.Store(uint64(s.Beacon))
 		return part.Receipt{Run: 1}, nil
 	}))

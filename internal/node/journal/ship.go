@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrel/internal/clock"
-	"kestrel/internal/part"
-	"kestrel/internal/part/seglog"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -68,7 +68,7 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 	for {
 		shipment, scanned := s.pack(c)
 		callCtx, cancel := context.WithTimeout(ctx, shipTimeout)
-		receipt, err := wire.Call[part.Receipt](callCtx, s.client, s.addr, part.PathShip, shipment)
+		receipt, err := rpc.Call[part.Receipt](callCtx, s.client, s.addr, part.PathShip, shipment)
 		cancel()
 		if err != nil {
 			return err

@@ -8,8 +8,9 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/node/runtime/runner"
+	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/oip"
+	"kestrel/runner"
 )
 
 const (
@@ -25,17 +26,17 @@ var errBusy = errors.New("the model has more parts than it can judge; try anothe
 // child is a model that runs in a process of its own.
 type child struct {
 	spec    *childSpec
-	process *runner.Process
+	process *supervisor.Process
 	// decoding bounds the memory in decoded pictures, and running gives the process one part at a time.
 	decoding, running turns
 }
 
 func (s *childSpec) load(ctx context.Context, dir string, _ fleet.NodeID) (Model, error) {
-	program, err := runner.Find(s.runtime)
+	program, err := supervisor.Find(s.runtime)
 	if err != nil {
 		return nil, err
 	}
-	process, err := runner.Start(ctx, program, dir, runner.Load{File: s.file, Input: s.input.Input, Output: s.output.name, Options: s.options})
+	process, err := supervisor.Start(ctx, program, dir, runner.Load{File: s.file, Input: s.input.Input, Output: s.output.name, Options: s.options})
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +79,7 @@ func (c *child) Judge(ctx context.Context, _ string, image oip.Tensor) (bool, er
 }
 
 func (c *child) Wait() error {
-	if err := c.process.Wait(); !errors.Is(err, runner.ErrClosed) {
+	if err := c.process.Wait(); !errors.Is(err, supervisor.ErrClosed) {
 		return fmt.Errorf("%w: %w", ErrCrashed, err)
 	}
 	return nil

@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/node/runtime/runner"
 	"kestrel/oip"
+	"kestrel/runner"
 )
 
 // TestMain lets the test binary play the runner of the runtime "fake", and a node that is about to be killed.

@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"kestrel/internal/node/runtime/runner"
 	"kestrel/oip"
+	"kestrel/runner"
 )
 
 // input is the tensor that a model takes, and how to make it from what a station sends.

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/image/draw"
 
-	"kestrel/internal/node/runtime/runner"
+	"kestrel/runner"
 )
 
 // maxPixels bounds what a small file can decode to.

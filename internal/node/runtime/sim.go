@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
+	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 )
 

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/part"
 	"kestrel/internal/pki"
+	"kestrel/internal/plant/part"
 )
 
 func uuid(n int) string {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"kestrel/internal/part"
-	"kestrel/internal/part/seglog"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
 )
 
 // maxHoles bounds a node's holes. Beyond it the oldest two become one.

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/internal/part"
-	"kestrel/internal/part/seglog"
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/rpc"
 )
 
 // The calls between a plant's agents.
@@ -63,7 +63,7 @@ func (l *Ledger) copyLabels(ctx context.Context, labels []part.Label) error {
 				path = pathCopy
 			}
 			wg.Go(func() {
-				_, err := wire.Call[part.Saved](ctx, l.Client, addr, path, part.Batch{Labels: labels})
+				_, err := rpc.Call[part.Saved](ctx, l.Client, addr, path, part.Batch{Labels: labels})
 				results <- err
 			})
 			asked++
@@ -111,7 +111,7 @@ func (l *Ledger) pull(ctx context.Context, peer string) {
 			return
 		}
 		callCtx, cancel := context.WithTimeout(ctx, pullTimeout)
-		p, err := wire.Call[page](callCtx, l.Client, peer, pathPull, req)
+		p, err := rpc.Call[page](callCtx, l.Client, peer, pathPull, req)
 		cancel()
 		if err != nil {
 			slog.Debug("pull labels", "agent", peer, "error", err)

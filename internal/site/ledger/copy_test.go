@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/part"
-	"kestrel/internal/part/seglog"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
 )
 
 // awaitPull returns once an agent has been through all of the other's log.

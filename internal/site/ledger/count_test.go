@@ -12,9 +12,9 @@ import (
 
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
-	"kestrel/internal/part"
 	"kestrel/internal/plan"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
 )
 
 func TestEachPartAndLabelCountsOnce(t *testing.T) {
@@ -256,7 +256,7 @@ func TestBadLabelsChangeNothing(t *testing.T) {
 		`{"label":[]}`: `"labels" is missing`,
 	} {
 		resp := p.post(p.agents[0], part.PathLabels, plan.Labels, []byte(body))
-		if err := wire.ReadError(resp); resp.StatusCode/100 != 4 || !strings.Contains(err.Error(), want) {
+		if err := rpc.ReadError(resp); resp.StatusCode/100 != 4 || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.100s: got %s, %v; want %s", body, resp.Status, err, want)
 		}
 		resp.Body.Close()

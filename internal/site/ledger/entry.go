@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"kestrel/internal/gate"
-	"kestrel/internal/part"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
 )
 
 // finding is a part's label.

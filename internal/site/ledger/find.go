@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	"kestrel/internal/boltfile"
+	"kestrel/internal/platform/boltfile"
 )
 
 // view calls use with a finder.

@@ -4,10 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	hq "kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
-	hq "kestrel/internal/rollout"
 )
 
 // story is HQ's state, with v1 good in two plants and v2 published.
@@ -66,7 +67,7 @@ func TestGapsAreNamedFromAVersionsFirstRolloutOn(t *testing.T) {
 		"forgotten in a restore":  restored,
 		"known only to a plant": func(s *story) plan.Epoch {
 			backup := *s.State
-			backup.Models = map[plan.Version]hq.Model{"v1": s.Models["v1"]}
+			backup.Models = map[plan.Version]api.ModelRecord{"v1": s.Models["v1"]}
 			first := s.do(start("v2"), rollback)
 			p2 := s.Plan("p2")
 			s.State = &backup

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"kestrel/internal/durable"
 	"kestrel/internal/fleet"
+	"kestrel/internal/platform/durable"
 )
 
 const (

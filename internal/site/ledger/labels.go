@@ -13,18 +13,18 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/part"
 	"kestrel/internal/plan"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
 )
 
 func (l *Ledger) serveLabels(w http.ResponseWriter, r *http.Request) {
 	saved, err := l.postLabels(w, r)
 	if err != nil {
-		wire.WriteError(w, err)
+		rpc.WriteError(w, err)
 		return
 	}
-	wire.WriteJSON(w, http.StatusOK, saved)
+	rpc.WriteJSON(w, http.StatusOK, saved)
 }
 
 func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved, error) {
@@ -37,7 +37,7 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, part.MaxBatchBytes))
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return part.Saved{}, wire.Errorf(http.StatusRequestEntityTooLarge, "a batch may have at most %d MiB", part.MaxBatchBytes>>20)
+		return part.Saved{}, rpc.Errorf(http.StatusRequestEntityTooLarge, "a batch may have at most %d MiB", part.MaxBatchBytes>>20)
 	} else if err != nil {
 		return part.Saved{}, err
 	}
@@ -55,7 +55,7 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 		return saved, fmt.Errorf("send the batch again: %w", err)
 	}
 	if refused := saved.Refused; len(refused) > 0 && !batch.Partial {
-		return saved, wire.Errorf(http.StatusConflict, "label %d: %s. Refused: %d of the batch's %d labels; any others are saved",
+		return saved, rpc.Errorf(http.StatusConflict, "label %d: %s. Refused: %d of the batch's %d labels; any others are saved",
 			refused[0].Label, refused[0].Why, len(refused), len(labels))
 	}
 	return saved, nil
@@ -91,16 +91,16 @@ func parseBatch(body []byte, p *plan.Plan) (part.Batch, error) {
 	}
 	const form = `{"labels": [{"part": "A-1041", "line": "l01", "defective": true}]}`
 	if err := json.Unmarshal(body, &batch); err != nil || batch.Labels == nil {
-		return part.Batch{}, wire.Errorf(http.StatusBadRequest, "the body must be JSON like %s: %v", form, cmp.Or(plainly(err), errors.New(`"labels" is missing`)))
+		return part.Batch{}, rpc.Errorf(http.StatusBadRequest, "the body must be JSON like %s: %v", form, cmp.Or(plainly(err), errors.New(`"labels" is missing`)))
 	}
 	if len(batch.Labels) > part.MaxBatch {
-		return part.Batch{}, wire.Errorf(http.StatusRequestEntityTooLarge, "the batch has %d labels, and the limit is %d", len(batch.Labels), part.MaxBatch)
+		return part.Batch{}, rpc.Errorf(http.StatusRequestEntityTooLarge, "the batch has %d labels, and the limit is %d", len(batch.Labels), part.MaxBatch)
 	}
 	labels := make([]part.Label, len(batch.Labels))
 	for i, raw := range batch.Labels {
 		var err error
 		if labels[i], err = parseLabel(raw, p); err != nil {
-			return part.Batch{}, wire.Errorf(http.StatusBadRequest, "label %d: %v; nothing was saved", i+1, err)
+			return part.Batch{}, rpc.Errorf(http.StatusBadRequest, "label %d: %v; nothing was saved", i+1, err)
 		}
 	}
 	return part.Batch{Labels: labels, Partial: batch.Partial}, nil

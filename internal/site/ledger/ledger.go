@@ -18,14 +18,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/part"
-	"kestrel/internal/part/seglog"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -121,9 +121,9 @@ func (l *Ledger) SetPlan(p *plan.Plan) {
 func (l *Ledger) Mount(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+part.PathLabels, l.serveLabels)
 	mux.HandleFunc("POST "+part.PathTrace, l.serveTrace)
-	mux.Handle("POST "+part.PathShip, wire.Only(wire.Handle(l.receive), pki.Node))
-	mux.Handle("POST "+pathCopy, wire.Only(wire.Handle(l.serveCopy), pki.Site))
-	mux.Handle("POST "+pathPull, wire.Only(wire.Handle(l.servePull), pki.Site))
+	mux.Handle("POST "+part.PathShip, rpc.Only(rpc.Handle(l.receive), pki.Node))
+	mux.Handle("POST "+pathCopy, rpc.Only(rpc.Handle(l.serveCopy), pki.Site))
+	mux.Handle("POST "+pathPull, rpc.Only(rpc.Handle(l.servePull), pki.Site))
 }
 
 // Tallies returns the running rollouts' counts, fit to leave the plant. It never waits for the disk.

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/part"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
 )
 
 // limitFiles makes writes fail beyond a size of file, as near to a full disk as an ordinary user gets. It binds the whole

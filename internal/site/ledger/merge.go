@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
-	"kestrel/internal/boltfile"
+	"kestrel/internal/platform/boltfile"
 )
 
 const (

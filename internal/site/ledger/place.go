@@ -8,8 +8,8 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
-	"kestrel/internal/part"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
 )
 
 // catchUpTimeout bounds a batch's wait for the records of its lines.

@@ -20,10 +20,10 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/node/journal"
-	"kestrel/internal/part"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -71,7 +71,7 @@ type roundTripper func(*http.Request) (*http.Response, error)
 func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
 
 func (m *machine) client() *http.Client {
-	inner := wire.NewClient(m.id.ClientTLS(pki.Site, pki.Node), nil).Transport
+	inner := rpc.NewClient(m.id.ClientTLS(pki.Site, pki.Node), nil).Transport
 	return &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
 		if m.mute.Load() || m.frozen.Load() {
 			return nil, net.ErrClosed
@@ -104,7 +104,7 @@ func newPlant(t testing.TB, agents, nodes int) *plant {
 		p.check(ca.Issue(filepath.Join(dir, "id"), name))
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		m := &machine{name: name, id: must(pki.Load(filepath.Join(dir, "id"))), dir: filepath.Join(dir, "data"), addr: listener.Addr().String(), stop: func() {}}
-		wg.Go(func() { _ = wire.Serve(ctx, listener, m.id.ServerTLS(), m) })
+		wg.Go(func() { _ = rpc.Serve(ctx, listener, m.id.ServerTLS(), m) })
 		return m
 	}
 	v2 := plan.Release{Version: "v2", Since: rollout}
@@ -123,7 +123,7 @@ func newPlant(t testing.TB, agents, nodes int) *plant {
 		line := &p.plan.Lines[i/8]
 		p.nodes, line.Nodes = append(p.nodes, add(pki.NodeName(id))), append(line.Nodes, fleet.Node{ID: id})
 	}
-	p.person = wire.NewClient(must(pki.OperatorTLS(filepath.Join(root, "p01/site/1/id/ca.pem"), pki.Site)), nil)
+	p.person = rpc.NewClient(must(pki.OperatorTLS(filepath.Join(root, "p01/site/1/id/ca.pem"), pki.Site)), nil)
 	t.Cleanup(func() {
 		for _, m := range slices.Concat(p.nodes, p.agents) {
 			m.stop()
@@ -226,7 +226,7 @@ func authorize(r *http.Request, roles ...plan.Role) (string, error) {
 	if token := pki.BearerToken(r.Header); slices.Contains(roles, plan.Role(token)) {
 		return token, nil
 	}
-	return "", wire.Errorf(http.StatusForbidden, "wrong role")
+	return "", rpc.Errorf(http.StatusForbidden, "wrong role")
 }
 
 func (p *plant) decide(l plan.Local, evidence string) {
@@ -330,7 +330,7 @@ func (p *plant) label(a *machine, labels []part.Label) (saved part.Saved) {
 		resp := p.post(a, part.PathLabels, plan.Labels, must(json.Marshal(part.Batch{Labels: labels})))
 		defer resp.Body.Close()
 		if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusServiceUnavailable {
-			p.Fatal(wire.ReadError(resp))
+			p.Fatal(rpc.ReadError(resp))
 		}
 		return resp.StatusCode == http.StatusOK && json.NewDecoder(resp.Body).Decode(&saved) == nil
 	})
@@ -346,7 +346,7 @@ func (p *plant) openTrace(q part.Query, agents ...*machine) (*part.Trace, error)
 		resp := p.post(&machine{addr: addr}, part.PathTrace, plan.PlantOperator, must(json.Marshal(q)))
 		if resp.StatusCode != http.StatusOK {
 			defer resp.Body.Close()
-			return nil, wire.ReadError(resp)
+			return nil, rpc.ReadError(resp)
 		}
 		return resp.Body, nil
 	})
@@ -356,7 +356,7 @@ func (p *plant) trace(a *machine, q part.Query) (ids []string, gaps []part.Gap) 
 	p.Helper()
 	p.await("a trace", func() bool {
 		trace, err := p.openTrace(q, a)
-		if refusal, ok := errors.AsType[*wire.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
+		if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
 			return false
 		}
 		p.check(err)

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/part"
 	"kestrel/internal/pki"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -76,7 +76,7 @@ func (l *Ledger) take(node fleet.NodeID, c *chain, s part.Shipment) error {
 	for _, block := range s.Blocks {
 		h, records, err := l.decoder.Decode(block)
 		if err != nil || h.Node != node {
-			return wire.Errorf(http.StatusBadRequest, "%s sent a block that is another node's, or unreadable: %v", node, err)
+			return rpc.Errorf(http.StatusBadRequest, "%s sent a block that is another node's, or unreadable: %v", node, err)
 		}
 		if c.has(h) {
 			continue
@@ -197,7 +197,7 @@ func (l *Ledger) flush(ctx context.Context, chosen func(fleet.NodeID) bool) map[
 			continue
 		}
 		wg.Go(func() {
-			got, err := wire.Call[part.Flushed](ctx, l.Client, addr, part.PathFlush, struct{}{})
+			got, err := rpc.Call[part.Flushed](ctx, l.Client, addr, part.PathFlush, struct{}{})
 			if err != nil {
 				slog.Debug("flush a node's journal", "node", node, "error", err)
 				return

@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
-	"kestrel/internal/part"
-	"kestrel/internal/part/seglog"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/platform/clock"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
-	"kestrel/internal/part"
+	"kestrel/internal/plant/part"
 )
 
 // Serial numbers wrap and restart, so an id may name many parts. The index has the last one noted under the id's key,

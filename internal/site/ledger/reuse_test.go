@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/part"
 	"kestrel/internal/plan"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
 )
 
 func at(t time.Time) func(int, *part.Record) { return func(_ int, r *part.Record) { r.Time = t } }
@@ -41,7 +41,7 @@ func (p *plant) expectRefusal(labels []part.Label, want ...string) {
 	p.Helper()
 	resp := p.post(p.agents[0], part.PathLabels, plan.Labels, must(json.Marshal(part.Batch{Labels: labels})))
 	defer resp.Body.Close()
-	err := wire.ReadError(resp)
+	err := rpc.ReadError(resp)
 	for _, text := range want {
 		if resp.StatusCode != http.StatusConflict || !strings.Contains(err.Error(), text) {
 			p.Fatalf("got %s, %v; want %q", resp.Status, err, text)

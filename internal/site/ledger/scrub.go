@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"kestrel/internal/clock"
-	"kestrel/internal/part/seglog"
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/platform/clock"
 )
 
 const scrubEvery = time.Hour

@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"kestrel/internal/part"
-	"kestrel/internal/part/seglog"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
 )
 
 func TestDamagedLabelsAreFetchedAgain(t *testing.T) {

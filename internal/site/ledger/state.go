@@ -10,11 +10,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"kestrel/internal/clock"
 	"kestrel/internal/fleet"
-	"kestrel/internal/part"
-	"kestrel/internal/part/seglog"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/platform/clock"
 )
 
 const (

@@ -3,8 +3,8 @@ package ledger
 import (
 	"testing"
 
-	"kestrel/internal/clock"
-	"kestrel/internal/part"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 )
 
 func TestRecordsAreSyncedWithoutWaitingForACheckpoint(t *testing.T) {

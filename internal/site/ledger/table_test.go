@@ -10,7 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	"kestrel/internal/boltfile"
+	"kestrel/internal/platform/boltfile"
 )
 
 // tableOf writes a table with the given values, each of which is also its own key.

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/part"
-	"kestrel/internal/part/seglog"
 	"kestrel/internal/plan"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/rpc"
 )
 
 // recordDelay is how long a node may hold a verdict's record back for the second opinion.
@@ -33,7 +33,7 @@ type trace struct {
 func (l *Ledger) serveTrace(w http.ResponseWriter, r *http.Request) {
 	t, err := l.prepareTrace(w, r)
 	if err != nil {
-		wire.WriteError(w, err)
+		rpc.WriteError(w, err)
 		return
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
@@ -55,10 +55,10 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 		return t, err
 	}
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 1<<16)).Decode(&q); err != nil {
-		return t, wire.Errorf(http.StatusBadRequest, "read the query: %v", plainly(err))
+		return t, rpc.Errorf(http.StatusBadRequest, "read the query: %v", plainly(err))
 	}
 	if _, err := plan.ParseVersion(string(q.Version)); err != nil {
-		return t, wire.Errorf(http.StatusBadRequest, "%v", err)
+		return t, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	p := l.plan.Load()
 	if p == nil {
@@ -68,7 +68,7 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 	err = l.withTurn(r.Context(), func() error {
 		// A mistyped name must not read as a version that passed nothing.
 		if !l.counts.knows(q.Version) {
-			return wire.Errorf(http.StatusNotFound, "plant %s knows of no version %s", p.Plant, q.Version)
+			return rpc.Errorf(http.StatusNotFound, "plant %s knows of no version %s", p.Plant, q.Version)
 		}
 		l.heed()
 		t = trace{q, l.state.gaps(q, l.counts.release(q.Version), p, flushed), l.records.Read(seglog.Position{})}

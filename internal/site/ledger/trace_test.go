@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/part"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
 )
 
 func (p *plant) expectTrace(a *machine, q part.Query, parts int, causes ...part.GapCause) {

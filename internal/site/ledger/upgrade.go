@@ -8,7 +8,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
-	"kestrel/internal/boltfile"
+	"kestrel/internal/platform/boltfile"
 )
 
 // boltFormat is the index that was a few bbolt files. Any older one is rebuilt from the logs.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/part"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
 )
 
 func passAll(_ int, r *part.Record) { r.Reject = false }

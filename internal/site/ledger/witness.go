@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"kestrel/internal/health"
-	"kestrel/internal/part"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
 )
 
 // maxStarts is how many of its starts an agent remembers. One that HQ names and it has dropped counts as forgotten.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"kestrel/internal/health"
-	"kestrel/internal/part"
+	"kestrel/internal/plant/part"
 )
 
 // report has HQ remember the first agent's claim.

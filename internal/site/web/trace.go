@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/part"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/web"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
+	"kestrel/internal/ui"
 )
 
 // shownParts is how many parts the page lists. A trace may have many millions, which are for the download.
@@ -36,7 +36,7 @@ type tracePage struct {
 	Parts    []tracedPart
 	// More says that the download has more than Parts.
 	More     bool
-	Gaps     web.Folded[part.Gap]
+	Gaps     ui.Folded[part.Gap]
 	Download string
 }
 
@@ -46,19 +46,19 @@ type tracedPart struct {
 	Node       fleet.NodeID
 }
 
-func parseQuery(v *web.Visit) (q part.Query, _ error) {
+func parseQuery(v *ui.Visit) (q part.Query, _ error) {
 	var faults [2]error
 	q.Suspect, q.Part = v.FormValue("suspect") != "", strings.TrimSpace(v.FormValue("part"))
 	q.Version, faults[0] = plan.ParseVersion(strings.TrimSpace(v.FormValue("version")))
 	q.From, q.To, faults[1] = part.ParseRange("From", v.FormValue("from"), "To", v.FormValue("to"))
 	if err := errors.Join(faults[:]...); err != nil {
-		return q, wire.Errorf(http.StatusBadRequest, "%v", err)
+		return q, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	return q, nil
 }
 
 // read asks every agent's API for the visit's trace, and hands it to use.
-func (p *pages) read(v *web.Visit, use func(part.Query, *part.Trace) error) error {
+func (p *pages) read(v *ui.Visit, use func(part.Query, *part.Trace) error) error {
 	q, err := parseQuery(v)
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ func (p *pages) read(v *web.Visit, use func(part.Query, *part.Trace) error) erro
 		return err
 	}
 	// A scan may find nothing to send for minutes, so only pings can tell it from an agent that has frozen.
-	others := wire.CallTrusted(p.Identity, wire.NewCommandClient(p.Identity.ClientTLS(pki.Site), p.Proxy))
+	others := rpc.CallTrusted(p.Identity, rpc.NewCommandClient(p.Identity.ClientTLS(pki.Site), p.Proxy))
 	defer others.CloseIdleConnections()
 	const self = "agent"
 	trace, err := part.OpenTrace(v.Context(), q, append([]string{self}, p.Others...), func(ctx context.Context, agent string) (io.ReadCloser, error) {
@@ -79,7 +79,7 @@ func (p *pages) read(v *web.Visit, use func(part.Query, *part.Trace) error) erro
 		req.Header.Set("Authorization", "Bearer "+v.Token)
 		client := others
 		if agent == self {
-			client = wire.Loopback(p.api, v.Token)
+			client = rpc.Loopback(p.api, v.Token)
 		}
 		resp, err := client.Do(req)
 		if err != nil {
@@ -87,7 +87,7 @@ func (p *pages) read(v *web.Visit, use func(part.Query, *part.Trace) error) erro
 		}
 		if resp.StatusCode != http.StatusOK {
 			defer resp.Body.Close()
-			return nil, wire.ReadError(resp)
+			return nil, rpc.ReadError(resp)
 		}
 		return resp.Body, nil
 	})
@@ -98,7 +98,7 @@ func (p *pages) read(v *web.Visit, use func(part.Query, *part.Trace) error) erro
 	return use(q, trace)
 }
 
-func (p *pages) trace(v *web.Visit) (web.Page, error) {
+func (p *pages) trace(v *ui.Visit) (ui.Page, error) {
 	versions := slices.Concat(p.Status().Withdrawn, slices.Collect(maps.Keys(p.Memory().Plan.Models)))
 	slices.Sort(versions)
 	page := tracePage{Versions: slices.Compact(versions), Download: "/trace.csv?" + v.URL.Query().Encode()}
@@ -109,7 +109,7 @@ func (p *pages) trace(v *web.Visit) (web.Page, error) {
 			page.Refusal = err.Error()
 		}
 	}
-	return web.Page{Template: "trace", Title: "Trace", Section: "Trace", Data: page}, nil
+	return ui.Page{Template: "trace", Title: "Trace", Section: "Trace", Data: page}, nil
 }
 
 func (page *tracePage) fill(_ part.Query, trace *part.Trace) error {
@@ -120,14 +120,14 @@ func (page *tracePage) fill(_ part.Query, trace *part.Trace) error {
 		page.Parts = append(page.Parts, tracedPart{strings.Clone(r.ID), r.SecondOpinion(), r.Time, node})
 		return nil
 	})
-	if page.Gaps = web.Fold(trace.Gaps); page.More {
+	if page.Gaps = ui.Fold(trace.Gaps); page.More {
 		return nil
 	}
 	return err
 }
 
 // download streams the trace as CSV. A file that may lack parts says so in its name.
-func (p *pages) download(w http.ResponseWriter, v *web.Visit) error {
+func (p *pages) download(w http.ResponseWriter, v *ui.Visit) error {
 	return p.read(v, func(q part.Query, trace *part.Trace) error {
 		name, known := fmt.Sprintf("%s-%s", p.Identity.Name.Plant(), q.Version), len(trace.Gaps)
 		if q.Suspect {

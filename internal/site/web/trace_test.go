@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/part"
 	"kestrel/internal/pki"
-	"kestrel/internal/web"
-	"kestrel/internal/wire"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
+	"kestrel/internal/ui"
 )
 
 // freezer is a listener whose connections stay open and send nothing once it is frozen.
@@ -68,7 +68,7 @@ func TestATraceGoesOnWithoutAnAgentThatFreezes(t *testing.T) {
 	ctx, cancel := context.WithTimeoutCause(t.Context(), time.Minute, errors.New("the trace waits for the frozen agent"))
 	defer cancel()
 	serving.Go(func() {
-		_ = wire.Serve(ctx, other, ids[1].ServerTLS(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = rpc.Serve(ctx, other, ids[1].ServerTLS(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			_ = errors.Join(part.TraceWriter{W: w}.Gaps(nil), http.NewResponseController(w).Flush())
 			<-r.Context().Done()
 		}))
@@ -77,7 +77,7 @@ func TestATraceGoesOnWithoutAnAgentThatFreezes(t *testing.T) {
 		out := part.TraceWriter{W: w}
 		_ = errors.Join(out.Gaps([]part.Gap{{Cause: part.Lost}}), out.End(nil))
 	})}
-	visit := &web.Visit{Request: httptest.NewRequestWithContext(ctx, http.MethodGet, "/trace?version=v2", nil)}
+	visit := &ui.Visit{Request: httptest.NewRequestWithContext(ctx, http.MethodGet, "/trace?version=v2", nil)}
 	check(p.read(visit, func(_ part.Query, trace *part.Trace) error {
 		if len(trace.Gaps) != 0 {
 			t.Errorf("with both agents the gaps are %v", trace.Gaps)

@@ -15,15 +15,15 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/fence"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/status"
-	"kestrel/internal/web"
-	"kestrel/internal/wire"
-	"kestrel/internal/words"
+	"kestrel/internal/plan/fence"
+	"kestrel/internal/plan/preview"
+	"kestrel/internal/rpc"
+	"kestrel/internal/ui"
+	"kestrel/internal/ui/words"
 )
 
 //go:embed templates
@@ -37,7 +37,7 @@ type Agent struct {
 	Proxy     *url.URL
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Status and Memory are called only once a token has been accepted, and so once there is a plan.
-	Status func() wire.PlantStatus
+	Status func() api.SiteStatus
 	Memory func() fence.Memory
 }
 
@@ -49,11 +49,11 @@ type pages struct {
 // Mount adds the pages to a mux that serves the agent's API.
 func Mount(mux *http.ServeMux, agent Agent) {
 	p, plant := &pages{agent, mux}, string(agent.Identity.Name.Plant())
-	room := web.New(mux, web.Options{
-		Key: agent.Identity.SessionKey(), SignOuts: web.SignOutFile(filepath.Join(agent.Identity.Dir(), "sign-outs.json")),
+	room := ui.New(mux, ui.Options{
+		Key: agent.Identity.SessionKey(), SignOuts: ui.SignOutFile(filepath.Join(agent.Identity.Dir(), "sign-outs.json")),
 		Place: "Plant " + plant, Server: "This site agent",
 		Others: agent.Others, Templates: templates, Identify: p.identify,
-		Nav:       []web.Link{{Name: "Plant", Path: "/"}, {Name: "Trace", Path: "/trace"}},
+		Nav:       []ui.Link{{Name: "Plant", Path: "/"}, {Name: "Trace", Path: "/trace"}},
 		PlantPath: func(fleet.PlantID) string { return "/" },
 	})
 	room.Show("/{$}", p.plant)
@@ -70,24 +70,24 @@ func (p *pages) identify(ctx context.Context, token string) (api.Caller, error) 
 	return api.Caller{Name: name, Role: plan.PlantOperator}, err
 }
 
-func (p *pages) palette(s wire.PlantStatus) *web.Palette {
+func (p *pages) palette(s api.SiteStatus) *ui.Palette {
 	var candidates []plan.Version
 	for _, r := range p.Memory().Plan.Rollouts {
 		candidates = append(candidates, r.Version)
 	}
-	return web.NewPalette(s.Nodes, candidates, s.Withdrawn)
+	return ui.NewPalette(s.Nodes, candidates, s.Withdrawn)
 }
 
 // plantPage is the agent's view of its plant.
 type plantPage struct {
-	wire.PlantStatus
+	api.SiteStatus
 	Headline, Link, Download words.Note
-	Legend                   []web.Key
-	Lines                    []web.Line
-	Concerns                 web.Folded[web.Concern]
+	Legend                   []ui.Key
+	Lines                    []ui.Line
+	Concerns                 ui.Folded[ui.Concern]
 }
 
-func (p *pages) plant(*web.Visit) (web.Page, error) {
+func (p *pages) plant(*ui.Visit) (ui.Page, error) {
 	const shownDecisions = 50
 	s := p.Status()
 	s.Audit = s.Decisions()
@@ -95,47 +95,47 @@ func (p *pages) plant(*web.Visit) (web.Page, error) {
 	s.Audit = s.Audit[:min(len(s.Audit), shownDecisions)]
 	palette := p.palette(s)
 	page := plantPage{
-		PlantStatus: s, Headline: web.Headline(s.Nodes, palette), Link: words.Link(s),
-		Legend: palette.Legend(s.Nodes), Lines: palette.Lines(s.Nodes), Concerns: web.Fold(web.Troubles(s.Nodes)),
+		SiteStatus: s, Headline: ui.Headline(s.Nodes, palette), Link: words.Link(s),
+		Legend: palette.Legend(s.Nodes), Lines: palette.Lines(s.Nodes), Concerns: ui.Fold(ui.Troubles(s.Nodes)),
 	}
 	if s.Fetch.Version != "" {
 		page.Download = words.Fetch(s.Fetch)
 	}
-	return web.Page{Template: "plant", Title: page.Headline.Text, Section: "Plant", Every: time.Second, Data: page}, nil
+	return ui.Page{Template: "plant", Title: page.Headline.Text, Section: "Plant", Every: time.Second, Data: page}, nil
 }
 
-func (p *pages) chooseRollback(*web.Visit) (web.Page, error) {
+func (p *pages) chooseRollback(*ui.Visit) (ui.Page, error) {
 	s := p.Status()
-	return web.Page{Template: "choose", Title: "Roll back", Data: p.palette(s).Choices(s.Nodes)}, nil
+	return ui.Page{Template: "choose", Title: "Roll back", Data: p.palette(s).Choices(s.Nodes)}, nil
 }
 
 // rollback shows what a local rollback would do, or once it is made, how far it has come.
-func (p *pages) rollback(v *web.Visit) (web.Page, error) {
+func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 	version, s, memory := plan.Version(v.PathValue("version")), p.Status(), p.Memory()
 	if slices.Contains(s.Withdrawn, version) {
-		return web.Page{Template: "rollback", Title: "Rollback of " + string(version), Every: time.Second / 4, Data: progress(s, version)}, nil
+		return ui.Page{Template: "rollback", Title: "Rollback of " + string(version), Every: time.Second / 4, Data: progress(s, version)}, nil
 	}
 	if _, listed := memory.Plan.Models[version]; !listed {
-		return web.Page{}, wire.Errorf(http.StatusNotFound, "plant %s has no version %.80q", s.Plant, version)
+		return ui.Page{}, rpc.Errorf(http.StatusNotFound, "plant %s has no version %.80q", s.Plant, version)
 	}
 	serves := map[fleet.NodeID]bool{}
 	for _, n := range s.Nodes {
 		serves[n.ID] = n.Version == version
 	}
-	preview := status.RollbackPreview{Version: version}
-	preview.AddPlant(memory, func(id fleet.NodeID) bool { return serves[id] })
-	return web.Page{Template: "confirm", Title: fmt.Sprintf("Roll back %s?", version), Every: time.Second, Data: preview}, nil
+	outcome := api.RollbackPreview{Version: version}
+	preview.AddPlant(&outcome, memory, func(id fleet.NodeID) bool { return serves[id] })
+	return ui.Page{Template: "confirm", Title: fmt.Sprintf("Roll back %s?", version), Every: time.Second, Data: outcome}, nil
 }
 
 // progress counts the nodes that have left a version. A silent one has not, whatever it last said.
-func progress(s wire.PlantStatus, version plan.Version) status.RollbackStatus {
-	r := status.RollbackStatus{Version: version}
-	for _, n := range slices.DeleteFunc(s.Nodes, web.Resting) {
+func progress(s api.SiteStatus, version plan.Version) api.RollbackStatus {
+	r := api.RollbackStatus{Version: version}
+	for _, n := range slices.DeleteFunc(s.Nodes, ui.Resting) {
 		r.Nodes++
 		if n.Version == version {
 			r.Serving++
 		}
-		obstacle := status.Obstacle{Scope: fleet.Scope(n.ID), Reason: cmp.Or(n.Reason, "has not confirmed yet")}
+		obstacle := api.Obstacle{Scope: fleet.Scope(n.ID), Reason: cmp.Or(n.Reason, "has not confirmed yet")}
 		switch {
 		case n.Version == version && n.State == health.Refused:
 			r.Refused = append(r.Refused, obstacle)
@@ -149,11 +149,11 @@ func progress(s wire.PlantStatus, version plan.Version) status.RollbackStatus {
 	return r
 }
 
-func (p *pages) rollBack(v *web.Visit) (next string, _ error) {
-	order := wire.Order{Kind: plan.OperatorRollback, Version: plan.Version(v.PathValue("version")), Reason: v.PostFormValue("reason")}
-	_, err := wire.Call[wire.Audit](v.Context(), wire.Loopback(p.api, v.Token), "agent", wire.PathPlantOrder, order)
-	if refusal, ok := errors.AsType[*wire.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
-		return "", &web.Problem{Status: refusal.Status, Title: "The rollback is not safely saved yet", Cause: refusal.Message + " by reloading this page."}
+func (p *pages) rollBack(v *ui.Visit) (next string, _ error) {
+	order := api.Order{Kind: plan.OperatorRollback, Version: plan.Version(v.PathValue("version")), Reason: v.PostFormValue("reason")}
+	_, err := rpc.Call[api.Audit](v.Context(), rpc.Loopback(p.api, v.Token), "agent", api.PathPlantOrder, order)
+	if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
+		return "", &ui.Problem{Status: refusal.Status, Title: "The rollback is not safely saved yet", Cause: refusal.Message + " by reloading this page."}
 	}
 	return "/rollbacks/" + string(order.Version), err
 }

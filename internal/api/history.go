@@ -1,0 +1,70 @@
+package api
+
+import (
+	"time"
+
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+)
+
+// Result returns the answer to the request that made the change.
+func (e *Entry) Result() Result {
+	return Result{Epoch: e.Epoch, Changed: true, Version: e.Version, Summary: e.Summary, Details: e.Details}
+}
+
+// Entry is one change in the audit history.
+type Entry struct {
+	// Seq numbers the entries from 1.
+	Seq uint64 `json:"seq"`
+	// Epoch is the fleet's epoch after the change.
+	Epoch plan.Epoch `json:"epoch"`
+	// Time is the leader's wall clock. It is for people, and decides nothing.
+	Time time.Time `json:"time"`
+	// By is a token's name, ByGate, a plant's id, or the name of the replica that enrolled machines.
+	By      string       `json:"by"`
+	Action  Action       `json:"action"`
+	Version plan.Version `json:"version,omitempty"`
+	// Summary says what happened in one line, and Details lists what followed from it.
+	Summary string   `json:"summary"`
+	Details []string `json:"details,omitempty"`
+	// Reason is what the operator or the gate gave. An operator's is their own text, so escape it for display.
+	Reason   string         `json:"reason,omitempty"`
+	Evidence *gate.Evidence `json:"evidence,omitempty"`
+	// Request is the id of the request, and Command the hash of what it asked for.
+	Request string `json:"request,omitempty"`
+	Command string `json:"command_hash,omitempty"`
+}
+
+// ByGate is the author of the changes that HQ makes by itself.
+const ByGate = "gate"
+
+// Action is a kind of change.
+type Action string
+
+// The actions. Those from ActionPass on are not an operator's commands at HQ.
+const (
+	ActionPublish       Action = "publish"
+	ActionDeleteModel   Action = "delete_model"
+	ActionApplyFleet    Action = "apply_fleet"
+	ActionStart         Action = "start"
+	ActionPause         Action = "pause"
+	ActionResume        Action = "resume"
+	ActionApprove       Action = "approve"
+	ActionCancel        Action = "cancel"
+	ActionExcuse        Action = "excuse"
+	ActionAdvance       Action = "advance"
+	ActionRollback      Action = "rollback"
+	ActionCreateToken   Action = "create_token"
+	ActionRevokeToken   Action = "revoke_token"
+	ActionAddWebhook    Action = "add_webhook"
+	ActionRemoveWebhook Action = "remove_webhook"
+	ActionRevokeMachine Action = "revoke_machine"
+	ActionRotateKey     Action = "rotate_plan_key"
+	ActionRestore       Action = "restore"
+	ActionPass          Action = "pass_wave"
+	ActionConfirm       Action = "confirm_rollback"
+	ActionLocal         Action = "local_decision"
+	ActionMerge         Action = "merge_plan"
+	ActionEnrol         Action = "enrol"
+	ActionWitness       Action = "agent_start"
+)

@@ -1,0 +1,188 @@
+package hqclient
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+)
+
+const (
+	// connectPatience is how long a call waits for its first connection to any replica.
+	connectPatience = 5 * time.Second
+	// answerPatience outlasts a replica's own Patience, so that the replica's explanation arrives first.
+	answerPatience = api.Patience + api.MaxWatch + 2*time.Second
+	// staleGrace is how long a stale answer waits to be bettered by a replica that has a majority.
+	staleGrace = time.Second
+	// resendGap is the pause before a request whose connection was lost is sent again.
+	resendGap = 200 * time.Millisecond
+	// maxAnswer is several times the status of 30,000 nodes.
+	maxAnswer = 256 << 20
+)
+
+// A call fails with a *wire.Error if HQ refused it, and otherwise with one of these.
+var (
+	// ErrOutcomeUnknown marks a change that HQ may or may not have made. Any other error means that it was not made.
+	ErrOutcomeUnknown = errors.New("the outcome is unknown")
+	// ErrUnavailable marks a call that no replica could serve: none answered, or those that did have no majority.
+	ErrUnavailable = errors.New("HQ is unavailable")
+)
+
+// request is one call, as it is sent to every replica.
+type request struct {
+	method, path string
+	body         []byte
+	// changes says that the call is no mere read.
+	changes bool
+	// headStart is how long the replica that answered last has the call to itself.
+	headStart time.Duration
+}
+
+// attempt is what came of sending a request to one replica.
+type attempt struct {
+	replica int
+	header  http.Header
+	body    []byte
+	err     error
+	// sent says that the replica may have received the request.
+	sent bool
+}
+
+// answered reports whether the replica gave a result or a refusal, rather than an excuse.
+func (a attempt) answered() bool {
+	return !a.lost() && rpc.StatusOf(a.err) != http.StatusServiceUnavailable
+}
+
+// lost reports whether the request may have done anything, for all that the client knows.
+func (a attempt) lost() bool {
+	return a.err != nil && rpc.StatusOf(a.err) == 0 || rpc.StatusOf(a.err) == http.StatusGatewayTimeout
+}
+
+// race sends the request to all replicas under one request id, and takes the first answer that has a majority behind it.
+// Trying them in turn would lose a timeout to each frozen one.
+func (c *Client) race(parent context.Context, req request) attempt {
+	ctx, cancel := context.WithTimeoutCause(parent, req.headStart+answerPatience, errors.New("no answer"))
+	var racers sync.WaitGroup
+	defer racers.Wait()
+	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	unconnected := time.AfterFunc(req.headStart+connectPatience, func() { giveUp(errors.New("no connection")) })
+	defer unconnected.Stop()
+
+	id, favourite := rand.Text(), int(c.favourite.Load())
+	attempts := make(chan attempt, len(c.replicas))
+	headStart, endHeadStart := context.WithCancel(ctx)
+	defer endHeadStart()
+	for i := range c.replicas {
+		racers.Go(func() {
+			if i != favourite && req.headStart > 0 {
+				clock.Sleep(headStart, req.headStart)
+			}
+			attempts <- c.insist(ctx, i, id, req, func() { unconnected.Stop() })
+		})
+	}
+
+	var failed []attempt
+	var stale *attempt
+	for range c.replicas {
+		a := <-attempts
+		endHeadStart()
+		switch {
+		case !a.answered():
+			failed = append(failed, a)
+		case a.header.Get(api.HeaderStale) == "":
+			c.favourite.Store(int32(a.replica))
+			return a
+		case stale == nil || stale.err != nil:
+			stale = &a
+			defer time.AfterFunc(staleGrace, cancel).Stop()
+		}
+	}
+	if stale != nil && (stale.err == nil || !req.changes) {
+		return *stale
+	}
+	if stale != nil {
+		failed = append(failed, *stale)
+	}
+	return attempt{err: c.explain(parent, req, failed)}
+}
+
+// insist sends the request again if its connection is lost, which the request id makes safe. A read gets one more try.
+// A change gets them until ctx ends, because only a majority can say what became of the first.
+func (c *Client) insist(ctx context.Context, replica int, id string, req request, connected func()) attempt {
+	first := c.send(ctx, replica, id, req, connected)
+	if !first.sent || first.err == nil || rpc.StatusOf(first.err) != 0 {
+		return first
+	}
+	for clock.Sleep(ctx, resendGap) {
+		if a := c.send(ctx, replica, id, req, connected); !req.changes || a.answered() && a.header.Get(api.HeaderStale) == "" {
+			return a
+		}
+	}
+	return first
+}
+
+func (c *Client) send(ctx context.Context, replica int, id string, req request, connected func()) attempt {
+	var sent atomic.Bool
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		sent.Store(true)
+		connected()
+	}})
+	a := attempt{replica: replica}
+	resp, err := c.do(traced, c.calls, replica, req.method, req.path, id, bytes.NewReader(req.body))
+	if err == nil {
+		defer resp.Body.Close()
+		a.header = resp.Header
+		if resp.StatusCode == http.StatusOK {
+			a.body, err = io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
+		} else {
+			err = rpc.ReadError(resp)
+		}
+	}
+	a.err, a.sent = err, sent.Load()
+	return a
+}
+
+func (c *Client) do(ctx context.Context, client *http.Client, replica int, method, path, id string, body io.Reader) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, "https://"+c.replicas[replica]+path, body)
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Authorization", "Bearer "+c.token)
+	req.Header.Set(api.HeaderRequestID, id)
+	resp, err := client.Do(req)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		err = failure.Err
+	}
+	return resp, err
+}
+
+// explain says why no replica answered, and whether a change may have been made all the same.
+func (c *Client) explain(ctx context.Context, req request, failed []attempt) error {
+	kind := ErrUnavailable
+	lines := make([]string, len(c.replicas))
+	for _, a := range failed {
+		if req.changes && a.sent && a.lost() {
+			kind = ErrOutcomeUnknown
+		}
+		lines[a.replica] = fmt.Sprintf("\n  %s: %v", c.replicas[a.replica], a.err)
+	}
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", kind, ctx.Err())
+	}
+	return fmt.Errorf("%w:%s", kind, strings.Join(lines, ""))
+}

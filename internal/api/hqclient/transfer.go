@@ -1,0 +1,167 @@
+package hqclient
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/modelstore"
+	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
+)
+
+// copyPatience is how long a publish waits for a majority of replicas to copy the model.
+const copyPatience = time.Hour
+
+// Publish uploads a scanned model and names it. It returns once a majority of replicas holds the verified bytes and the
+// name is committed. progress, which may be nil, hears how many of upload.Len() bytes have been sent; it starts again
+// from zero if the replica fails, and is not called if HQ has the version already.
+func (c *Client) Publish(ctx context.Context, v plan.Version, upload *modelstore.Upload, o api.Options, progress func(sent int64)) (api.Result, error) {
+	req := api.PublishRequest{Options: o, Model: upload.Model}
+	// A name that will be refused should not cost an upload first.
+	preview, err := call[api.Result](ctx, c, request{method: http.MethodPost, path: pathOf("previews/models", v)}, req)
+	if err != nil {
+		return api.Result{}, err
+	}
+	if !preview.Changed {
+		if result, err := c.name(ctx, v, req); rpc.StatusOf(err) != http.StatusPreconditionFailed {
+			return result, err
+		}
+	}
+	err = c.inTurn(ctx, func(replica int) error {
+		body := upload.Open()
+		defer body.Close()
+		return c.transfer(ctx, replica, http.MethodPost, "/v1/uploads", body, io.Discard, progress)
+	})
+	if err != nil {
+		return api.Result{}, err
+	}
+	return c.name(ctx, v, req)
+}
+
+func (c *Client) name(ctx context.Context, v plan.Version, req api.PublishRequest) (api.Result, error) {
+	for deadline := time.Now().Add(copyPatience); ; {
+		result, err := c.change(ctx, http.MethodPut, pathOf("models", v), req)
+		if rpc.StatusOf(err) != http.StatusTooEarly || time.Now().After(deadline) {
+			return result, err
+		}
+	}
+}
+
+// Backup writes HQ's state, history and models to w. After an error, what it wrote is of no use.
+func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+	return c.inTurn(ctx, func(replica int) error {
+		out := &tap{Writer: w, moved: func(int64) {}}
+		err := c.transfer(ctx, replica, http.MethodGet, "/v1/backup", nil, out, nil)
+		if err != nil && out.total > 0 {
+			return final{fmt.Errorf("the backup broke off: %w", err)}
+		}
+		return err
+	})
+}
+
+// Restore makes a backup HQ's state. A majority of replicas must be running, though they need not have a leader.
+func (c *Client) Restore(ctx context.Context, backup io.Reader, q api.RestoreQuery) (api.Result, error) {
+	query := url.Values{"reason": {q.Reason}, "replace": {strconv.FormatBool(q.Replace)}}
+	return c.intervene(ctx, http.MethodPut, "/v1/backup?"+query.Encode(), backup)
+}
+
+// ForceStart starts replicas that wait for one that will never return. Acknowledged changes may be lost.
+func (c *Client) ForceStart(ctx context.Context, reason string) (api.Result, error) {
+	return c.intervene(ctx, http.MethodPost, "/v1/force-start?reason="+url.QueryEscape(reason), nil)
+}
+
+// intervene makes a change from outside the log. Only one replica is asked, since two would compete.
+func (c *Client) intervene(ctx context.Context, method, path string, body io.Reader) (api.Result, error) {
+	probe := c.race(ctx, request{method: http.MethodGet, path: pathReplica})
+	if probe.err != nil {
+		return api.Result{}, probe.err
+	}
+	var answer bytes.Buffer
+	a := attempt{replica: probe.replica, sent: true}
+	if probe.header.Get(api.HeaderStale) != "" {
+		// Without a majority the first to answer may be on an empty disk, and know neither the token nor what has been revoked.
+		views := c.Replicas(ctx)
+		for i, view := range views {
+			if view.Epoch > views[a.replica].Epoch {
+				a.replica = i
+			}
+		}
+	}
+	if a.err = c.transfer(ctx, a.replica, method, path, body, &answer, nil); !a.answered() {
+		return api.Result{}, c.explain(ctx, request{changes: true}, []attempt{a})
+	}
+	a.body = answer.Bytes()
+	return decode[api.Result](a)
+}
+
+// final marks an error after which no other replica should be tried.
+type final struct{ error }
+
+// inTurn tries a transfer on one replica after another, starting with one that has just answered.
+func (c *Client) inTurn(ctx context.Context, try func(replica int) error) error {
+	probe := c.race(ctx, request{method: http.MethodGet, path: pathReplica})
+	if probe.err != nil {
+		return probe.err
+	}
+	var failed []attempt
+	for i := range c.replicas {
+		a := attempt{replica: (probe.replica + i) % len(c.replicas)}
+		a.err = try(a.replica)
+		if last, ok := errors.AsType[final](a.err); ok {
+			return last.error
+		}
+		if errors.Is(a.err, modelstore.ErrBadModel) || a.answered() && rpc.StatusOf(a.err) != http.StatusInsufficientStorage {
+			return a.err
+		}
+		failed = append(failed, a)
+	}
+	return c.explain(ctx, request{}, failed)
+}
+
+// transfer streams a request's body to one replica and its answer to out. It ends once no byte has moved for MaxStall.
+func (c *Client) transfer(ctx context.Context, replica int, method, path string, body io.Reader, out io.Writer, progress func(int64)) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(api.MaxStall, func() { cancel(fmt.Errorf("no byte has moved for %v", api.MaxStall)) })
+	defer watchdog.Stop()
+	if body != nil {
+		body = io.TeeReader(body, &tap{Writer: io.Discard, moved: func(total int64) {
+			watchdog.Reset(api.MaxStall)
+			if progress != nil && ctx.Err() == nil {
+				progress(total)
+			}
+		}})
+	}
+	resp, err := c.do(ctx, c.bulk, replica, method, path, rand.Text(), body)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return rpc.ReadError(resp)
+	}
+	_, err = io.Copy(&tap{Writer: out, moved: func(int64) { watchdog.Reset(api.MaxStall) }}, resp.Body)
+	return err
+}
+
+// tap tells how many bytes have been offered to a writer.
+type tap struct {
+	io.Writer
+	total int64
+	moved func(total int64)
+}
+
+func (t *tap) Write(p []byte) (int, error) {
+	t.total += int64(len(p))
+	t.moved(t.total)
+	return t.Writer.Write(p)
+}

@@ -1,0 +1,88 @@
+package api
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// The calls that a plant's own operator makes to a site agent, with a bearer token. They work while HQ is cut off.
+const (
+	// PathPlantStatus answers a GET with a SiteStatus.
+	PathPlantStatus = "/v1/status"
+	// PathPlantOrder takes a posted Order and gives a Receipt, once two disks hold the decision.
+	// 503 means that the outcome is unknown; sending the order again is safe.
+	PathPlantOrder = "/v1/orders"
+)
+
+// Order is a decision by a plant's operator.
+type Order struct {
+	// Kind is OperatorRollback with a Version, AllowStop with a Line, or StartNode with a Node.
+	Kind    plan.LocalKind `json:"kind"`
+	Version plan.Version   `json:"version,omitempty"`
+	Line    fleet.LineID   `json:"line,omitempty"`
+	Node    fleet.NodeID   `json:"node,omitempty"`
+	Reason  string         `json:"reason"`
+}
+
+// Audit records who took a local decision and why. It stays in the plant.
+type Audit struct {
+	Order
+	Time time.Time `json:"time"`
+	By   string    `json:"by"`
+	// Rollout and Wave tell one tripwire from the next.
+	Rollout plan.Epoch `json:"rollout,omitempty"`
+	Wave    int        `json:"wave,omitempty"`
+}
+
+// Receipt is the answer to an order that two disks hold.
+type Receipt struct {
+	Audit
+	// AuditDisks is how many site agents have saved who gave the order and why. Nodes keep only the decision.
+	AuditDisks int `json:"audit_disks"`
+	// Held lists the lines that a rollback has left with no good version.
+	Held []fleet.LineID `json:"held,omitempty"`
+}
+
+// SiteStatus is one site agent's view of its plant.
+type SiteStatus struct {
+	Plant fleet.PlantID `json:"plant"`
+	Agent string        `json:"agent"`
+	Epoch plan.Epoch    `json:"epoch"`
+	// Connected says whether HQ has answered lately. HQAge is the time since it last did, or since the agent started.
+	Connected bool         `json:"connected"`
+	HQAge     float64      `json:"hq_age_s"`
+	Fetch     health.Fetch `json:"fetch,omitzero"`
+	Nodes     []NodeStatus `json:"nodes"`
+	// Withdrawn lists the versions that HQ or the plant has rolled back.
+	Withdrawn []plan.Version `json:"withdrawn"`
+	Locals    plan.Locals    `json:"local_decisions"`
+	Audit     []Audit        `json:"audit"`
+}
+
+// Decisions returns the audit with each decision of the plant's counts once, although every agent takes it by itself.
+// One whose entry this agent lacks comes first, without a time.
+func (s SiteStatus) Decisions() []Audit {
+	var all []Audit
+	listed := func(e Audit) bool {
+		return slices.ContainsFunc(all, func(o Audit) bool {
+			return o.Kind == e.Kind && o.Version == e.Version && o.Rollout == e.Rollout && o.Wave == e.Wave
+		})
+	}
+	byCounts := func(kind plan.LocalKind) bool { return kind == plan.CountsRollback || kind == plan.Tripwire }
+	for _, e := range s.Audit {
+		if !byCounts(e.Kind) || !listed(e) {
+			all = append(all, e)
+		}
+	}
+	for _, l := range slices.Backward(s.Locals) {
+		e := Audit{Order: Order{Kind: l.Kind, Version: l.Version, Line: l.Line}, By: "the plant's counts", Rollout: l.Rollout, Wave: l.Wave}
+		if byCounts(e.Kind) && !listed(e) {
+			all = slices.Insert(all, 0, e)
+		}
+	}
+	return all
+}

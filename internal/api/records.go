@@ -1,0 +1,81 @@
+package api
+
+import (
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// Result is the answer to a request.
+type Result struct {
+	// Epoch is the fleet's epoch once the request holds.
+	Epoch plan.Epoch `json:"epoch"`
+	// Changed is false if all was already as asked. A retry gets the first attempt's result.
+	Changed bool         `json:"changed"`
+	Version plan.Version `json:"version,omitempty"`
+	Summary string       `json:"summary"`
+	Details []string     `json:"details,omitempty"`
+}
+
+// MachineRecord is the site agent or node that holds a name, or held it last.
+type MachineRecord struct {
+	Name string     `json:"name"`
+	Key  plan.KeyID `json:"key"`
+	// Host is the name or address that a site agent's certificates carry, if any. It is fixed when the key enrols.
+	Host string `json:"host,omitempty"`
+	// Token is the name of the join token that it showed. It is empty if HQ lost the record in a restore.
+	Token    string    `json:"token,omitempty"`
+	Enrolled time.Time `json:"enrolled"`
+	// Expires is when its newest certificate ends.
+	Expires time.Time `json:"expires"`
+}
+
+// ModelRecord is a published version.
+type ModelRecord struct {
+	plan.Model
+	Version   plan.Version `json:"version"`
+	Published time.Time    `json:"published"`
+	By        string       `json:"by"`
+	// From is the version whose bytes this one repeats.
+	From plan.Version `json:"from,omitempty"`
+	// Used is the Seq of the change that published it or last made it good. Clean-up takes the lowest first.
+	Used uint64 `json:"used"`
+	// Proven says that it has been good on some line.
+	Proven bool `json:"proven,omitempty"`
+	// Stopgap says that it became so only because those lines had nothing else.
+	Stopgap bool `json:"stopgap,omitempty"`
+	// Deleted says that HQ does not hold the bytes. Publishing them again undoes it.
+	Deleted bool `json:"deleted,omitempty"`
+}
+
+// Phase is where a rollout stands.
+type Phase string
+
+// The phases. A rollout that waits, for whatever reason, is Running.
+const (
+	Running    Phase = "running"
+	Paused     Phase = "paused"
+	Done       Phase = "done"
+	RolledBack Phase = "rolled_back"
+	Cancelled  Phase = "cancelled"
+)
+
+// Active reports whether the rollout has not ended.
+func (p Phase) Active() bool { return p == Running || p == Paused }
+
+// Token is a bearer token's record.
+type Token struct {
+	plan.Token
+	// Plant is set for the roles that belong to one plant.
+	Plant   fleet.PlantID `json:"plant,omitempty"`
+	Created time.Time     `json:"created,omitzero"`
+	Revoked time.Time     `json:"revoked,omitzero"`
+	// Expires is set for a join token.
+	Expires time.Time `json:"expires,omitzero"`
+	// Since is the epoch that was current when the token was made.
+	Since plan.Epoch `json:"since,omitempty"`
+}
+
+// Expired reports whether the token is a join token whose time is over.
+func (t Token) Expired(now time.Time) bool { return t.Role.Joins() && now.After(t.Expires) }

@@ -1,0 +1,265 @@
+package api
+
+import (
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// FleetView is the fleet as the leader sees it. Ages are in seconds. Of a machine that this leader has never heard, the age
+// is the time since it became leader.
+type FleetView struct {
+	Epoch plan.Epoch `json:"epoch"`
+	// Rollouts has those that have not ended and the latest few that have, newest first.
+	Rollouts []RolloutStatus `json:"rollouts"`
+	// Rollbacks has the withdrawals that some node has not confirmed.
+	Rollbacks []RollbackStatus `json:"rollbacks,omitempty"`
+	Totals    Totals           `json:"totals"`
+	Plants    []PlantStatus    `json:"plants"`
+	// Refused lists the lines on which a swap would break the minimum, and Held those with no good version.
+	Refused []Obstacle   `json:"refused_lines,omitempty"`
+	Held    []Obstacle   `json:"held_lines,omitempty"`
+	Nodes   []NodeStatus `json:"nodes"`
+}
+
+// Totals counts nodes by state.
+type Totals struct {
+	Nodes   int `json:"nodes"`
+	Current int `json:"current"`
+	Pending int `json:"pending"`
+	Refused int `json:"refused"`
+	Unknown int `json:"unknown"`
+	// Serving counts the nodes with a fresh report by the version that stamps their verdicts.
+	Serving map[plan.Version]int `json:"serving,omitempty"`
+}
+
+// NodeStatus is one node, as HQ or its site agent sees it. For an unknown one, all but its state and age are what it last reported.
+type NodeStatus struct {
+	ID    fleet.NodeID `json:"id"`
+	State health.State `json:"state"`
+	// Version stamps the node's verdicts, and Second gives the second opinion.
+	Version     plan.Version `json:"version"`
+	Second      plan.Version `json:"second,omitempty"`
+	Epoch       plan.Epoch   `json:"epoch"`
+	Age         float64      `json:"age_s"`
+	Reason      string       `json:"reason,omitempty"`
+	Maintenance bool         `json:"maintenance,omitempty"`
+	// Cause is the code behind Reason, if a fresh report gave one.
+	Cause health.Cause `json:"cause,omitempty"`
+}
+
+// PlantStatus is one plant.
+type PlantStatus struct {
+	ID fleet.PlantID `json:"id"`
+	// State is unknown without a fresh report from either agent, and pending until one has the newest plan.
+	State health.State `json:"state"`
+	Epoch plan.Epoch   `json:"epoch"`
+	// Age is that of the newest report over the plant's link.
+	Age    float64       `json:"age_s"`
+	Reason string        `json:"reason,omitempty"`
+	Agents []AgentStatus `json:"agents,omitempty"`
+	Totals Totals        `json:"totals"`
+	// Deliveries has an entry for each rollout that reaches the plant.
+	Deliveries []Delivery `json:"deliveries,omitempty"`
+	// Withdrawn lists the versions that the plant has rolled back and HQ has not.
+	Withdrawn []plan.Version `json:"withdrawn_locally,omitempty"`
+}
+
+// AgentStatus is one site agent that the leader has heard.
+type AgentStatus struct {
+	Number int        `json:"number"`
+	Epoch  plan.Epoch `json:"epoch"`
+	Age    float64    `json:"age_s"`
+	// Skew is how far the agent's wall clock is ahead of the leader's.
+	Skew float64 `json:"clock_skew_s"`
+	// Trouble is what keeps its download from going on.
+	Trouble health.Cause `json:"trouble,omitempty"`
+}
+
+// Delivery is how far a model has come into a plant.
+type Delivery struct {
+	Version plan.Version `json:"version"`
+	// Have is how many of the Size bytes have crossed the link.
+	Have int64 `json:"have"`
+	Size int64 `json:"size"`
+	// Holding is how many of the Nodes that need the model hold it.
+	Holding int    `json:"holding"`
+	Nodes   int    `json:"nodes"`
+	Trouble string `json:"trouble,omitempty"`
+}
+
+// Obstacle is a plant, line or node, with what is the matter with it.
+type Obstacle struct {
+	Scope  fleet.Scope `json:"scope"`
+	Reason string      `json:"reason"`
+}
+
+// RolloutStatus is one rollout.
+type RolloutStatus struct {
+	Version plan.Version `json:"version"`
+	State   Phase        `json:"state"`
+	Wave    int          `json:"wave"`
+	// Reason says in plain words what the rollout waits for, or why it ended.
+	Reason string `json:"reason"`
+	// Blockers lists the first of the required nodes and lines that hold the wave back, out of Blocked.
+	Blockers []Obstacle `json:"blockers,omitempty"`
+	Blocked  int        `json:"blocked,omitempty"`
+	// NeedsApproval says that the next wave waits for a person.
+	NeedsApproval bool          `json:"needs_approval,omitempty"`
+	Waves         []WaveStatus  `json:"waves"`
+	Excused       []fleet.Scope `json:"excused,omitempty"`
+	// Epoch is the one at which it started.
+	Epoch   plan.Epoch `json:"epoch"`
+	Started time.Time  `json:"started"`
+	Ended   time.Time  `json:"ended,omitzero"`
+}
+
+// WaveStatus is one wave. Its counts are zero once the rollout has ended.
+type WaveStatus struct {
+	On      []fleet.Scope `json:"on"`
+	Shadow  bool          `json:"shadow,omitempty"`
+	Approve bool          `json:"approve,omitempty"`
+	State   WaveState     `json:"state"`
+	Lines   int           `json:"lines"`
+	// Running is how many of the wave's Required nodes have a fresh report that shows them running the candidate.
+	Required int `json:"required"`
+	Running  int `json:"running"`
+}
+
+// WaveState says how far a rollout has come with a wave.
+type WaveState string
+
+// The states of a wave. A rollout that ends early leaves its current wave stopped.
+const (
+	WavePassed  WaveState = "passed"
+	WaveCurrent WaveState = "current"
+	WaveStopped WaveState = "stopped"
+	WaveAhead   WaveState = "ahead"
+)
+
+// RollbackStatus is how far a withdrawal has come, among the nodes that may have run the version.
+type RollbackStatus struct {
+	Version plan.Version `json:"version"`
+	Epoch   plan.Epoch   `json:"epoch"`
+	// Done says that all have confirmed. A node in maintenance counts only while it reports the version.
+	Done      bool `json:"done"`
+	Nodes     int  `json:"nodes"`
+	Confirmed int  `json:"confirmed"`
+	// Serving counts the nodes whose latest report, however old, shows the version.
+	Serving int `json:"serving"`
+	// Waiting names what has not confirmed but still may: whole plants or lines where none has, otherwise nodes.
+	Waiting []Obstacle `json:"waiting,omitempty"`
+	// Refused names the lines that cannot leave the version now, for want of a serving mate or of a good version.
+	Refused []Obstacle `json:"refused,omitempty"`
+}
+
+// Criteria is a plan.Criteria with its duration in seconds, like all others in a view. A nil criterion is off.
+type Criteria struct {
+	MinSoak            float64  `json:"min_soak_s"`
+	MinLabelledDefects int      `json:"min_labelled_defects"`
+	Confidence         float64  `json:"confidence"`
+	MaxRecallDrop      *float64 `json:"max_recall_drop,omitempty"`
+	MinRecall          *float64 `json:"min_recall,omitempty"`
+	MaxFalseRejectRate *float64 `json:"max_false_reject_rate,omitempty"`
+	MaxLateFraction    *float64 `json:"max_late_fraction,omitempty"`
+}
+
+// Explanation is a rollout's evidence, for a quality engineer.
+type Explanation struct {
+	RolloutStatus
+	Gate Criteria `json:"gate"`
+	// GateReason is what the counts alone say of a running rollout.
+	GateReason string `json:"gate_reason,omitempty"`
+	// Evidence is the current wave's, or for a rollout that has ended, that of its last decision.
+	Evidence *gate.Evidence `json:"evidence,omitempty"`
+	// Soaked is how long the current wave has run under this leader's eyes, in seconds.
+	Soaked float64 `json:"soaked_s"`
+	// Missing lists the wave as a whole and the strata that lack labels.
+	Missing []Shortfall `json:"missing,omitempty"`
+	// Remaining is roughly how many seconds the wave still needs. It is nil if there is no telling.
+	Remaining *float64 `json:"remaining_s,omitempty"`
+	// Decisions is the rollout's audit history, oldest first.
+	Decisions []*Entry `json:"decisions"`
+}
+
+// Shortfall is the labels that a wave or stratum lacks.
+type Shortfall struct {
+	Scope   fleet.Scope `json:"scope"`
+	Defects int         `json:"labelled_defects"`
+	PerHour float64     `json:"labelled_defects_per_hour"`
+	// Seconds is nil while no labelled defects arrive.
+	Seconds *float64 `json:"remaining_s,omitempty"`
+}
+
+// Preview is what starting a rollout would do.
+type Preview struct {
+	Version plan.Version  `json:"version"`
+	Size    int64         `json:"size"`
+	Gate    Criteria      `json:"gate"`
+	Waves   []WavePreview `json:"waves"`
+	// Measured says that a rollout has measured some lines' label rates, on which the estimates rest.
+	Measured bool `json:"label_rates_measured"`
+	// LeftOut lists the nodes that no gate will wait for, and Refused the lines with a node that can never swap.
+	LeftOut []Obstacle    `json:"left_out,omitempty"`
+	Refused []Obstacle    `json:"refused_lines,omitempty"`
+	Links   []LinkPreview `json:"links"`
+	// Warnings names canary lines that could never decide, and whatever else is likely to block.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// WavePreview is one wave of a Preview.
+type WavePreview struct {
+	On            []fleet.Scope  `json:"on"`
+	Shadow        bool           `json:"shadow,omitempty"`
+	Approve       bool           `json:"approve,omitempty"`
+	Plants        int            `json:"plants"`
+	Lines         int            `json:"lines"`
+	Nodes         int            `json:"nodes"`
+	RequiredLines []fleet.LineID `json:"required_lines"`
+	RequiredNodes int            `json:"required_nodes"`
+	// Defects is about how many labelled defects a candidate as good as the incumbent needs.
+	Defects int `json:"labelled_defects"`
+	// Seconds is roughly how long the wave will take. It is nil until a rollout has measured these lines.
+	Seconds *float64 `json:"estimate_s,omitempty"`
+}
+
+// LinkPreview is the time that the whole model needs on a plant's link. Without a known rate it has only the plant.
+type LinkPreview struct {
+	Plant fleet.PlantID `json:"plant"`
+	Rate  fleet.BitRate `json:"bits_per_s,omitempty"`
+	// Measured says that the rate comes from an earlier download, and not from the fleet file.
+	Measured bool    `json:"measured,omitempty"`
+	Seconds  float64 `json:"wire_time_s,omitempty"`
+}
+
+// RollbackPreview is what withdrawing a version would do.
+type RollbackPreview struct {
+	Version plan.Version `json:"version"`
+	// Withdrawn says that it has been done already.
+	Withdrawn bool `json:"withdrawn"`
+	// Serving counts the nodes whose latest report, however old, shows the version.
+	Serving   int        `json:"serving"`
+	Fallbacks []Fallback `json:"fallbacks,omitempty"`
+	// Refused names the lines with a node that cannot swap, and Held covers those that would have no good version left.
+	// Both would stay on the version until the line gets another node or a good version, or may stop.
+	Refused []Obstacle    `json:"refused_lines,omitempty"`
+	Held    []fleet.Scope `json:"held_lines,omitempty"`
+	// Silent names the plants that may be running the version and would not hear of the rollback now.
+	Silent []Obstacle `json:"silent_plants,omitempty"`
+	// Details says what else would follow, as the audit history would.
+	Details []string `json:"details,omitempty"`
+}
+
+// Fallback is the lines that would end up on one version.
+type Fallback struct {
+	To    plan.Version  `json:"to"`
+	Lines int           `json:"lines"`
+	On    []fleet.Scope `json:"on"`
+}
+
+// NotableSilence is how long a node must have gone unheard for that to be worth a mention. A dead node's report stays
+// fresh for minutes, and would make it look merely slow.
+const NotableSilence = 10 * time.Second

@@ -1,0 +1,111 @@
+package rollout
+
+import (
+	"errors"
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// ErrStale means that another change came first. Nothing has changed, and the request may be decided again.
+var ErrStale = errors.New("the state has changed since this was decided")
+
+// Change is a decided result, as it enters the log.
+type Change struct {
+	// After is the Seq of the state that it was decided against, and the only one that it applies to.
+	After   uint64     `json:"after"`
+	Epoch   plan.Epoch `json:"epoch"`
+	Patches []Patch    `json:"patches,omitempty"`
+	Entry   *api.Entry `json:"entry"`
+}
+
+// Patch assigns to the State's fields of the same names. In a map it sets only the keys that it has.
+type Patch struct {
+	Fleet    *fleet.File                      `json:"fleet,omitempty"`
+	Models   map[plan.Version]api.ModelRecord `json:"models,omitempty"`
+	Good     []GoodLines                      `json:"good,omitempty"`
+	Rollouts map[plan.Version]*Rollout        `json:"rollouts,omitempty"`
+	// A nil value in Targets deletes its key.
+	Targets   map[plan.Version]*Targets        `json:"targets,omitempty"`
+	Withdrawn map[plan.Version]Withdrawal      `json:"withdrawn,omitempty"`
+	Left      map[fleet.NodeID]plan.Epoch      `json:"left,omitempty"`
+	First     map[plan.Version]plan.Epoch      `json:"first,omitempty"`
+	Tokens    map[string]api.Token             `json:"tokens,omitempty"`
+	Locals    map[fleet.PlantID]plan.Locals    `json:"locals,omitempty"`
+	Paces     map[fleet.LineID]Pace            `json:"paces,omitempty"`
+	Recovery  *Recovery                        `json:"recovery,omitempty"`
+	Webhooks  map[string]Webhook               `json:"webhooks,omitempty"`
+	Machines  map[string]api.MachineRecord     `json:"machines,omitempty"`
+	Revoked   map[plan.KeyID]Revocation        `json:"revoked,omitempty"`
+	Witnesses map[fleet.PlantID]health.Witness `json:"witnesses,omitempty"`
+	// PlanKey is assigned only if it is higher.
+	PlanKey int `json:"plan_key,omitempty"`
+	// Retired lists lines to delete from Good and Paces.
+	Retired []fleet.LineID `json:"retired,omitempty"`
+	// Thinned replaces the history's entry of the same Seq.
+	Thinned *api.Entry `json:"thinned,omitempty"`
+}
+
+// GoodLines gives several lines the same good versions.
+type GoodLines struct {
+	Lines    []fleet.LineID `json:"lines"`
+	Releases []plan.Release `json:"releases"`
+}
+
+// Apply returns the state that follows from the change. With ErrStale it returns s itself.
+func (s *State) Apply(c *Change) (*State, error) {
+	if c.After != s.Seq {
+		return s, ErrStale
+	}
+	next := *s
+	for _, p := range c.Patches {
+		next.assign(p)
+	}
+	next.Seq, next.Epoch = s.Seq+1, c.Epoch
+	next.History = append(slices.Clip(next.History), c.Entry)
+	return &next, nil
+}
+
+// assign replaces each field that the patch touches, and so leaves alone the states that share the old one.
+func (s *State) assign(p Patch) {
+	if p.Fleet != nil {
+		s.Fleet = p.Fleet
+	}
+	if p.Recovery != nil {
+		s.Recovery = p.Recovery
+	}
+	if p.Thinned != nil {
+		s.History = slices.Clone(s.History)
+		s.History[p.Thinned.Seq-1] = p.Thinned
+	}
+	good := map[fleet.LineID][]plan.Release{}
+	for _, group := range p.Good {
+		for _, line := range group.Lines {
+			good[line] = group.Releases
+		}
+	}
+	var ended []plan.Version
+	for v, t := range p.Targets {
+		if t == nil {
+			ended = append(ended, v)
+		}
+	}
+	s.Good = overlay(s.Good, good, p.Retired...)
+	s.Paces = overlay(s.Paces, p.Paces, p.Retired...)
+	s.Targets = overlay(s.Targets, p.Targets, ended...)
+	s.Models = overlay(s.Models, p.Models)
+	s.Rollouts = overlay(s.Rollouts, p.Rollouts)
+	s.Withdrawn = overlay(s.Withdrawn, p.Withdrawn)
+	s.Left = overlay(s.Left, p.Left)
+	s.First = overlay(s.First, p.First)
+	s.Tokens = overlay(s.Tokens, p.Tokens)
+	s.Webhooks = overlay(s.Webhooks, p.Webhooks)
+	s.Machines = overlay(s.Machines, p.Machines)
+	s.Revoked = overlay(s.Revoked, p.Revoked)
+	s.PlanKey = max(s.PlanKey, p.PlanKey)
+	s.Witnesses = overlay(s.Witnesses, p.Witnesses)
+	s.Locals = overlay(s.Locals, p.Locals)
+}

@@ -1,0 +1,157 @@
+package rollout
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/plan"
+)
+
+// Every error from Decide and Preview matches one of these.
+var (
+	// ErrBadInput means that the request is malformed, or names something that does not exist.
+	ErrBadInput = errors.New("bad input")
+	// ErrRefused means that the request is well formed, but the state does not allow it.
+	ErrRefused = errors.New("refused")
+	// ErrWrongEpoch is the ErrRefused of a request that expected another epoch.
+	ErrWrongEpoch = fmt.Errorf("wrong epoch: %w", ErrRefused)
+)
+
+// refusal is an error that matches its kind without printing it.
+type refusal struct{ kind, cause error }
+
+func (r refusal) Error() string   { return r.cause.Error() }
+func (r refusal) Unwrap() []error { return []error{r.kind, r.cause} }
+
+// BadInput returns an error that matches ErrBadInput.
+func BadInput(format string, args ...any) error {
+	return refusal{ErrBadInput, fmt.Errorf(format, args...)}
+}
+
+func refused(format string, args ...any) error {
+	return refusal{ErrRefused, fmt.Errorf(format, args...)}
+}
+
+const (
+	// MaxReason is the most bytes that a reason may have.
+	MaxReason = 2000
+	// MaxRequestID is the most bytes that a request's id may have.
+	MaxRequestID = 128
+	// maxDetails is how many details the history keeps of a change. Its first result has them all.
+	maxDetails = 50
+)
+
+// Request is a command with who gave it, when and why.
+type Request struct {
+	// ID makes a retry the same change. It may be empty.
+	ID string
+	By string
+	// Time is the leader's wall clock.
+	Time time.Time
+	// Expect, if set, is the epoch that the fleet must be at.
+	Expect  *plan.Epoch
+	Reason  string
+	Command Command
+}
+
+// Decide works out what a request does. The result holds once the change has been applied. A nil change means that
+// there is nothing to commit; that, like an error, is only as current as s is.
+func (s *State) Decide(req Request) (*Change, api.Result, error) {
+	if len(req.ID) > MaxRequestID {
+		return nil, api.Result{}, BadInput("a request id may have at most %d bytes", MaxRequestID)
+	}
+	if len(req.Reason) > MaxReason {
+		return nil, api.Result{}, BadInput("a reason may have at most %d bytes", MaxReason)
+	}
+	entry := api.Entry{Seq: s.Seq + 1, Time: req.Time.UTC(), By: req.By, Reason: strings.TrimSpace(req.Reason), Request: req.ID}
+	if req.ID != "" {
+		entry.Command = fingerprint(req.Command).String()[:16]
+		if done := s.MadeBy(req.ID); done != nil {
+			if done.Command == entry.Command && done.By == req.By {
+				return nil, done.Result(), nil
+			}
+			return nil, api.Result{}, BadInput("the request id %q was used for another request", req.ID)
+		}
+	}
+	if req.Expect != nil && *req.Expect != s.Epoch {
+		return nil, api.Result{}, refusal{ErrWrongEpoch, fmt.Errorf("the fleet is at epoch %d, not %d: look at it again first", s.Epoch, *req.Expect)}
+	}
+	d := &draft{State: *s, entry: entry}
+	if err := req.Command.decide(d); err != nil {
+		return nil, api.Result{}, err
+	}
+	d.entry.Epoch = d.Epoch
+	result := d.entry.Result()
+	if result.Changed = len(d.patches) > 0; !result.Changed {
+		return nil, result, nil
+	}
+	if more := len(d.entry.Details) - maxDetails; more > 0 {
+		d.entry.Details = append(slices.Clone(d.entry.Details[:maxDetails]), fmt.Sprintf("and %d more", more))
+	}
+	// The entry is copied so that the history does not keep the whole draft alive.
+	return &Change{After: s.Seq, Epoch: d.Epoch, Patches: d.patches, Entry: new(d.entry)}, result, nil
+}
+
+// Enact decides a request and applies it in one step, outside the log.
+func (s *State) Enact(req Request) (*State, api.Result, error) {
+	change, result, err := s.Decide(req)
+	if change == nil {
+		return s, result, err
+	}
+	next, err := s.Apply(change)
+	return next, result, err
+}
+
+func fingerprint(v any) plan.Digest {
+	data, _ := json.Marshal(v) // commands hold only plain values
+	return sha256.Sum256(fmt.Appendf(data, "%T", v))
+}
+
+// draft is a change being decided. Its State shows the patches so far, so rules can build on each other.
+type draft struct {
+	State
+	patches []Patch
+	entry   api.Entry
+	raised  bool
+}
+
+func (d *draft) put(p Patch) {
+	d.assign(p)
+	d.patches = append(d.patches, p)
+}
+
+// raise gives the change an epoch of its own, as any must that alters a plan, and returns it.
+func (d *draft) raise() plan.Epoch {
+	if !d.raised {
+		d.raised = true
+		d.Epoch++
+	}
+	return d.Epoch
+}
+
+// say states what the command did, or found already done.
+func (d *draft) say(action api.Action, v plan.Version, format string, args ...any) {
+	d.entry.Action, d.entry.Version, d.entry.Summary = action, v, fmt.Sprintf(format, args...)
+}
+
+func (d *draft) detail(format string, args ...any) {
+	d.entry.Details = append(d.entry.Details, fmt.Sprintf(format, args...))
+}
+
+func (d *draft) needReason() error {
+	if d.entry.Reason == "" {
+		return BadInput("this needs a reason for the audit history: give --reason")
+	}
+	return nil
+}
+
+func byAge(a, b plan.Release) int {
+	return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.Version, b.Version))
+}

@@ -1,0 +1,63 @@
+package rollout
+
+import (
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+)
+
+// MadeBy returns the change that the request with the given id made, or nil.
+func (s *State) MadeBy(request string) *api.Entry {
+	if i := slices.IndexFunc(s.History, func(e *api.Entry) bool { return e.Request == request }); i >= 0 && request != "" {
+		return s.History[i]
+	}
+	return nil
+}
+
+// Entries returns up to limit entries from before the one numbered before, oldest first. A before of zero means the
+// newest entries, and a version other than "" keeps only those about it.
+func (s *State) Entries(version plan.Version, before uint64, limit int) []*api.Entry {
+	page := []*api.Entry{}
+	for _, e := range slices.Backward(s.History) {
+		if len(page) >= limit {
+			break
+		}
+		if (before == 0 || e.Seq < before) && (version == "" || e.Version == version) {
+			page = append(page, e)
+		}
+	}
+	slices.Reverse(page)
+	return page
+}
+
+const (
+	// fullDecisions is how many of the newest decisions keep their evidence on every stratum.
+	fullDecisions = 100
+	// thinParts is how many strata and lines an older one keeps.
+	thinParts = 3
+)
+
+// keepEvidence attaches evidence to the change. To keep years of history small, it also cuts one old decision's evidence
+// down to the wave as a whole, the strata that proved a loss and the worst lines.
+func (d *draft) keepEvidence(e gate.Evidence) {
+	d.entry.Evidence = new(e.Brief())
+	newer := 0
+	for _, entry := range slices.Backward(d.History) {
+		if entry.Evidence == nil {
+			continue
+		}
+		if newer++; newer < fullDecisions {
+			continue
+		}
+		old, thin := *entry, *entry.Evidence
+		failed := without(thin.Strata, func(f gate.Finding) bool {
+			return !slices.ContainsFunc(f.Tests, func(t gate.Test) bool { return t.Fail.Proven() })
+		})
+		thin.Strata, thin.Lines = slices.Clone(first(failed, thinParts)), slices.Clone(first(thin.Lines, thinParts))
+		old.Evidence = &thin
+		d.put(Patch{Thinned: &old})
+		return
+	}
+}

@@ -1,0 +1,93 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// Unheard returns those of a plant's local decisions that are well formed and not yet in the history, rollbacks first.
+func (s *State) Unheard(plant fleet.PlantID, locals plan.Locals) plan.Locals {
+	unheard := slices.DeleteFunc(s.Locals[plant].Missing(locals), func(l plan.Local) bool {
+		return describe(plant, l) == "" || l.Kind == plan.Remembered && s.IsWithdrawn(l.Version)
+	})
+	slices.SortStableFunc(unheard, func(a, b plan.Local) int { return trueFirst(a.Withdraws(), b.Withdraws()) })
+	return unheard
+}
+
+// Forgotten returns the plant's decisions that still keep a version out of service, and that it no longer reports.
+func (s *State) Forgotten(plant fleet.PlantID, reported plan.Locals) plan.Locals {
+	return slices.DeleteFunc(reported.Missing(s.Locals[plant]), func(l plan.Local) bool {
+		r := s.Rollouts[l.Version]
+		tripped := l.Kind == plan.Tripwire && r != nil && r.Phase.Active() && r.Since == l.Rollout
+		return s.IsWithdrawn(l.Version) || !l.Withdraws() && !tripped
+	})
+}
+
+// describe words a local decision for the history. It returns "" for one that is malformed or of an unknown kind.
+func describe(plant fleet.PlantID, l plan.Local) string {
+	where := cmp.Or(string(l.Line), string(plant))
+	if _, err := fleet.ParseScope(where); err != nil || !fleet.Scope(plant).Covers(where) {
+		return ""
+	}
+	if fleet.CheckName(string(l.Version)) != nil && (l.Version != "" || l.Withdraws()) {
+		return ""
+	}
+	switch l.Kind {
+	case plan.OperatorRollback:
+		return fmt.Sprintf("the operator of %s rolled back %s there", plant, l.Version)
+	case plan.CountsRollback:
+		return fmt.Sprintf("the counts of %s proved that %s has a lower recall than the version before it", where, l.Version)
+	case plan.Remembered:
+		return fmt.Sprintf("%s remembers a rollback of %s that HQ had lost", plant, l.Version)
+	case plan.Tripwire:
+		return fmt.Sprintf("the tripwire went off on %s in wave %d, so the plant runs the candidate in shadow until labels decide", where, l.Wave)
+	case plan.AllowStop:
+		return fmt.Sprintf("the operator of %s allowed %s to stop in order to leave %s", plant, where, l.Version)
+	case plan.StartNode:
+		return fmt.Sprintf("the operator of %s started a node on %s without word from all of its site agents", plant, where)
+	}
+	return ""
+}
+
+func (c Heard) decide(d *draft) error {
+	l, words := c.Local, describe(c.Plant, c.Local)
+	if words == "" {
+		return BadInput("%s sent a malformed local decision", c.Plant)
+	}
+	d.say(api.ActionLocal, l.Version, "%s", words)
+	if slices.Contains(d.Locals[c.Plant], l) {
+		return nil
+	}
+	r := d.Rollouts[l.Version]
+	switch {
+	case !l.Withdraws() || d.IsWithdrawn(l.Version):
+	case l.Kind != plan.OperatorRollback:
+		d.entry.Reason = words
+		if c.Evidence != nil {
+			d.keepEvidence(*c.Evidence)
+		}
+		if l.Kind == plan.CountsRollback {
+			// A plant runs the gate's tests too, and chance decides whether it or HQ is first.
+			words = d.why("rolled back by its gate within %s", c.Plant)
+		}
+		d.withdraw(l.Version, words)
+		d.say(api.ActionRollback, l.Version, "rolled back %s everywhere", l.Version)
+	case r != nil && r.Phase.Active():
+		d.pause(*r, "held because "+words)
+		d.detail("its rollout is paused: roll it back everywhere, or excuse %s and resume", c.Plant)
+	}
+	d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{c.Plant: append(slices.Clip(d.Locals[c.Plant]), l)}})
+	return nil
+}
+
+// Tripped reports whether a plant's tripwire holds its lines in shadow during the rollout's current wave.
+func (s *State) Tripped(r *Rollout, plant fleet.PlantID) bool {
+	return slices.ContainsFunc(s.Locals[plant], func(l plan.Local) bool {
+		return l.Kind == plan.Tripwire && l.Rollout == r.Since && l.Wave == r.Wave()
+	})
+}

@@ -1,0 +1,212 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// MaxApplicants is the most machines in one Enrol, so that the history has room to name each.
+const MaxApplicants = maxDetails
+
+// Revocation ends a machine's key for ever.
+type Revocation struct {
+	Plant fleet.PlantID `json:"plant"`
+	Epoch plan.Epoch    `json:"epoch"`
+	Time  time.Time     `json:"time"`
+}
+
+// Applicant is a machine that asks for a certificate, and has proved that it holds the key.
+type Applicant struct {
+	Name string
+	// Role is that of the join tokens that are for it.
+	Role plan.Role
+	Key  plan.KeyID
+	// Host is what a site agent would have its certificate name, in canonical form.
+	Host string
+	// Loopback says that Host means the caller's own machine, so that any number of plants may have it.
+	Loopback bool
+	// Token is the hash of the token that it shows, if any.
+	Token plan.Digest
+	// Certified says that it shows a certificate of this cluster for the name and key.
+	Certified bool
+}
+
+// Enrol records those of the applicants that Admit accepts. It changes no plan.
+type Enrol struct {
+	Applicants []Applicant
+	// New certificates end at Expires. A known machine gets one if its own ends before RenewBefore.
+	Expires, RenewBefore time.Time
+}
+
+// RevokeMachines ends the keys that hold the names, and frees the names for replacements. It needs a reason.
+type RevokeMachines struct{ Names []string }
+
+// RotatePlanKey has the next plan key sign from now on. It needs a reason.
+type RotatePlanKey struct{}
+
+// InFleet reports whether the fleet has the named node, or the plant of the named site agent.
+func (s *State) InFleet(name string) bool {
+	id := fleet.NodeID(name)
+	if id.Line() == fleet.LineID(id.Plant()+"/site") {
+		return s.Fleet.Plant(id.Plant()) != nil
+	}
+	return s.Fleet.Has(fleet.Scope(name))
+}
+
+// Admit returns the name of the join token that lets the applicant in, "" if it needs none, or why it is refused.
+func (s *State) Admit(a Applicant, now time.Time) (token string, err error) {
+	holder, taken := s.Machines[a.Name]
+	vacated, free := s.Revoked[holder.Key]
+	if _, revoked := s.Revoked[a.Key]; revoked {
+		return "", refused("this machine was revoked as %s: to enrol it anew, empty its identity folder and give it a new join token", a.Name)
+	}
+	var t api.Token
+	if holder.Key != a.Key && !a.Certified {
+		if t, err = s.joinToken(a, now); err != nil {
+			return "", err
+		}
+	}
+	switch {
+	case !s.InFleet(a.Name):
+		return "", refused("the fleet file has no place for %s: correct the name, or add it and run 'kestrel fleet apply'", a.Name)
+	case holder.Key == a.Key:
+	case taken && !free:
+		return "", refused("another machine has enrolled as %s: if this one replaces it, run 'kestrel machine revoke %[1]s' and then make a new join token", a.Name)
+	case taken && !a.Certified && t.Since < vacated.Epoch:
+		// The revoked machine knows the older tokens, and could otherwise come back with a new key.
+		return "", refused("the join token %s was made before %s was revoked: make a new one for its replacement", t.Name, a.Name)
+	}
+	return t.Name, nil
+}
+
+func (s *State) joinToken(a Applicant, now time.Time) (api.Token, error) {
+	t, known := s.Authenticate(a.Token)
+	switch {
+	case !known:
+		return t, refused("the join token is unknown or revoked: make a new one with 'kestrel token create'")
+	case t.Role != a.Role || t.Plant != fleet.NodeID(a.Name).Plant():
+		return t, refused("the token %s cannot enrol %s, which needs the role %s in its own plant", t.Name, a.Name, a.Role)
+	case t.Expired(now):
+		return t, refused("the join token %s expired at %s: make a new one with 'kestrel token create'", t.Name, t.Expires.Format(time.RFC3339))
+	}
+	return t, nil
+}
+
+func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the result
+	changed := map[string]api.MachineRecord{}
+	enrolled := 0
+	for _, a := range c.Applicants {
+		token, refusal := d.Admit(a, d.entry.Time)
+		if _, twice := changed[a.Name]; refusal != nil || twice {
+			continue
+		}
+		m := d.Machines[a.Name]
+		host, naming := d.hostFor(a, changed)
+		switch {
+		case m.Key != a.Key && token == "":
+			d.detail("%s is known again by its certificate%s", a.Name, naming)
+		case m.Key != a.Key:
+			d.detail("%s enrolled with the token %s%s", a.Name, token, naming)
+		case m.Expires.Before(c.RenewBefore):
+			d.detail("%s renewed its certificate", a.Name)
+		default:
+			continue
+		}
+		if m.Key != a.Key {
+			m = api.MachineRecord{Name: a.Name, Key: a.Key, Host: host, Token: token, Enrolled: d.entry.Time}
+			enrolled++
+		}
+		m.Expires = c.Expires
+		changed[a.Name] = m
+	}
+	if len(changed) > 0 {
+		d.put(Patch{Machines: changed})
+	}
+	var words []string
+	if enrolled > 0 {
+		words = append(words, "enrolled "+prose.Count(enrolled, "machine"))
+	}
+	if renewed := len(changed) - enrolled; renewed > 0 {
+		words = append(words, "renewed "+prose.Count(renewed, "certificate"))
+	}
+	d.say(api.ActionEnrol, "", "%s", strings.Join(words, " and "))
+	return nil
+}
+
+// hostFor returns the host that a new machine gets, and words for the history. batch has those that enrol with it.
+func (s *State) hostFor(a Applicant, batch map[string]api.MachineRecord) (host, words string) {
+	if a.Host == "" {
+		return "", ""
+	}
+	var rivals []string
+	for _, machines := range []map[string]api.MachineRecord{s.Machines, batch} {
+		for _, m := range machines {
+			if _, revoked := s.Revoked[m.Key]; m.Host == a.Host && !revoked && fleet.NodeID(m.Name).Plant() != fleet.NodeID(a.Name).Plant() {
+				rivals = append(rivals, m.Name)
+			}
+		}
+	}
+	if len(rivals) > 0 && !a.Loopback {
+		return "", fmt.Sprintf(", without the host %s, which %s has", a.Host, slices.Min(rivals))
+	}
+	return a.Host, ", for the host " + a.Host
+}
+
+func (c RevokeMachines) decide(d *draft) error {
+	if err := d.needReason(); err != nil {
+		return err
+	}
+	revoked := map[plan.KeyID]Revocation{}
+	for _, name := range c.Names {
+		m, known := d.Machines[name]
+		if !known && strings.HasPrefix(name, "hq/") {
+			return BadInput("a replica holds the CA's key, so revoking it would end nothing: erase a retired one's disk, and after a theft found a new cluster (docs/hq.md)")
+		}
+		if !known {
+			return BadInput("no site agent or node has enrolled as %.80q: see 'kestrel machine list'", name)
+		}
+		if _, done := d.Revoked[m.Key]; !done {
+			revoked[m.Key] = Revocation{Plant: fleet.NodeID(name).Plant(), Epoch: d.raise(), Time: d.entry.Time}
+			d.detail("%s had the key %s", name, m.Key)
+		}
+	}
+	if len(revoked) > 0 {
+		d.put(Patch{Revoked: revoked})
+	}
+	d.say(api.ActionRevokeMachine, "", "revoked %s", prose.Some(c.Names))
+	return nil
+}
+
+// maxPlanKey bounds the proof of succession that goes with every plan.
+const maxPlanKey = 200
+
+func (RotatePlanKey) decide(d *draft) error {
+	if err := d.needReason(); err != nil {
+		return err
+	}
+	if d.PlanKey >= maxPlanKey {
+		return refused("the plan key has been rotated %d times, which is the limit", maxPlanKey)
+	}
+	d.raise()
+	d.put(Patch{PlanKey: d.PlanKey + 1})
+	d.say(api.ActionRotateKey, "", "plans are now signed with key %d", d.PlanKey)
+	return nil
+}
+
+func (s *State) revokedIn(plant fleet.PlantID) []plan.KeyID {
+	var keys []plan.KeyID
+	for key, r := range s.Revoked {
+		if r.Plant == plant {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}

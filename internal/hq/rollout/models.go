@@ -1,0 +1,172 @@
+package rollout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// Besides the models that some line may need, HQ keeps the newest few of two kinds.
+const (
+	// KeepRetired is for those that are no longer in use, which rollback --to and publish --from may still name.
+	KeepRetired = 5
+	// KeepUntried is for those that no rollout has brought anywhere yet.
+	KeepUntried = 50
+)
+
+func unpublished(v plan.Version) error { return BadInput("no model %.80q has been published", v) }
+
+// stored returns an ErrBadInput unless HQ holds the version's bytes.
+func (s *State) stored(v plan.Version) error {
+	m, ok := s.Models[v]
+	switch {
+	case !ok:
+		return unpublished(v)
+	case m.Deleted:
+		return BadInput("HQ does not hold the files of %s: publish them again", v)
+	}
+	return nil
+}
+
+// available returns an ErrBadInput unless the version can be sent to lines.
+func (s *State) available(v plan.Version) error {
+	if s.IsWithdrawn(v) {
+		return BadInput("%s was rolled back, which is for ever: after a false alarm, use model publish --from %s", v, v)
+	}
+	return s.stored(v)
+}
+
+func (d *draft) saveModel(m api.ModelRecord) {
+	d.put(Patch{Models: map[plan.Version]api.ModelRecord{m.Version: m}})
+}
+
+func (c Publish) decide(d *draft) error {
+	if _, known := d.Models[c.Version]; !known {
+		for _, v := range d.withdrawals() {
+			if m, ok := d.Models[v]; ok && m.Digest == c.Model.Digest {
+				return refused("these are the files of %s, which was rolled back: after a false alarm, use model publish --from %s", v, v)
+			}
+		}
+	}
+	return d.publish(api.ModelRecord{Model: c.Model, Version: c.Version})
+}
+
+func (c Republish) decide(d *draft) error {
+	if err := cmp.Or(d.needReason(), d.stored(c.From)); err != nil {
+		return err
+	}
+	if c.From == c.Version {
+		return BadInput("the files of %s need a new name", c.From)
+	}
+	return d.publish(api.ModelRecord{Model: d.Models[c.From].Model, Version: c.Version, From: c.From})
+}
+
+func (d *draft) publish(m api.ModelRecord) error {
+	v := m.Version
+	if _, err := plan.ParseVersion(string(v)); err != nil {
+		return BadInput("%w", err)
+	}
+	old, known := d.Models[v]
+	switch {
+	case known && old.Digest != m.Digest:
+		return BadInput("%s already names other files, and a version never changes: choose a new name", v)
+	case !known && d.IsWithdrawn(v):
+		return BadInput("%s was rolled back, which is for ever: choose a new name", v)
+	case known && !old.Deleted:
+		d.say(api.ActionPublish, v, "%s is already published", v)
+		if d.IsWithdrawn(v) {
+			d.detail("it stays rolled back")
+		}
+		return nil
+	case known && old.Model != m.Model:
+		d.raise() // plans may name it, and its chunks are now cut differently
+	}
+	m.Published, m.By, m.Used = d.entry.Time, d.entry.By, d.entry.Seq
+	m.Proven, m.Stopgap = old.Proven, old.Stopgap
+	d.saveModel(m)
+	d.say(api.ActionPublish, v, "published %s", v)
+	if m.From != "" {
+		d.say(api.ActionPublish, v, "published the files of %s again as %s", m.From, v)
+	}
+	d.cleanUp()
+	return nil
+}
+
+// InUse returns, for each version that some line may need, one such line.
+func (s *State) InUse() map[plan.Version]fleet.LineID {
+	used := map[plan.Version]fleet.LineID{}
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		for _, r := range s.goodInPlan(line.ID) {
+			used[r.Version] = line.ID
+		}
+		if r, _ := s.Occupant(line.ID); r != nil {
+			used[r.Version] = line.ID
+		}
+	}
+	return used
+}
+
+// Keep returns the models whose bytes HQ must hold. It may remove all others.
+func (s *State) Keep() []plan.Model {
+	var keep []plan.Model
+	for _, m := range s.Catalogue() {
+		if !m.Deleted && !slices.Contains(keep, m.Model) {
+			keep = append(keep, m.Model)
+		}
+	}
+	return keep
+}
+
+// Catalogue returns every version, the most recently published or promoted first.
+func (s *State) Catalogue() []api.ModelRecord {
+	return slices.SortedFunc(maps.Values(s.Models), func(a, b api.ModelRecord) int {
+		return cmp.Or(cmp.Compare(b.Used, a.Used), cmp.Compare(a.Version, b.Version))
+	})
+}
+
+// cleanUp bounds the models that HQ holds. It waits while a plant's fallbacks are unknown after a restore.
+func (d *draft) cleanUp() {
+	if d.recovering() {
+		return
+	}
+	used := d.InUse()
+	retired, untried := KeepRetired, KeepUntried
+	for _, m := range d.Catalogue() {
+		if m.Deleted || used[m.Version] != "" {
+			continue
+		}
+		room := &untried
+		if m.Proven || d.Rollouts[m.Version] != nil || d.IsWithdrawn(m.Version) {
+			room = &retired
+		}
+		if *room--; *room < 0 {
+			m.Deleted = true
+			d.saveModel(m)
+			d.detail("deleted the files of %s, which no line needs", m.Version)
+		}
+	}
+}
+
+func (c DeleteModel) decide(d *draft) error {
+	m, ok := d.Models[c.Version]
+	if !ok {
+		return unpublished(c.Version)
+	}
+	d.say(api.ActionDeleteModel, m.Version, "the files of %s are deleted", m.Version)
+	if m.Deleted {
+		return nil
+	}
+	if line := d.InUse()[m.Version]; line != "" {
+		return refused("%s is a candidate, good version or fallback of %s, so HQ keeps it", m.Version, line)
+	}
+	if d.recovering() {
+		return refused("HQ has not caught up with every plant since its restore, so any model may be a fallback")
+	}
+	m.Deleted = true
+	d.saveModel(m)
+	return nil
+}

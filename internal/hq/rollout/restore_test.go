@@ -1,0 +1,142 @@
+package rollout
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+const testSecret = api.SecretPrefix + "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
+
+func restoreOver(t *testing.T, backup, current *State) *State {
+	t.Helper()
+	s, _, err := backup.RestoreOver(current, Ended{}, request(nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func enrolled(name string, key plan.KeyID) Enrol {
+	return Enrol{Applicants: []Applicant{{Name: name, Key: key, Certified: true}}, Expires: time.Unix(3e9, 0)}
+}
+
+func TestAnOldDiskUndoesNothingInABackup(t *testing.T) {
+	const node = "p1/l1/n1"
+	old := commit(t, founded(t, grid(1, 1)), enrolled(node, "first"), AddWebhook{"chat", "https://chat.example", testSecret})
+	newer := commit(t, old, RevokeMachines{[]string{node}}, enrolled(node, "second"), RemoveWebhook{"chat"})
+	for name, s := range map[string]*State{"old disk": restoreOver(t, newer, old), "old backup": restoreOver(t, old, newer)} {
+		if key := s.Machines[node].Key; key != "second" {
+			t.Errorf("%s: revoking %s would end the key %q, and leave the one in use", name, node, key)
+		}
+		if len(s.LiveWebhooks()) > 0 {
+			t.Errorf("%s: a removed webhook is back", name)
+		}
+	}
+}
+
+func TestAWebhookAddedAfterARestoreIsToldFromTheOneBefore(t *testing.T) {
+	backup, add := founded(t, grid(1, 1)), AddWebhook{"chat", "https://chat.example", testSecret}
+	before := restoreOver(t, backup, commit(t, backup, publish("v3"), publish("v4"), add))
+	if after := commit(t, before, RemoveWebhook{"chat"}, add); after.Webhooks["chat"].Since == before.Webhooks["chat"].Since {
+		t.Error("the new webhook would be served as the removed one")
+	}
+}
+
+func TestAMergeKeepsATokenThatThePlantHasYetToHearOf(t *testing.T) {
+	backup := founded(t, grid(1, 1))
+	cut := commit(t, backup, start(t, "version: v2"))
+	current := commit(t, cut, CreateToken{Name: "lab", Role: plan.Labels, Plant: "p1", Hash: plan.Digest{2}})
+	s := commit(t, restoreOver(t, backup, current), Merge{"p1", cut.Plan("p1")})
+	if len(s.Plan("p1").Tokens) != 1 {
+		t.Errorf("the token is now %+v", s.Tokens["lab"])
+	}
+}
+
+func TestARestoreLeapsPastTheEpochThatItReplaces(t *testing.T) {
+	backup := founded(t, grid(1, 1))
+	current := *backup
+	current.Epoch = 9e12 // from an earlier restore, with a clock that was ahead
+	s := restoreOver(t, backup, &current)
+	if e := s.History[len(s.History)-1]; s.Epoch < current.Epoch+epochLead || !e.Time.Equal(request(nil).Time) {
+		t.Errorf("the restore is at epoch %d, dated %s", s.Epoch, e.Time)
+	}
+}
+
+func TestRepeatedRestoresToEmptyDisksNeverLowerTheEpoch(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps     []time.Duration
+		remembers bool
+	}{
+		"a right clock is enough":             {[]time.Duration{0, 10 * time.Second, 10 * time.Second, 10 * time.Second}, false},
+		"so is the replica's identity folder": {[]time.Duration{0, 0, 0, -time.Hour, -50 * 365 * 24 * time.Hour, time.Second}, true},
+	} {
+		backup, req := founded(t, grid(1, 1)), request(nil)
+		last, ended := backup, Ended{}
+		for i, step := range c.steps {
+			current := last
+			if i >= 2 {
+				current = New(backup.Cluster, plan.Digest{})
+			}
+			req.Time = req.Time.Add(step)
+			s, _, err := backup.RestoreOver(current, ended, req)
+			if err != nil || s.Epoch <= last.Epoch {
+				t.Fatalf("%s: restore %d went from epoch %d to %+v, %v", name, i+1, last.Epoch, s.Epoch, err)
+			}
+			if last = s; c.remembers {
+				ended, _ = ended.With(s)
+			}
+		}
+	}
+}
+
+func TestAForcedStartAndAnOldPlanBringNoTokenBack(t *testing.T) {
+	log := founded(t, grid(1, 1))
+	cut := commit(t, log, CreateToken{Name: "lab", Role: plan.Labels, Plant: "p1", Hash: plan.Digest{2}})
+	ended, _ := Ended{}.With(commit(t, cut, RevokeToken{"lab"}))
+	s := commit(t, log, Restore{Forced: true, Ended: ended}, Merge{"p1", cut.Plan("p1")})
+	if tokens := s.Plan("p1").Tokens; len(tokens) > 0 {
+		t.Errorf("the plan has %+v", tokens)
+	}
+}
+
+func TestARestoreKeepsTheLaterWitnessOfAnAgent(t *testing.T) {
+	old := commit(t, founded(t, grid(1, 1)), Witnessed{"p1", 1, health.Claim{Start: 10}})
+	newer := commit(t, old, Witnessed{"p1", 1, health.Claim{Start: 20}})
+	for _, s := range []*State{restoreOver(t, newer, old), restoreOver(t, old, newer)} {
+		if start := s.Witnesses["p1"].Starts[1]; start != 20 {
+			t.Errorf("HQ remembers the start %d, so a disk put back to then would go unnoticed", start)
+		}
+	}
+}
+
+func TestARestoreKeepsFilesThatWerePublishedAgain(t *testing.T) {
+	backup := commit(t, founded(t, grid(1, 1)), DeleteModel{"v2"})
+	if m := restoreOver(t, backup, commit(t, backup, publish("v2"))).Models["v2"]; m.Deleted {
+		t.Errorf("the files of %s are to be removed", m.Version)
+	}
+}
+
+func TestARestoreDoesNotTakeAStopgapForAProvenVersion(t *testing.T) {
+	backup := commit(t, founded(t, grid(1, 1)), publish("v3"))
+	stoodIn := commit(t, backup, Rollback{"v1", "v2"})
+	passed := commit(t, stoodIn, ApplyFleet{fleetFile(t, grid(2, 1)), "v3"}, start(t, "version: v2\nwaves: [{on: [p2]}]"))
+	passed = commit(t, passed, judgement(passed, "v2", gate.Advance))
+	for name, c := range map[string]struct {
+		backup, last *State
+		stopgap      bool
+	}{
+		"it only stood in":             {backup, stoodIn, true},
+		"it then passed a gate":        {backup, passed, false},
+		"it passed one since a backup": {stoodIn, passed, false},
+	} {
+		s := commit(t, c.backup, Restore{}, Merge{"p1", c.last.Plan("p1")})
+		if m := s.Models["v2"]; !m.Proven || m.Stopgap != c.stopgap {
+			t.Errorf("%s: got %+v", name, m)
+		}
+	}
+}

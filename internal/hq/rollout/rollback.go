@@ -1,0 +1,204 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+func (c Rollback) decide(d *draft) error {
+	if _, err := plan.ParseVersion(string(c.Version)); err != nil {
+		return BadInput("%w", err)
+	}
+	// After a restore, a plant that HQ has not caught up with may be running a version that HQ has forgotten.
+	if _, known := d.Models[c.Version]; !known && !d.IsWithdrawn(c.Version) && !d.recovering() {
+		return unpublished(c.Version)
+	}
+	if c.To != "" && c.To == c.Version {
+		return BadInput("--to names the version that is being rolled back")
+	}
+	var leaving map[fleet.LineID]bool
+	if c.To != "" {
+		if err := d.available(c.To); err != nil {
+			return BadInput("nothing was rolled back, because of --to: %w", err)
+		}
+		leaving = d.running(c.Version)
+	}
+	d.say(api.ActionRollback, c.Version, "%s is already rolled back", c.Version)
+	if !d.IsWithdrawn(c.Version) {
+		d.withdraw(c.Version, d.why("rolled back by %s", d.entry.By))
+		d.say(api.ActionRollback, c.Version, "rolled back %s", c.Version)
+	}
+	if c.To != "" {
+		d.redirect(leaving, c.Version, c.To)
+	}
+	for remedy, held := range groupLines(d.Fleet, d.Remedy) {
+		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
+	}
+	return nil
+}
+
+func (c Confirmed) decide(d *draft) error {
+	w, withdrawn := d.Withdrawn[c.Version]
+	if !withdrawn {
+		return refused("%s has not been rolled back", c.Version)
+	}
+	if c.Epoch != d.Epoch {
+		return refused("the fleet may have gained nodes since the confirmations of %s were counted", c.Version)
+	}
+	d.say(api.ActionConfirm, c.Version, "%d of %s confirmed that %s is out of service", c.Count, prose.Count(c.Nodes, "node"), c.Version)
+	finished := w.Finished
+	if finished == 0 && c.Count == c.Nodes {
+		finished = d.Epoch
+	}
+	if finished != w.Finished || !slices.Equal(w.Confirmed, c.On) {
+		w.Confirmed, w.Finished = c.On, finished
+		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{c.Version: w}})
+	}
+	return nil
+}
+
+// doubtNewcomers forgets that a plant or line has confirmed a rollback if it gains a node, which may be one that left the
+// fleet unheard. The leader then records again who it has heard.
+func (d *draft) doubtNewcomers(next *fleet.File) {
+	known, grown := map[fleet.NodeID]bool{}, fleet.Scopes{}
+	for line := range d.Fleet.Lines(fleet.Everything) {
+		for _, n := range line.Nodes {
+			known[n.ID] = true
+		}
+	}
+	for line := range next.Lines(fleet.Everything) {
+		if slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return !known[n.ID] }) {
+			grown[fleet.Scope(line.ID)], grown[fleet.Scope(line.ID.Plant())] = true, true
+		}
+	}
+	doubted := map[plan.Version]Withdrawal{}
+	for v, w := range d.Withdrawn {
+		if kept := slices.DeleteFunc(slices.Clone(w.Confirmed), func(s fleet.Scope) bool { return grown[s] }); len(kept) < len(w.Confirmed) {
+			w.Confirmed = kept
+			doubted[v] = w
+		}
+	}
+	if len(doubted) > 0 {
+		d.put(Patch{Withdrawn: doubted})
+	}
+}
+
+// reopenRollbacks asks a node that returns, to the fleet or from maintenance, about those that finished without it.
+func (d *draft) reopenRollbacks(next *fleet.File) {
+	before, after := atWork(d.Fleet), atWork(next)
+	left, reopened := map[fleet.NodeID]plan.Epoch{}, map[plan.Version]Withdrawal{}
+	for id := range before {
+		if !after[id] {
+			left[id] = d.Epoch
+		}
+	}
+	earliest := d.Epoch
+	for id, since := range d.Left {
+		if after[id] && !before[id] {
+			earliest = min(earliest, since)
+		}
+	}
+	for v, w := range d.Withdrawn {
+		if w.Finished >= earliest && len(w.Exposed) > 0 {
+			w.Finished = 0
+			reopened[v] = w
+		}
+	}
+	d.put(Patch{Left: left, Withdrawn: reopened})
+}
+
+func atWork(f *fleet.File) map[fleet.NodeID]bool {
+	nodes := map[fleet.NodeID]bool{}
+	for line := range f.Lines(fleet.Everything) {
+		for _, n := range line.Nodes {
+			if !n.Maintenance {
+				nodes[n.ID] = true
+			}
+		}
+	}
+	return nodes
+}
+
+// Held reports whether a line has had good versions, and all of them are withdrawn.
+func (s *State) Held(line fleet.LineID) bool {
+	return len(s.Good[line]) > 0 && len(s.Fallbacks(line)) == 0
+}
+
+// Remedy says how to give a held line a good version, and is "" for any other line. Its command names the last of the
+// line's versions that HQ withdrew, and one that only the plant has withdrawn if there is no other.
+func (s *State) Remedy(line fleet.LineID) string {
+	if !s.Held(line) {
+		return ""
+	}
+	v := slices.MaxFunc(s.Good[line], func(a, b plan.Release) int {
+		return cmp.Compare(s.Withdrawn[a.Version].Epoch, s.Withdrawn[b.Version].Epoch)
+	}).Version
+	remedy := fmt.Sprintf("name one with kestrel rollback %s --to VERSION", v)
+	if !s.IsWithdrawn(v) {
+		remedy += fmt.Sprintf(", which withdraws %s in the other plants too", v)
+	}
+	return remedy
+}
+
+// withdraw rolls a version back, and ends the rollouts that bring it or would fall back to it.
+func (d *draft) withdraw(v plan.Version, why string) {
+	d.noteFirst(v)
+	w := Withdrawal{Epoch: d.raise(), Time: d.entry.Time, By: d.entry.By, Reason: d.entry.Reason, Exposed: d.exposed(v)}
+	if len(w.Exposed) == 0 {
+		w.Finished = w.Epoch
+	}
+	for _, r := range d.Active() {
+		if r.Version != v && d.fallsBackTo(r, v) {
+			d.end(*r, api.Cancelled, fmt.Sprintf("cancelled because its fallback %s was rolled back", v))
+			d.detail("cancelled the rollout of %s, which would have fallen back to %s", r.Version, v)
+		}
+	}
+	if r := d.Rollouts[v]; r != nil {
+		d.end(*r, api.RolledBack, why)
+	}
+	d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
+}
+
+// newestGood reports whether v is the line's newest good version, or was until it was withdrawn.
+func (s *State) newestGood(line fleet.LineID, v plan.Version) bool {
+	i := slices.IndexFunc(s.Good[line], named(v))
+	return i >= 0 && len(s.usable(line.Plant(), s.Good[line][:i])) == 0
+}
+
+func (s *State) fallsBackTo(r *Rollout, v plan.Version) bool {
+	for line := range s.Targets[r.Version].Lines {
+		if s.newestGood(line, v) {
+			return true
+		}
+	}
+	return false
+}
+
+// reached returns a test for the lines that the version's latest rollout has given it to.
+func (s *State) reached(v plan.Version) func(fleet.LineID) bool {
+	on, except := fleet.Scopes{}, fleet.Scopes{}
+	if r := s.Rollouts[v]; r != nil {
+		except = fleet.NewScopes(r.Spec.Except...)
+		for _, w := range r.Spec.Waves[:r.Wave()] {
+			for _, scope := range w.On {
+				on[scope] = true
+			}
+		}
+	}
+	return func(line fleet.LineID) bool { return on.CoversLine(line) && !except.CoversLine(line) }
+}
+
+// exposed covers the lines on which the version may be running, so that nobody waits for a plant that never had it.
+func (s *State) exposed(v plan.Version) []fleet.Scope {
+	if r := s.Rollouts[v]; s.recovering() || r != nil && r.Again {
+		return []fleet.Scope{fleet.Everything}
+	}
+	reached := s.reached(v)
+	return s.Fleet.Cover(func(line fleet.LineID) bool { return reached(line) || slices.ContainsFunc(s.Good[line], named(v)) })
+}

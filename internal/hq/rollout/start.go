@@ -1,0 +1,199 @@
+package rollout
+
+import (
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+func (c Start) decide(d *draft) error {
+	v := c.Spec.Version
+	old := d.Rollouts[v]
+	if old != nil && old.File == fingerprint(c.Spec) && (old.Phase.Active() || old.Phase == api.Done) && !d.IsWithdrawn(v) {
+		d.say(api.ActionStart, v, "the rollout of %s is already %s", v, old.Phase)
+		return nil
+	}
+	if old != nil && old.Phase.Active() {
+		return refused("%s already has a rollout, from a different file: cancel that first", v)
+	}
+	r, t, err := d.Prepare(c.Spec)
+	if err != nil {
+		return err
+	}
+	d.noteFirst(v)
+	r.Since, r.Started, r.Again = d.raise(), d.entry.Time, old != nil
+	if !r.NeedsApproval() {
+		r.Began = []plan.Epoch{r.Since}
+	}
+	d.save(r)
+	d.saveTargets(v, t)
+	d.say(api.ActionStart, v, "started the rollout of %s to %s in %s", v, prose.Count(len(t.Lines), "line"), prose.Count(len(r.Spec.Waves), "wave"))
+	return nil
+}
+
+// Prepare returns the rollout that the spec would start, or why it cannot. It overlooks a rollout of the same version.
+func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
+	if err := s.available(spec.Version); err != nil {
+		return nil, nil, spec.fault(mention{field: "version"}, "%v", err)
+	}
+	if err := s.checkScopes(spec); err != nil {
+		return nil, nil, err
+	}
+	r := &Rollout{Release: plan.Release{Version: spec.Version, Unwatched: spec.Gate.MaxRecallDrop == nil}, Spec: spec, File: fingerprint(spec), Phase: api.Running}
+	if len(spec.Waves) == 0 {
+		if r.Spec.Waves = s.layout(r).defaultWaves(); len(r.Spec.Waves) == 0 {
+			return nil, nil, s.noCanary(r)
+		}
+	}
+	l := s.layout(r)
+	t := l.targets(&Targets{}, func(fleet.LineID) bool { return true })
+	for i := range r.Spec.Waves {
+		for _, check := range []func(*Targets, int) error{l.checkLines, l.checkRequire, l.checkStrata} {
+			if err := check(t, i+1); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	r.Spec.at = nil
+	return r, t, s.checkVacant(r, t)
+}
+
+func (s *State) checkScopes(spec Spec) error {
+	var err error
+	check := func(wave int, field string, scopes []fleet.Scope) {
+		if i := slices.IndexFunc(scopes, func(scope fleet.Scope) bool { return !s.Fleet.Has(scope) }); i >= 0 && err == nil {
+			err = spec.fault(mention{wave, field, scopes[i]}, "%v", s.CheckScope(scopes[i]))
+		}
+	}
+	for i, w := range spec.Waves {
+		check(i+1, "on", w.On)
+		check(i+1, "require", w.Require)
+	}
+	check(0, "except", spec.Except)
+	return err
+}
+
+// CheckScope returns an ErrBadInput unless the scope covers some node of the fleet.
+func (s *State) CheckScope(scope fleet.Scope) error {
+	if _, err := fleet.ParseScope(string(scope)); err != nil {
+		return BadInput("%w", err)
+	}
+	switch {
+	case len(s.Fleet.Plants) == 0:
+		return BadInput("the fleet is empty: apply a fleet file first")
+	case !s.Fleet.Has(scope):
+		return BadInput("the fleet has no %s %s", scope.Kind(), scope)
+	}
+	return nil
+}
+
+func (s *State) noCanary(r *Rollout) error {
+	at, l := mention{field: "version"}, s.layout(r)
+	if len(s.Fleet.Plants) == 0 {
+		return s.CheckScope(fleet.Everything)
+	}
+	if len(s.Fleet.Cover(l.wants)) == 0 {
+		return r.Spec.fault(at, "every line is excepted, or already has %s as its good version", r.Version)
+	}
+	if r.Spec.Gate.MinRecall == nil {
+		return r.Spec.fault(at, "no line can be a canary: that takes a plant that sends labels, and a node with two slots or else min_recall in the gate")
+	}
+	return r.Spec.fault(at, "no line can be a canary: that takes a plant that sends labels, and a node that can swap")
+}
+
+func (l layout) checkLines(t *Targets, wave int) error {
+	spec, on := l.rollout.Spec, mention{wave: wave, field: "on"}
+	if spec.Waves[wave-1].Shadow && spec.Gate.MaxRecallDrop == nil {
+		return spec.fault(on, "wave %d is a shadow wave, which compares two versions, but max_recall_drop is off", wave)
+	}
+	lines := 0
+	for _, p := range l.Fleet.Plants {
+		for _, line := range p.Lines {
+			place := t.Lines[line.ID]
+			switch {
+			case !place.In(wave):
+				continue
+			case wave == 1 && p.NoLabels:
+				return spec.fault(on, "%s sends no labels, so it cannot be in the first wave", p.ID)
+			case place.Live > len(spec.Waves):
+				return spec.fault(on, "%s is only in a shadow wave: name it in a later wave too", line.ID)
+			}
+			lines++
+		}
+	}
+	if lines == 0 {
+		return spec.fault(on, "wave %d adds no line: all that it names is in an earlier wave, is excepted, or already has %s", wave, spec.Version)
+	}
+	if len(t.Required[wave-1]) == 0 {
+		return spec.fault(on, "wave %d has no node to require: each is in maintenance, can never swap, or has one slot in a shadow wave", wave)
+	}
+	return nil
+}
+
+func (l layout) checkRequire(t *Targets, wave int) error {
+	spec := l.rollout.Spec
+	require := spec.Waves[wave-1].Require
+	for _, scope := range require {
+		within := false
+		for line := range l.Fleet.Lines(scope) {
+			_, ok := t.Lines[line.ID]
+			within = within || ok && l.on[wave-1].CoversLine(line.ID)
+		}
+		if !within {
+			return spec.fault(mention{wave, "require", scope}, "wave %d requires %s, which is not in that wave", wave, scope)
+		}
+	}
+	var lacking []fleet.PlantID
+	for _, p := range l.Fleet.Plants {
+		if len(require) > 0 && len(l.canaries(t, p, wave)) == 0 && len(l.required(t, p, wave)) > 0 {
+			lacking = append(lacking, p.ID)
+		}
+	}
+	if len(lacking) > 0 {
+		return spec.fault(mention{wave: wave, field: "require"},
+			"wave %d must require a line that can run the candidate in each of its plants, and has none in %s", wave, prose.Some(lacking))
+	}
+	return nil
+}
+
+func (l layout) checkStrata(t *Targets, wave int) error {
+	spec := l.rollout.Spec
+	if spec.Gate.MinRecall != nil {
+		return nil
+	}
+	for _, stratum := range t.GateWaves(&l.Fleet.Fleet, spec)[wave-1].Strata {
+		second := false
+		for line := range l.Fleet.Lines(stratum.Scope) {
+			place, ok := t.Lines[line.ID]
+			second = second || ok && place.First <= wave && l.canRun(line, true)
+		}
+		if err := gate.CanJudge(spec.Gate, second); err != nil && !stratum.NoLabels {
+			return spec.fault(mention{wave: wave, field: "on"}, "nothing can judge recall on %s: %v", stratum.Scope, err)
+		}
+	}
+	return nil
+}
+
+// canRun reports whether any node of the line could be required, in shadow or else live.
+func (l layout) canRun(line fleet.Line, shadow bool) bool {
+	return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return LeftOut(line, n, l.Fleet.Settings, shadow) == "" })
+}
+
+func (s *State) checkVacant(r *Rollout, t *Targets) error {
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		if _, ok := t.Lines[line.ID]; !ok {
+			continue
+		}
+		if other, _ := s.Occupant(line.ID); other != nil && other.Version != r.Version {
+			return refused("%s is in the rollout of %s: wait for that, cancel it, or list the line under except", line.ID, other.Version)
+		}
+		if len(s.Fallbacks(line.ID)) == 0 {
+			return refused("%s has no good version to fall back to: give it one with fleet apply --initial", line.ID)
+		}
+	}
+	return nil
+}

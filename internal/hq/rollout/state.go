@@ -1,0 +1,171 @@
+// Package rollout is HQ's replicated state and the rules that change it. It does no I/O and reads no clock.
+//
+// A change has two steps. The leader calls State.Decide, which holds all the rules and gives a Change: a list of plain
+// assignments. Every replica then calls State.Apply, which holds none, so replicas of different releases agree.
+// A State is never modified, and may be read from any number of goroutines.
+package rollout
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// State is all that HQ has committed. Neither it nor anything that it refers to may be modified.
+type State struct {
+	Cluster string `json:"cluster"`
+	// Seq counts the changes applied. Epoch rises only with those that alter a plan.
+	Seq   uint64      `json:"seq"`
+	Epoch plan.Epoch  `json:"epoch"`
+	Fleet *fleet.File `json:"fleet"`
+	// Models has every version ever published, so that no name comes to mean other bytes.
+	Models map[plan.Version]api.ModelRecord `json:"models"`
+	// Good lists each line's good versions, newest first. A rollback leaves it alone, which keeps that change small;
+	// Fallbacks leaves out what is withdrawn.
+	Good map[fleet.LineID][]plan.Release `json:"good"`
+	// Rollouts has each version's latest rollout, and Targets the lines and nodes of those that have not ended.
+	Rollouts  map[plan.Version]*Rollout   `json:"rollouts"`
+	Targets   map[plan.Version]*Targets   `json:"targets"`
+	Withdrawn map[plan.Version]Withdrawal `json:"withdrawn"`
+	// Left has the epoch at which a node was last retired or put in maintenance.
+	Left map[fleet.NodeID]plan.Epoch `json:"left,omitempty"`
+	// First has an epoch before which no node served the version, by which a trace leaves out older gaps.
+	First map[plan.Version]plan.Epoch `json:"first,omitempty"`
+	// Tokens has every token by name, revoked ones too.
+	Tokens map[string]api.Token `json:"tokens"`
+	// Webhooks has every webhook by name, removed ones too.
+	Webhooks map[string]Webhook `json:"webhooks,omitempty"`
+	// Machines has each name that has been enrolled, and Revoked every key that has been ended.
+	Machines map[string]api.MachineRecord `json:"machines,omitempty"`
+	Revoked  map[plan.KeyID]Revocation    `json:"revoked,omitempty"`
+	// PlanKey is the number of the key that signs plans.
+	PlanKey int `json:"plan_key,omitempty"`
+	// Locals has the decisions that plants have reported.
+	Locals map[fleet.PlantID]plan.Locals `json:"locals"`
+	// Witnesses has what HQ remembers for the site agents of each plant that has judged parts.
+	Witnesses map[fleet.PlantID]health.Witness `json:"witnesses,omitempty"`
+	// Paces has what earlier rollouts measured of each line.
+	Paces map[fleet.LineID]Pace `json:"paces"`
+	// Recovery is set once HQ has been restored from a backup.
+	Recovery *Recovery `json:"recovery,omitempty"`
+	// History is the audit trail, oldest first.
+	History []*api.Entry `json:"history"`
+}
+
+// FirstAdmin is the name of the token that a cluster is founded with.
+const FirstAdmin = "admin"
+
+// New returns the state of a cluster that has just been founded. It is the same on every replica.
+func New(cluster string, admin plan.Digest) *State {
+	return &State{
+		Cluster: cluster,
+		Fleet:   &fleet.File{Fleet: fleet.Fleet{Settings: fleet.DefaultSettings()}},
+		Tokens:  map[string]api.Token{FirstAdmin: {Token: plan.Token{Name: FirstAdmin, Role: plan.Admin, Hash: admin}}},
+	}
+}
+
+// Rollout is one attempt to make a version good. Its Since is the epoch at which it started, and identifies it.
+type Rollout struct {
+	plan.Release
+	// Spec is the rollout file, with the default waves filled in.
+	Spec Spec `json:"spec"`
+	// File is the hash of the file as it was given, by which a repeat is known.
+	File  plan.Digest `json:"file"`
+	Phase api.Phase   `json:"phase"`
+	// Again says that the version had a rollout before this one.
+	Again bool `json:"again,omitempty"`
+	// Why says why it is paused or has ended.
+	Why string `json:"why,omitempty"`
+	// Began has the epoch at which each wave so far began. It is empty while the first waits for approval.
+	Began []plan.Epoch `json:"began,omitempty"`
+	// Approved is the latest wave that a person has approved, and Waived the latest whose soak and evidence one waived.
+	Approved int `json:"approved,omitempty"`
+	Waived   int `json:"waived,omitempty"`
+	// Excused lists what an operator has freed from being required.
+	Excused []fleet.Scope `json:"excused,omitempty"`
+	Started time.Time     `json:"started"`
+	Ended   time.Time     `json:"ended,omitzero"`
+}
+
+// Wave returns the current wave, counted from 1, or zero while the first waits for approval.
+func (r *Rollout) Wave() int { return len(r.Began) }
+
+// NeedsApproval reports whether the next wave may not begin until a person approves it.
+func (r *Rollout) NeedsApproval() bool {
+	return r.Wave() < len(r.Spec.Waves) && r.Spec.Waves[r.Wave()].Approve && r.Approved <= r.Wave()
+}
+
+// Withdrawal records a rollback.
+type Withdrawal struct {
+	Epoch  plan.Epoch `json:"epoch"`
+	Time   time.Time  `json:"time"`
+	By     string     `json:"by"`
+	Reason string     `json:"reason,omitempty"`
+	// Exposed covers the lines on which the version may have been running.
+	Exposed []fleet.Scope `json:"exposed,omitempty"`
+	// Confirmed covers the nodes that some leader has heard to be off the version, and those that never had it.
+	Confirmed []fleet.Scope `json:"confirmed,omitempty"`
+	// Finished is the epoch at which no node of the fleet had yet to confirm it, or zero.
+	Finished plan.Epoch `json:"finished,omitempty"`
+}
+
+// Pace is how fast a line produces evidence, per hour.
+type Pace struct {
+	Parts   float64 `json:"parts"`
+	Defects float64 `json:"defects"`
+}
+
+// Recovery records a restore from a backup, and which plants HQ has caught up with since.
+type Recovery struct {
+	// Backup is the backup's epoch, and Epoch the one that the restore jumped to.
+	Backup plan.Epoch `json:"backup"`
+	Epoch  plan.Epoch `json:"epoch"`
+	// FleetApplied says that an operator has applied a fleet file since, which outranks the rosters in plants' plans.
+	FleetApplied bool `json:"fleet_applied,omitempty"`
+	// Merged has the epoch of the plan that each plant has shown.
+	Merged map[fleet.PlantID]plan.Epoch `json:"merged,omitempty"`
+}
+
+// Authenticate returns the token in force that has the given hash.
+func (s *State) Authenticate(hash plan.Digest) (api.Token, bool) {
+	for _, t := range s.Tokens {
+		if t.Hash == hash && t.Revoked.IsZero() {
+			return t, true
+		}
+	}
+	return api.Token{}, false
+}
+
+// Active returns the rollouts that have not ended, oldest first.
+func (s *State) Active() []*Rollout {
+	active := make([]*Rollout, 0, len(s.Targets))
+	for v := range s.Targets {
+		active = append(active, s.Rollouts[v])
+	}
+	slices.SortFunc(active, ByStart)
+	return active
+}
+
+// ByStart orders rollouts, oldest first.
+func ByStart(a, b *Rollout) int { return byAge(a.Release, b.Release) }
+
+// IsWithdrawn reports whether HQ has rolled the version back.
+func (s *State) IsWithdrawn(v plan.Version) bool {
+	_, ok := s.Withdrawn[v]
+	return ok
+}
+
+// Fallbacks returns the line's good versions that neither HQ nor its plant has withdrawn, newest first.
+func (s *State) Fallbacks(line fleet.LineID) []plan.Release {
+	return s.usable(line.Plant(), s.Good[line])
+}
+
+func (s *State) usable(plant fleet.PlantID, releases []plan.Release) []plan.Release {
+	return without(releases, func(r plan.Release) bool {
+		return s.IsWithdrawn(r.Version) || s.Locals[plant].Withdrawn(r.Version)
+	})
+}

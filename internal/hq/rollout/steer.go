@@ -1,0 +1,200 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// Rollout returns the version's latest rollout, or an ErrBadInput.
+func (s *State) Rollout(v plan.Version) (*Rollout, error) {
+	if r := s.Rollouts[v]; r != nil {
+		return r, nil
+	}
+	return nil, BadInput("there is no rollout of %.80q", v)
+}
+
+// active returns a copy of the version's rollout, to change and save, unless it has ended.
+func (d *draft) active(v plan.Version) (*Rollout, error) {
+	r, err := d.Rollout(v)
+	if err != nil {
+		return nil, err
+	}
+	if !r.Phase.Active() {
+		return nil, refused("the rollout of %s has ended: it is %s", v, strings.ReplaceAll(string(r.Phase), "_", " "))
+	}
+	return new(*r), nil
+}
+
+func (d *draft) save(r *Rollout) { d.put(Patch{Rollouts: map[plan.Version]*Rollout{r.Version: r}}) }
+
+func (d *draft) saveTargets(v plan.Version, t *Targets) {
+	d.put(Patch{Targets: map[plan.Version]*Targets{v: t}})
+}
+
+// why words the cause of a pause or an end, with the request's reason.
+func (d *draft) why(format string, args ...any) string {
+	if d.entry.Reason == "" {
+		return fmt.Sprintf(format, args...)
+	}
+	return fmt.Sprintf(format, args...) + ": " + d.entry.Reason
+}
+
+func (d *draft) pause(r Rollout, why string) {
+	r.Phase, r.Why = api.Paused, why
+	d.save(&r)
+}
+
+func (d *draft) end(r Rollout, phase api.Phase, why string) {
+	d.raise()
+	r.Phase, r.Why, r.Ended = phase, why, d.entry.Time
+	d.save(&r)
+	d.saveTargets(r.Version, nil)
+}
+
+// promote makes the candidate good on all of the rollout's lines.
+func (d *draft) promote(r Rollout, why string) {
+	t := d.Targets[r.Version]
+	d.makeGood(r.Release, func(line fleet.LineID) bool { return t.Lines[line] != Place{} })
+	d.end(r, api.Done, why)
+}
+
+func (c Pause) decide(d *draft) error {
+	r, err := d.active(c.Version)
+	if err != nil {
+		return err
+	}
+	d.say(api.ActionPause, r.Version, "the rollout of %s is paused", r.Version)
+	if r.Phase != api.Paused {
+		d.pause(*r, d.why("paused by %s", d.entry.By))
+	}
+	return nil
+}
+
+func (c Resume) decide(d *draft) error {
+	r, err := d.active(c.Version)
+	if err != nil {
+		return err
+	}
+	d.say(api.ActionResume, r.Version, "the rollout of %s is running", r.Version)
+	if r.Phase != api.Running {
+		r.Phase, r.Why = api.Running, ""
+		d.save(r)
+	}
+	return nil
+}
+
+func (c Approve) decide(d *draft) error {
+	r, err := d.active(c.Version)
+	if err != nil {
+		return err
+	}
+	if r.NeedsApproval() {
+		r.Approved = r.Wave() + 1
+		d.save(r)
+	} else if r.Approved == 0 || r.Approved < r.Wave() {
+		return refused("the rollout of %s is in wave %d, and the next step needs no approval", r.Version, r.Wave())
+	}
+	d.say(api.ActionApprove, r.Version, "wave %d of %s is approved", r.Approved, r.Version)
+	return nil
+}
+
+func (c Cancel) decide(d *draft) error {
+	d.say(api.ActionCancel, c.Version, "the rollout of %s is cancelled", c.Version)
+	if r := d.Rollouts[c.Version]; r != nil && r.Phase == api.Cancelled {
+		return nil
+	}
+	r, err := d.active(c.Version)
+	if err != nil {
+		return err
+	}
+	d.end(*r, api.Cancelled, d.why("cancelled by %s", d.entry.By))
+	return nil
+}
+
+func (c Excuse) decide(d *draft) error {
+	r, err := d.active(c.Version)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(d.needReason(), d.CheckScope(c.Scope)); err != nil {
+		return err
+	}
+	d.say(api.ActionExcuse, r.Version, "%s is excused from the rollout of %s", c.Scope, r.Version)
+	if slices.ContainsFunc(r.Excused, func(s fleet.Scope) bool { return s.Covers(string(c.Scope)) }) {
+		return nil
+	}
+	t := *d.Targets[r.Version]
+	t.Required = slices.Clone(t.Required)
+	for i, nodes := range t.Required {
+		t.Required[i] = without(nodes, func(n fleet.NodeID) bool { return c.Scope.Covers(string(n)) })
+	}
+	if t.Deciding(max(1, r.Wave())) == 0 {
+		return refused("excusing %s would leave no required node, and so no evidence: cancel the rollout instead", c.Scope)
+	}
+	r.Excused = append(slices.Clip(r.Excused), c.Scope)
+	d.save(r)
+	d.saveTargets(r.Version, &t)
+	return nil
+}
+
+func (c Advance) decide(d *draft) error {
+	r, err := d.active(c.Version)
+	if err := cmp.Or(err, d.needReason()); err != nil {
+		return err
+	}
+	switch {
+	case r.Phase == api.Paused:
+		return refused("the rollout of %s is paused: resume it first", r.Version)
+	case r.Wave() == 0:
+		return refused("the first wave of %s has not begun: approve it first", r.Version)
+	case r.Waived != r.Wave():
+		r.Waived = r.Wave()
+		d.save(r)
+	}
+	d.say(api.ActionAdvance, r.Version, "soak and evidence are waived for wave %d of %s: it passes once its required nodes show the candidate at work", r.Wave(), r.Version)
+	return nil
+}
+
+func (c Judgement) decide(d *draft) error {
+	r := d.Rollouts[c.Rollout.Version]
+	if r == nil || r.Release != c.Rollout || !r.Phase.Active() || r.Wave() != c.Wave {
+		return refused("the rollout of %s has moved on since the gate looked at it", c.Rollout.Version)
+	}
+	d.entry.Reason = c.Decision.Reason
+	if c.Wave > 0 {
+		d.keepEvidence(c.Decision.Evidence)
+	}
+	if c.Decision.Outcome == gate.RollBack {
+		d.withdraw(r.Version, d.why("rolled back by its gate in wave %d", c.Wave))
+		d.say(api.ActionRollback, r.Version, "rolled back %s in wave %d", r.Version, c.Wave)
+		return nil
+	}
+	if c.Decision.Outcome != gate.Advance || c.Seq != d.Seq || r.Phase != api.Running || r.NeedsApproval() {
+		return refused("the rollout of %s may not advance on this decision", r.Version)
+	}
+	d.put(Patch{Paces: c.Paces})
+	if c.Wave == len(r.Spec.Waves) {
+		d.promote(*r, "every wave has passed its gate")
+		d.say(api.ActionPass, r.Version, "the last wave of %s passed, so it is now good", r.Version)
+		return nil
+	}
+	d.begin(*r, c.Wave+1)
+	d.say(api.ActionPass, r.Version, "wave %d of %s began, on %s", c.Wave+1, r.Version, prose.Some(r.Spec.Waves[c.Wave].On))
+	return nil
+}
+
+// begin moves the rollout on to the given wave.
+func (d *draft) begin(r Rollout, wave int) {
+	for r.Wave() < wave {
+		r.Began = append(slices.Clip(r.Began), d.raise())
+	}
+	d.save(&r)
+}

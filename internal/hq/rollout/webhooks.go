@@ -1,0 +1,109 @@
+package rollout
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+)
+
+const (
+	// MaxWebhooks bounds the webhooks in force.
+	MaxWebhooks = 16
+	maxURL      = 2000
+)
+
+// Webhook is a receiver of events. Its URL and key are for the sender alone: many services put a password in the URL.
+type Webhook struct {
+	URL string `json:"url,omitempty"`
+	Key []byte `json:"key,omitempty"`
+	// Since is the Seq of the change that added it.
+	Since   uint64    `json:"since"`
+	Created time.Time `json:"created"`
+	// Removed marks a record that is kept only so that restoring an older backup does not bring the webhook back.
+	Removed bool `json:"removed,omitempty"`
+}
+
+// Origin returns the part of the URL that may be shown.
+func (w Webhook) Origin() string {
+	u, err := url.Parse(w.URL)
+	if err != nil {
+		return ""
+	}
+	return u.Scheme + "://" + u.Host
+}
+
+// AddWebhook adds a receiver of events. A retry must carry the same secret.
+type AddWebhook struct{ Name, URL, Secret string }
+
+// RemoveWebhook removes one.
+type RemoveWebhook struct{ Name string }
+
+// LiveWebhooks returns the webhooks in force, by name.
+func (s *State) LiveWebhooks() map[string]Webhook {
+	live := map[string]Webhook{}
+	for name, w := range s.Webhooks {
+		if !w.Removed {
+			live[name] = w
+		}
+	}
+	return live
+}
+
+func (c AddWebhook) decide(d *draft) error {
+	if err := fleet.CheckName(c.Name); err != nil {
+		return BadInput("webhook name: %w", err)
+	}
+	if err := checkWebhookURL(c.URL); err != nil {
+		return BadInput("%w", err)
+	}
+	text, prefixed := strings.CutPrefix(c.Secret, api.SecretPrefix)
+	key, err := base64.StdEncoding.DecodeString(text)
+	if !prefixed || err != nil || len(key) < 24 || len(key) > 64 {
+		return BadInput("a webhook's secret is %s and then 24 to 64 random bytes in base64", api.SecretPrefix)
+	}
+	live := d.LiveWebhooks()
+	if _, taken := live[c.Name]; taken {
+		return refused("there is a webhook named %s: remove it first, or choose another name", c.Name)
+	}
+	if len(live) >= MaxWebhooks {
+		return refused("the limit of %d webhooks is reached: remove one", MaxWebhooks)
+	}
+	w := Webhook{URL: c.URL, Key: key, Since: d.entry.Seq, Created: d.entry.Time}
+	d.say(api.ActionAddWebhook, "", "webhook %s sends events to %s", c.Name, w.Origin())
+	d.put(Patch{Webhooks: map[string]Webhook{c.Name: w}})
+	return nil
+}
+
+// checkWebhookURL never quotes the URL, since a refusal is remembered.
+func checkWebhookURL(text string) error {
+	if len(text) > maxURL {
+		return fmt.Errorf("a webhook's URL may have at most %d bytes", maxURL)
+	}
+	u, err := url.Parse(text)
+	if err != nil || u.Hostname() == "" || u.Scheme != "https" && u.Scheme != "http" {
+		return errors.New("a webhook's URL is written as https://HOST/PATH")
+	}
+	if addr, _ := netip.ParseAddr(u.Hostname()); u.Scheme == "http" && !addr.IsLoopback() && u.Hostname() != "localhost" {
+		return errors.New("a webhook needs https, unless its receiver is on the replica's own machine")
+	}
+	return nil
+}
+
+func (c RemoveWebhook) decide(d *draft) error {
+	w, ok := d.Webhooks[c.Name]
+	if !ok {
+		return BadInput("there is no webhook named %.80q", c.Name)
+	}
+	d.say(api.ActionRemoveWebhook, "", "webhook %s is removed", c.Name)
+	if !w.Removed {
+		d.put(Patch{Webhooks: map[string]Webhook{c.Name: {Since: w.Since, Created: w.Created, Removed: true}}})
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package tracker
+
+import (
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+const (
+	// confirmationPace is the time between two looks for confirmations that the state lacks.
+	confirmationPace = 2 * time.Second
+	// stragglerPatience is how long those wait for the rest, so that a slow rollback makes few entries in the history.
+	stragglerPatience = time.Minute
+)
+
+// confirmations paces the commits of who has confirmed a rollback. Without them a new leader would show a finished
+// rollback as open until it had heard every node, which for a plant that is cut off can take days.
+type confirmations struct {
+	next time.Duration
+	// since has, for each rollback, when a confirmation that the state lacks was first seen.
+	since map[plan.Version]time.Duration
+}
+
+func (t *Tracker) confirmationsDue(s *rollout.State, now time.Duration) (due []rollout.Request) {
+	before := t.confirmations
+	if now < before.next {
+		return nil
+	}
+	t.confirmations = confirmations{now + confirmationPace, map[plan.Version]time.Duration{}}
+	for _, v := range followed(s, nil) {
+		on, grown := t.survey(s, v, now).cleared()
+		if !grown && s.Withdrawn[v].Finished != 0 {
+			continue
+		}
+		r := t.rollback(s, v, now)
+		if !grown && !r.Done {
+			continue
+		}
+		since, waiting := before.since[v]
+		if !waiting {
+			since = now
+		}
+		if r.Done || now-since >= stragglerPatience {
+			due = append(due, rollout.Request{By: api.ByGate, Command: rollout.Confirmed{Version: v, On: on, Count: r.Confirmed, Nodes: r.Nodes, Epoch: s.Epoch}})
+		} else {
+			t.confirmations.since[v] = since
+		}
+	}
+	return due
+}
+
+// cleared covers the nodes that have confirmed or never had the version, and says whether the state lacks a confirmation.
+// It names plants and never "*", which would speak for a plant that joins later.
+func (u *survey) cleared() (on []fleet.Scope, grown bool) {
+	for _, p := range u.s.Fleet.Plants {
+		if u.remembered[fleet.Scope(p.ID)] {
+			on = append(on, fleet.Scope(p.ID))
+			continue
+		}
+		var inPlant []fleet.Scope
+		whole := true
+		for _, line := range p.Lines {
+			var inLine []fleet.Scope
+			exposed := u.exposed.CoversLine(line.ID)
+			for _, n := range line.Nodes {
+				known := !exposed || u.remembered.CoversNode(n.ID)
+				if known || u.confirmed(n.ID, u.node(n.ID)) {
+					inLine, grown = append(inLine, fleet.Scope(n.ID)), grown || !known
+				}
+			}
+			if len(inLine) == len(line.Nodes) {
+				inLine = []fleet.Scope{fleet.Scope(line.ID)}
+			} else {
+				whole = false
+			}
+			inPlant = append(inPlant, inLine...)
+		}
+		if whole {
+			inPlant = []fleet.Scope{fleet.Scope(p.ID)}
+		}
+		on = append(on, inPlant...)
+	}
+	return on, grown
+}

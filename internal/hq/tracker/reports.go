@@ -1,0 +1,107 @@
+package tracker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+// node is a node's newest report, through whichever agent it came.
+type node struct {
+	health.Node
+	// taken is a date before the report was taken, and counted one before which all its parts are in the tallies.
+	taken, counted time.Duration
+	// moved is when HQ heard that the node had restarted, or serves something else.
+	moved   time.Duration
+	oneSlot bool
+}
+
+// take keeps the report if it is newer. Within a boot its number tells; across boots only its beacon can.
+func (n *node) take(report *health.Node, taken, counted, now time.Duration) {
+	n.counted = max(n.counted, counted)
+	newer := taken > n.taken || n.taken == never
+	if n.ID != "" && report.Boot == n.Boot && report.Seq != n.Seq {
+		newer = report.Seq > n.Seq
+	}
+	if !newer {
+		return
+	}
+	if report.Boot != n.Boot || report.Serving != n.Serving {
+		n.moved = now
+	}
+	n.Node, n.taken = *report, max(n.taken, taken)
+}
+
+// plant is what a plant's agents have said of themselves.
+type plant struct {
+	// agents is in order of number.
+	agents []*agent
+	// unheard and merge are what the plant has brought that is not yet committed.
+	unheard    plan.Locals
+	merge      *rollout.Merge
+	mergeEpoch plan.Epoch
+	// rate is the speed of the latest download.
+	rate fleet.BitRate
+}
+
+type agent struct {
+	health.Agent
+	number int
+	taken  time.Duration
+	skew   time.Duration
+	// locals is the set that it sent last, which rarely changes.
+	locals plan.Locals
+	// fetch is the first report of its current download, and fetchAt when that came.
+	fetch   health.Fetch
+	fetchAt time.Duration
+}
+
+func (p *plant) take(s *rollout.State, a Arrival, taken, now time.Duration) {
+	i, known := slices.BinarySearchFunc(p.agents, a.Agent, func(g *agent, number int) int { return cmp.Compare(g.number, number) })
+	if !known {
+		p.agents = slices.Insert(p.agents, i, &agent{number: a.Agent, taken: never})
+	}
+	g := p.agents[i]
+	// A local decision stays true however old the report that brings it.
+	if !slices.Equal(g.locals, a.Report.Locals) {
+		g.locals, p.unheard = a.Report.Locals, s.Unheard(a.Plant, slices.Concat(p.unheard, a.Report.Locals))
+	}
+	if taken < g.taken || taken == g.taken && a.Report.Agent.Epoch < g.Epoch {
+		return
+	}
+	if taken > g.taken {
+		g.skew = skew(a.Report.Agent.ClockUnix, a.Wall, now-taken)
+	}
+	g.Agent, g.taken = a.Report.Agent, taken
+	p.measure(g, now)
+}
+
+// skew returns the least by which a clock must be off, given that it was read within the last age.
+func skew(clockUnix int64, wall time.Time, age time.Duration) time.Duration {
+	ahead := time.Unix(clockUnix, 0).Sub(wall.Truncate(time.Second))
+	return max(ahead, min(0, ahead+age+time.Second)).Round(time.Second)
+}
+
+func (p *plant) measure(g *agent, now time.Duration) {
+	const longEnough = 2 * time.Second
+	f := g.Fetch
+	if f.Version != g.fetch.Version || f.Have < g.fetch.Have || g.fetch.Have == 0 || f.Trouble != "" {
+		g.fetch, g.fetchAt = f, now
+	} else if span := now - g.fetchAt; span >= longEnough && f.Have > g.fetch.Have {
+		p.rate = fleet.BitRate(8 * float64(f.Have-g.fetch.Have) / span.Seconds())
+	}
+}
+
+// newest returns the date of the plant's newest report, and the highest epoch that its agents have.
+func (p *plant) newest() (taken time.Duration, epoch plan.Epoch) {
+	taken = never
+	for _, g := range p.agents {
+		taken, epoch = max(taken, g.taken), max(epoch, g.Epoch)
+	}
+	return taken, epoch
+}

@@ -1,0 +1,183 @@
+package tracker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/platform/prose"
+)
+
+// maxBlockers is how many blockers of each kind are put into words.
+const maxBlockers = 20
+
+// assessment is how a rollout's required nodes and lines stand.
+type assessment struct {
+	// blocked counts what holds the wave back. silent has the first nodes with no fresh report, which need a person
+	// soonest, and others the first of the rest.
+	blocked        int
+	silent, others []api.Obstacle
+	// running counts each begun wave's required nodes that show the candidate.
+	running []int
+	// failed lists those of the deciding wave's required nodes that could not load the candidate, out of deciding.
+	failed   []fleet.NodeID
+	deciding int
+}
+
+func (a *assessment) ready() bool { return a.blocked == 0 }
+
+func (a *assessment) blockers() []api.Obstacle { return slices.Concat(a.silent, a.others) }
+
+func (a *assessment) reason() string {
+	const named = 3
+	blockers := a.blockers()
+	reason := blockers[0].Reason
+	var next []fleet.Scope
+	for _, b := range blockers[1:min(len(blockers), named)] {
+		next = append(next, b.Scope)
+	}
+	switch more := a.blocked - 1 - len(next); {
+	case more > 0:
+		return fmt.Sprintf("%s (also waiting for %s and %d more)", reason, prose.Some(next), more)
+	case len(next) > 0:
+		return fmt.Sprintf("%s (also waiting for %s)", reason, prose.Some(next))
+	}
+	return reason
+}
+
+// block counts a blocker, and words it only if it is among the first.
+func (a *assessment) block(list *[]api.Obstacle, id string, words func() string) {
+	if len(*list) < maxBlockers {
+		*list = append(*list, api.Obstacle{Scope: fleet.Scope(id), Reason: words()})
+	}
+	a.blocked++
+}
+
+// inspection is one pass over a rollout's required nodes.
+type inspection struct {
+	*Tracker
+	assessment
+	s          *rollout.State
+	r          *rollout.Rollout
+	now, since time.Duration
+	// seen has the nodes that block, since one that two waves require blocks once.
+	seen     map[fleet.NodeID]bool
+	standIns map[fleet.PlantID]bool
+}
+
+// assess checks that each required node of the waves so far freshly shows the candidate, and that each required line of
+// the deciding wave has lately judged parts with it.
+func (t *Tracker) assess(s *rollout.State, r *rollout.Rollout, now time.Duration) assessment {
+	in := inspection{Tracker: t, s: s, r: r, now: now, since: freshSince(s, now), seen: map[fleet.NodeID]bool{}, standIns: map[fleet.PlantID]bool{}}
+	targets := s.Targets[r.Version]
+	in.running = make([]int, r.Wave())
+	deciding := targets.Deciding(r.Wave())
+	for i, nodes := range slices.Backward(targets.Required[:r.Wave()]) {
+		for len(nodes) > 0 {
+			line, n := nodes[0].Line(), 1
+			for n < len(nodes) && nodes[n].Line() == line {
+				n++
+			}
+			in.checkLine(line, nodes[:n], i+1, i+1 == deciding)
+			nodes = nodes[n:]
+		}
+	}
+	if deciding == 0 && r.Wave() > 0 {
+		in.block(&in.others, string(fleet.Everything), func() string { return "no required node is left: cancel the rollout" })
+	}
+	return in.assessment
+}
+
+func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave int, deciding bool) {
+	r := in.r
+	shadow := in.s.Targets[r.Version].Lines[line].Live > r.Wave() || in.s.Tripped(r, line.Plant())
+	complete, allWell := forever, true
+	for _, id := range nodes {
+		n := in.node(id)
+		if shadow && n.oneSlot && min(n.taken, n.counted) > in.since && in.hasStandIn(line.Plant()) {
+			// A tripwire has put its plant in shadow, which it cannot run. It must still be heard from.
+			continue
+		}
+		// A report from before the wave began may show the same version from an earlier rollout.
+		// A node that is not current may still show the candidate, but is on its way back from it.
+		runs := n.taken > in.since && n.Epoch >= r.Began[wave-1] && n.State == health.Current &&
+			(n.Serving == r.Version || shadow && n.Second == r.Version)
+		if runs {
+			in.running[wave-1]++
+		}
+		allWell = in.checkNode(id, n, runs) && allWell
+		complete = min(complete, n.counted)
+		if deciding {
+			in.deciding++
+			if in.failedToLoad(n) {
+				in.failed = append(in.failed, id)
+			}
+		}
+	}
+	if !deciding || complete == forever {
+		return
+	}
+	if after := in.watch(r).wave.note(line, complete); allWell && after <= in.since {
+		in.block(&in.others, string(line), func() string {
+			if after == never {
+				return fmt.Sprintf("%s has not yet been seen to judge parts with %s", line, r.Version)
+			}
+			return fmt.Sprintf("%s has judged no parts with %s for %s", line, r.Version, roughly(in.age(after, in.now)))
+		})
+	}
+}
+
+// hasStandIn reports whether some required node of the plant can run the candidate in shadow. Without one, a wave would
+// pass on no sign of the candidate from the very plant that distrusts it.
+func (in *inspection) hasStandIn(plant fleet.PlantID) bool {
+	has, known := in.standIns[plant]
+	if !known {
+		has = slices.ContainsFunc(in.s.Targets[in.r.Version].Required[:in.r.Wave()], func(nodes []fleet.NodeID) bool {
+			return slices.ContainsFunc(nodes, func(id fleet.NodeID) bool { return id.Plant() == plant && !in.node(id).oneSlot })
+		})
+		in.standIns[plant] = has
+	}
+	return has
+}
+
+func (in *inspection) failedToLoad(n *node) bool {
+	return n.taken > in.since && n.Epoch >= in.r.Since && n.Cause == health.LoadFailed && n.About == in.r.Version
+}
+
+// checkNode reports whether a node lets the wave pass.
+func (in *inspection) checkNode(id fleet.NodeID, n *node, runs bool) bool {
+	if runs && n.counted > in.since && !in.failedToLoad(n) && !in.withdrew(id) {
+		return true
+	}
+	switch {
+	case in.seen[id]:
+	case n.taken <= in.since:
+		in.block(&in.silent, string(id), func() string { return in.silence(string(id), n.taken, in.now) })
+	default:
+		in.block(&in.others, string(id), func() string { return in.whyNot(id, n, runs) })
+	}
+	in.seen[id] = true
+	return false
+}
+
+func (in *inspection) withdrew(id fleet.NodeID) bool {
+	return len(in.s.Locals) > 0 && in.s.Locals[id.Plant()].Withdrawn(in.r.Version)
+}
+
+func (in *inspection) whyNot(id fleet.NodeID, n *node, runs bool) string {
+	switch v := in.r.Version; {
+	case in.withdrew(id):
+		return fmt.Sprintf("%s has rolled back %s by itself: excuse the plant, or roll back everywhere", id.Plant(), v)
+	case n.oneSlot && in.s.Tripped(in.r, id.Plant()) && !in.hasStandIn(id.Plant()):
+		return fmt.Sprintf("the tripwire of %s has put %s in shadow, which none of its required nodes can run: excuse the plant, or roll back", id.Plant(), v)
+	case runs && !in.failedToLoad(n):
+		return fmt.Sprintf("no complete counts from %s for %s", id, roughly(in.age(n.counted, in.now)))
+	default:
+		return in.lately(id, n, cmp.Or(trouble(in.s, n), fmt.Sprintf("is not running %s yet", v)), in.now)
+	}
+}

@@ -1,0 +1,45 @@
+package tracker
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
+	"kestrel/internal/plan/preview"
+)
+
+func TestRollbackPreviewSortsLinesByWhatBecomesOfThem(t *testing.T) {
+	line := func(id fleet.LineID, oneSlot bool, good ...plan.Version) plan.Line {
+		l := plan.Line{Line: fleet.Line{ID: id, Nodes: []fleet.Node{{ID: fleet.NodeID(id + "/n1"), OneSlot: oneSlot}}}}
+		for _, v := range good {
+			l.Good = append(l.Good, plan.Release{Version: v})
+		}
+		return l
+	}
+	plant := func(id fleet.PlantID, locals plan.Locals, lines ...plan.Line) fence.Memory {
+		return fence.Memory{Plan: &plan.Plan{Plant: id, Settings: fleet.DefaultSettings(), Lines: lines}, Locals: locals}
+	}
+	shadow := line("a/shadow", true, "v1")
+	shadow.Candidate = &plan.Candidate{Release: plan.Release{Version: "v3"}, Shadow: true}
+	elsewhere := []fleet.NodeID{"a/shadow/n1", "a/later/n1", "c/l/n1"}
+	serves := func(id fleet.NodeID) bool { return !slices.Contains(elsewhere, id) }
+
+	p := api.RollbackPreview{Version: "v3"}
+	touched := []bool{
+		preview.AddPlant(&p, plant("a", plan.Locals{{Kind: plan.AllowStop, Line: "a/allowed", Version: "v3"}},
+			line("a/plain", false, "v3", "v2"), line("a/lone", true, "v3", "v2"), line("a/allowed", true, "v3", "v2"),
+			line("a/held", false, "v3"), line("a/later", false, "v4", "v3"), shadow), serves),
+		preview.AddPlant(&p, plant("b", plan.Locals{{Kind: plan.OperatorRollback, Version: "v2"}}, line("b/l", false, "v3", "v2", "v1")), serves),
+		preview.AddPlant(&p, plant("c", nil, line("c/l", false, "v2")), serves),
+	}
+	got := fmt.Sprint(touched, p.Serving, p.Fallbacks, p.Held, p.Refused)
+	want := "[true true false] 5 [{v1 2 [a/shadow b]} {v2 2 [a/plain a/allowed]}] [a/held] " +
+		"[{a/lone a/lone/n1 cannot swap without taking its line below min_serving_per_line}]"
+	if got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}

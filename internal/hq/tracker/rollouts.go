@@ -1,0 +1,166 @@
+package tracker
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+// Rollout returns the view of a version's latest rollout.
+func (t *Tracker) Rollout(s *rollout.State, v plan.Version, now time.Duration) (api.RolloutStatus, error) {
+	t.follow(s)
+	r, err := s.Rollout(v)
+	if err != nil {
+		return api.RolloutStatus{}, err
+	}
+	return t.rollout(s, r, now), nil
+}
+
+func (t *Tracker) rollouts(s *rollout.State, now time.Duration) []api.RolloutStatus {
+	const latestEnded = 20
+	views, ended := []api.RolloutStatus{}, 0
+	for _, r := range slices.Backward(slices.SortedFunc(maps.Values(s.Rollouts), rollout.ByStart)) {
+		if !r.Phase.Active() {
+			if ended++; ended > latestEnded {
+				continue
+			}
+		}
+		views = append(views, t.rollout(s, r, now))
+	}
+	return views
+}
+
+func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duration) api.RolloutStatus {
+	view := api.RolloutStatus{
+		Version: r.Version, State: r.Phase, Wave: max(1, r.Wave()), Reason: r.Why,
+		Excused: r.Excused, Epoch: r.Since, Started: r.Started, Ended: r.Ended,
+	}
+	for i, w := range r.Spec.Waves {
+		view.Waves = append(view.Waves, api.WaveStatus{On: w.On, Shadow: w.Shadow, Approve: w.Approve, State: waveState(r, i+1)})
+	}
+	if !r.Phase.Active() {
+		return view
+	}
+	a, targets := t.assess(s, r, now), s.Targets[r.Version]
+	view.Blockers, view.Blocked, view.NeedsApproval = a.blockers(), a.blocked, r.NeedsApproval()
+	switch d := t.judge(s, r, a, now); d.Outcome {
+	case gate.Wait:
+		view.Reason = d.Reason
+	case gate.Advance:
+		view.Reason = "about to advance: " + d.Reason
+	case gate.RollBack:
+		view.Reason = "about to roll back: " + d.Reason
+	}
+	lines := map[rollout.Place]int{}
+	for _, place := range targets.Lines {
+		lines[place]++
+	}
+	for i := range view.Waves {
+		w := &view.Waves[i]
+		w.Required = len(targets.Required[i])
+		if i < r.Wave() {
+			w.Running = a.running[i]
+		}
+		for place, n := range lines {
+			if place.In(i + 1) {
+				w.Lines += n
+			}
+		}
+	}
+	return view
+}
+
+func waveState(r *rollout.Rollout, wave int) api.WaveState {
+	switch {
+	case wave > r.Wave():
+		return api.WaveAhead
+	case wave < r.Wave(), r.Phase == api.Done:
+		return api.WavePassed
+	case r.Phase.Active():
+		return api.WaveCurrent
+	}
+	return api.WaveStopped
+}
+
+// Explain returns the evidence on a version's latest rollout.
+func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (api.Explanation, error) {
+	const mostDecisions = 1000
+	view, err := t.Rollout(s, v, now)
+	if err != nil {
+		return api.Explanation{}, err
+	}
+	r := s.Rollouts[v]
+	e := api.Explanation{RolloutStatus: view, Gate: criteriaOf(r.Spec.Gate)}
+	e.Decisions = slices.DeleteFunc(s.Entries(v, 0, mostDecisions), func(entry *api.Entry) bool { return entry.Epoch < r.Since })
+	if !r.Phase.Active() || r.Wave() == 0 {
+		for _, entry := range e.Decisions {
+			e.Evidence = cmp.Or(entry.Evidence, e.Evidence)
+		}
+		return e, nil
+	}
+	w := t.watch(r)
+	d := w.decide(s, r, now)
+	e.Evidence, e.GateReason, e.Soaked = &d.Evidence, d.Reason, seconds(w.wave.soaked)
+	if r.Waived == r.Wave() {
+		e.Remaining = new(0.0)
+		return e, nil
+	}
+	e.Missing = shortfalls(d.Evidence, w.wave.paces(now))
+	if d.Outcome == gate.Advance || len(e.Missing) > 0 {
+		e.Remaining = longest(r.Spec.Gate.MinSoak-w.wave.soaked, e.Missing)
+	}
+	return e, nil
+}
+
+func shortfalls(e gate.Evidence, paces map[fleet.LineID]rollout.Pace) []api.Shortfall {
+	rates := defectRates{}
+	for _, line := range slices.Sorted(maps.Keys(paces)) {
+		rates.add(line, paces[line].Defects)
+	}
+	var missing []api.Shortfall
+	if e.Missing > 0 {
+		missing = append(missing, rates.shortfall(fleet.Everything, e.Missing))
+	}
+	for _, f := range e.Strata {
+		if f.Missing > 0 {
+			missing = append(missing, rates.shortfall(f.Scope, f.Missing))
+		}
+	}
+	return missing
+}
+
+// defectRates holds labelled defects an hour for each line, each plant and the whole.
+type defectRates map[fleet.Scope]float64
+
+func (r defectRates) add(line fleet.LineID, perHour float64) {
+	for _, scope := range [...]fleet.Scope{fleet.Everything, fleet.Scope(line.Plant()), fleet.Scope(line)} {
+		r[scope] += perHour
+	}
+}
+
+func (r defectRates) shortfall(scope fleet.Scope, defects int) api.Shortfall {
+	s := api.Shortfall{Scope: scope, Defects: defects, PerHour: r[scope]}
+	if s.PerHour > 0 {
+		s.Seconds = new(float64(defects) / s.PerHour * time.Hour.Seconds())
+	}
+	return s
+}
+
+// longest returns the seconds until the soak is over and every shortfall is made up, or nil if one may never be.
+func longest(soak time.Duration, missing []api.Shortfall) *float64 {
+	most := max(0, seconds(soak))
+	for _, s := range missing {
+		if s.Seconds == nil {
+			return nil
+		}
+		most = max(most, *s.Seconds)
+	}
+	return &most
+}

@@ -1,0 +1,134 @@
+package tracker
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/gate"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+	"kestrel/internal/platform/yamlfile"
+)
+
+// maxChores bounds the requests of one step that are not rollbacks, so that the next rollback never waits long.
+const maxChores = 16
+
+// Step returns the changes that HQ should make by itself, in order. Set each one's Time, then decide and commit it like
+// an operator's. Drop those that are refused or fail: the next step repeats what is still due. Call it a few times a second.
+func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
+	t.follow(s)
+	if s.Seq < t.seq {
+		return nil
+	}
+	rollbacks, chores := t.news(s, now)
+	if len(rollbacks) == 0 {
+		chores = append(chores, t.confirmationsDue(s, now)...)
+	}
+	var advances []rollout.Request
+	for _, r := range s.Active() {
+		a := t.assess(s, r, now)
+		w := t.watch(r)
+		w.wave.tick(a.ready(), now)
+		decision := t.judge(s, r, a, now)
+		if decision.Outcome == gate.Advance && w.gate.outdated && r.Wave() > 0 {
+			// Only the counts that came with the fresh reports may pass a wave.
+			w.renew(s, r, now)
+			decision = t.judge(s, r, a, now)
+		}
+		j := rollout.Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: decision}
+		switch decision.Outcome {
+		case gate.RollBack:
+			rollbacks = append(rollbacks, rollout.Request{By: api.ByGate, Command: j})
+		case gate.Advance:
+			j.Paces = w.wave.paces(now)
+			advances = append(advances, rollout.Request{By: api.ByGate, Command: j})
+		case gate.Wait:
+		}
+	}
+	if len(rollbacks)+len(chores) > 0 {
+		return append(rollbacks, chores[:min(len(chores), maxChores)]...)
+	}
+	// An advance holds only for the state that it was decided on, so a second one has to wait for the next step.
+	return advances[:min(len(advances), 1)]
+}
+
+// news returns what plants have brought that the state lacks.
+func (t *Tracker) news(s *rollout.State, now time.Duration) (rollbacks, chores []rollout.Request) {
+	for _, id := range slices.Sorted(maps.Keys(t.plants)) {
+		p := t.plants[id]
+		p.unheard = s.Unheard(id, p.unheard)
+		for _, l := range p.unheard {
+			request := rollout.Request{By: string(id), Command: rollout.Heard{Plant: id, Local: l, Evidence: t.evidenceFor(s, l, now)}}
+			if l.Withdraws() {
+				rollbacks = append(rollbacks, request)
+			} else {
+				chores = append(chores, request)
+			}
+		}
+		if p.merge != nil && s.WantsPlan(id, p.mergeEpoch) {
+			chores = append(chores, rollout.Request{By: string(id), Command: *p.merge})
+		} else {
+			p.merge = nil
+		}
+	}
+	return rollbacks, chores
+}
+
+// evidenceFor returns the counts behind a plant's own rollback of a running rollout, or nil.
+func (t *Tracker) evidenceFor(s *rollout.State, l plan.Local, now time.Duration) *gate.Evidence {
+	r := s.Rollouts[l.Version]
+	if l.Kind != plan.CountsRollback || r == nil || !r.Phase.Active() || r.Wave() == 0 {
+		return nil
+	}
+	w := t.watch(r)
+	w.renew(s, r, now)
+	return new(w.gate.Evidence)
+}
+
+// judge decides a rollout's next move. Its rollback tests come first, so that nothing that holds back an advance can
+// hold back a rollback.
+func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now time.Duration) gate.Decision {
+	w := t.watch(r)
+	counts := gate.Decision{Outcome: gate.Advance, Reason: "it was approved"}
+	if r.Wave() > 0 {
+		counts = w.decide(s, r, now)
+	}
+	decided := func(outcome gate.Outcome, reason string) gate.Decision {
+		return gate.Decision{Outcome: outcome, Reason: reason, Evidence: counts.Evidence}
+	}
+	switch {
+	case counts.Outcome == gate.RollBack:
+		return counts
+	case 2*len(a.failed) > a.deciding:
+		return decided(gate.RollBack, fmt.Sprintf("%d of the wave's %s failed to load or run it (%s)",
+			len(a.failed), prose.Count(a.deciding, "required node"), prose.Some(a.failed)))
+	case r.Phase == api.Paused:
+		return decided(gate.Wait, r.Why)
+	case a.blocked > 0:
+		return decided(gate.Wait, a.reason())
+	}
+	var waits []string
+	if r.Waived == r.Wave() && r.Wave() > 0 {
+		counts.Reason = "an operator waived soak and evidence"
+	} else if r.Wave() > 0 {
+		if counts.Outcome != gate.Advance {
+			waits = append(waits, counts.Reason)
+		}
+		if soak := r.Spec.Gate.MinSoak; w.wave.soaked < soak {
+			waits = append(waits, fmt.Sprintf("it has soaked for %s of %s", roughly(w.wave.soaked), yamlfile.FormatDuration(soak)))
+		}
+	}
+	if r.NeedsApproval() {
+		waits = append(waits, fmt.Sprintf("wave %d waits for approval: kestrel rollout approve %s", r.Wave()+1, r.Version))
+	}
+	if len(waits) > 0 {
+		return decided(gate.Wait, strings.Join(waits, "; "))
+	}
+	return decided(gate.Advance, cmp.Or(counts.Reason, "its gate has passed"))
+}

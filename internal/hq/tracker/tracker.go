@@ -1,0 +1,209 @@
+// Package tracker is what HQ's leader knows beyond the committed state: the plants' reports and how old they are.
+// From the two it works out when a rollout moves, and the views that people read. It does no I/O and reads no clock.
+//
+// None of it is replicated, but for who has confirmed a rollback. A new leader treats every node as unknown until a report
+// names one of its own beacons.
+package tracker
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+// Tracker is what one leader has heard during one tenure. Make a new one for each tenure. It is not safe for concurrent
+// use. Each call takes the newest committed state, and now from clock.Now.
+type Tracker struct {
+	born    time.Duration
+	tenure  uint64
+	beacons beacons
+	// seq and roster are those of the newest state seen. The maps hold only what that state names.
+	seq     uint64
+	roster  *fleet.File
+	nodes   map[fleet.NodeID]*node
+	plants  map[fleet.PlantID]*plant
+	watches map[plan.Epoch]*watch
+	// paces has what the last waves of ended rollouts measured. The state has only the waves that passed, and so
+	// nothing on a line that could not decide.
+	paces         map[fleet.LineID]rollout.Pace
+	confirmations confirmations
+}
+
+// New returns a tracker that knows nothing. The seed must be random: beacons and the tenure come from it.
+func New(seed [32]byte, now time.Duration) *Tracker {
+	random := rand.NewChaCha8(seed)
+	return &Tracker{
+		born: now, tenure: random.Uint64()>>1 | 1,
+		beacons: beacons{random: random, issued: map[health.Beacon]time.Duration{}},
+		plants:  map[fleet.PlantID]*plant{}, watches: map[plan.Epoch]*watch{}, paces: map[fleet.LineID]rollout.Pace{},
+	}
+}
+
+// Arrival is one agent's exchange.
+type Arrival struct {
+	// Plant and Agent come from the certificate. Agents count from 1.
+	Plant  fleet.PlantID
+	Agent  int
+	Report health.Report
+	// Plan is the plan that the agent showed, once its signature has been checked.
+	Plan *plan.Plan
+	// Wall is the leader's wall clock. It serves only to report skew.
+	Wall time.Time
+}
+
+// Exchange takes in a report and answers it. The state must come from a linearizable read begun after it arrived.
+func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) health.Confirmation {
+	t.follow(s)
+	roster := s.Fleet.Plant(a.Plant)
+	c := health.Confirmation{Tenure: t.tenure, WantPlan: s.WantsPlan(a.Plant, a.Report.Agent.Epoch)}
+	if roster != nil || c.WantPlan {
+		t.take(s, a, now)
+	}
+	if c.WantPlan {
+		// A merge can add nodes and rollouts, on which reports were dropped. The change of tenure has them sent again.
+		c.Tenure++
+		t.offerPlan(s, a, now)
+	}
+	if roster != nil && !s.Unmerged(a.Plant) {
+		c.Epoch, c.Starts = s.Epoch, t.starts(s, roster, now)
+		c.Locals = s.Forgotten(a.Plant, a.Report.Locals)
+	}
+	c.Beacon = t.beacons.issue(now, s.Fleet.Settings.HealthMaxAge)
+	return c
+}
+
+// follow drops what the state no longer names. Callers that run side by side may bring states out of order.
+func (t *Tracker) follow(s *rollout.State) {
+	if t.roster != nil && s.Seq <= t.seq {
+		return
+	}
+	t.seq = s.Seq
+	active := s.Active()
+	for since, w := range t.watches {
+		if !slices.ContainsFunc(active, func(r *rollout.Rollout) bool { return r.Since == since }) {
+			w.wave.addPaces(t.paces)
+			delete(t.watches, since)
+		}
+	}
+	if s.Fleet == t.roster {
+		return
+	}
+	nodes := make(map[fleet.NodeID]*node, len(t.nodes))
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		for _, n := range line.Nodes {
+			nodes[n.ID] = t.node(n.ID)
+			nodes[n.ID].oneSlot = n.OneSlot
+		}
+	}
+	t.roster, t.nodes = s.Fleet, nodes
+}
+
+func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
+	p := t.plant(a.Plant)
+	t.plants[a.Plant] = p
+	p.take(s, a, t.beacons.date(a.Report.Agent.Beacon), now)
+	own := fleet.Scope(a.Plant)
+	for i := range a.Report.Nodes {
+		report := &a.Report.Nodes[i]
+		if n := t.nodes[report.ID]; n != nil && own.Covers(string(report.ID)) {
+			n.take(report, t.beacons.date(report.Beacon), t.beacons.date(report.Counted), now)
+		}
+	}
+	for _, r := range s.Active() {
+		w, lines := t.watch(r), s.Targets[r.Version].Lines
+		for i := range a.Report.Tallies {
+			tally := &a.Report.Tallies[i]
+			place, ok := lines[tally.Line]
+			if ok && tally.Rollout == r.Since && own.Covers(string(tally.Line)) && place.First <= tally.Wave && tally.Wave <= r.Wave() {
+				w.take(tally)
+			}
+		}
+	}
+}
+
+// offerPlan keeps a plan for the next step to merge, if it is the newest that the plant is known to hold.
+func (t *Tracker) offerPlan(s *rollout.State, a Arrival, now time.Duration) {
+	var shown plan.Epoch
+	if a.Plan != nil {
+		if a.Plan.Plant != a.Plant || a.Plan.Cluster != s.Cluster {
+			return
+		}
+		shown = a.Plan.Epoch
+	}
+	since, p := freshSince(s, now), t.plant(a.Plant)
+	if t.beacons.date(a.Report.Agent.Beacon) <= since || a.Report.Agent.Epoch > shown ||
+		slices.ContainsFunc(a.Report.Nodes, func(n health.Node) bool { return n.Epoch > shown }) ||
+		slices.ContainsFunc(p.agents, func(other *agent) bool { return other.taken > since && other.Epoch > shown }) {
+		return
+	}
+	p.merge, p.mergeEpoch = &rollout.Merge{Plant: a.Plant, Plan: a.Plan}, shown
+}
+
+// starts returns the candidates that the plant's nodes may start. An advance can commit long after it was decided, so
+// the required nodes of the waves before the plant's own must be fresh now as well.
+func (t *Tracker) starts(s *rollout.State, p *fleet.Plant, now time.Duration) []plan.Version {
+	var starts []plan.Version
+	for _, r := range s.Active() {
+		wave := 0
+		for _, line := range p.Lines {
+			place := s.Targets[r.Version].Lines[line.ID]
+			for _, w := range [...]int{place.First, place.Live} {
+				if w <= r.Wave() {
+					wave = max(wave, w)
+				}
+			}
+		}
+		if wave > 0 && t.freshBefore(s, r, wave, now) {
+			starts = append(starts, r.Version)
+		}
+	}
+	return starts
+}
+
+// freshBefore reports whether the required nodes of all waves before the given one are fresh. Reports only get newer, so
+// an earlier look stays true for as long as its oldest report does.
+func (t *Tracker) freshBefore(s *rollout.State, r *rollout.Rollout, wave int, now time.Duration) bool {
+	const pausePerNode = 10 * time.Microsecond
+	look, since := &t.watch(r).oldest, freshSince(s, now)
+	if look.seq != s.Seq || look.before[wave-1] <= since && now >= look.next {
+		look.seq, look.next, look.before = s.Seq, now, []time.Duration{forever}
+		for i, nodes := range s.Targets[r.Version].Required[:r.Wave()-1] {
+			oldest := look.before[i]
+			for _, id := range nodes {
+				oldest = min(oldest, t.node(id).taken)
+			}
+			look.before = append(look.before, oldest)
+			look.next += time.Duration(len(nodes)) * pausePerNode
+		}
+	}
+	return look.before[wave-1] > since
+}
+
+// node returns what is known of a node, which may be nothing.
+func (t *Tracker) node(id fleet.NodeID) *node {
+	if n := t.nodes[id]; n != nil {
+		return n
+	}
+	return &node{taken: never, counted: never}
+}
+
+// plant returns what is known of a plant, which may be nothing.
+func (t *Tracker) plant(id fleet.PlantID) *plant {
+	if p := t.plants[id]; p != nil {
+		return p
+	}
+	return &plant{}
+}
+
+// age returns how old something of the given date is. What has no date is at least as old as this tenure.
+func (t *Tracker) age(date, now time.Duration) time.Duration { return max(0, now-max(date, t.born)) }
+
+// freshSince returns the date after which a report is fresh.
+func freshSince(s *rollout.State, now time.Duration) time.Duration {
+	return now - s.Fleet.Settings.HealthMaxAge
+}

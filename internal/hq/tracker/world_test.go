@@ -1,0 +1,203 @@
+package tracker_test
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
+	"kestrel/internal/plan"
+)
+
+// world is HQ's rules in virtual time, with plants that do as their plans say unless a script gives them a fault.
+type world struct {
+	state, backup *rollout.State
+	tracker       *tracker.Tracker
+	tenures       byte
+	now           time.Duration
+	wall          time.Time
+	plants        map[fleet.PlantID]*plant
+	// faults holds, for each kind, the scopes that have it.
+	faults map[string]fleet.Scopes
+	// tape has the recorded exchanges.
+	tape      []tracker.Arrival
+	recording bool
+}
+
+type plant struct {
+	plan      *plan.Plan
+	confirmed health.Confirmation
+	nodes     map[fleet.NodeID]*health.Node
+	tallies   map[health.Key]*health.Tally
+	locals    plan.Locals
+	skew      time.Duration
+}
+
+func newWorld() *world {
+	w := &world{
+		state: rollout.New("test", plan.Digest{1}), wall: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC),
+		plants: map[fleet.PlantID]*plant{}, faults: map[string]fleet.Scopes{},
+	}
+	w.failOver()
+	return w
+}
+
+func (w *world) failOver() {
+	w.tenures++
+	w.tracker = tracker.New([32]byte{w.tenures}, w.now)
+}
+
+// commit sends the change through its encoding, as the log does.
+func (w *world) commit(req rollout.Request) (api.Result, error) {
+	req.Time = w.wall
+	change, result, err := w.state.Decide(req)
+	if change == nil {
+		return result, err
+	}
+	data, err := change.Encode()
+	if err != nil {
+		return result, err
+	}
+	if change, err = rollout.DecodeChange(data); err != nil {
+		return result, err
+	}
+	w.state, err = w.state.Apply(change)
+	return result, err
+}
+
+func (w *world) run(d time.Duration) error {
+	tick := min(max(time.Second, d/300), time.Minute)
+	for end := w.now + d; w.now < end; {
+		w.now, w.wall = w.now+tick, w.wall.Add(tick)
+		for _, p := range w.state.Fleet.Plants {
+			if w.plants[p.ID] == nil {
+				w.plants[p.ID] = &plant{nodes: map[fleet.NodeID]*health.Node{}, tallies: map[health.Key]*health.Tally{}}
+			}
+		}
+		for _, id := range slices.Sorted(maps.Keys(w.plants)) {
+			w.live(id)
+		}
+		if err := w.step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *world) step() error {
+	for _, req := range w.tracker.Step(w.state, w.now) {
+		if _, err := w.commit(req); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *world) live(id fleet.PlantID) {
+	p, cut := w.plants[id], w.faults["cut"][fleet.Scope(id)]
+	if next := w.state.Plan(id); !cut && next != nil && (p.plan == nil || next.Epoch > p.plan.Epoch) {
+		p.plan = next
+	}
+	a := tracker.Arrival{Plant: id, Agent: 1, Wall: w.wall}
+	a.Report.Agent = health.Agent{Beacon: p.confirmed.Beacon, ClockUnix: w.wall.Add(p.skew).Unix()}
+	a.Report.Locals = slices.Clone(p.locals)
+	if p.plan != nil {
+		a.Report.Agent.Epoch = p.plan.Epoch
+		for _, line := range p.plan.Lines {
+			a.Report.Nodes = append(a.Report.Nodes, w.liveLine(p, line)...)
+		}
+	}
+	for _, tally := range p.tallies {
+		a.Report.Tallies = append(a.Report.Tallies, *tally)
+	}
+	if p.confirmed.WantPlan {
+		a.Plan = p.plan
+	}
+	if w.recording {
+		w.tape = append(w.tape, a)
+	}
+	if !cut {
+		p.confirmed = w.tracker.Exchange(w.state, a, w.now)
+	}
+}
+
+func (w *world) liveLine(p *plant, line plan.Line) (reports []health.Node) {
+	judging := false
+	for _, roster := range line.Nodes {
+		if w.faults["silent"].CoversNode(roster.ID) {
+			continue
+		}
+		n := p.nodes[roster.ID]
+		if n == nil {
+			n = &health.Node{ID: roster.ID, Boot: 1}
+			p.nodes[roster.ID] = n
+		}
+		judging = w.obey(p, line, roster, n) || judging
+		n.Seq, n.Beacon = n.Seq+1, p.confirmed.Beacon
+		if !w.faults["uncounted"].CoversNode(n.ID) {
+			n.Counted = n.Beacon
+		}
+		reports = append(reports, *n)
+	}
+	if judging {
+		w.judgeParts(p, line)
+	}
+	return reports
+}
+
+// obey moves a node to where its plan wants it, and reports whether it runs the candidate.
+func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node) bool {
+	good := slices.DeleteFunc(slices.Clone(line.Good), func(r plan.Release) bool { return p.locals.Withdrawn(r.Version) })
+	switch {
+	case len(good) == 0:
+		n.State, n.Cause = health.Refused, health.NoGoodVersion
+		return false
+	case w.faults["stuck"].CoversNode(n.ID) && n.Serving != good[0].Version:
+		n.State, n.Cause = health.Refused, health.LineMinimum
+		return false
+	}
+	c, before := line.Candidate, *n
+	n.Epoch, n.Serving, n.Second, n.State, n.Cause, n.About = p.plan.Epoch, good[0].Version, "", health.Current, "", ""
+	if c == nil || p.locals.Withdrawn(c.Version) || !line.CanSwap(roster, p.plan.Settings) {
+		return false
+	}
+	shadow := c.Shadow || slices.Contains(p.locals, plan.Local{Kind: plan.Tripwire, Version: c.Version, Rollout: c.Since, Wave: c.Wave})
+	switch {
+	case shadow && roster.OneSlot:
+		return false
+	case w.faults["load-fails"].CoversNode(n.ID):
+		n.State, n.Cause, n.About = health.Pending, health.LoadFailed, c.Version
+	case shadow:
+		n.Second = c.Version
+	case before.Serving == c.Version || slices.Contains(p.confirmed.Starts, c.Version):
+		n.Serving = c.Version
+	default:
+		n.State, n.Cause, n.About = health.Pending, health.Unconfirmed, c.Version
+	}
+	return n.State == health.Current
+}
+
+// judgeParts adds a thousand parts, a tenth of them defective and all of them labelled.
+func (w *world) judgeParts(p *plant, line plan.Line) {
+	key := health.Key{Line: line.ID, Rollout: line.Candidate.Since, Wave: line.Candidate.Wave}
+	if p.tallies[key] == nil {
+		p.tallies[key] = &health.Tally{Key: key}
+	}
+	defects := func(n int64) health.Cell { return health.Cell{Judged: n, Labelled: n, Defective: n} }
+	counts := health.Counts{Both: defects(100), Neither: health.Cell{Judged: 900, Labelled: 900}}
+	switch has := func(fault string) bool { return w.faults[fault].CoversLine(line.ID) }; {
+	case has("idle"):
+		counts = health.Counts{}
+	case has("unlabelled"):
+		counts = health.Counts{Both: health.Cell{Judged: 100}, Neither: health.Cell{Judged: 900}}
+	case has("errors"):
+		counts = health.Counts{Errors: 1000}
+	case has("misses"):
+		counts.Both, counts.OnlyIncumbent = defects(50), defects(50)
+	}
+	p.tallies[key].Add(&counts)
+}

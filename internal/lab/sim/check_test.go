@@ -1,0 +1,287 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/node/swap"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+// The checks use none of the rules' own code, and restate the limits, so that a broken rule cannot excuse itself.
+const window = 3 * time.Second
+
+// witness is what an all-seeing observer knows of one node, across its boots and disks.
+type witness struct {
+	// newest is the highest plan that the node has ever received, and withdrawn all that any of them withdrew.
+	newest    *plan.Plan
+	withdrawn []plan.Version
+	stamped   plan.Epoch
+	loadedAt  map[plan.Version]time.Duration
+	// sent has what the node was really doing when it first made each report.
+	sent map[reportID]moment
+	// spoke is when the node made the newest report that has reached HQ, and showed the newest at which it ran each candidate.
+	spoke  time.Duration
+	showed map[plan.Version]time.Duration
+	// held is what it last reported to hold.
+	held []plan.Version
+	// failedAt is when it last went out of service through a fault.
+	failedAt time.Duration
+	// crashed is set while a crash of its model is being handled, and unlucky once any model has failed on it.
+	crashed, unlucky bool
+}
+
+type reportID struct {
+	boot, seq uint64
+	beacon    health.Beacon
+}
+
+type moment struct {
+	at   time.Duration
+	duty swap.Duty
+}
+
+func (o *witness) boot() { o.loadedAt = map[plan.Version]time.Duration{} }
+
+func (o *witness) received(p *plan.Plan) {
+	if p != nil && (o.newest == nil || p.Epoch > o.newest.Epoch) {
+		o.newest = p
+		o.withdrawn = append(o.withdrawn, p.Withdrawn...)
+	}
+}
+
+func (o *witness) reported(n *node, p poll.Poll) {
+	o.held = p.Report.Holds
+	if id := (reportID{p.Report.Boot, p.Report.Seq, p.Report.Beacon}); o.sent[id] == (moment{}) {
+		o.sent[id] = moment{n.w.now, n.orders.Duty}
+	}
+}
+
+func (o *witness) reachedHQ(r health.Node) {
+	m := o.sent[reportID{r.Boot, r.Seq, r.Beacon}]
+	o.spoke = max(o.spoke, m.at)
+	if d := m.duty; d.Rollout != 0 {
+		o.showed[d.Newer] = max(o.showed[d.Newer], m.at)
+	}
+}
+
+func (o *witness) stopped(n *node) {
+	if n.orders.Duty.Version != "" {
+		o.failedAt = n.w.now
+	}
+}
+
+func good(line *plan.Line, v plan.Version) (plan.Release, bool) {
+	i := slices.IndexFunc(line.Good, func(r plan.Release) bool { return r.Version == v })
+	if i < 0 {
+		return plan.Release{}, false
+	}
+	return line.Good[i], true
+}
+
+// check runs after each of the node's steps.
+func (n *node) check(before swap.Orders) {
+	d, was := n.orders.Duty, before.Duty.Version
+	if d.Version != was {
+		n.w.trace("%s: serves %q at epoch %d, with %v loaded", n.ID, d.Version, d.Epoch, n.orders.Loaded)
+	}
+	if was, is := before.Save.Memory.Epoch(), n.orders.Save.Memory.Epoch(); is < was {
+		n.w.fail("%s moved from epoch %d to %d", n.ID, was, is)
+	}
+	slots := 2
+	if n.OneSlot {
+		slots = 1
+	}
+	if inMemory := len(n.orders.Loaded) + min(int(n.orders.Load.ID), 1); inMemory > slots {
+		n.w.fail("%s has %d models in %d slots", n.ID, inMemory, slots)
+	}
+	if n.witness.crashed && was != "" && d.Version == "" {
+		n.witness.failedAt = n.w.now
+	} else if was != "" && d.Version == "" {
+		n.checkLeave(was)
+	}
+	if d.Version == "" {
+		return
+	}
+	n.checkVerdict(d)
+	if d.Version != was {
+		n.checkStart(d.Version, before)
+	}
+}
+
+// checkVerdict checks what the node would stamp on a part, from now until its orders expire.
+func (n *node) checkVerdict(d swap.Duty) {
+	w, o := n.w, &n.witness
+	if d.Epoch < o.stamped {
+		w.fail("%s stamps epoch %d after %d", n.ID, d.Epoch, o.stamped)
+	}
+	o.stamped = d.Epoch
+	if d.Epoch > n.disk.memory.Epoch() {
+		w.fail("%s stamps epoch %d, which is not on its disk", n.ID, d.Epoch)
+	}
+	if slices.Contains(o.withdrawn, d.Version) {
+		w.fail("%s stamps %s, which a plan that it received withdrew", n.ID, d.Version)
+	}
+	if !slices.Contains(n.orders.Loaded, d.Version) {
+		w.fail("%s stamps %s, which it has not loaded", n.ID, d.Version)
+	}
+	line := o.newest.Line(n.ID.Line())
+	if _, isGood := good(line, d.Version); isGood {
+		return
+	}
+	if c := line.Candidate; c == nil || c.Version != d.Version || c.Shadow {
+		w.fail("%s stamps %s, which epoch %d neither authorizes nor calls good", n.ID, d.Version, o.newest.Epoch)
+	}
+	if !d.Reinspect && !w.hq.allowedSince(w.now-w.settings.HealthMaxAge, n.ID.Line(), d.Version) {
+		w.fail("%s keeps candidate %s, which HQ ended more than health_max_age ago", n.ID, d.Version)
+	}
+	if !d.Reinspect && n.orders.Wake-n.clock() > w.settings.HealthMaxAge {
+		w.fail("%s holds candidate %s with no expiry", n.ID, d.Version)
+	}
+}
+
+// allowedSince reports whether HQ has, at any time since then, had the version as the line's candidate or as good.
+func (h *hq) allowedSince(then time.Duration, id fleet.LineID, v plan.Version) bool {
+	for i := len(h.states) - 1; i >= 0; i-- {
+		if p := h.states[i].Plan(id.Plant()); p != nil {
+			line := p.Line(id)
+			if _, isGood := good(line, v); isGood || line.Candidate != nil && line.Candidate.Version == v {
+				return true
+			}
+		}
+		if h.since[i] <= then {
+			break
+		}
+	}
+	return false
+}
+
+// checkStart checks a switch to a version that is not a fall-back.
+func (n *node) checkStart(v plan.Version, before swap.Orders) {
+	w, line := n.w, n.witness.newest.Line(n.ID.Line())
+	to, isGood := good(line, v)
+	last := before.Save.Memory.Served
+	if listed, ok := good(line, last.Version); ok {
+		last = listed
+	} else if c := line.Candidate; c != nil && c.Version == last.Version {
+		last = c.Release
+	}
+	// A node on which some version has failed may have had to pass over it.
+	hasOlder := !n.witness.unlucky && slices.ContainsFunc(line.Good, func(r plan.Release) bool {
+		return r.Since <= last.Since && !n.orders.Save.Memory.Locals.Withdrawn(r.Version) && slices.Contains(n.witness.held, r.Version) &&
+			n.disk.has(n.witness.newest.Models[r.Version].Digest)
+	})
+	if isGood && (to.Since <= last.Since || !hasOlder) {
+		w.seen["fall-back"]++
+		return
+	}
+	w.seen["start"]++
+	if !w.hq.allowedSince(max(w.now-window, n.witness.loadedAt[v]), n.ID.Line(), v) {
+		w.fail("%s starts %s, which HQ had ended before the node had it loaded, or over %s ago", n.ID, v, window)
+	}
+	s := w.hq.state()
+	if targets := s.Targets[v]; !isGood && targets != nil && s.Epoch == n.witness.newest.Epoch {
+		for wave := 1; wave < targets.Lines[n.ID.Line()].Live; wave++ {
+			for _, canary := range w.among(targets.Required[wave-1]) {
+				if w.now-canary.witness.spoke > w.settings.HealthMaxAge+window {
+					w.fail("%s starts %s while %s, which wave %d requires, is silent", n.ID, v, canary.ID, wave)
+				}
+			}
+		}
+	}
+}
+
+func (n *node) checkLoad(load swap.Load) {
+	if n.witness.newest == nil || n.serving() == "" || n.rules.Plan().Epoch != n.witness.newest.Epoch {
+		return
+	}
+	c := n.witness.newest.Line(n.ID.Line()).Candidate
+	// The load may have waited a moment for the disk.
+	if c != nil && c.Version == load.Version && !n.w.hq.allowedSince(n.w.now-n.w.settings.HealthMaxAge, n.ID.Line(), c.Version) &&
+		!slices.Contains(n.w.hq.state().Fallbacks(n.ID.Line()), c.Release) {
+		n.w.fail("%s loads candidate %s, which HQ ended more than health_max_age ago", n.ID, c.Version)
+	}
+}
+
+// checkLeave checks a node that has gone out of service by its own decision.
+func (n *node) checkLeave(was plan.Version) {
+	w := n.w
+	if slices.Contains(n.orders.Save.Memory.Locals, plan.Local{Kind: plan.AllowStop, Line: n.ID.Line(), Version: was}) {
+		n.witness.failedAt = w.now
+		return
+	}
+	if !n.OneSlot {
+		w.fail("%s has two slots, and stopped serving", n.ID)
+	}
+	w.seen["turn"]++
+	staying, leaving := 0, 0
+	for _, mate := range n.plant.nodes {
+		switch {
+		case mate == n || mate.ID.Line() != n.ID.Line():
+		case mate.serving() != "" || mate.witness.failedAt > 0 && mate.witness.failedAt >= w.now-window:
+			staying++
+		case mate.up && mate.rules.Mate().Leaving:
+			leaving++
+		}
+	}
+	if staying < w.settings.MinServing {
+		w.fail("%s left its line with %d mates serving", n.ID, staying)
+	}
+	if w.seen["fault"] == 0 && !w.stormy && leaving >= w.settings.MaxUnavailable {
+		w.fail("%s left its line while %d mates were out", n.ID, leaving)
+	}
+}
+
+// checkPass checks a decision to pass a wave.
+func (w *world) checkPass(s *rollout.State, v plan.Version) {
+	r := s.Rollouts[v]
+	required := w.among(slices.Concat(s.Targets[v].Required[:r.Wave()]...))
+	for _, n := range required {
+		at, showed := n.witness.showed[v]
+		standsIn := func(other *node) bool { return other.plant == n.plant && !other.OneSlot }
+		if n.OneSlot && s.Tripped(r, n.plant.id) && slices.ContainsFunc(required, standsIn) {
+			// It has no room for a candidate in shadow. It must still be heard, and another must run it for the plant.
+			at, showed = n.witness.spoke, true
+		}
+		if !showed || w.now-at > w.settings.HealthMaxAge {
+			w.fail("a wave of %s passes, although required node %s has not reported it within health_max_age", v, n.ID)
+		}
+	}
+}
+
+func (w *world) among(ids []fleet.NodeID) []*node {
+	return slices.DeleteFunc(w.nodes(), func(n *node) bool { return !slices.Contains(ids, n.ID) })
+}
+
+// unconverged returns what is wrong in a fleet that has been left in peace, or "".
+func (w *world) unconverged() string {
+	s := w.hq.state()
+	for _, n := range w.nodes() {
+		line := s.Plan(n.plant.id).Line(n.ID.Line())
+		d, fallbacks := n.orders.Duty, s.Fallbacks(line.ID)
+		for _, l := range n.plant.acknowledged {
+			if !slices.Contains(n.disk.memory.Locals, l) {
+				return string(n.ID) + " lacks an acknowledged local decision on " + string(l.Version)
+			}
+		}
+		switch stuck := !line.CanSwap(n.Node, w.settings); {
+		case len(fallbacks) == 0:
+			// The line is held until an operator names a version.
+		case d.Version == "":
+			return string(n.ID) + " is out of service"
+		case stuck || n.witness.unlucky && d.Epoch == s.Epoch && !d.Reinspect:
+			// A node that cannot swap stays as it is, and one on which a version has failed may rest it for hours.
+		case d.Epoch != s.Epoch:
+			return string(n.ID) + " is behind HQ's epoch"
+		case d.Reinspect:
+			return string(n.ID) + " is still falling back"
+		case d.Version != fallbacks[0].Version:
+			return string(n.ID) + " serves " + string(d.Version) + ", not " + string(fallbacks[0].Version)
+		}
+	}
+	return ""
+}

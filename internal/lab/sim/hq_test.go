@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
+	"kestrel/internal/plan"
+	"kestrel/internal/site/relay"
+)
+
+// hq is the replicas as one: a log that loses nothing, and a leader that may forget all else at any time.
+type hq struct {
+	process
+	// states has every committed state, and when each became current.
+	states  []*rollout.State
+	since   []time.Duration
+	tracker *tracker.Tracker
+	signed  map[planKey]*plan.Signed
+	opened  map[*plan.Signed]*plan.Plan
+	// versions counts the models published.
+	versions int
+}
+
+type planKey struct {
+	plant fleet.PlantID
+	epoch plan.Epoch
+}
+
+func (h *hq) state() *rollout.State { return h.states[len(h.states)-1] }
+
+// stateAt returns the state that was current at a time.
+func (h *hq) stateAt(t time.Duration) *rollout.State {
+	i := len(h.states) - 1
+	for i > 0 && h.since[i] > t {
+		i--
+	}
+	return h.states[i]
+}
+
+// start elects a leader.
+func (h *hq) start() {
+	h.powerOn()
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], h.w.Uint64())
+	h.tracker = tracker.New(seed, h.clock())
+	h.decide()
+}
+
+func (h *hq) decide() {
+	for _, request := range h.tracker.Step(h.state(), h.clock()) {
+		change := h.propose(request)
+		if change == nil {
+			continue
+		}
+		if change.Entry.Action == api.ActionPass {
+			h.w.checkPass(h.state(), change.Entry.Version)
+		}
+		// A change can commit long after it was proposed, and under another leader.
+		delay := h.w.between(0, 20*time.Millisecond)
+		if h.w.stormy && h.w.chance(0.2) {
+			delay = h.w.between(0, 2*h.w.settings.HealthMaxAge)
+			h.pausedUntil = h.w.now + min(delay, 5*time.Second)
+		}
+		h.w.after(delay, func() { h.commit(change) })
+	}
+	h.after(time.Second, h.decide)
+}
+
+func (h *hq) propose(request rollout.Request) *rollout.Change {
+	request.Time = time.Unix(1_800_000_000, 0).Add(h.w.now)
+	change, _, err := h.state().Decide(request)
+	if err != nil && !errors.Is(err, rollout.ErrRefused) && !errors.Is(err, rollout.ErrBadInput) {
+		h.w.fail("deciding %+v: %v", request.Command, err)
+	}
+	return change
+}
+
+func (h *hq) commit(change *rollout.Change) {
+	next, err := h.state().Apply(change)
+	if err != nil {
+		return
+	}
+	if next.Epoch < h.state().Epoch {
+		h.w.fail("HQ's epoch fell from %d to %d", h.state().Epoch, next.Epoch)
+	}
+	h.states, h.since = append(h.states, next), append(h.since, h.w.now)
+	h.w.seen[string(change.Entry.Action)]++
+	h.w.trace("epoch %d: %s", next.Epoch, change.Entry.Summary)
+	for _, p := range h.w.plants {
+		for _, a := range p.agents {
+			h.offerPlan(a)
+		}
+	}
+}
+
+// command is an operator's command. It reports whether it changed anything.
+func (h *hq) command(c rollout.Command) bool {
+	change := h.propose(rollout.Request{By: "operator", Reason: "simulated", Command: c})
+	if change != nil {
+		h.commit(change)
+	}
+	return change != nil
+}
+
+func (h *hq) publish() plan.Version {
+	h.versions++
+	v := plan.Version(fmt.Sprintf("v%d", h.versions))
+	h.command(rollout.Publish{Version: v, Model: plan.Model{Digest: plan.Digest{byte(h.versions)}, Index: plan.Digest{1}, Size: 1}})
+	return v
+}
+
+// offerPlan answers an agent's long poll, from a replica that may lag.
+func (h *hq) offerPlan(a *agent) {
+	s := h.state()
+	if h.w.stormy && h.w.chance(0.3) {
+		s = h.stateAt(h.w.now - h.w.between(0, 30*time.Second))
+	}
+	if !h.up || !a.up {
+		return
+	}
+	// A poll that was made before the agent got its plan elsewhere can still be answered.
+	if s.Epoch <= a.rules.Offered() && (!h.w.stormy || !h.w.chance(0.05)) {
+		return
+	}
+	key := planKey{a.plant.id, s.Epoch}
+	if h.signed[key] == nil {
+		p := s.Plan(a.plant.id)
+		if p == nil {
+			return
+		}
+		h.signed[key] = &plan.Signed{}
+		h.opened[h.signed[key]] = p
+	}
+	h.send(&a.process, func() { a.open(h.signed[key], a.rules.Offer); a.update() })
+}
+
+func (h *hq) open(signed *plan.Signed) *plan.Plan { return h.opened[signed] }
+
+func (h *hq) exchange(a *agent, e relay.Exchange) health.Confirmation {
+	for _, r := range e.Report.Nodes {
+		a.plant.node(string(r.ID)).witness.reachedHQ(r)
+	}
+	arrival := tracker.Arrival{Plant: a.plant.id, Agent: a.number, Report: e.Report, Plan: h.open(e.Plan)}
+	return h.tracker.Exchange(h.state(), arrival, h.clock())
+}

@@ -1,0 +1,78 @@
+//go:build mutants
+
+package sim
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// mutants removes each safety rule in turn, by replacing one piece of the production source at build time.
+var mutants = []struct{ rule, file, from, to string }{
+	{"a lower epoch is refused", "plan/fence/memory.go", "p.Epoch <= m.Epoch()", "p.Epoch == m.Epoch()"},
+	{"a withdrawn version is never stamped", "plan/fence/fence.go", "return listed && !f.Banned(v)", "return listed || v != \"\""},
+	{"last-known-good is no newer than the last served", "plan/fence/fence.go", "r.Since <= limit && ", "limit >= 0 && "},
+	{"an epoch is saved before it is stamped", "node/swap/node.go", "max(n.saved.Memory.Epoch(), n.caughtUp)", "n.memory.Epoch()"},
+	{"a booted node catches up first", "node/swap/agents.go", "(confirmed && now-q.asked <= poll.Window || n.allAgentsVouch(now) || n.operatorVouches())", "true"},
+	{"catching up needs all agents", "node/swap/agents.go", "return !a.view.Settled || now-a.asked > poll.Window || a.view.Epoch > n.memory.Epoch()",
+		"return a.view.Boot != 0 && (!a.view.Settled || a.view.Epoch > n.memory.Epoch())"},
+	{"a booted agent waits to be shown a plan", "site/relay/nodes.go", "Settled: now >= a.Settles()", "Settled: true"},
+	{"nodes show their plan to an agent that is behind", "node/swap/agents.go", "p.Plan = n.memory.Signed", "p.Plan = nil"},
+	{"an agent saves a plan before it relays it", "site/relay/agent.go", "syncPatience = 2 * time.Second", "syncPatience = 0"},
+	{"a start needs a confirmation", "node/swap/serve.go", "slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version)",
+		"slices.Contains(n.loaded(), next.Version) && n.confirmed()"},
+	{"the confirmation is asked for after the load", "node/swap/serve.go", "slices.Contains(n.confirm.loaded, next.Version)", "slices.Contains(n.loaded(), next.Version)"},
+	{"a confirmation ages from the asking", "node/swap/agents.go", "n.agents[q.Agent] = agent{", "q.asked = now\n\tn.agents[q.Agent] = agent{"},
+	{"a confirmation is for the node's own plan", "node/swap/agents.go", "confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()",
+		"a.Confirmed = min(a.Confirmed, n.memory.Epoch())\n\tconfirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()"},
+	{"an agent shares a confirmation only with earlier polls", "site/relay/nodes.go", "a.link.answered > h.exchanges", "a.link.answered > 0"},
+	{"a candidate expires", "node/swap/serve.go", "return !c.Shadow && n.confirmed()", "return !c.Shadow"},
+	{"loading a newer version needs a young confirmation", "node/swap/goal.go", "(!n.confirmed() || !n.synced() && !n.isLoading(g.Version))", "false"},
+	{"starts wait for the earlier waves' nodes", "node/swap/agents.go", "slices.Contains(n.confirm.starts, v)", "true"},
+	{"a plan that would stall the node becomes a notice", "site/relay/nodes.go", "if slices.Contains(s.Loaded, fallback) {", "if fallback != \"\" {"},
+	{"only a confirmed plan retires a node", "site/relay/offer.go", "case a.memory.Plan == nil ||", "case a.memory.Plan != nil || a.memory.Plan == nil ||"},
+	{"a retreat ends no notice", "site/relay/nodes.go", ` && p.Seen.Notice == ""`, ""},
+	{"the answer to a dropped poll is not read", "node/swap/agents.go", "if q.Poll.Report.Seq != n.statement.Report.Seq {", "if false {"},
+	{"a line keeps its minimum", "node/swap/turn.go", "room := staying >= settings.MinServing && ", "room := staying >= 0 && "},
+	{"a line has a cap on swaps", "node/swap/turn.go", " && leaving < settings.MaxUnavailable", ""},
+	{"a node marks itself before it asks", "node/swap/turn.go", "Leaving: n.turn.marked || n.turn.out", "Leaving: n.turn.out"},
+	{"silence counts as not serving", "node/swap/turn.go", "case i < 0:", "case i < 0:\n\t\t\tstaying++"},
+	{"the later mate gives way", "node/swap/turn.go", "t.yielding = !room && earlierWaits", "t.yielding = !room && earlierWaits && false"},
+	{"a local decision waits for two disks", "site/relay/agent.go", "return disks >= 2", "return disks >= 1"},
+	{"a report is as old as its beacon", "site/relay/link.go", "Beacon: r.Beacon, Counted: counted,", "Beacon: a.link.last.Beacon, Counted: a.link.last.Beacon,"},
+	{"a tripped plant must still run the candidate", "hq/tracker/required.go", " && in.hasStandIn(line.Plant())", ""},
+	{"silence blocks a wave", "hq/tracker/step.go", "case a.blocked > 0:", "case len(a.others) > 0:"},
+}
+
+func TestEachRuleIsNeeded(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.rule, func(t *testing.T) {
+			original, err := filepath.Abs(filepath.Join("../..", m.file))
+			if err != nil {
+				t.Fatal(err)
+			}
+			source, err := os.ReadFile(original)
+			if n := strings.Count(string(source), m.from); err != nil || n != 1 {
+				t.Fatalf("%s has %q %d times, not once (%v)", m.file, m.from, n, err)
+			}
+			changed, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
+			replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
+			for path, data := range map[string][]byte{changed: []byte(strings.Replace(string(source), m.from, m.to, 1)), overlay: replace} {
+				if err := os.WriteFile(path, data, 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "TestSchedules", ".", "-schedules", "20000", "-breaches", "1").CombinedOutput()
+			breach := regexp.MustCompile(`breach in .*`).Find(out)
+			if breach == nil {
+				t.Fatalf("no schedule missed the rule:\n%s", out)
+			}
+			t.Logf("%s", breach)
+		})
+	}
+}

@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/node/swap"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+// node carries out swap's orders as package node does.
+type node struct {
+	process
+	fleet.Node
+	disk   disk[swap.Memory]
+	rules  *swap.Node
+	orders swap.Orders
+	// open numbers each agent's open poll.
+	open     []int
+	wake     time.Duration
+	saving   bool
+	saved    uint64
+	download download
+	witness  witness
+}
+
+func (n *node) start() {
+	n.powerOn()
+	n.rules = swap.New(n.clock(), n.ID, n.w.Uint64()|1, len(n.plant.agents), n.disk.memory)
+	n.orders, n.open, n.wake, n.saving, n.saved, n.download = swap.Orders{}, make([]int, len(n.plant.agents)), 0, false, 0, download{}
+	n.witness.boot()
+	n.step()
+}
+
+func (n *node) kill() {
+	if n.up {
+		n.up = false
+		n.witness.stopped(n)
+	}
+}
+
+func (n *node) step() {
+	before := n.orders
+	n.orders = n.rules.Step(n.clock(), n.disk.has)
+	n.check(before)
+	if wake := n.orders.Wake; wake != swap.Never && (wake < n.wake || n.wake <= n.clock()) {
+		n.wake = wake
+		n.after(wake-n.clock(), n.step)
+	}
+	if n.orders.Seq != before.Seq {
+		for agent := range n.open {
+			n.poll(agent)
+		}
+	}
+	if load := n.orders.Load; load != before.Load && load.ID != 0 {
+		n.load(load)
+	}
+	if ask := n.orders.Ask; ask.Nonce != before.Ask.Nonce && ask.Nonce != 0 {
+		n.ask(ask)
+	}
+	n.save()
+	n.download.want(&n.process, n.orders.Fetch, n.fetch)
+	if !slices.Equal(n.orders.Keep, before.Keep) {
+		n.after(3*time.Second, func() { n.disk.keep(n.orders.Keep); n.step() })
+	}
+}
+
+func (n *node) save() {
+	save := n.orders.Save
+	if n.saving || save.Seq == n.saved {
+		return
+	}
+	n.saving = true
+	n.after(n.w.syncTime(), func() {
+		n.disk.write(save.Memory)
+		n.saving, n.saved = false, save.Seq
+		n.rules.Saved(save, nil)
+		n.step()
+	})
+}
+
+func (n *node) poll(i int) {
+	if n.open[i]++; n.orders.Seq == 0 {
+		return
+	}
+	number, a := n.open[i], n.plant.agents[i]
+	q := n.rules.Poll(n.clock(), i)
+	q.Poll.Addr = string(n.ID)
+	n.witness.reported(n, q.Poll)
+	reply := a.replyTo(&n.process)
+	n.send(&a.process, func() {
+		a.hearNode(q.Poll, func(answer poll.Answer) { reply(func() { n.answered(q, number, answer) }) })
+	})
+	patience := poll.MaxHold + poll.Window
+	if !a.up {
+		patience = n.w.between(500*time.Millisecond, time.Second)
+	}
+	n.after(patience, func() { n.pollAgain(i, number) })
+}
+
+func (n *node) pollAgain(agent, number int) {
+	if n.open[agent] == number {
+		n.poll(agent)
+	}
+}
+
+// answered hands even the answers to dropped polls to the rules, which is harsher than a real connection.
+func (n *node) answered(q swap.Question, number int, answer poll.Answer) {
+	if n.clock() >= n.orders.Wake {
+		n.step()
+	}
+	opened := n.w.hq.open(answer.Plan)
+	if n.rules.Answered(n.clock(), q, answer, opened) {
+		n.witness.received(opened)
+		n.step()
+		if opened != nil && n.plant.fuse {
+			n.w.blowFuse(n.plant)
+		}
+	}
+	n.pollAgain(q.Agent, number)
+}
+
+func (n *node) load(load swap.Load) {
+	w := n.w
+	n.checkLoad(load)
+	took := w.between(10*time.Millisecond, 2*time.Second)
+	if w.stormy && w.chance(0.05) {
+		took = w.between(0, time.Minute)
+	}
+	n.after(took, func() {
+		if n.orders.Load != load {
+			return
+		}
+		outcome := swap.Succeeded
+		switch {
+		case !n.disk.has(load.Model.Digest):
+			outcome = swap.Damaged
+		case w.stormy && w.chance(0.02):
+			outcome = swap.Failed
+			n.witness.unlucky = true
+		}
+		if n.rules.Loaded(n.clock(), load.ID, outcome) {
+			n.witness.loadedAt[load.Version] = w.now
+		}
+		n.step()
+	})
+}
+
+func (n *node) ask(ask swap.Ask) {
+	var answers []poll.Mate
+	done := false
+	finish := func() {
+		if !done {
+			done = true
+			n.rules.MatesAnswered(ask.Nonce, answers)
+			n.step()
+		}
+	}
+	for _, addr := range ask.Addrs {
+		mate := n.plant.node(addr)
+		reply := mate.replyTo(&n.process)
+		n.send(&mate.process, func() {
+			answer := mate.rules.Mate()
+			reply(func() {
+				if !done && !slices.Contains(answers, answer) {
+					answers = append(answers, answer)
+				}
+				if len(answers) == len(ask.Addrs) {
+					finish()
+				}
+			})
+		})
+	}
+	n.after(swap.AskTimeout, finish)
+}
+
+func (n *node) fetch() bool {
+	digest := n.orders.Fetch.Model.Digest
+	for _, i := range n.rules.Sources() {
+		if a := n.plant.agents[i]; n.canFetchFrom(&a.process) && a.disk.has(digest) {
+			n.disk.models[digest] = true
+			n.step()
+			return true
+		}
+	}
+	return false
+}
+
+func (n *node) crashModel() {
+	if n.up && len(n.orders.Loaded) > 0 && n.pausedUntil <= n.w.now {
+		v := pick(n.w, n.orders.Loaded)
+		n.w.trace("%s: %s crashes", n.ID, v)
+		n.witness.unlucky, n.witness.crashed = true, true
+		n.rules.Crashed(n.clock(), v)
+		n.step()
+		n.witness.crashed = false
+	}
+}
+
+func (n *node) serving() plan.Version {
+	if !n.up {
+		return ""
+	}
+	return n.orders.Duty.Version
+}
+
+func (p *plant) node(addr string) *node {
+	return p.nodes[slices.IndexFunc(p.nodes, func(n *node) bool { return string(n.ID) == addr })]
+}

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+// operate does one thing that an operator might.
+func (w *world) operate() {
+	h := w.hq
+	active := h.state().Active()
+	if !h.up {
+		return
+	}
+	if len(active) == 0 {
+		pick(w, []func(){w.startRollout, w.startRollout, w.startRollout, w.startRollout, w.rollBack, w.decideLocally})()
+		return
+	}
+	v := pick(w, active).Version
+	pick(w, []func(){
+		w.startRollout,
+		w.rollBack,
+		w.decideLocally,
+		func() { h.command(rollout.Rollback{Version: v}) },
+		func() { h.command(rollout.Cancel{Version: v}) },
+		func() { h.command(rollout.Pause{Version: v}) },
+		func() { h.command(rollout.Resume{Version: v}) },
+		func() { h.command(rollout.Advance{Version: v}) },
+		func() { h.command(rollout.Advance{Version: v}) },
+		func() { h.command(rollout.Advance{Version: v}) },
+		func() { h.command(rollout.Excuse{Version: v, Scope: fleet.Scope(pick(w, w.nodes()).ID)}) },
+	})()
+}
+
+func (w *world) startRollout() {
+	v := plan.Version(fmt.Sprintf("v%d", w.hq.versions))
+	if r := w.hq.state().Rollouts[v]; r == nil || r.Phase != api.Cancelled || w.chance(0.5) {
+		v = w.hq.publish()
+	}
+	line := pick(w, w.nodes()).ID.Line()
+	waves := pick(w, []string{
+		`{on: ["*"]}`,
+		fmt.Sprintf(`{on: [%s]}`, line.Plant()),
+		fmt.Sprintf(`{on: [%s]}, {on: ["*"]}`, line),
+		fmt.Sprintf(`{on: [%s], shadow: true}, {on: [%s]}, {on: ["*"]}`, line, line.Plant()),
+	})
+	text := fmt.Sprintf("version: %s\nwaves: [%s]\ngate: {min_soak: 1s, min_recall: 0.9, max_recall_drop: %s}\n", v, waves, pick(w, []string{"off", "0.02"}))
+	spec, err := rollout.ParseSpec("rollout.yaml", []byte(text))
+	if err != nil {
+		w.fail("%v", err)
+		return
+	}
+	w.hq.command(rollout.Start{Spec: spec})
+}
+
+func (w *world) rollBack() {
+	versions := slices.Sorted(maps.Keys(w.hq.state().Models))
+	c := rollout.Rollback{Version: pick(w, versions)}
+	if v := pick(w, w.nodes()).serving(); v != "" && w.chance(0.7) {
+		c.Version = v
+	}
+	if c.Version == "v1" || w.chance(0.2) {
+		c.To = pick(w, append(versions, w.hq.publish()))
+	}
+	w.hq.command(c)
+}
+
+// decideLocally is a decision within a plant, by its operator or its counts.
+func (w *world) decideLocally() {
+	n := pick(w, w.nodes())
+	a, d := pick(w, n.plant.agents), n.orders.Duty
+	if !a.up || n.serving() == "" {
+		return
+	}
+	l := plan.Local{Kind: pick(w, []plan.LocalKind{plan.OperatorRollback, plan.CountsRollback}), Version: d.Version}
+	switch {
+	case a.rules.Nodes()[n.ID].Report.State == health.Refused:
+		l = plan.Local{Kind: plan.AllowStop, Line: n.ID.Line(), Version: d.Version}
+	case d.Rollout != 0 && w.chance(0.3):
+		l = plan.Local{Kind: plan.Tripwire, Version: d.Newer, Rollout: d.Rollout, Wave: d.Wave}
+	case d.Version == "v1":
+		return
+	}
+	a.after(0, func() {
+		w.trace("%s: decides %+v", a.name, l)
+		a.rules.Decide(l)
+		a.update()
+		w.awaitTwoDisks(a, l, 100)
+	})
+}
+
+func (w *world) awaitTwoDisks(a *agent, l plan.Local, tries int) {
+	if !a.rules.OnTwoDisks(l) {
+		if tries > 0 {
+			a.after(20*time.Millisecond, func() { w.awaitTwoDisks(a, l, tries-1) })
+		}
+		return
+	}
+	w.seen["local"]++
+	if disks := a.plant.disksWith(l); disks+a.plant.lostDisks() < 2 {
+		w.fail("%s acknowledged a local decision that is on %d disks", a.name, disks)
+	}
+	if a.plant.disksWith(l) > 0 {
+		a.plant.acknowledged = append(a.plant.acknowledged, l)
+	}
+}
+
+func (p *plant) lostDisks() int {
+	lost := 0
+	for _, a := range p.agents {
+		lost += a.disk.rewinds
+	}
+	for _, n := range p.nodes {
+		lost += n.disk.rewinds
+	}
+	return lost
+}

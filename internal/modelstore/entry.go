@@ -1,0 +1,212 @@
+package modelstore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/plan"
+)
+
+// entry is what a store knows of one model. One download at a time changes it, and any number of streams read it.
+type entry struct {
+	dir folder
+	// work holds a token while a download runs, and for ever once the entry is retired.
+	work chan struct{}
+	// alive ends when the entry is retired.
+	alive context.Context
+	end   context.CancelFunc
+	// complete is written under mu, and read without it.
+	complete atomic.Bool
+	// unsynced says that the model waits for Sync.
+	unsynced atomic.Bool
+
+	mu sync.Mutex
+	// sealed is the model that the seal named, by which the manifest is checked when it is first needed.
+	sealed plan.Model
+	m      *manifest
+	chunks []presence
+	// bytes is the size of the chunks that are held.
+	bytes int64
+	// audited says that chunks was learnt from the disk, and that no damage has been seen since.
+	audited bool
+	feed    feed
+	// changed is closed and replaced when a waiting stream should look again.
+	changed chan struct{}
+}
+
+// presence says where a chunk is.
+type presence uint8
+
+const (
+	missing presence = iota
+	// borrowed chunks are being copied from the store's other models.
+	borrowed
+	held
+)
+
+// feed describes the download under way, for the stores that would wait on it.
+type feed struct {
+	// until is when the download counts as dead, unless it hears more.
+	until time.Time
+	// starving says that no source works.
+	starving bool
+	// next is the chunk that the download is getting. It will not come back for earlier ones soon.
+	next int
+	// via lists the stores that it gets chunks through, nearest first.
+	via chain
+}
+
+func newEntry(dir folder) *entry {
+	e := &entry{dir: dir, work: make(chan struct{}, 1), changed: make(chan struct{})}
+	e.alive, e.end = context.WithCancel(context.Background())
+	return e
+}
+
+// update runs change under the lock, and wakes the streams.
+func (e *entry) update(change func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	change()
+	close(e.changed)
+	e.changed = make(chan struct{})
+}
+
+// adopt takes the folder as complete, on the word of its seal.
+func (e *entry) adopt(model plan.Model) {
+	e.update(func() {
+		e.sealed = model
+		e.complete.Store(true)
+	})
+}
+
+// retire ends the entry's download and waits for it.
+func (e *entry) retire() {
+	e.end()
+	e.work <- struct{}{}
+	e.update(func() {
+		e.complete.Store(false)
+		clear(e.chunks)
+	})
+}
+
+// manifest returns nil if the entry has none yet.
+func (e *entry) manifest() *manifest {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.m != nil || !e.complete.Load() {
+		return e.m
+	}
+	m, err := e.readManifest(e.sealed)
+	if err != nil {
+		e.unseal(err)
+		return nil
+	}
+	e.m, e.chunks, e.bytes = m, slices.Repeat([]presence{held}, len(m.chunks)), m.model.Size
+	return m
+}
+
+func (e *entry) readManifest(model plan.Model) (*manifest, error) {
+	raw, err := os.ReadFile(e.dir.manifest())
+	if err != nil {
+		return nil, err
+	}
+	return parseManifestOf(model, raw)
+}
+
+// mark records whether chunk i is on the disk. The caller holds mu.
+func (e *entry) mark(i int, have bool) {
+	size := int64(e.m.chunks[i].Len)
+	if e.chunks[i] == held {
+		e.bytes -= size
+	}
+	if e.chunks[i] = missing; have {
+		e.chunks[i], e.bytes = held, e.bytes+size
+	}
+}
+
+// run is the chunks from from up to to.
+type run struct{ from, to int }
+
+// gaps returns the first runs of missing chunks, at most so many. The caller holds mu.
+func (e *entry) gaps(most int) (runs []run) {
+	for i, where := range e.chunks {
+		switch last := len(runs) - 1; {
+		case where != missing:
+		case last >= 0 && runs[last].to == i:
+			runs[last].to++
+		case len(runs) == most:
+			return runs
+		default:
+			runs = append(runs, run{i, i + 1})
+		}
+	}
+	return runs
+}
+
+// unseal records damage, so that the next Fetch looks at everything again. The caller holds mu.
+func (e *entry) unseal(cause error) {
+	if e.alive.Err() != nil {
+		return // the files are being removed, and the folder may soon be another entry's
+	}
+	slog.Warn("a stored model is damaged, and must be repaired", "dir", string(e.dir), "error", cause)
+	e.complete.Store(false)
+	e.audited = false
+	_ = os.Remove(e.dir.sealPath()) // if it stays, the damage is found again after a restart
+}
+
+// read returns chunk i of m in buf. If it cannot, it marks the model for repair.
+func (e *entry) read(m *manifest, i int, buf []byte) ([]byte, error) {
+	data, err := e.dir.read(m.chunks[i], buf)
+	if err != nil {
+		e.update(func() {
+			if e.m == m {
+				e.mark(i, false)
+				e.unseal(err)
+			}
+		})
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return data, nil
+}
+
+// readToSend leaves the hash to the reader while a download runs, which has just checked the chunk itself.
+// That is two of the three hashes that a relay would take.
+func (e *entry) readToSend(m *manifest, i int, buf []byte) ([]byte, error) {
+	e.mu.Lock()
+	downloading := !e.feed.starving && !e.feed.until.IsZero()
+	e.mu.Unlock()
+	if downloading {
+		if data, err := e.dir.readUnchecked(m.chunks[i], buf); err == nil {
+			return data, nil
+		}
+	}
+	return e.read(m, i, buf)
+}
+
+func (e *entry) verify(ctx context.Context) error {
+	m := e.manifest()
+	if m == nil {
+		return fmt.Errorf("%w: its manifest is missing or wrong", ErrDamaged)
+	}
+	if err := cmp.Or(e.dir.checkManifest(m), e.dir.checkLayout(m)); err != nil {
+		e.update(func() { e.unseal(err) })
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	buf := make([]byte, m.longest)
+	for i := range m.chunks {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if _, err := e.read(m, i, buf); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,253 @@
+package modelstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/internal/plan"
+)
+
+// Source is another store.
+type Source struct {
+	// Addr is its host:port.
+	Addr string
+	// Client should come from wire.NewBulkClient, so that no message queues behind its bytes.
+	Client *http.Client
+	// Expected says that it is about to fetch the model too. It then holds a request that comes a moment too early.
+	Expected bool
+}
+
+// FetchOptions says where to get a model, and whom to tell.
+type FetchOptions struct {
+	// Sources lists the stores to try, best first. It is asked again several times a second.
+	// Stores may list each other: those that would wait in a ring notice it, and one of them turns to its next source.
+	Sources func() []Source
+	// Progress, which may be nil, hears how many bytes are held. trouble is nil unless every source is failing
+	// or the disk is. While the sources fail it hears so several times a second. Calls do not overlap, and must be quick.
+	Progress func(have int64, trouble error)
+	// Unsynced leaves the wait for the disk to a later Sync. It suits a store whose copy is easily replaced.
+	Unsynced bool
+}
+
+// Fetch gets the chunks of the model that the store lacks, and returns nil once Has is true.
+// It tries its sources until ctx ends. It gives up only for a fault of its own disk, such as ErrDiskFull, or with ErrRemoved.
+func (s *Store) Fetch(ctx context.Context, model plan.Model, options FetchOptions) error {
+	if s.Has(model.Digest) {
+		return nil
+	}
+	s.moving.Lock()
+	e := s.entry(model.Digest)
+	s.moving.Unlock()
+
+	d := &download{s: s, e: e, model: model, options: options}
+	err := d.takeTurn(ctx)
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case e.alive.Err() == nil:
+		err = diskError(err)
+		d.report(err)
+		return err
+	}
+	// An upload of the same model may be taking the download's place.
+	s.moving.Lock()
+	defer s.moving.Unlock()
+	if s.Has(model.Digest) {
+		return nil
+	}
+	return ErrRemoved
+}
+
+// download is one call of Fetch.
+type download struct {
+	s       *Store
+	e       *entry
+	model   plan.Model
+	options FetchOptions
+	roster  roster
+	// reporting keeps calls of Progress apart.
+	reporting sync.Mutex
+
+	// The rest belongs to the transfer under way, if there is one.
+	m *manifest
+	w *writer
+	// partial is the start of chunk partialOf. It outlives its transfer, so that even a link that breaks
+	// more often than once a chunk gets somewhere.
+	partial   []byte
+	partialOf int
+}
+
+// takeTurn runs the download once no other of the same model does.
+func (d *download) takeTurn(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(d.e.alive, cancel)()
+	select {
+	case d.e.work <- struct{}{}:
+		defer func() { <-d.e.work }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if d.e.complete.Load() {
+		return nil
+	}
+	defer d.e.update(func() { d.e.feed = feed{} })
+	if err := d.getManifest(ctx); err != nil {
+		return err
+	}
+	d.partial = make([]byte, 0, d.m.longest)
+	// Damage that a stream finds meanwhile takes another round.
+	for done := false; !done; done = d.finish() {
+		if err := d.round(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *download) getManifest(ctx context.Context) error {
+	var err error
+	if d.m, err = d.e.readManifest(d.model); err != nil {
+		d.m = d.e.manifest()
+	}
+	if d.m == nil || d.m.model != d.model {
+		if err := d.drive(ctx, d.pullManifest); err != nil {
+			return err
+		}
+		d.roster.forgetRefusals() // stores that lacked the manifest a moment ago may have it too by now
+	}
+	_, statErr := os.Lstat(d.e.dir.files())
+	fresh := errors.Is(statErr, fs.ErrNotExist)
+	d.e.update(func() {
+		if e := d.e; e.m == nil || e.m.model != d.model {
+			e.m, e.chunks, e.bytes, e.audited = d.m, make([]presence, len(d.m.chunks)), 0, fresh
+		}
+		d.e.feed = feed{until: d.liveUntil()}
+	})
+	d.s.announce()
+	if err != nil {
+		return d.e.dir.writeManifest(d.m)
+	}
+	return nil
+}
+
+// round learns what is on the disk, gets the rest and seals the folder.
+func (d *download) round(ctx context.Context) error {
+	if err := d.audit(ctx); err != nil {
+		return err
+	}
+	if err := d.s.disk.checkRoom(d.s.dir, d.model.Size-d.held()); err != nil {
+		return err
+	}
+	d.report(nil)
+	d.w = newWriter(d.e.dir, d.s.disk)
+	err := d.fill(ctx)
+	if syncErr := d.w.close(); syncErr != nil {
+		return d.distrust(syncErr)
+	}
+	if err != nil {
+		return err
+	}
+	seal := d.e.dir.seal
+	if d.options.Unsynced {
+		seal = d.e.dir.sealUnsynced
+	}
+	if err := seal(d.m); err != nil {
+		return d.distrust(err)
+	}
+	return nil
+}
+
+// fill gets every missing chunk: from the store's other models if they have it, and otherwise from a source.
+func (d *download) fill(ctx context.Context) error {
+	pull := func(ctx context.Context) error {
+		if len(d.aim()) == 0 {
+			return nil
+		}
+		return d.drive(ctx, d.pullChunks)
+	}
+	loans := d.borrow()
+	group, together := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.copyLoans(together, loans) })
+	group.Go(func() error { return pull(together) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return pull(ctx) // for the loans that fell through
+}
+
+// distrust makes the next Fetch look at the disk again: after a failed sync or write, it may not hold what was written.
+func (d *download) distrust(err error) error {
+	d.e.update(func() { d.e.audited = false })
+	return err
+}
+
+// audit hashes what an earlier run, or the damage, has left.
+func (d *download) audit(ctx context.Context) error {
+	// Someone may have deleted files since the last Fetch, above all if that failed for want of room.
+	audited := d.held() == 0 || d.e.dir.hasFiles(d.m)
+	d.e.update(func() {
+		if audited, d.e.audited, d.e.feed.next = audited && d.e.audited, true, 0; !audited {
+			clear(d.e.chunks) // a download passes on what it holds without another look
+			d.e.bytes = 0
+		}
+	})
+	if err := d.e.dir.prepare(d.m); err != nil {
+		return d.distrust(err)
+	}
+	if audited {
+		return nil
+	}
+	buf := make([]byte, d.m.longest)
+	for i, c := range d.m.chunks {
+		if err := ctx.Err(); err != nil {
+			return d.distrust(err)
+		}
+		_, err := d.e.dir.read(c, buf)
+		d.e.update(func() {
+			d.e.mark(i, err == nil)
+			d.e.feed.until = d.liveUntil()
+		})
+	}
+	return nil
+}
+
+// finish makes Has true, unless damage was found since the audit.
+func (d *download) finish() (done bool) {
+	d.e.update(func() {
+		if done = d.e.audited && d.e.bytes == d.model.Size; done {
+			d.e.sealed = d.model
+			d.e.complete.Store(true)
+			d.e.unsynced.Store(d.options.Unsynced)
+		} else {
+			d.e.unseal(fmt.Errorf("%w during the download", ErrDamaged))
+		}
+	})
+	return done
+}
+
+func (d *download) liveUntil() time.Time { return time.Now().Add(d.s.timing.dead) }
+
+func (d *download) held() int64 {
+	d.e.mu.Lock()
+	defer d.e.mu.Unlock()
+	return d.e.bytes
+}
+
+func (d *download) report(trouble error) {
+	if d.options.Progress != nil {
+		d.reporting.Lock()
+		defer d.reporting.Unlock()
+		d.options.Progress(d.held(), trouble)
+	}
+}

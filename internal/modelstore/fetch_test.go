@@ -1,0 +1,410 @@
+package modelstore
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"kestrel/internal/pki"
+)
+
+func status(code int) fault {
+	return func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(code) }
+}
+
+func frozen(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() }
+
+func TestMovesOnFromABadSource(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault   fault
+		trouble string
+	}{
+		"404":    {status(http.StatusNotFound), "404"},
+		"503":    {status(http.StatusServiceUnavailable), "503"},
+		"dead":   {func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) }, "no source"},
+		"frozen": {frozen, "silent"},
+		"frozen in mid-stream": {func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+			tapped(func(at int, data []byte) []byte {
+				if at > 0 && len(data) > 100 {
+					<-r.Context().Done()
+				}
+				return data
+			})(w, r, store)
+		}, "silent"},
+		"flipped bit": {tapped(func(_ int, data []byte) []byte {
+			if data = bytes.Clone(data); len(data) > 100 {
+				data[100] ^= 1
+			}
+			return data
+		}), "do not match"},
+		"wrong offset": {func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+			r.URL.RawQuery = "from=3&to=6&skip=0"
+			store.ServeHTTP(w, r)
+		}, "do not match"},
+		"empty body": {tapped(func(int, []byte) []byte { return nil }), "EOF"},
+		"not a store": {func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			_, _ = w.Write([]byte("<html>Please log in</html>"))
+		}, "no source"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 4)
+			bad, good, m := r.holder(pki.HQ).inject(c.fault), r.holder(pki.HQ), r.machine(pki.Site)
+			m.timing.stall = 500 * time.Millisecond
+			m.fetch(bad, good).succeeds()
+
+			// With no other source, the trouble shows, and ends when the fault does.
+			alone := r.machine(pki.Site)
+			alone.timing.stall = 500 * time.Millisecond
+			var seen atomic.Bool
+			must(t, alone.Fetch(t.Context(), r.model, FetchOptions{
+				Sources: func() []Source { return alone.sources(bad) },
+				Progress: func(_ int64, trouble error) {
+					if trouble != nil && strings.Contains(trouble.Error(), c.trouble) {
+						seen.Store(true)
+						bad.heal()
+					}
+				},
+			}))
+			if alone.holdsModel(); !seen.Load() {
+				t.Errorf("the trouble never said %q", c.trouble)
+			}
+		})
+	}
+}
+
+func TestBacksOffUntilCancelled(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	source, m := r.machine(pki.HQ), r.machine(pki.Site)
+	start := time.Now()
+	f := m.fetch(source)
+	m.awaitTrouble("does not have the model")
+	eventually(t, "it has asked ten times", func() bool { return source.asked.Load() >= 10 })
+	if took := time.Since(start); took < 500*time.Millisecond {
+		t.Errorf("ten requests in %v", took)
+	}
+	f.cancel()
+	f.fails(context.Canceled)
+}
+
+func TestALinkThatBreaksWithinEveryChunkStillDelivers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	source := r.holder(pki.HQ).inject(tapped(func(_ int, data []byte) []byte { return data[:min(len(data), chunkSize/3)] }))
+	r.machine(pki.Site).fetch(source).succeeds()
+}
+
+func TestOnlyTheRestCrossesAfterARestart(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 10)
+	source, m := r.holder(pki.HQ), r.machine(pki.Site)
+	source.holdAfter(9)
+	f := m.fetch(source)
+	m.awaitChunks(9)
+	f.cancel()
+	f.fails(context.Canceled)
+	m.flipBit(2) // as if a power cut had lost a write
+
+	m.open(m.dir)
+	if m.Has(r.model.Digest) {
+		t.Fatal("a partial download counts as held")
+	}
+	second := r.holder(pki.HQ)
+	m.fetch(second).succeeds()
+	second.sentAbout(2)
+	m.open(m.dir)
+	m.holdsModel()
+}
+
+func TestAChainPassesChunksOnAsTheyArrive(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 6)
+	hq := r.holder(pki.HQ)
+	release := hq.holdAfter(3)
+	var fetches []fetching
+	last := hq
+	for range 5 {
+		m := r.machine(pki.Site)
+		fetches, last = append(fetches, m.fetch(last)), m
+	}
+	last.awaitChunks(3)
+	release()
+	for _, f := range fetches {
+		f.succeeds()
+	}
+	hq.sentAbout(6)
+}
+
+func TestAWaitingRelayIsNotTakenForFrozenOrSlow(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 12)
+	hq, other, relay, m := r.holder(pki.HQ), r.holder(pki.HQ), r.machine(pki.Site), r.machine(pki.Site)
+	release := hq.holdAfter(1)
+	relay.fetch(hq)
+	relay.awaitChunks(1)
+	m.timing.stall, m.timing.window, m.timing.worthTrial = 3*time.Second, 2*time.Second, 0
+	f := m.fetch(relay, other)
+	time.Sleep(4500 * time.Millisecond)
+	release()
+	f.succeeds()
+	other.sentAbout(0)
+}
+
+func TestARelayThatHearsNothingLetsItsReadersGo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	hq, relay := r.holder(pki.HQ), r.machine(pki.Site)
+	hq.holdAfter(1)
+	relay.timing.dead = 200 * time.Millisecond
+	relay.fetch(hq)
+	relay.awaitChunks(1)
+	r.machine(pki.Site).fetch(relay, r.holder(pki.HQ)).succeeds()
+}
+
+// Each store first gets a few chunks and is stopped, so that all have the manifest and will wait for each other.
+func TestARingOfSourcesBreaksAtOnce(t *testing.T) {
+	for name, c := range map[string]struct{ size, withHQ int }{"both reach HQ": {2, 2}, "one reaches HQ": {2, 1}, "three": {3, 1}} {
+		for _, order := range []int{1, -1} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, 8)
+				first, hq := r.holder(pki.HQ), r.holder(pki.HQ)
+				first.holdAfter(2)
+				var ring []*machine
+				gate := make(chan struct{})
+				for i := range c.size {
+					m := r.machine(pki.Site)
+					m.id = storeID(10 + order*i)
+					f := m.fetch(first)
+					m.awaitChunks(2)
+					f.cancel()
+					f.fails(context.Canceled)
+					m.have.Store(0)
+					ring = append(ring, m.inject(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+						<-gate
+						store.ServeHTTP(w, r)
+					}))
+				}
+				var fetches []fetching
+				for i, m := range ring {
+					from := []*machine{ring[(i+1)%c.size]}
+					if i < c.withHQ {
+						from = append(from, hq)
+					}
+					fetches = append(fetches, m.fetch(from...))
+					m.awaitChunks(2)
+				}
+				close(gate)
+				for _, f := range fetches {
+					f.succeeds()
+				}
+				hq.sentAbout(6)
+			})
+		}
+	}
+}
+
+func TestReturnsToABetterSource(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 6)
+	better, worse, m := r.holder(pki.Site).inject(status(http.StatusServiceUnavailable)), r.holder(pki.HQ), r.machine(pki.Site)
+	worse.holdAfter(2)
+	f := m.fetch(better, worse)
+	m.awaitChunks(2)
+	better.heal()
+	f.succeeds()
+	better.sentAbout(4)
+}
+
+func TestLeavesASourceThatIsNoLongerListed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	first, second, m := r.holder(pki.HQ), r.holder(pki.HQ), r.machine(pki.Site)
+	first.holdAfter(1)
+	var listed atomic.Pointer[machine]
+	f := m.fetchFrom(func() []Source {
+		if source := listed.Load(); source != nil {
+			return m.sources(source)
+		}
+		return nil
+	})
+	m.awaitTrouble("no source")
+	listed.Store(first)
+	m.awaitChunks(1)
+	listed.Store(second)
+	f.succeeds()
+	second.sentAbout(3)
+}
+
+// trickle sends a stream a few bytes at a time, so that it is never silent and never done.
+type trickle struct{ http.ResponseWriter }
+
+func (w trickle) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w trickle) Write(data []byte) (int, error) {
+	for i := range data {
+		_, _ = w.ResponseWriter.Write(data[i : i+1])
+		if err := http.NewResponseController(w.ResponseWriter).Flush(); err != nil {
+			return i, err
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	return len(data), nil
+}
+
+func TestLeavesASlowSource(t *testing.T) {
+	for _, role := range []pki.Role{pki.HQ, pki.Site} {
+		t.Run(string(role), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 4)
+			slow := r.holder(role).inject(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+				if strings.HasSuffix(r.URL.Path, "/chunks") {
+					w = trickle{w}
+				}
+				store.ServeHTTP(w, r)
+			})
+			m := r.machine(pki.Site)
+			m.timing.window = 200 * time.Millisecond
+			m.fetch(slow, r.holder(role)).succeeds()
+		})
+	}
+}
+
+func TestADamagedSourcePassesNothingWrongOn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 6)
+	hq, agent, m := r.holder(pki.HQ), r.holder(pki.Site), r.machine(pki.Site)
+	agent.flipBit(3)
+	f := m.fetch(agent)
+	m.awaitTrouble("lacks the next chunk")
+	agent.sentAbout(3)
+	if agent.Has(r.model.Digest) {
+		t.Fatal("the source still claims the model")
+	}
+	agent.fetch(hq).succeeds()
+	hq.sentAbout(1)
+	f.succeeds()
+}
+
+func TestAFullDisk(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 6)
+	hq, m := r.holder(pki.HQ), r.machine(pki.Site)
+
+	m.disk.free = func(string) (int64, error) { return r.model.Size, nil }
+	m.fetch(hq).fails(ErrDiskFull)
+	m.awaitTrouble("MB free")
+	hq.sentAbout(0)
+
+	m.disk = realDisk()
+	m.disk.writeAt = func(f *os.File, data []byte, offset int64) (int, error) {
+		if offset < 4*chunkSize {
+			return f.WriteAt(data, offset)
+		}
+		n, _ := f.WriteAt(data[:100], offset)
+		return n, &os.PathError{Op: "write", Path: f.Name(), Err: syscall.ENOSPC}
+	}
+	m.fetch(hq).fails(ErrDiskFull)
+
+	m.disk = realDisk()
+	second := r.holder(pki.HQ)
+	m.fetch(second).succeeds()
+	second.sentAbout(2)
+}
+
+func TestConcurrentFetchesShareOneDownload(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	hq, m := r.holder(pki.HQ), r.machine(pki.Site)
+	for _, f := range []fetching{m.fetch(hq), m.fetch(hq), m.fetch(hq)} {
+		f.succeeds()
+	}
+	hq.sentAbout(4)
+}
+
+func TestAnExpectedSourceHoldsARequestThatComesEarly(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	hq, relay, m := r.holder(pki.HQ), r.machine(pki.Site), r.machine(pki.Site)
+	relay.timing.grace = patience
+	sources := m.sources(relay, hq)
+	sources[0].Expected = true
+	f := m.fetchFrom(func() []Source { return sources })
+	eventually(t, "the relay has been asked", func() bool { return relay.asked.Load() > 0 })
+	relay.fetch(hq).succeeds()
+	f.succeeds()
+	if hq.sentAbout(4); relay.asked.Load() != 2 {
+		t.Errorf("the relay was asked %d times", relay.asked.Load())
+	}
+}
+
+func TestReadersStayWithARelayThatChangesItsSource(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	first, second, relay, m := r.holder(pki.HQ), r.holder(pki.HQ), r.machine(pki.Site), r.machine(pki.Site)
+	relay.timing.grace = patience
+	first.holdAfter(2)
+	var listed atomic.Pointer[[]Source]
+	listed.Store(new(relay.sources(first)))
+	relay.fetchFrom(func() []Source { return *listed.Load() })
+	relay.awaitChunks(2)
+	f := m.fetch(relay, second)
+	m.awaitChunks(2)
+	listed.Store(new([]Source))
+	relay.awaitTrouble("no source")
+	listed.Store(new(relay.sources(second)))
+	f.succeeds()
+	second.sentAbout(2)
+}
+
+func TestAnUnsyncedModelIsHeldAtOnceAndCheckedAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	hq, m := r.holder(pki.HQ), r.machine(pki.Site)
+	must(t, m.Fetch(t.Context(), r.model, FetchOptions{Sources: func() []Source { return m.sources(hq) }, Unsynced: true}))
+	m.holdsModel()
+	must(t, os.Truncate(m.weights(), 0)) // the seal has reached the disk, and the weights have not
+	m.open(m.dir)
+	if m.Verify(t.Context(), r.model) == nil {
+		t.Fatal("the loss was not found")
+	}
+	must(t, m.Fetch(t.Context(), r.model, FetchOptions{Sources: func() []Source { return m.sources(hq) }, Unsynced: true}))
+	m.Sync()
+	m.open(m.dir)
+	m.holdsModel()
+}
+
+func TestADownloadNoticesThatItsFilesWereDeletedToMakeRoom(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 6)
+	hq, m := r.holder(pki.HQ), r.machine(pki.Site)
+	release := hq.holdAfter(3)
+	f := m.fetch(hq)
+	m.awaitChunks(2)
+	f.cancel()
+	f.fails(context.Canceled)
+	release()
+	must(t, os.Remove(m.weights()))
+	m.fetch(hq).succeeds()
+}
+
+func TestSyncMakesNoFileSoThatItWorksOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	hq, m := r.holder(pki.HQ), r.machine(pki.Site)
+	must(t, m.Fetch(t.Context(), r.model, FetchOptions{Sources: func() []Source { return m.sources(hq) }, Unsynced: true}))
+	before, err := os.Stat(m.folder(r.model.Digest).sealPath())
+	must(t, err)
+	m.Sync()
+	if after, err := os.Stat(m.folder(r.model.Digest).sealPath()); err != nil || !os.SameFile(before, after) {
+		t.Errorf("the seal was written anew: %v", err)
+	}
+	m.holdsModel()
+}

@@ -1,0 +1,49 @@
+package modelstore
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/pki"
+)
+
+// shares lets two greedy streams send for a minute of virtual time, and returns each one's Mbps.
+func shares(streams [2][]Limit) (mbps [2]float64) {
+	const size = 128 << 10
+	for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
+		for i, limits := range streams {
+			if admit(limits, now, size) == 0 {
+				mbps[i] += size * 8 / 60e6
+			}
+		}
+	}
+	return mbps
+}
+
+func TestAStreamThatYieldsGetsWhatIsLeft(t *testing.T) {
+	for uplink, want := range map[fleet.BitRate][2]float64{50e6: {0, 50}, 130e6: {30, 100}, 300e6: {100, 100}, 0: {100, 100}} {
+		shared := new(Meter)
+		got := shares([2][]Limit{
+			{{Meter: new(Meter), Rate: 100e6}, {Meter: shared, Rate: uplink, Yield: true}},
+			{{Meter: new(Meter), Rate: 100e6}, {Meter: shared, Rate: uplink}},
+		})
+		if math.Abs(got[0]-want[0]) > 1 || math.Abs(got[1]-want[1]) > 1 {
+			t.Errorf("uplink %v: the streams got %.1f Mbps, want %v", uplink, got, want)
+		}
+	}
+}
+
+func TestACappedSourceIsNotTakenForFrozenOrSlow(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	capped, other, m := r.holder(pki.Site), r.holder(pki.Site), r.machine(pki.Site)
+	capped.limits = []Limit{{Meter: new(Meter), Rate: 8 * chunkSize / 4}}
+	m.timing.stall, m.timing.window = 3*time.Second, 2*time.Second
+	start := time.Now()
+	m.fetch(capped, other).succeeds()
+	if other.sentAbout(0); time.Since(start) < 3800*time.Millisecond {
+		t.Errorf("the second chunk came after %v, and the cap allows one in four seconds", time.Since(start))
+	}
+}

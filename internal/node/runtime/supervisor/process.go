@@ -1,0 +1,185 @@
+// Package supervisor starts the child process that runs one model, speaks the runner protocol to it, and ends it.
+package supervisor
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"kestrel/runner"
+)
+
+// exitWait bounds the wait for a killed runner, which a hung disk or driver can keep from ending.
+const exitWait = 10 * time.Second
+
+// Process is the node's side: a runner with its model loaded. Only one call of Run may be under way at a time.
+type Process struct {
+	cmd    *exec.Cmd
+	socket net.Conn
+	output lastWords
+	// gone is closed when the process has ended, and end then says how.
+	gone chan struct{}
+	end  error
+	// usual is the longest time that a recent answer took.
+	usual time.Duration
+
+	mu sync.Mutex
+	// killed is why the process was killed, if it was.
+	killed error
+}
+
+// Start runs the program in a model's folder, and returns once it has loaded the model.
+func Start(ctx context.Context, program, dir string, order runner.Load) (*Process, error) {
+	order.Protocol = runner.Protocol
+	message, err := json.Marshal(order)
+	if err != nil {
+		return nil, err
+	}
+	p := &Process{cmd: exec.Command(program), gone: make(chan struct{}), output: lastWords{runner: filepath.Base(program)}}
+	p.cmd.Dir, p.cmd.Stdout, p.cmd.Stderr = dir, &p.output, &p.output
+	p.cmd.SysProcAttr, p.cmd.WaitDelay = childAttributes(), 100*time.Millisecond
+	if err := p.start(); err != nil {
+		return nil, fmt.Errorf("start %s: %w", program, err)
+	}
+	if _, err := p.exchange(ctx, message); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+func (p *Process) start() error {
+	ours, theirs, err := socketPair()
+	if err != nil {
+		return err
+	}
+	defer ours.Close()
+	defer theirs.Close()
+	if p.socket, err = net.FileConn(ours); err != nil {
+		return err
+	}
+	p.cmd.ExtraFiles = []*os.File{theirs}
+	started := make(chan error)
+	go func() {
+		// The kernel kills the child when the thread that started it ends, so that thread is kept for as long.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		defer close(p.gone)
+		defer p.socket.Close()
+		err := p.cmd.Start()
+		if started <- err; err == nil {
+			_ = p.cmd.Wait() // the state says more
+			p.end = fmt.Errorf("%s ended (%s)%s", p.output.runner, p.cmd.ProcessState, p.output.quote())
+		}
+	}()
+	return <-started
+}
+
+func socketPair() (ours, theirs *os.File, err error) {
+	// Another runner that started between these calls would inherit the sockets.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	syscall.CloseOnExec(pair[0])
+	syscall.CloseOnExec(pair[1])
+	return os.NewFile(uintptr(pair[0]), "socket"), os.NewFile(uintptr(pair[1]), "socket"), nil
+}
+
+// WarmUp runs the model without watching for a hang, since a first run may take any time.
+func (p *Process) WarmUp(ctx context.Context, input []byte) ([]float32, error) {
+	began := time.Now()
+	defer func() { p.usual = time.Since(began) }()
+	return p.exchange(ctx, input)
+}
+
+// Run runs the model. After any error but a Refusal, the process is dead or dying.
+func (p *Process) Run(ctx context.Context, input []byte) ([]float32, error) {
+	began := time.Now()
+	stop := p.watchForHang(patience(p.usual))
+	values, err := p.exchange(ctx, input)
+	stop()
+	p.usual = max(time.Since(began), p.usual-p.usual/16)
+	return values, err
+}
+
+func (p *Process) exchange(ctx context.Context, message []byte) (values []float32, err error) {
+	// An answer that nobody reads would be taken for that of the next part.
+	defer context.AfterFunc(ctx, func() { p.kill(ctx.Err()) })()
+	if err = runner.WriteFrame(p.socket, message); err == nil {
+		values, err = runner.ReadReply(p.socket)
+	}
+	if _, refused := errors.AsType[runner.Refusal](err); err == nil || refused {
+		return values, err
+	}
+	if _, broken := errors.AsType[*net.OpError](err); p.cause() == nil && (broken || errors.Is(err, io.EOF)) {
+		// It is on its way out, and how it ends says more than the socket does.
+		select {
+		case <-p.gone:
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+	select {
+	case <-p.gone:
+		return nil, p.Wait()
+	default:
+		p.kill(fmt.Errorf("%s stopped answering: %w%s", p.output.runner, err, p.output.quote()))
+		return nil, p.cause()
+	}
+}
+
+func (p *Process) cause() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.killed
+}
+
+func (p *Process) kill(why error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.killed == nil {
+		p.killed = why
+		_ = p.cmd.Process.Kill() // fails only if it has ended
+		_ = p.socket.Close()
+	}
+}
+
+// ErrClosed is why a process ends that did nothing wrong.
+var ErrClosed = errors.New("the model has been unloaded")
+
+// Wait waits until the process has ended, or has been killed and does not end, and says why.
+func (p *Process) Wait() error {
+	for tick := time.Tick(exitWait); ; {
+		select {
+		case <-p.gone:
+			return cmp.Or(p.cause(), p.end)
+		case <-tick:
+			if err := p.cause(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// Close kills the process, and returns once its memory is free.
+func (p *Process) Close() error {
+	p.kill(ErrClosed)
+	select {
+	case <-p.gone:
+		return nil
+	case <-time.After(exitWait):
+		return fmt.Errorf("%s (process %d) has not ended %s after it was killed", p.output.runner, p.cmd.Process.Pid, exitWait)
+	}
+}

@@ -1,0 +1,159 @@
+package swap
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
+	"kestrel/internal/plant/poll"
+)
+
+// noticeLife is how long a notice stands without being repeated.
+const noticeLife = 5 * time.Second
+
+// agent is what one site agent said last.
+type agent struct {
+	view   poll.View
+	beacon health.Beacon
+	holds  []plan.Version
+	asked  time.Duration
+	// behind says that it answered with a lower epoch than the node had told it of.
+	behind bool
+}
+
+type notice struct {
+	poll.Notice
+	agent int
+	heard time.Duration
+}
+
+// confirmation is the newest word that the node's plan was current at HQ. It ages from the moment of asking.
+type confirmation struct {
+	asked  time.Duration
+	epoch  plan.Epoch
+	starts []plan.Version
+	// loaded lists the versions that were in memory when the node asked, and have been ever since.
+	loaded []plan.Version
+}
+
+// Question is a poll, with what the node needs in order to read its answer.
+type Question struct {
+	Poll  poll.Poll
+	Agent int
+	asked time.Duration
+}
+
+// Poll returns the next poll for an agent.
+func (n *Node) Poll(now time.Duration, agent int) Question {
+	a := n.agents[agent]
+	p := poll.Poll{Statement: n.statement, Seen: a.view}
+	p.Report.Beacon = a.beacon
+	if a.behind {
+		p.Plan = n.memory.Signed
+	}
+	return Question{Poll: p, Agent: agent, asked: now}
+}
+
+// Answered takes an agent's answer. opened is the answer's plan, verified, or nil.
+// It reports false, and reads nothing, if the statement has changed since the question, or if a late answer would
+// retire the node: HQ may have taken that back meanwhile.
+func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *plan.Plan) bool {
+	if q.Poll.Report.Seq != n.statement.Report.Seq {
+		return false
+	}
+	if opened != nil && n.serving != "" && now-q.asked > poll.Window {
+		if _, listed := (&fence.Memory{Plan: opened}).Line(n.id.Line()).Node(n.id); !listed {
+			return false
+		}
+	}
+	n.agents[q.Agent] = agent{view: a.View, beacon: a.Beacon, holds: a.Holds, asked: q.asked, behind: a.View.Epoch < q.Poll.Epoch}
+	maps.Copy(n.mates, a.Mates)
+	n.hearFeeders(a.Feeders)
+	if n.memory.Merge(a.Locals) {
+		n.changes++
+	}
+	if opened != nil && n.memory.Take(opened, a.Plan) {
+		n.changes++
+		n.took = now
+		n.forgetOldStrikes()
+	}
+	n.hearNotice(now, q.Agent, a.Notice)
+	n.retreat(a.View.Retreat)
+	n.hushEnds = max(n.hushEnds, now+min(a.Hush, poll.Window))
+	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()
+	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
+	if confirmed && q.asked >= n.confirm.asked {
+		n.confirm = confirmation{asked: q.asked, epoch: a.Confirmed, starts: a.Starts, loaded: q.Poll.Loaded}
+	}
+	if n.caughtUp == 0 && (confirmed && now-q.asked <= poll.Window || n.allAgentsVouch(now) || n.operatorVouches()) {
+		n.caughtUp = n.memory.Epoch()
+	}
+	return true
+}
+
+// hearNotice keeps one notice at a time, so that two agents with different plans cannot pull the spare slot to and fro.
+// The other agent may renew it, or the death of the first would cost the load that is under way.
+func (n *Node) hearNotice(now time.Duration, from int, heard *poll.Notice) {
+	if old := n.notice; old != nil && (old.agent == from || old.Epoch <= n.memory.Epoch()) {
+		n.notice = nil
+	}
+	if heard != nil && heard.Epoch > n.memory.Epoch() && (n.notice == nil || heard.Epoch > n.notice.Epoch) {
+		n.notice = &notice{Notice: *heard, agent: from, heard: now}
+	} else if heard != nil && n.notice != nil && heard.Epoch == n.notice.Epoch && heard.Load == n.notice.Load {
+		n.notice.heard = now
+	}
+}
+
+// allAgentsVouch reports whether no agent has a newer plan. Every plan reaches a node through some agent's disk, so
+// only all of them together can say so.
+func (n *Node) allAgentsVouch(now time.Duration) bool {
+	return !slices.ContainsFunc(n.agents, func(a agent) bool {
+		return !a.view.Settled || now-a.asked > poll.Window || a.view.Epoch > n.memory.Epoch()
+	})
+}
+
+func (n *Node) operatorVouches() bool {
+	return slices.Contains(n.memory.Locals, plan.Local{Kind: plan.StartNode, Boot: n.boot})
+}
+
+// Settled reports whether the node has had its chance to hear of a newer plan than the one on its disk, which may list a
+// token that has since been revoked.
+func (n *Node) Settled(now time.Duration) bool { return n.caughtUp != 0 || now >= n.booted+poll.Window }
+
+// ready reports whether the node may give its first verdict. A full disk does not keep it from that.
+func (n *Node) ready() bool {
+	return n.caughtUp != 0 && (n.saved.Memory.Epoch() >= n.caughtUp || n.diskFailed)
+}
+
+// confirmed reports whether the node has heard from HQ lately enough to load a newer version or keep a candidate.
+func (n *Node) confirmed() bool {
+	return n.confirm.epoch != 0 && n.before(n.confirm.asked+n.memory.Plan.Settings.HealthMaxAge)
+}
+
+// cleared reports whether HQ has said, just now and of this very plan, that the version may start.
+func (n *Node) cleared(v plan.Version) bool {
+	return n.confirm.epoch == n.memory.Epoch() && n.synced() && n.confirmed() && n.before(n.confirm.asked+poll.Window) &&
+		(n.fence().IsGood(v) || slices.Contains(n.confirm.starts, v))
+}
+
+func (n *Node) needsConfirmation() bool {
+	_, candidate := n.candidate()
+	next, _ := n.next()
+	return n.caughtUp == 0 || candidate || next.Version != ""
+}
+
+func (n *Node) agentHolds(v plan.Version) bool {
+	return slices.ContainsFunc(n.agents, func(a agent) bool { return slices.Contains(a.holds, v) })
+}
+
+// Sources returns the agents to download from, best first. Nodes differ in their first choice, to share the load.
+func (n *Node) Sources() []int {
+	order := make([]int, len(n.agents))
+	for i := range order {
+		order[i] = (i + int(n.boot%uint64(len(order)))) % len(order)
+	}
+	return order
+}

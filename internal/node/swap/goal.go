@@ -1,0 +1,121 @@
+package swap
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+const (
+	// startPatience is how long a one-slot node stays out of service for a newer version that it may not start,
+	// or cannot begin to load because its disk does not take the strike.
+	startPatience = 2 * poll.Window
+	// spareDelay keeps the load of a spare fallback out of the way of the switch before it.
+	spareDelay = 5 * time.Second
+)
+
+// goal is the version that the node needs in memory next.
+type goal struct {
+	plan.Item
+	why    motive
+	shadow bool
+}
+
+type motive int
+
+const (
+	idle     motive = iota // the node is where it should be
+	backward               // it must fall back, and needs no permission
+	stranded               // it must fall back, and has nowhere to go
+	forward                // a newer version is due, which needs word from HQ
+	spare                  // a slot is free for the version that a rollback would need
+)
+
+func (n *Node) goal() goal {
+	f := n.fence()
+	self, listed := f.Node(n.id)
+	next, shadow := n.next()
+	switch {
+	case !listed:
+		return goal{}
+	case n.notice != nil && n.notice.Load != "":
+		return goal{Item: plan.Item{Version: n.notice.Load, Model: n.notice.Model}, why: backward}
+	case n.notice != nil && n.serving != "":
+		return goal{why: stranded}
+	case !n.fit() && !n.leftFor(next.Version):
+		if fallback := n.lastKnownGood(); fallback.Version != "" {
+			return goal{Item: n.item(fallback.Version), why: backward}
+		}
+		return goal{why: stranded}
+	case next.Version != "":
+		return goal{Item: n.item(next.Version), why: forward, shadow: shadow}
+	case self.OneSlot || n.before(n.switched+spareDelay):
+		return goal{}
+	}
+	for _, r := range f.Good() {
+		if r.Version != n.serving && (n.isLoaded(r.Version) || slices.Contains(n.holds, r.Version)) {
+			return goal{Item: n.item(r.Version), why: spare}
+		}
+	}
+	return goal{}
+}
+
+// leftFor reports whether this one-slot node has left service for the newer version, and should still wait for it.
+func (n *Node) leftFor(v plan.Version) bool {
+	if v == "" || n.turn.leftFor != v {
+		return false
+	}
+	if n.confirmed() && !n.resting(v) && (n.loadOrder().Version == v || n.before(n.turn.since+startPatience)) {
+		return true
+	}
+	n.turn.leftFor = ""
+	return false
+}
+
+// pursue takes the next step towards the goal, and returns what keeps it from being loaded.
+func (n *Node) pursue(g goal, held func(plan.Digest) bool) health.Cause {
+	if g.why == stranded && n.fence().MayStop(n.serving) {
+		n.serving = ""
+	}
+	n.unloadUseless(g)
+	cause := n.obstacle(g, held)
+	if g.Version == "" || cause != "" || n.isLoaded(g.Version) {
+		n.cancelLoad()
+		n.giveWay()
+		return cause
+	}
+	if self, _ := n.fence().Node(n.id); self.OneSlot && n.serving != "" {
+		if cause := n.takeTurn(g); cause != "" {
+			n.cancelLoad()
+			return cause
+		}
+	}
+	n.startLoad(g)
+	return health.Loading
+}
+
+// obstacle returns what keeps the goal's load from starting or going on.
+func (n *Node) obstacle(g goal, held func(plan.Digest) bool) health.Cause {
+	switch {
+	case g.Version == "" || n.isLoaded(g.Version):
+		return ""
+	case !held(g.Model.Digest):
+		return health.Downloading
+	case n.isLoading(g.Version) && g.why != forward:
+		return ""
+	case g.why == backward && n.justFailed(g.Version):
+		return health.LoadFailed
+	case g.why == backward:
+		return ""
+	case n.resting(g.Version) && n.strikes(g.Version) < failure:
+		return health.Loading
+	case n.resting(g.Version):
+		return health.LoadFailed
+	case g.why == forward && (!n.confirmed() || !n.synced() && !n.isLoading(g.Version)):
+		return health.Unconfirmed
+	}
+	return ""
+}

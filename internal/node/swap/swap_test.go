@@ -1,0 +1,223 @@
+package swap
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+// These are the cases that package sim leaves out.
+
+const oneSlot, twoSlots = true, false
+
+func TestModelThatKillsItsNodeGetsTwoTriesAndThenRests(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.rollOut("v2")
+	s.loading("v2")
+
+	s.boot()
+	s.loads("v1")
+	s.reports(health.Loading) // the first death may have been a power cut
+	s.wait(5 * time.Second)
+	s.loading("v2")
+
+	s.boot()
+	s.loads("v1")
+	s.wait(time.Minute - 1)
+	s.serves("v1")
+	s.loading("")
+	s.reports(health.LoadFailed)
+	s.wait(1)
+	s.loading("v2")
+}
+
+func TestRestDoublesWithEachFailureUntilANewRollout(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.rollOut("v2")
+	fail := func() {
+		s.node.Loaded(s.now, s.orders.Load.ID, Failed)
+		s.step()
+	}
+	for _, rest := range []time.Duration{time.Minute, 2 * time.Minute, 4 * time.Minute} {
+		fail()
+		s.wait(rest - 1)
+		s.confirm()
+		s.loading("")
+		s.wait(1)
+		s.loading("v2")
+	}
+	fail()
+	s.rollOut("v2")
+	s.loading("v2")
+}
+
+func TestDamagedBytesAreNotHeldAgainstTheModel(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.rollOut("v2")
+	for range 3 {
+		s.node.Loaded(s.now, s.orders.Load.ID, Damaged)
+		s.step()
+		s.loading("v2")
+	}
+}
+
+func TestFailedDiskStopsNoRollback(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.try("v2")
+	s.broken = true
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Candidate = []plan.Version{"v2"}, nil })
+	s.confirm()
+	s.serves("v1")
+	s.reports(health.DiskFull)
+	if epoch := s.orders.Duty.Epoch; epoch != s.disk.Epoch() {
+		t.Fatalf("the node stamps epoch %d, which is not on its disk", epoch)
+	}
+
+	s.rollOut("v3")
+	s.loading("")
+
+	s.boot() // the disk still has v2 as the candidate
+	s.loads("v1")
+	s.serves("v1")
+}
+
+func TestOneSlotNodeWhoseDiskFailsAsItLeavesComesBackAndStays(t *testing.T) {
+	for _, frozen := range []bool{false, true} {
+		s := serving(t, oneSlot)
+		s.rollOut("v2")
+		s.broken, s.frozen = !frozen, frozen
+		s.mateAnswers()
+		s.serves("")
+		s.loading("") // its strike cannot be saved
+
+		s.wait(startPatience)
+		s.loads("v1")
+		s.confirm()
+		s.mateAnswers()
+		s.serves("v1")
+
+		s.broken, s.frozen = false, false
+		s.step()
+		s.mateAnswers()
+		s.loads("v2")
+	}
+}
+
+func TestNoticeCannotSlipInOtherBytes(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: 1}}
+	})
+	s.hear(poll.Answer{Notice: &poll.Notice{Epoch: s.plan.Epoch, Load: "v0", Model: modelOf("other")}}, nil)
+	s.loads("v0")
+	s.serves("v1")
+
+	s.confirm()
+	s.serves("")
+	if s.orders.Load.Model != modelOf("v0") {
+		t.Fatalf("the node loads %v, which is not what its plan names", s.orders.Load.Item)
+	}
+}
+
+func TestRetreatOnlyGoesBack(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.try("v2")
+	s.hear(poll.Answer{View: poll.View{Retreat: "v1"}}, nil)
+	s.serves("v1")
+	s.hear(poll.Answer{View: poll.View{Retreat: "v2"}}, nil)
+	s.serves("v1") // although the confirmation that started v2 is still young
+}
+
+func TestRetiredNodeGivesNoVerdictUntilItIsListedAgain(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = []fleet.Node{{ID: mate}} })
+	s.confirm()
+	s.serves("")
+	s.reports(health.NotInRoster)
+
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = []fleet.Node{{ID: self}, {ID: mate}} })
+	s.confirm()
+	s.serves("v1")
+}
+
+func TestWithdrawalOutlivesAPlanThatForgetsIt(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.try("v2")
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Candidate = []plan.Version{"v2"}, nil })
+	s.confirm()
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Withdrawn, line.Good = nil, []plan.Release{{Version: "v2", Since: 2}, {Version: "v1", Since: 1}}
+	})
+	s.confirm()
+	s.serves("v1")
+	s.loading("")
+
+	s.boot()
+	s.loads("v1")
+	s.confirm()
+	s.serves("v1")
+	s.loading("")
+}
+
+func TestLateConfirmationKeepsACandidateButStartsNone(t *testing.T) {
+	s := serving(t, twoSlots)
+	late := func() {
+		q := s.node.Poll(s.now, 0)
+		s.wait(poll.Window + 1)
+		s.node.Answered(s.now, q, s.confirmation(), nil)
+		s.step()
+	}
+	s.rollOut("v2")
+	s.loads("v2")
+	late()
+	s.serves("v1")
+	s.confirm()
+	s.serves("v2")
+
+	s.wait(time.Minute)
+	late()
+	s.wait(s.plan.Settings.HealthMaxAge - poll.Window - 2)
+	s.serves("v2")
+	s.wait(1) // it is as old as the question
+	s.serves("v1")
+}
+
+func TestOneSlotNodeThatMayNotStartReturnsToItsOldVersion(t *testing.T) {
+	s := serving(t, oneSlot)
+	s.rollOut("v2")
+	s.mateAnswers()
+	s.wait(time.Minute) // a slow load is no reason to give up
+	s.loads("v2")
+	s.wait(startPatience)
+	s.loads("v1")
+	s.serves("v1")
+}
+
+func TestALoadOnANoticeOutlivesTheAgentThatGaveIt(t *testing.T) {
+	s := serving(t, twoSlots)
+	notice := poll.Answer{Notice: &poll.Notice{Epoch: 2, Load: "v0", Model: modelOf("v0"), Suspect: true}}
+	s.hear(notice, nil)
+	s.loading("v0")
+	load := s.orders.Load
+	for range 2 * noticeLife / time.Second {
+		s.wait(time.Second)
+		if s.orders.Load != load || !s.orders.Duty.Reinspect {
+			t.Fatalf("after %v the node loads %v, and Reinspect is %v", s.now, s.orders.Load.Version, s.orders.Duty.Reinspect)
+		}
+		s.node.Answered(s.now, s.node.Poll(s.now, 1), notice, nil)
+	}
+}
+
+func TestLateAnswerRetiresNoNode(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = []fleet.Node{{ID: mate}} })
+	question := s.node.Poll(s.now, 0)
+	s.wait(poll.Window + 1)
+	s.node.Answered(s.now, question, s.confirmation(), s.plan)
+	s.step()
+	s.serves("v1")
+}

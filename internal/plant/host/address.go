@@ -1,0 +1,66 @@
+package host
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"kestrel/internal/platform/clock"
+)
+
+const (
+	// addressCheck is how soon a new address from DHCP is noticed, and addressRetry how soon a network that comes up is.
+	addressCheck = 30 * time.Second
+	addressRetry = time.Second
+	lookupLimit  = time.Second
+)
+
+// Address returns where the machine's neighbours reach its port, or "" while it has no network.
+func (m *Machine) Address() string { return *m.address.Load() }
+
+// findAddress reports whether the address is one that can change.
+func (m *Machine) findAddress(ctx context.Context) (changes bool) {
+	address := m.Config.Advertise
+	if bound := m.listener.Addr().(*net.TCPAddr); address == "" && !bound.IP.IsUnspecified() {
+		address = bound.String()
+	} else if address == "" {
+		if ip := facing(ctx, m.Config.Agents); ip != nil {
+			address = (&net.TCPAddr{IP: ip, Port: bound.Port}).String()
+		}
+		changes = true
+	}
+	if address != "" || m.address.Load() == nil {
+		m.address.Store(&address)
+	}
+	return changes
+}
+
+func (m *Machine) followAddress(ctx context.Context) {
+	for {
+		pause := addressCheck
+		if m.Address() == "" {
+			pause = addressRetry
+		}
+		if !clock.Sleep(ctx, pause) || !m.findAddress(ctx) {
+			return
+		}
+	}
+}
+
+// facing returns this machine's address on the way to the agents. Loopback is the last choice, since it only says that
+// an agent shares the machine.
+func facing(ctx context.Context, agents []string) (ip net.IP) {
+	for _, agent := range agents {
+		// Connecting a UDP socket sends nothing, but makes the kernel choose a route.
+		conn, err := (&net.Dialer{Timeout: lookupLimit}).DialContext(ctx, "udp", agent)
+		if err != nil {
+			continue
+		}
+		ip = conn.LocalAddr().(*net.UDPAddr).IP
+		_ = conn.Close()
+		if !ip.IsLoopback() {
+			break
+		}
+	}
+	return ip
+}

@@ -1,0 +1,55 @@
+package part
+
+import (
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part/seglog"
+)
+
+// The calls between a plant's nodes and its site agents.
+const (
+	// PathShip, on an agent, takes a node's Shipment and gives a Receipt.
+	PathShip = "/parts/v1/ship"
+	// PathFlush, on a node, gives Flushed once the calling agent has all that the node had when it was called.
+	PathFlush = "/journal/v1/flush"
+	// PathHold, on a node, takes a Batch of labels and answers once they are on its disk.
+	PathHold = "/journal/v1/hold"
+)
+
+// MaxBoots is how many boots a node's journal may span. An agent remembers where it stands in that many.
+const MaxBoots = 1000
+
+// Shipment carries what an agent lacks of one node's journal, oldest first.
+type Shipment struct {
+	// Run is the agent's run that gave the node its last Receipt. An agent that has restarted since may have lost
+	// some of what it had, so it takes nothing and answers with where it stands.
+	Run uint64 `json:"run"`
+	// FirstDisk is the Disk in the first Receipt that this Boot got. By it an agent learns that it has lost a disk.
+	FirstDisk uint64   `json:"first_disk,omitempty"`
+	Boot      uint64   `json:"boot"`
+	Blocks    [][]byte `json:"blocks,omitempty"`
+	// Labels are those that the node holds for the agents, as far as LabelsTo in its log of them.
+	Labels   []Label         `json:"labels,omitempty"`
+	LabelsTo seglog.Position `json:"labels_to,omitzero"`
+	// Complete says that with this the agent has all that the node had when it got Beacon and the plan of Epoch.
+	Complete bool          `json:"complete,omitempty"`
+	Beacon   health.Beacon `json:"beacon,omitempty"`
+	Epoch    plan.Epoch    `json:"epoch,omitempty"`
+}
+
+// Receipt says how much an agent has of one node's journal.
+type Receipt struct {
+	// Run is random for each start of the agent, and Disk for each new data folder.
+	Run  uint64 `json:"run"`
+	Disk uint64 `json:"disk"`
+	// Next has, for each of the node's boots, the number of the first block that the agent still wants.
+	// After a complete shipment it has only that shipment's boot.
+	Next     map[uint64]uint64 `json:"next,omitempty"`
+	LabelsTo seglog.Position   `json:"labels_to,omitzero"`
+}
+
+// Flushed names the node that answered, since an address can pass from one node to another.
+type Flushed struct {
+	Node fleet.NodeID `json:"node"`
+}

@@ -1,0 +1,130 @@
+// Package rpc holds the messages that pass between roles, and the ways in which they are sent and served:
+// JSON over HTTP with mutual TLS, as single calls or on a Stream. Readers ignore unknown fields, so that releases can be mixed.
+package rpc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"kestrel/internal/pki"
+)
+
+// MaxHold is the longest that a server holds a long poll before it answers with nothing new.
+const MaxHold = 20 * time.Second
+
+// maxMessage bounds the memory that one peer can make another spend.
+const maxMessage = 64 << 20
+
+// Error is a refusal with an HTTP status. Its body is {"error": "..."}.
+type Error struct {
+	Status  int    `json:"-"`
+	Message string `json:"error"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf returns a refusal with the given HTTP status.
+func Errorf(status int, format string, args ...any) error {
+	return &Error{Status: status, Message: fmt.Sprintf(format, args...)}
+}
+
+// Call posts in to the path at addr (host:port) and decodes the answer. A refusal comes back as an *Error.
+// The call must be harmless to repeat.
+func Call[Out any](ctx context.Context, client *http.Client, addr, path string, in any) (Out, error) {
+	var out Out
+	body, err := json.Marshal(in)
+	if err != nil {
+		return out, err
+	}
+	req, err := newPost(ctx, addr, path, body)
+	if err != nil {
+		return out, err
+	}
+	resp, err := client.Do(req)
+	if err != nil {
+		return out, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return out, ReadError(resp)
+	}
+	if body, err = io.ReadAll(io.LimitReader(resp.Body, maxMessage)); err != nil {
+		return out, err
+	}
+	return out, json.Unmarshal(body, &out)
+}
+
+func newPost(ctx context.Context, addr, path string, body []byte) (*http.Request, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, bytes.NewReader(body))
+	if err == nil {
+		// This sends no header. It makes net/http try another connection if an idle one turns out to be dead,
+		// as all are that lead to a machine which has lost power and come back.
+		req.Header["Idempotency-Key"] = nil
+	}
+	return req, err
+}
+
+// ReadError returns the refusal in a response.
+func ReadError(resp *http.Response) error {
+	refusal := &Error{Status: resp.StatusCode}
+	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(refusal) != nil || refusal.Message == "" {
+		refusal.Message = resp.Status
+	}
+	return refusal
+}
+
+// Only admits the requests of machines that have one of the roles.
+func Only(next http.Handler, roles ...pki.Role) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !slices.Contains(roles, pki.Peer(r.TLS).Role) {
+			WriteError(w, Errorf(http.StatusForbidden, "this call needs the certificate of one of these roles: %v", roles))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// Handle serves the other end of Call. The caller's name is zero if it showed no certificate.
+func Handle[In, Out any](serve func(ctx context.Context, from pki.Name, in In) (Out, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var in In
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxMessage)).Decode(&in); err != nil {
+			WriteError(w, Errorf(http.StatusBadRequest, "read request: %v", err))
+			return
+		}
+		out, err := serve(r.Context(), pki.Peer(r.TLS), in)
+		if err != nil {
+			WriteError(w, err)
+			return
+		}
+		WriteJSON(w, http.StatusOK, out)
+	})
+}
+
+// WriteError answers with the error. One that is no *Error becomes a 503, which tells the caller to try again.
+func WriteError(w http.ResponseWriter, err error) {
+	WriteJSON(w, cmp.Or(StatusOf(err), http.StatusServiceUnavailable), Error{Message: err.Error()})
+}
+
+// StatusOf returns the HTTP status of a refusal, and zero for any other error.
+func StatusOf(err error) int {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Status
+	}
+	return 0
+}
+
+// WriteJSON answers with the value.
+func WriteJSON(w http.ResponseWriter, status int, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(v) // a caller that has gone away will ask again
+}

@@ -1,0 +1,32 @@
+package rpc
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+
+	"kestrel/internal/pki"
+)
+
+// A machine that is back from a power cut resets each of its old connections when it is next used.
+func TestACallGetsPastAConnectionFromBeforeAReboot(t *testing.T) {
+	var used sync.Map
+	answer := Handle(func(_ context.Context, _ pki.Name, in int) (int, error) { return in, nil })
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, old := used.LoadOrStore(r.RemoteAddr, true); old {
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			_ = conn.(interface{ NetConn() net.Conn }).NetConn().Close()
+			return
+		}
+		answer.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	for i := range 4 {
+		if got, err := Call[int](t.Context(), server.Client(), server.Listener.Addr().String(), "/", i); got != i || err != nil {
+			t.Errorf("call %d gives %d, %v", i, got, err)
+		}
+	}
+}

@@ -1,0 +1,29 @@
+package rpc
+
+import (
+	"context"
+	"net/http"
+
+	"kestrel/internal/pki"
+)
+
+// PathEnrol takes an Enrolment and gives a pki.Grant. A site agent calls it at HQ's leader, and a node at an agent,
+// which passes it on. It needs no certificate, since the request is signed.
+const PathEnrol = "/enrol/v1/certificate"
+
+// maxEnrolment is small because anyone may call.
+const maxEnrolment = 16 << 10
+
+// Enrolment asks for a machine's first certificate, or its next.
+type Enrolment struct {
+	pki.Application
+	// Token is the join token of a machine that is new.
+	Token string `json:"token,omitempty"`
+	// Trial asks only whether the machine would be accepted. The grant is then empty.
+	Trial bool `json:"trial,omitempty"`
+}
+
+// MountEnrol serves PathEnrol.
+func MountEnrol(mux *http.ServeMux, serve func(context.Context, pki.Name, Enrolment) (pki.Grant, error)) {
+	mux.Handle("POST "+PathEnrol, http.MaxBytesHandler(Handle(serve), maxEnrolment))
+}

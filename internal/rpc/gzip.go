@@ -1,0 +1,52 @@
+package rpc
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+
+	"github.com/klauspost/compress/gzip"
+)
+
+// Compressing makes a client gzip the body of each request. Serve undoes that for any machine with a certificate.
+func Compressing(client *http.Client) *http.Client {
+	return &http.Client{Transport: compressing{client.Transport}}
+}
+
+type compressing struct{ http.RoundTripper }
+
+func (c compressing) RoundTrip(req *http.Request) (*http.Response, error) {
+	defer req.Body.Close()
+	var packed bytes.Buffer
+	w, _ := gzip.NewWriterLevel(&packed, gzip.StatelessCompression) // the level is valid
+	body, err := io.ReadAll(req.Body)
+	if err != nil {
+		return nil, err
+	}
+	_, _ = w.Write(body) // a buffer takes all
+	_ = w.Close()
+	out, err := http.NewRequestWithContext(req.Context(), req.Method, req.URL.String(), &packed)
+	if err != nil {
+		return nil, err
+	}
+	out.Header.Set("Content-Encoding", "gzip")
+	return c.RoundTripper.RoundTrip(out)
+}
+
+// uncompressing leaves handlers to bound what they read, as they must for any body.
+func uncompressing(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.TLS != nil && len(r.TLS.PeerCertificates) > 0 && r.Header.Get("Content-Encoding") == "gzip" {
+			plain, err := gzip.NewReader(r.Body)
+			if err != nil {
+				WriteError(w, Errorf(http.StatusBadRequest, "read request: %v", err))
+				return
+			}
+			r = r.Clone(r.Context())
+			r.Header.Del("Content-Encoding")
+			r.Header.Del("Content-Length")
+			r.Body, r.ContentLength = plain, -1
+		}
+		next.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,33 @@
+package rpc
+
+import (
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// The calls that a site agent makes to HQ. The agent's certificate says which plant is asking.
+const (
+	// PathPlan takes a PlanRequest and gives a PlanAnswer. Any replica answers it.
+	PathPlan = "/plant/v1/plan"
+	// PathExchange takes an Exchange and gives a health.Confirmation. Only the leader answers it; the others refuse at once.
+	PathExchange = "/plant/v1/exchange"
+)
+
+// PlanRequest asks for the plant's plan once its epoch exceeds After.
+type PlanRequest struct {
+	After plan.Epoch `json:"after"`
+}
+
+// PlanAnswer has no plan if none came within MaxHold.
+type PlanAnswer struct {
+	Plan *plan.Signed `json:"plan,omitempty"`
+}
+
+// Exchange carries a plant's report up.
+type Exchange struct {
+	// Nonce is random. An answer that repeats it was made after the request, whatever lies between the two machines.
+	Nonce  uint64        `json:"nonce"`
+	Report health.Report `json:"report"`
+	// Plan is the agent's newest plan, sent when HQ has asked for it.
+	Plan *plan.Signed `json:"plan,omitempty"`
+}

@@ -1,0 +1,207 @@
+package rpc
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"kestrel/internal/pki"
+)
+
+// streamProtocol is what a stream's HTTP/1.1 connection is upgraded to: one line of JSON for each frame, both ways.
+const streamProtocol = "kestrel-stream"
+
+// streamSilence is how long a stream's questions may all go unanswered before its connection counts as dead.
+const streamSilence = MaxHold + 10*time.Second
+
+var errSilent = errors.New("the connection has gone silent")
+
+// frame is a question, or the answer to the question of the same number.
+type frame[T any] struct {
+	Number  uint64 `json:"n"`
+	Body    T      `json:"body,omitzero"`
+	Refusal string `json:"refusal,omitempty"`
+}
+
+func writeFrame[T any](w io.Writer, f frame[T]) error { return json.NewEncoder(w).Encode(f) }
+
+// readFrames hands on each frame until the connection fails, and returns why it did.
+func readFrames[T any](r io.Reader, each func(frame[T])) error {
+	lines := bufio.NewScanner(r)
+	lines.Buffer(nil, maxMessage)
+	for lines.Scan() {
+		var f frame[T]
+		if err := json.Unmarshal(lines.Bytes(), &f); err != nil {
+			return cmp.Or(lines.Err(), err) // the scanner hands on what it has when a read fails
+		}
+		each(f)
+	}
+	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
+}
+
+// Stream asks one question after another on one connection, and each takes the place of the one before. It suits a long
+// poll that is often dropped: that costs no message, and a question costs a fraction of an HTTP request.
+// One goroutine at a time may use it.
+type Stream[In, Out any] struct {
+	life       context.Context
+	client     *http.Client
+	addr, path string
+	asked      uint64
+	conn       *streamConn[Out]
+}
+
+// NewStream returns a stream to the path at addr, which connects when it needs to until ctx ends.
+// The client must speak HTTP/1.1. Call Close when done.
+func NewStream[In, Out any](ctx context.Context, client *http.Client, addr, path string) *Stream[In, Out] {
+	return &Stream[In, Out]{life: ctx, client: client, addr: addr, path: path}
+}
+
+type streamConn[Out any] struct {
+	io.Writer
+	open  context.Context
+	close context.CancelCauseFunc
+	// answers holds the newest answer, since nobody waits for an older one.
+	answers chan frame[Out]
+	// silence runs while waiting, which is from a question until any answer is seen.
+	silence *time.Timer
+	waiting bool
+	reader  sync.WaitGroup
+}
+
+// Ask sends a question and waits for its answer. When ctx ends, the answer is never read.
+// If that was a deadline, the connection goes too: one that was cut for long may take minutes to notice that it is back.
+func (s *Stream[In, Out]) Ask(ctx context.Context, in In) (out Out, err error) {
+	if s.conn == nil || s.conn.open.Err() != nil {
+		if err := s.connect(); err != nil {
+			return out, err
+		}
+	}
+	c := s.conn
+	if !c.waiting {
+		c.silence.Reset(streamSilence)
+	}
+	s.asked, c.waiting = s.asked+1, true
+	if err := writeFrame(c, frame[In]{Number: s.asked, Body: in}); err != nil {
+		c.close(err)
+	}
+	for {
+		select {
+		case answer := <-c.answers:
+			if c.waiting = answer.Number != s.asked; c.waiting {
+				c.silence.Reset(streamSilence)
+				continue
+			}
+			if c.silence.Stop(); answer.Refusal != "" {
+				return out, errors.New(answer.Refusal)
+			}
+			return answer.Body, nil
+		case <-c.open.Done():
+			return out, context.Cause(c.open)
+		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				c.close(errSilent)
+			}
+			return out, ctx.Err()
+		}
+	}
+}
+
+// connect outlasts the question that it is for, or a caller whose questions change quickly would never get through.
+func (s *Stream[In, Out]) connect() error {
+	s.Close()
+	ctx, cancel := context.WithTimeout(s.life, connectTimeout)
+	defer cancel()
+	req, err := newPost(ctx, s.addr, s.path, nil)
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Connection", "Upgrade")
+	req.Header.Set("Upgrade", streamProtocol)
+	resp, err := s.client.Do(req)
+	if err != nil {
+		return err
+	}
+	w, writable := resp.Body.(io.Writer)
+	if resp.StatusCode != http.StatusSwitchingProtocols || !writable {
+		defer resp.Body.Close()
+		return ReadError(resp)
+	}
+	c := &streamConn[Out]{Writer: w, answers: make(chan frame[Out], 1)}
+	c.open, c.close = context.WithCancelCause(s.life)
+	c.silence = time.AfterFunc(streamSilence, func() { c.close(errSilent) })
+	context.AfterFunc(c.open, func() { _ = resp.Body.Close() })
+	c.reader.Go(func() {
+		defer c.silence.Stop()
+		c.close(readFrames(resp.Body, func(answer frame[Out]) {
+			select {
+			case <-c.answers:
+			default:
+			}
+			c.answers <- answer
+		}))
+	})
+	s.conn = c
+	return nil
+}
+
+// Close ends the connection, if there is one.
+func (s *Stream[In, Out]) Close() {
+	if s.conn != nil {
+		s.conn.close(nil)
+		s.conn.reader.Wait()
+		s.conn = nil
+	}
+}
+
+// HandleStream serves the other end of a Stream. A call of serve ends when the next question comes, and only then does
+// the next begin, so questions are heard in order. A caller is admitted once, and stays until its request's context ends.
+func HandleStream[In, Out any](serve func(ctx context.Context, from pki.Name, in In) (Out, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Upgrade") != streamProtocol {
+			WriteError(w, Errorf(http.StatusUpgradeRequired, "this call needs an HTTP/1.1 upgrade to %s", streamProtocol))
+			return
+		}
+		conn, buffered, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			WriteError(w, err)
+			return
+		}
+		defer context.AfterFunc(r.Context(), func() { _ = conn.Close() })()
+		// A caller that has gone away shows in the first read.
+		_, _ = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", streamProtocol)
+		from, drop := pki.Peer(r.TLS), func() {}
+		var answering sync.WaitGroup
+		_ = readFrames(buffered, func(question frame[In]) {
+			drop()
+			answering.Wait()
+			ctx, cancel := context.WithCancel(r.Context())
+			if drop = cancel; ctx.Err() == nil {
+				answering.Go(func() {
+					defer survivePanic(r, func() { _ = conn.Close() })
+					answerFrame(ctx, conn, question.Number, func() (Out, error) { return serve(ctx, from, question.Body) })
+				})
+			}
+		})
+		drop()
+		_ = conn.Close()
+		answering.Wait()
+	})
+}
+
+func answerFrame[Out any](ctx context.Context, w io.Writer, number uint64, serve func() (Out, error)) {
+	out, err := serve()
+	answer := frame[Out]{Number: number, Body: out}
+	if err != nil {
+		answer = frame[Out]{Number: number, Refusal: err.Error()}
+	}
+	if ctx.Err() == nil {
+		_ = writeFrame(w, answer) // the read fails too
+	}
+}

@@ -1,0 +1,81 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// connectTimeout bounds a dial and a handshake each. It leaves room for a slow link with a full queue.
+const connectTimeout = 10 * time.Second
+
+// pings find a connection that has gone silent. They start after MaxHold, so a healthy long poll needs none.
+func pings() *http.HTTP2Config {
+	return &http.HTTP2Config{SendPingTimeout: MaxHold + 5*time.Second, PingTimeout: 5 * time.Second}
+}
+
+// NewClient returns a client for messages. proxy is an HTTP proxy, or nil.
+func NewClient(config *tls.Config, proxy *url.URL) *http.Client {
+	transport := newTransport(config, proxy)
+	transport.ForceAttemptHTTP2 = true
+	transport.HTTP2 = pings()
+	return &http.Client{Transport: transport}
+}
+
+// NewCommandClient returns a client for a caller who is waiting. It drops a silent connection within seconds, and its
+// pings draw a reset from a machine that has come back from a power cut.
+func NewCommandClient(config *tls.Config, proxy *url.URL) *http.Client {
+	transport := newTransport(config, proxy)
+	transport.ForceAttemptHTTP2 = true
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 1500 * time.Millisecond, PingTimeout: 4 * time.Second}
+	return &http.Client{Transport: transport}
+}
+
+// NewBulkClient returns an HTTP/1.1 client. Each call in progress has a connection of its own, so none queues behind
+// another's bytes, and a call costs half as much CPU as over HTTP/2. But dropping a call closes its connection.
+func NewBulkClient(config *tls.Config, proxy *url.URL) *http.Client {
+	return &http.Client{Transport: newTransport(config, proxy)}
+}
+
+func newTransport(config *tls.Config, proxy *url.URL) *http.Transport {
+	return &http.Transport{
+		Proxy:               http.ProxyURL(proxy),
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:     config.Clone(),
+		TLSHandshakeTimeout: connectTimeout,
+		MaxIdleConnsPerHost: 8,
+		IdleConnTimeout:     3 * MaxHold,
+		DisableCompression:  true,
+	}
+}
+
+// Serve serves on the listener until ctx ends. A nil config means plain HTTP.
+func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
+	server := &http.Server{
+		Handler:           loggingPanics(uncompressing(handler)),
+		TLSConfig:         config,
+		HTTP2:             pings(),
+		ReadHeaderTimeout: connectTimeout,
+		IdleTimeout:       10 * time.Minute,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	// The listener closes before the connections do. A role that has stopped must not go on answering on those.
+	defer server.Close()
+	var err error
+	if config == nil {
+		err = server.Serve(listener)
+	} else {
+		err = server.ServeTLS(listener, "", "")
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}

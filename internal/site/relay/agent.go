@@ -1,0 +1,200 @@
+// Package relay decides what a site agent tells its nodes, its fellow agent and HQ, and where it gets models.
+//
+// It does no I/O and reads no clock. The caller reports each event to an Agent, and asks it what to say.
+// Times are durations on one machine's clock. Nothing here assumes that the other agent is alive, or dead.
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
+	"kestrel/internal/plant/poll"
+)
+
+const (
+	// settleTime is how long a booted agent waits to be shown a newer plan before it vouches for its own.
+	settleTime = 3 * time.Second
+	// syncPatience is how long a plan waits for the agent's disk. A rollback must get through even if that has failed.
+	syncPatience = 2 * time.Second
+	// knownVersions is how many versions' names an agent remembers.
+	knownVersions = 64
+)
+
+// Memory is what an agent keeps on disk.
+type Memory struct {
+	fence.Memory
+	// Known lists the versions that recent plans have named. No other name may leave the plant.
+	Known []plan.Version `json:"known,omitempty"`
+}
+
+// Save is a numbered snapshot of the agent's memory.
+type Save struct {
+	Seq    uint64
+	Memory Memory
+}
+
+// Agent is the state of one site agent during one boot.
+type Agent struct {
+	number int
+	boot   uint64
+	booted time.Duration
+
+	memory  Memory
+	changes uint64
+	saved   Save
+	// taken is when the newest plan arrived, and unsavedSince since when a plan has waited with none reaching the disk.
+	taken, unsavedSince time.Duration
+
+	nodes map[fleet.NodeID]*node
+	peers map[int]*peer
+	link  link
+	offer offer
+	// latest is the highest plan that was ever set aside.
+	latest *plan.Plan
+	stock  stock
+	// news counts the events that may make a held poll due, and urgent those that HQ should hear of at once.
+	news, urgent uint64
+	// told is the last thing said to the other agent.
+	told poll.Peer
+}
+
+// New returns an agent that has just booted. number is its own, counting from 1, out of agents. boot is random and not
+// zero, and memory is what its disk held, which may be old or empty.
+func New(now time.Duration, number, agents int, boot uint64, memory Memory) *Agent {
+	a := &Agent{
+		number: number, boot: boot, booted: now, memory: memory, saved: Save{Memory: memory},
+		nodes: map[fleet.NodeID]*node{}, peers: map[int]*peer{},
+	}
+	for other := 1; other <= agents; other++ {
+		if other != number {
+			a.peers[other] = &peer{heard: now}
+		}
+	}
+	return a
+}
+
+// Take accepts a verified plan that is in force elsewhere in the plant, if its epoch is higher.
+func (a *Agent) Take(now time.Duration, p *plan.Plan, signed *plan.Signed) {
+	if a.saved.Memory.Epoch() == a.memory.Epoch() {
+		a.unsavedSince = now
+	}
+	if !a.memory.Take(p, signed) {
+		return
+	}
+	a.taken = now
+	known := slices.DeleteFunc(slices.Clone(a.memory.Known), func(v plan.Version) bool { _, again := p.Models[v]; return again })
+	known = append(known, sortedKeys(p.Models)...)
+	a.memory.Known = known[max(0, len(known)-max(knownVersions, len(p.Models))):]
+	a.recallWithdrawals()
+	a.changed()
+}
+
+// Decide adds local decisions, from the plant's operator, its counts or another machine.
+func (a *Agent) Decide(locals ...plan.Local) {
+	if a.memory.Merge(locals) {
+		a.changed()
+	}
+}
+
+// withdraw adds what a plan other than the one in force has withdrawn.
+func (a *Agent) withdraw(versions []plan.Version) {
+	if a.memory.Withdraw(versions) {
+		a.recallWithdrawals()
+		a.changed()
+	}
+}
+
+// recallWithdrawals tells the whole plant, and through it HQ, of a withdrawal that the plan in force lacks.
+func (a *Agent) recallWithdrawals() {
+	for _, v := range a.memory.Withdrawn {
+		if _, listed := a.memory.Plan.Models[v]; listed && !slices.Contains(a.memory.Plan.Withdrawn, v) {
+			a.Decide(plan.Local{Kind: plan.Remembered, Version: v})
+		}
+	}
+}
+
+func (a *Agent) changed() {
+	a.changes++
+	a.news++
+	a.urgent++
+}
+
+// Unsaved returns the snapshot to write, unless its Seq has been written already.
+func (a *Agent) Unsaved() Save { return Save{Seq: a.changes, Memory: a.memory} }
+
+// Saved reports that a snapshot is on disk.
+func (a *Agent) Saved(save Save) {
+	if save.Seq > a.saved.Seq {
+		if save.Memory.Epoch() > a.saved.Memory.Epoch() {
+			a.unsavedSince = a.taken
+		}
+		a.saved = save
+		a.news++
+	}
+}
+
+// relayed returns the memory whose plan the agent may pass on. A plan is saved first, or a power cut could leave a node
+// that has seen it with no agent that remembers it. wake is when that changes without any event, or zero.
+func (a *Agent) relayed(now time.Duration) (m fence.Memory, wake time.Duration) {
+	m = a.memory.Memory
+	if giveUp := a.unsavedSince + syncPatience; a.saved.Memory.Epoch() < m.Epoch() && now < giveUp {
+		m.Plan, m.Signed, m.Withdrawn = a.saved.Memory.Plan, a.saved.Memory.Signed, a.saved.Memory.Withdrawn
+		return m, giveUp
+	}
+	return m, 0
+}
+
+// Settles returns when the plant has had its time to show the agent a newer plan than the one on its disk.
+func (a *Agent) Settles() time.Duration { return a.booted + settleTime }
+
+// Memory returns all that the agent knows, saved or not.
+func (a *Agent) Memory() fence.Memory { return a.memory.Memory }
+
+// News returns two counters. When the first changes, held polls may have become due. When the second does, HQ should
+// hear at once.
+func (a *Agent) News() (held, urgent uint64) { return a.news, a.urgent }
+
+// OnTwoDisks reports whether a local decision would survive the loss of any one disk.
+func (a *Agent) OnTwoDisks(l plan.Local) bool {
+	disks := 0
+	count := func(locals plan.Locals, saved int) {
+		if i := slices.Index(locals, l); i >= 0 && i < saved {
+			disks++
+		}
+	}
+	count(a.saved.Memory.Locals, len(a.saved.Memory.Locals))
+	for _, p := range a.peers {
+		count(p.said.Locals, p.said.SavedLocals)
+	}
+	for _, n := range a.nodes {
+		count(n.said.Locals, n.said.SavedLocals)
+	}
+	return disks >= 2
+}
+
+func (a *Agent) settings() fleet.Settings {
+	if a.memory.Plan == nil {
+		return fleet.DefaultSettings()
+	}
+	return a.memory.Plan.Settings
+}
+
+// Heard is a node's newest report.
+type Heard struct {
+	Report health.Node
+	Addr   string
+	At     time.Duration
+}
+
+// Nodes returns what each node has said last. One that has not been heard since the agent booted is missing.
+func (a *Agent) Nodes() map[fleet.NodeID]Heard {
+	heard := make(map[fleet.NodeID]Heard, len(a.nodes))
+	for id, n := range a.nodes {
+		heard[id] = Heard{Report: n.said.Report, Addr: n.addr, At: n.heard}
+	}
+	return heard
+}

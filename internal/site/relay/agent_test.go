@@ -1,0 +1,57 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+func TestPlanWaitsForADiskThatIsBusyButNotForOneThatHasFailed(t *testing.T) {
+	a := New(0, 1, 2, 1, Memory{})
+	take := func(now time.Duration, epoch plan.Epoch) { a.Take(now, &plan.Plan{Epoch: epoch}, &plan.Signed{}) }
+	relays := func(now time.Duration, want plan.Epoch) {
+		t.Helper()
+		if got := a.Tell(now, 2).Epoch; got != want {
+			t.Fatalf("at %s the agent passes on epoch %d, want %d", now, got, want)
+		}
+	}
+
+	// Each write takes a second, and a newer plan arrives during each.
+	take(0, 1)
+	for epoch := plan.Epoch(1); epoch <= 5; epoch++ {
+		now, writing := time.Duration(epoch)*time.Second, a.Unsaved()
+		take(now, epoch+1)
+		a.Saved(writing)
+		relays(now, epoch)
+	}
+
+	// The disk stops, and further plans do not prolong the wait.
+	take(6*time.Second, 7)
+	relays(5*time.Second+syncPatience-1, 5)
+	relays(5*time.Second+syncPatience, 7)
+}
+
+// A node that cannot load its only version tries again every two seconds, and drops its poll each time.
+// Without answers it would get no beacon, and HQ would see silence in place of the failed load.
+func TestANodeWhoseStatementKeepsChangingIsStillAnswered(t *testing.T) {
+	const retry = 2 * time.Second
+	a := New(0, 1, 2, 1, Memory{})
+	p := poll.Poll{Seen: poll.View{Boot: 1, Settled: true}}
+	p.Report = health.Node{ID: "p01/l01/n1", Boot: 1}
+	var answers int
+	for now := settleTime; now < settleTime+time.Minute; now += retry {
+		p.Report.Seq++
+		if _, due := a.Answer(now, a.Hear(now, p)); due < now+retry {
+			answers++
+			if _, next := a.Answer(due, a.Hear(due, p)); next != due+poll.MaxHold {
+				t.Fatalf("the poll after an answer is held for %v", next-due)
+			}
+		}
+	}
+	if want := int(time.Minute/poll.MaxHold) - 1; answers < want {
+		t.Errorf("%d answers in a minute, want %d", answers, want)
+	}
+}

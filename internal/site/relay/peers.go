@@ -1,0 +1,76 @@
+package relay
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"kestrel/internal/plant/poll"
+)
+
+const (
+	// PeerHold is the longest that an agent holds the other's question.
+	PeerHold = time.Second
+	// peerSilence is how long the other agent may be silent before this one stops counting on it for downloads.
+	peerSilence = 2*PeerHold + PeerHold/2
+	// peerStall is how long its download may stand still, and feed nothing, before this agent takes over.
+	peerStall = 30 * time.Second
+)
+
+type peer struct {
+	said  poll.Peer
+	heard time.Duration
+	// moved is when its download last changed.
+	moved time.Duration
+	lost  bool
+}
+
+// Tell returns what to say to another agent. Its Seq changes when that agent should hear it at once.
+func (a *Agent) Tell(now time.Duration, to int) poll.Peer {
+	memory, _ := a.relayed(now)
+	_, connected := a.Link(now)
+	said := poll.Peer{
+		Boot: a.boot, Seq: a.told.Seq, Epoch: memory.Epoch(), Locals: memory.Locals, SavedLocals: len(a.saved.Memory.Locals),
+		Holds: a.stock.holds, Fetch: a.stock.fetch, Connected: connected, Pulling: a.stock.pulling,
+	}
+	if a.told.Fetch.Have = said.Fetch.Have; !reflect.DeepEqual(a.told, said) {
+		said.Seq++
+	}
+	a.told = said
+	if p := a.peers[to]; p != nil && p.said.Boot != 0 && p.said.Epoch < said.Epoch {
+		said.Plan = memory.Signed
+	}
+	return said
+}
+
+// HearPeer takes what another agent says. A plan that it shows goes to Take first.
+func (a *Agent) HearPeer(now time.Duration, from int, said poll.Peer) {
+	p := a.peers[from]
+	if p == nil || p.said.Boot == said.Boot && p.said.Seq > said.Seq {
+		return
+	}
+	if p.lost || p.said.Boot != said.Boot || p.said.Seq != said.Seq {
+		a.news++
+	}
+	if p.said.Fetch != said.Fetch {
+		p.moved = now
+	}
+	p.said, p.heard, p.lost = said, now, false
+	a.Decide(said.Locals...)
+}
+
+// LostPeer reports that a call to another agent failed.
+func (a *Agent) LostPeer(number int) {
+	// Two agents that start together must find each other before either takes the download for itself.
+	if p := a.peers[number]; !p.lost && p.said.Boot != 0 {
+		p.lost = true
+		a.news++
+	}
+}
+
+func (p *peer) alive(now time.Duration) bool { return !p.lost && now-p.heard < peerSilence }
+
+// SilentPeers returns the numbers of the other agents that this one does not hear.
+func (a *Agent) SilentPeers(now time.Duration) []int {
+	return slices.DeleteFunc(sortedKeys(a.peers), func(number int) bool { return a.peers[number].alive(now) })
+}

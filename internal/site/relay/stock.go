@@ -1,0 +1,151 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+// stock is the state of the agent's model cache.
+type stock struct {
+	holds   []plan.Version
+	fetch   health.Fetch
+	pulling bool
+	// wanted is as of these changes to the agent's memory.
+	wanted  []plan.Version
+	changes uint64
+	trees   map[plan.Version]tree
+}
+
+// wanted returns the versions that belong in the plant's cache, most urgent first: what nodes must serve, then
+// candidates, then what later waves will bring, then the fallbacks.
+func (a *Agent) wanted() []plan.Version {
+	var newest, candidates, prefetch, fallbacks []plan.Version
+	held := func(v plan.Version) bool { return slices.Contains(a.stock.holds, v) }
+	for _, f := range a.lines() {
+		if good := f.Stock(plan.MaxGood, held, func(plan.Version) bool { return true }); len(good) > 0 {
+			newest, fallbacks = append(newest, good[0]), append(fallbacks, good[1:]...)
+		}
+		c, _ := f.Candidate()
+		candidates, prefetch = append(candidates, c.Version), append(prefetch, f.Prefetch())
+	}
+	wanted := []plan.Version{}
+	for _, v := range slices.Concat(newest, candidates, prefetch, fallbacks) {
+		if v != "" && !slices.Contains(wanted, v) {
+			wanted = append(wanted, v)
+		}
+	}
+	return wanted
+}
+
+// TakeStock notes which of the plan's models are whole on disk. It returns the most urgent one that is not, if any,
+// and all that belong there.
+func (a *Agent) TakeStock(held func(plan.Digest) bool) (fetch plan.Item, keep []plan.Model) {
+	if a.memory.Plan == nil {
+		return plan.Item{}, nil
+	}
+	models := a.memory.Plan.Models
+	holds := slices.DeleteFunc(sortedKeys(models), func(v plan.Version) bool { return !held(models[v].Digest) })
+	if !slices.Equal(holds, a.stock.holds) || a.stock.changes != a.changes || a.stock.wanted == nil {
+		a.stock.holds = holds
+		a.stock.wanted, a.stock.changes = a.wanted(), a.changes
+		a.stock.trees = nil
+		a.news++
+		a.urgent++
+	}
+	for _, v := range a.stock.wanted {
+		if fetch.Version == "" && !slices.Contains(holds, v) {
+			fetch = plan.Item{Version: v, Model: models[v]}
+		}
+		keep = append(keep, models[v])
+	}
+	if fetch.Version != a.stock.fetch.Version {
+		a.stock.fetch, a.stock.pulling = health.Fetch{Version: fetch.Version}, false
+	}
+	return fetch, keep
+}
+
+// Fetching reports the progress of the download.
+func (a *Agent) Fetching(progress health.Fetch) {
+	if progress.Version != a.stock.fetch.Version {
+		return
+	}
+	if progress.Trouble != a.stock.fetch.Trouble {
+		a.news++
+	}
+	a.stock.fetch = progress
+}
+
+// Sources says where a download may come from, best first.
+type Sources struct {
+	// Agents are numbers, counting from 1, and Nodes are addresses.
+	Agents []int
+	Nodes  []string
+	HQ     bool
+}
+
+// Sources returns where to get the download. One copy should cross the link, so the agent uses whatever the plant
+// holds first, and leaves HQ to the other agent if that one is on the job or has the better claim.
+func (a *Agent) Sources(now time.Duration) Sources {
+	mine := a.stock.fetch
+	ahead := func(holds []plan.Version, f health.Fetch) bool {
+		return slices.Contains(holds, mine.Version) || f.Version == mine.Version && f.Have > mine.Have
+	}
+	s := Sources{HQ: true}
+	for _, number := range sortedKeys(a.peers) {
+		p := a.peers[number]
+		leads := a.yieldsTo(now, number)
+		if leads || p.alive(now) && ahead(p.said.Holds, p.said.Fetch) {
+			s.Agents = append(s.Agents, number)
+		}
+		s.HQ = s.HQ && !leads
+	}
+	for _, id := range sortedKeys(a.nodes) {
+		n := a.nodes[id]
+		if len(s.Nodes) < maxNodeSources && now-n.heard < 2*poll.MaxHold && ahead(n.said.Report.Holds, n.said.Report.Fetch) {
+			s.Nodes = append(s.Nodes, n.addr)
+		}
+	}
+	if s.HQ != a.stock.pulling {
+		a.stock.pulling = s.HQ
+		a.news++
+	}
+	return s
+}
+
+// maxNodeSources keeps a few dead nodes from standing between an agent and HQ for long.
+const maxNodeSources = 3
+
+// yieldsTo reports whether the other agent will bring the download into the plant.
+func (a *Agent) yieldsTo(now time.Duration, number int) bool {
+	p, mine := a.peers[number], a.stock.fetch
+	switch {
+	case !p.alive(now):
+		return false
+	case p.said.Boot == 0:
+		return true
+	case slices.Contains(p.said.Holds, mine.Version):
+		// If the two cannot exchange bytes although they hear each other, HQ is the way round. It stays open once it works,
+		// which ends the trouble. The other agent still comes first.
+		return mine.Trouble != health.SourceFailing && !a.stock.pulling
+	case p.said.Fetch.Trouble != "" || !p.said.Connected && !p.said.Pulling:
+		return false
+	case p.said.Fetch.Version == "" && p.said.Epoch >= a.memory.Epoch():
+		// It has all that it wants, since it keeps another fallback.
+		return false
+	case now-p.moved >= peerStall && (mine.Trouble != "" || a.stock.pulling):
+		// An agent whose disk hangs reports no trouble.
+		return false
+	case mine.Trouble != "":
+		return true
+	case p.said.Pulling != a.stock.pulling:
+		return p.said.Pulling
+	}
+	return number < a.number
+}
+
+// Fetch returns the download in progress.
+func (a *Agent) Fetch() health.Fetch { return a.stock.fetch }

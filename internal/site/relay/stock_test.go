@@ -1,0 +1,62 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+// lacking returns the second agent of a plant, which needs v1.
+func lacking() *Agent {
+	a := New(0, 2, 2, 1, Memory{})
+	a.Take(0, &plan.Plan{
+		Epoch: 1, Models: map[plan.Version]plan.Model{"v1": {Size: 1000}}, Lines: []plan.Line{{Good: []plan.Release{{Version: "v1", Since: 1}}}},
+	}, &plan.Signed{})
+	a.TakeStock(func(plan.Digest) bool { return false })
+	return a
+}
+
+func TestAnAgentThatGetsNoBytesFromTheOtherKeepsItsWayRound(t *testing.T) {
+	a := lacking()
+	a.HearPeer(0, 1, poll.Peer{Boot: 1, Epoch: 1, Holds: []plan.Version{"v1"}, Connected: true})
+	for _, step := range []struct {
+		fetch health.Fetch
+		hq    bool
+	}{
+		{health.Fetch{Version: "v1"}, false},
+		{health.Fetch{Version: "v1", Trouble: health.SourceFailing}, true},
+		{health.Fetch{Version: "v1", Have: 100}, true}, // HQ's first chunk has ended the trouble
+	} {
+		a.Fetching(step.fetch)
+		if s := a.Sources(0); s.HQ != step.hq || len(s.Agents) != 1 {
+			t.Errorf("at %+v the sources are %+v", step.fetch, s)
+		}
+	}
+}
+
+// An agent whose disk hangs goes on talking, and reports no trouble.
+func TestAnAgentTakesOverADownloadThatStandsStill(t *testing.T) {
+	a := lacking()
+	for _, step := range []struct {
+		now     time.Duration
+		theirs  int64
+		trouble health.Cause
+		hq      bool
+	}{
+		{0, 100, "", false},
+		{time.Hour, 100, "", false}, // it still feeds this one, so it only waits for a cap
+		{2 * time.Hour, 200, health.SourceFailing, false},
+		{2*time.Hour + time.Minute, 200, health.SourceFailing, true},
+		{3 * time.Hour, 200, "", true},
+		{4 * time.Hour, 300, "", false},
+	} {
+		a.HearPeer(step.now, 1, poll.Peer{Boot: 1, Epoch: 1, Fetch: health.Fetch{Version: "v1", Have: step.theirs}, Connected: true, Pulling: true})
+		a.Fetching(health.Fetch{Version: "v1", Trouble: step.trouble})
+		if hq := a.Sources(step.now).HQ; hq != step.hq {
+			t.Errorf("at %+v, HQ as a source is %v", step, hq)
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
+	"kestrel/internal/plant/poll"
+)
+
+const (
+	// fanOut is how many nodes each node feeds, and the agents together.
+	fanOut = 2
+	// A model comes straight from the agents if one port could send every copy within directTime.
+	// A tree costs each node a handshake, and a second pass over the bytes.
+	directTime               = 2 * time.Second
+	portRate   fleet.BitRate = 1e9
+	// treeLife is how long a layout is used before the agent looks again at who is alive.
+	treeLife = time.Second
+)
+
+// tree is the living nodes that need a version, in roster order, read as a heap. Every node's feeders stand
+// before it in the roster, so nodes never wait in a ring, even if the two agents disagree on who is alive.
+type tree struct {
+	made   time.Duration
+	addrs  []string
+	places map[fleet.NodeID]int
+}
+
+// feeders returns the node's place in the tree of each version that it is about to fetch.
+func (a *Agent) feeders(now time.Duration, f fence.Fence, r health.Node) map[plan.Version][]string {
+	candidate, _ := f.Candidate()
+	versions := []plan.Version{r.Fetch.Version, candidate.Version, f.Prefetch()}
+	if good := f.Good(); len(good) > 0 {
+		versions = append(versions, good[0].Version)
+	}
+	var feeders map[plan.Version][]string
+	for _, v := range versions {
+		if v == "" || a.memory.Plan == nil || slices.Contains(r.Holds, v) {
+			continue
+		}
+		t, p := a.tree(now, v, r.ID), a.memory.Plan
+		seconds := 8 * float64(p.Models[v].Size) * float64(len(t.addrs)) / float64(portRate.Capped(p.Site.LANCap))
+		if addrs := t.feeders(r.ID); seconds > directTime.Seconds() && len(addrs) > 0 {
+			if feeders == nil {
+				feeders = map[plan.Version][]string{}
+			}
+			feeders[v] = addrs
+		}
+	}
+	return feeders
+}
+
+func (a *Agent) tree(now time.Duration, v plan.Version, asker fleet.NodeID) tree {
+	t := a.stock.trees[v]
+	if _, placed := t.places[asker]; placed && now-t.made < treeLife {
+		return t
+	}
+	t = tree{made: now, places: map[fleet.NodeID]int{}}
+	for _, line := range a.memory.Plan.Lines {
+		good := slices.ContainsFunc(line.Good, func(r plan.Release) bool { return r.Version == v })
+		if !good && line.Prefetch != v && (line.Candidate == nil || line.Candidate.Version != v) {
+			continue
+		}
+		for _, listed := range line.Nodes {
+			if n := a.nodes[listed.ID]; n != nil && now-n.heard < 2*poll.MaxHold {
+				t.places[listed.ID], t.addrs = len(t.addrs), append(t.addrs, n.addr)
+			}
+		}
+	}
+	if _, known := a.memory.Plan.Models[v]; known {
+		if a.stock.trees == nil {
+			a.stock.trees = map[plan.Version]tree{}
+		}
+		a.stock.trees[v] = t
+	}
+	return t
+}
+
+// feeders returns the node's parent, its neighbour and its grandparent. The neighbour comes second so that
+// orphans spread along their own level, instead of gathering at the few machines near the top.
+func (t tree) feeders(id fleet.NodeID) (addrs []string) {
+	place := t.places[id]
+	if place < fanOut {
+		return nil
+	}
+	parent := place/fanOut - 1
+	for _, i := range []int{parent, place - 1, parent/fanOut - 1} {
+		if i >= 0 {
+			addrs = append(addrs, t.addrs[i])
+		}
+	}
+	return addrs
+}

@@ -1,0 +1,207 @@
+package ui
+
+import (
+	"cmp"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/ui/words"
+)
+
+// Mark is how a node is drawn. The shape alone tells versions and states apart, and the class adds their colour.
+type Mark struct{ Class, Shape string }
+
+// Shapes are SVG paths that start in the top left corner of a square of 8 units.
+const (
+	square   = "h8v8h-8z"
+	slab     = "m0 4h8v4h-8z"
+	pillar   = "m2 0h4v8h-4z"
+	circle   = "m0 4a4 4 0 1 0 8 0a4 4 0 1 0-8 0z"
+	diamond  = "m4-.5l4.5 4.5l-4.5 4.5l-4.5-4.5z"
+	triangle = "m4-.3l4.5 8.3h-9z"
+	dot      = "m1.5 4a2.5 2.5 0 1 0 5 0a2.5 2.5 0 1 0-5 0z"
+	speck    = "m3 3h2v2h-2z"
+	slash    = "m1 7l6-6"
+	cross    = "m1 1l6 6m0-6l-6 6"
+)
+
+// What a legend says of a version. It says nothing of a good one.
+const (
+	onTrial    = "candidate"
+	rolledBack = "rolled back"
+)
+
+// Key is an entry of the legend.
+type Key struct {
+	Marks         []Mark
+	Name, Meaning string
+	Nodes         int
+}
+
+// Palette gives each version its mark.
+type Palette struct{ looks map[plan.Version]Key }
+
+// NewPalette returns the palette for some nodes. Candidates come oldest first, so that each keeps its mark.
+func NewPalette(nodes []api.NodeStatus, candidates, withdrawn []plan.Version) *Palette {
+	p, census := &Palette{looks: map[plan.Version]Key{}}, words.TakeCensus(nodes)
+	goodMarks := []Mark{{"good", square}, {"good-2", slab}, {"good-3", pillar}}
+	for i, v := range candidates {
+		p.looks[v] = Key{Marks: [][]Mark{{{"candidate", circle}}, {{"candidate-2", diamond}}}[i%2], Meaning: onTrial}
+	}
+	for _, v := range withdrawn {
+		p.looks[v] = Key{Marks: []Mark{{"withdrawn", triangle}}, Meaning: rolledBack}
+	}
+	for _, v := range mostFirst(census) {
+		if _, known := p.looks[v]; !known {
+			p.looks[v] = Key{Marks: []Mark{goodMarks[0]}}
+			goodMarks = goodMarks[min(1, len(goodMarks)-1):]
+		}
+	}
+	return p
+}
+
+func mostFirst(c words.Census) []plan.Version {
+	delete(c.Versions, "")
+	return slices.SortedFunc(maps.Keys(c.Versions), func(a, b plan.Version) int { return cmp.Or(c.Versions[b]-c.Versions[a], cmp.Compare(a, b)) })
+}
+
+// Legend explains the marks of the nodes: their versions, and each way in which some differ from their version's mark.
+func (p *Palette) Legend(nodes []api.NodeStatus) (legend []Key) {
+	census := words.TakeCensus(nodes)
+	for _, v := range mostFirst(census) {
+		legend = append(legend, Key{p.looks[v].Marks, string(v), p.looks[v].Meaning, census.Versions[v]})
+	}
+	keys := map[string]*Key{}
+	for _, n := range nodes {
+		marks, name := p.look(n)
+		if name == "" {
+			continue
+		}
+		if keys[name] == nil {
+			keys[name] = &Key{Marks: marks, Name: name}
+		}
+		keys[name].Nodes++
+	}
+	for _, name := range slices.Sorted(maps.Keys(keys)) {
+		legend = append(legend, *keys[name])
+	}
+	return legend
+}
+
+// look returns a node's marks, the lowest first, and unless they are simply its version's, what they mean.
+func (p *Palette) look(n api.NodeStatus) (_ []Mark, meaning string) {
+	version, second := p.looks[n.Version], p.looks[n.Second]
+	switch {
+	case Resting(n):
+		return []Mark{{"resting", speck}}, "in maintenance"
+	case n.State == health.Unknown:
+		return []Mark{{"unknown", slash}}, string(n.State)
+	case n.State == health.Refused:
+		return []Mark{{"refused", cross}}, string(n.State)
+	case len(version.Marks) == 0:
+		return []Mark{{"pending", dot}}, "not serving"
+	case n.State == health.Pending:
+		return []Mark{{"pending", version.Marks[0].Shape}}, string(n.State)
+	case second.Meaning == onTrial:
+		return []Mark{version.Marks[0], {second.Marks[0].Class + " shadow", dot}}, string(n.Second) + " in shadow"
+	}
+	return version.Marks, ""
+}
+
+// Line is a line's nodes, ready to be listed.
+type Line struct {
+	ID    fleet.Scope
+	Name  string
+	Nodes []Node
+}
+
+// Node is a node with its marks.
+type Node struct {
+	api.NodeStatus
+	Name  string
+	Marks []Mark
+	// Troubled says that its state, age and reason need spelling out.
+	Troubled bool
+}
+
+// Lines groups a plant's nodes by line.
+func (p *Palette) Lines(nodes []api.NodeStatus) []Line {
+	ids, groups := words.GroupNodes(nodes, func(id fleet.NodeID) string { return string(id.Line()) })
+	lines := make([]Line, len(ids))
+	for i, id := range ids {
+		lines[i] = Line{ID: fleet.Scope(id), Name: path.Base(id)}
+		for _, n := range groups[id] {
+			marks, _ := p.look(n)
+			lines[i].Nodes = append(lines[i].Nodes, Node{n, path.Base(string(n.ID)), marks, n.State != health.Current && !Resting(n)})
+		}
+	}
+	return lines
+}
+
+// Picture shows all of a plant's nodes like a paragraph, in which each line is a word. It has one path for each kind of
+// mark: an element for each of 30,000 nodes would make the page crawl.
+type Picture struct {
+	Width, Height int
+	Paths         []Mark
+}
+
+// Picture draws a plant's nodes, in rows of the given number of cells.
+func (p *Palette) Picture(nodes []api.NodeStatus, cells int) Picture {
+	const pitch, gap, rowHeight = 10, 6, 13
+	picture := Picture{Width: cells * pitch}
+	paths := map[Mark]*strings.Builder{}
+	x, y := 0, 0
+	for _, line := range p.Lines(nodes) {
+		for i, n := range line.Nodes {
+			if x > 0 && (x+pitch > picture.Width || i == 0 && x+pitch*len(line.Nodes) > picture.Width) {
+				x, y = 0, y+rowHeight
+			}
+			for _, mark := range n.Marks {
+				if paths[mark] == nil {
+					paths[mark], picture.Paths = &strings.Builder{}, append(picture.Paths, mark)
+				}
+				paths[mark].WriteString("M" + strconv.Itoa(x+1) + " " + strconv.Itoa(y+1) + mark.Shape)
+			}
+			x += pitch
+		}
+		x += gap
+	}
+	picture.Height = y + pitch
+	for i, mark := range picture.Paths {
+		picture.Paths[i].Shape = paths[mark].String()
+	}
+	// Shadows lie on top of other marks.
+	slices.SortStableFunc(picture.Paths, func(a, b Mark) int { return strings.Count(a.Class, " ") - strings.Count(b.Class, " ") })
+	return picture
+}
+
+// Choices returns the keys of the versions that could be rolled back, candidates first. A candidate is among them even
+// while it stamps no verdict.
+func (p *Palette) Choices(nodes []api.NodeStatus) []Key {
+	counts := map[plan.Version]int{}
+	for v, key := range p.looks {
+		if key.Meaning == onTrial {
+			counts[v] = 0
+		}
+	}
+	for _, n := range nodes {
+		if n.Version != "" && p.looks[n.Version].Meaning != rolledBack {
+			counts[n.Version]++
+		}
+	}
+	var keys []Key
+	for v, n := range counts {
+		keys = append(keys, Key{p.looks[v].Marks, string(v), p.looks[v].Meaning, n})
+	}
+	slices.SortFunc(keys, func(a, b Key) int {
+		return cmp.Or(cmp.Compare(b.Meaning, a.Meaning), b.Nodes-a.Nodes, cmp.Compare(a.Name, b.Name))
+	})
+	return keys
+}

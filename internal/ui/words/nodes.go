@@ -1,0 +1,159 @@
+package words
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// Nodes returns HQ's view of the nodes, with maintenance put into their reasons.
+func Nodes(s api.Status) []api.NodeStatus {
+	nodes := slices.Clone(s.Nodes)
+	for i, n := range nodes {
+		if n.Maintenance {
+			nodes[i].Reason = strings.TrimSpace("(in maintenance) " + n.Reason)
+		}
+	}
+	return nodes
+}
+
+// ExplainedByPlant finds the nodes whose plant's own row already says it all: it is silent, or lacks the newest plan.
+func ExplainedByPlant(plants []api.PlantStatus) func(api.NodeStatus) bool {
+	byID := map[fleet.PlantID]api.PlantStatus{}
+	for _, plant := range plants {
+		byID[plant.ID] = plant
+	}
+	return func(n api.NodeStatus) bool {
+		plant := byID[n.ID.Plant()]
+		return n.State == plant.State && (n.State == health.Unknown || n.Reason != "" && strings.HasSuffix(plant.Reason, n.Reason))
+	}
+}
+
+// Census counts nodes. A silent node counts only as unknown, whatever it last said.
+type Census struct {
+	Nodes    int
+	States   map[health.State]int
+	Versions map[plan.Version]int
+	// Heard is the age of the newest report.
+	Heard float64
+}
+
+// TakeCensus counts the nodes.
+func TakeCensus(nodes []api.NodeStatus) Census {
+	c := Census{Nodes: len(nodes), States: map[health.State]int{}, Versions: map[plan.Version]int{}}
+	for i, n := range nodes {
+		c.States[n.State]++
+		if n.State != health.Unknown {
+			c.Versions[n.Version]++
+		}
+		if i == 0 || n.Age < c.Heard {
+			c.Heard = n.Age
+		}
+	}
+	return c
+}
+
+// Serving says what the nodes' verdicts are stamped with, as in "110 on v1, 15 on v2".
+func (c Census) Serving() string {
+	var parts []string
+	for _, version := range slices.Sorted(maps.Keys(c.Versions)) {
+		if version == "" {
+			parts = append(parts, fmt.Sprintf("%d not serving", c.Versions[version]))
+		} else {
+			parts = append(parts, fmt.Sprintf("%d on %s", c.Versions[version], version))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+// statesInOrder puts first what needs attention most.
+var statesInOrder = [...]health.State{health.Refused, health.Unknown, health.Pending, health.Current}
+
+// Totals says how many nodes are in each state, as in "2 unknown" and "123 current".
+func (c Census) Totals() []Note {
+	var notes []Note
+	for _, state := range statesInOrder {
+		if n := c.States[state]; n > 0 {
+			notes = append(notes, StateTone(state).Of("%d %s", n, state))
+		}
+	}
+	return notes
+}
+
+// StateTone returns the tone of a node's or plant's state.
+func StateTone(state health.State) Tone {
+	switch state {
+	case health.Current:
+		return Well
+	case health.Pending:
+		return Wary
+	}
+	return Alarm
+}
+
+// Trouble is the nodes of one plant that are in the same state for the same reason.
+type Trouble struct {
+	State  health.State
+	Reason string
+	Nodes  []fleet.NodeID
+	// Silent is the shortest silence among them.
+	Silent float64
+}
+
+// Troubles groups the nodes that are not current, the worst first.
+func Troubles(nodes []api.NodeStatus) []*Trouble {
+	type key struct {
+		plant   fleet.PlantID
+		state   health.State
+		wording string
+	}
+	groups := map[key]*Trouble{}
+	var list []*Trouble
+	for _, n := range nodes {
+		if n.State == health.Current {
+			continue
+		}
+		k := key{n.ID.Plant(), n.State, Gist(n.Reason)}
+		t := groups[k]
+		if t == nil {
+			t = &Trouble{State: n.State, Reason: n.Reason, Silent: n.Age}
+			groups[k], list = t, append(list, t)
+		}
+		t.Nodes, t.Silent = append(t.Nodes, n.ID), min(t.Silent, n.Age)
+	}
+	slices.SortStableFunc(list, func(a, b *Trouble) int {
+		return slices.Index(statesInOrder[:], a.State) - slices.Index(statesInOrder[:], b.State)
+	})
+	return list
+}
+
+// Why gives the reason that the nodes share. It names a notable silence first.
+func (t *Trouble) Why() string {
+	switch {
+	case t.State == health.Unknown:
+		return "no report for " + Seconds(t.Silent)
+	case t.Silent >= api.NotableSilence.Seconds():
+		return fmt.Sprintf("last heard %s ago; %s", Seconds(t.Silent), t.Reason)
+	}
+	return t.Reason
+}
+
+// GroupNodes sorts nodes into groups, which it names in the roster's order.
+func GroupNodes(nodes []api.NodeStatus, groupOf func(fleet.NodeID) string) ([]string, map[string][]api.NodeStatus) {
+	var names []string
+	groups := map[string][]api.NodeStatus{}
+	for _, n := range nodes {
+		name := groupOf(n.ID)
+		if groups[name] == nil {
+			names = append(names, name)
+		}
+		groups[name] = append(groups[name], n)
+	}
+	return names, groups
+}

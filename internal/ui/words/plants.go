@@ -1,0 +1,84 @@
+package words
+
+import (
+	"fmt"
+	"strings"
+
+	"kestrel/internal/api"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// HQ says what is wrong with HQ itself.
+func HQ(s api.Status) Note {
+	switch {
+	case s.Stale:
+		return Alarm.Of("STALE: hq/%d has no majority, so this plan may be old. %s", s.HQ.Number, s.HQ.Trouble)
+	case len(s.HQ.Silent) > 0:
+		var names []string
+		for _, n := range s.HQ.Silent {
+			names = append(names, fmt.Sprintf("hq/%d", n))
+		}
+		return Wary.Of("HQ works, but gets no answer from %s", strings.Join(names, ", "))
+	}
+	return Note{}
+}
+
+// Plant says the one thing that matters most about a plant, beyond its nodes.
+func Plant(plant api.PlantStatus) Note {
+	if plant.State == health.Unknown {
+		return Alarm.Of("%s", plant.Reason)
+	}
+	if len(plant.Withdrawn) > 0 {
+		return Alarm.Of("rolled back %s locally", Latest(plant.Withdrawn, 3))
+	}
+	if plant.State == health.Pending {
+		return Wary.Of("heard %s ago; %s", Seconds(plant.Age), plant.Reason)
+	}
+	for _, d := range plant.Deliveries {
+		switch {
+		case d.Trouble != "":
+			return Alarm.Of("%s: %s", d.Version, d.Trouble)
+		case d.Have < d.Size:
+			return Active.Of("%s: %d%% over the link", d.Version, 100*d.Have/d.Size)
+		case d.Holding < d.Nodes:
+			return Active.Of("%s: on %d/%d disks", d.Version, d.Holding, d.Nodes)
+		}
+	}
+	return Wary.Of("%s", plant.Reason)
+}
+
+// Fetch describes a site agent's download.
+func Fetch(f health.Fetch) Note {
+	if f.Trouble != "" {
+		return Alarm.Of("download of %s stuck at %s: %s", f.Version, Size(f.Have), f.Trouble.Words())
+	}
+	return Active.Of("downloading %s: %s", f.Version, Size(f.Have))
+}
+
+// WaysOut says how a line that is refused comes to leave a withdrawn version.
+const WaysOut = "A line with too few nodes serving leaves by itself once a mate is back or added, or at once after 'kestrel plant allow-stop'. " +
+	"One with no good version left needs 'kestrel rollback --to'."
+
+// Order says what a plant decided, to follow the name of who did.
+func Order(o api.Order) string {
+	switch o.Kind {
+	case plan.OperatorRollback, plan.CountsRollback:
+		return fmt.Sprintf("rolled back %s in this plant", o.Version)
+	case plan.Tripwire:
+		return fmt.Sprintf("returned %s to shadow", o.Version)
+	case plan.AllowStop:
+		return fmt.Sprintf("allowed line %s to stop", o.Line)
+	case plan.StartNode:
+		return fmt.Sprintf("let node %s start", o.Node)
+	}
+	return string(o.Kind)
+}
+
+// Link says whether a site agent hears from HQ.
+func Link(s api.SiteStatus) Note {
+	if !s.Connected {
+		return Alarm.Of("CUT OFF: no answer from HQ for %s", Seconds(s.HQAge))
+	}
+	return Well.Of("HQ answered %s ago", Seconds(s.HQAge))
+}

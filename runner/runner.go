@@ -1,0 +1,153 @@
+// Package runner is the protocol between a node and the child process that runs one model. docs/models.md states it
+// for runners in other languages.
+package runner
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+)
+
+const (
+	// Protocol is the version of the protocol.
+	Protocol = 1
+	// Socket is the runner's file descriptor for the protocol. Libraries print on stdout, so that would not do.
+	Socket = 3
+	// MaxFrame is the most bytes in a frame.
+	MaxFrame = 256 << 20
+)
+
+// The first byte of a reply.
+const (
+	replyOK byte = iota
+	replyError
+)
+
+// Load is the node's first message. The runner's working directory is the model's folder.
+type Load struct {
+	Protocol int    `json:"protocol"`
+	File     string `json:"file"`
+	Input    Input  `json:"input"`
+	Output   string `json:"output"`
+	// Options is an object from model.json, whose fields are the runner's own.
+	Options json.RawMessage `json:"options"`
+}
+
+// Input describes the tensor that every later message holds.
+type Input struct {
+	Name     string  `json:"name"`
+	Datatype string  `json:"datatype"`
+	Shape    []int64 `json:"shape"`
+}
+
+// Refusal is an error that a runner reported. The runner still works.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// WriteFrame sends the parts as one frame.
+func WriteFrame(w io.Writer, parts ...[]byte) error {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	frame := append(net.Buffers{binary.LittleEndian.AppendUint32(nil, uint32(size))}, parts...)
+	_, err := frame.WriteTo(w)
+	return err
+}
+
+// readFrame reuses buffer if it is large enough.
+func readFrame(r io.Reader, buffer []byte) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(r, binary.LittleEndian, &size); err != nil {
+		return nil, err
+	}
+	if size == 0 || size > MaxFrame {
+		return nil, fmt.Errorf("a frame of %d bytes breaks the protocol", size)
+	}
+	buffer = slices.Grow(buffer[:0], int(size))[:size]
+	_, err := io.ReadFull(r, buffer)
+	return buffer, err
+}
+
+// ReadReply returns the values in the runner's next reply. After any error but a Refusal the stream is useless.
+func ReadReply(r io.Reader) ([]float32, error) {
+	frame, err := readFrame(r, nil)
+	if err != nil {
+		return nil, err
+	}
+	switch status, body := frame[0], frame[1:]; {
+	case status == replyError:
+		return nil, Refusal(fmt.Sprintf("%.1000s", body))
+	case status != replyOK || len(body)%4 != 0:
+		return nil, fmt.Errorf("a reply with status %d and %d bytes breaks the protocol", status, len(body))
+	default:
+		values := make([]float32, len(body)/4)
+		_, err := binary.Decode(body, binary.LittleEndian, values)
+		return values, err
+	}
+}
+
+// Infer runs a loaded model on the bytes of one input, which it must not keep, and returns the output's values.
+type Infer func(input []byte) ([]float32, error)
+
+// Serve is the runner's side. It loads the model, and answers the node until that hangs up.
+func Serve(load func(Load) (Infer, error)) error {
+	// A service manager signals all of a service's processes at once. A runner that went first would look like a crash.
+	signal.Ignore(syscall.SIGTERM, syscall.SIGINT)
+	node := os.NewFile(Socket, "the node's socket")
+	if info, err := node.Stat(); err != nil || info.Mode().Type() != os.ModeSocket {
+		return errors.New("this program is started by a node, not by hand")
+	}
+	frame, err := readFrame(node, nil)
+	if err != nil {
+		return err
+	}
+	infer, err := start(frame, load)
+	if err := errors.Join(err, reply(node, nil, err)); err != nil {
+		return err
+	}
+	for {
+		if frame, err = readFrame(node, frame); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		values, err := infer(frame)
+		if err := reply(node, values, err); err != nil {
+			return err
+		}
+	}
+}
+
+func start(frame []byte, load func(Load) (Infer, error)) (Infer, error) {
+	var order Load
+	if err := json.Unmarshal(frame, &order); err != nil {
+		return nil, err
+	}
+	if order.Protocol != Protocol {
+		return nil, fmt.Errorf("the node speaks protocol %d and this runner %d; install both from one release", order.Protocol, Protocol)
+	}
+	return load(order)
+}
+
+func reply(w io.Writer, values []float32, failure error) error {
+	if failure != nil {
+		return WriteFrame(w, []byte{replyError}, []byte(failure.Error()))
+	}
+	frame, err := binary.Append([]byte{replyOK}, binary.LittleEndian, values)
+	if err != nil {
+		return err
+	}
+	return WriteFrame(w, frame)
+}
+
+// Home is where packages put runners and their libraries.
+const Home = "/usr/lib/kestrel"
