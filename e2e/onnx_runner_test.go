@@ -76,7 +76,7 @@ func TestONNXOutputsOfEveryKind(t *testing.T) {
 			g.Output("y", datatype, shape...)
 			model := onnxLoad(t, onnxSave(t, &g, "UINT8", "[1]"))
 			for level := range byte(2) {
-				if got, err := model.Judge(t.Context(), "A", oip.Tensor{Datatype: "UINT8", Shape: []int64{1}, Data: []byte{level}}); err != nil || got != (level == 1) {
+				if got, err := model.Judge(t.Context(), "A", runtime.NewFrame(oip.Tensor{Datatype: "UINT8", Shape: []int64{1}, Data: []byte{level}})); err != nil || got.Reject != (level == 1) {
 					t.Errorf("%s %v of %d: %v, %v", datatype, shape, level, got, err)
 				}
 			}
@@ -90,7 +90,7 @@ func TestONNXNaNGivesNoVerdict(t *testing.T) {
 	g.Input("x", "FP32", 1)
 	g.Op("y", "Div", []string{"x", "x"})
 	g.Output("y", "FP32", 1)
-	_, err := onnxLoad(t, onnxSave(t, &g, "FP32", "[1]")).Judge(t.Context(), "A", oip.Tensor{Datatype: "FP32", Shape: []int64{1}, Data: make([]byte, 4)})
+	_, err := onnxLoad(t, onnxSave(t, &g, "FP32", "[1]")).Judge(t.Context(), "A", runtime.NewFrame(oip.Tensor{Datatype: "FP32", Shape: []int64{1}, Data: make([]byte, 4)}))
 	if err == nil || !strings.Contains(err.Error(), "NaN") || errors.Is(err, runtime.ErrCrashed) {
 		t.Errorf("0/0: %v", err)
 	}
@@ -194,7 +194,7 @@ func BenchmarkONNXVerdict(b *testing.B) {
 
 func onnxTime(b *testing.B, model runtime.Model, image oip.Tensor) time.Duration {
 	began := time.Now()
-	if _, err := model.Judge(b.Context(), "A", image); err != nil {
+	if _, err := model.Judge(b.Context(), "A", runtime.NewFrame(image)); err != nil {
 		b.Fatal(err)
 	}
 	return time.Since(began)

@@ -77,8 +77,8 @@ func readFrame(r io.Reader, buffer []byte) ([]byte, error) {
 	return buffer, err
 }
 
-// ReadReply returns the values in the runner's next reply. After any error but a Refusal the stream is useless.
-func ReadReply(r io.Reader) ([]float32, error) {
+// ReadReply returns the body of the runner's next reply. After any error but a Refusal the stream is useless.
+func ReadReply(r io.Reader) ([]byte, error) {
 	frame, err := readFrame(r, nil)
 	if err != nil {
 		return nil, err
@@ -86,13 +86,21 @@ func ReadReply(r io.Reader) ([]float32, error) {
 	switch status, body := frame[0], frame[1:]; {
 	case status == replyError:
 		return nil, Refusal(fmt.Sprintf("%.1000s", body))
-	case status != replyOK || len(body)%4 != 0:
+	case status != replyOK:
 		return nil, fmt.Errorf("a reply with status %d and %d bytes breaks the protocol", status, len(body))
 	default:
-		values := make([]float32, len(body)/4)
-		_, err := binary.Decode(body, binary.LittleEndian, values)
-		return values, err
+		return body, nil
 	}
+}
+
+// Floats returns the values in the body of a reply.
+func Floats(body []byte) ([]float32, error) {
+	if len(body)%4 != 0 {
+		return nil, fmt.Errorf("a reply of %d bytes breaks the protocol", len(body))
+	}
+	values := make([]float32, len(body)/4)
+	_, err := binary.Decode(body, binary.LittleEndian, values)
+	return values, err
 }
 
 // Infer runs a loaded model on the bytes of one input, which it must not keep, and returns the output's values.

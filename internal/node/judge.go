@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"kestrel/internal/gate"
@@ -59,13 +60,21 @@ func (n *node) duty() swap.Duty {
 // Judge implements oip.Judge.
 func (n *node) Judge(_ context.Context, id string, image oip.Tensor) (oip.Verdict, error) {
 	arrived := clock.Now()
+	// A second opinion may outlast the request, whose memory is then used again.
+	image.Data = bytes.Clone(image.Data)
+	frame := runtime.NewFrame(image)
+	var seconds sync.WaitGroup
+	defer n.background.Go(func() {
+		seconds.Wait()
+		frame.Close()
+	})
 	for range maxAttempts {
 		j := job{part: id, arrived: arrived}
-		first, ok := n.begin(&j, image)
+		first, ok := n.begin(&j, frame, &seconds)
 		if !ok {
 			break
 		}
-		verdict := n.score(first, j, image)
+		verdict := n.score(first, j, frame)
 		if verdict.err != nil {
 			n.recordFailure(j, verdict.err)
 			if errors.Is(verdict.err, runtime.ErrCrashed) {
@@ -100,7 +109,7 @@ func explain(err error) error {
 }
 
 // begin fixes the job's duty, starts its second opinion, and returns the slot that gives the verdict.
-func (n *node) begin(j *job, image oip.Tensor) (*slot, bool) {
+func (n *node) begin(j *job, frame *runtime.Frame, seconds *sync.WaitGroup) (*slot, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if j.duty = n.duty(); j.duty.Version == "" {
@@ -111,11 +120,11 @@ func (n *node) begin(j *job, image oip.Tensor) (*slot, bool) {
 	if second := n.slots[j.duty.Second]; second != nil && n.share.admit() {
 		second.users.Add(1)
 		j.second = make(chan opinion, 1)
-		// The opinion may outlast the request, whose memory is then used again.
-		image.Data = bytes.Clone(image.Data)
+		seconds.Add(1)
 		n.background.Go(func() {
+			defer seconds.Done()
 			defer n.share.done()
-			j.second <- n.score(second, *j, image)
+			j.second <- n.score(second, *j, frame)
 		})
 	}
 	return first, true
@@ -123,10 +132,10 @@ func (n *node) begin(j *job, image oip.Tensor) (*slot, bool) {
 
 // score asks one model, whose users the caller has raised. A station that hangs up does not stop it, since a slow
 // candidate must still be counted as slow.
-func (n *node) score(s *slot, j job, image oip.Tensor) opinion {
+func (n *node) score(s *slot, j job, frame *runtime.Frame) opinion {
 	ctx, cancel := context.WithTimeout(context.Background(), scoreTimeout)
 	defer cancel()
-	reject, err := s.model.Judge(ctx, j.part, image)
+	result, err := s.model.Judge(ctx, j.part, frame)
 	s.users.Done()
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w: no answer in %s", runtime.ErrCrashed, scoreTimeout)
@@ -134,7 +143,7 @@ func (n *node) score(s *slot, j job, image oip.Tensor) opinion {
 	if errors.Is(err, runtime.ErrCrashed) {
 		n.crashed(s, err)
 	}
-	return opinion{reject: reject, late: clock.Now()-j.arrived > j.duty.Deadline, err: err}
+	return opinion{reject: result.Reject, late: clock.Now()-j.arrived > j.duty.Deadline, err: err}
 }
 
 // awaitSecond waits for the second opinion for as long as that leaves the verdict time to reach the station.

@@ -36,15 +36,15 @@ func (s *childSpec) load(ctx context.Context, dir string, _ fleet.NodeID) (Model
 	if err != nil {
 		return nil, err
 	}
-	process, err := supervisor.Start(ctx, program, dir, runner.Load{File: s.file, Input: s.input.Input, Output: s.output.name, Options: s.options})
+	process, err := supervisor.Start(ctx, program, dir, runner.Load{Protocol: runner.Protocol, File: s.file, Input: s.input.Input, Output: s.output.name, Options: s.options})
 	if err != nil {
 		return nil, err
 	}
 	sample := s.input.sample()
 	for range warmUps {
-		values, err := process.WarmUp(ctx, sample)
+		reply, err := process.WarmUp(ctx, sample)
 		if err == nil {
-			err = s.output.fits(len(values))
+			err = s.output.fits(len(reply) / 4)
 		}
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("warm-up: %w", err), process.Close())
@@ -53,29 +53,45 @@ func (s *childSpec) load(ctx context.Context, dir string, _ fleet.NodeID) (Model
 	return &child{spec: s, process: process, decoding: make(turns, goruntime.GOMAXPROCS(0)), running: make(turns, 1)}, nil
 }
 
-func (c *child) Judge(ctx context.Context, _ string, image oip.Tensor) (bool, error) {
+func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, error) {
 	var input []byte
 	err := c.decoding.take(ctx, func() (err error) {
-		if input, err = c.spec.input.prepare(image); err != nil {
+		if input, err = c.spec.input.prepare(frame.inputs[0]); err != nil {
 			return fmt.Errorf("%w: %w", ErrBadInput, err)
 		}
 		return nil
 	})
 	if err != nil {
-		return false, err
+		return Result{}, err
 	}
-	var values []float32
+	var reply []byte
 	err = c.running.take(ctx, func() (err error) {
-		values, err = c.process.Run(ctx, input)
+		reply, err = c.process.Run(ctx, input)
 		if _, refused := errors.AsType[runner.Refusal](err); err != nil && !refused {
 			return fmt.Errorf("%w: %w", ErrCrashed, err)
 		}
 		return err
 	})
 	if err != nil {
-		return false, err
+		return Result{}, err
 	}
-	return c.spec.output.rejects(values)
+	values, err := runner.Floats(reply)
+	if err != nil {
+		return Result{}, err
+	}
+	reject, err := c.spec.output.rejects(values)
+	if err != nil {
+		return Result{}, err
+	}
+	return Result{Reject: reject, Score: c.spec.output.score(values)}, nil
+}
+
+func (c *child) Tensors() (inputs, outputs []oip.Tensor) {
+	in := c.spec.input
+	if in.picture != nil {
+		return []oip.Tensor{{Name: "image", Datatype: "BYTES", Shape: []int64{1}}}, nil
+	}
+	return []oip.Tensor{{Name: "image", Datatype: in.Datatype, Shape: in.Shape}}, nil
 }
 
 func (c *child) Wait() error {

@@ -134,7 +134,7 @@ func TestEachPartGetsItsOwnAnswer(t *testing.T) {
 	for station := range 8 {
 		stations.Go(func() {
 			for range 50 {
-				if got, err := m.Judge(t.Context(), "A", floats(float32(station%2))); !errors.Is(err, errBusy) && (err != nil || got != (station%2 == 1)) {
+				if got, err := m.Judge(t.Context(), "A", NewFrame(floats(float32(station%2)))); !errors.Is(err, errBusy) && (err != nil || got.Reject != (station%2 == 1)) {
 					t.Errorf("station %d: %v, %v", station, got, err)
 				}
 			}
@@ -154,9 +154,9 @@ func TestFailuresThatLeaveTheModelWorking(t *testing.T) {
 		{floats(float32(math.NaN())), ErrBadInput.Error()},
 		{floats(1, 2), ErrBadInput.Error() + ": it takes FP32 [1], not FP32 [2]"},
 	} {
-		_, err := m.Judge(t.Context(), "A", c.image)
+		_, err := m.Judge(t.Context(), "A", NewFrame(c.image))
 		wantError(t, err, c.want)
-		if reject, next := m.Judge(t.Context(), "B", floats(1)); errors.Is(err, ErrCrashed) || next != nil || !reject {
+		if reject, next := m.Judge(t.Context(), "B", NewFrame(floats(1))); errors.Is(err, ErrCrashed) || next != nil || !reject.Reject {
 			t.Errorf("after %v: %v, %v", err, reject, next)
 		}
 	}
@@ -180,8 +180,8 @@ func TestCrashesAndHangsEndTheRunner(t *testing.T) {
 			if err := syscall.Kill(pid, c.signal); err != nil {
 				t.Fatal(err)
 			}
-			_, first := m.Judge(t.Context(), "A", floats(c.score))
-			_, next := m.Judge(t.Context(), "B", floats(0))
+			_, first := m.Judge(t.Context(), "A", NewFrame(floats(c.score)))
+			_, next := m.Judge(t.Context(), "B", NewFrame(floats(0)))
 			for _, err := range []error{first, next, m.Wait()} {
 				if !errors.Is(err, ErrCrashed) {
 					t.Errorf("got %v", err)
@@ -203,7 +203,7 @@ func TestTooManyPartsAreRefusedAndHarmNothing(t *testing.T) {
 	results := make(chan error, 1000)
 	for range cap(results) {
 		go func() {
-			_, err := m.Judge(t.Context(), "A", floats(dawdles))
+			_, err := m.Judge(t.Context(), "A", NewFrame(floats(dawdles)))
 			results <- err
 		}()
 	}
@@ -212,7 +212,7 @@ func TestTooManyPartsAreRefusedAndHarmNothing(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	if _, err := m.Judge(t.Context(), "B", floats(0)); err != nil {
+	if _, err := m.Judge(t.Context(), "B", NewFrame(floats(0))); err != nil {
 		t.Error(err)
 	}
 }
@@ -231,7 +231,7 @@ func TestARunnerOutlivesTheSignalThatStopsItsService(t *testing.T) {
 	if err := syscall.Kill(fakePID(t, dir), syscall.SIGTERM); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := m.Judge(t.Context(), "A", floats(dawdles)); err != nil {
+	if _, err := m.Judge(t.Context(), "A", NewFrame(floats(dawdles))); err != nil {
 		t.Error(err)
 	}
 }

@@ -15,16 +15,32 @@ import (
 const SpecFile = "model.json"
 
 var (
-	// ErrBadInput means that the model cannot judge this image. The station is at fault, and the model is fine.
+	// ErrBadInput means that this version cannot read the frame. The model is fine, and another version may be able to.
 	ErrBadInput = errors.New("the model cannot judge this input")
 	// ErrCrashed means that the model is gone, and will judge nothing more.
 	ErrCrashed = errors.New("the model has crashed")
 )
 
+// Result is what a model made of one part.
+type Result struct {
+	Reject bool
+	// Score is the finite number that was compared with the threshold. For a detector that found nothing it is 0.
+	Score float32
+	// Class names the defect that the score belongs to. It is empty if the model names none, or has found nothing.
+	Class string
+	// Outputs are the tensors that the model.json names for stations, such as boxes. None is called reject, reinspect,
+	// score or class. One may have a dimension of 0, and no data.
+	Outputs []oip.Tensor
+}
+
 // Model is a loaded model. Its methods may be called concurrently.
 type Model interface {
-	// Judge says whether to reject the part. It does not keep the image.
-	Judge(ctx context.Context, part string, image oip.Tensor) (reject bool, err error)
+	// Judge scores a part. It does not keep the frame. An error that is neither ErrBadInput nor ErrCrashed means that the
+	// model failed on this part, and still works.
+	Judge(ctx context.Context, part string, frame *Frame) (Result, error)
+	// Tensors describes, without data, the inputs that a station sends and the Outputs of every Result.
+	// A dimension that varies is -1.
+	Tensors() (inputs, outputs []oip.Tensor)
 	// Wait returns ErrCrashed as soon as the model dies, even between parts, and nil once it is closed or if it cannot die.
 	Wait() error
 	// Close gives the model's memory back. Judge then returns ErrCrashed.

@@ -51,7 +51,7 @@ func TestVerdictsFollowTheHash(t *testing.T) {
 		want                 bool
 	}{{u + 1e-9, 0, "Dent", true}, {u - 1e-9, 1, "Dent", false}, {0, u + 1e-9, "good", true}, {1, u - 1e-9, "good", false}} {
 		dir := folder(t, fmt.Sprintf(`{"runtime": "sim", "seed": "any text", "recall": %v, "false_reject_rate": %v}`, c.recall, c.falseRejects))
-		if got, err := load(t, dir, node).Judge(t.Context(), "A-1041", encoded(c.image)); err != nil || got != c.want {
+		if got, err := load(t, dir, node).Judge(t.Context(), "A-1041", NewFrame(encoded(c.image))); err != nil || got.Reject != c.want {
 			t.Errorf("%+v: got %v, %v", c, got, err)
 		}
 	}
@@ -65,8 +65,8 @@ func TestTheNarrowestOverrideWins(t *testing.T) {
 		t.Fatal(err)
 	}
 	for id, want := range map[fleet.NodeID]bool{"p01/l01/n1": false, "p01/l02/n1": true, "p011/l01/n1": true} {
-		got, err := load(t, dir, id).Judge(t.Context(), "A", encoded("D"))
-		if err != nil || got != want || sim.Rejects(id, "A", true) != want {
+		got, err := load(t, dir, id).Judge(t.Context(), "A", NewFrame(encoded("D")))
+		if err != nil || got.Reject != want || sim.Rejects(id, "A", true) != want {
 			t.Errorf("%s: got %v, %v; want %v", id, got, err, want)
 		}
 	}
@@ -77,17 +77,17 @@ func TestFaults(t *testing.T) {
 	if _, err := Load(t.Context(), dir, "p02/l01/n1"); err == nil {
 		t.Error("load_fails loaded")
 	}
-	if _, err := load(t, dir, "p03/l01/n1").Judge(t.Context(), "A", encoded("D")); !errors.Is(err, ErrCrashed) {
+	if _, err := load(t, dir, "p03/l01/n1").Judge(t.Context(), "A", NewFrame(encoded("D"))); !errors.Is(err, ErrCrashed) {
 		t.Errorf("judge_crashes: %v", err)
 	}
 	m := load(t, dir, node)
-	if _, err := m.Judge(t.Context(), "A", encoded("")); !errors.Is(err, ErrBadInput) {
+	if _, err := m.Judge(t.Context(), "A", NewFrame(encoded(""))); !errors.Is(err, ErrBadInput) {
 		t.Errorf("an empty image: %v", err)
 	}
 	if err := errors.Join(m.Close(), m.Close()); err != nil {
 		t.Error(err)
 	}
-	if _, err := m.Judge(t.Context(), "A", encoded("D")); !errors.Is(err, ErrCrashed) {
+	if _, err := m.Judge(t.Context(), "A", NewFrame(encoded("D"))); !errors.Is(err, ErrCrashed) {
 		t.Errorf("after Close: %v", err)
 	}
 }
@@ -108,7 +108,7 @@ func TestLoadKillsItsProcess(t *testing.T) {
 func TestDelaysAreKeptAndCanBeCutShort(t *testing.T) {
 	start := time.Now()
 	m := load(t, folder(t, `{"runtime": "sim", "load_ms": 50, "judge_ms": 30}`), node)
-	if _, err := m.Judge(t.Context(), "A", encoded("D")); err != nil || time.Since(start) < 80*time.Millisecond {
+	if _, err := m.Judge(t.Context(), "A", NewFrame(encoded("D"))); err != nil || time.Since(start) < 80*time.Millisecond {
 		t.Errorf("took %v: %v", time.Since(start), err)
 	}
 	slow := load(t, folder(t, `{"runtime": "sim", "judge_ms": 86400000}`), node)
@@ -117,7 +117,7 @@ func TestDelaysAreKeptAndCanBeCutShort(t *testing.T) {
 	if _, err := Load(ctx, folder(t, `{"runtime": "sim", "load_ms": 86400000}`), node); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("a hung load: %v", err)
 	}
-	if _, err := slow.Judge(ctx, "A", encoded("D")); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := slow.Judge(ctx, "A", NewFrame(encoded("D"))); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("a hung verdict: %v", err)
 	}
 }
@@ -254,7 +254,7 @@ func BenchmarkJudgeDuringLoad(b *testing.B) {
 		for len(done) == 0 {
 			due := time.Now().Add(time.Millisecond)
 			time.Sleep(time.Millisecond)
-			_, _ = serving.Judge(b.Context(), "A", oip.Tensor{Data: make([]byte, 150e3)})
+			_, _ = serving.Judge(b.Context(), "A", NewFrame(oip.Tensor{Data: make([]byte, 150e3)}))
 			worst = max(worst, time.Since(due))
 		}
 		if err := <-done; err != nil {

@@ -49,17 +49,25 @@ func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID) (Model, er
 	return nil, errors.Join(err, m.Close())
 }
 
-func (m *simModel) Judge(ctx context.Context, part string, image oip.Tensor) (bool, error) {
+func (m *simModel) Judge(ctx context.Context, part string, frame *Frame) (Result, error) {
+	image := frame.inputs[0]
 	if m.closed.Load() || m.judgeCrashes {
-		return false, ErrCrashed
+		return Result{}, ErrCrashed
 	}
 	if len(image.Data) == 0 {
-		return false, fmt.Errorf("%w: the image is empty", ErrBadInput)
+		return Result{}, fmt.Errorf("%w: the image is empty", ErrBadInput)
 	}
 	if m.JudgeMS > 0 && !clock.Sleep(ctx, time.Duration(m.JudgeMS)*time.Millisecond) {
-		return false, ctx.Err()
+		return Result{}, ctx.Err()
 	}
-	return m.rejects(part, image.Data[0] == 'D'), nil
+	if m.rejects(part, image.Data[0] == 'D') {
+		return Result{Reject: true, Score: 1}, nil
+	}
+	return Result{}, nil
+}
+
+func (m *simModel) Tensors() (inputs, outputs []oip.Tensor) {
+	return []oip.Tensor{{Name: "image", Datatype: "BYTES", Shape: []int64{1}}}, nil
 }
 
 func (m *simModel) Wait() error { return nil }

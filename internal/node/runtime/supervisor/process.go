@@ -39,9 +39,9 @@ type Process struct {
 	killed error
 }
 
-// Start runs the program in a model's folder, and returns once it has loaded the model.
-func Start(ctx context.Context, program, dir string, order runner.Load) (*Process, error) {
-	order.Protocol = runner.Protocol
+// Start runs the program in a folder, sends it the order as JSON, and returns once it has answered: a runner has then
+// loaded its model. The program inherits the files, as the descriptors after its socket.
+func Start(ctx context.Context, program, dir string, order any, files ...*os.File) (*Process, error) {
 	message, err := json.Marshal(order)
 	if err != nil {
 		return nil, err
@@ -49,7 +49,7 @@ func Start(ctx context.Context, program, dir string, order runner.Load) (*Proces
 	p := &Process{cmd: exec.Command(program), gone: make(chan struct{}), output: lastWords{runner: filepath.Base(program)}}
 	p.cmd.Dir, p.cmd.Stdout, p.cmd.Stderr = dir, &p.output, &p.output
 	p.cmd.SysProcAttr, p.cmd.WaitDelay = childAttributes(), 100*time.Millisecond
-	if err := p.start(); err != nil {
+	if err := p.start(files); err != nil {
 		return nil, fmt.Errorf("start %s: %w", program, err)
 	}
 	if _, err := p.exchange(ctx, message); err != nil {
@@ -58,7 +58,7 @@ func Start(ctx context.Context, program, dir string, order runner.Load) (*Proces
 	return p, nil
 }
 
-func (p *Process) start() error {
+func (p *Process) start(files []*os.File) error {
 	ours, theirs, err := socketPair()
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ func (p *Process) start() error {
 	if p.socket, err = net.FileConn(ours); err != nil {
 		return err
 	}
-	p.cmd.ExtraFiles = []*os.File{theirs}
+	p.cmd.ExtraFiles = append([]*os.File{theirs}, files...)
 	started := make(chan error)
 	go func() {
 		// The kernel kills the child when the thread that started it ends, so that thread is kept for as long.
@@ -99,30 +99,30 @@ func socketPair() (ours, theirs *os.File, err error) {
 }
 
 // WarmUp runs the model without watching for a hang, since a first run may take any time.
-func (p *Process) WarmUp(ctx context.Context, input []byte) ([]float32, error) {
+func (p *Process) WarmUp(ctx context.Context, input ...[]byte) ([]byte, error) {
 	began := time.Now()
 	defer func() { p.usual = time.Since(began) }()
-	return p.exchange(ctx, input)
+	return p.exchange(ctx, input...)
 }
 
-// Run runs the model. After any error but a Refusal, the process is dead or dying.
-func (p *Process) Run(ctx context.Context, input []byte) ([]float32, error) {
+// Run sends the input as one frame, and returns the body of the reply. After any error but a Refusal, the process is dead or dying.
+func (p *Process) Run(ctx context.Context, input ...[]byte) ([]byte, error) {
 	began := time.Now()
 	stop := p.watchForHang(patience(p.usual))
-	values, err := p.exchange(ctx, input)
+	reply, err := p.exchange(ctx, input...)
 	stop()
 	p.usual = max(time.Since(began), p.usual-p.usual/16)
-	return values, err
+	return reply, err
 }
 
-func (p *Process) exchange(ctx context.Context, message []byte) (values []float32, err error) {
+func (p *Process) exchange(ctx context.Context, message ...[]byte) (reply []byte, err error) {
 	// An answer that nobody reads would be taken for that of the next part.
 	defer context.AfterFunc(ctx, func() { p.kill(ctx.Err()) })()
-	if err = runner.WriteFrame(p.socket, message); err == nil {
-		values, err = runner.ReadReply(p.socket)
+	if err = runner.WriteFrame(p.socket, message...); err == nil {
+		reply, err = runner.ReadReply(p.socket)
 	}
 	if _, refused := errors.AsType[runner.Refusal](err); err == nil || refused {
-		return values, err
+		return reply, err
 	}
 	if _, broken := errors.AsType[*net.OpError](err); p.cause() == nil && (broken || errors.Is(err, io.EOF)) {
 		// It is on its way out, and how it ends says more than the socket does.
