@@ -4,13 +4,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
-const blockFormat = 1
+// blockFormat 2 added the score and the flags from flagUnscored on.
+const blockFormat = 2
 
 // MaxBlock is the most records in a block.
 const MaxBlock = 512
@@ -40,6 +42,11 @@ const (
 	flagReinspect
 	flagLate
 	flagFailed
+	flagUnscored // no score follows the id
+	flagSkipped
+	flagIncumbentLate
+	flagIncumbentFailed
+	flagWeight // the weight ends the record
 )
 
 // setting is what seldom changes from one record to the next.
@@ -56,8 +63,17 @@ func flag(bit uint64, set bool) uint64 {
 	return 0
 }
 
+func (r *Record) flags() uint64 {
+	return flag(flagReject, r.Reject) | flag(flagUnscored, !r.Scored) |
+		flag(flagOther, r.Other != "") | flag(flagOtherReject, r.OtherReject) | flag(flagSkipped, r.Skipped) |
+		flag(flagCandidateGave, r.Candidate == VerdictSide) | flag(flagCandidateOther, r.Candidate == OtherSide) |
+		flag(flagLate, r.Late) | flag(flagIncumbentLate, r.IncumbentLate) |
+		flag(flagFailed, r.Failed) | flag(flagIncumbentFailed, r.IncumbentFailed) |
+		flag(flagReinspect, r.Reinspect) | flag(flagWeight, r.Weight != 0)
+}
+
 // EncodeBlock returns the form in which records are stored and shipped. Times are differences and ids omit the start
-// that they share with the one before, so a record with a serial number takes about six bytes.
+// that they share with the one before, so a record with a serial number takes about ten bytes.
 func EncodeBlock(h Header, records []Record) []byte {
 	buf := make([]byte, 0, 64+8*len(records))
 	buf = appendText(append(buf, blockFormat), string(h.Node))
@@ -71,9 +87,7 @@ func EncodeBlock(h Header, records []Record) []byte {
 		if r.Other == "" {
 			c.other = last.other
 		}
-		buf = appendNumbers(buf, flag(flagReject, r.Reject)|flag(flagOther, r.Other != "")|flag(flagOtherReject, r.OtherReject)|
-			flag(flagCandidateGave, r.Candidate == VerdictSide)|flag(flagCandidateOther, r.Candidate == OtherSide)|
-			flag(flagContext, c != last)|flag(flagReinspect, r.Reinspect)|flag(flagLate, r.Late)|flag(flagFailed, r.Failed))
+		buf = appendNumbers(buf, r.flags()|flag(flagContext, c != last))
 		if c != last {
 			buf = appendNumbers(buf, uint64(c.epoch), uint64(c.rollout), uint64(c.wave))
 			buf = appendText(appendText(buf, string(c.version)), string(c.other))
@@ -85,6 +99,12 @@ func EncodeBlock(h Header, records []Record) []byte {
 			shared++
 		}
 		buf = appendText(appendNumbers(buf, uint64(shared)), next[shared:])
+		if r.Scored {
+			buf = binary.LittleEndian.AppendUint32(buf, math.Float32bits(r.Score))
+		}
+		if r.Weight != 0 {
+			buf = appendNumbers(buf, uint64(r.Weight))
+		}
 		last, id, at = c, next, r.Time.UnixMilli()
 	}
 	return buf
@@ -103,8 +123,9 @@ var errMalformed = errors.New("a block of part records is malformed")
 
 // reader takes values from the start of buf. After a fault it returns zeros.
 type reader struct {
-	buf []byte
-	err error
+	buf    []byte
+	err    error
+	format uint64
 }
 
 func (r *reader) number() uint64 {
@@ -133,6 +154,16 @@ func (r *reader) bytes() []byte {
 	return text
 }
 
+func (r *reader) score() float32 {
+	if len(r.buf) < 4 {
+		r.fail()
+		return 0
+	}
+	score := math.Float32frombits(binary.LittleEndian.Uint32(r.buf))
+	r.buf = r.buf[4:]
+	return score
+}
+
 func (r *reader) fail() {
 	if r.buf = nil; r.err == nil {
 		r.err = errMalformed
@@ -140,8 +171,9 @@ func (r *reader) fail() {
 }
 
 func (r *reader) header() Header {
-	if format := r.number(); format > blockFormat {
-		r.buf, r.err = nil, fmt.Errorf("part records have format %d, and this release reads only %d: run a newer kestrel", format, blockFormat)
+	r.format = r.number()
+	if r.format > blockFormat {
+		r.buf, r.err = nil, fmt.Errorf("part records have format %d, and this release reads only %d: run a newer kestrel", r.format, blockFormat)
 	}
 	return Header{
 		Node: fleet.NodeID(r.bytes()), Boot: r.number(), Seq: r.number(), Previous: r.number(), Last: r.number() == 1,
@@ -177,6 +209,9 @@ func (d *Decoder) Decode(block []byte) (Header, []Record, error) {
 	at := h.Sealed.UnixMilli()
 	for ; count > 0 && r.err == nil; count-- {
 		flags := r.number()
+		if r.format < 2 {
+			flags |= flagUnscored
+		}
 		if flags&flagContext != 0 {
 			c = setting{
 				epoch: plan.Epoch(r.number()), rollout: plan.Epoch(r.number()), wave: int(r.number()),
@@ -192,7 +227,14 @@ func (d *Decoder) Decode(block []byte) (Header, []Record, error) {
 		start := len(d.ids)
 		d.ids = append(append(d.ids, id[:shared]...), rest...)
 		id, d.ends = d.ids[start:], append(d.ends, len(d.ids))
-		d.records = append(d.records, c.record(flags, at))
+		record := c.record(flags, at)
+		if record.Scored {
+			record.Score = r.score()
+		}
+		if flags&flagWeight != 0 {
+			record.Weight = uint32(r.number())
+		}
+		d.records = append(d.records, record)
 	}
 	if r.err != nil {
 		return h, nil, r.err
@@ -209,6 +251,8 @@ func (c *setting) record(flags uint64, unixMilli int64) Record {
 		Time: time.UnixMilli(unixMilli), Epoch: c.epoch, Version: c.version, Rollout: c.rollout, Wave: c.wave,
 		Reject: flags&flagReject != 0, OtherReject: flags&flagOtherReject != 0,
 		Late: flags&flagLate != 0, Failed: flags&flagFailed != 0, Reinspect: flags&flagReinspect != 0,
+		IncumbentLate: flags&flagIncumbentLate != 0, IncumbentFailed: flags&flagIncumbentFailed != 0,
+		Scored: flags&flagUnscored == 0, Skipped: flags&flagSkipped != 0,
 	}
 	if flags&flagOther != 0 {
 		r.Other = c.other

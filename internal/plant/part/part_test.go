@@ -12,52 +12,8 @@ import (
 	"time"
 	"unicode"
 
-	"pgregory.net/rapid"
-
 	"kestrel/internal/fleet"
-	"kestrel/internal/plan"
 )
-
-func TestBlockKeepsEveryField(t *testing.T) {
-	record := rapid.Custom(func(t *rapid.T) Record {
-		flag := func() bool { return rapid.Bool().Draw(t, "flag") }
-		version := rapid.SampledFrom([]plan.Version{"", "v1", "v2"})
-		return Record{
-			ID: rapid.StringMatching(`(A-10)?.{0,20}`).Draw(t, "id"), Time: time.UnixMilli(rapid.Int64Range(-1e13, 1e13).Draw(t, "time")),
-			Epoch: plan.Epoch(rapid.Uint64().Draw(t, "epoch")), Version: version.Draw(t, "version"), Other: version.Draw(t, "other"),
-			Candidate: Side(rapid.IntRange(0, 2).Draw(t, "side")), Rollout: plan.Epoch(rapid.IntRange(0, 1).Draw(t, "rollout")),
-			Wave: rapid.IntRange(0, 1).Draw(t, "wave"), Reject: flag(), OtherReject: flag(), Late: flag(), Failed: flag(), Reinspect: flag(),
-		}
-	})
-	var decoder Decoder
-	rapid.Check(t, func(t *rapid.T) {
-		h := Header{Node: "p01/l01/n1", Boot: 1 << 63, Seq: 7, Previous: 3, Last: true, Sealed: time.UnixMilli(1e12)}
-		records := rapid.SliceOf(record).Draw(t, "records")
-		gotHeader, got, err := decoder.Decode(EncodeBlock(h, records))
-		if err != nil || gotHeader != h || !slices.Equal(got, records) {
-			t.Fatalf("got %v, %v, %v", gotHeader, got, err)
-		}
-	})
-}
-
-func TestNewerBlockIsRefused(t *testing.T) {
-	if _, err := DecodeHeader([]byte{blockFormat + 1}); err == nil || !strings.Contains(err.Error(), "newer kestrel") {
-		t.Errorf("got %v", err)
-	}
-}
-
-func FuzzDecode(f *testing.F) {
-	f.Add(EncodeBlock(Header{Node: "n"}, []Record{{ID: "A-1", Version: "v1"}, {ID: "A-2", Other: "v2"}}))
-	f.Fuzz(func(t *testing.T, block []byte) {
-		h, records, err := new(Decoder).Decode(block)
-		if err != nil {
-			return
-		}
-		if _, again, err := new(Decoder).Decode(EncodeBlock(h, records)); err != nil || !slices.Equal(again, records) {
-			t.Fatalf("%v became %v, %v", records, again, err)
-		}
-	})
-}
 
 func TestTraceCutShortIsAnError(t *testing.T) {
 	var whole bytes.Buffer

@@ -34,21 +34,35 @@ type Record struct {
 	// Version stamped the verdict, and Reject is that verdict.
 	Version plan.Version
 	Reject  bool
-	// Other gave the second opinion OtherReject. It is empty if there was none, unless Failed is set.
+	// Score is the number that Version held against its threshold. Scored is false if there is none: no version gave a
+	// verdict, or the record is older than format 2.
+	Score  float32
+	Scored bool
+	// Other is the version whose second opinion was due, if any. OtherReject is that opinion, if HasSecond.
 	Other       plan.Version
 	OtherReject bool
+	// Skipped says that Other was not asked, because the node had no time for it. The choice did not depend on the part.
+	Skipped bool
 	// Candidate says which version is on trial. After promotion it is the newer of the two.
 	Candidate Side
 	// Rollout (the candidate's plan.Release.Since) and Wave are zero outside a rollout.
 	Rollout plan.Epoch
 	Wave    int
-	// Late marks a part that the candidate scored after the deadline.
-	Late bool
+	// Late marks a part that the candidate scored after the deadline, and IncumbentLate one that the version not on
+	// trial did. Both count from the part's arrival, so where both versions scored it, they met the same load.
+	// If no candidate saw the part, the incumbent is Version.
+	Late, IncumbentLate bool
 	// Failed marks a part that the candidate failed to score. The candidate is then Other, with no opinion;
 	// Version is empty if no other version gave a verdict either.
 	Failed bool
+	// IncumbentFailed marks a part that the version not on trial was asked for and failed to score. Together with
+	// Failed it points at the frame, and not at a model.
+	IncumbentFailed bool
 	// Reinspect is the flag that the verdict carried.
 	Reinspect bool
+	// Weight is set on a disagreement while they are too many to mark them all. Each was then marked Reinspect with a
+	// chance of 1 in Weight, so a marked one stands for that many. Zero means that no sample was drawn.
+	Weight uint32
 }
 
 // CandidateVersion returns the version on trial, or "".
@@ -63,4 +77,6 @@ func (r *Record) CandidateVersion() plan.Version {
 }
 
 // HasSecond reports whether a second version gave its opinion.
-func (r *Record) HasSecond() bool { return r.Other != "" && !r.Failed }
+func (r *Record) HasSecond() bool {
+	return r.Other != "" && !r.Skipped && !r.Failed && !r.IncumbentFailed
+}
