@@ -19,12 +19,21 @@ const (
 	MaxBatchBytes = 32 << 20
 )
 
+// MaxClass is the longest name of a class of defect, in bytes.
+const MaxClass = 64
+
 // Label is what a re-inspection or an audit found of one part.
 type Label struct {
 	Part string `json:"part"`
 	// Line is the line's name within its plant, such as "l01". Its full name, "p01/l01", will do too.
 	Line      string `json:"line"`
 	Defective bool   `json:"defective"`
+	// Class is the kind of defect, by one of the names in the fleet file. Only a defective part has one.
+	Class string `json:"class,omitempty"`
+	// Correction replaces the part's label. Without it the first label stands.
+	Correction bool `json:"correction,omitempty"`
+	// SecondLook marks another inspector's finding, made without knowing the verdict or the first label.
+	SecondLook bool `json:"second_look,omitempty"`
 	// Judged is when the part got its verdict, by the node's clock. It tells apart the parts that share an id.
 	Judged time.Time `json:"judged,omitzero"`
 	// Received is when a site agent first took the label, in Unix milliseconds.
@@ -34,7 +43,7 @@ type Label struct {
 // Check reports whether the label names a part and a line. It does not know which lines exist.
 func (l Label) Check() error {
 	switch {
-	case l.Part == "":
+	case NormalID(l.Part) == "":
 		return errors.New("the part id is missing")
 	case len(l.Part) > MaxID:
 		return fmt.Errorf("the part id has %d bytes, and the limit is %d", len(l.Part), MaxID)
@@ -42,6 +51,12 @@ func (l Label) Check() error {
 		return fmt.Errorf("the part id %q is not UTF-8 text", l.Part)
 	case l.Line == "":
 		return errors.New("the production line is missing")
+	case len(l.Class) > MaxClass:
+		return fmt.Errorf("the class has %d bytes, and the limit is %d", len(l.Class), MaxClass)
+	case l.Class != "" && !l.Defective:
+		return fmt.Errorf("a good part cannot have the class of defect %q", l.Class)
+	case l.Correction && l.SecondLook:
+		return errors.New("a label is a correction or a second look, not both")
 	case !l.Judged.IsZero() && (l.Judged.Unix() < 0 || l.Judged.Year() > 9000):
 		return fmt.Errorf("no part can have been judged in the year %d", l.Judged.Year())
 	}
@@ -60,9 +75,16 @@ type Saved struct {
 	Saved int `json:"saved"`
 	// Contradicted counts the labels that were ignored, because the part's first label says the opposite.
 	Contradicted int `json:"contradicted,omitempty"`
+	// Unmatched counts the saved labels that fit no part so far. Each counts if its part's record comes later.
+	// UnmatchedLabels has the places in the batch of the first MaxUnmatched of them, counted from 1.
+	Unmatched       int   `json:"unmatched,omitempty"`
+	UnmatchedLabels []int `json:"unmatched_labels,omitempty"`
 	// Refused is only for a Partial batch.
 	Refused []Refusal `json:"refused,omitempty"`
 }
+
+// MaxUnmatched is how many of a batch's labels that fit no part are named in the answer.
+const MaxUnmatched = 10
 
 // Refusal names a label whose part is in doubt.
 type Refusal struct {

@@ -68,7 +68,7 @@ func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, labels []part.Lab
 		return saved, err
 	}
 	err = l.withTurn(ctx, func() (err error) {
-		if labels, saved.Refused, err = l.place(labels, behind); err != nil {
+		if labels, err = l.place(labels, behind, &saved); err != nil {
 			return err
 		}
 		if saved.Contradicted, err = l.correct(labels); err != nil {
@@ -114,7 +114,9 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 	if err := json.Unmarshal(raw, &in); err != nil {
 		return part.Label{}, plainly(err)
 	}
-	if err := in.Check(); err != nil {
+	label := in.Label
+	label.Defective = in.Defective == nil || *in.Defective
+	if err := label.Check(); err != nil {
 		return part.Label{}, err
 	}
 	if in.Defective == nil {
@@ -124,7 +126,8 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 	if line == "" {
 		return part.Label{}, fmt.Errorf("plant %s has no line %.80q", p.Plant, in.Line)
 	}
-	return part.Label{Part: in.Part, Line: line, Defective: *in.Defective, Judged: in.Judged.UTC()}, nil
+	label.Line, label.Judged = line, label.Judged.UTC()
+	return label, nil
 }
 
 // findLine returns the short name of the line that a name means, or "". Case matters only if it must.

@@ -41,21 +41,27 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, labels []part.Label)
 
 // place returns the labels whose parts are not in doubt, and refusals for the others. Each gets its part's time
 // if that is known, so that the other agent and a rebuilt index choose the same part. It needs the turn.
-func (l *Ledger) place(labels []part.Label, behind map[fleet.LineID]bool) (placed []part.Label, refused []part.Refusal, err error) {
+func (l *Ledger) place(labels []part.Label, behind map[fleet.LineID]bool, saved *part.Saved) (placed []part.Label, err error) {
 	err = l.index.view(func(f *finder) {
 		for i, label := range labels {
 			e, doubt := l.partOf(f, label, behind[l.lineOf(label)])
 			if doubt != "" {
-				refused = append(refused, part.Refusal{Label: i + 1, Why: fmt.Sprintf("the id %.80q on line %s %s", label.Part, label.Line, doubt)})
+				saved.Refused = append(saved.Refused, part.Refusal{Label: i + 1, Why: fmt.Sprintf("the id %.80q on line %s %s", label.Part, label.Line, doubt)})
 				continue
 			}
 			if e.seen && label.Judged.IsZero() {
 				label.Judged = e.judgedAt()
 			}
+			if !e.seen {
+				saved.Unmatched++
+			}
+			if !e.seen && saved.Unmatched <= part.MaxUnmatched {
+				saved.UnmatchedLabels = append(saved.UnmatchedLabels, i+1)
+			}
 			placed = append(placed, label)
 		}
 	})
-	return placed, refused, err
+	return placed, err
 }
 
 // partOf returns a label's part, or says in words that follow the id why it cannot tell.
