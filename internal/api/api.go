@@ -22,6 +22,8 @@ const (
 const (
 	// MaxBody is the size of the largest JSON request.
 	MaxBody = 16 << 20
+	// MaxValues is the most names, values and brackets in one. It leaves room to name every machine of the largest fleet.
+	MaxValues = 200_000
 	// MaxPage is the most history entries in one answer.
 	MaxPage = 1000
 	// Patience is the longest that a replica works on a JSON request.

@@ -51,6 +51,7 @@ type server struct {
 	applicants chan waiting
 	renewals   renewals
 	copies     singleflight.Group
+	bodies     bodies
 
 	mu     sync.Mutex
 	tenure *tenure

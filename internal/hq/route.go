@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -71,7 +70,7 @@ func (s *server) route(w http.ResponseWriter, r *http.Request, a access, next ht
 	case a.local:
 		s.routeLocal(w, r, a, next)
 	default:
-		s.routeToLeader(w, r, a, next)
+		s.bodies.serve(w, r, func(body []byte) { s.routeToLeader(w, r, body, a, next) })
 	}
 }
 
@@ -88,20 +87,12 @@ func (s *server) routeLocal(w http.ResponseWriter, r *http.Request, a access, ne
 	s.admit(w, r, a, c, next)
 }
 
-func (s *server) routeToLeader(w http.ResponseWriter, r *http.Request, a access, next http.HandlerFunc) {
-	body, err := io.ReadAll(patientReader{http.MaxBytesReader(w, r.Body, api.MaxBody), http.NewResponseController(w)})
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		rpc.WriteError(w, rpc.Errorf(http.StatusRequestEntityTooLarge, "the request is larger than the limit of %d MiB", api.MaxBody>>20))
-		return
-	} else if err != nil {
-		rpc.WriteError(w, rpc.Errorf(http.StatusBadRequest, "read the request: %v", err))
-		return
-	}
+func (s *server) routeToLeader(w http.ResponseWriter, r *http.Request, body []byte, a access, next http.HandlerFunc) {
 	c := caller{call: sha256.Sum256(fmt.Appendf(nil, "%s %s %s %s", pki.BearerToken(r.Header), r.Method, r.RequestURI, body))}
 	serve := func(ctx context.Context, w http.ResponseWriter) {
 		again := r.WithContext(ctx)
 		again.Body = io.NopCloser(bytes.NewReader(body))
-		s.admit(w, again, a, c, next)
+		s.bodies.parse(body, func() { s.admit(w, again, a, c, next) })
 	}
 	answer, lost := s.findLeader(r, body, c.call.String()+r.Header.Get(api.HeaderRequestID), a, serve)
 	switch {

@@ -110,6 +110,9 @@ func parseDocument(name, text string) (body ast.Node, err error) {
 			err = whole.Errorf("this is not valid YAML")
 		}
 	}()
+	if countTokens(text) > maxTokens {
+		return nil, whole.Errorf("the file holds more than the limit of %d words and marks", maxTokens)
+	}
 	tokens := lexer.Tokenize(text)
 	if err := checkLimits(name, tokens); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package yamlfile
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -137,5 +138,18 @@ func TestOrdinaryStylesLeaveNoValueEmpty(t *testing.T) {
 	item := "- id: p\n  lines:\n  - {id: l, nodes: [a, b, {id: c,}], more: {}}\n  site: # comment\n    cap: 1\n  other:\n    - c\n-\n  id: q\n"
 	if _, err := Parse("f.yaml", []byte(strings.Repeat(item, 2000))); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestTooManyTokensAreRefusedBeforeTheyAreParsed(t *testing.T) {
+	for _, item := range []string{"a,", "- a\n", `"",`, "[],", "#\n"} {
+		text := []byte(strings.Repeat(item, MaxSize/len(item)))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := Parse("f.yaml", text)
+		runtime.ReadMemStats(&after)
+		if spent := after.TotalAlloc - before.TotalAlloc; err == nil || !strings.Contains(err.Error(), "words and marks") || spent > 20*MaxSize {
+			t.Errorf("a file of %q cost %d MB, and gave %v", item, spent>>20, err)
+		}
 	}
 }

@@ -2,6 +2,31 @@ package yamlfile
 
 import "github.com/goccy/go-yaml/token"
 
+// maxTokens bounds the parser's memory, which is about 300 bytes a token. The largest fleet needs 14 for each of its nodes.
+const maxTokens = 1_500_000
+
+// countTokens returns about the most tokens that the text can hold. It takes no memory, so it can run before the parser.
+func countTokens(text string) int {
+	count, quotes, inWord := 0, 0, false
+	for i := range len(text) {
+		switch c := text[i]; c {
+		case ' ', '\t', '\n', '\r':
+			inWord = false
+		case ',', ':', '[', ']', '{', '}':
+			count++
+			inWord = false
+		case '"', '\'':
+			quotes++
+		default:
+			if !inWord {
+				count++
+			}
+			inWord = true
+		}
+	}
+	return count + quotes/2
+}
+
 // The parser spends quadratic time on each of these.
 const (
 	maxDepth = 32
