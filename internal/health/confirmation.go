@@ -21,8 +21,10 @@ type Confirmation struct {
 	Locals plan.Locals `json:"locals,omitempty"`
 	// Gap is the least time that HQ wants between an agent's exchanges, however much changes in the plant.
 	Gap time.Duration `json:"gap,omitempty"`
-	// WantPlan asks for the agent's newest plan, which an HQ restored from a backup must merge before it issues another.
+	// WantPlan asks for the agent's newest plan, which is not in HQ's history. HQ must merge it before it issues another.
 	WantPlan bool `json:"want_plan,omitempty"`
+	// Withdrawn lists every version that HQ has rolled back, while it can give the plant no plan.
+	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
 	// Witness is what HQ remembers of the plant's ledgers.
 	Witness Witness `json:"witness,omitzero"`
 }

@@ -4,6 +4,7 @@ package plan
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 )
@@ -23,6 +24,8 @@ type Plan struct {
 	Settings fleet.Settings `json:"settings"`
 	Site     fleet.Site     `json:"site"`
 	Lines    []Line         `json:"lines"`
+	// History shows which of HQ's histories the plan belongs to.
+	History History `json:"history,omitempty"`
 	// Models has an entry for every candidate, good and prefetched version.
 	Models map[Version]Model `json:"models"`
 	// Rollouts has an entry for every rollout with a candidate on one of the lines.
@@ -36,6 +39,8 @@ type Plan struct {
 	Stopgaps []Version `json:"stopgaps,omitempty"`
 	// Tokens are the plant's own tokens that are in force.
 	Tokens []Token `json:"tokens,omitempty"`
+	// Joins are the join tokens with which the plant's agents may admit a spare node.
+	Joins []Join `json:"joins,omitempty"`
 	// Revoked lists the keys of the plant's machines that have been revoked.
 	Revoked []KeyID `json:"revoked,omitempty"`
 	// Key is the number of the key that signs the plan. It starts at zero, and each rotation raises it.
@@ -91,14 +96,21 @@ type Token struct {
 	Hash Digest `json:"hash"`
 }
 
+// Join is the hash of a join token for nodes, and when it ends.
+type Join struct {
+	Hash    Digest    `json:"hash"`
+	Expires time.Time `json:"expires"`
+}
+
 // Role is what a token's holder may do.
 type Role string
 
-// The first three roles are for HQ's API, and the others for one plant's.
+// The first four roles are for HQ's API, and the others for one plant's.
 const (
 	Viewer        Role = "viewer"
 	Operator      Role = "operator"
 	Admin         Role = "admin"
+	Backup        Role = "backup"
 	Labels        Role = "labels"
 	PlantOperator Role = "plant-operator"
 	Metrics       Role = "metrics"

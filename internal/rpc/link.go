@@ -16,6 +16,8 @@ const (
 // PlanRequest asks for the plant's plan once its epoch exceeds After.
 type PlanRequest struct {
 	After plan.Epoch `json:"after"`
+	// Holds is the place of the agent's plan. A replica that does not know that plan gives no other.
+	Holds plan.Point `json:"holds,omitzero"`
 }
 
 // PlanAnswer has no plan if none came within MaxHold.

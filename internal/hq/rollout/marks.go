@@ -1,0 +1,87 @@
+package rollout
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// markOf must never change, or every plan that plants hold would seem to be from another history.
+func markOf(e *api.Entry) plan.Mark {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %q %q %q", e.Seq, e.Epoch, e.Time.UnixNano(), e.By, e.Request, e.Summary))
+	return max(1, plan.Mark(binary.BigEndian.Uint32(sum[:])))
+}
+
+// opening returns the index in the history of the change that began the epoch, or else that of the first later one.
+func (s *State) opening(epoch plan.Epoch) (i int, found bool) {
+	return slices.BinarySearchFunc(s.History, epoch, func(e *api.Entry, epoch plan.Epoch) int { return cmp.Compare(e.Epoch, epoch) })
+}
+
+// pointsFrom yields the points of the history that are no later than the epoch, newest first.
+func (s *State) pointsFrom(epoch plan.Epoch) func(yield func(plan.Point) bool) {
+	return func(yield func(plan.Point) bool) {
+		for i, _ := s.opening(epoch + 1); i > 0; {
+			i, _ = s.opening(s.History[i-1].Epoch)
+			if e := s.History[i]; !yield(plan.Point{Epoch: e.Epoch, Mark: markOf(e)}) {
+				return
+			}
+		}
+	}
+}
+
+// planHistory returns the marks that the plans of this epoch carry.
+func (s *State) planHistory() (h plan.History) {
+	count := 0
+	for point := range s.pointsFrom(s.Epoch) {
+		h = h.With(point.Mark)
+		if count++; count == plan.HistoryLength {
+			break
+		}
+	}
+	return h
+}
+
+// Knows reports whether HQ has all that a plant's plan at the point can tell it: the plan is from HQ's own history, or
+// HQ has merged it or a later one. HQ gives a plant no plan until that is so, since it may be HQ that is behind.
+func (s *State) Knows(plant fleet.PlantID, at plan.Point) bool {
+	if at.Epoch == 0 || s.Recovery != nil && at.Epoch <= s.Recovery.Merged[plant] {
+		return true
+	}
+	i, found := s.opening(at.Epoch)
+	return found && (at.Mark == 0 || at.Mark == markOf(s.History[i]))
+}
+
+// parting returns the last epoch that the plan's history shares with HQ's. If the plan's marks do not reach back that
+// far, it returns the latest that could be shared. That errs towards ending tokens and rollouts, not keeping them.
+func (s *State) parting(p *plan.Plan) plan.Epoch {
+	marks := slices.Collect(p.History.Marks())
+	for point := range s.pointsFrom(p.Epoch) {
+		if slices.Contains(marks, point.Mark) {
+			return point.Epoch
+		}
+	}
+	for point := range s.pointsFrom(p.Epoch - min(p.Epoch, plan.Epoch(len(marks)))) {
+		return point.Epoch
+	}
+	return 0
+}
+
+// Head identifies the state's last change, whether or not that began an epoch.
+func (s *State) Head() (seq uint64, mark plan.Mark) {
+	if len(s.History) == 0 {
+		return 0, 0
+	}
+	last := s.History[len(s.History)-1]
+	return last.Seq, markOf(last)
+}
+
+// Continues reports whether the state has every change of the one with the given Head.
+func (s *State) Continues(seq uint64, mark plan.Mark) bool {
+	return seq == 0 || seq <= uint64(len(s.History)) && markOf(s.History[seq-1]) == mark
+}
