@@ -14,10 +14,40 @@ type Local struct {
 	Rollout Epoch `json:"rollout,omitempty"`
 	// Wave is the wave in which a Tripwire went off. It stops binding once the rollout has passed that wave's gate.
 	Wave int `json:"wave,omitempty"`
-	// Line is the line that may stop, or the line whose counts raised the alarm. Empty means the plant as a whole.
+	// Line is the line that may stop, that a Tripwire holds in shadow, or whose counts proved a loss. Empty means the
+	// plant as a whole. A rollback covers the whole plant, whichever line proved it.
 	Line fleet.LineID `json:"line,omitempty"`
+	// Ground is what the counts showed, for a CountsRollback or a Tripwire. Empty means GroundRecall.
+	Ground Ground `json:"ground,omitempty"`
+	// Class is the class of defect that the Ground concerns. Empty means all defects.
+	Class string `json:"class,omitempty"`
 	// Boot is the one boot of one node that a StartNode vouches for.
 	Boot uint64 `json:"boot,omitempty"`
+}
+
+// Ground is the way in which a version was found worse than the one before it.
+type Ground string
+
+// The grounds.
+const (
+	GroundRecall       Ground = "recall"
+	GroundFalseRejects Ground = "false_rejects"
+)
+
+// Finding words the ground, to follow the version's name.
+func (l Local) Finding() string {
+	switch {
+	case l.Ground == GroundFalseRejects:
+		return "rejects more good parts"
+	case l.Class != "":
+		return "has a lower recall of " + l.Class
+	}
+	return "has a lower recall"
+}
+
+// Trips reports whether the decision holds a line in shadow during one wave of one run of a rollout.
+func (l Local) Trips(line fleet.LineID, rollout Epoch, wave int) bool {
+	return l.Kind == Tripwire && l.Rollout == rollout && l.Wave == wave && (l.Line == "" || l.Line == line)
 }
 
 // LocalKind says what a plant decided.
@@ -31,8 +61,11 @@ const (
 	CountsRollback LocalKind = "counts_rollback"
 	// Remembered withdraws a version that some plan withdrew and the one in force does not. HQ rolls back the fleet, unless it has.
 	Remembered LocalKind = "remembered"
-	// Tripwire returns the plant's lines to shadow, because the candidate disagrees too often with the incumbent.
+	// Tripwire returns a line, or all of the plant's, to shadow, because the candidate disagrees too often with the incumbent.
 	Tripwire LocalKind = "tripwire"
+	// Suspension is an HQ replica's word that an operator has asked for a rollback which is not committed yet. Nodes
+	// leave the version if they have another, and return to it if HQ refuses the request.
+	Suspension LocalKind = "suspension"
 	// AllowStop lets the line's nodes leave the version even if that empties the line.
 	AllowStop LocalKind = "allow_stop"
 	// StartNode lets a node serve although not every agent has answered it since it booted.

@@ -41,11 +41,11 @@ func describe(plant fleet.PlantID, l plan.Local) string {
 	case plan.OperatorRollback:
 		return fmt.Sprintf("the operator of %s rolled back %s there", plant, l.Version)
 	case plan.CountsRollback:
-		return fmt.Sprintf("the counts of %s proved that %s has a lower recall than the version before it", where, l.Version)
+		return fmt.Sprintf("the counts of %s proved that %s %s than the version before it", where, l.Version, l.Finding())
 	case plan.Remembered:
 		return fmt.Sprintf("%s remembers a rollback of %s that HQ had lost", plant, l.Version)
 	case plan.Tripwire:
-		return fmt.Sprintf("the tripwire went off on %s in wave %d, so the plant runs the candidate in shadow until labels decide", where, l.Wave)
+		return fmt.Sprintf("the tripwire went off on %s in wave %d, so the candidate runs in shadow there until labels decide", where, l.Wave)
 	case plan.AllowStop:
 		return fmt.Sprintf("the operator of %s allowed %s to stop in order to leave %s", plant, where, l.Version)
 	case plan.StartNode:
@@ -85,9 +85,14 @@ func (c Heard) decide(d *draft) error {
 	return nil
 }
 
-// Tripped reports whether a plant's tripwire holds its lines in shadow during the rollout's current wave.
+// Tripped reports whether a plant's tripwire holds any of its lines in shadow during the rollout's current wave.
 func (s *State) Tripped(r *Rollout, plant fleet.PlantID) bool {
 	return slices.ContainsFunc(s.Locals[plant], func(l plan.Local) bool {
 		return l.Kind == plan.Tripwire && l.Rollout == r.Since && l.Wave == r.Wave()
 	})
+}
+
+// LineTripped reports whether a tripwire holds the line in shadow during the rollout's current wave.
+func (s *State) LineTripped(r *Rollout, line fleet.LineID) bool {
+	return slices.ContainsFunc(s.Locals[line.Plant()], func(l plan.Local) bool { return l.Trips(line, r.Since, r.Wave()) })
 }

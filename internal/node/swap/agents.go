@@ -81,8 +81,6 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 		n.forgetOldStrikes()
 	}
 	n.hearNotice(now, q.Agent, a.Notice)
-	n.retreat(a.View.Retreat)
-	n.hushEnds = max(n.hushEnds, now+min(a.Hush, poll.Window))
 	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()
 	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
 	if confirmed && q.asked >= n.confirm.asked {
@@ -157,3 +155,6 @@ func (n *Node) Sources() []int {
 	}
 	return order
 }
+
+// mayStop reports whether the plant's operator has allowed the line to stop so that this node can leave its version.
+func (n *Node) mayStop() bool { return n.fence().MayStop(n.serving) }

@@ -77,7 +77,7 @@ func (n *Node) leftFor(v plan.Version) bool {
 
 // pursue takes the next step towards the goal, and returns what keeps it from being loaded.
 func (n *Node) pursue(g goal, held func(plan.Digest) bool) health.Cause {
-	if g.why == stranded && n.fence().MayStop(n.serving) {
+	if g.why == stranded && n.mayStop() {
 		n.serving = ""
 	}
 	n.unloadUseless(g)

@@ -40,11 +40,8 @@ type Node struct {
 	changes    uint64
 	saved      Save
 	diskFailed bool
-	// toSave is the snapshot last ordered, and took is when the newest plan came.
-	toSave Save
-	took   time.Duration
-	// hushEnds is when a node that has retreated may speak and save again.
-	hushEnds time.Duration
+	// took is when the newest plan came.
+	took time.Duration
 
 	agents []agent
 	// caughtUp is the epoch at which the booted node learned that its disk hides no newer plan, or zero.
@@ -117,14 +114,10 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	orders := Orders{Duty: n.duty(), Loaded: n.loaded(), Load: n.loadOrder(), Ask: n.turn.ask}
 	orders.Fetch, orders.Keep = n.downloads(goal, held)
 	n.state(goal, cause, orders)
-	// While the rest of the plant is still falling back, what this node has to say or save can wait.
-	if !n.before(n.hushEnds) {
-		n.toSave = Save{Seq: n.changes, Memory: n.memory}
-		if n.synced() || !n.before(n.took+syncPatience) {
-			orders.Seq = n.statement.Report.Seq
-		}
+	if n.synced() || !n.before(n.took+syncPatience) {
+		orders.Seq = n.statement.Report.Seq
 	}
-	orders.Save, orders.Wake = n.toSave, n.wake
+	orders.Save, orders.Wake = Save{Seq: n.changes, Memory: n.memory}, n.wake
 	return orders
 }
 

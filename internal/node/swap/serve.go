@@ -99,16 +99,6 @@ func (n *Node) choose() {
 	}
 }
 
-// retreat switches to an older good version at an agent's word. The way back needs a new confirmation, which the node
-// cannot get for a plan that has been superseded.
-func (n *Node) retreat(v plan.Version) {
-	f := n.fence()
-	if to := f.Place(plan.Release{Version: v}); n.serving != "" && n.isLoaded(v) && f.IsGood(v) && to.Since < f.Place(n.memory.Served).Since {
-		n.serve(to)
-		n.confirm.loaded = nil
-	}
-}
-
 func (n *Node) serve(r plan.Release) {
 	n.serving, n.switched = r.Version, n.now
 	n.turn = turn{nonce: n.turn.nonce}

@@ -123,15 +123,6 @@ func TestNoticeCannotSlipInOtherBytes(t *testing.T) {
 	}
 }
 
-func TestRetreatOnlyGoesBack(t *testing.T) {
-	s := serving(t, twoSlots)
-	s.try("v2")
-	s.hear(poll.Answer{View: poll.View{Retreat: "v1"}}, nil)
-	s.serves("v1")
-	s.hear(poll.Answer{View: poll.View{Retreat: "v2"}}, nil)
-	s.serves("v1") // although the confirmation that started v2 is still young
-}
-
 func TestRetiredNodeGivesNoVerdictUntilItIsListedAgain(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = []fleet.Node{{ID: mate}} })

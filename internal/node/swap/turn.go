@@ -70,7 +70,7 @@ func (n *Node) takeTurn(g goal) health.Cause {
 	if n.notice != nil {
 		line, settings = n.notice.Line, n.notice.Settings
 	}
-	if n.fence().MayStop(n.serving) {
+	if n.mayStop() {
 		settings.MinServing = 0
 	}
 	if !line.CanSwap(fleet.Node{ID: n.id, OneSlot: true}, settings) {

@@ -50,7 +50,7 @@ func (f Fence) Banned(v plan.Version) bool {
 }
 
 // Withdrawn reports whether a plan or the plant itself has withdrawn the version.
-func (f Fence) Withdrawn(v plan.Version) bool { return f.Banned(v) || f.memory.Locals.Withdrawn(v) }
+func (f Fence) Withdrawn(v plan.Version) bool { return f.Banned(v) || f.memory.WithdrawnHere(v) }
 
 // MayStamp is the one rule that guards every verdict: no plan has withdrawn the version, and it is good on the line or
 // is its candidate outside a shadow wave. A local rollback does not count here, because it reaches all of a line's nodes
@@ -61,29 +61,25 @@ func (f Fence) MayStamp(v plan.Version) bool {
 	return listed && !f.Banned(v)
 }
 
-// Good returns the line's good versions that are not withdrawn, newest first.
+// Good returns the line's good versions that are neither withdrawn nor suspended, newest first.
 func (f Fence) Good() []plan.Release {
-	withdrawn := func(r plan.Release) bool { return f.Withdrawn(r.Version) }
-	if !slices.ContainsFunc(f.line.Good, withdrawn) {
+	stopped := func(r plan.Release) bool { return f.Withdrawn(r.Version) || f.Suspended(r.Version) }
+	if !slices.ContainsFunc(f.line.Good, stopped) {
 		return f.line.Good
 	}
-	return slices.DeleteFunc(slices.Clone(f.line.Good), withdrawn)
+	return slices.DeleteFunc(slices.Clone(f.line.Good), stopped)
 }
 
-// IsGood reports whether the version is good on the line and not withdrawn.
-func (f Fence) IsGood(v plan.Version) bool {
-	return slices.ContainsFunc(f.line.Good, is(v)) && !f.Withdrawn(v)
-}
+// IsGood reports whether the version is one of Good.
+func (f Fence) IsGood(v plan.Version) bool { return slices.ContainsFunc(f.Good(), is(v)) }
 
-// Candidate returns the line's candidate unless it is withdrawn. The plant's tripwire puts it in shadow.
+// Candidate returns the line's candidate unless it is withdrawn or suspended. A tripwire puts it in shadow.
 func (f Fence) Candidate() (plan.Candidate, bool) {
-	if f.line.Candidate == nil || f.Withdrawn(f.line.Candidate.Version) {
+	if f.line.Candidate == nil || f.Withdrawn(f.line.Candidate.Version) || f.Suspended(f.line.Candidate.Version) {
 		return plan.Candidate{}, false
 	}
 	c := *f.line.Candidate
-	c.Shadow = c.Shadow || slices.ContainsFunc(f.memory.Locals, func(l plan.Local) bool {
-		return l.Kind == plan.Tripwire && l.Rollout == c.Since && l.Wave == c.Wave
-	})
+	c.Shadow = c.Shadow || f.tripped(c)
 	return c, true
 }
 
@@ -122,11 +118,6 @@ func (f Fence) LastKnownGood(served plan.Release, loaded, held []plan.Version) p
 		return plan.Release{}
 	}
 	return good[0]
-}
-
-// MayStop reports whether the plant's operator has allowed the line to stop in order to leave the version.
-func (f Fence) MayStop(v plan.Version) bool {
-	return slices.Contains(f.memory.Locals, plan.Local{Kind: plan.AllowStop, Line: f.line.ID, Version: v})
 }
 
 // Stock returns the good versions to keep on disk, at most keep of them, newest first. They are the newest one and the

@@ -58,9 +58,6 @@ type View struct {
 	Tenure uint64 `json:"tenure,omitempty"`
 	// Notice is the version that the answer's notice names.
 	Notice plan.Version `json:"notice,omitempty"`
-	// Retreat tells the node to switch to this older version, which it has loaded, because a plan that has yet to reach
-	// it forbids the serving one. Falling back needs no permission, so this waits for no disk and needs no signature.
-	Retreat plan.Version `json:"retreat,omitempty"`
 }
 
 // Answer is an agent's answer to a Poll. It has a Plan or a Notice, never both.
@@ -75,8 +72,6 @@ type Answer struct {
 	Starts    []plan.Version `json:"starts,omitempty"`
 	// Holds lists the versions on the agent's disk.
 	Holds []plan.Version `json:"holds,omitempty"`
-	// Hush asks a node that has retreated to keep quiet for this long, while its agent tells the rest of the plant.
-	Hush time.Duration `json:"hush,omitempty"`
 	// Mates gives a one-slot node the addresses of its line mates.
 	Mates map[fleet.NodeID]string `json:"mates,omitempty"`
 	// Feeders gives, for each large model that the node lacks, the addresses of the nodes to get it from, best first.
