@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel/internal/plant/labelfile"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/prose"
 	"kestrel/internal/rpc"
@@ -21,16 +22,22 @@ import (
 const labelBatch = 5000
 
 func (a *app) plantLabelsCommand() *cobra.Command {
-	var line string
+	options := labelfile.Options{Columns: map[labelfile.Field]string{}}
 	cmd := &cobra.Command{
 		Use:   "labels FILE.csv",
 		Short: "Send the results of re-inspections and audits",
 		Long: `Reads a CSV file with the columns part, line and defective, in any order and among others, and sends it to the
-plant's site agents. Include the parts that were found good. Sending a file again is safe.`,
+plant's site agents. Include the parts that were found good. Sending a file again is safe.
+If two columns could be the part or the result, it sends nothing until a flag names the right one.`,
 		Example: "  kestrel plant labels audit.csv --config p01.yaml",
 		Args:    arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			rows, err := readLabelFile(args[0], line)
+			for _, field := range labelfile.Fields {
+				if flag := cmd.Flag(field.Flag()); flag.Changed {
+					options.Columns[field] = flag.Value.String()
+				}
+			}
+			file, err := readLabelFile(args[0], options)
 			if err != nil {
 				return badInput(err)
 			}
@@ -38,7 +45,7 @@ plant's site agents. Include the parts that were found good. Sending a file agai
 			if err != nil {
 				return err
 			}
-			result, err := sendLabels(cmd.Context(), client, args[0], rows)
+			result, err := sendLabels(cmd.Context(), client, args[0], file)
 			if err != nil {
 				return err
 			}
@@ -51,24 +58,39 @@ plant's site agents. Include the parts that were found good. Sending a file agai
 			return badInput(fmt.Errorf("refused %s, and saved all others: correct the file and send it again", prose.Count(len(result.Refused), "label")))
 		},
 	}
-	cmd.Flags().StringVar(&line, "line", "", "the production line of rows that name none")
+	cmd.Flags().StringVar(&options.Line, "line", "", "the production line of rows that name none")
+	cmd.Flags().BoolVar(&options.Correction, "correction", false, "every row replaces its part's label")
+	cmd.Flags().BoolVar(&options.SecondLook, "second-look", false, "every row is another inspector's second look")
+	cmd.MarkFlagsMutuallyExclusive("correction", "second-look")
+	for _, field := range labelfile.Fields {
+		cmd.Flags().String(field.Flag(), "", fmt.Sprintf("the `name` of the column to read as %q", field))
+	}
 	return cmd
 }
 
-func readLabelFile(path, line string) ([]part.Row, error) {
+func readLabelFile(path string, options labelfile.Options) (*labelfile.File, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return part.ReadLabelCSV(path, file, line)
+	return labelfile.Read(path, file, options)
 }
 
 type labelsResult struct {
-	Saved        int          `json:"saved"`
-	Contradicted int          `json:"contradicted,omitempty"`
-	Defective    int          `json:"defective"`
-	Refused      []refusedRow `json:"refused,omitempty"`
+	Saved        int `json:"saved"`
+	Contradicted int `json:"contradicted,omitempty"`
+	Defective    int `json:"defective"`
+	// Unmatched counts the saved labels that fit no part so far, and UnmatchedRows has the first of them.
+	Unmatched     int                        `json:"unmatched"`
+	UnmatchedRows []unmatchedRow             `json:"unmatched_rows,omitempty"`
+	Columns       map[labelfile.Field]string `json:"columns"`
+	Refused       []refusedRow               `json:"refused,omitempty"`
+}
+
+type unmatchedRow struct {
+	Row  int    `json:"row"`
+	Part string `json:"part"`
 }
 
 type refusedRow struct {
@@ -77,52 +99,84 @@ type refusedRow struct {
 }
 
 func (r labelsResult) write(w io.Writer) {
+	var columns []string
+	for _, field := range labelfile.Fields {
+		if name, ok := r.Columns[field]; ok {
+			columns = append(columns, fmt.Sprintf("%s from %q", field, name))
+		}
+	}
+	fmt.Fprintf(w, "Columns: %s.\n", strings.Join(columns, ", "))
 	fmt.Fprintf(w, "Labels saved: %d (%d defective, %d good).\n", r.Saved, r.Defective, r.Saved-r.Defective)
+	fmt.Fprintf(w, "Labels that fit no part so far: %d.\n", r.Unmatched)
+	for _, row := range r.UnmatchedRows {
+		fmt.Fprintf(w, "  line %d: %q\n", row.Row, row.Part)
+	}
 	if r.Contradicted > 0 {
-		fmt.Fprintf(w, "%d of them contradict a part's first label, which stands.\n", r.Contradicted)
+		fmt.Fprintf(w, "Labels that contradict a part's first label, which stands: %d. To replace it, give --correction.\n", r.Contradicted)
 	}
 }
 
-func sendLabels(ctx context.Context, client *plantClient, path string, rows []part.Row) (result labelsResult, err error) {
-	// Only the agents know the lines. With a row of each in the first batch, a wrong one is refused before any is saved.
-	var firsts, rest []part.Row
-	seen := map[string]bool{}
-	for _, row := range rows {
-		if seen[row.Line] {
-			rest = append(rest, row)
-		} else {
-			firsts, seen[row.Line] = append(firsts, row), true
-		}
-	}
-	for chunk := range slices.Chunk(append(firsts, rest...), labelBatch) {
+func sendLabels(ctx context.Context, client *plantClient, path string, file *labelfile.File) (labelsResult, error) {
+	result := labelsResult{Columns: file.Columns()}
+	var rows []labelfile.Row
+	send := func() error {
 		batch := part.Batch{Partial: true}
-		for _, row := range chunk {
-			if batch.Labels = append(batch.Labels, row.Label); row.Defective {
-				result.Defective++
-			}
+		for _, row := range rows {
+			batch.Labels = append(batch.Labels, row.Label)
 		}
 		var saved part.Saved
 		if err := client.call(ctx, http.MethodPost, part.PathLabels, batch, &saved); err != nil {
-			return result, locateRefusal(err, path, chunk)
+			return locateRefusal(err, path, rows)
 		}
-		result.Saved += saved.Saved
-		result.Contradicted += saved.Contradicted
-		for _, refusal := range saved.Refused {
-			if refusal.Label < 1 || refusal.Label > len(chunk) {
-				return result, outcomeUnknown(fmt.Errorf("a site agent refused label %d of %d", refusal.Label, len(chunk)))
-			}
-			row := chunk[refusal.Label-1]
-			if result.Refused = append(result.Refused, refusedRow{row.At, refusal.Why}); row.Defective {
-				result.Defective--
-			}
+		return result.add(rows, saved)
+	}
+	for row := range file.Rows() {
+		rows = append(rows, row)
+		if len(rows) < labelBatch {
+			continue
+		}
+		if err := send(); err != nil {
+			return result, err
+		}
+		rows = rows[:0]
+	}
+	if len(rows) > 0 {
+		if err := send(); err != nil {
+			return result, err
 		}
 	}
 	slices.SortFunc(result.Refused, func(a, b refusedRow) int { return a.Row - b.Row })
 	return result, nil
 }
 
+// add takes in an agent's answer to one batch.
+func (r *labelsResult) add(rows []labelfile.Row, saved part.Saved) error {
+	r.Saved += saved.Saved
+	r.Contradicted += saved.Contradicted
+	r.Unmatched += saved.Unmatched
+	refusals := map[int]string{}
+	for _, refusal := range saved.Refused {
+		refusals[refusal.Label] = refusal.Why
+	}
+	for i, row := range rows {
+		if why, refused := refusals[i+1]; refused {
+			r.Refused = append(r.Refused, refusedRow{row.At, why})
+			delete(refusals, i+1)
+		} else if row.Defective {
+			r.Defective++
+		}
+		if slices.Contains(saved.UnmatchedLabels, i+1) && len(r.UnmatchedRows) < part.MaxUnmatched {
+			r.UnmatchedRows = append(r.UnmatchedRows, unmatchedRow{row.At, row.Part})
+		}
+	}
+	if len(refusals) > 0 {
+		return outcomeUnknown(errors.New("a site agent refused a label that it was not sent"))
+	}
+	return nil
+}
+
 // locateRefusal turns the number of a refused label into its line of the file.
-func locateRefusal(err error, path string, batch []part.Row) error {
+func locateRefusal(err error, path string, batch []labelfile.Row) error {
 	if refusal, ok := errors.AsType[*rpc.Error](err); ok {
 		var n int
 		label, cause, _ := strings.Cut(refusal.Message, ": ")

@@ -3,11 +3,7 @@ package part
 import (
 	"encoding/csv"
 	"io"
-	"strconv"
-	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"kestrel/internal/fleet"
 )
@@ -42,7 +38,7 @@ func NewTraceCSV(w io.Writer) *TraceCSV {
 
 // Write writes one part.
 func (t *TraceCSV) Write(node fleet.NodeID, r *Record) error {
-	return t.w.Write([]string{inertCell(r.ID), t.time(r.Time), string(node.Line()), string(node), r.SecondOpinion()})
+	return t.w.Write([]string{IDCell(r.ID), t.time(r.Time), string(node.Line()), string(node), r.SecondOpinion()})
 }
 
 // Flush writes what is buffered.
@@ -58,35 +54,4 @@ func (t *TraceCSV) time(at time.Time) string {
 	milli, digits := at.Nanosecond()/1e6, t.stamp[len(t.stamp)-len("000Z"):]
 	digits[0], digits[1], digits[2] = byte('0'+milli/100), byte('0'+milli/10%10), byte('0'+milli%10)
 	return string(t.stamp)
-}
-
-// formulaStarts are the characters with which a spreadsheet's formula can begin.
-const formulaStarts = "=+-@"
-
-// inertCell returns an id in a form that neither a terminal nor a spreadsheet obeys. A spreadsheet may also split
-// cells at semicolons, so a formula is disarmed after those too.
-func inertCell(id string) string {
-	plain := true
-	for i := 0; i < len(id) && plain; i++ {
-		plain = id[i] >= ' ' && id[i] <= '~' && id[i] != ';'
-	}
-	if plain {
-		return disarm(id)
-	}
-	if !utf8.ValidString(id) || strings.ContainsFunc(id, func(r rune) bool { return !unicode.IsGraphic(r) }) {
-		quoted := strconv.QuoteToGraphic(id)
-		id = quoted[1 : len(quoted)-1]
-	}
-	cells := strings.Split(id, ";")
-	for i, cell := range cells {
-		cells[i] = disarm(cell)
-	}
-	return strings.Join(cells, ";")
-}
-
-func disarm(cell string) string {
-	if start := strings.TrimLeft(cell, ` "`); start != "" && strings.IndexByte(formulaStarts, start[0]) >= 0 {
-		return "'" + cell
-	}
-	return cell
 }

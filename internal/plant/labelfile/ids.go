@@ -1,0 +1,76 @@
+package labelfile
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"sync"
+
+	"kestrel/internal/plant/part"
+)
+
+const keepAsText = "format that column as text and fill it in again, or put an apostrophe before an id that is right"
+
+// reformatted matches what a spreadsheet makes of an id that it takes for a number: 1.2E+11, 1041.0 or 1,041.
+// Such a label would match no part. Groups between points are left alone, since real ids have that form.
+var reformatted = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^(\d([.,]\d+)?[eE]\+\d+|\d+[.,]00?|[1-9]\d{0,2}([,\x{a0}\x{202f}]\d{3})+)$`)
+})
+
+// readID undoes the ways in which a cell is kept as text: ="00123", an apostrophe before a number, and a trace's own.
+// asText says that a spreadsheet cannot have taken the id for a number.
+func readID(cell string) (id string, asText bool, _ error) {
+	if inner, ok := unwrap(cell); ok {
+		return part.NormalID(inner), true, nil
+	}
+	if inner, ok := strings.CutPrefix(cell, "'"); ok && (allDigits(inner) || reformatted().MatchString(inner)) {
+		return inner, true, nil
+	}
+	if reformatted().MatchString(cell) {
+		return "", false, fmt.Errorf("a spreadsheet seems to have turned the part id into the number %.40s: %s", cell, keepAsText)
+	}
+	return part.NormalID(part.CellID(cell)), false, nil
+}
+
+func unwrap(cell string) (string, bool) {
+	if inner, ok := strings.CutPrefix(cell, `="`); ok && strings.HasSuffix(inner, `"`) {
+		return strings.TrimSuffix(inner, `"`), true
+	}
+	return cell, false
+}
+
+func allDigits(s string) bool { return s != "" && strings.Trim(s, "0123456789") == "" }
+
+// keptDigits is how many digits of a number a spreadsheet keeps. It writes zeros for the rest.
+const keptDigits = 15
+
+// rounding finds out whether a spreadsheet has rounded a file's long ids, each of which would then name a neighbour.
+// A true id may end in zeros too, but rounding makes most of them do so, or makes several of them the same.
+type rounding struct {
+	long, zeros int
+	repeats     bool
+	first       Row
+}
+
+func (r *rounding) add(row Row, repeated bool) {
+	// A spreadsheet drops leading zeros, so an id that still has one was never a number.
+	if len(row.Part) <= keptDigits || !allDigits(row.Part) || row.Part[0] == '0' {
+		return
+	}
+	r.long++
+	if strings.Trim(row.Part[keptDigits:], "0") != "" {
+		return
+	}
+	if r.zeros == 0 {
+		r.first = row
+	}
+	r.zeros++
+	r.repeats = r.repeats || repeated
+}
+
+func (r *rounding) err() error {
+	if r.zeros == 0 || 2*r.zeros < r.long && !r.repeats {
+		return nil
+	}
+	return fmt.Errorf("a spreadsheet seems to have rounded the part id %s to %d digits: %s", r.first.Part, keptDigits, keepAsText)
+}

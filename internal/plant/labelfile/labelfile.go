@@ -1,0 +1,274 @@
+// Package labelfile reads a quality lab's table of results. It takes no label on a guess: a file that could mean two
+// things is refused whole, with the line and the remedy.
+package labelfile
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"kestrel/internal/plant/part"
+)
+
+// The limits of a file.
+const (
+	MaxSize = 128 << 20
+	MaxRows = 5_000_000
+	// maxLines is more production lines than a plant can have.
+	maxLines = 5000
+)
+
+// Options say what the file itself does not.
+type Options struct {
+	// Line is the production line of the rows that state none.
+	Line string
+	// Columns names the column of a field. An empty name means that the file has none.
+	Columns map[Field]string
+	// Correction and SecondLook mark every row.
+	Correction, SecondLook bool
+}
+
+// Row is a label, and the line of its file.
+type Row struct {
+	part.Label
+	At int
+	// asText says that no spreadsheet can have changed the id.
+	asText bool
+}
+
+// File is a table whose every row has been checked. It keeps the text and not the labels, which take ten times the room.
+type File struct {
+	options Options
+	header  []string
+	body    table
+	columns map[Field]int
+	// first has the first row about each part, and lines the first row of each production line.
+	first map[key]firstRow
+	lines map[string]Row
+}
+
+// key is the hash of what a label is about.
+type key [11]byte
+
+type firstRow struct {
+	at        int32
+	defective bool
+}
+
+func keyOf(l part.Label) key {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %s %d %t %t", path.Base(l.Line), l.Part, l.Judged.UnixMilli(), l.Correction, l.SecondLook))
+	return key(sum[:])
+}
+
+// Read checks a whole file. An error begins with the name.
+func Read(name string, r io.Reader, options Options) (*File, error) {
+	text, err := readText(r)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	f := &File{options: options, columns: map[Field]int{}, first: map[key]firstRow{}, lines: map[string]Row{}}
+	f.header, f.body, err = findHeader(text, options.Columns)
+	at := f.body.at
+	if err == nil {
+		err = f.chooseColumns()
+	}
+	if err == nil {
+		at, err = f.check()
+	}
+	switch {
+	case err == nil:
+		return f, nil
+	case at == 0:
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return nil, fmt.Errorf("%s:%d: %w", name, at, err)
+}
+
+func readText(r io.Reader) (string, error) {
+	limited := &io.LimitedReader{R: r, N: MaxSize + 1}
+	raw, err := io.ReadAll(transform.NewReader(limited, unicode.BOMOverride(transform.Nop)))
+	if limited.N == 0 {
+		return "", fmt.Errorf("the file is larger than %d MiB: split it", MaxSize>>20)
+	}
+	text := string(raw)
+	if !strings.Contains(text, "\n") {
+		text = strings.ReplaceAll(text, "\r", "\n")
+	}
+	if strings.Count(text, "\n") > MaxRows {
+		return "", fmt.Errorf("the file has more than %d rows: split it", MaxRows)
+	}
+	return text, err
+}
+
+// check returns the line of the file that an error is about.
+func (f *File) check() (at int, _ error) {
+	var rounded rounding
+	var clash error
+	clashAt := 0
+	for row, err := range f.all() {
+		if err != nil {
+			return row.At, err
+		}
+		k := keyOf(row.Label)
+		earlier, repeated := f.first[k]
+		if !row.asText {
+			rounded.add(row, repeated)
+		}
+		if !repeated {
+			f.first[k] = firstRow{int32(row.At), row.Defective}
+		} else if earlier.defective != row.Defective && clash == nil {
+			clashAt, clash = row.At, fmt.Errorf("part %q has the opposite result on line %d of the file: keep one", row.Part, earlier.at)
+		}
+		if _, known := f.lines[row.Line]; !known && !repeated {
+			f.lines[row.Line] = row
+		}
+		if len(f.lines) > maxLines {
+			return row.At, fmt.Errorf("the file names more than %d production lines: name their column with --%s", maxLines, Line.Flag())
+		}
+	}
+	// Rounding makes parts clash, so it is the cause to name.
+	if err := rounded.err(); err != nil {
+		return rounded.first.At, err
+	}
+	return clashAt, clash
+}
+
+// Rows gives each label once. The first of every production line comes before all others, so that an agent refuses a
+// line that it does not know before it has saved anything.
+func (f *File) Rows() iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		for _, row := range slices.SortedFunc(maps.Values(f.lines), func(a, b Row) int { return a.At - b.At }) {
+			if !yield(row) {
+				return
+			}
+		}
+		for row := range f.all() {
+			if f.lines[row.Line].At != row.At && int(f.first[keyOf(row.Label)].at) == row.At && !yield(row) {
+				return
+			}
+		}
+	}
+}
+
+func (f *File) all() iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		body := f.body
+		for cells, err := range f.cells(&body) {
+			var row Row
+			if err == nil {
+				row, err = f.read(cells)
+			}
+			row.At = body.at
+			if !yield(row, err) {
+				return
+			}
+		}
+	}
+}
+
+// cells leaves out the rows that are empty, comments, or the header again. It ends after an error.
+func (f *File) cells(body *table) iter.Seq2[[]string, error] {
+	return func(yield func([]string, error) bool) {
+		for body.more() {
+			cells, err := body.next()
+			if err == nil && (blank(cells) || slices.Equal(cells, f.header) || strings.HasPrefix(cells[0], "#") && blank(cells[1:])) {
+				continue
+			}
+			if !yield(cells, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func blank(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+}
+
+func (f *File) read(cells []string) (row Row, err error) {
+	if err := f.checkShape(cells); err != nil {
+		return row, err
+	}
+	cell := func(field Field) string {
+		if i, ok := f.columns[field]; ok && i < len(cells) {
+			return strings.TrimSpace(cells[i])
+		}
+		return ""
+	}
+	plain := func(field Field) string {
+		text, _ := unwrap(cell(field))
+		return text
+	}
+	var faults [5]error
+	row.Part, row.asText, faults[0] = readID(cell(Part))
+	row.Line = cmp.Or(plain(Line), f.options.Line)
+	row.Judged, faults[1] = readJudged(plain(Judged))
+	row.Defective, faults[2] = readResult(f.header[f.columns[Result]], plain(Result))
+	row.Correction, faults[3] = readMark(Correction, plain(Correction), f.options.Correction)
+	row.SecondLook, faults[4] = readMark(SecondLook, plain(SecondLook), f.options.SecondLook)
+	if row.Defective && plain(Class) != "-" {
+		row.Class = plain(Class)
+	}
+	return row, cmp.Or(cmp.Or(faults[:]...), row.Check())
+}
+
+// checkShape refuses a row whose cells may have slipped, or that has swallowed others.
+func (f *File) checkShape(cells []string) error {
+	if len(cells) > len(f.header) && !blank(cells[len(f.header):]) {
+		return fmt.Errorf("the row has %d cells and the header %d: put quotes round text that holds the separator", len(cells), len(f.header))
+	}
+	if i := f.columns[Part]; i < len(cells) && strings.HasPrefix(cells[i], `"`) && strings.Count(cells[i], `"`)%2 == 1 {
+		return errors.New(`extraneous or missing " around the part id`)
+	}
+	// Two stray quotes make one cell of all the rows between them.
+	for _, cell := range cells {
+		_, below, _ := strings.Cut(cell, "\n")
+		for line := range strings.Lines(below) {
+			inner, i := strings.Split(line, string(f.body.separator)), f.columns[Result]
+			if len(inner) > 1 && i < len(inner) && isResult(f.header[i], inner[i]) || len(inner) >= max(3, len(f.header)) {
+				return errors.New(`a " opens a cell that seems to take in the rows below: remove it, or close it on this line`)
+			}
+		}
+	}
+	return nil
+}
+
+func isResult(column, value string) bool {
+	_, err := readResult(column, strings.TrimSpace(value))
+	return err == nil
+}
+
+func readMark(field Field, value string, all bool) (bool, error) {
+	yes, ok := yesOrNo(value)
+	if !ok && value != "" {
+		return false, fmt.Errorf(`write yes or no for a %s, not %.40q; if the column means something else, give --%s ""`, field, value, field.Flag())
+	}
+	return yes || all, nil
+}
+
+func readJudged(text string) (time.Time, error) {
+	// A German spreadsheet writes the day first. With slashes there is no telling, so those are refused.
+	date, clock, _ := strings.Cut(text, " ")
+	iso := text
+	if strings.Count(date, ".") == 2 {
+		if day, err := time.Parse("2.1.2006", date); err == nil {
+			iso = day.Format(time.DateOnly) + " " + clock
+		}
+	}
+	first, last, err := part.ParseRange("judged", iso, "judged", iso)
+	if err != nil || last.Sub(first) > time.Minute {
+		return first, fmt.Errorf("%.60q is not the time of a verdict, or is one that came twice: write 2026-03-02 06:00:30, or with its zone 2026-03-02T06:00:30+01:00", text)
+	}
+	return first.UTC(), nil
+}

@@ -1,0 +1,174 @@
+package labelfile
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/plant/part"
+)
+
+func readAll(name string, r io.Reader, line string) ([]Row, error) {
+	f, err := Read(name, r, Options{Line: line})
+	if err != nil {
+		return nil, err
+	}
+	return slices.Collect(f.Rows()), nil
+}
+
+var labelFiles = map[string]string{
+	"clean":        "part,line,defective\n007,l01,true\nA-2,l01,false\n",
+	"spreadsheet":  "\ufeffsep=;\r\nAudit, week 10;;\r\n;;\r\nResult;Part ID;Line;Note\r\nNOK;\"=\"\"007\"\"\";l01;\"crack;\r\ndeep\"\r\n;;;\r\n ok ; A-2 ;l01;Pr\xfcfer\r\n",
+	"inverted":     "ID\tSerial No.\tLine\tOK?\n1\t007\tl01\tNo\n2\tA-2\tl01\tYES\n",
+	"joined":       "part,line,defect\r007,l01,1\r# second shift\rpart,line,defect\rA-2,l01,0\r007,l01,1",
+	"german":       "Seriennummer;Linie;Pr\xfcfergebnis;Pr\xfcfer\r\n007;l01;n.i.O.;M\xfcller\r\nA-2;l01;i.O.;\r\n",
+	"inch marks":   "part,note,line,result\n007,5\" scratch,l01,NOK\nA-2,\"fine\" he said,l01,OK\n",
+	"all quoted":   "\"part\",\"line\",\"ok\",\"note\",\"by\"\r\n\"007\",\"l01\",0,\"a 5\" scratch, deep\",\"x\"\r\n\"A-2\",\"l01\",1,\"fine\" he said,\"x\"\r\n",
+	"open quote":   "part,line,result,note\n007,l01,NOK,\"deep\nA-2,l01,OK,\n",
+	"mixed quotes": "part,note,more,line,result\n007,5\" long,\"a, b\",l01,NOK\nA-2,,,l01,OK\n",
+	"other words":  "Serial,Line,Status,Result,Result Date,Defect,Reworked\n007,l01,closed,NOK,2026-03-02,crack,yes\nA-2,l01,open,OK,2026-03-02,,no\n",
+	"traced":       "part,time,line,node,second_opinion,result\n007,,l01,n1,pass,NOK\nA-2,,l01,n1,reject,OK\n",
+	"no line":      "part|status\n007|Fail\nA-2|Pass\n",
+	"utf-16":       "\xff\xfe" + strings.Join(strings.Split("part,nok\n007,y\nA-2,n\n", ""), "\x00") + "\x00",
+}
+
+func TestLabelFilesAsPeopleSaveThem(t *testing.T) {
+	for name, text := range labelFiles {
+		rows, err := readAll("f.csv", strings.NewReader(text), "l01")
+		var got []part.Label
+		for _, row := range rows {
+			got = append(got, row.Label)
+		}
+		if want := []part.Label{{Part: "007", Line: "l01", Defective: true}, {Part: "A-2", Line: "l01", Defective: false}}; err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: got %v, %v", name, got, err)
+		}
+	}
+}
+
+func TestApostropheKeepsAnIDThatLooksLikeANumber(t *testing.T) {
+	rows, err := readAll("f.csv", strings.NewReader("part,ok\n'1041.0,1\n'=A,1\n"), "l01")
+	if err != nil || rows[0].Part != "1041.0" || rows[1].Part != "=A" {
+		t.Errorf("got %v, %v", rows, err)
+	}
+}
+
+func TestTheTimeOfTheVerdictTellsRowsWithOneIDApart(t *testing.T) {
+	rows, err := readAll("f.csv", strings.NewReader("part,ok,judged at\nA,1,2026-03-02T06:00+01:00\nA,0,2026-03-03T05:00:30.007Z\nB,1,\n"), "l01")
+	if err != nil || len(rows) != 3 || !rows[0].Judged.Equal(time.Date(2026, 3, 2, 5, 0, 0, 0, time.UTC)) || !rows[2].Judged.IsZero() {
+		t.Errorf("got %v, %v", rows, err)
+	}
+}
+
+func TestBadLabelFilesNameTheCause(t *testing.T) {
+	const header = "part,line,defective\n"
+	for text, want := range map[string]string{
+		"": "f.csv: found no header",
+		"Part,Serial Number,Line,Result\n7731,A,l01,NOK":                `f.csv:1: the columns "Part" and "Serial Number" could each be the part`,
+		"ID,Serial,Line,Result\n17,A,l01,NOK":                           `f.csv:1: the columns "ID" and "Serial"`,
+		"Teilenummer;Seriennummer;Linie;Ergebnis\n":                     `f.csv:1: the columns "Teilenummer" and "Seriennummer"`,
+		"Serial,Line,Result,Review Result\nA,l01,NG,OK":                 `f.csv:1: the columns "Result" and "Review Result" could each be the result`,
+		"Serial,Line,Result,Review Result\nA,l01,NG,":                   `f.csv:1: the columns "Result" and "Review Result"`,
+		"Serial,Line,Result,Inspector\nA,l01,NG,OK":                     `f.csv:1: the columns "Result" and "Inspector"`,
+		"Serial,Line,Result,Defect confirmed\nA,l01,NG,no":              `f.csv:1: the columns "Result" and "Defect confirmed"`,
+		"Serial,Line,AI Result\nA,l01,NG":                               `f.csv:1: the column "AI Result" seems to hold the camera's`,
+		"part,line,ok,note\nA,l01,1,\"deep\nB,l01,0,\nC,l01,0,5\"\n":    `f.csv:2: a " opens a cell`,
+		"part,line,ok,correction\nA,l01,1,reground":                     `f.csv:2: write yes or no`,
+		"part,line,ok,judged\nA,l01,1,03/02/2026 06:00":                 `f.csv:2: "03/02/2026 06:00" is not the time`,
+		header + "340123450000001000,l01,1\n340123450000001000,l01,0\n": "f.csv:2: a spreadsheet seems to have rounded",
+		header + "3401234500000010,l01,1\n":                             "f.csv:2: a spreadsheet seems to have rounded",
+		header + strings.Repeat(",", 1<<20):                             "f.csv:2: the row is longer",
+		header + strings.Repeat("\n", MaxRows):                          "f.csv: the file has more than",
+		"A-1,l01,true\n":                                                "f.csv: found no header",
+		"part,defective\nA,1\n":                                         `f.csv:1: the header has no column "line"`,
+		"part,line,ok,result\n":                                         `f.csv:1: the columns "ok" and "result"`,
+		"part,line,result\nA,l01,1\n":                                   `f.csv:2: "1" in the column "result" could mean`,
+		"id,line,ok,judged\nA,l01,1,2026-03-02":                         `f.csv:2: "2026-03-02" is not the time of a verdict`,
+		header + "A,l01,maybe\n":                                        `f.csv:2: cannot tell whether "maybe"`,
+		header + "A,l01,-1\n":                                           `f.csv:2: cannot tell whether "-1"`,
+		header + "\nA,l01\n":                                            `f.csv:3: the column "defective" is empty`,
+		header + ",l01,1\n":                                             "f.csv:2: the part id is missing",
+		header + "A,l01,1,0\n":                                          "f.csv:2: the row has 4 cells",
+		header + "1.23457E+11,l01,1\n":                                  "f.csv:2: a spreadsheet seems",
+		header + "1041.0,l01,1\n":                                       "f.csv:2: a spreadsheet seems",
+		header + "\"1,041\",l01,1\n":                                    "f.csv:2: a spreadsheet seems",
+		header + "A\xe9,l01,1\n":                                        "f.csv:2: the part id \"A\\xe9\" is not UTF-8",
+		header + "\"A,l01,1\nB,l01,1\n":                                 `f.csv:2: extraneous or missing "`,
+		header + "A,l01,1\nB,l01,1\nA,l01,0\n":                          `f.csv:4: part "A" has the opposite result on line 2`,
+	} {
+		if _, err := readAll("f.csv", strings.NewReader(text), ""); err == nil || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("%.200q: got %v, want %s", text, err, want)
+		}
+	}
+}
+
+type endless struct{}
+
+func (endless) Read(p []byte) (int, error) { return len(p), nil }
+
+func TestHugeLabelFileIsRefused(t *testing.T) {
+	if _, err := readAll("f.csv", endless{}, ""); err == nil || !strings.Contains(err.Error(), "larger than") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	for _, text := range labelFiles {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		rows, _ := readAll("f.csv", strings.NewReader(text), "l01")
+		for _, row := range rows {
+			if row.Check() != nil || row.At < 2 {
+				t.Fatalf("accepted %+v", row)
+			}
+		}
+	})
+}
+
+func TestOptionsChooseAmongColumns(t *testing.T) {
+	const text = "Part,Tag,Result,Review,Kind,Class\n7731,A,OK,NOK,crack,B\n7731,B,NOK,OK,none,B\n"
+	f, err := Read("f.csv", strings.NewReader(text), Options{Line: "l01", SecondLook: true, Columns: map[Field]string{Part: "tag", Result: "Review", Class: "Kind"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := []Row{
+		{Label: part.Label{Part: "A", Line: "l01", Defective: true, Class: "crack", SecondLook: true}, At: 2},
+		{Label: part.Label{Part: "B", Line: "l01", SecondLook: true}, At: 3},
+	}
+	if got := slices.Collect(f.Rows()); !slices.Equal(got, want) || !maps.Equal(f.Columns(), map[Field]string{Part: "Tag", Result: "Review", Class: "Kind"}) {
+		t.Errorf("got %v from %v", got, f.Columns())
+	}
+}
+
+func TestIDsComeBackAsTheStationSentThem(t *testing.T) {
+	for cell, want := range map[string]string{
+		"A;'-5": "A;-5", `10LOT\x1d21`: "10LOT\x1d21", "10LOT\x1d21": "10LOT\x1d21", `ASM\frame`: `ASM\frame`, `"AX-1   "`: "AX-1",
+		"'340123450000001000": "340123450000001000", "034012345000000100": "034012345000000100", `="3401234500000010"`: "3401234500000010",
+	} {
+		if rows, err := readAll("f.csv", strings.NewReader("part,ok\n"+cell+",1\n"), "l01"); err != nil || rows[0].Part != want {
+			t.Errorf("%q: got %v, %v", cell, rows, err)
+		}
+	}
+}
+
+func TestLongIDsOfWhichAFewEndInZerosAreTaken(t *testing.T) {
+	text := "part,ok\n"
+	for i := range 100 {
+		text += fmt.Sprintf("%d,1\n", 3401234500000000+i)
+	}
+	if rows, err := readAll("f.csv", strings.NewReader(text), "l01"); err != nil || len(rows) != 100 {
+		t.Errorf("got %d rows, %v", len(rows), err)
+	}
+}
+
+func TestMarksAndGermanTimes(t *testing.T) {
+	rows, err := readAll("f.csv", strings.NewReader("part;ok;judged;second_look;correction\nA;1;2.3.2026 06:00;;\nA;0;2.3.2026 06:00;yes;\nA;0;2.3.2026 06:00;no;yes\n"), "l01")
+	if err != nil || len(rows) != 3 || !rows[1].SecondLook || !rows[2].Correction || !rows[0].Judged.Equal(time.Date(2026, 3, 2, 6, 0, 0, 0, time.Local)) {
+		t.Errorf("got %v, %v", rows, err)
+	}
+}

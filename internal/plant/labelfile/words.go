@@ -1,0 +1,103 @@
+package labelfile
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// The names of columns and their values, without case, spaces or punctuation.
+var (
+	partNames = strings.Fields(`part partid partno partnr partnumber id sn snr serial teil teilid teilnr teilnummer teileid teilenr teilenummer
+		bauteil bauteilid bauteilnr bauteilnummer werkstückid dmc dmccode datamatrix datamatrixcode barcode uid`)
+	partEndings = strings.Fields("serial serialno serialnr serialnum serialnumber serialid seriennr seriennummer")
+	lineNames   = strings.Fields("line lineid lineno linename linenumber productionline linie liniennr liniennummer fertigungslinie produktionslinie")
+	// A column "time" or "date" is more likely about the re-inspection.
+	judgedNames     = strings.Fields("judged judgedat")
+	classNames      = strings.Fields("class defectclass fehlerklasse")
+	correctionNames = strings.Fields("correction")
+	secondLookNames = strings.Fields("secondlook")
+
+	// Under defectNames "yes" means defective, under goodNames it means good, and under the others it means nothing.
+	defectNames   = strings.Fields("defective isdefective defect defectfound nok ng bad faulty failed nio defekt fehlerhaft ausschuss")
+	goodNames     = strings.Fields("good isgood ok isok pass passed io gut bestanden")
+	resultNames   = slices.Concat(defectNames, goodNames, strings.Fields("label oknok okng passfail ionio status bewertung"))
+	resultEndings = strings.Fields("result finding outcome ergebnis befund resultat")
+	// resultHints mark a column of yes and no that could be a result under any longer name.
+	resultHints = strings.Fields("result defect defekt fehler reject scrap confirm review overrid overturn ergebnis nok")
+	// machineWords mark the camera's own verdict, which is no label.
+	machineWords = strings.Fields("camera kamera vision model modell machine maschine auto automatic ai ki aoi predicted")
+
+	yesWords       = strings.Fields("yes y true t 1 1.0 ja j wahr oui vrai si sí")
+	noWords        = strings.Fields("no n false f 0 0.0 nein falsch non faux")
+	defectiveWords = strings.Fields("defective defect nok notok ng bad fail failed reject rejected scrap nio nichtinordnung defekt fehlerhaft ausschuss schlecht nichtbestanden")
+	goodWords      = strings.Fields("good ok pass passed accept accepted io inordnung gut bestanden")
+)
+
+// tracedOpinion is the column in which a trace gives the other version's verdict. Labs fill in their results beside it.
+const tracedOpinion = "secondopinion"
+
+const punctuation = " \t\r\n\u00a0_-./?#:*()"
+
+func squash(s string) string {
+	return strings.Map(func(r rune) rune {
+		if strings.ContainsRune(punctuation, r) {
+			return -1
+		}
+		return r
+	}, strings.ToLower(s))
+}
+
+func endsWith(name string, endings []string) bool {
+	return slices.ContainsFunc(endings, func(e string) bool { return strings.HasSuffix(name, e) })
+}
+
+func namesPart(column string) bool {
+	return slices.Contains(partNames, squash(column)) || endsWith(squash(column), partEndings)
+}
+
+func namesResult(column string) bool {
+	return slices.Contains(resultNames, squash(column)) || endsWith(squash(column), resultEndings)
+}
+
+func hintsAtResult(column string) bool {
+	return namesResult(column) || slices.ContainsFunc(resultHints, func(h string) bool { return strings.Contains(squash(column), h) })
+}
+
+func namesMachine(column string) bool {
+	return slices.ContainsFunc(machineWords, func(word string) bool {
+		rest, ok := strings.CutPrefix(squash(column), word)
+		return ok && (slices.Contains(resultEndings, rest) || len(word) > len("auto"))
+	})
+}
+
+// finding reads a word such as OK or NOK.
+func finding(value string) (defective, ok bool) {
+	word := squash(value)
+	defective = slices.Contains(defectiveWords, word)
+	return defective, defective || slices.Contains(goodWords, word)
+}
+
+func yesOrNo(value string) (yes, ok bool) {
+	word := strings.ToLower(value)
+	yes = slices.Contains(yesWords, word)
+	return yes, yes || slices.Contains(noWords, word)
+}
+
+func readResult(column, value string) (defective bool, err error) {
+	if defective, ok := finding(value); ok {
+		return defective, nil
+	}
+	yes, ok := yesOrNo(value)
+	switch name := squash(column); {
+	case value == "":
+		return false, fmt.Errorf("the column %.40q is empty: fill it in, or remove the row", column)
+	case !ok:
+		return false, fmt.Errorf("cannot tell whether %.40q in the column %.40q means defective: write OK or NOK", value, column)
+	case slices.Contains(defectNames, name):
+		return yes, nil
+	case slices.Contains(goodNames, name):
+		return !yes, nil
+	}
+	return false, fmt.Errorf(`%q in the column %.40q could mean good or defective: name the column "defective" or "good"`, value, column)
+}

@@ -1,0 +1,87 @@
+package part
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"unicode"
+	"unicode/utf8"
+)
+
+// formulaStarts are the characters with which a spreadsheet's formula can begin.
+const formulaStarts = "=+-@"
+
+// escapes matches the spellings that IDCell uses. Letters such as \n are not among them, since real ids have backslashes.
+var escapes = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`\\(x([01][0-9a-f]|5c|7f)|u[0-9a-f]{4}|U000[0-9a-f]{5}|U0010[0-9a-f]{4})`)
+})
+
+// IDCell returns an id in a form that neither a terminal nor a spreadsheet obeys, and that CellID reads back.
+// A spreadsheet may also split cells at semicolons, so a formula is disarmed after those too.
+func IDCell(id string) string {
+	if strings.Contains(id, `\`) {
+		id = escapes().ReplaceAllString(id, `\x5c$1`)
+	}
+	if strings.ContainsFunc(id, func(r rune) bool { return r < ' ' || r > '~' }) {
+		id = spellOut(id)
+	}
+	return eachPiece(id, func(piece string) string {
+		if isFormula(piece) {
+			return "'" + piece
+		}
+		return piece
+	})
+}
+
+// CellID undoes IDCell.
+func CellID(cell string) string {
+	id := eachPiece(cell, func(piece string) string {
+		if isFormula(piece) {
+			return strings.TrimPrefix(piece, "'")
+		}
+		return piece
+	})
+	if !strings.Contains(id, `\`) {
+		return id
+	}
+	return escapes().ReplaceAllStringFunc(id, func(escape string) string {
+		code, _ := strconv.ParseInt(escape[2:], 16, 32) // the pattern admits only digits
+		return string(rune(code))
+	})
+}
+
+func spellOut(id string) string {
+	var out strings.Builder
+	for _, r := range id {
+		switch {
+		case unicode.IsGraphic(r):
+			out.WriteRune(r)
+		case r < utf8.RuneSelf:
+			fmt.Fprintf(&out, `\x%02x`, r)
+		case r <= 0xffff:
+			fmt.Fprintf(&out, `\u%04x`, r)
+		default:
+			fmt.Fprintf(&out, `\U%08x`, r)
+		}
+	}
+	return out.String()
+}
+
+func eachPiece(cell string, change func(string) string) string {
+	if !strings.Contains(cell, ";") {
+		return change(cell)
+	}
+	pieces := strings.Split(cell, ";")
+	for i, piece := range pieces {
+		pieces[i] = change(piece)
+	}
+	return strings.Join(pieces, ";")
+}
+
+// isFormula looks past apostrophes, so that an id which begins with one of its own gets another and keeps it.
+func isFormula(piece string) bool {
+	start := strings.TrimLeftFunc(piece, func(r rune) bool { return r == '"' || r == '\'' || unicode.IsSpace(r) })
+	return start != "" && strings.IndexByte(formulaStarts, start[0]) >= 0
+}
