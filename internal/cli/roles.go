@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/node"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/durable"
 	"kestrel/internal/platform/logs"
 	"kestrel/internal/site"
 )
@@ -64,7 +65,7 @@ func (a *app) roleCommand(role, short string, run func(context.Context, config.M
 			}
 			defer logs.Start(a.stderr, a.wantsJSON(), level)()
 			slog.Info("starting", "role", role, "build", buildVersion(), "config", path)
-			err = run(cmd.Context(), machine)
+			err = runOnItsDisk(cmd.Context(), machine, run)
 			if stop := cmd.Context().Err(); err != nil && (stop == nil || !errors.Is(err, stop)) {
 				return exitWith(exitFailed, err)
 			}
@@ -74,4 +75,15 @@ func (a *app) roleCommand(role, short string, run func(context.Context, config.M
 	}
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	return cmd
+}
+
+// runOnItsDisk starts the role again if its data disk is mounted only after it has started, as happens after a power cut.
+func runOnItsDisk(ctx context.Context, machine config.Machine, run func(context.Context, config.Machine) error) error {
+	for {
+		err := durable.WhileInPlace(ctx, machine.Data, func(ctx context.Context) error { return run(ctx, machine) })
+		if !errors.Is(err, durable.ErrReplaced) {
+			return err
+		}
+		slog.Warn("starting again on a new data folder", "path", machine.Data)
+	}
 }
