@@ -29,7 +29,8 @@ func diffPlant(old, next Plant) []string {
 	diff = changed(diff, string(old.ID)+" retention", yamlfile.FormatDuration(old.Retention), yamlfile.FormatDuration(next.Retention))
 	diff = changed(diff, string(old.ID)+" link_cap", old.LinkCap, next.LinkCap)
 	diff = changed(diff, string(old.ID)+" lan_cap", old.LANCap, next.LANCap)
-	if len(diff) == 0 && old.Site != next.Site {
+	diff = changed(diff, string(old.ID)+" classes", fmt.Sprintf("%q", old.Classes), fmt.Sprintf("%q", next.Classes))
+	if len(diff) == 0 && !old.Equal(next.Site) {
 		diff = append(diff, fmt.Sprintf("change the settings of %s", old.ID))
 	}
 	return diff

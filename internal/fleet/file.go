@@ -51,9 +51,10 @@ func Parse(name string, data []byte) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	fields := root.Fields("settings", "plants", "lab")
+	fields := root.Fields("settings", "classes", "plants", "lab")
 	r := reader{taken: map[string]int{}}
 	r.file.Settings = readSettings(fields["settings"])
+	r.classes = readClasses(fields["classes"], nil)
 	for _, v := range fields["plants"].Required().List() {
 		r.readPlant(v)
 	}
@@ -82,6 +83,8 @@ func readSettings(v yamlfile.Value) Settings {
 // reader builds a File, and keeps what is needed to refuse repeated names and too many nodes.
 type reader struct {
 	file File
+	// classes are those of every plant.
+	classes []string
 	// taken gives the line of each id. Ids name folders, so two that differ only in case are the same.
 	taken             map[string]int
 	nodes, plantNodes int
@@ -103,12 +106,13 @@ func (r *reader) id(v yamlfile.Value, kind, parent, reserved string) string {
 }
 
 func (r *reader) readPlant(v yamlfile.Value) {
-	f := v.Fields("id", "labels", "retention", "link_rate", "link_cap", "lan_cap", "lines")
+	f := v.Fields("id", "labels", "classes", "retention", "link_rate", "link_cap", "lan_cap", "lines")
 	p := Plant{ID: PlantID(r.id(f["id"], "plant", "", "hq"))}
 	p.NoLabels = f["labels"].Is("none")
 	if f["labels"].Present() && !p.NoLabels {
 		f["labels"].Failf("labels can only be none: leave it out for a plant that sends labels")
 	}
+	p.Classes = readClasses(f["classes"], r.classes)
 	p.Retention = f["retention"].Duration(DefaultRetention, time.Minute, 3650*24*time.Hour)
 	p.LinkCap, p.LANCap = BitRate(f["link_cap"].BitRate(0)), BitRate(f["lan_cap"].BitRate(0))
 	if rate := f["link_rate"].BitRate(0); rate > 0 {

@@ -1,7 +1,10 @@
 // Package fleet describes what exists: plants, their lines and nodes, and the limits that hold for them.
 package fleet
 
-import "time"
+import (
+	"reflect"
+	"time"
+)
 
 // Fleet is the roster and its settings, with every default filled in.
 type Fleet struct {
@@ -45,7 +48,12 @@ type Site struct {
 	// Zero is no limit.
 	LinkCap BitRate `json:"link_cap,omitempty"`
 	LANCap  BitRate `json:"lan_cap,omitempty"`
+	// Classes names the kinds of defect that the plant's labels may give. No other name leaves the plant.
+	Classes []string `json:"classes,omitempty"`
 }
+
+// Equal reports whether two plants have the same settings.
+func (s Site) Equal(other Site) bool { return reflect.DeepEqual(s, other) }
 
 // Line is a group of nodes that judge the same stream of parts. Their order breaks ties between swaps.
 type Line struct {

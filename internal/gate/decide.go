@@ -185,10 +185,10 @@ func (h *hearing) test(r *rule, u *unit, now sample) (t Test, passed bool) {
 func (h *hearing) decision(ev Evidence) Decision {
 	switch {
 	case h.proof != "":
-		return Decision{RollBack, h.proof, ev}
+		return Decision{RollBack, h.proof, "", ev}
 	case len(h.waits) == 0:
 		return Decision{Advance, fmt.Sprintf("every test passed, on %d parts with %d labelled defects",
-			ev.Whole.Judged, ev.Whole.LabelledDefects), ev}
+			ev.Whole.Judged, ev.Whole.LabelledDefects), "", ev}
 	}
 	reason := h.waits[0]
 	waiting := 0
@@ -203,5 +203,5 @@ func (h *hearing) decision(ev Evidence) Decision {
 	if len(ev.Alerts) > 0 {
 		reason += "; " + ev.Alerts[0]
 	}
-	return Decision{Wait, reason, ev}
+	return Decision{Wait, reason, "", ev}
 }

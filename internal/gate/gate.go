@@ -22,10 +22,15 @@ type Outcome int
 const (
 	Wait Outcome = iota
 	Advance
+	// RollBack withdraws the version for ever.
 	RollBack
+	// Pause holds the rollout until a person resumes or ends it.
+	Pause
+	// Cancel ends the rollout and returns its lines to their good versions. The version may be tried again.
+	Cancel
 )
 
-var outcomeNames = [...]string{"wait", "advance", "roll_back"}
+var outcomeNames = [...]string{"wait", "advance", "roll_back", "pause", "cancel"}
 
 func (o Outcome) String() string { return outcomeNames[o] }
 
@@ -74,8 +79,10 @@ type Stratum struct {
 type Decision struct {
 	Outcome Outcome `json:"outcome"`
 	// Reason is one clause in plain words, and is never empty.
-	Reason   string   `json:"reason"`
-	Evidence Evidence `json:"evidence"`
+	Reason string `json:"reason"`
+	// Ground is what a pause is for. A person who resumes the rollout overrules it.
+	Ground   plan.Ground `json:"ground,omitempty"`
+	Evidence Evidence    `json:"evidence"`
 }
 
 // CountStrata returns the number of strata that share the chance of a false rollback, for plan.Rollout.Strata.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrel/internal/fleet"
@@ -25,25 +26,8 @@ type Local struct {
 	Boot uint64 `json:"boot,omitempty"`
 }
 
-// Ground is the way in which a version was found worse than the one before it.
-type Ground string
-
-// The grounds.
-const (
-	GroundRecall       Ground = "recall"
-	GroundFalseRejects Ground = "false_rejects"
-)
-
 // Finding words the ground, to follow the version's name.
-func (l Local) Finding() string {
-	switch {
-	case l.Ground == GroundFalseRejects:
-		return "rejects more good parts"
-	case l.Class != "":
-		return "has a lower recall of " + l.Class
-	}
-	return "has a lower recall"
-}
+func (l Local) Finding() string { return cmp.Or(l.Ground, GroundRecall).Words(l.Class) }
 
 // Trips reports whether the decision holds a line in shadow during one wave of one run of a rollout.
 func (l Local) Trips(line fleet.LineID, rollout Epoch, wave int) bool {

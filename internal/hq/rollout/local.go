@@ -41,7 +41,7 @@ func describe(plant fleet.PlantID, l plan.Local) string {
 	case plan.OperatorRollback:
 		return fmt.Sprintf("the operator of %s rolled back %s there", plant, l.Version)
 	case plan.CountsRollback:
-		return fmt.Sprintf("the counts of %s proved that %s %s than the version before it", where, l.Version, l.Finding())
+		return fmt.Sprintf("the counts of %s proved that %s %s", where, l.Version, l.Finding())
 	case plan.Remembered:
 		return fmt.Sprintf("%s remembers a rollback of %s that HQ had lost", plant, l.Version)
 	case plan.Tripwire:

@@ -172,9 +172,18 @@ func (c Judgement) decide(d *draft) error {
 	if c.Wave > 0 {
 		d.keepEvidence(c.Decision.Evidence)
 	}
-	if c.Decision.Outcome == gate.RollBack {
+	switch outcome := c.Decision.Outcome; {
+	case outcome == gate.RollBack:
 		d.withdraw(r.Version, d.why("rolled back by its gate in wave %d", c.Wave))
 		d.say(api.ActionRollback, r.Version, "rolled back %s in wave %d", r.Version, c.Wave)
+		return nil
+	case outcome == gate.Cancel:
+		d.end(*r, api.Cancelled, d.why("cancelled by its gate in wave %d", c.Wave))
+		d.say(api.ActionCancel, r.Version, "the rollout of %s is cancelled", r.Version)
+		return nil
+	case outcome == gate.Pause && r.Phase == api.Running && c.Seq == d.Seq:
+		d.pause(*r, d.why("paused by its gate in wave %d", c.Wave))
+		d.say(api.ActionPause, r.Version, "the rollout of %s is paused", r.Version)
 		return nil
 	}
 	if c.Decision.Outcome != gate.Advance || c.Seq != d.Seq || r.Phase != api.Running || r.NeedsApproval() {

@@ -43,7 +43,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		}
 		j := rollout.Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: decision}
 		switch decision.Outcome {
-		case gate.RollBack:
+		case gate.RollBack, gate.Cancel, gate.Pause:
 			rollbacks = append(rollbacks, rollout.Request{By: api.ByGate, Command: j})
 		case gate.Advance:
 			j.Paces = w.wave.paces(now)
@@ -103,13 +103,15 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 		return gate.Decision{Outcome: outcome, Reason: reason, Evidence: counts.Evidence}
 	}
 	switch {
-	case counts.Outcome == gate.RollBack:
+	case counts.Outcome == gate.RollBack, counts.Outcome == gate.Cancel:
 		return counts
 	case 2*len(a.failed) > a.deciding:
 		return decided(gate.RollBack, fmt.Sprintf("%d of the wave's %s failed to load or run it (%s)",
 			len(a.failed), prose.Count(a.deciding, "required node"), prose.Some(a.failed)))
 	case r.Phase == api.Paused:
 		return decided(gate.Wait, r.Why)
+	case counts.Outcome == gate.Pause:
+		return counts
 	case a.blocked > 0:
 		return decided(gate.Wait, a.reason())
 	}

@@ -1,0 +1,51 @@
+package gate
+
+import (
+	"time"
+
+	"kestrel/internal/fleet"
+)
+
+// Label is what an inspector found.
+type Label uint8
+
+// The labels.
+const (
+	Unlabelled Label = iota
+	Good
+	Defective
+)
+
+// LabelOf returns the label of a part that an inspector has seen.
+func LabelOf(defective bool) Label {
+	if defective {
+		return Defective
+	}
+	return Good
+}
+
+// Observation is all that the gate needs to know of one part. The zero value is no part.
+type Observation struct {
+	Line fleet.LineID
+	// Wave is the rollout's wave, or zero after promotion.
+	Wave int
+	// At is when the part was first judged, as near to the plant's time as is known. It must not change afterwards.
+	At time.Time
+	// Shadow says that the incumbent gave the verdict, which the first inspector may have seen.
+	Shadow bool
+
+	// Candidate is the newer version's opinion, also after promotion. A version rejects a part if it rejects any view.
+	// A node that a wave keeps on the incumbent gives only Incumbent, and one with no second opinion only Candidate.
+	Candidate, Incumbent Opinion
+	// Late says that the candidate scored the part after the deadline, and Failed that it was asked and gave no score.
+	Late, Failed bool
+	// IncumbentLate says that the incumbent did either.
+	IncumbentLate bool
+	// Weight is k for a part that carried reinspect because it was drawn with a chance of one in k. Otherwise it is zero.
+	Weight float64
+
+	// Label is the first label, or its latest correction, and SecondLook that of another inspector.
+	Label, SecondLook Label
+	// Class is the kind of defect, as the fleet file names it, or empty.
+	Class string
+}

@@ -1,0 +1,53 @@
+package plan
+
+import (
+	"strconv"
+	"strings"
+)
+
+// Ground is what a plant's counts, or the fleet's, have shown against a version. It is a code, and so may leave a plant.
+type Ground string
+
+// The grounds on which a version is withdrawn.
+const (
+	GroundRecall       Ground = "recall"
+	GroundLowRecall    Ground = "low_recall"
+	GroundFalseRejects Ground = "false_rejects"
+)
+
+// The grounds of a tripwire, which returns lines to the incumbent until labels or a person decide.
+const (
+	GroundPassesRejects Ground = "passes_rejects"
+	GroundExtraRejects  Ground = "extra_rejects"
+	GroundFewerCatches  Ground = "fewer_catches"
+	GroundManyMisses    Ground = "many_misses"
+)
+
+// The grounds on which a rollout pauses for a person.
+const (
+	GroundDoubtfulLoss    Ground = "doubtful_loss"
+	GroundFalseRejectRise Ground = "false_reject_rise"
+	GroundFalseRejectRate Ground = "false_reject_rate"
+)
+
+var groundWords = map[Ground]string{
+	GroundRecall:          "has a lower recall than the version before it",
+	GroundLowRecall:       "catches fewer defects than min_recall asks for",
+	GroundFalseRejects:    "rejects more good parts than max_false_reject_rate allows, and more than the version before it",
+	GroundPassesRejects:   "passes over 10% of the parts that the version before it rejects",
+	GroundExtraRejects:    "rejects over 2% more of all parts than the version before it",
+	GroundFewerCatches:    "catches far fewer defects than the line's nodes that kept the version before it",
+	GroundManyMisses:      "passes many parts that are labelled defective",
+	GroundDoubtfulLoss:    "seems to have a lower recall than the version before it",
+	GroundFalseRejectRise: "rejects more good parts than the version before it, by more than max_false_reject_rise",
+	GroundFalseRejectRate: "rejects more good parts than max_false_reject_rate allows",
+}
+
+// Words says what the version does, in words that follow its name. A class narrows a ground about recall to that class.
+// It is empty for an unknown ground.
+func (g Ground) Words(class string) string {
+	if class == "" {
+		return groundWords[g]
+	}
+	return strings.Replace(groundWords[g], "recall", "recall of the class "+strconv.Quote(class), 1)
+}
