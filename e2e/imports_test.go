@@ -49,7 +49,7 @@ func TestRolesImportNeitherEachOtherNorTheLab(t *testing.T) {
 }
 
 func TestRulesDoNoIO(t *testing.T) {
-	for _, rules := range []string{"plan/fence", "plan/preview", "node/swap", "site/relay", "gate", "hq/rollout", "hq/tracker"} {
+	for _, rules := range []string{"account", "plan/fence", "plan/preview", "node/swap", "site/relay", "gate", "hq/rollout", "hq/tracker"} {
 		parsesOnly := func(path string) bool { return path == "net/netip" || path == "net/url" }
 		forbid(t, slices.DeleteFunc(goList(t, "Imports", "internal/"+rules), parsesOnly), rules+" holds rules",
 			"os", "net", "log", "crypto/rand", "kestrel/internal/platform/clock", "kestrel/internal/rpc", "kestrel/internal/modelstore")
@@ -57,7 +57,7 @@ func TestRulesDoNoIO(t *testing.T) {
 }
 
 func TestSharedPackagesImportNoRole(t *testing.T) {
-	for _, shared := range []string{"api", "fleet", "gate", "health", "modelstore", "pki", "plan", "plant", "rpc", "ui"} {
+	for _, shared := range []string{"account", "api", "fleet", "gate", "health", "modelstore", "pki", "plan", "plant", "rpc", "ui"} {
 		forbid(t, goList(t, "Deps", "internal/"+shared+"/..."), shared+" is shared",
 			"kestrel/internal/hq", "kestrel/internal/site", "kestrel/internal/node", "kestrel/internal/cli", "kestrel/internal/lab")
 	}

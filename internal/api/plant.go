@@ -56,7 +56,9 @@ type SiteStatus struct {
 	Connected bool         `json:"connected"`
 	HQAge     float64      `json:"hq_age_s"`
 	Fetch     health.Fetch `json:"fetch,omitzero"`
-	Nodes     []NodeStatus `json:"nodes"`
+	// Agents lists the plant's site agents. Of another one, the age is the time since it last answered this one.
+	Agents []AgentStatus `json:"agents"`
+	Account
 	// Withdrawn lists the versions that HQ or the plant has rolled back.
 	Withdrawn []plan.Version `json:"withdrawn"`
 	Locals    plan.Locals    `json:"local_decisions"`

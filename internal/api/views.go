@@ -20,9 +20,11 @@ type FleetView struct {
 	Totals    Totals           `json:"totals"`
 	Plants    []PlantStatus    `json:"plants"`
 	// Refused lists the lines on which a swap would break the minimum, and Held those with no good version.
-	Refused []Obstacle   `json:"refused_lines,omitempty"`
-	Held    []Obstacle   `json:"held_lines,omitempty"`
-	Nodes   []NodeStatus `json:"nodes"`
+	Refused []Obstacle `json:"refused_lines,omitempty"`
+	Held    []Obstacle `json:"held_lines,omitempty"`
+	// Unlisted names the machines that are enrolled, and may be running, although the fleet file has no place for them.
+	Unlisted []Obstacle `json:"unlisted_machines,omitempty"`
+	Account
 }
 
 // Totals counts nodes by state.
@@ -36,21 +38,6 @@ type Totals struct {
 	Serving map[plan.Version]int `json:"serving,omitempty"`
 }
 
-// NodeStatus is one node, as HQ or its site agent sees it. For an unknown one, all but its state and age are what it last reported.
-type NodeStatus struct {
-	ID    fleet.NodeID `json:"id"`
-	State health.State `json:"state"`
-	// Version stamps the node's verdicts, and Second gives the second opinion.
-	Version     plan.Version `json:"version"`
-	Second      plan.Version `json:"second,omitempty"`
-	Epoch       plan.Epoch   `json:"epoch"`
-	Age         float64      `json:"age_s"`
-	Reason      string       `json:"reason,omitempty"`
-	Maintenance bool         `json:"maintenance,omitempty"`
-	// Cause is the code behind Reason, if a fresh report gave one.
-	Cause health.Cause `json:"cause,omitempty"`
-}
-
 // PlantStatus is one plant.
 type PlantStatus struct {
 	ID fleet.PlantID `json:"id"`
@@ -58,21 +45,27 @@ type PlantStatus struct {
 	State health.State `json:"state"`
 	Epoch plan.Epoch   `json:"epoch"`
 	// Age is that of the newest report over the plant's link.
-	Age    float64       `json:"age_s"`
-	Reason string        `json:"reason,omitempty"`
-	Agents []AgentStatus `json:"agents,omitempty"`
-	Totals Totals        `json:"totals"`
+	Age    float64 `json:"age_s"`
+	Reason string  `json:"reason,omitempty"`
+	// Awaited and NotBuilt are as for a node.
+	Awaited  bool          `json:"awaited,omitempty"`
+	NotBuilt bool          `json:"not_built,omitempty"`
+	Agents   []AgentStatus `json:"agents,omitempty"`
+	Totals   Totals        `json:"totals"`
 	// Deliveries has an entry for each rollout that reaches the plant.
 	Deliveries []Delivery `json:"deliveries,omitempty"`
 	// Withdrawn lists the versions that the plant has rolled back and HQ has not.
 	Withdrawn []plan.Version `json:"withdrawn_locally,omitempty"`
 }
 
-// AgentStatus is one site agent that the leader has heard.
+// AgentStatus is one site agent that is enrolled or has been heard.
 type AgentStatus struct {
-	Number int        `json:"number"`
-	Epoch  plan.Epoch `json:"epoch"`
-	Age    float64    `json:"age_s"`
+	Number int `json:"number"`
+	// State is unknown without a fresh report, and pending until the agent has the newest plan.
+	State   health.State `json:"state"`
+	Awaited bool         `json:"awaited,omitempty"`
+	Epoch   plan.Epoch   `json:"epoch"`
+	Age     float64      `json:"age_s"`
 	// Skew is how far the agent's wall clock is ahead of the leader's.
 	Skew float64 `json:"clock_skew_s"`
 	// Trouble is what keeps its download from going on.
@@ -107,6 +100,8 @@ type RolloutStatus struct {
 	// Blockers lists the first of the required nodes and lines that hold the wave back, out of Blocked.
 	Blockers []Obstacle `json:"blockers,omitempty"`
 	Blocked  int        `json:"blocked,omitempty"`
+	// Awaited says that some of them have yet to report to a new leader, and that none is overdue.
+	Awaited bool `json:"awaited,omitempty"`
 	// NeedsApproval says that the next wave waits for a person.
 	NeedsApproval bool          `json:"needs_approval,omitempty"`
 	Waves         []WaveStatus  `json:"waves"`
@@ -148,8 +143,12 @@ type RollbackStatus struct {
 	Done      bool `json:"done"`
 	Nodes     int  `json:"nodes"`
 	Confirmed int  `json:"confirmed"`
-	// Serving counts the nodes whose latest report, however old, shows the version.
+	// Serving counts the nodes that must be taken to serve the version: those whose latest report, however old, shows it,
+	// and those that may have had it and of which nothing is known. Unheard is how many are of the second kind.
 	Serving int `json:"serving"`
+	Unheard int `json:"unheard,omitempty"`
+	// Awaited says that none of the rest is overdue with its report, as after a change of leader.
+	Awaited bool `json:"awaited,omitempty"`
 	// Waiting names what has not confirmed but still may: whole plants or lines where none has, otherwise nodes.
 	Waiting []Obstacle `json:"waiting,omitempty"`
 	// Refused names the lines that cannot leave the version now, for want of a serving mate or of a good version.
@@ -240,7 +239,7 @@ type RollbackPreview struct {
 	Version plan.Version `json:"version"`
 	// Withdrawn says that it has been done already.
 	Withdrawn bool `json:"withdrawn"`
-	// Serving counts the nodes whose latest report, however old, shows the version.
+	// Serving counts the nodes whose latest report, however old, shows the version, and those without one that were meant to serve it.
 	Serving   int        `json:"serving"`
 	Fallbacks []Fallback `json:"fallbacks,omitempty"`
 	// Refused names the lines with a node that cannot swap, and Held covers those that would have no good version left.
@@ -249,6 +248,8 @@ type RollbackPreview struct {
 	Held    []fleet.Scope `json:"held_lines,omitempty"`
 	// Silent names the plants that may be running the version and would not hear of the rollback now.
 	Silent []Obstacle `json:"silent_plants,omitempty"`
+	// Unheard names the lines and nodes of the other plants that may be running it, and are not heard from.
+	Unheard []Obstacle `json:"silent_lines,omitempty"`
 	// Details says what else would follow, as the audit history would.
 	Details []string `json:"details,omitempty"`
 }
@@ -260,6 +261,6 @@ type Fallback struct {
 	On    []fleet.Scope `json:"on"`
 }
 
-// NotableSilence is how long a node must have gone unheard for that to be worth a mention. A dead node's report stays
-// fresh for minutes, and would make it look merely slow.
+// NotableSilence is how long a node must have gone unheard for that to be worth a mention. Until it counts as silent,
+// a dead node would look merely slow.
 const NotableSilence = 10 * time.Second

@@ -216,7 +216,7 @@ func TestUsersTextCannotSteerTheTerminal(t *testing.T) {
 
 func TestPlantCommandsUseWhicheverAgentAnswers(t *testing.T) {
 	agent := pki.AgentName("p01", 1)
-	working := answering(api.SiteStatus{Plant: "p01", HQAge: 400, Nodes: []api.NodeStatus{{ID: "p01/l01/n1", State: health.Current, Version: "v1"}}})
+	working := answering(api.SiteStatus{Plant: "p01", HQAge: 400, Account: api.Account{Nodes: []api.NodeStatus{{ID: "p01/l01/n1", State: health.Current, Version: "v1"}}}})
 	frozen := func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
 	for _, first := range []http.HandlerFunc{nil, frozen, refusing(503, "starting")} {
 		pretend(t, agent, first, working)

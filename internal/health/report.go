@@ -3,6 +3,8 @@
 package health
 
 import (
+	"time"
+
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
@@ -28,6 +30,12 @@ type Agent struct {
 	Fetch  Fetch          `json:"fetch,omitzero"`
 	// ClockUnix is the agent's wall clock in seconds. It serves to report skew, and decides nothing.
 	ClockUnix int64 `json:"clock_unix"`
+	// Mark tells which history the plan of that epoch belongs to.
+	Mark plan.Mark `json:"mark,omitempty"`
+	// Boot is random for each start of the agent.
+	Boot uint64 `json:"boot,omitempty"`
+	// RoundTrip is how long its last exchange took.
+	RoundTrip time.Duration `json:"round_trip,omitempty"`
 }
 
 // Fetch is a download in progress.
@@ -59,7 +67,25 @@ type Node struct {
 	About plan.Version   `json:"about,omitempty"`
 	Holds []plan.Version `json:"holds,omitempty"`
 	Fetch Fetch          `json:"fetch,omitzero"`
+	// Parts says what has lately become of the parts that cameras sent to the node.
+	Parts Parts `json:"parts,omitempty"`
+	// Failing is a version that keeps failing on some parts, which the previous good version then judges.
+	Failing plan.Version `json:"failing,omitempty"`
+	// LoadMillis is how long the serving version took to load.
+	LoadMillis int64 `json:"load_ms,omitempty"`
+	// Cloned is set by an agent that has heard another machine under this name while this boot was running.
+	Cloned bool `json:"cloned,omitempty"`
 }
+
+// Parts says whether parts arrive at a node, and whether they get verdicts. It is empty while none arrive.
+type Parts string
+
+// What becomes of the parts that arrive.
+const (
+	PartsJudged Parts = "judged"
+	// PartsUnjudged means that the latest parts, many in a row, have had no verdict.
+	PartsUnjudged Parts = "unjudged"
+)
 
 // State says how a node stands towards its plan.
 type State string

@@ -4,17 +4,14 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
-	"kestrel/internal/site/relay"
 )
 
 func (s *site) serveStatus(w http.ResponseWriter, r *http.Request) {
@@ -43,30 +40,17 @@ func (s *site) status() api.SiteStatus {
 			view.Withdrawn = append(view.Withdrawn, l.Version)
 		}
 	}
-	heard := s.rules.Nodes()
-	for _, line := range s.plan.Lines {
-		for _, node := range line.Nodes {
-			view.Nodes = append(view.Nodes, s.nodeStatus(now, node, heard[node.ID]))
+	view.Agents = s.rules.Agents(now)
+	for _, line := range s.rules.Account(now) {
+		line.Add(&view.Account, fleet.Everything)
+	}
+	for i, n := range view.Nodes {
+		if n.Cause != health.CatchingUp {
+			continue
 		}
-	}
-	return view
-}
-
-func (s *site) nodeStatus(now time.Duration, node fleet.Node, heard relay.Heard) api.NodeStatus {
-	r, age := heard.Report, now-max(heard.At, s.booted)
-	view := api.NodeStatus{
-		ID: node.ID, State: r.State, Version: r.Serving, Second: r.Second, Epoch: r.Epoch,
-		Age: age.Seconds(), Reason: r.Cause.Words(), Maintenance: node.Maintenance,
-	}
-	switch {
-	case r.ID == "" || age > min(s.plan.Settings.HealthMaxAge, poll.MaxHold+poll.Window):
-		view.State, view.Reason = health.Unknown, fmt.Sprintf("no report for %s", age.Round(time.Second))
-	case r.Cause == health.CatchingUp:
 		for _, number := range s.rules.SilentPeers(now) {
-			view.Reason += fmt.Sprintf("; %s is silent", pki.AgentName(s.plan.Plant, number))
+			view.Nodes[i].Reason += fmt.Sprintf("; %s is silent", pki.AgentName(s.plan.Plant, number))
 		}
-	case r.About != "":
-		view.Reason += fmt.Sprintf(" (%s)", r.About)
 	}
 	return view
 }

@@ -119,7 +119,7 @@ func addLink(o metrics.Out, f Fleet, p api.PlantStatus) {
 	o.Gauge("kestrel_plant_epoch", "The newest epoch that an agent of the plant has reported.", float64(p.Epoch), "plant", plant)
 	reporting := 0
 	for _, a := range p.Agents {
-		if a.Age >= tracker.SilentAfter(f.state).Seconds() {
+		if a.State == health.Unknown {
 			continue
 		}
 		reporting++

@@ -138,9 +138,9 @@ func TestLineThatSitsOutARolloutIsNoCauseForAnAlert(t *testing.T) {
 	s, _ := largeFleet(t)
 	view := api.FleetView{
 		Plants: []api.PlantStatus{{ID: "p0"}}, Refused: []api.Obstacle{{Scope: "p0/l0"}, {Scope: "p0/l1"}},
-		Nodes: []api.NodeStatus{
+		Account: api.Account{Nodes: []api.NodeStatus{
 			{ID: "p0/l0/n1", State: health.Refused, Cause: health.LineTooSmall}, {ID: "p0/l1/n1", State: health.Refused, Cause: health.LineMinimum},
-		},
+		}},
 	}
 	if _, sums := scrape(t, Fleet{state: s, view: view}); sums["kestrel_plant_lines_refused"] != 1 {
 		t.Errorf("%v lines count as refused", sums["kestrel_plant_lines_refused"])

@@ -61,13 +61,14 @@ func (u *survey) cleared() (on []fleet.Scope, grown bool) {
 			continue
 		}
 		var inPlant []fleet.Scope
-		whole := true
+		// A node that has left the roster is spoken for only as part of its plant.
+		whole := len(u.stillRunning(u.s, p.ID)) == 0
 		for _, line := range p.Lines {
 			var inLine []fleet.Scope
 			exposed := u.exposed.CoversLine(line.ID)
 			for _, n := range line.Nodes {
 				known := !exposed || u.remembered.CoversNode(n.ID)
-				if known || u.confirmed(n.ID, u.node(n.ID)) {
+				if known || u.confirmed(new(u.Node(u.s, n.ID, u.now))) {
 					inLine, grown = append(inLine, fleet.Scope(n.ID)), grown || !known
 				}
 			}

@@ -12,28 +12,27 @@ type Contact int
 
 // The kinds of contact.
 const (
-	// Undecided means that this leader has not heard the plant, and has not led for long enough to call it silent.
+	// Undecided means that the plant is not heard, and that it is too early to tell people, or that it is not built yet.
 	Undecided Contact = iota
 	InTouch
 	Silent
 )
 
-// SilentAfter returns how long a plant or an agent may go without a report before people are told.
-func SilentAfter(s *rollout.State) time.Duration {
-	return min(time.Minute, s.Fleet.Settings.HealthMaxAge)
-}
+// tellAfter is how long a plant must have been silent before people are called. A link often returns sooner.
+const tellAfter = time.Minute
 
 // Contacts returns the contact with each plant of the fleet.
 func (t *Tracker) Contacts(s *rollout.State, now time.Duration) map[fleet.PlantID]Contact {
+	t.follow(s)
 	contacts := make(map[fleet.PlantID]Contact, len(s.Fleet.Plants))
 	for _, p := range s.Fleet.Plants {
-		switch taken, _ := t.plant(p.ID).newest(); {
-		case t.age(taken, now) >= SilentAfter(s):
-			contacts[p.ID] = Silent
-		case taken == never:
-			contacts[p.ID] = Undecided
-		default:
+		switch c := t.plantContact(s, p.ID, now); {
+		case c.Fresh():
 			contacts[p.ID] = InTouch
+		case c.Age >= min(tellAfter, s.Fleet.Settings.HealthMaxAge) && !t.notBuilt(s, p.ID):
+			contacts[p.ID] = Silent
+		default:
+			contacts[p.ID] = Undecided
 		}
 	}
 	return contacts

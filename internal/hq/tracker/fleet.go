@@ -3,9 +3,11 @@ package tracker
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -24,7 +26,8 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 			return api.FleetView{}, err
 		}
 	}
-	view := api.FleetView{Epoch: s.Epoch, Rollouts: t.rollouts(s, now), Rollbacks: t.rollbacks(s, now), Plants: []api.PlantStatus{}, Nodes: []api.NodeStatus{}}
+	view := api.FleetView{Epoch: s.Epoch, Rollouts: t.rollouts(s, now), Rollbacks: t.rollbacks(s, now), Plants: []api.PlantStatus{}}
+	view.Nodes = []api.NodeStatus{}
 	if scope == fleet.Everything {
 		view.Nodes = slices.Grow(view.Nodes, len(t.nodes))
 	}
@@ -35,26 +38,29 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 		plant := t.plantStatus(s, p, now)
 		for _, line := range p.Lines {
 			if scope.Touches(string(line.ID)) {
-				t.addLine(&view, &plant, s, line, scope, now)
+				addLine(&view, &plant, s, t.Line(s, line, now), scope)
 			}
 		}
 		view.Plants = append(view.Plants, plant)
+		for _, g := range t.plant(p.ID).agents {
+			if name := agentName(p.ID, g.number); g.cloned {
+				view.Cloned = append(view.Cloned, account.ClonedAlarm(name))
+			}
+		}
 	}
+	view.Unlisted = t.unlisted(s, scope, now)
 	return view, nil
 }
 
-func (t *Tracker) addLine(view *api.FleetView, plant *api.PlantStatus, s *rollout.State, line fleet.Line, scope fleet.Scope, now time.Duration) {
+func addLine(view *api.FleetView, plant *api.PlantStatus, s *rollout.State, line account.Line, scope fleet.Scope) {
+	before := len(view.Nodes)
+	line.Add(&view.Account, scope)
 	refusal := ""
-	for _, n := range line.Nodes {
-		if !scope.Covers(string(n.ID)) {
-			continue
-		}
-		node := t.nodeStatus(s, n, now)
-		view.Nodes = append(view.Nodes, node)
+	for _, node := range view.Nodes[before:] {
 		addNode(&view.Totals, node)
 		addNode(&plant.Totals, node)
 		if node.State == health.Refused && refusal == "" {
-			refusal = fmt.Sprintf("%s %s", n.ID, node.Reason)
+			refusal = fmt.Sprintf("%s %s", node.ID, node.Reason)
 		}
 	}
 	switch {
@@ -65,27 +71,6 @@ func (t *Tracker) addLine(view *api.FleetView, plant *api.PlantStatus, s *rollou
 	case refusal != "":
 		view.Refused = append(view.Refused, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: refusal})
 	}
-}
-
-func (t *Tracker) nodeStatus(s *rollout.State, roster fleet.Node, now time.Duration) api.NodeStatus {
-	n := t.node(roster.ID)
-	age := t.age(n.taken, now)
-	view := api.NodeStatus{
-		ID: roster.ID, State: health.Pending, Version: n.Serving, Second: n.Second, Epoch: n.Epoch,
-		Age: seconds(age), Maintenance: roster.Maintenance,
-	}
-	switch {
-	case n.taken <= freshSince(s, now):
-		view.State, view.Reason = health.Unknown, "has sent no fresh report for "+roughly(age)
-		return view
-	case n.State == health.Refused, n.State == health.Current && n.Epoch >= s.Epoch:
-		view.State = n.State
-	}
-	view.Reason = trouble(s, n)
-	if cause := cmp.Or(n.Fetch.Trouble, n.Cause); n.State != health.Current && cause.Words() != "" {
-		view.Cause = cause
-	}
-	return view
 }
 
 func addNode(c *api.Totals, n api.NodeStatus) {
@@ -109,21 +94,59 @@ func addNode(c *api.Totals, n api.NodeStatus) {
 	}
 }
 
+// unlisted names the enrolled nodes that have no place in the fleet, and whose plant is not known to have stopped them.
+func (t *Tracker) unlisted(s *rollout.State, scope fleet.Scope, now time.Duration) (list []api.Obstacle) {
+	for _, plant := range slices.Sorted(maps.Keys(t.enrolment(s).unlisted)) {
+		if s.Fleet.Plant(plant) != nil && t.plantContact(s, plant, now).Awaited() {
+			continue
+		}
+		for _, id := range t.stillRunning(s, plant) {
+			if scope.Covers(string(id)) {
+				list = append(list, api.Obstacle{Scope: fleet.Scope(id), Reason: unlistedReason(s, plant)})
+			}
+		}
+	}
+	return list
+}
+
+// stillRunning returns the plant's unlisted nodes, but for those that were retired by a plan which the plant has.
+func (t *Tracker) stillRunning(s *rollout.State, plant fleet.PlantID) []fleet.NodeID {
+	unlisted := t.enrolment(s).unlisted[plant]
+	if s.Fleet.Plant(plant) == nil {
+		return unlisted
+	}
+	_, epoch := t.plant(plant).newest()
+	return slices.DeleteFunc(slices.Clone(unlisted), func(id fleet.NodeID) bool { return epoch >= max(1, s.Left[id]) })
+}
+
+func unlistedReason(s *rollout.State, plant fleet.PlantID) string {
+	if s.Fleet.Plant(plant) == nil {
+		return fmt.Sprintf("may still be judging parts, and gets no plans: put %s back into the fleet file, or switch the node off and revoke it", plant)
+	}
+	return fmt.Sprintf("has left the fleet file, and judges parts until %s hears of that: if it is switched off, revoke it", plant)
+}
+
 func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Duration) api.PlantStatus {
-	p, since := t.plant(roster.ID), freshSince(s, now)
-	taken, epoch := p.newest()
-	view := api.PlantStatus{ID: roster.ID, State: health.Current, Epoch: epoch, Age: seconds(t.age(taken, now))}
-	for _, g := range p.agents {
-		view.Agents = append(view.Agents, api.AgentStatus{Number: g.number, Epoch: g.Epoch, Age: seconds(t.age(g.taken, now)), Skew: seconds(g.skew), Trouble: g.Fetch.Trouble})
-		if g.taken <= since {
-			view.Reason = t.silence(fmt.Sprintf("%s/site/%d", roster.ID, g.number), g.taken, now)
-		} else if g.skew.Abs() > notableSkew {
-			view.Reason = fmt.Sprintf("the clock of %s/site/%d is off by %s", roster.ID, g.number, roughly(g.skew.Abs()))
+	contact := t.plantContact(s, roster.ID, now)
+	_, epoch := t.plant(roster.ID).newest()
+	view := api.PlantStatus{ID: roster.ID, State: health.Current, Epoch: epoch, Age: seconds(contact.Age), Agents: t.agents(s, roster.ID, now)}
+	for _, g := range view.Agents {
+		name, skew := agentName(roster.ID, g.Number), time.Duration(g.Skew*float64(time.Second)).Abs()
+		if g.State == health.Unknown && !g.Awaited {
+			view.Reason = silence(name, time.Duration(g.Age*float64(time.Second)))
+			break
+		}
+		if skew > notableSkew {
+			view.Reason = fmt.Sprintf("the clock of %s is off by %s", name, roughly(skew))
 		}
 	}
 	switch {
-	case taken <= since:
-		view.State, view.Reason = health.Unknown, t.silence(string(roster.ID), taken, now)
+	case t.notBuilt(s, roster.ID):
+		view.State, view.NotBuilt, view.Reason = health.Unknown, true, "no machine has enrolled yet"
+	case contact.Silent():
+		view.State, view.Reason = health.Unknown, silence(string(roster.ID), contact.Age)
+	case !contact.Fresh():
+		view.State, view.Awaited, view.Reason = health.Unknown, true, "it has yet to report to HQ's new leader"
 	case s.Unmerged(roster.ID):
 		view.State, view.Reason = health.Pending, "HQ was restored from a backup, and waits to see this plant's newest plan"
 	case epoch < s.Epoch:
@@ -140,6 +163,25 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 		}
 	}
 	return view
+}
+
+// agents returns a row for each of the plant's site agents that is enrolled or has been heard.
+func (t *Tracker) agents(s *rollout.State, id fleet.PlantID, now time.Duration) (rows []api.AgentStatus) {
+	p := t.plant(id)
+	agents := map[int]*agent{}
+	for _, number := range t.enrolment(s).agents[id] {
+		agents[number] = &agent{number: number, taken: never}
+	}
+	for _, g := range p.agents {
+		agents[g.number] = g
+	}
+	for _, number := range slices.Sorted(maps.Keys(agents)) {
+		g := agents[number]
+		row := account.Agent(number, t.contact(s, p, g.taken, now), g.Epoch, s.Epoch)
+		row.Skew, row.Trouble = seconds(g.skew), g.Fetch.Trouble
+		rows = append(rows, row)
+	}
+	return rows
 }
 
 func (t *Tracker) delivery(s *rollout.State, r *rollout.Rollout, roster fleet.Plant) api.Delivery {
@@ -170,5 +212,3 @@ func (t *Tracker) delivery(s *rollout.State, r *rollout.Rollout, roster fleet.Pl
 	}
 	return d
 }
-
-func seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }

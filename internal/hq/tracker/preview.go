@@ -44,7 +44,7 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 	}
 	for i, w := range targets.GateWaves(&s.Fleet.Fleet, r.Spec) {
 		f.addWave(i+1, r.Spec.Waves[i], w.Strata)
-		silent := slices.DeleteFunc(slices.Clone(targets.Required[i]), func(id fleet.NodeID) bool { return t.node(id).taken > freshSince(s, now) })
+		silent := slices.DeleteFunc(slices.Clone(targets.Required[i]), func(id fleet.NodeID) bool { return new(t.Node(s, id, now)).Known() })
 		if len(silent) > 0 {
 			f.warn("wave %d would wait for required nodes with no fresh report: %s", i+1, prose.Some(silent))
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/account"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
@@ -17,8 +18,10 @@ type node struct {
 	// taken is a date before the report was taken, and counted one before which all its parts are in the tallies.
 	taken, counted time.Duration
 	// moved is when HQ heard that the node had restarted, or serves something else.
-	moved   time.Duration
-	oneSlot bool
+	moved  time.Duration
+	roster fleet.Node
+	// cloned says that two machines have run with the node's key at once.
+	cloned bool
 }
 
 // take keeps the report if it is newer. Within a boot its number tells; across boots only its beacon can.
@@ -47,6 +50,8 @@ type plant struct {
 	mergeEpoch plan.Epoch
 	// rate is the speed of the latest download.
 	rate fleet.BitRate
+	// steadySince is the date since which the plant's reports have come without a gap.
+	steadySince time.Duration
 }
 
 type agent struct {
@@ -54,6 +59,7 @@ type agent struct {
 	number int
 	taken  time.Duration
 	skew   time.Duration
+	cloned bool
 	// locals is the set that it sent last, which rarely changes.
 	locals plan.Locals
 	// fetch is the first report of its current download, and fetchAt when that came.
@@ -73,6 +79,10 @@ func (p *plant) take(s *rollout.State, a Arrival, taken, now time.Duration) {
 	}
 	if taken < g.taken || taken == g.taken && a.Report.Agent.Epoch < g.Epoch {
 		return
+	}
+	// Exchanges are at most three seconds apart, so this is a gap of two or more.
+	if newest, _ := p.newest(); taken != never && (newest == never || taken-newest > account.SilenceLimit(s.Fleet.Settings, p.roundTrip())/3) {
+		p.steadySince = taken
 	}
 	if taken > g.taken {
 		g.skew = skew(a.Report.Agent.ClockUnix, a.Wall, now-taken)
@@ -104,4 +114,15 @@ func (p *plant) newest() (taken time.Duration, epoch plan.Epoch) {
 		taken, epoch = max(taken, g.taken), max(epoch, g.Epoch)
 	}
 	return taken, epoch
+}
+
+// roundTrip returns the link's, as measured by the agent that reported last.
+func (p *plant) roundTrip() (roundTrip time.Duration) {
+	newest := never
+	for _, g := range p.agents {
+		if g.taken > newest {
+			newest, roundTrip = g.taken, g.RoundTrip
+		}
+	}
+	return roundTrip
 }

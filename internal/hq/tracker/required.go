@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -27,6 +28,10 @@ type assessment struct {
 	// failed lists those of the deciding wave's required nodes that could not load the candidate, out of deciding.
 	failed   []fleet.NodeID
 	deciding int
+	// awaited counts those of the blockers that have yet to report to this leader, and are not overdue.
+	awaited int
+	// silence is the longest among the required nodes that have fallen silent. So much of the soak was never seen.
+	silence time.Duration
 }
 
 func (a *assessment) ready() bool { return a.blocked == 0 }
@@ -95,23 +100,24 @@ func (t *Tracker) assess(s *rollout.State, r *rollout.Rollout, now time.Duration
 
 func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave int, deciding bool) {
 	r := in.r
-	shadow := in.s.Targets[r.Version].Lines[line].Live > r.Wave() || in.s.Tripped(r, line.Plant())
+	shadow := in.s.Targets[r.Version].Lines[line].Live > r.Wave() || in.s.LineTripped(r, line)
 	complete, allWell := forever, true
 	for _, id := range nodes {
-		n := in.node(id)
-		if shadow && n.oneSlot && min(n.taken, n.counted) > in.since && in.hasStandIn(line.Plant()) {
+		row, counted := in.Node(in.s, id, in.now), in.node(id).counted
+		n := &row
+		if shadow && n.OneSlot && n.Known() && counted > in.since && in.hasStandIn(line.Plant()) {
 			// A tripwire has put its plant in shadow, which it cannot run. It must still be heard from.
 			continue
 		}
 		// A report from before the wave began may show the same version from an earlier rollout.
 		// A node that is not current may still show the candidate, but is on its way back from it.
-		runs := n.taken > in.since && n.Epoch >= r.Began[wave-1] && n.State == health.Current &&
-			(n.Serving == r.Version || shadow && n.Second == r.Version)
+		runs := n.Known() && n.Report.Epoch >= r.Began[wave-1] && n.Report.State == health.Current &&
+			(n.Report.Serving == r.Version || shadow && n.Report.Second == r.Version)
 		if runs {
 			in.running[wave-1]++
 		}
-		allWell = in.checkNode(id, n, runs) && allWell
-		complete = min(complete, n.counted)
+		allWell = in.checkNode(n, runs, counted) && allWell
+		complete = min(complete, counted)
 		if deciding {
 			in.deciding++
 			if in.failedToLoad(n) {
@@ -138,28 +144,33 @@ func (in *inspection) hasStandIn(plant fleet.PlantID) bool {
 	has, known := in.standIns[plant]
 	if !known {
 		has = slices.ContainsFunc(in.s.Targets[in.r.Version].Required[:in.r.Wave()], func(nodes []fleet.NodeID) bool {
-			return slices.ContainsFunc(nodes, func(id fleet.NodeID) bool { return id.Plant() == plant && !in.node(id).oneSlot })
+			return slices.ContainsFunc(nodes, func(id fleet.NodeID) bool { return id.Plant() == plant && !in.node(id).roster.OneSlot })
 		})
 		in.standIns[plant] = has
 	}
 	return has
 }
 
-func (in *inspection) failedToLoad(n *node) bool {
-	return n.taken > in.since && n.Epoch >= in.r.Since && n.Cause == health.LoadFailed && n.About == in.r.Version
+func (in *inspection) failedToLoad(n *account.Node) bool {
+	return n.Known() && n.Report.Epoch >= in.r.Since && n.Report.Cause == health.LoadFailed && n.Report.About == in.r.Version
 }
 
-// checkNode reports whether a node lets the wave pass.
-func (in *inspection) checkNode(id fleet.NodeID, n *node, runs bool) bool {
-	if runs && n.counted > in.since && !in.failedToLoad(n) && !in.withdrew(id) {
+// checkNode reports whether a node lets the wave pass. counted is the date up to which its counts are complete.
+func (in *inspection) checkNode(n *account.Node, runs bool, counted time.Duration) bool {
+	id := n.ID
+	if runs && counted > in.since && !in.failedToLoad(n) && !in.withdrew(id) {
 		return true
 	}
 	switch {
 	case in.seen[id]:
-	case n.taken <= in.since:
-		in.block(&in.silent, string(id), func() string { return in.silence(string(id), n.taken, in.now) })
+	case n.Silent():
+		in.block(&in.silent, string(id), func() string { return silence(string(id), n.Age) })
+		in.silence = max(in.silence, n.Age)
+	case !n.Heard:
+		in.block(&in.others, string(id), func() string { return fmt.Sprintf("%s has yet to report to HQ's new leader", id) })
+		in.awaited++
 	default:
-		in.block(&in.others, string(id), func() string { return in.whyNot(id, n, runs) })
+		in.block(&in.others, string(id), func() string { return in.whyNot(n, runs, counted) })
 	}
 	in.seen[id] = true
 	return false
@@ -169,15 +180,15 @@ func (in *inspection) withdrew(id fleet.NodeID) bool {
 	return len(in.s.Locals) > 0 && in.s.Locals[id.Plant()].Withdrawn(in.r.Version)
 }
 
-func (in *inspection) whyNot(id fleet.NodeID, n *node, runs bool) string {
-	switch v := in.r.Version; {
+func (in *inspection) whyNot(n *account.Node, runs bool, counted time.Duration) string {
+	switch id, v := n.ID, in.r.Version; {
 	case in.withdrew(id):
 		return fmt.Sprintf("%s has rolled back %s by itself: excuse the plant, or roll back everywhere", id.Plant(), v)
-	case n.oneSlot && in.s.Tripped(in.r, id.Plant()) && !in.hasStandIn(id.Plant()):
+	case n.OneSlot && in.s.LineTripped(in.r, id.Line()) && !in.hasStandIn(id.Plant()):
 		return fmt.Sprintf("the tripwire of %s has put %s in shadow, which none of its required nodes can run: excuse the plant, or roll back", id.Plant(), v)
 	case runs && !in.failedToLoad(n):
-		return fmt.Sprintf("no complete counts from %s for %s", id, roughly(in.age(n.counted, in.now)))
+		return fmt.Sprintf("no complete counts from %s for %s", id, roughly(in.age(counted, in.now)))
 	default:
-		return in.lately(id, n, cmp.Or(trouble(in.s, n), fmt.Sprintf("is not running %s yet", v)), in.now)
+		return lately(n, cmp.Or(n.Trouble(), fmt.Sprintf("is not running %s yet", v)))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -66,60 +67,72 @@ type survey struct {
 	// remembered covers those that the state has as confirmed.
 	exposed, remembered fleet.Scopes
 	now                 time.Duration
+	// awaited counts the nodes that have not confirmed, and are not overdue with their first report to this leader.
+	awaited int
 }
 
 func (t *Tracker) survey(s *rollout.State, v plan.Version, now time.Duration) *survey {
 	w := s.Withdrawn[v]
-	return &survey{t, api.RollbackStatus{Version: v, Epoch: w.Epoch}, s, fleet.NewScopes(w.Exposed...), fleet.NewScopes(w.Confirmed...), now}
+	return &survey{t, api.RollbackStatus{Version: v, Epoch: w.Epoch}, s, fleet.NewScopes(w.Exposed...), fleet.NewScopes(w.Confirmed...), now, 0}
 }
 
 // confirmed goes by the node's report to this leader, and without one by what it has told an earlier leader.
-func (u *survey) confirmed(id fleet.NodeID, n *node) bool {
-	if n.ID == "" {
-		return u.remembered.CoversNode(id)
+func (u *survey) confirmed(n *account.Node) bool {
+	if n.Report.ID == "" && !n.Cloned {
+		return u.remembered.CoversNode(n.ID)
 	}
-	return n.Epoch >= u.Epoch && n.Serving != u.Version
+	return n.Left(u.Version, u.Epoch)
 }
 
 func (t *Tracker) rollback(s *rollout.State, v plan.Version, now time.Duration) api.RollbackStatus {
 	u := t.survey(s, v, now)
 	for _, p := range s.Fleet.Plants {
-		before := u.RollbackStatus
-		for _, line := range p.Lines {
-			u.countLine(line)
-		}
-		taken, epoch := t.plant(p.ID).newest()
-		if epoch < u.Epoch && u.Confirmed == before.Confirmed && len(u.Waiting) > len(before.Waiting) {
-			u.Waiting = append(u.Waiting[:len(before.Waiting)], api.Obstacle{Scope: fleet.Scope(p.ID), Reason: u.unconfirmed(taken)})
+		if !t.neverRan(s, p.ID) {
+			u.countPlant(p)
 		}
 	}
+	for _, plant := range slices.Sorted(maps.Keys(t.enrolment(s).unlisted)) {
+		u.countUnlisted(plant)
+	}
 	u.Done = u.Confirmed == u.Nodes
+	u.Awaited = !u.Done && u.awaited == u.Nodes-u.Confirmed
 	return u.RollbackStatus
 }
 
-func (u *survey) countLine(line fleet.Line) {
-	exposed, before := u.exposed.CoversLine(line.ID), u.RollbackStatus
-	var waiting []fleet.NodeID
+func (u *survey) countPlant(p fleet.Plant) {
+	before := u.RollbackStatus
+	for _, line := range p.Lines {
+		u.countLine(line)
+	}
+	if _, epoch := u.plant(p.ID).newest(); epoch < u.Epoch && u.Confirmed == before.Confirmed && len(u.Waiting) > len(before.Waiting) {
+		whole := api.Obstacle{Scope: fleet.Scope(p.ID), Reason: unconfirmed(u.plantContact(u.s, p.ID, u.now).Age)}
+		u.Waiting = append(u.Waiting[:len(before.Waiting)], whole)
+	}
+}
+
+func (u *survey) countLine(roster fleet.Line) {
+	line, exposed, before := u.Line(u.s, roster, u.now), u.exposed.CoversLine(roster.ID), u.RollbackStatus
+	var waiting []*account.Node
 	refusal := ""
-	for _, roster := range line.Nodes {
-		n := u.node(roster.ID)
-		serves, fresh := n.Serving == u.Version, n.taken > freshSince(u.s, u.now)
-		if counts := serves && fresh || !roster.Maintenance && (exposed || serves); !counts {
+	for i := range line.Nodes {
+		n := &line.Nodes[i]
+		reported := n.Report.Serving == u.Version
+		if counts := reported && n.Fresh() || !n.Maintenance && (exposed || reported); !counts {
 			continue
 		}
 		u.Nodes++
-		if serves {
-			u.Serving++
-		}
-		switch {
-		case u.confirmed(roster.ID, n):
+		if u.confirmed(n) {
 			u.Confirmed++
-		case serves && u.s.Held(line.ID):
+			continue
+		}
+		u.countServing(n)
+		switch {
+		case reported && u.s.Held(line.ID):
 			refusal = heldReason(u.s, line.ID)
-		case serves && fresh && n.State == health.Refused && n.Cause == health.LineMinimum && !u.overtaken(line, roster):
-			refusal = u.lately(roster.ID, n, trouble(u.s, n), u.now)
+		case n.Serves(u.Version) && n.State() == health.Refused && n.Report.Cause == health.LineMinimum && !u.overtaken(roster, n.Node):
+			refusal = lately(n, n.Trouble())
 		default:
-			waiting = append(waiting, roster.ID)
+			waiting = append(waiting, n)
 		}
 	}
 	if refusal != "" {
@@ -129,8 +142,38 @@ func (u *survey) countLine(line fleet.Line) {
 		u.Waiting = append(u.Waiting, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: u.why(waiting[0])})
 		return
 	}
-	for _, id := range waiting {
-		u.Waiting = append(u.Waiting, api.Obstacle{Scope: fleet.Scope(id), Reason: u.why(id)})
+	for _, n := range waiting {
+		u.Waiting = append(u.Waiting, api.Obstacle{Scope: fleet.Scope(n.ID), Reason: u.why(n)})
+	}
+}
+
+// countServing takes a node that has not confirmed to be on the version, unless its own report says otherwise.
+func (u *survey) countServing(n *account.Node) {
+	if n.Awaited() {
+		u.awaited++
+	}
+	switch {
+	case n.Report.Serving == u.Version:
+		u.Serving++
+	case n.Report.ID == "" || n.Cloned:
+		u.Serving++
+		u.Unheard++
+	}
+}
+
+// countUnlisted counts the plant's nodes that left the fleet file when they may have had the version, and may still run.
+func (u *survey) countUnlisted(plant fleet.PlantID) {
+	if u.remembered[fleet.Scope(plant)] && u.s.Fleet.Plant(plant) != nil {
+		return
+	}
+	for _, id := range u.stillRunning(u.s, plant) {
+		if left, known := u.s.Left[id]; known && left < u.s.First[u.Version] {
+			continue
+		}
+		u.Nodes++
+		u.Serving++
+		u.Unheard++
+		u.Waiting = append(u.Waiting, api.Obstacle{Scope: fleet.Scope(id), Reason: unlistedReason(u.s, plant)})
 	}
 }
 
@@ -145,20 +188,21 @@ func (u *survey) overtaken(line fleet.Line, refuser fleet.Node) bool {
 	})
 }
 
-func (u *survey) why(id fleet.NodeID) string {
-	n := u.node(id)
-	if n.Cause == health.LineMinimum && n.Serving == u.Version && n.taken > freshSince(u.s, u.now) {
+func (u *survey) why(n *account.Node) string {
+	switch {
+	case n.Cloned:
+		return account.ClonedAlarm(string(n.ID)).Reason
+	case n.Serves(u.Version) && n.Report.Cause == health.LineMinimum:
 		return "has yet to notice that a line mate is back"
+	case n.Known() && n.Report.State == health.Pending && n.Report.Cause.Words() != "":
+		return lately(n, n.Trouble())
 	}
-	if n.State == health.Pending && n.Cause.Words() != "" && n.taken > freshSince(u.s, u.now) {
-		return u.lately(id, n, trouble(u.s, n), u.now)
-	}
-	return u.unconfirmed(n.taken)
+	return unconfirmed(n.Age)
 }
 
-func (u *survey) unconfirmed(taken time.Duration) string {
+func unconfirmed(age time.Duration) string {
 	const usual = 3 * time.Second
-	if age := u.age(taken, u.now); age > usual {
+	if age > usual {
 		return "has not confirmed; no report for " + roughly(age)
 	}
 	return "has not confirmed yet"

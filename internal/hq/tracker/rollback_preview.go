@@ -19,12 +19,29 @@ func (t *Tracker) PreviewRollback(s *rollout.State, v plan.Version, now time.Dur
 	if err != nil || p.Withdrawn {
 		return p, err
 	}
+	exposed := fleet.Scopes{}
+	if next, _, err := s.Enact(rollout.Request{Command: rollout.Rollback{Version: v}}); err == nil {
+		exposed = fleet.NewScopes(next.Withdrawn[v].Exposed...)
+	}
 	for _, plant := range s.Fleet.Plants {
-		memory := fence.Memory{Plan: s.Plan(plant.ID), Locals: s.Locals[plant.ID]}
-		touched := memory.Plan == nil || preview.AddPlant(&p, memory, func(id fleet.NodeID) bool { return t.node(id).Serving == v })
-		if taken, _ := t.plant(plant.ID).newest(); touched && taken <= freshSince(s, now) {
-			p.Silent = append(p.Silent, api.Obstacle{Scope: fleet.Scope(plant.ID), Reason: t.silence(string(plant.ID), taken, now)})
+		if t.neverRan(s, plant.ID) {
+			continue
+		}
+		if memory := (fence.Memory{Plan: s.Plan(plant.ID), Locals: s.Locals[plant.ID]}); memory.Plan != nil {
+			preview.AddPlant(&p, memory, func(id fleet.NodeID) bool { return new(t.Node(s, id, now)).Presumed() == v })
+		}
+		var unheard []api.Obstacle
+		for _, line := range plant.Lines {
+			if row := t.Line(s, line, now); exposed.CoversLine(line.ID) {
+				unheard = append(unheard, row.Unheard()...)
+			}
+		}
+		if contact := t.plantContact(s, plant.ID, now); len(unheard) > 0 && !contact.Fresh() {
+			p.Silent = append(p.Silent, api.Obstacle{Scope: fleet.Scope(plant.ID), Reason: silence(string(plant.ID), contact.Age)})
+		} else {
+			p.Unheard = append(p.Unheard, unheard...)
 		}
 	}
+	p.Unheard = append(p.Unheard, t.unlisted(s, fleet.Everything, now)...)
 	return p, nil
 }

@@ -50,11 +50,16 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 	}
 	a, targets := t.assess(s, r, now), s.Targets[r.Version]
 	view.Blockers, view.Blocked, view.NeedsApproval = a.blockers(), a.blocked, r.NeedsApproval()
+	view.Awaited = a.awaited > 0 && a.silence == 0
 	switch d := t.judge(s, r, a, now); d.Outcome {
 	case gate.Wait:
 		view.Reason = d.Reason
 	case gate.Advance:
 		view.Reason = "about to advance: " + d.Reason
+	case gate.Pause:
+		view.Reason = "about to pause: " + d.Reason
+	case gate.Cancel:
+		view.Reason = "about to be cancelled: " + d.Reason
 	case gate.RollBack:
 		view.Reason = "about to roll back: " + d.Reason
 	}

@@ -52,6 +52,7 @@ type script struct {
 	*world
 	read func(name string) string
 	out  io.Writer
+	keys int
 }
 
 // words are a command's arguments. Those left out read as "".
@@ -93,7 +94,28 @@ func (s *script) found() error {
 			_, err = s.commit(rollout.Request{By: "ann", Command: c})
 		}
 	}
-	return errors.Join(err, s.run(5*time.Second))
+	return errors.Join(err, s.enrol(fleet.Everything), s.run(5*time.Second))
+}
+
+// enrol enrols the first site agent and the nodes of the fleet's plants in the scope, under new keys.
+func (s *script) enrol(scope fleet.Scope) error {
+	s.keys++
+	var applicants []rollout.Applicant
+	add := func(name string) {
+		if scope.Covers(name) {
+			applicants = append(applicants, rollout.Applicant{Name: name, Key: plan.KeyID(fmt.Sprint(name, s.keys)), Certified: true})
+		}
+	}
+	for _, p := range s.state.Fleet.Plants {
+		add(string(p.ID) + "/site/1")
+		for _, line := range p.Lines {
+			for _, n := range line.Nodes {
+				add(string(n.ID))
+			}
+		}
+	}
+	_, err := s.commit(rollout.Request{By: "hq/1", Command: rollout.Enrol{Applicants: applicants}})
+	return err
 }
 
 func (s *script) spec(name string) (rollout.Spec, error) {
@@ -111,7 +133,8 @@ func (s *script) hq(args words) (err error) {
 		"pause": rollout.Pause{Version: v}, "resume": rollout.Resume{Version: v},
 		"approve": rollout.Approve{Version: v}, "cancel": rollout.Cancel{Version: v},
 		"advance": rollout.Advance{Version: v}, "excuse": rollout.Excuse{Version: v, Scope: fleet.Scope(second)},
-		"revoke": rollout.RevokeToken{Name: args.at(1)},
+		"revoke-machine": rollout.RevokeMachines{Names: args[1:]},
+		"revoke":         rollout.RevokeToken{Name: args.at(1)},
 		"token": rollout.CreateToken{
 			Name: args.at(1), Role: plan.Role(second), Plant: fleet.PlantID(args.at(3)), Hash: sha256.Sum256([]byte(v)),
 		},
@@ -148,6 +171,8 @@ func (s *script) sim(args words) (err error) {
 		}
 	case "heal":
 		delete(s.faults, args[1])
+	case "enrol":
+		return s.enrol(fleet.Scope(args[1]))
 	case "failover":
 		s.failOver()
 	case "record":

@@ -32,6 +32,7 @@ type Tracker struct {
 	// nothing on a line that could not decide.
 	paces         map[fleet.LineID]rollout.Pace
 	confirmations confirmations
+	enrolled      *enrolment
 }
 
 // New returns a tracker that knows nothing. The seed must be random: beacons and the tenure come from it.
@@ -97,7 +98,7 @@ func (t *Tracker) follow(s *rollout.State) {
 	for line := range s.Fleet.Lines(fleet.Everything) {
 		for _, n := range line.Nodes {
 			nodes[n.ID] = t.node(n.ID)
-			nodes[n.ID].oneSlot = n.OneSlot
+			nodes[n.ID].roster = n
 		}
 	}
 	t.roster, t.nodes = s.Fleet, nodes
@@ -165,23 +166,27 @@ func (t *Tracker) starts(s *rollout.State, p *fleet.Plant, now time.Duration) []
 	return starts
 }
 
-// freshBefore reports whether the required nodes of all waves before the given one are fresh. Reports only get newer, so
-// an earlier look stays true for as long as its oldest report does.
+// freshBefore reports whether the required nodes of all waves before the given one are known. Reports only get newer, so
+// an earlier look stays true until the first of them runs out.
 func (t *Tracker) freshBefore(s *rollout.State, r *rollout.Rollout, wave int, now time.Duration) bool {
 	const pausePerNode = 10 * time.Microsecond
-	look, since := &t.watch(r).oldest, freshSince(s, now)
-	if look.seq != s.Seq || look.before[wave-1] <= since && now >= look.next {
+	look := &t.watch(r).oldest
+	if look.seq != s.Seq || look.before[wave-1] <= now && now >= look.next {
 		look.seq, look.next, look.before = s.Seq, now, []time.Duration{forever}
 		for i, nodes := range s.Targets[r.Version].Required[:r.Wave()-1] {
-			oldest := look.before[i]
+			until := look.before[i]
 			for _, id := range nodes {
-				oldest = min(oldest, t.node(id).taken)
+				if n := t.Node(s, id, now); n.Known() {
+					until = min(until, now+n.Limit-n.Age)
+				} else {
+					until = never
+				}
 			}
-			look.before = append(look.before, oldest)
+			look.before = append(look.before, until)
 			look.next += time.Duration(len(nodes)) * pausePerNode
 		}
 	}
-	return look.before[wave-1] > since
+	return look.before[wave-1] > now
 }
 
 // node returns what is known of a node, which may be nothing.
@@ -203,7 +208,7 @@ func (t *Tracker) plant(id fleet.PlantID) *plant {
 // age returns how old something of the given date is. What has no date is at least as old as this tenure.
 func (t *Tracker) age(date, now time.Duration) time.Duration { return max(0, now-max(date, t.born)) }
 
-// freshSince returns the date after which a report is fresh.
+// freshSince returns the date after which counts are fresh. Whether a machine is, the account says.
 func freshSince(s *rollout.State, now time.Duration) time.Duration {
 	return now - s.Fleet.Settings.HealthMaxAge
 }

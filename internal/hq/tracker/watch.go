@@ -27,7 +27,7 @@ type watch struct {
 		outdated bool
 		next     time.Duration
 	}
-	// oldest has, for each wave, the date of the oldest report among the required nodes of the waves before it.
+	// oldest has, for each wave, the date at which the first report runs out among the required nodes of the waves before it.
 	oldest struct {
 		before []time.Duration
 		seq    uint64

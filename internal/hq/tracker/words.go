@@ -1,52 +1,43 @@
 package tracker
 
 import (
-	"cmp"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/yamlfile"
 )
 
-// trouble says why a node with a fresh report is not current, as a phrase that follows its name. It is "" if it is.
-func trouble(s *rollout.State, n *node) string {
-	words := cmp.Or(n.Fetch.Trouble.Words(), n.Cause.Words())
-	_, named := s.Models[n.About]
-	switch {
-	case n.State != health.Current && words != "" && named:
-		return fmt.Sprintf("%s (%s)", words, n.About)
-	case n.State != health.Current && words != "":
-		return words
-	case n.Epoch < s.Epoch:
-		return fmt.Sprintf("does not have the plan of epoch %d yet", s.Epoch)
-	}
-	return ""
-}
-
 // lately puts what a node last said into a sentence, with its silence since if that is notable.
-func (t *Tracker) lately(id fleet.NodeID, n *node, said string, now time.Duration) string {
-	if age := t.age(n.taken, now); age >= api.NotableSilence {
-		return fmt.Sprintf("%s was last heard %s ago, and %s", id, roughly(age), said)
+func lately(n *account.Node, said string) string {
+	if n.Age >= api.NotableSilence {
+		return fmt.Sprintf("%s was last heard %s ago, and %s", n.ID, roughly(n.Age), said)
 	}
-	return fmt.Sprintf("%s %s", id, said)
+	return fmt.Sprintf("%s %s", n.ID, said)
 }
 
-func (t *Tracker) silence(id string, taken, now time.Duration) string {
-	return fmt.Sprintf("no report from %s for %s", id, roughly(t.age(taken, now)))
+func silence(id string, age time.Duration) string {
+	return fmt.Sprintf("no report from %s for %s", id, roughly(age))
 }
 
-// roughly writes a time in at most two units, rounded down.
-func roughly(d time.Duration) string {
-	unit := time.Second
-	if d >= 5*time.Minute {
-		unit = time.Minute
-	}
-	return yamlfile.FormatDuration(d.Truncate(unit))
+func roughly(d time.Duration) string { return account.Roughly(d) }
+
+func seconds(d time.Duration) float64 { return account.Seconds(d) }
+
+func agentName(plant fleet.PlantID, number int) string {
+	return fmt.Sprintf("%s/site/%d", plant, number)
+}
+
+// agentNumber returns the number in a site agent's name, and false for any other name.
+func agentNumber(name string) (int, bool) {
+	_, digits, _ := strings.Cut(name, "/site/")
+	number, err := strconv.Atoi(digits)
+	return number, err == nil
 }
 
 func heldReason(s *rollout.State, line fleet.LineID) string {

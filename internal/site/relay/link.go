@@ -25,6 +25,7 @@ type link struct {
 	begun, answered uint64
 	last            health.Confirmation
 	asked           time.Duration
+	roundTrip       time.Duration
 	// revision rises with each node's report. This leader has the reports up to delivered, and these tallies.
 	revision, delivered uint64
 	tallies             map[health.Key]health.Counts
@@ -50,6 +51,10 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 		e.Plan = a.memory.Signed
 	}
 	e.Report.Agent = health.Agent{Beacon: a.link.last.Beacon, Epoch: a.memory.Epoch(), Holds: a.stock.holds, Fetch: a.stock.fetch}
+	e.Report.Agent.Boot, e.Report.Agent.RoundTrip = a.boot, a.link.roundTrip
+	if a.memory.Plan != nil {
+		e.Report.Agent.Mark = a.memory.Plan.Point().Mark
+	}
 	for _, f := range a.lines() {
 		for _, listed := range f.Roster().Nodes {
 			if n := a.nodes[listed.ID]; n != nil && n.revision > a.link.delivered {
@@ -89,8 +94,12 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 		}
 	}
 	l.answered, l.last, l.asked = e.number, c, e.asked
+	l.roundTrip = now - e.asked
 	a.news++
 	a.Decide(c.Locals...)
+	if a.memory.Plan != nil {
+		a.withdraw(c.Withdrawn)
+	}
 	a.settleOffer(now, e, c)
 }
 
@@ -126,10 +135,14 @@ func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
 	c := health.Node{
 		ID: r.ID, Boot: r.Boot, Seq: r.Seq, Beacon: r.Beacon, Counted: counted, Epoch: r.Epoch,
 		Serving: a.known(r.Serving), Second: a.known(r.Second), About: a.known(r.About),
-		State: health.Pending, Cause: knownCause(r.Cause),
+		State: health.Pending, Cause: knownCause(r.Cause), Cloned: r.Cloned,
+		Failing: a.known(r.Failing), LoadMillis: r.LoadMillis,
 	}
 	if r.State == health.Current || r.State == health.Refused {
 		c.State = r.State
+	}
+	if r.Parts == health.PartsJudged || r.Parts == health.PartsUnjudged {
+		c.Parts = r.Parts
 	}
 	for _, v := range r.Holds {
 		if a.known(v) != "" {

@@ -1,0 +1,145 @@
+package account
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+)
+
+// Line is one line's row of the account.
+type Line struct {
+	ID     fleet.LineID
+	Intent Intent
+	Nodes  []Node
+}
+
+// State returns whether the line gives verdicts.
+func (l *Line) State() api.LineState {
+	var judging, failing, serving bool
+	expected, out, built := 0, 0, false
+	for i := range l.Nodes {
+		n := &l.Nodes[i]
+		if n.Known() {
+			judging = judging || n.Report.Parts == health.PartsJudged
+			failing = failing || n.Report.Parts == health.PartsUnjudged
+			serving = serving || n.Report.Serving != ""
+		}
+		built = built || !n.NotBuilt
+		if n.Maintenance || n.NotBuilt {
+			continue
+		}
+		expected++
+		if n.Known() || n.Down {
+			out++
+		}
+	}
+	switch {
+	case expected == 0 && !serving && built:
+		return api.LineInMaintenance
+	case !built:
+		return api.LineNotBuilt
+	case failing && !judging && expected > 0:
+		return api.LineStalled
+	case serving:
+		return api.LineServing
+	case out == expected:
+		return api.LineStopped
+	}
+	return api.LineUnknown
+}
+
+// Status returns the row as people and their programs see it.
+func (l *Line) Status() api.LineStatus {
+	view := api.LineStatus{ID: l.ID, State: l.State(), Intended: l.Intent.Version, Age: Seconds(l.age())}
+	for i := range l.Nodes {
+		n := &l.Nodes[i]
+		if v := n.Report.Serving; n.Known() && v != "" && !slices.Contains(view.Versions, v) {
+			view.Versions = append(view.Versions, v)
+		}
+	}
+	slices.Sort(view.Versions)
+	switch view.State {
+	case api.LineStalled:
+		view.Reason = "parts arrive and get no verdict" + l.firstTrouble()
+	case api.LineStopped:
+		view.Reason = "no node serves" + l.firstTrouble()
+	}
+	return view
+}
+
+// Unheard names the nodes in service of which nothing is known, or the line if that is all of them.
+func (l *Line) Unheard() (list []api.Obstacle) {
+	inService := 0
+	for i := range l.Nodes {
+		n := &l.Nodes[i]
+		if n.Maintenance {
+			continue
+		}
+		inService++
+		if !n.Known() {
+			list = append(list, api.Obstacle{Scope: fleet.Scope(n.ID), Reason: n.Trouble()})
+		}
+	}
+	if len(list) > 1 && len(list) == inService {
+		return []api.Obstacle{{Scope: fleet.Scope(l.ID), Reason: list[0].Reason}}
+	}
+	return list
+}
+
+// age returns that of the newest report.
+func (l *Line) age() (age time.Duration) {
+	for i := range l.Nodes {
+		if i == 0 || l.Nodes[i].Age < age {
+			age = l.Nodes[i].Age
+		}
+	}
+	return age
+}
+
+// firstTrouble prefers a node that can say what is wrong to one that is silent.
+func (l *Line) firstTrouble() string {
+	for _, known := range [...]bool{true, false} {
+		for i := range l.Nodes {
+			if n := &l.Nodes[i]; n.Known() == known && !n.Maintenance && n.Trouble() != "" {
+				return fmt.Sprintf(": %s %s", n.ID, n.Trouble())
+			}
+		}
+	}
+	return ""
+}
+
+// Add adds the line's row, those of its nodes that the scope covers, and the alarms that they raise.
+func (l *Line) Add(to *api.Account, scope fleet.Scope) {
+	row := l.Status()
+	to.Lines = append(to.Lines, row)
+	if row.State == api.LineStalled || row.State == api.LineStopped {
+		// Parts are passing a stalled line unjudged this very moment, so it goes first.
+		at := len(to.Stopped)
+		if row.State == api.LineStalled {
+			at = 0
+		}
+		to.Stopped = slices.Insert(to.Stopped, at, api.Obstacle{Scope: fleet.Scope(l.ID), Reason: row.Reason})
+	}
+	for i := range l.Nodes {
+		n := &l.Nodes[i]
+		if !scope.Covers(string(n.ID)) {
+			continue
+		}
+		to.Nodes = append(to.Nodes, n.Status())
+		if n.Cloned {
+			to.Cloned = append(to.Cloned, ClonedAlarm(string(n.ID)))
+		}
+	}
+}
+
+// ClonedAlarm says that two machines share a name, and what to do.
+func ClonedAlarm(name string) api.Obstacle {
+	return api.Obstacle{
+		Scope:  fleet.Scope(name),
+		Reason: fmt.Sprintf("%s: switch off the copy, run 'kestrel machine revoke %s', and enrol the right one anew", health.Cloned.Words(), name),
+	}
+}

@@ -1,0 +1,128 @@
+package account
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// Intent is what the plan asks of a line's nodes.
+type Intent struct {
+	Epoch plan.Epoch
+	// Version is the one that should stamp their verdicts.
+	Version plan.Version
+}
+
+// Evidence is all that has been heard of a node.
+type Evidence struct {
+	Contact
+	// Report is the newest, however old. Its ID is empty if there is none.
+	Report health.Node
+	// Down says that the node's site agents were reporting all through its silence, so the plant's link is not the cause.
+	Down bool
+	// Cloned says that two machines have run with the node's key at once. Either may have written the report.
+	Cloned bool
+	// NotBuilt says that no machine is known ever to have had the name.
+	NotBuilt bool
+}
+
+// Node is one node's row of the account.
+type Node struct {
+	fleet.Node
+	Intent Intent
+	Evidence
+}
+
+// Known reports whether the report shows what the node is doing now.
+func (n *Node) Known() bool { return n.Fresh() && !n.Cloned }
+
+// State returns how the node stands towards its plan.
+func (n *Node) State() health.State {
+	switch {
+	case !n.Known():
+		return health.Unknown
+	case n.Report.State == health.Refused:
+		return health.Refused
+	case n.Report.State == health.Current && n.Report.Epoch >= n.Intent.Epoch && n.cause() == "":
+		return health.Current
+	}
+	return health.Pending
+}
+
+// Serves reports whether the node is known to stamp its verdicts with the version now.
+func (n *Node) Serves(v plan.Version) bool { return n.Known() && n.Report.Serving == v }
+
+// Presumed returns the version that the node is best taken to serve: its last word, or without one, what it should serve.
+func (n *Node) Presumed() plan.Version {
+	if n.Report.ID == "" && !n.Maintenance && !n.NotBuilt {
+		return n.Intent.Version
+	}
+	return n.Report.Serving
+}
+
+// Left reports whether the node is off for good a version that was withdrawn at the epoch. Age does not matter, since no
+// node goes back on a withdrawal.
+func (n *Node) Left(v plan.Version, withdrawn plan.Epoch) bool {
+	return n.Report.ID != "" && !n.Cloned && n.Report.Epoch >= withdrawn && n.Report.Serving != v
+}
+
+// Trouble says why the node is not current, as a phrase that follows its name. It is "" if it is.
+func (n *Node) Trouble() string {
+	r := &n.Report
+	cause := n.cause()
+	switch {
+	case cause == health.Cloned:
+		return cause.Words()
+	case n.NotBuilt:
+		return "has not enrolled yet"
+	case n.Silent():
+		return "has sent no fresh report for " + Roughly(n.Age)
+	case !n.Heard:
+		return "has yet to send a fresh report"
+	case cause == health.FailsOnParts:
+		return fmt.Sprintf("%s (%s)", cause.Words(), r.Failing)
+	case cause != "" && r.About != "":
+		return fmt.Sprintf("%s (%s)", cause.Words(), r.About)
+	case cause != "":
+		return cause.Words()
+	case r.Epoch < n.Intent.Epoch:
+		return fmt.Sprintf("does not have the plan of epoch %d yet", n.Intent.Epoch)
+	}
+	return ""
+}
+
+func (n *Node) cause() health.Cause {
+	r := &n.Report
+	own := cmp.Or(r.Fetch.Trouble, r.Cause)
+	hindered := r.State != health.Current && own.Words() != ""
+	switch {
+	case n.Cloned:
+		return health.Cloned
+	case !n.Fresh():
+		return ""
+	case r.Parts == health.PartsUnjudged && (r.Serving != "" || !hindered):
+		return health.NoVerdicts
+	case hindered:
+		return own
+	case r.Failing != "":
+		return health.FailsOnParts
+	}
+	return ""
+}
+
+// Status returns the row as people and their programs see it.
+func (n *Node) Status() api.NodeStatus {
+	return api.NodeStatus{
+		ID: n.ID, State: n.State(), Intended: n.Intent.Version, Version: n.Report.Serving, Second: n.Report.Second,
+		Epoch: n.Report.Epoch, Age: Seconds(n.Age), Reason: n.Trouble(), Cause: n.cause(), Maintenance: n.Maintenance,
+		Awaited: n.Awaited() && !n.Cloned, NotBuilt: n.NotBuilt,
+	}
+}
+
+// Seconds returns a duration as the views give it.
+func Seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }

@@ -1,0 +1,67 @@
+package api
+
+import (
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// Account has a row for each line and node, as HQ or a site agent sees them, and the alarms that follow from the rows.
+type Account struct {
+	// Stopped lists the lines that give no verdicts, first those at which parts arrive.
+	Stopped []Obstacle `json:"stopped_lines,omitempty"`
+	// Cloned lists the names under which two machines have run at once.
+	Cloned []Obstacle   `json:"cloned_machines,omitempty"`
+	Lines  []LineStatus `json:"lines,omitempty"`
+	Nodes  []NodeStatus `json:"nodes"`
+}
+
+// NodeStatus is one node. For an unknown one, Version, Second and Epoch are what it last reported.
+type NodeStatus struct {
+	ID    fleet.NodeID `json:"id"`
+	State health.State `json:"state"`
+	// Intended is the version that the plan wants on the node's line.
+	Intended plan.Version `json:"intended,omitempty"`
+	// Version stamps the node's verdicts, and Second gives the second opinion.
+	Version     plan.Version `json:"version"`
+	Second      plan.Version `json:"second,omitempty"`
+	Epoch       plan.Epoch   `json:"epoch"`
+	Age         float64      `json:"age_s"`
+	Reason      string       `json:"reason,omitempty"`
+	Maintenance bool         `json:"maintenance,omitempty"`
+	// Cause is the code behind Reason, if there is one.
+	Cause health.Cause `json:"cause,omitempty"`
+	// Awaited marks an unknown node that is not overdue: the leader or agent has only just begun to listen.
+	Awaited bool `json:"awaited,omitempty"`
+	// NotBuilt marks an unknown node that has never enrolled.
+	NotBuilt bool `json:"not_built,omitempty"`
+}
+
+// LineStatus is one line.
+type LineStatus struct {
+	ID    fleet.LineID `json:"id"`
+	State LineState    `json:"state"`
+	// Intended is the version that the plan wants there, and Versions those that its nodes are known to serve.
+	Intended plan.Version   `json:"intended,omitempty"`
+	Versions []plan.Version `json:"versions,omitempty"`
+	// Age is that of the newest report from any of its nodes.
+	Age float64 `json:"age_s"`
+	// Reason says why it gives no verdicts.
+	Reason string `json:"reason,omitempty"`
+}
+
+// LineState says whether a line gives verdicts.
+type LineState string
+
+// The states of a line.
+const (
+	// LineUnknown means that no node is known to serve, and some may: their reports cannot reach the observer.
+	LineUnknown LineState = "unknown"
+	LineServing LineState = "serving"
+	// LineStalled means that parts arrive and get no verdicts.
+	LineStalled LineState = "stalled"
+	// LineStopped means that each node is either out of service, or silent towards its site agents.
+	LineStopped       LineState = "stopped"
+	LineInMaintenance LineState = "maintenance"
+	LineNotBuilt      LineState = "not_built"
+)

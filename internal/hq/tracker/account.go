@@ -1,0 +1,119 @@
+package tracker
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/account"
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+)
+
+// Line returns a line's row of the account, with those of its nodes. Whatever asks how a node is, asks this or Node.
+func (t *Tracker) Line(s *rollout.State, line fleet.Line, now time.Duration) account.Line {
+	row := account.Line{ID: line.ID, Intent: intent(s, line.ID), Nodes: make([]account.Node, len(line.Nodes))}
+	p := t.plant(line.ID.Plant())
+	for i, n := range line.Nodes {
+		row.Nodes[i] = account.Node{Node: n, Intent: row.Intent, Evidence: t.evidence(s, p, n.ID, now)}
+	}
+	return row
+}
+
+// Node returns one node's row of the account.
+func (t *Tracker) Node(s *rollout.State, id fleet.NodeID, now time.Duration) account.Node {
+	roster := t.node(id).roster
+	roster.ID = id
+	return account.Node{Node: roster, Intent: intent(s, id.Line()), Evidence: t.evidence(s, t.plant(id.Plant()), id, now)}
+}
+
+// intent returns the line's candidate once that is live there, and otherwise its newest good version.
+func intent(s *rollout.State, line fleet.LineID) account.Intent {
+	in := account.Intent{Epoch: s.Epoch}
+	r, place := s.Occupant(line)
+	if r != nil && place.Live <= r.Wave() && !s.LineTripped(r, line) && !s.Locals[line.Plant()].Withdrawn(r.Version) {
+		in.Version = r.Version
+	} else if good := s.Fallbacks(line); len(good) > 0 {
+		in.Version = good[0].Version
+	}
+	return in
+}
+
+func (t *Tracker) evidence(s *rollout.State, p *plant, id fleet.NodeID, now time.Duration) account.Evidence {
+	n := t.node(id)
+	e := account.Evidence{Contact: t.contact(s, p, n.taken, now), Report: n.Node, Cloned: n.cloned}
+	if !e.Fresh() {
+		// The node's report crosses the link too, so only the time for which the link was working counts against it.
+		heard, _ := p.newest()
+		e.Down = heard != never && heard-max(n.taken, p.steadySince) >= e.Limit && t.contact(s, p, heard, now).Fresh()
+		_, enrolled := s.Machines[string(id)]
+		e.NotBuilt = !enrolled && n.ID == "" && !mayHaveForgotten(s)
+	}
+	if _, published := s.Models[e.Report.About]; e.Report.About != "" && !published {
+		e.Report.About = ""
+	}
+	return e
+}
+
+// contact weighs a report of the given date from the plant.
+func (t *Tracker) contact(s *rollout.State, p *plant, taken, now time.Duration) account.Contact {
+	return account.Contact{Heard: taken != never, Age: t.age(taken, now), Limit: account.SilenceLimit(s.Fleet.Settings, p.roundTrip())}
+}
+
+// plantContact returns how lately either of a plant's agents has been heard.
+func (t *Tracker) plantContact(s *rollout.State, id fleet.PlantID, now time.Duration) account.Contact {
+	p := t.plant(id)
+	taken, _ := p.newest()
+	return t.contact(s, p, taken, now)
+}
+
+// notBuilt reports whether no machine of the plant has ever been seen.
+func (t *Tracker) notBuilt(s *rollout.State, id fleet.PlantID) bool {
+	_, witnessed := s.Witnesses[id]
+	return len(t.plant(id).agents) == 0 && !witnessed && !t.enrolment(s).built[id] && !mayHaveForgotten(s)
+}
+
+// neverRan reports whether the plant cannot be running any version. An HQ that knows of no machine at all may have been
+// founded again, under a fleet that is running.
+func (t *Tracker) neverRan(s *rollout.State, id fleet.PlantID) bool {
+	return len(s.Machines) > 0 && t.notBuilt(s, id)
+}
+
+// mayHaveForgotten reports whether machines may have enrolled that the state does not list.
+func mayHaveForgotten(s *rollout.State) bool { return s.Recovery != nil }
+
+// enrolment is an index of the state's machines.
+type enrolment struct {
+	seq uint64
+	// built has the plants in which any machine has ever enrolled.
+	built map[fleet.PlantID]bool
+	// agents has the numbers of the site agents that are not revoked, in order.
+	agents map[fleet.PlantID][]int
+	// unlisted has the nodes that are not revoked, and that the fleet file lacks, in order.
+	unlisted map[fleet.PlantID][]fleet.NodeID
+}
+
+func (t *Tracker) enrolment(s *rollout.State) *enrolment {
+	if t.enrolled != nil && t.enrolled.seq == s.Seq {
+		return t.enrolled
+	}
+	e := &enrolment{seq: s.Seq, built: map[fleet.PlantID]bool{}, agents: map[fleet.PlantID][]int{}, unlisted: map[fleet.PlantID][]fleet.NodeID{}}
+	for name, m := range s.Machines {
+		id := fleet.NodeID(name)
+		plant := id.Plant()
+		e.built[plant] = true
+		if _, revoked := s.Revoked[m.Key]; revoked || t.nodes[id] != nil {
+			continue
+		}
+		if number, isAgent := agentNumber(name); isAgent {
+			e.agents[plant] = append(e.agents[plant], number)
+		} else {
+			e.unlisted[plant] = append(e.unlisted[plant], id)
+		}
+	}
+	for plant := range e.built {
+		slices.Sort(e.agents[plant])
+		slices.Sort(e.unlisted[plant])
+	}
+	t.enrolled = e
+	return e
+}
