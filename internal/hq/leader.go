@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/hq/webhook"
 	"kestrel/internal/platform/clock"
@@ -21,7 +22,10 @@ const (
 	stepGap      = 10 * time.Millisecond
 )
 
-var errNotLeader = errors.New("this replica is not the leader")
+var (
+	errNotLeader = errors.New("this replica is not the leader")
+	errDrill     = errors.New("this HQ was restored for a drill, and serves no plant")
+)
 
 // tenure is one spell of leadership, with all that the plants have reported during it.
 type tenure struct {
@@ -96,6 +100,10 @@ func (s *server) step(ctx context.Context, t *tenure) {
 	due := t.tracker.Step(now.State, clock.Now())
 	t.mu.Unlock()
 	for _, req := range due {
+		if merge, ok := req.Command.(rollout.Merge); ok {
+			merge.Ended = *s.endings.known.Load()
+			req.Command = merge
+		}
 		bounded, cancel := context.WithTimeout(ctx, api.Patience)
 		if _, err := s.commit(bounded, proposal{Request: req}); err != nil {
 			slog.Debug("decision dropped; it is taken again if it is still due", "command", fmt.Sprintf("%T", req.Command), "error", err)

@@ -30,9 +30,12 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 	}
 	ctx, cancel := context.WithTimeout(ctx, rpc.MaxHold)
 	defer cancel()
+	if req.Holds == (plan.Point{}) {
+		req.Holds.Epoch = req.After // all that an agent of release 1 says, while the fleet is upgraded
+	}
 	for {
 		now := s.machine.current.Load()
-		if now.Epoch > req.After {
+		if now.Epoch > req.After && now.Knows(from.Plant(), req.Holds) {
 			if signed, err := s.signedPlan(now, from.Plant()); signed != nil || err != nil {
 				return rpc.PlanAnswer{Plan: signed}, err
 			}
@@ -48,7 +51,7 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 // signedPlan returns nil if HQ may give the plant no plan.
 func (s *server) signedPlan(now *committed, plant fleet.PlantID) (*plan.Signed, error) {
 	sign, _ := now.signed.LoadOrStore(plant, sync.OnceValues(func() (*plan.Signed, error) {
-		if p := now.Plan(plant); p != nil {
+		if p := now.Plan(plant); p != nil && !now.Drill() {
 			return s.authority.Sign(*p)
 		}
 		return nil, nil
@@ -61,6 +64,9 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchan
 	t, _ := s.leading()
 	if t == nil {
 		return health.Confirmation{}, errNotLeader
+	}
+	if s.machine.state().Drill() {
+		return health.Confirmation{}, errDrill
 	}
 	arrival := tracker.Arrival{Plant: from.Plant(), Agent: from.Number(), Report: in.Report, Wall: time.Now()}
 	if in.Plan != nil {
@@ -80,6 +86,13 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchan
 	// A follower passes the barrier too, but its tracker would be that of a tenure that is over.
 	if still, _ := s.leading(); still != t {
 		return health.Confirmation{}, errNotLeader
+	}
+
+	if s.machine.state().Isolated() {
+		reached := rollout.Request{By: string(arrival.Plant), Command: rollout.Reached{Plant: arrival.Plant}}
+		if _, err := s.commit(ctx, proposal{Request: reached}); err != nil {
+			return health.Confirmation{}, err
+		}
 	}
 
 	t.mu.Lock()

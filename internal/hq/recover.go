@@ -98,7 +98,7 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 			return nil, nil, err
 		}
 		var state *rollout.State
-		state, result, err = backup.RestoreOver(current, *s.endings.known.Load(), rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
+		state, result, err = backup.RestoreOver(current, rollout.Restore{Ended: *s.endings.known.Load()}, rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
 		if err != nil {
 			return nil, nil, err
 		}

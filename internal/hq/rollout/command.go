@@ -9,7 +9,7 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Command is something to decide: one of the types in this file, machines.go or webhooks.go.
+// Command is something to decide: one of the types in this file, or beside its rules.
 type Command interface {
 	decide(d *draft) error
 }
@@ -84,16 +84,6 @@ type CreateToken struct {
 // RevokeToken ends a token.
 type RevokeToken struct{ Name string }
 
-// Restore must be the first change to a state that comes from a backup. It jumps the epoch to the request's time in
-// Unix milliseconds, pauses the rollouts, and withholds each plant's plan until a Merge.
-type Restore struct {
-	// Forced says that the state comes from one replica's log, by an override of the boot rule. Only the words differ.
-	Forced bool
-	// Past is the epoch of the state that is being replaced, which a clock that is behind must not take the new one below.
-	Past  plan.Epoch
-	Ended Ended
-}
-
 // Judgement is the gate's decision on a wave. It is refused unless the rollout is still where the gate found it.
 type Judgement struct {
 	Rollout plan.Release
@@ -118,11 +108,4 @@ type Witnessed struct {
 	Plant fleet.PlantID
 	Agent int
 	Claim health.Claim
-}
-
-// Merge takes in the newest plan that a plant got before a restore, whose signature the caller has checked.
-// Plan is nil for a plant that has never had one.
-type Merge struct {
-	Plant fleet.PlantID
-	Plan  *plan.Plan
 }

@@ -11,7 +11,7 @@ import (
 func (d *draft) noteFirst(v plan.Version) {
 	switch _, noted := d.First[v]; {
 	case noted:
-	case d.recovering():
+	case d.Recovery != nil:
 		d.noteForgotten(v)
 	default:
 		d.lowerFirst(v, d.raise())

@@ -128,11 +128,8 @@ func (s *State) Catalogue() []api.ModelRecord {
 	})
 }
 
-// cleanUp bounds the models that HQ holds. It waits while a plant's fallbacks are unknown after a restore.
+// cleanUp bounds the models that HQ holds.
 func (d *draft) cleanUp() {
-	if d.recovering() {
-		return
-	}
 	used := d.InUse()
 	retired, untried := KeepRetired, KeepUntried
 	for _, m := range d.Catalogue() {
@@ -162,9 +159,6 @@ func (c DeleteModel) decide(d *draft) error {
 	}
 	if line := d.InUse()[m.Version]; line != "" {
 		return refused("%s is a candidate, good version or fallback of %s, so HQ keeps it", m.Version, line)
-	}
-	if d.recovering() {
-		return refused("HQ has not caught up with every plant since its restore, so any model may be a fallback")
 	}
 	m.Deleted = true
 	d.saveModel(m)

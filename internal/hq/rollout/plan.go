@@ -9,11 +9,10 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Plan returns a plant's plan. It is the same for every state of one epoch. It is nil for a plant that the fleet lacks,
-// and after a restore for one whose own newest plan HQ has yet to merge.
+// Plan returns a plant's plan. It is the same for every state of one epoch. It is nil for a plant that the fleet lacks.
 func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 	plant := s.Fleet.Plant(id)
-	if plant == nil || s.Unmerged(id) {
+	if plant == nil {
 		return nil
 	}
 	p := &plan.Plan{

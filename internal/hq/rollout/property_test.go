@@ -23,7 +23,7 @@ func TestRandomCommands(t *testing.T) {
 		past := []*State{s}
 		for range 40 {
 			c := drawCommand(t, s, past)
-			if _, restore := c.(Restore); restore {
+			if _, restore := c.(Restore); restore || rapid.IntRange(0, 19).Draw(t, "snapshots") == 0 {
 				s = rapid.SampledFrom(past).Draw(t, "backup")
 			}
 			snapshot := marshal(t, s)
@@ -87,8 +87,8 @@ func drawCommand(t *rapid.T, s *State, past []*State) Command {
 	for _, r := range s.Active() {
 		moves = append(moves, judgement(s, r.Version, gate.Advance))
 	}
-	if s.Unmerged(plant) {
-		moves = append(moves, Merge{plant, rapid.SampledFrom(past).Draw(t, "shown").Plan(plant)})
+	if p := rapid.SampledFrom(past).Draw(t, "shown").Plan(plant); p != nil && !s.Knows(plant, p.Point()) {
+		moves = append(moves, Merge{Plant: plant, Plan: p})
 	}
 	if len(moves) > 0 && rapid.Bool().Draw(t, "move") {
 		commands = moves

@@ -2,59 +2,84 @@ package rollout
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
-const (
-	// epochLead is how far the epoch jumps past one that HQ is known to have issued, when the clock gives no higher one.
-	epochLead = 1_000_000
-	// epochStride is the most by which the epoch in a replica's Ended is behind.
-	epochStride = 500
-)
-
-// leap returns an epoch above any that HQ can have issued. That is the time in milliseconds wherever it will do, since
-// an epoch that runs ahead of the clock is safe only while some disk remembers it.
-func leap(known plan.Epoch, now time.Time) plan.Epoch {
-	if clock := plan.Epoch(max(0, now.UnixMilli())); clock > known+epochStride {
-		return clock
-	}
-	return known + epochLead
+// Restore must be the first change to a state that comes from a backup. It leaps to an epoch that HQ cannot have
+// issued, and pauses the rollouts. What the plants have got since the backup comes back by a Merge.
+type Restore struct {
+	// Forced says that the state comes from one replica's log, by an override of the boot rule.
+	Forced bool
+	// Drill says that this HQ is for practice.
+	Drill bool
+	// Past is the epoch of the state that is being replaced, which a clock that is behind must not take the new one below.
+	Past  plan.Epoch
+	Ended Ended
 }
 
-func (c Restore) decide(d *draft) error {
-	backup := d.Epoch
-	d.Epoch, d.raised = leap(max(backup, c.Past, c.Ended.Epoch), d.entry.Time), true
-	r := Recovery{Backup: backup, Epoch: d.Epoch}
-	if d.recovering() {
-		r.Backup = d.Recovery.Backup // this backup still lacks what some plant got after the one before
-	}
-	d.put(Patch{Recovery: &r})
-	d.noteRestore()
-	what := "restored from a backup"
-	if c.Forced {
+func (c Restore) decide(d *draft) error { //nolint:unparam // Command needs the result
+	backup, what := d.Epoch, "restored from a backup"
+	switch {
+	case c.Forced:
 		what = "started by force from a log"
+	case c.Drill:
+		what = "restored, for a drill, from a backup"
 	}
-	for _, r := range d.Active() {
-		d.pause(*r, "paused because HQ was "+what)
-		d.detail("paused the rollout of %s", r.Version)
+	d.leapPast(max(c.Past, c.Ended.Epoch), backup, what)
+	if r := d.recovery(); !c.Forced {
+		r.Drill, r.Isolated = c.Drill, len(d.LiveWebhooks()) > 0
+		d.put(Patch{Recovery: &r})
 	}
+	d.noteRestore()
 	d.endAgain(c.Ended)
 	d.say(api.ActionRestore, "", "HQ was %s at epoch %d", what, backup)
 	return nil
 }
 
+// inherit follows a Restore, and keeps what the state that it replaced knows of lines.
+type inherit struct {
+	replaced *State
+	// continues says that the replaced state has all of the backup's history, and parted is the backup's epoch.
+	continues bool
+	parted    plan.Epoch
+}
+
+func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the result
+	d.say(api.ActionMerge, "", "kept what HQ had decided since the backup")
+	for _, v := range c.replaced.withdrawals() {
+		if !d.IsWithdrawn(v) {
+			d.withdraw(v, "rolled back after the backup was taken")
+			d.detail("%s stays rolled back", v)
+		}
+	}
+	for _, plant := range d.Fleet.Plants {
+		p := c.replaced.Plan(plant.ID)
+		if p == nil || d.Knows(plant.ID, p.Point()) {
+			continue
+		}
+		if !c.continues {
+			// That HQ was itself behind, so its word counts only where a line would have nothing.
+			p.Lines, p.Rollouts = slices.DeleteFunc(p.Lines, func(l plan.Line) bool { return !d.Held(l.ID) }), nil
+		}
+		merger{d, p, c.parted}.takeLines(&plant)
+	}
+	for _, r := range d.retarget() {
+		d.end(*r, api.Cancelled, "cancelled because none of its required nodes is left in it")
+	}
+	return nil
+}
+
 // RestoreOver returns the state that a restore of s leaves. What HQ still knows of tokens, machines, webhooks, models and
 // rollbacks outlives it: nobody is locked out or let back in, and a plant that was cut off still gets the rollback that it
-// missed. Either state may be the newer, since current may come from an old disk.
-func (s *State) RestoreOver(current *State, ended Ended, req Request) (*State, api.Result, error) {
+// missed, and the version that it named. Either state may be the newer, since current may come from an old disk.
+func (s *State) RestoreOver(current *State, restore Restore, req Request) (*State, api.Result, error) {
 	state := new(*s)
+	state.Cluster = current.Cluster // a drill may have a cluster of its own
 	state.assign(Patch{Revoked: current.Revoked, PlanKey: current.PlanKey})
 	state.Tokens = combine(s.Tokens, current.Tokens, func(kept, now api.Token) bool { return kept.Hash == now.Hash && !kept.Revoked.IsZero() })
 	state.Machines = combine(s.Machines, current.Machines, func(kept, now api.MachineRecord) bool {
@@ -73,23 +98,16 @@ func (s *State) RestoreOver(current *State, ended Ended, req Request) (*State, a
 	state.Witnesses = combine(s.Witnesses, current.Witnesses, func(_, _ health.Witness) bool { return backupIsLater })
 	state.Models = combine(s.Models, current.Models, func(kept, now api.ModelRecord) bool { return !kept.Deleted || now.Deleted || kept.Digest != now.Digest })
 
-	req.Command = Restore{Past: current.Epoch, Ended: ended}
+	restore.Past = current.Epoch
+	req.Command = restore
 	state, result, err := state.Enact(req)
 	if err != nil {
 		return nil, result, err
 	}
-	for _, v := range current.withdrawals() {
-		if state.IsWithdrawn(v) {
-			continue
-		}
-		req.Command, req.Reason = Rollback{Version: v}, "it was rolled back after the backup was taken"
-		if state, _, err = state.Enact(req); err != nil {
-			return nil, result, err
-		}
-		result.Details = append(slices.Clip(result.Details), fmt.Sprintf("%s stays rolled back", v))
-	}
-	result.Epoch = state.Epoch
-	return state, result, nil
+	req.Command = inherit{current, current.Continues(s.Head()), s.Epoch}
+	state, kept, err := state.Enact(req)
+	result.Epoch, result.Details = state.Epoch, slices.Concat(result.Details, kept.Details)
+	return state, result, err
 }
 
 // combine returns a new map with the records of both. Of two with one key it takes the current, unless the backup's wins.

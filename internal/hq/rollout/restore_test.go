@@ -14,7 +14,7 @@ const testSecret = api.SecretPrefix + "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
 
 func restoreOver(t *testing.T, backup, current *State) *State {
 	t.Helper()
-	s, _, err := backup.RestoreOver(current, Ended{}, request(nil))
+	s, _, err := backup.RestoreOver(current, Restore{}, request(nil))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,7 +51,7 @@ func TestAMergeKeepsATokenThatThePlantHasYetToHearOf(t *testing.T) {
 	backup := founded(t, grid(1, 1))
 	cut := commit(t, backup, start(t, "version: v2"))
 	current := commit(t, cut, CreateToken{Name: "lab", Role: plan.Labels, Plant: "p1", Hash: plan.Digest{2}})
-	s := commit(t, restoreOver(t, backup, current), Merge{"p1", cut.Plan("p1")})
+	s := commit(t, restoreOver(t, backup, current), Merge{Plant: "p1", Plan: cut.Plan("p1")})
 	if len(s.Plan("p1").Tokens) != 1 {
 		t.Errorf("the token is now %+v", s.Tokens["lab"])
 	}
@@ -83,7 +83,7 @@ func TestRepeatedRestoresToEmptyDisksNeverLowerTheEpoch(t *testing.T) {
 				current = New(backup.Cluster, plan.Digest{})
 			}
 			req.Time = req.Time.Add(step)
-			s, _, err := backup.RestoreOver(current, ended, req)
+			s, _, err := backup.RestoreOver(current, Restore{Ended: ended}, req)
 			if err != nil || s.Epoch <= last.Epoch {
 				t.Fatalf("%s: restore %d went from epoch %d to %+v, %v", name, i+1, last.Epoch, s.Epoch, err)
 			}
@@ -98,7 +98,7 @@ func TestAForcedStartAndAnOldPlanBringNoTokenBack(t *testing.T) {
 	log := founded(t, grid(1, 1))
 	cut := commit(t, log, CreateToken{Name: "lab", Role: plan.Labels, Plant: "p1", Hash: plan.Digest{2}})
 	ended, _ := Ended{}.With(commit(t, cut, RevokeToken{"lab"}))
-	s := commit(t, log, Restore{Forced: true, Ended: ended}, Merge{"p1", cut.Plan("p1")})
+	s := commit(t, log, Restore{Forced: true, Ended: ended}, Merge{Plant: "p1", Plan: cut.Plan("p1")})
 	if tokens := s.Plan("p1").Tokens; len(tokens) > 0 {
 		t.Errorf("the plan has %+v", tokens)
 	}
@@ -134,7 +134,7 @@ func TestARestoreDoesNotTakeAStopgapForAProvenVersion(t *testing.T) {
 		"it then passed a gate":        {backup, passed, false},
 		"it passed one since a backup": {stoodIn, passed, false},
 	} {
-		s := commit(t, c.backup, Restore{}, Merge{"p1", c.last.Plan("p1")})
+		s := commit(t, c.backup, Restore{}, Merge{Plant: "p1", Plan: c.last.Plan("p1")})
 		if m := s.Models["v2"]; !m.Proven || m.Stopgap != c.stopgap {
 			t.Errorf("%s: got %+v", name, m)
 		}

@@ -15,8 +15,7 @@ func (c Rollback) decide(d *draft) error {
 	if _, err := plan.ParseVersion(string(c.Version)); err != nil {
 		return BadInput("%w", err)
 	}
-	// After a restore, a plant that HQ has not caught up with may be running a version that HQ has forgotten.
-	if _, known := d.Models[c.Version]; !known && !d.IsWithdrawn(c.Version) && !d.recovering() {
+	if _, known := d.Models[c.Version]; !known && !d.IsWithdrawn(c.Version) {
 		return unpublished(c.Version)
 	}
 	if c.To != "" && c.To == c.Version {
@@ -196,7 +195,7 @@ func (s *State) reached(v plan.Version) func(fleet.LineID) bool {
 
 // exposed covers the lines on which the version may be running, so that nobody waits for a plant that never had it.
 func (s *State) exposed(v plan.Version) []fleet.Scope {
-	if r := s.Rollouts[v]; s.recovering() || r != nil && r.Again {
+	if r := s.Rollouts[v]; s.mayHaveForgotten(v) || r != nil && r.Again {
 		return []fleet.Scope{fleet.Everything}
 	}
 	reached := s.reached(v)

@@ -26,11 +26,6 @@ func (c ApplyFleet) decide(d *draft) error {
 	if orphans := d.retarget(); len(orphans) > 0 {
 		return refused("this would leave the rollout of %s with no required node, and so no evidence: cancel it first", orphans[0].Version)
 	}
-	if d.Recovery != nil && !d.Recovery.FleetApplied {
-		r := *d.Recovery
-		r.FleetApplied = true
-		d.put(Patch{Recovery: &r})
-	}
 	lines, nodes := 0, 0
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		lines, nodes = lines+1, nodes+len(line.Nodes)

@@ -50,7 +50,7 @@ type State struct {
 	Witnesses map[fleet.PlantID]health.Witness `json:"witnesses,omitempty"`
 	// Paces has what earlier rollouts measured of each line.
 	Paces map[fleet.LineID]Pace `json:"paces"`
-	// Recovery is set once HQ has been restored from a backup.
+	// Recovery is set once HQ has been restored, or has found itself behind a plant.
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// History is the audit trail, oldest first.
 	History []*api.Entry `json:"history"`
@@ -117,17 +117,6 @@ type Withdrawal struct {
 type Pace struct {
 	Parts   float64 `json:"parts"`
 	Defects float64 `json:"defects"`
-}
-
-// Recovery records a restore from a backup, and which plants HQ has caught up with since.
-type Recovery struct {
-	// Backup is the backup's epoch, and Epoch the one that the restore jumped to.
-	Backup plan.Epoch `json:"backup"`
-	Epoch  plan.Epoch `json:"epoch"`
-	// FleetApplied says that an operator has applied a fleet file since, which outranks the rosters in plants' plans.
-	FleetApplied bool `json:"fleet_applied,omitempty"`
-	// Merged has the epoch of the plan that each plant has shown.
-	Merged map[fleet.PlantID]plan.Epoch `json:"merged,omitempty"`
 }
 
 // Authenticate returns the token in force that has the given hash.

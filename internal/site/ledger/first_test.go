@@ -71,7 +71,7 @@ func TestGapsAreNamedFromAVersionsFirstRolloutOn(t *testing.T) {
 			first := s.do(start("v2"), rollback)
 			p2 := s.Plan("p2")
 			s.State = &backup
-			s.do(hq.Restore{}, hq.Merge{Plant: "p1"}, hq.Merge{Plant: "p2", Plan: p2})
+			s.do(hq.Restore{}, hq.Merge{Plant: "p2", Plan: p2})
 			return first
 		},
 	} {

@@ -1,0 +1,65 @@
+package rollout
+
+import (
+	"maps"
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// takeRoster takes the plant's lines from its plan, or the nodes that HQ has forgotten would stop judging.
+// A fleet file that was applied since the histories parted stands, but removes only nodes that HQ knew of.
+func (m merger) takeRoster() {
+	next := *m.Fleet
+	next.Plants = slices.Clone(next.Plants)
+	theirs := fleet.Plant{ID: m.plan.Plant, Site: m.plan.Site}
+	for _, line := range m.plan.Lines {
+		theirs.Lines = append(theirs.Lines, line.Line)
+	}
+	ours, applied := next.Plant(theirs.ID), m.fleetAppliedSinceParting()
+	switch {
+	case ours != nil && applied:
+		ours.Lines = m.withForgottenNodes(ours.Lines, theirs.Lines)
+	case ours != nil:
+		ours.Site, ours.Lines = theirs.Site, theirs.Lines
+	default:
+		if theirs.Lines = m.withForgottenNodes(nil, theirs.Lines); len(theirs.Lines) > 0 {
+			next.Plants = append(next.Plants, theirs)
+		}
+	}
+	later := func(e plan.Epoch) bool { return e > m.plan.Epoch }
+	if !applied && !slices.ContainsFunc(slices.Collect(maps.Values(m.recovery().Merged)), later) {
+		next.Settings = m.plan.Settings
+	}
+	if diff := m.Fleet.Diff(&next); len(diff) > 0 {
+		m.entry.Details = append(m.entry.Details, diff...)
+		m.setFleet(&next)
+	}
+}
+
+func (m merger) fleetAppliedSinceParting() bool {
+	since, _ := m.opening(m.parted + 1)
+	return slices.ContainsFunc(m.History[since:], func(e *api.Entry) bool { return e.Action == api.ActionApplyFleet })
+}
+
+// withForgottenNodes returns our lines with those of their nodes added that nobody has retired since the parting.
+func (m merger) withForgottenNodes(ours, theirs []fleet.Line) []fleet.Line {
+	lines := slices.Clone(ours)
+	for _, line := range theirs {
+		for _, n := range line.Nodes {
+			if m.Left[n.ID] > m.parted {
+				continue
+			}
+			i := slices.IndexFunc(lines, func(l fleet.Line) bool { return l.ID == line.ID })
+			if i < 0 {
+				i, lines = len(lines), append(lines, fleet.Line{ID: line.ID})
+			}
+			if !slices.ContainsFunc(lines[i].Nodes, func(other fleet.Node) bool { return other.ID == n.ID }) {
+				lines[i].Nodes = append(slices.Clip(lines[i].Nodes), n)
+			}
+		}
+	}
+	return lines
+}

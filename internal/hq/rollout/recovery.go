@@ -1,0 +1,95 @@
+package rollout
+
+import (
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+const (
+	// epochLead is how far the epoch jumps past one that HQ is known to have issued, when the clock gives no higher one.
+	epochLead = 1_000_000
+	// epochStride is the most by which the epoch in a replica's Ended is behind.
+	epochStride = 500
+)
+
+// Recovery is what HQ keeps once it has lost a part of its history.
+type Recovery struct {
+	// Backup is the last epoch before the part that was lost, and Epoch the one that HQ then leapt to.
+	Backup plan.Epoch `json:"backup"`
+	Epoch  plan.Epoch `json:"epoch"`
+	// Merged has the epoch of the last plan that HQ has merged from each plant.
+	Merged map[fleet.PlantID]plan.Epoch `json:"merged,omitempty"`
+	// Clashes has, for each plant whose merge waits for a person, the version that names other files there.
+	Clashes map[fleet.PlantID]plan.Version `json:"clashes,omitempty"`
+	// Isolated says that no plant has reached HQ since its restore. It may be a copy on a spare machine.
+	Isolated bool `json:"isolated,omitempty"`
+	// Drill says that HQ was restored for practice, and must have no effect outside itself.
+	Drill bool `json:"drill,omitempty"`
+}
+
+// recovery returns a copy, to change and save.
+func (s *State) recovery() Recovery {
+	if s.Recovery == nil {
+		return Recovery{}
+	}
+	return *s.Recovery
+}
+
+// Drill reports whether HQ was restored for practice. It then signs no plan and no certificate.
+func (s *State) Drill() bool { return s.recovery().Drill }
+
+// Isolated reports whether HQ has yet to learn that it is the one which the plants use. It then sends no webhook.
+func (s *State) Isolated() bool { return s.recovery().Isolated || s.Drill() }
+
+// mayHaveForgotten reports whether the version may have gone to lines in a part of the history that HQ has lost.
+func (s *State) mayHaveForgotten(v plan.Version) bool {
+	r := s.Rollouts[v]
+	return s.Recovery != nil && (r == nil || r.Since < s.Recovery.Epoch)
+}
+
+// leap returns an epoch above any that HQ can have issued. That is the time in milliseconds wherever it will do, since
+// an epoch that runs ahead of the clock is safe only while some disk remembers it.
+func leap(known plan.Epoch, now time.Time) plan.Epoch {
+	if clock := plan.Epoch(max(0, now.UnixMilli())); clock > known+epochStride {
+		return clock
+	}
+	return known + epochLead
+}
+
+// leapPast leaves behind the epochs of a history that was lost after the epoch parted. It pauses the rollouts, which
+// may have been paused or cancelled in that history. what completes "HQ was".
+func (d *draft) leapPast(highest, parted plan.Epoch, what string) {
+	d.Epoch, d.raised = leap(max(d.Epoch, highest), d.entry.Time), true
+	r := d.recovery()
+	r.Backup, r.Epoch = parted, d.Epoch
+	d.put(Patch{Recovery: &r})
+	for _, r := range d.Active() {
+		d.pause(*r, "paused because HQ was "+what)
+		d.detail("paused the rollout of %s", r.Version)
+	}
+}
+
+// Reached records that a plant has called an HQ which was Isolated.
+type Reached struct{ Plant fleet.PlantID }
+
+func (c Reached) decide(d *draft) error { //nolint:unparam // Command needs the result
+	d.say(api.ActionMerge, "", "%s has reached HQ since its restore, so webhooks are sent again", c.Plant)
+	if r := d.recovery(); r.Isolated {
+		r.Isolated = false
+		d.put(Patch{Recovery: &r})
+	}
+	return nil
+}
+
+// Blank reports whether nobody has changed anything at HQ. It may have learned things from its plants.
+func (s *State) Blank() bool {
+	for _, e := range s.History {
+		if _, byPerson := s.Tokens[e.By]; byPerson && e.Action != api.ActionMerge || e.Action == api.ActionRestore {
+			return false
+		}
+	}
+	return true
+}
