@@ -7,7 +7,8 @@ import (
 	"kestrel/internal/fleet"
 )
 
-// Local is a decision that a plant took without HQ.
+// Local is the effect of a decision that was taken without a majority of HQ. It holds only names, codes and numbers,
+// and is all of a plant's decision that HQ hears.
 type Local struct {
 	Kind    LocalKind `json:"kind"`
 	Version Version   `json:"version,omitempty"`
@@ -22,7 +23,7 @@ type Local struct {
 	Ground Ground `json:"ground,omitempty"`
 	// Class is the class of defect that the Ground concerns. Empty means all defects.
 	Class string `json:"class,omitempty"`
-	// Boot is the one boot of one node that a StartNode vouches for.
+	// Boot tells one permission from the next. It is the first of the decision's Permits.
 	Boot uint64 `json:"boot,omitempty"`
 }
 
@@ -52,7 +53,7 @@ const (
 	Suspension LocalKind = "suspension"
 	// AllowStop lets the line's nodes leave the version even if that empties the line.
 	AllowStop LocalKind = "allow_stop"
-	// StartNode lets a node serve although not every agent has answered it since it booted.
+	// StartNode lets a node serve although no other machine has vouched for its disk since it booted.
 	StartNode LocalKind = "start_node"
 )
 
@@ -61,7 +62,10 @@ func (l Local) Withdraws() bool {
 	return l.Kind == OperatorRollback || l.Kind == CountsRollback || l.Kind == Remembered
 }
 
-// Locals is a set that only grows, so that any two copies merge without conflict.
+// Permission reports whether the decision allows something, and so is no stop order.
+func (l Local) Permission() bool { return l.Kind == AllowStop || l.Kind == StartNode }
+
+// Locals is a set of effects.
 type Locals []Local
 
 // Missing returns the members of other that the set lacks.

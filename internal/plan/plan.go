@@ -32,6 +32,11 @@ type Plan struct {
 	Rollouts []Rollout `json:"rollouts,omitempty"`
 	// Withdrawn lists every version that HQ has ever rolled back.
 	Withdrawn []Version `json:"withdrawn,omitempty"`
+	// Locals lists the plant's own rollbacks and tripwires that HQ has heard of and that still stand, for a plant that
+	// has lost its disks.
+	Locals Locals `json:"locals,omitempty"`
+	// Refusals lifts suspensions. It has at most one entry for a token and version.
+	Refusals []Refusal `json:"refusals,omitempty"`
 	// First has, for each of Versions, an epoch before which no node served it. It repeats no name, since a rollback
 	// waits for every byte. A plan of an earlier release lacks it.
 	First []Epoch `json:"first,omitempty"`
