@@ -94,12 +94,13 @@ func (m merger) catchUp(r *Rollout) {
 	}
 }
 
-// spare takes lines out of a rollout that was started in the belief that they ran something else.
+// spare takes lines out of a rollout that was started in the belief that they ran something else. If the plant's history
+// has used the rollout's epoch too, all of its lines go, since their counts would mix with those of another rollout.
 func (m merger) spare(r *Rollout, moved map[fleet.LineID]bool) {
 	targets := *m.Targets[r.Version]
 	var lines []fleet.LineID
 	for _, line := range m.plan.Lines {
-		if _, member := targets.Lines[line.ID]; member && moved[line.ID] {
+		if _, member := targets.Lines[line.ID]; member && (moved[line.ID] || r.Since <= m.plan.Epoch) {
 			lines = append(lines, line.ID)
 		}
 	}
@@ -116,7 +117,7 @@ func (m merger) spare(r *Rollout, moved map[fleet.LineID]bool) {
 	m.saveTargets(r.Version, &targets)
 	next := *r
 	next.Spec.Except = slices.Concat(r.Spec.Except, scopes)
-	m.pause(next, fmt.Sprintf("paused because %s ran a version that HQ had forgotten, and is now left out", prose.Some(scopes)))
+	m.pause(next, fmt.Sprintf("paused because HQ had forgotten what %s had been through, and has left it out", prose.Some(scopes)))
 	m.detail("paused the rollout of %s, and left out %s", r.Version, prose.Some(scopes))
 }
 

@@ -147,8 +147,8 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 		view.State, view.Reason = health.Unknown, silence(string(roster.ID), contact.Age)
 	case !contact.Fresh():
 		view.State, view.Awaited, view.Reason = health.Unknown, true, "it has yet to report to HQ's new leader"
-	case s.Unmerged(roster.ID):
-		view.State, view.Reason = health.Pending, "HQ was restored from a backup, and waits to see this plant's newest plan"
+	case t.unmerged(s, roster.ID):
+		view.State, view.Reason = health.Pending, s.WhyNoPlan(roster.ID)
 	case epoch < s.Epoch:
 		view.State, view.Reason = health.Pending, fmt.Sprintf("it does not have the plan of epoch %d yet", s.Epoch)
 	}

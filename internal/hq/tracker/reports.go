@@ -45,9 +45,8 @@ type plant struct {
 	// agents is in order of number.
 	agents []*agent
 	// unheard and merge are what the plant has brought that is not yet committed.
-	unheard    plan.Locals
-	merge      *rollout.Merge
-	mergeEpoch plan.Epoch
+	unheard plan.Locals
+	merge   *rollout.Merge
 	// rate is the speed of the latest download.
 	rate fleet.BitRate
 	// steadySince is the date since which the plant's reports have come without a gap.

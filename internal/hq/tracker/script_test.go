@@ -196,6 +196,9 @@ func (s *script) sim(args words) (err error) {
 		p.locals = append(p.locals, l)
 	case "backup":
 		s.backup = s.state
+	case "rewind":
+		s.state = s.backup
+		s.failOver()
 	case "restore":
 		s.state = s.backup
 		s.failOver()

@@ -71,10 +71,9 @@ func (t *Tracker) news(s *rollout.State, now time.Duration) (rollbacks, chores [
 				chores = append(chores, request)
 			}
 		}
-		if p.merge != nil && s.WantsPlan(id, p.mergeEpoch) {
+		if p.merge != nil {
 			chores = append(chores, rollout.Request{By: string(id), Command: *p.merge})
-		} else {
-			p.merge = nil
+			p.merge = nil // the next exchange brings it again, if this one fails
 		}
 	}
 	return rollbacks, chores

@@ -60,17 +60,12 @@ type Arrival struct {
 // Exchange takes in a report and answers it. The state must come from a linearizable read begun after it arrived.
 func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) health.Confirmation {
 	t.follow(s)
-	roster := s.Fleet.Plant(a.Plant)
-	c := health.Confirmation{Tenure: t.tenure, WantPlan: s.WantsPlan(a.Plant, a.Report.Agent.Epoch)}
-	if roster != nil || c.WantPlan {
+	if !s.Knows(a.Plant, plan.Point{Epoch: a.Report.Agent.Epoch, Mark: a.Report.Agent.Mark}) {
+		return t.askForPlan(s, a, now)
+	}
+	c := health.Confirmation{Tenure: t.tenure}
+	if roster := s.Fleet.Plant(a.Plant); roster != nil {
 		t.take(s, a, now)
-	}
-	if c.WantPlan {
-		// A merge can add nodes and rollouts, on which reports were dropped. The change of tenure has them sent again.
-		c.Tenure++
-		t.offerPlan(s, a, now)
-	}
-	if roster != nil && !s.Unmerged(a.Plant) {
 		c.Epoch, c.Starts = s.Epoch, t.starts(s, roster, now)
 		c.Locals = s.Forgotten(a.Plant, a.Report.Locals)
 	}
@@ -125,24 +120,6 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 			}
 		}
 	}
-}
-
-// offerPlan keeps a plan for the next step to merge, if it is the newest that the plant is known to hold.
-func (t *Tracker) offerPlan(s *rollout.State, a Arrival, now time.Duration) {
-	var shown plan.Epoch
-	if a.Plan != nil {
-		if a.Plan.Plant != a.Plant || a.Plan.Cluster != s.Cluster {
-			return
-		}
-		shown = a.Plan.Epoch
-	}
-	since, p := freshSince(s, now), t.plant(a.Plant)
-	if t.beacons.date(a.Report.Agent.Beacon) <= since || a.Report.Agent.Epoch > shown ||
-		slices.ContainsFunc(a.Report.Nodes, func(n health.Node) bool { return n.Epoch > shown }) ||
-		slices.ContainsFunc(p.agents, func(other *agent) bool { return other.taken > since && other.Epoch > shown }) {
-		return
-	}
-	p.merge, p.mergeEpoch = &rollout.Merge{Plant: a.Plant, Plan: a.Plan}, shown
 }
 
 // starts returns the candidates that the plant's nodes may start. An advance can commit long after it was decided, so

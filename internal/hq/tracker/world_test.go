@@ -99,14 +99,14 @@ func (w *world) step() error {
 
 func (w *world) live(id fleet.PlantID) {
 	p, cut := w.plants[id], w.faults["cut"][fleet.Scope(id)]
-	if next := w.state.Plan(id); !cut && next != nil && (p.plan == nil || next.Epoch > p.plan.Epoch) {
+	if next := w.state.Plan(id); !cut && next != nil && w.state.Knows(id, p.plan.Point()) && (p.plan == nil || next.Epoch > p.plan.Epoch) {
 		p.plan = next
 	}
 	a := tracker.Arrival{Plant: id, Agent: 1, Wall: w.wall}
 	a.Report.Agent = health.Agent{Beacon: p.confirmed.Beacon, ClockUnix: w.wall.Add(p.skew).Unix()}
 	a.Report.Locals = slices.Clone(p.locals)
 	if p.plan != nil {
-		a.Report.Agent.Epoch = p.plan.Epoch
+		a.Report.Agent.Epoch, a.Report.Agent.Mark = p.plan.Epoch, p.plan.Point().Mark
 		for _, line := range p.plan.Lines {
 			a.Report.Nodes = append(a.Report.Nodes, w.liveLine(p, line)...)
 		}
