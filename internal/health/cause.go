@@ -8,6 +8,7 @@ const (
 	NoPlan         Cause = "no_plan"
 	NotInRoster    Cause = "not_in_roster"
 	CatchingUp     Cause = "catching_up"
+	NoCopy         Cause = "no_copy"
 	Downloading    Cause = "downloading"
 	Loading        Cause = "loading"
 	LoadFailed     Cause = "load_failed"
@@ -30,7 +31,8 @@ const (
 var words = map[Cause]string{
 	NoPlan:         "has no plan yet",
 	NotInRoster:    "is not in the fleet file",
-	CatchingUp:     "has restarted, and waits for HQ or for all of its site agents",
+	CatchingUp:     "has restarted, and waits for the plant's other machines to vouch for its plan",
+	NoCopy:         "waits for another node of the plant to save the new plan",
 	Downloading:    "is downloading the model",
 	Loading:        "is loading the model",
 	LoadFailed:     "failed to load or run the model",

@@ -55,6 +55,8 @@ const (
 	AllowStop LocalKind = "allow_stop"
 	// StartNode lets a node serve although no other machine has vouched for its disk since it booted.
 	StartNode LocalKind = "start_node"
+	// WentBack is no decision but an alarm: a node on an old disk has stamped a lower epoch than in an earlier boot.
+	WentBack LocalKind = "went_back"
 )
 
 // Withdraws reports whether the decision is a local rollback.

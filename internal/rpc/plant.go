@@ -8,4 +8,8 @@ const (
 	PathPeer = "/lan/v1/peer"
 	// PathMate, on a node, gives a line mate its poll.Mate.
 	PathMate = "/lan/v1/mate"
+	// PathFellow, on a node, exchanges a poll.Fellow with a node that is booting.
+	PathFellow = "/lan/v1/fellow"
+	// PathStart, on a node, takes a poll.Start from the holder of the node's own key, and gives an api.Receipt.
+	PathStart = "/lan/v1/start"
 )

@@ -18,18 +18,34 @@ const Window = 3 * time.Second
 // MaxHold is the longest that an agent holds a node's poll, and so the pace of reports at rest.
 const MaxHold = 10 * time.Second
 
+// Format is the version of these messages. A node of the first release states none.
+const Format = 2
+
 // Statement is what a node says of itself. Report.Seq rises whenever anything in it changes but the beacon and a
 // download's progress, and the node then drops its open polls unread, because their answers rest on the old statement.
 type Statement struct {
+	Format int `json:"format,omitempty"`
+	// Report.Epoch is that of the plan on the node's disk.
 	Report health.Node `json:"report"`
-	// Epoch is that of the newest plan received, which may not be on disk yet.
-	Epoch plan.Epoch `json:"epoch"`
+	// Epoch is that of the newest plan received, which may not be on disk yet. Stamped is the one on the node's verdicts.
+	Epoch   plan.Epoch `json:"epoch"`
+	Stamped plan.Epoch `json:"stamped,omitempty"`
+	// Uncopied says that the node waits to hear that its saved plan is on other disks too.
+	Uncopied bool `json:"uncopied,omitempty"`
 	// Served is the version that the node served last.
 	Served plan.Release   `json:"served,omitzero"`
 	Loaded []plan.Version `json:"loaded,omitempty"`
 	// Withdrawn lists the versions withdrawn by any plan that the node has received.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
-	// Locals are in the order in which the node learned them, and the first SavedLocals of them are on its disk.
+	// Orders names the stop orders that the node holds, and SavedOrders those on its disk.
+	Orders      []plan.OrderID `json:"orders,omitempty"`
+	SavedOrders []plan.OrderID `json:"saved_orders,omitempty"`
+	// Awaits is what an operator's permission would have to name: the node's boot until it has started, and afterwards a
+	// number for each time that it has to leave its version.
+	Awaits uint64 `json:"awaits,omitempty"`
+	// Notes are events on this node that belong in the plant's audit, until an agent has saved them.
+	Notes []plan.Decision `json:"notes,omitempty"`
+	// Locals is what a node of the first release has in the place of orders. No agent acts on it.
 	Locals      plan.Locals `json:"locals,omitempty"`
 	SavedLocals int         `json:"saved_locals,omitempty"`
 	// Confirm asks for a confirmation.
@@ -45,6 +61,15 @@ type Poll struct {
 	Seen View `json:"seen,omitzero"`
 	// Plan is the node's own plan, shown to an agent that is behind.
 	Plan *plan.Signed `json:"plan,omitempty"`
+	// Proof is shown to an agent that has asked for it.
+	Proof *Proof `json:"proof,omitempty"`
+}
+
+// Proof backs what a statement claims, since an agent takes no node's word that a version is stopped.
+type Proof struct {
+	Orders plan.Orders `json:"orders,omitempty"`
+	// Plan withdraws the versions that the node remembers as withdrawn.
+	Plan *plan.Signed `json:"plan,omitempty"`
 }
 
 // View is the part of an answer whose change is news in itself.
@@ -58,6 +83,9 @@ type View struct {
 	Tenure uint64 `json:"tenure,omitempty"`
 	// Notice is the version that the answer's notice names.
 	Notice plan.Version `json:"notice,omitempty"`
+	// Orders changes with the agent's stop orders, and Addresses with the addresses that it knows.
+	Orders    uint64 `json:"orders,omitempty"`
+	Addresses uint64 `json:"addresses,omitempty"`
 }
 
 // Answer is an agent's answer to a Poll. It has a Plan or a Notice, never both.
@@ -65,8 +93,22 @@ type Answer struct {
 	View   View          `json:"view"`
 	Plan   *plan.Signed  `json:"plan,omitempty"`
 	Notice *Notice       `json:"notice,omitempty"`
-	Locals plan.Locals   `json:"locals,omitempty"`
 	Beacon health.Beacon `json:"beacon,omitempty"`
+	// Orders has the stop orders that the node lacks. Locals has their effects, for a node of the first release.
+	Orders plan.Orders `json:"orders,omitempty"`
+	Locals plan.Locals `json:"locals,omitempty"`
+	// WantProof says that the statement names an order or a withdrawal that the agent does not know.
+	WantProof bool `json:"want_proof,omitempty"`
+	// Permit repeats the statement's Awaits if the plant's operator has given that permission.
+	Permit uint64 `json:"permit,omitempty"`
+	// Noted says that the statement's Notes are on the agent's disk.
+	Noted bool `json:"noted,omitempty"`
+	// Copied is the highest epoch that is on the agent's disk and, if the node needs that, on another node's.
+	Copied plan.Epoch `json:"copied,omitempty"`
+	// StampedBefore is the highest epoch that the agent has heard the node stamp in an earlier boot.
+	StampedBefore plan.Epoch `json:"stamped_before,omitempty"`
+	// Addresses has those of all the plant's nodes, if View.Addresses has changed.
+	Addresses map[fleet.NodeID]string `json:"addresses,omitempty"`
 	// Confirmed is an epoch that was current at HQ after the poll arrived, and Starts the candidates that HQ let start then.
 	Confirmed plan.Epoch     `json:"confirmed,omitempty"`
 	Starts    []plan.Version `json:"starts,omitempty"`
@@ -98,22 +140,4 @@ type Mate struct {
 	Serving bool         `json:"serving,omitempty"`
 	// Leaving is set from the moment that the node asks to leave until it serves again or gives way.
 	Leaving bool `json:"leaving,omitempty"`
-}
-
-// Peer is what one site agent says to the other, both as a question and as an answer.
-type Peer struct {
-	Boot uint64 `json:"boot"`
-	// Seq rises whenever anything else changes but a download's progress.
-	Seq   uint64     `json:"seq"`
-	Epoch plan.Epoch `json:"epoch"`
-	// Plan is shown to an agent that is behind.
-	Plan *plan.Signed `json:"plan,omitempty"`
-	// Locals are in the order in which the agent learned them, and the first SavedLocals of them are on its disk.
-	Locals      plan.Locals    `json:"locals,omitempty"`
-	SavedLocals int            `json:"saved_locals,omitempty"`
-	Holds       []plan.Version `json:"holds,omitempty"`
-	Fetch       health.Fetch   `json:"fetch,omitzero"`
-	// Connected says that HQ answers this agent, and Pulling that its download crosses the plant's link.
-	Connected bool `json:"connected,omitempty"`
-	Pulling   bool `json:"pulling,omitempty"`
 }
