@@ -11,6 +11,7 @@ import (
 
 	"kestrel/internal/lab/keeper"
 	"kestrel/internal/lab/network"
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/pki"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
@@ -74,6 +75,9 @@ func (l *Lab) serveArgs(name string) []string {
 	return []string{l.layout.Binary, "lab", "serve", name, "--dir", l.dir}
 }
 
+// labNode lets a node take simulated models that kill or crash it.
+const labNode = runtime.LabVariable + "=1"
+
 func (l *Lab) programs() []keeper.Program {
 	all := l.hostPrograms()
 	for name := range l.layout.networks() {
@@ -93,7 +97,7 @@ func (l *Lab) programs() []keeper.Program {
 			continue
 		}
 		all = append(all, keeper.Program{
-			Name: m.Name.ID, Env: cores[m.Name.Role], Nice: nice[m.Name.Role], Log: l.logFile(m.Name.ID),
+			Name: m.Name.ID, Env: append(cores[m.Name.Role], labNode), Nice: nice[m.Name.Role], Log: l.logFile(m.Name.ID),
 			Args: []string{l.layout.Binary, string(m.Name.Role), "--config", l.machineFile(m.Name.ID, configFile)},
 		})
 	}

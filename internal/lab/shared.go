@@ -69,7 +69,7 @@ func (y *layout) placeSharedNodes(ports *ports) error {
 
 func (l *Lab) hostPrograms() (all []keeper.Program) {
 	for _, host := range l.layout.nodeHosts() {
-		all = append(all, keeper.Program{Name: host.name, Args: l.serveArgs(host.name), Env: []string{"GOMAXPROCS=1"}, Nice: crowdNice, Log: l.logFile(host.name)})
+		all = append(all, keeper.Program{Name: host.name, Args: l.serveArgs(host.name), Env: []string{"GOMAXPROCS=1", labNode}, Nice: crowdNice, Log: l.logFile(host.name)})
 	}
 	return all
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	goruntime "runtime"
-	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime/supervisor"
@@ -13,22 +12,15 @@ import (
 	"kestrel/runner"
 )
 
-const (
-	// warmUps covers the first run, which allocates, and the second, in which ONNX Runtime plans its memory anew.
-	warmUps = 3
-	// maxQueueing is how long a part waits for its turn. It ends well before the node would take the wait for a hang:
-	// too many parts are no reason to unload a model.
-	maxQueueing = time.Second
-)
-
-var errBusy = errors.New("the model has more parts than it can judge; try another node of the line")
+// warmUps covers the first run, which allocates, and the second, in which ONNX Runtime plans its memory anew.
+const warmUps = 3
 
 // child is a model that runs in a process of its own.
 type child struct {
 	spec    *childSpec
 	process *supervisor.Process
 	// decoding bounds the memory in decoded pictures, and running gives the process one part at a time.
-	decoding, running turns
+	decoding, running *turns
 }
 
 func (s *childSpec) load(ctx context.Context, dir string, _ fleet.NodeID) (Model, error) {
@@ -50,7 +42,7 @@ func (s *childSpec) load(ctx context.Context, dir string, _ fleet.NodeID) (Model
 			return nil, errors.Join(fmt.Errorf("warm-up: %w", err), process.Close())
 		}
 	}
-	return &child{spec: s, process: process, decoding: make(turns, goruntime.GOMAXPROCS(0)), running: make(turns, 1)}, nil
+	return &child{spec: s, process: process, decoding: newTurns(goruntime.GOMAXPROCS(0)), running: newTurns(1)}, nil
 }
 
 func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, error) {
@@ -102,18 +94,3 @@ func (c *child) Wait() error {
 }
 
 func (c *child) Close() error { return c.process.Close() }
-
-// turns lets as many callers work at once as it has room for, in their order of arrival.
-type turns chan struct{}
-
-func (t turns) take(ctx context.Context, work func() error) error {
-	select {
-	case t <- struct{}{}:
-		defer func() { <-t }()
-		return work()
-	case <-time.After(maxQueueing):
-		return errBusy
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

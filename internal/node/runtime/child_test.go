@@ -10,12 +10,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/oip"
 	"kestrel/runner"
 )
@@ -47,6 +49,7 @@ const (
 	givesNaN
 	babbles
 	dawdles
+	labours
 )
 
 // loadFake does what its options say, and leaves its process id in the model's file.
@@ -62,6 +65,13 @@ func loadFake(order runner.Load) (runner.Infer, error) {
 	case "crashes":
 		fmt.Fprintln(os.Stderr, "out of memory")
 		os.Exit(7)
+	case "worker", "worker in its own session":
+		worker := exec.Command("sleep", "3600")
+		worker.SysProcAttr = &syscall.SysProcAttr{Setsid: options.Load != "worker"}
+		if err := worker.Start(); err != nil {
+			return nil, err
+		}
+		return inferFake, os.WriteFile(order.File, fmt.Append(nil, worker.Process.Pid), 0o600)
 	case "hangs":
 		time.Sleep(time.Hour)
 	case "two values":
@@ -89,6 +99,10 @@ func inferFake(input []byte) ([]float32, error) {
 		_, _ = syscall.Write(runner.Socket, []byte("Hello, world"))
 	case dawdles:
 		time.Sleep(5 * time.Millisecond)
+	case labours:
+		for began := time.Now(); time.Since(began) < 1500*time.Millisecond; {
+			continue
+		}
 	}
 	return []float32{score}, nil
 }
@@ -134,7 +148,7 @@ func TestEachPartGetsItsOwnAnswer(t *testing.T) {
 	for station := range 8 {
 		stations.Go(func() {
 			for range 50 {
-				if got, err := m.Judge(t.Context(), "A", NewFrame(floats(float32(station%2)))); !errors.Is(err, errBusy) && (err != nil || got.Reject != (station%2 == 1)) {
+				if got, err := m.Judge(t.Context(), "A", NewFrame(floats(float32(station%2)))); !errors.Is(err, ErrBusy) && (err != nil || got.Reject != (station%2 == 1)) {
 					t.Errorf("station %d: %v, %v", station, got, err)
 				}
 			}
@@ -187,6 +201,9 @@ func TestCrashesAndHangsEndTheRunner(t *testing.T) {
 					t.Errorf("got %v", err)
 				}
 			}
+			if errors.Is(first, ErrMidPart) != (c.signal == 0) || errors.Is(next, ErrMidPart) {
+				t.Errorf("the wrong part is blamed: %v, then %v", first, next)
+			}
 			// On a slow machine, a runner's socket may close well before its exit shows.
 			if !strings.Contains(first.Error(), "stopped answering") {
 				wantError(t, first, c.want)
@@ -195,6 +212,42 @@ func TestCrashesAndHangsEndTheRunner(t *testing.T) {
 				t.Error("the runner lives on")
 			}
 		})
+	}
+}
+
+func TestASlowFrameMakesPartsLateAndLosesNone(t *testing.T) {
+	t.Parallel()
+	m := load(t, fakeFolder(t, ""), node)
+	var behind sync.WaitGroup
+	defer behind.Wait()
+	var alarms []bool
+	ctx := supervisor.WithAlarm(t.Context(), supervisor.Alarm{After: 60 * time.Millisecond, Stuck: func(byPart bool) {
+		alarms = append(alarms, byPart)
+		behind.Go(func() {
+			if got, err := m.Judge(t.Context(), "B", NewFrame(floats(0))); err != nil || got.Reject {
+				t.Errorf("the part behind it: %v, %v", got, err)
+			}
+		})
+	}})
+	if got, err := m.Judge(ctx, "A", NewFrame(floats(labours))); err != nil || !got.Reject || !slices.Equal(alarms, []bool{true}) {
+		t.Errorf("got %v, %v after the alarms %v", got, err, alarms)
+	}
+}
+
+func TestARunnersWorkersEndWithIt(t *testing.T) {
+	for _, c := range []struct {
+		load    string
+		crashes bool
+	}{{"worker", false}, {"worker", true}, {"worker in its own session", false}} {
+		dir := fakeFolder(t, c.load)
+		m, worker := load(t, dir, node), fakePID(t, dir)
+		if c.crashes {
+			_, _ = m.Judge(t.Context(), "A", NewFrame(floats(crashes)))
+		}
+		if err := m.Close(); err != nil || !ended(worker) {
+			t.Errorf("%+v: ended: %v, %v", c, ended(worker), err)
+			_ = syscall.Kill(worker, syscall.SIGKILL)
+		}
 	}
 }
 
@@ -208,7 +261,7 @@ func TestTooManyPartsAreRefusedAndHarmNothing(t *testing.T) {
 		}()
 	}
 	for range cap(results) {
-		if err := <-results; err != nil && !errors.Is(err, errBusy) {
+		if err := <-results; err != nil && !errors.Is(err, ErrBusy) {
 			t.Error(err)
 		}
 	}

@@ -72,7 +72,15 @@ func TestTheNarrowestOverrideWins(t *testing.T) {
 	}
 }
 
+func TestOnlyALabsNodeTakesAModelThatKillsOrCrashesIt(t *testing.T) {
+	for _, field := range []string{"load_kills", "judge_crashes", "odd_frames"} {
+		_, err := Load(t.Context(), folder(t, `{"runtime": "sim", "overrides": [{"scope": "*", "`+field+`": true}]}`), node)
+		wantError(t, err, "only a lab's nodes")
+	}
+}
+
 func TestFaults(t *testing.T) {
+	t.Setenv(LabVariable, "1")
 	dir := folder(t, `{"runtime": "sim", "overrides": [{"scope": "p02", "load_fails": true}, {"scope": "p03", "judge_crashes": true}]}`)
 	if _, err := Load(t.Context(), dir, "p02/l01/n1"); err == nil {
 		t.Error("load_fails loaded")
@@ -98,7 +106,7 @@ func TestLoadKillsItsProcess(t *testing.T) {
 		return
 	}
 	child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
-	child.Env = append(os.Environ(), "KILLER_MODEL="+folder(t, `{"runtime": "sim", "overrides": [{"scope": "*", "load_kills": true}]}`))
+	child.Env = append(os.Environ(), LabVariable+"=1", "KILLER_MODEL="+folder(t, `{"runtime": "sim", "overrides": [{"scope": "*", "load_kills": true}]}`))
 	err := child.Run()
 	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.Sys().(syscall.WaitStatus).Signal() != syscall.SIGKILL {
 		t.Errorf("the process ended with %v", err)

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 )
@@ -20,7 +22,19 @@ type simModel struct {
 	behaviour
 	memory resident
 	closed atomic.Bool
+	// crashed is set by a poisonous frame, and a slow frame holds turn alone, as it would hold a runner.
+	crashed atomic.Bool
+	turn    sync.RWMutex
 }
+
+const (
+	// LabVariable is set in the environment of a lab's nodes. Only there may a simulated model kill or crash anything.
+	LabVariable = "KESTREL_LAB_NODE"
+	// SlowFrame is how long a model with odd_frames takes over an image that starts with S.
+	SlowFrame = 600 * time.Millisecond
+)
+
+var errOutsideLab = errors.New("load_kills, judge_crashes and odd_frames are for trying out faults, and only a lab's nodes take them")
 
 func (Sim) needs(dir string) ([]string, error) {
 	if info, err := os.Stat(filepath.Join(dir, simWeights)); err == nil && info.Mode().IsRegular() {
@@ -31,6 +45,9 @@ func (Sim) needs(dir string) ([]string, error) {
 
 func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
 	m := &simModel{behaviour: s.on(node)}
+	if (m.loadKills || m.judgeCrashes || m.oddFrames) && os.Getenv(LabVariable) == "" {
+		return nil, errOutsideLab
+	}
 	ready := time.Now().Add(time.Duration(m.LoadMS) * time.Millisecond)
 	var err error
 	if m.memory, err = readResident(ctx, dir); err != nil {
@@ -51,19 +68,48 @@ func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID) (Model, er
 
 func (m *simModel) Judge(ctx context.Context, part string, frame *Frame) (Result, error) {
 	image := frame.inputs[0]
-	if m.closed.Load() || m.judgeCrashes {
-		return Result{}, ErrCrashed
-	}
 	if len(image.Data) == 0 {
 		return Result{}, fmt.Errorf("%w: the image is empty", ErrBadInput)
 	}
-	if m.JudgeMS > 0 && !clock.Sleep(ctx, time.Duration(m.JudgeMS)*time.Millisecond) {
-		return Result{}, ctx.Err()
+	if err := m.work(ctx, image.Data[0]); err != nil {
+		return Result{}, err
 	}
 	if m.rejects(part, image.Data[0] == 'D') {
 		return Result{Reject: true, Score: 1}, nil
 	}
 	return Result{}, nil
+}
+
+// work takes as long as a runner would over an image that starts with this byte, and fails as it would.
+func (m *simModel) work(ctx context.Context, first byte) error {
+	takes := time.Duration(m.JudgeMS) * time.Millisecond
+	slow := m.oddFrames && first == 'S'
+	turn := m.turn.RLocker()
+	if slow {
+		turn = &m.turn
+	}
+	turn.Lock()
+	defer turn.Unlock()
+	switch {
+	case m.closed.Load() || m.crashed.Load() || m.judgeCrashes:
+		return ErrCrashed
+	case m.oddFrames && first == 'P':
+		m.crashed.Store(true)
+		return fmt.Errorf("%w %w", ErrCrashed, ErrMidPart)
+	case slow:
+		alarm := supervisor.AlarmOf(ctx)
+		if clock.Sleep(ctx, min(alarm.After, SlowFrame)) && alarm.After < SlowFrame {
+			alarm.Stuck(true)
+			takes += SlowFrame - alarm.After
+		}
+	}
+	if takes > 0 && !clock.Sleep(ctx, min(takes, supervisor.MinHang)) {
+		return ctx.Err()
+	}
+	if takes > supervisor.MinHang {
+		return fmt.Errorf("%w: no answer in %s", ErrCrashed, supervisor.MinHang)
+	}
+	return nil
 }
 
 func (m *simModel) Tensors() (inputs, outputs []oip.Tensor) {

@@ -35,6 +35,8 @@ type Override struct {
 	LoadKills *bool `json:"load_kills,omitempty"`
 	// JudgeCrashes lets the model load, and crash when it is asked to judge.
 	JudgeCrashes *bool `json:"judge_crashes,omitempty"`
+	// OddFrames makes the model slow on an image that starts with S, and crash on one that starts with P.
+	OddFrames *bool `json:"odd_frames,omitempty"`
 }
 
 // DefaultSim returns the values of the fields that a model.json leaves out.
@@ -79,6 +81,7 @@ func parseOverrides(list value) ([]Override, error) {
 		known["load_fails"] = into(&o.LoadFails, "true or false", nil)
 		known["load_kills"] = into(&o.LoadKills, "true or false", nil)
 		known["judge_crashes"] = into(&o.JudgeCrashes, "true or false", nil)
+		known["odd_frames"] = into(&o.OddFrames, "true or false", nil)
 		if err := item.object(known); err != nil {
 			return nil, err
 		}
@@ -116,7 +119,7 @@ func override[T any](target, with *T) {
 // behaviour is a simulated model as it is on one node.
 type behaviour struct {
 	Sim
-	loadFails, loadKills, judgeCrashes bool
+	loadFails, loadKills, judgeCrashes, oddFrames bool
 }
 
 func (s Sim) on(node fleet.NodeID) behaviour {
@@ -133,6 +136,7 @@ func (s Sim) on(node fleet.NodeID) behaviour {
 			override(&b.loadFails, o.LoadFails)
 			override(&b.loadKills, o.LoadKills)
 			override(&b.judgeCrashes, o.JudgeCrashes)
+			override(&b.oddFrames, o.OddFrames)
 		}
 	}
 	return b

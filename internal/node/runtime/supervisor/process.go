@@ -20,8 +20,15 @@ import (
 	"kestrel/runner"
 )
 
-// exitWait bounds the wait for a killed runner, which a hung disk or driver can keep from ending.
-const exitWait = 10 * time.Second
+const (
+	// exitWait bounds the wait for a killed runner, which a hung disk or driver can keep from ending.
+	exitWait = 10 * time.Second
+	// maxUsual keeps a pause of the machine during the warm-up from passing for the model's speed.
+	maxUsual = time.Second
+)
+
+// ErrMidPart is in the error of the one Run whose input the process had taken when it crashed or hung.
+var ErrMidPart = errors.New("in the middle of this part")
 
 // Process is the node's side: a runner with its model loaded. Only one call of Run may be under way at a time.
 type Process struct {
@@ -31,12 +38,16 @@ type Process struct {
 	// gone is closed when the process has ended, and end then says how.
 	gone chan struct{}
 	end  error
-	// usual is the longest time that a recent answer took.
+	// usual is a moving average of the time that an answer takes.
 	usual time.Duration
 
 	mu sync.Mutex
 	// killed is why the process was killed, if it was.
 	killed error
+	// groups are the process groups that its workers had then.
+	groups []int
+	// reaped says that its process id may be another's by now.
+	reaped bool
 }
 
 // Start runs the program in a folder, sends it the order as JSON, and returns once it has answered: a runner has then
@@ -52,7 +63,7 @@ func Start(ctx context.Context, program, dir string, order any, files ...*os.Fil
 	if err := p.start(files); err != nil {
 		return nil, fmt.Errorf("start %s: %w", program, err)
 	}
-	if _, err := p.exchange(ctx, message); err != nil {
+	if _, _, err := p.exchange(ctx, message); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	return p, nil
@@ -79,10 +90,24 @@ func (p *Process) start(files []*os.File) error {
 		err := p.cmd.Start()
 		if started <- err; err == nil {
 			_ = p.cmd.Wait() // the state says more
+			p.endWorkers()
 			p.end = fmt.Errorf("%s ended (%s)%s", p.output.runner, p.cmd.ProcessState, p.output.quote())
 		}
 	}()
 	return <-started
+}
+
+// endWorkers kills whatever the runner had started, and waits until its memory is free.
+func (p *Process) endWorkers() {
+	p.mu.Lock()
+	groups := append(p.groups, p.cmd.Process.Pid)
+	p.reaped = true
+	p.mu.Unlock()
+	for _, group := range groups {
+		for began := time.Now(); syscall.Kill(-group, syscall.SIGKILL) == nil && holdsMemory(group) && time.Since(began) < exitWait; {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
 }
 
 func socketPair() (ours, theirs *os.File, err error) {
@@ -101,29 +126,42 @@ func socketPair() (ours, theirs *os.File, err error) {
 // WarmUp runs the model without watching for a hang, since a first run may take any time.
 func (p *Process) WarmUp(ctx context.Context, input ...[]byte) ([]byte, error) {
 	began := time.Now()
-	defer func() { p.usual = time.Since(began) }()
-	return p.exchange(ctx, input...)
+	reply, _, err := p.exchange(ctx, input...)
+	p.usual = min(time.Since(began), maxUsual)
+	return reply, err
 }
 
 // Run sends the input as one frame, and returns the body of the reply. After any error but a Refusal, the process is dead or dying.
 func (p *Process) Run(ctx context.Context, input ...[]byte) ([]byte, error) {
 	began := time.Now()
-	stop := p.watchForHang(patience(p.usual))
-	reply, err := p.exchange(ctx, input...)
-	stop()
-	p.usual = max(time.Since(began), p.usual-p.usual/16)
+	stop := p.watch(AlarmOf(ctx), p.usual)
+	reply, diedOnIt, err := p.exchange(ctx, input...)
+	if wasStopped := stop(); diedOnIt && !wasStopped {
+		err = fmt.Errorf("%w, %w", err, ErrMidPart)
+	}
+	// The cap keeps one slow part from hiding the next.
+	took := min(time.Since(began), 2*p.usual+lookInterval)
+	p.usual += (took - p.usual) / 8
 	return reply, err
 }
 
-func (p *Process) exchange(ctx context.Context, message ...[]byte) (reply []byte, err error) {
+// exchange also reports whether the process took the message, and then died without an answer.
+func (p *Process) exchange(ctx context.Context, message ...[]byte) (reply []byte, diedOnIt bool, err error) {
 	// An answer that nobody reads would be taken for that of the next part.
 	defer context.AfterFunc(ctx, func() { p.kill(ctx.Err()) })()
-	if err = runner.WriteFrame(p.socket, message...); err == nil {
-		reply, err = runner.ReadReply(p.socket)
+	if err := runner.WriteFrame(p.socket, message...); err != nil {
+		return nil, false, p.explain(err)
 	}
+	reply, err = runner.ReadReply(p.socket)
 	if _, refused := errors.AsType[runner.Refusal](err); err == nil || refused {
-		return reply, err
+		return reply, false, err
 	}
+	// A socket that is closed with a message unread resets its peer.
+	return nil, !errors.Is(err, syscall.ECONNRESET), p.explain(err)
+}
+
+// explain makes sure that a process whose socket has failed ends, and returns the best account of why.
+func (p *Process) explain(err error) error {
 	if _, broken := errors.AsType[*net.OpError](err); p.cause() == nil && (broken || errors.Is(err, io.EOF)) {
 		// It is on its way out, and how it ends says more than the socket does.
 		select {
@@ -133,10 +171,10 @@ func (p *Process) exchange(ctx context.Context, message ...[]byte) (reply []byte
 	}
 	select {
 	case <-p.gone:
-		return nil, p.Wait()
+		return p.Wait()
 	default:
 		p.kill(fmt.Errorf("%s stopped answering: %w%s", p.output.runner, err, p.output.quote()))
-		return nil, p.cause()
+		return p.cause()
 	}
 }
 
@@ -151,6 +189,9 @@ func (p *Process) kill(why error) {
 	defer p.mu.Unlock()
 	if p.killed == nil {
 		p.killed = why
+		if !p.reaped {
+			p.groups = groupsBelow(p.cmd.Process.Pid)
+		}
 		_ = p.cmd.Process.Kill() // fails only if it has ended
 		_ = p.socket.Close()
 	}
@@ -173,7 +214,7 @@ func (p *Process) Wait() error {
 	}
 }
 
-// Close kills the process, and returns once its memory is free.
+// Close kills the process and its workers, and returns once their memory is free.
 func (p *Process) Close() error {
 	p.kill(ErrClosed)
 	select {

@@ -12,7 +12,7 @@ func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// look takes a process that it cannot see for a busy one, which leaves it to the node's own time limit.
+// look takes a process that it cannot see for a busy one, which leaves it to maxLooks.
 func look(pid int) activity {
 	threads, _ := procfs.AllThreads(pid)
 	a := activity{busy: len(threads) == 0}
@@ -21,6 +21,7 @@ func look(pid int) activity {
 		if stat, err := thread.Stat(); err == nil {
 			a.cpu += time.Duration(stat.CPUTime() * float64(time.Second))
 			a.busy = a.busy || stat.State == "R" || stat.State == "D"
+			a.stopped = a.stopped || stat.State == "T" || stat.State == "t"
 		}
 	}
 	return a
