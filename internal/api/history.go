@@ -52,6 +52,7 @@ const (
 	ActionApprove       Action = "approve"
 	ActionCancel        Action = "cancel"
 	ActionExcuse        Action = "excuse"
+	ActionSkip          Action = "skip"
 	ActionAdvance       Action = "advance"
 	ActionRollback      Action = "rollback"
 	ActionCreateToken   Action = "create_token"

@@ -106,6 +106,7 @@ type RolloutStatus struct {
 	NeedsApproval bool          `json:"needs_approval,omitempty"`
 	Waves         []WaveStatus  `json:"waves"`
 	Excused       []fleet.Scope `json:"excused,omitempty"`
+	Skipped       []fleet.Scope `json:"skipped,omitempty"`
 	// Epoch is the one at which it started.
 	Epoch   plan.Epoch `json:"epoch"`
 	Started time.Time  `json:"started"`

@@ -30,6 +30,7 @@ func (a *app) rolloutCommand() *cobra.Command {
 		a.rolloutWaitCommand(),
 		a.rolloutExplainCommand(),
 		a.rolloutExcuseCommand(),
+		a.rolloutSkipCommand(),
 		a.steerCommand(hqclient.Pause, "Keep a rollout from advancing", "Its gate keeps watching, and can still roll it back."),
 		a.steerCommand(hqclient.Resume, "Let a paused rollout go on", "It advances once its gate passes."),
 		a.steerCommand(hqclient.Approve, "Approve the next wave", "The wave begins once the current one has passed its gate."),
@@ -86,20 +87,35 @@ func (a *app) steerCommand(verb hqclient.Verb, short, more string) *cobra.Comman
 }
 
 func (a *app) rolloutExcuseCommand() *cobra.Command {
-	cmd := &cobra.Command{
+	return a.scopeCommand((*hqclient.Client).Excuse, &cobra.Command{
 		Use:     "excuse VERSION SCOPE",
 		Short:   "Stop waiting for a plant, line or node",
 		Long:    "Frees the nodes in the scope from being required, in this wave and later ones. They still get the version.",
 		Example: `  kestrel rollout excuse v2 p01/l01/n2 --reason "power supply failed"`,
-		Args:    arguments(2, 2),
-	}
+	})
+}
+
+func (a *app) rolloutSkipCommand() *cobra.Command {
+	return a.scopeCommand((*hqclient.Client).Skip, &cobra.Command{
+		Use:     "skip VERSION SCOPE",
+		Short:   "Take a plant or line out of a rollout",
+		Long:    "Leaves the lines in the scope on their good version, or sends them back to it. They are then free for another rollout.",
+		Example: `  kestrel rollout skip v2 p01/l03 --reason "needs the hotfix first"`,
+	})
+}
+
+// scopeChange is a call that changes what a rollout does with a scope.
+type scopeChange func(*hqclient.Client, context.Context, plan.Version, fleet.Scope, api.Options) (api.Result, error)
+
+func (a *app) scopeCommand(change scopeChange, cmd *cobra.Command) *cobra.Command {
+	cmd.Args = arguments(2, 2)
 	options := changeFlags(cmd, true)
 	cmd.RunE = a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, rest []string) error {
 		scope, err := fleet.ParseScope(rest[0])
 		if err != nil {
 			return badInput(err)
 		}
-		return a.showChange(hq.Excuse(ctx, v, scope, options()))
+		return a.showChange(change(hq, ctx, v, scope, options()))
 	})
 	return cmd
 }

@@ -40,6 +40,9 @@ func drawRollout(p *page, r api.RolloutStatus) {
 	if r.Blocked > 1 {
 		drawObstacles(p, "    ", r.Blockers[:min(shownBlockers, len(r.Blockers))], r.Blocked)
 	}
+	if len(r.Skipped) > 0 {
+		p.line(faint.of("  skipped: %s", prose.List(r.Skipped, shownBlockers)))
+	}
 	if len(r.Excused) > 0 {
 		p.line(faint.of("  excused: %s", prose.List(r.Excused, shownBlockers)))
 	}

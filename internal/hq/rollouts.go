@@ -46,6 +46,10 @@ func (r rest) rolloutCalls() {
 		func(ctx context.Context, in *onVersion[api.ExcuseRequest]) (api.Result, error) {
 			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.Excuse{Version: in.Version, Scope: in.Body.Scope}))
 		})
+	answer(r, r.operation("skip", "POST /v1/rollouts/{version}/skip", operating, "Take lines out of a rollout"),
+		func(ctx context.Context, in *onVersion[api.SkipRequest]) (api.Result, error) {
+			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.Skip{Version: in.Version, Scope: in.Body.Scope}))
+		})
 	answer(r, r.operation("rollback", "PUT /v1/rollbacks/{version}", operating, "Withdraw a version for ever"),
 		func(ctx context.Context, in *onVersion[*api.RollbackRequest]) (api.Result, error) {
 			body := cmp.Or(in.Body, &api.RollbackRequest{})

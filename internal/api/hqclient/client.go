@@ -119,6 +119,11 @@ func (c *Client) Steer(ctx context.Context, verb Verb, v plan.Version, o api.Opt
 	return c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/"+string(verb), o)
 }
 
+// Skip takes the lines in a scope out of a rollout. It needs a reason.
+func (c *Client) Skip(ctx context.Context, v plan.Version, scope fleet.Scope, o api.Options) (api.Result, error) {
+	return c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/skip", api.SkipRequest{Options: o, Scope: scope})
+}
+
 // Excuse frees the nodes in a scope from being required. It needs a reason.
 func (c *Client) Excuse(ctx context.Context, v plan.Version, scope fleet.Scope, o api.Options) (api.Result, error) {
 	return c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/excuse", api.ExcuseRequest{Options: o, Scope: scope})

@@ -87,6 +87,8 @@ type Rollout struct {
 	Waived   int `json:"waived,omitempty"`
 	// Excused lists what an operator has freed from being required.
 	Excused []fleet.Scope `json:"excused,omitempty"`
+	// Skipped lists what an operator has taken out of the rollout. Unlike the file's exceptions, it may have run the version.
+	Skipped []fleet.Scope `json:"skipped,omitempty"`
 	Started time.Time     `json:"started"`
 	Ended   time.Time     `json:"ended,omitzero"`
 }

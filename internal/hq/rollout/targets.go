@@ -12,7 +12,7 @@ import (
 type Targets struct {
 	Lines map[fleet.LineID]Place `json:"lines"`
 	// Required has each wave's required nodes in roster order. A wave that has begun can only lose nodes, and only
-	// through an operator: by an excuse, or by a fleet file.
+	// through an operator: by an excuse, a skip or a fleet file.
 	Required [][]fleet.NodeID `json:"required"`
 	// Strata is the number of strata, for the plans.
 	Strata int `json:"strata"`
@@ -93,12 +93,13 @@ type layout struct {
 	*State
 	rollout *Rollout
 	// on and require hold each wave's scopes.
-	on, require     []fleet.Scopes
-	except, excused fleet.Scopes
+	on, require              []fleet.Scopes
+	except, excused, skipped fleet.Scopes
 }
 
 func (s *State) layout(r *Rollout) layout {
 	l := layout{State: s, rollout: r, except: fleet.NewScopes(r.Spec.Except...), excused: fleet.NewScopes(r.Excused...)}
+	l.skipped = fleet.NewScopes(r.Skipped...)
 	for _, w := range r.Spec.Waves {
 		l.on, l.require = append(l.on, fleet.NewScopes(w.On...)), append(l.require, fleet.NewScopes(w.Require...))
 	}
@@ -136,6 +137,9 @@ func (l layout) place(line fleet.LineID) (Place, bool) {
 func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 	t := &Targets{Lines: map[fleet.LineID]Place{}}
 	for line := range l.Fleet.Lines(fleet.Everything) {
+		if l.skipped.CoversLine(line.ID) {
+			continue
+		}
 		if place, ok := old.Lines[line.ID]; ok {
 			t.Lines[line.ID] = place
 		} else if place, ok := l.place(line.ID); ok && free(line.ID) {
@@ -192,7 +196,7 @@ func (l layout) required(t *Targets, p fleet.Plant, wave int) []fleet.NodeID {
 func (l layout) stillRequired(wave int, before []fleet.NodeID) []fleet.NodeID {
 	was, lines := among(before), map[fleet.LineID]bool{}
 	for _, n := range before {
-		lines[n.Line()] = true
+		lines[n.Line()] = !l.skipped.CoversLine(n.Line())
 	}
 	var nodes []fleet.NodeID
 	for _, p := range l.Fleet.Plants {
