@@ -21,7 +21,6 @@ const (
 	SourceFailing  Cause = "source_failing"
 	WaitingForMate Cause = "waiting_for_mate"
 	FailedOnMate   Cause = "failed_on_mate"
-	Stopped        Cause = "stopped"
 	// The rest are what HQ or an agent concludes.
 	NoVerdicts   Cause = "no_verdicts"
 	FailsOnParts Cause = "fails_on_parts"
@@ -45,7 +44,6 @@ var words = map[Cause]string{
 	SourceFailing:  "cannot get the model from any source",
 	WaitingForMate: "waits for a line mate to load the model first",
 	FailedOnMate:   "keeps its version, because the model failed on a line mate",
-	Stopped:        "has stopped judging, because it cannot load a version to fall back to",
 	NoVerdicts:     "gives no verdicts on the parts that arrive",
 	FailsOnParts:   "has a model that keeps failing on some parts",
 	Cloned:         "has run on two machines at once, so its reports prove nothing",

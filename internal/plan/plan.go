@@ -2,6 +2,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -12,8 +13,18 @@ import (
 // Format is the version of the plan's encoding.
 const Format = 1
 
-// MaxGood is how many good versions a plan lists for a line.
-const MaxGood = 3
+const (
+	// NewestGood is how many of its newest good versions a line always keeps. It keeps older ones while its nodes need
+	// them, up to MaxGood in all.
+	NewestGood = 3
+	MaxGood    = 9
+)
+
+// RollbackPromise is the time within which connected nodes must have obeyed a rollback.
+const RollbackPromise = 5 * time.Minute
+
+// DefaultMaxReinspect is the share of a line's parts that a replaced version may send to re-inspection.
+const DefaultMaxReinspect = 0.005
 
 // Plan is one plant's whole desired state at an epoch. It is never changed once made.
 type Plan struct {
@@ -40,6 +51,8 @@ type Plan struct {
 	// First has, for each of Versions, an epoch before which no node served it. It repeats no name, since a rollback
 	// waits for every byte. A plan of an earlier release lacks it.
 	First []Epoch `json:"first,omitempty"`
+	// Former has the epoch at which each node that is no longer on the roster left it. A trace must account for its parts too.
+	Former map[fleet.NodeID]Epoch `json:"former,omitempty"`
 	// Stopgaps lists those of Models that became good without a gate, so that a restored HQ does not take them for proven.
 	Stopgaps []Version `json:"stopgaps,omitempty"`
 	// Tokens are the plant's own tokens that are in force.
@@ -59,7 +72,7 @@ type KeyID string
 type Line struct {
 	fleet.Line
 	Candidate *Candidate `json:"candidate,omitempty"`
-	// Good lists the newest good versions that HQ has not withdrawn, newest first.
+	// Good lists the good versions that HQ has not withdrawn, newest first.
 	Good []Release `json:"good"`
 	// Prefetch is a version that a later wave will bring here.
 	Prefetch Version `json:"prefetch,omitempty"`
@@ -73,9 +86,14 @@ type Release struct {
 	// It is 1 for a version given to a line that had no good one, so that a running rollout still counts as newer.
 	// Promotion leaves it unchanged.
 	Since Epoch `json:"since"`
-	// Unwatched says that its rollout turned the comparison with the incumbent off, so no plant may withdraw it on one.
+	// Unwatched says that it is not compared with the version before it: its rollout turned that off, or a rollback chose it.
 	Unwatched bool `json:"unwatched,omitempty"`
+	// ReinspectCap is what its rollout file set instead of DefaultMaxReinspect, or zero.
+	ReinspectCap float64 `json:"reinspect_cap,omitempty"`
 }
+
+// MaxReinspect returns the share of a line's parts that the version before it may send to re-inspection.
+func (r Release) MaxReinspect() float64 { return cmp.Or(r.ReinspectCap, DefaultMaxReinspect) }
 
 // Candidate is a version in a running rollout.
 type Candidate struct {
@@ -84,6 +102,8 @@ type Candidate struct {
 	Wave int `json:"wave"`
 	// Shadow keeps the good version giving the verdict, while the candidate only gives its opinion.
 	Shadow bool `json:"shadow,omitempty"`
+	// Kept lists the nodes on which it is in shadow whatever the wave, so that they can be compared with their mates.
+	Kept []fleet.NodeID `json:"kept,omitempty"`
 }
 
 // Rollout is what a plant needs to run a rollout's rollback tests by itself.

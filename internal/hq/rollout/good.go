@@ -41,7 +41,7 @@ func (s *State) newest(line fleet.LineID, releases []plan.Release) []plan.Releas
 			kept = append(kept, r)
 		}
 	}
-	return first(kept, plan.MaxGood)
+	return first(kept, plan.NewestGood)
 }
 
 // setGood gives each line the good versions that pick returns for it, if any.

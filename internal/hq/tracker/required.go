@@ -25,8 +25,8 @@ type assessment struct {
 	silent, others []api.Obstacle
 	// running counts each begun wave's required nodes that show the candidate.
 	running []int
-	// failed lists those of the deciding wave's required nodes that could not load the candidate, out of deciding.
-	failed   []fleet.NodeID
+	// failed lists those of the deciding wave's required lines on which the candidate does not work, out of deciding.
+	failed   []fleet.LineID
 	deciding int
 	// awaited counts those of the blockers that have yet to report to this leader, and are not overdue.
 	awaited int
@@ -102,6 +102,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	r := in.r
 	shadow := in.s.Targets[r.Version].Lines[line].Live > r.Wave() || in.s.LineTripped(r, line)
 	complete, allWell := forever, true
+	var anyRuns, anyFailed bool
 	for _, id := range nodes {
 		row, counted := in.Node(in.s, id, in.now), in.node(id).counted
 		n := &row
@@ -118,11 +119,12 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		}
 		allWell = in.checkNode(n, runs, counted) && allWell
 		complete = min(complete, counted)
-		if deciding {
-			in.deciding++
-			if in.failedToLoad(n) {
-				in.failed = append(in.failed, id)
-			}
+		anyRuns, anyFailed = anyRuns || runs, anyFailed || in.failedToLoad(n)
+	}
+	if deciding {
+		in.deciding++
+		if anyFailed && !anyRuns {
+			in.failed = append(in.failed, line)
 		}
 	}
 	if !deciding || complete == forever {
@@ -152,7 +154,8 @@ func (in *inspection) hasStandIn(plant fleet.PlantID) bool {
 }
 
 func (in *inspection) failedToLoad(n *account.Node) bool {
-	return n.Known() && n.Report.Epoch >= in.r.Since && n.Report.Cause == health.LoadFailed && n.Report.About == in.r.Version
+	failed := n.Report.Cause == health.LoadFailed || n.Report.Cause == health.FailedOnMate
+	return n.Known() && n.Report.Epoch >= in.r.Since && failed && n.Report.About == in.r.Version
 }
 
 // checkNode reports whether a node lets the wave pass. counted is the date up to which its counts are complete.

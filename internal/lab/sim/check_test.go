@@ -64,7 +64,7 @@ func (o *witness) reported(n *node, p poll.Poll) {
 func (o *witness) reachedHQ(r health.Node) {
 	m := o.sent[reportID{r.Boot, r.Seq, r.Beacon}]
 	o.spoke = max(o.spoke, m.at)
-	if d := m.duty; d.Rollout != 0 {
+	if d := m.duty; d.Rollout != 0 && (d.Newer == d.Version || d.Newer == d.Second) {
 		o.showed[d.Newer] = max(o.showed[d.Newer], m.at)
 	}
 }
@@ -214,7 +214,9 @@ func (n *node) checkLeave(was plan.Version) {
 		n.witness.failedAt = w.now
 		return
 	}
-	if !n.OneSlot {
+	// A node that has failed to load its fallback gives up a version that was rolled back.
+	rolledBack := w.hq.state().IsWithdrawn(was) || n.orders.Save.Memory.WithdrawnHere(was)
+	if !n.OneSlot && (!rolledBack || !n.witness.unlucky) {
 		w.fail("%s has two slots, and stopped serving", n.ID)
 	}
 	w.seen["turn"]++

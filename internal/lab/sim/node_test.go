@@ -162,9 +162,10 @@ func (n *node) ask(ask swap.Ask) {
 		mate := n.plant.node(addr)
 		reply := mate.replyTo(&n.process)
 		n.send(&mate.process, func() {
-			answer := mate.rules.Mate()
+			answer := mate.rules.Asked(mate.clock(), ask.Self)
+			mate.step()
 			reply(func() {
-				if !done && !slices.Contains(answers, answer) {
+				if !done && !slices.ContainsFunc(answers, func(m poll.Mate) bool { return m.ID == answer.ID }) {
 					answers = append(answers, answer)
 				}
 				if len(answers) == len(ask.Addrs) {

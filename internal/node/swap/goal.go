@@ -1,6 +1,7 @@
 package swap
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,7 +35,7 @@ const (
 	spare                  // a slot is free for the version that a rollback would need
 )
 
-func (n *Node) goal() goal {
+func (n *Node) goal(held func(plan.Digest) bool) goal {
 	f := n.fence()
 	self, listed := f.Node(n.id)
 	next, shadow := n.next()
@@ -46,21 +47,29 @@ func (n *Node) goal() goal {
 	case n.notice != nil && n.serving != "":
 		return goal{why: stranded}
 	case !n.fit() && !n.leftFor(next.Version):
-		if fallback := n.lastKnownGood(); fallback.Version != "" {
-			return goal{Item: n.item(fallback.Version), why: backward}
-		}
-		return goal{why: stranded}
+		return n.wayBack(held)
 	case next.Version != "":
 		return goal{Item: n.item(next.Version), why: forward, shadow: shadow}
 	case self.OneSlot || n.before(n.switched+spareDelay):
 		return goal{}
 	}
-	for _, r := range f.Good() {
-		if r.Version != n.serving && (n.isLoaded(r.Version) || slices.Contains(n.holds, r.Version)) {
-			return goal{Item: n.item(r.Version), why: spare}
-		}
+	if v := n.fallback(f.Place(n.memory.Served)); n.isLoaded(v) || slices.Contains(n.holds, v) {
+		return goal{Item: n.item(v), why: spare}
 	}
 	return goal{}
+}
+
+// wayBack returns the goal of a node that may not go on with its version, or has none.
+func (n *Node) wayBack(held func(plan.Digest) bool) goal {
+	fallback, served := n.item(n.lastKnownGood().Version), n.memory.Served.Version
+	switch {
+	case fallback.Version == "":
+		return goal{why: stranded}
+	case !held(fallback.Model.Digest) && n.fence().IsGood(served) && held(n.item(served).Model.Digest):
+		// Its version has crashed. Loading it again is better than waiting for a download that may never come.
+		return goal{Item: n.item(served), why: backward}
+	}
+	return goal{Item: fallback, why: backward}
 }
 
 // leftFor reports whether this one-slot node has left service for the newer version, and should still wait for it.
@@ -81,20 +90,34 @@ func (n *Node) pursue(g goal, held func(plan.Digest) bool) health.Cause {
 		n.serving = ""
 	}
 	n.unloadUseless(g)
-	cause := n.obstacle(g, held)
-	if g.Version == "" || cause != "" || n.isLoaded(g.Version) {
+	obstacle := n.obstacle(g, held)
+	due := g.Version != "" && obstacle == "" && !n.isLoaded(g.Version)
+	r := n.request(g, due, held)
+	waiting := n.takeTurn(g, r)
+	// A node that waits for its turn to stop goes on trying to load beside its version.
+	if !due || waiting != "" && !r.stop {
 		n.cancelLoad()
-		n.giveWay()
-		return cause
-	}
-	if self, _ := n.fence().Node(n.id); self.OneSlot && n.serving != "" {
-		if cause := n.takeTurn(g); cause != "" {
-			n.cancelLoad()
-			return cause
-		}
+		return cmp.Or(waiting, obstacle)
 	}
 	n.startLoad(g)
-	return health.Loading
+	return cmp.Or(waiting, health.Loading)
+}
+
+// request returns what the node must ask its line for. due says that nothing else keeps the goal from being loaded.
+func (n *Node) request(g goal, due bool, held func(plan.Digest) bool) request {
+	self, _ := n.fence().Node(n.id)
+	stuck := n.trouble(g, held) != "" || !self.OneSlot && n.failed(g.Version)
+	switch {
+	case n.serving == "":
+		return request{}
+	case g.why == backward && stuck && n.onWithdrawn():
+		return request{leave: true, stop: true}
+	case !due:
+		return request{}
+	case g.why != backward && !n.isLoading(g.Version) && !n.proven(g.Version):
+		return request{leave: self.OneSlot, first: g.Version}
+	}
+	return request{leave: self.OneSlot}
 }
 
 // obstacle returns what keeps the goal's load from starting or going on.

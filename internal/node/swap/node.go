@@ -6,7 +6,6 @@ package swap
 
 import (
 	"reflect"
-	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -25,8 +24,12 @@ const syncPatience = 50 * time.Millisecond
 // Memory is what a node keeps on disk.
 type Memory struct {
 	fence.Memory
-	Served  plan.Release `json:"served,omitzero"`
-	Strikes []Strike     `json:"strikes,omitempty"`
+	Served plan.Release `json:"served,omitzero"`
+	// Replaced is the version that the node ran before it moved forward to Served, while the two are to be compared.
+	Replaced plan.Version `json:"replaced,omitempty"`
+	// Works lists the plan's versions that have loaded here, and not failed since.
+	Works   []plan.Version `json:"works,omitempty"`
+	Strikes []Strike       `json:"strikes,omitempty"`
 }
 
 // Node is the state of one node during one boot.
@@ -49,16 +52,23 @@ type Node struct {
 	notice   *notice
 	confirm  confirmation
 	mates    map[fleet.NodeID]string
-	turn     turn
-	serving  plan.Version
-	switched time.Duration
-	slots    []plan.Item
-	load     *attempt
-	loads    uint64
-	failedAt map[plan.Version]time.Duration
-	holds    []plan.Version
-	fetch    health.Fetch
-	feeders  map[plan.Version][]string
+	// lastWords has what each line mate said last.
+	lastWords map[fleet.NodeID]poll.Mate
+	turn      turn
+	serving   plan.Version
+	// switched is when the node took up its version, returned when it came into service, and rollbackBegan when it
+	// heard that the version was rolled back.
+	switched, returned, rollbackBegan time.Duration
+	// inRollback says that it had heard so by the last Step.
+	inRollback bool
+	loadTimes  map[plan.Version]time.Duration
+	slots      []plan.Item
+	load       *attempt
+	loads      uint64
+	failedAt   map[plan.Version]time.Duration
+	holds      []plan.Version
+	fetch      health.Fetch
+	feeders    map[plan.Version][]string
 
 	statement poll.Statement
 }
@@ -93,10 +103,9 @@ func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Mem
 	n := &Node{
 		id: id, boot: boot, booted: now, now: now, memory: memory, saved: Save{Memory: memory}, switched: now,
 		agents: make([]agent, agents), mates: map[fleet.NodeID]string{}, failedAt: map[plan.Version]time.Duration{},
+		lastWords: map[fleet.NodeID]poll.Mate{}, loadTimes: map[plan.Version]time.Duration{},
 	}
-	for _, s := range memory.Strikes {
-		n.failedAt[s.Version] = now
-	}
+	n.recallStrikes()
 	return n
 }
 
@@ -109,7 +118,11 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	// The agent judged the plan against the holdings in the last statement, so the switch must use those too.
 	n.choose()
 	n.takeStock(held)
-	goal := n.goal()
+	if !n.inRollback {
+		n.rollbackBegan = now
+	}
+	n.inRollback = n.rolledBack()
+	goal := n.goal(held)
 	cause := n.pursue(goal, held)
 	orders := Orders{Duty: n.duty(), Loaded: n.loaded(), Load: n.loadOrder(), Ask: n.turn.ask}
 	orders.Fetch, orders.Keep = n.downloads(goal, held)
@@ -163,7 +176,7 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	old := n.statement
 	report := health.Node{
 		ID: n.id, Boot: n.boot, Seq: old.Report.Seq, Epoch: n.epoch(),
-		Serving: n.serving, Second: orders.Duty.Second, Holds: n.holds,
+		Serving: n.serving, Second: orders.Duty.Second, Holds: n.holds, LoadMillis: n.loadTimes[n.serving].Milliseconds(),
 	}
 	if n.fetch.Version == orders.Fetch.Version {
 		report.Fetch = n.fetch
@@ -171,6 +184,7 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	report.State, report.Cause, report.About = n.standing(g, cause, report.Fetch)
 	n.statement = poll.Statement{
 		Report: report, Epoch: n.memory.Epoch(), Served: n.memory.Served, Loaded: orders.Loaded,
+		Works: n.memory.Works, Failed: n.failures(),
 		Withdrawn: n.memory.Withdrawn, Locals: n.memory.Locals, SavedLocals: len(n.saved.Memory.Locals),
 		Confirm: n.needsConfirmation(),
 	}
@@ -193,8 +207,10 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Pending, health.CatchingUp, ""
 	case g.why == stranded:
 		return health.Refused, health.NoGoodVersion, n.serving
-	case cause == health.LineMinimum:
+	case cause == health.LineMinimum || cause == health.FailedOnMate && g.why == forward:
 		return health.Refused, cause, g.Version
+	case cause == health.Downloading && fetch.Trouble == health.DiskFull && g.why == forward:
+		return health.Refused, health.DiskFull, g.Version
 	case n.diskFailed:
 		return health.Pending, health.DiskFull, ""
 	case g.why == idle && declined != "":
@@ -210,30 +226,3 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 	}
 	return health.Pending, health.Unconfirmed, g.Version
 }
-
-// downloads returns the most urgent model that is missing from the disk, and all those that belong there.
-func (n *Node) downloads(g goal, held func(plan.Digest) bool) (fetch plan.Item, keep []plan.Model) {
-	f := n.fence()
-	candidate, _ := n.candidate()
-	stock := f.Stock(goodOnDisk, func(v plan.Version) bool { return held(n.item(v).Model.Digest) }, n.agentHolds)
-	wanted := []plan.Item{g.Item, n.item(n.lastKnownGood().Version)}
-	for _, v := range slices.Concat(stock, []plan.Version{candidate.Version, f.Prefetch()}) {
-		wanted = append(wanted, n.item(v))
-	}
-	for _, item := range wanted {
-		if item.Version == "" {
-			continue
-		}
-		if fetch.Version == "" && !held(item.Model.Digest) {
-			fetch = item
-		}
-		keep = append(keep, item.Model)
-	}
-	for _, s := range n.slots {
-		keep = append(keep, s.Model)
-	}
-	return fetch, keep
-}
-
-// goodOnDisk is how many good versions a node keeps, so that no rollback waits for a download.
-const goodOnDisk = 2

@@ -25,6 +25,8 @@ type script struct {
 	disk   Memory
 	// A broken disk refuses every write, and a frozen one never answers.
 	broken, frozen bool
+	// mate, if set, is the answer that every Ask gets at once.
+	mate *poll.Mate
 }
 
 // serving returns a node that serves v1, its line's only version, at epoch 1.
@@ -37,6 +39,9 @@ func serving(t *testing.T, oneSlot bool) *script {
 			Good: []plan.Release{{Version: "v1", Since: 1}},
 		}},
 	}}
+	if !oneSlot {
+		s.mate = &poll.Mate{ID: mate, Serving: true}
+	}
 	s.boot()
 	s.loads("v1")
 	s.serves("v1")
@@ -60,6 +65,8 @@ func (s *script) step() {
 	for {
 		s.orders = s.node.Step(s.now, func(plan.Digest) bool { return true })
 		switch save := s.orders.Save; {
+		case s.mate != nil && s.orders.Ask.Nonce != 0:
+			s.node.MatesAnswered(s.orders.Ask.Nonce, []poll.Mate{*s.mate})
 		case save.Seq == s.node.saved.Seq || s.frozen || s.broken && s.node.diskFailed:
 			return
 		case s.broken:

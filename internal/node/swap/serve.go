@@ -2,34 +2,27 @@ package swap
 
 import (
 	"slices"
-	"time"
 
 	"kestrel/internal/plan"
 )
 
-// Duty says how to judge the next part.
-type Duty struct {
-	// Version gives the verdict. While it is empty the node answers 503.
-	Version plan.Version
-	Epoch   plan.Epoch
-	// Reinspect marks every verdict, because the node is about to fall back from Version.
-	Reinspect bool
-	// Second gives the second opinion, if there is one.
-	Second plan.Version
-	// Newer is the one of the two that is on trial: the candidate, or the newer of two good versions.
-	Newer plan.Version
-	// Rollout and Wave are set while Newer is a candidate.
-	Rollout  plan.Epoch
-	Wave     int
-	Deadline time.Duration
+// offered returns the line's candidate, which is in shadow on a node that the wave keeps on the incumbent.
+func (n *Node) offered() (plan.Candidate, bool) {
+	c, ok := n.fence().Candidate()
+	c.Shadow = c.Shadow || slices.Contains(c.Kept, n.id)
+	return c, ok
 }
 
-// candidate returns the line's candidate if this node takes part in it.
+// candidate returns the line's candidate if this node takes part in it. One that serves it already stays in, even if
+// its line can no longer spare it for a swap.
 func (n *Node) candidate() (plan.Candidate, bool) {
 	f := n.fence()
-	c, ok := f.Candidate()
+	c, ok := n.offered()
 	self, listed := f.Node(n.id)
-	if !ok || !listed || self.OneSlot && c.Shadow || !f.Roster().CanSwap(self, n.memory.Plan.Settings) {
+	if !ok || !listed || self.OneSlot && c.Shadow {
+		return plan.Candidate{}, false
+	}
+	if c.Version != n.serving && !f.Roster().CanSwap(self, n.memory.Plan.Settings) {
 		return plan.Candidate{}, false
 	}
 	return c, true
@@ -37,42 +30,61 @@ func (n *Node) candidate() (plan.Candidate, bool) {
 
 // declined returns the candidate that the line's wave asks for and that this node can never swap to, or "".
 func (n *Node) declined() plan.Version {
-	c, offered := n.fence().Candidate()
+	c, offered := n.offered()
 	if _, taken := n.candidate(); !offered || taken || c.Shadow {
 		return ""
 	}
 	return c.Version
 }
 
-func (n *Node) lastKnownGood() plan.Release {
-	return n.fence().LastKnownGood(n.memory.Served, n.loaded(), n.holds)
-}
-
-// next returns the newer version that the node should move to, if any. A node that is behind takes the newest good
-// version before the candidate, since that is the incumbent that the candidate must be compared with, unless
-// that version does not work here.
+// next returns the newer version that the node should move to, if any. A node that is behind first takes the newest good
+// version that works on its line, since that is the incumbent that the candidate must be compared with.
 func (n *Node) next() (next plan.Release, shadow bool) {
 	f := n.fence()
 	current := n.lastKnownGood()
 	if n.fit() {
 		current = f.Place(n.memory.Served)
 	}
-	c, onTrial := n.candidate()
-	if good := f.Good(); len(good) > 0 && good[0].Since > current.Since && (!onTrial || n.strikes(good[0].Version) < failure) {
-		return good[0], false
+	good := f.Good()
+	for _, r := range good {
+		if r.Since > current.Since && !n.failed(r.Version) && !n.failedOnMate(r.Version) {
+			return r, false
+		}
 	}
-	if onTrial && (c.Version != n.serving || !n.fit()) {
+	c, onTrial := n.candidate()
+	switch {
+	case onTrial && (!n.onCandidate() || !n.fit()):
 		return c.Release, c.Shadow
+	case len(good) > 0 && good[0].Since > current.Since:
+		return good[0], false
 	}
 	return plan.Release{}, false
 }
 
+// onCandidate reports whether the node serves its version as the line's candidate. A version that is rolled out again
+// is an older good one too, and a node serves it as one or the other.
+func (n *Node) onCandidate() bool {
+	c, ok := n.candidate()
+	return ok && c.Version == n.serving && n.fence().Place(n.memory.Served).Since == c.Since
+}
+
 // fit reports whether the serving version may go on serving. If not, the node falls back.
 func (n *Node) fit() bool {
-	if c, ok := n.candidate(); ok && c.Version == n.serving {
+	if n.onCandidate() {
+		c, _ := n.candidate()
 		return !c.Shadow && n.confirmed()
 	}
 	return n.fence().IsGood(n.serving)
+}
+
+// onWithdrawn reports whether the serving version is withdrawn, by the node's plan or one that it has notice of.
+func (n *Node) onWithdrawn() bool {
+	return n.serving != "" && (n.notice != nil && n.notice.Suspect || n.fence().Withdrawn(n.serving))
+}
+
+// rolledBack reports whether the serving version is withdrawn or suspended.
+func (n *Node) rolledBack() bool {
+	return n.onWithdrawn() || n.serving != "" && n.fence().Suspended(n.serving)
 }
 
 // choose switches among the versions that are loaded.
@@ -89,46 +101,36 @@ func (n *Node) choose() {
 	fallback := n.lastKnownGood()
 	switch {
 	case !shadow && n.notice == nil && slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version):
-		n.serve(next)
+		n.serve(next, n.memory.Served.Version)
 	case n.fit():
 	case n.isLoaded(fallback.Version) && (n.notice == nil || !f.MayStamp(n.serving)):
 		// A notice says that the newer plan allows none of the loaded versions, so the fallback is no improvement.
-		n.serve(fallback)
+		n.serve(fallback, "")
 	case !f.MayStamp(n.serving):
 		n.serving = ""
 	}
+	if c, ok := n.candidate(); ok && c.Version != n.serving && n.isLoaded(c.Version) {
+		// The next trial ends the comparison with the replaced version, however it turns out.
+		n.remember(n.memory.Served, "")
+	}
 }
 
-func (n *Node) serve(r plan.Release) {
+// serve switches to the release. replaced is the version that it follows, and is empty when the node falls back.
+func (n *Node) serve(r plan.Release, replaced plan.Version) {
+	if n.serving == "" {
+		n.returned = n.now
+	}
 	n.serving, n.switched = r.Version, n.now
 	n.turn = turn{nonce: n.turn.nonce}
-	if n.memory.Served != r {
-		n.memory.Served = r
-		n.changes++
+	if r.Version == n.memory.Served.Version {
+		replaced = n.memory.Replaced
 	}
+	n.remember(r, replaced)
 }
 
-func (n *Node) duty() Duty {
-	if n.serving == "" {
-		return Duty{}
+func (n *Node) remember(served plan.Release, replaced plan.Version) {
+	if n.memory.Served != served || n.memory.Replaced != replaced {
+		n.memory.Served, n.memory.Replaced = served, replaced
+		n.changes++
 	}
-	f := n.fence()
-	d := Duty{Version: n.serving, Epoch: n.epoch(), Deadline: n.memory.Plan.Settings.VerdictDeadline}
-	d.Reinspect = !n.fit() || n.notice != nil && (n.notice.Suspect || !f.IsGood(n.serving))
-	c, onTrial := n.candidate()
-	onTrial = onTrial && n.confirmed()
-	for _, s := range n.slots {
-		if s.Version != n.serving && (f.IsGood(s.Version) || onTrial && s.Version == c.Version) {
-			d.Second = s.Version
-		}
-	}
-	switch {
-	case onTrial && (c.Version == d.Version || c.Version == d.Second):
-		d.Newer, d.Rollout, d.Wave = c.Version, c.Since, c.Wave
-	case d.Second != "" && f.Place(plan.Release{Version: d.Second}).Since < f.Place(n.memory.Served).Since:
-		d.Newer = d.Version
-	default:
-		d.Second = ""
-	}
-	return d
 }

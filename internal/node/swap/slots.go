@@ -1,7 +1,6 @@
 package swap
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -25,24 +24,16 @@ const (
 	Succeeded
 )
 
-// Strike counts against a version that did not load or run. A load that can wait earns one strike before it begins and
-// loses it when it ends, so that a model that kills the node cannot do so in a loop. One strike may be a power cut.
-type Strike struct {
-	plan.Release
-	Count int `json:"count"`
-}
-
-const (
-	// failure is the number of strikes from which the node reports one. A failed load or a crash reaches it at once.
-	failure = 2
-	// fallbackRetry is the pause between attempts to load a version that the node cannot do without.
-	fallbackRetry = 2 * time.Second
-)
+// strikePatience is how long a fall-back waits for its strike to reach the disk.
+const strikePatience = 250 * time.Millisecond
 
 type attempt struct {
 	Load
 	// struck is the change that recorded the attempt's strike, or zero. The load waits until it is on disk.
 	struck uint64
+	// urgent marks a fall-back, and first a version that no node of the line has loaded yet.
+	urgent, first bool
+	began         time.Duration
 }
 
 // Loaded reports how a load ended. It returns true if the node has taken the version into a slot.
@@ -50,12 +41,14 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 	if n.load == nil || n.load.ID != id {
 		return false
 	}
-	item := n.load.Item
+	item, began := n.load.Item, n.load.began
 	n.cancelLoad()
 	switch outcome {
 	case Succeeded:
 		n.slots = append(n.slots, item)
 		n.turn.since = now
+		n.loadTimes[item.Version] = now - began
+		n.setWorks(item.Version, true)
 	case Failed:
 		n.Crashed(now, item.Version)
 	case Damaged:
@@ -68,6 +61,7 @@ func (n *Node) Crashed(now time.Duration, v plan.Version) {
 	n.unload(func(s plan.Item) bool { return s.Version == v })
 	n.strike(v, max(1, failure-n.strikes(v)))
 	n.failedAt[v] = now
+	n.setWorks(v, false)
 	n.holds = slices.DeleteFunc(slices.Clone(n.holds), func(h plan.Version) bool { return h == v })
 	if n.turn.leftFor != v {
 		// A node that cannot get back into service must not hold up its line's other swaps.
@@ -116,96 +110,32 @@ func (n *Node) unloadUseless(g goal) {
 func (n *Node) startLoad(g goal) {
 	if n.load != nil && n.load.Item == g.Item {
 		if g.why == backward {
-			n.pardon()
+			n.load.urgent, n.load.first = true, false
 		}
 		return
 	}
 	n.cancelLoad()
 	n.unload(func(s plan.Item) bool { return s.Version != n.serving })
 	n.loads++
-	n.load = &attempt{Load: Load{ID: n.loads, Item: g.Item}}
-	if g.why != backward {
+	urgent := g.why == backward
+	n.load = &attempt{Load: Load{ID: n.loads, Item: g.Item}, urgent: urgent, first: !urgent && !n.proven(g.Version), began: n.now}
+	if !urgent || !n.works(g.Version) {
 		n.strike(g.Version, 1)
 		n.load.struck = n.changes
 	}
 }
 
+// cancelLoad ends the load in progress, and takes back its strike.
 func (n *Node) cancelLoad() {
-	if n.load != nil {
-		n.pardon()
-		n.load = nil
-	}
-}
-
-// pardon takes back the strike of the load in progress.
-func (n *Node) pardon() {
-	if n.load.struck != 0 {
+	if n.load != nil && n.load.struck != 0 {
 		n.strike(n.load.Version, -1)
-		n.load.struck = 0
 	}
+	n.load = nil
 }
 
 func (n *Node) loadOrder() Load {
-	if n.load == nil || n.load.struck > n.saved.Seq {
+	if n.load == nil || n.load.struck > n.saved.Seq && (!n.load.urgent || n.before(n.load.began+strikePatience)) {
 		return Load{}
 	}
 	return n.load.Load
-}
-
-func (n *Node) strikes(v plan.Version) int {
-	if i := slices.IndexFunc(n.memory.Strikes, func(s Strike) bool { return s.Version == v }); i >= 0 {
-		return n.memory.Strikes[i].Count
-	}
-	return 0
-}
-
-func (n *Node) strike(v plan.Version, add int) {
-	count := n.strikes(v) + add
-	n.memory.Strikes = slices.DeleteFunc(slices.Clone(n.memory.Strikes), func(s Strike) bool { return s.Version == v })
-	if count > 0 {
-		n.memory.Strikes = append(n.memory.Strikes, Strike{n.fence().Place(plan.Release{Version: v}), count})
-	}
-	n.changes++
-}
-
-// forgetOldStrikes clears a version's record when it leaves the plan or comes back in a new rollout.
-func (n *Node) forgetOldStrikes() {
-	f := n.fence()
-	n.memory.Strikes = slices.DeleteFunc(slices.Clone(n.memory.Strikes), func(s Strike) bool {
-		return f.Place(plan.Release{Version: s.Version}) != s.Release || s.Since == 0
-	})
-	maps.DeleteFunc(n.failedAt, func(v plan.Version, _ time.Duration) bool { return n.strikes(v) == 0 })
-}
-
-// resting reports whether the version's strikes still keep it from being tried again:
-// for five seconds after one, for a minute after two, and twice as long for each further one, up to 17 hours.
-func (n *Node) resting(v plan.Version) bool {
-	at, failed := n.failedAt[v]
-	if !failed || n.isLoading(v) || n.isLoaded(v) {
-		return false
-	}
-	rest := 5 * time.Second
-	if count := n.strikes(v); count >= failure {
-		rest = time.Minute << min(count-failure, 10)
-	}
-	return n.before(at + rest)
-}
-
-func (n *Node) justFailed(v plan.Version) bool {
-	at, failed := n.failedAt[v]
-	return failed && n.strikes(v) >= failure && n.before(at+fallbackRetry)
-}
-
-// takeStock lists the plan's versions that are on disk and worth loading.
-func (n *Node) takeStock(held func(plan.Digest) bool) {
-	n.holds = nil
-	if n.memory.Plan == nil {
-		return
-	}
-	for v, model := range n.memory.Plan.Models {
-		if held(model.Digest) && (n.strikes(v) < failure || !n.resting(v)) {
-			n.holds = append(n.holds, v)
-		}
-	}
-	slices.Sort(n.holds)
 }

@@ -1,7 +1,6 @@
 package swap
 
 import (
-	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -13,97 +12,121 @@ import (
 const (
 	// AskTimeout is how long to wait for a line mate. Silence counts as not serving.
 	AskTimeout = 500 * time.Millisecond
-	// askAgain is the pause between rounds while a mate is swapping. It is ten times as long while the line is too thin.
+	// askAgain is the pause between rounds while a mate is swapping, and askLater while the line is too thin or the
+	// version has failed on a mate.
 	askAgain = 40 * time.Millisecond
+	askLater = 10 * askAgain
 	// refuseAfter is how long the line must be too thin before the node reports its swap as refused.
 	refuseAfter = 3 * time.Second
+	// rollbackBudget is the promised time less what the rollback may have taken to reach the node.
+	rollbackBudget = plan.RollbackPromise - 30*time.Second
 )
 
-// Ask is an order to ask each address for its poll.Mate, and to hand all the answers to MatesAnswered.
-// The zero Ask is none, and each new one has a new Nonce.
-type Ask struct {
-	Nonce uint64
-	Addrs []string
+// request is what a node needs its line's leave for. The zero request is nothing.
+type request struct {
+	// leave takes the node out of service, and stop does so with nothing to come back on.
+	leave, stop bool
+	// first is a version that no node of the line has loaded yet. It may kill the node, so only one at a time tries it.
+	first plan.Version
 }
 
-// turn is a one-slot node's way out of service and back. The node marks itself as leaving before it asks, so of two
-// mates that leave, at least one sees the other's mark.
+// turn is a node's way to have a request granted. The node marks itself as leaving before it asks, so of two mates that
+// ask at once, at least one sees the other's mark.
 type turn struct {
-	nonce uint64
-	ask   Ask
-	// marked is set while the node wants to leave. yielding is set instead while it lets an earlier mate go first.
+	request request
+	nonce   uint64
+	ask     Ask
+	// marked is set while the node claims its turn. yielding is set instead while it only watches for one.
 	marked, yielding bool
 	asked, nextAsk   time.Duration
 	answered         bool
 	answers          []poll.Mate
 	thin             bool
 	thinSince        time.Duration
-	// out is set from leaving until the node serves again. leftFor is the newer version that it left for.
+	// out is set from leaving for a swap until the node serves again. leftFor is the newer version that it left for.
 	out     bool
 	leftFor plan.Version
 	// since is when the node left, or its load ended.
 	since time.Duration
 }
 
-// Mate returns the node's answer to a line mate.
-func (n *Node) Mate() poll.Mate {
-	return poll.Mate{ID: n.id, Serving: n.serving != "", Leaving: n.turn.marked || n.turn.out}
-}
-
-// MatesAnswered hands over the answers to an Ask.
-func (n *Node) MatesAnswered(nonce uint64, answers []poll.Mate) {
-	if nonce == n.turn.ask.Nonce {
-		n.turn.answered, n.turn.answers = true, answers
-	}
-}
-
-// giveWay drops any wish to leave, and with it any answers on their way.
+// giveWay drops the request, and with it any answers on their way.
 func (n *Node) giveWay() {
 	t := n.turn
 	n.turn = turn{nonce: t.nonce, out: t.out, leftFor: t.leftFor, since: t.since}
 }
 
-// takeTurn takes the node out of service if its line can spare it, and otherwise returns why not.
+// takeTurn carries out the request if the line allows it, and otherwise returns why not.
 // It runs only while the goal stands, so a turn that comes after the plan has changed is never used.
-func (n *Node) takeTurn(g goal) health.Cause {
-	line, settings := n.fence().Roster(), n.memory.Plan.Settings
-	if n.notice != nil {
-		line, settings = n.notice.Line, n.notice.Settings
+func (n *Node) takeTurn(g goal, r request) health.Cause {
+	t := &n.turn
+	if r != t.request {
+		n.giveWay()
+		t.request = r
 	}
-	if n.mayStop() {
-		settings.MinServing = 0
+	if r == (request{}) {
+		return ""
 	}
-	if !line.CanSwap(fleet.Node{ID: n.id, OneSlot: true}, settings) {
+	line, settings := n.limits(r)
+	if r.leave && !line.CanSwap(fleet.Node{ID: n.id, OneSlot: true}, settings) {
 		n.giveWay()
 		return health.LineMinimum
 	}
 	// A disk that is behind would keep the load from beginning, with the node out of service.
-	if g.why == forward && (!n.cleared(g.Version) || n.saved.Seq < n.changes) {
+	if r.leave && g.why == forward && (!n.cleared(g.Version) || n.saved.Seq < n.changes) {
 		n.giveWay()
 		return health.Unconfirmed
 	}
-	t := &n.turn
-	if t.answered && n.weighAnswers(line, settings) {
-		n.serving = ""
-		*t = turn{nonce: t.nonce, out: true, since: n.now}
-		if g.why == forward {
-			t.leftFor = g.Version
-		}
+	if t.answered && n.weighAnswers(g, line, settings) {
+		n.useTurn(g, r)
 		return ""
 	}
 	if t.ask.Nonce == 0 && !n.before(t.nextAsk) {
 		n.askMates(line)
 	}
-	if t.thin && !n.before(t.thinSince+refuseAfter) {
+	switch {
+	case n.failedOnMate(r.first):
+		return health.FailedOnMate
+	case t.thin && !n.before(t.thinSince+refuseAfter):
 		return health.LineMinimum
+	case r.first != "":
+		return health.WaitingForMate
 	}
 	return health.WaitingForTurn
+}
+
+// limits returns the roster and the limits that the request must keep to.
+func (n *Node) limits(r request) (fleet.Line, fleet.Settings) {
+	line, settings := n.fence().Roster(), n.memory.Plan.Settings
+	if n.notice != nil {
+		line, settings = n.notice.Line, n.notice.Settings
+	}
+	if !r.leave || n.mayStop() {
+		settings.MinServing = 0
+	}
+	if r.first != "" {
+		settings.MaxUnavailable = 1
+	}
+	return line, settings
+}
+
+func (n *Node) useTurn(g goal, r request) {
+	n.turn = turn{nonce: n.turn.nonce, out: r.leave && !r.stop, since: n.now}
+	if !r.leave {
+		return
+	}
+	n.unload(func(s plan.Item) bool { return s.Version == n.serving })
+	n.serving = ""
+	if g.why == forward {
+		n.turn.leftFor = g.Version
+	}
 }
 
 func (n *Node) askMates(line fleet.Line) {
 	t := &n.turn
 	t.nonce++
-	t.marked, t.asked, t.ask = !t.yielding, n.now, Ask{Nonce: t.nonce}
+	t.marked, t.asked = !t.yielding, n.now
+	t.ask = Ask{Nonce: t.nonce, Self: n.Mate()}
 	for _, mate := range line.Nodes {
 		if addr := n.mates[mate.ID]; mate.ID != n.id && addr != "" {
 			t.ask.Addrs = append(t.ask.Addrs, addr)
@@ -111,48 +134,48 @@ func (n *Node) askMates(line fleet.Line) {
 	}
 }
 
-// weighAnswers ends a round of asking, and reports whether the node may leave now.
-func (n *Node) weighAnswers(line fleet.Line, settings fleet.Settings) bool {
+// weighAnswers ends a round of asking, and reports whether the node has its turn now.
+func (n *Node) weighAnswers(g goal, line fleet.Line, settings fleet.Settings) bool {
 	t := &n.turn
-	staying, leaving, earlierWaits := countMates(line, n.id, t.answers)
-	room := staying >= settings.MinServing && leaving < settings.MaxUnavailable
+	c := takeCensus(line, n.id, t.request, t.answers)
+	failed := n.failedOnMate(t.request.first)
+	taken := failed || n.triedByMate(t.request.first, t.answers)
+	room := !taken && c.staying >= settings.MinServing && c.leaving < max(settings.MaxUnavailable, n.swapsNeeded(g, c))
 	if room && t.marked && n.now-t.asked <= poll.Window {
 		return true
 	}
-	t.ask, t.answered, t.answers = Ask{}, false, nil
-	t.yielding = !room && earlierWaits
-	t.marked = t.marked && !t.yielding
-	thin := staying+leaving < settings.MinServing
+	thin := c.staying+c.coming+c.leaving < settings.MinServing
 	if thin && !t.thin {
 		t.thinSince = n.now
 	}
-	switch t.thin = thin; {
+	t.ask, t.answered, t.answers, t.thin = Ask{}, false, nil, thin
+	// A node that cannot expect its turn drops its mark, so that its mates may rely on it.
+	t.yielding = !room && (c.yields || thin || taken)
+	t.marked = t.marked && !t.yielding
+	switch {
 	case room:
 		t.nextAsk = n.now
-	case thin:
-		t.nextAsk = n.now + 10*askAgain
+	case thin || failed:
+		t.nextAsk = n.now + askLater
+	case taken:
+		t.nextAsk = n.now + askLater/4
 	default:
 		t.nextAsk = n.now + askAgain
 	}
 	return false
 }
 
-// countMates counts the mates that the line can rely on and those that are leaving, and reports whether one that is
-// earlier in the roster is waiting to leave.
-func countMates(line fleet.Line, self fleet.NodeID, answers []poll.Mate) (staying, leaving int, earlierWaits bool) {
-	earlier := true
-	for _, node := range line.Nodes {
-		i := slices.IndexFunc(answers, func(m poll.Mate) bool { return m.ID == node.ID })
-		switch {
-		case node.ID == self:
-			earlier = false
-		case i < 0:
-		case answers[i].Leaving:
-			leaving++
-			earlierWaits = earlierWaits || earlier && answers[i].Serving
-		case answers[i].Serving && !node.Maintenance:
-			staying++
-		}
+// swapsNeeded returns how many nodes must be out at once if the line is to finish its rollback in the promised time.
+// It is zero outside a rollback.
+func (n *Node) swapsNeeded(g goal, c census) int {
+	if !n.rolledBack() {
+		return 0
 	}
-	return staying, leaving, earlierWaits
+	load := max(n.loadTimes[g.Version], n.loadTimes[n.serving], c.loadTime, time.Millisecond)
+	rounds := int((n.rollbackBegan + rollbackBudget - n.now) / load)
+	waiting := c.toSwap + 1
+	if rounds < 1 {
+		return c.leaving + waiting
+	}
+	return (waiting + rounds - 1) / rounds
 }

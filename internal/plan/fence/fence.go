@@ -91,51 +91,17 @@ func (f Fence) Prefetch() plan.Version {
 	return f.line.Prefetch
 }
 
-// Place returns the release with the place that the plan gives its version now, if the plan lists it.
+// Place returns the release with the place that the plan gives its version now, if the plan lists it. A good version that
+// is rolled out again has two places, and has the candidate's only if the release says so.
 func (f Fence) Place(r plan.Release) plan.Release {
-	if i := slices.IndexFunc(f.line.Good, is(r.Version)); i >= 0 {
+	c, i := f.line.Candidate, slices.IndexFunc(f.line.Good, is(r.Version))
+	switch {
+	case c != nil && c.Version == r.Version && (i < 0 || c.Since == r.Since):
+		return c.Release
+	case i >= 0:
 		return f.line.Good[i]
 	}
-	if c := f.line.Candidate; c != nil && c.Version == r.Version {
-		return c.Release
-	}
 	return r
-}
-
-// LastKnownGood returns the version to fall back to, which needs nobody's permission. It is a good version no newer than
-// the one last served: the newest that is loaded, or else the newest on disk. Failing both, it is the line's newest good
-// version. It is zero if the line has none left.
-func (f Fence) LastKnownGood(served plan.Release, loaded, held []plan.Version) plan.Release {
-	good, limit := f.Good(), f.Place(served).Since
-	for _, have := range [][]plan.Version{loaded, held} {
-		for _, r := range good {
-			if r.Since <= limit && slices.Contains(have, r.Version) {
-				return r
-			}
-		}
-	}
-	if len(good) == 0 {
-		return plan.Release{}
-	}
-	return good[0]
-}
-
-// Stock returns the good versions to keep on disk, at most keep of them, newest first. They are the newest one and the
-// older ones that are held already. A version that was skipped is added only if there would be no fallback without it,
-// and then only one that is to be had.
-func (f Fence) Stock(keep int, held, available func(plan.Version) bool) []plan.Version {
-	var stock, skipped []plan.Version
-	for i, r := range f.Good() {
-		if i == 0 || held(r.Version) {
-			stock = append(stock, r.Version)
-		} else if available(r.Version) {
-			skipped = append(skipped, r.Version)
-		}
-	}
-	if len(stock) == 1 && len(skipped) > 0 {
-		stock = append(stock, skipped[0])
-	}
-	return stock[:min(keep, len(stock))]
 }
 
 func is(v plan.Version) func(plan.Release) bool {

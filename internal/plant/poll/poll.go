@@ -35,6 +35,9 @@ type Statement struct {
 	// Served is the version that the node served last.
 	Served plan.Release   `json:"served,omitzero"`
 	Loaded []plan.Version `json:"loaded,omitempty"`
+	// Works and Failed are the versions that have loaded on the node and those that have not, the latest failure last.
+	Works  []plan.Version `json:"works,omitempty"`
+	Failed []plan.Version `json:"failed,omitempty"`
 	// Withdrawn lists the versions withdrawn by any plan that the node has received.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
 	// Orders names the stop orders that the node holds, and SavedOrders those on its disk.
@@ -114,7 +117,7 @@ type Answer struct {
 	Starts    []plan.Version `json:"starts,omitempty"`
 	// Holds lists the versions on the agent's disk.
 	Holds []plan.Version `json:"holds,omitempty"`
-	// Mates gives a one-slot node the addresses of its line mates.
+	// Mates gives the addresses of the node's line mates.
 	Mates map[fleet.NodeID]string `json:"mates,omitempty"`
 	// Feeders gives, for each large model that the node lacks, the addresses of the nodes to get it from, best first.
 	Feeders map[plan.Version][]string `json:"feeders,omitempty"`
@@ -132,12 +135,4 @@ type Notice struct {
 	// Line and Settings are the new plan's, so that a mate added to rescue the line counts for the node's turn.
 	Line     fleet.Line     `json:"line"`
 	Settings fleet.Settings `json:"settings"`
-}
-
-// Mate is a node's answer to a line mate that wants to leave service.
-type Mate struct {
-	ID      fleet.NodeID `json:"id"`
-	Serving bool         `json:"serving,omitempty"`
-	// Leaving is set from the moment that the node asks to leave until it serves again or gives way.
-	Leaving bool `json:"leaving,omitempty"`
 }

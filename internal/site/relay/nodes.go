@@ -17,7 +17,7 @@ func notice(memory fence.Memory, f fence.Fence, s poll.Statement) *poll.Notice {
 	if _, listed := f.Node(s.Report.ID); !listed || serving == "" || f.MayStamp(serving) {
 		return nil
 	}
-	fallback := f.LastKnownGood(s.Served, s.Loaded, s.Report.Holds).Version
+	fallback := f.LastKnownGood(fence.Holdings{Served: s.Served, Loaded: s.Loaded, Held: s.Report.Holds, Works: s.Works, Failed: s.Failed}).Version
 	if slices.Contains(s.Loaded, fallback) {
 		return nil
 	}
@@ -28,9 +28,6 @@ func notice(memory fence.Memory, f fence.Fence, s poll.Statement) *poll.Notice {
 }
 
 func (a *Agent) mates(f fence.Fence, id fleet.NodeID) map[fleet.NodeID]string {
-	if !slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return n.OneSlot }) {
-		return nil
-	}
 	mates := map[fleet.NodeID]string{}
 	for _, mate := range f.Roster().Nodes {
 		if n := a.nodes[mate.ID]; n != nil && mate.ID != id {

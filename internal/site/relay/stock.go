@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
 )
 
@@ -14,6 +16,7 @@ type stock struct {
 	holds   []plan.Version
 	fetch   health.Fetch
 	pulling bool
+	diskLow bool
 	// wanted is as of these changes to the agent's memory.
 	wanted  []plan.Version
 	changes uint64
@@ -23,22 +26,61 @@ type stock struct {
 // wanted returns the versions that belong in the plant's cache, most urgent first: what nodes must serve, then
 // candidates, then what later waves will bring, then the fallbacks.
 func (a *Agent) wanted() []plan.Version {
-	var newest, candidates, prefetch, fallbacks []plan.Version
-	held := func(v plan.Version) bool { return slices.Contains(a.stock.holds, v) }
+	var running, candidates, prefetch, fallbacks []plan.Version
 	for _, f := range a.lines() {
-		if good := f.Stock(plan.MaxGood, held, func(plan.Version) bool { return true }); len(good) > 0 {
-			newest, fallbacks = append(newest, good[0]), append(fallbacks, good[1:]...)
+		good := f.Good()
+		for i, r := range good {
+			inUse := i == 0 || a.inUse(f, r.Version)
+			if !inUse {
+				if a.holds(r) && !a.stock.diskLow {
+					fallbacks = append(fallbacks, r.Version)
+				}
+				continue
+			}
+			running = append(running, r.Version)
+			// A version that the plant skipped is fetched only if there would be no fallback without it.
+			if older := good[i+1:]; len(older) > 0 {
+				fallbacks = append(fallbacks, older[max(0, slices.IndexFunc(older, a.holds))].Version)
+			}
 		}
 		c, _ := f.Candidate()
 		candidates, prefetch = append(candidates, c.Version), append(prefetch, f.Prefetch())
 	}
 	wanted := []plan.Version{}
-	for _, v := range slices.Concat(newest, candidates, prefetch, fallbacks) {
+	for _, v := range slices.Concat(running, candidates, prefetch, fallbacks) {
 		if v != "" && !slices.Contains(wanted, v) {
 			wanted = append(wanted, v)
 		}
 	}
 	return wanted
+}
+
+// SetDiskLow says whether the disk is short of room. The cache then keeps only one fallback for each version in use.
+func (a *Agent) SetDiskLow(low bool) {
+	if low != a.stock.diskLow {
+		a.stock.diskLow, a.stock.wanted = low, nil
+	}
+}
+
+func (a *Agent) holds(r plan.Release) bool { return slices.Contains(a.stock.holds, r.Version) }
+
+// inUse reports whether some node of the line serves the version or is trying to.
+func (a *Agent) inUse(f fence.Fence, v plan.Version) bool {
+	return slices.ContainsFunc(f.Roster().Nodes, func(listed fleet.Node) bool {
+		n := a.nodes[listed.ID]
+		return n != nil && slices.Contains(needs(n.said.Report), v)
+	})
+}
+
+func needs(r health.Node) []plan.Version { return []plan.Version{r.Serving, r.About, r.Fetch.Version} }
+
+// noteNeeds has the cache's list made anew if a node needs a good version that it lacks.
+func (a *Agent) noteNeeds(r health.Node) {
+	for _, v := range needs(r) {
+		if v != "" && !slices.Contains(a.stock.wanted, v) && a.memory.Line(r.ID.Line()).IsGood(v) {
+			a.stock.wanted = nil
+		}
+	}
 }
 
 // TakeStock notes which of the plan's models are whole on disk. It returns the most urgent one that is not, if any,

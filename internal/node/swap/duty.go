@@ -1,0 +1,60 @@
+package swap
+
+import (
+	"time"
+
+	"kestrel/internal/plan"
+)
+
+// Duty says how to judge the next part.
+type Duty struct {
+	// Version gives the verdict. While it is empty the node answers 503.
+	Version plan.Version
+	Epoch   plan.Epoch
+	// Reinspect marks every verdict, because the node is about to fall back from Version.
+	Reinspect bool
+	// Fallback is an older good version that is loaded too. It may judge a frame that Version cannot read.
+	Fallback plan.Version
+	// Second gives the second opinion, if there is one.
+	Second plan.Version
+	// ReinspectCap is the share of parts that the second opinion may send to re-inspection. Zero is no limit.
+	ReinspectCap float64
+	// Newer is the version on trial: the candidate, or the newer of two good versions. It is neither Version nor Second on
+	// a node that stays on the incumbent while its mates try the candidate.
+	Newer plan.Version
+	// Rollout and Wave are set while Newer is a candidate.
+	Rollout  plan.Epoch
+	Wave     int
+	Deadline time.Duration
+}
+
+func (n *Node) duty() Duty {
+	if n.serving == "" {
+		return Duty{}
+	}
+	f := n.fence()
+	d := Duty{Version: n.serving, Epoch: n.epoch(), Deadline: n.memory.Plan.Settings.VerdictDeadline}
+	d.Reinspect = !n.fit() || n.notice != nil && (n.notice.Suspect || !f.IsGood(n.serving))
+	served := f.Place(n.memory.Served)
+	if fallback := n.fallback(served); n.isLoaded(fallback) {
+		d.Fallback = fallback
+	}
+	c, takesPart := n.candidate()
+	onTrial := takesPart && n.confirmed() && n.isLoaded(c.Version)
+	offered, isOffered := n.offered()
+	switch {
+	case onTrial:
+		d.Newer, d.Rollout, d.Wave, d.Second = c.Version, c.Since, c.Wave, c.Version
+		if c.Version == n.serving {
+			d.Second = d.Fallback
+		}
+		if c.Unwatched {
+			d.ReinspectCap = c.MaxReinspect()
+		}
+	case isOffered && !takesPart && offered.Shadow && offered.Version != n.serving:
+		d.Newer, d.Rollout, d.Wave = offered.Version, offered.Since, offered.Wave
+	case d.Fallback != "" && d.Fallback == n.memory.Replaced && f.IsGood(n.serving) && !served.Unwatched:
+		d.Newer, d.Second, d.ReinspectCap = n.serving, d.Fallback, served.MaxReinspect()
+	}
+	return d
+}

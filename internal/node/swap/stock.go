@@ -1,0 +1,76 @@
+package swap
+
+import (
+	"slices"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
+)
+
+// takeStock lists the plan's versions that are on disk and worth loading.
+func (n *Node) takeStock(held func(plan.Digest) bool) {
+	n.holds = nil
+	if n.memory.Plan == nil {
+		return
+	}
+	for v, model := range n.memory.Plan.Models {
+		if held(model.Digest) && (n.strikes(v) < failure || !n.resting(v)) {
+			n.holds = append(n.holds, v)
+		}
+	}
+	slices.Sort(n.holds)
+}
+
+func (n *Node) holdings() fence.Holdings {
+	return fence.Holdings{Served: n.memory.Served, Loaded: n.loaded(), Held: n.holds, Works: n.memory.Works, Failed: n.failures()}
+}
+
+func (n *Node) lastKnownGood() plan.Release { return n.fence().LastKnownGood(n.holdings()) }
+
+// fallback returns the version that the node keeps ready in case r is rolled back, or "".
+func (n *Node) fallback(r plan.Release) plan.Version {
+	return n.fence().Fallback(r, n.holdings(), n.agentHolds).Version
+}
+
+// downloads returns the most urgent model that is missing from the disk, and all those that belong there.
+//
+// The good version that the node runs and one fallback are pinned: no newer version takes their room.
+func (n *Node) downloads(g goal, held func(plan.Digest) bool) (fetch plan.Item, keep []plan.Model) {
+	f := n.fence()
+	current := n.lastKnownGood()
+	wanted := []plan.Item{g.Item, n.item(current.Version), n.item(n.fallback(current))}
+	// Only the version that the node cannot do without may push others off a full disk.
+	if g.why != backward || n.trouble(g, held) != health.DiskFull {
+		next, _ := n.next()
+		candidate, _ := n.candidate()
+		wanted = append(wanted, n.item(next.Version), n.item(candidate.Version), n.item(f.Prefetch()))
+		for _, r := range f.Good() {
+			// A node that is falling back may have to try each of them.
+			if item := n.item(r.Version); held(item.Model.Digest) && (g.why == backward || r.Version == n.memory.Served.Version) {
+				wanted = append(wanted, item)
+			}
+		}
+	}
+	for _, item := range wanted {
+		if item.Version == "" {
+			continue
+		}
+		if fetch.Version == "" && !held(item.Model.Digest) {
+			fetch = item
+		}
+		keep = append(keep, item.Model)
+	}
+	for _, s := range n.slots {
+		keep = append(keep, s.Model)
+	}
+	return fetch, keep
+}
+
+// trouble returns what keeps the goal's download from going on, or "".
+func (n *Node) trouble(g goal, held func(plan.Digest) bool) health.Cause {
+	if g.Version == "" || n.fetch.Version != g.Version || held(g.Model.Digest) {
+		return ""
+	}
+	return n.fetch.Trouble
+}

@@ -1,0 +1,127 @@
+package swap
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/plan"
+)
+
+// Strike counts against a version that did not load or run. A load earns one strike before it begins and loses it when
+// it ends, so that a model that kills the node cannot do so in a loop. One strike may be a power cut.
+type Strike struct {
+	plan.Release
+	Count int `json:"count"`
+}
+
+const (
+	// failure is the number of strikes from which the node reports one. A failed load or a crash reaches it at once.
+	failure = 2
+	// fallbackRetry is the pause between attempts to load a version that the node cannot do without.
+	fallbackRetry = 2 * time.Second
+)
+
+// recallStrikes goes on from the disk's record at a boot.
+func (n *Node) recallStrikes() {
+	if served := n.memory.Served.Version; served != "" {
+		n.setWorks(served, true)
+	}
+	for i, s := range n.memory.Strikes {
+		// The latest strike is last in the list, and failures keeps that order.
+		n.failedAt[s.Version] = n.now - time.Duration(len(n.memory.Strikes)-1-i)
+		n.setWorks(s.Version, false)
+	}
+}
+
+// works reports whether the version has loaded on this node, and not failed since.
+func (n *Node) works(v plan.Version) bool { return slices.Contains(n.memory.Works, v) }
+
+// setWorks counts no change to the memory. A strike or a switch always goes with one that matters.
+func (n *Node) setWorks(v plan.Version, works bool) {
+	if n.works(v) == works {
+		return
+	}
+	n.memory.Works = slices.DeleteFunc(slices.Clone(n.memory.Works), func(other plan.Version) bool { return other == v })
+	if works {
+		n.memory.Works = append(n.memory.Works, v)
+	}
+}
+
+// failed reports whether the version has failed on this node, and not loaded since.
+func (n *Node) failed(v plan.Version) bool {
+	count := n.strikes(v)
+	if n.isLoading(v) && n.load.struck != 0 {
+		count--
+	}
+	return count >= failure && !n.works(v)
+}
+
+// failures returns the versions that have failed, the one that did so longest ago first.
+func (n *Node) failures() []plan.Version {
+	var failed []plan.Version
+	for _, s := range n.memory.Strikes {
+		if n.failed(s.Version) {
+			failed = append(failed, s.Version)
+		}
+	}
+	slices.SortFunc(failed, func(a, b plan.Version) int {
+		return cmp.Or(cmp.Compare(n.failedAt[a], n.failedAt[b]), cmp.Compare(a, b))
+	})
+	return failed
+}
+
+func (n *Node) strikes(v plan.Version) int {
+	if i := slices.IndexFunc(n.memory.Strikes, func(s Strike) bool { return s.Version == v }); i >= 0 {
+		return n.memory.Strikes[i].Count
+	}
+	return 0
+}
+
+func (n *Node) strike(v plan.Version, add int) {
+	count := n.strikes(v) + add
+	n.memory.Strikes = slices.DeleteFunc(slices.Clone(n.memory.Strikes), func(s Strike) bool { return s.Version == v })
+	if count > 0 {
+		n.memory.Strikes = append(n.memory.Strikes, Strike{n.newestPlace(v), count})
+	}
+	n.changes++
+}
+
+// newestPlace returns the version as the candidate, if it is that, and otherwise as a good one.
+func (n *Node) newestPlace(v plan.Version) plan.Release {
+	if c, ok := n.fence().Candidate(); ok && c.Version == v {
+		return c.Release
+	}
+	return n.fence().Place(plan.Release{Version: v})
+}
+
+// forgetOldStrikes clears a version's record when it leaves the plan, and its strikes when it comes back in a new rollout.
+func (n *Node) forgetOldStrikes() {
+	gone := func(v plan.Version) bool { return n.newestPlace(v).Since == 0 && !n.isLoaded(v) }
+	n.memory.Works = slices.DeleteFunc(slices.Clone(n.memory.Works), gone)
+	maps.DeleteFunc(n.loadTimes, func(v plan.Version, _ time.Duration) bool { return gone(v) })
+	n.memory.Strikes = slices.DeleteFunc(slices.Clone(n.memory.Strikes), func(s Strike) bool {
+		return n.newestPlace(s.Version).Since != s.Since || s.Since == 0
+	})
+	maps.DeleteFunc(n.failedAt, func(v plan.Version, _ time.Duration) bool { return n.strikes(v) == 0 })
+}
+
+// resting reports whether the version's strikes still keep it from being tried again:
+// for five seconds after one, for a minute after two, and twice as long for each further one, up to 17 hours.
+func (n *Node) resting(v plan.Version) bool {
+	at, failed := n.failedAt[v]
+	if !failed || n.isLoading(v) || n.isLoaded(v) {
+		return false
+	}
+	rest := 5 * time.Second
+	if count := n.strikes(v); count >= failure {
+		rest = time.Minute << min(count-failure, 10)
+	}
+	return n.before(at + rest)
+}
+
+func (n *Node) justFailed(v plan.Version) bool {
+	at, failed := n.failedAt[v]
+	return failed && n.strikes(v) >= failure && n.before(at+fallbackRetry)
+}

@@ -1,0 +1,76 @@
+package fence
+
+import (
+	"slices"
+
+	"kestrel/internal/plan"
+)
+
+// Holdings is what one node has of its line's versions.
+type Holdings struct {
+	// Served is the version that it served last.
+	Served plan.Release
+	// Loaded are in memory, and Held on disk.
+	Loaded, Held []plan.Version
+	// Works have loaded on it. Failed have not, and are in the order in which they last failed.
+	Works, Failed []plan.Version
+}
+
+// LastKnownGood returns the version to fall back to, which needs nobody's permission. It is zero if the line has no
+// good version left.
+//
+// It is a good version that the node has, and no newer than the one last served. Failing that, the node tries the line's
+// good versions in order, and starts again once all have failed.
+func (f Fence) LastKnownGood(h Holdings) plan.Release {
+	good := f.Good()
+	if r, ok := h.best(notAfter(good, f.Place(h.Served).Since)); ok {
+		return r
+	}
+	untried := slices.DeleteFunc(slices.Clone(good), among(h.Failed))
+	if r, ok := h.best(untried); ok {
+		return r
+	}
+	if len(untried) > 0 {
+		return untried[0]
+	}
+	for _, v := range h.Failed {
+		if i := slices.IndexFunc(good, is(v)); i >= 0 {
+			return good[i]
+		}
+	}
+	return plan.Release{}
+}
+
+// Fallback returns the version to have ready in case r is rolled back: an older good one that the node has, or else the
+// newest that it can get and has not failed on. It is zero if there is none.
+func (f Fence) Fallback(r plan.Release, h Holdings, available func(plan.Version) bool) plan.Release {
+	older := slices.DeleteFunc(notAfter(f.Good(), r.Since), is(r.Version))
+	if best, ok := h.best(older); ok {
+		return best
+	}
+	for _, r := range older {
+		if available(r.Version) && !slices.Contains(h.Failed, r.Version) {
+			return r
+		}
+	}
+	return plan.Release{}
+}
+
+// best returns the first release that is loaded, or else is on disk and has worked, or else is on disk.
+func (h Holdings) best(releases []plan.Release) (plan.Release, bool) {
+	worked := func(r plan.Release) bool { return among(h.Held)(r) && among(h.Works)(r) }
+	for _, has := range []func(plan.Release) bool{among(h.Loaded), worked, among(h.Held)} {
+		if i := slices.IndexFunc(releases, has); i >= 0 {
+			return releases[i], true
+		}
+	}
+	return plan.Release{}, false
+}
+
+func notAfter(releases []plan.Release, since plan.Epoch) []plan.Release {
+	return slices.DeleteFunc(slices.Clone(releases), func(r plan.Release) bool { return r.Since > since })
+}
+
+func among(versions []plan.Version) func(plan.Release) bool {
+	return func(r plan.Release) bool { return slices.Contains(versions, r.Version) }
+}

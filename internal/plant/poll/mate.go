@@ -1,0 +1,28 @@
+package poll
+
+import (
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// Mate is what a node says of itself to its line mates, both when it asks for its turn and when it answers.
+type Mate struct {
+	ID      fleet.NodeID `json:"id"`
+	Serving bool         `json:"serving,omitempty"`
+	// Leaving is set from the moment that the node asks for its turn until it has had it or gives way.
+	Leaving bool `json:"leaving,omitempty"`
+	// Returned says that it has only just begun to serve, so a station may have been turned away by it a moment ago.
+	Returned bool `json:"returned,omitempty"`
+	// FallingBack says that it serves a version that was rolled back, and has not given up on loading another.
+	FallingBack bool `json:"falling_back,omitempty"`
+	// LoadTime is how long its serving version took to load.
+	LoadTime time.Duration `json:"load_time,omitempty"`
+	// Claims is the version that it asks to be the first of its line to load.
+	Claims plan.Version `json:"claims,omitempty"`
+	// Works have loaded on it, and Failed have not. It is loading those in Trying, or has died on them once.
+	Works  []plan.Version `json:"works,omitempty"`
+	Failed []plan.Version `json:"failed,omitempty"`
+	Trying []plan.Version `json:"trying,omitempty"`
+}
