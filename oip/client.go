@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,9 +14,6 @@ import (
 )
 
 const inferPath = "/v2/models/" + ModelName + "/infer"
-
-// MaxAnswer is the most bytes that a client reads of an answer. No node's is longer.
-const MaxAnswer = 64 << 10
 
 // Bytes returns the tensor for an encoded image, such as a PNG or JPEG file's content.
 func Bytes(image []byte) Tensor {
@@ -32,29 +28,43 @@ type Request struct {
 }
 
 // NewRequest encodes a part, copying its image. It refuses with ErrBadInput what a node would refuse.
-func NewRequest(part string, image Tensor) (*Request, error) {
-	size, err := image.dataSize()
-	if err = cmp.Or(checkPart(part), err, image.checkData(size)); err != nil {
+func NewRequest(part string, image Tensor) (*Request, error) { return NewLineRequest("", part, image) }
+
+// NewLineRequest is NewRequest for one image or several, which then need names. If line is given, such as "p01/l01",
+// a node of another line refuses the part.
+func NewLineRequest(line, part string, images ...Tensor) (*Request, error) {
+	if err := cmp.Or(checkPart(part), checkCount(len(images)), checkImages(images)); err != nil {
 		return nil, err
 	}
-	var prefix []byte
-	if image.Datatype == typeBytes {
-		prefix = binary.LittleEndian.AppendUint32(nil, uint32(len(image.Data)))
+	var inputs []wireTensor
+	total := 0
+	for _, image := range images {
+		size, err := image.dataSize()
+		if err = cmp.Or(err, image.checkData(size)); err != nil {
+			return nil, err
+		}
+		total += image.binarySize()
+		inputs = append(inputs, wireTensor{
+			Name: cmp.Or(image.Name, inputName), Datatype: image.Datatype, Shape: image.Shape,
+			Parameters: tensorParameters{BinarySize: new(image.binarySize())},
+		})
 	}
 	text, err := json.Marshal(struct {
-		ID     string         `json:"id"`
-		Inputs [1]inputTensor `json:"inputs"`
-	}{part, [1]inputTensor{{
-		Name: cmp.Or(image.Name, inputName), Datatype: image.Datatype, Shape: image.Shape,
-		Parameters: tensorParameters{BinarySize: new(len(prefix) + len(image.Data))},
-	}}})
+		ID         string            `json:"id"`
+		Parameters requestParameters `json:"parameters"`
+		Inputs     []wireTensor      `json:"inputs"`
+	}{part, requestParameters{BinaryOutput: true, Line: line}, inputs})
 	if err != nil {
 		return nil, err
 	}
-	if len(text)+len(prefix)+len(image.Data) > MaxBody {
+	if len(text)+total > MaxBody {
 		return nil, badInput("%v", tooLarge())
 	}
-	return &Request{part: part, body: bytes.Join([][]byte{text, prefix, image.Data}, nil), jsonLength: len(text)}, nil
+	body := append(make([]byte, 0, len(text)+total), text...)
+	for _, image := range images {
+		body = image.appendBinary(body)
+	}
+	return &Request{part: part, body: body, jsonLength: len(text)}, nil
 }
 
 // Send asks the node at a URL such as "http://10.1.2.3:8000" for its verdict.
@@ -66,19 +76,40 @@ func (r *Request) Send(ctx context.Context, transport http.RoundTripper, node st
 	}
 	req.Header.Set("Content-Type", "application/octet-stream")
 	req.Header.Set(headerJSONLength, strconv.Itoa(r.jsonLength))
+	answer, header, err := exchange(transport, req)
+	if err != nil {
+		return Verdict{}, err
+	}
+	return readVerdict(r.part, answer, header.Get(headerJSONLength))
+}
+
+// AskLine asks the node at a URL which line it belongs to. A node answers this at once, whatever its model is doing.
+// The line is empty if it does not say.
+func AskLine(ctx context.Context, transport http.RoundTripper, node string) (line string, err error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, node+"/v2", nil)
+	if err != nil {
+		return "", err
+	}
+	answer, _, err := exchange(transport, req)
+	if err != nil {
+		return "", err
+	}
+	var metadata serverMetadata
+	err = json.Unmarshal(answer, &metadata)
+	return lineOf(metadata.Node), err
+}
+
+func exchange(transport http.RoundTripper, req *http.Request) ([]byte, http.Header, error) {
 	resp, err := transport.RoundTrip(req)
 	if err != nil {
-		return Verdict{}, err
+		return nil, nil, err
 	}
 	defer resp.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(resp.Body, MaxAnswer))
-	if err != nil {
-		return Verdict{}, err
+	answer, err := io.ReadAll(io.LimitReader(resp.Body, MaxBody))
+	if err == nil && resp.StatusCode != http.StatusOK {
+		err = readRefusal(resp, answer)
 	}
-	if resp.StatusCode != http.StatusOK {
-		return Verdict{}, readRefusal(resp, text)
-	}
-	return r.readVerdict(text)
+	return answer, resp.Header, err
 }
 
 func readRefusal(resp *http.Response, text []byte) error {
@@ -90,18 +121,4 @@ func readRefusal(resp *http.Response, text []byte) error {
 		return badInput("%s", strings.TrimPrefix(body.Error, ErrBadInput.Error()+": "))
 	}
 	return fmt.Errorf("%s: %s", resp.Status, body.Error)
-}
-
-// readVerdict is strict, because the zero Verdict would pass the part.
-func (r *Request) readVerdict(text []byte) (Verdict, error) {
-	var resp inferResponse
-	err := json.Unmarshal(text, &resp)
-	output := resp.Outputs[0]
-	if err != nil || resp.ID != r.part || resp.Version == "" || output.Name != outputName || len(output.Data) != 1 {
-		return Verdict{}, fmt.Errorf("the answer is not a verdict on part %q: %.200q", r.part, text)
-	}
-	return Verdict{
-		Part: resp.ID, Version: resp.Version, Epoch: resp.Parameters.Epoch, Node: resp.Parameters.Node,
-		Reject: output.Data[0], Reinspect: resp.Parameters.Reinspect,
-	}, nil
 }

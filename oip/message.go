@@ -9,7 +9,10 @@ const (
 	// headerJSONLength gives the length of a body's JSON part, when binary tensors follow it.
 	headerJSONLength = "Inference-Header-Content-Length"
 	inputName        = "image"
-	outputName       = "reject"
+	outputReject     = "reject"
+	outputReinspect  = "reinspect"
+	outputScore      = "score"
+	outputClass      = "class"
 	typeBytes        = "BYTES"
 	typeBool         = "BOOL"
 	// lengthPrefix is the size of the number before each binary BYTES element.
@@ -17,31 +20,36 @@ const (
 )
 
 type inferRequest struct {
-	ID         string `json:"id"`
-	Parameters struct {
-		BinaryOutput bool `json:"binary_data_output,omitempty"`
-	} `json:"parameters,omitzero"`
-	// Two places are enough to see that there are too many, and the decoder skips the rest without storing them.
-	Inputs  [2]listedInput             `json:"inputs"`
+	ID         string            `json:"id"`
+	Parameters requestParameters `json:"parameters"`
+	// One place more is enough to see that there are too many, and the decoder skips the rest without storing them.
+	Inputs  [MaxImages + 1]listedInput `json:"inputs"`
 	Outputs shortList[requestedOutput] `json:"outputs"`
+}
+
+type requestParameters struct {
+	BinaryOutput bool `json:"binary_data_output,omitempty"`
+	// Line is the line that the part is on. A node of another refuses it.
+	Line string `json:"line,omitempty"`
 }
 
 // listedInput tells a place in the list that holds null from one past the list's end.
 type listedInput struct {
-	inputTensor
+	wireTensor
 	present bool
 }
 
 func (in *listedInput) UnmarshalJSON(text []byte) error {
 	in.present = true
-	return json.Unmarshal(text, &in.inputTensor)
+	return json.Unmarshal(text, &in.wireTensor)
 }
 
-type inputTensor struct {
+// wireTensor is an input or an output as the JSON has it.
+type wireTensor struct {
 	Name       string           `json:"name"`
 	Datatype   string           `json:"datatype"`
 	Shape      shortList[int64] `json:"shape"`
-	Parameters tensorParameters `json:"parameters"`
+	Parameters tensorParameters `json:"parameters,omitzero"`
 	Data       json.RawMessage  `json:"data,omitempty"`
 }
 
@@ -77,15 +85,15 @@ type inferResponse struct {
 		Node      string `json:"node"`
 		Reinspect bool   `json:"reinspect"`
 	} `json:"parameters"`
-	Outputs [1]outputTensor `json:"outputs"`
+	Outputs []wireTensor `json:"outputs"`
 }
 
-type outputTensor struct {
-	Name       string           `json:"name"`
-	Datatype   string           `json:"datatype"`
-	Shape      [1]int           `json:"shape"`
-	Parameters tensorParameters `json:"parameters,omitzero"`
-	Data       []bool           `json:"data,omitempty"`
+// serverMetadata is the answer to GET /v2.
+type serverMetadata struct {
+	Name       string   `json:"name"`
+	Version    string   `json:"version"`
+	Extensions []string `json:"extensions"`
+	Node       string   `json:"node,omitempty"`
 }
 
 type errorResponse struct {

@@ -1,10 +1,13 @@
 // Package oip speaks the part of the Open Inference Protocol (KServe v2 over HTTP, with the binary tensor extension)
-// that a camera station and an inspection node need: one image in, one verdict out.
+// that a camera station and an inspection node need: a part's images in, one verdict out.
 package oip
 
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
+	"time"
 )
 
 // ModelName is the name under which every node serves its model.
@@ -12,16 +15,18 @@ const ModelName = "inspect"
 
 // The limits of one request.
 const (
-	// MaxBody is the most bytes in a request, image included.
+	// MaxBody is the most bytes in a request, images included.
 	MaxBody = 64 << 20
 	// MaxPartID is the most bytes in a part's id.
 	MaxPartID = 1024
+	// MaxImages is the most images of one part.
+	MaxImages = 16
 )
 
 // ErrBadInput marks a request that no node could judge, so that trying a line mate is pointless.
 var ErrBadInput = errors.New("bad input")
 
-// Tensor is one image.
+// Tensor is one image, or one output of a model.
 type Tensor struct {
 	Name string
 	// Datatype is one of the protocol's names, such as BYTES, UINT8 or FP32.
@@ -38,9 +43,77 @@ type Verdict struct {
 	Node          string
 	// Reinspect asks the station to set a passed part aside for a second look.
 	Reject, Reinspect bool
+	// Score is the number that the model compared with its threshold, and Class the kind of defect that it belongs to,
+	// if the model names one. Scored is false if the node gave neither.
+	Score  float32
+	Class  string
+	Scored bool
+	// A pointer keeps verdicts comparable.
+	outputs *[]Tensor
 }
 
-// Judge is the node behind a camera port.
+// WithOutputs returns the verdict with the further outputs of its model.
+func (v Verdict) WithOutputs(outputs ...Tensor) Verdict {
+	v.outputs = nil
+	if len(outputs) > 0 {
+		v.outputs = &outputs
+	}
+	return v
+}
+
+// Outputs returns the further outputs that the version's model.json names, such as boxes or a heat map.
+// Another version may have others, so any rollout or rollback can change the list.
+func (v Verdict) Outputs() []Tensor {
+	if v.outputs == nil {
+		return nil
+	}
+	return *v.outputs
+}
+
+// Line returns the line of the node that gave the verdict, such as "p01/l01", or "" if Node is no node's name.
+func (v Verdict) Line() string { return lineOf(v.Node) }
+
+func lineOf(node string) string {
+	names := strings.Split(node, "/")
+	if len(names) != 3 || slices.Contains(names, "") {
+		return ""
+	}
+	return names[0] + "/" + names[1]
+}
+
+// SameLine reports whether a station's name for its line, "p01/l01" or just "l01", means the line with this full name.
+func SameLine(full, named string) bool { return full == named || strings.HasSuffix(full, "/"+named) }
+
+// Part is what a station has sent.
+type Part struct {
+	ID     string
+	Images []Tensor
+	// Upload is how long the request took to arrive, which the station counts towards the deadline.
+	Upload time.Duration
+	// Keep keeps the images' memory from being used again when Inspect returns, until release is called.
+	Keep func() (release func())
+}
+
+// Description is what a node tells stations of itself.
+type Description struct {
+	// Node is its name, such as "p01/l01/n1".
+	Node string
+	// Inputs and Outputs describe, without data, what the version in service takes, and gives besides its verdict.
+	Inputs, Outputs []Tensor
+}
+
+// Inspector is the node behind a camera port.
+type Inspector interface {
+	// Inspect gives the verdict on a part. An error that wraps ErrBadInput becomes a 400, and any other a 503.
+	Inspect(ctx context.Context, part Part) (Verdict, error)
+	// Refused is told of each part that the port turned away without calling Inspect, and of the status.
+	Refused(status int)
+	// Serving returns the version that would stamp a verdict now, and false if the node would answer 503.
+	Serving() (version string, ok bool)
+	Describe() Description
+}
+
+// Judge is the least that can stand behind a camera port, as in a station's tests. It takes one image a part.
 type Judge interface {
 	// Judge gives the verdict on a part. An error that wraps ErrBadInput becomes a 400, and any other a 503.
 	// The image's memory is reused once Judge returns: work that outlives the call needs a copy of image.Data.
@@ -48,3 +121,17 @@ type Judge interface {
 	// Serving returns the version that would stamp a verdict now, and false if the node would answer 503.
 	Serving() (version string, ok bool)
 }
+
+// oneImage makes an Inspector of a Judge.
+type oneImage struct{ Judge }
+
+func (j oneImage) Inspect(ctx context.Context, part Part) (Verdict, error) {
+	if len(part.Images) != 1 {
+		return Verdict{}, badInput("inputs must hold exactly one tensor, the image")
+	}
+	return j.Judge.Judge(ctx, part.ID, part.Images[0])
+}
+
+func (oneImage) Refused(int) {}
+
+func (oneImage) Describe() Description { return Description{Inputs: []Tensor{Bytes(nil)}} }

@@ -1,35 +1,46 @@
 package oip
 
 import (
-	"encoding/binary"
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 )
 
+// byteOrderMark starts the JSON that .NET and PowerShell write.
+const byteOrderMark = "\ufeff"
+
 // inference is a request that has passed every check.
 type inference struct {
-	part         string
-	image        Tensor
-	binaryOutput bool
+	part, line string
+	images     []Tensor
+	outputs    selection
 }
 
-// parse checks a request's body. jsonLength is the header of that name. A binary image's Data points into body.
-func parse(body []byte, jsonLength string) (inference, error) {
-	text, tail := body, []byte(nil)
-	if jsonLength != "" {
-		n, err := strconv.Atoi(jsonLength)
-		if err != nil || n <= 0 || n > len(body) {
-			return inference{}, badInput("%s must be the length of the JSON that starts the %d-byte body, not %.20q",
-				headerJSONLength, len(body), jsonLength)
-		}
-		text, tail = body[:n], body[n:]
+// split parts a body into its JSON and the binary tensors that follow. jsonLength is the header of that name.
+func split(body []byte, jsonLength string) (text, tail []byte, err error) {
+	if jsonLength == "" {
+		return body, nil, nil
 	}
+	n, err := strconv.Atoi(jsonLength)
+	if err != nil || n <= 0 || n > len(body) {
+		return nil, nil, badInput("%s must be the length of the JSON that starts the %d-byte body, not %.20q", headerJSONLength, len(body), jsonLength)
+	}
+	return body[:n], body[n:], nil
+}
+
+// parseCost bounds the memory that parse needs for so much JSON: a copy, and then up to eight bytes for each "0,".
+func parseCost(text []byte) int { return len(text) + min(4*len(text), MaxBody) }
+
+// parse checks a request. A binary image's Data points into tail.
+func parse(text, tail []byte) (inference, error) {
 	var req inferRequest
-	if err := json.Unmarshal(text, &req); err != nil {
+	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte(byteOrderMark)), &req); err != nil {
 		if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mismatch.Field != "" {
 			return inference{}, badInput("%s cannot be a JSON %.40s", mismatch.Field, mismatch.Value)
 		}
@@ -38,15 +49,42 @@ func parse(body []byte, jsonLength string) (inference, error) {
 	if err := checkPart(req.ID); err != nil {
 		return inference{}, err
 	}
-	if !req.Inputs[0].present || req.Inputs[1].present {
-		return inference{}, badInput("inputs must hold exactly one tensor, the image")
+	var inputs []wireTensor
+	for i := 0; i < len(req.Inputs) && req.Inputs[i].present; i++ {
+		inputs = append(inputs, req.Inputs[i].wireTensor)
 	}
-	binaryOutput, err := req.wantsBinaryOutput()
+	if err := checkCount(len(inputs)); err != nil {
+		return inference{}, err
+	}
+	images, err := decodeTensors(inputs, tail)
 	if err != nil {
 		return inference{}, err
 	}
-	image, err := req.Inputs[0].tensor(tail)
-	return inference{part: req.ID, image: image, binaryOutput: binaryOutput}, err
+	return inference{
+		part: req.ID, line: req.Parameters.Line, images: images,
+		outputs: selection{named: req.Outputs, binary: req.Parameters.BinaryOutput},
+	}, checkImages(images)
+}
+
+func checkCount(images int) error {
+	if images < 1 || images > MaxImages {
+		return badInput("inputs must hold the part's image, or up to %d of them", MaxImages)
+	}
+	return nil
+}
+
+func checkImages(images []Tensor) error {
+	for i, image := range images {
+		if len(image.Data) == 0 {
+			// A camera that failed must not get its part passed.
+			return badInput("the image is empty")
+		}
+		namesake := func(other Tensor) bool { return other.Name == image.Name }
+		if len(images) > 1 && (image.Name == "" || slices.ContainsFunc(images[:i], namesake)) {
+			return badInput("each of several images needs a name of its own, and one is called %.40q", image.Name)
+		}
+	}
+	return nil
 }
 
 // checkPart admits the ids that a label can later name. The JSON decoder turns invalid UTF-8 into the replacement
@@ -63,44 +101,36 @@ func checkPart(id string) error {
 	return nil
 }
 
-func (r *inferRequest) wantsBinaryOutput() (bool, error) {
-	wanted := r.Parameters.BinaryOutput
-	for _, output := range r.Outputs {
-		if output.Name != outputName {
-			return false, badInput("there is no output %.40q: the only one is %q", output.Name, outputName)
+// decodeTensors decodes a message's inputs or outputs. tail is all that followed the JSON.
+func decodeTensors(listed []wireTensor, tail []byte) ([]Tensor, error) {
+	tensors, total := make([]Tensor, len(listed)), 0
+	for i, in := range listed {
+		t := &tensors[i]
+		*t = Tensor{Name: in.Name, Datatype: in.Datatype, Shape: in.Shape}
+		size, err := t.dataSize()
+		if err != nil {
+			return nil, err
 		}
-		if output.Parameters.Binary != nil {
-			wanted = *output.Parameters.Binary
+		total += size
+		switch declared := in.Parameters.BinarySize; {
+		case total > MaxBody:
+			return nil, badInput("the shapes together must take at most %d bytes", MaxBody)
+		case (declared == nil) == (in.Data == nil):
+			return nil, badInput("the image needs either data or parameters.binary_data_size")
+		case declared == nil:
+			t.Data, err = decodeElements(t.Datatype, in.Data, size)
+		case *declared < 0 || *declared > len(tail):
+			return nil, badInput("binary_data_size is %d, but %d bytes follow", *declared, len(tail))
+		default:
+			t.Data, err = decodeBinary(t.Datatype, tail[:*declared])
+			tail = tail[*declared:]
+		}
+		if err = cmp.Or(err, t.checkData(size)); err != nil {
+			return nil, err
 		}
 	}
-	return wanted, nil
-}
-
-// tensor decodes the input. tail is all that followed the JSON.
-func (in *inputTensor) tensor(tail []byte) (Tensor, error) {
-	t := Tensor{Name: in.Name, Datatype: in.Datatype, Shape: in.Shape}
-	size, err := t.dataSize()
-	if err != nil {
-		return t, err
+	if len(tail) > 0 {
+		return nil, badInput("%d bytes follow the JSON, for which there is no binary_data_size", len(tail))
 	}
-	switch declared := in.Parameters.BinarySize; {
-	case (declared == nil) == (in.Data == nil):
-		return t, badInput("the image needs either data or parameters.binary_data_size")
-	case declared == nil && len(tail) > 0:
-		return t, badInput("%d bytes follow the JSON, but the image has no binary_data_size", len(tail))
-	case declared == nil:
-		t.Data, err = decodeElements(t.Datatype, in.Data, size)
-	case *declared != len(tail):
-		return t, badInput("binary_data_size is %d, but %d bytes follow the JSON", *declared, len(tail))
-	case t.Datatype != typeBytes:
-		t.Data = tail
-	case len(tail) < lengthPrefix || int64(binary.LittleEndian.Uint32(tail)) != int64(len(tail)-lengthPrefix):
-		return t, badInput("a binary BYTES image is its length in 4 little-endian bytes, then exactly that many bytes")
-	default:
-		t.Data = tail[lengthPrefix:]
-	}
-	if err != nil {
-		return t, err
-	}
-	return t, t.checkData(size)
+	return tensors, nil
 }

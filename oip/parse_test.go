@@ -1,9 +1,9 @@
 package oip
 
 import (
+	"cmp"
 	"errors"
 	"reflect"
-	"strconv"
 	"testing"
 )
 
@@ -14,20 +14,20 @@ func FuzzParse(f *testing.F) {
 	f.Add(`{"id":"A","inputs":[{"name":"i","datatype":"INT16","shape":[1],"parameters":{"binary_data_size":2}}]}`, "ab")
 	f.Add(`{"id":"A","inputs":[{"name":"i","datatype":"BYTES","shape":[1],"parameters":{"binary_data_size":5}}]}`, "\x01\x00\x00\x00D")
 	f.Fuzz(func(t *testing.T, text, tail string) {
-		first, err := parse([]byte(text+tail), strconv.Itoa(len(text)))
+		first, err := parse([]byte(text), []byte(tail))
 		if err != nil {
 			if !errors.Is(err, ErrBadInput) {
 				t.Fatalf("refused without ErrBadInput: %v", err)
 			}
 			return
 		}
-		req, err := NewRequest(first.part, first.image)
+		req, err := NewLineRequest(first.line, first.part, first.images...)
 		if err != nil {
 			t.Fatalf("the client refuses what the server took: %v", err)
 		}
-		second, err := parse(req.body, strconv.Itoa(req.jsonLength))
-		second.image.Name = first.image.Name // the client fills in a missing one
-		if err != nil || second.part != first.part || !reflect.DeepEqual(second.image, first.image) {
+		second, err := parse(req.body[:req.jsonLength], req.body[req.jsonLength:])
+		first.images[0].Name = cmp.Or(first.images[0].Name, inputName) // the client fills in a missing one
+		if err != nil || second.part != first.part || !reflect.DeepEqual(second.images, first.images) {
 			t.Fatalf("%+v came back as %+v, %v", first, second, err)
 		}
 	})

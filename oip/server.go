@@ -1,29 +1,24 @@
 package oip
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"runtime/debug"
-	"strconv"
 	"sync"
 	"time"
 )
 
-const (
-	// bodyTimeout bounds how long a station may take to send its image.
-	bodyTimeout = 30 * time.Second
-	// maxReserve bounds the memory that is set aside on the word of Content-Length alone.
-	maxReserve = 4 << 20
-)
+// Handler returns a camera port with a Judge behind it.
+func Handler(judge Judge) http.Handler { return Port(oneImage{judge}) }
 
-// Handler returns a node's whole camera port.
-func Handler(judge Judge) http.Handler {
-	s := &server{judge: judge, buffers: sync.Pool{New: func() any { return new(bytes.Buffer) }}}
+// Port returns a node's whole camera port.
+func Port(node Inspector) http.Handler {
+	s := &server{node: node}
 	mux := http.NewServeMux()
-	mux.Handle("/v2", route(http.MethodGet, serverMetadata))
+	mux.Handle("/v2", route(http.MethodGet, s.metadata))
 	mux.Handle("/v2/health/live", route(http.MethodGet, live))
 	mux.Handle("/v2/health/ready", route(http.MethodGet, s.ready))
 	for _, model := range []string{"/v2/models/{model}", "/v2/models/{model}/versions/{version}"} {
@@ -38,8 +33,8 @@ func Handler(judge Judge) http.Handler {
 }
 
 type server struct {
-	judge   Judge
-	buffers sync.Pool
+	node   Inspector
+	bodies bodies
 }
 
 // route checks the method itself, because the mux would refuse in plain text and stock clients parse every error as JSON.
@@ -61,21 +56,18 @@ func route(method string, serve func(http.ResponseWriter, *http.Request) error) 
 }
 
 func (s *server) infer(w http.ResponseWriter, r *http.Request) error {
-	body := s.buffers.Get().(*bytes.Buffer)
-	defer s.buffers.Put(body)
-	if err := readBody(body, w, r); err != nil {
-		return err
+	began := time.Now()
+	body, err := s.bodies.read(w, r)
+	var req inference
+	if err == nil {
+		defer body.release()
+		req, err = s.admit(r, body)
 	}
-	req, err := parse(body.Bytes(), r.Header.Get(headerJSONLength))
 	if err != nil {
+		s.node.Refused(statusOf(err))
 		return err
 	}
-	if r.PathValue("version") != "" {
-		if _, err := s.serving(r); err != nil {
-			return err
-		}
-	}
-	verdict, err := s.judge.Judge(r.Context(), req.part, req.image)
+	verdict, err := s.node.Inspect(r.Context(), Part{ID: req.part, Images: req.images, Upload: time.Since(began), Keep: body.keep})
 	if err != nil {
 		return err
 	}
@@ -83,60 +75,36 @@ func (s *server) infer(w http.ResponseWriter, r *http.Request) error {
 	if err := checkVersion(r, verdict.Version); err != nil {
 		return err
 	}
-	return writeVerdict(w, req, verdict)
+	return writeVerdict(w, req.part, req.outputs, verdict)
 }
 
-func readBody(body *bytes.Buffer, w http.ResponseWriter, r *http.Request) error {
-	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
-		return refuse(http.StatusUnsupportedMediaType, "Content-Encoding %.20q is not supported: send the request uncompressed", encoding)
+// admit makes every check that needs no model.
+func (s *server) admit(r *http.Request, b *body) (inference, error) {
+	text, tail, err := split(b.data, r.Header.Get(headerJSONLength))
+	if err = cmp.Or(err, b.reserve(parseCost(text))); err != nil {
+		return inference{}, err
 	}
-	if r.ContentLength > MaxBody {
-		return tooLarge()
-	}
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // fails only where there is no socket
-	body.Reset()
-	body.Grow(int(min(r.ContentLength, maxReserve)) + bytes.MinRead)
-	_, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, MaxBody))
-	if _, over := errors.AsType[*http.MaxBytesError](err); over {
-		return tooLarge()
-	}
+	req, err := parse(text, tail)
 	if err != nil {
-		return badInput("the body was cut short: %v", err)
+		return req, err
 	}
-	return nil
-}
-
-func tooLarge() error {
-	return refuse(http.StatusRequestEntityTooLarge, "a request may have at most %d MiB", MaxBody>>20)
-}
-
-func writeVerdict(w http.ResponseWriter, req inference, v Verdict) error {
-	resp := inferResponse{ID: req.part, Model: ModelName, Version: v.Version}
-	resp.Parameters.Epoch, resp.Parameters.Node, resp.Parameters.Reinspect = v.Epoch, v.Node, v.Reinspect
-	output := &resp.Outputs[0]
-	*output = outputTensor{Name: outputName, Datatype: typeBool, Shape: [1]int{1}}
-	if !req.binaryOutput {
-		output.Data = []bool{v.Reject}
-		return writeJSON(w, http.StatusOK, &resp)
+	node := s.node.Describe()
+	// Not a 400: the station's other addresses may be right, and it should try them.
+	if own := lineOf(node.Node); own != "" && req.line != "" && !SameLine(own, req.line) {
+		return req, fmt.Errorf("this is node %s, which judges no parts of line %.70q: check the station's addresses", node.Node, req.line)
 	}
-	output.Parameters.BinarySize = new(1)
-	text, err := json.Marshal(&resp)
-	if err != nil {
-		return err
+	if len(req.outputs.named) > 0 {
+		err = req.outputs.check(node.outputs())
 	}
-	var reject byte
-	if v.Reject {
-		reject = 1
+	if err == nil && r.PathValue("version") != "" {
+		_, err = s.serving(r)
 	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set(headerJSONLength, strconv.Itoa(len(text)))
-	_, _ = w.Write(append(text, reject)) // a station that has gone away has asked a line mate
-	return nil
+	return req, err
 }
 
 // serving returns the version in service, provided that the request names it or none.
 func (s *server) serving(r *http.Request) (string, error) {
-	version, ok := s.judge.Serving()
+	version, ok := s.node.Serving()
 	if !ok {
 		return "", errors.New("this node cannot judge at the moment: try a line mate")
 	}
@@ -163,23 +131,33 @@ func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, http.StatusOK, object{"name": ModelName, "ready": true})
 }
 
-func serverMetadata(w http.ResponseWriter, _ *http.Request) error {
-	version := "unknown"
-	if build, ok := debug.ReadBuildInfo(); ok {
-		version = build.Main.Version
-	}
-	return writeJSON(w, http.StatusOK, object{"name": "kestrel", "version": version, "extensions": []string{"binary_tensor_data"}})
+func (s *server) metadata(w http.ResponseWriter, _ *http.Request) error {
+	metadata := serverMetadata{Name: "kestrel", Version: buildVersion(), Extensions: []string{"binary_tensor_data"}, Node: s.node.Describe().Node}
+	return writeJSON(w, http.StatusOK, metadata)
 }
+
+var buildVersion = sync.OnceValue(func() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return build.Main.Version
+	}
+	return "unknown"
+})
 
 func (s *server) modelMetadata(w http.ResponseWriter, r *http.Request) error {
 	version, err := s.serving(r)
 	if err != nil {
 		return err
 	}
+	describe := func(tensors []Tensor) (all []wireTensor) {
+		for _, t := range tensors {
+			all = append(all, wireTensor{Name: t.Name, Datatype: t.Datatype, Shape: append([]int64{}, t.Shape...)})
+		}
+		return all
+	}
+	node := s.node.Describe()
 	return writeJSON(w, http.StatusOK, object{
 		"name": ModelName, "versions": []string{version}, "platform": "kestrel",
-		"inputs":  []object{{"name": inputName, "datatype": typeBytes, "shape": []int{1}}},
-		"outputs": []object{{"name": outputName, "datatype": typeBool, "shape": []int{1}}},
+		"inputs": describe(node.Inputs), "outputs": describe(node.outputs()),
 	})
 }
 
@@ -193,14 +171,18 @@ func refuse(status int, format string, args ...any) error {
 	return refusal{fmt.Errorf(format, args...), status}
 }
 
-func writeError(w http.ResponseWriter, err error) {
-	status := http.StatusServiceUnavailable
+func statusOf(err error) int {
 	if r, ok := errors.AsType[refusal](err); ok {
-		status = r.status
-	} else if errors.Is(err, ErrBadInput) {
-		status = http.StatusBadRequest
+		return r.status
 	}
-	_ = writeJSON(w, status, errorResponse{err.Error()}) // a string always encodes
+	if errors.Is(err, ErrBadInput) {
+		return http.StatusBadRequest
+	}
+	return http.StatusServiceUnavailable
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	_ = writeJSON(w, statusOf(err), errorResponse{err.Error()}) // a string always encodes
 }
 
 func writeJSON(w http.ResponseWriter, status int, v any) error {

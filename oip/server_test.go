@@ -93,6 +93,8 @@ func TestBinaryOutputIsGivenWhenAskedFor(t *testing.T) {
 func TestImagesReachTheJudgeAsRawBytes(t *testing.T) {
 	for _, c := range []struct{ text, tail, want string }{
 		{request("BYTES", "[1]", `"data":[" [a,\n] "]`), "", " [a,\n] "},
+		{"\ufeff" + request("BYTES", "[1]", `"data":["a"]`), "", "a"},
+		{"\ufeff" + request("UINT8", "[1]", binarySize(1)), "a", "a"},
 		{request("BYTES", "[1,1]", `"data":[["ab"]]`), "", "ab"},
 		{request("BYTES", "[1]", binarySize(6)), "\x02\x00\x00\x00\xff\x00", "\xff\x00"},
 		{request("UINT8", "[2,2]", `"data":[[1, 2], [3, 255]]`), "", "\x01\x02\x03\xff"},
@@ -113,6 +115,7 @@ func TestImagesReachTheJudgeAsRawBytes(t *testing.T) {
 
 func TestBadRequestsAreRefusedWithTheirCause(t *testing.T) {
 	good := request("BYTES", "[1]", `"data":["x"]`)
+	const image = `{"name":"top","datatype":"BYTES","shape":[1],"data":["x"]}`
 	for _, c := range []struct{ text, tail, phrase string }{
 		{"", "", "not an inference request"},
 		{good + "}", "", "not an inference request"},
@@ -121,10 +124,12 @@ func TestBadRequestsAreRefusedWithTheirCause(t *testing.T) {
 		{strings.Replace(good, "A-1", strings.Repeat("x", oip.MaxPartID+1), 1), "", "the limit is 1024"},
 		{strings.Replace(good, "A-1", `\u001b[2J`, 1), "", "control characters"},
 		{strings.Replace(good, "A-1", "\xff", 1), "", "UTF-8"},
-		{`{"id":"A"}`, "", "exactly one tensor"},
-		{`{"id":"A","inputs":[{},{}]}`, "", "exactly one tensor"},
-		{`{"id":"A","inputs":[{},null,{}]}`, "", "exactly one tensor"},
-		{`{"outputs":[{"name":"score"}],` + good[1:], "", `no output "score"`},
+		{`{"id":"A"}`, "", "must hold the part's image"},
+		{`{"id":"A","inputs":[` + strings.Repeat("{},", oip.MaxImages) + `null]}`, "", "up to 16"},
+		{`{"id":"A","inputs":[` + image + `,` + image + `]}`, "", "a name of its own"},
+		{`{"id":"A","inputs":[` + image + `,null]}`, "", "not a datatype"},
+		{`{"outputs":[{"name":"boxes"}],` + good[1:], "", `no output "boxes"`},
+		{request("UINT8", "[0]", `"data":[]`), "", "image is empty"},
 		{request("JPEG", "[1]", `"data":["x"]`), "", "not a datatype"},
 		{request("BYTES", "[2]", `"data":["x","y"]`), "", "one element"},
 		{request("BYTES", "[1]", `"data":["x","y"]`), "", "one string"},

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -39,7 +40,7 @@ func (t Tensor) dataSize() (int, error) {
 		return 0, badInput("%.40q is not a datatype: use BYTES, or a numeric one such as UINT8 or FP32", t.Datatype)
 	}
 	for _, dim := range t.Shape {
-		if dim < 1 || dim > MaxBody/size {
+		if dim < 0 || size > 0 && dim > MaxBody/size {
 			return 0, badInput("shape %v must have positive dimensions and take at most %d bytes", t.Shape, MaxBody)
 		}
 		size *= dim
@@ -48,34 +49,97 @@ func (t Tensor) dataSize() (int, error) {
 }
 
 func (t Tensor) checkData(size int) error {
-	switch {
-	case len(t.Data) == 0:
-		// A camera that failed must not get its part passed.
-		return badInput("the image is empty")
-	case size != 0 && len(t.Data) != size:
+	if t.Datatype != typeBytes && len(t.Data) != size {
 		return badInput("%s with shape %v takes %d bytes, but the data has %d", t.Datatype, t.Shape, size, len(t.Data))
 	}
 	return nil
 }
 
+// appendBinary appends the tensor's data as the binary extension has it.
+func (t Tensor) appendBinary(buf []byte) []byte {
+	if t.Datatype == typeBytes {
+		buf = binary.LittleEndian.AppendUint32(buf, uint32(len(t.Data)))
+	}
+	return append(buf, t.Data...)
+}
+
+func (t Tensor) binarySize() int {
+	if t.Datatype == typeBytes {
+		return lengthPrefix + len(t.Data)
+	}
+	return len(t.Data)
+}
+
+func decodeBinary(datatype string, data []byte) ([]byte, error) {
+	if datatype != typeBytes {
+		return data, nil
+	}
+	if len(data) < lengthPrefix || int64(binary.LittleEndian.Uint32(data)) != int64(len(data)-lengthPrefix) {
+		return nil, badInput("a binary BYTES image is its length in 4 little-endian bytes, then exactly that many bytes")
+	}
+	return data[lengthPrefix:], nil
+}
+
+func hasJSONForm(datatype string) bool { return datatype != "FP16" && datatype != "BF16" }
+
+// encodeElements returns the tensor's data as a flat JSON list. NaN and infinity, which JSON lacks, become null.
+func encodeElements(t Tensor) []byte {
+	if t.Datatype == typeBytes {
+		text, _ := json.Marshal([]string{string(t.Data)}) // a string always encodes
+		return text
+	}
+	text := []byte{'['}
+	for element := range slices.Chunk(t.Data, ElementSize(t.Datatype)) {
+		if len(text) > 1 {
+			text = append(text, ',')
+		}
+		var word [8]byte
+		copy(word[:], element)
+		text = appendElement(text, t.Datatype, 8*len(element), binary.LittleEndian.Uint64(word[:]))
+	}
+	return append(text, ']')
+}
+
+func appendElement(text []byte, datatype string, width int, bits uint64) []byte {
+	switch {
+	case datatype == typeBool:
+		return strconv.AppendBool(text, bits != 0)
+	case strings.HasPrefix(datatype, "UINT"):
+		return strconv.AppendUint(text, bits, 10)
+	case strings.HasPrefix(datatype, "INT"):
+		return strconv.AppendInt(text, int64(bits<<(64-width))>>(64-width), 10)
+	}
+	f := math.Float64frombits(bits)
+	if width == 32 {
+		f = float64(math.Float32frombits(uint32(bits)))
+	}
+	if math.IsNaN(f) || math.IsInf(f, 0) {
+		return append(text, "null"...)
+	}
+	return strconv.AppendFloat(text, f, 'g', -1, width)
+}
+
+// maxNumber is longer than any number that a program writes.
+const maxNumber = 400
+
 // decodeElements turns a tensor's JSON data, which is valid JSON and may be nested, into at most limit raw bytes.
 func decodeElements(datatype string, data []byte, limit int) ([]byte, error) {
-	switch datatype {
-	case typeBytes:
+	switch {
+	case datatype == typeBytes:
 		var element string
 		if json.Unmarshal(bytes.TrimFunc(data, isListSyntax), &element) != nil {
 			return nil, badInput("the data of a BYTES image must be a list of one string")
 		}
 		return []byte(element), nil
-	case "FP16", "BF16":
+	case !hasJSONForm(datatype):
 		return nil, badInput("%s has no JSON form: send it as a binary tensor", datatype)
 	}
 	size := ElementSize(datatype)
-	raw := make([]byte, 0, min(limit, len(data)))
+	raw := make([]byte, 0, min(limit, size*len(data)/2)+8)
 	for field := range bytes.FieldsFuncSeq(data, isListSyntax) {
-		bits, err := parseElement(datatype, 8*size, string(field))
-		if err != nil {
-			return nil, badInput("%.40q is not a %s value", string(field), datatype)
+		bits, err := parseElement(datatype, 8*size, string(field[:min(len(field), maxNumber)]))
+		if err != nil || len(field) > maxNumber {
+			return nil, badInput("%.40q is not a %s value", field, datatype)
 		}
 		if len(raw) == limit {
 			return nil, badInput("the data has more than the %d elements of its shape", limit/size)

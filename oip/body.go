@@ -1,0 +1,168 @@
+package oip
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// MaxHeld is the most memory that a node gives to requests, however many stations send at once.
+	MaxHeld = 4 * MaxBody
+	// bodyTimeout bounds how long a station may take to send its images, and to take its answer.
+	bodyTimeout = 30 * time.Second
+	// firstBuffer is the room for a body of unknown length. It doubles as needed.
+	firstBuffer = 64 << 10
+)
+
+var errNoRoom = errors.New("this node has no room for more images at the moment: try a line mate")
+
+// bodies shares MaxHeld among requests. When it is used up, the upload that began first is cut off: one that has stalled
+// must not keep out those that have not.
+type bodies struct {
+	buffers sync.Pool
+
+	mu   sync.Mutex
+	held int
+	// arriving are the bodies that are still being read, oldest first.
+	arriving []*body
+}
+
+// body is the memory of one request.
+type body struct {
+	all  *bodies
+	data []byte
+	// users counts the handler, and the work that goes on after it.
+	users atomic.Int32
+	// interrupt ends the read. It, share and cut need all.mu.
+	interrupt func()
+	share     int
+	cut       bool
+}
+
+// read reads a request's body, which the caller must release.
+func (all *bodies) read(w http.ResponseWriter, r *http.Request) (*body, error) {
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return nil, refuse(http.StatusUnsupportedMediaType, "Content-Encoding %.20q is not supported: send the request uncompressed", encoding)
+	}
+	if r.ContentLength > MaxBody {
+		return nil, tooLarge()
+	}
+	// Setting a deadline fails only where there is no socket.
+	socket := http.NewResponseController(w)
+	_ = socket.SetReadDeadline(time.Now().Add(bodyTimeout))
+	b := &body{all: all, interrupt: func() { _ = socket.SetReadDeadline(time.Now()) }}
+	b.users.Store(1)
+	all.mu.Lock()
+	all.arriving = append(all.arriving, b)
+	all.mu.Unlock()
+
+	err := b.fill(r.Body, int(r.ContentLength))
+
+	all.mu.Lock()
+	all.arriving = slices.DeleteFunc(all.arriving, func(other *body) bool { return other == b })
+	if b.cut {
+		err = errNoRoom
+	}
+	all.mu.Unlock()
+	if err != nil {
+		b.data = nil // not worth keeping: a flood of them would fill the pool
+		b.release()
+		w.Header().Set("Connection", "close")
+		return nil, err
+	}
+	return b, nil
+}
+
+// fill reads to the end. length is negative if it is not known.
+func (b *body) fill(r io.Reader, length int) error {
+	// One spare byte shows the end, or that there is more than may be.
+	room := length + 1
+	if length < 0 {
+		room = firstBuffer
+	}
+	for {
+		if len(b.data) == cap(b.data) {
+			if err := b.grow(min(max(room, 2*len(b.data)), MaxBody+1)); err != nil {
+				return err
+			}
+		}
+		n, err := r.Read(b.data[len(b.data):cap(b.data)])
+		b.data = b.data[:len(b.data)+n]
+		switch {
+		case len(b.data) > MaxBody:
+			return tooLarge()
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			// The network may be at fault, so another node may do better.
+			return refuse(http.StatusServiceUnavailable, "the body was cut short: %v", err)
+		}
+	}
+}
+
+func (b *body) grow(size int) error {
+	var buffer []byte
+	if used, ok := b.all.buffers.Get().(*[]byte); ok && size <= cap(*used) && cap(*used) <= 2*size {
+		buffer, size = *used, cap(*used)
+	}
+	if err := b.reserve(size - cap(b.data)); err != nil {
+		return err
+	}
+	if buffer == nil {
+		// Frames of one camera differ a little in size, and should fit each other's buffers.
+		spare := min(size/4, 1<<20)
+		if err := b.reserve(spare); err != nil {
+			return err
+		}
+		buffer = make([]byte, 0, size+spare)
+	}
+	b.data = append(buffer[:0], b.data...)
+	return nil
+}
+
+// reserve adds to the body's share of the memory.
+func (b *body) reserve(more int) error {
+	all := b.all
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, oldest := range all.arriving {
+		if all.held+more <= MaxHeld || oldest == b {
+			break
+		}
+		all.held -= oldest.share
+		oldest.share, oldest.cut = 0, true
+		oldest.interrupt()
+	}
+	if b.cut || all.held+more > MaxHeld {
+		return errNoRoom
+	}
+	all.held += more
+	b.share += more
+	return nil
+}
+
+func (b *body) keep() (release func()) {
+	b.users.Add(1)
+	return b.release
+}
+
+func (b *body) release() {
+	if b.users.Add(-1) > 0 {
+		return
+	}
+	b.all.mu.Lock()
+	b.all.held -= b.share
+	b.all.mu.Unlock()
+	if buffer := b.data; buffer != nil {
+		b.all.buffers.Put(&buffer)
+	}
+}
+
+func tooLarge() error {
+	return refuse(http.StatusRequestEntityTooLarge, "a request may have at most %d MiB", MaxBody>>20)
+}
