@@ -86,8 +86,8 @@ type RepublishRequest struct {
 // TokenRequest creates a token. The caller makes the secret, so that it never reaches HQ's log and a retry cannot lose it.
 type TokenRequest struct {
 	Options
-	Role  plan.Role     `json:"role" enum:"viewer,operator,admin,labels,metrics,plant-operator,join-site,join-node"`
-	Plant fleet.PlantID `json:"plant,omitempty" doc:"The plant, for all roles but viewer, operator and admin."`
+	Role  plan.Role     `json:"role" enum:"viewer,operator,admin,backup,labels,metrics,plant-operator,join-site,join-node"`
+	Plant fleet.PlantID `json:"plant,omitempty" doc:"The plant, for all roles but viewer, operator, admin and backup."`
 	Hash  plan.Digest   `json:"hash" doc:"The SHA-256 of a random secret, in hex."`
 	Life  int32         `json:"life_s,omitempty" doc:"How many seconds a join token lasts."`
 }
@@ -127,10 +127,16 @@ type Model struct {
 	GoodOn int `json:"good_on_lines"`
 }
 
+// BackupQuery goes with the request for a backup.
+type BackupQuery struct {
+	Replaces string `query:"replaces" doc:"Identifies the backup that this one is to replace. HQ refuses if it lacks any change that that one has."`
+}
+
 // RestoreQuery goes with a backup that is to be restored.
 type RestoreQuery struct {
 	Reason  string `query:"reason" doc:"Why, for the audit history."`
 	Replace bool   `query:"replace" doc:"Go ahead although HQ is not empty."`
+	Drill   bool   `query:"drill" doc:"Restore to an empty HQ for practice. It then serves no plant and sends no webhook."`
 }
 
 // HistoryQuery selects a page of the audit history. The zero value means the newest 100 entries.

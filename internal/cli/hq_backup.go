@@ -5,13 +5,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
+	"kestrel/internal/hq"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/prose"
 	"kestrel/internal/ui/words"
 )
 
@@ -21,7 +24,9 @@ func (a *app) hqBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save HQ's plans, history and models to a file",
 		Long: `Saves HQ's plans, history and models as a tar file. FILE appears only once the backup is whole.
-It holds the webhooks' secrets, but none of the cluster's keys: a restore also needs the replicas' identity folders.`,
+It holds the webhooks' secrets, but none of the cluster's keys: a restore also needs the replicas' identity folders.
+It needs a token with the role backup or admin. An empty HQ gives no backup, and --replace overwrites none that has
+changes which HQ lacks.`,
 		Example: "  kestrel hq backup hq-monday.tar",
 		Args:    arguments(1, 1),
 		RunE: a.atHQ(func(ctx context.Context, client *hqclient.Client, args []string) error {
@@ -47,12 +52,17 @@ func saveBackup(ctx context.Context, client *hqclient.Client, path string, repla
 		// Typing backup for restore on an emptied HQ would destroy the only copy.
 		return 0, badInput(fmt.Errorf("%s exists: choose another name, or give --replace to overwrite it", path))
 	}
+	var query api.BackupQuery
+	if old, err := os.Open(path); err == nil {
+		query = hq.QueryToReplace(old)
+		_ = old.Close() // it was only read
+	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
 	if err != nil {
 		return 0, badInput(err)
 	}
 	defer func() { _ = file.Cleanup() }() // it leaves a finished file alone
-	if err := client.Backup(ctx, file); err != nil {
+	if err := client.Backup(ctx, file, query); err != nil {
 		return 0, err
 	}
 	info, err := file.Stat()
@@ -77,16 +87,57 @@ what was rolled back or made good since the backup.`,
 	}
 	reason := reasonFlag(cmd, true)
 	replace := cmd.Flags().Bool("replace", false, "go ahead although HQ may hold changes that the backup lacks")
+	drill := cmd.Flags().Bool("drill", false, "for a drill on an empty, spare HQ, which then serves no plant and sends no webhook")
 	cmd.RunE = a.atHQ(func(ctx context.Context, client *hqclient.Client, args []string) error {
-		file, err := os.Open(args[0])
+		file, err := openBackup(args[0])
 		if err != nil {
-			return badInput(err)
+			return err
 		}
 		defer file.Close()
-		if info, err := file.Stat(); err == nil && info.IsDir() {
-			return badInput(fmt.Errorf("%s is a folder, not a backup", args[0]))
-		}
-		return a.showChange(client.Restore(ctx, file, api.RestoreQuery{Reason: *reason, Replace: *replace}))
+		return a.showChange(client.Restore(ctx, file, api.RestoreQuery{Reason: *reason, Replace: *replace, Drill: *drill}))
 	})
+	return cmd
+}
+
+func openBackup(path string) (*os.File, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return nil, badInput(fmt.Errorf("%s is a folder, not a backup", path))
+	}
+	file, err := os.Open(path)
+	return file, badInput(err)
+}
+
+func (a *app) hqVerifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check a backup without restoring it",
+		Long: `Reads the whole backup, and checks its state and every byte of its models, as a restore would.
+It needs no HQ and no token. With --identity it also checks that a copy of a replica's identity folder fits the backup.`,
+		Example: "  kestrel hq verify hq-monday.tar --identity /safe/cluster/hq1",
+		Args:    arguments(1, 1),
+	}
+	identity := cmd.Flags().String("identity", "", "the copy of a replica's identity `folder` that a restore would use")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		file, err := openBackup(args[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		contents, err := hq.VerifyBackup(cmd.Context(), file)
+		if err == nil && *identity != "" {
+			err = hq.VerifyIdentity(*identity, contents.Cluster)
+		}
+		if err != nil {
+			return badInput(fmt.Errorf("%s: %w", args[0], err))
+		}
+		return a.show(contents, func(p *page) {
+			p.line(plain.of("%s is a whole backup of cluster %s, taken at %s", args[0], contents.Cluster, contents.Time.Format(time.RFC3339)))
+			p.line(plain.of("It has epoch %d, %s, %s and the files of %s.", contents.Epoch,
+				prose.Count(contents.Plants, "plant"), prose.Count(contents.Changes, "change"), prose.Count(len(contents.Models), "version")))
+			if *identity != "" {
+				p.line(plain.of("%s has that cluster's keys.", *identity))
+			}
+		})
+	}
 	return cmd
 }

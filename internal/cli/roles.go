@@ -30,7 +30,7 @@ func (a *app) hqCommand() *cobra.Command {
 		}
 		return hq.Run(ctx, cfg, runtime.Check)
 	})
-	cmd.AddCommand(a.hqInitCommand(), a.hqReplicasCommand(), a.hqBackupCommand(), a.hqRestoreCommand(), a.hqForceStartCommand(),
+	cmd.AddCommand(a.hqInitCommand(), a.hqReplicasCommand(), a.hqBackupCommand(), a.hqVerifyCommand(), a.hqRestoreCommand(), a.hqForceStartCommand(),
 		a.hqRotateKeyCommand())
 	return cmd
 }

@@ -125,7 +125,7 @@ func TestRoles(t *testing.T) {
 		"rollback": {2, func(a *hqclient.Client) error { return second(a.Rollback(ctx, "v2", "", api.Options{})) }},
 		"tokens":   {3, func(a *hqclient.Client) error { return second(a.Tokens(ctx)) }},
 		"revoke":   {3, func(a *hqclient.Client) error { return second(a.RevokeToken(ctx, "admin", api.Options{})) }},
-		"backup":   {3, func(a *hqclient.Client) error { return a.Backup(ctx, io.Discard) }},
+		"backup":   {3, func(a *hqclient.Client) error { return a.Backup(ctx, io.Discard, api.BackupQuery{}) }},
 		"force":    {4, func(a *hqclient.Client) error { return second(a.ForceStart(ctx, "why")) }},
 		"restore": {4, func(a *hqclient.Client) error {
 			return second(a.Restore(ctx, strings.NewReader(""), api.RestoreQuery{}))

@@ -37,11 +37,26 @@ func authorize(state *rollout.State, r *http.Request, need plan.Role) (string, e
 		}
 		token = state.Tokens[e.By]
 	}
-	ranks := []plan.Role{plan.Viewer, plan.Operator, plan.Admin}
-	if slices.Index(ranks, token.Role) < slices.Index(ranks, need) {
+	if !allows(token.Role, need) {
 		return "", rpc.Errorf(http.StatusForbidden, "this needs the role %s, and the token %s has the role %s", need, token.Name, token.Role)
 	}
 	return token.Name, nil
+}
+
+// anyRole is what a call needs that every client makes, to find a replica that answers.
+const anyRole plan.Role = "viewer or backup"
+
+// allows reports whether a token with the role may make a call that needs another. A backup holds the webhooks' secrets,
+// so that role stands apart from the ranks, and only an admin has it too.
+func allows(role, need plan.Role) bool {
+	switch need {
+	case anyRole:
+		return role == plan.Backup || allows(role, plan.Viewer)
+	case plan.Backup:
+		return role == plan.Backup || role == plan.Admin
+	}
+	ranks := []plan.Role{plan.Viewer, plan.Operator, plan.Admin}
+	return slices.Index(ranks, role) >= slices.Index(ranks, need)
 }
 
 // identify authorizes by this replica's state. Without a majority that may be from before the token was revoked, so the

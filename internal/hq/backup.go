@@ -75,47 +75,41 @@ func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, models 
 }
 
 // readBackupState reads a backup up to its models.
-func readBackupState(archive *tar.Reader, cluster string) (*rollout.State, error) {
+func readBackupState(archive *tar.Reader) (label backupLabel, _ *rollout.State, _ error) {
 	raw, err := readNext(archive, labelFile, maxLabel)
 	if err != nil {
-		return nil, err
+		return label, nil, err
 	}
-	var label backupLabel
 	err = json.Unmarshal(raw, &label)
 	switch {
 	case label.Format > backupFormat:
-		return nil, rollout.BadInput("the backup has format %d: %w", label.Format, rollout.ErrNewerFormat)
+		return label, nil, rollout.BadInput("the backup has format %d: %w", label.Format, rollout.ErrNewerFormat)
 	case err != nil:
-		return nil, badBackup(err)
-	case label.Cluster != cluster:
-		return nil, rollout.BadInput("the backup is of cluster %.80q, and this is %s: the replicas need the identity folders of that cluster", label.Cluster, cluster)
+		return label, nil, badBackup(err)
 	}
 	if raw, err = readNext(archive, stateFile, maxState); err != nil {
-		return nil, err
+		return label, nil, err
 	}
 	if sha256.Sum256(raw) != label.State {
-		return nil, badBackup(fmt.Errorf("%s does not match its checksum", stateFile))
+		return label, nil, badBackup(fmt.Errorf("%s does not match its checksum", stateFile))
 	}
 	state, err := rollout.DecodeState(raw)
 	if err != nil {
-		return nil, badBackup(err)
+		return label, nil, badBackup(err)
 	}
-	if state.Cluster != cluster || state.Fleet == nil {
-		return nil, badBackup(fmt.Errorf("%s does not go with %s", stateFile, labelFile))
+	if state.Cluster != label.Cluster || state.Fleet == nil {
+		return label, nil, badBackup(fmt.Errorf("%s does not go with %s, which names the cluster %.80q", stateFile, labelFile, label.Cluster))
 	}
-	return state, nil
+	return label, state, nil
 }
 
-// readBackupModels stores the rest of a backup, which must be exactly the models that its state names.
-func readBackupModels(ctx context.Context, archive *tar.Reader, state *rollout.State, shelf *shelf) error {
-	// No state names these models yet, so a clean-up would remove them.
-	shelf.receiving.RLock()
-	defer shelf.receiving.RUnlock()
+// readBackupModels hands the rest of a backup to receive. It must be exactly the models that the state names.
+func readBackupModels(ctx context.Context, archive *tar.Reader, state *rollout.State, receive func(context.Context, io.Reader) (plan.Model, error)) error {
 	for _, want := range state.Keep() {
 		if _, err := archive.Next(); err != nil {
 			return badBackup(err)
 		}
-		got, err := shelf.store.Receive(ctx, archive)
+		got, err := receive(ctx, archive)
 		switch {
 		case errors.Is(err, modelstore.ErrBadModel):
 			return badBackup(err)
@@ -124,6 +118,17 @@ func readBackupModels(ctx context.Context, archive *tar.Reader, state *rollout.S
 		case got.Digest != want.Digest:
 			return badBackup(fmt.Errorf("model %s is missing", want.Digest))
 		}
+	}
+	return nil
+}
+
+// storeBackupModels stores and pins the models of a backup.
+func storeBackupModels(ctx context.Context, archive *tar.Reader, state *rollout.State, shelf *shelf) error {
+	// No state names these models yet, so a clean-up would remove them.
+	shelf.receiving.RLock()
+	defer shelf.receiving.RUnlock()
+	if err := readBackupModels(ctx, archive, state, shelf.store.Receive); err != nil {
+		return err
 	}
 	for _, model := range state.Keep() {
 		shelf.pinHeld(model)

@@ -27,6 +27,9 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 	if t, _ := s.leading(); t == nil {
 		return pki.Grant{}, errNotLeader
 	}
+	if s.machine.state().Drill() {
+		return pki.Grant{}, errDrill
+	}
 	claim, err := s.authority.Examine(in.Application)
 	if err != nil {
 		return pki.Grant{}, rpc.Errorf(http.StatusBadRequest, "%v", err)

@@ -81,6 +81,7 @@ func serve(ctx context.Context, cfg config.Machine, checkModel func(dir string) 
 		return err
 	}
 	s.shelf.checkModel = checkModel
+	s.renewOwnCertificate()
 	defer s.peers.CloseIdleConnections()
 	slog.Info("HQ replica started", "id", s.identity.Name.ID, "listen", listener.Addr().String(), "epoch", s.machine.state().Epoch)
 

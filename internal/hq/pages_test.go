@@ -30,7 +30,7 @@ func (c *cluster) browse(n int, method, path string, cookies []*http.Cookie) (in
 }
 
 func TestSigningOutEndsEveryCopyOfThatSession(t *testing.T) {
-	c := newCluster(t)
+	c := newFleet(t)
 	backup := c.backup()
 	leader, follower, away := c.leader()
 	_, copied := c.browse(follower, http.MethodPost, "/sign-in", nil)

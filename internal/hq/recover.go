@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -29,7 +30,7 @@ type forceQuery struct {
 }
 
 func (r rest) recoveryCalls() {
-	backup := r.operation("backup", "GET /v1/backup", access{role: plan.Admin, local: true}, "Stream HQ's state, history and models")
+	backup := r.operation("backup", "GET /v1/backup", access{role: plan.Backup, local: true}, "Stream HQ's state, history and models")
 	backup.Responses = map[string]*huma.Response{"200": {Description: "A tar archive.", Content: map[string]*huma.MediaType{"application/x-tar": {}}}}
 	register(r, backup, r.backup)
 
@@ -40,8 +41,11 @@ func (r rest) recoveryCalls() {
 	answer(r, r.operation("force-start", "POST /v1/force-start", rescuing, "Start without the replicas that HQ waits for"), r.forceStart)
 }
 
-func (s *server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
-	state := s.machine.state()
+func (s *server) backup(ctx context.Context, in *api.BackupQuery) (*huma.StreamResponse, error) {
+	state, began := s.machine.state(), time.Now().UTC()
+	if err := checkWorthSaving(in, state); err != nil {
+		return nil, err
+	}
 	if lacking := s.lacking(state); len(lacking) > 0 {
 		return nil, fmt.Errorf("this replica has yet to copy %s from the others; if none has them, publish or delete them", prose.Some(lacking))
 	}
@@ -52,7 +56,31 @@ func (s *server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse,
 			// The status has been sent. This breaks the stream, so that no client takes it for whole.
 			panic(http.ErrAbortHandler)
 		}
+		s.noteBackup(ctx, began)
 	}}, nil
+}
+
+// checkWorthSaving keeps a nightly job from putting what is left of a damaged HQ in the place of a good backup.
+func checkWorthSaving(in *api.BackupQuery, state *rollout.State) error {
+	switch {
+	case state.Blank():
+		return rpc.Errorf(http.StatusConflict, "HQ is empty, so there is nothing to back up: if it has lost its disks, run 'kestrel hq restore'")
+	case state.Drill():
+		return rpc.Errorf(http.StatusConflict, "this HQ was restored for a drill: back up the real one")
+	case in.Replaces != "" && !continues(state, in.Replaces):
+		return rpc.Errorf(http.StatusConflict, "the backup that would be replaced has changes that HQ lacks: restore it, or move it away")
+	}
+	return nil
+}
+
+// noteBackup commits the time of a backup for the metric. It is no change to the fleet, so the history omits it.
+func (s *server) noteBackup(ctx context.Context, taken time.Time) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), api.Patience)
+	defer cancel()
+	// A replica of release 1 passes over an entry with this Seq.
+	if err := s.propose(ctx, &entry{Format: logFormat, Seq: math.MaxUint64, BackedUp: taken}); err != nil {
+		slog.Warn("cannot record the time of a backup", "error", err)
+	}
 }
 
 func checkReason(reason string) error {
@@ -63,8 +91,10 @@ func checkReason(reason string) error {
 }
 
 func checkReplace(in *api.RestoreQuery, c caller, current, backup *rollout.State) error {
-	// Without a majority, other replicas may hold what this one does not.
-	if !in.Replace && (c.stale || current.Seq > 0) {
+	switch empty := !c.stale && current.Blank(); { // without a majority, other replicas may hold what this one does not
+	case in.Drill && !current.Drill() && (!empty || current.Seq > 0):
+		return rpc.Errorf(http.StatusConflict, "a drill needs an empty HQ of its own, which no plant has reached: see 'A drill' in docs/hq.md")
+	case !in.Drill && !in.Replace && !empty:
 		return rpc.Errorf(http.StatusConflict, "HQ may hold changes that the backup of epoch %d lacks: give --replace to discard them", backup.Epoch)
 	}
 	return nil
@@ -76,14 +106,17 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 		return api.Result{}, err
 	}
 	archive := tar.NewReader(c.stream)
-	backup, err := readBackupState(archive, s.identity.Cluster())
+	label, backup, err := readBackupState(archive)
 	if err != nil {
 		return api.Result{}, err
+	}
+	if own := s.identity.Cluster(); label.Cluster != own && !in.Drill {
+		return api.Result{}, rollout.BadInput("the backup is of cluster %.80q, and this is %s: the replicas need the identity folders of that cluster", label.Cluster, own)
 	}
 	if err := checkReplace(in, c, s.machine.state(), backup); err != nil {
 		return api.Result{}, err
 	}
-	if err := readBackupModels(ctx, archive, backup, s.shelf); err != nil {
+	if err := storeBackupModels(ctx, archive, backup, s.shelf); err != nil {
 		return api.Result{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
@@ -98,11 +131,12 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 			return nil, nil, err
 		}
 		var state *rollout.State
-		state, result, err = backup.RestoreOver(current, rollout.Restore{Ended: *s.endings.known.Load()}, rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
+		restore := rollout.Restore{Drill: in.Drill, Ended: *s.endings.known.Load()}
+		state, result, err = backup.RestoreOver(current, restore, rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
 		if err != nil {
 			return nil, nil, err
 		}
-		if snapshot, err = (&committed{State: state, signOuts: past.current.Load().signOuts}).encode(); err != nil {
+		if snapshot, err = (&committed{State: state, signOuts: past.current.Load().signOuts, backedUp: label.Time}).encode(); err != nil {
 			return nil, nil, err
 		}
 		slog.Warn("restoring HQ from a backup", "by", c.name, "backup_epoch", backup.Epoch, "replaced_epoch", current.Epoch)

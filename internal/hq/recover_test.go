@@ -22,7 +22,7 @@ import (
 func (c *cluster) backup() []byte {
 	var backup bytes.Buffer
 	c.await("a backup", func() bool {
-		err := c.admin.Backup(c.Context(), &backup)
+		err := c.admin.Backup(c.Context(), &backup, api.BackupQuery{})
 		if err != nil && !errors.Is(err, hqclient.ErrUnavailable) {
 			c.Fatal(err)
 		}

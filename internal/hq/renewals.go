@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -72,21 +73,31 @@ func (s *server) renew(ctx context.Context) error {
 
 // renewSelf needs nobody else, since a replica holds the CA's key.
 func (s *server) renewSelf(ctx context.Context) error {
-	for ok := true; ok; ok = clock.Sleep(ctx, renewalCheck) {
-		now, cert := time.Now(), s.identity.Certificate()
-		// A certificate from the future was made while the clock was wrong.
-		if !pki.RenewalDue(cert.NotAfter, now) && now.After(cert.NotBefore) {
-			continue
-		}
-		grant, err := s.authority.Grant(s.identity.Claim(), now.Add(pki.CertificateLife), 0)
-		if err == nil {
-			err = s.identity.Renew(grant.Certificate)
-		}
-		if err != nil {
-			slog.Error("cannot renew the certificate", "error", err)
-		} else {
-			slog.Info("certificate renewed", "expires", s.identity.Expires())
-		}
+	for clock.Sleep(ctx, renewalCheck) {
+		s.renewOwnCertificate()
 	}
 	return nil
+}
+
+// renewOwnCertificate replaces a certificate that is due, or that lacks the host at which the replica is now listed.
+func (s *server) renewOwnCertificate() {
+	now, cert, claim := time.Now(), s.identity.Certificate(), s.identity.Claim()
+	host, _, _ := net.SplitHostPort(s.replicas[s.number-1])
+	moved := host != "" && cert.VerifyHostname(host) != nil
+	// A certificate from the future was made while the clock was wrong.
+	if !moved && !pki.RenewalDue(cert.NotAfter, now) && now.After(cert.NotBefore) {
+		return
+	}
+	if moved {
+		claim.Hosts = append(claim.Hosts, host) // a client may still reach it under an earlier name
+	}
+	grant, err := s.authority.Grant(claim, now.Add(pki.CertificateLife), 0)
+	if err == nil {
+		err = s.identity.Renew(grant.Certificate)
+	}
+	if err != nil {
+		slog.Error("cannot renew the certificate", "error", err)
+	} else {
+		slog.Info("certificate renewed", "expires", s.identity.Expires(), "hosts", claim.Hosts)
+	}
 }

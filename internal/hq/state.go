@@ -24,7 +24,7 @@ const (
 	maxSettled = 2000
 )
 
-// entry is one entry of the log. It has a Change, a Settled, an Override, a Feed or a SignOut.
+// entry is one entry of the log. It has a Change, a Settled, an Override, a Feed, a SignOut or a BackedUp.
 type entry struct {
 	Format int `json:"format"`
 	// Seq and Epoch are those of the state that it was decided against, and the only one that it applies to.
@@ -37,6 +37,7 @@ type entry struct {
 	Override *override       `json:"override,omitempty"`
 	Feed     *webhook.Update `json:"feed,omitempty"`
 	SignOut  *ui.Session     `json:"sign_out,omitempty"`
+	BackedUp time.Time       `json:"backed_up,omitzero"`
 }
 
 // settled is the answer to a request that changed nothing. It is committed like a change, because copies of the request
@@ -66,6 +67,7 @@ type snapshot struct {
 	Settled  []*settled                    `json:"settled,omitempty"`
 	Feeds    webhook.Feeds                 `json:"feeds,omitempty"`
 	SignOuts ui.SignOuts                   `json:"sign_outs,omitempty"`
+	BackedUp time.Time                     `json:"backed_up,omitzero"`
 }
 
 // committed is what the log has made so far. It is never modified.
@@ -74,6 +76,8 @@ type committed struct {
 	settled  []*settled
 	feeds    webhook.Feeds
 	signOuts ui.SignOuts
+	// backedUp is when the last whole backup was taken.
+	backedUp time.Time
 	// signed caches the plants' plans at this epoch.
 	signed *sync.Map
 	// replaced is closed once there is a newer one.
@@ -151,6 +155,8 @@ func (c *committed) apply(data []byte) (committed, error) {
 		next.feeds, err = c.feeds.Apply(*e.Feed)
 	case e.SignOut != nil:
 		next.signOuts = c.signOuts.With(*e.SignOut)
+	case !e.BackedUp.IsZero():
+		next.backedUp = e.BackedUp
 	case e.Override != nil:
 		o := e.Override
 		next.State, _, err = c.Enact(rollout.Request{ID: e.ID, By: o.By, Time: o.Time, Reason: o.Reason, Command: rollout.Restore{Forced: true, Ended: o.Ended}})
@@ -176,7 +182,7 @@ func (m *machine) Snapshot() func() ([]byte, error) {
 }
 
 func (c *committed) encode() ([]byte, error) {
-	return json.Marshal(snapshot{logFormat, c.Stored(), c.settled, c.feeds, c.signOuts})
+	return json.Marshal(snapshot{logFormat, c.Stored(), c.settled, c.feeds, c.signOuts, c.backedUp})
 }
 
 // Restore implements replica.StateMachine.
@@ -196,6 +202,6 @@ func (m *machine) Restore(data []byte) error {
 	if own := m.state().Cluster; state.Cluster != own {
 		return fmt.Errorf("the data is that of cluster %s, and this replica belongs to %s", state.Cluster, own)
 	}
-	m.publish(committed{State: state, settled: snap.Settled, feeds: snap.Feeds, signOuts: snap.SignOuts, signed: &sync.Map{}})
+	m.publish(committed{State: state, settled: snap.Settled, feeds: snap.Feeds, signOuts: snap.SignOuts, backedUp: snap.BackedUp, signed: &sync.Map{}})
 	return nil
 }

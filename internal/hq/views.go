@@ -46,7 +46,7 @@ func (r rest) viewCalls() {
 			}
 			return page, nil
 		})
-	answer(r, r.operation("replica", "GET /v1/replica", access{role: plan.Viewer, local: true, stale: true}, "Show this replica's own view"),
+	answer(r, r.operation("replica", "GET /v1/replica", access{role: anyRole, local: true, stale: true}, "Show this replica's own view"),
 		func(context.Context, *struct{}) (api.Replica, error) { return r.ownView(), nil })
 }
 

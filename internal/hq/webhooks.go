@@ -17,6 +17,14 @@ import (
 // dispatch delivers webhooks until the tenure's context ends. Its entries change nothing that a request is decided on,
 // so they take no turn, and hold up no rollback.
 func (s *server) dispatch(ctx context.Context, t *tenure) {
+	// A copy of HQ on a spare machine hears no plant, and would tell the real receivers that all are silent.
+	for now := s.machine.current.Load(); now.Isolated(); now = s.machine.current.Load() {
+		select {
+		case <-now.replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
 	t.webhooks.Run(ctx, webhook.HQ{
 		Read: func() (*rollout.State, webhook.Feeds) {
 			now := s.machine.current.Load()
@@ -71,6 +79,9 @@ func (s *server) testWebhook(ctx context.Context, in *struct {
 	hook, ok := state.LiveWebhooks()[in.Name]
 	if !ok {
 		return api.WebhookTest{}, rollout.BadInput("there is no webhook named %.80q", in.Name)
+	}
+	if state.Drill() {
+		return api.WebhookTest{Trouble: errDrill.Error()}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, api.Patience/2)
 	defer cancel()

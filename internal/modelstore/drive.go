@@ -54,6 +54,10 @@ func (d *download) drive(ctx context.Context, pull func(context.Context, *call) 
 			p.probing = false
 		}
 	}()
+	if v.options.Race {
+		v.roster = v.roster.with(v.options.Sources())
+		v.roster.doubt()
+	}
 	for {
 		var finished bool
 		var err error

@@ -33,6 +33,9 @@ type FetchOptions struct {
 	// Progress, which may be nil, hears how many bytes are held. trouble is nil unless every source is failing
 	// or the disk is. While the sources fail it hears so several times a second. Calls do not overlap, and must be quick.
 	Progress func(have int64, trouble error)
+	// Race asks every source at once and takes the first that has the model, so that a frozen one costs no time.
+	// It suits sources that are all alike.
+	Race bool
 	// Unsynced leaves the wait for the disk to a later Sync. It suits a store whose copy is easily replaced.
 	Unsynced bool
 }

@@ -59,9 +59,38 @@ func (s *Store) stage(r io.Reader, dir folder, claimed *manifest) (*manifest, er
 	}
 	w := newWriter(dir, s.disk)
 	defer func() { _ = w.close() }()
+	m, err := s.cuts.readFiles(r, claimed, w.write)
+	if err != nil {
+		return nil, err
+	}
+	if err := w.close(); err != nil {
+		return nil, err
+	}
+	if err := dir.writeManifest(m); err != nil {
+		return nil, err
+	}
+	return m, dir.seal(m)
+}
+
+// CheckUpload reads what an Upload sends, and checks it as Receive does, but stores nothing.
+func CheckUpload(ctx context.Context, r io.Reader) (plan.Model, error) {
+	r = uploadReader{ctx, r}
+	claimed, err := readUploadManifest(r)
+	if err != nil {
+		return plan.Model{}, err
+	}
+	m, err := defaultCuts().readFiles(r, claimed, func(chunk, []byte) error { return nil })
+	if err != nil {
+		return plan.Model{}, err
+	}
+	return m.model, nil
+}
+
+// readFiles checks the files that follow an upload's manifest, and hands each chunk to keep.
+func (c cuts) readFiles(r io.Reader, claimed *manifest, keep func(chunk, []byte) error) (*manifest, error) {
 	var files []file
 	for _, want := range claimed.files {
-		got, err := s.cuts.cut(r, want, w.write)
+		got, err := c.cut(r, want, keep)
 		if err != nil {
 			return nil, err
 		}
@@ -73,17 +102,7 @@ func (s *Store) stage(r io.Reader, dir folder, claimed *manifest) (*manifest, er
 	if n, _ := io.ReadFull(r, make([]byte, 1)); n > 0 {
 		return nil, badModel("the upload is longer than its manifest says")
 	}
-	m, err := newManifest(files)
-	if err != nil {
-		return nil, err
-	}
-	if err := w.close(); err != nil {
-		return nil, err
-	}
-	if err := dir.writeManifest(m); err != nil {
-		return nil, err
-	}
-	return m, dir.seal(m)
+	return newManifest(files)
 }
 
 // install moves a staged model into place, unless a sound copy is there.

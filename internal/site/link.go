@@ -21,28 +21,43 @@ const (
 	exchangeTimeout = 5 * time.Second
 	// leaderPatience is how long the last leader has an exchange to itself.
 	leaderPatience = 500 * time.Millisecond
+	// bootLook is how often an agent that has just booted looks whether it has heard its plant.
+	bootLook = 20 * time.Millisecond
 )
 
 // pollPlans holds a long poll on one replica. There is one for each, so a dead or frozen replica costs no time.
 func (s *site) pollPlans(ctx context.Context, replica string) {
 	var backoff clock.Backoff
 	for ctx.Err() == nil {
-		newest := s.offered()
+		asking := s.nextAsking(ctx)
 		call, cancel := context.WithTimeout(ctx, rpc.MaxHold+exchangeTimeout)
-		answer, err := rpc.Call[rpc.PlanAnswer](call, s.link, replica, rpc.PathPlan, rpc.PlanRequest{After: newest})
+		answer, err := rpc.Call[rpc.PlanAnswer](call, s.link, replica, rpc.PathPlan, rpc.PlanRequest{After: asking.After, Holds: asking.Holds})
 		cancel()
 		if err == nil {
-			if err = s.open(answer.Plan, s.rules.Offer); err != nil {
+			accept := func(now time.Duration, p *plan.Plan, signed *plan.Signed) { s.rules.Answered(now, asking, p, signed) }
+			if err = s.open(answer.Plan, accept); err != nil {
 				slog.Error("refused a plan", "replica", replica, "error", err)
 			}
 		}
 		if err == nil {
 			backoff.Reset()
 		}
-		if err != nil || s.offered() == newest {
+		if err != nil || s.offered() == asking.After {
 			backoff.Wait(ctx)
 		}
 	}
+}
+
+// nextAsking waits until the agent may poll HQ for a plan.
+func (s *site) nextAsking(ctx context.Context) (asking relay.Asking) {
+	_ = s.await(ctx, func(now time.Duration) time.Duration { // once ctx has ended, so does the poll
+		var ready bool
+		if asking, ready = s.rules.Ask(now); ready {
+			return now
+		}
+		return now + bootLook
+	})
+	return asking
 }
 
 func (s *site) offered() plan.Epoch {

@@ -36,15 +36,22 @@ func (c *Client) Publish(ctx context.Context, v plan.Version, upload *modelstore
 			return result, err
 		}
 	}
-	err = c.inTurn(ctx, func(replica int) error {
-		body := upload.Open()
-		defer body.Close()
-		return c.transfer(ctx, replica, http.MethodPost, "/v1/uploads", body, io.Discard, progress)
-	})
-	if err != nil {
-		return api.Result{}, err
+	// The replica that takes the upload may fail before any other has copied it. The next one then gets it.
+	var result api.Result
+	for range len(c.replicas)/2 + 1 {
+		err = c.inTurn(ctx, func(replica int) error {
+			body := upload.Open()
+			defer body.Close()
+			return c.transfer(ctx, replica, http.MethodPost, "/v1/uploads", body, io.Discard, progress)
+		})
+		if err != nil {
+			return api.Result{}, err
+		}
+		if result, err = c.name(ctx, v, req); rpc.StatusOf(err) != http.StatusPreconditionFailed {
+			break
+		}
 	}
-	return c.name(ctx, v, req)
+	return result, err
 }
 
 func (c *Client) name(ctx context.Context, v plan.Version, req api.PublishRequest) (api.Result, error) {
@@ -57,10 +64,14 @@ func (c *Client) name(ctx context.Context, v plan.Version, req api.PublishReques
 }
 
 // Backup writes HQ's state, history and models to w. After an error, what it wrote is of no use.
-func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+func (c *Client) Backup(ctx context.Context, w io.Writer, q api.BackupQuery) error {
+	path := "/v1/backup"
+	if q.Replaces != "" {
+		path += "?replaces=" + url.QueryEscape(q.Replaces)
+	}
 	return c.inTurn(ctx, func(replica int) error {
 		out := &tap{Writer: w, moved: func(int64) {}}
-		err := c.transfer(ctx, replica, http.MethodGet, "/v1/backup", nil, out, nil)
+		err := c.transfer(ctx, replica, http.MethodGet, path, nil, out, nil)
 		if err != nil && out.total > 0 {
 			return final{fmt.Errorf("the backup broke off: %w", err)}
 		}
@@ -71,6 +82,9 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 // Restore makes a backup HQ's state. A majority of replicas must be running, though they need not have a leader.
 func (c *Client) Restore(ctx context.Context, backup io.Reader, q api.RestoreQuery) (api.Result, error) {
 	query := url.Values{"reason": {q.Reason}, "replace": {strconv.FormatBool(q.Replace)}}
+	if q.Drill {
+		query.Set("drill", "true")
+	}
 	return c.intervene(ctx, http.MethodPut, "/v1/backup?"+query.Encode(), backup)
 }
 

@@ -35,6 +35,8 @@ type reportRequest struct {
 	// To and Size are what the caller's list of replicas says, which must agree with the callee's.
 	To, Size int
 	Pause    pause
+	// CallsBack marks the call by which a replica checks who has called it.
+	CallsBack bool
 }
 
 type logRequest struct {
@@ -70,10 +72,16 @@ func (r *Replica) Handler() http.Handler {
 	return rpc.Only(mux, pki.HQ)
 }
 
-func (r *Replica) serveReport(_ context.Context, from int, in reportRequest) (report, error) {
+func (r *Replica) serveReport(ctx context.Context, from int, in reportRequest) (report, error) {
 	if in.To != r.self || in.Size != r.size() || from == r.self || from < 1 || from > r.size() {
 		return report{}, rpc.Errorf(http.StatusConflict, "this is %s of %d, and %s expects %s of %d; give every replica the same list",
 			names(r.self), r.size(), names(from), names(in.To), in.Size)
+	}
+	if in.CallsBack {
+		return report{Number: r.self, Nonce: r.nonce}, nil
+	}
+	if err := r.checkCaller(ctx, from, in); err != nil {
+		return report{}, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -56,7 +56,7 @@ func (c CreateToken) check(s *State) error {
 		return BadInput("%q stands for HQ itself in the history: choose another name", c.Name)
 	}
 	switch c.Role {
-	case plan.Viewer, plan.Operator, plan.Admin:
+	case plan.Viewer, plan.Operator, plan.Admin, plan.Backup:
 		if c.Plant != "" {
 			return BadInput("the role %s is for the whole fleet, so it takes no plant", c.Role)
 		}
@@ -68,8 +68,8 @@ func (c CreateToken) check(s *State) error {
 			return BadInput("the fleet has no plant %.80q", c.Plant)
 		}
 	default:
-		return BadInput("%.40q is not a role: use %s, %s, %s, %s, %s, %s, %s or %s", c.Role,
-			plan.Viewer, plan.Operator, plan.Admin, plan.Labels, plan.Metrics, plan.PlantOperator, plan.JoinSite, plan.JoinNode)
+		return BadInput("%.40q is not a role: use %s, %s, %s, %s, %s, %s, %s, %s or %s", c.Role,
+			plan.Viewer, plan.Operator, plan.Admin, plan.Backup, plan.Labels, plan.Metrics, plan.PlantOperator, plan.JoinSite, plan.JoinNode)
 	}
 	return c.checkLife()
 }

@@ -1,0 +1,107 @@
+package hq
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
+)
+
+func TestAnHQThatHasLostChangesReplacesNoBackup(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	a := c.agent("p01")
+	a.catchUp(1)
+	nightly := c.backup()
+	replace := func() error { return c.admin.Backup(ctx, io.Discard, QueryToReplace(bytes.NewReader(nightly))) }
+	c.publish("v3")
+	must(0, replace())
+
+	c.wipe(1, 2, 3)
+	c.start(1, 2, 3)
+	c.leader()
+	c.await("HQ to learn from the plant", func() bool {
+		a.report(nil)
+		return a.last.Epoch > a.plan.Epoch
+	})
+	c.wantRefusal(c.admin.Backup(ctx, io.Discard, api.BackupQuery{}), http.StatusConflict, "empty")
+	must(c.restore(nightly, false)) // what HQ has learned from plants is nobody's change
+	c.leader()
+	c.await("a backup of the restored HQ", func() bool { return replace() == nil })
+
+	c.wipe(1, 2, 3)
+	c.start(1, 2, 3)
+	c.leader()
+	for _, v := range []plan.Version{"v1", "v2", "v3", "v4", "v5"} {
+		c.publish(v)
+	}
+	c.wantRefusal(replace(), http.StatusConflict, "changes that HQ lacks")
+}
+
+func (c *cluster) backupAge() time.Duration {
+	leader, _, _ := c.leader()
+	client := rpc.NewBulkClient(must(pki.OperatorTLS(filepath.Join(c.dir, pki.CAFile), pki.HQ)), nil)
+	defer client.CloseIdleConnections()
+	req := must(http.NewRequestWithContext(c.Context(), http.MethodGet, "https://"+c.addrs[leader-1]+"/metrics", nil))
+	req.Header.Set("Authorization", "Bearer "+c.token)
+	resp := must(client.Do(req))
+	defer resp.Body.Close()
+	sample := regexp.MustCompile(`(?m)^kestrel_hq_backup_age_seconds (.*)$`).FindSubmatch(must(io.ReadAll(resp.Body)))
+	if sample == nil {
+		return time.Hour // the leader has changed
+	}
+	return time.Duration(must(strconv.ParseFloat(string(sample[1]), 64)) * float64(time.Second))
+}
+
+func TestABackupTokenOnlyBacksUpAndTheMetricShowsIt(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	secret, _, err := c.admin.CreateToken(ctx, "nightly", plan.Backup, "", api.Options{})
+	nightly := c.client(must(secret, err))
+	c.wantRefusal(second(nightly.Status(ctx, "*")), http.StatusForbidden, "role")
+	c.wantRefusal(second(nightly.Rollback(ctx, "v2", "", api.Options{})), http.StatusForbidden, "role")
+	c.wantRefusal(second(nightly.Restore(ctx, strings.NewReader(""), api.RestoreQuery{Reason: "a test"})), http.StatusForbidden, "role")
+
+	began := time.Now()
+	if since := time.Since(began); c.backupAge() <= since {
+		t.Error("the metric shows a backup before there was one")
+	}
+	c.await("a backup", func() bool { return nightly.Backup(ctx, io.Discard, api.BackupQuery{}) == nil })
+	leader, _, _ := c.leader()
+	c.stop(leader)
+	c.start(leader)
+	c.await("the next leader to know of the backup", func() bool { return c.backupAge() <= time.Since(began) })
+}
+
+func TestVerifyFindsDamageAnywhereInABackup(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	backup := c.backup()
+	contents := must(VerifyBackup(ctx, bytes.NewReader(backup)))
+	if contents.Plants != 2 || !slices.Equal(contents.Models, []plan.Version{"v2", "v1"}) {
+		t.Errorf("the backup has %+v", contents)
+	}
+	for _, at := range []int{0, 1600, len(backup) / 4, len(backup) - 5000} {
+		flipped := slices.Clone(backup)
+		flipped[at] ^= 1
+		for _, bad := range [][]byte{flipped, backup[:at]} {
+			if _, err := VerifyBackup(ctx, bytes.NewReader(bad)); err == nil || !strings.Contains(err.Error(), "not a whole, undamaged backup") {
+				t.Errorf("damage at byte %d: %v", at, err)
+			}
+		}
+	}
+	must(0, VerifyIdentity(filepath.Join(c.dir, "hq2"), contents.Cluster))
+	other := t.TempDir()
+	must(Init(other, []string{"127.0.0.1:1"}))
+	if VerifyIdentity(filepath.Join(other, "hq1"), contents.Cluster) == nil {
+		t.Error("another cluster's identity passes")
+	}
+}

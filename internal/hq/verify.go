@@ -1,0 +1,85 @@
+package hq
+
+import (
+	"archive/tar"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/modelstore"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/durable"
+)
+
+// BackupContents is what a sound backup holds.
+type BackupContents struct {
+	Cluster string     `json:"cluster"`
+	Time    time.Time  `json:"time"`
+	Epoch   plan.Epoch `json:"epoch"`
+	Plants  int        `json:"plants"`
+	// Changes is the length of the history.
+	Changes int `json:"changes"`
+	// Models lists the versions whose files it has.
+	Models []plan.Version `json:"models"`
+}
+
+// VerifyBackup reads a whole backup, and checks it as a restore would. It needs no HQ, and writes nothing.
+func VerifyBackup(ctx context.Context, r io.Reader) (BackupContents, error) {
+	archive := tar.NewReader(r)
+	label, state, err := readBackupState(archive)
+	if err != nil {
+		return BackupContents{}, err
+	}
+	contents := BackupContents{Cluster: label.Cluster, Time: label.Time, Epoch: state.Epoch, Plants: len(state.Fleet.Plants), Changes: len(state.History)}
+	for _, m := range state.Catalogue() {
+		if !m.Deleted {
+			contents.Models = append(contents.Models, m.Version)
+		}
+	}
+	return contents, readBackupModels(ctx, archive, state, modelstore.CheckUpload)
+}
+
+// VerifyIdentity checks that a replica of the cluster could start with the identity folder.
+func VerifyIdentity(dir, cluster string) error {
+	identity, err := pki.Load(dir)
+	if err != nil {
+		return err
+	}
+	if identity.Name.Role != pki.HQ || identity.Cluster() != cluster {
+		return fmt.Errorf("%s holds the identity of %s in cluster %s, and a restore needs a replica's of %s", dir, identity.Name, identity.Cluster(), cluster)
+	}
+	_, keysErr := pki.LoadAuthority(dir)
+	_, endedErr := loadEndings(filepath.Join(dir, endedFile))
+	return errors.Join(keysErr, endedErr, durable.Load(filepath.Join(dir, firstTokenFile), firstTokenFormat, new(plan.Digest)))
+}
+
+// QueryToReplace returns the query for a backup that is to take the place of the one in r.
+// It is empty if r holds nothing that a restore could use.
+func QueryToReplace(r io.Reader) api.BackupQuery {
+	_, state, err := readBackupState(tar.NewReader(r))
+	if err != nil {
+		return api.BackupQuery{}
+	}
+	return api.BackupQuery{Replaces: headOf(state)}
+}
+
+const headFormat = "%d-%x"
+
+func headOf(state *rollout.State) string {
+	seq, mark := state.Head()
+	return fmt.Sprintf(headFormat, seq, uint32(mark))
+}
+
+// continues reports whether the state has every change of the one whose headOf is given.
+func continues(state *rollout.State, head string) bool {
+	var seq uint64
+	var mark uint32
+	_, err := fmt.Sscanf(head, headFormat, &seq, &mark)
+	return err == nil && state.Continues(seq, plan.Mark(mark))
+}

@@ -1,0 +1,40 @@
+package relay
+
+import (
+	"time"
+
+	"kestrel/internal/plan"
+)
+
+// Asking is an agent's poll for a plan from HQ.
+type Asking struct {
+	// After is the epoch that the plan must exceed.
+	After plan.Epoch
+	// Holds is the plan in force, which HQ must know before it gives another.
+	Holds plan.Point
+}
+
+// Ask returns the agent's next poll for a plan. It is not ready while the agent has just booted and may be behind its
+// plant: an HQ that is behind too would find the old plan in its history, and overtake the plant's newest.
+func (a *Agent) Ask(now time.Duration) (_ Asking, ready bool) {
+	asking := Asking{After: a.Offered(), Holds: a.memory.Plan.Point()}
+	if now >= a.Settles() {
+		return asking, true
+	}
+	heard, newest := len(a.nodes) > 0, plan.Epoch(0)
+	for _, n := range a.nodes {
+		newest = max(newest, n.said.Report.Epoch)
+	}
+	for _, p := range a.peers {
+		heard, newest = heard || p.said.Epoch > 0, max(newest, p.said.Epoch)
+	}
+	return asking, heard && newest <= a.memory.Epoch()
+}
+
+// Answered hands over the verified plan that HQ gave for a poll. If another machine has shown the agent a plan
+// meanwhile, HQ may not know that one, so its answer counts only if it follows from it.
+func (a *Agent) Answered(now time.Duration, asked Asking, p *plan.Plan, signed *plan.Signed) {
+	if holds := a.memory.Plan.Point(); holds == asked.Holds || p.History.Has(holds.Mark) {
+		a.Offer(now, p, signed)
+	}
+}
