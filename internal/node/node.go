@@ -93,7 +93,7 @@ func newNode(m *host.Machine) (*node, error) {
 	}
 	var err error
 	n.journal, err = journal.Open(journal.Options{
-		Dir: filepath.Join(m.Config.Data, "journal"), Node: n.id, Agents: m.Config.Agents, Client: m.LAN,
+		Dir: filepath.Join(m.Config.Data, "journal"), Identity: m.Config.Identity, Node: n.id, Agents: m.Config.Agents, Client: m.LAN,
 	})
 	if err != nil {
 		return nil, err

@@ -27,8 +27,11 @@ func (j *Journal) shipperFor(agent pki.Name) (*shipper, error) {
 	return nil, rpc.Errorf(http.StatusForbidden, "%s is not one of the site agents of %s", agent, j.node)
 }
 
-func (j *Journal) flush(ctx context.Context, from pki.Name, _ struct{}) (part.Flushed, error) {
+func (j *Journal) flush(ctx context.Context, from pki.Name, req part.Flush) (part.Flushed, error) {
 	s, err := j.shipperFor(from)
+	if err == nil && req.Awaited {
+		err = j.awaitSecondOpinions(ctx)
+	}
 	if err != nil {
 		return part.Flushed{}, err
 	}

@@ -6,6 +6,7 @@
 package journal
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -46,19 +47,24 @@ const (
 
 // Options configure a Journal.
 type Options struct {
-	// Dir is a folder for the journal alone.
-	Dir  string
-	Node fleet.NodeID
+	// Dir is a folder for the journal alone, and Identity the node's identity folder.
+	Dir, Identity string
+	Node          fleet.NodeID
 	// Agents lists every site agent's address, site/1 first.
 	Agents []string
 	// Client calls the agents with the node's certificate.
 	Client *http.Client
+	// Now is the wall clock. Nil means time.Now.
+	Now func() time.Time
 }
 
 // Journal is one node's journal.
 type Journal struct {
 	node           fleet.NodeID
 	boot, previous uint64
+	otherDisk      bool
+	now            func() time.Time
+	started        time.Duration
 	records        *seglog.Log
 	labels         *seglog.Log
 	labelsTurn     chan struct{} // a lock on changing labels, which a waiter can give up on
@@ -70,14 +76,17 @@ type Journal struct {
 	hurry          signal        // the pace has changed
 	unwritten      signal
 
-	mu        sync.Mutex // never held during I/O
-	pending   []part.Record
-	tail      [][]byte // the newest blocks; the last has the number next-1
-	tailSize  int
-	next      uint64
-	beacons   []health.Beacon
-	epoch     plan.Epoch
-	withdrawn int
+	mu      sync.Mutex // never held during I/O
+	awaited map[*awaited]bool
+	pending []part.Record
+	// pendingStart is the startTime under which the pending records were made.
+	pendingStart time.Time
+	tail         [][]byte // the newest blocks; the last has the number next-1
+	tailSize     int
+	next         uint64
+	beacons      []health.Beacon
+	epoch        plan.Epoch
+	withdrawn    int
 	// A beacon alone is news again from beaconDue on.
 	beaconDue, beaconPace time.Duration
 }
@@ -99,6 +108,10 @@ func Open(o Options) (*Journal, error) {
 	j := &Journal{
 		node: o.Node, boot: rand.Uint64() | 1, beacons: make([]health.Beacon, len(o.Agents)),
 		labelsTurn: make(chan struct{}, 1), news: newSignal(), hurry: newSignal(), unwritten: newSignal(),
+		now: o.Now, started: clock.Now(), awaited: map[*awaited]bool{},
+	}
+	if j.now == nil {
+		j.now = time.Now
 	}
 	var err error
 	if j.records, err = seglog.Open(filepath.Join(o.Dir, "records"), segmentSize); err != nil {
@@ -108,7 +121,7 @@ func Open(o Options) (*Journal, error) {
 		return nil, err
 	}
 	j.gather.Store(int64(restPace))
-	j.previous = lastBoot(j.records)
+	j.previous, j.otherDisk = j.previousBoot(part.NoteStart(o.Identity, j.boot))
 	for i, addr := range o.Agents {
 		j.shippers = append(j.shippers, &shipper{journal: j, agent: i, addr: addr, client: o.Client, due: newSignal(), turn: make(chan struct{}, 1)})
 	}
@@ -116,32 +129,31 @@ func Open(o Options) (*Journal, error) {
 	return j, nil
 }
 
-// lastBoot returns the boot that wrote last, or zero. Each boot has segments of its own.
-func lastBoot(records *seglog.Log) uint64 {
-	for _, segment := range slices.Backward(records.Segments()) {
-		for entry, err := range records.ReadSegment(segment) {
-			if err != nil {
-				return 0
-			}
-			if h, err := part.DecodeHeader(entry.Data); err == nil {
-				return h.Boot
-			}
+// previousBoot returns the boot before this one, or zero. noted is what the identity folder says. If the journal has
+// that boot, it is at least as new, and knows best. Each boot has segments of its own.
+func (j *Journal) previousBoot(noted uint64) (boot uint64, otherDisk bool) {
+	var last uint64
+	for _, segment := range slices.Backward(j.records.Segments()) {
+		boot := j.bootOf(segment)
+		last = cmp.Or(last, boot)
+		if boot != 0 && (boot == noted || noted == 0) {
+			return last, false
+		}
+	}
+	return noted, noted != 0
+}
+
+// bootOf returns zero for a segment that cannot be read, or that came with the disk image of another node.
+func (j *Journal) bootOf(segment seglog.Segment) uint64 {
+	for entry, err := range j.records.ReadSegment(segment) {
+		if err != nil {
+			return 0
+		}
+		if h, err := part.DecodeHeader(entry.Data); err == nil && h.Node == j.node {
+			return h.Boot
 		}
 	}
 	return 0
-}
-
-// Record notes a judged part. It never waits for a disk or the network.
-func (j *Journal) Record(r part.Record) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.pending = append(j.pending, r)
-	switch len(j.pending) {
-	case 1:
-		j.news.raise()
-	case part.MaxBlock:
-		j.seal(false)
-	}
 }
 
 // SetBeacon notes the newest beacon from the agent with the given index in Options.Agents.
@@ -188,9 +200,13 @@ func paceUnder(p *plan.Plan, candidate bool) time.Duration {
 
 // seal turns the pending records into a block. The caller holds mu.
 func (j *Journal) seal(last bool) {
-	h := part.Header{Node: j.node, Boot: j.boot, Seq: j.next, Last: last, Sealed: time.Now()}
+	if len(j.pending) == 0 {
+		j.pendingStart = j.startTime()
+	}
+	h := part.Header{Node: j.node, Boot: j.boot, Seq: j.next, Last: last, Uptime: j.uptime()}
+	h.Sealed = j.pendingStart.Add(h.Uptime)
 	if j.next == 0 {
-		h.Previous = j.previous
+		h.Previous, h.OtherDisk = j.previous, j.otherDisk
 	}
 	block := part.EncodeBlock(h, j.pending)
 	j.pending = j.pending[:0]
@@ -224,7 +240,7 @@ func (j *Journal) cut(seal bool) cut {
 	if seal && len(j.pending) > 0 {
 		j.seal(false)
 	}
-	return cut{blocks: j.tail, first: j.next - uint64(len(j.tail)), beacons: slices.Clone(j.beacons), epoch: j.epoch}
+	return cut{blocks: j.tail, first: j.next - uint64(len(j.tail)), beacons: slices.Clone(j.beacons), epoch: j.sealedEpoch()}
 }
 
 // Run writes and ships records until ctx ends. End it only after the last call of Record.

@@ -20,7 +20,7 @@ import (
 // The tests of the journal together with real agents are in internal/site/ledger.
 
 func TestRecordNeedsNoDiskAndBoundedMemory(t *testing.T) {
-	j, err := Open(Options{Dir: t.TempDir(), Node: "p01/l01/n1"})
+	j, err := Open(Options{Dir: t.TempDir(), Identity: t.TempDir(), Node: "p01/l01/n1"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -39,7 +39,7 @@ func TestIdleNodeShipsBeaconsOnlyWithACandidate(t *testing.T) {
 		return part.Receipt{Run: 1}, nil
 	}))
 	defer agent.Close()
-	j, err := Open(Options{Dir: t.TempDir(), Node: "p01/l01/n1", Agents: []string{agent.Listener.Addr().String()}, Client: agent.Client()})
+	j, err := Open(Options{Dir: t.TempDir(), Identity: t.TempDir(), Node: "p01/l01/n1", Agents: []string{agent.Listener.Addr().String()}, Client: agent.Client()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -67,6 +67,7 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 	}
 	for {
 		shipment, scanned := s.pack(c)
+		shipment.Sent, shipment.Uptime = s.journal.now(), s.journal.uptime()
 		callCtx, cancel := context.WithTimeout(ctx, shipTimeout)
 		receipt, err := rpc.Call[part.Receipt](callCtx, s.client, s.addr, part.PathShip, shipment)
 		cancel()
@@ -131,7 +132,8 @@ func (s *shipper) backlog(c cut) (blocks [][]byte, scanned seglog.Position) {
 		if err == nil && h.Boot == s.journal.boot && h.Seq >= c.first || size >= shipmentSize {
 			break
 		}
-		if err == nil && h.Seq >= s.receipt.Next[h.Boot] {
+		// A disk that was made from the image of another node has that one's blocks too.
+		if err == nil && h.Node == s.journal.node && h.Seq >= s.receipt.Next[h.Boot] {
 			blocks, size = append(blocks, entry.Data), size+len(entry.Data)
 		}
 		scanned = entry.Next

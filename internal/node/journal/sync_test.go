@@ -7,7 +7,7 @@ import (
 )
 
 func TestBlocksAreSyncedOnlyWhileNoAgentKeepsUp(t *testing.T) {
-	j, err := Open(Options{Dir: t.TempDir(), Node: "p01/l01/n1"})
+	j, err := Open(Options{Dir: t.TempDir(), Identity: t.TempDir(), Node: "p01/l01/n1"})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,7 +11,7 @@ import (
 	"kestrel/internal/plan"
 )
 
-// blockFormat 2 added the score and the flags from flagUnscored on.
+// blockFormat 2 added the uptime, the score and the flags from flagUnscored on.
 const blockFormat = 2
 
 // MaxBlock is the most records in a block.
@@ -23,12 +23,16 @@ type Header struct {
 	Node fleet.NodeID
 	// Boot is random for each start of the node. Seq counts its blocks from 0.
 	Boot, Seq uint64
-	// Previous is set in block 0. It is the boot before this one, or zero if the node's disk knew of none.
-	Previous uint64
+	// Previous is set in block 0. It is the boot before this one, or zero if the node knew of none.
+	// OtherDisk says that the node's journal lacked that boot, because its disk is new or has been put back.
+	Previous  uint64
+	OtherDisk bool
 	// Last marks the last block of a boot that ended in good order.
 	Last bool
-	// Sealed is the node's wall clock when it made the block.
+	// Sealed is the node's wall clock when it made the block. The clock was not set between that and any of the records.
 	Sealed time.Time
+	// Uptime is how long the boot had run by then, on a clock that cannot be set. It is zero in format 1.
+	Uptime time.Duration
 }
 
 // The flags that start each record. The commonest come first, so that most records need one byte for them.
@@ -78,7 +82,7 @@ func EncodeBlock(h Header, records []Record) []byte {
 	buf := make([]byte, 0, 64+8*len(records))
 	buf = appendText(append(buf, blockFormat), string(h.Node))
 	at := h.Sealed.UnixMilli()
-	buf = appendNumbers(buf, h.Boot, h.Seq, h.Previous, flag(1, h.Last), uint64(at), uint64(len(records)))
+	buf = appendNumbers(buf, h.Boot, h.Seq, h.Previous, flag(1, h.Last)|flag(2, h.OtherDisk), uint64(at), uint64(h.Uptime.Milliseconds()), uint64(len(records)))
 	var last setting
 	var id string
 	for i := range records {
@@ -175,10 +179,13 @@ func (r *reader) header() Header {
 	if r.format > blockFormat {
 		r.buf, r.err = nil, fmt.Errorf("part records have format %d, and this release reads only %d: run a newer kestrel", r.format, blockFormat)
 	}
-	return Header{
-		Node: fleet.NodeID(r.bytes()), Boot: r.number(), Seq: r.number(), Previous: r.number(), Last: r.number() == 1,
-		Sealed: time.UnixMilli(int64(r.number())),
+	h := Header{Node: fleet.NodeID(r.bytes()), Boot: r.number(), Seq: r.number(), Previous: r.number()}
+	flags := r.number()
+	h.Last, h.OtherDisk, h.Sealed = flags&1 != 0, flags&2 != 0, time.UnixMilli(int64(r.number()))
+	if r.format >= 2 {
+		h.Uptime = time.Duration(r.number()) * time.Millisecond
 	}
+	return h
 }
 
 // DecodeHeader returns a block's header.

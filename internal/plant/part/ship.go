@@ -1,6 +1,8 @@
 package part
 
 import (
+	"time"
+
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
@@ -11,7 +13,7 @@ import (
 const (
 	// PathShip, on an agent, takes a node's Shipment and gives a Receipt.
 	PathShip = "/parts/v1/ship"
-	// PathFlush, on a node, gives Flushed once the calling agent has all that the node had when it was called.
+	// PathFlush, on a node, takes a Flush and gives Flushed once the calling agent has all that the node had when it was called.
 	PathFlush = "/journal/v1/flush"
 	// PathHold, on a node, takes a Batch of labels and answers once they are on its disk.
 	PathHold = "/journal/v1/hold"
@@ -19,6 +21,9 @@ const (
 
 // MaxBoots is how many boots a node's journal may span. An agent remembers where it stands in that many.
 const MaxBoots = 1000
+
+// MaxRecordDelay is the longest that a node holds a verdict's record back for the second opinion.
+const MaxRecordDelay = 3 * time.Second
 
 // Shipment carries what an agent lacks of one node's journal, oldest first.
 type Shipment struct {
@@ -29,6 +34,9 @@ type Shipment struct {
 	FirstDisk uint64   `json:"first_disk,omitempty"`
 	Boot      uint64   `json:"boot"`
 	Blocks    [][]byte `json:"blocks,omitempty"`
+	// Sent is the node's wall clock, and Uptime how long the boot has run. By them an agent learns the clock's error.
+	Sent   time.Time     `json:"sent,omitzero"`
+	Uptime time.Duration `json:"uptime,omitempty"`
 	// Labels are those that the node holds for the agents, as far as LabelsTo in its log of them.
 	Labels   []Label         `json:"labels,omitempty"`
 	LabelsTo seglog.Position `json:"labels_to,omitzero"`
@@ -47,6 +55,12 @@ type Receipt struct {
 	// After a complete shipment it has only that shipment's boot.
 	Next     map[uint64]uint64 `json:"next,omitempty"`
 	LabelsTo seglog.Position   `json:"labels_to,omitzero"`
+}
+
+// Flush asks a node for its records.
+type Flush struct {
+	// Awaited includes the verdicts whose second opinions are still to come, which can take MaxRecordDelay.
+	Awaited bool `json:"awaited,omitempty"`
 }
 
 // Flushed names the node that answered, since an address can pass from one node to another.

@@ -84,7 +84,7 @@ func (c *chain) add(h part.Header, records []part.Record, start int64) {
 		}
 	case h.Seq == 0 && h.Previous == 0 && len(c.Boots) == 0:
 		c.Origin = &missing
-	case h.Seq > 0 || len(c.Boots) == 0 || h.Previous != c.Boots[len(c.Boots)-1].ID:
+	case h.Seq > 0 || len(c.Boots) == 0 || h.Previous != c.Boots[len(c.Boots)-1].ID || h.OtherDisk && !c.Closed:
 		c.Holes = appendHole(c.Holes, missing)
 	case !c.Closed:
 		missing.Cause = part.Crashed

@@ -55,6 +55,8 @@ type machine struct {
 	journal *journal.Journal
 }
 
+func (m *machine) identity() string { return filepath.Join(filepath.Dir(m.dir), "id") }
+
 func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	for m.frozen.Load() && r.Context().Err() == nil {
 		time.Sleep(10 * time.Millisecond)
@@ -151,7 +153,7 @@ func (p *plant) start(machines ...*machine) {
 		var handler http.Handler
 		var run func(context.Context) error
 		if m.name.Role == pki.Node {
-			m.journal = must(journal.Open(journal.Options{Dir: m.dir, Node: fleet.NodeID(m.name.ID), Agents: agents, Client: m.client()}))
+			m.journal = must(journal.Open(journal.Options{Dir: m.dir, Identity: m.identity(), Node: fleet.NodeID(m.name.ID), Agents: agents, Client: m.client()}))
 			m.journal.SetPlan(p.plan)
 			handler, run = m.journal.Handler(), m.journal.Run
 		} else {

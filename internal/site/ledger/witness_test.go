@@ -42,9 +42,9 @@ func TestPlantThatHasForgottenPartsSaysSo(t *testing.T) {
 	}{
 		"all restart":         {func(_ *plant, a, n *machine) { n.stop(); a.stop() }, 90, nil},
 		"all disks are new":   {func(p *plant, a, n *machine) { p.wipe(n); p.wipe(a) }, 0, []part.GapCause{part.Lost}},
-		"all disks are old":   {detour, 90, []part.GapCause{part.Forgotten}},
+		"all disks are old":   {detour, 90, []part.GapCause{part.Lost}},
 		"agent's disk is new": {func(p *plant, a, n *machine) { p.wipe(a); p.start(a); p.settle(a); n.stop(); a.stop() }, 90, nil},
-		"new and cut off":     {func(p *plant, a, n *machine) { p.wipe(n); p.wipe(a); p.witness = nil }, 0, []part.GapCause{part.Forgotten}},
+		"new and cut off":     {func(p *plant, a, n *machine) { p.wipe(n); p.wipe(a); p.witness = nil }, 0, []part.GapCause{part.Forgotten, part.Lost}},
 		"a node had left": {
 			func(p *plant, a, n *machine) { n.stop(); p.wipe(a); p.witness.Retired = rollout }, 90, []part.GapCause{part.Forgotten, part.Forgotten},
 		},

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -50,7 +51,7 @@ type Log struct {
 	segments []Segment
 }
 
-// Open reads the list of segments, and forgets an entry that a crash cut short. It writes nothing to a full disk.
+// Open reads the list of segments, and forgets an entry that a crash cut short. It works on a full or read-only disk.
 func Open(dir string, segmentSize int64) (*Log, error) {
 	l := &Log{dir: dir, segmentSize: segmentSize}
 	files, err := os.ReadDir(dir)
@@ -92,13 +93,16 @@ func (l *Log) cutTornTail() error {
 			whole = entry.Next.Offset
 		}
 	}
+	torn := whole < last.End.Offset
+	last.End.Offset = whole
 	file, err := os.OpenFile(l.path(last.End), os.O_WRONLY, 0)
-	if err != nil {
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
-	if whole < last.End.Offset {
-		last.End.Offset = whole
+	if torn {
 		err = file.Truncate(whole)
 	}
 	return errors.Join(err, file.Sync())
