@@ -49,8 +49,9 @@ type File struct {
 // FleetRequest replaces the roster.
 type FleetRequest struct {
 	Options
-	File    File         `json:"file"`
-	Initial plan.Version `json:"initial,omitempty" doc:"The good version of the lines that have none."`
+	File    File          `json:"file"`
+	Initial plan.Version  `json:"initial,omitempty" doc:"The good version of the new lines, and of those that have none."`
+	Retire  []fleet.Scope `json:"retire,omitempty" doc:"The lines and plants that the file is meant to stop, although they may be running."`
 }
 
 // StartRequest starts a rollout.
@@ -68,7 +69,8 @@ type ExcuseRequest struct {
 // RollbackRequest withdraws a version.
 type RollbackRequest struct {
 	Options
-	To plan.Version `json:"to,omitempty" doc:"The version to fall back to, if not each line's newest good one."`
+	To              plan.Version `json:"to,omitempty" doc:"The version to fall back to, if not each line's newest good one."`
+	WithoutFallback bool         `json:"without_fallback,omitempty" doc:"Go ahead even if none of the version's lines has another good version."`
 }
 
 // PublishRequest gives a version's name to bytes that have been uploaded.

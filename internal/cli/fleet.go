@@ -7,21 +7,27 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
+	"kestrel/internal/fleet"
 )
 
 func (a *app) fleetCommand() *cobra.Command {
 	var dryRun bool
 	var initial versionFlag
+	var retire []string
 	apply := &cobra.Command{
 		Use:   "apply FILE",
 		Short: "Replace the roster of plants, lines and nodes",
-		Long:  "Replaces the roster and the fleet's settings with those in the file. A new line inherits its plant's good versions.",
+		Long: `Replaces the roster and the fleet's settings with those in the file, and names the version of each new line.
+Without --initial, a new line inherits its plant's good versions, and one that is listed again gets its own back.
+A file that would stop a running line or drop a plant is refused, unless --retire names it.`,
 		Example: `  kestrel fleet apply fleet.yaml --dry-run
-  kestrel fleet apply fleet.yaml --initial v1`,
+  kestrel fleet apply fleet.yaml --initial v1
+  kestrel fleet apply fleet.yaml --retire p01/l03`,
 		Args: arguments(1, 1),
 	}
 	apply.Flags().BoolVar(&dryRun, "dry-run", false, "show the differences and change nothing")
-	apply.Flags().Var(&initial, "initial", "the good version of the lines that have none")
+	apply.Flags().Var(&initial, "initial", "the good version of the new lines, and of those that have none")
+	apply.Flags().StringSliceVar(&retire, "retire", nil, "the running `lines` and plants that the file is meant to stop")
 	options := changeFlags(apply, false)
 	apply.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
 		file, err := readFile(args[0])
@@ -29,6 +35,9 @@ func (a *app) fleetCommand() *cobra.Command {
 			return err
 		}
 		req := api.FleetRequest{Options: options(), File: file, Initial: initial.Version}
+		for _, scope := range retire {
+			req.Retire = append(req.Retire, fleet.Scope(scope))
+		}
 		if !dryRun {
 			return a.showChange(hq.ApplyFleet(ctx, req))
 		}

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// rollbackPromise is the time within which connected nodes must have obeyed a rollback.
-	rollbackPromise = 5 * time.Minute
 	// rollbackLull is how long nothing must have confirmed before the stragglers are worth naming.
 	rollbackLull = 500 * time.Millisecond
 	// shownStragglers limits a live view. The final report names all.
@@ -26,12 +24,13 @@ const (
 
 func (a *app) rollbackCommand() *cobra.Command {
 	var to versionFlag
-	var wait bool
+	var wait, withoutFallback bool
 	cmd := &cobra.Command{
 		Use:   "rollback VERSION",
 		Short: "Withdraw a version everywhere, for ever",
 		Long: `Withdraws VERSION, the bad one. Each line returns to its newest good version, and a plant that is cut off does so on its return.
-It cannot be undone: to go back to v1, roll back v2.
+It cannot be undone: to go back to v1, roll back v2. Other names for the same files are withdrawn with it.
+It is refused if none of its lines has another good version, unless --to or --without-fallback is given.
 With --to it lists the version that each line will serve. One that has passed no gate goes only to lines with no good version left.
 Repeating a rollback changes nothing, so it is also the way to see how far one has come.
 
@@ -41,13 +40,14 @@ With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave t
 		Args: arguments(1, 1),
 	}
 	cmd.Flags().Var(&to, "to", "the version to return to, instead of each line's newest good one")
+	cmd.Flags().BoolVar(&withoutFallback, "without-fallback", false, "go ahead even if none of its lines has another good version")
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every node has confirmed, and name those that have not")
-	withTimeout := timeoutFlag(cmd, rollbackPromise)
+	withTimeout := timeoutFlag(cmd, plan.RollbackPromise)
 	options := changeFlags(cmd, false)
 	cmd.RunE = a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
 		ctx, cancel := withTimeout(ctx)
 		defer cancel()
-		result, err := hq.Rollback(ctx, v, to.Version, options())
+		result, err := hq.RollbackAs(ctx, v, api.RollbackRequest{Options: options(), To: to.Version, WithoutFallback: withoutFallback})
 		if err != nil || !wait {
 			return a.showChange(result, err)
 		}

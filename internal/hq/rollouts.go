@@ -22,7 +22,14 @@ func (r rest) rolloutCalls() {
 			if err != nil {
 				return api.Result{}, err
 			}
-			return decide(ctx, propose(ctx, &in.Body.Options, rollout.ApplyFleet{File: file, Initial: in.Body.Initial}))
+			idle, _, err := look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, now time.Duration) (fleet.Scopes, error) {
+				return t.Idle(s, now), nil
+			})
+			if err != nil {
+				return api.Result{}, err
+			}
+			command := rollout.ApplyFleet{File: file, Initial: in.Body.Initial, Retire: in.Body.Retire, Idle: idle}
+			return decide(ctx, propose(ctx, &in.Body.Options, command))
 		})
 	}
 	fleetCall(r.operation("apply-fleet", "PUT /v1/fleet", operating, "Replace the roster"), r.commit)
@@ -53,7 +60,7 @@ func (r rest) rolloutCalls() {
 	answer(r, r.operation("rollback", "PUT /v1/rollbacks/{version}", operating, "Withdraw a version for ever"),
 		func(ctx context.Context, in *onVersion[*api.RollbackRequest]) (api.Result, error) {
 			body := cmp.Or(in.Body, &api.RollbackRequest{})
-			return r.commit(ctx, propose(ctx, &body.Options, rollout.Rollback{Version: in.Version, To: body.To}))
+			return r.commit(ctx, propose(ctx, &body.Options, rollout.Rollback{Version: in.Version, To: body.To, WithoutFallback: body.WithoutFallback}))
 		})
 }
 

@@ -141,7 +141,12 @@ func (c *Client) Explain(ctx context.Context, v plan.Version) (api.Explanation, 
 
 // Rollback withdraws a version for ever. to may be empty. WatchRollback follows its progress.
 func (c *Client) Rollback(ctx context.Context, v, to plan.Version, o api.Options) (api.Result, error) {
-	return c.change(ctx, http.MethodPut, pathOf("rollbacks", v), api.RollbackRequest{Options: o, To: to})
+	return c.RollbackAs(ctx, v, api.RollbackRequest{Options: o, To: to})
+}
+
+// RollbackAs is Rollback with all that a request can say.
+func (c *Client) RollbackAs(ctx context.Context, v plan.Version, req api.RollbackRequest) (api.Result, error) {
+	return c.change(ctx, http.MethodPut, pathOf("rollbacks", v), req)
 }
 
 // CreateToken makes a token and returns its secret, which HQ cannot show again. plant is for the roles of a plant.

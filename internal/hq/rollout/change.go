@@ -29,18 +29,19 @@ type Patch struct {
 	Good     []GoodLines                      `json:"good,omitempty"`
 	Rollouts map[plan.Version]*Rollout        `json:"rollouts,omitempty"`
 	// A nil value in Targets deletes its key.
-	Targets   map[plan.Version]*Targets        `json:"targets,omitempty"`
-	Withdrawn map[plan.Version]Withdrawal      `json:"withdrawn,omitempty"`
-	Left      map[fleet.NodeID]plan.Epoch      `json:"left,omitempty"`
-	First     map[plan.Version]plan.Epoch      `json:"first,omitempty"`
-	Tokens    map[string]api.Token             `json:"tokens,omitempty"`
-	Locals    map[fleet.PlantID]plan.Locals    `json:"locals,omitempty"`
-	Paces     map[fleet.LineID]Pace            `json:"paces,omitempty"`
-	Recovery  *Recovery                        `json:"recovery,omitempty"`
-	Webhooks  map[string]Webhook               `json:"webhooks,omitempty"`
-	Machines  map[string]api.MachineRecord     `json:"machines,omitempty"`
-	Revoked   map[plan.KeyID]Revocation        `json:"revoked,omitempty"`
-	Witnesses map[fleet.PlantID]health.Witness `json:"witnesses,omitempty"`
+	Targets     map[plan.Version]*Targets        `json:"targets,omitempty"`
+	Withdrawn   map[plan.Version]Withdrawal      `json:"withdrawn,omitempty"`
+	Left        map[fleet.NodeID]plan.Epoch      `json:"left,omitempty"`
+	First       map[plan.Version]plan.Epoch      `json:"first,omitempty"`
+	Tokens      map[string]api.Token             `json:"tokens,omitempty"`
+	Locals      map[fleet.PlantID]plan.Locals    `json:"locals,omitempty"`
+	Paces       map[fleet.LineID]Pace            `json:"paces,omitempty"`
+	Recovery    *Recovery                        `json:"recovery,omitempty"`
+	Webhooks    map[string]Webhook               `json:"webhooks,omitempty"`
+	Machines    map[string]api.MachineRecord     `json:"machines,omitempty"`
+	Revoked     map[plan.KeyID]Revocation        `json:"revoked,omitempty"`
+	Witnesses   map[fleet.PlantID]health.Witness `json:"witnesses,omitempty"`
+	RetiredGood map[fleet.LineID][]plan.Release  `json:"retired_good,omitempty"`
 	// PlanKey is assigned only if it is higher.
 	PlanKey int `json:"plan_key,omitempty"`
 	// Retired lists lines to delete from Good and Paces.
@@ -94,6 +95,7 @@ func (s *State) assign(p Patch) {
 		}
 	}
 	s.Good = overlay(s.Good, good, p.Retired...)
+	s.RetiredGood = overlay(s.RetiredGood, p.RetiredGood)
 	s.Paces = overlay(s.Paces, p.Paces, p.Retired...)
 	s.Targets = overlay(s.Targets, p.Targets, ended...)
 	s.Models = overlay(s.Models, p.Models)

@@ -26,11 +26,15 @@ type Republish struct{ From, Version plan.Version }
 // DeleteModel frees the bytes of a version that no line can need.
 type DeleteModel struct{ Version plan.Version }
 
-// ApplyFleet replaces the roster. Initial becomes the good version of the lines that have none.
+// ApplyFleet replaces the roster. Initial becomes the good version of the new lines, and of those that have none.
 // For a dry run, decide it and drop the change: the result's details are the diff.
 type ApplyFleet struct {
 	File    *fleet.File
 	Initial plan.Version
+	// Retire covers the lines and plants that the file is meant to stop.
+	Retire []fleet.Scope `json:",omitempty"`
+	// Idle covers what the leader knows not to be at work. It is no part of the request, and may differ on a retry.
+	Idle fleet.Scopes `json:"-"`
 }
 
 // Start starts a rollout.
@@ -59,7 +63,11 @@ type Excuse struct {
 type Advance struct{ Version plan.Version }
 
 // Rollback withdraws a version for ever. To, if set, becomes the newest good version of the lines that it leaves.
-type Rollback struct{ Version, To plan.Version }
+type Rollback struct {
+	Version, To plan.Version
+	// WithoutFallback goes ahead even if none of the version's lines has another good one.
+	WithoutFallback bool `json:",omitempty"`
+}
 
 // Confirmed remembers who has confirmed a rollback, so that a new leader need not hear them again. On replaces what was
 // remembered before. Count and Nodes are for the history.
@@ -93,6 +101,8 @@ type Judgement struct {
 	Decision gate.Decision
 	// Paces is what the wave measured.
 	Paces map[fleet.LineID]Pace
+	// Pins is what the lines still need, for the last wave.
+	Pins Pins
 }
 
 // Heard brings in a plant's local decision.

@@ -61,8 +61,8 @@ func TestADecisionHoldsOnlyWhereItWasMade(t *testing.T) {
 func TestBadInput(t *testing.T) {
 	s := commit(t, founded(t, grid(2, 2)), start(t, "version: v2"))
 	for _, c := range []Command{
-		Publish{"v1", publish("other").Model}, publish("../v"), Rollback{Version: "v9"}, Rollback{"v2", "v9"}, Rollback{"v2", "v2"},
-		Pause{"v1"}, ApplyFleet{s.Fleet, "v9"}, DeleteModel{"v9"}, RevokeToken{"nobody"},
+		Publish{"v1", publish("other").Model}, publish("../v"), Rollback{Version: "v9"}, Rollback{Version: "v2", To: "v9"}, Rollback{Version: "v2", To: "v2"},
+		Pause{"v1"}, ApplyFleet{File: s.Fleet, Initial: "v9"}, DeleteModel{"v9"}, RevokeToken{"nobody"},
 		// These lack a reason.
 		Advance{"v2"}, Excuse{"v2", "p2"}, Republish{"v1", "v1b"},
 	} {
@@ -141,7 +141,7 @@ func TestAConfirmationCoversNoNodeThatJoinedSinceItWasCounted(t *testing.T) {
 	if _, _, err := s.Enact(counted); err != nil {
 		t.Fatal(err)
 	}
-	if after, _, err := commit(t, s, ApplyFleet{fleetFile(t, grid(1, 2)), ""}).Enact(counted); err == nil {
+	if after, _, err := commit(t, s, ApplyFleet{File: fleetFile(t, grid(1, 2))}).Enact(counted); err == nil {
 		t.Errorf("a new line counts as confirmed: %+v", after.Withdrawn["v2"])
 	}
 }

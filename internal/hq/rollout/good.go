@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
@@ -13,20 +12,17 @@ import (
 // must count as newer: a rollout that is already running, or what its plant got after a backup.
 const oldest plan.Epoch = 1
 
-// release returns a version that becomes good without a rollout. What was accepted without a comparison stays so.
-func (s *State) release(v plan.Version, since plan.Epoch) plan.Release {
-	r := s.Rollouts[v]
-	return plan.Release{Version: v, Since: since, Unwatched: r != nil && r.Phase == api.Done && r.Unwatched}
-}
+// Pins has the good versions that each line runs or would fall back to. A line of which that is not known is missing.
+type Pins map[fleet.LineID][]plan.Version
 
 // makeGood makes a release the newest good version of the chosen lines.
-func (d *draft) makeGood(r plan.Release, chosen func(fleet.LineID) bool) {
+func (d *draft) makeGood(r plan.Release, chosen func(fleet.LineID) bool, pins Pins) {
 	d.noteFirst(r.Version)
 	d.setGood(func(line fleet.LineID) []plan.Release {
 		if !chosen(line) {
 			return nil
 		}
-		return d.newest(line, append([]plan.Release{r}, d.Good[line]...))
+		return d.newest(line, append([]plan.Release{r}, d.Good[line]...), pins)
 	})
 	m := d.Models[r.Version]
 	m.Proven, m.Stopgap, m.Used = true, false, d.entry.Seq
@@ -34,14 +30,24 @@ func (d *draft) makeGood(r plan.Release, chosen func(fleet.LineID) bool) {
 }
 
 // newest returns the releases that a line keeps of those given: each version once, newest first, none withdrawn.
-func (s *State) newest(line fleet.LineID, releases []plan.Release) []plan.Release {
+// One that is not among the newest goes only when the line is known not to need it.
+func (s *State) newest(line fleet.LineID, releases []plan.Release, pins Pins) []plan.Release {
 	var kept []plan.Release
 	for _, r := range slices.SortedStableFunc(slices.Values(s.usable(line.Plant(), releases)), func(a, b plan.Release) int { return cmp.Compare(b.Since, a.Since) }) {
 		if !slices.ContainsFunc(kept, named(r.Version)) {
 			kept = append(kept, r)
 		}
 	}
-	return first(kept, plan.NewestGood)
+	if len(kept) <= plan.NewestGood {
+		return kept
+	}
+	older := kept[plan.NewestGood:]
+	if pinned, known := pins[line]; known {
+		older = without(older, func(r plan.Release) bool { return !slices.Contains(pinned, r.Version) })
+	}
+	// A line cannot move on while HQ does not hear it, so what it runs is among the oldest.
+	older = older[max(0, len(older)-(plan.MaxGood-plan.NewestGood)):]
+	return slices.Concat(kept[:plan.NewestGood], older)
 }
 
 // setGood gives each line the good versions that pick returns for it, if any.

@@ -67,7 +67,7 @@ func (c Merge) decide(d *draft) error {
 func (m merger) takeWithdrawals() {
 	for _, v := range m.plan.Withdrawn {
 		if !m.IsWithdrawn(v) {
-			m.withdraw(v, fmt.Sprintf("rolled back, as the plan of %s shows", m.plan.Plant))
+			m.withdrawOnly(v, fmt.Sprintf("rolled back, as the plan of %s shows", m.plan.Plant))
 			m.detail("rolled back %s", v)
 		}
 	}

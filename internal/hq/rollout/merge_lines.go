@@ -38,7 +38,7 @@ func (m merger) takePromotions() {
 			switch r := m.Rollouts[good.Version]; {
 			case r == nil || r.Release != good:
 			case r.Phase.Active() && r.Since <= m.parted:
-				m.promote(*r, why)
+				m.promote(*r, why, nil)
 			case r.Phase == api.Cancelled:
 				m.end(*r, api.Done, why)
 			}
@@ -69,7 +69,7 @@ func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
 		if !moved[id] {
 			return nil
 		}
-		return m.newest(id, m.plan.Line(id).Good)
+		return m.newest(id, m.plan.Line(id).Good, nil)
 	})
 	for words, lines := range groupLines(m.Fleet, func(id fleet.LineID) string { return overruled[id] }) {
 		m.detail("%s stays on %s", prose.Some(lines), words)

@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // Besides the models that some line may need, HQ keeps the newest few of two kinds.
@@ -36,6 +37,9 @@ func (s *State) stored(v plan.Version) error {
 func (s *State) available(v plan.Version) error {
 	if s.IsWithdrawn(v) {
 		return BadInput("%s was rolled back, which is for ever: after a false alarm, use model publish --from %s", v, v)
+	}
+	if twin, found := s.withdrawnTwin(v); found {
+		return BadInput("%s has the same files as %s, which was rolled back: after a false alarm, use model publish --from %s", v, twin, twin)
 	}
 	return s.stored(v)
 }
@@ -91,6 +95,9 @@ func (d *draft) publish(m api.ModelRecord) error {
 	d.say(api.ActionPublish, v, "published %s", v)
 	if m.From != "" {
 		d.say(api.ActionPublish, v, "published the files of %s again as %s", m.From, v)
+	}
+	if twins := without(d.twins(v), d.IsWithdrawn); len(twins) > 0 {
+		d.detail("%s has the same files as %s: a rollback of either withdraws both", v, prose.Some(twins))
 	}
 	d.cleanUp()
 	return nil

@@ -11,12 +11,20 @@ import (
 	"kestrel/internal/platform/prose"
 )
 
-// running returns the lines whose plan puts them on the version, or did until it was withdrawn.
+// mostNamed is how many scopes a result lists when each of them matters.
+const mostNamed = 30
+
+// running returns the lines whose plan puts them on the version's files, or did until those were withdrawn.
 func (s *State) running(v plan.Version) map[fleet.LineID]bool {
-	lines, reached := map[fleet.LineID]bool{}, s.reached(v)
-	for line := range s.Good {
-		r, place := s.Occupant(line)
-		lines[line] = s.newestGood(line, v) || r != nil && r.Version == v && place.First <= r.Wave() || reached(line) && s.Held(line)
+	lines := map[fleet.LineID]bool{}
+	twins := without(s.twins(v), func(twin plan.Version) bool { return s.Withdrawn[twin].Epoch != s.Withdrawn[v].Epoch })
+	for _, name := range append(twins, v) {
+		reached := s.reached(name)
+		for line := range s.Good {
+			r, place := s.Occupant(line)
+			onTrial := r != nil && r.Version == name && place.First <= r.Wave()
+			lines[line] = lines[line] || s.newestGood(line, name) || onTrial || reached(line) && s.Held(line)
+		}
 	}
 	return lines
 }
@@ -44,11 +52,12 @@ func (d *draft) redirect(leaving map[fleet.LineID]bool, from, to plan.Version) {
 			whyNot[line] = "it has passed no gate, so it needs a rollout ('kestrel rollout advance' hurries one)"
 		}
 	}
+	// The operator has chosen it over the versions in between, so it is not compared with them.
 	if len(held) > 0 {
-		d.makeGood(d.release(to, oldest), in(held))
+		d.makeGood(plan.Release{Version: to, Since: oldest, Unwatched: true}, in(held), nil)
 	}
 	if len(moved) > 0 {
-		d.makeGood(d.release(to, d.raise()), in(moved))
+		d.makeGood(plan.Release{Version: to, Since: d.raise(), Unwatched: true}, in(moved), nil)
 	}
 	if changed := d.Fleet.Cover(func(line fleet.LineID) bool { return held[line] || moved[line] }); len(changed) > 0 {
 		m := d.Models[to]
@@ -64,7 +73,6 @@ func (d *draft) redirect(leaving map[fleet.LineID]bool, from, to plan.Version) {
 
 // sayWhatServes names the version of each chosen line, and the reason wherever that is not the one asked for.
 func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version, whyNot func(fleet.LineID) string) {
-	const mostNamed = 30
 	lines, missed := 0, 0
 	outcome := func(line fleet.LineID) string {
 		if !chosen(line) {

@@ -53,7 +53,7 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 	d.say(api.ActionMerge, "", "kept what HQ had decided since the backup")
 	for _, v := range c.replaced.withdrawals() {
 		if !d.IsWithdrawn(v) {
-			d.withdraw(v, "rolled back after the backup was taken")
+			d.withdrawOnly(v, "rolled back after the backup was taken")
 			d.detail("%s stays rolled back", v)
 		}
 	}

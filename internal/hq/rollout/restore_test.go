@@ -123,8 +123,8 @@ func TestARestoreKeepsFilesThatWerePublishedAgain(t *testing.T) {
 
 func TestARestoreDoesNotTakeAStopgapForAProvenVersion(t *testing.T) {
 	backup := commit(t, founded(t, grid(1, 1)), publish("v3"))
-	stoodIn := commit(t, backup, Rollback{"v1", "v2"})
-	passed := commit(t, stoodIn, ApplyFleet{fleetFile(t, grid(2, 1)), "v3"}, start(t, "version: v2\nwaves: [{on: [p2]}]"))
+	stoodIn := commit(t, backup, Rollback{Version: "v1", To: "v2"})
+	passed := commit(t, stoodIn, ApplyFleet{File: fleetFile(t, grid(2, 1)), Initial: "v3", Retire: everything}, start(t, "version: v2\nwaves: [{on: [p2]}]"))
 	passed = commit(t, passed, judgement(passed, "v2", gate.Advance))
 	for name, c := range map[string]struct {
 		backup, last *State

@@ -21,17 +21,22 @@ func (c Rollback) decide(d *draft) error {
 	if c.To != "" && c.To == c.Version {
 		return BadInput("--to names the version that is being rolled back")
 	}
-	var leaving map[fleet.LineID]bool
 	if c.To != "" {
 		if err := d.available(c.To); err != nil {
 			return BadInput("nothing was rolled back, because of --to: %w", err)
 		}
-		leaving = d.running(c.Version)
+		if d.SameFiles(c.To, c.Version) && !d.IsWithdrawn(c.Version) {
+			return BadInput("nothing was rolled back, because --to names %s, which has the same files as %s", c.To, c.Version)
+		}
 	}
+	before, leaving := d.State, d.running(c.Version)
 	d.say(api.ActionRollback, c.Version, "%s is already rolled back", c.Version)
 	if !d.IsWithdrawn(c.Version) {
 		d.withdraw(c.Version, d.why("rolled back by %s", d.entry.By))
 		d.say(api.ActionRollback, c.Version, "rolled back %s", c.Version)
+		if err := c.checkFallback(&before, &d.State, leaving); err != nil {
+			return err
+		}
 	}
 	if c.To != "" {
 		d.redirect(leaving, c.Version, c.To)
@@ -40,6 +45,26 @@ func (c Rollback) decide(d *draft) error {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
 	}
 	return nil
+}
+
+// checkFallback refuses a rollback that leaves none of its lines a good version, unless the operator has said so.
+// It is most likely typed for "back to this version".
+func (c Rollback) checkFallback(before, after *State, leaving map[fleet.LineID]bool) error {
+	if c.To != "" || c.WithoutFallback {
+		return nil
+	}
+	loses := func(line fleet.LineID) bool { return leaving[line] && len(before.Fallbacks(line)) > 0 }
+	lines := after.Fleet.Cover(loses)
+	if len(lines) == 0 || len(after.Fleet.Cover(func(line fleet.LineID) bool { return loses(line) && !after.Held(line) })) > 0 {
+		return nil
+	}
+	names := string(c.Version)
+	if twins := without(before.twins(c.Version), before.IsWithdrawn); len(twins) > 0 {
+		names += fmt.Sprintf(" and %s, with the same files,", prose.Some(twins))
+	}
+	return refused("nothing was rolled back: this would withdraw %s for ever, and leave no good version on any of its lines (%s). "+
+		"To go back to %s, roll back the version after it. To withdraw it, name a replacement with --to, or add --without-fallback",
+		names, prose.Some(lines), c.Version)
 }
 
 func (c Confirmed) decide(d *draft) error {
@@ -145,8 +170,8 @@ func (s *State) Remedy(line fleet.LineID) string {
 	return remedy
 }
 
-// withdraw rolls a version back, and ends the rollouts that bring it or would fall back to it.
-func (d *draft) withdraw(v plan.Version, why string) {
+// withdrawOnly rolls back one name, and ends the rollouts that bring it or would fall back to it.
+func (d *draft) withdrawOnly(v plan.Version, why string) {
 	d.noteFirst(v)
 	w := Withdrawal{Epoch: d.raise(), Time: d.entry.Time, By: d.entry.By, Reason: d.entry.Reason, Exposed: d.exposed(v)}
 	if len(w.Exposed) == 0 {

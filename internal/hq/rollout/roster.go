@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"fmt"
 	"slices"
 
 	"kestrel/internal/api"
@@ -13,7 +14,16 @@ func (c ApplyFleet) decide(d *draft) error {
 	if _, known := d.Models[c.Initial]; c.Initial != "" && !known {
 		return unpublished(c.Initial)
 	}
-	if d.entry.Details = d.Fleet.Diff(c.File); len(d.entry.Details) > 0 {
+	if err := c.checkRetirements(&d.State); err != nil {
+		return err
+	}
+	before := d.State
+	d.entry.Details = d.Fleet.Diff(c.File)
+	switch {
+	case len(d.entry.Details) == 0:
+	case c.Initial != "":
+		d.setRoster(c.File)
+	default:
 		d.setFleet(c.File)
 	}
 	if err := d.initialise(c.Initial); err != nil {
@@ -26,6 +36,7 @@ func (c ApplyFleet) decide(d *draft) error {
 	if orphans := d.retarget(); len(orphans) > 0 {
 		return refused("this would leave the rollout of %s with no required node, and so no evidence: cancel it first", orphans[0].Version)
 	}
+	d.sayWhatNewLinesServe(&before, c.Initial)
 	lines, nodes := 0, 0
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		lines, nodes = lines+1, nodes+len(line.Nodes)
@@ -34,12 +45,54 @@ func (c ApplyFleet) decide(d *draft) error {
 	return nil
 }
 
-// setFleet replaces the roster. New lines inherit their plant's good versions.
+// sayWhatNewLinesServe names the version of each line that had none, and where it comes from.
+func (d *draft) sayWhatNewLinesServe(before *State, initial plan.Version) {
+	outcome := func(line fleet.LineID) string {
+		good := d.Fallbacks(line)
+		if len(good) == 0 || len(before.Fallbacks(line)) > 0 {
+			return ""
+		}
+		words := fmt.Sprintf("will serve %s", good[0].Version)
+		switch {
+		case initial != "":
+			words += ", as --initial says"
+		case len(d.RetiredGood[line]) > 0:
+			words += ", as it did before it left the fleet"
+		default:
+			words += ", as most lines of its plant do: --initial names another"
+		}
+		if r, _ := d.Occupant(line); r != nil {
+			words += fmt.Sprintf("; the rollout of %s covers it", r.Version)
+		}
+		return words
+	}
+	for words, on := range groupLines(d.Fleet, outcome) {
+		d.detail("%s %s", prose.List(on, mostNamed), words)
+	}
+}
+
+// setFleet replaces the roster. A line that is listed again gets its own good versions back, since it may make another
+// product than its neighbours. A new one inherits its plant's.
 func (d *draft) setFleet(next *fleet.File) {
 	inherited := map[fleet.PlantID][]plan.Release{}
 	for _, p := range d.Fleet.Plants {
 		inherited[p.ID] = d.commonGood(p)
 	}
+	d.setRoster(next)
+	d.setGood(func(line fleet.LineID) []plan.Release {
+		own := d.RetiredGood[line]
+		switch {
+		case len(d.Good[line]) > 0:
+			return nil
+		case len(own) > 0:
+			return without(d.usable(line.Plant(), own), func(r plan.Release) bool { return d.stored(r.Version) != nil })
+		}
+		return inherited[line.Plant()]
+	})
+}
+
+// setRoster replaces the roster, and leaves new lines without a version.
+func (d *draft) setRoster(next *fleet.File) {
 	stays := map[fleet.LineID]bool{}
 	for line := range next.Lines(fleet.Everything) {
 		stays[line.ID] = true
@@ -52,15 +105,10 @@ func (d *draft) setFleet(next *fleet.File) {
 	}
 	d.raise()
 	d.noteRetired(next)
+	d.rememberRetired(retired)
 	d.doubtNewcomers(next)
 	d.reopenRollbacks(next)
 	d.put(Patch{Fleet: &fleet.File{Fleet: next.Fleet, LinkRates: next.LinkRates}, Retired: retired})
-	d.setGood(func(line fleet.LineID) []plan.Release {
-		if len(d.Good[line]) > 0 {
-			return nil
-		}
-		return inherited[line.Plant()]
-	})
 }
 
 // commonGood returns the good versions that most of the plant's lines have. In a tie the older win.
@@ -102,8 +150,7 @@ func (d *draft) initialise(v plan.Version) error {
 			}
 		}
 	}
-	d.makeGood(plan.Release{Version: v, Since: oldest}, bare)
-	d.detail("make %s the good version of %s", v, prose.Some(scopes))
+	d.makeGood(plan.Release{Version: v, Since: oldest}, bare, nil)
 	return nil
 }
 

@@ -59,7 +59,7 @@ func fleetFile(t fataler, text string) *fleet.File {
 // founded returns the fleet on v1, with v2 published.
 func founded(t fataler, text string) *State {
 	t.Helper()
-	return commit(t, New("test", plan.Digest{1}), publish("v1"), publish("v2"), ApplyFleet{fleetFile(t, text), "v1"})
+	return commit(t, New("test", plan.Digest{1}), publish("v1"), publish("v2"), ApplyFleet{File: fleetFile(t, text), Initial: "v1"})
 }
 
 // grid is a fleet file with five nodes a line.
@@ -91,3 +91,5 @@ func release(t fataler, s *State, v plan.Version, evidence gate.Evidence) *State
 	}
 	return s
 }
+
+var everything = []fleet.Scope{fleet.Everything}

@@ -13,8 +13,14 @@ import (
 func (c Start) decide(d *draft) error {
 	v := c.Spec.Version
 	old := d.Rollouts[v]
-	if old != nil && old.File == fingerprint(c.Spec) && (old.Phase.Active() || old.Phase == api.Done) && !d.IsWithdrawn(v) {
+	repeated := old != nil && old.File == fingerprint(c.Spec) && (old.Phase.Active() || old.Phase == api.Done) && !d.IsWithdrawn(v)
+	// A job that runs again must not send lines back, so the same file does that only with a reason.
+	replaced := repeated && old.Phase == api.Done && d.replacedSince(old)
+	if repeated && (!replaced || d.entry.Reason == "") {
 		d.say(api.ActionStart, v, "the rollout of %s is already %s", v, old.Phase)
+		if replaced {
+			d.detail("newer versions have replaced it since: to send its lines back to %s, start it with a --reason", v)
+		}
 		return nil
 	}
 	if old != nil && old.Phase.Active() {
@@ -32,7 +38,16 @@ func (c Start) decide(d *draft) error {
 	d.save(r)
 	d.saveTargets(v, t)
 	d.say(api.ActionStart, v, "started the rollout of %s to %s in %s", v, prose.Count(len(t.Lines), "line"), prose.Count(len(r.Spec.Waves), "wave"))
+	if lines := d.Fleet.Cover(func(line fleet.LineID) bool { return d.newestGood(line, v) }); len(lines) > 0 {
+		d.detail("%s is the good version of %s: a rollback, also one by the gate, withdraws it there too", v, prose.Some(lines))
+	}
 	return nil
+}
+
+// replacedSince reports whether some line that a finished rollout reached has another good version now.
+func (s *State) replacedSince(r *Rollout) bool {
+	reached := s.reached(r.Version)
+	return len(s.Fleet.Cover(func(line fleet.LineID) bool { return reached(line) && !s.newestGood(line, r.Version) })) > 0
 }
 
 // Prepare returns the rollout that the spec would start, or why it cannot. It overlooks a rollout of the same version.

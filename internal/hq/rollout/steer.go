@@ -60,9 +60,9 @@ func (d *draft) end(r Rollout, phase api.Phase, why string) {
 }
 
 // promote makes the candidate good on all of the rollout's lines.
-func (d *draft) promote(r Rollout, why string) {
+func (d *draft) promote(r Rollout, why string, pins Pins) {
 	t := d.Targets[r.Version]
-	d.makeGood(r.Release, func(line fleet.LineID) bool { return t.Lines[line] != Place{} })
+	d.makeGood(r.Release, func(line fleet.LineID) bool { return t.Lines[line] != Place{} }, pins)
 	d.end(r, api.Done, why)
 }
 
@@ -191,7 +191,7 @@ func (c Judgement) decide(d *draft) error {
 	}
 	d.put(Patch{Paces: c.Paces})
 	if c.Wave == len(r.Spec.Waves) {
-		d.promote(*r, "every wave has passed its gate")
+		d.promote(*r, "every wave has passed its gate", c.Pins)
 		d.say(api.ActionPass, r.Version, "the last wave of %s passed, so it is now good", r.Version)
 		return nil
 	}

@@ -1,9 +1,11 @@
 package rollout
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -19,4 +21,31 @@ func (s *State) twins(v plan.Version) []plan.Version {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Models)), func(other plan.Version) bool {
 		return other == v || !s.SameFiles(v, other)
 	})
+}
+
+// withdraw rolls back a version, and with it every other name for the same files.
+func (d *draft) withdraw(v plan.Version, why string) {
+	exposed := d.exposed(v)
+	for _, twin := range without(d.twins(v), d.IsWithdrawn) {
+		d.withdrawOnly(twin, fmt.Sprintf("it has the same files as %s, which was %s", v, why))
+		d.detail("%s has the same files as %s, so it is rolled back too", twin, v)
+		exposed = append(exposed, d.Withdrawn[twin].Exposed...)
+	}
+	d.withdrawOnly(v, why)
+	// Whoever waits for this rollback waits for the lines that ran a twin too.
+	if w := d.Withdrawn[v]; len(exposed) > len(w.Exposed) {
+		w.Exposed, w.Finished = d.Fleet.Cover(fleet.NewScopes(exposed...).CoversLine), 0
+		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
+	}
+}
+
+// withdrawnTwin returns a version that was rolled back and has the same files as v, unless a person has brought those
+// files back as v. Only a rollback of an earlier release can have left one.
+func (s *State) withdrawnTwin(v plan.Version) (plan.Version, bool) {
+	twins := s.twins(v)
+	i := slices.IndexFunc(twins, s.IsWithdrawn)
+	if i < 0 || s.Models[v].From != "" {
+		return "", false
+	}
+	return twins[i], true
 }

@@ -13,8 +13,8 @@ func TestHQRemembersAgentsStartsWithoutChangingAPlan(t *testing.T) {
 	if w := s.Witnesses["p1"]; s.Epoch != before.Epoch || s.Seq != before.Seq+2 || w.Founded != 5 || w.Starts[1] != 20 || len(s.Witnesses) != 1 {
 		t.Errorf("epoch %d and change %d have %v", s.Epoch, s.Seq, s.Witnesses)
 	}
-	grown := commit(t, s, ApplyFleet{fleetFile(t, grid(2, 3)), "v1"})
-	shrunk := commit(t, grown, ApplyFleet{fleetFile(t, grid(2, 1)), "v1"})
+	grown := commit(t, s, ApplyFleet{File: fleetFile(t, grid(2, 3)), Initial: "v1", Retire: everything})
+	shrunk := commit(t, grown, ApplyFleet{File: fleetFile(t, grid(2, 1)), Initial: "v1", Retire: everything})
 	if grown.Witnesses["p1"].Retired != 0 || shrunk.Witnesses["p1"].Retired != shrunk.Epoch {
 		t.Errorf("with more nodes %v, and with fewer %v", grown.Witnesses, shrunk.Witnesses)
 	}

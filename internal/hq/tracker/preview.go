@@ -54,6 +54,7 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 			f.addLink(p.ID, t.plant(p.ID).rate)
 		}
 	}
+	t.warnOfSlowLines(&f)
 	if old := s.Rollouts[r.Version]; old != nil && old.Phase.Active() {
 		f.warn("%s already has a rollout, which is %s", r.Version, old.Phase)
 	}

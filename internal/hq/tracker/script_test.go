@@ -130,7 +130,8 @@ func (s *script) hq(args words) (err error) {
 	c := map[string]rollout.Command{
 		"publish": publish(v, args[len(args)-1]), "republish": rollout.Republish{From: v, Version: second},
 		"delete": rollout.DeleteModel{Version: v}, "rollback": rollout.Rollback{Version: v, To: second},
-		"pause": rollout.Pause{Version: v}, "resume": rollout.Resume{Version: v},
+		"strand": rollout.Rollback{Version: v, WithoutFallback: true},
+		"pause":  rollout.Pause{Version: v}, "resume": rollout.Resume{Version: v},
 		"approve": rollout.Approve{Version: v}, "cancel": rollout.Cancel{Version: v},
 		"advance": rollout.Advance{Version: v}, "excuse": rollout.Excuse{Version: v, Scope: fleet.Scope(second)},
 		"revoke-machine": rollout.RevokeMachines{Names: args[1:]},
@@ -145,7 +146,7 @@ func (s *script) hq(args words) (err error) {
 		start.Spec, err = s.spec(args[1])
 		c = start
 	case "apply":
-		apply := rollout.ApplyFleet{Initial: second}
+		apply := rollout.ApplyFleet{Initial: second, Retire: []fleet.Scope{fleet.Everything}}
 		apply.File, err = fleet.Parse(args[1], []byte(s.read(args[1])))
 		c = apply
 	}

@@ -47,6 +47,9 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 			rollbacks = append(rollbacks, rollout.Request{By: api.ByGate, Command: j})
 		case gate.Advance:
 			j.Paces = w.wave.paces(now)
+			if r.Wave() == len(r.Spec.Waves) {
+				j.Pins = t.pins(s, r, now)
+			}
 			advances = append(advances, rollout.Request{By: api.ByGate, Command: j})
 		case gate.Wait:
 		}

@@ -28,7 +28,8 @@ func (s *session) nextFleet() string {
 }
 
 func (s *session) changeFleet(ctx context.Context) error {
-	_, err := s.hq.ApplyFleet(ctx, api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: s.nextFleet()}, Initial: s.good})
+	file := api.File{Name: "fleet.yaml", Text: s.nextFleet()}
+	_, err := s.hq.ApplyFleet(ctx, api.FleetRequest{File: file, Initial: s.good, Retire: []fleet.Scope{fleet.Everything}})
 	return err
 }
 

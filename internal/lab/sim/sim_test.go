@@ -70,7 +70,7 @@ func (w *world) retireByMistake() {
 	less.Plants[0].Lines = whole.Plants[0].Lines[1:]
 	p.cutUp, p.cutDown = true, w.chance(0.5)
 	w.runFor(w.between(0, time.Second))
-	if w.hq.command(rollout.ApplyFleet{File: &less}) {
+	if w.hq.command(rollout.ApplyFleet{File: &less, Retire: []fleet.Scope{fleet.Everything}}) {
 		w.seen["retirement"]++
 		w.runFor(w.between(0, 5*time.Second))
 		if !w.hq.command(rollout.ApplyFleet{File: whole}) {

@@ -1,0 +1,53 @@
+package rollout
+
+import (
+	"slices"
+	"strings"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// checkRetirements refuses a fleet file that would stop a line or drop a plant that may be at work, unless Retire names it.
+func (c ApplyFleet) checkRetirements(s *State) error {
+	for _, scope := range c.Retire {
+		if _, err := fleet.ParseScope(string(scope)); err != nil {
+			return BadInput("--retire: %w", err)
+		}
+	}
+	listed, meant := map[fleet.NodeID]bool{}, fleet.NewScopes(c.Retire...)
+	for line := range c.File.Lines(fleet.Everything) {
+		for _, n := range line.Nodes {
+			listed[n.ID] = true
+		}
+	}
+	stopped := map[fleet.LineID]bool{}
+	for _, p := range s.Fleet.Plants {
+		dropped := c.File.Plant(p.ID) == nil && !c.Idle[fleet.Scope(p.ID)]
+		for _, line := range p.Lines {
+			working := without(line.Nodes, func(n fleet.Node) bool { return c.Idle.CoversNode(n.ID) })
+			running := len(s.Good[line.ID]) > 0 && len(working) > 0
+			goesOn := slices.ContainsFunc(working, func(n fleet.Node) bool { return listed[n.ID] })
+			stopped[line.ID] = (dropped || running && !goesOn) && !meant.CoversLine(line.ID)
+		}
+	}
+	scopes := s.Fleet.Cover(func(line fleet.LineID) bool { return stopped[line] })
+	if len(scopes) == 0 {
+		return nil
+	}
+	flag := strings.ReplaceAll(prose.List(slices.Concat(c.Retire, scopes), mostNamed), ", ", ",")
+	return refused("this file leaves out the nodes that may be judging parts on %s, which would then stop: if that is meant, add --retire %s",
+		prose.Some(scopes), flag)
+}
+
+// rememberRetired notes what the lines that leave the fleet had, in case they are listed again.
+func (d *draft) rememberRetired(lines []fleet.LineID) {
+	had := map[fleet.LineID][]plan.Release{}
+	for _, line := range lines {
+		if len(d.Good[line]) > 0 {
+			had[line] = d.Good[line]
+		}
+	}
+	d.put(Patch{RetiredGood: had})
+}

@@ -1,0 +1,53 @@
+package tracker
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/account"
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+// pins returns the good versions that each line of a rollout runs or would fall back to. A line of which no node is known
+// to serve is left out.
+func (t *Tracker) pins(s *rollout.State, r *rollout.Rollout, now time.Duration) rollout.Pins {
+	pins := rollout.Pins{}
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		row := t.Line(s, line, now)
+		_, member := s.Targets[r.Version].Lines[line.ID]
+		if !member || !slices.ContainsFunc(row.Nodes, func(n account.Node) bool { return n.Known() && n.Report.Serving != "" }) {
+			continue
+		}
+		good := s.Fallbacks(line.ID)
+		for _, n := range row.Nodes {
+			if n.Report.Serving == "" {
+				continue
+			}
+			pins[line.ID] = append(pins[line.ID], n.Report.Serving)
+			// All of them are older than the candidate, which is not among them.
+			older := good[slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == n.Report.Serving })+1:]
+			if len(older) > 0 {
+				held := slices.IndexFunc(older, func(r plan.Release) bool { return slices.Contains(n.Report.Holds, r.Version) })
+				pins[line.ID] = append(pins[line.ID], older[max(0, held)].Version)
+			}
+		}
+	}
+	return pins
+}
+
+// Idle covers the nodes that are known not to judge parts, and the plants that never have.
+func (t *Tracker) Idle(s *rollout.State, now time.Duration) fleet.Scopes {
+	t.follow(s)
+	idle := fleet.Scopes{}
+	for _, p := range s.Fleet.Plants {
+		idle[fleet.Scope(p.ID)] = t.neverRan(s, p.ID)
+		for _, line := range p.Lines {
+			for _, n := range t.Line(s, line, now).Nodes {
+				idle[fleet.Scope(n.ID)] = n.Down || n.NotBuilt && len(s.Machines) > 0 || n.Known() && n.Report.Serving == ""
+			}
+		}
+	}
+	return idle
+}
