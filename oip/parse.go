@@ -87,16 +87,17 @@ func checkImages(images []Tensor) error {
 	return nil
 }
 
-// checkPart admits the ids that a label can later name. The JSON decoder turns invalid UTF-8 into the replacement
+// checkPart admits the ids that a label can later name, with the separators and line ends that scanners send.
+// The JSON decoder turns invalid UTF-8 into the replacement
 // character, which would give two parts one id.
 func checkPart(id string) error {
 	switch {
-	case strings.TrimSpace(id) == "":
+	case strings.TrimFunc(id, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }) == "":
 		return badInput("id is empty: it must be the part's id, by which labels and traces find the verdict")
 	case len(id) > MaxPartID:
 		return badInput("id has %d bytes, and the limit is %d", len(id), MaxPartID)
-	case strings.ContainsFunc(id, func(r rune) bool { return unicode.IsControl(r) || r == utf8.RuneError }):
-		return badInput("id %q must be UTF-8 text without control characters", id)
+	case strings.ContainsRune(id, utf8.RuneError):
+		return badInput("id %q must be UTF-8 text", id)
 	}
 	return nil
 }

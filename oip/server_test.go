@@ -72,6 +72,14 @@ func TestVerdictAsJSON(t *testing.T) {
 	}
 }
 
+func TestAnIDComesBackAsAScannerSentIt(t *testing.T) {
+	const id = `[)\u003e\u001e06\u001dS1041\u001e\u0004\r`
+	w := call(healthy(), "POST", infer, strings.Replace(request("BYTES", "[1]", `"data":["x"]`), "A-1", id, 1), "")
+	if w.Code != 200 || !strings.Contains(w.Body.String(), `"id":"`+id+`"`) {
+		t.Errorf("got %d %s", w.Code, w.Body)
+	}
+}
+
 func TestBinaryOutputIsGivenWhenAskedFor(t *testing.T) {
 	for asking, binary := range map[string]bool{
 		`"parameters":{"binary_data_output":true}`:                                                                  true,
@@ -122,7 +130,7 @@ func TestBadRequestsAreRefusedWithTheirCause(t *testing.T) {
 		{strings.Replace(good, `"A-1"`, `""`, 1), "", "id is empty"},
 		{strings.Replace(good, `"A-1"`, `7`, 1), "", "id cannot be a JSON number"},
 		{strings.Replace(good, "A-1", strings.Repeat("x", oip.MaxPartID+1), 1), "", "the limit is 1024"},
-		{strings.Replace(good, "A-1", `\u001b[2J`, 1), "", "control characters"},
+		{strings.Replace(good, "A-1", `\u001d \r`, 1), "", "id is empty"},
 		{strings.Replace(good, "A-1", "\xff", 1), "", "UTF-8"},
 		{`{"id":"A"}`, "", "must hold the part's image"},
 		{`{"id":"A","inputs":[` + strings.Repeat("{},", oip.MaxImages) + `null]}`, "", "up to 16"},

@@ -16,20 +16,23 @@ func Compressing(client *http.Client) *http.Client {
 type compressing struct{ http.RoundTripper }
 
 func (c compressing) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.Body == nil || req.Body == http.NoBody {
+		return c.RoundTripper.RoundTrip(req)
+	}
 	defer req.Body.Close()
-	var packed bytes.Buffer
-	w, _ := gzip.NewWriterLevel(&packed, gzip.StatelessCompression) // the level is valid
 	body, err := io.ReadAll(req.Body)
 	if err != nil {
 		return nil, err
 	}
-	_, _ = w.Write(body) // a buffer takes all
+	var packed bytes.Buffer
+	w, _ := gzip.NewWriterLevel(&packed, gzip.StatelessCompression) // the level is valid
+	_, _ = w.Write(body)                                            // a buffer takes all
 	_ = w.Close()
-	out, err := http.NewRequestWithContext(req.Context(), req.Method, req.URL.String(), &packed)
-	if err != nil {
-		return nil, err
-	}
+	out := req.Clone(req.Context())
 	out.Header.Set("Content-Encoding", "gzip")
+	out.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(packed.Bytes())), nil }
+	out.Body, _ = out.GetBody()
+	out.ContentLength = int64(packed.Len())
 	return c.RoundTripper.RoundTrip(out)
 }
 

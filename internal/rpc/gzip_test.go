@@ -33,3 +33,22 @@ func TestOnlyMachinesMaySendCompressedCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestACompressedCallKeepsItsHeaders(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "Bearer x" || r.Header.Get("Content-Encoding") != "gzip" {
+			t.Errorf("the server got %v", r.Header)
+		}
+	}))
+	defer server.Close()
+	req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, strings.NewReader("report"))
+	req.Header.Set("Authorization", "Bearer x")
+	resp, err := Compressing(server.Client()).Do(req)
+	if err != nil {
+		t.Fatal(err)
+	}
+	resp.Body.Close()
+	if len(req.Header) != 1 {
+		t.Errorf("the caller's headers became %v", req.Header)
+	}
+}

@@ -8,6 +8,8 @@ const (
 	PathPeer = "/lan/v1/peer"
 	// PathMate, on a node, gives a line mate its poll.Mate.
 	PathMate = "/lan/v1/mate"
+	// PathHazard, on a node, takes a line mate's word of a frame that stalls or crashes models.
+	PathHazard = "/lan/v1/hazard"
 	// PathFellow, on a node, exchanges a poll.Fellow with a node that is booting.
 	PathFellow = "/lan/v1/fellow"
 	// PathStart, on a node, takes a poll.Start from the holder of the node's own key, and gives an api.Receipt.

@@ -56,20 +56,23 @@ func newTransport(config *tls.Config, proxy *url.URL) *http.Transport {
 
 // Serve serves on the listener until ctx ends. A nil config means plain HTTP.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
-	server := &http.Server{
+	return run(ctx, listener, &http.Server{
 		Handler:           loggingPanics(uncompressing(handler)),
 		TLSConfig:         config,
 		HTTP2:             pings(),
 		ReadHeaderTimeout: connectTimeout,
 		IdleTimeout:       10 * time.Minute,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-	}
+	})
+}
+
+func run(ctx context.Context, listener net.Listener, server *http.Server) error {
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
+	server.ErrorLog = slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	// The listener closes before the connections do. A role that has stopped must not go on answering on those.
 	defer server.Close()
 	var err error
-	if config == nil {
+	if server.TLSConfig == nil {
 		err = server.Serve(listener)
 	} else {
 		err = server.ServeTLS(listener, "", "")
