@@ -11,6 +11,16 @@ type Criteria struct {
 	MinRecall          *float64      `json:"min_recall,omitempty"`
 	MaxFalseRejectRate *float64      `json:"max_false_reject_rate,omitempty"`
 	MaxLateFraction    *float64      `json:"max_late_fraction,omitempty"`
+	// MaxFalseRejectRise is the exception: nil is its default, as in the rollouts of earlier releases, and off is 1.
+	MaxFalseRejectRise *float64 `json:"max_false_reject_rise,omitempty"`
+}
+
+// FalseRejectRise returns the share of good parts that a candidate may reject more than the incumbent.
+func (c Criteria) FalseRejectRise() float64 {
+	if c.MaxFalseRejectRise == nil {
+		return 0.001
+	}
+	return *c.MaxFalseRejectRise
 }
 
 // DefaultCriteria returns the criteria of a rollout file that states none.

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -103,7 +104,7 @@ func (s Spec) readScopes(v yamlfile.Value, m mention) []fleet.Scope {
 }
 
 func readCriteria(v yamlfile.Value) plan.Criteria {
-	f := v.Fields("min_soak", "min_labelled_defects", "confidence", "max_recall_drop", "min_recall", "max_false_reject_rate", "max_late_fraction")
+	f := v.Fields("min_soak", "min_labelled_defects", "confidence", "max_recall_drop", "min_recall", "max_false_reject_rate", "max_false_reject_rise", "max_late_fraction")
 	c := plan.DefaultCriteria()
 	if soak := f["min_soak"]; soak.Is("off") {
 		c.MinSoak = 0
@@ -120,6 +121,9 @@ func readCriteria(v yamlfile.Value) plan.Criteria {
 	c.MaxRecallDrop = readLimit(f["max_recall_drop"], c.MaxRecallDrop)
 	c.MinRecall = readLimit(f["min_recall"], c.MinRecall)
 	c.MaxFalseRejectRate = readLimit(f["max_false_reject_rate"], c.MaxFalseRejectRate)
+	if rise := f["max_false_reject_rise"]; rise.Present() {
+		c.MaxFalseRejectRise = cmp.Or(readLimit(rise, nil), new(1.0))
+	}
 	c.MaxLateFraction = readLimit(f["max_late_fraction"], c.MaxLateFraction)
 	f["max_recall_drop"].Check(gate.CanJudge(c, true))
 	return c
