@@ -117,15 +117,18 @@ func TestControlRoomFollowsARolloutAndRollsItBack(t *testing.T) {
 	b.press("#rollout-v2 h2 a")
 	b.sees("#evidence:has(.new circle):has(.old rect)", "Evidence of wave 1")
 	b.sees("#deliveries", "p02", "on 2 of 2 nodes")
-	b.press("#pause-v2 button")
+	b.press("#pause-v2")
+	b.press("#steer button")
 	b.sees("#headline", "paused")
-	b.press("#resume-v2 button")
+	b.press("#resume-v2")
+	b.press("#steer button")
 	b.sees("#headline", "running")
 	r.advance("v2")
 	b.sees("#decisions", "an urgent fix")
 	b.sees("#needed", "Time left in this wave: none")
 	b.look("small-rollout")
-	b.press("#approve-v2 button")
+	b.press("#approve-v2")
+	b.press("#steer button")
 	b.sees("#headline", "wave 2 of 2")
 	r.awaitServing(fleet.Everything, "v2")
 	r.promote("v2")
@@ -255,7 +258,7 @@ func TestControlRoomAdmitsByRoleAndNeverForAnotherSite(t *testing.T) {
 	}
 	post := func(client *http.Client, path string, headers ...string) webAnswer {
 		t.Helper()
-		return webCall(t, client, http.MethodPost, path, url.Values{"reason": {"a test"}, "epoch": {"1"}}, headers...)
+		return webCall(t, client, http.MethodPost, path, url.Values{"reason": {"a test"}, "wave": {"1"}}, headers...)
 	}
 	stranger := signIn(hq, pki.HQ, local, http.StatusUnauthorized)
 	watcher, chief := signIn(hq, pki.HQ, viewer, http.StatusOK), signIn(hq, pki.HQ, admin.Token, http.StatusOK)
@@ -269,7 +272,7 @@ func TestControlRoomAdmitsByRoleAndNeverForAnotherSite(t *testing.T) {
 		post(chief, hq+path, "Sec-Fetch-Site", "cross-site").is(http.StatusForbidden)
 		post(chief, hq+path, "Origin", "https://elsewhere.invalid").is(http.StatusForbidden)
 	}
-	post(chief, hq+"/rollouts/v2/approve").is(http.StatusConflict, "Nothing was changed", "epoch")
+	post(chief, hq+"/rollouts/v2/approve").is(http.StatusConflict, "Nothing was changed", "needs no approval")
 	webCall(t, chief, http.MethodGet, hq+"/v1/status", nil).is(http.StatusUnauthorized)
 
 	signIn(plant, pki.Site, admin.Token, http.StatusUnauthorized)

@@ -34,6 +34,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot copy a model from the other replicas."
           runbook: runbooks.md#kestrelhqmodelmissing
+      - alert: KestrelBackupOld
+        expr: max(max_over_time(kestrel_hq_backup_age_seconds[1m])) > 2 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: HQ has given no whole backup for two days.
+          runbook: runbooks.md#kestrelbackupold
       - alert: KestrelWebhookFailing
         expr: max by (webhook) (max_over_time(kestrel_webhook_failing[1m])) > 0
         for: 10m
@@ -44,6 +51,34 @@ groups:
 
   - name: kestrel-fleet
     rules:
+      - alert: KestrelLineStalled
+        expr: max by (plant, line) (max_over_time(kestrel_line_without_verdicts{state="stalled"}[1m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Parts arrive on {{ $labels.line }} and get no verdicts.
+          runbook: runbooks.md#kestrellinestalled
+      # Looking back would turn the few seconds of a restart into a minute, so this one does not.
+      - alert: KestrelLineStopped
+        expr: max by (plant, line) (kestrel_line_without_verdicts{state="stopped"}) > 0
+        for: 30s
+        keep_firing_for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No node of {{ $labels.line }} serves.
+          runbook: runbooks.md#kestrellinestopped
+      - alert: KestrelMachineCloned
+        expr: max by (name) (max_over_time(kestrel_machine_cloned[1m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Two machines have run as {{ $labels.name }} at once.
+          runbook: runbooks.md#kestrelmachinecloned
+      - alert: KestrelNodesUnlisted
+        expr: max by (plant) (max_over_time(kestrel_plant_nodes_unlisted[1m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes of {{ $labels.plant }} are not in the fleet file, and may still be judging parts."
+          runbook: runbooks.md#kestrelnodesunlisted
       - alert: KestrelPlantSilent
         expr: max by (plant) (max_over_time(kestrel_plant_silent[1m])) > 0
         for: 2m
@@ -98,6 +133,12 @@ groups:
         annotations:
           summary: "{{ $value }} nodes of {{ $labels.plant }} failed to load or run a model."
           runbook: runbooks.md#kestrelloadfailing
+      - alert: KestrelModelFailsOnParts
+        expr: max by (plant) (max_over_time(kestrel_plant_nodes_hindered{cause=~"fails_on_parts|no_verdicts"}[1m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: On some nodes of {{ $labels.plant }}, the model keeps failing on parts.
+          runbook: runbooks.md#kestrelmodelfailsonparts
       - alert: KestrelPlantDiskTrouble
         expr: |
           max by (plant) (max_over_time(kestrel_plant_nodes_hindered{cause="disk_full"}[1m])) > 0

@@ -350,3 +350,61 @@ tests:
           - {value: 1, labels: 'ALERTS{alertname="KestrelAgentCutOff",alertstate="firing",severity="warning",instance="s1"}'}
           - {value: 1, labels: 'ALERTS{alertname="KestrelLineNotServing",alertstate="firing",severity="critical",line="p01/l01"}'}
           - {value: 1, labels: 'ALERTS{alertname="KestrelVerdictsSlow",alertstate="firing",severity="warning",instance="n1"}'}
+
+  - name: "parts get no verdicts"
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-hq",instance="hq1"}', values: '1x200'}
+      - {series: 'kestrel_fleet_plants{instance="hq1"}', values: '2x200'}
+      - {series: 'kestrel_line_without_verdicts{plant="p01",line="p01/l01",state="stalled"}', values: '_x4 1x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 45s
+        exp_samples: []
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 1m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertname="KestrelLineStalled",alertstate="firing",severity="critical",plant="p01",line="p01/l01"}'}
+
+  - name: "a line restarts, and later dies"
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-hq",instance="hq1"}', values: '1x200'}
+      - {series: 'kestrel_fleet_plants{instance="hq1"}', values: '2x200'}
+      - {series: 'kestrel_line_without_verdicts{plant="p01",line="p01/l01",state="stopped"}', values: '1 stale _x10 1x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 45s
+        exp_samples: []
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 3m30s
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertname="KestrelLineStopped",alertstate="firing",severity="critical",plant="p01",line="p01/l01"}'}
+
+  - name: "a disk is cloned, nodes run unlisted, and a model fails on parts"
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-hq",instance="hq1"}', values: '1x200'}
+      - {series: 'kestrel_fleet_plants{instance="hq1"}', values: '2x200'}
+      - {series: 'kestrel_machine_cloned{name="p01/l01/n1"}', values: '1x40'}
+      - {series: 'kestrel_plant_nodes_unlisted{plant="p02"}', values: '2x40'}
+      - {series: 'kestrel_plant_nodes_hindered{plant="p01",cause="fails_on_parts"}', values: '1x40'}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 6m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertname="KestrelMachineCloned",alertstate="firing",severity="critical",name="p01/l01/n1"}'}
+          - {value: 1, labels: 'ALERTS{alertname="KestrelNodesUnlisted",alertstate="firing",severity="warning",plant="p02"}'}
+          - {value: 1, labels: 'ALERTS{alertname="KestrelModelFailsOnParts",alertstate="firing",severity="warning",plant="p01"}'}
+
+  - name: "backups have stopped"
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-hq",instance="hq1"}', values: '1x300'}
+      - {series: 'kestrel_fleet_plants{instance="hq1"}', values: '2x300'}
+      - {series: 'kestrel_hq_backup_age_seconds{instance="hq1"}', values: '200000+15x300'}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 65m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertname="KestrelBackupOld",alertstate="firing",severity="warning"}'}

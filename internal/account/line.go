@@ -76,7 +76,7 @@ func (l *Line) Unheard() (list []api.Obstacle) {
 	inService := 0
 	for i := range l.Nodes {
 		n := &l.Nodes[i]
-		if n.Maintenance {
+		if n.Maintenance || n.NotBuilt {
 			continue
 		}
 		inService++

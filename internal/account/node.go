@@ -71,6 +71,17 @@ func (n *Node) Left(v plan.Version, withdrawn plan.Epoch) bool {
 	return n.Report.ID != "" && !n.Cloned && n.Report.Epoch >= withdrawn && n.Report.Serving != v
 }
 
+// CountServing adds a node that has not confirmed a rollback to those on its version, unless its own report says otherwise.
+func (n *Node) CountServing(r *api.RollbackStatus) {
+	switch {
+	case n.Report.Serving == r.Version:
+		r.Serving++
+	case n.Report.ID == "" || n.Cloned:
+		r.Serving++
+		r.Unheard++
+	}
+}
+
 // Trouble says why the node is not current, as a phrase that follows its name. It is "" if it is.
 func (n *Node) Trouble() string {
 	r := &n.Report

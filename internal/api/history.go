@@ -9,7 +9,7 @@ import (
 
 // Result returns the answer to the request that made the change.
 func (e *Entry) Result() Result {
-	return Result{Epoch: e.Epoch, Changed: true, Version: e.Version, Summary: e.Summary, Details: e.Details}
+	return Result{Epoch: e.Epoch, Changed: e.Action != ActionNote, Version: e.Version, Summary: e.Summary, Details: e.Details}
 }
 
 // Entry is one change in the audit history.
@@ -20,7 +20,7 @@ type Entry struct {
 	Epoch plan.Epoch `json:"epoch"`
 	// Time is the leader's wall clock. It is for people, and decides nothing.
 	Time time.Time `json:"time"`
-	// By is a token's name, ByGate, a plant's id, or the name of the replica that enrolled machines.
+	// By is a token's name, ByGate, ByNodes, a plant's id, or the name of the replica that enrolled machines.
 	By      string       `json:"by"`
 	Action  Action       `json:"action"`
 	Version plan.Version `json:"version,omitempty"`
@@ -30,13 +30,26 @@ type Entry struct {
 	// Reason is what the operator or the gate gave. An operator's is their own text, so escape it for display.
 	Reason   string         `json:"reason,omitempty"`
 	Evidence *gate.Evidence `json:"evidence,omitempty"`
+	// Moves lists the rollouts that the change paused, resumed or cancelled, whatever it was mainly about.
+	Moves []Move `json:"moves,omitempty"`
 	// Request is the id of the request, and Command the hash of what it asked for.
 	Request string `json:"request,omitempty"`
 	Command string `json:"command_hash,omitempty"`
 }
 
-// ByGate is the author of the changes that HQ makes by itself.
-const ByGate = "gate"
+// Move is a rollout's change of phase.
+type Move struct {
+	Version plan.Version `json:"version"`
+	To      Phase        `json:"to"`
+	Why     string       `json:"why,omitempty"`
+}
+
+// The authors of the changes that HQ makes by itself. No token can have their names.
+const (
+	ByGate = "gate"
+	// ByNodes records what nodes have reported, such as that they have obeyed a rollback.
+	ByNodes = "the nodes"
+)
 
 // Action is a kind of change.
 type Action string
@@ -55,6 +68,7 @@ const (
 	ActionSkip          Action = "skip"
 	ActionAdvance       Action = "advance"
 	ActionRollback      Action = "rollback"
+	ActionNote          Action = "note"
 	ActionCreateToken   Action = "create_token"
 	ActionRevokeToken   Action = "revoke_token"
 	ActionAddWebhook    Action = "add_webhook"
@@ -63,6 +77,7 @@ const (
 	ActionRotateKey     Action = "rotate_plan_key"
 	ActionRestore       Action = "restore"
 	ActionPass          Action = "pass_wave"
+	ActionCloned        Action = "cloned_machine"
 	ActionConfirm       Action = "confirm_rollback"
 	ActionLocal         Action = "local_decision"
 	ActionMerge         Action = "merge_plan"

@@ -47,11 +47,12 @@ type PlantStatus struct {
 	// Age is that of the newest report over the plant's link.
 	Age    float64 `json:"age_s"`
 	Reason string  `json:"reason,omitempty"`
-	// Awaited and NotBuilt are as for a node.
-	Awaited  bool          `json:"awaited,omitempty"`
-	NotBuilt bool          `json:"not_built,omitempty"`
-	Agents   []AgentStatus `json:"agents,omitempty"`
-	Totals   Totals        `json:"totals"`
+	// Awaited, Maintenance and NotBuilt are as for a node, and hold for all of the plant.
+	Maintenance bool          `json:"maintenance,omitempty"`
+	Awaited     bool          `json:"awaited,omitempty"`
+	NotBuilt    bool          `json:"not_built,omitempty"`
+	Agents      []AgentStatus `json:"agents,omitempty"`
+	Totals      Totals        `json:"totals"`
 	// Deliveries has an entry for each rollout that reaches the plant.
 	Deliveries []Delivery `json:"deliveries,omitempty"`
 	// Withdrawn lists the versions that the plant has rolled back and HQ has not.

@@ -21,6 +21,13 @@ func totals(c words.Census) []span {
 	return spans[1:]
 }
 
+// drawAlarms shows the lines that give no verdicts, and the names that two machines share.
+func drawAlarms(p *page, a api.Account) {
+	drawSection(p, noted(words.Stopped(a)), a.Stopped, shownTroubles)
+	drawSection(p, alarm.of("Two machines under one name"), a.Cloned, shownTroubles)
+	p.gap()
+}
+
 // nodeTable lists every node.
 func nodeTable(p *page, nodes []api.NodeStatus) {
 	rows := [][]span{header("NODE", "STATE", "SERVING", "EPOCH", "HEARD", "")}
@@ -33,7 +40,7 @@ func nodeTable(p *page, nodes []api.NodeStatus) {
 			}
 		}
 		rows = append(rows, []span{
-			plain.of("%s", n.ID), toneOf(words.StateTone(n.State)).of("%s", n.State), serving,
+			plain.of("%s", n.ID), toneOf(words.NodeTone(n)).of("%s", n.State), serving,
 			plain.of("%d", n.Epoch), plain.of("%s ago", words.Seconds(n.Age)), plain.of("%s", n.Reason),
 		})
 	}
@@ -48,7 +55,7 @@ func troubleTable(p *page, nodes []api.NodeStatus, limit int) {
 	}
 	var rows [][]span
 	for _, t := range list[:min(limit, len(list))] {
-		rows = append(rows, []span{toneOf(words.StateTone(t.State)).of("%s", t.State), plain.of("%s", prose.List(t.Nodes, 2)), plain.of("%s", t.Why())})
+		rows = append(rows, []span{toneOf(t.Tone).of("%s", t.State), plain.of("%s", prose.List(t.Nodes, 2)), plain.of("%s", t.Why())})
 	}
 	p.gap()
 	p.line(strong.of("Needs attention"))

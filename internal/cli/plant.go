@@ -47,8 +47,12 @@ func (a *app) plantStatusCommand() *cobra.Command {
 }
 
 func drawPlant(p *page, s api.SiteStatus, everyNode bool) {
+	drawAlarms(p, s.Account)
 	p.line(strong.of("Plant %s", s.Plant), plain.of("  epoch %d  seen by %s  ", s.Epoch, s.Agent), noted(words.Link(s)))
 	p.line(append([]span{plain.of("Nodes: ")}, totals(words.TakeCensus(s.Nodes))...)...)
+	for _, agent := range words.SilentAgents(s.Agents) {
+		p.line(plain.of("%s/site/%d: ", s.Plant, agent.Number), noted(words.Agent(agent)))
+	}
 	if s.Fetch.Version != "" {
 		p.line(noted(words.Fetch(s.Fetch)))
 	}

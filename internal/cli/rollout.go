@@ -33,7 +33,7 @@ func (a *app) rolloutCommand() *cobra.Command {
 		a.rolloutSkipCommand(),
 		a.steerCommand(hqclient.Pause, "Keep a rollout from advancing", "Its gate keeps watching, and can still roll it back."),
 		a.steerCommand(hqclient.Resume, "Let a paused rollout go on", "It advances once its gate passes."),
-		a.steerCommand(hqclient.Approve, "Approve the next wave", "The wave begins once the current one has passed its gate."),
+		a.rolloutApproveCommand(),
 		a.steerCommand(hqclient.Cancel, "End a rollout, and return its lines to their good version",
 			"The version is not withdrawn, and may start again. To take a bad version back for good, use 'kestrel rollback'."),
 		a.steerCommand(hqclient.Advance, "Waive the current wave's soak and evidence, for an urgent fix",
@@ -82,6 +82,27 @@ func (a *app) steerCommand(verb hqclient.Verb, short, more string) *cobra.Comman
 	options := changeFlags(cmd, verb == hqclient.Advance)
 	cmd.RunE = a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
 		return a.showChange(hq.Steer(ctx, verb, v, options()))
+	})
+	return cmd
+}
+
+func (a *app) rolloutApproveCommand() *cobra.Command {
+	var wave int
+	cmd := &cobra.Command{
+		Use:   "approve VERSION",
+		Short: "Approve the next wave",
+		Long: `Approves the next wave, which begins once the current one has passed its gate.
+With --wave it approves that wave or nothing, so a repeat, or a colleague's approval a moment earlier, cannot approve the one after it.`,
+		Example: `  kestrel rollout approve v2 --wave 3 --reason "agreed with the quality lab"`,
+		Args:    arguments(1, 1),
+	}
+	cmd.Flags().IntVar(&wave, "wave", 0, "the wave to approve, counted from 1")
+	options := changeFlags(cmd, false)
+	cmd.RunE = a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
+		if cmd.Flags().Changed("wave") {
+			return a.showChange(hq.ApproveWave(ctx, v, wave, options()))
+		}
+		return a.showChange(hq.Steer(ctx, hqclient.Approve, v, options()))
 	})
 	return cmd
 }

@@ -88,6 +88,9 @@ func essence(s api.Status) []string {
 	for _, r := range s.Rollouts {
 		lines = append(lines, words.Gist(rolloutFact(r).text))
 	}
+	for _, line := range s.Lines {
+		lines = append(lines, string(line.State))
+	}
 	for _, n := range s.Nodes {
 		lines = append(lines, strings.Join([]string{string(n.State), string(n.Version), words.Gist(n.Reason)}, " "))
 	}

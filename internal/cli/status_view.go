@@ -30,13 +30,15 @@ type statusViewer struct {
 
 func (v statusViewer) draw(p *page, s api.Status) {
 	nodes := words.Nodes(s)
+	drawAlarms(p, s.Account)
 	drawHeadline(p, v.scope, s, words.TakeCensus(nodes))
 	drawRollbacks(p, s)
 	drawRollouts(p, s.Rollouts)
-	if len(s.Refused)+len(s.Held) > 0 {
+	if len(s.Refused)+len(s.Held)+len(s.Unlisted) > 0 {
 		p.gap()
 		drawSection(p, alarm.of("Lines that refuse a swap"), s.Refused, shownTroubles)
 		drawSection(p, alarm.of("Lines with no good version"), s.Held, shownTroubles)
+		drawSection(p, wary.of("Enrolled, and not in the fleet file"), s.Unlisted, shownTroubles)
 	}
 	if len(nodes) == 0 {
 		return
@@ -125,7 +127,7 @@ func drawPlants(p *page, plants []api.PlantStatus, nodes []api.NodeStatus, room 
 	for _, plant := range plants {
 		rowOf[plant.ID] = string(plant.ID)
 		// A silent plant's row says for how long by itself.
-		if plant.State != health.Unknown || plant.Totals.Unknown < plant.Totals.Nodes {
+		if plant.State != health.Unknown || plant.NotBuilt || plant.Awaited || plant.Totals.Unknown < plant.Totals.Nodes {
 			notes[string(plant.ID)] = noted(words.Plant(plant))
 		}
 	}
@@ -161,7 +163,7 @@ func drawAgents(p *page, plant api.PlantStatus) {
 	for _, agent := range plant.Agents {
 		rows = append(rows, []span{
 			plain.of("%s/site/%d", plant.ID, agent.Number), plain.of("epoch %d", agent.Epoch),
-			plain.of("heard %s ago", words.Seconds(agent.Age)), faint.of("clock %+.0fs", agent.Skew),
+			noted(words.Agent(agent)), faint.of("clock %+.0fs", agent.Skew),
 		})
 	}
 	p.table("", rows)
@@ -172,7 +174,7 @@ func drawAgents(p *page, plant api.PlantStatus) {
 }
 
 func (v statusViewer) facts(s api.Status) []fact {
-	facts := []fact{{"fleet", fmt.Sprintf("epoch %d", s.Epoch)}}
+	facts := append(obstacleFacts(shownTroubles, s.Stopped, s.Cloned), fact{"fleet", fmt.Sprintf("epoch %d", s.Epoch)})
 	if trouble := noted(words.HQ(s)); trouble.text != "" {
 		facts = append(facts, fact{"HQ", trouble.text})
 	}
@@ -192,5 +194,5 @@ func (v statusViewer) facts(s api.Status) []fact {
 		}
 		facts = append(facts, fact{string(plant.ID), strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), "; ")})
 	}
-	return append(facts, obstacleFacts(shownTroubles, s.Refused, s.Held)...)
+	return append(facts, obstacleFacts(shownTroubles, s.Refused, s.Held, s.Unlisted)...)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/hq/webhook"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 const (
@@ -106,7 +108,12 @@ func (s *server) step(ctx context.Context, t *tenure) {
 		}
 		bounded, cancel := context.WithTimeout(ctx, api.Patience)
 		if _, err := s.commit(bounded, proposal{Request: req}); err != nil {
-			slog.Debug("decision dropped; it is taken again if it is still due", "command", fmt.Sprintf("%T", req.Command), "error", err)
+			// A refusal only means that another change came first. Anything else may be holding up a rollback.
+			level := slog.LevelWarn
+			if rpc.StatusOf(err) == http.StatusConflict {
+				level = slog.LevelDebug
+			}
+			slog.Log(ctx, level, "a decision of HQ's own was not saved; it is taken again if it is still due", "command", fmt.Sprintf("%T", req.Command), "error", err)
 		}
 		cancel()
 	}

@@ -17,7 +17,7 @@ import (
 // mountPages adds the control room, which is one more client of the API on the same mux.
 func (s *server) mountPages(mux *http.ServeMux) {
 	others := slices.Delete(slices.Clone(s.replicas), s.number-1, s.number)
-	hqweb.Mount(mux, s.authority.SessionKey(), s, others)
+	hqweb.Mount(mux, s.authority.SessionKey(), s, s.identity.Name.ID, others)
 }
 
 // SignOuts implements web.SignOutStore.

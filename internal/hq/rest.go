@@ -103,6 +103,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	r.viewCalls()
 	r.modelCalls()
 	r.rolloutCalls()
+	r.approvalCalls()
 	r.tokenCalls()
 	r.machineCalls()
 	r.webhookCalls()

@@ -16,7 +16,15 @@ func (o Out) Site(s api.SiteStatus) {
 	states, serving := map[health.State]int{}, map[fleet.LineID]float64{}
 	for _, n := range s.Nodes {
 		states[n.State]++
-		serving[n.ID.Line()] += Flag(n.State != health.Unknown && n.Version != "")
+		serving[n.ID.Line()] += Flag(n.State != health.Unknown && n.Version != "" && n.Cause != health.NoVerdicts)
+	}
+	for _, line := range s.Lines {
+		switch line.State {
+		case api.LineInMaintenance:
+			delete(serving, line.ID)
+		case api.LineStalled:
+			serving[line.ID] = 0
+		}
 	}
 	for _, state := range [...]health.State{health.Current, health.Pending, health.Refused, health.Unknown} {
 		o.Gauge("kestrel_site_nodes", "The plant's nodes by state.", float64(states[state]), "state", string(state))

@@ -1,19 +1,36 @@
 package site
 
 import (
+	"context"
 	"net/http"
 	"slices"
 
+	"kestrel/internal/api"
+	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/site/web"
 )
 
-// mountPages adds the plant's control room.
-func (s *site) mountPages(mux *http.ServeMux) {
+// mountPages adds the plant's control room, and returns its background work.
+func (s *site) mountPages(mux *http.ServeMux) func(context.Context) {
 	number := s.Identity.Name.Number()
-	web.Mount(mux, web.Agent{
+	return web.Mount(mux, web.Agent{
 		Identity: s.Identity, Others: slices.Delete(slices.Clone(s.Config.Agents), number-1, number),
-		Proxy: s.Config.LANProxy(), Authorize: s.authorize, Status: s.status,
+		Proxy: s.Config.LANProxy(), LAN: s.LAN, Authorize: s.authorize, Status: s.status,
+		Rollback: func(v plan.Version) api.RollbackStatus {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.rules.Rollback(clock.Now(), v)
+		},
+		Unheard: func() (list []api.Obstacle) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			for _, line := range s.rules.Account(clock.Now()) {
+				list = append(list, line.Unheard()...)
+			}
+			return list
+		},
 		Memory: func() fence.Memory {
 			s.mu.Lock()
 			defer s.mu.Unlock()

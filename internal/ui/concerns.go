@@ -31,11 +31,21 @@ func Obstacles(tone words.Tone, list []api.Obstacle) []Concern {
 	return concerns
 }
 
-// Troubles returns a concern for each group of nodes that is not current.
-func Troubles(nodes []api.NodeStatus) []Concern {
+// Alarms returns a concern for each line that gives no verdicts, and each name that two machines share.
+func Alarms(a api.Account) []Concern {
+	return Obstacles(words.Alarm, slices.Concat(a.Stopped, a.Cloned))
+}
+
+// Troubles returns a concern for each group of nodes that is not current, and that no alarm speaks for.
+func Troubles(nodes []api.NodeStatus, a api.Account) []Concern {
+	stopped := fleet.Scopes{}
+	for _, line := range a.Stopped {
+		stopped[line.Scope] = true
+	}
+	needless := func(n api.NodeStatus) bool { return words.Resting(n) || stopped.CoversLine(n.ID.Line()) }
 	var concerns []Concern
-	for _, t := range words.Troubles(slices.DeleteFunc(slices.Clone(nodes), Resting)) {
-		note := words.StateTone(t.State).Of("%s", t.Why())
+	for _, t := range words.Troubles(slices.DeleteFunc(slices.Clone(nodes), needless)) {
+		note := t.Tone.Of("%s", t.Why())
 		if t.State != health.Unknown {
 			note.Text += " · " + Heard(t.Silent)
 		}
@@ -44,22 +54,28 @@ func Troubles(nodes []api.NodeStatus) []Concern {
 	return concerns
 }
 
-// Resting reports whether a node's silence is expected.
-func Resting(n api.NodeStatus) bool { return n.Maintenance && n.State == health.Unknown }
-
-// Headline says in one sentence how the nodes are.
-func Headline(nodes []api.NodeStatus, palette *Palette) words.Note {
-	states, withdrawn := map[health.State]int{}, map[plan.Version]bool{}
-	var working, exposed int
-	for _, n := range nodes {
-		if Resting(n) {
+// Headline says in one sentence how the lines and nodes are.
+func Headline(a api.Account, palette *Palette) words.Note {
+	if stopped := words.Stopped(a); stopped.Text != "" {
+		return stopped
+	}
+	withdrawn := map[plan.Version]bool{}
+	var working, exposed, troubled, awaited, pending int
+	for _, n := range a.Nodes {
+		if words.Resting(n) {
 			continue
 		}
 		working++
-		states[n.State]++
-		if n.State != health.Unknown && palette.looks[n.Version].Meaning == rolledBack {
+		switch {
+		case n.State != health.Unknown && palette.looks[n.Version].Meaning == rolledBack:
 			withdrawn[n.Version] = true
 			exposed++
+		case n.Awaited:
+			awaited++
+		case words.NodeTone(n) == words.Alarm:
+			troubled++
+		case n.State == health.Pending:
+			pending++
 		}
 	}
 	of := func(n int, one, many string) string {
@@ -68,17 +84,29 @@ func Headline(nodes []api.NodeStatus, palette *Palette) words.Note {
 		}
 		return fmt.Sprintf("%s of %s %s", Number(n), Count(working, "node"), many)
 	}
-	switch troubled := states[health.Unknown] + states[health.Refused]; {
+	switch {
 	case working == 0:
 		return words.Wary.Of("No nodes are in service")
 	case exposed > 0:
 		return words.Alarm.Of("%s still on %s, which was rolled back", of(exposed, "is", "are"), prose.List(slices.Sorted(maps.Keys(withdrawn)), 3))
+	case len(a.Cloned) > 0:
+		return words.Alarm.Of("Two machines have run as %s", a.Cloned[0].Scope)
 	case troubled > 0:
 		return words.Alarm.Of("%s attention", of(troubled, "needs", "need"))
-	case states[health.Pending] > 0:
-		return words.Wary.Of("%s pending", of(states[health.Pending], "is", "are"))
+	case awaited > 0:
+		return words.Active.Of("%s yet to report", of(awaited, "has", "have"))
+	case pending > 0:
+		return words.Wary.Of("%s pending", of(pending, "is", "are"))
 	case working == 1:
 		return words.Well.Of("The one node is current")
 	}
 	return words.Well.Of("All %s are current", Count(working, "node"))
+}
+
+// Qualify keeps a headline from being green above something that needs attention.
+func Qualify(headline words.Note, concerns []Concern) words.Note {
+	if headline.Tone == words.Well && len(concerns) > 0 {
+		return words.Wary.Of("%s, but something needs attention", headline.Text)
+	}
+	return headline
 }

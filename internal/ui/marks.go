@@ -99,8 +99,10 @@ func (p *Palette) Legend(nodes []api.NodeStatus) (legend []Key) {
 func (p *Palette) look(n api.NodeStatus) (_ []Mark, meaning string) {
 	version, second := p.looks[n.Version], p.looks[n.Second]
 	switch {
-	case Resting(n):
+	case words.Resting(n) && n.Maintenance:
 		return []Mark{{"resting", speck}}, "in maintenance"
+	case words.Resting(n):
+		return []Mark{{"resting", speck}}, "not enrolled"
 	case n.State == health.Unknown:
 		return []Mark{{"unknown", slash}}, string(n.State)
 	case n.State == health.Refused:
@@ -139,7 +141,7 @@ func (p *Palette) Lines(nodes []api.NodeStatus) []Line {
 		lines[i] = Line{ID: fleet.Scope(id), Name: path.Base(id)}
 		for _, n := range groups[id] {
 			marks, _ := p.look(n)
-			lines[i].Nodes = append(lines[i].Nodes, Node{n, path.Base(string(n.ID)), marks, n.State != health.Current && !Resting(n)})
+			lines[i].Nodes = append(lines[i].Nodes, Node{n, path.Base(string(n.ID)), marks, n.State != health.Current && !words.Resting(n)})
 		}
 	}
 	return lines
@@ -192,8 +194,8 @@ func (p *Palette) Choices(nodes []api.NodeStatus) []Key {
 		}
 	}
 	for _, n := range nodes {
-		if n.Version != "" && p.looks[n.Version].Meaning != rolledBack {
-			counts[n.Version]++
+		if v := words.Presumed(n); v != "" && p.looks[v].Meaning != rolledBack {
+			counts[v]++
 		}
 	}
 	var keys []Key

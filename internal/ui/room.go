@@ -42,6 +42,8 @@ type Options struct {
 	// Key seals the sessions. Machines that share it accept each other's.
 	Key      [32]byte
 	SignOuts SignOutStore
+	// Machine is the name of the one that serves the room here.
+	Machine string
 	// Place names the room, and Server the machine behind it, as the start of a sentence.
 	Place, Server string
 	// Others has the addresses of the machines that serve the same room.
@@ -51,7 +53,7 @@ type Options struct {
 	Templates fs.FS
 	// PlantPath returns the path of the page that lists a plant's nodes.
 	PlantPath func(fleet.PlantID) string
-	// Identify says who a token belongs to. It refuses one that may not enter with a *wire.Error of status 401 or 403.
+	// Identify says who a token belongs to. It refuses one that may not enter with a *rpc.Error of status 401 or 403.
 	Identify func(ctx context.Context, token string) (api.Caller, error)
 }
 
@@ -137,11 +139,13 @@ func (room *Room) visit(r *http.Request) (_ *Visit, err error) {
 	for hash := range strings.FieldsSeq(r.Header.Get(headerHave)) {
 		v.have[hash] = true
 	}
-	v.Token, v.session.Expires = room.sessions.open(r, time.Now())
+	cookie := room.sessions.open(r, time.Now())
+	v.Token = cookie.Token
 	if v.Caller, err = room.identify(r.Context(), v.Token); err != nil {
 		return v, err
 	}
-	if v.session.Name = v.Name; room.SignOuts.SignOuts().Has(v.session) {
+	v.session = Session{Name: sessionName(v.Name, cookie.Machine), Expires: cookie.Expires}
+	if ended := room.SignOuts.SignOuts(); ended.Has(v.session) || ended.Elsewhere(v.Name, cookie.Machine) != cookie.Elsewhere {
 		v.Caller = api.Caller{}
 		return v, rpc.Errorf(http.StatusUnauthorized, "this session has been ended")
 	}

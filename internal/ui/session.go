@@ -5,7 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
@@ -34,22 +34,39 @@ func (s sessions) cookie(value string) *http.Cookie {
 	return &http.Cookie{Name: s.name, Value: value, Path: "/", Secure: true, HttpOnly: true, SameSite: http.SameSiteLaxMode}
 }
 
-func (s sessions) begin(token string, now time.Time) *http.Cookie {
-	plain := append(binary.AppendVarint(nil, now.Add(sessionLife).UnixNano()), token...)
+// sealed is what a cookie holds.
+type sealed struct {
+	Token string `json:"token"`
+	// Expires is in Unix nanoseconds, and Machine is the one at which the session began.
+	Expires int64  `json:"expires"`
+	Machine string `json:"machine"`
+	// Elsewhere is SignOuts.Elsewhere as it was then.
+	Elsewhere int64 `json:"elsewhere"`
+}
+
+func (s sessions) seal(session sealed) *http.Cookie {
+	plain, _ := json.Marshal(session) // it holds only plain values
 	return s.cookie(base64.RawURLEncoding.EncodeToString(s.aead.Seal(nil, nil, plain, nil)))
 }
 
-// open returns the token and expiry of the request's session, or "" if it has none that is whole and in date.
-func (s sessions) open(r *http.Request, now time.Time) (token string, expires int64) {
+// open returns the request's session, or the zero value if it has none that is whole and in date.
+func (s sessions) open(r *http.Request, now time.Time) (session sealed) {
 	cookie, err := r.Cookie(s.name)
 	if err != nil {
-		return "", 0
+		return sealed{}
 	}
-	sealed, _ := base64.RawURLEncoding.DecodeString(cookie.Value) // what is left of a damaged one does not open
-	plain, err := s.aead.Open(nil, nil, sealed, nil)
-	expires, size := binary.Varint(plain)
-	if err != nil || size <= 0 || now.UnixNano() >= expires {
-		return "", 0
+	box, _ := base64.RawURLEncoding.DecodeString(cookie.Value) // what is left of a damaged one does not open
+	plain, err := s.aead.Open(nil, nil, box, nil)
+	if err != nil || json.Unmarshal(plain, &session) != nil || now.UnixNano() >= session.Expires {
+		return sealed{}
 	}
-	return string(plain[size:]), expires
+	return session
+}
+
+// begin returns the cookie of a new session.
+func (room *Room) begin(token, name string, now time.Time) *http.Cookie {
+	return room.sessions.seal(sealed{
+		Token: token, Expires: now.Add(sessionLife).UnixNano(), Machine: room.Machine,
+		Elsewhere: room.SignOuts.SignOuts().Elsewhere(name, room.Machine),
+	})
 }

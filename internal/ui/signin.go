@@ -50,6 +50,11 @@ func (room *Room) turnAway(w http.ResponseWriter, v *Visit, err error) {
 func (room *Room) mountSignIn() {
 	room.handle("GET "+pathSignIn, func(w http.ResponseWriter, r *http.Request) { room.askToken(w, r, http.StatusOK, signInForm{}) })
 	room.handle("POST "+pathSignIn, room.signIn)
+	// A page that is not live asks this, to learn that its session or its server has ended.
+	room.Serve("GET /pulse", func(w http.ResponseWriter, _ *Visit) error {
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	})
 	room.handle("POST /sign-out", room.signOut)
 	room.handle("POST "+pathTickets, rpc.Handle(func(ctx context.Context, _ pki.Name, token string) (string, error) {
 		if _, err := room.identify(ctx, token); err != nil {
@@ -70,7 +75,8 @@ func (room *Room) signIn(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 	}
-	if _, err := room.identify(r.Context(), token); err != nil {
+	caller, err := room.identify(r.Context(), token)
+	if err != nil {
 		form := signInForm{Next: next, Refusal: "Not signed in: " + err.Error()}
 		if id != "" && !redeemed {
 			form.Refusal = "This link has been used, or has expired. The command 'kestrel web' prints a new one."
@@ -79,7 +85,7 @@ func (room *Room) signIn(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if id == "" || redeemed { // a session must not be able to renew itself
-		http.SetCookie(w, room.sessions.begin(token, time.Now()))
+		http.SetCookie(w, room.begin(token, caller.Name, time.Now()))
 	}
 	http.Redirect(w, r, next, http.StatusSeeOther)
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,13 +25,15 @@ const (
 
 // Session names one sign-in.
 type Session struct {
-	// Name is that of the token.
+	// Name is that of the token, with the machine at which the session began.
 	Name string `json:"name"`
 	// Expires is in Unix nanoseconds, and tells the token's sessions apart.
 	Expires int64 `json:"expires"`
 }
 
-// SignOuts has, by token name and in order, the latest sessions that have been ended. Those before a full list count as
+func sessionName(token, machine string) string { return token + " at " + machine }
+
+// SignOuts has, by name and in order, the latest sessions that have been ended. Those before a full list count as
 // ended too, which bounds it without a clock. It is never modified.
 type SignOuts map[string][]int64
 
@@ -39,6 +42,20 @@ func (s SignOuts) Has(session Session) bool {
 	list := s[session.Name]
 	i, listed := slices.BinarySearch(list, session.Expires)
 	return listed || i == 0 && len(list) == maxSignOuts
+}
+
+// Elsewhere returns a number that changes whenever a session of the token ends that began at another machine.
+// A browser has a cookie for each machine's host, and nothing tells which of them belong to one browser. So a sign-out
+// ends all of the token's sessions at the other machines.
+func (s SignOuts) Elsewhere(token, machine string) (mark int64) {
+	for name, list := range s {
+		if strings.HasPrefix(name, sessionName(token, "")) && name != sessionName(token, machine) {
+			for _, expires := range list {
+				mark ^= expires
+			}
+		}
+	}
+	return mark
 }
 
 // With adds a session.
@@ -52,7 +69,7 @@ func (s SignOuts) With(session Session) SignOuts {
 	return next
 }
 
-// SignOutStore keeps the sign-outs for all machines that share a key.
+// SignOutStore keeps the sign-outs for all machines that serve the same room.
 type SignOutStore interface {
 	// SignOuts is called after Options.Identify, and must be as current as that was.
 	SignOuts() SignOuts
@@ -60,32 +77,43 @@ type SignOutStore interface {
 	SignOut(context.Context, Session) error
 }
 
-// signOutFile is the SignOutStore of a machine that shares its key with no other.
-type signOutFile struct {
+// SignOutFile is a SignOutStore on one machine's disk.
+type SignOutFile struct {
 	path string
 	mu   sync.Mutex
 	all  SignOuts
 }
 
-// SignOutFile returns a store that keeps its sign-outs at the path.
-func SignOutFile(path string) SignOutStore {
-	f := &signOutFile{path: path}
+// OpenSignOutFile returns a store that keeps its sign-outs at the path.
+func OpenSignOutFile(path string) *SignOutFile {
+	f := &SignOutFile{path: path}
 	if err := durable.Load(path, signOutsFormat, &f.all); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Error("cannot read which browser sessions have been ended", "error", err)
 	}
 	return f
 }
 
-func (f *signOutFile) SignOuts() SignOuts {
+// SignOuts implements SignOutStore.
+func (f *SignOutFile) SignOuts() SignOuts {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.all
 }
 
-func (f *signOutFile) SignOut(_ context.Context, session Session) error {
+// SignOut implements SignOutStore.
+func (f *SignOutFile) SignOut(_ context.Context, session Session) error {
+	return f.Add(SignOuts{session.Name: {session.Expires}})
+}
+
+// Add saves more sign-outs, such as another machine's.
+func (f *SignOutFile) Add(more SignOuts) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.all = f.all.With(session)
+	for name, list := range more {
+		for _, expires := range list {
+			f.all = f.all.With(Session{name, expires})
+		}
+	}
 	return durable.Save(f.path, signOutsFormat, f.all)
 }
 

@@ -93,7 +93,7 @@ func TestHeadlineNamesTheWorst(t *testing.T) {
 		{api.NodeStatus{State: health.Pending, Version: "bad"}, "1 of 4 nodes is still on bad, which was rolled back"},
 	} {
 		nodes = append(nodes, step.add)
-		if got := Headline(nodes, NewPalette(nodes, nil, []plan.Version{"bad"})).Text; got != step.want {
+		if got := Headline(api.Account{Nodes: nodes}, NewPalette(nodes, nil, []plan.Version{"bad"})).Text; got != step.want {
 			t.Errorf("got %q, want %q", got, step.want)
 		}
 	}
@@ -114,7 +114,7 @@ func TestSessionIsNoTokenAndEndsInTimeOrWithItsTokenOrASignOut(t *testing.T) {
 	valid, file := "kst_secret", filepath.Join(t.TempDir(), "sign-outs.json")
 	replica := func(key byte) *Room {
 		room := New(http.NewServeMux(), Options{
-			Key: [32]byte{key}, SignOuts: SignOutFile(file), Templates: fstest.MapFS{"templates/none.html": {}},
+			Key: [32]byte{key}, SignOuts: OpenSignOutFile(file), Templates: fstest.MapFS{"templates/none.html": {}},
 			Identify: func(_ context.Context, token string) (api.Caller, error) {
 				if token != valid {
 					return api.Caller{}, rpc.Errorf(http.StatusUnauthorized, "unknown token")
@@ -144,15 +144,24 @@ func TestSessionIsNoTokenAndEndsInTimeOrWithItsTokenOrASignOut(t *testing.T) {
 	}
 	refusals := map[string]*httptest.ResponseRecorder{
 		"as a token":      post(room, pathSignIn, "token="+session.Value),
-		"expired":         post(room, "/page", "", room.sessions.begin(valid, time.Now().Add(-sessionLife))),
+		"expired":         post(room, "/page", "", room.begin(valid, "", time.Now().Add(-sessionLife))),
 		"cut short":       post(room, "/page", "", room.sessions.cookie(session.Value[:8])),
 		"a bare token":    post(room, "/page", "", room.sessions.cookie(valid)),
 		"in another room": post(replica(2), "/page", "", replica(2).sessions.cookie(session.Value)),
 	}
-	copied := room.sessions.begin(valid, time.Now())
+	other := replica(1)
+	other.Machine = "another host"
+	elsewhere := other.begin(valid, "", time.Now())
+	copied := room.begin(valid, "", time.Now())
 	post(room, "/sign-out", "", copied)
 	refusals["signed out"], refusals["signed out before a restart"] = post(room, "/page", "", copied), post(replica(1), "/page", "", copied)
 	refusals["signed out, with a spent link"] = post(room, pathSignIn, "ticket=spent", copied)
+	refusals["signed out at another machine"] = post(room, "/page", "", elsewhere)
+	other = replica(1)
+	other.Machine = "another host"
+	if got := post(other, "/page", "", other.begin(valid, "", time.Now())); got.Code != http.StatusOK {
+		t.Errorf("a sign-out ended a later session at another machine: %d", got.Code)
+	}
 	if got := post(room, "/page", "", session); got.Code != http.StatusOK {
 		t.Errorf("a sign-out ended another session of its token: %d", got.Code)
 	}

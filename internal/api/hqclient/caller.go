@@ -1,7 +1,10 @@
 package hqclient
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"fmt"
 	"net/http"
 
 	"kestrel/internal/api"
@@ -28,4 +31,21 @@ func (c *Client) PreviewRollback(ctx context.Context, v plan.Version) (api.Rollb
 // RollbackProgress returns how far a version's withdrawal has come.
 func (c *Client) RollbackProgress(ctx context.Context, v plan.Version) (api.RollbackStatus, error) {
 	return get[api.RollbackStatus](ctx, c, pathOf("rollbacks", v))
+}
+
+// ApproveWave approves one wave of a version's rollout, and no other.
+func (c *Client) ApproveWave(ctx context.Context, v plan.Version, wave int, o api.Options) (api.Result, error) {
+	return c.change(ctx, http.MethodPost, fmt.Sprintf("%s/waves/%d/approve", pathOf("rollouts", v), wave), o)
+}
+
+type requestIDKey struct{}
+
+// WithRequestID makes the changes under the context one and the same, as when a form is sent twice. "" leaves each its own.
+func WithRequestID(ctx context.Context, id string) context.Context {
+	return context.WithValue(ctx, requestIDKey{}, id)
+}
+
+func requestID(ctx context.Context) string {
+	id, _ := ctx.Value(requestIDKey{}).(string)
+	return cmp.Or(id, rand.Text())
 }

@@ -3,7 +3,6 @@ package hqclient
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -83,7 +82,7 @@ func (c *Client) race(parent context.Context, req request) attempt {
 	unconnected := time.AfterFunc(req.headStart+connectPatience, func() { giveUp(errors.New("no connection")) })
 	defer unconnected.Stop()
 
-	id, favourite := rand.Text(), int(c.favourite.Load())
+	id, favourite := requestID(ctx), int(c.favourite.Load())
 	attempts := make(chan attempt, len(c.replicas))
 	headStart, endHeadStart := context.WithCancel(ctx)
 	defer endHeadStart()

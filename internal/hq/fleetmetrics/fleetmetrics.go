@@ -37,16 +37,15 @@ func Webhooks(o metrics.Out, hooks []api.Webhook) {
 
 // Fleet is the leader's views at one moment.
 type Fleet struct {
-	state    *rollout.State
-	view     api.FleetView
-	contacts map[fleet.PlantID]tracker.Contact
-	active   []api.Explanation
-	wall     time.Time
+	state  *rollout.State
+	view   api.FleetView
+	active []api.Explanation
+	wall   time.Time
 }
 
 // Take takes the views. It is apart from Out.Fleet so that the tracker is not locked while samples are made.
 func Take(t *tracker.Tracker, s *rollout.State, now time.Duration, wall time.Time) Fleet {
-	f := Fleet{state: s, contacts: t.Contacts(s, now), wall: wall}
+	f := Fleet{state: s, wall: wall}
 	f.view, _ = t.Status(s, fleet.Everything, now) // only a narrower scope can be refused
 	for _, r := range s.Active() {
 		if e, err := t.Explain(s, r.Version, now); err == nil {
@@ -61,7 +60,7 @@ func (f Fleet) Add(o metrics.Out) {
 	o.Gauge("kestrel_fleet_plants", "Plants in the fleet file. Only the leader has this.", float64(len(f.view.Plants)))
 	tallies := map[fleet.PlantID]*plantTally{}
 	for _, p := range f.view.Plants {
-		tallies[p.ID] = &plantTally{states: map[health.State]int{}, causes: map[health.Cause]int{}}
+		tallies[p.ID] = &plantTally{states: map[health.State]int{}, causes: map[health.Cause]int{}, lines: map[api.LineState]int{}}
 	}
 	// A line that only sits out a rollout is as the fleet file made it, and is no cause for an alert.
 	stuck := map[fleet.LineID]bool{}
@@ -76,9 +75,17 @@ func (f Fleet) Add(o metrics.Out) {
 			tallies[id.Plant()].refused++
 		}
 	}
-	for _, line := range f.view.Held {
-		tallies[fleet.LineID(line.Scope).Plant()].held++
+	resting := map[fleet.LineID]bool{}
+	for _, line := range f.view.Lines {
+		tallies[line.ID.Plant()].lines[line.State]++
+		resting[line.ID] = line.State == api.LineInMaintenance || line.State == api.LineNotBuilt
 	}
+	for _, line := range f.view.Held {
+		if id := fleet.LineID(line.Scope); !resting[id] {
+			tallies[id.Plant()].held++
+		}
+	}
+	addAlarms(o, f.view)
 	for _, p := range f.view.Plants {
 		addLink(o, f, p)
 		addPlant(o, f.state, p, tallies[p.ID])
@@ -92,18 +99,46 @@ func (f Fleet) Add(o metrics.Out) {
 	addRollbacks(o, f)
 }
 
-// maintenance stands in for the state of a node that is expected to be away.
-const maintenance health.State = "maintenance"
+// addAlarms names the lines and machines that need a person. There is no series for one that is well.
+func addAlarms(o metrics.Out, view api.FleetView) {
+	for _, line := range view.Lines {
+		if line.State == api.LineStalled || line.State == api.LineStopped {
+			o.Gauge("kestrel_line_without_verdicts", "1 for a line that is stalled, with parts arriving, or stopped.", 1,
+				"plant", string(line.ID.Plant()), "line", string(line.ID), "state", string(line.State))
+		}
+	}
+	for _, machine := range view.Cloned {
+		o.Gauge("kestrel_machine_cloned", "1 for a name under which two machines have run at once.", 1, "name", string(machine.Scope))
+	}
+	unlisted := map[fleet.PlantID]int{}
+	for _, node := range view.Unlisted {
+		unlisted[fleet.NodeID(node.Scope).Plant()]++
+	}
+	for plant, n := range unlisted {
+		o.Gauge("kestrel_plant_nodes_unlisted", "Enrolled nodes that may be running, although the fleet file lacks them.", float64(n), "plant", string(plant))
+	}
+}
+
+// These stand in for the state of a node that is expected to be away.
+const (
+	maintenance health.State = "maintenance"
+	notBuilt    health.State = "not_built"
+)
 
 type plantTally struct {
 	states        map[health.State]int
 	causes        map[health.Cause]int
+	lines         map[api.LineState]int
 	refused, held int
 }
 
 func (t *plantTally) add(n api.NodeStatus) {
 	if n.Maintenance {
 		t.states[maintenance]++
+		return
+	}
+	if n.NotBuilt {
+		t.states[notBuilt]++
 		return
 	}
 	t.states[n.State]++
@@ -114,7 +149,8 @@ func (t *plantTally) add(n api.NodeStatus) {
 
 func addLink(o metrics.Out, f Fleet, p api.PlantStatus) {
 	plant := string(p.ID)
-	o.Gauge("kestrel_plant_silent", "1 unless this leader has a recent report from the plant.", metrics.Flag(f.contacts[p.ID] != tracker.InTouch), "plant", plant)
+	silent := p.State == health.Unknown && !p.NotBuilt && !p.Maintenance
+	o.Gauge("kestrel_plant_silent", "1 for a plant in service from which this leader has no fresh report.", metrics.Flag(silent), "plant", plant)
 	o.Gauge("kestrel_plant_report_age_seconds", "The age of the plant's newest report, or of this leadership if it has had none.", p.Age, "plant", plant)
 	o.Gauge("kestrel_plant_epoch", "The newest epoch that an agent of the plant has reported.", float64(p.Epoch), "plant", plant)
 	reporting := 0
@@ -136,8 +172,11 @@ func addLink(o metrics.Out, f Fleet, p api.PlantStatus) {
 
 func addPlant(o metrics.Out, s *rollout.State, p api.PlantStatus, t *plantTally) {
 	plant := string(p.ID)
-	for _, state := range [...]health.State{health.Current, health.Pending, health.Refused, health.Unknown, maintenance} {
+	for _, state := range [...]health.State{health.Current, health.Pending, health.Refused, health.Unknown, maintenance, notBuilt} {
 		o.Gauge("kestrel_plant_nodes", "The plant's nodes by state.", float64(t.states[state]), "plant", plant, "state", string(state))
+	}
+	for state, n := range t.lines {
+		o.Gauge("kestrel_plant_lines", "The plant's lines by state.", float64(n), "plant", plant, "state", string(state))
 	}
 	for cause, n := range t.causes {
 		o.Gauge("kestrel_plant_nodes_hindered", "Nodes that are not current, by the cause in a fresh report.", float64(n), "plant", plant, "cause", string(cause))

@@ -87,9 +87,9 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if err := req.Command.decide(d); err != nil {
 		return nil, api.Result{}, err
 	}
-	d.entry.Epoch = d.Epoch
+	d.entry.Epoch, d.entry.Moves = d.Epoch, s.movesTo(&d.State)
 	result := d.entry.Result()
-	if result.Changed = len(d.patches) > 0; !result.Changed {
+	if result.Changed = len(d.patches) > 0; !result.Changed && d.entry.Action != api.ActionNote {
 		return nil, result, nil
 	}
 	if more := len(d.entry.Details) - maxDetails; more > 0 {
@@ -97,6 +97,17 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	}
 	// The entry is copied so that the history does not keep the whole draft alive.
 	return &Change{After: s.Seq, Epoch: d.Epoch, Patches: d.patches, Entry: new(d.entry)}, result, nil
+}
+
+// movesTo lists the rollouts that are paused, resumed or cancelled in the next state.
+func (s *State) movesTo(next *State) (moves []api.Move) {
+	for _, before := range s.Active() {
+		after := next.Rollouts[before.Version]
+		if after.Phase != before.Phase && (after.Phase.Active() || after.Phase == api.Cancelled) {
+			moves = append(moves, api.Move{Version: after.Version, To: after.Phase, Why: after.Why})
+		}
+	}
+	return moves
 }
 
 // Enact decides a request and applies it in one step, outside the log.

@@ -68,18 +68,12 @@ func (t *Tracker) plantContact(s *rollout.State, id fleet.PlantID, now time.Dura
 
 // notBuilt reports whether no machine of the plant has ever been seen.
 func (t *Tracker) notBuilt(s *rollout.State, id fleet.PlantID) bool {
-	_, witnessed := s.Witnesses[id]
-	return len(t.plant(id).agents) == 0 && !witnessed && !t.enrolment(s).built[id] && !mayHaveForgotten(s)
+	return len(t.plant(id).agents) == 0 && !t.enrolment(s).built[id] && !mayHaveForgotten(s)
 }
 
-// neverRan reports whether the plant cannot be running any version. An HQ that knows of no machine at all may have been
-// founded again, under a fleet that is running.
-func (t *Tracker) neverRan(s *rollout.State, id fleet.PlantID) bool {
-	return len(s.Machines) > 0 && t.notBuilt(s, id)
-}
-
-// mayHaveForgotten reports whether machines may have enrolled that the state does not list.
-func mayHaveForgotten(s *rollout.State) bool { return s.Recovery != nil }
+// mayHaveForgotten reports whether machines may have enrolled that the state does not list. An HQ that lists none at all
+// may have been founded again, under a fleet that is running.
+func mayHaveForgotten(s *rollout.State) bool { return s.Recovery != nil || len(s.Machines) == 0 }
 
 // enrolment is an index of the state's machines.
 type enrolment struct {

@@ -44,7 +44,7 @@ func (t *Tracker) confirmationsDue(s *rollout.State, now time.Duration) (due []r
 			since = now
 		}
 		if r.Done || now-since >= stragglerPatience {
-			due = append(due, rollout.Request{By: api.ByGate, Command: rollout.Confirmed{Version: v, On: on, Count: r.Confirmed, Nodes: r.Nodes, Epoch: s.Epoch}})
+			due = append(due, rollout.Request{By: api.ByNodes, Command: rollout.Confirmed{Version: v, On: on, Count: r.Confirmed, Nodes: r.Nodes, Epoch: s.Epoch}})
 		} else {
 			t.confirmations.since[v] = since
 		}

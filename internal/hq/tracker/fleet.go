@@ -130,6 +130,7 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 	contact := t.plantContact(s, roster.ID, now)
 	_, epoch := t.plant(roster.ID).newest()
 	view := api.PlantStatus{ID: roster.ID, State: health.Current, Epoch: epoch, Age: seconds(contact.Age), Agents: t.agents(s, roster.ID, now)}
+	view.Maintenance = inMaintenance(roster)
 	for _, g := range view.Agents {
 		name, skew := agentName(roster.ID, g.Number), time.Duration(g.Skew*float64(time.Second)).Abs()
 		if g.State == health.Unknown && !g.Awaited {

@@ -42,7 +42,7 @@ func (t *Tracker) Idle(s *rollout.State, now time.Duration) fleet.Scopes {
 	t.follow(s)
 	idle := fleet.Scopes{}
 	for _, p := range s.Fleet.Plants {
-		idle[fleet.Scope(p.ID)] = t.neverRan(s, p.ID)
+		idle[fleet.Scope(p.ID)] = t.notBuilt(s, p.ID)
 		for _, line := range p.Lines {
 			for _, n := range t.Line(s, line, now).Nodes {
 				idle[fleet.Scope(n.ID)] = n.Down || n.NotBuilt && len(s.Machines) > 0 || n.Known() && n.Report.Serving == ""

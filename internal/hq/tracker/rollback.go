@@ -87,9 +87,7 @@ func (u *survey) confirmed(n *account.Node) bool {
 func (t *Tracker) rollback(s *rollout.State, v plan.Version, now time.Duration) api.RollbackStatus {
 	u := t.survey(s, v, now)
 	for _, p := range s.Fleet.Plants {
-		if !t.neverRan(s, p.ID) {
-			u.countPlant(p)
-		}
+		u.countPlant(p)
 	}
 	for _, plant := range slices.Sorted(maps.Keys(t.enrolment(s).unlisted)) {
 		u.countUnlisted(plant)
@@ -116,8 +114,8 @@ func (u *survey) countLine(roster fleet.Line) {
 	refusal := ""
 	for i := range line.Nodes {
 		n := &line.Nodes[i]
-		reported := n.Report.Serving == u.Version
-		if counts := reported && n.Fresh() || !n.Maintenance && (exposed || reported); !counts {
+		reported := u.s.SameFiles(n.Report.Serving, u.Version)
+		if counts := reported && n.Fresh() || !n.Maintenance && (exposed || reported); !counts || n.NotBuilt {
 			continue
 		}
 		u.Nodes++
@@ -125,11 +123,14 @@ func (u *survey) countLine(roster fleet.Line) {
 			u.Confirmed++
 			continue
 		}
-		u.countServing(n)
+		n.CountServing(&u.RollbackStatus)
+		if n.Awaited() {
+			u.awaited++
+		}
 		switch {
 		case reported && u.s.Held(line.ID):
 			refusal = heldReason(u.s, line.ID)
-		case n.Serves(u.Version) && n.State() == health.Refused && n.Report.Cause == health.LineMinimum && !u.overtaken(roster, n.Node):
+		case reported && n.State() == health.Refused && n.Report.Cause == health.LineMinimum && !u.overtaken(roster, n.Node):
 			refusal = lately(n, n.Trouble())
 		default:
 			waiting = append(waiting, n)
@@ -144,20 +145,6 @@ func (u *survey) countLine(roster fleet.Line) {
 	}
 	for _, n := range waiting {
 		u.Waiting = append(u.Waiting, api.Obstacle{Scope: fleet.Scope(n.ID), Reason: u.why(n)})
-	}
-}
-
-// countServing takes a node that has not confirmed to be on the version, unless its own report says otherwise.
-func (u *survey) countServing(n *account.Node) {
-	if n.Awaited() {
-		u.awaited++
-	}
-	switch {
-	case n.Report.Serving == u.Version:
-		u.Serving++
-	case n.Report.ID == "" || n.Cloned:
-		u.Serving++
-		u.Unheard++
 	}
 }
 

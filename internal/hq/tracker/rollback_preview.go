@@ -24,7 +24,7 @@ func (t *Tracker) PreviewRollback(s *rollout.State, v plan.Version, now time.Dur
 		exposed = fleet.NewScopes(next.Withdrawn[v].Exposed...)
 	}
 	for _, plant := range s.Fleet.Plants {
-		if t.neverRan(s, plant.ID) {
+		if t.notBuilt(s, plant.ID) {
 			continue
 		}
 		if memory := (fence.Memory{Plan: s.Plan(plant.ID), Locals: s.Locals[plant.ID]}); memory.Plan != nil {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
@@ -23,7 +24,9 @@ type overview struct {
 	Legend            []ui.Key
 	Concerns          ui.Folded[ui.Concern]
 	// Active has the rollouts that have not ended.
-	Active  []api.RolloutStatus
+	Active []api.RolloutStatus
+	// Ended has the one that ended last, and any that were rolled back or cancelled lately.
+	Ended   []api.RolloutStatus
 	Cards   []ui.Part
 	Choices []ui.Key
 	palette *ui.Palette
@@ -47,12 +50,12 @@ func (p *pages) overview(v *ui.Visit) (*overview, error) {
 		if s.Stale {
 			return nil, noMajority(s.HQ.Trouble)
 		}
-		return p.survey(s)
+		return p.survey(s, time.Now())
 	})
 }
 
-func (p *pages) survey(s api.Status) (*overview, error) {
-	o, nodes := &overview{Status: s, Trouble: words.HQ(s)}, words.Nodes(s)
+func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
+	o, nodes := &overview{Status: s, Trouble: words.HQ(s), Ended: lately(s.Rollouts, now)}, words.Nodes(s)
 	var candidates, withdrawn []plan.Version
 	for _, r := range slices.Backward(s.Rollouts) {
 		if r.State.Active() {
@@ -65,13 +68,18 @@ func (p *pages) survey(s api.Status) (*overview, error) {
 		withdrawn = append(withdrawn, r.Version)
 	}
 	o.palette = ui.NewPalette(nodes, candidates, withdrawn)
-	o.Headline, o.Choices, o.Concerns = ui.Headline(nodes, o.palette), o.palette.Choices(nodes), ui.Fold(concerns(s, nodes))
-	if o.Headline.Tone == words.Well && len(o.Concerns.First) > 0 {
-		o.Headline = words.Wary.Of("%s, but something needs attention", o.Headline.Text)
+	list := concerns(s, nodes)
+	o.Headline, o.Choices, o.Concerns = ui.Qualify(ui.Headline(s.Account, o.palette), list), o.palette.Choices(nodes), ui.Fold(list)
+	if o.Headline.Tone == words.Well && len(s.Rollbacks) > 0 {
+		o.Headline = words.Wary.Of("The rollback of %s is not confirmed yet", s.Rollbacks[0].Version)
 	}
 	o.Legend = o.palette.Legend(nodes)
 	_, o.nodes = words.GroupNodes(nodes, func(id fleet.NodeID) string { return string(id.Plant()) })
 
+	lines := map[fleet.PlantID][]api.LineStatus{}
+	for _, line := range s.Lines {
+		lines[line.ID.Plant()] = append(lines[line.ID.Plant()], line)
+	}
 	// A small fleet gets large marks.
 	cells := 12
 	for _, plant := range s.Plants {
@@ -80,7 +88,7 @@ func (p *pages) survey(s api.Status) (*overview, error) {
 	for _, plant := range s.Plants {
 		own := o.nodes[string(plant.ID)]
 		part, err := p.Part("plant-"+string(plant.ID), "card",
-			card{plant.ID, words.TakeCensus(own).Serving(), cardNote(plant, own), o.palette.Picture(own, cells)})
+			card{plant.ID, words.TakeCensus(own).Serving(), cardNote(plant, own, lines[plant.ID]), o.palette.Picture(own, cells)})
 		if err != nil {
 			return nil, err
 		}
@@ -89,17 +97,35 @@ func (p *pages) survey(s api.Status) (*overview, error) {
 	return o, nil
 }
 
-// concerns lists what is wrong, alarms first, and each cause once.
+// lately returns the rollout that ended last, and those that failed within a day, so that no later one hides them.
+func lately(rollouts []api.RolloutStatus, now time.Time) []api.RolloutStatus {
+	ended := slices.DeleteFunc(slices.Clone(rollouts), func(r api.RolloutStatus) bool { return r.State.Active() })
+	slices.SortStableFunc(ended, func(a, b api.RolloutStatus) int { return b.Ended.Compare(a.Ended) })
+	var shown []api.RolloutStatus
+	for i, r := range ended {
+		if i == 0 || r.State != api.Done && now.Sub(r.Ended) < 24*time.Hour {
+			shown = append(shown, r)
+		}
+	}
+	return shown
+}
+
+// concerns lists what is wrong, lines without verdicts first, then other alarms, and each cause once.
 func concerns(s api.Status, nodes []api.NodeStatus) []ui.Concern {
 	var list []ui.Concern
 	for _, plant := range s.Plants {
-		if note := plantNote(plant); note.Text != "" && note.Tone != words.Active {
+		if note := plantNote(plant); note.Text != "" && note.Tone != words.Active && !resting(plant) {
 			list = append(list, ui.Concern{Scope: fleet.Scope(plant.ID), Note: note})
 		}
 	}
-	list = slices.Concat(list, ui.Obstacles(words.Alarm, s.Held), ui.Troubles(slices.DeleteFunc(slices.Clone(nodes), words.ExplainedByPlant(s.Plants))))
+	list = slices.Concat(list, ui.Obstacles(words.Alarm, s.Held), ui.Obstacles(words.Wary, s.Unlisted),
+		ui.Troubles(slices.DeleteFunc(slices.Clone(nodes), words.ExplainedByPlant(s.Plants)), s.Account))
 	slices.SortStableFunc(list, func(a, b ui.Concern) int { return strings.Compare(string(a.Tone), string(b.Tone)) })
-	return list
+	return append(ui.Alarms(s.Account), list...)
+}
+
+func resting(plant api.PlantStatus) bool {
+	return plant.State == health.Unknown && (plant.NotBuilt || plant.Maintenance)
 }
 
 // plantNote is for places that name the plant already.
@@ -110,8 +136,14 @@ func plantNote(plant api.PlantStatus) words.Note {
 }
 
 // cardNote says the worst about a plant or its nodes, with its age.
-func cardNote(plant api.PlantStatus, nodes []api.NodeStatus) words.Note {
-	note, troubles := plantNote(plant), words.Troubles(slices.DeleteFunc(slices.Clone(nodes), ui.Resting))
+func cardNote(plant api.PlantStatus, nodes []api.NodeStatus, lines []api.LineStatus) words.Note {
+	if stopped := words.Stopped(api.Account{Lines: lines}); stopped.Text != "" {
+		return stopped
+	}
+	if i := slices.IndexFunc(nodes, func(n api.NodeStatus) bool { return n.Cause == health.Cloned }); i >= 0 {
+		return words.Alarm.Of("two machines as %s", nodes[i].ID)
+	}
+	note, troubles := plantNote(plant), words.Troubles(slices.DeleteFunc(slices.Clone(nodes), words.Resting))
 	if len(troubles) == 0 || plant.State != health.Current || note.Tone == words.Alarm {
 		return note
 	}
@@ -119,7 +151,7 @@ func cardNote(plant api.PlantStatus, nodes []api.NodeStatus) words.Note {
 	if t.State == health.Unknown {
 		return words.Alarm.Of("%d unknown for %s", len(t.Nodes), words.Seconds(t.Silent))
 	}
-	return words.StateTone(t.State).Of("%d %s, %s", len(t.Nodes), t.State, ui.Heard(t.Silent))
+	return t.Tone.Of("%d %s, %s", len(t.Nodes), t.State, ui.Heard(t.Silent))
 }
 
 func (p *pages) fleet(v *ui.Visit) (ui.Page, error) {
@@ -149,10 +181,16 @@ func (p *pages) plant(v *ui.Visit) (ui.Page, error) {
 	if i < 0 {
 		return ui.Page{}, rpc.Errorf(http.StatusNotFound, "the fleet has no plant %.80q", id)
 	}
-	nodes, own := o.nodes[id], api.Status{FleetView: api.FleetView{Plants: o.Plants[i : i+1]}}
-	own.Held = slices.DeleteFunc(slices.Clone(o.Held), func(line api.Obstacle) bool { return !fleet.Scope(id).Covers(string(line.Scope)) })
+	scope, nodes := fleet.Scope(id), o.nodes[id]
+	within := func(list []api.Obstacle) []api.Obstacle {
+		return slices.DeleteFunc(slices.Clone(list), func(o api.Obstacle) bool { return !scope.Covers(string(o.Scope)) })
+	}
+	own := api.Status{FleetView: api.FleetView{Plants: o.Plants[i : i+1], Held: within(o.Held), Unlisted: within(o.Unlisted)}}
+	own.Account = api.Account{Stopped: within(o.Stopped), Cloned: within(o.Cloned), Nodes: nodes}
+	own.Lines = slices.DeleteFunc(slices.Clone(o.Lines), func(line api.LineStatus) bool { return !scope.Covers(string(line.ID)) })
+	list := concerns(own, nodes)
 	return ui.Page{Template: "plant", Title: "Plant " + id, Section: "Fleet", Every: usual, Data: plantPage{
-		PlantStatus: o.Plants[i], Headline: ui.Headline(nodes, o.palette),
-		Legend: o.palette.Legend(nodes), Lines: o.palette.Lines(nodes), Concerns: ui.Fold(concerns(own, nodes)),
+		PlantStatus: o.Plants[i], Headline: ui.Qualify(ui.Headline(own.Account, o.palette), list),
+		Legend: o.palette.Legend(nodes), Lines: o.palette.Lines(nodes), Concerns: ui.Fold(list),
 	}}, nil
 }

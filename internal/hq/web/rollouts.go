@@ -3,16 +3,13 @@ package web
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"slices"
-	"strconv"
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/rpc"
 	"kestrel/internal/ui"
 )
 
@@ -74,25 +71,6 @@ func newestFirst[T any](list []T) []T {
 	list = slices.Clone(list)
 	slices.Reverse(list)
 	return list
-}
-
-func (p *pages) steer(v *ui.Visit, verb hqclient.Verb) (next string, _ error) {
-	name, err := version(v)
-	hq, unavailable := p.client(v)
-	if err = cmp.Or(err, unavailable); err != nil {
-		return "", err
-	}
-	var options api.Options
-	if verb == hqclient.Approve {
-		// A second click, or one on an old page, must not approve a wave that the visitor has not seen.
-		epoch, err := strconv.ParseUint(v.PostFormValue("epoch"), 10, 64)
-		if err != nil {
-			return "", rpc.Errorf(http.StatusBadRequest, "the form lacks the epoch that it was shown at")
-		}
-		options.Expect = new(plan.Epoch(epoch))
-	}
-	_, err = hq.Steer(v.Context(), verb, name, options)
-	return "/rollouts/" + string(name), err
 }
 
 func (p *pages) chooseRollback(v *ui.Visit) (ui.Page, error) {

@@ -32,11 +32,11 @@ type pages struct {
 	views shared
 }
 
-// Mount adds the pages to a mux that serves the API. others has the addresses of the other replicas.
-func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, others []string) {
+// Mount adds the pages to a mux that serves the API. machine is this replica's name, and others has the addresses of the rest.
+func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, machine string, others []string) {
 	p := &pages{api: mux}
 	p.Room = ui.New(mux, ui.Options{
-		Key: sessionKey, SignOuts: signOuts, Place: "HQ", Server: "HQ", Others: others, Templates: templates,
+		Key: sessionKey, SignOuts: signOuts, Machine: machine, Place: "HQ", Server: "HQ", Others: others, Templates: templates,
 		Nav: []ui.Link{
 			{Name: "Fleet", Path: "/"}, {Name: "Rollouts", Path: "/rollouts"}, {Name: "Models", Path: "/models"}, {Name: "History", Path: "/history"},
 		},
@@ -55,6 +55,7 @@ func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, ot
 	p.Show("/history", p.history)
 	p.Show("/history/{seq}", p.decision)
 	for _, verb := range []hqclient.Verb{hqclient.Approve, hqclient.Pause, hqclient.Resume} {
+		p.Show("/rollouts/{version}/"+string(verb), func(v *ui.Visit) (ui.Page, error) { return p.confirmSteering(v, verb) })
 		p.Act("/rollouts/{version}/"+string(verb), func(v *ui.Visit) (string, error) { return p.steer(v, verb) })
 	}
 	p.Act("/rollbacks/{version}", p.rollBack)

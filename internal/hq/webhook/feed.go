@@ -26,6 +26,9 @@ type Type string
 const (
 	Advanced     Type = "rollout.advanced"
 	RolledBack   Type = "rollout.rolled_back"
+	Paused       Type = "rollout.paused"
+	Resumed      Type = "rollout.resumed"
+	Cancelled    Type = "rollout.cancelled"
 	Blocked      Type = "rollout.blocked"
 	Unblocked    Type = "rollout.unblocked"
 	PlantSilent  Type = "plant.silent"
@@ -64,7 +67,9 @@ type Feed struct {
 	// Webhook is the Since of the webhook, which tells it from an earlier one of the same name.
 	Webhook uint64 `json:"webhook"`
 	// Seen is the Seq of the last entry of the history that is dealt with.
-	Seen    uint64          `json:"seen"`
+	Seen uint64 `json:"seen"`
+	// Told is how many events of the entry after that have been told.
+	Told    int             `json:"told,omitempty"`
 	Blocked []plan.Version  `json:"blocked,omitempty"`
 	Silent  []fleet.PlantID `json:"silent,omitempty"`
 	Pending *Message        `json:"pending,omitempty"`
@@ -118,15 +123,40 @@ func (f Feed) next(s *rollout.State, c conditions, wall time.Time) (Feed, *Event
 }
 
 func (f Feed) nextChange(s *rollout.State) (Feed, *Event) {
-	types := map[api.Action]Type{api.ActionPass: Advanced, api.ActionRollback: RolledBack}
 	for _, e := range s.History[min(f.Seen, uint64(len(s.History))):] {
-		f.Seen = e.Seq
-		// A rollback that only names another version to fall back to withdraws nothing.
-		if t := types[e.Action]; t == Advanced || t == RolledBack && s.Withdrawn[e.Version].Epoch == e.Epoch {
-			return f, &Event{t, e.Time, Data{Cluster: s.Cluster, Epoch: e.Epoch, Summary: e.Summary, Version: e.Version, By: e.By, Reason: e.Reason}}
+		events := eventsOf(s, e)
+		due := events[min(f.Told, len(events)):]
+		if len(due) > 1 {
+			f.Told++
+		} else {
+			f.Seen, f.Told = e.Seq, 0
+		}
+		if len(due) > 0 {
+			return f, &due[0]
 		}
 	}
 	return f, nil
+}
+
+// eventsOf returns what receivers hear of one change. A rollback, for one, can also cancel other rollouts.
+func eventsOf(s *rollout.State, e *api.Entry) (events []Event) {
+	data := Data{Cluster: s.Cluster, Epoch: e.Epoch, Summary: e.Summary, Version: e.Version, By: e.By, Reason: e.Reason}
+	switch {
+	case e.Action == api.ActionPass:
+		events = append(events, Event{Advanced, e.Time, data})
+	// A rollback that only names another version to fall back to withdraws nothing.
+	case e.Action == api.ActionRollback && s.Withdrawn[e.Version].Epoch == e.Epoch:
+		events = append(events, Event{RolledBack, e.Time, data})
+	}
+	types := map[api.Phase]Type{api.Paused: Paused, api.Running: Resumed, api.Cancelled: Cancelled}
+	for _, move := range e.Moves {
+		data.Version, data.Summary = move.Version, fmt.Sprintf("the rollout of %s is %s", move.Version, move.To)
+		if data.Reason = move.Why; e.Version == move.Version && e.Reason != "" {
+			data.Reason = e.Reason
+		}
+		events = append(events, Event{types[move.To], e.Time, data})
+	}
+	return events
 }
 
 func (f Feed) nextPlants(c conditions) (Feed, *Event) {
@@ -141,7 +171,7 @@ func (f Feed) nextPlants(c conditions) (Feed, *Event) {
 		return f, &Event{Type: PlantSilent, Data: Data{Plants: fallen, Summary: "HQ gets no reports from " + prose.Some(fallen)}}
 	}
 	for _, id := range f.Silent {
-		if contact, listed := c.contacts[id]; contact == tracker.InTouch || !listed && c.contacts != nil {
+		if contact, listed := c.contacts[id]; contact == tracker.InTouch || contact == tracker.Unexpected || !listed && c.contacts != nil {
 			ended = append(ended, id)
 		} else {
 			still = append(still, id)

@@ -1,11 +1,15 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"kestrel/internal/account"
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
 )
@@ -50,4 +54,35 @@ func (a *Agent) Agents(now time.Duration) []api.AgentStatus {
 	}
 	slices.SortFunc(rows, func(x, y api.AgentStatus) int { return x.Number - y.Number })
 	return rows
+}
+
+// Rollback says how far the plant has come in leaving a withdrawn version. A node that serves another has not confirmed
+// until it knows of the withdrawal: it may have frozen just before it would have switched to this one.
+func (a *Agent) Rollback(now time.Duration, v plan.Version) api.RollbackStatus {
+	r := api.RollbackStatus{Version: v}
+	for _, line := range a.Account(now) {
+		for _, n := range line.Nodes {
+			if n.Maintenance && !n.Serves(v) {
+				continue
+			}
+			r.Nodes++
+			if n.Report.ID != "" && !n.Cloned && n.Report.Serving != v && a.knowsWithdrawal(a.nodes[n.ID].said, v) {
+				r.Confirmed++
+				continue
+			}
+			n.CountServing(&r)
+			obstacle := api.Obstacle{Scope: fleet.Scope(n.ID), Reason: cmp.Or(n.Trouble(), "has not confirmed yet")}
+			if n.Serves(v) && n.State() == health.Refused {
+				r.Refused = append(r.Refused, obstacle)
+			} else {
+				r.Waiting = append(r.Waiting, obstacle)
+			}
+		}
+	}
+	r.Done = r.Confirmed == r.Nodes
+	return r
+}
+
+func (a *Agent) knowsWithdrawal(said poll.Statement, v plan.Version) bool {
+	return slices.Contains(said.Withdrawn, v) || said.Locals.Withdrawn(v)
 }

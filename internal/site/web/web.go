@@ -3,20 +3,17 @@
 package web
 
 import (
-	"cmp"
 	"context"
 	"embed"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
@@ -33,12 +30,17 @@ var templates embed.FS
 type Agent struct {
 	Identity *pki.Identity
 	// Others has the addresses of the plant's other agents, and Proxy, unless nil, leads to them.
-	Others    []string
-	Proxy     *url.URL
+	Others []string
+	Proxy  *url.URL
+	// LAN calls those agents.
+	LAN       *http.Client
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Status and Memory are called only once a token has been accepted, and so once there is a plan.
 	Status func() api.SiteStatus
 	Memory func() fence.Memory
+	// Rollback says how far the plant has come in leaving a version, and Unheard what could not hear of a rollback now.
+	Rollback func(plan.Version) api.RollbackStatus
+	Unheard  func() []api.Obstacle
 }
 
 type pages struct {
@@ -46,11 +48,12 @@ type pages struct {
 	api http.Handler
 }
 
-// Mount adds the pages to a mux that serves the agent's API.
-func Mount(mux *http.ServeMux, agent Agent) {
+// Mount adds the pages to a mux that serves the agent's API. The agent must run what it returns.
+func Mount(mux *http.ServeMux, agent Agent) (run func(context.Context)) {
+	signOuts := mountSignOuts(mux, agent)
 	p, plant := &pages{agent, mux}, string(agent.Identity.Name.Plant())
 	room := ui.New(mux, ui.Options{
-		Key: agent.Identity.SessionKey(), SignOuts: ui.SignOutFile(filepath.Join(agent.Identity.Dir(), "sign-outs.json")),
+		Key: agent.Identity.SessionKey(), SignOuts: signOuts, Machine: agent.Identity.Name.ID,
 		Place: "Plant " + plant, Server: "This site agent",
 		Others: agent.Others, Templates: templates, Identify: p.identify,
 		Nav:       []ui.Link{{Name: "Plant", Path: "/"}, {Name: "Trace", Path: "/trace"}},
@@ -62,6 +65,7 @@ func Mount(mux *http.ServeMux, agent Agent) {
 	room.Act("/rollbacks/{version}", p.rollBack)
 	room.Show("/trace", p.trace)
 	room.Serve("GET /trace.csv", p.download)
+	return signOuts.keepShared
 }
 
 func (p *pages) identify(ctx context.Context, token string) (api.Caller, error) {
@@ -85,6 +89,8 @@ type plantPage struct {
 	Legend                   []ui.Key
 	Lines                    []ui.Line
 	Concerns                 ui.Folded[ui.Concern]
+	// AllServe says that every line in service is known to give verdicts.
+	AllServe bool
 }
 
 func (p *pages) plant(*ui.Visit) (ui.Page, error) {
@@ -94,9 +100,20 @@ func (p *pages) plant(*ui.Visit) (ui.Page, error) {
 	slices.Reverse(s.Audit)
 	s.Audit = s.Audit[:min(len(s.Audit), shownDecisions)]
 	palette := p.palette(s)
+	concerns := ui.Alarms(s.Account)
+	for _, agent := range words.SilentAgents(s.Agents) {
+		concerns = append(concerns, ui.Concern{Scope: fleet.Scope(pki.AgentName(s.Plant, agent.Number).ID), Note: words.Agent(agent)})
+	}
+	concerns = append(concerns, ui.Troubles(s.Nodes, s.Account)...)
 	page := plantPage{
-		SiteStatus: s, Headline: ui.Headline(s.Nodes, palette), Link: words.Link(s),
-		Legend: palette.Legend(s.Nodes), Lines: palette.Lines(s.Nodes), Concerns: ui.Fold(ui.Troubles(s.Nodes)),
+		SiteStatus: s, Headline: ui.Qualify(ui.Headline(s.Account, palette), concerns), Link: words.Link(s),
+		Legend: palette.Legend(s.Nodes), Lines: palette.Lines(s.Nodes), Concerns: ui.Fold(concerns),
+	}
+	page.AllServe = !slices.ContainsFunc(s.Lines, func(line api.LineStatus) bool {
+		return line.State != api.LineServing && line.State != api.LineInMaintenance
+	})
+	if page.Headline.Tone == words.Well && !s.Connected {
+		page.Headline = words.Wary.Of("%s, but HQ is out of reach", page.Headline.Text)
 	}
 	if s.Fetch.Version != "" {
 		page.Download = words.Fetch(s.Fetch)
@@ -113,40 +130,18 @@ func (p *pages) chooseRollback(*ui.Visit) (ui.Page, error) {
 func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 	version, s, memory := plan.Version(v.PathValue("version")), p.Status(), p.Memory()
 	if slices.Contains(s.Withdrawn, version) {
-		return ui.Page{Template: "rollback", Title: "Rollback of " + string(version), Every: time.Second / 4, Data: progress(s, version)}, nil
+		return ui.Page{Template: "rollback", Title: "Rollback of " + string(version), Every: time.Second / 4, Data: p.Rollback(version)}, nil
 	}
 	if _, listed := memory.Plan.Models[version]; !listed {
 		return ui.Page{}, rpc.Errorf(http.StatusNotFound, "plant %s has no version %.80q", s.Plant, version)
 	}
 	serves := map[fleet.NodeID]bool{}
 	for _, n := range s.Nodes {
-		serves[n.ID] = n.Version == version
+		serves[n.ID] = words.Presumed(n) == version
 	}
-	outcome := api.RollbackPreview{Version: version}
+	outcome := api.RollbackPreview{Version: version, Unheard: p.Unheard()}
 	preview.AddPlant(&outcome, memory, func(id fleet.NodeID) bool { return serves[id] })
 	return ui.Page{Template: "confirm", Title: fmt.Sprintf("Roll back %s?", version), Every: time.Second, Data: outcome}, nil
-}
-
-// progress counts the nodes that have left a version. A silent one has not, whatever it last said.
-func progress(s api.SiteStatus, version plan.Version) api.RollbackStatus {
-	r := api.RollbackStatus{Version: version}
-	for _, n := range slices.DeleteFunc(s.Nodes, ui.Resting) {
-		r.Nodes++
-		if n.Version == version {
-			r.Serving++
-		}
-		obstacle := api.Obstacle{Scope: fleet.Scope(n.ID), Reason: cmp.Or(n.Reason, "has not confirmed yet")}
-		switch {
-		case n.Version == version && n.State == health.Refused:
-			r.Refused = append(r.Refused, obstacle)
-		case n.Version == version || n.State == health.Unknown:
-			r.Waiting = append(r.Waiting, obstacle)
-		default:
-			r.Confirmed++
-		}
-	}
-	r.Done = r.Confirmed == r.Nodes
-	return r
 }
 
 func (p *pages) rollBack(v *ui.Visit) (next string, _ error) {

@@ -6,6 +6,8 @@ const LOST_MS = 4000;
 /** How long to wait for an answer before asking anew. */
 const GIVE_UP_MS = 15000;
 const RETRY_MS = 1000;
+/** The pause between two checks by a page that is not live. */
+const PULSE_MS = 2000;
 
 /** @type {(id: string) => HTMLElement} */
 const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -74,7 +76,7 @@ function warn(markup, asOf) {
   if (when) when.textContent = `What you see below is from ${asOf.toLocaleTimeString()}, and may no longer be true.`;
   patchChildren(byId("notice"), banner.content);
   document.body.classList.toggle("stale", markup !== "");
-  if (markup && !document.title.startsWith("Not live")) document.title = `Not live · ${document.title}`;
+  document.title = (markup ? "Not live · " : "") + document.title.replace(/^Not live · /, "");
   const pulse = byId("pulse");
   if (pulse) Object.assign(pulse, { hidden: false, textContent: markup ? "Not live" : "Live" });
 }
@@ -84,10 +86,11 @@ function visible() {
   return new Promise((wake) => (document.hidden ? document.addEventListener("visibilitychange", () => wake(), { once: true }) : wake()));
 }
 
+let asOf = new Date();
+const lost = () => warn(byId("lost").innerHTML, asOf);
+
 /** @param {HTMLElement} main */
 async function follow(main) {
-  let asOf = new Date();
-  const lost = () => warn(byId("lost").innerHTML, asOf);
   if (Number(main.dataset.every) && !byId("problem")) warn("", asOf);
   while (Number(main.dataset.every)) {
     await sleep(document.body.classList.contains("stale") ? RETRY_MS : Number(main.dataset.every));
@@ -114,7 +117,63 @@ async function follow(main) {
     }
   }
   byId("pulse")?.remove();
+  if (byId("who")) await watchSession();
 }
+
+/** Takes a page that is not live away when its session ends, and says so when its server does. */
+async function watchSession() {
+  for (;;) {
+    await sleep(PULSE_MS);
+    await visible();
+    try {
+      const response = await fetch("/pulse", { headers: { "Kestrel-Have": "-" }, signal: AbortSignal.timeout(GIVE_UP_MS) });
+      // A reload would send a form again.
+      if (response.status === 401) return location.replace(byId("problem") ? "/" : location.pathname + location.search);
+      warn(response.ok ? "" : await response.text(), asOf);
+    } catch {
+      lost();
+    }
+  }
+}
+
+let leaving = false;
+let cleared = false;
+
+/**
+ * Lets a link or a form go ahead only once the server has answered, since the browser's own error page would not lead to
+ * the other machines. A second click meanwhile does nothing.
+ * @param {Event} event
+ * @param {() => void} again
+ */
+async function checkFirst(event, again) {
+  if (cleared) return;
+  event.preventDefault();
+  if (leaving) return;
+  leaving = true;
+  try {
+    await fetch("/static/icon.svg", { method: "HEAD", signal: AbortSignal.timeout(LOST_MS) });
+    cleared = true;
+    again();
+  } catch {
+    lost();
+    byId("notice").scrollIntoView();
+  } finally {
+    cleared = leaving = false;
+  }
+}
+
+addEventListener("click", (event) => {
+  const link = event.target instanceof Element && event.target.closest("a");
+  if (!link || link.origin !== location.origin || event.ctrlKey || event.metaKey || event.shiftKey) return;
+  if (link.hash && link.pathname === location.pathname) return;
+  const target = link.href;
+  checkFirst(event, () => location.assign(target));
+});
+
+addEventListener("submit", (event) => {
+  const form = /** @type {HTMLFormElement} */ (event.target);
+  checkFirst(event, () => form.requestSubmit(event.submitter));
+});
 
 /** Trades the ticket in a link's fragment for a cookie. */
 function redeem() {

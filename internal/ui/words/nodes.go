@@ -31,7 +31,7 @@ func ExplainedByPlant(plants []api.PlantStatus) func(api.NodeStatus) bool {
 	}
 	return func(n api.NodeStatus) bool {
 		plant := byID[n.ID.Plant()]
-		return n.State == plant.State && (n.State == health.Unknown || n.Reason != "" && strings.HasSuffix(plant.Reason, n.Reason))
+		return n.State == plant.State && n.Cause != health.Cloned && (n.State == health.Unknown || n.Reason != "" && strings.HasSuffix(plant.Reason, n.Reason))
 	}
 }
 
@@ -100,13 +100,16 @@ func StateTone(state health.State) Tone {
 // Trouble is the nodes of one plant that are in the same state for the same reason.
 type Trouble struct {
 	State  health.State
+	Tone   Tone
 	Reason string
 	Nodes  []fleet.NodeID
 	// Silent is the shortest silence among them.
-	Silent float64
+	Silent   float64
+	notBuilt bool
 }
 
-// Troubles groups the nodes that are not current, the worst first.
+// Troubles groups the nodes that are not current, the worst first. It leaves out those whose report is only awaited, and
+// clones, which have an alarm of their own.
 func Troubles(nodes []api.NodeStatus) []*Trouble {
 	type key struct {
 		plant   fleet.PlantID
@@ -116,13 +119,13 @@ func Troubles(nodes []api.NodeStatus) []*Trouble {
 	groups := map[key]*Trouble{}
 	var list []*Trouble
 	for _, n := range nodes {
-		if n.State == health.Current {
+		if n.State == health.Current || n.Awaited || n.Cause == health.Cloned {
 			continue
 		}
 		k := key{n.ID.Plant(), n.State, Gist(n.Reason)}
 		t := groups[k]
 		if t == nil {
-			t = &Trouble{State: n.State, Reason: n.Reason, Silent: n.Age}
+			t = &Trouble{State: n.State, Tone: NodeTone(n), Reason: n.Reason, Silent: n.Age, notBuilt: n.NotBuilt}
 			groups[k], list = t, append(list, t)
 		}
 		t.Nodes, t.Silent = append(t.Nodes, n.ID), min(t.Silent, n.Age)
@@ -136,6 +139,8 @@ func Troubles(nodes []api.NodeStatus) []*Trouble {
 // Why gives the reason that the nodes share. It names a notable silence first.
 func (t *Trouble) Why() string {
 	switch {
+	case t.notBuilt:
+		return t.Reason
 	case t.State == health.Unknown:
 		return "no report for " + Seconds(t.Silent)
 	case t.Silent >= api.NotableSilence.Seconds():

@@ -26,13 +26,16 @@ func HQ(s api.Status) Note {
 
 // Plant says the one thing that matters most about a plant, beyond its nodes.
 func Plant(plant api.PlantStatus) Note {
-	if plant.State == health.Unknown {
+	switch {
+	case plant.Awaited:
+		return Active.Of("%s", plant.Reason)
+	case plant.State == health.Unknown && (plant.NotBuilt || plant.Maintenance):
+		return Wary.Of("%s", plant.Reason)
+	case plant.State == health.Unknown:
 		return Alarm.Of("%s", plant.Reason)
-	}
-	if len(plant.Withdrawn) > 0 {
+	case len(plant.Withdrawn) > 0:
 		return Alarm.Of("rolled back %s locally", Latest(plant.Withdrawn, 3))
-	}
-	if plant.State == health.Pending {
+	case plant.State == health.Pending:
 		return Wary.Of("heard %s ago; %s", Seconds(plant.Age), plant.Reason)
 	}
 	for _, d := range plant.Deliveries {

@@ -1,0 +1,72 @@
+package words
+
+import (
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// Stopped says which lines give no verdicts. Nothing else matters more, so views put it first.
+func Stopped(a api.Account) Note {
+	var stalled, stopped []string
+	for _, line := range a.Lines {
+		switch line.State {
+		case api.LineStalled:
+			stalled = append(stalled, string(line.ID))
+		case api.LineStopped:
+			stopped = append(stopped, string(line.ID))
+		}
+	}
+	switch {
+	case len(stalled) > 0:
+		return Alarm.Of("Parts get no verdicts on %s", prose.List(stalled, 2))
+	case len(stopped) > 0:
+		return Alarm.Of("No node serves on %s", prose.List(stopped, 2))
+	}
+	return Note{}
+}
+
+// Resting reports whether a node's silence is expected.
+func Resting(n api.NodeStatus) bool {
+	return n.State == health.Unknown && (n.Maintenance || n.NotBuilt)
+}
+
+// NodeTone returns how much a node's state should alarm.
+func NodeTone(n api.NodeStatus) Tone {
+	switch {
+	case n.Awaited:
+		return Active
+	case Resting(n):
+		return Wary
+	case n.Cause == health.NoVerdicts:
+		return Alarm
+	}
+	return StateTone(n.State)
+}
+
+// SilentAgents returns the agents that are overdue.
+func SilentAgents(agents []api.AgentStatus) []api.AgentStatus {
+	return slices.DeleteFunc(slices.Clone(agents), func(g api.AgentStatus) bool { return g.State != health.Unknown || g.Awaited })
+}
+
+// Agent says how lately a site agent was heard.
+func Agent(g api.AgentStatus) Note {
+	switch {
+	case g.Awaited:
+		return Active.Of("not heard yet")
+	case g.State == health.Unknown:
+		return Alarm.Of("silent for %s", Seconds(g.Age))
+	}
+	return Well.Of("heard %s ago", Seconds(g.Age))
+}
+
+// Presumed returns the version that a node is best taken to serve: its last word, or without one, what it should serve.
+func Presumed(n api.NodeStatus) plan.Version {
+	if n.Epoch == 0 && n.State == health.Unknown && !Resting(n) {
+		return n.Intended
+	}
+	return n.Version
+}
