@@ -37,7 +37,8 @@ func diffPlant(old, next Plant) []string {
 }
 
 func diffLine(old, next Line) []string {
-	return diffEach(old.Nodes, next.Nodes, string(old.ID), "node", func(n Node) string { return string(n.ID) }, diffNode)
+	diff := diffEach(old.Nodes, next.Nodes, string(old.ID), "node", func(n Node) string { return string(n.ID) }, diffNode)
+	return changed(diff, string(old.ID)+" tags", old.Tags.String(), next.Tags.String())
 }
 
 func diffNode(old, next Node) []string {

@@ -106,7 +106,7 @@ func (r *reader) id(v yamlfile.Value, kind, parent, reserved string) string {
 }
 
 func (r *reader) readPlant(v yamlfile.Value) {
-	f := v.Fields("id", "labels", "classes", "retention", "link_rate", "link_cap", "lan_cap", "lines")
+	f := v.Fields("id", "labels", "classes", "retention", "link_rate", "link_cap", "lan_cap", "tags", "lines")
 	p := Plant{ID: PlantID(r.id(f["id"], "plant", "", "hq"))}
 	p.NoLabels = f["labels"].Is("none")
 	if f["labels"].Present() && !p.NoLabels {
@@ -122,8 +122,9 @@ func (r *reader) readPlant(v yamlfile.Value) {
 		r.file.LinkRates[p.ID] = BitRate(rate)
 	}
 	r.plantNodes = 0
+	tags := readTags(f["tags"], nil)
 	for _, line := range f["lines"].Required().List() {
-		p.Lines = append(p.Lines, r.readLine(line, p.ID))
+		p.Lines = append(p.Lines, r.readLine(line, p.ID, tags))
 	}
 	if len(p.Lines) == 0 {
 		f["lines"].Failf("plant %s has no lines", p.ID)
@@ -133,9 +134,9 @@ func (r *reader) readPlant(v yamlfile.Value) {
 	}
 }
 
-func (r *reader) readLine(v yamlfile.Value, plant PlantID) Line {
-	f := v.Fields("id", "nodes")
-	l := Line{ID: LineID(r.id(f["id"], "line", string(plant)+"/", "site"))}
+func (r *reader) readLine(v yamlfile.Value, plant PlantID, plantTags Tags) Line {
+	f := v.Fields("id", "tags", "nodes")
+	l := Line{ID: LineID(r.id(f["id"], "line", string(plant)+"/", "site")), Tags: readTags(f["tags"], plantTags)}
 	nodes := f["nodes"].Required()
 	if nodes.IsScalar() {
 		for n := range nodes.Int(0, 1, MaxNodesPerLine) {

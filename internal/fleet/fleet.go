@@ -59,6 +59,8 @@ func (s Site) Equal(other Site) bool { return reflect.DeepEqual(s, other) }
 type Line struct {
 	ID    LineID `json:"id"`
 	Nodes []Node `json:"nodes"`
+	// Tags include those of the line's plant.
+	Tags Tags `json:"tags,omitempty"`
 }
 
 // Node is one inference machine.

@@ -15,15 +15,17 @@ func (f *Fleet) Plant(id PlantID) *Plant {
 	return nil
 }
 
-// Lines yields, in roster order, each line that lies within the scope or holds the node that it names.
+// Lines yields, in roster order, each line that lies within the scope, holds the node that it names, or has its tag.
 func (f *Fleet) Lines(s Scope) iter.Seq[Line] {
+	key, value, tagged := s.Tag()
 	return func(yield func(Line) bool) {
 		for _, p := range f.Plants {
-			if !s.Touches(string(p.ID)) {
+			if !tagged && !s.Touches(string(p.ID)) {
 				continue
 			}
 			for _, l := range p.Lines {
-				if s.Touches(string(l.ID)) && !yield(l) {
+				chosen := s.Touches(string(l.ID)) || tagged && l.Tags[key] == value
+				if chosen && !yield(l) {
 					return
 				}
 			}
@@ -34,7 +36,7 @@ func (f *Fleet) Lines(s Scope) iter.Seq[Line] {
 // Has reports whether the scope covers any node.
 func (f *Fleet) Has(s Scope) bool {
 	for l := range f.Lines(s) {
-		if slices.ContainsFunc(l.Nodes, func(n Node) bool { return s.Covers(string(n.ID)) }) {
+		if _, _, tagged := s.Tag(); tagged || slices.ContainsFunc(l.Nodes, func(n Node) bool { return s.Covers(string(n.ID)) }) {
 			return true
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// Scope selects part of the fleet: "*", a plant, a line or a node.
+// Scope selects part of the fleet: "*", a plant, a line or a node. Where ParseSelector reads it, it may be a tag too.
 type Scope string
 
 // Everything is the scope of the whole fleet.
@@ -37,8 +37,11 @@ func (s Scope) Covers(id string) bool {
 // Touches reports whether the scope covers the plant, line or node named id, or lies within it.
 func (s Scope) Touches(id string) bool { return s.Covers(id) || Scope(id).Covers(string(s)) }
 
-// Kind returns "plant", "line" or "node", by the scope's form.
+// Kind returns "plant", "line", "node" or "tag", by the scope's form.
 func (s Scope) Kind() string {
+	if _, _, tagged := s.Tag(); tagged {
+		return "tag"
+	}
 	return [...]string{"plant", "line", "node"}[min(2, strings.Count(string(s), "/"))]
 }
 
