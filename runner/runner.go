@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// Protocol is the version of the protocol.
+	// Protocol has one input, and one output as a list of floats. A node uses it for every model that needs no more.
 	Protocol = 1
+	// TensorProtocol has several inputs, and several outputs with their datatypes and shapes.
+	TensorProtocol = 2
 	// Socket is the runner's file descriptor for the protocol. Libraries print on stdout, so that would not do.
 	Socket = 3
 	// MaxFrame is the most bytes in a frame.
@@ -34,13 +36,16 @@ const (
 type Load struct {
 	Protocol int    `json:"protocol"`
 	File     string `json:"file"`
-	Input    Input  `json:"input"`
-	Output   string `json:"output"`
+	// Input and Output are set in Protocol, and Inputs and Outputs in TensorProtocol.
+	Input   Input    `json:"input,omitzero"`
+	Output  string   `json:"output,omitempty"`
+	Inputs  []Input  `json:"inputs,omitempty"`
+	Outputs []string `json:"outputs,omitempty"`
 	// Options is an object from model.json, whose fields are the runner's own.
 	Options json.RawMessage `json:"options"`
 }
 
-// Input describes the tensor that every later message holds.
+// Input describes a tensor that every later message holds.
 type Input struct {
 	Name     string  `json:"name"`
 	Datatype string  `json:"datatype"`
@@ -93,7 +98,7 @@ func ReadReply(r io.Reader) ([]byte, error) {
 	}
 }
 
-// Floats returns the values in the body of a reply.
+// Floats returns the values in the body of a reply in Protocol.
 func Floats(body []byte) ([]float32, error) {
 	if len(body)%4 != 0 {
 		return nil, fmt.Errorf("a reply of %d bytes breaks the protocol", len(body))
@@ -106,8 +111,29 @@ func Floats(body []byte) ([]float32, error) {
 // Infer runs a loaded model on the bytes of one input, which it must not keep, and returns the output's values.
 type Infer func(input []byte) ([]float32, error)
 
-// Serve is the runner's side. It loads the model, and answers the node until that hangs up.
+// Serve is the runner's side of Protocol. It loads the model, and answers the node until that hangs up.
 func Serve(load func(Load) (Infer, error)) error {
+	return serve(Protocol, func(order Load) (answer, error) {
+		infer, err := load(order)
+		return func(frame []byte) ([][]byte, error) {
+			values, err := infer(frame)
+			if err != nil {
+				return nil, err
+			}
+			return encodeFloats(values)
+		}, err
+	})
+}
+
+func encodeFloats(values []float32) ([][]byte, error) {
+	body, err := binary.Append(nil, binary.LittleEndian, values)
+	return [][]byte{body}, err
+}
+
+// answer returns the pieces of the reply's body for one part.
+type answer func(frame []byte) ([][]byte, error)
+
+func serve(newest int, load func(Load) (answer, error)) error {
 	// A service manager signals all of a service's processes at once. A runner that went first would look like a crash.
 	signal.Ignore(syscall.SIGTERM, syscall.SIGINT)
 	node := os.NewFile(Socket, "the node's socket")
@@ -118,7 +144,7 @@ func Serve(load func(Load) (Infer, error)) error {
 	if err != nil {
 		return err
 	}
-	infer, err := start(frame, load)
+	infer, err := start(frame, newest, load)
 	if err := errors.Join(err, reply(node, nil, err)); err != nil {
 		return err
 	}
@@ -128,33 +154,29 @@ func Serve(load func(Load) (Infer, error)) error {
 		} else if err != nil {
 			return err
 		}
-		values, err := infer(frame)
-		if err := reply(node, values, err); err != nil {
+		body, err := infer(frame)
+		if err := reply(node, body, err); err != nil {
 			return err
 		}
 	}
 }
 
-func start(frame []byte, load func(Load) (Infer, error)) (Infer, error) {
+func start(frame []byte, newest int, load func(Load) (answer, error)) (answer, error) {
 	var order Load
 	if err := json.Unmarshal(frame, &order); err != nil {
 		return nil, err
 	}
-	if order.Protocol != Protocol {
-		return nil, fmt.Errorf("the node speaks protocol %d and this runner %d; install both from one release", order.Protocol, Protocol)
+	if order.Protocol < Protocol || order.Protocol > newest {
+		return nil, fmt.Errorf("the model needs protocol %d, and this runner speaks up to %d; install a newer runner", order.Protocol, newest)
 	}
 	return load(order)
 }
 
-func reply(w io.Writer, values []float32, failure error) error {
+func reply(w io.Writer, body [][]byte, failure error) error {
 	if failure != nil {
 		return WriteFrame(w, []byte{replyError}, []byte(failure.Error()))
 	}
-	frame, err := binary.Append([]byte{replyOK}, binary.LittleEndian, values)
-	if err != nil {
-		return err
-	}
-	return WriteFrame(w, frame)
+	return WriteFrame(w, slices.Insert(body, 0, []byte{replyOK})...)
 }
 
 // Home is where packages put runners and their libraries.

@@ -26,14 +26,14 @@ func main() {
 
 func run(args []string) error {
 	if len(args) == 0 {
-		return runner.Serve(load)
+		return runner.ServeTensors(load)
 	}
 	if len(args) > 1 || args[0] != "--version" {
 		return fmt.Errorf("a node starts this program; its only option is --version, not %q", args)
 	}
 	library, err := openLibrary()
 	if err == nil {
-		fmt.Printf("kestrel-onnx: protocol %d, ONNX Runtime %s (%s)\n", runner.Protocol, ort.GetVersion(), library)
+		fmt.Printf("kestrel-onnx: protocol %d, ONNX Runtime %s (%s)\n", runner.TensorProtocol, ort.GetVersion(), library)
 	}
 	return err
 }

@@ -13,7 +13,7 @@ import (
 	"kestrel/runner"
 )
 
-func load(order runner.Load) (runner.Infer, error) {
+func load(order runner.Load) (runner.InferTensors, error) {
 	settings := struct {
 		Threads int `json:"threads"`
 	}{Threads: runtime.GOMAXPROCS(0)}
@@ -33,10 +33,17 @@ func load(order runner.Load) (runner.Infer, error) {
 	if err != nil {
 		return nil, err
 	}
+	var inputs []string
+	for _, in := range order.Inputs {
+		inputs = append(inputs, in.Name)
+	}
 	var session *ort.DynamicAdvancedSession
 	// The thread that runs the model is one of the threads, so the pool has one fewer.
 	inBackground(settings.Threads-1, func() {
-		session, err = ort.NewDynamicAdvancedSession(order.File, []string{order.Input.Name}, []string{order.Output}, options)
+		session, err = ort.NewDynamicAdvancedSession(order.File, inputs, order.Outputs, options)
+		if err == nil {
+			err = detachFromDisk()
+		}
 	})
 	if err != nil {
 		return nil, err

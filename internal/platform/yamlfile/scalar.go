@@ -2,8 +2,10 @@ package yamlfile
 
 import (
 	"fmt"
+	"math"
 	"math/big"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -61,6 +63,21 @@ func (v Value) Int(absent, low, high int) int {
 	return scalar(v, absent, fmt.Sprintf("a whole number from %d to %d", low, high), func(text string) (int, bool) {
 		n, err := strconv.Atoi(text)
 		return n, err == nil && low <= n && n <= high
+	})
+}
+
+// Float reads a finite number that passes valid, which may be nil. want describes such numbers.
+func (v Value) Float(absent float64, want string, valid func(float64) bool) float64 {
+	return scalar(v, absent, want, func(text string) (float64, bool) {
+		x, err := strconv.ParseFloat(text, 64)
+		return x, err == nil && !math.IsInf(x, 0) && !math.IsNaN(x) && (valid == nil || valid(x))
+	})
+}
+
+// OneOf reads one of the choices.
+func (v Value) OneOf(absent string, choices ...string) string {
+	return scalar(v, absent, `one of "`+strings.Join(choices, `", "`)+`"`, func(text string) (string, bool) {
+		return text, slices.Contains(choices, text)
 	})
 }
 
