@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,17 +72,31 @@ func (a *app) upload(ctx context.Context, hq *hqclient.Client, path string, v pl
 			live.progress(string(v), sent.Load(), size.Load(), uploadStage(sent.Load(), size.Load()))
 		}
 	})
-	dir, discard, err := runtime.Gather(path)
+	gathered, err := runtime.Gather(ctx, path)
 	if err != nil {
 		return api.Result{}, badInput(err)
 	}
-	defer discard()
-	model, err := modelstore.Scan(dir)
+	defer gathered.Discard()
+	model, err := chooseUpload(ctx, hq, gathered, v)
 	if err != nil {
-		return api.Result{}, badInput(err)
+		return api.Result{}, err
 	}
 	size.Store(model.Len())
 	return hq.Publish(ctx, v, model, options, sent.Store)
+}
+
+// chooseUpload leaves the decoder unrecorded if HQ knows these files from before publishing recorded one. Publishing that
+// version again then changes nothing, and the files of a withdrawn one are still recognised.
+func chooseUpload(ctx context.Context, hq *hqclient.Client, g *runtime.Gathered, v plan.Version) (*modelstore.Upload, error) {
+	if g.Upload == g.AsWritten {
+		return g.Upload, nil
+	}
+	models, err := hq.Models(ctx)
+	known := func(m api.Model) bool { return m.Digest == g.AsWritten.Model.Digest && (m.Version == v || m.Withdrawn) }
+	if slices.ContainsFunc(models, known) {
+		return g.AsWritten, nil
+	}
+	return g.Upload, err
 }
 
 func uploadStage(sent, size int64) string {

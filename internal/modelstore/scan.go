@@ -1,11 +1,13 @@
 package modelstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +22,8 @@ type Upload struct {
 	Model plan.Model
 	dir   string
 	m     *manifest
+	// replaced has the contents that stand in for files of the folder.
+	replaced map[string][]byte
 }
 
 // Scan reads and hashes a folder. Empty folders and permissions are no part of a model. Whatever cannot be a model gives
@@ -48,6 +52,28 @@ func scan(path string, c cuts) (*Upload, error) {
 		return nil, err
 	}
 	return &Upload{Model: m.model, dir: dir, m: m}, nil
+}
+
+// With returns the model with other contents in one of its files. The folder is left as it is.
+func (u *Upload) With(path string, contents []byte) (*Upload, error) {
+	files := slices.Clone(u.m.files)
+	i := slices.IndexFunc(files, func(f file) bool { return f.Path == path })
+	if i < 0 {
+		return nil, badModel("it has no file %q", path)
+	}
+	var err error
+	files[i], err = defaultCuts().cut(bytes.NewReader(contents), file{Path: path, Size: int64(len(contents))}, func(chunk, []byte) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	m, err := newManifest(files)
+	if err != nil {
+		return nil, err
+	}
+	replaced := map[string][]byte{}
+	maps.Copy(replaced, u.replaced)
+	replaced[path] = contents
+	return &Upload{Model: m.model, dir: u.dir, m: m, replaced: replaced}, nil
 }
 
 // list returns the paths and sizes of a model's files, and the folder that they are relative to.
@@ -100,6 +126,12 @@ func (u *Upload) writeTo(w io.Writer) error {
 		return err
 	}
 	for _, f := range u.m.files {
+		if contents, ok := u.replaced[f.Path]; ok {
+			if _, err := w.Write(contents); err != nil {
+				return err
+			}
+			continue
+		}
 		err := readFile(u.dir, f, func(r io.Reader) error {
 			_, err := io.CopyN(w, r, f.Size)
 			return err

@@ -3,26 +3,41 @@ package runtime
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/node/runtime/picture"
+	"kestrel/internal/platform/yamlfile"
+	"kestrel/oip"
 )
 
 // childSpec is the model.json of a model that a runner runs. It is the same for every runner, but for its options.
 type childSpec struct {
 	runtime string
 	file    string
-	input   input
+	inputs  []input
 	output  output
-	options json.RawMessage
-	// at holds the fields, so that a fault found later can name its line.
-	at struct{ runtime, file, input, output value }
+	// returned names the outputs that stations get.
+	returned  []string
+	overrides []thresholdOverride
+	tags      fleet.TagFilter
+	options   json.RawMessage
+	// text is the file, and fields its top level, so that a fault found later can name its line.
+	text   []byte
+	fields map[string]yamlfile.Value
 }
 
 const (
 	onnx       = "onnx"
 	maxThreads = 256
+	// maxTensors bounds a model's inputs, and the outputs that it returns.
+	maxTensors = 16
 )
 
 // validRuntime keeps a runtime's name from reaching any program but a runner.
@@ -30,56 +45,134 @@ func validRuntime(name string) bool {
 	return name != "" && len(name) <= 32 && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789-") == ""
 }
 
-func parseChild(root value, runtime string) (spec, error) {
-	s := &childSpec{runtime: runtime, options: json.RawMessage("{}")}
-	err := root.object(fields{
-		"runtime": noting(&s.at.runtime, func(value) error { return nil }),
-		"file": noting(&s.at.file, into(&s.file, `the path of a file within the model's folder, such as "model.onnx"`, func(path string) bool {
-			return filepath.IsLocal(path) && !strings.Contains(path, `\`)
-		})),
-		"input":   noting(&s.at.input, s.input.parse),
-		"output":  noting(&s.at.output, s.output.parse),
-		"options": s.parseOptions,
-	}, "file", "input", "output")
+func readChild(root yamlfile.Value, runtime string, text []byte) *childSpec {
+	f := root.Fields("runtime", "file", "decoder", "input", "inputs", "output", "return", "overrides", "tags", "options")
+	s := &childSpec{runtime: runtime, text: text, fields: f}
+	s.file = f["file"].Required().Text("")
+	if !filepath.IsLocal(s.file) || strings.Contains(s.file, `\`) {
+		f["file"].Failf(`file must be the path of a file within the model's folder, such as "model.onnx"`)
+	}
 	s.file = filepath.Clean(s.file)
-	return s, err
+	s.inputs = readInputs(f["input"], f["inputs"])
+	s.readDecoder(f["decoder"])
+	s.output = readOutput(f["output"].Required())
+	s.readReturned(f["return"])
+	s.overrides = s.output.readOverrides(f["overrides"])
+	s.tags = fleet.ReadTagFilter(f["tags"])
+	s.readOptions(f["options"])
+	return s
 }
 
-func (s *childSpec) parseOptions(v value) (err error) {
-	if s.runtime != onnx {
-		s.options = v.raw
-		_, err = v.members('{', "an object")
-		return err
+// readDecoder gives each picture its decoder. Publishing records one, so a stored file without it is from the first
+// release, and keeps that release's pixels, unless it uses fields which that did not have.
+func (s *childSpec) readDecoder(v yamlfile.Value) {
+	decoder := picture.Go
+	newer := slices.IndexFunc(s.inputs, func(in input) bool { return in.needsTurbo != "" })
+	if newer >= 0 {
+		decoder = picture.Turbo
 	}
-	// The runner gets the options as they were understood here, so that it cannot refuse what publishing accepted.
-	var options struct {
-		Threads int `json:"threads,omitempty"`
+	decoder = picture.Decoder(v.OneOf(string(decoder), string(picture.Turbo), string(picture.Go)))
+	if decoder == picture.Go && newer >= 0 {
+		v.Failf("the decoder %q has no %s; leave decoder out", decoder, s.inputs[newer].needsTurbo)
 	}
-	threads := into(&options.Threads, "a whole number from 1 to 256", func(n int) bool { return n >= 1 && n <= maxThreads })
-	if err = v.object(fields{"threads": threads}); err == nil {
-		s.options, err = json.Marshal(options)
+	for _, in := range s.inputs {
+		if in.recipe != nil {
+			in.recipe.Decoder = decoder
+		}
 	}
-	return err
 }
 
-func (s *childSpec) needs(dir string) ([]string, error) {
+// lacksDecoder reports whether the model takes pictures, and its file names no decoder.
+func (s *childSpec) lacksDecoder() bool {
+	return !s.fields["decoder"].Present() && slices.ContainsFunc(s.inputs, func(in input) bool { return in.recipe != nil })
+}
+
+func (s *childSpec) readReturned(v yamlfile.Value) {
+	for _, item := range v.List() {
+		name := tensorName(item)
+		switch {
+		case slices.Contains([]string{"reject", "reinspect", "score", "class"}, name):
+			item.Failf("every answer has an output %q of the node's own; leave it out here, or export the model's under another name", name)
+		case slices.Contains(s.returned, name):
+			item.Failf("%.80q is listed twice", name)
+		case len(s.returned) == maxTensors:
+			item.Failf("a model may return at most %d outputs", maxTensors)
+		default:
+			s.returned = append(s.returned, name)
+		}
+	}
+}
+
+func (s *childSpec) readOptions(v yamlfile.Value) {
+	s.options = json.RawMessage("{}")
+	if s.runtime == onnx {
+		// The runner gets the options as they were understood here, so that it cannot refuse what publishing accepted.
+		if threads := v.Fields("threads")["threads"].Int(0, 1, maxThreads); threads > 0 {
+			s.options = fmt.Appendf(nil, `{"threads":%d}`, threads)
+		}
+		return
+	}
+	var top map[string]json.RawMessage
+	if v.Present() && json.Unmarshal(s.text, &top) == nil {
+		s.options = top["options"]
+	}
+	if s.options[0] != '{' {
+		v.Failf("options must be an object")
+	}
+}
+
+func (s *childSpec) needs() api.ModelNeeds {
+	needs := api.ModelNeeds{Tags: s.tags}
+	needs.JPEGHelper = slices.ContainsFunc(s.inputs, func(in input) bool { return in.recipe != nil && in.recipe.Decoder == picture.Turbo })
+	for _, o := range s.overrides {
+		needs.Thresholds = append(needs.Thresholds, o.scope)
+	}
+	return needs
+}
+
+func (s *childSpec) files(dir string) ([]string, error) {
 	// Any name may be a runner's, so only the slips that are easy to make can be told from one.
 	if s.runtime != onnx && strings.Trim(strings.TrimSuffix(s.runtime, "runtime"), "onx-") == "" {
-		return nil, s.at.runtime.errorf("there is no runtime %q; for ONNX models write %q", s.runtime, onnx)
+		return nil, s.fields["runtime"].Position().Errorf("there is no runtime %q; for ONNX models write %q", s.runtime, onnx)
 	}
+	at := s.fields["file"].Position()
 	switch info, err := os.Stat(filepath.Join(dir, s.file)); {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, s.at.file.errorf("the folder has no file %q", s.file)
+		return nil, at.Errorf("the folder has no file %q", s.file)
 	case err != nil:
-		return nil, s.at.file.errorf("%v", err)
+		return nil, at.Errorf("%v", err)
 	case !info.Mode().IsRegular():
-		return nil, s.at.file.errorf("%q is not a plain file", s.file)
-	case s.runtime == onnx:
+		return nil, at.Errorf("%q is not a plain file", s.file)
+	}
+	if err := checkPointerFile(filepath.Join(dir, s.file)); err != nil {
+		return nil, err
+	}
+	if s.runtime == onnx {
 		return s.checkONNX(dir)
 	}
 	return []string{s.file}, nil
 }
 
-func name(target *string) func(value) error {
-	return into(target, "the tensor's name in the model", func(s string) bool { return s != "" && !strings.Contains(s, "\x00") })
+// stationInputs describes what a station sends.
+func (s *childSpec) stationInputs() []oip.Tensor {
+	var inputs []oip.Tensor
+	for _, in := range s.inputs {
+		t := oip.Tensor{Name: in.Name, Datatype: in.Datatype, Shape: in.Shape}
+		if in.recipe != nil {
+			t.Datatype, t.Shape = "BYTES", []int64{1}
+		}
+		if len(s.inputs) == 1 {
+			t.Name = "image"
+		}
+		inputs = append(inputs, t)
+	}
+	return inputs
+}
+
+func tensorName(v yamlfile.Value) string {
+	name := v.Required().Text("")
+	if name == "" || strings.Contains(name, "\x00") {
+		v.Failf("give the tensor's name in the model")
+	}
+	return name
 }

@@ -1,73 +1,113 @@
 package runtime
 
 import (
+	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 
+	"kestrel/internal/node/runtime/picture"
+	"kestrel/internal/platform/yamlfile"
 	"kestrel/oip"
 	"kestrel/runner"
 )
 
-// input is the tensor that a model takes, and how to make it from what a station sends.
+// input is a tensor that a model takes, and how to make it from what a station sends.
 type input struct {
 	runner.Input
-	// picture is nil unless the model.json says how to turn an encoded image into the tensor.
-	picture *picture
+	// recipe is nil unless the model.json says how to turn a picture into the tensor.
+	recipe *picture.Recipe
+	// needsTurbo names a setting of the recipe that the decoder picture.Go does not have, if there is one.
+	needsTurbo string
+	at         yamlfile.Position
 }
 
 const maxRank = 8
 
-func (in *input) parse(v value) error {
-	var image value
-	err := v.object(fields{
-		"name":     name(&in.Name),
-		"datatype": oneOf(&in.Datatype, "FP32", "FP16", "FP64", "UINT8", "INT8", "UINT16", "INT16", "INT32", "INT64"),
-		"shape": into(&in.Shape, "a list of up to 8 positive whole numbers, such as [1, 3, 224, 224]; give a dynamic dimension the size that stations send",
-			func(shape []int64) bool { return len(shape) > 0 && len(shape) <= maxRank && slices.Min(shape) > 0 }),
-		"image": noting(&image, func(value) error { return nil }),
-	}, "name", "datatype", "shape")
+func readInputs(one, several yamlfile.Value) []input {
+	items := several.List()
 	switch {
-	case err != nil:
-		return err
-	case in.size() > runner.MaxFrame:
-		return v.errorf("the input is larger than the limit of %d MiB", runner.MaxFrame>>20)
-	case image.raw != nil:
-		in.picture, err = parsePicture(image, in.Input)
-	case in.size() >= oip.MaxBody:
-		return v.errorf(`the input does not fit in a request of %d MiB; add "image", and send a PNG or JPEG`, oip.MaxBody>>20)
+	case !several.Present():
+		items = []yamlfile.Value{one.Required()}
+	case one.Present():
+		several.Failf(`give either "input" or "inputs"`)
+	case len(items) == 0 || len(items) > maxTensors:
+		several.Failf("inputs must list 1 to %d inputs", maxTensors)
 	}
-	return err
-}
-
-// size returns the tensor's bytes, as a float so that no shape overflows it.
-func (in *input) size() float64 {
-	size := float64(oip.ElementSize(in.Datatype))
-	for _, dim := range in.Shape {
-		size *= float64(dim)
-	}
-	return size
-}
-
-// prepare returns the bytes of the model's input. They may be those of the image.
-func (in *input) prepare(image oip.Tensor) ([]byte, error) {
-	switch {
-	case image.Datatype == "BYTES" && in.picture != nil:
-		return in.picture.tensor(image.Data)
-	case image.Datatype != in.Datatype || !slices.Equal(squeeze(image.Shape), squeeze(in.Shape)) || len(image.Data) != int(in.size()):
-		takes := fmt.Sprintf("%s %v", in.Datatype, in.Shape)
-		if in.picture != nil {
-			takes += " or a PNG or JPEG as BYTES"
+	var inputs []input
+	total, sent := 0.0, 0.0
+	for _, v := range items[:min(len(items), maxTensors)] {
+		in := readInput(v)
+		if slices.ContainsFunc(inputs, func(other input) bool { return other.Name == in.Name }) {
+			v.Failf("the input %.80q is listed twice", in.Name)
 		}
-		return nil, fmt.Errorf("it takes %s, not %s %v", takes, image.Datatype, image.Shape)
-	case !finite(in.Datatype, image.Data):
-		// A ReLU or a pooling layer can turn these into a score that looks fine.
-		return nil, errors.New("the tensor holds NaN or infinity")
+		total += in.Size()
+		if in.recipe == nil {
+			sent += in.Size()
+		}
+		if total > runner.MaxFrame {
+			v.Failf("the input is larger than the limit of %d MiB", runner.MaxFrame>>20)
+		}
+		if sent >= oip.MaxBody {
+			v.Failf(`the input does not fit in a request of %d MiB; add "image", and send a PNG or JPEG`, oip.MaxBody>>20)
+		}
+		inputs = append(inputs, in)
 	}
-	return image.Data, nil
+	return inputs
+}
+
+func readInput(v yamlfile.Value) input {
+	f := v.Fields("name", "datatype", "shape", "image")
+	in := input{at: v.Position()}
+	in.Name = tensorName(f["name"])
+	in.Datatype = f["datatype"].Required().OneOf("", "FP32", "FP16", "FP64", "UINT8", "INT8", "UINT16", "INT16", "INT32", "INT64")
+	const want = "shape must be a list of up to 8 positive whole numbers, such as [1, 3, 224, 224]; give a dynamic dimension the size that stations send"
+	for _, item := range f["shape"].Required().List() {
+		dim, err := strconv.ParseInt(item.Text(""), 10, 64)
+		if err != nil || dim < 1 {
+			item.Failf(want)
+		}
+		in.Shape = append(in.Shape, dim)
+	}
+	if len(in.Shape) == 0 || len(in.Shape) > maxRank {
+		f["shape"].Failf(want)
+	}
+	if f["image"].Present() {
+		in.recipe, in.needsTurbo = readRecipe(f["image"], in.Input)
+	}
+	return in
+}
+
+// prepare returns the bytes of the model's input. They may be those that the station sent.
+func (in input) prepare(ctx context.Context, sent *picture.Frame) ([]byte, error) {
+	exact := sent.Datatype == in.Datatype && slices.Equal(squeeze(sent.Shape), squeeze(in.Shape)) && len(sent.Data) == int(in.Size())
+	switch r := in.recipe; {
+	case r != nil && sent.Datatype == "BYTES":
+		return r.Input(ctx, sent)
+	// A raw frame can have the input's shape, and still have its colors in another order.
+	case r != nil && r.TakesRaw(sent.Tensor) && (!exact || r.Raw != ""):
+		return r.Input(ctx, sent)
+	case !exact:
+		return nil, fmt.Errorf("%w: it takes %s, not %s %v", ErrBadInput, in.takes(), sent.Datatype, sent.Shape)
+	case !finite(in.Datatype, sent.Data):
+		// A ReLU or a pooling layer can turn these into a score that looks fine.
+		return nil, fmt.Errorf("%w: the tensor holds NaN or infinity", ErrBadInput)
+	}
+	return sent.Data, nil
+}
+
+func (in input) takes() string {
+	tensor := fmt.Sprintf("%s %v", in.Datatype, in.Shape)
+	switch {
+	case in.recipe == nil:
+		return tensor
+	case in.recipe.Decoder == picture.Go:
+		return tensor + " or a PNG or JPEG as BYTES"
+	}
+	return tensor + ", a picture's file as BYTES, or a raw frame as UINT8 or UINT16 [height width] or [height width 3]"
 }
 
 // squeeze drops the dimensions of 1, such as the batch, which do not change where any element lies.
@@ -88,8 +128,8 @@ func finite(datatype string, data []byte) bool {
 }
 
 // sample returns an input for the warm-up: noise where any value will do, since zeros can take a model's short cuts.
-func (in *input) sample() []byte {
-	data := make([]byte, int(in.size()))
+func (in input) sample() []byte {
+	data := make([]byte, int(in.Size()))
 	switch in.Datatype {
 	case "UINT8":
 		_, _ = rand.NewChaCha8([32]byte{}).Read(data) // never fails

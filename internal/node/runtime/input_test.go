@@ -2,6 +2,7 @@ package runtime
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -27,9 +28,16 @@ func childOf(t testing.TB, input, output string) *childSpec {
 	return s.(*childSpec)
 }
 
-func inputOf(t testing.TB, fields string) *input {
+func inputOf(t testing.TB, fields string) input {
 	t.Helper()
-	return &childOf(t, fields, `"reject_above": 0`).input
+	return childOf(t, fields, `"reject_above": 0`).inputs[0]
+}
+
+// from returns the model's input for what a station sent.
+func (in input) from(sent oip.Tensor) ([]byte, error) {
+	frame := NewFrame(sent)
+	defer frame.Close()
+	return in.prepare(context.Background(), frame.inputs[0])
 }
 
 func asPNG(img image.Image) oip.Tensor {
@@ -67,7 +75,7 @@ func TestPicturesBecomeTensors(t *testing.T) {
 		{"FP32", "1, 3, 1, 2", `"layout": "NCHW", "colors": "RGB", "divide_by": 10, "mean": [1, 1, 2], "std": [1, 2, 4]`, two, floats(0, 3, 0.5, 2, 0.25, 1).Data},
 		{"FP32", "1, 1, 1, 1", `"layout": "NCHW", "colors": "gray", "divide_by": 1`, asPNG(deep), floats(128.0 / 257).Data},
 	} {
-		got, err := inputOf(t, fmt.Sprintf(`"datatype": %q, "shape": [%s], "image": {%s}`, c.datatype, c.shape, c.how)).prepare(c.image)
+		got, err := inputOf(t, fmt.Sprintf(`"datatype": %q, "shape": [%s], "image": {%s}`, c.datatype, c.shape, c.how)).from(c.image)
 		if err != nil || !bytes.Equal(got, c.want) {
 			t.Errorf("%s [%s] %s: got %v, %v; want %v", c.datatype, c.shape, c.how, got, err, c.want)
 		}
@@ -80,7 +88,7 @@ func TestTensorsMayLeaveOutDimensionsOfOne(t *testing.T) {
 	tensor := floats(1, 2, 3, 4, 5, 6)
 	for shape, fits := range map[[3]int64]bool{{1, 2, 3}: true, {2, 3, 1}: true, {1, 3, 2}: false, {1, 1, 6}: false} {
 		tensor.Shape = shape[:]
-		if got, err := inputOf(t, grayInput+"}").prepare(tensor); fits != (err == nil && bytes.Equal(got, tensor.Data)) {
+		if got, err := inputOf(t, grayInput+"}").from(tensor); fits != (err == nil && bytes.Equal(got, tensor.Data)) {
 			t.Errorf("%v: %v", shape, err)
 		}
 	}
@@ -98,10 +106,10 @@ func TestBadImagesAreRefusedWithTheirCause(t *testing.T) {
 		"65536x65536 pixels; the limit":             oip.Bytes(vast),
 		"or a PNG or JPEG as BYTES, not UINT8 [2 3": {Datatype: "UINT8", Shape: []int64{2, 3}, Data: make([]byte, 6)},
 	} {
-		_, err := inputOf(t, grayInput+`, "resize": true}`).prepare(image)
+		_, err := inputOf(t, grayInput+`, "resize": true}`).from(image)
 		wantError(t, err, want)
 	}
-	_, err := inputOf(t, grayInput+"}").prepare(asPNG(plain(2, 3, color.White)))
+	_, err := inputOf(t, grayInput+"}").from(asPNG(plain(2, 3, color.White)))
 	wantError(t, err, "has 2x3 pixels; the model takes 3x2")
 }
 
@@ -117,15 +125,15 @@ func TestScores(t *testing.T) {
 		{`"reject_above": 0.9, "activation": "sigmoid"`, []float32{2.2}, []float32{2.1}},
 		{`"reject_below": 0.5, "activation": "softmax", "index": 0`, []float32{1000.5, 1000, 1000}, []float32{1001, 1000, 1000}},
 	} {
-		output := childOf(t, input, c.output).output
-		high, err1 := output.rejects(c.rejects)
-		low, err2 := output.rejects(c.passes)
-		if !high || low || err1 != nil || err2 != nil {
+		e := childOf(t, input, c.output).on(node)
+		high, err1 := e.result(floats(c.rejects...).Data)
+		low, err2 := e.result(floats(c.passes...).Data)
+		if !high.Reject || low.Reject || err1 != nil || err2 != nil {
 			t.Errorf("%s: %v, %v and %v, %v", c.output, high, err1, low, err2)
 		}
 		for _, bad := range []float64{math.NaN(), math.Inf(1), math.Inf(-1)} {
 			c.passes[0] = float32(bad)
-			_, err := output.rejects(c.passes)
+			_, err := e.result(floats(c.passes...).Data)
 			wantError(t, err, "NaN or infinity")
 		}
 	}
@@ -136,7 +144,7 @@ func FuzzPicture(f *testing.F) {
 	f.Add(asJPEG(plain(9, 9, color.White)).Data)
 	in := inputOf(f, grayInput+`, "resize": true}`)
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if data, err := in.prepare(oip.Bytes(file)); err == nil && (len(data) != 24 || !finite("FP32", data)) {
+		if data, err := in.from(oip.Bytes(file)); err == nil && (len(data) != 24 || !finite("FP32", data)) {
 			t.Errorf("got %v", data)
 		}
 	})
@@ -154,7 +162,7 @@ func BenchmarkPicture(b *testing.B) {
 		_ = jpeg.Encode(&file, img, &jpeg.Options{Quality: 90})
 		b.Run(fmt.Sprintf("%dx%d", size.X, size.Y), func(b *testing.B) {
 			for b.Loop() {
-				if _, err := in.prepare(oip.Bytes(file.Bytes())); err != nil {
+				if _, err := in.from(oip.Bytes(file.Bytes())); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -1,6 +1,9 @@
 package runtime
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,73 +12,138 @@ import (
 	"path/filepath"
 	"slices"
 
+	"kestrel/internal/api"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/node/runtime/onnxfile"
+	"kestrel/internal/node/runtime/picture"
 )
 
 // Check reports why no node could load the model at path, as far as that shows without loading it.
 // path is a folder, or a file as Gather takes it.
 func Check(path string) error {
-	_, err := chosenFiles(path)
+	_, err := inspect(path)
 	return err
 }
 
-// Gather checks the model at path, and returns a folder that holds it until discard is called.
+// Needs checks the model in dir, and returns what HQ must know of it.
+func Needs(dir string) (api.ModelNeeds, error) {
+	s, err := inspect(dir)
+	if err != nil {
+		return api.ModelNeeds{}, err
+	}
+	return s.spec.needs(), nil
+}
+
+// Gathered is a model that is ready to be uploaded, until Discard is called.
+type Gathered struct {
+	// Upload has the decoder recorded in its model.json, so that no later release changes the pixels that it sees.
+	// AsWritten is the same without that record, as the first release would have uploaded it.
+	Upload, AsWritten *modelstore.Upload
+	copied            string
+}
+
+// Discard removes what Gather has copied.
+func (g *Gathered) Discard() {
+	if g.copied != "" {
+		_ = os.RemoveAll(g.copied)
+	}
+}
+
+// Gather checks and reads the model at path, and refuses one that is still being written.
 //
 // A folder is a model as it stands. A file stands for the model that the model.json beside it describes, and that alone is
 // copied to a temporary folder: whatever else lies beside it, such as training data, must not travel to every plant.
-func Gather(path string) (dir string, discard func(), err error) {
-	files, err := chosenFiles(path)
-	if err != nil || files == nil {
-		return path, func() {}, err
-	}
-	copied, err := os.MkdirTemp("", "kestrel-model-")
+func Gather(ctx context.Context, path string) (*Gathered, error) {
+	s, err := inspect(path)
 	if err != nil {
-		return "", nil, err
+		return nil, err
 	}
-	discard = func() { _ = os.RemoveAll(copied) }
-	for _, name := range files {
-		if err := copyFile(filepath.Join(copied, name), filepath.Join(filepath.Dir(path), name)); err != nil {
-			discard()
-			return "", nil, err
-		}
+	if err := s.listing.settle(ctx); err != nil {
+		return nil, err
 	}
-	return copied, discard, nil
+	g := &Gathered{}
+	readErr := g.read(s)
+	// A change explains a failed reading better than that reading's error does.
+	now, err := inspect(path)
+	if err == nil {
+		err = now.listing.checkSame(s.listing)
+	}
+	if err = cmp.Or(err, readErr); err != nil {
+		g.Discard()
+		return nil, err
+	}
+	return g, nil
 }
 
-// chosenFiles checks a model, and returns the files that a file stands for, or nil for a folder.
-func chosenFiles(path string) ([]string, error) {
+func (g *Gathered) read(s *source) (err error) {
+	if s.chosen != nil {
+		if g.copied, err = os.MkdirTemp("", "kestrel-model-"); err != nil {
+			return err
+		}
+		for _, name := range s.chosen {
+			if err := copyFile(filepath.Join(g.copied, name), filepath.Join(s.dir, name)); err != nil {
+				return err
+			}
+		}
+	}
+	if g.AsWritten, err = modelstore.Scan(cmp.Or(g.copied, s.dir)); err != nil {
+		return err
+	}
+	g.Upload = g.AsWritten
+	if child, ok := s.spec.(*childSpec); ok && child.lacksDecoder() {
+		// The field goes on the line of the opening brace, so that errors name the lines of the user's own file.
+		field := fmt.Appendf(nil, `{"decoder": %q, `, picture.Turbo)
+		g.Upload, err = g.AsWritten.With(SpecFile, bytes.Replace(child.text, []byte("{"), field, 1))
+	}
+	return err
+}
+
+// source is a checked model on this machine's disk.
+type source struct {
+	spec spec
+	dir  string
+	// chosen lists the files in dir that belong to the model. It is nil if all do.
+	chosen  []string
+	listing listing
+}
+
+func inspect(path string) (*source, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	if info.IsDir() {
-		_, err := modelFiles(path)
+	s, name := &source{dir: path}, ""
+	if !info.IsDir() {
+		if !info.Mode().IsRegular() {
+			return nil, fmt.Errorf("%s is neither a folder nor a plain file", path)
+		}
+		s.dir, name = filepath.Split(path)
+		if _, err := os.Stat(s.dir + SpecFile); errors.Is(err, fs.ErrNotExist) {
+			return nil, undescribed(path)
+		}
+	}
+	if s.spec, err = readSpec(filepath.Join(s.dir, SpecFile)); err != nil {
 		return nil, err
 	}
-	if !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("%s is neither a folder nor a plain file", path)
-	}
-	dir, name := filepath.Split(path)
-	if _, err := os.Stat(dir + SpecFile); errors.Is(err, fs.ErrNotExist) {
-		return nil, undescribed(path)
-	}
-	files, err := modelFiles(dir)
-	if err == nil && !slices.Contains(files, name) {
-		err = fmt.Errorf("%s is not a file of the model that %s describes: give it a folder and a %s of its own", path, dir+SpecFile, SpecFile)
-	}
-	return files, err
-}
-
-// modelFiles checks the model in dir, and lists each file that it needs once.
-func modelFiles(dir string) ([]string, error) {
-	s, err := readSpec(filepath.Join(dir, SpecFile))
+	files, err := s.spec.files(s.dir)
 	if err != nil {
 		return nil, err
 	}
-	files, err := s.needs(dir)
-	files = append(files, SpecFile)
-	slices.Sort(files)
-	return slices.Compact(files), err
+	paths := []string{s.dir}
+	if name != "" {
+		s.chosen = slices.Compact(slices.Sorted(slices.Values(append(files, SpecFile))))
+		if !slices.Contains(s.chosen, name) {
+			return nil, fmt.Errorf("%s is not a file of the model that %s describes: give it a folder and a %s of its own", path, s.dir+SpecFile, SpecFile)
+		}
+		paths = nil
+		for _, name := range s.chosen {
+			paths = append(paths, filepath.Join(s.dir, name))
+		}
+	}
+	if s.listing, err = listFiles(paths); err != nil {
+		return nil, err
+	}
+	return s, s.listing.checkPointers()
 }
 
 // undescribed refuses bare weights. Nothing in them says how to scale a picture or which score rejects, and a wrong

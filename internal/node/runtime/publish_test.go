@@ -8,8 +8,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/examples/onnx/graph"
+	"kestrel/internal/modelstore"
 )
 
 // contents returns every file under dir by its path.
@@ -30,6 +32,16 @@ func contents(t *testing.T, dir string) map[string]string {
 	return files
 }
 
+// age makes the files under dir so old that Gather does not wait for them.
+func age(t *testing.T, dir string) {
+	t.Helper()
+	for name := range contents(t, dir) {
+		if err := os.Chtimes(filepath.Join(dir, name), time.Time{}, time.Now().Add(-time.Hour)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestAFileStandsForItsModelAndNothingElse(t *testing.T) {
 	sim, nested := t.TempDir(), folder(t, strings.Replace(onnxSpec, graph.File, "./export/"+graph.File, 1))
 	export := filepath.Join(nested, "export")
@@ -48,22 +60,28 @@ func TestAFileStandsForItsModelAndNothingElse(t *testing.T) {
 			t.Fatal(err)
 		}
 		wantError(t, Check(stranger), "is not a file of the model that")
+		age(t, dir)
 		t.Chdir(dir)
 		for _, name := range append(names, filepath.Join(dir, SpecFile)) {
-			gathered, discard, err := Gather(name)
+			g, err := Gather(t.Context(), name)
 			if err != nil {
 				t.Fatal(err)
 			}
+			gathered := g.copied
 			if got := contents(t, gathered); !maps.Equal(got, want) {
 				t.Errorf("%s brings %q, want %q", name, got, want)
 			}
-			discard()
+			g.Discard()
 			if _, err := os.Stat(gathered); !errors.Is(err, fs.ErrNotExist) {
 				t.Errorf("the copy is left behind: %v", err)
 			}
 		}
-		whole, discard, err := Gather(dir)
-		if discard(); err != nil || len(contents(t, whole)) != len(want)+1 {
+		g, err := Gather(t.Context(), dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		g.Discard()
+		if whole, err := modelstore.Scan(dir); err != nil || whole.Model != g.AsWritten.Model || len(contents(t, dir)) != len(want)+1 {
 			t.Errorf("the folder is not taken whole and left alone: %v", err)
 		}
 	}

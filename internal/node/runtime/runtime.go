@@ -7,7 +7,9 @@ import (
 	"errors"
 	"path/filepath"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/node/runtime/picture"
 	"kestrel/oip"
 )
 
@@ -16,7 +18,7 @@ const SpecFile = "model.json"
 
 var (
 	// ErrBadInput means that this version cannot read the frame. The model is fine, and another version may be able to.
-	ErrBadInput = errors.New("the model cannot judge this input")
+	ErrBadInput = picture.ErrUnreadable
 	// ErrCrashed means that the model is gone, and will judge nothing more.
 	ErrCrashed = errors.New("the model has crashed")
 )
@@ -50,8 +52,9 @@ type Model interface {
 // spec is a checked model.json. Each runtime has its own kind.
 type spec interface {
 	load(ctx context.Context, dir string, node fleet.NodeID) (Model, error)
-	// needs checks the model's other files in dir, and returns their paths within it.
-	needs(dir string) ([]string, error)
+	// files checks the model's other files in dir, and returns their paths within it.
+	files(dir string) ([]string, error)
+	needs() api.ModelNeeds
 }
 
 // Load loads the model in dir, whose bytes the caller has verified, for the node.

@@ -162,7 +162,7 @@ func TestBytesAreResidentOutsideTheHeapUntilClose(t *testing.T) {
 func TestBadSpecsNameTheirLine(t *testing.T) {
 	for spec, want := range map[string]string{
 		"":                                  ":1: unexpected end",
-		"[]":                                ":1: the file must be an object",
+		"[]":                                ":1: the file must hold fields",
 		"{}":                                `:1: "runtime" is missing`,
 		"{\n\"runtime\": \"../sh\"}":        `:2: runtime must be "onnx", "sim" or`,
 		"{\"runtime\": \"sim\",\n\n}":       ":3: invalid character '}'",
@@ -172,16 +172,16 @@ func TestBadSpecsNameTheirLine(t *testing.T) {
 		wantError(t, Check(folder(t, spec)), SpecFile+want)
 	}
 	for field, want := range map[string]string{
-		`"recal": 1`:                           `:3: unknown field "recal"; the fields here are false_reject_rate,`,
+		`"recal": 1`:                           `:3: unknown field "recal"; the fields here are runtime, seed,`,
 		`"recall": 98`:                         ":3: recall must be a number from 0 to 1",
-		`"recall": "0.9"`:                      ":3: recall must be a number",
-		`"recall": null`:                       ":3: recall must be a number",
+		`"recall": "0,9"`:                      ":3: recall must be a number",
+		`"recall": null`:                       ":3: recall has no value",
 		`"load_ms": 5.9`:                       ":3: load_ms must be a whole number",
-		`"seed": 7`:                            ":3: seed must be text",
-		"\"recall\": 1,\n\"recall\": 0":        ":4: recall is given twice",
+		`"seed": [7]`:                          ":3: seed must be a single value",
+		"\"recall\": 1,\n\"recall\": 0":        `:4: "recall" is stated twice`,
 		`"overrides": {}`:                      ":3: overrides must be a list",
-		`"overrides": [1]`:                     ":3: each of overrides must be an object",
-		"\"overrides\": [\n{\"recall\": 1}]":   ":4: an override needs a scope",
+		`"overrides": [1]`:                     ":3: an item of overrides must hold fields",
+		"\"overrides\": [\n{\"recall\": 1}]":   ":4: scope is missing",
 		"\"overrides\": [{\n\"scope\":\"/\"}]": ":4: scope must be",
 	} {
 		wantError(t, Check(folder(t, "\n{\"runtime\": \"sim\",\n"+field+"}")), SpecFile+want)

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/internal/platform/clock"
@@ -36,7 +37,9 @@ const (
 
 var errOutsideLab = errors.New("load_kills, judge_crashes and odd_frames are for trying out faults, and only a lab's nodes take them")
 
-func (Sim) needs(dir string) ([]string, error) {
+func (s Sim) needs() api.ModelNeeds { return api.ModelNeeds{Tags: s.Tags} }
+
+func (Sim) files(dir string) ([]string, error) {
 	if info, err := os.Stat(filepath.Join(dir, simWeights)); err == nil && info.Mode().IsRegular() {
 		return []string{simWeights}, nil
 	}

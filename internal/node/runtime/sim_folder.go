@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // ReadSim reads the model.json of the simulated model in dir.
@@ -56,5 +57,7 @@ func WriteSim(dir string, s Sim, size int64) error {
 		return err
 	}
 	_, err = io.CopyN(weights, rand.NewChaCha8(sha256.Sum256([]byte(s.Seed))), size)
-	return errors.Join(err, weights.Close())
+	// The files are whole, so publishing need not wait to see whether they still grow.
+	settled := time.Now().Add(-settleTime)
+	return errors.Join(err, weights.Close(), os.Chtimes(specPath, settled, settled), os.Chtimes(weightsPath, settled, settled))
 }

@@ -3,11 +3,11 @@ package runtime
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"strings"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/platform/yamlfile"
 )
 
 // Sim is the model.json of a simulated model, whose verdict depends only on its seed, the part's id and the truth.
@@ -18,6 +18,8 @@ type Sim struct {
 	// LoadMS and JudgeMS are the least times that a load and a verdict take.
 	LoadMS  int `json:"load_ms"`
 	JudgeMS int `json:"judge_ms"`
+	// Tags says which lines the model is for.
+	Tags fleet.TagFilter `json:"tags,omitempty"`
 	// Overrides apply from the widest scope to the narrowest, and in their order among equals.
 	Overrides []Override `json:"overrides,omitempty"`
 }
@@ -48,59 +50,44 @@ const (
 	simWeights = "weights.bin"
 )
 
-func parseSim(root value) (spec, error) {
+func readSim(root yamlfile.Value) Sim {
+	f := root.Fields("runtime", "seed", "tags", "recall", "false_reject_rate", "load_ms", "judge_ms", "overrides")
 	s := DefaultSim()
-	var base Override
-	known := base.tunables()
-	known["runtime"] = func(value) error { return nil }
-	known["seed"] = into(&s.Seed, "text", nil)
-	known["overrides"] = func(list value) (err error) {
-		s.Overrides, err = parseOverrides(list)
-		return err
+	s.Seed, s.Tags = f["seed"].Text(""), fleet.ReadTagFilter(f["tags"])
+	s.tune(readTunables(f))
+	for _, item := range f["overrides"].List() {
+		s.Overrides = append(s.Overrides, readOverride(item))
 	}
-	if err := root.object(known); err != nil {
-		return nil, err
-	}
-	s.tune(base)
-	return s, nil
+	return s
 }
 
-func parseOverrides(list value) ([]Override, error) {
-	items, err := list.members('[', "a list")
-	if err != nil {
-		return nil, err
+func readOverride(v yamlfile.Value) Override {
+	f := v.Fields("scope", "recall", "false_reject_rate", "load_ms", "judge_ms", "load_fails", "load_kills", "judge_crashes", "odd_frames")
+	o := readTunables(f)
+	var err error
+	if o.Scope, err = fleet.ParseScope(f["scope"].Required().Text("")); err != nil {
+		f["scope"].Failf(`scope must be "*", "PLANT", "PLANT/LINE" or "PLANT/LINE/NODE"`)
 	}
-	overrides := make([]Override, len(items))
-	for i, item := range items {
-		o := &overrides[i]
-		known := o.tunables()
-		known["scope"] = into(&o.Scope, `"*", "PLANT", "PLANT/LINE" or "PLANT/LINE/NODE"`, func(s fleet.Scope) bool {
-			_, err := fleet.ParseScope(string(s))
-			return err == nil
-		})
-		known["load_fails"] = into(&o.LoadFails, "true or false", nil)
-		known["load_kills"] = into(&o.LoadKills, "true or false", nil)
-		known["judge_crashes"] = into(&o.JudgeCrashes, "true or false", nil)
-		known["odd_frames"] = into(&o.OddFrames, "true or false", nil)
-		if err := item.object(known); err != nil {
-			return nil, err
-		}
-		if o.Scope == "" {
-			return nil, item.errorf("an override needs a scope")
-		}
-	}
-	return overrides, nil
+	flag := func(name string) *bool { return stated(f[name], f[name].Bool()) }
+	o.LoadFails, o.LoadKills, o.JudgeCrashes, o.OddFrames = flag("load_fails"), flag("load_kills"), flag("judge_crashes"), flag("odd_frames")
+	return o
 }
 
-// tunables returns the fields that the model and its overrides have in common.
-func (o *Override) tunables() fields {
-	rate := func(target **float64) func(value) error {
-		return into(target, "a number from 0 to 1", func(r *float64) bool { return *r >= 0 && *r <= 1 })
+// readTunables reads the fields that the model and its overrides have in common.
+func readTunables(f map[string]yamlfile.Value) Override {
+	rate := func(name string) *float64 {
+		return stated(f[name], f[name].Float(0, "a number from 0 to 1", func(r float64) bool { return r >= 0 && r <= 1 }))
 	}
-	delay := func(target **int) func(value) error {
-		return into(target, fmt.Sprintf("a whole number from 0 to %d", maxDelayMS), func(ms *int) bool { return *ms >= 0 && *ms <= maxDelayMS })
+	delay := func(name string) *int { return stated(f[name], f[name].Int(0, 0, maxDelayMS)) }
+	return Override{Recall: rate("recall"), FalseRejectRate: rate("false_reject_rate"), LoadMS: delay("load_ms"), JudgeMS: delay("judge_ms")}
+}
+
+// stated returns what was read from v, or nil if the file leaves v out.
+func stated[T any](v yamlfile.Value, read T) *T {
+	if !v.Present() {
+		return nil
 	}
-	return fields{"recall": rate(&o.Recall), "false_reject_rate": rate(&o.FalseRejectRate), "load_ms": delay(&o.LoadMS), "judge_ms": delay(&o.JudgeMS)}
+	return &read
 }
 
 func (s *Sim) tune(o Override) {

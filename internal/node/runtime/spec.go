@@ -1,17 +1,15 @@
 package runtime
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"kestrel/internal/platform/yamlfile"
 )
 
 const (
@@ -36,46 +34,42 @@ func readSpec(path string) (spec, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkPointer(path, raw); err != nil {
+		return nil, err
+	}
 	return parseSpec(path, raw)
 }
 
 func parseSpec(name string, raw []byte) (spec, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), raw)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	file := &specFile{name: name, text: text}
-	if syntax, ok := errors.AsType[*json.SyntaxError](json.Unmarshal(text, new(json.RawMessage))); ok {
-		at := max(0, int(syntax.Offset)-1)
-		return nil, value{file: file, offset: at}.errorf("%v%s", syntax, syntaxHint(text[:at], text[at:]))
-	}
-	root := value{file: file, name: "the file", raw: text}
-	members, err := root.members('{', "an object, such as "+exampleSpec)
+	root, text, err := yamlfile.ParseJSON(name, raw)
 	if err != nil {
 		return nil, err
 	}
-	i := slices.IndexFunc(members, func(v value) bool { return v.name == "runtime" })
+	entries := root.Entries()
+	i := slices.IndexFunc(entries, func(e yamlfile.Entry) bool { return e.Key == "runtime" })
 	if i < 0 {
-		return nil, root.errorf(`"runtime" is missing; give "onnx", "sim" or the name of another runner`)
+		root.Failf(`"runtime" is missing; give "onnx", "sim" or the name of another runner`)
+		return nil, root.Err()
 	}
-	var runtime string
-	if err := into(&runtime, `"onnx", "sim" or the name of another runner, in lower case`, validRuntime)(members[i]); err != nil {
-		return nil, err
+	var s spec
+	switch runtime := entries[i].Value.Text(""); {
+	case runtime == "sim":
+		s = readSim(root)
+	case validRuntime(runtime):
+		s = readChild(root, runtime, text)
+	default:
+		entries[i].Value.Failf(`runtime must be "onnx", "sim" or the name of another runner, in lower case`)
 	}
-	if runtime != "sim" {
-		return parseChild(root, runtime)
-	}
-	return parseSim(root)
+	return s, root.Err()
 }
 
-// syntaxHint names the habits from other formats that JSON forbids.
-func syntaxHint(before, from []byte) string {
-	switch {
-	case len(from) == 0:
-	case from[0] == '/' || from[0] == '#':
-		return "; JSON has no comments"
-	case (from[0] == '}' || from[0] == ']') && bytes.HasSuffix(bytes.TrimSpace(before), []byte(",")):
-		return "; remove the comma before it"
+// float32Of reads a number as a model's arithmetic has it.
+func float32Of(v yamlfile.Value, absent float32, want string, valid func(float32) bool) float32 {
+	// Parsing at the narrower width rounds once, where converting a float64 would round twice.
+	x, err := strconv.ParseFloat(v.Text(""), 32)
+	if !v.Present() {
+		return absent
 	}
-	return ""
+	v.Float(0, want, func(float64) bool { return err == nil && (valid == nil || valid(float32(x))) })
+	return float32(x)
 }

@@ -95,9 +95,6 @@ func Read(path string) (Graph, error) {
 }
 
 func parse(model []byte) (Graph, error) {
-	if strings.HasPrefix(string(model[:min(len(model), 64)]), "version https://git-lfs") {
-		return Graph{}, errors.New("this is a Git LFS pointer; run `git lfs pull` to get the model")
-	}
 	var r reader
 	graph := r.last(model, modelGraph)
 	weights := map[string]bool{}

@@ -1,0 +1,188 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	goruntime "runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"kestrel/examples/onnx/graph"
+	"kestrel/internal/node/runtime"
+	"kestrel/oip"
+	"kestrel/runner"
+)
+
+// debianPython sees Debian's Python packages, which one earlier on PATH may not.
+const debianPython = "/usr/bin/python3"
+
+var picturesSeed = flag.Uint64("pictures-seed", 0, "the seed of the pictures that are compared with Pillow's and OpenCV's; new ones by default")
+
+var jpegHelper = sync.OnceValue(func() error {
+	_, err := onnxBuild("kestrel/cmd/kestrel-jpeg")
+	return err
+})
+
+func needsJPEG(t testing.TB) {
+	t.Helper()
+	needs(t, "a C compiler and libjpeg-turbo", jpegHelper(), "apt-get install libjpeg-dev")
+}
+
+func needsPillowAndOpenCV(t testing.TB) {
+	t.Helper()
+	err := onnxExplain(exec.Command(debianPython, "-c", "import PIL, cv2").CombinedOutput())
+	needs(t, "Pillow and OpenCV", err, "apt-get install python3-pil python3-opencv")
+}
+
+// mirror loads a model that returns its input. fields go at the start of its model.json.
+func mirror(t *testing.T, fields, input string) runtime.Model {
+	t.Helper()
+	var in runner.Input
+	must(t, json.Unmarshal([]byte(input), &in))
+	g, dir := graph.Graph{}, t.TempDir()
+	g.Input("x", in.Datatype, in.Shape...)
+	g.Op("y", "Identity", []string{"x"})
+	g.Output("y", in.Datatype, in.Shape...)
+	must(t, g.Save(dir, fmt.Sprintf(`{%s "runtime": "onnx", "file": "model.onnx", "options": {"threads": 1}, "input": %s,
+		"output": {"name": "y", "index": 0, "reject_above": 0.5}, "return": ["y"]}`, fields, input)))
+	return onnxLoad(t, dir)
+}
+
+// seenBy returns the input that a mirror gets for a frame.
+func seenBy(t *testing.T, mirror runtime.Model, sent oip.Tensor) (oip.Tensor, error) {
+	frame := runtime.NewFrame(sent)
+	defer frame.Close()
+	result, err := mirror.Judge(t.Context(), "A", frame)
+	if err != nil {
+		return oip.Tensor{}, err
+	}
+	return result.Outputs[0], nil
+}
+
+func contentsOf(t *testing.T, path string) []byte {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	must(t, err)
+	return data
+}
+
+// photographs returns the test pictures of Go's image packages, in every subsampling and compression that they cover.
+func photographs(t *testing.T) (paths []string) {
+	out, err := exec.Command("go", "list", "-f", "{{.Dir}}", "image", "golang.org/x/image/tiff").Output()
+	must(t, err)
+	dirs := strings.Split(strings.TrimSpace(string(out)), "\n")
+	for _, pattern := range []string{
+		dirs[0] + "/testdata/*.jpeg", dirs[1] + "/../testdata/*280x360.jpeg", dirs[1] + "/../testdata/video-001.[bt]*",
+		dirs[1] + "/../testdata/video-001-[ptu]*.tiff", dirs[1] + "/../testdata/blue-purple-pink-large.png",
+	} {
+		found, _ := filepath.Glob(pattern)
+		for _, path := range found {
+			if !strings.Contains(path, "cmyk") && !strings.Contains(path, "truncated") {
+				paths = append(paths, path)
+			}
+		}
+	}
+	if len(paths) == 0 {
+		t.Fatalf("found no pictures in %q", dirs)
+	}
+	return paths
+}
+
+func TestModelsSeeThePixelsOfPillowAndOpenCV(t *testing.T) {
+	needsONNX(t)
+	needsJPEG(t)
+	needsPillowAndOpenCV(t)
+	t.Parallel()
+	seed := *picturesSeed
+	if seed == 0 {
+		seed = rand.Uint64()
+	}
+	t.Logf("-pictures-seed %d", seed)
+	reference := exec.CommandContext(t.Context(), debianPython, append([]string{"pictures_reference.py", t.TempDir(), fmt.Sprint(seed)}, photographs(t)...)...)
+	reference.Stderr = t.Output()
+	listed, err := reference.Output()
+	must(t, err)
+	var models []struct {
+		Input json.RawMessage
+		Cases []struct {
+			oip.Tensor
+			Frame, Want string
+			Allowed     float64
+		}
+	}
+	must(t, json.Unmarshal(listed, &models))
+	compared := 0
+	for _, m := range models {
+		model := mirror(t, "", string(m.Input))
+		for _, c := range m.Cases {
+			c.Data = contentsOf(t, c.Frame)
+			got, err := seenBy(t, model, c.Tensor)
+			if err != nil {
+				t.Errorf("%s as %s: %v", filepath.Base(c.Frame), m.Input, err)
+			} else if gap := largestGap(t, got, contentsOf(t, c.Want)); !(gap <= c.Allowed) {
+				t.Errorf("%s as %s is off by %g, and may be by %g", filepath.Base(c.Frame), m.Input, gap, c.Allowed)
+			}
+			compared++
+		}
+		must(t, model.Close())
+	}
+	if t.Logf("compared %d tensors", compared); compared < 200 {
+		t.Error("the reference made too few cases")
+	}
+}
+
+func largestGap(t *testing.T, got oip.Tensor, want []byte) (gap float64) {
+	ours, err := runner.Values(got)
+	must(t, err)
+	theirs, err := runner.Values(oip.Tensor{Datatype: got.Datatype, Data: want})
+	must(t, err)
+	if len(ours) != len(theirs) {
+		return math.Inf(1)
+	}
+	for i := range ours {
+		gap = max(gap, math.Abs(float64(ours[i]-theirs[i])))
+	}
+	return gap
+}
+
+// The sums for a file without a decoder come from the first release's code. If a new Go, golang.org/x/image or
+// libjpeg-turbo changes a sum, keep the old code for its decoder, and give the new one another name.
+func TestPublishedVersionsKeepTheirPixels(t *testing.T) {
+	needsONNX(t)
+	needsJPEG(t)
+	if goruntime.GOARCH != "amd64" {
+		t.Skip("other processors round the floats of the decoder go differently")
+	}
+	t.Parallel()
+	for fields, want := range map[string]string{
+		``:                            "27bf2fac7d746bc05be462bfadfd15c7ccf8476f9e0577782af4ed126e08c483",
+		`"decoder": "go",`:            "27bf2fac7d746bc05be462bfadfd15c7ccf8476f9e0577782af4ed126e08c483",
+		`"decoder": "libjpeg-turbo",`: "86086311855d603b3122f741eb82484fe9319654501b6814e5fe1a44b57b29e3",
+	} {
+		sum := sha256.New()
+		for _, input := range []string{
+			`"datatype": "FP32", "shape": [1, 3, 40, 56], "image": {"layout": "NCHW", "colors": "RGB", "divide_by": 255, "mean": [0.4, 0.5, 0.6], "std": [0.2, 0.3, 0.4]}`,
+			`"datatype": "FP32", "shape": [1, 1, 17, 23], "image": {"layout": "NCHW", "colors": "gray", "divide_by": 255, "resize": true}`,
+			`"datatype": "UINT8", "shape": [1, 64, 64, 3], "image": {"layout": "NHWC", "colors": "BGR", "resize": true}`,
+		} {
+			model := mirror(t, fields, `{"name": "x", `+input+`}`)
+			for _, name := range []string{"color.jpg", "gray.jpg", "color.png", "deep.png"} {
+				got, err := seenBy(t, model, oip.Bytes(contentsOf(t, "testdata/pictures/"+name)))
+				must(t, err)
+				sum.Write(got.Data)
+			}
+			must(t, model.Close())
+		}
+		if got := fmt.Sprintf("%x", sum.Sum(nil)); got != want {
+			t.Errorf("with {%s} the tensors have the sum %s, want %s", fields, got, want)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+package api
+
+import "kestrel/internal/fleet"
+
+// ModelNeeds is what HQ must know of a model.json to plan a rollout.
+type ModelNeeds struct {
+	// Tags says which lines the model is for.
+	Tags fleet.TagFilter `json:"tags,omitempty"`
+	// JPEGHelper is set if a node needs kestrel-jpeg to give the model a JPEG.
+	JPEGHelper bool `json:"jpeg_helper,omitempty"`
+	// Thresholds lists the plants and lines that have a threshold of their own.
+	Thresholds []fleet.Scope `json:"thresholds,omitempty"`
+}

@@ -1,0 +1,147 @@
+package runtime
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/node/runtime/onnxfile"
+	"kestrel/oip"
+	"kestrel/runner"
+)
+
+// exchange turns frames into a runner's requests, and its replies into results, for one model on one node.
+type exchange struct {
+	*childSpec
+	order runner.Load
+	// thresholds are those of the node's line.
+	thresholds thresholds
+	// described is what stations are told of the returned outputs.
+	described []oip.Tensor
+}
+
+func (s *childSpec) on(node fleet.NodeID) *exchange {
+	e := &exchange{childSpec: s, thresholds: s.output.thresholdsOn(node, s.overrides)}
+	e.order = runner.Load{File: s.file, Options: s.options}
+	// The first protocol is used wherever it will do, so that runners which know no other keep working.
+	if len(s.inputs) == 1 && len(s.returned) == 0 && s.output.classOutput == "" && s.output.layout == "" {
+		e.order.Protocol, e.order.Input, e.order.Output = runner.Protocol, s.inputs[0].Input, s.output.name
+		return e
+	}
+	e.order.Protocol, e.order.Outputs = runner.TensorProtocol, s.outputNames()
+	for _, in := range s.inputs {
+		e.order.Inputs = append(e.order.Inputs, in.Input)
+	}
+	return e
+}
+
+// outputNames lists each output that the node needs once, starting with the score's.
+func (s *childSpec) outputNames() []string {
+	names := []string{s.output.name}
+	for _, name := range append([]string{s.output.classOutput}, s.returned...) {
+		if name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// request returns the bytes of each input. They may be those of the frame.
+func (e *exchange) request(ctx context.Context, frame *Frame) ([][]byte, error) {
+	if len(frame.inputs) != len(e.inputs) {
+		return nil, e.wrongInputs(frame)
+	}
+	request := make([][]byte, len(e.inputs))
+	errs := make([]error, len(e.inputs))
+	var cameras sync.WaitGroup
+	defer cameras.Wait()
+	for i, in := range e.inputs {
+		// With one input there is nothing to mix up, so a station may call it anything.
+		sent := frame.inputs[0]
+		if len(e.inputs) > 1 {
+			sent = frame.named(in.Name)
+		}
+		if sent == nil {
+			return nil, e.wrongInputs(frame)
+		}
+		cameras.Go(func() { request[i], errs[i] = in.prepare(ctx, sent) })
+	}
+	cameras.Wait()
+	for i, err := range errs {
+		if err != nil && len(e.inputs) > 1 {
+			return nil, fmt.Errorf("%s: %w", e.inputs[i].Name, err)
+		}
+	}
+	return request, errs[0]
+}
+
+func (e *exchange) wrongInputs(frame *Frame) error {
+	var takes, sent []string
+	for _, in := range e.stationInputs() {
+		takes = append(takes, in.Name)
+	}
+	for _, in := range frame.inputs {
+		sent = append(sent, in.Name)
+	}
+	return fmt.Errorf("%w: it takes the inputs %q, not %.80q", ErrBadInput, takes, sent)
+}
+
+// sample returns a request for the warm-up.
+func (e *exchange) sample() (request [][]byte) {
+	for _, in := range e.inputs {
+		request = append(request, in.sample())
+	}
+	return request
+}
+
+// warmedUp checks the form of a warm-up's reply. Its values mean nothing, since the input was noise.
+func (e *exchange) warmedUp(reply []byte) error {
+	outputs, err := e.outputs(reply)
+	if err != nil {
+		return err
+	}
+	e.described = nil
+	for _, name := range e.returned {
+		// One reply cannot show which dimensions are fixed.
+		t := outputs[name]
+		e.described = append(e.described, oip.Tensor{Name: name, Datatype: t.Datatype, Shape: slices.Repeat([]int64{onnxfile.Dynamic}, len(t.Shape))})
+	}
+	return nil
+}
+
+func (e *exchange) result(reply []byte) (Result, error) {
+	outputs, err := e.outputs(reply)
+	if err != nil {
+		return Result{}, err
+	}
+	for _, t := range outputs {
+		if !finite(t.Datatype, t.Data) {
+			return Result{}, errNoScore
+		}
+	}
+	result, err := e.output.judge(outputs[e.output.name], outputs[e.output.classOutput], e.thresholds)
+	for _, name := range e.returned {
+		result.Outputs = append(result.Outputs, outputs[name])
+	}
+	return result, err
+}
+
+// outputs returns a reply's tensors by name, if the score's has a shape that fits.
+func (e *exchange) outputs(reply []byte) (map[string]oip.Tensor, error) {
+	tensors := []oip.Tensor{{Name: e.output.name, Datatype: "FP32", Shape: []int64{int64(len(reply) / 4)}, Data: reply}}
+	if e.order.Protocol == runner.TensorProtocol {
+		var err error
+		if tensors, err = runner.Tensors(reply, e.order.Outputs); err != nil {
+			return nil, err
+		}
+	} else if len(reply)%4 != 0 {
+		return nil, fmt.Errorf("a reply of %d bytes breaks the protocol", len(reply))
+	}
+	outputs := map[string]oip.Tensor{}
+	for _, t := range tensors {
+		outputs[t.Name] = t
+	}
+	return outputs, e.output.fits(tensors[0].Shape)
+}

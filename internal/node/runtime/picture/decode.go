@@ -1,0 +1,188 @@
+package picture
+
+import (
+	"bytes"
+	"encoding/binary"
+	"image"
+	"image/color"
+	"image/jpeg"
+	"image/png"
+	"io"
+	"slices"
+
+	"golang.org/x/image/bmp"
+	"golang.org/x/image/tiff"
+
+	"kestrel/oip"
+)
+
+// format is a kind of file that a Go package reads.
+type format struct {
+	magic  string
+	config func(io.Reader) (image.Config, error)
+	decode func(io.Reader) (image.Image, error)
+}
+
+var (
+	jpegFormat = format{"\xff\xd8", jpeg.DecodeConfig, jpeg.Decode}
+	pngFormat  = format{"\x89PNG", png.DecodeConfig, png.Decode}
+	// Every correct decoder gives the same pixels for these.
+	losslessFormats = []format{
+		pngFormat, {"BM", bmp.DecodeConfig, bmp.Decode}, {"II*\x00", tiff.DecodeConfig, tiff.Decode}, {"MM\x00*", tiff.DecodeConfig, tiff.Decode},
+	}
+)
+
+const sendAsBinary = "send the file as a binary tensor, not as base64"
+
+func (f format) matches(file []byte) bool { return bytes.HasPrefix(file, []byte(f.magic)) }
+
+// IsJPEG reports whether a station's tensor is a JPEG file.
+func IsJPEG(t oip.Tensor) bool { return t.Datatype == "BYTES" && jpegFormat.matches(t.Data) }
+
+type opaqueImage interface {
+	image.RGBA64Image
+	Opaque() bool
+}
+
+// read decodes the file if its size passes the check.
+func (f format) read(file []byte, check func(width, height int) error) (img opaqueImage, err error) {
+	defer func() {
+		// Decoders have panicked on malformed files before, and no frame may end a node.
+		if fault := recover(); fault != nil {
+			err = unreadable("the image is damaged: %v", fault)
+		}
+	}()
+	config, err := f.config(bytes.NewReader(file))
+	if err != nil {
+		return nil, unreadable("the image is damaged, or of a kind that is not supported: %v", err)
+	}
+	if err := check(config.Width, config.Height); err != nil {
+		return nil, err
+	}
+	whole, err := f.decode(bytes.NewReader(file))
+	if err != nil {
+		return nil, unreadable("the image is damaged, or of a kind that is not supported: %v", err)
+	}
+	img, ok := whole.(opaqueImage)
+	if !ok || !img.Opaque() {
+		// Some tools would show the model black there, and others the hidden colors.
+		return nil, unreadable("the image has transparent pixels")
+	}
+	return img, nil
+}
+
+func decodeTurbo(h *helper, file []byte) (decoded, error) {
+	if jpegFormat.matches(file) {
+		return h.decode(file)
+	}
+	i := slices.IndexFunc(losslessFormats, func(f format) bool { return f.matches(file) })
+	if i < 0 {
+		return nil, unreadable("the bytes are neither a PNG nor a JPEG, BMP or TIFF; %s", sendAsBinary)
+	}
+	img, err := losslessFormats[i].read(file, checkSize)
+	if err != nil {
+		return nil, err
+	}
+	return pack(img), nil
+}
+
+// pack takes the pixels of an image that a decoder has just made, whose rows therefore have no gaps.
+func pack(img opaqueImage) decoded {
+	size := img.Bounds().Size()
+	switch img := img.(type) {
+	case *image.Gray:
+		return &pixels[uint8]{size: size, channels: 1, levels: img.Pix}
+	case *image.RGBA:
+		return &pixels[uint8]{size: size, channels: 3, levels: dropAlpha(img.Pix)}
+	case *image.NRGBA:
+		return &pixels[uint8]{size: size, channels: 3, levels: dropAlpha(img.Pix)}
+	case *image.Paletted:
+		return lookUp(img)
+	case *image.Gray16:
+		levels := make([]uint16, size.X*size.Y)
+		_, _ = binary.Decode(img.Pix, binary.BigEndian, levels) // the sizes agree
+		return &pixels[uint16]{size: size, channels: 1, levels: levels}
+	}
+	levels := make([]uint16, 0, 3*size.X*size.Y)
+	for y := range size.Y {
+		for x := range size.X {
+			c := img.RGBA64At(x, y)
+			levels = append(levels, c.R, c.G, c.B)
+		}
+	}
+	return &pixels[uint16]{size: size, channels: 3, levels: levels}
+}
+
+// dropAlpha works in place.
+func dropAlpha(rgba []byte) []byte {
+	to := 0
+	for from := 0; from < len(rgba); from += 4 {
+		binary.LittleEndian.PutUint32(rgba[to:], binary.LittleEndian.Uint32(rgba[from:]))
+		to += 3
+	}
+	return rgba[:to]
+}
+
+// lookUp replaces each index by its color. A gray camera's BMP has a palette of grays, and stays one channel.
+func lookUp(img *image.Paletted) decoded {
+	var palette [256]color.RGBA
+	gray := true
+	for i, c := range img.Palette {
+		palette[i] = color.RGBAModel.Convert(c).(color.RGBA)
+		gray = gray && palette[i].R == palette[i].G && palette[i].G == palette[i].B
+	}
+	if gray {
+		for i, index := range img.Pix {
+			img.Pix[i] = palette[index].R
+		}
+		return &pixels[uint8]{size: img.Rect.Size(), channels: 1, levels: img.Pix}
+	}
+	levels := make([]uint8, 0, 3*len(img.Pix))
+	for _, index := range img.Pix {
+		levels = append(levels, palette[index].R, palette[index].G, palette[index].B)
+	}
+	return &pixels[uint8]{size: img.Rect.Size(), channels: 3, levels: levels}
+}
+
+// rawShape returns the size and channels of a tensor that is a raw frame. It may have a batch of one.
+func rawShape(t oip.Tensor) (size image.Point, channels int, ok bool) {
+	shape := t.Shape
+	for len(shape) > 2 && shape[0] == 1 {
+		shape = shape[1:]
+	}
+	switch {
+	case t.Datatype != "UINT8" && t.Datatype != "UINT16":
+		return size, 0, false
+	case len(shape) == 2:
+		channels = 1
+	case len(shape) == 3 && (shape[2] == 1 || shape[2] == 3):
+		channels = int(shape[2])
+	default:
+		return size, 0, false
+	}
+	size = image.Pt(int(shape[1]), int(shape[0]))
+	return size, channels, len(t.Data) == size.X*size.Y*channels*oip.ElementSize(t.Datatype)
+}
+
+// TakesRaw reports whether the tensor is a raw frame, and the recipe's decoder takes those.
+func (r *Recipe) TakesRaw(t oip.Tensor) bool {
+	_, _, ok := rawShape(t)
+	return ok && r.Decoder != Go
+}
+
+func (r *Recipe) rawPixels(t oip.Tensor) (decoded, error) {
+	size, channels, _ := rawShape(t)
+	if err := checkSize(size.X, size.Y); err != nil {
+		return nil, err
+	}
+	if channels == 3 && r.Raw == "" {
+		// Cameras give either order, and the wrong one would give wrong verdicts and no error.
+		return nil, unreadable(`the raw frame has three colors, and the model.json does not give their order as "raw": "RGB" or "BGR"`)
+	}
+	if t.Datatype == "UINT8" {
+		return &pixels[uint8]{size: size, channels: channels, bgr: r.Raw == BGR, levels: t.Data}, nil
+	}
+	levels := make([]uint16, len(t.Data)/2)
+	_, err := binary.Decode(t.Data, binary.LittleEndian, levels)
+	return &pixels[uint16]{size: size, channels: channels, bgr: r.Raw == BGR, levels: levels}, err
+}

@@ -1,0 +1,74 @@
+package picture
+
+import (
+	"encoding/binary"
+	"image"
+	"math"
+
+	"golang.org/x/image/draw"
+)
+
+// goPicture is a frame as the decoder Go gives it. Versions that name no decoder were gated on exactly these pixels,
+// so nothing here may be improved.
+type goPicture struct{ image.RGBA64Image }
+
+func decodeGo(_ *helper, file []byte) (decoded, error) {
+	f := pngFormat
+	if jpegFormat.matches(file) {
+		f = jpegFormat
+	} else if !f.matches(file) {
+		return nil, unreadable("the bytes are neither a PNG nor a JPEG, which is all that this version's decoder reads; %s", sendAsBinary)
+	}
+	img, err := f.read(file, func(width, height int) error { return checkGoSize(image.Pt(width, height), image.Pt(1, 1)) })
+	return goPicture{img}, err
+}
+
+// checkGoSize also bounds the scaler's memory, which grows with the input's width times the frame's height.
+func checkGoSize(frame, input image.Point) error {
+	if frame.X < 1 || frame.Y < 1 || max(frame.X, input.X)*max(frame.Y, input.Y) > MaxPixels {
+		return unreadable("the image has %dx%d pixels; the limit is %d in all", frame.X, frame.Y, MaxPixels)
+	}
+	return nil
+}
+
+func (p goPicture) input(r *Recipe) ([]byte, error) {
+	img, size := p.RGBA64Image, p.Bounds().Size()
+	if err := checkGoSize(size, r.Size); err != nil {
+		return nil, err
+	}
+	if size != r.Size {
+		if r.Filter == "" {
+			return nil, r.wrongSize(size)
+		}
+		scaled := image.NewRGBA(image.Rectangle{Max: r.Size})
+		draw.BiLinear.Scale(scaled, scaled.Rect, img, img.Bounds(), draw.Src, nil)
+		img = scaled
+	}
+	t := r.newTensor()
+	for i := range r.Size.X * r.Size.Y {
+		colors := r.goColorsAt(img, i%r.Size.X, i/r.Size.X)
+		for c, level := range colors[:r.Channels()] {
+			at := i*t.pixelStep + c*t.colorStep
+			if r.Float {
+				binary.LittleEndian.PutUint32(t.data[at:], math.Float32bits(r.scaled(level, c)))
+			} else {
+				t.data[at] = byte(level + 0.5)
+			}
+		}
+	}
+	return t.data, nil
+}
+
+// goColorsAt returns a pixel's levels from 0 to 255 in the model's order. A 16-bit picture gives fractions.
+func (r *Recipe) goColorsAt(img image.RGBA64Image, x, y int) [3]float32 {
+	pixel := img.RGBA64At(x, y)
+	red, green, blue := float32(pixel.R)/257, float32(pixel.G)/257, float32(pixel.B)/257
+	switch r.Colors {
+	case Gray:
+		// The weights of ITU-R BT.601, arranged so that a gray pixel keeps its exact level.
+		return [3]float32{green + 0.299*(red-green) + 0.114*(blue-green)}
+	case BGR:
+		return [3]float32{blue, green, red}
+	}
+	return [3]float32{red, green, blue}
+}

@@ -1,0 +1,134 @@
+// Package picture turns a camera's frame into a model's input, with the pixels that Pillow or OpenCV gave in training.
+//
+// A published version must see the same pixels for ever. So a change that moves any pixel needs a new Decoder.
+package picture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"image"
+
+	"kestrel/oip"
+)
+
+// The limits of a frame, which bound what a small file can decode to.
+const (
+	MaxPixels = 32 << 20
+	MaxSide   = 1<<16 - 1
+)
+
+// Decoder names one way from a file to pixels.
+type Decoder string
+
+const (
+	// Turbo gives the pixels of Pillow and OpenCV. It reads JPEG in the helper process, and all else in this one.
+	Turbo Decoder = "libjpeg-turbo"
+	// Go reads PNG and JPEG with Go's own packages. It has no Filter, Crop, Letterbox, ResizeTo, Bits or Raw.
+	Go Decoder = "go"
+)
+
+// ErrUnreadable marks a frame from which the recipe can make no input. Any other error is the node's fault.
+var ErrUnreadable = errors.New("the model cannot judge this input")
+
+func unreadable(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrUnreadable, fmt.Sprintf(format, args...))
+}
+
+// The orders of a pixel's colors.
+const (
+	Gray = "gray"
+	RGB  = "RGB"
+	BGR  = "BGR"
+)
+
+// Recipe says how a frame becomes a model's input. The steps come in the order of the fields.
+type Recipe struct {
+	Decoder Decoder
+	// Raw is the order of colors in a raw frame. If it is empty, only gray ones are taken.
+	Raw string
+	// Bits is how many of a 16-bit frame's bits the camera uses. Zero is all.
+	Bits int
+	// Crop is the part of the frame that the model sees. If it is empty, that is all of it.
+	Crop   image.Rectangle
+	Colors string
+	// Filter is empty if the picture must have the model's size already.
+	Filter Filter
+	// Letterbox keeps the picture's proportions, and fills the rest of the input with the level Pad.
+	Letterbox bool
+	Pad       int
+	// ResizeTo or ShorterSide gives a size larger than the model's, from which the middle is taken.
+	ResizeTo    image.Point
+	ShorterSide int
+	// Size is that of the model's input.
+	Size image.Point
+	// Planar is NCHW, as opposed to NHWC.
+	Planar bool
+	// Float makes each level from 0 to 255 into (level/DivideBy - Mean)/Std. Otherwise levels are bytes.
+	Float     bool
+	DivideBy  float32
+	Mean, Std []float32
+}
+
+// Channels returns the number of colors in the model's input.
+func (r *Recipe) Channels() int {
+	if r.Colors == Gray {
+		return 1
+	}
+	return 3
+}
+
+// Frame is one camera's picture: a file as BYTES, or a raw frame as a tensor. Recipes that are given the same Frame
+// share its decoding.
+type Frame struct {
+	oip.Tensor
+}
+
+// Close frees the decoded picture. No call of Input may be using the frame.
+func (f *Frame) Close() {
+	if f.Datatype == "BYTES" {
+		turboBuffers.forget(f)
+		goBuffers.forget(f)
+	}
+}
+
+// Input returns the bytes of the model's input. ctx bounds the wait for other frames that are being decoded.
+func (r *Recipe) Input(ctx context.Context, frame *Frame) ([]byte, error) {
+	if frame.Datatype != "BYTES" {
+		raw, err := r.rawPixels(frame.Tensor)
+		if err != nil {
+			return nil, err
+		}
+		return raw.input(r)
+	}
+	buffers := turboBuffers
+	if r.Decoder == Go {
+		buffers = goBuffers
+	}
+	b, err := buffers.take(ctx, frame)
+	if err != nil {
+		return nil, err
+	}
+	defer buffers.giveBack(b)
+	decoded, err := b.decoded()
+	if err != nil {
+		return nil, err
+	}
+	return decoded.input(r)
+}
+
+// decoded is a frame's pixels, in whichever form its decoder gives them.
+type decoded interface {
+	input(*Recipe) ([]byte, error)
+}
+
+func checkSize(width, height int) error {
+	if min(width, height) < 1 || max(width, height) > MaxSide || width*height > MaxPixels {
+		return unreadable("the image has %dx%d pixels; the limit is %d in all, and %d on a side", width, height, MaxPixels, MaxSide)
+	}
+	return nil
+}
+
+func (r *Recipe) wrongSize(size image.Point) error {
+	return unreadable(`the image has %dx%d pixels; the model takes %dx%d, and its model.json has no "resize"`, size.X, size.Y, r.Size.X, r.Size.Y)
+}

@@ -1,0 +1,86 @@
+package picture
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// tensor is a model's input while it is being filled.
+type tensor struct {
+	data []byte
+	// pixelStep and colorStep are the bytes from one pixel to the next, and from one of its colors to the next.
+	pixelStep, colorStep int
+}
+
+func (r *Recipe) newTensor() tensor {
+	element, count := 1, r.Size.X*r.Size.Y
+	if r.Float {
+		element = 4
+	}
+	data := make([]byte, count*r.Channels()*element)
+	if r.Planar {
+		return tensor{data: data, pixelStep: element, colorStep: count * element}
+	}
+	return tensor{data: data, pixelStep: r.Channels() * element, colorStep: element}
+}
+
+// scaled returns the model's value for a level from 0 to 255 of one of its colors.
+func (r *Recipe) scaled(level float32, color int) float32 {
+	return (level/r.DivideBy - r.Mean[color]) / r.Std[color]
+}
+
+// writer fills a tensor from rows of a picture's levels.
+type writer struct {
+	tensor
+	float bool
+	// channels is the number of levels for each pixel of a row.
+	channels int
+	colors   []colorSource
+}
+
+// colorSource says how to get one of the model's colors.
+type colorSource struct {
+	channel int
+	// values has the bits of the model's value for each level.
+	values []uint32
+}
+
+// newWriter prepares for rows with levels from 0 to white.
+func (r *Recipe) newWriter(channels int, bgr bool, white int) *writer {
+	w := &writer{tensor: r.newTensor(), float: r.Float, channels: channels}
+	for color := range r.Channels() {
+		source := colorSource{channel: color, values: make([]uint32, white+1)}
+		if channels == 1 {
+			source.channel = 0
+		} else if bgr != (r.Colors == BGR) {
+			source.channel = 2 - color
+		}
+		for i := range source.values {
+			level := float32(float64(i) * 255 / float64(white))
+			if r.Float {
+				source.values[i] = math.Float32bits(r.scaled(level, color))
+			} else {
+				source.values[i] = uint32(level + 0.5)
+			}
+		}
+		w.colors = append(w.colors, source)
+	}
+	return w
+}
+
+// writeRow may be called for different rows at once.
+func (w *writer) writeRow(y int, row []int32) {
+	width := len(row) / w.channels
+	data, pixelStep, channels := w.data, w.pixelStep, w.channels
+	for color, source := range w.colors {
+		at := y*width*pixelStep + color*w.colorStep
+		for i := source.channel; i < len(row); i += channels {
+			if value := source.values[row[i]]; w.float {
+				binary.LittleEndian.PutUint32(data[at:at+4], value)
+			} else {
+				data[at] = byte(value)
+			}
+			at += pixelStep
+		}
+	}
+}
