@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/pki"
 	"kestrel/internal/platform/clock"
@@ -71,6 +72,32 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 		claim.Hosts = []string{m.Host}
 	}
 	return s.authority.Grant(claim, m.Expires, state.PlanKey)
+}
+
+// serveRatify settles a spare that an agent has admitted. An agent is trusted with its own plant's nodes, and no others.
+func (s *server) serveRatify(ctx context.Context, from pki.Name, in rpc.Spare) (struct{}, error) {
+	if t, _ := s.leading(); t == nil {
+		return struct{}{}, errNotLeader
+	}
+	claim, err := s.authority.Examine(pki.Application{Request: in.Request})
+	if err != nil {
+		return struct{}{}, rpc.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	if claim.Name.Role != pki.Node || claim.Name.Plant() != from.Plant() {
+		return struct{}{}, rpc.Errorf(http.StatusForbidden, "%s may replace only the nodes of its plant", from)
+	}
+	ctx, cancel := context.WithTimeout(ctx, api.Patience)
+	defer cancel()
+	if err := s.log.Barrier(ctx); err != nil {
+		return struct{}{}, err
+	}
+	expires := time.Now().UTC().Truncate(time.Second).Add(pki.CertificateLife)
+	ratify := rollout.Ratify{Node: fleet.NodeID(claim.Name.ID), Key: claim.Key, Token: in.Token, Expires: expires}
+	_, err = s.commit(ctx, proposal{Request: rollout.Request{By: string(from.Plant()), Command: ratify}})
+	if rpc.StatusOf(err) == http.StatusConflict {
+		err = rpc.Errorf(http.StatusForbidden, "%v", err)
+	}
+	return struct{}{}, err
 }
 
 // checkRoute makes a node's token useless outside its plant's network.

@@ -27,7 +27,7 @@ import (
 
 // apply asks with a new key until HQ decides.
 func (c *cluster) apply(client *http.Client, name pki.Name, token string, hosts ...string) (pki.Grant, error) {
-	return c.submit(client, rpc.Enrolment{Application: must(pki.Apply(must(pki.TrialKey(c.dir)), name, hosts)), Token: token})
+	return c.submit(client, rpc.Enrolment{Application: must(pki.Apply(must(pki.TrialKey(c.dir, name)), name, hosts)), Token: token})
 }
 
 func (c *cluster) submit(client *http.Client, e rpc.Enrolment) (pki.Grant, error) {
@@ -54,8 +54,9 @@ func TestThousandsEnrolWithoutAnEpoch(t *testing.T) {
 	for line := range lines {
 		fmt.Fprintf(&text, "      - {id: l%d, nodes: %d}\n", line, each)
 	}
-	before := must(c.admin.ApplyFleet(t.Context(), api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: text.String()}}))
+	must(c.admin.ApplyFleet(t.Context(), api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: text.String()}}))
 	token, agent, began := c.joinToken(), c.agent("p01"), time.Now()
+	before := must(c.admin.History(t.Context(), api.HistoryQuery{Limit: 1}))[0]
 	var nodes errgroup.Group
 	nodes.SetLimit(200)
 	for i := range lines * each {
@@ -120,7 +121,7 @@ func TestAnAgentsHostIsFixedAtEnrolmentAndIsNoOtherPlants(t *testing.T) {
 		client := rpc.NewClient(must(pki.ParseJoinToken(must(secret, err))).TLS(name, pki.HQ), nil)
 		defer client.CloseIdleConnections()
 		if keys[name] == nil {
-			keys[name] = must(pki.TrialKey(c.dir))
+			keys[name] = must(pki.TrialKey(c.dir, name))
 		}
 		application := must(pki.Apply(keys[name], name, []string{host}))
 		if showHeld {

@@ -149,6 +149,7 @@ func (s *server) handler(data string) http.Handler {
 	mux.Handle("POST "+rpc.PathExchange, rpc.Only(rpc.Handle(s.serveExchange), pki.Site))
 	mux.Handle("POST "+pathHold, rpc.Only(rpc.Handle(s.serveHold), pki.HQ))
 	mux.Handle("POST "+pathRevoked, rpc.Only(rpc.Handle(s.serveRevoked), pki.HQ))
+	mux.Handle("POST "+rpc.PathRatify, rpc.Only(rpc.Handle(s.serveRatify), pki.Site))
 	rpc.MountEnrol(mux, s.serveEnrol)
 	s.mountAPI(mux)
 	s.mountPages(mux)

@@ -88,7 +88,7 @@ func (a *Authority) Grant(c Claim, until time.Time, planKey int) (Grant, error) 
 
 // Issue writes an identity folder without an enrolment, as HQ's own replicas need.
 func (a *Authority) Issue(dir string, name Name, hosts ...string) error {
-	key, err := OwnKey(dir)
+	key, err := OwnKey(dir, name)
 	if err != nil {
 		return err
 	}
@@ -103,6 +103,10 @@ func (a *Authority) Issue(dir string, name Name, hosts ...string) error {
 }
 
 func (a *Authority) certify(c Claim, until time.Time) ([]byte, error) {
+	return x509.CreateCertificate(rand.Reader, c.template(until), a.ca, c.key, a.caKey)
+}
+
+func (c Claim) template(until time.Time) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: c.Name.ID}, URIs: []*url.URL{c.Name.uri()},
 		NotBefore: time.Now().Add(-Backdate), NotAfter: until,
@@ -110,5 +114,5 @@ func (a *Authority) certify(c Claim, until time.Time) ([]byte, error) {
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 	template.DNSNames, template.IPAddresses = splitHosts(c.Hosts)
-	return x509.CreateCertificate(rand.Reader, template, a.ca, c.key, a.caKey)
+	return template
 }

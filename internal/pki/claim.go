@@ -53,6 +53,15 @@ func (id *Identity) Reapply(hosts []string) (Application, error) {
 
 // Examine checks an application. Whether the machine may have the name is for the caller to decide.
 func (a *Authority) Examine(application Application) (Claim, error) {
+	return examine(a.ca, application)
+}
+
+// Examine is Authority.Examine for a site agent.
+func (id *Identity) Examine(application Application) (Claim, error) {
+	return examine(id.ca, application)
+}
+
+func examine(ca *x509.Certificate, application Application) (Claim, error) {
 	request, err := x509.ParseCertificateRequest(application.Request)
 	if err != nil {
 		return Claim{}, fmt.Errorf("read the request: %w", err)
@@ -72,7 +81,7 @@ func (a *Authority) Examine(application Application) (Claim, error) {
 	}
 	held, unreadable := x509.ParseCertificate(application.Held)
 	claim := Claim{Name: name, Hosts: joinHosts(request.DNSNames, request.IPAddresses), Key: keyID(info), key: key}
-	if unreadable == nil && certifies(a.ca, held, name, key) {
+	if unreadable == nil && binds(held, name, key) && held.CheckSignatureFrom(ca) == nil {
 		claim.Certified, claim.Hosts = true, joinHosts(held.DNSNames, held.IPAddresses)
 	}
 	return claim, nil

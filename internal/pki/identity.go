@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -32,24 +33,35 @@ type Identity struct {
 	trust
 }
 
-// OwnKey returns the key in an identity folder, and makes it if there is none. It never leaves the folder.
-func OwnKey(dir string) (crypto.Signer, error) {
-	key, err := readKey(filepath.Join(dir, keyFile))
+// OwnKey returns the key in an identity folder, and makes one if there is none for this name. It never leaves the folder.
+// A disk image may carry a key that was made under another name, and its copies must not share that.
+func OwnKey(dir string, name Name) (crypto.Signer, error) {
+	key, err := keyFor(dir, name)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
 	if key, err = newKey(); err != nil {
 		return nil, err
 	}
-	return key, writeKey(dir, keyFile, key)
+	if err := writeKey(dir, keyFile, key); err != nil {
+		return nil, err
+	}
+	return key, durable.WriteFile(filepath.Join(dir, keyNameFile), []byte(name.ID+"\n"))
 }
 
 // TrialKey is OwnKey for a trial that must write nothing.
-func TrialKey(dir string) (crypto.Signer, error) {
-	if key, err := readKey(filepath.Join(dir, keyFile)); err == nil {
+func TrialKey(dir string, name Name) (crypto.Signer, error) {
+	if key, err := keyFor(dir, name); err == nil {
 		return key, nil
 	}
 	return newKey()
+}
+
+func keyFor(dir string, name Name) (*ecdsa.PrivateKey, error) {
+	if madeFor, err := os.ReadFile(filepath.Join(dir, keyNameFile)); err == nil && strings.TrimSpace(string(madeFor)) != name.ID {
+		return nil, fs.ErrNotExist
+	}
+	return readKey(filepath.Join(dir, keyFile))
 }
 
 func newKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
@@ -96,7 +108,7 @@ func Load(dir string) (*Identity, error) {
 
 // use makes the certificate the one that new connections show.
 func (id *Identity) use(leaf *x509.Certificate) error {
-	if !certifies(id.ca, leaf, id.Name, id.key.Public()) {
+	if !binds(leaf, id.Name, id.key.Public()) || leaf.CheckSignatureFrom(id.ca) != nil && sponsorOf(id.ca, leaf) == nil {
 		return fmt.Errorf("the certificate is not one of cluster %s for %s and its key", id.Cluster(), id.Name)
 	}
 	// The CA goes along, for a new machine that knows only its hash.
@@ -104,9 +116,9 @@ func (id *Identity) use(leaf *x509.Certificate) error {
 	return nil
 }
 
-func certifies(ca, leaf *x509.Certificate, name Name, key crypto.PublicKey) bool {
+func binds(leaf *x509.Certificate, name Name, key crypto.PublicKey) bool {
 	held, ok := leaf.PublicKey.(*ecdsa.PublicKey)
-	return ok && held.Equal(key) && nameOf(leaf.URIs) == name && leaf.CheckSignatureFrom(ca) == nil
+	return ok && held.Equal(key) && nameOf(leaf.URIs) == name
 }
 
 // Renew takes a new certificate into use, and then saves it.

@@ -16,6 +16,7 @@ const (
 	CAFile      = "ca.pem"
 	certFile    = "cert.pem"
 	keyFile     = "key.pem"
+	keyNameFile = "key.name"
 	trustFile   = "trust.json"
 	caKeyFile   = "ca-key.pem"
 	planKeyFile = "plan-key.pem"

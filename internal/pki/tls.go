@@ -66,14 +66,14 @@ func clientTLS(check func(tls.ConnectionState) error) *tls.Config {
 
 func (id *Identity) admit(state tls.ConnectionState, roles ...Role) error {
 	cert := state.PeerCertificates[0]
-	if id.IsRevoked(keyID(cert.RawSubjectPublicKeyInfo)) {
+	if !id.trusts(id.peerOf(cert)) {
 		return fmt.Errorf("%s: %w", nameOf(cert.URIs), ErrRevoked)
 	}
 	return verify(id.ca, id.Name, cert, roles...)
 }
 
 func verify(ca *x509.Certificate, self Name, cert *x509.Certificate, roles ...Role) error {
-	if cert.CheckSignatureFrom(ca) != nil {
+	if cert.CheckSignatureFrom(ca) != nil && (self.Role == HQ || sponsorOf(ca, cert) == nil) {
 		return fmt.Errorf("%w: its certificate is not from cluster %s", ErrStranger, ca.Subject.CommonName)
 	}
 	peer := nameOf(cert.URIs)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ type trust struct {
 	mu       sync.Mutex
 	planKeys Lineage
 	revoked  map[plan.KeyID]bool
+	// reserved has the names that only one key may use. Whoever reserves them saves them.
+	reserved map[Name]plan.KeyID
 	// calls has the calls in progress with other machines.
 	calls   map[*call]bool
 	unsaved bool
@@ -34,8 +37,42 @@ type trust struct {
 	saving sync.Mutex
 }
 
+// peer is what a certificate says of another machine. sponsor is the key that signed a provisional one.
+type peer struct {
+	name         Name
+	key, sponsor plan.KeyID
+}
+
+func (id *Identity) peerOf(cert *x509.Certificate) peer {
+	p := peer{name: nameOf(cert.URIs), key: keyID(cert.RawSubjectPublicKeyInfo)}
+	if sponsor := sponsorOf(id.ca, cert); sponsor != nil {
+		p.sponsor = keyID(sponsor.RawSubjectPublicKeyInfo)
+	}
+	return p
+}
+
+func (t *trust) trusts(p peer) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !t.refuses(p)
+}
+
+// refuses needs the lock, as does endUntrusted.
+func (t *trust) refuses(p peer) bool {
+	holder, reserved := t.reserved[p.name]
+	return t.revoked[p.key] || t.revoked[p.sponsor] || reserved && holder != p.key && !t.revoked[holder]
+}
+
+func (t *trust) endUntrusted() {
+	for c := range t.calls {
+		if t.refuses(c.peer) {
+			c.end(ErrRevoked)
+		}
+	}
+}
+
 type call struct {
-	peer plan.KeyID
+	peer peer
 	end  context.CancelCauseFunc
 }
 
@@ -59,6 +96,7 @@ func (id *Identity) loadTrust() error {
 		return fmt.Errorf("%s: %w", path, durable.ErrDamaged)
 	}
 	id.planKeys, id.revoked, id.calls = saved.PlanKeys, map[plan.KeyID]bool{}, map[*call]bool{}
+	id.reserved = map[Name]plan.KeyID{}
 	for _, key := range saved.Revoked {
 		id.revoked[key] = true
 	}
@@ -97,11 +135,7 @@ func (id *Identity) Revoke(keys ...plan.KeyID) {
 		return
 	}
 	id.unsaved = true
-	for c := range id.calls {
-		if id.revoked[c.peer] {
-			c.end(ErrRevoked)
-		}
-	}
+	id.endUntrusted()
 }
 
 // IsRevoked reports whether the machine knows the key to be revoked.
@@ -117,10 +151,11 @@ func (id *Identity) WhileTrusted(ctx context.Context, state *tls.ConnectionState
 		return ctx, func() {}
 	}
 	ctx, end := context.WithCancelCause(ctx)
-	c := &call{keyID(state.PeerCertificates[0].RawSubjectPublicKeyInfo), end}
+	c := &call{id.peerOf(state.PeerCertificates[0]), end}
 	id.mu.Lock()
 	defer id.mu.Unlock()
-	if id.calls[c] = true; id.revoked[c.peer] {
+	id.calls[c] = true
+	if id.refuses(c.peer) {
 		end(ErrRevoked)
 	}
 	return ctx, func() {

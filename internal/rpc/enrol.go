@@ -5,11 +5,26 @@ import (
 	"net/http"
 
 	"kestrel/internal/pki"
+	"kestrel/internal/plan"
 )
 
 // PathEnrol takes an Enrolment and gives a pki.Grant. A site agent calls it at HQ's leader, and a node at an agent,
 // which passes it on. It needs no certificate, since the request is signed.
 const PathEnrol = "/enrol/v1/certificate"
+
+// PathRatify, at HQ's leader, takes a Spare from a site agent.
+const PathRatify = "/plant/v1/spare"
+
+// PathSpares, on a site agent, exchanges the orders to replace nodes with the other agent.
+const PathSpares = "/lan/v1/spares"
+
+// Spare is a machine that a plant's agents have admitted under a node's name.
+type Spare struct {
+	// Request is the machine's own signed request, so that an agent cannot name another machine's key.
+	Request []byte `json:"request"`
+	// Token is the hash of the join token that it showed.
+	Token plan.Digest `json:"token"`
+}
 
 // maxEnrolment is small because anyone may call.
 const maxEnrolment = 16 << 10

@@ -68,7 +68,9 @@ func (s *State) Admit(a Applicant, now time.Time) (token string, err error) {
 		return "", refused("this machine was revoked as %s: to enrol it anew, empty its identity folder and give it a new join token", a.Name)
 	}
 	var t api.Token
+	var twins []string
 	if holder.Key != a.Key && !a.Certified {
+		twins = s.namesOf(a.Key)
 		if t, err = s.joinToken(a, now); err != nil {
 			return "", err
 		}
@@ -77,8 +79,11 @@ func (s *State) Admit(a Applicant, now time.Time) (token string, err error) {
 	case !s.InFleet(a.Name):
 		return "", refused("the fleet file has no place for %s: correct the name, or add it and run 'kestrel fleet apply'", a.Name)
 	case holder.Key == a.Key:
+	case len(twins) > 0:
+		return "", refused("this machine has the same key as %s, most likely from a disk image: empty its identity folder and start it again", twins[0])
 	case taken && !free:
-		return "", refused("another machine has enrolled as %s: if this one replaces it, run 'kestrel machine revoke %[1]s' and then make a new join token", a.Name)
+		return "", refused("another machine has enrolled as %s: if this one replaces it, run 'kestrel machine revoke %[1]s' and then make a new join token, "+
+			"or for a node 'kestrel plant replace-node' in its plant", a.Name)
 	case taken && !a.Certified && t.Since < vacated.Epoch:
 		// The revoked machine knows the older tokens, and could otherwise come back with a new key.
 		return "", refused("the join token %s was made before %s was revoked: make a new one for its replacement", t.Name, a.Name)
@@ -101,12 +106,13 @@ func (s *State) joinToken(a Applicant, now time.Time) (api.Token, error) {
 
 func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the result
 	changed := map[string]api.MachineRecord{}
-	enrolled := 0
+	enrolled, keys := 0, map[plan.KeyID]bool{}
 	for _, a := range c.Applicants {
 		token, refusal := d.Admit(a, d.entry.Time)
-		if _, twice := changed[a.Name]; refusal != nil || twice {
+		if _, twice := changed[a.Name]; refusal != nil || twice || keys[a.Key] && !a.Certified {
 			continue
 		}
+		keys[a.Key] = true
 		m := d.Machines[a.Name]
 		host, naming := d.hostFor(a, changed)
 		switch {
@@ -173,6 +179,10 @@ func (c RevokeMachines) decide(d *draft) error {
 			return BadInput("no site agent or node has enrolled as %.80q: see 'kestrel machine list'", name)
 		}
 		if _, done := d.Revoked[m.Key]; !done {
+			if twins := without(d.namesOf(m.Key), among(c.Names)); len(twins) > 0 {
+				return refused("%s has the same key as %s, which would be revoked too: name them all, "+
+					"or give each a key of its own with 'kestrel plant replace-node'", name, prose.Some(twins))
+			}
 			revoked[m.Key] = Revocation{Plant: fleet.NodeID(name).Plant(), Epoch: d.raise(), Time: d.entry.Time}
 			d.detail("%s had the key %s", name, m.Key)
 		}

@@ -105,7 +105,7 @@ func (d *draft) revoke(t api.Token) {
 }
 
 func (d *draft) saveToken(t api.Token) {
-	if t.Plant != "" && !t.Role.Joins() {
+	if t.Plant != "" && t.Role != plan.JoinSite {
 		d.raise()
 	}
 	d.put(Patch{Tokens: map[string]api.Token{t.Name: t}})

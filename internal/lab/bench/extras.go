@@ -71,7 +71,7 @@ func (r *rig) newExtra(ctx context.Context, hq *hqclient.Client, operator config
 	for _, line := range p.Lines {
 		for _, node := range line.Nodes {
 			group.Go(func() error {
-				key, err := pki.TrialKey(filepath.Join(cfg.Identity, string(node.ID)))
+				key, err := pki.TrialKey(filepath.Join(cfg.Identity, string(node.ID)), pki.NodeName(node.ID))
 				if err != nil {
 					return err
 				}

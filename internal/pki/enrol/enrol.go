@@ -46,6 +46,11 @@ func UpstreamOf(cfg config.Machine, role pki.Role) Upstream {
 
 // Ask sends the enrolment to each address in turn, until one grants or refuses it.
 func (u Upstream) Ask(ctx context.Context, client *http.Client, e rpc.Enrolment) (pki.Grant, error) {
+	return Call[pki.Grant](ctx, u, client, rpc.PathEnrol, e)
+}
+
+// Call makes a call at each address in turn, until one answers or refuses it.
+func Call[Out any](ctx context.Context, u Upstream, client *http.Client, path string, in any) (out Out, _ error) {
 	patience := replicaPatience
 	if u.Role == pki.Site {
 		patience = agentPatience
@@ -53,14 +58,14 @@ func (u Upstream) Ask(ctx context.Context, client *http.Client, e rpc.Enrolment)
 	var failures []error
 	for _, addr := range u.Addrs {
 		call, cancel := context.WithTimeout(ctx, patience)
-		grant, err := rpc.Call[pki.Grant](call, client, addr, rpc.PathEnrol, e)
+		answer, err := rpc.Call[Out](call, client, addr, path, in)
 		cancel()
 		if err == nil || Refused(err) {
-			return grant, err
+			return answer, err
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", addr, err))
 	}
-	return pki.Grant{}, errors.Join(failures...)
+	return out, errors.Join(failures...)
 }
 
 // askOnce leaves no connection open, since the next call is far off.
@@ -119,12 +124,12 @@ func Ensure(ctx context.Context, cfg config.Machine) (*pki.Identity, error) {
 // silence marks an attempt that nobody decided.
 type silence struct{ error }
 
-func join(ctx context.Context, cfg config.Machine, ownKey func(dir string) (crypto.Signer, error), trial bool) (pki.Grant, error) {
+func join(ctx context.Context, cfg config.Machine, ownKey func(dir string, name pki.Name) (crypto.Signer, error), trial bool) (pki.Grant, error) {
 	name, token, err := Token(cfg)
 	if err != nil {
 		return pki.Grant{}, err
 	}
-	key, err := ownKey(cfg.Identity)
+	key, err := ownKey(cfg.Identity, name)
 	if err != nil {
 		return pki.Grant{}, err
 	}

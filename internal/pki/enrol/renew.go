@@ -27,7 +27,7 @@ func reapply(ctx context.Context, cfg config.Machine, id *pki.Identity, trial bo
 // Keep renews the certificate until ctx ends. The key is the proof, so a certificate that has expired is renewed too.
 func Keep(ctx context.Context, cfg config.Machine, id *pki.Identity) {
 	due := func() bool {
-		return pki.RenewalDue(id.Expires(), time.Now()) || time.Now().Before(id.Certificate().NotBefore)
+		return id.Provisional() || pki.RenewalDue(id.Expires(), time.Now()) || time.Now().Before(id.Certificate().NotBefore)
 	}
 	if host := Hosts(cfg, id.Name)[0]; id.Name.Role == pki.Site && id.Certificate().VerifyHostname(host) != nil {
 		slog.Warn("the certificate does not name this agent's host, so browsers and ordinary HTTPS clients will refuse it: "+
