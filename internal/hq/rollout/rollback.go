@@ -44,7 +44,17 @@ func (c Rollback) decide(d *draft) error {
 	for remedy, held := range groupLines(d.Fleet, d.Remedy) {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
 	}
+	if len(d.patches) == 0 && d.isNewReason(c.Version) {
+		d.say(api.ActionNote, c.Version, "%s is already rolled back; this reason is added to its history", c.Version)
+	}
 	return nil
+}
+
+// isNewReason reports whether the request gives a reason that the version's history lacks.
+func (d *draft) isNewReason(v plan.Version) bool {
+	return d.entry.Reason != "" && !slices.ContainsFunc(d.History, func(e *api.Entry) bool {
+		return e.Version == v && e.By == d.entry.By && e.Reason == d.entry.Reason && (e.Action == api.ActionRollback || e.Action == api.ActionNote)
+	})
 }
 
 // checkFallback refuses a rollback that leaves none of its lines a good version, unless the operator has said so.
@@ -224,5 +234,7 @@ func (s *State) exposed(v plan.Version) []fleet.Scope {
 		return []fleet.Scope{fleet.Everything}
 	}
 	reached := s.reached(v)
-	return s.Fleet.Cover(func(line fleet.LineID) bool { return reached(line) || slices.ContainsFunc(s.Good[line], named(v)) })
+	// Later versions push it off a line's list, whether or not the line's plant has heard of them.
+	hadIt := func(r plan.Release) bool { return r.Version == v || s.Models[v].Proven && r.Since > s.First[v] }
+	return s.Fleet.Cover(func(line fleet.LineID) bool { return reached(line) || slices.ContainsFunc(s.Good[line], hadIt) })
 }
