@@ -107,12 +107,12 @@ func (r labelsResult) write(w io.Writer) {
 	}
 	fmt.Fprintf(w, "Columns: %s.\n", strings.Join(columns, ", "))
 	fmt.Fprintf(w, "Labels saved: %d (%d defective, %d good).\n", r.Saved, r.Defective, r.Saved-r.Defective)
-	fmt.Fprintf(w, "Labels that fit no part so far: %d.\n", r.Unmatched)
+	fmt.Fprintf(w, "%d of them fit no part so far.\n", r.Unmatched)
 	for _, row := range r.UnmatchedRows {
 		fmt.Fprintf(w, "  line %d: %q\n", row.Row, row.Part)
 	}
 	if r.Contradicted > 0 {
-		fmt.Fprintf(w, "Labels that contradict a part's first label, which stands: %d. To replace it, give --correction.\n", r.Contradicted)
+		fmt.Fprintf(w, "%d of them contradict a part's first label, which stands. To replace it, give --correction.\n", r.Contradicted)
 	}
 }
 

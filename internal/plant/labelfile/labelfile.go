@@ -153,7 +153,10 @@ func (f *File) Rows() iter.Seq[Row] {
 				return
 			}
 		}
-		for row := range f.all() {
+		for row, err := range f.all() {
+			if err != nil {
+				return // Read has refused any such file
+			}
 			if f.lines[row.Line].At != row.At && int(f.first[keyOf(row.Label)].at) == row.At && !yield(row) {
 				return
 			}

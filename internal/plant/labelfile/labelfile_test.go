@@ -13,8 +13,8 @@ import (
 	"kestrel/internal/plant/part"
 )
 
-func readAll(name string, r io.Reader, line string) ([]Row, error) {
-	f, err := Read(name, r, Options{Line: line})
+func readAll(r io.Reader, line string) ([]Row, error) {
+	f, err := Read("f.csv", r, Options{Line: line})
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ var labelFiles = map[string]string{
 
 func TestLabelFilesAsPeopleSaveThem(t *testing.T) {
 	for name, text := range labelFiles {
-		rows, err := readAll("f.csv", strings.NewReader(text), "l01")
+		rows, err := readAll(strings.NewReader(text), "l01")
 		var got []part.Label
 		for _, row := range rows {
 			got = append(got, row.Label)
@@ -51,14 +51,14 @@ func TestLabelFilesAsPeopleSaveThem(t *testing.T) {
 }
 
 func TestApostropheKeepsAnIDThatLooksLikeANumber(t *testing.T) {
-	rows, err := readAll("f.csv", strings.NewReader("part,ok\n'1041.0,1\n'=A,1\n"), "l01")
+	rows, err := readAll(strings.NewReader("part,ok\n'1041.0,1\n'=A,1\n"), "l01")
 	if err != nil || rows[0].Part != "1041.0" || rows[1].Part != "=A" {
 		t.Errorf("got %v, %v", rows, err)
 	}
 }
 
 func TestTheTimeOfTheVerdictTellsRowsWithOneIDApart(t *testing.T) {
-	rows, err := readAll("f.csv", strings.NewReader("part,ok,judged at\nA,1,2026-03-02T06:00+01:00\nA,0,2026-03-03T05:00:30.007Z\nB,1,\n"), "l01")
+	rows, err := readAll(strings.NewReader("part,ok,judged at\nA,1,2026-03-02T06:00+01:00\nA,0,2026-03-03T05:00:30.007Z\nB,1,\n"), "l01")
 	if err != nil || len(rows) != 3 || !rows[0].Judged.Equal(time.Date(2026, 3, 2, 5, 0, 0, 0, time.UTC)) || !rows[2].Judged.IsZero() {
 		t.Errorf("got %v, %v", rows, err)
 	}
@@ -100,7 +100,7 @@ func TestBadLabelFilesNameTheCause(t *testing.T) {
 		header + "\"A,l01,1\nB,l01,1\n":                                 `f.csv:2: extraneous or missing "`,
 		header + "A,l01,1\nB,l01,1\nA,l01,0\n":                          `f.csv:4: part "A" has the opposite result on line 2`,
 	} {
-		if _, err := readAll("f.csv", strings.NewReader(text), ""); err == nil || !strings.HasPrefix(err.Error(), want) {
+		if _, err := readAll(strings.NewReader(text), ""); err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%.200q: got %v, want %s", text, err, want)
 		}
 	}
@@ -111,7 +111,7 @@ type endless struct{}
 func (endless) Read(p []byte) (int, error) { return len(p), nil }
 
 func TestHugeLabelFileIsRefused(t *testing.T) {
-	if _, err := readAll("f.csv", endless{}, ""); err == nil || !strings.Contains(err.Error(), "larger than") {
+	if _, err := readAll(endless{}, ""); err == nil || !strings.Contains(err.Error(), "larger than") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -121,7 +121,7 @@ func FuzzRead(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		rows, _ := readAll("f.csv", strings.NewReader(text), "l01")
+		rows, _ := readAll(strings.NewReader(text), "l01")
 		for _, row := range rows {
 			if row.Check() != nil || row.At < 2 {
 				t.Fatalf("accepted %+v", row)
@@ -150,7 +150,7 @@ func TestIDsComeBackAsTheStationSentThem(t *testing.T) {
 		"A;'-5": "A;-5", `10LOT\x1d21`: "10LOT\x1d21", "10LOT\x1d21": "10LOT\x1d21", `ASM\frame`: `ASM\frame`, `"AX-1   "`: "AX-1",
 		"'340123450000001000": "340123450000001000", "034012345000000100": "034012345000000100", `="3401234500000010"`: "3401234500000010",
 	} {
-		if rows, err := readAll("f.csv", strings.NewReader("part,ok\n"+cell+",1\n"), "l01"); err != nil || rows[0].Part != want {
+		if rows, err := readAll(strings.NewReader("part,ok\n"+cell+",1\n"), "l01"); err != nil || rows[0].Part != want {
 			t.Errorf("%q: got %v, %v", cell, rows, err)
 		}
 	}
@@ -161,13 +161,13 @@ func TestLongIDsOfWhichAFewEndInZerosAreTaken(t *testing.T) {
 	for i := range 100 {
 		text += fmt.Sprintf("%d,1\n", 3401234500000000+i)
 	}
-	if rows, err := readAll("f.csv", strings.NewReader(text), "l01"); err != nil || len(rows) != 100 {
+	if rows, err := readAll(strings.NewReader(text), "l01"); err != nil || len(rows) != 100 {
 		t.Errorf("got %d rows, %v", len(rows), err)
 	}
 }
 
 func TestMarksAndGermanTimes(t *testing.T) {
-	rows, err := readAll("f.csv", strings.NewReader("part;ok;judged;second_look;correction\nA;1;2.3.2026 06:00;;\nA;0;2.3.2026 06:00;yes;\nA;0;2.3.2026 06:00;no;yes\n"), "l01")
+	rows, err := readAll(strings.NewReader("part;ok;judged;second_look;correction\nA;1;2.3.2026 06:00;;\nA;0;2.3.2026 06:00;yes;\nA;0;2.3.2026 06:00;no;yes\n"), "l01")
 	if err != nil || len(rows) != 3 || !rows[1].SecondLook || !rows[2].Correction || !rows[0].Judged.Equal(time.Date(2026, 3, 2, 6, 0, 0, 0, time.Local)) {
 		t.Errorf("got %v, %v", rows, err)
 	}
