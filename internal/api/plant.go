@@ -26,6 +26,8 @@ type Order struct {
 	Line    fleet.LineID   `json:"line,omitempty"`
 	Node    fleet.NodeID   `json:"node,omitempty"`
 	Reason  string         `json:"reason"`
+	// WithoutFallback allows a rollback that leaves every line of the version with no good one.
+	WithoutFallback bool `json:"without_fallback,omitempty"`
 }
 
 // Audit records who took a local decision and why. It stays in the plant.
@@ -41,8 +43,10 @@ type Audit struct {
 // Receipt is the answer to an order that two disks hold.
 type Receipt struct {
 	Audit
-	// AuditDisks is how many site agents have saved who gave the order and why. Nodes keep only the decision.
+	// AuditDisks is how many site agents have the order in the audit on their disks.
 	AuditDisks int `json:"audit_disks"`
+	// Twins lists the versions with the same files, which a rollback has withdrawn too.
+	Twins []plan.Version `json:"twins,omitempty"`
 	// Held lists the lines that a rollback has left with no good version.
 	Held []fleet.LineID `json:"held,omitempty"`
 }

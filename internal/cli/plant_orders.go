@@ -16,7 +16,8 @@ import (
 )
 
 func (a *app) plantRollbackCommand() *cobra.Command {
-	return a.orderCommand(&cobra.Command{
+	var withoutFallback bool
+	cmd := a.orderCommand(&cobra.Command{
 		Use:   "rollback VERSION",
 		Short: "Withdraw a version in this plant, without HQ",
 		Long: `Withdraws a version in this plant for ever. Each line returns to its last good version.
@@ -24,8 +25,10 @@ When HQ hears of it, it holds the version's rollout; it does not roll back other
 		Example: `  kestrel plant rollback v2 --reason "passes cracked hubs on line 3"`,
 	}, func(_ context.Context, _ *plantClient, arg string) (api.Order, error) {
 		version, err := plan.ParseVersion(arg)
-		return api.Order{Kind: plan.OperatorRollback, Version: version}, badInput(err)
+		return api.Order{Kind: plan.OperatorRollback, Version: version, WithoutFallback: withoutFallback}, badInput(err)
 	})
+	cmd.Flags().BoolVar(&withoutFallback, "without-fallback", false, "withdraw it although none of its lines has another good version")
+	return cmd
 }
 
 func (a *app) plantAllowStopCommand() *cobra.Command {
@@ -33,24 +36,11 @@ func (a *app) plantAllowStopCommand() *cobra.Command {
 		Use:   "allow-stop LINE",
 		Short: "Let a line stop judging so that it can leave a withdrawn version",
 		Long: `A line refuses a swap that would leave it too few serving nodes, even to leave a withdrawn version.
-This lets it swap all the same. Parts get no verdict until a node is back.`,
+This lets it swap all the same, this once. Parts get no verdict until a node is back.`,
 		Example: `  kestrel plant allow-stop l03 --reason "belt is stopped"`,
 	}, func(ctx context.Context, client *plantClient, arg string) (api.Order, error) {
 		id, err := client.qualify(ctx, arg, "PLANT/LINE")
 		return api.Order{Kind: plan.AllowStop, Line: fleet.LineID(id)}, err
-	})
-}
-
-func (a *app) plantStartNodeCommand() *cobra.Command {
-	return a.orderCommand(&cobra.Command{
-		Use:   "start-node NODE",
-		Short: "Let a restarted node serve although HQ and a site agent are out of reach",
-		Long: `A restarted node waits for HQ or for all of its site agents, since any of them may know of a rollback that it missed.
-This vouches for the node until its next restart. Check first that the version it will serve has not been rolled back.`,
-		Example: `  kestrel plant start-node l03/n2 --reason "link is down and agent 2 is dead"`,
-	}, func(ctx context.Context, client *plantClient, arg string) (api.Order, error) {
-		id, err := client.qualify(ctx, arg, "PLANT/LINE/NODE")
-		return api.Order{Kind: plan.StartNode, Node: fleet.NodeID(id)}, err
 	})
 }
 
@@ -72,6 +62,9 @@ func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *
 			p.line(plain.of("Saved: %s %s. Follow it with 'kestrel plant status'.", entry.By, words.Order(entry.Order)))
 			if entry.AuditDisks < 2 {
 				p.line(wary.of("The record of who gave the order and why is on %d of 2 disks so far. Only site agents keep it.", entry.AuditDisks))
+			}
+			if len(entry.Twins) > 0 {
+				p.line(wary.of("Also withdrawn, because the files are the same: %s.", prose.Some(entry.Twins)))
 			}
 			if len(entry.Held) > 0 {
 				p.line(alarm.of("No good version is left on %s. Have HQ name one with 'kestrel rollback %s --to VERSION'.", prose.Some(entry.Held), order.Version))

@@ -106,7 +106,7 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchan
 		close(t.news)
 		t.news = make(chan struct{})
 	}
-	if arrival.Plan != nil || len(in.Report.Locals) > len(state.Locals[arrival.Plant]) {
+	if arrival.Plan != nil || len(state.Unheard(arrival.Plant, in.Report.Locals)) > 0 {
 		nudge(t.urgent)
 	}
 	return answer, nil

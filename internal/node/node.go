@@ -49,9 +49,11 @@ type node struct {
 	// closing holds a channel for each model that is on its way out of memory.
 	closing []chan struct{}
 	timer   *time.Timer
+	// stepped is when the rules last ran.
+	stepped time.Duration
 
-	statement, save, ask watch.Value[uint64]
-	load                 watch.Value[swap.Load]
+	statement, save, ask, hail watch.Value[uint64]
+	load                       watch.Value[swap.Load]
 }
 
 // Run runs a node until ctx ends.
@@ -65,7 +67,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	if err != nil {
 		return err
 	}
-	camera, err := net.Listen("tcp", cfg.Camera)
+	camera, err := m.Listen(ctx, cfg.Camera)
 	if err != nil {
 		return err
 	}
@@ -112,17 +114,21 @@ func newNode(m *host.Machine) (*node, error) {
 func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+rpc.PathMate, rpc.Only(rpc.Handle(n.answerMate), pki.Node))
+	mux.Handle("POST "+rpc.PathFellow, rpc.Only(rpc.Handle(n.answerFellow), pki.Node))
+	mux.Handle("POST "+rpc.PathStart, rpc.Only(rpc.Handle(n.serveStart), pki.Node))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
 	n.MountMetrics(mux, n.settledPlan, n.report)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Serve(ctx, mux) })
-	group.Go(func() error { return rpc.Serve(ctx, camera, nil, oip.Handler(counted{n})) })
+	group.Go(func() error { return rpc.Serve(ctx, camera, nil, n.afterThaw(oip.Handler(counted{n}))) })
 	var workers sync.WaitGroup
 	workers.Go(func() { n.cache.Run(ctx) })
 	workers.Go(func() { n.save.Follow(ctx, n.remember) })
 	workers.Go(func() { n.load.Follow(ctx, n.loadModel) })
 	workers.Go(func() { n.ask.Follow(ctx, n.askMates) })
+	workers.Go(func() { n.hail.Follow(ctx, n.hailFellows) })
+	workers.Go(func() { n.watchStart(ctx) })
 	for agent := range n.Config.Agents {
 		workers.Go(func() { n.pollAgent(ctx, agent) })
 	}
@@ -148,13 +154,17 @@ func (n *node) step(now time.Duration) {
 		return // shut down
 	}
 	before := n.orders.Duty
-	n.orders = n.rules.Step(now, n.Store.Has)
+	if d, wentBack := n.rules.WentBack(time.Now()); wentBack {
+		slog.Error("this node has gone back in time", "reason", d.Reason)
+	}
+	n.orders = n.stepRules(now)
 	n.timer.Reset(n.orders.Wake - now)
 	n.unloadAllBut(n.orders.Loaded)
 	n.statement.Set(n.orders.Seq)
 	n.save.Set(n.orders.Save.Seq)
 	n.load.Set(n.orders.Load)
 	n.ask.Set(n.orders.Ask.Nonce)
+	n.hail.Set(n.orders.Hail.Round)
 	n.cache.Want(n.orders.Fetch, n.orders.Keep)
 	if p := n.rules.Plan(); p != n.plan {
 		n.plan = p

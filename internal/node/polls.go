@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
-	"kestrel/internal/node/swap"
-	"kestrel/internal/pki"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plant/host"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
@@ -33,6 +32,10 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 			switch {
 			case ctx.Err() != nil:
 				return
+			case err != nil && n.thawing():
+				// The poll failed because this node was frozen, and its verdicts wait for the next.
+				clock.Sleep(ctx, thawRetry)
+				continue
 			case err == nil:
 				failing, answered = false, true
 				backoff.Reset()
@@ -68,6 +71,8 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 	if err != nil {
 		return err
 	}
+	answer.Orders = n.CheckOrders(answer.Orders)
+	localize(&answer, n.Config.Agents[agent])
 	n.update(func(now time.Duration) {
 		// After a pause, the timer that should have changed the statement may not have run yet.
 		if now >= n.orders.Wake {
@@ -80,29 +85,16 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 	return nil
 }
 
-func (n *node) answerMate(context.Context, pki.Name, struct{}) (poll.Mate, error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.rules.Mate(), nil
-}
-
-// askMates runs one round of asking whether the line can spare this node.
-func (n *node) askMates(ctx context.Context, nonce uint64) {
-	ask := n.current().Ask
-	if nonce == 0 || ask.Nonce != nonce {
-		return
+// localize replaces the loopback addresses in an agent's answer, which are those of nodes that share its machine.
+func localize(answer *poll.Answer, agent string) {
+	for _, addresses := range []map[fleet.NodeID]string{answer.Mates, answer.Addresses} {
+		for id, addr := range addresses {
+			addresses[id] = host.Via(addr, agent)
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, swap.AskTimeout)
-	defer cancel()
-	answers := make([]poll.Mate, len(ask.Addrs))
-	var wg sync.WaitGroup
-	for i, addr := range ask.Addrs {
-		wg.Go(func() {
-			if mate, err := rpc.Call[poll.Mate](ctx, n.LAN, addr, rpc.PathMate, struct{}{}); err == nil {
-				answers[i] = mate
-			}
-		})
+	for _, feeders := range answer.Feeders {
+		for i, addr := range feeders {
+			feeders[i] = host.Via(addr, agent)
+		}
 	}
-	wg.Wait()
-	n.update(func(time.Duration) { n.rules.MatesAnswered(nonce, answers) })
 }

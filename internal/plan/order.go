@@ -11,6 +11,9 @@ import (
 	"kestrel/internal/fleet"
 )
 
+// MaxReason is the most bytes that a decision's reason may have.
+const MaxReason = 2000
+
 // Decision is a Local with who took it and why. The reason may name parts, so a plant's decisions never leave it.
 type Decision struct {
 	Local

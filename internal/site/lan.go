@@ -3,11 +3,12 @@ package site
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
-	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
@@ -24,6 +25,7 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll
 			return answer, rpc.Errorf(http.StatusBadRequest, "%v", err)
 		}
 	}
+	s.takeProof(p.Proof)
 	var held relay.Held
 	s.update(func(now time.Duration) { held = s.rules.Hear(now, p) })
 	err := s.await(ctx, func(now time.Duration) (due time.Duration) {
@@ -31,6 +33,30 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll
 		return due
 	})
 	return answer, err
+}
+
+// takeProof takes what a node can prove to be stopped. What fails its check is dropped, and the node is still answered.
+func (s *site) takeProof(proof *poll.Proof) {
+	if proof == nil {
+		return
+	}
+	s.obey(proof.Orders)
+	if proof.Plan == nil {
+		return
+	}
+	if p, err := s.Identity.OpenPastPlan(proof.Plan, s.Identity.Name.Plant()); err == nil {
+		s.update(func(time.Duration) { s.rules.Withdraw(p.Withdrawn) })
+	}
+}
+
+// obey verifies the stop orders that the agent does not know yet, and puts them in force.
+func (s *site) obey(orders plan.Orders) {
+	s.mu.Lock()
+	unknown := slices.DeleteFunc(slices.Clone(orders), func(o plan.Order) bool { return s.rules.Knows(o.ID) })
+	s.mu.Unlock()
+	if verified := s.CheckOrders(unknown); len(verified) > 0 {
+		s.update(func(time.Duration) { s.rules.Obey(verified...) })
+	}
 }
 
 func (s *site) nodeAddrs() map[fleet.NodeID]string {
@@ -48,43 +74,24 @@ type peerQuestion struct {
 	poll.Peer
 	SeenBoot uint64 `json:"seen_boot"`
 	SeenSeq  uint64 `json:"seen_seq"`
-	// SeenAudit is the length that the other agent's audit log had, and SeenUnsaved its Unsaved.
-	SeenAudit   int `json:"seen_audit"`
-	SeenUnsaved int `json:"seen_unsaved,omitempty"`
-}
-
-type peerAnswer struct {
-	poll.Peer
-	// Audit is the part of the audit log that the question had not seen.
-	Audit []api.Audit `json:"audit,omitempty"`
-	// Unsaved is how many entries at the end of the whole log are not on the agent's disk yet.
-	Unsaved int `json:"unsaved,omitempty"`
 }
 
 // pollPeer holds a long poll on the other agent, which does the same in return.
 func (s *site) pollPeer(ctx context.Context, number int) {
 	var backoff clock.Backoff
 	var q peerQuestion
-	var audit []api.Audit
 	for ctx.Err() == nil {
 		s.update(func(now time.Duration) { q.Peer = s.rules.Tell(now, number) })
 		call, cancel := context.WithTimeout(ctx, 2*relay.PeerHold)
-		answer, err := rpc.Call[peerAnswer](call, s.LAN, s.Config.Agents[number-1], rpc.PathPeer, q)
+		answer, err := rpc.Call[poll.Peer](call, s.LAN, s.Config.Agents[number-1], rpc.PathPeer, q)
 		cancel()
 		if err != nil {
 			s.update(func(time.Duration) { s.rules.LostPeer(number) })
 			backoff.Wait(ctx)
 			continue
 		}
-		if answer.Boot != q.SeenBoot {
-			audit = nil
-		}
-		if answer.Boot != q.SeenBoot || len(answer.Audit) > 0 || answer.Unsaved != q.SeenUnsaved {
-			audit = append(audit, answer.Audit...)
-			s.audit.hearPeer(audit, answer.Unsaved)
-		}
-		q.SeenBoot, q.SeenSeq, q.SeenAudit, q.SeenUnsaved = answer.Boot, answer.Seq, len(audit), answer.Unsaved
-		if s.hearPeer(number, answer.Peer) == nil {
+		q.SeenBoot, q.SeenSeq = answer.Boot, answer.Seq
+		if s.hearPeer(number, answer) == nil {
 			backoff.Reset()
 		} else {
 			backoff.Wait(ctx)
@@ -94,23 +101,20 @@ func (s *site) pollPeer(ctx context.Context, number int) {
 
 func (s *site) hearPeer(number int, said poll.Peer) error {
 	err := s.take(said.Plan)
+	s.obey(said.Orders)
 	s.update(func(now time.Duration) { s.rules.HearPeer(now, number, said) })
 	return err
 }
 
-func (s *site) answerPeer(ctx context.Context, from pki.Name, q peerQuestion) (peerAnswer, error) {
-	var answer peerAnswer
+func (s *site) answerPeer(ctx context.Context, from pki.Name, q peerQuestion) (poll.Peer, error) {
+	var answer poll.Peer
 	if err := s.hearPeer(from.Number(), q.Peer); err != nil {
 		return answer, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	if q.SeenBoot != s.Boot {
-		q.SeenAudit = 0
-	}
 	deadline := clock.Now() + relay.PeerHold
 	err := s.await(ctx, func(now time.Duration) time.Duration {
-		answer.Peer = s.rules.Tell(now, from.Number())
-		answer.Audit, answer.Unsaved = s.audit.from(q.SeenAudit)
-		if answer.Boot != q.SeenBoot || answer.Seq != q.SeenSeq || len(answer.Audit) > 0 || answer.Unsaved != q.SeenUnsaved {
+		answer = s.rules.Tell(now, from.Number())
+		if answer.Boot != q.SeenBoot || answer.Seq != q.SeenSeq {
 			return now
 		}
 		return deadline

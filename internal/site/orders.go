@@ -23,7 +23,6 @@ const (
 	orderTimeout = 10 * time.Second
 	// auditTimeout is how much longer it waits for its audit entry to reach the agents' disks.
 	auditTimeout = time.Second
-	maxReason    = 2000
 )
 
 // authorize checks a request's token against the plan, and returns the token's name.
@@ -58,24 +57,28 @@ func (s *site) serveOrder(w http.ResponseWriter, r *http.Request) {
 	rpc.Handle(func(ctx context.Context, _ pki.Name, o api.Order) (api.Receipt, error) { return s.order(ctx, who, o) }).ServeHTTP(w, r)
 }
 
-// order carries out an operator's decision, and returns once two disks hold it.
+// order carries out an operator's decision. For a rollback it returns once two disks hold the stop order.
 func (s *site) order(ctx context.Context, who string, o api.Order) (api.Receipt, error) {
-	if strings.TrimSpace(o.Reason) == "" || len(o.Reason) > maxReason {
-		return api.Receipt{}, rpc.Errorf(http.StatusBadRequest, "give a reason of at most %d bytes, for the audit log", maxReason)
+	if strings.TrimSpace(o.Reason) == "" || len(o.Reason) > plan.MaxReason {
+		return api.Receipt{}, rpc.Errorf(http.StatusBadRequest, "give a reason of at most %d bytes, for the audit log", plan.MaxReason)
 	}
+	var receipt api.Receipt
 	s.mu.Lock()
-	locals, err := s.interpret(o)
+	decisions, err := s.interpret(o, &receipt)
 	s.mu.Unlock()
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	entry := api.Audit{Order: o, Time: time.Now().UTC(), By: who}
-	s.decide(entry, locals...)
+	for i, d := range decisions {
+		d.By, d.Reason = who, o.Reason
+		decisions[i] = s.decide(d)
+	}
+	receipt.Audit = auditEntry(decisions[0])
 
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	err = s.await(ctx, func(now time.Duration) time.Duration {
-		if slices.ContainsFunc(locals, func(l plan.Local) bool { return !s.rules.OnTwoDisks(l) }) {
+		if slices.ContainsFunc(decisions, func(d plan.Decision) bool { return !d.Permission() && !s.rules.Safe(d) }) {
 			return now + orderTimeout
 		}
 		return now
@@ -83,14 +86,15 @@ func (s *site) order(ctx context.Context, who string, o api.Order) (api.Receipt,
 	if err != nil {
 		return api.Receipt{}, rpc.Errorf(http.StatusServiceUnavailable, "the order is in force, but no second machine has saved it yet; send it again")
 	}
-	return api.Receipt{Audit: entry, AuditDisks: s.awaitAudit(ctx, o), Held: s.leftWithNothing(o)}, nil
+	receipt.AuditDisks = s.awaitAudit(ctx, decisions[0])
+	return receipt, nil
 }
 
-// awaitAudit gives the agents a moment to save an order's audit entry, and returns how many have.
-func (s *site) awaitAudit(ctx context.Context, o api.Order) (disks int) {
+// awaitAudit gives the agents a moment to save a decision's audit entry, and returns how many have.
+func (s *site) awaitAudit(ctx context.Context, d plan.Decision) (disks int) {
 	deadline := clock.Now() + auditTimeout
 	_ = s.await(ctx, func(now time.Duration) time.Duration { // the count is true however the wait ends
-		if disks = s.audit.disks(o); disks >= len(s.Config.Agents) {
+		if disks = s.rules.AuditDisks(d); disks >= len(s.Config.Agents) {
 			return now
 		}
 		return deadline
@@ -98,50 +102,33 @@ func (s *site) awaitAudit(ctx context.Context, o api.Order) (disks int) {
 	return disks
 }
 
-// leftWithNothing returns the lines on which a rollback has withdrawn the last good version.
-func (s *site) leftWithNothing(o api.Order) (lines []fleet.LineID) {
-	if o.Kind != plan.OperatorRollback {
-		return nil
-	}
-	withdrawn := s.status().Withdrawn
-	for _, line := range s.currentPlan().Lines {
-		had := slices.ContainsFunc(line.Good, func(r plan.Release) bool { return r.Version == o.Version })
-		if had && !slices.ContainsFunc(line.Good, func(r plan.Release) bool { return !slices.Contains(withdrawn, r.Version) }) {
-			lines = append(lines, line.ID)
-		}
-	}
-	return lines
-}
-
-// decide puts local decisions in force, and audits them unless they were in force already.
-func (s *site) decide(entry api.Audit, locals ...plan.Local) {
+// decide puts a decision in force, and returns it as the audit has it.
+func (s *site) decide(d plan.Decision) plan.Decision {
 	var fresh bool
-	s.update(func(time.Duration) {
-		fresh = len(s.rules.Memory().Locals.Missing(locals)) > 0
-		s.rules.Decide(locals...)
-		if fresh {
-			s.audit.add(entry)
-		}
-	})
+	d.Time = time.Now().UTC()
+	s.update(func(time.Duration) { d, fresh = s.rules.Decide(d) })
 	if fresh {
 		// The reason stays in the audit log: it may name parts, and logs are often collected outside the plant.
-		slog.Warn("local decision", "kind", entry.Kind, "version", entry.Version, "line", entry.Line, "node", entry.Node, "by", entry.By)
+		slog.Warn("local decision", "kind", d.Kind, "version", d.Version, "line", d.Line, "node", d.Node, "by", d.By)
 	}
+	return d
 }
 
 func (s *site) decideByCounts(l plan.Local, evidence string) {
-	order := api.Order{Kind: l.Kind, Version: l.Version, Line: l.Line, Reason: evidence}
-	s.decide(api.Audit{Order: order, Time: time.Now().UTC(), By: s.Identity.Name.ID, Rollout: l.Rollout, Wave: l.Wave}, l)
+	versions := []plan.Version{l.Version}
+	if p := s.currentPlan(); p != nil && l.Withdraws() {
+		versions = append(versions, p.Twins(l.Version)...)
+	}
+	for _, l.Version = range versions {
+		s.decide(plan.Decision{Local: l, By: s.Identity.Name.ID, Reason: evidence})
+	}
 }
 
-// interpret turns an order into decisions. It needs s.mu.
-func (s *site) interpret(o api.Order) ([]plan.Local, error) {
+// interpret turns an order into decisions, and says in the receipt what else they do. It needs s.mu.
+func (s *site) interpret(o api.Order, receipt *api.Receipt) ([]plan.Decision, error) {
 	switch o.Kind {
 	case plan.OperatorRollback:
-		if _, listed := s.plan.Models[o.Version]; !listed && !slices.Contains(s.rules.Memory().Withdrawn, o.Version) {
-			return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no version %.80q", s.plan.Plant, o.Version)
-		}
-		return []plan.Local{{Kind: o.Kind, Version: o.Version}}, nil
+		return s.rollBack(o, receipt)
 	case plan.AllowStop:
 		return s.allowStop(o.Line)
 	case plan.StartNode:
@@ -151,49 +138,97 @@ func (s *site) interpret(o api.Order) ([]plan.Local, error) {
 	}
 }
 
-// allowStop covers only the versions that the line is refused to leave now, so that it does not outlast its cause.
-func (s *site) allowStop(line fleet.LineID) ([]plan.Local, error) {
-	if s.plan.Line(line) == nil {
-		return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", s.plan.Plant, line)
+// rollBack withdraws the version, and those with the same files, since falling back to one of them would change nothing.
+func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, error) {
+	memory := s.rules.Memory()
+	if _, listed := s.plan.Models[o.Version]; !listed && !slices.Contains(memory.Withdrawn, o.Version) {
+		return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no version %.80q", s.plan.Plant, o.Version)
 	}
-	var locals []plan.Local
-	for _, l := range s.rules.Memory().Locals {
-		if l.Kind == plan.AllowStop && l.Line == line {
-			locals = append(locals, l)
+	receipt.Twins = s.plan.Twins(o.Version)
+	versions := append([]plan.Version{o.Version}, receipt.Twins...)
+	var affected int
+	for _, line := range s.plan.Lines {
+		isGood := slices.ContainsFunc(line.Good, func(r plan.Release) bool { return r.Version == o.Version })
+		if !isGood && (line.Candidate == nil || line.Candidate.Version != o.Version) {
+			continue
+		}
+		affected++
+		if isGood && len(memory.Line(line.ID, versions...).Good()) == 0 {
+			receipt.Held = append(receipt.Held, line.ID)
 		}
 	}
-	var declined plan.Version
-	earlier := len(locals)
-	for id, heard := range s.rules.Nodes() {
-		switch r := heard.Report; {
-		case id.Line() != line || r.State != health.Refused || r.Serving == "":
-		case r.Cause == health.LineTooSmall:
-			// Leave to stop would do nothing now, and would stop the line unannounced at some later promotion or rollback.
-			declined = r.About
-		default:
-			locals = append(locals, plan.Local{Kind: plan.AllowStop, Line: line, Version: r.Serving})
-		}
-	}
-	if declined != "" && len(locals) == earlier {
+	if affected > 0 && len(receipt.Held) == affected && !o.WithoutFallback && !memory.WithdrawnHere(o.Version) {
 		return nil, rpc.Errorf(http.StatusConflict,
-			"%s is too small to try %s, and stopping would not change that: add a node, or give this order once %[2]s is promoted", line, declined)
+			"nothing was rolled back: no line of %s has another good version. To go back to %s, roll back the version that replaced it; "+
+				"to withdraw %[2]s all the same, give --without-fallback", s.plan.Plant, o.Version)
 	}
-	if len(locals) == 0 {
-		return nil, rpc.Errorf(http.StatusConflict, "no node of %s has refused a swap, so the line need not stop", line)
+	var decisions []plan.Decision
+	for _, v := range versions {
+		decisions = append(decisions, plan.Decision{Local: plan.Local{Kind: o.Kind, Version: v}})
 	}
-	return locals, nil
+	return decisions, nil
+}
+
+// allowStop covers only the departures that the line's nodes wait for now, so that it does not outlast its cause.
+func (s *site) allowStop(id fleet.LineID) ([]plan.Decision, error) {
+	line := s.plan.Line(id)
+	if line == nil {
+		return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", s.plan.Plant, id)
+	}
+	d := plan.Decision{Local: plan.Local{Kind: plan.AllowStop, Line: id}}
+	var declined plan.Version
+	nodes := s.rules.Nodes()
+	for _, listed := range line.Nodes {
+		heard := nodes[listed.ID]
+		r := heard.Report
+		switch {
+		case r.Serving == "":
+			continue
+		case r.Cause == health.LineTooSmall:
+			declined = r.About
+		case r.State == health.Refused:
+			d.Version, d.Boot = r.Serving, heard.Awaits
+		}
+		if heard.Awaits != 0 {
+			d.Permits = append(d.Permits, heard.Awaits)
+		}
+	}
+	if d.Version != "" {
+		return []plan.Decision{d}, nil
+	}
+	if earlier, ok := s.justGiven(func(e plan.Decision) bool { return e.Kind == plan.AllowStop && e.Line == id }); ok && declined == "" {
+		return []plan.Decision{earlier}, nil
+	}
+	if declined != "" {
+		return nil, rpc.Errorf(http.StatusConflict,
+			"%s is too small to try %s, and stopping would not change that: add a node, or give this order once %[2]s is promoted", id, declined)
+	}
+	return nil, rpc.Errorf(http.StatusConflict, "no node of %s has refused a swap, so the line need not stop", id)
 }
 
 // startNode covers only the node's present boot.
-func (s *site) startNode(id fleet.NodeID) ([]plan.Local, error) {
+func (s *site) startNode(id fleet.NodeID) ([]plan.Decision, error) {
 	memory := s.rules.Memory()
 	if _, listed := memory.Line(id.Line()).Node(id); !listed {
 		return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no node %.80q", s.plan.Plant, id)
 	}
 	report := s.rules.Nodes()[id].Report
-	start := plan.Local{Kind: plan.StartNode, Boot: report.Boot}
-	if report.Cause != health.CatchingUp && !slices.Contains(memory.Locals, start) {
+	start := plan.Local{Kind: plan.StartNode, Line: id.Line(), Boot: report.Boot}
+	if earlier, ok := s.justGiven(func(e plan.Decision) bool { return e.Local == start }); ok {
+		return []plan.Decision{earlier}, nil
+	}
+	if report.Cause != health.CatchingUp {
 		return nil, rpc.Errorf(http.StatusConflict, "%s is not waiting at %s to be started", id, s.Identity.Name)
 	}
-	return []plan.Local{start}, nil
+	return []plan.Decision{{Local: start, Node: id, Permits: []uint64{report.Boot}}}, nil
+}
+
+// justGiven finds a permission given under the plan in force, so that sending an order again gets the same receipt.
+func (s *site) justGiven(match func(plan.Decision) bool) (plan.Decision, bool) {
+	for _, d := range slices.Backward(s.rules.Audit()) {
+		if d.Epoch == s.plan.Epoch && match(d) {
+			return d, true
+		}
+	}
+	return plan.Decision{}, false
 }

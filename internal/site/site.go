@@ -35,7 +35,6 @@ type site struct {
 	link, bulkLink *http.Client
 	booted         time.Duration
 	ledger         *ledger.Ledger
-	audit          *auditLog
 	cache          cache.Cache
 
 	// mu is never held across I/O.
@@ -68,7 +67,6 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	defer workers.Wait()
 	workers.Go(func() { s.cache.Run(ctx) })
 	workers.Go(func() { s.save.Follow(ctx, s.remember) })
-	workers.Go(func() { s.audit.keep(ctx) })
 	workers.Go(func() { s.exchange(ctx) })
 	for _, replica := range cfg.Replicas {
 		workers.Go(func() { s.pollPlans(ctx, replica) })
@@ -93,8 +91,10 @@ func newSite(m *host.Machine) (*site, error) {
 		bulkLink: rpc.NewBulkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 	}
 	var err error
-	if s.audit, err = openAuditLog(filepath.Join(cfg.Data, "audit")); err != nil {
-		return nil, err
+	if len(memory.Audit) == 0 {
+		if memory.Audit, err = loadEarlierAudit(filepath.Join(cfg.Data, "audit")); err != nil {
+			return nil, err
+		}
 	}
 	s.ledger, err = ledger.Open(ledger.Options{
 		Dir: filepath.Join(cfg.Data, "ledger"), Self: name, Agents: cfg.Agents, Client: m.LAN,
@@ -131,6 +131,9 @@ func (s *site) update(event func(now time.Duration)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	event(clock.Now())
+	if err := s.rules.Sign(s.Identity.SignOrder); err != nil {
+		slog.Error("cannot sign a stop order", "error", err)
+	}
 	s.cache.Want(s.rules.TakeStock(s.Store.Has))
 	s.save.Set(s.rules.Unsaved().Seq)
 	news, urgent := s.rules.News()
@@ -148,16 +151,15 @@ func (s *site) tick() { s.update(func(time.Duration) {}) }
 // await calls check, under the lock, whenever there is news or the time that it last returned has come.
 // It ends when that time is not in the future.
 func (s *site) await(ctx context.Context, check func(now time.Duration) (due time.Duration)) error {
-	look := func() (wait time.Duration, current, audited context.Context) {
+	look := func() (wait time.Duration, current context.Context) {
 		s.mu.Lock()
 		defer s.mu.Unlock() // the server survives a handler's panic, so the lock must too
 		_, current = s.news.Get()
-		_, audited = s.audit.changes.Get()
 		now := clock.Now()
-		return check(now) - now, current, audited
+		return check(now) - now, current
 	}
 	for {
-		wait, current, audited := look()
+		wait, current := look()
 		if wait <= 0 {
 			return nil
 		}
@@ -165,7 +167,6 @@ func (s *site) await(ctx context.Context, check func(now time.Duration) (due tim
 		select {
 		case <-timer.C:
 		case <-current.Done():
-		case <-audited.Done():
 		case <-ctx.Done():
 		}
 		timer.Stop()

@@ -24,18 +24,15 @@ func (s *site) serveStatus(w http.ResponseWriter, r *http.Request) {
 
 // status needs a plan, as does any token.
 func (s *site) status() api.SiteStatus {
-	audit, _ := s.audit.from(0)
-	slices.SortStableFunc(audit, func(a, b api.Audit) int { return a.Time.Compare(b.Time) })
-
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, memory := clock.Now(), s.rules.Memory()
 	silence, connected := s.rules.Link(now)
 	view := api.SiteStatus{
 		Plant: s.plan.Plant, Agent: s.Identity.Name.ID, Epoch: s.plan.Epoch, Connected: connected, HQAge: silence.Seconds(),
-		Fetch: s.rules.Fetch(), Withdrawn: slices.Clone(memory.Withdrawn), Locals: memory.Locals, Audit: audit,
+		Fetch: s.rules.Fetch(), Withdrawn: slices.Clone(memory.Withdrawn), Locals: memory.Standing(), Audit: s.audit(),
 	}
-	for _, l := range memory.Locals {
+	for _, l := range view.Locals {
 		if l.Withdraws() && !slices.Contains(view.Withdrawn, l.Version) {
 			view.Withdrawn = append(view.Withdrawn, l.Version)
 		}

@@ -28,6 +28,28 @@ func (s *State) Forgotten(plant fleet.PlantID, reported plan.Locals) plan.Locals
 	})
 }
 
+// keptLocals is how many of a plant's decisions HQ keeps besides those that stand. It is more than a plant repeats.
+const keptLocals = 64
+
+// stands reports whether a plant's decision still keeps a version out of service there.
+func (s *State) stands(l plan.Local) bool {
+	r := s.Rollouts[l.Version]
+	tripped := l.Kind == plan.Tripwire && r != nil && r.Phase.Active() && r.Since == l.Rollout && r.Wave() == l.Wave
+	return !s.IsWithdrawn(l.Version) && (l.Withdraws() || tripped)
+}
+
+// standing returns the plant's decisions that its plan repeats, so that a plant which has lost every disk gets them
+// back with its first plan.
+func (s *State) standing(plant fleet.PlantID) plan.Locals {
+	var standing plan.Locals
+	for _, l := range s.Locals[plant] {
+		if s.stands(l) {
+			standing = append(standing, l)
+		}
+	}
+	return standing
+}
+
 // describe words a local decision for the history. It returns "" for one that is malformed or of an unknown kind.
 func describe(plant fleet.PlantID, l plan.Local) string {
 	where := cmp.Or(string(l.Line), string(plant))
@@ -49,7 +71,9 @@ func describe(plant fleet.PlantID, l plan.Local) string {
 	case plan.AllowStop:
 		return fmt.Sprintf("the operator of %s allowed %s to stop in order to leave %s", plant, where, l.Version)
 	case plan.StartNode:
-		return fmt.Sprintf("the operator of %s started a node on %s without word from all of its site agents", plant, where)
+		return fmt.Sprintf("the operator of %s started a node on %s without word from the plant's other machines", plant, where)
+	case plan.WentBack:
+		return fmt.Sprintf("a node on %s started from an old disk, and stamped a lower epoch than it had before", where)
 	}
 	return ""
 }
@@ -81,7 +105,14 @@ func (c Heard) decide(d *draft) error {
 		d.pause(*r, "held because "+words)
 		d.detail("its rollout is paused: roll it back everywhere, or excuse %s and resume", c.Plant)
 	}
-	d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{c.Plant: append(slices.Clip(d.Locals[c.Plant]), l)}})
+	if d.stands(l) {
+		d.raise()
+	}
+	kept := slices.Clone(d.Locals[c.Plant])
+	if i := slices.IndexFunc(kept, func(old plan.Local) bool { return !d.stands(old) }); len(kept)-len(d.standing(c.Plant)) >= keptLocals {
+		kept = slices.Delete(kept, i, i+1)
+	}
+	d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{c.Plant: append(kept, l)}})
 	return nil
 }
 

@@ -22,6 +22,7 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		Lines:     make([]plan.Line, len(plant.Lines)),
 		Models:    map[plan.Version]plan.Model{},
 		Withdrawn: s.withdrawals(),
+		Locals:    s.standing(id),
 		Tokens:    s.plantTokens(id),
 		Revoked:   s.revokedIn(id),
 		Key:       s.PlanKey,

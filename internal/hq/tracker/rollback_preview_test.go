@@ -30,14 +30,14 @@ func TestRollbackPreviewSortsLinesByWhatBecomesOfThem(t *testing.T) {
 
 	p := api.RollbackPreview{Version: "v3"}
 	touched := []bool{
-		preview.AddPlant(&p, plant("a", plan.Locals{{Kind: plan.AllowStop, Line: "a/allowed", Version: "v3"}},
-			line("a/plain", false, "v3", "v2"), line("a/lone", true, "v3", "v2"), line("a/allowed", true, "v3", "v2"),
+		preview.AddPlant(&p, plant("a", nil,
+			line("a/plain", false, "v3", "v2"), line("a/lone", true, "v3", "v2"),
 			line("a/held", false, "v3"), line("a/later", false, "v4", "v3"), shadow), serves),
 		preview.AddPlant(&p, plant("b", plan.Locals{{Kind: plan.OperatorRollback, Version: "v2"}}, line("b/l", false, "v3", "v2", "v1")), serves),
 		preview.AddPlant(&p, plant("c", nil, line("c/l", false, "v2")), serves),
 	}
 	got := fmt.Sprint(touched, p.Serving, p.Fallbacks, p.Held, p.Refused)
-	want := "[true true false] 5 [{v1 2 [a/shadow b]} {v2 2 [a/plain a/allowed]}] [a/held] " +
+	want := "[true true false] 4 [{v1 2 [a/shadow b]} {v2 1 [a/plain]}] [a/held] " +
 		"[{a/lone a/lone/n1 cannot swap without taking its line below min_serving_per_line}]"
 	if got != want {
 		t.Errorf("got  %s\nwant %s", got, want)

@@ -64,6 +64,7 @@ func (a *agent) everySecond() {
 }
 
 func (a *agent) update() {
+	_ = a.rules.Sign(func(d plan.Decision) (plan.Order, error) { return plan.NewOrder(d), nil }) // this signer never fails
 	fetch, keep := a.rules.TakeStock(a.disk.has)
 	a.download.want(&a.process, fetch, a.fetch)
 	if !slices.Equal(keep, a.keep) {
@@ -110,6 +111,12 @@ func (a *agent) open(signed *plan.Signed, accept func(time.Duration, *plan.Plan,
 
 func (a *agent) hearNode(p poll.Poll, reply func(poll.Answer)) {
 	a.take(p.Plan)
+	if p.Proof != nil {
+		a.rules.Obey(p.Proof.Orders...)
+		if proof := a.w.hq.open(p.Proof.Plan); proof != nil {
+			a.rules.Withdraw(proof.Withdrawn)
+		}
+	}
 	held := &heldPoll{Held: a.rules.Hear(a.clock(), p), reply: reply}
 	// A repeat of an old poll is answered too, but does not take the place of the open one.
 	if heard := a.rules.Nodes()[p.Report.ID]; heard.Report.Seq == p.Report.Seq {
@@ -142,6 +149,7 @@ func (a *agent) tellPeers() {
 		a.told = said.Seq
 		a.send(&other.process, func() {
 			other.take(said.Plan)
+			other.rules.Obey(said.Orders...)
 			other.rules.HearPeer(other.clock(), a.number, said)
 			other.update()
 		})

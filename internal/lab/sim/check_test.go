@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
 )
 
@@ -17,11 +18,19 @@ const window = 3 * time.Second
 
 // witness is what an all-seeing observer knows of one node, across its boots and disks.
 type witness struct {
-	// newest is the highest plan that the node has ever received, and withdrawn all that any of them withdrew.
+	// newest is the plan in force, and withdrawn all that the plans of this boot withdrew.
 	newest    *plan.Plan
 	withdrawn []plan.Version
+	// stamped is the epoch of its last verdict, which it first stamped at stampedAt.
 	stamped   plan.Epoch
-	loadedAt  map[plan.Version]time.Duration
+	stampedAt time.Duration
+	booting
+	// mayStop says that an operator has allowed it to stop, and that it has served one version since.
+	mayStop bool
+	// missed is the version that its agents knew to be withdrawn when it thawed, at thawedAt.
+	missed   plan.Version
+	thawedAt time.Duration
+	loadedAt map[plan.Version]time.Duration
 	// sent has what the node was really doing when it first made each report.
 	sent map[reportID]moment
 	// spoke is when the node made the newest report that has reached HQ, and showed the newest at which it ran each candidate.
@@ -45,12 +54,28 @@ type moment struct {
 	duty swap.Duty
 }
 
-func (o *witness) boot() { o.loadedAt = map[plan.Version]time.Duration{} }
+func (o *witness) boot(n *node) {
+	o.loadedAt, o.newest, o.withdrawn, o.mayStop = map[plan.Version]time.Duration{}, nil, nil, false
+	o.booting.begin(n)
+}
 
-func (o *witness) received(p *plan.Plan) {
-	if p != nil && (o.newest == nil || p.Epoch > o.newest.Epoch) {
-		o.newest = p
-		o.withdrawn = append(o.withdrawn, p.Withdrawn...)
+func (o *witness) received(n *node, p *plan.Plan) {
+	if p == o.newest {
+		return
+	}
+	if o.newest != nil && p.Epoch < o.newest.Epoch {
+		n.w.fail("%s moved from epoch %d to %d", n.ID, o.newest.Epoch, p.Epoch)
+	}
+	o.newest = p
+	o.withdrawn = append(o.withdrawn, p.Withdrawn...)
+}
+
+func (o *witness) thaw(n *node) {
+	o.missed, o.thawedAt = n.orders.Duty.Version, n.w.now
+	for _, a := range n.plant.agents {
+		if p := a.rules.Memory().Plan; !a.up || p == nil || !slices.Contains(p.Withdrawn, o.missed) {
+			o.missed = ""
+		}
 	}
 }
 
@@ -85,6 +110,7 @@ func good(line *plan.Line, v plan.Version) (plan.Release, bool) {
 
 // check runs after each of the node's steps.
 func (n *node) check(before swap.Orders) {
+	n.witness.received(n, n.rules.Plan())
 	d, was := n.orders.Duty, before.Duty.Version
 	if d.Version != was {
 		n.w.trace("%s: serves %q at epoch %d, with %v loaded", n.ID, d.Version, d.Epoch, n.orders.Loaded)
@@ -104,6 +130,8 @@ func (n *node) check(before swap.Orders) {
 	} else if was != "" && d.Version == "" {
 		n.checkLeave(was)
 	}
+	n.witness.mayStop = n.witness.mayStop && d.Version == was
+	n.checkBoot()
 	if d.Version == "" {
 		return
 	}
@@ -116,10 +144,10 @@ func (n *node) check(before swap.Orders) {
 // checkVerdict checks what the node would stamp on a part, from now until its orders expire.
 func (n *node) checkVerdict(d swap.Duty) {
 	w, o := n.w, &n.witness
-	if d.Epoch < o.stamped {
-		w.fail("%s stamps epoch %d after %d", n.ID, d.Epoch, o.stamped)
+	n.checkStamp(d)
+	if d.Version == o.missed && !d.Reinspect && !n.orders.Thawing && w.now < o.thawedAt+400*time.Millisecond {
+		w.fail("%s has just thawed, and stamps %s without asking its agents, who know that it is withdrawn", n.ID, d.Version)
 	}
-	o.stamped = d.Epoch
 	if d.Epoch > n.disk.memory.Epoch() {
 		w.fail("%s stamps epoch %d, which is not on its disk", n.ID, d.Epoch)
 	}
@@ -172,7 +200,7 @@ func (n *node) checkStart(v plan.Version, before swap.Orders) {
 	}
 	// A node on which some version has failed may have had to pass over it.
 	hasOlder := !n.witness.unlucky && slices.ContainsFunc(line.Good, func(r plan.Release) bool {
-		return r.Since <= last.Since && !n.orders.Save.Memory.Locals.Withdrawn(r.Version) && slices.Contains(n.witness.held, r.Version) &&
+		return r.Since <= last.Since && !stopped(n.orders.Save.Memory.Memory, r.Version) && slices.Contains(n.witness.held, r.Version) &&
 			n.disk.has(n.witness.newest.Models[r.Version].Digest)
 	})
 	if isGood && (to.Since <= last.Since || !hasOlder) {
@@ -210,7 +238,7 @@ func (n *node) checkLoad(load swap.Load) {
 // checkLeave checks a node that has gone out of service by its own decision.
 func (n *node) checkLeave(was plan.Version) {
 	w := n.w
-	if slices.Contains(n.orders.Save.Memory.Locals, plan.Local{Kind: plan.AllowStop, Line: n.ID.Line(), Version: was}) {
+	if n.witness.mayStop {
 		n.witness.failedAt = w.now
 		return
 	}
@@ -266,7 +294,8 @@ func (w *world) unconverged() string {
 		line := s.Plan(n.plant.id).Line(n.ID.Line())
 		d, fallbacks := n.orders.Duty, s.Fallbacks(line.ID)
 		for _, l := range n.plant.acknowledged {
-			if !slices.Contains(n.disk.memory.Locals, l) {
+			// A node that is held on a notice has neither the order nor the plan that settled it.
+			if !keeps(n.disk.memory.Memory, l) && !keeps(fence.Memory{Plan: s.Plan(n.plant.id)}, l) {
 				return string(n.ID) + " lacks an acknowledged local decision on " + string(l.Version)
 			}
 		}

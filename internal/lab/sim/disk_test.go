@@ -10,10 +10,12 @@ import (
 
 // disk is a machine's data folder, with the states that it has been in.
 type disk[M any] struct {
-	memory  M
-	past    []M
-	models  map[plan.Digest]bool
+	memory M
+	past   []M
+	models map[plan.Digest]bool
+	// rewinds counts the times that it was replaced, the last of them at rewound.
 	rewinds int
+	rewound time.Duration
 }
 
 func (d *disk[M]) write(memory M) {
@@ -25,13 +27,20 @@ func (d *disk[M]) has(digest plan.Digest) bool { return d.models[digest] }
 
 // rewind puts an old or an empty disk in the machine.
 func (d *disk[M]) rewind(w *world) {
-	d.rewinds++
-	if len(d.past) > 0 && w.chance(0.7) {
-		d.memory = pick(w, d.past[max(0, len(d.past)-6):])
+	if len(d.past) == 0 || w.chance(0.3) {
+		d.empty(w)
 		return
 	}
-	var empty M
-	d.memory = empty
+	d.rewinds++
+	d.rewound = w.now
+	d.memory = pick(w, d.past[max(0, len(d.past)-6):])
+}
+
+func (d *disk[M]) empty(w *world) {
+	d.rewinds++
+	d.rewound = w.now
+	var nothing M
+	d.memory = nothing
 	clear(d.models)
 }
 

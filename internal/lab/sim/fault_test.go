@@ -19,7 +19,7 @@ func (w *world) fault() {
 		func() { w.cut(p, w.outage()) },
 		func() { w.cut(p, w.outage()) },
 		func() { w.split(p) },
-		func() { w.pause(&n.process) },
+		func() { w.freeze(n, w.outage()) },
 		func() { w.pause(&a.process) },
 		func() { w.pause(&w.hq.process) },
 		func() { w.restartNode(n, w.outage()) },
@@ -29,6 +29,8 @@ func (w *world) fault() {
 		func() { p.fuse = true },
 		func() { w.strand(p, n) },
 		func() { w.damage(n) },
+		func() { w.coldStart(p) },
+		func() { p.stampFuse = true },
 		n.crashModel,
 		w.changeLeader,
 	})()
@@ -92,6 +94,15 @@ func (w *world) pause(p *process) {
 	w.trace("%s: paused until %.3f", p.name, p.pausedUntil.Seconds())
 }
 
+func (w *world) freeze(n *node, d time.Duration) {
+	if !n.up || n.pausedUntil > w.now {
+		return
+	}
+	n.pausedUntil, n.frozen = w.now+d, d > time.Second
+	w.trace("%s: paused until %.3f", n.name, n.pausedUntil.Seconds())
+	n.after(0, n.step)
+}
+
 func (w *world) restartNode(n *node, down time.Duration) {
 	n.kill()
 	lost := w.chance(0.3) && n.plant.canLoseDisk()
@@ -103,14 +114,14 @@ func (w *world) restartNode(n *node, down time.Duration) {
 }
 
 func (n *node) revive() {
-	if !n.up {
+	if !n.up && n.w.now >= n.offUntil {
 		n.w.trace("%s: boots at epoch %d", n.ID, n.disk.memory.Epoch())
 		n.start()
 	}
 }
 
 func (a *agent) revive() {
-	if !a.up {
+	if !a.up && a.w.now >= a.offUntil {
 		a.w.trace("%s: boots at epoch %d", a.name, a.disk.memory.Epoch())
 		a.start()
 	}
@@ -131,18 +142,18 @@ func (w *world) restartAgent(a *agent) {
 
 // canLoseDisk reports whether each acknowledged local decision is on two disks, so that one may go.
 func (p *plant) canLoseDisk() bool {
-	return !slices.ContainsFunc(p.acknowledged, func(l plan.Local) bool { return p.disksWith(l) < 2 })
+	return !slices.ContainsFunc(p.acknowledged, func(d plan.Decision) bool { return p.disksWith(d) < 2 })
 }
 
-func (p *plant) disksWith(l plan.Local) int {
+func (p *plant) disksWith(d plan.Decision) int {
 	disks := 0
 	for _, a := range p.agents {
-		if slices.Contains(a.disk.memory.Locals, l) {
+		if keeps(a.disk.memory.Memory, d) {
 			disks++
 		}
 	}
 	for _, n := range p.nodes {
-		if slices.Contains(n.disk.memory.Locals, l) {
+		if keeps(n.disk.memory.Memory, d) {
 			disks++
 		}
 	}
@@ -201,6 +212,7 @@ func (w *world) amnesia(p *plant) {
 	p.spared = w.now + 10*time.Second
 	victim.kill()
 	victim.disk.rewind(w)
+	victim.witness.holderAnswers = true
 	victim.revive()
 	for _, a := range p.agents {
 		a.up = false
@@ -212,9 +224,7 @@ func (w *world) amnesia(p *plant) {
 func (p *plant) newestEpoch() plan.Epoch {
 	var newest plan.Epoch
 	for _, n := range p.nodes {
-		if n.witness.newest != nil {
-			newest = max(newest, n.witness.newest.Epoch)
-		}
+		newest = max(newest, n.witness.stamped)
 	}
 	return newest
 }
@@ -248,6 +258,9 @@ func (w *world) heal() {
 	for _, p := range w.plants {
 		p.cutUp, p.cutDown = false, false
 		p.join()
+		for _, process := range p.processes() {
+			process.offUntil = 0
+		}
 		for _, a := range p.agents {
 			a.revive()
 		}

@@ -24,13 +24,16 @@ type node struct {
 	saved    uint64
 	download download
 	witness  witness
+	// frozen is set from a pause that is long enough to notice, until the node runs again.
+	frozen bool
 }
 
 func (n *node) start() {
 	n.powerOn()
 	n.rules = swap.New(n.clock(), n.ID, n.w.Uint64()|1, len(n.plant.agents), n.disk.memory)
 	n.orders, n.open, n.wake, n.saving, n.saved, n.download = swap.Orders{}, make([]int, len(n.plant.agents)), 0, false, 0, download{}
-	n.witness.boot()
+	n.frozen = false
+	n.witness.boot(n)
 	n.step()
 }
 
@@ -42,7 +45,11 @@ func (n *node) kill() {
 }
 
 func (n *node) step() {
+	n.noticeThaw()
 	before := n.orders
+	if _, wentBack := n.rules.WentBack(time.Time{}); wentBack {
+		n.checkAlarm()
+	}
 	n.orders = n.rules.Step(n.clock(), n.disk.has)
 	n.check(before)
 	if wake := n.orders.Wake; wake != swap.Never && (wake < n.wake || n.wake <= n.clock()) {
@@ -59,6 +66,9 @@ func (n *node) step() {
 	}
 	if ask := n.orders.Ask; ask.Nonce != before.Ask.Nonce && ask.Nonce != 0 {
 		n.ask(ask)
+	}
+	if hail := n.orders.Hail; hail.Round != before.Hail.Round && hail.Round != 0 {
+		n.hail(hail)
 	}
 	n.save()
 	n.download.want(&n.process, n.orders.Fetch, n.fetch)
@@ -108,12 +118,11 @@ func (n *node) pollAgain(agent, number int) {
 
 // answered hands even the answers to dropped polls to the rules, which is harsher than a real connection.
 func (n *node) answered(q swap.Question, number int, answer poll.Answer) {
-	if n.clock() >= n.orders.Wake {
+	if n.frozen || n.clock() >= n.orders.Wake {
 		n.step()
 	}
 	opened := n.w.hq.open(answer.Plan)
 	if n.rules.Answered(n.clock(), q, answer, opened) {
-		n.witness.received(opened)
 		n.step()
 		if opened != nil && n.plant.fuse {
 			n.w.blowFuse(n.plant)
@@ -175,6 +184,32 @@ func (n *node) ask(ask swap.Ask) {
 		})
 	}
 	n.after(swap.AskTimeout, finish)
+}
+
+func (n *node) hail(hail swap.Hail) {
+	said := n.rules.Fellow()
+	for _, addr := range hail.Addrs {
+		fellow := n.plant.node(addr)
+		// The answer goes to whichever boot is running, so that only the nonce tells an old one from a new.
+		n.send(&fellow.process, func() {
+			fellow.noticeThaw()
+			answer := fellow.rules.Hailed(fellow.clock(), said, n.w.hq.open(said.Plan))
+			fellow.step()
+			fellow.send(&n.process, func() {
+				n.noticeThaw()
+				n.rules.HailAnswered(n.clock(), answer, n.w.hq.open(answer.Plan))
+				n.step()
+			})
+		})
+	}
+}
+
+func (n *node) noticeThaw() {
+	if n.frozen {
+		n.frozen = false
+		n.rules.Thawed(n.clock())
+		n.witness.thaw(n)
+	}
 }
 
 func (n *node) fetch() bool {

@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 )
@@ -71,55 +69,4 @@ func (w *world) rollBack() {
 		c.To = pick(w, append(versions, w.hq.publish()))
 	}
 	w.hq.command(c)
-}
-
-// decideLocally is a decision within a plant, by its operator or its counts.
-func (w *world) decideLocally() {
-	n := pick(w, w.nodes())
-	a, d := pick(w, n.plant.agents), n.orders.Duty
-	if !a.up || n.serving() == "" {
-		return
-	}
-	l := plan.Local{Kind: pick(w, []plan.LocalKind{plan.OperatorRollback, plan.CountsRollback}), Version: d.Version}
-	switch {
-	case a.rules.Nodes()[n.ID].Report.State == health.Refused:
-		l = plan.Local{Kind: plan.AllowStop, Line: n.ID.Line(), Version: d.Version}
-	case d.Rollout != 0 && w.chance(0.3):
-		l = plan.Local{Kind: plan.Tripwire, Version: d.Newer, Rollout: d.Rollout, Wave: d.Wave}
-	case d.Version == "v1":
-		return
-	}
-	a.after(0, func() {
-		w.trace("%s: decides %+v", a.name, l)
-		a.rules.Decide(l)
-		a.update()
-		w.awaitTwoDisks(a, l, 100)
-	})
-}
-
-func (w *world) awaitTwoDisks(a *agent, l plan.Local, tries int) {
-	if !a.rules.OnTwoDisks(l) {
-		if tries > 0 {
-			a.after(20*time.Millisecond, func() { w.awaitTwoDisks(a, l, tries-1) })
-		}
-		return
-	}
-	w.seen["local"]++
-	if disks := a.plant.disksWith(l); disks+a.plant.lostDisks() < 2 {
-		w.fail("%s acknowledged a local decision that is on %d disks", a.name, disks)
-	}
-	if a.plant.disksWith(l) > 0 {
-		a.plant.acknowledged = append(a.plant.acknowledged, l)
-	}
-}
-
-func (p *plant) lostDisks() int {
-	lost := 0
-	for _, a := range p.agents {
-		lost += a.disk.rewinds
-	}
-	for _, n := range p.nodes {
-		lost += n.disk.rewinds
-	}
-	return lost
 }

@@ -42,8 +42,10 @@ type plant struct {
 	spared time.Duration
 	// fuse cuts the power and the link at the moment when a node next receives a plan.
 	fuse bool
+	// stampFuse does so when a node next stamps a new epoch, and gives that node an old disk.
+	stampFuse bool
 	// acknowledged lists the local decisions that an agent has reported as safe.
-	acknowledged []plan.Local
+	acknowledged []plan.Decision
 }
 
 // process is what HQ, agents and nodes have in common.
@@ -56,6 +58,8 @@ type process struct {
 	// offset makes each boot's clock unlike any other.
 	offset      time.Duration
 	pausedUntil time.Duration
+	// offUntil keeps the machine from being switched on by the end of an earlier fault.
+	offUntil time.Duration
 	// side says which processes of the plant this one can reach.
 	side int
 }

@@ -1,13 +1,13 @@
 package swap
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
 )
 
@@ -21,7 +21,8 @@ type agent struct {
 	holds  []plan.Version
 	asked  time.Duration
 	// behind says that it answered with a lower epoch than the node had told it of.
-	behind bool
+	behind     bool
+	wantsProof bool
 }
 
 type notice struct {
@@ -52,42 +53,51 @@ func (n *Node) Poll(now time.Duration, agent int) Question {
 	p := poll.Poll{Statement: n.statement, Seen: a.view}
 	p.Report.Beacon = a.beacon
 	if a.behind {
-		p.Plan = n.memory.Signed
+		p.Plan = n.toSave().Signed
+	}
+	if a.wantsProof {
+		p.Proof = &poll.Proof{Orders: n.memory.Orders, Plan: cmp.Or(n.memory.Earlier, n.memory.Signed)}
 	}
 	return Question{Poll: p, Agent: agent, asked: now}
 }
 
-// Answered takes an agent's answer. opened is the answer's plan, verified, or nil.
+// Answered takes an agent's answer. Its orders must have been verified. opened is its plan, verified, or nil.
 // It reports false, and reads nothing, if the statement has changed since the question, or if a late answer would
 // retire the node: HQ may have taken that back meanwhile.
 func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *plan.Plan) bool {
 	if q.Poll.Report.Seq != n.statement.Report.Seq {
 		return false
 	}
-	if opened != nil && n.serving != "" && now-q.asked > poll.Window {
-		if _, listed := (&fence.Memory{Plan: opened}).Line(n.id.Line()).Node(n.id); !listed {
-			return false
-		}
+	if now-q.asked > poll.Window && n.retires(opened) {
+		return false
 	}
-	n.agents[q.Agent] = agent{view: a.View, beacon: a.Beacon, holds: a.Holds, asked: q.asked, behind: a.View.Epoch < q.Poll.Epoch}
+	n.now = now
+	n.agents[q.Agent] = agent{
+		view: a.View, beacon: a.Beacon, holds: a.Holds, asked: q.asked, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
+	}
+	n.thawed = 0
+	n.copied = max(n.copied, a.Copied)
 	maps.Copy(n.mates, a.Mates)
 	n.hearFeeders(a.Feeders)
-	if n.memory.Merge(a.Locals) {
-		n.changes++
-	}
-	if opened != nil && n.memory.Take(opened, a.Plan) {
-		n.changes++
-		n.took = now
-		n.forgetOldStrikes()
-	}
 	n.hearNotice(now, q.Agent, a.Notice)
+	n.receive(opened, a.Plan, a.Orders)
+	n.hearAddresses(a.Addresses)
+	n.hearPermit(a.Permit)
+	if a.Noted {
+		n.memory.Notes = nil
+		n.changes++
+	}
+	n.start.stampedBefore = max(n.start.stampedBefore, a.StampedBefore)
 	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()
 	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
 	if confirmed && q.asked >= n.confirm.asked {
 		n.confirm = confirmation{asked: q.asked, epoch: a.Confirmed, starts: a.Starts, loaded: q.Poll.Loaded}
 	}
-	if n.caughtUp == 0 && (confirmed && now-q.asked <= poll.Window || n.allAgentsVouch(now) || n.operatorVouches()) {
-		n.caughtUp = n.memory.Epoch()
+	if confirmed && now-q.asked <= poll.Window || n.allAgentsVouch(now) {
+		n.start.vouched = true
+	}
+	if a.View.Settled && a.View.Epoch != 0 {
+		n.start.answered(now)
 	}
 	return true
 }
@@ -105,7 +115,7 @@ func (n *Node) hearNotice(now time.Duration, from int, heard *poll.Notice) {
 	}
 }
 
-// allAgentsVouch reports whether no agent has a newer plan. Every plan reaches a node through some agent's disk, so
+// allAgentsVouch reports whether no agent has a newer plan. A node stamps a plan once it is on some agent's disk, so
 // only all of them together can say so.
 func (n *Node) allAgentsVouch(now time.Duration) bool {
 	return !slices.ContainsFunc(n.agents, func(a agent) bool {
@@ -113,18 +123,9 @@ func (n *Node) allAgentsVouch(now time.Duration) bool {
 	})
 }
 
-func (n *Node) operatorVouches() bool {
-	return slices.Contains(n.memory.Locals, plan.Local{Kind: plan.StartNode, Boot: n.boot})
-}
-
 // Settled reports whether the node has had its chance to hear of a newer plan than the one on its disk, which may list a
 // token that has since been revoked.
-func (n *Node) Settled(now time.Duration) bool { return n.caughtUp != 0 || now >= n.booted+poll.Window }
-
-// ready reports whether the node may give its first verdict. A full disk does not keep it from that.
-func (n *Node) ready() bool {
-	return n.caughtUp != 0 && (n.saved.Memory.Epoch() >= n.caughtUp || n.diskFailed)
-}
+func (n *Node) Settled(now time.Duration) bool { return n.ready() || now >= n.booted+poll.Window }
 
 // confirmed reports whether the node has heard from HQ lately enough to load a newer version or keep a candidate.
 func (n *Node) confirmed() bool {
@@ -140,7 +141,7 @@ func (n *Node) cleared(v plan.Version) bool {
 func (n *Node) needsConfirmation() bool {
 	_, candidate := n.candidate()
 	next, _ := n.next()
-	return n.caughtUp == 0 || candidate || next.Version != ""
+	return !n.ready() || candidate || next.Version != ""
 }
 
 func (n *Node) agentHolds(v plan.Version) bool {
@@ -155,6 +156,3 @@ func (n *Node) Sources() []int {
 	}
 	return order
 }
-
-// mayStop reports whether the plant's operator has allowed the line to stop so that this node can leave its version.
-func (n *Node) mayStop() bool { return n.fence().MayStop(n.serving) }

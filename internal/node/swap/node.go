@@ -5,6 +5,7 @@
 package swap
 
 import (
+	"maps"
 	"reflect"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 // Never is the Wake of a node that waits for nothing but events.
 const Never = time.Duration(1<<63 - 1)
 
-// syncPatience is how long polls wait for a new plan to reach the disk, which changes the statement again.
+// syncPatience is how long polls wait for a new plan or order to reach the disk, which changes the statement again.
 const syncPatience = 50 * time.Millisecond
 
 // Memory is what a node keeps on disk.
@@ -30,6 +31,10 @@ type Memory struct {
 	// Works lists the plan's versions that have loaded here, and not failed since.
 	Works   []plan.Version `json:"works,omitempty"`
 	Strikes []Strike       `json:"strikes,omitempty"`
+	// Addresses has those of the plant's other nodes.
+	Addresses map[fleet.NodeID]string `json:"addresses,omitempty"`
+	// Notes has the entries for the plant's audit that no agent has saved yet.
+	Notes []plan.Decision `json:"notes,omitempty"`
 }
 
 // Node is the state of one node during one boot.
@@ -43,15 +48,23 @@ type Node struct {
 	changes    uint64
 	saved      Save
 	diskFailed bool
-	// took is when the newest plan came.
-	took time.Duration
+	// took is when the newest plan or order came, and tookSeq the change that it made.
+	took    time.Duration
+	tookSeq uint64
+	waiting nextPlan
+	// stamped is the plan whose epoch the verdicts carry, and is nil until the node has started. copied is the highest
+	// epoch that other disks are known to have.
+	stamped   *plan.Plan
+	copied    plan.Epoch
+	start     start
+	departure departure
+	// thawed is when the node was last found to have been frozen, until an agent answers.
+	thawed time.Duration
 
-	agents []agent
-	// caughtUp is the epoch at which the booted node learned that its disk hides no newer plan, or zero.
-	caughtUp plan.Epoch
-	notice   *notice
-	confirm  confirmation
-	mates    map[fleet.NodeID]string
+	agents  []agent
+	notice  *notice
+	confirm confirmation
+	mates   map[fleet.NodeID]string
 	// lastWords has what each line mate said last.
 	lastWords map[fleet.NodeID]poll.Mate
 	turn      turn
@@ -77,6 +90,8 @@ type Node struct {
 // one omits is to be stopped.
 type Orders struct {
 	Duty Duty
+	// Thawing holds the duty back for a moment: the node has been frozen, and is asking its agents what it has missed.
+	Thawing bool
 	// Loaded lists the versions to keep in memory. Others must be gone before Load begins.
 	Loaded []plan.Version
 	Load   Load
@@ -86,6 +101,7 @@ type Orders struct {
 	Fetch plan.Item
 	Keep  []plan.Model
 	Ask   Ask
+	Hail  Hail
 	// Seq is the statement's. When it changes, open polls are to be dropped and made anew. While it is zero, none is to be made.
 	Seq uint64
 	// Wake is when Step must run again. Duty is void from then on.
@@ -105,6 +121,8 @@ func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Mem
 		agents: make([]agent, agents), mates: map[fleet.NodeID]string{}, failedAt: map[plan.Version]time.Duration{},
 		lastWords: map[fleet.NodeID]poll.Mate{}, loadTimes: map[plan.Version]time.Duration{},
 	}
+	n.start = start{empty: memory.Plan == nil, fellows: map[fleet.NodeID]fellow{}}
+	maps.Copy(n.mates, memory.Addresses)
 	n.recallStrikes()
 	return n
 }
@@ -115,22 +133,30 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	if n.notice != nil && !n.before(n.notice.heard+noticeLife) {
 		n.notice = nil
 	}
-	// The agent judged the plan against the holdings in the last statement, so the switch must use those too.
+	n.weighNextPlan()
+	n.tryToStart()
+	n.advanceStamp()
+	// The plan was weighed against the holdings of the last Step, so the switch must use those too.
 	n.choose()
+	n.advanceStamp()
+	if n.start.first == 0 && n.serving != "" {
+		n.start.first = n.epoch()
+	}
 	n.takeStock(held)
 	if !n.inRollback {
 		n.rollbackBegan = now
 	}
 	n.inRollback = n.rolledBack()
 	goal := n.goal(held)
+	n.noteDeparture(goal)
 	cause := n.pursue(goal, held)
-	orders := Orders{Duty: n.duty(), Loaded: n.loaded(), Load: n.loadOrder(), Ask: n.turn.ask}
+	orders := Orders{Duty: n.duty(), Thawing: n.thawing(), Loaded: n.loaded(), Load: n.loadOrder(), Ask: n.turn.ask, Hail: n.start.hail}
 	orders.Fetch, orders.Keep = n.downloads(goal, held)
 	n.state(goal, cause, orders)
-	if n.synced() || !n.before(n.took+syncPatience) {
+	if n.saved.Seq >= n.tookSeq || !n.before(n.took+syncPatience) {
 		orders.Seq = n.statement.Report.Seq
 	}
-	orders.Save, orders.Wake = Save{Seq: n.changes, Memory: n.memory}, n.wake
+	orders.Save, orders.Wake = Save{Seq: n.changes, Memory: n.toSave()}, n.wake
 	return orders
 }
 
@@ -144,7 +170,7 @@ func (n *Node) Saved(save Save, err error) {
 // Fetching reports the progress of the download.
 func (n *Node) Fetching(progress health.Fetch) { n.fetch = progress }
 
-// Plan returns the newest plan received, or nil.
+// Plan returns the plan in force, or nil.
 func (n *Node) Plan() *plan.Plan { return n.memory.Plan }
 
 // before reports whether the deadline is still ahead, and if so makes sure that a Step runs when it passes.
@@ -158,12 +184,6 @@ func (n *Node) before(deadline time.Duration) bool {
 
 func (n *Node) fence() fence.Fence { return n.memory.Line(n.id.Line()) }
 
-// synced reports whether the newest plan is on disk, as it must be before the node moves forward under it.
-func (n *Node) synced() bool { return n.saved.Memory.Epoch() == n.memory.Epoch() }
-
-// epoch is the epoch that the node stamps and reports. It never falls, because it is on disk or was vouched for at boot.
-func (n *Node) epoch() plan.Epoch { return max(n.saved.Memory.Epoch(), n.caughtUp) }
-
 func (n *Node) item(v plan.Version) plan.Item {
 	if v == "" {
 		return plan.Item{}
@@ -175,7 +195,7 @@ func (n *Node) item(v plan.Version) plan.Item {
 func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	old := n.statement
 	report := health.Node{
-		ID: n.id, Boot: n.boot, Seq: old.Report.Seq, Epoch: n.epoch(),
+		ID: n.id, Boot: n.boot, Seq: old.Report.Seq, Epoch: n.savedEpoch(),
 		Serving: n.serving, Second: orders.Duty.Second, Holds: n.holds, LoadMillis: n.loadTimes[n.serving].Milliseconds(),
 	}
 	if n.fetch.Version == orders.Fetch.Version {
@@ -183,9 +203,11 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	}
 	report.State, report.Cause, report.About = n.standing(g, cause, report.Fetch)
 	n.statement = poll.Statement{
-		Report: report, Epoch: n.memory.Epoch(), Served: n.memory.Served, Loaded: orders.Loaded,
+		Format: poll.Format, Report: report, Epoch: n.highest(), Stamped: n.epoch(), Uncopied: n.copied < report.Epoch,
+		Served: n.memory.Served, Loaded: orders.Loaded,
 		Works: n.memory.Works, Failed: n.failures(),
-		Withdrawn: n.memory.Withdrawn, Locals: n.memory.Locals, SavedLocals: len(n.saved.Memory.Locals),
+		Withdrawn: n.memory.Withdrawn, Orders: n.memory.Orders.IDs(), SavedOrders: n.saved.Memory.Orders.IDs(),
+		Awaits: n.awaits(), Notes: n.memory.Notes,
 		Confirm: n.needsConfirmation(),
 	}
 	old.Report.Fetch.Have = report.Fetch.Have
@@ -213,6 +235,8 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Refused, health.DiskFull, g.Version
 	case n.diskFailed:
 		return health.Pending, health.DiskFull, ""
+	case !n.synced() && n.onDisk() && g.why != backward:
+		return health.Pending, health.NoCopy, ""
 	case g.why == idle && declined != "":
 		return health.Refused, health.LineTooSmall, declined
 	case g.why == idle || g.why == spare:

@@ -93,7 +93,7 @@ func (s *script) hear(a poll.Answer, opened *plan.Plan) {
 func (s *script) confirm() { s.hear(s.confirmation(), s.plan) }
 
 func (s *script) confirmation() poll.Answer {
-	a := poll.Answer{View: poll.View{Epoch: s.plan.Epoch}, Plan: &plan.Signed{}, Confirmed: s.plan.Epoch}
+	a := poll.Answer{View: poll.View{Epoch: s.plan.Epoch}, Plan: &plan.Signed{}, Confirmed: s.plan.Epoch, Copied: s.plan.Epoch}
 	if c := s.plan.Lines[0].Candidate; c != nil {
 		a.Starts = []plan.Version{c.Version}
 	}

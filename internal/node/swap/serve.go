@@ -103,7 +103,7 @@ func (n *Node) choose() {
 	case !shadow && n.notice == nil && slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version):
 		n.serve(next, n.memory.Served.Version)
 	case n.fit():
-	case n.isLoaded(fallback.Version) && (n.notice == nil || !f.MayStamp(n.serving)):
+	case n.isLoaded(fallback.Version) && n.canStamp(fallback.Version) && (n.notice == nil || !f.MayStamp(n.serving)):
 		// A notice says that the newer plan allows none of the loaded versions, so the fallback is no improvement.
 		n.serve(fallback, "")
 	case !f.MayStamp(n.serving):

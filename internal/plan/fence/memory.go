@@ -6,14 +6,19 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Memory is what a node or agent must never forget. Each part of it only grows, and a copy is a snapshot.
+// Memory is what a node or agent must never forget. No part of it is changed in place, so a copy is a snapshot.
 type Memory struct {
 	// Plan is Signed, opened. Both are nil until the first plan arrives.
 	Plan   *plan.Plan   `json:"-"`
 	Signed *plan.Signed `json:"plan,omitempty"`
 	// Withdrawn lists the versions withdrawn by any plan so far, whatever the newest one omits.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
-	Locals    plan.Locals    `json:"locals,omitempty"`
+	// Earlier is the last plan that withdrew a version which the one in force omits, as after a restore of HQ.
+	Earlier *plan.Signed `json:"earlier,omitempty"`
+	// Orders has the stop orders that the plan has not settled.
+	Orders plan.Orders `json:"orders,omitempty"`
+	// Locals has the decisions that the first release stored, without signatures. They bind only this machine.
+	Locals plan.Locals `json:"locals,omitempty"`
 }
 
 // Epoch returns the epoch of the plan, or zero.
@@ -29,8 +34,15 @@ func (m *Memory) Take(p *plan.Plan, signed *plan.Signed) bool {
 	if p.Epoch <= m.Epoch() {
 		return false
 	}
+	omitted := func(v plan.Version) bool { return !slices.Contains(p.Withdrawn, v) }
+	if !slices.ContainsFunc(m.Withdrawn, omitted) {
+		m.Earlier = nil
+	} else if m.Plan != nil && slices.ContainsFunc(m.Plan.Withdrawn, omitted) {
+		m.Earlier = m.Signed
+	}
 	m.Plan, m.Signed = p, signed
 	m.Withdraw(p.Withdrawn)
+	m.dropSettled()
 	return true
 }
 
@@ -43,11 +55,4 @@ func (m *Memory) Withdraw(versions []plan.Version) bool {
 		}
 	}
 	return len(m.Withdrawn) > before
-}
-
-// Merge adds local decisions, and reports whether any was new.
-func (m *Memory) Merge(locals plan.Locals) bool {
-	missing := m.Locals.Missing(locals)
-	m.Locals = append(slices.Clip(m.Locals), missing...)
-	return len(missing) > 0
 }

@@ -6,24 +6,61 @@ import (
 	"kestrel/internal/plan"
 )
 
+// Obey adds verified stop orders, and reports whether any of them is new and not settled.
+func (m *Memory) Obey(orders ...plan.Order) bool {
+	before := len(m.Orders)
+	for _, o := range orders {
+		if !m.Orders.Has(o.ID) && !m.Settles(o.Decision) {
+			m.Orders = append(slices.Clip(m.Orders), o)
+		}
+	}
+	return len(m.Orders) > before
+}
+
+// Settles reports whether the plan in force settles the decision. Nothing else lets a machine drop an order.
+func (m *Memory) Settles(d plan.Decision) bool { return m.Plan != nil && m.Plan.Settles(d) }
+
+func (m *Memory) dropSettled() {
+	m.Orders = slices.DeleteFunc(slices.Clone(m.Orders), func(o plan.Order) bool { return m.Settles(o.Decision) })
+	m.Locals = slices.DeleteFunc(slices.Clone(m.Locals), func(l plan.Local) bool {
+		return l.Permission() || m.Settles(plan.Decision{Local: l})
+	})
+}
+
+// Standing returns the effects of the decisions that bind the machine, each once.
+func (m *Memory) Standing() plan.Locals {
+	var all plan.Locals
+	m.stands(func(l plan.Local) bool {
+		if !slices.Contains(all, l) {
+			all = append(all, l)
+		}
+		return false
+	})
+	return all
+}
+
+// stands reports whether a decision that binds the machine matches.
+func (m *Memory) stands(match func(plan.Local) bool) bool {
+	return slices.ContainsFunc(m.Orders, func(o plan.Order) bool { return match(o.Local) }) ||
+		slices.ContainsFunc(m.Locals, match) ||
+		m.Plan != nil && slices.ContainsFunc(m.Plan.Locals, match)
+}
+
 // WithdrawnHere reports whether the plant has rolled the version back by itself.
-func (m *Memory) WithdrawnHere(v plan.Version) bool { return m.Locals.Withdrawn(v) }
+func (m *Memory) WithdrawnHere(v plan.Version) bool {
+	return m.stands(func(l plan.Local) bool { return l.Withdraws() && l.Version == v })
+}
 
 // Suspended reports whether the line should leave the version because a replica has suspended it. Suspensions are
 // weighed together: if they would leave the line no good version, none of them counts.
 func (f Fence) Suspended(v plan.Version) bool {
 	suspends := func(v plan.Version) bool {
-		return slices.ContainsFunc(f.memory.Locals, func(l plan.Local) bool { return l.Kind == plan.Suspension && l.Version == v })
+		return f.memory.stands(func(l plan.Local) bool { return l.Kind == plan.Suspension && l.Version == v })
 	}
 	escapes := func(r plan.Release) bool { return !suspends(r.Version) && !f.Withdrawn(r.Version) }
 	return suspends(v) && slices.ContainsFunc(f.line.Good, escapes)
 }
 
 func (f Fence) tripped(c plan.Candidate) bool {
-	return slices.ContainsFunc(f.memory.Locals, func(l plan.Local) bool { return l.Trips(f.line.ID, c.Since, c.Wave) })
-}
-
-// MayStop reports whether the plant's operator has allowed the line to stop in order to leave the version.
-func (f Fence) MayStop(v plan.Version) bool {
-	return slices.Contains(f.memory.Locals, plan.Local{Kind: plan.AllowStop, Line: f.line.ID, Version: v})
+	return f.memory.stands(func(l plan.Local) bool { return l.Trips(f.line.ID, c.Since, c.Wave) })
 }

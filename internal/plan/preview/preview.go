@@ -27,7 +27,8 @@ func AddPlant(p *api.RollbackPreview, memory fence.Memory, serves func(fleet.Nod
 			if !serves(n.ID) {
 				continue
 			}
-			if serving++; !line.CanSwap(n, plant.Settings) && !before.MayStop(p.Version) {
+			serving++
+			if !line.CanSwap(n, plant.Settings) {
 				stuck = append(stuck, n.ID)
 			}
 		}
@@ -36,7 +37,7 @@ func AddPlant(p *api.RollbackPreview, memory fence.Memory, serves func(fleet.Nod
 			continue
 		}
 		p.Serving += serving
-		to := newest(memory.Line(line.ID, p.Version).Good())
+		to := newest(memory.Line(line.ID, append(plant.Twins(p.Version), p.Version)...).Good())
 		if to != "" && len(stuck) > 0 {
 			p.Refused = append(p.Refused, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: fmt.Sprintf("%s %s", prose.Some(stuck), health.LineMinimum.Words())})
 			continue

@@ -24,7 +24,7 @@ func (m *Machine) findAddress(ctx context.Context) (changes bool) {
 	if bound := m.listener.Addr().(*net.TCPAddr); address == "" && !bound.IP.IsUnspecified() {
 		address = bound.String()
 	} else if address == "" {
-		if ip := facing(ctx, m.Config.Agents); ip != nil {
+		if ip := m.facing(ctx); ip != nil {
 			address = (&net.TCPAddr{IP: ip, Port: bound.Port}).String()
 		}
 		changes = true
@@ -49,10 +49,12 @@ func (m *Machine) followAddress(ctx context.Context) {
 
 // facing returns this machine's address on the way to the agents. Loopback is the last choice, since it only says that
 // an agent shares the machine.
-func facing(ctx context.Context, agents []string) (ip net.IP) {
-	for _, agent := range agents {
+func (m *Machine) facing(ctx context.Context) (ip net.IP) {
+	for _, agent := range m.Config.Agents {
 		// Connecting a UDP socket sends nothing, but makes the kernel choose a route.
-		conn, err := (&net.Dialer{Timeout: lookupLimit}).DialContext(ctx, "udp", agent)
+		bounded, cancel := context.WithTimeout(ctx, lookupLimit)
+		conn, err := m.names.dial(bounded, "udp", agent)
+		cancel()
 		if err != nil {
 			continue
 		}

@@ -29,7 +29,7 @@ import (
 )
 
 // memoryFormat is the version of the file that holds a machine's memory.
-const memoryFormat = 1
+const memoryFormat = 2
 
 // Machine is a started machine of a plant.
 type Machine struct {
@@ -40,6 +40,7 @@ type Machine struct {
 	Boot uint64
 	// LAN carries calls within the plant, each on a connection of its own. It has no pings, so each needs a time limit.
 	LAN         *http.Client
+	names       *names
 	listener    net.Listener
 	lock        io.Closer
 	memory      durable.Register
@@ -70,11 +71,16 @@ func (m *Machine) open(ctx context.Context) error {
 		return err
 	}
 	m.Identity, m.memory = id, durable.Register{Path: filepath.Join(cfg.Data, "memory"), Format: memoryFormat}
-	m.LAN = rpc.CallTrusted(id, rpc.NewBulkClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy()))
+	if m.names, err = loadNames(filepath.Join(cfg.Data, "names")); err != nil {
+		return err
+	}
+	lan := rpc.NewBulkClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy())
+	lan.Transport.(*http.Transport).DialContext = m.names.dial
+	m.LAN = rpc.CallTrusted(id, lan)
 	if m.Store, err = modelstore.Open(filepath.Join(cfg.Data, "models")); err != nil {
 		return err
 	}
-	if m.listener, err = net.Listen("tcp", cfg.Listen); err != nil {
+	if m.listener, err = m.Listen(ctx, cfg.Listen); err != nil {
 		return err
 	}
 	m.findAddress(ctx)
@@ -110,6 +116,19 @@ func (m *Machine) paceModels(*http.Request, plan.Digest) []modelstore.Limit {
 // OpenPlan verifies a plan for this machine's plant, and puts its revocations in force. It returns nil for no plan.
 func (m *Machine) OpenPlan(signed *plan.Signed) (*plan.Plan, error) {
 	return m.openWith(m.Identity.OpenPlan, signed)
+}
+
+// CheckOrders returns those of the stop orders that are properly signed.
+func (m *Machine) CheckOrders(orders plan.Orders) plan.Orders {
+	var verified plan.Orders
+	for _, o := range orders {
+		if err := m.Identity.CheckOrder(o); err != nil {
+			slog.Error("refused a stop order", "error", err)
+			continue
+		}
+		verified = append(verified, o)
+	}
+	return verified
 }
 
 func (m *Machine) openWith(open func(*plan.Signed, fleet.PlantID) (*plan.Plan, error), signed *plan.Signed) (*plan.Plan, error) {

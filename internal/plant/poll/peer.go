@@ -13,11 +13,15 @@ type Peer struct {
 	Epoch plan.Epoch `json:"epoch"`
 	// Plan is shown to an agent that is behind.
 	Plan *plan.Signed `json:"plan,omitempty"`
-	// Locals are in the order in which the agent learned them, and the first SavedLocals of them are on its disk.
-	Locals      plan.Locals    `json:"locals,omitempty"`
-	SavedLocals int            `json:"saved_locals,omitempty"`
-	Holds       []plan.Version `json:"holds,omitempty"`
-	Fetch       health.Fetch   `json:"fetch,omitzero"`
+	// Orders has the agent's stop orders, and SavedOrders names those on its disk.
+	Orders      plan.Orders    `json:"orders,omitempty"`
+	SavedOrders []plan.OrderID `json:"saved_orders,omitempty"`
+	// AuditSum sums up the agent's audit, and SavedAuditSum the one on its disk. Audit is shown if the other's sum differs.
+	AuditSum      uint64          `json:"audit_sum,omitempty"`
+	SavedAuditSum uint64          `json:"saved_audit_sum,omitempty"`
+	Audit         []plan.Decision `json:"decisions,omitempty"`
+	Holds         []plan.Version  `json:"holds,omitempty"`
+	Fetch         health.Fetch    `json:"fetch,omitzero"`
 	// Connected says that HQ answers this agent, and Pulling that its download crosses the plant's link.
 	Connected bool `json:"connected,omitempty"`
 	Pulling   bool `json:"pulling,omitempty"`

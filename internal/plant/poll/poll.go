@@ -49,8 +49,7 @@ type Statement struct {
 	// Notes are events on this node that belong in the plant's audit, until an agent has saved them.
 	Notes []plan.Decision `json:"notes,omitempty"`
 	// Locals is what a node of the first release has in the place of orders. No agent acts on it.
-	Locals      plan.Locals `json:"locals,omitempty"`
-	SavedLocals int         `json:"saved_locals,omitempty"`
+	Locals plan.Locals `json:"locals,omitempty"`
 	// Confirm asks for a confirmation.
 	Confirm bool `json:"confirm,omitempty"`
 }

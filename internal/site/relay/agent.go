@@ -18,7 +18,7 @@ import (
 const (
 	// settleTime is how long a booted agent waits to be shown a newer plan before it vouches for its own.
 	settleTime = 3 * time.Second
-	// syncPatience is how long a plan waits for the agent's disk. A rollback must get through even if that has failed.
+	// syncPatience is how long nodes wait for a plan to reach the agent's disk before they stamp it, in case that has failed.
 	syncPatience = 2 * time.Second
 	// knownVersions is how many versions' names an agent remembers.
 	knownVersions = 64
@@ -29,6 +29,11 @@ type Memory struct {
 	fence.Memory
 	// Known lists the versions that recent plans have named. No other name may leave the plant.
 	Known []plan.Version `json:"known,omitempty"`
+	// Audit has the plant's latest decisions, settled or not, oldest first.
+	Audit    []plan.Decision `json:"audit,omitempty"`
+	auditSum uint64
+	// Stamps says what each node has stamped, so that one on an old disk can learn that it has gone back.
+	Stamps map[fleet.NodeID]Stamps `json:"stamps,omitempty"`
 }
 
 // Save is a numbered snapshot of the agent's memory.
@@ -51,8 +56,14 @@ type Agent struct {
 
 	nodes map[fleet.NodeID]*node
 	peers map[int]*peer
-	link  link
-	offer offer
+	// unsigned has the decisions that wait for Sign, and settled the orders that the agent has lately dropped.
+	unsigned []plan.Decision
+	settled  []plan.OrderID
+	// orderChanges and addressChanges count the changes to the orders and to the nodes' addresses.
+	orderChanges, addressChanges uint64
+	copies                       copies
+	link                         link
+	offer                        offer
 	// latest is the highest plan that was ever set aside.
 	latest *plan.Plan
 	stock  stock
@@ -65,6 +76,7 @@ type Agent struct {
 // New returns an agent that has just booted. number is its own, counting from 1, out of agents. boot is random and not
 // zero, and memory is what its disk held, which may be old or empty.
 func New(now time.Duration, number, agents int, boot uint64, memory Memory) *Agent {
+	memory.auditSum = sumOf(memory.Audit)
 	a := &Agent{
 		number: number, boot: boot, booted: now, memory: memory, saved: Save{Memory: memory},
 		nodes: map[fleet.NodeID]*node{}, peers: map[int]*peer{},
@@ -74,6 +86,7 @@ func New(now time.Duration, number, agents int, boot uint64, memory Memory) *Age
 			a.peers[other] = &peer{heard: now}
 		}
 	}
+	a.signEarlierDecisions()
 	return a
 }
 
@@ -82,39 +95,18 @@ func (a *Agent) Take(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	if a.saved.Memory.Epoch() == a.memory.Epoch() {
 		a.unsavedSince = now
 	}
+	standing := a.memory.Orders
 	if !a.memory.Take(p, signed) {
 		return
 	}
+	a.noteSettled(standing.Without(a.memory.Orders.IDs()))
+	a.countCopies()
 	a.taken = now
 	known := slices.DeleteFunc(slices.Clone(a.memory.Known), func(v plan.Version) bool { _, again := p.Models[v]; return again })
 	known = append(known, sortedKeys(p.Models)...)
 	a.memory.Known = known[max(0, len(known)-max(knownVersions, len(p.Models))):]
 	a.recallWithdrawals()
 	a.changed()
-}
-
-// Decide adds local decisions, from the plant's operator, its counts or another machine.
-func (a *Agent) Decide(locals ...plan.Local) {
-	if a.memory.Merge(locals) {
-		a.changed()
-	}
-}
-
-// withdraw adds what a plan other than the one in force has withdrawn.
-func (a *Agent) withdraw(versions []plan.Version) {
-	if a.memory.Withdraw(versions) {
-		a.recallWithdrawals()
-		a.changed()
-	}
-}
-
-// recallWithdrawals tells the whole plant, and through it HQ, of a withdrawal that the plan in force lacks.
-func (a *Agent) recallWithdrawals() {
-	for _, v := range a.memory.Withdrawn {
-		if _, listed := a.memory.Plan.Models[v]; listed && !slices.Contains(a.memory.Plan.Withdrawn, v) {
-			a.Decide(plan.Local{Kind: plan.Remembered, Version: v})
-		}
-	}
 }
 
 func (a *Agent) changed() {
@@ -132,20 +124,20 @@ func (a *Agent) Saved(save Save) {
 		if save.Memory.Epoch() > a.saved.Memory.Epoch() {
 			a.unsavedSince = a.taken
 		}
+		was, is := a.saved.Memory, save.Memory
+		if was.Epoch() != is.Epoch() || was.auditSum != is.auditSum || !slices.Equal(was.Orders.IDs(), is.Orders.IDs()) {
+			a.news++
+		}
 		a.saved = save
-		a.news++
 	}
 }
 
-// relayed returns the memory whose plan the agent may pass on. A plan is saved first, or a power cut could leave a node
-// that has seen it with no agent that remembers it. wake is when that changes without any event, or zero.
-func (a *Agent) relayed(now time.Duration) (m fence.Memory, wake time.Duration) {
-	m = a.memory.Memory
-	if giveUp := a.unsavedSince + syncPatience; a.saved.Memory.Epoch() < m.Epoch() && now < giveUp {
-		m.Plan, m.Signed, m.Withdrawn = a.saved.Memory.Plan, a.saved.Memory.Signed, a.saved.Memory.Withdrawn
-		return m, giveUp
+// savedEpoch returns the epoch that counts as being on the agent's disk. wake is when that changes without any event, or zero.
+func (a *Agent) savedEpoch(now time.Duration) (epoch plan.Epoch, wake time.Duration) {
+	if giveUp := a.unsavedSince + syncPatience; a.saved.Memory.Epoch() < a.memory.Epoch() && now < giveUp {
+		return a.saved.Memory.Epoch(), giveUp
 	}
-	return m, 0
+	return a.memory.Epoch(), 0
 }
 
 // Settles returns when the plant has had its time to show the agent a newer plan than the one on its disk.
@@ -158,24 +150,6 @@ func (a *Agent) Memory() fence.Memory { return a.memory.Memory }
 // hear at once.
 func (a *Agent) News() (held, urgent uint64) { return a.news, a.urgent }
 
-// OnTwoDisks reports whether a local decision would survive the loss of any one disk.
-func (a *Agent) OnTwoDisks(l plan.Local) bool {
-	disks := 0
-	count := func(locals plan.Locals, saved int) {
-		if i := slices.Index(locals, l); i >= 0 && i < saved {
-			disks++
-		}
-	}
-	count(a.saved.Memory.Locals, len(a.saved.Memory.Locals))
-	for _, p := range a.peers {
-		count(p.said.Locals, p.said.SavedLocals)
-	}
-	for _, n := range a.nodes {
-		count(n.said.Locals, n.said.SavedLocals)
-	}
-	return disks >= 2
-}
-
 func (a *Agent) settings() fleet.Settings {
 	if a.memory.Plan == nil {
 		return fleet.DefaultSettings()
@@ -186,6 +160,8 @@ func (a *Agent) settings() fleet.Settings {
 // Heard is a node's newest report.
 type Heard struct {
 	Report health.Node
+	// Awaits is what a permission for the node must name.
+	Awaits uint64
 	Addr   string
 	At     time.Duration
 }
@@ -194,7 +170,7 @@ type Heard struct {
 func (a *Agent) Nodes() map[fleet.NodeID]Heard {
 	heard := make(map[fleet.NodeID]Heard, len(a.nodes))
 	for id, n := range a.nodes {
-		heard[id] = Heard{Report: n.said.Report, Addr: n.addr, At: n.heard}
+		heard[id] = Heard{Report: n.said.Report, Awaits: n.said.Awaits, Addr: n.addr, At: n.heard}
 	}
 	return heard
 }

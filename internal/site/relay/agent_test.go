@@ -9,13 +9,13 @@ import (
 	"kestrel/internal/plant/poll"
 )
 
-func TestPlanWaitsForADiskThatIsBusyButNotForOneThatHasFailed(t *testing.T) {
+func TestStampsWaitForADiskThatIsBusyButNotForOneThatHasFailed(t *testing.T) {
 	a := New(0, 1, 2, 1, Memory{})
 	take := func(now time.Duration, epoch plan.Epoch) { a.Take(now, &plan.Plan{Epoch: epoch}, &plan.Signed{}) }
-	relays := func(now time.Duration, want plan.Epoch) {
+	allows := func(now time.Duration, want plan.Epoch) {
 		t.Helper()
-		if got := a.Tell(now, 2).Epoch; got != want {
-			t.Fatalf("at %s the agent passes on epoch %d, want %d", now, got, want)
+		if got, _ := a.copied(now, "p01/l01/n1"); got != want {
+			t.Fatalf("at %s the agent lets nodes stamp epoch %d, want %d", now, got, want)
 		}
 	}
 
@@ -25,13 +25,13 @@ func TestPlanWaitsForADiskThatIsBusyButNotForOneThatHasFailed(t *testing.T) {
 		now, writing := time.Duration(epoch)*time.Second, a.Unsaved()
 		take(now, epoch+1)
 		a.Saved(writing)
-		relays(now, epoch)
+		allows(now, epoch)
 	}
 
 	// The disk stops, and further plans do not prolong the wait.
 	take(6*time.Second, 7)
-	relays(5*time.Second+syncPatience-1, 5)
-	relays(5*time.Second+syncPatience, 7)
+	allows(5*time.Second+syncPatience-1, 5)
+	allows(5*time.Second+syncPatience, 7)
 }
 
 // A node that cannot load its only version tries again every two seconds, and drops its poll each time.
@@ -54,4 +54,10 @@ func TestANodeWhoseStatementKeepsChangingIsStillAnswered(t *testing.T) {
 	if want := int(time.Minute/poll.MaxHold) - 1; answers < want {
 		t.Errorf("%d answers in a minute, want %d", answers, want)
 	}
+}
+
+// signed issues the orders that wait for a signature, as the agent's loop does after each event.
+func signed(a *Agent) *Agent {
+	_ = a.Sign(func(d plan.Decision) (plan.Order, error) { return plan.NewOrder(d), nil }) // this signer never fails
+	return a
 }

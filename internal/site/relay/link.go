@@ -67,7 +67,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 			e.Report.Tallies = append(e.Report.Tallies, t)
 		}
 	}
-	for _, l := range a.memory.Locals {
+	for _, l := range a.effects() {
 		if a.fitToLeave(l) {
 			e.Report.Locals = append(e.Report.Locals, l)
 		}
@@ -96,10 +96,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 	l.answered, l.last, l.asked = e.number, c, e.asked
 	l.roundTrip = now - e.asked
 	a.news++
-	a.Decide(c.Locals...)
-	if a.memory.Plan != nil {
-		a.withdraw(c.Withdrawn)
-	}
+	a.Withdraw(c.Withdrawn)
 	a.settleOffer(now, e, c)
 }
 
@@ -171,7 +168,7 @@ func knownCause(c health.Cause) health.Cause {
 }
 
 func (a *Agent) fitToLeave(l plan.Local) bool {
-	kinds := []plan.LocalKind{plan.OperatorRollback, plan.CountsRollback, plan.Remembered, plan.Tripwire, plan.AllowStop, plan.StartNode}
+	kinds := []plan.LocalKind{plan.OperatorRollback, plan.CountsRollback, plan.Remembered, plan.Tripwire, plan.AllowStop, plan.StartNode, plan.WentBack}
 	return a.memory.Plan != nil && slices.Contains(kinds, l.Kind) && a.known(l.Version) == l.Version &&
 		(l.Line == "" || a.memory.Plan.Line(l.Line) != nil)
 }

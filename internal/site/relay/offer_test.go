@@ -38,7 +38,7 @@ func TestPlanThatCannotBeUndoneWaitsForHQ(t *testing.T) {
 			a.Offer(0, firstPlan(), &plan.Signed{})
 			early := a.Begin(0, nil, nil)
 			a.Offer(0, next, &plan.Signed{})
-			if !a.Memory().Locals.Withdrawn("v2") {
+			if m := signed(a).Memory(); !m.WithdrawnHere("v2") {
 				t.Error("the plan's withdrawal waits too")
 			}
 			a.Confirmed(0, early, health.Confirmation{Epoch: 2})

@@ -27,23 +27,29 @@ type peer struct {
 
 // Tell returns what to say to another agent. Its Seq changes when that agent should hear it at once.
 func (a *Agent) Tell(now time.Duration, to int) poll.Peer {
-	memory, _ := a.relayed(now)
+	memory := &a.memory
 	_, connected := a.Link(now)
 	said := poll.Peer{
-		Boot: a.boot, Seq: a.told.Seq, Epoch: memory.Epoch(), Locals: memory.Locals, SavedLocals: len(a.saved.Memory.Locals),
+		Boot: a.boot, Seq: a.told.Seq, Epoch: memory.Epoch(),
+		Orders: memory.Orders, SavedOrders: a.saved.Memory.Orders.IDs(), AuditSum: memory.auditSum, SavedAuditSum: a.saved.Memory.auditSum,
 		Holds: a.stock.holds, Fetch: a.stock.fetch, Connected: connected, Pulling: a.stock.pulling,
 	}
 	if a.told.Fetch.Have = said.Fetch.Have; !reflect.DeepEqual(a.told, said) {
 		said.Seq++
 	}
 	a.told = said
-	if p := a.peers[to]; p != nil && p.said.Boot != 0 && p.said.Epoch < said.Epoch {
-		said.Plan = memory.Signed
+	if p := a.peers[to]; p != nil && p.said.Boot != 0 {
+		if p.said.Epoch < said.Epoch {
+			said.Plan = memory.Signed
+		}
+		if p.said.AuditSum != said.AuditSum {
+			said.Audit = memory.Audit
+		}
 	}
 	return said
 }
 
-// HearPeer takes what another agent says. A plan that it shows goes to Take first.
+// HearPeer takes what another agent says. A plan that it shows goes to Take first, and its orders to Obey.
 func (a *Agent) HearPeer(now time.Duration, from int, said poll.Peer) {
 	p := a.peers[from]
 	if p == nil || p.said.Boot == said.Boot && p.said.Seq > said.Seq {
@@ -56,7 +62,7 @@ func (a *Agent) HearPeer(now time.Duration, from int, said poll.Peer) {
 		p.moved = now
 	}
 	p.said, p.heard, p.lost = said, now, false
-	a.Decide(said.Locals...)
+	a.record(said.Audit...)
 }
 
 // LostPeer reports that a call to another agent failed.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"kestrel/internal/health"
@@ -38,7 +39,7 @@ type Held struct {
 	exchanges uint64
 }
 
-// Hear takes a node's poll. A plan that the poll shows goes to Take first.
+// Hear takes a node's poll. What it shows goes to Take, Obey and Withdraw first, once verified.
 func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 	old, known := a.nodes[p.Report.ID]
 	sameBoot := known && old.said.Report.Boot == p.Report.Boot
@@ -53,27 +54,34 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 		if !sameBoot || old.said.Report.Seq < p.Report.Seq || p.Seen.Tenure != old.tenure {
 			a.urgent++
 		}
-		if p.SavedLocals > 0 && (!known || old.said.SavedLocals != p.SavedLocals) {
+		if len(p.SavedOrders) > 0 && a.awaitsDisks() && (!known || !slices.Equal(old.said.SavedOrders, p.SavedOrders)) {
 			a.news++
 		}
+		if !known || old.addr != p.Addr {
+			a.addressChanges++
+			a.news++
+		}
+		a.noteNeeds(p.Report)
 		a.link.revision++
 		a.nodes[p.Report.ID] = &node{said: p.Statement, addr: p.Addr, heard: now, changed: changed, waiting: waiting, revision: a.link.revision, tenure: p.Seen.Tenure}
+		if !known || old.said.Report.Epoch != p.Report.Epoch {
+			a.countCopies()
+		}
 	}
-	a.Decide(p.Locals...)
-	if a.memory.Plan != nil && p.Epoch <= a.memory.Epoch() {
-		a.withdraw(p.Withdrawn)
-	}
+	a.noteStamp(p.Statement)
+	a.record(notes(p.Statement)...)
 	return Held{poll: p, arrived: now, waiting: waiting, steady: now - changed, exchanges: a.link.begun}
 }
 
 // Answer returns the answer to a held poll, and when it is due. Ask again then, or sooner if News changes.
 func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.Duration) {
 	p := h.poll
-	memory, relayAt := a.relayed(now)
+	memory := a.memory.Memory
 	f := memory.Line(p.Report.ID.Line(), p.Withdrawn...)
-	answer = poll.Answer{Beacon: a.link.last.Beacon, Holds: a.stock.holds, Locals: p.Locals.Missing(memory.Locals)}
-	// The view gives the highest epoch, saved or not, so that no booting node takes a lower one for the newest.
-	answer.View = poll.View{Boot: a.boot, Epoch: a.memory.Epoch(), Settled: now >= a.Settles(), Tenure: a.link.last.Tenure}
+	answer = poll.Answer{Beacon: a.link.last.Beacon, Holds: a.stock.holds}
+	answer.View = poll.View{Boot: a.boot, Epoch: memory.Epoch(), Settled: now >= a.Settles(), Tenure: a.link.last.Tenure}
+	// These two are news only as far as addProtocols says.
+	answer.View.Orders, answer.View.Addresses = p.Seen.Orders, p.Seen.Addresses
 	if memory.Epoch() > p.Epoch {
 		if answer.Notice = notice(memory, f, p.Statement); answer.Notice == nil {
 			answer.Plan = memory.Signed
@@ -85,11 +93,8 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	if confirmed {
 		answer.Confirmed, answer.Starts = a.link.last.Epoch, a.link.last.Starts
 	}
-	news := answer.Plan != nil || len(answer.Locals) > 0 || answer.View != p.Seen || answer.View.Epoch < p.Epoch && p.Plan == nil
+	news := answer.Plan != nil || answer.View != p.Seen || answer.View.Epoch < p.Epoch && p.Plan == nil
 	switch {
-	case relayAt != 0 && len(answer.Locals) == 0:
-		// An answer now would only put the node between two polls when the plan is ready.
-		due = relayAt
 	case news:
 		due = now
 	case p.Confirm && confirmed && p.Report.State != health.Current && p.Report.Cause != health.Downloading && p.Report.Cause != health.Loading:
@@ -102,12 +107,51 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	default:
 		due = h.arrived + poll.MaxHold
 	}
+	due = min(due, a.addProtocols(now, h, &answer))
 	// A node whose statement keeps changing needs beacons too, or HQ would take it for silent.
 	if due = min(due, h.arrived+a.hold(h, answer), h.waiting+a.longestHold()); due <= now {
+		if answer.View.Addresses != p.Seen.Addresses {
+			answer.Addresses = a.addresses()
+		}
 		answer.Mates = a.mates(f, p.Report.ID)
 		answer.Feeders = a.feeders(now, f, p.Report)
 	}
 	return answer, due
+}
+
+// addProtocols adds what stop orders and cold starts need to an answer, and returns when that makes it due.
+func (a *Agent) addProtocols(now time.Duration, h Held, answer *poll.Answer) (due time.Duration) {
+	p := h.poll
+	due = h.arrived + poll.MaxHold
+	if p.Format == 0 {
+		if answer.Locals = a.bareEffects(p.Statement); len(answer.Locals) > 0 {
+			return now
+		}
+		return due
+	}
+	answer.View.Orders, answer.View.Addresses = a.boot+a.orderChanges, a.boot+a.addressChanges
+	answer.Orders, answer.WantProof = a.memory.Orders.Without(p.Orders), a.wantsProof(p.Statement)
+	answer.Noted, answer.StampedBefore = a.noted(p.Statement), a.memory.Stamps[p.Report.ID].before(p.Report.Boot)
+	if a.permits(p.Awaits) {
+		answer.Permit = p.Awaits
+	}
+	var giveUp time.Duration
+	answer.Copied, giveUp = a.copied(now, p.Report.ID)
+	switch {
+	// An order that the node has been offered and has not taken is no news, or the two would never rest.
+	case len(answer.Orders) > 0 && answer.View.Orders != p.Seen.Orders,
+		answer.WantProof && p.Proof == nil,
+		answer.Noted, answer.Permit != 0,
+		p.Uncopied && answer.Copied >= p.Report.Epoch:
+		return now
+	case p.Uncopied && giveUp != 0:
+		due = giveUp
+	}
+	if answer.View.Addresses != p.Seen.Addresses {
+		// While a whole plant boots, each node hears of the newcomers once a second.
+		due = min(due, h.arrived+busyHold)
+	}
+	return due
 }
 
 func (a *Agent) longestHold() time.Duration { return min(poll.MaxHold, a.settings().HealthMaxAge/6) }

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
+)
+
+// keeps reports whether a machine's disk has the order, or a plan that has taken its place.
+func keeps(m fence.Memory, d plan.Decision) bool {
+	if m.Orders.Has(d.ID()) {
+		return true
+	}
+	if m.Plan == nil {
+		return false
+	}
+	running := slices.ContainsFunc(m.Plan.Rollouts, func(r plan.Rollout) bool { return r.Since == d.Rollout }) &&
+		slices.ContainsFunc(m.Plan.Lines, func(l plan.Line) bool {
+			return l.Candidate != nil && l.Candidate.Since == d.Rollout && l.Candidate.Wave == d.Wave
+		})
+	return slices.Contains(m.Plan.Withdrawn, d.Version) || d.Kind == plan.Tripwire && m.Epoch() >= d.Epoch && !running
+}
+
+// stopped reports whether a machine knows of a plant's rollback of the version, or of a suspension.
+func stopped(m fence.Memory, v plan.Version) bool {
+	return slices.ContainsFunc(m.Standing(), func(l plan.Local) bool { return l.Version == v && l.Kind != plan.Tripwire })
+}
+
+// decideLocally is a decision within a plant, by its operator or its counts.
+func (w *world) decideLocally() {
+	n := pick(w, w.nodes())
+	a, d := pick(w, n.plant.agents), n.orders.Duty
+	if !a.up || n.serving() == "" {
+		return
+	}
+	l := plan.Local{Kind: pick(w, []plan.LocalKind{plan.OperatorRollback, plan.CountsRollback}), Version: d.Version}
+	switch {
+	case a.rules.Nodes()[n.ID].Report.State == health.Refused:
+		a.after(0, func() { w.allowStop(a, n) })
+		return
+	case d.Rollout != 0 && w.chance(0.3):
+		l = plan.Local{Kind: plan.Tripwire, Version: d.Newer, Rollout: d.Rollout, Wave: d.Wave}
+	case d.Version == "v1":
+		return
+	}
+	a.after(0, func() {
+		// An agent's counts know a wave only from its own plan.
+		if l.Kind == plan.Tripwire && a.rules.Memory().Plan != n.rules.Plan() {
+			return
+		}
+		w.trace("%s: decides %+v", a.name, l)
+		decision, _ := a.rules.Decide(plan.Decision{Local: l, By: a.name})
+		a.update()
+		w.awaitTwoDisks(a, decision, 100)
+	})
+}
+
+// allowStop permits what the nodes of a refused node's line are waiting for.
+func (w *world) allowStop(a *agent, refused *node) {
+	heard := a.rules.Nodes()
+	d := plan.Decision{Local: plan.Local{Kind: plan.AllowStop, Line: refused.ID.Line(), Version: heard[refused.ID].Report.Serving, Boot: w.Uint64()}}
+	for _, n := range a.plant.nodes {
+		if said := heard[n.ID]; n.ID.Line() == d.Line && said.Report.Serving != "" && said.Awaits != 0 {
+			d.Permits = append(d.Permits, said.Awaits)
+			n.witness.mayStop = true
+		}
+	}
+	w.trace("%s: allows %s to stop", a.name, d.Line)
+	w.seen["allow-stop"]++
+	a.rules.Decide(d)
+	a.update()
+}
+
+func (w *world) awaitTwoDisks(a *agent, d plan.Decision, tries int) {
+	if m := a.rules.Memory(); !m.Orders.Has(d.ID()) {
+		return
+	}
+	if !a.rules.Safe(d) {
+		if tries > 0 {
+			a.after(20*time.Millisecond, func() { w.awaitTwoDisks(a, d, tries-1) })
+		}
+		return
+	}
+	w.seen["local"]++
+	if disks := a.plant.disksWith(d); disks+a.plant.lostDisks() < 2 {
+		w.fail("%s acknowledged a local decision that is on %d disks", a.name, disks)
+	}
+	if a.plant.disksWith(d) > 0 {
+		a.plant.acknowledged = append(a.plant.acknowledged, d)
+	}
+}
+
+func (p *plant) lostDisks() int {
+	lost := 0
+	for _, a := range p.agents {
+		lost += a.disk.rewinds
+	}
+	for _, n := range p.nodes {
+		lost += n.disk.rewinds
+	}
+	return lost
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"kestrel/internal/node/swap"
+	"kestrel/internal/pki"
+	"kestrel/internal/plant/poll"
+	"kestrel/internal/rpc"
+)
+
+func (n *node) answerMate(_ context.Context, caller pki.Name, from poll.Mate) (answer poll.Mate, _ error) {
+	if string(from.ID) != caller.ID {
+		// A node speaks only for itself, and one of the first release says nothing.
+		from = poll.Mate{}
+	}
+	n.update(func(now time.Duration) { answer = n.rules.Asked(now, from) })
+	return answer, nil
+}
+
+// askMates runs one round of asking whether the line can spare this node.
+func (n *node) askMates(ctx context.Context, nonce uint64) {
+	ask := n.current().Ask
+	if nonce == 0 || ask.Nonce != nonce {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, swap.AskTimeout)
+	defer cancel()
+	answers := make([]poll.Mate, len(ask.Addrs))
+	var wg sync.WaitGroup
+	for i, addr := range ask.Addrs {
+		wg.Go(func() {
+			if mate, err := rpc.Call[poll.Mate](ctx, n.LAN, addr, rpc.PathMate, ask.Self); err == nil {
+				answers[i] = mate
+			}
+		})
+	}
+	wg.Wait()
+	n.update(func(time.Duration) { n.rules.MatesAnswered(nonce, answers) })
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/node/swap"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+)
+
+// namesCheck is how often a node looks up the host names of the plant's other nodes, if any of them has one.
+const namesCheck = time.Minute
+
+// hailFellows runs one round of asking the plant's other nodes what they know. The next round ends it.
+func (n *node) hailFellows(ctx context.Context, round uint64) {
+	n.mu.Lock()
+	hail, said := n.orders.Hail, n.rules.Fellow()
+	n.mu.Unlock()
+	if round == 0 || hail.Round != round {
+		return
+	}
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for _, addr := range hail.Addrs {
+		wg.Go(func() {
+			answer, err := rpc.Call[poll.Fellow](ctx, n.LAN, addr, rpc.PathFellow, said)
+			if err == nil {
+				opened := n.verify(&answer)
+				n.update(func(now time.Duration) { n.rules.HailAnswered(now, answer, opened) })
+			}
+		})
+	}
+}
+
+func (n *node) answerFellow(_ context.Context, _ pki.Name, from poll.Fellow) (answer poll.Fellow, _ error) {
+	opened := n.verify(&from)
+	n.update(func(now time.Duration) { answer = n.rules.Hailed(now, from, opened) })
+	return answer, nil
+}
+
+// verify drops the orders that are known or not properly signed, and returns the plan if it is newer and HQ's.
+func (n *node) verify(f *poll.Fellow) *plan.Plan {
+	n.mu.Lock()
+	own := n.rules.Fellow()
+	n.mu.Unlock()
+	f.Orders = n.CheckOrders(f.Orders.Without(own.Orders.IDs()))
+	if f.Epoch <= own.Epoch {
+		return nil
+	}
+	opened, err := n.OpenPlan(f.Plan)
+	if err != nil {
+		slog.Error("refused a plan", "node", f.ID, "error", err)
+	}
+	return opened
+}
+
+// serveStart starts a node that reaches nobody, at the word of whoever can read its key.
+func (n *node) serveStart(_ context.Context, from pki.Name, command poll.Start) (api.Receipt, error) {
+	if from != n.Identity.Name {
+		return api.Receipt{}, rpc.Errorf(http.StatusForbidden, "only a command on the machine of %s may start it this way", n.id)
+	}
+	if strings.TrimSpace(command.Reason) == "" || len(command.Reason) > plan.MaxReason {
+		return api.Receipt{}, rpc.Errorf(http.StatusBadRequest, "give a reason of at most %d bytes, for the audit log", plan.MaxReason)
+	}
+	var d plan.Decision
+	var err error
+	n.update(func(time.Duration) { d, err = n.rules.Start(command, time.Now()) })
+	if err != nil {
+		return api.Receipt{}, rpc.Errorf(http.StatusConflict, "%v", err)
+	}
+	slog.Warn("started by a command on this machine", "by", d.By, "epoch", d.Epoch)
+	return api.Receipt{Audit: api.Audit{Order: api.Order{Kind: d.Kind, Node: d.Node, Reason: d.Reason}, Time: d.Time, By: d.By}}, nil
+}
+
+// watchStart says so while the node waits to start, and afterwards keeps the addresses of its fellows' names current.
+func (n *node) watchStart(ctx context.Context) {
+	for pause := swap.StartPatience + poll.Window; clock.Sleep(ctx, pause); pause = namesCheck {
+		n.mu.Lock()
+		alone, addresses := n.rules.Alone(), n.orders.Save.Memory.Addresses
+		n.mu.Unlock()
+		if alone {
+			slog.Error("this node judges nothing: no site agent and no other node answers, so it cannot tell whether its plan is the newest. " +
+				"To start it all the same, run on this machine: kestrel plant start-node --here --reason TEXT")
+		}
+		n.LearnNames(ctx, slices.Collect(maps.Values(addresses)))
+	}
+}

@@ -1,0 +1,144 @@
+package swap
+
+import (
+	"slices"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
+	"kestrel/internal/plant/poll"
+)
+
+// A plan passes three stages on a node. Once it is in force, the node obeys what it forbids. Once it is on this disk and
+// on another node's, the node stamps its epoch and moves forward under it. Before either, it may wait as the next plan.
+
+// diskPatience is how long a rollback waits for a disk that hangs.
+const diskPatience = poll.Window
+
+// nextPlan is a plan that is being saved, and is not in force because the node could not obey it and go on judging.
+type nextPlan struct {
+	plan   *plan.Plan
+	signed *plan.Signed
+}
+
+// receive takes verified orders, and a verified plan or nil.
+func (n *Node) receive(p *plan.Plan, signed *plan.Signed, orders plan.Orders) {
+	newPlan := p != nil && p.Epoch > n.highest()
+	if newPlan {
+		n.waiting = nextPlan{p, signed}
+	}
+	// The orders come first, because they bear on what the node would fall back to.
+	if newOrders := n.memory.Obey(orders...); newPlan || newOrders {
+		n.changes++
+		n.took, n.tookSeq = n.now, n.changes
+	}
+	n.weighNextPlan()
+}
+
+// weighNextPlan puts the next plan in force if it can, and otherwise gives the node a notice of it.
+func (n *Node) weighNextPlan() {
+	if n.waiting.plan == nil {
+		return
+	}
+	after := *n
+	after.memory = n.toSave()
+	f, fallback := after.fence(), after.lastKnownGood().Version
+	_, listed := f.Node(n.id)
+	canObey := !listed || !n.isLoaded(n.serving) || f.MayStamp(n.serving) || n.isLoaded(fallback) && after.canStamp(fallback)
+	n.wake = after.wake
+	if canObey {
+		n.memory, n.waiting = after.memory, nextPlan{}
+		n.forgetOldStrikes()
+		if n.notice != nil && n.notice.Epoch <= n.memory.Epoch() {
+			n.notice = nil
+		}
+		return
+	}
+	if p := n.waiting.plan; n.notice == nil || n.notice.Epoch <= p.Epoch {
+		n.notice = &notice{agent: -1, heard: n.now, Notice: poll.Notice{
+			Epoch: p.Epoch, Load: fallback, Model: p.Models[fallback], Suspect: f.Banned(n.serving), Line: f.Roster(), Settings: p.Settings,
+		}}
+	}
+}
+
+// retires reports whether the plan would take this node out of service by no longer listing it.
+func (n *Node) retires(p *plan.Plan) bool {
+	if p == nil || n.serving == "" {
+		return false
+	}
+	_, listed := (&fence.Memory{Plan: p}).Line(n.id.Line()).Node(n.id)
+	return !listed
+}
+
+// toSave returns the node's memory with the next plan in it.
+func (n *Node) toSave() Memory {
+	m := n.memory
+	if n.waiting.plan != nil {
+		m.Take(n.waiting.plan, n.waiting.signed)
+	}
+	return m
+}
+
+// highest returns the epoch of the newest plan received.
+func (n *Node) highest() plan.Epoch {
+	if n.waiting.plan != nil {
+		return n.waiting.plan.Epoch
+	}
+	return n.memory.Epoch()
+}
+
+// onDisk reports whether the plan in force, or a later one, is on disk.
+func (n *Node) onDisk() bool { return n.saved.Memory.Epoch() >= n.memory.Epoch() }
+
+// savedEpoch is the epoch that the node reports.
+func (n *Node) savedEpoch() plan.Epoch {
+	return max(min(n.saved.Memory.Epoch(), n.memory.Epoch()), n.epoch())
+}
+
+// epoch is the epoch that the node stamps, or zero until it has started.
+func (n *Node) epoch() plan.Epoch {
+	if n.stamped == nil {
+		return 0
+	}
+	return n.stamped.Epoch
+}
+
+// synced reports whether the node stamps the plan in force, as it must before it moves forward under it.
+func (n *Node) synced() bool { return n.stamped == n.memory.Plan && n.onDisk() }
+
+// canStamp reports whether a plan that the node may stamp allows the version, so that a verdict can name both.
+func (n *Node) canStamp(v plan.Version) bool {
+	if n.allows(n.stamped, v) {
+		return true
+	}
+	p := n.stampable()
+	return n.allows(p, v) && p.Epoch > n.epoch()
+}
+
+// stampable returns the newest plan that the node could stamp without a copy. A disk that takes no write must not keep
+// a node on a withdrawn version, so it counts as an old disk.
+func (n *Node) stampable() *plan.Plan {
+	if n.onDisk() || n.diskFailed || !n.before(n.took+diskPatience) {
+		return n.memory.Plan
+	}
+	return n.saved.Memory.Plan
+}
+
+func (n *Node) allows(p *plan.Plan, v plan.Version) bool {
+	return p != nil && !slices.Contains(p.Withdrawn, v) && (&fence.Memory{Plan: p}).Line(n.id.Line()).MayStamp(v)
+}
+
+// advanceStamp stamps a newer plan once it is on this disk and on another node's. It does not wait for the copy if the
+// node has fallen back to a version that the stamped plan lacks, or one-slot nodes would wait for each other.
+func (n *Node) advanceStamp() {
+	if n.stamped == nil || n.stamped == n.memory.Plan {
+		return
+	}
+	p := n.stampable()
+	if p == nil || p.Epoch <= n.epoch() || n.serving != "" && !n.allows(p, n.serving) {
+		return
+	}
+	copied := n.saved.Memory.Epoch() >= p.Epoch && n.copied >= p.Epoch
+	if copied || n.serving != "" && !n.allows(n.stamped, n.serving) {
+		n.stamped = p
+	}
+}

@@ -1,0 +1,25 @@
+package swap
+
+import "time"
+
+const (
+	// FreezeGap is the time without a Step after which a node counts as having been frozen. The caller must step more often.
+	FreezeGap = time.Second
+	// thawPatience is how long a thawed node holds its verdicts back for an agent's answer.
+	thawPatience = 500 * time.Millisecond
+)
+
+// Thawed reports that the node has been frozen or suspended, and so may have missed a rollback. It asks its agents
+// before its next verdict.
+func (n *Node) Thawed(now time.Duration) {
+	n.thawed = now
+	// Its disk has had no more time than the node itself.
+	n.took = now
+	// The answers that have waited for the node are old, and an agent answers at once a poll that does not know it.
+	n.statement.Report.Seq++
+	for i := range n.agents {
+		n.agents[i].view.Boot = 0
+	}
+}
+
+func (n *Node) thawing() bool { return n.thawed != 0 && n.before(n.thawed+thawPatience) }

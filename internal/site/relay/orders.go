@@ -1,0 +1,122 @@
+package relay
+
+import (
+	"slices"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+// settledKept is how many settled orders an agent still recognizes, so that it need not ask nodes to prove them.
+const settledKept = 64
+
+// Decide takes a decision of the plant's operator or counts, and returns it as recorded. A stop order that stands
+// already is not issued again: the earlier decision is returned, and fresh is false. Call Sign next.
+func (a *Agent) Decide(d plan.Decision) (recorded plan.Decision, fresh bool) {
+	if i := slices.IndexFunc(a.memory.Orders, func(o plan.Order) bool { return o.Local == d.Local }); i >= 0 {
+		return a.memory.Orders[i].Decision, false
+	}
+	d.Epoch = a.memory.Epoch()
+	if d.Permission() {
+		return d, a.record(d)
+	}
+	if a.memory.Settles(d) {
+		// An operator's rollback that the fleet's has overtaken is still worth its entry.
+		return d, d.Kind == plan.OperatorRollback && a.record(d)
+	}
+	a.unsigned = append(a.unsigned, d)
+	return d, true
+}
+
+// Sign turns the decisions that wait for it into stop orders. Those that it fails to sign wait for the next call.
+func (a *Agent) Sign(sign func(plan.Decision) (plan.Order, error)) error {
+	for len(a.unsigned) > 0 {
+		o, err := sign(a.unsigned[0])
+		if err != nil {
+			return err
+		}
+		a.unsigned = a.unsigned[1:]
+		a.Obey(o)
+	}
+	// The first release's decisions were queued at the boot, and are orders now.
+	a.memory.Locals = nil
+	return nil
+}
+
+// Obey takes verified stop orders, from whichever machine passes them on.
+func (a *Agent) Obey(orders ...plan.Order) {
+	for _, o := range orders {
+		if a.memory.Obey(o) {
+			a.orderChanges++
+			a.changed()
+			a.record(o.Decision)
+		} else if !a.Knows(o.ID) {
+			a.noteSettled(plan.Orders{o})
+		}
+	}
+}
+
+// Knows reports whether the agent holds the order, or has lately found it settled.
+func (a *Agent) Knows(id plan.OrderID) bool {
+	return a.memory.Orders.Has(id) || slices.Contains(a.settled, id)
+}
+
+func (a *Agent) noteSettled(orders plan.Orders) {
+	a.settled = append(a.settled, orders.IDs()...)
+	a.settled = a.settled[max(0, len(a.settled)-settledKept):]
+}
+
+// Withdraw adds what HQ has withdrawn outside the plan in force: in another plan that it signed, or by a replica's own word.
+func (a *Agent) Withdraw(versions []plan.Version) {
+	if a.memory.Withdraw(versions) {
+		a.recallWithdrawals()
+		a.changed()
+	}
+}
+
+// recallWithdrawals tells the whole plant, and through it HQ, of a withdrawal that the plan in force lacks.
+func (a *Agent) recallWithdrawals() {
+	for _, v := range a.memory.Withdrawn {
+		if a.lists(v) {
+			a.Decide(plan.Decision{Local: plan.Local{Kind: plan.Remembered, Version: v}})
+		}
+	}
+}
+
+func (a *Agent) lists(v plan.Version) bool {
+	if a.memory.Plan == nil {
+		return false
+	}
+	_, listed := a.memory.Plan.Models[v]
+	return listed
+}
+
+// wantsProof reports whether the node claims that a version is stopped, and the agent does not know that.
+func (a *Agent) wantsProof(s poll.Statement) bool {
+	unknownOrder := func(id plan.OrderID) bool { return !a.Knows(id) }
+	unknownWithdrawal := func(v plan.Version) bool { return a.lists(v) && !slices.Contains(a.memory.Withdrawn, v) }
+	return slices.ContainsFunc(s.Orders, unknownOrder) || slices.ContainsFunc(s.Withdrawn, unknownWithdrawal)
+}
+
+// Safe reports whether a stop order would survive the loss of any one disk, or no longer needs to.
+func (a *Agent) Safe(d plan.Decision) bool {
+	id, disks := d.ID(), 0
+	count := func(saved []plan.OrderID) {
+		if slices.Contains(saved, id) {
+			disks++
+		}
+	}
+	count(a.saved.Memory.Orders.IDs())
+	for _, p := range a.peers {
+		count(p.said.SavedOrders)
+	}
+	for _, n := range a.nodes {
+		count(n.said.SavedOrders)
+	}
+	return disks >= 2 || a.memory.Settles(d)
+}
+
+// awaitsDisks reports whether an operator may be waiting for Safe.
+func (a *Agent) awaitsDisks() bool {
+	return slices.ContainsFunc(a.memory.Orders, func(o plan.Order) bool { return o.Kind == plan.OperatorRollback })
+}
