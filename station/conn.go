@@ -18,7 +18,7 @@ import (
 // collecting garbage among their stacks makes parts late. A pool heeds a request's deadline, but not its cancellation.
 type pool struct {
 	addr string
-	// busy holds a token for each request under way.
+	// busy holds a token for each part under way.
 	busy chan struct{}
 
 	mu   sync.Mutex
@@ -32,11 +32,14 @@ type conn struct {
 }
 
 func (p *pool) RoundTrip(req *http.Request) (*http.Response, error) {
-	select {
-	case p.busy <- struct{}{}:
-		defer func() { <-p.busy }()
-	case <-req.Context().Done():
-		return nil, req.Context().Err()
+	// Only parts take turns. A question about the node must get through while they wait.
+	if req.Method == http.MethodPost {
+		select {
+		case p.busy <- struct{}{}:
+			defer func() { <-p.busy }()
+		case <-req.Context().Done():
+			return nil, req.Context().Err()
+		}
 	}
 	if c := p.take(); c != nil {
 		resp, err := p.exchange(c, req)
@@ -45,8 +48,10 @@ func (p *pool) RoundTrip(req *http.Request) (*http.Response, error) {
 		}
 		// The node has restarted, or closed what lay idle. Sending again is safe: a part judged twice counts once.
 		p.close()
-		if req.Body, err = req.GetBody(); err != nil {
-			return nil, err
+		if req.GetBody != nil {
+			if req.Body, err = req.GetBody(); err != nil {
+				return nil, err
+			}
 		}
 	}
 	socket, err := new(net.Dialer).DialContext(req.Context(), "tcp", p.addr)
@@ -80,7 +85,7 @@ func (p *pool) exchange(c *conn, req *http.Request) (resp *http.Response, err er
 	if resp, err = http.ReadResponse(c.in, req); err != nil {
 		return nil, err
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, oip.MaxAnswer))
+	body, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, oip.MaxBody))
 	if err != nil {
 		return nil, err
 	}

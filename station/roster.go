@@ -1,12 +1,13 @@
 package station
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
 )
 
-// How long a node goes to the back of the queue. Trying a silent node costs a part some of its deadline, and trying
+// How long a node goes to the back of the queue. Trying a silent or slow node costs a part some of its deadline, and trying
 // one that refuses costs almost nothing.
 const (
 	avoidSilent   = 2 * time.Second
@@ -23,16 +24,20 @@ type roster struct {
 
 	mu    sync.Mutex
 	nodes []*node // the next to get a part comes first
-	// typical is a moving average of the time that a verdict takes.
+	// typical is a moving average of the time that a verdict takes, over the last timings of them.
 	typical time.Duration
+	timings int
 	// debt is the number of parts that have yet to pay for recent hedges.
 	debt int
 }
 
 type node struct {
-	url        string
-	pool       *pool
-	avoidUntil time.Time
+	url  string
+	pool *pool
+	// The rest needs the roster's mu. out counts the parts that the node has not answered.
+	out int
+	// avoidUntil is set while it refuses or is silent, and slowUntil after a verdict that came past the deadline.
+	avoidUntil, slowUntil time.Time
 }
 
 // order returns every node in the order in which to try them, and how long to wait for one before asking the next too.
@@ -40,12 +45,21 @@ func (r *roster) order(now time.Time) (nodes []*node, patience time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	nodes = slices.Clone(r.nodes)
-	slices.SortStableFunc(nodes, func(a, b *node) int {
-		if !a.avoidUntil.After(now) && !b.avoidUntil.After(now) {
-			return 0
-		}
-		return a.avoidUntil.Compare(b.avoidUntil)
+	// A slow node is passed over only while the others can take its parts in time. On a line that is short of capacity,
+	// one late verdict would otherwise overload the rest.
+	spare := slices.ContainsFunc(nodes, func(n *node) bool {
+		return !n.avoidUntil.After(now) && !n.slowUntil.After(now) && time.Duration(n.out+1)*r.typical <= r.deadline
 	})
+	place := func(n *node) time.Duration {
+		switch {
+		case n.avoidUntil.After(now):
+			return 1 + n.avoidUntil.Sub(now)
+		case spare && n.slowUntil.After(now):
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(place(a), place(b)) })
 	r.debt = max(0, r.debt-1)
 	first := slices.Index(r.nodes, nodes[0])
 	r.nodes = append(slices.Delete(r.nodes, first, first+1), nodes[0])
@@ -72,15 +86,43 @@ func (r *roster) avoid(n *node, until time.Time) {
 	}
 }
 
-func (r *roster) trust(n *node) {
+// usable counts those of the nodes that are neither refusing nor silent.
+func (r *roster) usable(nodes []*node, now time.Time) (count int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	n.avoidUntil = time.Time{}
+	for _, n := range nodes {
+		if !n.avoidUntil.After(now) {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *roster) sending(n *node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n.out++
+}
+
+// answered notes how a request ended. works is false if the node refused or never answered.
+func (r *roster) answered(n *node, now time.Time, took time.Duration, works bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n.out--
+	switch until := now.Add(avoidRefusing); {
+	case works && took <= r.deadline:
+		n.avoidUntil, n.slowUntil = time.Time{}, time.Time{}
+	case works:
+		n.avoidUntil, n.slowUntil = time.Time{}, now.Add(avoidSilent)
+	case until.After(n.avoidUntil):
+		n.avoidUntil = until
+	}
 }
 
 // timed notes how long a verdict took. The cap keeps one long stall from delaying the hedges of the parts that follow.
 func (r *roster) timed(took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.typical += (min(took, r.deadline) - r.typical) / 8
+	r.timings = min(r.timings+1, 8)
+	r.typical += (min(took, r.deadline) - r.typical) / time.Duration(r.timings)
 }

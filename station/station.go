@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,6 +25,9 @@ const lineConnections = 16
 
 // Options are a line's settings. The zero value suits a fleet with the default verdict_deadline.
 type Options struct {
+	// Line is the line's name, such as "p01/l01". No node of another line then judges its parts, even at one of the
+	// addresses given. By default it is the line that most of those addresses lead to when they first answer.
+	Line string
 	// Deadline is the time within which a verdict is wanted; 80 ms by default. Hedges and retries are paced to fit it.
 	Deadline time.Duration
 	// Timeout is how long one node is waited for, since a late verdict beats none; 2 s by default.
@@ -36,9 +39,11 @@ type Options struct {
 
 // Line sends parts to the nodes of one line. It is safe for concurrent use.
 type Line struct {
-	options  Options
-	roster   *roster
-	attempts sync.WaitGroup
+	options    Options
+	all        []*node
+	roster     *roster
+	membership *membership
+	attempts   sync.WaitGroup
 }
 
 // New returns a client for the nodes at URLs such as "http://10.1.2.3:8000".
@@ -57,11 +62,13 @@ func New(nodes []string, options Options) (*Line, error) {
 		if err != nil || u.Scheme != "http" || u.Host == "" {
 			return nil, fmt.Errorf("node %q: want a URL such as http://10.1.2.3:8000", address)
 		}
-		line.roster.nodes = append(line.roster.nodes, &node{url: strings.TrimSuffix(address, "/"), pool: &pool{
+		line.all = append(line.all, &node{url: strings.TrimSuffix(address, "/"), pool: &pool{
 			addr: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80")),
 			busy: make(chan struct{}, max(2, lineConnections/len(nodes))),
 		}})
 	}
+	line.roster.nodes = slices.Clone(line.all)
+	line.membership = &membership{addresses: len(nodes), line: options.Line, settled: options.Line != "", said: map[*node]string{}}
 	return line, nil
 }
 
@@ -69,7 +76,7 @@ func New(nodes []string, options Options) (*Line, error) {
 // Call it after the last Judge has returned.
 func (l *Line) Close() {
 	l.attempts.Wait()
-	for _, n := range l.roster.nodes {
+	for _, n := range l.all {
 		n.pool.close()
 	}
 }
@@ -85,104 +92,29 @@ type answer struct {
 // and asks one as well when a node is silent. The error wraps oip.ErrBadInput or ErrNoVerdict.
 // The image may be reused once Judge returns.
 func (l *Line) Judge(ctx context.Context, part string, image oip.Tensor) (oip.Verdict, error) {
-	req, err := oip.NewRequest(part, image)
+	return l.JudgeImages(ctx, part, image)
+}
+
+// JudgeImages is Judge for a model that takes several images of a part. Each needs the name that the model gives it.
+func (l *Line) JudgeImages(ctx context.Context, part string, images ...oip.Tensor) (oip.Verdict, error) {
+	start := time.Now()
+	line, err := l.line(ctx)
+	if err != nil {
+		return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, err)
+	}
+	req, err := oip.NewLineRequest(line, part, images...)
 	if err != nil {
 		return oip.Verdict{}, err
 	}
-	s := search{Line: l, start: time.Now()}
-	s.queue, s.patience = l.roster.order(s.start)
-	answers := make(chan answer, len(s.queue)) // a node is never asked twice at once, so no send blocks
-	timer := time.NewTimer(s.patience)
-	defer timer.Stop()
-	for !s.hopeless() {
-		if s.awaited == nil && len(s.queue) > 0 {
-			s.awaited, s.queue = s.queue[0], s.queue[1:]
-			l.ask(ctx, part, req, s.awaited, answers)
-			s.out++
-			timer.Reset(s.patience)
-		}
-		select {
-		case got := <-answers:
-			if got.err == nil {
-				l.roster.timed(got.took)
-				return got.verdict, nil
-			}
-			if errors.Is(got.err, oip.ErrBadInput) {
-				return oip.Verdict{}, got.err
-			}
-			s.failed(got)
-		case now := <-timer.C:
-			if again := s.losePatience(now); again > 0 {
-				timer.Reset(again)
-			}
-		case <-ctx.Done():
-			return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, ctx.Err())
-		}
-	}
-	return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, s.lastErr)
-}
-
-// search is one part's way through the line's nodes.
-type search struct {
-	*Line
-	start    time.Time
-	patience time.Duration
-	// queue holds the nodes yet to be asked, and refused those that may be asked again.
-	queue, refused []*node
-	// awaited is the node asked last, until it answers or is given up on.
-	awaited   *node
-	out       int
-	lastErr   error
-	lastRound bool
-}
-
-func (s *search) failed(got answer) {
-	s.out--
-	s.lastErr = fmt.Errorf("%s: %w", got.node.url, got.err)
-	// A frozen node is not waited for again once the part is overdue.
-	silent := errors.Is(got.err, context.DeadlineExceeded) || errors.Is(got.err, os.ErrDeadlineExceeded)
-	if !silent || time.Since(s.start) < s.options.Deadline {
-		s.refused = append(s.refused, got.node)
-	}
-	if got.node == s.awaited {
-		s.awaited = nil
-	}
-}
-
-// losePatience lets the next node be asked. It returns when to look again, or zero if only an answer can change anything.
-func (s *search) losePatience(now time.Time) (again time.Duration) {
-	overdue := now.Sub(s.start) - s.options.Deadline
-	if s.awaited != nil {
-		s.roster.avoid(s.awaited, now.Add(avoidSilent))
-		if len(s.queue) > 0 && !s.roster.mayHedge() {
-			// Parts that are overdue look ever less often, or a backlog would spend the CPU that could clear it.
-			return max(s.patience, 2*overdue)
-		}
-		s.awaited = nil
-	}
-	if overdue >= 0 {
-		return 0
-	}
-	// A node that refused may be back: two that swap in turn can each be caught out of service.
-	s.queue, s.refused = append(s.queue, s.refused...), nil
-	return s.patience
-}
-
-// hopeless reports whether to give up. The first time that nobody is left to ask in time, it queues those who refused
-// instead: they did so at different moments, so only one more round shows that no node is in service.
-func (s *search) hopeless() bool {
-	if s.out > 0 || len(s.queue) > 0 || time.Since(s.start)+s.patience < s.options.Deadline {
-		return false
-	}
-	if !s.lastRound {
-		s.queue, s.refused, s.lastRound = s.refused, nil, true
-	}
-	return len(s.queue) == 0
+	s := &search{Line: l, part: part, req: req, start: start}
+	s.queue, s.patience = l.roster.order(time.Now())
+	return s.run(ctx)
 }
 
 // ask sends the part to one node. The attempt outlives a lost race: cancelling it would close its connection, and a
 // line that is slow from load would then pay for a new one with each part.
 func (l *Line) ask(ctx context.Context, part string, req *oip.Request, n *node, answers chan<- answer) {
+	l.roster.sending(n)
 	l.attempts.Go(func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), l.options.Timeout)
 		defer cancel()
@@ -193,12 +125,20 @@ func (l *Line) ask(ctx context.Context, part string, req *oip.Request, n *node, 
 		sent := time.Now()
 		verdict, err := req.Send(ctx, n.pool, n.url)
 		now := time.Now()
-		done(verdict, err)
-		if err == nil || errors.Is(err, oip.ErrBadInput) {
-			l.roster.trust(n)
-		} else {
-			l.roster.avoid(n, now.Add(avoidRefusing))
+		if foreign := l.membership.check(n, verdict); foreign != nil {
+			verdict, err = oip.Verdict{}, foreign
 		}
+		done(verdict, err)
+		l.roster.answered(n, now, now.Sub(sent), err == nil || errors.Is(err, oip.ErrBadInput))
 		answers <- answer{n, now.Sub(sent), verdict, err}
+	})
+}
+
+// probe asks a node for its line, and calls heard on another goroutine.
+func (l *Line) probe(ctx context.Context, n *node, heard func(line string, err error)) {
+	l.attempts.Go(func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), min(l.options.Timeout, surveyEvery))
+		defer cancel()
+		heard(oip.AskLine(ctx, n.pool, n.url))
 	})
 }

@@ -53,7 +53,7 @@ func (f *factory) newCamera(line Line, index int, labeller *labeller) (*camera, 
 		urls = append(urls, node.URL)
 	}
 	var err error
-	c.client, err = station.New(urls, station.Options{Deadline: f.Deadline, Trace: c.trace})
+	c.client, err = station.New(urls, station.Options{Line: string(line.ID), Deadline: f.Deadline, Trace: c.trace})
 	return c, err
 }
 

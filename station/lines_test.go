@@ -1,0 +1,175 @@
+package station_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel/oip"
+	"kestrel/station"
+)
+
+// address is where a node with a name answers. Another may take its place.
+type address struct {
+	name atomic.Value
+	// old makes it a node that says its name only in verdicts, as those of the first release do.
+	old bool
+	// work is done for each part, one part at a time.
+	work   func(part string)
+	turn   sync.Mutex
+	judged atomic.Int64
+}
+
+func named(name string) *address {
+	a := &address{}
+	a.name.Store(name)
+	return a
+}
+
+func (a *address) Inspect(_ context.Context, part oip.Part) (oip.Verdict, error) {
+	a.judged.Add(1)
+	if a.work != nil {
+		a.turn.Lock()
+		defer a.turn.Unlock()
+		a.work(part.ID)
+	}
+	return oip.Verdict{Part: part.ID, Version: "v1", Node: a.name.Load().(string)}, nil
+}
+
+func (a *address) Refused(int)             {}
+func (a *address) Serving() (string, bool) { return "v1", true }
+
+func (a *address) Describe() oip.Description {
+	if a.old {
+		return oip.Description{}
+	}
+	return oip.Description{Node: a.name.Load().(string)}
+}
+
+func connect(t testing.TB, options station.Options, addresses ...*address) *station.Line {
+	t.Helper()
+	var urls []string
+	for _, a := range addresses {
+		server := httptest.NewServer(oip.Port(a))
+		t.Cleanup(server.Close)
+		urls = append(urls, server.URL)
+	}
+	line, err := station.New(urls, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(line.Close)
+	return line
+}
+
+func wantOnlyLine1(t *testing.T, line *station.Line) {
+	t.Helper()
+	for range 12 {
+		if v := judge(t, line, 1); v.Line() != "p01/l01" {
+			t.Fatalf("%s judged a part", v.Node)
+		}
+	}
+}
+
+func TestAnAddressThatPassesToAnotherLineGivesNoVerdicts(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		stays, passes := named("p01/l01/n1"), named("p01/l01/n2")
+		stays.old, passes.old = old, old
+		line := connect(t, patient, stays, passes)
+		judge(t, line, 1)
+		passes.name.Store("p01/l02/n1")
+		wantOnlyLine1(t, line)
+		if !old && passes.judged.Load() > 0 {
+			t.Error("the other line's node scored and recorded a part")
+		}
+	}
+}
+
+func TestAStationThatStartsLaterGoesByTheMajority(t *testing.T) {
+	wantOnlyLine1(t, connect(t, patient, named("p01/l02/n1"), named("p01/l01/n2"), named("p01/l01/n3")))
+}
+
+func TestInATieOnlyTheStationCanSayWhichLineIsItsOwn(t *testing.T) {
+	stranger, own := named("p01/l02/n1"), named("p01/l01/n2")
+	_, err := connect(t, patient, stranger, own).Judge(t.Context(), "A", oip.Bytes([]byte("x")))
+	if !errors.Is(err, station.ErrNoVerdict) || !strings.Contains(err.Error(), `["p01/l01" "p01/l02"]`) {
+		t.Errorf("got %v", err)
+	}
+	wantOnlyLine1(t, connect(t, station.Options{Line: "l01", Deadline: time.Minute}, stranger, own))
+}
+
+func TestANodeThatAnswersLateIsPassedOver(t *testing.T) {
+	const deadline = 400 * time.Millisecond
+	slow, answered := named("p01/l01/n1"), make(chan struct{}, 100)
+	slow.work = func(string) { time.Sleep(deadline + deadline/8) }
+	line := connect(t, station.Options{Deadline: deadline, Timeout: time.Minute, Trace: func(string, string) func(oip.Verdict, error) {
+		return func(v oip.Verdict, _ error) {
+			if v.Node == "p01/l01/n1" {
+				answered <- struct{}{}
+			}
+		}
+	}}, slow, named("p01/l01/n2"), named("p01/l01/n3"))
+	judge(t, line, 1)
+	<-answered
+	began := time.Now()
+	judge(t, line, 30)
+	if allowed := 1 + int64(time.Since(began)/time.Second); slow.judged.Load() > allowed {
+		t.Errorf("the slow node got %d parts", slow.judged.Load())
+	}
+}
+
+func TestASlowFrameDoesNotReachTheLastNodeBeforeItsMatesCanWarnIt(t *testing.T) {
+	const deadline = 2 * time.Second
+	for _, size := range []int{2, 3, 5} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) {
+			t.Parallel()
+			var reached atomic.Int64
+			var nodes []*address
+			for i := range size {
+				nodes = append(nodes, named(fmt.Sprint("p01/l01/n", i)))
+				nodes[i].work = func(string) { reached.Add(1); time.Sleep(deadline * 5 / 4) }
+			}
+			judge(t, connect(t, station.Options{Deadline: deadline, Timeout: time.Minute}, nodes...), 1)
+			if want := int64(min(2, size-1)); reached.Load() != want {
+				t.Errorf("the frame reached %d nodes, want %d", reached.Load(), want)
+			}
+		})
+	}
+}
+
+// BenchmarkLateParts sends 320 parts at 40 a second to nodes that take so many milliseconds for each, one at a time.
+func BenchmarkLateParts(b *testing.B) {
+	for _, takes := range [][]int{{30, 30, 30}, {30, 30, 90}, {20, 90}, {65, 65, 65}, {30, 30, 30, 200, 200}} {
+		b.Run(fmt.Sprint(takes), func(b *testing.B) {
+			var nodes []*address
+			for i, ms := range takes {
+				nodes = append(nodes, named(fmt.Sprint("p01/l01/n", i)))
+				nodes[i].work = func(string) { time.Sleep(time.Duration(ms) * time.Millisecond) }
+			}
+			line := connect(b, station.Options{}, nodes...)
+			var late atomic.Int64
+			for b.Loop() {
+				var parts sync.WaitGroup
+				tick := time.Tick(25 * time.Millisecond)
+				for i := range 320 {
+					<-tick
+					parts.Go(func() {
+						began := time.Now()
+						if _, err := line.Judge(b.Context(), strconv.Itoa(i), oip.Bytes([]byte("x"))); err != nil || time.Since(began) > 80*time.Millisecond {
+							late.Add(1)
+						}
+					})
+				}
+				parts.Wait()
+			}
+			b.ReportMetric(float64(late.Load())/float64(b.N), "late")
+		})
+	}
+}

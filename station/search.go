@@ -1,0 +1,145 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrel/oip"
+)
+
+// search is one part's way through the line's nodes.
+type search struct {
+	*Line
+	part     string
+	req      *oip.Request
+	start    time.Time
+	patience time.Duration
+	// queue holds the nodes yet to be asked, refused those that may be asked again, and out those that have the part.
+	queue, refused, out []*node
+	// awaited is the node asked last, until it answers or is given up on.
+	awaited *node
+	// probeDue says that the nodes which have the part are to be probed before another gets it, and alive counts those
+	// that have answered the last probe.
+	probeDue  bool
+	alive     *atomic.Int32
+	lastErr   error
+	lastRound bool
+}
+
+func (s *search) run(ctx context.Context) (oip.Verdict, error) {
+	answers := make(chan answer, len(s.queue)) // a node is never asked twice at once, so no send blocks
+	timer := time.NewTimer(s.patience)
+	defer timer.Stop()
+	for !s.hopeless() {
+		if s.awaited == nil && len(s.queue) > 0 {
+			timer.Reset(s.askNext(ctx, answers))
+		}
+		select {
+		case got := <-answers:
+			if got.err == nil {
+				s.roster.timed(got.took)
+				return got.verdict, nil
+			}
+			if errors.Is(got.err, oip.ErrBadInput) {
+				return oip.Verdict{}, got.err
+			}
+			s.failed(got)
+		case now := <-timer.C:
+			if s.probeDue {
+				s.probeHolders(ctx)
+				timer.Reset(s.patience / 4)
+			} else if again := s.losePatience(now); again > 0 {
+				timer.Reset(again)
+			}
+		case <-ctx.Done():
+			return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, ctx.Err())
+		}
+	}
+	return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, s.lastErr)
+}
+
+// askNext gives the part to the next node, and returns when to look again.
+func (s *search) askNext(ctx context.Context, answers chan<- answer) time.Duration {
+	s.awaited, s.queue = s.queue[0], s.queue[1:]
+	s.out = append(s.out, s.awaited)
+	s.ask(ctx, s.part, s.req, s.awaited, answers)
+	s.alive, s.probeDue = nil, len(s.queue) > 0 && s.holdBack(len(s.out), time.Now())
+	if s.probeDue {
+		return s.patience * 3 / 4
+	}
+	return s.patience
+}
+
+// holdBack reports whether to leave the part with so many nodes that are working on it. It is if a slow frame could stop
+// the line by reaching one more, or if another's verdict would be late too, and so only add to the line's load.
+func (s *search) holdBack(working int, now time.Time) bool {
+	return working >= 2 || working == 1 && (s.patience >= s.options.Deadline || s.roster.usable(s.queue, now) <= 1)
+}
+
+// probeHolders finds out whether the nodes that have the part are frozen, or are working on it.
+func (s *search) probeHolders(ctx context.Context) {
+	alive := new(atomic.Int32)
+	s.alive, s.probeDue = alive, false
+	for _, n := range s.out {
+		s.probe(ctx, n, func(line string, _ error) {
+			// One that names no line is of an earlier release, and will warn no mate.
+			if line != "" {
+				alive.Add(1)
+			}
+		})
+	}
+}
+
+func (s *search) failed(got answer) {
+	s.out = slices.DeleteFunc(s.out, func(n *node) bool { return n == got.node })
+	s.lastErr = fmt.Errorf("%s: %w", got.node.url, got.err)
+	// A frozen node is not waited for again once the part is overdue.
+	silent := errors.Is(got.err, context.DeadlineExceeded) || errors.Is(got.err, os.ErrDeadlineExceeded)
+	if !silent || time.Since(s.start) < s.options.Deadline {
+		s.refused = append(s.refused, got.node)
+	}
+	if got.node == s.awaited {
+		s.awaited = nil
+	}
+}
+
+// losePatience lets the next node be asked. It returns when to look again, or zero if only an answer can change anything.
+func (s *search) losePatience(now time.Time) (again time.Duration) {
+	overdue := now.Sub(s.start) - s.options.Deadline
+	if s.awaited != nil {
+		s.roster.avoid(s.awaited, now.Add(avoidSilent))
+		// The frame itself may be slow. If so, the nodes that have it will have warned their mates by this time.
+		warned := s.start.Add(max(2*s.options.Deadline, 3*s.patience))
+		if s.alive != nil && now.Before(warned) && s.holdBack(int(s.alive.Load()), now) {
+			return warned.Sub(now)
+		}
+		if len(s.queue) > 0 && !s.roster.mayHedge() {
+			// Parts that are overdue look ever less often, or a backlog would spend the CPU that could clear it.
+			return max(s.patience, 2*overdue)
+		}
+		s.awaited = nil
+	}
+	if overdue >= 0 {
+		return 0
+	}
+	// A node that refused may be back: two that swap in turn can each be caught out of service.
+	s.queue, s.refused = append(s.queue, s.refused...), nil
+	return s.patience
+}
+
+// hopeless reports whether to give up. The first time that nobody is left to ask in time, it queues those who refused
+// instead: they did so at different moments, so only one more round shows that no node is in service.
+func (s *search) hopeless() bool {
+	if len(s.out) > 0 || len(s.queue) > 0 || time.Since(s.start)+s.patience < s.options.Deadline {
+		return false
+	}
+	if !s.lastRound {
+		s.queue, s.refused, s.lastRound = s.refused, nil, true
+	}
+	return len(s.queue) == 0
+}
