@@ -93,7 +93,7 @@ func (f *paperFleet) startHQ(running *sync.WaitGroup) {
 		}
 		f.done(nil, held[i].Close())
 		running.Go(func() {
-			if err := hq.Run(f.t.Context(), cfg, runtime.Check); err != nil {
+			if err := hq.Run(f.t.Context(), cfg, runtime.Needs); err != nil {
 				f.t.Error(err)
 			}
 		})

@@ -38,7 +38,8 @@ type ModelRecord struct {
 	Published time.Time    `json:"published"`
 	By        string       `json:"by"`
 	// From is the version whose bytes this one repeats.
-	From plan.Version `json:"from,omitempty"`
+	From  plan.Version `json:"from,omitempty"`
+	Needs ModelNeeds   `json:"needs,omitzero"`
 	// Used is the Seq of the change that published it or last made it good. Clean-up takes the lowest first.
 	Used uint64 `json:"used"`
 	// Proven says that it has been good on some line.

@@ -23,11 +23,11 @@ func arguments(least, most int) cobra.PositionalArgs {
 }
 
 // optionalScope reads a command's only argument, which is the whole fleet if it is left out.
-func optionalScope(args []string) (fleet.Scope, error) {
+func optionalScope(args []string, parse func(string) (fleet.Scope, error)) (fleet.Scope, error) {
 	if len(args) == 0 {
 		return fleet.Everything, nil
 	}
-	scope, err := fleet.ParseScope(args[0])
+	scope, err := parse(args[0])
 	return scope, badInput(err)
 }
 

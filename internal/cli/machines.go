@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
+	"kestrel/internal/fleet"
 )
 
 func (a *app) machineCommand() *cobra.Command {
@@ -23,7 +24,7 @@ func (a *app) machineListCommand() *cobra.Command {
 		Example: "  kestrel machine list p01",
 		Args:    arguments(0, 1),
 		RunE: a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
-			scope, err := optionalScope(args)
+			scope, err := optionalScope(args, fleet.ParseScope)
 			if err != nil {
 				return err
 			}

@@ -28,7 +28,7 @@ func (a *app) hqCommand() *cobra.Command {
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(hqGCPercent)
 		}
-		return hq.Run(ctx, cfg, runtime.Check)
+		return hq.Run(ctx, cfg, runtime.Needs)
 	})
 	cmd.AddCommand(a.hqInitCommand(), a.hqReplicasCommand(), a.hqBackupCommand(), a.hqVerifyCommand(), a.hqRestoreCommand(), a.hqForceStartCommand(),
 		a.hqRotateKeyCommand())

@@ -24,12 +24,13 @@ func (a *app) statusCommand() *cobra.Command {
 A plant as the scope shows its lines, and a line its nodes. A node without a fresh report counts only as unknown.`,
 		Example: `  kestrel status
   kestrel status p01/l03
+  kestrel status product=knuckle
   kestrel status --watch`,
 		Args: arguments(0, 1),
 	}
 	cmd.Flags().BoolVarP(&watch, "watch", "w", false, "keep the view live; when not on a terminal, print each change")
 	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
-		scope, err := optionalScope(args)
+		scope, err := optionalScope(args, fleet.ParseSelector)
 		if err != nil {
 			return err
 		}

@@ -57,6 +57,9 @@ func (v statusViewer) draw(p *page, s api.Status) {
 			p.gap()
 			p.lines = append(p.lines, troubles.lines...)
 		}
+	case v.scope.Kind() == "tag":
+		groupTable(p, "LINE", nodes, lineOf, nil)
+		troubleTable(p, nodes, math.MaxInt)
 	case !strings.Contains(string(v.scope), "/"):
 		for _, plant := range s.Plants {
 			drawAgents(p, plant)

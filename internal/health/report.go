@@ -75,7 +75,18 @@ type Node struct {
 	LoadMillis int64 `json:"load_ms,omitempty"`
 	// Cloned is set by an agent that has heard another machine under this name while this boot was running.
 	Cloned bool `json:"cloned,omitempty"`
+	JPEG   JPEG `json:"jpeg,omitempty"`
 }
+
+// JPEG says whether a node has the helper that decodes JPEG frames. It is empty if the node's release has no such helper.
+type JPEG string
+
+// The helper is there, or missing, or missing on a node that has been sent a JPEG since it started.
+const (
+	JPEGReady   JPEG = "ready"
+	JPEGMissing JPEG = "missing"
+	JPEGNeeded  JPEG = "needed"
+)
 
 // Parts says whether parts arrive at a node, and whether they get verdicts. It is empty while none arrive.
 type Parts string

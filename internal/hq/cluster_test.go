@@ -101,9 +101,9 @@ func (c *cluster) start(numbers ...int) {
 }
 
 // needWeights stands in for the runtimes' check of a model.
-func needWeights(dir string) error {
+func needWeights(dir string) (api.ModelNeeds, error) {
 	_, err := os.Stat(filepath.Join(dir, "weights.bin"))
-	return err
+	return api.ModelNeeds{}, err
 }
 
 func (c *cluster) stop(numbers ...int) {

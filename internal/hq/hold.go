@@ -29,6 +29,8 @@ const (
 type holding struct {
 	Has     bool   `json:"has"`
 	Trouble string `json:"trouble,omitempty"`
+	// Needs comes from here because the leader need not be among the replicas that hold the bytes.
+	Needs api.ModelNeeds `json:"needs,omitzero"`
 }
 
 func (s *server) serveHold(ctx context.Context, _ pki.Name, model plan.Model) (holding, error) {
@@ -47,14 +49,15 @@ func (s *server) serveHold(ctx context.Context, _ pki.Name, model plan.Model) (h
 	if !s.shelf.matches(model) {
 		return holding{Trouble: "its copy has another index or size"}, nil
 	}
-	if err := s.shelf.check(model); err != nil {
+	needs, err := s.shelf.check(model)
+	if err != nil {
 		return holding{Trouble: err.Error()}, nil //nolint:nilerr // the trouble is the answer
 	}
-	return holding{Has: true}, nil
+	return holding{Has: true, Needs: needs}, nil
 }
 
-// secure has all replicas copy the model, and returns nil once a majority holds it.
-func (s *server) secure(ctx context.Context, model plan.Model) error {
+// secure has all replicas copy the model, and returns its needs once a majority holds it.
+func (s *server) secure(ctx context.Context, model plan.Model) (needs api.ModelNeeds, err error) {
 	ctx, cancel := context.WithTimeout(ctx, holdPatience+2*time.Second)
 	defer cancel()
 	majority := len(s.replicas)/2 + 1
@@ -69,6 +72,9 @@ func (s *server) secure(ctx context.Context, model plan.Model) error {
 	answers := askAll(ctx, s, pathHold, s.serveHold, model, func(answers []peerAnswer[holding]) bool { return holders(answers) >= majority })
 	var troubles []string
 	for _, a := range answers {
+		if a.value.Has {
+			needs = a.value.Needs
+		}
 		if a.err != nil {
 			troubles = append(troubles, fmt.Sprintf("%s does not answer", a.replica))
 		} else if a.value.Trouble != "" {
@@ -77,13 +83,13 @@ func (s *server) secure(ctx context.Context, model plan.Model) error {
 	}
 	switch held := holders(answers); {
 	case held >= majority:
-		return nil
+		return needs, nil
 	case held == 0:
-		return rpc.Errorf(http.StatusPreconditionFailed, "no replica that answers holds these files: upload them first")
+		return needs, rpc.Errorf(http.StatusPreconditionFailed, "no replica that answers holds these files: upload them first")
 	case len(s.replicas)-len(troubles) < majority:
-		return rpc.Errorf(http.StatusInsufficientStorage, "a majority of replicas cannot store the model: %s", strings.Join(troubles, "; "))
+		return needs, rpc.Errorf(http.StatusInsufficientStorage, "a majority of replicas cannot store the model: %s", strings.Join(troubles, "; "))
 	default:
-		return rpc.Errorf(http.StatusTooEarly, "%d of the %d replicas needed hold the model, and others are copying it: ask again", held, majority)
+		return needs, rpc.Errorf(http.StatusTooEarly, "%d of the %d replicas needed hold the model, and others are copying it: ask again", held, majority)
 	}
 }
 

@@ -61,7 +61,7 @@ type server struct {
 
 // Run runs a replica until ctx ends. checkModel says why no node could load a model's folder. It is passed in because
 // the runtimes know of parts, and HQ may import nothing that does.
-func Run(ctx context.Context, cfg config.Machine, checkModel func(dir string) error) error {
+func Run(ctx context.Context, cfg config.Machine, checkModel ModelChecker) error {
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return err
@@ -69,7 +69,7 @@ func Run(ctx context.Context, cfg config.Machine, checkModel func(dir string) er
 	return serve(ctx, cfg, checkModel, listener)
 }
 
-func serve(ctx context.Context, cfg config.Machine, checkModel func(dir string) error, listener net.Listener) error {
+func serve(ctx context.Context, cfg config.Machine, checkModel ModelChecker, listener net.Listener) error {
 	defer listener.Close()
 	lock, err := durable.Lock(cfg.Data)
 	if err != nil {

@@ -22,7 +22,8 @@ func (r rest) modelCalls() {
 		if err != nil {
 			return model, err
 		}
-		return model, r.shelf.check(model)
+		_, err = r.shelf.check(model)
+		return model, err
 	})
 
 	publish := func(ctx context.Context, in *onVersion[api.PublishRequest]) proposal {
@@ -35,9 +36,12 @@ func (r rest) modelCalls() {
 	answer(r, r.operation("publish", "PUT /v1/models/{version}", operating, "Name uploaded bytes, once a majority of replicas holds them"),
 		func(ctx context.Context, in *onVersion[api.PublishRequest]) (api.Result, error) {
 			p := publish(ctx, in)
-			if p.veto = r.secure(ctx, in.Body.Model); ctx.Err() != nil {
+			needs, err := r.secure(ctx, in.Body.Model)
+			if ctx.Err() != nil {
 				return api.Result{}, ctx.Err()
 			}
+			p.Command = rollout.PublishChecked{Publish: rollout.Publish{Version: in.Version, Model: in.Body.Model}, Needs: needs}
+			p.veto = err
 			return r.commit(ctx, p)
 		})
 	answer(r, r.operation("republish", "POST /v1/models/{version}/republish", operating, "Give a published model's bytes a new name"),

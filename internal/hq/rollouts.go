@@ -3,6 +3,7 @@ package hq
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -70,7 +71,10 @@ func (s *server) previewRollout(ctx context.Context, in *struct{ Body api.StartR
 		return api.Preview{}, err
 	}
 	preview, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.Preview, error) {
-		return t.Preview(state, spec, now)
+		preview, err := t.Preview(state, spec, now)
+		unmet := t.Unmet(state, spec)
+		preview.Warnings = append(preview.Warnings, unmet.Warnings...)
+		return preview, cmp.Or(err, unmet.Refusal)
 	})
 	return preview, err
 }
@@ -80,5 +84,15 @@ func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest })
 	if err != nil {
 		return api.Result{}, err
 	}
-	return s.commit(ctx, propose(ctx, &in.Body.Options, rollout.Start{Spec: spec}))
+	unmet, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, _ time.Duration) (tracker.Unmet, error) {
+		return t.Unmet(state, spec), nil
+	})
+	if err != nil {
+		return api.Result{}, err
+	}
+	p := propose(ctx, &in.Body.Options, rollout.Start{Spec: spec})
+	p.veto = unmet.Refusal
+	result, err := s.commit(ctx, p)
+	result.Details = slices.Concat(result.Details, unmet.Warnings)
+	return result, err
 }

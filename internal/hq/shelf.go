@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -26,13 +27,16 @@ const (
 	scrubInterval  = 6 * time.Hour
 )
 
+// ModelChecker returns the needs of the model in a folder, or says why no node could load it.
+type ModelChecker func(dir string) (api.ModelNeeds, error)
+
 // shelf keeps this replica's store in step with the models that HQ must hold.
 type shelf struct {
 	store   *modelstore.Store
 	sources []modelstore.Source
 	// named returns the models that the state names.
 	named      func() []plan.Model
-	checkModel func(dir string) error
+	checkModel ModelChecker
 	wake       chan struct{}
 	// receiving is held shared from before bytes are stored until they are pinned, and exclusively to remove any.
 	receiving sync.RWMutex
@@ -91,14 +95,15 @@ func (s *shelf) matches(model plan.Model) bool {
 	return ok && stored == model
 }
 
-// check says why no node could load a stored model.
-func (s *shelf) check(model plan.Model) error {
+// check returns a stored model's needs, or says why no node could load it.
+func (s *shelf) check(model plan.Model) (api.ModelNeeds, error) {
 	dir := s.store.Dir(model.Digest)
-	if err := s.checkModel(dir); err != nil {
+	needs, err := s.checkModel(dir)
+	if err != nil {
 		text := strings.NewReplacer(dir+string(filepath.Separator), "", dir, "the upload").Replace(err.Error())
-		return fmt.Errorf("%w: %s", modelstore.ErrBadModel, text)
+		return needs, fmt.Errorf("%w: %s", modelstore.ErrBadModel, text)
 	}
-	return nil
+	return needs, nil
 }
 
 // trouble returns why the model's fetch cannot go on, or nil.

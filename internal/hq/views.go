@@ -21,7 +21,7 @@ type watchVersion struct {
 }
 
 type watchScope struct {
-	Scope string `query:"scope" default:"*" doc:"*, a plant, a line or a node."`
+	Scope string `query:"scope" default:"*" doc:"*, a plant, a line, a node, or a tag such as product=knuckle."`
 	After string `query:"after" doc:"The last answer's Kestrel-Cursor. The call then waits up to a second for news."`
 }
 
@@ -60,7 +60,7 @@ func versionView[View any](r rest, op huma.Operation, view func(*tracker.Tracker
 }
 
 func (s *server) status(ctx context.Context, in *watchScope) (*watched[api.Status], error) {
-	scope, err := fleet.ParseScope(in.Scope)
+	scope, err := fleet.ParseSelector(in.Scope)
 	if err != nil {
 		return nil, rollout.BadInput("%w", err)
 	}

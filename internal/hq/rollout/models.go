@@ -48,7 +48,9 @@ func (d *draft) saveModel(m api.ModelRecord) {
 	d.put(Patch{Models: map[plan.Version]api.ModelRecord{m.Version: m}})
 }
 
-func (c Publish) decide(d *draft) error {
+func (c Publish) decide(d *draft) error { return PublishChecked{Publish: c}.decide(d) }
+
+func (c PublishChecked) decide(d *draft) error {
 	if _, known := d.Models[c.Version]; !known {
 		for _, v := range d.withdrawals() {
 			if m, ok := d.Models[v]; ok && m.Digest == c.Model.Digest {
@@ -56,7 +58,7 @@ func (c Publish) decide(d *draft) error {
 			}
 		}
 	}
-	return d.publish(api.ModelRecord{Model: c.Model, Version: c.Version})
+	return d.publish(api.ModelRecord{Model: c.Model, Version: c.Version, Needs: c.Needs})
 }
 
 func (c Republish) decide(d *draft) error {
@@ -66,7 +68,7 @@ func (c Republish) decide(d *draft) error {
 	if c.From == c.Version {
 		return BadInput("the files of %s need a new name", c.From)
 	}
-	return d.publish(api.ModelRecord{Model: d.Models[c.From].Model, Version: c.Version, From: c.From})
+	return d.publish(api.ModelRecord{Model: d.Models[c.From].Model, Version: c.Version, From: c.From, Needs: d.Models[c.From].Needs})
 }
 
 func (d *draft) publish(m api.ModelRecord) error {

@@ -35,12 +35,15 @@ func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 func (d *draft) redirect(leaving map[fleet.LineID]bool, from, to plan.Version) {
 	held, moved, whyNot := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]string{}
 	trusted := d.Models[to].Proven && !d.Models[to].Stopgap
+	others := d.otherLines(to)
 	for line := range leaving {
 		good := d.Fallbacks(line)
 		switch later, _ := d.Occupant(line); {
 		case !leaving[line]:
 		case d.Locals[line.Plant()].Withdrawn(to):
 			whyNot[line] = "their plant has rolled it back"
+		case others[line]:
+			whyNot[line] = d.onlyFor(to)
 		case len(good) == 0:
 			held[line] = true
 		case later != nil:

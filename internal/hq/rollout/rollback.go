@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"kestrel/internal/api"
@@ -218,11 +219,9 @@ func (s *State) fallsBackTo(r *Rollout, v plan.Version) bool {
 func (s *State) reached(v plan.Version) func(fleet.LineID) bool {
 	on, except := fleet.Scopes{}, fleet.Scopes{}
 	if r := s.Rollouts[v]; r != nil {
-		except = fleet.NewScopes(r.Spec.Except...)
+		except = s.excepted(r.Spec)
 		for _, w := range r.Spec.Waves[:r.Wave()] {
-			for _, scope := range w.On {
-				on[scope] = true
-			}
+			maps.Copy(on, s.Fleet.Select(w.On...))
 		}
 	}
 	return func(line fleet.LineID) bool { return on.CoversLine(line) && !except.CoversLine(line) }

@@ -26,6 +26,9 @@ func (c ApplyFleet) decide(d *draft) error {
 	default:
 		d.setFleet(c.File)
 	}
+	if err := d.checkRetagging(&before); err != nil {
+		return err
+	}
 	if err := d.initialise(c.Initial); err != nil {
 		return err
 	}
@@ -72,11 +75,25 @@ func (d *draft) sayWhatNewLinesServe(before *State, initial plan.Version) {
 }
 
 // setFleet replaces the roster. A line that is listed again gets its own good versions back, since it may make another
-// product than its neighbours. A new one inherits its plant's.
+// product than its neighbours. A new one inherits those of its plant that are for its tags.
 func (d *draft) setFleet(next *fleet.File) {
-	inherited := map[fleet.PlantID][]plan.Release{}
+	inherited := map[fleet.LineID][]plan.Release{}
 	for _, p := range d.Fleet.Plants {
-		inherited[p.ID] = d.commonGood(p)
+		byTags := map[string][]plan.Release{}
+		for line := range next.Lines(fleet.Scope(p.ID)) {
+			tags := line.Tags.String()
+			if _, known := byTags[tags]; !known {
+				byTags[tags] = d.commonGood(p, line)
+			}
+			inherited[line.ID] = byTags[tags]
+		}
+	}
+	others := map[plan.Version]map[fleet.LineID]bool{}
+	lost := func(v plan.Version, line fleet.LineID) bool {
+		if others[v] == nil {
+			others[v] = d.otherLines(v)
+		}
+		return d.stored(v) != nil || others[v][line]
 	}
 	d.setRoster(next)
 	d.setGood(func(line fleet.LineID) []plan.Release {
@@ -85,9 +102,9 @@ func (d *draft) setFleet(next *fleet.File) {
 		case len(d.Good[line]) > 0:
 			return nil
 		case len(own) > 0:
-			return without(d.usable(line.Plant(), own), func(r plan.Release) bool { return d.stored(r.Version) != nil })
+			return without(d.usable(line.Plant(), own), func(r plan.Release) bool { return lost(r.Version, line) })
 		}
-		return inherited[line.Plant()]
+		return inherited[line]
 	})
 }
 
@@ -111,15 +128,17 @@ func (d *draft) setRoster(next *fleet.File) {
 	d.put(Patch{Fleet: &fleet.File{Fleet: next.Fleet, LinkRates: next.LinkRates}, Retired: retired})
 }
 
-// commonGood returns the good versions that most of the plant's lines have. In a tie the older win.
-func (s *State) commonGood(p fleet.Plant) []plan.Release {
+// commonGood returns the good versions that most of the plant's lines have, among the lines whose newest is for
+// the newcomer too. In a tie the older win.
+func (s *State) commonGood(p fleet.Plant, newcomer fleet.Line) []plan.Release {
 	votes := map[[plan.MaxGood]plan.Release]int{}
 	var best []plan.Release
 	for _, line := range p.Lines {
 		good := s.Fallbacks(line.ID)
-		if len(good) == 0 {
+		if len(good) == 0 || !s.isFor(good[0].Version, newcomer) {
 			continue
 		}
+		good = without(good, func(r plan.Release) bool { return !s.isFor(r.Version, newcomer) })
 		votes[goodKey(good)]++
 		lead := votes[goodKey(good)] - votes[goodKey(best)]
 		if lead > 0 || lead == 0 && good[0].Since < best[0].Since {
@@ -143,14 +162,22 @@ func (d *draft) initialise(v plan.Version) error {
 	if err := d.available(v); err != nil {
 		return err
 	}
-	for _, scope := range scopes {
+	others := d.otherLines(v)
+	chosen := func(line fleet.LineID) bool { return bare(line) && !others[line] }
+	if len(d.Fleet.Cover(chosen)) == 0 {
+		return BadInput("%s, so it cannot be the first version of %s: name another", d.onlyFor(v), prose.Some(scopes))
+	}
+	if left := d.Fleet.Cover(func(line fleet.LineID) bool { return bare(line) && others[line] }); len(left) > 0 {
+		d.detail("no good version on %s, since %s: apply the file again with another --initial", prose.Some(left), d.onlyFor(v))
+	}
+	for _, scope := range d.Fleet.Cover(chosen) {
 		for line := range d.Fleet.Lines(scope) {
 			if d.Locals[line.ID.Plant()].Withdrawn(v) {
 				return BadInput("%s has no good version, and its plant has rolled back %s: name another", line.ID, v)
 			}
 		}
 	}
-	d.makeGood(plan.Release{Version: v, Since: oldest}, bare, nil)
+	d.makeGood(plan.Release{Version: v, Since: oldest}, chosen, nil)
 	return nil
 }
 

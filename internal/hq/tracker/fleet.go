@@ -21,10 +21,10 @@ const notableSkew = 10 * time.Second
 // Status returns the view of a scope. Rollouts and rollbacks are shown whole, whatever the scope.
 func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration) (api.FleetView, error) {
 	t.follow(s)
-	if scope = cmp.Or(scope, fleet.Everything); scope != fleet.Everything {
-		if err := s.CheckScope(scope); err != nil {
-			return api.FleetView{}, err
-		}
+	scope = cmp.Or(scope, fleet.Everything)
+	within, err := shown(s, scope)
+	if err != nil {
+		return api.FleetView{}, err
 	}
 	view := api.FleetView{Epoch: s.Epoch, Rollouts: t.rollouts(s, now), Rollbacks: t.rollbacks(s, now), Plants: []api.PlantStatus{}}
 	view.Nodes = []api.NodeStatus{}
@@ -32,13 +32,13 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 		view.Nodes = slices.Grow(view.Nodes, len(t.nodes))
 	}
 	for _, p := range s.Fleet.Plants {
-		if !scope.Touches(string(p.ID)) {
+		if !slices.ContainsFunc(p.Lines, func(line fleet.Line) bool { return within[line.ID] != "" }) {
 			continue
 		}
 		plant := t.plantStatus(s, p, now)
 		for _, line := range p.Lines {
-			if scope.Touches(string(line.ID)) {
-				addLine(&view, &plant, s, t.Line(s, line, now), scope)
+			if part := within[line.ID]; part != "" {
+				addLine(&view, &plant, s, t.Line(s, line, now), part)
 			}
 		}
 		view.Plants = append(view.Plants, plant)
@@ -50,6 +50,22 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 	}
 	view.Unlisted = t.unlisted(s, scope, now)
 	return view, nil
+}
+
+// shown returns the lines that a status shows, each with the scope that covers its nodes on show.
+func shown(s *rollout.State, scope fleet.Scope) (within map[fleet.LineID]fleet.Scope, err error) {
+	_, _, tagged := scope.Tag()
+	within = map[fleet.LineID]fleet.Scope{}
+	for line := range s.Fleet.Lines(scope) {
+		within[line.ID] = scope
+		if tagged {
+			within[line.ID] = fleet.Scope(line.ID)
+		}
+	}
+	if tagged || scope == fleet.Everything {
+		return within, s.CheckTag(scope)
+	}
+	return within, s.CheckScope(scope)
 }
 
 func addLine(view *api.FleetView, plant *api.PlantStatus, s *rollout.State, line account.Line, scope fleet.Scope) {

@@ -1,6 +1,9 @@
 package runtime
 
 import (
+	"sync/atomic"
+
+	"kestrel/internal/health"
 	"kestrel/internal/node/runtime/picture"
 	"kestrel/oip"
 )
@@ -11,11 +14,28 @@ type Frame struct {
 	inputs []*picture.Frame
 }
 
+// sentJPEG is set once any station has sent this process a JPEG. A model.json does not say which formats will come.
+var sentJPEG atomic.Bool
+
+// JPEGState says whether this node could decode a JPEG for a new version, so that HQ knows before a rollout.
+func JPEGState() health.JPEG {
+	switch {
+	case picture.HelperInstalled():
+		return health.JPEGReady
+	case sentJPEG.Load():
+		return health.JPEGNeeded
+	}
+	return health.JPEGMissing
+}
+
 // NewFrame makes a frame of at least one input. It does not copy them, so they must not change until Close.
 func NewFrame(inputs ...oip.Tensor) *Frame {
 	f := &Frame{}
 	for _, in := range inputs {
 		f.inputs = append(f.inputs, &picture.Frame{Tensor: in})
+		if picture.IsJPEG(in) {
+			sentJPEG.Store(true)
+		}
 	}
 	return f
 }

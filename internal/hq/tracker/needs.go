@@ -1,0 +1,54 @@
+package tracker
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/platform/prose"
+)
+
+// Unmet is what the fleet lacks of a model's needs.
+type Unmet struct {
+	// Refusal is set if some node is known to be unable to judge its line's parts with the model.
+	Refusal  error
+	Warnings []string
+}
+
+// Unmet compares what a rollout's model needs with what its nodes last reported. It leaves the file's own faults to Prepare.
+func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
+	t.follow(s)
+	v, needs := spec.Version, s.Models[spec.Version].Needs
+	if absent := slices.DeleteFunc(slices.Clone(needs.Thresholds), s.Fleet.Has); len(absent) > 0 {
+		unmet.Warnings = append(unmet.Warnings, fmt.Sprintf("%s has a threshold for %s, which the fleet does not list", v, prose.Some(absent)))
+	}
+	if r := s.Rollouts[v]; !needs.JPEGHelper || r != nil && r.Phase.Active() {
+		return unmet
+	}
+	_, targets, err := s.Prepare(spec)
+	if err != nil {
+		return unmet
+	}
+	nodes := map[health.JPEG][]fleet.NodeID{}
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		if _, reached := targets.Lines[line.ID]; !reached {
+			continue
+		}
+		for _, n := range line.Nodes {
+			if report := t.node(n.ID); report.taken != never && !n.Maintenance {
+				nodes[report.JPEG] = append(nodes[report.JPEG], n.ID)
+			}
+		}
+	}
+	if missing := nodes[health.JPEGMissing]; len(missing) > 0 {
+		unmet.Warnings = append(unmet.Warnings, fmt.Sprintf(
+			"kestrel-jpeg is missing on %s: %s will judge no JPEG frame there, though none has come so far", prose.Some(missing), v))
+	}
+	if needed := nodes[health.JPEGNeeded]; len(needed) > 0 {
+		unmet.Refusal = fmt.Errorf("%w: %s needs kestrel-jpeg for the JPEG frames that stations send, and it is missing on %s: "+
+			"install it there, or list those lines under except", rollout.ErrRefused, v, prose.Some(needed))
+	}
+	return unmet
+}
