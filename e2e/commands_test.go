@@ -122,7 +122,8 @@ func TestOperatorManagesVersions(t *testing.T) {
 func TestLineWithNoGoodVersionIsHeldUntilOneIsNamed(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	r.publish("v2", goodModel)
-	r.rollBack("v1")
+	r.exits(1, "rollback", "v1").says("no good version", "--to", "--without-fallback")
+	r.rollBack("v1", "--without-fallback")
 	r.awaitNodes("*", health.Refused, "no good version")
 	r.exits(1, "rollback", "v1", "--wait").says("p01/l01")
 	r.awaitServing("*", "v1")

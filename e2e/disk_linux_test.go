@@ -25,7 +25,7 @@ func TestDiskThatFillsInADownloadIsReportedAndStopsNoVerdict(t *testing.T) {
 	r.limitFiles(node, 2_000_000)
 	r.publishSized("v2", goodModel, 4_000_000)
 	r.start("v2", atOnce+heldGate)
-	r.awaitNodes(node, health.Pending, "cannot write to its disk")
+	r.awaitNodes(node, health.Refused, "cannot write to its disk")
 	r.awaitServing(node, "v1")
 	r.limitFiles(node, unix.RLIM_INFINITY)
 	r.awaitServing("*", "v2")

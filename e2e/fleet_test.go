@@ -32,7 +32,7 @@ func TestFleetChangesDuringARollout(t *testing.T) {
 	added := []string{"p01/l02/n2", "p01/l03", "p03"}
 	endL03, endP03 := r.allowStall("p01/l03"), r.allowStall("p03")
 	r.wipe(added...)
-	r.run("fleet", "apply", r.file("early.yaml", r.fleetText(early)))
+	r.run("fleet", "apply", r.file("early.yaml", r.fleetText(early)), "--retire", "p01/l03,p03")
 
 	r.publish("v2", goodModel)
 	r.start("v2", "waves: [{on: [p01/l01]}, {on: ['*']}]\n"+heldGate)
@@ -41,13 +41,14 @@ func TestFleetChangesDuringARollout(t *testing.T) {
 
 	file := r.file("late.yaml", r.fleetText(late))
 	before := r.view().Epoch
-	r.run("fleet", "apply", file, "--dry-run").says("no good version on p03", "--initial")
-	r.run("fleet", "apply", file, "--initial", "v1", "--dry-run").says("p01/l01/n3", "p01/l02/n2", "p01/l03", "p02", "p03")
+	r.exits(1, "fleet", "apply", file).says("--retire p02")
+	r.run("fleet", "apply", file, "--retire", "p02", "--dry-run").says("p01/l03, p03 will serve v1, as it did before")
+	r.run("fleet", "apply", file, "--retire", "p02", "--initial", "v1", "--dry-run").says("p01/l01/n3", "p01/l02/n2", "p01/l03", "p02", "p03")
 	if epoch := r.view().Epoch; epoch != before {
 		t.Fatalf("a dry run moved the epoch from %d to %d", before, epoch)
 	}
 	r.allowStall("p02")
-	r.run("fleet", "apply", file, "--initial", "v1")
+	r.run("fleet", "apply", file, "--retire", "p02", "--initial", "v1")
 	for _, scope := range []fleet.Scope{"p01/l02", "p01/l03", "p03"} {
 		r.awaitServing(scope, "v1")
 	}
@@ -70,6 +71,8 @@ func TestFleetChangesDuringARollout(t *testing.T) {
 	}
 	r.neverServed("p01/l01/n3", "v2", retired)
 	r.neverServed("p02", "v2", 0)
+	r.kill("p02")
+	r.run("machine", "revoke", "p02/l01/n1")
 	r.rollBackAndWait("v2")
 }
 
@@ -84,7 +87,7 @@ func TestRetirementThatWasTakenBackStopsNoLine(t *testing.T) {
 
 	// The link keeps the plan without l01, and delivers it before the one that takes it back.
 	r.cut("p01")
-	r.run("fleet", "apply", r.file("less.yaml", r.fleetText(less)))
+	r.run("fleet", "apply", r.file("less.yaml", r.fleetText(less)), "--retire", "p01/l01")
 	epoch := r.change("fleet", "apply", r.file("whole.yaml", r.fleetText(whole))).Epoch
 	r.heal("p01")
 	r.awaitStamp("p01", "v1", epoch)
@@ -96,7 +99,7 @@ func TestPlantColdStartsWithARetirementThatHQCannotConfirm(t *testing.T) {
 
 	// The plan comes down, and nothing goes up.
 	must(t, r.Cut(t.Context(), "p01", lab.ToHQ, lab.Blackhole))
-	r.run("fleet", "apply", r.file("less.yaml", r.fleetText("plants: [{id: p01, lines: [{id: l02, nodes: 1}]}]\n")))
+	r.run("fleet", "apply", r.file("less.yaml", r.fleetText("plants: [{id: p01, lines: [{id: l02, nodes: 1}]}]\n")), "--retire", "p01/l01")
 	r.awaitParts("p01/l01", 40)
 	r.allowStall("p01")
 	r.kill("p01")

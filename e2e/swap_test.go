@@ -24,9 +24,12 @@ const forever = 9 * 60_000
 // mixedLine has two nodes that must leave service to swap, and one that need not.
 const mixedLine = "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, n3]}]}]\n"
 
+const oneSlotLine = "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, {id: n3, slots: 1}]}]}]\n"
+
 func TestModelThatKillsItsNodeDoesNotLoop(t *testing.T) {
-	const victim = "p01/l01/n1"
-	r := up(t, setup{fleet: twoPlants})
+	const victim = "p01/l02/n1"
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}, {id: l02, nodes: 1}]}, {id: p02, lines: [{id: l01, nodes: 2}]}]\n"})
+	r.allowStall("p01/l02") // a lone node has no mate to try a version for it
 	r.publish("v2", except(goodModel, runtime.Override{Scope: victim, LoadKills: new(true)}))
 	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+heldGate)
 	r.advance("v2")
@@ -51,13 +54,14 @@ func TestModelThatKillsItsNodeDoesNotLoop(t *testing.T) {
 	r.neverServed("p02", "v2", 0)
 }
 
-func TestModelThatLoadsNowhereIsRolledBack(t *testing.T) {
+func TestModelThatLoadsNowhereIsCancelledAndNotWithdrawn(t *testing.T) {
 	r := up(t, setup{fleet: mixedLine})
 	r.limitOutages("p01/l01", 1)
 	r.publish("v2", except(goodModel, runtime.Override{Scope: "*", LoadFails: new(true)}))
 	r.start("v2", atOnce+oneSlotGate)
-	r.awaitRollout("v2", api.RolledBack, 1, "failed to load")
+	r.awaitRollout("v2", api.Cancelled, 1, "failed to load", "p01/l01")
 	r.awaitServing("*", "v1")
+	r.start("v2", atOnce+oneSlotGate)
 }
 
 func TestHQShowsWhatANodeFellBackTo(t *testing.T) {
@@ -73,12 +77,12 @@ func TestHQShowsWhatANodeFellBackTo(t *testing.T) {
 	r.awaitRollout("v2", api.Running, 1, victim)
 }
 
-// awaitTurns waits until a one-slot node has left service to load and another waits for its turn, and returns both.
+// awaitTurns waits until one node loads a version and a mate waits to see whether it works, and returns both.
 func (r *rig) awaitTurns() (out, waiting string) {
 	r.t.Helper()
 	r.awaitStatus(func(s api.FleetView) error {
-		i := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Version == "" })
-		j := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return strings.Contains(n.Reason, health.WaitingForTurn.Words()) })
+		i := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause == health.Loading })
+		j := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause == health.WaitingForMate })
 		if i < 0 || j < 0 {
 			return fmt.Errorf("no node waits for another: %+v", s.Nodes)
 		}
@@ -89,12 +93,12 @@ func (r *rig) awaitTurns() (out, waiting string) {
 }
 
 func TestRollbackPreemptsALoadThatHangs(t *testing.T) {
-	r := up(t, setup{fleet: mixedLine})
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}, {id: l02, nodes: 1}]}]\n"})
 	r.publish("v2", loading(goodModel, forever))
 	r.start("v2", atOnce+oneSlotGate)
 	r.awaitTurns()
-	r.awaitNodes("p01/l01/n3", health.Pending, "is loading")
-	r.awaitServing("p01/l01/n3", "v1") // a load holds up no verdict, however long it takes
+	r.awaitNodes("p01/l02", health.Pending, "is loading")
+	r.awaitServing("p01/l02", "v1") // a load holds up no verdict, however long it takes
 	r.rollBackAndWait("v2")
 	r.awaitServing("*", "v1")
 
@@ -104,7 +108,7 @@ func TestRollbackPreemptsALoadThatHangs(t *testing.T) {
 }
 
 func TestNodeChecksThePlanAgainWhenItsTurnComes(t *testing.T) {
-	r := up(t, setup{fleet: mixedLine})
+	r := up(t, setup{fleet: oneSlotLine})
 	r.publish("v2", loading(goodModel, forever))
 	r.start("v2", atOnce+oneSlotGate)
 	out, waiting := r.awaitTurns()
@@ -121,7 +125,7 @@ func TestNodeChecksThePlanAgainWhenItsTurnComes(t *testing.T) {
 }
 
 func TestSwapsGoOnWhenANodeAndThenItsAgentDieMidSwap(t *testing.T) {
-	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, {id: n3, slots: 1}]}]}]\n"})
+	r := up(t, setup{fleet: oneSlotLine})
 	r.limitOutages("p01/l01", 1)
 	r.publish("v2", loading(goodModel, 2500))
 	r.start("v2", atOnce+oneSlotGate)
@@ -196,7 +200,7 @@ func TestStrandedCandidateGivesWayToTheVersionThatAnOperatorNames(t *testing.T) 
 	r.start("v2", atOnce+heldGate)
 	r.awaitServing("*", "v2")
 	// This cancels v2 and leaves no good version, so the nodes hear of v3 only through a notice.
-	r.run("rollback", "v1")
+	r.run("rollback", "v1", "--without-fallback")
 	r.Verdicts.Allow("v3", 1)
 	r.rollBackAndWait("v1", "--to", "v3", "--timeout", "1m")
 	r.awaitServing("*", "v3")

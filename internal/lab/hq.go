@@ -74,7 +74,8 @@ func (l *Lab) AwaitFleet(ctx context.Context, limit time.Duration, check func(ap
 func (l *Lab) AwaitReplicas(ctx context.Context) error { return Await(ctx, stepLimit, l.replicasWhole) }
 
 // AwaitWhole waits until every replica takes part, every agent has its plant's plan, and HQ sees every node as current.
-func (l *Lab) AwaitWhole(ctx context.Context) error {
+// A node in a lagging scope need only have the plan.
+func (l *Lab) AwaitWhole(ctx context.Context, lagging ...fleet.Scope) error {
 	if err := l.AwaitReplicas(ctx); err != nil {
 		return err
 	}
@@ -85,7 +86,8 @@ func (l *Lab) AwaitWhole(ctx context.Context) error {
 			}
 		}
 		for _, node := range s.Nodes {
-			if node.State != health.Current {
+			lags := fleet.NewScopes(lagging...).CoversNode(node.ID) && node.State != health.Unknown && node.Epoch >= s.Epoch
+			if node.State != health.Current && !lags {
 				return fmt.Errorf("HQ sees %s as %s: %s", node.ID, node.State, node.Reason)
 			}
 		}

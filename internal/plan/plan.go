@@ -17,7 +17,8 @@ const (
 	// NewestGood is how many of its newest good versions a line always keeps. It keeps older ones while its nodes need
 	// them, up to MaxGood in all.
 	NewestGood = 3
-	MaxGood    = 9
+	// MaxGood is the most good versions that a plan lists for a line.
+	MaxGood = 9
 )
 
 // RollbackPromise is the time within which connected nodes must have obeyed a rollback.

@@ -84,7 +84,7 @@ func (s Spec) readScopes(v yamlfile.Value, m mention) []fleet.Scope {
 	s.at[m] = v.Position()
 	var scopes []fleet.Scope
 	for _, item := range v.List() {
-		scope, err := fleet.ParseScope(item.Text(""))
+		scope, err := fleet.ParseSelector(item.Text(""))
 		item.Check(err)
 		if scope.Kind() == "node" {
 			item.Failf("%s is a node, but a rollout moves whole lines: name its line", scope)

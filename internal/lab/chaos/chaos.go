@@ -113,6 +113,7 @@ func (r *run) underLoad(ctx context.Context) (err error) {
 	stopTraffic := background(ctx, fail, func(ctx context.Context) error { return traffic.Run(ctx, r.traffic(), r.record.observer()) })
 	defer stopTraffic()
 	defer background(ctx, fail, r.desk.read)()
+	defer background(ctx, fail, r.restartKilled)()
 
 	stopOperators := background(ctx, fail, r.desk.operate)
 	err = r.storms(ctx)

@@ -29,7 +29,7 @@ func (r *run) converge(ctx context.Context) error {
 	if err := r.awaitJudging(ctx, func(plan.Version, plan.Epoch) bool { return true }); err != nil {
 		return err
 	}
-	if err := r.lab.AwaitWhole(ctx); err != nil {
+	if err := r.lab.AwaitWhole(ctx, oddLine); err != nil {
 		return err
 	}
 	err := lab.Await(ctx, patience, func(ctx context.Context) error {
@@ -53,7 +53,7 @@ func (r *run) awaitJudging(ctx context.Context, test func(plan.Version, plan.Epo
 
 // close shows that the fleet still does its job: a version goes to every node, and is rolled back from every node.
 func (r *run) close(ctx context.Context) error {
-	last, err := r.desk.newRelease(rand.New(rand.NewPCG(r.Seed, 0)), goodRecall)
+	last, err := r.desk.newRelease(rand.New(rand.NewPCG(r.Seed, 0)), goodRecall, nil)
 	if err != nil {
 		return err
 	}

@@ -59,14 +59,15 @@ func newDesk(r *run) (*desk, error) {
 }
 
 // newRelease writes the next version, and removes the files of one that nobody will publish any more.
-func (d *desk) newRelease(random *rand.Rand, recall float64) (release, error) {
+func (d *desk) newRelease(random *rand.Rand, recall float64, overrides []runtime.Override) (release, error) {
 	d.shelf.Lock()
 	defer d.shelf.Unlock()
 	name := func(i int) string { return fmt.Sprintf("v%d", i+2) }
 	folder := func(i int) string { return filepath.Join(d.lab.Dir(), "releases", name(i)) }
 	i, canary := len(d.releases), pick(random, canaries)
-	waves := []check.Wave{{On: canary, Shadow: true}, {On: canary}, {On: "p01"}, {On: fleet.Everything}}
+	waves := []check.Wave{{On: canary, Shadow: true}, {On: canary}, {On: "p01"}, {On: fleet.Everything, Spared: oddLine}}
 	next := release{Release: check.Release{Version: plan.Version(name(i)), Time: clock.Now(), Model: model(name(i), recall), Waves: waves[random.IntN(len(waves)):]}}
+	next.Model.Overrides = overrides
 	err := errors.Join(os.RemoveAll(folder(i-10)), runtime.WriteSim(folder(i), next.Model, modelSize))
 	if err == nil {
 		next.upload, err = modelstore.Scan(folder(i))
@@ -136,7 +137,11 @@ func (d *desk) change(ctx context.Context, action api.Action, r release, guarded
 func rolloutText(r check.Release) string {
 	text := fmt.Sprintf("version: %s\n%swaves:\n", r.Version, gateText)
 	for _, w := range r.Waves {
-		text += fmt.Sprintf("  - {on: [%q], shadow: %t}\n", w.On, w.Shadow)
+		require := ""
+		if w.Spared != "" {
+			require = ", require: " + ordinaryLines
+		}
+		text += fmt.Sprintf("  - {on: [%q], shadow: %t%s}\n", w.On, w.Shadow, require)
 	}
 	return text
 }

@@ -158,19 +158,20 @@ func (r *run) inflict(ctx context.Context, f fault) (err error) {
 	if f.wires {
 		claims = []string{"the wires of " + b.target}
 	}
-	if !r.claim(claims, f.name) {
+	if !r.claim(claims) {
 		return nil
 	}
+	r.count(f.name)
 	defer r.release(claims)
 	event := check.Fault{Kind: f.name, Targets: b.names, Effect: f.Effect, Began: clock.Now()}
 	r.Logf("%10.3f  %s: %s, for %.1f s", event.Began.Seconds(), f.name, b.target, f.lasts.Seconds())
-	err = f.begin(b)
+	err = r.aroundKilled(b, f.begin)
 	if event.InForce = clock.Now(); f.brief {
 		event.InForce, event.Ending = event.Began, event.Began
 	} else if err == nil {
 		clock.Sleep(ctx, f.lasts)
 		event.Ending = clock.Now()
-		err = f.end(b)
+		err = r.aroundKilled(b, f.end)
 	}
 	event.Ended = clock.Now()
 	r.record.add(check.Event{Fault: &event})
@@ -187,7 +188,7 @@ func (r *run) leader(ctx context.Context) string {
 	return r.processes[0].Name
 }
 
-func (r *run) claim(things []string, kind string) bool {
+func (r *run) claim(things []string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if slices.ContainsFunc(things, func(thing string) bool { return r.busy[thing] }) {
@@ -196,8 +197,13 @@ func (r *run) claim(things []string, kind string) bool {
 	for _, thing := range things {
 		r.busy[thing] = true
 	}
-	r.result.Faults[kind]++
 	return true
+}
+
+func (r *run) count(kind string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.result.Faults[kind]++
 }
 
 func (r *run) release(things []string) {

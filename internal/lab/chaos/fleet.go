@@ -50,6 +50,7 @@ plants:
   - id: p03
     lines:
       - {id: l01, nodes: 1}
+      - {id: l02, nodes: [n1, n2, {id: n3, slots: 1}]}
 `, maxAge, replicas, retentionDays)
 }
 

@@ -37,7 +37,7 @@ func (d *desk) operate(ctx context.Context) error {
 		others.Go(func() { d.meddle(ctx, rand.New(rand.NewPCG(d.Seed, 2+i))) })
 	}
 	for random := rand.New(rand.NewPCG(d.Seed, 1)); ctx.Err() == nil; {
-		next, err := d.newRelease(random, pick(random, []float64{goodRecall, goodRecall, goodRecall, badRecall}))
+		next, err := d.newRelease(random, pick(random, []float64{goodRecall, goodRecall, goodRecall, badRecall}), d.drawLoad(random))
 		if err != nil {
 			return err
 		}

@@ -48,10 +48,11 @@ type Release struct {
 	Waves   []Wave        `json:"waves,omitempty"`
 }
 
-// Wave requires all of its lines. The last one is the whole fleet.
+// Wave requires all of its lines but those that Spared covers. The last one is the whole fleet.
 type Wave struct {
 	On     fleet.Scope `json:"on"`
 	Shadow bool        `json:"shadow,omitempty"`
+	Spared fleet.Scope `json:"spared,omitempty"`
 }
 
 // The actions of calls that HQ's history has no entry for.

@@ -82,7 +82,9 @@ func (r *Record) checkWaves(t *timeline) Finding {
 }
 
 func (r *Record) requires(w wave, node fleet.Node) bool {
-	return slices.ContainsFunc(r.wavesSoFar(w), func(w Wave) bool { return w.On.Covers(string(node.ID)) && (!w.Shadow || !node.OneSlot) })
+	return slices.ContainsFunc(r.wavesSoFar(w), func(w Wave) bool {
+		return w.On.Covers(string(node.ID)) && !w.Spared.Covers(string(node.ID)) && (!w.Shadow || !node.OneSlot)
+	})
 }
 
 func (r *Record) reported(node *seen, p pass, since, until time.Duration) bool {

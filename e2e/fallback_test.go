@@ -1,0 +1,175 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/lab/keeper"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+)
+
+const twoLines = "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}]\n"
+
+// restartTheDead does what systemd does for the scope's nodes. deaths returns the nodes that have died so far.
+func (r *rig) restartTheDead(scope fleet.Scope) (deaths func() map[string]bool) {
+	var dead sync.Map
+	r.always(500*time.Millisecond, func(ctx context.Context) error {
+		s, _ := r.Status(ctx)
+		for _, p := range s.Processes {
+			if scope.Covers(p.Name) && p.State == keeper.Stopped {
+				dead.Store(p.Name, true)
+				_ = r.Start(ctx, p.Name) // it may be dead again before the lab has seen it listen
+			}
+		}
+		return nil
+	})
+	return func() map[string]bool {
+		names := map[string]bool{}
+		for name := range dead.Range {
+			names[name.(string)] = true
+		}
+		return names
+	}
+}
+
+// releaseOn makes a published version good everywhere, on the word of one line.
+func (r *rig) releaseOn(required fleet.Scope, version plan.Version) {
+	r.t.Helper()
+	r.start(version, fmt.Sprintf("waves: [{on: ['*'], require: [%s]}]\n%s", required, heldGate))
+	r.awaitServing(required, version)
+	r.advance(version)
+	r.run("rollout", "wait", string(version))
+}
+
+func TestLoadThatKillsNodesCostsALineOnlyOne(t *testing.T) {
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 4}]}]\n"})
+	deaths := r.restartTheDead("p01/l01")
+	r.publish("v2", except(loading(goodModel, 300), runtime.Override{Scope: "p01", LoadKills: new(true)}))
+	r.start("v2", "")
+	r.awaitRollout("v2", api.Cancelled, 1, "p01/l01")
+	r.awaitServing("*", "v1")
+	if dead := deaths(); len(dead) != 1 {
+		t.Fatalf("want one node killed, got %v", dead)
+	}
+}
+
+func TestONNXModelThatDoesNotLoadIsTriedByOneNodeOfALine(t *testing.T) {
+	needsONNX(t)
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 3}]}]\n", model: onnxExample + "v1"})
+	// Its weights have the right length, so only the runtime finds the fault in its graph.
+	dir := filepath.Join(r.Dir(), "broken")
+	must(t, os.CopyFS(dir, os.DirFS(onnxExample+"v1")))
+	graph, err := os.ReadFile(filepath.Join(dir, "model.onnx"))
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(dir, "model.onnx"), bytes.ReplaceAll(graph, []byte("Conv"), []byte("Nope")), 0o644))
+	r.run("model", "publish", dir, "--version", "v2")
+	r.start("v2", "")
+	r.awaitRollout("v2", api.Cancelled, 1, "failed to load")
+	tried := slices.DeleteFunc(r.Nodes("*"), func(n fleet.NodeID) bool { return r.logged(string(n), "load failed") == 0 })
+	if len(tried) != 1 {
+		t.Fatalf("want one node to try the version, got %v", tried)
+	}
+}
+
+func TestLineKeepsItsVersionThroughReleasesThatItCannotLoad(t *testing.T) {
+	r := up(t, setup{fleet: twoLines})
+	for _, version := range []plan.Version{"v2", "v3", "v4", "v5"} {
+		r.publish(version, except(goodModel, runtime.Override{Scope: "p01/l02", LoadFails: new(true)}))
+		r.releaseOn("p01/l01", version)
+	}
+	r.awaitStatus(func(s api.FleetView) error {
+		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause == health.FailedOnMate && n.Version == "v1" }) {
+			return fmt.Errorf("no node says that it keeps its version: %+v", s.Nodes)
+		}
+		return nil
+	})
+	r.exits(1, "model", "delete", "v1").says("p01/l02")
+
+	end := r.allowStall("p01/l02")
+	r.kill("p01/l02")
+	r.boot("p01/l02")
+	r.awaitServing("p01/l02", "v1")
+
+	r.step("only HQ has v1 now")
+	r.wipe("p01/l02", "p01/site")
+	r.boot("p01/l02", "p01/site")
+	r.awaitServing("p01/l02", "v1")
+	end()
+
+	r.publish("v6", goodModel)
+	r.releaseOn("p01/l02", "v6")
+	r.rollBackAndWait("v6")
+	r.awaitServing("p01/l01", "v5")
+	r.awaitServing("p01/l02", "v1")
+}
+
+func TestNodesThatCannotFallBackStopDownToTheMinimum(t *testing.T) {
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 3}]}]\n"})
+	r.limitOutages("p01/l02", 2)
+	broken := except(goodModel, runtime.Override{Scope: "p01/l01/n2", LoadFails: new(true)})
+	r.publish("v0", except(broken, runtime.Override{Scope: "p01/l02", LoadFails: new(true)}))
+	r.Verdicts.Allow("v0", 1)
+	r.exits(1, "rollback", "v1", "--to", "v0", "--wait").says("p01/l02")
+	r.awaitServing("p01/l01/n1", "v0")
+	r.awaitStatus(func(s api.FleetView) error {
+		left := slices.DeleteFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Version != "v1" })
+		if len(left) != 1 || left[0].ID.Line() != "p01/l02" || left[0].State != health.Refused {
+			return fmt.Errorf("want one refused node of l02 on v1, got %+v", left)
+		}
+		return nil
+	})
+}
+
+func TestRollbackTakesTheSameFilesOutOfServiceUnderEveryName(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.trial("v2")
+	r.promote("v2")
+	r.Verdicts.Publish("v3", seeded(goodModel, "v2"))
+	r.run("model", "publish", filepath.Join(r.Dir(), "models", "v2"), "--version", "v3").says("same files as v2")
+	r.start("v3", atOnce+heldGate)
+	r.promote("v3")
+	r.exits(2, "rollback", "v3", "--to", "v2").says("same files")
+	r.run("rollback", "v3", "--wait").says("v2 has the same files")
+	r.awaitServing("*", "v1")
+}
+
+func TestRolloutOfThePreviousVersionSendsOneLineBack(t *testing.T) {
+	r := up(t, setup{fleet: twoLines})
+	r.trial("v2")
+	r.promote("v2")
+	r.started["v1"] = true
+	r.start("v1", "waves: [{on: [p01/l01]}]\ngate: {min_soak: 1h, max_recall_drop: off, min_recall: 0.5, max_false_reject_rate: off, max_late_fraction: off}\n")
+	r.awaitServing("p01/l01", "v1")
+	r.promote("v1")
+	r.awaitServing("p01/l01", "v1")
+	r.awaitServing("p01/l02", "v2")
+	if switches := r.logged("p01/l01/n1", "msg=serving"); switches != 3 {
+		t.Fatalf("the node switched %d times, want to v1, to v2 and back", switches)
+	}
+}
+
+func TestMaintenanceLeavesTheMateOnItsCandidate(t *testing.T) {
+	const line = "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1, maintenance: %t}]}]}]\n"
+	r := up(t, setup{fleet: fmt.Sprintf(line, false)})
+	r.publish("v2", goodModel)
+	r.start("v2", atOnce+oneSlotGate)
+	r.awaitServing("*", "v2")
+	r.kill("p01/l02/n2")
+	epoch := r.change("fleet", "apply", r.file("repair.yaml", r.fleetText(fmt.Sprintf(line, true)))).Epoch
+	r.awaitStamp("p01/l02/n1", "v2", epoch)
+	if slices.ContainsFunc(r.awaitParts("p01/l02", 40), func(v traffic.Attempt) bool { return v.Reinspect }) {
+		t.Fatal("the mate marks its parts for re-inspection")
+	}
+}
