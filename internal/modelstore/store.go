@@ -72,7 +72,7 @@ func Open(dir string) (*Store, error) {
 		} else if digest.UnmarshalText([]byte(name.Name())) == nil {
 			err = s.reopen(digest)
 		}
-		if err != nil {
+		if err != nil && !durable.ReadOnly(err) {
 			return nil, err
 		}
 	}

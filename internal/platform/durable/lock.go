@@ -12,13 +12,25 @@ import (
 // ErrLocked means that another process is using the folder.
 var ErrLocked = errors.New("another kestrel process is using it")
 
+// ReadOnly reports whether an error is that of a disk or folder which takes no writes.
+func ReadOnly(err error) bool {
+	return errors.Is(err, syscall.EROFS) || errors.Is(err, os.ErrPermission)
+}
+
 // Lock makes the data folder if need be, and claims it until Close or the end of the process.
 // The caller must hold on to the result: the garbage collector would close it.
 func Lock(dir string) (io.Closer, error) {
 	if err := MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	path := filepath.Join(dir, "lock")
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if ReadOnly(err) {
+		// A lock needs no right to write, except on NFS.
+		if existing, openErr := os.Open(path); openErr == nil {
+			f, err = existing, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
