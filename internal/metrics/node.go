@@ -14,6 +14,12 @@ type Node struct {
 	Passed, Rejected, Reinspect atomic.Uint64
 	// Unavailable counts the parts answered with 503, and BadInput those that the model could not read.
 	Unavailable, BadInput atomic.Uint64
+	// StandIns counts the parts that the serving version failed on and another judged, and Stalls those that held it up.
+	StandIns, Stalls atomic.Uint64
+	// These count the parts for which a second opinion was due.
+	SecondInTime, SecondLate, SecondFailed, SecondSkipped atomic.Uint64
+	// Sampling says that only a sample of the disagreements is marked for a second look.
+	Sampling atomic.Bool
 	// Loaded, LoadFailed and Damaged count the outcomes of loads.
 	Loaded, LoadFailed, Damaged atomic.Uint64
 	Crashes                     atomic.Uint64
@@ -40,6 +46,12 @@ func (o Out) Node(n *Node, epoch plan.Epoch, serving, second plan.Version) {
 	by("kestrel_node_verdicts_total", "Verdicts given.", "verdict", map[string]*atomic.Uint64{"pass": &n.Passed, "reject": &n.Rejected})
 	by("kestrel_node_errors_total", "Parts that got no verdict, by HTTP status.", "code", map[string]*atomic.Uint64{"400": &n.BadInput, "503": &n.Unavailable})
 	by("kestrel_node_loads_total", "Loads of a model.", "outcome", map[string]*atomic.Uint64{"loaded": &n.Loaded, "failed": &n.LoadFailed, "damaged": &n.Damaged})
+	by("kestrel_node_second_opinions_total", "Parts for which a second opinion was due.", "outcome", map[string]*atomic.Uint64{
+		"in_time": &n.SecondInTime, "late": &n.SecondLate, "failed": &n.SecondFailed, "skipped": &n.SecondSkipped,
+	})
+	o.Counter("kestrel_node_stand_ins_total", "Parts that the serving version failed on, and the previous one judged.", float64(n.StandIns.Load()))
+	o.Counter("kestrel_node_stalls_total", "Parts that held a model up for most of the deadline and twice its usual time.", float64(n.Stalls.Load()))
+	o.Gauge("kestrel_node_reinspect_sampling", "1 if disagreements are above the cap, so that only a sample is marked.", Flag(n.Sampling.Load()))
 	o.Counter("kestrel_node_reinspect_total", "Verdicts that asked for a second look.", float64(n.Reinspect.Load()))
 	o.Counter("kestrel_node_model_crashes_total", "Models that crashed or hung.", float64(n.Crashes.Load()))
 	o.Gauge("kestrel_node_last_load_seconds", "How long the last load that worked took.", time.Duration(n.LoadTime.Load()).Seconds())

@@ -1,53 +1,51 @@
 package node
 
 import (
-	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"math/rand/v2"
 	"time"
 
 	"kestrel/internal/gate"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/node/swap"
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 )
 
-const (
-	// scoreTimeout is when a model that hangs on a part counts as crashed.
-	scoreTimeout = 5 * time.Second
-	// maxAttempts allows for a crash and a switch while one part is being judged.
-	maxAttempts = 3
-)
+// maxTurns allows for a failure and two switches of version while one part is being judged.
+const maxTurns = 4
 
 var errNotServing = errors.New("this node has no model that it may use now; try another node of the line")
 
-// opinion is what one version made of a part.
-type opinion struct {
-	reject bool
-	late   bool
-	err    error
-}
-
-// job is one attempt to judge a part under one duty.
+// job is one part's way through the node.
 type job struct {
-	duty    swap.Duty
-	part    string
+	oip.Part
+	frame   *runtime.Frame
 	arrived time.Duration
-	// second delivers the second opinion, if one was asked for.
-	second chan opinion
+	// duty is the one that held when the part arrived.
+	duty swap.Duty
+	// opinions has one entry for each version that has been asked: first, second, and any that had to stand in.
+	opinions      []*opinion
+	first, second *opinion
+	// given is the opinion that became the verdict, and record is what was known of the part then.
+	given  *opinion
+	record part.Record
 }
 
-// Serving implements oip.Judge.
-func (n *node) Serving() (string, bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	version := n.duty().Version
-	return string(version), version != ""
+func (j *job) opinionOf(v plan.Version) *opinion {
+	for _, o := range j.opinions {
+		if o.slot.version == v {
+			return o
+		}
+	}
+	return nil
 }
+
+// due is when a verdict must leave in order to reach the station within the deadline.
+func (j *job) due() time.Duration { return j.arrived - j.Upload + j.duty.Deadline*15/16 }
 
 // duty needs n.mu. It does not rely on the timer, which may run after the verdict when the process has been paused.
 func (n *node) duty() swap.Duty {
@@ -57,113 +55,164 @@ func (n *node) duty() swap.Duty {
 	return n.orders.Duty
 }
 
-// Judge implements oip.Judge.
-func (n *node) Judge(_ context.Context, id string, image oip.Tensor) (oip.Verdict, error) {
-	arrived := clock.Now()
-	// A second opinion may outlast the request, whose memory is then used again.
-	image.Data = bytes.Clone(image.Data)
-	frame := runtime.NewFrame(image)
-	var seconds sync.WaitGroup
-	defer n.background.Go(func() {
-		seconds.Wait()
-		frame.Close()
-	})
-	for range maxAttempts {
-		j := job{part: id, arrived: arrived}
-		first, ok := n.begin(&j, frame, &seconds)
-		if !ok {
-			break
-		}
-		verdict := n.score(first, j, frame)
-		if verdict.err != nil {
-			n.recordFailure(j, verdict.err)
-			if errors.Is(verdict.err, runtime.ErrCrashed) {
-				continue
-			}
-			return oip.Verdict{}, explain(verdict.err)
-		}
-		second, inTime := n.awaitSecond(j)
-
-		// The fence is checked last, because a plan may have arrived while the part was being scored.
-		n.mu.Lock()
-		now := n.duty()
-		if now.Version != j.duty.Version {
-			n.mu.Unlock()
-			continue
-		}
-		reinspect := now.Reinspect || inTime && second.err == nil && gate.Reinspect(gate.OpinionOf(verdict.reject), gate.OpinionOf(second.reject))
-		n.record(j, part.Record{Epoch: now.Epoch, Reinspect: reinspect}, verdict, second, inTime)
-		n.mu.Unlock()
-		return oip.Verdict{
-			Part: id, Version: string(now.Version), Epoch: uint64(now.Epoch), Node: string(n.id), Reject: verdict.reject, Reinspect: reinspect,
-		}, nil
+// judge gives the verdict on a part, and sees to it that the part is recorded.
+func (n *node) judge(p oip.Part) (oip.Verdict, error) {
+	j := &job{Part: p, arrived: clock.Now()}
+	if err := n.begin(j); err != nil {
+		return oip.Verdict{}, err
 	}
-	return oip.Verdict{}, errNotServing
+	defer n.finish(j)
+	n.score(j, j.first)
+	n.awaitSecond(j)
+	for range maxTurns {
+		verdict, next, fresh := n.conclude(j)
+		switch {
+		case j.given != nil:
+			return verdict, nil
+		case next == nil:
+			return oip.Verdict{}, n.giveUp(j)
+		case fresh:
+			n.standIn(j, next)
+		default:
+			<-next.done
+		}
+	}
+	return oip.Verdict{}, n.giveUp(j)
 }
 
-func explain(err error) error {
-	if errors.Is(err, runtime.ErrBadInput) {
-		return fmt.Errorf("%w: %w", oip.ErrBadInput, err)
-	}
-	return err
-}
-
-// begin fixes the job's duty, starts its second opinion, and returns the slot that gives the verdict.
-func (n *node) begin(j *job, frame *runtime.Frame, seconds *sync.WaitGroup) (*slot, bool) {
+// begin fixes the job's duty, and starts its second opinion.
+func (n *node) begin(j *job) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if j.duty = n.duty(); j.duty.Version == "" {
-		return nil, false
+	j.duty = n.duty()
+	if j.duty.Version == "" {
+		n.unjudged("")
+		return errNotServing
 	}
-	first := n.slots[j.duty.Version]
-	first.users.Add(1)
-	if second := n.slots[j.duty.Second]; second != nil && n.share.admit() {
-		second.users.Add(1)
-		j.second = make(chan opinion, 1)
-		seconds.Add(1)
-		n.background.Go(func() {
-			defer seconds.Done()
-			defer n.share.done()
-			j.second <- n.score(second, *j, frame)
-		})
+	j.frame = runtime.NewFrame(j.Images...)
+	j.first = j.ask(n.slots[j.duty.Version])
+	if s := n.slots[j.duty.Second]; s != nil && n.share.admit() {
+		j.second = j.ask(s)
+		n.background.Go(func() { n.score(j, j.second) })
 	}
-	return first, true
-}
-
-// score asks one model, whose users the caller has raised. A station that hangs up does not stop it, since a slow
-// candidate must still be counted as slow.
-func (n *node) score(s *slot, j job, frame *runtime.Frame) opinion {
-	ctx, cancel := context.WithTimeout(context.Background(), scoreTimeout)
-	defer cancel()
-	result, err := s.model.Judge(ctx, j.part, frame)
-	s.users.Done()
-	if err != nil && ctx.Err() != nil {
-		err = fmt.Errorf("%w: no answer in %s", runtime.ErrCrashed, scoreTimeout)
-	}
-	if errors.Is(err, runtime.ErrCrashed) {
-		n.crashed(s, err)
-	}
-	return opinion{reject: result.Reject, late: clock.Now()-j.arrived > j.duty.Deadline, err: err}
+	return nil
 }
 
 // awaitSecond waits for the second opinion for as long as that leaves the verdict time to reach the station.
-func (n *node) awaitSecond(j job) (second opinion, inTime bool) {
-	budget := j.arrived + j.duty.Deadline*3/4
-	defer func() { n.share.observe(clock.Now() >= budget) }()
-	if j.second == nil {
-		return opinion{}, false
+func (n *node) awaitSecond(j *job) {
+	if j.second == nil || j.first.err != nil || j.second.ended() {
+		return
 	}
-	select {
-	case second = <-j.second:
-		return second, true
-	default:
+	n.mu.Lock()
+	hopeful := n.share.worthWaiting()
+	n.mu.Unlock()
+	if !hopeful {
+		return
 	}
-	timer := time.NewTimer(budget - clock.Now())
+	timer := time.NewTimer(j.due() - clock.Now())
 	defer timer.Stop()
 	select {
-	case second = <-j.second:
-		return second, true
+	case <-j.second.done:
 	case <-timer.C:
-		return opinion{}, false
+	}
+}
+
+// conclude stamps a verdict if some opinion may be one. Otherwise it returns the opinion to wait for, which the caller
+// must get if it is fresh, or nil if there is no hope.
+//
+// The fence is checked here, last, because a plan may have arrived while the part was being scored. No version scores a
+// part twice, and none starts over on a part that another has scored and may still stamp.
+func (n *node) conclude(j *job) (verdict oip.Verdict, next *opinion, fresh bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	duty := n.duty()
+	if j.first.err == nil && duty.Version != j.duty.Version && n.slots != nil {
+		if epoch := n.rules.EpochFor(j.duty.Version); epoch != 0 {
+			duty.Epoch = epoch
+			return n.stamp(j, j.first, duty), nil, false
+		}
+	}
+	for _, v := range []plan.Version{duty.Version, duty.Fallback} {
+		switch o := j.opinionOf(v); {
+		case v == "" || v != duty.Version && n.rules.EpochFor(v) == 0:
+		case o == nil:
+			return verdict, j.ask(n.slots[v]), true
+		case !o.ended():
+			return verdict, o, false
+		case o.err == nil:
+			return n.stamp(j, o, duty), nil, false
+		}
+	}
+	return verdict, nil, false
+}
+
+// stamp makes a verdict of an opinion. It needs n.mu.
+func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
+	j.given = given
+	j.record = part.Record{
+		ID: j.ID, Time: time.Now(), Epoch: duty.Epoch, Version: given.slot.version,
+		Reject: given.Reject, Score: given.Score, Scored: true, Reinspect: duty.Reinspect && given.slot.version == duty.Version,
+	}
+	for _, other := range j.opinions {
+		compared := other.slot.version == duty.Version || other.slot.version == duty.Second
+		if other == given || !compared || !other.ended() || other.err != nil {
+			continue
+		}
+		disagrees := gate.Reinspect(gate.OpinionOf(given.Reject), gate.OpinionOf(other.Reject))
+		mark, weight := n.sampler.Part(duty.ReinspectCap, disagrees, rand.Float64())
+		if !j.record.Reinspect {
+			j.record.Reinspect, j.record.Weight = mark, uint32(weight)
+		}
+	}
+	if now := clock.Now(); n.rules.Judged(now, given.slot.version, j.unreadBy()) {
+		n.step(now)
+	}
+	return oip.Verdict{
+		Part: j.ID, Version: string(j.record.Version), Epoch: uint64(duty.Epoch), Node: string(n.id),
+		Reject: given.Reject, Reinspect: j.record.Reinspect, Score: given.Score, Class: given.Class, Scored: true,
+	}.WithOutputs(given.Outputs...)
+}
+
+// unreadBy returns the serving version if it works and has made nothing of the frame, or "".
+func (j *job) unreadBy() plan.Version {
+	if err := j.first.err; err == nil || errors.Is(err, runtime.ErrCrashed) || errors.Is(err, runtime.ErrBusy) {
+		return ""
+	}
+	return j.duty.Version
+}
+
+// giveUp returns why the part has no verdict.
+func (n *node) giveUp(j *job) error {
+	// The station will now turn to a line mate, which must know by then what the frame has done here.
+	for _, o := range j.opinions {
+		if o.ended() {
+			o.warnings.Wait()
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	version, alone := j.duty.Version, len(j.opinions) == 1
+	mateMayRead := alone && (j.duty.Newer == version || n.rules.Untried(version))
+	if alone {
+		n.unjudged(j.unreadBy())
+	} else {
+		n.unjudged("")
+	}
+	switch err := j.first.err; {
+	case err == nil || errors.Is(err, runtime.ErrCrashed):
+		return errNotServing
+	case !errors.Is(err, runtime.ErrBadInput):
+		return err
+	case mateMayRead:
+		return fmt.Errorf("%s is new here, so try a line mate: %w", version, err)
+	default:
+		return fmt.Errorf("%w: %w", oip.ErrBadInput, err)
+	}
+}
+
+// unjudged tells the rules of a part without a verdict. It needs n.mu.
+func (n *node) unjudged(failed plan.Version) {
+	if now := clock.Now(); n.rules.Unjudged(now, failed) {
+		n.step(now)
 	}
 }

@@ -16,7 +16,11 @@ func (n *node) answerMate(_ context.Context, caller pki.Name, from poll.Mate) (a
 		// A node speaks only for itself, and one of the first release says nothing.
 		from = poll.Mate{}
 	}
-	n.update(func(now time.Duration) { answer = n.rules.Asked(now, from) })
+	n.update(func(now time.Duration) {
+		answer = n.rules.Asked(now, from)
+		// While a frame holds this node up, no mate may count on it.
+		answer.Returned = answer.Returned || answer.Serving && !n.dependable()
+	})
 	return answer, nil
 }
 

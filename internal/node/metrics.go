@@ -2,7 +2,8 @@ package node
 
 import (
 	"context"
-	"errors"
+	"net/http"
+	"time"
 
 	"kestrel/internal/metrics"
 	"kestrel/internal/plan"
@@ -10,30 +11,42 @@ import (
 	"kestrel/oip"
 )
 
-// counted is the node as its camera port sees it, with each answer counted.
-type counted struct{ *node }
+func (n *node) countVerdict(v oip.Verdict, took time.Duration) {
+	if v.Reject {
+		n.counters.Rejected.Add(1)
+	} else {
+		n.counters.Passed.Add(1)
+	}
+	if v.Reinspect {
+		n.counters.Reinspect.Add(1)
+	}
+	n.counters.Latency.Observe(took.Seconds())
+}
 
-// Judge implements oip.Judge.
-func (c counted) Judge(ctx context.Context, id string, image oip.Tensor) (oip.Verdict, error) {
-	arrived := clock.Now()
-	verdict, err := c.node.Judge(ctx, id, image)
+func (n *node) countRefusal(status int) {
+	if status == http.StatusServiceUnavailable {
+		n.counters.Unavailable.Add(1)
+	} else {
+		n.counters.BadInput.Add(1)
+	}
+}
+
+// count counts what became of a job's opinions, which have all ended.
+func (n *node) count(j *job) {
+	if j.first.err != nil && j.given != nil {
+		n.counters.StandIns.Add(1)
+	}
 	switch {
-	case errors.Is(err, oip.ErrBadInput):
-		c.counters.BadInput.Add(1)
-	case err != nil:
-		c.counters.Unavailable.Add(1)
-	case verdict.Reject:
-		c.counters.Rejected.Add(1)
+	case j.duty.Second == "":
+	case j.second == nil:
+		n.counters.SecondSkipped.Add(1)
+	case j.second.err != nil:
+		n.counters.SecondFailed.Add(1)
+	case j.second.at < j.due():
+		n.counters.SecondInTime.Add(1)
 	default:
-		c.counters.Passed.Add(1)
+		n.counters.SecondLate.Add(1)
 	}
-	if verdict.Reinspect {
-		c.counters.Reinspect.Add(1)
-	}
-	if err == nil {
-		c.counters.Latency.Observe((clock.Now() - arrived).Seconds())
-	}
-	return verdict, err
 }
 
 func (n *node) settledPlan(context.Context) *plan.Plan {
@@ -46,6 +59,9 @@ func (n *node) settledPlan(context.Context) *plan.Plan {
 }
 
 func (n *node) report(o metrics.Out) {
-	duty := n.current().Duty
+	n.mu.Lock()
+	duty := n.orders.Duty
+	n.counters.Sampling.Store(duty.Second != "" && n.sampler.Sampling())
+	n.mu.Unlock()
 	o.Node(n.counters, duty.Epoch, duty.Version, duty.Second)
 }

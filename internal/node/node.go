@@ -35,9 +35,8 @@ type node struct {
 	id       fleet.NodeID
 	journal  *journal.Journal
 	cache    cache.Cache
-	share    share
 	counters *metrics.Node
-	// background owns the goroutines that finish a second opinion or close a model.
+	// background owns the goroutines that finish a second opinion, warn line mates or close a model.
 	background sync.WaitGroup
 
 	// mu is never held across I/O, because every verdict takes it.
@@ -48,7 +47,14 @@ type node struct {
 	slots  map[plan.Version]*slot
 	// closing holds a channel for each model that is on its way out of memory.
 	closing []chan struct{}
-	timer   *time.Timer
+	// settled is signalled when a part lets go of its models.
+	settled sync.Cond
+	share   share
+	sampler swap.Sampler
+	hazards hazards
+	// nextExcuse is when a candidate may next crash on a frame without counting as failed.
+	nextExcuse time.Duration
+	timer      *time.Timer
 	// stepped is when the rules last ran.
 	stepped time.Duration
 
@@ -93,6 +99,7 @@ func newNode(m *host.Machine) (*node, error) {
 		Machine: m, id: fleet.NodeID(m.Identity.Name.ID),
 		slots: map[plan.Version]*slot{}, counters: metrics.NewNode(),
 	}
+	n.settled.L = &n.mu
 	var err error
 	n.journal, err = journal.Open(journal.Options{
 		Dir: filepath.Join(m.Config.Data, "journal"), Identity: m.Config.Identity, Node: n.id, Agents: m.Config.Agents, Client: m.LAN,
@@ -116,12 +123,13 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux.Handle("POST "+rpc.PathMate, rpc.Only(rpc.Handle(n.answerMate), pki.Node))
 	mux.Handle("POST "+rpc.PathFellow, rpc.Only(rpc.Handle(n.answerFellow), pki.Node))
 	mux.Handle("POST "+rpc.PathStart, rpc.Only(rpc.Handle(n.serveStart), pki.Node))
+	mux.Handle("POST "+rpc.PathHazard, rpc.Only(rpc.Handle(n.hearHazard), pki.Node))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
 	n.MountMetrics(mux, n.settledPlan, n.report)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Serve(ctx, mux) })
-	group.Go(func() error { return rpc.Serve(ctx, camera, nil, n.afterThaw(oip.Handler(counted{n}))) })
+	group.Go(func() error { return rpc.ServeOpen(ctx, camera, n.afterThaw(oip.Port(cameraPort{n}))) })
 	var workers sync.WaitGroup
 	workers.Go(func() { n.cache.Run(ctx) })
 	workers.Go(func() { n.save.Follow(ctx, n.remember) })

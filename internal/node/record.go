@@ -1,56 +1,65 @@
 package node
 
 import (
-	"errors"
 	"time"
 
-	"kestrel/internal/node/runtime"
 	"kestrel/internal/plant/part"
 )
 
-// record journals a verdict. A second opinion that missed the verdict is still waited for: leaving the slow ones out
-// would bias the comparison.
-func (n *node) record(j job, r part.Record, verdict, second opinion, inTime bool) {
-	r.ID, r.Time, r.Version, r.Reject = j.part, time.Now(), j.duty.Version, verdict.reject
-	if j.second == nil || inTime {
-		n.journal.Record(withSecond(j, r, verdict, second))
-		return
+// fullRecord returns what the journal is to keep of a job, if anything. An opinion that is still out counts as skipped.
+func (j *job) fullRecord() (part.Record, bool) {
+	if j.given == nil {
+		return j.failure()
 	}
-	n.background.Go(func() { n.journal.Record(withSecond(j, r, verdict, <-j.second)) })
-}
+	r, d := j.record, j.duty
+	other := d.Second
+	switch r.Version {
+	case d.Version:
+	case d.Second:
+		other = d.Version
+	default:
+		// The version had no part in the trial that the job began under.
+		r.IncumbentLate = j.late(j.given)
+		return r, true
+	}
+	r.Rollout, r.Wave, r.Other = d.Rollout, d.Wave, other
 
-func withSecond(j job, r part.Record, verdict, second opinion) part.Record {
-	scored := j.second != nil && second.err == nil
-	if scored {
-		r.Other, r.OtherReject = j.duty.Second, second.reject
+	var otherLate, otherFailed bool
+	switch o := j.opinionOf(other); {
+	case o == nil || !o.ended():
+		r.Skipped = other != ""
+	case o.err != nil:
+		otherFailed = true
+	default:
+		r.OtherReject, otherLate = o.Reject, j.late(o)
 	}
 	switch {
-	case j.duty.Newer == j.duty.Version:
-		r.Candidate, r.Late = part.VerdictSide, verdict.late
-	case j.second == nil:
-		return r
-	case scored:
-		r.Candidate, r.Late = part.OtherSide, second.late
+	case d.Newer == r.Version:
+		r.Candidate = part.VerdictSide
+		r.Late, r.IncumbentLate, r.IncumbentFailed = j.late(j.given), otherLate, otherFailed
+	case other != "":
+		r.Candidate = part.OtherSide
+		r.Late, r.IncumbentLate, r.Failed = otherLate, j.late(j.given), otherFailed
 	default:
-		r.Candidate, r.Other, r.Failed = part.OtherSide, j.duty.Second, true
+		r.IncumbentLate = j.late(j.given)
 	}
-	r.Rollout, r.Wave = j.duty.Rollout, j.duty.Wave
-	return r
+	return r, true
 }
 
-// recordFailure counts a part against the candidate that could not score it. An image that the incumbent cannot score
-// either is the station's fault.
-func (n *node) recordFailure(j job, err error) {
-	if j.duty.Newer != j.duty.Version {
-		return
+// failure counts a part without a verdict against the version on trial, if that alone failed on it. A frame that the
+// incumbent cannot score either is the station's fault.
+func (j *job) failure() (part.Record, bool) {
+	d := j.duty
+	if d.Newer != d.Version || j.first.err == nil {
+		return part.Record{}, false
 	}
-	if errors.Is(err, runtime.ErrBadInput) {
-		if second, inTime := n.awaitSecond(j); !inTime || second.err != nil {
-			return
+	for _, o := range j.opinions[1:] {
+		if !o.ended() || o.err != nil {
+			return part.Record{}, false
 		}
 	}
-	n.journal.Record(part.Record{
-		ID: j.part, Time: time.Now(), Epoch: j.duty.Epoch, Other: j.duty.Version,
-		Candidate: part.OtherSide, Rollout: j.duty.Rollout, Wave: j.duty.Wave, Failed: true,
-	})
+	return part.Record{
+		ID: j.ID, Time: time.Now(), Epoch: d.Epoch, Other: d.Version,
+		Candidate: part.OtherSide, Rollout: d.Rollout, Wave: d.Wave, Failed: true,
+	}, true
 }

@@ -1,49 +1,62 @@
 package node
 
-import (
-	"math/rand/v2"
-	"sync"
-)
-
 const (
 	// maxSeconds bounds the second opinions in progress, so that a slow model cannot pile up work.
 	maxSeconds = 16
-	// maxShed leaves one part in sixteen with a second opinion under any pressure, so that evidence keeps coming.
-	maxShed = 15.0 / 16
+	// runLength is how many parts in a row get a second opinion, and runLate how many late verdicts among them start a pause.
+	runLength, runLate = 20, 3
+	// maxPause leaves one part in sixteen with a second opinion under any pressure, so that evidence keeps coming.
+	maxPause = 15 * runLength
 )
 
-// share decides which parts are scored twice. It is all of them until verdicts come close to their deadline, and then a
-// random share, chosen before anything is known of the part.
+// share decides which parts are scored twice, before anything is known of them. It is all of them unless verdicts are
+// late, and then runs of them with pauses between.
+//
+// They come in runs so that both versions meet the same queue. Given one part in sixteen, the second version would never
+// wait, and would look faster than an equal one that serves.
 type share struct {
-	mu      sync.Mutex
-	shed    float64
 	running int
+	// seen and late count the verdicts of the current run.
+	seen, late int
+	// pause is the length of the last pause, and skip what is left of it.
+	pause, skip int
+	// missed is a moving average of the share of second opinions that came too late for their verdicts.
+	missed float64
 }
 
 // admit reports whether this part gets a second opinion. If so, call done when that has ended.
 func (s *share) admit() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.running >= maxSeconds || rand.Float64() < s.shed {
+	if s.skip > 0 {
+		s.skip--
+		return false
+	}
+	if s.running >= maxSeconds {
 		return false
 	}
 	s.running++
 	return true
 }
 
-func (s *share) done() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (s *share) done(verdictLate, secondInTime bool) {
 	s.running--
+	s.missed -= s.missed / 8
+	if !secondInTime {
+		s.missed += 1.0 / 8
+	}
+	s.seen++
+	if verdictLate {
+		s.late++
+	}
+	if s.seen < runLength {
+		return
+	}
+	if s.late >= runLate {
+		s.pause = min(2*s.pause+runLength, maxPause)
+	} else {
+		s.pause = 0
+	}
+	s.skip, s.seen, s.late = s.pause, 0, 0
 }
 
-// observe notes whether a verdict came close to its deadline. The share falls fast and recovers slowly.
-func (s *share) observe(pressed bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if pressed {
-		s.shed = min(maxShed, s.shed+(1-s.shed)/4)
-	} else {
-		s.shed = max(0, s.shed-0.01)
-	}
-}
+// worthWaiting is false while hardly any second opinion comes in time, so that no verdict is held back for nothing.
+func (s *share) worthWaiting() bool { return s.missed < 0.9 }

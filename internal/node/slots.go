@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"kestrel/internal/modelstore"
@@ -13,6 +12,7 @@ import (
 	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
+	"kestrel/oip"
 )
 
 // loadTimeout is when a load that hangs counts as failed.
@@ -20,10 +20,18 @@ const loadTimeout = 10 * time.Minute
 
 // slot is a version in memory.
 type slot struct {
-	version plan.Version
-	model   runtime.Model
-	// users counts the parts that the model is scoring. It only rises while the slot is in the node's map.
-	users sync.WaitGroup
+	version         plan.Version
+	model           runtime.Model
+	inputs, outputs []oip.Tensor
+
+	// The rest needs the node's mu. users counts the parts that the model was asked about and that are not yet settled.
+	// It only rises while the slot is in the node's map.
+	users int
+	// proven says that the model has judged a part.
+	proven bool
+	// death is why the model has stopped working, and excused says that a frame was to blame.
+	death   error
+	excused bool
 }
 
 func (n *node) loadModel(ctx context.Context, load swap.Load) {
@@ -52,6 +60,7 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 	n.update(func(now time.Duration) {
 		s := &slot{version: load.Version, model: model}
 		if n.rules.Loaded(now, load.ID, outcome) {
+			s.inputs, s.outputs = model.Tensors()
 			n.slots[load.Version] = s
 			n.background.Go(func() { n.watch(s) })
 		} else if err == nil {
@@ -99,7 +108,11 @@ func (n *node) release(s *slot) {
 	closed := make(chan struct{})
 	n.closing = append(n.closing, closed)
 	n.background.Go(func() {
-		s.users.Wait()
+		n.mu.Lock()
+		for s.users > 0 {
+			n.settled.Wait()
+		}
+		n.mu.Unlock()
 		if err := s.model.Close(); err != nil {
 			slog.Warn("unload failed", "version", s.version, "error", err)
 		}
@@ -113,17 +126,41 @@ func (n *node) release(s *slot) {
 // watch notices a model that dies while no part needs it, or a rollback could come to rely on it.
 func (n *node) watch(s *slot) {
 	if err := s.model.Wait(); err != nil {
-		n.crashed(s, err)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.died(s, err)
+		n.clearAway()
 	}
 }
 
-// crashed takes a model that has stopped working out of its slot.
-func (n *node) crashed(s *slot, err error) {
-	n.update(func(now time.Duration) {
-		if n.slots[s.version] == s {
-			n.counters.Crashes.Add(1)
-			slog.Error("the model crashed", "version", s.version, "error", err)
+// died notes that a model has stopped working, so that no further part goes to it. It needs n.mu.
+func (n *node) died(s *slot, err error) {
+	// The part that the model died on knows most about it.
+	if s.death == nil || errors.Is(err, runtime.ErrMidPart) {
+		s.death = err
+	}
+}
+
+// clearAway tells the rules of the dead models whose parts are settled, since only those can show whether a frame was to
+// blame. Two that died of one frame go together, or the node would first switch from one to the other. It needs n.mu.
+func (n *node) clearAway() {
+	n.settled.Broadcast()
+	now, some := clock.Now(), false
+	for _, s := range n.slots {
+		if s.death == nil || s.users > 0 {
+			continue
+		}
+		some = true
+		n.counters.Crashes.Add(1)
+		if s.excused {
+			slog.Error("a frame crashed the model, which will be loaded again", "version", s.version, "error", s.death)
+			n.rules.Lost(s.version)
+		} else {
+			slog.Error("the model crashed", "version", s.version, "error", s.death)
 			n.rules.Crashed(now, s.version)
 		}
-	})
+	}
+	if some {
+		n.step(now)
+	}
 }

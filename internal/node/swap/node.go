@@ -83,6 +83,7 @@ type Node struct {
 	fetch      health.Fetch
 	feeders    map[plan.Version][]string
 
+	parts     parts
 	statement poll.Statement
 }
 
@@ -148,6 +149,9 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	}
 	n.inRollback = n.rolledBack()
 	goal := n.goal(held)
+	if n.keepFallback(goal, held) {
+		return n.Step(now, held)
+	}
 	n.noteDeparture(goal)
 	cause := n.pursue(goal, held)
 	orders := Orders{Duty: n.duty(), Thawing: n.thawing(), Loaded: n.loaded(), Load: n.loadOrder(), Ask: n.turn.ask, Hail: n.start.hail}
@@ -197,6 +201,7 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	report := health.Node{
 		ID: n.id, Boot: n.boot, Seq: old.Report.Seq, Epoch: n.savedEpoch(),
 		Serving: n.serving, Second: orders.Duty.Second, Holds: n.holds, LoadMillis: n.loadTimes[n.serving].Milliseconds(),
+		Parts: n.partsReport(), Failing: n.failing(),
 	}
 	if n.fetch.Version == orders.Fetch.Version {
 		report.Fetch = n.fetch
@@ -211,6 +216,9 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 		Confirm: n.needsConfirmation(),
 	}
 	old.Report.Fetch.Have = report.Fetch.Have
+	if old.Report.Parts != health.PartsUnjudged && report.Parts != health.PartsUnjudged {
+		old.Report.Parts = report.Parts // the next poll will do
+	}
 	if !reflect.DeepEqual(old, n.statement) {
 		n.statement.Report.Seq++
 	}

@@ -1,0 +1,226 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/pki"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+	"kestrel/oip"
+)
+
+// A station takes a part that one node did not judge to the next, so one frame could stall or crash every model of a line.
+// A node therefore tells its mates of a frame that does so, and they give it to a model only while the line can spare one.
+const (
+	// maxVictims is how many nodes one frame may cost. One may be chance.
+	maxVictims = 2
+	// hazardLife outlasts any station's retries, and maxHazards bounds the list.
+	hazardLife = time.Minute
+	maxHazards = 256
+	// mateTimeout bounds the wait for a mate that is frozen or gone.
+	mateTimeout = 250 * time.Millisecond
+	// coverTimeout is how long such a frame waits for a mate to come back. It is as long as a station waits.
+	coverTimeout = 2 * time.Second
+)
+
+var (
+	errHeldUp  = errors.New("this node's model is held up by one part; try another node of the line")
+	errLastOne = errors.New("this frame has stalled or crashed a model of the line, which cannot spare another")
+)
+
+// hazard is a frame that has held up or crashed models. Sets of them merge, so a message may be lost or repeated.
+type hazard struct {
+	Part   string `json:"part,omitempty"`
+	Digest string `json:"digest,omitempty"`
+	// Victims are the nodes that it has held up or crashed.
+	Victims []fleet.NodeID `json:"victims,omitempty"`
+	Crashes bool           `json:"crashes,omitempty"`
+	expires time.Duration
+}
+
+// cover is a mate's answer to a hazard.
+type cover struct {
+	// Free says that it serves, means to go on, and has no part in hand that may stop it.
+	Free bool `json:"free,omitempty"`
+}
+
+// hazards is a node's knowledge of them. It needs the node's mu.
+type hazards struct {
+	known []hazard
+	// stuck counts the parts that hold up this node's verdicts, and trying those that have held up another's.
+	stuck, trying int
+	// diverting sends new parts to a mate that was free after the node got stuck.
+	diverting bool
+}
+
+func (all *hazards) add(now time.Duration, h hazard) hazard {
+	all.known = slices.DeleteFunc(all.known, func(old hazard) bool {
+		same := old.Part == h.Part && old.Digest == h.Digest && now < old.expires
+		if same {
+			h.Victims, h.Crashes = slices.Concat(h.Victims, old.Victims), h.Crashes || old.Crashes
+		}
+		return same || now >= old.expires
+	})
+	slices.Sort(h.Victims)
+	h.Victims, h.expires = slices.Compact(h.Victims), now+hazardLife
+	all.known = append(all.known[max(0, len(all.known)+1-maxHazards):], h)
+	return h
+}
+
+// find returns the hazard with the id and digest. An empty digest fits any.
+func (all *hazards) find(now time.Duration, id, digest string) (hazard, bool) {
+	for _, h := range all.known {
+		if h.Part == id && (digest == "" || h.Digest == digest) && now < h.expires {
+			return h, true
+		}
+	}
+	return hazard{}, false
+}
+
+// digestOf tells a frame from another picture of the same part.
+func digestOf(p oip.Part) string {
+	sum := sha256.New()
+	for _, image := range p.Images {
+		sum.Write(image.Data)
+	}
+	return hex.EncodeToString(sum.Sum(nil))
+}
+
+// screen lets an ordinary part through at once. One that is known as a hazard must wait until a mate is free to carry
+// the line. Unless there is an error, call done when the models have finished with the part.
+func (n *node) screen(p oip.Part) (done func(), err error) {
+	n.mu.Lock()
+	_, suspect := n.hazards.find(clock.Now(), p.ID, "")
+	diverting := n.hazards.diverting
+	n.mu.Unlock()
+	switch {
+	case diverting:
+		return nil, errHeldUp
+	case !suspect:
+		return func() {}, nil
+	}
+	done = func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.hazards.trying--
+	}
+	digest := digestOf(p)
+	for giveUp := clock.Now() + coverTimeout; ; {
+		// The mark comes before the question, so of two mates that try at once, at least one sees the other's.
+		n.mu.Lock()
+		h, suspect := n.hazards.find(clock.Now(), p.ID, digest)
+		n.hazards.trying++
+		mates := n.rules.MateAddresses()
+		n.mu.Unlock()
+		if !suspect || len(h.Victims) < maxVictims && n.tell(mates, h, func() {}) {
+			return done, nil
+		}
+		done()
+		switch {
+		case len(h.Victims) >= maxVictims && h.Crashes:
+			return nil, fmt.Errorf("%w: this frame has crashed or hung the models of %v", oip.ErrBadInput, h.Victims)
+		case len(h.Victims) >= maxVictims || len(mates) == 0 || clock.Now() >= giveUp:
+			return nil, errLastOne
+		}
+		time.Sleep(mateTimeout/10 + rand.N(mateTimeout/5))
+	}
+}
+
+// stuck is called when a part has held up a model that was to give the verdict.
+func (n *node) stuck(j *job, o *opinion, byPart bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if o.stuck {
+		return
+	}
+	o.stuck = true
+	n.hazards.stuck++
+	n.counters.Stalls.Add(1)
+	if byPart {
+		n.warnMates(j, o, false)
+		return
+	}
+	mates := n.rules.MateAddresses()
+	n.background.Go(func() { n.tell(mates, hazard{}, func() { n.divert(o) }) })
+}
+
+// unstuck needs n.mu.
+func (n *node) unstuck(o *opinion) {
+	if o.stuck {
+		o.stuck = false
+		n.hazards.stuck--
+		n.hazards.diverting = n.hazards.diverting && n.hazards.stuck > 0
+	}
+}
+
+func (n *node) divert(o *opinion) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.hazards.diverting = n.hazards.diverting || o.stuck
+}
+
+// warnMates starts to tell the line that the job's frame has held up or crashed a model. It needs n.mu.
+func (n *node) warnMates(j *job, o *opinion, crashed bool) {
+	release, mates := j.Keep(), n.rules.MateAddresses()
+	o.warnings.Add(1)
+	n.background.Go(func() {
+		defer o.warnings.Done()
+		h := hazard{Part: j.ID, Digest: digestOf(j.Part), Victims: []fleet.NodeID{n.id}, Crashes: crashed}
+		release()
+		n.mu.Lock()
+		h = n.hazards.add(clock.Now(), h)
+		n.mu.Unlock()
+		if crashed {
+			slog.Warn("a model died on a part, which line mates will take only while the line can spare them", "version", o.slot.version)
+		}
+		n.tell(mates, h, func() { n.divert(o) })
+	})
+}
+
+// tell sends a hazard to the mates, calls onFree as soon as one says that it is free, and reports whether any did.
+func (n *node) tell(mates []string, h hazard, onFree func()) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), mateTimeout)
+	defer cancel()
+	var free atomic.Bool
+	var calls sync.WaitGroup
+	for _, addr := range mates {
+		calls.Go(func() {
+			if answer, err := rpc.Call[cover](ctx, n.LAN, addr, rpc.PathHazard, h); err == nil && answer.Free {
+				free.Store(true)
+				onFree()
+			}
+		})
+	}
+	calls.Wait()
+	return free.Load()
+}
+
+func (n *node) hearHazard(_ context.Context, from pki.Name, h hazard) (cover, error) {
+	// The address may have passed to a node of another line, which can carry nothing for this one.
+	if sender := fleet.NodeID(from.ID); sender.Line() != n.id.Line() || sender == n.id {
+		return cover{}, nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if h.Part != "" && len(h.Part) <= oip.MaxPartID && len(h.Digest) == 2*sha256.Size && len(h.Victims) <= maxHazards {
+		n.hazards.add(clock.Now(), h)
+	}
+	return cover{Free: n.dependable() && !n.rules.Mate().Leaving}, nil
+}
+
+// dependable reports whether the node can judge parts now, and has none in hand that may change that. It needs n.mu.
+func (n *node) dependable() bool {
+	version := n.duty().Version
+	return version != "" && n.slots[version].death == nil && n.hazards.stuck == 0 && n.hazards.trying == 0
+}

@@ -1,0 +1,172 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/node/runtime/supervisor"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
+)
+
+// opinion is what one version makes of a part.
+type opinion struct {
+	slot *slot
+	// holds says that the opinion is one of the slot's users. It is not if the model had died already.
+	holds bool
+	// stuck says that the part holds the model up. It needs the node's mu.
+	stuck bool
+	// warnings are the calls that tell line mates of trouble with the frame.
+	warnings sync.WaitGroup
+
+	// done is closed once the rest is set.
+	done chan struct{}
+	runtime.Result
+	err error
+	at  time.Duration
+}
+
+func (o *opinion) ended() bool {
+	select {
+	case <-o.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// crashedOnIt reports whether the model died with this very part in hand.
+func (o *opinion) crashedOnIt() bool {
+	return errors.Is(o.err, runtime.ErrCrashed) && errors.Is(o.err, runtime.ErrMidPart)
+}
+
+// late reports whether the opinion came after the deadline.
+func (j *job) late(o *opinion) bool { return o.at-j.arrived > j.duty.Deadline }
+
+// ask adds an opinion to the job, which the caller must then get with score or standIn. It needs the node's mu.
+func (j *job) ask(s *slot) *opinion {
+	o := &opinion{slot: s, holds: s.death == nil, done: make(chan struct{})}
+	if o.holds {
+		s.users++
+	}
+	j.opinions = append(j.opinions, o)
+	return o
+}
+
+// score gets an opinion from its model. It has no time limit of its own: only the model's supervisor can tell a hang from
+// a pause of the machine. Nor does a station that hangs up stop it, since a slow candidate must be counted as slow.
+func (n *node) score(j *job, o *opinion) {
+	defer close(o.done)
+	ctx, forVerdict := context.Background(), o != j.second
+	if forVerdict {
+		ctx = supervisor.WithAlarm(ctx, supervisor.Alarm{After: j.duty.Deadline * 3 / 4, Stuck: func(byPart bool) { n.stuck(j, o, byPart) }})
+	}
+	if o.holds {
+		o.Result, o.err = o.slot.model.Judge(ctx, j.ID, j.frame)
+	} else {
+		o.err = runtime.ErrCrashed
+	}
+	o.at = clock.Now()
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.unstuck(o)
+	if o.err == nil {
+		o.slot.proven = true
+	} else if errors.Is(o.err, runtime.ErrCrashed) {
+		n.died(o.slot, o.err)
+	}
+	// A candidate that has never judged a part says nothing about the frame that it dies on.
+	if forVerdict && o.crashedOnIt() && (o.slot.proven || !j.isCandidate(o)) {
+		n.warnMates(j, o, true)
+	}
+}
+
+func (j *job) isCandidate(o *opinion) bool {
+	return j.duty.Rollout != 0 && j.duty.Newer == o.slot.version
+}
+
+// standIn gets the opinion of a version that was not asked at first. If the frame may have crashed the one that was, it
+// must not also take the line's last model.
+func (n *node) standIn(j *job, o *opinion) {
+	j.first.warnings.Wait()
+	done, err := n.screen(j.Part)
+	if err != nil {
+		o.err, o.at = err, clock.Now()
+		close(o.done)
+		return
+	}
+	defer done()
+	n.score(j, o)
+}
+
+// finish settles the job once every version has answered. A second opinion that missed the verdict is still waited for:
+// leaving the slow ones out would bias the comparison.
+func (n *node) finish(j *job) {
+	if j.second == nil || j.second.ended() {
+		n.settle(j, n.journal.Record)
+		return
+	}
+	// A trace that is made once the station has its verdict must not miss the part.
+	write := n.journal.Record
+	if j.given != nil {
+		soFar, _ := j.fullRecord()
+		write = n.journal.RecordLater(soFar)
+	}
+	release := j.Keep()
+	n.background.Go(func() {
+		defer release()
+		<-j.second.done
+		n.settle(j, write)
+	})
+}
+
+func (n *node) settle(j *job, write func(part.Record)) {
+	j.frame.Close()
+	n.count(j)
+	if r, ok := j.fullRecord(); ok {
+		write(r)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if j.second != nil {
+		n.share.done(j.late(j.first), j.second.at < j.due())
+	}
+	for _, o := range j.opinions {
+		if o.crashedOnIt() {
+			o.slot.excused = n.excuse(j, o)
+		}
+		if o.holds {
+			o.slot.users--
+		}
+	}
+	n.clearAway()
+}
+
+// excuseEvery is how often a candidate may crash on a frame that no other version has seen, and not count as failed.
+const excuseEvery = 10 * time.Minute
+
+// excuse reports whether a crash was the frame's fault rather than the model's. It needs n.mu.
+func (n *node) excuse(j *job, crashed *opinion) bool {
+	otherScored := false
+	for _, other := range j.opinions {
+		if other != crashed && other.crashedOnIt() {
+			return true
+		}
+		otherScored = otherScored || other.err == nil
+	}
+	switch {
+	case !crashed.slot.proven:
+		return false
+	case !j.isCandidate(crashed):
+		// A good version has nothing left to prove, and its line needs it back.
+		return true
+	case otherScored || crashed.at < n.nextExcuse:
+		return false
+	}
+	n.nextExcuse = crashed.at + excuseEvery
+	return true
+}

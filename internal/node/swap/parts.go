@@ -1,0 +1,153 @@
+package swap
+
+import (
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+const (
+	// longRun is how many parts must fare alike before the node acts or reports, so that no report tells of one part.
+	longRun = 10
+	// partsPerPardon is how many verdicts make up for one part that a version left to its fallback.
+	partsPerPardon = 1000
+	// judgedFor and unjudgedFor are how long the last part still says something about the line.
+	judgedFor   = 10 * time.Second
+	unjudgedFor = 5 * time.Minute
+)
+
+// parts is what has lately become of the parts that stations sent.
+type parts struct {
+	// judge gave the last verdict, and last is when the last part came. unjudged counts the parts since that verdict.
+	judge    plan.Version
+	last     time.Duration
+	unjudged int
+	// The rest concerns one version, while it serves. run counts the parts in a row that it failed on and another version
+	// would have judged. debt rises with each such part and falls with its verdicts, and failing is set while that is high.
+	version   plan.Version
+	run, debt int
+	failing   bool
+}
+
+// Judged reports a verdict, and the serving version if that had failed on the part. It returns whether a Step is due.
+func (n *Node) Judged(now time.Duration, by, failed plan.Version) bool {
+	before := n.partsNews()
+	n.parts.judge, n.parts.last, n.parts.unjudged = by, now, 0
+	if failed != "" {
+		return n.failedOnPart(now, failed) || n.partsNews() != before
+	}
+	if p := &n.parts; by == p.version {
+		p.run, p.debt = 0, max(0, p.debt-1)
+		p.failing = p.failing && p.debt > 0
+	}
+	return n.partsNews() != before
+}
+
+// Unjudged reports a part without a verdict, and the serving version if that failed on it and no other was tried.
+// It returns whether a Step is due.
+func (n *Node) Unjudged(now time.Duration, failed plan.Version) bool {
+	before := n.partsNews()
+	if now-n.parts.last > unjudgedFor {
+		n.parts.unjudged = 0
+	}
+	n.parts.last = now
+	n.parts.unjudged++
+	// The version before it could read this line's frames, and this one has never read any.
+	if failed != "" && n.Untried(failed) && n.failedOnPart(now, failed) {
+		return true
+	}
+	return n.partsNews() != before
+}
+
+// Untried reports whether the version has given no verdict since it took over from a good one that did.
+func (n *Node) Untried(v plan.Version) bool {
+	return n.parts.judge != v && n.fence().IsGood(n.parts.judge)
+}
+
+// failedOnPart reports whether the node has given the version up.
+func (n *Node) failedOnPart(now time.Duration, v plan.Version) bool {
+	if v != n.serving {
+		return false
+	}
+	p := &n.parts
+	if p.version != v {
+		p.version, p.run, p.debt, p.failing = v, 0, 0, false
+	}
+	p.run++
+	p.debt = min(p.debt+partsPerPardon, 2*longRun*partsPerPardon)
+	p.failing = p.failing || p.debt >= longRun*partsPerPardon
+	if p.run < longRun {
+		return false
+	}
+	p.version = ""
+	n.Crashed(now, v)
+	return true
+}
+
+// failing returns the serving version if it leaves many parts to its fallback, or "".
+func (n *Node) failing() plan.Version {
+	if n.parts.failing && n.parts.version == n.serving {
+		return n.serving
+	}
+	return ""
+}
+
+type partsNews struct {
+	unjudged bool
+	failing  plan.Version
+}
+
+// partsNews is what the agents must hear at once. That parts start or stop coming can wait for the next poll.
+func (n *Node) partsNews() partsNews { return partsNews{n.parts.unjudged >= longRun, n.failing()} }
+
+func (n *Node) partsReport() health.Parts {
+	switch p := n.parts; {
+	case p.unjudged >= longRun && n.before(p.last+unjudgedFor):
+		return health.PartsUnjudged
+	case p.judge != "" && p.unjudged < longRun && n.now < p.last+judgedFor:
+		return health.PartsJudged
+	}
+	return ""
+}
+
+// keepFallback gives up a failing version when the next load needs a slot, which would otherwise be the fallback's.
+// It reports whether it has.
+func (n *Node) keepFallback(g goal, held func(plan.Digest) bool) bool {
+	if n.failing() == "" || g.why != forward || n.isLoaded(g.Version) || n.obstacle(g, held) != "" {
+		return false
+	}
+	n.parts.version = ""
+	n.Crashed(n.now, n.serving)
+	return true
+}
+
+// EpochFor returns the epoch under which a version that does not serve may stamp one part all the same, or zero. It must be
+// good, and no newer than the one served last: the fallback, or the version that the node is moving forward from.
+func (n *Node) EpochFor(v plan.Version) plan.Epoch {
+	f := n.fence()
+	_, listed := f.Node(n.id)
+	if !listed || !n.ready() || n.notice != nil || !f.IsGood(v) || n.failed(v) || !n.allows(n.stamped, v) {
+		return 0
+	}
+	if f.Place(plan.Release{Version: v}).Since > f.Place(n.memory.Served).Since {
+		return 0
+	}
+	return n.epoch()
+}
+
+// Lost reports that a frame has crashed a version which is not to blame. It earns no strike, and may load again at once.
+func (n *Node) Lost(v plan.Version) {
+	n.unload(func(s plan.Item) bool { return s.Version == v })
+}
+
+// MateAddresses returns where the node's line mates are, as far as it knows.
+func (n *Node) MateAddresses() []string {
+	var addrs []string
+	for _, mate := range n.fence().Roster().Nodes {
+		if addr := n.mates[mate.ID]; mate.ID != n.id && addr != "" {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
