@@ -27,6 +27,8 @@ type MachineRecord struct {
 	// Token is the name of the join token that it showed. It is empty if HQ lost the record in a restore.
 	Token    string    `json:"token,omitempty"`
 	Enrolled time.Time `json:"enrolled"`
+	// Cloned says that two machines have run with this key at once.
+	Cloned bool `json:"cloned,omitempty"`
 	// Expires is when its newest certificate ends.
 	Expires time.Time `json:"expires"`
 }

@@ -40,7 +40,7 @@ func intent(s *rollout.State, line fleet.LineID) account.Intent {
 
 func (t *Tracker) evidence(s *rollout.State, p *plant, id fleet.NodeID, now time.Duration) account.Evidence {
 	n := t.node(id)
-	e := account.Evidence{Contact: t.contact(s, p, n.taken, now), Report: n.Node, Cloned: n.cloned}
+	e := account.Evidence{Contact: t.contact(s, p, n.taken, now), Report: n.Node, Cloned: p.cloned(s, string(id))}
 	if !e.Fresh() {
 		// The node's report crosses the link too, so only the time for which the link was working counts against it.
 		heard, _ := p.newest()

@@ -26,8 +26,9 @@ type confirmations struct {
 
 func (t *Tracker) confirmationsDue(s *rollout.State, now time.Duration) (due []rollout.Request) {
 	before := t.confirmations
+	due = t.clonesDue(s)
 	if now < before.next {
-		return nil
+		return due
 	}
 	t.confirmations = confirmations{now + confirmationPace, map[plan.Version]time.Duration{}}
 	for _, v := range followed(s, nil) {

@@ -42,8 +42,8 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 			}
 		}
 		view.Plants = append(view.Plants, plant)
-		for _, g := range t.plant(p.ID).agents {
-			if name := agentName(p.ID, g.number); g.cloned {
+		for _, g := range plant.Agents {
+			if name := agentName(p.ID, g.Number); t.plant(p.ID).cloned(s, name) {
 				view.Cloned = append(view.Cloned, account.ClonedAlarm(name))
 			}
 		}

@@ -20,8 +20,6 @@ type node struct {
 	// moved is when HQ heard that the node had restarted, or serves something else.
 	moved  time.Duration
 	roster fleet.Node
-	// cloned says that two machines have run with the node's key at once.
-	cloned bool
 }
 
 // take keeps the report if it is newer. Within a boot its number tells; across boots only its beacon can.
@@ -49,6 +47,8 @@ type plant struct {
 	merge   *rollout.Merge
 	// rate is the speed of the latest download.
 	rate fleet.BitRate
+	// clones has the names under which two machines have been heard at once, with the key that held each.
+	clones map[string]plan.KeyID
 	// steadySince is the date since which the plant's reports have come without a gap.
 	steadySince time.Duration
 }
@@ -58,7 +58,7 @@ type agent struct {
 	number int
 	taken  time.Duration
 	skew   time.Duration
-	cloned bool
+	boots  account.Boots
 	// locals is the set that it sent last, which rarely changes.
 	locals plan.Locals
 	// fetch is the first report of its current download, and fetchAt when that came.

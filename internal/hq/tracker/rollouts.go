@@ -42,8 +42,9 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 		Version: r.Version, State: r.Phase, Wave: max(1, r.Wave()), Reason: r.Why,
 		Excused: r.Excused, Skipped: r.Skipped, Epoch: r.Since, Started: r.Started, Ended: r.Ended,
 	}
+	promoted := s.Promoted(r)
 	for i, w := range r.Spec.Waves {
-		view.Waves = append(view.Waves, api.WaveStatus{On: w.On, Shadow: w.Shadow, Approve: w.Approve, State: waveState(r, i+1)})
+		view.Waves = append(view.Waves, api.WaveStatus{On: w.On, Shadow: w.Shadow, Approve: w.Approve, State: waveState(r, i+1, promoted)})
 	}
 	if !r.Phase.Active() {
 		return view
@@ -82,11 +83,11 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 	return view
 }
 
-func waveState(r *rollout.Rollout, wave int) api.WaveState {
+func waveState(r *rollout.Rollout, wave int, promoted bool) api.WaveState {
 	switch {
 	case wave > r.Wave():
 		return api.WaveAhead
-	case wave < r.Wave(), r.Phase == api.Done:
+	case wave < r.Wave(), promoted:
 		return api.WavePassed
 	case r.Phase.Active():
 		return api.WaveCurrent

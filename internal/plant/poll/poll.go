@@ -81,6 +81,8 @@ type View struct {
 	Epoch plan.Epoch `json:"epoch"`
 	// Settled is false while an agent that has just started waits to be shown a newer plan than the one on its disk.
 	Settled bool `json:"settled,omitempty"`
+	// Rival is when the agent first heard the latest of several boots under the node's name, on its own clock.
+	Rival time.Duration `json:"rival,omitempty"`
 	// Tenure changes with HQ's leader, who then needs a new report.
 	Tenure uint64 `json:"tenure,omitempty"`
 	// Notice is the version that the answer's notice names.

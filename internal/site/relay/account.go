@@ -84,5 +84,9 @@ func (a *Agent) Rollback(now time.Duration, v plan.Version) api.RollbackStatus {
 }
 
 func (a *Agent) knowsWithdrawal(said poll.Statement, v plan.Version) bool {
-	return slices.Contains(said.Withdrawn, v) || said.Locals.Withdrawn(v)
+	ordered := slices.ContainsFunc(a.memory.Orders, func(o plan.Order) bool {
+		return o.Withdraws() && o.Version == v && slices.Contains(said.Orders, o.ID)
+	})
+	planned := said.Epoch >= a.memory.Epoch() && a.memory.Plan.Locals.Withdrawn(v)
+	return ordered || planned || slices.Contains(said.Withdrawn, v) || said.Locals.Withdrawn(v)
 }

@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"kestrel/internal/account"
 	"kestrel/internal/health"
 	"kestrel/internal/plant/poll"
 )
@@ -27,6 +29,7 @@ type node struct {
 	tenure uint64
 	// revision is the link's revision at which the report last changed.
 	revision uint64
+	boots    account.Boots
 }
 
 // Held is a poll that waits for its answer.
@@ -43,6 +46,11 @@ type Held struct {
 func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 	old, known := a.nodes[p.Report.ID]
 	sameBoot := known && old.said.Report.Boot == p.Report.Boot
+	var boots account.Boots
+	if known {
+		boots = old.boots
+	}
+	p.Report.Cloned = a.hearBoot(now, &boots, p)
 	changed, waiting := now, now
 	if sameBoot && old.said.Report.Seq == p.Report.Seq {
 		changed = old.changed
@@ -51,7 +59,7 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 		waiting = old.waiting
 	}
 	if !sameBoot || old.said.Report.Seq <= p.Report.Seq {
-		if !sameBoot || old.said.Report.Seq < p.Report.Seq || p.Seen.Tenure != old.tenure {
+		if !sameBoot || old.said.Report.Seq < p.Report.Seq || p.Seen.Tenure != old.tenure || p.Report.Cloned != old.said.Report.Cloned {
 			a.urgent++
 		}
 		if len(p.SavedOrders) > 0 && a.awaitsDisks() && (!known || !slices.Equal(old.said.SavedOrders, p.SavedOrders)) {
@@ -68,9 +76,24 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 			a.countCopies()
 		}
 	}
+	a.nodes[p.Report.ID].boots = boots
 	a.noteStamp(p.Statement)
 	a.record(notes(p.Statement)...)
 	return Held{poll: p, arrived: now, waiting: waiting, steady: now - changed, exchanges: a.link.begun}
+}
+
+// hearBoot reports whether another machine has run under the node's name during this boot of it.
+func (a *Agent) hearBoot(now time.Duration, boots *account.Boots, p poll.Poll) bool {
+	answers, newest := time.Duration(math.MinInt64), boots.Newest()
+	if p.Seen.Boot == a.boot && p.Seen.Rival != 0 {
+		answers = p.Seen.Rival
+	}
+	cloned := boots.Hear(p.Report.Boot, now, answers)
+	if boots.Newest() != newest {
+		// The earlier boot's poll is answered at once. If that machine asks again, it is still running.
+		a.news++
+	}
+	return cloned
 }
 
 // Answer returns the answer to a held poll, and when it is due. Ask again then, or sooner if News changes.
@@ -80,8 +103,8 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	f := memory.Line(p.Report.ID.Line(), p.Withdrawn...)
 	answer = poll.Answer{Beacon: a.link.last.Beacon, Holds: a.stock.holds}
 	answer.View = poll.View{Boot: a.boot, Epoch: memory.Epoch(), Settled: now >= a.Settles(), Tenure: a.link.last.Tenure}
-	// These two are news only as far as addProtocols says.
-	answer.View.Orders, answer.View.Addresses = p.Seen.Orders, p.Seen.Addresses
+	// These three are news only as far as addProtocols says.
+	answer.View.Orders, answer.View.Addresses, answer.View.Rival = p.Seen.Orders, p.Seen.Addresses, p.Seen.Rival
 	if memory.Epoch() > p.Epoch {
 		if answer.Notice = notice(memory, f, p.Statement); answer.Notice == nil {
 			answer.Plan = memory.Signed
@@ -130,6 +153,7 @@ func (a *Agent) addProtocols(now time.Duration, h Held, answer *poll.Answer) (du
 		return due
 	}
 	answer.View.Orders, answer.View.Addresses = a.boot+a.orderChanges, a.boot+a.addressChanges
+	answer.View.Rival = a.nodes[p.Report.ID].boots.Newest()
 	answer.Orders, answer.WantProof = a.memory.Orders.Without(p.Orders), a.wantsProof(p.Statement)
 	answer.Noted, answer.StampedBefore = a.noted(p.Statement), a.memory.Stamps[p.Report.ID].before(p.Report.Boot)
 	if a.permits(p.Awaits) {
@@ -140,6 +164,7 @@ func (a *Agent) addProtocols(now time.Duration, h Held, answer *poll.Answer) (du
 	switch {
 	// An order that the node has been offered and has not taken is no news, or the two would never rest.
 	case len(answer.Orders) > 0 && answer.View.Orders != p.Seen.Orders,
+		answer.View.Rival != p.Seen.Rival,
 		answer.WantProof && p.Proof == nil,
 		answer.Noted, answer.Permit != 0,
 		p.Uncopied && answer.Copied >= p.Report.Epoch:

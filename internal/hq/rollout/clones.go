@@ -1,0 +1,21 @@
+package rollout
+
+import (
+	"kestrel/internal/api"
+	"kestrel/internal/plan"
+)
+
+// Cloned records that two machines have run with the key that holds a name. The next key to hold it starts clean.
+type Cloned struct {
+	Name string
+	Key  plan.KeyID
+}
+
+func (c Cloned) decide(d *draft) error { //nolint:unparam // Command needs the result
+	d.say(api.ActionCloned, "", "two machines have run as %s at once", c.Name)
+	if m, enrolled := d.Machines[c.Name]; enrolled && m.Key == c.Key && !m.Cloned {
+		m.Cloned = true
+		d.put(Patch{Machines: map[string]api.MachineRecord{c.Name: m}})
+	}
+	return nil
+}
