@@ -54,7 +54,8 @@ func (c *cluster) backupAge() time.Duration {
 	defer client.CloseIdleConnections()
 	req := must(http.NewRequestWithContext(c.Context(), http.MethodGet, "https://"+c.addrs[leader-1]+"/metrics", nil))
 	req.Header.Set("Authorization", "Bearer "+c.token)
-	resp := must(client.Do(req))
+	resp, err := client.Do(req)
+	must(0, err)
 	defer resp.Body.Close()
 	sample := regexp.MustCompile(`(?m)^kestrel_hq_backup_age_seconds (.*)$`).FindSubmatch(must(io.ReadAll(resp.Body)))
 	if sample == nil {
