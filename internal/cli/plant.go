@@ -23,6 +23,7 @@ They need the plant's configuration file, which lists its agents.`,
 		a.plantTraceCommand(),
 		a.plantAllowStopCommand(),
 		a.plantStartNodeCommand(),
+		a.plantReplaceNodeCommand(),
 	)
 	return cmd
 }

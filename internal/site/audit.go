@@ -22,7 +22,7 @@ func auditEntry(d plan.Decision) api.Audit {
 
 // audit returns the plant's decisions by time. It needs s.mu.
 func (s *site) audit() []api.Audit {
-	var entries []api.Audit
+	entries := s.spares.audit()
 	for _, d := range s.rules.Audit() {
 		entries = append(entries, auditEntry(d))
 	}

@@ -35,6 +35,7 @@ type site struct {
 	link, bulkLink *http.Client
 	booted         time.Duration
 	ledger         *ledger.Ledger
+	spares         *spares
 	cache          cache.Cache
 
 	// mu is never held across I/O.
@@ -68,6 +69,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	workers.Go(func() { s.cache.Run(ctx) })
 	workers.Go(func() { s.save.Follow(ctx, s.remember) })
 	workers.Go(func() { s.exchange(ctx) })
+	workers.Go(func() { s.keepSpares(ctx) })
 	for _, replica := range cfg.Replicas {
 		workers.Go(func() { s.pollPlans(ctx, replica) })
 	}
@@ -96,6 +98,9 @@ func newSite(m *host.Machine) (*site, error) {
 			return nil, err
 		}
 	}
+	if s.spares, err = openSpares(m.Identity); err != nil {
+		return nil, err
+	}
 	s.ledger, err = ledger.Open(ledger.Options{
 		Dir: filepath.Join(cfg.Data, "ledger"), Self: name, Agents: cfg.Agents, Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts,
@@ -119,6 +124,7 @@ func (s *site) routes() *http.ServeMux {
 	mux.Handle("POST "+rpc.PathPeer, rpc.Only(rpc.Handle(s.answerPeer), pki.Site))
 	mux.HandleFunc("GET "+api.PathPlantStatus, s.serveStatus)
 	mux.HandleFunc("POST "+api.PathPlantOrder, s.serveOrder)
+	s.mountSpares(mux)
 	rpc.MountEnrol(mux, s.relayEnrolment)
 	s.ledger.Mount(mux)
 	s.mountPages(mux)

@@ -72,6 +72,8 @@ func Order(o api.Order) string {
 		return fmt.Sprintf("returned %s to shadow", o.Version)
 	case plan.AllowStop:
 		return fmt.Sprintf("allowed line %s to stop", o.Line)
+	case api.ReplaceNode:
+		return fmt.Sprintf("let a spare replace node %s", o.Node)
 	case plan.StartNode:
 		return fmt.Sprintf("let node %s start", o.Node)
 	}
