@@ -72,7 +72,7 @@ func TestFleetChangesDuringARollout(t *testing.T) {
 	r.neverServed("p01/l01/n3", "v2", retired)
 	r.neverServed("p02", "v2", 0)
 	r.kill("p02")
-	r.run("machine", "revoke", "p02/l01/n1")
+	r.run("machine", "revoke", "p02/l01/n1", "--reason", "its plant has closed")
 	r.rollBackAndWait("v2")
 }
 

@@ -23,6 +23,8 @@ type Spec struct {
 	Waves  []WaveSpec    `json:"waves,omitempty"`
 	Except []fleet.Scope `json:"except,omitempty"`
 	Gate   plan.Criteria `json:"gate"`
+	// ReinspectCap is max_reinspect_share, or zero for the default.
+	ReinspectCap float64 `json:"max_reinspect_share,omitempty"`
 	// at lets a fault that only the fleet can show name its line too. A spec that no file gave has none.
 	at map[mention]yamlfile.Position
 }
@@ -58,7 +60,7 @@ func ParseSpec(name string, data []byte) (Spec, error) {
 	if err != nil {
 		return Spec{}, err
 	}
-	f := root.Fields("version", "waves", "except", "gate")
+	f := root.Fields("version", "waves", "except", "gate", "max_reinspect_share")
 	s := Spec{at: map[mention]yamlfile.Position{{field: "version"}: f["version"].Position()}}
 	s.Version, err = plan.ParseVersion(f["version"].Required().Text(""))
 	f["version"].Check(err)
@@ -77,6 +79,9 @@ func ParseSpec(name string, data []byte) (Spec, error) {
 	}
 	s.Except = s.readScopes(f["except"], mention{field: "except"})
 	s.Gate = readCriteria(f["gate"])
+	if limit := f["max_reinspect_share"]; limit.Present() {
+		s.ReinspectCap = *cmp.Or(readLimit(limit, nil), new(1.0))
+	}
 	return s, root.Err()
 }
 
