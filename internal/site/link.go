@@ -68,14 +68,18 @@ func (s *site) offered() plan.Epoch {
 
 // exchange reports to HQ at once when something has changed, and otherwise at the rules' pace.
 func (s *site) exchange(ctx context.Context) {
-	failing := false
+	s.mu.Lock()
+	failing := s.silenceAtBoot > 0
+	s.mu.Unlock()
 	for ctx.Err() == nil {
 		_, current := s.urgent.Get()
 		_, newClaim := s.ledger.Claim()
 		began := clock.Now()
 		err := s.exchangeOnce(ctx)
 		if (err != nil) != failing && ctx.Err() == nil {
-			if failing = err != nil; failing {
+			failing = err != nil
+			s.noteLink(!failing)
+			if failing {
 				slog.Warn("no answer from HQ", "error", err)
 			} else {
 				slog.Info("HQ answers again")

@@ -44,6 +44,8 @@ type site struct {
 	plan  *plan.Plan
 	// leader is the index of the replica that answered the last exchange.
 	leader int
+	// silenceAtBoot is for how long HQ had been silent when the agent booted, until HQ answers.
+	silenceAtBoot time.Duration
 
 	news, urgent, save watch.Value[uint64]
 }
@@ -62,13 +64,16 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	slog.Info("site agent started", "id", m.Identity.Name.ID, "listen", cfg.Listen)
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.Serve(ctx, s.routes()) })
+	routes := s.routes()
+	keepPages := s.mountPages(routes)
+	group.Go(func() error { return s.Serve(ctx, routes) })
 	group.Go(func() error { return s.ledger.Run(ctx) })
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { s.cache.Run(ctx) })
 	workers.Go(func() { s.save.Follow(ctx, s.remember) })
 	workers.Go(func() { s.exchange(ctx) })
+	workers.Go(func() { keepPages(ctx) })
 	workers.Go(func() { s.keepSpares(ctx) })
 	for _, replica := range cfg.Replicas {
 		workers.Go(func() { s.pollPlans(ctx, replica) })
@@ -88,7 +93,7 @@ func newSite(m *host.Machine) (*site, error) {
 		return nil, err
 	}
 	s := &site{
-		Machine: m, booted: clock.Now(),
+		Machine: m, booted: clock.Now(), silenceAtBoot: earlierSilence(cfg.Data),
 		link:     rpc.Compressing(rpc.NewClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy())),
 		bulkLink: rpc.NewBulkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 	}
@@ -127,7 +132,6 @@ func (s *site) routes() *http.ServeMux {
 	s.mountSpares(mux)
 	rpc.MountEnrol(mux, s.relayEnrolment)
 	s.ledger.Mount(mux)
-	s.mountPages(mux)
 	s.MountMetrics(mux, s.settledPlan, func(o metrics.Out) { o.Site(s.status()) })
 	return mux
 }

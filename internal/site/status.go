@@ -29,7 +29,7 @@ func (s *site) status() api.SiteStatus {
 	now, memory := clock.Now(), s.rules.Memory()
 	silence, connected := s.rules.Link(now)
 	view := api.SiteStatus{
-		Plant: s.plan.Plant, Agent: s.Identity.Name.ID, Epoch: s.plan.Epoch, Connected: connected, HQAge: silence.Seconds(),
+		Plant: s.plan.Plant, Agent: s.Identity.Name.ID, Epoch: s.plan.Epoch, Connected: connected, HQAge: (silence + s.silenceAtBoot).Seconds(),
 		Fetch: s.rules.Fetch(), Withdrawn: slices.Clone(memory.Withdrawn), Locals: memory.Standing(), Audit: s.audit(),
 	}
 	for _, l := range view.Locals {
