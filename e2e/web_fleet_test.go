@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/config"
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/hq"
 	"kestrel/internal/lab"
@@ -194,6 +195,8 @@ func (f *paperFleet) report(ctx context.Context, identity *pki.Identity) {
 
 func (f *paperFleet) describe(report *health.Report, memory *fence.Memory, seq uint64, sent map[fleet.NodeID]health.Node) {
 	report.Agent.Holds = slices.Sorted(maps.Keys(memory.Plan.Models))
+	var candidate *plan.Candidate
+	counts := map[fleet.LineID]health.Counts{}
 	for i, line := range memory.Plan.Lines {
 		usual := health.Node{Epoch: memory.Epoch(), State: health.Current, Serving: line.Good[0].Version, Holds: report.Agent.Holds}
 		if c := line.Candidate; c != nil {
@@ -201,7 +204,7 @@ func (f *paperFleet) describe(report *health.Report, memory *fence.Memory, seq u
 				usual.Serving, usual.Second = usual.Second, usual.Serving
 			}
 			if seq%8 == 0 {
-				report.Tallies = append(report.Tallies, paperTally(line.ID, c, int64(i%3)))
+				candidate, counts[line.ID] = c, paperCounts(int64(i%3))
 			}
 		}
 		for _, n := range line.Nodes {
@@ -218,14 +221,17 @@ func (f *paperFleet) describe(report *health.Report, memory *fence.Memory, seq u
 			report.Nodes = append(report.Nodes, node)
 		}
 	}
+	if candidate != nil {
+		report.Tallies = gate.Summarize(candidate.Since, candidate.Wave, counts)
+	}
 }
 
-// paperTally is the counts of a candidate that is a little better than its incumbent.
-func paperTally(line fleet.LineID, c *plan.Candidate, spread int64) health.Tally {
-	return health.Tally{Key: health.Key{Line: line, Rollout: c.Since, Wave: c.Wave}, Counts: health.Counts{
+// paperCounts is the counts of a candidate that is a little better than its incumbent.
+func paperCounts(spread int64) health.Counts {
+	return health.Counts{
 		Both:          health.Cell{Judged: 330, Labelled: 330, Defective: 150 + 9*spread},
 		OnlyIncumbent: health.Cell{Judged: 40, Labelled: 40, Defective: 1 + spread},
 		OnlyCandidate: health.Cell{Judged: 25, Labelled: 25, Defective: 5},
 		Neither:       health.Cell{Judged: 20_000, Labelled: 20_000, Defective: 1},
-	}}
+	}
 }

@@ -3,205 +3,262 @@ package gate
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
-// Decide applies the criteria to a rollout's counts. Missing counts block an advance, and never cause or prevent a
-// rollback.
-func Decide(in Input) Decision {
+// unit is what the tallies say of a line, a plant or the whole.
+type unit struct {
+	scope fleet.Scope
+	level level
+	// all covers the whole rollout, recent the waves whose labels count for passing, and now the current wave.
+	all, recent, now record
+	// plants is set for the whole.
+	plants []*unit
+	doubts []health.Doubt
+}
+
+// hearing is one look at a rollout.
+type hearing struct {
+	Input
+	rules []Rule
+	// since is the first wave whose labels count for passing.
+	since int
+	units map[fleet.Scope]*unit
+	whole unit
+	// loss is the fleet's detector.
+	loss detector
+	// stops has the first decision of each kind that ends or pauses the rollout.
+	stops map[Outcome]Decision
+	// held has what holds back lines or plants, and waits all that speaks against an advance, the gravest first.
+	held  map[fleet.Scope]string
+	waits []string
+}
+
+// Decide applies the criteria to the tallies. Missing counts block an advance, and never cause or prevent a rollback.
+// now may be on any clock that does not step.
+func (p *Pool) Decide(in Input, now time.Duration) Decision {
 	if in.Wave < 1 || in.Wave > len(in.Waves) {
 		return Decision{Reason: fmt.Sprintf("the rollout has no wave %d", in.Wave)}
 	}
-	in.Tallies = distinct(in.Tallies)
+	h := newHearing(in, p.tallies)
 	wave := in.Waves[in.Wave-1]
-	lastWave := map[fleet.Scope]int{}
-	standsAlone := map[health.Key]bool{}
-	for i, w := range in.Waves[:in.Wave] {
-		for _, s := range w.Strata {
-			lastWave[s.Scope] = i + 1
-			standsAlone[health.Key{Line: fleet.LineID(s.Scope), Wave: i + 1}] = true
+	ev := Evidence{Wave: in.Wave, Shadow: wave.Shadow, Since: h.since}
+	if in.Criteria.MaxRecallDrop != nil {
+		ev.Classes = h.hearDetectors(p.detect(now))
+	}
+	h.hearCharges(&h.whole)
+	for _, scope := range slices.Sorted(maps.Keys(h.units)) {
+		u := h.units[scope]
+		h.hearCharges(u)
+		h.hearDoubts(u)
+		if u.level == lineLevel && u.recent.counts.Parts() > 0 {
+			ev.Lines = append(ev.Lines, ratesOf(scope, &u.recent.counts))
+		}
+		if c := &u.recent.counts; u.level == plantLevel && h.labelsOnlyDefects(u.scope, c) {
+			ev.Alerts = append(ev.Alerts, fmt.Sprintf(
+				"most labels on the passed parts of %s say defective, so some of its counts are left out: label the parts found good too", scope))
 		}
 	}
-	units := sortTallies(in.Tallies, in.Wave, func(k health.Key) bool {
-		return standsAlone[health.Key{Line: k.Line, Wave: k.Wave}]
-	})
+	slices.SortStableFunc(ev.Lines, byRecall)
 
-	h := hearing{criteria: in.Criteria, rules: rulesOf(in.Criteria), strata: CountStrata(in.Waves)}
+	labelled := slices.ContainsFunc(wave.Strata, func(s Stratum) bool { return !s.NoLabels })
 	if err := CanJudge(in.Criteria, true); err != nil {
 		h.waits = append(h.waits, err.Error())
 	}
-	labelled := slices.ContainsFunc(wave.Strata, func(s Stratum) bool { return !s.NoLabels })
 	if len(wave.Strata) == 0 {
 		h.waits = append(h.waits, "the wave has no line to judge")
 	} else if !labelled {
 		// No rollout starts like this, but a fleet file, an excuse or a restore can leave it so.
 		h.waits = append(h.waits, "no required line is in a plant that sends labels, so nothing can judge recall: cancel the rollout")
 	}
-	ev := Evidence{Wave: in.Wave, Shadow: wave.Shadow, Lines: lineRates(in.Tallies, in.Wave)}
 	for _, s := range wave.Strata {
-		f := h.examine(find(units, s.Scope), !s.NoLabels)
+		f := h.examine(h.unit(s.Scope), !s.NoLabels)
 		ev.Strata = append(ev.Strata, f)
 		ev.Missing += f.Missing
 	}
-	ev.Whole = h.examine(together(units), labelled)
+	ev.Whole = h.examine(&h.whole, labelled)
 	ev.Missing = max(ev.Missing, ev.Whole.Missing)
-	for _, u := range units {
-		// Labels come late, so a stratum can fail after its wave has passed.
-		if last := lastWave[u.scope]; last != 0 && last != in.Wave {
-			h.proof = cmp.Or(h.proof, failure(h.rules, u, h.strata))
-		}
-		if u.onlyDefects() {
-			ev.Alerts = append(ev.Alerts, fmt.Sprintf(
-				"most labels on the passed parts of %s say defective, so some of its counts are left out: label the parts found good too", u.scope))
-		}
-	}
+	ev.Bases = h.account()
 	return h.decision(ev)
 }
 
-// Check runs the strata's rollback tests on one plant's own tallies of a rollout. It returns nil unless they prove a loss.
-// It is meant to run about once a second.
-func Check(r plan.Rollout, tallies []health.Tally) *Alarm {
-	rules := rulesOf(r.Criteria)
-	for _, u := range sortTallies(tallies, math.MaxInt, func(k health.Key) bool { return k.Wave == 1 }) {
-		if proof := failure(rules, u, r.Strata); proof != "" {
-			alarm := &Alarm{Kind: plan.CountsRollback, Reason: proof}
-			if line := fleet.LineID(u.scope); fleet.Scope(line.Plant()) != u.scope {
-				alarm.Line = line
-			}
-			return alarm
+func newHearing(in Input, tallies []health.Tally) *hearing {
+	h := &hearing{
+		Input: in, rules: Rules(in.Criteria), since: in.Wave, units: map[fleet.Scope]*unit{}, whole: unit{scope: fleet.Everything, level: fleetLevel},
+		stops: map[Outcome]Decision{}, held: map[fleet.Scope]string{},
+	}
+	for h.since > 1 && in.Waves[h.since-1].SameLines {
+		h.since--
+	}
+	for _, line := range in.Lines {
+		h.units[fleet.Scope(line.ID)] = &unit{scope: fleet.Scope(line.ID), level: lineLevel}
+		if plant := fleet.Scope(line.ID.Plant()); h.units[plant] == nil {
+			h.units[plant] = &unit{scope: plant, level: plantLevel, doubts: slices.Clone(in.Trips[line.ID.Plant()])}
+			h.whole.plants = append(h.whole.plants, h.units[plant])
 		}
 	}
-	return nil
-}
-
-// failure returns the proof, if there is one, that a stratum fails a rule.
-func failure(rules []rule, u *unit, strata int) string {
-	for _, r := range rules {
-		s := r.charges(u.all)
-		if harm, _ := s.mean(); harm <= r.stratum.fail {
-			continue // Every gambler is behind.
-		}
-		if proof := r.proof(r.fail(s, r.stratum.fail, strata), u.all, u.where()); proof != "" {
-			return proof
-		}
-	}
-	return ""
-}
-
-// find returns the scope's unit, which is empty if it has no tallies.
-func find(units []*unit, scope fleet.Scope) *unit {
-	if i, ok := slices.BinarySearchFunc(units, scope, func(u *unit, s fleet.Scope) int { return cmp.Compare(u.scope, s) }); ok {
-		return units[i]
-	}
-	return &unit{scope: scope}
-}
-
-// hearing gathers what speaks against an advance.
-type hearing struct {
-	criteria plan.Criteria
-	rules    []rule
-	strata   int
-	// proof is the first proof of a loss, and waits has a reason for each stratum, or the whole, that has not passed.
-	proof string
-	waits []string
-}
-
-// examine applies every rule to a stratum or to the whole.
-func (h *hearing) examine(u *unit, labelled bool) Finding {
-	f := Finding{Rates: ratesOf(u.scope, &u.total)}
-	name := string(u.scope)
-	if u.scope == fleet.Everything {
-		name = "the wave"
-	}
-	var lacks string
-	if f.Judged == 0 {
-		lacks = "has not judged a part with the candidate yet"
-	}
-	var defects float64
-	for i := range h.rules {
-		r := &h.rules[i]
-		s := r.measure.sample(u.now)
-		t, passed := h.test(r, u, s) // Even a rule that need not be passed here can be failed.
-		if !h.applies(r, u, labelled) {
+	for i := range tallies {
+		t := &tallies[i]
+		u := h.units[t.Scope]
+		if u == nil || t.Wave > in.Wave {
 			continue
 		}
-		f.Tests = append(f.Tests, t)
-		missing := 0
-		if r.ofRecall() {
-			_, mass := s.mean()
-			defects = max(defects, mass)
-			missing = r.missing(s, r.limitsOf(u), t.Pass.Threshold)
-		}
-		f.Missing = max(f.Missing, missing)
-		if !passed && lacks == "" {
-			lacks = r.lacks(s, &u.total, t.Pass.Limit, missing)
+		u.doubts = append(u.doubts, t.Doubts...)
+		h.add(u, t)
+		if u.level == plantLevel {
+			h.add(&h.whole, t)
 		}
 	}
-	if short := float64(h.criteria.MinLabelledDefects) - defects; short > 0 && labelled && u.scope == fleet.Everything {
-		// Weights make a label count for less than one, and will do so for the labels to come.
-		f.Missing = max(f.Missing, int(min(mostLabels, math.Ceil(short*max(1, float64(f.LabelledDefects)/max(1, defects))))))
-		lacks = cmp.Or(lacks, fmt.Sprintf("has %.0f of the %d labelled defects that min_labelled_defects asks for",
-			math.Floor(defects), h.criteria.MinLabelledDefects))
-	}
-	if f.Passed, f.Lacks = lacks == "", lacks; !f.Passed {
-		h.waits = append(h.waits, name+" "+lacks)
-	}
-	return f
+	return h
 }
 
-// applies reports whether the unit must pass the rule. Where no part has a second opinion, min_recall stands in for
-// the comparison.
-func (h *hearing) applies(r *rule, u *unit, labelled bool) bool {
-	if r.compares && h.criteria.MinRecall != nil && paired(&u.total) == 0 {
-		return false
+func (h *hearing) add(u *unit, t *health.Tally) {
+	u.all.add(&t.Counts, &t.Sums)
+	if t.Wave >= h.since {
+		u.recent.add(&t.Counts, &t.Sums)
 	}
-	return labelled || r.measure == nil
+	if t.Wave == h.Wave {
+		u.now.add(&t.Counts, &t.Sums)
+	}
 }
 
-// test places a rule's two bets, and notes any proof of a loss. now is the rule's sample of the current wave.
-func (h *hearing) test(r *rule, u *unit, now sample) (t Test, passed bool) {
-	whole := u.scope == fleet.Everything
-	limit, sharing, groups, charges := r.limitsOf(u), h.strata, u.now, now
-	if whole {
-		sharing = 1
+// unit returns the scope's unit, which is empty if the rollout has not reached it.
+func (h *hearing) unit(scope fleet.Scope) *unit {
+	return cmp.Or(h.units[scope], &unit{scope: scope, level: plantLevel})
+}
+
+// stop notes a reason to end or pause the rollout, unless a person has overruled it.
+func (h *hearing) stop(outcome Outcome, ground plan.Ground, reason string) {
+	if _, noted := h.stops[outcome]; !noted && !(outcome == Pause && h.overruled(ground)) {
+		h.stops[outcome] = Decision{Outcome: outcome, Ground: ground, Reason: reason}
 	}
-	if r.accuser != nil || len(u.all) > len(u.now) && (r.compares || !whole) {
-		groups, charges = u.all, r.charges(u.all)
+}
+
+func (h *hearing) overruled(g plan.Ground) bool { return slices.Contains(h.Overruled, g) }
+
+// leaning says why a loss in shadow is no proof, and what would settle it.
+const leaning = ". Inspectors who have seen the old version's verdict may lean towards it: second looks would tell (kestrel plant queue)"
+
+// hearDetectors acts on the fleet's detectors, and returns the classes' figures.
+func (h *hearing) hearDetectors(findings []finding) (classes []Class) {
+	h.loss = findings[0].detector
+	for _, f := range findings {
+		sums := &health.Sums{Recall: f.Total}
+		switch {
+		case f.Proven:
+			h.stop(RollBack, plan.GroundRecall, accuse(fleet.Everything, plan.GroundRecall, f.class, sums))
+		case f.Alarmed:
+			h.stop(Pause, plan.GroundDoubtfulLoss, accuse(fleet.Everything, plan.GroundDoubtfulLoss, f.class, sums)+leaning)
+		}
+		if f.suspects() {
+			h.waits = append(h.waits, accuse(fleet.Everything, plan.GroundDoubtfulLoss, f.class, sums)+", so the wave waits for more labels")
+		}
+		if b := f.Total; f.class != "" {
+			classes = append(classes, Class{f.class, int64(math.Round(b.Base)), int64(math.Round(b.Against)), int64(math.Round(b.For))})
+		}
 	}
-	t.Criterion = r.criterion
-	t.Harm, _ = now.mean()
-	t.Pass = Bet{Limit: limit.pass, LnE: r.clears(now, limit).lnE(), Threshold: passThreshold(h.criteria)}
-	t.Fail = r.fail(charges, limit.fail, sharing)
-	h.proof = cmp.Or(h.proof, r.proof(t.Fail, groups, u.where()))
-	// A floor is a promise about every stratum, so the slack in its limit is only for the uncertainty.
-	return t, len(now) > 0 && t.Pass.Proven() && (r.compares || t.Harm <= r.wave.pass)
+	return classes
+}
+
+// hearCharges looks for proof against the candidate in a unit's totals.
+func (h *hearing) hearCharges(u *unit) {
+	c, sums := h.Criteria, &u.all.sums
+	if c.MaxRecallDrop != nil && u.all.loss(u.level).reaches(u.level.proof) {
+		// A detector is nearly always first.
+		h.stop(RollBack, plan.GroundRecall, accuse(u.scope, plan.GroundRecall, "", sums))
+	}
+	switch ground := u.all.fault(c, u.level); {
+	case withdraws(ground):
+		h.stop(RollBack, ground, accuse(u.scope, ground, "", sums))
+	case ground != "":
+		h.stop(Pause, ground, accuse(u.scope, ground, "", sums)+", but is not shown to be worse than the old one. Resume the rollout to accept that")
+	}
+	if u.all.rises(c, u.level) {
+		h.stop(Pause, plan.GroundFalseRejectRise, accuse(u.scope, plan.GroundFalseRejectRise, "", sums)+". Resume the rollout to accept that")
+	}
+	// One stall reaches many lines at once, so only a single line can show that lateness is the candidate's habit.
+	if late := u.now.lateness(); c.MaxLateFraction != nil && u.level == lineLevel && above(late, *c.MaxLateFraction).reaches(u.level.proof) {
+		h.stop(Cancel, "", fmt.Sprintf("%s, the new version is late or fails on %s of the parts, and the old one on %s: max_late_fraction allows %s more",
+			where(u.scope), percent(late.Against/late.Base), percent(late.For/late.Base), percent(*c.MaxLateFraction)))
+	}
+}
+
+// hearDoubts holds back the wave for each of a plant's doubts that still stands.
+func (h *hearing) hearDoubts(plant *unit) {
+	for _, d := range plant.doubts {
+		u := h.units[scopeOf(fleet.PlantID(plant.scope), d.Line)]
+		compares := h.Criteria.MaxRecallDrop != nil
+		switch {
+		case u == nil:
+		case d.Wave == h.Wave:
+			h.hearTrip(u, d.Ground)
+		case d.Ground == plan.GroundDoubtfulLoss && compares:
+			h.stop(Pause, d.Ground, accuse(u.scope, d.Ground, d.Class, nil)+leaning)
+		case d.Ground == plan.GroundRecall && compares:
+			h.hold(u, "labels suggest that the new version "+d.Ground.Words(d.Class)+", and more must show whether it has")
+		}
+	}
+}
+
+func (h *hearing) hearTrip(u *unit, ground plan.Ground) {
+	ground = cmp.Or(ground, plan.GroundPassesRejects)
+	switch {
+	case ground == plan.GroundFewerCatches || ground == plan.GroundManyMisses:
+		h.hold(u, "the new version "+ground.Words("")+", so the line has gone back to the old one")
+	case h.Criteria.MaxRecallDrop != nil && !u.recent.clearsTripwire(passThreshold(h.Criteria)):
+		h.hold(u, "the tripwire stands, because the new version "+ground.Words("")+": labels on those parts must show that it loses no defects")
+	}
+}
+
+// hold keeps the wave back for the sake of a line or plant, and says what a person can do.
+func (h *hearing) hold(u *unit, why string) {
+	if h.held[u.scope] != "" {
+		return
+	}
+	h.held[u.scope] = why
+	h.waits = append(h.waits, fmt.Sprintf("%s, %s (to go on without it: kestrel rollout skip %s %s)", where(u.scope), why, h.Version, u.scope))
+}
+
+// labelsOnlyDefects reports whether one of a plant's lines has labels on its passed parts that are mostly defects.
+func (h *hearing) labelsOnlyDefects(plant fleet.Scope, total *health.Counts) bool {
+	mostly := func(c *health.Counts) bool {
+		return onlyDefects(float64(c.Neither.Labelled), float64(c.Neither.Defective)) || onlyDefects(float64(c.Passed.Labelled), float64(c.Passed.Defective))
+	}
+	return mostly(total) || total.Neither.Defective+total.Passed.Defective > 0 && slices.ContainsFunc(h.Lines, func(l Line) bool {
+		return plant.Covers(string(l.ID)) && mostly(&h.units[fleet.Scope(l.ID)].recent.counts)
+	})
 }
 
 func (h *hearing) decision(ev Evidence) Decision {
-	switch {
-	case h.proof != "":
-		return Decision{RollBack, h.proof, "", ev}
-	case len(h.waits) == 0:
-		return Decision{Advance, fmt.Sprintf("every test passed, on %d parts with %d labelled defects",
-			ev.Whole.Judged, ev.Whole.LabelledDefects), "", ev}
-	}
-	reason := h.waits[0]
-	waiting := 0
-	for _, f := range ev.Strata {
-		if !f.Passed {
-			waiting++
+	for _, outcome := range [...]Outcome{RollBack, Cancel, Pause} {
+		if d, ok := h.stops[outcome]; ok {
+			d.Evidence = ev
+			return d
 		}
 	}
-	if waiting > 1 {
-		reason += fmt.Sprintf(" (%d of %d lines or plants have yet to pass)", waiting, len(ev.Strata))
+	if len(h.waits) == 0 {
+		return Decision{Outcome: Advance, Evidence: ev,
+			Reason: fmt.Sprintf("every test passed, on %d parts with %d labelled defects", ev.Whole.Judged, ev.Whole.LabelledDefects)}
+	}
+	reason := h.waits[0]
+	waiting := maps.Clone(h.held)
+	for _, f := range ev.Strata {
+		if !f.Passed {
+			waiting[f.Scope] = f.Lacks
+		}
+	}
+	if len(waiting) > 1 {
+		reason += fmt.Sprintf(" (%d lines or plants have yet to pass)", len(waiting))
 	}
 	if len(ev.Alerts) > 0 {
 		reason += "; " + ev.Alerts[0]
 	}
-	return Decision{Wait, reason, "", ev}
+	return Decision{Reason: reason, Evidence: ev}
 }

@@ -2,9 +2,9 @@ package gate
 
 import (
 	"math"
-	"slices"
 	"sort"
 
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -18,17 +18,19 @@ const (
 )
 
 // Needed estimates how many labelled defects a candidate as good as the incumbent needs to pass a wave with the given
-// number of strata that send labels: in each of them, and in all. It takes both versions to miss 2% of defects, and each
-// kind of part to be labelled as often as the others.
+// number of strata that send labels: in each of them, and in all. It takes both versions to miss 2% of defects, each
+// kind of part to be labelled as often as the others, and no label to be wrong.
 func Needed(c plan.Criteria, strata int) (each, all int) {
 	if strata < 1 {
 		return 0, 0
 	}
 	all = c.MinLabelledDefects
-	for _, r := range rulesOf(c) {
-		if r.ofRecall() {
-			each = max(each, r.missing(nil, r.stratum, passThreshold(c)))
-			all = max(all, r.missing(nil, r.wave, passThreshold(c)))
+	for _, r := range Rules(c) {
+		if r.Criterion == RecallDrop || r.Criterion == MinRecall {
+			t := trial{Test: Test{Pass: Bet{Limit: r.Stratum.Pass, Threshold: passThreshold(c)}}}
+			each = max(each, t.missing(r))
+			t.Pass.Limit = r.Wave.Pass
+			all = max(all, t.missing(r))
 		}
 	}
 	// The wave waits for its unluckiest stratum.
@@ -36,25 +38,33 @@ func Needed(c plan.Criteria, strata int) (each, all int) {
 	return each, max(all, int(slowest)*strata)
 }
 
-// typical returns the payoffs of a sound candidate under a rule about recall.
-func (r *rule) typical() sample {
-	misses := typicalDefects * min(typicalMisses, r.wave.pass/2)
-	if !r.compares {
-		return sample{{0, 1, typicalDefects - misses, 1}, {1, 1, misses, 1}}
+// typical returns the balance of a sound candidate under a rule about recall.
+func (r Rule) typical() health.Balance {
+	switch r.Criterion {
+	case RecallDrop:
+		return health.Balance{Against: typicalDefects * typicalMisses, For: typicalDefects * typicalMisses, Base: typicalDefects}
+	case SplitDrop:
+		return health.Balance{Against: typicalDefects, For: typicalDefects, Base: typicalDefects}
+	default:
+		return health.Balance{Against: typicalDefects * min(typicalMisses, r.Wave.Pass/2), Base: typicalDefects}
 	}
-	misses = typicalDefects * typicalMisses
-	return sample{{0, 1, typicalDefects - 2*misses, 1}, {1, 1, misses, 1}, {-1, 1, misses, 1}}
 }
 
-// missing estimates how many more labelled defects would clear the limit, if they were like those so far.
-// It returns zero if it is cleared, or if no number would do.
-func (r *rule) missing(s sample, l limits, threshold float64) int {
-	have := r.clears(s, l)
-	if have.lnE() >= threshold {
+// missing estimates how many more labelled defects would pass the trial, if they were like those so far.
+// It returns zero if it is passed, or if no number would do.
+func (t *trial) missing(r Rule) int {
+	if t.have.reaches(t.Pass.Threshold) {
 		return 0
 	}
-	expected := slices.Concat(s, r.typical())
-	growth, size := expected.bet(l.pass, below), expected.size()
-	n := sort.Search(mostLabels, func(n int) bool { return have.plus(growth, float64(n)/size).lnE() >= threshold })
+	expected := r.typical()
+	expected.Add(&t.balance, 1)
+	growth := below(expected, t.Pass.Limit, 0)
+	n := sort.Search(mostLabels, func(n int) bool {
+		then := t.have
+		for i := range then {
+			then[i] += growth[i] * float64(n) / expected.Base
+		}
+		return then.reaches(t.Pass.Threshold)
+	})
 	return n % mostLabels
 }

@@ -6,16 +6,39 @@ import "kestrel/internal/fleet"
 type Evidence struct {
 	Wave   int  `json:"wave"`
 	Shadow bool `json:"shadow,omitempty"`
+	// Since is the first wave whose labels count. It is before Wave only if Wave has brought no further line.
+	Since int `json:"since_wave,omitempty"`
 	// Whole is the current wave's lines taken together.
 	Whole  Finding   `json:"whole"`
 	Strata []Finding `json:"strata,omitempty"`
 	// Lines has the rates of each line with parts in the current wave, the lowest recall first.
 	Lines []Rates `json:"lines,omitempty"`
+	// Classes has the comparison of each class of defect that labels have named, over the whole rollout.
+	Classes []Class `json:"classes,omitempty"`
+	// Bases accounts for every line: it says what giving the version to that line would rest on.
+	Bases []Basis `json:"bases,omitempty"`
 	// Missing estimates how many more labelled defects the wave needs, if the candidate is as good as it looks so far.
 	// It is zero if it needs none, or if no number would do.
 	Missing int `json:"missing_labelled_defects,omitempty"`
 	// Alerts name faults in the labels that someone must put right.
 	Alerts []string `json:"alerts,omitempty"`
+}
+
+// Class compares the versions on one class of defect. Its counts are weighted, and rounded.
+type Class struct {
+	Name    string `json:"name"`
+	Defects int64  `json:"labelled_defects"`
+	// Lost counts the defects that only the incumbent rejected, and Gained those that only the candidate did.
+	Lost   int64 `json:"lost"`
+	Gained int64 `json:"gained"`
+}
+
+// Basis is what the promotion of some lines rests on, or what holds it back.
+type Basis struct {
+	// Words follow the lines' names.
+	Words string         `json:"words"`
+	Holds bool           `json:"holds_wave,omitempty"`
+	Lines []fleet.LineID `json:"lines"`
 }
 
 // Finding is the rates and tests of a stratum or of a whole wave.
@@ -38,9 +61,11 @@ type Rates struct {
 	Labelled        int64       `json:"labelled"`
 	LabelledDefects int64       `json:"labelled_defects"`
 	// Late counts the parts that the candidate scored late or failed to score.
-	Late      int64       `json:"late,omitempty"`
-	Candidate Performance `json:"candidate,omitzero"`
-	Incumbent Performance `json:"incumbent,omitzero"`
+	Late int64 `json:"late,omitempty"`
+	// SecondOpinions counts the parts that both versions scored.
+	SecondOpinions int64       `json:"second_opinions,omitempty"`
+	Candidate      Performance `json:"candidate,omitzero"`
+	Incumbent      Performance `json:"incumbent,omitzero"`
 	// OfCaught says that parts which both versions passed have few labels, so that each recall is a share of only the
 	// defects that at least one version rejected.
 	OfCaught bool `json:"recall_of_caught,omitempty"`
@@ -62,10 +87,13 @@ type Interval struct {
 // Criterion names what a test is about.
 type Criterion string
 
-// The criteria. All but FalseRejectRise, which comes with RecallDrop, are named as in a rollout file.
+// The criteria. ClassDrop and SplitDrop come with RecallDrop, and FalseRejectRise is max_false_reject_rise.
+// The others are named as in a rollout file.
 const (
 	RecallDrop      Criterion = "max_recall_drop"
 	FalseRejectRise Criterion = "false_reject_rise"
+	ClassDrop       Criterion = "class_recall_drop"
+	SplitDrop       Criterion = "split_line_recall_drop"
 	MinRecall       Criterion = "min_recall"
 	FalseRejectRate Criterion = "max_false_reject_rate"
 	LateFraction    Criterion = "max_late_fraction"

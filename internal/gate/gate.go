@@ -1,8 +1,10 @@
-// Package gate turns counts of parts and labels into a decision: wait, advance or roll back.
+// Package gate turns counts of parts and labels into a decision on a new version.
 //
-// HQ calls Decide. A plant feeds a Counter for each tally, and a Watch and a Tripwire for each release, and calls Check on
-// its own tallies. All of them rest on one betting test, which may be looked at as often as one likes. The package does no I/O
-// and reads no clock: freshness, required nodes and soak are for its callers to check.
+// A plant feeds a Watch with every part. The watch weighs the labels, raises the plant's own alarms, and gives the
+// tallies that may leave the plant. HQ collects those in a Pool, which decides on each wave. Both look for a loss of
+// recall with the same detector, and every test is a bet that may be looked at as often as one likes.
+//
+// The package does no I/O and reads no clock: freshness, required nodes and soak are for its callers to check.
 package gate
 
 import (
@@ -47,21 +49,35 @@ func (o *Outcome) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Input is all that a gate knows of a rollout.
+// Input is all that a gate knows of a rollout, besides its tallies.
 type Input struct {
+	Version  plan.Version
 	Criteria plan.Criteria
 	// Waves lists all of the rollout's waves, those still to come too.
 	Waves []Wave
 	// Wave is the current wave, counted from 1.
 	Wave int
-	// Tallies are this rollout's, of all waves so far, with one for each key and in any order.
-	Tallies []health.Tally
+	// Lines lists the lines that the rollout has reached, or that the current wave's passing gives the version to.
+	Lines []Line
+	// Trips has the tripwires that plants have acted on. Their tallies may lack those.
+	Trips map[fleet.PlantID][]health.Doubt
+	// Overruled lists the grounds of the pauses that a person has resumed from.
+	Overruled []plan.Ground
+}
+
+// Line is a line that the gate must account for.
+type Line struct {
+	ID fleet.LineID
+	// Split marks a line with no second opinion, some of whose nodes keep the incumbent until the rollout ends.
+	Split bool
 }
 
 // Wave says who must give evidence in a wave.
 type Wave struct {
 	// Shadow marks a wave in which the incumbent gives the verdicts.
 	Shadow bool
+	// SameLines marks a wave that brings the candidate to no further line. The labels of the wave before it count in it.
+	SameLines bool
 	// Strata are the required lines in the first wave, and the wave's plants in later ones.
 	// Lines in no stratum still count towards the wave as a whole.
 	Strata []Stratum
@@ -85,22 +101,11 @@ type Decision struct {
 	Evidence Evidence    `json:"evidence"`
 }
 
-// CountStrata returns the number of strata that share the chance of a false rollback, for plan.Rollout.Strata.
-func CountStrata(waves []Wave) int {
-	scopes := map[fleet.Scope]bool{}
-	for _, w := range waves {
-		for _, s := range w.Strata {
-			scopes[s.Scope] = true
-		}
-	}
-	return max(1, len(scopes))
-}
-
 // CanJudge reports whether the criteria could ever pass a stratum that sends labels, and if not, what to set.
-// secondOpinion says whether any of its nodes has two slots.
-func CanJudge(c plan.Criteria, secondOpinion bool) error {
+// compares says whether any of its lines runs both versions.
+func CanJudge(c plan.Criteria, compares bool) error {
 	switch {
-	case c.MinRecall != nil || c.MaxRecallDrop != nil && secondOpinion:
+	case c.MinRecall != nil || c.MaxRecallDrop != nil && compares:
 		return nil
 	case c.MaxRecallDrop == nil:
 		return errNoRecallCriterion

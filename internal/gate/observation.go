@@ -49,3 +49,24 @@ type Observation struct {
 	// Class is the kind of defect, as the fleet file names it, or empty.
 	Class string
 }
+
+// Opinion is what one version said of a part.
+type Opinion uint8
+
+// The opinions. A version that did not score the part, or failed to, has none.
+const (
+	NoOpinion Opinion = iota
+	Pass
+	Reject
+)
+
+// OpinionOf returns the opinion of a version that scored a part.
+func OpinionOf(reject bool) Opinion {
+	if reject {
+		return Reject
+	}
+	return Pass
+}
+
+// Reinspect reports whether a verdict asks for its part to be inspected: it passes what the other version rejects.
+func Reinspect(verdict, second Opinion) bool { return verdict == Pass && second == Reject }

@@ -3,82 +3,101 @@ package gate
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 )
 
-// The measures that only describe. Those of the caught defects leave out the parts that both versions passed.
-var (
-	incumbentMisses       = measure{paired: []payoff{{both, 0}, {onlyIncumbent, 0}, {onlyCandidate, 1}, {neither, 1}}}
-	incumbentFalseRejects = measure{ofGood: true, paired: []payoff{{both, 1}, {onlyIncumbent, 1}, {onlyCandidate, 0}, {neither, 0}}}
-	candidateMissesCaught = measure{paired: []payoff{{both, 0}, {onlyCandidate, 0}, {onlyIncumbent, 1}}}
-	incumbentMissesCaught = measure{paired: []payoff{{both, 0}, {onlyIncumbent, 0}, {onlyCandidate, 1}}}
-)
-
-// lineRates returns the rates of each line in the wave, the lowest recall first.
-func lineRates(tallies []health.Tally, wave int) []Rates {
-	totals := map[fleet.LineID]*health.Counts{}
-	for i := range tallies {
-		t := &tallies[i]
-		if t.Wave != wave {
-			continue
-		}
-		if totals[t.Line] == nil {
-			totals[t.Line] = &health.Counts{}
-		}
-		totals[t.Line].Add(&t.Counts)
-	}
-	var lines []Rates
-	for line, total := range totals {
-		lines = append(lines, ratesOf(fleet.Scope(line), total))
-	}
+// byRecall orders rates by the candidate's recall, the lowest first.
+func byRecall(a, b Rates) int {
 	recall := func(r *Rates) float64 {
 		if r.Candidate.Recall == nil {
 			return math.Inf(1)
 		}
 		return r.Candidate.Recall.Value
 	}
-	slices.SortFunc(lines, func(a, b Rates) int {
-		return cmp.Or(cmp.Compare(recall(&a), recall(&b)), cmp.Compare(a.Scope, b.Scope))
-	})
-	return lines
+	return cmp.Compare(recall(&a), recall(&b))
 }
 
+// ratesOf describes counts for people. It takes every label at its word.
 func ratesOf(scope fleet.Scope, c *health.Counts) Rates {
-	sum, g := c.Total(), alone(c)
-	r := Rates{Scope: scope, Judged: sum.Judged, Labelled: sum.Labelled, LabelledDefects: sum.Defective, Late: c.Late + c.Errors}
-	candidate, incumbent := &candidateMisses, &incumbentMisses
-	// With few audits, the defects that both versions miss would widen both intervals and hide the difference.
-	ofRejects := min(coverage(&c.Both, 1), coverage(&c.OnlyIncumbent, 1), coverage(&c.OnlyCandidate, 1))
-	if r.OfCaught = paired(c) > 0 && coverage(&c.Neither, 1) <= ofRejects/2; r.OfCaught {
-		candidate, incumbent = &candidateMissesCaught, &incumbentMissesCaught
+	sum := c.Total()
+	r := Rates{
+		Scope: scope, Judged: sum.Judged, Labelled: sum.Labelled, LabelledDefects: sum.Defective,
+		Late: c.Late + c.Errors, SecondOpinions: c.Paired(),
 	}
-	r.Candidate = Performance{Recall: candidate.estimate(g).complement(), FalseRejects: candidateFalseRejects.estimate(g)}
-	r.Incumbent = Performance{Recall: incumbent.estimate(g).complement(), FalseRejects: incumbentFalseRejects.estimate(g)}
+	t := table(c.Cells())
+	// With few audits, the defects that both versions miss would widen both intervals and hide the difference.
+	r.OfCaught = c.Paired() > 0 && t.coverage(neither) <= t.coverage(both, onlyIncumbent, onlyCandidate)/2
+	if r.OfCaught {
+		r.Candidate.Recall = t.recall([]kind{both, onlyCandidate}, []kind{onlyIncumbent})
+		r.Incumbent.Recall = t.recall([]kind{both, onlyIncumbent}, []kind{onlyCandidate})
+	}
+	describe := func(p *Performance, rejects, passes []kind) {
+		if !r.OfCaught {
+			p.Recall = t.recall(rejects, passes)
+		}
+		p.FalseRejects = t.falseRejects(rejects, passes)
+	}
+	if c.Paired() > 0 {
+		describe(&r.Candidate, []kind{both, onlyCandidate}, []kind{onlyIncumbent, neither})
+		describe(&r.Incumbent, []kind{both, onlyIncumbent}, []kind{onlyCandidate, neither})
+	} else {
+		describe(&r.Candidate, []kind{rejected}, []kind{passed})
+		describe(&r.Incumbent, []kind{keptRejected}, []kind{keptPassed})
+	}
 	return r
 }
 
-// estimate returns the share of parts with payoff 1, with Wilson's interval, or nil if no part bears on it.
-func (m *measure) estimate(g *group) *Interval {
+// table is a tally's cells, by kind.
+type table [kinds]*health.Cell
+
+// coverage returns the lowest share labelled among those of the kinds that have parts.
+func (t *table) coverage(of ...kind) float64 {
+	lowest := 1.0
+	for _, k := range of {
+		if c := t[k]; c.Judged > 0 {
+			lowest = min(lowest, float64(c.Labelled)/float64(c.Judged))
+		}
+	}
+	return lowest
+}
+
+// parts returns how many parts the kinds have, and how many of them are defective if the labelled ones are typical.
+func (t *table) parts(of []kind) (all, defective float64) {
+	for _, k := range of {
+		c := t[k]
+		n := float64(max(c.Judged, c.Labelled))
+		all += n
+		defective += n * float64(c.Defective) / max(1, float64(c.Labelled))
+	}
+	return all, defective
+}
+
+func (t *table) recall(rejects, passes []kind) *Interval {
+	_, caught := t.parts(rejects)
+	_, missed := t.parts(passes)
+	share := min(t.coverage(rejects...), t.coverage(passes...))
+	return wilson(share*caught, share*(caught+missed))
+}
+
+// falseRejects takes unlabelled passes as good, which nearly all are.
+func (t *table) falseRejects(rejects, passes []kind) *Interval {
+	out, caught := t.parts(rejects)
+	in, missed := t.parts(passes)
+	share := t.coverage(rejects...)
+	return wilson(share*(out-caught), share*(out-caught+in-missed))
+}
+
+// wilson returns the share that hits are of n, with Wilson's interval, or nil if n is zero.
+func wilson(hits, n float64) *Interval {
 	const z = 1.96
-	var room [cells]term
-	s := m.appendTo(room[:0], g)
-	p, mass := s.mean()
-	if mass == 0 {
+	if n <= 0 {
 		return nil
 	}
-	n := mass / s.spread(p).designEffect()
+	p := max(0, min(1, hits/n))
 	shrink := 1 + z*z/n
 	middle := (p + z*z/(2*n)) / shrink
 	half := z * math.Sqrt(p*(1-p)/n+z*z/(4*n*n)) / shrink
 	return &Interval{Value: p, Low: max(0, middle-half), High: min(1, middle+half)}
-}
-
-func (i *Interval) complement() *Interval {
-	if i == nil {
-		return nil
-	}
-	return &Interval{Value: 1 - i.Value, Low: 1 - i.High, High: 1 - i.Low}
 }

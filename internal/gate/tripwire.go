@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -16,93 +17,85 @@ const (
 )
 
 // Tripwire notices, without labels, a candidate that disagrees with the incumbent in one direction, on a line or in the
-// whole of one plant. It trips within seconds, so it need not be saved. The zero value is ready.
+// whole of one plant. Each wave must trip on its own parts. The zero value is ready.
 type Tripwire struct {
-	lines map[fleet.LineID]*lineWire
-	plant tripwire
+	Wave  int
+	Plant wire
+	Lines map[fleet.LineID]*wire
+	// Trips lists what has tripped in the wave.
+	Trips []trip
 }
 
-type lineWire struct {
-	tripwire
-	// newest is the highest position so far.
-	newest int64
+type trip struct {
+	Doubt health.Doubt
+	// Serving says that the candidate was giving the verdicts.
+	Serving bool
 }
 
-// Judge takes each part that the candidate has just given the verdict on, roughly in its line's order. Parts that both
-// versions passed may be left out, since the positions of the others imply them. It returns a plan.Tripwire alarm, or nil.
-func (t *Tripwire) Judge(line fleet.LineID, p Part) *Alarm {
-	c, scored := p.cell()
-	if !scored || c >= neither {
-		return nil
-	}
-	l := t.lines[line]
-	if l == nil {
-		if t.lines == nil {
-			t.lines = map[fleet.LineID]*lineWire{}
-		}
-		l = &lineWire{newest: p.Position - 1}
-		t.lines[line] = l
-	}
-	agreed := max(0, p.Position-l.newest-1)
-	l.newest = max(l.newest, p.Position)
-	switch onLine, inPlant := l.step(c, agreed), t.plant.step(c, agreed); {
-	case onLine != "":
-		return lineAlarm(plan.Tripwire, line, onLine)
-	case inPlant != "":
-		return plantAlarm(plan.Tripwire, line.Plant(), inPlant)
-	}
-	return nil
+// wire is two bets that start afresh whenever they are behind, so that a long good past cannot hide a change.
+type wire struct {
+	Lost, Extra wealth
+	Tripped     bool
 }
 
-type tripwire struct{ lost, extra cusum }
-
-// cusum is a bet that starts afresh whenever it is behind, so that a long good past cannot hide a change.
-type cusum wealth
-
-func (c *cusum) add(gain wealth, times float64) {
-	for i := range c {
-		c[i] = max(0, c[i]+times*gain[i])
-	}
-}
-
-// trips reports whether the bet has reached the threshold, and if so starts it again.
-func (c *cusum) trips() bool {
-	// The mean wealth is at most the largest, which is far cheaper to find.
-	if slices.Max(c[:]) < tripwireThreshold || wealth(*c).lnE() < tripwireThreshold {
-		return false
-	}
-	*c = cusum{}
-	return true
-}
-
-// gains holds what one part in each paired cell adds to each bet.
-type gains [neither + 1]wealth
-
-func gainsOf(m *measure, limit float64) (g gains) {
-	for c := range g {
-		g[c] = sample{{x: 0, w: 1, n: 1}}.play(limit, above)
-	}
-	for _, p := range m.paired {
-		g[p.cell] = sample{{x: p.x, w: 1, n: 1}}.play(limit, above)
-	}
-	return g
-}
-
+// What one part of each paired kind adds to each bet.
 var (
-	lostGains  = gainsOf(&lostDefects, lostRejectsLimit)
-	extraGains = gainsOf(&extraRejects, extraRejectsLimit)
+	lostGains = [...]wealth{
+		both: bet(0, 0, lostRejectsLimit, 1), onlyIncumbent: bet(1, 0, lostRejectsLimit, 1), onlyCandidate: bet(0, 1, lostRejectsLimit, 1), neither: {},
+	}
+	extraGains = [...]wealth{
+		both: bet(0, 0, extraRejectsLimit, 1), onlyIncumbent: bet(0, 1, extraRejectsLimit, 1), onlyCandidate: bet(1, 0, extraRejectsLimit, 1),
+		neither: bet(0, 0, extraRejectsLimit, 1),
+	}
 )
 
-// step takes a part that a version rejected, after so many that both passed. It says what it found, if anything.
-func (t *tripwire) step(c cell, agreed int64) string {
-	t.lost.add(lostGains[c], 1)
-	t.extra.add(extraGains[neither], float64(agreed))
-	t.extra.add(extraGains[c], 1)
+// Judge takes n like parts of a rollout, roughly in their order. A negative n takes them back.
+func (t *Tripwire) Judge(o *Observation, n int64) {
+	k, scored := o.kind()
+	if !scored || k > neither || o.Wave < max(1, t.Wave) {
+		return
+	}
+	if o.Wave > t.Wave {
+		*t = Tripwire{Wave: o.Wave, Lines: map[fleet.LineID]*wire{}}
+	}
+	line := t.Lines[o.Line]
+	if line == nil {
+		line = &wire{}
+		t.Lines[o.Line] = line
+	}
+	if ground := line.step(k, n); ground != "" {
+		t.Trips = append(t.Trips, trip{health.Doubt{Line: o.Line, Ground: ground, Wave: o.Wave}, !o.Shadow})
+	}
+	if ground := t.Plant.step(k, n); ground != "" {
+		t.Trips = append(t.Trips, trip{health.Doubt{Ground: ground, Wave: o.Wave}, !o.Shadow})
+	}
+}
+
+// step returns the ground on which the parts trip the wire, if they do.
+func (w *wire) step(k kind, n int64) plan.Ground {
+	if w.Tripped {
+		return ""
+	}
+	for i := range stakes {
+		w.Lost[i] = max(0, w.Lost[i]+float64(n)*lostGains[k][i])
+		w.Extra[i] = max(0, w.Extra[i]+float64(n)*extraGains[k][i])
+	}
 	switch {
-	case t.lost.trips():
-		return "passes over " + percent(lostRejectsLimit) + " of the parts that the previous one rejects"
-	case t.extra.trips():
-		return "rejects over " + percent(extraRejectsLimit) + " more of all parts than the previous one"
+	case k == onlyIncumbent && w.Lost.reaches(tripwireThreshold):
+		w.Tripped = true
+		return plan.GroundPassesRejects
+	case k == onlyCandidate && w.Extra.reaches(tripwireThreshold):
+		w.Tripped = true
+		return plan.GroundExtraRejects
 	}
 	return ""
+}
+
+// serving returns the trips that must take the candidate out of service. One of the whole plant covers those of its lines.
+func (t *Tripwire) serving() []trip {
+	trips := slices.DeleteFunc(slices.Clone(t.Trips), func(t trip) bool { return !t.Serving })
+	if i := slices.IndexFunc(trips, func(t trip) bool { return t.Doubt.Line == "" }); i >= 0 {
+		return trips[i : i+1]
+	}
+	return trips
 }

@@ -1,215 +1,189 @@
 package gate
 
 import (
-	"encoding/json"
-	"errors"
-	"fmt"
+	"bytes"
+	"encoding/gob"
 	"maps"
 	"slices"
-	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/plan"
 )
 
-// Alarm is a plant's finding that it must act without HQ.
-type Alarm struct {
-	// Kind is plan.Tripwire or plan.CountsRollback.
-	Kind plan.LocalKind
-	// Line is the line whose counts raised the alarm, or empty for the plant as a whole.
-	Line fleet.LineID
-	// Reason gives the evidence in plain words. It holds only counts.
-	Reason string
-}
+const (
+	// keptWindows is three days of production. A label on an older part counts for nothing.
+	keptWindows = 432
+	// quietWindows is the age at which a window gives up what it needs only while it changes.
+	quietWindows = 6
+)
 
-func lineAlarm(kind plan.LocalKind, line fleet.LineID, finding string) *Alarm {
-	return &Alarm{Kind: kind, Line: line, Reason: fmt.Sprintf("in %s, the new version %s", line, finding)}
-}
-
-func plantAlarm(kind plan.LocalKind, plant fleet.PlantID, finding string) *Alarm {
-	return &Alarm{Kind: kind, Reason: fmt.Sprintf("in %s, the new version %s", plant, finding)}
-}
-
-// Watch follows one release against its predecessor in one plant, for a loss of defects that cumulative counts would be
-// slow to show. It sorts parts by their time of production, so they may come in any order and at any delay. It can be
-// saved as JSON. The zero value is ready. It is not safe for concurrent use.
+// Watch follows one version against its predecessor in one plant, during a rollout or after it. It sorts parts by when
+// they were judged, so labels may come in any order and at any delay, and it reads no clock. The zero value is ready.
+// It is not safe for concurrent use.
 type Watch struct {
-	lines map[fleet.LineID]*history
-	// plant is derived from the lines.
-	plant history
+	saved
+	// index has each line's place in Lines.
+	index map[fleet.LineID]int
+	// current is the number of windows, from the oldest, whose derived fields are up to date.
+	current int
 }
 
-func (w *Watch) line(id fleet.LineID) *history {
-	h := w.lines[id]
-	if h == nil {
-		if w.lines == nil {
-			w.lines = map[fleet.LineID]*history{}
-		}
-		h = &history{}
-		w.lines[id] = h
+// saved is what a watch needs after a restart.
+type saved struct {
+	Lines []fleet.LineID
+	// Windows is in the order in which their first parts came, so a wrong clock cannot crowd out the present.
+	Windows []*window
+	// Before is the progress before the oldest window.
+	Before progress
+	// Waves has the totals of each wave, by its number.
+	Waves map[int]*waveTotals
+	// Doubts is the plant's tally of wave zero, as it last left the plant.
+	Doubts   health.Tally
+	Tripwire Tripwire
+}
+
+// Update takes a change to one part. before is the zero Observation for a new part, and after for one that no longer counts.
+func (w *Watch) Update(before, after Observation) {
+	l := w.count(&before, &after, 1)
+	was, _ := before.kind()
+	is, _ := after.kind()
+	if was != is {
+		w.Tripwire.Judge(&before, -1)
+		w.Tripwire.Judge(&after, 1)
 	}
-	return h
-}
-
-func split(at time.Time) (block, millis int64) {
-	since := max(0, at.UnixMilli())
-	return since / blockMillis, since % blockMillis
-}
-
-// Judge takes so many like parts, judged at the given time. Give it each part once.
-func (w *Watch) Judge(line fleet.LineID, p Part, at time.Time, parts int64) {
-	c, scored := p.cell()
-	if !scored || c > neither {
+	if l == nil {
 		return
 	}
-	number, millis := split(at)
-	h := w.line(line)
-	b := h.block(number)
-	b.parts, b.first, b.last, b.fresh = b.parts+parts, min(b.first, millis), max(b.last, millis), false
-	if c != neither {
-		b.cells[c].Judged += parts
-		h.total.Cells()[c].Judged += parts
+	if after.Label != Unlabelled && (was != is || before.Label != after.Label) {
+		l.chain(&after)
+	}
+	if (after.Late || after.Failed) && !before.Late && !before.Failed && l.firstLateIn(after.At) {
+		for _, t := range w.totals(&after) {
+			t.Now.LateSeconds++
+		}
 	}
 }
 
-// Label takes a part's label once, after the part and with the same time.
-func (w *Watch) Label(line fleet.LineID, p Part, at time.Time, defective bool) {
-	c, scored := p.cell()
-	if !scored || c >= neither {
-		return
-	}
-	number, millis := split(at)
-	h := w.line(line)
-	i, kept := h.search(number)
-	if !kept {
-		return
-	}
-	b := h.blocks[i]
-	h.total.Cells()[c].Labelled++
-	b.cells[c].Labelled++
-	if b.fresh = false; defective {
-		b.cells[c].Defective++
-		if c != both {
-			b.defects[c] = append(b.defects[c], millis)
-		}
-	}
-	h.doubted = h.doubted || b.cells[onlyIncumbent].Defective > 0
-}
+// UpdateMany is Update for n like parts that came in no runs, except that it leaves the tripwire to the caller. It lets a
+// simulation run weeks of a fleet.
+func (w *Watch) UpdateMany(before, after *Observation, n int64) { w.count(before, after, n) }
 
-// Loss returns a plan.CountsRollback alarm if the labels since the last call have shown that the release loses defects.
-func (w *Watch) Loss() *Alarm {
-	var doubted []fleet.LineID
-	for id, h := range w.lines {
-		if h.doubted {
-			doubted, h.doubted = append(doubted, id), false
-		}
+// count returns the share of a window that the parts are now in, or nil.
+func (w *Watch) count(before, after *Observation, n int64) *lineWindow {
+	if before.Line != "" && after.Line != "" && (before.Line != after.Line || before.Wave != after.Wave || !before.At.Equal(after.At)) {
+		w.count(before, &Observation{}, n)
+		before = &Observation{}
 	}
-	if len(doubted) == 0 {
+	part := after
+	if after.Line == "" {
+		part = before
+	}
+	if part.Line == "" {
 		return nil
 	}
-	w.refresh()
-	slices.Sort(doubted)
-	for _, id := range doubted {
-		if finding := w.lines[id].loss(); finding != "" {
-			return lineAlarm(plan.CountsRollback, id, finding)
-		}
+	l := w.lineWindow(part, before.Line == "")
+	if l == nil {
+		return nil
 	}
-	if finding := w.plant.loss(); finding != "" {
-		return plantAlarm(plan.CountsRollback, doubted[0].Plant(), finding)
+	l.count(before, -n)
+	l.count(after, n)
+	for _, t := range w.totals(part) {
+		t.update(before, after, n)
 	}
-	return nil
+	return l
 }
 
-// refresh places the bets of the blocks that have changed, on the lines and then for the plant.
-func (w *Watch) refresh() {
-	changed := map[int64]bool{}
-	w.plant.total = health.Counts{}
-	for _, h := range w.lines {
-		w.plant.total.Add(&h.total)
-		for _, b := range h.blocks {
-			if !b.fresh {
-				b.findRuns()
-				b.refresh(&h.total)
-				changed[b.number] = true
+func (w *Watch) line(id fleet.LineID) int {
+	i, known := w.index[id]
+	if !known {
+		if w.index == nil {
+			w.index = map[fleet.LineID]int{}
+		}
+		i = len(w.Lines)
+		w.index[id], w.Lines = i, append(w.Lines, id)
+	}
+	return i
+}
+
+// lineWindow returns the part's place, and marks its window as changed. Only a new part may begin a window.
+func (w *Watch) lineWindow(o *Observation, isNew bool) *lineWindow {
+	number := o.At.UnixMilli() / windowLength.Milliseconds()
+	i := len(w.Windows) - 1
+	for i >= 0 && (w.Windows[i].Number != number || w.Windows[i].Wave != o.Wave) {
+		i--
+	}
+	if i < 0 && !isNew {
+		return nil
+	}
+	if i < 0 {
+		w.begin(&window{Number: number, Wave: o.Wave})
+		i = len(w.Windows) - 1
+	}
+	found, line := w.Windows[i], w.line(o.Line)
+	if line >= len(found.Lines) {
+		found.Lines = append(found.Lines, make([]lineWindow, len(w.Lines)-len(found.Lines))...)
+	}
+	found.age, w.current = 0, min(w.current, i)
+	return &found.Lines[line]
+}
+
+// begin adds a window, and drops the oldest if there are too many.
+func (w *Watch) begin(next *window) {
+	if len(w.Windows) >= keptWindows {
+		w.refresh()
+		oldest := w.Windows[0]
+		w.Before = oldest.after
+		w.wave(oldest.Wave).keep(oldest)
+		w.Windows, w.current = slices.Delete(w.Windows, 0, 1), w.current-1
+	}
+	for _, old := range w.Windows {
+		if old.age++; old.age == quietWindows {
+			for i := range old.Lines {
+				old.Lines[i].recent = nil
 			}
 		}
 	}
-	for _, number := range slices.Sorted(maps.Keys(changed)) {
-		var sum health.Counts
-		for _, h := range w.lines {
-			if i, found := h.search(number); found {
-				sum.Add(h.blocks[i].counts())
-			}
-		}
-		b := w.plant.block(number)
-		b.parts, b.cells = paired(&sum), [...]health.Cell{sum.Both, sum.OnlyIncumbent, sum.OnlyCandidate}
-		b.refresh(&w.plant.total)
-	}
+	w.Windows = append(w.Windows, next)
 }
 
-// Forget drops all but about a day of production. Call it now and then.
-func (w *Watch) Forget(now time.Time) {
-	present, _ := split(now)
-	for _, h := range w.lines {
-		h.forget(present)
+// refresh runs the detectors over the windows from the oldest that has changed, and returns where that leaves them.
+func (w *Watch) refresh() *progress {
+	p := &w.Before
+	if w.current > 0 {
+		p = &w.Windows[w.current-1].after
 	}
-	w.plant.forget(present)
+	for _, changed := range w.Windows[w.current:] {
+		totals := w.wave(changed.Wave)
+		totals.add(changed, -1)
+		changed.advance(p)
+		totals.add(changed, 1)
+		p = &changed.after
+	}
+	w.current = len(w.Windows)
+	return p
 }
 
-// saved lists the numbers of a block that are not derived from others. The times of its defects follow them.
-func (b *block) saved() []*int64 {
-	fields := append(make([]*int64, 0, 13), &b.number, &b.parts, &b.first, &b.last)
-	for i := range b.cells {
-		fields = append(fields, &b.cells[i].Judged, &b.cells[i].Labelled, &b.cells[i].Defective)
-	}
-	return fields
+// MarshalBinary implements encoding.BinaryMarshaler. A large plant has 10,000 shares of windows, too many for JSON.
+func (w *Watch) MarshalBinary() ([]byte, error) {
+	var data bytes.Buffer
+	err := gob.NewEncoder(&data).Encode(&w.saved)
+	return data.Bytes(), err
 }
 
-// MarshalJSON writes a bare list of numbers for each line, since a large plant has 30,000 blocks.
-func (w *Watch) MarshalJSON() ([]byte, error) {
-	lines := map[fleet.LineID][]int64{}
-	for id, h := range w.lines {
-		var numbers []int64
-		for _, b := range h.blocks {
-			for _, field := range b.saved() {
-				numbers = append(numbers, *field)
-			}
-			numbers = append(append(numbers, b.defects[onlyIncumbent]...), b.defects[onlyCandidate]...)
-		}
-		lines[id] = numbers
-	}
-	return json.Marshal(lines)
-}
-
-var errCutShort = errors.New("a saved watch is cut short")
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (w *Watch) UnmarshalJSON(data []byte) error {
-	var lines map[fleet.LineID][]int64
-	if err := json.Unmarshal(data, &lines); err != nil {
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (w *Watch) UnmarshalBinary(data []byte) error {
+	*w = Watch{index: map[fleet.LineID]int{}}
+	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&w.saved); err != nil {
 		return err
 	}
-	*w = Watch{}
-	for id, numbers := range lines {
-		h := w.line(id)
-		for h.doubted = true; len(numbers) > 0; {
-			b := &block{}
-			for _, field := range b.saved() {
-				if len(numbers) == 0 {
-					return errCutShort
-				}
-				*field, numbers = numbers[0], numbers[1:]
-			}
-			for _, c := range [...]cell{onlyIncumbent, onlyCandidate} {
-				n := b.cells[c].Defective
-				if n < 0 || n > int64(len(numbers)) {
-					return errCutShort
-				}
-				b.defects[c], numbers = slices.Clone(numbers[:n]), numbers[n:]
-			}
-			h.blocks = append(h.blocks, b)
-			h.total.Add(b.counts())
+	for i, line := range w.Lines {
+		w.index[line] = i
+	}
+	for _, wave := range w.Waves {
+		wave.classes = maps.Clone(wave.KeptClasses)
+		wave.Plant.sums = wave.Plant.Kept
+		for i := range wave.Lines {
+			wave.Lines[i].sums = wave.Lines[i].Kept
 		}
 	}
 	return nil

@@ -1,27 +1,63 @@
 package health
 
 import (
+	"cmp"
+	"slices"
+
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
-// Tally is the cumulative counts of one line's parts in one production window of one wave.
-// Both of a plant's agents count the same parts, so HQ keeps the fuller tally of each key and never adds two.
+// Batch is the least number of parts, or of labels, by which a tally moves.
+const Batch = 10
+
+// Tally is the running totals of a line or a plant in one wave. It carries no time. Both of a plant's agents count the
+// same parts, so HQ keeps the fuller tally of each key and never adds two.
 type Tally struct {
 	Key
-	Counts
+	// Labels is how many labels, second looks and corrections Sums rests on, rounded down to whole batches.
+	Labels int64  `json:"labels,omitempty"`
+	Counts Counts `json:"counts,omitzero"`
+	Sums   Sums   `json:"sums,omitzero"`
+	// Classes is only in a plant's tallies, and Doubts only in its tally of wave zero.
+	Classes []ClassSums `json:"classes,omitempty"`
+	Doubts  []Doubt     `json:"doubts,omitempty"`
 }
 
 // Key says which parts a tally counts.
 type Key struct {
-	Line fleet.LineID `json:"line"`
+	// Scope is a line or a plant.
+	Scope fleet.Scope `json:"scope"`
 	// Rollout is the epoch at which the rollout started.
 	Rollout plan.Epoch `json:"rollout"`
-	Wave    int        `json:"wave"`
-	// Window numbers the production windows, whose length is ten minutes doubled Level times. A line's windows lengthen
-	// as its wave ages, so tallies of different levels count the same parts.
-	Window int64 `json:"window"`
-	Level  uint8 `json:"level,omitempty"`
+	// Wave counts from 1. A plant's tally of wave zero has no counts, only the doubts about the whole rollout.
+	Wave int `json:"wave"`
+}
+
+// Equal reports whether two tallies say the same.
+func (t *Tally) Equal(other *Tally) bool {
+	return t.Key == other.Key && t.Labels == other.Labels && t.Counts == other.Counts && t.Sums == other.Sums &&
+		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts)
+}
+
+// Fuller reports whether t covers more labels and verdicts than other.
+func (t *Tally) Fuller(other *Tally) bool {
+	return cmp.Or(
+		cmp.Compare(t.Labels, other.Labels),
+		cmp.Compare(t.Counts.Total().Labelled, other.Counts.Total().Labelled),
+		cmp.Compare(t.Counts.Parts(), other.Counts.Parts()),
+		cmp.Compare(len(t.Doubts), len(other.Doubts)),
+	) > 0
+}
+
+// Doubt is evidence against the candidate that does not prove it worse.
+type Doubt struct {
+	// Line is empty for the plant as a whole, and Class for all defects.
+	Line   fleet.LineID `json:"line,omitempty"`
+	Class  string       `json:"class,omitempty"`
+	Ground plan.Ground  `json:"ground"`
+	// Wave is the wave in which a tripwire went off, and zero for a doubt that rests on labels.
+	Wave int `json:"wave,omitempty"`
 }
 
 // Counts sorts parts into cells by what each version said of them.
@@ -34,31 +70,32 @@ type Counts struct {
 	// The two cells of the parts that only the candidate scored.
 	Rejected Cell `json:"rejected,omitzero"`
 	Passed   Cell `json:"passed,omitzero"`
-	// Late counts the parts in the cells on which the candidate gave its verdict after the deadline.
+	// The two cells of the parts that only the incumbent scored, as on a node that the wave keeps on it.
+	KeptRejected Cell `json:"kept_rejected,omitzero"`
+	KeptPassed   Cell `json:"kept_passed,omitzero"`
+	// Late counts the parts in the cells that the candidate scored after the deadline.
 	Late int64 `json:"late,omitempty"`
 	// Errors counts the parts that the candidate failed to score. They are in no cell.
 	Errors int64 `json:"errors,omitempty"`
-	// LatePairs counts the pairs of late or failed parts that came in one run.
-	LatePairs int64 `json:"late_pairs,omitempty"`
+	// IncumbentLate counts the parts that the incumbent scored late, or failed to score.
+	IncumbentLate int64 `json:"incumbent_late,omitempty"`
+	// LateSeconds counts the seconds in which the candidate was late or failed, which tells a habit from a stall.
+	LateSeconds int64 `json:"late_seconds,omitempty"`
 }
 
-// Cell counts the parts on which the versions said the same.
+// Cell counts the parts on which the versions said the same. Verdicts and labels move in batches of their own, so
+// Labelled can be ahead of Judged.
 type Cell struct {
-	Judged    int64 `json:"judged"`
-	Labelled  int64 `json:"labelled,omitempty"`
+	Judged   int64 `json:"judged"`
+	Labelled int64 `json:"labelled,omitempty"`
+	// Defective leaves out the parts that a second look found good.
 	Defective int64 `json:"defective,omitempty"`
-	// DefectPairs counts the pairs of the cell's labelled defects that came in one run, close behind each other on the
-	// line, and GoodPairs those of its parts labelled good. They tell how much of the evidence repeats itself.
-	DefectPairs int64 `json:"defect_pairs,omitempty"`
-	GoodPairs   int64 `json:"good_pairs,omitempty"`
 }
 
 func (c *Cell) add(other *Cell) {
 	c.Judged += other.Judged
 	c.Labelled += other.Labelled
 	c.Defective += other.Defective
-	c.DefectPairs += other.DefectPairs
-	c.GoodPairs += other.GoodPairs
 }
 
 // Add adds the counts of other parts.
@@ -69,28 +106,31 @@ func (c *Counts) Add(other *Counts) {
 	}
 	c.Late += other.Late
 	c.Errors += other.Errors
-	c.LatePairs += other.LatePairs
+	c.IncumbentLate += other.IncumbentLate
+	c.LateSeconds += other.LateSeconds
 }
 
-// Cells returns the six cells, for code that treats them alike.
-func (c *Counts) Cells() [6]*Cell {
-	return [...]*Cell{&c.Both, &c.OnlyIncumbent, &c.OnlyCandidate, &c.Neither, &c.Rejected, &c.Passed}
+// Cells returns the eight cells, for code that treats them alike.
+func (c *Counts) Cells() [8]*Cell {
+	return [...]*Cell{&c.Both, &c.OnlyIncumbent, &c.OnlyCandidate, &c.Neither, &c.Rejected, &c.Passed, &c.KeptRejected, &c.KeptPassed}
 }
 
-// Total returns the sum of the cells.
+// Paired returns the number of parts that both versions scored.
+func (c *Counts) Paired() int64 {
+	return c.Both.Judged + c.OnlyIncumbent.Judged + c.OnlyCandidate.Judged + c.Neither.Judged
+}
+
+// Kept returns the number of parts that only the incumbent scored.
+func (c *Counts) Kept() int64 { return c.KeptRejected.Judged + c.KeptPassed.Judged }
+
+// Parts returns the number of all parts.
+func (c *Counts) Parts() int64 { return c.Total().Judged + c.Kept() + c.Errors }
+
+// Total returns the sum of the cells of the parts that the candidate scored.
 func (c *Counts) Total() Cell {
 	var sum Cell
-	for _, cell := range c.Cells() {
+	for _, cell := range [...]*Cell{&c.Both, &c.OnlyIncumbent, &c.OnlyCandidate, &c.Neither, &c.Rejected, &c.Passed} {
 		sum.add(cell)
 	}
 	return sum
-}
-
-// Fuller reports whether c covers more verdicts and labels than other.
-func (c *Counts) Fuller(other *Counts) bool {
-	a, b := c.Total(), other.Total()
-	if a.Labelled != b.Labelled {
-		return a.Labelled > b.Labelled
-	}
-	return a.Judged+c.Errors > b.Judged+other.Errors
 }

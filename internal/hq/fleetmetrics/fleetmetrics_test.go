@@ -10,6 +10,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
@@ -49,14 +50,14 @@ func largeFleet(t testing.TB) (*rollout.State, *tracker.Tracker) {
 		a := tracker.Arrival{Plant: p.ID, Agent: 1}
 		beacon := reports.Exchange(s, a, 0).Beacon
 		a.Report.Agent = health.Agent{Beacon: beacon, Epoch: s.Epoch}
+		counts := map[fleet.LineID]health.Counts{}
 		for _, line := range p.Lines {
 			for _, n := range line.Nodes {
 				a.Report.Nodes = append(a.Report.Nodes, health.Node{ID: n.ID, Beacon: beacon, Epoch: s.Epoch, Serving: "v2", State: health.Current})
 			}
-			a.Report.Tallies = append(a.Report.Tallies, health.Tally{
-				Key: health.Key{Line: line.ID, Rollout: s.Epoch, Wave: 1}, Counts: health.Counts{Neither: health.Cell{Judged: 100}},
-			})
+			counts[line.ID] = health.Counts{Neither: health.Cell{Judged: 100}}
 		}
+		a.Report.Tallies = gate.Summarize(s.Epoch, 1, counts)
 		for a.Agent = 1; a.Agent <= 2; a.Agent++ {
 			reports.Exchange(s, a, 0)
 		}

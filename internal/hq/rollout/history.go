@@ -56,6 +56,7 @@ func (d *draft) keepEvidence(e gate.Evidence) {
 			return !slices.ContainsFunc(f.Tests, func(t gate.Test) bool { return t.Fail.Proven() })
 		})
 		thin.Strata, thin.Lines = slices.Clone(first(failed, thinParts)), slices.Clone(first(thin.Lines, thinParts))
+		thin.Bases, thin.Classes = nil, slices.Clone(first(thin.Classes, thinParts))
 		old.Evidence = &thin
 		d.put(Patch{Thinned: &old})
 		return

@@ -63,10 +63,10 @@ func (s *State) addRollout(p *plan.Plan, r *Rollout) {
 			line.Prefetch = r.Version
 			continue
 		}
-		line.Candidate, arrived = &plan.Candidate{Release: r.Release, Wave: r.Wave(), Shadow: place.Live > r.Wave()}, true
+		line.Candidate, arrived = &plan.Candidate{Release: r.Release, Wave: r.Wave(), Shadow: place.Live > r.Wave(), Kept: place.Kept(line.Line)}, true
 	}
 	if arrived {
-		p.Rollouts = append(p.Rollouts, plan.Rollout{Release: r.Release, Criteria: r.Spec.Gate, Strata: t.Strata})
+		p.Rollouts = append(p.Rollouts, plan.Rollout{Release: r.Release, Criteria: r.Spec.Gate})
 	}
 }
 

@@ -60,6 +60,7 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 	}
 	r := &Rollout{Release: plan.Release{Version: spec.Version, Unwatched: spec.Gate.MaxRecallDrop == nil}, Spec: spec, File: fingerprint(spec), Phase: api.Running}
 	if len(spec.Waves) == 0 {
+		r.DefaultWaves = true
 		if r.Spec.Waves = s.layout(r).defaultWaves(); len(r.Spec.Waves) == 0 {
 			return nil, nil, s.noCanary(r)
 		}
@@ -184,7 +185,7 @@ func (l layout) checkStrata(t *Targets, wave int) error {
 		second := false
 		for line := range l.Fleet.Lines(stratum.Scope) {
 			place, ok := t.Lines[line.ID]
-			second = second || ok && place.First <= wave && l.canRun(line, true)
+			second = second || ok && place.First <= wave && (place.Split || l.canRun(line, true))
 		}
 		if err := gate.CanJudge(spec.Gate, second); err != nil && !stratum.NoLabels {
 			return spec.fault(mention{wave: wave, field: "on"}, "nothing can judge recall on %s: %v", stratum.Scope, err)

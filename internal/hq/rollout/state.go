@@ -78,6 +78,8 @@ type Rollout struct {
 	// File is the hash of the file as it was given, by which a repeat is known.
 	File  plan.Digest `json:"file"`
 	Phase api.Phase   `json:"phase"`
+	// DefaultWaves says that the file named no waves.
+	DefaultWaves bool `json:"default_waves,omitempty"`
 	// Again says that the version had a rollout before this one.
 	Again bool `json:"again,omitempty"`
 	// Why says why it is paused or has ended.
@@ -87,6 +89,11 @@ type Rollout struct {
 	// Approved is the latest wave that a person has approved, and Waived the latest whose soak and evidence one waived.
 	Approved int `json:"approved,omitempty"`
 	Waived   int `json:"waived,omitempty"`
+	// WaivedWaves lists the waves that have passed on such a waiver.
+	WaivedWaves []int `json:"waived_waves,omitempty"`
+	// PausedOn is the ground on which the gate has paused it, and Overruled lists those that a person has resumed from.
+	PausedOn  plan.Ground   `json:"paused_on,omitempty"`
+	Overruled []plan.Ground `json:"overruled,omitempty"`
 	// Excused lists what an operator has freed from being required.
 	Excused []fleet.Scope `json:"excused,omitempty"`
 	// Skipped lists what an operator has taken out of the rollout. Unlike the file's exceptions, it may have run the version.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"kestrel/internal/api"
@@ -84,8 +85,12 @@ func (c Resume) decide(d *draft) error {
 		return err
 	}
 	d.say(api.ActionResume, r.Version, "the rollout of %s is running", r.Version)
+	if r.PausedOn != "" {
+		d.detail("the gate will not pause it again because %s %s", r.Version, r.PausedOn.Words(""))
+		r.Overruled = append(slices.Clip(r.Overruled), r.PausedOn)
+	}
 	if r.Phase != api.Running {
-		r.Phase, r.Why = api.Running, ""
+		r.Phase, r.Why, r.PausedOn = api.Running, "", ""
 		d.save(r)
 	}
 	return nil
@@ -182,7 +187,9 @@ func (c Judgement) decide(d *draft) error {
 		d.say(api.ActionCancel, r.Version, "the rollout of %s is cancelled", r.Version)
 		return nil
 	case outcome == gate.Pause && r.Phase == api.Running && c.Seq == d.Seq:
-		d.pause(*r, d.why("paused by its gate in wave %d", c.Wave))
+		paused := *r
+		paused.PausedOn = c.Decision.Ground
+		d.pause(paused, d.why("paused by its gate in wave %d", c.Wave))
 		d.say(api.ActionPause, r.Version, "the rollout of %s is paused", r.Version)
 		return nil
 	}
@@ -190,14 +197,45 @@ func (c Judgement) decide(d *draft) error {
 		return refused("the rollout of %s may not advance on this decision", r.Version)
 	}
 	d.put(Patch{Paces: c.Paces})
+	r = new(*r)
+	if r.Waived == c.Wave && c.Wave > 0 {
+		r.WaivedWaves = append(slices.Clip(r.WaivedWaves), c.Wave)
+		d.noteHeldLines(c.Decision.Evidence)
+	}
 	if c.Wave == len(r.Spec.Waves) {
-		d.promote(*r, "every wave has passed its gate", c.Pins)
+		d.promote(*r, r.howItPassed(), c.Pins)
 		d.say(api.ActionPass, r.Version, "the last wave of %s passed, so it is now good", r.Version)
 		return nil
 	}
 	d.begin(*r, c.Wave+1)
 	d.say(api.ActionPass, r.Version, "wave %d of %s began, on %s", c.Wave+1, r.Version, prose.Some(r.Spec.Waves[c.Wave].On))
 	return nil
+}
+
+// noteHeldLines records which lines go on only because of a waiver.
+func (d *draft) noteHeldLines(e gate.Evidence) {
+	for _, b := range e.Bases {
+		if b.Holds {
+			d.detail("the waiver also covers %s, which the gate had %s", prose.Some(b.Lines), b.Words)
+		}
+	}
+}
+
+// howItPassed says which waves of a finished rollout a person let through.
+func (r *Rollout) howItPassed() string {
+	var waves []string
+	for _, wave := range r.WaivedWaves {
+		waves = append(waves, strconv.Itoa(wave))
+	}
+	switch len(waves) {
+	case 0:
+		return "every wave has passed its gate"
+	case len(r.Spec.Waves):
+		return "an operator waived the gate of every wave"
+	case 1:
+		return "an operator waived the gate of wave " + waves[0] + ", and every other wave passed"
+	}
+	return "an operator waived the gates of waves " + strings.Join(waves, ", ") + ", and every other wave passed"
 }
 
 // begin moves the rollout on to the given wave.

@@ -14,8 +14,6 @@ type Targets struct {
 	// Required has each wave's required nodes in roster order. A wave that has begun can only lose nodes, and only
 	// through an operator: by an excuse, a skip or a fleet file.
 	Required [][]fleet.NodeID `json:"required"`
-	// Strata is the number of strata, for the plans.
-	Strata int `json:"strata"`
 }
 
 // Place says when a line gets the candidate. A wave past the last means that it gets it only once it is good.
@@ -23,6 +21,17 @@ type Place struct {
 	// First is the wave from which the line runs the candidate, and Live the one from which it gives the verdicts.
 	First int `json:"first"`
 	Live  int `json:"live"`
+	// Split says that every other node of the line keeps the incumbent until the rollout ends. No node of such a line
+	// can give a second opinion, so the gate compares its halves.
+	Split bool `json:"split,omitempty"`
+}
+
+// Kept returns the line's nodes that keep the incumbent.
+func (p Place) Kept(line fleet.Line) (kept []fleet.NodeID) {
+	for i := 1; p.Split && i < len(line.Nodes); i += 2 {
+		kept = append(kept, line.Nodes[i].ID)
+	}
+	return kept
 }
 
 // In reports whether the wave is one that changes something on the line.
@@ -55,6 +64,10 @@ func (t *Targets) GateWaves(f *fleet.Fleet, spec Spec) []gate.Wave {
 	for _, p := range f.Plants {
 		unlabelled[p.ID] = p.NoLabels
 	}
+	widens := map[int]bool{}
+	for _, place := range t.Lines {
+		widens[place.First] = true
+	}
 	noLabels := func(s gate.Stratum) bool { return s.NoLabels }
 	waves := make([]gate.Wave, len(spec.Waves))
 	for i, w := range spec.Waves {
@@ -70,7 +83,7 @@ func (t *Targets) GateWaves(f *fleet.Fleet, spec Spec) []gate.Wave {
 		if i > 0 && len(without(strata, noLabels)) == 0 {
 			strata = append(strata, without(waves[i-1].Strata, noLabels)...)
 		}
-		waves[i] = gate.Wave{Shadow: w.Shadow, Strata: strata}
+		waves[i] = gate.Wave{Shadow: w.Shadow, SameLines: !widens[i+1], Strata: strata}
 	}
 	return waves
 }
@@ -116,7 +129,7 @@ func (l layout) wants(line fleet.LineID) bool {
 // names it, or for the promotion, because no gate would have looked at it otherwise.
 func (l layout) place(line fleet.LineID) (Place, bool) {
 	end := len(l.on) + 1
-	place, named := Place{end, end}, false
+	place, named := Place{First: end, Live: end}, false
 	for i, on := range slices.Backward(l.on) {
 		if !on.CoversLine(line) {
 			continue
@@ -132,6 +145,18 @@ func (l layout) place(line fleet.LineID) (Place, bool) {
 	return place, named && l.wants(line)
 }
 
+// splits reports whether the rollout is to compare the line's halves. Waves that a file names take whole lines.
+func (l layout) splits(line fleet.Line) bool {
+	if !l.rollout.DefaultWaves || l.rollout.Spec.Gate.MaxRecallDrop == nil || l.canRun(line, true) || l.Fleet.Plant(line.ID.Plant()).NoLabels {
+		return false
+	}
+	var working [2]bool
+	for i, n := range line.Nodes {
+		working[i%2] = working[i%2] || LeftOut(line, n, l.Fleet.Settings, false) == ""
+	}
+	return working[0] && working[1]
+}
+
 // targets lays the rollout over the fleet. The lines in old keep their places, and its begun waves gain no nodes.
 // free says whether a further line may join.
 func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
@@ -143,13 +168,14 @@ func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 		if place, ok := old.Lines[line.ID]; ok {
 			t.Lines[line.ID] = place
 		} else if place, ok := l.place(line.ID); ok && free(line.ID) {
+			place.Split = place.First <= len(l.on) && l.splits(line)
 			t.Lines[line.ID] = place
 		}
 	}
 	for i := range l.on {
 		var nodes []fleet.NodeID
 		if i < min(l.rollout.Wave(), len(old.Required)) {
-			nodes = l.stillRequired(i+1, old.Required[i])
+			nodes = l.stillRequired(t, i+1, old.Required[i])
 		} else {
 			for _, p := range l.Fleet.Plants {
 				nodes = append(nodes, l.required(t, p, i+1)...)
@@ -157,19 +183,19 @@ func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 		}
 		t.Required = append(t.Required, without(nodes, l.excused.CoversNode))
 	}
-	t.Strata = gate.CountStrata(t.GateWaves(&l.Fleet.Fleet, l.rollout.Spec))
 	return t
 }
 
 // eligible returns the plant's nodes that a wave could require, on the chosen lines.
-func (l layout) eligible(p fleet.Plant, wave int, chosen func(fleet.LineID) bool) []fleet.NodeID {
+func (l layout) eligible(t *Targets, p fleet.Plant, wave int, chosen func(fleet.LineID) bool) []fleet.NodeID {
 	var nodes []fleet.NodeID
 	for _, line := range p.Lines {
 		if !chosen(line.ID) {
 			continue
 		}
+		kept := t.Lines[line.ID].Kept(line)
 		for _, n := range line.Nodes {
-			if LeftOut(line, n, l.Fleet.Settings, l.rollout.Spec.Waves[wave-1].Shadow) == "" {
+			if LeftOut(line, n, l.Fleet.Settings, l.rollout.Spec.Waves[wave-1].Shadow) == "" && !slices.Contains(kept, n.ID) {
 				nodes = append(nodes, n.ID)
 			}
 		}
@@ -179,7 +205,7 @@ func (l layout) eligible(p fleet.Plant, wave int, chosen func(fleet.LineID) bool
 
 // canaries returns the plant's nodes that the wave's require names.
 func (l layout) canaries(t *Targets, p fleet.Plant, wave int) []fleet.NodeID {
-	return l.eligible(p, wave, func(line fleet.LineID) bool {
+	return l.eligible(t, p, wave, func(line fleet.LineID) bool {
 		place, ok := t.Lines[line]
 		return ok && place.First <= wave && l.require[wave-1].CoversLine(line)
 	})
@@ -190,17 +216,17 @@ func (l layout) required(t *Targets, p fleet.Plant, wave int) []fleet.NodeID {
 	if nodes := l.canaries(t, p, wave); len(nodes) > 0 {
 		return nodes
 	}
-	return l.eligible(p, wave, func(line fleet.LineID) bool { return t.Lines[line].In(wave) })
+	return l.eligible(t, p, wave, func(line fleet.LineID) bool { return t.Lines[line].In(wave) })
 }
 
-func (l layout) stillRequired(wave int, before []fleet.NodeID) []fleet.NodeID {
+func (l layout) stillRequired(t *Targets, wave int, before []fleet.NodeID) []fleet.NodeID {
 	was, lines := among(before), map[fleet.LineID]bool{}
 	for _, n := range before {
 		lines[n.Line()] = !l.skipped.CoversLine(n.Line())
 	}
 	var nodes []fleet.NodeID
 	for _, p := range l.Fleet.Plants {
-		nodes = append(nodes, l.eligible(p, wave, in(lines))...)
+		nodes = append(nodes, l.eligible(t, p, wave, in(lines))...)
 	}
 	return without(nodes, func(n fleet.NodeID) bool { return !was(n) })
 }

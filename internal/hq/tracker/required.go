@@ -30,11 +30,11 @@ type assessment struct {
 	deciding int
 	// awaited counts those of the blockers that have yet to report to this leader, and are not overdue.
 	awaited int
-	// silence is the longest among the required nodes that have fallen silent. So much of the soak was never seen.
+	// silence is the longest among the required nodes that have fallen silent.
 	silence time.Duration
+	// lines has the deciding wave's required lines that can soak.
+	lines []lineState
 }
-
-func (a *assessment) ready() bool { return a.blocked == 0 }
 
 func (a *assessment) blockers() []api.Obstacle { return slices.Concat(a.silent, a.others) }
 
@@ -76,7 +76,7 @@ type inspection struct {
 }
 
 // assess checks that each required node of the waves so far freshly shows the candidate, and that each required line of
-// the deciding wave has lately judged parts with it.
+// the deciding wave has lately judged parts with it, or has done its soak.
 func (t *Tracker) assess(s *rollout.State, r *rollout.Rollout, now time.Duration) assessment {
 	in := inspection{Tracker: t, s: s, r: r, now: now, since: freshSince(s, now), seen: map[fleet.NodeID]bool{}, standIns: map[fleet.PlantID]bool{}}
 	targets := s.Targets[r.Version]
@@ -103,6 +103,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	shadow := in.s.Targets[r.Version].Lines[line].Live > r.Wave() || in.s.LineTripped(r, line)
 	complete, allWell := forever, true
 	var anyRuns, anyFailed bool
+	state := lineState{id: line}
 	for _, id := range nodes {
 		row, counted := in.Node(in.s, id, in.now), in.node(id).counted
 		n := &row
@@ -119,6 +120,9 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		}
 		allWell = in.checkNode(n, runs, counted) && allWell
 		complete = min(complete, counted)
+		if n.Silent() {
+			state.silence = max(state.silence, n.Age)
+		}
 		anyRuns, anyFailed = anyRuns || runs, anyFailed || in.failedToLoad(n)
 	}
 	if deciding {
@@ -130,7 +134,13 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	if !deciding || complete == forever {
 		return
 	}
-	if after := in.watch(r).wave.note(line, complete); allWell && after <= in.since {
+	work := in.watch(r).wave.note(line, complete)
+	after := work.after
+	state.working = allWell && after > in.since
+	in.lines = append(in.lines, state)
+	// A line that has done its soak may be off shift: it needs fresh reports, not fresh parts.
+	done := after != never && work.soaked >= r.Spec.Gate.MinSoak
+	if allWell && !state.working && !done {
 		in.block(&in.others, string(line), func() string {
 			if after == never {
 				return fmt.Sprintf("%s has not yet been seen to judge parts with %s", line, r.Version)

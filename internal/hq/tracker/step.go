@@ -34,7 +34,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 	for _, r := range s.Active() {
 		a := t.assess(s, r, now)
 		w := t.watch(r)
-		w.wave.tick(a.ready(), now)
+		w.wave.tick(a.lines, now)
 		decision := t.judge(s, r, a, now)
 		if decision.Outcome == gate.Advance && w.gate.outdated && r.Wave() > 0 {
 			// Only the counts that came with the fresh reports may pass a wave.

@@ -110,16 +110,7 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 			n.take(report, t.beacons.date(report.Beacon), t.beacons.date(report.Counted), now)
 		}
 	}
-	for _, r := range s.Active() {
-		w, lines := t.watch(r), s.Targets[r.Version].Lines
-		for i := range a.Report.Tallies {
-			tally := &a.Report.Tallies[i]
-			place, ok := lines[tally.Line]
-			if ok && tally.Rollout == r.Since && own.Covers(string(tally.Line)) && place.First <= tally.Wave && tally.Wave <= r.Wave() {
-				w.take(tally)
-			}
-		}
-	}
+	t.takeTallies(s, a)
 }
 
 // starts returns the candidates that the plant's nodes may start. An advance can commit long after it was decided, so

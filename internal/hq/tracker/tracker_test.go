@@ -73,7 +73,7 @@ func TestTheNewestReportWinsThroughEitherAgent(t *testing.T) {
 
 func TestTalliesOfBothAgentsCountOnce(t *testing.T) {
 	s := started(t)
-	key := health.Key{Line: "p01/l01", Rollout: s.state.Rollouts["v2"].Since, Wave: 1}
+	key := health.Key{Scope: "p01/l01", Rollout: s.state.Rollouts["v2"].Since, Wave: 1}
 	send := func(plant fleet.PlantID, agent int, key health.Key, cell health.Cell) {
 		s.send(plant, agent, health.Report{Tallies: []health.Tally{{Key: key, Counts: health.Counts{Neither: cell}}}})
 	}
@@ -81,12 +81,13 @@ func TestTalliesOfBothAgentsCountOnce(t *testing.T) {
 	send("p01", 2, key, health.Cell{Judged: 120})
 	send("p01", 1, key, health.Cell{Judged: 110})
 	send("p02", 1, key, health.Cell{Judged: 500})
-	send("p01", 1, key, health.Cell{Judged: 500, Labelled: 900})
-	send("p01", 1, health.Key{Line: "p01/l02", Rollout: key.Rollout, Wave: 1}, health.Cell{Judged: 500})
-	key.Window++
-	send("p01", 2, key, health.Cell{Judged: 10})
-	if got := must[api.Explanation](t)(s.tracker.Explain(s.state, "v2", s.now)).Evidence.Whole.Judged; got != 130 {
-		t.Errorf("the wave has %d parts, want 130", got)
+	send("p01", 1, key, health.Cell{Judged: 500, Labelled: 400, Defective: 450})
+	send("p01", 1, health.Key{Scope: "p01/l02", Rollout: key.Rollout, Wave: 1}, health.Cell{Judged: 500})
+	send("p02", 1, health.Key{Scope: "p01", Rollout: key.Rollout, Wave: 1}, health.Cell{Judged: 500})
+	send("p01", 2, health.Key{Scope: "p01", Rollout: key.Rollout, Wave: 1}, health.Cell{Judged: 130})
+	e := must[api.Explanation](t)(s.tracker.Explain(s.state, "v2", s.now)).Evidence
+	if e.Whole.Judged != 130 || len(e.Lines) != 1 || e.Lines[0].Judged != 120 {
+		t.Errorf("the wave has %d parts, want 130, and the lines %+v, want one with 120", e.Whole.Judged, e.Lines)
 	}
 }
 

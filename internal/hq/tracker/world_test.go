@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
@@ -32,9 +33,10 @@ type plant struct {
 	plan      *plan.Plan
 	confirmed health.Confirmation
 	nodes     map[fleet.NodeID]*health.Node
-	tallies   map[health.Key]*health.Tally
-	locals    plan.Locals
-	skew      time.Duration
+	// counts has each line's, by rollout and wave.
+	counts map[health.Key]map[fleet.LineID]health.Counts
+	locals plan.Locals
+	skew   time.Duration
 }
 
 func newWorld() *world {
@@ -75,7 +77,7 @@ func (w *world) run(d time.Duration) error {
 		w.now, w.wall = w.now+tick, w.wall.Add(tick)
 		for _, p := range w.state.Fleet.Plants {
 			if w.plants[p.ID] == nil {
-				w.plants[p.ID] = &plant{nodes: map[fleet.NodeID]*health.Node{}, tallies: map[health.Key]*health.Tally{}}
+				w.plants[p.ID] = &plant{nodes: map[fleet.NodeID]*health.Node{}, counts: map[health.Key]map[fleet.LineID]health.Counts{}}
 			}
 		}
 		for _, id := range slices.Sorted(maps.Keys(w.plants)) {
@@ -111,8 +113,8 @@ func (w *world) live(id fleet.PlantID) {
 			a.Report.Nodes = append(a.Report.Nodes, w.liveLine(p, line)...)
 		}
 	}
-	for _, tally := range p.tallies {
-		a.Report.Tallies = append(a.Report.Tallies, *tally)
+	for key, lines := range p.counts {
+		a.Report.Tallies = append(a.Report.Tallies, gate.Summarize(key.Rollout, key.Wave, lines)...)
 	}
 	if p.confirmed.WantPlan {
 		a.Plan = p.plan
@@ -167,7 +169,7 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 	}
 	shadow := c.Shadow || slices.Contains(p.locals, plan.Local{Kind: plan.Tripwire, Version: c.Version, Rollout: c.Since, Wave: c.Wave})
 	switch {
-	case shadow && roster.OneSlot:
+	case shadow && roster.OneSlot, slices.Contains(c.Kept, n.ID):
 		return false
 	case w.faults["load-fails"].CoversNode(n.ID):
 		n.State, n.Cause, n.About = health.Pending, health.LoadFailed, c.Version
@@ -183,9 +185,9 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 
 // judgeParts adds a thousand parts, a tenth of them defective and all of them labelled.
 func (w *world) judgeParts(p *plant, line plan.Line) {
-	key := health.Key{Line: line.ID, Rollout: line.Candidate.Since, Wave: line.Candidate.Wave}
-	if p.tallies[key] == nil {
-		p.tallies[key] = &health.Tally{Key: key}
+	key := health.Key{Rollout: line.Candidate.Since, Wave: line.Candidate.Wave}
+	if p.counts[key] == nil {
+		p.counts[key] = map[fleet.LineID]health.Counts{}
 	}
 	defects := func(n int64) health.Cell { return health.Cell{Judged: n, Labelled: n, Defective: n} }
 	counts := health.Counts{Both: defects(100), Neither: health.Cell{Judged: 900, Labelled: 900}}
@@ -195,9 +197,10 @@ func (w *world) judgeParts(p *plant, line plan.Line) {
 	case has("unlabelled"):
 		counts = health.Counts{Both: health.Cell{Judged: 100}, Neither: health.Cell{Judged: 900}}
 	case has("errors"):
-		counts = health.Counts{Errors: 1000}
+		counts = health.Counts{Errors: 1000, LateSeconds: 25}
 	case has("misses"):
 		counts.Both, counts.OnlyIncumbent = defects(50), defects(50)
 	}
-	p.tallies[key].Add(&counts)
+	counts.Add(new(p.counts[key][line.ID]))
+	p.counts[key][line.ID] = counts
 }

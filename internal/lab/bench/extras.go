@@ -18,6 +18,7 @@ import (
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/config"
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/lab"
 	"kestrel/internal/pki"
@@ -160,6 +161,8 @@ func (e *extra) report(ctx context.Context) {
 func (e *extra) describe(p *plan.Plan, beacon health.Beacon, seq uint64, all bool) health.Report {
 	holds := slices.Sorted(maps.Keys(p.Models))
 	report := health.Report{Agent: health.Agent{Beacon: beacon, Epoch: p.Epoch, Holds: holds, ClockUnix: time.Now().Unix()}}
+	var candidate *plan.Candidate
+	counts := map[fleet.LineID]health.Counts{}
 	for i, line := range p.Lines {
 		if i > 0 && (e.sparse.Load() || !all && (uint64(i)+seq)%refreshTurns != 0) || len(line.Good) == 0 {
 			continue
@@ -169,12 +172,15 @@ func (e *extra) describe(p *plan.Plan, beacon health.Beacon, seq uint64, all boo
 			if node.Second = c.Version; !c.Shadow {
 				node.Serving, node.Second = node.Second, node.Serving
 			}
-			report.Tallies = append(report.Tallies, health.Tally{Key: health.Key{Line: line.ID, Rollout: c.Since, Wave: c.Wave}, Counts: betterCounts(int64(seq))})
+			candidate, counts[line.ID] = c, betterCounts(int64(seq))
 		}
 		for _, listed := range line.Nodes {
 			node.ID = listed.ID
 			report.Nodes = append(report.Nodes, node)
 		}
+	}
+	if candidate != nil {
+		report.Tallies = gate.Summarize(candidate.Since, candidate.Wave, counts)
 	}
 	return report
 }

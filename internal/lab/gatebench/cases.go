@@ -1,6 +1,9 @@
 package gatebench
 
-import "kestrel/internal/fleet"
+import (
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
 
 // labelling is the share of one kind of part that gets a label, and how many seconds later.
 type labelling struct {
@@ -16,7 +19,8 @@ const driftedRecall = 0.92
 
 // scenario is what happens on the lines.
 type scenario struct {
-	trial func(*world) trial
+	trial    func(*world) trial
+	criteria plan.Criteria
 	// recall is the candidate's, on the lines in only if that is set, and after soundUntil. At zero it passes every part.
 	recall     float64
 	only       fleet.Scope
@@ -29,8 +33,6 @@ type scenario struct {
 	// Defects come runLength at a time, runStride places apart, and get the same verdicts.
 	runLength int
 	runStride int64
-	// batch is how many parts of a line reach the site agent together, out of order.
-	batch int64
 	// Spells last 10 to 40 minutes. With drifts, one in three lowers both versions' recall. With surges, every other
 	// one has four times the defects.
 	drifts, surges bool
@@ -39,9 +41,26 @@ type scenario struct {
 	diverts bool
 	// shed is the share of the rejected and defective parts that get no second opinion, in a wave without shadow.
 	shed float64
-	// step is the time between two looks at the gate. Unless the case is timed, that grows to a tenth of the wave's age.
+	// step is the time between two looks at the gate. Unless the case is timed, that grows to a twentieth of the wave's age.
 	step  int
 	timed bool
+	// lookEvery, if set, is the time between two looks at the watches after promotion.
+	lookEvery int
+
+	// realistic marks the fleet whose lines and labs differ. The fields below are only for that.
+	realistic                         bool
+	incumbentRecall, candidateRejects float64
+	// nested says that one version rejects all that the other does, and blind that the candidate misses one class.
+	nested, blind, rejectsDrift bool
+	// wrong is the share of wrong labels. With shifts, each shift of each lab has its own share up to that. With leans,
+	// it is half of that where the verdict is right, and three times as much where the verdict is wrong.
+	wrong         float64
+	shifts, leans bool
+	// looks says that labs give second looks, and rests that lines are idle at night and at the weekend.
+	looks, smallLabs, rests bool
+	// oneSlot splits every line. With uneven, the half that keeps the incumbent gets 20% more of the defects.
+	oneSlot, uneven bool
+	promoted        bool
 }
 
 // change makes a scenario differ from the usual one.
@@ -52,7 +71,7 @@ type change func(*scenario)
 func usual(trial func(*world) trial, recall float64, changes ...change) *scenario {
 	all := labelling{1, 2 * minute}
 	s := &scenario{
-		trial: trial, recall: recall, defectRate: 0.00125, falseRejects: 0.0025, runLength: 1, runStride: 1, batch: 40,
+		trial: trial, recall: recall, defectRate: 0.00125, falseRejects: 0.0025, runLength: 1, runStride: 1, criteria: plan.DefaultCriteria(),
 		labels: habits{all, all, labelling{0.02, 2 * minute}}, step: 30,
 	}
 	for _, c := range changes {
@@ -124,9 +143,11 @@ type row struct {
 
 const noTarget = -1
 
-func rows() []row {
-	six := wave{plants: 3, lines: 2}
-	waves := []wave{{3, 2, true}, six, {1, linesPerPlant, false}, {6, linesPerPlant, false}, {plants, linesPerPlant, false}}
+// uniformRows returns the cases of the fleet whose lines are alike, and whose labels are right.
+func uniformRows() []row {
+	six := wave{canaries: 3, lines: 2}
+	waves := []wave{{0, 3, 2, true}, six, {1, 3, 2, false}, {6, 3, 2, false}, {plants, 3, 2, false}}
+	promoted := afterPromotion(wave{canaries: 1, lines: 6}, day)
 	rollout := through(waves, 1, len(waves))
 	canary := through(waves[1:], 1, 1)
 	lastWave := through(waves, len(waves), len(waves))
@@ -165,7 +186,7 @@ func rows() []row {
 		{"Slow labels: equal model, biased, fourfold", usual(canary, 0.98, slowAndSurging), rolledBack, 1},
 		{"Slow labels: recall 0.90", usual(canary, 0.90, slow, timed), labelsToStop, noTarget},
 		{"Passes everything, no labels", usual(untilTripped(six), 0, unlabelled), slowestTrip, 30},
-		{"Passes everything, no labels, a lone line", usual(untilTripped(wave{plants: 1, lines: 1}), 0, unlabelled), slowestTrip, noTarget},
+		{"Passes everything, no labels, a lone line", usual(untilTripped(wave{canaries: 1, lines: 1}), 0, unlabelled), slowestTrip, noTarget},
 		{"Recall 0.90, shadow first", usual(rollout, 0.90), escaped, 0},
 		{"Recall 0.90, no shadow, reinspect honoured", usual(canary, 0.90, everyFiveSeconds, diverting), escaped, 0},
 		{"Recall 0.90, no shadow, reinspect honoured, 10% scored once", usual(canary, 0.90, everyFiveSeconds, diverting, pressed), escaped, noTarget},

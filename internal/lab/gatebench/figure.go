@@ -18,11 +18,15 @@ type figure struct {
 var (
 	rolledBack    = figure{name: "rolled back", unit: "%", of: share(endedIn(gate.RollBack))}
 	passed        = figure{name: "passed", unit: "%", of: share(endedIn(gate.Advance))}
-	labelsToStop  = figure{name: "labelled defects to stop, median", of: medianDefects(gate.RollBack)}
-	labelsToPass  = figure{name: "labelled defects to pass, median", of: medianDefects(gate.Advance)}
+	labelsToStop  = figure{name: "labelled defects to stop, median", of: median(endedIn(gate.RollBack), defects)}
+	labelsToPass  = figure{name: "labelled defects to pass, median", of: median(endedIn(gate.Advance), defects)}
 	escaped       = figure{name: "extra escaped defects, mean", of: meanShipped}
 	tripped       = figure{name: "tripwire went off", unit: "%", of: share(func(e ending) bool { return e.tripped }), ownOnly: true}
 	slowestTrip   = figure{name: "out of service, slowest run", unit: " s", of: mostSeconds, ownOnly: true}
+	notShipped    = figure{name: "not shipped without a person", unit: "%", of: share(func(e ending) bool { return e.outcome != gate.Advance })}
+	falseAlarm    = figure{name: "paused or rolled back", unit: "%", of: share(stopped)}
+	minutesToPass = figure{name: "minutes to ship, median", of: median(endedIn(gate.Advance), minutes)}
+	minutesToStop = figure{name: "minutes to pause or roll back, median", of: median(stopped, minutes)}
 	watchAlarms   = figure{name: rolledBack.name, unit: "%", of: rolledBack.of, ownOnly: true}
 	labelsToAlarm = figure{name: labelsToStop.name, of: labelsToStop.of, ownOnly: true}
 )
@@ -41,20 +45,26 @@ func share(counts func(ending) bool) func([]ending) (float64, bool) {
 	}
 }
 
-// medianDefects ranks the runs that ended otherwise as the slowest.
-func medianDefects(o gate.Outcome) func([]ending) (float64, bool) {
+func stopped(e ending) bool { return e.outcome == gate.RollBack || e.outcome == gate.Pause }
+
+func defects(e ending) int { return e.defects }
+
+func minutes(e ending) int { return e.seconds / minute }
+
+// median ranks the runs that ended otherwise as the slowest.
+func median(counts func(ending) bool, of func(ending) int) func([]ending) (float64, bool) {
 	return func(all []ending) (float64, bool) {
-		var defects []int
+		var values []int
 		for _, e := range all {
-			if e.outcome == o {
-				defects = append(defects, e.defects)
+			if counts(e) {
+				values = append(values, of(e))
 			}
 		}
-		if len(defects) <= len(all)/2 {
+		if len(values) <= len(all)/2 {
 			return 0, false
 		}
-		slices.Sort(defects)
-		return float64(defects[len(all)/2]), true
+		slices.Sort(values)
+		return float64(values[len(all)/2]), true
 	}
 }
 

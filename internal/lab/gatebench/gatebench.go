@@ -6,6 +6,7 @@ import (
 	"context"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -36,7 +37,7 @@ type Result struct {
 // Run simulates the cases in turn, and calls done with each result.
 func Run(ctx context.Context, o Options, done func(Result)) error {
 	trials := map[*scenario][]trial{}
-	for _, r := range rows() {
+	for _, r := range slices.Concat(realisticRows(), uniformRows()) {
 		if !strings.Contains(r.name, o.Match) {
 			continue
 		}
@@ -76,7 +77,7 @@ func (r row) result(trials []trial) Result {
 	if v, ok := r.figure.of(paired); ok {
 		result.Paired = &v
 	}
-	if v, ok := r.figure.of(threshold); ok && !r.figure.ownOnly {
+	if v, ok := r.figure.of(threshold); ok && !r.figure.ownOnly && !r.scenario.realistic {
 		result.Threshold = &v
 	}
 	if r.target != noTarget {

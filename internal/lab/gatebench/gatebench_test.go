@@ -1,12 +1,8 @@
 package gatebench
 
 import (
-	"math/rand/v2"
 	"reflect"
 	"testing"
-
-	"kestrel/internal/gate"
-	"kestrel/internal/plan"
 )
 
 func measure(t *testing.T, o Options) []Result {
@@ -56,25 +52,6 @@ func TestThresholdGateMissesOneBadLine(t *testing.T) {
 	r := measure(t, Options{Seed: 42, Runs: 20, Workers: 2, Match: "0.90: half the misses shared"})[0]
 	if *r.Threshold < 50 || *r.Paired > 0 {
 		t.Errorf("%s: the threshold gate passed %v%% and ours %v%%", r.Case, *r.Threshold, *r.Paired)
-	}
-}
-
-func TestALongWaveReachesTheGateInWindowsOfEveryLength(t *testing.T) {
-	w := newWorld(usual(nil, incumbentRecall, slow), rand.New(rand.NewPCG(42, 0)))
-	w.wave = 1
-	w.widen(1, 1)
-	in := gate.Input{Criteria: plan.DefaultCriteria(), Waves: strata([]wave{{plants: 1, lines: 1}}), Wave: 1}
-	for w.now < 20*hour {
-		w.advance()
-		in.Tallies = w.report(plan.Rollout{}, nil)
-	}
-	levels := map[uint8]int{}
-	for _, t := range in.Tallies {
-		levels[t.Level]++
-	}
-	judged := gate.Decide(in).Evidence.Whole.Judged
-	if want := (map[uint8]int{0: 48, 1: 48, 2: 30}); !reflect.DeepEqual(levels, want) || judged != 20*hour*partsPerSecond {
-		t.Errorf("%d parts in windows of the levels %v, want %v", judged, levels, want)
 	}
 }
 

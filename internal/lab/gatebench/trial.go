@@ -1,7 +1,9 @@
 package gatebench
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
@@ -9,8 +11,12 @@ import (
 	"kestrel/internal/plan"
 )
 
-// longestWave is when a wave is given up as undecided.
-const longestWave = 48 * hour
+const (
+	// longestWave is when a wave is given up as waiting for a person.
+	longestWave = 2 * day
+	// longestPause is how long a paused rollout is left to run, since it can still be rolled back.
+	longestPause = 12 * hour
+)
 
 // ending is how a gate ended a run.
 type ending struct {
@@ -18,36 +24,47 @@ type ending struct {
 	// defects counts the labelled defects that had arrived by then, and shipped the defects that the candidate had let
 	// through although the incumbent would have caught them.
 	defects, shipped int
-	seconds          int
-	// tripped says that a tripwire went off.
+	// seconds is the time of the end, or of the pause before it.
+	seconds int
+	// tripped says that a tripwire took the candidate out of service.
 	tripped bool
 }
 
 // trial is one run, as the two gates ended it.
 type trial struct{ paired, threshold ending }
 
-// wave puts the candidate on the first lines of the first plants.
+// wave puts the candidate on all lines of the first whole plants, and on a few lines of the first canary plants.
 type wave struct {
-	plants, lines int
-	shadow        bool
+	whole, canaries, lines int
+	shadow                 bool
+}
+
+func (w wave) linesIn(plant int) int {
+	switch {
+	case plant < w.whole:
+		return linesPerPlant
+	case plant < w.canaries:
+		return w.lines
+	}
+	return 0
 }
 
 // strata returns the waves as the gate sees them: lines in the first, and later the plants that a wave brings in or changes.
 func strata(waves []wave) []gate.Wave {
 	all := make([]gate.Wave, len(waves))
 	for i, w := range waves {
-		all[i].Shadow = w.shadow
-		from := 0
-		if i > 0 && waves[i-1].lines == w.lines && !waves[i-1].shadow {
-			from = waves[i-1].plants
-		}
-		for p := from; p < w.plants; p++ {
-			if i > 0 {
-				all[i].Strata = append(all[i].Strata, gate.Stratum{Scope: fleet.Scope(plantID(p))})
+		all[i] = gate.Wave{Shadow: w.shadow, SameLines: i > 0}
+		for p := range plants {
+			if i == 0 {
+				for l := range w.linesIn(p) {
+					all[i].Strata = append(all[i].Strata, gate.Stratum{Scope: fleet.Scope(lineID(p, l))})
+				}
 				continue
 			}
-			for l := range w.lines {
-				all[i].Strata = append(all[i].Strata, gate.Stratum{Scope: fleet.Scope(lineID(p, l))})
+			widens := w.linesIn(p) > waves[i-1].linesIn(p)
+			all[i].SameLines = all[i].SameLines && !widens
+			if widens || waves[i-1].shadow && w.linesIn(p) > 0 {
+				all[i].Strata = append(all[i].Strata, gate.Stratum{Scope: fleet.Scope(plantID(p))})
 			}
 		}
 	}
@@ -55,19 +72,23 @@ func strata(waves []wave) []gate.Wave {
 }
 
 func (w *world) end(outcome gate.Outcome) ending {
-	tripped := slices.ContainsFunc(w.plants, func(p *plant) bool { return p.tripped })
-	return ending{outcome: outcome, defects: w.defects, shipped: w.shipped, seconds: w.now, tripped: tripped}
+	tripped := slices.ContainsFunc(w.plants, (*plant).anyTripped)
+	return ending{outcome: outcome, defects: w.defects, shipped: w.shipped, seconds: w.now - w.soundUntil, tripped: tripped}
 }
 
-// through returns a trial of the waves from first to last, counted from 1, of a rollout with the default criteria.
+func (p *plant) anyTripped() bool {
+	return p.tripped || slices.ContainsFunc(p.lines, func(l *line) bool { return l.tripped })
+}
+
+// through returns a trial of the waves from first to last, counted from 1.
 func through(waves []wave, first, last int) func(*world) trial {
 	seen := strata(waves)
 	return func(w *world) trial {
 		var t trial
-		in := gate.Input{Criteria: plan.DefaultCriteria(), Waves: seen}
-		for in.Wave = first; in.Wave <= last; in.Wave++ {
+		for w.wave = first - 1; w.wave < last; {
 			tripped := t.paired.tripped
-			t.paired = w.runWave(waves[in.Wave-1], in)
+			w.widen(waves[w.wave])
+			t.paired = w.runWave(w.input(seen))
 			t.paired.tripped = t.paired.tripped || tripped
 			if t.threshold.outcome != gate.RollBack {
 				t.threshold = w.threshold.ending
@@ -80,81 +101,111 @@ func through(waves []wave, first, last int) func(*world) trial {
 	}
 }
 
+func (w *world) input(waves []gate.Wave) gate.Input {
+	in := gate.Input{Version: "v2", Criteria: w.criteria, Waves: waves, Wave: w.wave, Trips: map[fleet.PlantID][]health.Doubt{}}
+	for _, p := range w.plants {
+		for _, l := range p.lines {
+			in.Lines = append(in.Lines, gate.Line{ID: l.id, Split: w.oneSlot})
+		}
+	}
+	return in
+}
+
 // runWave goes on until both gates have decided, and returns how the production gate did.
-func (w *world) runWave(this wave, in gate.Input) ending {
-	w.wave, w.shadow, w.threshold = in.Wave, this.shadow, thresholdGate{}
-	w.widen(this.plants, this.lines)
-	local := plan.Rollout{Criteria: in.Criteria, Strata: gate.CountStrata(in.Waves)}
+func (w *world) runWave(in gate.Input) ending {
+	w.threshold = thresholdGate{}
 	var result ending
-	for start, look := w.now, w.now; w.now-start < longestWave && (result.outcome == gate.Wait || w.threshold.outcome == gate.Wait); {
+	decided := func() bool { return result.outcome != gate.Wait && result.outcome != gate.Pause }
+	for start, look, deadline := w.now, w.now, w.now+longestWave; w.now < deadline; {
+		if decided() && (w.realistic || w.threshold.outcome != gate.Wait) {
+			break
+		}
 		w.advance()
-		if result.outcome != gate.Wait || w.now < look {
+		if decided() || w.now < look {
 			continue
 		}
 		if !w.timed {
-			look = w.now + (w.now-start)/10
+			look = w.now + (w.now-start)/20
 		}
-		in.Tallies = w.report(local, in.Tallies[:0])
-		outcome := gate.Decide(in).Outcome
-		if w.proof {
-			outcome = gate.RollBack
-		} else if outcome == gate.Advance && w.now-start < int(in.Criteria.MinSoak.Seconds()) {
-			outcome = gate.Wait
+		switch outcome := w.look(&in); {
+		case result.outcome == gate.Pause && outcome == gate.RollBack:
+			result.outcome = outcome
+		case result.outcome == gate.Pause:
+		case outcome == gate.Pause:
+			result, deadline = w.end(outcome), w.now+longestPause
+		case outcome == gate.Advance && w.now-start < int(in.Criteria.MinSoak.Seconds()):
+		default:
+			result = w.end(outcome)
 		}
-		result = w.end(outcome)
 	}
 	return result
 }
 
-// report lets each plant check its own tallies, and appends them to those for HQ.
-func (w *world) report(r plan.Rollout, all []health.Tally) []health.Tally {
+// look lets each plant act on its own evidence and report, and then HQ decide.
+func (w *world) look(in *gate.Input) gate.Outcome {
 	for _, p := range w.plants {
-		from := len(all)
-		for _, l := range p.lines {
-			all = append(all, l.report()...)
+		if len(p.lines) > 0 && w.check(p, in) {
+			return gate.RollBack
 		}
-		if len(all) > from && gate.Check(r, all[from:]) != nil {
-			w.proof = true
-		}
-		for _, l := range p.lines {
-			all = append(all, l.shorter...)
+		for _, t := range p.watch.Tallies(1) {
+			w.pool.Take(&t)
 		}
 	}
-	return all
+	return w.pool.Decide(*in, time.Duration(w.now)*time.Second).Outcome
 }
 
-// report returns the line's tallies, and sets aside those of its last report that longer ones have replaced.
-func (l *line) report() []health.Tally {
-	before := len(l.shorter)
-	l.shorter = append(l.shorter, l.reported...)
-	l.reported = l.windows.AppendTallies(l.reported[:0], l.id, 1)
-	newest := l.reported[len(l.reported)-1] // only the current wave's windows can lengthen
-	replaced := slices.DeleteFunc(l.shorter[before:], func(t health.Tally) bool { return t.Wave != newest.Wave || t.Level == newest.Level })
-	l.shorter = l.shorter[:before+len(replaced)]
-	return l.reported
+// check obeys a plant's tripwires, and reports whether the plant withdraws the version.
+func (w *world) check(p *plant, in *gate.Input) bool {
+	for _, alarm := range p.watch.Check(in.Criteria, in.Wave) {
+		if alarm.Kind == plan.CountsRollback {
+			return true
+		}
+		if !slices.Contains(in.Trips[p.id], alarm.Doubt) {
+			in.Trips[p.id] = append(in.Trips[p.id], alarm.Doubt)
+		}
+		p.tripped = p.tripped || alarm.Line == ""
+		for _, l := range p.lines {
+			l.tripped = l.tripped || l.id == alarm.Line
+		}
+	}
+	return p.watch.Loss() != nil
 }
 
-// untilTripped returns a trial that ends when every plant of the wave has taken the candidate out of service.
+// untilTripped returns a trial that ends when every line of the wave has taken the candidate out of service.
 func untilTripped(this wave) func(*world) trial {
+	serving := func(p *plant) bool {
+		return !p.tripped && slices.ContainsFunc(p.lines, func(l *line) bool { return !l.tripped })
+	}
 	return func(w *world) trial {
-		w.widen(this.plants, this.lines)
-		for w.now < hour && slices.ContainsFunc(w.plants[:this.plants], func(p *plant) bool { return !p.tripped }) {
+		w.widen(this)
+		in := w.input(strata([]wave{this}))
+		for w.now < hour && slices.ContainsFunc(w.plants, serving) {
 			w.advance()
+			w.look(&in)
 		}
 		return trial{paired: w.end(gate.Wait)}
 	}
 }
 
-// promoted is a trial of the watch alone, on six lines for a day. It counts defects from when the model turns bad.
-func promoted(w *world) trial {
-	w.widen(1, 6)
-	for w.now < 24*hour {
-		if w.now == w.soundUntil {
-			w.defects, w.shipped = 0, 0
+// afterPromotion returns a trial of the plants' watches alone. It counts from when the model turns bad.
+func afterPromotion(lines wave, seconds int) func(*world) trial {
+	return func(w *world) trial {
+		w.widen(lines)
+		w.wave = 0
+		for w.now < seconds {
+			if w.now == w.soundUntil {
+				w.defects, w.shipped = 0, 0
+			}
+			w.advance()
+			// An alarm stays, so only a case that is timed needs to look often.
+			if look := w.timed && w.now > w.soundUntil || w.now%cmp.Or(w.lookEvery, w.step) == 0; look && w.anyLoss() {
+				return trial{paired: w.end(gate.RollBack)}
+			}
 		}
-		if w.advance(); w.proof {
-			return trial{paired: w.end(gate.RollBack)}
-		}
+		return trial{paired: w.end(gate.Wait)}
 	}
-	return trial{paired: w.end(gate.Wait)}
+}
+
+func (w *world) anyLoss() bool {
+	return slices.ContainsFunc(w.plants, func(p *plant) bool { return p.watch.Loss() != nil })
 }

@@ -8,7 +8,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
-	"kestrel/internal/health"
 )
 
 // The simulated fleet. Times are in seconds.
@@ -20,41 +19,41 @@ const (
 	incumbentRecall = 0.98
 	minute          = 60
 	hour            = 60 * minute
-	// skew is how far the clocks of a line's nodes differ.
-	skew = time.Second
+	day             = 24 * hour
+	week            = 7 * day
 )
 
-// plant is what a site agent holds.
+// plant is what a site agent holds, and how its lab works.
 type plant struct {
+	id    fleet.PlantID
 	lines []*line
 	watch gate.Watch
-	wire  gate.Tripwire
 	// tripped says that the tripwire has returned the plant to shadow for this wave.
 	tripped bool
+	// delay is added to that of every label, and wrong is the share of wrong labels in the current shift.
+	delay int
+	wrong float64
+	// disagreements and rejects are the shares of those parts that the lab has time for.
+	disagreements, rejects float64
 }
 
-// line is a stream of parts. Only those that are defective or rejected are drawn one by one.
 type line struct {
-	id    fleet.LineID
-	plant *plant
-	// next is the position of the next such part.
-	next    int64
-	windows gate.Windows
-	// reported is what HQ last heard. It also keeps the shorter windows from before they lengthened.
-	reported, shorter []health.Tally
-	// waiting holds the labels, so many in all, that have yet to enter the tallies ten at a time.
-	waiting []label
-	labels  int64
+	id         fleet.LineID
+	plant      *plant
+	defectRate float64
+	// tripped says that the line's own tripwire has returned it to shadow for this wave.
+	tripped bool
+	// next is the position of the next part that is drawn by itself.
+	next int64
 }
 
-// label is a label on its way, or with audits above zero, that many on good parts that both versions passed.
-type label struct {
+// lot is some like parts on their way to an inspector.
+type lot struct {
 	line      *line
-	period    gate.Period
-	part      gate.Part
-	at        time.Time
+	part      gate.Observation
+	n         int64
 	defective bool
-	audits    int64
+	class     string
 }
 
 // world is one run of a scenario.
@@ -63,51 +62,61 @@ type world struct {
 	random *rand.Rand
 	plants []*plant
 	now    int
-	// pending holds the labels due at each step, in a ring.
-	pending [][]label
+	// pending holds the lots that are inspected at each step, in a ring.
+	pending [][]lot
 	// drifted and surging say which spell the fleet is in until spellEnds.
 	drifted, surging bool
 	spellEnds        int
 
 	wave      int
 	shadow    bool
+	pool      gate.Pool
 	threshold thresholdGate
 	// defects counts the labelled defects so far, and lost the defects that only the incumbent rejected. Those in
 	// shipped left the station.
 	defects, lost, shipped int
-	// proof says that a plant's watch has called for a rollback.
-	proof bool
 }
 
 func newWorld(s *scenario, random *rand.Rand) *world {
-	longest := max(s.labels.rejects.delay, s.labels.reinspect.delay, s.labels.passes.delay)
-	w := &world{scenario: s, random: random, pending: make([][]label, longest/s.step+1), surging: random.IntN(2) == 0}
-	for range plants {
-		w.plants = append(w.plants, &plant{})
+	longest := max(s.labels.rejects.delay, s.labels.reinspect.delay, s.labels.passes.delay) + max(slowestLab, secondLookDelay)
+	w := &world{scenario: s, random: random, pending: make([][]lot, longest/s.step+2), surging: random.IntN(2) == 0}
+	for i := range plants {
+		p := &plant{id: plantID(i), wrong: s.wrong, disagreements: 1, rejects: 1}
+		if s.realistic {
+			p.delay = int(w.between(fastestLab, slowestLab))
+		}
+		w.plants = append(w.plants, p)
 	}
 	return w
 }
 
-// widen gives the candidate to the first lines of the first plants.
-func (w *world) widen(plants, lines int) {
-	for i, p := range w.plants[:plants] {
-		p.tripped = false
-		for len(p.lines) < lines {
-			l := &line{id: lineID(i, len(p.lines)), plant: p}
-			l.next = int64(w.now*partsPerSecond) + w.skip(w.defectRate+2*w.falseRejects)
+// between draws a number whose logarithm is uniform.
+func (w *world) between(low, high float64) float64 {
+	return low * math.Pow(high/low, w.random.Float64())
+}
+
+// widen gives the candidate to the first lines of the first plants, and begins a wave.
+func (w *world) widen(this wave) {
+	w.wave, w.shadow = w.wave+1, this.shadow
+	for i, p := range w.plants {
+		for len(p.lines) < this.linesIn(i) {
+			l := &line{id: lineID(i, len(p.lines)), plant: p, defectRate: w.defectRate}
+			if w.realistic {
+				l.defectRate = w.between(fewestDefects, mostDefects)
+			}
+			l.next = int64(w.now*partsPerSecond) + w.skip(l.defectRate+2*w.falseRejects)
 			p.lines = append(p.lines, l)
+		}
+		p.tripped = false
+		for _, l := range p.lines {
+			l.tripped = false
 		}
 	}
 }
 
-func plantID(p int) string { return fmt.Sprintf("p%02d", p+1) }
+func plantID(p int) fleet.PlantID { return fleet.PlantID(fmt.Sprintf("p%02d", p+1)) }
 
 func lineID(p, l int) fleet.LineID { return fleet.LineID(fmt.Sprintf("%s/l%02d", plantID(p), l+1)) }
-
-// skip draws how many parts pass before the next one with the given chance.
-func (w *world) skip(chance float64) int64 {
-	return int64(w.random.ExpFloat64() / -math.Log1p(-chance))
-}
 
 // advance runs every line for one step, and delivers the labels that fall due.
 func (w *world) advance() {
@@ -116,154 +125,112 @@ func (w *world) advance() {
 		w.drifted, w.surging = w.random.IntN(3) == 0, !w.surging
 	}
 	for _, p := range w.plants {
+		if w.realistic {
+			w.runPlant(p)
+			continue
+		}
 		for _, l := range p.lines {
 			w.produce(l)
 		}
 	}
 	due := &w.pending[w.now/w.step%len(w.pending)]
-	for _, l := range *due {
-		w.deliver(l)
+	for i := 0; i < len(*due); i++ { // a second look may fall due in the same step
+		w.inspect((*due)[i])
 	}
 	*due = (*due)[:0]
 	w.now += w.step
-	for _, p := range w.plants {
-		w.proof = w.proof || len(p.lines) > 0 && p.watch.Loss() != nil
+}
+
+// worse reports whether the candidate has its own recall on the line at present.
+func (w *world) worse(l *line) bool {
+	return w.now >= w.soundUntil && (w.only == "" || w.only.Covers(string(l.id)))
+}
+
+// observe returns a part that the line has judged at the given time.
+func (w *world) observe(l *line, at time.Time, candidate, incumbent gate.Opinion) gate.Observation {
+	return gate.Observation{
+		Line: l.id, Wave: w.wave, At: at, Shadow: w.shadow || l.tripped || l.plant.tripped, Candidate: candidate, Incumbent: incumbent,
 	}
 }
 
-// recalls returns the two versions' recall on the line at present.
-func (w *world) recalls(l *line) (candidate, incumbent float64) {
-	if w.drifts && w.drifted {
-		return driftedRecall, driftedRecall
+// opinions returns the part's verdict and its second opinion.
+func opinions(o *gate.Observation) (verdict, second gate.Opinion) {
+	if o.Shadow {
+		return o.Incumbent, o.Candidate
 	}
-	if w.now < w.soundUntil || w.only != "" && !w.only.Covers(string(l.id)) {
-		return incumbentRecall, incumbentRecall
-	}
-	return w.recall, incumbentRecall
+	return o.Candidate, o.Incumbent
 }
 
-func (w *world) produce(l *line) {
-	runs := w.defectRate / float64(w.runLength)
-	if w.surges && w.surging {
-		runs *= 4
-	}
-	byCandidate := w.falseRejects
-	if w.recall == 0 {
-		byCandidate = 0
-	}
-	rejects := w.falseRejects + byCandidate*(1-w.falseRejects)
-	candidate, incumbent := w.recalls(l)
-	quiet := int64(w.step * partsPerSecond)
-	for end := int64((w.now + w.step) * partsPerSecond); l.next < end; l.next += 1 + w.skip(runs+rejects) {
-		draw := w.random.Float64() * (runs + rejects)
-		part, parts := gate.Part{Position: l.next, Candidate: gate.Reject, Incumbent: gate.Pass}, 1
-		switch {
-		case draw < runs*w.hard:
-			part.Candidate, parts = gate.Pass, w.runLength
-		case draw < runs:
-			part.Candidate, part.Incumbent, parts = w.opinion(candidate/(1-w.hard)), w.opinion(incumbent/(1-w.hard)), w.runLength
-		case draw < runs+w.falseRejects:
-			part.Candidate, part.Incumbent = w.opinion(byCandidate), gate.Reject
-		}
-		for range parts {
-			w.judge(l, part, draw < runs)
-			l.next = part.Position
-			part.Position += w.runStride
-			quiet--
-		}
-	}
-	l.windows.At(w.period()).Counts.Neither.Judged += quiet
-	agreed := gate.Part{Candidate: gate.Pass, Incumbent: gate.Pass}
-	l.plant.watch.Judge(l.id, agreed, timeOf(int64(w.now*partsPerSecond)), quiet/2)
-	l.plant.watch.Judge(l.id, agreed, timeOf(int64((w.now+w.step)*partsPerSecond)-1), quiet-quiet/2)
-	if audits := int64(float64(quiet)*w.labels.passes.share + w.random.Float64()); audits > 0 {
-		w.send(label{line: l, period: w.period(), audits: audits}, w.labels.passes)
-	}
-}
-
-func (w *world) period() gate.Period {
-	return gate.Period{Wave: w.wave, Window: gate.WindowOf(time.Unix(int64(w.now), 0))}
-}
-
-func timeOf(position int64) time.Time { return time.UnixMilli(position * 1000 / partsPerSecond) }
-
-// arrival returns a part's place in the order that the site agent sees: the line's nodes take parts in turn, and each
-// hands in its share of a batch at once.
-func (w *world) arrival(position int64) int64 {
-	within := position % w.batch
-	return position - within + within%nodesPerLine*(w.batch/nodesPerLine) + within/nodesPerLine
-}
-
-func (w *world) opinion(rejects float64) gate.Opinion {
-	if w.random.Float64() < rejects {
-		return gate.Reject
-	}
-	return gate.Pass
-}
-
-func (w *world) judge(l *line, part gate.Part, defective bool) {
-	// The node's clock is off by its share of the skew.
-	at := timeOf(part.Position).Add(time.Duration(part.Position%nodesPerLine) * skew / nodesPerLine)
-	part.Position = w.arrival(part.Position)
-	shadow := w.shadow || l.plant.tripped
-	lost := defective && part.Candidate == gate.Pass && part.Incumbent == gate.Reject
-	if w.shed > 0 && w.random.Float64() < w.shed {
-		part.Incumbent = gate.NoOpinion
-	}
-	verdict, second := part.Candidate, part.Incumbent
-	if shadow {
-		verdict, second = second, verdict
-	}
-	reinspect := gate.Reinspect(verdict, second)
-	if lost && verdict == gate.Pass && (!reinspect || !w.diverts) {
-		w.shipped++
-	}
-	if lost {
-		w.lost++
-	}
-	l.windows.At(w.period()).Judge(part)
-	l.plant.watch.Judge(l.id, part, at, 1)
-	if !shadow && l.plant.wire.Judge(l.id, part) != nil {
-		l.plant.tripped, l.plant.wire = true, gate.Tripwire{}
-	}
+// send gives the lab its share of a lot that has just been judged.
+func (w *world) send(l lot) {
+	verdict, second := opinions(&l.part)
 	by := w.labels.passes
 	if verdict == gate.Reject {
 		by = w.labels.rejects
-	} else if reinspect {
+	} else if gate.Reinspect(verdict, second) {
 		by = w.labels.reinspect
 	}
-	if w.random.Float64() < by.share {
-		w.send(label{line: l, period: w.period(), part: part, at: at, defective: defective}, by)
+	switch l.part.Want() {
+	case gate.WantDisagreement:
+		by.share *= l.line.plant.disagreements
+	case gate.WantReject:
+		by.share *= l.line.plant.rejects
+	case gate.WantNothing, gate.WantSecondLook:
+	}
+	l.n = w.binomial(l.n, by.share)
+	w.schedule(l, by.delay+l.line.plant.delay)
+}
+
+func (w *world) schedule(l lot, delay int) {
+	if l.n > 0 {
+		due := &w.pending[(w.now+delay)/w.step%len(w.pending)]
+		*due = append(*due, l)
 	}
 }
 
-func (w *world) send(l label, by labelling) {
-	due := &w.pending[(w.now+by.delay)/w.step%len(w.pending)]
-	*due = append(*due, l)
+// inspect gives a lot its labels, or its second looks if it has those already.
+func (w *world) inspect(l lot) {
+	first := l.part.Label == gate.Unlabelled
+	wrong := l.line.plant.wrong
+	if verdict, _ := opinions(&l.part); first && w.leans {
+		wrong /= 2
+		if (verdict == gate.Reject) != l.defective {
+			wrong *= 3
+		}
+	}
+	mistaken := w.binomial(l.n, wrong)
+	w.label(l, l.n-mistaken, l.defective)
+	w.label(l, mistaken, !l.defective)
 }
 
-func (w *world) deliver(l label) {
-	if l.line.take(l); l.audits > 0 {
+// label finds n of the lot's parts defective or good.
+func (w *world) label(l lot, n int64, defective bool) {
+	if n == 0 {
 		return
 	}
-	l.line.plant.watch.Label(l.line.id, l.part, l.at, l.defective)
-	if l.defective {
-		w.defects++
+	before := l.part
+	if before.Label != gate.Unlabelled {
+		l.part.SecondLook = gate.LabelOf(defective)
+		l.line.plant.watch.UpdateMany(&before, &l.part, n)
+		return
+	}
+	l.part.Label = gate.LabelOf(defective)
+	if defective && w.blind {
+		l.part.Class = l.class
+	}
+	if n == 1 && !w.realistic {
+		l.line.plant.watch.Update(before, l.part)
+	} else {
+		l.line.plant.watch.UpdateMany(&before, &l.part, n)
+	}
+	if defective {
+		w.defects += int(n)
+	}
+	if defective && !w.realistic {
 		w.threshold.observe(l.part.Candidate == gate.Reject, w.defects, w.lost)
 	}
-}
-
-// take holds labels back as a site agent does.
-func (l *line) take(next label) {
-	const step = 10
-	l.waiting = append(l.waiting, next)
-	if l.labels += max(1, next.audits); l.labels < step {
-		return
+	if w.looks && l.part.Want() == gate.WantSecondLook {
+		l.n = n
+		w.schedule(l, secondLookDelay)
 	}
-	for _, each := range l.waiting {
-		counter := l.windows.At(each.period)
-		counter.Label(each.part, each.defective)
-		counter.Counts.Neither.Labelled += each.audits
-	}
-	l.waiting, l.labels = l.waiting[:0], 0
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
@@ -215,16 +216,24 @@ func (a *agent) fetch() bool {
 
 // tallies stands in for the ledger: each line that runs a candidate yields ample evidence that it equals the incumbent.
 func (w *world) tallies(a *agent) []health.Tally {
-	var tallies []health.Tally
+	count := 1000 + 10*int64(w.now/time.Second)
+	caught, passed := health.Cell{Judged: count, Labelled: count, Defective: count}, health.Cell{Judged: 10 * count, Labelled: 10 * count}
+	var waves []health.Key
+	lines := map[health.Key]map[fleet.LineID]health.Counts{}
 	for _, n := range a.plant.nodes {
 		d := n.orders.Duty
-		key := health.Key{Line: n.ID.Line(), Rollout: d.Rollout, Wave: d.Wave}
-		if n.serving() == "" || d.Rollout == 0 || slices.ContainsFunc(tallies, func(t health.Tally) bool { return t.Key == key }) {
+		key := health.Key{Rollout: d.Rollout, Wave: d.Wave}
+		if n.serving() == "" || d.Rollout == 0 {
 			continue
 		}
-		count := 1000 + 10*int64(w.now/time.Second)
-		caught, passed := health.Cell{Judged: count, Labelled: count, Defective: count}, health.Cell{Judged: 10 * count, Labelled: 10 * count}
-		tallies = append(tallies, health.Tally{Key: key, Counts: health.Counts{Both: caught, Neither: passed}})
+		if lines[key] == nil {
+			waves, lines[key] = append(waves, key), map[fleet.LineID]health.Counts{}
+		}
+		lines[key][n.ID.Line()] = health.Counts{Both: caught, Neither: passed}
+	}
+	var tallies []health.Tally
+	for _, key := range waves {
+		tallies = append(tallies, gate.Summarize(key.Rollout, key.Wave, lines[key])...)
 	}
 	return tallies
 }

@@ -8,10 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
-	"kestrel/internal/gate"
-	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/rpc"
@@ -43,7 +39,6 @@ func TestOnlyTheRunningRolloutsPartsCount(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 2)
 	p.judge(0, 100)
-	p.judge(100, 200, func(_ int, r *part.Record) { r.Version = "v9" })
 	p.judge(200, 300, func(_ int, r *part.Record) { r.Rollout-- })
 	p.judge(300, 400, func(_ int, r *part.Record) { r.Rollout, r.Wave = 0, 0 })
 	p.label(p.agents[0], truth(0, 400))
@@ -52,7 +47,7 @@ func TestOnlyTheRunningRolloutsPartsCount(t *testing.T) {
 	p.setPlan(func(next *plan.Plan) { // cancelled, and started again
 		again := plan.Release{Version: "v2", Since: next.Epoch}
 		next.Lines[0].Candidate = &plan.Candidate{Release: again, Wave: 1}
-		next.Rollouts = []plan.Rollout{{Release: again, Criteria: plan.DefaultCriteria(), Strata: 1}}
+		next.Rollouts = []plan.Rollout{{Release: again, Criteria: plan.DefaultCriteria()}}
 	})
 	p.judge(400, 500)
 	p.expect(0, 0, 0, p.agents...)
@@ -65,29 +60,8 @@ func TestWrongClocksMakeFewTallies(t *testing.T) {
 	p := newPlant(t, 1, 1)
 	p.judge(0, 5000, func(n int, r *part.Record) { r.Time = time.Unix(int64(n/10-250)*1_234_567, 0) })
 	p.expect(5000, 0, 0, p.agents...)
-	if got := len(p.agents[0].ledger.Tallies()); got > gate.MaxWindows {
-		t.Errorf("%d tallies for one line and wave", got)
-	}
-}
-
-// The line makes ten parts in each ten minutes, for two days. Its two nodes' backlogs come in any order.
-func TestLongWavesKeepOldAndNewPartsApart(t *testing.T) {
-	t.Parallel()
-	p := newPlant(t, 2, 2)
-	p.judge(0, 2880, func(n int, r *part.Record) { r.Time = shift.Add(time.Duration(n) * time.Minute) })
-	p.settle(p.agents...)
-	p.label(p.agents[0], truth(0, 1000))
-	p.expect(2880, 1000, 100, p.agents...)
-	for _, a := range p.agents {
-		tallies, mixed := a.ledger.Tallies(), 0
-		for _, n := range tallies {
-			if sum := n.Total(); sum.Labelled > 0 && sum.Labelled < sum.Judged {
-				mixed++
-			}
-		}
-		if len(tallies) > gate.MaxWindows || tallies[0].Level != 3 || mixed > 1 {
-			t.Errorf("%d windows of level %d, and %d have both labelled and later parts", len(tallies), tallies[0].Level, mixed)
-		}
+	if got := len(p.agents[0].ledger.Tallies()); got != 2 {
+		t.Errorf("%d tallies for one line and its plant", got)
 	}
 }
 
@@ -270,45 +244,11 @@ func TestBadLabelsChangeNothing(t *testing.T) {
 	p.expect(10, 0, 0, p.agents...)
 }
 
-func TestTalliesMoveInTens(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var counted tally
-		var open []judged
-		verdicts := int64(0)
-		for _, n := range rapid.SliceOfN(rapid.IntRange(0, 999), 100, 300).Draw(t, "events") {
-			if i := n / 2 % max(1, len(open)); n%2 == 0 && len(open) > 0 {
-				counted.label(labelled{open[i], n%3 == 0})
-				open = append(open[:i], open[i+1:]...)
-			} else {
-				p := judged{gate.Period{Wave: 1, Window: verdicts / 7}, gate.Part{Position: verdicts, Candidate: gate.OpinionOf(n%3 == 0), Incumbent: gate.OpinionOf(n%5 == 0), Failed: n%41 == 0}}
-				counted.judge(p)
-				open, verdicts = append(open, p), verdicts+1
-			}
-			checkSteps(t, &counted, verdicts)
-		}
-	})
-}
-
-func checkSteps(t *rapid.T, counted *tally, verdicts int64) {
-	var all health.Counts
-	for _, c := range counted.Counters {
-		all.Add(&c.Counts)
-		for _, cell := range c.Counts.Cells() {
-			if cell.Labelled > cell.Judged {
-				t.Fatalf("more labels than parts: %+v", c)
-			}
-		}
-	}
-	if sum := all.Total(); sum.Judged+all.Errors != verdicts/step*step || sum.Labelled%step != 0 {
-		t.Fatalf("after %d verdicts: %+v", verdicts, all)
-	}
-}
-
 // The line makes three parts in each window.
 func TestSlowLinesGiveEvidence(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
-	p.judge(0, 100, func(n int, r *part.Record) { r.Time = shift.Add(time.Duration(n) * gate.WindowLength / 3) })
+	p.judge(0, 100, func(n int, r *part.Record) { r.Time = shift.Add(time.Duration(n) * windowLength / 3) })
 	p.label(p.agents[0], truth(0, 59))
 	p.expect(100, 50, 5, p.agents...)
 }

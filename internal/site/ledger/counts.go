@@ -15,10 +15,8 @@ import (
 const replaying = "replaying"
 
 // counts is the part of a ledger that the agent reads. Its lock is never held during I/O.
-// Only the holder of the ledger's turn changes a tally.
 type counts struct {
 	mu       sync.Mutex
-	tallies  map[tallyKey]*tally
 	releases map[plan.Version]release
 	// learned says that releases has changed since the last snapshot.
 	learned bool
@@ -103,71 +101,28 @@ func (c *counts) knows(v plan.Version) bool {
 	return ok
 }
 
-func (c *counts) restore(tallies []*tally, releases map[plan.Version]release) {
+func (c *counts) restore(releases map[plan.Version]release) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	clear(c.current)
-	c.tallies = map[tallyKey]*tally{}
-	for _, t := range tallies {
-		c.tallies[t.Key] = t
-	}
 	for v, saved := range releases {
 		c.note(v, saved)
 	}
 }
 
-// snapshot forgets the tallies of the rollouts that the plan shows to have ended, and returns what to save.
-func (c *counts) snapshot(p *plan.Plan) ([]*tally, map[plan.Version]release) {
+// snapshot returns what to save.
+func (c *counts) snapshot() map[plan.Version]release {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.learned = false
-	maps.DeleteFunc(c.tallies, func(key tallyKey, _ *tally) bool {
-		return p != nil && key.Rollout <= p.Epoch && !running(p, key.trial)
-	})
-	return slices.Collect(maps.Values(c.tallies)), maps.Clone(c.releases)
+	return maps.Clone(c.releases)
 }
 
-func running(p *plan.Plan, t trial) bool {
-	return slices.ContainsFunc(p.Rollouts, func(r plan.Rollout) bool { return trialOf(r.Release) == t })
-}
-
-func (c *counts) judge(line fleet.LineID, e entry) {
-	if e.Rollout == 0 {
-		return
-	}
+// isBehind reports whether there is any of the reasons, or if none is given, any at all.
+func (c *counts) isBehind(reasons ...string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	key := tallyKey{e.trial, line}
-	t := c.tallies[key]
-	if t == nil {
-		t = &tally{Key: key}
-		c.tallies[key] = t
-	}
-	t.judge(e.judged)
-}
-
-func (c *counts) label(line fleet.LineID, e entry) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if t := c.tallies[tallyKey{e.trial, line}]; t != nil {
-		t.label(labelled{e.judged, e.label == defective})
-	}
-}
-
-// of returns a rollout's tallies, in a fixed order.
-func (c *counts) of(rollout trial) []health.Tally {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	var tallies []health.Tally
-	for key, t := range c.tallies {
-		if len(c.behind) == 0 && key.trial == rollout {
-			tallies = t.Counters.AppendTallies(tallies, key.Line, key.Rollout)
-		}
-	}
-	slices.SortFunc(tallies, func(a, b health.Tally) int {
-		return cmp.Or(cmp.Compare(a.Line, b.Line), cmp.Compare(a.Wave, b.Wave), cmp.Compare(a.Window, b.Window))
-	})
-	return tallies
+	return len(reasons) == 0 && len(c.behind) > 0 || slices.ContainsFunc(reasons, func(r string) bool { return c.behind[r] })
 }
 
 func (c *counts) setBehind(reason string, behind bool) {

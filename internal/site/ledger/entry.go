@@ -53,8 +53,8 @@ func keyOf(line, id string) string {
 func entryOf(r *part.Record) entry {
 	e := entry{trial: trial{r.CandidateVersion(), r.Rollout}, epoch: r.Epoch, seen: true}
 	// The window comes from the record alone, so every agent finds the same one.
-	e.Wave, e.Window = r.Wave, gate.WindowOf(r.Time)
-	e.Part = gate.Part{Late: r.Late, Failed: r.Failed}
+	e.Wave, e.Window = r.Wave, windowOf(r.Time)
+	e.Part = opinions{Late: r.Late, Failed: r.Failed, IncumbentLate: r.IncumbentLate || r.IncumbentFailed, Shadow: r.Candidate != part.VerdictSide}
 	verdict, second := gate.OpinionOf(r.Reject), gate.NoOpinion
 	if r.HasSecond() {
 		second = gate.OpinionOf(r.OtherReject)
@@ -88,7 +88,7 @@ func bit(set bool) byte {
 func (e entry) appendTo(buf []byte) []byte {
 	p := e.Part
 	buf = append(buf, byte(e.label)|byte(p.Candidate)<<2|byte(p.Incumbent)<<4|bit(p.Late)<<6|bit(p.Failed)<<7)
-	for _, n := range [...]uint64{uint64(e.epoch), uint64(e.Rollout), uint64(e.Wave), uint64(e.Window), uint64(p.Position), uint64(e.millis), uint64(bit(e.shared)<<1 | bit(e.seen))} {
+	for _, n := range [...]uint64{uint64(e.epoch), uint64(e.Rollout), uint64(e.Wave), uint64(e.Window), uint64(bit(p.Shadow)<<1 | bit(p.IncumbentLate)), uint64(e.millis), uint64(bit(e.shared)<<1 | bit(e.seen))} {
 		buf = binary.AppendUvarint(buf, n)
 	}
 	return append(buf, e.Candidate...)
@@ -111,8 +111,8 @@ func decodeEntry(value []byte) entry {
 	return entry{
 		label: finding(flags & 3), epoch: plan.Epoch(n[0]), trial: trial{plan.Version(value), plan.Epoch(n[1])}, millis: int64(n[5]),
 		seen: n[6]&1 == 1, shared: n[6] > 1,
-		judged: judged{gate.Period{Wave: int(n[2]), Window: int64(n[3])}, gate.Part{
-			Position: int64(n[4]), Candidate: gate.Opinion(flags >> 2 & 3), Incumbent: gate.Opinion(flags >> 4 & 3),
+		judged: judged{int(n[2]), int64(n[3]), opinions{
+			IncumbentLate: n[4]&1 == 1, Shadow: n[4]&2 == 2, Candidate: gate.Opinion(flags >> 2 & 3), Incumbent: gate.Opinion(flags >> 4 & 3),
 			Late: flags>>6&1 == 1, Failed: flags>>7 == 1,
 		}},
 	}

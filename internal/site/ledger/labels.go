@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/rpc"
@@ -243,6 +244,7 @@ func (f *finder) logged(label part.Label, e entry) bool {
 
 // countLabel takes a part that has just got both its judgement and its label.
 func (l *Ledger) countLabel(line fleet.LineID, e entry) {
-	l.counts.label(line, e)
-	l.state.watch(e.trial).Loss.Label(line, e.Part, time.UnixMilli(e.millis), e.label == defective)
+	labelled := e.observation(line)
+	labelled.Label = gate.LabelOf(e.label == defective)
+	l.evidence.update(e.trial, e.observation(line), labelled)
 }

@@ -13,7 +13,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,6 +59,7 @@ type Ledger struct {
 	records, labels *seglog.Log
 	counts          *counts
 	alarms          *alarms
+	evidence        evidence
 	// damaged says that the last trace met damage, so that the next can name it at the start.
 	damaged atomic.Bool
 	// witness is HQ's latest word, and claimed what HQ may be told.
@@ -129,14 +129,10 @@ func (l *Ledger) Mount(mux *http.ServeMux) {
 // Tallies returns the running rollouts' counts, fit to leave the plant. It never waits for the disk.
 func (l *Ledger) Tallies() []health.Tally {
 	p := l.plan.Load()
-	if p == nil {
+	if p == nil || l.counts.isBehind() {
 		return nil
 	}
-	var all []health.Tally
-	for _, r := range p.Rollouts {
-		all = append(all, l.counts.of(trialOf(r.Release))...)
-	}
-	return slices.DeleteFunc(all, func(t health.Tally) bool { return p.Line(t.Line) == nil })
+	return l.evidence.tallies(p)
 }
 
 // Counted returns the newest beacon such that all that the node judged before it got that beacon is counted.
@@ -234,7 +230,6 @@ func (l *Ledger) maintain(ctx context.Context) error {
 		l.counts.setBehind(replaying, false)
 	}
 	l.heed()
-	l.checkWatches()
 	if err := l.expire(); err != nil {
 		return l.stopIfDamaged(err)
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 )
@@ -84,8 +83,8 @@ func (l *Ledger) partOf(f *finder, label part.Label, behind bool) (_ entry, doub
 
 // judgedAt returns a time that leads to the part on any agent: one in its window, whatever the clocks' lag.
 func (e entry) judgedAt() time.Time {
-	if at := time.UnixMilli(e.millis); gate.WindowOf(at) == e.Window {
+	if at := time.UnixMilli(e.millis); windowOf(at) == e.Window {
 		return at.UTC()
 	}
-	return time.Unix(e.Window*int64(gate.WindowLength/time.Second), 0).UTC()
+	return time.Unix(e.Window*int64(windowLength/time.Second), 0).UTC()
 }

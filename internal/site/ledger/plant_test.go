@@ -113,7 +113,7 @@ func newPlant(t testing.TB, agents, nodes int) *plant {
 	for i := range agents {
 		p.agents = append(p.agents, add(pki.AgentName("p01", i+1)))
 	}
-	p.plan = &plan.Plan{Plant: "p01", Epoch: rollout, Rollouts: []plan.Rollout{{Release: v2, Criteria: plan.DefaultCriteria(), Strata: 1}}}
+	p.plan = &plan.Plan{Plant: "p01", Epoch: rollout, Rollouts: []plan.Rollout{{Release: v2, Criteria: plan.DefaultCriteria()}}}
 	p.plan.Models, p.plan.First = map[plan.Version]plan.Model{"v1": {}, "v2": {}}, []plan.Epoch{1, rollout}
 	for i := range nodes {
 		id := fleet.NodeID(fmt.Sprintf("p01/l%02d/n%d", i/8+1, i%8+1))
@@ -294,7 +294,10 @@ func (p *plant) settle(agents ...*machine) {
 
 func total(a *machine) (sum health.Cell) {
 	for _, t := range a.ledger.Tallies() {
-		cell := t.Total()
+		if t.Scope.Kind() != "line" {
+			continue
+		}
+		cell := t.Counts.Total()
 		sum.Judged, sum.Labelled, sum.Defective = sum.Judged+cell.Judged, sum.Labelled+cell.Labelled, sum.Defective+cell.Defective
 	}
 	return sum

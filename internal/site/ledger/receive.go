@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/rpc"
@@ -127,8 +128,6 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record, live bool) err
 	if len(records) > 0 {
 		l.state.noteOldest(h.Sealed)
 	}
-	position := l.state.Judged[line]
-	defer func() { l.state.Judged[line] = position }()
 	return l.index.view(func(f *finder) {
 		for i := range records {
 			r := &records[i]
@@ -136,11 +135,7 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record, live bool) err
 				l.counts.stamped(r.Version, r.Epoch)
 			}
 			e := entryOf(r)
-			e.millis, e.Part.Position = r.Time.UnixMilli()+c.Lag.Milliseconds(), position
-			if !live {
-				// A backlog comes node by node, so only the times show which parts were neighbours.
-				e.Part.Position = e.millis / placeMillis
-			}
+			e.millis = r.Time.UnixMilli() + c.Lag.Milliseconds()
 			// Even a part that counts for nothing is noted, or its label could go to another with its id.
 			if r.ID != "" {
 				fresh, reused := f.note(keyOf(string(line), r.ID), &e, l.state.reuses(line))
@@ -151,24 +146,16 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record, live bool) err
 					continue
 				}
 			}
-			if live {
-				position++
-			}
 			if e.Candidate != "" {
-				l.countPart(line, e, live && r.Candidate == part.VerdictSide)
+				l.countPart(line, e)
 			}
 		}
 	})
 }
 
-// countPart takes a judgement that counts. justServed says that the candidate has just given the verdict.
-func (l *Ledger) countPart(line fleet.LineID, e entry, justServed bool) {
-	l.counts.judge(line, e)
-	w := l.state.watch(e.trial)
-	w.Loss.Judge(line, e.Part, time.UnixMilli(e.millis), 1)
-	if justServed && e.Rollout != 0 {
-		l.trip(w, line, e)
-	}
+// countPart takes a judgement that counts.
+func (l *Ledger) countPart(line fleet.LineID, e entry) {
+	l.evidence.update(e.trial, gate.Observation{}, e.observation(line))
 	if e.label == good || e.label == defective {
 		l.countLabel(line, e)
 	}

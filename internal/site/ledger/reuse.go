@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
 )
 
@@ -17,7 +16,7 @@ const (
 	samePart = 30 * time.Minute
 	retry    = time.Minute
 	// reach is how many windows from a time its part's slot may be.
-	reach = int64(samePart/gate.WindowLength) + 1
+	reach = int64(samePart/windowLength) + 1
 )
 
 // reuse is what a line has shown of using ids again.
@@ -102,7 +101,7 @@ func (f *finder) labelledBy(label part.Label) (slot string, e entry, ok bool) {
 		}
 		return key, e, !e.shared && e.label != contested
 	}
-	window := gate.WindowOf(label.Judged)
+	window := windowOf(label.Judged)
 	slot, e = f.search(key, window, func(e entry) bool { return !e.undated() && adjacent(e.Window, window) })
 	if slot == "" {
 		e.Window = window

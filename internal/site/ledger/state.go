@@ -37,8 +37,6 @@ type state struct {
 	// Oldest is no later than any of the plant's records that this agent has heard of.
 	Oldest time.Time               `json:"oldest"`
 	Nodes  map[fleet.NodeID]*chain `json:"nodes"`
-	// Judged numbers each line's parts that came live.
-	Judged map[fleet.LineID]int64 `json:"judged"`
 	// Pulled is how far each other agent's labels are here, by address. FirstDisks has the first Disk of each, by name.
 	Pulled     map[string]seglog.Position `json:"pulled"`
 	FirstDisks map[string]uint64          `json:"first_disks"`
@@ -47,7 +45,6 @@ type state struct {
 	// Expired spans the parts that each version judged and whose records are gone, up to the segment Dropped.
 	Expired map[plan.Version]part.Gap `json:"expired"`
 	Dropped uint64                    `json:"dropped,omitempty"`
-	Watches []*watch                  `json:"watches"`
 }
 
 // checkpoint is what is saved with the index, in its catalogue.
@@ -56,13 +53,13 @@ type checkpoint struct {
 	// LabelEnds and RecordEnds have the end of each segment, which shows one that is gone or cut short between two entries.
 	LabelEnds  []seglog.Position        `json:"label_ends,omitempty"`
 	RecordEnds []seglog.Position        `json:"record_ends,omitempty"`
-	Tallies    []*tally                 `json:"tallies"`
+	Evidence   json.RawMessage          `json:"evidence"`
 	Releases   map[plan.Version]release `json:"releases"`
 }
 
 func newCheckpoint() checkpoint {
-	return checkpoint{state: state{
-		Disk: rand.Uint64() | 1, Nodes: map[fleet.NodeID]*chain{}, Judged: map[fleet.LineID]int64{}, Reused: map[fleet.LineID]*reuse{},
+	return checkpoint{Evidence: json.RawMessage("[]"), state: state{
+		Disk: rand.Uint64() | 1, Nodes: map[fleet.NodeID]*chain{}, Reused: map[fleet.LineID]*reuse{},
 		Pulled: map[string]seglog.Position{}, FirstDisks: map[string]uint64{}, Expired: map[plan.Version]part.Gap{},
 	}}
 }
@@ -79,7 +76,10 @@ func (l *Ledger) load(ctx context.Context) error {
 		return err
 	}
 	l.state = saved.state
-	l.counts.restore(saved.Tallies, saved.Releases)
+	l.counts.restore(saved.Releases)
+	if err := l.evidence.UnmarshalJSON(saved.Evidence); err != nil {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
 	if err := l.replayRecords(ctx); err != nil {
 		return err
 	}
@@ -160,9 +160,13 @@ func (l *Ledger) save() error {
 	if err := l.records.Sync(); err != nil {
 		return err
 	}
-	l.state.forgetWatches(l.plan.Load())
+	l.evidence.forget(l.plan.Load())
+	evidence, err := l.evidence.MarshalJSON()
+	if err != nil {
+		return err
+	}
 	saved := checkpoint{state: l.state, LabelEnds: ends(l.labels, 0), RecordEnds: ends(l.records, l.state.Dropped)}
-	saved.Tallies, saved.Releases = l.counts.snapshot(l.plan.Load())
+	saved.Evidence, saved.Releases = evidence, l.counts.snapshot()
 	data, err := json.Marshal(saved)
 	if err != nil {
 		return err

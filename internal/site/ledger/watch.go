@@ -2,16 +2,193 @@ package ledger
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
-// alarms holds the decisions that the watches and the rollback tests lead to.
+// trial is a version in one rollout, or outside any if Rollout is zero. A part that only the incumbent scored has the
+// rollout and no candidate.
+type trial struct {
+	Candidate plan.Version `json:"candidate"`
+	Rollout   plan.Epoch   `json:"rollout"`
+}
+
+// key names the trial's watch. A rollout's epoch is name enough.
+func (t trial) key() trial {
+	if t.Rollout != 0 {
+		t.Candidate = ""
+	}
+	return t
+}
+
+// releases returns the trial's release on each line that still has it.
+func (t trial) releases(p *plan.Plan) (found []plan.Release) {
+	note := func(r plan.Release) {
+		if t.Rollout == 0 && r.Version == t.Candidate || t.Rollout != 0 && r.Since == t.Rollout {
+			found = append(found, r)
+		}
+	}
+	for _, line := range p.Lines {
+		if line.Candidate != nil {
+			note(line.Candidate.Release)
+		}
+		for _, r := range line.Good {
+			note(r)
+		}
+	}
+	return found
+}
+
+// evidence holds the gate's watch on each trial. It takes every part whatever the plan says, since a wiped agent may
+// get parts before a plan. Its lock is never held during I/O. The zero value is ready.
+type evidence struct {
+	mu      sync.Mutex
+	watches map[trial]*gate.Watch
+}
+
+// update takes a change to one part, as gate.Watch.Update does.
+func (e *evidence) update(t trial, before, after gate.Observation) {
+	if t == (trial{}) {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	w := e.watches[t.key()]
+	if w == nil {
+		if before.Line != "" {
+			return // a late label, on a trial that is over
+		}
+		if e.watches == nil {
+			e.watches = map[trial]*gate.Watch{}
+		}
+		w = &gate.Watch{}
+		e.watches[t.key()] = w
+	}
+	w.Update(before, after)
+}
+
+// forget drops the trials that the plan, if there is one, shows to be over.
+func (e *evidence) forget(p *plan.Plan) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	maps.DeleteFunc(e.watches, func(t trial, _ *gate.Watch) bool {
+		return p != nil && t.Rollout <= p.Epoch && len(t.releases(p)) == 0
+	})
+}
+
+// tallies returns what may leave the plant of its running rollouts. Every name in it is one of the plan's.
+func (e *evidence) tallies(p *plan.Plan) (all []health.Tally) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, r := range p.Rollouts {
+		w := e.watches[trial{Rollout: r.Since}]
+		if w == nil {
+			continue
+		}
+		for _, t := range w.Tallies(r.Since) {
+			if t.Scope != fleet.Scope(p.Plant) && p.Line(fleet.LineID(t.Scope)) == nil {
+				continue
+			}
+			t.Classes = slices.DeleteFunc(slices.Clone(t.Classes), func(c health.ClassSums) bool { return !slices.Contains(p.Site.Classes, c.Class) })
+			t.Doubts = slices.DeleteFunc(slices.Clone(t.Doubts), func(d health.Doubt) bool { return !named(p, d) })
+			all = append(all, t)
+		}
+	}
+	return all
+}
+
+// named reports whether the plan has the doubt's line and class.
+func named(p *plan.Plan, d health.Doubt) bool {
+	return (d.Line == "" || p.Line(d.Line) != nil) && (d.Class == "" || slices.Contains(p.Site.Classes, d.Class))
+}
+
+// decisions returns what the plant must do on its own evidence.
+func (e *evidence) decisions(p *plan.Plan) (due []decision) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	add := func(r plan.Release, a *gate.Alarm) {
+		l := plan.Local{Kind: a.Kind, Version: r.Version, Ground: a.Ground}
+		if named(p, a.Doubt) {
+			l.Line, l.Class = a.Line, a.Class
+		} else if a.Kind == plan.Tripwire {
+			return
+		}
+		if a.Kind == plan.Tripwire {
+			l.Rollout, l.Wave = r.Since, a.Wave
+		}
+		due = append(due, decision{l, a.Reason})
+	}
+	for t, w := range e.watches {
+		// Late labels must not withdraw a version whose rollout was cancelled, nor one that was accepted without a comparison.
+		releases := t.releases(p)
+		if len(releases) == 0 || slices.ContainsFunc(releases, func(r plan.Release) bool { return r.Unwatched }) {
+			continue
+		}
+		if alarm := w.Loss(); alarm != nil {
+			add(releases[0], alarm)
+		}
+	}
+	for _, r := range p.Rollouts {
+		w := e.watches[trial{Rollout: r.Since}]
+		i := slices.IndexFunc(p.Lines, func(l plan.Line) bool { return l.Candidate != nil && l.Candidate.Since == r.Since })
+		if w == nil || i < 0 {
+			continue
+		}
+		for _, alarm := range w.Check(r.Criteria, p.Lines[i].Candidate.Wave) {
+			add(r.Release, alarm)
+		}
+	}
+	return due
+}
+
+type savedWatch struct {
+	trial
+	Watch []byte `json:"watch"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (e *evidence) MarshalJSON() ([]byte, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	saved := []savedWatch{}
+	for t, w := range e.watches {
+		data, err := w.MarshalBinary()
+		if err != nil {
+			return nil, err
+		}
+		saved = append(saved, savedWatch{t, data})
+	}
+	return json.Marshal(saved)
+}
+
+// UnmarshalJSON replaces all that e holds.
+func (e *evidence) UnmarshalJSON(data []byte) error {
+	var saved []savedWatch
+	if err := json.Unmarshal(data, &saved); err != nil {
+		return err
+	}
+	watches := map[trial]*gate.Watch{}
+	for _, s := range saved {
+		watches[s.trial] = &gate.Watch{}
+		if err := watches[s.trial].UnmarshalBinary(s.Watch); err != nil {
+			return fmt.Errorf("read a saved watch: %w", err)
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.watches = watches
+	return nil
+}
+
+// alarms holds the decisions that the evidence leads to.
 type alarms struct {
 	mu      sync.Mutex
 	raised  map[plan.Local]bool
@@ -28,15 +205,18 @@ func newAlarms() *alarms {
 }
 
 // raise queues a decision once. One that finds the queue full is raised again later.
-func (a *alarms) raise(local plan.Local, evidence string) {
+func (a *alarms) raise(d decision) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	key := local
-	if key.Line = ""; a.raised[key] {
+	key := d.local
+	if key.Kind == plan.CountsRollback { // one proof is enough
+		key = plan.Local{Kind: key.Kind, Version: key.Version}
+	}
+	if a.raised[key] {
 		return
 	}
 	select {
-	case a.pending <- decision{local, evidence}:
+	case a.pending <- d:
 		a.raised[key] = true
 	default:
 	}
@@ -53,91 +233,11 @@ func (a *alarms) deliver(ctx context.Context, decide func(plan.Local, string)) {
 	}
 }
 
-// watch follows one trial. It takes every part whatever the plan says, since a wiped agent may get parts before a plan.
-type watch struct {
-	trial
-	Loss *gate.Watch `json:"loss"`
-	wire gate.Tripwire
-}
-
-// watch returns the trial's watch, which it adds if need be.
-func (s *state) watch(t trial) *watch {
-	for _, w := range slices.Backward(s.Watches) {
-		if w.trial == t {
-			return w
-		}
-	}
-	w := &watch{trial: t, Loss: &gate.Watch{}}
-	s.Watches = append(s.Watches, w)
-	return w
-}
-
-// forgetWatches drops old production, and the trials that the plan shows to be over.
-func (s *state) forgetWatches(p *plan.Plan) {
-	s.Watches = slices.DeleteFunc(s.Watches, func(w *watch) bool {
-		w.Loss.Forget(time.Now())
-		return p != nil && w.Rollout <= p.Epoch && len(w.releases(p)) == 0
-	})
-}
-
-// releases returns the trial's release on each line that still has it.
-func (t trial) releases(p *plan.Plan) (found []plan.Release) {
-	note := func(r plan.Release) {
-		if r.Version == t.Candidate && (t.Rollout == 0 || r.Since == t.Rollout) {
-			found = append(found, r)
-		}
-	}
-	for _, line := range p.Lines {
-		if line.Candidate != nil {
-			note(line.Candidate.Release)
-		}
-		for _, r := range line.Good {
-			note(r)
-		}
-	}
-	return found
-}
-
-// watched reports whether the plant may act on the trial. Late labels must not withdraw a version whose rollout was
-// cancelled, nor one that was accepted without a comparison.
-func (t trial) watched(p *plan.Plan) bool {
-	releases := t.releases(p)
-	return len(releases) > 0 && !slices.ContainsFunc(releases, func(r plan.Release) bool { return r.Unwatched })
-}
-
-// trip shows the tripwire a verdict that the candidate has just given. A backlog says nothing of what it does now.
-func (l *Ledger) trip(w *watch, line fleet.LineID, e entry) {
-	alarm := w.wire.Judge(line, e.Part)
-	if alarm == nil {
-		return
-	}
-	w.wire = gate.Tripwire{} // the next wave must trip on its own parts
-	if p := l.plan.Load(); p != nil && running(p, w.trial) && w.watched(p) {
-		l.alarms.raise(plan.Local{Kind: plan.Tripwire, Version: e.Candidate, Rollout: e.Rollout, Wave: e.Wave}, alarm.Reason)
-	}
-}
-
-// checkWatches needs the turn.
-func (l *Ledger) checkWatches() {
-	p := l.plan.Load()
-	for _, w := range l.state.Watches {
-		if p != nil && w.watched(p) {
-			l.rollBack(w.Candidate, w.Loss.Loss())
-		}
-	}
-}
-
-// check runs the rollback tests of the running rollouts.
+// check acts on the evidence. Call it about once a second. It waits for a replay, which has yet to reach the corrections.
 func (l *Ledger) check() {
-	if p := l.plan.Load(); p != nil {
-		for _, r := range p.Rollouts {
-			l.rollBack(r.Version, gate.Check(r, l.counts.of(trialOf(r.Release))))
+	if p := l.plan.Load(); p != nil && !l.counts.isBehind(replaying) {
+		for _, d := range l.evidence.decisions(p) {
+			l.alarms.raise(d)
 		}
-	}
-}
-
-func (l *Ledger) rollBack(v plan.Version, alarm *gate.Alarm) {
-	if alarm != nil {
-		l.alarms.raise(plan.Local{Kind: plan.CountsRollback, Version: v, Line: alarm.Line}, alarm.Reason)
 	}
 }

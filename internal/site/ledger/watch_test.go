@@ -22,27 +22,27 @@ func raised(a *machine) bool {
 	return len(a.ledger.alarms.raised) > 0
 }
 
-func TestTripwireNeedsVerdictsGivenLive(t *testing.T) {
+func TestTripwireTakesOnlyAServingCandidateOutOfService(t *testing.T) {
 	t.Parallel()
-	p := newPlant(t, 1, 2)
-	a := p.agents[0]
-	a.stop()
-	p.judge(0, 3000, passAll)
-	for _, n := range p.nodes {
-		n.stop()
-		p.start(n)
-	}
-	p.start(a)
-	p.settle(a)
-	p.judge(3000, 6000, passAll, inShadow)
-	p.judge(6000, 6010)
-	if p.settle(a); raised(a) {
-		t.Fatal("a backlog or a shadow wave tripped the wire")
-	}
-	p.judge(6010, 9000, passAll)
-	p.await("the tripwire", func() bool { return p.decided(plan.Tripwire) })
-	if want := (plan.Local{Kind: plan.Tripwire, Version: "v2", Rollout: rollout, Wave: 1}); p.decisions[0] != want {
-		t.Errorf("got %+v", p.decisions)
+	for name, serving := range map[string]bool{"serving": true, "in shadow": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, 1, 2)
+			a := p.agents[0]
+			if serving {
+				p.judge(0, 3000, passAll)
+			} else {
+				p.judge(0, 3000, passAll, inShadow)
+			}
+			p.settle(a)
+			if p.look(a); raised(a) != serving {
+				t.Errorf("a tripwire was raised: %t", raised(a))
+			}
+			tallies := a.ledger.Tallies()
+			if doubts := tallies[len(tallies)-1].Doubts; len(doubts) == 0 || doubts[0].Ground != plan.GroundPassesRejects {
+				t.Errorf("HQ would hear of the doubts %+v", doubts)
+			}
+		})
 	}
 }
 
@@ -77,7 +77,6 @@ func TestLabelsRollBackALoss(t *testing.T) {
 				p.await("a rollback", func() bool { return p.decided(plan.CountsRollback) })
 				return
 			}
-			a.ledger.check()
 			if p.look(a); raised(a) {
 				t.Error("late labels withdrew a version whose rollout was cancelled")
 			}
@@ -104,9 +103,7 @@ func (p *plant) judgePromoted() (labels []part.Label) {
 }
 
 // look has the agent look at its watches now.
-func (p *plant) look(a *machine) {
-	p.check(a.ledger.withTurn(p.Context(), func() error { a.ledger.checkWatches(); return nil }))
-}
+func (p *plant) look(a *machine) { a.ledger.check() }
 
 // Labels come hours after their parts, and machines restart meanwhile.
 func TestWatchOutlivesFaultsBeforeTheLabels(t *testing.T) {
@@ -184,7 +181,7 @@ func TestRunsAreSeenInABacklog(t *testing.T) {
 	p.start(a)
 	p.settle(a)
 	p.label(a, labels)
-	if got := a.ledger.Tallies()[0].OnlyIncumbent.DefectPairs; got != 5*8*7/2 {
-		t.Errorf("five runs of eight make %d pairs", got)
+	if got := a.ledger.Tallies()[0].Sums.Recall; got.Runs < 4*got.Against {
+		t.Errorf("five runs of eight make the balance %+v", got)
 	}
 }

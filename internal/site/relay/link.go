@@ -28,7 +28,7 @@ type link struct {
 	roundTrip       time.Duration
 	// revision rises with each node's report. This leader has the reports up to delivered, and these tallies.
 	revision, delivered uint64
-	tallies             map[health.Key]health.Counts
+	tallies             map[health.Key]health.Tally
 }
 
 // Exchange is one report on its way to HQ.
@@ -63,7 +63,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 		}
 	}
 	for _, t := range tallies {
-		if a.link.tallies[t.Key] != t.Counts {
+		if sent := a.link.tallies[t.Key]; !sent.Equal(&t) {
 			e.Report.Tallies = append(e.Report.Tallies, t)
 		}
 	}
@@ -82,7 +82,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 		return
 	}
 	if c.Tenure != l.last.Tenure || !a.hasCandidate() {
-		l.tallies = map[health.Key]health.Counts{}
+		l.tallies = map[health.Key]health.Tally{}
 	}
 	if c.Tenure != l.last.Tenure || c.WantPlan && e.Plan == nil && a.memory.Signed != nil {
 		l.delivered = 0
@@ -90,7 +90,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 	} else {
 		l.delivered = e.revision
 		for _, t := range e.Report.Tallies {
-			l.tallies[t.Key] = t.Counts
+			l.tallies[t.Key] = t
 		}
 	}
 	l.answered, l.last, l.asked = e.number, c, e.asked

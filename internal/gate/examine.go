@@ -1,0 +1,228 @@
+package gate
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// trial is one rule, applied to one unit.
+type trial struct {
+	Test
+	passed bool
+	// balance is what the bet to pass rests on, and have its wealth.
+	balance health.Balance
+	have    wealth
+}
+
+// examine applies every rule to a stratum or to the whole.
+func (h *hearing) examine(u *unit, labelled bool) Finding {
+	f := Finding{Rates: ratesOf(u.scope, &u.recent.counts)}
+	if u.now.counts.Total().Judged == 0 {
+		f.Lacks = "has not judged a part with the candidate yet"
+	}
+	var defects float64
+	for _, r := range h.rules {
+		if !h.applies(r.Criterion, u, labelled) {
+			continue
+		}
+		t := h.try(r, u)
+		f.Tests = append(f.Tests, t.Test)
+		missing := 0
+		if r.ofRecall() {
+			defects = max(defects, u.recent.sums.Recall.Base, u.recent.sums.Misses.Base, u.recent.sums.Split.For)
+			missing = t.missing(r)
+		}
+		f.Missing = max(f.Missing, missing)
+		if !t.passed && f.Lacks == "" {
+			f.Lacks = t.lacks(r, &u.recent, missing)
+		}
+	}
+	defects = min(defects, float64(f.LabelledDefects))
+	if short := float64(h.Criteria.MinLabelledDefects) - defects; short > 0 && labelled && u.level == fleetLevel {
+		// Weights make a label count for less than one, and will do so for the labels to come.
+		f.Missing = max(f.Missing, int(min(mostLabels, math.Ceil(short*max(1, float64(f.LabelledDefects)/max(1, defects))))))
+		f.Lacks = cmp.Or(f.Lacks, fmt.Sprintf("has %.0f of the %d labelled defects that min_labelled_defects asks for",
+			math.Floor(defects), h.Criteria.MinLabelledDefects))
+	}
+	f.Passed = f.Lacks == ""
+	switch {
+	case f.Passed:
+	case u.scope == fleet.Everything:
+		h.waits = append(h.waits, "the wave "+f.Lacks)
+	default:
+		h.waits = append(h.waits, string(u.scope)+" "+f.Lacks)
+	}
+	return f
+}
+
+// applies reports whether the unit must pass a criterion. Where no part has a second opinion, either min_recall or the
+// halves of split lines stand in for the comparison.
+func (h *hearing) applies(c Criterion, u *unit, labelled bool) bool {
+	paired := u.recent.counts.Paired() > 0
+	split := !paired && h.hasSplitLine(u.scope)
+	switch {
+	case c == LateFraction:
+		return true
+	case !labelled, c == ClassDrop:
+		return false
+	case c == RecallDrop:
+		return paired || !split && h.Criteria.MinRecall == nil
+	case c == FalseRejectRise:
+		return paired && !h.overruled(plan.GroundFalseRejectRise)
+	case c == FalseRejectRate:
+		return !h.overruled(plan.GroundFalseRejectRate)
+	case c == MinRecall:
+		return !split || h.auditsDecide(u)
+	}
+	return split && (h.Criteria.MinRecall == nil || !h.auditsDecide(u))
+}
+
+func (h *hearing) hasSplitLine(scope fleet.Scope) bool {
+	for _, line := range h.Lines {
+		if line.Split && scope.Covers(string(line.ID)) {
+			return true
+		}
+	}
+	return false
+}
+
+// auditsDecide reports whether labels on the passed parts prove min_recall, or speak against it. One wrong label in a
+// thousand can keep them from doing either.
+func (h *hearing) auditsDecide(u *unit) bool {
+	limit := 1 - *h.Criteria.MinRecall
+	return below(u.recent.sums.Misses, limit, 0).reaches(passThreshold(h.Criteria)) || u.recent.missesTooMany(*h.Criteria.MinRecall, suspicion)
+}
+
+// try places a rule's two bets.
+func (h *hearing) try(r Rule, u *unit) trial {
+	limit := r.at(u.level)
+	var t trial
+	var hidden float64
+	var fail wealth
+	switch r.Criterion {
+	case RecallDrop:
+		t.balance, hidden = u.comparison()
+		t.Harm, fail = harm(u.recent.sums.Recall), u.all.loss(u.level)
+	case FalseRejectRise:
+		t.balance, fail = u.recent.sums.Rise, above(u.all.sums.Rise, limit.Fail)
+	case MinRecall:
+		t.balance, fail = u.recent.sums.Misses, above(u.all.sums.Misses, limit.Fail)
+	case FalseRejectRate:
+		t.balance, fail = u.recent.sums.Rejects, above(u.all.sums.Rejects, limit.Fail)
+	case SplitDrop:
+		t.balance, hidden = u.all.split(), max(0, -u.all.sums.Split.Wrong)
+		fail = above(t.balance, limit.Fail)
+	case LateFraction:
+		// A late verdict is seen, not sampled. One stall must not multiply the time that the wave takes.
+		late := u.now.lateness()
+		t.balance, fail = health.Balance{Against: max(0, late.Against-late.For), Base: late.Base}, above(late, limit.Fail)
+	case ClassDrop:
+	}
+	if r.Criterion != RecallDrop {
+		t.Harm = harm(t.balance)
+	}
+	t.Criterion, t.have = r.Criterion, below(t.balance, limit.Pass, hidden)
+	t.Pass = Bet{Limit: limit.Pass, LnE: t.have.lnE(), Threshold: passThreshold(h.Criteria)}
+	t.Fail = Bet{Limit: limit.Fail, LnE: fail.lnE(), Threshold: u.level.proof}
+	t.passed = t.balance.Base > 0 && t.Pass.Proven()
+	switch r.Criterion {
+	case RecallDrop:
+		if u.level == fleetLevel {
+			t.Fail.LnE = max(t.Fail.LnE, h.loss.blindEvidence())
+		}
+	case FalseRejectRise:
+		t.passed = t.passed && t.Fail.LnE < suspicion
+	case LateFraction:
+		t.Fail.Threshold = lineLevel.proof
+		fallthrough
+	case MinRecall, FalseRejectRate:
+		// A floor is a promise about every stratum, so the slack in its limit is only for the uncertainty.
+		t.passed = t.passed && t.Harm <= r.Wave.Pass
+	case ClassDrop, SplitDrop:
+	}
+	return t
+}
+
+// comparison is record.comparison for the labels that count for passing. Each plant has its own share of wrong labels.
+func (u *unit) comparison() (sum health.Balance, hidden float64) {
+	if u.level != fleetLevel {
+		return u.recent.comparison()
+	}
+	for _, plant := range u.plants {
+		b, more := plant.comparison()
+		sum.Add(&b, 1)
+		hidden += more
+	}
+	return sum, hidden
+}
+
+// ofRecall reports whether the rule's evidence is labelled defects.
+func (r Rule) ofRecall() bool {
+	return r.Criterion == RecallDrop || r.Criterion == MinRecall || r.Criterion == SplitDrop
+}
+
+// harms says of each criterion what a candidate does with a share of what.
+var harms = map[Criterion]string{
+	RecallDrop:      "misses %s more of the defects than the incumbent",
+	ClassDrop:       "misses %s more of one class of defects than the incumbent",
+	SplitDrop:       "catches %s fewer defects than the nodes that kept the incumbent",
+	FalseRejectRise: "rejects %s more of the good parts than the incumbent",
+	MinRecall:       "misses %s of the defects",
+	FalseRejectRate: "rejects %s of the good parts",
+	LateFraction:    "is late or fails on %s more of the parts than the incumbent",
+}
+
+// needs lists the kinds of part whose labels each criterion rests on.
+var needs = map[Criterion][]kind{
+	RecallDrop:      {onlyIncumbent, onlyCandidate, both},
+	FalseRejectRise: {onlyIncumbent, onlyCandidate},
+	SplitDrop:       {rejected, keptRejected},
+	MinRecall:       {both, onlyIncumbent, onlyCandidate, neither, rejected, passed},
+	FalseRejectRate: {both, onlyCandidate, rejected},
+}
+
+// lacks says why the trial has not passed yet. missing is the estimate of the labelled defects still needed.
+func (t *trial) lacks(r Rule, of *record, missing int) string {
+	if r.Criterion == RecallDrop && of.counts.Paired() == 0 {
+		return "has no part with a second opinion yet"
+	}
+	if r.Criterion != LateFraction && of.counts.Total().Labelled == 0 {
+		return "has no labels yet"
+	}
+	for _, k := range needs[r.Criterion] {
+		if c := of.counts.Cells()[k]; c.Judged > 0 && c.Labelled == 0 {
+			return "needs labels on the parts that " + kindWords[k]
+		}
+	}
+	says := func(share string) string { return fmt.Sprintf(harms[r.Criterion], share) }
+	claim := "that the candidate " + says("at most "+percent(t.Pass.Limit))
+	var words string
+	switch {
+	case missing == 1:
+		words = "needs about 1 more labelled defect to show " + claim
+	case missing > 0:
+		words = fmt.Sprintf("needs about %d more labelled defects to show %s", missing, claim)
+	case t.Harm > r.Wave.Fail || r.ofRecall():
+		words = fmt.Sprintf("has not passed %s: so far the candidate %s", r.Criterion, says(percent(t.Harm)))
+	case r.Criterion == LateFraction:
+		words = "needs more parts to show " + claim
+	default:
+		words = "needs more labelled rejects to show " + claim
+	}
+	if t.muddied(r) {
+		words += "; wrong labels may be the cause, which second looks would clear up (kestrel plant queue)"
+	}
+	return words
+}
+
+// muddied reports whether more parts speak against the candidate than a sound one misses, and wrong labels could be why.
+func (t *trial) muddied(r Rule) bool {
+	const enough = 10
+	b := t.balance
+	return (r.Criterion == RecallDrop || r.Criterion == MinRecall) && b.Against >= enough && b.Against > 1.5*typicalMisses*b.Base
+}

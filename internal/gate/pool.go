@@ -1,0 +1,111 @@
+package gate
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+)
+
+// poolStep is how often new gamblers join HQ's detectors.
+const poolStep = time.Minute
+
+// Pool is HQ's collection of the plants' tallies on one version. It runs the detector on the fleet's totals as they
+// come. A new pool takes all that has come so far as one step, so a change of leader loses no evidence, only the
+// knowledge of when it came. The zero value is ready.
+type Pool struct {
+	tallies []health.Tally
+	index   map[health.Key]int
+	// detectors has the fleet's under the name "", and one for each class, as they stood at steppedAt.
+	detectors map[string]detector
+	steppedAt time.Duration
+}
+
+// Take keeps a tally unless it is malformed, or the pool has a fuller one. It reports whether that changed anything.
+func (p *Pool) Take(t *health.Tally) bool {
+	i, known := p.index[t.Key]
+	switch {
+	case !wellFormed(t), known && (p.tallies[i].Fuller(t) || p.tallies[i].Equal(t)):
+		return false
+	case known:
+		p.tallies[i] = *t
+		return true
+	case p.index == nil:
+		p.index = map[health.Key]int{}
+	}
+	p.index[t.Key], p.tallies = len(p.tallies), append(p.tallies, *t)
+	return true
+}
+
+// Len returns the number of tallies.
+func (p *Pool) Len() int { return len(p.tallies) }
+
+// wellFormed keeps out the numbers that no plant can reach, on which sums could overflow.
+func wellFormed(t *health.Tally) bool {
+	const most = 1 << 40
+	c := &t.Counts
+	ok := min(c.Late, c.Errors, c.IncumbentLate, c.LateSeconds) >= 0 && max(c.Late, c.Errors, c.IncumbentLate, c.LateSeconds) < most
+	for _, cell := range c.Cells() {
+		ok = ok && min(cell.Judged, cell.Defective) >= 0 && cell.Defective <= cell.Labelled && max(cell.Judged, cell.Labelled) < most
+	}
+	fits := func(b *health.Balance) bool {
+		return min(b.Against, b.For, b.UnsureAgainst, b.UnsureFor) >= 0 &&
+			max(b.Against, b.For, math.Abs(b.Base), b.UnsureAgainst, b.UnsureFor, math.Abs(b.Wrong), math.Abs(b.Lean), math.Abs(b.Runs), math.Abs(b.BaseRuns)) < most
+	}
+	for _, b := range t.Sums.Balances() {
+		ok = ok && fits(b)
+	}
+	for i := range t.Classes {
+		ok = ok && t.Classes[i].Class != "" && fits(&t.Classes[i].Recall)
+	}
+	return ok && math.Abs(t.Sums.GoodRejects) < most
+}
+
+// finding is one of the fleet's detectors, with all that has come.
+type finding struct {
+	class string
+	detector
+}
+
+// detect returns the fleet's detector, and then those of the classes by name.
+func (p *Pool) detect(now time.Duration) []finding {
+	totals := map[string]health.Balance{"": {}}
+	add := func(name string, b health.Balance) {
+		b.Add(new(totals[name]), 1)
+		totals[name] = b
+	}
+	for i := range p.tallies {
+		if t := &p.tallies[i]; isPlant(t.Scope) {
+			add("", t.Sums.Recall)
+			for _, c := range t.Classes {
+				add(c.Class, c.Recall)
+			}
+		}
+	}
+	if p.detectors == nil {
+		p.detectors, p.steppedAt = map[string]detector{}, now
+	}
+	took := max(0, now-p.steppedAt)
+	var findings []finding
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		d, news, l := p.detectors[name], totals[name], fleetClassLevel
+		if name == "" {
+			l = fleetLevel
+		}
+		news.Add(&d.Total, -1)
+		d.step(news, took, l)
+		findings = append(findings, finding{name, d})
+		if took >= poolStep {
+			p.detectors[name] = d
+		}
+	}
+	if took >= poolStep {
+		p.steppedAt = now
+	}
+	return findings
+}
+
+func isPlant(s fleet.Scope) bool { return s.Kind() == "plant" }

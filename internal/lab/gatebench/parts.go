@@ -1,0 +1,94 @@
+package gatebench
+
+import (
+	"time"
+
+	"kestrel/internal/gate"
+)
+
+// skew is how far the clocks of a line's nodes differ.
+const skew = time.Second
+
+// produce runs a line of the uniform fleet for one step. It draws the defective and rejected parts one by one.
+func (w *world) produce(l *line) {
+	runs := l.defectRate / float64(w.runLength)
+	if w.surges && w.surging {
+		runs *= 4
+	}
+	byCandidate := w.falseRejects
+	if w.recall == 0 {
+		byCandidate = 0
+	}
+	rejects := w.falseRejects + byCandidate*(1-w.falseRejects)
+	recall, incumbentRecall := w.recalls(l)
+	start, end := int64(w.now*partsPerSecond), int64((w.now+w.step)*partsPerSecond)
+	for done := start; ; l.next += 1 + w.skip(runs+rejects) {
+		w.passGood(l, done, min(l.next, end))
+		if l.next >= end {
+			return
+		}
+		draw := w.random.Float64() * (runs + rejects)
+		candidate, incumbent, parts := gate.Reject, gate.Pass, 1
+		switch {
+		case draw < runs*w.hard:
+			candidate, parts = gate.Pass, w.runLength
+		case draw < runs:
+			candidate, incumbent, parts = w.opinion(recall/(1-w.hard)), w.opinion(incumbentRecall/(1-w.hard)), w.runLength
+		case draw < runs+w.falseRejects:
+			candidate, incumbent = w.opinion(byCandidate), gate.Reject
+		}
+		for i := range parts {
+			if i > 0 {
+				w.passGood(l, l.next+1, l.next+w.runStride)
+				l.next += w.runStride
+			}
+			at := timeOf(l.next).Add(time.Duration(l.next%nodesPerLine) * skew / nodesPerLine)
+			w.judge(l, w.observe(l, at, candidate, incumbent), draw < runs)
+		}
+		done = l.next + 1
+	}
+}
+
+// recalls returns the two versions' recall on the line at present.
+func (w *world) recalls(l *line) (candidate, incumbent float64) {
+	switch {
+	case w.drifts && w.drifted:
+		return driftedRecall, driftedRecall
+	case w.worse(l):
+		return w.recall, incumbentRecall
+	}
+	return incumbentRecall, incumbentRecall
+}
+
+func timeOf(position int64) time.Time { return time.UnixMilli(position * 1000 / partsPerSecond) }
+
+func (w *world) opinion(rejects float64) gate.Opinion {
+	return gate.OpinionOf(w.random.Float64() < rejects)
+}
+
+// passGood takes the good parts between two positions, which both versions pass.
+func (w *world) passGood(l *line, from, to int64) {
+	if to <= from {
+		return
+	}
+	part := w.observe(l, timeOf(from), gate.Pass, gate.Pass)
+	l.plant.watch.UpdateMany(&gate.Observation{}, &part, to-from)
+	l.plant.watch.Tripwire.Judge(&part, to-from)
+	w.send(lot{line: l, part: part, n: to - from})
+}
+
+func (w *world) judge(l *line, part gate.Observation, defective bool) {
+	lost := defective && part.Candidate == gate.Pass && part.Incumbent == gate.Reject
+	if w.shed > 0 && !part.Shadow && w.random.Float64() < w.shed {
+		part.Incumbent = gate.NoOpinion
+	}
+	verdict, second := opinions(&part)
+	if lost && verdict == gate.Pass && (!gate.Reinspect(verdict, second) || !w.diverts) {
+		w.shipped++
+	}
+	if lost {
+		w.lost++
+	}
+	l.plant.watch.Update(gate.Observation{}, part)
+	w.send(lot{line: l, part: part, n: 1, defective: defective})
+}
