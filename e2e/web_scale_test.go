@@ -74,6 +74,7 @@ func TestControlRoomShowsThreeThousandNodesAndTheirTroubles(t *testing.T) {
 	b.look("choose")
 	b.open(room + "/rollbacks/v41")
 	b.sees("#confirm", "no good version to fall back to", "--to VERSION", "cancelled the rollout of v42")
+	b.sees("#without-fallback:has(input:required)")
 	b.look("confirm-held")
 	b.open(room + "/rollbacks")
 	b.press("#choose a")

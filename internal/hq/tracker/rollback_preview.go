@@ -14,15 +14,12 @@ import (
 // PreviewRollback says what withdrawing the version would do, or why it would be refused.
 func (t *Tracker) PreviewRollback(s *rollout.State, v plan.Version, now time.Duration) (api.RollbackPreview, error) {
 	t.follow(s)
-	_, result, err := s.Decide(rollout.Request{Command: rollout.Rollback{Version: v}})
+	next, result, err := s.Enact(rollout.Request{Command: rollout.Rollback{Version: v, WithoutFallback: true}})
 	p := api.RollbackPreview{Version: v, Withdrawn: s.IsWithdrawn(v), Details: result.Details}
 	if err != nil || p.Withdrawn {
 		return p, err
 	}
-	exposed := fleet.Scopes{}
-	if next, _, err := s.Enact(rollout.Request{Command: rollout.Rollback{Version: v}}); err == nil {
-		exposed = fleet.NewScopes(next.Withdrawn[v].Exposed...)
-	}
+	exposed := fleet.NewScopes(next.Withdrawn[v].Exposed...)
 	for _, plant := range s.Fleet.Plants {
 		if t.notBuilt(s, plant.ID) {
 			continue

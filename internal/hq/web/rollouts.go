@@ -109,6 +109,8 @@ func (p *pages) rollBack(v *ui.Visit) (next string, _ error) {
 	if err = cmp.Or(err, unavailable); err != nil {
 		return "", err
 	}
-	_, err = hq.Rollback(v.Context(), name, "", api.Options{Reason: v.PostFormValue("reason")})
+	_, err = hq.RollbackAs(v.Context(), name, api.RollbackRequest{
+		Options: api.Options{Reason: v.PostFormValue("reason")}, WithoutFallback: v.PostFormValue("without-fallback") != "",
+	})
 	return "/rollbacks/" + string(name), err
 }
