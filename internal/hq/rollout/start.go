@@ -14,14 +14,17 @@ func (c Start) decide(d *draft) error {
 	v := c.Spec.Version
 	old := d.Rollouts[v]
 	repeated := old != nil && old.File == fingerprint(c.Spec) && (old.Phase.Active() || old.Phase == api.Done) && !d.IsWithdrawn(v)
-	// A job that runs again must not send lines back, so the same file does that only with a reason.
-	replaced := repeated && old.Phase == api.Done && d.replacedSince(old)
-	if repeated && (!replaced || d.entry.Reason == "") {
-		d.say(api.ActionStart, v, "the rollout of %s is already %s", v, old.Phase)
-		if replaced {
-			d.detail("newer versions have replaced it since: to send its lines back to %s, start it with a --reason", v)
+	if repeated {
+		lacking, newer := d.linesWithout(old)
+		if old.Phase.Active() || len(lacking) == 0 {
+			d.say(api.ActionStart, v, "the rollout of %s is already %s", v, old.Phase)
+			return nil
 		}
-		return nil
+		// A job that runs again must not send lines back.
+		if len(newer) > 0 && d.entry.Reason == "" {
+			return refused("the rollout of %s is done, and a newer version has replaced it on %s: to send lines back to %s, start it with a --reason",
+				v, prose.Some(newer), v)
+		}
 	}
 	if old != nil && old.Phase.Active() {
 		return refused("%s already has a rollout, from a different file: cancel that first", v)
@@ -44,10 +47,15 @@ func (c Start) decide(d *draft) error {
 	return nil
 }
 
-// replacedSince reports whether some line that a finished rollout reached has another good version now.
-func (s *State) replacedSince(r *Rollout) bool {
+// linesWithout covers the lines that a rollout's waves name and that have another good version, and those of them on which
+// that is a newer one.
+func (s *State) linesWithout(r *Rollout) (lacking, newer []fleet.Scope) {
 	reached := s.reached(r.Version)
-	return len(s.Fleet.Cover(func(line fleet.LineID) bool { return reached(line) && !s.newestGood(line, r.Version) })) > 0
+	lacks := func(line fleet.LineID) bool { return reached(line) && !s.newestGood(line, r.Version) }
+	return s.Fleet.Cover(lacks), s.Fleet.Cover(func(line fleet.LineID) bool {
+		good := s.Fallbacks(line)
+		return lacks(line) && len(good) > 0 && good[0].Since > r.Since
+	})
 }
 
 // Prepare returns the rollout that the spec would start, or why it cannot. It overlooks a rollout of the same version.

@@ -185,6 +185,8 @@ func (s *script) sim(args words) (err error) {
 			s.tracker.Exchange(s.state, a, s.now)
 		}
 		return s.step()
+	case "round-trip":
+		s.plants[fleet.PlantID(args[1])].roundTrip = d
 	case "skew":
 		s.plants[fleet.PlantID(args[1])].skew = d
 	case "step-hq-clock":
@@ -223,6 +225,12 @@ func (s *script) show(args words) error {
 			fmt.Fprintf(s.out, "%s %s %s %s\n", n.ID, n.State, n.Version, n.Reason)
 		}
 		return errors.Join(err, s.print(view.Totals, nil))
+	case "lines":
+		view, err := s.tracker.Status(s.state, fleet.Everything, s.now)
+		for _, line := range view.Lines {
+			fmt.Fprintf(s.out, "%s %s %s %s\n", line.ID, line.State, line.Intended, line.Reason)
+		}
+		return errors.Join(err, s.print(view.Stopped, nil))
 	case "status":
 		return s.print(s.tracker.Status(s.state, fleet.Scope(args.at(1)), s.now))
 	case "rollback":

@@ -111,6 +111,7 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 		}
 	}
 	t.takeTallies(s, a)
+	t.noteClones(s, a, now)
 }
 
 // starts returns the candidates that the plant's nodes may start. An advance can commit long after it was decided, so

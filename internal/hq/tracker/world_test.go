@@ -34,9 +34,9 @@ type plant struct {
 	confirmed health.Confirmation
 	nodes     map[fleet.NodeID]*health.Node
 	// counts has each line's, by rollout and wave.
-	counts map[health.Key]map[fleet.LineID]health.Counts
-	locals plan.Locals
-	skew   time.Duration
+	counts          map[health.Key]map[fleet.LineID]health.Counts
+	locals          plan.Locals
+	skew, roundTrip time.Duration
 }
 
 func newWorld() *world {
@@ -105,7 +105,7 @@ func (w *world) live(id fleet.PlantID) {
 		p.plan = next
 	}
 	a := tracker.Arrival{Plant: id, Agent: 1, Wall: w.wall}
-	a.Report.Agent = health.Agent{Beacon: p.confirmed.Beacon, ClockUnix: w.wall.Add(p.skew).Unix()}
+	a.Report.Agent = health.Agent{Beacon: p.confirmed.Beacon, ClockUnix: w.wall.Add(p.skew).Unix(), RoundTrip: p.roundTrip}
 	a.Report.Locals = slices.Clone(p.locals)
 	if p.plan != nil {
 		a.Report.Agent.Epoch, a.Report.Agent.Mark = p.plan.Epoch, p.plan.Point().Mark
@@ -142,6 +142,10 @@ func (w *world) liveLine(p *plant, line plan.Line) (reports []health.Node) {
 		n.Seq, n.Beacon = n.Seq+1, p.confirmed.Beacon
 		if !w.faults["uncounted"].CoversNode(n.ID) {
 			n.Counted = n.Beacon
+		}
+		n.Cloned, n.Parts = w.faults["cloned"].CoversNode(n.ID), ""
+		if w.faults["no-verdicts"].CoversNode(n.ID) {
+			n.Parts = health.PartsUnjudged
 		}
 		reports = append(reports, *n)
 	}
