@@ -20,7 +20,7 @@ import (
 	"kestrel/internal/plan"
 )
 
-const twoLines = "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}]\n"
+const twoLines = "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 3}]}]\n"
 
 // restartTheDead does what systemd does for the scope's nodes. deaths returns the nodes that have died so far.
 func (r *rig) restartTheDead(scope fleet.Scope) (deaths func() map[string]bool) {
@@ -65,9 +65,9 @@ func TestLoadThatKillsNodesCostsALineOnlyOne(t *testing.T) {
 	}
 }
 
-func TestONNXModelThatDoesNotLoadIsTriedByOneNodeOfALine(t *testing.T) {
+func TestONNXModelThatDoesNotLoadIsGivenUpAfterTwoNodesOfALine(t *testing.T) {
 	needsONNX(t)
-	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 3}]}]\n", model: onnxExample + "v1"})
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 4}]}]\n", model: onnxExample + "v1"})
 	// Its weights have the right length, so only the runtime finds the fault in its graph.
 	dir := filepath.Join(r.Dir(), "broken")
 	must(t, os.CopyFS(dir, os.DirFS(onnxExample+"v1")))
@@ -78,8 +78,8 @@ func TestONNXModelThatDoesNotLoadIsTriedByOneNodeOfALine(t *testing.T) {
 	r.start("v2", "")
 	r.awaitRollout("v2", api.Cancelled, 1, "failed to load")
 	tried := slices.DeleteFunc(r.Nodes("*"), func(n fleet.NodeID) bool { return r.logged(string(n), "load failed") == 0 })
-	if len(tried) != 1 {
-		t.Fatalf("want one node to try the version, got %v", tried)
+	if len(tried) > 2 {
+		t.Fatalf("want at most two nodes to try the version, got %v", tried)
 	}
 }
 
@@ -157,6 +157,35 @@ func TestRolloutOfThePreviousVersionSendsOneLineBack(t *testing.T) {
 	r.awaitServing("p01/l02", "v2")
 	if switches := r.logged("p01/l01/n1", "msg=serving"); switches != 3 {
 		t.Fatalf("the node switched %d times, want to v1, to v2 and back", switches)
+	}
+}
+
+func TestReplacedVersionDivertsFewPartsAndNoneAfterARollback(t *testing.T) {
+	r := up(t, setup{fleet: onePlant, traffic: func(o *traffic.Options) { o.Rate = 200 }})
+	marked := func(parts int) (n int) {
+		for _, v := range r.awaitParts("*", parts) {
+			if v.Reinspect {
+				n++
+			}
+		}
+		return n
+	}
+	r.trial("v2")
+	if n := marked(500); n < 15 {
+		t.Fatalf("%d of 500 parts were marked in the rollout, where v1 rejects a tenth of the good ones", n)
+	}
+	r.promote("v2")
+	if n := marked(3000); n == 0 || n > 45 {
+		t.Fatalf("%d of 3,000 parts were marked after the promotion, want about 15", n)
+	}
+
+	r.publish("v3", seeded(goodModel, "v2 again"))
+	r.start("v3", atOnce+heldGate)
+	r.promote("v3")
+	r.rollBackAndWait("v3", "--to", "v1")
+	r.awaitServing("*", "v1")
+	if n := marked(1500); n > 0 {
+		t.Fatalf("%d parts were marked after the rollback", n)
 	}
 }
 

@@ -1,6 +1,7 @@
 package swap
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -9,9 +10,18 @@ import (
 	"kestrel/internal/plant/poll"
 )
 
-// handoverDeadlines is for how many verdict deadlines a node that has come back into service is not yet relied on.
+// handover is for how long a node that has come back into service is not yet relied on.
 // A station that it has just turned away must still find the next node serving.
-const handoverDeadlines = 4
+const handover = 300 * time.Millisecond
+
+// lostAfter is how long the line waits for a node that fell silent while it tried a version.
+const lostAfter = 20 * time.Second
+
+// lastWord is what a line mate said last, and when.
+type lastWord struct {
+	poll.Mate
+	heard time.Duration
+}
 
 // Ask is an order to send Self to each address, and to hand all the answers to MatesAnswered.
 // The zero Ask is none, and each new one has a new Nonce.
@@ -41,7 +51,7 @@ func (n *Node) MatesAnswered(nonce uint64, answers []poll.Mate) {
 
 func (n *Node) hearMate(m poll.Mate) {
 	if _, listed := n.fence().Node(m.ID); listed && m.ID != n.id {
-		n.lastWords[m.ID] = m
+		n.lastWords[m.ID] = lastWord{m, n.now}
 	}
 }
 
@@ -51,52 +61,82 @@ func (n *Node) Mate() poll.Mate {
 	m := poll.Mate{
 		ID: n.id, Serving: n.serving != "", Leaving: t.marked || t.out || n.load != nil && n.load.first,
 		FallingBack: n.rolledBack() && !t.request.stop, LoadTime: n.loadTimes[n.serving],
-		Works: n.memory.Works, Failed: n.failures(),
+		Works: n.passed(), Failed: n.failures(),
 	}
-	if m.Serving {
-		m.Returned = n.now < n.returned+handoverDeadlines*n.memory.Plan.Settings.VerdictDeadline
-	}
+	m.Returned = m.Serving && n.now < n.returned+handover
 	if t.marked {
 		m.Claims = t.request.first
 	}
 	for _, s := range n.memory.Strikes {
-		if !n.works(s.Version) && !n.failed(s.Version) {
+		switch {
+		case n.works(s.Version):
+		case !n.failed(s.Version):
 			m.Trying = append(m.Trying, s.Version)
+		case !s.Survived:
+			m.Fatal = append(m.Fatal, s.Version)
 		}
 	}
 	return m
 }
 
+// passed returns the versions that have loaded and warmed up here, even if they have crashed on a part since.
+func (n *Node) passed() []plan.Version {
+	versions := slices.AppendSeq(slices.Clone(n.memory.Works), maps.Keys(n.loadTimes))
+	slices.Sort(versions)
+	return slices.Compact(versions)
+}
+
 // proven reports whether the version has loaded on some node of the line.
 func (n *Node) proven(v plan.Version) bool {
-	return n.works(v) || slices.ContainsFunc(n.fence().Roster().Nodes, func(mate fleet.Node) bool {
+	return slices.Contains(n.passed(), v) || slices.ContainsFunc(n.fence().Roster().Nodes, func(mate fleet.Node) bool {
 		return slices.Contains(n.lastWords[mate.ID].Works, v)
 	})
 }
 
-// failedOnMate reports whether a mate has failed on a version that no node of the line has loaded.
+// failedOnMate reports whether the line has given up on a version that none of its nodes has loaded: it has killed a mate,
+// or failed on two. An error on one alone may be that machine's fault, and costs the next one nothing.
 func (n *Node) failedOnMate(v plan.Version) bool {
-	return n.leftToMate(v, func(m poll.Mate) bool { return slices.Contains(m.Failed, v) })
-}
-
-// triedByMate reports whether a mate is finding out if the version works. One that has fallen silent since it claimed
-// the version may have been killed by it, so it counts until it is back or is put in maintenance.
-func (n *Node) triedByMate(v plan.Version, answers []poll.Mate) bool {
-	return n.leftToMate(v, func(m poll.Mate) bool {
-		silent := !slices.ContainsFunc(answers, func(answer poll.Mate) bool { return answer.ID == m.ID })
-		return slices.Contains(m.Trying, v) || m.Claims == v && silent
-	})
-}
-
-// leftToMate reports whether the last word of some mate keeps this node from trying the version. A node that has tried
-// it too goes by its own record, or two that had both failed would wait for each other.
-func (n *Node) leftToMate(v plan.Version, said func(poll.Mate) bool) bool {
-	if v == "" || n.proven(v) || n.strikes(v) > 0 {
-		return false
+	failed := 0
+	for _, last := range n.witnesses(v) {
+		if slices.Contains(last.Fatal, v) {
+			return true
+		}
+		if slices.Contains(last.Failed, v) {
+			failed++
+		}
 	}
-	return slices.ContainsFunc(n.fence().Roster().Nodes, func(mate fleet.Node) bool {
-		return !mate.Maintenance && said(n.lastWords[mate.ID])
-	})
+	return failed >= 2
+}
+
+// trials reports whether a mate is finding out if the version works, and how many have been lost in the attempt.
+// A mate that falls silent after claiming the version may have been killed by it, and has lostAfter to come back.
+func (n *Node) trials(v plan.Version, answers []poll.Mate) (running bool, lost int) {
+	for _, last := range n.witnesses(v) {
+		silent := !slices.ContainsFunc(answers, func(m poll.Mate) bool { return m.ID == last.ID })
+		switch {
+		case !slices.Contains(last.Trying, v) && (last.Claims != v || !silent):
+		case silent && n.now >= last.heard+lostAfter:
+			lost++
+		default:
+			running = true
+		}
+	}
+	return running, lost
+}
+
+// witnesses returns the last words of the mates whose experience of the version decides whether this node may try it.
+// A node that has tried it too goes by its own record, or two that had both failed would wait for each other.
+func (n *Node) witnesses(v plan.Version) []lastWord {
+	if v == "" || n.proven(v) || n.strikes(v) > 0 {
+		return nil
+	}
+	var words []lastWord
+	for _, mate := range n.fence().Roster().Nodes {
+		if last, heard := n.lastWords[mate.ID]; heard && !mate.Maintenance {
+			words = append(words, last)
+		}
+	}
+	return words
 }
 
 // census is what one round of answers says of the rest of the line.

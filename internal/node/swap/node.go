@@ -66,7 +66,7 @@ type Node struct {
 	confirm confirmation
 	mates   map[fleet.NodeID]string
 	// lastWords has what each line mate said last.
-	lastWords map[fleet.NodeID]poll.Mate
+	lastWords map[fleet.NodeID]lastWord
 	turn      turn
 	serving   plan.Version
 	// switched is when the node took up its version, returned when it came into service, and rollbackBegan when it
@@ -120,7 +120,7 @@ func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Mem
 	n := &Node{
 		id: id, boot: boot, booted: now, now: now, memory: memory, saved: Save{Memory: memory}, switched: now,
 		agents: make([]agent, agents), mates: map[fleet.NodeID]string{}, failedAt: map[plan.Version]time.Duration{},
-		lastWords: map[fleet.NodeID]poll.Mate{}, loadTimes: map[plan.Version]time.Duration{},
+		lastWords: map[fleet.NodeID]lastWord{}, loadTimes: map[plan.Version]time.Duration{},
 	}
 	n.start = start{empty: memory.Plan == nil, fellows: map[fleet.NodeID]fellow{}}
 	maps.Copy(n.mates, memory.Addresses)

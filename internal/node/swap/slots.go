@@ -50,6 +50,7 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 		n.loadTimes[item.Version] = now - began
 		n.setWorks(item.Version, true)
 	case Failed:
+		delete(n.loadTimes, item.Version)
 		n.Crashed(now, item.Version)
 	case Damaged:
 	}
@@ -59,7 +60,7 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 // Crashed reports that a version has stopped working.
 func (n *Node) Crashed(now time.Duration, v plan.Version) {
 	n.unload(func(s plan.Item) bool { return s.Version == v })
-	n.strike(v, max(1, failure-n.strikes(v)))
+	n.strike(v, max(1, failure-n.strikes(v)), true)
 	n.failedAt[v] = now
 	n.setWorks(v, false)
 	n.holds = slices.DeleteFunc(slices.Clone(n.holds), func(h plan.Version) bool { return h == v })
@@ -120,7 +121,7 @@ func (n *Node) startLoad(g goal) {
 	urgent := g.why == backward
 	n.load = &attempt{Load: Load{ID: n.loads, Item: g.Item}, urgent: urgent, first: !urgent && !n.proven(g.Version), began: n.now}
 	if !urgent || !n.works(g.Version) {
-		n.strike(g.Version, 1)
+		n.strike(g.Version, 1, false)
 		n.load.struck = n.changes
 	}
 }
@@ -128,7 +129,7 @@ func (n *Node) startLoad(g goal) {
 // cancelLoad ends the load in progress, and takes back its strike.
 func (n *Node) cancelLoad() {
 	if n.load != nil && n.load.struck != 0 {
-		n.strike(n.load.Version, -1)
+		n.strike(n.load.Version, -1, false)
 	}
 	n.load = nil
 }

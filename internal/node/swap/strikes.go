@@ -14,6 +14,8 @@ import (
 type Strike struct {
 	plan.Release
 	Count int `json:"count"`
+	// Survived says that the node has seen the version fail, and so was not killed by it.
+	Survived bool `json:"survived,omitempty"`
 }
 
 const (
@@ -72,18 +74,20 @@ func (n *Node) failures() []plan.Version {
 	return failed
 }
 
-func (n *Node) strikes(v plan.Version) int {
+func (n *Node) strikes(v plan.Version) int { return n.record(v).Count }
+
+func (n *Node) record(v plan.Version) Strike {
 	if i := slices.IndexFunc(n.memory.Strikes, func(s Strike) bool { return s.Version == v }); i >= 0 {
-		return n.memory.Strikes[i].Count
+		return n.memory.Strikes[i]
 	}
-	return 0
+	return Strike{}
 }
 
-func (n *Node) strike(v plan.Version, add int) {
-	count := n.strikes(v) + add
+func (n *Node) strike(v plan.Version, add int, survived bool) {
+	old := n.record(v)
 	n.memory.Strikes = slices.DeleteFunc(slices.Clone(n.memory.Strikes), func(s Strike) bool { return s.Version == v })
-	if count > 0 {
-		n.memory.Strikes = append(n.memory.Strikes, Strike{n.newestPlace(v), count})
+	if count := old.Count + add; count > 0 {
+		n.memory.Strikes = append(n.memory.Strikes, Strike{Release: n.newestPlace(v), Count: count, Survived: old.Survived || survived})
 	}
 	n.changes++
 }

@@ -139,7 +139,10 @@ func (n *Node) weighAnswers(g goal, line fleet.Line, settings fleet.Settings) bo
 	t := &n.turn
 	c := takeCensus(line, n.id, t.request, t.answers)
 	failed := n.failedOnMate(t.request.first)
-	taken := failed || n.triedByMate(t.request.first, t.answers)
+	running, lost := n.trials(t.request.first, t.answers)
+	// One lost node may be a power cut, so another tries if the line could spare it too.
+	spared := lost == 0 || lost == 1 && c.staying >= max(1, n.memory.Plan.Settings.MinServing)
+	taken := failed || running || !spared
 	room := !taken && c.staying >= settings.MinServing && c.leaving < max(settings.MaxUnavailable, n.swapsNeeded(g, c))
 	if room && t.marked && n.now-t.asked <= poll.Window {
 		return true

@@ -21,8 +21,10 @@ type Mate struct {
 	LoadTime time.Duration `json:"load_time,omitempty"`
 	// Claims is the version that it asks to be the first of its line to load.
 	Claims plan.Version `json:"claims,omitempty"`
-	// Works have loaded on it, and Failed have not. It is loading those in Trying, or has died on them once.
+	// Works have loaded on it, and Failed have not. Fatal are those of the latter that killed it.
+	// It is loading those in Trying, or has died on them once.
 	Works  []plan.Version `json:"works,omitempty"`
 	Failed []plan.Version `json:"failed,omitempty"`
+	Fatal  []plan.Version `json:"fatal,omitempty"`
 	Trying []plan.Version `json:"trying,omitempty"`
 }
