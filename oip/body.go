@@ -26,8 +26,11 @@ var errNoRoom = errors.New("this node has no room for more images at the moment:
 type bodies struct {
 	buffers sync.Pool
 
-	mu   sync.Mutex
-	held int
+	mu sync.Mutex
+	// changed is signalled when a body is cut off or released.
+	changed sync.Cond
+	// held is the sum of all shares, and leaving that of the bodies which have been cut off.
+	held, leaving int
 	// arriving are the bodies that are still being read, oldest first.
 	arriving []*body
 }
@@ -42,6 +45,12 @@ type body struct {
 	interrupt func()
 	share     int
 	cut       bool
+}
+
+func newBodies() *bodies {
+	all := &bodies{}
+	all.changed.L = &all.mu
+	return all
 }
 
 // read reads a request's body, which the caller must release.
@@ -70,7 +79,6 @@ func (all *bodies) read(w http.ResponseWriter, r *http.Request) (*body, error) {
 	}
 	all.mu.Unlock()
 	if err != nil {
-		b.data = nil // not worth keeping: a flood of them would fill the pool
 		b.release()
 		w.Header().Set("Connection", "close")
 		return nil, err
@@ -106,39 +114,40 @@ func (b *body) fill(r io.Reader, length int) error {
 }
 
 func (b *body) grow(size int) error {
-	var buffer []byte
-	if used, ok := b.all.buffers.Get().(*[]byte); ok && size <= cap(*used) && cap(*used) <= 2*size {
-		buffer, size = *used, cap(*used)
-	}
-	if err := b.reserve(size - cap(b.data)); err != nil {
+	// Frames of one camera differ a little in size, and should fit each other's buffers.
+	spare := min(size/4, 1<<20)
+	if err := b.reserve(size + 2*spare - cap(b.data)); err != nil {
 		return err
 	}
-	if buffer == nil {
-		// Frames of one camera differ a little in size, and should fit each other's buffers.
-		spare := min(size/4, 1<<20)
-		if err := b.reserve(spare); err != nil {
-			return err
-		}
-		buffer = make([]byte, 0, size+spare)
+	buffer, ok := b.all.buffers.Get().(*[]byte)
+	if !ok || cap(*buffer) < size || cap(*buffer) > size+2*spare {
+		buffer = new(make([]byte, 0, size+spare))
 	}
-	b.data = append(buffer[:0], b.data...)
+	b.data = append((*buffer)[:0], b.data...)
 	return nil
 }
 
-// reserve adds to the body's share of the memory.
+// reserve adds to the body's share of the memory. It waits for the uploads that it cuts off to let go of theirs.
 func (b *body) reserve(more int) error {
 	all := b.all
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for _, oldest := range all.arriving {
-		if all.held+more <= MaxHeld || oldest == b {
-			break
+	for !b.cut && all.held+more > MaxHeld {
+		if all.held-all.leaving+more <= MaxHeld {
+			all.changed.Wait()
+			continue
 		}
-		all.held -= oldest.share
-		oldest.share, oldest.cut = 0, true
+		if len(all.arriving) == 0 || all.arriving[0] == b {
+			return errNoRoom
+		}
+		oldest := all.arriving[0]
+		all.arriving = slices.Delete(all.arriving, 0, 1)
+		all.leaving += oldest.share
+		oldest.cut = true
 		oldest.interrupt()
+		all.changed.Broadcast()
 	}
-	if b.cut || all.held+more > MaxHeld {
+	if b.cut {
 		return errNoRoom
 	}
 	all.held += more
@@ -155,12 +164,17 @@ func (b *body) release() {
 	if b.users.Add(-1) > 0 {
 		return
 	}
-	b.all.mu.Lock()
-	b.all.held -= b.share
-	b.all.mu.Unlock()
+	all := b.all
 	if buffer := b.data; buffer != nil {
-		b.all.buffers.Put(&buffer)
+		all.buffers.Put(&buffer)
 	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.held -= b.share
+	if b.cut {
+		all.leaving -= b.share
+	}
+	all.changed.Broadcast()
 }
 
 func tooLarge() error {

@@ -16,7 +16,7 @@ func Handler(judge Judge) http.Handler { return Port(oneImage{judge}) }
 
 // Port returns a node's whole camera port.
 func Port(node Inspector) http.Handler {
-	s := &server{node: node}
+	s := &server{node: node, bodies: newBodies()}
 	mux := http.NewServeMux()
 	mux.Handle("/v2", route(http.MethodGet, s.metadata))
 	mux.Handle("/v2/health/live", route(http.MethodGet, live))
@@ -34,7 +34,7 @@ func Port(node Inspector) http.Handler {
 
 type server struct {
 	node   Inspector
-	bodies bodies
+	bodies *bodies
 }
 
 // route checks the method itself, because the mux would refuse in plain text and stock clients parse every error as JSON.
