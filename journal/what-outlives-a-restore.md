@@ -1,6 +1,6 @@
 # What outlives a restore
 
-The code is `restore.go` and `ended.go` in `internal/rollout`, and `internal/hq/trust.go`.
+The code is `restore.go` and `ended.go` in `internal/hq/rollout`, and `internal/hq/trust.go`. [Histories](histories.md) has how plants' plans come back.
 
 ## The problem
 

@@ -91,6 +91,9 @@ func Run(ctx context.Context, options Options) (_ Result, err error) {
 	}
 	trouble := r.underLoad(ctx)
 	trouble = errors.Join(trouble, r.recordHistory(ctx))
+	if trouble == nil {
+		trouble = r.putHQBack(ctx)
+	}
 	if err := errors.Join(r.lab.Down(), r.record.close(), ctx.Err()); err != nil {
 		return r.result, fmt.Errorf("%w; the run's files are in %s", err, dir)
 	}

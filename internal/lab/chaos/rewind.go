@@ -1,0 +1,106 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/lab"
+	"kestrel/internal/lab/check"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
+)
+
+// putHQBack is a run's last act. All replicas go back to their snapshots, or to empty disks, while a plant is cut off and
+// a storm rages. No line may change its version, and a rollback must then reach every node.
+//
+// HQ loses acknowledged changes here, which the promises' checks would rightly refuse, so the act has a record of its own.
+func (r *run) putHQBack(ctx context.Context) (err error) {
+	promises := r.record
+	if r.record, err = newRecorder(filepath.Join(r.lab.Dir(), "rewind.jsonl.gz")); err != nil {
+		r.record = promises
+		return err
+	}
+	defer func() {
+		err = errors.Join(err, r.record.close())
+		r.record = promises
+	}()
+	r.record.add(check.Event{Setup: &check.Setup{Format: check.Format, Lines: slices.Collect(r.roster.Lines(fleet.Everything))}})
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	stopTraffic := background(ctx, fail, func(ctx context.Context) error { return traffic.Run(ctx, r.traffic(), r.record.observer()) })
+	defer stopTraffic()
+	if err := r.rewindUnderLoad(ctx, promises); err != nil {
+		return fmt.Errorf("with HQ put back in time: %w", errors.Join(err, context.Cause(ctx)))
+	}
+	return nil
+}
+
+func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
+	random := rand.New(rand.NewPCG(r.Seed, 1))
+	kept, err := r.desk.newRelease(random, goodRecall, nil)
+	if err != nil {
+		return err
+	}
+	onKept := func(v plan.Version, _ plan.Epoch) bool { return v == kept.Version }
+	if err := r.desk.ship(ctx, kept, patience); err != nil {
+		return err
+	}
+	if err := errors.Join(r.awaitJudging(ctx, onKept), r.lab.AwaitWhole(ctx)); err != nil {
+		return err
+	}
+
+	began, cut := clock.Now(), string(pick(random, r.roster.Plants).ID)
+	if err := r.loseHQ(ctx, random, cut, promises); err != nil {
+		return err
+	}
+	s := newWeather(random, r.processes).next()
+	s.ambush = ""
+	wires := []string{"the wires of " + cut}
+	r.claim(wires)
+	r.count("all of HQ put back in time")
+	err = r.storm(ctx, s)
+	r.release(wires)
+	if err := errors.Join(err, r.lab.Heal(ctx, cut)); err != nil {
+		return err
+	}
+	if err := errors.Join(r.awaitJudging(ctx, onKept), r.lab.AwaitWhole(ctx)); err != nil {
+		return err
+	}
+	// A node that has lost its own disk may fall back for a while.
+	harmed := func(node fleet.NodeID) bool {
+		return slices.ContainsFunc(s.faults, func(f fault) bool { return f.Lossy && f.target == string(node) })
+	}
+	if err := r.record.Stayed(began, kept.Version, harmed); err != nil {
+		return err
+	}
+	if _, err := r.desk.insist(ctx, api.ActionRollback, kept); err != nil {
+		return err
+	}
+	return r.awaitJudging(ctx, func(v plan.Version, _ plan.Epoch) bool { return v != kept.Version })
+}
+
+// loseHQ cuts a plant off, and starts every replica on its last snapshot or on an empty disk.
+func (r *run) loseHQ(ctx context.Context, random *rand.Rand, cut string, promises *recorder) error {
+	const replicas = string(pki.HQ)
+	err := errors.Join(r.lab.Cut(ctx, cut, lab.Both, lab.Blackhole), r.lab.Kill(ctx, replicas))
+	for _, p := range r.processes {
+		if p.Role == pki.HQ { // whatever has leaked to these disks must be found before they go
+			err = errors.Join(err, promises.SearchFolder(p.Name, true, os.DirFS(filepath.Dir(p.Data))))
+		}
+	}
+	disks, lose := "their snapshots", r.lab.Rewind
+	if random.IntN(3) == 0 {
+		disks, lose = "empty disks", r.lab.Wipe
+	}
+	r.Logf("all replicas go back to %s, while %s is cut off", disks, cut)
+	return errors.Join(err, lose(ctx, replicas), r.lab.Start(ctx, replicas))
+}
