@@ -48,8 +48,8 @@ func (s *site) replace(ctx context.Context, who string, in api.ReplaceRequest) (
 		}
 		return api.Replacement{}, rpc.Errorf(http.StatusConflict, "%s answers, so nothing was changed: if it is to be replaced, switch it off first", in.Node)
 	}
-	if !slices.ContainsFunc(s.currentPlan().Joins, func(j plan.Join) bool { return time.Now().Before(j.Expires) }) {
-		return api.Replacement{}, rpc.Errorf(http.StatusConflict, "plant %s knows no join token that a spare could show: "+
+	if !s.connected() && !slices.ContainsFunc(s.currentPlan().Joins, func(j plan.Join) bool { return time.Now().Before(j.Expires) }) {
+		return api.Replacement{}, rpc.Errorf(http.StatusConflict, "plant %s is cut off, and knows no join token that a spare could show: "+
 			"an admin at HQ makes one with 'kestrel token create NAME --role join-node --plant %[1]s --expires 720h'", p.Plant)
 	}
 	order := spare.Order{Node: in.Node, By: who, Time: time.Now().UTC(), Reason: in.Reason}

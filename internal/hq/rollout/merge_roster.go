@@ -54,7 +54,7 @@ func (m merger) withForgottenNodes(ours, theirs []fleet.Line) []fleet.Line {
 			}
 			i := slices.IndexFunc(lines, func(l fleet.Line) bool { return l.ID == line.ID })
 			if i < 0 {
-				i, lines = len(lines), append(lines, fleet.Line{ID: line.ID})
+				i, lines = len(lines), append(lines, fleet.Line{ID: line.ID, Tags: line.Tags})
 			}
 			if !slices.ContainsFunc(lines[i].Nodes, func(other fleet.Node) bool { return other.ID == n.ID }) {
 				lines[i].Nodes = append(slices.Clip(lines[i].Nodes), n)

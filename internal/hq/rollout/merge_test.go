@@ -184,3 +184,10 @@ func TestARollbackWaitsForAPlantThatTurnsOutToHaveTheVersion(t *testing.T) {
 		t.Errorf("the rollback is %+v", w)
 	}
 }
+
+func TestARestoreKeepsAPlantsOwnRollback(t *testing.T) {
+	backup := release(t, founded(t, grid(2, 1)), "v2", gate.Evidence{})
+	s := restoreOver(t, backup, commit(t, backup, Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}))
+	wantServes(t, s, "v1", "p1/l1")
+	wantServes(t, s, "v2", "p2/l1")
+}

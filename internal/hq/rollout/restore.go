@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
@@ -55,6 +56,14 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 		if !d.IsWithdrawn(v) {
 			d.withdrawOnly(v, "rolled back after the backup was taken")
 			d.detail("%s stays rolled back", v)
+		}
+	}
+	for plant, locals := range c.replaced.Locals {
+		// A plant that has lost its disks has its own rollbacks only from HQ.
+		lost := without(d.Locals[plant].Missing(locals), func(l plan.Local) bool { return l.Kind != plan.OperatorRollback })
+		if len(lost) > 0 {
+			d.raise()
+			d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{plant: slices.Concat(d.Locals[plant], lost)}})
 		}
 	}
 	for _, plant := range d.Fleet.Plants {
