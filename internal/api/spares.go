@@ -5,7 +5,7 @@ import (
 	"kestrel/internal/plan"
 )
 
-// PathPlantReplace, on a site agent, takes a posted ReplaceRequest and gives a Replacement. Sending it again is safe.
+// PathPlantReplace is on a site agent. It takes a posted ReplaceRequest and gives a Replacement. Sending it again is safe.
 const PathPlantReplace = "/v1/replacements"
 
 // ReplaceNode is the kind of the audit entry that a ReplaceRequest leaves.

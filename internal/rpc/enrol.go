@@ -12,10 +12,10 @@ import (
 // which passes it on. It needs no certificate, since the request is signed.
 const PathEnrol = "/enrol/v1/certificate"
 
-// PathRatify, at HQ's leader, takes a Spare from a site agent.
+// PathRatify takes a Spare from a site agent. Only HQ's leader answers it.
 const PathRatify = "/plant/v1/spare"
 
-// PathSpares, on a site agent, exchanges the orders to replace nodes with the other agent.
+// PathSpares exchanges the orders to replace nodes between a plant's agents.
 const PathSpares = "/lan/v1/spares"
 
 // Spare is a machine that a plant's agents have admitted under a node's name.
