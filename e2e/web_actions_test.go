@@ -162,7 +162,7 @@ func TestChangeOfLeaderRaisesNoAlarm(t *testing.T) {
 	b.open(r.process(follower).URL)
 	b.enter("[name=token]", r.webToken("vera", plan.Viewer, "")+"\r")
 	b.sees("h1", "All 4 nodes are current")
-	webEval[bool](b, `(window.alarms = [], new MutationObserver(() => alarms.push(...[...document.querySelectorAll("main .alarm")].map(e => e.textContent)))
+	webEval[bool](b, `(window.alarms = [], new MutationObserver(() => alarms.push(...[...document.querySelectorAll(".alarm")].map(e => e.textContent)))
 		.observe(document.body, {subtree: true, childList: true, attributes: true, characterData: true}), true)`)
 	// The plant is slow to find the new leader, so that the page is sure to show the time between.
 	r.cut("p02")

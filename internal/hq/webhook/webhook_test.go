@@ -111,6 +111,35 @@ func TestOnlyALongBlockIsNews(t *testing.T) {
 	a.sees(Sight{}, time.Minute, "rollout.advanced v20", "rollout.rolled_back v20", "rollout.unblocked v20")
 }
 
+func TestEveryPauseResumeAndCancellationIsTold(t *testing.T) {
+	a := newAudience(t)
+	file, err := fleet.Parse("fleet.yaml", []byte("plants: [{id: p1, lines: [{id: l1, nodes: 2}]}, {id: p2, lines: [{id: l1, nodes: 2}]}]"))
+	commands := []rollout.Command{}
+	for i, v := range []plan.Version{"v1", "v2", "v3"} {
+		commands = append(commands, rollout.Publish{Version: v, Model: plan.Model{Digest: plan.Digest{byte(i + 1)}, Size: 1}})
+	}
+	start := func(text string) rollout.Command {
+		spec, bad := rollout.ParseSpec("rollout.yaml", []byte(text))
+		err = errors.Join(err, bad)
+		return rollout.Start{Spec: spec}
+	}
+	first, second := start("version: v2\nwaves: [{on: p1}]"), start("version: v3\nwaves: [{on: p2}]")
+	commands = append(commands, rollout.ApplyFleet{File: file, Initial: "v1"}, first,
+		rollout.Pause{Version: "v2"}, rollout.Resume{Version: "v2"}, rollout.Cancel{Version: "v2"},
+		first, second, rollout.Rollback{Version: "v1", WithoutFallback: true})
+	for _, c := range commands {
+		if err == nil {
+			a.state, _, err = a.state.Enact(rollout.Request{By: "ann", Command: c})
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The rollback of their fallback cancels both rollouts in one change.
+	a.sees(Sight{}, time.Minute, "rollout.paused v20", "rollout.resumed v20", "rollout.cancelled v20",
+		"rollout.rolled_back v10", "rollout.cancelled v20", "rollout.cancelled v30")
+}
+
 func TestAFeedBeginsAtItsWebhookOrAtARestore(t *testing.T) {
 	s := &rollout.State{Seq: 4, History: []*api.Entry{
 		{Seq: 1, Action: api.ActionAddWebhook}, {Seq: 2, Action: api.ActionRestore},

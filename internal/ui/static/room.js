@@ -163,6 +163,8 @@ async function checkFirst(event, again) {
 }
 
 addEventListener("click", (event) => {
+  // The second half of a double click may fall on the page that the first has opened.
+  if (event.detail > 1 && event.target instanceof Element && event.target.closest("button, a")) return event.preventDefault();
   const link = event.target instanceof Element && event.target.closest("a");
   if (!link || link.origin !== location.origin || event.ctrlKey || event.metaKey || event.shiftKey) return;
   if (link.hash && link.pathname === location.pathname) return;

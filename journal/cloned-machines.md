@@ -1,0 +1,32 @@
+# Two machines under one name
+
+## Problem
+
+A spare made from a node's disk image has the node's key. With the original cut off from its agents and still serving cameras, the spare
+confirmed a rollback in its name, and `rollback --wait` exited 0.
+
+## Finding it out
+
+Each boot has a random number, so two machines show as two boots. So does every restart, and an old boot's message can arrive after a new one's.
+
+| Rule | Outcome |
+|---|---|
+| A boot is heard again after a later one | Any delayed poll is a false alarm. It is a mutant of the simulation, which fails at once |
+| HQ looks for two boots whose beacons overlap | Sound, but an agent forwards only a name's latest report, and a node at rest takes a new beacon every 10 s. It would take 13 s or more, and never work in a cut plant. Kept for site agents, which report every 3 s |
+| The agent tells each boot when it first heard the newest, and each repeats that in its next poll | Chosen for nodes. Each boot has then provably run after the other began. It takes one round trip, and needs only the agent's clock |
+
+Nodes of the first release do not repeat the field, and would be answered at once for ever, so they are not sent it.
+
+## Ending the alarm
+
+Our first thought was to clear it when one of the two falls silent. But the fault is exactly that: the original falls silent and goes on
+serving. From outside, a spare that was switched off and an original that was cut off are the same. Tracking each boot's last word instead would keep
+a rollback open for a boot that can never answer, with nothing for a person to do about it.
+
+So the finding is one bit on the machine's record, saved by HQ, and it ends with the key. A copied private key should be revoked in any case.
+The price is that a false finding costs a re-enrolment, which is why detection must be a proof. Every schedule of the simulation checks that no
+restart, old disk or late message is taken for a clone.
+
+## Not covered
+
+A copy that starts only after the original has been cut off looks like a restart. Only a key that cannot be copied, as in a TPM, would close that.
