@@ -116,6 +116,9 @@ func TestHQReturnsALocalRollbackToAPlantThatLostEveryDisk(t *testing.T) {
 	})
 	r.allowStall("p01")
 	r.wipe("p01")
+	// The one replica that is left hands out plans, and cannot answer reports.
+	leader := r.leader()
+	r.kill(slices.DeleteFunc([]string{"hq/1", "hq/2", "hq/3"}, func(name string) bool { return name == leader })...)
 	wiped := clock.Now()
 	r.boot("p01")
 	r.awaitServing("p01", "v1")
@@ -125,7 +128,8 @@ func TestHQReturnsALocalRollbackToAPlantThatLostEveryDisk(t *testing.T) {
 func TestPlantRollbackSaysWhatIsMissing(t *testing.T) {
 	r := up(t, setup{fleet: twoPlants})
 	r.awaitServing("p01", "v1")
-	r.inPlant("p01", 0, "rollback", "v1", "--reason", "it misses cracks").says("No good version is left on p01/l01", "kestrel rollback v1 --to")
+	r.inPlant("p01", 1, "rollback", "v1", "--reason", "back to v1").says("nothing was rolled back", "--without-fallback")
+	r.inPlant("p01", 0, "rollback", "v1", "--reason", "it misses cracks", "--without-fallback").says("No good version is left on p01/l01", "kestrel rollback v1 --to")
 	r.await(func() error {
 		out := r.inPlant("p01", 0, "rollback", "v1", "--reason", "again", "-o", "json")
 		if disks := decode[api.Receipt](out).AuditDisks; disks != 2 {
@@ -202,22 +206,21 @@ lab: {links: {p01: {rate: 256kbps, rtt: 300ms}}}
 	}
 }
 
-func TestOperatorStartsANodeThatNobodyCanVouchFor(t *testing.T) {
+func TestOperatorStartsANodeAtAnAgentWithoutItsWait(t *testing.T) {
 	const node = "p01/l01/n1"
-	r := up(t, setup{fleet: onePlant})
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 3}]}]\n"})
 	r.cut("p01")
-	r.kill("p01/site/2", node)
+	r.kill("p01/site/2", "p01/l01/n3", node)
 	restarted := clock.Now()
 	r.boot(node)
 	r.awaitPlant(func(s api.SiteStatus) bool { return strings.Contains(s.Nodes[0].Reason, "p01/site/2 is silent") })
-	r.awaitParts("*", 160)
 	r.neverServed(node, "v1", restarted)
 
-	r.inPlant("p01", 1, "start-node", "l01/n2", "--reason", "this one is not waiting")
 	r.inPlant("p01", 0, "start-node", "l01/n1", "--reason", "the other agent is in repair")
 	r.awaitServing(node, "v1")
+	r.inPlant("p01", 1, "start-node", "l01/n2", "--reason", "this one is not waiting")
 	r.heal("p01")
-	r.boot("p01/site/2")
+	r.boot("p01/site/2", "p01/l01/n3")
 	r.awaitWhole()
 	// HQ's view from before the cut is still fresh, so the fleet can look whole before HQ has heard anything.
 	r.await(func() error {

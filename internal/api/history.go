@@ -77,6 +77,8 @@ const (
 	ActionRotateKey     Action = "rotate_plan_key"
 	ActionRestore       Action = "restore"
 	ActionPass          Action = "pass_wave"
+	ActionRefuse        Action = "refuse_rollback"
+	ActionLift          Action = "lift_suspension"
 	ActionCloned        Action = "cloned_machine"
 	ActionConfirm       Action = "confirm_rollback"
 	ActionLocal         Action = "local_decision"

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -34,6 +35,9 @@ It is refused if none of its lines has another good version, unless --to or --wi
 With --to it lists the version that each line will serve. One that has passed no gate goes only to lines with no good version left.
 Repeating a rollback changes nothing, so it is also the way to see how far one has come.
 
+Each replica that gets a plain rollback suspends the version at once, so lines leave it even while HQ has no majority.
+The command then exits 3 and names the plants that obey, and HQ decides the rollback once it has a majority again.
+
 With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave the version yet, and 3 at the timeout.`,
 		Example: `  kestrel rollback v2 --reason "misses cracks on p03" --wait
   kestrel rollback v2 --to v1`,
@@ -48,6 +52,10 @@ With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave t
 		ctx, cancel := withTimeout(ctx)
 		defer cancel()
 		result, err := hq.RollbackAs(ctx, v, api.RollbackRequest{Options: options(), To: to.Version, WithoutFallback: withoutFallback})
+		if errors.Is(err, hqclient.ErrUnavailable) || errors.Is(err, hqclient.ErrOutcomeUnknown) {
+			return outcomeUnknown(fmt.Errorf("%w\nIn a plant that has not obeyed, run 'kestrel plant rollback %s'. "+
+				"If the missing replicas will not come back, see 'kestrel hq force-start'", err, v))
+		}
 		if err != nil || !wait {
 			return a.showChange(result, err)
 		}

@@ -245,7 +245,7 @@ func TestWithoutAMajority(t *testing.T) {
 	}
 	c.wantRefusal(second(c.client("kst_wrong").Status(ctx, "*")), http.StatusUnauthorized, "unknown")
 	// A new client has no connection on which a dead replica could have received the request.
-	if _, err := c.client(c.token).Rollback(ctx, "v2", "", api.Options{}); !errors.Is(err, hqclient.ErrUnavailable) {
+	if _, err := c.client(c.token).Rollback(ctx, "v2", "v1", api.Options{}); !errors.Is(err, hqclient.ErrUnavailable) {
 		t.Errorf("rollback: %v", err)
 	}
 	c.fronts[leader-1].freeze(true)

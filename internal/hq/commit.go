@@ -23,6 +23,8 @@ type proposal struct {
 	call plan.Digest
 	// veto, if set, is the answer unless the rules refuse the request first.
 	veto error
+	// basis, if set, is the only state that the request may be decided against.
+	basis *committed
 }
 
 // commit decides a request against the newest state, and returns once a majority has the outcome.
@@ -35,7 +37,11 @@ func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
 	}
 	for {
 		p.Time = time.Now()
-		e, answer, err := p.decide(s.machine.current.Load())
+		now := s.machine.current.Load()
+		if p.basis != nil && p.basis != now {
+			return api.Result{}, rollout.ErrStale
+		}
+		e, answer, err := p.decide(now)
 		if err == nil && e != nil {
 			err = s.propose(ctx, e)
 		}

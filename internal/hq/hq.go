@@ -30,9 +30,10 @@ import (
 
 // server is one running replica.
 type server struct {
-	identity  *pki.Identity
-	authority *pki.Authority
-	endings   *endings
+	identity    *pki.Identity
+	authority   *pki.Authority
+	endings     *endings
+	suspensions *suspensions
 	// witnessing is held while an agent's claim is being committed.
 	witnessing sync.Mutex
 	// number is this replica's place in replicas, counting from 1.
@@ -86,7 +87,7 @@ func serve(ctx context.Context, cfg config.Machine, checkModel ModelChecker, lis
 	slog.Info("HQ replica started", "id", s.identity.Name.ID, "listen", listener.Addr().String(), "epoch", s.machine.state().Epoch)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.shelf.repair, s.shelf.scrub, s.sweep, s.enrol, s.renew, s.keepTrust, s.renewSelf} {
+	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.settleOrders, s.shelf.repair, s.shelf.scrub, s.sweep, s.enrol, s.renew, s.keepTrust, s.renewSelf} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error {
@@ -118,13 +119,17 @@ func open(cfg config.Machine) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	suspensions, err := loadSuspensions(filepath.Join(cfg.Data, "orders"))
+	if err != nil {
+		return nil, err
+	}
 	models, err := modelstore.Open(filepath.Join(cfg.Data, "models"))
 	if err != nil {
 		return nil, err
 	}
 	founded := rollout.New(identity.Cluster(), firstToken)
 	s := &server{
-		identity: identity, authority: authority, endings: endings, number: number, replicas: cfg.Replicas,
+		identity: identity, authority: authority, endings: endings, suspensions: suspensions, number: number, replicas: cfg.Replicas,
 		peers:   rpc.NewClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 		founded: founded, machine: newMachine(founded),
 		turn: make(chan struct{}, 1), applicants: make(chan waiting, rollout.MaxApplicants), leaderless: clock.Now(),
@@ -148,6 +153,8 @@ func (s *server) handler(data string) http.Handler {
 	mux.Handle("POST "+rpc.PathPlan, rpc.Only(rpc.Handle(s.servePlan), pki.Site))
 	mux.Handle("POST "+rpc.PathExchange, rpc.Only(rpc.Handle(s.serveExchange), pki.Site))
 	mux.Handle("POST "+pathHold, rpc.Only(rpc.Handle(s.serveHold), pki.HQ))
+	mux.Handle("POST "+pathOrders, rpc.Only(rpc.Handle(s.serveOrders), pki.HQ))
+	mux.Handle("POST "+pathUnissued, rpc.Only(rpc.Handle(s.serveUnissued), pki.HQ))
 	mux.Handle("POST "+pathRevoked, rpc.Only(rpc.Handle(s.serveRevoked), pki.HQ))
 	mux.Handle("POST "+rpc.PathRatify, rpc.Only(rpc.Handle(s.serveRatify), pki.Site))
 	rpc.MountEnrol(mux, s.serveEnrol)

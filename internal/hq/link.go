@@ -22,30 +22,54 @@ import (
 // gapPerPlant holds a fleet of any size to 2,000 exchanges a second, even when all of its nodes change at once.
 const gapPerPlant = time.Millisecond
 
-// servePlan holds an agent's poll until its plant has a newer plan. Every replica does, from what it has applied.
+// servePlan holds an agent's poll until its plant has a newer plan, or a version must stop without one.
+// Every replica does, from what it has applied.
 func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanRequest) (rpc.PlanAnswer, error) {
-	if s.log.Status().Booting {
-		// Its disk may be old, and an agent that has lost its own would take an old plan for the newest.
-		return rpc.PlanAnswer{}, errors.New("this replica has not caught up since it started")
-	}
+	s.suspensions.noteReached(from.Plant(), req.Orders)
 	ctx, cancel := context.WithTimeout(ctx, rpc.MaxHold)
 	defer cancel()
 	if req.Holds == (plan.Point{}) {
 		req.Holds.Epoch = req.After // all that an agent of release 1 says, while the fleet is upgraded
 	}
 	for {
+		// A booting replica's disk may be old, and an agent that has lost its own would take an old plan for the newest.
+		booting := s.log.Status().Booting
+		_, noNewOrder := s.suspensions.changes.Get()
 		now := s.machine.current.Load()
-		if now.Epoch > req.After && now.Knows(from.Plant(), req.Holds) {
+		if !booting && now.Epoch > req.After && now.Knows(from.Plant(), req.Holds) {
 			if signed, err := s.signedPlan(now, from.Plant()); signed != nil || err != nil {
 				return rpc.PlanAnswer{Plan: signed}, err
 			}
 		}
+		if answer := s.stops(now.State, req); len(answer.Orders)+len(answer.Withdrawn) > 0 {
+			return answer, nil
+		}
+		if booting {
+			return rpc.PlanAnswer{}, errors.New("this replica has not caught up since it started")
+		}
 		select {
 		case <-now.replaced:
+		case <-noNewOrder.Done():
 		case <-ctx.Done():
 			return rpc.PlanAnswer{}, nil
 		}
 	}
+}
+
+// stops returns the orders and withdrawals that an agent lacks. Any disk will do for a withdrawal, which stays true.
+func (s *server) stops(state *rollout.State, req rpc.PlanRequest) (answer rpc.PlanAnswer) {
+	if state.Drill() || len(req.Versions) == 0 {
+		return answer
+	}
+	if orders := s.suspensions.standing(state); len(orders.Without(req.Orders)) > 0 {
+		answer.Orders = orders
+	}
+	for _, v := range req.Versions {
+		if state.IsWithdrawn(v) {
+			answer.Withdrawn = append(answer.Withdrawn, v)
+		}
+	}
+	return answer
 }
 
 // signedPlan returns nil if HQ may give the plant no plan.
@@ -68,6 +92,7 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchan
 	if s.machine.state().Drill() {
 		return health.Confirmation{}, errDrill
 	}
+	s.hearOrders(in.Orders)
 	arrival := tracker.Arrival{Plant: from.Plant(), Agent: from.Number(), Report: in.Report, Wall: time.Now()}
 	if in.Plan != nil {
 		var err error

@@ -16,6 +16,8 @@ import (
 	"kestrel/internal/plan"
 )
 
+var rollingBack = access{role: plan.Operator, changes: true, suspends: true}
+
 func (r rest) rolloutCalls() {
 	fleetCall := func(op huma.Operation, decide func(context.Context, proposal) (api.Result, error)) {
 		answer(r, op, func(ctx context.Context, in *struct{ Body api.FleetRequest }) (api.Result, error) {
@@ -58,11 +60,15 @@ func (r rest) rolloutCalls() {
 		func(ctx context.Context, in *onVersion[api.SkipRequest]) (api.Result, error) {
 			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.Skip{Version: in.Version, Scope: in.Body.Scope}))
 		})
-	answer(r, r.operation("rollback", "PUT /v1/rollbacks/{version}", operating, "Withdraw a version for ever"),
+	answer(r, r.operation("rollback", "PUT /v1/rollbacks/{version}", rollingBack, "Withdraw a version for ever"),
 		func(ctx context.Context, in *onVersion[*api.RollbackRequest]) (api.Result, error) {
 			body := cmp.Or(in.Body, &api.RollbackRequest{})
-			return r.commit(ctx, propose(ctx, &body.Options, rollout.Rollback{Version: in.Version, To: body.To, WithoutFallback: body.WithoutFallback}))
+			return r.rollBack(ctx, propose(ctx, &body.Options, rollbackOf(in.Version, body)), in.Version)
 		})
+}
+
+func rollbackOf(v plan.Version, req *api.RollbackRequest) rollout.Rollback {
+	return rollout.Rollback{Version: v, To: req.To, WithoutFallback: req.WithoutFallback}
 }
 
 func (s *server) previewRollout(ctx context.Context, in *struct{ Body api.StartRequest }) (api.Preview, error) {

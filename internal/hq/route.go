@@ -38,6 +38,8 @@ type access struct {
 	local bool
 	// stale calls also run without a majority.
 	stale bool
+	// suspends marks the rollback, which each replica that it reaches anticipates with a stop order.
+	suspends bool
 }
 
 // caller is an admitted request. Handlers find it in their context.
@@ -94,10 +96,16 @@ func (s *server) routeToLeader(w http.ResponseWriter, r *http.Request, body []by
 		again.Body = io.NopCloser(bytes.NewReader(body))
 		s.bodies.parse(body, func() { s.admit(w, again, a, c, next) })
 	}
+	var order *plan.Order
+	if a.suspends {
+		order = s.anticipate(r, body)
+	}
 	answer, lost := s.findLeader(r, body, c.call.String()+r.Header.Get(api.HeaderRequestID), a, serve)
 	switch {
 	case answer != nil:
 		answer.replay(w)
+	case order != nil:
+		rpc.WriteError(w, s.unsaved(order))
 	case a.stale && !forwarded(r):
 		c.stale = true
 		serve(r.Context(), w)

@@ -18,11 +18,19 @@ type PlanRequest struct {
 	After plan.Epoch `json:"after"`
 	// Holds is the place of the agent's plan. A replica that does not know that plan gives no other.
 	Holds plan.Point `json:"holds,omitzero"`
+	// Versions lists those that the plant may run. An agent that lists none is given only plans.
+	Versions []plan.Version `json:"versions,omitempty"`
+	// Orders names those that this replica gave last, which the agent has obeyed.
+	Orders []plan.OrderID `json:"orders,omitempty"`
 }
 
-// PlanAnswer has no plan if none came within MaxHold.
+// PlanAnswer is empty if nothing came within MaxHold.
 type PlanAnswer struct {
 	Plan *plan.Signed `json:"plan,omitempty"`
+	// Orders has all the suspensions that the replica holds, if one of them is new to the agent.
+	Orders plan.Orders `json:"orders,omitempty"`
+	// Withdrawn has those of the request's versions that HQ has rolled back, if the replica can give no plan that says so.
+	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
 }
 
 // Exchange carries a plant's report up.
@@ -32,4 +40,6 @@ type Exchange struct {
 	Report health.Report `json:"report"`
 	// Plan is the agent's newest plan, sent when HQ has asked for it.
 	Plan *plan.Signed `json:"plan,omitempty"`
+	// Orders has the suspensions that the plant holds. Like Plan, they are bytes that HQ signed.
+	Orders plan.Orders `json:"orders,omitempty"`
 }

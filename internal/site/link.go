@@ -28,11 +28,21 @@ const (
 // pollPlans holds a long poll on one replica. There is one for each, so a dead or frozen replica costs no time.
 func (s *site) pollPlans(ctx context.Context, replica string) {
 	var backoff clock.Backoff
+	var obeyed []plan.OrderID
 	for ctx.Err() == nil {
 		asking := s.nextAsking(ctx)
 		call, cancel := context.WithTimeout(ctx, rpc.MaxHold+exchangeTimeout)
-		answer, err := rpc.Call[rpc.PlanAnswer](call, s.link, replica, rpc.PathPlan, rpc.PlanRequest{After: asking.After, Holds: asking.Holds})
+		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Versions: asking.Versions, Orders: obeyed}
+		answer, err := rpc.Call[rpc.PlanAnswer](call, s.link, replica, rpc.PathPlan, request)
 		cancel()
+		if len(answer.Orders)+len(answer.Withdrawn) > 0 && err == nil {
+			s.obey(answer.Orders)
+			s.update(func(time.Duration) { s.rules.Withdraw(answer.Withdrawn) })
+			if len(answer.Orders) > 0 {
+				obeyed = answer.Orders.IDs()
+			}
+			continue
+		}
 		if err == nil {
 			accept := func(now time.Duration, p *plan.Plan, signed *plan.Signed) { s.rules.Answered(now, asking, p, signed) }
 			if err = s.open(answer.Plan, accept); err != nil {
@@ -112,7 +122,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	e.Report.Agent.ClockUnix = time.Now().Unix()
 	e.Report.Claim, _ = s.ledger.Claim()
 
-	confirmation, leader, err := s.callLeader(ctx, leader, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan})
+	confirmation, leader, err := s.callLeader(ctx, leader, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders})
 	if err != nil {
 		return err
 	}

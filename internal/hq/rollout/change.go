@@ -42,6 +42,8 @@ type Patch struct {
 	Revoked     map[plan.KeyID]Revocation        `json:"revoked,omitempty"`
 	Witnesses   map[fleet.PlantID]health.Witness `json:"witnesses,omitempty"`
 	RetiredGood map[fleet.LineID][]plan.Release  `json:"retired_good,omitempty"`
+	// Refusals replaces the whole list.
+	Refusals []plan.Refusal `json:"refusals,omitempty"`
 	// PlanKey is assigned only if it is higher.
 	PlanKey int `json:"plan_key,omitempty"`
 	// Retired lists lines to delete from Good and Paces.
@@ -77,6 +79,9 @@ func (s *State) assign(p Patch) {
 	}
 	if p.Recovery != nil {
 		s.Recovery = p.Recovery
+	}
+	if p.Refusals != nil {
+		s.Refusals = p.Refusals
 	}
 	if p.Thinned != nil {
 		s.History = slices.Clone(s.History)

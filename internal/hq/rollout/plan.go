@@ -23,6 +23,7 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		Models:    map[plan.Version]plan.Model{},
 		Withdrawn: s.withdrawals(),
 		Locals:    s.standing(id),
+		Refusals:  s.Refusals,
 		Tokens:    s.plantTokens(id),
 		Revoked:   s.revokedIn(id),
 		Key:       s.PlanKey,

@@ -48,6 +48,8 @@ type State struct {
 	PlanKey int `json:"plan_key,omitempty"`
 	// Locals has the decisions that plants have reported.
 	Locals map[fleet.PlantID]plan.Locals `json:"locals"`
+	// Refusals lifts the suspensions of rollbacks that were refused.
+	Refusals []plan.Refusal `json:"refusals,omitempty"`
 	// Witnesses has what HQ remembers for the site agents of each plant that has judged parts.
 	Witnesses map[fleet.PlantID]health.Witness `json:"witnesses,omitempty"`
 	// Paces has what earlier rollouts measured of each line.

@@ -26,6 +26,7 @@ type Type string
 const (
 	Advanced     Type = "rollout.advanced"
 	RolledBack   Type = "rollout.rolled_back"
+	Lifted       Type = "rollout.suspension_lifted"
 	Paused       Type = "rollout.paused"
 	Resumed      Type = "rollout.resumed"
 	Cancelled    Type = "rollout.cancelled"
@@ -144,6 +145,8 @@ func eventsOf(s *rollout.State, e *api.Entry) (events []Event) {
 	switch {
 	case e.Action == api.ActionPass:
 		events = append(events, Event{Advanced, e.Time, data})
+	case e.Action == api.ActionLift:
+		events = append(events, Event{Lifted, e.Time, data})
 	// A rollback that only names another version to fall back to withdraws nothing.
 	case e.Action == api.ActionRollback && s.Withdrawn[e.Version].Epoch == e.Epoch:
 		events = append(events, Event{RolledBack, e.Time, data})

@@ -186,6 +186,9 @@ func (a *agent) exchange() {
 	}
 	reply := hq.replyTo(&a.process)
 	a.send(&hq.process, func() {
+		for _, o := range e.Orders {
+			a.w.settle(o)
+		}
 		c := hq.exchange(a, e)
 		reply(func() {
 			a.rules.Confirmed(a.clock(), e, c)

@@ -132,6 +132,7 @@ func (n *node) check(before swap.Orders) {
 	}
 	n.witness.mayStop = n.witness.mayStop && d.Version == was
 	n.checkBoot()
+	n.checkSuspensions(d, was)
 	if d.Version == "" {
 		return
 	}
@@ -306,6 +307,8 @@ func (w *world) unconverged() string {
 			return string(n.ID) + " is out of service"
 		case stuck || n.witness.unlucky && d.Epoch == s.Epoch && !d.Reinspect:
 			// A node that cannot swap stays as it is, and one on which a version has failed may rest it for hours.
+		case n.lacksCopy(s.Epoch) && !d.Reinspect:
+			// Every other node of its plant is held on a notice, so it has fallen back and takes nothing new.
 		case d.Epoch != s.Epoch:
 			return string(n.ID) + " is behind HQ's epoch"
 		case d.Reinspect:
@@ -314,5 +317,5 @@ func (w *world) unconverged() string {
 			return string(n.ID) + " serves " + string(d.Version) + ", not " + string(fallbacks[0].Version)
 		}
 	}
-	return ""
+	return w.undecided()
 }

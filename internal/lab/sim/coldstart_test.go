@@ -207,3 +207,9 @@ func (h *hq) planAt(plant fleet.PlantID, epoch plan.Epoch) *plan.Plan {
 func (h *hq) committedAt(epoch plan.Epoch) time.Duration {
 	return h.since[slices.IndexFunc(h.states, func(s *rollout.State) bool { return s.Epoch >= epoch })]
 }
+
+// lacksCopy reports whether the node has saved the epoch, and is the only one of several to have done so.
+func (n *node) lacksCopy(epoch plan.Epoch) bool {
+	_, copied := n.holders(epoch)
+	return n.disk.memory.Epoch() == epoch && len(n.plant.nodes) > 1 && !copied
+}

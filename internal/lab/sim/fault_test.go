@@ -29,6 +29,7 @@ func (w *world) fault() {
 		func() { p.fuse = true },
 		func() { w.strand(p, n) },
 		func() { w.damage(n) },
+		func() { w.babble(n, a) },
 		func() { w.coldStart(p) },
 		func() { p.stampFuse = true },
 		n.crashModel,

@@ -15,7 +15,14 @@ import (
 func (w *world) operate() {
 	h := w.hq
 	active := h.state().Active()
-	if !h.up {
+	switch {
+	case w.chance(0.15):
+		w.askReplica()
+		return
+	case !h.up:
+		return
+	case w.chance(0.1):
+		w.changeTokens()
 		return
 	}
 	if len(active) == 0 {

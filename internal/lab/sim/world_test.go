@@ -30,6 +30,8 @@ type world struct {
 	// held has the messages that a cut will deliver when it heals.
 	held []func()
 	seen map[string]int
+	// requests lists the rollbacks that were sent to replicas.
+	requests []*rollbackRequest
 }
 
 type plant struct {

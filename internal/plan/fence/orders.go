@@ -55,7 +55,10 @@ func (m *Memory) WithdrawnHere(v plan.Version) bool {
 // weighed together: if they would leave the line no good version, none of them counts.
 func (f Fence) Suspended(v plan.Version) bool {
 	suspends := func(v plan.Version) bool {
-		return f.memory.stands(func(l plan.Local) bool { return l.Kind == plan.Suspension && l.Version == v })
+		return f.memory.stands(func(l plan.Local) bool {
+			// To fall back to the same files under another name would change nothing.
+			return l.Kind == plan.Suspension && (l.Version == v || f.memory.Plan != nil && slices.Contains(f.memory.Plan.Twins(l.Version), v))
+		})
 	}
 	escapes := func(r plan.Release) bool { return !suspends(r.Version) && !f.Withdrawn(r.Version) }
 	return suspends(v) && slices.ContainsFunc(f.line.Good, escapes)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"kestrel/internal/plan"
@@ -12,12 +13,17 @@ type Asking struct {
 	After plan.Epoch
 	// Holds is the plan in force, which HQ must know before it gives another.
 	Holds plan.Point
+	// Versions lists the plan's versions that HQ is not known to have withdrawn.
+	Versions []plan.Version
 }
 
 // Ask returns the agent's next poll for a plan. It is not ready while the agent has just booted and may be behind its
 // plant: an HQ that is behind too would find the old plan in its history, and overtake the plant's newest.
 func (a *Agent) Ask(now time.Duration) (_ Asking, ready bool) {
 	asking := Asking{After: a.Offered(), Holds: a.memory.Plan.Point()}
+	if p := a.memory.Plan; p != nil {
+		asking.Versions = slices.DeleteFunc(sortedKeys(p.Models), func(v plan.Version) bool { return slices.Contains(a.memory.Withdrawn, v) })
+	}
 	if now >= a.Settles() {
 		return asking, true
 	}

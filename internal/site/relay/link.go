@@ -35,7 +35,9 @@ type link struct {
 type Exchange struct {
 	Report health.Report
 	// Plan is set when HQ has asked for it.
-	Plan             *plan.Signed
+	Plan *plan.Signed
+	// Orders has the suspensions that stand, for the leader to decide.
+	Orders           plan.Orders
 	number, revision uint64
 	asked            time.Duration
 }
@@ -65,6 +67,11 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 	for _, t := range tallies {
 		if sent := a.link.tallies[t.Key]; !sent.Equal(&t) {
 			e.Report.Tallies = append(e.Report.Tallies, t)
+		}
+	}
+	for _, o := range a.memory.Orders {
+		if o.Kind == plan.Suspension {
+			e.Orders = append(e.Orders, o)
 		}
 	}
 	for _, l := range a.effects() {
@@ -140,6 +147,9 @@ func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
 	}
 	if r.Parts == health.PartsJudged || r.Parts == health.PartsUnjudged {
 		c.Parts = r.Parts
+	}
+	if r.JPEG == health.JPEGReady || r.JPEG == health.JPEGMissing || r.JPEG == health.JPEGNeeded {
+		c.JPEG = r.JPEG
 	}
 	for _, v := range r.Holds {
 		if a.known(v) != "" {

@@ -1,0 +1,105 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/health"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
+)
+
+func (r *rig) hasLogged(name, text string) error {
+	if r.logged(name, text) == 0 {
+		return fmt.Errorf("%s has not logged %q", name, text)
+	}
+	return nil
+}
+
+func (r *rig) awaitHistory(text string) {
+	r.t.Helper()
+	r.await(func() error {
+		if history := r.run("history").stdout; !strings.Contains(history, text) {
+			return fmt.Errorf("the history lacks %q:\n%s", text, history)
+		}
+		return nil
+	})
+}
+
+func TestRollbackWithoutAMajorityTakesEffectAndIsDecidedLater(t *testing.T) {
+	r := up(t, setup{fleet: twoPlants})
+	r.trial("v2")
+	r.promote("v2")
+	r.cut("p02")
+	r.kill("hq/1", "hq/2")
+	r.exits(3, "rollback", "v2", "--reason", "it misses cracks").
+		says("not saved", "Obeying the order: p01", "Not reached from this replica: p02", "plant rollback", "hq force-start")
+	r.awaitServing("p01", "v1")
+	suspended := clock.Now()
+
+	// The plant is the only one left that knows of the order.
+	r.wipe("hq/3")
+	r.boot("hq")
+	r.awaitRollout("v2", api.RolledBack, 1)
+	r.audited(api.ActionRollback, "it misses cracks")
+	r.heal("p02")
+	r.awaitServing("*", "v1")
+	r.neverServed("p01", "v2", suspended)
+	r.awaitPlant(func(s api.SiteStatus) bool { return len(s.Locals) == 0 })
+}
+
+func TestReplicaThatWaitsToBootPassesOnARollback(t *testing.T) {
+	r := up(t, setup{fleet: twoPlants})
+	r.trial("v2")
+	r.promote("v2")
+	r.cut("p02")
+	r.rollBack("v2")
+	r.awaitServing("p01", "v1")
+	// A disk learns that an entry is committed with the next one.
+	r.publish("v3", goodModel)
+	leader := r.leader()
+	r.kill("hq")
+	r.boot(leader)
+	r.heal("p02")
+	r.awaitServing("p02", "v1")
+}
+
+func TestAllowStopCoversOnlyTheSwapThatWasRefused(t *testing.T) {
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}]}, {id: l02, nodes: 2}]}]\n"})
+	const line = "p01/l01"
+	allow := func(version string) {
+		t.Helper()
+		r.awaitNodes(line, health.Refused, "min_serving_per_line")
+		end := r.allowStall(line)
+		r.await(func() error {
+			_, err := r.Run(t.Context(), "plant", "allow-stop", "l01", "--reason", "the belt stands", "--config", r.PlantConfig("p01"))
+			return err
+		})
+		r.awaitServing(line, plan.Version(version))
+		end()
+	}
+	r.publish("v2", goodModel)
+	r.start("v2", atOnce+oneSlotGate)
+	r.run("rollout", "excuse", "v2", line, "--reason", "it is too small")
+	r.awaitServing("p01/l02", "v2")
+	r.advance("v2")
+	r.run("rollout", "wait", "v2")
+	allow("v2")
+	r.rollBack("v2")
+	allow("v1")
+
+	// The line has been allowed to leave v1 once, and must ask again.
+	r.publish("v0", goodModel)
+	r.Verdicts.Allow("v0", r.view().Epoch+1)
+	r.rollBack("v1", "--to", "v0")
+	r.awaitServing("p01/l02", "v0")
+	r.awaitNodes(line, health.Refused)
+	r.awaitParts(line, 80)
+	if slices.ContainsFunc(r.verdicts(line, 0), func(a traffic.Attempt) bool { return a.Verdict.Version == "v0" }) {
+		t.Fatal("the line stopped for a swap on an old permission")
+	}
+}

@@ -1,0 +1,86 @@
+package rollout
+
+import (
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/plan"
+)
+
+// A rollback takes effect before it is committed. Any replica whose own state would accept it suspends the version
+// with a stop order, and the leader settles that order by withdrawing the version or by refusing the request.
+
+// Plain reports whether the request is a rollback that depends on nothing but the version, as an order can.
+func (req Request) Plain() bool {
+	c, isRollback := req.Command.(Rollback)
+	return isRollback && c == Rollback{Version: c.Version} && req.Expect == nil
+}
+
+// Anticipate returns the suspension that a replica with this state, which may be behind, issues for an authorized request.
+func (s *State) Anticipate(req Request) (plan.Decision, bool) {
+	if !req.Plain() {
+		return plan.Decision{}, false
+	}
+	v := req.Command.(Rollback).Version
+	if s.IsWithdrawn(v) {
+		return plan.Decision{}, false
+	}
+	change, _, _ := s.Decide(req) // a refusal has no change
+	if change == nil {
+		return plan.Decision{}, false
+	}
+	return plan.Decision{
+		Local: plan.Local{Kind: plan.Suspension, Version: v},
+		Epoch: s.Epoch, By: req.By, Time: req.Time.UTC(), Reason: req.Reason, Request: req.ID,
+	}, true
+}
+
+// Settles reports whether the state has decided the suspension.
+func (s *State) Settles(d plan.Decision) bool {
+	return s.IsWithdrawn(d.Version) || slices.ContainsFunc(s.Refusals, func(r plan.Refusal) bool { return r.Voids(d) })
+}
+
+// Settle returns the request by which the leader decides a suspension, if that is due. refusal is what HQ has
+// answered to its request already, or "".
+func (s *State) Settle(d plan.Decision, refusal string) (Request, bool) {
+	// A version that a restore has forgotten comes back with the plant's plan. Until then the order stands.
+	if _, known := s.Models[d.Version]; !known || s.Settles(d) {
+		return Request{}, false
+	}
+	req := Request{ID: d.Request, By: d.By, Reason: d.Reason, Command: Rollback{Version: d.Version}}
+	if !s.Tokens[d.By].Revoked.IsZero() {
+		refusal = "the token is revoked"
+	} else if _, _, err := s.Decide(req); err != nil {
+		refusal = err.Error()
+	}
+	if refusal != "" {
+		req = Request{By: d.By, Reason: d.Reason, Command: Refuse{Version: d.Version, Why: refusal, Issued: d.Epoch, Suspended: true}}
+	}
+	return req, true
+}
+
+// Refuse lifts the suspensions of a version that the request's token has caused so far, on whichever replica.
+type Refuse struct {
+	Version plan.Version
+	Why     string
+	// Suspended says that such an order is known to exist, and Issued is its epoch.
+	Suspended bool
+	Issued    plan.Epoch
+}
+
+func (c Refuse) decide(d *draft) error { //nolint:unparam // Command needs the result
+	if d.IsWithdrawn(c.Version) {
+		return nil
+	}
+	refusal := plan.Refusal{Token: d.entry.By, Version: c.Version, Epoch: max(d.raise(), c.Issued+1)}
+	others := without(d.Refusals, func(r plan.Refusal) bool {
+		return r.Token == refusal.Token && r.Version == refusal.Version || d.IsWithdrawn(r.Version)
+	})
+	d.put(Patch{Refusals: append(slices.Clip(others), refusal)})
+	d.say(api.ActionRefuse, c.Version, "refused to roll back %s", c.Version)
+	if c.Suspended {
+		d.say(api.ActionLift, c.Version, "refused to roll back %s, which a replica had suspended: it returns to service", c.Version)
+	}
+	d.detail("%s", c.Why)
+	return nil
+}

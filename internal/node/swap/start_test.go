@@ -1,0 +1,65 @@
+package swap
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+func TestANodeStampsAnEpochOnlyOnceAnotherHasSavedIt(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v2", Since: p.Epoch}, Wave: 1}
+	})
+	alone := s.confirmation()
+	alone.Copied = 1
+	s.hear(alone, s.plan)
+	s.reports(health.NoCopy)
+	s.loading("")
+	if stamped := s.orders.Duty.Epoch; stamped != 1 {
+		t.Fatalf("it stamps epoch %d without a copy", stamped)
+	}
+	s.confirm()
+	s.loading("v2")
+	if stamped := s.orders.Duty.Epoch; stamped != 2 {
+		t.Fatalf("it stamps epoch %d with a copy", stamped)
+	}
+}
+
+func TestAVersionThatOnlyTheNewPlanNamesWaitsForTheDiskButNotForEver(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: p.Epoch}}
+	})
+	s.hear(poll.Answer{Notice: &poll.Notice{Epoch: 2, Load: "v0", Model: modelOf("v0"), Suspect: true}}, nil)
+	s.loads("v0")
+	s.frozen = true
+	s.hear(poll.Answer{Plan: &plan.Signed{}}, s.plan)
+	if d := s.orders.Duty; d.Version != "v1" || d.Epoch != 1 || !d.Reinspect {
+		t.Fatalf("while the plan is being saved: %+v", d)
+	}
+	s.wait(diskPatience)
+	if d := s.orders.Duty; d.Version != "v0" || d.Epoch != 2 {
+		t.Fatalf("with a disk that hangs: %+v", d)
+	}
+}
+
+func TestANodeThatHasGoneBackSaysSoOnce(t *testing.T) {
+	s := serving(t, twoSlots)
+	for _, c := range []struct {
+		before plan.Epoch
+		alarm  bool
+	}{{1, false}, {2, true}, {3, false}} {
+		s.hear(poll.Answer{StampedBefore: c.before}, nil)
+		if _, alarm := s.node.WentBack(time.Time{}); alarm != c.alarm {
+			t.Fatalf("having stamped epoch %d before: alarm %v", c.before, alarm)
+		}
+	}
+	s.step()
+	if notes := s.node.Poll(s.now, 0).Poll.Notes; len(notes) != 1 || notes[0].Kind != plan.WentBack {
+		t.Errorf("it tells its agents %+v", notes)
+	}
+}

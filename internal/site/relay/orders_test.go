@@ -1,0 +1,115 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+var rollbackOfV2 = plan.Local{Kind: plan.OperatorRollback, Version: "v2"}
+
+func planAt(epoch plan.Epoch, withdrawn ...plan.Version) *plan.Plan {
+	p := &plan.Plan{Epoch: epoch, Settings: fleet.DefaultSettings(), Withdrawn: withdrawn, Models: map[plan.Version]plan.Model{"v1": {}, "v2": {}}}
+	for _, v := range withdrawn {
+		delete(p.Models, v)
+	}
+	return p
+}
+
+func agentAt(number int, p *plan.Plan) *Agent {
+	a := New(0, number, 2, uint64(number), Memory{})
+	a.Take(0, p, &plan.Signed{})
+	return a
+}
+
+func TestANodesBareWordStopsNothing(t *testing.T) {
+	a := agentAt(1, planAt(1))
+	p := poll.Poll{Statement: poll.Statement{
+		Format: poll.Format, Report: health.Node{ID: "p01/l01/n1", Boot: 1}, Epoch: 1,
+		Withdrawn: []plan.Version{"v1"}, Locals: plan.Locals{{Kind: plan.CountsRollback, Version: "v1"}},
+		Notes: []plan.Decision{{Local: plan.Local{Kind: plan.CountsRollback, Version: "v1"}, Epoch: 1}},
+	}}
+	answer, _ := a.Answer(0, a.Hear(0, p))
+	if m := signed(a).Memory(); len(m.Withdrawn) > 0 || len(m.Standing()) > 0 || len(a.Begin(0, nil, nil).Report.Locals) > 0 {
+		t.Errorf("the agent believed the node: %+v", m)
+	}
+	if !answer.WantProof {
+		t.Error("the agent does not ask for the plan that withdrew the version")
+	}
+}
+
+func TestAPlantsRollbackStandsUntilTheFleetsAndItsAuditEntryAfterThat(t *testing.T) {
+	a := agentAt(1, planAt(1))
+	d, _ := a.Decide(plan.Decision{Local: rollbackOfV2, By: "dana", Reason: "cracks"})
+	signed(a).Take(0, planAt(2), &plan.Signed{})
+	if again, fresh := a.Decide(plan.Decision{Local: rollbackOfV2, By: "erik"}); fresh || again.By != "dana" || !a.memory.Orders.Has(d.ID()) {
+		t.Fatalf("under a later plan: %+v", a.memory.Orders)
+	}
+	a.Take(0, planAt(3, "v2"), &plan.Signed{})
+	if audit := a.Audit(); len(a.memory.Orders) > 0 || len(audit) != 1 || audit[0].Reason != "cracks" {
+		t.Errorf("after the fleet's rollback: orders %+v, audit %+v", a.memory.Orders, audit)
+	}
+}
+
+func TestAnAuditEntryCountsOnlyDisksThatHaveIt(t *testing.T) {
+	a, b := agentAt(1, planAt(1)), agentAt(2, planAt(1))
+	talk := func() {
+		for range 2 {
+			b.HearPeer(0, 1, a.Tell(0, 2))
+			a.HearPeer(0, 2, b.Tell(0, 1))
+		}
+	}
+	d, _ := a.Decide(plan.Decision{Local: rollbackOfV2, By: "dana"})
+	signed(a)
+	for disks, saver := range []*Agent{b, a} {
+		talk()
+		if got := a.AuditDisks(d); got != disks {
+			t.Fatalf("%d disks, want %d", got, disks)
+		}
+		saver.Saved(saver.Unsaved())
+	}
+	if got := a.AuditDisks(d); got != 2 {
+		t.Errorf("%d disks, want 2", got)
+	}
+}
+
+func TestTheAgentsAuditsStayBoundedAndAgree(t *testing.T) {
+	a, b := agentAt(1, planAt(1)), agentAt(2, planAt(1))
+	for i := range AuditLength + 50 {
+		start := plan.Local{Kind: plan.StartNode, Boot: uint64(i + 1)}
+		[]*Agent{a, b}[i%2].Decide(plan.Decision{Local: start, Time: time.Unix(int64(i), 0)})
+	}
+	for range 2 {
+		b.HearPeer(0, 1, a.Tell(0, 2))
+		a.HearPeer(0, 2, b.Tell(0, 1))
+	}
+	if audit := a.Audit(); len(audit) != AuditLength || audit[0].Boot != 51 || a.Tell(0, 2).Audit != nil || b.Tell(0, 1).Audit != nil {
+		t.Errorf("%d entries, from number %d", len(audit), audit[0].Boot)
+	}
+}
+
+func TestAnUpgradeKeepsAPlantsRollbackForOldNodesAndNew(t *testing.T) {
+	var stored Memory
+	stored.Take(planAt(1), &plan.Signed{})
+	stored.Locals = plan.Locals{rollbackOfV2, {Kind: plan.AllowStop, Line: "p01/l01", Version: "v1"}}
+	a := signed(New(0, 1, 2, 1, stored))
+	ask := func(s poll.Statement) (poll.Answer, time.Duration) {
+		s.Report, s.Epoch = health.Node{ID: "p01/l01/n1", Boot: 1}, 1
+		return a.Answer(settleTime, a.Hear(settleTime, poll.Poll{Statement: s, Seen: poll.View{Boot: 1, Epoch: 1, Settled: true}}))
+	}
+	if answer, _ := ask(poll.Statement{Format: poll.Format}); len(answer.Orders) != 1 || answer.Orders[0].Local != rollbackOfV2 {
+		t.Errorf("a new node gets %+v", answer.Orders)
+	}
+	old, _ := ask(poll.Statement{})
+	if !slices.Equal(old.Locals, plan.Locals{rollbackOfV2}) {
+		t.Errorf("an old node gets %+v", old.Locals)
+	}
+	if _, due := ask(poll.Statement{Locals: old.Locals}); due <= settleTime {
+		t.Error("an old node that has the rollback is never left in peace")
+	}
+}
