@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"kestrel/internal/gate"
@@ -18,7 +19,11 @@ import (
 // maxTurns allows for a failure and two switches of version while one part is being judged.
 const maxTurns = 4
 
-var errNotServing = errors.New("this node has no model that it may use now; try another node of the line")
+var (
+	errNotServing = errors.New("this node has no model that it may use now; try another node of the line")
+	// ErrCrashedOnPart is a station's answer when a model has died with its part in hand.
+	ErrCrashedOnPart = errors.New("the model crashed or hung on this part; try another node of the line")
+)
 
 // job is one part's way through the node.
 type job struct {
@@ -199,6 +204,8 @@ func (n *node) giveUp(j *job) error {
 		n.unjudged("")
 	}
 	switch err := j.first.err; {
+	case slices.ContainsFunc(j.opinions, func(o *opinion) bool { return o.ended() && o.crashedOnIt() }):
+		return ErrCrashedOnPart
 	case err == nil || errors.Is(err, runtime.ErrCrashed):
 		return errNotServing
 	case !errors.Is(err, runtime.ErrBadInput):

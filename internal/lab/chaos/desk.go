@@ -67,7 +67,7 @@ func (d *desk) newRelease(random *rand.Rand, recall float64, overrides []runtime
 	i, canary := len(d.releases), pick(random, canaries)
 	waves := []check.Wave{{On: canary, Shadow: true}, {On: canary}, {On: "p01"}, {On: fleet.Everything, Spared: oddLine}}
 	next := release{Release: check.Release{Version: plan.Version(name(i)), Time: clock.Now(), Model: model(name(i), recall), Waves: waves[random.IntN(len(waves)):]}}
-	next.Model.Overrides = overrides
+	next.Model.Overrides = append(next.Model.Overrides, overrides...)
 	err := errors.Join(os.RemoveAll(folder(i-10)), runtime.WriteSim(folder(i), next.Model, modelSize))
 	if err == nil {
 		next.upload, err = modelstore.Scan(folder(i))

@@ -23,7 +23,9 @@ type kind struct {
 	check.Effect
 	// wires says that it acts on the network, and so can overlap with a fault of the process itself.
 	wires, clocks, brief bool
-	begin, end           func(blow) error
+	// frame says that it is sent to a line, whose nodes must be able to warn each other.
+	frame      bool
+	begin, end func(blow) error
 }
 
 // blow is a fault at the moment when it strikes.
@@ -34,6 +36,8 @@ type blow struct {
 	// names is the processes in the target.
 	names  []string
 	random *rand.Rand
+	// note records a further effect on one process, from began until now.
+	note func(name string, effect check.Effect, began time.Duration)
 }
 
 var (
@@ -61,6 +65,9 @@ func kinds() []*kind {
 		{name: "damaged plan", aims: inPlant, Effect: lossy, begin: killAndDamage(lab.SavedPlan), end: start},
 		{name: "damaged model", aims: anyOne, Effect: lossy, begin: killAndDamage(lab.Models), end: start},
 		{name: "model damaged in use", aims: inPlant, Effect: check.Effect{Lossy: true}, brief: true, begin: func(b blow) error { return b.damage(lab.Models) }},
+		{name: "read-only disk", aims: inPlant, Effect: check.Effect{Lossy: true}, begin: blow.restartReadOnly, end: all((*lab.Lab).MakeWritable)},
+		{name: "slow frame", aims: []aim{aLine}, frame: true, brief: true, begin: blow.sendSlowFrame},
+		{name: "poisonous frame", aims: []aim{aLine}, frame: true, brief: true, begin: blow.sendPoisonousFrame},
 		&linkCut, &replay,
 		{name: "cut of a process", aims: anyOne, wires: true, begin: blow.cut, end: blow.heal},
 		{name: "split", aims: []aim{aPlant}, wires: true, begin: blow.split, end: blow.heal},
@@ -100,6 +107,12 @@ func (b blow) startAlone() error {
 	}
 	clock.Sleep(b.ctx, maxAge/2)
 	return b.heal()
+}
+
+// restartReadOnly excuses its target only until it has started, since it must then do its work.
+func (b blow) restartReadOnly() error {
+	defer b.note(b.target, check.Effect{Down: true}, clock.Now())
+	return b.RestartReadOnly(b.ctx, b.names...)
 }
 
 func (b blow) stepClock() error {
@@ -154,9 +167,21 @@ func (r *run) inflict(ctx context.Context, f fault) (err error) {
 	if b.names, err = r.lab.Resolve(ctx, b.target); err != nil {
 		return err
 	}
+	b.note = func(name string, effect check.Effect, began time.Duration) {
+		now := clock.Now()
+		r.record.add(check.Event{Fault: &check.Fault{
+			Kind: f.name, Targets: []string{name}, Effect: effect, Began: began, InForce: now, Ending: now, Ended: now,
+		}})
+	}
 	claims := b.names
-	if f.wires {
-		claims = []string{"the wires of " + b.target}
+	switch {
+	case f.wires:
+		claims = []string{wiresOf(b.target)}
+	case f.frame:
+		claims = append(slices.Clone(claims), wiresOf(siteOf(b.target)))
+		for _, name := range b.names {
+			claims = append(claims, wiresOf(name))
+		}
 	}
 	if !r.claim(claims) {
 		return nil
@@ -177,6 +202,8 @@ func (r *run) inflict(ctx context.Context, f fault) (err error) {
 	r.record.add(check.Event{Fault: &event})
 	return err
 }
+
+func wiresOf(target string) string { return "the wires of " + target }
 
 // leader returns the replica that leads, or the first while none does.
 func (r *run) leader(ctx context.Context) string {

@@ -22,8 +22,9 @@ const (
 	// maxAge is health_max_age. Faults must be able to outlast it, and a loaded machine must be able to keep to it.
 	maxAge = 8 * time.Second
 	// rollbackLimit stands for the promised five minutes, which a short run could never exceed.
-	rollbackLimit = time.Minute
-	modelSize     = 300_000
+	rollbackLimit   = time.Minute
+	verdictDeadline = time.Second
+	modelSize       = 300_000
 	// loadMS keeps a one-slot node out for longer than a station waits.
 	loadMS = 300
 )
@@ -35,7 +36,7 @@ func replicasFor(seed uint64) int { return 5 - 2*int(seed%2) }
 
 // fleetText has lines with two slots, with one, and with both. Operators vary the retention, which alters no rule.
 func fleetText(replicas, retentionDays int) string {
-	return fmt.Sprintf(`settings: {health_max_age: %s, verdict_deadline: 1s}
+	return fmt.Sprintf(`settings: {health_max_age: %s, verdict_deadline: %s}
 lab: {hq_replicas: %d, lan: 1Gbps, link: {rate: 20Mbps, rtt: 30ms}}
 plants:
   - id: p01
@@ -51,11 +52,11 @@ plants:
     lines:
       - {id: l01, nodes: 1}
       - {id: l02, nodes: [n1, n2, {id: n3, slots: 1}]}
-`, maxAge, replicas, retentionDays)
+`, maxAge, verdictDeadline, replicas, retentionDays)
 }
 
 func model(version string, recall float64) runtime.Sim {
-	return runtime.Sim{Seed: version, Recall: recall, FalseRejectRate: 0.005, LoadMS: loadMS}
+	return runtime.Sim{Seed: version, Recall: recall, FalseRejectRate: 0.005, LoadMS: loadMS, Overrides: []runtime.Override{oddFrames}}
 }
 
 // up starts the lab with its taps on, and with a snapshot of every disk.

@@ -54,6 +54,7 @@ const (
 	theLeader
 	anAgent
 	aNode
+	aLine
 	aPlant
 	bothAgents
 	allOfHQ
@@ -64,6 +65,9 @@ func newWeather(random *rand.Rand, processes []lab.Process) *weather {
 	for _, p := range processes {
 		a := map[pki.Role]aim{pki.HQ: aReplica, pki.Site: anAgent, pki.Node: aNode}[p.Role]
 		w.targets[a] = append(w.targets[a], p.Name)
+		if line := string(fleet.NodeID(p.Name).Line()); a == aNode && !slices.Contains(w.targets[aLine], line) {
+			w.targets[aLine] = append(w.targets[aLine], line)
+		}
 		if plant := siteOf(p.Name); a == anAgent && !slices.Contains(w.targets[aPlant], plant) {
 			w.targets[aPlant], w.targets[bothAgents] = append(w.targets[aPlant], plant), append(w.targets[bothAgents], plant+"/site")
 		}

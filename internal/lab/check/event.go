@@ -113,6 +113,8 @@ type Effect struct {
 	CutOff bool `json:"cut_off,omitempty"`
 	// Lossy says that their disks lose something.
 	Lossy bool `json:"lossy,omitempty"`
+	// Unloads says that their models crash, which is no excuse for an empty line.
+	Unloads bool `json:"unloads,omitempty"`
 }
 
 func (f Fault) hits(scope fleet.Scope) bool { return slices.ContainsFunc(f.Targets, scope.Covers) }

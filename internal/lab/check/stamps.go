@@ -59,7 +59,7 @@ func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from,
 		return c.Action == LocalRollback && c.Version == left && c.Plant == node.Plant() && c.Sent < to.received
 	}
 	lost := func(x Fault) bool {
-		return x.hits(fleet.Scope(node)) && x.Began < to.received && (x.Down && x.Ended > from.sent || x.Lossy && x.Ended > r.releases[left].Time)
+		return x.hits(fleet.Scope(node)) && x.Began < to.received && ((x.Down || x.Unloads) && x.Ended > from.sent || x.Lossy && x.Ended > r.releases[left].Time)
 	}
 	if !slices.ContainsFunc(r.calls, local) && !slices.ContainsFunc(r.faults, lost) {
 		f.breach("%s left the good %s for the older %s at %s, without cause", node, left, to.version.Value(), stamped(to.sent))

@@ -65,7 +65,7 @@ func (f *family) do(ctx context.Context, order Order) error {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	if order.NoWait || order.Action == Start {
+	if order.NoWait || order.Action == Start || order.Action == StartConfined {
 		return nil
 	}
 	goal := map[Action]State{Kill: Stopped, Pause: Paused, Resume: Running}[order.Action]
@@ -83,6 +83,8 @@ func (f *family) apply(action Action, c *child) (Status, error) {
 	switch was := c.Status; {
 	case action == Start:
 		return was, f.start(c)
+	case action == StartConfined:
+		return was, confined(func() error { return f.start(c) })
 	case !isSignal:
 		return was, errors.New("unknown action")
 	case c.PID != 0 && action == Resume:

@@ -43,6 +43,8 @@ const (
 	Kill   Action = "kill"
 	Pause  Action = "pause"
 	Resume Action = "resume"
+	// StartConfined is a Start after which files' permissions bind the process, even if it is root's.
+	StartConfined Action = "start confined"
 	// Suspend is a Pause during which the process's clocks stand still.
 	Suspend Action = "suspend"
 	// SetClock steps the process's wall clock.

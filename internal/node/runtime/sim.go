@@ -32,7 +32,7 @@ const (
 	// LabVariable is set in the environment of a lab's nodes. Only there may a simulated model kill or crash anything.
 	LabVariable = "KESTREL_LAB_NODE"
 	// SlowFrame is how long a model with odd_frames takes over an image that starts with S.
-	SlowFrame = 600 * time.Millisecond
+	SlowFrame = 1500 * time.Millisecond
 )
 
 var errOutsideLab = errors.New("load_kills, judge_crashes and odd_frames are for trying out faults, and only a lab's nodes take them")
