@@ -52,7 +52,7 @@ func (p *pages) confirmSteering(v *ui.Visit, verb hqclient.Verb) (ui.Page, error
 	switch verb {
 	case hqclient.Approve:
 		if s.Approves, err = waveOf(v); err != nil || s.Approves > len(r.Waves) {
-			return ui.Page{}, cmp.Or(err, error(rpc.Errorf(http.StatusNotFound, "the rollout of %s has no wave %d", r.Version, s.Approves)))
+			return ui.Page{}, cmp.Or(err, rpc.Errorf(http.StatusNotFound, "the rollout of %s has no wave %d", r.Version, s.Approves))
 		}
 		s.Button, s.On = fmt.Sprintf("Approve wave %d of %s", s.Approves, r.Version), r.Waves[s.Approves-1].On
 		s.Effect = fmt.Sprintf("Once the waves before it have passed their gates, %s goes to:", r.Version)

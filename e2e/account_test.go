@@ -1,0 +1,119 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+)
+
+// These tests leave health_max_age at its five minutes, which is more than any of them may wait.
+
+func (r *rig) awaitLine(id fleet.LineID, state api.LineState) {
+	r.t.Helper()
+	r.awaitStatus(func(s api.FleetView) error {
+		if !slices.ContainsFunc(s.Lines, func(l api.LineStatus) bool { return l.ID == id && l.State == state }) {
+			return fmt.Errorf("want %s %s in %+v", id, state, s.Lines)
+		}
+		return nil
+	})
+}
+
+// leaderMetrics returns what the leader shows Prometheus.
+func (r *rig) leaderMetrics(token string) webAnswer {
+	r.t.Helper()
+	return webCall(r.t, webClient(r.t, r.CA(), pki.HQ), http.MethodGet, r.process(r.leader()).URL+"/metrics", nil, "Authorization", "Bearer "+token)
+}
+
+func (r *rig) clone(name string) (stop func()) {
+	r.t.Helper()
+	r.step("a spare starts from an image of %s", name)
+	stop, err := r.Clone(r.t.Context(), name)
+	must(r.t, err)
+	r.t.Cleanup(stop)
+	return stop
+}
+
+func (r *rig) awaitClones(names ...fleet.Scope) {
+	r.t.Helper()
+	r.awaitStatus(func(s api.FleetView) error {
+		if !slices.EqualFunc(s.Cloned, names, func(o api.Obstacle, name fleet.Scope) bool { return o.Scope == name }) {
+			return fmt.Errorf("HQ names the clones %v, want %v", s.Cloned, names)
+		}
+		return nil
+	})
+}
+
+func TestDeadLinesAndCutPlantsStopLookingWell(t *testing.T) {
+	const built = "plants:\n  - {id: p01, lines: [{id: l01, nodes: 1}, {id: l02, nodes: 1}]}\n  - {id: p02, lines: [{id: l01, nodes: 1}]}\n"
+	r := up(t, setup{fleet: built})
+	r.run("fleet", "apply", r.file("more.yaml", r.fleetText(built+"  - {id: p03, lines: [{id: l01, nodes: 2}]}\n")), "--initial", "v1")
+	viewer := r.token("prometheus", plan.Viewer)
+	r.awaitNodes("p01", health.Current)
+	r.allowStall("p01/l02")
+	r.kill("p01/l02", "p01/site/2")
+	r.cut("p02")
+
+	r.awaitLine("p01/l02", api.LineStopped)
+	r.awaitLine("p02/l01", api.LineUnknown)
+	r.awaitLine("p03/l01", api.LineNotBuilt)
+	r.awaitNodes("p01/l01", health.Current)
+	for _, out := range []output{r.run("status"), r.inPlant("p01", 0, "status")} {
+		if first, _, _ := strings.Cut(out.says("p01/site/2").stdout, "\n"); first != "No node serves on p01/l02" {
+			t.Errorf("status begins with %q", first)
+		}
+	}
+	r.leaderMetrics(viewer).is(http.StatusOK, `kestrel_line_without_verdicts{line="p01/l02",plant="p01",state="stopped"} 1`,
+		`kestrel_plant_silent{plant="p02"} 1`, `kestrel_plant_silent{plant="p03"} 0`, `kestrel_plant_agents_reporting{plant="p01"} 1`)
+}
+
+func TestLineWhosePartsGetNoVerdictsIsNamedFirst(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.allowStall("p01")
+	r.run("rollback", "v1", "--without-fallback")
+	r.awaitNodes("p01", health.Refused)
+	r.kill("p01/l01")
+	r.boot("p01/l01")
+	r.awaitLine("p01/l01", api.LineStalled)
+	for _, out := range []output{r.run("status"), r.inPlant("p01", 0, "status")} {
+		if !strings.HasPrefix(out.stdout, "Parts get no verdicts on p01/l01\n") {
+			t.Errorf("status says:\n%s", out.stdout)
+		}
+	}
+}
+
+func TestClonedNodeConfirmsNothingUntilItsKeyIsReplaced(t *testing.T) {
+	const node = "p01/l01/n1"
+	r := up(t, setup{fleet: onePlant + withLAN})
+	r.trial("v2")
+	r.promote("v2")
+	// A restart is no clone.
+	r.kill(node)
+	r.boot(node)
+	r.awaitWhole()
+	r.awaitClones()
+
+	stopSpare := r.clone(node)
+	r.awaitClones(node)
+	r.inPlant("p01", 0, "status").says("Two machines under one name", node)
+	r.cut(node)
+	r.kill("hq/leader")
+	r.exits(3, "rollback", "v2", "--wait", "--timeout", "8s").says(node, "two machines")
+
+	stopSpare()
+	must(t, r.Replace(t.Context(), node))
+	r.heal(node)
+	r.boot(node)
+	r.rollBackAndWait("v2")
+	r.awaitClones()
+
+	r.clone("p01/site/2")
+	r.awaitClones("p01/site/2")
+}
