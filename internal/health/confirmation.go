@@ -17,8 +17,6 @@ type Confirmation struct {
 	Tenure uint64 `json:"tenure"`
 	// Starts lists the candidates that nodes may start to serve: those whose earlier waves' required nodes are fresh.
 	Starts []plan.Version `json:"starts,omitempty"`
-	// Locals lists the plant's own rollbacks and tripwires that its report lacks, as it would after all of its disks were lost.
-	Locals plan.Locals `json:"locals,omitempty"`
 	// Gap is the least time that HQ wants between an agent's exchanges, however much changes in the plant.
 	Gap time.Duration `json:"gap,omitempty"`
 	// WantPlan asks for the agent's newest plan, which is not in HQ's history. HQ must merge it before it issues another.

@@ -19,15 +19,6 @@ func (s *State) Unheard(plant fleet.PlantID, locals plan.Locals) plan.Locals {
 	return unheard
 }
 
-// Forgotten returns the plant's decisions that still keep a version out of service, and that it no longer reports.
-func (s *State) Forgotten(plant fleet.PlantID, reported plan.Locals) plan.Locals {
-	return slices.DeleteFunc(reported.Missing(s.Locals[plant]), func(l plan.Local) bool {
-		r := s.Rollouts[l.Version]
-		tripped := l.Kind == plan.Tripwire && r != nil && r.Phase.Active() && r.Since == l.Rollout
-		return s.IsWithdrawn(l.Version) || !l.Withdraws() && !tripped
-	})
-}
-
 // keptLocals is how many of a plant's decisions HQ keeps besides those that stand. It is more than a plant repeats.
 const keptLocals = 64
 

@@ -67,7 +67,6 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 	if roster := s.Fleet.Plant(a.Plant); roster != nil {
 		t.take(s, a, now)
 		c.Epoch, c.Starts = s.Epoch, t.starts(s, roster, now)
-		c.Locals = s.Forgotten(a.Plant, a.Report.Locals)
 	}
 	c.Beacon = t.beacons.issue(now, s.Fleet.Settings.HealthMaxAge)
 	return c

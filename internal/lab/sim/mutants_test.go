@@ -8,22 +8,18 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
-// mutants removes each safety rule in turn, by replacing one piece of the production source at build time.
-var mutants = []struct{ rule, file, from, to string }{
+// mutant removes one safety rule, by replacing one piece of the production source at build time.
+type mutant struct{ rule, file, from, to string }
+
+var mutants = []mutant{
 	{"a lower epoch is refused", "plan/fence/memory.go", "p.Epoch <= m.Epoch()", "p.Epoch == m.Epoch()"},
 	{"a withdrawn version is never stamped", "plan/fence/fence.go", "return listed && !f.Banned(v)", "return listed || v != \"\""},
 	{"last-known-good is no newer than the last served", "plan/fence/fence.go", "r.Since <= limit && ", "limit >= 0 && "},
-	{"an epoch is saved before it is stamped", "node/swap/node.go", "max(n.saved.Memory.Epoch(), n.caughtUp)", "n.memory.Epoch()"},
-	{"a booted node catches up first", "node/swap/agents.go", "(confirmed && now-q.asked <= poll.Window || n.allAgentsVouch(now) || n.operatorVouches())", "true"},
-	{"catching up needs all agents", "node/swap/agents.go", "return !a.view.Settled || now-a.asked > poll.Window || a.view.Epoch > n.memory.Epoch()",
-		"return a.view.Boot != 0 && (!a.view.Settled || a.view.Epoch > n.memory.Epoch())"},
-	{"a booted agent waits to be shown a plan", "site/relay/polls.go", "Settled: now >= a.Settles()", "Settled: true"},
-	{"nodes show their plan to an agent that is behind", "node/swap/agents.go", "p.Plan = n.memory.Signed", "p.Plan = nil"},
-	{"an agent saves a plan before it relays it", "site/relay/agent.go", "syncPatience = 2 * time.Second", "syncPatience = 0"},
 	{"a start needs a confirmation", "node/swap/serve.go", "slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version)",
 		"slices.Contains(n.loaded(), next.Version) && n.confirmed()"},
 	{"the confirmation is asked for after the load", "node/swap/serve.go", "slices.Contains(n.confirm.loaded, next.Version)", "slices.Contains(n.loaded(), next.Version)"},
@@ -42,14 +38,13 @@ var mutants = []struct{ rule, file, from, to string }{
 	{"a node marks itself before it asks", "node/swap/turn.go", "Leaving: n.turn.marked || n.turn.out", "Leaving: n.turn.out"},
 	{"silence counts as not serving", "node/swap/turn.go", "case i < 0:", "case i < 0:\n\t\t\tstaying++"},
 	{"the later mate gives way", "node/swap/turn.go", "t.yielding = !room && earlierWaits", "t.yielding = !room && earlierWaits && false"},
-	{"a local decision waits for two disks", "site/relay/agent.go", "return disks >= 2", "return disks >= 1"},
 	{"a report is as old as its beacon", "site/relay/link.go", "Beacon: r.Beacon, Counted: counted,", "Beacon: a.link.last.Beacon, Counted: a.link.last.Beacon,"},
 	{"a tripped plant must still run the candidate", "hq/tracker/required.go", " && in.hasStandIn(line.Plant())", ""},
 	{"silence blocks a wave", "hq/tracker/step.go", "case a.blocked > 0:", "case len(a.others) > 0:"},
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range mutants {
+	for _, m := range slices.Concat(mutants, coldStartMutants, orderMutants) {
 		t.Run(m.rule, func(t *testing.T) {
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
 			if err != nil {
