@@ -70,9 +70,9 @@ func (s *spares) change(edit func(spare.Orders) spare.Orders) error {
 
 func (s *spares) enforce(orders spare.Orders) {
 	for _, o := range orders {
-		switch holder, _ := orders.Holder(o.Node); {
-		case o.Key == "":
-		case o.Key == holder.Key:
+		switch holder, _ := orders.Holder(o.Node); o.Key {
+		case "":
+		case holder.Key:
 			s.identity.Reserve(pki.NodeName(o.Node), o.Key)
 		default:
 			s.identity.Revoke(o.Key) // an earlier spare, of which HQ may never hear

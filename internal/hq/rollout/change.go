@@ -68,7 +68,7 @@ func (s *State) Apply(c *Change) (*State, error) {
 		next.assign(p)
 	}
 	next.Seq, next.Epoch = s.Seq+1, c.Epoch
-	next.History = append(slices.Clip(next.History), c.Entry)
+	next.addToHistory(c.Entry)
 	return &next, nil
 }
 
@@ -84,7 +84,7 @@ func (s *State) assign(p Patch) {
 		s.Refusals = p.Refusals
 	}
 	if p.Thinned != nil {
-		s.History = slices.Clone(s.History)
+		s.History, s.historyUsed = slices.Clone(s.History), nil
 		s.History[p.Thinned.Seq-1] = p.Thinned
 	}
 	good := map[fleet.LineID][]plan.Release{}

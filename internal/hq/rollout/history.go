@@ -2,11 +2,22 @@ package rollout
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"kestrel/internal/api"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 )
+
+// addToHistory appends in place, which the earlier states cannot see. Only a second successor of one state must copy.
+func (s *State) addToHistory(e *api.Entry) {
+	n := int64(len(s.History))
+	if s.historyUsed == nil || !s.historyUsed.CompareAndSwap(n, n+1) {
+		s.History, s.historyUsed = slices.Clip(s.History), new(atomic.Int64)
+		s.historyUsed.Store(n + 1)
+	}
+	s.History = append(s.History, e)
+}
 
 // MadeBy returns the change that the request with the given id made, or nil.
 func (s *State) MadeBy(request string) *api.Entry {

@@ -26,6 +26,7 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		Refusals:  s.Refusals,
 		Tokens:    s.plantTokens(id),
 		Revoked:   s.revokedIn(id),
+		Joins:     s.joinTokens(id),
 		Key:       s.PlanKey,
 	}
 	for i, line := range plant.Lines {

@@ -7,6 +7,7 @@ package rollout
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrel/internal/api"
@@ -58,6 +59,8 @@ type State struct {
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// History is the audit trail, oldest first.
 	History []*api.Entry `json:"history"`
+	// historyUsed is how much of the array behind History is in use, by any of the states that share it.
+	historyUsed *atomic.Int64
 }
 
 // FirstAdmin is the name of the token that a cluster is founded with.

@@ -1,0 +1,87 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+	"kestrel/internal/rpc"
+)
+
+// shutOut waits until both agents of p01 refuse the identity.
+func (r *rig) shutOut(id *pki.Identity) {
+	r.t.Helper()
+	client := rpc.NewClient(id.ClientTLS(pki.Site), nil)
+	defer client.CloseIdleConnections()
+	for _, agent := range r.config("p01/site/1").Agents {
+		r.await(func() error {
+			// The call is refused in any case, so that it disturbs nothing. What matters is why.
+			_, err := rpc.Call[poll.Peer](r.t.Context(), client, agent, rpc.PathPeer, struct{}{})
+			if !strings.Contains(err.Error(), "bad certificate") && !strings.Contains(err.Error(), "revoked") {
+				return fmt.Errorf("%s answers: %w", agent, err)
+			}
+			return nil
+		})
+	}
+}
+
+// spareJoins kills a node of p01, and puts a spare in its place without HQ.
+func (r *rig) spareJoins(node, token string) {
+	r.t.Helper()
+	r.kill(node)
+	r.inPlant("p01", 0, "replace-node", strings.TrimPrefix(node, "p01/"), "--reason", "its board died").says("may now enrol")
+	r.replace(node, token)
+	r.awaitServing("p01", "v1")
+}
+
+func TestASpareJoinsACutOffPlantAndHQRatifiesIt(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	const node = "p01/l01/n1"
+	old, token := r.identity(node), r.token("spares", plan.JoinNode, "--plant", "p01")
+	r.awaitStamp("*", "v1", r.view().Epoch)
+	r.cut("p01")
+	r.inPlant("p01", 1, "replace-node", "l01/n2", "--reason", "a slip").says("answers")
+	r.inPlant("p01", 2, "replace-node", "l01/n9", "--reason", "a slip").says("no node")
+	r.spareJoins(node, token)
+
+	r.step("the agents remember it through the loss of a data folder, and a repeat changes nothing")
+	r.wipe("p01/site/2")
+	r.boot("p01/site/2")
+	r.shutOut(old)
+	r.inPlant("p01", 0, "replace-node", node, "--reason", "its board died").says("Nothing was changed")
+	r.inPlant("p01", 0, "status").says("let a spare replace node "+node, "its board died")
+
+	r.heal("p01")
+	r.await(func() error {
+		if r.identity(node).Provisional() {
+			return errors.New("the spare has no certificate from HQ")
+		}
+		return nil
+	})
+	r.awaitWhole()
+	machines := decode[[]api.Machine](r.run("machine", "list", node, "-o", "json"))
+	if m := machines[0]; m.Key != r.identity(node).KeyID() || m.Token != "spares" || !m.Revoked.IsZero() {
+		t.Errorf("HQ lists %+v", m)
+	}
+	if history := r.run("history").says("replaced " + node + " with a spare"); strings.Contains(history.stdout, "board") {
+		t.Error("the reason has left the plant")
+	}
+}
+
+func TestHQRevokesASpareWhoseTokenItHadRevoked(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	const node = "p01/l01/n1"
+	token := r.token("leaked", plan.JoinNode, "--plant", "p01")
+	r.awaitStamp("*", "v1", r.view().Epoch)
+	r.cut("p01")
+	r.run("token", "revoke", "leaked")
+	r.spareJoins(node, token)
+	r.heal("p01")
+	r.shutOut(r.identity(node))
+	r.run("history").says("revoked the spare")
+}
