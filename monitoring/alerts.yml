@@ -271,3 +271,10 @@ groups:
         annotations:
           summary: More than one in a hundred verdicts of {{ $labels.instance }} takes over 80 ms.
           runbook: runbooks.md#kestrelverdictsslow
+      - alert: KestrelReinspectSampled
+        expr: avg_over_time(kestrel_node_reinspect_sampling[10m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The replaced version disagrees on so many parts of {{ $labels.instance }} that only a sample is marked for re-inspection.
+          runbook: runbooks.md#kestrelreinspectsampled

@@ -408,3 +408,16 @@ tests:
         eval_time: 65m
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertname="KestrelBackupOld",alertstate="firing",severity="warning"}'}
+
+  - name: "a replaced version disagrees above the cap on one node, and for a moment on another"
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-hq",instance="hq1"}', values: '1x100'}
+      - {series: 'kestrel_fleet_plants{instance="hq1"}', values: '2x100'}
+      - {series: 'kestrel_node_reinspect_sampling{instance="n1"}', values: '1x100'}
+      - {series: 'kestrel_node_reinspect_sampling{instance="n2"}', values: '0x40 1x4 0x56'}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 16m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertname="KestrelReinspectSampled",alertstate="firing",severity="warning",instance="n1"}'}

@@ -66,7 +66,8 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 	if err := s.checkScopes(spec); err != nil {
 		return nil, nil, err
 	}
-	r := &Rollout{Release: plan.Release{Version: spec.Version, Unwatched: spec.Gate.MaxRecallDrop == nil}, Spec: spec, File: fingerprint(spec), Phase: api.Running}
+	release := plan.Release{Version: spec.Version, Unwatched: spec.Gate.MaxRecallDrop == nil, ReinspectCap: spec.ReinspectCap}
+	r := &Rollout{Release: release, Spec: spec, File: fingerprint(spec), Phase: api.Running}
 	if len(spec.Waves) == 0 {
 		r.DefaultWaves = true
 		if r.Spec.Waves = s.layout(r).defaultWaves(); len(r.Spec.Waves) == 0 {

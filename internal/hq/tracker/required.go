@@ -102,7 +102,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	r := in.r
 	shadow := in.s.Targets[r.Version].Lines[line].Live > r.Wave() || in.s.LineTripped(r, line)
 	complete, allWell := forever, true
-	var anyRuns, anyFailed bool
+	var anyFailed, anyHope bool
 	state := lineState{id: line}
 	for _, id := range nodes {
 		row, counted := in.Node(in.s, id, in.now), in.node(id).counted
@@ -123,11 +123,14 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		if n.Silent() {
 			state.silence = max(state.silence, n.Age)
 		}
-		anyRuns, anyFailed = anyRuns || runs, anyFailed || in.failedToLoad(n)
+		failed := in.failedToLoad(n)
+		anyFailed = anyFailed || failed
+		// A node that is still on its way to the candidate may find that it works.
+		anyHope = anyHope || runs || !failed && n.State() == health.Pending
 	}
 	if deciding {
 		in.deciding++
-		if anyFailed && !anyRuns {
+		if anyFailed && !anyHope {
 			in.failed = append(in.failed, line)
 		}
 	}

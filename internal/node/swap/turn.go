@@ -12,8 +12,8 @@ import (
 const (
 	// AskTimeout is how long to wait for a line mate. Silence counts as not serving.
 	AskTimeout = 500 * time.Millisecond
-	// askAgain is the pause between rounds while a mate is swapping, and askLater while the line is too thin or the
-	// version has failed on a mate.
+	// askAgain is the shortest pause between rounds, and askLater the longest. That is for a line that is too thin, or
+	// has given up on the version.
 	askAgain = 40 * time.Millisecond
 	askLater = 10 * askAgain
 	// refuseAfter is how long the line must be too thin before the node reports its swap as refused.
@@ -160,10 +160,9 @@ func (n *Node) weighAnswers(g goal, line fleet.Line, settings fleet.Settings) bo
 		t.nextAsk = n.now
 	case thin || failed:
 		t.nextAsk = n.now + askLater
-	case taken:
-		t.nextAsk = n.now + askLater/4
 	default:
-		t.nextAsk = n.now + askAgain
+		// What it waits for is a mate's load, so a pause of a hundredth of that costs the line little.
+		t.nextAsk = n.now + min(max(askAgain, n.loadTimes[n.serving]/100), askLater)
 	}
 	return false
 }
