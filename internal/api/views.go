@@ -166,6 +166,9 @@ type Criteria struct {
 	MinRecall          *float64 `json:"min_recall,omitempty"`
 	MaxFalseRejectRate *float64 `json:"max_false_reject_rate,omitempty"`
 	MaxLateFraction    *float64 `json:"max_late_fraction,omitempty"`
+	MaxFalseRejectRise *float64 `json:"max_false_reject_rise,omitempty"`
+	// Rules has every limit that the criteria lead to.
+	Rules []gate.Rule `json:"rules,omitempty"`
 }
 
 // Explanation is a rollout's evidence, for a quality engineer.

@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 	"kestrel/internal/ui/words"
 )
 
@@ -24,7 +25,8 @@ func (a *app) rolloutExplainCommand() *cobra.Command {
 		Use:   "explain VERSION",
 		Short: "Show the evidence behind a rollout's gate",
 		Long: `Shows both versions' recall and false rejects with 95% intervals, by plant and line; how far each test has come;
-what is still missing and roughly how long that will take; or why the rollout ended.`,
+what each line's promotion rests on; what is still missing and roughly how long that will take;
+or why the rollout ended.`,
 		Example: "  kestrel rollout explain v2",
 		Args:    arguments(1, 1),
 		RunE: a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
@@ -92,7 +94,11 @@ func shortfall(m api.Shortfall, lacks string) string {
 
 func drawEvidence(p *page, candidate plan.Version, e gate.Evidence) {
 	p.gap()
-	p.line(strong.of("Evidence of wave %d", e.Wave), faint.of("  percentages, with 95%% intervals; OLD is the incumbent, on the same parts"))
+	title := fmt.Sprintf("Evidence of wave %d", e.Wave)
+	if 0 < e.Since && e.Since < e.Wave {
+		title += fmt.Sprintf(", with the labels since wave %d", e.Since)
+	}
+	p.line(strong.of("%s", title), faint.of("  percentages, with 95%% intervals; OLD is the incumbent, on the same parts"))
 	for _, alert := range e.Alerts {
 		p.line(alarm.of("  %s", alert))
 	}
@@ -100,7 +106,39 @@ func drawEvidence(p *page, candidate plan.Version, e gate.Evidence) {
 	if len(e.Lines) > shownLines {
 		p.line(faint.of("  and %d lines with higher recall: -o json has all", len(e.Lines)-shownLines))
 	}
+	drawClasses(p, e.Classes)
 	drawTests(p, e)
+	drawBases(p, e.Bases)
+}
+
+func drawClasses(p *page, classes []gate.Class) {
+	if len(classes) == 0 {
+		return
+	}
+	rows := [][]span{header("CLASS", "DEFECTS", "ONLY OLD CAUGHT", "ONLY NEW CAUGHT")}
+	for _, c := range classes {
+		rows = append(rows, []span{plain.of("%s", c.Name), plain.of("%d", c.Defects), plain.of("%d", c.Lost), plain.of("%d", c.Gained)})
+	}
+	p.gap()
+	p.table("  ", rows)
+}
+
+func drawBases(p *page, bases []gate.Basis) {
+	if len(bases) == 0 {
+		return
+	}
+	p.gap()
+	p.line(strong.of("Each line's promotion"))
+	for _, b := range bases {
+		what := plain.of("  %s: ", b.Words)
+		if b.Holds {
+			what = alarm.of("  %s: ", b.Words)
+		}
+		p.line(what, plain.of("%s", prose.List(b.Lines, shownLines)))
+	}
+	if slices.ContainsFunc(bases, func(b gate.Basis) bool { return len(b.Lines) > shownLines }) {
+		p.line(faint.of("  -o json names every line"))
+	}
 }
 
 func drawRates(p *page, candidate plan.Version, rates []gate.Rates) {

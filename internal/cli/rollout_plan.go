@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 	"kestrel/internal/platform/yamlfile"
 	"kestrel/internal/ui/words"
@@ -53,6 +56,7 @@ func drawPreview(p *page, v api.Preview) {
 		p.line(faint.of("No rollout has measured the label rates yet. Once this one runs, kestrel rollout explain gives the time."))
 	}
 	drawGate(p, v.Gate)
+	drawLimits(p, v.Gate.Rules)
 	drawLinks(p, v.Links)
 	if len(v.Refused)+len(v.LeftOut)+len(v.Warnings) > 0 {
 		p.gap()
@@ -82,8 +86,32 @@ func drawGate(p *page, c api.Criteria) {
 		row("max_recall_drop", limit(c.MaxRecallDrop)),
 		row("min_recall", limit(c.MinRecall)),
 		row("max_false_reject_rate", limit(c.MaxFalseRejectRate)),
+		row("max_false_reject_rise", limit(c.MaxFalseRejectRise)),
 		row("max_late_fraction", limit(c.MaxLateFraction)),
 	})
+}
+
+// drawLimits shows every limit that the gate applies, including those that follow from the file's.
+func drawLimits(p *page, rules []gate.Rule) {
+	pair := func(wave, stratum float64) span {
+		if wave == 0 {
+			return faint.of("-")
+		}
+		return plain.of("%.3g%% / %.3g%%", 100*wave, 100*stratum)
+	}
+	rows := [][]span{header("HARM", "PASSES IF PROVEN BELOW", "IF PROVEN ABOVE", "THEN")}
+	for _, r := range rules {
+		rows = append(rows, []span{
+			plain.of("%s", words.Harm(r.Criterion)), pair(r.Wave.Pass, r.Stratum.Pass), pair(r.Wave.Fail, r.Stratum.Fail), plain.of("%s", words.Consequence(r)),
+		})
+	}
+	p.gap()
+	p.line(strong.of("Limits"), faint.of("  for the whole wave / for one line or plant"))
+	p.table("  ", rows)
+	if slices.ContainsFunc(rules, func(r gate.Rule) bool { return r.Criterion == gate.RecallDrop }) {
+		p.line(faint.of("  Tripwire, without labels: a line or plant goes back to shadow if the new version %s,", plan.GroundPassesRejects.Words("")))
+		p.line(faint.of("  or %s.", plan.GroundExtraRejects.Words("")))
+	}
 }
 
 // drawLinks gives one row to all plants whose links are alike.

@@ -55,6 +55,8 @@ func passesAlone(c plan.Criteria, r *record) bool {
 
 func (h *hearing) borrowedBasis(u, plant *unit) string {
 	switch {
+	case !passesAlone(h.Criteria, &h.whole.all):
+		return "no proof yet"
 	case !passesAlone(h.Criteria, &plant.all):
 		return "other plants' labels"
 	case u.all.counts.Total().Labelled == 0:

@@ -78,7 +78,7 @@ func (w *Watch) Check(c plan.Criteria, wave int) (alarms []*Alarm) {
 		line := &lines[i]
 		if ground := line.fault(c, lineLevel); withdraws(ground) {
 			alarms = append(alarms, w.alarm(plan.CountsRollback, health.Doubt{Line: w.Lines[i], Ground: ground}, &line.sums))
-		} else if ground := line.grossLoss(c); ground != "" {
+		} else if ground := line.grossLoss(c, lineLevel.proof); ground != "" {
 			alarms = append(alarms, w.alarm(plan.Tripwire, health.Doubt{Line: w.Lines[i], Ground: ground, Wave: wave}, &line.sums))
 		}
 	}

@@ -58,6 +58,9 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 		u := h.units[scope]
 		h.hearCharges(u)
 		h.hearDoubts(u)
+		if u.level == lineLevel {
+			h.hearFloors(u)
+		}
 		if u.level == lineLevel && u.recent.counts.Parts() > 0 {
 			ev.Lines = append(ev.Lines, ratesOf(scope, &u.recent.counts))
 		}
@@ -204,6 +207,17 @@ func (h *hearing) hearDoubts(plant *unit) {
 		case d.Ground == plan.GroundRecall && compares:
 			h.hold(u, "labels suggest that the new version "+d.Ground.Words(d.Class)+", and more must show whether it has")
 		}
+	}
+}
+
+// hearFloors holds back the wave for any line, required or not, whose labels speak against the candidate by themselves.
+func (h *hearing) hearFloors(line *unit) {
+	ground := line.all.grossLoss(h.Criteria, suspicion)
+	if floor := h.Criteria.MinRecall; ground == "" && floor != nil && line.all.missesTooMany(*floor, suspicion) {
+		ground = plan.GroundLowRecall
+	}
+	if ground != "" {
+		h.hold(line, "labels suggest that the new version "+ground.Words(""))
 	}
 }
 

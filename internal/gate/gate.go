@@ -101,6 +101,14 @@ type Decision struct {
 	Evidence Evidence    `json:"evidence"`
 }
 
+// OnlyLacksLabels reports whether the gate waits for nothing but the labelled defects that its evidence says are missing.
+func (d Decision) OnlyLacksLabels() bool {
+	e := d.Evidence
+	stuck := func(f Finding) bool { return !f.Passed && f.Missing == 0 }
+	return d.Outcome == Wait && e.Missing > 0 && !stuck(e.Whole) && !slices.ContainsFunc(e.Strata, stuck) &&
+		!slices.ContainsFunc(e.Bases, func(b Basis) bool { return b.Holds })
+}
+
 // CanJudge reports whether the criteria could ever pass a stratum that sends labels, and if not, what to set.
 // compares says whether any of its lines runs both versions.
 func CanJudge(c plan.Criteria, compares bool) error {

@@ -123,14 +123,14 @@ func (r *record) rises(c plan.Criteria, l level) bool {
 
 // grossLoss returns the ground on which a line with no second opinion must return to the incumbent, or "". Neither
 // of its tests sees the two versions on the same parts, so neither withdraws one.
-func (r *record) grossLoss(c plan.Criteria) plan.Ground {
+func (r *record) grossLoss(c plan.Criteria, threshold float64) plan.Ground {
 	switch {
 	case r.counts.Paired() > r.counts.Rejected.Judged+r.counts.Passed.Judged:
-	case c.MaxRecallDrop != nil && above(r.split(), splitHold).reaches(lineLevel.proof):
+	case c.MaxRecallDrop != nil && above(r.split(), splitHold).reaches(threshold):
 		return plan.GroundFewerCatches
-	case c.MinRecall != nil && r.missesTooMany(*c.MinRecall, lineLevel.proof):
+	case c.MinRecall != nil && r.missesTooMany(*c.MinRecall, threshold):
 		return plan.GroundManyMisses
-	case c.MinRecall == nil && above(r.sums.Misses, splitPass).reaches(lineLevel.proof):
+	case c.MinRecall == nil && above(r.sums.Misses, splitPass).reaches(threshold):
 		return plan.GroundManyMisses
 	}
 	return ""
@@ -148,7 +148,7 @@ func (r *record) missesTooMany(minRecall, threshold float64) bool {
 // on a line with few defects not for so many that it could never pass.
 func (r *record) split() health.Balance {
 	b := r.sums.Split
-	b.Base = max(b.Base, b.Against/2)
+	b.Base = max(b.Base, 0.7*b.Against)
 	return b
 }
 

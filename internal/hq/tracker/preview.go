@@ -43,7 +43,7 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 		f.checkLine(line)
 	}
 	for i, w := range targets.GateWaves(&s.Fleet.Fleet, r.Spec) {
-		f.addWave(i+1, r.Spec.Waves[i], w.Strata)
+		f.addWave(i+1, r.Spec.Waves[i], w)
 		silent := slices.DeleteFunc(slices.Clone(targets.Required[i]), func(id fleet.NodeID) bool { return new(t.Node(s, id, now)).Known() })
 		if len(silent) > 0 {
 			f.warn("wave %d would wait for required nodes with no fresh report: %s", i+1, prose.Some(silent))
@@ -85,6 +85,10 @@ func (f *forecast) checkLine(line fleet.Line) {
 	if !f.reaches(line) {
 		return
 	}
+	for _, id := range f.targets.Lines[line.ID].Kept(line) {
+		f.LeftOut = append(f.LeftOut, api.Obstacle{Scope: fleet.Scope(id),
+			Reason: "keeps the old version until the rollout ends: no node of its line gives a second opinion, so the gate compares its halves"})
+	}
 	var stuck []fleet.NodeID
 	for _, n := range line.Nodes {
 		if why := rollout.LeftOut(line, n, f.s.Fleet.Settings, false); why != "" {
@@ -100,7 +104,7 @@ func (f *forecast) checkLine(line fleet.Line) {
 	}
 }
 
-func (f *forecast) addWave(wave int, spec rollout.WaveSpec, strata []gate.Stratum) {
+func (f *forecast) addWave(wave int, spec rollout.WaveSpec, seen gate.Wave) {
 	w := api.WavePreview{
 		On: spec.On, Shadow: spec.Shadow, Approve: spec.Approve,
 		RequiredLines: f.targets.RequiredLines(wave), RequiredNodes: len(f.targets.Required[wave-1]),
@@ -119,7 +123,8 @@ func (f *forecast) addWave(wave int, spec rollout.WaveSpec, strata []gate.Stratu
 		}
 		w.Plants += min(1, w.Lines-before)
 	}
-	strata = slices.DeleteFunc(strata, func(s gate.Stratum) bool { return s.NoLabels })
+	// A wave on the same lines as the one before passes on that one's labels.
+	strata := slices.DeleteFunc(seen.Strata, func(s gate.Stratum) bool { return s.NoLabels || seen.SameLines })
 	each, all := gate.Needed(f.criteria, len(strata))
 	w.Defects = all
 	if f.Measured {

@@ -114,12 +114,16 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 	w := t.watch(r)
 	d := w.decide(s, r, now)
 	e.Evidence, e.GateReason, e.Soaked = &d.Evidence, d.Reason, seconds(w.wave.soaked)
-	if r.Waived == r.Wave() {
-		e.Remaining = new(0.0)
-		return e, nil
+	waived := r.Waived == r.Wave()
+	if !waived {
+		e.Missing = shortfalls(d.Evidence, w.wave.paces(now))
 	}
-	e.Missing = shortfalls(d.Evidence, w.wave.paces(now))
-	if d.Outcome == gate.Advance || len(e.Missing) > 0 {
+	switch {
+	case view.Blocked > 0 || view.NeedsApproval || r.Phase == api.Paused:
+		// No clock runs for what a person or a silent node must end.
+	case waived:
+		e.Remaining = new(0.0)
+	case d.Outcome == gate.Advance || d.OnlyLacksLabels():
 		e.Remaining = longest(r.Spec.Gate.MinSoak-w.wave.soaked, e.Missing)
 	}
 	return e, nil

@@ -1,10 +1,12 @@
 package tracker
 
 import (
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 )
 
@@ -49,7 +51,7 @@ func (t *Tracker) takeTallies(s *rollout.State, a Arrival) {
 			line := fleet.LineID(tally.Scope)
 			place, isLine := lines[line]
 			own := tally.Scope == fleet.Scope(a.Plant) && tally.Wave >= 0 || isLine && line.Plant() == a.Plant && place.First <= tally.Wave
-			if !own || tally.Rollout != r.Since || tally.Wave > r.Wave() || !w.pool.Take(tally) {
+			if !own || tally.Rollout != r.Since || tally.Wave > r.Wave() || !knownClasses(s.Fleet.Plant(a.Plant), tally) || !w.pool.Take(tally) {
 				continue
 			}
 			w.gate.outdated = true
@@ -59,6 +61,13 @@ func (t *Tracker) takeTallies(s *rollout.State, a Arrival) {
 			}
 		}
 	}
+}
+
+// knownClasses reports whether the fleet file names each of the tally's classes.
+func knownClasses(p *fleet.Plant, t *health.Tally) bool {
+	unknown := func(class string) bool { return p == nil || !slices.Contains(p.Classes, class) }
+	return !slices.ContainsFunc(t.Classes, func(c health.ClassSums) bool { return unknown(c.Class) }) &&
+		!slices.ContainsFunc(t.Doubts, func(d health.Doubt) bool { return d.Class != "" && unknown(d.Class) })
 }
 
 // decide returns the gate's decision. A large fleet's is renewed less often, to bound the share of a core that it takes.

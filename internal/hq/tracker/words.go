@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 )
@@ -45,5 +46,12 @@ func heldReason(s *rollout.State, line fleet.LineID) string {
 }
 
 func criteriaOf(c plan.Criteria) api.Criteria {
-	return api.Criteria{MinSoak: c.MinSoak.Seconds(), MinLabelledDefects: c.MinLabelledDefects, Confidence: c.Confidence, MaxRecallDrop: c.MaxRecallDrop, MinRecall: c.MinRecall, MaxFalseRejectRate: c.MaxFalseRejectRate, MaxLateFraction: c.MaxLateFraction}
+	view := api.Criteria{
+		MinSoak: c.MinSoak.Seconds(), MinLabelledDefects: c.MinLabelledDefects, Confidence: c.Confidence, MaxRecallDrop: c.MaxRecallDrop,
+		MinRecall: c.MinRecall, MaxFalseRejectRate: c.MaxFalseRejectRate, MaxLateFraction: c.MaxLateFraction, Rules: gate.Rules(c),
+	}
+	if rise := c.FalseRejectRise(); rise < 1 && c.MaxRecallDrop != nil {
+		view.MaxFalseRejectRise = &rise
+	}
+	return view
 }

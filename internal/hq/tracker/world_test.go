@@ -198,10 +198,16 @@ func (w *world) judgeParts(p *plant, line plan.Line) {
 	switch has := func(fault string) bool { return w.faults[fault].CoversLine(line.ID) }; {
 	case has("idle"):
 		counts = health.Counts{}
+	case has("unlabelled") && line.Candidate.Kept != nil:
+		counts = health.Counts{Passed: health.Cell{Judged: 500}, KeptPassed: health.Cell{Judged: 500}}
 	case has("unlabelled"):
 		counts = health.Counts{Both: health.Cell{Judged: 100}, Neither: health.Cell{Judged: 900}}
 	case has("errors"):
 		counts = health.Counts{Errors: 1000, LateSeconds: 25}
+	case has("stricter"):
+		counts.Neither, counts.OnlyCandidate = health.Cell{Judged: 890, Labelled: 890}, health.Cell{Judged: 10, Labelled: 10}
+	case line.Candidate.Kept != nil:
+		counts = health.Counts{Rejected: defects(50), KeptRejected: defects(50), Passed: health.Cell{Judged: 450}, KeptPassed: health.Cell{Judged: 450}}
 	case has("misses"):
 		counts.Both, counts.OnlyIncumbent = defects(50), defects(50)
 	}

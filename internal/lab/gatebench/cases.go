@@ -59,8 +59,8 @@ type scenario struct {
 	// looks says that labs give second looks, and rests that lines are idle at night and at the weekend.
 	looks, smallLabs, rests bool
 	// oneSlot splits every line. With uneven, the half that keeps the incumbent gets 20% more of the defects.
-	oneSlot, uneven bool
-	promoted        bool
+	oneSlot, uneven        bool
+	promoted, firstRollout bool
 }
 
 // change makes a scenario differ from the usual one.

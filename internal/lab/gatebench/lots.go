@@ -1,6 +1,7 @@
 package gatebench
 
 import (
+	"slices"
 	"time"
 
 	"kestrel/internal/gate"
@@ -18,6 +19,21 @@ const (
 	rareShare   = 0.05
 	rare, other = "crack", "burr"
 )
+
+// drawDefectRates returns those of a plant's lines. The canaries come first: the default waves take the lines on which
+// earlier rollouts found the most defects, which a fleet's first rollout cannot know.
+func (w *world) drawDefectRates() []float64 {
+	const canaries = 2
+	rates := make([]float64, linesPerPlant)
+	for i := range rates {
+		rates[i] = w.between(fewestDefects, mostDefects)
+	}
+	for i := 0; i < canaries && !w.firstRollout; i++ {
+		most := i + slices.Index(rates[i:], slices.Max(rates[i:]))
+		rates[i], rates[most] = rates[most], rates[i]
+	}
+	return rates
+}
 
 // chances holds the share of parts that both versions reject, and that only one does.
 type chances struct{ both, onlyIncumbent, onlyCandidate float64 }

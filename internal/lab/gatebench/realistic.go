@@ -29,6 +29,8 @@ func noSecondLooks(*scenario) {}
 
 func smallLabs(s *scenario) { s.smallLabs = true }
 
+func firstRollout(s *scenario) { s.firstRollout = true }
+
 func leaning(s *scenario) { s.leans = true }
 
 func resting(s *scenario) { s.rests = true }
@@ -80,6 +82,7 @@ func realisticRows() []row {
 		quick, timeToStop := target{minutesToPass, noTarget}, target{minutesToStop, noTarget}
 
 		add("equal", realWorld(rollout, 0.98), kept, ships, quick)
+		add("equal, a fleet's first rollout", realWorld(rollout, 0.98, firstRollout), kept, ships, quick)
 		add("equal, small labs", realWorld(rollout, 0.98, smallLabs), kept, target{notShipped, noTarget}, quick)
 		for _, wrong := range []float64{0.01, 0.02, 0.05} {
 			add(fmt.Sprintf("half the false rejects, %g%% wrong", 100*wrong), realWorld(rollout, 0.98, half, wrongLabels(wrong)), kept, ships)

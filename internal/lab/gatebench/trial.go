@@ -13,7 +13,7 @@ import (
 
 const (
 	// longestWave is when a wave is given up as waiting for a person.
-	longestWave = 2 * day
+	longestWave = week
 	// longestPause is how long a paused rollout is left to run, since it can still be rolled back.
 	longestPause = 12 * hour
 )

@@ -29,7 +29,8 @@ type plant struct {
 	lines []*line
 	watch gate.Watch
 	// tripped says that the tripwire has returned the plant to shadow for this wave.
-	tripped bool
+	tripped     bool
+	defectRates []float64
 	// delay is added to that of every label, and wrong is the share of wrong labels in the current shift.
 	delay int
 	wrong float64
@@ -83,7 +84,7 @@ func newWorld(s *scenario, random *rand.Rand) *world {
 	for i := range plants {
 		p := &plant{id: plantID(i), wrong: s.wrong, disagreements: 1, rejects: 1}
 		if s.realistic {
-			p.delay = int(w.between(fastestLab, slowestLab))
+			p.delay, p.defectRates = int(w.between(fastestLab, slowestLab)), w.drawDefectRates()
 		}
 		w.plants = append(w.plants, p)
 	}
@@ -102,7 +103,7 @@ func (w *world) widen(this wave) {
 		for len(p.lines) < this.linesIn(i) {
 			l := &line{id: lineID(i, len(p.lines)), plant: p, defectRate: w.defectRate}
 			if w.realistic {
-				l.defectRate = w.between(fewestDefects, mostDefects)
+				l.defectRate = p.defectRates[len(p.lines)]
 			}
 			l.next = int64(w.now*partsPerSecond) + w.skip(l.defectRate+2*w.falseRejects)
 			p.lines = append(p.lines, l)

@@ -81,8 +81,19 @@ func Test(t gate.Test) Note {
 func Harm(c gate.Criterion) string {
 	return map[gate.Criterion]string{
 		gate.RecallDrop: "defects lost, net", gate.FalseRejectRise: "more good parts rejected", gate.MinRecall: "defects missed",
-		gate.FalseRejectRate: "good parts rejected", gate.LateFraction: "parts late or failed",
+		gate.FalseRejectRate: "good parts rejected", gate.LateFraction: "more parts late or failed",
+		gate.ClassDrop: "defects of one class lost, net", gate.SplitDrop: "fewer defects caught, on split lines",
 	}[c]
+}
+
+// Consequence says what follows once a rule's harm is proven.
+func Consequence(r gate.Rule) string {
+	if r.Criterion == gate.FalseRejectRate {
+		return "rolls back if also above the old version; else pauses"
+	}
+	return map[gate.Outcome]string{
+		gate.RollBack: "rolls back", gate.Pause: "pauses", gate.Cancel: "cancels", gate.Wait: "holds the line on the old version",
+	}[r.Then]
 }
 
 // Interval writes an estimate and its interval as percentages.

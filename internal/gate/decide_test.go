@@ -1,0 +1,312 @@
+package gate
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+func cellOf(judged, labelled, defective int64) health.Cell {
+	return health.Cell{Judged: judged, Labelled: labelled, Defective: defective}
+}
+
+// compared returns 100,000 parts with every reject labelled, and so many defects caught by both, lost and gained.
+func compared(caught, lost, gained int64) health.Counts {
+	return health.Counts{
+		Both: cellOf(caught, caught, caught), OnlyIncumbent: cellOf(lost+100, lost+100, lost),
+		OnlyCandidate: cellOf(gained+100, gained+100, gained), Neither: cellOf(100000, 0, 0),
+	}
+}
+
+// halves returns a split line's counts, with so many labelled defects caught by the candidate and by the incumbent.
+func halves(candidate, incumbent int64) health.Counts {
+	return health.Counts{
+		Rejected: cellOf(candidate+100, candidate+100, candidate), Passed: cellOf(100000, 0, 0),
+		KeptRejected: cellOf(incumbent+100, incumbent+100, incumbent), KeptPassed: cellOf(100000, 0, 0),
+	}
+}
+
+var (
+	sound      = compared(2000, 40, 40)
+	unlabelled = health.Counts{Both: cellOf(2000, 0, 0), Neither: cellOf(100000, 0, 0)}
+)
+
+type lines = map[fleet.LineID]health.Counts
+
+// rollout is a gate's input with its tallies.
+type rollout struct {
+	Input
+	tallies []health.Tally
+}
+
+func (r rollout) count(wave int, counts lines) rollout {
+	r.tallies, r.Lines = slices.Clone(r.tallies), slices.Clone(r.Lines)
+	plants := map[fleet.PlantID]lines{}
+	for id, c := range counts {
+		if plants[id.Plant()] == nil {
+			plants[id.Plant()] = lines{}
+		}
+		plants[id.Plant()][id] = c
+		if !slices.ContainsFunc(r.Lines, func(l Line) bool { return l.ID == id }) {
+			r.Lines = append(r.Lines, Line{ID: id, Split: c.Kept() > 0})
+		}
+	}
+	for _, plant := range plants {
+		r.tallies = append(r.tallies, Summarize(7, wave, plant)...)
+	}
+	return r
+}
+
+func (r rollout) decide() Decision {
+	var pool Pool
+	for i := range r.tallies {
+		pool.Take(&r.tallies[i])
+	}
+	return pool.Decide(r.Input, 0)
+}
+
+// canary returns the first wave of a rollout with one line for each of the counts, before a wave of two plants.
+func canary(counts ...health.Counts) rollout {
+	in := Input{Version: "v2", Criteria: plan.DefaultCriteria(), Wave: 1, Waves: []Wave{{}, {Strata: []Stratum{{Scope: "p01"}, {Scope: "p02"}}}}}
+	all := lines{}
+	for i, c := range counts {
+		line := fleet.LineID(fmt.Sprintf("p01/l%02d", i+1))
+		in.Waves[0].Strata, all[line] = append(in.Waves[0].Strata, Stratum{Scope: fleet.Scope(line)}), c
+	}
+	return rollout{Input: in}.count(1, all)
+}
+
+func lastWave(counts lines) rollout {
+	r := canary(sound)
+	r.Wave = 2
+	return r.count(2, counts)
+}
+
+func with[T any](v T, changes ...func(*T)) T {
+	for _, change := range changes {
+		change(&v)
+	}
+	return v
+}
+
+func TestDecide(t *testing.T) {
+	oneSlot := health.Counts{Rejected: cellOf(3000, 3000, 2000), Passed: cellOf(100000, 50000, 10)}
+	minRecall := func(r *rollout) { r.Criteria.MinRecall = new(0.95) }
+	noLabels := func(r *rollout) { r.Waves[1].Strata[1].NoLabels = true }
+	sameLines := func(r *rollout) { r.Waves[1] = Wave{SameLines: true, Strata: []Stratum{{Scope: "p01"}}} }
+	tripped := func(line fleet.LineID) func(*rollout) {
+		return func(r *rollout) {
+			r.Trips = map[fleet.PlantID][]health.Doubt{"p02": {{Line: line, Ground: plan.GroundPassesRejects, Wave: 2}}}
+		}
+	}
+	doubting := func(ground plan.Ground) func(*rollout) {
+		return func(r *rollout) {
+			r.tallies = append(r.tallies, health.Tally{Key: health.Key{Scope: "p02", Rollout: 7}, Labels: 1 << 20, Doubts: []health.Doubt{{Line: "p02/l02", Ground: ground}}})
+		}
+	}
+	overruled := func(g plan.Ground) func(*rollout) { return func(r *rollout) { r.Overruled = []plan.Ground{g} } }
+	third := func(c health.Counts) rollout {
+		return lastWave(lines{"p01/l01": sound, "p02/l01": sound, "p02/l02": c})
+	}
+	rejects := func(both, onlyCandidate int64) health.Counts {
+		return with(sound, func(c *health.Counts) {
+			c.Both, c.OnlyCandidate = cellOf(9000+both, 9000+both, 9000), cellOf(140+onlyCandidate, 140+onlyCandidate, 40)
+		})
+	}
+	late := func(candidate, incumbent, seconds int64) health.Counts {
+		return with(sound, func(c *health.Counts) { c.Late, c.IncumbentLate, c.LateSeconds = candidate, incumbent, seconds })
+	}
+	// A twentieth of the false rejects are labelled defective, and the candidate has half as many.
+	fewerRejects := health.Counts{
+		Both: cellOf(3000, 3000, 2000), OnlyIncumbent: cellOf(8040, 8040, 440), OnlyCandidate: cellOf(2040, 2040, 140), Neither: cellOf(1e6, 0, 0),
+	}
+	// The same wrong labels make up for the 200 defects that this one loses.
+	hiddenLoss := health.Counts{
+		Both: cellOf(4000, 4000, 4000), OnlyIncumbent: cellOf(2240, 2240, 340), OnlyCandidate: cellOf(6040, 6040, 340), Neither: cellOf(1e8, 0, 0),
+	}
+	for _, tc := range []struct {
+		name   string
+		in     rollout
+		want   Outcome
+		reason string
+	}{
+		{"equal", canary(sound, sound), Advance, "every test passed"},
+		{"better", canary(compared(2000, 10, 200)), Advance, "every test passed"},
+		{"worse", canary(compared(2000, 200, 40)), RollBack, "of 2240 labelled defects it missed 200 that the old one caught, and caught 40"},
+		{"one bad line among better ones", canary(compared(2000, 0, 100), compared(2000, 0, 100), compared(500, 80, 5)), RollBack, "on p01/l03"},
+		{"too few labels", canary(sound, compared(20, 0, 0)), Wait, "p01/l02 needs about"},
+		{"silent line", canary(sound, health.Counts{}), Wait, "p01/l02 has not judged a part"},
+		{"silence does not prevent a rollback", canary(health.Counts{}, compared(200, 100, 0)), RollBack, "lower recall"},
+		{"no wave", rollout{}, Wait, "no wave"},
+		{"no strata", with(canary(sound), func(r *rollout) { r.Waves[0].Strata = nil }), Wait, "no line"},
+		{"no recall criterion", with(canary(sound), func(r *rollout) { r.Criteria.MaxRecallDrop = nil }), Wait, "cannot both be off"},
+		{"min_labelled_defects", with(canary(sound), func(r *rollout) { r.Criteria.MinLabelledDefects = 5000 }), Wait, "2080 of the 5000"},
+		{"no labels", canary(unlabelled), Wait, "no labels yet"},
+		{"no defects", canary(compared(0, 0, 0)), Wait, "more labelled defects"},
+		{"passes never labelled", canary(with(sound, func(c *health.Counts) { c.OnlyIncumbent = cellOf(400, 0, 0) })), Wait, "only the incumbent rejected"},
+		{"passes seldom labelled", canary(with(sound, func(c *health.Counts) { c.OnlyIncumbent = cellOf(500, 50, 40) })), RollBack, "lower recall"},
+		{"only defects labelled", canary(with(sound, func(c *health.Counts) { c.Neither = cellOf(100000, 5, 5) })), Wait, "label the parts found good too"},
+
+		{"wrong labels feign a loss", canary(fewerRejects), Wait, "second looks"},
+		{"wrong labels hide a loss", canary(hiddenLoss), Wait, "p01/l01"},
+
+		{"only errors", canary(health.Counts{Errors: 5000, LateSeconds: 125}), Cancel, "late or fails on 100%"},
+		{"only errors, lateness off", with(canary(health.Counts{Errors: 5000}), func(r *rollout) { r.Criteria.MaxLateFraction = nil }), Wait, "has not judged"},
+		{"one stall at the start", canary(health.Counts{Neither: cellOf(80, 0, 0), Late: 80, LateSeconds: 2}), Wait, ""},
+		{"often late", canary(late(3000, 0, 1500)), Cancel, "max_late_fraction"},
+		{"as late as the incumbent", canary(late(30000, 29900, 2500)), Advance, ""},
+
+		{"more false rejects", canary(rejects(0, 600)), Pause, "max_false_reject_rise"},
+		{"a rise that a person has accepted", with(canary(rejects(0, 600)), overruled(plan.GroundFalseRejectRise)), Advance, ""},
+		{"a rise that the file allows", with(canary(rejects(0, 600)), func(r *rollout) { r.Criteria.MaxFalseRejectRise = new(0.01) }), Advance, ""},
+		{"false rejects over the rate", with(canary(rejects(0, 9000)), overruled(plan.GroundFalseRejectRise)), RollBack, "max_false_reject_rate"},
+		{"both versions over the rate", canary(rejects(9000, 0)), Pause, "not shown to be worse"},
+
+		{"one slot", canary(oneSlot), Wait, "second opinion"},
+		{"one slot with min_recall", with(canary(oneSlot), minRecall), Advance, ""},
+		{"one slot, misses that may be wrong labels", with(canary(with(oneSlot, func(c *health.Counts) { c.Passed.Defective = 150 })), minRecall), Wait, "min_recall"},
+		{"one slot, far below min_recall", with(canary(with(oneSlot, func(c *health.Counts) { c.Passed.Defective = 6000 })), minRecall), RollBack, "min_recall"},
+		{"min_recall without audits", with(canary(sound), minRecall), Wait, "both versions passed"},
+		{"a split line needs no audits", with(canary(halves(9000, 9000)), minRecall), Advance, ""},
+		{"a split line that catches little", with(canary(halves(3000, 9000)), minRecall), Wait, "on p01/l01, labels suggest that the new version catches far fewer"},
+		{"a split line passes by itself", third(halves(100, 100)), Advance, ""},
+		{"a split line that has not holds the last wave", third(halves(2, 10)), Wait, "rollout skip v2 p02/l02"},
+
+		{"an earlier wave passes no later one", lastWave(lines{"p01/l02": {}, "p02/l01": sound}), Wait, "p01 has not judged"},
+		{"labels from shadow count on the same lines", with(lastWave(lines{"p01/l01": unlabelled}), sameLines), Advance, ""},
+		{"a plant's lines count together", third(unlabelled), Advance, ""},
+		{"a plant without labels", with(lastWave(lines{"p01/l01": sound, "p02/l01": unlabelled}), noLabels), Advance, ""},
+		{"a silent plant without labels", with(lastWave(lines{"p01/l01": sound}), noLabels), Wait, "p02"},
+		{"late labels on an earlier wave", lastWave(lines{"p01/l01": sound}).count(1, lines{"p01/l01": compared(3000, 400, 5)}), RollBack, "lower recall"},
+
+		{"a tripwire stands without labels", with(third(unlabelled), tripped("p02/l02")), Wait, "on p02/l02, the tripwire stands"},
+		{"labels clear a tripwire", with(third(sound), tripped("p02/l02")), Advance, ""},
+		{"a skipped line's tripwire is void", with(third(sound), tripped("p02/l03")), Advance, ""},
+		{"the tripwire of a plant without labels", with(lastWave(lines{"p01/l01": sound, "p02/l01": unlabelled}), noLabels, tripped("")), Wait, "in p02, the tripwire"},
+		{"a line under min_recall in a plant that is above it", with(lastWave(lines{
+			"p01/l01": oneSlot, "p02/l01": oneSlot, "p02/l02": {Rejected: cellOf(5, 5, 5), Passed: cellOf(200, 200, 15)},
+		}), minRecall), Wait, "on p02/l02, labels suggest"},
+		{"a suspect line", with(third(sound), doubting(plan.GroundRecall)), Wait, "on p02/l02, labels suggest"},
+		{"a loss that inspectors may have made", with(third(sound), doubting(plan.GroundDoubtfulLoss)), Pause, "second looks"},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			if d := tc.in.decide(); d.Outcome != tc.want || !strings.Contains(d.Reason, tc.reason) {
+				t.Errorf("got %v: %s\nwant %v: ...%s...", d.Outcome, d.Reason, tc.want, tc.reason)
+			} else {
+				t.Log(d.Reason)
+			}
+		})
+	}
+}
+
+func TestEveryLineIsAccountedFor(t *testing.T) {
+	r := lastWave(lines{
+		"p01/l01": sound, "p02/l01": sound, "p02/l02": compared(10, 0, 0), "p02/l03": unlabelled, "p02/l04": halves(100, 100), "p02/l05": halves(1, 9),
+		"p02/l06": {Rejected: cellOf(100, 100, 50), Passed: cellOf(9000, 0, 0)}, "p02/l07": {}, "p03/l01": unlabelled,
+		"p02/l08": with(sound, func(c *health.Counts) { c.Passed.Judged = 1e6 }),
+	})
+	want := map[fleet.LineID]string{
+		"p01/l01": "rests on its own labels", "p02/l01": "rests on its own labels", "p02/l02": "rests on its plant's labels",
+		"p02/l03": "other lines' labels in its plant", "p02/l04": "both halves", "p02/l05": "held back", "p02/l06": "none of its parts gets a second opinion",
+		"p02/l07": "has judged no part", "p02/l08": "under half of its parts", "p03/l01": "other plants' labels",
+	}
+	for _, basis := range r.decide().Evidence.Bases {
+		for _, line := range basis.Lines {
+			if !strings.Contains(basis.Words, want[line]) || want[line] == "" {
+				t.Errorf("%s %s, want ...%s...", line, basis.Words, want[line])
+			}
+			delete(want, line)
+		}
+	}
+	if len(want) > 0 {
+		t.Errorf("nothing is said of %v", want)
+	}
+}
+
+func TestEvidenceHasBothVersionsRates(t *testing.T) {
+	e := canary(sound, compared(900, 100, 0)).decide().Evidence
+	worst := e.Lines[0]
+	if worst.Scope != "p01/l02" || worst.Candidate.Recall.Value != 0.9 || worst.Incumbent.Recall.Value != 1 || !worst.OfCaught {
+		t.Errorf("the first line is %+v with recall %+v", worst, worst.Candidate.Recall)
+	}
+	if rate := worst.Candidate.FalseRejects; rate.Low > 0.001 || rate.High < 0.001 || rate.High > 0.0013 {
+		t.Errorf("100 false rejects in 100,000 give %+v", rate)
+	}
+}
+
+func TestNeededIsAboutWhatPasses(t *testing.T) {
+	_, all := Needed(plan.DefaultCriteria(), 1)
+	for n, want := range map[int64]Outcome{int64(all) * 2 / 3: Wait, int64(all) * 3 / 2: Advance} {
+		if d := canary(compared(n*96/100, n/50, n/50)).decide(); d.Outcome != want {
+			t.Errorf("%d of the %d defects needed give %v: %s", n, all, d.Outcome, d.Reason)
+		}
+	}
+}
+
+// The cumulative counts of a day stay well within the margin.
+func TestPoolSeesALossAfterALongGoodPast(t *testing.T) {
+	var pool Pool
+	var counts health.Counts
+	for minute := range 24*60 + 10 {
+		step := compared(1000, 10, 10)
+		if minute >= 24*60 {
+			step = compared(920, 90, 10)
+		}
+		counts.Add(&step)
+		r := canary(counts)
+		for i := range r.tallies {
+			pool.Take(&r.tallies[i])
+		}
+		if pool.Decide(r.Input, time.Duration(minute)*time.Minute).Outcome == RollBack {
+			if minute < 24*60 {
+				t.Fatalf("an equal model was rolled back after %d minutes", minute)
+			}
+			return
+		}
+	}
+	t.Error("ten minutes at a recall of 0.90 went unseen")
+}
+
+// Wrong labels among a stricter model's extra rejects count as gains until they are corrected.
+func TestCorrectionsRaiseNoAlarm(t *testing.T) {
+	var pool Pool
+	for minute, gained := range []int64{100, 200, 300, 400, 0} {
+		r := canary(with(compared(1000*int64(minute+1), 0, 0), func(c *health.Counts) { c.OnlyCandidate = cellOf(8000, 8000, gained) }))
+		r.Criteria.MaxFalseRejectRise, r.Criteria.MaxFalseRejectRate = new(1.0), nil
+		for i := range r.tallies {
+			pool.Take(&r.tallies[i])
+		}
+		if d := pool.Decide(r.Input, time.Duration(minute)*time.Minute); d.Outcome == RollBack || d.Outcome == Pause {
+			t.Fatalf("minute %d: %s", minute, d.Reason)
+		}
+	}
+}
+
+func TestAnyTalliesGiveADecisionThatCanBeStored(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := canary(sound, halves(10, 10))
+		r.Criteria.MinRecall = new(0.9)
+		number := rapid.OneOf(rapid.Just(0.0), rapid.Float64Range(-10, 1000), rapid.Float64Range(0, 1e12), rapid.Float64())
+		whole := func() int64 { return int64(max(-1e18, min(1e18, number.Draw(t, "count")))) }
+		tally := &r.tallies[rapid.IntRange(0, len(r.tallies)-1).Draw(t, "tally")]
+		for range rapid.IntRange(1, 4).Draw(t, "changes") {
+			cell := rapid.SampledFrom(new(tally.Counts.Cells())[:]).Draw(t, "cell")
+			*rapid.SampledFrom([]*int64{&cell.Judged, &cell.Labelled, &cell.Defective, &tally.Counts.Late, &tally.Counts.Errors, &tally.Counts.IncumbentLate}).Draw(t, "field") = whole()
+			b := rapid.SampledFrom(new(tally.Sums.Balances())[:]).Draw(t, "balance")
+			*rapid.SampledFrom([]*float64{&b.Against, &b.For, &b.Base, &b.UnsureFor, &b.UnsureAgainst, &b.Wrong, &b.Lean, &b.Runs, &b.BaseRuns}).Draw(t, "sum") = number.Draw(t, "value")
+		}
+		d := r.decide()
+		if _, err := json.Marshal(d); err != nil || d.Reason == "" {
+			t.Fatalf("%v: %+v", err, d)
+		}
+	})
+}

@@ -1,0 +1,302 @@
+package gate
+
+import (
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+const partTime = 25 * time.Millisecond
+
+// line feeds a watch with one line's parts, at 40 a second.
+type line struct {
+	*Watch
+	next Observation
+	// all has the parts that a version rejected.
+	all []Observation
+}
+
+func newLine(w *Watch, id fleet.LineID) *line {
+	return &line{Watch: w, next: Observation{Line: id, Wave: 1, At: time.Unix(1_800_000_000, 0)}}
+}
+
+func (l *line) quiet(n int64) {
+	part := l.next
+	part.Candidate, part.Incumbent = Pass, Pass
+	l.UpdateMany(&Observation{}, &part, n)
+	l.Tripwire.Judge(&part, n)
+	l.next.At = l.next.At.Add(time.Duration(n) * partTime)
+}
+
+// add judges n like parts, each after so many good ones, and labels them.
+func (l *line) add(n int, apart int64, like Observation) {
+	for range n {
+		l.quiet(apart)
+		part := like
+		part.Line, part.Wave, part.At = l.next.Line, l.next.Wave, l.next.At
+		l.Update(Observation{}, part)
+		l.all, l.next.At = append(l.all, part), l.next.At.Add(partTime)
+	}
+}
+
+// work makes so many hundreds of defects, of which the candidate loses and gains the given numbers.
+func (l *line) work(hundreds, losses, gains int) {
+	for range hundreds {
+		l.add(100-losses-gains, 400, caughtDefect)
+		l.add(losses, 400, lostDefect)
+		l.add(gains, 400, gainedDefect)
+	}
+}
+
+var (
+	caughtDefect  = Observation{Candidate: Reject, Incumbent: Reject, Label: Defective}
+	lostDefect    = Observation{Candidate: Pass, Incumbent: Reject, Label: Defective}
+	gainedDefect  = Observation{Candidate: Reject, Incumbent: Pass, Label: Defective}
+	droppedReject = Observation{Candidate: Pass, Incumbent: Reject, Label: Good}
+	addedReject   = Observation{Candidate: Reject, Incumbent: Pass, Label: Good}
+)
+
+func plantTally(t *testing.T, w *Watch) health.Tally {
+	t.Helper()
+	return w.Tallies(7)[0]
+}
+
+func doubts(w *Watch) []health.Doubt {
+	tallies := w.Tallies(7)
+	return tallies[len(tallies)-1].Doubts
+}
+
+func TestWatchFindsALossAfterMoreGoodDaysThanItKeeps(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	l.work(300, 1, 1)
+	if alarm := l.Loss(); alarm != nil || len(l.Windows) != keptWindows {
+		t.Fatalf("%d windows, and the alarm %+v", len(l.Windows), alarm)
+	}
+	l.work(8, 9, 1)
+	if alarm := l.Loss(); alarm == nil || alarm.Ground != plan.GroundRecall {
+		t.Errorf("800 defects at a recall of 0.90 give %+v", alarm)
+	}
+}
+
+func TestWatchIsTheSameAfterARestartAndInAnyOrderOfLabels(t *testing.T) {
+	first := newLine(&Watch{}, "p01/l01")
+	first.work(280, 2, 1)
+	want := plantTally(t, first.Watch)
+
+	second := newLine(&Watch{}, "p01/l01")
+	second.work(270, 2, 1)
+	done := len(second.all)
+	for _, part := range first.all[done:] {
+		part.Label = Unlabelled
+		second.add(1, 400, part)
+	}
+	data, err := second.MarshalBinary()
+	var restarted Watch
+	if err != nil || restarted.UnmarshalBinary(data) != nil {
+		t.Fatal(err)
+	}
+	for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(len(first.all) - done) {
+		restarted.Update(second.all[done+i], first.all[done+i])
+		restarted.Loss()
+	}
+	if got := plantTally(t, &restarted); !reflect.DeepEqual(got, want) {
+		t.Errorf("got  %+v\nwant %+v", got, want)
+	}
+}
+
+func TestWatchTellsRunsFromLosses(t *testing.T) {
+	for apart, want := range map[int64]bool{3: false, 400: true} {
+		l := newLine(&Watch{}, "p01/l01")
+		l.work(1, 0, 0)
+		l.add(40, apart, lostDefect)
+		l.work(1, 0, 0)
+		if got := l.Loss() != nil; got != want {
+			t.Errorf("40 lost defects, %d parts apart: alarm = %t", apart, got)
+		}
+	}
+}
+
+func TestAClassIsTestedByItself(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	for range 10 {
+		l.work(1, 0, 7)
+		l.add(5, 400, with(lostDefect, func(o *Observation) { o.Class = "crack" }))
+	}
+	if alarm := l.Loss(); alarm == nil || alarm.Class != "crack" {
+		t.Errorf("a model that is better overall and misses every crack gives %+v", alarm)
+	}
+	if classes := plantTally(t, l.Watch).Classes; len(classes) != 1 || classes[0].Recall.Against != 50 {
+		t.Errorf("HQ gets %+v", classes)
+	}
+}
+
+// Inspectors take 4% of the incumbent's false rejects for defects, and none of the candidate's, which they see as passes.
+func TestLeaningInspectorsPauseAShadowWaveAndSecondLooksDecide(t *testing.T) {
+	for look, want := range map[Label]string{Unlabelled: "doubt", Good: "", Defective: "proof"} {
+		l := newLine(&Watch{}, "p01/l01")
+		shadow := func(o *Observation) { o.Shadow = true }
+		for range 30 {
+			l.add(50, 100, with(caughtDefect, shadow))
+			for range 4 {
+				l.add(24, 100, with(droppedReject, shadow))
+				l.add(24, 100, with(addedReject, shadow))
+				l.add(1, 100, with(lostDefect, shadow, func(o *Observation) { o.SecondLook = look }))
+			}
+		}
+		got := ""
+		if l.Loss() != nil {
+			got = "proof"
+		} else if slices.ContainsFunc(doubts(l.Watch), func(d health.Doubt) bool { return d.Ground == plan.GroundDoubtfulLoss }) {
+			got = "doubt"
+		}
+		if got != want {
+			t.Errorf("second looks that say %d give %q, want %q", look, got, want)
+		}
+	}
+}
+
+func TestACorrectionReplacesItsLabel(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	l.work(2, 10, 0)
+	for _, part := range l.all {
+		if part.Candidate == Pass {
+			l.Update(part, with(part, func(o *Observation) { o.Label = Good }))
+		}
+	}
+	if tally := plantTally(t, l.Watch); tally.Sums.Recall.Against != 0 || tally.Counts.OnlyIncumbent.Labelled != 20 || tally.Counts.Total().Defective != 180 {
+		t.Errorf("got %+v", tally)
+	}
+}
+
+// The windows with a loss have no label on it, and the others happen to have lost nothing.
+func TestLuckyWindowsCountForLittle(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	for range 30 {
+		l.add(5, 400, with(lostDefect, func(o *Observation) { o.Label = Unlabelled }))
+		l.work(2, 0, 0)
+	}
+	if base := plantTally(t, l.Watch).Sums.Recall.Base; base > 0 {
+		t.Errorf("%v defects count, though no disagreement has a label", base)
+	}
+}
+
+// A burst of lost defects goes over the cap on reinspect, so only one in ten is marked, and labelled.
+func TestSampledMarksCarryTheirWeight(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	l.add(20, 20, droppedReject)
+	for range 20 {
+		l.add(1, 20, with(lostDefect, func(o *Observation) { o.Weight = 10 }))
+		l.add(9, 20, with(lostDefect, func(o *Observation) { o.Label = Unlabelled }))
+	}
+	sums := plantTally(t, l.Watch).Sums
+	if ratio := sums.Recall.Against / sums.Rise.For; math.Abs(ratio-10) > 0.1 {
+		t.Errorf("200 lost defects and 20 false rejects count as %v and %v", sums.Recall.Against, sums.Rise.For)
+	}
+}
+
+func TestALineWithNoSecondOpinionIsHeldAndNeverWithdrawn(t *testing.T) {
+	for caught, want := range map[int]bool{0: true, 10: false} {
+		l := newLine(&Watch{}, "p01/l01")
+		for range 10 {
+			for _, kind := range []struct {
+				n    int
+				part Observation
+			}{
+				{10, Observation{Incumbent: Reject, Label: Defective}}, {caught, Observation{Candidate: Reject, Label: Defective}},
+				{5, Observation{Incumbent: Reject, Label: Good}}, {5, Observation{Candidate: Reject, Label: Good}},
+				{3000, Observation{Incumbent: Pass}}, {3000, Observation{Candidate: Pass}},
+			} {
+				kind.part.Line, kind.part.Wave, kind.part.At = l.next.Line, 1, l.next.At
+				l.UpdateMany(&Observation{}, &kind.part, int64(kind.n))
+			}
+		}
+		alarms := l.Check(plan.DefaultCriteria(), 1)
+		held := len(alarms) == 1 && alarms[0].Kind == plan.Tripwire && alarms[0].Doubt == health.Doubt{Line: "p01/l01", Ground: plan.GroundFewerCatches, Wave: 1}
+		if held != want || !held && len(alarms) > 0 || l.Loss() != nil {
+			t.Errorf("catching %d in 10 gives %+v", caught, alarms)
+		}
+	}
+}
+
+func TestTripwire(t *testing.T) {
+	for name, tc := range map[string]struct {
+		part  Observation
+		apart int64
+		want  plan.Ground
+	}{
+		"passes the rejects": {droppedReject, 100, plan.GroundPassesRejects},
+		"rejects a tenth":    {addedReject, 9, plan.GroundExtraRejects},
+		"rejects 1% more":    {addedReject, 99, ""},
+	} {
+		l := newLine(&Watch{}, "p01/l01")
+		l.work(20, 2, 2)
+		l.add(60, tc.apart, with(tc.part, func(o *Observation) { o.Label = Unlabelled }))
+		var got plan.Ground
+		for _, alarm := range l.Check(plan.DefaultCriteria(), 1) {
+			got = alarm.Ground
+		}
+		if got != tc.want || len(l.Check(plan.DefaultCriteria(), 2)) > 0 {
+			t.Errorf("%s: got %q, want %q, in that wave only", name, got, tc.want)
+		}
+	}
+}
+
+func TestTripwireAddsUpAPlantsLines(t *testing.T) {
+	var w Watch
+	for _, id := range []fleet.LineID{"p01/a", "p01/b", "p01/c", "p01/d"} {
+		newLine(&w, id).add(10, 100, with(droppedReject, func(o *Observation) { o.Label = Unlabelled }))
+	}
+	if alarms := w.Check(plan.DefaultCriteria(), 1); len(alarms) != 1 || alarms[0].Line != "" {
+		t.Errorf("got %+v, want one alarm for the plant", alarms)
+	}
+}
+
+func TestTalliesMoveInBatches(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var w Watch
+		var open []Observation
+		last := map[health.Key]health.Tally{}
+		// events counts the parts and labels under each key, and sumsAt the labels at the last change of its sums.
+		events, sumsAt := map[health.Key][2]int64{}, map[health.Key]int64{}
+		for at, n := range rapid.SliceOfN(rapid.IntRange(0, 9999), 100, 400).Draw(t, "events") {
+			part, isLabel := Observation{
+				Line: []fleet.LineID{"p01/a", "p01/b"}[n/7%2], Wave: 1 + at/150, At: time.Unix(int64(at)*600, 0),
+				Candidate: OpinionOf(n%3 == 0), Incumbent: OpinionOf(n%5 == 0),
+			}, int64(0)
+			if i := n / 2 % max(1, len(open)); n%2 == 0 && len(open) > 0 {
+				part, isLabel = with(open[i], func(o *Observation) { o.Label, o.Class = LabelOf(n%3 == 0), "crack" }), 1
+				w.Update(open[i], part)
+				open = slices.Delete(open, i, i+1)
+			} else {
+				w.Update(Observation{}, part)
+				open = append(open, part)
+			}
+			for _, scope := range []fleet.Scope{"p01", fleet.Scope(part.Line)} {
+				key := health.Key{Scope: scope, Rollout: 7, Wave: part.Wave}
+				events[key] = [2]int64{events[key][0] + 1 - isLabel, events[key][1] + isLabel}
+			}
+			for _, tally := range w.Tallies(7) {
+				parts, labels := events[tally.Key][0], events[tally.Key][1]
+				if tally.Counts.Parts() != parts/10*10 || tally.Counts.Total().Labelled != labels/10*10 {
+					t.Fatalf("%d parts and %d labels leave as %+v", parts, labels, tally)
+				}
+				if before := last[tally.Key]; tally.Sums != before.Sums || !slices.Equal(tally.Classes, before.Classes) {
+					if labels < sumsAt[tally.Key]+10 {
+						t.Fatalf("the sums of %v moved after %d labels", tally.Key, labels-sumsAt[tally.Key])
+					}
+					sumsAt[tally.Key] = labels
+				}
+				last[tally.Key] = tally
+			}
+		}
+	})
+}
