@@ -7,7 +7,7 @@ import (
 )
 
 func TestSuccessorsOfOneStateKeepHistoriesOfTheirOwn(t *testing.T) {
-	s := founded(t, grid(1, 1))
+	s := founded(t, grid(2, 1))
 	for range 10 {
 		a, b := commit(t, s, labelToken("a", "p1")), commit(t, s, Rollback{Version: "v2"})
 		if a.History[s.Seq].Action != api.ActionCreateToken || b.History[s.Seq].Action != api.ActionRollback {

@@ -59,7 +59,7 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	}
 
 	began, cut := clock.Now(), string(pick(random, r.roster.Plants).ID)
-	if err := r.loseHQ(ctx, random, cut, promises); err != nil {
+	if err := r.loseHQ(ctx, cut, promises); err != nil {
 		return err
 	}
 	s := newWeather(random, r.processes).next()
@@ -89,7 +89,7 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 }
 
 // loseHQ cuts a plant off, and starts every replica on its last snapshot or on an empty disk.
-func (r *run) loseHQ(ctx context.Context, random *rand.Rand, cut string, promises *recorder) error {
+func (r *run) loseHQ(ctx context.Context, cut string, promises *recorder) error {
 	const replicas = string(pki.HQ)
 	err := errors.Join(r.lab.Cut(ctx, cut, lab.Both, lab.Blackhole), r.lab.Kill(ctx, replicas))
 	for _, p := range r.processes {
@@ -98,7 +98,7 @@ func (r *run) loseHQ(ctx context.Context, random *rand.Rand, cut string, promise
 		}
 	}
 	disks, lose := "their snapshots", r.lab.Rewind
-	if random.IntN(3) == 0 {
+	if r.Seed%3 == 0 {
 		disks, lose = "empty disks", r.lab.Wipe
 	}
 	r.Logf("all replicas go back to %s, while %s is cut off", disks, cut)
