@@ -222,5 +222,8 @@ func (n *node) hearHazard(_ context.Context, from pki.Name, h hazard) (cover, er
 // dependable reports whether the node can judge parts now, and has none in hand that may change that. It needs n.mu.
 func (n *node) dependable() bool {
 	version := n.duty().Version
-	return version != "" && n.slots[version].death == nil && n.hazards.stuck == 0 && n.hazards.trying == 0
+	if version == "" || n.slots[version].death != nil || n.rules.Doubtful() {
+		return false
+	}
+	return n.hazards.stuck == 0 && n.hazards.trying == 0
 }

@@ -65,6 +65,11 @@ func (n *Node) Untried(v plan.Version) bool {
 	return n.parts.judge != v && n.fence().IsGood(n.parts.judge)
 }
 
+// Doubtful reports whether the serving version is untried and has failed on a part, so that no mate should rely on it.
+func (n *Node) Doubtful() bool {
+	return n.parts.version == n.serving && n.parts.run > 0 && n.Untried(n.serving)
+}
+
 // failedOnPart reports whether the node has given the version up.
 func (n *Node) failedOnPart(now time.Duration, v plan.Version) bool {
 	if v != n.serving {

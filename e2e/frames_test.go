@@ -1,0 +1,197 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"kestrel/internal/api"
+	"kestrel/internal/health"
+	"kestrel/oip"
+)
+
+const (
+	threeNodes = "plants:\n  - {id: p01, lines: [{id: l01, nodes: 3}]}\n"
+	flowPace   = 50 * time.Millisecond
+)
+
+func TestSlowFrameIsOnlyLate(t *testing.T) {
+	l := up(t, setup{fleet: threeNodes, model: probe{}.folder(t)}).probeLine()
+	l.flow(plainFrame, flowPace)
+	l.awaitVerdicts("v1")
+	if v, err := l.judge(slowFrame); err != nil || v.Score != 0.25 {
+		t.Errorf("the slow frame got %+v, %v", v, err)
+	}
+	l.awaitVerdicts("v1")
+	if n := l.loggedAnywhere("crashed"); n > 0 {
+		t.Errorf("%d nodes took their model for dead", n)
+	}
+}
+
+func TestPoisonousFrameSparesTheLastNodeAndTheCandidate(t *testing.T) {
+	// A load outlasts the frame's whole round, so a node that it has crashed is no help to the next.
+	model := probe{Loads: 3 * time.Second}
+	for name, c := range map[string]struct {
+		fleet   string
+		kind    byte
+		victims int
+	}{"crash, two nodes": {onePlant, poisonousFrame, 1}, "crash, three nodes": {threeNodes, poisonousFrame, 2}, "hang": {onePlant, hangingFrame, 1}} {
+		t.Run(name, func(t *testing.T) {
+			l := up(t, setup{fleet: c.fleet, model: model.folder(t)}).probeLine()
+			l.flow(plainFrame, flowPace)
+			l.publishProbe("v2", model)
+			l.start("v2", atOnce+heldGate)
+			l.awaitVerdicts("v2")
+			err := l.goRound(c.kind)
+			if err == nil || errors.Is(err, oip.ErrBadInput) != (c.victims == 2) {
+				t.Errorf("the frame's last answer was %v", err)
+			}
+			l.awaitVerdicts("v2")
+			if n := l.loggedAnywhere("a frame crashed the model"); n != c.victims {
+				t.Errorf("the frame crashed %d nodes, want %d", n, c.victims)
+			}
+			l.awaitRollout("v2", api.Running, 1)
+		})
+	}
+}
+
+func TestFrozenMachineHasNoCrashedModel(t *testing.T) {
+	const node = "p01/l01/n1"
+	l := up(t, setup{fleet: onnxOneNode, model: probe{}.folder(t)}).probeLine()
+	l.publishProbe("v2", probe{Takes: 100 * time.Millisecond})
+	l.start("v2", atOnce+heldGate)
+	// Parts come as fast as they are scored, so one is in the runner when it freezes.
+	stop := l.flow(plainFrame, 100*time.Millisecond)
+	l.awaitVerdicts("v2")
+	all, err := procfs.AllProcs()
+	must(t, err)
+	parent := l.process(node).PID
+	runners := slices.DeleteFunc(all, func(p procfs.Proc) bool {
+		stat, _ := p.Stat()
+		return stat.PPID != parent
+	})
+	l.freeze(node)
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
+		for _, p := range runners {
+			must(t, syscall.Kill(p.PID, signal))
+		}
+		if signal == syscall.SIGSTOP {
+			time.Sleep(7 * time.Second)
+		}
+	}
+	l.thaw(node)
+	l.awaitVerdicts("v2")
+	stop()
+	if len(runners) != 2 || l.loggedAnywhere("crashed") > 0 {
+		t.Errorf("one of %d runners was taken for dead", len(runners))
+	}
+}
+
+func TestNoVersionScoresAPartTwiceInASwap(t *testing.T) {
+	logs := []string{filepath.Join(t.TempDir(), "v1"), filepath.Join(t.TempDir(), "v2")}
+	const takes = 100 * time.Millisecond
+	l := up(t, setup{fleet: onnxOneNode, model: probe{Takes: takes, Log: logs[0]}.folder(t)}).probeLine()
+	stop := l.flow(plainFrame, takes)
+	l.publishProbe("v2", probe{Takes: takes, Log: logs[1]})
+	l.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate)
+	l.await(func() error {
+		if scored, _ := os.ReadFile(logs[1]); !strings.Contains(string(scored), "[0 1 ") {
+			return errors.New("v2 gives no second opinion")
+		}
+		return nil
+	})
+	l.advance("v2")
+	l.awaitVerdicts("v2")
+	l.rollBack("v2")
+	l.awaitVerdicts("v1")
+	stop()
+	for _, log := range logs {
+		text, err := os.ReadFile(log)
+		must(t, err)
+		for line := range strings.Lines(string(text)) {
+			if strings.HasPrefix(line, "[0 1 ") && strings.Count(string(text), line) > 1 {
+				t.Fatalf("%s scored the part %s twice", filepath.Base(log), line)
+			}
+		}
+	}
+}
+
+// promotePicky makes good a version that fails on old frames, none of which come meanwhile.
+func (l *probeLine) promotePicky() {
+	l.t.Helper()
+	defer l.flow(plainFrame, flowPace)()
+	l.publishProbe("v2", probe{Picky: true})
+	l.start("v2", atOnce+heldGate)
+	l.awaitVerdicts("v2")
+	l.promote("v2")
+}
+
+func TestLineFallsBackFromAGoodVersionThatCannotReadItsFrames(t *testing.T) {
+	l := up(t, setup{fleet: onePlant, model: probe{}.folder(t)}).probeLine()
+	l.promotePicky()
+	l.flow(oldFrame, flowPace)
+	l.awaitCause(health.LoadFailed, func() {})
+	l.awaitVerdicts("v1")
+}
+
+func TestCandidateWithAnotherInputSizeCostsNoPart(t *testing.T) {
+	for name, nodes := range map[string]string{"two slots": "2", "one slot": "[{id: n1, slots: 1}, {id: n2, slots: 1}]"} {
+		t.Run(name, func(t *testing.T) {
+			fleet := "plants:\n  - {id: p01, lines: [{id: l01, nodes: " + nodes + "}]}\n"
+			l := up(t, setup{fleet: fleet, model: probe{}.folder(t)}).probeLine()
+			l.flow(plainFrame, flowPace)
+			l.awaitVerdicts("v1")
+			l.publishProbe("v2", probe{Size: 8})
+			l.start("v2", atOnce+oneSlotGate)
+			l.awaitRollout("v2", api.Cancelled, 1)
+			l.awaitVerdicts("v1")
+		})
+	}
+}
+
+func TestPreviousVersionJudgesTheFramesThatTheNewOneFailsOnAndStaysLoaded(t *testing.T) {
+	l := up(t, setup{fleet: onnxOneNode, model: probe{}.folder(t)}).probeLine()
+	l.promotePicky()
+	for range 12 {
+		for kind, want := range map[byte]string{plainFrame: "v2", oldFrame: "v1"} {
+			if v, err := l.judge(kind); err != nil || v.Version != want {
+				t.Fatalf("got %+v, %v; want a verdict of %s", v, err, want)
+			}
+		}
+	}
+	l.awaitCause(health.FailsOnParts, func() {})
+	l.flow(oldFrame, flowPace)
+	l.flow(plainFrame, flowPace)
+	l.publishProbe("v3", probe{Loads: time.Second})
+	l.start("v3", atOnce+heldGate)
+	l.awaitVerdicts("v3")
+}
+
+func TestHQShowsALineWhosePartsGetNoVerdicts(t *testing.T) {
+	l := up(t, setup{fleet: onePlant, model: probe{Size: 8}.folder(t)}).probeLine()
+	l.awaitCause(health.NoVerdicts, func() {
+		if _, err := l.judge(plainFrame); !errors.Is(err, oip.ErrBadInput) {
+			t.Fatalf("a frame that no version reads got %v", err)
+		}
+	})
+}
+
+// awaitCause repeats the action until HQ shows the cause for every node.
+func (r *rig) awaitCause(cause health.Cause, action func()) {
+	r.t.Helper()
+	r.awaitStatus(func(s api.FleetView) error {
+		action()
+		if i := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause != cause }); i >= 0 {
+			return fmt.Errorf("HQ shows %+v", s.Nodes[i])
+		}
+		return nil
+	})
+}

@@ -1,0 +1,196 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
+	"kestrel/oip"
+	"kestrel/runner"
+	"kestrel/station"
+)
+
+// The probe is a model in a child process. A frame's first byte says what it does, and the rest numbers the part.
+const (
+	plainFrame = iota
+	slowFrame
+	poisonousFrame
+	hangingFrame
+	// oldFrame is one that a probe with Picky fails on.
+	oldFrame
+)
+
+const probeRunner = "kestrel-e2e-probe"
+
+type probe struct {
+	// Takes is the time for a part, and Loads that for the load.
+	Takes, Loads time.Duration
+	Picky        bool
+	// Log is a file that gets a line for each part scored.
+	Log string
+	// Size is the number of bytes in a frame; 4 by default.
+	Size int
+}
+
+func init() {
+	if filepath.Base(os.Args[0]) == probeRunner {
+		_ = runner.Serve(loadProbe)
+		os.Exit(0)
+	}
+}
+
+func loadProbe(order runner.Load) (runner.Infer, error) {
+	var p probe
+	err := json.Unmarshal(order.Options, &p)
+	time.Sleep(p.Loads)
+	return func(frame []byte) ([]float32, error) {
+		switch {
+		case frame[0] == slowFrame:
+			time.Sleep(3 * time.Second)
+		case frame[0] == poisonousFrame:
+			os.Exit(1)
+		case frame[0] == hangingFrame:
+			time.Sleep(time.Hour)
+		case frame[0] == oldFrame && p.Picky:
+			return nil, errors.New("no such camera")
+		}
+		if log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err == nil {
+			fmt.Fprintln(log, frame)
+			log.Close()
+		}
+		time.Sleep(p.Takes)
+		return []float32{0.25}, nil
+	}, err
+}
+
+var installProbe = sync.OnceValue(func() error { return os.Symlink(binary, filepath.Join(filepath.Dir(binary), probeRunner)) })
+
+// folder writes the model, and returns where.
+func (p probe) folder(t *testing.T) string {
+	t.Helper()
+	dir := t.TempDir()
+	options, err := json.Marshal(p)
+	spec := fmt.Sprintf(`{"runtime": "e2e-probe", "file": "weights", "options": %s,
+		"input": {"name": "x", "datatype": "UINT8", "shape": [%d]}, "output": {"name": "y", "reject_above": 0.5}}`, options, max(4, p.Size))
+	must(t, errors.Join(err, installProbe(),
+		os.WriteFile(filepath.Join(dir, "model.json"), []byte(spec), 0o644), os.WriteFile(filepath.Join(dir, "weights"), []byte(dir), 0o644)))
+	return dir
+}
+
+func (r *rig) publishProbe(version plan.Version, p probe) {
+	r.t.Helper()
+	r.run("model", "publish", p.folder(r.t), "--version", string(version))
+}
+
+// probeLine is the station of p01/l01, in a lab whose models are probes.
+type probeLine struct {
+	*rig
+	client *station.Line
+	urls   []string
+
+	mu     sync.Mutex
+	serial int
+	latest map[string]oip.Verdict
+}
+
+func (r *rig) probeLine() *probeLine {
+	r.t.Helper()
+	l := &probeLine{rig: r, latest: map[string]oip.Verdict{}}
+	for _, node := range r.Nodes("p01/l01") {
+		l.urls = append(l.urls, r.process(string(node)).URL)
+	}
+	var err error
+	// The deadline is that of the rig's fleet.
+	l.client, err = station.New(l.urls, station.Options{Deadline: time.Second, Timeout: patience})
+	must(r.t, err)
+	r.t.Cleanup(l.client.Close)
+	return l
+}
+
+func (l *probeLine) next(kind byte) (part string, frame oip.Tensor) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.serial++
+	data := []byte{kind, 1, byte(l.serial >> 8), byte(l.serial)}
+	return strconv.Itoa(l.serial), oip.Tensor{Datatype: "UINT8", Shape: []int64{4}, Data: data}
+}
+
+func (l *probeLine) judge(kind byte) (oip.Verdict, error) {
+	part, frame := l.next(kind)
+	v, err := l.client.Judge(context.Background(), part, frame)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.latest[v.Node] = v
+	return v, err
+}
+
+// flow sends frames of a kind until stop is called or the test ends, and fails the test if one gets no verdict.
+func (l *probeLine) flow(kind byte, pace time.Duration) (stop func()) {
+	ctx, cancel := context.WithCancel(l.t.Context())
+	var parts sync.WaitGroup
+	parts.Go(func() {
+		for clock.Sleep(ctx, pace) {
+			parts.Go(func() {
+				if _, err := l.judge(kind); err != nil {
+					l.t.Errorf("an ordinary part: %v", err)
+				}
+			})
+		}
+	})
+	stop = func() {
+		cancel()
+		parts.Wait()
+	}
+	l.t.Cleanup(stop)
+	return stop
+}
+
+// awaitVerdicts waits until each node has stamped a further part of the flow with the version.
+func (l *probeLine) awaitVerdicts(version string) {
+	l.t.Helper()
+	l.mu.Lock()
+	clear(l.latest)
+	l.mu.Unlock()
+	l.await(func() error {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, node := range l.Nodes(fleet.Everything) {
+			if got := l.latest[string(node)].Version; got != version {
+				return fmt.Errorf("%s stamps %q, want %s", node, got, version)
+			}
+		}
+		return nil
+	})
+	l.step("the line serves %s", version)
+}
+
+// goRound takes one frame to each node in turn, as a simple station does, and returns the last error.
+func (l *probeLine) goRound(kind byte) error {
+	request, err := oip.NewRequest(l.next(kind))
+	must(l.t, err)
+	for _, url := range l.urls {
+		if _, err = request.Send(l.t.Context(), &http.Transport{DisableKeepAlives: true}, url); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// loggedAnywhere counts the nodes whose log has the text.
+func (l *probeLine) loggedAnywhere(text string) (nodes int) {
+	for _, node := range l.Nodes(fleet.Everything) {
+		nodes += min(1, l.logged(string(node), text))
+	}
+	return nodes
+}

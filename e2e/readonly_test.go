@@ -1,0 +1,35 @@
+package e2e
+
+import (
+	"context"
+	"testing"
+
+	"kestrel/internal/health"
+	"kestrel/internal/platform/clock"
+)
+
+func TestPlantStartsOnReadOnlyDisksAndObeysARollback(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.trial("v2")
+	r.promote("v2")
+	end := r.allowStall("p01")
+	r.fault("restart read-only", r.RestartReadOnly, []string{"p01"})
+	t.Cleanup(func() { must(t, r.MakeWritable(context.Background(), "p01")) })
+	r.awaitServing("*", "v2")
+	end()
+
+	labels := r.file("labels.csv", "part,line,defective\nA-1,l01,true\n")
+	r.inPlant("p01", 3, "labels", labels).says("permission denied")
+	r.rollBack("v2")
+	r.awaitServing("*", "v1")
+	r.awaitNodes("*", health.Pending, "cannot write to its disk")
+
+	since := clock.Now()
+	r.publish("v3", goodModel)
+	r.start("v3", atOnce+heldGate)
+	r.awaitParts("*", 100)
+	r.neverServed("*", "v3", since)
+	r.fault("make writable", r.MakeWritable, []string{"p01"})
+	r.awaitServing("*", "v3")
+	r.inPlant("p01", 0, "labels", labels)
+}

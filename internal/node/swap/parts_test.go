@@ -1,0 +1,113 @@
+package swap
+
+import (
+	"testing"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+func (s *script) report() health.Node { return s.node.Poll(s.now, 0).Poll.Report }
+
+// judged plays parts that one version judges after another has failed on them, if any has.
+func (s *script) judged(parts int, by, failed plan.Version) {
+	for range parts {
+		if s.node.Judged(s.now, by, failed) {
+			s.step()
+		}
+	}
+}
+
+func (s *script) unjudged(parts int, failed plan.Version) {
+	for range parts {
+		if s.node.Unjudged(s.now, failed) {
+			s.step()
+		}
+	}
+}
+
+func TestReportTellsOfPartsWithoutVerdictsOnlyInARun(t *testing.T) {
+	s := serving(t, twoSlots)
+	seq := s.orders.Seq
+	for _, c := range []struct {
+		event func()
+		want  health.Parts
+		news  uint64
+	}{
+		{func() { s.judged(1, "v1", "") }, health.PartsJudged, 0},
+		{func() { s.unjudged(longRun-1, "v1") }, health.PartsJudged, 0},
+		{func() { s.unjudged(1, "v1") }, health.PartsUnjudged, 1},
+		{func() { s.judged(1, "v1", "") }, health.PartsJudged, 2},
+		{func() { s.wait(judgedFor) }, "", 2},
+	} {
+		c.event()
+		s.confirm()
+		if got := s.report().Parts; got != c.want || s.orders.Seq != seq+c.news {
+			t.Fatalf("the node reports %q after %d new statements, want %q after %d", got, s.orders.Seq-seq, c.want, c.news)
+		}
+	}
+	s.serves("v1") // frames that no version reads are the station's fault
+}
+
+func TestVersionThatLeavesEveryPartToItsFallbackIsGivenUp(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.try("v2")
+	s.judged(longRun-1, "v1", "v2")
+	s.serves("v2")
+	s.judged(1, "v1", "v2")
+	s.serves("v1")
+	s.reports(health.LoadFailed)
+}
+
+func TestVersionThatFailsOnSomePartsIsReportedUntilItStops(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.try("v2")
+	for range 2 * longRun {
+		s.judged(1, "v1", "v2")
+		s.judged(partsPerPardon, "v2", "")
+	}
+	if failing := s.report().Failing; failing != "" {
+		t.Fatalf("%s is failing after rare failures", failing)
+	}
+	for range 2 * longRun {
+		s.judged(1, "v1", "v2")
+		s.judged(1, "v2", "")
+	}
+	s.serves("v2")
+	if s.report().Failing != "v2" {
+		t.Fatal("v2 is not reported")
+	}
+	s.judged(2*longRun*partsPerPardon, "v2", "")
+	if s.report().Failing != "" {
+		t.Fatal("v2 is still reported")
+	}
+}
+
+func TestOnlyAGoodVersionThatIsNoNewerMayStampBesideTheServingOne(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.try("v2")
+	if got := s.node.EpochFor("v1"); got != s.orders.Duty.Epoch {
+		t.Errorf("v1 may stamp under epoch %d", got)
+	}
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Good, line.Candidate, p.Withdrawn = []plan.Release{line.Candidate.Release}, nil, []plan.Version{"v1"}
+	})
+	s.confirm()
+	s.try("v3")
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Candidate = nil })
+	s.confirm()
+	s.serves("v2")
+	for _, v := range []plan.Version{"v1", "v3"} {
+		if s.node.EpochFor(v) != 0 {
+			t.Errorf("%s may stamp", v)
+		}
+	}
+}
+
+func TestVersionLostToAFrameLoadsAgainAtOnce(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.node.Lost("v1")
+	s.step()
+	s.loads("v1")
+	s.serves("v1")
+}
