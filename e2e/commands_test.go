@@ -42,7 +42,8 @@ func (r *rig) audited(action api.Action, reason string) {
 }
 
 func TestOperatorSteersARollout(t *testing.T) {
-	r := up(t, setup{fleet: twoPlants})
+	// A node whose plant has no other node running takes no new version, so p02 has a third.
+	r := up(t, setup{fleet: onePlant + "  - {id: p02, lines: [{id: l01, nodes: 3}]}\n"})
 	r.publish("v2", goodModel)
 	const waves = "waves: [{on: [p01]}, {on: [p02], approve: true}]\n" + heldGate
 	r.run("rollout", "plan", r.rolloutFile("v2", waves)).says("p01/l01", "p02", "min_soak")
