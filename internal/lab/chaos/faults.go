@@ -68,7 +68,7 @@ func kinds() []*kind {
 		{name: "read-only disk", aims: inPlant, Effect: check.Effect{Lossy: true}, begin: blow.restartReadOnly, end: all((*lab.Lab).MakeWritable)},
 		{name: "slow frame", aims: []aim{aLine}, frame: true, brief: true, begin: blow.sendSlowFrame},
 		{name: "poisonous frame", aims: []aim{aLine}, frame: true, brief: true, begin: blow.sendPoisonousFrame},
-		&linkCut, &replay,
+		&linkCut, &replay, &clonedDisk,
 		{name: "cut of a process", aims: anyOne, wires: true, begin: blow.cut, end: blow.heal},
 		{name: "split", aims: []aim{aPlant}, wires: true, begin: blow.split, end: blow.heal},
 		{name: "split", aims: []aim{allOfHQ}, wires: true, begin: blow.split, end: blow.heal},

@@ -72,7 +72,8 @@ func (r *Record) operations(f *Finding) (all []porcupine.Operation, acknowledged
 		case c.Action == LocalRollback:
 		case e == nil && c.Outcome == Changed:
 			f.breach("HQ acknowledged %s (%s) at epoch %d, and its history lacks it", c.ID, c.Text, c.Epoch)
-		case e != nil && (c.Outcome == Refused || c.Outcome == Unchanged):
+		// A repeated rollback changes nothing, and leaves a note of its reason.
+		case e != nil && (c.Outcome == Refused || c.Outcome == Unchanged && e.Action != api.ActionNote):
 			f.breach("HQ answered %s with %q, and made the change all the same", c.ID, c.Text)
 		case c.Outcome == Unchanged:
 			all = append(all, porcupine.Operation{Input: operation{Call: c}, Call: int64(c.Sent), Return: int64(c.Received)})

@@ -146,6 +146,7 @@ func (h *hq) open(signed *plan.Signed) *plan.Plan { return h.opened[signed] }
 func (h *hq) exchange(a *agent, e relay.Exchange) health.Confirmation {
 	for _, r := range e.Report.Nodes {
 		a.plant.node(string(r.ID)).witness.reachedHQ(r)
+		h.w.checkClone(r)
 	}
 	arrival := tracker.Arrival{Plant: a.plant.id, Agent: a.number, Report: e.Report, Plan: h.open(e.Plan)}
 	return h.tracker.Exchange(h.state(), arrival, h.clock())

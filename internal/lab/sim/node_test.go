@@ -26,6 +26,8 @@ type node struct {
 	witness  witness
 	// frozen is set from a pause that is long enough to notice, until the node runs again.
 	frozen bool
+	// unwatched marks a spare on a bench, about which nothing is promised.
+	unwatched bool
 }
 
 func (n *node) start() {
@@ -51,7 +53,9 @@ func (n *node) step() {
 		n.checkAlarm()
 	}
 	n.orders = n.rules.Step(n.clock(), n.disk.has)
-	n.check(before)
+	if !n.unwatched {
+		n.check(before)
+	}
 	if wake := n.orders.Wake; wake != swap.Never && (wake < n.wake || n.wake <= n.clock()) {
 		n.wake = wake
 		n.after(wake-n.clock(), n.step)

@@ -57,6 +57,9 @@ func run(seed uint64, log func(string, ...any)) *world {
 		w.retireByMistake()
 		w.converge()
 	}
+	if seed%8 == 7 {
+		w.cloneDisk()
+	}
 	if seed%8 == 3 {
 		w.loseEveryDisk()
 	}
@@ -204,7 +207,7 @@ func TestSchedules(t *testing.T) {
 	}
 	wg.Wait()
 	t.Logf("%d schedules: %v", *schedules, seen)
-	for _, what := range []string{"start", "fall-back", "turn", "local", "amnesia", "six-hour cut", "retirement", "pass_wave", "rollback",
+	for _, what := range []string{"start", "fall-back", "turn", "local", "amnesia", "six-hour cut", "retirement", "clone", "pass_wave", "rollback",
 		"cold start", "old disk", "allow-stop", "suspension", "every disk lost"} {
 		if seen[what] == 0 && !t.Failed() {
 			t.Errorf("no schedule had a %q, so its rules went untested", what)
