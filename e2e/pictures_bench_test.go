@@ -75,9 +75,12 @@ func timeInputs(b *testing.B, jpeg []byte, versions []*picture.Recipe) time.Dura
 	var judging sync.WaitGroup
 	for _, r := range versions {
 		judging.Go(func() {
-			if _, err := r.Input(b.Context(), frame); err != nil {
+			input, err := r.Input(b.Context(), frame)
+			if err != nil {
 				b.Error(err)
+				return
 			}
+			r.Recycle(input)
 		})
 	}
 	judging.Wait()

@@ -55,6 +55,7 @@ func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, erro
 	if err != nil {
 		return Result{}, err
 	}
+	defer c.exchange.recycle(request, frame)
 	var reply []byte
 	err = c.running.take(ctx, func() (err error) {
 		reply, err = c.process.Run(ctx, request...)

@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime/onnxfile"
+	"kestrel/internal/node/runtime/picture"
 	"kestrel/oip"
 	"kestrel/runner"
 )
@@ -48,33 +49,46 @@ func (s *childSpec) outputNames() []string {
 	return names
 }
 
+// sentFor returns what the station sent for an input, or nil.
+func (e *exchange) sentFor(in input, frame *Frame) *picture.Frame {
+	switch {
+	case len(frame.inputs) != len(e.inputs):
+		return nil
+	case len(e.inputs) == 1:
+		// There is nothing to mix up, so a station may call it anything.
+		return frame.inputs[0]
+	}
+	return frame.named(in.Name)
+}
+
 // request returns the bytes of each input. They may be those of the frame.
 func (e *exchange) request(ctx context.Context, frame *Frame) ([][]byte, error) {
-	if len(frame.inputs) != len(e.inputs) {
+	if slices.ContainsFunc(e.inputs, func(in input) bool { return e.sentFor(in, frame) == nil }) {
 		return nil, e.wrongInputs(frame)
 	}
-	request := make([][]byte, len(e.inputs))
-	errs := make([]error, len(e.inputs))
-	var cameras sync.WaitGroup
-	defer cameras.Wait()
-	for i, in := range e.inputs {
-		// With one input there is nothing to mix up, so a station may call it anything.
-		sent := frame.inputs[0]
-		if len(e.inputs) > 1 {
-			sent = frame.named(in.Name)
-		}
-		if sent == nil {
-			return nil, e.wrongInputs(frame)
-		}
-		cameras.Go(func() { request[i], errs[i] = in.prepare(ctx, sent) })
+	request, errs := make([][]byte, len(e.inputs)), make([]error, len(e.inputs))
+	prepare := func(i int) { request[i], errs[i] = e.inputs[i].prepare(ctx, e.sentFor(e.inputs[i], frame)) }
+	var others sync.WaitGroup
+	for i := 1; i < len(e.inputs); i++ {
+		others.Go(func() { prepare(i) })
 	}
-	cameras.Wait()
+	prepare(0)
+	others.Wait()
 	for i, err := range errs {
 		if err != nil && len(e.inputs) > 1 {
 			return nil, fmt.Errorf("%s: %w", e.inputs[i].Name, err)
 		}
 	}
 	return request, errs[0]
+}
+
+// recycle takes back a request that the runner no longer needs.
+func (e *exchange) recycle(request [][]byte, frame *Frame) {
+	for i, in := range e.inputs {
+		if in.isPicture(e.sentFor(in, frame).Tensor) {
+			in.recipe.Recycle(request[i])
+		}
+	}
 }
 
 func (e *exchange) wrongInputs(frame *Frame) error {

@@ -81,16 +81,24 @@ func readInput(v yamlfile.Value) input {
 	return in
 }
 
-// prepare returns the bytes of the model's input. They may be those that the station sent.
-func (in input) prepare(ctx context.Context, sent *picture.Frame) ([]byte, error) {
-	exact := sent.Datatype == in.Datatype && slices.Equal(squeeze(sent.Shape), squeeze(in.Shape)) && len(sent.Data) == int(in.Size())
-	switch r := in.recipe; {
-	case r != nil && sent.Datatype == "BYTES":
-		return r.Input(ctx, sent)
+// fits reports whether a station has sent the very tensor that the model takes.
+func (in input) fits(sent oip.Tensor) bool {
+	return sent.Datatype == in.Datatype && slices.Equal(squeeze(sent.Shape), squeeze(in.Shape)) && len(sent.Data) == int(in.Size())
+}
+
+// isPicture reports whether the recipe applies to what a station has sent.
+func (in input) isPicture(sent oip.Tensor) bool {
+	r := in.recipe
 	// A raw frame can have the input's shape, and still have its colors in another order.
-	case r != nil && r.TakesRaw(sent.Tensor) && (!exact || r.Raw != ""):
-		return r.Input(ctx, sent)
-	case !exact:
+	return r != nil && (sent.Datatype == "BYTES" || r.TakesRaw(sent) && (!in.fits(sent) || r.Raw != ""))
+}
+
+// prepare returns the bytes of the model's input. Unless the station sent a picture, they are its own.
+func (in input) prepare(ctx context.Context, sent *picture.Frame) ([]byte, error) {
+	switch {
+	case in.isPicture(sent.Tensor):
+		return in.recipe.Input(ctx, sent)
+	case !in.fits(sent.Tensor):
 		return nil, fmt.Errorf("%w: it takes %s, not %s %v", ErrBadInput, in.takes(), sent.Datatype, sent.Shape)
 	case !finite(in.Datatype, sent.Data):
 		// A ReLU or a pooling layer can turn these into a score that looks fine.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"image"
+	"sync"
 
 	"kestrel/oip"
 )
@@ -68,6 +69,9 @@ type Recipe struct {
 	Float     bool
 	DivideBy  float32
 	Mean, Std []float32
+
+	// spare holds inputs that the model has finished with. A new one of 5 MB costs more in page faults than filling it does.
+	spare sync.Pool
 }
 
 // Channels returns the number of colors in the model's input.
@@ -116,6 +120,9 @@ func (r *Recipe) Input(ctx context.Context, frame *Frame) ([]byte, error) {
 	}
 	return decoded.input(r)
 }
+
+// Recycle takes back what Input returned.
+func (r *Recipe) Recycle(input []byte) { r.spare.Put(&input) }
 
 // decoded is a frame's pixels, in whichever form its decoder gives them.
 type decoded interface {

@@ -13,7 +13,7 @@ const (
 	// A picture is resized in up to maxBands bands side by side. Beyond that, the cores are better left to the models.
 	maxBands = 4
 	// bandPixels is the least work that is worth another thread.
-	bandPixels = 1 << 17
+	bandPixels = 1 << 20
 )
 
 type level interface{ uint8 | uint16 }
@@ -41,7 +41,11 @@ func (p *pixels[T]) input(r *Recipe) ([]byte, error) {
 	channels := min(p.channels, r.Channels())
 	s := newScaling(cmp.Or(r.Filter, PillowBilinear), crop.Size(), r.place(crop.Size()), r.Size, channels, white)
 	w := r.newWriter(channels, p.bgr, white)
-	bands := min(maxBands, runtime.GOMAXPROCS(0), 1+(crop.Dx()*crop.Dy()+r.Size.X*r.Size.Y)/bandPixels)
+	bands := 1
+	// OpenCV's filter reads so few pixels that waking other threads costs more than it saves.
+	if r.Filter != OpenCVBilinear {
+		bands = min(maxBands, runtime.GOMAXPROCS(0), 1+crop.Dx()*crop.Dy()/bandPixels)
+	}
 	fill := func(band int) {
 		b := newBand(s, p.rows(crop, channels, r.Filter))
 		row := slices.Repeat([]int32{int32(r.Pad * white / 255)}, r.Size.X*channels)

@@ -14,36 +14,34 @@ type scaling struct {
 	// shown is the part of the model's input that the picture covers. across and down have the taps of its columns and rows.
 	shown        image.Rectangle
 	across, down []taps
-	// Where a library drops bits decides the last level, so each of its three roundings is followed.
-	afterAcross, afterDown rounding
-	productShift           uint
+	white        int
+	// openCV selects OpenCV's arithmetic for 8 bits. Where a library drops bits decides the last level.
+	openCV bool
 }
 
-// rounding takes a sum of weighted levels back to a level.
-type rounding struct {
-	add   int
-	shift uint
-	most  int
-}
-
-func (r rounding) of(sum int) int32 { return int32(min(max(0, (sum+r.add)>>(r.shift&63)), r.most)) }
+// The bits behind the point in each library's weights. For deeper pictures both use floats, which Pillow's bits follow to
+// within one level of 65,535.
+const (
+	pillowBits = 22
+	openCVBits = 11
+)
 
 func newScaling(f Filter, from image.Point, place image.Rectangle, input image.Point, channels, white int) *scaling {
-	s := &scaling{from: from, channels: channels, shown: place.Intersect(image.Rectangle{Max: input})}
-	bits := 22
-	s.afterAcross = rounding{add: 1 << 21, shift: 22, most: white}
-	s.afterDown = s.afterAcross
-	// For deeper pictures both libraries use floats, which 22 bits follow to within one level of 65,535.
-	if f == OpenCVBilinear && white == math.MaxUint8 {
-		bits = 11
-		s.afterAcross = rounding{shift: 4, most: math.MaxInt32}
-		s.productShift = 16
-		s.afterDown = rounding{add: 2, shift: 2, most: white}
+	s := &scaling{from: from, channels: channels, white: white, shown: place.Intersect(image.Rectangle{Max: input})}
+	s.openCV = f == OpenCVBilinear && white == math.MaxUint8 && from.X > 1
+	bits := pillowBits
+	if s.openCV {
+		bits = openCVBits
 	}
 	for x := s.shown.Min.X; x < s.shown.Max.X; x++ {
 		t := f.taps(x-place.Min.X, from.X, place.Dx(), bits)
-		if t.first < 0 || t.first+len(t.weights) > from.X {
-			t = taps{max(0, t.first), []int32{1 << bits}}
+		switch {
+		case from.X == 1:
+			t = taps{0, []int32{1 << bits}}
+		case t.first < 0:
+			t = taps{0, []int32{1 << bits, 0}}
+		case t.first+len(t.weights) > from.X:
+			t = taps{from.X - 2, []int32{0, 1 << bits}}
 		}
 		s.across = append(s.across, t)
 	}
@@ -78,58 +76,107 @@ func newBand[T level](s *scaling, source func(int) []T) *band[T] {
 
 // scaleRow gives the shown part of row y of the model's input.
 func (b *band[T]) scaleRow(row []int32, y int) {
-	t, sums, shift := b.down[y-b.shown.Min.Y], b.sums, b.productShift&63
+	t := b.down[y-b.shown.Min.Y]
+	if b.openCV {
+		openCVDown(row, b.narrowed(t.first), b.narrowed(t.first+1), t.weights[0], t.weights[1])
+		return
+	}
+	sums := b.sums
 	clear(sums)
 	for k, weight := range t.weights {
-		levels := b.narrowed(min(max(0, t.first+k), b.from.Y-1))[:len(sums)]
-		for i := range sums {
-			sums[i] += int(weight) * int(levels[i]) >> shift
+		for i, level := range b.narrowed(t.first + k)[:len(sums)] {
+			sums[i] += int(weight) * int(level)
 		}
 	}
-	round := b.afterDown
 	for i, sum := range sums {
-		row[i] = round.of(sum)
+		row[i] = rounded(sum, b.white)
 	}
 }
 
+// narrowed returns a row of the frame, resized across. Beyond an edge it returns the row at the edge.
 func (b *band[T]) narrowed(y int) []int32 {
+	y = min(max(0, y), b.from.Y-1)
 	row := &b.recent[y%len(b.recent)]
 	if row.y == y {
 		return row.levels
 	}
 	row.y = y
-	if b.channels == 1 {
-		grayAcross(row.levels, b.source(y), b.across, b.afterAcross)
-	} else {
-		colorsAcross(row.levels, b.source(y), b.across, b.afterAcross)
+	switch {
+	case b.openCV:
+		openCVAcross(row.levels, b.source(y), b.across, b.channels)
+	case b.channels == 1:
+		grayAcross(row.levels, b.source(y), b.across, b.white)
+	default:
+		colorsAcross(row.levels, b.source(y), b.across, b.white)
 	}
 	return row.levels
 }
 
-func grayAcross[T level](to []int32, from []T, across []taps, round rounding) {
+// The loops below are where a resize spends its time. Each is kept out of its caller, so that its variables stay in registers.
+
+//go:noinline
+func openCVAcross[T level](to []int32, from []T, across []taps, channels int) {
+	if channels == 1 {
+		for x, t := range across {
+			to[x] = (t.weights[0]*int32(from[t.first]) + t.weights[1]*int32(from[t.first+1])) >> 4
+		}
+		return
+	}
+	for x := range across {
+		t := &across[x]
+		right, left := t.weights[1], t.weights[0]
+		pair, pixel := (*[6]T)(from[3*t.first:]), (*[3]int32)(to[3*x:])
+		pixel[0] = (left*int32(pair[0]) + right*int32(pair[3])) >> 4
+		pixel[1] = (left*int32(pair[1]) + right*int32(pair[4])) >> 4
+		pixel[2] = (left*int32(pair[2]) + right*int32(pair[5])) >> 4
+	}
+}
+
+//go:noinline
+func openCVDown(to, upper, lower []int32, upperWeight, lowerWeight int32) {
+	upper, lower = upper[:len(to)], lower[:len(to)]
+	for i := range to {
+		to[i] = min(math.MaxUint8, (upperWeight*upper[i]>>16+lowerWeight*lower[i]>>16+2)>>2)
+	}
+}
+
+// rounded takes a sum of levels with Pillow's weights back to a level.
+func rounded(sum, white int) int32 {
+	return int32(min(max(0, (sum+1<<(pillowBits-1))>>pillowBits), white))
+}
+
+//go:noinline
+func grayAcross[T level](to []int32, from []T, across []taps, white int) {
 	for x, t := range across {
 		sum := 0
 		for k, level := range from[t.first:][:len(t.weights)] {
 			sum += int(t.weights[k]) * int(level)
 		}
-		to[x] = round.of(sum)
+		to[x] = rounded(sum, white)
 	}
 }
 
-func colorsAcross[T level](to []int32, from []T, across []taps, round rounding) {
+func colorsAcross[T level](to []int32, from []T, across []taps, white int) {
 	for x, t := range across {
 		first, second, third := weigh(from[3*t.first:], t.weights)
-		pixel := to[3*x : 3*x+3]
-		pixel[0], pixel[1], pixel[2] = round.of(first), round.of(second), round.of(third)
+		pixel := (*[3]int32)(to[3*x:])
+		pixel[0], pixel[1], pixel[2] = rounded(first, white), rounded(second, white), rounded(third, white)
 	}
 }
 
-// weigh is where a resize spends its time. On its own, all of its variables fit in registers.
+// weigh takes four pixels at a time, which saves three quarters of the bounds checks.
 //
 //go:noinline
 func weigh[T level](levels []T, weights []int32) (first, second, third int) {
+	for len(weights) >= 4 && len(levels) >= 12 {
+		a, b, c, d := int(weights[0]), int(weights[1]), int(weights[2]), int(weights[3])
+		first += a*int(levels[0]) + b*int(levels[3]) + c*int(levels[6]) + d*int(levels[9])
+		second += a*int(levels[1]) + b*int(levels[4]) + c*int(levels[7]) + d*int(levels[10])
+		third += a*int(levels[2]) + b*int(levels[5]) + c*int(levels[8]) + d*int(levels[11])
+		weights, levels = weights[4:], levels[12:]
+	}
 	for k, weight := range weights {
-		pixel := levels[3*k : 3*k+3 : 3*k+3]
+		pixel := (*[3]T)(levels[3*k:])
 		first += int(weight) * int(pixel[0])
 		second += int(weight) * int(pixel[1])
 		third += int(weight) * int(pixel[2])

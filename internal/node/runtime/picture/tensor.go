@@ -12,12 +12,18 @@ type tensor struct {
 	pixelStep, colorStep int
 }
 
+// newTensor may return an earlier part's bytes, so the caller must write every element.
 func (r *Recipe) newTensor() tensor {
 	element, count := 1, r.Size.X*r.Size.Y
 	if r.Float {
 		element = 4
 	}
-	data := make([]byte, count*r.Channels()*element)
+	var data []byte
+	if spare, ok := r.spare.Get().(*[]byte); ok {
+		data = *spare
+	} else {
+		data = make([]byte, count*r.Channels()*element)
+	}
 	if r.Planar {
 		return tensor{data: data, pixelStep: element, colorStep: count * element}
 	}
@@ -71,16 +77,21 @@ func (r *Recipe) newWriter(channels int, bgr bool, white int) *writer {
 // writeRow may be called for different rows at once.
 func (w *writer) writeRow(y int, row []int32) {
 	width := len(row) / w.channels
-	data, pixelStep, channels := w.data, w.pixelStep, w.channels
 	for color, source := range w.colors {
-		at := y*width*pixelStep + color*w.colorStep
-		for i := source.channel; i < len(row); i += channels {
-			if value := source.values[row[i]]; w.float {
-				binary.LittleEndian.PutUint32(data[at:at+4], value)
-			} else {
-				data[at] = byte(value)
-			}
-			at += pixelStep
+		to := w.data[y*width*w.pixelStep+color*w.colorStep:]
+		if w.float {
+			writeFloats(to, w.pixelStep, row[source.channel:], w.channels, source.values)
+			continue
 		}
+		for x := range width {
+			to[x*w.pixelStep] = byte(source.values[row[x*w.channels+source.channel]])
+		}
+	}
+}
+
+//go:noinline
+func writeFloats(to []byte, toStep int, levels []int32, step int, values []uint32) {
+	for i, at := 0, 0; i < len(levels); i, at = i+step, at+toStep {
+		binary.LittleEndian.PutUint32(to[at:at+4:at+4], values[levels[i]])
 	}
 }
