@@ -48,7 +48,7 @@ func passesAlone(c plan.Criteria, r *record) bool {
 	threshold := passThreshold(c)
 	if c.MaxRecallDrop != nil && r.counts.Paired() > 0 {
 		b, hidden := r.comparison()
-		return below(b, stratumDrops**c.MaxRecallDrop, hidden).reaches(threshold)
+		return below(b, stratumDrops**c.MaxRecallDrop, hidden).boldly().reaches(threshold)
 	}
 	return c.MinRecall != nil && below(r.sums.Misses, 1-*c.MinRecall+recallSlack, 0).reaches(threshold)
 }

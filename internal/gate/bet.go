@@ -9,7 +9,7 @@ import (
 
 // stakes are the shares of its wealth that each of a test's gamblers puts on a part. A small stake does best on noisy
 // counts and a large one on a clear difference, and their mean is never far behind the best.
-var stakes = [...]float64{0.03, 0.1, 0.2, 0.4, 0.8}
+var stakes = [...]float64{0.03, 0.1, 0.2, 0.4, 0.6, 0.8}
 
 // won and lost are what a part does to the logarithm of each gambler's wealth.
 var won, lost = func() (won, lost wealth) {
@@ -59,12 +59,32 @@ func above(b health.Balance, limit float64) wealth {
 	return bet(b.Against-b.UnsureAgainst, b.For, limit*b.Base+max(0, b.Wrong), runFactor(b.Against+b.For, b.Runs))
 }
 
+// passRunFactor also takes the base into account: while a candidate has shown few disagreements, the other defects tell
+// how long the runs are.
+func passRunFactor(b health.Balance) float64 {
+	return max(runFactor(b.Against+b.For, b.Runs), runFactor(b.Base, b.BaseRuns))
+}
+
 // below bets that the harm is under the limit, even if wrong labels hide so many more parts.
 func below(b health.Balance, limit, hidden float64) wealth {
-	// While a candidate has shown few disagreements, the other defects tell how long the runs are.
-	runs := max(runFactor(b.Against+b.For, b.Runs), runFactor(b.Base, b.BaseRuns))
-	return bet(b.For-b.UnsureFor, b.Against, hidden-limit*b.Base, runs)
+	return bet(b.For-b.UnsureFor, b.Against, hidden-limit*b.Base, passRunFactor(b))
 }
+
+// boldly returns the wealth if the gamblers with large stakes had started with most of it. That suits a limit which a
+// sound candidate clears by far. Any shares that sum to one keep the test valid.
+func (w wealth) boldly() wealth {
+	for i := range w {
+		w[i] += bold[i]
+	}
+	return w
+}
+
+var bold = func() (w wealth) {
+	for i, share := range [len(stakes)]float64{0.02, 0.03, 0.04, 0.06, 0.45, 0.4} {
+		w[i] = math.Log(share * float64(len(w)))
+	}
+	return w
+}()
 
 // harm returns the estimate of a balance's harm.
 func harm(b health.Balance) float64 {

@@ -58,7 +58,7 @@ func (t *trial) missing(r Rule) int {
 	}
 	expected := r.typical()
 	expected.Add(&t.balance, 1)
-	growth := below(expected, t.Pass.Limit, 0)
+	growth := bet(expected.For-expected.UnsureFor, expected.Against, -t.Pass.Limit*expected.Base, passRunFactor(expected))
 	n := sort.Search(mostLabels, func(n int) bool {
 		then := t.have
 		for i := range then {

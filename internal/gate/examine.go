@@ -127,6 +127,10 @@ func (h *hearing) try(r Rule, u *unit) trial {
 		t.Harm = harm(t.balance)
 	}
 	t.Criterion, t.have = r.Criterion, below(t.balance, limit.Pass, hidden)
+	if r.Criterion == RecallDrop && u.level != fleetLevel {
+		// The slowest stratum sets the length of the wave.
+		t.have = t.have.boldly()
+	}
 	t.Pass = Bet{Limit: limit.Pass, LnE: t.have.lnE(), Threshold: passThreshold(h.Criteria)}
 	t.Fail = Bet{Limit: limit.Fail, LnE: fail.lnE(), Threshold: u.level.proof}
 	t.passed = t.balance.Base > 0 && t.Pass.Proven()
