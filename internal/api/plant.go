@@ -63,6 +63,8 @@ type SiteStatus struct {
 	// Agents lists the plant's site agents. Of another one, the age is the time since it last answered this one.
 	Agents []AgentStatus `json:"agents"`
 	Account
+	// Ledger says what is wrong with this agent's records and labels.
+	Ledger health.Ledger `json:"ledger,omitzero"`
 	// Withdrawn lists the versions that HQ or the plant has rolled back.
 	Withdrawn []plan.Version `json:"withdrawn"`
 	Locals    plan.Locals    `json:"local_decisions"`

@@ -20,12 +20,12 @@ func tracing(whole bool, gaps ...part.Gap) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		at := time.Date(2026, 3, 2, 6, 0, 30, 7e6, time.UTC)
 		out := part.TraceWriter{W: w}
-		_ = out.Gaps(gaps)
+		_ = out.Begin(part.Account{Gaps: gaps})
 		_ = out.Block(part.EncodeBlock(part.Header{Node: "p01/l01/n1"}, []part.Record{
-			{ID: "A-1", Time: at, Version: "v2", Other: "v1"},
+			{ID: "A-1", Time: at, Version: "v2", Other: "v1", Score: 0.125, Scored: true},
 			{ID: "A-2", Time: at, Version: "v2", Reject: true},
 			{ID: "=A-3", Time: at.Add(time.Minute), Version: "v2", Other: "v1", OtherReject: true},
-		}))
+		}), part.ClockError{})
 		if whole {
 			_ = out.End(nil)
 		}
@@ -45,13 +45,14 @@ func TestPlantTrace(t *testing.T) {
 			t.Errorf("%s: got %s", flags, got.stdout)
 		}
 	}
+	kestrel(t, "plant", "trace", "v2", "--scores").want(t, exitDone, "second_opinion,score\n", ",pass,0.125\n", ",reject,\n")
 	kestrel(t, "plant", "trace", "v2", "--from", "03/02/2026").want(t, exitBadInput, "is not a time")
 
 	pretend(t, agent, tracing(true, gap, gap), tracing(true, gap))
 	kestrel(t, "plant", "trace", "v2").want(t, exitUnknown, first, "gap: p01/l01/n2: the node cannot be reached")
-	var got struct{ Parts, Gaps []map[string]string }
+	var got struct{ Parts, Gaps []map[string]any }
 	mustSucceed(t, json.Unmarshal([]byte(kestrel(t, "plant", "trace", "v2", "-o", "json").stdout), &got))
-	if len(got.Parts) != 2 || got.Parts[1]["part"] != "=A-3" || len(got.Gaps) != 1 {
+	if len(got.Parts) != 2 || got.Parts[1]["part"] != "=A-3" || got.Parts[0]["score"] != 0.125 || len(got.Gaps) != 1 {
 		t.Errorf("got %v", got)
 	}
 

@@ -16,11 +16,13 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/prose"
 )
 
 func (a *app) plantTraceCommand() *cobra.Command {
 	var q part.Query
 	var from, to string
+	var scores bool
 	cmd := &cobra.Command{
 		Use:   "trace VERSION",
 		Short: "List the parts that a version passed in this plant",
@@ -35,17 +37,49 @@ second opinion. If records may be missing, it names the gaps on standard error a
 			if err := errors.Join(faults[:]...); err != nil {
 				return badInput(err)
 			}
-			return a.trace(cmd.Context(), q)
+			return a.trace(cmd.Context(), q, scores)
 		},
 	}
-	cmd.Flags().BoolVar(&q.Suspect, "suspect", false, "leave out parts that the other version passed too")
+	cmd.Flags().BoolVar(&q.Suspect, "suspect", false, "leave out parts that the other version passed too, unless that one is withdrawn")
+	cmd.Flags().BoolVar(&scores, "scores", false, "add a column with each verdict's score, which JSON always has")
 	cmd.Flags().StringVar(&q.Part, "part", "", "only the part with this id")
 	cmd.Flags().StringVar(&from, "from", "", "only parts judged at or after this time, such as \"2026-03-02 06:00\" (local) or 2026-03-02T05:00:00Z")
 	cmd.Flags().StringVar(&to, "to", "", "only parts judged up to the end of this day, minute or second")
 	return cmd
 }
 
-func (a *app) trace(ctx context.Context, q part.Query) error {
+func (a *app) plantReleaseCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "release-records VERSION",
+		Short: "Stop holding the passes of a rolled-back version, once its recall is over",
+		Long: `The records of what a rolled-back version passed are held for 90 days beyond the plant's retention. This ends
+that for one version, and deletes those that are already beyond it. It cannot be undone, so save the trace first.`,
+		Args: arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			version, err := plan.ParseVersion(args[0])
+			if err != nil {
+				return badInput(err)
+			}
+			return a.releaseRecords(cmd.Context(), version)
+		},
+	}
+}
+
+func (a *app) releaseRecords(ctx context.Context, version plan.Version) error {
+	client, err := a.plant()
+	if err != nil {
+		return err
+	}
+	release := part.Release{Version: version}
+	if err := client.call(ctx, http.MethodPost, part.PathRelease, release, &struct{}{}); err != nil {
+		return err
+	}
+	return a.show(release, func(p *page) {
+		p.line(plain.of("The passes of %s now expire like any other records.", version))
+	})
+}
+
+func (a *app) trace(ctx context.Context, q part.Query, scores bool) error {
 	client, err := a.plant()
 	if err != nil {
 		return err
@@ -59,11 +93,18 @@ func (a *app) trace(ctx context.Context, q part.Query) error {
 	if a.wantsJSON() {
 		err = writeTraceJSON(out, trace)
 	} else {
-		table := part.NewTraceCSV(out)
+		newTable := part.NewTraceCSV
+		if scores {
+			newTable = part.NewScoredTraceCSV
+		}
+		table := newTable(out)
 		err = cmp.Or(trace.Each(table.Write), table.Flush())
 	}
 	if err := out.Flush(); err != nil {
 		return err
+	}
+	if trace.Widened > 0 {
+		a.notef("listed %s with a time outside the range, because a node's clock was wrong or could not be checked\n", prose.Count(trace.Widened, "part"))
 	}
 	for _, gap := range trace.Gaps {
 		a.notef("gap: %s\n", gap)
@@ -94,7 +135,7 @@ func (c *plantClient) trace(ctx context.Context, q part.Query) (*part.Trace, err
 	return trace, err
 }
 
-// writeTraceJSON streams {"parts": [...], "gaps": [...]}. A trace that is cut short leaves it unfinished.
+// writeTraceJSON streams {"parts": [...], "vouched": [...], "gaps": [...]}. A trace that is cut short leaves it unfinished.
 func writeTraceJSON(out io.Writer, trace *part.Trace) error {
 	type row struct {
 		Part   string       `json:"part"`
@@ -102,6 +143,7 @@ func writeTraceJSON(out io.Writer, trace *part.Trace) error {
 		Line   fleet.LineID `json:"line"`
 		Node   fleet.NodeID `json:"node"`
 		Second string       `json:"second_opinion"`
+		Score  json.Number  `json:"score,omitempty"`
 	}
 	write := func(before string, v any) error {
 		text, err := json.Marshal(v)
@@ -114,10 +156,10 @@ func writeTraceJSON(out io.Writer, trace *part.Trace) error {
 	separator := "\n"
 	err := trace.Each(func(node fleet.NodeID, r *part.Record) error {
 		defer func() { separator = ",\n" }()
-		return write(separator, row{r.ID, r.Time.UTC(), node.Line(), node, r.SecondOpinion()})
+		return write(separator, row{r.ID, r.Time.UTC(), node.Line(), node, r.SecondOpinion(), json.Number(r.ScoreText())})
 	})
 	if err == nil {
-		err = write("\n],\"gaps\":", append([]part.Gap{}, trace.Gaps...))
+		err = cmp.Or(write("\n],\"vouched\":", trace.Vouched), write(",\n\"gaps\":", append([]part.Gap{}, trace.Gaps...)))
 	}
 	if err == nil {
 		_, err = fmt.Fprintln(out, "}")

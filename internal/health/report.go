@@ -28,6 +28,7 @@ type Agent struct {
 	Epoch  plan.Epoch     `json:"epoch"`
 	Holds  []plan.Version `json:"holds,omitempty"`
 	Fetch  Fetch          `json:"fetch,omitzero"`
+	Ledger Ledger         `json:"ledger,omitzero"`
 	// ClockUnix is the agent's wall clock in seconds. It serves to report skew, and decides nothing.
 	ClockUnix int64 `json:"clock_unix"`
 	// Mark tells which history the plan of that epoch belongs to.

@@ -180,6 +180,7 @@ func (n *node) step(now time.Duration) {
 		n.CapLAN(p.Site.LANCap)
 	}
 	if duty := n.orders.Duty; duty.Version != before.Version {
+		n.journal.Serving()
 		slog.Info("serving", "version", duty.Version, "was", before.Version, "epoch", duty.Epoch)
 	}
 }

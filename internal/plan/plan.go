@@ -52,8 +52,10 @@ type Plan struct {
 	// First has, for each of Versions, an epoch before which no node served it. It repeats no name, since a rollback
 	// waits for every byte. A plan of an earlier release lacks it.
 	First []Epoch `json:"first,omitempty"`
-	// Former has the epoch at which each node that is no longer on the roster left it. A trace must account for its parts too.
-	Former map[fleet.NodeID]Epoch `json:"former,omitempty"`
+	// Former has the epoch at which each enrolled node last left the roster or went into maintenance, and Replaced that
+	// at which a machine with its name was first revoked. A trace must account for their parts too.
+	Former   map[fleet.NodeID]Epoch `json:"former,omitempty"`
+	Replaced map[fleet.NodeID]Epoch `json:"replaced,omitempty"`
 	// Stopgaps lists those of Models that became good without a gate, so that a restored HQ does not take them for proven.
 	Stopgaps []Version `json:"stopgaps,omitempty"`
 	// Tokens are the plant's own tokens that are in force.

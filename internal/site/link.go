@@ -83,7 +83,6 @@ func (s *site) exchange(ctx context.Context) {
 	s.mu.Unlock()
 	for ctx.Err() == nil {
 		_, current := s.urgent.Get()
-		_, newClaim := s.ledger.Claim()
 		began := clock.Now()
 		err := s.exchangeOnce(ctx)
 		if (err != nil) != failing && ctx.Err() == nil {
@@ -101,7 +100,6 @@ func (s *site) exchange(ctx context.Context) {
 		timer := time.NewTimer(began + pace - clock.Now())
 		select {
 		case <-timer.C:
-		case <-newClaim:
 		case <-current.Done():
 			clock.Sleep(ctx, began+gap-clock.Now())
 		case <-ctx.Done():
@@ -120,13 +118,12 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	var leader int
 	s.update(func(now time.Duration) { e, leader = s.rules.Begin(now, counted, tallies), s.leader })
 	e.Report.Agent.ClockUnix = time.Now().Unix()
-	e.Report.Claim, _ = s.ledger.Claim()
+	e.Report.Agent.Ledger = s.ledger.Status()
 
 	confirmation, leader, err := s.callLeader(ctx, leader, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders})
 	if err != nil {
 		return err
 	}
-	s.ledger.Hear(confirmation.Witness)
 	s.update(func(now time.Duration) {
 		s.leader = leader
 		s.rules.Confirmed(now, e, confirmation)

@@ -108,7 +108,7 @@ func newSite(m *host.Machine) (*site, error) {
 	}
 	s.ledger, err = ledger.Open(ledger.Options{
 		Dir: filepath.Join(cfg.Data, "ledger"), Self: name, Agents: cfg.Agents, Client: m.LAN,
-		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts,
+		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts, Withdrawn: s.withdrawn, Now: time.Now,
 	})
 	if err != nil {
 		return nil, err
@@ -144,6 +144,7 @@ func (s *site) update(event func(now time.Duration)) {
 	if err := s.rules.Sign(s.Identity.SignOrder); err != nil {
 		slog.Error("cannot sign a stop order", "error", err)
 	}
+	s.rules.SetDiskLow(s.ledger.Status().DiskLow)
 	s.cache.Want(s.rules.TakeStock(s.Store.Has))
 	s.save.Set(s.rules.Unsaved().Seq)
 	news, urgent := s.rules.News()

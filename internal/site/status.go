@@ -22,6 +22,24 @@ func (s *site) serveStatus(w http.ResponseWriter, r *http.Request) {
 	rpc.WriteJSON(w, http.StatusOK, s.status())
 }
 
+// withdrawn returns the versions that HQ or the plant has rolled back.
+func (s *site) withdrawn() []plan.Version {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.withdrawnLocked()
+}
+
+func (s *site) withdrawnLocked() []plan.Version {
+	memory := s.rules.Memory()
+	all := slices.Clone(memory.Withdrawn)
+	for _, l := range memory.Standing() {
+		if l.Withdraws() && !slices.Contains(all, l.Version) {
+			all = append(all, l.Version)
+		}
+	}
+	return all
+}
+
 // status needs a plan, as does any token.
 func (s *site) status() api.SiteStatus {
 	s.mu.Lock()
@@ -30,12 +48,7 @@ func (s *site) status() api.SiteStatus {
 	silence, connected := s.rules.Link(now)
 	view := api.SiteStatus{
 		Plant: s.plan.Plant, Agent: s.Identity.Name.ID, Epoch: s.plan.Epoch, Connected: connected, HQAge: (silence + s.silenceAtBoot).Seconds(),
-		Fetch: s.rules.Fetch(), Withdrawn: slices.Clone(memory.Withdrawn), Locals: memory.Standing(), Audit: s.audit(),
-	}
-	for _, l := range view.Locals {
-		if l.Withdraws() && !slices.Contains(view.Withdrawn, l.Version) {
-			view.Withdrawn = append(view.Withdrawn, l.Version)
-		}
+		Fetch: s.rules.Fetch(), Withdrawn: s.withdrawnLocked(), Locals: memory.Standing(), Audit: s.audit(), Ledger: s.ledger.Status(),
 	}
 	view.Agents = s.rules.Agents(now)
 	for _, line := range s.rules.Account(now) {

@@ -87,6 +87,7 @@ type Journal struct {
 	beacons      []health.Beacon
 	epoch        plan.Epoch
 	withdrawn    int
+	serving      bool
 	// A beacon alone is news again from beaconDue on.
 	beaconDue, beaconPace time.Duration
 }
@@ -178,11 +179,19 @@ func (j *Journal) SetPlan(p *plan.Plan) {
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.epoch == 0 || len(p.Withdrawn) != j.withdrawn {
+	if j.epoch == 0 || len(p.Withdrawn) != j.withdrawn || p.Former[j.node] > j.epoch {
 		j.news.raise() // so that the agents can tell which versions a gap may hide
 	}
 	j.epoch, j.withdrawn = p.Epoch, len(p.Withdrawn)
 	j.beaconDue, j.beaconPace = 0, min(idlePace, p.Settings.HealthMaxAge/8)
+}
+
+// Serving notes that the node has been allowed to judge. So its plan is no older than any that it has stamped before.
+func (j *Journal) Serving() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.serving = true
+	j.news.raise()
 }
 
 func paceUnder(p *plan.Plan, candidate bool) time.Duration {

@@ -87,8 +87,11 @@ func (j *Journal) awaitSecondOpinions(ctx context.Context) error {
 	return nil
 }
 
-// sealedEpoch returns an epoch such that every verdict under an earlier one is in a block. It needs mu.
+// sealedEpoch returns an epoch such that every verdict under an earlier one is in a block, or zero. It needs mu.
 func (j *Journal) sealedEpoch() plan.Epoch {
+	if !j.serving {
+		return 0
+	}
 	epoch := j.epoch
 	for a := range j.awaited {
 		epoch = min(epoch, a.epoch)

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -32,9 +31,8 @@ type shipper struct {
 	latest  atomic.Pointer[cut]
 	due     signal
 
-	turn      chan struct{} // a lock on the fields below, which a waiter can give up on
-	receipt   part.Receipt
-	firstDisk uint64
+	turn    chan struct{} // a lock on the fields below, which a waiter can give up on
+	receipt part.Receipt
 	// scanned is how far the disk is known to hold nothing that the agent wants. Once current is set, that goes for
 	// all of the earlier boots.
 	scanned seglog.Position
@@ -77,7 +75,7 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 		if receipt.Run == 0 {
 			return errors.New("the agent gave no receipt")
 		}
-		s.receipt, s.firstDisk = receipt, cmp.Or(s.firstDisk, receipt.Disk)
+		s.receipt = receipt
 		if receipt.Run != shipment.Run {
 			s.scanned, s.current = seglog.Position{}, false
 			continue
@@ -96,7 +94,7 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 // pack returns the next shipment, and what scanned will be once it has arrived.
 func (s *shipper) pack(c cut) (part.Shipment, seglog.Position) {
 	j := s.journal
-	shipment := part.Shipment{Run: s.receipt.Run, FirstDisk: s.firstDisk, Boot: j.boot, LabelsTo: s.receipt.LabelsTo}
+	shipment := part.Shipment{Run: s.receipt.Run, Boot: j.boot, LabelsTo: s.receipt.LabelsTo}
 	if shipment.Run == 0 {
 		return shipment, s.scanned
 	}

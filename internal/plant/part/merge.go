@@ -5,24 +5,42 @@ import (
 	"context"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 )
 
 // traceGrace is how long a trace waits for the other agents once one has answered.
 const traceGrace = 5 * time.Second
 
-// Trace is a plant's answer to a query. Each agent has a ledger of its own, so it has the records of all that answer,
-// and the gaps that none of them can fill.
+// maxOthers bounds a trace's Others.
+const maxOthers = 20
+
+// Trace is a plant's answer to a query. It has the records of all agents that answer. So the account of any one of them
+// holds for it, and it takes the one that vouches for most.
 type Trace struct {
-	// Gaps is complete once Each has returned nil.
-	Gaps   []Gap
+	// These are complete once Each has returned nil.
+	Gaps    []Gap
+	Vouched []Interval
+	// Widened counts the records that were selected although their time is outside the query's range, because their
+	// node's clock was wrong or never checked.
+	Widened int
+	// Others has the first verdicts on the query's part that it does not select, if it asks for them.
+	Others []Other
+
 	query  Query
 	agents []*traceReader
 	cancel context.CancelFunc
 	calls  sync.WaitGroup
+}
+
+// Other is a record that a trace does not list.
+type Other struct {
+	Node fleet.NodeID
+	Record
 }
 
 // OpenTrace has ask post the query to each of the agents, and fails only if all do. The caller closes the trace.
@@ -65,7 +83,7 @@ func OpenTrace(ctx context.Context, q Query, agents []string, ask func(ctx conte
 		t.Close()
 		return nil, cmp.Or(faults...)
 	}
-	t.Gaps = commonGaps(t.agents)
+	t.adopt(t.agents)
 	return t, nil
 }
 
@@ -75,40 +93,68 @@ func (t *Trace) Close() {
 	t.calls.Wait()
 }
 
+// adopt orders the agents by how much they vouch for, and takes the account of the first.
+func (t *Trace) adopt(agents []*traceReader) {
+	slices.SortStableFunc(agents, func(a, b *traceReader) int { return cmp.Compare(a.doubt(), b.doubt()) })
+	t.Gaps, t.Vouched = agents[0].Gaps, agents[0].vouched(&t.query)
+}
+
 // Each calls visit once with every record that matches the query. The record is valid only during the call.
 // An agent whose answer breaks off vouches for nothing, and Each fails if all do.
 func (t *Trace) Each(visit func(fleet.NodeID, *Record) error) error {
+	var withdrawn []plan.Version
+	for _, agent := range t.agents {
+		withdrawn = append(withdrawn, agent.Withdrawn...)
+	}
 	var decoder Decoder
 	var whole []*traceReader
 	var fault error
-	seen := blockSet{}
+	filter, seen := t.query.Filter(withdrawn), blockSet{}
 	for _, agent := range t.agents {
 		for agent.next() {
-			if h, err := DecodeHeader(agent.frame); err == nil && seen.has(h) {
+			if h, err := DecodeHeader(agent.block); err == nil && seen.has(h) {
 				continue
 			}
-			h, records, err := decoder.Decode(agent.frame)
-			if agent.err = err; err != nil {
+			h, records, err := decoder.Decode(agent.block)
+			if err != nil {
+				agent.err = err
 				break
 			}
 			seen.add(h)
-			for i := range records {
-				if !t.query.Matches(&records[i]) {
-					continue
-				}
-				if err := visit(h.Node, &records[i]); err != nil {
-					return err
-				}
+			if err := t.visitBlock(filter, h.Node, records, agent.wrong, visit); err != nil {
+				return err
 			}
 		}
-		if fault = agent.err; fault == nil {
+		fault = agent.err
+		if fault == nil {
 			whole = append(whole, agent)
 		}
 	}
 	if len(whole) == 0 {
 		return fault
 	}
-	t.Gaps = commonGaps(whole)
+	t.adopt(whole)
+	return nil
+}
+
+func (t *Trace) visitBlock(filter *Filter, node fleet.NodeID, records []Record, wrong ClockError, visit func(fleet.NodeID, *Record) error) error {
+	for i := range records {
+		r := &records[i]
+		if !filter.Selects(r, wrong) {
+			if filter.names(r) && len(t.Others) < maxOthers {
+				other := Other{node, *r}
+				other.ID = strings.Clone(r.ID)
+				t.Others = append(t.Others, other)
+			}
+			continue
+		}
+		if !t.query.Overlaps(r.Time, r.Time) {
+			t.Widened++
+		}
+		if err := visit(node, r); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -124,54 +170,3 @@ func (s blockSet) has(h Header) bool {
 	return s[blockGroup{h.Node, h.Boot, h.Seq / 64}]>>(h.Seq%64)&1 != 0
 }
 func (s blockSet) add(h Header) { s[blockGroup{h.Node, h.Boot, h.Seq / 64}] |= 1 << (h.Seq % 64) }
-
-// commonGaps returns the stretches that lie in a gap of every agent.
-func commonGaps(agents []*traceReader) []Gap {
-	common := agents[0].gaps
-	for _, agent := range agents[1:] {
-		var both []Gap
-		for _, a := range common {
-			for _, b := range agent.gaps {
-				if g, ok := a.meet(b); ok {
-					both = append(both, g)
-				}
-			}
-		}
-		common = both
-	}
-	slices.SortFunc(common, compareGaps)
-	return slices.CompactFunc(common, func(a, b Gap) bool { return compareGaps(a, b) == 0 })
-}
-
-func compareGaps(a, b Gap) int {
-	return cmp.Or(cmp.Compare(a.Node, b.Node), a.From.Compare(b.From), a.To.Compare(b.To), cmp.Compare(a.Cause, b.Cause))
-}
-
-// meet returns the stretch that two gaps share, with the cause of the one that says more.
-func (g Gap) meet(other Gap) (_ Gap, ok bool) {
-	if g.Node != other.Node && g.Node != "" && other.Node != "" {
-		return g, false
-	}
-	if g.Node == "" && other.Node != "" || g.Node == other.Node && g.From.Before(other.From) {
-		g, other = other, g
-	}
-	if g.Stepped() || other.Stepped() {
-		return g, true
-	}
-	if g.adjoins(other) || other.adjoins(g) {
-		return g, false
-	}
-	if other.From.After(g.From) {
-		g.From = other.From
-	}
-	if g.To.IsZero() || !other.To.IsZero() && other.To.Before(g.To) {
-		g.To = other.To
-	}
-	return g, !g.Stepped()
-}
-
-// adjoins reports whether g ends with the start of a node after which next begins. Such gaps share an instant, but no record.
-func (g Gap) adjoins(next Gap) bool {
-	return (g.Cause == Crashed || g.Cause == Forgotten) && next.Cause != Expired &&
-		!g.To.IsZero() && g.To.Equal(next.From) && !g.From.Equal(g.To) && !next.From.Equal(next.To)
-}

@@ -12,35 +12,33 @@ import (
 	"kestrel/internal/fleet"
 )
 
-func TestTraceHasEveryAgentsPartsAndOnlyTheirCommonGaps(t *testing.T) {
+func TestTraceHasEveryAgentsPartsAndTheGapsOfTheOneThatVouchesForMost(t *testing.T) {
 	gap := func(node fleet.NodeID, from, to int64, cause GapCause) Gap {
 		return Gap{node, time.Unix(from, 0).UTC(), time.Unix(to, 0).UTC(), cause}
 	}
 	answer := func(whole bool, seqs []uint64, gaps ...Gap) string {
 		var buf bytes.Buffer
 		out := TraceWriter{W: &buf}
-		_ = out.Gaps(gaps)
+		_ = out.Begin(Account{Nodes: []fleet.NodeID{"a", "b"}, At: time.Unix(100, 0), Gaps: gaps})
 		for _, seq := range seqs {
-			_ = out.Block(EncodeBlock(Header{Node: "a", Boot: 1, Seq: seq}, []Record{{ID: strconv.FormatUint(seq, 10), Version: "v2"}}))
+			_ = out.Block(EncodeBlock(Header{Node: "a", Boot: 1, Seq: seq}, []Record{{ID: strconv.FormatUint(seq, 10), Version: "v2"}}), ClockError{})
 		}
 		if whole {
 			_ = out.End(nil)
 		}
 		return buf.String()
 	}
-	first := answer(true, []uint64{1, 64}, gap("a", 10, 30, Lost), gap("b", 10, 20, Crashed))
+	firstGaps := []Gap{gap("a", 10, 30, Lost), gap("b", 10, 20, Crashed)}
+	first := answer(true, []uint64{1, 64}, firstGaps...)
 	for name, test := range map[string]struct {
 		second string
 		gaps   []Gap
 	}{
 		"none in one":      {answer(true, []uint64{1, 65}), nil},
-		"apart":            {answer(true, []uint64{65}, gap("a", 40, 50, Lost), gap("c", 10, 20, Lost)), nil},
-		"overlap":          {answer(true, []uint64{65}, gap("a", 20, 50, Crashed)), []Gap{gap("a", 20, 30, Crashed)}},
-		"clock went back":  {answer(true, []uint64{65}, gap("a", 50, 40, Lost)), []Gap{gap("a", 50, 40, Lost)}},
-		"only touch":       {answer(true, []uint64{65}, gap("b", 20, 30, Crashed), gap("b", 5, 10, Crashed)), nil},
-		"touch expired":    {answer(true, []uint64{65}, gap("", 20, 20, Expired), gap("a", 5, 10, Lost)), []Gap{gap("a", 10, 10, Lost), gap("a", 20, 20, Lost), gap("b", 20, 20, Crashed)}},
-		"all nodes":        {answer(true, []uint64{65}, gap("", 25, 50, Expired)), []Gap{gap("a", 25, 30, Lost)}},
-		"one is cut short": {answer(false, []uint64{65}), []Gap{gap("a", 10, 30, Lost), gap("b", 10, 20, Crashed)}},
+		"shorter":          {answer(true, []uint64{65}, gap("a", 20, 22, Lost), gap("a", 23, 24, Lost), gap("b", 10, 11, Lost)), []Gap{gap("a", 20, 22, Lost), gap("a", 23, 24, Lost), gap("b", 10, 11, Lost)}},
+		"all nodes":        {answer(true, []uint64{65}, gap("", 10, 30, Expired)), firstGaps},
+		"has no end":       {answer(true, []uint64{65}, Gap{Node: "a", From: time.Unix(10, 0)}), firstGaps},
+		"one is cut short": {answer(false, []uint64{65}), firstGaps},
 	} {
 		for _, agents := range [][]string{{first, test.second}, {test.second, "", first}} {
 			trace, err := OpenTrace(t.Context(), Query{Version: "v2"}, agents, func(_ context.Context, answer string) (io.ReadCloser, error) {
@@ -56,5 +54,16 @@ func TestTraceHasEveryAgentsPartsAndOnlyTheirCommonGaps(t *testing.T) {
 				t.Errorf("%s: got %v with the gaps %v, %v", name, ids, trace.Gaps, err)
 			}
 		}
+	}
+}
+
+func TestATraceVouchesForWhatLiesBetweenItsGaps(t *testing.T) {
+	at := func(s int64) time.Time { return time.Unix(s, 0).UTC() }
+	a := Account{Nodes: []fleet.NodeID{"a", "b", "c"}, At: at(100), Gaps: []Gap{
+		{Node: "a", From: at(40), To: at(50)}, {To: at(10)}, {Node: "b", From: at(60)}, {Node: "c"},
+	}}
+	want := []Interval{{"a", at(10), at(40)}, {"a", at(50), at(90)}, {"b", at(10), at(60)}}
+	if got := a.vouched(&Query{To: at(90)}); !slices.Equal(got, want) {
+		t.Errorf("got %v", got)
 	}
 }

@@ -18,7 +18,7 @@ import (
 func TestTraceCutShortIsAnError(t *testing.T) {
 	var whole bytes.Buffer
 	w := TraceWriter{W: &whole}
-	_, _, _ = w.Gaps(nil), w.Block(EncodeBlock(Header{}, []Record{{Version: "v2"}})), w.End([]Gap{{Cause: Damaged}})
+	_, _, _ = w.Begin(Account{}), w.Block(EncodeBlock(Header{}, []Record{{Version: "v2"}}), ClockError{}), w.End([]Gap{{Cause: Damaged}})
 	for size := range whole.Len() + 1 {
 		trace, err := OpenTrace(t.Context(), Query{Version: "v2"}, []string{"agent"}, func(context.Context, string) (io.ReadCloser, error) {
 			return io.NopCloser(bytes.NewReader(whole.Bytes()[:size])), nil

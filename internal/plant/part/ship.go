@@ -29,11 +29,9 @@ const MaxRecordDelay = 3 * time.Second
 type Shipment struct {
 	// Run is the agent's run that gave the node its last Receipt. An agent that has restarted since may have lost
 	// some of what it had, so it takes nothing and answers with where it stands.
-	Run uint64 `json:"run"`
-	// FirstDisk is the Disk in the first Receipt that this Boot got. By it an agent learns that it has lost a disk.
-	FirstDisk uint64   `json:"first_disk,omitempty"`
-	Boot      uint64   `json:"boot"`
-	Blocks    [][]byte `json:"blocks,omitempty"`
+	Run    uint64   `json:"run"`
+	Boot   uint64   `json:"boot"`
+	Blocks [][]byte `json:"blocks,omitempty"`
 	// Sent is the node's wall clock, and Uptime how long the boot has run. By them an agent learns the clock's error.
 	Sent   time.Time     `json:"sent,omitzero"`
 	Uptime time.Duration `json:"uptime,omitempty"`
@@ -41,6 +39,7 @@ type Shipment struct {
 	Labels   []Label         `json:"labels,omitempty"`
 	LabelsTo seglog.Position `json:"labels_to,omitzero"`
 	// Complete says that with this the agent has all that the node had when it got Beacon and the plan of Epoch.
+	// Epoch is zero until the node has been allowed to judge, since the plan on its disk may be an old one.
 	Complete bool          `json:"complete,omitempty"`
 	Beacon   health.Beacon `json:"beacon,omitempty"`
 	Epoch    plan.Epoch    `json:"epoch,omitempty"`
@@ -48,9 +47,8 @@ type Shipment struct {
 
 // Receipt says how much an agent has of one node's journal.
 type Receipt struct {
-	// Run is random for each start of the agent, and Disk for each new data folder.
-	Run  uint64 `json:"run"`
-	Disk uint64 `json:"disk"`
+	// Run is random for each start of the agent.
+	Run uint64 `json:"run"`
 	// Next has, for each of the node's boots, the number of the first block that the agent still wants.
 	// After a complete shipment it has only that shipment's boot.
 	Next     map[uint64]uint64 `json:"next,omitempty"`

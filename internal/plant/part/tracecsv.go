@@ -3,6 +3,8 @@ package part
 import (
 	"encoding/csv"
 	"io"
+	"math"
+	"strconv"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -21,24 +23,44 @@ func (r *Record) SecondOpinion() string {
 	return "pass"
 }
 
+// ScoreText returns the verdict's score in as few digits as keep it exact, or "" if there is none.
+func (r *Record) ScoreText() string {
+	if score := float64(r.Score); !r.Scored || math.IsNaN(score) || math.IsInf(score, 0) {
+		return ""
+	}
+	return strconv.FormatFloat(float64(r.Score), 'f', -1, 32)
+}
+
 // TraceCSV writes a trace as CSV.
 type TraceCSV struct {
-	w *csv.Writer
+	w       *csv.Writer
+	columns int
 	// Formatting a time is the dearest step, so the text of the last second is kept.
 	second int64
 	stamp  []byte
 }
 
 // NewTraceCSV writes the header. An error in doing so comes from Flush.
-func NewTraceCSV(w io.Writer) *TraceCSV {
-	t := &TraceCSV{w: csv.NewWriter(w)}
-	_ = t.w.Write([]string{"part", "time", "line", "node", "second_opinion"})
+func NewTraceCSV(w io.Writer) *TraceCSV { return newTraceCSV(w, len(traceColumns)-1) }
+
+// NewScoredTraceCSV is NewTraceCSV with a last column for the score.
+func NewScoredTraceCSV(w io.Writer) *TraceCSV { return newTraceCSV(w, len(traceColumns)) }
+
+var traceColumns = []string{"part", "time", "line", "node", "second_opinion", "score"}
+
+func newTraceCSV(w io.Writer, columns int) *TraceCSV {
+	t := &TraceCSV{w: csv.NewWriter(w), columns: columns}
+	_ = t.w.Write(traceColumns[:columns])
 	return t
 }
 
 // Write writes one part.
 func (t *TraceCSV) Write(node fleet.NodeID, r *Record) error {
-	return t.w.Write([]string{IDCell(r.ID), t.time(r.Time), string(node.Line()), string(node), r.SecondOpinion()})
+	row := []string{IDCell(r.ID), t.time(r.Time), string(node.Line()), string(node), r.SecondOpinion(), ""}
+	if t.columns == len(row) {
+		row[len(row)-1] = r.ScoreText()
+	}
+	return t.w.Write(row[:t.columns])
 }
 
 // Flush writes what is buffered.

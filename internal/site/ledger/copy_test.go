@@ -11,12 +11,15 @@ import (
 	"kestrel/internal/plant/part/seglog"
 )
 
-// awaitPull returns once an agent has been through all of the other's log.
+// awaitPull returns once an agent has been through all of the other's logs.
 func (p *plant) awaitPull(a, from *machine) {
 	p.Helper()
-	p.await("the other agent's labels to be pulled", func() (done bool) {
+	p.inTurn(from, func(*Ledger) {}) // it has started
+	p.await("the other agent's logs to be pulled", func() (done bool) {
+		(&puller{Ledger: a.ledger, peer: from.addr}).pull(p.Context())
 		_ = a.ledger.withTurn(p.Context(), func() error {
-			done = a.ledger.state.Pulled[from.addr] == from.ledger.labels.End()
+			pulled := a.ledger.state.Pulled[from.addr]
+			done = pulled.Labels == from.ledger.labels.End() && pulled.Records == from.ledger.records.End()
 			return nil
 		})
 		return done

@@ -116,6 +116,8 @@ func TestClocksDoNotMatterToAnIDUsedOnce(t *testing.T) {
 	}
 }
 
+func catalogueOf(a *machine) string { return filepath.Join(a.dir, "index/0000000000.v4") }
+
 func TestCountsSurvive(t *testing.T) {
 	t.Parallel()
 	damage := func(p *plant, m *machine, pattern string, change func([]byte) []byte) {
@@ -137,7 +139,7 @@ func TestCountsSurvive(t *testing.T) {
 		"wipe":    (*plant).wipe,
 		"older index": func(p *plant, m *machine) {
 			m.stop()
-			p.check(os.Rename(m.ledger.index.path(0), filepath.Join(m.dir, "index/0000000001.v1")))
+			p.check(os.Rename(catalogueOf(m), filepath.Join(m.dir, "index/0000000001.v1")))
 		},
 		"scrambled index":   func(p *plant, m *machine) { damage(p, m, "index/*", scramble) },
 		"truncated index":   func(p *plant, m *machine) { damage(p, m, "index/*", func(data []byte) []byte { return data[:100] }) },
@@ -244,11 +246,11 @@ func TestBadLabelsChangeNothing(t *testing.T) {
 	p.expect(10, 0, 0, p.agents...)
 }
 
-// The line makes three parts in each window.
+// The line makes three parts in ten minutes.
 func TestSlowLinesGiveEvidence(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
-	p.judge(0, 100, func(n int, r *part.Record) { r.Time = shift.Add(time.Duration(n) * windowLength / 3) })
+	p.judge(0, 100, func(n int, r *part.Record) { r.Time = shift.Add(time.Duration(n) * 200 * time.Second) })
 	p.label(p.agents[0], truth(0, 59))
 	p.expect(100, 50, 5, p.agents...)
 }
@@ -263,9 +265,6 @@ func FuzzParseLabels(f *testing.F) {
 			if l.Check() != nil || l.Line != "l01" {
 				t.Fatalf("accepted %+v", l)
 			}
-		}
-		if e := decodeEntry(body); decodeEntry(e.appendTo(nil)) != e {
-			t.Fatalf("%+v changes in the index", e)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/gate"
 	hq "kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/site/ledger/coverage"
 )
 
 // story is HQ's state, with v1 good in two plants and v2 published.
@@ -34,7 +35,7 @@ func (s *story) do(commands ...hq.Command) (first plan.Epoch) {
 	for _, c := range commands {
 		next, _, err := s.Enact(hq.Request{By: "ann", Time: time.Unix(2e9, 0), Reason: "a reason", Command: c})
 		s.State = must(next, err)
-		first = earlier(first, s.Epoch)
+		first = coverage.Earlier(first, s.Epoch)
 	}
 	return first
 }
@@ -43,6 +44,13 @@ func (s *story) promote(v plan.Version) {
 	for r := s.Rollouts[v]; r.Phase.Active(); r = s.Rollouts[v] {
 		s.do(hq.Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: gate.Decision{Outcome: gate.Advance}})
 	}
+}
+
+// learned returns the history of an agent that has seen only this plan.
+func learned(p *plan.Plan) *history {
+	l := &Ledger{history: newHistory()}
+	l.learn(p)
+	return l.history
 }
 
 // Each story returns the epoch at which v2 could first have served. The agent has a new disk, and sees only the last plan.
@@ -75,10 +83,9 @@ func TestGapsAreNamedFromAVersionsFirstRolloutOn(t *testing.T) {
 			return first
 		},
 	} {
-		s, c := newStory(), newCounts()
+		s := newStory()
 		first := tell(s)
-		c.learn(s.Plan("p2"))
-		if r := c.release("v2"); !(hole{Before: first}).mayHide(r) || (hole{Before: first - 1}).mayHide(r) {
+		if r := learned(s.Plan("p2")).Versions["v2"]; !r.meets(coverage.Hole{Before: first}) || r.meets(coverage.Hole{Before: first - 1}) {
 			t.Errorf("%s: v2 is first at epoch %d, and the agent has %+v", name, first, r)
 		}
 	}
@@ -89,12 +96,10 @@ func TestEveryGapIsNamedIfThePlanDoesNotSayOrTheRecordsKnowBetter(t *testing.T) 
 	first := s.do(start("v2"))
 	stored := *s.Plan("p1")
 	stored.First = nil
-	older, stamped := newCounts(), newCounts()
-	older.learn(&stored)
-	stamped.learn(s.Plan("p1"))
-	stamped.stamped("v2", first-1)
-	for _, c := range []*counts{older, stamped} {
-		if r := c.release("v2"); !(hole{Before: 1}).mayHide(r) {
+	older, stamped := learned(&stored), learned(s.Plan("p1"))
+	stamped.noteVersion("v2", lifetime{Stamped: first - 1})
+	for _, h := range []*history{older, stamped} {
+		if r := h.Versions["v2"]; !r.meets(coverage.Hole{Before: 1}) {
 			t.Errorf("got %+v", r)
 		}
 	}

@@ -1,17 +1,21 @@
 // Package ledger is a site agent's account of its plant's parts. It stores the nodes' records, takes labels, joins the
 // two, counts them for HQ, watches them for a bad model, and answers traces.
 //
-// Two logs hold the facts: records and labels. All else is derived from them, and is saved now and then together with
-// the positions in the logs that it covers. So a restart replays only the logs' ends, and a damaged index is rebuilt.
-// Every agent of a plant keeps a whole ledger of its own.
+// The facts are in logs, of records and of labels, and in a small history. All else is derived from them, and is saved
+// now and then together with the positions in the logs that it covers. So a restart replays only the logs' ends, and a
+// damaged index is rebuilt. Every agent of a plant keeps a whole ledger of its own, and copies what it lacks from the others.
+//
+// The rules are in two packages below: join makes parts of verdicts and labels, and coverage says what a trace can vouch for.
 package ledger
 
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -25,6 +29,7 @@ import (
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
+	"kestrel/internal/site/ledger/index"
 )
 
 const (
@@ -45,10 +50,14 @@ type Options struct {
 	Client *http.Client
 	// NodeAddrs returns the address of the TLS port of each node that the agent has heard from.
 	NodeAddrs func() map[fleet.NodeID]string
-	// Authorize checks that the request's token has one of the roles. Its error goes to wire.WriteError.
+	// Withdrawn returns the versions that the agent knows to be rolled back, by HQ or within the plant.
+	Withdrawn func() []plan.Version
+	// Authorize checks that the request's token has one of the roles. Its error goes to rpc.WriteError.
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Decide takes a local decision. It may block, and may be given the same decision again after a restart.
 	Decide func(l plan.Local, evidence string)
+	// Now is the plant's wall clock, by which the nodes' clocks are measured.
+	Now func() time.Time
 }
 
 // Ledger is one agent's ledger.
@@ -56,71 +65,87 @@ type Ledger struct {
 	Options
 	peers           []string
 	plan            atomic.Pointer[plan.Plan]
+	status          atomic.Pointer[health.Ledger]
 	records, labels *seglog.Log
-	counts          *counts
-	alarms          *alarms
+	freshness       *freshness
 	evidence        evidence
+	alarms          *alarms
 	// damaged says that the last trace met damage, so that the next can name it at the start.
 	damaged atomic.Bool
-	// witness is HQ's latest word, and claimed what HQ may be told.
-	witness   atomic.Pointer[health.Witness]
-	claimed   atomic.Pointer[health.Claim]
-	claimNews chan struct{}
+	// backlogs and largeBatches each admit a few at a time.
+	backlogs, largeBatches chan struct{}
 
-	// backlogs lets one large shipment at a time queue for the turn, so that labels and new records wait behind no more.
-	backlogs chan struct{}
 	// turn is the lock on changing the logs and on the fields below. It is held during I/O, so a waiter can give up.
 	turn chan struct{}
 	// run is zero while the logs have not been replayed, and so nothing may be added to them.
 	run     uint64
-	index   *index
+	index   *index.Index
 	state   state
-	unsaved bool
+	history *history
+	holds   map[plan.Version]*seglog.Log
 	decoder part.Decoder
-	// claiming becomes claimed at the next save.
-	claiming health.Claim
+	// learned is the last plan that the history has taken in.
+	learned *plan.Plan
+	// live has each node's running boot, and behind how far its clock is behind the agent's.
+	live   map[fleet.NodeID]uint64
+	behind map[fleet.NodeID]time.Duration
 	// labelHoles is the damage that the log of labels had when it was last read.
 	labelHoles []seglog.Position
-	// Ages on clock.Now.
-	savedAt, expiredAt time.Duration
+	// folder is Dir as it was when the ledger was opened, and free measures the room on its disk.
+	folder fs.FileInfo
+	free   func(dir string) int64
+	// rebuild has the index built again from the logs, and saveSoon brings the next checkpoint forward.
+	rebuild, saveSoon bool
+	// Readings of clock.Now.
+	savedAt, agedAt time.Duration
 }
 
-// Open opens the ledger. It takes requests once Run has replayed its logs.
+// Open opens the ledger, also on a disk that is full or read-only. It takes requests once Run has replayed its logs.
 func Open(o Options) (*Ledger, error) {
 	l := &Ledger{
-		Options: o, counts: newCounts(), alarms: newAlarms(),
-		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), claimNews: make(chan struct{}, 1),
+		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: freeBytes,
+		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), largeBatches: make(chan struct{}, maxLargeBatches),
+		holds: map[plan.Version]*seglog.Log{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{},
 	}
 	for i, addr := range o.Agents {
 		if i+1 != o.Self.Number() {
 			l.peers = append(l.peers, addr)
-			l.counts.setBehind(addr, true)
+			l.freshness.setBehind(addr, true)
 		}
 	}
 	var err error
-	if l.records, err = seglog.Open(filepath.Join(o.Dir, "records"), segmentSize); err != nil {
+	if l.records, err = seglog.Open(filepath.Join(o.Dir, recordsName), segmentSize); err != nil {
 		return nil, err
 	}
-	if l.labels, err = seglog.Open(filepath.Join(o.Dir, "labels"), segmentSize); err != nil {
+	if l.labels, err = seglog.Open(filepath.Join(o.Dir, labelsName), segmentSize); err != nil {
 		return nil, err
 	}
-	if l.index, err = newIndex(filepath.Join(o.Dir, "index")); err != nil {
+	if l.index, err = index.New(filepath.Join(o.Dir, indexName)); err != nil {
 		return nil, err
 	}
-	l.turn <- struct{}{} // Run gives it up
+	if err := errors.Join(l.openHolds(), l.loadHistory()); err != nil {
+		return nil, err
+	}
+	l.folder, _ = os.Stat(o.Dir) // checkFolder allows for one that could not be made
+	l.turn <- struct{}{}         // Run gives it up
 	return l, nil
 }
 
 // SetPlan notes the agent's newest plan. It never waits for the disk.
-func (l *Ledger) SetPlan(p *plan.Plan) {
-	l.counts.learn(p)
-	l.plan.Store(p)
+func (l *Ledger) SetPlan(p *plan.Plan) { l.plan.Store(p) }
+
+func (l *Ledger) currentPlan() (*plan.Plan, error) {
+	if p := l.plan.Load(); p != nil {
+		return p, nil
+	}
+	return nil, errors.New("this site agent has no plan yet")
 }
 
-// Mount adds the ledger's calls: /v1/labels, /v1/trace and all under /parts/.
+// Mount adds the ledger's calls: those for people, and all under /parts/.
 func (l *Ledger) Mount(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+part.PathLabels, l.serveLabels)
 	mux.HandleFunc("POST "+part.PathTrace, l.serveTrace)
+	mux.HandleFunc("POST "+part.PathRelease, l.serveRelease)
 	mux.Handle("POST "+part.PathShip, rpc.Only(rpc.Handle(l.receive), pki.Node))
 	mux.Handle("POST "+pathCopy, rpc.Only(rpc.Handle(l.serveCopy), pki.Site))
 	mux.Handle("POST "+pathPull, rpc.Only(rpc.Handle(l.servePull), pki.Site))
@@ -129,7 +154,7 @@ func (l *Ledger) Mount(mux *http.ServeMux) {
 // Tallies returns the running rollouts' counts, fit to leave the plant. It never waits for the disk.
 func (l *Ledger) Tallies() []health.Tally {
 	p := l.plan.Load()
-	if p == nil || l.counts.isBehind() {
+	if p == nil || l.freshness.isBehind() {
 		return nil
 	}
 	return l.evidence.tallies(p)
@@ -137,7 +162,7 @@ func (l *Ledger) Tallies() []health.Tally {
 
 // Counted returns the newest beacon such that all that the node judged before it got that beacon is counted.
 // Call it before Tallies, so that the tallies are at least as new.
-func (l *Ledger) Counted(node fleet.NodeID) health.Beacon { return l.counts.counted(node) }
+func (l *Ledger) Counted(node fleet.NodeID) health.Beacon { return l.freshness.counted(node) }
 
 // Run does the ledger's background work until ctx ends, and then closes it. A disk fault does not end it:
 // the agent has plans to relay, and the other agent can count meanwhile.
@@ -148,33 +173,41 @@ func (l *Ledger) Run(ctx context.Context) error {
 	wg.Go(func() { every(ctx, tick, func() { l.refill(ctx) }) })
 	wg.Go(func() { l.scrubLabels(ctx) })
 	for _, peer := range l.peers {
-		wg.Go(func() { every(ctx, tick, func() { l.pull(ctx, peer) }) })
+		p := &puller{Ledger: l, peer: peer}
+		wg.Go(func() { every(ctx, tick, func() { p.pull(ctx) }) })
 	}
-	for failing := false; ctx.Err() == nil; l.turn <- struct{}{} {
-		err := l.maintain(ctx)
+	for failing := false; ctx.Err() == nil; {
+		err := l.stopIfDamaged(l.maintain(ctx))
 		<-l.turn
 		if err != nil && !failing && ctx.Err() == nil {
 			slog.Warn("cannot keep the ledger of parts", "error", err)
 		}
 		failing = err != nil
 		clock.Sleep(ctx, tick)
+		l.turn <- struct{}{}
 	}
+	<-l.turn
 	wg.Wait()
+	l.turn <- struct{}{}
 	return l.close()
 }
 
 // close needs the turn.
 func (l *Ledger) close() error {
 	defer func() { <-l.turn }()
-	var err error
 	if l.run != 0 {
-		l.state.Closed = true
-		err = l.save()
+		l.age()
+		l.learn(l.plan.Load())
+		if err := l.save(); err != nil {
+			slog.Warn("cannot save the ledger's index; the next start replays more", "error", err)
+		}
 	}
-	if l.run = 0; err != nil {
-		slog.Warn("cannot save the ledger's index; the next start replays more", "error", err)
+	l.run = 0
+	err := errors.Join(l.index.Close(), l.records.Close(), l.labels.Close())
+	for _, hold := range l.holds {
+		err = errors.Join(err, hold.Close())
 	}
-	return errors.Join(l.index.close(), l.records.Close(), l.labels.Close())
+	return err
 }
 
 // every calls work at once and then after each pause, until ctx ends.
@@ -213,9 +246,9 @@ func (l *Ledger) takeTurn(ctx context.Context) bool {
 
 // stopIfDamaged makes the next call of maintain rebuild a damaged index.
 func (l *Ledger) stopIfDamaged(err error) error {
-	if errors.Is(err, errDamaged) {
-		l.run, l.index.condemned = 0, true
-		l.counts.setBehind(replaying, true)
+	if l.rebuild || errors.Is(err, index.ErrDamaged) {
+		l.run, l.rebuild = 0, true
+		l.freshness.setBehind(replaying, true)
 	}
 	return err
 }
@@ -224,22 +257,22 @@ func (l *Ledger) stopIfDamaged(err error) error {
 func (l *Ledger) maintain(ctx context.Context) error {
 	if l.run == 0 {
 		if err := l.load(ctx); err != nil {
-			return l.stopIfDamaged(err)
+			return err
 		}
-		l.run = rand.Uint64() | 1
-		l.counts.setBehind(replaying, false)
+		l.run, l.learned = rand.Uint64()|1, nil
+		l.freshness.setBehind(replaying, false)
 	}
-	l.heed()
-	if err := l.expire(); err != nil {
-		return l.stopIfDamaged(err)
-	}
-	// No log has the epochs that bound the gaps so far. After a crash, a new version's trace would name them.
-	if l.counts.hasLearned() || l.unsaved && clock.Now()-l.savedAt > saveEvery {
-		return l.stopIfDamaged(l.save())
+	p, limits := l.plan.Load(), l.limits()
+	l.age()
+	l.learn(p)
+	err := l.expire(limits)
+	l.updateStatus(p, limits)
+	if l.saveSoon || clock.Now()-l.savedAt > saveEvery {
+		return errors.Join(err, l.index.Check(), l.save())
 	}
 	// Nodes do not sync what an agent has taken, and a power cut may take the whole plant.
 	if l.records.Unsynced() {
-		return l.records.Sync()
+		err = errors.Join(err, l.records.Sync())
 	}
-	return nil
+	return errors.Join(err, l.saveHistory())
 }

@@ -90,7 +90,7 @@ func TestRandomIDsCostNoPageEach(t *testing.T) {
 	before := p.written()
 	for from := 0; from < saves*perSave; from += perSave {
 		p.judge(from, from+perSave, func(n int, r *part.Record) { r.ID = uuid(n) })
-		a.ledger.flush(t.Context(), func(fleet.NodeID) bool { return true })
+		a.ledger.flush(t.Context(), part.Flush{}, func(fleet.NodeID) bool { return true })
 		p.check(a.ledger.withTurn(t.Context(), a.ledger.save))
 	}
 	p.expect(saves*perSave, 0, 0, a)

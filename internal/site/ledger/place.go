@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/site/ledger/join"
 )
 
 // catchUpTimeout bounds a batch's wait for the records of its lines.
@@ -16,75 +17,98 @@ const catchUpTimeout = time.Second
 
 // catchUp fetches the latest records of the lines on which a label might be for a part that is still on its node.
 // It returns those of them that have a node which did not answer.
-func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, labels []part.Label) (behind map[fleet.LineID]bool, err error) {
-	behind = map[fleet.LineID]bool{}
+func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, labels []part.Label) (silent map[fleet.LineID]bool, err error) {
+	silent = map[fleet.LineID]bool{}
 	err = l.withTurn(ctx, func() error {
 		for _, label := range labels {
-			if line := l.lineOf(label); l.state.reuses(line) || !label.Judged.IsZero() {
-				behind[line] = true
+			line := l.lineOf(label)
+			if silent[line] {
+				continue
+			}
+			placed, err := l.joiner(line).Place(label)
+			if err != nil {
+				return err
+			}
+			if !placed.Part.Exists() || l.state.line(line).reuses() {
+				silent[line] = true
 			}
 		}
 		return nil
 	})
-	if err != nil || len(behind) == 0 {
-		return behind, err
+	if err != nil || len(silent) == 0 {
+		return silent, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	flushed := l.flush(ctx, func(node fleet.NodeID) bool { return behind[node.Line()] })
-	for line := range behind {
-		behind[line] = slices.ContainsFunc(p.Line(line).Nodes, func(n fleet.Node) bool { return !flushed[n.ID] && !n.Maintenance })
+	flushed := l.flush(ctx, part.Flush{}, func(node fleet.NodeID) bool { return silent[node.Line()] })
+	for line := range silent {
+		silent[line] = slices.ContainsFunc(p.Line(line).Nodes, func(n fleet.Node) bool { return !flushed[n.ID] && !n.Maintenance })
 	}
-	return behind, nil
+	return silent, nil
 }
 
-// place returns the labels whose parts are not in doubt, and refusals for the others. Each gets its part's time
-// if that is known, so that the other agent and a rebuilt index choose the same part. It needs the turn.
-func (l *Ledger) place(labels []part.Label, behind map[fleet.LineID]bool, saved *part.Saved) (placed []part.Label, err error) {
-	err = l.index.view(func(f *finder) {
-		for i, label := range labels {
-			e, doubt := l.partOf(f, label, behind[l.lineOf(label)])
-			if doubt != "" {
-				saved.Refused = append(saved.Refused, part.Refusal{Label: i + 1, Why: fmt.Sprintf("the id %.80q on line %s %s", label.Part, label.Line, doubt)})
-				continue
-			}
-			if e.seen && label.Judged.IsZero() {
-				label.Judged = e.judgedAt()
-			}
-			if !e.seen {
-				saved.Unmatched++
-			}
-			if !e.seen && saved.Unmatched <= part.MaxUnmatched {
-				saved.UnmatchedLabels = append(saved.UnmatchedLabels, i+1)
-			}
-			placed = append(placed, label)
+// draft is the index as it would be with a batch's labels so far.
+type draft struct {
+	join.Store
+	changed map[string][]byte
+}
+
+func (d draft) Get(key string) ([]byte, error) {
+	if value, ok := d.changed[key]; ok {
+		return value, nil
+	}
+	return d.Store.Get(key)
+}
+
+func (d draft) Put(key string, value []byte) { d.changed[key] = value }
+
+// place returns the labels to store, and the answer to their sender. It needs the turn.
+func (l *Ledger) place(labels []part.Label, silent map[fleet.LineID]bool) (kept []part.Label, saved part.Saved, _ error) {
+	store := draft{l.index, map[string][]byte{}}
+	for i, label := range labels {
+		line := l.joiner(l.lineOf(label))
+		line.Store, line.Changed, line.Waiting = store, func(join.Change) {}, func(time.Time, int) {}
+		placed, err := line.Place(label)
+		if err != nil {
+			return nil, saved, err
 		}
-	})
-	return placed, err
+		if why := l.refusal(label, placed, silent[line.ID]); why != "" {
+			saved.Refused = append(saved.Refused, part.Refusal{Label: i + 1, Why: fmt.Sprintf("the id %.80q on line %s %s", label.Part, label.Line, why)})
+			continue
+		}
+		if err := line.Label(placed.Label); err != nil {
+			return nil, saved, err
+		}
+		kept = append(kept, placed.Label)
+		saved.Saved++
+		if placed.Contradicted {
+			saved.Contradicted++
+		}
+		if !placed.Part.Exists() {
+			saved.Unmatched++
+		}
+		if !placed.Part.Exists() && saved.Unmatched <= part.MaxUnmatched {
+			saved.UnmatchedLabels = append(saved.UnmatchedLabels, i+1)
+		}
+	}
+	return kept, saved, nil
 }
 
-// partOf returns a label's part, or says in words that follow the id why it cannot tell.
-func (l *Ledger) partOf(f *finder, label part.Label, behind bool) (_ entry, doubt string) {
+// refusal says, in words that follow the id, why a label's part is in doubt. It is empty if it is not.
+// silent says that one of the line's nodes may hold more records.
+func (l *Ledger) refusal(label part.Label, placed join.Placed, silent bool) string {
 	const remedy = `: say which part is meant with "judged", the time of its verdict`
-	slot, e, ok := f.labelledBy(label)
-	dated := !label.Judged.IsZero()
+	line := l.state.line(l.lineOf(label))
 	switch {
-	case !ok && dated:
-		return e, "was judged twice within half an hour, with different outcomes, and only the judgement at " + e.judgedAt().Format(time.RFC3339) + " counts"
-	case !ok:
-		return e, "has been judged more than once, by its records or its labels' times" + remedy
-	case dated && slot == "" && !behind && f.find(keyOf(label.Line, label.Part)).seen:
-		return e, "names no part that was judged at " + label.Judged.Format(time.RFC3339)
-	case !dated && behind && l.state.wraps(l.lineOf(label)) && e.seen && !within(samePart, e.millis, label.Received):
-		return e, "may have been used again on a node that does not answer" + remedy
+	case placed.Doubt == join.NoRest:
+		return "has named one part after another, without ten minutes of rest between them, so no label can be tied to its part"
+	case placed.Doubt == join.SeveralParts:
+		line.Undated.note(l.state.Age)
+		return "has been judged more than once, by its records or its labels' times" + remedy
+	case placed.Doubt == join.NoSuchTime && !silent && !l.freshness.isBehind():
+		return "names no part that was judged at " + label.Judged.Format(time.RFC3339)
+	case silent && line.wraps() && label.Judged.IsZero() && placed.Part.Exists() && !placed.Part.Near(time.UnixMilli(label.Received)):
+		return "may have been used again on a node that does not answer" + remedy
 	}
-	return e, ""
-}
-
-// judgedAt returns a time that leads to the part on any agent: one in its window, whatever the clocks' lag.
-func (e entry) judgedAt() time.Time {
-	if at := time.UnixMilli(e.millis); windowOf(at) == e.Window {
-		return at.UTC()
-	}
-	return time.Unix(e.Window*int64(windowLength/time.Second), 0).UTC()
+	return ""
 }

@@ -50,10 +50,14 @@ type machine struct {
 	// frozen holds requests unanswered, deaf refuses those of agents, and mute fails those that it sends.
 	frozen, deaf, mute atomic.Bool
 	stop               func()
+	// ahead is the error of its wall clock, and free the room on its disk.
+	ahead, free atomic.Int64
 
 	ledger  *Ledger
 	journal *journal.Journal
 }
+
+func (m *machine) now() time.Time { return time.Now().Add(time.Duration(m.ahead.Load())) }
 
 func (m *machine) identity() string { return filepath.Join(filepath.Dir(m.dir), "id") }
 
@@ -89,15 +93,13 @@ type plant struct {
 	agents, nodes []*machine
 	person        *http.Client
 	beacon        health.Beacon
-	// witness is what HQ tells an agent that starts, or nil if the plant is cut off.
-	witness *health.Witness
 
 	mu        sync.Mutex
 	decisions []plan.Local
 }
 
 func newPlant(t testing.TB, agents, nodes int) *plant {
-	p := &plant{TB: t, witness: &health.Witness{}}
+	p := &plant{TB: t}
 	ca, root := must(pki.NewAuthority()), t.TempDir()
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
@@ -106,6 +108,7 @@ func newPlant(t testing.TB, agents, nodes int) *plant {
 		p.check(ca.Issue(filepath.Join(dir, "id"), name))
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		m := &machine{name: name, id: must(pki.Load(filepath.Join(dir, "id"))), dir: filepath.Join(dir, "data"), addr: listener.Addr().String(), stop: func() {}}
+		m.free.Store(1 << 40)
 		wg.Go(func() { _ = rpc.Serve(ctx, listener, m.id.ServerTLS(), m) })
 		return m
 	}
@@ -153,17 +156,17 @@ func (p *plant) start(machines ...*machine) {
 		var handler http.Handler
 		var run func(context.Context) error
 		if m.name.Role == pki.Node {
-			m.journal = must(journal.Open(journal.Options{Dir: m.dir, Identity: m.identity(), Node: fleet.NodeID(m.name.ID), Agents: agents, Client: m.client()}))
+			m.journal = must(journal.Open(journal.Options{Dir: m.dir, Identity: m.identity(), Node: fleet.NodeID(m.name.ID), Agents: agents, Client: m.client(), Now: m.now}))
+			m.journal.Serving()
 			m.journal.SetPlan(p.plan)
 			handler, run = m.journal.Handler(), m.journal.Run
 		} else {
 			m.ledger = must(Open(Options{
 				Dir: m.dir, Self: m.name, Agents: agents, Client: m.client(), NodeAddrs: p.nodeAddrs, Authorize: authorize, Decide: p.decide,
+				Now: m.now, Withdrawn: func() []plan.Version { return nil },
 			}))
 			m.ledger.SetPlan(p.plan)
-			if p.witness != nil {
-				m.ledger.Hear(*p.witness)
-			}
+			m.ledger.free = func(string) int64 { return m.free.Load() }
 			mux := http.NewServeMux()
 			m.ledger.Mount(mux)
 			handler, run = mux, m.ledger.Run
@@ -180,17 +183,23 @@ func (p *plant) start(machines ...*machine) {
 	}
 }
 
-// crash stops a machine, and leaves its disk and its neighbours as they were just before.
-func (p *plant) crash(m *machine) {
-	m.mute.Store(true)
+// copyDisk copies a machine's disk as it is at one moment.
+func (p *plant) copyDisk(m *machine, to string) {
 	turn := make(chan struct{}, 1)
 	if m.ledger != nil { // a save in the middle of the copy would give a disk that no crash can
 		turn = m.ledger.turn
 	}
 	turn <- struct{}{}
-	err := os.CopyFS(m.dir+".crashed", os.DirFS(m.dir))
+	err := os.CopyFS(to, os.DirFS(m.dir))
 	<-turn
 	p.check(err)
+}
+
+// crash stops a machine, and leaves its disk and its neighbours as they were just before.
+func (p *plant) crash(m *machine) {
+	m.mute.Store(true)
+	m.serves.Store(nil)
+	p.copyDisk(m, m.dir+".crashed")
 	p.wipe(m)
 	p.check(os.Rename(m.dir+".crashed", m.dir))
 }
@@ -332,14 +341,22 @@ func truth(from, to int) (labels []part.Label) {
 func (p *plant) label(a *machine, labels []part.Label) (saved part.Saved) {
 	p.Helper()
 	p.await("labels to be saved", func() bool {
-		resp := p.post(a, part.PathLabels, plan.Labels, must(json.Marshal(part.Batch{Labels: labels})))
-		defer resp.Body.Close()
-		if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusServiceUnavailable {
-			p.Fatal(rpc.ReadError(resp))
+		var status int
+		saved, status = p.tryLabels(a, labels)
+		if status != http.StatusOK && status != http.StatusServiceUnavailable {
+			p.Fatalf("the labels got %d", status)
 		}
-		return resp.StatusCode == http.StatusOK && json.NewDecoder(resp.Body).Decode(&saved) == nil
+		return status == http.StatusOK
 	})
 	return saved
+}
+
+// tryLabels sends the labels once.
+func (p *plant) tryLabels(a *machine, labels []part.Label) (saved part.Saved, status int) {
+	resp := p.post(a, part.PathLabels, plan.Labels, must(json.Marshal(part.Batch{Labels: labels})))
+	defer resp.Body.Close()
+	p.check(json.NewDecoder(resp.Body).Decode(&saved))
+	return saved, resp.StatusCode
 }
 
 func (p *plant) openTrace(q part.Query, agents ...*machine) (*part.Trace, error) {

@@ -3,77 +3,122 @@ package ledger
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
 )
 
+// The names of what expires. A hold has its version's name after holdsName.
 const (
-	// Whatever the retention, each log is cut to maxLog and the index to maxIndex, a twentieth of which wants to be in
-	// memory. While the disk has less than minFree left for plans and models, each is cut to minLog.
-	maxLog   = 64 << 30
-	maxIndex = 20 << 30
-	minLog   = 256 << 20
-	minFree  = 2 << 30
+	recordsName = "records"
+	labelsName  = "labels"
+	indexName   = "index"
+	holdsName   = "held/"
 )
 
-// limits returns what may be kept. The retention is zero while there is no plan.
-func (l *Ledger) limits() (retention time.Duration, log, index int64) {
+// cut is a deletion before the end of retention. At is a value of the state's Age, and Kept how far back the rest goes.
+type cut struct {
+	At   time.Duration `json:"at"`
+	Kept time.Duration `json:"kept"`
+}
+
+// retention is zero while there is no plan.
+func (l *Ledger) retention() time.Duration {
 	if p := l.plan.Load(); p != nil {
-		retention = cmp.Or(p.Site.Retention, fleet.DefaultRetention)
+		return cmp.Or(p.Site.Retention, fleet.DefaultRetention)
 	}
-	if disk := (unix.Statfs_t{}); unix.Statfs(l.Dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < minFree {
-		return retention, minLog, minLog
-	}
-	return retention, maxLog, maxIndex
+	return 0
 }
 
-// expire drops the oldest records, labels and index entries once they are too old or too many.
-func (l *Ledger) expire() error {
-	retention, limit, _ := l.limits()
-	if retention == 0 {
-		return nil
-	}
-	if err := l.expireIndex(); err != nil {
-		return err
-	}
-	// Age drops little at a time, so that a clock that jumps ahead for a while cannot empty the ledger.
-	byAge := clock.Now()-l.expiredAt > min(time.Minute, retention/100)
-	if byAge {
-		l.expiredAt = clock.Now()
-	}
-	due := func(log *seglog.Log) (seglog.Segment, bool) {
-		oldest, ok := log.Oldest()
-		return oldest, ok && (log.Size() > limit || byAge && time.Since(oldest.Modified) > retention)
-	}
-	var err error
-	if oldest, ok := due(l.records); ok {
-		err = l.dropRecords(oldest)
-	}
-	if _, ok := due(l.labels); ok {
-		err = errors.Join(err, l.labels.Drop())
-	}
-	if err != nil || !byAge {
-		return err
-	}
-	maps.DeleteFunc(l.state.Reused, func(_ fleet.LineID, r *reuse) bool { return time.Since(r.At) > retention })
-	age := min(time.Hour, retention/10)
-	return errors.Join(l.index.check(), l.records.RotateAfter(age), l.labels.RotateAfter(age))
+// age advances the running time. Only that makes anything expire, since a wall clock may be wrong by years.
+func (l *Ledger) age() {
+	now := clock.Now()
+	l.state.Age += now - l.agedAt
+	l.agedAt = now
+	l.index.SetAge(l.state.Age, cmp.Or(l.retention(), fleet.DefaultRetention))
 }
 
-func (l *Ledger) expireIndex() error {
-	retention, _, limit := l.limits()
-	if retention == 0 {
+func segmentKey(log string, s seglog.Segment) string { return fmt.Sprintf("%s/%d", log, s.End.Segment) }
+
+// ageOf returns for how long the agent has run since a segment ended.
+func (l *Ledger) ageOf(log string, s seglog.Segment) time.Duration {
+	ended, ok := l.state.Ended[segmentKey(log, s)]
+	if !ok {
+		return 0
+	}
+	return l.state.Age - ended
+}
+
+// expire drops the oldest segment of each log, and the oldest table of the index, if it is too old or there are too many.
+func (l *Ledger) expire(limits limits) error {
+	if limits.retention == 0 {
 		return nil
 	}
-	path, err := l.index.expire(time.Now(), retention, limit)
+	for _, line := range l.state.Lines {
+		if line.reuses() && l.state.Age-line.ReusedAt > limits.retention {
+			line.Streak, line.LastReused = 0, ""
+		}
+	}
+	return errors.Join(
+		l.expireIndex(limits),
+		l.expireLog(recordsName, l.records, limits.retention, l.records.Size() > limits.log, l.dropRecords),
+		l.expireLog(labelsName, l.labels, limits.retention, l.labels.Size() > limits.log, func(seglog.Segment) error { return l.labels.Drop() }),
+		l.expireHolds(limits),
+	)
+}
+
+func (l *Ledger) expireLog(name string, log *seglog.Log, retention time.Duration, tooLarge bool, drop func(seglog.Segment) error) error {
+	// A full disk fails this, and only a drop can cure that.
+	rotated := log.RotateAfter(min(time.Hour, retention/10))
+	segments := log.Segments()
+	for i := len(segments) - 2; i >= 0; i-- {
+		key := segmentKey(name, segments[i])
+		if _, ok := l.state.Ended[key]; ok {
+			break
+		}
+		l.state.Ended[key] = l.state.Age
+	}
+	oldest, ok := log.Oldest()
+	age := l.ageOf(name, oldest)
+	if !ok || age < retention && !tooLarge {
+		return rotated
+	}
+	if age < retention {
+		l.noteCut(name, age)
+	}
+	err := drop(oldest)
+	if next, _ := log.Oldest(); next.End != oldest.End {
+		delete(l.state.Ended, segmentKey(name, oldest))
+	}
+	return errors.Join(rotated, err)
+}
+
+func (l *Ledger) noteCut(name string, kept time.Duration) {
+	maps.DeleteFunc(l.state.Cuts, func(_ string, c cut) bool { return l.state.Age-c.At > day })
+	if _, known := l.state.Cuts[name]; !known {
+		slog.Warn("deleting the oldest before their time, for want of room", "what", name, "kept", kept.Round(time.Minute))
+	}
+	l.state.Cuts[name] = cut{At: l.state.Age, Kept: kept}
+}
+
+func (l *Ledger) expireIndex(limits limits) error {
+	age, ok := l.index.Oldest()
+	if limits.retention == 0 || !ok || age <= limits.retention && l.index.Size() <= limits.index {
+		return nil
+	}
+	if age <= limits.retention {
+		l.noteCut(indexName, age)
+	}
+	path, err := l.index.DropOldest()
 	if path == "" {
 		return err
 	}
@@ -81,28 +126,49 @@ func (l *Ledger) expireIndex() error {
 	return errors.Join(err, l.save(), os.RemoveAll(path))
 }
 
-// dropRecords first saves which traces will now have a gap.
+// dropRecords first moves the passes of withdrawn versions to their holds, and saves which traces will now have a gap.
 func (l *Ledger) dropRecords(oldest seglog.Segment) error {
-	var decoder part.Decoder
+	var blocks [][]byte
 	for entry, err := range l.records.ReadSegment(oldest) {
 		if err != nil {
 			return err
 		}
-		_, records, _ := decoder.Decode(entry.Data) // a damaged block lies among others of its time
-		for i := range records {
-			r := &records[i]
-			gap, ok := l.state.Expired[r.Version]
-			if !ok || r.Time.Before(gap.From) {
-				gap.From = r.Time
+		blocks = append(blocks, entry.Data)
+	}
+	held := l.retire(blocks)
+	l.history.DroppedTo, l.history.revision = oldest.End.Segment, rand.Uint64()
+	// A full disk fails the save, and only the drop can cure that. The next save has the gap, or else a start misses the segment.
+	return errors.Join(held, l.saveHistory(), l.records.Drop())
+}
+
+// retire takes blocks that are not to be in the log of records. Each pass in them ends up in a hold or in a gap.
+func (l *Ledger) retire(blocks [][]byte) error {
+	var decoder part.Decoder
+	withdrawn, toHold := l.withdrawn(), map[plan.Version][][]byte{}
+	for _, block := range blocks {
+		h, records, err := decoder.Decode(block)
+		if err != nil {
+			l.rebuild = true // the index has a block that the log has lost
+			continue
+		}
+		l.history.Dropped.Add(h, records)
+		l.state.Stored.Add(h, records)
+		for v, passes := range l.passesIn(h, records) {
+			if withdrawn[v] && !l.history.Released[v] {
+				toHold[v] = append(toHold[v], block)
+			} else {
+				l.history.noteExpired(v, passes.From, passes.To)
 			}
-			if !ok || r.Time.After(gap.To) {
-				gap.To = r.Time
-			}
-			gap.Cause = part.Expired
-			l.state.Expired[r.Version] = gap
 		}
 	}
-	l.state.Dropped = oldest.End.Segment
-	// A full disk fails the save, and only the drop can cure that. The next save has the gap, or else a start misses the segment.
-	return errors.Join(l.save(), l.records.Drop())
+	l.history.revision = rand.Uint64()
+	var faults error
+	for v, blocks := range toHold {
+		if err := l.hold(v, blocks); err != nil {
+			l.giveUp(v, blocks)
+			l.noteCut(holdsName+string(v), 0)
+			faults = errors.Join(faults, err)
+		}
+	}
+	return faults
 }

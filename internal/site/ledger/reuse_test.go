@@ -163,20 +163,51 @@ func TestTheLabelOfALostPartGoesToNoLaterOne(t *testing.T) {
 	p.expect(30, 0, 0, p.agents...)
 }
 
-// The ids come round after five minutes, and this time their parts are rejected.
-func TestAnIDThatComesRoundSoonTakesNoLabelIntoTheWrongCell(t *testing.T) {
+// The ids come round every four minutes, so the first parts with them pass for views of one, and take labels.
+func TestIDsThatComeRoundTooSoonTakeNoLabelsAndRaiseAnAlarm(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
-	second := time.Now()
-	first := second.Add(-5 * time.Minute)
-	p.judge(0, 10, at(first), func(_ int, r *part.Record) { r.Reject, r.OtherReject = false, false })
-	p.judge(0, 10, at(second), func(_ int, r *part.Record) { r.Reject, r.OtherReject = true, true })
+	a, start := p.agents[0], time.Now().Add(-time.Hour)
+	for lap := range 3 {
+		p.judge(0, 100, at(start.Add(time.Duration(4*lap)*time.Minute)))
+	}
+	p.settle(a)
+	p.label(a, allDefective(0, 10, time.Time{}))
+	p.judge(0, 100, at(start.Add(12*time.Minute)))
+	p.settle(a)
+	p.expectRefusal(allDefective(10, 20, time.Time{}), "one part after another")
+	p.expectRefusal(allDefective(10, 20, start), "one part after another")
+	p.judge(100, 110)
+	p.label(a, truth(100, 110)) // the counts move again, without the labels that were taken back
+	p.expect(210, 10, 1, a)
+	p.awaitWarning(a, "part ids on p01/l01 come round")
+}
+
+func (p *plant) awaitWarning(a *machine, text string) {
+	p.Helper()
+	p.await("the warning "+text, func() bool { return strings.Contains(strings.Join(a.ledger.Status().Warnings(), "\n"), text) })
+}
+
+// A counter of 16 bits at 40 parts a second.
+func TestIDsThatComeRoundIn27MinutesTakeTheirOwnLabels(t *testing.T) {
+	t.Parallel()
+	const lap = 65536 * 25 * time.Millisecond
+	p := newPlant(t, 2, 2)
+	start := time.Now().Add(-2 * time.Hour)
+	for i := range 4 {
+		p.judge(0, 100, at(start.Add(time.Duration(i)*lap)), func(_ int, r *part.Record) { r.Reject, r.OtherReject = i == 2, i == 2 })
+	}
 	p.settle(p.agents...)
-	p.expectRefusal(allDefective(0, 10, time.Time{}), "more than once")
-	p.expectRefusal(allDefective(0, 10, second), "label 1")
-	p.expect(10, 0, 0, p.agents...)
-	p.label(p.agents[0], allDefective(0, 10, first))
-	p.expect(10, 10, 10, p.agents...)
+	p.expectRefusal(allDefective(0, 50, time.Time{}), "more than once")
+	p.awaitWarning(p.agents[0], `send "judged"`)
+	p.label(p.agents[0], allDefective(0, 50, start.Add(2*lap+9*time.Minute)))
+	p.label(p.agents[0], allDefective(50, 100, start.Add(2*lap-9*time.Minute)))
+	p.expect(400, 100, 100, p.agents...)
+	for _, a := range p.agents {
+		if got := a.ledger.Tallies()[0].Counts.Both; got.Defective != 100 {
+			t.Errorf("the rejected parts have %+v", got)
+		}
+	}
 }
 
 func TestAContradictionIsNotCopiedAsAFirstLabel(t *testing.T) {
@@ -241,7 +272,10 @@ func (p *plant) arrive(from int, steps ...string) {
 func plantThatReuses(t *testing.T, reuses bool) *plant {
 	p := newPlant(t, 1, 1)
 	p.judge(0, 10, at(time.Now().Add(-time.Hour)))
-	second := 10 - 10*int(bit(reuses))
+	second := 10
+	if reuses {
+		second = 0
+	}
 	p.judge(second, second+10, at(time.Now()))
 	p.settle(p.agents...)
 	return p

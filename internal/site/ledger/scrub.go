@@ -9,6 +9,7 @@ import (
 
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/site/ledger/index"
 )
 
 const scrubEvery = time.Hour
@@ -57,7 +58,7 @@ func (l *Ledger) noteHoles(holes []seglog.Position) error {
 	l.labelHoles = slices.DeleteFunc(holes, func(p seglog.Position) bool { return p.Segment < segments[0].End.Segment })
 	if slices.ContainsFunc(l.labelHoles, func(p seglog.Position) bool { return !slices.Contains(l.state.LabelHoles, p) }) {
 		slog.Warn("stored labels are damaged; fetching them again from the other machines")
-		return fmt.Errorf("%w: it has labels that the log has lost", errDamaged)
+		return fmt.Errorf("%w: it has labels that the log has lost", index.ErrDamaged)
 	}
 	return nil
 }

@@ -111,8 +111,10 @@ func TestGapsFromBeforeAVersionStayOutAfterAPowerCut(t *testing.T) {
 		next.Rollouts = []plan.Rollout{{Release: plan.Release{Version: "v3", Since: next.Epoch}}}
 	})
 	p.setPlan(withdrawV3)
-	p.await("a save", func() bool { return !a.ledger.counts.hasLearned() })
 	p.expectTrace(a, part.Query{Version: "v3"}, 0)
+	p.await("a save", func() (saved bool) {
+		return a.ledger.withTurn(t.Context(), func() error { saved = !a.ledger.saveSoon; return nil }) == nil && saved
+	})
 	p.crash(a)
 	p.start(a)
 	p.expectTrace(a, part.Query{Version: "v3"}, 0)
@@ -151,11 +153,12 @@ func TestAGapMayHidePartsFromJustBeforeIt(t *testing.T) {
 	p.judge(0, 100)
 	p.settle(p.agents...)
 	p.nodes[0].stop()
+	stopped := time.Now()
 	_, gaps := p.trace(p.agents[0], v2)
 	if len(gaps) != 1 {
 		t.Fatalf("got the gaps %v", gaps)
 	}
-	p.expectTrace(p.agents[0], part.Query{Version: "v2", To: gaps[0].From.Add(-time.Second)}, 90, part.Unreachable)
+	p.expectTrace(p.agents[0], part.Query{Version: "v2", To: stopped.Add(-2 * time.Second)}, 90, part.Unreachable)
 }
 
 func TestPowerCutsLeaveNoEmptyGapAndNoneForALaterVersion(t *testing.T) {
@@ -166,6 +169,9 @@ func TestPowerCutsLeaveNoEmptyGapAndNoneForALaterVersion(t *testing.T) {
 	for i := range cuts {
 		p.judge(100*i, 100*i+100)
 		p.settle(p.agents...)
+		for _, a := range p.agents {
+			p.check(a.ledger.withTurn(t.Context(), a.ledger.saveHistory)) // as each second does
+		}
 		for _, m := range all {
 			p.crash(m)
 		}

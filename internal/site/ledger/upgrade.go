@@ -1,44 +1,47 @@
 package ledger
 
 import (
-	"encoding/binary"
-	"fmt"
-	"hash/crc32"
-	"slices"
+	"path/filepath"
+	"time"
 
-	bolt "go.etcd.io/bbolt"
-
-	"kestrel/internal/platform/boltfile"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/site/ledger/coverage"
 )
 
-// boltFormat is the index that was a few bbolt files. Any older one is rebuilt from the logs.
-const boltFormat = 2
-
-// upgrade takes over the entries of such files, oldest first, and returns their last checkpoint or nil. A rebuild would
-// make the agent forget its past.
-func (x *index) upgrade(paths []string) (checkpoint []byte, err error) {
-	for _, path := range paths {
-		err := boltfile.View(path, func(tx *bolt.Tx) error {
-			meta := tx.Bucket([]byte("meta"))
-			if meta == nil { // a crash came before the file's first save
-				return nil
-			}
-			// The checkpoint follows its checksum and a time.
-			value := meta.Get([]byte("checkpoint"))
-			if len(value) < 12 || binary.BigEndian.Uint32(value) != crc32.ChecksumIEEE(value[4:]) {
-				return fmt.Errorf("%w: wrong checksum", errDamaged)
-			}
-			checkpoint = slices.Clone(value[12:])
-			return tx.Bucket([]byte("parts")).ForEach(func(key, value []byte) error {
-				if x.unsaved[string(key)] = decodeEntry(value); len(x.unsaved) < maxUnsaved {
-					return nil
-				}
-				return x.flush()
-			})
-		})
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+// takeOverFirstRelease fills a new history from the first release's index, if the folder has one. All else in that index
+// is rebuilt from the logs. If it cannot be read, traces only have more gaps.
+func (h *history) takeOverFirstRelease(dir string) {
+	var catalogue struct {
+		Checkpoint struct {
+			Releases map[plan.Version]lifetime `json:"releases"`
+			Expired  map[plan.Version]part.Gap `json:"expired"`
+			// Retired is the epoch by which nodes that the agent had forgotten had left. If Replaced is set, it had lost
+			// a disk, and so doubted what came before any node's disk that was younger than the Oldest record.
+			Retired  plan.Epoch `json:"retired"`
+			Replaced bool       `json:"replaced"`
+			Oldest   time.Time  `json:"oldest"`
+			Nodes    map[fleet.NodeID]struct {
+				Origin *coverage.Hole `json:"origin"`
+			} `json:"nodes"`
+		} `json:"checkpoint"`
+	}
+	if durable.Load(filepath.Join(dir, "index", "0000000000.v3"), 3, &catalogue) != nil {
+		return
+	}
+	old := catalogue.Checkpoint
+	for v, said := range old.Releases {
+		h.noteVersion(v, said)
+	}
+	for v, gap := range old.Expired {
+		h.noteExpired(v, gap.From, gap.To)
+	}
+	h.Forgotten = old.Retired
+	for _, node := range old.Nodes {
+		if old.Replaced && node.Origin != nil && !old.Oldest.IsZero() && node.Origin.To.After(old.Oldest) {
+			h.Forgotten = max(h.Forgotten, node.Origin.Before)
 		}
 	}
-	return checkpoint, nil
 }

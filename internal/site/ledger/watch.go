@@ -233,9 +233,9 @@ func (a *alarms) deliver(ctx context.Context, decide func(plan.Local, string)) {
 	}
 }
 
-// check acts on the evidence. Call it about once a second. It waits for a replay, which has yet to reach the corrections.
+// check acts on the evidence. Call it about once a second. It waits for a replay or a backlog, which has yet to reach the corrections.
 func (l *Ledger) check() {
-	if p := l.plan.Load(); p != nil && !l.counts.isBehind(replaying) {
+	if p := l.plan.Load(); p != nil && !l.freshness.isBehind() {
 		for _, d := range l.evidence.decisions(p) {
 			l.alarms.raise(d)
 		}

@@ -69,13 +69,13 @@ func TestATraceGoesOnWithoutAnAgentThatFreezes(t *testing.T) {
 	defer cancel()
 	serving.Go(func() {
 		_ = rpc.Serve(ctx, other, ids[1].ServerTLS(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			_ = errors.Join(part.TraceWriter{W: w}.Gaps(nil), http.NewResponseController(w).Flush())
+			_ = errors.Join(part.TraceWriter{W: w}.Begin(part.Account{}), http.NewResponseController(w).Flush())
 			<-r.Context().Done()
 		}))
 	})
 	p := &pages{Agent{Identity: ids[0], Others: []string{other.Addr().String()}}, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		out := part.TraceWriter{W: w}
-		_ = errors.Join(out.Gaps([]part.Gap{{Cause: part.Lost}}), out.End(nil))
+		_ = errors.Join(out.Begin(part.Account{Gaps: []part.Gap{{Cause: part.Lost}}}), out.End(nil))
 	})}
 	visit := &ui.Visit{Request: httptest.NewRequestWithContext(ctx, http.MethodGet, "/trace?version=v2", nil)}
 	check(p.read(visit, func(_ part.Query, trace *part.Trace) error {

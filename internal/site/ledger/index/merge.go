@@ -1,12 +1,12 @@
-package ledger
+package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"runtime/debug"
 	"slices"
-
-	"kestrel/internal/platform/boltfile"
 )
 
 const (
@@ -27,7 +27,7 @@ type merge struct {
 }
 
 // startMerge begins a merge, if one is due and none is running.
-func (x *index) startMerge() {
+func (x *Index) startMerge() {
 	for i := 0; x.merge == nil && i+fanIn <= len(x.Tables); i++ {
 		inputs := x.Tables[i : i+fanIn]
 		first, last := inputs[0], inputs[fanIn-1]
@@ -52,28 +52,34 @@ func (m *merge) run(ctx context.Context, path string) {
 		most += t.Items
 	}
 	m.err = m.output.write(path, most, func(yield func(item, error) bool) {
-		if err := boltfile.Guard(func() error { return m.each(ctx, yield) }); err != nil {
+		if err := m.each(ctx, yield); err != nil {
 			yield(item{}, err)
 		}
 	})
 }
 
 // each yields every key in order, with its value in the newest input that has it.
-func (m *merge) each(ctx context.Context, yield func(item, error) bool) error {
+func (m *merge) each(ctx context.Context, yield func(item, error) bool) (err error) {
+	defer catchFault(debug.SetPanicOnFault(true), &err)
+	advance := func(c *cursor) bool {
+		more := c.next()
+		err = cmp.Or(err, c.err)
+		return more
+	}
 	var cursors []*cursor
 	for _, t := range slices.Backward(m.inputs) {
-		if c := (&cursor{table: t}); c.next() {
+		if c := (&cursor{table: t}); advance(c) {
 			cursors = append(cursors, c)
 		}
 	}
-	for len(cursors) > 0 && ctx.Err() == nil {
+	for len(cursors) > 0 && err == nil && ctx.Err() == nil {
 		least := slices.MinFunc(cursors, func(a, b *cursor) int { return a.key.compare(&b.key) }).item
 		if !yield(least, nil) {
 			return nil
 		}
-		cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return c.key == least.key && !c.next() })
+		cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return c.key == least.key && !advance(c) })
 	}
-	return ctx.Err()
+	return cmp.Or(err, ctx.Err())
 }
 
 // cursor reads a table in order.
@@ -82,22 +88,28 @@ type cursor struct {
 	table     *table
 	cards     int
 	buf, rest []byte
+	err       error
 }
 
+// next reports whether there was another item. If not, err says whether that is due to damage.
 func (c *cursor) next() bool {
 	for ; len(c.rest) == 0; c.cards++ {
-		if c.cards == c.table.Cards {
+		if c.cards == c.table.Cards || c.err != nil {
 			return false
 		}
-		c.rest = c.table.bucket(c.table.card(c.cards), &c.buf)
+		var card []byte
+		card, c.err = c.table.card(c.cards)
+		if c.err == nil {
+			c.rest, c.err = c.table.bucket(card, &c.buf)
+		}
 	}
-	c.item, c.rest = cutItem(c.rest)
-	return true
+	c.item, c.rest, c.err = cutItem(c.rest)
+	return c.err == nil
 }
 
 // endMerge puts the output of a merge that has ended in the place of its inputs. It fails only on damage: a merge that
 // found no room is begun again.
-func (x *index) endMerge() error {
+func (x *Index) endMerge() error {
 	m := x.merge
 	if m == nil {
 		return nil
@@ -107,7 +119,8 @@ func (x *index) endMerge() error {
 	default:
 		return nil
 	}
-	switch x.merge = nil; {
+	x.merge = nil
+	switch {
 	case m.err == nil:
 		i := slices.Index(x.Tables, m.inputs[0])
 		x.Tables = slices.Replace(x.Tables, i, i+fanIn, &m.output)
@@ -115,7 +128,7 @@ func (x *index) endMerge() error {
 			_ = t.close() // it was only read
 			x.replaced = append(x.replaced, x.path(t.Number))
 		}
-	case errors.Is(m.err, errDamaged):
+	case errors.Is(m.err, ErrDamaged):
 		return m.err
 	case !errors.Is(m.err, context.Canceled):
 		slog.Warn("cannot merge the files of the index of parts", "error", m.err)
@@ -123,7 +136,7 @@ func (x *index) endMerge() error {
 	return nil
 }
 
-func (x *index) stopMerge() error {
+func (x *Index) stopMerge() error {
 	if x.merge != nil {
 		x.merge.cancel()
 		<-x.merge.done

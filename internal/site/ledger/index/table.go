@@ -1,4 +1,4 @@
-package ledger
+package index
 
 import (
 	"bufio"
@@ -12,6 +12,7 @@ import (
 	"iter"
 	"math/bits"
 	"os"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -62,14 +63,15 @@ type item struct {
 	value []byte
 }
 
-// cutItem takes the first item off a bucket, and panics if it is cut short.
-func cutItem(bucket []byte) (_ item, rest []byte) {
-	size, n := binary.Uvarint(bucket[len(digest{}):])
-	if n <= 0 {
-		panic("an item has no length")
+// cutItem takes the first item off a bucket.
+func cutItem(bucket []byte) (_ item, rest []byte, _ error) {
+	const keySize = len(digest{})
+	size, n := binary.Uvarint(bucket[min(keySize, len(bucket)):])
+	if n <= 0 || size > uint64(len(bucket)-keySize-n) {
+		return item{}, nil, fmt.Errorf("%w: an item of the index is cut short", ErrDamaged)
 	}
-	rest = slices.Clip(bucket[len(digest{})+n:])
-	return item{digest(bucket), rest[:size]}, rest[size:]
+	rest = slices.Clip(bucket[keySize+n:])
+	return item{digest(bucket), rest[:size]}, rest[size:], nil
 }
 
 // table is a file of entries that never changes.
@@ -161,48 +163,66 @@ func (t *table) open(path string) (err error) {
 func (t *table) check(path string) error {
 	info, err := os.Stat(path)
 	if errors.Is(err, os.ErrNotExist) || err == nil && info.Size() != t.Size {
-		return fmt.Errorf("%w: %s is missing or cut short", errDamaged, path)
+		return fmt.Errorf("%w: %s is missing or cut short", ErrDamaged, path)
 	}
 	return err
 }
 
 func (t *table) close() error { return errors.Join(unix.Munmap(t.directory), t.file.Close()) }
 
-// card panics on damage, as the mapped memory may anyway. So it and its callers need a guard.
-func (t *table) card(n int) []byte {
+// catchFault is deferred by whoever reads a table's directory, with the result of debug.SetPanicOnFault(true).
+// A mapped file that is cut short or cannot be read faults. Any other panic is a bug, and goes on.
+func catchFault(before bool, err *error) {
+	debug.SetPanicOnFault(before)
+	switch cause := recover().(type) {
+	case nil:
+	case interface{ Addr() uintptr }:
+		*err = fmt.Errorf("%w: a file of the index cannot be read", ErrDamaged)
+	default:
+		panic(cause)
+	}
+}
+
+// card needs catchFault.
+func (t *table) card(n int) ([]byte, error) {
 	card := t.directory[n*cardSize:][:cardSize]
 	if t.checksum(n, card) != binary.BigEndian.Uint32(card[cardSize-4:]) {
-		panic(fmt.Sprintf("card %d of %s fails its checksum", n, t.file.Name()))
+		return nil, fmt.Errorf("%w: card %d of %s fails its checksum", ErrDamaged, n, t.file.Name())
 	}
-	return card
+	return card, nil
 }
 
 // bucket reads a card's bucket into buf.
-func (t *table) bucket(card []byte, buf *[]byte) []byte {
+func (t *table) bucket(card []byte, buf *[]byte) ([]byte, error) {
 	field := func(i int) uint32 { return binary.BigEndian.Uint32(card[filterSize+4*i:]) }
 	*buf = append((*buf)[:0], make([]byte, field(1))...)
 	if _, err := t.file.ReadAt(*buf, int64(field(0))); err != nil {
-		panic(err)
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if crc32.Checksum(*buf, castagnoli) != field(2) {
-		panic(fmt.Sprintf("the bucket at %d of %s fails its checksum", field(0), t.file.Name()))
+		return nil, fmt.Errorf("%w: the bucket at %d of %s fails its checksum", ErrDamaged, field(0), t.file.Name())
 	}
-	return *buf
+	return *buf, nil
 }
 
 // get returns a key's value, which lies in buf, or nil.
-func (t *table) get(key digest, marks *[probes]uint16, buf *[]byte) []byte {
-	card := t.card(key.card(t.Cards))
+func (t *table) get(key digest, marks *[probes]uint16, buf *[]byte) ([]byte, error) {
+	card, err := t.card(key.card(t.Cards))
+	if err != nil {
+		return nil, err
+	}
 	for _, mark := range marks {
 		if card[mark/8]&(1<<(mark%8)) == 0 {
-			return nil
+			return nil, nil
 		}
 	}
-	for bucket := t.bucket(card, buf); len(bucket) > 0; {
+	bucket, err := t.bucket(card, buf)
+	for err == nil && len(bucket) > 0 {
 		var it item
-		if it, bucket = cutItem(bucket); it.key == key {
-			return it.value
+		it, bucket, err = cutItem(bucket)
+		if err == nil && it.key == key {
+			return it.value, nil
 		}
 	}
-	return nil
+	return nil, err
 }

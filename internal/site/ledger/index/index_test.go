@@ -1,52 +1,63 @@
-package ledger
+package index
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 )
 
 const week = 7 * 24 * time.Hour
 
-// shelf is an index with a clock of its own.
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// shelf is an index of parts' marks, with a limit on its size.
 type shelf struct {
-	*index
-	p     *plant
-	now   time.Time
+	*Index
 	limit int64
 }
 
 func newShelf(t *testing.T) *shelf {
-	s := &shelf{index: must(newIndex(t.TempDir())), p: &plant{TB: t}, now: time.Now(), limit: maxIndex}
-	must(s.open())
-	t.Cleanup(func() { s.p.check(s.close()) })
+	s := &shelf{Index: must(New(t.TempDir())), limit: 1 << 30}
+	must(s.Load())
+	s.SetAge(0, week)
+	t.Cleanup(func() { check(s.Close()) })
 	return s
 }
+
+func (s *shelf) put(n int, mark int64) { s.Put(strconv.Itoa(n), strconv.AppendInt(nil, mark, 10)) }
 
 // add saves the parts from..to-1 with a mark, and lets time pass and the merges end.
 func (s *shelf) add(from, to int, mark int64, pause time.Duration) {
 	for n := from; n < to; n++ {
-		s.unsaved[id(n)] = entry{seen: true, millis: mark}
+		s.put(n, mark)
 	}
-	for s.p.check(s.save([]byte("1"))); s.merge != nil; s.p.check(s.save([]byte("1"))) {
+	for check(s.Save([]byte("1"))); s.merge != nil; check(s.Save([]byte("1"))) {
 		<-s.merge.done
 	}
-	for s.now = s.now.Add(pause); ; {
-		path := must(s.expire(s.now, week, s.limit))
-		if path == "" {
-			return
-		}
-		s.p.check(errors.Join(s.save([]byte("1")), os.Remove(path)))
+	s.SetAge(s.age+pause, week)
+	for age, ok := s.Oldest(); ok && (age > week || s.Size() > s.limit); age, ok = s.Oldest() {
+		path := must(s.DropOldest())
+		check(errors.Join(s.Save([]byte("1")), os.Remove(path)))
 	}
 }
 
-func (s *shelf) mark(n int) (mark int64) {
-	s.p.check(s.view(func(f *finder) { mark = f.find(id(n)).millis }))
+// mark returns zero for a part that the index lacks.
+func (s *shelf) mark(n int) int64 {
+	mark, _ := strconv.ParseInt(string(must(s.Get(strconv.Itoa(n)))), 10, 64)
 	return mark
 }
 
@@ -65,7 +76,7 @@ func TestMergesKeepEachPartsLastEntry(t *testing.T) {
 	for i := range saves {
 		s.add(50*i, 50*i+100, int64(i+1), time.Minute)
 	}
-	must(s.open())
+	must(s.Load())
 	if files, _ := s.onDisk(); files != 4 {
 		t.Errorf("the index has %d files, want a catalogue and a table of each tier", files)
 	}
@@ -91,9 +102,6 @@ func TestRetentionBoundsTheIndex(t *testing.T) {
 	if files, _ := s.onDisk(); files > kept/fanIn+fanIn+2 {
 		t.Errorf("the index has %d files", files)
 	}
-	if s.add(0, 0, 0, 52*week); s.mark(hours-kept/2) == 0 {
-		t.Error("a clock that jumped ahead has emptied the index")
-	}
 }
 
 func TestSizeBoundsTheIndex(t *testing.T) {
@@ -117,12 +125,11 @@ func TestAnyDamagedByteOfATableIsNoticed(t *testing.T) {
 	defer file.Close()
 	for i, b := range must(os.ReadFile(file.Name())) {
 		must(file.WriteAt([]byte{b ^ 4}, int64(i)))
-		err := s.view(func(f *finder) {
-			for n := range parts {
-				f.find(id(n))
-			}
-		})
-		if !errors.Is(err, errDamaged) {
+		var err error
+		for n := 0; n < parts && err == nil; n++ {
+			_, err = s.Get(strconv.Itoa(n))
+		}
+		if !errors.Is(err, ErrDamaged) {
 			t.Fatalf("byte %d: got %v", i, err)
 		}
 		must(file.WriteAt([]byte{b}, int64(i)))
@@ -135,37 +142,22 @@ func TestAMergeNoticesDamage(t *testing.T) {
 	for i := range fanIn - 1 {
 		s.add(i, i+1, 1, 0)
 	}
-	s.p.check(os.Truncate(s.path(1), 0))
-	s.unsaved["last"] = entry{seen: true}
-	s.p.check(s.save([]byte("1")))
+	check(os.Truncate(s.path(1), 0))
+	s.put(-1, 1)
+	check(s.Save([]byte("1")))
 	<-s.merge.done
-	if err := s.save([]byte("1")); !errors.Is(err, errDamaged) {
+	if err := s.Save([]byte("1")); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
 }
 
-// Such a save would cover labels that were never counted, and a restart would trust it.
-func TestAReplayThatMeetsDamageSavesNothing(t *testing.T) {
+func TestAFileThatIsCutShortWhileOpenIsDamageAndNoCrash(t *testing.T) {
 	t.Parallel()
-	p := newPlant(t, 1, 1)
-	a := p.agents[0]
-	p.judge(0, 10)
-	p.settle(a)
-	a.stop()
-	l := must(Open(a.ledger.Options))
-	defer func() { p.check(l.close()) }()
-	p.check(l.labels.Append(must(json.Marshal(append(truth(10, 10+maxUnsaved), truth(0, 10)...)))))
-	for _, path := range must(filepath.Glob(filepath.Join(l.index.dir, "*")))[1:] {
-		data := must(os.ReadFile(path))
-		data[len(data)-1]++
-		p.check(os.WriteFile(path, data, 0o600))
-	}
-	before := must(os.ReadFile(l.index.path(0)))
-	if err := l.load(t.Context()); !errors.Is(err, errDamaged) {
-		t.Fatalf("got %v", err)
-	}
-	if !bytes.Equal(before, must(os.ReadFile(l.index.path(0)))) {
-		t.Error("the catalogue has changed")
+	s := newShelf(t)
+	s.add(0, 10, 1, 0)
+	check(os.Truncate(s.path(1), 0))
+	if _, err := s.Get("1"); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -176,13 +168,13 @@ func TestACrashWithinASaveKeepsAllOfItOrNone(t *testing.T) {
 	for i := range fanIn - 1 {
 		s.add(i, i+1, 1, 0)
 	}
-	s.unsaved[id(fanIn-1)] = entry{seen: true, millis: 1}
-	s.p.check(s.save([]byte("1")))
+	s.put(fanIn-1, 1)
+	check(s.Save([]byte("1")))
 	<-s.merge.done
 	before := t.TempDir()
-	s.p.check(os.CopyFS(before, os.DirFS(s.dir)))
-	s.unsaved[id(0)] = entry{seen: true, millis: 2}
-	s.p.check(s.save([]byte("2")))
+	check(os.CopyFS(before, os.DirFS(s.dir)))
+	s.put(0, 2)
+	check(s.Save([]byte("2")))
 	for name, c := range map[string]struct {
 		written func([]byte) []byte
 		save    int64
@@ -193,14 +185,14 @@ func TestACrashWithinASaveKeepsAllOfItOrNone(t *testing.T) {
 		"before the removals":  {bytes.Clone, 2, 3},
 	} {
 		crashed := newShelf(t)
-		s.p.check(os.CopyFS(crashed.dir, os.DirFS(before)))
+		check(os.CopyFS(crashed.dir, os.DirFS(before)))
 		for _, table := range s.Tables {
-			s.p.check(os.WriteFile(crashed.path(table.Number), c.written(must(os.ReadFile(s.path(table.Number)))), 0o600))
+			check(os.WriteFile(crashed.path(table.Number), c.written(must(os.ReadFile(s.path(table.Number)))), 0o600))
 		}
 		if c.save == 2 {
-			s.p.check(os.WriteFile(crashed.path(0), must(os.ReadFile(s.path(0))), 0o600))
+			check(os.WriteFile(crashed.path(0), must(os.ReadFile(s.path(0))), 0o600))
 		}
-		checkpoint := string(must(crashed.open()))
+		checkpoint := string(must(crashed.Load()))
 		if files, _ := crashed.onDisk(); checkpoint != fmt.Sprint(c.save) || crashed.mark(0) != c.save || crashed.mark(fanIn-1) != 1 || files != c.files {
 			t.Errorf("%s: got the checkpoint %s, the marks %d and %d, and %d files", name, checkpoint, crashed.mark(0), crashed.mark(fanIn-1), files)
 		}

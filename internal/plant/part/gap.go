@@ -1,0 +1,131 @@
+package part
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// Account is what an agent says of a trace: it vouches for each of the nodes until At, except in the gaps.
+type Account struct {
+	Nodes []fleet.NodeID `json:"nodes"`
+	At    time.Time      `json:"at"`
+	Gaps  []Gap          `json:"gaps"`
+	// Withdrawn has the versions that the agent knows to be rolled back.
+	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
+}
+
+// Gap is a stretch whose records a trace may lack.
+type Gap struct {
+	// Node is empty if the gap concerns all nodes.
+	Node fleet.NodeID `json:"node,omitempty"`
+	// From and To are zero where the bound is not known. They allow for the error of the node's clock.
+	From  time.Time `json:"from,omitzero"`
+	To    time.Time `json:"to,omitzero"`
+	Cause GapCause  `json:"cause"`
+}
+
+// Stepped reports whether a clock went back, so that the times bound nothing.
+func (g Gap) Stepped() bool { return !g.To.IsZero() && g.To.Before(g.From) }
+
+// GapCause says why records are missing.
+type GapCause string
+
+// The causes of gaps.
+const (
+	Crashed     GapCause = "crashed"
+	Lost        GapCause = "lost"
+	Unreachable GapCause = "unreachable"
+	Retired     GapCause = "retired"
+	Expired     GapCause = "expired"
+	Damaged     GapCause = "damaged"
+	Forgotten   GapCause = "forgotten"
+)
+
+func (c GapCause) words() string {
+	switch c {
+	case Crashed:
+		return "the node stopped without warning, and its last records may be lost"
+	case Lost:
+		return "records were lost before they reached a site agent, or with its disk"
+	case Unreachable:
+		return "the node cannot be reached, and may hold more records"
+	case Retired:
+		return "the node left the roster, and may have taken records with it"
+	case Expired:
+		return "the records have been deleted, by retention or for want of room"
+	case Damaged:
+		return "records on a site agent's disk are damaged"
+	case Forgotten:
+		return "the site agents had lost their disks before they were upgraded"
+	}
+	return string(c)
+}
+
+func (g Gap) String() string {
+	text := "all nodes"
+	if g.Node != "" {
+		text = string(g.Node)
+	}
+	if !g.From.IsZero() {
+		text += " from " + g.From.UTC().Format(timeLayout)
+	}
+	if !g.To.IsZero() {
+		text += " until " + g.To.UTC().Format(timeLayout)
+	}
+	return text + ": " + g.Cause.words()
+}
+
+// doubt measures what the account cannot vouch for, in node-seconds. A gap without a start counts from 1970.
+func (a *Account) doubt() (sum float64) {
+	for _, g := range a.Gaps {
+		seconds := float64(max(1, cmp.Or(g.To, a.At).Unix()-max(g.From.Unix(), 0)))
+		if g.Node == "" {
+			seconds *= float64(1 + len(a.Nodes))
+		}
+		sum += seconds
+	}
+	return sum
+}
+
+// Interval is a stretch for which a trace has every part of a node. From is zero if that is so since its first start.
+type Interval struct {
+	Node fleet.NodeID `json:"node"`
+	From time.Time    `json:"from,omitzero"`
+	To   time.Time    `json:"to"`
+}
+
+// vouched returns the intervals in the query's range that lie in no gap.
+func (a *Account) vouched(q *Query) []Interval {
+	gaps := slices.SortedFunc(slices.Values(a.Gaps), func(a, b Gap) int { return a.From.Compare(b.From) })
+	end := a.At
+	if !q.To.IsZero() && q.To.Before(end) {
+		end = q.To.UTC()
+	}
+	intervals := []Interval{}
+	for _, node := range a.Nodes {
+		from := q.From.UTC()
+		add := func(to time.Time) {
+			if to.After(end) {
+				to = end
+			}
+			if from.Before(to) {
+				intervals = append(intervals, Interval{node, from, to})
+			}
+		}
+		for _, g := range gaps {
+			if g.Node != "" && g.Node != node {
+				continue
+			}
+			add(g.From)
+			if to := cmp.Or(g.To, end); to.After(from) {
+				from = to
+			}
+		}
+		add(end)
+	}
+	return intervals
+}

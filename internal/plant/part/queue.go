@@ -1,0 +1,19 @@
+package part
+
+import "time"
+
+// QueueQuery asks for the parts whose labels would tell the gate most.
+type QueueQuery struct {
+	// Line is empty for all lines.
+	Line  string `json:"line,omitempty"`
+	Limit int    `json:"limit"`
+}
+
+// Queued is a part to inspect. It shows no verdict and no label, which would sway the inspector.
+type Queued struct {
+	Part   string    `json:"part"`
+	Line   string    `json:"line"`
+	Judged time.Time `json:"judged"`
+	// SecondLook asks for another inspector than the one who gave the part's label.
+	SecondLook bool `json:"second_look,omitempty"`
+}

@@ -1,0 +1,169 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/prose"
+	"kestrel/internal/rpc"
+)
+
+const (
+	// smallBatch is the bytes of about a thousand labels. Only maxLargeBatches above it are in memory at a time.
+	smallBatch      = 64 << 10
+	maxLargeBatches = 4
+	// uploadTimeout bounds how long a sender that stalls keeps its place.
+	uploadTimeout = time.Minute
+)
+
+// readBatch returns a request's body. The caller calls done once it has finished with the batch.
+func (l *Ledger) readBatch(w http.ResponseWriter, r *http.Request) (_ []byte, done func(), _ error) {
+	tooLarge := rpc.Errorf(http.StatusRequestEntityTooLarge, "a batch may have at most %d MiB", part.MaxBatchBytes>>20)
+	done = func() {}
+	if r.ContentLength > part.MaxBatchBytes {
+		return nil, done, tooLarge
+	}
+	controller := http.NewResponseController(w)
+	_ = controller.SetReadDeadline(time.Now().Add(uploadTimeout)) // a call from the agent's own pages has no connection
+	defer func() { _ = controller.SetReadDeadline(time.Time{}) }()
+	source := http.MaxBytesReader(w, r.Body, part.MaxBatchBytes)
+	var body bytes.Buffer
+	_, err := body.ReadFrom(io.LimitReader(source, smallBatch+1))
+	if err == nil && body.Len() > smallBatch {
+		select {
+		case l.largeBatches <- struct{}{}:
+			done = func() { <-l.largeBatches }
+		case <-time.After(turnTimeout):
+			return nil, done, fmt.Errorf("this site agent is busy with %d large batches: send this one again", maxLargeBatches)
+		}
+		body.Grow(int(max(r.ContentLength, 0)))
+		_, err = body.ReadFrom(source)
+	}
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		err = tooLarge
+	}
+	return body.Bytes(), done, err
+}
+
+// parseBatch returns a request's batch, with the plan's names of its lines and classes, if every label is right.
+func parseBatch(body []byte, p *plan.Plan) (part.Batch, error) {
+	batch := struct {
+		Labels  labelList `json:"labels"`
+		Partial bool      `json:"partial"`
+	}{Labels: labelList{plan: p}}
+	err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), &batch) // .NET sends a byte-order mark
+	if _, refused := errors.AsType[*rpc.Error](err); refused {
+		return part.Batch{}, err
+	}
+	if err != nil || batch.Labels.labels == nil {
+		const form = `{"labels": [{"part": "A-1041", "line": "l01", "defective": true}]}`
+		return part.Batch{}, rpc.Errorf(http.StatusBadRequest, "the body must be JSON like %s: %v", form, cmp.Or(plainly(err), errors.New(`"labels" is missing`)))
+	}
+	return part.Batch{Labels: batch.Labels.labels, Partial: batch.Partial}, nil
+}
+
+// labelList decodes one label at a time, so that a list of millions is refused before it takes any memory.
+type labelList struct {
+	plan   *plan.Plan
+	labels []part.Label
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (list *labelList) UnmarshalJSON(data []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	if start, _ := decoder.Token(); start != json.Delim('[') {
+		return errors.New(`"labels" is not a list`)
+	}
+	list.labels = []part.Label{}
+	var malformed error
+	var raw json.RawMessage
+	for n := 1; decoder.More(); n++ {
+		if n > part.MaxBatch {
+			return rpc.Errorf(http.StatusRequestEntityTooLarge, "the batch has too many labels: the limit is %d", part.MaxBatch)
+		}
+		if err := decoder.Decode(&raw); err != nil {
+			return err
+		}
+		if malformed != nil {
+			continue
+		}
+		label, err := parseLabel(raw, list.plan)
+		if err != nil {
+			malformed = rpc.Errorf(http.StatusBadRequest, "label %d: %v; nothing was saved", n, err)
+		}
+		list.labels = append(list.labels, label)
+	}
+	return malformed
+}
+
+func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
+	var in struct {
+		part.Label
+		Defective *bool `json:"defective"` // left out, it must not pass for a good part
+	}
+	if err := json.Unmarshal(raw, &in); err != nil {
+		return part.Label{}, plainly(err)
+	}
+	label := in.Label
+	label.Defective = in.Defective == nil || *in.Defective
+	if err := label.Check(); err != nil {
+		return part.Label{}, err
+	}
+	if in.Defective == nil {
+		return part.Label{}, errors.New(`"defective" is missing`)
+	}
+	label.Judged, label.Line = label.Judged.UTC(), findLine(p, in.Line)
+	if label.Line == "" {
+		return part.Label{}, fmt.Errorf("plant %s has no line %.80q", p.Plant, in.Line)
+	}
+	// Where the fleet file names no classes, a class says nothing to the gate, and must not cost the plant its labels.
+	if label.Class != "" && len(p.Site.Classes) > 0 {
+		var known bool
+		if label.Class, known = p.Site.Class(in.Class); !known {
+			return part.Label{}, fmt.Errorf("plant %s has no class %q, only %s", p.Plant, in.Class, prose.List(p.Site.Classes, 20))
+		}
+	}
+	return label, nil
+}
+
+func shortName(line fleet.LineID) string {
+	_, short, _ := strings.Cut(string(line), "/")
+	return short
+}
+
+// findLine returns the short name of the line that a name means, or "". Case matters only if it must.
+func findLine(p *plan.Plan, name string) string {
+	var alike []string
+	for _, line := range p.Lines {
+		short := shortName(line.ID)
+		if name == short || name == string(line.ID) {
+			return short
+		}
+		if strings.EqualFold(name, short) || strings.EqualFold(name, string(line.ID)) {
+			alike = append(alike, short)
+		}
+	}
+	if len(alike) == 1 {
+		return alike[0]
+	}
+	return ""
+}
+
+// plainly keeps the names of Go's types out of a message.
+func plainly(err error) error {
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		field := wrong.Field[strings.LastIndexByte(wrong.Field, '.')+1:]
+		return fmt.Errorf("%s cannot be a JSON %s", cmp.Or(field, "it"), wrong.Value)
+	}
+	return err
+}

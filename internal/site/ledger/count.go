@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/site/ledger/coverage"
+	"kestrel/internal/site/ledger/join"
+)
+
+// lineState is what the ledger keeps of a line beside the index. Its times are values of the state's Age.
+type lineState struct {
+	// Streak counts the reused ids since the last new one, up to wrapped. LastReused is the latest of them.
+	Streak     int           `json:"streak,omitempty"`
+	LastReused string        `json:"last_reused,omitempty"`
+	ReusedAt   time.Duration `json:"reused_at,omitempty"`
+	// Overruns are verdicts whose id had not rested, and Undated the labels that were refused for want of a time.
+	Overruns breaches `json:"overruns,omitzero"`
+	Undated  breaches `json:"undated,omitzero"`
+	// Wanted has the parts that the gate would like inspected, oldest first.
+	Wanted map[gate.Want][]wanted `json:"wanted,omitempty"`
+}
+
+// wrapped is the streak that shows a counter coming round, and not just a reworked part or a test piece.
+const wrapped = 10
+
+func (s *lineState) reuses() bool { return s.LastReused != "" }
+
+func (s *lineState) wraps() bool { return s.Streak >= wrapped }
+
+func (s *lineState) noteUse(use join.Use, id string, now time.Duration) {
+	switch {
+	case use == join.ReusedID && id != s.LastReused:
+		s.Streak, s.LastReused, s.ReusedAt = min(s.Streak+1, wrapped), id, now
+	case use == join.NewID && !s.wraps():
+		s.Streak = 0
+	case use == join.Overrun:
+		s.Overruns.note(now)
+	}
+}
+
+// breaches counts how often a line breaks the rule for ids, so that a test piece raises no alarm and a counter does.
+type breaches struct {
+	Count int           `json:"count"`
+	Since time.Duration `json:"since"`
+	Until time.Duration `json:"until"`
+}
+
+const (
+	// breachesForAlarm within breachPeriod raise an alarm, which stands for that long.
+	breachesForAlarm = 30
+	breachPeriod     = time.Hour
+)
+
+func (b *breaches) note(now time.Duration) {
+	if now-b.Since > breachPeriod {
+		b.Count, b.Since = 0, now
+	}
+	b.Count++
+	if b.Count >= breachesForAlarm {
+		b.Until = now + breachPeriod
+	}
+}
+
+func (s *state) line(id fleet.LineID) *lineState {
+	if s.Lines[id] == nil {
+		s.Lines[id] = &lineState{}
+	}
+	return s.Lines[id]
+}
+
+// joiner returns the rules that join the line's verdicts and labels in the index, and count the result.
+func (l *Ledger) joiner(line fleet.LineID) *join.Line {
+	return &join.Line{ID: line, Store: l.index, Reuses: l.state.line(line).reuses(), Changed: l.count, Waiting: l.countUnmatched}
+}
+
+func (l *Ledger) count(c join.Change) {
+	before, after := c.Before.Observation(c.Line), c.After.Observation(c.Line)
+	if before == after && c.Before.Trial == c.After.Trial {
+		return
+	}
+	l.state.line(c.Line).requeue(c, before.Want(), after.Want())
+	if before.Line != "" && c.Before.Trial != c.After.Trial {
+		l.evidence.update(trial(c.Before.Trial), before, gate.Observation{})
+		before = gate.Observation{}
+	}
+	l.evidence.update(trial(c.After.Trial), before, after)
+}
+
+func minuteOf(t time.Time) int64 { return t.Unix() / 60 }
+
+func (l *Ledger) countUnmatched(received time.Time, n int) {
+	minute := minuteOf(received)
+	l.state.Unmatched[minute] += n
+	if l.state.Unmatched[minute] <= 0 {
+		delete(l.state.Unmatched, minute)
+	}
+}
+
+// countBlock takes a block that is in the log. Even a part that counts for nothing is noted, or its label could go to
+// another with its id.
+func (l *Ledger) countBlock(h part.Header, records []part.Record) error {
+	l.state.Stored.Add(h, records)
+	line, joiner := l.state.line(h.Node.Line()), l.joiner(h.Node.Line())
+	behind := l.clockError(h.Node, h.Boot, coverage.PointOf(h)).Behind
+	for i := range records {
+		r := &records[i]
+		if r.Version != "" && (i == 0 || r.Version != records[i-1].Version) {
+			l.history.noteVersion(r.Version, lifetime{Stamped: r.Epoch})
+		}
+		use, err := joiner.Judge(r, behind)
+		if err != nil {
+			return err
+		}
+		line.noteUse(use, r.ID, l.state.Age)
+		joiner.Reuses = line.reuses()
+	}
+	return nil
+}
+
+func (l *Ledger) lineOf(label part.Label) fleet.LineID {
+	return fleet.LineID(string(l.Self.Plant()) + "/" + label.Line)
+}
+
+// logged is the value under a label's key. Without it the agents would pass a label to and fro for ever.
+var logged = []byte{1}
+
+// countLabels takes labels that are in the log.
+func (l *Ledger) countLabels(labels []part.Label) error {
+	labels, err := l.unknown(labels)
+	for i := 0; err == nil && i < len(labels); i++ {
+		l.index.Put(join.Key(labels[i]), logged)
+		err = l.joiner(l.lineOf(labels[i])).Label(labels[i])
+	}
+	return err
+}
+
+// unknown returns one of each label that the index has not seen.
+func (l *Ledger) unknown(labels []part.Label) (news []part.Label, _ error) {
+	inBatch := map[string]bool{}
+	for _, label := range labels {
+		key := join.Key(label)
+		seen, err := l.index.Get(key)
+		if err != nil {
+			return nil, err
+		}
+		if seen == nil && !inBatch[key] {
+			news = append(news, label)
+			inBatch[key] = true
+		}
+	}
+	return news, nil
+}

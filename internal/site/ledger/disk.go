@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel/internal/plan"
+)
+
+const (
+	// Whatever the retention, each log is cut to maxLog, the holds together to maxHolds, and the index to maxIndex, a
+	// twentieth of which wants to be in memory.
+	maxLog   = 64 << 30
+	maxHolds = 32 << 30
+	maxIndex = 20 << 30
+	// The ledger leaves modelRoom for the models that rollouts bring. To keep that, it cuts each of the above to minLog.
+	modelRoom = 2 << 30
+	minLog    = 256 << 20
+	// lastRoom is for plans. It is less than any download leaves, so that none costs a record.
+	lastRoom = 24 << 20
+	// warnRoom is the least free space that needs no warning.
+	warnRoom = 4 << 30
+)
+
+// limits is what may be kept.
+type limits struct {
+	retention         time.Duration
+	log, holds, index int64
+	// free is the room on the disk, or negative if that is unknown.
+	free int64
+}
+
+func freeBytes(dir string) int64 {
+	var disk unix.Statfs_t
+	if unix.Statfs(dir, &disk) != nil {
+		return -1
+	}
+	return int64(disk.Bavail * uint64(disk.Bsize))
+}
+
+func (l *Ledger) limits() limits {
+	limits := limits{retention: l.retention(), log: maxLog, holds: maxHolds, index: maxIndex, free: l.free(l.Dir)}
+	if limits.free < 0 || limits.free >= lastRoom && limits.free+incomingBytes(l.plan.Load()) >= modelRoom {
+		return limits
+	}
+	limits.log, limits.index = minLog, minLog
+	// The passes of withdrawn versions go last.
+	if max(l.records.Size(), l.labels.Size(), l.index.Size()) <= minLog {
+		limits.holds = minLog
+	}
+	return limits
+}
+
+// incomingBytes returns the size of the models that are not yet good on any line. modelRoom is meant for them.
+func incomingBytes(p *plan.Plan) (bytes int64) {
+	if p == nil {
+		return 0
+	}
+	for v, model := range p.Models {
+		good := slices.ContainsFunc(p.Lines, func(line plan.Line) bool {
+			return slices.ContainsFunc(line.Good, func(r plan.Release) bool { return r.Version == v })
+		})
+		if !good {
+			bytes += model.Size
+		}
+	}
+	return bytes
+}
+
+// diskLow reports whether the disk is nearly full, or will be within a day because nothing is old enough to expire.
+func (l *Ledger) diskLow(limits limits) bool {
+	var growth int64
+	if oldest, _ := l.records.Oldest(); l.ageOf(recordsName, oldest) < limits.retention*9/10 && l.records.Size() < maxLog*9/10 {
+		for _, s := range slices.Backward(l.records.Segments()) {
+			if l.ageOf(recordsName, s) > day {
+				break
+			}
+			growth += 2 * s.End.Offset // the index grows by about as much
+		}
+	}
+	return limits.free >= 0 && limits.free < warnRoom+growth
+}

@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/site/ledger/coverage"
+)
+
+// account returns the nodes that may have judged parts, and the stretches of their lives for which the ledger cannot
+// vouch and which may hide parts that the query selects. flushed has the nodes that have just shipped all they had.
+func (l *Ledger) account(q part.Query, p *plan.Plan, flushed map[fleet.NodeID]bool) (a part.Account) {
+	listed := roster(p)
+	nodes := slices.Concat(slices.Collect(maps.Keys(l.state.Stored)), slices.Collect(maps.Keys(l.history.Departures)))
+	for id, node := range listed {
+		// A node that has been in maintenance ever since it was listed may not exist yet.
+		if !node.Maintenance || p.Former[id] != 0 {
+			nodes = append(nodes, id)
+		}
+	}
+	slices.Sort(nodes)
+	a.Nodes = slices.Compact(nodes)
+
+	var holes []coverage.Hole
+	if expired, ok := l.history.Expired[q.Version]; ok {
+		holes = append(holes, coverage.Hole{Gap: expired})
+	}
+	if l.history.Forgotten != 0 {
+		holes = append(holes, coverage.Hole{Gap: part.Gap{Cause: part.Forgotten}, Before: l.history.Forgotten})
+	}
+	for _, node := range a.Nodes {
+		_, isListed := listed[node]
+		holes = append(holes, l.holesOf(node, p, isListed, flushed[node])...)
+	}
+	for _, h := range holes {
+		if l.history.Versions[q.Version].meets(h) && q.Overlaps(h.From, h.To) {
+			a.Gaps = append(a.Gaps, h.Gap)
+		}
+	}
+	return a
+}
+
+func (l *Ledger) holesOf(node fleet.NodeID, p *plan.Plan, listed, flushed bool) []coverage.Hole {
+	life := l.state.Stored.Life(node, l.live[node], l.clockError)
+	holes := life.Holes
+	// A machine knows of no boot before its first. If it has replaced another, that one's records are missing.
+	if replaced := p.Replaced[node]; life.Before != nil && replaced != 0 && (life.Before.Before == 0 || life.Before.Before >= replaced) {
+		holes = append(holes, *life.Before)
+	}
+	since := life.Since
+	left, known := l.history.Departures[node]
+	switch {
+	case flushed:
+		return holes
+	case listed || !known:
+	case since.After >= left.Epoch && since.After <= p.Epoch: // it has shipped all it had since it stopped judging
+		return holes
+	case life.Last != nil && life.Last.ID == left.LastBoot:
+		return holes
+	case since.After < left.Epoch:
+		since.Before, since.Cause = max(left.Epoch-1, 1), part.Retired
+		if since.From.Before(left.By) {
+			since.To = left.By
+		}
+	}
+	return append(holes, since)
+}

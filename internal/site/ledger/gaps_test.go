@@ -1,0 +1,187 @@
+package ledger
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+)
+
+func TestPlantThatHasForgottenPartsSaysSo(t *testing.T) {
+	t.Parallel()
+	// detour runs the plant for 100 more parts from a copy of its disks, and then loses the copy.
+	detour := func(p *plant, a, n *machine) {
+		for _, m := range []*machine{n, a} {
+			m.stop()
+			p.check(os.CopyFS(m.dir+".old", os.DirFS(m.dir)))
+		}
+		p.start(a, n)
+		p.judge(100, 200)
+		p.settle(a)
+		for _, m := range []*machine{n, a} {
+			p.wipe(m)
+			p.check(os.Rename(m.dir+".old", m.dir))
+		}
+	}
+	replaceAll := func(p *plant, a, n *machine) {
+		p.wipe(n)
+		p.wipe(a)
+		p.check(os.Remove(filepath.Join(n.identity(), "last-start.json")))
+		p.setPlan(func(next *plan.Plan) { next.Replaced = with(nil, n.node(), next.Epoch) })
+	}
+	aNodeHadLeft := func(p *plant, a, n *machine) {
+		n.stop()
+		p.wipe(a)
+		p.setPlan(func(next *plan.Plan) { next.Former = with(nil, fleet.NodeID("p01/l09/n1"), next.Epoch) })
+	}
+	for name, test := range map[string]struct {
+		fault  func(p *plant, agent, node *machine)
+		parts  int
+		causes []part.GapCause
+	}{
+		"all restart":          {func(_ *plant, a, n *machine) { n.stop(); a.stop() }, 90, nil},
+		"all disks are new":    {func(p *plant, a, n *machine) { p.wipe(n); p.wipe(a) }, 0, []part.GapCause{part.Lost}},
+		"all disks are old":    {detour, 90, []part.GapCause{part.Lost}},
+		"all machines are new": {replaceAll, 0, []part.GapCause{part.Lost}},
+		"agent's disk is new":  {func(p *plant, a, n *machine) { p.wipe(a); p.start(a); p.settle(a); n.stop(); a.stop() }, 90, nil},
+		"a node had left":      {aNodeHadLeft, 90, []part.GapCause{part.Retired}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, 1, 1)
+			a, n := p.agents[0], p.nodes[0]
+			p.judge(0, 100)
+			p.expectTrace(a, v2, 90)
+			test.fault(p, a, n)
+			p.start(a, n)
+			p.expectTrace(a, v2, test.parts, test.causes...)
+		})
+	}
+}
+
+func TestARetiredNodeLeavesAGapOnlyWhereItCouldHaveJudged(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 3)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 300)
+	p.settle(a, b)
+	p.nodes[1].stop()
+	p.retire(p.nodes[1])
+	p.expectTrace(a, v2, 270)
+	p.crash(p.nodes[2])
+	p.retire(p.nodes[2])
+	p.expectTrace(a, v2, 270, part.Retired)
+	p.expectTrace(a, part.Query{Version: "v2", From: time.Now().Add(time.Second)}, 0)
+	p.setPlan(func(next *plan.Plan) {
+		next.Models, next.First = with(next.Models, "v3", plan.Model{}), append(slices.Clone(next.First), next.Epoch)
+	})
+	p.expectTrace(a, part.Query{Version: "v3"}, 0)
+}
+
+func TestAnAgentThatWasOffCannotVouchForANodeThatLeftMeanwhile(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	p.judge(0, 100)
+	p.settle(a, b)
+	n.stop()
+	a.stop()
+	p.start(n)
+	p.judge(100, 200)
+	p.settle(b)
+	n.stop()
+	p.retire(n)
+	p.expectTrace(b, v2, 180)
+	b.stop()
+	p.start(a)
+	p.expectTrace(a, v2, 90, part.Retired)
+	p.start(b)
+	p.awaitPull(a, b)
+	p.expectTrace(a, v2, 180)
+}
+
+func TestASpareFromAnotherNodesImageShipsItsOwnRecords(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 2)
+	donor, spare := p.nodes[0], p.nodes[1]
+	p.judge(0, 100)
+	p.settle(p.agents...)
+	donor.stop()
+	spare.stop()
+	p.check(os.RemoveAll(spare.dir))
+	p.check(os.CopyFS(spare.dir, os.DirFS(donor.dir)))
+	p.start(donor, spare)
+	p.judge(100, 200)
+	p.expectTrace(p.agents[0], v2, 180)
+}
+
+func TestATraceAllowsForANodesClock(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	judge := func(from int, ahead time.Duration) {
+		n.ahead.Store(int64(ahead))
+		p.judge(from, from+10, at(n.now()))
+	}
+	around := func(t time.Time) part.Query {
+		return part.Query{Version: "v2", From: t.Add(-time.Hour), To: t.Add(time.Hour)}
+	}
+	p.settle(a)
+	judge(0, 0)
+	judge(10, -day) // the clock is set twice before anything is shipped
+	judge(20, 3*day)
+	p.expectTrace(a, around(time.Now()), 27)
+	p.expectTrace(a, around(time.Now().Add(-day)), 9)
+	p.expectTrace(a, around(time.Now().Add(day)), 0)
+	p.awaitWarning(a, "the clock of p01/l01/n1 is 72h0m0s ahead")
+
+	// No agent hears from this boot, so its parts could be of any time.
+	n.stop()
+	a.stop()
+	p.start(n)
+	judge(30, -7*day)
+	n.stop()
+	n.ahead.Store(0)
+	p.start(a, n)
+	p.expectTrace(a, around(time.Now()), 36)
+}
+
+func TestATraceWaitsForSecondOpinionsAndTrustsNoWithdrawnOne(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, suspect := p.agents[0], part.Query{Version: "v2", Suspect: true}
+	p.settle(a)
+	alone := func(n int) part.Record { r := verdict(n); r.Other = ""; return r }
+	finish := p.nodes[0].journal.RecordLater(alone(1))
+	time.AfterFunc(200*time.Millisecond, func() { finish(verdict(1)) })
+	tooLate := p.nodes[0].journal.RecordLater(alone(2))
+	p.expectTrace(a, v2, 2)
+	tooLate(verdict(2))
+	p.expectTrace(a, v2, 2)
+	p.expectTrace(a, suspect, 1)
+	p.setPlan(func(next *plan.Plan) {
+		next.Withdrawn, next.Models = []plan.Version{"v1"}, map[plan.Version]plan.Model{"v2": {}}
+	})
+	p.expectTrace(a, suspect, 2)
+}
+
+func TestATraceOfOneIDTellsASafePartFromAnUnknownOne(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	p.judge(0, 10, func(_ int, r *part.Record) { r.ID += "  \r" })
+	p.judge(10, 20, outsideARollout)
+	p.expectTrace(p.agents[0], part.Query{Version: "v2", Part: id(1)}, 1)
+	for n, others := range map[int]int{0: 1, 1: 0, 11: 1, 99: 0} {
+		trace := must(p.openTrace(part.Query{Version: "v2", Part: id(n), Others: true}, p.agents...))
+		p.check(trace.Each(func(fleet.NodeID, *part.Record) error { return nil }))
+		trace.Close()
+		if len(trace.Others) != others {
+			t.Errorf("part %d has the other verdicts %+v", n, trace.Others)
+		}
+	}
+}

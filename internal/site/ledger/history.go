@@ -1,0 +1,237 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/site/ledger/coverage"
+)
+
+const historyFormat = 1
+
+// history is what a trace needs that the logs do not hold. It has a file of its own, so it outlives a rebuilt index, and
+// agents merge each other's, so it outlives a replaced agent. Without it traces only have more gaps.
+type history struct {
+	Versions map[plan.Version]lifetime `json:"versions"`
+	// Starts has when each boot of a node began, by the clock of an agent that heard from it.
+	Starts map[uint64]time.Time `json:"starts"`
+	// Departures has the nodes that are no longer on the roster.
+	Departures map[fleet.NodeID]departure `json:"departures"`
+	// Dropped has the blocks that have left the log of records. Expired spans the passes in them, by version, that are
+	// not held either.
+	Dropped coverage.Map              `json:"dropped"`
+	Expired map[plan.Version]part.Gap `json:"expired"`
+	// Released has the withdrawn versions whose passes need no longer be held.
+	Released map[plan.Version]bool `json:"released"`
+	// Forgotten is an epoch up to which an agent of the first release could not vouch for every node, or zero.
+	Forgotten plan.Epoch `json:"forgotten,omitempty"`
+	// DroppedTo is the last segment that this agent has dropped from its own log of records.
+	DroppedTo uint64 `json:"dropped_to,omitempty"`
+
+	// revision is random, and new after each change. saved is the revision on disk.
+	revision, saved uint64
+}
+
+// lifetime is what plans and records have said of a version. Zero is unknown.
+type lifetime struct {
+	// First is the plan's: no node served the version before it.
+	First plan.Epoch `json:"first,omitempty"`
+	// Stamped is the earliest epoch on one of its verdicts. No node served it from the epoch Withdrawn on.
+	Stamped   plan.Epoch `json:"stamped,omitempty"`
+	Withdrawn plan.Epoch `json:"withdrawn,omitempty"`
+}
+
+// meets reports whether the version could have served during the hole. Epochs decide that, since clocks can be wrong.
+func (v lifetime) meets(h coverage.Hole) bool {
+	// A verdict from before First shows that HQ has lost a rollout in a restore, and has been given the name again.
+	began := h.Before == 0 || h.Before >= v.First || v.Stamped != 0 && v.Stamped < v.First
+	return began && (v.Withdrawn == 0 || h.After < v.Withdrawn)
+}
+
+// departure is a node's leaving the roster.
+type departure struct {
+	// Epoch is the first plan without it. By is a time at which an agent had such a plan, or zero until one is known.
+	Epoch plan.Epoch `json:"epoch"`
+	By    time.Time  `json:"by,omitzero"`
+	// LastBoot ended in good order, and the agent that got its last block ran until the node left. So none followed.
+	LastBoot uint64 `json:"last_boot,omitempty"`
+}
+
+func newHistory() *history {
+	return &history{
+		Versions: map[plan.Version]lifetime{}, Starts: map[uint64]time.Time{}, Departures: map[fleet.NodeID]departure{},
+		Dropped: coverage.Map{}, Expired: map[plan.Version]part.Gap{}, Released: map[plan.Version]bool{}, revision: rand.Uint64(),
+	}
+}
+
+func (l *Ledger) historyPath() string { return filepath.Join(l.Dir, "history") }
+
+func (l *Ledger) loadHistory() error {
+	l.history = newHistory()
+	switch err := durable.Load(l.historyPath(), historyFormat, l.history); {
+	case errors.Is(err, fs.ErrNotExist):
+		l.history.takeOverFirstRelease(l.Dir)
+		_ = l.saveHistory() // a full disk fails this, and maintain tries again
+	case errors.Is(err, durable.ErrDamaged):
+		slog.Warn("starting without the ledger's history; the other agent has a copy", "error", err)
+	case err != nil:
+		return err
+	default:
+		l.history.saved = l.history.revision
+	}
+	return nil
+}
+
+func (l *Ledger) saveHistory() error {
+	h := l.history
+	if h.saved == h.revision {
+		return nil
+	}
+	if err := durable.MkdirAll(l.Dir); err != nil {
+		return err
+	}
+	err := durable.Save(l.historyPath(), historyFormat, h)
+	if err == nil {
+		h.saved = h.revision
+	}
+	return err
+}
+
+// set assigns to one of the history's maps, and reports whether that has changed it.
+func set[K, V comparable](h *history, m map[K]V, key K, value V) bool {
+	if old, ok := m[key]; ok && old == value {
+		return false
+	}
+	m[key], h.revision = value, rand.Uint64()
+	return true
+}
+
+func (h *history) noteVersion(v plan.Version, news lifetime) bool {
+	old := h.Versions[v]
+	return set(h, h.Versions, v, lifetime{
+		First:     coverage.Earlier(old.First, news.First),
+		Stamped:   coverage.Earlier(old.Stamped, news.Stamped),
+		Withdrawn: coverage.Earlier(old.Withdrawn, news.Withdrawn),
+	})
+}
+
+// noteDeparture keeps a node's latest departure, and the earliest sight of it.
+func (h *history) noteDeparture(node fleet.NodeID, d departure) {
+	old := h.Departures[node]
+	if old.Epoch == d.Epoch {
+		d.LastBoot = cmp.Or(old.LastBoot, d.LastBoot)
+		if d.By.IsZero() || !old.By.IsZero() && old.By.Before(d.By) {
+			d.By = old.By
+		}
+	}
+	if d.Epoch >= old.Epoch && (d.Epoch != old.Epoch || d.LastBoot != old.LastBoot || !d.By.Equal(old.By)) {
+		set(h, h.Departures, node, d)
+	}
+}
+
+// dateDepartures takes the present time by an agent's clock and a node's. The later one counts, since either may be slow.
+func (h *history) dateDepartures(agent, node time.Time) {
+	for id, d := range h.Departures {
+		if d.By.IsZero() {
+			d.By = slices.MaxFunc([]time.Time{agent, node}, time.Time.Compare).UTC()
+			h.noteDeparture(id, d)
+		}
+	}
+}
+
+// noteExpired widens the version's gap to take in another stretch.
+func (h *history) noteExpired(v plan.Version, from, to time.Time) {
+	gap, ok := h.Expired[v]
+	if !ok || from.Before(gap.From) {
+		gap.From = from
+	}
+	if !ok || !gap.To.IsZero() && (to.IsZero() || to.After(gap.To)) {
+		gap.To = to
+	}
+	gap.Cause = part.Expired
+	set(h, h.Expired, v, gap)
+}
+
+// learn notes what the newest plan says of versions and nodes. It needs the turn.
+func (l *Ledger) learn(p *plan.Plan) {
+	if p == nil || p == l.learned {
+		return
+	}
+	l.learned = p
+	h, news := l.history, false
+	for i, v := range p.Versions() {
+		var said lifetime
+		if i < len(p.First) {
+			said.First = p.First[i]
+		}
+		if slices.Contains(p.Withdrawn, v) {
+			said.Withdrawn = p.Epoch
+		}
+		news = h.noteVersion(v, said) || news
+	}
+	// No log has the epochs that bound the gaps so far. After a crash, a new version's trace would name those gaps.
+	l.saveSoon = l.saveSoon || news
+
+	listed := roster(p)
+	for _, node := range slices.Concat(slices.Collect(maps.Keys(p.Former)), slices.Collect(maps.Keys(l.state.Stored))) {
+		if _, ok := listed[node]; ok {
+			continue
+		}
+		d := departure{Epoch: cmp.Or(p.Former[node], h.Departures[node].Epoch, p.Epoch)}
+		if last := l.state.Stored.Life(node, 0, l.clockError).Last; last != nil && last.Closed && l.freshness.isCurrent(node) {
+			d.LastBoot = last.ID
+		}
+		h.noteDeparture(node, d)
+	}
+}
+
+func roster(p *plan.Plan) map[fleet.NodeID]fleet.Node {
+	nodes := map[fleet.NodeID]fleet.Node{}
+	for _, line := range p.Lines {
+		for _, node := range line.Nodes {
+			nodes[node.ID] = node
+		}
+	}
+	return nodes
+}
+
+// mergeHistory takes in another agent's history. The caller has copied all that it holds of withdrawn versions.
+func (l *Ledger) mergeHistory(other *history) {
+	h := l.history
+	for v, said := range other.Versions {
+		h.noteVersion(v, said)
+	}
+	for boot, start := range other.Starts {
+		if h.Starts[boot].IsZero() {
+			set(h, h.Starts, boot, start)
+		}
+	}
+	for node, d := range other.Departures {
+		h.noteDeparture(node, d)
+	}
+	for v := range other.Released {
+		set(h, h.Released, v, true)
+	}
+	// Blocks that the other agent has dropped and this one never had are gone, and its gaps say what was in them.
+	if l.state.Stored.Merge(other.Dropped) {
+		h.Dropped.Merge(other.Dropped)
+		for v, gap := range other.Expired {
+			h.noteExpired(v, gap.From, gap.To)
+		}
+		h.revision = rand.Uint64()
+	}
+	if other.Forgotten > h.Forgotten {
+		h.Forgotten, h.revision = other.Forgotten, rand.Uint64()
+	}
+}

@@ -1,0 +1,123 @@
+package join
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/durable"
+)
+
+// A value in the store is varints and texts. Times are differences from the part's first, which are mostly zero.
+
+func flags(set ...bool) (bits uint64) {
+	for i, on := range set {
+		if on {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}
+
+func appendNumbers(buf []byte, numbers ...int64) []byte {
+	for _, n := range numbers {
+		buf = binary.AppendVarint(buf, n)
+	}
+	return buf
+}
+
+func appendText(buf []byte, text string) []byte {
+	return append(appendNumbers(buf, int64(len(text))), text...)
+}
+
+func (e *entry) encode() []byte {
+	buf := appendNumbers(make([]byte, 0, 32), int64(flags(e.reused, len(e.waiting) > 0))|int64(len(e.parts))<<2)
+	for i := range e.parts {
+		p := &e.parts[i]
+		bits := flags(p.shadow, p.late, p.failed, p.incumbentLate)<<4 | uint64(p.candidate)<<2 | uint64(p.incumbent)
+		buf = appendNumbers(buf, int64(bits), int64(p.Views), p.at, p.first-p.at, p.last-p.at, p.judged-p.at)
+		buf = appendNumbers(buf, int64(p.epoch), int64(p.Rollout), int64(p.wave), int64(p.weight))
+		buf = appendLabels(appendText(buf, string(p.Candidate)), p.labels)
+	}
+	if len(e.waiting) > 0 {
+		buf = appendLabels(buf, e.waiting)
+	}
+	return buf
+}
+
+func appendLabels(buf []byte, labels []label) []byte {
+	buf = appendNumbers(buf, int64(len(labels)))
+	for _, l := range labels {
+		buf = appendText(appendNumbers(buf, int64(flags(l.defective, l.correction, l.secondLook)), l.judged, l.received), l.class)
+	}
+	return buf
+}
+
+// reader takes values from the start of buf. Past its end it returns zeros.
+type reader struct {
+	buf   []byte
+	short bool
+}
+
+func (r *reader) number() int64 {
+	n, size := binary.Varint(r.buf)
+	if size <= 0 {
+		r.buf, r.short = nil, true
+		return 0
+	}
+	r.buf = r.buf[size:]
+	return n
+}
+
+func (r *reader) text() string {
+	size := r.number()
+	if size < 0 || size > int64(len(r.buf)) {
+		r.buf, r.short = nil, true
+		return ""
+	}
+	text := string(r.buf[:size])
+	r.buf = r.buf[size:]
+	return text
+}
+
+func decode(value []byte) (e entry, _ error) {
+	if value == nil {
+		return e, nil
+	}
+	r := reader{buf: value}
+	head := r.number()
+	e.reused = head&1 != 0
+	for n := head >> 2; n > 0 && !r.short; n-- {
+		e.parts = append(e.parts, r.part())
+	}
+	if head&2 != 0 {
+		e.waiting = r.labels()
+	}
+	if r.short {
+		return entry{}, fmt.Errorf("%w: an entry of the index is cut short", durable.ErrDamaged)
+	}
+	return e, nil
+}
+
+func (r *reader) part() (p Part) {
+	bits := r.number()
+	p.incumbent, p.candidate = gate.Opinion(bits&3), gate.Opinion(bits>>2&3)
+	p.shadow, p.late, p.failed, p.incumbentLate = bits&16 != 0, bits&32 != 0, bits&64 != 0, bits&128 != 0
+	p.Views, p.at = int(r.number()), r.number()
+	p.first, p.last, p.judged = p.at+r.number(), p.at+r.number(), p.at+r.number()
+	p.epoch, p.Rollout, p.wave, p.weight = plan.Epoch(r.number()), plan.Epoch(r.number()), int(r.number()), uint32(r.number())
+	p.Candidate, p.labels = plan.Version(r.text()), r.labels()
+	return p
+}
+
+func (r *reader) labels() (labels []label) {
+	for n := r.number(); n > 0 && !r.short; n-- {
+		bits := r.number()
+		labels = append(labels, label{
+			defective: bits&1 != 0, correction: bits&2 != 0, secondLook: bits&4 != 0,
+			judged: r.number(), received: r.number(), class: r.text(),
+		})
+	}
+	return labels
+}

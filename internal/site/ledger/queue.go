@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"context"
+	"hash/fnv"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
+	"kestrel/internal/site/ledger/join"
+)
+
+// maxWanted is how many of its newest parts a line keeps in the queue, for each reason.
+const maxWanted = 250
+
+// wanted is a part that the gate would like inspected.
+type wanted struct {
+	ID     string    `json:"id"`
+	Judged time.Time `json:"judged"`
+	Trial  trial     `json:"trial"`
+}
+
+// requeue moves a part from one reason to another. Either may be none.
+func (s *lineState) requeue(c join.Change, before, after gate.Want) {
+	if c.After.Overrun() {
+		after = gate.WantNothing
+	}
+	if c.ID == "" || before == after {
+		return
+	}
+	if s.Wanted == nil {
+		s.Wanted = map[gate.Want][]wanted{}
+	}
+	if before != gate.WantNothing {
+		s.Wanted[before] = slices.DeleteFunc(s.Wanted[before], func(w wanted) bool { return w.ID == c.ID && w.Judged.Equal(c.Before.Judged()) })
+	}
+	if list := s.Wanted[after]; after != gate.WantNothing {
+		// The id is cloned, since it shares its memory with all others of its block.
+		s.Wanted[after] = append(list[max(0, len(list)+1-maxWanted):], wanted{strings.Clone(c.ID), c.After.Judged(), trial(c.After.Trial)})
+	}
+}
+
+// Queue returns the parts whose labels would tell the gate most, in the order in which to inspect them.
+func (l *Ledger) Queue(ctx context.Context, q part.QueueQuery) ([]part.Queued, error) {
+	p, err := l.currentPlan()
+	if err != nil {
+		return nil, err
+	}
+	only := findLine(p, q.Line)
+	if q.Line != "" && only == "" {
+		return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", p.Plant, q.Line)
+	}
+	var waiting []gate.Waiting[part.Queued]
+	err = l.withTurn(ctx, func() error {
+		for _, line := range slices.Sorted(maps.Keys(l.state.Lines)) {
+			if p.Line(line) != nil && (only == "" || only == shortName(line)) {
+				waiting = append(waiting, l.state.Lines[line].waiting(line, p)...)
+			}
+		}
+		return nil
+	})
+	queue := []part.Queued{}
+	for _, w := range gate.Queue(waiting, q.Limit) {
+		queue = append(queue, w.Part)
+	}
+	return queue, err
+}
+
+// waiting returns the line's wanted parts, but for those of trials that are over.
+func (s *lineState) waiting(line fleet.LineID, p *plan.Plan) (all []gate.Waiting[part.Queued]) {
+	over := map[trial]bool{}
+	for want, list := range s.Wanted {
+		for _, w := range list {
+			if _, known := over[w.Trial]; !known {
+				over[w.Trial] = len(w.Trial.releases(p)) == 0
+			}
+			if over[w.Trial] {
+				continue
+			}
+			draw := fnv.New64a()
+			_, _ = draw.Write([]byte(w.ID + string(line))) // the line comes last, to mix ids that differ only in their last digit
+			queued := part.Queued{Part: w.ID, Line: shortName(line), Judged: w.Judged, SecondLook: want == gate.WantSecondLook}
+			all = append(all, gate.Waiting[part.Queued]{Part: queued, Want: want, Draw: draw.Sum64()})
+		}
+	}
+	return all
+}

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// notableError is how far a node's clock may be off before status says so.
+const notableError = 10 * time.Second
+
+// Status returns what a person should know of the ledger, fit to leave the plant. It never waits for the disk.
+func (l *Ledger) Status() health.Ledger {
+	if s := l.status.Load(); s != nil {
+		return *s
+	}
+	return health.Ledger{}
+}
+
+// updateStatus needs the turn. Every name in the result is one of the plan's.
+func (l *Ledger) updateStatus(p *plan.Plan, limits limits) {
+	if p == nil {
+		return
+	}
+	s := health.Ledger{DiskLow: l.diskLow(limits), Unmatched: l.unmatched() / health.Batch * health.Batch}
+	if s.DiskLow {
+		s.FreeMB = limits.free / 1e8 * 100
+	}
+	for _, name := range slices.Sorted(maps.Keys(l.state.Cuts)) {
+		c := l.state.Cuts[name]
+		if l.state.Age-c.At > day {
+			continue
+		}
+		shown := health.Cut{What: health.Kept(name), Hours: int64(c.Kept.Hours())}
+		if version, held := strings.CutPrefix(name, holdsName); held {
+			shown.What = health.KeptPasses
+			if i := slices.Index(p.Versions(), plan.Version(version)); i >= 0 {
+				shown.Version = p.Versions()[i]
+			}
+		}
+		s.Cuts = append(s.Cuts, shown)
+	}
+	for _, line := range p.Lines {
+		state := l.state.line(line.ID)
+		if l.state.Age < state.Overruns.Until {
+			s.Overrun = append(s.Overrun, line.ID)
+		}
+		if l.state.Age < state.Undated.Until {
+			s.Undated = append(s.Undated, line.ID)
+		}
+		s.Clocks = append(s.Clocks, l.wrongClocks(line.Nodes)...)
+	}
+	l.status.Store(&s)
+}
+
+func (l *Ledger) wrongClocks(nodes []fleet.Node) (wrong []health.Clock) {
+	for _, node := range nodes {
+		if behind := l.behind[node.ID]; behind.Abs() >= notableError {
+			wrong = append(wrong, health.Clock{Node: node.ID, Ahead: -int64(behind.Round(time.Second).Seconds())})
+		}
+	}
+	return wrong
+}
+
+// unmatched counts the last day's labels that fit no part. It leaves out the newest, whose records may be on their way.
+func (l *Ledger) unmatched() (n int) {
+	now := l.Now()
+	for minute, count := range l.state.Unmatched {
+		switch {
+		case minute < minuteOf(now.Add(-day)) || minute > minuteOf(now.Add(day)):
+			delete(l.state.Unmatched, minute)
+		case minute < minuteOf(now.Add(-flushTimeout)):
+			n += count
+		}
+	}
+	return n
+}
