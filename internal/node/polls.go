@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/plant/host"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
@@ -60,6 +61,7 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 	question := n.rules.Poll(clock.Now(), agent)
 	n.mu.Unlock()
 	question.Poll.Addr = n.Address()
+	question.Poll.Report.JPEG = runtime.JPEGState()
 
 	ctx, cancel := context.WithTimeout(ctx, poll.MaxHold+poll.Window)
 	defer cancel()

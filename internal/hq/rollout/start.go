@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrel/internal/api"
@@ -63,7 +64,7 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 	if err := s.available(spec.Version); err != nil {
 		return nil, nil, spec.fault(mention{field: "version"}, "%v", err)
 	}
-	if err := s.checkScopes(spec); err != nil {
+	if err := cmp.Or(s.checkTags(spec), s.checkScopes(spec)); err != nil {
 		return nil, nil, err
 	}
 	release := plan.Release{Version: spec.Version, Unwatched: spec.Gate.MaxRecallDrop == nil, ReinspectCap: spec.ReinspectCap}

@@ -111,10 +111,10 @@ type layout struct {
 }
 
 func (s *State) layout(r *Rollout) layout {
-	l := layout{State: s, rollout: r, except: fleet.NewScopes(r.Spec.Except...), excused: fleet.NewScopes(r.Excused...)}
+	l := layout{State: s, rollout: r, except: s.excepted(r.Spec), excused: fleet.NewScopes(r.Excused...)}
 	l.skipped = fleet.NewScopes(r.Skipped...)
 	for _, w := range r.Spec.Waves {
-		l.on, l.require = append(l.on, fleet.NewScopes(w.On...)), append(l.require, fleet.NewScopes(w.Require...))
+		l.on, l.require = append(l.on, s.Fleet.Select(w.On...)), append(l.require, s.Fleet.Select(w.Require...))
 	}
 	return l
 }

@@ -49,6 +49,9 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 	if needed := nodes[health.JPEGNeeded]; len(needed) > 0 {
 		unmet.Refusal = fmt.Errorf("%w: %s needs kestrel-jpeg for the JPEG frames that stations send, and it is missing on %s: "+
 			"install it there, or list those lines under except", rollout.ErrRefused, v, prose.Some(needed))
+	} else if older := nodes[""]; len(older) > 0 {
+		unmet.Refusal = fmt.Errorf("%w: %s needs the decoder libjpeg-turbo, and %s or their agents run a release without it: "+
+			"upgrade them, or list those lines under except", rollout.ErrRefused, v, prose.Some(older))
 	}
 	return unmet
 }
