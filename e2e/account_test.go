@@ -117,3 +117,34 @@ func TestClonedNodeConfirmsNothingUntilItsKeyIsReplaced(t *testing.T) {
 	r.clone("p01/site/2")
 	r.awaitClones("p01/site/2")
 }
+
+func TestPlantThatLeavesTheFleetStillHearsOfRevocations(t *testing.T) {
+	r := up(t, setup{fleet: twoPlants})
+	manager := r.configWith(r.PlantConfig("p02"), r.token("manager", plan.PlantOperator, "--plant", "p02"))
+	r.awaitParts("p02", 10)
+	r.trial("v2")
+	r.promote("v2")
+	r.allowStall("p02")
+	r.cut("p02")
+	r.run("fleet", "apply", r.file("less.yaml", r.fleetText(onePlant)), "--retire", "p02")
+	r.exits(3, "rollback", "v2", "--wait", "--timeout", "3s").says("p02/l01/n1")
+	r.run("status").says("not in the fleet file", "p02/l01/n2")
+	r.heal("p02")
+	r.run("rollback", "v2", "--wait")
+
+	traces := func() error {
+		out, err := r.Run(t.Context(), "plant", "trace", "v1", "--config", manager)
+		if !strings.Contains(string(out), "p02/l01/n") {
+			return fmt.Errorf("the trace has no part: %w", err)
+		}
+		return nil
+	}
+	r.await(traces)
+	r.run("token", "revoke", "manager")
+	r.await(func() error {
+		if err := traces(); err == nil || !strings.Contains(err.Error(), "revoked") {
+			return fmt.Errorf("the token is not refused: %w", err)
+		}
+		return nil
+	})
+}

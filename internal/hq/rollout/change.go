@@ -41,6 +41,7 @@ type Patch struct {
 	Machines    map[string]api.MachineRecord     `json:"machines,omitempty"`
 	Revoked     map[plan.KeyID]Revocation        `json:"revoked,omitempty"`
 	Witnesses   map[fleet.PlantID]health.Witness `json:"witnesses,omitempty"`
+	Closed      map[fleet.PlantID]fleet.Site     `json:"closed,omitempty"`
 	RetiredGood map[fleet.LineID][]plan.Release  `json:"retired_good,omitempty"`
 	// Refusals replaces the whole list.
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
@@ -100,6 +101,7 @@ func (s *State) assign(p Patch) {
 		}
 	}
 	s.Good = overlay(s.Good, good, p.Retired...)
+	s.Closed = overlay(s.Closed, p.Closed)
 	s.RetiredGood = overlay(s.RetiredGood, p.RetiredGood)
 	s.Paces = overlay(s.Paces, p.Paces, p.Retired...)
 	s.Targets = overlay(s.Targets, p.Targets, ended...)

@@ -76,6 +76,8 @@ func (s *State) Admit(a Applicant, now time.Time) (token string, err error) {
 		}
 	}
 	switch {
+	case holder.Key == a.Key && a.Role == plan.JoinSite && s.Planned(fleet.NodeID(a.Name).Plant()) != nil:
+		// A closed plant's agents renew their certificates, or they would stop hearing of revocations.
 	case !s.InFleet(a.Name):
 		return "", refused("the fleet file has no place for %s: correct the name, or add it and run 'kestrel fleet apply'", a.Name)
 	case holder.Key == a.Key:

@@ -9,9 +9,9 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Plan returns a plant's plan. It is the same for every state of one epoch. It is nil for a plant that the fleet lacks.
+// Plan returns a plant's plan. It is the same for every state of one epoch. It is nil for a plant that the fleet never had.
 func (s *State) Plan(id fleet.PlantID) *plan.Plan {
-	plant := s.Fleet.Plant(id)
+	plant := s.Planned(id)
 	if plant == nil {
 		return nil
 	}
@@ -34,6 +34,9 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		for _, r := range p.Lines[i].Good {
 			p.Models[r.Version] = s.Models[r.Version].Model
 		}
+	}
+	if len(plant.Lines) == 0 {
+		s.addLastModels(p)
 	}
 	for _, r := range s.Active() {
 		s.addRollout(p, r)

@@ -123,6 +123,7 @@ func (d *draft) setRoster(next *fleet.File) {
 	d.raise()
 	d.noteRetired(next)
 	d.rememberRetired(retired)
+	d.noteClosed(next)
 	d.doubtNewcomers(next)
 	d.reopenRollbacks(next)
 	d.put(Patch{Fleet: &fleet.File{Fleet: next.Fleet, LinkRates: next.LinkRates}, Retired: retired})

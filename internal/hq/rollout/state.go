@@ -28,6 +28,8 @@ type State struct {
 	// Good lists each line's good versions, newest first. A rollback leaves it alone, which keeps that change small;
 	// Fallbacks leaves out what is withdrawn.
 	Good map[fleet.LineID][]plan.Release `json:"good"`
+	// Closed has the settings that each plant had when it last left the fleet.
+	Closed map[fleet.PlantID]fleet.Site `json:"closed,omitempty"`
 	// RetiredGood has what each line had when it last left the fleet.
 	RetiredGood map[fleet.LineID][]plan.Release `json:"retired_good,omitempty"`
 	// Rollouts has each version's latest rollout, and Targets the lines and nodes of those that have not ended.

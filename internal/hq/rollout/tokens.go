@@ -64,7 +64,7 @@ func (c CreateToken) check(s *State) error {
 		if c.Plant == "" {
 			return BadInput("the role %s is for one plant: name it", c.Role)
 		}
-		if s.Fleet.Plant(c.Plant) == nil {
+		if s.Planned(c.Plant) == nil {
 			return BadInput("the fleet has no plant %.80q", c.Plant)
 		}
 	default:

@@ -113,7 +113,7 @@ func addNode(c *api.Totals, n api.NodeStatus) {
 // unlisted names the enrolled nodes that have no place in the fleet, and whose plant is not known to have stopped them.
 func (t *Tracker) unlisted(s *rollout.State, scope fleet.Scope, now time.Duration) (list []api.Obstacle) {
 	for _, plant := range slices.Sorted(maps.Keys(t.enrolment(s).unlisted)) {
-		if s.Fleet.Plant(plant) != nil && t.plantContact(s, plant, now).Awaited() {
+		if s.Planned(plant) != nil && t.plantContact(s, plant, now).Awaited() {
 			continue
 		}
 		for _, id := range t.stillRunning(s, plant) {
@@ -128,7 +128,7 @@ func (t *Tracker) unlisted(s *rollout.State, scope fleet.Scope, now time.Duratio
 // stillRunning returns the plant's unlisted nodes, but for those that were retired by a plan which the plant has.
 func (t *Tracker) stillRunning(s *rollout.State, plant fleet.PlantID) []fleet.NodeID {
 	unlisted := t.enrolment(s).unlisted[plant]
-	if s.Fleet.Plant(plant) == nil {
+	if s.Planned(plant) == nil {
 		return unlisted
 	}
 	_, epoch := t.plant(plant).newest()
@@ -136,7 +136,7 @@ func (t *Tracker) stillRunning(s *rollout.State, plant fleet.PlantID) []fleet.No
 }
 
 func unlistedReason(s *rollout.State, plant fleet.PlantID) string {
-	if s.Fleet.Plant(plant) == nil {
+	if s.Planned(plant) == nil {
 		return fmt.Sprintf("may still be judging parts, and gets no plans: put %s back into the fleet file, or switch the node off and revoke it", plant)
 	}
 	return fmt.Sprintf("has left the fleet file, and judges parts until %s hears of that: if it is switched off, revoke it", plant)

@@ -6,6 +6,7 @@
 package tracker
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -64,9 +65,12 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 		return t.askForPlan(s, a, now)
 	}
 	c := health.Confirmation{Tenure: t.tenure}
-	if roster := s.Fleet.Plant(a.Plant); roster != nil {
+	if roster := s.Planned(a.Plant); roster != nil {
 		t.take(s, a, now)
 		c.Epoch, c.Starts = s.Epoch, t.starts(s, roster, now)
+	} else {
+		// It gets no plan, and its nodes may be judging parts all the same.
+		c.Withdrawn = slices.Sorted(maps.Keys(s.Withdrawn))
 	}
 	c.Beacon = t.beacons.issue(now, s.Fleet.Settings.HealthMaxAge)
 	return c

@@ -91,6 +91,15 @@ func TestTalliesOfBothAgentsCountOnce(t *testing.T) {
 	}
 }
 
+func TestAPlantThatGetsNoPlanStillHearsOfRollbacks(t *testing.T) {
+	s := started(t)
+	must[api.Result](t)(s.commit(rollout.Request{Command: rollout.Rollback{Version: "v2"}}))
+	c := s.tracker.Exchange(s.state, tracker.Arrival{Plant: "p09", Agent: 1}, s.now)
+	if c.Epoch != 0 || len(c.Withdrawn) != 1 || c.Withdrawn[0] != "v2" {
+		t.Errorf("it is told %+v", c)
+	}
+}
+
 func TestADownloadShowsItsProgressAndMeasuresTheLink(t *testing.T) {
 	s := started(t)
 	var beacon health.Beacon
