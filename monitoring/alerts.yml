@@ -79,6 +79,18 @@ groups:
         annotations:
           summary: "{{ $value }} nodes of {{ $labels.plant }} are not in the fleet file, and may still be judging parts."
           runbook: runbooks.md#kestrelnodesunlisted
+      - alert: KestrelSuspensionLifted
+        expr: max(kestrel_fleet_suspensions_lifted) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: HQ has refused a rollback that lines had already obeyed, so its version is back in service.
+          runbook: runbooks.md#kestrelsuspensionlifted
+      - alert: KestrelNodeWentBack
+        expr: max(kestrel_fleet_nodes_gone_back) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A node started from an old disk and judged under an earlier plan.
+          runbook: runbooks.md#kestrelnodewentback
       - alert: KestrelPlantSilent
         expr: max by (plant) (max_over_time(kestrel_plant_silent[1m])) > 0
         for: 2m

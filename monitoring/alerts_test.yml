@@ -421,3 +421,17 @@ tests:
         eval_time: 16m
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertname="KestrelReinspectSampled",alertstate="firing",severity="warning",instance="n1"}'}
+
+  - name: "a suspension is lifted, and a node has gone back"
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-hq",instance="hq1"}', values: '1x10'}
+      - {series: 'kestrel_fleet_plants{instance="hq1"}', values: '2x10'}
+      - {series: 'kestrel_fleet_suspensions_lifted{instance="hq1"}', values: '0x4 1x5'}
+      - {series: 'kestrel_fleet_nodes_gone_back{instance="hq1"}', values: '0x4 1x5'}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 2m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertname="KestrelSuspensionLifted",alertstate="firing",severity="critical"}'}
+          - {value: 1, labels: 'ALERTS{alertname="KestrelNodeWentBack",alertstate="firing",severity="warning"}'}

@@ -79,6 +79,7 @@ const (
 	ActionPass          Action = "pass_wave"
 	ActionRefuse        Action = "refuse_rollback"
 	ActionLift          Action = "lift_suspension"
+	ActionWentBack      Action = "node_went_back"
 	ActionCloned        Action = "cloned_machine"
 	ActionConfirm       Action = "confirm_rollback"
 	ActionLocal         Action = "local_decision"

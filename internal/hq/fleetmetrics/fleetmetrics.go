@@ -55,9 +55,24 @@ func Take(t *tracker.Tracker, s *rollout.State, now time.Duration, wall time.Tim
 	return f
 }
 
+// lately counts the history's entries of one kind in the last hour.
+func (f Fleet) lately(action api.Action) (count float64) {
+	for _, e := range slices.Backward(f.state.History) {
+		if f.wall.Sub(e.Time) > time.Hour {
+			break
+		}
+		if e.Action == action {
+			count++
+		}
+	}
+	return count
+}
+
 // Add adds plants, rollouts and rollbacks. Only the leader has them.
 func (f Fleet) Add(o metrics.Out) {
 	o.Gauge("kestrel_fleet_plants", "Plants in the fleet file. Only the leader has this.", float64(len(f.view.Plants)))
+	o.Gauge("kestrel_fleet_suspensions_lifted", "Rollbacks that HQ refused in the last hour after a replica had suspended their version.", f.lately(api.ActionLift))
+	o.Gauge("kestrel_fleet_nodes_gone_back", "Nodes that reported in the last hour that they had stamped a lower epoch than before.", f.lately(api.ActionWentBack))
 	tallies := map[fleet.PlantID]*plantTally{}
 	for _, p := range f.view.Plants {
 		tallies[p.ID] = &plantTally{states: map[health.State]int{}, causes: map[health.Cause]int{}, lines: map[api.LineState]int{}}

@@ -75,6 +75,9 @@ func (c Heard) decide(d *draft) error {
 		return BadInput("%s sent a malformed local decision", c.Plant)
 	}
 	d.say(api.ActionLocal, l.Version, "%s", words)
+	if l.Kind == plan.WentBack {
+		d.entry.Action = api.ActionWentBack
+	}
 	if slices.Contains(d.Locals[c.Plant], l) {
 		return nil
 	}

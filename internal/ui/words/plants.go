@@ -74,6 +74,10 @@ func Order(o api.Order) string {
 		return fmt.Sprintf("allowed line %s to stop", o.Line)
 	case api.ReplaceNode:
 		return fmt.Sprintf("let a spare replace node %s", o.Node)
+	case plan.Suspension:
+		return fmt.Sprintf("asked HQ to roll back %s, which is suspended until HQ decides", o.Version)
+	case plan.WentBack:
+		return "started from an old disk, and went back to an earlier plan"
 	case plan.StartNode:
 		return fmt.Sprintf("let node %s start", o.Node)
 	}
