@@ -119,7 +119,7 @@ func TestNodeChecksThePlanAgainWhenItsTurnComes(t *testing.T) {
 
 	r.thaw(waiting)
 	r.awaitStamp("*", "v1", epoch)
-	if r.logged(waiting, "was=v1") > 0 {
+	if r.logged(waiting, "msg=loaded") > 1 {
 		t.Fatalf("%s left service for a rollout that had been cancelled", waiting)
 	}
 }

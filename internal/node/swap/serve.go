@@ -46,12 +46,14 @@ func (n *Node) next() (next plan.Release, shadow bool) {
 		current = f.Place(n.memory.Served)
 	}
 	good := f.Good()
+	c, onTrial := n.candidate()
+	// A node that is being sent back may have the candidate already, as an older good version.
+	arrived := onTrial && !c.Shadow && c.Version == current.Version
 	for _, r := range good {
-		if r.Since > current.Since && !n.failed(r.Version) && !n.failedOnMate(r.Version) {
+		if r.Since > current.Since && !arrived && !n.failed(r.Version) && !n.failedOnMate(r.Version) {
 			return r, false
 		}
 	}
-	c, onTrial := n.candidate()
 	switch {
 	case onTrial && (!n.onCandidate() || !n.fit()):
 		return c.Release, c.Shadow
