@@ -57,6 +57,8 @@ type node struct {
 	timer      *time.Timer
 	// stepped is when the rules last ran.
 	stepped time.Duration
+	// announced is the version that the log last said the node serves.
+	announced plan.Version
 
 	statement, save, ask, hail watch.Value[uint64]
 	load                       watch.Value[swap.Load]
@@ -161,7 +163,6 @@ func (n *node) step(now time.Duration) {
 	if n.slots == nil {
 		return // shut down
 	}
-	before := n.orders.Duty
 	if d, wentBack := n.rules.WentBack(time.Now()); wentBack {
 		slog.Error("this node has gone back in time", "reason", d.Reason)
 	}
@@ -179,9 +180,10 @@ func (n *node) step(now time.Duration) {
 		n.journal.SetPlan(p)
 		n.CapLAN(p.Site.LANCap)
 	}
-	if duty := n.orders.Duty; duty.Version != before.Version {
+	if duty := n.orders.Duty; duty.Version != n.announced && !n.orders.Thawing {
 		n.journal.Serving()
-		slog.Info("serving", "version", duty.Version, "was", before.Version, "epoch", duty.Epoch)
+		slog.Info("serving", "version", duty.Version, "was", n.announced, "epoch", duty.Epoch)
+		n.announced = duty.Version
 	}
 }
 

@@ -82,6 +82,9 @@ func (r *Record) operations(f *Finding) (all []porcupine.Operation, acknowledged
 	var after time.Duration // no entry is older than the calls behind those before it
 	for _, e := range r.history {
 		c, called := calls[e.Reason]
+		if isRefusal(e) {
+			c, called = Call{}, false
+		}
 		if called && made[e.Reason] != e {
 			f.breach("%s was carried out twice", c.ID)
 		}

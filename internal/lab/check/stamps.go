@@ -55,13 +55,15 @@ func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from,
 	if withdrawal != nil && (t.earliest[withdrawal.Seq] < to.received || r.fromPlant(withdrawal)) {
 		return
 	}
-	local := func(c Call) bool {
-		return c.Action == LocalRollback && c.Version == left && c.Plant == node.Plant() && c.Sent < to.received
+	// A replica suspends a version as soon as it is asked to roll it back, whatever HQ decides later.
+	asked := func(c Call) bool {
+		rollback := c.Action == api.ActionRollback && c.Expect == nil || c.Action == LocalRollback && c.Plant == node.Plant()
+		return rollback && c.Version == left && c.Sent < to.received
 	}
 	lost := func(x Fault) bool {
 		return x.hits(fleet.Scope(node)) && x.Began < to.received && ((x.Down || x.Unloads) && x.Ended > from.sent || x.Lossy && x.Ended > r.releases[left].Time)
 	}
-	if !slices.ContainsFunc(r.calls, local) && !slices.ContainsFunc(r.faults, lost) {
+	if !slices.ContainsFunc(r.calls, asked) && !slices.ContainsFunc(r.faults, lost) {
 		f.breach("%s left the good %s for the older %s at %s, without cause", node, left, to.version.Value(), stamped(to.sent))
 	}
 }

@@ -105,10 +105,15 @@ func (t *timeline) date(r *Record) {
 func (r *Record) entriesByReason() map[string]*api.Entry {
 	made := map[string]*api.Entry{}
 	for _, e := range r.history {
-		made[e.Reason] = e
+		if !isRefusal(e) {
+			made[e.Reason] = e
+		}
 	}
 	return made
 }
+
+// isRefusal reports whether the entry only lifts suspensions. It has the reason of a call that changed nothing.
+func isRefusal(e *api.Entry) bool { return e.Action == api.ActionRefuse || e.Action == api.ActionLift }
 
 // isCandidate reports whether a rollout had the version give the line's verdicts at the epoch.
 func (r *Record) isCandidate(t *timeline, v plan.Version, line fleet.LineID, at plan.Epoch) bool {
