@@ -125,12 +125,16 @@ func (h *hq) offerPlan(a *agent) {
 	if !h.up || !a.up {
 		return
 	}
+	asking, ready := a.rules.Ask(a.clock())
+	if !ready || !s.Knows(a.plant.id, asking.Holds) {
+		return
+	}
 	// A poll that was made before the agent got its plan elsewhere can still be answered.
-	if s.Epoch <= a.rules.Offered() && (!h.w.stormy || !h.w.chance(0.05)) {
+	if s.Epoch <= asking.After && (!h.w.stormy || !h.w.chance(0.05)) {
 		return
 	}
 	key := planKey{a.plant.id, s.Epoch}
-	if h.signed[key] == nil {
+	if h.signed[key] == nil || !s.Knows(key.plant, h.opened[h.signed[key]].Point()) { // a lost history may have had the epoch
 		p := s.Plan(a.plant.id)
 		if p == nil {
 			return
@@ -138,7 +142,11 @@ func (h *hq) offerPlan(a *agent) {
 		h.signed[key] = &plan.Signed{}
 		h.opened[h.signed[key]] = p
 	}
-	h.send(&a.process, func() { a.open(h.signed[key], a.rules.Offer); a.update() })
+	signed := h.signed[key]
+	h.send(&a.process, func() {
+		a.open(signed, func(now time.Duration, p *plan.Plan, signed *plan.Signed) { a.rules.Answered(now, asking, p, signed) })
+		a.update()
+	})
 }
 
 func (h *hq) open(signed *plan.Signed) *plan.Plan { return h.opened[signed] }

@@ -47,7 +47,7 @@ var mutants = []mutant{
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, coldStartMutants, orderMutants) {
+	for _, m := range slices.Concat(mutants, coldStartMutants, rewindMutants, orderMutants) {
 		t.Run(m.rule, func(t *testing.T) {
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
 			if err != nil {

@@ -63,6 +63,10 @@ func run(seed uint64, log func(string, ...any)) *world {
 	if seed%8 == 3 {
 		w.loseEveryDisk()
 	}
+	if seed%4 == 2 {
+		w.putHQBack()
+		w.converge()
+	}
 	return w
 }
 
@@ -207,7 +211,7 @@ func TestSchedules(t *testing.T) {
 	}
 	wg.Wait()
 	t.Logf("%d schedules: %v", *schedules, seen)
-	for _, what := range []string{"start", "fall-back", "turn", "local", "amnesia", "six-hour cut", "retirement", "clone", "pass_wave", "rollback",
+	for _, what := range []string{"start", "fall-back", "turn", "local", "amnesia", "six-hour cut", "retirement", "HQ put back", "merge_plan", "clone", "pass_wave", "rollback",
 		"cold start", "old disk", "allow-stop", "suspension", "every disk lost"} {
 		if seen[what] == 0 && !t.Failed() {
 			t.Errorf("no schedule had a %q, so its rules went untested", what)

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+// putHQBack gives all of HQ an earlier state, or none, while the links are cut. It then does everyday work, which may
+// take its epoch past its plants'. When the links heal, no line may change its version and no rollback may be undone.
+func (w *world) putHQBack() {
+	w.runFor(3*w.settings.HealthMaxAge + time.Minute) // nothing that the storm delayed is on its way any more
+	h, lost, served := w.hq, w.hq.state(), map[*node]plan.Version{}
+	if w.unconverged() != "" || len(lost.Active()) > 0 {
+		return
+	}
+	for _, n := range w.nodes() {
+		if good := lost.Fallbacks(n.ID.Line()); len(good) > 0 && good[0].Version == n.serving() {
+			served[n] = n.serving()
+		}
+	}
+	for _, p := range w.plants {
+		p.cutUp, p.cutDown = true, true
+	}
+	w.runFor(time.Second)
+	w.requests = nil // each has had its decision, of which HQ is about to lose the record
+	h.goBackTo(pick(w, h.states))
+	w.workAfterRewind(lost)
+	w.held = nil
+
+	for _, p := range w.plants {
+		w.after(w.between(0, 20*time.Second), func() { w.reconnect(p) })
+	}
+	for range 600 {
+		w.runFor(100 * time.Millisecond)
+		for _, n := range w.nodes() {
+			if v := served[n]; v != "" && n.serving() != v {
+				w.fail("%s went from %s to %q after HQ was put back", n.ID, v, n.serving())
+			}
+		}
+	}
+	for v := range lost.Withdrawn {
+		if !h.state().IsWithdrawn(v) {
+			w.fail("HQ has not learned again that %s is withdrawn", v)
+		}
+	}
+	for _, p := range w.plants {
+		if h.state().Plan(p.id) == nil {
+			w.fail("HQ has not learned of %s again", p.id)
+		}
+	}
+}
+
+func (h *hq) goBackTo(old *rollout.State) {
+	h.w.seen["HQ put back"]++
+	h.w.trace("HQ goes back from epoch %d to %d", h.state().Epoch, old.Epoch)
+	h.states, h.since = append(h.states, old), append(h.since, h.w.now)
+	h.start()
+}
+
+// workAfterRewind does what an administrator might, who may or may not know that HQ is behind.
+func (w *world) workAfterRewind(lost *rollout.State) {
+	h := w.hq
+	if len(h.state().Fleet.Plants) == 0 && w.chance(0.5) {
+		h.command(rollout.Publish{Version: "v1", Model: lost.Models["v1"].Model})
+		h.command(rollout.ApplyFleet{File: lost.Fleet, Initial: "v1"})
+	}
+	if w.chance(0.3) {
+		h.command(rollout.Restore{})
+	}
+	for i := range pick(w, []plan.Epoch{0, lost.Epoch - min(lost.Epoch, h.state().Epoch), lost.Epoch + 1}) {
+		h.command(rollout.CreateToken{Name: fmt.Sprint("shift", i), Role: plan.Labels, Plant: w.plants[0].id, Hash: plan.Digest{byte(i), byte(i >> 8), 1}})
+	}
+}
+
+// reconnect heals a plant's link. An agent with an old disk may boot at that moment, and be the first to call HQ.
+func (w *world) reconnect(p *plant) {
+	w.trace("%s: link heals", p.id)
+	p.cutUp, p.cutDown = false, false
+	if a := pick(w, p.agents); w.chance(0.5) && p.canLoseDisk() {
+		a.disk.rewind(w)
+		a.start()
+	}
+}
