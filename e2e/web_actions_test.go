@@ -4,11 +4,14 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	cdpbrowser "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 
 	"kestrel/internal/api"
@@ -215,4 +218,33 @@ func TestPlantPagesThatAreNotLive(t *testing.T) {
 
 	r.run("token", "revoke", "lena")
 	b.sees("#sign-in", "You are signed out")
+}
+
+func TestTracePageTellsAMistypedPartFromASafeOne(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	id := r.awaitParts("p01", 1)[0].Part
+	r.trial("v2")
+	room := b.signIn(r.webLink("--config", r.PlantConfig("p01")))
+	b.open(room + "/trace?version=v2&part=" + url.QueryEscape(id))
+	b.sees("#parts", "0 parts")
+	b.sees("#others", "by v1")
+	b.look("trace-safe")
+	b.enter("[name=part]", "x\r")
+	b.sees("#no-record", "no record of")
+	if b.count("main .well") > 0 {
+		t.Error("a mistyped part is shown in green")
+	}
+	b.look("trace-mistyped")
+
+	// The download is of the fields as they stand, not as they were last traced.
+	b.open(room + "/trace?version=v2")
+	dir := t.TempDir()
+	_, err := chromedp.Call(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: dir})
+	must(t, err)
+	b.enter("[name=suspect]", " ")
+	b.press("#download")
+	r.await(func() error {
+		_, err := os.Stat(filepath.Join(dir, "p01-v2-suspect.csv"))
+		return err
+	})
 }

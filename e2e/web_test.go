@@ -22,6 +22,9 @@ import (
 // hostile is text that would act if a page took it for markup.
 const hostile = `</blockquote><img id=planted src=/planted><script>throw "ran"</script>"'&amp; {{.Token}}`
 
+// download fetches what the Trace page's button would: its form as it stands, sent to the button's address.
+const download = `(b => fetch(b.formAction + "?" + new URLSearchParams(new FormData(b.form))))(document.querySelector("#download"))`
+
 // webLab starts a lab and a browser.
 func webLab(t *testing.T, s setup) (*rig, *browser) {
 	chromium(t)
@@ -180,7 +183,7 @@ func TestControlRoomOfACutOffPlantRollsBackAndTraces(t *testing.T) {
 	r.awaitServing("p01", "v1")
 	b.press("#trace")
 	b.sees("#parts", "no known gaps", "p01/l01/n")
-	csv := webEval[string](b, `fetch(document.querySelector("#download").href).then(r => r.text())`)
+	csv := webEval[string](b, `%s.then(r => r.text())`, download)
 	if want := r.inPlant("p01", 0, "trace", "v2").stdout; strings.Count(csv, "\n") < 2 || !slices.Equal(slices.Sorted(strings.Lines(csv)), slices.Sorted(strings.Lines(want))) {
 		t.Errorf("the download differs from the command's trace:\n%.500s\n%.500s", csv, want)
 	}
@@ -191,7 +194,7 @@ func TestControlRoomOfACutOffPlantRollsBackAndTraces(t *testing.T) {
 	if typed := webEval[string](b, `document.querySelector("[name=part]").value`); typed != hostile || b.count("#planted") > 0 {
 		t.Errorf("the part's id came back as %q", typed)
 	}
-	if name := webEval[string](b, `fetch(document.querySelector("#download").href).then(r => r.headers.get("Content-Disposition"))`); !strings.Contains(name, "WITH-GAPS") {
+	if name := webEval[string](b, `%s.then(r => r.headers.get("Content-Disposition"))`, download); !strings.Contains(name, "WITH-GAPS") {
 		t.Errorf("a trace with gaps is downloaded as %s", name)
 	}
 	b.open(room + "/trace?version=v1")

@@ -160,6 +160,13 @@ groups:
         annotations:
           summary: A node or site agent of {{ $labels.plant }} cannot write to its disk.
           runbook: runbooks.md#kestrelplantdisktrouble
+      - alert: KestrelRecordsWarning
+        expr: max by (name, kind) (max_over_time(kestrel_agent_warning[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.name }} warns of {{ $labels.kind }}."
+          runbook: runbooks.md#kestrelrecordswarning
       - alert: KestrelPlantClockSkew
         expr: max by (plant, agent) (abs(last_over_time(kestrel_agent_clock_skew_seconds[1m]))) > 30
         for: 10m
@@ -231,7 +238,7 @@ groups:
           summary: The certificate of {{ $labels.instance }} has not been renewed, and has under three weeks left.
           runbook: runbooks.md#kestrelcertificateexpiring
       - alert: KestrelDiskTrouble
-        expr: kestrel_disk_free_bytes < 2e9 or kestrel_disk_write_failing > 0
+        expr: kestrel_disk_free_bytes < 2e9 or kestrel_disk_free_bytes{job="kestrel-site"} < 4e9 or kestrel_disk_write_failing > 0
         for: 5m
         labels: {severity: warning}
         annotations:

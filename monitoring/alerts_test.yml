@@ -435,3 +435,15 @@ tests:
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertname="KestrelSuspensionLifted",alertstate="firing",severity="critical"}'}
           - {value: 1, labels: 'ALERTS{alertname="KestrelNodeWentBack",alertstate="firing",severity="warning"}'}
+
+  - name: "an agent is about to delete records early"
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-hq",instance="hq1"}', values: '1x40'}
+      - {series: 'kestrel_fleet_plants{instance="hq1"}', values: '2x40'}
+      - {series: 'kestrel_agent_warning{instance="hq1",name="p01/site/1",kind="disk_low"}', values: '1x40'}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 3m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertname="KestrelRecordsWarning",alertstate="firing",severity="warning",name="p01/site/1",kind="disk_low"}'}

@@ -1,7 +1,10 @@
 package account
 
 import (
+	"strings"
+
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
@@ -16,4 +19,23 @@ func Agent(number int, c Contact, has, intended plan.Epoch) api.AgentStatus {
 		row.State = health.Pending
 	}
 	return row
+}
+
+// Warnings returns what the named site agent says is wrong with its records and labels, worst first.
+func Warnings(agent string, l health.Ledger) (all []api.Warning) {
+	for _, c := range []struct {
+		kind string
+		only health.Ledger
+	}{
+		{"records_deleted", health.Ledger{Cuts: l.Cuts}},
+		{"disk_low", health.Ledger{DiskLow: l.DiskLow, FreeMB: l.FreeMB}},
+		{"ids_reused", health.Ledger{Overrun: l.Overrun, Undated: l.Undated}},
+		{"labels_unmatched", health.Ledger{Unmatched: l.Unmatched}},
+		{"node_clock", health.Ledger{Clocks: l.Clocks}},
+	} {
+		if said := c.only.Warnings(); len(said) > 0 {
+			all = append(all, api.Warning{Kind: c.kind, Obstacle: api.Obstacle{Scope: fleet.Scope(agent), Reason: strings.Join(said, "; ")}})
+		}
+	}
+	return all
 }

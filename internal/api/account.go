@@ -11,9 +11,18 @@ type Account struct {
 	// Stopped lists the lines that give no verdicts, first those at which parts arrive.
 	Stopped []Obstacle `json:"stopped_lines,omitempty"`
 	// Cloned lists the names under which two machines have run at once.
-	Cloned []Obstacle   `json:"cloned_machines,omitempty"`
-	Lines  []LineStatus `json:"lines,omitempty"`
-	Nodes  []NodeStatus `json:"nodes"`
+	Cloned []Obstacle `json:"cloned_machines,omitempty"`
+	// Warnings says what is wrong with the records and labels that the site agents keep.
+	Warnings []Warning    `json:"warnings,omitempty"`
+	Lines    []LineStatus `json:"lines,omitempty"`
+	Nodes    []NodeStatus `json:"nodes"`
+}
+
+// Warning is one kind of trouble at one site agent.
+type Warning struct {
+	Obstacle
+	// Kind is records_deleted, disk_low, ids_reused, labels_unmatched or node_clock.
+	Kind string `json:"kind"`
 }
 
 // NodeStatus is one node. For an unknown one, Version, Second and Epoch are what it last reported.

@@ -25,6 +25,7 @@ func totals(c words.Census) []span {
 func drawAlarms(p *page, a api.Account) {
 	drawSection(p, noted(words.Stopped(a)), a.Stopped, shownTroubles)
 	drawSection(p, alarm.of("Two machines under one name"), a.Cloned, shownTroubles)
+	drawSection(p, wary.of("Records and labels"), words.Warnings(a), shownTroubles)
 	p.gap()
 }
 

@@ -13,6 +13,7 @@ func (o Out) Site(s api.SiteStatus) {
 	o.Gauge("kestrel_site_epoch", "The epoch of the agent's plan.", float64(s.Epoch))
 	o.Gauge("kestrel_site_download_bytes", "Bytes that have arrived of the download under way.", float64(s.Fetch.Have))
 	o.Gauge("kestrel_site_local_decisions", "Decisions that the plant has taken without HQ.", float64(len(s.Locals)))
+	o.Warnings(s.Warnings)
 	states, serving := map[health.State]int{}, map[fleet.LineID]float64{}
 	for _, n := range s.Nodes {
 		states[n.State]++
@@ -31,5 +32,12 @@ func (o Out) Site(s api.SiteStatus) {
 	}
 	for line, n := range serving {
 		o.Gauge("kestrel_site_line_nodes_serving", "The line's nodes that are known to give verdicts.", n, "line", string(line))
+	}
+}
+
+// Warnings adds what site agents say of their records and labels. An agent has its own, and HQ's leader has all.
+func (o Out) Warnings(all []api.Warning) {
+	for _, w := range all {
+		o.Gauge("kestrel_agent_warning", "1 for each kind of trouble with a site agent's records or labels.", 1, "name", string(w.Scope), "kind", w.Kind)
 	}
 }

@@ -125,6 +125,7 @@ func addAlarms(o metrics.Out, view api.FleetView) {
 	for _, machine := range view.Cloned {
 		o.Gauge("kestrel_machine_cloned", "1 for a name under which two machines have run at once.", 1, "name", string(machine.Scope))
 	}
+	o.Warnings(view.Warnings)
 	unlisted := map[fleet.PlantID]int{}
 	for _, node := range view.Unlisted {
 		unlisted[fleet.NodeID(node.Scope).Plant()]++

@@ -42,6 +42,8 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 			}
 		}
 		view.Plants = append(view.Plants, plant)
+		warnings, _ := t.Warnings(s, p.ID, now)
+		view.Warnings = append(view.Warnings, warnings...)
 		for _, g := range plant.Agents {
 			if name := agentName(p.ID, g.Number); t.plant(p.ID).cloned(s, name) {
 				view.Cloned = append(view.Cloned, account.ClonedAlarm(name))
@@ -180,6 +182,17 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 		}
 	}
 	return view
+}
+
+// Warnings returns what the plant's site agents say of their records, and the names of those that have a fresh report.
+func (t *Tracker) Warnings(s *rollout.State, id fleet.PlantID, now time.Duration) (all []api.Warning, heard []fleet.Scope) {
+	p := t.plant(id)
+	for _, g := range p.agents {
+		if name := agentName(id, g.number); t.contact(s, p, g.taken, now).Fresh() {
+			all, heard = append(all, account.Warnings(name, g.Ledger)...), append(heard, fleet.Scope(name))
+		}
+	}
+	return all, heard
 }
 
 // agents returns a row for each of the plant's site agents that is enrolled or has been heard.

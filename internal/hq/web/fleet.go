@@ -118,7 +118,7 @@ func concerns(s api.Status, nodes []api.NodeStatus) []ui.Concern {
 			list = append(list, ui.Concern{Scope: fleet.Scope(plant.ID), Note: note})
 		}
 	}
-	list = slices.Concat(list, ui.Obstacles(words.Alarm, s.Held), ui.Obstacles(words.Wary, s.Unlisted),
+	list = slices.Concat(list, ui.Obstacles(words.Alarm, s.Held), ui.Obstacles(words.Wary, slices.Concat(s.Unlisted, words.Warnings(s.Account))),
 		ui.Troubles(slices.DeleteFunc(slices.Clone(nodes), words.ExplainedByPlant(s.Plants)), s.Account))
 	slices.SortStableFunc(list, func(a, b ui.Concern) int { return strings.Compare(string(a.Tone), string(b.Tone)) })
 	return append(ui.Alarms(s.Account), list...)
@@ -187,6 +187,7 @@ func (p *pages) plant(v *ui.Visit) (ui.Page, error) {
 	}
 	own := api.Status{FleetView: api.FleetView{Plants: o.Plants[i : i+1], Held: within(o.Held), Unlisted: within(o.Unlisted)}}
 	own.Account = api.Account{Stopped: within(o.Stopped), Cloned: within(o.Cloned), Nodes: nodes}
+	own.Warnings = slices.DeleteFunc(slices.Clone(o.Warnings), func(w api.Warning) bool { return !scope.Covers(string(w.Scope)) })
 	own.Lines = slices.DeleteFunc(slices.Clone(o.Lines), func(line api.LineStatus) bool { return !scope.Covers(string(line.ID)) })
 	list := concerns(own, nodes)
 	return ui.Page{Template: "plant", Title: "Plant " + id, Section: "Fleet", Every: usual, Data: plantPage{

@@ -34,6 +34,8 @@ const (
 	Unblocked    Type = "rollout.unblocked"
 	PlantSilent  Type = "plant.silent"
 	SilenceEnded Type = "plant.silence_ended"
+	PlantWarning Type = "plant.warning"
+	WarningEnded Type = "plant.warning_ended"
 	Test         Type = "webhook.test"
 )
 
@@ -73,7 +75,9 @@ type Feed struct {
 	Told    int             `json:"told,omitempty"`
 	Blocked []plan.Version  `json:"blocked,omitempty"`
 	Silent  []fleet.PlantID `json:"silent,omitempty"`
-	Pending *Message        `json:"pending,omitempty"`
+	// Warned has the warnings that stand, without their reasons, whose numbers change.
+	Warned  []api.Warning `json:"warned,omitempty"`
+	Pending *Message      `json:"pending,omitempty"`
 	// Gone says that the receiver has answered 410, and so gets nothing more.
 	Gone bool `json:"gone,omitempty"`
 }
@@ -116,6 +120,9 @@ func (f Feed) next(s *rollout.State, c conditions, wall time.Time) (Feed, *Event
 	}
 	if f, e = f.nextPlants(c); e == nil {
 		f, e = f.nextBlock(s, c)
+	}
+	if e == nil {
+		f, e = f.nextWarning(c)
 	}
 	if e != nil {
 		e.Time, e.Data.Cluster, e.Data.Epoch = wall.UTC(), s.Cluster, s.Epoch
@@ -203,6 +210,28 @@ func (f Feed) nextBlock(s *rollout.State, c conditions) (Feed, *Event) {
 			f.Blocked = append(slices.Clip(f.Blocked), r.Version)
 			summary := fmt.Sprintf("the rollout of %s is blocked in wave %d", r.Version, view.Wave)
 			return f, &Event{Type: Blocked, Data: Data{Version: r.Version, Summary: summary, Reason: view.Reason}}
+		}
+	}
+	return f, nil
+}
+
+func (f Feed) nextWarning(c conditions) (Feed, *Event) {
+	plants := func(w api.Warning) []fleet.PlantID { return []fleet.PlantID{fleet.NodeID(w.Scope).Plant()} }
+	like := func(w api.Warning) func(api.Warning) bool {
+		return func(other api.Warning) bool { return other.Scope == w.Scope && other.Kind == w.Kind }
+	}
+	for i, w := range f.Warned {
+		if slices.Contains(c.heard, w.Scope) && !slices.ContainsFunc(c.warnings, like(w)) {
+			f.Warned = slices.Concat(f.Warned[:i], f.Warned[i+1:])
+			return f, &Event{Type: WarningEnded, Data: Data{Plants: plants(w), Summary: fmt.Sprintf("%s no longer warns of %s", w.Scope, w.Kind)}}
+		}
+	}
+	for _, w := range c.warnings {
+		if !slices.ContainsFunc(f.Warned, like(w)) {
+			data := Data{Plants: plants(w), Summary: fmt.Sprintf("%s warns of %s", w.Scope, w.Kind), Reason: w.Reason}
+			w.Reason = ""
+			f.Warned = append(slices.Clip(f.Warned), w)
+			return f, &Event{Type: PlantWarning, Data: data}
 		}
 	}
 	return f, nil

@@ -20,6 +20,9 @@ type Sight struct {
 	// Rollouts has those that have not ended.
 	Rollouts []api.RolloutStatus
 	Contacts map[fleet.PlantID]tracker.Contact
+	// Warnings has those of the site agents in Heard.
+	Warnings []api.Warning
+	Heard    []fleet.Scope
 }
 
 // See takes a Sight.
@@ -30,6 +33,10 @@ func See(t *tracker.Tracker, s *rollout.State, now time.Duration) Sight {
 			sight.Rollouts = append(sight.Rollouts, view)
 		}
 	}
+	for _, plant := range s.Fleet.Plants {
+		warnings, heard := t.Warnings(s, plant.ID, now)
+		sight.Warnings, sight.Heard = append(sight.Warnings, warnings...), append(sight.Heard, heard...)
+	}
 	return sight
 }
 
@@ -39,6 +46,9 @@ type conditions struct {
 	// blocked has the rollouts that have been blocked for long, and free those that are not blocked at all.
 	blocked map[plan.Version]api.RolloutStatus
 	free    map[plan.Version]bool
+	// warnings has those of the site agents in heard.
+	warnings []api.Warning
+	heard    []fleet.Scope
 	// contacts is nil until the first have been gathered.
 	contacts map[fleet.PlantID]tracker.Contact
 }
@@ -59,7 +69,7 @@ type watch struct {
 
 // update takes a sight. Every wave is blocked while its nodes fetch and load, so that is news only after patience.
 func (w *watch) update(sight Sight, patience, now time.Duration) conditions {
-	c := conditions{blocked: map[plan.Version]api.RolloutStatus{}, free: map[plan.Version]bool{}}
+	c := conditions{blocked: map[plan.Version]api.RolloutStatus{}, free: map[plan.Version]bool{}, warnings: sight.Warnings, heard: sight.Heard}
 	blockedSince := map[stage]time.Duration{}
 	for _, r := range sight.Rollouts {
 		if r.Blocked == 0 {

@@ -16,8 +16,10 @@ import (
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
@@ -138,6 +140,17 @@ func TestEveryPauseResumeAndCancellationIsTold(t *testing.T) {
 	// The rollback of their fallback cancels both rollouts in one change.
 	a.sees(Sight{}, time.Minute, "rollout.paused v20", "rollout.resumed v20", "rollout.cancelled v20",
 		"rollout.rolled_back v10", "rollout.cancelled v20", "rollout.cancelled v30")
+}
+
+func TestAWarningIsToldOnceAndEndsOnlyOnItsAgentsWord(t *testing.T) {
+	a, agent := newAudience(t), []fleet.Scope{"p01/site/1"}
+	low := func(freeMB int64) Sight {
+		return Sight{Heard: agent, Warnings: account.Warnings("p01/site/1", health.Ledger{DiskLow: true, FreeMB: freeMB})}
+	}
+	a.sees(low(3000), time.Minute, "plant.warning 1")
+	a.sees(low(2500), time.Minute)
+	a.sees(Sight{}, time.Minute)
+	a.sees(Sight{Heard: agent}, time.Minute, "plant.warning_ended 1")
 }
 
 func TestAFeedBeginsAtItsWebhookOrAtARestore(t *testing.T) {

@@ -35,13 +35,19 @@ type tracePage struct {
 	Refusal  string
 	Parts    []tracedPart
 	// More says that the download has more than Parts.
-	More     bool
-	Gaps     ui.Folded[part.Gap]
-	Download string
+	More bool
+	Gaps ui.Folded[part.Gap]
+	// Part is the id that was asked for, if any. Others has the verdicts on it that the query leaves out.
+	Part   string
+	Others []tracedPart
+	// Widened counts the parts that are listed although their time is outside the range.
+	Widened int
 }
 
 type tracedPart struct {
 	ID, Second string
+	Version    plan.Version
+	Rejected   bool
 	Time       time.Time
 	Node       fleet.NodeID
 }
@@ -49,6 +55,7 @@ type tracedPart struct {
 func parseQuery(v *ui.Visit) (q part.Query, _ error) {
 	var faults [2]error
 	q.Suspect, q.Part = v.FormValue("suspect") != "", strings.TrimSpace(v.FormValue("part"))
+	q.Others = q.Part != ""
 	q.Version, faults[0] = plan.ParseVersion(strings.TrimSpace(v.FormValue("version")))
 	q.From, q.To, faults[1] = part.ParseRange("From", v.FormValue("from"), "To", v.FormValue("to"))
 	if err := errors.Join(faults[:]...); err != nil {
@@ -101,7 +108,7 @@ func (p *pages) read(v *ui.Visit, use func(part.Query, *part.Trace) error) error
 func (p *pages) trace(v *ui.Visit) (ui.Page, error) {
 	versions := slices.Concat(p.Status().Withdrawn, slices.Collect(maps.Keys(p.Memory().Plan.Models)))
 	slices.Sort(versions)
-	page := tracePage{Versions: slices.Compact(versions), Download: "/trace.csv?" + v.URL.Query().Encode()}
+	page := tracePage{Versions: slices.Compact(versions)}
 	page.Zone, _ = time.Now().Zone()
 	if v.FormValue("version") != "" {
 		err := p.read(v, page.fill)
@@ -112,14 +119,22 @@ func (p *pages) trace(v *ui.Visit) (ui.Page, error) {
 	return ui.Page{Template: "trace", Title: "Trace", Section: "Trace", Data: page}, nil
 }
 
-func (page *tracePage) fill(_ part.Query, trace *part.Trace) error {
+func traced(node fleet.NodeID, r *part.Record) tracedPart {
+	return tracedPart{ID: strings.Clone(r.ID), Second: r.SecondOpinion(), Version: r.Version, Rejected: r.Reject, Time: r.Time, Node: node}
+}
+
+func (page *tracePage) fill(q part.Query, trace *part.Trace) error {
 	err := trace.Each(func(node fleet.NodeID, r *part.Record) error {
 		if page.More = len(page.Parts) == shownParts; page.More {
 			return errEnough
 		}
-		page.Parts = append(page.Parts, tracedPart{strings.Clone(r.ID), r.SecondOpinion(), r.Time, node})
+		page.Parts = append(page.Parts, traced(node, r))
 		return nil
 	})
+	page.Part, page.Widened = q.Part, trace.Widened
+	for _, other := range trace.Others {
+		page.Others = append(page.Others, traced(other.Node, &other.Record))
+	}
 	if page.Gaps = ui.Fold(trace.Gaps); page.More {
 		return nil
 	}

@@ -70,3 +70,11 @@ func Presumed(n api.NodeStatus) plan.Version {
 	}
 	return n.Version
 }
+
+// Warnings returns the site agents' warnings, as rows beside their names.
+func Warnings(a api.Account) (rows []api.Obstacle) {
+	for _, w := range a.Warnings {
+		rows = append(rows, w.Obstacle)
+	}
+	return rows
+}
