@@ -59,11 +59,7 @@ func TestEveryReplicaIsReplacedInTurnAndNothingIsLost(t *testing.T) {
 		r.awaitWhole()
 		r.await(func() error { return errors.Join(r.sound(name, "v1"), r.sound(name, "v2")) })
 	}
-	// The agents may make themselves known meanwhile.
-	after := slices.DeleteFunc(r.history(), func(e api.Entry) bool {
-		return e.Action == api.ActionWitness && !slices.ContainsFunc(before, func(old api.Entry) bool { return old.Seq == e.Seq })
-	})
-	if !reflect.DeepEqual(after, before) {
+	if after := r.history(); !reflect.DeepEqual(after, before) {
 		t.Fatalf("the history was\n%+v\nand is\n%+v", before, after)
 	}
 	r.start("v2", atOnce+heldGate)

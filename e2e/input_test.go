@@ -2,11 +2,9 @@ package e2e
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
@@ -22,15 +20,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 	r.rollBack("gone")
 	escapes := r.model("escapes", goodModel, smallModel)
 	must(t, os.Symlink(r.file("outside.txt", "not the model's"), filepath.Join(escapes, "link")))
-	// Each agent adds one entry of its own when it first keeps a part.
-	var before []api.Entry
-	r.await(func() error {
-		before = r.history()
-		if starts := slices.DeleteFunc(slices.Clone(before), func(e api.Entry) bool { return e.Action != api.ActionWitness }); len(starts) < 2 {
-			return fmt.Errorf("%d of 2 agents have started to keep records", len(starts))
-		}
-		return nil
-	})
+	before := r.history()
 
 	apply := func(name, text string) []string { return []string{"fleet", "apply", r.file(name, text)} }
 	start := func(name, text string) []string { return []string{"rollout", "start", r.file(name, text)} }

@@ -85,5 +85,4 @@ const (
 	ActionLocal         Action = "local_decision"
 	ActionMerge         Action = "merge_plan"
 	ActionEnrol         Action = "enrol"
-	ActionWitness       Action = "agent_start"
 )

@@ -23,6 +23,4 @@ type Confirmation struct {
 	WantPlan bool `json:"want_plan,omitempty"`
 	// Withdrawn lists every version that HQ has rolled back, while it can give the plant no plan.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
-	// Witness is what HQ remembers of the plant's ledgers.
-	Witness Witness `json:"witness,omitzero"`
 }

@@ -19,7 +19,6 @@ type Report struct {
 	Nodes   []Node      `json:"nodes,omitempty"`
 	Tallies []Tally     `json:"tallies,omitempty"`
 	Locals  plan.Locals `json:"locals,omitempty"`
-	Claim   Claim       `json:"claim,omitzero"`
 }
 
 // Agent is a site agent's own state.

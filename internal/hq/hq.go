@@ -34,8 +34,6 @@ type server struct {
 	authority   *pki.Authority
 	endings     *endings
 	suspensions *suspensions
-	// witnessing is held while an agent's claim is being committed.
-	witnessing sync.Mutex
 	// number is this replica's place in replicas, counting from 1.
 	number   int
 	replicas []string

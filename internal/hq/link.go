@@ -3,7 +3,6 @@ package hq
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net/http"
 	"sync"
 	"time"
@@ -104,7 +103,6 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchan
 	defer cancel()
 	ctx, cancel = clock.Until(ctx, t.ended)
 	defer cancel()
-	s.witness(ctx, rollout.Witnessed{Plant: arrival.Plant, Agent: arrival.Agent, Claim: in.Report.Claim})
 	if err := s.log.Barrier(ctx); err != nil {
 		return health.Confirmation{}, err
 	}
@@ -124,7 +122,7 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchan
 	defer t.mu.Unlock()
 	state := s.machine.state()
 	answer := t.tracker.Exchange(state, arrival, clock.Now())
-	answer.Nonce, answer.Witness = in.Nonce, state.Witnesses[arrival.Plant]
+	answer.Nonce = in.Nonce
 	answer.Gap = gapPerPlant * time.Duration(len(state.Fleet.Plants))
 	if len(in.Report.Nodes)+len(in.Report.Tallies) > 0 {
 		t.reports++
@@ -135,16 +133,4 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchan
 		nudge(t.urgent)
 	}
 	return answer, nil
-}
-
-// witness commits a new claim. An agent repeats its claim in every exchange, so while one is being committed the others
-// are passed over, and a rollback never queues behind a whole fleet's.
-func (s *server) witness(ctx context.Context, c rollout.Witnessed) {
-	if !s.machine.state().Unwitnessed(c) || !s.witnessing.TryLock() {
-		return
-	}
-	defer s.witnessing.Unlock()
-	if _, err := s.commit(ctx, proposal{Request: rollout.Request{By: string(c.Plant), Command: c}}); err != nil {
-		slog.Debug("remember an agent's start", "plant", c.Plant, "error", err)
-	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -29,20 +28,20 @@ type Patch struct {
 	Good     []GoodLines                      `json:"good,omitempty"`
 	Rollouts map[plan.Version]*Rollout        `json:"rollouts,omitempty"`
 	// A nil value in Targets deletes its key.
-	Targets     map[plan.Version]*Targets        `json:"targets,omitempty"`
-	Withdrawn   map[plan.Version]Withdrawal      `json:"withdrawn,omitempty"`
-	Left        map[fleet.NodeID]plan.Epoch      `json:"left,omitempty"`
-	First       map[plan.Version]plan.Epoch      `json:"first,omitempty"`
-	Tokens      map[string]api.Token             `json:"tokens,omitempty"`
-	Locals      map[fleet.PlantID]plan.Locals    `json:"locals,omitempty"`
-	Paces       map[fleet.LineID]Pace            `json:"paces,omitempty"`
-	Recovery    *Recovery                        `json:"recovery,omitempty"`
-	Webhooks    map[string]Webhook               `json:"webhooks,omitempty"`
-	Machines    map[string]api.MachineRecord     `json:"machines,omitempty"`
-	Revoked     map[plan.KeyID]Revocation        `json:"revoked,omitempty"`
-	Witnesses   map[fleet.PlantID]health.Witness `json:"witnesses,omitempty"`
-	Closed      map[fleet.PlantID]fleet.Site     `json:"closed,omitempty"`
-	RetiredGood map[fleet.LineID][]plan.Release  `json:"retired_good,omitempty"`
+	Targets     map[plan.Version]*Targets       `json:"targets,omitempty"`
+	Withdrawn   map[plan.Version]Withdrawal     `json:"withdrawn,omitempty"`
+	Left        map[fleet.NodeID]plan.Epoch     `json:"left,omitempty"`
+	First       map[plan.Version]plan.Epoch     `json:"first,omitempty"`
+	Tokens      map[string]api.Token            `json:"tokens,omitempty"`
+	Locals      map[fleet.PlantID]plan.Locals   `json:"locals,omitempty"`
+	Paces       map[fleet.LineID]Pace           `json:"paces,omitempty"`
+	Recovery    *Recovery                       `json:"recovery,omitempty"`
+	Webhooks    map[string]Webhook              `json:"webhooks,omitempty"`
+	Machines    map[string]api.MachineRecord    `json:"machines,omitempty"`
+	Revoked     map[plan.KeyID]Revocation       `json:"revoked,omitempty"`
+	Former      map[fleet.NodeID]plan.Epoch     `json:"former,omitempty"`
+	Closed      map[fleet.PlantID]fleet.Site    `json:"closed,omitempty"`
+	RetiredGood map[fleet.LineID][]plan.Release `json:"retired_good,omitempty"`
 	// Refusals replaces the whole list.
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
 	// PlanKey is assigned only if it is higher.
@@ -115,6 +114,6 @@ func (s *State) assign(p Patch) {
 	s.Machines = overlay(s.Machines, p.Machines)
 	s.Revoked = overlay(s.Revoked, p.Revoked)
 	s.PlanKey = max(s.PlanKey, p.PlanKey)
-	s.Witnesses = overlay(s.Witnesses, p.Witnesses)
+	s.Former = overlay(s.Former, p.Former)
 	s.Locals = overlay(s.Locals, p.Locals)
 }

@@ -5,7 +5,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
-	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -111,11 +110,4 @@ type Heard struct {
 	Local plan.Local
 	// Evidence is what HQ has of the counts, if the plant has stopped a running rollout on them.
 	Evidence *gate.Evidence
-}
-
-// Witnessed remembers a site agent's claim about its ledger of parts.
-type Witnessed struct {
-	Plant fleet.PlantID
-	Agent int
-	Claim health.Claim
 }

@@ -17,6 +17,8 @@ const MaxApplicants = maxDetails
 
 // Revocation ends a machine's key for ever.
 type Revocation struct {
+	// Name is the machine's. It is empty in a revocation of release 1, or one that HQ has from a plan.
+	Name  string        `json:"name,omitempty"`
 	Plant fleet.PlantID `json:"plant"`
 	Epoch plan.Epoch    `json:"epoch"`
 	Time  time.Time     `json:"time"`
@@ -185,7 +187,7 @@ func (c RevokeMachines) decide(d *draft) error {
 				return refused("%s has the same key as %s, which would be revoked too: name them all, "+
 					"or give each a key of its own with 'kestrel plant replace-node'", name, prose.Some(twins))
 			}
-			revoked[m.Key] = Revocation{Plant: fleet.NodeID(name).Plant(), Epoch: d.raise(), Time: d.entry.Time}
+			revoked[m.Key] = Revocation{Name: name, Plant: fleet.NodeID(name).Plant(), Epoch: d.raise(), Time: d.entry.Time}
 			d.detail("%s had the key %s", name, m.Key)
 		}
 	}

@@ -38,6 +38,7 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 	if len(plant.Lines) == 0 {
 		s.addLastModels(p)
 	}
+	s.addFormer(p)
 	for _, r := range s.Active() {
 		s.addRollout(p, r)
 	}

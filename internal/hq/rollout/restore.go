@@ -1,13 +1,11 @@
 package rollout
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -103,8 +101,7 @@ func (s *State) RestoreOver(current *State, restore Restore, req Request) (*Stat
 		w.Since = min(w.Since, s.Seq+1) // the later numbers will be given out again
 		state.Webhooks[name] = w
 	}
-	backupIsLater := cmp.Or(cmp.Compare(s.Epoch, current.Epoch), cmp.Compare(s.Seq, current.Seq)) > 0
-	state.Witnesses = combine(s.Witnesses, current.Witnesses, func(_, _ health.Witness) bool { return backupIsLater })
+	state.Former = combine(s.Former, current.Former, func(kept, now plan.Epoch) bool { return kept > now })
 	state.Models = combine(s.Models, current.Models, func(kept, now api.ModelRecord) bool { return !kept.Deleted || now.Deleted || kept.Digest != now.Digest })
 
 	restore.Past = current.Epoch

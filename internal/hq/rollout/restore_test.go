@@ -6,7 +6,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/gate"
-	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -101,16 +100,6 @@ func TestAForcedStartAndAnOldPlanBringNoTokenBack(t *testing.T) {
 	s := commit(t, log, Restore{Forced: true, Ended: ended}, Merge{Plant: "p1", Plan: cut.Plan("p1")})
 	if tokens := s.Plan("p1").Tokens; len(tokens) > 0 {
 		t.Errorf("the plan has %+v", tokens)
-	}
-}
-
-func TestARestoreKeepsTheLaterWitnessOfAnAgent(t *testing.T) {
-	old := commit(t, founded(t, grid(1, 1)), Witnessed{"p1", 1, health.Claim{Start: 10}})
-	newer := commit(t, old, Witnessed{"p1", 1, health.Claim{Start: 20}})
-	for _, s := range []*State{restoreOver(t, newer, old), restoreOver(t, old, newer)} {
-		if start := s.Witnesses["p1"].Starts[1]; start != 20 {
-			t.Errorf("HQ remembers the start %d, so a disk put back to then would go unnoticed", start)
-		}
 	}
 }
 

@@ -121,7 +121,7 @@ func (d *draft) setRoster(next *fleet.File) {
 		}
 	}
 	d.raise()
-	d.noteRetired(next)
+	d.noteFormer(next)
 	d.rememberRetired(retired)
 	d.noteClosed(next)
 	d.doubtNewcomers(next)

@@ -39,12 +39,12 @@ func (c Ratify) decide(d *draft) error {
 		}
 	}
 	if !token.Revoked.IsZero() {
-		d.revokeKey(c.Key, c.Node.Plant())
+		d.revokeKey(c.Key, c.Node)
 		d.say(api.ActionRevokeMachine, "", "revoked the spare that %s had admitted as %s, since its join token %s is revoked", c.Node.Plant(), name, token.Name)
 		return nil
 	}
 	if _, revoked := d.Revoked[old.Key]; enrolled && !revoked && len(d.namesOf(old.Key)) == 1 {
-		d.revokeKey(old.Key, c.Node.Plant())
+		d.revokeKey(old.Key, c.Node)
 		d.detail("revoked the old key %s", old.Key)
 	}
 	spare := api.MachineRecord{Name: name, Key: c.Key, Token: token.Name, Enrolled: d.entry.Time, Expires: c.Expires}
@@ -52,8 +52,8 @@ func (c Ratify) decide(d *draft) error {
 	return nil
 }
 
-func (d *draft) revokeKey(key plan.KeyID, plant fleet.PlantID) {
-	d.put(Patch{Revoked: map[plan.KeyID]Revocation{key: {Plant: plant, Epoch: d.raise(), Time: d.entry.Time}}})
+func (d *draft) revokeKey(key plan.KeyID, node fleet.NodeID) {
+	d.put(Patch{Revoked: map[plan.KeyID]Revocation{key: {Name: string(node), Plant: node.Plant(), Epoch: d.raise(), Time: d.entry.Time}}})
 }
 
 // namesOf returns the names that hold the key. Only release 1 let a key have several.

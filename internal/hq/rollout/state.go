@@ -12,7 +12,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -53,8 +52,8 @@ type State struct {
 	Locals map[fleet.PlantID]plan.Locals `json:"locals"`
 	// Refusals lifts the suspensions of rollbacks that were refused.
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
-	// Witnesses has what HQ remembers for the site agents of each plant that has judged parts.
-	Witnesses map[fleet.PlantID]health.Witness `json:"witnesses,omitempty"`
+	// Former has the epoch at which each enrolled node last left the roster or went into maintenance.
+	Former map[fleet.NodeID]plan.Epoch `json:"former,omitempty"`
 	// Paces has what earlier rollouts measured of each line.
 	Paces map[fleet.LineID]Pace `json:"paces"`
 	// Recovery is set once HQ has been restored, or has found itself behind a plant.

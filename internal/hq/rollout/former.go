@@ -1,0 +1,48 @@
+package rollout
+
+import (
+	"cmp"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// A plant's agents may have been off, or have lost their disks, while a node judged parts and then left for good.
+// Plans name such nodes, so that a trace can say what it lacks.
+
+// noteFormer marks the enrolled nodes that the next roster retires or puts in maintenance.
+func (d *draft) noteFormer(next *fleet.File) {
+	former, stays := map[fleet.NodeID]plan.Epoch{}, atWork(next)
+	for line := range d.Fleet.Lines(fleet.Everything) {
+		for _, n := range line.Nodes {
+			_, enrolled := d.Machines[string(n.ID)]
+			if enrolled && !stays[n.ID] && (!n.Maintenance || !next.Has(fleet.Scope(n.ID))) {
+				former[n.ID] = d.Epoch
+			}
+		}
+	}
+	if len(former) > 0 {
+		d.put(Patch{Former: former})
+	}
+}
+
+// addFormer fills in the plan's Former and Replaced.
+func (s *State) addFormer(p *plan.Plan) {
+	p.Former, p.Replaced = map[fleet.NodeID]plan.Epoch{}, map[fleet.NodeID]plan.Epoch{}
+	for id, epoch := range s.Former {
+		if id.Plant() == p.Plant {
+			p.Former[id] = epoch
+		}
+	}
+	for _, r := range s.Revoked {
+		if id := fleet.NodeID(r.Name); r.Plant == p.Plant && r.Name != "" && id.Line() != fleet.LineID(p.Plant+"/site") {
+			p.Replaced[id] = min(cmp.Or(p.Replaced[id], r.Epoch), r.Epoch)
+		}
+	}
+	if len(p.Former) == 0 {
+		p.Former = nil
+	}
+	if len(p.Replaced) == 0 {
+		p.Replaced = nil
+	}
+}

@@ -1,0 +1,27 @@
+package rollout
+
+import (
+	"maps"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+func TestAPlanNamesTheNodesThatHaveLeftOrBeenReplaced(t *testing.T) {
+	const stays, leaves = "p1/l1/n1", "p1/l2/n1"
+	backup := commit(t, founded(t, grid(2, 2)), enrolled(stays, "first"), enrolled(leaves, "other"))
+	shrunk := commit(t, backup, ApplyFleet{File: fleetFile(t, grid(2, 1)), Retire: everything})
+	revoked := commit(t, shrunk, RevokeMachines{[]string{stays}})
+	again := commit(t, revoked, enrolled(stays, "second"), RevokeMachines{[]string{stays}})
+	for name, s := range map[string]*State{"now": again, "after a restore": restoreOver(t, backup, again)} {
+		// The line's other nodes never enrolled, so they cannot have judged a part.
+		if p := s.Plan("p1"); !maps.Equal(p.Former, map[fleet.NodeID]plan.Epoch{leaves: shrunk.Epoch}) ||
+			!maps.Equal(p.Replaced, map[fleet.NodeID]plan.Epoch{stays: revoked.Epoch}) {
+			t.Errorf("%s: the plan has the former nodes %v, and the replaced %v", name, p.Former, p.Replaced)
+		}
+		if p := s.Plan("p2"); p.Former != nil || p.Replaced != nil {
+			t.Errorf("%s: another plant hears of %v and %v", name, p.Former, p.Replaced)
+		}
+	}
+}
