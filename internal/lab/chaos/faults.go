@@ -68,7 +68,7 @@ func kinds() []*kind {
 		{name: "read-only disk", aims: inPlant, Effect: check.Effect{Lossy: true}, begin: blow.restartReadOnly, end: all((*lab.Lab).MakeWritable)},
 		{name: "slow frame", aims: []aim{aLine}, frame: true, brief: true, begin: blow.sendSlowFrame},
 		{name: "poisonous frame", aims: []aim{aLine}, frame: true, brief: true, begin: blow.sendPoisonousFrame},
-		&linkCut, &replay, &clonedDisk,
+		&linkCut, &replay, &coldStart, &clonedDisk,
 		{name: "cut of a process", aims: anyOne, wires: true, begin: blow.cut, end: blow.heal},
 		{name: "split", aims: []aim{aPlant}, wires: true, begin: blow.split, end: blow.heal},
 		{name: "split", aims: []aim{allOfHQ}, wires: true, begin: blow.split, end: blow.heal},
@@ -182,6 +182,10 @@ func (r *run) inflict(ctx context.Context, f fault) (err error) {
 		for _, name := range b.names {
 			claims = append(claims, wiresOf(name))
 		}
+	}
+	if f.kind == &coldStart {
+		// It ends by healing the plant's link, which would end another cut too.
+		claims = append(slices.Clip(claims), "the wires of "+b.target)
 	}
 	if !r.claim(claims) {
 		return nil
