@@ -19,7 +19,7 @@ func (t *Tracker) warnOfSlowLines(f *forecast) {
 	}
 	if len(slow) > 0 {
 		f.warn("a rollback would miss its %s on %s, and take up to %s: one-slot nodes there load too slowly for so few to leave at once",
-			roughly(plan.RollbackPromise), prose.List(slow, maxBlockers), roughly(longest))
+			roughly(plan.RollbackPromise), prose.List(slow, maxBlockers), longest.Round(time.Second))
 	}
 }
 

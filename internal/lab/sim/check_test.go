@@ -262,7 +262,7 @@ func (n *node) checkLeave(was plan.Version) {
 	if staying < w.settings.MinServing {
 		w.fail("%s left its line with %d mates serving", n.ID, staying)
 	}
-	if w.seen["fault"] == 0 && !w.stormy && leaving >= w.settings.MaxUnavailable {
+	if w.seen["fault"] == 0 && !w.stormy && !w.widens && leaving >= w.settings.MaxUnavailable {
 		w.fail("%s left its line while %d mates were out", n.ID, leaving)
 	}
 }

@@ -19,7 +19,7 @@ type mutant struct{ rule, file, from, to string }
 var mutants = []mutant{
 	{"a lower epoch is refused", "plan/fence/memory.go", "p.Epoch <= m.Epoch()", "p.Epoch == m.Epoch()"},
 	{"a withdrawn version is never stamped", "plan/fence/fence.go", "return listed && !f.Banned(v)", "return listed || v != \"\""},
-	{"last-known-good is no newer than the last served", "plan/fence/fence.go", "r.Since <= limit && ", "limit >= 0 && "},
+	{"last-known-good is no newer than the last served", "plan/fence/fallback.go", "r.Since > since", "r.Since > since && false"},
 	{"a start needs a confirmation", "node/swap/serve.go", "slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version)",
 		"slices.Contains(n.loaded(), next.Version) && n.confirmed()"},
 	{"the confirmation is asked for after the load", "node/swap/serve.go", "slices.Contains(n.confirm.loaded, next.Version)", "slices.Contains(n.loaded(), next.Version)"},
@@ -33,11 +33,11 @@ var mutants = []mutant{
 	{"a plan that would stall the node becomes a notice", "site/relay/nodes.go", "if slices.Contains(s.Loaded, fallback) {", "if fallback != \"\" {"},
 	{"only a confirmed plan retires a node", "site/relay/offer.go", "case a.memory.Plan == nil ||", "case a.memory.Plan != nil || a.memory.Plan == nil ||"},
 	{"the answer to a dropped poll is not read", "node/swap/agents.go", "if q.Poll.Report.Seq != n.statement.Report.Seq {", "if false {"},
-	{"a line keeps its minimum", "node/swap/turn.go", "room := staying >= settings.MinServing && ", "room := staying >= 0 && "},
-	{"a line has a cap on swaps", "node/swap/turn.go", " && leaving < settings.MaxUnavailable", ""},
-	{"a node marks itself before it asks", "node/swap/turn.go", "Leaving: n.turn.marked || n.turn.out", "Leaving: n.turn.out"},
-	{"silence counts as not serving", "node/swap/turn.go", "case i < 0:", "case i < 0:\n\t\t\tstaying++"},
-	{"the later mate gives way", "node/swap/turn.go", "t.yielding = !room && earlierWaits", "t.yielding = !room && earlierWaits && false"},
+	{"a line keeps its minimum", "node/swap/turn.go", " && c.staying >= settings.MinServing", ""},
+	{"a line has a cap on swaps", "node/swap/turn.go", " && c.leaving < max(settings.MaxUnavailable, n.swapsNeeded(g, c))", ""},
+	{"a node marks itself before it asks", "node/swap/mates.go", "Leaving: t.marked || ", "Leaving: "},
+	{"silence counts as not serving", "node/swap/mates.go", "if node.ID == self || i < 0 {", "if node.ID == self || i < 0 {\n\t\t\tif node.ID != self {\n\t\t\t\tc.staying++\n\t\t\t}"},
+	{"the later mate gives way", "node/swap/mates.go", " || earlier && m.Leaving && m.Serving", ""},
 	{"a report is as old as its beacon", "site/relay/link.go", "Beacon: r.Beacon, Counted: counted,", "Beacon: a.link.last.Beacon, Counted: a.link.last.Beacon,"},
 	{"a tripped plant must still run the candidate", "hq/tracker/required.go", " && in.hasStandIn(line.Plant())", ""},
 	{"a cloned node confirms no rollback", "account/node.go", `n.Report.ID != "" && !n.Cloned && `, `n.Report.ID != "" && `},
@@ -47,7 +47,7 @@ var mutants = []mutant{
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, coldStartMutants, rewindMutants, orderMutants) {
+	for _, m := range slices.Concat(mutants, lineMutants, coldStartMutants, rewindMutants, orderMutants) {
 		t.Run(m.rule, func(t *testing.T) {
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
 			if err != nil {
@@ -64,7 +64,11 @@ func TestEachRuleIsNeeded(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "TestSchedules", ".", "-schedules", "20000", "-breaches", "1").CombinedOutput()
+			run := []string{"-run", "TestSchedules", ".", "-schedules", "20000", "-breaches", "1"}
+			if slices.Contains(lineMutants, m) {
+				run = []string{"-run", "TestLines", "-failfast", ".", "-line-seeds", "6"}
+			}
+			out, _ := exec.Command("go", append([]string{"test", "-vet=off", "-overlay", overlay}, run...)...).CombinedOutput()
 			breach := regexp.MustCompile(`breach in .*`).Find(out)
 			if breach == nil {
 				t.Fatalf("no schedule missed the rule:\n%s", out)

@@ -55,6 +55,9 @@ func (n *node) step() {
 	n.orders = n.rules.Step(n.clock(), n.disk.has)
 	if !n.unwatched {
 		n.check(before)
+		if n.w.shop != nil {
+			n.w.shop.watch(n, before.Duty.Version)
+		}
 	}
 	if wake := n.orders.Wake; wake != swap.Never && (wake < n.wake || n.wake <= n.clock()) {
 		n.wake = wake
@@ -142,6 +145,10 @@ func (n *node) load(load swap.Load) {
 	if w.stormy && w.chance(0.05) {
 		took = w.between(0, time.Minute)
 	}
+	end := loads
+	if w.shop != nil {
+		took, end = w.shop.load(n, load.Version)
+	}
 	n.after(took, func() {
 		if n.orders.Load != load {
 			return
@@ -150,7 +157,12 @@ func (n *node) load(load swap.Load) {
 		switch {
 		case !n.disk.has(load.Model.Digest):
 			outcome = swap.Damaged
-		case w.stormy && w.chance(0.02):
+		case end == kills:
+			n.witness.unlucky = true
+			n.kill()
+			w.shop.died(n)
+			return
+		case end == fails || w.stormy && w.chance(0.02):
 			outcome = swap.Failed
 			n.witness.unlucky = true
 		}

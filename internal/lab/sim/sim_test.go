@@ -136,11 +136,15 @@ func (w *world) found() {
 			}
 		}
 	}
-	file, err := fleet.Parse("fleet.yaml", []byte(text.String()))
+	w.foundOn(text.String())
+}
+
+func (w *world) foundOn(text string) {
+	file, err := fleet.Parse("fleet.yaml", []byte(text))
 	if err != nil {
 		panic(err)
 	}
-	w.trace("%s", &text)
+	w.trace("%s", text)
 	w.settings = file.Settings
 	w.hq = &hq{
 		process: process{w: w, name: "hq"}, states: []*rollout.State{rollout.New("sim", plan.Digest{})}, since: []time.Duration{0},

@@ -30,6 +30,9 @@ type world struct {
 	// held has the messages that a cut will deliver when it heals.
 	held []func()
 	seen map[string]int
+	// shop is set in a scenario of TestLines, and widens once that has begun a rollback which may need a wider cap.
+	shop   *shop
+	widens bool
 	// requests lists the rollbacks that were sent to replicas.
 	requests []*rollbackRequest
 }

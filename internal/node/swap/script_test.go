@@ -25,6 +25,8 @@ type script struct {
 	disk   Memory
 	// A broken disk refuses every write, and a frozen one never answers.
 	broken, frozen bool
+	// lacks lists the versions that are not on the disk.
+	lacks []plan.Version
 	// mate, if set, is the answer that every Ask gets at once.
 	mate *poll.Mate
 }
@@ -63,7 +65,9 @@ func (s *script) boot() {
 
 func (s *script) step() {
 	for {
-		s.orders = s.node.Step(s.now, func(plan.Digest) bool { return true })
+		s.orders = s.node.Step(s.now, func(d plan.Digest) bool {
+			return !slices.ContainsFunc(s.lacks, func(v plan.Version) bool { return modelOf(v).Digest == d })
+		})
 		switch save := s.orders.Save; {
 		case s.mate != nil && s.orders.Ask.Nonce != 0:
 			s.node.MatesAnswered(s.orders.Ask.Nonce, []poll.Mate{*s.mate})

@@ -1,0 +1,105 @@
+package rollout
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+)
+
+// says decides a command, and wants the words in its refusal or its details.
+func says(t *testing.T, s *State, c Command, want error, words string) *State {
+	t.Helper()
+	next, result, err := s.Enact(request(c))
+	said := strings.Join(result.Details, "\n")
+	if err != nil {
+		said = err.Error()
+	}
+	if !errors.Is(err, want) || !strings.Contains(said, words) {
+		t.Fatalf("%T gives %v and %q, want %v and %q", c, err, said, want, words)
+	}
+	return next
+}
+
+func wantGood(t *testing.T, s *State, line fleet.LineID, want ...plan.Version) {
+	t.Helper()
+	var got []plan.Version
+	for _, r := range s.Fallbacks(line) {
+		got = append(got, r.Version)
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("%s has the good versions %v, want %v", line, got, want)
+	}
+}
+
+// withShaftLine returns a plant on v1, whose third line has been added on v2.
+func withShaftLine(t *testing.T) *State {
+	add := ApplyFleet{File: fleetFile(t, grid(1, 3)), Initial: "v2"}
+	return says(t, founded(t, grid(1, 2)), add, nil, "p1/l3 will serve v2")
+}
+
+func TestNewLinesTakeTheirOwnVersionBeforeTheirPlants(t *testing.T) {
+	s := withShaftLine(t)
+	wantGood(t, s, "p1/l1", "v1")
+	wantGood(t, s, "p1/l3", "v2")
+
+	s = commit(t, s, ApplyFleet{File: fleetFile(t, grid(1, 2)), Retire: everything})
+	more := ApplyFleet{File: fleetFile(t, grid(1, 4))}
+	says(t, s, more, nil, "p1/l4 will serve v1, as most lines of its plant do")
+	wantGood(t, says(t, s, more, nil, "p1/l3 will serve v2, as it did before"), "p1/l3", "v2")
+
+	s = commit(t, s, DeleteModel{"v2"})
+	wantGood(t, says(t, s, more, nil, "no good version on p1/l3"), "p1/l3")
+}
+
+func TestFleetFileStopsOnlyWhatItNamesOrIsIdle(t *testing.T) {
+	s := founded(t, grid(2, 2))
+	apply := func(text string, retire []fleet.Scope, idle ...fleet.Scope) ApplyFleet {
+		return ApplyFleet{File: fleetFile(t, text), Retire: retire, Idle: fleet.NewScopes(idle...)}
+	}
+	says(t, s, apply(grid(1, 1), nil), ErrRefused, "--retire p1/l2,p2")
+	says(t, s, apply(grid(1, 1), []fleet.Scope{"p2"}), ErrRefused, "--retire p2,p1/l2")
+	says(t, s, apply(grid(1, 1), []fleet.Scope{"p2"}, "p1/l2"), nil, "")
+	says(t, s, apply(grid(1, 2), nil, "p2/l1", "p2/l2"), ErrRefused, "--retire p2")
+
+	renamed := strings.Replace(grid(2, 2), "nodes: 5", "nodes: [a, b]", 1)
+	says(t, s, apply(renamed, nil), ErrRefused, "--retire p1/l1")
+	onlyFirst := strings.Replace(grid(2, 2), "nodes: 5", "nodes: 1", 1)
+	says(t, s, apply(onlyFirst, nil), nil, "")
+	says(t, s, apply(onlyFirst, nil, "p1/l1/n1"), ErrRefused, "--retire p1/l1")
+}
+
+func TestRollbackMayLeaveSomeLinesWithNothingButNotAll(t *testing.T) {
+	s := withShaftLine(t)
+	says(t, s, Rollback{Version: "v2"}, ErrRefused, "--without-fallback")
+	says(t, s, Rollback{Version: "v2", WithoutFallback: true}, nil, "no good version is left on p1/l3")
+
+	s = commit(t, s, start(t, "version: v2\nwaves: [{on: [p1/l1]}]"))
+	wantGood(t, says(t, s, Rollback{Version: "v2"}, nil, "no good version is left on p1/l3"), "p1/l1", "v1")
+}
+
+func TestTwinsFallTogetherUntilAPersonBringsThemBack(t *testing.T) {
+	s := says(t, withShaftLine(t), Publish{"again", publish("v2").Model}, nil, "same files as v2")
+	s = commit(t, s, start(t, "version: again\nwaves: [{on: [p1/l1]}]"))
+	s = says(t, s, judgement(s, "again", gate.RollBack), nil, "v2 has the same files")
+	if !s.Held("p1/l3") || !fleet.NewScopes(s.Withdrawn["again"].Exposed...).CoversLine("p1/l3") {
+		t.Fatalf("the line on the twin is not held and waited for: %+v", s.Withdrawn)
+	}
+	says(t, s, start(t, "version: v2"), ErrBadInput, "--from")
+	s = commit(t, s, Republish{"v2", "cleared"}, Rollback{Version: "again", To: "cleared"})
+	wantGood(t, s, "p1/l3", "cleared")
+}
+
+func TestTheReinspectCapReachesThePlanAndOutlivesThePromotion(t *testing.T) {
+	for setting, want := range map[string]float64{"": 0.005, "max_reinspect_share: 2%": 0.02, "max_reinspect_share: off": 1} {
+		s := commit(t, founded(t, grid(1, 1)), start(t, "version: v2\nwaves: [{on: [p1]}]\n"+setting))
+		s = commit(t, s, judgement(s, "v2", gate.Advance))
+		if good := s.Plan("p1").Lines[0].Good[0]; good.Version != "v2" || good.MaxReinspect() != want {
+			t.Errorf("%q gives %+v", setting, good)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package swap
+
+import (
+	"slices"
+	"testing"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+// fill has the node find that a version does not fit on its disk.
+func (s *script) fill(v plan.Version) {
+	s.Helper()
+	if s.orders.Fetch.Version != v {
+		s.Fatalf("the node fetches %q, want %q", s.orders.Fetch.Version, v)
+	}
+	s.node.Fetching(health.Fetch{Version: v, Trouble: health.DiskFull})
+	s.step()
+}
+
+func (s *script) keeps(v plan.Version) bool { return slices.Contains(s.orders.Keep, modelOf(v)) }
+
+// onV2 returns a two-slot node that serves v2, which has been promoted.
+func onV2(t *testing.T) *script {
+	s := serving(t, twoSlots)
+	s.try("v2")
+	s.commit(func(_ *plan.Plan, line *plan.Line) {
+		line.Good, line.Candidate = []plan.Release{line.Candidate.Release, line.Good[0]}, nil
+	})
+	s.confirm()
+	return s
+}
+
+func TestFullDiskRefusesTheCandidateAndKeepsTheFallback(t *testing.T) {
+	s := onV2(t)
+	s.lacks = []plan.Version{"v3"}
+	s.rollOut("v3")
+	s.fill("v3")
+	s.serves("v2")
+	if report := s.node.Poll(s.now, 0).Poll.Report; report.State != health.Refused || !s.keeps("v1") || !s.keeps("v2") {
+		t.Fatalf("the node is %s, and keeps %v", report.State, s.orders.Keep)
+	}
+}
+
+func TestNodeWithNoRoomForItsFallbackStopsToMakeRoom(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.lacks = []plan.Version{"v0"}
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: 1}}
+	})
+	s.mate.Serving = false
+	notice := poll.Notice{Epoch: s.plan.Epoch, Load: "v0", Model: modelOf("v0"), Suspect: true, Line: s.plan.Lines[0].Line, Settings: s.plan.Settings}
+	s.hear(poll.Answer{Notice: &notice}, nil)
+	s.fill("v0")
+	s.wait(refuseAfter)
+	s.serves("v1")
+	s.reports(health.LineMinimum)
+
+	s.mate.Serving = true
+	s.wait(askLater)
+	s.serves("")
+	s.confirm()
+	if s.keeps("v1") {
+		t.Fatal("the withdrawn version still takes the room")
+	}
+	s.lacks = nil
+	s.step()
+	s.loads("v0")
+	s.serves("v0")
+}

@@ -1,0 +1,27 @@
+# A comparison has an end
+
+## The problem
+
+Any loaded good version gave a second opinion, for ever. A model that was replaced because it rejected 30% of good parts went on diverting them as
+`reinspect`. After `rollback v3 --to v1`, v1 was compared with v2, which the operator had skipped on purpose, and was withdrawn from the whole fleet for being weaker.
+
+## Who gives the opinion
+
+The node remembers the version that it moved forward from, and forgets it when it falls back or loads the next candidate. HQ could have put that version into the plan,
+but it would have to guess for a line that it does not hear, and a wrong guess is a comparison with a version that the line never ran. The cost of
+the node's memory is that a node on a new disk takes no part in the watch until the next promotion.
+
+To a node, `--to` looks like a step forward, so HQ marks that release as not compared, as it does one whose rollout turned the comparison off.
+
+## The cap
+
+The watch needs labels for some disagreements, and a mark is what gets a part labelled. Each marked part must have a known chance, or the counts are biased.
+
+| Sampler | Why, or why not |
+|---|---|
+| Mark until a budget is spent | The chance is then zero, and a loss that begins in that stretch is never seen |
+| Chance = cap / long-run rate | Worked out on paper only: after a step from 0.1% to 30%, a window of 10,000 parts marks about five times the cap before it catches up |
+| **A credit that grows by the cap with each part; without credit, chance = cap / recent rate** | Built. A quiet line saves up 50 certain marks, so a run of missed defects is marked in full |
+
+At first the credit just drifted below zero, and at a rate of 95% a million parts got 5,130 marks for a cap of 5,000. Debt now lowers the chance, and the test
+holds the marks within 2% above the cap and the weighted count within 5% of the truth, at rates from 0.1% to 95%.
