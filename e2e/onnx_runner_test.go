@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -19,6 +20,7 @@ import (
 	"kestrel/internal/lab"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/node/runtime/onnxfile"
+	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/oip"
 )
 
@@ -62,6 +64,50 @@ func onnxDense(t testing.TB, layers int) string {
 	g.Op("y", "Sigmoid", []string{from})
 	g.Output("y", "FP32", 1, width)
 	return onnxSave(t, g, "FP32", "[1, 1024]")
+}
+
+func TestONNXModelDoesNotChangeWithItsDisk(t *testing.T) {
+	needsONNX(t)
+	const size = 1 << 18
+	// ONNX Runtime packs the weights of a matrix product into memory of its own, but leaves these in their file.
+	g := graph.Graph{External: true}
+	g.Input("x", "FP32", 1)
+	g.Weights("w", slices.Repeat([]float32{1}, size), size)
+	g.Op("product", "Mul", []string{"x", "w"})
+	g.Op("y", "ReduceMin", []string{"product"})
+	g.Output("y", "FP32", 1)
+	dir := filepath.Join(t.TempDir(), "two  spaces")
+	must(t, os.Rename(onnxSave(t, &g, "FP32", "[1]"), dir))
+	model, weights := onnxLoad(t, dir), filepath.Join(dir, graph.DataFile)
+	file, err := os.OpenFile(weights, os.O_WRONLY, 0)
+	must(t, err)
+	defer file.Close()
+	for _, damage := range []func() error{
+		func() error { _, err := file.WriteAt(make([]byte, 4096), size); return err },
+		func() error { return file.Truncate(0) },
+	} {
+		must(t, damage())
+		one := oip.Tensor{Datatype: "FP32", Shape: []int64{1}, Data: []byte{0, 0, 0x80, 0x3f}}
+		if got, err := model.Judge(t.Context(), "A", runtime.NewFrame(one)); err != nil || got.Score != 1 {
+			t.Fatalf("got %+v, %v", got, err)
+		}
+	}
+}
+
+// The messages are those of a node of the first release, which may still be running when this runner is installed.
+func TestONNXRunnerAnswersANodeOfTheFirstRelease(t *testing.T) {
+	needsONNX(t)
+	g := graph.Graph{}
+	g.Input("x", "UINT8", 2)
+	g.Op("y", "Identity", []string{"x"})
+	g.Output("y", "UINT8", 2)
+	order := json.RawMessage(`{"protocol":1,"file":"model.onnx","input":{"name":"x","datatype":"UINT8","shape":[2]},"output":"y","options":{}}`)
+	process, err := supervisor.Start(t.Context(), filepath.Join(filepath.Dir(binary), "kestrel-onnx"), onnxSave(t, &g, "UINT8", "[2]"), order)
+	must(t, err)
+	defer process.Close()
+	if reply, err := process.WarmUp(t.Context(), []byte{1, 2}); err != nil || string(reply) != "\x00\x00\x80\x3f\x00\x00\x00\x40" {
+		t.Errorf("got %x, %v; want the floats 1 and 2", reply, err)
+	}
 }
 
 func TestONNXOutputsOfEveryKind(t *testing.T) {
@@ -109,7 +155,7 @@ func TestONNXLoadErrorsReachTheNode(t *testing.T) {
 
 // onnxThreads returns the niceness of each thread of this process's runners that loads or infers.
 func onnxThreads() (niceness []int) {
-	for _, pid := range onnxChildren(os.Getpid(), graph.DataFile) {
+	for _, pid := range childrenNamed(os.Getpid(), "kestrel-onnx", graph.DataFile) {
 		stats, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
 		for _, path := range stats {
 			stat, _ := os.ReadFile(path)
@@ -154,7 +200,7 @@ func TestONNXLoadsAtLowPriorityAndInfersAtNormal(t *testing.T) {
 		}
 		return nil
 	}))
-	if left := onnxChildren(os.Getpid(), graph.DataFile); len(left) > 0 {
+	if left := childrenNamed(os.Getpid(), "kestrel-onnx", graph.DataFile); len(left) > 0 {
 		t.Errorf("the runners %v still hold their memory", left)
 	}
 }

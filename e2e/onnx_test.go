@@ -73,10 +73,10 @@ func (r *rig) onnxPublish(version plan.Version) {
 	r.run("model", "publish", onnxExample+string(version), "--version", string(version))
 }
 
-// onnxChildren returns the runners of a process whose model's folder has the file.
-func onnxChildren(parent int, file string) (pids []int) {
+// childrenNamed returns the children of a process that run the program, and whose folder has the file.
+func childrenNamed(parent int, program, file string) (pids []int) {
 	stats, _ := filepath.Glob("/proc/[0-9]*/stat")
-	running := regexp.MustCompile(fmt.Sprintf(`^(\d+) \(kestrel-onnx\) [^Z] %d `, parent))
+	running := regexp.MustCompile(fmt.Sprintf(`^(\d+) \(%s\) [^Z] %d `, program, parent))
 	for _, path := range stats {
 		stat, _ := os.ReadFile(path)
 		if match := running.FindSubmatch(stat); match != nil {
@@ -94,7 +94,7 @@ func (r *rig) onnxAwaitChildren(file string, want int) (pids []int) {
 	r.t.Helper()
 	parent := r.process(onnxNode).PID
 	r.await(func() error {
-		if pids = onnxChildren(parent, file); len(pids) != want {
+		if pids = childrenNamed(parent, "kestrel-onnx", file); len(pids) != want {
 			return fmt.Errorf("%s has the runners %v with %s, want %d", onnxNode, pids, file, want)
 		}
 		return nil

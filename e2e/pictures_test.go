@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -11,8 +13,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	goruntime "runtime"
+	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"kestrel/examples/onnx/graph"
@@ -151,6 +155,39 @@ func largestGap(t *testing.T, got oip.Tensor, want []byte) (gap float64) {
 		gap = max(gap, math.Abs(float64(ours[i]-theirs[i])))
 	}
 	return gap
+}
+
+func TestDamagedJPEGsAreRefusedAndADeadHelperIsReplaced(t *testing.T) {
+	needsONNX(t)
+	needsJPEG(t)
+	model := mirror(t, "", `{"name": "x", "datatype": "UINT8", "shape": [1, 8, 8, 3], "image": {"layout": "NHWC", "colors": "RGB", "resize": "bilinear"}}`)
+	good := contentsOf(t, "testdata/pictures/color.jpg")
+	want, err := seenBy(t, model, oip.Bytes(good))
+	must(t, err)
+	size := bytes.Index(good, []byte{0xff, 0xc0}) + 5
+	for name, c := range map[string]struct {
+		file  []byte
+		cause string
+	}{
+		"cut short":      {good[:len(good)*3/4], "Premature end"},
+		"a lost packet":  {slices.Concat(good[:len(good)*3/4], []byte{0xff, 0xd9}), "premature end of data"},
+		"only its start": {good[:2], "damaged"},
+		"vast":           {slices.Concat(good[:size], []byte{0xf0, 0, 0xf0, 0}, good[size+4:]), "61440x61440 pixels; the limit"},
+	} {
+		if _, err := seenBy(t, model, oip.Bytes(c.file)); !errors.Is(err, runtime.ErrBadInput) || !strings.Contains(err.Error(), c.cause) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	helpers := childrenNamed(os.Getpid(), "kestrel-jpeg", ".")
+	if len(helpers) == 0 {
+		t.Fatal("no helper runs")
+	}
+	for _, pid := range helpers {
+		must(t, syscall.Kill(pid, syscall.SIGKILL))
+	}
+	if got, err := seenBy(t, model, oip.Bytes(good)); err != nil || !bytes.Equal(got.Data, want.Data) {
+		t.Errorf("after the helper was killed: %v", err)
+	}
 }
 
 // The sums for a file without a decoder come from the first release's code. If a new Go, golang.org/x/image or

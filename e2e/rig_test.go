@@ -60,6 +60,8 @@ type setup struct {
 	model string
 	// traffic changes what the cameras and quality labs send.
 	traffic func(*traffic.Options)
+	// binary is a copy of kestrel to run instead, so that a test can choose the programs beside it.
+	binary string
 	// alone keeps other labs from running beside this one.
 	alone bool
 }
@@ -82,7 +84,7 @@ func up(t *testing.T, s setup) *rig {
 	}
 	dir := t.TempDir()
 	r := &rig{t: t, setup: s, began: time.Now(), started: map[plan.Version]bool{}}
-	options := lab.Options{Binary: binary, Dir: dir, Fleet: filepath.Join(dir, "fleet.yaml"), Model: cmp.Or(s.model, filepath.Join(dir, "models", "v1"))}
+	options := lab.Options{Binary: cmp.Or(s.binary, binary), Dir: dir, Fleet: filepath.Join(dir, "fleet.yaml"), Model: cmp.Or(s.model, filepath.Join(dir, "models", "v1"))}
 	must(t, os.WriteFile(options.Fleet, []byte(r.fleetText(s.fleet)), 0o644))
 	if s.model == "" {
 		must(t, runtime.WriteSim(options.Model, seeded(loading(firstModel, s.loadMS), "v1"), cmp.Or(s.size, smallModel)))

@@ -37,6 +37,15 @@ func Int(name string, value int64) Attribute {
 	return slices.Concat(text(1, name), number(3, value), number(20, 2))
 }
 
+// Ints returns an attribute with a list of numbers.
+func Ints(name string, values ...int64) Attribute {
+	attribute := slices.Concat(text(1, name), number(20, 7))
+	for _, value := range values {
+		attribute = append(attribute, number(8, value)...)
+	}
+	return attribute
+}
+
 // Input adds an input. A dimension may be onnxfile.Dynamic.
 func (g *Graph) Input(name, datatype string, shape ...int64) {
 	g.body = append(g.body, message(11, valueInfo(name, datatype, shape))...)
