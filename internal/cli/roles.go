@@ -84,6 +84,6 @@ func runOnItsDisk(ctx context.Context, machine config.Machine, run func(context.
 		if !errors.Is(err, durable.ErrReplaced) {
 			return err
 		}
-		slog.Warn("starting again on a new data folder", "path", machine.Data)
+		slog.Warn("starting again on a new data folder", "path", machine.Data, "cause", err)
 	}
 }

@@ -2,6 +2,20 @@ package part
 
 import "time"
 
+// PathQueue is where a site agent answers a GET, with a bearer token and the parameters line and limit, with a Queue.
+const PathQueue = "/v1/queue"
+
+// DefaultQueue is how many parts a queue lists unless asked otherwise, and MaxQueue the most.
+const (
+	DefaultQueue = 100
+	MaxQueue     = 10_000
+)
+
+// Queue is the parts to inspect, the most useful first.
+type Queue struct {
+	Parts []Queued `json:"parts"`
+}
+
 // QueueQuery asks for the parts whose labels would tell the gate most.
 type QueueQuery struct {
 	// Line is empty for all lines.

@@ -45,7 +45,7 @@ func WhileInPlace(ctx context.Context, dir string, work func(context.Context) er
 	}()
 	err = work(ctx)
 	if errors.Is(context.Cause(ctx), ErrReplaced) {
-		return ErrReplaced
+		return errors.Join(ErrReplaced, err)
 	}
 	return err
 }

@@ -94,6 +94,8 @@ type Ledger struct {
 	// folder is Dir as it was when the ledger was opened, and free measures the room on its disk.
 	folder fs.FileInfo
 	free   func(dir string) int64
+	// opened leads to that folder even once a disk has been mounted over it.
+	opened *os.Root
 	// rebuild has the index built again from the logs, and saveSoon brings the next checkpoint forward.
 	rebuild, saveSoon bool
 	// Readings of clock.Now.
@@ -127,7 +129,8 @@ func Open(o Options) (*Ledger, error) {
 		return nil, err
 	}
 	l.folder, _ = os.Stat(o.Dir) // checkFolder allows for one that could not be made
-	l.turn <- struct{}{}         // Run gives it up
+	l.opened, _ = os.OpenRoot(o.Dir)
+	l.turn <- struct{}{} // Run gives it up
 	return l, nil
 }
 
@@ -144,6 +147,7 @@ func (l *Ledger) currentPlan() (*plan.Plan, error) {
 // Mount adds the ledger's calls: those for people, and all under /parts/.
 func (l *Ledger) Mount(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+part.PathLabels, l.serveLabels)
+	mux.HandleFunc("GET "+part.PathQueue, l.serveQueue)
 	mux.HandleFunc("POST "+part.PathTrace, l.serveTrace)
 	mux.HandleFunc("POST "+part.PathRelease, l.serveRelease)
 	mux.Handle("POST "+part.PathShip, rpc.Only(rpc.Handle(l.receive), pki.Node))
@@ -195,7 +199,9 @@ func (l *Ledger) Run(ctx context.Context) error {
 // close needs the turn.
 func (l *Ledger) close() error {
 	defer func() { <-l.turn }()
-	if l.run != 0 {
+	// What is in memory belongs to the folder that was opened, and must not be saved into one that has taken its place.
+	inPlace := l.checkFolder() == nil
+	if l.run != 0 && inPlace {
 		l.age()
 		l.learn(l.plan.Load())
 		if err := l.save(); err != nil {
@@ -206,6 +212,12 @@ func (l *Ledger) close() error {
 	err := errors.Join(l.index.Close(), l.records.Close(), l.labels.Close())
 	for _, hold := range l.holds {
 		err = errors.Join(err, hold.Close())
+	}
+	if l.opened != nil {
+		defer l.opened.Close()
+		if !inPlace {
+			return l.rescueLabels()
+		}
 	}
 	return err
 }
@@ -261,6 +273,9 @@ func (l *Ledger) maintain(ctx context.Context) error {
 		}
 		l.run, l.learned = rand.Uint64()|1, nil
 		l.freshness.setBehind(replaying, false)
+		if err := l.adoptLabels(); err != nil {
+			return err
+		}
 	}
 	p, limits := l.plan.Load(), l.limits()
 	l.age()

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"hash/fnv"
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -45,6 +47,27 @@ func (s *lineState) requeue(c join.Change, before, after gate.Want) {
 		// The id is cloned, since it shares its memory with all others of its block.
 		s.Wanted[after] = append(list[max(0, len(list)+1-maxWanted):], wanted{strings.Clone(c.ID), c.After.Judged(), trial(c.After.Trial)})
 	}
+}
+
+func (l *Ledger) serveQueue(w http.ResponseWriter, r *http.Request) {
+	parts, err := l.askedQueue(r)
+	if err != nil {
+		rpc.WriteError(w, err)
+		return
+	}
+	rpc.WriteJSON(w, http.StatusOK, part.Queue{Parts: parts})
+}
+
+func (l *Ledger) askedQueue(r *http.Request) ([]part.Queued, error) {
+	if _, err := l.Authorize(r, plan.Labels, plan.PlantOperator); err != nil {
+		return nil, err
+	}
+	query := r.URL.Query()
+	limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(part.DefaultQueue)))
+	if err != nil || limit < 1 || limit > part.MaxQueue {
+		return nil, rpc.Errorf(http.StatusBadRequest, "the limit must be a whole number from 1 to %d", part.MaxQueue)
+	}
+	return l.Queue(r.Context(), part.QueueQuery{Line: query.Get("line"), Limit: limit})
 }
 
 // Queue returns the parts whose labels would tell the gate most, in the order in which to inspect them.
