@@ -28,3 +28,6 @@ HQ refuses unless its own history has that change. HQ checks, not the command, s
 
 Replicas copied an upload from each other in a fixed order, and a frozen one cost its whole timeout. They now ask all at once. If the one
 that took the upload froze before any copy was made, the command failed with "upload them first"; it now does so itself.
+
+Five replicas on one busy machine, a 20 MB model, each follower frozen in turn for two publishes: five of the eight took 5.3 s before, and
+the rest 0.5 s. Now all eight take 0.4 to 0.5 s, as with none frozen.

@@ -52,7 +52,13 @@ is wrong once epochs have been used twice: a version that the line never ran cou
   the plants'. It does that only if the replaced state continues the backup's history. One that was founded again has every line on its
   first version, and would send cut-off plants back there.
 
+## How we know
+
+A quarter of the simulation's schedules end with HQ on a random earlier state, or none. Four mutants each breach within the first 110 seeds: no marks, no
+withdrawals in a merge, HQ's good versions in place of the plant's, and no wait after an agent's boot. The check of a held poll's answer has no mutant.
+
 ## What is given up
 
 An HQ that is behind may delete a model that only a cut-off plant still falls back to. The plant has its own copy. It also refuses to roll
-back a version that it has never heard of, which is the price of refusing a typing slip.
+back a version that it has never heard of, which is the price of refusing a typing slip. And it can no longer tell a plant that is not
+built from one that it has forgotten, so it calls both unknown.

@@ -22,11 +22,15 @@ func (m merger) takeRoster() {
 	switch {
 	case ours != nil && applied:
 		ours.Lines = m.withForgottenNodes(ours.Lines, theirs.Lines)
+	case ours != nil && len(theirs.Lines) == 0:
+		next.Plants = slices.DeleteFunc(next.Plants, func(p fleet.Plant) bool { return p.ID == theirs.ID })
 	case ours != nil:
 		ours.Site, ours.Lines = theirs.Site, theirs.Lines
 	default:
 		if theirs.Lines = m.withForgottenNodes(nil, theirs.Lines); len(theirs.Lines) > 0 {
 			next.Plants = append(next.Plants, theirs)
+		} else if m.Planned(theirs.ID) == nil {
+			m.put(Patch{Closed: map[fleet.PlantID]fleet.Site{theirs.ID: theirs.Site}})
 		}
 	}
 	later := func(e plan.Epoch) bool { return e > m.plan.Epoch }

@@ -191,3 +191,14 @@ func TestARestoreKeepsAPlantsOwnRollback(t *testing.T) {
 	wantServes(t, s, "v1", "p1/l1")
 	wantServes(t, s, "v2", "p2/l1")
 }
+
+func TestAPlantThatHadLeftTheFleetStaysOutAndStillGetsPlans(t *testing.T) {
+	old := founded(t, grid(2, 1))
+	lost := commit(t, old, ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: []fleet.Scope{"p2"}})
+	for _, way := range []string{"snapshots", "restore", "empty"} {
+		s := mergeFrom(t, ways[way](t, old), lost, "p2")
+		if p := s.Plan("p2"); s.Fleet.Plant("p2") != nil || p == nil || len(p.Lines) > 0 {
+			t.Errorf("%s: the fleet has %+v, and the plan is %+v", way, s.Fleet.Plant("p2"), p)
+		}
+	}
+}
