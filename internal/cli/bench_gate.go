@@ -17,9 +17,9 @@ func (a *app) benchGateCommand() *cobra.Command {
 	o := gatebench.Options{Workers: runtime.GOMAXPROCS(0)}
 	cmd := &cobra.Command{
 		Use: "gate", Short: "Measure how often and how soon the gate decides rightly, on simulated parts", Args: arguments(0, 0),
-		Example: "  kestrel lab bench gate --runs 200 --match 0.96",
+		Example: "  kestrel lab bench gate --runs 1000 --match 0.96",
 	}
-	cmd.Flags().IntVar(&o.Runs, "runs", 2000, "runs of each case")
+	cmd.Flags().IntVar(&o.Runs, "runs", 200, "runs of each case")
 	cmd.Flags().Uint64Var(&o.Seed, "seed", 1, "the same seed gives the same figures")
 	cmd.Flags().StringVar(&o.Match, "match", "", "run only the cases whose name holds this text")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -27,7 +27,7 @@ func (a *app) benchGateCommand() *cobra.Command {
 			return badInput(fmt.Errorf("--runs must be from 1 to %d", mostGateRuns))
 		}
 		// The runs keep little and drop much, so at the usual pace the collector would take a third of the time.
-		defer debug.SetGCPercent(debug.SetGCPercent(800))
+		defer debug.SetGCPercent(debug.SetGCPercent(200))
 		var results []gatebench.Result
 		err := gatebench.Run(cmd.Context(), o, func(r gatebench.Result) {
 			a.notef("done: %s\n", r.Case)

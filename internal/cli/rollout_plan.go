@@ -46,7 +46,7 @@ func drawPreview(p *page, v api.Preview) {
 	for i, w := range v.Waves {
 		rows = append(rows, []span{
 			plain.of("%d", i+1), plain.of("%s", prose.List(w.On, 4)), faint.of("%s", words.WaveKind(w.Shadow, w.Approve)),
-			plain.of("%d", w.Lines), plain.of("%d", w.Nodes), plain.of("~%d", w.Defects), plain.of("%s", words.Estimate(w.Seconds)),
+			plain.of("%d", w.Lines), plain.of("%d", w.Nodes), defectsNeeded(w), plain.of("%s", words.Estimate(w.Seconds)),
 			plain.of("%s on %s", prose.Count(w.RequiredNodes, "node"), prose.List(w.RequiredLines, 4)),
 		})
 	}
@@ -66,6 +66,13 @@ func drawPreview(p *page, v api.Preview) {
 	for _, warning := range v.Warnings {
 		p.line(wary.of("Warning: %s", warning))
 	}
+}
+
+func defectsNeeded(w api.WavePreview) span {
+	if w.Defects == 0 {
+		return faint.of("no more")
+	}
+	return plain.of("~%d", w.Defects)
 }
 
 // drawGate uses the names and notation of a rollout file.

@@ -130,7 +130,9 @@ func (w *Watch) lineWindow(o *Observation, isNew bool) *lineWindow {
 // begin adds a window, and drops the oldest if there are too many.
 func (w *Watch) begin(next *window) {
 	if len(w.Windows) >= keptWindows {
-		w.refresh()
+		if w.current == 0 {
+			w.refresh()
+		}
 		oldest := w.Windows[0]
 		w.Before = oldest.after
 		w.wave(oldest.Wave).keep(oldest)

@@ -102,7 +102,7 @@ func realisticRows() []row {
 		add("recall 0.90", realWorld(rollout, 0.90), stopped, timeToStop)
 		add("one line of 600 at 0.90", realWorld(rollout, 0.90, onlyIn("p24/l25")), target{passed, noTarget})
 		add("one line of 600 blind", realWorld(rollout, 0, onlyIn("p24/l25")), target{passed, noTarget})
-		add("a week, equal, false rejects drift, idle nights", realWorld(fleetWeek, 0.98, allWeek, driftingRejects, resting), kept)
+		add("a week, equal, drift, shifts and idle nights", realWorld(fleetWeek, 0.98, allWeek, driftingRejects, byShift, resting), kept)
 		add("a week, half the false rejects, wrong labels vary by shift", realWorld(fleetWeek, 0.98, allWeek, half, byShift), kept)
 		add("after promotion, falls to 0.50", realWorld(fleetWeek, 0.50, turningBad), timeToStop)
 		add("after promotion, falls to 0.90", realWorld(fleetWeek, 0.90, turningBad), timeToStop)

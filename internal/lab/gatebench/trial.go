@@ -187,25 +187,38 @@ func untilTripped(this wave) func(*world) trial {
 	}
 }
 
-// afterPromotion returns a trial of the plants' watches alone. It counts from when the model turns bad.
+// afterPromotion returns a trial of the plants' watches alone. It counts from when the model turns bad. The plants share
+// nothing then, so they run one after the other, each until the earliest alarm so far. That keeps a run's memory small.
 func afterPromotion(lines wave, seconds int) func(*world) trial {
 	return func(w *world) trial {
 		w.widen(lines)
 		w.wave = 0
-		for w.now < seconds {
-			if w.now == w.soundUntil {
-				w.defects, w.shipped = 0, 0
+		all := slices.DeleteFunc(w.plants, func(p *plant) bool { return len(p.lines) == 0 })
+		earliest, until := ending{}, seconds
+		for _, p := range all {
+			w.plants, w.now, w.spellEnds = []*plant{p}, 0, 0
+			clear(w.pending)
+			if w.watchUntil(p, until) {
+				earliest, until = w.end(gate.RollBack), w.now
 			}
-			w.advance()
-			// An alarm stays, so only a case that is timed needs to look often.
-			if look := w.timed && w.now > w.soundUntil || w.now%cmp.Or(w.lookEvery, w.step) == 0; look && w.anyLoss() {
-				return trial{paired: w.end(gate.RollBack)}
-			}
+			p.watch = gate.Watch{}
 		}
-		return trial{paired: w.end(gate.Wait)}
+		return trial{paired: earliest}
 	}
 }
 
-func (w *world) anyLoss() bool {
-	return slices.ContainsFunc(w.plants, func(p *plant) bool { return p.watch.Loss() != nil })
+// watchUntil reports whether the plant's watch raises an alarm in time.
+func (w *world) watchUntil(p *plant, until int) bool {
+	for w.now < until {
+		if w.now == w.soundUntil {
+			w.defects, w.shipped = 0, 0
+		}
+		w.advance()
+		// An alarm stays, so only a case that is timed needs to look often.
+		look := w.timed && w.now > w.soundUntil || w.now%cmp.Or(w.lookEvery, w.step) == 0
+		if look && p.watch.Loss() != nil {
+			return true
+		}
+	}
+	return false
 }
