@@ -66,7 +66,7 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 		}
 		if c := &u.recent.counts; u.level == plantLevel && h.labelsOnlyDefects(u.scope, c) {
 			ev.Alerts = append(ev.Alerts, fmt.Sprintf(
-				"most labels on the passed parts of %s say defective, so some of its counts are left out: label the parts found good too", scope))
+				"nearly all labels on the passed parts of %s say defective, so some of its counts are left out: label the parts found good too", scope))
 		}
 	}
 	slices.SortStableFunc(ev.Lines, byRecall)
@@ -139,7 +139,7 @@ func (h *hearing) unit(scope fleet.Scope) *unit {
 
 // stop notes a reason to end or pause the rollout, unless a person has overruled it.
 func (h *hearing) stop(outcome Outcome, ground plan.Ground, reason string) {
-	if _, noted := h.stops[outcome]; !noted && !(outcome == Pause && h.overruled(ground)) {
+	if _, noted := h.stops[outcome]; !noted && (outcome != Pause || !h.overruled(ground)) {
 		h.stops[outcome] = Decision{Outcome: outcome, Ground: ground, Reason: reason}
 	}
 }
@@ -240,7 +240,7 @@ func (h *hearing) hold(u *unit, why string) {
 	h.waits = append(h.waits, fmt.Sprintf("%s, %s (to go on without it: kestrel rollout skip %s %s)", where(u.scope), why, h.Version, u.scope))
 }
 
-// labelsOnlyDefects reports whether one of a plant's lines has labels on its passed parts that are mostly defects.
+// labelsOnlyDefects reports whether one of a plant's lines has labels on its passed parts that are nearly all defects.
 func (h *hearing) labelsOnlyDefects(plant fleet.Scope, total *health.Counts) bool {
 	mostly := func(c *health.Counts) bool {
 		return onlyDefects(float64(c.Neither.Labelled), float64(c.Neither.Defective)) || onlyDefects(float64(c.Passed.Labelled), float64(c.Passed.Defective))

@@ -62,7 +62,9 @@ func (w *window) advance(before *progress) {
 	p.Plant.step(&w.sums.Recall, &w.sums.Rise, p.Looks, plantLevel)
 
 	for name := range p.Classes {
-		w.classes[name] = w.classes[name]
+		if _, named := w.classes[name]; !named { // its detector still takes the step
+			w.classes[name] = health.Balance{}
+		}
 	}
 	if p.Classes == nil && len(w.classes) > 0 {
 		p.Classes = map[string]scopeProgress{}

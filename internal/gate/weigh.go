@@ -130,7 +130,7 @@ func (s *scale) sample(share float64, of ...kind) (sum sample) {
 }
 
 // onlyDefects reports whether labels on passed parts show that the plant is not labelling the parts it finds good.
-func onlyDefects(labelled, defective float64) bool { return defective > labelled/2 }
+func onlyDefects(labelled, defective float64) bool { return defective > 0.9*labelled }
 
 // usable reports whether the window has labels that are a fair sample. A window's few audits cannot speak against it
 // alone: leaving out just those that found a miss would hide every miss.

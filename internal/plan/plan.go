@@ -113,8 +113,6 @@ type Candidate struct {
 type Rollout struct {
 	Release
 	Criteria Criteria `json:"criteria"`
-	// Strata is the number of strata across the fleet, among which the chance of a false rollback is shared.
-	Strata int `json:"strata"`
 }
 
 // Token is the hash of a bearer token, and what its holder may do.

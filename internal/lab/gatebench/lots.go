@@ -83,7 +83,6 @@ func (w *world) runPlant(p *plant) {
 		var blindTo int64
 		if w.blind {
 			blindTo = w.binomial(defects, rareShare)
-			recall = min(1, recall/(1-rareShare))
 		}
 		class := other
 		if w.blind && w.random.Float64() < rareShare {

@@ -39,7 +39,7 @@ func byShift(s *scenario) { s.shifts, s.wrong = true, 0.05 }
 
 func driftingRejects(s *scenario) { s.rejectsDrift = true }
 
-// blindToOneClass catches every other defect, which still beats an incumbent that catches 93% of each class.
+// blindToOneClass has its recall on the other defects, and so still beats an incumbent that catches 93% of each class.
 func blindToOneClass(s *scenario) { s.blind, s.incumbentRecall = true, 0.93 }
 
 // stricter is the incumbent with a stricter threshold.
@@ -74,8 +74,12 @@ func realisticRows() []row {
 	}{{"second looks", secondLooks, 1}, {"no second looks", noSecondLooks, noTarget}} {
 		add := func(name string, s *scenario, targets ...target) {
 			looks.change(s)
+			kind := "Real rollout"
+			if s.promoted {
+				kind = "Real week"
+			}
 			for _, t := range targets {
-				rows = append(rows, row{fmt.Sprintf("Real, %s: %s", looks.words, name), s, t.figure, t.most})
+				rows = append(rows, row{fmt.Sprintf("%s, %s: %s", kind, looks.words, name), s, t.figure, t.most})
 			}
 		}
 		kept, ships, stopped := target{rolledBack, 1}, target{notShipped, looks.mustShip}, target{passed, 1}
@@ -89,7 +93,7 @@ func realisticRows() []row {
 		}
 		add("recall 0.96, more false rejects, 5% wrong", realWorld(rollout, 0.96, rejecting(0.003), wrongLabels(0.05)), stopped)
 		add("one plant at 0.90, 5% wrong", realWorld(rollout, 0.90, onlyIn("p24"), wrongLabels(0.05)), stopped)
-		add("better, but blind to one class", realWorld(rollout, 0.95, blindToOneClass), stopped)
+		add("better, but blind to one class", realWorld(rollout, 0.985, blindToOneClass), stopped)
 		add("recall 0.995, 0.5% false rejects", realWorld(rollout, 0.995, rejecting(0.005)), kept, stopped)
 		add("the same, allowed by the file", realWorld(rollout, 0.995, rejecting(0.005), riseAllowed), kept, ships)
 		add("a stricter threshold, allowed by the file", realWorld(rollout, 0.99, stricter, riseAllowed), kept, ships)
@@ -102,10 +106,10 @@ func realisticRows() []row {
 		add("recall 0.90", realWorld(rollout, 0.90), stopped, timeToStop)
 		add("one line of 600 at 0.90", realWorld(rollout, 0.90, onlyIn("p24/l25")), target{passed, noTarget})
 		add("one line of 600 blind", realWorld(rollout, 0, onlyIn("p24/l25")), target{passed, noTarget})
-		add("a week, equal, drift, shifts and idle nights", realWorld(fleetWeek, 0.98, allWeek, driftingRejects, byShift, resting), kept)
-		add("a week, half the false rejects, wrong labels vary by shift", realWorld(fleetWeek, 0.98, allWeek, half, byShift), kept)
-		add("after promotion, falls to 0.50", realWorld(fleetWeek, 0.50, turningBad), timeToStop)
-		add("after promotion, falls to 0.90", realWorld(fleetWeek, 0.90, turningBad), timeToStop)
+		add("equal, drift, shifts and idle nights", realWorld(fleetWeek, 0.98, allWeek, driftingRejects, byShift, resting), kept)
+		add("half the false rejects, wrong labels vary by shift", realWorld(fleetWeek, 0.98, allWeek, half, byShift), kept)
+		add("the fleet falls to 0.50", realWorld(fleetWeek, 0.50, turningBad), timeToStop)
+		add("the fleet falls to 0.90", realWorld(fleetWeek, 0.90, turningBad), timeToStop)
 	}
 	return rows
 }
