@@ -53,8 +53,8 @@ With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave t
 		defer cancel()
 		result, err := hq.RollbackAs(ctx, v, api.RollbackRequest{Options: options(), To: to.Version, WithoutFallback: withoutFallback})
 		if errors.Is(err, hqclient.ErrUnavailable) || errors.Is(err, hqclient.ErrOutcomeUnknown) {
-			return outcomeUnknown(fmt.Errorf("%w\nIn a plant that has not obeyed, run 'kestrel plant rollback %s'. "+
-				"If the missing replicas will not come back, see 'kestrel hq force-start'", err, v))
+			return fmt.Errorf("%w\nIn a plant that has not obeyed, run 'kestrel plant rollback %s'. "+
+				"If the missing replicas will not come back, see 'kestrel hq force-start'", err, v)
 		}
 		if err != nil || !wait {
 			return a.showChange(result, err)

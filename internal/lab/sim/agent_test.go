@@ -74,7 +74,7 @@ func (a *agent) update() {
 	}
 	if save := a.rules.Unsaved(); !a.saving && save.Seq != a.saved {
 		a.saving = true
-		a.after(a.w.syncTime(), func() {
+		a.after(a.syncTime(), func() {
 			a.disk.write(save.Memory)
 			a.saving, a.saved = false, save.Seq
 			a.rules.Saved(save)

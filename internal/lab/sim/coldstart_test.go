@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
 )
 
 // The promises of a cold start, restated.
@@ -29,10 +30,14 @@ type booting struct {
 	hasHolders bool
 	// highest is the highest epoch stamped in earlier boots, and first the first in this one.
 	highest, first plan.Epoch
+	// answers is what the other nodes said in the last boot that started, which the network may deliver again.
+	answers []poll.Fellow
+	// slowDisk makes each write of this boot take two seconds.
+	slowDisk bool
 }
 
 func (b *booting) begin(n *node) {
-	*b = booting{bootedAt: n.w.now, protected: b.holderAnswers, hasHolders: true, highest: max(b.highest, n.witness.stamped)}
+	*b = booting{bootedAt: n.w.now, protected: b.holderAnswers, hasHolders: true, highest: max(b.highest, n.witness.stamped), answers: b.answers}
 }
 
 // holders reports whether an agent's disk, and whether another node's, has the epoch.
@@ -83,7 +88,14 @@ func (n *node) checkStamp(d swap.Duty) {
 		}
 	}
 	if o.first == 0 {
-		o.first = d.Epoch
+		o.first, o.answers = d.Epoch, nil
+		for _, other := range n.plant.nodes {
+			if other != n && other.up {
+				answer := other.rules.Fellow()
+				answer.Nonce = n.rules.Fellow().Nonce
+				o.answers = append(o.answers, answer)
+			}
+		}
 	}
 }
 
@@ -178,6 +190,7 @@ func (w *world) oldDisk(victim *node) {
 	if len(victim.disk.memory.Addresses) < len(p.nodes)-1 {
 		agentsOff = 0 // it can learn where the other nodes are only from an agent
 	}
+	lateNetwork := agentsOff == 1 && w.chance(0.5)
 	if agentsHold, _ := victim.holders(victim.witness.stamped); agentsOff == 0 && agentsHold && len(p.acknowledged) == 0 && w.chance(0.5) {
 		// Not even a second disk that is empty may talk it into starting before the agents have answered.
 		if other := pick(w, p.nodes); other != victim {
@@ -187,17 +200,67 @@ func (w *world) oldDisk(victim *node) {
 	w.seen["old disk"]++
 	victim.witness.holderAnswers = true
 	w.switchOn(&victim.process, time.Second, victim.revive)
-	late := func() time.Duration { return pick(w, []time.Duration{0, 6 * time.Second}) + w.between(0, time.Second) }
+	replayed := victim.witness.answers
+	w.after(2*time.Second, func() {
+		for _, answer := range replayed {
+			victim.rules.HailAnswered(victim.clock(), answer, w.hq.open(answer.Plan))
+			victim.step()
+		}
+	})
+	// Those that hold the epoch come last: within the ten seconds, or just after the others on a network that is late.
+	early, late := time.Duration(0), 6*time.Second
+	if lateNetwork {
+		early, late = 12500*time.Millisecond, 13200*time.Millisecond
+	}
+	back := func(onDisk plan.Epoch) time.Duration {
+		if onDisk >= victim.witness.stamped && w.chance(0.8) {
+			return late + w.between(0, 300*time.Millisecond)
+		}
+		return early + w.between(0, 300*time.Millisecond)
+	}
 	for _, a := range p.agents {
 		if !w.chance(agentsOff) {
-			w.switchOn(&a.process, late(), a.revive)
+			w.switchOn(&a.process, back(a.disk.memory.Epoch()), a.revive)
 		}
 	}
 	for _, n := range p.nodes {
 		if n != victim {
-			w.switchOn(&n.process, late(), n.revive)
+			w.switchOn(&n.process, back(n.disk.memory.Epoch()), n.revive)
 		}
 	}
+}
+
+// lateFellow has a node start after its ten seconds, when the one other node that is back has only just answered.
+// That node is behind, and slow to save. Its copy must be made all the same.
+func (w *world) lateFellow(p *plant) {
+	first, second := pick(w, p.nodes), pick(w, p.nodes)
+	if first == second || p.lostDisks() > 0 {
+		return
+	}
+	second.kill()
+	second.offUntil = w.now + 3*time.Second
+	w.after(3*time.Second, second.revive)
+	w.startRollout()
+	w.after(2*time.Second, func() {
+		epoch := first.disk.memory.Epoch()
+		if !w.stormy || p.spared > w.now || p.lostDisks() > 0 || second.disk.memory.Epoch() >= epoch {
+			return
+		}
+		w.trace("%s: cold start, with %s late", p.id, second.ID)
+		w.blackout(p, 20*time.Second)
+		w.switchOn(&first.process, 0, first.revive)
+		w.switchOn(&p.agents[0].process, 0, p.agents[0].revive)
+		w.switchOn(&second.process, 8500*time.Millisecond, func() {
+			second.revive()
+			second.witness.slowDisk = true
+		})
+		w.after(10300*time.Millisecond, func() {
+			if _, copied := first.holders(epoch); first.ready() && !copied {
+				w.fail("%s has started on epoch %d, which %s has yet to save", first.ID, epoch, second.ID)
+			}
+			second.witness.slowDisk = false
+		})
+	})
 }
 
 func (h *hq) planAt(plant fleet.PlantID, epoch plan.Epoch) *plan.Plan {
@@ -212,4 +275,19 @@ func (h *hq) committedAt(epoch plan.Epoch) time.Duration {
 func (n *node) lacksCopy(epoch plan.Epoch) bool {
 	_, copied := n.holders(epoch)
 	return n.disk.memory.Epoch() == epoch && len(n.plant.nodes) > 1 && !copied
+}
+
+func (n *node) syncTime() time.Duration {
+	if n.witness.slowDisk {
+		return 2 * time.Second
+	}
+	return n.w.syncTime()
+}
+
+// syncTime is long while a power cut waits for the next stamp, so that nodes save a plan before their agents do.
+func (a *agent) syncTime() time.Duration {
+	if a.plant.stampFuse {
+		return 900 * time.Millisecond
+	}
+	return a.w.syncTime()
 }

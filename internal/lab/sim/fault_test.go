@@ -31,6 +31,7 @@ func (w *world) fault() {
 		func() { w.damage(n) },
 		func() { w.babble(n, a) },
 		func() { w.coldStart(p) },
+		func() { w.lateFellow(p) },
 		func() { p.stampFuse = true },
 		n.crashModel,
 		w.changeLeader,
@@ -219,6 +220,11 @@ func (w *world) amnesia(p *plant) {
 		a.up = false
 		a.disk.rewind(w)
 		a.revive()
+		a.after(8*time.Second, func() {
+			if m := a.rules.Memory(); m.Epoch() < newest {
+				w.fail("%s is still at epoch %d, though %s has %d", a.name, m.Epoch(), keeper.ID, newest)
+			}
+		})
 	}
 }
 

@@ -90,7 +90,7 @@ func (n *node) save() {
 		return
 	}
 	n.saving = true
-	n.after(n.w.syncTime(), func() {
+	n.after(n.syncTime(), func() {
 		n.disk.write(save.Memory)
 		n.saving, n.saved = false, save.Seq
 		n.rules.Saved(save, nil)
