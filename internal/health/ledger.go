@@ -13,6 +13,8 @@ import (
 
 // Ledger is what a person should know of a site agent's records and labels. The zero value is all well.
 type Ledger struct {
+	// Rebuilding says that the agent is building its index again, after damage or an upgrade.
+	Rebuilding bool `json:"rebuilding,omitempty"`
 	// DiskLow says that the agent will have to delete records early unless it gets more room. FreeMB is what it has.
 	DiskLow bool  `json:"disk_low,omitempty"`
 	FreeMB  int64 `json:"free_mb,omitempty"`
@@ -56,6 +58,9 @@ type Clock struct {
 // Warnings returns a sentence for each thing that is wrong, worst first. Each can follow the agent's name and a colon.
 func (l Ledger) Warnings() (all []string) {
 	say := func(format string, args ...any) { all = append(all, fmt.Sprintf(format, args...)) }
+	if l.Rebuilding {
+		say("it is rebuilding its index of parts, and takes no labels and gives no trace until that is done")
+	}
 	for _, c := range l.Cuts {
 		switch kept := prose.Count(int(c.Hours), "hour"); c.What {
 		case KeptPasses:

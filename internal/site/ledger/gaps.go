@@ -44,27 +44,31 @@ func (l *Ledger) account(q part.Query, p *plan.Plan, flushed map[fleet.NodeID]bo
 }
 
 func (l *Ledger) holesOf(node fleet.NodeID, p *plan.Plan, listed, flushed bool) []coverage.Hole {
-	life := l.state.Stored.Life(node, l.live[node], l.clockError)
-	holes := life.Holes
+	var live uint64
+	if flushed {
+		live = l.live[node]
+	}
+	life := l.state.Stored.Life(node, live, l.clockError)
+	holes, since := life.Holes, life.Since
 	// A machine knows of no boot before its first. If it has replaced another, that one's records are missing.
 	if replaced := p.Replaced[node]; life.Before != nil && replaced != 0 && (life.Before.Before == 0 || life.Before.Before >= replaced) {
 		holes = append(holes, *life.Before)
 	}
-	since := life.Since
-	left, known := l.history.Departures[node]
-	switch {
-	case flushed:
+	if flushed {
 		return holes
-	case listed || !known:
-	case since.After >= left.Epoch && since.After <= p.Epoch: // it has shipped all it had since it stopped judging
-		return holes
-	case life.Last != nil && life.Last.ID == left.LastBoot:
-		return holes
-	case since.After < left.Epoch:
-		since.Before, since.Cause = max(left.Epoch-1, 1), part.Retired
-		if since.From.Before(left.By) {
-			since.To = left.By
-		}
 	}
-	return append(holes, since)
+	left, departed := l.history.Departures[node]
+	// A node with a newer plan than this agent's may have joined since.
+	if listed || !departed || since.After > p.Epoch {
+		return append(holes, since)
+	}
+	handedOver := since.After >= left.Epoch || life.Last != nil && life.Last.ID == left.LastBoot
+	if !handedOver {
+		since.Cause = part.Retired
+		holes = append(holes, since)
+	}
+	for i := range holes {
+		holes[i].Bound(left.By, max(left.Epoch-1, 1))
+	}
+	return holes
 }

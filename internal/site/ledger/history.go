@@ -163,6 +163,33 @@ func (h *history) noteExpired(v plan.Version, from, to time.Time) {
 	set(h, h.Expired, v, gap)
 }
 
+// keptBoots is how many boots of a node the history has before it forgets any.
+const keptBoots = 50
+
+// forgetOldBoots keeps the history of a plant that restarts every night from growing for ever. A trace then has a gap up
+// to the first boot that is left. So that one has expired too, and began before any version whose passes are held.
+func (l *Ledger) forgetOldBoots() {
+	var held plan.Epoch
+	for v, hold := range l.holds {
+		if _, ok := hold.Oldest(); ok || hold.End().Offset > 0 {
+			held = coverage.Earlier(held, max(l.history.Versions[v].First, 1))
+		}
+	}
+	dropped := l.history.Dropped
+	for node := range dropped {
+		for len(dropped[node]) > keptBoots {
+			old, next := dropped[node][0], dropped[node][1]
+			opening := l.state.Stored.Opening(node, next.ID)
+			if held != 0 && (opening == 0 || opening >= held) || l.state.Stored.Exceeds(dropped, node, old.ID) {
+				break
+			}
+			dropped.Forget(node, old.ID)
+			l.state.Stored.Forget(node, old.ID)
+			delete(l.history.Starts, old.ID)
+		}
+	}
+}
+
 // learn notes what the newest plan says of versions and nodes. It needs the turn.
 func (l *Ledger) learn(p *plan.Plan) {
 	if p == nil || p == l.learned {
@@ -189,7 +216,9 @@ func (l *Ledger) learn(p *plan.Plan) {
 			continue
 		}
 		d := departure{Epoch: cmp.Or(p.Former[node], h.Departures[node].Epoch, p.Epoch)}
-		if last := l.state.Stored.Life(node, 0, l.clockError).Last; last != nil && last.Closed && l.freshness.isCurrent(node) {
+		// A plan does not name the nodes that left under the first release, which trusted any orderly end.
+		watched := l.freshness.isCurrent(node) || p.Former[node] == 0 && h.Departures[node].Epoch == 0
+		if last := l.state.Stored.Life(node, l.live[node], l.clockError).Last; last != nil && last.Closed && watched {
 			d.LastBoot = last.ID
 		}
 		h.noteDeparture(node, d)

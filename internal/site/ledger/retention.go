@@ -136,6 +136,7 @@ func (l *Ledger) dropRecords(oldest seglog.Segment) error {
 		blocks = append(blocks, entry.Data)
 	}
 	held := l.retire(blocks)
+	l.forgetOldBoots()
 	l.history.DroppedTo, l.history.revision = oldest.End.Segment, rand.Uint64()
 	// A full disk fails the save, and only the drop can cure that. The next save has the gap, or else a start misses the segment.
 	return errors.Join(held, l.saveHistory(), l.records.Drop())

@@ -1,15 +1,20 @@
 package ledger
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/site/ledger/index"
 )
 
 // inTurn runs the function while the agent does nothing else.
@@ -204,4 +209,52 @@ func TestWhatTheFirstReleaseCouldNotVouchForStaysAGap(t *testing.T) {
 	p.expect(100, 100, 10, a)
 	p.expectTrace(a, v2, 90)
 	p.expectTrace(a, part.Query{Version: "v0"}, 0, part.Expired, part.Forgotten)
+}
+
+func TestOldBootsAreForgottenUnlessAHoldNeedsThem(t *testing.T) {
+	t.Parallel()
+	for want, withdrawn := range map[int]bool{keptBoots: false, 3 * keptBoots: true} {
+		p := newPlant(t, 1, 1)
+		a, node := p.agents[0], fleet.NodeID("p01/l09/n1")
+		if withdrawn {
+			p.setPlan(withdrawV2)
+		}
+		p.inTurn(a, func(l *Ledger) {
+			for boot := range uint64(3 * keptBoots) {
+				h := part.Header{Node: node, Boot: boot + 1, Previous: boot, Last: true, Sealed: shift}
+				p.check(l.addBlock(part.EncodeBlock(h, []part.Record{verdict(int(boot))})))
+			}
+		})
+		p.runFor(a, 8*day)
+		p.inTurn(a, func(l *Ledger) {
+			if stored, dropped := len(l.state.Stored[node]), len(l.history.Dropped[node]); stored != want || dropped != want {
+				t.Errorf("the agent remembers %d and %d boots, want %d", stored, dropped, want)
+			}
+		})
+	}
+}
+
+// Such a save would cover labels that were never counted, and a restart would trust it.
+func TestAReplayThatMeetsDamageSavesNothing(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 10)
+	p.settle(a)
+	a.stop()
+	l := must(Open(a.ledger.Options))
+	defer func() { p.check(l.close()) }()
+	p.check(l.labels.Append(must(json.Marshal(append(truth(10, 10+maxUnsaved), truth(0, 10)...)))))
+	for _, path := range must(filepath.Glob(filepath.Join(a.dir, indexName, "*")))[1:] {
+		data := must(os.ReadFile(path))
+		data[len(data)-1]++
+		p.check(os.WriteFile(path, data, 0o600))
+	}
+	before := must(os.ReadFile(catalogueOf(a)))
+	if err := l.load(t.Context()); !errors.Is(err, index.ErrDamaged) {
+		t.Fatalf("got %v", err)
+	}
+	if !bytes.Equal(before, must(os.ReadFile(catalogueOf(a)))) {
+		t.Error("the catalogue has changed")
+	}
 }

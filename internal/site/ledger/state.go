@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
@@ -164,6 +165,9 @@ func (l *Ledger) replayLabels(ctx context.Context) error {
 func (l *Ledger) makeRoom() error {
 	if l.index.Unsaved() < maxUnsaved {
 		return nil
+	}
+	if l.run == 0 {
+		l.status.Store(&health.Ledger{Rebuilding: true})
 	}
 	return errors.Join(l.save(), l.expireIndex(l.limits()))
 }

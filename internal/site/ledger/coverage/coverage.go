@@ -89,6 +89,30 @@ func (m Map) Merge(other Map) (grew bool) {
 	return grew
 }
 
+// Forget removes a boot.
+func (m Map) Forget(node fleet.NodeID, id uint64) {
+	m[node] = slices.DeleteFunc(m[node], func(b *Boot) bool { return b.ID == id })
+}
+
+// Exceeds reports whether the map has a block of the boot that the other lacks.
+func (m Map) Exceeds(other Map, node fleet.NodeID, id uint64) bool {
+	mine, theirs := m.Boot(node, id), other.Boot(node, id)
+	return mine != nil && (theirs == nil || slices.ContainsFunc(mine.Runs, theirs.lacks))
+}
+
+// Opening returns an epoch that no verdict before the boot exceeds, or zero.
+func (m Map) Opening(node fleet.NodeID, id uint64) plan.Epoch {
+	if b := m.Boot(node, id); b != nil {
+		return b.Runs[0].Opening
+	}
+	return 0
+}
+
+func (b *Boot) lacks(run Run) bool {
+	had := b.runWith(run.First.Seq)
+	return had == nil || had.Last.Seq < run.Last.Seq
+}
+
 func (m Map) join(node fleet.NodeID, from *Boot) (grew bool) {
 	b := m.Boot(node, from.ID)
 	if b == nil {
@@ -99,8 +123,7 @@ func (m Map) join(node fleet.NodeID, from *Boot) (grew bool) {
 	b.OtherDisk = b.OtherDisk || from.OtherDisk
 	b.Closed = b.Closed || from.Closed
 	for _, run := range from.Runs {
-		had := b.runWith(run.First.Seq)
-		grew = grew || had == nil || had.Last.Seq < run.Last.Seq
+		grew = grew || b.lacks(run)
 		b.insert(run)
 	}
 	return grew

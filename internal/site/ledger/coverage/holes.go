@@ -1,9 +1,6 @@
 package coverage
 
 import (
-	"cmp"
-	"math"
-	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -32,55 +29,149 @@ type Life struct {
 	Last  *Boot
 }
 
-// Life follows a node's blocks. live is the boot that is running, or zero if that is not known.
+// Life follows a node's blocks. live is the boot that is running at this moment, or zero if that is not known.
 func (m Map) Life(node fleet.NodeID, live uint64, clocks Clocks) Life {
-	var life Life
-	var holes []*Hole
-	// open is the hole that follows the last block, unless the next one links up with that.
-	open := Hole{Gap: part.Gap{Node: node}}
-	for _, b := range m.ordered(node, live, clocks) {
-		for i, run := range b.Runs {
-			hole := open
-			_, opened := clocks(node, b.ID, run.First).Span(run.First.Sealed)
-			hole.To = opened
-			if hole.Stepped() || run.Opening != 0 && run.Opening < hole.After {
-				hole = Hole{Gap: part.Gap{Node: node}} // the order of the boots is in doubt
+	life := Life{Since: Hole{Gap: part.Gap{Node: node, Cause: part.Unreachable}}}
+	all := m.series(node, live, clocks)
+	var last *series
+	for _, s := range all {
+		// Each series begins with a hole. Only those that are known to come before or after it may narrow its holes.
+		first := true
+		for _, other := range all {
+			if other.precedes(s) {
+				s.holes[0].follow(other.end)
 			}
-			hole.Cause = causeBefore(b, i, life.Last)
-			if hole.Cause != "" {
-				holes = append(holes, &hole)
+			if s.precedes(other) {
+				s.bound(other.holes[0].To, other.opening)
 			}
-			for _, earlier := range holes {
-				earlier.Before = cmp.Or(earlier.Before, run.Opening)
-				if earlier.To.IsZero() && earlier.From.Before(opened) && earlier != &hole {
-					earlier.To = opened
-				}
-			}
-			if life.Last == nil && i == 0 && run.First.Seq == 0 && b.Previous == 0 {
-				life.Before = &hole
-			}
-			// A record waits for its second opinion, so it can be older than the last block.
-			if closed, _ := clocks(node, b.ID, run.Last).Span(run.Last.Sealed.Add(-part.MaxRecordDelay)); !closed.IsZero() {
-				open.From = closed
-			}
-			open.After = max(open.After, run.Closing)
+			first = first && (other == s || s.precedes(other))
 		}
-		life.Last = b
-	}
-	for _, hole := range holes {
-		if hole != life.Before {
-			life.Holes = append(life.Holes, *hole)
+		life.Since.follow(s.end)
+		if last == nil || !s.precedes(last) {
+			last = s
+		}
+		if first && s.origin {
+			life.Before = &s.holes[0]
+			life.Holes = append(life.Holes, s.holes[1:]...)
+		} else {
+			life.Holes = append(life.Holes, s.holes...)
 		}
 	}
-	life.Since = open
-	life.Since.Cause = part.Unreachable
+	if last != nil {
+		life.Last = last.boot
+	}
+	for i, h := range life.Holes {
+		if h.Stepped() { // both clocks were wrong
+			life.Holes[i].From, life.Holes[i].To = time.Time{}, time.Time{}
+		}
+	}
 	return life
+}
+
+// follow narrows the hole to what comes after another's start.
+func (h *Hole) follow(earlier Hole) {
+	h.After = max(h.After, earlier.After)
+	if earlier.From.After(h.From) {
+		h.From = earlier.From
+	}
+}
+
+// Bound gives the hole an end where it has none: a time and an epoch that are known to come later, or zero.
+func (h *Hole) Bound(to time.Time, before plan.Epoch) {
+	h.Before = Earlier(h.Before, before)
+	if h.To.IsZero() && h.From.Before(to) {
+		h.To = to
+	}
+}
+
+// series is boots that each name the one before.
+type series struct {
+	// holes begins with the one before the first boot, and end is the one after the last.
+	holes []Hole
+	end   Hole
+	// origin says that it begins with a machine's first start, and live that it ends with the running boot.
+	origin, live bool
+	opening      plan.Epoch
+	// began and ended are its first and last block, and boot is its last.
+	began, ended moment
+	boot         *Boot
+}
+
+// moment is a time by a node's clock.
+type moment struct {
+	at    time.Time
+	wrong part.ClockError
+}
+
+// before reports whether the node's clock and the agents' agree that m came first.
+func (m moment) before(other moment) bool {
+	return !m.wrong.Unknown && !other.wrong.Unknown && !m.at.After(other.at) && !m.at.Add(m.wrong.Behind).After(other.at.Add(other.wrong.Behind))
+}
+
+// precedes reports whether s is known to have come before the other.
+func (s *series) precedes(other *series) bool {
+	if s == other || s.live {
+		return false
+	}
+	return other.live || s.ended.before(other.began) || s.opening != 0 && s.opening < other.end.After
+}
+
+func (s *series) bound(to time.Time, before plan.Epoch) {
+	for i := range s.holes {
+		s.holes[i].Bound(to, before)
+	}
+}
+
+func (m Map) series(node fleet.NodeID, live uint64, clocks Clocks) (all []*series) {
+	known, next := map[uint64]bool{}, map[uint64]*Boot{}
+	for _, b := range m[node] {
+		known[b.ID] = true
+	}
+	for _, b := range m[node] {
+		if known[b.Previous] && next[b.Previous] == nil {
+			next[b.Previous] = b
+		}
+	}
+	for _, first := range m[node] {
+		if next[first.Previous] == first {
+			continue
+		}
+		s := &series{end: Hole{Gap: part.Gap{Node: node}}, origin: first.Previous == 0 && first.Runs[0].First.Seq == 0}
+		for b := first; b != nil; b = next[b.ID] {
+			s.add(b, func(p Point) moment { return moment{p.Sealed, clocks(node, b.ID, p)} })
+			s.live = b.ID == live
+		}
+		all = append(all, s)
+	}
+	return all
+}
+
+func (s *series) add(b *Boot, momentOf func(Point) moment) {
+	for i, run := range b.Runs {
+		opened := momentOf(run.First)
+		if len(s.holes) == 0 {
+			s.began = opened
+		}
+		_, to := opened.wrong.Span(opened.at)
+		if cause := causeBefore(b, i, s.boot); cause != "" {
+			hole := s.end
+			hole.To, hole.Cause = to, cause
+			s.holes = append(s.holes, hole)
+		}
+		s.bound(to, run.Opening)
+		s.opening = Earlier(s.opening, run.Opening)
+		s.ended = momentOf(run.Last)
+		// A record waits for its second opinion, so it can be older than the last block.
+		from, _ := s.ended.wrong.Span(s.ended.at.Add(-part.MaxRecordDelay))
+		s.end.follow(Hole{Gap: part.Gap{From: from}, After: run.Closing})
+	}
+	s.boot = b
 }
 
 // causeBefore says why records may be missing before one of a boot's runs, or "" if none can be.
 func causeBefore(b *Boot, run int, previous *Boot) part.GapCause {
 	switch {
-	case b.Runs[run].First.Seq > 0 || previous == nil || previous.ID != b.Previous:
+	case b.Runs[run].First.Seq > 0 || previous == nil:
 		return part.Lost
 	case previous.Closed:
 		return ""
@@ -88,47 +179,4 @@ func causeBefore(b *Boot, run int, previous *Boot) part.GapCause {
 		return part.Lost
 	}
 	return part.Crashed
-}
-
-// ordered returns a node's boots, oldest first. Those that name each other stay together, and the resulting series are
-// ordered by epoch and then by time.
-func (m Map) ordered(node fleet.NodeID, live uint64, clocks Clocks) []*Boot {
-	type series struct {
-		boots []*Boot
-		epoch plan.Epoch
-		start time.Time
-	}
-	next, followers := map[uint64]*Boot{}, map[*Boot]bool{}
-	for _, b := range m[node] {
-		if next[b.Previous] == nil && m.Boot(node, b.Previous) != nil {
-			next[b.Previous] = b
-			followers[b] = true
-		}
-	}
-	var all []series
-	for _, first := range m[node] {
-		if followers[first] {
-			continue
-		}
-		at := first.Runs[0].First
-		s := series{epoch: math.MaxUint64 - 1, start: at.Sealed.Add(clocks(node, first.ID, at).Behind)}
-		running := false
-		for b := first; b != nil; b = next[b.ID] {
-			s.boots = append(s.boots, b)
-			running = running || b.ID == live
-			for _, run := range b.Runs {
-				s.epoch = Earlier(s.epoch, run.Opening)
-			}
-		}
-		if running {
-			s.epoch = math.MaxUint64
-		}
-		all = append(all, s)
-	}
-	slices.SortStableFunc(all, func(a, b series) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), a.start.Compare(b.start)) })
-	var boots []*Boot
-	for _, s := range all {
-		boots = append(boots, s.boots...)
-	}
-	return boots
 }

@@ -1,0 +1,138 @@
+package join
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"kestrel/internal/gate"
+	"kestrel/internal/plant/part"
+)
+
+var start = time.Date(2026, 3, 2, 6, 0, 0, 0, time.UTC)
+
+type memory map[string][]byte
+
+func (m memory) Get(key string) ([]byte, error) { return m[key], nil }
+func (m memory) Put(key string, value []byte)   { m[key] = value }
+
+// counted is a line with the gate's view of its parts, which it keeps from the changes alone.
+type counted struct {
+	*Line
+	parts   map[gate.Observation]int
+	waiting int
+}
+
+func newCounted() *counted {
+	c := &counted{parts: map[gate.Observation]int{}}
+	add := func(p Part, n int) {
+		o := p.Observation("p01/l01")
+		o.At = time.Time{}
+		if c.parts[o] += n; c.parts[o] == 0 || !p.Exists() {
+			delete(c.parts, o)
+		}
+	}
+	c.Line = &Line{
+		ID: "p01/l01", Store: memory{}, Waiting: func(_ time.Time, n int) { c.waiting += n },
+		Changed: func(change Change) { add(change.Before, -1); add(change.After, 1) },
+	}
+	return c
+}
+
+func paired(id string, at time.Time, candidate, incumbent bool) part.Record {
+	return part.Record{ID: id, Time: at, Epoch: 5, Version: "v2", Reject: candidate, Other: "v1", OtherReject: incumbent, Candidate: part.VerdictSide, Rollout: 5, Wave: 1}
+}
+
+// A few ids come round every 27 minutes. Each part has up to three views, and may have a label and a correction.
+func TestViewsAndLabelsFindTheirPartsInAnyOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c, want := newCounted(), map[gate.Observation]int{}
+		var events []func() error
+		for n := range rapid.IntRange(1, 12).Draw(t, "parts") {
+			id, at := fmt.Sprint(n%3), start.Add(time.Duration(n/3)*27*time.Minute)
+			slow := time.Duration(n%3) * 24 * time.Hour // the clock of the id's node
+			var candidate, incumbent bool
+			for view := range rapid.IntRange(1, 3).Draw(t, "views") {
+				r := paired(id+" \r"[:view], at.Add(time.Duration(view)*20*time.Second-slow), rapid.Bool().Draw(t, "candidate"), rapid.Bool().Draw(t, "incumbent"))
+				candidate, incumbent = candidate || r.Reject, incumbent || r.OtherReject
+				events = append(events, func() error { _, err := c.Judge(&r, slow); return err })
+			}
+			o := gate.Observation{Line: c.ID, Wave: 1, Candidate: gate.OpinionOf(candidate), Incumbent: gate.OpinionOf(incumbent)}
+			for i := range rapid.IntRange(0, 3).Draw(t, "labels") {
+				off := time.Duration(rapid.IntRange(-9, 9).Draw(t, "minutes out")) * time.Minute
+				l := part.Label{Part: id, Line: "l01", Judged: at.Add(off - slow), Defective: rapid.Bool().Draw(t, "defective"), Correction: i > 0, Received: int64(i)}
+				o.Label = gate.LabelOf(l.Defective)
+				events = append(events, func() error { return c.Label(l) })
+			}
+			want[o]++
+		}
+		for _, event := range rapid.Permutation(events).Draw(t, "order") {
+			if err := event(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !reflect.DeepEqual(c.parts, want) || c.waiting != 0 {
+			t.Fatalf("got %v with %d labels waiting, want %v", c.parts, c.waiting, want)
+		}
+	})
+}
+
+func TestVersionsAreComparedOnlyOnViewsThatBothSaw(t *testing.T) {
+	alone := func(reject bool) part.Record { r := paired("A", start, reject, false); r.Skipped = true; return r }
+	kept := func(reject bool) part.Record {
+		return part.Record{ID: "A", Time: start, Epoch: 5, Version: "v1", Reject: reject, Rollout: 5, Wave: 1}
+	}
+	for name, test := range map[string]struct {
+		views                [2]part.Record
+		candidate, incumbent gate.Opinion
+	}{
+		"one view is not compared": {[2]part.Record{alone(true), paired("A", start, false, false)}, gate.Pass, gate.Pass},
+		"no view is":               {[2]part.Record{alone(true), alone(false)}, gate.Reject, gate.NoOpinion},
+		"the incumbent's node":     {[2]part.Record{alone(false), kept(true)}, gate.NoOpinion, gate.Reject},
+		"the candidate's node":     {[2]part.Record{alone(true), kept(false)}, gate.Reject, gate.NoOpinion},
+	} {
+		for first := range 2 {
+			c := newCounted()
+			for i := range 2 {
+				if _, err := c.Judge(&test.views[(first+i)%2], 0); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if want := (gate.Observation{Line: c.ID, Wave: 1, Candidate: test.candidate, Incumbent: test.incumbent}); len(c.parts) != 1 || c.parts[want] != 1 {
+				t.Errorf("%s: got %v", name, c.parts)
+			}
+		}
+	}
+}
+
+func TestAStationThatSendsOneIDStillHasItsPartsCounted(t *testing.T) {
+	c, overruns := newCounted(), 0
+	for n := range 200 {
+		r := paired("NOREAD", start.Add(time.Duration(n)*25*time.Millisecond), false, false)
+		if use, _ := c.Judge(&r, 0); use == Overrun {
+			overruns++
+		}
+	}
+	placed, _ := c.Place(part.Label{Part: "NOREAD", Line: "l01"})
+	all := gate.Observation{Line: c.ID, Wave: 1, Candidate: gate.Pass, Incumbent: gate.Pass}
+	if overruns != 200-maxViews || c.parts[all] != overruns+1 || placed.Doubt != NoRest {
+		t.Errorf("%d overruns, the parts %v, and a label gets %+v", overruns, c.parts, placed)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	r := paired("A", start, true, false)
+	p := partOf(&r, time.Hour)
+	p.labels = []label{{judged: 7, defective: true, class: "crack"}}
+	f.Add((&entry{parts: []Part{p}, waiting: p.labels, reused: true}).encode())
+	f.Add([]byte{0xfe, 0xff, 0xff, 0xff, 0x0f})
+	f.Fuzz(func(t *testing.T, value []byte) {
+		e, err := decode(value)
+		if again, _ := decode(e.encode()); err == nil && !reflect.DeepEqual(again, e) {
+			t.Fatalf("%+v becomes %+v when it is saved again", e, again)
+		}
+	})
+}
