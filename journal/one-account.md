@@ -18,6 +18,11 @@ differently (beacons, or a poll's arrival) and share the judgement.
 We first meant to build one table for the whole fleet at each step. But the leader steps up to 100 times a second under the lock that reports
 need, and a step looks only at required nodes. So rows are made on demand, by value. We did not build the table.
 
+Rows are not free. `BenchmarkLeader` has 30,000 required nodes; we ran it three times, in turn with the first version, on 32 cores under a load of about 80.
+A step took 17 to 22 ms where it had taken 4 to 7, and a status 52 to 59 ms where it had taken 20 to 30. That includes the gate's new soak for each line, and
+a row for each line in the status. A profile shows map lookups and copies of reports. Our first rows looked each node up three times and its line's
+version once for each node; sharing those took a profiled step from 23 ms to 13 ms.
+
 ## How long a report counts
 
 A live node's report can be 16 s old at HQ: its beacon waited up to 3 s at the agent, its poll is held for 10 s, and the report waits up to 3 s

@@ -11,19 +11,52 @@ import (
 
 // Line returns a line's row of the account, with those of its nodes. Whatever asks how a node is, asks this or Node.
 func (t *Tracker) Line(s *rollout.State, line fleet.Line, now time.Duration) account.Line {
-	row := account.Line{ID: line.ID, Intent: intent(s, line.ID), Nodes: make([]account.Node, len(line.Nodes))}
-	p := t.plant(line.ID.Plant())
+	rows := t.rowsOf(s, line.ID, now)
+	row := account.Line{ID: line.ID, Intent: rows.intent, Nodes: make([]account.Node, len(line.Nodes))}
 	for i, n := range line.Nodes {
-		row.Nodes[i] = account.Node{Node: n, Intent: row.Intent, Evidence: t.evidence(s, p, n.ID, now)}
+		rows.fill(&row.Nodes[i], n.ID, t.node(n.ID))
 	}
 	return row
 }
 
 // Node returns one node's row of the account.
-func (t *Tracker) Node(s *rollout.State, id fleet.NodeID, now time.Duration) account.Node {
-	roster := t.node(id).roster
-	roster.ID = id
-	return account.Node{Node: roster, Intent: intent(s, id.Line()), Evidence: t.evidence(s, t.plant(id.Plant()), id, now)}
+func (t *Tracker) Node(s *rollout.State, id fleet.NodeID, now time.Duration) (row account.Node) {
+	t.rowsOf(s, id.Line(), now).fill(&row, id, t.node(id))
+	return row
+}
+
+// rows has what the nodes of one line share. A step looks at up to 30,000 nodes, while reports wait.
+type rows struct {
+	*Tracker
+	s      *rollout.State
+	now    time.Duration
+	plant  *plant
+	intent account.Intent
+}
+
+func (t *Tracker) rowsOf(s *rollout.State, line fleet.LineID, now time.Duration) rows {
+	return rows{t, s, now, t.plant(line.Plant()), intent(s, line)}
+}
+
+func (r rows) fill(row *account.Node, id fleet.NodeID, n *node) {
+	s, p := r.s, r.plant
+	if n.recordAt != s.Seq {
+		record, enrolled := s.Machines[string(id)]
+		n.recordAt, n.enrolled, n.cloned = s.Seq, enrolled, record.Cloned
+	}
+	row.Node, row.Intent = n.roster, r.intent
+	row.ID = id
+	row.Evidence = account.Evidence{Contact: r.contact(s, p, n.taken, r.now), Report: n.Node}
+	row.Cloned = n.cloned || len(p.clones) > 0 && p.cloned(s, string(id))
+	if !row.Fresh() {
+		// The node's report crosses the link too, so only the time for which the link was working counts against it.
+		heard, _ := p.newest()
+		row.Down = heard != never && heard-max(n.taken, p.steadySince) >= row.Limit && r.contact(s, p, heard, r.now).Fresh()
+		row.NotBuilt = !n.enrolled && n.ID == "" && !mayHaveForgotten(s)
+	}
+	if about := row.Report.About; about != "" && s.Models[about].Version == "" {
+		row.Report.About = ""
+	}
 }
 
 // intent returns the line's candidate once that is live there, and otherwise its newest good version.
@@ -36,22 +69,6 @@ func intent(s *rollout.State, line fleet.LineID) account.Intent {
 		in.Version = good[0].Version
 	}
 	return in
-}
-
-func (t *Tracker) evidence(s *rollout.State, p *plant, id fleet.NodeID, now time.Duration) account.Evidence {
-	n := t.node(id)
-	e := account.Evidence{Contact: t.contact(s, p, n.taken, now), Report: n.Node, Cloned: p.cloned(s, string(id))}
-	if !e.Fresh() {
-		// The node's report crosses the link too, so only the time for which the link was working counts against it.
-		heard, _ := p.newest()
-		e.Down = heard != never && heard-max(n.taken, p.steadySince) >= e.Limit && t.contact(s, p, heard, now).Fresh()
-		_, enrolled := s.Machines[string(id)]
-		e.NotBuilt = !enrolled && n.ID == "" && !mayHaveForgotten(s)
-	}
-	if _, published := s.Models[e.Report.About]; e.Report.About != "" && !published {
-		e.Report.About = ""
-	}
-	return e
 }
 
 // contact weighs a report of the given date from the plant.

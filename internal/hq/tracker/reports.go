@@ -20,6 +20,9 @@ type node struct {
 	// moved is when HQ heard that the node had restarted, or serves something else.
 	moved  time.Duration
 	roster fleet.Node
+	// enrolled and cloned are copied from the machine's record in the state whose Seq is recordAt.
+	recordAt         uint64
+	enrolled, cloned bool
 }
 
 // take keeps the report if it is newer. Within a boot its number tells; across boots only its beacon can.

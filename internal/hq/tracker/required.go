@@ -104,9 +104,11 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	complete, allWell := forever, true
 	var anyFailed, anyHope bool
 	state := lineState{id: line}
+	rows, n := in.rowsOf(in.s, line, in.now), &account.Node{}
 	for _, id := range nodes {
-		row, counted := in.Node(in.s, id, in.now), in.node(id).counted
-		n := &row
+		heard := in.node(id)
+		rows.fill(n, id, heard)
+		counted := heard.counted
 		if shadow && n.OneSlot && n.Known() && counted > in.since && in.hasStandIn(line.Plant()) {
 			// A tripwire has put its plant in shadow, which it cannot run. It must still be heard from.
 			continue

@@ -41,7 +41,7 @@ var mutants = []mutant{
 	{"a report is as old as its beacon", "site/relay/link.go", "Beacon: r.Beacon, Counted: counted,", "Beacon: a.link.last.Beacon, Counted: a.link.last.Beacon,"},
 	{"a tripped plant must still run the candidate", "hq/tracker/required.go", " && in.hasStandIn(line.Plant())", ""},
 	{"a cloned node confirms no rollback", "account/node.go", `n.Report.ID != "" && !n.Cloned && `, `n.Report.ID != "" && `},
-	{"HQ saves that a node is cloned", "hq/tracker/clones.go", "return m.Cloned || noted", "return noted"},
+	{"HQ saves that a node is cloned", "hq/tracker/account.go", "n.cloned || len(p.clones)", "len(p.clones)"},
 	{"a late message is no sign of a clone", "account/boots.go", "heard.alive >= other.first && other.alive >= heard.first", "heard.first < other.first && now > other.first"},
 	{"silence blocks a wave", "hq/tracker/step.go", "case a.blocked > 0:", "case len(a.others) > 0:"},
 }
