@@ -108,76 +108,86 @@ func (r *rig) patientStation(node string) *station.Line {
 	return line
 }
 
+// exportTrial has two versions of an export, and what both must make of cameraFrames.
+type exportTrial struct {
+	heading string
+	v1, v2  *graph.Graph
+	// want has each line's verdicts on the three frames, and output the returned tensor.
+	want   map[string]string
+	output string
+
+	lines  map[string]*station.Line
+	serial atomic.Int64
+}
+
+func (e *exportTrial) judge(ctx context.Context, line, frame string) (oip.Verdict, error) {
+	return e.lines[line].Judge(ctx, fmt.Sprint("part-", e.serial.Add(1)), cameraFrames()[frame])
+}
+
+// check returns the version's score for the pit.
+func (e *exportTrial) check(t *testing.T, version string) (score float32) {
+	t.Helper()
+	for line, want := range e.want {
+		var got []string
+		for _, frame := range []string{"", "scratch", "pit"} {
+			v, err := e.judge(t.Context(), line, frame)
+			must(t, err)
+			verdict := "pass"
+			if v.Reject {
+				verdict = strings.TrimSpace("reject " + v.Class)
+			}
+			if out := v.Outputs(); v.Version != version || len(out) != 1 || fmt.Sprint(out[0].Name, " ", out[0].Datatype, " ", out[0].Shape) != e.output {
+				t.Fatalf("%s gave %d outputs; want %s to give %s", v.Version, len(out), version, e.output)
+			}
+			got, score = append(got, verdict), v.Score
+		}
+		if strings.Join(got, ", ") != want {
+			t.Errorf("%s on %s: got %q, want %s", version, line, got, want)
+		}
+	}
+	return score
+}
+
+func (e *exportTrial) passesGoodParts(ctx context.Context) error {
+	for line := range e.lines {
+		if v, err := e.judge(ctx, line, ""); ctx.Err() == nil && (err != nil || v.Reject) {
+			return fmt.Errorf("a good part on %s: rejected %v, %w", line, v.Reject, err)
+		}
+	}
+	return nil
+}
+
 func TestExportsFromTheManualGoThroughARolloutAndARollback(t *testing.T) {
 	needsONNX(t)
 	needsJPEG(t)
 	t.Parallel()
-	for _, c := range []struct {
-		heading string
-		v1, v2  *graph.Graph
-		// want has each line's verdicts on the three frames, and output the returned tensor.
-		want   map[string]string
-		output string
-	}{
+	for _, e := range []*exportTrial{
 		{
-			"A YOLO export", yoloExport(20), yoloExport(30),
-			map[string]string{"l01": "pass, reject scratch, reject pit", "l02": "pass, reject scratch, reject pit"}, "output0 FP32 [1 6 400]",
+			heading: "A YOLO export", v1: yoloExport(20), v2: yoloExport(30), output: "output0 FP32 [1 6 400]",
+			want: map[string]string{"l01": "pass, reject scratch, reject pit", "l02": "pass, reject scratch, reject pit"},
 		},
-		// The second line has a higher threshold of its own.
 		{
-			"A PatchCore export", patchCoreExport(1), patchCoreExport(1.05),
-			map[string]string{"l01": "pass, reject, reject", "l02": "pass, pass, pass"}, "anomaly_map FP32 [1 1 28 28]",
+			heading: "A PatchCore export", v1: patchCoreExport(1), v2: patchCoreExport(1.05), output: "anomaly_map FP32 [1 1 28 28]",
+			// The second line has a higher threshold of its own.
+			want: map[string]string{"l01": "pass, reject, reject", "l02": "pass, pass, pass"},
 		},
 	} {
-		t.Run(c.heading, func(t *testing.T) {
-			spec := fromTheManual(t, c.heading)
-			r := up(t, setup{fleet: loneNodes, model: saved(t, c.v1, spec)})
-			lines := map[string]*station.Line{"l01": r.patientStation("p01/l01/n1"), "l02": r.patientStation("p01/l02/n1")}
-			var serial atomic.Int64
-			judge := func(ctx context.Context, line, frame string) (oip.Verdict, error) {
-				return lines[line].Judge(ctx, fmt.Sprint("part-", serial.Add(1)), cameraFrames()[frame])
-			}
-			check := func(version string) (pitScore float32) {
-				t.Helper()
-				for line, want := range c.want {
-					var got []string
-					for _, frame := range []string{"", "scratch", "pit"} {
-						v, err := judge(t.Context(), line, frame)
-						must(t, err)
-						got = append(got, "pass")
-						if v.Reject {
-							got[len(got)-1] = strings.TrimSpace("reject " + v.Class)
-						}
-						if out := v.Outputs(); v.Version != version || len(out) != 1 || fmt.Sprint(out[0].Name, " ", out[0].Datatype, " ", out[0].Shape) != c.output {
-							t.Fatalf("%s gave %d outputs; want %s to give %s", v.Version, len(out), version, c.output)
-						}
-						pitScore = v.Score
-					}
-					if strings.Join(got, ", ") != want {
-						t.Errorf("%s on %s: got %q, want %s", version, line, got, want)
-					}
-				}
-				return pitScore
-			}
-			before := check("v1")
-			r.always(200*time.Millisecond, func(ctx context.Context) error {
-				for line := range lines {
-					if v, err := judge(ctx, line, ""); ctx.Err() == nil && (err != nil || v.Reject) {
-						return fmt.Errorf("a good part on %s: rejected %v, %w", line, v.Reject, err)
-					}
-				}
-				return nil
-			})
-			r.run("model", "publish", saved(t, c.v2, spec), "--version", "v2")
+		t.Run(e.heading, func(t *testing.T) {
+			spec := fromTheManual(t, e.heading)
+			r := up(t, setup{fleet: loneNodes, model: saved(t, e.v1, spec)})
+			e.lines = map[string]*station.Line{"l01": r.patientStation("p01/l01/n1"), "l02": r.patientStation("p01/l02/n1")}
+			before := e.check(t, "v1")
+			r.always(200*time.Millisecond, e.passesGoodParts)
+			r.run("model", "publish", saved(t, e.v2, spec), "--version", "v2")
 			r.start("v2", "waves: [{on: p01/l01, shadow: true}, {on: '*'}]\n"+heldGate)
 			r.advance("v2")
 			r.awaitRollout("v2", api.Running, 2)
 			r.promote("v2")
-			if after := check("v2"); after <= before {
+			if after := e.check(t, "v2"); after <= before {
 				t.Errorf("v2 scores a pit at %v, and v1 at %v", after, before)
 			}
 			r.run("rollback", "v2", "--wait")
-			if again := check("v1"); again != before {
+			if again := e.check(t, "v1"); again != before {
 				t.Errorf("v1 scored a pit at %v, and now at %v", before, again)
 			}
 		})

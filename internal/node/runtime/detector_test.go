@@ -117,6 +117,8 @@ func TestSlipsInOutputsAreRefused(t *testing.T) {
 		{one, `, "overrides": [{"scope": "p01/l01/n1", "reject_above": 1}]`, `scope must be "PLANT" or "PLANT/LINE"`},
 		{one, `, "overrides": [{"scope": "p01", "reject_below": 1}]`, `unknown field "reject_below"`},
 		{one, `, "overrides": [{"scope": "p01", "reject_above": 1}, {"scope": "p01", "reject_above": 2}]`, "two overrides"},
+		{twoClasses, `, "overrides": [{"scope": "p01", "reject_above": {}}]`, "at least one class"},
+		{twoClasses, `, "overrides": [{"scope": "p01", "reject_above": {"*": "never"}}]`, "no class could ever reject"},
 		{one, `, "tags": {"product": []}`, "1 to 32 values"},
 		{one, `, "inputs": []`, `either "input" or "inputs"`},
 		{one, `, "options": 3`, "options must be an object"},

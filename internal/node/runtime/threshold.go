@@ -70,10 +70,27 @@ func (o *output) readThresholds(v yamlfile.Value, base thresholds) thresholds {
 	if i := slices.IndexFunc(t, isNaN); i >= 0 && base == nil {
 		v.Failf(`the class %q has no threshold; give it a number or "never", or give %q for all the others`, o.classes[i], otherClasses)
 	}
-	if !slices.ContainsFunc(t, func(threshold float32) bool { return threshold != never }) {
+	if !slices.ContainsFunc(t, func(threshold float32) bool { return !isNaN(threshold) }) {
+		v.Failf("give a threshold for at least one class")
+	}
+	merged := slices.Clone(t)
+	if base != nil {
+		merged = base.with(t)
+	}
+	if slices.Min(merged) == never {
 		v.Failf("no class could ever reject a part")
 	}
 	return t
+}
+
+func (t thresholds) with(changes thresholds) thresholds {
+	changed := slices.Clone(t)
+	for class, threshold := range changes {
+		if !isNaN(threshold) {
+			changed[class] = threshold
+		}
+	}
+	return changed
 }
 
 func (o *output) readThreshold(v yamlfile.Value) float32 {
@@ -109,16 +126,11 @@ func (o *output) readOverrides(v yamlfile.Value) (overrides []thresholdOverride)
 
 // thresholdsOn applies the override of the node's plant, and then that of its line.
 func (o *output) thresholdsOn(node fleet.NodeID, overrides []thresholdOverride) thresholds {
-	t := slices.Clone(o.thresholds)
+	t := o.thresholds
 	for _, scope := range []fleet.Scope{fleet.Scope(node.Line().Plant()), fleet.Scope(node.Line())} {
 		i := slices.IndexFunc(overrides, func(override thresholdOverride) bool { return override.scope == scope })
-		if i < 0 {
-			continue
-		}
-		for class, threshold := range overrides[i].changes {
-			if !isNaN(threshold) {
-				t[class] = threshold
-			}
+		if i >= 0 {
+			t = t.with(overrides[i].changes)
 		}
 	}
 	return t

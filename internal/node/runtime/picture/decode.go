@@ -2,6 +2,7 @@ package picture
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"image"
 	"image/color"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/image/bmp"
 	"golang.org/x/image/tiff"
+	"golang.org/x/sync/semaphore"
 
 	"kestrel/oip"
 )
@@ -39,6 +41,18 @@ func (f format) matches(file []byte) bool { return bytes.HasPrefix(file, []byte(
 // IsJPEG reports whether a station's tensor is a JPEG file.
 func IsJPEG(t oip.Tensor) bool { return t.Datatype == "BYTES" && jpegFormat.matches(t.Data) }
 
+// decodingMemory makes the largest frames take turns: a PNG of 300 kB can stand for 256 MB of pixels.
+var decodingMemory = semaphore.NewWeighted(MaxPixels * mostBytesPerPixel)
+
+const mostBytesPerPixel = 8
+
+func bytesPerPixel(model color.Model) int {
+	if model == color.RGBA64Model || model == color.NRGBA64Model {
+		return mostBytesPerPixel
+	}
+	return 4
+}
+
 type opaqueImage interface {
 	image.RGBA64Image
 	Opaque() bool
@@ -59,6 +73,9 @@ func (f format) read(file []byte, check func(width, height int) error) (img opaq
 	if err := check(config.Width, config.Height); err != nil {
 		return nil, err
 	}
+	memory := int64(config.Width * config.Height * bytesPerPixel(config.ColorModel))
+	_ = decodingMemory.Acquire(context.Background(), memory) // fails only if the context ends
+	defer decodingMemory.Release(memory)
 	whole, err := f.decode(bytes.NewReader(file))
 	if err != nil {
 		return nil, unreadable("the image is damaged, or of a kind that is not supported: %v", err)
