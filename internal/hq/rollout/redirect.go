@@ -40,7 +40,7 @@ func (d *draft) redirect(leaving map[fleet.LineID]bool, from, to plan.Version) {
 		good := d.Fallbacks(line)
 		switch later, _ := d.Occupant(line); {
 		case !leaving[line]:
-		case d.Locals[line.Plant()].Withdrawn(to):
+		case d.withdrawnIn(line.Plant(), to):
 			whyNot[line] = "their plant has rolled it back"
 		case others[line]:
 			whyNot[line] = d.onlyFor(to)

@@ -173,7 +173,7 @@ func (d *draft) initialise(v plan.Version) error {
 	}
 	for _, scope := range d.Fleet.Cover(chosen) {
 		for line := range d.Fleet.Lines(scope) {
-			if d.Locals[line.ID.Plant()].Withdrawn(v) {
+			if d.withdrawnIn(line.ID.Plant(), v) {
 				return BadInput("%s has no good version, and its plant has rolled back %s: name another", line.ID, v)
 			}
 		}

@@ -217,6 +217,10 @@ func (s *State) checkVacant(r *Rollout, t *Targets) error {
 		if other, _ := s.Occupant(line.ID); other != nil && other.Version != r.Version {
 			return refused("%s is in the rollout of %s: wait for that, cancel it, or list the line under except", line.ID, other.Version)
 		}
+		if twin, found := s.twinWithdrawnIn(line.ID.Plant(), r.Version); found {
+			return refused("%s has the same files as %s, which %s has rolled back: list the plant under except, or after a false alarm use model publish --from %s",
+				r.Version, twin, line.ID.Plant(), twin)
+		}
 		if len(s.Fallbacks(line.ID)) == 0 {
 			return refused("%s has no good version to fall back to: give it one with fleet apply --initial", line.ID)
 		}

@@ -49,3 +49,20 @@ func (s *State) withdrawnTwin(v plan.Version) (plan.Version, bool) {
 	}
 	return twins[i], true
 }
+
+// twinWithdrawnIn is withdrawnTwin for the rollbacks that a plant has made by itself. Those name only the twins that its
+// plan had at the time.
+func (s *State) twinWithdrawnIn(plant fleet.PlantID, v plan.Version) (plan.Version, bool) {
+	for _, l := range s.Locals[plant] {
+		if l.Withdraws() && l.Version != v && s.SameFiles(l.Version, v) && s.Models[v].From == "" {
+			return l.Version, true
+		}
+	}
+	return "", false
+}
+
+// withdrawnIn reports whether a plant has rolled back the version's files by itself.
+func (s *State) withdrawnIn(plant fleet.PlantID, v plan.Version) bool {
+	_, twin := s.twinWithdrawnIn(plant, v)
+	return twin || s.Locals[plant].Withdrawn(v)
+}

@@ -390,7 +390,7 @@ func TestLines(t *testing.T) {
 					world: &world{Rand: rand.New(rand.NewPCG(seed, 1)), log: log, seen: map[string]int{}}, loadTime: 3 * time.Second, reboot: 2 * time.Second,
 					fates: map[plan.Version]func(*node) fate{}, killed: map[*node]bool{}, servingSince: map[*node]time.Duration{}, switches: map[*node]int{},
 				}
-				s.world.shop = s
+				s.shop = s
 				if play(s); s.breach != "" {
 					t.Fatalf("breach in -seed %d of %q: %s", seed, name, s.breach)
 				}

@@ -1,8 +1,10 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"net"
+	"net/netip"
 	"time"
 
 	"kestrel/internal/platform/clock"
@@ -20,11 +22,13 @@ func (m *Machine) Address() string { return *m.address.Load() }
 
 // findAddress reports whether the address is one that can change.
 func (m *Machine) findAddress(ctx context.Context) (changes bool) {
-	address := m.Config.Advertise
-	if bound := m.listener.Addr().(*net.TCPAddr); address == "" && !bound.IP.IsUnspecified() {
-		address = bound.String()
-	} else if address == "" {
-		if ip := m.facing(ctx); ip != nil {
+	address, bound := m.Config.Advertise, m.listener.Addr().(*net.TCPAddr)
+	switch advertised, _ := netip.ParseAddrPort(address); {
+	case !bound.IP.IsUnspecified():
+		address = cmp.Or(address, bound.String())
+	case address == "" || advertised.Addr().IsLoopback():
+		// No other machine can use a loopback address, so a better one replaces it even if it was configured.
+		if ip := m.facing(ctx); ip != nil && (address == "" || !ip.IsLoopback()) {
 			address = (&net.TCPAddr{IP: ip, Port: bound.Port}).String()
 		}
 		changes = true
