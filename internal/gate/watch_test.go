@@ -227,6 +227,20 @@ func TestALineWithNoSecondOpinionIsHeldAndNeverWithdrawn(t *testing.T) {
 	}
 }
 
+// The same share of late parts, once in a stall and once spread over the wave.
+func TestOnlyAHabitOfLatenessCancels(t *testing.T) {
+	for apart, want := range map[int64]Outcome{0: Wait, 19: Cancel} {
+		l := newLine(&Watch{}, "p01/l01")
+		l.add(200, apart, Observation{Candidate: Pass, Late: true})
+		l.quiet(200 * (19 - apart))
+		r := canary(health.Counts{})
+		r.tallies = l.Tallies(7)
+		if d := r.decide(); d.Outcome != want {
+			t.Errorf("200 late parts in 4,000, %d apart: %v, since %s", apart, d.Outcome, d.Reason)
+		}
+	}
+}
+
 func TestTripwire(t *testing.T) {
 	for name, tc := range map[string]struct {
 		part  Observation

@@ -58,7 +58,8 @@ func describe(plant fleet.PlantID, l plan.Local) string {
 	case plan.Remembered:
 		return fmt.Sprintf("%s remembers a rollback of %s that HQ had lost", plant, l.Version)
 	case plan.Tripwire:
-		return fmt.Sprintf("the tripwire went off on %s in wave %d, so the candidate runs in shadow there until labels decide", where, l.Wave)
+		return fmt.Sprintf("the tripwire went off on %s in wave %d, so %s gives no verdicts there for now: it %s",
+			where, l.Wave, l.Version, cmp.Or(l.Ground, plan.GroundPassesRejects).Words(""))
 	case plan.AllowStop:
 		return fmt.Sprintf("the operator of %s allowed %s to stop in order to leave %s", plant, where, l.Version)
 	case plan.StartNode:
