@@ -102,6 +102,7 @@ func TestClonedNodeConfirmsNothingUntilItsKeyIsReplaced(t *testing.T) {
 
 	stopSpare := r.clone(node)
 	r.awaitClones(node)
+	r.leaderMetrics(r.token("prometheus", plan.Viewer)).is(http.StatusOK, `kestrel_machine_cloned{name="p01/l01/n1"} 1`)
 	r.inPlant("p01", 0, "status").says("Two machines under one name", node)
 	r.cut(node)
 	r.kill("hq/leader")
@@ -129,6 +130,7 @@ func TestPlantThatLeavesTheFleetStillHearsOfRevocations(t *testing.T) {
 	r.run("fleet", "apply", r.file("less.yaml", r.fleetText(onePlant)), "--retire", "p02")
 	r.exits(3, "rollback", "v2", "--wait", "--timeout", "3s").says("p02/l01/n1")
 	r.run("status").says("not in the fleet file", "p02/l01/n2")
+	r.leaderMetrics(r.token("prometheus", plan.Viewer)).is(http.StatusOK, `kestrel_plant_nodes_unlisted{plant="p02"} 2`)
 	r.heal("p02")
 	r.run("rollback", "v2", "--wait")
 

@@ -232,10 +232,14 @@ func TestPrometheusScrapesEveryRoleAndAlertsFire(t *testing.T) {
 	p.awaitAlert("KestrelRolledBack", `alertstate="firing",version="v2"`)
 	p.awaitAlert("KestrelWebhookFailing", `alertstate="pending",webhook="broken"`)
 
+	// These have series only during troubles that account_test.go and package fleetmetrics bring about.
+	onlyInTrouble := []string{"kestrel_line_without_verdicts", "kestrel_machine_cloned", "kestrel_plant_nodes_unlisted", "kestrel_agent_warning"}
 	text, err := os.ReadFile(alertRules)
 	must(t, err)
 	for _, name := range regexp.MustCompile(`kestrel_\w+`).FindAllString(string(text), -1) {
-		p.awaitSeries("last_over_time(" + name + "[1h])")
+		if !slices.Contains(onlyInTrouble, name) {
+			p.awaitSeries("last_over_time(" + name + "[1h])")
+		}
 	}
 	manual, err := os.ReadFile("../docs/monitoring.md")
 	must(t, err)

@@ -128,7 +128,7 @@ func TestControlRoomFollowsARolloutAndRollsItBack(t *testing.T) {
 	b.sees("#headline", "running")
 	r.advance("v2")
 	b.sees("#decisions", "an urgent fix")
-	b.sees("#needed", "Time left in this wave: none")
+	b.sees("#needed", "Time left in this wave: at least until the next is approved")
 	b.look("small-rollout")
 	b.press("#approve-v2")
 	b.press("#steer button")

@@ -27,6 +27,10 @@ So the finding is one bit on the machine's record, saved by HQ, and it ends with
 The price is that a false finding costs a re-enrolment, which is why detection must be a proof. Every schedule of the simulation checks that no
 restart, old disk or late message is taken for a clone.
 
+HQ saves a finding only from a report that it can date, so that an old one cannot condemn a replacement's key. At first it also ignored the flag in
+undated reports, which still confirm rollbacks. On a loaded machine a test killed the leader in the quarter second before the finding was saved, and the
+next leader took the spare's word. Now any flagged report proves nothing, and only a dated one is saved.
+
 ## Not covered
 
 A copy that starts only after the original has been cut off looks like a restart. Only a key that cannot be copied, as in a TPM, would close that.

@@ -26,7 +26,7 @@ func (room *Room) funcs() template.FuncMap {
 		"count": Count, "number": Number, "heard": Heard, "size": words.Size, "percent": words.Percent,
 		"seconds": words.Seconds, "estimate": words.Estimate,
 		"phase": words.Phase, "wave": words.Wave, "nextWave": words.NextWave, "waveKind": words.WaveKind, "stratum": words.Stratum, "test": words.Test,
-		"order": words.Order, "nodeTone": words.NodeTone, "agent": words.Agent, "some": prose.List[fleet.Scope],
+		"order": words.Order, "nodeTone": words.NodeTone, "agent": words.Agent, "some": prose.List[fleet.Scope], "someLines": prose.List[fleet.LineID],
 		"waysOut": func() string { return words.WaysOut },
 		"next":    func(n int) int { return n + 1 },
 		// The server's zone is named, since the reader may be in another.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
@@ -145,5 +146,14 @@ func TestLineThatSitsOutARolloutIsNoCauseForAnAlert(t *testing.T) {
 	}
 	if _, sums := scrape(t, Fleet{state: s, view: view}); sums["kestrel_plant_lines_refused"] != 1 {
 		t.Errorf("%v lines count as refused", sums["kestrel_plant_lines_refused"])
+	}
+}
+
+func TestEachKindOfAnAgentsWarningHasASeries(t *testing.T) {
+	s, _ := largeFleet(t)
+	var view api.FleetView
+	view.Warnings = account.Warnings("p0/site/1", health.Ledger{DiskLow: true, Unmatched: 100})
+	if _, sums := scrape(t, Fleet{state: s, view: view}); sums["kestrel_agent_warning"] != 2 {
+		t.Errorf("%v warnings are exported", sums["kestrel_agent_warning"])
 	}
 }

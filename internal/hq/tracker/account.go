@@ -47,7 +47,8 @@ func (r rows) fill(row *account.Node, id fleet.NodeID, n *node) {
 	row.Node, row.Intent = n.roster, r.intent
 	row.ID = id
 	row.Evidence = account.Evidence{Contact: r.contact(s, p, n.taken, r.now), Report: n.Node}
-	row.Cloned = n.cloned || len(p.clones) > 0 && p.cloned(s, string(id))
+	// A report that is too old to be saved as a finding still confirms nothing.
+	row.Cloned = n.Node.Cloned || n.cloned || len(p.clones) > 0 && p.cloned(s, string(id))
 	if !row.Fresh() {
 		// The node's report crosses the link too, so only the time for which the link was working counts against it.
 		heard, _ := p.newest()
