@@ -26,3 +26,7 @@ its trace named every old gap.
 
 We removed the save that follows news of a version, thinking that it only kept the first epoch. A power-cut test failed: it also keeps
 the epochs that bound the gaps so far, which no log has.
+
+## Kept
+
+We later tried to do without these epochs, and [kept them](vouching.md#first-epochs-stay).

@@ -18,3 +18,5 @@ An intersection is only as sound as each agent's own gaps, so an agent must know
 - A gap for each time that the whole plant was off. Every weekend would make a trace exit 3.
 
 The price is one entry in the history for each start of an agent.
+
+This design has since been replaced: see [what a trace can vouch for](vouching.md).

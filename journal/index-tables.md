@@ -43,3 +43,14 @@ filters. Nor did we time labels or reused ids against a cold index; each takes o
 - **The index ages in steps of at most a quarter of the retention,** so a clock that jumps ahead cannot empty it.
 - **An index in bbolt is read once and taken over,** since a rebuild makes an agent forget its past. A page that leads back to itself would overflow
   the stack, so the file gets the same check as HQ's log.
+
+## A package of its own
+
+Reads used to panic on damage, under a guard that also covered the counting rules. So a bug in those rules deleted the index. It is now a
+store of bytes that returns errors, and only a fault of the mapped memory is turned into one. It ages by the agent's running time.
+
+An older index is no longer converted. Ids are now compared without padding, and the gate counts other things, so it has to be rebuilt anyway.
+What a rebuild would have forgotten has [a file of its own](vouching.md).
+
+With views, labels and the new gate, a record took 5.6 µs and 118 bytes written, against 5.1 µs and 108 before, and 35 bytes of index in both.
+That is one run each of `Count/random` with `-benchtime 20x`, on a machine with a load of over 100 on 32 cores. A trace streamed 1.4 million records a second in both.

@@ -60,3 +60,5 @@ before it came. The index keeps its format.
 
 We first let a dated label take over a waiting one's finding however long before it had been judged, unless the line was known to reuse ids. A review showed
 that an agent on a new disk does not know that yet, and counted one finding for two parts. The half hour now always applies.
+
+The windows and their exceptions have since given way to [one rule](one-rule-for-ids.md).

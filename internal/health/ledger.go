@@ -15,6 +15,8 @@ import (
 type Ledger struct {
 	// Rebuilding says that the agent is building its index again, after damage or an upgrade.
 	Rebuilding bool `json:"rebuilding,omitempty"`
+	// Copying says that it has a backlog to copy from another agent, as after the loss of its disk.
+	Copying bool `json:"copying,omitempty"`
 	// DiskLow says that the agent will have to delete records early unless it gets more room. FreeMB is what it has.
 	DiskLow bool  `json:"disk_low,omitempty"`
 	FreeMB  int64 `json:"free_mb,omitempty"`
@@ -60,6 +62,9 @@ func (l Ledger) Warnings() (all []string) {
 	say := func(format string, args ...any) { all = append(all, fmt.Sprintf(format, args...)) }
 	if l.Rebuilding {
 		say("it is rebuilding its index of parts, and takes no labels and gives no trace until that is done")
+	}
+	if l.Copying {
+		say("it is copying records from the other agent: do not replace that one until this is done")
 	}
 	for _, c := range l.Cuts {
 		switch kept := prose.Count(int(c.Hours), "hour"); c.What {

@@ -16,7 +16,7 @@ const (
 	UnknownStart = 2
 )
 
-// NoteStart writes the number of a machine's start into its identity folder, and returns the one before, or zero.
+// NoteStart writes the number of a node's start into its identity folder, and returns the one before, or zero.
 //
 // A data folder cannot show by itself that it is new, has been put back or is not mounted. It then lacks that start.
 func NoteStart(identityDir string, start uint64) (previous uint64) {

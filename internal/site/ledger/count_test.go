@@ -82,7 +82,7 @@ func TestClocksDoNotMatterToAnIDUsedOnce(t *testing.T) {
 					var saved part.Saved
 					p.await("labels to be saved", func() bool {
 						var err error
-						saved, err = a.ledger.takeLabels(t.Context(), p.plan, labels)
+						saved, err = a.ledger.takeLabels(t.Context(), p.plan, part.Batch{Labels: labels})
 						return err == nil
 					})
 					if saved.Contradicted != contradicted {

@@ -43,7 +43,7 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	for i := range labels {
 		labels[i].Received = now
 	}
-	saved, err := l.takeLabels(r.Context(), p, labels)
+	saved, err := l.takeLabels(r.Context(), p, batch)
 	if err != nil {
 		return saved, fmt.Errorf("send the batch again: %w", err)
 	}
@@ -55,8 +55,9 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 }
 
 // takeLabels returns once two disks have all of the labels that it does not refuse.
-func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, labels []part.Label) (saved part.Saved, err error) {
-	silent, err := l.catchUp(ctx, p, labels)
+func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, batch part.Batch) (saved part.Saved, err error) {
+	labels := batch.Labels
+	silent, err := l.catchUp(ctx, p, batch)
 	if err != nil {
 		return saved, err
 	}

@@ -26,6 +26,7 @@ func TestPaddingCostsNoLabelAndLabelsThatFitNoPartAreShown(t *testing.T) {
 	p := newPlant(t, 1, 1)
 	a := p.agents[0]
 	p.judge(0, 20, func(_ int, r *part.Record) { r.ID += "    " })
+	p.settle(a)
 	a.ahead.Store(int64(-2 * time.Minute))
 	saved := p.label(a, changed(truth(0, 45), func(l *part.Label) { l.Part += "\r" }))
 	if saved.Saved != 45 || saved.Unmatched != 25 || len(saved.UnmatchedLabels) != part.MaxUnmatched || saved.UnmatchedLabels[0] != 21 {

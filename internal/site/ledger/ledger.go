@@ -72,6 +72,8 @@ type Ledger struct {
 	alarms          *alarms
 	// damaged says that the last trace met damage, so that the next can name it at the start.
 	damaged atomic.Bool
+	// copying counts the pulls that have been going on for long.
+	copying atomic.Int32
 	// backlogs and largeBatches each admit a few at a time.
 	backlogs, largeBatches chan struct{}
 

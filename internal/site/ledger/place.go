@@ -16,11 +16,12 @@ import (
 const catchUpTimeout = time.Second
 
 // catchUp fetches the latest records of the lines on which a label might be for a part that is still on its node.
-// It returns those of them that have a node which did not answer.
-func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, labels []part.Label) (silent map[fleet.LineID]bool, err error) {
+// It returns those of them that have a node which did not answer. A label that is simply ahead of its record can wait for
+// it, and is spared the round trip unless its sender has asked for an account of each label.
+func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, batch part.Batch) (silent map[fleet.LineID]bool, err error) {
 	silent = map[fleet.LineID]bool{}
 	err = l.withTurn(ctx, func() error {
-		for _, label := range labels {
+		for _, label := range batch.Labels {
 			line := l.lineOf(label)
 			if silent[line] {
 				continue
@@ -29,7 +30,7 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, labels []part.Label)
 			if err != nil {
 				return err
 			}
-			if !placed.Part.Exists() || l.state.line(line).reuses() {
+			if placed.Doubt == join.NoSuchTime || batch.Partial && !placed.Part.Exists() || l.state.line(line).reuses() {
 				silent[line] = true
 			}
 		}

@@ -22,6 +22,8 @@ const pathPull = "/parts/v2/pull"
 const (
 	// A silent agent holds back this one's counts for pullTimeout after a start.
 	pullTimeout = 2 * time.Second
+	// longCopy is how long a backlog takes before status shows it.
+	longCopy = 3 * pullTimeout
 	// pageSize is the bytes of blocks in a page. They are stored blocksPerTurn at a time.
 	pageSize      = 512 << 10
 	blocksPerTurn = 100
@@ -95,6 +97,12 @@ type puller struct {
 
 // pull returns once it has caught up, or has failed.
 func (p *puller) pull(ctx context.Context) {
+	notice := time.AfterFunc(longCopy, func() { p.copying.Add(1) })
+	defer func() {
+		if !notice.Stop() {
+			p.copying.Add(-1)
+		}
+	}()
 	for more := true; more; p.freshness.setBehind(p.peer, more) {
 		var run uint64
 		req := pullRequest{Revision: p.revision}

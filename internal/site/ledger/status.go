@@ -27,7 +27,7 @@ func (l *Ledger) updateStatus(p *plan.Plan, limits limits) {
 	if p == nil {
 		return
 	}
-	s := health.Ledger{DiskLow: l.diskLow(limits), Unmatched: l.unmatched() / health.Batch * health.Batch}
+	s := health.Ledger{Copying: l.copying.Load() > 0, DiskLow: l.diskLow(limits), Unmatched: l.unmatched() / health.Batch * health.Batch}
 	if s.DiskLow {
 		s.FreeMB = limits.free / 1e8 * 100
 	}
