@@ -23,7 +23,7 @@ var lineMutants = []mutant{
 	{"a refused node drops its mark", "node/swap/turn.go", "(c.yields || thin || taken)", "(c.yields || taken)"},
 	{"a mate that has just returned is not relied on", "node/swap/mates.go", "const handover = 300 * time.Millisecond", "const handover = 0"},
 	{"a slow rollback widens the cap", "node/swap/turn.go", "	if !n.rolledBack() {\n		return 0", "	if true {\n		return 0"},
-	{"nothing else widens the cap", "node/swap/turn.go", "	if !n.rolledBack() {\n		return 0", "	if false {\n		return 0"},
+	{"the cap widens no more than it must", "node/swap/turn.go", "if rounds < 1 {", "if true {"},
 	{"a version that is rolled out again has two places", "plan/fence/fence.go", "(i < 0 || c.Since == r.Since)", "i < 0"},
 	{"only the replaced version gives a second opinion", "node/swap/duty.go", " && d.Fallback == n.memory.Replaced", ""},
 	{"a rollback's target is not compared", "hq/rollout/redirect.go", "Since: d.raise(), Unwatched: true}", "Since: d.raise()}"},

@@ -213,7 +213,8 @@ var scenarios = map[string]func(s *shop){
 		s.awaitServing("v1", time.Minute)
 	},
 	"nodes that stay dead are not followed by the rest": func(s *shop) {
-		s.reboot = time.Hour
+		// A load that kills at once is over before the mates have their download, and ask.
+		s.reboot, s.loadTime = time.Hour, pick(s.world, []time.Duration{time.Millisecond, 3 * time.Second})
 		s.open(1, s.anySlots()...)
 		s.start(s.publish(kills), "{on: [p2]}", "off")
 		s.runFor(4 * time.Minute)
@@ -301,6 +302,19 @@ var scenarios = map[string]func(s *shop){
 				s.fail("%s is %s, and says %+v", n.ID, n.report().State, n.rules.Mate())
 			}
 		}
+	},
+	"a node that stops does not strand a mate that can fall back": func(s *shop) {
+		s.loadTime = time.Millisecond
+		s.open(1, 2, 1)
+		v0 := s.hq.publish()
+		s.fates[v0] = func(n *node) fate {
+			if n.OneSlot {
+				return loads
+			}
+			return fails
+		}
+		s.must(rollout.Rollback{Version: "v1", To: v0})
+		s.await("the mate carries the line", time.Minute, func() bool { return len(s.on(v0)) == 1 && len(s.on("v1")) == 0 })
 	},
 	"a slow line rolls back in five minutes, and widens its cap for nothing else": func(s *shop) {
 		s.loadTime = pick(s.world, []time.Duration{5 * time.Second, 45 * time.Second, 45 * time.Second, 70 * time.Second})
