@@ -99,7 +99,7 @@ func TestThawedNodeAsksItsAgentsBeforeItsNextVerdict(t *testing.T) {
 	r.thaw(node)
 	r.awaitServing(node, "v1")
 	for _, a := range r.verdicts(node, thawed) {
-		if a.Verdict.Version == "v2" && !a.Verdict.Reinspect {
+		if a.Version == "v2" && !a.Reinspect {
 			t.Fatalf("the thawed node stamped the withdrawn version: %+v", a.Verdict)
 		}
 	}

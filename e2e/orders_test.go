@@ -99,7 +99,7 @@ func TestAllowStopCoversOnlyTheSwapThatWasRefused(t *testing.T) {
 	r.awaitServing("p01/l02", "v0")
 	r.awaitNodes(line, health.Refused)
 	r.awaitParts(line, 80)
-	if slices.ContainsFunc(r.verdicts(line, 0), func(a traffic.Attempt) bool { return a.Verdict.Version == "v0" }) {
+	if slices.ContainsFunc(r.verdicts(line, 0), func(a traffic.Attempt) bool { return a.Version == "v0" }) {
 		t.Fatal("the line stopped for a swap on an old permission")
 	}
 }

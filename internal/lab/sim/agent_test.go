@@ -104,6 +104,7 @@ func (a *agent) open(signed *plan.Signed, accept func(time.Duration, *plan.Plan,
 	if p := a.w.hq.open(signed); p != nil {
 		before := a.rules.Memory()
 		accept(a.clock(), p, signed)
+		a.checkDropped(before.Orders)
 		if after := a.rules.Memory(); after.Epoch() < before.Epoch() {
 			a.w.fail("%s moved from epoch %d to %d", a.name, before.Epoch(), after.Epoch())
 		}

@@ -56,7 +56,7 @@ type moment struct {
 
 func (o *witness) boot(n *node) {
 	o.loadedAt, o.newest, o.withdrawn, o.mayStop = map[plan.Version]time.Duration{}, nil, nil, false
-	o.booting.begin(n)
+	o.begin(n)
 }
 
 func (o *witness) received(n *node, p *plan.Plan) {
@@ -71,12 +71,17 @@ func (o *witness) received(n *node, p *plan.Plan) {
 }
 
 func (o *witness) thaw(n *node) {
-	o.missed, o.thawedAt = n.orders.Duty.Version, n.w.now
-	for _, a := range n.plant.agents {
-		if p := a.rules.Memory().Plan; !a.up || p == nil || !slices.Contains(p.Withdrawn, o.missed) {
-			o.missed = ""
-		}
+	o.missed, o.thawedAt = "", n.w.now
+	if v := n.orders.Duty.Version; n.plant.agentsKnowWithdrawn(v) {
+		o.missed = v
 	}
+}
+
+func (p *plant) agentsKnowWithdrawn(v plan.Version) bool {
+	return !slices.ContainsFunc(p.agents, func(a *agent) bool {
+		held := a.rules.Memory().Plan
+		return !a.up || held == nil || !slices.Contains(held.Withdrawn, v)
+	})
 }
 
 func (o *witness) reported(n *node, p poll.Poll) {
@@ -146,7 +151,7 @@ func (n *node) check(before swap.Orders) {
 func (n *node) checkVerdict(d swap.Duty) {
 	w, o := n.w, &n.witness
 	n.checkStamp(d)
-	if d.Version == o.missed && !d.Reinspect && !n.orders.Thawing && w.now < o.thawedAt+400*time.Millisecond {
+	if d.Version == o.missed && !d.Reinspect && !n.orders.Thawing && w.now < o.thawedAt+400*time.Millisecond && n.plant.agentsKnowWithdrawn(d.Version) {
 		w.fail("%s has just thawed, and stamps %s without asking its agents, who know that it is withdrawn", n.ID, d.Version)
 	}
 	if d.Epoch > n.disk.memory.Epoch() {

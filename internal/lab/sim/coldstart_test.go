@@ -32,6 +32,8 @@ type booting struct {
 	highest, first plan.Epoch
 	// answers is what the other nodes said in the last boot that started, which the network may deliver again.
 	answers []poll.Fellow
+	// permitted says that an operator has let this boot start, and so answers for it.
+	permitted bool
 	// slowDisk makes each write of this boot take two seconds.
 	slowDisk bool
 }
@@ -73,7 +75,7 @@ func (n *node) checkStamp(d swap.Duty) {
 	}
 	if d.Epoch < o.stamped {
 		// Only an old disk lets a node go back, and only if no holder of its epoch answered in time.
-		gaveUp := o.readyAt-o.bootedAt >= holderTime
+		gaveUp := o.permitted || o.readyAt-o.bootedAt >= holderTime
 		if o.first != 0 || n.disk.rewound < o.stampedAt || o.protected || o.hasHolders && !gaveUp {
 			w.fail("%s stamps epoch %d after %d", n.ID, d.Epoch, o.stamped)
 		}
@@ -228,6 +230,23 @@ func (w *world) oldDisk(victim *node) {
 			w.switchOn(&n.process, back(n.disk.memory.Epoch()), n.revive)
 		}
 	}
+}
+
+// startNode restarts a node behind a cut link, and has the operator end its wait.
+func (w *world) startNode(n *node, a *agent) {
+	w.cut(n.plant, 5*time.Second)
+	w.restartNode(n, 0)
+	a.after(500*time.Millisecond, func() {
+		said := a.rules.Nodes()[n.ID]
+		if n.plant.spared > w.now || !n.up || n.ready() || said.Report.Boot != n.rules.Fellow().Nonce || said.Awaits == 0 {
+			return
+		}
+		w.trace("%s: lets %s start", a.name, n.ID)
+		w.seen["start-node"]++
+		n.witness.permitted = true
+		a.rules.Decide(plan.Decision{Local: plan.Local{Kind: plan.StartNode, Line: n.ID.Line(), Boot: said.Report.Boot}, Permits: []uint64{said.Awaits}})
+		a.update()
+	})
 }
 
 // lateFellow has a node start after its ten seconds, when the one other node that is back has only just answered.

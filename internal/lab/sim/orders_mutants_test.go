@@ -43,7 +43,7 @@ var orderMutants = []mutant{
 	{"a suspension is obeyed", "plan/fence/orders.go", "return suspends(v) && ", "return false && "},
 	{"suspensions are weighed together", "plan/fence/orders.go", "slices.ContainsFunc(f.line.Good, escapes)", "(true || slices.ContainsFunc(f.line.Good, escapes))"},
 	{"a suspension does not decide what is stamped", "plan/fence/fence.go", "return listed && !f.Banned(v)", "return listed && !f.Banned(v) && !f.Suspended(v)"},
-	{"only a plain rollback is anticipated", "hq/rollout/suspension.go", " && req.Expect == nil", ""},
+	{"only a plain rollback is anticipated", "hq/rollout/suspension.go", "if !req.Plain() {", "if _, ok := req.Command.(Rollback); !ok {"},
 	{"plants report suspensions", "site/relay/link.go", "if o.Kind == plan.Suspension {", "if false {"},
 	{"the leader checks the token", "hq/rollout/suspension.go", "if !s.Tokens[d.By].Revoked.IsZero() {", "if false {"},
 	{"a refused request stays refused", "hq/rollout/suspension.go", "!known || s.Settles(d)", "!known || s.IsWithdrawn(d.Version)"},
@@ -52,5 +52,8 @@ var orderMutants = []mutant{
 	{"a refusal voids no later order", "plan/order.go", " && d.Epoch < r.Epoch", ""},
 	{"a refusal voids no other token's order", "plan/order.go", "r.Token == d.By && ", ""},
 	{"a newer plan alone drops no suspension", "plan/order.go", "case d.Kind == Suspension:", "case d.Kind == Suspension && p.Epoch > d.Epoch:\n\t\treturn true\n\tcase d.Kind == Suspension:"},
+	{"a booting replica's withdrawals are obeyed", "site/relay/orders.go", "		a.recallWithdrawals()\n", ""},
+	{"an upgrade keeps unsigned rollbacks", "site/relay/agent.go", "	a.signEarlierDecisions()\n", ""},
+	{"a permission to start covers one boot", "node/swap/permit.go", "		return n.boot\n", "		return 1\n"},
 	{"a permission to stop covers one departure", "node/swap/permit.go", "number: d.number + 1", "number: 1"},
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -102,4 +103,47 @@ func (p *plant) lostDisks() int {
 		lost += n.disk.rewinds
 	}
 	return lost
+}
+
+// passOnWithdrawals has a replica that waits to boot, on a disk of any age, tell an agent what it has withdrawn.
+func (w *world) passOnWithdrawals(a *agent) {
+	withdrawn := slices.Sorted(maps.Keys(w.hq.stateAt(w.now - w.between(0, time.Minute)).Withdrawn))
+	a.after(0, func() {
+		a.rules.Withdraw(withdrawn)
+		a.update()
+		m := a.rules.Memory()
+		for _, v := range withdrawn {
+			if m.Plan != nil && m.Plan.Models[v] != (plan.Model{}) && !stopped(m, v) {
+				w.fail("%s has heard that %s is withdrawn, and tells its nodes nothing", a.name, v)
+			}
+		}
+	})
+}
+
+// upgrade restarts a plant on disks that have its decisions as the first release stored them, without signatures.
+func (w *world) upgrade(p *plant) {
+	for _, d := range p.acknowledged {
+		if slices.ContainsFunc(p.agents, func(a *agent) bool { return !keeps(a.disk.memory.Memory, d) }) {
+			return
+		}
+	}
+	unsign := func(m *fence.Memory) {
+		var signed plan.Orders
+		for _, o := range m.Orders {
+			if o.Kind == plan.OperatorRollback {
+				m.Locals = append(slices.Clip(m.Locals), o.Local)
+			} else {
+				signed = append(signed, o)
+			}
+		}
+		m.Orders = signed
+	}
+	w.trace("%s: upgraded", p.id)
+	w.blackout(p, time.Second)
+	for _, a := range p.agents {
+		unsign(&a.disk.memory.Memory)
+	}
+	for _, n := range p.nodes {
+		unsign(&n.disk.memory.Memory)
+	}
 }

@@ -41,6 +41,9 @@ func (w *world) askReplica() {
 	if v == "" || w.chance(0.3) {
 		v = pick(w, slices.Sorted(maps.Keys(s.Models)))
 	}
+	if len(w.requests) > 0 && w.chance(0.3) {
+		v = w.requests[len(w.requests)-1].Command.(rollout.Rollback).Version
+	}
 	r := &rollbackRequest{Request: rollout.Request{ID: fmt.Sprint("request-", len(w.requests)), By: pick(w, tokens), Command: rollout.Rollback{Version: v}}}
 	if w.chance(0.2) {
 		r.Expect = &s.Epoch
@@ -78,7 +81,12 @@ func (w *world) answerRollback(r *rollbackRequest, v plan.Version) {
 		return
 	}
 	_, _, err := s.Decide(r.Request)
-	if r.refused = err != nil; err == nil {
+	// The leader may refuse for any reason. A reason that has passed by the time the order arrives is the hard case.
+	if err == nil && !s.IsWithdrawn(v) && w.chance(0.4) {
+		err = rollout.ErrRefused
+	}
+	r.refused = err != nil
+	if err == nil {
 		w.commitNow(r.Request)
 	} else if r.Plain() && errors.Is(err, rollout.ErrRefused) && r.order != nil {
 		w.commitNow(rollout.Request{By: r.By, Command: rollout.Refuse{Version: v, Why: err.Error()}})
@@ -155,7 +163,10 @@ func (n *node) checkSuspensions(d swap.Duty, was plan.Version) {
 	if line := m.Plan.Line(n.ID.Line()); line != nil {
 		for _, r := range line.Good {
 			if !slices.Contains(m.Withdrawn, r.Version) && !m.WithdrawnHere(r.Version) {
-				allowed++
+				// A notice of a later plan may take the version away too.
+				if !n.w.hq.state().IsWithdrawn(r.Version) {
+					allowed++
+				}
 				if !suspended(r.Version) {
 					unsuspended++
 				}
@@ -165,9 +176,18 @@ func (n *node) checkSuspensions(d swap.Duty, was plan.Version) {
 	if unsuspended > 0 && suspended(d.Version) && !d.Reinspect {
 		n.w.fail("%s stays on %s, which is suspended", n.ID, d.Version)
 	}
-	// A node that serves may be refused by a notice of a later plan.
 	if allowed > 0 && d.Version == "" && was == "" && n.rules.Poll(n.clock(), 0).Poll.Report.Cause == health.NoGoodVersion {
 		n.w.fail("suspensions leave %s with no version", n.ID)
+	}
+}
+
+// checkDropped checks the orders that an agent held before it took a plan.
+func (a *agent) checkDropped(before plan.Orders) {
+	for _, o := range before.Without(a.rules.Memory().Orders.IDs()) {
+		decided := slices.ContainsFunc(a.w.hq.states, func(s *rollout.State) bool { return s.Settles(o.Decision) })
+		if o.Kind == plan.Suspension && !decided {
+			a.w.fail("%s has dropped the suspension of %s, which HQ has not decided", a.name, o.Version)
+		}
 	}
 }
 
@@ -202,7 +222,10 @@ func (w *world) loseEveryDisk() {
 	w.blackout(p, time.Second)
 	p.acknowledged = nil
 	for _, a := range p.agents {
+		// The models are there again at once, as over a fast link.
+		models := maps.Clone(a.disk.models)
 		a.disk.empty(w)
+		a.disk.models = models
 	}
 	for _, n := range p.nodes {
 		n.disk.empty(w)
