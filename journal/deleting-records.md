@@ -23,4 +23,7 @@ would free nothing while an older one was still held. Cutting blocks down to the
 what is missing would mean sending a summary of every boot each second. A new agent takes the held blocks first, and only then the list of what the other has
 dropped; in the other order, a trace in between would vouch for passes that had not yet come.
 
+**The history vouches for what has left the log, so it must notice its own losses.** At first a removed hold, or a removed history beside a sound index, gave a
+trace that lacked parts and named no gap. The history now lists each hold's files, and without a history the index is rebuilt.
+
 None of the rejected ways was built.

@@ -38,7 +38,7 @@ names gaps from before the rollout. HQ's account of a rollback had meanwhile com
 
 A node's error cannot be taken from its last shipment, since a clock may have been set since the part was judged. So each block carries the boot's uptime,
 a block ends when the clock steps, and an agent notes when the boot began. That gives each block's error exactly. Either clock may be the wrong one, so a part is listed if
-either puts it in range, and a gap spans both. The parts of a boot that no agent heard are listed for any range.
+either puts it in range, and a gap spans both. So a crash of a node that is a day slow spoils a day of traces. The parts of a boot that no agent heard are listed for any range.
 
 ## Two agents' gaps
 

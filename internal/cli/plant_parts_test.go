@@ -93,3 +93,16 @@ func TestPlantLabelsSendsEverythingAndNamesTheRefusedRows(t *testing.T) {
 	kestrel(t, "plant", "labels", path).want(t, exitBadInput, "9998 (9998 defective, 0 good)",
 		"audit.csv:3: A-1 is in doubt", "audit.csv:9: A-7 is in doubt", "audit.csv:6002: A-6000 is in doubt", "3 labels")
 }
+
+func TestPlantReleaseRecords(t *testing.T) {
+	var got part.Release
+	pretend(t, pki.AgentName("p01", 1), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == part.PathRelease && json.NewDecoder(r.Body).Decode(&got) == nil {
+			_, _ = w.Write([]byte("{}"))
+		}
+	}))
+	kestrel(t, "plant", "release-records", "v2").want(t, exitDone, "passes of v2 now expire")
+	if got.Version != "v2" {
+		t.Errorf("the agent got %+v", got)
+	}
+}

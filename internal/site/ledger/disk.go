@@ -22,6 +22,8 @@ const (
 	lastRoom = 24 << 20
 	// warnRoom is the least free space that needs no warning.
 	warnRoom = 4 << 30
+	// warnTime lets the warning out, and the agent give up its spare models, before a disk that fills at once costs records.
+	warnTime = 30 * time.Second
 )
 
 // limits is what may be kept.
@@ -42,7 +44,12 @@ func freeBytes(dir string) int64 {
 
 func (l *Ledger) limits() limits {
 	limits := limits{retention: l.retention(), log: maxLog, holds: maxHolds, index: maxIndex, free: l.free(l.Dir)}
-	if limits.free < 0 || limits.free >= lastRoom && limits.free+incomingBytes(l.plan.Load()) >= modelRoom {
+	if limits.free < 0 || limits.free >= warnRoom {
+		l.roomyAt = l.state.Age
+		return limits
+	}
+	tight := limits.free+incomingBytes(l.plan.Load()) < modelRoom && l.state.Age-l.roomyAt > warnTime
+	if !tight && limits.free >= lastRoom {
 		return limits
 	}
 	limits.log, limits.index = minLog, minLog

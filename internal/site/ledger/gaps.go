@@ -35,9 +35,11 @@ func (l *Ledger) account(q part.Query, p *plan.Plan, flushed map[fleet.NodeID]bo
 		_, isListed := listed[node]
 		holes = append(holes, l.holesOf(node, p, isListed, flushed[node])...)
 	}
+	named := map[part.Gap]bool{} // boots whose clock is unknown can leave the same gap
 	for _, h := range holes {
-		if l.history.Versions[q.Version].meets(h) && q.Overlaps(h.From, h.To) {
+		if l.history.Versions[q.Version].meets(h) && q.Overlaps(h.From, h.To) && !named[h.Gap] {
 			a.Gaps = append(a.Gaps, h.Gap)
+			named[h.Gap] = true
 		}
 	}
 	return a

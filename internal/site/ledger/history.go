@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/site/ledger/coverage"
 )
@@ -36,8 +37,10 @@ type history struct {
 	Released map[plan.Version]bool `json:"released"`
 	// Forgotten is an epoch up to which an agent of the first release could not vouch for every node, or zero.
 	Forgotten plan.Epoch `json:"forgotten,omitempty"`
-	// DroppedTo is the last segment that this agent has dropped from its own log of records.
-	DroppedTo uint64 `json:"dropped_to,omitempty"`
+	// DroppedTo is the last segment that this agent has dropped from its own log of records, and HoldEnds has the end of
+	// each segment that its holds should have.
+	DroppedTo uint64                             `json:"dropped_to,omitempty"`
+	HoldEnds  map[plan.Version][]seglog.Position `json:"hold_ends"`
 
 	// revision is random, and new after each change. saved is the revision on disk.
 	revision, saved uint64
@@ -71,7 +74,8 @@ type departure struct {
 func newHistory() *history {
 	return &history{
 		Versions: map[plan.Version]lifetime{}, Starts: map[uint64]time.Time{}, Departures: map[fleet.NodeID]departure{},
-		Dropped: coverage.Map{}, Expired: map[plan.Version]part.Gap{}, Released: map[plan.Version]bool{}, revision: rand.Uint64(),
+		Dropped: coverage.Map{}, Expired: map[plan.Version]part.Gap{}, Released: map[plan.Version]bool{},
+		HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
 	}
 }
 
@@ -82,13 +86,20 @@ func (l *Ledger) loadHistory() error {
 	switch err := durable.Load(l.historyPath(), historyFormat, l.history); {
 	case errors.Is(err, fs.ErrNotExist):
 		l.history.takeOverFirstRelease(l.Dir)
-		_ = l.saveHistory() // a full disk fails this, and maintain tries again
+		fallthrough
 	case errors.Is(err, durable.ErrDamaged):
-		slog.Warn("starting without the ledger's history; the other agent has a copy", "error", err)
+		// An index would vouch for blocks that have expired, and only the history knew what was in them.
+		l.rebuild = l.index.Exists()
+		if l.rebuild {
+			slog.Warn("starting without the ledger's history; the other agent has a copy", "error", err)
+			return nil
+		}
+		_ = l.saveHistory() // a full disk fails this, and maintain tries again
 	case err != nil:
 		return err
 	default:
 		l.history.saved = l.history.revision
+		l.checkHolds()
 	}
 	return nil
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"kestrel/internal/plan"
@@ -93,7 +95,31 @@ func (l *Ledger) hold(v plan.Version, blocks [][]byte) error {
 	if err := l.holds[v].Append(blocks...); err != nil {
 		return err
 	}
-	return l.holds[v].Sync()
+	err := l.holds[v].Sync()
+	l.history.HoldEnds[v] = ends(l.holds[v])
+	return err
+}
+
+// checkHolds notices a hold that has lost a file, or the end of one.
+func (l *Ledger) checkHolds() {
+	for v, want := range l.history.HoldEnds {
+		var have []seglog.Position
+		if hold := l.holds[v]; hold != nil {
+			have = ends(hold)
+		}
+		missing := func(end seglog.Position) bool {
+			return !slices.ContainsFunc(have, func(p seglog.Position) bool { return p.Tag == end.Tag && p.Offset >= end.Offset })
+		}
+		if slices.ContainsFunc(want, missing) {
+			l.loseHeld(v)
+			l.history.HoldEnds[v] = have
+		}
+	}
+}
+
+// loseHeld notes that some held passes of the version are gone, of which nothing more is known.
+func (l *Ledger) loseHeld(v plan.Version) {
+	l.history.noteExpired(v, time.Time{}, time.Time{})
 }
 
 // giveUp notes the gap that the version's trace has without the blocks.
@@ -102,7 +128,7 @@ func (l *Ledger) giveUp(v plan.Version, blocks [][]byte) {
 	for _, block := range blocks {
 		h, records, err := decoder.Decode(block)
 		if err != nil {
-			l.history.noteExpired(v, time.Time{}, l.Now().UTC())
+			l.loseHeld(v)
 		} else if passes, ok := l.passesIn(h, records)[v]; ok {
 			l.history.noteExpired(v, passes.From, passes.To)
 		}
@@ -157,6 +183,8 @@ func (l *Ledger) dropHeld(v plan.Version, oldest seglog.Segment) error {
 		}
 		l.giveUp(v, [][]byte{entry.Data})
 	}
+	l.history.HoldEnds[v] = slices.DeleteFunc(ends(l.holds[v]), func(end seglog.Position) bool { return end == oldest.End })
+	l.history.revision = rand.Uint64()
 	// The history comes first: without it, the trace would vouch for what is gone.
 	if err := l.saveHistory(); err != nil {
 		return err

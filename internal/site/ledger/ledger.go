@@ -102,6 +102,8 @@ type Ledger struct {
 	rebuild, saveSoon bool
 	// Readings of clock.Now.
 	savedAt, agedAt time.Duration
+	// roomyAt is the state's Age when the disk last had no need of a warning, or when the agent started.
+	roomyAt time.Duration
 }
 
 // Open opens the ledger, also on a disk that is full or read-only. It takes requests once Run has replayed its logs.
@@ -260,7 +262,7 @@ func (l *Ledger) takeTurn(ctx context.Context) bool {
 
 // stopIfDamaged makes the next call of maintain rebuild a damaged index.
 func (l *Ledger) stopIfDamaged(err error) error {
-	if l.rebuild || errors.Is(err, index.ErrDamaged) {
+	if errors.Is(err, index.ErrDamaged) {
 		l.run, l.rebuild = 0, true
 		l.freshness.setBehind(replaying, true)
 	}

@@ -76,8 +76,7 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 		return page{}, err
 	}
 	if hold != nil {
-		p.Held, p.Next.Holds[version], err = hold.Batch(req.From.Holds[version], pageSize)
-		p.More = true
+		err := l.readHeld(ctx, version, hold, &p)
 		return p, err
 	}
 	var faults [2]error
@@ -86,6 +85,26 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 	p.Blocks, p.Next.Records, faults[1] = l.records.Batch(req.From.Records, pageSize)
 	p.More = size(p.Blocks) >= pageSize || len(p.Labels) > 0 && p.Next.Labels != labelsEnd
 	return p, errors.Join(faults[:]...)
+}
+
+// readHeld fills a page from a hold. Damage goes into the history, so that the caller's traces name it too.
+func (l *Ledger) readHeld(ctx context.Context, v plan.Version, hold *seglog.Log, p *page) error {
+	end, bytes := hold.End(), 0
+	p.More = true
+	for entry, err := range hold.Read(p.Next.Holds[v]) {
+		if entry.Damaged {
+			err = l.withTurn(ctx, func() error { l.loseHeld(v); return nil })
+		} else {
+			p.Held = append(p.Held, entry.Data)
+		}
+		p.Next.Holds[v] = entry.Next
+		bytes += len(entry.Data)
+		if err != nil || bytes >= pageSize {
+			return err
+		}
+	}
+	p.Next.Holds[v] = end
+	return nil
 }
 
 // puller copies from another agent what that one got while this one was away, or what this one has lost.

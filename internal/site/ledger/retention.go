@@ -143,13 +143,13 @@ func (l *Ledger) dropRecords(oldest seglog.Segment) error {
 }
 
 // retire takes blocks that are not to be in the log of records. Each pass in them ends up in a hold or in a gap.
-func (l *Ledger) retire(blocks [][]byte) error {
+func (l *Ledger) retire(blocks [][]byte) (faults error) {
 	var decoder part.Decoder
-	withdrawn, toHold := l.withdrawn(), map[plan.Version][][]byte{}
+	withdrawn, toHold, damaged := l.withdrawn(), map[plan.Version][][]byte{}, false
 	for _, block := range blocks {
 		h, records, err := decoder.Decode(block)
 		if err != nil {
-			l.rebuild = true // the index has a block that the log has lost
+			damaged = true
 			continue
 		}
 		l.history.Dropped.Add(h, records)
@@ -163,13 +163,16 @@ func (l *Ledger) retire(blocks [][]byte) error {
 		}
 	}
 	l.history.revision = rand.Uint64()
-	var faults error
 	for v, blocks := range toHold {
-		if err := l.hold(v, blocks); err != nil {
-			l.giveUp(v, blocks)
+		err := l.hold(v, blocks)
+		if err != nil {
 			l.noteCut(holdsName+string(v), 0)
-			faults = errors.Join(faults, err)
 		}
+		// A damaged block lies among others of its time and its versions.
+		if err != nil || damaged {
+			l.giveUp(v, blocks)
+		}
+		faults = errors.Join(faults, err)
 	}
 	return faults
 }

@@ -142,6 +142,10 @@ func TestAFillingDiskIsAnnouncedAndSoIsWhatItCosts(t *testing.T) {
 		p.inTurn(a, func(l *Ledger) { cuts = l.limits().log < maxLog })
 		return cuts
 	}
+	if cuts(1 << 30) {
+		t.Error("records go before anyone has been warned")
+	}
+	p.runFor(a, time.Minute)
 	if cuts(3 << 30) {
 		t.Error("records go with 3 GiB free")
 	}
@@ -256,5 +260,51 @@ func TestAReplayThatMeetsDamageSavesNothing(t *testing.T) {
 	}
 	if !bytes.Equal(before, must(os.ReadFile(catalogueOf(a)))) {
 		t.Error("the catalogue has changed")
+	}
+}
+
+func TestALostHistoryOrHoldLeavesAGap(t *testing.T) {
+	t.Parallel()
+	spoil := func(path string) error {
+		data := must(os.ReadFile(path))
+		data[20]++
+		return os.WriteFile(path, data, 0o600)
+	}
+	for name, test := range map[string]struct {
+		file  string
+		fault func(path string) error
+	}{
+		"history removed": {"history", os.Remove},
+		"history damaged": {"history", spoil},
+		"hold removed":    {"held", os.RemoveAll},
+		"hold emptied":    {"held/v2/*", func(path string) error { return os.Truncate(path, 0) }},
+		"hold damaged":    {"held/v2/*", spoil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, 2, 1)
+			a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+			p.wipe(b)
+			p.judge(0, 100)
+			p.judge(100, 200, outsideARollout)
+			p.settle(a)
+			p.setPlan(withdrawV2)
+			n.stop()
+			p.retire(n)
+			p.runFor(a, 8*day)
+			p.runFor(a, 0)
+			p.expectTrace(a, v2, 90)
+			a.stop()
+			p.check(test.fault(must(filepath.Glob(filepath.Join(a.dir, test.file)))[0]))
+			p.start(a, b)
+			p.awaitPull(b, a)
+			for _, m := range p.agents {
+				for _, v := range []plan.Version{"v1", "v2"} {
+					if ids, gaps := p.trace(m, part.Query{Version: v}); len(ids) < 90 && len(gaps) == 0 {
+						t.Errorf("%s has %d parts of %s, and no gap", m.name, len(ids), v)
+					}
+				}
+			}
+		})
 	}
 }

@@ -77,6 +77,7 @@ func (l *Ledger) load(ctx context.Context) error {
 	l.freshness.forgetNodes()
 	l.agedAt = clock.Now()
 	l.age()
+	l.roomyAt = l.state.Age
 	// Saving is left to maintain, so that an agent with a full disk can still trace, and make room.
 	l.saveSoon = true
 	if err := l.replayRecords(ctx); err != nil {

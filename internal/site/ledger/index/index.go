@@ -75,6 +75,12 @@ func (x *Index) list() (paths []string, _ error) {
 	return paths, err
 }
 
+// Exists reports whether the folder has a save of this format.
+func (x *Index) Exists() bool {
+	_, err := os.Stat(x.path(0))
+	return err == nil
+}
+
 // Load goes back to the last save, and returns its checkpoint, or nil.
 func (x *Index) Load() (checkpoint []byte, err error) {
 	_ = x.Close() // whatever was open has failed
