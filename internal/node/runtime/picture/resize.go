@@ -164,17 +164,8 @@ func colorsAcross[T level](to []int32, from []T, across []taps, white int) {
 	}
 }
 
-// weigh takes four pixels at a time, which saves three quarters of the bounds checks.
-//
 //go:noinline
 func weigh[T level](levels []T, weights []int32) (first, second, third int) {
-	for len(weights) >= 4 && len(levels) >= 12 {
-		a, b, c, d := int(weights[0]), int(weights[1]), int(weights[2]), int(weights[3])
-		first += a*int(levels[0]) + b*int(levels[3]) + c*int(levels[6]) + d*int(levels[9])
-		second += a*int(levels[1]) + b*int(levels[4]) + c*int(levels[7]) + d*int(levels[10])
-		third += a*int(levels[2]) + b*int(levels[5]) + c*int(levels[8]) + d*int(levels[11])
-		weights, levels = weights[4:], levels[12:]
-	}
 	for k, weight := range weights {
 		pixel := (*[3]T)(levels[3*k:])
 		first += int(weight) * int(pixel[0])
