@@ -66,7 +66,7 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 			return nil, errors.New("no such camera")
 		}
 		if log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err == nil {
-			fmt.Fprintln(log, frame)
+			fmt.Fprintf(log, "%d\n", frame)
 			log.Close()
 		}
 		time.Sleep(p.Takes)
