@@ -55,6 +55,8 @@ to a killed one. A model that usually answers at once, and now and then computes
 
 Parts wait at most 1 s for their turn. Without that bound, plain overload would run into the 5 s limit and unload a healthy model.
 
+That weakness turned out to stop whole lines, and [these limits were replaced](one-frame-many-nodes.md).
+
 ## Found on the way
 
 - We assumed that conda-forge's `libonnxruntime.so.1` could be copied alone. On Debian 12 it fails for want of `CXXABI_1.3.15`, so its

@@ -206,3 +206,20 @@ The build was `7ed49c4`, on the same shape of 24 plants, with 689 lines. The rou
 
 In the last, each machine had to send, check and write 12.7 GB on the four cores that also judged its parts. We guessed that this sharing was the cause.
 The plant of 200 machines above bears that out.
+
+## Were the stalls only shared cores?
+
+Another run, with 160 to 190 nodes on each four-core machine, had 53 cases of a line with no verdict in time for 0.5 to 0.9 s, mostly as a wave
+reached the whole plant. A wave also makes every node poll, save, download and load at once, so a lock or a queue of ours could have done the same.
+
+One plant of 36 lines of five nodes went through five rollouts to all lines and their rollbacks, 20 s apart: two of 1 MB and three of 20 MB. It ran once with the nodes, agents and
+cameras on one four-core machine, and once spread out. The build was `68e7fb4`. Packets had 1,500 bytes, lines had 40 parts a second, and no labels were sent.
+
+| The 180 nodes ran on | Late of 152,640 | Unjudged | A line had no verdict in time for 0.5 s | Longest such gap | On the 20 MB model after 15 s |
+|---|---|---|---|---|---|
+| One four-core machine | 16,324 | 0 | 3 times | 560 ms | 2, 0 and 14 nodes |
+| 146 one-core machines, with four cores each for the agents and the cameras | 0 | 0 | Never | 72 ms | All |
+
+We asked for 180 machines and got 146, so 34 of them ran two nodes. On the shared machine, 58 of 431 quarter-seconds ended a gap of 250 ms or more.
+In every one of them the cores were at least 95% busy, with 304 tasks ready to run on average. Before the first wave they were about half busy, with 2 to 12.
+Waiting for the disk took about 1% of the time. So the cores explain it. Each shape was run once, and the stalls were fewer than in the first report, whose models and build differed.

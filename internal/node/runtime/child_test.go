@@ -194,6 +194,8 @@ func TestCrashesAndHangsEndTheRunner(t *testing.T) {
 			if err := syscall.Kill(pid, c.signal); err != nil {
 				t.Fatal(err)
 			}
+			// A thread can still read a part while the signal is on its way to it.
+			eventually(t, "the signal acts", func() bool { return c.signal != syscall.SIGKILL || syscall.Kill(pid, 0) != nil })
 			_, first := m.Judge(t.Context(), "A", NewFrame(floats(c.score)))
 			_, next := m.Judge(t.Context(), "B", NewFrame(floats(0)))
 			for _, err := range []error{first, next, m.Wait()} {
