@@ -14,7 +14,7 @@ model down too, and a call that hangs could not be ended. The node must also loa
 | **A child that turns one tensor into another** | A runner is about a hundred lines, and the rules are tested once, without ONNX | The tensor crosses a socket, and both loaded versions decode the same picture |
 
 Sending a 602 kB tensor and getting the answer costs [a fraction of a millisecond](#figures), so shared
-memory was not tried. The second decoding of a large JPEG is the greater cost.
+memory was not tried. The second decoding of a large JPEG was the greater cost, until [versions came to share one](camera-frames.md).
 
 The protocol has its own socket because native libraries print on stdout. There is one part in flight, which makes "no answer"
 well defined and leaves the cores to the model's own threads.
