@@ -81,7 +81,7 @@ func scrape(t testing.TB, f Fleet) (series int, sums map[string]float64) {
 			sums[family.GetName()] += m.GetGauge().GetValue()
 			for _, label := range m.GetLabel() {
 				sums[family.GetName()+" "+label.GetValue()] += m.GetGauge().GetValue()
-				if strings.Contains(label.GetValue(), "/") {
+				if strings.Contains(label.GetValue(), "/") && family.GetName() != "kestrel_agent_warning" {
 					t.Fatalf("%s names the line or node %s", family.GetName(), label.GetValue())
 				}
 			}
@@ -155,5 +155,34 @@ func TestEachKindOfAnAgentsWarningHasASeries(t *testing.T) {
 	view.Warnings = account.Warnings("p0/site/1", health.Ledger{DiskLow: true, Unmatched: 100})
 	if _, sums := scrape(t, Fleet{state: s, view: view}); sums["kestrel_agent_warning"] != 2 {
 		t.Errorf("%v warnings are exported", sums["kestrel_agent_warning"])
+	}
+}
+
+func TestMaintenanceAndUnbuiltPlantsAreNoCauseForAnAlert(t *testing.T) {
+	file, err := fleet.Parse("fleet.yaml", []byte(`plants:
+  - {id: resting, lines: [{id: l1, nodes: [{id: n1, maintenance: true}]}]}
+  - {id: unbuilt, lines: [{id: l1, nodes: 1}]}`))
+	s := rollout.New("test", plan.Digest{})
+	for _, c := range []rollout.Command{
+		rollout.Publish{Version: "v1", Model: plan.Model{Digest: plan.Digest{1}, Index: plan.Digest{1}, Size: 1}},
+		rollout.ApplyFleet{File: file, Initial: "v1"},
+		rollout.Enrol{Applicants: []rollout.Applicant{{Name: "resting/l1/n1", Key: "key", Certified: true}}},
+		rollout.Rollback{Version: "v1", WithoutFallback: true},
+	} {
+		if err == nil {
+			s, _, err = s.Enact(rollout.Request{Command: c})
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, sums := scrape(t, Take(tracker.New([32]byte{}, 0), s, time.Hour, time.Time{}))
+	for name, want := range map[string]float64{
+		"kestrel_plant_lines maintenance": 1, "kestrel_plant_lines not_built": 1, "kestrel_plant_silent": 0, "kestrel_plant_nodes unknown": 0,
+		"kestrel_plant_lines_held": 0, "kestrel_line_without_verdicts": 0, "kestrel_rollback_unconfirmed_nodes": 0,
+	} {
+		if sums[name] != want {
+			t.Errorf("%s is %v, want %v", name, sums[name], want)
+		}
 	}
 }

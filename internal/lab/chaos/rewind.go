@@ -64,6 +64,8 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	}
 	s := newWeather(random, r.processes).next()
 	s.ambush = ""
+	// A cloned node is enrolled anew before its fault ends. That needs its link, which may stay cut until the storm is over.
+	s.faults = slices.DeleteFunc(s.faults, func(f fault) bool { return f.kind == &clonedDisk })
 	wires := []string{"the wires of " + cut}
 	r.claim(wires)
 	r.count("all of HQ put back in time")
