@@ -14,8 +14,6 @@ Sixteen two-slot nodes, simulated models of 60 ms, five rollouts and their rollb
 | `2263161` | 1,608 | 70 | 60 |
 | After | 2,576 | 6 | 0 |
 
-The second run lasted longer, because one node of a line now loads first.
-
 ## Shedding second opinions
 
 The old rule shed them whenever a verdict took three quarters of the deadline, whether or not they were the cause. Now only late verdicts shed them, and a verdict waits for 15/16 of the deadline.

@@ -222,4 +222,4 @@ cameras on one four-core machine, and once spread out. The build was `68e7fb4`. 
 
 We asked for 180 machines and got 146, so 34 of them ran two nodes. On the shared machine, 58 of 431 quarter-seconds ended a gap of 250 ms or more.
 In every one of them the cores were at least 95% busy, with 304 tasks ready to run on average. Before the first wave they were about half busy, with 2 to 12.
-Waiting for the disk took about 1% of the time. So the cores explain it. Each shape was run once, and the stalls were fewer than in the first report, whose models and build differed.
+So the cores explain it. Each shape was run once, and the stalls were fewer than in the first report, whose models and build differed.

@@ -122,10 +122,10 @@ func newNode(m *host.Machine) (*node, error) {
 
 func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+rpc.PathMate, rpc.Only(rpc.Handle(n.answerMate), pki.Node))
+	mux.Handle("POST "+rpc.PathMate, rpc.Only(rpc.Small(rpc.Handle(n.answerMate)), pki.Node))
 	mux.Handle("POST "+rpc.PathFellow, rpc.Only(rpc.Handle(n.answerFellow), pki.Node))
 	mux.Handle("POST "+rpc.PathStart, rpc.Only(rpc.Handle(n.serveStart), pki.Node))
-	mux.Handle("POST "+rpc.PathHazard, rpc.Only(rpc.Handle(n.hearHazard), pki.Node))
+	mux.Handle("POST "+rpc.PathHazard, rpc.Only(rpc.Small(rpc.Handle(n.hearHazard)), pki.Node))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
 	n.MountMetrics(mux, n.settledPlan, n.report)
 

@@ -109,6 +109,12 @@ func Handle[In, Out any](serve func(ctx context.Context, from pki.Name, in In) (
 	})
 }
 
+// maxSmall bounds a call that holds only a few names. Decoding JSON can take fifty times its size.
+const maxSmall = 1 << 20
+
+// Small refuses a call of over 1 MiB, for a handler that never needs more.
+func Small(next http.Handler) http.Handler { return http.MaxBytesHandler(next, maxSmall) }
+
 // WriteError answers with the error. One that is no *Error becomes a 503, which tells the caller to try again.
 func WriteError(w http.ResponseWriter, err error) {
 	WriteJSON(w, cmp.Or(StatusOf(err), http.StatusServiceUnavailable), Error{Message: err.Error()})

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 
@@ -27,6 +28,17 @@ func TestACallGetsPastAConnectionFromBeforeAReboot(t *testing.T) {
 	for i := range 4 {
 		if got, err := Call[int](t.Context(), server.Client(), server.Listener.Addr().String(), "/", i); got != i || err != nil {
 			t.Errorf("call %d gives %d, %v", i, got, err)
+		}
+	}
+}
+
+func TestASmallCallHasALimit(t *testing.T) {
+	handler := Small(Handle(func(_ context.Context, _ pki.Name, in string) (int, error) { return len(in), nil }))
+	for size, want := range map[int]int{maxSmall - 2: http.StatusOK, maxSmall: http.StatusBadRequest} {
+		w := httptest.NewRecorder()
+		handler.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`"`+strings.Repeat("x", size)+`"`)))
+		if w.Code != want {
+			t.Errorf("%d bytes got %d %s", size, w.Code, w.Body)
 		}
 	}
 }

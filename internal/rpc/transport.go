@@ -61,6 +61,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 		TLSConfig:         config,
 		HTTP2:             pings(),
 		ReadHeaderTimeout: connectTimeout,
+		MaxHeaderBytes:    64 << 10, // callers send these before any token is checked
 		IdleTimeout:       10 * time.Minute,
 	})
 }

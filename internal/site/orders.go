@@ -54,7 +54,8 @@ func (s *site) serveOrder(w http.ResponseWriter, r *http.Request) {
 		rpc.WriteError(w, err)
 		return
 	}
-	rpc.Handle(func(ctx context.Context, _ pki.Name, o api.Order) (api.Receipt, error) { return s.order(ctx, who, o) }).ServeHTTP(w, r)
+	order := func(ctx context.Context, _ pki.Name, o api.Order) (api.Receipt, error) { return s.order(ctx, who, o) }
+	rpc.Small(rpc.Handle(order)).ServeHTTP(w, r)
 }
 
 // order carries out an operator's decision. For a rollback it returns once two disks hold the stop order.

@@ -24,9 +24,9 @@ func (s *site) serveReplace(w http.ResponseWriter, r *http.Request) {
 		rpc.WriteError(w, err)
 		return
 	}
-	rpc.Handle(func(ctx context.Context, _ pki.Name, in api.ReplaceRequest) (api.Replacement, error) {
+	rpc.Small(rpc.Handle(func(ctx context.Context, _ pki.Name, in api.ReplaceRequest) (api.Replacement, error) {
 		return s.replace(ctx, who, in)
-	}).ServeHTTP(w, r)
+	})).ServeHTTP(w, r)
 }
 
 // replace opens an order for a spare, once the node has proved to be silent.
