@@ -205,8 +205,9 @@ func (s *session) recovery(ctx context.Context) {
 	}
 	s.do(func() error { return s.Kill(ctx, "hq/1", "hq/2") })
 	clock.Sleep(ctx, api.Patience/2)
-	s.time("rollback V, refused 5 s after the majority was lost", func() error {
-		if _, err := s.hq.Rollback(ctx, s.good, "", api.Options{}); !errors.Is(err, hqclient.ErrUnavailable) {
+	// A plain rollback would suspend the version, and the restored HQ would then withdraw it.
+	s.time("rollback V --expect-epoch N, refused 5 s after the majority was lost", func() error {
+		if _, err := s.hq.Rollback(ctx, s.good, "", api.Options{Expect: new(plan.Epoch)}); !errors.Is(err, hqclient.ErrUnavailable) {
 			return errors.Join(errors.New("HQ did not say that it has no majority"), err)
 		}
 		return nil
