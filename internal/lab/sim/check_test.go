@@ -250,7 +250,9 @@ func (n *node) checkLeave(was plan.Version) {
 	}
 	// A node that has failed to load its fallback gives up a version that was rolled back.
 	rolledBack := w.hq.state().IsWithdrawn(was) || n.orders.Save.Memory.WithdrawnHere(was)
-	if !n.OneSlot && (!rolledBack || !n.witness.unlucky) {
+	// Power cuts during its loads count against a version as failures do.
+	failed := n.witness.unlucky || slices.ContainsFunc(n.orders.Save.Memory.Strikes, func(s swap.Strike) bool { return s.Count >= 2 })
+	if !n.OneSlot && (!rolledBack || !failed) {
 		w.fail("%s has two slots, and stopped serving", n.ID)
 	}
 	w.seen["turn"]++
