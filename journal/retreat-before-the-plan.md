@@ -1,5 +1,7 @@
 # Nodes fall back before the plan reaches them
 
+[Stop orders](stop-orders.md) have since replaced both the retreat and the hush.
+
 ## The problem
 
 At the baseline the command was done after 20 ms, and the last bad verdict came after about 780 ms (750 nodes on 8 cores). In between, each agent
