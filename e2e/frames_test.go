@@ -3,10 +3,12 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -60,6 +62,30 @@ func TestPoisonousFrameSparesTheLastNodeAndTheCandidate(t *testing.T) {
 			}
 			l.awaitRollout("v2", api.Running, 1)
 		})
+	}
+}
+
+// The station asks a second node while the first is still working, and the third as soon as the first has crashed.
+func TestMateThatHasThePoisonousFrameInHandIsNotFree(t *testing.T) {
+	l := up(t, setup{fleet: threeNodes, model: probe{Loads: 3 * time.Second}.folder(t)}).probeLine()
+	l.flow(plainFrame, flowPace)
+	l.awaitVerdicts("v1")
+	request, err := oip.NewRequest(l.next(slowPoison))
+	must(t, err)
+	send := func(node int) {
+		_, _ = request.Send(t.Context(), &http.Transport{DisableKeepAlives: true}, l.urls[node])
+	}
+	var hedge sync.WaitGroup
+	hedge.Go(func() {
+		time.Sleep(300 * time.Millisecond)
+		send(1)
+	})
+	send(0)
+	send(2)
+	hedge.Wait()
+	l.awaitVerdicts("v1")
+	if n := l.loggedAnywhere("a frame crashed the model"); n != 2 {
+		t.Errorf("the frame crashed %d nodes", n)
 	}
 }
 

@@ -26,6 +26,8 @@ const (
 	plainFrame = iota
 	slowFrame
 	poisonousFrame
+	// slowPoison crashes the probe after a while, but before its node would warn a mate.
+	slowPoison
 	hangingFrame
 	// oldFrame is one that a probe with Picky fails on.
 	oldFrame
@@ -59,6 +61,9 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 		case frame[0] == slowFrame:
 			time.Sleep(3 * time.Second)
 		case frame[0] == poisonousFrame:
+			os.Exit(1)
+		case frame[0] == slowPoison:
+			time.Sleep(600 * time.Millisecond)
 			os.Exit(1)
 		case frame[0] == hangingFrame:
 			time.Sleep(time.Hour)

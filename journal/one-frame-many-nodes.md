@@ -32,6 +32,9 @@ Warning earlier would fire on every busy machine, and hold back the very hedges 
 So before it gives a part to the last node, or a third, the client asks the silent ones for their name. A frozen node does not answer, and the hedge goes ahead on time. A live one does, and
 the client waits until the warning would be out. The price: on a line of two, a part on a node that is alive and slow is late, where a hedge might have saved it.
 
+One hole showed only in a trial at the default deadline, where a frame crashed three nodes of five. The first node crashed while the second had the hedge in hand, and the second,
+not yet in trouble, told the third that it was free. A mate that is working on the same part now says that it is not.
+
 ## Whose fault a crash is
 
 Striking every crash cancelled equal candidates. Excusing every crash would let a candidate through that dies on one frame in a thousand. The other version has usually scored the same

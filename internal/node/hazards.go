@@ -60,6 +60,8 @@ type hazards struct {
 	known []hazard
 	// stuck counts the parts that hold up this node's verdicts, and trying those that have held up another's.
 	stuck, trying int
+	// inHand has the id of each part that has got past the screen. A station may have hedged a frame before any warning.
+	inHand []string
 	// diverting sends new parts to a mate that was free after the node got stuck.
 	diverting bool
 }
@@ -103,13 +105,26 @@ func (n *node) screen(p oip.Part) (done func(), err error) {
 	n.mu.Lock()
 	_, suspect := n.hazards.find(clock.Now(), p.ID, "")
 	diverting := n.hazards.diverting
+	if !diverting && !suspect {
+		n.hazards.inHand = append(n.hazards.inHand, p.ID)
+	}
 	n.mu.Unlock()
 	switch {
 	case diverting:
 		return nil, errHeldUp
-	case !suspect:
-		return func() {}, nil
+	case suspect:
+		return n.awaitCover(p)
 	}
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		i := slices.Index(n.hazards.inHand, p.ID)
+		n.hazards.inHand = slices.Delete(n.hazards.inHand, i, i+1)
+	}, nil
+}
+
+// awaitCover is screen for a part whose id is that of a hazard.
+func (n *node) awaitCover(p oip.Part) (done func(), err error) {
 	done = func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -216,7 +231,7 @@ func (n *node) hearHazard(_ context.Context, from pki.Name, h hazard) (cover, er
 	if h.Part != "" && len(h.Part) <= oip.MaxPartID && len(h.Digest) == 2*sha256.Size && len(h.Victims) <= maxHazards {
 		n.hazards.add(clock.Now(), h)
 	}
-	return cover{Free: n.dependable() && !n.rules.Mate().Leaving}, nil
+	return cover{Free: n.dependable() && !n.rules.Mate().Leaving && !slices.Contains(n.hazards.inHand, h.Part)}, nil
 }
 
 // dependable reports whether the node can judge parts now, and has none in hand that may change that. It needs n.mu.
