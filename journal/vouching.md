@@ -48,11 +48,13 @@ agents now converge within seconds. So the command takes the account with the le
 ## What the tests found
 
 `TestTracesAndLabelsUnderRandomFaults` runs real journals and ledgers through 60 random kills, wipes, rewinds, replacements, retirements and clock
-steps, and compares traces and labels with the cameras' record. It and a property test of the rule found three wrong guesses of ours:
+steps, and compares traces and labels with the cameras' record. It and a property test of the rule found four wrong guesses of ours:
 
 - We dated a retirement by the agent's clock. With that a year slow, the gap ended before the parts that it hid. It now takes the later of the agent's clock and a node's.
 - We sorted boots that do not link by epoch, and had argued that a wrong order could only widen a gap. An idle boot has no epoch, and the property test
   had a counterexample after 115 cases. Now only a boot that is known to be earlier or later narrows a gap.
 - A retired node whose last boot was idle left a gap with no end, in 5 of 300 seeds.
+- We vouched for a node that had stopped in good order and then left the roster, if the agent had been running all along. Seeds 100 to 599 passed, but in
+  seed 1288 the node started once more, unheard. Now a node must have obeyed its retirement. So switching it off first leaves a gap, for the versions of that time only.
 
-After these, seeds 100 to 599 passed (`-fault-seeds 500 -first-fault-seed 100`). The seed fixes the faults, but not their timing.
+After these, seeds 1000 to 1999 passed (`-fault-seeds 1000 -first-fault-seed 1000`). The seed fixes the faults, but not their timing.

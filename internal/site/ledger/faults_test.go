@@ -196,6 +196,19 @@ func (p *plant) retire(n *machine) {
 	})
 }
 
+// retireInOrder removes a node from the roster, and switches it off once the agents have heard from it.
+func (p *plant) retireInOrder(n *machine) {
+	p.retire(n)
+	for _, a := range p.agents {
+		if up(a) {
+			p.await("the node's last records", func() bool {
+				return a.ledger.flush(p.Context(), part.Flush{}, func(id fleet.NodeID) bool { return id == n.node() })[n.node()]
+			})
+		}
+	}
+	n.stop()
+}
+
 func (o *ordeal) retireOrReturn(m *machine) {
 	switch {
 	case m.name.Role == pki.Site:

@@ -64,8 +64,7 @@ func (l *Ledger) holesOf(node fleet.NodeID, p *plan.Plan, listed, flushed bool) 
 	if listed || !departed || since.After > p.Epoch {
 		return append(holes, since)
 	}
-	handedOver := since.After >= left.Epoch || life.Last != nil && life.Last.ID == left.LastBoot
-	if !handedOver {
+	if !left.HandedOver {
 		since.Cause = part.Retired
 		holes = append(holes, since)
 	}

@@ -70,8 +70,7 @@ func TestARetiredNodeLeavesAGapOnlyWhereItCouldHaveJudged(t *testing.T) {
 	a, b := p.agents[0], p.agents[1]
 	p.judge(0, 300)
 	p.settle(a, b)
-	p.nodes[1].stop()
-	p.retire(p.nodes[1])
+	p.retireInOrder(p.nodes[1])
 	p.expectTrace(a, v2, 270)
 	p.crash(p.nodes[2])
 	p.retire(p.nodes[2])
@@ -94,8 +93,7 @@ func TestAnAgentThatWasOffCannotVouchForANodeThatLeftMeanwhile(t *testing.T) {
 	p.start(n)
 	p.judge(100, 200)
 	p.settle(b)
-	n.stop()
-	p.retire(n)
+	p.retireInOrder(n)
 	p.expectTrace(b, v2, 180)
 	b.stop()
 	p.start(a)
@@ -184,4 +182,19 @@ func TestATraceOfOneIDTellsASafePartFromAnUnknownOne(t *testing.T) {
 			t.Errorf("part %d has the other verdicts %+v", n, trace.Others)
 		}
 	}
+}
+
+func TestANodeThatWasOffWhenItLeftMayHaveRunUnheard(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	p.judge(0, 100)
+	p.settle(a)
+	n.stop()
+	n.mute.Store(true)
+	p.start(n)
+	p.judge(100, 200)
+	n.stop()
+	p.retire(n)
+	p.expectTrace(a, v2, 90, part.Retired)
 }

@@ -67,8 +67,9 @@ type departure struct {
 	// Epoch is the first plan without it. By is a time at which an agent had such a plan, or zero until one is known.
 	Epoch plan.Epoch `json:"epoch"`
 	By    time.Time  `json:"by,omitzero"`
-	// LastBoot ended in good order, and the agent that got its last block ran until the node left. So none followed.
-	LastBoot uint64 `json:"last_boot,omitempty"`
+	// HandedOver says that an agent has had all of its records since it obeyed that plan. An orderly stop before then is
+	// not enough: it may have started again where no agent could hear it.
+	HandedOver bool `json:"handed_over,omitempty"`
 }
 
 func newHistory() *history {
@@ -141,12 +142,12 @@ func (h *history) noteVersion(v plan.Version, news lifetime) bool {
 func (h *history) noteDeparture(node fleet.NodeID, d departure) {
 	old := h.Departures[node]
 	if old.Epoch == d.Epoch {
-		d.LastBoot = cmp.Or(old.LastBoot, d.LastBoot)
+		d.HandedOver = old.HandedOver || d.HandedOver
 		if d.By.IsZero() || !old.By.IsZero() && old.By.Before(d.By) {
 			d.By = old.By
 		}
 	}
-	if d.Epoch >= old.Epoch && (d.Epoch != old.Epoch || d.LastBoot != old.LastBoot || !d.By.Equal(old.By)) {
+	if d.Epoch >= old.Epoch && (d.Epoch != old.Epoch || d.HandedOver != old.HandedOver || !d.By.Equal(old.By)) {
 		set(h, h.Departures, node, d)
 	}
 }
@@ -227,11 +228,10 @@ func (l *Ledger) learn(p *plan.Plan) {
 			continue
 		}
 		d := departure{Epoch: cmp.Or(p.Former[node], h.Departures[node].Epoch, p.Epoch)}
-		// A plan does not name the nodes that left under the first release, which trusted any orderly end.
-		watched := l.freshness.isCurrent(node) || p.Former[node] == 0 && h.Departures[node].Epoch == 0
-		if last := l.state.Stored.Life(node, l.live[node], l.clockError).Last; last != nil && last.Closed && watched {
-			d.LastBoot = last.ID
-		}
+		life := l.state.Stored.Life(node, 0, l.clockError)
+		// A plan does not name the nodes that left under the first release, for which an orderly stop was enough.
+		leftEarlier := p.Former[node] == 0 && h.Departures[node].Epoch == 0 && life.Last != nil && life.Last.Closed
+		d.HandedOver = life.Since.After >= d.Epoch && life.Since.After <= p.Epoch && p.Former[node] != 0 || leftEarlier
 		h.noteDeparture(node, d)
 	}
 }

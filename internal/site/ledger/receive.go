@@ -82,6 +82,10 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 		if boot := l.state.Stored.Boot(node, s.Boot); boot != nil {
 			boot.Reach(s.Epoch)
 		}
+		if left, ok := l.history.Departures[node]; ok && s.Epoch >= left.Epoch && !left.HandedOver {
+			left.HandedOver = true
+			l.history.noteDeparture(node, left)
+		}
 		l.live[node] = s.Boot
 		l.freshness.setCurrent(node, s.Beacon)
 	}

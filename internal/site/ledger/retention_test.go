@@ -101,8 +101,7 @@ func TestPassesOfAWithdrawnVersionAreHeld(t *testing.T) {
 			p.setPlan(withdrawV2)
 			p.judge(100, 200, outsideARollout, func(_ int, r *part.Record) { r.Epoch = p.plan.Epoch })
 			p.settle(a, b)
-			n.stop()
-			p.retire(n)
+			p.retireInOrder(n)
 			p.runFor(a, 8*day)
 			p.expectTrace(a, part.Query{Version: "v1"}, 0, part.Expired)
 
@@ -168,8 +167,7 @@ func TestAgentsThatAreReplacedInTurnKeepEveryRecord(t *testing.T) {
 	p.judge(0, 200_000, func(n int, r *part.Record) { r.ID = uuid(n)[:12] }) // several pages
 	p.settle(p.agents...)
 	gone := p.nodes[1]
-	gone.stop()
-	p.retire(gone)
+	p.retireInOrder(gone)
 	ids, gaps := p.trace(p.agents[1], v2)
 	for i, a := range p.agents {
 		p.wipe(a)
@@ -289,8 +287,7 @@ func TestALostHistoryOrHoldLeavesAGap(t *testing.T) {
 			p.judge(100, 200, outsideARollout)
 			p.settle(a)
 			p.setPlan(withdrawV2)
-			n.stop()
-			p.retire(n)
+			p.retireInOrder(n)
 			p.runFor(a, 8*day)
 			p.runFor(a, 0)
 			p.expectTrace(a, v2, 90)
