@@ -177,6 +177,9 @@ func (r *record) lateness() health.Balance {
 	if asked := c.Paired() + c.Kept() + c.Errors; asked > 0 {
 		b.For = b.Base * min(1, float64(c.IncumbentLate)/float64(asked))
 	}
+	// Two models that compete for a node are both late on the few parts that both score. The parts that a shadowed
+	// incumbent then scores alone are in time, and must not hide that.
+	b.For = max(b.For, float64(min(c.IncumbentLate, c.Paired())))
 	b.Runs = (b.Against + b.For) * max(0, b.Against/max(1, float64(c.LateSeconds))-1)
 	return b
 }
