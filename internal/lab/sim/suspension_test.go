@@ -44,7 +44,11 @@ func (w *world) askReplica() {
 	if len(w.requests) > 0 && w.chance(0.3) {
 		v = w.requests[len(w.requests)-1].Command.(rollout.Rollback).Version
 	}
-	r := &rollbackRequest{Request: rollout.Request{ID: fmt.Sprint("request-", len(w.requests)), By: pick(w, tokens), Command: rollout.Rollback{Version: v}}}
+	w.rollBackAt(s, pick(w, tokens), v)
+}
+
+func (w *world) rollBackAt(s *rollout.State, token string, v plan.Version) {
+	r := &rollbackRequest{Request: rollout.Request{ID: fmt.Sprint("request-", len(w.requests)), By: token, Command: rollout.Rollback{Version: v}}}
 	if w.chance(0.2) {
 		r.Expect = &s.Epoch
 	}
@@ -58,7 +62,7 @@ func (w *world) askReplica() {
 			w.after(w.outage(), func() { w.report(*r.order) })
 		}
 	}
-	if h.up && w.chance(0.5) {
+	if w.hq.up && w.chance(0.5) {
 		w.answerRollback(r, v)
 	}
 }
@@ -90,6 +94,12 @@ func (w *world) answerRollback(r *rollbackRequest, v plan.Version) {
 		w.commitNow(r.Request)
 	} else if r.Plain() && errors.Is(err, rollout.ErrRefused) && r.order != nil {
 		w.commitNow(rollout.Request{By: r.By, Command: rollout.Refuse{Version: v, Why: err.Error()}})
+		// The operator tries again, or a colleague has tried at the same time.
+		if w.stormy && w.chance(0.5) {
+			w.rollBackAt(w.hq.state(), r.By, v)
+		} else if w.stormy {
+			w.rollBackAt(s, rollout.FirstAdmin, v)
+		}
 	}
 }
 
@@ -100,7 +110,17 @@ func (w *world) report(o plan.Order) {
 	}
 	if !w.hq.state().Settles(o.Decision) {
 		w.after(time.Second, func() { w.report(o) })
+	} else if !w.decided(o) {
+		w.fail("a replica has dropped the suspension of %s, which HQ has not decided", o.Version)
 	}
+}
+
+// decided reports whether HQ has withdrawn the order's version, or has refused its token since it was issued.
+func (w *world) decided(o plan.Order) bool {
+	s := w.hq.state()
+	return s.IsWithdrawn(o.Version) || slices.ContainsFunc(s.History, func(e *api.Entry) bool {
+		return (e.Action == api.ActionRefuse || e.Action == api.ActionLift) && e.By == o.By && e.Version == o.Version && e.Epoch > o.Epoch
+	})
 }
 
 // settle is the leader's decision on an order. It has forgotten its answers to requests, so only refusals bind it.
@@ -130,10 +150,7 @@ func (w *world) commitNow(req rollout.Request) {
 func (w *world) undecided() string {
 	s := w.hq.state()
 	for _, r := range w.requests {
-		refusedLater := func(e *api.Entry) bool {
-			return (e.Action == api.ActionRefuse || e.Action == api.ActionLift) && e.By == r.By && e.Version == r.order.Version && e.Epoch > r.order.Epoch
-		}
-		if r.kept && !s.IsWithdrawn(r.order.Version) && !slices.ContainsFunc(s.History, refusedLater) {
+		if r.kept && !w.decided(*r.order) {
 			return "the suspension of " + string(r.order.Version) + " was never decided"
 		}
 	}

@@ -63,3 +63,19 @@ func TestANodeThatHasGoneBackSaysSoOnce(t *testing.T) {
 		t.Errorf("it tells its agents %+v", notes)
 	}
 }
+
+func TestANodeProvesAWithdrawalThatLaterPlansOmit(t *testing.T) {
+	s := serving(t, twoSlots)
+	withdrawing := &plan.Signed{Body: []byte("withdraws v2")}
+	s.commit(func(p *plan.Plan, _ *plan.Line) { p.Withdrawn = []plan.Version{"v2"} })
+	s.hear(poll.Answer{Plan: withdrawing}, s.plan)
+	for range 2 {
+		s.commit(func(p *plan.Plan, _ *plan.Line) { p.Withdrawn = nil })
+		s.confirm()
+	}
+	s.boot()
+	s.hear(poll.Answer{WantProof: true}, nil)
+	if proof := s.node.Poll(s.now, 0).Poll.Proof; proof == nil || proof.Plan != withdrawing {
+		t.Errorf("it shows %+v", proof)
+	}
+}
