@@ -72,6 +72,7 @@ func TestHQFoundedAgainSendsNoLineBackAndSpoilsNoBackup(t *testing.T) {
 	r.awaitStamp("*", "v2", r.view().Epoch)
 
 	r.run("hq", "verify", backup, "--identity", r.config("hq/1").Identity).says("whole backup", "2 plants")
+	r.exits(2, "hq", "verify", backup, "--identity", t.TempDir()).says("is whole, but a restore cannot use")
 	epoch := r.change("hq", "restore", backup, "--replace", "--reason", "the disks were lost").Epoch
 	r.awaitStamp("*", "v2", epoch)
 	r.neverServed("*", "v1", promoted)

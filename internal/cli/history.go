@@ -69,6 +69,12 @@ func drawHistory(p *page, entries []*api.Entry) {
 		if e.Reason != "" {
 			rows = append(rows, []span{{}, {}, {}, faint.of("reason: %s", e.Reason)})
 		}
+		// What a recovery did is shown nowhere else, since nobody's command may have caused it.
+		if e.Action == api.ActionMerge || e.Action == api.ActionRestore {
+			for _, detail := range e.Details {
+				rows = append(rows, []span{{}, {}, {}, plain.of("  %s", detail)})
+			}
+		}
 	}
 	p.table("", rows)
 }

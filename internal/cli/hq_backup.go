@@ -124,11 +124,13 @@ It needs no HQ and no token. With --identity it also checks that a copy of a rep
 		}
 		defer file.Close()
 		contents, err := hq.VerifyBackup(cmd.Context(), file)
-		if err == nil && *identity != "" {
-			err = hq.VerifyIdentity(*identity, contents.Cluster)
-		}
 		if err != nil {
 			return badInput(fmt.Errorf("%s: %w", args[0], err))
+		}
+		if *identity != "" {
+			if err := hq.VerifyIdentity(*identity, contents.Cluster); err != nil {
+				return badInput(fmt.Errorf("%s is whole, but a restore cannot use %s: %w", args[0], *identity, err))
+			}
 		}
 		return a.show(contents, func(p *page) {
 			p.line(plain.of("%s is a whole backup of cluster %s, taken at %s", args[0], contents.Cluster, contents.Time.Format(time.RFC3339)))

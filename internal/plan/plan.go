@@ -124,6 +124,7 @@ type Token struct {
 
 // Join is the hash of a join token for nodes, and when it ends.
 type Join struct {
+	Name    string    `json:"name"`
 	Hash    Digest    `json:"hash"`
 	Expires time.Time `json:"expires"`
 }

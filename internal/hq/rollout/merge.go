@@ -112,27 +112,57 @@ func (m merger) takeModels() {
 		if ours, known := m.Models[v]; known && (ours.Digest == theirs.Digest || m.IsWithdrawn(v)) {
 			continue
 		}
-		m.saveModel(api.ModelRecord{Model: theirs, Version: v, By: string(m.plan.Plant), Used: m.entry.Seq, Deleted: true})
+		m.saveModel(api.ModelRecord{Model: theirs, Version: v, Published: m.entry.Time, By: string(m.plan.Plant), Used: m.entry.Seq, Deleted: true})
 		m.detail("learned of %s: publish its files again, so that HQ can send them to new machines", v)
 	}
 }
 
 // takeTokens follows the plan for the plant's tokens, except for those that the plan cannot have known.
 func (m merger) takeTokens() {
-	for _, t := range m.plantTokens(m.plan.Plant) {
-		ours := m.Tokens[t.Name]
-		if ours.Since < m.plan.Epoch && !m.madeSinceParting(ours) && !slices.Contains(m.plan.Tokens, t) {
+	theirs := m.tokensOfPlan()
+	for _, ours := range m.tokensForPlan() {
+		listed := slices.ContainsFunc(theirs, func(t api.Token) bool { return t.Token == ours.Token })
+		if ours.Since < m.plan.Epoch && !m.madeSinceParting(ours) && !listed {
 			m.revoke(ours)
-			m.detail("token %s had been revoked", t.Name)
+			m.detail("token %s had been revoked", ours.Name)
 		}
 	}
-	for _, t := range m.plan.Tokens {
+	for _, t := range theirs {
 		if ours, known := m.Tokens[t.Name]; !known {
-			m.saveToken(api.Token{Token: t, Plant: m.plan.Plant, Created: m.entry.Time, Since: m.plan.Epoch})
+			m.saveToken(t)
 		} else if ours.Hash != t.Hash {
 			m.detail("the token %s that %s had no longer works, since HQ has made another of that name", t.Name, m.plan.Plant)
 		}
 	}
+}
+
+// tokensOfPlan returns the plan's tokens, as HQ would record them.
+func (m merger) tokensOfPlan() []api.Token {
+	var tokens []api.Token
+	for _, t := range m.plan.Tokens {
+		tokens = append(tokens, api.Token{Token: t, Plant: m.plan.Plant, Created: m.entry.Time, Since: m.plan.Epoch})
+	}
+	for _, j := range m.plan.Joins {
+		// It gets no Since: it may be older than any revocation, so it must not enrol a machine under a revoked name.
+		t := plan.Token{Name: j.Name, Role: plan.JoinNode, Hash: j.Hash}
+		tokens = append(tokens, api.Token{Token: t, Plant: m.plan.Plant, Created: m.entry.Time, Expires: j.Expires})
+	}
+	return tokens
+}
+
+// tokensForPlan returns HQ's tokens that belong in the plant's plan.
+func (m merger) tokensForPlan() []api.Token {
+	var tokens []api.Token
+	for _, t := range m.plantTokens(m.plan.Plant) {
+		tokens = append(tokens, m.Tokens[t.Name])
+	}
+	for _, j := range m.joinTokens(m.plan.Plant) {
+		// A plan of release 1, which has no history, lists no join token.
+		if t := m.Tokens[j.Name]; len(m.plan.History) > 0 && !t.Expired(m.entry.Time) {
+			tokens = append(tokens, t)
+		}
+	}
+	return tokens
 }
 
 // madeSinceParting tells a token that HQ made in its present history from one that it has inherited from the lost one.

@@ -91,6 +91,9 @@ func TestAMergeBringsBackWhatHQHasForgotten(t *testing.T) {
 			if len(p.Tokens) != 1 || p.Tokens[0].Name != "new" {
 				t.Errorf("the plan has the tokens %v", p.Tokens)
 			}
+			if s.Models["v3"].Published.IsZero() {
+				t.Error("a version that HQ has learned of is listed without a date")
+			}
 			if r := s.Rollouts["v5"]; r.Phase != api.Cancelled {
 				t.Errorf("the rollout that only plants knew is %s", r.Phase)
 			}

@@ -77,7 +77,7 @@ func (s *State) joinTokens(plant fleet.PlantID) []plan.Join {
 	var joins []plan.Join
 	for _, t := range s.Tokens {
 		if t.Plant == plant && t.Role == plan.JoinNode && t.Revoked.IsZero() && !t.Expired(began) {
-			joins = append(joins, plan.Join{Hash: t.Hash, Expires: t.Expires})
+			joins = append(joins, plan.Join{Name: t.Name, Hash: t.Hash, Expires: t.Expires})
 		}
 	}
 	slices.SortFunc(joins, func(a, b plan.Join) int { return cmp.Compare(a.Hash.String(), b.Hash.String()) })

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,5 +55,28 @@ func TestHQRatifiesASpareUnlessItsTokenIsRevoked(t *testing.T) {
 		if revoked := s.Plan("p1").Revoked; s.Machines[node].Key != c.holds || len(revoked) != 1 || revoked[0] != c.revoked {
 			t.Errorf("%s: the name is held by %s, and the plan revokes %v", name, s.Machines[node].Key, revoked)
 		}
+	}
+}
+
+func TestAMergeKeepsThePlantsJoinTokensAndEndsThoseThatWereRevoked(t *testing.T) {
+	const node = "p1/l1/n1"
+	spares := CreateToken{Name: "spares", Role: plan.JoinNode, Plant: "p1", Hash: plan.Digest{8}, Life: MaxJoinLife}
+	leaked := spares
+	leaked.Name, leaked.Hash = joinToken.Name, joinToken.Hash
+	old := commit(t, founded(t, grid(2, 1)), leaked, applying("stolen", node))
+	lost := commit(t, old, RevokeToken{leaked.Name}, spares, RevokeMachines{[]string{node}})
+	for name, way := range ways {
+		t.Run(name, func(t *testing.T) {
+			ended, _ := Ended{}.With(lost)
+			ended.Tokens = nil // as in an old copy of the identity folder
+			s := commit(t, way(t, old), Merge{Plant: "p1", Plan: lost.Plan("p1"), Ended: ended})
+			if got, want := s.Plan("p1").Joins, lost.Plan("p1").Joins; !slices.Equal(got, want) {
+				t.Errorf("the plan has the join tokens %v, and had %v", got, want)
+			}
+			applicant := Applicant{Name: node, Role: plan.JoinNode, Key: "again", Token: spares.Hash}
+			if _, err := s.Admit(applicant, request(nil).Time); err == nil && s.Machines[node].Key != "" {
+				t.Error("a token that the revoked machine may know has enrolled another under its name")
+			}
+		})
 	}
 }
