@@ -52,6 +52,8 @@ type FleetRequest struct {
 	File    File          `json:"file"`
 	Initial plan.Version  `json:"initial,omitempty" doc:"The good version of the new lines, and of those that have none."`
 	Retire  []fleet.Scope `json:"retire,omitempty" doc:"The lines and plants that the file is meant to stop, although they may be running."`
+
+	ShortenRetention bool `json:"shorten_retention,omitempty" doc:"Go ahead although the file deletes records that a plant now keeps."`
 }
 
 // StartRequest starts a rollout.

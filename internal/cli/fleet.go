@@ -11,7 +11,7 @@ import (
 )
 
 func (a *app) fleetCommand() *cobra.Command {
-	var dryRun bool
+	var dryRun, shorten bool
 	var initial versionFlag
 	var retire []string
 	apply := &cobra.Command{
@@ -28,13 +28,14 @@ A file that would stop a running line or drop a plant is refused, unless --retir
 	apply.Flags().BoolVar(&dryRun, "dry-run", false, "show the differences and change nothing")
 	apply.Flags().Var(&initial, "initial", "the good version of the new lines, and of those that have none")
 	apply.Flags().StringSliceVar(&retire, "retire", nil, "the running `lines` and plants that the file is meant to stop")
+	apply.Flags().BoolVar(&shorten, "shorten-retention", false, "let the file delete records that a plant now keeps")
 	options := changeFlags(apply, false)
 	apply.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
 		file, err := readFile(args[0])
 		if err != nil {
 			return err
 		}
-		req := api.FleetRequest{Options: options(), File: file, Initial: initial.Version}
+		req := api.FleetRequest{Options: options(), File: file, Initial: initial.Version, ShortenRetention: shorten}
 		for _, scope := range retire {
 			req.Retire = append(req.Retire, fleet.Scope(scope))
 		}

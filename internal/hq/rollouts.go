@@ -31,7 +31,7 @@ func (r rest) rolloutCalls() {
 			if err != nil {
 				return api.Result{}, err
 			}
-			command := rollout.ApplyFleet{File: file, Initial: in.Body.Initial, Retire: in.Body.Retire, Idle: idle}
+			command := rollout.ApplyFleet{File: file, Initial: in.Body.Initial, Retire: in.Body.Retire, ShortenRetention: in.Body.ShortenRetention, Idle: idle}
 			return decide(ctx, propose(ctx, &in.Body.Options, command))
 		})
 	}

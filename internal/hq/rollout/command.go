@@ -30,6 +30,8 @@ type DeleteModel struct{ Version plan.Version }
 type ApplyFleet struct {
 	File    *fleet.File
 	Initial plan.Version
+	// ShortenRetention says that the file is meant to delete records which a plant now keeps.
+	ShortenRetention bool `json:",omitempty"`
 	// Retire covers the lines and plants that the file is meant to stop.
 	Retire []fleet.Scope `json:",omitempty"`
 	// Idle covers what the leader knows not to be at work. It is no part of the request, and may differ on a retry.

@@ -22,6 +22,8 @@ func (m merger) takeRoster() {
 	switch {
 	case ours != nil && applied:
 		ours.Lines = m.withForgottenNodes(ours.Lines, theirs.Lines)
+		// Whoever applied the file was not told that it would delete records.
+		ours.Retention = max(retention(ours.Site), retention(theirs.Site))
 	case ours != nil && len(theirs.Lines) == 0:
 		next.Plants = slices.DeleteFunc(next.Plants, func(p fleet.Plant) bool { return p.ID == theirs.ID })
 	case ours != nil:

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,7 +15,7 @@ func (c ApplyFleet) decide(d *draft) error {
 	if _, known := d.Models[c.Initial]; c.Initial != "" && !known {
 		return unpublished(c.Initial)
 	}
-	if err := c.checkRetirements(&d.State); err != nil {
+	if err := cmp.Or(c.checkRetirements(&d.State), c.checkRetention(&d.State)); err != nil {
 		return err
 	}
 	before := d.State

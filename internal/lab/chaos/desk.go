@@ -124,7 +124,7 @@ func (d *desk) change(ctx context.Context, action api.Action, r release, guarded
 	case api.ActionApplyFleet:
 		c.Version = ""
 		text := fleetText(replicasFor(d.Seed), 7+int(d.calls.Load()%3))
-		result, err = d.hq.ApplyFleet(ctx, api.FleetRequest{Options: options, File: api.File{Name: "fleet.yaml", Text: text}})
+		result, err = d.hq.ApplyFleet(ctx, api.FleetRequest{Options: options, ShortenRetention: true, File: api.File{Name: "fleet.yaml", Text: text}})
 	default:
 		result, err = d.hq.Steer(ctx, hqclient.Verb(action), r.Version, options)
 	}

@@ -1,0 +1,33 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/platform/prose"
+	"kestrel/internal/platform/yamlfile"
+)
+
+// checkRetention refuses a fleet file that would make a plant delete records that it now keeps, unless that is meant.
+func (c ApplyFleet) checkRetention(s *State) error {
+	var shortened []string
+	for _, next := range c.File.Plants {
+		old, known := s.Closed[next.ID]
+		if p := s.Fleet.Plant(next.ID); p != nil {
+			old, known = p.Site, true
+		}
+		if known && retention(next.Site) < retention(old) {
+			shortened = append(shortened, fmt.Sprintf("%s from %s to %s", next.ID,
+				yamlfile.FormatDuration(retention(old)), yamlfile.FormatDuration(retention(next.Site))))
+		}
+	}
+	if len(shortened) == 0 || c.ShortenRetention {
+		return nil
+	}
+	return refused("this file shortens the retention of %s, which deletes older records and labels for ever (m is minutes, and a month is 30d): if that is meant, add --shorten-retention",
+		prose.Some(shortened))
+}
+
+func retention(s fleet.Site) time.Duration { return cmp.Or(s.Retention, fleet.DefaultRetention) }

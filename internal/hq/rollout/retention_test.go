@@ -1,0 +1,32 @@
+package rollout
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestShorteningRetentionNeedsItsFlag(t *testing.T) {
+	text := func(setting string) string { return "plants: [{id: p1, " + setting + " lines: [{id: l1, nodes: 2}]}]" }
+	s := founded(t, text("retention: 30d,"))
+	for setting, shorter := range map[string]bool{"retention: 1m,": true, "retention: 29d,": true, "": true, "retention: 31d,": false} {
+		apply := ApplyFleet{File: fleetFile(t, text(setting))}
+		_, _, err := s.Enact(request(apply))
+		if shorter != errors.Is(err, ErrRefused) || shorter && !strings.Contains(err.Error(), "--shorten-retention") || !shorter && err != nil {
+			t.Errorf("%q: got %v", setting, err)
+		}
+		apply.ShortenRetention = true
+		commit(t, s, apply)
+	}
+}
+
+func TestAnHQThatIsBehindShortensNoRetention(t *testing.T) {
+	old := founded(t, grid(2, 1))
+	lost := commit(t, old, ApplyFleet{File: fleetFile(t, strings.Replace(grid(2, 1), "id: p1\n", "id: p1\n  retention: 30d\n", 1))})
+	for name, way := range ways {
+		if got := mergeFrom(t, way(t, old), lost, "p1").Plan("p1").Site.Retention; got != 30*24*time.Hour {
+			t.Errorf("%s: the plant is told to keep records for %v", name, got)
+		}
+	}
+}
