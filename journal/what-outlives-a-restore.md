@@ -51,3 +51,14 @@ two seconds if a replica was silent. Without a majority it also missed the end o
 A paused replica drops Raft's messages and proposes nothing, which Raft bears like any lost message. It joins the new history only within
 that pause. Any commit in the old history needs one of the majority that joined, so it is in the best log that they reported. The pause ends
 by itself after 15 s. Only the chosen option was built.
+
+## A revoked token that forced a start
+
+An empty replica knows only the first admin token, and spares it as the last one. So it asks the others, for one second. In one run of the suite on
+a loaded machine, that revoked token started HQ by force. The run left no log, and reading found two ways, each of which a test now brings about:
+
+- The other replica answered too late for the question, yet in time to be counted for the start.
+- It answered from its log. A leader commits what the other two disks hold, so its own log can lack a revocation that it has applied.
+
+A longer wait would only have made the first rarer. A forced start now checks the token against the very log that it starts from, as a restore
+did already. Both also ask the identity folder, and so does a replica that answers the question.

@@ -20,6 +20,9 @@ import (
 // pathRevoked takes a token's hash from another replica, and says whether this one knows it to be revoked.
 const pathRevoked = "/peer/v1/revoked"
 
+// revokedPatience is how long a call without a majority waits for the other replicas to say whether its token is revoked.
+const revokedPatience = time.Second
+
 func errBadToken() error {
 	return rpc.Errorf(http.StatusUnauthorized, "the token is missing, unknown or revoked")
 }
@@ -59,18 +62,25 @@ func allows(role, need plan.Role) bool {
 	return slices.Index(ranks, role) >= slices.Index(ranks, need)
 }
 
-// identify authorizes by this replica's state. Without a majority that may be from before the token was revoked, so the
-// identity folder and the replicas within reach are asked too.
-func (s *server) identify(r *http.Request, need plan.Role, stale bool) (string, error) {
-	state := s.machine.state()
+// authorizeStale is authorize for a state that may be from before the token was revoked, so it asks the identity folder too.
+func (s *server) authorizeStale(state *rollout.State, r *http.Request, need plan.Role) (string, error) {
 	name, err := authorize(state, r, need)
-	if err != nil || !stale {
-		return name, err
-	}
-	if s.endings.known.Load().Ends(state, name) {
+	if err == nil && s.endings.known.Load().Ends(state, name) {
 		return "", errBadToken()
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), time.Second)
+	return name, err
+}
+
+// identify authorizes by this replica's state. Without a majority, the replicas within reach are asked too.
+func (s *server) identify(r *http.Request, need plan.Role, stale bool) (string, error) {
+	if !stale {
+		return authorize(s.machine.state(), r, need)
+	}
+	name, err := s.authorizeStale(s.machine.state(), r, need)
+	if err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), revokedPatience)
 	defer cancel()
 	revoked := func(answers []peerAnswer[bool]) bool {
 		return slices.ContainsFunc(answers, func(a peerAnswer[bool]) bool { return a.value })
@@ -94,9 +104,11 @@ func (s *server) commitTrust(ctx context.Context, p proposal) (api.Result, error
 	return result, nil
 }
 
+// serveRevoked asks the identity folder too: a replica whose disk lagged has applied revocations that its log lacks.
 func (s *server) serveRevoked(_ context.Context, _ pki.Name, hash plan.Digest) (bool, error) {
-	for _, token := range s.machine.state().Tokens {
-		if token.Hash == hash && !token.Revoked.IsZero() {
+	state := s.machine.state()
+	for name, token := range state.Tokens {
+		if token.Hash == hash && (!token.Revoked.IsZero() || s.endings.known.Load().Ends(state, name)) {
 			return true, nil
 		}
 	}

@@ -126,7 +126,7 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 	err = s.log.Seed(ctx, past, func() (snapshot, last []byte, err error) {
 		// An upload can take hours, in which HQ may have taken changes or revoked the token.
 		current := past.state()
-		_, err = authorize(current, c.request, plan.Admin)
+		_, err = s.authorizeStale(current, c.request, plan.Admin)
 		if err := cmp.Or(err, checkReplace(in, c, current, backup)); err != nil {
 			return nil, nil, err
 		}
@@ -157,14 +157,18 @@ func (s *server) forceStart(ctx context.Context, in *forceQuery) (api.Result, er
 	}
 	// The id is not the caller's, since a repeated one would leave the override out of the history.
 	id := rand.Text()
-	data, err := json.Marshal(entry{Format: logFormat, ID: id, Override: &override{By: c.name, Time: time.Now(), Reason: in.Reason, Ended: *s.endings.known.Load()}})
-	if err != nil {
-		return api.Result{}, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
 	defer cancel()
-	slog.Warn("starting HQ by force", "by", c.name, "reason", in.Reason)
-	if err := s.log.Force(ctx, data); err != nil {
+	past := newMachine(s.founded)
+	err := s.log.Force(ctx, past, func() ([]byte, error) {
+		// The replica with the best log may have been too slow to say, when the call was admitted, that the token is revoked.
+		if _, err := s.authorizeStale(past.state(), c.request, plan.Admin); err != nil {
+			return nil, err
+		}
+		slog.Warn("starting HQ by force", "by", c.name, "reason", in.Reason)
+		return json.Marshal(entry{Format: logFormat, ID: id, Override: &override{By: c.name, Time: time.Now(), Reason: in.Reason, Ended: *s.endings.known.Load()}})
+	})
+	if err != nil {
 		return api.Result{}, err
 	}
 	err = s.log.Barrier(ctx)

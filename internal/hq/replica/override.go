@@ -34,15 +34,23 @@ func (r *Replica) takePause(p pause) {
 }
 
 // Force starts a waiting cluster from the best log among the replicas that answer, which must be a majority (empty disks count).
-// Acknowledged entries may be lost, so every replica applies the caller's entry before any later one: it should audit
-// the override and treat it as a restore. The error is ErrNotApplied or ErrUnknown.
-func (r *Replica) Force(ctx context.Context, entry []byte) error {
+// It applies that log to past, a spare machine, and next may then refuse. Acknowledged entries may be lost, so every replica
+// applies the entry that next returns before any later one: it should audit the override and treat it as a restore.
+// The error is ErrNotApplied or ErrUnknown.
+func (r *Replica) Force(ctx context.Context, past StateMachine, next func() (entry []byte, err error)) error {
 	return r.override(ctx, func(ctx context.Context, reports []report) (image, []byte, error) {
+		log := r.genesis
 		source, err := forcedSource(r.size(), reports)
-		if err != nil || source.Number == 0 {
-			return r.genesis, entry, err
+		if err == nil && source.Number != 0 {
+			log, err = r.fetch(ctx, source, false)
 		}
-		log, err := r.fetch(ctx, source, false)
+		if err == nil {
+			err = log.replay(past, log.last().Index)
+		}
+		if err != nil {
+			return image{}, nil, err
+		}
+		entry, err := next()
 		return log, entry, err
 	})
 }

@@ -11,9 +11,13 @@ import (
 	"time"
 )
 
+func (c *cluster) force(n int, entry string) error {
+	return c.at(n).Force(c.within(patience), &list{}, func() ([]byte, error) { return []byte(entry), nil })
+}
+
 func (c *cluster) refuseForce(n int, words string) {
 	c.Helper()
-	err := c.at(n).Force(c.within(patience), []byte("refused"))
+	err := c.force(n, "refused")
 	if !errors.Is(err, ErrNotApplied) || !strings.Contains(err.Error(), words) {
 		c.Fatalf("Force: %v, want a refusal that says %q", err, words)
 	}
@@ -31,7 +35,7 @@ func TestForceStartsTheSurvivors(t *testing.T) {
 	c.refuseForce(1, "no answer from hq/2 and hq/3")
 	c.start(2)
 	c.awaitTrouble(2, "force a start")
-	c.must(c.at(2).Force(c.within(patience), []byte("forced")))
+	c.must(c.force(2, "forced"))
 	c.write(1, "y")
 	c.expect("x", "forced", "y")
 
@@ -43,7 +47,7 @@ func TestEntriesThatAForcedStartLostStayLost(t *testing.T) {
 	t.Parallel()
 	c, holder, rewound, behind := loseOneOfTwoCopies(t)
 	c.start(rewound)
-	c.must(c.at(behind).Force(c.within(patience), []byte("forced")))
+	c.must(c.force(behind, "forced"))
 	c.stop(c.all()...)
 	c.start(holder, rewound, behind)
 	c.expect("before", "forced")
@@ -59,7 +63,7 @@ func TestLosingMostDisksNeedsAnOperator(t *testing.T) {
 	c.setDisk(3, []byte("not a database"))
 	c.start(2, 3)
 	c.awaitTrouble(2, "missing or damaged on hq/2 and hq/3")
-	c.must(c.at(2).Force(c.within(patience), []byte("forced")))
+	c.must(c.force(2, "forced"))
 	c.expect("x", "forced")
 }
 
