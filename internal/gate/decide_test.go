@@ -3,6 +3,7 @@ package gate
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -154,6 +155,7 @@ func TestDecide(t *testing.T) {
 		{"no defects", canary(compared(0, 0, 0)), Wait, "more labelled defects"},
 		{"passes never labelled", canary(with(sound, func(c *health.Counts) { c.OnlyIncumbent = cellOf(400, 0, 0) })), Wait, "only the incumbent rejected"},
 		{"passes seldom labelled", canary(with(sound, func(c *health.Counts) { c.OnlyIncumbent = cellOf(500, 50, 40) })), RollBack, "lower recall"},
+		{"thirty lost one by one", canary(compared(300, 30, 0)), RollBack, "lower recall"},
 		{"only defects labelled", canary(with(sound, func(c *health.Counts) { c.Neither = cellOf(100000, 5, 5) })), Wait, "label the parts found good too"},
 
 		{"wrong labels feign a loss", canary(fewerRejects), Wait, "second looks"},
@@ -186,6 +188,7 @@ func TestDecide(t *testing.T) {
 		{"a plant's lines count together", third(unlabelled), Advance, ""},
 		{"a plant without labels", with(lastWave(lines{"p01/l01": sound, "p02/l01": unlabelled}), noLabels), Advance, ""},
 		{"a silent plant without labels", with(lastWave(lines{"p01/l01": sound}), noLabels), Wait, "p02"},
+		{"late labels on an earlier wave, and a better later one", lastWave(lines{"p01/l02": compared(9000, 0, 500)}).count(1, lines{"p01/l01": compared(3000, 400, 5)}), RollBack, "lower recall"},
 		{"late labels on an earlier wave", lastWave(lines{"p01/l01": sound}).count(1, lines{"p01/l01": compared(3000, 400, 5)}), RollBack, "lower recall"},
 
 		{"a tripwire stands without labels", with(third(unlabelled), tripped("p02/l02")), Wait, "on p02/l02, the tripwire stands"},
@@ -245,10 +248,20 @@ func TestEvidenceHasBothVersionsRates(t *testing.T) {
 
 func TestNeededIsAboutWhatPasses(t *testing.T) {
 	_, all := Needed(plan.DefaultCriteria(), 1)
-	for n, want := range map[int64]Outcome{int64(all) * 2 / 3: Wait, int64(all) * 3 / 2: Advance} {
+	for n, want := range map[int64]Outcome{int64(all) * 8 / 10: Wait, int64(all) * 12 / 10: Advance} {
 		if d := canary(compared(n*96/100, n/50, n/50)).decide(); d.Outcome != want {
 			t.Errorf("%d of the %d defects needed give %v: %s", n, all, d.Outcome, d.Reason)
 		}
+	}
+}
+
+func TestCanJudge(t *testing.T) {
+	c := plan.DefaultCriteria()
+	if CanJudge(c, true) != nil || CanJudge(c, false) == nil {
+		t.Error("the default criteria must need a second opinion, and nothing else")
+	}
+	if c.MinRecall = new(0.9); CanJudge(c, false) != nil {
+		t.Error("min_recall must be able to judge one-slot nodes")
 	}
 }
 
@@ -294,7 +307,6 @@ func TestCorrectionsRaiseNoAlarm(t *testing.T) {
 func TestAnyTalliesGiveADecisionThatCanBeStored(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := canary(sound, halves(10, 10))
-		r.Criteria.MinRecall = new(0.9)
 		number := rapid.OneOf(rapid.Just(0.0), rapid.Float64Range(-10, 1000), rapid.Float64Range(0, 1e12), rapid.Float64())
 		whole := func() int64 { return int64(max(-1e18, min(1e18, number.Draw(t, "count")))) }
 		tally := &r.tallies[rapid.IntRange(0, len(r.tallies)-1).Draw(t, "tally")]
@@ -304,9 +316,16 @@ func TestAnyTalliesGiveADecisionThatCanBeStored(t *testing.T) {
 			b := rapid.SampledFrom(new(tally.Sums.Balances())[:]).Draw(t, "balance")
 			*rapid.SampledFrom([]*float64{&b.Against, &b.For, &b.Base, &b.UnsureFor, &b.UnsureAgainst, &b.Wrong, &b.Lean, &b.Runs, &b.BaseRuns}).Draw(t, "sum") = number.Draw(t, "value")
 		}
+		share := rapid.SampledFrom([]float64{0, 0.02, 0.95, 1})
+		r.Criteria.Confidence, r.Criteria.MinRecall, r.Criteria.MaxRecallDrop = share.Draw(t, "confidence"), new(share.Draw(t, "recall")), new(share.Draw(t, "drop"))
 		d := r.decide()
-		if _, err := json.Marshal(d); err != nil || d.Reason == "" {
+		text, err := json.Marshal(d)
+		var back Decision
+		if err != nil || json.Unmarshal(text, &back) != nil || back.Outcome != d.Outcome || d.Reason == "" {
 			t.Fatalf("%v: %+v", err, d)
+		}
+		if slices.Reverse(r.tallies); !reflect.DeepEqual(r.decide(), d) {
+			t.Fatal("the order of the tallies changed the decision")
 		}
 	})
 }

@@ -21,6 +21,8 @@ type witness struct {
 	// newest is the plan in force, and withdrawn all that the plans of this boot withdrew.
 	newest    *plan.Plan
 	withdrawn []plan.Version
+	// told has what the plans that came in this boot withdrew, also those that are not yet in force.
+	told []plan.Version
 	// stamped is the epoch of its last verdict, which it first stamped at stampedAt.
 	stamped   plan.Epoch
 	stampedAt time.Duration
@@ -56,6 +58,7 @@ type moment struct {
 
 func (o *witness) boot(n *node) {
 	o.loadedAt, o.newest, o.withdrawn, o.mayStop = map[plan.Version]time.Duration{}, nil, nil, false
+	o.told = nil
 	o.begin(n)
 }
 
@@ -68,6 +71,13 @@ func (o *witness) received(n *node, p *plan.Plan) {
 	}
 	o.newest = p
 	o.withdrawn = append(o.withdrawn, p.Withdrawn...)
+}
+
+// heard notes a plan that came in an answer, whatever the rules make of it.
+func (o *witness) heard(p *plan.Plan) {
+	if p != nil {
+		o.told = append(o.told, p.Withdrawn...)
+	}
 }
 
 func (o *witness) thaw(n *node) {
@@ -159,6 +169,9 @@ func (n *node) checkVerdict(d swap.Duty) {
 	}
 	if slices.Contains(o.withdrawn, d.Version) {
 		w.fail("%s stamps %s, which a plan that it received withdrew", n.ID, d.Version)
+	}
+	if slices.Contains(o.told, d.Version) && !d.Reinspect {
+		w.fail("%s stamps %s without reinspect, though a plan that came to it withdrew that", n.ID, d.Version)
 	}
 	if !slices.Contains(n.orders.Loaded, d.Version) {
 		w.fail("%s stamps %s, which it has not loaded", n.ID, d.Version)

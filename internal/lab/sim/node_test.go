@@ -130,6 +130,7 @@ func (n *node) answered(q swap.Question, number int, answer poll.Answer) {
 	}
 	opened := n.w.hq.open(answer.Plan)
 	if n.rules.Answered(n.clock(), q, answer, opened) {
+		n.witness.heard(opened)
 		n.step()
 		if opened != nil && n.plant.fuse {
 			n.w.blowFuse(n.plant)

@@ -121,7 +121,7 @@ func TestALabelAheadOfItsRecordGoesToNoEarlierPart(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
 	now := time.Now()
-	p.judge(0, 100, at(now.Add(-time.Hour)))
+	p.judge(0, 100, at(now.Add(-time.Hour)), func(_ int, r *part.Record) { r.Reject, r.OtherReject = true, false })
 	p.judge(0, 10, at(now))
 	p.expect(110, 0, 0, p.agents...)
 	p.judge(10, 20, at(now))
@@ -133,6 +133,9 @@ func TestALabelAheadOfItsRecordGoesToNoEarlierPart(t *testing.T) {
 	p.label(p.agents[0], allDefective(20, 30, now))
 	p.nodes[0].mute.Store(false)
 	p.expect(130, 10, 10, p.agents...)
+	if earlier := p.agents[0].ledger.Tallies()[0].Counts.OnlyCandidate; earlier.Judged != 100 || earlier.Labelled > 0 {
+		t.Errorf("the earlier parts have labels: %+v", earlier)
+	}
 }
 
 func TestReworkedPartsDoNotHoldUpLabelsWhileANodeIsOff(t *testing.T) {

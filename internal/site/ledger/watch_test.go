@@ -38,6 +38,15 @@ func TestTripwireTakesOnlyAServingCandidateOutOfService(t *testing.T) {
 			if p.look(a); raised(a) != serving {
 				t.Errorf("a tripwire was raised: %t", raised(a))
 			}
+			if serving {
+				p.await("the tripwire", func() bool { return p.decided(plan.Tripwire) })
+				p.mu.Lock()
+				got := p.decisions[0]
+				p.mu.Unlock()
+				if got.Kind != plan.Tripwire || got.Version != "v2" || got.Rollout != rollout || got.Wave != 1 {
+					t.Errorf("got %+v", got)
+				}
+			}
 			tallies := a.ledger.Tallies()
 			if doubts := tallies[len(tallies)-1].Doubts; len(doubts) == 0 || doubts[0].Ground != plan.GroundPassesRejects {
 				t.Errorf("HQ would hear of the doubts %+v", doubts)
