@@ -91,6 +91,9 @@ type Release struct {
 	Since Epoch `json:"since"`
 	// Unwatched says that it is not compared with the version before it: its rollout turned that off, or a rollback chose it.
 	Unwatched bool `json:"unwatched,omitempty"`
+	// SentBack says that its rollout took lines back to it from a newer version. It may well be the weaker of the two,
+	// and other lines rely on it, so counts never withdraw it.
+	SentBack bool `json:"sent_back,omitempty"`
 	// ReinspectCap is what its rollout file set instead of DefaultMaxReinspect, or zero.
 	ReinspectCap float64 `json:"reinspect_cap,omitempty"`
 }

@@ -94,6 +94,27 @@ func TestTwinsFallTogetherUntilAPersonBringsThemBack(t *testing.T) {
 	wantGood(t, s, "p1/l3", "cleared")
 }
 
+func TestGateCancelsTheWayBackAndWithdrawsNothing(t *testing.T) {
+	s := commit(t, founded(t, grid(1, 2)), start(t, "version: v2\nwaves: [{on: [p1/l1]}]"))
+	s = commit(t, s, judgement(s, "v2", gate.Advance))
+
+	wider := commit(t, s, start(t, "version: v2\nwaves: [{on: [p1/l2]}]"))
+	if !commit(t, wider, judgement(wider, "v2", gate.RollBack)).IsWithdrawn("v2") {
+		t.Error("a newer version that fails on further lines is not withdrawn")
+	}
+
+	s = commit(t, s, start(t, "version: v1\nwaves: [{on: [p1/l1]}]"))
+	if c := s.Plan("p1").Lines[0].Candidate; !c.SentBack {
+		t.Errorf("the plant's own counts could withdraw %+v", c)
+	}
+	s = says(t, s, judgement(s, "v1", gate.RollBack), nil, "v1 is not withdrawn")
+	if s.Rollouts["v1"].Phase.Active() {
+		t.Error("the rollout goes on")
+	}
+	wantGood(t, s, "p1/l1", "v2", "v1")
+	wantGood(t, s, "p1/l2", "v1")
+}
+
 func TestTheReinspectCapReachesThePlanAndOutlivesThePromotion(t *testing.T) {
 	for setting, want := range map[string]float64{"": 0.005, "max_reinspect_share: 2%": 0.02, "max_reinspect_share: off": 1} {
 		s := commit(t, founded(t, grid(1, 1)), start(t, "version: v2\nwaves: [{on: [p1]}]\n"+setting))

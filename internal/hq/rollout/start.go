@@ -42,7 +42,7 @@ func (c Start) decide(d *draft) error {
 	d.save(r)
 	d.saveTargets(v, t)
 	d.say(api.ActionStart, v, "started the rollout of %s to %s in %s", v, prose.Count(len(t.Lines), "line"), prose.Count(len(r.Spec.Waves), "wave"))
-	if lines := d.Fleet.Cover(func(line fleet.LineID) bool { return d.newestGood(line, v) }); len(lines) > 0 {
+	if lines := d.Fleet.Cover(func(line fleet.LineID) bool { return d.newestGood(line, v) }); len(lines) > 0 && !r.SentBack {
 		d.detail("%s is the good version of %s: a rollback, also one by the gate, withdraws it there too", v, prose.Some(lines))
 	}
 	return nil
@@ -85,7 +85,23 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 		}
 	}
 	r.Spec.at = nil
+	r.SentBack = s.sendsBack(r.Version, t)
 	return r, t, s.checkVacant(r, t)
+}
+
+// sendsBack reports whether the version has been good, and some of the lines now have one that came after it.
+func (s *State) sendsBack(v plan.Version, t *Targets) bool {
+	for line := range t.Lines {
+		good := s.Fallbacks(line)
+		if len(good) == 0 || good[0].Version == v {
+			continue
+		}
+		passed := s.Models[v].Proven && !s.Models[v].Stopgap
+		if passed && (slices.ContainsFunc(good, named(v)) || s.First[good[0].Version] > s.First[v]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *State) checkScopes(spec Spec) error {

@@ -178,6 +178,12 @@ func (c Judgement) decide(d *draft) error {
 		d.keepEvidence(c.Decision.Evidence)
 	}
 	switch outcome := c.Decision.Outcome; {
+	case outcome == gate.RollBack && r.SentBack:
+		const remedy = "to go back to it all the same, set max_recall_drop to off, and a min_recall that it meets"
+		d.end(*r, api.Cancelled, d.why("cancelled by its gate in wave %d", c.Wave)+"; "+remedy)
+		d.say(api.ActionCancel, r.Version, "the rollout of %s is cancelled", r.Version)
+		d.detail("%s is not withdrawn, since it was good before the version that it would replace: %s", r.Version, remedy)
+		return nil
 	case outcome == gate.RollBack:
 		d.withdraw(r.Version, d.why("rolled back by its gate in wave %d", c.Wave))
 		d.say(api.ActionRollback, r.Version, "rolled back %s in wave %d", r.Version, c.Wave)

@@ -53,7 +53,7 @@ func (n *Node) duty() Duty {
 		}
 	case isOffered && !takesPart && offered.Shadow && offered.Version != n.serving:
 		d.Newer, d.Rollout, d.Wave = offered.Version, offered.Since, offered.Wave
-	case d.Fallback != "" && d.Fallback == n.memory.Replaced && f.IsGood(n.serving) && !served.Unwatched:
+	case d.Fallback != "" && d.Fallback == n.memory.Replaced && f.IsGood(n.serving) && !served.Unwatched && !served.SentBack:
 		d.Newer, d.Second, d.ReinspectCap = n.serving, d.Fallback, served.MaxReinspect()
 	}
 	return d

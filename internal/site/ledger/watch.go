@@ -115,6 +115,9 @@ func (e *evidence) decisions(p *plan.Plan) (due []decision) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	add := func(r plan.Release, a *gate.Alarm) {
+		if a.Kind == plan.CountsRollback && r.SentBack {
+			return
+		}
 		l := plan.Local{Kind: a.Kind, Version: r.Version, Ground: a.Ground}
 		if named(p, a.Doubt) {
 			l.Line, l.Class = a.Line, a.Class
