@@ -119,6 +119,30 @@ func TestClonedNodeConfirmsNothingUntilItsKeyIsReplaced(t *testing.T) {
 	r.awaitClones("p01/site/2")
 }
 
+func TestCopyThatStartsAfterTheOriginalIsCutOffConfirmsNoRollback(t *testing.T) {
+	const node = "p01/l01/n1"
+	r := up(t, setup{fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: 2}]}\n" + withLAN})
+	r.trial("v2")
+	r.promote("v2")
+	r.cut(node)
+	stopSpare := r.clone(node)
+	r.run("rollback", "v2")
+	r.await(func() error {
+		out, _ := r.Run(t.Context(), "status")
+		if !strings.Contains(string(out), "key of another machine") {
+			return fmt.Errorf("status does not name the copy: %s", out)
+		}
+		return nil
+	})
+	r.exits(3, "rollback", "v2", "--wait", "--timeout", "5s").says(node, "key of another machine")
+
+	stopSpare()
+	must(t, r.Replace(t.Context(), node))
+	r.heal(node)
+	r.boot(node)
+	r.rollBackAndWait("v2")
+}
+
 func TestPlantThatLeavesTheFleetStillHearsOfRevocations(t *testing.T) {
 	r := up(t, setup{fleet: twoPlants})
 	manager := r.configWith(r.PlantConfig("p02"), r.token("manager", plan.PlantOperator, "--plant", "p02"))

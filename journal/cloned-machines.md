@@ -31,6 +31,16 @@ HQ saves a finding only from a report that it can date, so that an old one canno
 undated reports, which still confirm rollbacks. On a loaded machine a test killed the leader in the quarter second before the finding was saved, and the
 next leader took the spare's word. Now any flagged report proves nothing, and only a dated one is saved.
 
-## Not covered
+## A copy that starts late
 
-A copy that starts only after the original has been cut off looks like a restart. Only a key that cannot be copied, as in a TPM, would close that.
+A copy that starts only after the original has been cut off never overlaps with it in any observer's sight, and confirmed the rollback.
+
+| Rule | Outcome |
+|---|---|
+| A new boot at a new address is a clone | Every change of a DHCP lease is a false alarm. Not built |
+| Observers remember each boot's machine | Lost with a leader or an agent's restart, just when it is needed. Not built |
+| The node notes its cards and folder beside its key, and reports a change | Chosen. The image itself carries the evidence |
+
+This is a suspicion and no proof, since a disk may have been moved. So it raises no alarm and holds no wave. It only keeps the node from
+confirming the rollback of a version that existed when the copy started, and so ends by itself with the next releases.
+A copy with the same hardware addresses is still unseen. Only a key that cannot be copied, as in a TPM, would close that.

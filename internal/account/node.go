@@ -71,12 +71,22 @@ func (n *Node) Left(v plan.Version, withdrawn plan.Epoch) bool {
 	return n.Report.ID != "" && !n.Cloned && n.Report.Epoch >= withdrawn && n.Report.Serving != v
 }
 
+// CopiedSince reports whether the node's key came from another machine at or after the epoch. That machine may be cut off
+// and still serve a version of that time, and the node cannot speak for it.
+func (n *Node) CopiedSince(epoch plan.Epoch) bool { return n.Report.CopiedAt >= max(1, epoch) }
+
+// CopyTrouble says why such a node confirms no rollback, and what to do.
+func (n *Node) CopyTrouble() string {
+	return fmt.Sprintf("has the key of another machine, which may still be judging parts: switch that off, run 'kestrel machine revoke %s', and enrol this one anew", n.ID)
+}
+
 // CountServing adds a node that has not confirmed a rollback to those on its version, unless its own report says otherwise.
-func (n *Node) CountServing(r *api.RollbackStatus) {
+// No node served the version before the epoch first.
+func (n *Node) CountServing(r *api.RollbackStatus, first plan.Epoch) {
 	switch {
 	case n.Report.Serving == r.Version:
 		r.Serving++
-	case n.Report.ID == "" || n.Cloned:
+	case n.Report.ID == "" || n.Cloned || n.CopiedSince(first):
 		r.Serving++
 		r.Unheard++
 	}

@@ -75,7 +75,9 @@ type Node struct {
 	LoadMillis int64 `json:"load_ms,omitempty"`
 	// Cloned is set by an agent that has heard another machine under this name while this boot was running.
 	Cloned bool `json:"cloned,omitempty"`
-	JPEG   JPEG `json:"jpeg,omitempty"`
+	// CopiedAt is the epoch at which the node's key came from another machine, which may still be running, or zero.
+	CopiedAt plan.Epoch `json:"copied_at,omitempty"`
+	JPEG     JPEG       `json:"jpeg,omitempty"`
 }
 
 // JPEG says whether a node has the helper that decodes JPEG frames. It is empty if the node's release has no such helper.

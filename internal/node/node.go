@@ -59,6 +59,7 @@ type node struct {
 	stepped time.Duration
 	// announced is the version that the log last said the node serves.
 	announced plan.Version
+	origin    origin
 
 	statement, save, ask, hail watch.Value[uint64]
 	load                       watch.Value[swap.Load]
@@ -102,6 +103,7 @@ func newNode(m *host.Machine) (*node, error) {
 		slots: map[plan.Version]*slot{}, counters: metrics.NewNode(),
 	}
 	n.settled.L = &n.mu
+	n.origin.recall(homeOf(m.Identity.KeyID(), m.Config.Identity))
 	var err error
 	n.journal, err = journal.Open(journal.Options{
 		Dir: filepath.Join(m.Config.Data, "journal"), Identity: m.Config.Identity, Node: n.id, Agents: m.Config.Agents, Client: m.LAN,
@@ -139,6 +141,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.ask.Follow(ctx, n.askMates) })
 	workers.Go(func() { n.hail.Follow(ctx, n.hailFellows) })
 	workers.Go(func() { n.watchStart(ctx) })
+	workers.Go(func() { n.settleCopy(ctx) })
 	for agent := range n.Config.Agents {
 		workers.Go(func() { n.pollAgent(ctx, agent) })
 	}

@@ -62,6 +62,7 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 	n.mu.Unlock()
 	question.Poll.Addr = n.Address()
 	question.Poll.Report.JPEG = runtime.JPEGState()
+	question.Poll.Report.CopiedAt = n.origin.epoch()
 
 	ctx, cancel := context.WithTimeout(ctx, poll.MaxHold+poll.Window)
 	defer cancel()

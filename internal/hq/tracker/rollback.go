@@ -81,6 +81,9 @@ func (u *survey) confirmed(n *account.Node) bool {
 	if n.Report.ID == "" && !n.Cloned {
 		return u.remembered.CoversNode(n.ID)
 	}
+	if n.CopiedSince(u.s.First[u.Version]) && !u.remembered.CoversNode(n.ID) {
+		return false
+	}
 	return n.Left(u.Version, u.Epoch)
 }
 
@@ -123,7 +126,7 @@ func (u *survey) countLine(roster fleet.Line) {
 			u.Confirmed++
 			continue
 		}
-		n.CountServing(&u.RollbackStatus)
+		n.CountServing(&u.RollbackStatus, u.s.First[u.Version])
 		if n.Awaited() {
 			u.awaited++
 		}
@@ -179,6 +182,8 @@ func (u *survey) why(n *account.Node) string {
 	switch {
 	case n.Cloned:
 		return account.ClonedAlarm(string(n.ID)).Reason
+	case n.CopiedSince(u.s.First[u.Version]):
+		return n.CopyTrouble()
 	case n.Serves(u.Version) && n.Report.Cause == health.LineMinimum:
 		return "has yet to notice that a line mate is back"
 	case n.Known() && n.Report.State == health.Pending && n.Report.Cause.Words() != "":

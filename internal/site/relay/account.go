@@ -60,18 +60,22 @@ func (a *Agent) Agents(now time.Duration) []api.AgentStatus {
 // until it knows of the withdrawal: it may have frozen just before it would have switched to this one.
 func (a *Agent) Rollback(now time.Duration, v plan.Version) api.RollbackStatus {
 	r := api.RollbackStatus{Version: v}
+	first := a.firstEpoch(v)
 	for _, line := range a.Account(now) {
 		for _, n := range line.Nodes {
 			if n.Maintenance && !n.Serves(v) {
 				continue
 			}
 			r.Nodes++
-			if n.Report.ID != "" && !n.Cloned && n.Report.Serving != v && a.knowsWithdrawal(a.nodes[n.ID].said, v) {
+			if n.Report.ID != "" && !n.Cloned && !n.CopiedSince(first) && n.Report.Serving != v && a.knowsWithdrawal(a.nodes[n.ID].said, v) {
 				r.Confirmed++
 				continue
 			}
-			n.CountServing(&r)
+			n.CountServing(&r, first)
 			obstacle := api.Obstacle{Scope: fleet.Scope(n.ID), Reason: cmp.Or(n.Trouble(), "has not confirmed yet")}
+			if n.CopiedSince(first) && !n.Cloned {
+				obstacle.Reason = n.CopyTrouble()
+			}
 			if n.Serves(v) && n.State() == health.Refused {
 				r.Refused = append(r.Refused, obstacle)
 			} else {
@@ -81,6 +85,16 @@ func (a *Agent) Rollback(now time.Duration, v plan.Version) api.RollbackStatus {
 	}
 	r.Done = r.Confirmed == r.Nodes
 	return r
+}
+
+// firstEpoch returns an epoch before which no node served the version.
+func (a *Agent) firstEpoch(v plan.Version) plan.Epoch {
+	if p := a.memory.Plan; p != nil {
+		if i := slices.Index(p.Versions(), v); i >= 0 && i < len(p.First) {
+			return p.First[i]
+		}
+	}
+	return 0
 }
 
 func (a *Agent) knowsWithdrawal(said poll.Statement, v plan.Version) bool {

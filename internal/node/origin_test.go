@@ -1,0 +1,28 @@
+package node
+
+import (
+	"testing"
+
+	"kestrel/internal/plan"
+)
+
+func TestKeyRemembersThatItCameFromAnotherMachine(t *testing.T) {
+	folder := t.TempDir()
+	boot := func(want plan.Epoch, key plan.KeyID, cards ...string) *origin {
+		t.Helper()
+		o := &origin{}
+		o.recall(home{Key: key, Folder: folder, Cards: cards})
+		if o.epoch() != want {
+			t.Fatalf("%s on %v was copied at epoch %d, want %d", key, cards, o.epoch(), want)
+		}
+		return o
+	}
+	boot(0, "key", "a")
+	boot(0, "key", "a", "b")
+	boot(0, "key", "b")
+
+	boot(everyEpoch, "key", "c")
+	boot(everyEpoch, "key", "c").settle(7)
+	boot(7, "key", "c")
+	boot(0, "new key", "c")
+}
