@@ -48,7 +48,7 @@ func (r rows) fill(row *account.Node, id fleet.NodeID, n *node) {
 	row.ID = id
 	row.Evidence = account.Evidence{Contact: r.contact(s, p, n.taken, r.now), Report: n.Node}
 	// A report that is too old to be saved as a finding still confirms nothing.
-	row.Cloned = n.Node.Cloned || n.cloned || len(p.clones) > 0 && p.cloned(s, string(id))
+	row.Cloned = n.Cloned || n.cloned || len(p.clones) > 0 && p.cloned(s, string(id))
 	if !row.Fresh() {
 		// The node's report crosses the link too, so only the time for which the link was working counts against it.
 		heard, _ := p.newest()
