@@ -2,6 +2,7 @@ package hq
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -41,10 +43,12 @@ func (s *server) serveHold(ctx context.Context, _ pki.Name, model plan.Model) (h
 		if clock.Sleep(ctx, 5*time.Millisecond) {
 			continue
 		}
-		if err := s.shelf.trouble(model.Digest); err != nil {
-			return holding{Trouble: err.Error()}, nil //nolint:nilerr // the trouble is the answer
+		err := s.shelf.trouble(model.Digest)
+		// A holder that is only slow to answer, as on a busy machine, must not fail the publish.
+		if lack, _ := errors.AsType[modelstore.NoSourceError](err); err == nil || lack.Slow {
+			return holding{}, nil
 		}
-		return holding{}, nil
+		return holding{Trouble: err.Error()}, nil
 	}
 	if !s.shelf.matches(model) {
 		return holding{Trouble: "its copy has another index or size"}, nil
@@ -57,36 +61,48 @@ func (s *server) serveHold(ctx context.Context, _ pki.Name, model plan.Model) (h
 }
 
 // secure has all replicas copy the model, and returns its needs once a majority holds it.
-func (s *server) secure(ctx context.Context, model plan.Model) (needs api.ModelNeeds, err error) {
+func (s *server) secure(ctx context.Context, model plan.Model) (api.ModelNeeds, error) {
 	ctx, cancel := context.WithTimeout(ctx, holdPatience+2*time.Second)
 	defer cancel()
-	majority := len(s.replicas)/2 + 1
-	holders := func(answers []peerAnswer[holding]) (n int) {
-		for _, a := range answers {
-			if a.value.Has {
-				n++
-			}
+	enough := func(answers []peerAnswer[holding]) bool { return countHolders(answers) > len(s.replicas)/2 }
+	return judgeHoldings(len(s.replicas), askAll(ctx, s, pathHold, s.serveHold, model, enough))
+}
+
+func countHolders(answers []peerAnswer[holding]) (n int) {
+	for _, a := range answers {
+		if a.value.Has {
+			n++
 		}
-		return n
 	}
-	answers := askAll(ctx, s, pathHold, s.serveHold, model, func(answers []peerAnswer[holding]) bool { return holders(answers) >= majority })
+	return n
+}
+
+// judgeHoldings returns the model's needs if a majority of the replicas hold it, and otherwise what the publisher should do.
+func judgeHoldings(replicas int, answers []peerAnswer[holding]) (needs api.ModelNeeds, err error) {
+	majority, silent := replicas/2+1, 0
 	var troubles []string
+	late := false
 	for _, a := range answers {
 		if a.value.Has {
 			needs = a.value.Needs
 		}
 		if a.err != nil {
+			silent++
+			late = late || errors.Is(a.err, context.DeadlineExceeded)
 			troubles = append(troubles, fmt.Sprintf("%s does not answer", a.replica))
 		} else if a.value.Trouble != "" {
 			troubles = append(troubles, fmt.Sprintf("%s: %s", a.replica, a.value.Trouble))
 		}
 	}
-	switch held := holders(answers); {
+	switch held := countHolders(answers); {
 	case held >= majority:
 		return needs, nil
+	case replicas-silent < majority && late:
+		// The leader has just heard from a majority, so some of these are only slow. If they are gone, the next call says so.
+		return needs, rpc.Errorf(http.StatusTooEarly, "most replicas are slow to say whether they hold the model: ask again")
 	case held == 0:
 		return needs, rpc.Errorf(http.StatusPreconditionFailed, "no replica that answers holds these files: upload them first")
-	case len(s.replicas)-len(troubles) < majority:
+	case replicas-len(troubles) < majority:
 		return needs, rpc.Errorf(http.StatusInsufficientStorage, "a majority of replicas cannot store the model: %s", strings.Join(troubles, "; "))
 	default:
 		return needs, rpc.Errorf(http.StatusTooEarly, "%d of the %d replicas needed hold the model, and others are copying it: ask again", held, majority)

@@ -2,12 +2,16 @@ package hq
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/modelstore"
@@ -112,4 +116,59 @@ func TestCleanUpSparesWhatIsNamedPinnedOrArriving(t *testing.T) {
 	}
 	must(0, s.tidy(clock.Now()+2*pinLife))
 	want("once the pins have run out", true, false)
+}
+
+func TestOnlyAHolderThatRefusesFailsAPublish(t *testing.T) {
+	t.Parallel()
+	c, holder := &cluster{T: t}, newFront(t)
+	ask := func() holding {
+		ctx, cancel := context.WithCancel(t.Context())
+		var repairer sync.WaitGroup
+		defer repairer.Wait()
+		defer cancel()
+		source := modelstore.Source{Addr: holder.listener.Addr().String(), Client: &http.Client{Transport: &http.Transport{}}}
+		s := &server{shelf: newShelf(must(modelstore.Open(t.TempDir())), []modelstore.Source{source}, func() []plan.Model { return nil })}
+		repairer.Go(func() { must(0, s.shelf.repair(ctx)) })
+		model := c.model("v1").Model
+		s.shelf.pin(model)
+		c.await("the copy to stall", func() bool { return s.shelf.trouble(model.Digest) != nil })
+		return must(s.serveHold(ctx, pki.Name{}, model))
+	}
+	if got := ask(); got.Trouble == "" {
+		t.Errorf("with a holder that hangs up: %+v", got)
+	}
+	holder.freeze(true)
+	if got := ask(); got.Has || got.Trouble != "" {
+		t.Errorf("with a holder that is slow to answer: %+v", got)
+	}
+}
+
+func TestSlowReplicasMakeAPublisherAskAgain(t *testing.T) {
+	type answers = []peerAnswer[holding]
+	var (
+		has  = peerAnswer[holding]{value: holding{Has: true}}
+		full = peerAnswer[holding]{value: holding{Trouble: "the disk is full"}}
+		down = peerAnswer[holding]{err: syscall.ECONNREFUSED}
+		late = peerAnswer[holding]{}
+	)
+	frozen := newFront(t)
+	frozen.freeze(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, late.err = rpc.Call[holding](ctx, rpc.NewClient(&tls.Config{}, nil), frozen.listener.Addr().String(), pathHold, plan.Model{})
+	for _, tc := range []struct {
+		answers answers
+		want    int
+	}{
+		{answers{has, late, late}, http.StatusTooEarly},
+		{answers{has, late, down}, http.StatusTooEarly},
+		{answers{{}, late, late}, http.StatusTooEarly},
+		{answers{{}, {}, late}, http.StatusPreconditionFailed},
+		{answers{has, full, late}, http.StatusInsufficientStorage},
+		{answers{has, down, down}, http.StatusInsufficientStorage},
+	} {
+		if _, err := judgeHoldings(3, tc.answers); rpc.StatusOf(err) != tc.want {
+			t.Errorf("%+v: %v, want status %d", tc.answers, err, tc.want)
+		}
+	}
 }

@@ -64,7 +64,15 @@ type peer struct {
 	strikes   int
 }
 
-func (p *peer) patience(t timing) time.Duration { return t.stall << min(p.stalls, 2) }
+// doublings is how often the patience with a silent source is doubled.
+const doublings = 2
+
+func (p *peer) patience(t timing) time.Duration { return t.stall << min(p.stalls, doublings) }
+
+// maybeSlow reports whether the source has yet to answer, and has yet to be given the longest patience.
+func (p *peer) maybeSlow() bool {
+	return errors.Is(p.err, errUntried) || errors.Is(p.err, errStalled) && p.stalls <= doublings
+}
 
 // postpone backs off. jitter, from 0 to 1, keeps a plant's nodes from asking in step.
 func (p *peer) postpone(t timing, now time.Time, jitter float64) {

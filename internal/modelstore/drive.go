@@ -173,8 +173,17 @@ func (v *driver) starve() {
 	for _, p := range v.roster {
 		causes = append(causes, fmt.Sprintf("%s: %v", p.Addr, p.err))
 	}
-	v.report(errors.New(strings.Join(causes, "; ")))
+	v.report(NoSourceError{causes: causes, Slow: slices.ContainsFunc(v.roster, (*peer).maybeSlow)})
 }
+
+// NoSourceError is the trouble of a download for which no source works at present.
+type NoSourceError struct {
+	// Slow says that a source has neither refused nor been silent for long, so the trouble may end by itself.
+	Slow   bool
+	causes []string
+}
+
+func (e NoSourceError) Error() string { return strings.Join(e.causes, "; ") }
 
 func (v *driver) standing() standing {
 	s := standing{self: v.s.id}
