@@ -115,6 +115,17 @@ func TestLineKeepsItsVersionThroughReleasesThatItCannotLoad(t *testing.T) {
 	r.awaitServing("p01/l02", "v1")
 }
 
+func TestLineThatCannotLoadAPromotedVersionIsNamed(t *testing.T) {
+	r := up(t, setup{fleet: twoLines})
+	r.publish("v2", except(goodModel, runtime.Override{Scope: "p01/l02", LoadFails: new(true)}))
+	r.releaseOn("p01/l01", "v2")
+	r.awaitRollout("v2", api.Done, 1, "does not load or fit on p01/l02")
+	same := r.file("again.yaml", "version: v2\nwaves: [{on: ['*'], require: [p01/l01]}]\n"+heldGate)
+	r.exits(1, "rollout", "start", same).says("does not load or fit on p01/l02")
+	r.limitOutages("p01/l02", 2)
+	r.run("rollback", "v1").says("p01/l02 may have nothing to fall back to")
+}
+
 func TestNodesThatCannotFallBackStopDownToTheMinimum(t *testing.T) {
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 3}]}]\n"})
 	r.limitOutages("p01/l02", 2)

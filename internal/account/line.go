@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 )
 
 // Line is one line's row of the account.
@@ -50,6 +51,20 @@ func (l *Line) State() api.LineState {
 		return api.LineStopped
 	}
 	return api.LineUnknown
+}
+
+// Serves reports whether some node of the line is known to serve the version.
+func (l *Line) Serves(v plan.Version) bool {
+	return slices.ContainsFunc(l.Nodes, func(n Node) bool { return n.Serves(v) })
+}
+
+// FailsOn reports whether the version is known not to load or fit on some node of the line, and none serves it.
+func (l *Line) FailsOn(v plan.Version) bool {
+	return !l.Serves(v) && slices.ContainsFunc(l.Nodes, func(n Node) bool {
+		cause := n.Report.Cause
+		failed := cause == health.LoadFailed || cause == health.FailedOnMate || cause == health.DiskFull
+		return n.Known() && !n.Maintenance && failed && n.Report.About == v
+	})
 }
 
 // Status returns the row as people and their programs see it.

@@ -63,7 +63,16 @@ func (r rest) rolloutCalls() {
 	answer(r, r.operation("rollback", "PUT /v1/rollbacks/{version}", rollingBack, "Withdraw a version for ever"),
 		func(ctx context.Context, in *onVersion[*api.RollbackRequest]) (api.Result, error) {
 			body := cmp.Or(in.Body, &api.RollbackRequest{})
-			return r.rollBack(ctx, propose(ctx, &body.Options, rollbackOf(in.Version, body)), in.Version)
+			result, err := r.rollBack(ctx, propose(ctx, &body.Options, rollbackOf(in.Version, body)), in.Version)
+			if err != nil {
+				return result, err
+			}
+			// The rollback is saved, so it has succeeded even if this replica no longer leads.
+			stranded, _, _ := look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, now time.Duration) ([]string, error) {
+				return t.Stranded(s, in.Version, now), nil
+			})
+			result.Details = slices.Concat(result.Details, stranded)
+			return result, nil
 		})
 }
 
@@ -100,5 +109,12 @@ func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest })
 	p.veto = unmet.Refusal
 	result, err := s.commit(ctx, p)
 	result.Details = slices.Concat(result.Details, unmet.Warnings)
-	return result, err
+	if err != nil || result.Changed {
+		return result, err
+	}
+	lacking, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (tracker.Unmet, error) {
+		return t.Lacking(state, spec.Version, now), nil
+	})
+	result.Details = slices.Concat(result.Details, lacking.Warnings)
+	return result, cmp.Or(err, lacking.Refusal)
 }

@@ -19,6 +19,7 @@ func (t *Tracker) PreviewRollback(s *rollout.State, v plan.Version, now time.Dur
 	if err != nil || p.Withdrawn {
 		return p, err
 	}
+	p.Details = append(p.Details, t.Stranded(s, v, now)...)
 	exposed := fleet.NewScopes(next.Withdrawn[v].Exposed...)
 	for _, plant := range s.Fleet.Plants {
 		if t.notBuilt(s, plant.ID) {

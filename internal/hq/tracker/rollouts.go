@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // Rollout returns the view of a version's latest rollout.
@@ -45,6 +46,11 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 	promoted := s.Promoted(r)
 	for i, w := range r.Spec.Waves {
 		view.Waves = append(view.Waves, api.WaveStatus{On: w.On, Shadow: w.Shadow, Approve: w.Approve, State: waveState(r, i+1, promoted)})
+	}
+	if r.Phase == api.Done {
+		if failed := t.lag(s, r.Version, now).failed; len(failed) > 0 {
+			view.Reason += "; it does not load or fit on " + prose.Some(failed)
+		}
 	}
 	if !r.Phase.Active() {
 		return view
