@@ -108,7 +108,10 @@ func (c *Client) race(parent context.Context, req request) attempt {
 			return a
 		case stale == nil || stale.err != nil:
 			stale = &a
-			defer time.AfterFunc(staleGrace, cancel).Stop()
+			// A refusal may come from an empty disk, which knows no token, so it waits for all the others.
+			if a.err == nil {
+				defer time.AfterFunc(staleGrace, cancel).Stop()
+			}
 		}
 	}
 	if stale != nil && (stale.err == nil || !req.changes) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/config"
@@ -82,5 +83,33 @@ func TestAnExcuseForTheSecondCopyLeavesTheOutcomeUnknown(t *testing.T) {
 	})
 	if !errors.Is(err, ErrOutcomeUnknown) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnEmptyReplicasRefusalWaitsForOneThatKnowsTheToken(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(0, must(pki.NewAuthority()).Issue(dir, must(pki.ParseName("hq/1"))))
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	stale := func(answer func(http.ResponseWriter)) (addr string) {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		servers.Go(func() {
+			_ = rpc.Serve(t.Context(), listener, must(pki.Load(dir)).ServerTLS(), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set(api.HeaderStale, "true")
+				answer(w)
+			}))
+		})
+		return listener.Addr().String()
+	}
+	empty := stale(func(w http.ResponseWriter) { rpc.WriteError(w, rpc.Errorf(http.StatusUnauthorized, "unknown token")) })
+	slow := stale(func(w http.ResponseWriter) {
+		time.Sleep(2 * staleGrace)
+		rpc.WriteJSON(w, http.StatusOK, api.Replica{Number: 2})
+	})
+	client := must(NewClient(config.Operator{Replicas: []string{empty, slow}, CA: filepath.Join(dir, pki.CAFile)}))
+	defer client.Close()
+	if a := client.race(t.Context(), request{method: http.MethodGet, path: pathReplica}); a.err != nil {
+		t.Error(a.err)
 	}
 }
