@@ -28,6 +28,8 @@ type Memory struct {
 	Served plan.Release `json:"served,omitzero"`
 	// Replaced is the version that the node ran before it moved forward to Served, while the two are to be compared.
 	Replaced plan.Version `json:"replaced,omitempty"`
+	// Judge is the last version that gave a verdict while it served.
+	Judge plan.Version `json:"judge,omitempty"`
 	// Works lists the plan's versions that have loaded here, and not failed since.
 	Works   []plan.Version `json:"works,omitempty"`
 	Strikes []Strike       `json:"strikes,omitempty"`

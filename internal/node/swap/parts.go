@@ -19,8 +19,8 @@ const (
 
 // parts is what has lately become of the parts that stations sent.
 type parts struct {
-	// judge gave the last verdict, and last is when the last part came. unjudged counts the parts since that verdict.
-	judge    plan.Version
+	// last is when the last part came. judged says that there has been a verdict, and unjudged counts the parts since.
+	judged   bool
 	last     time.Duration
 	unjudged int
 	// The rest concerns one version, while it serves. run counts the parts in a row that it failed on and another version
@@ -33,13 +33,18 @@ type parts struct {
 // Judged reports a verdict, and the serving version if that had failed on the part. It returns whether a Step is due.
 func (n *Node) Judged(now time.Duration, by, failed plan.Version) bool {
 	before := n.partsNews()
-	n.parts.judge, n.parts.last, n.parts.unjudged = by, now, 0
+	n.parts.judged, n.parts.last, n.parts.unjudged = true, now, 0
 	if failed != "" {
 		return n.failedOnPart(now, failed) || n.partsNews() != before
 	}
 	if p := &n.parts; by == p.version {
 		p.run, p.debt = 0, max(0, p.debt-1)
 		p.failing = p.failing && p.debt > 0
+	}
+	if by == n.serving && by != n.memory.Judge {
+		n.memory.Judge = by
+		n.changes++
+		return true
 	}
 	return n.partsNews() != before
 }
@@ -53,16 +58,20 @@ func (n *Node) Unjudged(now time.Duration, failed plan.Version) bool {
 	}
 	n.parts.last = now
 	n.parts.unjudged++
-	// The version before it could read this line's frames, and this one has never read any.
+	// This version has never read one of the line's frames, and another may.
 	if failed != "" && n.Untried(failed) && n.failedOnPart(now, failed) {
 		return true
 	}
 	return n.partsNews() != before
 }
 
-// Untried reports whether the version has given no verdict since it took over from a good one that did.
+// Untried reports whether the version has given no verdict since it took over, and the node has a good one to go back to.
 func (n *Node) Untried(v plan.Version) bool {
-	return n.parts.judge != v && n.fence().IsGood(n.parts.judge)
+	if n.memory.Judge == v {
+		return false
+	}
+	f := n.fence()
+	return f.IsGood(n.memory.Judge) || n.fallback(f.Place(plan.Release{Version: v})) != ""
 }
 
 // Doubtful reports whether the serving version is untried and has failed on a part, so that no mate should rely on it.
@@ -110,7 +119,7 @@ func (n *Node) partsReport() health.Parts {
 	switch p := n.parts; {
 	case p.unjudged >= longRun && n.before(p.last+unjudgedFor):
 		return health.PartsUnjudged
-	case p.judge != "" && p.unjudged < longRun && n.now < p.last+judgedFor:
+	case p.judged && p.unjudged < longRun && n.now < p.last+judgedFor:
 		return health.PartsJudged
 	}
 	return ""

@@ -5,6 +5,7 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
 )
 
 func (s *script) report() health.Node { return s.node.Poll(s.now, 0).Poll.Report }
@@ -110,4 +111,39 @@ func TestVersionLostToAFrameLoadsAgainAtOnce(t *testing.T) {
 	s.step()
 	s.loads("v1")
 	s.serves("v1")
+}
+
+// promotedOnOneSlot returns a one-slot node that has swapped to the good version v2, which has seen no part.
+func promotedOnOneSlot(t *testing.T, judgedByV1 int) *script {
+	s := serving(t, oneSlot)
+	s.judged(judgedByV1, "v1", "")
+	s.mate = &poll.Mate{ID: mate, Serving: true}
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Good = append([]plan.Release{{Version: "v2", Since: p.Epoch}}, line.Good...)
+	})
+	s.confirm()
+	s.loads("v2")
+	s.confirm()
+	s.serves("v2")
+	return s
+}
+
+func TestRestartedOneSlotNodeLeavesAVersionThatHasNeverReadAFrame(t *testing.T) {
+	for _, judgedByV1 := range []int{0, 1} {
+		s := promotedOnOneSlot(t, judgedByV1)
+		s.boot()
+		s.loads("v2")
+		s.unjudged(longRun, "v2")
+		s.loads("v1")
+		s.serves("v1")
+	}
+}
+
+func TestRestartedOneSlotNodeKeepsAVersionThatHasReadFrames(t *testing.T) {
+	s := promotedOnOneSlot(t, 1)
+	s.judged(1, "v2", "")
+	s.boot()
+	s.loads("v2")
+	s.unjudged(2*longRun, "v2")
+	s.serves("v2")
 }
