@@ -83,12 +83,49 @@ func (s *childSpec) matchOutputs(outputs []onnxfile.Tensor) error {
 		}
 		// A shape that the file leaves out is left to the warm-up.
 		if name == s.output.name && found.Shape != nil {
-			if err := s.output.fits(found.Shape); err != nil {
+			if err := cmp.Or(s.output.fits(found.Shape), s.checkNoBoxes(found)); err != nil {
 				return at.Errorf("%v", err)
 			}
 		}
 	}
 	return nil
+}
+
+// checkNoBoxes refuses to take the highest value of a table that has room for a box in each row or column. A coordinate
+// would pass for a score, and reject every part. A heat map is told from such a table by its picture's proportions.
+func (s *childSpec) checkNoBoxes(t onnxfile.Tensor) error {
+	o := &s.output
+	if !o.reduce || o.width() > 1 || o.classOutput != "" || len(t.Shape) < 2 || len(t.Shape) > 3 {
+		return nil
+	}
+	rows, columns := t.Shape[len(t.Shape)-2], t.Shape[len(t.Shape)-1]
+	tooSmall := func(dim int64) bool { return dim != onnxfile.Dynamic && dim <= coordinates }
+	// The first of two dimensions may be the batch.
+	batch := len(t.Shape) == 2 && rows == onnxfile.Dynamic && columns != coordinates+2
+	if rows == columns || tooSmall(rows) || tooSmall(columns) || batch {
+		return nil
+	}
+	if slices.ContainsFunc(s.inputs, func(in input) bool { return in.hasProportions(rows, columns) }) {
+		return nil
+	}
+	return fmt.Errorf(`the output %s looks like a detector's boxes, whose coordinates would count as scores; add "classes", and "layout": `+
+		`%q for [1, 4+classes, boxes], %q for [1, boxes, 5+classes] or %q for [1, boxes, 6]; `+
+		`if it holds only scores, name a class for each column, or export a heat map as [1, 1, height, width]`,
+		t, layoutYOLOv8, layoutYOLOv5, layoutBoxes)
+}
+
+// hasProportions reports whether two neighbouring dimensions of the input are about as these are to each other.
+func (in input) hasProportions(rows, columns int64) bool {
+	// Padding and strides change a map's proportions a little.
+	const slack = 1.5
+	for i := 1; i < len(in.Shape); i++ {
+		height, width := in.Shape[i-1], in.Shape[i]
+		ratio := float64(rows*width) / float64(columns*height)
+		if min(height, width) > coordinates && ratio < slack && ratio > 1/slack {
+			return true
+		}
+	}
+	return false
 }
 
 func list(tensors []onnxfile.Tensor) string {

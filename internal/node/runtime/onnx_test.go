@@ -71,6 +71,44 @@ func TestPublishingFindsSlipsInModelJSON(t *testing.T) {
 	}
 }
 
+func TestPublishingRefusesBoxesThatWouldCountAsScores(t *testing.T) {
+	const dynamic = onnxfile.Dynamic
+	for _, c := range []struct {
+		shape   []int64
+		fields  string
+		refused bool
+	}{
+		{[]int64{1, 84, 6300}, ``, true},
+		{[]int64{1, 5, 6300}, `"classes": ["pit"],`, true},
+		{[]int64{dynamic, 84, dynamic}, ``, true},
+		{[]int64{1, 18900, 85}, ``, true},
+		{[]int64{1, 300, 6}, ``, true},
+		{[]int64{dynamic, 6}, ``, true},
+		{[]int64{1, 5, 6300}, `"classes": ["pit"], "layout": "yolov8",`, false},
+		{[]int64{1, 6300, 5}, `"classes": ["a", "b", "c", "d", "e"],`, false},
+		{[]int64{1, 6300, 1}, ``, false},
+		{[]int64{1, 300}, ``, false},
+		{[]int64{dynamic, 300}, ``, false},
+		{[]int64{1, 60, 80}, ``, false},
+		{[]int64{1, 32, 32}, ``, false},
+		{[]int64{1, dynamic, dynamic}, ``, false},
+		{[]int64{1, 1, 6, 300}, ``, false},
+	} {
+		g, dir := graph.Graph{}, t.TempDir()
+		g.Input("image", "FP32", 1, 3, 480, 640)
+		g.Output("out", "FP32", c.shape...)
+		spec := `{"runtime": "onnx", "file": "model.onnx", "input": {"name": "image", "datatype": "FP32", "shape": [1, 3, 480, 640]},
+			"output": {"name": "out", ` + c.fields + ` "reduce": "max", "reject_above": 0.5}}`
+		if err := g.Save(dir, spec); err != nil {
+			t.Fatal(err)
+		}
+		err := Check(dir)
+		if c.refused != (err != nil) || err != nil && !strings.Contains(err.Error(), `"layout": "yolov8"`) {
+			t.Errorf("%v with %s: got %v", c.shape, c.fields, err)
+		}
+	}
+}
+
 func TestPublishingFindsDamagedFiles(t *testing.T) {
 	rewrite := func(name string, change func(string) string) func(string) error {
 		return func(dir string) error {
