@@ -21,6 +21,8 @@ type address struct {
 	name atomic.Value
 	// old makes it a node that says its name only in verdicts, as those of the first release do.
 	old bool
+	// describing is called whenever the node is about to say who it is.
+	describing func()
 	// work is done for each part, one part at a time.
 	work   func(part string)
 	turn   sync.Mutex
@@ -47,6 +49,9 @@ func (a *address) Refused(int)             {}
 func (a *address) Serving() (string, bool) { return "v1", true }
 
 func (a *address) Describe() oip.Description {
+	if a.describing != nil {
+		a.describing()
+	}
 	if a.old {
 		return oip.Description{}
 	}
@@ -103,6 +108,19 @@ func TestInATieOnlyTheStationCanSayWhichLineIsItsOwn(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	wantOnlyLine1(t, connect(t, station.Options{Line: "l01", Deadline: time.Minute}, stranger, own))
+}
+
+func TestAStrangerDoesNotWinATieByAnsweringFirst(t *testing.T) {
+	stranger, own := named("p01/l02/n1"), named("p01/l01/n2")
+	awake := make(chan struct{})
+	own.describing = func() { <-awake }
+	line := connect(t, patient, stranger, own)
+	judge(t, line, 1)
+	close(awake)
+	line.Close() // waits for the late answer
+	if v, err := line.Judge(t.Context(), "A", oip.Bytes([]byte("x"))); !errors.Is(err, station.ErrNoVerdict) {
+		t.Errorf("got %+v, %v", v, err)
+	}
 }
 
 func TestANodeThatAnswersLateIsPassedOver(t *testing.T) {
