@@ -20,7 +20,7 @@ func TestPlantStartsOnReadOnlyDisksAndObeysARollback(t *testing.T) {
 
 	labels := r.file("labels.csv", "part,line,defective\nA-1,l01,true\n")
 	r.inPlant("p01", 3, "labels", labels).says("permission denied")
-	r.rollBack("v2")
+	r.rollBackAndWait("v2")
 	r.awaitServing("*", "v1")
 	r.awaitNodes("*", health.Pending, "cannot write to its disk")
 

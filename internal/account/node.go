@@ -68,7 +68,7 @@ func (n *Node) Presumed() plan.Version {
 // Left reports whether the node is off for good a version that was withdrawn at the epoch. Age does not matter, since no
 // node goes back on a withdrawal.
 func (n *Node) Left(v plan.Version, withdrawn plan.Epoch) bool {
-	return n.Report.ID != "" && !n.Cloned && n.Report.Epoch >= withdrawn && n.Report.Serving != v
+	return n.Report.ID != "" && !n.Cloned && max(n.Report.Epoch, n.Report.Unsaved) >= withdrawn && n.Report.Serving != v
 }
 
 // CopiedSince reports whether the node's key came from another machine at or after the epoch. That machine may be cut off

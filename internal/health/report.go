@@ -75,6 +75,8 @@ type Node struct {
 	LoadMillis int64 `json:"load_ms,omitempty"`
 	// Cloned is set by an agent that has heard another machine under this name while this boot was running.
 	Cloned bool `json:"cloned,omitempty"`
+	// Unsaved is the epoch of a plan that the node obeys from memory, because its disk takes no write.
+	Unsaved plan.Epoch `json:"unsaved,omitempty"`
 	// CopiedAt is the epoch at which the node's key came from another machine, which may still be running, or zero.
 	CopiedAt plan.Epoch `json:"copied_at,omitempty"`
 	JPEG     JPEG       `json:"jpeg,omitempty"`

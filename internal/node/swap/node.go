@@ -205,6 +205,9 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 		Serving: n.serving, Second: orders.Duty.Second, Holds: n.holds, LoadMillis: n.loadTimes[n.serving].Milliseconds(),
 		Parts: n.partsReport(), Failing: n.failing(),
 	}
+	if n.diskFailed && !n.onDisk() {
+		report.Unsaved = n.memory.Epoch()
+	}
 	if n.fetch.Version == orders.Fetch.Version {
 		report.Fetch = n.fetch
 	}

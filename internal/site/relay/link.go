@@ -140,7 +140,7 @@ func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
 		ID: r.ID, Boot: r.Boot, Seq: r.Seq, Beacon: r.Beacon, Counted: counted, Epoch: r.Epoch,
 		Serving: a.known(r.Serving), Second: a.known(r.Second), About: a.known(r.About),
 		State: health.Pending, Cause: knownCause(r.Cause), Cloned: r.Cloned, CopiedAt: r.CopiedAt,
-		Failing: a.known(r.Failing), LoadMillis: r.LoadMillis,
+		Failing: a.known(r.Failing), LoadMillis: r.LoadMillis, Unsaved: r.Unsaved,
 	}
 	if r.State == health.Current || r.State == health.Refused {
 		c.State = r.State
