@@ -76,7 +76,12 @@ func (s *server) identify(r *http.Request, need plan.Role, stale bool) (string, 
 	if !stale {
 		return authorize(s.machine.state(), r, need)
 	}
-	name, err := s.authorizeStale(s.machine.state(), r, need)
+	return s.authorizeWithPeers(s.machine.state(), r, need)
+}
+
+// authorizeWithPeers is authorizeStale, and also refuses a token that any replica within reach knows to be revoked.
+func (s *server) authorizeWithPeers(state *rollout.State, r *http.Request, need plan.Role) (string, error) {
+	name, err := s.authorizeStale(state, r, need)
 	if err != nil {
 		return "", err
 	}

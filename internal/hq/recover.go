@@ -126,7 +126,7 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 	err = s.log.Seed(ctx, past, func() (snapshot, last []byte, err error) {
 		// An upload can take hours, in which HQ may have taken changes or revoked the token.
 		current := past.state()
-		_, err = s.authorizeStale(current, c.request, plan.Admin)
+		_, err = s.authorizeWithPeers(current, c.request, plan.Admin)
 		if err := cmp.Or(err, checkReplace(in, c, current, backup)); err != nil {
 			return nil, nil, err
 		}
@@ -162,7 +162,8 @@ func (s *server) forceStart(ctx context.Context, in *forceQuery) (api.Result, er
 	past := newMachine(s.founded)
 	err := s.log.Force(ctx, past, func() ([]byte, error) {
 		// The replica with the best log may have been too slow to say, when the call was admitted, that the token is revoked.
-		if _, err := s.authorizeStale(past.state(), c.request, plan.Admin); err != nil {
+		// If its disk lagged, only its identity folder knows.
+		if _, err := s.authorizeWithPeers(past.state(), c.request, plan.Admin); err != nil {
 			return nil, err
 		}
 		slog.Warn("starting HQ by force", "by", c.name, "reason", in.Reason)

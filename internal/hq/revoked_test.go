@@ -3,6 +3,7 @@ package hq
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -62,4 +63,18 @@ func TestRevokedTokenForcesNoStartWhileAReplicaIsSlowToAnswer(t *testing.T) {
 			must(c.admin.ForceStart(t.Context(), "it burnt out"))
 		})
 	}
+}
+
+func TestRevokedTokenForcesNoStartIfOnlyASlowReplicasIdentityFolderKnows(t *testing.T) {
+	c := loseMajorityAfterRevoking(t, true)
+	c.stop(2)
+	must(0, os.Remove(filepath.Join(c.dir, "hq2", endedFile)))
+	c.start(2)
+	c.fronts[0].freeze(true)
+	time.AfterFunc(stalePatience+revokedPatience+time.Second, func() { c.fronts[0].freeze(false) })
+	if status, text := c.raw(2, http.MethodPost, "/v1/force-start?reason=why", "", nil); status == http.StatusOK {
+		t.Fatalf("a revoked token started HQ: %s", text)
+	}
+	c.fronts[0].freeze(false)
+	must(c.admin.ForceStart(t.Context(), "it burnt out"))
 }
