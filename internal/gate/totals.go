@@ -113,7 +113,8 @@ func (t *totals) update(before, after *Observation, n int64) {
 	t.count(after, n)
 	batches := t.Labels / health.Batch
 	if _, scored := after.kind(); scored {
-		t.Labels += n * one(after.Label != Unlabelled && (before.Label != after.Label || before.SecondLook != after.SecondLook))
+		// A label that is taken back counts too, or HQ would go on deciding by it on a line that gets no more.
+		t.Labels += n * one(before.Label != after.Label || after.Label != Unlabelled && before.SecondLook != after.SecondLook)
 	}
 	if t.Labels/health.Batch > batches {
 		copyLabels(&t.Out.Counts, &t.Now)
