@@ -8,8 +8,12 @@ import (
 	"kestrel/internal/site/ledger/coverage"
 )
 
-// clockSlack is the error of a node's clock that is put down to a shipment's time on the way.
-const clockSlack = 2 * time.Second
+const (
+	// clockSlack is the error of a node's clock that is put down to a shipment's time on the way.
+	clockSlack = 2 * time.Second
+	// leastStep is the least change in when a boot seems to have begun that is put down to a step of the agent's clock.
+	leastStep = time.Minute
+)
 
 // readClock learns a node's clock from a shipment that arrived at the given time. It needs the turn.
 func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time) {
@@ -20,6 +24,10 @@ func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time
 	now := l.Now()
 	l.history.dateDepartures(now, s.Sent.Add(now.Sub(arrived)))
 	start := arrived.Add(-s.Uptime).UTC()
+	if known, ok := l.history.Starts[s.Boot]; ok && start.Sub(known).Abs() > leastStep {
+		line := l.state.line(node.Line())
+		line.Step, line.SteppedAt = start.Sub(known), l.state.Age
+	}
 	if start.Sub(l.history.Starts[s.Boot]).Abs() > clockSlack/2 {
 		set(l.history, l.history.Starts, s.Boot, start)
 	}

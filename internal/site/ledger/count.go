@@ -17,8 +17,12 @@ type lineState struct {
 	LastReused string        `json:"last_reused,omitempty"`
 	ReusedAt   time.Duration `json:"reused_at,omitempty"`
 	// Overruns are verdicts whose id had not rested, and Undated the labels that were refused for want of a time.
-	Overruns breaches `json:"overruns,omitzero"`
-	Undated  breaches `json:"undated,omitzero"`
+	Overruns breaches  `json:"overruns,omitzero"`
+	Undated  breaches  `json:"undated,omitzero"`
+	Laps     join.Laps `json:"laps,omitzero"`
+	// Step is the last step of the agent's clock, as one of the line's nodes showed it at SteppedAt.
+	Step      time.Duration `json:"step,omitempty"`
+	SteppedAt time.Duration `json:"stepped_at,omitempty"`
 	// Wanted has the parts that the gate would like inspected, oldest first.
 	Wanted map[gate.Want][]wanted `json:"wanted,omitempty"`
 }
@@ -73,7 +77,12 @@ func (s *state) line(id fleet.LineID) *lineState {
 
 // joiner returns the rules that join the line's verdicts and labels in the index, and count the result.
 func (l *Ledger) joiner(line fleet.LineID) *join.Line {
-	return &join.Line{ID: line, Store: l.index, Reuses: l.state.line(line).reuses(), Changed: l.count, Waiting: l.countUnmatched}
+	state := l.state.line(line)
+	joiner := &join.Line{ID: line, Store: l.index, Reuses: state.reuses(), Laps: &state.Laps, Changed: l.count, Waiting: l.countUnmatched}
+	if l.state.Age-state.SteppedAt <= join.Rest {
+		joiner.Stepped = state.Step
+	}
+	return joiner
 }
 
 func (l *Ledger) count(c join.Change) {

@@ -30,7 +30,7 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, batch part.Batch) (s
 			if err != nil {
 				return err
 			}
-			if placed.Doubt == join.NoSuchTime || batch.Partial && !placed.Part.Exists() || l.state.line(line).reuses() {
+			if placed.Doubt == join.NoSuchTime || mayBeForALaterPart(label, placed) || batch.Partial && !placed.Part.Exists() || l.state.line(line).reuses() {
 				silent[line] = true
 			}
 		}
@@ -46,6 +46,11 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, batch part.Batch) (s
 		silent[line] = slices.ContainsFunc(p.Line(line).Nodes, func(n fleet.Node) bool { return !flushed[n.ID] && !n.Maintenance })
 	}
 	return silent, nil
+}
+
+// mayBeForALaterPart reports whether a label has its part only because no record has yet shown its id in use again.
+func mayBeForALaterPart(label part.Label, placed join.Placed) bool {
+	return label.Judged.IsZero() && placed.Part.Exists() && !placed.Part.Near(time.UnixMilli(label.Received))
 }
 
 // draft is the index as it would be with a batch's labels so far.
@@ -77,6 +82,10 @@ func (l *Ledger) place(labels []part.Label, silent map[fleet.LineID]bool) (kept 
 			saved.Refused = append(saved.Refused, part.Refusal{Label: i + 1, Why: fmt.Sprintf("the id %.80q on line %s %s", label.Part, label.Line, why)})
 			continue
 		}
+		// Without its part's time, the label is taken back if the missing records have the id again.
+		if (silent[line.ID] || l.freshness.isBehind()) && mayBeForALaterPart(label, placed) && !placed.Contradicted {
+			placed.Label.Judged = time.Time{}
+		}
 		if err := line.Label(placed.Label); err != nil {
 			return nil, saved, err
 		}
@@ -106,9 +115,11 @@ func (l *Ledger) refusal(label part.Label, placed join.Placed, silent bool) stri
 	case placed.Doubt == join.SeveralParts:
 		line.Undated.note(l.state.Age)
 		return "has been judged more than once, by its records or its labels' times" + remedy
+	case placed.Doubt == join.BetweenParts:
+		return "names two parts that were judged within ten minutes of " + label.Judged.Format(time.RFC3339) + `: give "judged" to the minute`
 	case placed.Doubt == join.NoSuchTime && !silent && !l.freshness.isBehind():
 		return "names no part that was judged at " + label.Judged.Format(time.RFC3339)
-	case silent && line.wraps() && label.Judged.IsZero() && placed.Part.Exists() && !placed.Part.Near(time.UnixMilli(label.Received)):
+	case silent && line.wraps() && mayBeForALaterPart(label, placed):
 		return "may have been used again on a node that does not answer" + remedy
 	}
 	return ""

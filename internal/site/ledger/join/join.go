@@ -44,6 +44,10 @@ type Line struct {
 	Store Store
 	// Reuses says that the line has lately given some id to a second part.
 	Reuses bool
+	// Laps is what the line's verdicts have shown so far. Judge updates it.
+	Laps *Laps
+	// Stepped is by how much the plant's clock has been set forward within the last Rest.
+	Stepped time.Duration
 	// Changed is called for every change to a part.
 	Changed func(Change)
 	// Waiting is called with 1 for a label that fits no part, and with -1 once it does. It gets the label's arrival.
@@ -165,23 +169,30 @@ func (l *Line) Judge(r *part.Record, behind time.Duration) (Use, error) {
 	if err != nil {
 		return 0, err
 	}
-	use := NewID
-	if i := slices.IndexFunc(parts, func(p *Part) bool { return p.near(judged.at) }); i >= 0 {
-		use = v.addView(parts[i], judged)
-	} else {
-		if v.latest() != nil {
-			use = ReusedID
+	for _, p := range parts {
+		if view := p.onOwnClock(judged, l.Stepped); p.near(view.at) {
+			use := v.addView(p, view)
+			v.save()
+			return use, nil
 		}
-		err = v.addPart(judged)
 	}
-	if err == nil {
-		v.save()
+	use := NewID
+	if v.latest() != nil {
+		use = ReusedID
 	}
-	return use, err
+	l.Laps.notePart(judged, use)
+	if err := v.addPart(judged); err != nil {
+		return 0, err
+	}
+	v.save()
+	return use, nil
 }
 
 func (v *view) addView(p *Part, judged Part) Use {
 	merged := p.with(judged)
+	if v.Laps.noteView(v.id, merged.Views, judged.at) {
+		merged.lapped = true
+	}
 	if !merged.Overrun() {
 		v.change(p, merged)
 		return View

@@ -36,7 +36,7 @@ func newCounted() *counted {
 		}
 	}
 	c.Line = &Line{
-		ID: "p01/l01", Store: memory{}, Waiting: func(_ time.Time, n int) { c.waiting += n },
+		ID: "p01/l01", Store: memory{}, Laps: &Laps{}, Waiting: func(_ time.Time, n int) { c.waiting += n },
 		Changed: func(change Change) { add(change.Before, -1); add(change.After, 1) },
 	}
 	return c
@@ -126,6 +126,7 @@ func TestAStationThatSendsOneIDStillHasItsPartsCounted(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	r := paired("A", start, true, false)
 	p := partOf(&r, time.Hour)
+	p.lapped, p.otherJudged = true, 9
 	p.labels = []label{{judged: 7, defective: true, class: "crack"}}
 	f.Add((&entry{parts: []Part{p}, waiting: p.labels, reused: true}).encode())
 	f.Add([]byte{0xfe, 0xff, 0xff, 0xff, 0x0f})
@@ -135,4 +136,94 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("%+v becomes %+v when it is saved again", e, again)
 		}
 	})
+}
+
+// judge gives the line a verdict, and returns its use of the id.
+func (c *counted) judge(t *testing.T, id int, at time.Time) Use {
+	r := paired(fmt.Sprint(id), at, false, false)
+	use, err := c.Judge(&r, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return use
+}
+
+func TestAFastCounterIsFoundOutWithinFourLapsAndStaysKnown(t *testing.T) {
+	const ids, pace = 256, 25 * time.Millisecond
+	c, now := newCounted(), start
+	lap := func() (overruns int) {
+		for id := range ids {
+			now = now.Add(pace)
+			if c.judge(t, id, now) == Overrun {
+				overruns++
+			}
+		}
+		return overruns
+	}
+	lap()
+	if err := c.Label(part.Label{Part: "200", Line: "l01", Defective: true}); err != nil {
+		t.Fatal(err)
+	}
+	if got := [...]int{lap(), lap(), lap()}; got != [...]int{0, 0, ids - lapped + 1} {
+		t.Errorf("the next laps had %v overruns", got)
+	}
+	for o := range c.parts {
+		if o.Label == gate.LabelOf(true) {
+			t.Error("a label still counts for a part that stands for four")
+		}
+	}
+	if placed, _ := c.Place(part.Label{Part: "0", Line: "l01"}); placed.Doubt != NoRest {
+		t.Errorf("a label for an id that has not come since has the doubt %d", placed.Doubt)
+	}
+	now = now.Add(8 * time.Hour)
+	if first, second := lap(), lap(); first != 0 || second != ids {
+		t.Errorf("the next shift's laps had %d and %d overruns", first, second)
+	}
+	if c.judge(t, 1e6, now); c.judge(t, 1e6, now) != View {
+		t.Error("longer ids do not end the doubt")
+	}
+}
+
+func TestManyCamerasAreNotTakenForACounter(t *testing.T) {
+	const cameras, parts, pace = 8, 1000, 100 * time.Millisecond
+	// The cameras stand 100 parts apart, and the line runs empty.
+	c := newCounted()
+	for tick := range parts + 100*cameras {
+		for camera := range cameras {
+			if id := tick - 100*camera; id >= 0 && id < parts && c.judge(t, id, start.Add(time.Duration(tick)*pace)) == Overrun {
+				t.Fatalf("camera %d overran the id %d", camera, id)
+			}
+		}
+	}
+	// They stand together, and each has a node that ships all of its records at once.
+	c = newCounted()
+	for camera := range cameras {
+		for id := range parts {
+			if c.judge(t, id, start.Add(time.Duration(id)*pace)) == Overrun {
+				t.Fatalf("the backlog of camera %d overran the id %d", camera, id)
+			}
+		}
+	}
+}
+
+func TestAStepBackByOneLapMergesNoParts(t *testing.T) {
+	const lap = 27 * time.Minute
+	c := newCounted()
+	c.judge(t, 1, start)
+	c.Stepped = -lap
+	r := paired("1", start.Add(lap), false, false)
+	if use, _ := c.Judge(&r, -lap); use != ReusedID {
+		t.Errorf("the next lap's verdict has the use %d", use)
+	}
+}
+
+func TestATimeBetweenTwoPartsNamesNeither(t *testing.T) {
+	c := newCounted()
+	c.judge(t, 1, start)
+	c.judge(t, 1, start.Add(15*time.Minute))
+	for after, want := range map[time.Duration]Doubt{0: 0, 4 * time.Minute: 0, 9 * time.Minute: BetweenParts, 15 * time.Minute: 0} {
+		if placed, _ := c.Place(part.Label{Part: "1", Line: "l01", Judged: start.Add(after)}); placed.Doubt != want {
+			t.Errorf("a label for %v after the first part has the doubt %d", after, placed.Doubt)
+		}
+	}
 }

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrel/internal/plant/part"
 )
 
-// distance returns the milliseconds between a label's time and a part's, by the node's clock or else the plant's.
+// distance returns the milliseconds between a label's time and a part's, by a node's clock or else the plant's.
 func distance(judged int64, p Part) int64 {
-	return min(max(judged-p.judged, p.judged-judged), max(judged-p.at, p.at-judged))
+	return min(apart(judged, p.judged), apart(judged, cmp.Or(p.otherJudged, p.judged)), apart(judged, p.at))
 }
 
 // fits reports whether a stored label can be for the part. One without a time was taken before its part's record had
@@ -26,8 +27,11 @@ func (v *view) fits(l label, p Part) bool {
 	return !v.Reuses || p.first <= l.received+Rest.Milliseconds()
 }
 
-// partFor returns the part that fits a stored label best, or nil.
-func (v *view) partFor(l label) (*Part, error) {
+// exact is how far out a label's time may be, if it is within Rest of two parts.
+const exact = time.Minute
+
+// partFor returns the part that fits a stored label best, or nil. guessed says that another could as well be meant.
+func (v *view) partFor(l label) (_ *Part, guessed bool, _ error) {
 	at := l.judged
 	if at == 0 {
 		at = l.received
@@ -35,9 +39,10 @@ func (v *view) partFor(l label) (*Part, error) {
 	parts, err := v.around(at)
 	parts = slices.DeleteFunc(parts, func(p *Part) bool { return !v.fits(l, *p) })
 	if len(parts) == 0 {
-		return nil, err
+		return nil, false, err
 	}
-	return slices.MinFunc(parts, func(a, b *Part) int { return cmp.Compare(distance(at, *a), distance(at, *b)) }), nil
+	best := slices.MinFunc(parts, func(a, b *Part) int { return cmp.Compare(distance(at, *a), distance(at, *b)) })
+	return best, len(parts) > 1 && distance(at, *best) > exact.Milliseconds(), nil
 }
 
 // Label takes a label that has been stored, by this agent or another. One that fits no part waits for it.
@@ -47,7 +52,7 @@ func (l *Line) Label(stored part.Label) error {
 		return err
 	}
 	found := labelOf(stored)
-	p, err := v.partFor(found)
+	p, _, err := v.partFor(found)
 	if err != nil {
 		return err
 	}
@@ -73,6 +78,8 @@ const (
 	NoSuchTime
 	// NoRest is for a label whose part cannot be told from others, because its id has not rested.
 	NoRest
+	// BetweenParts is for a label whose time is near two parts with its id, and is the time of neither.
+	BetweenParts
 )
 
 // Placed is what would become of a new label.
@@ -94,8 +101,9 @@ func (l *Line) Place(sent part.Label) (Placed, error) {
 		return Placed{}, err
 	}
 	placed, p := Placed{Label: sent}, v.latest()
+	guessed := false
 	if found := labelOf(sent); found.judged != 0 {
-		p, err = v.partFor(found)
+		p, guessed, err = v.partFor(found)
 	} else if v.head.reused || v.awaitsAnother() {
 		placed.Doubt = SeveralParts
 	}
@@ -103,8 +111,10 @@ func (l *Line) Place(sent part.Label) (Placed, error) {
 	switch {
 	case p == nil && v.latest() != nil:
 		placed.Doubt = NoSuchTime
-	case p != nil && p.Overrun():
+	case p != nil && (p.Overrun() || l.Laps.tooMany(p.Views)):
 		placed.Doubt = NoRest
+	case guessed:
+		placed.Doubt = BetweenParts
 	case p != nil:
 		placed.Part, placed.Label.Judged, earlier = *p, p.Judged(), p.labels
 	}
@@ -127,7 +137,7 @@ func (v *view) awaitsAnother() bool {
 	return false
 }
 
-func sameTime(a, b int64) bool { return max(a-b, b-a) <= Rest.Milliseconds() }
+func sameTime(a, b int64) bool { return apart(a, b) <= Rest.Milliseconds() }
 
 // waitingWith returns the waiting labels that must be for the same part as l.
 func (v *view) waitingWith(l label) []label {

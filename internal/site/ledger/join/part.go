@@ -25,6 +25,10 @@ type Part struct {
 	// at, first and last are Unix milliseconds on the plant's clock: of the view that came first, the earliest and the
 	// latest. judged is at on the node's clock.
 	at, first, last, judged int64
+	// otherJudged is a further view's time by a node's clock that disagrees with judged, or zero.
+	otherJudged int64
+	// lapped says that its id has come again on a line whose counter comes round too soon.
+	lapped bool
 	// labels are in the order of their arrival.
 	labels []label
 }
@@ -74,7 +78,9 @@ func (p Part) Exists() bool { return p.Views > 0 }
 func (p Part) Judged() time.Time { return time.UnixMilli(p.judged).UTC() }
 
 // Overrun reports whether the id has not rested in time, and so must have named several parts.
-func (p Part) Overrun() bool { return p.Views > maxViews || p.last-p.first > Rest.Milliseconds() }
+func (p Part) Overrun() bool {
+	return p.lapped || p.Views > maxViews || p.last-p.first > Rest.Milliseconds()
+}
 
 // Near reports whether a time on the plant's clock is too close to the part for its id to name another.
 func (p Part) Near(t time.Time) bool { return p.near(t.UnixMilli()) }
@@ -84,10 +90,30 @@ func (p Part) near(at int64) bool {
 	return p.Exists() && at >= p.first-Rest.Milliseconds() && at <= p.last+Rest.Milliseconds()
 }
 
+// onOwnClock returns a verdict as the plant's clock would have dated it, had it not been stepped since the part was judged.
+func (p Part) onOwnClock(view Part, stepped time.Duration) Part {
+	step := stepped.Milliseconds()
+	// If the node's clock has run on, the two show whether the step lies between. If it was set too, the nearer time wins.
+	drift := (view.at - view.judged) - (p.at - p.judged)
+	if apart(drift, step) < clockSlack.Milliseconds() || apart(view.at-step, p.at) < apart(view.at, p.at) {
+		view.at -= step
+		view.first, view.last = view.at, view.at
+	}
+	return view
+}
+
+// clockSlack is how far two readings of one step of a clock may differ.
+const clockSlack = 10 * time.Second
+
+func apart(a, b int64) int64 { return max(a-b, b-a) }
+
 // with returns the part with one more view.
 func (p Part) with(view Part) Part {
 	p.judgement = p.judgement.with(view.judgement, view.at < p.first)
 	p.Views++
+	if apart(view.judged, p.judged) > Rest.Milliseconds() {
+		p.otherJudged = view.judged
+	}
 	p.first = min(p.first, view.at)
 	p.last = max(p.last, view.at)
 	return p

@@ -1,0 +1,50 @@
+package join
+
+import "time"
+
+// Laps tells a counter that comes round too soon from further cameras, without waiting for an id to outlast Rest.
+// Further cameras give each part the same number of views, while new ids keep coming. Once a counter has come round, no
+// new id comes, and every id gains views. The zero value is a line that has judged nothing.
+type Laps struct {
+	// Newest is when the last new part was judged, in Unix milliseconds on the plant's clock.
+	Newest int64 `json:"newest,omitempty"`
+	// Most is the most views that any part has had, and Usual what that was when the last unknown id came.
+	Most  int `json:"most,omitempty"`
+	Usual int `json:"usual,omitempty"`
+	// Excess counts the views since then that were too many for their part, up to lapped. LastID had the latest.
+	Excess int    `json:"excess,omitempty"`
+	LastID string `json:"last_id,omitempty"`
+}
+
+const (
+	// spareViews allows for retries, and for a first tray of parts that passes the cameras one at a time.
+	spareViews = 2
+	// lapped is the Excess that shows a counter, and not a station that repeats a frame.
+	lapped = 30
+	// together is how long after a part's first view the cameras of the same station may give theirs.
+	together = 2 * time.Second
+)
+
+// notePart takes a new part. A counter gives no unknown id after a pause, so it stays known for what it is.
+func (l *Laps) notePart(p Part, use Use) {
+	l.Newest = p.at
+	l.Most = max(l.Most, 1)
+	if use == NewID {
+		l.Usual, l.Excess = l.Most, 0
+	}
+}
+
+// noteView takes a part's further view, and reports whether that must be of another part.
+func (l *Laps) noteView(id string, views int, at int64) (lap bool) {
+	if l.Excess < lapped && views > l.Usual+spareViews && at > l.Newest+together.Milliseconds() && id != l.LastID {
+		l.Excess++
+		l.LastID = id
+	}
+	if l.Excess < lapped {
+		l.Most = max(l.Most, views)
+	}
+	return l.tooMany(views)
+}
+
+// tooMany reports whether the line's counter comes round too soon, and so many views must be of several parts.
+func (l *Laps) tooMany(views int) bool { return l.Excess == lapped && views > l.Usual }
