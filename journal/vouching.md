@@ -43,7 +43,8 @@ either puts it in range, and a gap spans both. So a crash of a node that is a da
 ## Two agents' gaps
 
 They used to be intersected by time, with special cases for clocks that went back. Each agent's account is sound for the union of the rows, and
-agents now converge within seconds. So the command takes the account with the least doubt, and the intersection has gone.
+agents now converge within seconds. So the command takes the account with the least doubt, and the intersection has gone. It adds the gaps of nodes that this account does not
+know: an agent with an old plan would else have the least doubt because it knew least.
 
 ## What the tests found
 

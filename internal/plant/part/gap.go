@@ -91,6 +91,23 @@ func (a *Account) doubt() (sum float64) {
 	return sum
 }
 
+// withNodesOf adds what another account says of the nodes that this one does not know. An agent with an old plan has no
+// gap for a node that has joined since, and must not pass for the better witness of it.
+func (a Account) withNodesOf(other Account) Account {
+	unknown := slices.DeleteFunc(slices.Clone(other.Nodes), func(node fleet.NodeID) bool { return slices.Contains(a.Nodes, node) })
+	if len(unknown) == 0 {
+		return a
+	}
+	a.Nodes = slices.Concat(a.Nodes, unknown)
+	a.Gaps = slices.Clone(a.Gaps)
+	for _, g := range other.Gaps {
+		if slices.Contains(unknown, g.Node) {
+			a.Gaps = append(a.Gaps, g)
+		}
+	}
+	return a
+}
+
 // Interval is a stretch for which a trace has every part of a node. From is zero if that is so since its first start.
 type Interval struct {
 	Node fleet.NodeID `json:"node"`

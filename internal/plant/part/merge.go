@@ -96,7 +96,11 @@ func (t *Trace) Close() {
 // adopt orders the agents by how much they vouch for, and takes the account of the first.
 func (t *Trace) adopt(agents []*traceReader) {
 	slices.SortStableFunc(agents, func(a, b *traceReader) int { return cmp.Compare(a.doubt(), b.doubt()) })
-	t.Gaps, t.Vouched = agents[0].Gaps, agents[0].vouched(&t.query)
+	account := agents[0].Account
+	for _, other := range agents[1:] {
+		account = account.withNodesOf(other.Account)
+	}
+	t.Gaps, t.Vouched = account.Gaps, account.vouched(&t.query)
 }
 
 // Each calls visit once with every record that matches the query. The record is valid only during the call.

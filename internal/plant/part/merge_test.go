@@ -67,3 +67,15 @@ func TestATraceVouchesForWhatLiesBetweenItsGaps(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestAnAgentThatKnowsNothingOfANodeDoesNotHideItsGap(t *testing.T) {
+	lost := Gap{Node: "new", Cause: Unreachable}
+	trace := Trace{}
+	trace.adopt([]*traceReader{
+		{Account: Account{Nodes: []fleet.NodeID{"a"}, At: time.Unix(100, 0)}},
+		{Account: Account{Nodes: []fleet.NodeID{"a", "new"}, At: time.Unix(100, 0), Gaps: []Gap{{Node: "a", Cause: Lost}, lost}}},
+	})
+	if !slices.Equal(trace.Gaps, []Gap{lost}) || len(trace.Vouched) != 1 {
+		t.Errorf("got the gaps %v, and %v vouched for", trace.Gaps, trace.Vouched)
+	}
+}
