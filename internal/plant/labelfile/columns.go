@@ -79,6 +79,8 @@ func where(header []string, test func(column int) bool) (columns []int) {
 // contents counts the kinds of value in one column.
 type contents struct {
 	filled, findings, yesOrNo int
+	// measured counts the cells that begin as a number or a date does, and are no yes or no.
+	measured int
 	// numbered counts the cells that hold the number of their row.
 	numbered int
 }
@@ -107,6 +109,9 @@ func (c *contents) add(value string, row int) {
 	c.filled++
 	if c.numbered == row-1 && value == strconv.Itoa(row) {
 		c.numbered++
+	}
+	if len(value) > 1 && value != "1.0" && value != "0.0" && strings.ContainsRune("+-0123456789", rune(value[0])) {
+		c.measured++
 	}
 	if c.filled > hopeless && c.findings+c.yesOrNo == 0 {
 		return
@@ -139,6 +144,8 @@ func (f *File) candidates() map[Field][]int {
 			return false
 		case v.filled == 0:
 			return endsWith(squash(name), resultEndings)
+		case namesReview(name): // its words may be unknown ones, such as "false call"
+			return 2*v.measured < v.filled
 		case hintsAtResult(name):
 			return 2*(v.findings+v.yesOrNo) > v.filled
 		}

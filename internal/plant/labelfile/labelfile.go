@@ -19,6 +19,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/prose"
 )
 
 // The limits of a file.
@@ -27,6 +28,8 @@ const (
 	MaxRows = 5_000_000
 	// maxLines is more production lines than a plant can have.
 	maxLines = 5000
+	// maxRepeats is the most rows that a file has for each part, on average, unless its sender has named the column of the ids.
+	maxRepeats = 10
 )
 
 // Options say what the file itself does not.
@@ -115,11 +118,12 @@ func readText(r io.Reader) (string, error) {
 func (f *File) check() (at int, _ error) {
 	var rounded rounding
 	var clash error
-	clashAt := 0
+	clashAt, rows := 0, 0
 	for row, err := range f.all() {
 		if err != nil {
 			return row.At, err
 		}
+		rows++
 		k := keyOf(row.Label)
 		earlier, repeated := f.first[k]
 		if !row.asText {
@@ -140,6 +144,10 @@ func (f *File) check() (at int, _ error) {
 	// Rounding makes parts clash, so it is the cause to name.
 	if err := rounded.err(); err != nil {
 		return rounded.first.At, err
+	}
+	if _, chosen := f.options.Columns[Part]; !chosen && rows > maxRepeats*len(f.first) {
+		return f.body.at, fmt.Errorf("the column %s has %s in %d rows, so it seems to name the type of part: name the column of the ids with --%s",
+			f.quote([]int{f.columns[Part]}), prose.Count(len(f.first), "id"), rows, Part.Flag())
 	}
 	return clashAt, clash
 }

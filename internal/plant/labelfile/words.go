@@ -9,7 +9,8 @@ import (
 // The names of columns and their values, without case, spaces or punctuation.
 var (
 	partNames = strings.Fields(`part partid partno partnr partnumber id sn snr serial teil teilid teilnr teilnummer teileid teilenr teilenummer
-		bauteil bauteilid bauteilnr bauteilnummer werkstückid dmc dmccode datamatrix datamatrixcode barcode uid`)
+		bauteil bauteilid bauteilnr bauteilnummer werkstückid dmc dmccode datamatrix datamatrixcode barcode uid
+		unitid uniqueid pieceid trackingid trackingcode tracecode werkstücknr werkstücknummer`)
 	partEndings = strings.Fields("serial serialno serialnr serialnum serialnumber serialid seriennr seriennummer")
 	lineNames   = strings.Fields("line lineid lineno linename linenumber productionline linie liniennr liniennummer fertigungslinie produktionslinie")
 	// A column "time" or "date" is more likely about the re-inspection.
@@ -21,10 +22,13 @@ var (
 	// Under defectNames "yes" means defective, under goodNames it means good, and under the others it means nothing.
 	defectNames   = strings.Fields("defective isdefective defect defectfound nok ng bad faulty failed nio defekt fehlerhaft ausschuss")
 	goodNames     = strings.Fields("good isgood ok isok pass passed io gut bestanden")
-	resultNames   = slices.Concat(defectNames, goodNames, strings.Fields("label oknok okng passfail ionio status bewertung"))
+	resultNames   = slices.Concat(defectNames, goodNames, strings.Fields("label oknok okng passfail ionio status bewertung verdict prüfentscheid prüfstatus"))
 	resultEndings = strings.Fields("result finding outcome ergebnis befund resultat")
 	// resultHints mark a column of yes and no that could be a result under any longer name.
 	resultHints = strings.Fields("result defect defekt fehler reject scrap confirm review overrid overturn ergebnis nok")
+	// reviewEndings mark a column in which a person may have overruled the camera, in whatever words.
+	reviewEndings = strings.Fields(`result resultat ergebnis review verdict decision disposition recheck manualcheck reinspection falsecall falsealarm
+		entscheid entscheidung urteil nachprüfung nachkontrolle pseudofehler`)
 	// machineWords mark the camera's own verdict, which is no label.
 	machineWords = strings.Fields("camera kamera vision model modell machine maschine auto automatic ai ki aoi predicted")
 
@@ -59,6 +63,8 @@ func namesPart(column string) bool {
 func namesResult(column string) bool {
 	return slices.Contains(resultNames, squash(column)) || endsWith(squash(column), resultEndings)
 }
+
+func namesReview(column string) bool { return endsWith(squash(column), reviewEndings) }
 
 func hintsAtResult(column string) bool {
 	return namesResult(column) || slices.ContainsFunc(resultHints, func(h string) bool { return strings.Contains(squash(column), h) })
