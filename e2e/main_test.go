@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"kestrel/internal/cli"
+	"kestrel/internal/site/ledger"
 )
 
 const (
@@ -28,6 +29,7 @@ const (
 var binary string
 
 func TestMain(m *testing.M) {
+	ledger.FreeBytes = func(string) int64 { return 1 << 40 } // agents warn, and give up models, under 4 GiB
 	if os.Getenv(asKestrel) != "" {
 		os.Exit(cli.Main())
 	}

@@ -18,6 +18,9 @@ const (
 	PathPlantOrder = "/v1/orders"
 )
 
+// ReleaseRecords is the kind of the audit entry that says who ended the hold of a withdrawn version's passes.
+const ReleaseRecords plan.LocalKind = "release_records"
+
 // Order is a decision by a plant's operator.
 type Order struct {
 	// Kind is OperatorRollback with a Version, AllowStop with a Line, or StartNode with a Node.

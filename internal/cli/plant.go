@@ -79,7 +79,10 @@ func drawLocalDecisions(p *page, s api.SiteStatus) {
 	for _, entry := range decisions[max(0, len(decisions)-shown):] {
 		when, what := "time unknown", words.Order(entry.Order)
 		if !entry.Time.IsZero() {
-			when, what = localTime(entry.Time), what+": "+entry.Reason
+			when = localTime(entry.Time)
+		}
+		if entry.Reason != "" {
+			what += ": " + entry.Reason
 		}
 		rows = append(rows, []span{faint.of("%s", when), plain.of("%s", entry.By), plain.of("%s", what)})
 	}

@@ -26,6 +26,9 @@ func (s *site) audit() []api.Audit {
 	for _, d := range s.rules.Audit() {
 		entries = append(entries, auditEntry(d))
 	}
+	for v, r := range s.ledger.Releases() {
+		entries = append(entries, api.Audit{Order: api.Order{Kind: api.ReleaseRecords, Version: v}, Time: r.Time, By: r.By})
+	}
 	slices.SortStableFunc(entries, func(a, b api.Audit) int { return a.Time.Compare(b.Time) })
 	return entries
 }

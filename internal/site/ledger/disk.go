@@ -34,7 +34,9 @@ type limits struct {
 	free int64
 }
 
-func freeBytes(dir string) int64 {
+// FreeBytes measures the room on a folder's disk, and is negative if that is unknown. Tests of whole agents replace it,
+// so that they do not depend on the disk that they run on.
+var FreeBytes = func(dir string) int64 {
 	var disk unix.Statfs_t
 	if unix.Statfs(dir, &disk) != nil {
 		return -1

@@ -34,7 +34,7 @@ type history struct {
 	Dropped coverage.Map              `json:"dropped"`
 	Expired map[plan.Version]part.Gap `json:"expired"`
 	// Released has the withdrawn versions whose passes need no longer be held.
-	Released map[plan.Version]bool `json:"released"`
+	Released map[plan.Version]Release `json:"releases"`
 	// Forgotten is an epoch up to which an agent of the first release could not vouch for every node, or zero.
 	Forgotten plan.Epoch `json:"forgotten,omitempty"`
 	// DroppedTo is the last segment that this agent has dropped from its own log of records, and HoldEnds has the end of
@@ -75,7 +75,7 @@ type departure struct {
 func newHistory() *history {
 	return &history{
 		Versions: map[plan.Version]lifetime{}, Starts: map[uint64]time.Time{}, Departures: map[fleet.NodeID]departure{},
-		Dropped: coverage.Map{}, Expired: map[plan.Version]part.Gap{}, Released: map[plan.Version]bool{},
+		Dropped: coverage.Map{}, Expired: map[plan.Version]part.Gap{}, Released: map[plan.Version]Release{},
 		HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
 	}
 }
@@ -260,8 +260,8 @@ func (l *Ledger) mergeHistory(other *history) {
 	for node, d := range other.Departures {
 		h.noteDeparture(node, d)
 	}
-	for v := range other.Released {
-		set(h, h.Released, v, true)
+	for v, r := range other.Released {
+		l.noteRelease(v, r)
 	}
 	// Blocks that the other agent has dropped and this one never had are gone, and its gaps say what was in them.
 	if l.state.Stored.Merge(other.Dropped) {

@@ -1,12 +1,9 @@
 package ledger
 
 import (
-	"encoding/json"
 	"errors"
 	"io/fs"
-	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +12,6 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
-	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger/coverage"
 )
 
@@ -167,7 +163,7 @@ func (l *Ledger) expireHolds(limits limits) (err error) {
 	}
 	for v, log := range l.holds {
 		retention := holdFor
-		if l.history.Released[v] {
+		if l.history.isReleased(v) {
 			retention = 0
 		}
 		drop := func(oldest seglog.Segment) error { return l.dropHeld(v, oldest) }
@@ -190,32 +186,4 @@ func (l *Ledger) dropHeld(v plan.Version, oldest seglog.Segment) error {
 		return err
 	}
 	return l.holds[v].Drop()
-}
-
-func (l *Ledger) serveRelease(w http.ResponseWriter, r *http.Request) {
-	if err := l.release(w, r); err != nil {
-		rpc.WriteError(w, err)
-		return
-	}
-	rpc.WriteJSON(w, http.StatusOK, struct{}{})
-}
-
-func (l *Ledger) release(w http.ResponseWriter, r *http.Request) error {
-	who, err := l.Authorize(r, plan.PlantOperator)
-	if err != nil {
-		return err
-	}
-	var req part.Release
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 1<<16)).Decode(&req); err != nil {
-		return rpc.Errorf(http.StatusBadRequest, "read the request: %v", plainly(err))
-	}
-	return l.withTurn(r.Context(), func() error {
-		l.learn(l.plan.Load())
-		if !l.withdrawn()[req.Version] {
-			return rpc.Errorf(http.StatusConflict, "%.80s has not been rolled back, so none of its records are held", req.Version)
-		}
-		set(l.history, l.history.Released, req.Version, true)
-		slog.Info("held records released", "version", req.Version, "by", who)
-		return l.saveHistory()
-	})
 }

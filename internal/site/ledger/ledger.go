@@ -66,6 +66,7 @@ type Ledger struct {
 	peers           []string
 	plan            atomic.Pointer[plan.Plan]
 	status          atomic.Pointer[health.Ledger]
+	releases        atomic.Pointer[map[plan.Version]Release]
 	records, labels *seglog.Log
 	freshness       *freshness
 	evidence        evidence
@@ -109,7 +110,7 @@ type Ledger struct {
 // Open opens the ledger, also on a disk that is full or read-only. It takes requests once Run has replayed its logs.
 func Open(o Options) (*Ledger, error) {
 	l := &Ledger{
-		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: freeBytes,
+		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: FreeBytes,
 		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), largeBatches: make(chan struct{}, maxLargeBatches),
 		holds: map[plan.Version]*seglog.Log{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{},
 	}
@@ -132,6 +133,7 @@ func Open(o Options) (*Ledger, error) {
 	if err := errors.Join(l.openHolds(), l.loadHistory()); err != nil {
 		return nil, err
 	}
+	l.publishReleases()
 	l.folder, _ = os.Stat(o.Dir) // checkFolder allows for one that could not be made
 	l.opened, _ = os.OpenRoot(o.Dir)
 	l.turn <- struct{}{} // Run gives it up

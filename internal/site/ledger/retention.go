@@ -155,7 +155,7 @@ func (l *Ledger) retire(blocks [][]byte) (faults error) {
 		l.history.Dropped.Add(h, records)
 		l.state.Stored.Add(h, records)
 		for v, passes := range l.passesIn(h, records) {
-			if withdrawn[v] && !l.history.Released[v] {
+			if withdrawn[v] && !l.history.isReleased(v) {
 				toHold[v] = append(toHold[v], block)
 			} else {
 				l.history.noteExpired(v, passes.From, passes.To)

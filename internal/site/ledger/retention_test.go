@@ -84,6 +84,11 @@ func TestPassesOfAWithdrawnVersionAreHeld(t *testing.T) {
 			}
 			p.await("the other agent to follow", func() bool { ids, _ := p.trace(b, v2); return len(ids) == 0 })
 			p.runFor(a, 0)
+			b.stop()
+			p.start(b)
+			if got := b.ledger.Releases()["v2"]; got.By != string(plan.PlantOperator) || got != a.ledger.Releases()["v2"] {
+				p.Errorf("the other agent's audit has %+v", got)
+			}
 		},
 		"within a budget": func(p *plant, a, b *machine) {
 			for _, m := range []*machine{a, b} {

@@ -74,6 +74,8 @@ func Order(o api.Order) string {
 		return fmt.Sprintf("allowed line %s to stop", o.Line)
 	case api.ReplaceNode:
 		return fmt.Sprintf("let a spare replace node %s", o.Node)
+	case api.ReleaseRecords:
+		return fmt.Sprintf("released the held records of %s", o.Version)
 	case plan.Suspension:
 		return fmt.Sprintf("asked HQ to roll back %s, which is suspended until HQ decides", o.Version)
 	case plan.WentBack:
