@@ -36,6 +36,8 @@ type Plan struct {
 	Settings fleet.Settings `json:"settings"`
 	Site     fleet.Site     `json:"site"`
 	Lines    []Line         `json:"lines"`
+	// Plants is how many plants the fleet has. By it an HQ that is behind learns that it has forgotten some.
+	Plants int `json:"plants,omitempty"`
 	// History shows which of HQ's histories the plan belongs to.
 	History History `json:"history,omitempty"`
 	// Models has an entry for every candidate, good and prefetched version.

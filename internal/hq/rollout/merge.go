@@ -58,6 +58,9 @@ func (c Merge) decide(d *draft) error {
 		d.end(*r, api.Cancelled, "cancelled because none of its required nodes is left in it")
 	}
 	r := d.recovery()
+	if m.hasNewestRoster() {
+		r.Plants = p.Plants
+	}
 	r.Merged = overlay(r.Merged, map[fleet.PlantID]plan.Epoch{c.Plant: p.Epoch})
 	r.Clashes = overlay(r.Clashes, nil, c.Plant)
 	d.put(Patch{Recovery: &r})

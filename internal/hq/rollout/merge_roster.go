@@ -35,14 +35,19 @@ func (m merger) takeRoster() {
 			m.put(Patch{Closed: map[fleet.PlantID]fleet.Site{theirs.ID: theirs.Site}})
 		}
 	}
-	later := func(e plan.Epoch) bool { return e > m.plan.Epoch }
-	if !applied && !slices.ContainsFunc(slices.Collect(maps.Values(m.recovery().Merged)), later) {
+	if m.hasNewestRoster() {
 		next.Settings = m.plan.Settings
 	}
 	if diff := m.Fleet.Diff(&next); len(diff) > 0 {
 		m.entry.Details = append(m.entry.Details, diff...)
 		m.setFleet(&next)
 	}
+}
+
+// hasNewestRoster reports whether the plan is the latest word on what concerns the whole fleet.
+func (m merger) hasNewestRoster() bool {
+	later := func(e plan.Epoch) bool { return e > m.plan.Epoch }
+	return !m.fleetAppliedSinceParting() && !slices.ContainsFunc(slices.Collect(maps.Values(m.recovery().Merged)), later)
 }
 
 func (m merger) fleetAppliedSinceParting() bool {

@@ -205,3 +205,15 @@ func TestAPlantThatHadLeftTheFleetStaysOutAndStillGetsPlans(t *testing.T) {
 		}
 	}
 }
+
+func TestHQKnowsThatItHasForgottenAPlantUntilItCallsOrAFleetFileComes(t *testing.T) {
+	old := founded(t, grid(1, 1))
+	lost := commit(t, old, ApplyFleet{File: fleetFile(t, grid(2, 1)), Initial: "v1"})
+	for _, name := range []string{"snapshots", "restore", "empty"} {
+		s := mergeFrom(t, ways[name](t, old), lost, "p1")
+		called, applied := mergeFrom(t, s, lost, "p2"), commit(t, s, ApplyFleet{File: old.Fleet})
+		if s.ForgottenPlants() != 1 || called.ForgottenPlants() != 0 || applied.ForgottenPlants() != 0 {
+			t.Errorf("%s: forgotten plants %d, then %d or %d", name, s.ForgottenPlants(), called.ForgottenPlants(), applied.ForgottenPlants())
+		}
+	}
+}

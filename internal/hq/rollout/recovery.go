@@ -24,6 +24,8 @@ type Recovery struct {
 	Merged map[fleet.PlantID]plan.Epoch `json:"merged,omitempty"`
 	// Clashes has, for each plant whose merge waits for a person, the version that names other files there.
 	Clashes map[fleet.PlantID]plan.Version `json:"clashes,omitempty"`
+	// Plants is how many plants the fleet had in the newest plan that HQ has merged, unless a fleet file has been applied since.
+	Plants int `json:"plants,omitempty"`
 	// Isolated says that no plant has reached HQ since its restore. It may be a copy on a spare machine.
 	Isolated bool `json:"isolated,omitempty"`
 	// Drill says that HQ was restored for practice, and must have no effect outside itself.
@@ -36,6 +38,20 @@ func (s *State) recovery() Recovery {
 		return Recovery{}
 	}
 	return *s.Recovery
+}
+
+// ForgottenPlants returns how many plants HQ knows that it has forgotten. They may be cut off, and running any version.
+func (s *State) ForgottenPlants() int { return max(0, s.recovery().Plants-len(s.Fleet.Plants)) }
+
+// trustRoster takes a person's fleet file for the whole fleet.
+func (d *draft) trustRoster() {
+	if r := d.recovery(); r.Plants > 0 {
+		if d.ForgottenPlants() > 0 {
+			d.raise() // plans carry the number
+		}
+		r.Plants = 0
+		d.put(Patch{Recovery: &r})
+	}
 }
 
 // Drill reports whether HQ was restored for practice. It then signs no plan and no certificate.

@@ -33,6 +33,9 @@ func (c ApplyFleet) decide(d *draft) error {
 	if err := d.initialise(c.Initial); err != nil {
 		return err
 	}
+	if len(d.patches) > 0 || d.ForgottenPlants() > 0 {
+		d.trustRoster()
+	}
 	if len(d.patches) == 0 {
 		d.say(api.ActionApplyFleet, "", "the fleet is already as the file says")
 		return nil

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // Rollback returns the progress of a version's withdrawal.
@@ -95,6 +96,7 @@ func (t *Tracker) rollback(s *rollout.State, v plan.Version, now time.Duration) 
 	for _, plant := range slices.Sorted(maps.Keys(t.enrolment(s).unlisted)) {
 		u.countUnlisted(plant)
 	}
+	u.countForgotten()
 	u.Done = u.Confirmed == u.Nodes
 	u.Awaited = !u.Done && u.awaited == u.Nodes-u.Confirmed
 	return u.RollbackStatus
@@ -118,7 +120,7 @@ func (u *survey) countLine(roster fleet.Line) {
 	for i := range line.Nodes {
 		n := &line.Nodes[i]
 		reported := u.s.SameFiles(n.Report.Serving, u.Version)
-		if counts := reported && n.Fresh() || !n.Maintenance && (exposed || reported); !counts || n.NotBuilt {
+		if counts := reported && u.stillAtWork(n) || !n.Maintenance && (exposed || reported); !counts || n.NotBuilt {
 			continue
 		}
 		u.Nodes++
@@ -148,6 +150,26 @@ func (u *survey) countLine(roster fleet.Line) {
 	}
 	for _, n := range waiting {
 		u.Waiting = append(u.Waiting, api.Obstacle{Scope: fleet.Scope(n.ID), Reason: u.why(n)})
+	}
+}
+
+// stillAtWork reports whether a node that was last heard serving the version must confirm, even in maintenance.
+// Maintenance excuses one that was silent already. It does not excuse one that falls silent while a rollback waits for it.
+func (u *survey) stillAtWork(n *account.Node) bool {
+	if n.Fresh() && n.Maintenance && n.Report.Epoch >= u.s.Left[n.ID] {
+		u.heardInMaintenance[n.ID] = u.Epoch
+	}
+	return n.Fresh() || u.heardInMaintenance[n.ID] == u.Epoch
+}
+
+// countForgotten counts one node for each plant that HQ has lost with its history, since it cannot know how many they have.
+func (u *survey) countForgotten() {
+	if n := u.s.ForgottenPlants(); n > 0 {
+		u.Nodes += n
+		u.Serving += n
+		u.Unheard += n
+		reason := "HQ has forgotten " + prose.Count(n, "plant") + " that it has not heard since: apply the fleet file"
+		u.Waiting = append(u.Waiting, api.Obstacle{Scope: fleet.Everything, Reason: reason})
 	}
 }
 
