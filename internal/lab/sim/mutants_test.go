@@ -49,6 +49,7 @@ var mutants = []mutant{
 func TestEachRuleIsNeeded(t *testing.T) {
 	for _, m := range slices.Concat(mutants, lineMutants, coldStartMutants, rewindMutants, orderMutants) {
 		t.Run(m.rule, func(t *testing.T) {
+			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
 			if err != nil {
 				t.Fatal(err)
