@@ -20,7 +20,7 @@ var (
 //
 // A frame stays in its buffer for the next version that asks, but only a version that is reading the pixels keeps others
 // out. Parts that queue for a slow model therefore hold no buffer. A version that asks after the buffer has gone to
-// another frame decodes again.
+// another frame decodes again. So does one that asks for a huge frame, which is let go with its last reader.
 type buffers struct {
 	decode func(*helper, []byte) (decoded, error)
 
@@ -82,10 +82,15 @@ func (bs *buffers) tryTake(frame *Frame) (*buffer, <-chan struct{}) {
 }
 
 func (bs *buffers) giveBack(b *buffer) {
+	picture, err := b.decoded()
+	huge := err == nil && picture.bytes() > hugeBytes
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	b.readers--
 	if b.readers == 0 {
+		if huge {
+			b.frame, b.decoded = nil, nil
+		}
 		close(bs.freed)
 		bs.freed = make(chan struct{})
 	}

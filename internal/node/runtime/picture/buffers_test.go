@@ -59,6 +59,16 @@ func TestManyFramesTakeTurnsInFewBuffers(t *testing.T) {
 	parts.Wait()
 }
 
+func TestAHugeFrameIsNotKeptWhileItWaitsForAModel(t *testing.T) {
+	bs := newBuffers(1, func(_ *helper, file []byte) (decoded, error) {
+		return &pixels[uint8]{size: image.Pt(MaxPixels, 1), channels: 3, levels: file}, nil
+	})
+	read(t, bs, &Frame{oip.Bytes([]byte{1})})
+	if bs.all[0].decoded != nil {
+		t.Error("the buffer still holds the pixels")
+	}
+}
+
 func TestABufferThatIsBeingReadGoesToNoOtherFrame(t *testing.T) {
 	bs, _ := counting(1)
 	if _, err := bs.take(t.Context(), &Frame{}); err != nil {

@@ -9,6 +9,7 @@ import (
 	"image/jpeg"
 	"image/png"
 	"io"
+	"runtime"
 	"slices"
 
 	"golang.org/x/image/bmp"
@@ -44,7 +45,11 @@ func IsJPEG(t oip.Tensor) bool { return t.Datatype == "BYTES" && jpegFormat.matc
 // decodingMemory makes the largest frames take turns: a PNG of 300 kB can stand for 256 MB of pixels.
 var decodingMemory = semaphore.NewWeighted(MaxPixels * mostBytesPerPixel)
 
-const mostBytesPerPixel = 8
+const (
+	mostBytesPerPixel = 8
+	// hugeBytes is the size of pixels beyond which saving memory matters more than saving time.
+	hugeBytes = 64 << 20
+)
 
 func bytesPerPixel(model color.Model) int {
 	if model == color.RGBA64Model || model == color.NRGBA64Model {
@@ -58,8 +63,8 @@ type opaqueImage interface {
 	Opaque() bool
 }
 
-// read decodes the file if its size passes the check.
-func (f format) read(file []byte, check func(width, height int) error) (img opaqueImage, err error) {
+// read decodes and converts the file if its size passes the check.
+func (f format) read(file []byte, check func(width, height int) error, convert func(opaqueImage) decoded) (_ decoded, err error) {
 	defer func() {
 		// Decoders have panicked on malformed files before, and no frame may end a node.
 		if fault := recover(); fault != nil {
@@ -76,6 +81,10 @@ func (f format) read(file []byte, check func(width, height int) error) (img opaq
 	memory := int64(config.Width * config.Height * bytesPerPixel(config.ColorModel))
 	_ = decodingMemory.Acquire(context.Background(), memory) // fails only if the context ends
 	defer decodingMemory.Release(memory)
+	if memory > hugeBytes {
+		// The collector would otherwise let the last few such frames pile up.
+		runtime.GC()
+	}
 	whole, err := f.decode(bytes.NewReader(file))
 	if err != nil {
 		return nil, unreadable("the image is damaged, or of a kind that is not supported: %v", err)
@@ -85,7 +94,7 @@ func (f format) read(file []byte, check func(width, height int) error) (img opaq
 		// Some tools would show the model black there, and others the hidden colors.
 		return nil, unreadable("the image has transparent pixels")
 	}
-	return img, nil
+	return convert(img), nil
 }
 
 func decodeTurbo(h *helper, file []byte) (decoded, error) {
@@ -96,11 +105,7 @@ func decodeTurbo(h *helper, file []byte) (decoded, error) {
 	if i < 0 {
 		return nil, unreadable("the bytes are neither a PNG nor a JPEG, BMP or TIFF; %s", sendAsBinary)
 	}
-	img, err := losslessFormats[i].read(file, checkSize)
-	if err != nil {
-		return nil, err
-	}
-	return pack(img), nil
+	return losslessFormats[i].read(file, checkSize, pack)
 }
 
 // pack takes the pixels of an image that a decoder has just made, whose rows therefore have no gaps.

@@ -19,8 +19,12 @@ func decodeGo(_ *helper, file []byte) (decoded, error) {
 	} else if !f.matches(file) {
 		return nil, unreadable("the bytes are neither a PNG nor a JPEG, which is all that this version's decoder reads; %s", sendAsBinary)
 	}
-	img, err := f.read(file, func(width, height int) error { return checkGoSize(image.Pt(width, height), image.Pt(1, 1)) })
-	return goPicture{img}, err
+	check := func(width, height int) error { return checkGoSize(image.Pt(width, height), image.Pt(1, 1)) }
+	return f.read(file, check, func(img opaqueImage) decoded { return goPicture{img} })
+}
+
+func (p goPicture) bytes() int {
+	return p.Bounds().Dx() * p.Bounds().Dy() * bytesPerPixel(p.ColorModel())
 }
 
 // checkGoSize also bounds the scaler's memory, which grows with the input's width times the frame's height.

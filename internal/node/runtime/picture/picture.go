@@ -127,6 +127,8 @@ func (r *Recipe) Recycle(input []byte) { r.spare.Put(&input) }
 // decoded is a frame's pixels, in whichever form its decoder gives them.
 type decoded interface {
 	input(*Recipe) ([]byte, error)
+	// bytes is about how much memory the pixels take.
+	bytes() int
 }
 
 func checkSize(width, height int) error {
