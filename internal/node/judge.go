@@ -197,7 +197,7 @@ func (n *node) giveUp(j *job) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	version, alone := j.duty.Version, len(j.opinions) == 1
-	mateMayRead := alone && (j.duty.Newer == version || n.rules.Untried(version))
+	mateMayRead := alone && (j.duty.Newer == version || n.rules.Untried(version) || n.rules.MateMayRead())
 	if alone {
 		n.unjudged(j.unreadBy())
 	} else {
@@ -211,7 +211,7 @@ func (n *node) giveUp(j *job) error {
 	case !errors.Is(err, runtime.ErrBadInput):
 		return err
 	case mateMayRead:
-		return fmt.Errorf("%s is new here, so try a line mate: %w", version, err)
+		return fmt.Errorf("a line mate may have another version than %s, so try one: %w", version, err)
 	default:
 		return fmt.Errorf("%w: %w", oip.ErrBadInput, err)
 	}

@@ -1,8 +1,10 @@
 package swap
 
 import (
+	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
@@ -72,6 +74,18 @@ func (n *Node) Untried(v plan.Version) bool {
 	}
 	f := n.fence()
 	return f.IsGood(n.memory.Judge) || n.fallback(f.Place(plan.Release{Version: v})) != ""
+}
+
+// MateMayRead reports whether a line mate may have an older good version in memory, for a frame that the serving one
+// cannot read. A mate with two slots keeps one. Any other may have gone back to one, if no frame can be read here.
+func (n *Node) MateMayRead() bool {
+	f := n.fence()
+	if n.fallback(f.Place(n.memory.Served)) == "" {
+		return false
+	}
+	return slices.ContainsFunc(f.Roster().Nodes, func(mate fleet.Node) bool {
+		return mate.ID != n.id && (!mate.OneSlot || n.parts.unjudged >= longRun)
+	})
 }
 
 // Doubtful reports whether the serving version is untried and has failed on a part, so that no mate should rely on it.

@@ -3,6 +3,7 @@ package swap
 import (
 	"testing"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
@@ -146,4 +147,26 @@ func TestRestartedOneSlotNodeKeepsAVersionThatHasReadFrames(t *testing.T) {
 	s.loads("v2")
 	s.unjudged(2*longRun, "v2")
 	s.serves("v2")
+}
+
+func TestAFrameIsTheStationsFaultOnlyIfNoMateMayHaveAnOlderVersion(t *testing.T) {
+	if serving(t, oneSlot).node.MateMayRead() {
+		t.Error("the line has only one version")
+	}
+	s := promotedOnOneSlot(t, 1)
+	s.judged(1, "v2", "")
+	if !s.node.MateMayRead() {
+		t.Error("the mate has two slots")
+	}
+	s.commit(func(_ *plan.Plan, line *plan.Line) {
+		line.Nodes = []fleet.Node{{ID: self, OneSlot: true}, {ID: mate, OneSlot: true}}
+	})
+	s.confirm()
+	if s.node.MateMayRead() {
+		t.Error("the mate has one slot")
+	}
+	s.unjudged(longRun, "v2")
+	if !s.node.MateMayRead() {
+		t.Error("the mate may have gone back")
+	}
 }
