@@ -13,14 +13,14 @@ func TestBlindLineWithNoSecondOpinionKeepsItsVersion(t *testing.T) {
   - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}
 `})
 	blind := goodModel
-	blind.Overrides = []runtime.Override{{Scope: "p01/l02", Recall: new(0.3)}}
+	blind.Overrides = []runtime.Override{{Scope: "p01/l02", Recall: new(0.0)}}
 	r.publish("v2", blind)
 	r.run("rollout", "plan", r.rolloutFile("v2", quickGate)).says("p01/l02/n2", "keeps the old version", "max_false_reject_rise")
 	r.start("v2", quickGate)
 	r.awaitHistory("tripwire")
 	r.awaitServing("p01/l02", "v1")
 	r.awaitRollout("v2", api.Running, 3, "p01/l02")
-	r.run("rollout", "explain", "v2").says("held back", "catches far fewer defects", "time left in this wave: unknown")
+	r.run("rollout", "explain", "v2").says("held back", "has gone back to the old one", "time left in this wave: unknown")
 	r.neverServed("p01/l02/n2", "v2", 0)
 
 	r.run("rollout", "skip", "v2", "p01/l02", "--reason", "blind there")

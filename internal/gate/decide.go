@@ -243,7 +243,9 @@ func (h *hearing) hold(u *unit, why string) {
 // labelsOnlyDefects reports whether one of a plant's lines has labels on its passed parts that are nearly all defects.
 func (h *hearing) labelsOnlyDefects(plant fleet.Scope, total *health.Counts) bool {
 	mostly := func(c *health.Counts) bool {
-		return onlyDefects(float64(c.Neither.Labelled), float64(c.Neither.Defective)) || onlyDefects(float64(c.Passed.Labelled), float64(c.Passed.Defective))
+		return slices.ContainsFunc([]health.Cell{c.Neither, c.Passed}, func(c health.Cell) bool {
+			return 2*c.Labelled < c.Judged && onlyDefects(float64(c.Labelled), float64(c.Defective))
+		})
 	}
 	return mostly(total) || total.Neither.Defective+total.Passed.Defective > 0 && slices.ContainsFunc(h.Lines, func(l Line) bool {
 		return plant.Covers(string(l.ID)) && mostly(&h.units[fleet.Scope(l.ID)].recent.counts)

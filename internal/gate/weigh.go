@@ -140,7 +140,8 @@ func (s *scale) usable() bool {
 	for k := range kinds {
 		c := &s.Cells[k]
 		labelled = labelled || c.labels() > 0
-		if k.clean() && onlyDefects(c.Labelled, c.Found.First) &&
+		// Where most passes have a label, the plant has not picked among them.
+		if k.clean() && 2*c.labels() < float64(c.Judged) && onlyDefects(c.Labelled, c.Found.First) &&
 			(c.Found.First >= beyondChance || onlyDefects(s.habits.Labelled[k]+c.Labelled, s.habits.Defective[k]+c.Found.First)) {
 			return false
 		}
