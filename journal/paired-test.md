@@ -1,5 +1,7 @@
 # A paired betting test with strata
 
+The bet, its strata and their limits still stand. Its stakes, its tests to roll back and its figures were replaced: see [one-detector.md](one-detector.md).
+
 Figures are from `kestrel lab bench gate` and variants of it on seed 777, which is not the seed that the manual reports.
 
 ## Problem

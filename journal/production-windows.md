@@ -1,5 +1,7 @@
 # Weighting labels within windows of production
 
+Windows still set the weights, but now stay inside the plant and never lengthen: see [one-detector.md](one-detector.md).
+
 Figures are from variants of `kestrel lab bench gate` on seed 777.
 
 ## Problem
