@@ -19,6 +19,19 @@ The price is one more load time for each wave, and a connection between mates on
 Silence is the hard case: a mate that was killed and one that has been off for a week look the same. So a question carries the asker's
 claim, and each node remembers its mates' last words. A silent mate whose last word was a claim may have been killed.
 
+## Mates that cannot reach each other
+
+At first a mate that had said nothing was taken to be off. In a lab whose plant network was split in two, each half with one agent and one
+node of the line, both nodes loaded a killing version at once, twice, and 216 parts went unjudged. A firewall between mates does the same.
+
+| Option | Why, or why not |
+|---|---|
+| A later node waits some load times for a silent earlier one | Not built. A node that is killed tries again, so for long loads the two outages overlap whatever the wait |
+| Never try without a mate's answer | Not built. One dead node would keep a line of two on its old version |
+| **The agents say whom they hear** | Built. The roster breaks the tie, and an agent out of reach is taken to hear the mate. Agents also pass on what has loaded, so a firewall delays a line and does not hold it |
+
+The price falls on lines of two. If the first node has just died, the second waits up to 13 s. If an agent is dead as well, it waits until either is back.
+
 ## Two wrong guesses
 
 **One failure should settle it.** The first version gave up on the line after one node's failure. Two existing tests, each with one broken

@@ -69,6 +69,9 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 		view.Reason = "about to be cancelled: " + d.Reason
 	case gate.RollBack:
 		view.Reason = "about to roll back: " + d.Reason
+		if r.SentBack {
+			view.Reason = "about to be cancelled: " + d.Reason
+		}
 	}
 	lines := map[rollout.Place]int{}
 	for _, place := range targets.Lines {

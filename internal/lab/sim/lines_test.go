@@ -222,6 +222,34 @@ var scenarios = map[string]func(s *shop){
 			s.fail("%d of %d nodes died, want %d", len(s.killed), len(s.line), want)
 		}
 	},
+	"mates that cannot reach each other do not fail together": func(s *shop) {
+		if s.chance(0.5) {
+			s.open(2, 2, 2, 2, 2)
+			s.line[0].side, s.line[1].side, s.plants[1].agents[0].side = 1, 1, 1
+		} else {
+			s.open(1, 2, 2)
+			s.line[0].firewalled, s.line[1].firewalled = true, true
+		}
+		s.runFor(s.between(0, 20*time.Second))
+		s.start(s.publish(kills), "{on: [p2]}", "off")
+		s.runFor(4 * time.Minute)
+		if len(s.killed) > 1 {
+			s.fail("%d nodes died", len(s.killed))
+		}
+	},
+	"a mate out of reach is followed on the agents' word": func(s *shop) {
+		s.open(1, 2, 2)
+		s.line[0].firewalled, s.line[1].firewalled = true, s.chance(0.5)
+		s.ship()
+	},
+	"a mate that is off does not hold its line": func(s *shop) {
+		// A plant's only running node takes no new plan, so this line needs a third, which it cannot spare.
+		s.open(2, 2, 2, 2)
+		s.line[0].kill()
+		v := s.publish(loads)
+		s.start(v, "{on: [p2]}", "off")
+		s.await("the others serve it", time.Minute, func() bool { return len(s.on(v)) == 2 })
+	},
 	"one broken node does not hold its line": func(s *shop) {
 		s.open(1, s.anySlots()...)
 		v := s.hq.publish()

@@ -13,6 +13,8 @@ import (
 // node carries out swap's orders as package node does.
 type node struct {
 	process
+	// firewalled keeps its line mates' questions from it.
+	firewalled bool
 	fleet.Node
 	disk   disk[swap.Memory]
 	rules  *swap.Node
@@ -186,6 +188,9 @@ func (n *node) ask(ask swap.Ask) {
 	}
 	for _, addr := range ask.Addrs {
 		mate := n.plant.node(addr)
+		if mate.firewalled {
+			continue
+		}
 		reply := mate.replyTo(&n.process)
 		n.send(&mate.process, func() {
 			answer := mate.rules.Asked(mate.clock(), ask.Self)

@@ -19,6 +19,7 @@ type agent struct {
 	view   poll.View
 	beacon health.Beacon
 	holds  []plan.Version
+	line   poll.LineNews
 	asked  time.Duration
 	// behind says that it answered with a lower epoch than the node had told it of.
 	behind     bool
@@ -73,7 +74,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	}
 	n.now = now
 	n.agents[q.Agent] = agent{
-		view: a.View, beacon: a.Beacon, holds: a.Holds, asked: q.asked, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
+		view: a.View, beacon: a.Beacon, holds: a.Holds, line: a.Line, asked: q.asked, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
 	}
 	n.thawed = 0
 	n.copied = max(n.copied, a.Copied)

@@ -88,7 +88,8 @@ func (n *Node) passed() []plan.Version {
 
 // proven reports whether the version has loaded on some node of the line.
 func (n *Node) proven(v plan.Version) bool {
-	return slices.Contains(n.passed(), v) || slices.ContainsFunc(n.fence().Roster().Nodes, func(mate fleet.Node) bool {
+	relayed := slices.ContainsFunc(n.agents, func(a agent) bool { return slices.Contains(a.line.Works, v) })
+	return relayed || slices.Contains(n.passed(), v) || slices.ContainsFunc(n.fence().Roster().Nodes, func(mate fleet.Node) bool {
 		return slices.Contains(n.lastWords[mate.ID].Works, v)
 	})
 }
@@ -122,6 +123,28 @@ func (n *Node) trials(v plan.Version, answers []poll.Mate) (running bool, lost i
 		}
 	}
 	return running, lost
+}
+
+// outOfSight reports whether an earlier mate that does not answer may be trying the version all the same. It is taken to
+// be off only if no agent hears it, and the node hears every agent.
+func (n *Node) outOfSight(v plan.Version, answers []poll.Mate) bool {
+	if v == "" {
+		return false
+	}
+	for _, mate := range n.fence().Roster().Nodes {
+		if mate.ID == n.id {
+			break
+		}
+		answered := slices.ContainsFunc(answers, func(m poll.Mate) bool { return m.ID == mate.ID })
+		mayHear := func(a agent) bool {
+			stale := a.view.Epoch < n.memory.Epoch() || n.now-a.asked >= poll.MaxHold+poll.Window
+			return stale || slices.Contains(a.line.Moving, mate.ID)
+		}
+		if !answered && !mate.Maintenance && n.mates[mate.ID] != "" && slices.ContainsFunc(n.agents, mayHear) {
+			return true
+		}
+	}
+	return false
 }
 
 // witnesses returns the last words of the mates whose experience of the version decides whether this node may try it.

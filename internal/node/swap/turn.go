@@ -140,6 +140,9 @@ func (n *Node) weighAnswers(g goal, line fleet.Line, settings fleet.Settings) bo
 	c := takeCensus(line, n.id, t.request, t.answers)
 	failed := n.failedOnMate(t.request.first)
 	running, lost := n.trials(t.request.first, t.answers)
+	if lost == 0 && n.outOfSight(t.request.first, t.answers) {
+		lost = 1
+	}
 	// One lost node may be a power cut, so another tries if the line could spare it too.
 	spared := lost == 0 || lost == 1 && c.staying >= max(1, n.memory.Plan.Settings.MinServing)
 	taken := failed || running || !spared

@@ -120,8 +120,17 @@ type Answer struct {
 	Holds []plan.Version `json:"holds,omitempty"`
 	// Mates gives the addresses of the node's line mates.
 	Mates map[fleet.NodeID]string `json:"mates,omitempty"`
+	// Line comes with a plan, and to a node that asks for a confirmation, as one does that has a newer version to take.
+	Line LineNews `json:"line,omitzero"`
 	// Feeders gives, for each large model that the node lacks, the addresses of the nodes to get it from, best first.
 	Feeders map[plan.Version][]string `json:"feeders,omitempty"`
+}
+
+// LineNews is what an agent has lately heard from a node's line mates.
+type LineNews struct {
+	// Works lists the versions that have loaded on any of them, and Moving the mates that may be about to load one.
+	Works  []plan.Version `json:"works,omitempty"`
+	Moving []fleet.NodeID `json:"moving,omitempty"`
 }
 
 // Notice stands in for a plan that would put the node out of service, since the node has no version loaded that the

@@ -137,6 +137,9 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 			answer.Addresses = a.addresses()
 		}
 		answer.Mates = a.mates(f, p.Report.ID)
+		if p.Confirm || answer.Plan != nil {
+			answer.Line = a.lineNews(now, f, p.Report.ID)
+		}
 		answer.Feeders = a.feeders(now, f, p.Report)
 	}
 	return answer, due

@@ -1,0 +1,30 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan/fence"
+	"kestrel/internal/plant/poll"
+)
+
+// lineNews returns what the agent knows of a node's line mates, for a node that may not reach them itself.
+func (a *Agent) lineNews(now time.Duration, f fence.Fence, id fleet.NodeID) (news poll.LineNews) {
+	for _, mate := range f.Roster().Nodes {
+		n := a.nodes[mate.ID]
+		if n == nil || mate.ID == id || now-n.heard >= poll.MaxHold+poll.Window {
+			continue
+		}
+		news.Works = append(news.Works, n.said.Works...)
+		r := n.said.Report
+		staysPut := r.State == health.Current || r.Cause == health.LineTooSmall || r.Cause == health.LineMinimum
+		if r.Epoch < a.memory.Epoch() || !staysPut {
+			news.Moving = append(news.Moving, mate.ID)
+		}
+	}
+	slices.Sort(news.Works)
+	news.Works = slices.Compact(news.Works)
+	return news
+}
