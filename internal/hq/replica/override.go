@@ -81,7 +81,7 @@ func (r *Replica) override(ctx context.Context, base func(context.Context, []rep
 	inviteCtx, cancel := context.WithTimeout(ctx, inviteLimit)
 	defer cancel()
 	id := rand.Uint64() | 1
-	reports, _ := r.survey(inviteCtx, silenceLimit, pause{id, inviteLimit})
+	reports := r.pauseMajority(inviteCtx, id)
 	log, first, err := base(inviteCtx, reports)
 	if err == nil {
 		log.History, err = nextHistory(r.size(), r.self, reports, log.Term, uint64(time.Now().UnixMilli()))
@@ -108,6 +108,19 @@ func (r *Replica) override(ctx context.Context, base func(context.Context, []rep
 		}
 	}
 	return fmt.Errorf("%w: %s", ErrUnknown, r.Status().Trouble)
+}
+
+// pauseMajority pauses the replicas, and returns their reports. While too few answer and some are silent, which on a busy
+// machine may only mean slow, it asks again, for up to half of the override's time.
+func (r *Replica) pauseMajority(ctx context.Context, id uint64) []report {
+	for began := time.Now(); ; {
+		asked := time.Now()
+		reports, _ := r.survey(ctx, silenceLimit, pause{id, inviteLimit})
+		someSilent := time.Since(asked) >= silenceLimit
+		if len(reports) >= majority(r.size()) || !someSilent || time.Since(began) > inviteLimit/2 {
+			return reports
+		}
+	}
 }
 
 func (r *Replica) invite(ctx context.Context, guests []report, in invitation) {

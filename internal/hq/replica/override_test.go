@@ -187,3 +187,13 @@ func TestOverrideThatIsRefusedEndsItsPause(t *testing.T) {
 		r.mu.Unlock()
 	}
 }
+
+func TestSeedAsksASilentReplicaAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.stop(3)
+	c.isolate(2)
+	time.AfterFunc(silenceLimit+silenceLimit/4, c.heal)
+	c.must(c.at(1).Seed(c.within(patience), &list{}, fromBackup))
+	c.expect("backup", "restored")
+}
