@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -64,8 +65,8 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	}
 	s := newWeather(random, r.processes).next()
 	s.ambush = ""
-	// A cloned node is enrolled anew before its fault ends. That needs its link, which may stay cut until the storm is over.
-	s.faults = slices.DeleteFunc(s.faults, func(f fault) bool { return f.kind == &clonedDisk })
+	// A cloned node is enrolled anew before its fault ends. That needs its link, and this plant's stays cut until the storm is over.
+	s.faults = slices.DeleteFunc(s.faults, func(f fault) bool { return f.kind == &clonedDisk && strings.HasPrefix(f.target, cut+"/") })
 	wires := []string{"the wires of " + cut}
 	r.claim(wires)
 	r.count("all of HQ put back in time")
