@@ -45,6 +45,7 @@ func TestCorrectionsClassesAndSecondLooksAreKept(t *testing.T) {
 	a, b := p.agents[0], p.agents[1]
 	p.setPlan(func(next *plan.Plan) { next.Site.Classes = []string{"crack"} })
 	p.judge(0, 20, func(_ int, r *part.Record) { r.Reject, r.OtherReject = false, true })
+	p.settle(a, b) // labels ahead of only some records would leave a batch unfilled, and its counts in the plant
 	correct := func(defective bool) func(*part.Label) {
 		return func(l *part.Label) { l.Correction, l.Defective = true, defective }
 	}
