@@ -24,7 +24,9 @@ func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time
 	now := l.Now()
 	l.history.dateDepartures(now, s.Sent.Add(now.Sub(arrived)))
 	start := arrived.Add(-s.Uptime).UTC()
-	if known, ok := l.history.Starts[s.Boot]; ok && start.Sub(known).Abs() > leastStep {
+	if known, ok := l.history.Starts[s.Boot]; !ok {
+		l.history.newStarts = append(l.history.newStarts, s.Boot)
+	} else if start.Sub(known).Abs() > leastStep {
 		line := l.state.line(node.Line())
 		line.Step, line.SteppedAt = start.Sub(known), l.state.Age
 	}

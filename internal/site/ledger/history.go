@@ -44,6 +44,8 @@ type history struct {
 
 	// revision is random, and new after each change. saved is the revision on disk.
 	revision, saved uint64
+	// newStarts has the boots whose start is not yet on disk.
+	newStarts []uint64
 }
 
 // lifetime is what plans and records have said of a version. Zero is unknown.
@@ -117,6 +119,7 @@ func (l *Ledger) saveHistory() error {
 	if err == nil {
 		h.saved = h.revision
 	}
+	h.newStarts = nil // a disk that fails is left to the next tick
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,6 +72,10 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 		h, err := part.DecodeHeader(block)
 		if err != nil || h.Node != node {
 			return rpc.Errorf(http.StatusBadRequest, "%s sent a block that is another node's, or unreadable: %v", node, err)
+		}
+		// After a power cut nothing else would date the boot's records. Mostly a tick has saved its start before they come.
+		if h.Seq > 0 && slices.Contains(l.history.newStarts, h.Boot) {
+			_ = l.saveHistory() // maintain reports a failure
 		}
 		if err := l.addBlock(block); err != nil {
 			return err

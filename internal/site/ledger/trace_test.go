@@ -169,9 +169,6 @@ func TestPowerCutsLeaveNoEmptyGapAndNoneForALaterVersion(t *testing.T) {
 	for i := range cuts {
 		p.judge(100*i, 100*i+100)
 		p.settle(p.agents...)
-		for _, a := range p.agents {
-			p.check(a.ledger.withTurn(t.Context(), a.ledger.saveHistory)) // as each second does
-		}
 		for _, m := range all {
 			p.crash(m)
 		}
