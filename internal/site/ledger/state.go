@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -106,6 +107,9 @@ func (l *Ledger) readCheckpoint() error {
 	if !l.logsHold(saved) {
 		return fmt.Errorf("%w: it covers more than the logs hold", index.ErrDamaged)
 	}
+	if passedOver(l.records, saved.Records, saved.RecordEnds) || passedOver(l.labels, saved.Labels, saved.LabelEnds) {
+		return fmt.Errorf("%w: the logs have gained earlier files, as from a backup", index.ErrDamaged)
+	}
 	if err := l.evidence.UnmarshalJSON(saved.Evidence); err != nil {
 		return fmt.Errorf("%w: %w", index.ErrDamaged, err)
 	}
@@ -123,6 +127,14 @@ func (l *Ledger) logsHold(saved checkpoint) bool {
 		}
 	}
 	return l.records.Reaches(append(saved.RecordEnds, saved.Records)...) && l.labels.Reaches(append(saved.LabelEnds, saved.Labels)...)
+}
+
+// passedOver reports whether a replay from the position would skip a segment that the checkpoint does not know.
+func passedOver(log *seglog.Log, from seglog.Position, known []seglog.Position) bool {
+	return slices.ContainsFunc(ends(log), func(end seglog.Position) bool {
+		same := func(p seglog.Position) bool { return p.Segment == end.Segment && p.Tag == end.Tag }
+		return end.Segment <= from.Segment && !same(from) && !slices.ContainsFunc(known, same)
+	})
 }
 
 func (l *Ledger) replayRecords(ctx context.Context) error {

@@ -99,6 +99,10 @@ func (l *Ledger) scan(ctx context.Context, t trace, out part.TraceWriter) error 
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
+			// A segment that was missing at the start is in the account already, and a restored backup has numbers of its own.
+			if entry.Unnumbered {
+				continue
+			}
 			// A block spells out its versions, so most can be passed over without decoding.
 			if !entry.Damaged && !t.Others && !bytes.Contains(entry.Data, []byte(t.Version)) {
 				continue

@@ -41,6 +41,8 @@ type Entry struct {
 	// Data is the caller's to keep. It is nil if Damaged is set.
 	Data    []byte
 	Damaged bool
+	// Unnumbered says that the damage is only that a segment's number does not follow the last one's.
+	Unnumbered bool
 	// Next is where to go on reading.
 	Next Position
 }
@@ -81,7 +83,7 @@ func (l *Log) read(segments []Segment, offset int64) iter.Seq2[Entry, error] {
 			at := s.End
 			if at.Offset = 0; i == 0 {
 				at.Offset = offset
-			} else if at.Segment != segments[i-1].End.Segment+1 && !yield(Entry{Damaged: true, Next: at}, nil) {
+			} else if at.Segment != segments[i-1].End.Segment+1 && !yield(Entry{Damaged: true, Unnumbered: true, Next: at}, nil) {
 				return
 			}
 			buf, err := l.load(at, s.End.Offset)
