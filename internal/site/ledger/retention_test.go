@@ -50,6 +50,7 @@ func TestOnlyRunningTimeMakesRecordsAndLabelsExpire(t *testing.T) {
 	a := p.agents[0]
 	p.judge(0, 100)
 	p.label(a, truth(0, 100))
+	p.settle(a) // a record that came later would be younger
 	p.runFor(a, 4*day)
 	for _, path := range must(filepath.Glob(filepath.Join(a.dir, "*/*"))) {
 		p.check(os.Chtimes(path, shift, time.Unix(0, 0)))
