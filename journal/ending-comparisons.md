@@ -25,3 +25,10 @@ The watch needs labels for some disagreements, and a mark is what gets a part la
 
 At first the credit just drifted below zero, and at a rate of 95% a million parts got 5,130 marks for a cap of 5,000. Debt now lowers the chance, and the test
 holds the marks within 2% above the cap and the weighted count within 5% of the truth, at rates from 0.1% to 95%.
+
+## Sending a line back
+
+A rollout of an older version compares it with its successor, which it usually loses. At first that withdrew the older version from the whole
+fleet, also from lines that had nothing else, and the command only warned of it. Turning the comparison off by default was the other way, but
+a weaker model would then return with no gate at all. So the gate runs as usual, and its rollback becomes a cancellation. In a lab, with a recall
+of 0.6 against 0.99, it cancelled after 16 s, and the other line kept the older version.
