@@ -66,7 +66,10 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	s := newWeather(random, r.processes).next()
 	s.ambush = ""
 	// A cloned node is enrolled anew before its fault ends. That needs its link, and this plant's stays cut until the storm is over.
-	s.faults = slices.DeleteFunc(s.faults, func(f fault) bool { return f.kind == &clonedDisk && strings.HasPrefix(f.target, cut+"/") })
+	// It also needs a revocation, and an HQ on empty disks can revoke no machine until that has called it: see docs/hq.md.
+	s.faults = slices.DeleteFunc(s.faults, func(f fault) bool {
+		return f.kind == &clonedDisk && (strings.HasPrefix(f.target, cut+"/") || r.emptiesHQ())
+	})
 	wires := []string{"the wires of " + cut}
 	r.claim(wires)
 	r.count("all of HQ put back in time")
@@ -91,6 +94,9 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	return r.awaitJudging(ctx, func(v plan.Version, _ plan.Epoch) bool { return v != kept.Version })
 }
 
+// emptiesHQ reports whether the replicas go back to empty disks, and not to their snapshots.
+func (r *run) emptiesHQ() bool { return r.Seed%3 == 0 }
+
 // loseHQ cuts a plant off, and starts every replica on its last snapshot or on an empty disk.
 func (r *run) loseHQ(ctx context.Context, cut string, promises *recorder) error {
 	const replicas = string(pki.HQ)
@@ -101,7 +107,7 @@ func (r *run) loseHQ(ctx context.Context, cut string, promises *recorder) error 
 		}
 	}
 	disks, lose := "their snapshots", r.lab.Rewind
-	if r.Seed%3 == 0 {
+	if r.emptiesHQ() {
 		disks, lose = "empty disks", r.lab.Wipe
 	}
 	r.Logf("all replicas go back to %s, while %s is cut off", disks, cut)
