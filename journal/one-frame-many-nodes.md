@@ -67,3 +67,20 @@ and one hedge for five parts then kept it above 100% for ever. The last column a
 
 Requests share 256 MiB, and the oldest upload gives way. Refusing the newest instead would let stalled uploads keep out every part for 30 s. The first version counted a cut upload's memory
 as free at once, and 80 stalled uploads of 20 MB still took a node to 868 MB, all of it garbage not yet collected. Waiting for the buffer, and using it again, gave 275 MB.
+
+## What a second look found
+
+Each was tried on a lab of one line, at 40 parts a second, with runners that take 1.5 s to load. One run each, on a busy machine.
+
+| Case | Found | Done |
+|---|---|---|
+| One frame that crashes, hangs or takes 3 s, on three nodes | No ordinary part lost | |
+| Three slow frames in a row | None lost, and 132 over 0.5 s | Left: no node can know a slow frame before it has met it |
+| Three crashing frames with different ids, a quarter of a second apart | 52 ordinary parts lost | Left. Knowing a frame by its bytes alone would help only a camera that repeats itself, and could let two chance crashes stop a line that sends a test picture |
+| Twelve 16-bit color PNGs of 200 kB, each of 32 megapixels | 1,608 MB: the bound covered decoding, but not the result or the garbage | 676 MB. The twelve take 8 s, not 6, and an ordinary part at that node still waits behind them |
+| A one-slot node whose version cannot read a frame that a mate's fallback can | 400, so the station never asked the mate (found by reading) | 503 where a mate may hold an older version. Always 503 would have hidden a broken camera's fault from its station |
+| The same node, restarted before the version had read anything | It had forgotten that the version was untried | It saves the last version that gave a verdict: one write for each swap |
+
+**Confirming a rollback from memory.** HQ counted a node only once the plan was on its disk, so one read-only node kept `rollback --wait` open for ever, while the plant's
+own view counted it. We weighed confirming only once an agent has saved the plan. But every other rule takes a disk that refuses writes for an old disk, against which a
+confirmation never held. What remains is a plant in which no disk took the plan, and which restarts whole while it is cut off.

@@ -1,0 +1,33 @@
+# Tests that failed on a busy machine
+
+Release 1 shipped with two open questions: rare failures of `e2e/` at four to six labs a core under `-race`, and one hang of the command
+line's tests. Nobody kept the logs of either. What follows is what the code and the commits allow one to say, and no more.
+
+## The end-to-end failures
+
+A lab is a dozen processes, so at that load each waits for a core for hundreds of milliseconds. Any rule that read such a wait as a fault could fail a test.
+These are the ones that we know of:
+
+| Rule | Evidence | Now |
+|---|---|---|
+| A runner with no answer after 5 s by the clock, or after 150 ms and ten usual times of its own, was hung | A freeze of 6 s withdrew a healthy model, and a frame of 0.4 s emptied a line | [Only its own time counts, and at least 5 s](one-frame-many-nodes.md) |
+| Lateness withdrew a candidate, whatever the incumbent's was | `6bb8cc7` took lateness out of a test for this reason | [Both are timed on the same parts](lateness-on-the-node.md) |
+| Hedging kept a line that was near capacity above it | 319 of 320 parts late on nodes that were 87% busy | 6 of 320 |
+| A replica that took 3 s to answer a probe could not store a model | Failed a publish in a test, at a load of 110 on 32 cores | Mended in `2bb04f7` |
+| A mate that takes over 500 ms to answer counts as gone | [Seen once](labs-side-by-side.md), at four labs a core | Unchanged. The promises allow it, and the tests of `max_unavailable_per_line` do not |
+
+The first four were faults of the product that a real plant could meet. Which of the five caused the old failures cannot be known.
+
+While release 2 was built, the whole suite ran 14 times on 32 cores, at loads from 12 to 127. Most tests that failed did so in several runs
+in a row, from a change of behaviour until its test was adapted, which is not how starvation looks. That is no proof of absence: the busiest of those
+runs had four waiting threads a core, which is less than four labs a core, and that load has not been run again.
+
+## The hang
+
+The tests of that time had two waits without a bound. `rollout wait` and `rollback --wait` have none by design, and `httptest.Server.Close` waits for handlers,
+one of which plays a frozen agent. The helper also closed a "dead" replica's port before it opened the next, so both could get one number. `779c981` removed all
+three, without knowing which it was.
+
+We built that commit's parent, and ran the three tests that have those waits in four processes at once on a busy machine, 22 times in each. None took over 3.4 s.
+(One failed each time, on a message's wording that the next commit mends, and so never reached its last case.) Sixty runs of today's package under `-race` on two
+contended cores did not hang either. So the cause is unproven. A recurrence would now end after two minutes, and print the command and its output.
