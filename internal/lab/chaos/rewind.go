@@ -39,6 +39,7 @@ func (r *run) putHQBack(ctx context.Context) (err error) {
 	defer fail(nil)
 	stopTraffic := background(ctx, fail, func(ctx context.Context) error { return traffic.Run(ctx, r.traffic(), r.record.observer()) })
 	defer stopTraffic()
+	defer background(ctx, fail, r.restartKilled)()
 	if err := r.rewindUnderLoad(ctx, promises); err != nil {
 		return fmt.Errorf("with HQ put back in time: %w", errors.Join(err, context.Cause(ctx)))
 	}
