@@ -87,3 +87,13 @@ changes, 535,152 verdicts, 702 nodes rolled back (the slowest in 1.5 s of connec
 
 Seed 20270106 had found an agent that lacked three acknowledged labels. With that fixed (`ef0f732`), it held for 55 minutes and 109 storms at `0bd7075`, with 709,862 copies of labels looked up. That alone proves little: a seed
 fixes the faults but not their timing, and it took 66 storms to fail. The deterministic test is what holds the fix.
+
+## Three failures that were the harness's
+
+Of seeds 2 to 23, at 25 s each on a loaded machine, three failed:
+
+| Seed | What it said | Cause | Now |
+|---|---|---|---|
+| 16 | A line had no serving node | A cloned node went on judging until its revocation came through, and the checks took that for its return. So its replacement had no excuse | It is stopped before the fault counts as in force. The checks are unchanged |
+| 21 | A clone could not be replaced | An HQ on empty disks reports the clone and advises `machine revoke`, but knows no machine for up to 90 minutes | That pair is not drawn. The limit is real, and is in the manual |
+| 23 | A node "still stamps" a withdrawn version | That was its last verdict. It had lost its memory, fell back to a version whose load kills it, and in the last act nothing started it again | Killed nodes are started again in that act too |
