@@ -48,9 +48,10 @@ type Agent struct {
 	boot   uint64
 	booted time.Duration
 
-	memory  Memory
-	changes uint64
-	saved   Save
+	memory Memory
+	// changes counts the changes to memory that bear on the whole plant, and stampChanges those to one node's Stamps.
+	changes, stampChanges uint64
+	saved                 Save
 	// taken is when the newest plan arrived, and unsavedSince since when a plan has waited with none reaching the disk.
 	taken, unsavedSince time.Duration
 
@@ -116,7 +117,7 @@ func (a *Agent) changed() {
 }
 
 // Unsaved returns the snapshot to write, unless its Seq has been written already.
-func (a *Agent) Unsaved() Save { return Save{Seq: a.changes, Memory: a.memory} }
+func (a *Agent) Unsaved() Save { return Save{Seq: a.changes + a.stampChanges, Memory: a.memory} }
 
 // Saved reports that a snapshot is on disk.
 func (a *Agent) Saved(save Save) {

@@ -56,6 +56,31 @@ func TestANodeWhoseStatementKeepsChangingIsStillAnswered(t *testing.T) {
 	}
 }
 
+// Every node stamps each new plan. If each stamp woke every held poll, a plan would cost the square of the plant's size.
+func TestANodesNewStampIsSavedAndWakesNoOtherPoll(t *testing.T) {
+	a := New(0, 1, 2, 1, Memory{})
+	a.Take(0, &plan.Plan{Epoch: 2}, &plan.Signed{})
+	p := poll.Poll{Statement: poll.Statement{Stamped: 1}}
+	p.Report = health.Node{ID: "p01/l01/n1", Boot: 1, Epoch: 2, Serving: "v1"}
+	hear := func() (news uint64, save Save) {
+		p.Report.Seq++
+		a.Hear(0, p)
+		a.TakeStock(func(plan.Digest) bool { return true })
+		news, _ = a.News()
+		return news, a.Unsaved()
+	}
+	newsBefore, saveBefore := hear()
+
+	p.Stamped = 2
+	news, save := hear()
+	if news != newsBefore {
+		t.Error("the stamp wakes the held polls")
+	}
+	if save.Seq <= saveBefore.Seq || save.Memory.Stamps[p.Report.ID].Epoch != 2 {
+		t.Errorf("the stamp is not to be saved: %+v", save)
+	}
+}
+
 // signed issues the orders that wait for a signature, as the agent's loop does after each event.
 func signed(a *Agent) *Agent {
 	_ = a.Sign(func(d plan.Decision) (plan.Order, error) { return plan.NewOrder(d), nil }) // this signer never fails

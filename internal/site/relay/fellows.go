@@ -97,5 +97,5 @@ func (a *Agent) noteStamp(s poll.Statement) {
 	maps.Copy(stamps, a.memory.Stamps)
 	stamps[id] = Stamps{Boot: boot, Epoch: s.Stamped, Others: old.before(boot)}
 	a.memory.Stamps = stamps
-	a.changes++
+	a.stampChanges++
 }
