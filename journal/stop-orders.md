@@ -46,6 +46,7 @@ Two earlier pairs, at a load of about 140, gave 101 and 50 against 156 and 120, 
 In one plant of 50 nodes, the first node switched 6 to 16 ms after the commit, against 17 to 19, and the last after 35 to 84 ms, against 23 to 27.
 So the order starts sooner and spreads more slowly. We take the cause to be that nodes which have switched now check signatures, save and poll on the cores that the rest are waiting for.
 We have not profiled that, nor measured on separate machines, where a node takes no core from another.
+[A quiet machine](rollback-on-shared-cores.md) later showed a gain with a core for each node, and a tenfold loss with 47 nodes a core.
 
 ## Upgrading
 
