@@ -42,8 +42,8 @@ new epoch. Release 1 had one such round, and put it off by its [quiet time](retr
 the code and from how the loss grows with the nodes on a core. A profile of 125 nodes through whole runs showed no hot spot.
 
 One thing was plain waste. An agent counted each node's new stamp as a change to the whole plant, and looked at every held poll again: up to 125
-times 125 looks for each plan. `746aa2d` ends that. **We have no figure for its gain.** We tried to time it with 1,500 nodes, and none of three labs
-before it and four after it gave a figure. We should have used the small labs.
+times 125 looks for each plan. `746aa2d` ends that. **Its gain is within the noise.** With 125 nodes on 8 cores, twelve labs of one run each took
+52 to 112 ms before it (median 71) and 56 to 113 ms after (median 64). With 1,500 nodes, none of three labs before it and four after it gave a figure.
 
 ## What we did not do
 
