@@ -22,6 +22,7 @@ var (
 	lineLevel       = level{0.01, math.Log(600 / 0.003)}
 	fleetClassLevel = level{0.1, math.Log(10 / 0.0005)}
 	plantClassLevel = level{0.1, math.Log(24 * 10 / 0.0005)}
+	lineClassLevel  = level{0.1, math.Log(600 * 10 / 0.0005)}
 )
 
 // suspicion is the ln E at which a wave waits for more labels.

@@ -12,13 +12,14 @@ import (
 // Beacon is a random number from HQ's leader. A report that names one was taken after it was issued. Zero is none.
 type Beacon uint64
 
-// Report is what one site agent tells HQ. Nodes and Tallies hold only the entries that have changed since this leader
-// last answered this agent.
+// Report is what one site agent tells HQ. Nodes, Tallies and References hold only the entries that have changed since this
+// leader last answered this agent.
 type Report struct {
-	Agent   Agent       `json:"agent"`
-	Nodes   []Node      `json:"nodes,omitempty"`
-	Tallies []Tally     `json:"tallies,omitempty"`
-	Locals  plan.Locals `json:"locals,omitempty"`
+	Agent      Agent        `json:"agent"`
+	Nodes      []Node       `json:"nodes,omitempty"`
+	Tallies    []Tally      `json:"tallies,omitempty"`
+	References []References `json:"references,omitempty"`
+	Locals     plan.Locals  `json:"locals,omitempty"`
 }
 
 // Agent is a site agent's own state.

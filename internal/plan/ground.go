@@ -13,6 +13,7 @@ const (
 	GroundRecall       Ground = "recall"
 	GroundLowRecall    Ground = "low_recall"
 	GroundFalseRejects Ground = "false_rejects"
+	GroundReferences   Ground = "references"
 )
 
 // The grounds of a tripwire, which returns lines to the incumbent until labels or a person decide.
@@ -32,6 +33,7 @@ const (
 
 var groundWords = map[Ground]string{
 	GroundRecall:          "has a lower recall than the version before it",
+	GroundReferences:      "has a lower recall than the version before it on the line's reference images",
 	GroundLowRecall:       "catches fewer defects than min_recall asks for",
 	GroundFalseRejects:    "rejects more good parts than max_false_reject_rate allows, and more than the version before it",
 	GroundPassesRejects:   "passes over 10% of the parts that the version before it rejects",

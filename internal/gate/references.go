@@ -1,0 +1,191 @@
+package gate
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+const (
+	// referenceDrops times max_recall_drop is the loss that a line's references must rule out.
+	referenceDrops = 1.5
+	// grossReferenceLoss is the loss that the incumbent's own catches must prove. An equal candidate misses some of those,
+	// and gets no credit for the defects that the incumbent missed, since they were never collected.
+	grossReferenceLoss = 0.1
+)
+
+// referenceDoubt is the ln E of any loss at all that holds a line which has not passed. Every line is tested in every
+// rollout, so at odds of 20 to 1 most rollouts would need a person.
+var referenceDoubt = math.Log(1000)
+
+// Origin is how an image came into a reference set, as seen from one candidate.
+type Origin uint8
+
+// The origins, as in health.ReferenceCounts. An image that only the candidate caught would favour it, and counts nowhere.
+const (
+	CaughtByCandidate Origin = iota
+	Imported
+	CaughtEarlier
+	CaughtByIncumbent
+)
+
+// OriginOf returns the origin of a collected image, given the versions that rejected its part on the line.
+func OriginOf(rejectedBy []plan.Version, candidate, incumbent plan.Version) Origin {
+	switch {
+	case slices.ContainsFunc(rejectedBy, func(v plan.Version) bool { return v != candidate && v != incumbent }):
+		return CaughtEarlier
+	case slices.Contains(rejectedBy, incumbent):
+		return CaughtByIncumbent
+	}
+	return CaughtByCandidate
+}
+
+// Reference is an image of a line's set, with what the versions have said of it so far.
+type Reference struct {
+	Origin    Origin
+	Defective bool
+	Class     string
+	// Candidate and Incumbent are NoOpinion until that version has scored the image.
+	Candidate, Incumbent Opinion
+	// Failed says that the candidate was asked and could not score it.
+	Failed bool
+}
+
+// ReferenceTest tries a candidate on one line's set. Count every image into it, and set FalseRejects and Uses. The images
+// must be scored in an order that does not depend on what they show, such as that of their hashes.
+type ReferenceTest struct {
+	health.ReferenceCounts
+	// classes has the defects of each class that neither version had a part in choosing. It stays in the plant.
+	classes map[string]*health.ReferenceCounts
+}
+
+// Count adds n like images.
+func (t *ReferenceTest) Count(r Reference, n int64) {
+	switch {
+	case r.Origin == CaughtByCandidate:
+		return
+	case r.Incumbent == NoOpinion || r.Candidate == NoOpinion && !r.Failed:
+		t.Left += n
+		return
+	case r.Failed:
+		t.Failed += n
+		return
+	}
+	r.count(&t.ReferenceCounts, n)
+	if r.Defective && r.Class != "" && r.Origin != CaughtByIncumbent {
+		if t.classes == nil {
+			t.classes = map[string]*health.ReferenceCounts{}
+		}
+		if t.classes[r.Class] == nil {
+			t.classes[r.Class] = &health.ReferenceCounts{}
+		}
+		r.count(t.classes[r.Class], n)
+	}
+}
+
+func (r Reference) count(c *health.ReferenceCounts, n int64) {
+	group := [...]*health.ReferenceGroup{Imported: &c.Imported, CaughtEarlier: &c.Earlier, CaughtByIncumbent: &c.Incumbent}[r.Origin]
+	opinions := &group.Good
+	if r.Defective {
+		opinions = &group.Defective
+	}
+	opinions.Count(r.Candidate == Reject, r.Incumbent == Reject, n)
+}
+
+// Judge returns what the images say so far, and with ReferencesLoss the alarm that the plant must act on. It may be
+// called after every image.
+func (t *ReferenceTest) Judge(line fleet.LineID, c plan.Criteria) (health.ReferenceOutcome, *Alarm) {
+	if c.MaxRecallDrop == nil {
+		return health.ReferencesTooFew, nil
+	}
+	imported, earlier, own := t.weigh(t.Imported, false), t.weigh(t.Earlier, true), t.weigh(t.Incumbent, true)
+	fair := imported.plus(earlier)
+	switch {
+	case imported.loses(lineLevel.tolerated, lineLevel.proof):
+		return health.ReferencesLoss, referenceAlarm(line, "", imported)
+	case fair.loses(lineLevel.tolerated, lineLevel.proof):
+		return health.ReferencesLoss, referenceAlarm(line, "", fair)
+	case own.loses(grossReferenceLoss, lineLevel.proof):
+		return health.ReferencesLoss, referenceAlarm(line, "", own)
+	}
+	for _, name := range slices.Sorted(maps.Keys(t.classes)) {
+		class := t.weigh(t.classes[name].Imported, false).plus(t.weigh(t.classes[name].Earlier, false))
+		// Any of the wrongly labelled images may name this class.
+		class.Wrong = earlier.Wrong
+		if class.loses(lineClassLevel.tolerated, lineClassLevel.proof) {
+			return health.ReferencesLoss, referenceAlarm(line, name, class)
+		}
+	}
+	switch {
+	case t.Left > 0:
+		return health.ReferencesScoring, nil
+	case t.passes(c, imported, fair, fair.plus(own)):
+		return health.ReferencesPassed, nil
+	case imported.loses(0, referenceDoubt), fair.loses(0, referenceDoubt), t.Failed >= health.Batch && 10*t.Failed > t.Scored():
+		return health.ReferencesDoubt, nil
+	}
+	return health.ReferencesTooFew, nil
+}
+
+// passes reports whether the samples rule out a loss. Each holds the one before it and images of a worse kind, which
+// could drown what that one shows, so they share the stake.
+func (t *ReferenceTest) passes(c plan.Criteria, samples ...referenceSample) bool {
+	samples = slices.Compact(slices.DeleteFunc(samples, func(s referenceSample) bool { return s.Base <= 0 }))
+	var sum float64
+	for _, s := range samples {
+		s.Against += float64(t.Failed)
+		s.Base = s.sure
+		sum += math.Exp(below(s.Balance, referenceDrops**c.MaxRecallDrop, s.hidden).lnE()) / float64(len(samples))
+	}
+	// Each candidate that is tried on the same images is one more chance for a marginal one.
+	return math.Log(sum) >= passThreshold(c)+math.Log1p(float64(max(0, t.Uses)))
+}
+
+// referenceSample is the defects among some references.
+type referenceSample struct {
+	health.Balance
+	// sure is how many of Base are defects even if many labels were wrong, and hidden how many losses such labels could hide.
+	sure, hidden float64
+}
+
+// weigh returns a group's defects. Some collected ones are false rejects with a wrong label, and the versions differ on
+// those as they do on the group's good images.
+func (t *ReferenceTest) weigh(g health.ReferenceGroup, collected bool) referenceSample {
+	d := g.Defective
+	s := referenceSample{Balance: health.Balance{Against: float64(d.OnlyIncumbent), For: float64(d.OnlyCandidate), Base: float64(d.Total() - d.Neither)}}
+	s.sure = s.Base
+	if !collected {
+		return s
+	}
+	wrong := float64(d.Total()) * min(1, mostWrong*float64(t.FalseRejects)/100)
+	goods := float64(g.Good.Total()) + 1
+	fewer := float64(g.Good.OnlyIncumbent-g.Good.OnlyCandidate) / goods
+	doubt := 2 * math.Sqrt(float64(g.Good.OnlyIncumbent+g.Good.OnlyCandidate)+1) / goods
+	s.Wrong = wrong * max(0, min(1, fewer+doubt))
+	s.hidden = min(s.For, wrong*max(0, doubt-fewer))
+	s.sure = max(0, s.Base-wrong)
+	return s
+}
+
+func (s referenceSample) plus(other referenceSample) referenceSample {
+	s.Add(&other.Balance, 1)
+	s.sure += other.sure
+	s.hidden += other.hidden
+	return s
+}
+
+func (s referenceSample) loses(share, threshold float64) bool {
+	return above(s.Balance, share).reaches(threshold)
+}
+
+func referenceAlarm(line fleet.LineID, class string, s referenceSample) *Alarm {
+	doubt := health.Doubt{Line: line, Class: class, Ground: plan.GroundReferences}
+	return &Alarm{Kind: plan.CountsRollback, Doubt: doubt, Reason: fmt.Sprintf(
+		"%s: of %.0f known defects it missed %.0f that the old one catches, and caught %.0f that the old one misses",
+		accuse(fleet.Scope(line), doubt.Ground, class, nil), s.Base, s.Against, s.For)}
+}

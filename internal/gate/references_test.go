@@ -1,0 +1,88 @@
+package gate
+
+import (
+	"strings"
+	"testing"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// images counts references of one kind into a test, by who rejects them.
+func images(t *ReferenceTest, r Reference, both, onlyIncumbent, onlyCandidate int64) {
+	r.Candidate, r.Incumbent = Reject, Reject
+	t.Count(r, both)
+	r.Candidate = Pass
+	t.Count(r, onlyIncumbent)
+	r.Candidate, r.Incumbent = Reject, Pass
+	t.Count(r, onlyCandidate)
+}
+
+func TestReferenceOutcomes(t *testing.T) {
+	master := Reference{Origin: Imported, Defective: true}
+	earlier, own := Reference{Origin: CaughtEarlier, Defective: true}, Reference{Origin: CaughtByIncumbent, Defective: true}
+	for name, tc := range map[string]struct {
+		fill func(*ReferenceTest)
+		want health.ReferenceOutcome
+	}{
+		"no images":      {func(*ReferenceTest) {}, health.ReferencesTooFew},
+		"a few images":   {func(r *ReferenceTest) { images(r, master, 28, 2, 0) }, health.ReferencesTooFew},
+		"an equal model": {func(r *ReferenceTest) { images(r, master, 1440, 30, 30) }, health.ReferencesPassed},
+		"only the whole set passes": {func(r *ReferenceTest) {
+			images(r, master, 1440, 30, 30)
+			r.Count(master, 1)
+		}, health.ReferencesScoring},
+		"recall 0.95": {func(r *ReferenceTest) { images(r, master, 1880, 80, 20) }, health.ReferencesDoubt},
+		"recall 0.90, before the set is scored": {func(r *ReferenceTest) {
+			images(r, master, 620, 63, 7)
+			r.Count(master, 800)
+		}, health.ReferencesLoss},
+		"the incumbent's catches prove no small loss": {func(r *ReferenceTest) { images(r, own, 1880, 120, 0) }, health.ReferencesTooFew},
+		"the incumbent's catches prove a gross loss":  {func(r *ReferenceTest) { images(r, own, 1600, 400, 0) }, health.ReferencesLoss},
+		"the incumbent's catches can pass":            {func(r *ReferenceTest) { images(r, own, 1980, 20, 0) }, health.ReferencesPassed},
+		"the candidate's catches count for nothing": {func(r *ReferenceTest) {
+			images(r, Reference{Origin: CaughtByCandidate, Defective: true}, 0, 0, 2000)
+		}, health.ReferencesTooFew},
+		"fewer false rejects among wrongly labelled images": {func(r *ReferenceTest) {
+			r.FalseRejects = 1600
+			images(r, earlier, 1500, 250, 80)
+			images(r, Reference{Origin: CaughtEarlier}, 60, 190, 60)
+		}, health.ReferencesTooFew},
+		"the same counts where false rejects are rare": {func(r *ReferenceTest) {
+			r.FalseRejects = 50
+			images(r, earlier, 1500, 250, 80)
+			images(r, Reference{Origin: CaughtEarlier}, 60, 190, 60)
+		}, health.ReferencesLoss},
+		"a marginal model on a fresh set": {func(r *ReferenceTest) { images(r, master, 1925, 50, 20) }, health.ReferencesPassed},
+		"a marginal model on a worn set": {func(r *ReferenceTest) {
+			r.Uses = 52
+			images(r, master, 1925, 50, 20)
+		}, health.ReferencesTooFew},
+		"better, but blind to a class": {func(r *ReferenceTest) {
+			images(r, master, 1750, 15, 120)
+			images(r, Reference{Origin: Imported, Defective: true, Class: "crack"}, 0, 93, 0)
+		}, health.ReferencesLoss},
+		"a candidate that fails on many images": {func(r *ReferenceTest) {
+			images(r, master, 1000, 10, 10)
+			r.Count(Reference{Origin: Imported, Defective: true, Incumbent: Reject, Failed: true}, 500)
+		}, health.ReferencesDoubt},
+	} {
+		var test ReferenceTest
+		tc.fill(&test)
+		got, alarm := test.Judge("p01/l01", plan.DefaultCriteria())
+		if got != tc.want || (alarm != nil) != (got == health.ReferencesLoss) {
+			t.Errorf("%s: got %s with alarm %v, want %s", name, got, alarm, tc.want)
+		}
+		if alarm != nil && !strings.Contains(alarm.Reason, "on p01/l01, the new version has a lower recall") {
+			t.Errorf("%s: the reason is %q", name, alarm.Reason)
+		}
+	}
+}
+
+func TestOriginOfACollectedImage(t *testing.T) {
+	for want, rejectedBy := range map[Origin][]plan.Version{CaughtEarlier: {"v1", "v2"}, CaughtByIncumbent: {"v2", "v3"}, CaughtByCandidate: {"v3"}} {
+		if got := OriginOf(rejectedBy, "v3", "v2"); got != want {
+			t.Errorf("rejected by %v: origin %d, want %d", rejectedBy, got, want)
+		}
+	}
+}

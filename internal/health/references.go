@@ -1,0 +1,96 @@
+package health
+
+import (
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// References is what one agent knows of one line's reference set: images whose truth is known, on which nodes score a
+// candidate and the version before it. An agent's later entry for a line replaces its earlier one.
+type References struct {
+	Line fleet.LineID `json:"line"`
+	// Size counts the images in the set, and Defects the defective ones. Both are zero once the line has no set.
+	Size    int64 `json:"size,omitempty"`
+	Defects int64 `json:"defects,omitempty"`
+
+	// Rollout is the epoch at which the rollout of the line's candidate started. While the line has no candidate it is
+	// zero, and so are the fields below.
+	Rollout plan.Epoch       `json:"rollout,omitempty"`
+	Outcome ReferenceOutcome `json:"outcome,omitempty"`
+	Counts  ReferenceCounts  `json:"counts,omitzero"`
+}
+
+// ReferenceOutcome is what a line's references say of a candidate.
+type ReferenceOutcome string
+
+// The outcomes. Only ReferencesLoss can come before the whole set is scored.
+const (
+	// ReferencesScoring keeps the candidate from serving on the line.
+	ReferencesScoring ReferenceOutcome = "scoring"
+	// ReferencesTooFew leaves the line to live labels, like one with no set.
+	ReferencesTooFew ReferenceOutcome = "too_few"
+	// ReferencesPassed lets the line go on, once the fleet has passed on live labels.
+	ReferencesPassed ReferenceOutcome = "passed"
+	// ReferencesDoubt holds the wave until the line passes on its own live labels, or a person decides.
+	ReferencesDoubt ReferenceOutcome = "doubt"
+	// ReferencesLoss withdraws the version.
+	ReferencesLoss ReferenceOutcome = "loss"
+)
+
+// ReferenceCounts sorts the images that both versions have scored by how they came into the set.
+type ReferenceCounts struct {
+	// Imported came from a person. Earlier was collected because a version before the incumbent rejected it, and
+	// Incumbent because the incumbent did and no earlier one.
+	Imported  ReferenceGroup `json:"imported,omitzero"`
+	Earlier   ReferenceGroup `json:"earlier,omitzero"`
+	Incumbent ReferenceGroup `json:"incumbent,omitzero"`
+	// Left counts the images that have yet to be scored. One that the incumbent cannot score counts nowhere.
+	Left int64 `json:"left,omitempty"`
+	// Failed counts the images that the incumbent scored and the candidate could not.
+	Failed int64 `json:"failed,omitempty"`
+	// FalseRejects is how many of the line's rejects were labelled good for every hundred that were labelled defective,
+	// while the set was collected. The more there were, the more of the collected defects are wrongly labelled.
+	FalseRejects int64 `json:"false_rejects_per_100_defects,omitempty"`
+	// Uses is the number of other candidates that the set's defects have been scored for, on average.
+	Uses int64 `json:"uses,omitempty"`
+}
+
+// ReferenceGroup counts the images of one origin.
+type ReferenceGroup struct {
+	Defective Opinions `json:"defective,omitzero"`
+	Good      Opinions `json:"good,omitzero"`
+}
+
+// Opinions sorts images by which versions rejected them.
+type Opinions struct {
+	Both          int64 `json:"both,omitempty"`
+	OnlyIncumbent int64 `json:"only_incumbent,omitempty"`
+	OnlyCandidate int64 `json:"only_candidate,omitempty"`
+	Neither       int64 `json:"neither,omitempty"`
+}
+
+// Count adds n images that the versions reject or pass as given.
+func (o *Opinions) Count(candidateRejects, incumbentRejects bool, n int64) {
+	switch {
+	case candidateRejects && incumbentRejects:
+		o.Both += n
+	case incumbentRejects:
+		o.OnlyIncumbent += n
+	case candidateRejects:
+		o.OnlyCandidate += n
+	default:
+		o.Neither += n
+	}
+}
+
+// Total returns the number of images.
+func (o Opinions) Total() int64 { return o.Both + o.OnlyIncumbent + o.OnlyCandidate + o.Neither }
+
+// Scored returns the number of images that the candidate has been tried on.
+func (c *ReferenceCounts) Scored() int64 {
+	n := c.Failed
+	for _, g := range [...]*ReferenceGroup{&c.Imported, &c.Earlier, &c.Incumbent} {
+		n += g.Defective.Total() + g.Good.Total()
+	}
+	return n
+}
