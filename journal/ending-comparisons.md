@@ -32,3 +32,19 @@ A rollout of an older version compares it with its successor, which it usually l
 fleet, also from lines that had nothing else, and the command only warned of it. Turning the comparison off by default was the other way, but
 a weaker model would then return with no gate at all. So the gate runs as usual, and its rollback becomes a cancellation. In a lab, with a recall
 of 0.6 against 0.99, it cancelled after 16 s, and the other line kept the older version.
+
+`rollout plan` went on saying "rolls back" for such a rollout, because it printed the gate's rules and the exception lay where they are applied. Both now ask the rollout.
+
+## The skipped version serves for a moment
+
+After `rollback v3 --to v1` a line serves v2 until v1 has loaded. A node has v3 and v2 in memory, and usually no v1 on its disk, so for that time one
+of the two must judge. We ran both, on two lines of two nodes with a load of 1 s, and counted verdicts from the start of the command (one run each):
+
+| Meanwhile | Verdicts of the withdrawn v3 | Of v2 |
+|---|---|---|
+| Fall back to v2, then load v1 | 4 | 84 |
+| Stay on v3, marked `reinspect` (forced by withdrawing v2 first) | 84 | 0 |
+
+With a real model the second row is a download and a load long, and it has no end if v1 never arrives. v3 is known to be bad, and v2 passed its gates and
+was only passed over. So the first stays. Marking v2's verdicts would send a line's whole output to re-inspection for a version that nobody has called bad.
+What was wrong was the answer, "will serve v1". It now names the version in between, and says to roll that back if it must not serve.

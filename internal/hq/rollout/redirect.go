@@ -34,6 +34,8 @@ func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 // rollback would be a way around the gates.
 func (d *draft) redirect(leaving map[fleet.LineID]bool, from, to plan.Version) {
 	held, moved, whyNot := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]string{}
+	// interim is what each moved line falls back to by itself.
+	interim := map[fleet.LineID]plan.Version{}
 	trusted := d.Models[to].Proven && !d.Models[to].Stopgap
 	others := d.otherLines(to)
 	for line := range leaving {
@@ -50,7 +52,7 @@ func (d *draft) redirect(leaving map[fleet.LineID]bool, from, to plan.Version) {
 			whyNot[line] = fmt.Sprintf("the rollout of %s has started there since", later.Version)
 		case good[0].Version == to:
 		case trusted || slices.ContainsFunc(good, named(to)):
-			moved[line] = true
+			moved[line], interim[line] = true, good[0].Version
 		default:
 			whyNot[line] = "it has passed no gate, so it needs a rollout ('kestrel rollout advance' hurries one)"
 		}
@@ -72,6 +74,10 @@ func (d *draft) redirect(leaving map[fleet.LineID]bool, from, to plan.Version) {
 	d.sayWhatServes(func(line fleet.LineID) bool { return leaving[line] || exposed.CoversLine(line) }, to, func(line fleet.LineID) string {
 		return cmp.Or(whyNot[line], fmt.Sprintf("--to moves only lines that are on %s", from))
 	})
+	for v, on := range groupLines(d.Fleet, func(line fleet.LineID) string { return string(interim[line]) }) {
+		d.detail("%s will serve %s until %s has loaded, since leaving %s waits for no load. If %[2]s must not serve, roll it back too",
+			prose.List(on, mostNamed), v, to, from)
+	}
 }
 
 // sayWhatServes names the version of each chosen line, and the reason wherever that is not the one asked for.

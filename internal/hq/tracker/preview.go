@@ -35,7 +35,7 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 	if err != nil {
 		return api.Preview{}, err
 	}
-	f := forecast{Preview: api.Preview{Version: r.Version, Size: s.Models[r.Version].Size, Gate: criteriaOf(r.Spec.Gate)}, criteria: r.Spec.Gate, s: s, targets: targets}
+	f := forecast{Preview: api.Preview{Version: r.Version, Size: s.Models[r.Version].Size, Gate: criteriaOf(r)}, criteria: r.Spec.Gate, s: s, targets: targets}
 	f.paces = t.recentPaces(s)
 	f.Measured = len(f.paces) > 0
 	for line := range s.Fleet.Lines(fleet.Everything) {

@@ -58,7 +58,7 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 	a, targets := t.assess(s, r, now), s.Targets[r.Version]
 	view.Blockers, view.Blocked, view.NeedsApproval = a.blockers(), a.blocked, r.NeedsApproval()
 	view.Awaited = a.awaited > 0 && a.silence == 0
-	switch d := t.judge(s, r, a, now); d.Outcome {
+	switch d := t.judge(s, r, a, now); r.Consequence(d.Outcome) {
 	case gate.Wait:
 		view.Reason = d.Reason
 	case gate.Advance:
@@ -69,9 +69,6 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 		view.Reason = "about to be cancelled: " + d.Reason
 	case gate.RollBack:
 		view.Reason = "about to roll back: " + d.Reason
-		if r.SentBack {
-			view.Reason = "about to be cancelled: " + d.Reason
-		}
 	}
 	lines := map[rollout.Place]int{}
 	for _, place := range targets.Lines {
@@ -112,7 +109,7 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 		return api.Explanation{}, err
 	}
 	r := s.Rollouts[v]
-	e := api.Explanation{RolloutStatus: view, Gate: criteriaOf(r.Spec.Gate)}
+	e := api.Explanation{RolloutStatus: view, Gate: criteriaOf(r)}
 	e.Decisions = slices.DeleteFunc(s.Entries(v, 0, mostDecisions), func(entry *api.Entry) bool { return entry.Epoch < r.Since })
 	if !r.Phase.Active() || r.Wave() == 0 {
 		for _, entry := range e.Decisions {

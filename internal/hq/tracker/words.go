@@ -11,7 +11,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/hq/rollout"
-	"kestrel/internal/plan"
 )
 
 // lately puts what a node last said into a sentence, with its silence since if that is notable.
@@ -45,13 +44,17 @@ func heldReason(s *rollout.State, line fleet.LineID) string {
 	return "it has no good version left: " + s.Remedy(line)
 }
 
-func criteriaOf(c plan.Criteria) api.Criteria {
+func criteriaOf(r *rollout.Rollout) api.Criteria {
+	c := r.Spec.Gate
 	view := api.Criteria{
 		MinSoak: c.MinSoak.Seconds(), MinLabelledDefects: c.MinLabelledDefects, Confidence: c.Confidence, MaxRecallDrop: c.MaxRecallDrop,
 		MinRecall: c.MinRecall, MaxFalseRejectRate: c.MaxFalseRejectRate, MaxLateFraction: c.MaxLateFraction, Rules: gate.Rules(c),
 	}
 	if rise := c.FalseRejectRise(); rise < 1 && c.MaxRecallDrop != nil {
 		view.MaxFalseRejectRise = &rise
+	}
+	for i, rule := range view.Rules {
+		view.Rules[i].Then = r.Consequence(rule.Then)
 	}
 	return view
 }

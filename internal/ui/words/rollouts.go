@@ -88,12 +88,13 @@ func Harm(c gate.Criterion) string {
 
 // Consequence says what follows once a rule's harm is proven.
 func Consequence(r gate.Rule) string {
-	if r.Criterion == gate.FalseRejectRate {
-		return "rolls back if also above the old version; else pauses"
-	}
-	return map[gate.Outcome]string{
+	then := map[gate.Outcome]string{
 		gate.RollBack: "rolls back", gate.Pause: "pauses", gate.Cancel: "cancels", gate.Wait: "holds the line on the old version",
 	}[r.Then]
+	if r.Criterion == gate.FalseRejectRate {
+		return then + " if also above the old version; else pauses"
+	}
+	return then
 }
 
 // Interval writes an estimate and its interval as percentages.
