@@ -1,17 +1,12 @@
 package gate
 
 import (
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 )
-
-// poolStep is how often new gamblers join HQ's detectors.
-const poolStep = time.Minute
 
 // Pool is HQ's collection of the plants' tallies on one version. It runs the detector on the fleet's totals as they
 // come. A new pool takes all that has come so far as one step, so a change of leader loses no evidence, only the
@@ -19,16 +14,14 @@ const poolStep = time.Minute
 type Pool struct {
 	tallies []health.Tally
 	index   map[health.Key]int
-	// detectors has the fleet's under the name "", and one for each class, as they stood at steppedAt.
-	detectors map[string]detector
-	steppedAt time.Duration
+	fleet   fleetDetectors
 }
 
 // Take keeps a tally unless it is malformed, or the pool has a fuller one. It reports whether that changed anything.
 func (p *Pool) Take(t *health.Tally) bool {
 	i, known := p.index[t.Key]
 	switch {
-	case !wellFormed(t), known && (p.tallies[i].Fuller(t) || p.tallies[i].Equal(t)):
+	case !WellFormed(t), known && (p.tallies[i].Fuller(t) || p.tallies[i].Equal(t)):
 		return false
 	case known:
 		p.tallies[i] = *t
@@ -43,8 +36,8 @@ func (p *Pool) Take(t *health.Tally) bool {
 // Len returns the number of tallies.
 func (p *Pool) Len() int { return len(p.tallies) }
 
-// wellFormed keeps out the numbers that no plant can reach, on which sums could overflow.
-func wellFormed(t *health.Tally) bool {
+// WellFormed keeps out the numbers that no plant can reach, on which sums could overflow.
+func WellFormed(t *health.Tally) bool {
 	const most = 1 << 40
 	c := &t.Counts
 	ok := min(c.Late, c.Errors, c.IncumbentLate, c.LateSeconds) >= 0 && max(c.Late, c.Errors, c.IncumbentLate, c.LateSeconds) < most
@@ -64,48 +57,15 @@ func wellFormed(t *health.Tally) bool {
 	return ok && math.Abs(t.Sums.GoodRejects) < most
 }
 
-// finding is one of the fleet's detectors, with all that has come.
-type finding struct {
-	class string
-	detector
-}
-
 // detect returns the fleet's detector, and then those of the classes by name.
 func (p *Pool) detect(now time.Duration) []finding {
-	totals := map[string]health.Balance{"": {}}
-	add := func(name string, b health.Balance) {
-		b.Add(new(totals[name]), 1)
-		totals[name] = b
-	}
+	var plants []*health.Tally
 	for i := range p.tallies {
 		if t := &p.tallies[i]; isPlant(t.Scope) {
-			add("", t.Sums.Recall)
-			for _, c := range t.Classes {
-				add(c.Class, c.Recall)
-			}
+			plants = append(plants, t)
 		}
 	}
-	if p.detectors == nil {
-		p.detectors, p.steppedAt = map[string]detector{}, now
-	}
-	took := max(0, now-p.steppedAt)
-	var findings []finding
-	for _, name := range slices.Sorted(maps.Keys(totals)) {
-		d, news, l := p.detectors[name], totals[name], fleetClassLevel
-		if name == "" {
-			l = fleetLevel
-		}
-		news.Add(&d.Total, -1)
-		d.step(news, took, l)
-		findings = append(findings, finding{name, d})
-		if took >= poolStep {
-			p.detectors[name] = d
-		}
-	}
-	if took >= poolStep {
-		p.steppedAt = now
-	}
-	return findings
+	return p.fleet.look(RecallByClass(plants...), now)
 }
 
 func isPlant(s fleet.Scope) bool { return s.Kind() == "plant" }

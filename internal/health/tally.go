@@ -22,6 +22,8 @@ type Tally struct {
 	// Classes is only in a plant's tallies, and Doubts only in its tally of wave zero.
 	Classes []ClassSums `json:"classes,omitempty"`
 	Doubts  []Doubt     `json:"doubts,omitempty"`
+	// Labelled is only in a version's tally. It lists the lines that have lately had a batch of labels, since its promotion.
+	Labelled []fleet.LineID `json:"labelled,omitempty"`
 }
 
 // Key says which parts a tally counts.
@@ -32,12 +34,15 @@ type Key struct {
 	Rollout plan.Epoch `json:"rollout"`
 	// Wave counts from 1. A plant's tally of wave zero has no counts, only the doubts about the whole rollout.
 	Wave int `json:"wave"`
+	// Version is set, instead of Rollout and Wave, in a plant's totals of all that it has counted of one version:
+	// in its rollouts, and after them.
+	Version plan.Version `json:"version,omitempty"`
 }
 
 // Equal reports whether two tallies say the same.
 func (t *Tally) Equal(other *Tally) bool {
 	return t.Key == other.Key && t.Labels == other.Labels && t.Counts == other.Counts && t.Sums == other.Sums &&
-		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts)
+		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts) && slices.Equal(t.Labelled, other.Labelled)
 }
 
 // Fuller reports whether t covers more labels and verdicts than other.
@@ -48,6 +53,24 @@ func (t *Tally) Fuller(other *Tally) bool {
 		cmp.Compare(t.Counts.Parts(), other.Counts.Parts()),
 		cmp.Compare(len(t.Doubts), len(other.Doubts)),
 	) > 0
+}
+
+// Add adds another tally's counts, sums and classes so many times. It changes no list that t shares with a copy.
+func (t *Tally) Add(other *Tally, times int64) {
+	t.Labels += times * other.Labels
+	t.Counts.add(&other.Counts, times)
+	t.Sums.Add(&other.Sums, float64(times))
+	t.Sums = t.Sums.Rounded()
+	t.Classes = slices.Clone(t.Classes)
+	for _, c := range other.Classes {
+		i, known := slices.BinarySearchFunc(t.Classes, c.Class, func(own ClassSums, name string) int { return cmp.Compare(own.Class, name) })
+		if !known {
+			t.Classes = slices.Insert(t.Classes, i, ClassSums{Class: c.Class})
+		}
+		sum := &t.Classes[i].Recall
+		sum.Add(&c.Recall, float64(times))
+		*sum = sum.Rounded()
+	}
 }
 
 // Doubt is evidence against the candidate that does not prove it worse.
@@ -92,22 +115,24 @@ type Cell struct {
 	Defective int64 `json:"defective,omitempty"`
 }
 
-func (c *Cell) add(other *Cell) {
-	c.Judged += other.Judged
-	c.Labelled += other.Labelled
-	c.Defective += other.Defective
+func (c *Cell) add(other *Cell, times int64) {
+	c.Judged += times * other.Judged
+	c.Labelled += times * other.Labelled
+	c.Defective += times * other.Defective
 }
 
 // Add adds the counts of other parts.
-func (c *Counts) Add(other *Counts) {
+func (c *Counts) Add(other *Counts) { c.add(other, 1) }
+
+func (c *Counts) add(other *Counts, times int64) {
 	theirs := other.Cells()
 	for i, cell := range c.Cells() {
-		cell.add(theirs[i])
+		cell.add(theirs[i], times)
 	}
-	c.Late += other.Late
-	c.Errors += other.Errors
-	c.IncumbentLate += other.IncumbentLate
-	c.LateSeconds += other.LateSeconds
+	c.Late += times * other.Late
+	c.Errors += times * other.Errors
+	c.IncumbentLate += times * other.IncumbentLate
+	c.LateSeconds += times * other.LateSeconds
 }
 
 // Cells returns the eight cells, for code that treats them alike.
@@ -130,7 +155,7 @@ func (c *Counts) Parts() int64 { return c.Total().Judged + c.Kept() + c.Errors }
 func (c *Counts) Total() Cell {
 	var sum Cell
 	for _, cell := range [...]*Cell{&c.Both, &c.OnlyIncumbent, &c.OnlyCandidate, &c.Neither, &c.Rejected, &c.Passed} {
-		sum.add(cell)
+		sum.add(cell, 1)
 	}
 	return sum
 }

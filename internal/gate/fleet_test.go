@@ -1,0 +1,72 @@
+package gate
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/health"
+)
+
+// pooled feeds a fleet's watch a minute at a time.
+type pooled struct {
+	FleetWatch
+	total health.Balance
+	now   time.Duration
+}
+
+// run returns the minute of the rollback, or zero.
+func (p *pooled) run(minutes int, each health.Balance) (int, Decision) {
+	for minute := 1; minute <= minutes; minute++ {
+		p.total.Add(&each, 1)
+		p.now += time.Minute
+		if d := p.Look(map[string]health.Balance{"": p.total}, p.now); d.Outcome == RollBack {
+			return minute, d
+		}
+	}
+	return 0, Decision{}
+}
+
+var (
+	soundMinute = health.Balance{Against: 1, For: 1, Base: 100}
+	lossyMinute = health.Balance{Against: 4, For: 1, Base: 100}
+)
+
+func TestFleetWatchFindsALossAfterAGoodWeekAndGivesItsFigures(t *testing.T) {
+	var p pooled
+	if minute, d := p.run(7*24*60, soundMinute); minute != 0 {
+		t.Fatalf("an equal version was rolled back: %s", d.Reason)
+	}
+	minute, d := p.run(60, lossyMinute)
+	if minute == 0 || !strings.Contains(d.Reason, "on all lines together") {
+		t.Fatalf("no rollback within an hour: %+v", d)
+	}
+	if whole := d.Evidence.Whole; whole.LabelledDefects != int64(100*minute) || whole.Candidate.Recall.Value != 0.96 || !whole.Tests[0].Fail.Proven() {
+		t.Errorf("after %d minutes at 0.96 the evidence is %+v", minute, whole)
+	}
+}
+
+func TestFleetWatchGoesOnFromItsJSON(t *testing.T) {
+	var steady, handedOver pooled
+	steady.run(60, soundMinute)
+	want, _ := steady.run(60, lossyMinute)
+
+	handedOver.run(60, soundMinute)
+	handedOver.run(want-3, lossyMinute)
+	saved, err := json.Marshal(handedOver.FleetWatch)
+	handedOver.FleetWatch, handedOver.now = FleetWatch{}, 0
+	if err != nil || json.Unmarshal(saved, &handedOver.FleetWatch) != nil {
+		t.Fatalf("%s: %v", saved, err)
+	}
+	if rest, _ := handedOver.run(60, lossyMinute); rest != 3 {
+		t.Errorf("the new leader needed %d more minutes, and the old one would have needed 3", rest)
+	}
+}
+
+func TestFleetWatchDoesNotJudgeTheRolloutAgain(t *testing.T) {
+	p := pooled{total: health.Balance{Against: 500, Base: 1000}}
+	if minute, d := p.run(60, soundMinute); minute != 0 {
+		t.Errorf("rolled back on what came before the promotion: %s", d.Reason)
+	}
+}

@@ -1,0 +1,50 @@
+package gate
+
+import (
+	"maps"
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// dayOfWindows is the stretch of production in which a line needs a batch of labels to count as labelled.
+const dayOfWindows = 144
+
+// VersionTally returns a plant's totals of one version, from the watches on its rollouts and on the time after them.
+// It is the sum of tallies that have each moved in whole batches, so it may leave the plant.
+func VersionTally(plant fleet.PlantID, v plan.Version, watches ...*Watch) health.Tally {
+	sum := health.Tally{Key: health.Key{Scope: fleet.Scope(plant), Version: v}}
+	for _, w := range watches {
+		w.refresh()
+		for _, number := range slices.Sorted(maps.Keys(w.Waves)) {
+			wave := w.Waves[number]
+			wave.Plant.release(wave.classes)
+			sum.Add(&wave.Plant.Out, 1)
+		}
+		if w.Waves[0] != nil {
+			sum.Labelled = w.labelledLines()
+		}
+	}
+	return sum
+}
+
+// labelledLines returns the lines with a batch of labels on parts that both versions scored, in the last day of production.
+func (w *Watch) labelledLines() (lines []fleet.LineID) {
+	day := w.Windows[max(0, len(w.Windows)-dayOfWindows):]
+	for i, line := range w.Lines {
+		var labels float64
+		for j := len(day) - 1; j >= 0 && labels < health.Batch; j-- {
+			if i < len(day[j].Lines) {
+				cells := &day[j].Lines[i].Cells
+				labels += cells[both].labels() + cells[onlyIncumbent].labels() + cells[onlyCandidate].labels()
+			}
+		}
+		if labels >= health.Batch {
+			lines = append(lines, line)
+		}
+	}
+	slices.Sort(lines)
+	return lines
+}
