@@ -9,14 +9,16 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"kestrel/internal/timing"
 )
 
-// connectTimeout bounds a dial and a handshake each. It leaves room for a slow link with a full queue.
-const connectTimeout = 10 * time.Second
+// connectTimeout bounds a dial and a handshake each. Through a proxy, a server waits two round trips for its handshake.
+const connectTimeout = timing.Exchange
 
 // pings find a connection that has gone silent. They start after MaxHold, so a healthy long poll needs none.
 func pings() *http.HTTP2Config {
-	return &http.HTTP2Config{SendPingTimeout: MaxHold + 5*time.Second, PingTimeout: 5 * time.Second}
+	return &http.HTTP2Config{SendPingTimeout: MaxHold + 5*time.Second, PingTimeout: timing.Reply}
 }
 
 // NewClient returns a client for messages. proxy is an HTTP proxy, or nil.
@@ -32,7 +34,7 @@ func NewClient(config *tls.Config, proxy *url.URL) *http.Client {
 func NewCommandClient(config *tls.Config, proxy *url.URL) *http.Client {
 	transport := newTransport(config, proxy)
 	transport.ForceAttemptHTTP2 = true
-	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 1500 * time.Millisecond, PingTimeout: 4 * time.Second}
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 1500 * time.Millisecond, PingTimeout: timing.Reply}
 	return &http.Client{Transport: transport}
 }
 

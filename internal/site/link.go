@@ -14,12 +14,13 @@ import (
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/relay"
+	"kestrel/internal/timing"
 )
 
 const (
 	// exchangeTimeout is when an exchange is given up and made anew, with newer reports.
-	exchangeTimeout = 5 * time.Second
-	// leaderPatience is how long the last leader has an exchange to itself.
+	exchangeTimeout = timing.Exchange
+	// leaderPatience is how long the last leader has an exchange to itself, beyond the usual round trip.
 	leaderPatience = 500 * time.Millisecond
 	// bootLook is how often an agent that has just booted looks whether it has heard its plant.
 	bootLook = 20 * time.Millisecond
@@ -116,11 +117,15 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	tallies := s.ledger.Tallies()
 	var e relay.Exchange
 	var leader int
-	s.update(func(now time.Duration) { e, leader = s.rules.Begin(now, counted, tallies), s.leader })
+	var headStart time.Duration
+	s.update(func(now time.Duration) {
+		e, leader = s.rules.Begin(now, counted, tallies), s.leader
+		headStart = leaderPatience + s.rules.RoundTrip()
+	})
 	e.Report.Agent.ClockUnix = time.Now().Unix()
 	e.Report.Agent.Ledger = s.ledger.Status()
 
-	confirmation, leader, err := s.callLeader(ctx, leader, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders})
+	confirmation, leader, err := s.callLeader(ctx, leader, headStart, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders})
 	if err != nil {
 		return err
 	}
@@ -132,10 +137,10 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 }
 
 // callLeader sends the exchange to the last leader, and to every other replica as soon as that one fails or is slow.
-func (s *site) callLeader(ctx context.Context, last int, e rpc.Exchange) (answer health.Confirmation, leader int, err error) {
+func (s *site) callLeader(ctx context.Context, last int, headStart time.Duration, e rpc.Exchange) (answer health.Confirmation, leader int, err error) {
 	ctx, finish := context.WithTimeout(ctx, exchangeTimeout)
 	defer finish()
-	alone, widen := context.WithTimeout(ctx, leaderPatience)
+	alone, widen := context.WithTimeout(ctx, headStart)
 	defer widen()
 	var wg sync.WaitGroup
 	var won sync.Once

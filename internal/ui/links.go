@@ -3,7 +3,6 @@ package ui
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -45,21 +44,20 @@ func SignInLink(ctx context.Context, operator config.Operator) (string, error) {
 	}
 	client := rpc.NewClient(tlsConfig, nil)
 	defer client.CloseIdleConnections()
-	failures := []error{errors.New("no machine in the configuration gave a link")}
-	for _, addr := range addrs {
-		call, cancel := context.WithTimeout(ctx, linkPatience)
-		ticket, err := rpc.Call[string](call, client, addr, pathTickets, operator.Token)
-		cancel()
-		switch {
-		case err == nil:
-			// A browser keeps the fragment to itself, so neither a proxy's log nor a link preview gets the ticket.
-			return "https://" + addr + pathSignIn + "#" + ticket, nil
-		case refusesEntry(err):
+	link, err := rpc.AskInTurn(ctx, addrs, linkPatience, refusesEntry, func(ctx context.Context, addr string) (string, error) {
+		ctx, cancel := rpc.WithPatience(ctx, linkPatience)
+		defer cancel()
+		ticket, err := rpc.Call[string](ctx, client, addr, pathTickets, operator.Token)
+		if err != nil {
 			return "", err
 		}
-		failures = append(failures, fmt.Errorf("%s: %w", addr, err))
+		// A browser keeps the fragment to itself, so neither a proxy's log nor a link preview gets the ticket.
+		return "https://" + addr + pathSignIn + "#" + ticket, nil
+	})
+	if err != nil && !refusesEntry(err) {
+		return "", fmt.Errorf("no machine in the configuration gave a link\n%w", err)
 	}
-	return "", errors.Join(failures...)
+	return link, err
 }
 
 // tickets holds the tokens of the links that have not been opened.

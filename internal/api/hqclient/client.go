@@ -168,13 +168,13 @@ func (c *Client) RevokeToken(ctx context.Context, name string, o api.Options) (a
 
 // Replicas asks each replica for its own view, in the order of the configuration. One that gives none has only Number and Trouble.
 func (c *Client) Replicas(ctx context.Context) []api.Replica {
-	ctx, cancel := context.WithTimeoutCause(ctx, connectPatience, errors.New("no answer"))
-	defer cancel()
 	views := make([]api.Replica, len(c.replicas))
 	var askers sync.WaitGroup
 	for i := range views {
 		askers.Go(func() {
-			view, err := decode[api.Replica](c.send(ctx, i, "", request{method: http.MethodGet, path: pathReplica}, func() {}))
+			ctx, cancel := rpc.WithPatience(ctx, api.MaxWatch)
+			defer cancel()
+			view, err := decode[api.Replica](c.send(ctx, i, "", request{method: http.MethodGet, path: pathReplica}))
 			if err != nil {
 				view = api.Replica{Number: i + 1, Trouble: err.Error()}
 			}

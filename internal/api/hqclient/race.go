@@ -20,10 +20,8 @@ import (
 )
 
 const (
-	// connectPatience is how long a call waits for its first connection to any replica.
-	connectPatience = 5 * time.Second
 	// answerPatience outlasts a replica's own Patience, so that the replica's explanation arrives first.
-	answerPatience = api.Patience + api.MaxWatch + 2*time.Second
+	answerPatience = api.Patience + api.MaxWatch
 	// staleGrace is how long a stale answer waits to be bettered by a replica that has a majority.
 	staleGrace = time.Second
 	// resendGap is the pause before a request whose connection was lost is sent again.
@@ -73,14 +71,10 @@ func (a attempt) lost() bool {
 // race sends the request to all replicas under one request id, and takes the first answer that has a majority behind it.
 // Trying them in turn would lose a timeout to each frozen one.
 func (c *Client) race(parent context.Context, req request) attempt {
-	ctx, cancel := context.WithTimeoutCause(parent, req.headStart+answerPatience, errors.New("no answer"))
+	ctx, cancel := rpc.WithPatience(parent, req.headStart+answerPatience)
 	var racers sync.WaitGroup
 	defer racers.Wait()
 	defer cancel()
-	ctx, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	unconnected := time.AfterFunc(req.headStart+connectPatience, func() { giveUp(errors.New("no connection")) })
-	defer unconnected.Stop()
 
 	id, favourite := requestID(ctx), int(c.favourite.Load())
 	attempts := make(chan attempt, len(c.replicas))
@@ -91,7 +85,7 @@ func (c *Client) race(parent context.Context, req request) attempt {
 			if i != favourite && req.headStart > 0 {
 				clock.Sleep(headStart, req.headStart)
 			}
-			attempts <- c.insist(ctx, i, id, req, func() { unconnected.Stop() })
+			attempts <- c.insist(ctx, i, id, req)
 		})
 	}
 
@@ -125,25 +119,22 @@ func (c *Client) race(parent context.Context, req request) attempt {
 
 // insist sends the request again if its connection is lost, which the request id makes safe. A read gets one more try.
 // A change gets them until ctx ends, because only a majority can say what became of the first.
-func (c *Client) insist(ctx context.Context, replica int, id string, req request, connected func()) attempt {
-	first := c.send(ctx, replica, id, req, connected)
+func (c *Client) insist(ctx context.Context, replica int, id string, req request) attempt {
+	first := c.send(ctx, replica, id, req)
 	if !first.sent || first.err == nil || rpc.StatusOf(first.err) != 0 {
 		return first
 	}
 	for clock.Sleep(ctx, resendGap) {
-		if a := c.send(ctx, replica, id, req, connected); !req.changes || a.answered() && a.header.Get(api.HeaderStale) == "" {
+		if a := c.send(ctx, replica, id, req); !req.changes || a.answered() && a.header.Get(api.HeaderStale) == "" {
 			return a
 		}
 	}
 	return first
 }
 
-func (c *Client) send(ctx context.Context, replica int, id string, req request, connected func()) attempt {
+func (c *Client) send(ctx context.Context, replica int, id string, req request) attempt {
 	var sent atomic.Bool
-	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
-		sent.Store(true)
-		connected()
-	}})
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent.Store(true) }})
 	a := attempt{replica: replica}
 	resp, err := c.do(traced, c.calls, replica, req.method, req.path, id, bytes.NewReader(req.body))
 	if err == nil {

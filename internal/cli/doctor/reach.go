@@ -14,6 +14,7 @@ import (
 
 	"kestrel/internal/pki"
 	"kestrel/internal/rpc"
+	"kestrel/internal/timing"
 )
 
 const (
@@ -77,7 +78,7 @@ func (r *Report) reach(ctx context.Context, g group) (reached []answer) {
 }
 
 func (g group) call(ctx context.Context, addr string) answer {
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("no answer in %s", patience))
+	ctx, cancel := rpc.WithPatience(ctx, patience-timing.MaxRoundTrip)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+addr+g.path, nil)
 	if err != nil {

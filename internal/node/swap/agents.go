@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/timing"
 )
 
 // noticeLife is how long a notice stands without being repeated.
@@ -34,12 +35,17 @@ type notice struct {
 
 // confirmation is the newest word that the node's plan was current at HQ. It ages from the moment of asking.
 type confirmation struct {
-	asked  time.Duration
-	epoch  plan.Epoch
-	starts []plan.Version
+	asked time.Duration
+	// roundTrip is that of the link which it crossed.
+	roundTrip time.Duration
+	epoch     plan.Epoch
+	starts    []plan.Version
 	// loaded lists the versions that were in memory when the node asked, and have been ever since.
 	loaded []plan.Version
 }
+
+// life is how long after the asking the node may start a version on it.
+func (c confirmation) life() time.Duration { return timing.ConfirmationLife(c.roundTrip) }
 
 // Question is a poll, with what the node needs in order to read its answer.
 type Question struct {
@@ -92,9 +98,9 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()
 	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
 	if confirmed && q.asked >= n.confirm.asked {
-		n.confirm = confirmation{asked: q.asked, epoch: a.Confirmed, starts: a.Starts, loaded: q.Poll.Loaded}
+		n.confirm = confirmation{asked: q.asked, roundTrip: a.RoundTrip, epoch: a.Confirmed, starts: a.Starts, loaded: q.Poll.Loaded}
 	}
-	if confirmed && now-q.asked <= poll.Window || n.allAgentsVouch(now) {
+	if confirmed && now-q.asked <= n.confirm.life() || n.allAgentsVouch(now) {
 		n.start.vouched = true
 	}
 	if a.View.Settled && a.View.Epoch != 0 {
@@ -135,7 +141,7 @@ func (n *Node) confirmed() bool {
 
 // cleared reports whether HQ has said, just now and of this very plan, that the version may start.
 func (n *Node) cleared(v plan.Version) bool {
-	return n.confirm.epoch == n.memory.Epoch() && n.synced() && n.confirmed() && n.before(n.confirm.asked+poll.Window) &&
+	return n.confirm.epoch == n.memory.Epoch() && n.synced() && n.confirmed() && n.before(n.confirm.asked+n.confirm.life()) &&
 		(n.fence().IsGood(v) || slices.Contains(n.confirm.starts, v))
 }
 

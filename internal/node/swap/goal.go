@@ -7,13 +7,9 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/plant/poll"
 )
 
 const (
-	// startPatience is how long a one-slot node stays out of service for a newer version that it may not start,
-	// or cannot begin to load because its disk does not take the strike.
-	startPatience = 2 * poll.Window
 	// spareDelay keeps the load of a spare fallback out of the way of the switch before it.
 	spareDelay = 5 * time.Second
 )
@@ -72,12 +68,16 @@ func (n *Node) wayBack(held func(plan.Digest) bool) goal {
 	return goal{Item: fallback, why: backward}
 }
 
+// startPatience is how long a one-slot node stays out of service for a newer version that it may not start,
+// or cannot begin to load because its disk does not take the strike.
+func (n *Node) startPatience() time.Duration { return 2 * n.confirm.life() }
+
 // leftFor reports whether this one-slot node has left service for the newer version, and should still wait for it.
 func (n *Node) leftFor(v plan.Version) bool {
 	if v == "" || n.turn.leftFor != v {
 		return false
 	}
-	if n.confirmed() && !n.resting(v) && (n.loadOrder().Version == v || n.before(n.turn.since+startPatience)) {
+	if n.confirmed() && !n.resting(v) && (n.loadOrder().Version == v || n.before(n.turn.since+n.startPatience())) {
 		return true
 	}
 	n.turn.leftFor = ""

@@ -94,7 +94,7 @@ func TestOneSlotNodeWhoseDiskFailsAsItLeavesComesBackAndStays(t *testing.T) {
 		s.serves("")
 		s.loading("") // its strike cannot be saved
 
-		s.wait(startPatience)
+		s.wait(2 * poll.Window)
 		s.loads("v1")
 		s.confirm()
 		s.mateAnswers()
@@ -183,7 +183,7 @@ func TestOneSlotNodeThatMayNotStartReturnsToItsOldVersion(t *testing.T) {
 	s.mateAnswers()
 	s.wait(time.Minute) // a slow load is no reason to give up
 	s.loads("v2")
-	s.wait(startPatience)
+	s.wait(2 * poll.Window)
 	s.loads("v1")
 	s.serves("v1")
 }

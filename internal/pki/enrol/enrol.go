@@ -14,17 +14,19 @@ import (
 	"net/url"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/config"
 	"kestrel/internal/pki"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
+	"kestrel/internal/timing"
 )
 
 const (
-	// replicaPatience is how long one replica may take before the next is asked. A repeat is harmless.
-	replicaPatience = 4 * time.Second
-	// agentPatience lets an agent try five replicas.
-	agentPatience = 6 * replicaPatience
+	// headStart is how long one machine has a request to itself, before the next is asked too. A repeat is harmless.
+	headStart = timing.MaxRoundTrip
+	// agentWork lets an agent reach the last of five replicas.
+	agentWork = 4*headStart + timing.FirstByte + api.Patience
 	// maxRetry is the longest pause while a renewal is due.
 	maxRetry = time.Minute
 )
@@ -50,22 +52,16 @@ func (u Upstream) Ask(ctx context.Context, client *http.Client, e rpc.Enrolment)
 }
 
 // Call makes a call at each address in turn, until one answers or refuses it.
-func Call[Out any](ctx context.Context, u Upstream, client *http.Client, path string, in any) (out Out, _ error) {
-	patience := replicaPatience
+func Call[Out any](ctx context.Context, u Upstream, client *http.Client, path string, in any) (Out, error) {
+	work := api.Patience
 	if u.Role == pki.Site {
-		patience = agentPatience
+		work = agentWork
 	}
-	var failures []error
-	for _, addr := range u.Addrs {
-		call, cancel := context.WithTimeout(ctx, patience)
-		answer, err := rpc.Call[Out](call, client, addr, path, in)
-		cancel()
-		if err == nil || Refused(err) {
-			return answer, err
-		}
-		failures = append(failures, fmt.Errorf("%s: %w", addr, err))
-	}
-	return out, errors.Join(failures...)
+	return rpc.AskInTurn(ctx, u.Addrs, headStart, Refused, func(ctx context.Context, addr string) (Out, error) {
+		ctx, cancel := rpc.WithPatience(ctx, work)
+		defer cancel()
+		return rpc.Call[Out](ctx, client, addr, path, in)
+	})
 }
 
 // askOnce leaves no connection open, since the next call is far off.

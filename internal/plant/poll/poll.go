@@ -10,10 +10,11 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/timing"
 )
 
 // Window is how long after asking an answer still says something about the present.
-const Window = 3 * time.Second
+const Window = timing.LANWindow
 
 // MaxHold is the longest that an agent holds a node's poll, and so the pace of reports at rest.
 const MaxHold = 10 * time.Second
@@ -116,6 +117,8 @@ type Answer struct {
 	// Confirmed is an epoch that was current at HQ after the poll arrived, and Starts the candidates that HQ let start then.
 	Confirmed plan.Epoch     `json:"confirmed,omitempty"`
 	Starts    []plan.Version `json:"starts,omitempty"`
+	// RoundTrip is the usual one of the plant's link. It says how old a confirmation may be.
+	RoundTrip time.Duration `json:"round_trip,omitempty"`
 	// Holds lists the versions on the agent's disk.
 	Holds []plan.Version `json:"holds,omitempty"`
 	// Mates gives the addresses of the node's line mates.

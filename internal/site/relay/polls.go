@@ -8,11 +8,10 @@ import (
 	"kestrel/internal/account"
 	"kestrel/internal/health"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/timing"
 )
 
 const (
-	// confirmHold leaves the answer time to arrive within poll.Window.
-	confirmHold = 2 * time.Second
 	// busyHold is the pace at which notices are repeated and downloads report their progress.
 	busyHold = time.Second
 )
@@ -114,7 +113,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	}
 	confirmed := a.link.answered > h.exchanges
 	if confirmed {
-		answer.Confirmed, answer.Starts = a.link.last.Epoch, a.link.last.Starts
+		answer.Confirmed, answer.Starts, answer.RoundTrip = a.link.last.Epoch, a.link.last.Starts, a.RoundTrip()
 	}
 	news := answer.Plan != nil || answer.View != p.Seen || answer.View.Epoch < p.Epoch && p.Plan == nil
 	switch {
@@ -187,6 +186,7 @@ func (a *Agent) longestHold() time.Duration { return min(poll.MaxHold, a.setting
 // hold returns how long a poll may wait when there is no news.
 func (a *Agent) hold(h Held, answer poll.Answer) time.Duration {
 	p, hold := h.poll, a.longestHold()
+	confirmHold := timing.ConfirmationHold(a.RoundTrip())
 	switch {
 	case p.Confirm && p.Report.State == health.Current:
 		// It only renews its confirmation. Its reports are frequent while a gate may wait for the first ones, and then thin out.
@@ -198,3 +198,6 @@ func (a *Agent) hold(h Held, answer poll.Answer) time.Duration {
 	}
 	return hold
 }
+
+// RoundTrip returns the link's round trip.
+func (a *Agent) RoundTrip() time.Duration { return timing.Supported(a.link.roundTrip) }

@@ -1,0 +1,39 @@
+// Package timing holds the time limits of everything that crosses a plant's link, or an operator's.
+// All follow from the longest round trip that kestrel supports. Those that would cost a fast link time
+// take the round trip that has been measured.
+package timing
+
+import "time"
+
+const (
+	// MaxRoundTrip is the longest round trip on which everything works, the link's queue included.
+	MaxRoundTrip = 4 * time.Second
+	// slack is the time that busy machines may add to a message and its answer.
+	slack = time.Second
+
+	// Reply bounds what takes one round trip: a ping, or one step of making a connection.
+	Reply = MaxRoundTrip + slack
+	// Exchange bounds what takes up to three: a large message on an open connection, or a server's part in a handshake.
+	Exchange = 3*MaxRoundTrip + slack
+	// FirstByte bounds the wait for an answer on a new connection. The round trips are those of TCP, TLS with a proxy,
+	// the proxy's tunnel, TLS with the server, and the request.
+	FirstByte = 5*MaxRoundTrip + slack
+
+	// LANWindow is how long after asking an answer from within the plant still says something about the present.
+	LANWindow = 3 * slack
+)
+
+// Supported returns a measured round trip, but no more than the longest supported.
+// So whoever delays a link's messages cannot stretch a limit at will.
+func Supported(roundTrip time.Duration) time.Duration { return min(max(0, roundTrip), MaxRoundTrip) }
+
+// ConfirmationHold is how long an agent holds a node's poll for HQ's word.
+// The exchange under way when the poll arrives must end, and then a whole further one.
+func ConfirmationHold(roundTrip time.Duration) time.Duration {
+	return max(LANWindow-slack, 2*Supported(roundTrip)+slack)
+}
+
+// ConfirmationLife is how long after asking a node may start a version on HQ's word.
+func ConfirmationLife(roundTrip time.Duration) time.Duration {
+	return ConfirmationHold(roundTrip) + slack
+}
