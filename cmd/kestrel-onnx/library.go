@@ -16,7 +16,7 @@ import (
 )
 
 // openLibrary opens the first ONNX Runtime that it finds, and returns its path.
-func openLibrary() (string, error) {
+func openLibrary(logging ort.EnvironmentOption) (string, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return "", err
@@ -34,23 +34,23 @@ func openLibrary() (string, error) {
 		for _, name := range names {
 			// A link is followed first, since the library looks for its own dependencies beside the path that opened it.
 			if path, err := filepath.EvalSymlinks(filepath.Join(dir, name)); err == nil {
-				if err := open(path); err != nil {
+				if err := open(path, logging); err != nil {
 					return "", fmt.Errorf("%s is not an ONNX Runtime of 1.24 or later that runs on this machine: %w", path, err)
 				}
 				return path, nil
 			}
 		}
 	}
-	if err := open(names[0]); err != nil {
+	if err := open(names[0], logging); err != nil {
 		return "", fmt.Errorf("found no ONNX Runtime of 1.24 or later: put %s in %s or the system's library path (%w)",
 			names[0], strings.Join(dirs, ", "), err)
 	}
 	return names[0], nil
 }
 
-func open(library string) error {
+func open(library string, logging ort.EnvironmentOption) error {
 	ort.SetSharedLibraryPath(library)
-	if err := ort.InitializeEnvironment(ort.WithLogLevelError()); err != nil {
+	if err := ort.InitializeEnvironment(logging); err != nil {
 		return err
 	}
 	return ort.DisableTelemetry()

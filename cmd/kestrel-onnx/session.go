@@ -7,20 +7,20 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 
 	ort "github.com/yalue/onnxruntime_go"
 
+	"kestrel/internal/node/runtime/onnxfile"
 	"kestrel/runner"
 )
 
 func load(order runner.Load) (runner.InferTensors, error) {
-	settings := struct {
-		Threads int `json:"threads"`
-	}{Threads: runtime.GOMAXPROCS(0)}
+	settings := onnxfile.Options{Threads: runtime.GOMAXPROCS(0)}
 	if err := json.Unmarshal(order.Options, &settings); err != nil {
 		return nil, fmt.Errorf("options: %w", err)
 	}
-	if _, err := openLibrary(); err != nil {
+	if _, err := openLibrary(ort.WithLogLevelError()); err != nil {
 		return nil, err
 	}
 	options, err := ort.NewSessionOptions()
@@ -31,6 +31,9 @@ func load(order runner.Load) (runner.InferTensors, error) {
 	// Threads that spin after a part would take the processors from the node's other model.
 	err = errors.Join(options.SetIntraOpNumThreads(settings.Threads), options.AddSessionConfigEntry("session.intra_op.allow_spinning", "0"))
 	if err != nil {
+		return nil, err
+	}
+	if err := useProvider(options, settings); err != nil {
 		return nil, err
 	}
 	var inputs []string
@@ -45,6 +48,10 @@ func load(order runner.Load) (runner.InferTensors, error) {
 			err = detachFromDisk()
 		}
 	})
+	if err != nil && strings.Contains(err.Error(), "fallback to CPU EP") {
+		return nil, fmt.Errorf(`the provider %s leaves some of the model's operators to the CPU; to allow that, set "cpu_fallback": true in options`,
+			settings.Provider)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,8 @@ import "kestrel/internal/fleet"
 type ModelNeeds struct {
 	// Tags says which lines the model is for.
 	Tags fleet.TagFilter `json:"tags,omitempty"`
+	// Runner is what a node must have among its health.Runners, such as "onnx/cuda". A simulated model needs none.
+	Runner string `json:"runner,omitempty"`
 	// JPEGHelper is set if a node needs kestrel-jpeg to give the model a JPEG.
 	JPEGHelper bool `json:"jpeg_helper,omitempty"`
 	// Thresholds lists the plants and lines that have a threshold of their own.

@@ -9,6 +9,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/build"
 )
 
 func TestCommonMistakesNameTheWayOut(t *testing.T) {
@@ -23,7 +24,7 @@ func TestCommonMistakesNameTheWayOut(t *testing.T) {
 	} {
 		t.Run(line, func(t *testing.T) { kestrel(t, strings.Fields(line)...).want(t, exitBadInput, phrase) })
 	}
-	kestrel(t, "--version").want(t, exitDone, "kestrel "+buildVersion())
+	kestrel(t, "--version").want(t, exitDone, "kestrel "+build.Version())
 }
 
 func TestBackupOverwritesAnotherOnlyWhenTold(t *testing.T) {

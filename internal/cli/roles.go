@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/node"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/build"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/platform/logs"
 	"kestrel/internal/site"
@@ -64,7 +65,7 @@ func (a *app) roleCommand(role, short string, run func(context.Context, config.M
 				return badInput(fmt.Errorf("%s is the configuration of %s: start it with 'kestrel %s'", path, name, name.Role))
 			}
 			defer logs.Start(a.stderr, a.wantsJSON(), level)()
-			slog.Info("starting", "role", role, "build", buildVersion(), "config", path)
+			slog.Info("starting", "role", role, "build", build.Version(), "config", path)
 			err = runOnItsDisk(cmd.Context(), machine, run)
 			if stop := cmd.Context().Err(); err != nil && (stop == nil || !errors.Is(err, stop)) {
 				return exitWith(exitFailed, err)

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/config"
+	"kestrel/internal/platform/build"
 )
 
 // app is what all commands share. Results go to stdout; progress and errors go to stderr.
@@ -66,7 +67,7 @@ Exit status: 0 done, 1 failed or refused, 2 bad usage or input, 3 timed out or o
   kestrel rollout start rollout.yaml
   kestrel status --watch
   kestrel rollback v2 --reason "misses cracks" --wait`,
-		Version:       buildVersion(),
+		Version:       build.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

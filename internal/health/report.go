@@ -80,18 +80,10 @@ type Node struct {
 	Unsaved plan.Epoch `json:"unsaved,omitempty"`
 	// CopiedAt is the epoch at which the node's key came from another machine, which may still be running, or zero.
 	CopiedAt plan.Epoch `json:"copied_at,omitempty"`
+	Build    Build      `json:"build,omitempty"`
+	Runners  Runners    `json:"runners,omitempty"`
 	JPEG     JPEG       `json:"jpeg,omitempty"`
 }
-
-// JPEG says whether a node has the helper that decodes JPEG frames. It is empty if the node's release has no such helper.
-type JPEG string
-
-// The helper is there, or missing, or missing on a node that has been sent a JPEG since it started.
-const (
-	JPEGReady   JPEG = "ready"
-	JPEGMissing JPEG = "missing"
-	JPEGNeeded  JPEG = "needed"
-)
 
 // Parts says whether parts arrive at a node, and whether they get verdicts. It is empty while none arrive.
 type Parts string

@@ -20,6 +20,7 @@ import (
 	"kestrel/internal/modelstore"
 	"kestrel/internal/modelstore/cache"
 	"kestrel/internal/node/journal"
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -36,6 +37,7 @@ type node struct {
 	journal  *journal.Journal
 	cache    cache.Cache
 	counters *metrics.Node
+	survey   *runtime.Survey
 	// background owns the goroutines that finish a second opinion, warn line mates or close a model.
 	background sync.WaitGroup
 
@@ -100,7 +102,7 @@ func newNode(m *host.Machine) (*node, error) {
 	}
 	n := &node{
 		Machine: m, id: fleet.NodeID(m.Identity.Name.ID),
-		slots: map[plan.Version]*slot{}, counters: metrics.NewNode(),
+		slots: map[plan.Version]*slot{}, counters: metrics.NewNode(), survey: runtime.NewSurvey(),
 	}
 	n.settled.L = &n.mu
 	n.origin.recall(homeOf(m.Identity.KeyID(), m.Config.Identity))
@@ -142,6 +144,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.hail.Follow(ctx, n.hailFellows) })
 	workers.Go(func() { n.watchStart(ctx) })
 	workers.Go(func() { n.settleCopy(ctx) })
+	workers.Go(func() { n.survey.Run(ctx) })
 	for agent := range n.Config.Agents {
 		workers.Go(func() { n.pollAgent(ctx, agent) })
 	}

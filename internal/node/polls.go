@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/node/runtime"
 	"kestrel/internal/plant/host"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
@@ -61,7 +60,7 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 	question := n.rules.Poll(clock.Now(), agent)
 	n.mu.Unlock()
 	question.Poll.Addr = n.Address()
-	question.Poll.Report.JPEG = runtime.JPEGState()
+	n.survey.Describe(&question.Poll.Report)
 	question.Poll.Report.CopiedAt = n.origin.epoch()
 
 	ctx, cancel := context.WithTimeout(ctx, poll.MaxHold+poll.Window)

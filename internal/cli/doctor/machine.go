@@ -158,7 +158,9 @@ func (r *Report) onnx(ctx context.Context) {
 	if said = bytes.TrimSpace(said); err != nil {
 		r.add(Warn, "runner", fmt.Sprintf("%v %s", err, said), "ONNX models need the package kestrel-onnx")
 	} else {
-		r.ok("runner", "%s", said)
+		// The further lines are about GPUs, which most machines lack.
+		first, _, _ := bytes.Cut(said, []byte("\n"))
+		r.ok("runner", "%s", first)
 	}
 }
 

@@ -3,12 +3,17 @@ package tracker
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
+
+// maxLinesNamed is enough for every line of a large plant.
+const maxLinesNamed = 50
 
 // Unmet is what the fleet lacks of a model's needs.
 type Unmet struct {
@@ -24,23 +29,58 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 	if absent := slices.DeleteFunc(slices.Clone(needs.Thresholds), s.Fleet.Has); len(absent) > 0 {
 		unmet.Warnings = append(unmet.Warnings, fmt.Sprintf("%s has a threshold for %s, which the fleet does not list", v, prose.Some(absent)))
 	}
-	if r := s.Rollouts[v]; !needs.JPEGHelper || r != nil && r.Phase.Active() {
+	if r := s.Rollouts[v]; r != nil && r.Phase.Active() {
 		return unmet
 	}
 	_, targets, err := s.Prepare(spec)
 	if err != nil {
 		return unmet
 	}
-	nodes := map[health.JPEG][]fleet.NodeID{}
+	var reported []fleet.NodeID
 	for line := range s.Fleet.Lines(fleet.Everything) {
 		if _, reached := targets.Lines[line.ID]; !reached {
 			continue
 		}
 		for _, n := range line.Nodes {
-			if report := t.node(n.ID); report.taken != never && !n.Maintenance {
-				nodes[report.JPEG] = append(nodes[report.JPEG], n.ID)
+			if t.node(n.ID).taken != never && !n.Maintenance {
+				reported = append(reported, n.ID)
 			}
 		}
+	}
+	if needs.Runner != "" {
+		t.checkRunner(&unmet, v, needs.Runner, reported)
+	}
+	if needs.JPEGHelper {
+		t.checkJPEG(&unmet, v, reported)
+	}
+	return unmet
+}
+
+// checkRunner only warns: a load that fails is safe, and leaves the line with its version.
+func (t *Tracker) checkRunner(unmet *Unmet, v plan.Version, runner string, nodes []fleet.NodeID) {
+	var lacking []fleet.NodeID
+	var lines []fleet.LineID
+	for _, id := range nodes {
+		// A node of the first release says nothing of its runners.
+		if report := t.node(id); report.Build != "" && !report.Runners.Has(runner) {
+			lacking = append(lacking, id)
+			lines = append(lines, id.Line())
+		}
+	}
+	if len(lacking) == 0 {
+		return
+	}
+	lines = slices.Compact(lines)
+	program := "kestrel-" + strings.Replace(runner, "/", " with the provider ", 1)
+	unmet.Warnings = append(unmet.Warnings, fmt.Sprintf("%s cannot run on %s: %s. It needs a working %s, which is missing on %s: "+
+		"install it there, or list those lines under except", v, prose.Count(len(lines), "line"), prose.List(lines, maxLinesNamed), program, prose.Some(lacking)))
+}
+
+func (t *Tracker) checkJPEG(unmet *Unmet, v plan.Version, reported []fleet.NodeID) {
+	nodes := map[health.JPEG][]fleet.NodeID{}
+	for _, id := range reported {
+		state := t.node(id).JPEG
+		nodes[state] = append(nodes[state], id)
 	}
 	if missing := nodes[health.JPEGMissing]; len(missing) > 0 {
 		unmet.Warnings = append(unmet.Warnings, fmt.Sprintf(
@@ -53,5 +93,4 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 		unmet.Refusal = fmt.Errorf("%w: %s needs the decoder libjpeg-turbo, and %s or their agents run a release without it: "+
 			"upgrade them, or list those lines under except", rollout.ErrRefused, v, prose.Some(older))
 	}
-	return unmet
 }

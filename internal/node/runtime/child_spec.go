@@ -3,9 +3,9 @@ package runtime
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -28,14 +28,15 @@ type childSpec struct {
 	overrides []thresholdOverride
 	tags      fleet.TagFilter
 	options   json.RawMessage
+	// provider is what an ONNX model runs on, or empty for the CPU.
+	provider string
 	// text is the file, and fields its top level, so that a fault found later can name its line.
 	text   []byte
 	fields map[string]yamlfile.Value
 }
 
 const (
-	onnx       = "onnx"
-	maxThreads = 256
+	onnx = "onnx"
 	// maxTensors bounds a model's inputs, and the outputs that it returns.
 	maxTensors = 16
 )
@@ -107,9 +108,9 @@ func (s *childSpec) readOptions(v yamlfile.Value) {
 	s.options = json.RawMessage("{}")
 	if s.runtime == onnx {
 		// The runner gets the options as they were understood here, so that it cannot refuse what publishing accepted.
-		if threads := v.Fields("threads")["threads"].Int(0, 1, maxThreads); threads > 0 {
-			s.options = fmt.Appendf(nil, `{"threads":%d}`, threads)
-		}
+		options := readONNXOptions(v)
+		s.provider = options.Provider
+		s.options, _ = json.Marshal(options) // numbers and strings always encode
 		return
 	}
 	var top map[string]json.RawMessage
@@ -122,7 +123,7 @@ func (s *childSpec) readOptions(v yamlfile.Value) {
 }
 
 func (s *childSpec) needs() api.ModelNeeds {
-	needs := api.ModelNeeds{Tags: s.tags}
+	needs := api.ModelNeeds{Tags: s.tags, Runner: path.Join(s.runtime, s.provider)}
 	needs.JPEGHelper = slices.ContainsFunc(s.inputs, func(in input) bool { return in.recipe != nil && in.recipe.Decoder == picture.Turbo })
 	for _, o := range s.overrides {
 		needs.Thresholds = append(needs.Thresholds, o.scope)

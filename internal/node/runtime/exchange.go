@@ -26,8 +26,9 @@ type exchange struct {
 func (s *childSpec) on(node fleet.NodeID) *exchange {
 	e := &exchange{childSpec: s, thresholds: s.output.thresholdsOn(node, s.overrides)}
 	e.order = runner.Load{File: s.file, Options: s.options}
-	// The first protocol is used wherever it will do, so that runners which know no other keep working.
-	if len(s.inputs) == 1 && len(s.returned) == 0 && s.output.classOutput == "" && s.output.layout == "" {
+	// The first protocol is used wherever it will do, so that runners which know no other keep working. A provider needs
+	// the second, since a kestrel-onnx that knows only the first would ignore it and use the CPU.
+	if s.provider == "" && len(s.inputs) == 1 && len(s.returned) == 0 && s.output.classOutput == "" && s.output.layout == "" {
 		e.order.Protocol, e.order.Input, e.order.Output = runner.Protocol, s.inputs[0].Input, s.output.name
 		return e
 	}

@@ -8,6 +8,7 @@ import (
 	"image/color"
 	"testing"
 
+	"kestrel/internal/health"
 	"kestrel/oip"
 )
 
@@ -83,7 +84,12 @@ func TestFramesThatARecipeCannotUseAreRefusedWithTheirCause(t *testing.T) {
 // The helper is not beside this test's binary.
 func TestOnlyAJPEGNeedsTheHelper(t *testing.T) {
 	t.Setenv("PATH", "")
-	if JPEGState() == "ready" {
+	reported := func() health.JPEG {
+		var report health.Node
+		NewSurvey().Describe(&report)
+		return report.JPEG
+	}
+	if reported() == "ready" {
 		t.Skip("this machine has kestrel-jpeg installed")
 	}
 	in := inputOf(t, grayInput+`, "resize": "bilinear"}`)
@@ -91,7 +97,7 @@ func TestOnlyAJPEGNeedsTheHelper(t *testing.T) {
 		t.Error(err)
 	}
 	_, err := in.from(asJPEG(plain(9, 9, color.White)))
-	if wantError(t, err, "needs the program kestrel-jpeg"); errors.Is(err, ErrBadInput) || errors.Is(err, ErrCrashed) || JPEGState() != "needed" {
-		t.Errorf("%v blames the frame or the model, or the node reports %q", err, JPEGState())
+	if wantError(t, err, "needs the program kestrel-jpeg"); errors.Is(err, ErrBadInput) || errors.Is(err, ErrCrashed) || reported() != "needed" {
+		t.Errorf("%v blames the frame or the model, or the node reports %q", err, reported())
 	}
 }

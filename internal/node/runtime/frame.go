@@ -3,7 +3,6 @@ package runtime
 import (
 	"sync/atomic"
 
-	"kestrel/internal/health"
 	"kestrel/internal/node/runtime/picture"
 	"kestrel/oip"
 )
@@ -16,17 +15,6 @@ type Frame struct {
 
 // sentJPEG is set once any station has sent this process a JPEG. A model.json does not say which formats will come.
 var sentJPEG atomic.Bool
-
-// JPEGState says whether this node could decode a JPEG for a new version, so that HQ knows before a rollout.
-func JPEGState() health.JPEG {
-	switch {
-	case picture.HelperInstalled():
-		return health.JPEGReady
-	case sentJPEG.Load():
-		return health.JPEGNeeded
-	}
-	return health.JPEGMissing
-}
 
 // NewFrame makes a frame of at least one input. It does not copy them, so they must not change until Close.
 func NewFrame(inputs ...oip.Tensor) *Frame {

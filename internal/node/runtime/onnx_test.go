@@ -62,6 +62,9 @@ func TestPublishingFindsSlipsInModelJSON(t *testing.T) {
 		{`"index": 1,`, ``, `:5: the output "scores" has 2 values; for a detector or a heat map, add "reduce": "max"`},
 		{`0.5`, `50`, `:5: a score after softmax lies between 0 and 1`},
 		{`, "reject_above": 0.5`, ``, `:5: output needs either`},
+		{`"threads": 2`, `"provider": "gpu"`, `:6: provider must be one of "cpu", "cuda"`},
+		{`"threads": 2`, `"cpu_fallback": true`, `:6: cpu_fallback needs a provider`},
+		{`"threads": 2`, `"provider": "openvino"`, `:6: OpenVINO would choose its own device`},
 		{`"threads"`, `"thread"`, `:6: unknown field "thread"`},
 	} {
 		wantError(t, Check(onnxFolder(t, strings.Replace(onnxSpec, c[0], c[1], 1))), SpecFile+c[2])

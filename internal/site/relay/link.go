@@ -148,6 +148,9 @@ func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
 	if r.Parts == health.PartsJudged || r.Parts == health.PartsUnjudged {
 		c.Parts = r.Parts
 	}
+	if r.Build.Valid() && r.Runners.Valid() {
+		c.Build, c.Runners = r.Build, r.Runners
+	}
 	if r.JPEG == health.JPEGReady || r.JPEG == health.JPEGMissing || r.JPEG == health.JPEGNeeded {
 		c.JPEG = r.JPEG
 	}

@@ -27,12 +27,6 @@ const (
 	helperTimeout = 5 * time.Second
 )
 
-// HelperInstalled reports whether this machine has the program that Turbo needs for a JPEG.
-func HelperInstalled() bool {
-	_, err := supervisor.Find(HelperName)
-	return err == nil
-}
-
 // helper is one process of kestrel-jpeg. It starts with its first JPEG, and ends with the node.
 type helper struct {
 	process *supervisor.Process

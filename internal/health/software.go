@@ -1,0 +1,43 @@
+package health
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Build is the version of kestrel that a machine runs. It is empty for the first release.
+type Build string
+
+// Runners lists the runners that a node has, with commas between them. A runner that can use more than the CPU is listed
+// again with each such provider, as in "onnx,onnx/cuda,pytorch".
+type Runners string
+
+// JPEG says whether a node has the helper that decodes JPEG frames. It is empty if the node's release has no such helper.
+type JPEG string
+
+// The helper is there, or missing, or missing on a node that has been sent a JPEG since it started.
+const (
+	JPEGReady   JPEG = "ready"
+	JPEGMissing JPEG = "missing"
+	JPEGNeeded  JPEG = "needed"
+)
+
+// MaxRunners is the most bytes in Runners.
+const MaxRunners = 512
+
+var (
+	buildName   = regexp.MustCompile(`^[0-9A-Za-z.+~:()_-]{0,64}$`)
+	runnerNames = regexp.MustCompile(`^[0-9a-z/,-]*$`)
+)
+
+// Valid reports whether b has the form of a build's name, and so may leave a plant.
+func (b Build) Valid() bool { return buildName.MatchString(string(b)) }
+
+// Valid reports whether r has the form of a list of runners, and so may leave a plant.
+func (r Runners) Valid() bool { return len(r) <= MaxRunners && runnerNames.MatchString(string(r)) }
+
+// Has reports whether the list names a runner, such as "onnx" or "onnx/cuda".
+func (r Runners) Has(runner string) bool {
+	return slices.Contains(strings.Split(string(r), ","), runner)
+}
