@@ -15,8 +15,8 @@ import (
 )
 
 func (a *app) labBenchCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "bench", Short: "Measure rollback, delivery, the gate, commands or a node"}
-	cmd.AddCommand(a.benchRollbackCommand(), a.benchDeliveryCommand(), a.benchGateCommand(), a.benchCommandsCommand(), a.benchNodeCommand())
+	cmd := &cobra.Command{Use: "bench", Short: "Measure rollback, delivery, the gate, commands, HQ's leader or a node"}
+	cmd.AddCommand(a.benchRollbackCommand(), a.benchDeliveryCommand(), a.benchGateCommand(), a.benchCommandsCommand(), a.benchLeaderCommand(), a.benchNodeCommand())
 	return cmd
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -37,6 +38,36 @@ func (a *app) benchCommandsCommand() *cobra.Command {
 			p.table("", rows)
 			p.line(plain.of("%d nodes in %d plants, %d entries of history, a backup of %.1f MB", b.Nodes, b.Plants, result.Entries, result.BackupMB))
 			p.line(plain.of("HQ's leader meanwhile: %v", result.Leader))
+		})
+	}
+	return cmd
+}
+
+func (a *app) benchLeaderCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "leader",
+		Short:   "Measure HQ's leader through a rollout, the watch and a rollback, with a page open and metrics scraped",
+		Long:    "The first plant is real. The others are played by the benchmark, which enrols their machines and sends their reports.",
+		Example: "  kestrel lab bench leader --plants 1000 --nodes 100000",
+		Args:    arguments(0, 0),
+	}
+	b := bench.Leader{Setup: bench.Setup{Plants: 3, Nodes: 30, Size: 10e3}}
+	a.benchFlags(cmd, &b.Setup)
+	cmd.Flags().DurationVar(&b.Hold, "hold", 10*time.Second, "how long the fleet stays at rest, in the last wave, and under watch")
+	binary := cmd.Flags().String("binary", "", "the `path` of another kestrel to measure")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		b.Binary = cmp.Or(*binary, b.Binary)
+		r, err := b.Run(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return a.print(r, func(w io.Writer) {
+			fmt.Fprintf(w, "HQ's leader, with %d nodes in %d plants:\n", b.Nodes, b.Plants)
+			for _, phase := range r.Phases {
+				fmt.Fprintf(w, "  %s: %v\n", phase.Name, phase.Leader)
+			}
+			fmt.Fprintf(w, "every plant had the rollback after %.0f ms, and its plan after %.0f ms; --wait returned after %.0f ms\n",
+				r.StoppedMS, r.WithdrawnMS, r.ConfirmedMS)
 		})
 	}
 	return cmd

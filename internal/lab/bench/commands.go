@@ -53,7 +53,7 @@ func (t Timing) Median() float64 {
 	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
 }
 
-// session is one run of Commands.
+// session is a lab with extras, and the timings taken on it.
 type session struct {
 	*rig
 	CommandsResult
@@ -63,6 +63,7 @@ type session struct {
 	whole  *fleet.File
 	roster string
 	grown  bool
+	extras []*extra
 	// good is the newest version that has been rolled out.
 	good   plan.Version
 	sparse atomic.Bool
@@ -75,16 +76,27 @@ func (b Commands) Run(ctx context.Context) (CommandsResult, error) {
 	if b.Plants < 3 || b.Weeks < 1 || b.Runs < 1 {
 		return CommandsResult{}, lab.BadInput("there must be at least three plants, one week and one run")
 	}
+	s := &session{}
+	err := s.withExtras(ctx, b.Setup, func(ctx context.Context) error {
+		if err := s.liveThrough(ctx, b.Weeks); err != nil {
+			return err
+		}
+		return s.measure(ctx, b.Runs)
+	})
+	return s.CommandsResult, err
+}
+
+// withExtras runs measure on a lab of the fleet's first plant, with extras for the others.
+func (s *session) withExtras(ctx context.Context, setup Setup, measure func(context.Context) error) (err error) {
 	// Each extra would log its enrolment.
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelWarn))
-	s := &session{good: lab.FirstVersion}
-	var err error
-	if s.roster, s.whole, err = b.fleetFile(shape{}); err != nil {
-		return CommandsResult{}, err
+	s.good = lab.FirstVersion
+	if s.roster, s.whole, err = setup.fleetFile(shape{}); err != nil {
+		return err
 	}
-	first := b.Setup
-	first.Plants, first.Nodes, first.ShareProcesses = 1, (b.Nodes+b.Plants-1)/b.Plants, true
-	_, err = first.with(ctx, shape{}, model(lab.FirstVersion, 0), b.Size, func(ctx context.Context, r *rig) error {
+	first := setup
+	first.Plants, first.Nodes, first.ShareProcesses = 1, (setup.Nodes+setup.Plants-1)/setup.Plants, true
+	_, err = first.with(ctx, shape{}, model(lab.FirstVersion, 0), setup.Size, func(ctx context.Context, r *rig) error {
 		var extras sync.WaitGroup
 		defer extras.Wait()
 		ctx, cancel := context.WithCancel(ctx)
@@ -93,12 +105,9 @@ func (b Commands) Run(ctx context.Context) (CommandsResult, error) {
 		if err := s.castExtras(ctx, &extras); err != nil {
 			return err
 		}
-		if err := s.liveThrough(ctx, b.Weeks); err != nil {
-			return err
-		}
-		return s.measure(ctx, b.Runs)
+		return measure(ctx)
 	})
-	return s.CommandsResult, err
+	return err
 }
 
 func (s *session) castExtras(ctx context.Context, running *sync.WaitGroup) (err error) {
@@ -113,21 +122,22 @@ func (s *session) castExtras(ctx context.Context, running *sync.WaitGroup) (err 
 		return err
 	}
 	s.Logf("enrolling the machines of %d more plants", len(s.whole.Plants)-1)
-	extras := make([]*extra, len(s.whole.Plants)-1)
+	s.extras = make([]*extra, len(s.whole.Plants)-1)
 	group, enrolling := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	for i := range extras {
+	for i := range s.extras {
 		group.Go(func() (err error) {
-			extras[i], err = s.newExtra(enrolling, s.hq, s.operator, s.whole.Plants[i+1], &s.sparse)
+			s.extras[i], err = s.newExtra(enrolling, s.hq, s.operator, s.whole.Plants[i+1], &s.sparse)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for _, e := range extras {
-		running.Go(func() { e.pollPlans(ctx) })
-		running.Go(func() { e.report(ctx) })
+	for _, e := range s.extras {
+		for _, agent := range e.agents {
+			running.Go(func() { agent.run(ctx) })
+		}
 	}
 	return nil
 }
@@ -194,7 +204,7 @@ func (s *session) command(ctx context.Context, name string, values ...any) {
 // settle waits until HQ has heard every node at the newest epoch, so that the next call meets a whole fleet at ease.
 func (s *session) settle(ctx context.Context) {
 	s.do(func() error { return s.AwaitWhole(ctx) })
-	clock.Sleep(ctx, 10*firstPause)
+	clock.Sleep(ctx, 10*sparsePause)
 }
 
 // file writes a file for a command to read, and returns its path.

@@ -1,0 +1,152 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+	"kestrel/internal/site/relay"
+)
+
+const (
+	// sparsePause is the time between the exchanges of an extra that hurries through years of rollouts.
+	sparsePause = 40 * time.Millisecond
+	retryPause  = 200 * time.Millisecond
+	callLimit   = rpc.MaxHold + 5*time.Second
+)
+
+// extraAgent talks to HQ as a site agent does: it holds a poll on each replica, and a real agent's rules make and pace its reports.
+type extraAgent struct {
+	plant    *extra
+	identity *pki.Identity
+	link     *http.Client
+	replicas []string
+	// sparse leaves out all but the first line and ignores HQ's pace, so that years of rollouts pass in minutes.
+	sparse *atomic.Bool
+	// news has room for the word that a plan has come.
+	news chan struct{}
+
+	mu     sync.Mutex
+	plan   *plan.Plan
+	signed *plan.Signed
+}
+
+func newExtraAgent(plant *extra, identity *pki.Identity, replicas []string, sparse *atomic.Bool) *extraAgent {
+	link := rpc.Compressing(rpc.NewClient(identity.ClientTLS(pki.HQ), nil))
+	return &extraAgent{plant: plant, identity: identity, link: link, replicas: replicas, sparse: sparse, news: make(chan struct{}, 1)}
+}
+
+func (a *extraAgent) run(ctx context.Context) {
+	defer a.link.CloseIdleConnections()
+	// Real agents do not start in the same instant.
+	clock.Sleep(ctx, rand.N(time.Second))
+	var polls sync.WaitGroup
+	for _, replica := range a.replicas {
+		polls.Go(func() { a.pollPlans(ctx, replica) })
+	}
+	a.report(ctx)
+	polls.Wait()
+}
+
+func (a *extraAgent) newest() (*plan.Plan, *plan.Signed) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.plan, a.signed
+}
+
+// call waits a moment after a failure.
+func call[Out any](ctx context.Context, a *extraAgent, replica, path string, in any) (Out, error) {
+	bounded, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	out, err := rpc.Call[Out](bounded, a.link, replica, path, in)
+	if err != nil {
+		clock.Sleep(ctx, retryPause)
+	}
+	return out, err
+}
+
+func (a *extraAgent) pollPlans(ctx context.Context, replica string) {
+	var request rpc.PlanRequest
+	for ctx.Err() == nil {
+		if p, _ := a.newest(); p != nil {
+			request.After, request.Holds = p.Epoch, p.Point()
+			request.Versions = p.Versions()[len(p.Withdrawn):]
+			request.Versions = slices.DeleteFunc(request.Versions, func(v plan.Version) bool { return slices.Contains(p.Withdrawn, v) })
+		}
+		answer, _ := call[rpc.PlanAnswer](ctx, a, replica, rpc.PathPlan, request)
+		for _, order := range answer.Orders {
+			a.plant.note(a.plant.stopped, order.Version)
+			request.Orders = answer.Orders.IDs()
+		}
+		if answer.Plan != nil && a.take(answer.Plan) != nil || len(answer.Withdrawn) > 0 {
+			clock.Sleep(ctx, retryPause) // a plant that gets no plan shows as behind, which ends the benchmark
+		}
+	}
+}
+
+func (a *extraAgent) take(signed *plan.Signed) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.signed != nil && slices.Equal(signed.Body, a.signed.Body) {
+		return nil
+	}
+	p, err := a.identity.OpenPlan(signed, a.identity.Name.Plant())
+	if err != nil || a.plan != nil && p.Epoch <= a.plan.Epoch {
+		return err
+	}
+	a.plan, a.signed = p, signed
+	a.plant.note(a.plant.stopped, p.Withdrawn...)
+	a.plant.note(a.plant.withdrawn, p.Withdrawn...)
+	select {
+	case a.news <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (a *extraAgent) report(ctx context.Context) {
+	rules := relay.New(clock.Now(), a.identity.Name.Number(), agentsPerPlant, rand.Uint64()|1, relay.Memory{})
+	var nodes extraNodes
+	var last health.Confirmation
+	for leader := 0; ctx.Err() == nil; {
+		began, sparse := clock.Now(), a.sparse.Load()
+		if p, signed := a.newest(); p != nodes.plan || p != nil && sparse != nodes.sparse {
+			rules.Take(began, p, signed)
+			nodes.obey(began, p, sparse)
+		}
+		nodes.poll(began, rules, last)
+		e := rules.Begin(began, nodes.counted, nodes.tallies(began))
+		e.Report.Agent.ClockUnix = time.Now().Unix()
+		_, urgent := rules.News()
+		answer, err := call[health.Confirmation](ctx, a, a.replicas[leader], rpc.PathExchange, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan})
+		if err != nil {
+			leader = (leader + 1) % len(a.replicas)
+			continue
+		}
+		rules.Confirmed(clock.Now(), e, answer)
+		last = answer
+
+		gap, pace := rules.Pace()
+		if sparse {
+			gap = sparsePause
+		}
+		if _, now := rules.News(); now == urgent && !nodes.changing(began) {
+			select {
+			case <-time.After(began + pace - clock.Now()):
+				continue
+			case <-a.news:
+			case <-ctx.Done():
+			}
+		}
+		clock.Sleep(ctx, began+gap-clock.Now())
+	}
+}

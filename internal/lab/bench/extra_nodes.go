@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+	"kestrel/internal/site/relay"
+)
+
+const (
+	// changeTime is how long nodes keep changing their statements after a plan: they save it, load, swap and stamp.
+	changeTime = time.Second
+	// shortestHold is how soon a node with a candidate polls again.
+	shortestHold = 2 * time.Second
+	// extraRate is the parts a second on each line.
+	extraRate = 40
+)
+
+// extraNodes is the nodes of an extra, as one of its agents hears them. They obey each plan at once.
+type extraNodes struct {
+	plan   *plan.Plan
+	lines  []plan.Line
+	sparse bool
+	// obeyed is when the plan came, and tenure that of the leader whose beacons the nodes have.
+	obeyed time.Duration
+	tenure uint64
+	// nextPoll has when each node is heard again, and counted the beacon that it had last.
+	nextPoll map[fleet.NodeID]time.Duration
+	counted  map[fleet.NodeID]health.Beacon
+	// first has the tallies as they were when the plan came.
+	first []health.Tally
+}
+
+func (n *extraNodes) obey(now time.Duration, p *plan.Plan, sparse bool) {
+	n.plan, n.sparse, n.lines, n.obeyed = p, sparse, p.Lines, now
+	if sparse {
+		n.lines = p.Lines[:1]
+	}
+	n.nextPoll, n.counted, n.first = map[fleet.NodeID]time.Duration{}, map[fleet.NodeID]health.Beacon{}, nil
+	type wave struct {
+		rollout plan.Epoch
+		number  int
+	}
+	counts := map[wave]map[fleet.LineID]health.Counts{}
+	for _, line := range n.lines {
+		if c := line.Candidate; c != nil {
+			w := wave{c.Since, c.Wave}
+			if counts[w] == nil {
+				counts[w] = map[fleet.LineID]health.Counts{}
+			}
+			counts[w][line.ID] = betterCounts
+		}
+	}
+	for w, lines := range counts {
+		n.first = append(n.first, gate.Summarize(w.rollout, w.number, lines)...)
+	}
+}
+
+func (n *extraNodes) changing(now time.Duration) bool { return now < n.obeyed+changeTime }
+
+// poll has the agent hear the nodes that are due.
+func (n *extraNodes) poll(now time.Duration, agent *relay.Agent, last health.Confirmation) {
+	if n.plan == nil {
+		return
+	}
+	everyone := n.changing(now) || last.Tenure != n.tenure
+	n.tenure = last.Tenure
+	holds := slices.Sorted(maps.Keys(n.plan.Models))
+	for _, line := range n.lines {
+		report := health.Node{
+			Boot: 1 << 62, Seq: uint64(n.plan.Epoch), Beacon: last.Beacon, Epoch: n.plan.Epoch,
+			State: health.Current, Holds: holds, Parts: health.PartsJudged, LoadMillis: 1500, JPEG: health.JPEGReady,
+		}
+		report.Serving, report.Second = versionsOn(line)
+		hold := poll.MaxHold
+		if line.Candidate != nil {
+			hold = min(max(shortestHold, (now-n.obeyed)/2), hold)
+		}
+		for _, node := range line.Nodes {
+			if !everyone && now < n.nextPoll[node.ID] {
+				continue
+			}
+			report.ID = node.ID
+			statement := poll.Statement{Format: poll.Format, Report: report, Epoch: report.Epoch, Confirm: line.Candidate != nil}
+			agent.Hear(now, poll.Poll{Statement: statement, Seen: poll.View{Tenure: last.Tenure}})
+			// A poll is noticed only at the next exchange, so it must fall due early to be heard as often as a real one.
+			n.nextPoll[node.ID], n.counted[node.ID] = now+hold-rand.N(hold/2), last.Beacon
+		}
+	}
+}
+
+// versionsOn returns the version that gives a line's verdicts, and the one that gives its second opinion.
+func versionsOn(line plan.Line) (serving, second plan.Version) {
+	switch c := line.Candidate; {
+	case len(line.Good) == 0:
+		return "", ""
+	case c == nil:
+		return line.Good[0].Version, ""
+	case c.Shadow:
+		return line.Good[0].Version, c.Version
+	default:
+		return c.Version, line.Good[0].Version
+	}
+}
+
+// tallies returns counts that grow as those of lines at work do.
+func (n *extraNodes) tallies(now time.Duration) []health.Tally {
+	tallies := slices.Clone(n.first)
+	for i := range tallies {
+		if tallies[i].Wave > 0 {
+			tallies[i].Counts.Neither.Judged += int64(extraRate * now.Seconds())
+		}
+	}
+	return tallies
+}
+
+// betterCounts proves a candidate better than its incumbent.
+var betterCounts = health.Counts{
+	Both:          health.Cell{Judged: 3300, Labelled: 3300, Defective: 1500},
+	OnlyIncumbent: health.Cell{Judged: 400, Labelled: 400, Defective: 10},
+	OnlyCandidate: health.Cell{Judged: 250, Labelled: 250, Defective: 50},
+	Neither:       health.Cell{Judged: 200_000, Labelled: 200_000, Defective: 10},
+}
