@@ -21,6 +21,11 @@ const (
 	SourceFailing  Cause = "source_failing"
 	WaitingForMate Cause = "waiting_for_mate"
 	FailedOnMate   Cause = "failed_on_mate"
+	// ScoringReferences is a node's cause, and the three after it say why a line's scoring stands still.
+	ScoringReferences Cause = "scoring_references"
+	ReferencesNoModel Cause = "references_no_model"
+	ReferencesNoTime  Cause = "references_no_time"
+	ReferencesCrash   Cause = "references_crash"
 	// The rest are what HQ or an agent concludes.
 	NoVerdicts   Cause = "no_verdicts"
 	FailsOnParts Cause = "fails_on_parts"
@@ -28,25 +33,29 @@ const (
 )
 
 var words = map[Cause]string{
-	NoPlan:         "has no plan yet",
-	NotInRoster:    "is not in the fleet file",
-	CatchingUp:     "has restarted, and waits for the plant's other machines to vouch for its plan",
-	NoCopy:         "waits for another node of the plant to save the new plan",
-	Downloading:    "is downloading the model",
-	Loading:        "is loading the model",
-	LoadFailed:     "failed to load or run the model",
-	Unconfirmed:    "waits for HQ to confirm its plan",
-	WaitingForTurn: "waits for its turn to leave the line",
-	LineMinimum:    "cannot swap without taking its line below min_serving_per_line",
-	LineTooSmall:   "has one slot and too few line mates for min_serving_per_line, so it stays out of the rollout",
-	NoGoodVersion:  "has no good version left to fall back to",
-	DiskFull:       "cannot write to its disk",
-	SourceFailing:  "cannot get the model from any source",
-	WaitingForMate: "waits for a line mate to load the model first",
-	FailedOnMate:   "keeps its version, because the model failed on a line mate",
-	NoVerdicts:     "gives no verdicts on the parts that arrive",
-	FailsOnParts:   "has a model that keeps failing on some parts",
-	Cloned:         "has run on two machines at once, so its reports prove nothing",
+	NoPlan:            "has no plan yet",
+	NotInRoster:       "is not in the fleet file",
+	CatchingUp:        "has restarted, and waits for the plant's other machines to vouch for its plan",
+	NoCopy:            "waits for another node of the plant to save the new plan",
+	Downloading:       "is downloading the model",
+	Loading:           "is loading the model",
+	LoadFailed:        "failed to load or run the model",
+	Unconfirmed:       "waits for HQ to confirm its plan",
+	WaitingForTurn:    "waits for its turn to leave the line",
+	LineMinimum:       "cannot swap without taking its line below min_serving_per_line",
+	LineTooSmall:      "has one slot and too few line mates for min_serving_per_line, so it stays out of the rollout",
+	NoGoodVersion:     "has no good version left to fall back to",
+	DiskFull:          "cannot write to its disk",
+	SourceFailing:     "cannot get the model from any source",
+	WaitingForMate:    "waits for a line mate to load the model first",
+	FailedOnMate:      "keeps its version, because the model failed on a line mate",
+	ScoringReferences: "waits until the line's reference images clear the model",
+	ReferencesNoModel: "cannot score its reference images, because no node has one of the two versions loaded",
+	ReferencesNoTime:  "is not getting on with its reference images: live parts leave no time, or no second node is free to carry the line",
+	ReferencesCrash:   "has stopped scoring its reference images, because several crashed a model: kestrel plant status names them",
+	NoVerdicts:        "gives no verdicts on the parts that arrive",
+	FailsOnParts:      "has a model that keeps failing on some parts",
+	Cloned:            "has run on two machines at once, so its reports prove nothing",
 }
 
 // Words returns the cause as a phrase that follows the machine's name, or "" for an unknown code.

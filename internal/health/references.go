@@ -18,6 +18,8 @@ type References struct {
 	Rollout plan.Epoch       `json:"rollout,omitempty"`
 	Outcome ReferenceOutcome `json:"outcome,omitempty"`
 	Counts  ReferenceCounts  `json:"counts,omitzero"`
+	// Waits says why the scoring stands still, if it does. Its words follow the line's name.
+	Waits Cause `json:"waits,omitempty"`
 }
 
 // ReferenceOutcome is what a line's references say of a candidate.
@@ -44,8 +46,10 @@ type ReferenceCounts struct {
 	Imported  ReferenceGroup `json:"imported,omitzero"`
 	Earlier   ReferenceGroup `json:"earlier,omitzero"`
 	Incumbent ReferenceGroup `json:"incumbent,omitzero"`
-	// Left counts the images that have yet to be scored. One that the incumbent cannot score counts nowhere.
+	// Left counts the images that have yet to be scored.
 	Left int64 `json:"left,omitempty"`
+	// Unreadable counts those that the incumbent cannot score. They count nowhere else.
+	Unreadable int64 `json:"unreadable,omitempty"`
 	// Failed counts the images that the incumbent scored and the candidate could not.
 	Failed int64 `json:"failed,omitempty"`
 	// FalseRejects is how many of the line's rejects were labelled good for every hundred that were labelled defective,

@@ -18,6 +18,8 @@ type Node struct {
 	StandIns, Stalls atomic.Uint64
 	// These count the parts for which a second opinion was due.
 	SecondInTime, SecondLate, SecondFailed, SecondSkipped atomic.Uint64
+	// References counts the reference images scored, and SentOn the parts that went to a mate because one was in hand.
+	References, SentOn atomic.Uint64
 	// Sampling says that only a sample of the disagreements is marked for a second look.
 	Sampling atomic.Bool
 	// Loaded, LoadFailed and Damaged count the outcomes of loads.
@@ -51,6 +53,8 @@ func (o Out) Node(n *Node, epoch plan.Epoch, serving, second plan.Version) {
 	})
 	o.Counter("kestrel_node_stand_ins_total", "Parts that the serving version failed on, and the previous one judged.", float64(n.StandIns.Load()))
 	o.Counter("kestrel_node_stalls_total", "Parts that held a model up for most of the deadline and twice its usual time.", float64(n.Stalls.Load()))
+	o.Counter("kestrel_node_references_scored_total", "Reference images that a model scored.", float64(n.References.Load()))
+	o.Counter("kestrel_node_reference_detours_total", "Parts sent to a line mate, because the serving model had a reference image in hand.", float64(n.SentOn.Load()))
 	o.Gauge("kestrel_node_reinspect_sampling", "1 if disagreements are above the cap, so that only a sample is marked.", Flag(n.Sampling.Load()))
 	o.Counter("kestrel_node_reinspect_total", "Verdicts that asked for a second look.", float64(n.Reinspect.Load()))
 	o.Counter("kestrel_node_model_crashes_total", "Models that crashed or hung.", float64(n.Crashes.Load()))

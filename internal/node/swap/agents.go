@@ -25,6 +25,7 @@ type agent struct {
 	// behind says that it answered with a lower epoch than the node had told it of.
 	behind     bool
 	wantsProof bool
+	references poll.Scoring
 }
 
 type notice struct {
@@ -42,6 +43,8 @@ type confirmation struct {
 	starts    []plan.Version
 	// loaded lists the versions that were in memory when the node asked, and have been ever since.
 	loaded []plan.Version
+	// references is the word of the agent that passed the confirmation on.
+	references poll.Scoring
 }
 
 // life is how long after the asking the node may start a version on it.
@@ -81,6 +84,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	n.now = now
 	n.agents[q.Agent] = agent{
 		view: a.View, beacon: a.Beacon, holds: a.Holds, line: a.Line, asked: q.asked, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
+		references: a.References,
 	}
 	n.thawed = 0
 	n.copied = max(n.copied, a.Copied)
@@ -98,7 +102,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()
 	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
 	if confirmed && q.asked >= n.confirm.asked {
-		n.confirm = confirmation{asked: q.asked, roundTrip: a.RoundTrip, epoch: a.Confirmed, starts: a.Starts, loaded: q.Poll.Loaded}
+		n.confirm = confirmation{asked: q.asked, roundTrip: a.RoundTrip, epoch: a.Confirmed, starts: a.Starts, loaded: q.Poll.Loaded, references: a.References}
 	}
 	if confirmed && now-q.asked <= n.confirm.life() || n.allAgentsVouch(now) {
 		n.start.vouched = true
@@ -139,8 +143,11 @@ func (n *Node) confirmed() bool {
 	return n.confirm.epoch != 0 && n.before(n.confirm.asked+n.memory.Plan.Settings.HealthMaxAge)
 }
 
-// cleared reports whether HQ has said, just now and of this very plan, that the version may start.
-func (n *Node) cleared(v plan.Version) bool {
+// cleared reports whether HQ and the line's references both let the version start.
+func (n *Node) cleared(v plan.Version) bool { return n.clearedByHQ(v) && !n.heldByReferences(v) }
+
+// clearedByHQ reports whether HQ has said, just now and of this very plan, that the version may start.
+func (n *Node) clearedByHQ(v plan.Version) bool {
 	return n.confirm.epoch == n.memory.Epoch() && n.synced() && n.confirmed() && n.before(n.confirm.asked+n.confirm.life()) &&
 		(n.fence().IsGood(v) || slices.Contains(n.confirm.starts, v))
 }

@@ -77,6 +77,9 @@ func (n *Node) leftFor(v plan.Version) bool {
 	if v == "" || n.turn.leftFor != v {
 		return false
 	}
+	if n.scoresFirst(v) && n.isLoaded(v) {
+		n.turn.since = n.now
+	}
 	if n.confirmed() && !n.resting(v) && (n.loadOrder().Version == v || n.before(n.turn.since+n.startPatience())) {
 		return true
 	}
@@ -123,6 +126,8 @@ func (n *Node) request(g goal, due bool, held func(plan.Digest) bool) request {
 // obstacle returns what keeps the goal's load from starting or going on.
 func (n *Node) obstacle(g goal, held func(plan.Digest) bool) health.Cause {
 	switch {
+	case g.why == forward && !g.shadow && n.isLoaded(g.Version) && n.heldByReferences(g.Version):
+		return health.ScoringReferences
 	case g.Version == "" || n.isLoaded(g.Version):
 		return ""
 	case !held(g.Model.Digest):

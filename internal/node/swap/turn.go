@@ -72,8 +72,12 @@ func (n *Node) takeTurn(g goal, r request) health.Cause {
 		n.giveWay()
 		return health.LineMinimum
 	}
+	if r.leave && g.why == forward && n.heldByReferences(g.Version) && !n.scoresFirst(g.Version) {
+		n.giveWay()
+		return health.ScoringReferences
+	}
 	// A disk that is behind would keep the load from beginning, with the node out of service.
-	if r.leave && g.why == forward && (!n.cleared(g.Version) || n.saved.Seq < n.changes) {
+	if r.leave && g.why == forward && (!n.clearedByHQ(g.Version) || n.saved.Seq < n.changes) {
 		n.giveWay()
 		return health.Unconfirmed
 	}

@@ -125,8 +125,18 @@ type Answer struct {
 	Mates map[fleet.NodeID]string `json:"mates,omitempty"`
 	// Line comes with a plan, and to a node that asks for a confirmation, as one does that has a newer version to take.
 	Line LineNews `json:"line,omitzero"`
+	// References is what the line's references ask of its nodes.
+	References Scoring `json:"references,omitzero"`
 	// Feeders gives, for each large model that the node lacks, the addresses of the nodes to get it from, best first.
 	Feeders map[plan.Version][]string `json:"feeders,omitempty"`
+}
+
+// Scoring is what a line's references ask of its nodes. The zero value is nothing.
+type Scoring struct {
+	// Unscored lists the versions that have references left to score.
+	Unscored []plan.Version `json:"unscored,omitempty"`
+	// Hold is the candidate, while no node may start to serve it.
+	Hold plan.Version `json:"hold,omitempty"`
 }
 
 // LineNews is what an agent has lately heard from a node's line mates.

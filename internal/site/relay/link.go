@@ -29,6 +29,8 @@ type link struct {
 	// revision rises with each node's report. This leader has the reports up to delivered, and these tallies.
 	revision, delivered uint64
 	tallies             map[health.Key]health.Tally
+	// references has what this leader knows of each line's reference set.
+	references map[fleet.LineID]health.References
 }
 
 // Exchange is one report on its way to HQ.
@@ -82,6 +84,15 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 	return e
 }
 
+// AddReferences adds to an exchange those of the lines' reference counts that this leader has not had.
+func (a *Agent) AddReferences(e *Exchange, lines []health.References) {
+	for _, r := range lines {
+		if sent, known := a.link.references[r.Line]; !known || sent != r {
+			e.Report.References = append(e.Report.References, r)
+		}
+	}
+}
+
 // Confirmed takes HQ's answer to an exchange.
 func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) {
 	l := &a.link
@@ -91,6 +102,9 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 	if c.Tenure != l.last.Tenure || !a.hasCandidate() {
 		l.tallies = map[health.Key]health.Tally{}
 	}
+	if c.Tenure != l.last.Tenure || l.references == nil {
+		l.references = map[fleet.LineID]health.References{}
+	}
 	if c.Tenure != l.last.Tenure || c.WantPlan && e.Plan == nil && a.memory.Signed != nil {
 		l.delivered = 0
 		a.urgent++
@@ -98,6 +112,9 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 		l.delivered = e.revision
 		for _, t := range e.Report.Tallies {
 			l.tallies[t.Key] = t
+		}
+		for _, r := range e.Report.References {
+			l.references[r.Line] = r
 		}
 	}
 	l.answered, l.last, l.asked = e.number, c, e.asked

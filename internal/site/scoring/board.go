@@ -1,0 +1,196 @@
+// Package scoring decides which node scores which of its line's references, keeps the answers, and weighs them.
+//
+// It does no I/O and reads no clock. Each site agent has a Board of its own. Nodes work for the first agent that answers, and
+// the other copies its sheets.
+package scoring
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/reference"
+)
+
+const (
+	// taskSize is the most references in one task.
+	taskSize = 64
+	// leaseLife is when a node that has not ended its task counts as lost. It outlasts a model's hang.
+	leaseLife = 20 * time.Second
+	// crashRest is how long the line waits for a node whose model has crashed on a reference to load it again.
+	crashRest = 2 * time.Minute
+	// maxCrashes is how many references may crash one version before the line gives up scoring.
+	maxCrashes = 3
+)
+
+// Trial is what a line has to score.
+type Trial struct {
+	Line fleet.LineID
+	Set  reference.Set
+	// Incumbent is the good version that the line runs.
+	Incumbent plan.Item
+	// Candidate is zero while a rollout has yet to reach the line. The incumbent's answers are then got ahead of time.
+	Candidate plan.Item
+	Offered   plan.Candidate
+	Criteria  plan.Criteria
+	// Loaded lists the versions that some node of the line has in memory.
+	Loaded []plan.Version
+}
+
+func (t *Trial) sheet(of plan.Item) SheetID { return SheetID{t.Line, of.Model.Digest} }
+
+// sides returns the trial's versions.
+func (t *Trial) sides() []plan.Item {
+	if t.Candidate.Version == "" {
+		return []plan.Item{t.Incumbent}
+	}
+	return []plan.Item{t.Incumbent, t.Candidate}
+}
+
+func (t *Trial) other(than plan.Item) plan.Item {
+	if than == t.Incumbent {
+		return t.Candidate
+	}
+	return t.Incumbent
+}
+
+// Board is one agent's knowledge of the scoring in its plant.
+type Board struct {
+	sheets  map[SheetID]*sheet
+	changes uint64
+	// leases lets one node at a time score each of a line's versions, so that bad images cannot take several at once.
+	leases map[SheetID]lease
+	runs   map[fleet.LineID]*run
+}
+
+type lease struct {
+	node fleet.NodeID
+	boot uint64
+	keys []reference.Key
+	ends time.Duration
+}
+
+// New returns an empty Board.
+func New() *Board {
+	return &Board{sheets: map[SheetID]*sheet{}, leases: map[SheetID]lease{}, runs: map[fleet.LineID]*run{}}
+}
+
+// Hear takes the answers in a node's offer, and ends its task.
+func (b *Board) Hear(now time.Duration, node fleet.NodeID, o reference.Offer) {
+	scored := SheetID{node.Line(), o.Scored}
+	b.Merge(Sheet{SheetID: scored, Answers: o.Answers})
+	for id, l := range b.leases {
+		switch {
+		case now >= l.ends || l.node == node && l.boot != o.Boot:
+			b.lose(id, l)
+		case l.node == node && len(l.keys) > 0:
+			delete(b.leases, id)
+		}
+	}
+	for _, answer := range o.Answers {
+		if answer == reference.Crashes {
+			// No mate takes the version up meanwhile, since the next image may be as bad.
+			b.leases[scored] = lease{node: node, boot: o.Boot, ends: now + crashRest}
+		}
+	}
+}
+
+// lose ends the task of a node that has died or restarted, perhaps of one of its images. They are tried again singly, and
+// one that is lost a second time is taken for the cause.
+func (b *Board) lose(id SheetID, l lease) {
+	delete(b.leases, id)
+	if len(l.keys) == 1 && b.sheets[id].answer(l.keys[0]) == reference.Lost {
+		b.note(id, l.keys[0], reference.Crashes)
+	}
+	for _, key := range l.keys {
+		b.note(id, key, reference.Lost)
+	}
+}
+
+// Assign returns the next task for a node whose offer has been heard.
+func (b *Board) Assign(now time.Duration, t *Trial, node fleet.NodeID, o reference.Offer) reference.Task {
+	if b.gaveUp(t) {
+		return reference.Task{}
+	}
+	if o.Scored != (plan.Digest{}) && len(o.Answers) == 0 {
+		// The node had no time for its last task, and a mate may have.
+		return reference.Task{Wait: true}
+	}
+	// A version that gives no verdicts costs the line least, so it comes first. A node that is alone must score both, and
+	// lets the serving one keep up, so that a loss shows early.
+	versions := append(slices.Clone(o.Others), o.Serving)
+	if o.Alone {
+		slices.Reverse(versions)
+	}
+	for _, v := range versions {
+		for _, side := range t.sides() {
+			id := t.sheet(side)
+			if l, taken := b.leases[id]; side.Version != v || taken && l.node != node {
+				continue
+			}
+			next := b.next(t, side, o.Alone && v == o.Serving)
+			if len(next) == 0 {
+				continue
+			}
+			l := lease{node: node, boot: o.Boot, ends: now + leaseLife}
+			for _, r := range next {
+				l.keys = append(l.keys, r.Key)
+			}
+			b.leases[id] = l
+			return reference.Task{Version: v, References: next}
+		}
+	}
+	return reference.Task{Wait: len(b.unscored(t)) > 0}
+}
+
+// next returns the first references that the version has yet to score, in the set's own order. With vettedOnly, it takes
+// only those that the other version has survived.
+func (b *Board) next(t *Trial, side plan.Item, vettedOnly bool) (next []reference.Reference) {
+	own, other := b.sheets[t.sheet(side)], b.sheets[t.sheet(t.other(side))]
+	for _, r := range t.Set.References {
+		mine, theirs := own.answer(r.Key), other.answer(r.Key)
+		switch {
+		case !t.needs(side, r, mine, theirs) || vettedOnly && theirs <= reference.Crashes:
+		case mine == reference.Lost && len(next) == 0:
+			return []reference.Reference{r}
+		case mine == reference.Lost || len(next) == taskSize:
+			return next
+		default:
+			next = append(next, r)
+		}
+	}
+	return next
+}
+
+// needs reports whether the version has yet to score the reference, given its own answer and the other version's.
+func (t *Trial) needs(side plan.Item, r reference.Reference, mine, theirs reference.Answer) bool {
+	countsNowhere := side == t.Candidate && theirs == reference.Fails || !t.counts(r)
+	return mine <= reference.Lost && theirs != reference.Crashes && !countsNowhere
+}
+
+// unscored returns the versions that have references left.
+func (b *Board) unscored(t *Trial) (versions []plan.Version) {
+	for _, side := range t.sides() {
+		if len(b.next(t, side, false)) > 0 {
+			versions = append(versions, side.Version)
+		}
+	}
+	return versions
+}
+
+// crashing returns the references of the set that have crashed the version.
+func (b *Board) crashing(t *Trial, side plan.Item) (found []reference.Reference) {
+	s := b.sheets[t.sheet(side)]
+	for _, r := range t.Set.References {
+		if s.answer(r.Key) == reference.Crashes {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+// gaveUp reports whether so many references have crashed a version that the line tries no more, until some are removed.
+func (b *Board) gaveUp(t *Trial) bool {
+	return slices.ContainsFunc(t.sides(), func(side plan.Item) bool { return len(b.crashing(t, side)) >= maxCrashes })
+}

@@ -1,0 +1,103 @@
+package scoring
+
+import (
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/reference"
+)
+
+// SheetID names a Sheet. A model's thresholds can differ by line, so no line uses another's answers.
+type SheetID struct {
+	Line  fleet.LineID `json:"line"`
+	Model plan.Digest  `json:"model"`
+}
+
+// Sheet is what one model has made of a line's references. It outlasts the rollout, so that a promoted candidate need not
+// score them again as the next incumbent. Sheets merge, so one may be lost, repeated or late.
+type Sheet struct {
+	SheetID
+	Answers map[reference.Key]reference.Answer `json:"answers"`
+}
+
+type sheet struct {
+	entries map[reference.Key]entry
+	// changed is the number of its last change.
+	changed uint64
+}
+
+type entry struct {
+	answer  reference.Answer
+	changed uint64
+}
+
+// answer may be called on a nil sheet.
+func (s *sheet) answer(key reference.Key) reference.Answer {
+	if s == nil {
+		return reference.Unscored
+	}
+	return s.entries[key].answer
+}
+
+// Merge takes answers from a node, another agent or the disk.
+func (b *Board) Merge(from Sheet) {
+	for key, answer := range from.Answers {
+		b.note(from.SheetID, key, answer)
+	}
+}
+
+func (b *Board) note(id SheetID, key reference.Key, answer reference.Answer) {
+	if answer <= b.sheets[id].answer(key) || answer > reference.Rejects {
+		return
+	}
+	if b.sheets[id] == nil {
+		b.sheets[id] = &sheet{entries: map[reference.Key]entry{}}
+	}
+	b.changes++
+	b.sheets[id].entries[key], b.sheets[id].changed = entry{answer, b.changes}, b.changes
+}
+
+// Since returns the answers that came after the numbered change, and the number of the last one.
+func (b *Board) Since(change uint64) (news []Sheet, last uint64) {
+	for id, s := range b.sheets {
+		if s.changed > change {
+			news = append(news, s.since(id, change))
+		}
+	}
+	return news, b.changes
+}
+
+// ChangedSince is like Since, but returns each sheet that has changed in full.
+func (b *Board) ChangedSince(change uint64) (whole []Sheet, last uint64) {
+	for id, s := range b.sheets {
+		if s.changed > change {
+			whole = append(whole, s.since(id, 0))
+		}
+	}
+	return whole, b.changes
+}
+
+func (s *sheet) since(id SheetID, change uint64) Sheet {
+	part := Sheet{SheetID: id, Answers: map[reference.Key]reference.Answer{}}
+	for key, e := range s.entries {
+		if e.changed > change {
+			part.Answers[key] = e.answer
+		}
+	}
+	return part
+}
+
+// Prune drops the sheets whose line or model the plan no longer has, and returns their names.
+func (b *Board) Prune(p *plan.Plan) (dropped []SheetID) {
+	listed := map[plan.Digest]bool{}
+	for _, model := range p.Models {
+		listed[model.Digest] = true
+	}
+	for id := range b.sheets {
+		if !listed[id.Model] || p.Line(id.Line) == nil {
+			delete(b.sheets, id)
+			delete(b.leases, id)
+			dropped = append(dropped, id)
+		}
+	}
+	return dropped
+}
