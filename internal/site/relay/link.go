@@ -7,6 +7,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/timing"
 )
 
 // The time between exchanges with HQ.
@@ -15,7 +16,7 @@ const (
 	leastGap = 50 * time.Millisecond
 	busyPace = time.Second
 	restPace = 3 * time.Second
-	// linkSilence is how long HQ may be silent before the agent counts as cut off.
+	// linkSilence is how long HQ may be silent before the agent counts as cut off, on a link with no delay.
 	linkSilence = 3 * restPace
 )
 
@@ -25,7 +26,8 @@ type link struct {
 	begun, answered uint64
 	last            health.Confirmation
 	asked           time.Duration
-	roundTrip       time.Duration
+	// took has the times of the last two exchanges.
+	took [2]time.Duration
 	// revision rises with each node's report. This leader has the reports up to delivered, and these tallies.
 	revision, delivered uint64
 	tallies             map[health.Key]health.Tally
@@ -55,7 +57,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 		e.Plan = a.memory.Signed
 	}
 	e.Report.Agent = health.Agent{Beacon: a.link.last.Beacon, Epoch: a.memory.Epoch(), Holds: a.stock.holds, Fetch: a.stock.fetch}
-	e.Report.Agent.Boot, e.Report.Agent.RoundTrip = a.boot, a.link.roundTrip
+	e.Report.Agent.Boot, e.Report.Agent.RoundTrip = a.boot, a.link.took[0]
 	if a.memory.Plan != nil {
 		e.Report.Agent.Mark = a.memory.Plan.Point().Mark
 	}
@@ -118,7 +120,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 		}
 	}
 	l.answered, l.last, l.asked = e.number, c, e.asked
-	l.roundTrip = now - e.asked
+	l.took = [2]time.Duration{now - e.asked, l.took[0]}
 	a.news++
 	a.Withdraw(c.Withdrawn)
 	a.settleOffer(now, e, c)
@@ -149,8 +151,16 @@ func (a *Agent) Link(now time.Duration) (silence time.Duration, connected bool) 
 	if a.link.answered == 0 {
 		return now - a.booted, false
 	}
-	return now - a.link.asked, now-a.link.asked < linkSilence
+	return now - a.link.asked, now-a.link.asked < a.silenceLimit()
 }
+
+// RoundTrip returns the link's usual round trip. One exchange that was held up does not change it.
+func (a *Agent) RoundTrip() time.Duration {
+	return timing.Supported(min(a.link.took[0], a.link.took[1]))
+}
+
+// silenceLimit allows for two exchanges, since the silence counts from the start of the last that was answered.
+func (a *Agent) silenceLimit() time.Duration { return linkSilence + 2*a.RoundTrip() }
 
 func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
 	c := health.Node{

@@ -57,7 +57,7 @@ func (a *Agent) ForCallers() *plan.Plan {
 // settleOffer takes the plan that was set aside if HQ calls it current, and otherwise drops it.
 func (a *Agent) settleOffer(now time.Duration, e Exchange, c health.Confirmation) {
 	o := a.offer
-	if o.plan == nil || e.number <= o.exchanges || now-e.asked >= linkSilence {
+	if o.plan == nil || e.number <= o.exchanges || now-e.asked >= a.silenceLimit() {
 		return
 	}
 	if a.offer = (offer{}); c.Epoch == o.plan.Epoch {

@@ -198,6 +198,3 @@ func (a *Agent) hold(h Held, answer poll.Answer) time.Duration {
 	}
 	return hold
 }
-
-// RoundTrip returns the link's round trip.
-func (a *Agent) RoundTrip() time.Duration { return timing.Supported(a.link.roundTrip) }
