@@ -112,6 +112,8 @@ type Candidate struct {
 	Shadow bool `json:"shadow,omitempty"`
 	// Kept lists the nodes on which it is in shadow whatever the wave, so that they can be compared with their mates.
 	Kept []fleet.NodeID `json:"kept,omitempty"`
+	// Spared lists the nodes that do not load it yet, and so keep the good version's fallback loaded.
+	Spared []fleet.NodeID `json:"spared,omitempty"`
 }
 
 // Rollout is what a plant needs to run a rollout's rollback tests by itself.

@@ -44,6 +44,9 @@ func (n *Node) downloads(g goal, held func(plan.Digest) bool) (fetch plan.Item, 
 	if g.why != backward || n.trouble(g, held) != health.DiskFull {
 		next, _ := n.next()
 		candidate, _ := n.candidate()
+		if c, _ := f.Candidate(); slices.Contains(c.Spared, n.id) {
+			candidate = c
+		}
 		wanted = append(wanted, n.item(next.Version), n.item(candidate.Version), n.item(f.Prefetch()))
 		for _, r := range f.Good() {
 			// A node that is falling back may have to try each of them.
