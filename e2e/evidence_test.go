@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -157,7 +158,7 @@ func (r *rig) keptNoBacklog(plant fleet.PlantID, healed time.Duration) {
 		for _, tally := range e.Report.Tallies {
 			keys[tally.Key] = true
 		}
-		if len(e.Report.Nodes) > len(r.Nodes(fleet.Scope(plant))) || len(e.Report.Tallies) > len(keys) {
+		if len(slices.Collect(e.Report.AllNodes())) > len(r.Nodes(fleet.Scope(plant))) || len(e.Report.Tallies) > len(keys) {
 			r.t.Fatalf("%s reported a node or a tally twice: %s", m.From, m.Body)
 		}
 		if old[m.From] == nil {

@@ -19,6 +19,8 @@ type Confirmation struct {
 	Starts []plan.Version `json:"starts,omitempty"`
 	// Gap is the least time that HQ wants between an agent's exchanges, however much changes in the plant.
 	Gap time.Duration `json:"gap,omitempty"`
+	// Groups says that the leader reads Report.Groups. One of release 1 would take grouped nodes for silent.
+	Groups bool `json:"groups,omitempty"`
 	// WantPlan asks for the agent's newest plan, which is not in HQ's history. HQ must merge it before it issues another.
 	WantPlan bool `json:"want_plan,omitempty"`
 	// Withdrawn lists every version that HQ has rolled back, while it can give the plant no plan.

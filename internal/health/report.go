@@ -12,11 +12,12 @@ import (
 // Beacon is a random number from HQ's leader. A report that names one was taken after it was issued. Zero is none.
 type Beacon uint64
 
-// Report is what one site agent tells HQ. Nodes, Tallies and References hold only the entries that have changed since this
-// leader last answered this agent.
+// Report is what one site agent tells HQ. Nodes, Groups, Tallies and References hold only the entries that have changed
+// since this leader last answered this agent. Read the nodes' reports with AllNodes.
 type Report struct {
 	Agent      Agent        `json:"agent"`
 	Nodes      []Node       `json:"nodes,omitempty"`
+	Groups     []Group      `json:"groups,omitempty"`
 	Tallies    []Tally      `json:"tallies,omitempty"`
 	References []References `json:"references,omitempty"`
 	Locals     plan.Locals  `json:"locals,omitempty"`

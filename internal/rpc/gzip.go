@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"sync"
 
 	"github.com/klauspost/compress/gzip"
 )
@@ -36,12 +37,16 @@ func (c compressing) RoundTrip(req *http.Request) (*http.Response, error) {
 	return c.RoundTripper.RoundTrip(out)
 }
 
+// gzipReaders saves 40 kB of garbage a call. HQ's leader gets thousands a second, most of them far smaller than that.
+var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
 // uncompressing leaves handlers to bound what they read, as they must for any body.
 func uncompressing(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.TLS != nil && len(r.TLS.PeerCertificates) > 0 && r.Header.Get("Content-Encoding") == "gzip" {
-			plain, err := gzip.NewReader(r.Body)
-			if err != nil {
+			plain := gzipReaders.Get().(*gzip.Reader)
+			defer gzipReaders.Put(plain)
+			if err := plain.Reset(r.Body); err != nil {
 				WriteError(w, Errorf(http.StatusBadRequest, "read request: %v", err))
 				return
 			}

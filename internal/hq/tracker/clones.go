@@ -25,9 +25,8 @@ func (t *Tracker) noteClones(s *rollout.State, a Arrival, now time.Duration) {
 			note(agentName(a.Plant, a.Agent))
 		}
 	}
-	for i := range a.Report.Nodes {
+	for r := range a.Report.AllNodes() {
 		// An old report may be from before the node was replaced, and must not condemn its new key.
-		r := &a.Report.Nodes[i]
 		if r.Cloned && t.nodes[r.ID] != nil && r.ID.Plant() == a.Plant && t.contact(s, p, t.beacons.date(r.Beacon), now).Fresh() {
 			note(string(r.ID))
 		}

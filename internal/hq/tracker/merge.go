@@ -14,8 +14,8 @@ import (
 // askForPlan answers an agent whose plan is not in HQ's history. Its nodes' epochs and counts belong to that other
 // history, so they are dropped, and the nodes stay unknown. Rollbacks pass both ways all the same.
 func (t *Tracker) askForPlan(s *rollout.State, a Arrival, now time.Duration) health.Confirmation {
-	nodes := a.Report.Nodes
-	a.Report.Nodes, a.Report.Tallies = nil, nil
+	nodes := slices.Collect(a.Report.AllNodes())
+	a.Report.Nodes, a.Report.Groups, a.Report.Tallies = nil, nil, nil
 	t.take(s, a, now)
 
 	since, p := freshSince(s, now), t.plant(a.Plant)

@@ -29,7 +29,7 @@ func (r *Record) addMessage(m tap.Message) {
 	case m.ToHQ:
 		var exchange rpc.Exchange
 		err = json.Unmarshal(m.Body, &exchange)
-		for _, n := range exchange.Report.Nodes {
+		for n := range exchange.Report.AllNodes() {
 			if node := r.nodes[n.ID]; node != nil {
 				node.reports = append(node.reports, report{m.Time, n.Beacon, n.Counted, unique.Make(n.Serving), unique.Make(n.Second)})
 			}

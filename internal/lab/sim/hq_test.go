@@ -152,7 +152,7 @@ func (h *hq) offerPlan(a *agent) {
 func (h *hq) open(signed *plan.Signed) *plan.Plan { return h.opened[signed] }
 
 func (h *hq) exchange(a *agent, e relay.Exchange) health.Confirmation {
-	for _, r := range e.Report.Nodes {
+	for r := range e.Report.AllNodes() {
 		a.plant.node(string(r.ID)).witness.reachedHQ(r)
 		h.w.checkClone(r)
 	}

@@ -1,0 +1,55 @@
+package health
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"kestrel/internal/fleet"
+)
+
+func TestGroupsKeepEveryFieldOfEveryNode(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		kinds := rapid.SliceOfN(rapid.Make[Node](), 1, 4).Draw(t, "kinds")
+		var single Report
+		for i, n := range rapid.SliceOfN(rapid.SampledFrom(kinds), 1, 30).Draw(t, "nodes") {
+			n.ID = fleet.NodeID(fmt.Sprintf("p01/l01/n%02d", i))
+			n.Boot, n.Seq, n.LoadMillis = rapid.Uint64().Draw(t, "boot"), rapid.Uint64().Draw(t, "seq"), rapid.Int64().Draw(t, "load")
+			single.Nodes = append(single.Nodes, n)
+		}
+		grouped := single
+		grouped.GroupNodes()
+		if len(grouped.Nodes) > 0 || len(grouped.Groups) > len(kinds) {
+			t.Fatalf("%d kinds of report make %d groups, and %d stay single", len(kinds), len(grouped.Groups), len(grouped.Nodes))
+		}
+		if got, want := received(t, grouped), received(t, single); !reflect.DeepEqual(got, want) {
+			t.Fatalf("got %+v, want %+v", got, want)
+		}
+	})
+}
+
+// received returns the nodes' reports as HQ would read them, by name.
+func received(t *rapid.T, sent Report) []Node {
+	text, err := json.Marshal(sent)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var r Report
+	if err := json.Unmarshal(text, &r); err != nil {
+		t.Fatal(err)
+	}
+	return slices.SortedFunc(r.AllNodes(), func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+func TestGroupWithUnevenListsYieldsOnlyWholeReports(t *testing.T) {
+	r := Report{Groups: []Group{{IDs: []fleet.NodeID{"p01/l01/n1", "p01/l01/n2"}, Boots: []uint64{7}, Seqs: []uint64{1, 2}, LoadMillis: []int64{3, 4}}}}
+	got := slices.Collect(r.AllNodes())
+	if want := []Node{{ID: "p01/l01/n1", Boot: 7, Seq: 1, LoadMillis: 3}}; !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v, want %+v", got, want)
+	}
+}
