@@ -24,7 +24,7 @@ const gapPerPlant = time.Millisecond
 // servePlan holds an agent's poll until its plant has a newer plan, or a version must stop without one.
 // Every replica does, from what it has applied.
 func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanRequest) (rpc.PlanAnswer, error) {
-	s.suspensions.noteReached(from.Plant(), req.Orders)
+	s.suspensions.noteReached(from.Plant(), req)
 	ctx, cancel := context.WithTimeout(ctx, rpc.MaxHold)
 	defer cancel()
 	if req.Holds == (plan.Point{}) {

@@ -105,7 +105,7 @@ func (s *server) routeToLeader(w http.ResponseWriter, r *http.Request, body []by
 	case answer != nil:
 		answer.replay(w)
 	case order != nil:
-		rpc.WriteError(w, s.unsaved(order))
+		rpc.WriteError(w, s.unsaved(*order))
 	case a.stale && !forwarded(r):
 		c.stale = true
 		serve(r.Context(), w)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -29,32 +30,31 @@ import (
 const (
 	// pathOrders takes another replica's plan.Orders.
 	pathOrders = "/peer/v1/orders"
-	// pathUnissued takes the id of a refused request, and says whether this replica has issued no order for it and never will.
+	// pathUnissued takes a refusedRollback, and gives this replica's rollout.Word on it.
 	pathUnissued = "/peer/v1/unissued"
 	ordersFormat = 1
 	// reportPace is the time between a replica's reports of its orders. An ordinary rollback is committed before the first.
 	reportPace = 250 * time.Millisecond
+	// bootLook is how often a replica that has just started looks whether it may issue orders.
+	bootLook = 10 * time.Millisecond
 )
 
-// suspensions has the stop orders that this replica has issued or heard of, until its own state settles them.
+// suspensions keeps this replica's stop orders for its handlers, and on its disk.
 type suspensions struct {
 	path string
 	// changes counts the orders that have been added.
 	changes watch.Value[int]
-	// issuing is held from looking at the state to adding the order.
-	issuing sync.Mutex
 
-	mu     sync.Mutex
-	orders plan.Orders
-	// reached has the plants whose agents have taken each order from this replica.
-	reached map[plan.OrderID]map[fleet.PlantID]bool
+	// mu is also held from reading the state to issuing an order, or to giving the replica's word that it has issued none.
+	mu    sync.Mutex
+	rules *rollout.ReplicaOrders
+	// obeyed says, for the plants whose agents have had an order from this replica, whether they obey it.
+	obeyed map[plan.OrderID]map[fleet.PlantID]bool
 
 	saving sync.Mutex
-	saved  []plan.OrderID
 }
 
 func loadSuspensions(path string) (*suspensions, error) {
-	s := &suspensions{path: path, reached: map[plan.OrderID]map[fleet.PlantID]bool{}}
 	var orders plan.Orders
 	err := durable.Load(path, ordersFormat, &orders)
 	if errors.Is(err, durable.ErrDamaged) {
@@ -62,69 +62,52 @@ func loadSuspensions(path string) (*suspensions, error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	s.add(orders...)
-	s.saved = orders.IDs()
-	return s, nil
+	return &suspensions{path: path, rules: rollout.NewReplicaOrders(orders), obeyed: map[plan.OrderID]map[fleet.PlantID]bool{}}, nil
 }
 
-func (s *suspensions) add(orders ...plan.Order) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, o := range orders {
-		if !s.orders.Has(o.ID) {
-			s.orders = append(slices.Clip(s.orders), o)
-			s.reached[o.ID] = map[fleet.PlantID]bool{}
-			n, _ := s.changes.Get()
-			s.changes.Set(n + 1)
-		}
-	}
+// announce wakes the polls that wait for an order. It needs s.mu.
+func (s *suspensions) announce() {
+	n, _ := s.changes.Get()
+	s.changes.Set(n + 1)
 }
 
-// standing drops the orders that the state settles, and returns the rest.
 func (s *suspensions) standing(state *rollout.State) plan.Orders {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var standing plan.Orders
-	for _, o := range s.orders {
-		if state.Settles(o.Decision) {
-			delete(s.reached, o.ID)
-		} else {
-			standing = append(standing, o)
-		}
-	}
-	s.orders = standing
-	return standing
+	orders := s.rules.Standing(state)
+	maps.DeleteFunc(s.obeyed, func(id plan.OrderID, _ map[fleet.PlantID]bool) bool { return !orders.Has(id) })
+	return orders
 }
 
-func (s *suspensions) noteReached(plant fleet.PlantID, ids []plan.OrderID) {
+// noteReached takes an agent's word on the orders that it has had.
+func (s *suspensions) noteReached(plant fleet.PlantID, req rpc.PlanRequest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, id := range ids {
-		if plants := s.reached[id]; plants != nil {
-			plants[plant] = true
+	for _, id := range req.Orders {
+		if s.obeyed[id] == nil {
+			s.obeyed[id] = map[fleet.PlantID]bool{}
 		}
+		s.obeyed[id][plant] = !slices.Contains(req.Void, id)
 	}
-}
-
-func (s *suspensions) hasReached(plant fleet.PlantID, id plan.OrderID) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.reached[id][plant]
 }
 
 // save writes the orders that stand, unless the disk has just those.
 func (s *suspensions) save(state *rollout.State) error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	orders := s.standing(state)
-	if slices.Equal(orders.IDs(), s.saved) {
+	s.mu.Lock()
+	orders, due := s.rules.Unsaved(state)
+	s.mu.Unlock()
+	if !due {
 		return nil
 	}
-	err := durable.Save(s.path, ordersFormat, orders)
-	if err == nil {
-		s.saved = orders.IDs()
+	if err := durable.Save(s.path, ordersFormat, orders); err != nil {
+		return err
 	}
-	return err
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rules.Saved(orders)
+	return nil
 }
 
 // anticipate suspends the version of a rollback that this replica's own state would accept, and returns the order.
@@ -138,59 +121,75 @@ func (s *server) anticipate(r *http.Request, body []byte) *plan.Order {
 	if len(body) > longest || r.URL.RawQuery != "" || len(body) > 0 && (!json.Valid(body) || decoder.Decode(&in) != nil) {
 		return nil
 	}
-	s.suspensions.issuing.Lock()
-	defer s.suspensions.issuing.Unlock()
+	s.suspensions.mu.Lock()
+	defer s.suspensions.mu.Unlock()
 	now, id := s.machine.current.Load(), r.Header.Get(api.HeaderRequestID)
-	name, err := authorize(now.State, r, plan.Operator)
-	// The disk of a replica that is booting may be of any age.
-	if err != nil || s.log.Status().Booting || now.Drill() || s.endings.known.Load().Ends(now.State, name) || now.answerTo(id) != nil {
+	name, err := s.authorizeStale(now.State, r, rollingBack.role)
+	if err != nil || now.Drill() {
 		return nil
 	}
 	command := rollbackOf(plan.Version(r.PathValue("version")), &in)
-	d, ok := now.Anticipate(rollout.Request{ID: id, By: name, Time: time.Now(), Expect: in.Expect, Reason: in.Reason, Command: command})
-	if !ok {
-		return nil
-	}
-	order, err := s.identity.SignOrder(d)
+	req := rollout.Request{ID: id, By: name, Time: time.Now(), Expect: in.Expect, Reason: in.Reason, Command: command}
+	order, err := s.suspensions.rules.Issue(now.State, req, now.answerTo(id) != nil, s.identity.SignOrder)
 	if err != nil {
 		slog.Error("cannot sign a stop order", "error", err)
-		return nil
 	}
-	s.suspensions.add(order)
-	return &order
+	if order != nil {
+		s.suspensions.announce()
+	}
+	return order
 }
 
 // unsaved returns the answer to a rollback that this replica has anticipated, and that no majority has committed.
-func (s *server) unsaved(order *plan.Order) error {
+func (s *server) unsaved(order plan.Order) error {
 	state := s.machine.state()
-	var reached, missed []fleet.PlantID
+	saveErr := s.suspensions.save(state)
+	var obeying, refusing, missed []fleet.PlantID
+	s.suspensions.mu.Lock()
+	kept := s.suspensions.rules.WillBeDecided(state, order)
 	for _, plant := range state.Fleet.Plants {
-		if s.suspensions.hasReached(plant.ID, order.ID) {
-			reached = append(reached, plant.ID)
-		} else {
+		switch obeys, reached := s.suspensions.obeyed[order.ID][plant.ID]; {
+		case obeys:
+			obeying = append(obeying, plant.ID)
+		case reached:
+			refusing = append(refusing, plant.ID)
+		default:
 			missed = append(missed, plant.ID)
 		}
 	}
+	s.suspensions.mu.Unlock()
+	if len(refusing) > 0 {
+		return rpc.Errorf(http.StatusGatewayTimeout, "the rollback is not saved, and %s stays in service: this replica is behind %s, where its order is void "+
+			"because HQ has refused this token's rollback of %[1]s. Try another token: %[3]s", order.Version, prose.Some(refusing), s.trouble())
+	}
 	message := fmt.Sprintf("the rollback is not saved, but %s is suspended wherever a line has another good version. ", order.Version)
-	if len(reached) > 0 {
-		message += fmt.Sprintf("Obeying the order: %s. ", prose.Some(reached))
+	if len(obeying) > 0 {
+		message += fmt.Sprintf("Obeying the order: %s. ", prose.Some(obeying))
 	}
 	if len(missed) > 0 {
 		message += fmt.Sprintf("Not reached from this replica: %s. ", prose.Some(missed))
 	}
-	if err := s.suspensions.save(state); err != nil {
-		message += fmt.Sprintf("This replica cannot write the order to its disk (%v). ", err)
+	if !kept {
+		message += fmt.Sprintf("This replica cannot write the order to its disk (%v). ", saveErr)
 	}
 	return rpc.Errorf(http.StatusGatewayTimeout, "%sHQ will decide it once it has a majority: %s", message, s.trouble())
 }
 
 // hearOrders takes the suspensions that a plant or another replica reports.
 func (s *server) hearOrders(orders plan.Orders) {
+	if len(orders) == 0 {
+		return
+	}
 	state := s.machine.state()
 	for _, o := range orders.Without(s.suspensions.standing(state).IDs()) {
-		if !state.Settles(o.Decision) && s.identity.CheckOrder(o) == nil {
-			s.suspensions.add(o)
+		if state.Settles(o.Decision) || s.identity.CheckOrder(o) != nil {
+			continue
 		}
+		s.suspensions.mu.Lock()
+		if s.suspensions.rules.Hear(state, o) {
+			s.suspensions.announce()
+		}
+		s.suspensions.mu.Unlock()
 	}
 }
 
@@ -201,6 +200,14 @@ func (s *server) serveOrders(_ context.Context, _ pki.Name, orders plan.Orders) 
 
 // settleOrders saves the orders that stand and reports them to the other replicas, and decides them when this one leads.
 func (s *server) settleOrders(ctx context.Context) error {
+	for s.log.Status().Booting {
+		if !clock.Sleep(ctx, bootLook) {
+			return nil
+		}
+	}
+	s.suspensions.mu.Lock()
+	s.suspensions.rules.Booted(s.machine.state())
+	s.suspensions.mu.Unlock()
 	for clock.Sleep(ctx, reportPace) {
 		if err := s.suspensions.save(s.machine.state()); err != nil {
 			slog.Debug("cannot save the stop orders", "error", err)
@@ -241,12 +248,7 @@ func (s *server) rollBack(ctx context.Context, p proposal, v plan.Version) (api.
 	if !p.Plain() || statusOf(refusal) != http.StatusConflict {
 		return result, refusal
 	}
-	asking, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	doubt := func(answers []peerAnswer[bool]) bool {
-		return slices.ContainsFunc(answers, func(a peerAnswer[bool]) bool { return !a.value })
-	}
-	if doubt(askAll(asking, s, pathUnissued, s.serveUnissued, p.ID, doubt)) {
+	if !rollout.NoneIssued(s.askForWords(ctx, refusedRollback{p.ID, v}), len(s.replicas)) {
 		refuse := rollout.Request{By: p.By, Reason: p.Reason, Command: rollout.Refuse{Version: v, Why: refusal.Error()}}
 		if _, err := s.commit(ctx, proposal{Request: refuse}); err != nil {
 			return result, err
@@ -255,16 +257,40 @@ func (s *server) rollBack(ctx context.Context, p proposal, v plan.Version) (api.
 	return result, refusal
 }
 
-// serveUnissued first waits until this replica has applied the refusal, after which it issues nothing for the request.
-func (s *server) serveUnissued(ctx context.Context, _ pki.Name, request string) (bool, error) {
-	for now := s.machine.current.Load(); now.answerTo(request) == nil; now = s.machine.current.Load() {
+type refusedRollback struct {
+	Request string       `json:"request"`
+	Version plan.Version `json:"version"`
+}
+
+// askForWords returns the words of the replicas that answer within a second, or as many as show that an order may exist.
+func (s *server) askForWords(ctx context.Context, refused refusedRollback) (words []rollout.Word) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	doubt := func(answers []peerAnswer[rollout.Word]) bool {
+		return slices.ContainsFunc(answers, func(a peerAnswer[rollout.Word]) bool { return a.value != rollout.Unissued })
+	}
+	for _, a := range askAll(ctx, s, pathUnissued, s.serveUnissued, refused, doubt) {
+		if a.err == nil {
+			words = append(words, a.value)
+		}
+	}
+	return words
+}
+
+// serveUnissued waits until this replica can give its word.
+func (s *server) serveUnissued(ctx context.Context, _ pki.Name, refused refusedRollback) (rollout.Word, error) {
+	for {
+		s.suspensions.mu.Lock()
+		now := s.machine.current.Load()
+		word := s.suspensions.rules.Word(now.State, refused.Request, refused.Version, now.answerTo(refused.Request) != nil)
+		s.suspensions.mu.Unlock()
+		if word != rollout.NotYet {
+			return word, nil
+		}
 		select {
 		case <-now.replaced:
 		case <-ctx.Done():
-			return false, ctx.Err()
+			return word, ctx.Err()
 		}
 	}
-	s.suspensions.issuing.Lock()
-	defer s.suspensions.issuing.Unlock()
-	return !slices.ContainsFunc(s.suspensions.standing(s.machine.state()), func(o plan.Order) bool { return o.Request == request }), nil
 }

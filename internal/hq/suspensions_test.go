@@ -57,4 +57,9 @@ func TestARefusalRaisesTheEpochOnlyIfAReplicaMayHaveIssuedAnOrder(t *testing.T) 
 	if after := epochAfterRefusal(); after != before+1 {
 		t.Errorf("with a replica silent, the epoch went from %d to %d", before, after)
 	}
+	c.start(a)
+	c.leader()
+	if after := epochAfterRefusal(); after != before+2 {
+		t.Errorf("with a replica that may have lost an order in its restart, the epoch went from %d to %d", before+1, after)
+	}
 }

@@ -25,6 +25,8 @@ type Decision struct {
 	Reason string    `json:"reason,omitempty"`
 	// Request is the id of the request that a Suspension anticipates.
 	Request string `json:"request,omitempty"`
+	// Files is the digest of a Suspension's version, so that it stops a twin in a plant whose plan lacks the version itself.
+	Files Digest `json:"files,omitzero"`
 	// Node is the node that a StartNode starts.
 	Node fleet.NodeID `json:"node,omitempty"`
 	// Permits lists what a permission covers: one boot, or the present refusal of each of a line's nodes.

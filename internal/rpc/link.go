@@ -20,8 +20,10 @@ type PlanRequest struct {
 	Holds plan.Point `json:"holds,omitzero"`
 	// Versions lists those that the plant may run. An agent that lists none is given only plans.
 	Versions []plan.Version `json:"versions,omitempty"`
-	// Orders names those that this replica gave last, which the agent has obeyed.
+	// Orders names those that this replica gave last. The agent has obeyed them, but for the Void ones, which a refusal
+	// in its plan lifts.
 	Orders []plan.OrderID `json:"orders,omitempty"`
+	Void   []plan.OrderID `json:"void,omitempty"`
 }
 
 // PlanAnswer is empty if nothing came within MaxHold.

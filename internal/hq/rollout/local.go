@@ -108,6 +108,25 @@ func (c Heard) decide(d *draft) error {
 		kept = slices.Delete(kept, i, i+1)
 	}
 	d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{c.Plant: append(kept, l)}})
+	if l.Kind == plan.OperatorRollback && d.Planned(c.Plant) != nil {
+		return d.rollBackTwinsIn(c.Plant, l.Version)
+	}
+	return nil
+}
+
+// rollBackTwinsIn extends a plant's rollback to the twins that HQ has given it meanwhile, which its agent could not know.
+func (d *draft) rollBackTwinsIn(plant fleet.PlantID, v plan.Version) error {
+	entry := d.entry
+	for _, twin := range d.twins(v) {
+		if _, listed := d.Plan(plant).Models[twin]; !listed || d.Models[twin].From != "" || d.Locals[plant].Withdrawn(twin) {
+			continue
+		}
+		if err := (Heard{Plant: plant, Local: plan.Local{Kind: plan.OperatorRollback, Version: twin}}).decide(d); err != nil {
+			return err
+		}
+		d.detail("%s has the same files, so it is rolled back there too", twin)
+		d.say(entry.Action, entry.Version, "%s", entry.Summary)
+	}
 	return nil
 }
 

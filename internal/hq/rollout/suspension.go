@@ -16,8 +16,8 @@ func (req Request) Plain() bool {
 	return isRollback && c == Rollback{Version: c.Version} && req.Expect == nil
 }
 
-// Anticipate returns the suspension that a replica with this state, which may be behind, issues for an authorized request.
-func (s *State) Anticipate(req Request) (plan.Decision, bool) {
+// anticipate returns the suspension that a replica with this state, which may be behind, issues for an authorized request.
+func (s *State) anticipate(req Request) (plan.Decision, bool) {
 	if !req.Plain() {
 		return plan.Decision{}, false
 	}
@@ -29,10 +29,12 @@ func (s *State) Anticipate(req Request) (plan.Decision, bool) {
 	if change == nil {
 		return plan.Decision{}, false
 	}
-	return plan.Decision{
-		Local: plan.Local{Kind: plan.Suspension, Version: v},
+	d := plan.Decision{
+		Local: plan.Local{Kind: plan.Suspension, Version: v}, Files: s.Models[v].Digest,
 		Epoch: s.Epoch, By: req.By, Time: req.Time.UTC(), Reason: req.Reason, Request: req.ID,
-	}, true
+	}
+	// After a restore, a refusal may cover epochs that are still to come.
+	return d, !s.Settles(d)
 }
 
 // Settles reports whether the state has decided the suspension.
@@ -73,10 +75,15 @@ func (c Refuse) decide(d *draft) error { //nolint:unparam // Command needs the r
 		return nil
 	}
 	refusal := plan.Refusal{Token: d.entry.By, Version: c.Version, Epoch: max(d.raise(), c.Issued+1)}
-	others := without(d.Refusals, func(r plan.Refusal) bool {
-		return r.Token == refusal.Token && r.Version == refusal.Version || d.IsWithdrawn(r.Version)
-	})
-	d.put(Patch{Refusals: append(slices.Clip(others), refusal)})
+	var others []plan.Refusal
+	for _, r := range d.Refusals {
+		if r.Token == refusal.Token && r.Version == refusal.Version {
+			refusal.Epoch = max(refusal.Epoch, r.Epoch)
+		} else if !d.IsWithdrawn(r.Version) {
+			others = append(others, r)
+		}
+	}
+	d.put(Patch{Refusals: append(others, refusal)})
 	d.say(api.ActionRefuse, c.Version, "refused to roll back %s", c.Version)
 	if c.Suspended {
 		d.say(api.ActionLift, c.Version, "refused to roll back %s, which a replica had suspended: it returns to service", c.Version)

@@ -17,8 +17,10 @@ import (
 type agent struct {
 	process
 	number int
-	disk   disk[relay.Memory]
-	rules  *relay.Agent
+	// replaced counts the machines that have had its name before.
+	replaced int
+	disk     disk[relay.Memory]
+	rules    *relay.Agent
 
 	polls        map[fleet.NodeID]*heldPoll
 	beacons      map[fleet.NodeID]health.Beacon
@@ -42,7 +44,7 @@ type heldPoll struct {
 func (a *agent) start() {
 	a.powerOn()
 	*a = agent{
-		process: a.process, number: a.number, disk: a.disk,
+		process: a.process, number: a.number, replaced: a.replaced, disk: a.disk,
 		rules: relay.New(a.clock(), a.number, len(a.plant.agents), a.w.Uint64()|1, a.disk.memory),
 		polls: map[fleet.NodeID]*heldPoll{}, beacons: map[fleet.NodeID]health.Beacon{},
 	}
@@ -65,7 +67,7 @@ func (a *agent) everySecond() {
 }
 
 func (a *agent) update() {
-	_ = a.rules.Sign(func(d plan.Decision) (plan.Order, error) { return plan.NewOrder(d), nil }) // this signer never fails
+	_ = a.rules.Sign(func(d plan.Decision) (plan.Order, error) { return a.identity().SignOrder(d) }) // it has its key
 	fetch, keep := a.rules.TakeStock(a.disk.has)
 	a.download.want(&a.process, fetch, a.fetch)
 	if !slices.Equal(keep, a.keep) {
@@ -98,10 +100,13 @@ func (a *agent) update() {
 	}
 }
 
+func (a *agent) obey(orders plan.Orders) { a.rules.Obey(a.plant.verified(orders)...) }
+
 func (a *agent) take(signed *plan.Signed) { a.open(signed, a.rules.Take) }
 
 func (a *agent) open(signed *plan.Signed, accept func(time.Duration, *plan.Plan, *plan.Signed)) {
 	if p := a.w.hq.open(signed); p != nil {
+		a.plant.revoke(p.Revoked)
 		before := a.rules.Memory()
 		accept(a.clock(), p, signed)
 		a.checkDropped(before.Orders)
@@ -114,7 +119,7 @@ func (a *agent) open(signed *plan.Signed, accept func(time.Duration, *plan.Plan,
 func (a *agent) hearNode(p poll.Poll, reply func(poll.Answer)) {
 	a.take(p.Plan)
 	if p.Proof != nil {
-		a.rules.Obey(p.Proof.Orders...)
+		a.obey(p.Proof.Orders)
 		if proof := a.w.hq.open(p.Proof.Plan); proof != nil {
 			a.rules.Withdraw(proof.Withdrawn)
 		}
@@ -151,7 +156,7 @@ func (a *agent) tellPeers() {
 		a.told = said.Seq
 		a.send(&other.process, func() {
 			other.take(said.Plan)
-			other.rules.Obey(said.Orders...)
+			other.obey(said.Orders)
 			other.rules.HearPeer(other.clock(), a.number, said)
 			other.update()
 		})

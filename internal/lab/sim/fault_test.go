@@ -36,6 +36,9 @@ func (w *world) fault() {
 		func() { w.upgrade(p) },
 		func() { w.lateFellow(p) },
 		func() { p.stampFuse = true },
+		func() { pick(w, w.replicas).setApart(w.outage()) },
+		func() { pick(w, w.replicas).setApart(w.between(0, 2*time.Minute)) },
+		func() { pick(w, w.replicas).restart(w.outage(), w.chance(0.3)) },
 		n.crashModel,
 		w.changeLeader,
 	})()
@@ -264,6 +267,9 @@ func (w *world) heal() {
 	w.hq.pausedUntil = 0
 	if !w.hq.up {
 		w.hq.start()
+	}
+	for _, r := range w.replicas {
+		r.apartUntil, r.aloneUntil = 0, 0
 	}
 	for _, p := range w.plants {
 		p.cutUp, p.cutDown = false, false

@@ -131,6 +131,7 @@ func (n *node) answered(q swap.Question, number int, answer poll.Answer) {
 		n.step()
 	}
 	opened := n.w.hq.open(answer.Plan)
+	answer.Orders = n.plant.verified(answer.Orders)
 	if n.rules.Answered(n.clock(), q, answer, opened) {
 		n.witness.heard(opened)
 		n.step()
@@ -210,12 +211,14 @@ func (n *node) ask(ask swap.Ask) {
 
 func (n *node) hail(hail swap.Hail) {
 	said := n.rules.Fellow()
+	said.Orders = n.plant.verified(said.Orders)
 	for _, addr := range hail.Addrs {
 		fellow := n.plant.node(addr)
 		// The answer goes to whichever boot is running, so that only the nonce tells an old one from a new.
 		n.send(&fellow.process, func() {
 			fellow.noticeThaw()
 			answer := fellow.rules.Hailed(fellow.clock(), said, n.w.hq.open(said.Plan))
+			answer.Orders = n.plant.verified(answer.Orders)
 			fellow.step()
 			fellow.send(&n.process, func() {
 				n.noticeThaw()

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/site/relay"
 )
 
 // putHQBack gives all of HQ an earlier state, or none, while the links are cut. It then does everyday work, which may
@@ -82,5 +84,41 @@ func (w *world) reconnect(p *plant) {
 	if a := pick(w, p.agents); w.chance(0.5) && p.canLoseDisk() {
 		a.disk.rewind(w)
 		a.start()
+	}
+}
+
+// reviveAtHQ has HQ forget a rollback, and give a plant's agents, who are on empty disks, a higher plan without it.
+// Only the nodes remember. None may serve the version again, and HQ must learn from them.
+func (w *world) reviveAtHQ() {
+	w.runFor(3*w.settings.HealthMaxAge + time.Minute) // nothing that the storm delayed is on its way any more
+	h, n := w.hq, pick(w, w.nodes())
+	p, v, old := n.plant, n.serving(), h.state()
+	if len(old.Fallbacks(n.ID.Line())) < 2 || old.Fallbacks(n.ID.Line())[0].Version != v || !h.command(rollout.Rollback{Version: v}) {
+		return
+	}
+	w.runFor(time.Minute)
+	if !slices.Contains(n.disk.memory.Withdrawn, v) {
+		return // it is too small to swap, and so is held on a notice
+	}
+	w.seen["revived at HQ"]++
+	for _, p := range w.plants {
+		p.cutUp, p.cutDown = true, true
+	}
+	w.runFor(time.Second)
+	w.requests, w.held = nil, nil
+	h.goBackTo(old)
+	for i := range 3 {
+		h.command(rollout.CreateToken{Name: fmt.Sprint("shift", i), Role: plan.Labels, Plant: p.id, Hash: plan.Digest{byte(i), 0, 1}})
+	}
+	for _, a := range p.agents {
+		a.side, a.disk.memory = 1, relay.Memory{}
+		a.start()
+	}
+	p.cutUp, p.cutDown = false, false
+	w.runFor(10 * time.Second)
+	p.join()
+	w.runFor(time.Minute)
+	if !h.state().IsWithdrawn(v) {
+		w.fail("HQ has not learned again from the nodes that %s is withdrawn", v)
 	}
 }

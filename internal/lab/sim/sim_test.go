@@ -63,6 +63,12 @@ func run(seed uint64, log func(string, ...any)) *world {
 	if seed%8 == 3 {
 		w.loseEveryDisk()
 	}
+	if seed%8 == 4 {
+		w.reviveAtHQ()
+	}
+	if seed%8 == 5 {
+		w.changeKeys()
+	}
 	if seed%4 == 2 {
 		w.putHQBack()
 		w.converge()
@@ -150,6 +156,7 @@ func (w *world) foundOn(text string) {
 		process: process{w: w, name: "hq"}, states: []*rollout.State{rollout.New("sim", plan.Digest{})}, since: []time.Duration{0},
 		signed: map[planKey]*plan.Signed{}, opened: map[*plan.Signed]*plan.Plan{},
 	}
+	w.foundReplicas()
 	if !w.hq.command(rollout.ApplyFleet{File: file, Initial: w.hq.publish()}) {
 		w.fail("the fleet file was refused")
 	}
@@ -216,7 +223,8 @@ func TestSchedules(t *testing.T) {
 	wg.Wait()
 	t.Logf("%d schedules: %v", *schedules, seen)
 	for _, what := range []string{"start", "fall-back", "turn", "local", "amnesia", "six-hour cut", "retirement", "HQ put back", "merge_plan", "clone", "pass_wave", "rollback",
-		"cold start", "old disk", "allow-stop", "suspension", "every disk lost"} {
+		"cold start", "old disk", "allow-stop", "suspension", "every disk lost", "stale replica's order", "deposed leader", "exit 3",
+		"every replica's word", "keys changed", "revived at HQ"} {
 		if seen[what] == 0 && !t.Failed() {
 			t.Errorf("no schedule had a %q, so its rules went untested", what)
 		}

@@ -14,12 +14,22 @@ import (
 	"kestrel/internal/plan"
 )
 
-// rollbackRequest is an operator's rollback that was sent to a replica, which may be behind, deposed or alone.
+// rollbackRequest is an operator's rollback, of which any replica may get a copy: one that is behind, deposed or alone too.
 type rollbackRequest struct {
 	rollout.Request
-	order *plan.Order
-	// kept says that the replica's disk survives, so that exit 3 promises a decision. refused says that the command exited 1.
-	kept, refused bool
+	version plan.Version
+	// answer is the place in the log of the leader's refusal, or zero. refused says that the command has exited 1.
+	answer   int
+	refusal  string
+	refused  bool
+	promises []promise
+}
+
+// promise is an exit 3. It holds for as long as the replica keeps its disk.
+type promise struct {
+	order   plan.Order
+	by      *replica
+	rewinds int
 }
 
 // changeTokens gives an operator a token, or revokes one.
@@ -32,87 +42,143 @@ func (w *world) changeTokens() {
 	w.hq.command(rollout.CreateToken{Name: name, Role: plan.Operator, Hash: plan.Digest{1, name[len(name)-1]}})
 }
 
-// askReplica sends a rollback to a replica, and perhaps to the leader too.
+// askReplica sends a rollback to some of the replicas.
 func (w *world) askReplica() {
-	h := w.hq
-	s := h.stateAt(max(time.Second, w.now-w.between(0, pick(w, []time.Duration{0, 20 * time.Second, 2 * time.Minute}))))
+	s := pick(w, w.replicas).state()
 	tokens := slices.DeleteFunc(slices.Sorted(maps.Keys(s.Tokens)), func(name string) bool { return !s.Tokens[name].Revoked.IsZero() })
 	v := pick(w, w.nodes()).serving()
 	if v == "" || w.chance(0.3) {
-		v = pick(w, slices.Sorted(maps.Keys(s.Models)))
+		v = pick(w, slices.Sorted(maps.Keys(w.hq.state().Models)))
 	}
 	if len(w.requests) > 0 && w.chance(0.3) {
-		v = w.requests[len(w.requests)-1].Command.(rollout.Rollback).Version
+		v = w.requests[len(w.requests)-1].version
 	}
-	w.rollBackAt(s, pick(w, tokens), v)
+	w.sendRollback(pick(w, tokens), v)
 }
 
-func (w *world) rollBackAt(s *rollout.State, token string, v plan.Version) {
-	r := &rollbackRequest{Request: rollout.Request{ID: fmt.Sprint("request-", len(w.requests)), By: token, Command: rollout.Rollback{Version: v}}}
+func (w *world) sendRollback(token string, v plan.Version) {
+	req := &rollbackRequest{version: v, Request: rollout.Request{ID: fmt.Sprint("request-", len(w.requests)), By: token, Command: rollout.Rollback{Version: v}}}
 	if w.chance(0.2) {
-		r.Expect = &s.Epoch
+		req.Expect = new(w.hq.state().Epoch)
 	}
-	w.requests = append(w.requests, r)
-	if d, ok := s.Anticipate(r.Request); ok {
-		r.order, r.kept = new(plan.NewOrder(d)), w.chance(0.7)
-		w.trace("a replica at epoch %d suspends %s for %s", s.Epoch, v, r.By)
-		w.seen["suspension"]++
-		w.sendOrder(*r.order)
-		if r.kept {
-			w.after(w.outage(), func() { w.report(*r.order) })
+	w.requests = append(w.requests, req)
+	if w.stormy && w.chance(0.15) {
+		w.deposeLeader(req)
+		return
+	}
+	for _, r := range w.replicas {
+		if w.chance(0.4) {
+			w.after(w.between(0, pick(w, []time.Duration{0, 0, 100 * time.Millisecond, 2 * time.Second})), func() { w.deliver(req, r) })
 		}
 	}
-	if w.hq.up && w.chance(0.5) {
-		w.answerRollback(r, v)
+	if w.chance(0.5) {
+		w.after(pick(w, []time.Duration{0, 0, 0, 1500 * time.Millisecond}), func() { w.answerRollback(req) })
 	}
 }
 
-func (w *world) sendOrder(o plan.Order) {
-	for _, p := range w.plants {
-		for _, a := range p.agents {
-			if w.chance(0.7) {
-				w.hq.send(&a.process, func() { a.rules.Obey(o); a.update() })
-			}
-		}
+// deliver hands a copy of the request to a replica, which cannot pass it on in time.
+func (w *world) deliver(req *rollbackRequest, r *replica) {
+	if !r.up {
+		return
 	}
+	order := r.receive(req)
+	switch {
+	case order == nil:
+	case w.stormy && w.chance(0.25):
+		r.restart(w.between(0, 300*time.Millisecond), false)
+	default:
+		r.after(w.between(0, 400*time.Millisecond), func() { r.exit3(req, *order) })
+	}
+}
+
+// deposeLeader has the leader issue its order and propose the rollback, just as the others elect another. The proposal
+// may still be committed, long after.
+func (w *world) deposeLeader(req *rollbackRequest) {
+	r := pick(w, w.replicas)
+	if !r.inTouch() {
+		return
+	}
+	r.setApart(w.outage())
+	w.seen["deposed leader"]++
+	w.deliver(req, r)
+	if change := w.hq.propose(req.Request); change != nil && w.hq.state().Tokens[req.By].Revoked.IsZero() && w.chance(0.3) {
+		w.after(w.between(0, 5*time.Second), func() { w.hq.commit(change) })
+	}
+	w.changeLeader()
 }
 
 // answerRollback is the leader's answer to the request itself.
-func (w *world) answerRollback(r *rollbackRequest, v plan.Version) {
-	s := w.hq.state()
-	if !s.Tokens[r.By].Revoked.IsZero() {
-		r.refused = true
+func (w *world) answerRollback(req *rollbackRequest) {
+	h, s := w.hq, w.hq.state()
+	if !h.up || s.MadeBy(req.ID) != nil {
 		return
 	}
-	_, _, err := s.Decide(r.Request)
-	// The leader may refuse for any reason. A reason that has passed by the time the order arrives is the hard case.
-	if err == nil && !s.IsWithdrawn(v) && w.chance(0.4) {
+	if !s.Tokens[req.By].Revoked.IsZero() {
+		req.refused = true
+		return
+	}
+	_, _, err := s.Decide(req.Request)
+	// The leader may refuse for any reason. A reason that has passed by the time an order arrives is the hard case.
+	if err == nil && !s.IsWithdrawn(req.version) && w.chance(0.6) {
 		err = rollout.ErrRefused
 	}
-	r.refused = err != nil
 	if err == nil {
-		w.commitNow(r.Request)
-	} else if r.Plain() && errors.Is(err, rollout.ErrRefused) && r.order != nil {
-		w.commitNow(rollout.Request{By: r.By, Command: rollout.Refuse{Version: v, Why: err.Error()}})
-		// The operator tries again, or a colleague has tried at the same time.
-		if w.stormy && w.chance(0.5) {
-			w.rollBackAt(w.hq.state(), r.By, v)
-		} else if w.stormy {
-			w.rollBackAt(s, rollout.FirstAdmin, v)
-		}
+		w.commitNow(req.Request)
+		return
+	}
+	req.answer, req.refusal = h.commitAnswer(), err.Error()
+	if req.Plain() && errors.Is(err, rollout.ErrRefused) {
+		w.askForWords(req)
+	} else {
+		req.refused = true
 	}
 }
 
-// report repeats a replica's order to the leader until it is settled.
-func (w *world) report(o plan.Order) {
-	if w.hq.up {
-		w.settle(o)
+// askForWords gives the replicas a second to say that they have issued nothing, and then lets the command exit 1.
+func (w *world) askForWords(req *rollbackRequest) {
+	var words []rollout.Word
+	for _, r := range w.replicas {
+		var ask func()
+		ask = func() {
+			if !r.up || w.now < r.apartUntil {
+				return
+			}
+			if word := r.rules.Word(r.state(), req.ID, req.version, r.hasAnswer(req)); word != rollout.NotYet {
+				words = append(words, word)
+			} else {
+				r.after(100*time.Millisecond, ask)
+			}
+		}
+		ask()
+		if w.stormy && w.chance(0.1) {
+			w.after(lag/2, func() { w.deliver(req, r) })
+		}
 	}
-	if !w.hq.state().Settles(o.Decision) {
-		w.after(time.Second, func() { w.report(o) })
-	} else if !w.decided(o) {
-		w.fail("a replica has dropped the suspension of %s, which HQ has not decided", o.Version)
-	}
+	w.hq.after(pick(w, []time.Duration{150 * time.Millisecond, time.Second}), func() {
+		if rollout.NoneIssued(words, len(w.replicas)) {
+			w.seen["every replica's word"]++
+		} else {
+			w.commitNow(rollout.Request{By: req.By, Command: rollout.Refuse{Version: req.version, Why: req.refusal}})
+		}
+		req.refused = true
+		if w.stormy {
+			w.afterRefusal(req)
+		}
+	})
+}
+
+// afterRefusal has the operator try again, or a colleague try too, or a late copy find a replica that may have forgotten.
+func (w *world) afterRefusal(req *rollbackRequest) {
+	r := pick(w, w.replicas)
+	pick(w, []func(){
+		func() { w.sendRollback(req.By, req.version) },
+		func() { w.sendRollback(rollout.FirstAdmin, req.version) },
+		func() { w.deliver(req, r) },
+		func() {
+			r.restart(0, true)
+			w.after(50*time.Millisecond, func() { w.deliver(req, r) })
+		},
+	})()
 }
 
 // decided reports whether HQ has withdrawn the order's version, or has refused its token since it was issued.
@@ -123,9 +189,16 @@ func (w *world) decided(o plan.Order) bool {
 	})
 }
 
-// settle is the leader's decision on an order. It has forgotten its answers to requests, so only refusals bind it.
+// settle is the leader's decision on an order. It forgets its answer to a request as soon as the command has ended, so
+// that only refusals bind it from then on.
 func (w *world) settle(o plan.Order) {
-	if req, due := w.hq.state().Settle(o.Decision, ""); due {
+	refusal := ""
+	for _, req := range w.requests {
+		if req.ID == o.Request && !req.refused {
+			refusal = req.refusal
+		}
+	}
+	if req, due := w.hq.state().Settle(o.Decision, refusal); due {
 		w.commitNow(req)
 	}
 }
@@ -150,8 +223,10 @@ func (w *world) commitNow(req rollout.Request) {
 func (w *world) undecided() string {
 	s := w.hq.state()
 	for _, r := range w.requests {
-		if r.kept && !w.decided(*r.order) {
-			return "the suspension of " + string(r.order.Version) + " was never decided"
+		for _, p := range r.promises {
+			if p.by.disk.rewinds == p.rewinds && !w.decided(p.order) {
+				return "the suspension of " + string(r.version) + " was never decided"
+			}
 		}
 	}
 	for _, p := range w.plants {

@@ -24,6 +24,7 @@ type world struct {
 
 	settings fleet.Settings
 	hq       *hq
+	replicas []*replica
 	plants   []*plant
 	// stormy is set while messages are lost, repeated and held up.
 	stormy bool
@@ -51,6 +52,7 @@ type plant struct {
 	stampFuse bool
 	// acknowledged lists the local decisions that an agent has reported as safe.
 	acknowledged []plan.Decision
+	trust
 }
 
 // process is what HQ, agents and nodes have in common.

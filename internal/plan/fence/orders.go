@@ -55,9 +55,9 @@ func (m *Memory) WithdrawnHere(v plan.Version) bool {
 // weighed together: if they would leave the line no good version, none of them counts.
 func (f Fence) Suspended(v plan.Version) bool {
 	suspends := func(v plan.Version) bool {
-		return f.memory.stands(func(l plan.Local) bool {
+		return slices.ContainsFunc(f.memory.Orders, func(o plan.Order) bool {
 			// To fall back to the same files under another name would change nothing.
-			return l.Kind == plan.Suspension && (l.Version == v || f.memory.Plan != nil && slices.Contains(f.memory.Plan.Twins(l.Version), v))
+			return o.Kind == plan.Suspension && (o.Version == v || f.memory.Plan != nil && f.memory.Plan.Models[v].Digest == o.Files)
 		})
 	}
 	escapes := func(r plan.Release) bool { return !suspends(r.Version) && !f.Withdrawn(r.Version) }

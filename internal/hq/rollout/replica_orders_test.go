@@ -1,0 +1,65 @@
+package rollout
+
+import (
+	"fmt"
+	"testing"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
+)
+
+func unsigned(d plan.Decision) (plan.Order, error) { return plan.NewOrder(d), nil }
+
+func running(s *State) *ReplicaOrders {
+	r := NewReplicaOrders(nil)
+	r.Booted(s)
+	return r
+}
+
+func TestARepeatedRollbackMakesOneOrder(t *testing.T) {
+	s := founded(t, grid(1, 1))
+	r := running(s)
+	for i := range 100 {
+		req := Request{ID: fmt.Sprint(i), By: FirstAdmin, Command: Rollback{Version: "v2"}}
+		if o, err := r.Issue(s, req, false, unsigned); o == nil {
+			t.Fatalf("no order for try %d: %v", i, err)
+		}
+	}
+	if n := len(r.Standing(s)); n != 1 {
+		t.Errorf("%d orders stand", n)
+	}
+}
+
+func TestASuspensionStopsATwinInAPlantThatLacksTheVersion(t *testing.T) {
+	s := commit(t, founded(t, grid(1, 1)), Publish{"again", publish("v2").Model}, start(t, "version: again\nwaves: [{on: [p1]}]"))
+	o, _ := running(s).Issue(s, Request{By: FirstAdmin, Command: Rollback{Version: "v2"}}, false, unsigned)
+	m := fence.Memory{Plan: s.Plan("p1")}
+	if _, listed := m.Plan.Models["v2"]; listed || o == nil || !m.Obey(*o) {
+		t.Fatalf("the plan lists %v, and the order is %v", m.Plan.Models, o)
+	}
+	if c, offered := m.Line("p1/l1").Candidate(); offered || !m.Line("p1/l1").IsGood("v1") {
+		t.Errorf("the line has the candidate %q and the good versions %v", c.Version, m.Line("p1/l1").Good())
+	}
+}
+
+func TestAPlantsRollbackTakesATwinThatHQGaveItMeanwhile(t *testing.T) {
+	s := commit(t, founded(t, grid(2, 1)), Publish{"again", publish("v2").Model}, start(t, "version: again\nwaves: [{on: ['*']}]"))
+	s = says(t, s, Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}, nil, "again has the same files")
+	if !s.Plan("p1").Locals.Withdrawn("again") || s.Plan("p2").Locals.Withdrawn("again") || s.Rollouts["again"].Phase != "paused" {
+		t.Errorf("p1 has %v, p2 has %v, and the rollout is %s", s.Plan("p1").Locals, s.Plan("p2").Locals, s.Rollouts["again"].Phase)
+	}
+}
+
+func TestALaterRefusalRevivesNoOrderFromBeforeARestore(t *testing.T) {
+	s := founded(t, grid(1, 1))
+	lost := plan.Decision{Local: plan.Local{Kind: plan.Suspension, Version: "v2"}, Epoch: s.Epoch + 50, By: FirstAdmin}
+	for _, refuse := range []Refuse{{Version: "v2", Suspended: true, Issued: lost.Epoch}, {Version: "v2"}} {
+		s, _, _ = s.Enact(Request{By: FirstAdmin, Command: refuse})
+		if !s.Settles(lost) {
+			t.Fatalf("%+v leaves %+v", refuse, s.Refusals)
+		}
+	}
+	if o, _ := running(s).Issue(s, Request{By: FirstAdmin, Command: Rollback{Version: "v2"}}, false, unsigned); o != nil {
+		t.Error("a replica issues an order that no plant would obey")
+	}
+}
