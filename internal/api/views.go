@@ -24,6 +24,8 @@ type FleetView struct {
 	Held    []Obstacle `json:"held_lines,omitempty"`
 	// Unlisted names the machines that are enrolled, and may be running, although the fleet file has no place for them.
 	Unlisted []Obstacle `json:"unlisted_machines,omitempty"`
+	// Unwatched lists the lines on which a fall in recall would go unnoticed, by reason.
+	Unwatched []Unwatched `json:"unwatched_lines,omitempty"`
 	Account
 }
 

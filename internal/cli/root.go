@@ -75,7 +75,7 @@ Exit status: 0 done, 1 failed or refused, 2 bad usage or input, 3 timed out or o
 	root.PersistentFlags().VarP(&a.output, "output", "o", "how to print results: text or json")
 	root.PersistentFlags().StringVar(&a.configPath, "config", "", "configuration `file` (default $KESTREL_CONFIG)")
 	addGroup(root, "At HQ:", a.statusCommand(), a.rollbackCommand(), a.rolloutCommand(), a.modelCommand(), a.fleetCommand(),
-		a.historyCommand(), a.webCommand(), a.tokenCommand(), a.machineCommand(), a.webhookCommand())
+		a.historyCommand(), a.qualityCommand(), a.webCommand(), a.tokenCommand(), a.machineCommand(), a.webhookCommand())
 	addGroup(root, "In a plant:", a.plantCommand())
 	addGroup(root, "On a machine:", a.hqCommand(), a.siteCommand(), a.nodeCommand(), a.doctorCommand())
 	addGroup(root, "To try it out:", a.demoCommand(), a.labCommand())

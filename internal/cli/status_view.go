@@ -40,6 +40,7 @@ func (v statusViewer) draw(p *page, s api.Status) {
 		drawSection(p, alarm.of("Lines with no good version"), s.Held, shownTroubles)
 		drawSection(p, wary.of("Enrolled, and not in the fleet file"), s.Unlisted, shownTroubles)
 	}
+	drawUnwatched(p, s)
 	if len(nodes) == 0 {
 		return
 	}
@@ -69,6 +70,20 @@ func (v statusViewer) draw(p *page, s api.Status) {
 	default:
 		nodeTable(p, nodes)
 	}
+}
+
+// drawUnwatched says on which lines a fall in recall would go unnoticed. Without a majority there are no reports to tell.
+func drawUnwatched(p *page, s api.Status) {
+	if len(s.Unwatched) == 0 || s.Stale {
+		return
+	}
+	p.gap()
+	p.line(wary.of("Lines whose recall nothing watches"))
+	var rows [][]span
+	for _, u := range s.Unwatched {
+		rows = append(rows, []span{plain.of("%s", words.Unwatched(u)), faint.of("%s", u.Reason)})
+	}
+	p.table("  ", rows)
 }
 
 func drawHeadline(p *page, scope fleet.Scope, s api.Status, c words.Census) {

@@ -76,15 +76,16 @@ func (s *server) lead(ctx context.Context) error {
 		known, _ := s.log.Leader()
 		t, changed := s.leading()
 		spell, cancel := clock.Until(ctx, changed)
-		var dispatcher sync.WaitGroup
+		var helpers sync.WaitGroup
 		if t != nil {
-			dispatcher.Go(func() { s.dispatch(spell, t) })
+			helpers.Go(func() { s.dispatch(spell, t) })
+			helpers.Go(func() { s.saveQuality(spell, t) })
 		}
 		for t != nil && spell.Err() == nil {
 			s.step(spell, t)
 		}
 		<-spell.Done()
-		dispatcher.Wait()
+		helpers.Wait()
 		cancel()
 		if known.Leader != 0 {
 			s.mu.Lock()

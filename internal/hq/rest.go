@@ -101,6 +101,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	config.Security = []map[string][]string{{"token": {}}}
 	r := rest{s, humago.New(mux, config)}
 	r.viewCalls()
+	r.qualityCalls()
 	r.modelCalls()
 	r.rolloutCalls()
 	r.approvalCalls()

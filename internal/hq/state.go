@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/quality"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/webhook"
 	"kestrel/internal/plan"
@@ -24,7 +25,7 @@ const (
 	maxSettled = 2000
 )
 
-// entry is one entry of the log. It has a Change, a Settled, an Override, a Feed, a SignOut or a BackedUp.
+// entry is one entry of the log. It has a Change, a Settled, an Override, a Feed, a SignOut, a BackedUp or a Quality.
 type entry struct {
 	Format int `json:"format"`
 	// Seq and Epoch are those of the state that it was decided against, and the only one that it applies to.
@@ -38,6 +39,7 @@ type entry struct {
 	Feed     *webhook.Update `json:"feed,omitempty"`
 	SignOut  *ui.Session     `json:"sign_out,omitempty"`
 	BackedUp time.Time       `json:"backed_up,omitzero"`
+	Quality  *quality.Update `json:"quality,omitempty"`
 }
 
 // settled is the answer to a request that changed nothing. It is committed like a change, because copies of the request
@@ -157,6 +159,8 @@ func (c *committed) apply(data []byte) (committed, error) {
 		next.signOuts = c.signOuts.With(*e.SignOut)
 	case !e.BackedUp.IsZero():
 		next.backedUp = e.BackedUp
+	case e.Quality != nil:
+		next.State, err = c.WithQuality(*e.Quality)
 	case e.Override != nil:
 		o := e.Override
 		next.State, _, err = c.Enact(rollout.Request{ID: e.ID, By: o.By, Time: o.Time, Reason: o.Reason, Command: rollout.Restore{Forced: true, Ended: o.Ended}})

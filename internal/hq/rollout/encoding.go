@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+
+	"kestrel/internal/hq/quality"
 )
 
 // Format is the version of the encodings of State and Change.
@@ -40,6 +42,9 @@ func (e Stored[T]) Open() (*T, error) {
 		return nil, fmt.Errorf("HQ's state in format %d: %w", e.Format, ErrNewerFormat)
 	case e.Body == nil:
 		return nil, errors.New("decode HQ's state: it is empty")
+	}
+	if s, isState := any(e.Body).(*State); isState && s.Quality.Format > quality.Format {
+		return nil, fmt.Errorf("HQ's figures over time in format %d: %w", s.Quality.Format, ErrNewerFormat)
 	}
 	return e.Body, nil
 }

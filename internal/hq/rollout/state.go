@@ -12,6 +12,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/quality"
 	"kestrel/internal/plan"
 )
 
@@ -56,6 +57,8 @@ type State struct {
 	Former map[fleet.NodeID]plan.Epoch `json:"former,omitempty"`
 	// Paces has what earlier rollouts measured of each line.
 	Paces map[fleet.LineID]Pace `json:"paces"`
+	// Quality has the plants' totals of each version, and what they gained over time.
+	Quality quality.Log `json:"quality,omitzero"`
 	// Recovery is set once HQ has been restored, or has found itself behind a plant.
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// History is the audit trail, oldest first.

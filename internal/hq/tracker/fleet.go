@@ -31,6 +31,7 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 	if scope == fleet.Everything {
 		view.Nodes = slices.Grow(view.Nodes, len(t.nodes))
 	}
+	unwatched := blindSpots{}
 	for _, p := range s.Fleet.Plants {
 		if !slices.ContainsFunc(p.Lines, func(line fleet.Line) bool { return within[line.ID] != "" }) {
 			continue
@@ -38,7 +39,9 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 		plant := t.plantStatus(s, p, now)
 		for _, line := range p.Lines {
 			if part := within[line.ID]; part != "" {
-				addLine(&view, &plant, s, t.Line(s, line, now), part)
+				row := t.Line(s, line, now)
+				addLine(&view, &plant, s, row, part)
+				unwatched.add(t.blindSpot(s, &p, &row), line.ID)
 			}
 		}
 		view.Plants = append(view.Plants, plant)
@@ -50,7 +53,7 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 			}
 		}
 	}
-	view.Unlisted = t.unlisted(s, scope, now)
+	view.Unlisted, view.Unwatched = t.unlisted(s, scope, now), unwatched.view(s.Fleet)
 	return view, nil
 }
 

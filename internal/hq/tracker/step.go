@@ -27,6 +27,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		return nil
 	}
 	rollbacks, chores := t.news(s, now)
+	rollbacks = append(rollbacks, t.provenLosses(s, now)...)
 	if len(rollbacks) == 0 {
 		chores = append(chores, t.confirmationsDue(s, now)...)
 	}

@@ -1,7 +1,8 @@
 // Package tracker is what HQ's leader knows beyond the committed state: the plants' reports and how old they are.
 // From the two it works out when a rollout moves, and the views that people read. It does no I/O and reads no clock.
 //
-// None of it is replicated, but for who has confirmed a rollback. A new leader treats every node as unknown until a report
+// None of it is replicated, but for who has confirmed a rollback and the plants' totals of each version.
+// A new leader treats every node as unknown until a report
 // names one of its own beacons.
 package tracker
 
@@ -32,6 +33,7 @@ type Tracker struct {
 	// paces has what the last waves of ended rollouts measured. The state has only the waves that passed, and so
 	// nothing on a line that could not decide.
 	paces         map[fleet.LineID]rollout.Pace
+	totals        totals
 	confirmations confirmations
 	enrolled      *enrolment
 	// heardInMaintenance has, for each node that served a withdrawn version while in maintenance, that rollback's epoch.
@@ -117,6 +119,7 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 		}
 	}
 	t.takeTallies(s, a)
+	t.takeTotals(s, a, now)
 	t.noteClones(s, a, now)
 }
 

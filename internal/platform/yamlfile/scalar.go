@@ -97,10 +97,15 @@ func (v Value) Fraction(absent, low, high float64) float64 {
 func (v Value) Duration(absent, low, high time.Duration) time.Duration {
 	want := fmt.Sprintf("a time with its unit, from %s to %s", FormatDuration(low), FormatDuration(high))
 	return scalar(v, absent, want, func(text string) (time.Duration, bool) {
-		n, ok := quantity(strings.ToLower(text), timeUnit)
-		d := time.Duration(n)
+		d, ok := ParseDuration(text)
 		return d, ok && low <= d && d <= high
 	})
+}
+
+// ParseDuration reads a time as a file may state it.
+func ParseDuration(text string) (time.Duration, bool) {
+	n, ok := quantity(strings.ToLower(text), timeUnit)
+	return time.Duration(n), ok
 }
 
 // BitRate reads a rate such as 100Mbps, 1 Gbit/s or 12.5MB/s, and returns it in bits a second.

@@ -84,25 +84,42 @@ func (e *evidence) forget(p *plan.Plan) {
 	})
 }
 
-// tallies returns what may leave the plant of its running rollouts. Every name in it is one of the plan's.
+// tallies returns what may leave the plant of its running rollouts, and its totals of each version. Every name in it is one of the plan's.
 func (e *evidence) tallies(p *plan.Plan) (all []health.Tally) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	var tallies []health.Tally
 	for _, r := range p.Rollouts {
-		w := e.watches[trial{Rollout: r.Since}]
-		if w == nil {
-			continue
-		}
-		for _, t := range w.Tallies(r.Since) {
-			if t.Scope != fleet.Scope(p.Plant) && p.Line(fleet.LineID(t.Scope)) == nil {
-				continue
-			}
-			t.Classes = slices.DeleteFunc(slices.Clone(t.Classes), func(c health.ClassSums) bool { return !slices.Contains(p.Site.Classes, c.Class) })
-			t.Doubts = slices.DeleteFunc(slices.Clone(t.Doubts), func(d health.Doubt) bool { return !named(p, d) })
-			all = append(all, t)
+		if w := e.watches[trial{Rollout: r.Since}]; w != nil {
+			tallies = append(tallies, w.Tallies(r.Since)...)
 		}
 	}
+	for _, t := range append(tallies, e.versionTallies(p)...) {
+		if t.Scope != fleet.Scope(p.Plant) && p.Line(fleet.LineID(t.Scope)) == nil {
+			continue
+		}
+		t.Classes = slices.DeleteFunc(slices.Clone(t.Classes), func(c health.ClassSums) bool { return !slices.Contains(p.Site.Classes, c.Class) })
+		t.Doubts = slices.DeleteFunc(slices.Clone(t.Doubts), func(d health.Doubt) bool { return !named(p, d) })
+		t.Labelled = slices.DeleteFunc(t.Labelled, func(line fleet.LineID) bool { return p.Line(line) == nil })
+		all = append(all, t)
+	}
 	return all
+}
+
+// versionTallies needs the lock. A rollout's watch counts for its version after the promotion too, as late labels come.
+func (e *evidence) versionTallies(p *plan.Plan) (tallies []health.Tally) {
+	watches := map[plan.Version][]*gate.Watch{}
+	for t, w := range e.watches {
+		if releases := t.releases(p); len(releases) > 0 {
+			watches[releases[0].Version] = append(watches[releases[0].Version], w)
+		}
+	}
+	for _, v := range slices.Sorted(maps.Keys(watches)) {
+		if t := gate.VersionTally(p.Plant, v, watches[v]...); t.Labels+t.Counts.Parts() > 0 {
+			tallies = append(tallies, t)
+		}
+	}
+	return tallies
 }
 
 // named reports whether the plan has the doubt's line and class.

@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 	"time"
 
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 )
@@ -47,7 +49,7 @@ func TestTripwireTakesOnlyAServingCandidateOutOfService(t *testing.T) {
 					t.Errorf("got %+v", got)
 				}
 			}
-			tallies := a.ledger.Tallies()
+			tallies := slices.DeleteFunc(a.ledger.Tallies(), func(t health.Tally) bool { return t.Version != "" })
 			if doubts := tallies[len(tallies)-1].Doubts; len(doubts) == 0 || doubts[0].Ground != plan.GroundPassesRejects {
 				t.Errorf("HQ would hear of the doubts %+v", doubts)
 			}

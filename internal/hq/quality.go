@@ -1,0 +1,67 @@
+package hq
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/hq/quality"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
+	"kestrel/internal/platform/clock"
+)
+
+// saveQuality commits the plants' totals for as long as the tenure lasts. It runs beside the steps, so that no rollback waits for it.
+func (s *server) saveQuality(ctx context.Context, t *tenure) {
+	for clock.Sleep(ctx, stepInterval) {
+		t.mu.Lock()
+		update, due := t.tracker.QualityDue(s.machine.state(), clock.Now())
+		t.mu.Unlock()
+		if !due {
+			continue
+		}
+		update.Time = time.Now()
+		bounded, cancel := context.WithTimeout(ctx, api.Patience)
+		if err := s.propose(bounded, &entry{Format: logFormat, Quality: &update}); err != nil && ctx.Err() == nil {
+			slog.Warn("the plants' totals were not saved; the next save includes them", "error", err)
+		}
+		cancel()
+	}
+}
+
+func (r rest) qualityCalls() {
+	answer(r, r.operation("quality", "GET /v1/quality", viewing, "List recall and false rejects over time"), r.quality)
+}
+
+func (s *server) quality(ctx context.Context, q *api.QualityQuery) ([]api.Quality, error) {
+	state, log, err := s.qualityLog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, known := state.Models[q.Version]; q.Version != "" && !known {
+		return nil, rollout.BadInput("no version %.80q has been published", q.Version)
+	}
+	if q.Plant != "" && state.Planned(q.Plant) == nil {
+		return nil, rollout.BadInput("the fleet has no plant %.80q", q.Plant)
+	}
+	rows, err := log.Rows(*q)
+	if err != nil {
+		return nil, rollout.BadInput("%w", err)
+	}
+	return rows, nil
+}
+
+// qualityLog returns the state, and its log with what the leader has yet to save.
+func (s *server) qualityLog(ctx context.Context) (*rollout.State, quality.Log, error) {
+	var state *rollout.State
+	unsaved, _, err := look(ctx, s, "", func(t *tracker.Tracker, current *rollout.State, _ time.Duration) (quality.Update, error) {
+		state = current
+		return t.UnsavedQuality(current), nil
+	})
+	if err != nil {
+		return nil, quality.Log{}, err
+	}
+	unsaved.Time = time.Now()
+	return state, state.Quality.With(unsaved), nil
+}

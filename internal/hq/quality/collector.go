@@ -1,0 +1,182 @@
+package quality
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// Plant is a plant's running totals of one version. Both of its agents count the same parts, so the fuller tally counts.
+type Plant struct {
+	Total health.Tally `json:"total"`
+	// Forgotten has, by agent, what its tallies lack for good: after the loss of a disk, it has counted again from only
+	// the records that the plant still keeps.
+	Forgotten map[int]health.Tally `json:"forgotten,omitempty"`
+}
+
+// trailingLimit is how long the totals may stand still while an agent's own move, before that agent is taken to have
+// forgotten the difference. An agent that is merely catching up sends no tallies.
+const trailingLimit = 30 * time.Second
+
+// Collector is what a leader has heard since it began from the log. The zero value is ready. It is not safe for concurrent use.
+type Collector struct {
+	versions map[plan.Version]*collected
+	savedAt  time.Duration
+}
+
+type collected struct {
+	Totals
+	// trailing has each agent's first tally that did not reach its plant's totals, since they last moved.
+	trailing map[fleet.PlantID]map[int]trailer
+	// unseen says that the watch has not seen the latest totals, and lookedAt when it last looked.
+	unseen   bool
+	lookedAt time.Duration
+	decision gate.Decision
+}
+
+type trailer struct {
+	tally health.Tally
+	since time.Duration
+}
+
+func (c *Collector) version(log Log, v plan.Version) *collected {
+	if c.versions[v] == nil {
+		if c.versions == nil {
+			c.versions = map[plan.Version]*collected{}
+		}
+		saved := log.Versions[v]
+		totals := Totals{Plants: map[fleet.PlantID]Plant{}, Watch: saved.Watch}
+		maps.Copy(totals.Plants, saved.Plants)
+		c.versions[v] = &collected{Totals: totals, trailing: map[fleet.PlantID]map[int]trailer{}, unseen: true}
+	}
+	return c.versions[v]
+}
+
+// Take takes a version's tally from an agent of the plant that is its scope. stage is the version's.
+func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, now time.Duration) {
+	v, id := c.version(log, t.Version), fleet.PlantID(t.Scope)
+	v.Stage = cmp.Or(v.Stage, stage)
+	plant := v.Plants[id]
+	total := plant.restore(agent, t)
+	if plant.Total.Fuller(&total) {
+		first, trails := v.trailing[id][agent]
+		if !trails {
+			v.trail(id, agent, trailer{*t, now})
+		}
+		if !trails || now-first.since < trailingLimit {
+			return
+		}
+		plant.forget(agent, &first.tally)
+		v.Plants[id], total = plant, plant.restore(agent, t)
+	}
+	delete(v.trailing, id)
+	if total.Fuller(&plant.Total) {
+		plant.Total = total
+		v.Plants[id], v.unseen = plant, true
+	}
+}
+
+func (v *collected) trail(id fleet.PlantID, agent int, t trailer) {
+	if v.trailing[id] == nil {
+		v.trailing[id] = map[int]trailer{}
+	}
+	v.trailing[id][agent] = t
+}
+
+// restore returns an agent's tally with what the agent has forgotten, unless it has got most of that back from its fellow.
+func (p *Plant) restore(agent int, t *health.Tally) health.Tally {
+	forgotten, total := p.Forgotten[agent], *t
+	lacks, lacked := p.Total.Labels-t.Labels, forgotten.Labels
+	if lacked == 0 {
+		lacks, lacked = p.Total.Counts.Parts()-t.Counts.Parts(), forgotten.Counts.Parts()
+	}
+	if 2*lacks > lacked {
+		total.Add(&forgotten, 1)
+	}
+	return total
+}
+
+// forget notes that the agent's tally stood for the plant's totals as they are.
+func (p *Plant) forget(agent int, t *health.Tally) {
+	forgotten := p.Total
+	forgotten.Add(t, -1)
+	forgotten.Labelled = nil
+	p.Forgotten = maps.Clone(p.Forgotten)
+	if p.Forgotten == nil {
+		p.Forgotten = map[int]health.Tally{}
+	}
+	p.Forgotten[agent] = forgotten
+}
+
+// Watch returns the fleet-wide watch's decision on a promoted version. It looks at most once a second.
+func (c *Collector) Watch(log Log, version plan.Version, now time.Duration) gate.Decision {
+	v := c.version(log, version)
+	if !v.unseen || now < v.lookedAt+time.Second || v.decision.Outcome == gate.RollBack {
+		return v.decision
+	}
+	var tallies []*health.Tally
+	for _, id := range slices.Sorted(maps.Keys(v.Plants)) {
+		tallies = append(tallies, new(v.Plants[id].Total))
+	}
+	v.decision = v.Totals.Watch.Look(gate.RecallByClass(tallies...), now)
+	v.unseen, v.lookedAt = false, now
+	return v.decision
+}
+
+// Labelled returns the plant's lines that have lately had labels on the promoted version.
+func (c *Collector) Labelled(log Log, v plan.Version, plant fleet.PlantID) []fleet.LineID {
+	return c.version(log, v).Plants[plant].Total.Labelled
+}
+
+// Unsaved returns what the log lacks. Its time is for the caller to set.
+func (c *Collector) Unsaved(log Log) Update {
+	u := Update{Format: Format, Versions: map[plan.Version]Totals{}}
+	for version, v := range c.versions {
+		changed := Totals{Stage: v.Stage, Plants: map[fleet.PlantID]Plant{}, Watch: v.Totals.Watch}
+		for id, plant := range v.Plants {
+			if saved := log.Versions[version].Plants[id]; !saved.Total.Equal(&plant.Total) {
+				changed.Plants[id] = plant
+			}
+		}
+		if len(changed.Plants) > 0 {
+			u.Versions[version] = changed
+		}
+	}
+	return u
+}
+
+// Due returns the update to commit, if there is one: after each pause, and as soon as a version's stage has ended.
+// stages has the versions that are still counted.
+func (c *Collector) Due(log Log, stages map[plan.Version]api.Stage, pause, now time.Duration) (_ Update, due bool) {
+	moved := false
+	for version, v := range c.versions {
+		moved = moved || v.Stage != "" && v.Stage != stages[version]
+	}
+	if !moved && now < c.savedAt+pause {
+		return Update{}, false
+	}
+	c.savedAt = now
+	u := c.Unsaved(log)
+	for _, known := range [...]iter.Seq[plan.Version]{maps.Keys(log.Versions), maps.Keys(c.versions)} {
+		for version := range known {
+			if stages[version] == "" && !slices.Contains(u.Ended, version) {
+				u.Ended = append(u.Ended, version)
+			}
+		}
+	}
+	for version, v := range c.versions {
+		v.Stage = stages[version]
+		if v.Stage == "" {
+			delete(c.versions, version)
+		}
+	}
+	return u, len(u.Versions)+len(u.Ended) > 0
+}

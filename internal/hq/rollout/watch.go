@@ -1,0 +1,61 @@
+package rollout
+
+import (
+	"kestrel/internal/api"
+	"kestrel/internal/gate"
+	"kestrel/internal/hq/quality"
+	"kestrel/internal/plan"
+)
+
+// ProvenLoss withdraws a promoted version on the fleet-wide watch's decision.
+type ProvenLoss struct {
+	Version  plan.Version
+	Decision gate.Decision
+}
+
+func (c ProvenLoss) decide(d *draft) error {
+	if _, watched := d.Counted(); !watched[c.Version] {
+		return refused("%s is no longer compared with the version before it", c.Version)
+	}
+	d.entry.Reason = c.Decision.Reason
+	d.keepEvidence(c.Decision.Evidence)
+	d.withdraw(c.Version, d.why("rolled back by the watch after its promotion"))
+	d.say(api.ActionRollback, c.Version, "rolled back %s after its promotion", c.Version)
+	return nil
+}
+
+// Counted returns the stage of each version that is a candidate or good somewhere, and whether the fleet-wide watch may
+// withdraw it. It may not if a person has chosen the version for any line without a comparison, or knowing it to be older.
+func (s *State) Counted() (stages map[plan.Version]api.Stage, watched map[plan.Version]bool) {
+	releases := map[plan.Release]bool{}
+	for _, good := range s.Good {
+		for _, r := range good {
+			releases[r] = true
+		}
+	}
+	stages, watched = map[plan.Version]api.Stage{}, map[plan.Version]bool{}
+	for r := range releases {
+		if !s.IsWithdrawn(r.Version) {
+			stages[r.Version], watched[r.Version] = api.StagePromoted, true
+		}
+	}
+	for _, r := range s.Active() {
+		stages[r.Version], releases[r.Release] = api.StageRollout, true
+	}
+	for r := range releases {
+		if r.Unwatched || r.SentBack {
+			delete(watched, r.Version)
+		}
+	}
+	return stages, watched
+}
+
+// WithQuality returns the state with the plants' latest totals. They decide no command and enter no plan, so Seq stays.
+func (s *State) WithQuality(u quality.Update) (*State, error) {
+	if u.Format > quality.Format {
+		return s, ErrNewerFormat
+	}
+	next := *s
+	next.Quality = s.Quality.With(u)
+	return &next, nil
+}

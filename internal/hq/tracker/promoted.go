@@ -1,0 +1,69 @@
+package tracker
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/quality"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+// totals is the leader's knowledge of the plants' totals of each version, in rollouts and after them.
+type totals struct {
+	quality.Collector
+	// stages and watched are from the state whose Seq is seq.
+	seq     uint64
+	stages  map[plan.Version]api.Stage
+	watched map[plan.Version]bool
+}
+
+func (t *Tracker) counted(s *rollout.State) *totals {
+	if c := &t.totals; c.stages == nil || c.seq < s.Seq {
+		c.seq = s.Seq
+		c.stages, c.watched = s.Counted()
+	}
+	return &t.totals
+}
+
+// takeTotals keeps those of a plant's tallies that are its own totals of a version.
+func (t *Tracker) takeTotals(s *rollout.State, a Arrival, now time.Duration) {
+	for i := range a.Report.Tallies {
+		tally := &a.Report.Tallies[i]
+		if tally.Version == "" || tally.Key != (health.Key{Scope: fleet.Scope(a.Plant), Version: tally.Version}) {
+			continue
+		}
+		c, plant := t.counted(s), s.Fleet.Plant(a.Plant)
+		if stage := c.stages[tally.Version]; stage != "" && plant != nil && gate.WellFormed(tally) &&
+			len(tally.Doubts) == 0 && len(tally.Labelled) <= len(plant.Lines) && knownClasses(plant, tally) {
+			c.Take(s.Quality, stage, a.Agent, tally, now)
+		}
+	}
+}
+
+// provenLosses returns the rollbacks that the fleet-wide watch asks for.
+func (t *Tracker) provenLosses(s *rollout.State, now time.Duration) (rollbacks []rollout.Request) {
+	c := t.counted(s)
+	for _, v := range slices.Sorted(maps.Keys(c.watched)) {
+		if d := c.Watch(s.Quality, v, now); d.Outcome == gate.RollBack {
+			rollbacks = append(rollbacks, rollout.Request{By: api.ByGate, Command: rollout.ProvenLoss{Version: v, Decision: d}})
+		}
+	}
+	return rollbacks
+}
+
+// QualityDue returns the totals to commit, if any are due. Set the update's Time first. One that fails needs no retry.
+func (t *Tracker) QualityDue(s *rollout.State, now time.Duration) (quality.Update, bool) {
+	// The log then grows no faster in a fleet of more than 60 plants.
+	pause := max(time.Minute, time.Duration(len(s.Fleet.Plants))*time.Second)
+	c := t.counted(s)
+	return c.Due(s.Quality, c.stages, pause, now)
+}
+
+// UnsavedQuality returns the totals that the state lacks so far.
+func (t *Tracker) UnsavedQuality(s *rollout.State) quality.Update { return t.totals.Unsaved(s.Quality) }

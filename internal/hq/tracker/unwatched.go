@@ -1,0 +1,112 @@
+package tracker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"kestrel/internal/account"
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+// blindSpot is why a fall in recall on a line would go unnoticed. The zero value is none.
+type blindSpot struct {
+	// words has a %s for the version, if there is one.
+	words   string
+	version plan.Version
+}
+
+const (
+	noLabels      = "the plant sends no labels"
+	noEarlier     = "%s has no earlier version there to be compared with"
+	notCompared   = "%s was chosen without a comparison: by a rollback, or by a rollout file with max_recall_drop off"
+	sentBack      = "a rollout went back to %s, and it is not compared with its successor"
+	oneSlot       = "each node has one slot, so none gives a second opinion"
+	noSecond      = "no node gives a second opinion on %s: that takes one that came to it from the version before, and has not fallen back since"
+	notHeard      = "there is no fresh report, so HQ cannot tell: a plant that is cut off watches alone"
+	tooFewLabels  = "fewer than ten labels have come in the last day of production since %s was promoted"
+	notServingYet = "no node serves %s"
+)
+
+// blindSpot says why nothing watches a line that may be judging parts.
+func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line) blindSpot {
+	state, good := line.State(), s.Fallbacks(line.ID)
+	if len(good) == 0 || state == api.LineStopped || state == api.LineInMaintenance || state == api.LineNotBuilt {
+		return blindSpot{} // it has an alarm of its own, or judges nothing
+	}
+	some := func(test func(n *account.Node) bool) bool {
+		for i := range line.Nodes {
+			if n := &line.Nodes[i]; !n.Maintenance && test(n) {
+				return true
+			}
+		}
+		return false
+	}
+	r, place := s.Occupant(line.ID)
+	release := good[0]
+	switch {
+	case p.NoLabels:
+		return blindSpot{words: noLabels}
+	case r != nil && place.First <= r.Wave():
+		return blindSpot{} // the rollout's gate accounts for it
+	case release.SentBack:
+		return blindSpot{sentBack, release.Version}
+	case !t.counted(s).watched[release.Version] && chosenUncompared(s, p, release.Version):
+		return blindSpot{notCompared, release.Version}
+	case len(good) == 1:
+		return blindSpot{noEarlier, release.Version}
+	case !some(func(n *account.Node) bool { return !n.OneSlot }):
+		return blindSpot{words: oneSlot}
+	case some(func(n *account.Node) bool { return n.Serves(release.Version) && n.Report.Second != "" }):
+		if slices.Contains(t.totals.Labelled(s.Quality, release.Version, p.ID), line.ID) {
+			return blindSpot{}
+		}
+		return blindSpot{tooFewLabels, release.Version}
+	case some(func(n *account.Node) bool { return n.Awaited() }):
+		return blindSpot{} // a new leader will know in a moment
+	case !some(func(n *account.Node) bool { return n.State() != health.Unknown }):
+		return blindSpot{words: notHeard}
+	case !line.Serves(release.Version):
+		return blindSpot{notServingYet, release.Version}
+	}
+	return blindSpot{noSecond, release.Version}
+}
+
+// chosenUncompared reports whether any of the plant's lines got the version without a comparison, which ends the plant's watch on it.
+func chosenUncompared(s *rollout.State, p *fleet.Plant, v plan.Version) bool {
+	return slices.ContainsFunc(p.Lines, func(line fleet.Line) bool {
+		return slices.ContainsFunc(s.Good[line.ID], func(r plan.Release) bool { return r.Version == v && r.Unwatched })
+	})
+}
+
+// blindSpots gathers lines by why nothing watches them.
+type blindSpots map[blindSpot]map[fleet.LineID]bool
+
+func (b blindSpots) add(why blindSpot, line fleet.LineID) {
+	if why == (blindSpot{}) {
+		return
+	}
+	if b[why] == nil {
+		b[why] = map[fleet.LineID]bool{}
+	}
+	b[why][line] = true
+}
+
+// view lists the reasons, the one with most lines first.
+func (b blindSpots) view(f *fleet.File) (list []api.Unwatched) {
+	for why, lines := range b {
+		reason := why.words
+		if why.version != "" {
+			reason = fmt.Sprintf(why.words, why.version)
+		}
+		list = append(list, api.Unwatched{Reason: reason, Lines: len(lines), On: f.Cover(func(line fleet.LineID) bool { return lines[line] })})
+	}
+	slices.SortFunc(list, func(a, b api.Unwatched) int {
+		return cmp.Or(cmp.Compare(b.Lines, a.Lines), cmp.Compare(a.Reason, b.Reason))
+	})
+	return list
+}
