@@ -37,16 +37,26 @@ func (s *lineState) requeue(c join.Change, before, after gate.Want) {
 	if c.ID == "" || before == after {
 		return
 	}
+	s.dequeue(c.ID, c.Before.Judged(), before)
+	// The id is cloned, since it shares its memory with all others of its block.
+	s.enqueue(wanted{strings.Clone(c.ID), c.After.Judged(), trial(c.After.Trial)}, after)
+}
+
+func (s *lineState) dequeue(id string, judged time.Time, want gate.Want) {
+	if list := s.Wanted[want]; len(list) > 0 {
+		s.Wanted[want] = slices.DeleteFunc(list, func(w wanted) bool { return w.ID == id && w.Judged.Equal(judged) })
+	}
+}
+
+func (s *lineState) enqueue(w wanted, want gate.Want) {
+	if want == gate.WantNothing {
+		return
+	}
 	if s.Wanted == nil {
 		s.Wanted = map[gate.Want][]wanted{}
 	}
-	if before != gate.WantNothing {
-		s.Wanted[before] = slices.DeleteFunc(s.Wanted[before], func(w wanted) bool { return w.ID == c.ID && w.Judged.Equal(c.Before.Judged()) })
-	}
-	if list := s.Wanted[after]; after != gate.WantNothing {
-		// The id is cloned, since it shares its memory with all others of its block.
-		s.Wanted[after] = append(list[max(0, len(list)+1-maxWanted):], wanted{strings.Clone(c.ID), c.After.Judged(), trial(c.After.Trial)})
-	}
+	list := s.Wanted[want]
+	s.Wanted[want] = append(list[max(0, len(list)+1-maxWanted):], w)
 }
 
 func (l *Ledger) serveQueue(w http.ResponseWriter, r *http.Request) {
