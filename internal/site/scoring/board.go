@@ -28,7 +28,7 @@ const (
 type Trial struct {
 	Line fleet.LineID
 	Set  reference.Set
-	// Incumbent is the good version that the line runs.
+	// Incumbent is the good version that the line runs. It is zero if the line has none, or no node can try a candidate.
 	Incumbent plan.Item
 	// Candidate is zero while a rollout has yet to reach the line. The incumbent's answers are then got ahead of time.
 	Candidate plan.Item

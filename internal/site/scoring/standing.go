@@ -42,6 +42,19 @@ type run struct {
 // Weigh returns the line's standing.
 func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 	s := Standing{Report: health.References{Line: t.Line}}
+	for _, r := range t.Set.References {
+		s.Report.Size++
+		if r.Defective {
+			s.Report.Defects++
+		}
+	}
+	if t.Incumbent.Version == "" || s.Report.Size == 0 {
+		delete(b.runs, t.Line)
+		if t.Candidate.Version != "" {
+			s.Report.Rollout, s.Report.Outcome = t.Offered.Since, health.ReferencesTooFew
+		}
+		return s
+	}
 	gaveUp := b.gaveUp(t)
 	if !gaveUp {
 		s.Due.Unscored = b.unscored(t)

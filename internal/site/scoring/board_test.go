@@ -1,0 +1,260 @@
+package scoring
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/reference"
+)
+
+// line plays the nodes of one line against a board.
+type line struct {
+	*Board
+	t     *testing.T
+	trial Trial
+	now   time.Duration
+	// answer is what a version makes of the reference with that number.
+	answer func(v plan.Version, i int) reference.Answer
+	// asked counts the references that each version was given.
+	asked map[plan.Version]int
+}
+
+func item(v plan.Version) plan.Item {
+	return plan.Item{Version: v, Model: plan.Model{Digest: reference.DigestOf([]byte(v))}}
+}
+
+func defects(from, to int) (all []reference.Reference) {
+	for i := from; i < to; i++ {
+		all = append(all, reference.Reference{Key: reference.Key(fmt.Sprint(i)), ID: fmt.Sprint("id", i), Size: int64(i), Defective: true, Origin: reference.Imported})
+	}
+	return all
+}
+
+// newLine has 1,500 defects, of which each version misses another 2%.
+func newLine(t *testing.T) *line {
+	l := &line{Board: New(), t: t, asked: map[plan.Version]int{}}
+	l.trial = Trial{
+		Line: "p01/l01", Set: reference.Set{References: defects(0, 1500)}, Incumbent: item("v1"), Candidate: item("v2"),
+		Offered: plan.Candidate{Release: plan.Release{Version: "v2", Since: 7}, Wave: 1}, Criteria: plan.DefaultCriteria(), Loaded: []plan.Version{"v1", "v2"},
+	}
+	l.answer = missesEvery(50)
+	return l
+}
+
+func missesEvery(n int) func(plan.Version, int) reference.Answer {
+	return func(v plan.Version, i int) reference.Answer {
+		if v == "v1" && i%50 == 7 || v != "v1" && i%n == 1 {
+			return reference.Passes
+		}
+		return reference.Rejects
+	}
+}
+
+func (l *line) offer(node fleet.NodeID, o reference.Offer) reference.Task {
+	node = "p01/l01/" + node
+	l.Hear(l.now, node, o)
+	return l.Assign(l.now, &l.trial, node, o)
+}
+
+// do returns the offer that ends a task. A crash ends it early.
+func (l *line) do(task reference.Task, o reference.Offer) reference.Offer {
+	o.Scored, o.Answers = item(task.Version).Model.Digest, map[reference.Key]reference.Answer{}
+	for _, r := range task.References {
+		l.asked[task.Version]++
+		if o.Answers[r.Key] = l.answer(task.Version, int(r.Size)); o.Answers[r.Key] == reference.Crashes {
+			break
+		}
+	}
+	return o
+}
+
+// work lets one node score until it gets no task or a loss is proven.
+func (l *line) work(node fleet.NodeID, o reference.Offer) {
+	for task := l.offer(node, o); task.Version != "" && l.weigh().Alarm == nil; {
+		task = l.offer(node, l.do(task, o))
+	}
+}
+
+func (l *line) weigh() Standing { return l.Weigh(l.now, &l.trial) }
+
+func (l *line) want(outcome health.ReferenceOutcome, hold plan.Version) Standing {
+	l.t.Helper()
+	s := l.weigh()
+	if s.Report.Outcome != outcome || s.Due.Hold != hold {
+		l.t.Fatalf("got %+v and %+v, want %s and a hold on %q", s.Report, s.Due, outcome, hold)
+	}
+	return s
+}
+
+var (
+	inShadow  = reference.Offer{Serving: "v1", Others: []plan.Version{"v2"}}
+	unswapped = reference.Offer{Serving: "v1"}
+)
+
+func TestALinePassesOnlyOnItsWholeSet(t *testing.T) {
+	l := newLine(t)
+	l.want(health.ReferencesScoring, "v2")
+	l.work("n1", unswapped)
+	if s := l.want(health.ReferencesScoring, "v2"); !slices.Equal(s.Due.Unscored, []plan.Version{"v2"}) {
+		t.Errorf("unscored: %v", s.Due.Unscored)
+	}
+	l.work("n2", inShadow)
+	if s := l.want(health.ReferencesPassed, ""); len(s.Missed) != 30 || s.Report.Counts.Scored() != 1500 {
+		t.Errorf("%d missed, counts %+v", len(s.Missed), s.Report.Counts)
+	}
+
+	l.trial.Set.References = defects(0, 1501)
+	l.want(health.ReferencesScoring, "v2")
+	l.work("n2", inShadow)
+	l.want(health.ReferencesPassed, "")
+	if l.asked["v1"] != 1501 || l.asked["v2"] != 1501 {
+		t.Errorf("each version should score each image once: %v", l.asked)
+	}
+
+	// The promoted candidate's answers serve for the next rollout.
+	l.trial.Incumbent, l.trial.Candidate, l.trial.Offered.Since = item("v2"), item("v3"), 9
+	if s := l.want(health.ReferencesScoring, "v3"); !slices.Equal(s.Due.Unscored, []plan.Version{"v3"}) {
+		t.Errorf("unscored: %v", s.Due.Unscored)
+	}
+}
+
+func TestALossIsProvenOnPartOfTheSet(t *testing.T) {
+	l := newLine(t)
+	l.answer = missesEvery(10)
+	alone := inShadow
+	alone.Alone = true
+	l.work("n1", alone)
+	if s := l.want(health.ReferencesLoss, "v2"); s.Alarm == nil || len(s.Due.Unscored) > 0 || l.asked["v2"] > 1000 {
+		t.Errorf("%+v after %v", s, l.asked)
+	}
+	l.trial.Offered.SentBack = true
+	if s := l.want(health.ReferencesDoubt, ""); s.Alarm != nil {
+		t.Error("counts withdrew a version that the line was sent back to")
+	}
+}
+
+func TestOneNodeAtATimeScoresAVersion(t *testing.T) {
+	l := newLine(t)
+	first, second, third := l.offer("n1", inShadow), l.offer("n2", inShadow), l.offer("n3", inShadow)
+	if first.Version != "v2" || second.Version != "v1" || third.Version != "" || !third.Wait {
+		t.Fatalf("tasks for %q, %q and %+v", first.Version, second.Version, third)
+	}
+	// A node that had no time gives way.
+	if task := l.offer("n2", l.do(reference.Task{Version: "v1"}, inShadow)); task.Version != "" {
+		t.Errorf("it got %s again", task.Version)
+	}
+	if task := l.offer("n3", inShadow); task.Version != "v1" {
+		t.Errorf("its mate got %q", task.Version)
+	}
+}
+
+func TestANodeAloneRisksItsServingVersionOnlyOnImagesThatTheOtherSurvived(t *testing.T) {
+	l := newLine(t)
+	if task := l.offer("n1", reference.Offer{Serving: "v1", Alone: true}); task.Version != "" {
+		t.Fatalf("it was given %d images that no model has seen", len(task.References))
+	}
+	l.answer = func(v plan.Version, i int) reference.Answer {
+		if i != 100 {
+			return reference.Rejects
+		} else if v == "v1" {
+			t.Error("the serving version got the poisonous image")
+		}
+		return reference.Crashes
+	}
+	l.work("n1", reference.Offer{Serving: "v1", Others: []plan.Version{"v2"}, Alone: true})
+	if s := l.want(health.ReferencesPassed, ""); s.Report.Counts.Failed != 1 || !slices.Equal(s.Crashing, []string{"id100"}) {
+		t.Errorf("%+v", s)
+	}
+}
+
+func TestPoisonousImagesTakeOneNodeAndThenStopTheScoring(t *testing.T) {
+	l := newLine(t)
+	l.answer = func(plan.Version, int) reference.Answer { return reference.Crashes }
+	for range maxCrashes {
+		task := l.offer("n1", unswapped)
+		l.offer("n1", l.do(task, reference.Offer{}))
+		l.now += leaseLife
+		if task := l.offer("n2", unswapped); task.Version != "" {
+			t.Fatal("a mate took over while the first node was loading its model again")
+		}
+	}
+	if s := l.want(health.ReferencesScoring, "v2"); s.Report.Waits != health.ReferencesCrash || l.offer("n1", inShadow).Version != "" || len(s.Due.Unscored) > 0 {
+		t.Fatalf("the line goes on: %+v", s)
+	}
+
+	l.trial.Set.References, l.answer = defects(maxCrashes, 1500), missesEvery(50)
+	l.work("n1", inShadow)
+	l.want(health.ReferencesPassed, "")
+}
+
+func TestAnImageThatKillsNodesIsFoundAndARestartCostsNoImage(t *testing.T) {
+	l := newLine(t)
+	const killer = 5
+	o, deaths := unswapped, 0
+	for task := l.offer("n1", o); task.Version != ""; {
+		if slices.ContainsFunc(task.References, func(r reference.Reference) bool { return r.Size == killer }) {
+			deaths++
+			o.Boot++
+			task = l.offer("n1", o)
+		} else {
+			task = l.offer("n1", l.do(task, o))
+		}
+	}
+	l.work("n2", inShadow)
+	if s := l.want(health.ReferencesPassed, ""); deaths != 2 || s.Report.Counts.Unreadable != 1 || s.Report.Counts.Scored() != 1499 {
+		t.Errorf("%d deaths, counts %+v", deaths, s.Report.Counts)
+	}
+}
+
+func TestAMateTakesOverFromASilentNodeAndAnAgentFromTheOther(t *testing.T) {
+	l := newLine(t)
+	l.work("n1", unswapped)
+	l.offer("n1", l.do(l.offer("n1", inShadow), inShadow))
+	l.now += stallAfter
+	l.work("n2", inShadow)
+	l.want(health.ReferencesPassed, "")
+
+	sheets, _ := l.Since(0)
+	other := newLine(t)
+	for _, sheet := range slices.Concat(sheets, sheets) {
+		other.Merge(sheet)
+	}
+	if got, want := other.weigh().Report, l.weigh().Report; got != want {
+		t.Errorf("the other agent has %+v, want %+v", got, want)
+	}
+}
+
+func TestALineSaysWhyItsScoringStandsStill(t *testing.T) {
+	l := newLine(t)
+	l.weigh()
+	l.now += stallAfter
+	if got := l.weigh().Report.Waits; got != health.ReferencesNoTime {
+		t.Errorf("got %q", got)
+	}
+	l.trial.Loaded = []plan.Version{"v1"}
+	if got := l.weigh().Report.Waits; got != health.ReferencesNoModel {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestCountsLeaveThePlantInBatches(t *testing.T) {
+	l := newLine(t)
+	l.work("n1", unswapped)
+	var before int64
+	for _, r := range l.trial.Set.References[:100] {
+		l.Merge(Sheet{SheetID: l.trial.sheet(item("v2")), Answers: map[reference.Key]reference.Answer{r.Key: reference.Rejects}})
+		counts := l.weigh().Report.Counts
+		if step := counts.Scored() - before; step != 0 && step < health.Batch || counts.Scored()+counts.Left != 1500 {
+			t.Fatalf("from %d to %+v", before, counts)
+		}
+		before = counts.Scored()
+	}
+	if before != 100 {
+		t.Errorf("%d have left", before)
+	}
+}
