@@ -31,6 +31,8 @@ const (
 	hangingFrame
 	// oldFrame is one that a probe with Picky fails on.
 	oldFrame
+	// defectFrame is rejected, unless the probe misses it.
+	defectFrame
 )
 
 const probeRunner = "kestrel-e2e-probe"
@@ -39,6 +41,8 @@ type probe struct {
 	// Takes is the time for a part, and Loads that for the load.
 	Takes, Loads time.Duration
 	Picky        bool
+	// MissesEvery makes it pass the defects whose number is a multiple of this.
+	MissesEvery int
 	// Log is a file that gets a line for each part scored.
 	Log string
 	// Size is the number of bytes in a frame; 4 by default.
@@ -75,6 +79,9 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 			log.Close()
 		}
 		time.Sleep(p.Takes)
+		if number := int(frame[2])<<8 | int(frame[3]); frame[0] == defectFrame && (p.MissesEvery == 0 || number%p.MissesEvery != 0) {
+			return []float32{1}, nil
+		}
 		return []float32{0.25}, nil
 	}, err
 }
@@ -82,14 +89,17 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 var installProbe = sync.OnceValue(func() error { return os.Symlink(binary, filepath.Join(filepath.Dir(binary), probeRunner)) })
 
 // folder writes the model, and returns where.
-func (p probe) folder(t *testing.T) string {
+func (p probe) folder(t testing.TB) string {
 	t.Helper()
 	dir := t.TempDir()
 	options, err := json.Marshal(p)
 	spec := fmt.Sprintf(`{"runtime": "e2e-probe", "file": "weights", "options": %s,
 		"input": {"name": "x", "datatype": "UINT8", "shape": [%d]}, "output": {"name": "y", "reject_above": 0.5}}`, options, max(4, p.Size))
-	must(t, errors.Join(err, installProbe(),
-		os.WriteFile(filepath.Join(dir, "model.json"), []byte(spec), 0o644), os.WriteFile(filepath.Join(dir, "weights"), []byte(dir), 0o644)))
+	err = errors.Join(err, installProbe(),
+		os.WriteFile(filepath.Join(dir, "model.json"), []byte(spec), 0o644), os.WriteFile(filepath.Join(dir, "weights"), []byte(dir), 0o644))
+	if err != nil {
+		t.Fatal(err)
+	}
 	return dir
 }
 

@@ -68,10 +68,19 @@ type SiteStatus struct {
 	Account
 	// Ledger says what is wrong with this agent's records and labels.
 	Ledger health.Ledger `json:"ledger,omitzero"`
+	// Scoring has the lines whose references are being scored, or have been for the running rollout.
+	Scoring []Scoring `json:"scoring,omitempty"`
 	// Withdrawn lists the versions that HQ or the plant has rolled back.
 	Withdrawn []plan.Version `json:"withdrawn"`
 	Locals    plan.Locals    `json:"local_decisions"`
 	Audit     []Audit        `json:"audit"`
+}
+
+// Scoring is how a line's references stand with its candidate.
+type Scoring struct {
+	health.References
+	// Crashing has the ids of the references that crashed a model.
+	Crashing []string `json:"crashing,omitempty"`
 }
 
 // Decisions returns the audit with each decision of the plant's counts once, although every agent takes it by itself.

@@ -121,7 +121,10 @@ func (r *run) release(counts health.ReferenceCounts) health.ReferenceCounts {
 	scored, before := counts.Scored(), r.reported.Scored()
 	switch {
 	case scored < health.Batch:
-		r.reported = health.ReferenceCounts{Left: counts.Left, Unreadable: counts.Unreadable}
+		r.reported = health.ReferenceCounts{Unreadable: counts.Unreadable}
+		if counts.Left > 0 {
+			r.reported.Left = counts.Left + scored
+		}
 	case counts.Left == 0 || scored >= before+health.Batch || scored < before:
 		r.reported = counts
 	default:
