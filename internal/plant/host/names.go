@@ -113,11 +113,12 @@ func (n *names) dial(ctx context.Context, network, address string) (net.Conn, er
 	if err != nil {
 		return nil, err
 	}
-	dialer := net.Dialer{Timeout: dialTimeout / time.Duration(len(addresses))}
+	dialer := net.Dialer{Timeout: dialTimeout / time.Duration(len(addresses)), KeepAliveConfig: lanKeepAlive}
 	var errs []error
 	for _, address := range addresses {
 		conn, err := dialer.DialContext(ctx, network, address)
 		if err == nil {
+			limitRetransmission(conn)
 			return conn, nil
 		}
 		errs = append(errs, err)
