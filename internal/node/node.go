@@ -57,8 +57,9 @@ type node struct {
 	// nextExcuse is when a candidate may next crash on a frame without counting as failed.
 	nextExcuse time.Duration
 	timer      *time.Timer
-	// stepped is when the rules last ran.
-	stepped time.Duration
+	// awake is when the node last ran, and thawing says that it holds its verdicts back after a freeze.
+	awake   time.Duration
+	thawing watch.Value[bool]
 	// announced is the version that the log last said the node serves.
 	announced plan.Version
 	origin    origin
@@ -119,7 +120,7 @@ func newNode(m *host.Machine) (*node, error) {
 		ProgressEvery: 250 * time.Millisecond, // each report takes the lock that verdicts need
 		Progress:      func(f health.Fetch) { n.update(func(time.Duration) { n.rules.Fetching(f) }) },
 	}
-	n.timer = time.AfterFunc(swap.Never, n.tick)
+	n.timer = time.AfterFunc(swap.Never, n.lookForFreeze)
 	n.tick()
 	return n, nil
 }
@@ -173,7 +174,7 @@ func (n *node) step(now time.Duration) {
 		slog.Error("this node has gone back in time", "reason", d.Reason)
 	}
 	n.orders = n.stepRules(now)
-	n.timer.Reset(n.orders.Wake - now)
+	n.stayAwake(now)
 	n.unloadAllBut(n.orders.Loaded)
 	n.statement.Set(n.orders.Seq)
 	n.save.Set(n.orders.Save.Seq)

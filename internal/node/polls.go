@@ -32,7 +32,7 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 			switch {
 			case ctx.Err() != nil:
 				return
-			case err != nil && n.thawing():
+			case err != nil && n.isThawing():
 				// The poll failed because this node was frozen, and its verdicts wait for the next.
 				clock.Sleep(ctx, thawRetry)
 				continue
@@ -77,9 +77,7 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 	localize(&answer, n.Config.Agents[agent])
 	n.update(func(now time.Duration) {
 		// After a pause, the timer that should have changed the statement may not have run yet.
-		if now >= n.orders.Wake {
-			n.step(now)
-		}
+		n.catchUp(now)
 		if n.rules.Answered(now, question, answer, opened) {
 			n.journal.SetBeacon(agent, answer.Beacon)
 		}

@@ -9,39 +9,63 @@ import (
 	"kestrel/internal/platform/clock"
 )
 
-// thawRetry is how often a thawed node looks whether it may judge again, or redials an agent.
-const thawRetry = 2 * time.Millisecond
+// thawRetry is how often a thawed node redials an agent.
+const thawRetry = 20 * time.Millisecond
 
-// stepRules needs n.mu. It steps the rules at least twice in each FreezeGap, so that a longer gap shows a freeze.
+// stepRules needs n.mu.
 func (n *node) stepRules(now time.Duration) swap.Orders {
-	if frozen := now - n.stepped; n.stepped != 0 && frozen > swap.FreezeGap {
+	if frozen := now - n.awake; n.awake != 0 && frozen > swap.FreezeGap {
 		slog.Warn("this node was frozen, and asks its site agents before its next verdict", "for", frozen.Round(time.Millisecond))
 		n.rules.Thawed(now)
 	}
-	n.stepped = now
 	orders := n.rules.Step(now, n.Store.Has)
-	orders.Wake = min(orders.Wake, now+swap.FreezeGap/2)
 	if orders.Thawing {
 		orders.Duty = swap.Duty{}
 	}
+	n.thawing.Set(orders.Thawing)
 	return orders
 }
 
-func (n *node) thawing() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if now := clock.Now(); now >= n.orders.Wake {
+// catchUp steps the rules if they are due, or if the node has been frozen: the timer may run after a verdict that
+// was waiting too. It needs n.mu.
+func (n *node) catchUp(now time.Duration) {
+	if now >= n.orders.Wake || now-n.awake > swap.FreezeGap {
 		n.step(now)
 	}
-	return n.orders.Thawing
+}
+
+// stayAwake sees to it that the node runs again within half a FreezeGap, so that a longer gap shows a freeze.
+// Each part puts that off, so the timer wakes only a node that has nothing to do. It needs n.mu.
+func (n *node) stayAwake(now time.Duration) {
+	n.awake = now
+	n.timer.Reset(min(n.orders.Wake-now, swap.FreezeGap/2))
+}
+
+// lookForFreeze is what the timer and each part do first.
+func (n *node) lookForFreeze() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if now := clock.Now(); n.slots != nil {
+		n.catchUp(now)
+		n.stayAwake(now)
+	}
+}
+
+func (n *node) isThawing() bool {
+	n.lookForFreeze()
+	thawing, _ := n.thawing.Get()
+	return thawing
 }
 
 // afterThaw makes a part wait out the moment in which a thawed node asks its agents. If the whole line was frozen
 // together, no mate could take it.
 func (n *node) afterThaw(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		for n.thawing() {
-			if !clock.Sleep(r.Context(), thawRetry) {
+		n.lookForFreeze()
+		if thawing, lasts := n.thawing.Get(); thawing {
+			select {
+			case <-lasts.Done():
+			case <-r.Context().Done():
 				return
 			}
 		}

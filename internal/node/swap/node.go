@@ -49,6 +49,7 @@ type Node struct {
 	// changes counts the changes to memory, and saved is the newest state known to be on disk.
 	changes    uint64
 	saved      Save
+	minor      minorChanges
 	diskFailed bool
 	// took is when the newest plan or order came, and tookSeq the change that it made.
 	took    time.Duration
@@ -162,7 +163,8 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	if n.saved.Seq >= n.tookSeq || !n.before(n.took+syncPatience) {
 		orders.Seq = n.statement.Report.Seq
 	}
-	orders.Save, orders.Wake = Save{Seq: n.changes, Memory: n.toSave()}, n.wake
+	orders.Save = Save{Seq: n.saveSeq(), Memory: n.toSave()}
+	orders.Wake = n.wake
 	return orders
 }
 

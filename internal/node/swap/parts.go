@@ -44,8 +44,8 @@ func (n *Node) Judged(now time.Duration, by, failed plan.Version) bool {
 		p.failing = p.failing && p.debt > 0
 	}
 	if by == n.serving && by != n.memory.Judge {
+		n.changeFrom(now, n.memory.Judge)
 		n.memory.Judge = by
-		n.changes++
 		return true
 	}
 	return n.partsNews() != before

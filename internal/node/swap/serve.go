@@ -132,7 +132,7 @@ func (n *Node) serve(r plan.Release, replaced plan.Version) {
 
 func (n *Node) remember(served plan.Release, replaced plan.Version) {
 	if n.memory.Served != served || n.memory.Replaced != replaced {
+		n.changeFrom(n.now, n.memory.Served.Version)
 		n.memory.Served, n.memory.Replaced = served, replaced
-		n.changes++
 	}
 }

@@ -27,9 +27,15 @@ func (n *Node) receive(p *plan.Plan, signed *plan.Signed, orders plan.Orders) {
 		n.waiting = nextPlan{p, signed}
 	}
 	// The orders come first, because they bear on what the node would fall back to.
-	if newOrders := n.memory.Obey(orders...); newPlan || newOrders {
+	newOrders := n.memory.Obey(orders...)
+	fromPlant := func(o plan.Order) bool { return o.Kind != plan.Suspension }
+	switch {
+	case newPlan || newOrders && slices.ContainsFunc(orders, fromPlant):
 		n.changes++
 		n.took, n.tookSeq = n.now, n.changes
+	case newOrders:
+		// The plan that settles a suspension is usually right behind it, and the agents have saved it.
+		n.changeMinor(n.now)
 	}
 	n.weighNextPlan()
 }
