@@ -64,7 +64,9 @@ func dropAllPackets(t *testing.T, conn *net.TCPConn) {
 		t.Fatal(err)
 	}
 	program := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	_ = raw.Control(func(fd uintptr) { err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program) })
+	_ = raw.Control(func(fd uintptr) {
+		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
+	})
 	if err != nil {
 		t.Skipf("this kernel takes no socket filter: %v", err)
 	}

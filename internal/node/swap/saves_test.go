@@ -1,0 +1,55 @@
+package swap
+
+import (
+	"testing"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+func (s *script) hearOrder(kind plan.LocalKind, v plan.Version) {
+	order := plan.NewOrder(plan.Decision{Local: plan.Local{Kind: kind, Version: v}, Epoch: s.plan.Epoch})
+	s.hear(poll.Answer{View: poll.View{Epoch: s.plan.Epoch}, Orders: plan.Orders{order}}, nil)
+}
+
+func TestASuspensionAndItsPlanCostOneSync(t *testing.T) {
+	s := serving(t, false)
+	s.try("v2")
+	s.node.Judged(s.now, "v2", "")
+	s.step()
+	before := s.orders.Save.Seq
+	s.hearOrder(plan.Suspension, "v2")
+	s.serves("v1")
+	s.node.Judged(s.now, "v1", "")
+	s.step()
+	if s.orders.Save.Seq != before || s.orders.Seq == 0 {
+		t.Fatalf("after the order the node saves change %d (was %d), and its statement is %d", s.orders.Save.Seq, before, s.orders.Seq)
+	}
+	s.commit(func(p *plan.Plan, line *plan.Line) { line.Candidate, p.Withdrawn = nil, []plan.Version{"v2"} })
+	s.confirm()
+	if s.disk.Epoch() != s.plan.Epoch || s.disk.Served.Version != "v1" || s.disk.Judge != "v1" {
+		t.Fatalf("after the plan the disk has %+v", s.disk)
+	}
+}
+
+func TestASuspensionThatNoPlanFollowsIsSavedWithinASecond(t *testing.T) {
+	s := serving(t, false)
+	s.try("v2")
+	s.hearOrder(plan.Suspension, "v2")
+	if s.orders.Wake > s.now+saveDelay {
+		t.Fatalf("the node sleeps for %v", s.orders.Wake-s.now)
+	}
+	s.wait(saveDelay)
+	if len(s.disk.Orders) != 1 || s.disk.Served.Version != "v1" {
+		t.Fatalf("the disk has %+v", s.disk)
+	}
+}
+
+func TestAPlantsOwnRollbackIsSavedAtOnce(t *testing.T) {
+	s := serving(t, false)
+	s.try("v2")
+	s.hearOrder(plan.OperatorRollback, "v2")
+	if len(s.disk.Orders) != 1 {
+		t.Fatalf("the disk has %+v", s.disk)
+	}
+}
