@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
 )
 
 // MaxAnswer is the most bytes in an answer to a request for JSON that names no outputs. Larger outputs are then left out,
@@ -119,8 +118,6 @@ func writeVerdict(w http.ResponseWriter, part string, wanted selection, v Verdic
 		w.Header().Set(headerJSONLength, strconv.Itoa(len(text)))
 	}
 	w.Header().Set("Content-Length", strconv.Itoa(len(text)+len(tail)))
-	// A station that reads nothing must not hold its images' memory.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(bodyTimeout))
 	_, _ = w.Write(text) // a station that has gone away has asked a line mate
 	_, _ = w.Write(tail)
 	return nil

@@ -53,14 +53,11 @@ func newBodies() *bodies {
 	return all
 }
 
-// read reads a request's body, which the caller must release.
-func (all *bodies) read(w http.ResponseWriter, r *http.Request) (*body, error) {
-	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
-		return nil, refuse(http.StatusUnsupportedMediaType, "Content-Encoding %.20q is not supported: send the request uncompressed", encoding)
-	}
-	if r.ContentLength > MaxBody {
-		return nil, tooLarge()
-	}
+// opener finds the content in a request, and its length if that is known.
+type opener func(*http.Request) (content io.Reader, length int64, err error)
+
+// read reads a request's content, which the caller must release.
+func (all *bodies) read(w http.ResponseWriter, r *http.Request, open opener) (*body, error) {
 	// Setting a deadline fails only where there is no socket.
 	socket := http.NewResponseController(w)
 	_ = socket.SetReadDeadline(time.Now().Add(bodyTimeout))
@@ -70,7 +67,10 @@ func (all *bodies) read(w http.ResponseWriter, r *http.Request) (*body, error) {
 	all.arriving = append(all.arriving, b)
 	all.mu.Unlock()
 
-	err := b.fill(r.Body, int(r.ContentLength))
+	content, length, err := open(r)
+	if err == nil {
+		err = b.fill(content, int(length))
+	}
 
 	all.mu.Lock()
 	all.arriving = slices.DeleteFunc(all.arriving, func(other *body) bool { return other == b })
@@ -80,7 +80,10 @@ func (all *bodies) read(w http.ResponseWriter, r *http.Request) (*body, error) {
 	all.mu.Unlock()
 	if err != nil {
 		b.release()
-		w.Header().Set("Connection", "close")
+		// In HTTP/1 the rest of the body stands before the next request.
+		if r.ProtoMajor == 1 {
+			w.Header().Set("Connection", "close")
+		}
 		return nil, err
 	}
 	return b, nil
@@ -107,8 +110,7 @@ func (b *body) fill(r io.Reader, length int) error {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
-			// The network may be at fault, so another node may do better.
-			return refuse(http.StatusServiceUnavailable, "the body was cut short: %v", err)
+			return readFailure(err)
 		}
 	}
 }

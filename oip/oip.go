@@ -1,4 +1,4 @@
-// Package oip speaks the part of the Open Inference Protocol (KServe v2 over HTTP, with the binary tensor extension)
+// Package oip speaks the part of the Open Inference Protocol (KServe v2, over gRPC and over HTTP with binary tensors)
 // that a camera station and an inspection node need: a part's images in, one verdict out.
 package oip
 

@@ -18,8 +18,10 @@ const byteOrderMark = "\ufeff"
 // inference is a request that has passed every check.
 type inference struct {
 	part, line string
-	images     []Tensor
-	outputs    selection
+	// version is empty unless the station wants only that one's verdict.
+	version string
+	images  []Tensor
+	outputs selection
 }
 
 // split parts a body into its JSON and the binary tensors that follow. jsonLength is the header of that name.

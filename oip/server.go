@@ -6,15 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"runtime/debug"
-	"sync"
 	"time"
 )
 
 // Handler returns a camera port with a Judge behind it.
 func Handler(judge Judge) http.Handler { return Port(oneImage{judge}) }
 
-// Port returns a node's whole camera port.
+// Port returns a node's whole camera port. Its gRPC calls need a server that speaks HTTP/2.
 func Port(node Inspector) http.Handler {
 	s := &server{node: node, bodies: newBodies()}
 	mux := http.NewServeMux()
@@ -24,8 +22,10 @@ func Port(node Inspector) http.Handler {
 	for _, model := range []string{"/v2/models/{model}", "/v2/models/{model}/versions/{version}"} {
 		mux.Handle(model, route(http.MethodGet, s.modelMetadata))
 		mux.Handle(model+"/ready", route(http.MethodGet, s.ready))
+		mux.Handle(model+"/config", route(http.MethodGet, s.modelConfig))
 		mux.Handle(model+"/infer", route(http.MethodPost, s.infer))
 	}
+	s.mountGRPC(mux)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		writeError(w, refuse(http.StatusNotFound, "there is nothing at %.100q: send parts to %s", r.URL.Path, inferPath))
 	})
@@ -40,12 +40,12 @@ type server struct {
 // route checks the method itself, because the mux would refuse in plain text and stock clients parse every error as JSON.
 func route(method string, serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		var err error
-		if model := r.PathValue("model"); model != "" && model != ModelName {
-			err = refuse(http.StatusNotFound, "there is no model %.40q: the only one is %q", model, ModelName)
-		} else if r.Method == method || r.Method == http.MethodHead && method == http.MethodGet {
+		err := checkModel(r.PathValue("model"))
+		switch {
+		case err != nil:
+		case r.Method == method || r.Method == http.MethodHead && method == http.MethodGet:
 			err = serve(w, r)
-		} else {
+		default:
 			w.Header().Set("Allow", method)
 			err = refuse(http.StatusMethodNotAllowed, "use %s, not %.20s", method, r.Method)
 		}
@@ -55,13 +55,39 @@ func route(method string, serve func(http.ResponseWriter, *http.Request) error) 
 	}
 }
 
+func checkModel(name string) error {
+	if name != "" && name != ModelName {
+		return refuse(http.StatusNotFound, "there is no model %.40q: the only one is %q", name, ModelName)
+	}
+	return nil
+}
+
 func (s *server) infer(w http.ResponseWriter, r *http.Request) error {
+	decode := func(b *body) (inference, error) {
+		text, tail, err := split(b.data, r.Header.Get(headerJSONLength))
+		if err = cmp.Or(err, b.reserve(parseCost(text))); err != nil {
+			return inference{}, err
+		}
+		req, err := parse(text, tail)
+		req.version = r.PathValue("version")
+		return req, err
+	}
+	return s.inspect(w, r, httpContent, decode, func(req inference, v Verdict) error { return writeVerdict(w, req.part, req.outputs, v) })
+}
+
+// inspect takes a part from its request to its answer, whichever protocol the station speaks.
+func (s *server) inspect(
+	w http.ResponseWriter, r *http.Request, open opener, decode func(*body) (inference, error), answer func(inference, Verdict) error,
+) error {
 	began := time.Now()
-	body, err := s.bodies.read(w, r)
+	body, err := s.bodies.read(w, r, open)
 	var req inference
 	if err == nil {
 		defer body.release()
-		req, err = s.admit(r, body)
+		req, err = decode(body)
+	}
+	if err == nil {
+		err = s.admit(req)
 	}
 	if err != nil {
 		s.node.Refused(statusOf(err))
@@ -72,47 +98,41 @@ func (s *server) infer(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	// The node may have swapped since the first check.
-	if err := checkVersion(r, verdict.Version); err != nil {
+	if err := checkVersion(req.version, verdict.Version); err != nil {
 		return err
 	}
-	return writeVerdict(w, req.part, req.outputs, verdict)
+	// A station that reads nothing must not hold its images' memory.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(bodyTimeout))
+	return answer(req, verdict)
 }
 
-// admit makes every check that needs no model.
-func (s *server) admit(r *http.Request, b *body) (inference, error) {
-	text, tail, err := split(b.data, r.Header.Get(headerJSONLength))
-	if err = cmp.Or(err, b.reserve(parseCost(text))); err != nil {
-		return inference{}, err
-	}
-	req, err := parse(text, tail)
-	if err != nil {
-		return req, err
-	}
+// admit makes the checks that need the node, but no model.
+func (s *server) admit(req inference) (err error) {
 	node := s.node.Describe()
 	// Not a 400: the station's other addresses may be right, and it should try them.
 	if own := lineOf(node.Node); own != "" && req.line != "" && !SameLine(own, req.line) {
-		return req, fmt.Errorf("this is node %s, which judges no parts of line %.70q: check the station's addresses", node.Node, req.line)
+		return fmt.Errorf("this is node %s, which judges no parts of line %.70q: check the station's addresses", node.Node, req.line)
 	}
 	if len(req.outputs.named) > 0 {
 		err = req.outputs.check(node.outputs())
 	}
-	if err == nil && r.PathValue("version") != "" {
-		_, err = s.serving(r)
+	if err == nil && req.version != "" {
+		_, err = s.serving(req.version)
 	}
-	return req, err
+	return err
 }
 
 // serving returns the version in service, provided that the request names it or none.
-func (s *server) serving(r *http.Request) (string, error) {
+func (s *server) serving(named string) (string, error) {
 	version, ok := s.node.Serving()
 	if !ok {
 		return "", errors.New("this node cannot judge at the moment: try a line mate")
 	}
-	return version, checkVersion(r, version)
+	return version, checkVersion(named, version)
 }
 
-func checkVersion(r *http.Request, serving string) error {
-	if named := r.PathValue("version"); named != "" && named != serving {
+func checkVersion(named, serving string) error {
+	if named != "" && named != serving {
 		return refuse(http.StatusNotFound, "this node serves version %q, not %.70q", serving, named)
 	}
 	return nil
@@ -125,26 +145,39 @@ func live(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
-	if _, err := s.serving(r); err != nil {
+	if _, err := s.serving(r.PathValue("version")); err != nil {
 		return err
 	}
 	return writeJSON(w, http.StatusOK, object{"name": ModelName, "ready": true})
 }
 
 func (s *server) metadata(w http.ResponseWriter, _ *http.Request) error {
-	metadata := serverMetadata{Name: "kestrel", Version: buildVersion(), Extensions: []string{"binary_tensor_data"}, Node: s.node.Describe().Node}
-	return writeJSON(w, http.StatusOK, metadata)
+	return writeJSON(w, http.StatusOK, s.serverMetadata())
 }
 
-var buildVersion = sync.OnceValue(func() string {
-	if build, ok := debug.ReadBuildInfo(); ok {
-		return build.Main.Version
+func (s *server) modelConfig(w http.ResponseWriter, r *http.Request) error {
+	if _, err := s.serving(r.PathValue("version")); err != nil {
+		return err
 	}
-	return "unknown"
-})
+	// Triton writes dimensions as numbers, where protobuf's JSON has strings.
+	describe := func(name string, dataType fmt.Stringer, dims []int64) object {
+		return object{"name": name, "data_type": dataType.String(), "dims": append([]int64{}, dims...)}
+	}
+	config := s.config()
+	var inputs, outputs []object
+	for _, t := range config.Input {
+		inputs = append(inputs, describe(t.Name, t.DataType, t.Dims))
+	}
+	for _, t := range config.Output {
+		outputs = append(outputs, describe(t.Name, t.DataType, t.Dims))
+	}
+	return writeJSON(w, http.StatusOK, object{
+		"name": config.Name, "platform": config.Platform, "backend": config.Backend, "max_batch_size": 0, "input": inputs, "output": outputs,
+	})
+}
 
 func (s *server) modelMetadata(w http.ResponseWriter, r *http.Request) error {
-	version, err := s.serving(r)
+	version, err := s.serving(r.PathValue("version"))
 	if err != nil {
 		return err
 	}
@@ -156,7 +189,7 @@ func (s *server) modelMetadata(w http.ResponseWriter, r *http.Request) error {
 	}
 	node := s.node.Describe()
 	return writeJSON(w, http.StatusOK, object{
-		"name": ModelName, "versions": []string{version}, "platform": "kestrel",
+		"name": ModelName, "versions": []string{version}, "platform": platform,
 		"inputs": describe(node.Inputs), "outputs": describe(node.outputs()),
 	})
 }

@@ -1,0 +1,40 @@
+package oip
+
+import (
+	"runtime/debug"
+	"strings"
+	"sync"
+
+	pb "kestrel/oip/internal/inferencepb"
+)
+
+// platform is the name of the server, and of what runs its model.
+const platform = "kestrel"
+
+var buildVersion = sync.OnceValue(func() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return build.Main.Version
+	}
+	return "unknown"
+})
+
+func (s *server) serverMetadata() serverMetadata {
+	extensions := []string{"binary_tensor_data", "model_configuration"}
+	return serverMetadata{Name: platform, Version: buildVersion(), Extensions: extensions, Node: s.node.Describe().Node}
+}
+
+// config describes the model as Triton does, whose tools ask for that before their first request.
+func (s *server) config() *pb.Config {
+	dataType := func(t Tensor) pb.DataType {
+		return pb.DataType(pb.DataType_value["TYPE_"+strings.Replace(t.Datatype, typeBytes, "STRING", 1)])
+	}
+	node := s.node.Describe()
+	config := &pb.Config{Name: ModelName, Platform: platform, Backend: platform}
+	for _, t := range node.Inputs {
+		config.Input = append(config.Input, &pb.Config_Input{Name: t.Name, DataType: dataType(t), Dims: t.Shape})
+	}
+	for _, t := range node.outputs() {
+		config.Output = append(config.Output, &pb.Config_Output{Name: t.Name, DataType: dataType(t), Dims: t.Shape})
+	}
+	return config
+}
