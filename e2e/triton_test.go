@@ -12,8 +12,8 @@ import (
 	"kestrel/examples/onnx/plate"
 )
 
-// tritonWays is three kinds of call, each with a PNG, a binary tensor and a JSON tensor.
-const tritonWays = 9
+// tritonWays is five kinds of HTTP call, each with a PNG, a binary tensor and a JSON tensor, and two of gRPC, which has no JSON.
+const tritonWays = 5*3 + 2*2
 
 func TestStockTritonClientThroughASwapAndARollback(t *testing.T) {
 	needsONNX(t)
@@ -21,8 +21,8 @@ func TestStockTritonClientThroughASwapAndARollback(t *testing.T) {
 	if err != nil {
 		python = "python3"
 	}
-	needs(t, "Python with tritonclient, geventhttpclient and aiohttp",
-		onnxExplain(exec.Command(python, "-c", "import tritonclient.http.aio").CombinedOutput()), onnxHowTo)
+	needs(t, "Python with tritonclient, geventhttpclient, aiohttp and grpcio",
+		onnxExplain(exec.Command(python, "-c", "import tritonclient.http.aio, tritonclient.grpc").CombinedOutput()), onnxHowTo)
 
 	r := up(t, setup{fleet: onnxOneNode, model: onnxExample + "v1"})
 	picture := func(name string, defect plate.Defect) string {

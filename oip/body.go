@@ -107,6 +107,8 @@ func (b *body) fill(r io.Reader, length int) error {
 		switch {
 		case len(b.data) > MaxBody:
 			return tooLarge()
+		case errors.Is(err, io.EOF) && len(b.data) < length:
+			return readFailure(io.ErrUnexpectedEOF)
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:

@@ -1,59 +1,122 @@
 package oip
 
 import (
-	"context"
+	"encoding/binary"
+	"io"
 	"net/http"
+	"net/url"
+	"strings"
 
-	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	pb "kestrel/oip/internal/inferencepb"
 )
 
-const grpcService = "/inference.GRPCInferenceService/"
+// A gRPC library would read each message into memory of its own, outside MaxHeld. These calls have one message each way,
+// which needs only a prefix and two trailers beyond what net/http does.
+const (
+	grpcService = "/inference.GRPCInferenceService/"
+	grpcType    = "application/grpc"
+	// grpcPrefix is the size of what comes before a message: a byte that says whether it is compressed, and its length.
+	grpcPrefix = 5
+)
 
-func (s *server) mountGRPC(mux *http.ServeMux) {
-	mount(mux, "ServerLive", asking(s.grpcLive))
-	mount(mux, "ServerReady", asking(s.grpcReady))
-	mount(mux, "ModelReady", asking(s.grpcReady))
-	mount(mux, "ServerMetadata", asking(s.grpcServerMetadata))
-	mount(mux, "ModelMetadata", asking(s.grpcModelMetadata))
-	mount(mux, "ModelConfig", asking(s.grpcConfig))
-	mount(mux, "ModelInfer", s.grpcInfer)
+// grpcCodes gives gRPC's status code for each of HTTP's that the port uses.
+var grpcCodes = map[int]string{
+	http.StatusOK:                    "0",
+	http.StatusBadRequest:            "3",  // INVALID_ARGUMENT
+	http.StatusNotFound:              "5",  // NOT_FOUND
+	http.StatusRequestEntityTooLarge: "8",  // RESOURCE_EXHAUSTED
+	http.StatusUnsupportedMediaType:  "12", // UNIMPLEMENTED
+	http.StatusNotImplemented:        "12",
+	http.StatusServiceUnavailable:    "14", // UNAVAILABLE
 }
 
-func mount[In, Out any](mux *http.ServeMux, method string, call func(context.Context, *In) (*Out, error)) {
-	codes := map[int]connect.Code{400: connect.CodeInvalidArgument, 404: connect.CodeNotFound, 503: connect.CodeUnavailable}
-	withCode := func(ctx context.Context, in *In) (*Out, error) {
-		out, err := call(ctx, in)
-		if err != nil {
-			return nil, connect.NewError(codes[statusOf(err)], err)
-		}
-		return out, nil
+func (s *server) serveGRPC(w http.ResponseWriter, r *http.Request) error {
+	if !strings.HasPrefix(r.Header.Get("Content-Type"), grpcType) || r.ProtoMajor != 2 {
+		return refuse(http.StatusUnsupportedMediaType, "this path is for gRPC: over plain HTTP, send parts to %s", inferPath)
 	}
-	mux.Handle(grpcService+method, connect.NewUnaryHandlerSimple(grpcService+method, withCode, connect.WithReadMaxBytes(MaxBody)))
+	w.Header().Set("Content-Type", grpcType)
+	w.Header().Set("Grpc-Accept-Encoding", "gzip,deflate")
+	status := http.StatusOK
+	if err := s.callGRPC(w, r); err != nil {
+		status = statusOf(err)
+		w.Header().Set(http.TrailerPrefix+"Grpc-Message", url.PathEscape(err.Error()))
+	}
+	w.Header().Set(http.TrailerPrefix+"Grpc-Status", grpcCodes[status])
+	// Without this, net/http would state the length of a short answer, and clients stop reading before the trailers.
+	_ = http.NewResponseController(w).Flush()
+	return nil
 }
 
-func asking[Out any](call func(*pb.ModelChoice) (*Out, error)) func(context.Context, *pb.ModelChoice) (*Out, error) {
-	return func(_ context.Context, model *pb.ModelChoice) (*Out, error) {
-		if err := checkModel(model.Name); err != nil {
-			return nil, err
-		}
-		return call(model)
+func (s *server) callGRPC(w http.ResponseWriter, r *http.Request) error {
+	switch method := r.PathValue("method"); method {
+	case "ModelInfer":
+		return s.inspect(w, r, grpcContent, decodeInference, func(req inference, v Verdict) error { return writeProto(w, protoVerdict(req, v)) })
+	case "ServerLive":
+		return s.answerQuestion(w, r, s.grpcLive)
+	case "ServerReady", "ModelReady":
+		return s.answerQuestion(w, r, s.grpcReady)
+	case "ServerMetadata":
+		return s.answerQuestion(w, r, s.grpcServerMetadata)
+	case "ModelMetadata":
+		return s.answerQuestion(w, r, s.grpcModelMetadata)
+	case "ModelConfig":
+		return s.answerQuestion(w, r, s.grpcConfig)
+	default:
+		return refuse(http.StatusNotImplemented, "a node has no call %.60q: send parts with ModelInfer", method)
 	}
 }
 
-func (s *server) grpcInfer(ctx context.Context, call *pb.Inference) (*pb.Answer, error) {
-	req, err := fromProto(call)
-	if err == nil {
-		err = s.admit(req)
-	}
+// answerQuestion serves a call that brings no part.
+func (s *server) answerQuestion(w http.ResponseWriter, r *http.Request, call func(version string) (proto.Message, error)) error {
+	body, err := s.bodies.read(w, r, grpcContent)
 	if err != nil {
-		s.node.Refused(statusOf(err))
-		return nil, err
+		return err
 	}
-	verdict, err := s.node.Inspect(ctx, Part{ID: req.part, Images: req.images, Keep: func() func() { return func() {} }})
-	if err == nil {
-		err = checkVersion(req.version, verdict.Version)
+	defer body.release()
+	var model pb.ModelChoice
+	if err := unmarshal(body, &model); err != nil {
+		return err
 	}
-	return protoVerdict(req, verdict), err
+	if err := checkModel(model.Name); err != nil {
+		return err
+	}
+	answer, err := call(model.Version)
+	if err != nil {
+		return err
+	}
+	return writeProto(w, answer)
+}
+
+func decodeInference(b *body) (inference, error) {
+	var call pb.Inference
+	if err := unmarshal(b, &call); err != nil {
+		return inference{}, err
+	}
+	return fromProto(&call)
+}
+
+// grpcContent returns a call's message without its compression, and the length of that.
+func grpcContent(r *http.Request) (io.Reader, int64, error) {
+	var prefix [grpcPrefix]byte
+	if _, err := io.ReadFull(r.Body, prefix[:]); err != nil {
+		return nil, 0, readFailure(err)
+	}
+	encoding := ""
+	if prefix[0] != 0 {
+		encoding = r.Header.Get("Grpc-Encoding")
+	}
+	length := int64(binary.BigEndian.Uint32(prefix[1:]))
+	return uncompressed(io.LimitReader(r.Body, length), length, encoding)
+}
+
+func writeProto(w http.ResponseWriter, message proto.Message) error {
+	framed, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, grpcPrefix), message)
+	if err != nil {
+		return err
+	}
+	binary.BigEndian.PutUint32(framed[1:], uint32(len(framed)-grpcPrefix))
+	_, _ = w.Write(framed) // a station that has gone away has asked a line mate
+	return nil
 }

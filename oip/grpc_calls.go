@@ -6,31 +6,33 @@ import (
 	"net/http"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "kestrel/oip/internal/inferencepb"
 )
 
-func (s *server) grpcLive(*pb.ModelChoice) (*pb.Flag, error) { return &pb.Flag{Set: true}, nil }
+func (s *server) grpcLive(string) (proto.Message, error) { return &pb.Flag{Set: true}, nil }
 
-func (s *server) grpcReady(model *pb.ModelChoice) (*pb.Flag, error) {
-	_, err := s.serving(model.Version)
+func (s *server) grpcReady(named string) (proto.Message, error) {
+	_, err := s.serving(named)
 	return &pb.Flag{Set: err == nil}, nil
 }
 
-func (s *server) grpcServerMetadata(*pb.ModelChoice) (*pb.ServerMetadata, error) {
+func (s *server) grpcServerMetadata(string) (proto.Message, error) {
 	metadata := s.serverMetadata()
 	return &pb.ServerMetadata{Name: metadata.Name, Version: metadata.Version, Extensions: metadata.Extensions}, nil
 }
 
-func (s *server) grpcModelMetadata(model *pb.ModelChoice) (*pb.ModelMetadata, error) {
-	version, err := s.serving(model.Version)
+func (s *server) grpcModelMetadata(named string) (proto.Message, error) {
+	version, err := s.serving(named)
 	node := s.node.Describe()
 	return &pb.ModelMetadata{
 		Name: ModelName, Versions: []string{version}, Platform: platform, Inputs: protoTensors(node.Inputs), Outputs: protoTensors(node.outputs()),
 	}, err
 }
 
-func (s *server) grpcConfig(model *pb.ModelChoice) (*pb.ConfigAnswer, error) {
-	_, err := s.serving(model.Version)
+func (s *server) grpcConfig(named string) (proto.Message, error) {
+	_, err := s.serving(named)
 	return &pb.ConfigAnswer{Config: s.config()}, err
 }
 
@@ -41,6 +43,9 @@ func protoTensors(tensors []Tensor) (all []*pb.Tensor) {
 	return all
 }
 
+// maxListed bounds a shape and a list of outputs, as maxListText does in JSON.
+const maxListed = 256
+
 // fromProto makes the checks that parse makes of a request in JSON.
 func fromProto(call *pb.Inference) (inference, error) {
 	req := inference{part: call.Id, version: call.ModelVersion, line: call.Parameters["line"].GetText()}
@@ -49,6 +54,9 @@ func fromProto(call *pb.Inference) (inference, error) {
 	}
 	if err := cmp.Or(checkModel(call.ModelName), checkPart(call.Id), checkCount(len(call.Inputs))); err != nil {
 		return req, err
+	}
+	if len(call.Outputs) > maxListed || slices.ContainsFunc(call.Inputs, func(in *pb.Tensor) bool { return len(in.Shape) > maxListed }) {
+		return req, badInput("a shape or a list of outputs may have at most %d entries", maxListed)
 	}
 	for _, output := range call.Outputs {
 		req.outputs.named = append(req.outputs.named, requestedOutput{Name: output.Name})

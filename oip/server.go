@@ -25,7 +25,7 @@ func Port(node Inspector) http.Handler {
 		mux.Handle(model+"/config", route(http.MethodGet, s.modelConfig))
 		mux.Handle(model+"/infer", route(http.MethodPost, s.infer))
 	}
-	s.mountGRPC(mux)
+	mux.Handle(grpcService+"{method}", route(http.MethodPost, s.serveGRPC))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		writeError(w, refuse(http.StatusNotFound, "there is nothing at %.100q: send parts to %s", r.URL.Path, inferPath))
 	})
