@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	bin "encoding/binary"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/internal/node/runtime"
+	"kestrel/oip"
+)
+
+// needsPyTorch puts the example runner beside the test's binary, behind a wrapper that chooses its Python.
+func needsPyTorch(t *testing.T) (python string) {
+	t.Helper()
+	python, err := exec.LookPath(onnxInstalled("bin/python3"))
+	if err != nil {
+		python = "python3"
+	}
+	needs(t, "Python with PyTorch", onnxExplain(exec.Command(python, "-c", "import torch.export.passes").CombinedOutput()), onnxHowTo)
+	script, err := filepath.Abs("../examples/pytorch/kestrel-pytorch")
+	must(t, err)
+	self, err := os.Executable()
+	must(t, err)
+	wrapper := fmt.Appendf(nil, "#!/bin/sh\nexec %q %q\n", python, script)
+	must(t, os.WriteFile(filepath.Join(filepath.Dir(self), "kestrel-pytorch"), wrapper, 0o755))
+	return python
+}
+
+func TestTheExamplePyTorchRunnerSpeaksBothProtocols(t *testing.T) {
+	dir := t.TempDir()
+	must(t, onnxExplain(exec.Command(needsPyTorch(t), "pytorch_models.py", dir).CombinedOutput()))
+	const top = `{"name": "top", "datatype": "FP32", "shape": [2]}`
+	describe := func(fields string) string {
+		spec := `{"runtime": "pytorch", "output": {"name": "mean", "reject_above": 0.5}, ` + fields + `}`
+		must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), []byte(spec), 0o644))
+		return dir
+	}
+	judge := func(model runtime.Model, inputs ...oip.Tensor) runtime.Result {
+		frame := runtime.NewFrame(inputs...)
+		defer frame.Close()
+		result, err := model.Judge(t.Context(), "A", frame)
+		must(t, err)
+		return result
+	}
+	pixels, err := bin.Append(nil, bin.LittleEndian, []float32{0.25, 1})
+	must(t, err)
+	image := oip.Tensor{Name: "top", Datatype: "FP32", Shape: []int64{2}, Data: pixels}
+
+	if got := judge(onnxLoad(t, describe(`"file": "one.pt2", "input": `+top)), image); !got.Reject || got.Score != 0.625 {
+		t.Errorf("one input: %+v", got)
+	}
+
+	two := onnxLoad(t, describe(`"file": "two.pt2", "return": ["bright"], "inputs": [`+top+`, {"name": "side", "datatype": "UINT8", "shape": [1]}]`))
+	got := judge(two, image, oip.Tensor{Name: "side", Datatype: "UINT8", Shape: []int64{1}, Data: []byte{1}})
+	if got.Reject || got.Score != -0.375 || len(got.Outputs) != 1 || !slices.Equal(got.Outputs[0].Data, []byte{1, 0, 0, 0, 0, 0, 0, 0}) {
+		t.Errorf("two inputs: %+v", got)
+	}
+
+	_, err = runtime.Load(t.Context(), describe(`"file": "one.pt2", "options": {"device": "cuda:99"}, "input": `+top), onnxNode)
+	if err == nil || !strings.Contains(err.Error(), "CUDA") {
+		t.Errorf("a GPU that is not there: %v", err)
+	}
+}
