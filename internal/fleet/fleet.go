@@ -50,6 +50,8 @@ type Site struct {
 	LANCap  BitRate `json:"lan_cap,omitempty"`
 	// Classes names the kinds of defect that the plant's labels may give. No other name leaves the plant.
 	Classes []string `json:"classes,omitempty"`
+	// References bounds the images that the plant keeps.
+	References References `json:"references,omitzero"`
 }
 
 // Equal reports whether two plants have the same settings.

@@ -26,6 +26,7 @@ import (
 	"kestrel/internal/platform/watch"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger"
+	"kestrel/internal/site/references"
 	"kestrel/internal/site/relay"
 )
 
@@ -35,6 +36,7 @@ type site struct {
 	link, bulkLink *http.Client
 	booted         time.Duration
 	ledger         *ledger.Ledger
+	references     *references.Library
 	spares         *spares
 	cache          cache.Cache
 
@@ -74,6 +76,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	workers.Go(func() { s.save.Follow(ctx, s.remember) })
 	workers.Go(func() { s.exchange(ctx) })
 	workers.Go(func() { keepPages(ctx) })
+	workers.Go(func() { s.references.Run(ctx) })
 	workers.Go(func() { s.keepSpares(ctx) })
 	for _, replica := range cfg.Replicas {
 		workers.Go(func() { s.pollPlans(ctx, replica) })
@@ -106,6 +109,13 @@ func newSite(m *host.Machine) (*site, error) {
 	if s.spares, err = openSpares(m.Identity); err != nil {
 		return nil, err
 	}
+	s.references, err = references.Open(references.Options{
+		Dir: filepath.Join(cfg.Data, "references"), Agents: cfg.Agents, Number: name.Number(), Client: m.LAN,
+		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Room: m.Room,
+	})
+	if err != nil {
+		return nil, err
+	}
 	s.ledger, err = ledger.Open(ledger.Options{
 		Dir: filepath.Join(cfg.Data, "ledger"), Self: name, Agents: cfg.Agents, Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts, Withdrawn: s.withdrawn, Now: time.Now,
@@ -132,6 +142,7 @@ func (s *site) routes() *http.ServeMux {
 	s.mountSpares(mux)
 	rpc.MountEnrol(mux, s.relayEnrolment)
 	s.ledger.Mount(mux)
+	s.references.Mount(mux)
 	s.MountMetrics(mux, s.settledPlan, func(o metrics.Out) { o.Site(s.status()) })
 	return mux
 }
@@ -153,6 +164,7 @@ func (s *site) update(event func(now time.Duration)) {
 	if p := s.rules.Memory().Plan; p != s.plan {
 		s.plan = p
 		s.ledger.SetPlan(p)
+		s.references.SetPlan(p)
 		s.CapLAN(p.Site.LANCap)
 	}
 }

@@ -88,6 +88,9 @@ func (f Frame) Opaque() bool {
 	return !slices.ContainsFunc(f, func(in oip.Tensor) bool { return in.Datatype != "BYTES" || PictureType(in.Data) != "" })
 }
 
+// SignatureSize is how many of a file's first bytes PictureType needs.
+const SignatureSize = 8
+
 // signatures are the first bytes of the picture files that nodes decode.
 var signatures = []struct{ start, kind string }{
 	{"\x89PNG\r\n\x1a\n", "png"}, {"\xff\xd8\xff", "jpeg"}, {"BM", "bmp"}, {"II*\x00", "tiff"}, {"MM\x00*", "tiff"},

@@ -6,39 +6,18 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
 )
 
-// The calls of a node to a site agent.
-const (
-	// PathSet takes a Question, and gives the Set of the asking node's line. An agent that is still copying the
-	// references answers 503, since part of a set proves nothing.
-	PathSet = "/references/v1/set"
-	// PathImage answers a GET, with a Reference's Image after the path, with the encoded Frame.
-	PathImage = "/references/v1/images/"
-)
+// PathImage, on a site agent or a node, answers a GET with an image's hash after the path. It gives the encoded Frame.
+const PathImage = "/references/v1/images/"
 
 // callTimeout bounds one call. It lets the largest frame through at 10 Mbps.
 const callTimeout = time.Minute
-
-// Question asks for the set on which a rollout is scored. Parts that are collected after its start are not in it, so it
-// changes only when a person adds or removes references, or a label is corrected.
-type Question struct {
-	// Rollout is the candidate's plan.Release.Since.
-	Rollout plan.Epoch `json:"rollout"`
-	// Have is the Identity of the set that the node has, if any.
-	Have string `json:"have,omitempty"`
-}
-
-// List asks the site agent at addr for the set of the calling node's line.
-func List(ctx context.Context, client *http.Client, addr string, q Question) (Set, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return rpc.Call[Set](ctx, client, addr, PathSet, q)
-}
 
 // Fetch gets a reference's images from the site agent at addr, and verifies them.
 func Fetch(ctx context.Context, client *http.Client, addr string, r Reference) (Frame, error) {
@@ -76,4 +55,22 @@ func FetchEncoded(ctx context.Context, client *http.Client, addr string, image p
 		return nil, errors.New("the reference's image fails its checksum")
 	}
 	return encoded, nil
+}
+
+// ServeImage answers FetchEncoded. Its route must end in the wildcard {image}.
+func ServeImage(read func(plan.Digest) ([]byte, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var image plan.Digest
+		if err := image.UnmarshalText([]byte(r.PathValue("image"))); err != nil {
+			rpc.WriteError(w, rpc.Errorf(http.StatusBadRequest, "%v", err))
+			return
+		}
+		encoded, err := read(image)
+		if err != nil {
+			rpc.WriteError(w, err)
+			return
+		}
+		w.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+		_, _ = w.Write(encoded) // a caller that has gone away will ask again
+	})
 }

@@ -43,34 +43,44 @@ type Reference struct {
 	// Confirmed says that a second look agreed with a collected part's label.
 	Confirmed bool      `json:"confirmed,omitempty" doc:"A second look agreed with the label"`
 	Time      time.Time `json:"time" doc:"When it was imported, or its part was judged"`
-	// Worn says that it has been used for MaxUses earlier rollouts, so that models may have been chosen to suit it. It can
-	// still stop a version, but must not help one to pass.
-	Worn bool `json:"worn,omitempty" doc:"Used for so many rollouts that it can stop a version, but no longer pass one"`
+	Uses      int       `json:"uses,omitempty" doc:"For how many earlier rollouts it has been scored. A much used set must pass a higher bar"`
 }
 
-// MaxUses is how many rollouts a reference serves before it is Worn.
+// MaxUses is how many rollouts a reference serves before it is worn. It then gives way to any that is not.
 const MaxUses = 6
 
-// Set is the references on which one rollout is scored on one line.
+// Worn reports whether so many versions have been scored on it that they may have been chosen to suit it.
+func (r Reference) Worn() bool { return r.Uses >= MaxUses }
+
+// Set is the references on which one rollout is scored on one line. Parts that are collected after the rollout's start are
+// not in it, so it changes only when a person adds or removes references, or a label is corrected.
 type Set struct {
 	// Identity is the same for the same references with the same truth, at either agent. It is empty for an empty set.
-	Identity string `json:"identity,omitempty"`
-	// References are in the order of their keys, which is random.
-	References []Reference `json:"references,omitempty"`
-	// Unchanged says that the asker has this set already. References is then left out.
-	Unchanged bool `json:"unchanged,omitempty"`
+	Identity string
+	// References are in the order of their keys, which is random. They are shared, and must not be changed.
+	References []Reference
+	// Uses is the mean of its defects' Uses.
+	Uses int64
+	// FalseRejects is how many of the line's rejects were labelled good for every hundred labelled defective, while its
+	// defects were collected.
+	FalseRejects int64
 }
 
-// NewSet gives references, which are in the order of their keys, their identity.
+// NewSet makes a set of references that are in the order of their keys.
 func NewSet(references []Reference) Set {
 	if len(references) == 0 {
 		return Set{}
 	}
+	var uses, defects int64
 	hash := sha256.New()
 	for _, r := range references {
-		fmt.Fprintln(hash, r.Key, r.Defective, r.Class, r.Origin, r.CaughtBy, r.Confirmed, r.Worn)
+		fmt.Fprintln(hash, r.Key, r.Defective, r.Class, r.Origin, r.CaughtBy, r.Confirmed)
+		if r.Defective {
+			uses += int64(r.Uses)
+			defects++
+		}
 	}
-	return Set{Identity: hex.EncodeToString(hash.Sum(nil)[:keyBytes]), References: references}
+	return Set{Identity: hex.EncodeToString(hash.Sum(nil)[:keyBytes]), References: references, Uses: (uses + defects/2) / max(1, defects)}
 }
 
 // keyBytes is enough that no two of a line's references share a key.

@@ -1,0 +1,253 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"mime/multipart"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/plant/reference/folder"
+	"kestrel/internal/platform/prose"
+	"kestrel/internal/rpc"
+)
+
+const (
+	// importBatch is the most bytes in one request of an import, unless one part has more.
+	importBatch = 32 << 20
+	// importTimeout lets a batch reach both agents at 10 Mbps.
+	importTimeout = 3 * time.Minute
+	// namesShown is how many files a message names.
+	namesShown = 20
+)
+
+func (a *app) plantReferencesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "references",
+		Short: "Manage the images on which new versions are scored",
+		Long: `A line's references are images whose truth is known. Its nodes score every new version on them, before it gives a
+verdict. They fill up by themselves as labels come, and you can add master images. They never leave the plant.`,
+	}
+	cmd.AddCommand(a.referencesAddCommand(), a.referencesListCommand(), a.referencesRemoveCommand(), a.referencesMissedCommand())
+	return cmd
+}
+
+// truthFlags adds --defective and --good.
+func truthFlags(cmd *cobra.Command, defectiveUsage, goodUsage string) (defective, good *bool) {
+	defective, good = cmd.Flags().Bool("defective", false, defectiveUsage), cmd.Flags().Bool("good", false, goodUsage)
+	cmd.MarkFlagsMutuallyExclusive("defective", "good")
+	return defective, good
+}
+
+func (a *app) referencesAddCommand() *cobra.Command {
+	var options folder.Options
+	var line, class, datatype, shape string
+	cmd := &cobra.Command{
+		Use:   "add DIR --line LINE --defective|--good",
+		Short: "Import a folder of master images",
+		Long: `Adds every image in the folder and below it, with its name as its id. Give the very bytes that a station would send:
+a PNG, JPEG, BMP or TIFF as it is, or a raw frame with --datatype and --shape. Adding a folder again is safe.
+For a model with several inputs, name them with --inputs, and call the files A-1041_top.png or top/A-1041.png.`,
+		Example: "  kestrel plant references add masters/cracks --line l01 --defective --class crack",
+		Args:    arguments(1, 1),
+	}
+	defective, good := truthFlags(cmd, "the images show defective parts", "the images show good parts")
+	cmd.Flags().StringVar(&line, "line", "", "the production line (required)")
+	cmd.Flags().StringVar(&class, "class", "", "the class of defect, by its `name` in the fleet file")
+	cmd.Flags().StringSliceVar(&options.Inputs, "inputs", nil, "the `names` of a part's images, if it has several")
+	cmd.Flags().StringVar(&datatype, "datatype", "UINT8", "the `type` of a raw frame's elements")
+	cmd.Flags().StringVar(&shape, "shape", "", "the shape of a raw frame, such as `1080x1920x3`")
+	cmd.RunE = a.inPlant(func(ctx context.Context, client *plantClient, args []string) (err error) {
+		if line == "" || *defective == *good {
+			return badInput(fmt.Errorf("say which line the images are for, and what they show: %s", cmd.UseLine()))
+		}
+		options.Defective = *defective
+		if shape != "" || cmd.Flag("datatype").Changed {
+			if options.Raw, err = reference.ParseRaw(datatype, shape); err != nil {
+				return badInput(err)
+			}
+		}
+		found, err := folder.Read(args[0], options)
+		if err != nil {
+			return badInput(err)
+		}
+		query := url.Values{"line": {line}, "defective": {strconv.FormatBool(*defective)}, "class": {class}}
+		result := importResult{Skipped: found.Skipped, Opaque: found.Opaque}
+		result.Refused = found.Refused
+		if err := result.send(ctx, client, query, found.Parts); err != nil {
+			if saved := result.Added.Added; saved > 0 {
+				a.notef("Added %s before this:\n", prose.Count(saved, "reference"))
+			}
+			return err
+		}
+		return a.reportImport(result)
+	})
+	return cmd
+}
+
+type importResult struct {
+	reference.Added
+	Skipped []string `json:"skipped,omitempty"`
+	Opaque  bool     `json:"opaque,omitempty"`
+}
+
+func (r *importResult) send(ctx context.Context, client *plantClient, query url.Values, parts []folder.Part) error {
+	// The first agent that answers gets all batches. Hedging, as other commands do, would send each to both.
+	if _, err := client.preferAnswering(ctx, url.Values{"line": query["line"]}); err != nil {
+		return err
+	}
+	for len(parts) > 0 {
+		var body bytes.Buffer
+		form := multipart.NewWriter(&body)
+		for len(parts) > 0 && (body.Len() == 0 || int64(body.Len())+parts[0].Size() <= importBatch) {
+			if err := parts[0].Write(form); err != nil {
+				return badInput(err)
+			}
+			parts = parts[1:]
+		}
+		var added reference.Added
+		err := errors.Join(form.Close(), client.postInTurn(ctx, reference.PathReferences+"?"+query.Encode(), form.FormDataContentType(), body.Bytes(), &added))
+		if err != nil {
+			return err
+		}
+		r.Add(added)
+	}
+	return nil
+}
+
+func (a *app) reportImport(r importResult) error {
+	err := a.print(r, func(w io.Writer) {
+		fmt.Fprintln(w, r.String())
+		if r.Opaque && r.Added.Added > 0 {
+			fmt.Fprintln(w, "None is a PNG, JPEG, BMP or TIFF, so each goes to the model as BYTES. For raw frames, give --datatype and --shape.")
+		}
+		if len(r.Skipped) > 0 {
+			fmt.Fprintf(w, "Skipped what is no image: %s, such as %q.\n", prose.Count(len(r.Skipped), "file"), r.Skipped[0])
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, refusal := range r.Refused[:min(len(r.Refused), namesShown)] {
+		a.notef("%q: %s\n", refusal.ID, refusal.Why)
+	}
+	if len(r.Refused) > 0 {
+		return badInput(errors.Join(fmt.Errorf("refused %s, and saved all others", prose.Count(len(r.Refused), "image")), r.Err()))
+	}
+	return outcomeUnknown(r.Err())
+}
+
+// preferAnswering lists references, and puts the agent that answered first in the client's list.
+func (c *plantClient) preferAnswering(ctx context.Context, query url.Values) (listing reference.Listing, _ error) {
+	resp, err := c.do(ctx, http.MethodGet, reference.PathReferences+"?"+query.Encode(), nil)
+	if err != nil {
+		return listing, err
+	}
+	defer resp.Body.Close()
+	if i := slices.Index(c.agents, resp.Request.URL.Host); i > 0 {
+		c.agents = slices.Concat(c.agents[i:], c.agents[:i])
+	}
+	return listing, outcomeUnknown(json.NewDecoder(resp.Body).Decode(&listing))
+}
+
+// postInTurn asks the next agent only once the one before has failed, and leaves the one that answers first in the list.
+func (c *plantClient) postInTurn(ctx context.Context, path, contentType string, body []byte, out any) error {
+	var failures []error
+	for range c.agents {
+		err := c.post(ctx, path, contentType, body, out)
+		if status := rpc.StatusOf(err); err == nil || status != 0 && status < http.StatusInternalServerError {
+			return err
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", c.agents[0], err))
+		c.agents = slices.Concat(c.agents[1:], c.agents[:1])
+	}
+	if !slices.ContainsFunc(failures, func(err error) bool { return rpc.StatusOf(err) != http.StatusInsufficientStorage }) {
+		return errors.Join(failures...)
+	}
+	return outcomeUnknown(fmt.Errorf("no site agent completed the request; it is safe to repeat:\n%w", errors.Join(failures...)))
+}
+
+func (c *plantClient) post(ctx context.Context, path, contentType string, body []byte, out any) error {
+	ctx, cancel := context.WithTimeout(ctx, importTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.agents[0]+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Authorization", "Bearer "+c.token)
+	req.Header.Set("Content-Type", contentType)
+	resp, err := c.client.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return rpc.ReadError(resp)
+	}
+	return json.NewDecoder(resp.Body).Decode(out)
+}
+
+func (a *app) referencesRemoveCommand() *cobra.Command {
+	var line string
+	var all bool
+	cmd := &cobra.Command{
+		Use:   "remove ID... --line LINE",
+		Short: "Remove references for good",
+		Long: `Removes the line's references that have one of the ids, or the keys that 'list' shows. With --all it removes every one
+that the other flags leave. No label brings a removed reference back, but you can add it again.`,
+		Example: "  kestrel plant references remove crack-017.png --line l01\n  kestrel plant references remove --all --collected --line l01",
+	}
+	cmd.Flags().StringVar(&line, "line", "", "the production line (required)")
+	cmd.Flags().BoolVar(&all, "all", false, "every reference, in place of ids")
+	chosen := filterFlags(cmd)
+	cmd.RunE = a.inPlant(func(ctx context.Context, client *plantClient, names []string) error {
+		if line == "" || all == (len(names) > 0) {
+			return badInput(fmt.Errorf("name the line, and either references or --all: %s", cmd.UseLine()))
+		}
+		listing, err := client.preferAnswering(ctx, url.Values{"line": {line}})
+		if err != nil {
+			return err
+		}
+		keys, err := keysNamed(slices.DeleteFunc(listing.References, func(r reference.Listed) bool { return !chosen(r) }), names)
+		if err != nil {
+			return badInput(fmt.Errorf("line %s %w; nothing was removed", line, err))
+		}
+		body, _ := json.Marshal(reference.Removal{Line: line, Keys: keys}) // strings always encode
+		var removed reference.Removed
+		if err := client.postInTurn(ctx, reference.PathRemove, "application/json", body, &removed); err != nil {
+			return err
+		}
+		err = a.print(removed, func(w io.Writer) { fmt.Fprintf(w, "Removed %s.\n", prose.Count(removed.Removed, "reference")) })
+		return errors.Join(err, outcomeUnknown(removed.Err()))
+	})
+	return cmd
+}
+
+// keysNamed returns the keys of the references that have one of the names as their id or key, or of all if there are no names.
+func keysNamed(references []reference.Listed, names []string) (keys []reference.Key, _ error) {
+	named := map[string][]reference.Key{}
+	for _, r := range references {
+		named[r.ID] = append(named[r.ID], r.Key)
+		named[string(r.Key)] = append(named[string(r.Key)], r.Key)
+		if len(names) == 0 {
+			keys = append(keys, r.Key)
+		}
+	}
+	for _, name := range names {
+		if len(named[name]) == 0 {
+			return nil, fmt.Errorf("has no reference %q", name)
+		}
+		keys = append(keys, named[name]...)
+	}
+	return keys, nil
+}

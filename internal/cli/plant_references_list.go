@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/prose"
+)
+
+// filterFlags adds the flags that narrow a list of references, and returns their test.
+func filterFlags(cmd *cobra.Command) func(reference.Listed) bool {
+	defective, good := truthFlags(cmd, "only defective parts", "only good parts")
+	imported, collected := cmd.Flags().Bool("imported", false, "only those that people added"), cmd.Flags().Bool("collected", false, "only live parts")
+	cmd.MarkFlagsMutuallyExclusive("imported", "collected")
+	class := cmd.Flags().String("class", "", "only this class of defect")
+	return func(r reference.Listed) bool {
+		return (!*defective || r.Defective) && (!*good || !r.Defective) &&
+			(!*imported || r.Origin == reference.Imported) && (!*collected || r.Origin == reference.Collected) &&
+			(*class == "" || strings.EqualFold(*class, r.Class))
+	}
+}
+
+func (a *app) referencesListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list",
+		Short:   "Count each line's references, or list those of one line",
+		Example: "  kestrel plant references list --line l01 --imported --save backup/",
+		Args:    arguments(0, 0),
+	}
+	a.listReferences(cmd, drawReferences)
+	return cmd
+}
+
+func (a *app) referencesMissedCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "missed VERSION",
+		Short: "List the defects that the old version catches and this one misses",
+		Long: `Lists the defective references that the version passed and the one before it rejected, and the live parts of which the
+same is true. With --save it writes their images into a folder, for whoever trains the model in this plant.`,
+		Example: "  kestrel plant references missed v42 --save missed/",
+		Args:    arguments(1, 1),
+	}
+	a.listReferences(cmd, func(p *page, listing reference.Listing) {
+		p.line(strong.of("It is known to miss %s that the version before it caught.", prose.Count(len(listing.References), "defect")))
+		referenceTable(p, listing.References)
+	})
+	return cmd
+}
+
+// listReferences gives a command its flags and its body. Its argument, if any, is the version whose misses it lists.
+func (a *app) listReferences(cmd *cobra.Command, draw func(*page, reference.Listing)) {
+	line := cmd.Flags().String("line", "", "only this production line")
+	save := cmd.Flags().String("save", "", "write the images into this `folder`, by line, truth and class")
+	chosen := filterFlags(cmd)
+	cmd.RunE = a.inPlant(func(ctx context.Context, client *plantClient, args []string) error {
+		query := url.Values{"line": {*line}}
+		if len(args) > 0 {
+			if _, err := plan.ParseVersion(args[0]); err != nil {
+				return badInput(err)
+			}
+			query.Set("missed_by", args[0])
+		} else if *line == "" && slices.ContainsFunc([]string{"save", "defective", "good", "imported", "collected", "class"}, cmd.Flags().Changed) {
+			return badInput(errors.New("to choose or save references, name their line with --line"))
+		}
+		listing, err := client.preferAnswering(ctx, query)
+		if err != nil {
+			return err
+		}
+		listing.References = slices.DeleteFunc(listing.References, func(r reference.Listed) bool { return !chosen(r) })
+		if err := a.show(listing, func(p *page) { draw(p, listing) }); err != nil || *save == "" {
+			return err
+		}
+		if err := saveReferences(ctx, client, *save, listing.References); err != nil {
+			return err
+		}
+		a.notef("Saved the images of %s in %s.\n", prose.Count(len(listing.References), "reference"), *save)
+		return nil
+	})
+}
+
+func drawReferences(p *page, listing reference.Listing) {
+	rows := [][]span{header("LINE", "DEFECTIVE", "GOOD", "IMPORTED", "COLLECTED", "WORN", "SIZE")}
+	for _, s := range listing.Lines {
+		rows = append(rows, cells(s.Line, s.Defective, s.Good, s.Imported, s.Collected, s.Worn, humanize.IBytes(uint64(s.Bytes))))
+	}
+	p.table("", rows)
+	for _, note := range listing.Notes() {
+		p.line(plain.of("%s", note))
+	}
+	referenceTable(p, listing.References)
+}
+
+func referenceTable(p *page, references []reference.Listed) {
+	if len(references) == 0 {
+		return
+	}
+	rows := [][]span{header("LINE", "ID", "TRUTH", "CLASS", "ORIGIN", "CAUGHT BY", "SINCE", "USES", "KEY")}
+	for _, r := range references {
+		rows = append(rows, cells(r.Line, oneLine(r.ID), r.Truth(), cmp.Or(oneLine(r.Class), "-"), r.Origin, cmp.Or(r.CaughtBy, "-"), localTime(r.Time), r.Uses, r.Key))
+	}
+	p.gap()
+	p.table("", rows)
+}
+
+// saveReferences writes each reference's images, named so that 'references add' reads them back.
+func saveReferences(ctx context.Context, client *plantClient, dir string, references []reference.Listed) error {
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return badInput(err)
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return badInput(err)
+	}
+	defer root.Close()
+	taken := map[string]bool{}
+	for _, r := range references {
+		name := path.Join(safeName(r.Line), r.Truth(), safeName(r.Class), safeName(r.ID))
+		if taken[strings.ToLower(name)] {
+			name = path.Join(path.Dir(name), string(r.Key)+"-"+path.Base(name))
+		}
+		taken[strings.ToLower(name)] = true
+		for _, input := range r.Inputs {
+			at := name
+			if len(r.Inputs) > 1 {
+				at += "_" + safeName(input)
+			}
+			if err := saveInput(ctx, client, root, at, r, input); err != nil {
+				return fmt.Errorf("save %q: %w", r.ID, err)
+			}
+		}
+	}
+	return nil
+}
+
+// safeName makes a name that any file system takes, and that is neither hidden nor a path.
+func safeName(id string) string {
+	const longest = 100
+	name := strings.Map(func(r rune) rune {
+		if r < ' ' || strings.ContainsRune(`/\:*?"<>|`, r) {
+			return '_'
+		}
+		return r
+	}, strings.ToValidUTF8(id[max(0, len(id)-longest):], ""))
+	if strings.HasPrefix(name, ".") {
+		return "_" + name
+	}
+	return name
+}
+
+func saveInput(ctx context.Context, client *plantClient, root *os.Root, name string, r reference.Listed, input string) error {
+	query := url.Values{"line": {r.Line}, "key": {string(r.Key)}, "input": {input}}
+	resp, err := client.do(ctx, http.MethodGet, reference.PathFile+"?"+query.Encode(), nil)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(resp.Body, reference.MaxFrame))
+	if err != nil {
+		return outcomeUnknown(err)
+	}
+	if r.Origin == reference.Collected || len(r.Inputs) > 1 {
+		name += reference.Ending(resp.Header.Get("Content-Type"))
+	}
+	if err := root.MkdirAll(filepath.Dir(name), 0o750); err != nil {
+		return err
+	}
+	return root.WriteFile(name, data, 0o640)
+}

@@ -1,0 +1,32 @@
+package host
+
+import (
+	"math"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel/internal/plan"
+)
+
+// Room returns the free bytes that the machine's disk will have once the plan's new models are on it. A disk that cannot
+// be measured counts as roomy, since a failed write then shows the truth.
+func (m *Machine) Room(p *plan.Plan) int64 {
+	var disk unix.Statfs_t
+	if unix.Statfs(m.Config.Data, &disk) != nil {
+		return math.MaxInt64 / 2
+	}
+	coming := map[plan.Model]bool{}
+	for _, line := range p.Lines {
+		coming[p.Models[line.Prefetch]] = true
+		if line.Candidate != nil {
+			coming[p.Models[line.Candidate.Version]] = true
+		}
+	}
+	room := int64(disk.Bavail * uint64(disk.Bsize))
+	for model := range coming {
+		if !m.Store.Has(model.Digest) {
+			room -= model.Size
+		}
+	}
+	return room
+}

@@ -1,0 +1,19 @@
+package part
+
+import "time"
+
+// Finding is what the labels of one part say, taken together.
+type Finding struct {
+	// ID is in the form of NormalID, and Judged is by the node's clock.
+	ID     string
+	Judged time.Time
+	// Rejected says that some version rejected the part.
+	Rejected  bool
+	Defective bool
+	Class     string
+	// Confirmed says that a second look agrees with the label. Disputed says that it does not, or that the id has named
+	// other parts too.
+	Confirmed, Disputed bool
+	// Labels counts them, so that a later finding can be told from an earlier one.
+	Labels int
+}

@@ -1,0 +1,40 @@
+package reference
+
+import (
+	"time"
+
+	"kestrel/internal/plan"
+)
+
+// The calls of a site agent to a node, which also answers PathImage.
+const (
+	// PathHeld takes Parts, and gives a Holding.
+	PathHeld = "/references/v1/held"
+	// PathRelease takes Parts whose images the node need hold no longer.
+	PathRelease = "/references/v1/release"
+)
+
+// Part names a live part of a line.
+type Part struct {
+	// ID is in the form of part.NormalID, and Judged is by the node's clock.
+	ID     string    `json:"id"`
+	Judged time.Time `json:"judged"`
+}
+
+// Parts is a list of them.
+type Parts struct {
+	Parts []Part `json:"parts"`
+}
+
+// Held is one view of a part whose images a node holds.
+type Held struct {
+	Part
+	Image    plan.Digest  `json:"image"`
+	CaughtBy plan.Version `json:"caught_by,omitempty"`
+	MissedBy plan.Version `json:"missed_by,omitempty"`
+}
+
+// Holding answers Parts. It has the views that the node holds of each, by the part's place in the list.
+type Holding struct {
+	Views map[int][]Held `json:"views,omitempty"`
+}

@@ -1,0 +1,60 @@
+package reference
+
+import (
+	"cmp"
+	"fmt"
+
+	"kestrel/internal/platform/prose"
+)
+
+// Truth returns "defective" or "good".
+func (r Reference) Truth() string {
+	if r.Defective {
+		return "defective"
+	}
+	return "good"
+}
+
+// Add takes in the answer to a further request of the same import.
+func (a *Added) Add(more Added) {
+	a.Added += more.Added
+	a.Changed += more.Changed
+	a.Known += more.Known
+	a.Refused = append(a.Refused, more.Refused...)
+	a.Uncopied = cmp.Or(a.Uncopied, more.Uncopied)
+}
+
+func (a Added) String() string {
+	text := fmt.Sprintf("Added %s.", prose.Count(a.Added, "reference"))
+	if a.Changed > 0 {
+		text += fmt.Sprintf(" Changed the class or origin of %d.", a.Changed)
+	}
+	if a.Known > 0 {
+		text += fmt.Sprintf(" The line had %d already, by the same name or as a copy of the same picture.", a.Known)
+	}
+	return text
+}
+
+// Err says so if only one disk has the change.
+func (c Copies) Err() error {
+	if c.Uncopied == "" {
+		return nil
+	}
+	return fmt.Errorf("only one site agent has this so far, and the other copies it once it can: %s", c.Uncopied)
+}
+
+// Notes says what a person should know or do about the listed lines.
+func (l Listing) Notes() (notes []string) {
+	if l.Space == 0 {
+		notes = append(notes, "The fleet file turns references off in this plant, so none is used.")
+	}
+	for _, s := range l.Lines {
+		if s.Lacking > 0 {
+			notes = append(notes, fmt.Sprintf("%s: this agent lacks the images of %d. It copies them if the other has them and its disk has room; otherwise add them again.", s.Line, s.Lacking))
+		}
+		if 2*s.Worn > s.Defective+s.Good {
+			notes = append(notes, fmt.Sprintf("%s: most have served %d rollouts or more, so a version must do better on them to pass. Add fresh images.", s.Line, MaxUses))
+		}
+	}
+	return notes
+}

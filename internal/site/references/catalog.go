@@ -1,0 +1,213 @@
+package references
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/reference"
+)
+
+// entry is the state of one reference. The agents exchange entries, and the later one of a key replaces the other.
+type entry struct {
+	reference.Reference
+	Inputs []string `json:"inputs,omitempty"`
+	// Epoch is that of the plan when it was added.
+	Epoch plan.Epoch `json:"epoch,omitempty"`
+	// Edits counts what people have done to it, and Labels the labels of its part. They order its states without a clock.
+	Edits  int `json:"edits,omitempty"`
+	Labels int `json:"labels,omitempty"`
+	// FalseRejects is how many of the line's rejects had lately been labelled good, for every hundred labelled defective.
+	FalseRejects int64 `json:"false_rejects,omitempty"`
+	// Disputed keeps a collected part out of every set, because its labels disagree.
+	Disputed bool `json:"disputed,omitempty"`
+	// Removed marks what is left of a reference that has gone, so that the other agent does not bring it back.
+	Removed bool `json:"removed,omitempty"`
+}
+
+func (e entry) inUse() bool { return !e.Removed && !e.Disputed }
+
+func (e entry) part() partKey { return partKey{e.ID, e.Time.UnixMilli()} }
+
+// tombstone returns the entry's state once it has gone.
+func (e entry) tombstone() entry {
+	return entry{Reference: reference.Reference{Key: e.Key, Origin: e.Origin}, Edits: e.Edits, Removed: true}
+}
+
+// supersedes orders two states of one reference. A person's word beats any label, and a removal whatever ties with it.
+func (e entry) supersedes(other entry) bool {
+	order := cmp.Or(cmp.Compare(e.Edits, other.Edits), compareBool(e.Removed, other.Removed),
+		cmp.Compare(e.Labels, other.Labels), compareBool(e.Disputed, other.Disputed))
+	if order != 0 {
+		return order > 0
+	}
+	// Both agents made a state at once. Any choice will do, if they make the same.
+	a, _ := json.Marshal(e)
+	b, _ := json.Marshal(other)
+	return bytes.Compare(a, b) < 0
+}
+
+func compareBool(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+type partKey struct {
+	id     string
+	judged int64
+}
+
+// change is one fact about a line, as it is stored and sent to the other agent. Facts may come in any order, and twice.
+type change struct {
+	Line  string `json:"line"`
+	Entry *entry `json:"entry,omitempty"`
+	// Rollout is one that has used the line's references.
+	Rollout plan.Epoch        `json:"rollout,omitempty"`
+	Missed  *reference.Missed `json:"missed,omitempty"`
+}
+
+// numbered is a value with the catalog's seq at its last change.
+type numbered[T any] struct {
+	value T
+	seq   uint64
+}
+
+// line is what the catalog knows of one production line.
+type line struct {
+	// seq is the catalog's at the last change to its entries.
+	seq     uint64
+	entries map[reference.Key]numbered[entry]
+	// collected finds the entry of a live part.
+	collected map[partKey]reference.Key
+	rollouts  map[plan.Epoch]uint64
+	missed    map[plan.Version]numbered[reference.Missed]
+}
+
+// catalog is all references of a plant, without their images. It does no I/O.
+type catalog struct {
+	// lines go by their names within the plant.
+	lines map[string]*line
+	// seq counts the changes since the agent started.
+	seq uint64
+	// users counts the references of each image.
+	users map[plan.Digest]int
+}
+
+func newCatalog() *catalog { return &catalog{lines: map[string]*line{}, users: map[plan.Digest]int{}} }
+
+func (c *catalog) line(name string) *line {
+	if c.lines[name] == nil {
+		c.lines[name] = &line{
+			entries: map[reference.Key]numbered[entry]{}, collected: map[partKey]reference.Key{},
+			rollouts: map[plan.Epoch]uint64{}, missed: map[plan.Version]numbered[reference.Missed]{},
+		}
+	}
+	return c.lines[name]
+}
+
+// merge takes a fact in, unless it is known or outdated.
+func (c *catalog) merge(ch change) {
+	l := c.line(ch.Line)
+	switch {
+	case ch.Entry != nil:
+		if old, known := l.entries[ch.Entry.Key]; !known || ch.Entry.supersedes(old.value) {
+			c.put(l, *ch.Entry)
+		}
+	case ch.Missed != nil:
+		known, missed := l.missed[ch.Missed.Version].value.Keys, *ch.Missed
+		missed.Keys = slices.Compact(slices.Sorted(slices.Values(slices.Concat(known, missed.Keys))))
+		if len(missed.Keys) > len(known) {
+			c.seq++
+			l.missed[missed.Version] = numbered[reference.Missed]{missed, c.seq}
+		}
+	case ch.Rollout != 0 && l.rollouts[ch.Rollout] == 0:
+		c.seq++
+		l.rollouts[ch.Rollout] = c.seq
+	}
+}
+
+// put replaces an entry, whatever its state was.
+func (c *catalog) put(l *line, e entry) {
+	if old, known := l.entries[e.Key]; known && !old.value.Removed {
+		delete(l.collected, old.value.part())
+		c.users[old.value.Image]--
+		if c.users[old.value.Image] == 0 {
+			delete(c.users, old.value.Image)
+		}
+	}
+	c.seq++
+	l.seq = c.seq
+	l.entries[e.Key] = numbered[entry]{e, c.seq}
+	if e.Removed {
+		return
+	}
+	c.users[e.Image]++
+	if e.Origin == reference.Collected {
+		l.collected[e.part()] = e.Key
+	}
+}
+
+// since returns the oldest changes after seq, at most limit of them, and the seq that they reach.
+func (c *catalog) since(seq uint64, limit int) ([]change, uint64) {
+	if seq >= c.seq {
+		return nil, c.seq
+	}
+	var found []numbered[change]
+	for name, l := range c.lines {
+		for _, e := range l.entries {
+			if e.seq > seq {
+				found = append(found, numbered[change]{change{Line: name, Entry: new(e.value)}, e.seq})
+			}
+		}
+		for rollout, at := range l.rollouts {
+			if at > seq {
+				found = append(found, numbered[change]{change{Line: name, Rollout: rollout}, at})
+			}
+		}
+		for _, m := range l.missed {
+			if m.seq > seq {
+				found = append(found, numbered[change]{change{Line: name, Missed: new(m.value)}, m.seq})
+			}
+		}
+	}
+	slices.SortFunc(found, func(a, b numbered[change]) int { return cmp.Compare(a.seq, b.seq) })
+	reached := c.seq
+	if len(found) > limit {
+		found, reached = found[:limit], found[limit-1].seq
+	}
+	changes := make([]change, len(found))
+	for i, f := range found {
+		changes[i] = f.value
+	}
+	return changes, reached
+}
+
+// size returns how many entries the catalog has, tombstones included.
+func (c *catalog) size() (n int) {
+	for _, l := range c.lines {
+		n += len(l.entries)
+	}
+	return n
+}
+
+// names returns the lines in order.
+func (c *catalog) names() []string { return slices.Sorted(maps.Keys(c.lines)) }
+
+// kept returns the line's entries that are not removed, in no order.
+func (l *line) kept() []entry {
+	entries := make([]entry, 0, len(l.entries))
+	for _, e := range l.entries {
+		if !e.value.Removed {
+			entries = append(entries, e.value)
+		}
+	}
+	return entries
+}

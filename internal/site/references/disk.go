@@ -1,0 +1,190 @@
+package references
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/durable"
+)
+
+const (
+	// catalogFormat is the version of a page in the catalog's log.
+	catalogFormat = 1
+	segmentSize   = 8 << 20
+	// pageSize is how many changes one damaged page can cost.
+	pageSize = 64
+	// logSlack is how many outdated changes the log may have, beyond as many as the catalog has entries.
+	logSlack = 10_000
+)
+
+// page is an entry of the catalog's log.
+type page struct {
+	Format  int      `json:"format"`
+	Changes []change `json:"changes"`
+}
+
+// load reads the catalog and the list of images. What is damaged comes back from the other agent.
+func (lib *Library) load() (err error) {
+	if lib.log, err = seglog.Open(filepath.Join(lib.Dir, "catalog"), segmentSize); err != nil {
+		return err
+	}
+	for _, segment := range lib.log.Segments() {
+		for stored, err := range lib.log.ReadSegment(segment) {
+			if err != nil {
+				return err
+			}
+			var p page
+			if stored.Damaged || json.Unmarshal(stored.Data, &p) != nil {
+				slog.Warn("part of the list of references is damaged, and will be copied from the other agent")
+				continue
+			}
+			if p.Format > catalogFormat {
+				return fmt.Errorf("%s has format %d, and this release reads up to %d: %w", lib.Dir, p.Format, catalogFormat, durable.ErrNewerFormat)
+			}
+			for _, ch := range p.Changes {
+				lib.catalog.merge(ch)
+			}
+			lib.logged += len(p.Changes)
+		}
+	}
+	lib.saved = lib.catalog.seq
+	files, err := os.ReadDir(lib.imagesDir())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, file := range files {
+		var image plan.Digest
+		if image.UnmarshalText([]byte(file.Name())) == nil {
+			lib.images[image] = true
+		} else {
+			_ = os.Remove(filepath.Join(lib.imagesDir(), file.Name())) // a write that a crash cut short
+		}
+	}
+	return nil
+}
+
+// save returns once every change so far is on the disk. It writes the log anew when most of it is outdated.
+func (lib *Library) save() error {
+	lib.saving.Lock()
+	defer lib.saving.Unlock()
+	lib.mu.Lock()
+	from, anew := lib.saved, lib.logged > 2*lib.catalog.size()+logSlack
+	if anew {
+		from = 0
+	}
+	changes, reached := lib.catalog.since(from, math.MaxInt)
+	lib.mu.Unlock()
+	if len(changes) == 0 {
+		return nil
+	}
+	var pages [][]byte
+	for some := range slices.Chunk(changes, pageSize) {
+		encoded, err := json.Marshal(page{catalogFormat, some})
+		if err != nil {
+			return err
+		}
+		pages = append(pages, encoded)
+	}
+	if anew {
+		if err := lib.log.Rotate(); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(lib.log.Append(pages...), lib.log.Sync()); err != nil {
+		return err
+	}
+	lib.saved = reached
+	lib.logged += len(changes)
+	if !anew {
+		return nil
+	}
+	lib.logged = len(changes)
+	return lib.log.Trim(math.MaxInt64, 1)
+}
+
+func (lib *Library) imagesDir() string { return filepath.Join(lib.Dir, "images") }
+
+func (lib *Library) imagePath(image plan.Digest) string {
+	return filepath.Join(lib.imagesDir(), image.String())
+}
+
+// writeImage puts an encoded frame on the disk. Until the catalog names it, the caller must hold lib.adding, or it is swept away.
+func (lib *Library) writeImage(image plan.Digest, encoded []byte) error {
+	if err := durable.WriteFile(lib.imagePath(image), encoded); err != nil {
+		return err
+	}
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	lib.images[image] = true
+	return nil
+}
+
+func (lib *Library) hasImage(image plan.Digest) bool {
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	return lib.images[image]
+}
+
+// readImage returns an encoded frame. One that is damaged or gone counts as lacking from then on, and so is copied again.
+func (lib *Library) readImage(image plan.Digest) ([]byte, error) {
+	encoded, err := os.ReadFile(lib.imagePath(image))
+	if err == nil && reference.DigestOf(encoded) == image {
+		return encoded, nil
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if lib.hasImage(image) {
+		slog.Warn("a reference's image is damaged or gone, and will be copied from the other agent")
+		lib.deleteImage(image)
+	}
+	return nil, errLacking
+}
+
+func (lib *Library) deleteImage(image plan.Digest) {
+	lib.mu.Lock()
+	delete(lib.images, image)
+	lib.deletions++
+	lib.mu.Unlock()
+	_ = os.Remove(lib.imagePath(image)) // what a read-only disk keeps is swept away after the next start
+}
+
+// sweep deletes the images that no reference has.
+func (lib *Library) sweep() {
+	if !lib.adding.TryLock() {
+		return
+	}
+	defer lib.adding.Unlock()
+	var unused []plan.Digest
+	lib.mu.Lock()
+	for image := range lib.images {
+		if lib.catalog.users[image] == 0 {
+			unused = append(unused, image)
+		}
+	}
+	lib.mu.Unlock()
+	for _, image := range unused {
+		lib.deleteImage(image)
+	}
+}
+
+// scrub reads one image at random, so that damage is found while the other agent still has a sound copy.
+func (lib *Library) scrub() {
+	var image plan.Digest
+	lib.mu.Lock()
+	for image = range lib.images {
+		break
+	}
+	lib.mu.Unlock()
+	_, _ = lib.readImage(image) // it deals with damage
+}

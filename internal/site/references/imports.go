@@ -1,0 +1,241 @@
+package references
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/rpc"
+)
+
+// Import says what a person knows of the images that they add.
+type Import struct {
+	By, Line  string
+	Defective bool
+	Class     string
+}
+
+// importer sorts the uploads of one import.
+type importer struct {
+	reference.Added
+	// template is what the import's entries have in common.
+	template entry
+	// known has the line's entries, and opposed the imported ones that have the other truth.
+	known   map[reference.Key]entry
+	opposed map[plan.Digest]entry
+	// count and bytes are how much more may be imported.
+	count   int
+	bytes   int64
+	changes []entry
+}
+
+// Add imports references. Unless it fails, all that it does not refuse are saved.
+func (lib *Library) Add(ctx context.Context, in Import, uploads iter.Seq2[reference.Upload, error]) (reference.Added, error) {
+	select {
+	case lib.importing <- struct{}{}:
+		defer func() { <-lib.importing }()
+	case <-ctx.Done():
+		return reference.Added{}, ctx.Err()
+	}
+	lib.catchUp(ctx)
+	p, name, err := lib.findLine(in.Line)
+	if err != nil {
+		return reference.Added{}, err
+	}
+	im, err := lib.newImporter(p, name, in)
+	if err != nil {
+		return reference.Added{}, err
+	}
+	lib.adding.RLock()
+	defer lib.adding.RUnlock()
+	if err := lib.writeUploads(p, im, uploads); err != nil {
+		return reference.Added{}, err
+	}
+	changes := lib.edit(name, im.changes)
+	if im.Added.Added+im.Changed > 0 {
+		slog.Info("imported references", "by", in.By, "line", name, "defective", in.Defective, "added", im.Added.Added, "changed", im.Changed)
+	}
+	im.Copies, err = lib.commit(ctx, changes)
+	return im.Added, err
+}
+
+func (lib *Library) newImporter(p *plan.Plan, name string, in Import) (*importer, error) {
+	class, listed := p.Site.Class(in.Class)
+	switch {
+	case p.Site.References.Off:
+		return nil, rpc.Errorf(http.StatusConflict, "the fleet file has 'references: none' for plant %s", p.Plant)
+	case in.Class != "" && !in.Defective:
+		return nil, rpc.Errorf(http.StatusBadRequest, "a good part cannot have the class of defect %.80q", in.Class)
+	case in.Class != "" && !listed && len(p.Site.Classes) > 0:
+		return nil, rpc.Errorf(http.StatusBadRequest, "%.80q is not a class of defect in the fleet file, which has: %s", in.Class, strings.Join(p.Site.Classes, ", "))
+	case !listed:
+		// Where the fleet file lists none, the name only helps the plant's people, and never leaves the plant.
+		class = strings.TrimSpace(in.Class)
+	}
+	if len(class) > part.MaxClass {
+		return nil, rpc.Errorf(http.StatusBadRequest, "the class has %d bytes, and the limit is %d", len(class), part.MaxClass)
+	}
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	im := &importer{
+		known: map[reference.Key]entry{}, opposed: map[plan.Digest]entry{},
+		count: reference.MaxImported, bytes: p.Site.References.OnAgent() - lib.importedBytes(),
+	}
+	im.template.Reference = reference.Reference{Defective: in.Defective, Class: class, Origin: reference.Imported, Time: time.Now().UTC().Truncate(time.Second)}
+	im.template.Epoch = p.Epoch
+	for key, stored := range lib.catalog.line(name).entries {
+		e := stored.value
+		im.known[key] = e
+		if e.Removed || e.Origin != reference.Imported {
+			continue
+		}
+		im.count--
+		if e.Defective != in.Defective {
+			im.opposed[e.Image] = e
+		}
+	}
+	return im, nil
+}
+
+// writeUploads puts the images on the disk, several at a time, since each waits for a sync.
+func (lib *Library) writeUploads(p *plan.Plan, im *importer, uploads iter.Seq2[reference.Upload, error]) error {
+	var writes errgroup.Group
+	writes.SetLimit(transfers)
+	defer writes.Wait() //nolint:errcheck // an earlier error is being returned
+	written, files := map[plan.Digest]bool{}, 0
+	for upload, err := range uploads {
+		files++
+		switch {
+		case err != nil:
+			return rpc.Errorf(http.StatusBadRequest, "read the files: %v", err)
+		case files > reference.MaxImported:
+			return rpc.Errorf(http.StatusRequestEntityTooLarge, "a line can have at most %d imported references", reference.MaxImported)
+		case upload.Flaw != nil:
+			im.refuse(upload.ID, upload.Flaw.Error())
+			continue
+		}
+		encoded := upload.Frame.Encode()
+		e := im.template.describing(upload.ID, upload.Frame, encoded)
+		switch {
+		case !im.take(e):
+			continue
+		case im.count < 0:
+			return rpc.Errorf(http.StatusConflict, "a line can have at most %d imported references: remove some first", reference.MaxImported)
+		case im.bytes < 0:
+			return rpc.Errorf(http.StatusConflict, "the plant's imported references would take more than its %s: remove some, or raise references.agent_space in the fleet file",
+				humanize.IBytes(uint64(p.Site.References.OnAgent())))
+		case written[e.Image] || lib.hasImage(e.Image):
+			continue
+		case !lib.hasRoom(p, reference.Imported, e.Size):
+			return errNoRoom
+		}
+		written[e.Image] = true
+		writes.Go(func() error { return lib.writeImage(e.Image, encoded) })
+	}
+	if files == 0 {
+		return rpc.Errorf(http.StatusBadRequest, "there is no file to add")
+	}
+	return writes.Wait()
+}
+
+// describing returns the entry with the facts of a frame filled in.
+func (e entry) describing(id string, frame reference.Frame, encoded []byte) entry {
+	e.ID, e.Image, e.Size = id, reference.DigestOf(encoded), int64(len(encoded))
+	e.Key = reference.KeyOf(id, e.Image, frame.Opaque())
+	for _, in := range frame {
+		e.Inputs = append(e.Inputs, in.Name)
+	}
+	return e
+}
+
+func (im *importer) refuse(id, why string) {
+	im.Refused = append(im.Refused, reference.Refusal{ID: id[:min(len(id), part.MaxID)], Why: why})
+}
+
+// take reports whether the entry is accepted.
+func (im *importer) take(e entry) bool {
+	if other, opposed := im.opposed[e.Image]; opposed {
+		im.refuse(e.ID, fmt.Sprintf("the line has the same image as %s, with the id %q: remove that first if it is wrong", other.Truth(), other.ID))
+		return false
+	}
+	old, known := im.known[e.Key]
+	e.Edits = old.Edits + 1
+	switch {
+	case !known || old.Removed:
+		im.Added.Added++
+	case old.Origin == reference.Collected:
+		// It stays what a version caught, however it came back.
+		e.CaughtBy, e.Epoch = old.CaughtBy, old.Epoch
+		im.Changed++
+	case e.Class != "" && e.Class != old.Class:
+		old.Class, old.Edits = e.Class, e.Edits
+		e = old
+		im.Changed++
+	default:
+		// It is still passed on, since the import that added it may not have reached the other agent.
+		e = old
+		im.Known++
+	}
+	if !known || old.Removed || old.Origin == reference.Collected {
+		im.count--
+		im.bytes -= e.Size
+	}
+	im.known[e.Key] = e
+	im.changes = append(im.changes, e)
+	return true
+}
+
+// edit puts a person's changes to a line into the catalog.
+func (lib *Library) edit(name string, entries []entry) (changes []change) {
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	for _, e := range entries {
+		changes = append(changes, change{Line: name, Entry: &e})
+		lib.catalog.merge(change{Line: name, Entry: &e})
+	}
+	return changes
+}
+
+// Remove removes references for good: no label and no other agent brings them back.
+func (lib *Library) Remove(ctx context.Context, by string, r reference.Removal) (reference.Removed, error) {
+	lib.catchUp(ctx)
+	_, name, err := lib.findLine(r.Line)
+	if err != nil {
+		return reference.Removed{}, err
+	}
+	slices.Sort(r.IDs)
+	slices.Sort(r.Keys)
+	var gone []entry
+	var removed reference.Removed
+	lib.mu.Lock()
+	for key, stored := range lib.catalog.line(name).entries {
+		e := stored.value
+		_, byKey := slices.BinarySearch(r.Keys, key)
+		_, byID := slices.BinarySearch(r.IDs, e.ID)
+		switch {
+		case e.Removed && byKey:
+			gone = append(gone, e) // the removal may not have reached the other agent
+		case !e.Removed && (byKey || byID):
+			e.Edits++
+			gone = append(gone, e.tombstone())
+			removed.Removed++
+		}
+	}
+	lib.mu.Unlock()
+	if removed.Removed > 0 {
+		slog.Info("removed references", "by", by, "line", name, "removed", removed.Removed)
+	}
+	removed.Copies, err = lib.commit(ctx, lib.edit(name, gone))
+	return removed, err
+}

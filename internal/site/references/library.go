@@ -1,0 +1,220 @@
+// Package references is a site agent's library of references: images whose truth is known, on which a line's nodes score
+// a new version. People import them, and the agent collects them from the nodes as labels come.
+//
+// A catalog lists them, and each image is a file named by its hash. Every agent keeps a whole library, and copies what it
+// lacks from the others. catalog.go and rotation.go have the rules, and do no I/O.
+package references
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+)
+
+// tick is the pause in each of the library's background jobs.
+const tick = time.Second
+
+var (
+	errLacking = rpc.Errorf(http.StatusNotFound, "this site agent does not have the image")
+	errNoPlan  = errors.New("this site agent has no plan yet")
+	errCopying = errors.New("this site agent is still copying the references")
+)
+
+// Options configure a Library.
+type Options struct {
+	// Dir is a folder for the library alone.
+	Dir string
+	// Agents lists every site agent's address, site/1 first, and Number is this one's.
+	Agents []string
+	Number int
+	// Client calls the other agents and the nodes with this agent's certificate.
+	Client *http.Client
+	// NodeAddrs returns the address of the TLS port of each node that the agent has heard from.
+	NodeAddrs func() map[fleet.NodeID]string
+	// Authorize checks that the request's token has one of the roles. Its error goes to rpc.WriteError.
+	Authorize func(*http.Request, ...plan.Role) (who string, err error)
+	// Room returns the bytes that the disk has free, beyond those that the plan's models will take.
+	Room func(*plan.Plan) int64
+}
+
+// Library is one agent's references.
+type Library struct {
+	Options
+	plan  atomic.Pointer[plan.Plan]
+	boot  uint64
+	peers []*peer
+	// importing admits one import at a time, which bounds their memory.
+	importing chan struct{}
+	// adding is held for reading by whoever has written an image that the catalog does not name yet.
+	adding sync.RWMutex
+
+	// saving guards the log, with the seq that it reaches and the number of changes in it.
+	saving sync.Mutex
+	log    *seglog.Log
+	saved  uint64
+	logged int
+
+	// mu is never held across I/O.
+	mu      sync.Mutex
+	catalog *catalog
+	// images has those that are on the disk, and deletions counts those that have left it.
+	images    map[plan.Digest]bool
+	deletions int
+	sets      map[string]cachedSet
+	rejects   map[string]*labelledRejects
+	// wanted has each line's labelled parts whose images may be on its nodes.
+	wanted map[string]map[partKey]*want
+	// rotated is the plan and the seq at the last rotation.
+	rotated numbered[*plan.Plan]
+}
+
+// Open opens the library, also on a disk that is full or read-only.
+func Open(o Options) (*Library, error) {
+	lib := &Library{
+		Options: o, boot: 1 + rand.Uint64N(1<<53-1), importing: make(chan struct{}, 1),
+		catalog: newCatalog(), images: map[plan.Digest]bool{}, wanted: map[string]map[partKey]*want{},
+		sets: map[string]cachedSet{}, rejects: map[string]*labelledRejects{},
+	}
+	for i, addr := range o.Agents {
+		if i+1 != o.Number {
+			lib.peers = append(lib.peers, &peer{addr: addr})
+		}
+	}
+	return lib, lib.load()
+}
+
+// SetPlan notes the agent's newest plan. It never waits.
+func (lib *Library) SetPlan(p *plan.Plan) { lib.plan.Store(p) }
+
+// Mount adds the library's calls: those for people, and all under /references/.
+func (lib *Library) Mount(mux *http.ServeMux) {
+	lib.mountAPI(mux)
+	mux.Handle("GET "+reference.PathImage+"{image}", rpc.Only(reference.ServeImage(lib.readImage), pki.Node, pki.Site))
+	mux.Handle("POST "+pathChanges, rpc.Only(rpc.Small(rpc.Handle(lib.serveChanges)), pki.Site))
+	mux.Handle("POST "+pathCopy, rpc.Only(rpc.Handle(lib.serveCopy), pki.Site))
+}
+
+// Run does the library's background work until ctx ends.
+func (lib *Library) Run(ctx context.Context) {
+	var jobs sync.WaitGroup
+	every := func(work func(*plan.Plan)) {
+		jobs.Go(func() {
+			for running := true; running; running = clock.Sleep(ctx, tick) {
+				if p := lib.plan.Load(); p != nil {
+					work(p)
+				}
+			}
+		})
+	}
+	failing := false
+	every(func(p *plan.Plan) {
+		err := lib.maintain(p)
+		if err != nil && !failing {
+			slog.Warn("cannot save the list of references", "error", err)
+		}
+		failing = err != nil
+	})
+	every(func(p *plan.Plan) { lib.collect(ctx, p) })
+	for _, other := range lib.peers {
+		every(func(*plan.Plan) { _ = lib.pull(ctx, other) }) // the peer notes a failure
+		every(func(p *plan.Plan) { lib.copyLacking(ctx, p, other) })
+	}
+	jobs.Wait()
+	err := lib.save()
+	lib.saving.Lock()
+	defer lib.saving.Unlock()
+	if err = errors.Join(err, lib.log.Close()); err != nil {
+		slog.Warn("cannot save the list of references", "error", err)
+	}
+}
+
+func (lib *Library) maintain(p *plan.Plan) error {
+	lib.rotate(p)
+	lib.giveWay(p)
+	lib.scrub()
+	err := lib.save()
+	// After damage to the catalog, the other agent may yet name the images that look unused.
+	if lib.settled() {
+		lib.sweep()
+	}
+	return err
+}
+
+// Set returns the references on which a rollout is scored on a line; for rollout zero, those that the next would get.
+// It fails while another agent may have more of them, since part of a set proves less. It never waits for the disk.
+func (lib *Library) Set(id fleet.LineID, rollout plan.Epoch) (reference.Set, error) {
+	p := lib.plan.Load()
+	switch {
+	case p == nil || !lib.settled():
+		return reference.Set{}, errCopying
+	case p.Site.References.Off:
+		return reference.Set{}, nil
+	}
+	basis := setBasis{rollout: cmp.Or(rollout, p.Epoch+1)}
+	if planned := p.Line(id); planned != nil && len(planned.Good) > 0 {
+		basis.incumbent = planned.Good[0].Version
+	}
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	name := shortName(id)
+	l := lib.catalog.line(name)
+	basis.seq = l.seq
+	cached := lib.sets[name]
+	// Images come and go without a change to the catalog.
+	if cached.basis != basis || !cached.whole || cached.deletions != lib.deletions {
+		chosen := l.set(basis.rollout, basis.incumbent)
+		size := len(chosen)
+		chosen = slices.DeleteFunc(chosen, func(e entry) bool { return !lib.images[e.Image] })
+		cached = cachedSet{basis: basis, set: setOf(chosen), whole: len(chosen) == size, deletions: lib.deletions}
+		lib.sets[name] = cached
+	}
+	if !cached.whole && lib.peerHasMore(name) {
+		return reference.Set{}, errCopying
+	}
+	return cached.set, nil
+}
+
+// setBasis is what the choice of a line's set depends on.
+type setBasis struct {
+	rollout   plan.Epoch
+	incumbent plan.Version
+	seq       uint64
+}
+
+type cachedSet struct {
+	basis setBasis
+	set   reference.Set
+	// whole says that the disk had every image, when the library's count of deletions was this.
+	whole     bool
+	deletions int
+}
+
+// NoteMissed adds to the references that a version is known to miss. It never waits for the disk.
+func (lib *Library) NoteMissed(id fleet.LineID, missed reference.Missed) {
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	entries := lib.catalog.line(shortName(id)).entries
+	missed.Keys = slices.DeleteFunc(slices.Clone(missed.Keys), func(key reference.Key) bool { return entries[key].seq == 0 })
+	lib.catalog.merge(change{Line: shortName(id), Missed: &missed})
+}
+
+func shortName(id fleet.LineID) string {
+	_, name, _ := strings.Cut(string(id), "/")
+	return name
+}

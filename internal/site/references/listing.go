@@ -1,0 +1,156 @@
+package references
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/rpc"
+	"kestrel/oip"
+)
+
+// Query chooses references. The zero value asks only for each line's counts.
+type Query struct {
+	Line string
+	// MissedBy asks for the defects that this version passed and an older one rejected, as references or as live parts.
+	MissedBy plan.Version
+}
+
+// findLine returns the plan, and the name within the plant of the line that a person means. A line that has left the
+// fleet file keeps its references, so it can be named too.
+func (lib *Library) findLine(name string) (*plan.Plan, string, error) {
+	p := lib.plan.Load()
+	if p == nil {
+		return nil, "", errNoPlan
+	}
+	names := lib.lineNames(p)
+	short := strings.TrimPrefix(strings.ToLower(strings.TrimSpace(name)), strings.ToLower(string(p.Plant))+"/")
+	if i := slices.IndexFunc(names, func(known string) bool { return strings.EqualFold(known, short) }); i >= 0 {
+		return p, names[i], nil
+	}
+	return nil, "", rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q; its lines are %s", p.Plant, name, strings.Join(names, ", "))
+}
+
+// lineNames returns the plan's lines, and then any others that have references.
+func (lib *Library) lineNames(p *plan.Plan) (names []string) {
+	for _, l := range p.Lines {
+		names = append(names, shortName(l.ID))
+	}
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	for _, name := range lib.catalog.names() {
+		if !slices.Contains(names, name) && len(lib.catalog.line(name).kept()) > 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// List returns the references that are asked for, by line and id.
+func (lib *Library) List(ctx context.Context, q Query) (reference.Listing, error) {
+	lib.catchUp(ctx)
+	p := lib.plan.Load()
+	if p == nil {
+		return reference.Listing{}, errNoPlan
+	}
+	names := lib.lineNames(p)
+	if q.Line != "" {
+		_, name, err := lib.findLine(q.Line)
+		if err != nil {
+			return reference.Listing{}, err
+		}
+		names = []string{name}
+	}
+	var listing reference.Listing
+	if !p.Site.References.Off {
+		listing.Space = p.Site.References.OnAgent()
+	}
+	for _, name := range names {
+		listed := lib.listLine(name, q.MissedBy)
+		listing.Lines = append(listing.Lines, summarize(name, listed))
+		if q != (Query{}) {
+			listing.References = append(listing.References, listed...)
+		}
+	}
+	return listing, nil
+}
+
+func (lib *Library) listLine(name string, missedBy plan.Version) (listed []reference.Listed) {
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	l := lib.catalog.line(name)
+	scored := l.missed[missedBy].value
+	for _, e := range l.inUse(math.MaxUint64) {
+		_, missedInSet := slices.BinarySearch(scored.Keys, e.Key)
+		missedLive := e.MissedBy == missedBy && e.CaughtBy != ""
+		if missedBy != "" && (!e.Defective || !missedInSet && !missedLive) {
+			continue
+		}
+		if missedInSet {
+			e.CaughtBy, e.MissedBy = scored.Against, missedBy
+		}
+		listed = append(listed, reference.Listed{Line: name, Reference: e.Reference, Inputs: e.Inputs, Lacking: !lib.images[e.Image]})
+	}
+	slices.SortFunc(listed, func(a, b reference.Listed) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Key, b.Key)) })
+	return listed
+}
+
+func summarize(name string, listed []reference.Listed) reference.Summary {
+	s := reference.Summary{Line: name}
+	count := func(n *int, holds bool) {
+		if holds {
+			*n++
+		}
+	}
+	for _, r := range listed {
+		count(&s.Defective, r.Defective)
+		count(&s.Good, !r.Defective)
+		count(&s.Imported, r.Origin == reference.Imported)
+		count(&s.Collected, r.Origin == reference.Collected)
+		count(&s.Worn, r.Worn())
+		count(&s.Lacking, r.Lacking)
+		s.Bytes += r.Size
+	}
+	return s
+}
+
+// File returns one input of a reference, or its first if input is empty. It asks another agent for an image that this lacks.
+func (lib *Library) File(ctx context.Context, lineName string, key reference.Key, input string) (oip.Tensor, error) {
+	_, name, err := lib.findLine(lineName)
+	if err != nil {
+		return oip.Tensor{}, err
+	}
+	lib.mu.Lock()
+	stored, known := lib.catalog.line(name).entries[key]
+	lib.mu.Unlock()
+	if !known || stored.value.Removed {
+		return oip.Tensor{}, rpc.Errorf(http.StatusNotFound, "line %s has no reference with the key %.80q", name, key)
+	}
+	encoded, err := lib.readImage(stored.value.Image)
+	for _, other := range lib.peers {
+		if err != nil {
+			encoded, err = reference.FetchEncoded(ctx, lib.Client, other.addr, stored.value.Image)
+		}
+	}
+	if err != nil {
+		return oip.Tensor{}, err
+	}
+	return inputOf(encoded, input)
+}
+
+func inputOf(encoded []byte, input string) (oip.Tensor, error) {
+	frame, err := reference.DecodeFrame(encoded)
+	if err != nil {
+		return oip.Tensor{}, err
+	}
+	i := slices.IndexFunc(frame, func(in oip.Tensor) bool { return input == "" || in.Name == input })
+	if i < 0 {
+		return oip.Tensor{}, rpc.Errorf(http.StatusNotFound, "the part has no input %.80q", input)
+	}
+	return frame[i], nil
+}

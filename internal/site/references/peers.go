@@ -1,0 +1,248 @@
+package references
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+)
+
+// The calls between a plant's agents.
+const (
+	// pathChanges takes a cursor, and gives news.
+	pathChanges = "/references/v1/changes"
+	// pathCopy takes a copyOrder, and answers once its changes and their images are on the disk.
+	pathCopy = "/references/v1/copy"
+)
+
+const (
+	// maxNews is the most changes in one answer.
+	maxNews = 5000
+	// callTimeout bounds a call without images, and copyTimeout one that waits for an import's images to be copied.
+	callTimeout = 3 * time.Second
+	copyTimeout = 2 * time.Minute
+	// lackingRetry is the pause before images are asked for again that the other agent lacked too.
+	lackingRetry = 10 * time.Second
+	// transfers is how many images are fetched or written at once.
+	transfers = 8
+)
+
+// cursor says which of an agent's changes another has. It holds only for one boot.
+type cursor struct {
+	Boot uint64 `json:"boot"`
+	Seq  uint64 `json:"seq"`
+}
+
+type news struct {
+	Changes []change `json:"changes,omitempty"`
+	Next    cursor   `json:"next"`
+	More    bool     `json:"more,omitempty"`
+	// Lacking counts, for each line, the references whose images the agent does not have.
+	Lacking map[string]int `json:"lacking,omitempty"`
+}
+
+type copyOrder struct {
+	Changes []change `json:"changes"`
+}
+
+// peer is another agent. Its fields need the library's mu.
+type peer struct {
+	addr   string
+	cursor cursor
+	// tried says that a pull has ended since the start, and err how the last one did.
+	tried   bool
+	err     error
+	lacking map[string]int
+	// askAgain is when to look again for images that it lacked.
+	askAgain time.Duration
+}
+
+// settled reports whether the agent has had its chance to learn what the others know.
+func (lib *Library) settled() bool {
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	return !slices.ContainsFunc(lib.peers, func(p *peer) bool { return !p.tried })
+}
+
+// lacking needs lib.mu.
+func (lib *Library) lacking(name string) (entries []entry) {
+	for _, e := range lib.catalog.line(name).entries {
+		if !e.value.Removed && !lib.images[e.value.Image] {
+			entries = append(entries, e.value)
+		}
+	}
+	return entries
+}
+
+// peerHasMore reports whether another agent answers, and lacks fewer of the line's images. It needs lib.mu.
+func (lib *Library) peerHasMore(name string) bool {
+	lacking := len(lib.lacking(name))
+	return slices.ContainsFunc(lib.peers, func(p *peer) bool { return p.err == nil && p.lacking[name] < lacking })
+}
+
+func (lib *Library) serveChanges(_ context.Context, _ pki.Name, from cursor) (news, error) {
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	if from.Boot != lib.boot {
+		from.Seq = 0
+	}
+	changes, reached := lib.catalog.since(from.Seq, maxNews)
+	answer := news{Changes: changes, Next: cursor{lib.boot, reached}, More: reached < lib.catalog.seq, Lacking: map[string]int{}}
+	for name := range lib.catalog.lines {
+		if n := len(lib.lacking(name)); n > 0 {
+			answer.Lacking[name] = n
+		}
+	}
+	return answer, nil
+}
+
+// pull merges what is new in another agent's catalog.
+func (lib *Library) pull(ctx context.Context, other *peer) error {
+	for {
+		lib.mu.Lock()
+		from := other.cursor
+		lib.mu.Unlock()
+		call, cancel := context.WithTimeout(ctx, callTimeout)
+		answer, err := rpc.Call[news](call, lib.Client, other.addr, pathChanges, from)
+		cancel()
+		lib.mu.Lock()
+		for _, ch := range answer.Changes {
+			lib.catalog.merge(ch)
+		}
+		if err == nil {
+			other.cursor, other.lacking = answer.Next, answer.Lacking
+		}
+		other.tried, other.err = other.tried || !answer.More, err
+		lib.mu.Unlock()
+		if !answer.More {
+			return err
+		}
+	}
+}
+
+// catchUp is called before a person's change or question, so that it builds on those that the other agents took.
+func (lib *Library) catchUp(ctx context.Context) {
+	for _, other := range lib.peers {
+		lib.mu.Lock()
+		silent := errors.Is(other.err, context.DeadlineExceeded)
+		lib.mu.Unlock()
+		if !silent {
+			_ = lib.pull(ctx, other) // the peer notes a failure
+		}
+	}
+}
+
+// copyLacking fetches the images that the catalog names and the disk lacks.
+func (lib *Library) copyLacking(ctx context.Context, p *plan.Plan, other *peer) {
+	var entries []entry
+	lib.mu.Lock()
+	if other.err == nil && clock.Now() >= other.askAgain {
+		for name := range lib.catalog.lines {
+			entries = append(entries, lib.lacking(name)...)
+		}
+	}
+	lib.mu.Unlock()
+	slices.SortFunc(entries, func(a, b entry) int {
+		return compareBool(a.Origin == reference.Collected, b.Origin == reference.Collected)
+	})
+	if lib.copyImages(ctx, p, other.addr, entries) != nil {
+		lib.mu.Lock()
+		defer lib.mu.Unlock()
+		other.askAgain = clock.Now() + lackingRetry
+	}
+}
+
+var errNoRoom = rpc.Errorf(http.StatusInsufficientStorage,
+	"the site agent's disk has under %d GiB free, which records and models need", (importedFloor+floorMargin)>>30)
+
+// copyImages fetches those of the entries' images that the disk lacks. It goes on past one that the other agent lacks too.
+func (lib *Library) copyImages(ctx context.Context, p *plan.Plan, addr string, entries []entry) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(transfers)
+	missing := make([]error, len(entries))
+	for i, e := range entries {
+		group.Go(func() error {
+			if ctx.Err() != nil || e.Removed || lib.hasImage(e.Image) {
+				return ctx.Err()
+			}
+			if !lib.hasRoom(p, e.Origin, e.Size) {
+				return errNoRoom
+			}
+			encoded, err := reference.FetchEncoded(ctx, lib.Client, addr, e.Image)
+			if rpc.StatusOf(err) == http.StatusNotFound {
+				missing[i] = err
+				return nil
+			}
+			if err != nil {
+				return err
+			}
+			return lib.writeImage(e.Image, encoded)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(missing, func(err error) bool { return err != nil }); i >= 0 {
+		return missing[i]
+	}
+	return nil
+}
+
+// commit saves a person's changes, which are in the catalog already, and has another agent save them too.
+func (lib *Library) commit(ctx context.Context, changes []change) (reference.Copies, error) {
+	if err := lib.save(); err != nil {
+		return reference.Copies{}, fmt.Errorf("cannot save the list of references: %w", err)
+	}
+	var failures []error
+	for _, other := range lib.peers {
+		lib.mu.Lock()
+		err := other.err
+		lib.mu.Unlock()
+		if err == nil {
+			call, cancel := context.WithTimeout(ctx, copyTimeout)
+			_, err = rpc.Call[struct{}](call, lib.Client, other.addr, pathCopy, copyOrder{changes})
+			cancel()
+		}
+		if err == nil {
+			return reference.Copies{}, nil
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", other.addr, err))
+	}
+	if len(failures) == 0 {
+		return reference.Copies{}, nil // a plant that has chosen one agent has only one disk
+	}
+	return reference.Copies{Uncopied: errors.Join(failures...).Error()}, nil
+}
+
+func (lib *Library) serveCopy(ctx context.Context, from pki.Name, order copyOrder) (struct{}, error) {
+	p := lib.plan.Load()
+	if p == nil || from.Number() > len(lib.Agents) {
+		return struct{}{}, errNoPlan
+	}
+	lib.adding.RLock()
+	defer lib.adding.RUnlock()
+	var entries []entry
+	for _, ch := range order.Changes {
+		if ch.Entry != nil {
+			entries = append(entries, *ch.Entry)
+		}
+	}
+	// The images come first. Otherwise the line's set would lack them meanwhile, and copyLacking would fetch them too.
+	err := lib.copyImages(ctx, p, lib.Agents[from.Number()-1], entries)
+	lib.mu.Lock()
+	for _, ch := range order.Changes {
+		lib.catalog.merge(ch)
+	}
+	lib.mu.Unlock()
+	return struct{}{}, errors.Join(err, lib.save())
+}
