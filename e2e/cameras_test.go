@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -48,7 +49,7 @@ func (r *rig) startCameras() {
 		r.setup.traffic(&options)
 	}
 	r.Verdicts, r.cameras = check.NewVerdicts(), &cameras{slow: map[string]bool{}}
-	r.Verdicts.Publish(lab.FirstVersion, seeded(firstModel, lab.FirstVersion))
+	r.Verdicts.Publish(lab.FirstVersion, seeded(*cmp.Or(r.setup.first, &firstModel), lab.FirstVersion))
 	r.Verdicts.Allow(lab.FirstVersion, 1)
 
 	ctx, cancel := context.WithCancel(context.Background())

@@ -53,6 +53,8 @@ type setup struct {
 	maxAge time.Duration
 	// settings are further ones, such as "uplink_cap: 1Mbps".
 	settings string
+	// first replaces firstModel.
+	first *runtime.Sim
 	// size and loadMS are those of the first model, which is simulated.
 	size   int64
 	loadMS int
@@ -87,7 +89,7 @@ func up(t *testing.T, s setup) *rig {
 	options := lab.Options{Binary: cmp.Or(s.binary, binary), Dir: dir, Fleet: filepath.Join(dir, "fleet.yaml"), Model: cmp.Or(s.model, filepath.Join(dir, "models", "v1"))}
 	must(t, os.WriteFile(options.Fleet, []byte(r.fleetText(s.fleet)), 0o644))
 	if s.model == "" {
-		must(t, runtime.WriteSim(options.Model, seeded(loading(firstModel, s.loadMS), "v1"), cmp.Or(s.size, smallModel)))
+		must(t, runtime.WriteSim(options.Model, seeded(loading(*cmp.Or(s.first, &firstModel), s.loadMS), "v1"), cmp.Or(s.size, smallModel)))
 	}
 	t.Cleanup(func() { checkLogs(t, dir) })
 	l, err := lab.Up(t.Context(), options)

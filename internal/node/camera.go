@@ -14,6 +14,10 @@ type cameraPort struct{ *node }
 
 func (c cameraPort) Inspect(_ context.Context, p oip.Part) (oip.Verdict, error) {
 	arrived := clock.Now()
+	defer c.leavePort()
+	if err := c.passReference(p.Upload); err != nil {
+		return oip.Verdict{}, err
+	}
 	done, err := c.screen(p)
 	if err != nil {
 		c.Refused(statusOf(err))

@@ -96,7 +96,9 @@ func (n *node) begin(j *job) error {
 	}
 	j.frame = runtime.NewFrame(j.Images...)
 	j.first = j.ask(n.slots[j.duty.Version])
-	if s := n.slots[j.duty.Second]; s != nil && n.share.admit() {
+	n.scoring.gaps.inHand++
+	// Behind a reference, a second opinion would be late through no fault of its own.
+	if s := n.slots[j.duty.Second]; s != nil && (s != n.scoring.slot || policy == "queue" || policy == "idle") && n.share.admit() {
 		j.second = j.ask(s)
 		n.background.Go(func() { n.score(j, j.second) })
 	}

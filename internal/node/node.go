@@ -54,6 +54,7 @@ type node struct {
 	share   share
 	sampler swap.Sampler
 	hazards hazards
+	scoring scoring
 	// nextExcuse is when a candidate may next crash on a frame without counting as failed.
 	nextExcuse time.Duration
 	timer      *time.Timer
@@ -66,6 +67,7 @@ type node struct {
 
 	statement, save, ask, hail watch.Value[uint64]
 	load                       watch.Value[swap.Load]
+	unscored                   watch.Value[bool]
 }
 
 // Run runs a node until ctx ends.
@@ -106,6 +108,7 @@ func newNode(m *host.Machine) (*node, error) {
 		slots: map[plan.Version]*slot{}, counters: metrics.NewNode(), survey: runtime.NewSurvey(),
 	}
 	n.settled.L = &n.mu
+	n.scoring.settled = make(chan struct{}, 1)
 	n.origin.recall(homeOf(m.Identity.KeyID(), m.Config.Identity))
 	var err error
 	n.journal, err = journal.Open(journal.Options{
@@ -143,6 +146,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.load.Follow(ctx, n.loadModel) })
 	workers.Go(func() { n.ask.Follow(ctx, n.askMates) })
 	workers.Go(func() { n.hail.Follow(ctx, n.hailFellows) })
+	workers.Go(func() { n.unscored.Follow(ctx, n.scoreReferences) })
 	workers.Go(func() { n.watchStart(ctx) })
 	workers.Go(func() { n.settleCopy(ctx) })
 	workers.Go(func() { n.survey.Run(ctx) })
@@ -181,6 +185,7 @@ func (n *node) step(now time.Duration) {
 	n.load.Set(n.orders.Load)
 	n.ask.Set(n.orders.Ask.Nonce)
 	n.hail.Set(n.orders.Hail.Round)
+	n.unscored.Set(len(n.rules.ToScore()) > 0)
 	n.cache.Want(n.orders.Fetch, n.orders.Keep)
 	if p := n.rules.Plan(); p != n.plan {
 		n.plan = p

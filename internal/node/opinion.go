@@ -132,6 +132,8 @@ func (n *node) settle(j *job, write func(part.Record)) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.scoring.gaps.took.add(clock.Now() - j.arrived)
+	n.partLeft()
 	if j.second != nil {
 		n.share.done(j.late(j.first), j.second.at < j.due())
 	}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"os"
+	"slices"
+	"time"
+)
+
+const (
+	// recentParts is how many parts a node's idea of its line's rhythm rests on.
+	recentParts = 32
+	// leastIdle is the shortest silence that counts as a stop of the line, and longestGap the longest that does not.
+	leastIdle, longestGap = time.Second, 30 * time.Second
+	// matesLoad is the share of their time that mates may be busy, once they have taken this node's parts too.
+	matesLoad = 0.75
+)
+
+// gaps finds the time that live parts leave. A model cannot be interrupted, so a reference may begin only if it will
+// have ended before the next part is due. It takes as long as a live part does.
+type gaps struct {
+	// inHand counts the parts that are at the node, until their last opinion has ended.
+	inHand int
+	// last is when the last part came, if any has.
+	last time.Duration
+	seen bool
+	// between has the times from one part to the next, and took how long the models had each.
+	between, took recent
+}
+
+func (g *gaps) arrived(now time.Duration) {
+	if gap := now - g.last; g.seen && gap < longestGap {
+		g.between.add(gap)
+	}
+	g.last, g.seen = now, true
+}
+
+// usual returns how long the models take over a part. Three parts in four take no longer.
+func (g *gaps) usual() time.Duration { return g.took.quantile(0.75) }
+
+// slack returns how long a part can wait for a reference, and still be judged in time here or by a mate.
+func (g *gaps) slack(deadline time.Duration) time.Duration {
+	return max(0, min(deadline/2, deadline*3/4-g.usual()))
+}
+
+var policy = os.Getenv("KESTREL_SCORING_POLICY")
+
+// open reports whether a reference may begin now. mates is how many nodes could take this one's parts, if it must.
+func (g *gaps) open(now, deadline time.Duration, mates int) bool {
+	switch policy {
+	case "queue":
+		return true
+	case "idle", "divert":
+		return g.inHand == 0
+	}
+	quiet, takes, slack := now-g.last, g.usual(), g.slack(deadline)
+	gap := g.between.quantile(0.1)
+	switch {
+	case g.inHand > 0:
+		return false
+	case !g.seen || quiet > max(leastIdle, 2*g.between.quantile(1)):
+		return true
+	case takes <= slack/4:
+		// No part would notice the wait.
+		return true
+	case 2*takes <= gap:
+		return quiet+takes <= gap
+	case takes <= slack || 2*takes-slack <= gap:
+		// No gap holds a part and a reference, but the next part can wait for the rest.
+		return quiet+takes-slack <= max(gap, quiet*btoi(takes <= slack))
+	}
+	// Only sending parts to the mates makes time.
+	return policy != "gaps" && mates > 0 && float64(takes)*float64(mates+1) <= matesLoad*float64(g.between.mean())*float64(mates)
+}
+
+func btoi(b bool) time.Duration {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// recent holds the latest durations of a series.
+type recent struct{ all []time.Duration }
+
+func (r *recent) add(d time.Duration) {
+	r.all = append(r.all[max(0, len(r.all)+1-recentParts):], d)
+}
+
+// quantile returns zero for an empty series.
+func (r *recent) quantile(q float64) time.Duration {
+	if len(r.all) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(r.all))[int(q*float64(len(r.all)-1))]
+}
+
+func (r *recent) mean() (mean time.Duration) {
+	for _, d := range r.all {
+		mean += d / time.Duration(len(r.all))
+	}
+	return mean
+}

@@ -1,0 +1,281 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+)
+
+const (
+	// taskTime is how long a node works on a task before it reports, and asks again whether a mate is free.
+	taskTime = time.Second
+	// offerTimeout bounds the wait for an agent, and imageTimeout that for one reference.
+	offerTimeout, imageTimeout = 2 * time.Second, 10 * time.Second
+	// offerPause is how long a node that got no task waits before it asks again.
+	offerPause = 500 * time.Millisecond
+	// idleLook is how often a node that waits for a gap looks whether its line has stopped.
+	idleLook = 100 * time.Millisecond
+)
+
+var errScoring = errors.New("this node's model is scoring a reference image; try another node of the line")
+
+// scoring is what live parts must know of the node's work on references. It needs the node's mu.
+type scoring struct {
+	gaps gaps
+	// slot is the model that has a reference in hand, or nil, and done is closed when it has finished.
+	slot *slot
+	done chan struct{}
+	// covered says that a line mate was free when the task began.
+	covered bool
+	// settled is signalled when the node has no live part left.
+	settled chan struct{}
+}
+
+// scoreReferences works for the agents for as long as one of the node's versions has references left. It gives no verdict
+// and leaves no record.
+func (n *node) scoreReferences(ctx context.Context, due bool) {
+	// The agent that gave the last task gets its answers, and the first that answers gives the next. So a line's nodes work
+	// for the same one.
+	offers := make([]reference.Offer, len(n.Config.Agents))
+	// retry keeps an agent that has gone silent from costing every task its timeout.
+	retry := make([]time.Duration, len(offers))
+	for due && ctx.Err() == nil {
+		var task reference.Task
+		var from int
+		for agent := range offers {
+			if clock.Now() < retry[agent] {
+				continue
+			}
+			var err error
+			if task, err = n.offer(ctx, agent, offers[agent]); err != nil {
+				retry[agent] = clock.Now() + 5*offerTimeout
+				continue
+			}
+			offers[agent], from = reference.Offer{}, agent
+			if task.Version != "" || task.Wait {
+				break
+			}
+		}
+		if task.Version == "" {
+			clock.Sleep(ctx, offerPause)
+			continue
+		}
+		offers[from] = n.work(ctx, n.Config.Agents[from], task)
+	}
+	// Without the last word an agent would take the node for lost, and a reference for the cause.
+	for agent, last := range offers {
+		if last.Scored != (plan.Digest{}) {
+			_, _ = n.sendOffer(context.WithoutCancel(ctx), agent, last) // the references are then scored again
+		}
+	}
+}
+
+// offer adds what the node could score to the answers of its last task, and returns the agent's next task.
+func (n *node) offer(ctx context.Context, agent int, o reference.Offer) (reference.Task, error) {
+	n.mu.Lock()
+	for _, v := range n.rules.ToScore() {
+		if v == n.duty().Version {
+			o.Serving = v
+		} else {
+			o.Others = append(o.Others, v)
+		}
+	}
+	mates := n.rules.MateAddresses()
+	n.mu.Unlock()
+	covered := n.tell(mates, hazard{}, func() {})
+	o.Alone = !covered
+	n.mu.Lock()
+	n.scoring.covered = covered
+	n.mu.Unlock()
+	return n.sendOffer(context.WithoutCancel(ctx), agent, o)
+}
+
+func (n *node) sendOffer(ctx context.Context, agent int, o reference.Offer) (reference.Task, error) {
+	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
+	defer cancel()
+	o.Boot = n.Boot
+	return rpc.Call[reference.Task](ctx, n.LAN, n.Config.Agents[agent], reference.PathScore, o)
+}
+
+// fetched is a reference with its images.
+type fetched struct {
+	reference.Reference
+	images reference.Frame
+}
+
+// work does as much of a task as there is time for, and returns the answers.
+func (n *node) work(ctx context.Context, agent string, task reference.Task) reference.Offer {
+	n.mu.Lock()
+	done := reference.Offer{Scored: n.plan.Models[task.Version].Digest, Answers: map[reference.Key]reference.Answer{}}
+	n.mu.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	images := make(chan fetched)
+	go n.fetchReferences(ctx, agent, task.References, images)
+	defer func() {
+		cancel()
+		for range images {
+		}
+	}()
+	var ends time.Duration
+	for r := range images {
+		if ends == 0 {
+			ends = clock.Now() + taskTime
+		}
+		s := n.awaitGap(ctx, task.Version, ends)
+		if s == nil {
+			break
+		}
+		answer := n.scoreReference(s, r)
+		if answer != reference.Unscored {
+			done.Answers[r.Key] = answer
+		}
+		if answer <= reference.Crashes {
+			break
+		}
+	}
+	return done
+}
+
+// fetchReferences keeps one image ahead of the model, and closes the channel when it ends.
+func (n *node) fetchReferences(ctx context.Context, agent string, references []reference.Reference, out chan<- fetched) {
+	defer close(out)
+	for _, r := range references {
+		call, cancel := context.WithTimeout(ctx, imageTimeout)
+		images, err := reference.Fetch(call, n.LAN, agent, r)
+		cancel()
+		if err != nil {
+			if ctx.Err() == nil {
+				slog.Warn("cannot get a reference image", "agent", agent, "error", err)
+			}
+			return
+		}
+		select {
+		case out <- fetched{r, images}:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// awaitGap waits until live parts leave time for one reference, and takes the version's model for it. It returns nil if
+// the task ends first.
+func (n *node) awaitGap(ctx context.Context, v plan.Version, ends time.Duration) *slot {
+	look := time.NewTicker(idleLook)
+	defer look.Stop()
+	for ctx.Err() == nil && clock.Now() < ends {
+		if s, possible := n.takeGap(v); s != nil || !possible {
+			return s
+		}
+		select {
+		case <-n.scoring.settled:
+		case <-look.C:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (n *node) takeGap(v plan.Version) (s *slot, possible bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	duty := n.duty()
+	if s = n.slots[v]; s == nil || s.death != nil || !slices.Contains(n.rules.ToScore(), v) {
+		return nil, false
+	}
+	var mates int
+	if n.scoring.covered {
+		mates = len(n.rules.MateAddresses())
+	}
+	if duty.Version != "" && !n.scoring.gaps.open(clock.Now(), duty.Deadline, mates) {
+		return nil, true
+	}
+	s.users++
+	n.scoring.slot, n.scoring.done = s, make(chan struct{})
+	return s, true
+}
+
+// scoreReference gives a reference to the model that takeGap took, and lets go of that.
+func (n *node) scoreReference(s *slot, r fetched) reference.Answer {
+	frame := runtime.NewFrame(r.images...)
+	// A model that is interrupted is killed, so only its supervisor limits the time.
+	result, err := s.model.Judge(context.Background(), r.ID, frame)
+	frame.Close()
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	defer n.clearAway()
+	s.users--
+	close(n.scoring.done)
+	n.scoring.slot = nil
+	switch {
+	case errors.Is(err, runtime.ErrCrashed):
+		n.died(s, err)
+		if !errors.Is(err, runtime.ErrMidPart) {
+			return reference.Unscored
+		}
+		// The agents see to it that no model of the line gets this image again, and give up after a few such.
+		s.excused = true
+		slog.Warn("a model died on a reference image", "version", s.version)
+		return reference.Crashes
+	case errors.Is(err, runtime.ErrBusy):
+		return reference.Unscored
+	}
+	n.counters.References.Add(1)
+	switch {
+	case err != nil:
+		return reference.Fails
+	case result.Reject:
+		return reference.Rejects
+	}
+	return reference.Passes
+}
+
+// passReference lets a live part through at once, unless the serving model has a reference in hand, as when the line has
+// just started again. The part then waits for as long as it can spare, and goes to a mate after that.
+func (n *node) passReference(upload time.Duration) error {
+	n.mu.Lock()
+	n.scoring.gaps.arrived(clock.Now())
+	n.scoring.gaps.inHand++
+	duty, now := n.duty(), n.scoring
+	if now.slot == nil || now.slot.version != duty.Version || policy == "queue" || policy == "idle" {
+		n.mu.Unlock()
+		return nil
+	}
+	slack := time.NewTimer(now.gaps.slack(duty.Deadline) - upload)
+	defer slack.Stop()
+	n.mu.Unlock()
+	select {
+	case <-now.done:
+	case <-slack.C:
+		if now.covered && policy != "gaps" {
+			n.counters.SentOn.Add(1)
+			return errScoring
+		}
+	}
+	return nil
+}
+
+// leavePort ends what passReference began.
+func (n *node) leavePort() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.partLeft()
+}
+
+// partLeft undoes one rise of the parts in hand. It needs n.mu.
+func (n *node) partLeft() {
+	if n.scoring.gaps.inHand--; n.scoring.gaps.inHand == 0 {
+		select {
+		case n.scoring.settled <- struct{}{}:
+		default:
+		}
+	}
+}
