@@ -43,6 +43,7 @@ type options struct {
 	access
 	lines            map[string][]string
 	rate, defectRate float64
+	noLabels         bool
 }
 
 func main() {
@@ -69,6 +70,7 @@ func parse(args []string) (options, error) {
 	file := flags.String("config", "", "a `file` with agents, ca and token, as 'kestrel plant' takes; the flags come first")
 	flags.Float64Var(&o.rate, "rate", 40, "parts a second on each line")
 	flags.Float64Var(&o.defectRate, "defect-rate", 0.25, "the share of parts that are defective")
+	flags.BoolVar(&o.noLabels, "no-labels", false, "send only parts, like a plant whose lab is closed")
 	if err := flags.Parse(args); err != nil {
 		return o, err
 	}
@@ -134,7 +136,7 @@ func run(ctx context.Context, o options) error {
 			// A part that is under the camera gets its verdict, even if the program has been told to stop.
 			verdict, err := line.Judge(context.WithoutCancel(ctx), id, image)
 			counts.addPart(verdict, defective, time.Since(began), err)
-			if err == nil {
+			if err == nil && !o.noLabels {
 				lab.consider(label{Part: id, Line: name, Defective: defective}, verdict)
 			}
 		}
