@@ -183,6 +183,8 @@ type Explanation struct {
 	Evidence *gate.Evidence `json:"evidence,omitempty"`
 	// Soaked is how long the current wave has run under this leader's eyes, in seconds.
 	Soaked float64 `json:"soaked_s"`
+	// Soak is how long the wave must soak.
+	Soak float64 `json:"soak_s,omitempty"`
 	// Missing lists the wave as a whole and the strata that lack labels.
 	Missing []Shortfall `json:"missing,omitempty"`
 	// Remaining is roughly how many seconds the wave still needs. It is nil if there is no telling.
@@ -207,13 +209,21 @@ type Preview struct {
 	Gate    Criteria      `json:"gate"`
 	Waves   []WavePreview `json:"waves"`
 	// Measured says that a rollout has measured some lines' label rates, on which the estimates rest.
-	Measured bool `json:"label_rates_measured"`
+	Measured   bool              `json:"label_rates_measured"`
+	References ReferencesPreview `json:"references,omitzero"`
 	// LeftOut lists the nodes that no gate will wait for, and Refused the lines with a node that can never swap.
 	LeftOut []Obstacle    `json:"left_out,omitempty"`
 	Refused []Obstacle    `json:"refused_lines,omitempty"`
 	Links   []LinkPreview `json:"links"`
 	// Warnings names canary lines that could never decide, and whatever else is likely to block.
 	Warnings []string `json:"warnings,omitempty"`
+}
+
+// ReferencesPreview says that so many Lines, Of those in the rollout, have the Defects that it takes to pass on reference images.
+type ReferencesPreview struct {
+	Lines   int `json:"lines_with_enough"`
+	Of      int `json:"lines"`
+	Defects int `json:"defects_needed"`
 }
 
 // WavePreview is one wave of a Preview.
@@ -228,7 +238,7 @@ type WavePreview struct {
 	RequiredNodes int            `json:"required_nodes"`
 	// Defects is about how many labelled defects a candidate as good as the incumbent needs.
 	Defects int `json:"labelled_defects"`
-	// Seconds is roughly how long the wave will take. It is nil until a rollout has measured these lines.
+	// Seconds is roughly how long the wave will take. It is nil if it waits for labels whose rate no rollout has measured.
 	Seconds *float64 `json:"estimate_s,omitempty"`
 }
 

@@ -56,8 +56,8 @@ func drawExplanation(p *page, e api.Explanation) {
 }
 
 func drawNeeds(p *page, e api.Explanation) {
-	soak := fmt.Sprintf("soaked %s of %s", words.Seconds(e.Soaked), words.Seconds(e.Gate.MinSoak))
-	if e.Soaked >= e.Gate.MinSoak {
+	soak := fmt.Sprintf("soaked %s of %s", words.Seconds(e.Soaked), words.Seconds(e.Soak))
+	if e.Soaked >= e.Soak {
 		soak = "min_soak is over"
 	}
 	p.gap()

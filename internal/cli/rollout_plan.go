@@ -52,6 +52,13 @@ func drawPreview(p *page, v api.Preview) {
 	}
 	p.table("", rows)
 	p.line(faint.of("DEFECTS NEEDED counts labelled defects, for a candidate as good as the incumbent."))
+	if r := v.References; r.Defects > 0 {
+		p.line(faint.of("%d of %s can pass on reference images, which takes about %d defective ones. A plant whose lines all do needs no labels of its own.",
+			r.Lines, prose.Count(r.Of, "line"), r.Defects))
+	}
+	if seconds := total(v.Waves); seconds != nil {
+		p.line(plain.of("All waves take %s, once the plants have the model.", words.Estimate(seconds)))
+	}
 	if !v.Measured {
 		p.line(faint.of("No rollout has measured the label rates yet. Once this one runs, kestrel rollout explain gives the time."))
 	}
@@ -66,6 +73,18 @@ func drawPreview(p *page, v api.Preview) {
 	for _, warning := range v.Warnings {
 		p.line(wary.of("Warning: %s", warning))
 	}
+}
+
+// total returns the time of all waves, or nil if that of one is unknown.
+func total(waves []api.WavePreview) *float64 {
+	var sum float64
+	for _, w := range waves {
+		if w.Seconds == nil {
+			return nil
+		}
+		sum += *w.Seconds
+	}
+	return &sum
 }
 
 func defectsNeeded(w api.WavePreview) span {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -12,15 +13,29 @@ import (
 // line that has yet to pass by itself, since nothing watches such a line afterwards.
 func (h *hearing) account() []Basis {
 	var bases []Basis
+	known := map[*unit]bool{}
+	passes := func(u *unit) bool {
+		if _, ok := known[u]; !ok {
+			known[u] = passesAlone(h.Criteria, &u.all)
+		}
+		return known[u]
+	}
 	for _, line := range h.Lines {
 		u, plant := h.units[fleet.Scope(line.ID)], h.units[fleet.Scope(line.ID.Plant())]
 		own := h.ownBasis(line, u)
 		if line.Split && own == "" && h.Wave == len(h.Waves) {
 			h.hold(u, "no node gives a second opinion, and labels on the rejects of both halves of the line have yet to show that the new version catches defects there")
 		}
-		basis := Basis{Words: "held back: " + cmp.Or(h.held[u.scope], h.held[plant.scope]), Holds: true}
-		if h.held[u.scope] == "" && h.held[plant.scope] == "" {
-			basis = Basis{Words: "rests on " + cmp.Or(own, h.borrowedBasis(u, plant)) + h.blindness(line, u)}
+		var basis Basis
+		switch why := cmp.Or(h.held[u.scope], h.held[plant.scope]); {
+		case why != "" && h.due(u):
+			basis = Basis{Words: "held back: " + why, Holds: true}
+		case why != "":
+			basis.Words = "will be held back when its turn comes: " + why
+		case own != "":
+			basis.Words = "rests on " + own + h.blindness(line, u)
+		default:
+			basis.Words = "rests on " + borrowedBasis(u, passes(plant), passes(&h.whole)) + h.blindness(line, u) + referenceNotes[h.References[line.ID].Outcome]
 		}
 		i := slices.IndexFunc(bases, func(b Basis) bool { return b.Words == basis.Words })
 		if i < 0 {
@@ -32,11 +47,13 @@ func (h *hearing) account() []Basis {
 	return bases
 }
 
-// ownBasis names the test that a line has passed on its own labels, if any.
+// ownBasis names the test that a line has passed on its own evidence, if any.
 func (h *hearing) ownBasis(line Line, u *unit) string {
 	switch {
 	case passesAlone(h.Criteria, &u.all):
 		return "its own labels"
+	case u.onReferences:
+		return "its reference images"
 	case line.Split && below(u.all.split(), splitPass, max(0, -u.all.sums.Split.Wrong)).reaches(passThreshold(h.Criteria)):
 		return "labels on both halves of the line, which rule out only a gross loss"
 	}
@@ -53,11 +70,17 @@ func passesAlone(c plan.Criteria, r *record) bool {
 	return c.MinRecall != nil && below(r.sums.Misses, 1-*c.MinRecall+recallSlack, 0).reaches(threshold)
 }
 
-func (h *hearing) borrowedBasis(u, plant *unit) string {
+// referenceNotes says why a line's references are no basis.
+var referenceNotes = map[health.ReferenceOutcome]string{
+	health.ReferencesScoring: "; its reference images are still to be scored",
+	health.ReferencesTooFew:  "; its reference images are too few to pass it",
+}
+
+func borrowedBasis(u *unit, plantPasses, wholePasses bool) string {
 	switch {
-	case !passesAlone(h.Criteria, &h.whole.all):
+	case !wholePasses:
 		return "no proof yet"
-	case !passesAlone(h.Criteria, &plant.all):
+	case !plantPasses:
 		return "other plants' labels"
 	case u.all.counts.Total().Labelled == 0:
 		return "other lines' labels in its plant"

@@ -19,25 +19,32 @@ type unit struct {
 	level level
 	// all covers the whole rollout, recent the waves whose labels count for passing, and now the current wave.
 	all, recent, now record
-	// plants is set for the whole.
+	// since is the first wave of recent.
+	since int
+	// plants is set for the whole. They have its since, and not their own.
 	plants []*unit
 	doubts []health.Doubt
+	// queued says that all of its lines wait in shadow, and split that one of them is split.
+	queued, split bool
+	// onReferences says that all of its lines have passed on their references.
+	onReferences bool
 }
 
 // hearing is one look at a rollout.
 type hearing struct {
 	Input
 	rules []Rule
-	// since is the first wave whose labels count for passing.
-	since int
 	units map[fleet.Scope]*unit
 	whole unit
 	// loss is the fleet's detector.
 	loss detector
 	// stops has the first decision of each kind that ends or pauses the rollout.
 	stops map[Outcome]Decision
-	// held has what holds back lines or plants, and waits all that speaks against an advance, the gravest first.
-	held  map[fleet.Scope]string
+	// held has what holds back lines or plants.
+	held map[fleet.Scope]string
+	// next lists the plants that the next wave is to take.
+	next []fleet.PlantID
+	// waits has all that speaks against an advance, the gravest first.
 	waits []string
 }
 
@@ -49,7 +56,7 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 	}
 	h := newHearing(in, p.tallies)
 	wave := in.Waves[in.Wave-1]
-	ev := Evidence{Wave: in.Wave, Shadow: wave.Shadow, Since: h.since}
+	ev := Evidence{Wave: in.Wave, Shadow: wave.Shadow, Since: h.whole.since}
 	if in.Criteria.MaxRecallDrop != nil {
 		ev.Classes = h.hearDetectors(p.detect(now))
 	}
@@ -60,6 +67,7 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 		h.hearDoubts(u)
 		if u.level == lineLevel {
 			h.hearFloors(u)
+			h.hearReferences(u)
 		}
 		if u.level == lineLevel && u.recent.counts.Parts() > 0 {
 			ev.Lines = append(ev.Lines, ratesOf(scope, &u.recent.counts))
@@ -70,6 +78,10 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 		}
 	}
 	slices.SortStableFunc(ev.Lines, byRecall)
+
+	admitted := h.admit()
+	ev.Next, ev.Bases = h.next, h.account()
+	h.waitForHolds()
 
 	labelled := slices.ContainsFunc(wave.Strata, func(s Stratum) bool { return !s.NoLabels })
 	if err := CanJudge(in.Criteria, true); err != nil {
@@ -82,31 +94,36 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 		h.waits = append(h.waits, "no required line is in a plant that sends labels, so nothing can judge recall: cancel the rollout")
 	}
 	for _, s := range wave.Strata {
-		f := h.examine(h.unit(s.Scope), !s.NoLabels)
-		ev.Strata = append(ev.Strata, f)
-		ev.Missing += f.Missing
+		ev.Strata = append(ev.Strata, h.examine(h.unit(s.Scope), !s.NoLabels && !wave.Probe))
 	}
-	ev.Whole = h.examine(&h.whole, labelled)
+	for _, f := range admitted {
+		if !slices.ContainsFunc(wave.Strata, func(s Stratum) bool { return s.Scope == f.Scope }) {
+			ev.Strata = append(ev.Strata, f)
+		}
+	}
+	for _, f := range ev.Strata {
+		ev.Missing += f.Missing
+		if !f.Passed {
+			h.waits = append(h.waits, string(f.Scope)+" "+f.Lacks)
+		}
+	}
+	ev.Whole = h.examine(&h.whole, labelled && !wave.Probe)
+	if !ev.Whole.Passed {
+		h.waits = append(h.waits, "the wave "+ev.Whole.Lacks)
+	}
 	ev.Missing = max(ev.Missing, ev.Whole.Missing)
-	ev.Bases = h.account()
 	return h.decision(ev)
 }
 
 func newHearing(in Input, tallies []health.Tally) *hearing {
 	h := &hearing{
-		Input: in, rules: Rules(in.Criteria), since: in.Wave, units: map[fleet.Scope]*unit{}, whole: unit{scope: fleet.Everything, level: fleetLevel},
+		Input: in, rules: Rules(in.Criteria), units: make(map[fleet.Scope]*unit, len(in.Lines)), whole: unit{scope: fleet.Everything, level: fleetLevel, since: 1},
 		stops: map[Outcome]Decision{}, held: map[fleet.Scope]string{},
 	}
-	for h.since > 1 && in.Waves[h.since-1].SameLines {
-		h.since--
-	}
 	for _, line := range in.Lines {
-		h.units[fleet.Scope(line.ID)] = &unit{scope: fleet.Scope(line.ID), level: lineLevel}
-		if plant := fleet.Scope(line.ID.Plant()); h.units[plant] == nil {
-			h.units[plant] = &unit{scope: plant, level: plantLevel, doubts: slices.Clone(in.Trips[line.ID.Plant()])}
-			h.whole.plants = append(h.whole.plants, h.units[plant])
-		}
+		h.addLine(line)
 	}
+	shares := map[fleet.Scope]*unit{}
 	for i := range tallies {
 		t := &tallies[i]
 		u := h.units[t.Scope]
@@ -115,16 +132,48 @@ func newHearing(in Input, tallies []health.Tally) *hearing {
 		}
 		u.doubts = append(u.doubts, t.Doubts...)
 		h.add(u, t)
-		if u.level == plantLevel {
-			h.add(&h.whole, t)
+		if u.level != plantLevel {
+			continue
 		}
+		if shares[u.scope] == nil {
+			shares[u.scope] = &unit{scope: u.scope, level: plantLevel, since: h.whole.since}
+			h.whole.plants = append(h.whole.plants, shares[u.scope])
+		}
+		h.add(shares[u.scope], t)
+		h.add(&h.whole, t)
 	}
 	return h
 }
 
+// addLine makes the line's unit, and notes it in those of its plant and of the whole.
+func (h *hearing) addLine(line Line) {
+	passed := h.References[line.ID].Outcome == health.ReferencesPassed
+	h.units[fleet.Scope(line.ID)] = &unit{scope: fleet.Scope(line.ID), level: lineLevel, since: 1, queued: line.Queued, split: line.Split, onReferences: passed}
+	scope := fleet.Scope(line.ID.Plant())
+	plant := h.units[scope]
+	if plant == nil {
+		plant = &unit{scope: scope, level: plantLevel, since: 1, doubts: slices.Clone(h.Trips[line.ID.Plant()]), queued: true, onReferences: true}
+		h.units[scope] = plant
+	}
+	plant.queued = plant.queued && line.Queued
+	plant.onReferences = plant.onReferences && passed
+	plant.split = plant.split || line.Split
+	h.whole.split = h.whole.split || line.Split
+	if line.First > h.Wave {
+		return
+	}
+	// Labels from before a line joined say nothing about it. One that is split or has passed on references has its own proof.
+	if !line.Split && !passed {
+		plant.since = max(plant.since, line.First)
+	}
+	if !h.Waves[0].Probe {
+		h.whole.since = max(h.whole.since, line.First)
+	}
+}
+
 func (h *hearing) add(u *unit, t *health.Tally) {
 	u.all.add(&t.Counts, &t.Sums)
-	if t.Wave >= h.since {
+	if t.Wave >= u.since {
 		u.recent.add(&t.Counts, &t.Sums)
 	}
 	if t.Wave == h.Wave {
@@ -146,6 +195,9 @@ func (h *hearing) stop(outcome Outcome, ground plan.Ground, reason string) {
 
 func (h *hearing) overruled(g plan.Ground) bool { return slices.Contains(h.Overruled, g) }
 
+// probes reports whether the wave only shows that the candidate loads and keeps time.
+func (h *hearing) probes() bool { return h.Waves[h.Wave-1].Probe }
+
 // leaning says why a loss in shadow is no proof, and what would settle it.
 const leaning = ". Inspectors who have seen the old version's verdict may lean towards it: second looks would tell (kestrel plant queue)"
 
@@ -160,7 +212,7 @@ func (h *hearing) hearDetectors(findings []finding) (classes []Class) {
 		case f.Alarmed:
 			h.stop(Pause, plan.GroundDoubtfulLoss, accuse(fleet.Everything, plan.GroundDoubtfulLoss, f.class, sums)+leaning)
 		}
-		if f.suspects() {
+		if f.suspects() && !h.probes() {
 			h.waits = append(h.waits, accuse(fleet.Everything, plan.GroundDoubtfulLoss, f.class, sums)+", so the wave waits for more labels")
 		}
 		if b := f.Total; f.class != "" {
@@ -200,11 +252,13 @@ func (h *hearing) hearDoubts(plant *unit) {
 		compares := h.Criteria.MaxRecallDrop != nil
 		switch {
 		case u == nil:
-		case d.Wave == h.Wave:
+		case d.Wave == h.Wave, d.Wave > 0 && u.queued:
 			h.hearTrip(u, d.Ground)
+		case d.Wave > 0:
+			// The wave in which it tripped has passed, so labels or a person have cleared it.
 		case d.Ground == plan.GroundDoubtfulLoss && compares:
 			h.stop(Pause, d.Ground, accuse(u.scope, d.Ground, d.Class, nil)+leaning)
-		case d.Ground == plan.GroundRecall && compares:
+		case d.Ground == plan.GroundRecall && compares && !h.probes():
 			h.hold(u, "labels suggest that the new version "+d.Ground.Words(d.Class)+", and more must show whether it has")
 		}
 	}
@@ -216,7 +270,7 @@ func (h *hearing) hearFloors(line *unit) {
 	if floor := h.Criteria.MinRecall; ground == "" && floor != nil && line.all.missesTooMany(*floor, suspicion) {
 		ground = plan.GroundLowRecall
 	}
-	if ground != "" {
+	if ground != "" && !h.probes() {
 		h.hold(line, "labels suggest that the new version "+ground.Words(""))
 	}
 }
@@ -226,18 +280,44 @@ func (h *hearing) hearTrip(u *unit, ground plan.Ground) {
 	switch {
 	case ground == plan.GroundFewerCatches || ground == plan.GroundManyMisses:
 		h.hold(u, "the new version "+ground.Words("")+", so the line has gone back to the old one")
+	case ground == plan.GroundPassesRejects && (u.onReferences || h.probes()):
+		// In shadow only extra rejects do harm, by flooding the lab.
 	case h.Criteria.MaxRecallDrop != nil && !u.recent.clearsTripwire(passThreshold(h.Criteria)):
 		h.hold(u, "the tripwire stands, because the new version "+ground.Words("")+": labels on those parts must show that it loses no defects")
 	}
 }
 
-// hold keeps the wave back for the sake of a line or plant, and says what a person can do.
-func (h *hearing) hold(u *unit, why string) {
-	if h.held[u.scope] != "" {
-		return
+// hearReferences acts on what a line's reference images have shown. Its plant has usually acted on a loss already.
+func (h *hearing) hearReferences(line *unit) {
+	switch r := h.References[fleet.LineID(line.scope)]; {
+	case r.Outcome == health.ReferencesLoss:
+		h.stop(RollBack, plan.GroundReferences, accuse(line.scope, plan.GroundReferences, "", nil))
+	case r.Outcome == health.ReferencesDoubt && !h.probes() && !passesAlone(h.Criteria, &line.all):
+		h.hold(line, doubtOnReferences(&r.Counts)+": labels on the line's own parts must show that it loses no defects")
 	}
-	h.held[u.scope] = why
-	h.waits = append(h.waits, fmt.Sprintf("%s, %s (to go on without it: kestrel rollout skip %s %s)", where(u.scope), why, h.Version, u.scope))
+}
+
+// hold notes the first thing that speaks against giving the version to a line or plant.
+func (h *hearing) hold(u *unit, why string) {
+	if h.held[u.scope] == "" {
+		h.held[u.scope] = why
+	}
+}
+
+// due reports whether a line or plant serves the candidate, or would once the wave has passed.
+func (h *hearing) due(u *unit) bool {
+	return !u.queued || slices.ContainsFunc(h.next, func(p fleet.PlantID) bool { return fleet.Scope(p).Covers(string(u.scope)) })
+}
+
+// waitForHolds keeps the wave back for each line or plant that is held and due, and says what a person can do.
+func (h *hearing) waitForHolds() {
+	for _, scope := range slices.Sorted(maps.Keys(h.held)) {
+		if !h.due(h.units[scope]) {
+			delete(h.held, scope)
+			continue
+		}
+		h.waits = append(h.waits, fmt.Sprintf("%s, %s (to go on without it: kestrel rollout skip %s %s)", where(scope), h.held[scope], h.Version, scope))
+	}
 }
 
 // labelsOnlyDefects reports whether one of a plant's lines has labels on its passed parts that are nearly all defects.
@@ -258,6 +338,9 @@ func (h *hearing) decision(ev Evidence) Decision {
 			d.Evidence = ev
 			return d
 		}
+	}
+	if len(h.waits) == 0 && h.probes() {
+		return Decision{Outcome: Advance, Evidence: ev, Reason: fmt.Sprintf("it loads and keeps time, on %d parts", ev.Whole.Judged)}
 	}
 	if len(h.waits) == 0 {
 		return Decision{Outcome: Advance, Evidence: ev,

@@ -58,7 +58,7 @@ func (r rollout) count(wave int, counts lines) rollout {
 		}
 		plants[id.Plant()][id] = c
 		if !slices.ContainsFunc(r.Lines, func(l Line) bool { return l.ID == id }) {
-			r.Lines = append(r.Lines, Line{ID: id, Split: c.Kept() > 0})
+			r.Lines = append(r.Lines, Line{ID: id, First: wave, Split: c.Kept() > 0})
 		}
 	}
 	for _, plant := range plants {
@@ -103,7 +103,7 @@ func TestDecide(t *testing.T) {
 	oneSlot := health.Counts{Rejected: cellOf(3000, 3000, 2000), Passed: cellOf(100000, 50000, 10)}
 	minRecall := func(r *rollout) { r.Criteria.MinRecall = new(0.95) }
 	noLabels := func(r *rollout) { r.Waves[1].Strata[1].NoLabels = true }
-	sameLines := func(r *rollout) { r.Waves[1] = Wave{SameLines: true, Strata: []Stratum{{Scope: "p01"}}} }
+	sameLines := func(r *rollout) { r.Waves[1] = Wave{Strata: []Stratum{{Scope: "p01"}}} }
 	tripped := func(line fleet.LineID) func(*rollout) {
 		return func(r *rollout) {
 			r.Trips = map[fleet.PlantID][]health.Doubt{"p02": {{Line: line, Ground: plan.GroundPassesRejects, Wave: 2}}}
@@ -247,7 +247,7 @@ func TestEvidenceHasBothVersionsRates(t *testing.T) {
 }
 
 func TestNeededIsAboutWhatPasses(t *testing.T) {
-	_, all := Needed(plan.DefaultCriteria(), 1)
+	_, _, all := Needed(plan.DefaultCriteria(), 1)
 	for n, want := range map[int64]Outcome{int64(all) * 8 / 10: Wait, int64(all) * 12 / 10: Advance} {
 		if d := canary(compared(n*96/100, n/50, n/50)).decide(); d.Outcome != want {
 			t.Errorf("%d of the %d defects needed give %v: %s", n, all, d.Outcome, d.Reason)

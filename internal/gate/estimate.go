@@ -17,25 +17,33 @@ const (
 	mostLabels = 1 << 20
 )
 
-// Needed estimates how many labelled defects a candidate as good as the incumbent needs to pass a wave with the given
-// number of strata that send labels: in each of them, and in all. It takes both versions to miss 2% of defects, each
-// kind of part to be labelled as often as the others, and no label to be wrong.
-func Needed(c plan.Criteria, strata int) (each, all int) {
-	if strata < 1 {
-		return 0, 0
-	}
-	all = c.MinLabelledDefects
+// Needed estimates how many labelled defects a candidate as good as the incumbent needs to pass a wave: in each of so many
+// strata, in all of them until the unluckiest has passed, and for the wave as a whole. It takes both versions to miss 2% of
+// defects, each kind of part to be labelled as often as the others, and no label to be wrong.
+func Needed(c plan.Criteria, strata int) (each, inStrata, whole int) {
+	whole = c.MinLabelledDefects
 	for _, r := range Rules(c) {
 		if r.Criterion == RecallDrop || r.Criterion == MinRecall {
-			t := trial{Test: Test{Pass: Bet{Limit: r.Stratum.Pass, Threshold: passThreshold(c)}}}
-			each = max(each, t.missing(r))
-			t.Pass.Limit = r.Wave.Pass
-			all = max(all, t.missing(r))
+			each, whole = max(each, r.needs(c, r.Stratum.Pass)), max(whole, r.needs(c, r.Wave.Pass))
 		}
 	}
-	// The wave waits for its unluckiest stratum.
-	slowest := float64(each) * (1 + math.Log(float64(strata))/4)
-	return each, max(all, int(slowest)*strata)
+	slowest := float64(each) * (1 + math.Log(float64(max(1, strata)))/4)
+	return each, int(slowest) * strata, whole
+}
+
+// ReferencesNeeded estimates how many imported defects let nearly every line pass a candidate as good as the incumbent.
+// It is zero if no number would.
+func ReferencesNeeded(c plan.Criteria) int {
+	if c.MaxRecallDrop == nil {
+		return 0
+	}
+	const forBadLuck, round = 2, 100
+	return (forBadLuck*Rule{Criterion: RecallDrop}.needs(c, referenceDrops**c.MaxRecallDrop) + round - 1) / round * round
+}
+
+func (r Rule) needs(c plan.Criteria, limit float64) int {
+	t := trial{Test: Test{Pass: Bet{Limit: limit, Threshold: passThreshold(c)}}}
+	return t.missing(r)
 }
 
 // typical returns the balance of a sound candidate under a rule about recall.

@@ -6,11 +6,14 @@ import "kestrel/internal/fleet"
 type Evidence struct {
 	Wave   int  `json:"wave"`
 	Shadow bool `json:"shadow,omitempty"`
-	// Since is the first wave whose labels count. It is before Wave only if Wave has brought no further line.
+	// Since is the first wave whose labels count. Evidence carries over until a wave brings lines that had no shadow.
 	Since int `json:"since_wave,omitempty"`
 	// Whole is the current wave's lines taken together.
 	Whole  Finding   `json:"whole"`
 	Strata []Finding `json:"strata,omitempty"`
+	// Next lists the plants that the next wave is to take: those that have passed in shadow, or else are nearest to it.
+	// Their findings are among Strata.
+	Next []fleet.PlantID `json:"next_plants,omitempty"`
 	// Lines has the rates of each line with parts in the current wave, the lowest recall first.
 	Lines []Rates `json:"lines,omitempty"`
 	// Classes has the comparison of each class of defect that labels have named, over the whole rollout.
@@ -47,6 +50,8 @@ type Finding struct {
 	Tests []Test `json:"tests,omitempty"`
 	// Passed says that nothing here holds the wave back.
 	Passed bool `json:"passed"`
+	// OnReferences says that all of its lines have passed on their reference images, which stands in for its labels.
+	OnReferences bool `json:"passed_on_references,omitempty"`
 	// Lacks says what does, in words that follow the scope's name.
 	Lacks string `json:"lacks,omitempty"`
 	// Missing estimates how many more labelled defects it needs.

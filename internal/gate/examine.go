@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 
-	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
@@ -21,8 +20,8 @@ type trial struct {
 
 // examine applies every rule to a stratum or to the whole.
 func (h *hearing) examine(u *unit, labelled bool) Finding {
-	f := Finding{Rates: ratesOf(u.scope, &u.recent.counts)}
-	if u.now.counts.Total().Judged == 0 {
+	f := Finding{Rates: ratesOf(u.scope, &u.recent.counts), OnReferences: u.onReferences}
+	if u.now.counts.Total().Judged == 0 && !u.queued {
 		f.Lacks = "has not judged a part with the candidate yet"
 	}
 	var defects float64
@@ -50,13 +49,6 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 			math.Floor(defects), h.Criteria.MinLabelledDefects))
 	}
 	f.Passed = f.Lacks == ""
-	switch {
-	case f.Passed:
-	case u.scope == fleet.Everything:
-		h.waits = append(h.waits, "the wave "+f.Lacks)
-	default:
-		h.waits = append(h.waits, string(u.scope)+" "+f.Lacks)
-	}
 	return f
 }
 
@@ -64,11 +56,13 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 // halves of split lines stand in for the comparison.
 func (h *hearing) applies(c Criterion, u *unit, labelled bool) bool {
 	paired := u.recent.counts.Paired() > 0
-	split := !paired && h.hasSplitLine(u.scope)
+	split := !paired && u.split
 	switch {
 	case c == LateFraction:
-		return true
+		return !u.queued // it is tested in the plant's own wave
 	case !labelled, c == ClassDrop:
+		return false
+	case u.onReferences && (c == RecallDrop || c == SplitDrop):
 		return false
 	case c == RecallDrop:
 		return paired || !split && h.Criteria.MinRecall == nil
@@ -80,15 +74,6 @@ func (h *hearing) applies(c Criterion, u *unit, labelled bool) bool {
 		return !split || h.auditsDecide(u)
 	}
 	return split && (h.Criteria.MinRecall == nil || !h.auditsDecide(u))
-}
-
-func (h *hearing) hasSplitLine(scope fleet.Scope) bool {
-	for _, line := range h.Lines {
-		if line.Split && scope.Covers(string(line.ID)) {
-			return true
-		}
-	}
-	return false
 }
 
 // auditsDecide reports whether labels on the passed parts prove min_recall, or speak against it. One wrong label in a
@@ -127,6 +112,12 @@ func (h *hearing) try(r Rule, u *unit) trial {
 		t.Harm = harm(t.balance)
 	}
 	t.Criterion, t.have = r.Criterion, below(t.balance, limit.Pass, hidden)
+	if worst := u.recent.ifAllGood(r.Criterion); u.onReferences && worst.Base > 0 && harm(worst) <= r.Wave.Pass {
+		// The plant then need not wait for its lab at all.
+		if have := below(worst, limit.Pass, 0); have.lnE() > t.have.lnE() {
+			t.balance, t.have = worst, have
+		}
+	}
 	if r.Criterion == RecallDrop && u.level != fleetLevel {
 		// The slowest stratum sets the length of the wave.
 		t.have = t.have.boldly()

@@ -63,11 +63,21 @@ type Input struct {
 	Trips map[fleet.PlantID][]health.Doubt
 	// Overruled lists the grounds of the pauses that a person has resumed from.
 	Overruled []plan.Ground
+	// References has what the plants have reported of the candidate on each line's reference images.
+	References map[fleet.LineID]health.References
+	// Queue lists the plants that run the candidate in shadow and send labels, in the order in which they would serve it if
+	// all had passed. Admit is how many of them the next wave takes, and so how many must pass before it begins.
+	Queue []fleet.PlantID
+	Admit int
 }
 
 // Line is a line that the gate must account for.
 type Line struct {
 	ID fleet.LineID
+	// First is the wave that brought the candidate to it.
+	First int
+	// Queued marks a line that stays in shadow until its plant is admitted. A doubt about it holds back only that plant.
+	Queued bool
 	// Split marks a line with no second opinion, some of whose nodes keep the incumbent until the rollout ends.
 	Split bool
 }
@@ -76,8 +86,9 @@ type Line struct {
 type Wave struct {
 	// Shadow marks a wave in which the incumbent gives the verdicts.
 	Shadow bool
-	// SameLines marks a wave that brings the candidate to no further line. The labels of the wave before it count in it.
-	SameLines bool
+	// Probe marks a first wave that only shows that the candidate loads and keeps time. The next one puts the whole fleet
+	// in shadow, so the labels of all waves count for the fleet.
+	Probe bool
 	// Strata are the required lines in the first wave, and the wave's plants in later ones.
 	// Lines in no stratum still count towards the wave as a whole.
 	Strata []Stratum

@@ -161,6 +161,19 @@ func (r *record) comparison() (b health.Balance, hidden float64) {
 	return b, wrong * max(0, rise.Against-rise.For)
 }
 
+// ifAllGood returns the balance of a criterion about false rejects if every part that counts against the candidate were
+// good, and none that counts for it. That needs no labels. It is empty for the other criteria.
+func (r *record) ifAllGood(c Criterion) health.Balance {
+	counts := &r.counts
+	if c == FalseRejectRise {
+		return health.Balance{Against: float64(counts.OnlyCandidate.Judged), Base: float64(counts.OnlyCandidate.Judged + counts.Neither.Judged)}
+	}
+	if c == FalseRejectRate {
+		return health.Balance{Against: float64(counts.Both.Judged + counts.OnlyCandidate.Judged + counts.Rejected.Judged), Base: float64(counts.Total().Judged)}
+	}
+	return health.Balance{}
+}
+
 // clearsTripwire reports whether labels show that the rejects which the candidate has dropped or added cost no defects
 // to speak of.
 func (r *record) clearsTripwire(threshold float64) bool {

@@ -22,7 +22,7 @@ type Tripwire struct {
 	Wave  int
 	Plant wire
 	Lines map[fleet.LineID]*wire
-	// Trips lists what has tripped in the wave.
+	// Trips lists what has tripped in the rollout, with only the latest trip of each line.
 	Trips []trip
 }
 
@@ -56,7 +56,7 @@ func (t *Tripwire) Judge(o *Observation, n int64) {
 		return
 	}
 	if o.Wave > t.Wave {
-		*t = Tripwire{Wave: o.Wave, Lines: map[fleet.LineID]*wire{}}
+		*t = Tripwire{Wave: o.Wave, Lines: map[fleet.LineID]*wire{}, Trips: t.Trips}
 	}
 	line := t.Lines[o.Line]
 	if line == nil {
@@ -64,11 +64,15 @@ func (t *Tripwire) Judge(o *Observation, n int64) {
 		t.Lines[o.Line] = line
 	}
 	if ground := line.step(k, n); ground != "" {
-		t.Trips = append(t.Trips, trip{health.Doubt{Line: o.Line, Ground: ground, Wave: o.Wave}, !o.Shadow})
+		t.note(trip{health.Doubt{Line: o.Line, Ground: ground, Wave: o.Wave}, !o.Shadow})
 	}
 	if ground := t.Plant.step(k, n); ground != "" {
-		t.Trips = append(t.Trips, trip{health.Doubt{Ground: ground, Wave: o.Wave}, !o.Shadow})
+		t.note(trip{health.Doubt{Ground: ground, Wave: o.Wave}, !o.Shadow})
 	}
+}
+
+func (t *Tripwire) note(latest trip) {
+	t.Trips = append(slices.DeleteFunc(t.Trips, func(old trip) bool { return old.Doubt.Line == latest.Doubt.Line }), latest)
 }
 
 // step returns the ground on which the parts trip the wire, if they do.
@@ -93,7 +97,7 @@ func (w *wire) step(k kind, n int64) plan.Ground {
 
 // serving returns the trips that must take the candidate out of service. One of the whole plant covers those of its lines.
 func (t *Tripwire) serving() []trip {
-	trips := slices.DeleteFunc(slices.Clone(t.Trips), func(t trip) bool { return !t.Serving })
+	trips := slices.DeleteFunc(slices.Clone(t.Trips), func(old trip) bool { return !old.Serving || old.Doubt.Wave != t.Wave })
 	if i := slices.IndexFunc(trips, func(t trip) bool { return t.Doubt.Line == "" }); i >= 0 {
 		return trips[i : i+1]
 	}

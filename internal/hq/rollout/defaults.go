@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 )
@@ -11,9 +12,16 @@ import (
 const (
 	// The first wave has up to canaryLines lines in up to canaryPlants plants, and at most one line in canaryShare.
 	canaryLines, canaryPlants, canaryShare = 6, 3, 4
-	// Each later wave has growth times as many plants as the one before, and requires busyLines lines of each.
-	growth, busyLines = 3, 3
+	// The waves after it require busyLines lines of each plant.
+	busyLines = 3
+	// probeSoak is long enough to see a version that is late, and the next wave soaks in full.
+	probeSoak = time.Minute
+	// Where the waves queue, fleetShadow is the one that puts the fleet in shadow, and canariesServe the one after it.
+	fleetShadow, canariesServe = 2, 3
 )
+
+// plantsInWaves is how many plants the waves after the canaries take. One more wave takes the rest.
+var plantsInWaves = [...]int{1, 3, 9}
 
 // ranked is a plant with the lines that could be required there, the best source of evidence first.
 type ranked struct {
@@ -21,15 +29,15 @@ type ranked struct {
 	lines []fleet.Line
 }
 
-// defaultWaves returns a few lines (in shadow first, if the gate compares), one plant, and then more and more plants.
-// It returns none if no line can be a canary.
+// defaultWaves returns a few lines in shadow and then the fleet, if the gate compares; then those lines, one plant, and more
+// and more plants. It returns none if no line can be a canary.
 func (l layout) defaultWaves() []WaveSpec {
 	plants := l.rank()
 	compare := l.rollout.Spec.Gate.MaxRecallDrop != nil
 	var waves []WaveSpec
 	canaries := l.pickCanaries(plants, compare)
 	if compare && len(canaries) > 0 {
-		waves = append(waves, WaveSpec{On: canaries, Shadow: true})
+		waves = append(waves, WaveSpec{On: canaries, Shadow: true, Probe: true}, l.shadowWave(plants, canaries))
 	} else if l.rollout.Spec.Gate.MinRecall != nil {
 		canaries = l.pickCanaries(plants, false)
 	}
@@ -37,7 +45,7 @@ func (l layout) defaultWaves() []WaveSpec {
 		return nil
 	}
 	waves = append(waves, WaveSpec{On: canaries, Require: canaries})
-	for size := 1; len(plants) > 0; size *= growth {
+	for _, size := range append(plantsInWaves[:], len(plants)) {
 		var w WaveSpec
 		for len(plants) > 0 && len(w.On) < size {
 			rest := without(plants[0].lines, func(line fleet.Line) bool { return slices.Contains(canaries, fleet.Scope(line.ID)) })
@@ -58,6 +66,27 @@ func (l layout) defaultWaves() []WaveSpec {
 	return waves
 }
 
+// shadowWave returns the wave that puts the fleet in shadow.
+func (l layout) shadowWave(plants []ranked, canaries []fleet.Scope) WaveSpec {
+	w := WaveSpec{On: []fleet.Scope{fleet.Everything}, Shadow: true}
+	for _, p := range plants {
+		for i, line := range p.lines {
+			if slices.Contains(canaries, fleet.Scope(line.ID)) || i < busyLines && canHalve(line) {
+				w.Require = append(w.Require, fleet.Scope(line.ID))
+			}
+		}
+	}
+	return w
+}
+
+// twoSlots returns the line's nodes that can run a version in shadow.
+func twoSlots(line fleet.Line) []fleet.Node {
+	return without(line.Nodes, func(n fleet.Node) bool { return n.OneSlot || n.Maintenance })
+}
+
+// canHalve reports whether the line can run a candidate in shadow, and keep its fallback loaded on another node.
+func canHalve(line fleet.Line) bool { return len(twoSlots(line)) > 1 }
+
 // rank orders the plants that send labels first, and then by their best line.
 func (l layout) rank() []ranked {
 	var plants []ranked
@@ -76,6 +105,7 @@ func (l layout) rank() []ranked {
 // busier orders lines by what earlier rollouts measured, and before any has, by size.
 func (l layout) busier(a, b fleet.Line) int {
 	return cmp.Or(
+		trueFirst(canHalve(a), canHalve(b)),
 		trueFirst(l.canRun(a, true), l.canRun(b, true)),
 		cmp.Compare(l.Paces[b.ID].Defects, l.Paces[a.ID].Defects),
 		cmp.Compare(l.Paces[b.ID].Parts, l.Paces[a.ID].Parts),

@@ -17,7 +17,7 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 	for _, p := range s.Fleet.Plants {
 		for _, line := range p.Lines {
 			if place, ok := t.Lines[line.ID]; ok && (place.First <= r.Wave() || r.Wave() == len(r.Spec.Waves)) {
-				in.Lines = append(in.Lines, gate.Line{ID: line.ID, Split: place.Split})
+				in.Lines = append(in.Lines, gate.Line{ID: line.ID, First: place.First, Split: place.Split, Queued: r.queued(place)})
 			}
 		}
 		for _, l := range s.Locals[p.ID] {
@@ -26,5 +26,6 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 			}
 		}
 	}
+	in.Queue, in.Admit = s.queue(r)
 	return in
 }

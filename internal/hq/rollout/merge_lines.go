@@ -83,6 +83,11 @@ func (m merger) catchUp(r *Rollout) {
 		_, member := m.Targets[r.Version].Lines[line.ID]
 		switch c := line.Candidate; {
 		case c != nil && c.Release == r.Release:
+			if r.Spec.queues() && c.Wave > max(r.Wave(), canariesServe) && c.Wave < len(r.Spec.Waves) {
+				// The gate chose that wave's plants, and one plan does not show which.
+				m.end(*r, api.Cancelled, "cancelled because HQ had forgotten which plants it had reached: start its file again")
+				return
+			}
 			if c.Wave > r.Wave() && c.Wave <= len(r.Spec.Waves) {
 				m.begin(*r, c.Wave)
 				return

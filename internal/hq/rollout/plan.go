@@ -70,7 +70,10 @@ func (s *State) addRollout(p *plan.Plan, r *Rollout) {
 			line.Prefetch = r.Version
 			continue
 		}
-		line.Candidate, arrived = &plan.Candidate{Release: r.Release, Wave: r.Wave(), Shadow: place.Live > r.Wave(), Kept: place.Kept(line.Line)}, true
+		line.Candidate = &plan.Candidate{
+			Release: r.Release, Wave: r.Wave(), Shadow: place.Live > r.Wave(), Kept: place.Kept(line.Line), Spared: place.Spared(line.Line, r.Wave()),
+		}
+		arrived = true
 	}
 	if arrived {
 		p.Rollouts = append(p.Rollouts, plan.Rollout{Release: r.Release, Criteria: r.Spec.Gate})

@@ -36,6 +36,19 @@ type WaveSpec struct {
 	Require []fleet.Scope `json:"require,omitempty"`
 	Approve bool          `json:"approve,omitempty"`
 	Shadow  bool          `json:"shadow,omitempty"`
+	// Probe marks the first of the default waves, if that is in shadow. No file can set it.
+	Probe bool `json:"probe,omitempty"`
+}
+
+// queues reports whether the waves put the whole fleet in shadow, and then take its plants as they pass.
+func (s Spec) queues() bool { return len(s.Waves) > 0 && s.Waves[0].Probe }
+
+// Soak returns how long each required line must work with the candidate in the given wave.
+func (s Spec) Soak(wave int) time.Duration {
+	if wave == 1 && s.queues() {
+		return min(probeSoak, s.Gate.MinSoak)
+	}
+	return s.Gate.MinSoak
 }
 
 // mention is a field of a rollout file, or one scope in it. Its wave is zero outside the waves.

@@ -94,10 +94,10 @@ func TestDefaultWavesWiden(t *testing.T) {
 			}
 		}
 	}
-	if want := []int{6, 6, 23, 71, 225, 275}; !slices.Equal(lines, want) {
+	if want := []int{6, 594, 6, 23, 71, 225, 275}; !slices.Equal(lines, want) {
 		t.Errorf("the waves have %v lines, want %v", lines, want)
 	}
-	if want := []int{6, 6, 3, 9, 27, 33}; !slices.Equal(required, want) {
+	if want := []int{6, 72, 6, 3, 9, 27, 33}; !slices.Equal(required, want) {
 		t.Errorf("the waves require %v lines, want %v", required, want)
 	}
 }
@@ -107,7 +107,7 @@ func TestDefaultWavesOnTheSmallestFleets(t *testing.T) {
 		nodes, gate string
 		waves       int
 	}{
-		{"1", "{}", 2},
+		{"1", "{}", 3},
 		{"1", "{max_recall_drop: off, min_recall: 0.9}", 1},
 		{"[{id: a, slots: 1}, {id: b, slots: 1}]", "{min_recall: 0.9}", 1},
 	} {

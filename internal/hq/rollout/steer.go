@@ -213,6 +213,7 @@ func (c Judgement) decide(d *draft) error {
 		d.say(api.ActionPass, r.Version, "the last wave of %s passed, so it is now good", r.Version)
 		return nil
 	}
+	d.admit(r, c.Decision.Evidence.Next)
 	d.begin(*r, c.Wave+1)
 	d.say(api.ActionPass, r.Version, "wave %d of %s began, on %s", c.Wave+1, r.Version, prose.Some(r.Spec.Waves[c.Wave].On))
 	return nil

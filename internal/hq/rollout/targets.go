@@ -24,6 +24,24 @@ type Place struct {
 	// Split says that every other node of the line keeps the incumbent until the rollout ends. No node of such a line
 	// can give a second opinion, so the gate compares its halves.
 	Split bool `json:"split,omitempty"`
+	// Halved says that only half of the line's two-slot nodes run the candidate in shadow.
+	Halved bool `json:"halved,omitempty"`
+}
+
+// Spared returns the line's nodes that keep their fallback loaded in the given wave. A canary line with one such node
+// spares none.
+func (p Place) Spared(line fleet.Line, wave int) (spared []fleet.NodeID) {
+	if !p.Halved || wave >= p.Live {
+		return nil
+	}
+	able := twoSlots(line)
+	shadows := first(able, max(1, len(able)/2))
+	for _, n := range line.Nodes {
+		if !n.OneSlot && !slices.ContainsFunc(shadows, func(s fleet.Node) bool { return s.ID == n.ID }) {
+			spared = append(spared, n.ID)
+		}
+	}
+	return spared
 }
 
 // Kept returns the line's nodes that keep the incumbent.
@@ -57,16 +75,18 @@ func (t *Targets) RequiredLines(wave int) []fleet.LineID {
 	return lines
 }
 
+// Leads reports whether a required line must soak and pass in the given wave. When the whole fleet is put in shadow, only the
+// canaries must: the other plants may be off shift, and have their own waves to come.
+func (t *Targets) Leads(spec Spec, line fleet.LineID, wave int) bool {
+	return !spec.queues() || wave != fleetShadow || t.Lines[line].Live == canariesServe || len(t.Required[canariesServe-1]) == 0
+}
+
 // GateWaves returns the waves as the gate sees them. A wave with no stratum that sends labels borrows those of the wave
 // before it, whose lines still run the candidate, so that no wave passes without evidence on recall.
 func (t *Targets) GateWaves(f *fleet.Fleet, spec Spec) []gate.Wave {
 	unlabelled := map[fleet.PlantID]bool{}
 	for _, p := range f.Plants {
 		unlabelled[p.ID] = p.NoLabels
-	}
-	widens := map[int]bool{}
-	for _, place := range t.Lines {
-		widens[place.First] = true
 	}
 	noLabels := func(s gate.Stratum) bool { return s.NoLabels }
 	waves := make([]gate.Wave, len(spec.Waves))
@@ -77,13 +97,15 @@ func (t *Targets) GateWaves(f *fleet.Fleet, spec Spec) []gate.Wave {
 			if i == 0 {
 				s.Scope = fleet.Scope(line)
 			}
-			strata = append(strata, s)
+			if t.Leads(spec, line, i+1) {
+				strata = append(strata, s)
+			}
 		}
 		strata = slices.Compact(strata)
 		if i > 0 && len(without(strata, noLabels)) == 0 {
 			strata = append(strata, without(waves[i-1].Strata, noLabels)...)
 		}
-		waves[i] = gate.Wave{Shadow: w.Shadow, SameLines: !widens[i+1], Strata: strata}
+		waves[i] = gate.Wave{Shadow: w.Shadow, Probe: w.Probe, Strata: strata}
 	}
 	return waves
 }
@@ -127,11 +149,11 @@ func (l layout) wants(line fleet.LineID) bool {
 
 // place finds the waves that name a line. One that joins the fleet after its wave has begun waits for the next wave that
 // names it, or for the promotion, because no gate would have looked at it otherwise.
-func (l layout) place(line fleet.LineID) (Place, bool) {
-	end := len(l.on) + 1
+func (l layout) place(line fleet.Line) (Place, bool) {
+	end, queues := len(l.on)+1, l.rollout.Spec.queues()
 	place, named := Place{First: end, Live: end}, false
 	for i, on := range slices.Backward(l.on) {
-		if !on.CoversLine(line) {
+		if !on.CoversLine(line.ID) || queues && i+1 == fleetShadow && !canHalve(line) {
 			continue
 		}
 		named = true
@@ -142,7 +164,8 @@ func (l layout) place(line fleet.LineID) (Place, bool) {
 			}
 		}
 	}
-	return place, named && l.wants(line)
+	place.Halved = queues && place.First < place.Live
+	return place, named && l.wants(line.ID)
 }
 
 // splits reports whether the rollout is to compare the line's halves. Waves that a file names take whole lines.
@@ -167,7 +190,7 @@ func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 		}
 		if place, ok := old.Lines[line.ID]; ok {
 			t.Lines[line.ID] = place
-		} else if place, ok := l.place(line.ID); ok && free(line.ID) {
+		} else if place, ok := l.place(line); ok && free(line.ID) {
 			place.Split = place.First <= len(l.on) && l.splits(line)
 			t.Lines[line.ID] = place
 		}
@@ -193,7 +216,7 @@ func (l layout) eligible(t *Targets, p fleet.Plant, wave int, chosen func(fleet.
 		if !chosen(line.ID) {
 			continue
 		}
-		kept := t.Lines[line.ID].Kept(line)
+		kept := slices.Concat(t.Lines[line.ID].Kept(line), t.Lines[line.ID].Spared(line, wave))
 		for _, n := range line.Nodes {
 			if LeftOut(line, n, l.Fleet.Settings, l.rollout.Spec.Waves[wave-1].Shadow) == "" && !slices.Contains(kept, n.ID) {
 				nodes = append(nodes, n.ID)

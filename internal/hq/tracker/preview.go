@@ -14,9 +14,6 @@ import (
 	"kestrel/internal/platform/prose"
 )
 
-// hopeless is the time past which a stratum is said to be unable to decide.
-const hopeless = 7 * 24 * time.Hour
-
 // forecast is a Preview being made.
 type forecast struct {
 	api.Preview
@@ -26,6 +23,8 @@ type forecast struct {
 	paces    map[fleet.LineID]rollout.Pace
 	// typical stands in for the lines that no rollout has measured.
 	typical float64
+	// references has the lines with enough reference defects to pass on.
+	references map[fleet.LineID]bool
 }
 
 // Preview says what starting the rollout would do, or why it would be refused.
@@ -38,17 +37,24 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 	f := forecast{Preview: api.Preview{Version: r.Version, Size: s.Models[r.Version].Size, Gate: criteriaOf(r)}, criteria: r.Spec.Gate, s: s, targets: targets}
 	f.paces = t.recentPaces(s)
 	f.Measured = len(f.paces) > 0
+	f.references = map[fleet.LineID]bool{}
+	enough := gate.ReferencesNeeded(r.Spec.Gate)
 	for line := range s.Fleet.Lines(fleet.Everything) {
 		f.typical += f.paces[line.ID].Defects / float64(max(1, len(f.paces)))
 		f.checkLine(line)
+		if f.reaches(line) && enough > 0 && t.referenceDefects(line.ID) >= int64(enough) {
+			f.references[line.ID] = true
+		}
 	}
-	for i, w := range targets.GateWaves(&s.Fleet.Fleet, r.Spec) {
-		f.addWave(i+1, r.Spec.Waves[i], w)
+	f.References = api.ReferencesPreview{Lines: len(f.references), Of: len(targets.Lines), Defects: enough}
+	for i, w := range r.Spec.Waves {
+		f.addWave(i+1, w)
 		silent := slices.DeleteFunc(slices.Clone(targets.Required[i]), func(id fleet.NodeID) bool { return new(t.Node(s, id, now)).Known() })
 		if len(silent) > 0 {
 			f.warn("wave %d would wait for required nodes with no fresh report: %s", i+1, prose.Some(silent))
 		}
 	}
+	f.estimate(r.Spec)
 	for _, p := range s.Fleet.Plants {
 		if slices.ContainsFunc(p.Lines, f.reaches) {
 			f.addLink(p.ID, t.plant(p.ID).rate)
@@ -67,7 +73,7 @@ func (t *Tracker) recentPaces(s *rollout.State) map[fleet.LineID]rollout.Pace {
 	maps.Copy(paces, s.Paces)
 	maps.Copy(paces, t.paces)
 	for _, w := range t.watches {
-		w.wave.addPaces(paces)
+		w.pace.addPaces(paces)
 	}
 	return paces
 }
@@ -104,55 +110,21 @@ func (f *forecast) checkLine(line fleet.Line) {
 	}
 }
 
-func (f *forecast) addWave(wave int, spec rollout.WaveSpec, seen gate.Wave) {
+func (f *forecast) addWave(wave int, spec rollout.WaveSpec) {
 	w := api.WavePreview{
 		On: spec.On, Shadow: spec.Shadow, Approve: spec.Approve,
 		RequiredLines: f.targets.RequiredLines(wave), RequiredNodes: len(f.targets.Required[wave-1]),
 	}
-	rates := defectRates{}
 	for _, p := range f.s.Fleet.Plants {
 		before := w.Lines
 		for _, line := range p.Lines {
-			place, ok := f.targets.Lines[line.ID]
-			if place.In(wave) {
+			if f.targets.Lines[line.ID].In(wave) {
 				w.Lines, w.Nodes = w.Lines+1, w.Nodes+len(line.Nodes)
-			}
-			if ok && place.First <= wave && !p.NoLabels {
-				rates.add(line.ID, f.defectRate(line.ID))
 			}
 		}
 		w.Plants += min(1, w.Lines-before)
 	}
-	// A wave on the same lines as the one before passes on that one's labels.
-	strata := slices.DeleteFunc(seen.Strata, func(s gate.Stratum) bool { return s.NoLabels || seen.SameLines })
-	each, all := gate.Needed(f.criteria, len(strata))
-	w.Defects = all
-	if f.Measured {
-		needs := []api.Shortfall{rates.shortfall(fleet.Everything, all)}
-		for _, s := range strata {
-			need := rates.shortfall(s.Scope, each)
-			f.checkPace(wave, need)
-			needs = append(needs, need)
-		}
-		w.Seconds = longest(f.criteria.MinSoak, needs)
-	}
 	f.Waves = append(f.Waves, w)
-}
-
-func (f *forecast) defectRate(line fleet.LineID) float64 {
-	if pace, measured := f.paces[line]; measured {
-		return pace.Defects
-	}
-	return f.typical
-}
-
-func (f *forecast) checkPace(wave int, need api.Shortfall) {
-	if need.Seconds == nil {
-		f.warn("%s could never decide wave %d: it had no labelled defects when a rollout last measured it", need.Scope, wave)
-	} else if *need.Seconds > hopeless.Seconds() {
-		f.warn("%s would take %.0f days to decide wave %d: it needs %d labelled defects, and gets %.2g an hour",
-			need.Scope, *need.Seconds/(24*time.Hour).Seconds(), wave, need.Defects, need.PerHour)
-	}
 }
 
 func (f *forecast) addLink(plant fleet.PlantID, measured fleet.BitRate) {

@@ -136,7 +136,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 			in.failed = append(in.failed, line)
 		}
 	}
-	if !deciding || complete == forever {
+	if !deciding || complete == forever || !in.s.Targets[r.Version].Leads(r.Spec, line, wave) {
 		return
 	}
 	work := in.watch(r).wave.note(line, complete)
@@ -144,7 +144,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	state.working = allWell && after > in.since
 	in.lines = append(in.lines, state)
 	// A line that has done its soak may be off shift: it needs fresh reports, not fresh parts.
-	done := after != never && work.soaked >= r.Spec.Gate.MinSoak
+	done := after != never && work.soaked >= r.Spec.Soak(r.Wave())
 	if allWell && !state.working && !done {
 		in.block(&in.others, string(line), func() string {
 			if after == never {

@@ -120,17 +120,18 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 	w := t.watch(r)
 	d := w.decide(s, r, now)
 	e.Evidence, e.GateReason, e.Soaked = &d.Evidence, d.Reason, seconds(w.wave.soaked)
+	e.Soak = seconds(r.Spec.Soak(r.Wave()))
 	waived := r.Waived == r.Wave()
 	if !waived {
-		e.Missing = shortfalls(d.Evidence, w.wave.paces(now))
+		e.Missing = shortfalls(d.Evidence, w.pace.paces())
 	}
 	switch {
-	case view.Blocked > 0 || view.NeedsApproval || r.Phase == api.Paused:
-		// No clock runs for what a person or a silent node must end.
+	case view.Blocked > 0 || view.NeedsApproval || r.Phase == api.Paused || !waived && t.stillScoring(s, r, now) != "":
+		// No clock runs for what a person, a silent node or a line's spare time must end.
 	case waived:
 		e.Remaining = new(0.0)
 	case d.Outcome == gate.Advance || d.OnlyLacksLabels():
-		e.Remaining = longest(r.Spec.Gate.MinSoak-w.wave.soaked, e.Missing)
+		e.Remaining = longest(r.Spec.Soak(r.Wave())-w.wave.soaked, e.Missing)
 	}
 	return e, nil
 }

@@ -134,6 +134,7 @@ func (s *script) hq(args words) (err error) {
 		"pause":  rollout.Pause{Version: v}, "resume": rollout.Resume{Version: v},
 		"approve": rollout.Approve{Version: v}, "cancel": rollout.Cancel{Version: v},
 		"advance": rollout.Advance{Version: v}, "excuse": rollout.Excuse{Version: v, Scope: fleet.Scope(second)},
+		"skip":           rollout.Skip{Version: v, Scope: fleet.Scope(second)},
 		"revoke-machine": rollout.RevokeMachines{Names: args[1:]},
 		"revoke":         rollout.RevokeToken{Name: args.at(1)},
 		"token": rollout.CreateToken{
@@ -271,6 +272,9 @@ func (s *script) showPlan(p *plan.Plan) {
 		}
 		if c := line.Candidate; c != nil {
 			fmt.Fprintf(s.out, " candidate %s shadow=%t", c.Version, c.Shadow)
+			if len(c.Spared) > 0 {
+				fmt.Fprint(s.out, " spared ", c.Spared)
+			}
 		}
 		if line.Prefetch != "" {
 			fmt.Fprint(s.out, " prefetch ", line.Prefetch)

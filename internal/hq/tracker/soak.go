@@ -1,35 +1,20 @@
 package tracker
 
 import (
-	"maps"
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/hq/rollout"
 )
 
-const sampleEvery = 10 * time.Minute
-
-// waveWatch follows how long the lines of one wave have worked, and how fast.
+// waveWatch follows how long the lines of one wave have worked.
 type waveWatch struct {
 	number int
-	sums   map[fleet.LineID]sum
+	// judged counts each line's parts in the wave.
+	judged map[fleet.LineID]int64
 	// lines has the required lines. Each soaks by itself, since they may run in different shifts.
 	lines map[fleet.LineID]*lineWork
 	// soaked is the least that a required line has soaked.
 	soaked time.Duration
-	// samples has the sums at up to two earlier dates, oldest first.
-	samples []sample
-	// tickedAt is the date of the latest step.
-	tickedAt time.Duration
-}
-
-// sum is a line's counts in one wave.
-type sum struct{ judged, defects int64 }
-
-type sample struct {
-	at   time.Duration
-	sums map[fleet.LineID]sum
 }
 
 // lineWork dates a line's latest parts. Counts that grow may have waited hours behind a cut link, so their arrival says
@@ -61,7 +46,7 @@ func (w *waveWatch) line(id fleet.LineID) *lineWork {
 // note dates the line's parts, given the date up to which its counts are now complete.
 func (w *waveWatch) note(id fleet.LineID, complete time.Duration) *lineWork {
 	line := w.line(id)
-	if judged := w.sums[id].judged; judged > line.judged {
+	if judged := w.judged[id]; judged > line.judged {
 		line.judged, line.after = judged, max(line.after, line.complete)
 	}
 	line.complete = complete
@@ -70,8 +55,6 @@ func (w *waveWatch) note(id fleet.LineID, complete time.Duration) *lineWork {
 
 // tick counts the time since the last step as soak for each line that was working at both ends of it.
 func (w *waveWatch) tick(required []lineState, now time.Duration) {
-	w.tickedAt = now
-	anyWorking := false
 	for i, state := range required {
 		line := w.line(state.id)
 		switch {
@@ -83,37 +66,10 @@ func (w *waveWatch) tick(required []lineState, now time.Duration) {
 		}
 		line.workingAt = never
 		if state.working {
-			line.workingAt, anyWorking = now, true
+			line.workingAt = now
 		}
 		if i == 0 || line.soaked < w.soaked {
 			w.soaked = line.soaked
 		}
 	}
-	if n := len(w.samples); anyWorking && (n == 0 || now-w.samples[n-1].at >= sampleEvery) {
-		w.samples = append(w.samples[max(0, n-1):], sample{now, maps.Clone(w.sums)})
-	}
-}
-
-// addPaces notes the rates of a wave that has not passed. A young one may have no labels only because they come late.
-func (w *waveWatch) addPaces(to map[fleet.LineID]rollout.Pace) {
-	for line, pace := range w.paces(w.tickedAt) {
-		if pace.Defects > 0 || w.soaked >= sampleEvery {
-			to[line] = pace
-		}
-	}
-}
-
-// paces returns each line's recent rates, or nil if it is too early to tell.
-func (w *waveWatch) paces(now time.Duration) map[fleet.LineID]rollout.Pace {
-	if len(w.samples) == 0 || now-w.samples[0].at < time.Second {
-		return nil
-	}
-	hours := (now - w.samples[0].at).Hours()
-	rate := func(n int64) float64 { return float64(int64(float64(max(0, n))/hours*100)) / 100 }
-	paces := make(map[fleet.LineID]rollout.Pace, len(w.sums))
-	for line, s := range w.sums {
-		before := w.samples[0].sums[line]
-		paces[line] = rollout.Pace{Parts: rate(s.judged - before.judged), Defects: rate(s.defects - before.defects)}
-	}
-	return paces
 }

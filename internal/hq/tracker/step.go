@@ -36,6 +36,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		a := t.assess(s, r, now)
 		w := t.watch(r)
 		w.wave.tick(a.lines, now)
+		w.pace.tick(now)
 		decision := t.judge(s, r, a, now)
 		if decision.Outcome == gate.Advance && w.gate.outdated && r.Wave() > 0 {
 			// Only the counts that came with the fresh reports may pass a wave.
@@ -47,7 +48,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		case gate.RollBack, gate.Cancel, gate.Pause:
 			rollbacks = append(rollbacks, rollout.Request{By: api.ByGate, Command: j})
 		case gate.Advance:
-			j.Paces = w.wave.paces(now)
+			j.Paces = w.pace.paces()
 			if r.Wave() == len(r.Spec.Waves) {
 				j.Pins = t.pins(s, r, now)
 			}
@@ -122,10 +123,13 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 	if r.Waived == r.Wave() && r.Wave() > 0 {
 		counts.Reason = "an operator waived soak and evidence"
 	} else if r.Wave() > 0 {
+		if scoring := t.stillScoring(s, r, now); scoring != "" {
+			waits = append(waits, scoring)
+		}
 		if counts.Outcome != gate.Advance {
 			waits = append(waits, counts.Reason)
 		}
-		if soak := r.Spec.Gate.MinSoak; w.wave.soaked < soak {
+		if soak := r.Spec.Soak(r.Wave()); w.wave.soaked < soak {
 			waits = append(waits, fmt.Sprintf("it has soaked for %s of %s", roughly(w.wave.soaked), yamlfile.FormatDuration(soak)))
 		}
 	}

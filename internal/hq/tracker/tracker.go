@@ -34,6 +34,7 @@ type Tracker struct {
 	// nothing on a line that could not decide.
 	paces         map[fleet.LineID]rollout.Pace
 	totals        totals
+	references    map[fleet.PlantID]referenceReports
 	confirmations confirmations
 	enrolled      *enrolment
 	// heardInMaintenance has, for each node that served a withdrawn version while in maintenance, that rollback's epoch.
@@ -47,6 +48,7 @@ func New(seed [32]byte, now time.Duration) *Tracker {
 		born: now, tenure: random.Uint64()>>1 | 1,
 		beacons: beacons{random: random, issued: map[health.Beacon]time.Duration{}},
 		plants:  map[fleet.PlantID]*plant{}, watches: map[plan.Epoch]*watch{}, paces: map[fleet.LineID]rollout.Pace{},
+		references:         map[fleet.PlantID]referenceReports{},
 		heardInMaintenance: map[fleet.NodeID]plan.Epoch{},
 	}
 }
@@ -90,7 +92,7 @@ func (t *Tracker) follow(s *rollout.State) {
 	active := s.Active()
 	for since, w := range t.watches {
 		if !slices.ContainsFunc(active, func(r *rollout.Rollout) bool { return r.Since == since }) {
-			w.wave.addPaces(t.paces)
+			w.pace.addPaces(t.paces)
 			delete(t.watches, since)
 		}
 	}
@@ -119,6 +121,7 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 		}
 	}
 	t.takeTallies(s, a)
+	t.takeReferences(s, a, now)
 	t.takeTotals(s, a, now)
 	t.noteClones(s, a, now)
 }

@@ -13,6 +13,9 @@ import (
 // watch is the leader's knowledge of one rollout that has not ended.
 type watch struct {
 	pool gate.Pool
+	// references has each line's standing on its reference images.
+	references map[fleet.LineID]health.References
+	pace       paceWatch
 	// wave is about the current wave, and starts afresh with each.
 	wave waveWatch
 	// gate is the latest decision. It is outdated once tallies have changed, and need not be renewed before next.
@@ -33,11 +36,11 @@ type watch struct {
 func (t *Tracker) watch(r *rollout.Rollout) *watch {
 	w := t.watches[r.Since]
 	if w == nil {
-		w = &watch{wave: waveWatch{number: -1}}
+		w = &watch{references: map[fleet.LineID]health.References{}, pace: paceWatch{}, wave: waveWatch{number: -1}}
 		t.watches[r.Since] = w
 	}
 	if r.Wave() > w.wave.number {
-		w.wave = waveWatch{number: r.Wave(), sums: map[fleet.LineID]sum{}, lines: map[fleet.LineID]*lineWork{}}
+		w.wave = waveWatch{number: r.Wave(), judged: map[fleet.LineID]int64{}, lines: map[fleet.LineID]*lineWork{}}
 	}
 	return w
 }
@@ -55,9 +58,12 @@ func (t *Tracker) takeTallies(s *rollout.State, a Arrival) {
 				continue
 			}
 			w.gate.outdated = true
+			total := tally.Counts.Total()
+			if isLine {
+				w.pace.note(line, tally.Wave, sum{total.Judged, total.Defective})
+			}
 			if isLine && tally.Wave == w.wave.number {
-				total := tally.Counts.Total()
-				w.wave.sums[line] = sum{total.Judged, total.Defective}
+				w.wave.judged[line] = total.Judged
 			}
 		}
 	}
@@ -80,7 +86,9 @@ func (w *watch) decide(s *rollout.State, r *rollout.Rollout, now time.Duration) 
 
 func (w *watch) renew(s *rollout.State, r *rollout.Rollout, now time.Duration) {
 	const pausePerTally, longestPause = 100 * time.Microsecond, 10 * time.Second
-	w.gate.Decision = w.pool.Decide(s.GateInput(r), now)
+	in := s.GateInput(r)
+	in.References = w.references
+	w.gate.Decision = w.pool.Decide(in, now)
 	w.gate.seq, w.gate.outdated = s.Seq, false
 	w.gate.next = now + min(time.Duration(w.pool.Len())*pausePerTally, longestPause)
 }

@@ -111,6 +111,7 @@ func (w *world) live(id fleet.PlantID) {
 		a.Report.Agent.Epoch, a.Report.Agent.Mark = p.plan.Epoch, p.plan.Point().Mark
 		for _, line := range p.plan.Lines {
 			a.Report.Nodes = append(a.Report.Nodes, w.liveLine(p, line)...)
+			a.Report.References = append(a.Report.References, w.references(line))
 		}
 	}
 	for key, lines := range p.counts {
@@ -125,6 +126,22 @@ func (w *world) live(id fleet.PlantID) {
 	if !cut {
 		p.confirmed = w.tracker.Exchange(w.state, a, w.now)
 	}
+}
+
+// references gives a line a set if it has a fault such as "references-passed".
+func (w *world) references(line plan.Line) health.References {
+	entry := health.References{Line: line.ID}
+	for _, outcome := range []health.ReferenceOutcome{health.ReferencesPassed, health.ReferencesScoring, health.ReferencesDoubt, health.ReferencesLoss} {
+		if !w.faults["references-"+string(outcome)].CoversLine(line.ID) {
+			continue
+		}
+		entry.Size, entry.Defects = 2000, 2000
+		if line.Candidate != nil {
+			entry.Rollout, entry.Outcome = line.Candidate.Since, outcome
+			entry.Counts.Imported.Defective = health.Opinions{Both: 1900, OnlyIncumbent: 80, OnlyCandidate: 20}
+		}
+	}
+	return entry
 }
 
 func (w *world) liveLine(p *plant, line plan.Line) (reports []health.Node) {
@@ -173,7 +190,7 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 	}
 	shadow := c.Shadow || slices.Contains(p.locals, plan.Local{Kind: plan.Tripwire, Version: c.Version, Rollout: c.Since, Wave: c.Wave})
 	switch {
-	case shadow && roster.OneSlot, slices.Contains(c.Kept, n.ID):
+	case shadow && roster.OneSlot, slices.Contains(c.Kept, n.ID), slices.Contains(c.Spared, n.ID):
 		return false
 	case w.faults["load-fails"].CoversNode(n.ID):
 		n.State, n.Cause, n.About = health.Pending, health.LoadFailed, c.Version
@@ -201,7 +218,7 @@ func (w *world) judgeParts(p *plant, line plan.Line) {
 	case has("unlabelled") && line.Candidate.Kept != nil:
 		counts = health.Counts{Passed: health.Cell{Judged: 500}, KeptPassed: health.Cell{Judged: 500}}
 	case has("unlabelled"):
-		counts = health.Counts{Both: health.Cell{Judged: 100}, Neither: health.Cell{Judged: 900}}
+		counts = health.Counts{Both: health.Cell{Judged: 20}, Neither: health.Cell{Judged: 980}}
 	case has("errors"):
 		counts = health.Counts{Errors: 1000, LateSeconds: 25}
 	case has("stricter"):

@@ -53,7 +53,7 @@ func (w wave) linesIn(plant int) int {
 func strata(waves []wave) []gate.Wave {
 	all := make([]gate.Wave, len(waves))
 	for i, w := range waves {
-		all[i] = gate.Wave{Shadow: w.shadow, SameLines: i > 0}
+		all[i] = gate.Wave{Shadow: w.shadow}
 		for p := range plants {
 			if i == 0 {
 				for l := range w.linesIn(p) {
@@ -62,7 +62,6 @@ func strata(waves []wave) []gate.Wave {
 				continue
 			}
 			widens := w.linesIn(p) > waves[i-1].linesIn(p)
-			all[i].SameLines = all[i].SameLines && !widens
 			if widens || waves[i-1].shadow && w.linesIn(p) > 0 {
 				all[i].Strata = append(all[i].Strata, gate.Stratum{Scope: fleet.Scope(plantID(p))})
 			}
@@ -105,7 +104,7 @@ func (w *world) input(waves []gate.Wave) gate.Input {
 	in := gate.Input{Version: "v2", Criteria: w.criteria, Waves: waves, Wave: w.wave, Trips: map[fleet.PlantID][]health.Doubt{}}
 	for _, p := range w.plants {
 		for _, l := range p.lines {
-			in.Lines = append(in.Lines, gate.Line{ID: l.id, Split: w.oneSlot})
+			in.Lines = append(in.Lines, gate.Line{ID: l.id, First: l.first, Split: w.oneSlot})
 		}
 	}
 	return in

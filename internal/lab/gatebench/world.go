@@ -42,6 +42,7 @@ type line struct {
 	id         fleet.LineID
 	plant      *plant
 	defectRate float64
+	first      int
 	// tripped says that the line's own tripwire has returned it to shadow for this wave.
 	tripped bool
 	// next is the position of the next part that is drawn by itself.
@@ -101,7 +102,7 @@ func (w *world) widen(this wave) {
 	w.wave, w.shadow = w.wave+1, this.shadow
 	for i, p := range w.plants {
 		for len(p.lines) < this.linesIn(i) {
-			l := &line{id: lineID(i, len(p.lines)), plant: p, defectRate: w.defectRate}
+			l := &line{id: lineID(i, len(p.lines)), plant: p, first: w.wave, defectRate: w.defectRate}
 			if w.realistic {
 				l.defectRate = p.defectRates[len(p.lines)]
 			}

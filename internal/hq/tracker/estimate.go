@@ -1,0 +1,148 @@
+package tracker
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/hq/rollout"
+)
+
+// hopeless is the time past which a stratum is said to be unable to decide.
+const hopeless = 7 * 24 * time.Hour
+
+// supply is the labelled defects that a line, a plant or the whole gets in one wave.
+type supply struct {
+	perHour float64
+	// since is the first wave whose labels count.
+	since int
+	// needed says that some line has too few references to pass on.
+	needed bool
+}
+
+// timeline works out when each wave would end, for a candidate as good as the incumbent. A scope passes once its labels
+// have come in for long enough, which may be before its own wave.
+type timeline struct {
+	*forecast
+	waves []gate.Wave
+	// began has the second at which each wave so far begins. A wave of unknown length counts as its soak.
+	began []float64
+	// awaited has, for each scope that a wave has waited for, the wave since which its labels counted then.
+	awaited map[fleet.Scope]int
+	// admitted counts the plants that have left the queue.
+	admitted int
+}
+
+// estimate fills in the labelled defects and the time that each wave needs.
+func (f *forecast) estimate(spec rollout.Spec) {
+	t := timeline{forecast: f, waves: f.targets.GateWaves(&f.s.Fleet.Fleet, spec), began: []float64{0}, awaited: map[fleet.Scope]int{}}
+	for i, wave := range t.waves {
+		soaked := t.began[i] + spec.Soak(i+1).Seconds()
+		ends := soaked
+		if !wave.Probe {
+			ends = max(ends, t.labelsDone(i+1))
+		}
+		if math.IsInf(ends, 1) {
+			ends = soaked
+		} else {
+			f.Waves[i].Seconds = new(math.Round(ends - t.began[i]))
+		}
+		t.began = append(t.began, ends)
+	}
+}
+
+// labelsDone returns the second at which the wave has the labels that it needs, which is infinite if nothing tells.
+func (t *timeline) labelsDone(wave int) (done float64) {
+	supplies := t.supplies(wave)
+	due := func(scope fleet.Scope) bool { return t.awaited[scope] != supplies[scope].since }
+	await := func(scope fleet.Scope, defects int) {
+		s := supplies[scope]
+		t.awaited[scope] = s.since
+		t.checkPace(wave, scope, defects, s.perHour)
+		done = max(done, t.began[max(0, s.since-1)]+float64(defects)/s.perHour*time.Hour.Seconds())
+	}
+	strata := slices.DeleteFunc(t.strata(wave, supplies), func(scope fleet.Scope) bool { return !supplies[scope].needed || !due(scope) })
+	each, inStrata, whole := gate.Needed(t.criteria, len(strata))
+	for _, scope := range strata {
+		await(scope, each)
+	}
+	t.Waves[wave-1].Defects = inStrata
+	if due(fleet.Everything) {
+		await(fleet.Everything, whole)
+		t.Waves[wave-1].Defects = max(inStrata, whole)
+	}
+	return done
+}
+
+// strata returns the lines or plants whose labels the wave waits for. Plants that queue in shadow are taken fastest first.
+func (t *timeline) strata(wave int, supplies map[fleet.Scope]supply) (scopes []fleet.Scope) {
+	queues := t.waves[0].Probe && !t.waves[wave-1].Shadow
+	var queue []fleet.Scope
+	for _, p := range t.s.Fleet.Plants {
+		if since := supplies[fleet.Scope(p.ID)].since; queues && since > 0 && t.waves[since-1].Shadow {
+			queue = append(queue, fleet.Scope(p.ID))
+		}
+	}
+	for _, s := range t.waves[wave-1].Strata {
+		if !s.NoLabels && !slices.Contains(queue, s.Scope) {
+			scopes = append(scopes, s.Scope)
+		}
+	}
+	if !queues || wave == len(t.waves) {
+		return scopes
+	}
+	speed := func(scope fleet.Scope) float64 {
+		if s := supplies[scope]; s.needed && t.awaited[scope] != s.since {
+			return s.perHour
+		}
+		return math.Inf(1)
+	}
+	slices.SortStableFunc(queue, func(a, b fleet.Scope) int { return cmp.Compare(speed(b), speed(a)) })
+	if t.admitted += len(t.waves[wave].Strata); wave+1 < len(t.waves) {
+		queue = queue[:min(t.admitted, len(queue))]
+	}
+	return append(scopes, queue...)
+}
+
+// supplies returns those of the lines that a wave has reached, of their plants and of the whole.
+func (t *timeline) supplies(wave int) map[fleet.Scope]supply {
+	supplies := map[fleet.Scope]supply{}
+	for line := range t.s.Fleet.Lines(fleet.Everything) {
+		place, reached := t.targets.Lines[line.ID]
+		if !reached || place.First > wave || t.s.Fleet.Plant(line.ID.Plant()).NoLabels {
+			continue
+		}
+		for _, scope := range [...]fleet.Scope{fleet.Everything, fleet.Scope(line.ID.Plant()), fleet.Scope(line.ID)} {
+			s := supplies[scope]
+			s.perHour += t.defectRate(line.ID)
+			s.needed = s.needed || !t.references[line.ID]
+			s.since = max(s.since, place.First)
+			supplies[scope] = s
+		}
+	}
+	if whole := supplies[fleet.Everything]; t.waves[0].Probe {
+		whole.since = min(whole.since, 2)
+		supplies[fleet.Everything] = whole
+	}
+	return supplies
+}
+
+func (f *forecast) defectRate(line fleet.LineID) float64 {
+	if pace, measured := f.paces[line]; measured {
+		return pace.Defects
+	}
+	return f.typical
+}
+
+func (f *forecast) checkPace(wave int, scope fleet.Scope, defects int, perHour float64) {
+	switch hours := float64(defects) / perHour; {
+	case !f.Measured || scope == fleet.Everything:
+	case perHour == 0:
+		f.warn("%s could never decide wave %d: it had no labelled defects when a rollout last measured it", scope, wave)
+	case hours > hopeless.Hours():
+		f.warn("%s would take %.0f days to decide wave %d: it needs %d labelled defects, and gets %.2g an hour", scope, hours/24, wave, defects, perHour)
+	}
+}

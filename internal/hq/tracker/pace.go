@@ -1,0 +1,69 @@
+package tracker
+
+import (
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+)
+
+// settled is how long a line is measured before a lack of labels means more than that they come late.
+const settled = 10 * time.Minute
+
+// paceWatch measures how fast each line has given evidence in a rollout. It spans all waves, since most of a short wave's
+// labels come after its end.
+type paceWatch map[fleet.LineID]*linePace
+
+// sum is a line's counts.
+type sum struct{ judged, defects int64 }
+
+type linePace struct {
+	waves map[int]sum
+	// first is the line's sum at the step at since, and last that at the latest step.
+	first, last sum
+	since, now  time.Duration
+}
+
+func (p paceWatch) note(id fleet.LineID, wave int, s sum) {
+	if p[id] == nil {
+		p[id] = &linePace{waves: map[int]sum{}, since: never}
+	}
+	p[id].waves[wave] = s
+}
+
+// tick dates the counts. Those that a line had before its first step came in a time that this leader does not know.
+func (p paceWatch) tick(now time.Duration) {
+	for _, line := range p {
+		line.last, line.now = sum{}, now
+		for _, s := range line.waves {
+			line.last.judged += s.judged
+			line.last.defects += s.defects
+		}
+		if line.since == never {
+			line.first, line.since = line.last, now
+		}
+	}
+}
+
+// paces returns the rates of the lines that have been measured for a second or more.
+func (p paceWatch) paces() map[fleet.LineID]rollout.Pace {
+	paces := make(map[fleet.LineID]rollout.Pace, len(p))
+	for id, line := range p {
+		if line.since == never || line.now-line.since < time.Second {
+			continue
+		}
+		hours := (line.now - line.since).Hours()
+		rate := func(n int64) float64 { return float64(int64(float64(max(0, n))/hours*100)) / 100 }
+		paces[id] = rollout.Pace{Parts: rate(line.last.judged - line.first.judged), Defects: rate(line.last.defects - line.first.defects)}
+	}
+	return paces
+}
+
+// addPaces notes the rates of a rollout whose wave has not passed.
+func (p paceWatch) addPaces(to map[fleet.LineID]rollout.Pace) {
+	for id, pace := range p.paces() {
+		if pace.Defects > 0 || p[id].now-p[id].since >= settled {
+			to[id] = pace
+		}
+	}
+}

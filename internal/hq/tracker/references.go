@@ -1,0 +1,126 @@
+package tracker
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// referenceReports has what each of a plant's agents last said of its lines' reference sets, by the agent's number.
+type referenceReports map[int]*agentReferences
+
+type agentReferences struct {
+	boot  uint64
+	taken time.Duration
+	lines map[fleet.LineID]health.References
+}
+
+// takeReferences keeps an agent's entries on its own plant's lines, and passes them on to the running rollouts.
+func (t *Tracker) takeReferences(s *rollout.State, a Arrival, now time.Duration) {
+	if t.references[a.Plant] == nil {
+		t.references[a.Plant] = referenceReports{}
+	}
+	reports, taken := t.references[a.Plant], t.beacons.date(a.Report.Agent.Beacon)
+	agent := reports[a.Agent]
+	switch {
+	case agent == nil || agent.boot != a.Report.Agent.Boot:
+		agent = &agentReferences{boot: a.Report.Agent.Boot, lines: map[fleet.LineID]health.References{}}
+		reports[a.Agent] = agent
+	case taken < agent.taken:
+		return
+	}
+	agent.taken = taken
+	for _, entry := range a.Report.References {
+		if entry.Line.Plant() != a.Plant || !s.Fleet.Has(fleet.Scope(entry.Line)) {
+			continue
+		}
+		agent.lines[entry.Line] = entry
+		if r, _ := s.Occupant(entry.Line); r != nil {
+			w := t.watch(r)
+			w.references[entry.Line] = reports.on(entry.Line, r.Since, freshSince(s, now))
+			w.gate.outdated = true
+		}
+	}
+}
+
+// on returns the line's standing in a rollout. The agents' entries differ for a while, and for good if one has died.
+// A loss stands whoever found it. Otherwise a fresh agent counts before a silent one, and then the gravest final outcome.
+func (reports referenceReports) on(line fleet.LineID, rollout plan.Epoch, freshSince time.Duration) (best health.References) {
+	order := []health.ReferenceOutcome{health.ReferencesScoring, health.ReferencesTooFew, health.ReferencesPassed, health.ReferencesDoubt}
+	top := -1
+	for _, number := range slices.Sorted(maps.Keys(reports)) {
+		entry := reports[number].lines[line]
+		if entry.Size == 0 {
+			continue
+		}
+		if entry.Rollout != rollout {
+			entry = health.References{Line: line, Size: entry.Size, Defects: entry.Defects, Outcome: health.ReferencesScoring}
+		}
+		if entry.Outcome == health.ReferencesLoss {
+			return entry
+		}
+		rank := slices.Index(order, entry.Outcome)
+		if reports[number].taken > freshSince {
+			rank += len(order)
+		}
+		if rank > top {
+			best, top = entry, rank
+		}
+	}
+	return best
+}
+
+// referenceDefects returns the number of defects in a line's set.
+func (t *Tracker) referenceDefects(line fleet.LineID) (most int64) {
+	for _, agent := range t.references[line.Plant()] {
+		most = max(most, agent.lines[line].Defects)
+	}
+	return most
+}
+
+// stillScoring says which lines the wave waits for to score their references, or returns "". A line on which no node has the
+// candidate holds nothing back, or any that is switched off would stop the fleet. Its nodes score before they serve.
+func (t *Tracker) stillScoring(s *rollout.State, r *rollout.Rollout, now time.Duration) string {
+	if r.Spec.Waves[r.Wave()-1].Probe || r.Spec.Gate.MaxRecallDrop == nil {
+		return ""
+	}
+	var lines []fleet.LineID
+	w := t.watch(r)
+	for id, entry := range w.references {
+		if _, member := s.Targets[r.Version].Lines[id]; member && entry.Outcome == health.ReferencesScoring && t.hasLoaded(s, id, r.Version, now) {
+			lines = append(lines, id)
+		}
+	}
+	slices.SortFunc(lines, func(a, b fleet.LineID) int {
+		return cmp.Or(cmp.Compare(w.references[b].Waits, w.references[a].Waits), cmp.Compare(a, b))
+	})
+	switch {
+	case len(lines) == 0:
+		return ""
+	case w.references[lines[0]].Waits.Words() != "":
+		return fmt.Sprintf("%[1]s %[2]s (to go on without it: kestrel rollout skip %[3]s %[1]s)", lines[0], w.references[lines[0]].Waits.Words(), r.Version)
+	}
+	return "reference images are still being scored on " + prose.Some(lines)
+}
+
+// hasLoaded reports whether a node of the line is known to have the version in memory, or to be loading it.
+func (t *Tracker) hasLoaded(s *rollout.State, id fleet.LineID, v plan.Version, now time.Duration) bool {
+	for line := range s.Fleet.Lines(fleet.Scope(id)) {
+		for _, listed := range line.Nodes {
+			n := t.Node(s, listed.ID, now)
+			underWay := n.Report.About == v && (n.Report.Cause == health.Loading || n.Report.Cause == health.ScoringReferences)
+			if n.Known() && !listed.Maintenance && (n.Report.Serving == v || n.Report.Second == v || underWay) {
+				return true
+			}
+		}
+	}
+	return false
+}
