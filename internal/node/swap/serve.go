@@ -6,9 +6,13 @@ import (
 	"kestrel/internal/plan"
 )
 
-// offered returns the line's candidate, which is in shadow on a node that the wave keeps on the incumbent.
+// offered returns the line's candidate, which is in shadow on a node that the wave keeps on the incumbent. A node that the
+// wave spares has none.
 func (n *Node) offered() (plan.Candidate, bool) {
 	c, ok := n.fence().Candidate()
+	if slices.Contains(c.Spared, n.id) {
+		return plan.Candidate{}, false
+	}
 	c.Shadow = c.Shadow || slices.Contains(c.Kept, n.id)
 	return c, ok
 }
