@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/metrics"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/modelstore/cache"
+	"kestrel/internal/node/hold"
 	"kestrel/internal/node/journal"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/node/swap"
@@ -35,6 +36,7 @@ type node struct {
 	*host.Machine
 	id       fleet.NodeID
 	journal  *journal.Journal
+	held     *hold.Hold
 	cache    cache.Cache
 	counters *metrics.Node
 	survey   *runtime.Survey
@@ -108,6 +110,7 @@ func newNode(m *host.Machine) (*node, error) {
 		slots: map[plan.Version]*slot{}, counters: metrics.NewNode(), survey: runtime.NewSurvey(),
 	}
 	n.settled.L = &n.mu
+	n.held = hold.New(filepath.Join(m.Config.Data, "held"), m.Room)
 	n.scoring.settled = make(chan struct{}, 1)
 	n.origin.recall(homeOf(m.Identity.KeyID(), m.Config.Identity))
 	var err error
@@ -135,6 +138,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux.Handle("POST "+rpc.PathStart, rpc.Only(rpc.Handle(n.serveStart), pki.Node))
 	mux.Handle("POST "+rpc.PathHazard, rpc.Only(rpc.Small(rpc.Handle(n.hearHazard)), pki.Node))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
+	n.held.Mount(mux)
 	n.MountMetrics(mux, n.settledPlan, n.report)
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -147,6 +151,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.ask.Follow(ctx, n.askMates) })
 	workers.Go(func() { n.hail.Follow(ctx, n.hailFellows) })
 	workers.Go(func() { n.unscored.Follow(ctx, n.scoreReferences) })
+	workers.Go(func() { n.held.Run(ctx) })
 	workers.Go(func() { n.watchStart(ctx) })
 	workers.Go(func() { n.settleCopy(ctx) })
 	workers.Go(func() { n.survey.Run(ctx) })
@@ -190,6 +195,7 @@ func (n *node) step(now time.Duration) {
 	if p := n.rules.Plan(); p != n.plan {
 		n.plan = p
 		n.journal.SetPlan(p)
+		n.held.SetPlan(p)
 		n.CapLAN(p.Site.LANCap)
 	}
 	if duty := n.orders.Duty; duty.Version != n.announced && !n.orders.Thawing {

@@ -129,6 +129,7 @@ func (n *node) settle(j *job, write func(part.Record)) {
 	n.count(j)
 	if r, ok := j.fullRecord(); ok {
 		write(r)
+		n.held.Offer(r, j.Images, j.Keep)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

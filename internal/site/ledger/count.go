@@ -86,6 +86,9 @@ func (l *Ledger) joiner(line fleet.LineID) *join.Line {
 }
 
 func (l *Ledger) count(c join.Change) {
+	if finding, news := c.Finding(); news && l.Labelled != nil {
+		l.Labelled(c.Line, finding)
+	}
 	before, after := c.Before.Observation(c.Line), c.After.Observation(c.Line)
 	if before == after && c.Before.Trial == c.After.Trial {
 		return

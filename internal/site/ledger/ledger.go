@@ -56,6 +56,8 @@ type Options struct {
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Decide takes a local decision. It may block, and may be given the same decision again after a restart.
 	Decide func(l plan.Local, evidence string)
+	// Labelled, if set, is told what a part's labels say whenever that changes, and again when they are replayed. It must not wait.
+	Labelled func(fleet.LineID, part.Finding)
 	// Now is the plant's wall clock, by which the nodes' clocks are measured.
 	Now func() time.Time
 }
