@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,18 +30,18 @@ const (
 // pollPlans holds a long poll on one replica. There is one for each, so a dead or frozen replica costs no time.
 func (s *site) pollPlans(ctx context.Context, replica string) {
 	var backoff clock.Backoff
-	var obeyed []plan.OrderID
+	var given plan.Orders
 	for ctx.Err() == nil {
 		asking := s.nextAsking(ctx)
 		call, cancel := context.WithTimeout(ctx, rpc.MaxHold+exchangeTimeout)
-		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Versions: asking.Versions, Orders: obeyed}
+		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given)}
 		answer, err := rpc.Call[rpc.PlanAnswer](call, s.link, replica, rpc.PathPlan, request)
 		cancel()
 		if len(answer.Orders)+len(answer.Withdrawn) > 0 && err == nil {
 			s.obey(answer.Orders)
 			s.update(func(time.Duration) { s.rules.Withdraw(answer.Withdrawn) })
 			if len(answer.Orders) > 0 {
-				obeyed = answer.Orders.IDs()
+				given = answer.Orders
 			}
 			continue
 		}
@@ -57,6 +58,16 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 			backoff.Wait(ctx)
 		}
 	}
+}
+
+// void returns those of a replica's orders that a refusal in the plan lifts, which a replica that is behind cannot know.
+func (s *site) void(orders plan.Orders) (ids []plan.OrderID) {
+	for _, o := range orders {
+		if p := s.currentPlan(); p != nil && p.Settles(o.Decision) && !slices.Contains(p.Withdrawn, o.Version) {
+			ids = append(ids, o.ID)
+		}
+	}
+	return ids
 }
 
 // nextAsking waits until the agent may poll HQ for a plan.
