@@ -70,7 +70,20 @@ func drawPlant(p *page, s api.SiteStatus, everyNode bool) {
 		groupTable(p, "LINE", s.Nodes, lineOf, nil)
 		troubleTable(p, s.Nodes, len(s.Nodes))
 	}
+	drawScoring(p, s.Scoring)
 	drawLocalDecisions(p, s)
+}
+
+func drawScoring(p *page, lines []api.Scoring) {
+	var rows [][]span
+	for _, line := range lines {
+		rows = append(rows, []span{plain.of("%s", line.Line), plain.of("%s", words.Scoring(line))})
+	}
+	if len(rows) > 0 {
+		p.gap()
+		p.line(strong.of("Reference images"))
+		p.table("  ", rows)
+	}
 }
 
 func drawLocalDecisions(p *page, s api.SiteStatus) {

@@ -125,12 +125,13 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	for id := range s.nodeAddrs() {
 		counted[id] = s.ledger.Counted(id)
 	}
-	tallies := s.ledger.Tallies()
+	tallies, references := s.ledger.Tallies(), s.referenceCounts()
 	var e relay.Exchange
 	var leader int
 	var headStart time.Duration
 	s.update(func(now time.Duration) {
 		e, leader = s.rules.Begin(now, counted, tallies), s.leader
+		s.rules.AddReferences(&e, references)
 		headStart = leaderPatience + s.rules.RoundTrip()
 	})
 	e.Report.Agent.ClockUnix = time.Now().Unix()

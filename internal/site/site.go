@@ -37,6 +37,7 @@ type site struct {
 	booted         time.Duration
 	ledger         *ledger.Ledger
 	references     *references.Library
+	scores         scores
 	spares         *spares
 	cache          cache.Cache
 
@@ -77,6 +78,8 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	workers.Go(func() { s.exchange(ctx) })
 	workers.Go(func() { keepPages(ctx) })
 	workers.Go(func() { s.references.Run(ctx) })
+	workers.Go(func() { s.keepWeighing(ctx) })
+	workers.Go(func() { s.keepSheets(ctx) })
 	workers.Go(func() { s.keepSpares(ctx) })
 	for _, replica := range cfg.Replicas {
 		workers.Go(func() { s.pollPlans(ctx, replica) })
@@ -84,6 +87,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	for i := range cfg.Agents {
 		if i+1 != m.Identity.Name.Number() {
 			workers.Go(func() { s.pollPeer(ctx, i+1) })
+			workers.Go(func() { s.copySheets(ctx, cfg.Agents[i]) })
 		}
 	}
 	return group.Wait()
@@ -109,6 +113,7 @@ func newSite(m *host.Machine) (*site, error) {
 	if s.spares, err = openSpares(m.Identity); err != nil {
 		return nil, err
 	}
+	s.loadSheets()
 	s.references, err = references.Open(references.Options{
 		Dir: filepath.Join(cfg.Data, "references"), Agents: cfg.Agents, Number: name.Number(), Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Room: m.Room,
@@ -144,6 +149,7 @@ func (s *site) routes() *http.ServeMux {
 	rpc.MountEnrol(mux, s.relayEnrolment)
 	s.ledger.Mount(mux)
 	s.references.Mount(mux)
+	s.mountScoring(mux)
 	s.MountMetrics(mux, s.settledPlan, func(o metrics.Out) { o.Site(s.status()) })
 	return mux
 }

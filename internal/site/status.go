@@ -51,6 +51,7 @@ func (s *site) status() api.SiteStatus {
 		Plant: s.plan.Plant, Agent: s.Identity.Name.ID, Epoch: s.plan.Epoch, Connected: connected, HQAge: (silence + s.silenceAtBoot).Seconds(),
 		Fetch: s.rules.Fetch(), Withdrawn: s.withdrawnLocked(), Locals: memory.Standing(), Audit: s.audit(), Ledger: s.ledger.Status(),
 	}
+	view.Scoring = s.scores.status()
 	view.Agents, view.Warnings = s.rules.Agents(now), account.Warnings(view.Agent, view.Ledger)
 	for _, line := range s.rules.Account(now) {
 		line.Add(&view.Account, fleet.Everything)

@@ -136,6 +136,7 @@ func (r *run) release(counts health.ReferenceCounts) health.ReferenceCounts {
 // count sorts the set by what the two versions said. answered is how many answers they have given.
 func (b *Board) count(t *Trial) (test gate.ReferenceTest, missed []reference.Key, answered int) {
 	candidate, incumbent := b.sheets[t.sheet(t.Candidate)], b.sheets[t.sheet(t.Incumbent)]
+	test.Uses, test.FalseRejects = t.Set.Uses, t.Set.FalseRejects
 	for _, r := range t.Set.References {
 		ours, theirs := candidate.answer(r.Key), incumbent.answer(r.Key)
 		for _, a := range [...]reference.Answer{ours, theirs} {

@@ -1,0 +1,171 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/lab"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/platform/clock"
+)
+
+// usualModel is as good as a real one, so that only many defects tell it from one at 0.90.
+var usualModel = runtime.Sim{Recall: 0.98, FalseRejectRate: 0.0025}
+
+func labsClosed(o *traffic.Options) { o.DefectRate, o.Rejects.Share, o.Passes.Share = 0.002, 0, 0 }
+
+// upWithReferences starts a lab on usualModel whose labs send no labels, and gives each of the lines 1,500 references.
+func upWithReferences(t *testing.T, fleetText string, lines ...fleet.LineID) *rig {
+	t.Helper()
+	r := up(t, setup{fleet: fleetText, first: &usualModel, traffic: labsClosed})
+	for _, line := range lines {
+		must(t, r.AddReferences(t.Context(), line, 1500))
+	}
+	return r
+}
+
+// awaitScoring waits until a plant says something of a line's references.
+func (r *rig) awaitScoring(line fleet.LineID, check func(api.Scoring) bool) (found api.Scoring) {
+	r.t.Helper()
+	r.await(func() error {
+		out, err := r.Run(r.t.Context(), "plant", "status", "-o", "json", "--config", r.PlantConfig(line.Plant()))
+		if err != nil {
+			return err
+		}
+		all := decode[api.SiteStatus](output{t: r.t, stdout: string(out)}).Scoring
+		if i := slices.IndexFunc(all, func(s api.Scoring) bool { return s.Line == line && check(s) }); i >= 0 {
+			found = all[i]
+			return nil
+		}
+		return fmt.Errorf("the references of %s: %+v", line, all)
+	})
+	r.step("the references of %s: %s, %d scored", line, found.Outcome, found.Counts.Scored())
+	return found
+}
+
+func passed(s api.Scoring) bool { return s.Outcome == health.ReferencesPassed }
+
+// importFrames writes probes' frames of a kind with the numbers from first on, and returns the command that imports them.
+func importFrames(t testing.TB, l *lab.Lab, line fleet.LineID, kind byte, first, count int) []string {
+	dir := t.TempDir()
+	for i := first; i < first+count; i++ {
+		if err := os.WriteFile(filepath.Join(dir, fmt.Sprintf("frame-%d.raw", i)), []byte{kind, 2, byte(i >> 8), byte(i)}, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return []string{"plant", "references", "add", dir, "--line", string(line), "--defective", "--shape", "4", "--config", l.PlantConfig(line.Plant())}
+}
+
+func TestReferencesStopAModelThatIsBadOnOneLineBeforeItsFirstVerdict(t *testing.T) {
+	const fleetText = "plants:\n  - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}\n" +
+		"  - {id: p02, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}, {id: l03, nodes: 2}]}\n"
+	r := upWithReferences(t, fleetText, "p01/l01", "p02/l03")
+	// The waves and limits are the default ones, but for the soak, and for lateness, which a loaded machine decides.
+	r.publish("v2", except(usualModel, runtime.Override{Scope: "p02/l03", Recall: new(0.90)}))
+	r.start("v2", quickGate)
+	r.awaitRollout("v2", api.RolledBack, 0, "p02/l03", "reference")
+	r.neverServed("*", "v2", 0)
+	r.inPlant("p02", 0, "status").says("known defects it missed")
+	r.inPlant("p02", 0, "references", "missed", "v2").says("p02-l03-D")
+
+	r.publish("v3", usualModel)
+	r.start("v3", quickGate)
+	r.awaitScoring("p01/l01", passed)
+	r.awaitScoring("p02/l03", passed)
+	r.awaitRollout("v3", api.Running, 2, "label")
+	r.run("rollout", "explain", "v3").says("reference")
+	r.neverServed("*", "v3", 0)
+}
+
+func TestALineThatCannotShadowScoresItsReferencesBeforeItServes(t *testing.T) {
+	const fleetText = "plants:\n  - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, {id: n3, slots: 1}]}]}\n"
+	r := upWithReferences(t, fleetText, "p01/l01")
+	r.publish("v2", except(usualModel, runtime.Override{Scope: "p01", Recall: new(0.90)}))
+	r.start("v2", atOnce+oneSlotGate)
+	r.awaitRollout("v2", api.RolledBack, 0, "reference")
+	r.awaitServing("*", "v1")
+	r.neverServed("*", "v2", 0)
+
+	// Scoring takes longer than a node would otherwise stay out of service.
+	slow := usualModel
+	slow.JudgeMS = 6
+	r.publish("v3", slow)
+	r.start("v3", atOnce+oneSlotGate)
+	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Counts.Scored() > 0 })
+	r.neverServed("*", "v3", 0)
+	r.awaitServing("*", "v3")
+	r.awaitScoring("p01/l01", passed)
+	for _, node := range r.Nodes("*") {
+		if loads := r.logged(string(node), "msg=loaded version=v3"); loads != 1 {
+			t.Errorf("%s loaded v3 %d times", node, loads)
+		}
+	}
+}
+
+func TestAnIdleLineScoresThroughRestartsADeadAgentAndAChangingSet(t *testing.T) {
+	model := probe{Takes: 4 * time.Millisecond}
+	r := up(t, setup{fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: 3}]}\n", model: model.folder(t)})
+	r.run(importFrames(t, r.Lab, "p01/l01", defectFrame, 0, 1000)...)
+	r.publishProbe("v2", model)
+	r.run("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
+	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Counts.Scored() > 0 })
+	r.run(importFrames(t, r.Lab, "p01/l01", defectFrame, 1000, 500)...)
+	r.kill("p01/site/1", "p01/l01/n1", "p01/l01/n2")
+	r.boot("p01/l01/n1", "p01/l01/n2")
+	if s := r.awaitScoring("p01/l01", passed); s.Counts.Scored() != 1500 {
+		t.Errorf("the line passed on %+v", s.Counts)
+	}
+
+	// With no node left to ask, the answers must be on the agent's disk.
+	r.stopCleanly("p01/site/2")
+	r.kill("p01/l01")
+	r.boot("p01/site/2")
+	r.awaitScoring("p01/l01", passed)
+}
+
+func TestPoisonousReferencesNeverTakeTwoMatesAndCanBeRemoved(t *testing.T) {
+	r := up(t, setup{fleet: onePlant, model: probe{}.folder(t)})
+	line := r.probeLine()
+	line.flow(plainFrame, 25*time.Millisecond)
+	r.run(importFrames(t, r.Lab, "p01/l01", defectFrame, 0, 400)...)
+	r.run(importFrames(t, r.Lab, "p01/l01", poisonousFrame, 400, 8)...)
+	r.publishProbe("v2", probe{})
+	r.run("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
+	stopped := r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Waits == health.ReferencesCrash })
+	r.inPlant("p01", 0, "status").says(stopped.Crashing[0])
+	line.awaitVerdicts("v1")
+
+	remove := []string{"references", "remove", "--line", "l01"}
+	for i := range 8 {
+		remove = append(remove, fmt.Sprintf("frame-%d.raw", 400+i))
+	}
+	r.inPlant("p01", 0, remove...)
+	r.awaitScoring("p01/l01", passed)
+	line.awaitVerdicts("v2")
+}
+
+func TestAPartDoesNotWaitBehindASlowReference(t *testing.T) {
+	r := up(t, setup{fleet: onePlant, model: probe{}.folder(t)})
+	line := r.probeLine()
+	r.run(importFrames(t, r.Lab, "p01/l01", slowFrame, 0, 2)...)
+	r.publishProbe("v2", probe{})
+	r.run("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
+	// This station never hedges, so only the node can save its part.
+	for done := false; !done; {
+		began := clock.Now()
+		must(t, line.goRound(plainFrame))
+		if took := clock.Now() - began; took > 2500*time.Millisecond {
+			t.Fatalf("a part waited %s", took)
+		}
+		s := r.awaitScoring("p01/l01", func(api.Scoring) bool { return true })
+		done = s.Outcome != health.ReferencesScoring
+	}
+}
