@@ -20,8 +20,8 @@ type shape struct {
 
 func spareLine(plant fleet.PlantID) string { return string(plant) + "/spare" }
 
-// lineSizes divides a plant's nodes into uneven lines of 1 to 8, five to a line on average.
-func lineSizes(nodes int) []int {
+// LineSizes divides a plant's nodes into uneven lines of 1 to 8, five to a line on average.
+func LineSizes(nodes int) []int {
 	pattern := [...]int{3, 1, 8, 5, 2, 6, 7, 4, 8, 6}
 	var sizes []int
 	for ; nodes > 0; nodes -= sizes[len(sizes)-1] {
@@ -51,7 +51,7 @@ func (s Setup) fleetFile(shape shape) (string, *fleet.File, error) {
 		writeRate("    link_cap", s.LinkCap)
 		writeRate("    lan_cap", s.LANCap)
 		text.WriteString("    lines:\n")
-		for l, size := range lineSizes((s.Nodes + s.Plants - 1 - p) / s.Plants) {
+		for l, size := range LineSizes((s.Nodes + s.Plants - 1 - p) / s.Plants) {
 			fmt.Fprintf(&text, "      - {id: l%02d, nodes: %s}\n", l+1, shape.nodes(size))
 		}
 		if shape.spare {
