@@ -9,7 +9,10 @@ import (
 	"github.com/klauspost/compress/gzip"
 )
 
-// Compressing makes a client gzip the body of each request. Serve undoes that for any machine with a certificate.
+// worthCompressing leaves out the polls for plans. Each would hold 40 kB of a replica's memory for as long as it waits.
+const worthCompressing = 256
+
+// Compressing makes a client gzip the body of each request that is not tiny. Serve undoes that for any machine with a certificate.
 func Compressing(client *http.Client) *http.Client {
 	return &http.Client{Transport: compressing{client.Transport}}
 }
@@ -17,7 +20,7 @@ func Compressing(client *http.Client) *http.Client {
 type compressing struct{ http.RoundTripper }
 
 func (c compressing) RoundTrip(req *http.Request) (*http.Response, error) {
-	if req.Body == nil || req.Body == http.NoBody {
+	if req.Body == nil || req.Body == http.NoBody || req.ContentLength > 0 && req.ContentLength < worthCompressing {
 		return c.RoundTripper.RoundTrip(req)
 	}
 	defer req.Body.Close()

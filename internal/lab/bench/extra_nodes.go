@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"hash/maphash"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/build"
 	"kestrel/internal/site/relay"
 )
 
@@ -23,6 +25,8 @@ const (
 	extraRate = 40
 )
 
+var bootSeed = maphash.MakeSeed()
+
 // extraNodes is the nodes of an extra, as one of its agents hears them. They obey each plan at once.
 type extraNodes struct {
 	plan   *plan.Plan
@@ -31,6 +35,8 @@ type extraNodes struct {
 	// obeyed is when the plan came, and tenure that of the leader whose beacons the nodes have.
 	obeyed time.Duration
 	tenure uint64
+	// beacons has the latest ones, newest first.
+	beacons [3]health.Beacon
 	// nextPoll has when each node is heard again, and counted the beacon that it had last.
 	nextPoll map[fleet.NodeID]time.Duration
 	counted  map[fleet.NodeID]health.Beacon
@@ -71,12 +77,16 @@ func (n *extraNodes) poll(now time.Duration, agent *relay.Agent, last health.Con
 		return
 	}
 	everyone := n.changing(now) || last.Tenure != n.tenure
+	n.beacons = [...]health.Beacon{last.Beacon, n.beacons[0], n.beacons[1]}
+	if last.Tenure != n.tenure {
+		n.beacons = [...]health.Beacon{last.Beacon, last.Beacon, last.Beacon}
+	}
 	n.tenure = last.Tenure
 	holds := slices.Sorted(maps.Keys(n.plan.Models))
 	for _, line := range n.lines {
 		report := health.Node{
-			Boot: 1 << 62, Seq: uint64(n.plan.Epoch), Beacon: last.Beacon, Epoch: n.plan.Epoch,
-			State: health.Current, Holds: holds, Parts: health.PartsJudged, LoadMillis: 1500, JPEG: health.JPEGReady,
+			Seq: uint64(n.plan.Epoch), Epoch: n.plan.Epoch,
+			State: health.Current, Holds: holds, Parts: health.PartsJudged, JPEG: health.JPEGReady, Build: health.Build(build.Version()), Runners: "onnx",
 		}
 		report.Serving, report.Second = versionsOn(line)
 		hold := poll.MaxHold
@@ -87,11 +97,13 @@ func (n *extraNodes) poll(now time.Duration, agent *relay.Agent, last health.Con
 			if !everyone && now < n.nextPoll[node.ID] {
 				continue
 			}
-			report.ID = node.ID
+			// Real nodes differ in these, and have their beacons from different exchanges.
+			report.ID, report.Boot = node.ID, maphash.String(bootSeed, string(node.ID))
+			report.LoadMillis, report.Beacon = 1000+int64(report.Boot%1000), n.beacons[rand.N(len(n.beacons))]
 			statement := poll.Statement{Format: poll.Format, Report: report, Epoch: report.Epoch, Confirm: line.Candidate != nil}
 			agent.Hear(now, poll.Poll{Statement: statement, Seen: poll.View{Tenure: last.Tenure}})
 			// A poll is noticed only at the next exchange, so it must fall due early to be heard as often as a real one.
-			n.nextPoll[node.ID], n.counted[node.ID] = now+hold-rand.N(hold/2), last.Beacon
+			n.nextPoll[node.ID], n.counted[node.ID] = now+hold-rand.N(hold/2), n.beacons[rand.N(len(n.beacons))]
 		}
 	}
 }

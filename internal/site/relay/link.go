@@ -18,6 +18,9 @@ const (
 	restPace = 3 * time.Second
 	// linkSilence is how long HQ may be silent before the agent counts as cut off, on a link with no delay.
 	linkSilence = 3 * restPace
+	// countsPerGap is how many tallies and reference counts an agent sends in each of HQ's gaps, on average. Every busy
+	// line's counts change all the time, and reading four of them costs the leader about as much as an exchange.
+	countsPerGap = 4
 )
 
 // link is the state of the agent's exchanges with HQ.
@@ -33,6 +36,9 @@ type link struct {
 	tallies             map[health.Key]health.Tally
 	// references has what this leader knows of each line's reference set.
 	references map[fleet.LineID]health.References
+	// counted dates the tallies that this leader has. Newer counts wait until countsDue.
+	counted   map[fleet.NodeID]health.Beacon
+	countsDue time.Duration
 }
 
 // Exchange is one report on its way to HQ.
@@ -44,6 +50,7 @@ type Exchange struct {
 	Orders           plan.Orders
 	number, revision uint64
 	asked            time.Duration
+	counted          map[fleet.NodeID]health.Beacon
 }
 
 // Begin returns the next exchange. counted dates the tallies, and so must have been read before them.
@@ -52,7 +59,10 @@ type Exchange struct {
 // else can leave the plant through it.
 func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon, tallies []health.Tally) Exchange {
 	a.link.begun++
-	e := Exchange{number: a.link.begun, revision: a.link.revision, asked: now}
+	if now < a.link.countsDue {
+		counted, tallies = a.link.counted, nil
+	}
+	e := Exchange{number: a.link.begun, revision: a.link.revision, asked: now, counted: counted}
 	if a.link.last.WantPlan {
 		e.Plan = a.memory.Signed
 	}
@@ -67,6 +77,9 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 				e.Report.Nodes = append(e.Report.Nodes, a.clean(n.said.Report, counted[listed.ID]))
 			}
 		}
+	}
+	if a.link.last.Groups {
+		e.Report.GroupNodes()
 	}
 	for _, t := range tallies {
 		if sent := a.link.tallies[t.Key]; !sent.Equal(&t) {
@@ -88,6 +101,9 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 
 // AddReferences adds to an exchange those of the lines' reference counts that this leader has not had.
 func (a *Agent) AddReferences(e *Exchange, lines []health.References) {
+	if e.asked < a.link.countsDue {
+		return
+	}
 	for _, r := range lines {
 		if sent, known := a.link.references[r.Line]; !known || sent != r {
 			e.Report.References = append(e.Report.References, r)
@@ -108,10 +124,13 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 		l.references = map[fleet.LineID]health.References{}
 	}
 	if c.Tenure != l.last.Tenure || c.WantPlan && e.Plan == nil && a.memory.Signed != nil {
-		l.delivered = 0
+		l.delivered, l.countsDue = 0, 0
 		a.urgent++
 	} else {
-		l.delivered = e.revision
+		l.delivered, l.counted = e.revision, e.counted
+		if sent := len(e.Report.Tallies) + len(e.Report.References); sent > 0 {
+			l.countsDue = e.asked + min(time.Duration(sent)*c.Gap/countsPerGap, a.settings().HealthMaxAge/8)
+		}
 		for _, t := range e.Report.Tallies {
 			l.tallies[t.Key] = t
 		}
