@@ -18,8 +18,12 @@ import (
 	"kestrel/internal/rpc"
 )
 
-// gapPerPlant holds a fleet of any size to 2,000 exchanges a second, even when all of its nodes change at once.
-const gapPerPlant = time.Millisecond
+// exchangeGap returns the least time between an agent's exchanges. It holds the leader to about 500 exchanges a second when
+// all nodes change at once. A fleet of up to 24 plants may make twice as many, so that its rollbacks are confirmed sooner.
+func exchangeGap(plants int) time.Duration {
+	const perPlant, freePlants = 4 * time.Millisecond, 12
+	return perPlant * time.Duration(max(0, plants-freePlants))
+}
 
 // servePlan holds an agent's poll until its plant has a newer plan, or a version must stop without one.
 // Every replica does, from what it has applied.
@@ -122,9 +126,9 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchan
 	defer t.mu.Unlock()
 	state := s.machine.state()
 	answer := t.tracker.Exchange(state, arrival, clock.Now())
-	answer.Nonce = in.Nonce
-	answer.Gap = gapPerPlant * time.Duration(len(state.Fleet.Plants))
-	if len(in.Report.Nodes)+len(in.Report.Tallies) > 0 {
+	answer.Nonce, answer.Groups = in.Nonce, true
+	answer.Gap = exchangeGap(len(state.Fleet.Plants))
+	if len(in.Report.Nodes)+len(in.Report.Groups)+len(in.Report.Tallies) > 0 {
 		t.reports++
 		close(t.news)
 		t.news = make(chan struct{})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	hqweb "kestrel/internal/hq/web"
@@ -17,7 +18,15 @@ import (
 // mountPages adds the control room, which is one more client of the API on the same mux.
 func (s *server) mountPages(mux *http.ServeMux) {
 	others := slices.Delete(slices.Clone(s.replicas), s.number-1, s.number)
-	hqweb.Mount(mux, s.authority.SessionKey(), s, s.identity.Name.ID, others)
+	hqweb.Mount(mux, s.authority.SessionKey(), s, s.ownStatus, s.identity.Name.ID, others)
+}
+
+// ownStatus implements web.OwnStatus. The visitor's token has just been checked, with a majority behind it.
+func (s *server) ownStatus(ctx context.Context) (api.Status, bool) {
+	view, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.FleetView, error) {
+		return t.Status(state, fleet.Everything, now)
+	})
+	return api.Status{FleetView: view, HQ: s.ownView()}, err == nil
 }
 
 // SignOuts implements web.SignOutStore.

@@ -83,7 +83,7 @@ func (l *Lab) programs() []keeper.Program {
 	for name := range l.layout.networks() {
 		all = append(all, keeper.Program{Name: name, Args: l.serveArgs(name), Log: l.logFile(name)})
 	}
-	cores := map[pki.Role][]string{pki.Site: {"GOMAXPROCS=4"}, pki.Node: {"GOMAXPROCS=2"}}
+	cores := map[pki.Role][]string{pki.HQ: {"GOMAXPROCS=4"}, pki.Site: {"GOMAXPROCS=4"}, pki.Node: {"GOMAXPROCS=2"}}
 	nice := map[pki.Role]int{}
 	if len(l.layout.withRole(pki.Node)) > crowd {
 		cores[pki.Node], nice[pki.Node] = []string{"GOMAXPROCS=1"}, crowdNice

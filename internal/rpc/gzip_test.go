@@ -41,7 +41,7 @@ func TestACompressedCallKeepsItsHeaders(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, strings.NewReader("report"))
+	req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, strings.NewReader(strings.Repeat("report", worthCompressing)))
 	req.Header.Set("Authorization", "Bearer x")
 	resp, err := Compressing(server.Client()).Do(req)
 	if err != nil {

@@ -133,9 +133,11 @@ type Node struct {
 	Troubled bool
 }
 
+func lineOf(id fleet.NodeID) string { return string(id.Line()) }
+
 // Lines groups a plant's nodes by line.
 func (p *Palette) Lines(nodes []api.NodeStatus) []Line {
-	ids, groups := words.GroupNodes(nodes, func(id fleet.NodeID) string { return string(id.Line()) })
+	ids, groups := words.GroupNodes(nodes, lineOf)
 	lines := make([]Line, len(ids))
 	for i, id := range ids {
 		lines[i] = Line{ID: fleet.Scope(id), Name: path.Base(id)}
@@ -160,12 +162,14 @@ func (p *Palette) Picture(nodes []api.NodeStatus, cells int) Picture {
 	picture := Picture{Width: cells * pitch}
 	paths := map[Mark]*strings.Builder{}
 	x, y := 0, 0
-	for _, line := range p.Lines(nodes) {
-		for i, n := range line.Nodes {
-			if x > 0 && (x+pitch > picture.Width || i == 0 && x+pitch*len(line.Nodes) > picture.Width) {
+	ids, lines := words.GroupNodes(nodes, lineOf)
+	for _, id := range ids {
+		for i, n := range lines[id] {
+			if x > 0 && (x+pitch > picture.Width || i == 0 && x+pitch*len(lines[id]) > picture.Width) {
 				x, y = 0, y+rowHeight
 			}
-			for _, mark := range n.Marks {
+			marks, _ := p.look(n)
+			for _, mark := range marks {
 				if paths[mark] == nil {
 					paths[mark], picture.Paths = &strings.Builder{}, append(picture.Paths, mark)
 				}

@@ -10,8 +10,10 @@ func overlay[K comparable, V any](base, set map[K]V, drop ...K) map[K]V {
 	if len(set)+len(drop) == 0 {
 		return base
 	}
-	next := make(map[K]V, len(base)+len(set))
-	maps.Copy(next, base)
+	next := maps.Clone(base)
+	if next == nil {
+		next = make(map[K]V, len(set))
+	}
 	maps.Copy(next, set)
 	for _, key := range drop {
 		delete(next, key)

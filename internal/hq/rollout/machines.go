@@ -64,6 +64,11 @@ func (s *State) InFleet(name string) bool {
 
 // Admit returns the name of the join token that lets the applicant in, "" if it needs none, or why it is refused.
 func (s *State) Admit(a Applicant, now time.Time) (token string, err error) {
+	return s.admitAmong(a, now, s.namesOf)
+}
+
+// admitAmong asks namesOf who else holds the key, which takes a pass over all machines.
+func (s *State) admitAmong(a Applicant, now time.Time, namesOf func(plan.KeyID) []string) (token string, err error) {
 	holder, taken := s.Machines[a.Name]
 	vacated, free := s.Revoked[holder.Key]
 	if _, revoked := s.Revoked[a.Key]; revoked {
@@ -72,10 +77,10 @@ func (s *State) Admit(a Applicant, now time.Time) (token string, err error) {
 	var t api.Token
 	var twins []string
 	if holder.Key != a.Key && !a.Certified {
-		twins = s.namesOf(a.Key)
 		if t, err = s.joinToken(a, now); err != nil {
 			return "", err
 		}
+		twins = namesOf(a.Key)
 	}
 	switch {
 	case holder.Key == a.Key && a.Role == plan.JoinSite && s.Planned(fleet.NodeID(a.Name).Plant()) != nil:
@@ -95,6 +100,20 @@ func (s *State) Admit(a Applicant, now time.Time) (token string, err error) {
 	return t.Name, nil
 }
 
+// holdersOf returns the names that hold the applicants' keys, in one pass over all machines.
+func (s *State) holdersOf(applicants []Applicant) map[plan.KeyID][]string {
+	holders := map[plan.KeyID][]string{}
+	for _, a := range applicants {
+		holders[a.Key] = nil
+	}
+	for name, m := range s.Machines {
+		if names, wanted := holders[m.Key]; wanted {
+			holders[m.Key] = append(names, name)
+		}
+	}
+	return holders
+}
+
 func (s *State) joinToken(a Applicant, now time.Time) (api.Token, error) {
 	t, known := s.Authenticate(a.Token)
 	switch {
@@ -111,8 +130,9 @@ func (s *State) joinToken(a Applicant, now time.Time) (api.Token, error) {
 func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the result
 	changed := map[string]api.MachineRecord{}
 	enrolled, keys := 0, map[plan.KeyID]bool{}
+	holders := d.holdersOf(c.Applicants)
 	for _, a := range c.Applicants {
-		token, refusal := d.Admit(a, d.entry.Time)
+		token, refusal := d.admitAmong(a, d.entry.Time, func(key plan.KeyID) []string { return holders[key] })
 		if _, twice := changed[a.Name]; refusal != nil || twice || keys[a.Key] && !a.Certified {
 			continue
 		}

@@ -11,8 +11,14 @@ import (
 
 // Line returns a line's row of the account, with those of its nodes. Whatever asks how a node is, asks this or Node.
 func (t *Tracker) Line(s *rollout.State, line fleet.Line, now time.Duration) account.Line {
+	return t.lineIn(nil, s, line, now)
+}
+
+// lineIn is Line for a pass over the fleet. It overwrites the nodes of an earlier row, which would otherwise be most of the
+// leader's garbage.
+func (t *Tracker) lineIn(earlier []account.Node, s *rollout.State, line fleet.Line, now time.Duration) account.Line {
 	rows := t.rowsOf(s, line.ID, now)
-	row := account.Line{ID: line.ID, Intent: rows.intent, Nodes: make([]account.Node, len(line.Nodes))}
+	row := account.Line{ID: line.ID, Intent: rows.intent, Nodes: slices.Grow(earlier[:0], len(line.Nodes))[:len(line.Nodes)]}
 	for i, n := range line.Nodes {
 		rows.fill(&row.Nodes[i], n.ID, t.node(n.ID))
 	}

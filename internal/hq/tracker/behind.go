@@ -23,11 +23,12 @@ type lag struct {
 
 func (t *Tracker) lag(s *rollout.State, v plan.Version, now time.Duration) lag {
 	failed, others := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}
+	var row account.Line
 	for line := range s.Fleet.Lines(fleet.Everything) {
 		if good := s.Good[line.ID]; !slices.ContainsFunc(good, func(r plan.Release) bool { return r.Version == v }) || intent(s, line.ID).Version != v {
 			continue
 		}
-		row := t.Line(s, line, now)
+		row = t.lineIn(row.Nodes, s, line, now)
 		expected := slices.ContainsFunc(row.Nodes, func(n account.Node) bool { return !n.Maintenance && !n.NotBuilt })
 		if expected && !row.Serves(v) {
 			failed[line.ID] = row.FailsOn(v)

@@ -32,6 +32,7 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 		view.Nodes = slices.Grow(view.Nodes, len(t.nodes))
 	}
 	unwatched := blindSpots{}
+	var row account.Line
 	for _, p := range s.Fleet.Plants {
 		if !slices.ContainsFunc(p.Lines, func(line fleet.Line) bool { return within[line.ID] != "" }) {
 			continue
@@ -39,7 +40,7 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 		plant := t.plantStatus(s, p, now)
 		for _, line := range p.Lines {
 			if part := within[line.ID]; part != "" {
-				row := t.Line(s, line, now)
+				row = t.lineIn(row.Nodes, s, line, now)
 				addLine(&view, &plant, s, row, part)
 				unwatched.add(t.blindSpot(s, &p, &row), line.ID)
 			}

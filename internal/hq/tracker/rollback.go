@@ -70,11 +70,16 @@ type survey struct {
 	now                 time.Duration
 	// awaited counts the nodes that have not confirmed, and are not overdue with their first report to this leader.
 	awaited int
+	// line is the row that is being counted.
+	line account.Line
 }
 
 func (t *Tracker) survey(s *rollout.State, v plan.Version, now time.Duration) *survey {
 	w := s.Withdrawn[v]
-	return &survey{t, api.RollbackStatus{Version: v, Epoch: w.Epoch}, s, fleet.NewScopes(w.Exposed...), fleet.NewScopes(w.Confirmed...), now, 0}
+	return &survey{
+		Tracker: t, RollbackStatus: api.RollbackStatus{Version: v, Epoch: w.Epoch}, s: s, now: now,
+		exposed: fleet.NewScopes(w.Exposed...), remembered: fleet.NewScopes(w.Confirmed...),
+	}
 }
 
 // confirmed goes by the node's report to this leader, and without one by what it has told an earlier leader.
@@ -114,7 +119,8 @@ func (u *survey) countPlant(p fleet.Plant) {
 }
 
 func (u *survey) countLine(roster fleet.Line) {
-	line, exposed, before := u.Line(u.s, roster, u.now), u.exposed.CoversLine(roster.ID), u.RollbackStatus
+	u.line = u.lineIn(u.line.Nodes, u.s, roster, u.now)
+	line, exposed, before := &u.line, u.exposed.CoversLine(roster.ID), u.RollbackStatus
 	var waiting []*account.Node
 	refusal := ""
 	for i := range line.Nodes {

@@ -114,10 +114,9 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 	t.plants[a.Plant] = p
 	p.take(s, a, t.beacons.date(a.Report.Agent.Beacon), now)
 	own := fleet.Scope(a.Plant)
-	for i := range a.Report.Nodes {
-		report := &a.Report.Nodes[i]
+	for report := range a.Report.AllNodes() {
 		if n := t.nodes[report.ID]; n != nil && own.Covers(string(report.ID)) {
-			n.take(report, t.beacons.date(report.Beacon), t.beacons.date(report.Counted), now)
+			n.take(&report, t.beacons.date(report.Beacon), t.beacons.date(report.Counted), now)
 		}
 	}
 	t.takeTallies(s, a)

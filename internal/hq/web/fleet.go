@@ -43,7 +43,11 @@ type card struct {
 
 func (p *pages) overview(v *ui.Visit) (*overview, error) {
 	return share(p, v, "fleet", usual, func(ctx context.Context, hq *hqclient.Client) (*overview, error) {
-		s, err := hq.Status(ctx, fleet.Everything)
+		s, leads := p.ownStatus(ctx)
+		var err error
+		if !leads {
+			s, err = hq.Status(ctx, fleet.Everything)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -119,9 +123,19 @@ func concerns(s api.Status, nodes []api.NodeStatus) []ui.Concern {
 		}
 	}
 	list = slices.Concat(list, ui.Obstacles(words.Alarm, s.Held), ui.Obstacles(words.Wary, slices.Concat(s.Unlisted, words.Warnings(s.Account))),
-		ui.Troubles(slices.DeleteFunc(slices.Clone(nodes), words.ExplainedByPlant(s.Plants)), s.Account))
+		ui.Troubles(slices.DeleteFunc(notCurrent(nodes), words.ExplainedByPlant(s.Plants)), s.Account))
 	slices.SortStableFunc(list, func(a, b ui.Concern) int { return strings.Compare(string(a.Tone), string(b.Tone)) })
 	return append(ui.Alarms(s.Account), list...)
+}
+
+// notCurrent copies only the nodes that may need attention, which in a large fleet are few of many.
+func notCurrent(nodes []api.NodeStatus) (some []api.NodeStatus) {
+	for _, n := range nodes {
+		if n.State != health.Current {
+			some = append(some, n)
+		}
+	}
+	return some
 }
 
 func resting(plant api.PlantStatus) bool {
@@ -143,7 +157,7 @@ func cardNote(plant api.PlantStatus, nodes []api.NodeStatus, lines []api.LineSta
 	if i := slices.IndexFunc(nodes, func(n api.NodeStatus) bool { return n.Cause == health.Cloned }); i >= 0 {
 		return words.Alarm.Of("two machines as %s", nodes[i].ID)
 	}
-	note, troubles := plantNote(plant), words.Troubles(slices.DeleteFunc(slices.Clone(nodes), words.Resting))
+	note, troubles := plantNote(plant), words.Troubles(slices.DeleteFunc(notCurrent(nodes), words.Resting))
 	if len(troubles) == 0 || plant.State != health.Current || note.Tone == words.Alarm {
 		return note
 	}

@@ -28,13 +28,18 @@ const (
 
 type pages struct {
 	*ui.Room
-	api   http.Handler
-	views shared
+	api       http.Handler
+	ownStatus OwnStatus
+	views     shared
 }
 
+// OwnStatus returns the whole fleet's status if this replica leads. It is the one view that bypasses the API, since writing
+// and reading its JSON would double what the fleet's page costs the leader.
+type OwnStatus func(context.Context) (_ api.Status, leads bool)
+
 // Mount adds the pages to a mux that serves the API. machine is this replica's name, and others has the addresses of the rest.
-func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, machine string, others []string) {
-	p := &pages{api: mux}
+func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, ownStatus OwnStatus, machine string, others []string) {
+	p := &pages{api: mux, ownStatus: ownStatus}
 	p.Room = ui.New(mux, ui.Options{
 		Key: sessionKey, SignOuts: signOuts, Machine: machine, Place: "HQ", Server: "HQ", Others: others, Templates: templates,
 		Nav: []ui.Link{

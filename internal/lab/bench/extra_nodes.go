@@ -55,8 +55,13 @@ func (n *extraNodes) obey(now time.Duration, p *plan.Plan, sparse bool) {
 		number  int
 	}
 	counts := map[wave]map[fleet.LineID]health.Counts{}
+	watched := map[plan.Version][]fleet.LineID{}
 	for _, line := range n.lines {
+		if len(line.Good) > 1 {
+			watched[line.Good[0].Version] = append(watched[line.Good[0].Version], line.ID)
+		}
 		if c := line.Candidate; c != nil {
+			watched[c.Version] = append(watched[c.Version], line.ID)
 			w := wave{c.Since, c.Wave}
 			if counts[w] == nil {
 				counts[w] = map[fleet.LineID]health.Counts{}
@@ -66,6 +71,11 @@ func (n *extraNodes) obey(now time.Duration, p *plan.Plan, sparse bool) {
 	}
 	for w, lines := range counts {
 		n.first = append(n.first, gate.Summarize(w.rollout, w.number, lines)...)
+	}
+	for v, lines := range watched {
+		total := gate.Summarize(0, 1, map[fleet.LineID]health.Counts{lines[0]: betterCounts})[0]
+		total.Key, total.Labelled = health.Key{Scope: fleet.Scope(p.Plant), Version: v}, lines
+		n.first = append(n.first, total)
 	}
 }
 
@@ -113,6 +123,8 @@ func versionsOn(line plan.Line) (serving, second plan.Version) {
 	switch c := line.Candidate; {
 	case len(line.Good) == 0:
 		return "", ""
+	case c == nil && len(line.Good) > 1:
+		return line.Good[0].Version, line.Good[1].Version
 	case c == nil:
 		return line.Good[0].Version, ""
 	case c.Shadow:
@@ -126,7 +138,7 @@ func versionsOn(line plan.Line) (serving, second plan.Version) {
 func (n *extraNodes) tallies(now time.Duration) []health.Tally {
 	tallies := slices.Clone(n.first)
 	for i := range tallies {
-		if tallies[i].Wave > 0 {
+		if tallies[i].Wave > 0 || tallies[i].Version != "" {
 			tallies[i].Counts.Neither.Judged += int64(extraRate * now.Seconds())
 		}
 	}

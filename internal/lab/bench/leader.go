@@ -216,12 +216,18 @@ func (r *leaderRun) countsArrive(ctx context.Context) error {
 	if e.Blocked > 0 || e.Evidence == nil {
 		return fmt.Errorf("the last wave is held up: %s", e.Reason)
 	}
-	var lines int64
-	for _, p := range r.whole.Plants[1:] {
-		lines += int64(len(p.Lines))
+	defects := map[fleet.Scope]int64{}
+	for _, line := range e.Evidence.Lines {
+		defects[line.Scope] = line.LabelledDefects
 	}
-	if have, want := e.Evidence.Whole.LabelledDefects, lines*betterCounts.Total().Defective; have != want {
-		return fmt.Errorf("the last wave has %d labelled defects, and the plants have sent %d", have, want)
+	sent := betterCounts.Total().Defective
+	for _, p := range r.whole.Plants[1:] {
+		for _, line := range p.Lines {
+			// A line has sent so many in each wave, and those of earlier waves may count on.
+			if have := defects[fleet.Scope(line.ID)]; have == 0 || have%sent != 0 {
+				return fmt.Errorf("HQ has %d labelled defects from %s, which has sent %d in each wave", have, line.ID, sent)
+			}
+		}
 	}
 	return nil
 }

@@ -19,8 +19,8 @@ const (
 	// linkSilence is how long HQ may be silent before the agent counts as cut off, on a link with no delay.
 	linkSilence = 3 * restPace
 	// countsPerGap is how many tallies and reference counts an agent sends in each of HQ's gaps, on average. Every busy
-	// line's counts change all the time, and reading four of them costs the leader about as much as an exchange.
-	countsPerGap = 4
+	// line's counts change all the time, and reading eight of them costs the leader about as much as an exchange.
+	countsPerGap = 8
 )
 
 // link is the state of the agent's exchanges with HQ.
@@ -59,10 +59,10 @@ type Exchange struct {
 // else can leave the plant through it.
 func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon, tallies []health.Tally) Exchange {
 	a.link.begun++
-	if now < a.link.countsDue {
-		counted, tallies = a.link.counted, nil
+	e := Exchange{number: a.link.begun, revision: a.link.revision, asked: now, counted: a.link.counted}
+	if now >= a.link.countsDue {
+		e.counted, e.Report.Tallies = counted, a.link.changedTallies(tallies)
 	}
-	e := Exchange{number: a.link.begun, revision: a.link.revision, asked: now, counted: counted}
 	if a.link.last.WantPlan {
 		e.Plan = a.memory.Signed
 	}
@@ -74,17 +74,12 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 	for _, f := range a.lines() {
 		for _, listed := range f.Roster().Nodes {
 			if n := a.nodes[listed.ID]; n != nil && n.revision > a.link.delivered {
-				e.Report.Nodes = append(e.Report.Nodes, a.clean(n.said.Report, counted[listed.ID]))
+				e.Report.Nodes = append(e.Report.Nodes, a.clean(n.said.Report, e.counted[listed.ID]))
 			}
 		}
 	}
 	if a.link.last.Groups {
 		e.Report.GroupNodes()
-	}
-	for _, t := range tallies {
-		if sent := a.link.tallies[t.Key]; !sent.Equal(&t) {
-			e.Report.Tallies = append(e.Report.Tallies, t)
-		}
 	}
 	for _, o := range a.memory.Orders {
 		if o.Kind == plan.Suspension {
@@ -97,6 +92,22 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 		}
 	}
 	return e
+}
+
+// changedTallies returns those that this leader lacks, and forgets what it sent of those that the plant no longer keeps.
+func (l *link) changedTallies(all []health.Tally) (changed []health.Tally) {
+	known := make(map[health.Key]health.Tally, len(all))
+	for _, t := range all {
+		sent, wasSent := l.tallies[t.Key]
+		if wasSent {
+			known[t.Key] = sent
+		}
+		if !sent.Equal(&t) {
+			changed = append(changed, t)
+		}
+	}
+	l.tallies = known
+	return changed
 }
 
 // AddReferences adds to an exchange those of the lines' reference counts that this leader has not had.
@@ -117,7 +128,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 	if e.number <= l.answered {
 		return
 	}
-	if c.Tenure != l.last.Tenure || !a.hasCandidate() {
+	if c.Tenure != l.last.Tenure {
 		l.tallies = map[health.Key]health.Tally{}
 	}
 	if c.Tenure != l.last.Tenure || l.references == nil {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
 )
@@ -48,8 +47,4 @@ func (a *Agent) lines() []fence.Fence {
 		}
 	}
 	return fences
-}
-
-func (a *Agent) hasCandidate() bool {
-	return a.memory.Plan != nil && slices.ContainsFunc(a.memory.Plan.Lines, func(l plan.Line) bool { return l.Candidate != nil })
 }

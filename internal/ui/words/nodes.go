@@ -149,16 +149,21 @@ func (t *Trouble) Why() string {
 	return t.Reason
 }
 
-// GroupNodes sorts nodes into groups, which it names in the roster's order.
+// GroupNodes sorts nodes into groups, which it names in the roster's order. A group may share the memory of nodes.
 func GroupNodes(nodes []api.NodeStatus, groupOf func(fleet.NodeID) string) ([]string, map[string][]api.NodeStatus) {
 	var names []string
 	groups := map[string][]api.NodeStatus{}
-	for _, n := range nodes {
-		name := groupOf(n.ID)
-		if groups[name] == nil {
-			names = append(names, name)
+	for len(nodes) > 0 {
+		name, run := groupOf(nodes[0].ID), 1
+		for run < len(nodes) && groupOf(nodes[run].ID) == name {
+			run++
 		}
-		groups[name] = append(groups[name], n)
+		if groups[name] == nil {
+			names, groups[name] = append(names, name), nodes[:run:run]
+		} else {
+			groups[name] = append(groups[name], nodes[:run]...)
+		}
+		nodes = nodes[run:]
 	}
 	return names, groups
 }
