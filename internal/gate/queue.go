@@ -53,7 +53,7 @@ func Queue[T any](waiting []Waiting[T], n int) []Waiting[T] {
 		kinds[w.Want] = append(kinds[w.Want], w)
 	}
 	for _, kind := range kinds {
-		slices.SortStableFunc(kind, func(a, b Waiting[T]) int { return cmp.Compare(a.Draw, b.Draw) })
+		slices.SortFunc(kind, func(a, b Waiting[T]) int { return cmp.Compare(a.Draw, b.Draw) })
 	}
 	queue, disagreements, rejects := kinds[WantSecondLook], kinds[WantDisagreement], kinds[WantReject]
 	for turn := 1; len(queue) < n && len(disagreements)+len(rejects) > 0; turn++ {

@@ -1,0 +1,114 @@
+package tracker_test
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// promoted returns a fleet whose lines are on v2, after a rollout with the given gate.
+func promoted(t *testing.T, fleetFile, gate string) *script {
+	s := &script{world: newWorld(), out: io.Discard}
+	files := map[string]string{"fleet.yaml": fleetFile, "v2.yaml": "version: v2\nwaves: [{on: p03}, {on: '*'}]\ngate: " + gate}
+	s.read = func(name string) string { return files[name] }
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	check(s.found())
+	for _, command := range []words{{"apply", "fleet.yaml", "v1"}, {"start", "v2.yaml"}, {"advance", "v2"}, {"advance", "v2"}} {
+		check(s.hq(command))
+		check(s.run(10 * time.Second))
+	}
+	if phase := s.state.Rollouts["v2"].Phase; phase != api.Done {
+		t.Fatalf("v2 is %s", phase)
+	}
+	return s
+}
+
+func (s *script) sendTotals(from, about fleet.PlantID, v plan.Version, lost float64, labelled ...fleet.LineID) {
+	tally := health.Tally{Key: health.Key{Scope: fleet.Scope(about), Version: v}, Labels: 100, Labelled: labelled}
+	tally.Sums.Recall = health.Balance{Against: lost, Base: 100}
+	s.send(from, 1, health.Report{Tallies: []health.Tally{tally}})
+}
+
+func TestWatchWithdrawsOnlyAComparedVersionOnPlantsOwnTotals(t *testing.T) {
+	for name, c := range map[string]struct {
+		gate      string
+		from      fleet.PlantID
+		withdrawn bool
+	}{
+		"compared":            {"{}", "p02", true},
+		"another plant's say": {"{}", "p03", false},
+		"comparison off":      {"{max_recall_drop: off, min_recall: 0.5}", "p02", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := promoted(t, standardFleet, c.gate)
+			s.sendTotals("p01", "p01", "v2", 10)
+			if err := s.step(); err != nil || s.state.IsWithdrawn("v2") {
+				t.Fatalf("ten lost defects were taken for proof: %v", err)
+			}
+			s.sendTotals(c.from, "p02", "v2", 10)
+			if err := s.step(); err != nil || s.state.IsWithdrawn("v2") != c.withdrawn {
+				t.Fatalf("withdrawn is %t: %v", !c.withdrawn, err)
+			}
+			if last := s.state.History[len(s.state.History)-1]; c.withdrawn && (last.Evidence == nil || !strings.Contains(last.Reason, "of 200 labelled defects it missed 20")) {
+				t.Errorf("the history has %+v", last)
+			}
+		})
+	}
+}
+
+func TestStatusSaysWhichLinesNothingWatches(t *testing.T) {
+	s := promoted(t, `
+plants:
+  - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}, {id: l03, nodes: 2}, {id: l04, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}
+  - {id: p02, labels: none, lines: [{id: l01, nodes: 2}]}
+  - {id: p03, lines: [{id: l01, nodes: 2}]}
+`, "{min_recall: 0.5}")
+	want := func(reasons map[string]string) {
+		t.Helper()
+		view := must[api.FleetView](t)(s.tracker.Status(s.state, fleet.Everything, s.now))
+		for _, u := range view.Unwatched {
+			if words := reasons[fmt.Sprint(u.On)]; words == "" || !strings.Contains(u.Reason, words) {
+				t.Errorf("%v: %s", u.On, u.Reason)
+			}
+		}
+		if len(view.Unwatched) != len(reasons) {
+			t.Errorf("want %d reasons, got %+v", len(reasons), view.Unwatched)
+		}
+	}
+	s.faults["cut"] = fleet.NewScopes("p03")
+	if err := s.run(time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	var report health.Report
+	for _, id := range []fleet.NodeID{"p01/l01/n1", "p01/l02/n2"} {
+		n := *s.plants["p01"].nodes[id]
+		n.Seq, n.Second = n.Seq+1, "v1"
+		report.Nodes = append(report.Nodes, n)
+	}
+	s.send("p01", 1, report)
+	s.sendTotals("p01", "p01", "v2", 0, "p01/l01")
+	want(map[string]string{
+		"[p01/l02]": "fewer than ten labels", "[p01/l03]": "no node gives a second opinion on v2", "[p01/l04]": "one slot",
+		"[p02]": "sends no labels", "[p03]": "no fresh report",
+	})
+
+	s.failOver()
+	want(map[string]string{"[p01/l04]": "one slot", "[p02]": "sends no labels"})
+
+	if err := s.hq(words{"rollback", "v2", "v3"}); err != nil {
+		t.Fatal(err)
+	}
+	want(map[string]string{"[p01 p03]": "v3 was chosen without a comparison", "[p02]": "sends no labels"})
+}
