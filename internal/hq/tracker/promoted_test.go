@@ -87,6 +87,9 @@ plants:
 			t.Errorf("want %d reasons, got %+v", len(reasons), view.Unwatched)
 		}
 	}
+	if err := s.enrol("p01/l04"); err != nil {
+		t.Fatal(err)
+	}
 	s.faults["cut"] = fleet.NewScopes("p03")
 	if err := s.run(time.Minute); err != nil {
 		t.Fatal(err)
@@ -107,8 +110,11 @@ plants:
 	s.failOver()
 	want(map[string]string{"[p01/l04]": "one slot", "[p02]": "sends no labels"})
 
-	if err := s.hq(words{"rollback", "v2", "v3"}); err != nil {
+	if err := s.hq(words{"rollback", "v2"}); err != nil {
 		t.Fatal(err)
 	}
-	want(map[string]string{"[p01 p03]": "v3 was chosen without a comparison", "[p02]": "sends no labels"})
+	want(map[string]string{"[p01/l01 p01/l02 p01/l04 p03]": "v1 has no earlier version", "[p02]": "sends no labels"})
+
+	s = promoted(t, standardFleet, "{max_recall_drop: off, min_recall: 0.5}")
+	want(map[string]string{"[*]": "v2 was chosen without a comparison"})
 }
