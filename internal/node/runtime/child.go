@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	goruntime "runtime"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime/supervisor"
@@ -34,8 +35,11 @@ func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID) (Mo
 		return nil, err
 	}
 	sample := e.sample()
+	fastest := maxBacklog
 	for range warmUps {
+		began := time.Now()
 		reply, err := process.WarmUp(ctx, sample...)
+		fastest = min(fastest, time.Since(began))
 		if err == nil {
 			err = e.warmedUp(reply)
 		}
@@ -43,7 +47,7 @@ func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID) (Mo
 			return nil, errors.Join(fmt.Errorf("warm-up: %w", err), process.Close())
 		}
 	}
-	return &child{exchange: e, process: process, decoding: newTurns(goruntime.GOMAXPROCS(0)), running: newTurns(1)}, nil
+	return &child{exchange: e, process: process, decoding: newTurns(goruntime.GOMAXPROCS(0), 0), running: newTurns(1, fastest)}, nil
 }
 
 func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, error) {

@@ -9,8 +9,9 @@ import (
 	"kestrel/internal/node/runtime/supervisor"
 )
 
-// maxBacklog is the most work that may wait for a model: as much as a station waits for.
-const maxBacklog = 2 * time.Second
+// maxBacklog is the most work that may wait for a model: half of what a station waits for. With all of that, an
+// overloaded model would finish each part just after its station had left, and the line would judge none.
+const maxBacklog = time.Second
 
 var (
 	// ErrBusy refuses a part because too many are waiting. The model is fine.
@@ -30,7 +31,11 @@ type turns struct {
 	usual atomic.Int64
 }
 
-func newTurns(room int) *turns { return &turns{room: make(chan struct{}, room)} }
+func newTurns(room int, usual time.Duration) *turns {
+	t := &turns{room: make(chan struct{}, room)}
+	t.usual.Store(int64(usual))
+	return t
+}
 
 func (t *turns) take(ctx context.Context, work func() error) error {
 	ahead := t.waiting.Add(1) - 1
