@@ -30,15 +30,14 @@ func VersionTally(plant fleet.PlantID, v plan.Version, watches ...*Watch) health
 	return sum
 }
 
-// labelledLines returns the lines with a batch of labels on parts that both versions scored, in the last day of production.
+// labelledLines returns the lines with a batch of labels on the rejects of compared versions, in the last day of production.
 func (w *Watch) labelledLines() (lines []fleet.LineID) {
 	day := w.Windows[max(0, len(w.Windows)-dayOfWindows):]
 	for i, line := range w.Lines {
-		var labels float64
+		var labels int64
 		for j := len(day) - 1; j >= 0 && labels < health.Batch; j-- {
 			if i < len(day[j].Lines) {
-				cells := &day[j].Lines[i].Cells
-				labels += cells[both].labels() + cells[onlyIncumbent].labels() + cells[onlyCandidate].labels()
+				labels += day[j].Lines[i].Compared
 			}
 		}
 		if labels >= health.Batch {

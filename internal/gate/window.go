@@ -70,6 +70,8 @@ type lineWindow struct {
 	Classes map[string]*[neither]findings
 	// Shadowed counts those of the parts that only the incumbent rejected on which it also gave the verdict.
 	Shadowed int64
+	// Compared counts the labelled parts that both versions scored and one or both rejected. It is not weighted.
+	Compared int64
 	// Parts came from First to Last, in Unix milliseconds.
 	Parts, First, Last int64
 
@@ -125,6 +127,7 @@ func (l *lineWindow) count(o *Observation, n int64) {
 	if o.Label == Unlabelled {
 		return
 	}
+	l.Compared += n * one(k < neither)
 	each := max(1, o.Weight)
 	weight := each * float64(n)
 	c.Labelled += weight
