@@ -7,6 +7,7 @@ package e2e
 import (
 	"flag"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -15,7 +16,7 @@ import (
 	"time"
 
 	"kestrel/internal/cli"
-	"kestrel/internal/site/ledger"
+	"kestrel/internal/platform/durable"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 var binary string
 
 func TestMain(m *testing.M) {
-	ledger.FreeBytes = func(string) int64 { return 1 << 40 } // agents warn, and give up models, under 4 GiB
+	durable.FreeBytes = pretendedRoom
 	if os.Getenv(asKestrel) != "" {
 		os.Exit(cli.Main())
 	}
@@ -38,6 +39,18 @@ func TestMain(m *testing.M) {
 	os.Setenv("GORACE", "atexit_sleep_ms=0")
 	_ = flag.Set("test.parallel", strconv.Itoa(roomForLabs())) // m.Run parses the command line, which overrides it
 	os.Exit(m.Run())
+}
+
+// roomFile, in a machine's data folder, has the bytes that its disk is to have free.
+const roomFile = "pretended-room"
+
+// pretendedRoom is ample unless a test says otherwise: under 4 GiB agents warn, and give up references and models.
+func pretendedRoom(dir string) int64 {
+	text, _ := os.ReadFile(filepath.Join(dir, roomFile))
+	if room, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		return room
+	}
+	return 1 << 40
 }
 
 // roomForLabs is the default of -parallel. A lab mostly waits: it keeps a third of a core busy, and twice that under

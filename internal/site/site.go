@@ -149,6 +149,7 @@ func (s *site) routes() *http.ServeMux {
 	rpc.MountEnrol(mux, s.relayEnrolment)
 	s.ledger.Mount(mux)
 	s.references.Mount(mux)
+	mux.HandleFunc("GET "+pathOpenAPI, serveOpenAPI)
 	s.mountScoring(mux)
 	s.MountMetrics(mux, s.settledPlan, func(o metrics.Out) { o.Site(s.status()) })
 	return mux

@@ -76,6 +76,7 @@ func (r *run) up(ctx context.Context, dir string) (err error) {
 		_, tapErr := r.lab.Tap(ctx, p.ID, math.MaxInt)
 		err = errors.Join(err, tapErr)
 	}
+	err = errors.Join(err, r.addReferences(ctx, filepath.Join(dir, "masters")))
 	// The checks cannot date a beacon that left HQ before the taps were on, so the run begins once all of those are stale.
 	clock.Sleep(ctx, maxAge)
 	r.record.add(check.Event{Setup: &check.Setup{
@@ -98,4 +99,15 @@ func (r *run) traffic() traffic.Options {
 	options.Rejects = traffic.Labelling{Share: 0.9, Delay: 200 * time.Millisecond}
 	options.Passes = traffic.Labelling{Share: 0.6, Delay: 400 * time.Millisecond}
 	return options
+}
+
+// addReferences gives each canary line master images for the search for leaks to look for. They are too few to decide a rollout.
+func (r *run) addReferences(ctx context.Context, dir string) error {
+	err := traffic.WriteReferences(dir, traffic.ReferencePrefix, 5, true)
+	for _, line := range canaries {
+		config := r.lab.PlantConfig(fleet.LineID(line).Plant())
+		_, addErr := r.lab.Run(ctx, "plant", "references", "add", dir, "--line", string(line), "--defective", "--config", config)
+		err = errors.Join(err, addErr)
+	}
+	return err
 }

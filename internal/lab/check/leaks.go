@@ -14,7 +14,7 @@ import (
 // runName is how much of a part's id is random for the run, and the same in all of its parts.
 const runName = 8
 
-// leaks searches for part ids and images where none may be.
+// leaks searches for images, and the ids of parts and references, where none may be.
 type leaks struct {
 	Finding
 	needles         [][]byte
@@ -25,7 +25,7 @@ type leaks struct {
 
 func (l *leaks) learn(part string) {
 	if l.needles == nil && len(part) >= runName {
-		l.needles = slices.Concat(spellings(part[:runName]), spellings(traffic.ImageMark))
+		l.needles = slices.Concat(spellings(part[:runName]), spellings(traffic.ImageMark), spellings(traffic.ReferencePrefix))
 	}
 }
 

@@ -6,6 +6,9 @@ import (
 	"path/filepath"
 )
 
+// ReferencePrefix is for the names of references that a check is to look for, as it does for part ids.
+const ReferencePrefix = "kestrel-lab-master"
+
 // referenceSize is the bytes of one reference image for simulated models.
 const referenceSize = 200
 

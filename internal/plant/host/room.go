@@ -3,16 +3,15 @@ package host
 import (
 	"math"
 
-	"golang.org/x/sys/unix"
-
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/durable"
 )
 
 // Room returns the free bytes that the machine's disk will have once the plan's new models are on it. A disk that cannot
 // be measured counts as roomy, since a failed write then shows the truth.
 func (m *Machine) Room(p *plan.Plan) int64 {
-	var disk unix.Statfs_t
-	if unix.Statfs(m.Config.Data, &disk) != nil {
+	room := durable.FreeBytes(m.Config.Data)
+	if room < 0 {
 		return math.MaxInt64 / 2
 	}
 	coming := map[plan.Model]bool{}
@@ -22,7 +21,6 @@ func (m *Machine) Room(p *plan.Plan) int64 {
 			coming[p.Models[line.Candidate.Version]] = true
 		}
 	}
-	room := int64(disk.Bavail * uint64(disk.Bsize))
 	for model := range coming {
 		if !m.Store.Has(model.Digest) {
 			room -= model.Size

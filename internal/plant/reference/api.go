@@ -28,6 +28,7 @@ type Listing struct {
 	// References is given only for one line, or one version's misses.
 	References []Listed `json:"references,omitempty"`
 	Space      int64    `json:"space" doc:"The most bytes that all lines may take. Zero if the fleet file turns references off"`
+	Full       bool     `json:"full,omitempty" doc:"This agent's disk is too full to collect any"`
 }
 
 // Summary counts one line's references.

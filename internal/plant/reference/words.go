@@ -48,6 +48,9 @@ func (l Listing) Notes() (notes []string) {
 	if l.Space == 0 {
 		notes = append(notes, "The fleet file turns references off in this plant, so none is used.")
 	}
+	if l.Full {
+		notes = append(notes, "This agent's disk is nearly full, so it collects no references.")
+	}
 	for _, s := range l.Lines {
 		if s.Lacking > 0 {
 			notes = append(notes, fmt.Sprintf("%s: this agent lacks the images of %d. It copies them if the other has them and its disk has room; otherwise add them again.", s.Line, s.Lacking))

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"kestrel/internal/plan"
 )
 
@@ -32,16 +30,6 @@ type limits struct {
 	log, holds, index int64
 	// free is the room on the disk, or negative if that is unknown.
 	free int64
-}
-
-// FreeBytes measures the room on a folder's disk, and is negative if that is unknown. Tests of whole agents replace it,
-// so that they do not depend on the disk that they run on.
-var FreeBytes = func(dir string) int64 {
-	var disk unix.Statfs_t
-	if unix.Statfs(dir, &disk) != nil {
-		return -1
-	}
-	return int64(disk.Bavail * uint64(disk.Bsize))
 }
 
 func (l *Ledger) limits() limits {

@@ -28,6 +28,7 @@ import (
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger/index"
 )
@@ -112,7 +113,7 @@ type Ledger struct {
 // Open opens the ledger, also on a disk that is full or read-only. It takes requests once Run has replayed its logs.
 func Open(o Options) (*Ledger, error) {
 	l := &Ledger{
-		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: FreeBytes,
+		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: durable.FreeBytes,
 		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), largeBatches: make(chan struct{}, maxLargeBatches),
 		holds: map[plan.Version]*seglog.Log{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{},
 	}

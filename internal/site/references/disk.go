@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 )
 
@@ -58,6 +59,9 @@ func (lib *Library) load() (err error) {
 		}
 	}
 	lib.saved = lib.catalog.seq
+	if lib.saved == 0 {
+		lib.emptyUntil = clock.Now() + emptyPatience
+	}
 	files, err := os.ReadDir(lib.imagesDir())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -59,6 +59,8 @@ type Library struct {
 	plan  atomic.Pointer[plan.Plan]
 	boot  uint64
 	peers []*peer
+	// emptyUntil is the end of the emptyPatience, or zero.
+	emptyUntil time.Duration
 	// importing admits one import at a time, which bounds their memory.
 	importing chan struct{}
 	// adding is held for reading by whoever has written an image that the catalog does not name yet.

@@ -66,7 +66,7 @@ func (lib *Library) List(ctx context.Context, q Query) (reference.Listing, error
 		}
 		names = []string{name}
 	}
-	var listing reference.Listing
+	listing := reference.Listing{Full: p.Site.References.Collects() && !lib.hasRoom(p, reference.Collected, 0)}
 	if !p.Site.References.Off {
 		listing.Space = p.Site.References.OnAgent()
 	}

@@ -33,6 +33,8 @@ const (
 	copyTimeout = 2 * time.Minute
 	// lackingRetry is the pause before images are asked for again that the other agent lacked too.
 	lackingRetry = 10 * time.Second
+	// emptyPatience is how long an agent that starts without a catalog waits for another's.
+	emptyPatience = 10 * time.Second
 	// transfers is how many images are fetched or written at once.
 	transfers = 8
 )
@@ -71,7 +73,9 @@ type peer struct {
 func (lib *Library) settled() bool {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
-	return !slices.ContainsFunc(lib.peers, func(p *peer) bool { return !p.tried })
+	// An agent with an empty disk would otherwise say that the plant has no references, after one failed call.
+	patient := clock.Now() < lib.emptyUntil
+	return !slices.ContainsFunc(lib.peers, func(p *peer) bool { return !p.tried || patient && p.cursor.Boot == 0 })
 }
 
 // lacking needs lib.mu.

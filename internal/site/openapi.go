@@ -1,0 +1,121 @@
+package site
+
+import (
+	"net/http"
+	"path"
+	"reflect"
+	"strings"
+	"sync"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"kestrel/internal/api"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/rpc"
+)
+
+// pathOpenAPI describes the calls that a plant's own programs make. Like HQ's, it needs no token.
+const pathOpenAPI = "/v1/openapi.json"
+
+// documented is one of those calls. in and out are values of the types of its JSON bodies, or else a content type.
+type documented struct {
+	id, route, summary, roles string
+	params                    []*huma.Param
+	in, out                   any
+}
+
+func param(name, kind, description string) *huma.Param {
+	return &huma.Param{Name: name, In: "query", Description: description, Schema: &huma.Schema{Type: kind}}
+}
+
+func required(p *huma.Param) *huma.Param {
+	p.Required = true
+	return p
+}
+
+func documentedCalls() []documented {
+	const operators, inspectors = "plant-operator", "labels or plant-operator"
+	line := func() *huma.Param { return param("line", huma.TypeString, "A production line, such as l01") }
+	return []documented{
+		{id: "get-status", route: "GET " + api.PathPlantStatus, roles: operators, out: api.SiteStatus{}, summary: "Show the plant as this agent sees it"},
+		{id: "send-labels", route: "POST " + part.PathLabels, roles: inspectors, in: part.Batch{}, out: part.Saved{}, summary: "Send what inspectors found"},
+		{
+			id: "get-queue", route: "GET " + part.PathQueue, roles: inspectors, out: part.Queue{},
+			summary: "List the parts whose labels the gate needs most",
+			params:  []*huma.Param{line(), param("limit", huma.TypeInteger, "The most parts to list")},
+		},
+		{
+			id: "list-references", route: "GET " + reference.PathReferences, roles: operators, out: reference.Listing{},
+			summary: "Count each line's references, list those of a line, or list the defects that a version misses",
+			params:  []*huma.Param{line(), param("missed_by", huma.TypeString, "Only the defects that this version passes and the one before it rejects")},
+		},
+		{
+			id: "add-references", route: "POST " + reference.PathReferences, roles: operators, in: formType, out: reference.Added{},
+			summary: "Import master images",
+			params: []*huma.Param{
+				required(line()), required(param("defective", huma.TypeBoolean, "What the images show")),
+				param("class", huma.TypeString, "The class of defect, by its name in the fleet file"),
+			},
+		},
+		{
+			id: "remove-references", route: "POST " + reference.PathRemove, roles: operators, in: reference.Removal{}, out: reference.Removed{},
+			summary: "Remove references for good",
+		},
+		{
+			id: "get-reference-file", route: "GET " + reference.PathFile, roles: operators, out: "*/*",
+			summary: "Get an image of a reference, as it was sent",
+			params: []*huma.Param{
+				required(line()), required(param("key", huma.TypeString, "The reference's key")),
+				param("input", huma.TypeString, "Which of its images; the first by default"),
+			},
+		},
+	}
+}
+
+const formType = "multipart/form-data"
+
+var openAPI = sync.OnceValue(func() *huma.OpenAPI {
+	// A schema's name includes its package, as at HQ.
+	schemas := huma.NewMapRegistry("#/components/schemas/", func(t reflect.Type, hint string) string {
+		for t.Kind() == reflect.Pointer {
+			t = t.Elem()
+		}
+		return path.Base(t.PkgPath()) + "." + huma.DefaultSchemaNamer(t, hint)
+	})
+	content := func(body any) map[string]*huma.MediaType {
+		file := &huma.Schema{Type: huma.TypeString, Format: "binary"}
+		switch kind, named := body.(string); {
+		case kind == formType:
+			return map[string]*huma.MediaType{kind: {Schema: &huma.Schema{
+				Type: huma.TypeObject, Properties: map[string]*huma.Schema{reference.DefaultInput: {Type: huma.TypeArray, Items: file}},
+				Description: "Each file's name is its id. The images of a part with several inputs follow each other, with one file name and their " +
+					"inputs' names as fields. A raw frame has a content type such as 'application/x-tensor; datatype=UINT8; shape=1080x1920'.",
+			}}}
+		case named:
+			return map[string]*huma.MediaType{kind: {Schema: file}}
+		}
+		return map[string]*huma.MediaType{"application/json": {Schema: schemas.Schema(reflect.TypeOf(body), true, "")}}
+	}
+	doc := &huma.OpenAPI{
+		OpenAPI: "3.1.0", Info: &huma.Info{Title: "Kestrel site agent", Version: "1"}, Security: []map[string][]string{{"token": {}}},
+		Components: &huma.Components{Schemas: schemas, SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}},
+	}
+	for _, call := range documentedCalls() {
+		method, at, _ := strings.Cut(call.route, " ")
+		op := &huma.Operation{
+			OperationID: call.id, Method: method, Path: at, Summary: call.summary, Description: "Needs the role " + call.roles + ".", Parameters: call.params,
+			Responses: map[string]*huma.Response{
+				"200":     {Description: "OK", Content: content(call.out)},
+				"default": {Description: "A refusal. After a 503, repeat the call at either agent", Content: content(rpc.Error{})},
+			},
+		}
+		if call.in != nil {
+			op.RequestBody = &huma.RequestBody{Required: true, Content: content(call.in)}
+		}
+		doc.AddOperation(op)
+	}
+	return doc
+})
+
+func serveOpenAPI(w http.ResponseWriter, _ *http.Request) { rpc.WriteJSON(w, http.StatusOK, openAPI()) }
