@@ -1,20 +1,27 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/examples/onnx/plate"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
+	"kestrel/oip"
 )
 
 // usualModel is as good as a real one, so that only many defects tell it from one at 0.90.
@@ -168,4 +175,46 @@ func TestAPartDoesNotWaitBehindASlowReference(t *testing.T) {
 		s := r.awaitScoring("p01/l01", func(api.Scoring) bool { return true })
 		done = s.Outcome != health.ReferencesScoring
 	}
+}
+
+func TestONNXExampleIsJudgedOnItsMasterImagesWithNoLabels(t *testing.T) {
+	needsONNX(t)
+	masters, err := onnxBuild("kestrel/examples/onnx/masters")
+	must(t, err)
+	r := up(t, setup{fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}\n", model: onnxExample + "v2"})
+	dir := filepath.Join(r.Dir(), "masters")
+	must(t, onnxExplain(exec.Command(masters, dir).CombinedOutput()))
+	r.inPlant("p01", 0, "references", "add", filepath.Join(dir, "defective"), "--line", "l02", "--defective")
+	r.inPlant("p01", 0, "references", "add", filepath.Join(dir, "good"), "--line", "l02", "--good")
+
+	options := r.Traffic()
+	labsClosed(&options)
+	options.Image = func(defective bool) oip.Tensor { return oip.Bytes(plate.PNG(defective)) }
+	var cameras errgroup.Group
+	t.Cleanup(func() { must(t, cameras.Wait()) })
+	cameras.Go(func() error {
+		return traffic.Run(t.Context(), options, traffic.Observer{Attempt: func(a traffic.Attempt) {
+			if a.Error == "" && a.Version != lab.FirstVersion {
+				t.Errorf("%s gave a verdict with %s", a.Node, a.Version)
+			}
+		}})
+	})
+	// start rolls out one of the example's models, with a threshold of its own on the line that is no canary.
+	start := func(version plan.Version, model, threshold string) {
+		folder := t.TempDir()
+		must(t, os.CopyFS(folder, os.DirFS(onnxExample+model)))
+		spec, err := os.ReadFile(filepath.Join(folder, "model.json"))
+		must(t, err)
+		spec = bytes.Replace(spec, []byte(`"options"`), fmt.Appendf(nil, `"overrides": [{"scope": "p01/l02", "reject_above": %s}], "options"`, threshold), 1)
+		must(t, os.WriteFile(filepath.Join(folder, "model.json"), spec, 0o644))
+		r.run("model", "publish", folder, "--version", string(version))
+		r.run("rollout", "start", r.rolloutFile(version, quickGate))
+	}
+	start("no-pits", "v3", "0.5")
+	r.awaitRollout("no-pits", api.RolledBack, 2, "p01/l02", "reference")
+	start("lax", "v2", "0.9999999")
+	r.awaitRollout("lax", api.RolledBack, 2, "p01/l02", "reference")
+	start("equal", "v2", "0.5")
+	r.awaitScoring("p01/l02", passed)
+	r.awaitRollout("equal", api.Running, 2, "label")
 }

@@ -61,9 +61,10 @@ func models() map[plan.Version]runtime.Sim {
 		"v2": {Recall: 0.97, FalseRejectRate: 0.012},
 		"v3": {Recall: 0.70, FalseRejectRate: 0.012},
 		"v4": {Recall: 0.98, FalseRejectRate: 0.012},
+		"v5": {Recall: 0.98, FalseRejectRate: 0.012, Overrides: []runtime.Override{{Scope: weakLine, Recall: new(0.85)}}},
 		// The spares.
-		"v5": {Recall: 0.998, FalseRejectRate: 0.001},
-		"v6": {Recall: 0.70, FalseRejectRate: 0.012},
+		"v6": {Recall: 0.998, FalseRejectRate: 0.001},
+		"v7": {Recall: 0.70, FalseRejectRate: 0.012},
 	}
 }
 
@@ -171,12 +172,12 @@ func (d *demo) writeFiles(fleetPath string) error {
 func (d *demo) stay(ctx context.Context) error {
 	// The binary may have a long, passing name, as under `go run`.
 	kestrel := filepath.Join(d.dir, "kestrel")
-	good, err1 := d.WriteRollout("v5", plantByPlant+quickGate)
-	bad, err2 := d.WriteRollout("v6", plantByPlant+quickGate)
+	good, err1 := d.WriteRollout("v6", plantByPlant+quickGate)
+	bad, err2 := d.WriteRollout("v7", plantByPlant+quickGate)
 	if err := errors.Join(err1, err2, os.Symlink(d.Binary, kestrel)); err != nil {
 		return err
 	}
-	for _, version := range []plan.Version{"v5", "v6"} {
+	for _, version := range []plan.Version{"v6", "v7"} {
 		if err := d.Publish(ctx, d.modelDir(version), version); err != nil {
 			return err
 		}
@@ -191,8 +192,8 @@ func (d *demo) stay(ctx context.Context) error {
 	for _, try := range [][]string{
 		{"Look around (status also has --watch)", operator("status"), operator("history")},
 		{"Get a link to HQ's control room, or to a plant's own", operator("web"), lab.ShellLine(kestrel, "web", "--config", d.PlantConfig("p02"))},
-		{"Roll out v5, which is good, and then take it back", operator("rollout", "start", good), operator("rollout", "wait", "v5"), operator("rollback", "v5", "--wait")},
-		{"Start v6, which is bad, and see what the gate makes of it", operator("rollout", "start", bad), operator("rollout", "explain", "v6")},
+		{"Roll out v6, which is good, and then take it back", operator("rollout", "start", good), operator("rollout", "wait", "v6"), operator("rollback", "v6", "--wait")},
+		{"Start v7, which is bad, and see what the gate makes of it", operator("rollout", "start", bad), operator("rollout", "explain", "v7")},
 		{"Break things", fault("cut", "p02"), fault("heal", "p02"), fault("kill", lab.LeaderName), fault("start", "hq")},
 	} {
 		d.Printf("\n%s:\n  %s\n", try[0], strings.Join(try[1:], "\n  "))
