@@ -101,7 +101,7 @@ func newSite(m *host.Machine) (*site, error) {
 	}
 	s := &site{
 		Machine: m, booted: clock.Now(), silenceAtBoot: earlierSilence(cfg.Data),
-		link:     rpc.Compressing(rpc.NewClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy())),
+		link:     rpc.Compressing(rpc.NewLinkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy())),
 		bulkLink: rpc.NewBulkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 	}
 	var err error
