@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/health"
+	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -102,4 +103,59 @@ func TestAllowStopCoversOnlyTheSwapThatWasRefused(t *testing.T) {
 	if slices.ContainsFunc(r.verdicts(line, 0), func(a traffic.Attempt) bool { return a.Version == "v0" }) {
 		t.Fatal("the line stopped for a swap on an old permission")
 	}
+}
+
+func TestAReplicaThatIsBehindSaysThatItsOrderIsVoid(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.trial("v2")
+	r.promote("v2")
+	secret := strings.TrimSpace(r.run("token", "create", "leaver", "--role", "operator").stdout)
+	must(t, r.Split(t.Context(), lab.Reset, "hq/3"))
+	r.run("token", "revoke", "leaver")
+	stale, err := r.Replica("hq/3", secret)
+	must(t, err)
+	defer stale.Close()
+
+	r.step("the first order is lifted, and voids the next")
+	_, _ = stale.Rollback(t.Context(), "v2", "", api.Options{}) // the lift may come before its answer or after
+	r.awaitHistory("it returns to service")
+	r.awaitServing("*", "v2")
+	r.awaitNodes("*", health.Current)
+	_, err = stale.Rollback(t.Context(), "v2", "", api.Options{})
+	if err == nil || !strings.Contains(err.Error(), "v2 stays in service") || strings.Contains(err.Error(), "Obeying") {
+		t.Fatalf("the second rollback: %v", err)
+	}
+	r.awaitServing("*", "v2")
+}
+
+func TestAPlantsRollbackTakesTwinsAndOutlivesItsKeys(t *testing.T) {
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}]\n"})
+	r.publish("v2", goodModel)
+	r.run("model", "publish", r.model("v2", goodModel, smallModel), "--version", "twin").says("same files as v2")
+	r.Verdicts.Publish("twin", seeded(goodModel, "v2"))
+	r.start("v2", "waves: [{on: [p01/l01]}]\n"+heldGate)
+	r.start("twin", "waves: [{on: [p01/l02]}]\n"+heldGate)
+	r.awaitServing("p01/l01", "v2")
+	r.awaitServing("p01/l02", "twin")
+
+	r.cut("p01")
+	r.kill("p01/site/2")
+	r.inPlant("p01", 0, "rollback", "v2", "--reason", "it misses cracks").says("twin")
+	r.awaitServing("p01", "v1")
+	stopped := clock.Now()
+
+	r.step("HQ revokes the agent that gave the order and rotates its plan key, and the other agent must take the order from a node")
+	r.kill("p01/site/1")
+	r.run("machine", "revoke", "p01/site/1", "--reason", "stolen")
+	r.run("hq", "rotate-key", "--reason", "stolen")
+	r.boot("p01/site/2")
+	r.heal("p01")
+	r.awaitRollout("v2", api.Paused, 1)
+	r.awaitRollout("twin", api.Paused, 1)
+	r.wipe("p01/l01/n1")
+	r.boot("p01/l01/n1")
+	r.awaitServing("p01", "v1")
+	r.awaitPlant(func(s api.SiteStatus) bool { return len(s.Locals) == 2 })
+	r.neverServed("p01", "v2", stopped)
+	r.neverServed("p01", "twin", stopped)
 }

@@ -74,6 +74,15 @@ boots an old disk behind a cut.
 took a beacon that it had not seen for a stale one. Dating such a beacon to the moment when the taps went on
 would have let one of any age pass, so a run now waits out `health_max_age` after that moment.
 
+## Cold starts and replicas' orders
+
+A cold start was drawn like any fault, and lasted 13 s, so nothing checked the promised 15. In a storm the check is nearly always excused: some other fault is in the
+plant, or has just taken a disk. Each run therefore closes with a cold start that has the plant to itself. Our first excuse for a lost disk, 30 s, excused that one too, and the run
+said "untested". It now lasts until the fleet is next seen whole.
+
+The operators' client asks every replica at once, so the majority nearly always answered first, and a stale replica's order was never the only one. Two faults now send a rollback to one
+replica alone, and the close does both: a revoked token at a follower, which HQ must lift, and the last rollback at a deposed leader, which only the plants can report.
+
 ## Not covered
 
 Killed processes lose no unsynced write. Full disks, restores, excuses, roster changes and messages replayed within a plant are not among

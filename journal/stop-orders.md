@@ -57,3 +57,24 @@ We upgraded a running lab in the documented order, with one plant rollback befor
 
 Random schedules almost never refused a suspended rollback: the state must accept it on the replica, refuse it on the leader, and accept it again later. Five of the
 rules for refusals survived 400 schedules. The simulated leader now also refuses for no reason, and operators repeat their last rollback.
+
+At first the simulation had no replicas, only a function that issued an order from some past state. So the rules that live in a replica had no mutant. They are now a pure
+type, which three simulated replicas run with their own disks, boots and places in the log. Their mutants took up to 882 schedules of the whole fleet,
+and the leader's check of the token 360. In schedules of one node and many rollbacks, all but that one take under 60, at a quarter of the cost.
+
+We could not at first say what "a booting replica issues nothing" is for, since a running replica may be as far behind. It protects the replica's word. A replica that
+has applied a refusal says that it will never issue an order for that request. On an old disk it has forgotten the refusal, and a late copy of the request makes it break its word.
+
+"Machines remember withdrawals" survived 4,600 schedules, even with a scenario made for it: a node proves the withdrawal to its agent in the very next poll, and
+gets it back as a signed order. The memory counts only if the agent dies at that moment. The scenario now sees to that.
+
+## What a review found
+
+| Fault | Now |
+|---|---|
+| An order is sent before it is saved. A replica that crashed in between came back and said that it had issued nothing, so exit 1 rested only on the leader's last 2,000 answers | It gives its word only for versions published since its boot. Saving first would put a sync before every rollback. A time limit would assume that nobody repeats a request id later |
+| Each try of a script that repeats `rollback` without a majority was a new order, for every node to check and save | One order for a token, version and epoch |
+| A suspension found twins through the plant's plan, so it missed them where that plan lacked the version itself, and exit 3 named the plant as obeying | The order has the digest |
+| A replica that had missed a refusal named plants as obeying, where its order was void | Agents say which orders are void |
+| A plant that rolled a version back while cut off then took a twin that HQ had started meanwhile | HQ extends the rollback when it hears of it |
+| After a restore, a second refusal could replace the first with a lower epoch | The higher stays |

@@ -44,7 +44,7 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 				return rpc.PlanAnswer{Plan: signed}, err
 			}
 		}
-		if answer := s.stops(now.State, req); len(answer.Orders)+len(answer.Withdrawn) > 0 {
+		if answer := s.stops(now.State, from.Plant(), req); len(answer.Orders)+len(answer.Withdrawn) > 0 {
 			return answer, nil
 		}
 		if booting {
@@ -60,11 +60,11 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 }
 
 // stops returns the orders and withdrawals that an agent lacks. Any disk will do for a withdrawal, which stays true.
-func (s *server) stops(state *rollout.State, req rpc.PlanRequest) (answer rpc.PlanAnswer) {
+func (s *server) stops(state *rollout.State, plant fleet.PlantID, req rpc.PlanRequest) (answer rpc.PlanAnswer) {
 	if state.Drill() || len(req.Versions) == 0 {
 		return answer
 	}
-	if orders := s.suspensions.standing(state); len(orders.Without(req.Orders)) > 0 {
+	if orders := s.suspensions.standing(state); len(orders.Without(req.Orders)) > 0 || s.suspensions.awaitsWord(plant, orders) {
 		answer.Orders = orders
 	}
 	for _, v := range req.Versions {

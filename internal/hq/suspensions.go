@@ -91,6 +91,19 @@ func (s *suspensions) noteReached(plant fleet.PlantID, req rpc.PlanRequest) {
 	}
 }
 
+// awaitsWord reports whether the plant has yet to say that it obeys one of the orders, or does not.
+func (s *suspensions) awaitsWord(plant fleet.PlantID, orders plan.Orders) bool {
+	if len(orders) == 0 {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(orders, func(o plan.Order) bool {
+		_, said := s.obeyed[o.ID][plant]
+		return !said
+	})
+}
+
 // save writes the orders that stand, unless the disk has just those.
 func (s *suspensions) save(state *rollout.State) error {
 	s.saving.Lock()
@@ -135,6 +148,8 @@ func (s *server) anticipate(r *http.Request, body []byte) *plan.Order {
 		slog.Error("cannot sign a stop order", "error", err)
 	}
 	if order != nil {
+		// The plants are asked anew about an order that is repeated, since a refusal may have voided it meanwhile.
+		delete(s.suspensions.obeyed, order.ID)
 		s.suspensions.announce()
 	}
 	return order

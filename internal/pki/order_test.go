@@ -20,6 +20,7 @@ func TestOnlyItsOwnAgentsAndTheReplicasCanStopAVersionInAPlant(t *testing.T) {
 		return o
 	}
 	node.Revoke(agent.KeyID())
+	must(node.OpenPlan(must(a.Sign(plan.Plan{Plant: "p01", Key: 3})), "p01")) // the plan key has been rotated too
 	for name, o := range map[string]plan.Order{
 		"a rollback by an agent that was revoked since": order(agent, plan.CountsRollback, "v2"),
 		"a tripwire":   order(agent, plan.Tripwire, "v2"),

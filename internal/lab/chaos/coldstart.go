@@ -6,13 +6,14 @@ import (
 	"strings"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/platform/clock"
 )
 
-// coldStartTime is how long a cut-off plant is left with only some of its machines. It outlasts a node's wait for the rest.
-const coldStartTime = 13 * time.Second
+// coldStartTime is how long a cut-off plant is left with only some of its machines. It outlasts the promise.
+const coldStartTime = check.ColdStartLimit + loadMS*time.Millisecond + 500*time.Millisecond
 
 // coldStart is a power cut from which a plant comes back without its link, without one agent or both, and perhaps
 // without a node.
@@ -33,7 +34,10 @@ func (b blow) startSome() error {
 	}
 	err := b.Start(b.ctx, back...)
 	if err == nil {
-		clock.Sleep(b.ctx, coldStartTime)
+		start := check.ColdStart{Plant: fleet.PlantID(b.target), Back: back, Whole: time.Duration(b.desk.whole.Load()), At: clock.Now(), Load: loadMS * time.Millisecond}
+		if clock.Sleep(b.ctx, coldStartTime) {
+			b.desk.record.add(check.Event{ColdStart: &start})
+		}
 		err = b.Start(b.ctx, b.names...)
 	}
 	return errors.Join(err, b.heal())

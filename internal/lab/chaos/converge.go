@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
@@ -43,6 +42,7 @@ func (r *run) converge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.desk.whole.Store(int64(clock.Now()))
 	return r.awaitLabels(ctx)
 }
 
@@ -51,7 +51,8 @@ func (r *run) awaitJudging(ctx context.Context, test func(plan.Version, plan.Epo
 	return lab.Await(ctx, patience, func(context.Context) error { return r.record.Judging(since, test) })
 }
 
-// close shows that the fleet still does its job: a version goes to every node, and is rolled back from every node.
+// close shows that the fleet still does its job: a version goes to every node, outlasts a cold start and a stale
+// replica's stop order, and is rolled back from every node through a deposed leader.
 func (r *run) close(ctx context.Context) error {
 	last, err := r.desk.newRelease(rand.New(rand.NewPCG(r.Seed, 0)), goodRecall, nil)
 	if err != nil {
@@ -64,11 +65,19 @@ func (r *run) close(ctx context.Context) error {
 	if err := r.awaitJudging(ctx, func(v plan.Version, _ plan.Epoch) bool { return v == last.Version }); err != nil {
 		return err
 	}
-	done, err := r.desk.insist(ctx, api.ActionRollback, last)
+	// In a storm, some other fault nearly always excuses a slow cold start.
+	random := rand.New(rand.NewPCG(r.Seed, 0))
+	if err := r.inflict(ctx, fault{kind: &coldStart, target: string(pick(random, r.roster.Plants).ID), dice: random.Uint64()}); err != nil {
+		return err
+	}
+	if err := r.suspendWithRevokedToken(ctx, last.Version); err != nil {
+		return err
+	}
+	withdrawn, err := r.rollBackAtDeposedLeader(ctx, last.Version)
 	if err != nil {
 		return err
 	}
-	return r.awaitJudging(ctx, func(v plan.Version, epoch plan.Epoch) bool { return v != last.Version && epoch >= done.Epoch })
+	return r.awaitJudging(ctx, func(v plan.Version, epoch plan.Epoch) bool { return v != last.Version && epoch >= withdrawn })
 }
 
 // awaitLabels waits until each agent holds every label that either has acknowledged so far.

@@ -40,6 +40,8 @@ type desk struct {
 	// holding keeps them from all that would move or end a rollout.
 	holding atomic.Bool
 	calls   atomic.Int64
+	// whole is when the fleet was last seen to be whole.
+	whole atomic.Int64
 	// epoch is the one that was read last.
 	epoch atomic.Uint64
 
@@ -128,7 +130,12 @@ func (d *desk) change(ctx context.Context, action api.Action, r release, guarded
 	default:
 		result, err = d.hq.Steer(ctx, hqclient.Verb(action), r.Version, options)
 	}
-	if c.Outcome, c.Epoch, c.Text = check.Unchanged, result.Epoch, result.Summary; result.Changed {
+	return d.finishChange(c, result, err)
+}
+
+func (d *desk) finishChange(c check.Call, result api.Result, err error) check.Call {
+	c.Outcome, c.Epoch, c.Text, c.Suspended = check.Unchanged, result.Epoch, result.Summary, suspends(err)
+	if result.Changed {
 		c.Outcome = check.Changed
 	}
 	return d.finish(c, err, errors.Is(err, hqclient.ErrOutcomeUnknown))

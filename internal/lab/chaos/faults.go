@@ -36,6 +36,8 @@ type blow struct {
 	// names is the processes in the target.
 	names  []string
 	random *rand.Rand
+	dice   uint64
+	desk   *desk
 	// note records a further effect on one process, from began until now.
 	note func(name string, effect check.Effect, began time.Duration)
 }
@@ -68,7 +70,7 @@ func kinds() []*kind {
 		{name: "read-only disk", aims: inPlant, Effect: check.Effect{Lossy: true}, begin: blow.restartReadOnly, end: all((*lab.Lab).MakeWritable)},
 		{name: "slow frame", aims: []aim{aLine}, frame: true, brief: true, begin: blow.sendSlowFrame},
 		{name: "poisonous frame", aims: []aim{aLine}, frame: true, brief: true, begin: blow.sendPoisonousFrame},
-		&linkCut, &replay, &coldStart, &clonedDisk,
+		&linkCut, &replay, &coldStart, &clonedDisk, &deposedLeader, &staleReplica,
 		{name: "cut of a process", aims: anyOne, wires: true, begin: blow.cut, end: blow.heal},
 		{name: "split", aims: []aim{aPlant}, wires: true, begin: blow.split, end: blow.heal},
 		{name: "split", aims: []aim{allOfHQ}, wires: true, begin: blow.split, end: blow.heal},
@@ -160,7 +162,7 @@ func (r *run) storm(ctx context.Context, s storm) error {
 
 // inflict leaves out a fault whose target is in the grip of another, since the end of one would end both.
 func (r *run) inflict(ctx context.Context, f fault) (err error) {
-	b := blow{Lab: r.lab, ctx: ctx, target: f.target, random: rand.New(rand.NewPCG(f.dice, 0))}
+	b := blow{Lab: r.lab, ctx: ctx, target: f.target, desk: r.desk, dice: f.dice, random: rand.New(rand.NewPCG(f.dice, 0))}
 	if f.target == lab.LeaderName {
 		b.target = r.leader(ctx)
 	}

@@ -69,7 +69,8 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	// A cloned node is enrolled anew before its fault ends. That needs its link, and this plant's stays cut until the storm is over.
 	// It also needs a revocation, and an HQ on empty disks can revoke no machine until that has called it: see docs/hq.md.
 	s.faults = slices.DeleteFunc(s.faults, func(f fault) bool {
-		return f.kind == &clonedDisk && (strings.HasPrefix(f.target, cut+"/") || r.emptiesHQ())
+		rollsBack := f.kind == &deposedLeader || f.kind == &staleReplica // and no line may change its version
+		return rollsBack || f.kind == &clonedDisk && (strings.HasPrefix(f.target, cut+"/") || r.emptiesHQ())
 	})
 	wires := []string{"the wires of " + cut}
 	r.claim(wires)

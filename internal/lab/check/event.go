@@ -17,11 +17,12 @@ const Format = 1
 
 // Event is one line of a record, with one field set. Setup comes first. All times are readings of clock.Now.
 type Event struct {
-	Setup   *Setup           `json:"setup,omitempty"`
-	Release *Release         `json:"release,omitempty"`
-	Call    *Call            `json:"call,omitempty"`
-	Fault   *Fault           `json:"fault,omitempty"`
-	Attempt *traffic.Attempt `json:"attempt,omitempty"`
+	Setup     *Setup           `json:"setup,omitempty"`
+	Release   *Release         `json:"release,omitempty"`
+	Call      *Call            `json:"call,omitempty"`
+	Fault     *Fault           `json:"fault,omitempty"`
+	ColdStart *ColdStart       `json:"cold_start,omitempty"`
+	Attempt   *traffic.Attempt `json:"attempt,omitempty"`
 	// Unjudged is a part that got no verdict.
 	Unjudged *traffic.Part   `json:"unjudged,omitempty"`
 	Labels   *traffic.Labels `json:"labels,omitempty"`
@@ -87,6 +88,9 @@ type Call struct {
 	Received time.Duration `json:"received_ns"`
 	Outcome  Outcome       `json:"outcome"`
 	Epoch    plan.Epoch    `json:"epoch,omitempty"`
+	// Suspended says that the answer to a rollback was a stop order, and Revoked that HQ had revoked its token.
+	Suspended bool `json:"suspended,omitempty"`
+	Revoked   bool `json:"revoked,omitempty"`
 	// Seq is the entry that a Read got.
 	Seq uint64 `json:"seq,omitempty"`
 	// Text is the summary of the result or entry, or the error.
@@ -103,6 +107,17 @@ type Fault struct {
 	Ending  time.Duration `json:"ending_ns"`
 	Ended   time.Duration `json:"ended_ns"`
 	Effect
+}
+
+// ColdStart is the return of some of a cut-off plant's machines after a power cut. It lies within a Fault.
+type ColdStart struct {
+	Plant fleet.PlantID `json:"plant"`
+	Back  []string      `json:"back"`
+	// Whole is when all of the plant's disks were last known to hold what they should.
+	Whole time.Duration `json:"whole_ns"`
+	// At is when they were all listening, and Load how long a model takes to load.
+	At   time.Duration `json:"at_ns"`
+	Load time.Duration `json:"load_ns"`
 }
 
 // Effect is what a fault does to its targets.

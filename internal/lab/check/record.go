@@ -18,14 +18,15 @@ import (
 // Record takes the events of a run, and keeps what the checks need of them: under 100 bytes of each verdict and report.
 // The checks work out what was allowed from the events alone, and share no rule with the system.
 type Record struct {
-	mu       sync.Mutex
-	setup    Setup
-	releases map[plan.Version]Release
-	calls    []Call
-	faults   []Fault
-	history  []*api.Entry
-	nodes    map[fleet.NodeID]*seen
-	unjudged []traffic.Part
+	mu         sync.Mutex
+	setup      Setup
+	releases   map[plan.Version]Release
+	calls      []Call
+	faults     []Fault
+	coldStarts []ColdStart
+	history    []*api.Entry
+	nodes      map[fleet.NodeID]*seen
+	unjudged   []traffic.Part
 	// labels has those that an agent has acknowledged.
 	labels map[fleet.PlantID][]traffic.Label
 	// beacons has when each first left HQ.
@@ -118,6 +119,8 @@ func (r *Record) Add(e Event) {
 		r.calls = append(r.calls, *e.Call)
 	case e.Fault != nil:
 		r.faults = append(r.faults, *e.Fault)
+	case e.ColdStart != nil:
+		r.coldStarts = append(r.coldStarts, *e.ColdStart)
 	case e.Attempt != nil:
 		r.addAttempt(*e.Attempt)
 	case e.Unjudged != nil:

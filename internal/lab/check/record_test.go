@@ -44,16 +44,18 @@ func at(seconds float64) time.Duration { return time.Duration(seconds * float64(
 //	20 s  epoch 3  its first wave passes
 //	30 s  epoch 4  it becomes good
 //	40 s  p02 is cut off for 5 s
-//	50 s  epoch 5  v2 is rolled back
+//	50 s  epoch 5  v2 is rolled back, also at a replica that answers with a stop order
+//	300 s  p02 starts cold
 type story struct {
-	history  []*api.Entry
-	calls    []Call
-	faults   []Fault
-	attempts []traffic.Attempt
-	unjudged []traffic.Part
-	messages []tap.Message
-	atHQ     string
-	stored   []part.Label
+	history    []*api.Entry
+	calls      []Call
+	faults     []Fault
+	coldStarts []ColdStart
+	attempts   []traffic.Attempt
+	unjudged   []traffic.Part
+	messages   []tap.Message
+	atHQ       string
+	stored     []part.Label
 }
 
 func newStory() *story {
@@ -73,6 +75,10 @@ func newStory() *story {
 		s.judge(49.9, node, "v2", 4)
 		s.judge(51, node, "v1", 5)
 	}
+	s.calls = append(s.calls, Call{ID: "order", Action: api.ActionRollback, Version: "v2", Sent: at(49.9), Received: at(52), Outcome: Unknown, Suspended: true})
+	s.fault(299, 316, Effect{Down: true}, lone)
+	s.coldStarts = []ColdStart{{Plant: "p02", Back: []string{string(lone)}, At: at(300)}}
+	s.judge(312, lone, "v1", 5)
 	return s
 }
 
@@ -145,6 +151,7 @@ func (s *story) findings(t *testing.T) []Finding {
 	add(r, s.history, func(e **api.Entry) Event { return Event{Entry: *e} })
 	add(r, s.calls, func(c *Call) Event { return Event{Call: c} })
 	add(r, s.faults, func(f *Fault) Event { return Event{Fault: f} })
+	add(r, s.coldStarts, func(c *ColdStart) Event { return Event{ColdStart: c} })
 	add(r, s.attempts, func(a *traffic.Attempt) Event { return Event{Attempt: a} })
 	add(r, s.unjudged, func(p *traffic.Part) Event { return Event{Unjudged: p} })
 	add(r, s.messages, func(m *tap.Message) Event { return Event{Message: m} })
@@ -206,6 +213,10 @@ func TestBrokenHistoriesAreFound(t *testing.T) {
 			s.fault(50, 200, Effect{CutOff: true}, lone)
 			s.judge(121, lone, "v1", 5)
 		}},
+		"slow cold start":           {rollbacks, "judged nothing within 15s", func(s *story) { s.attempts[len(s.attempts)-1].Sent = at(315.1) }},
+		"cold start on a candidate": {rollbacks, "was not good", func(s *story) { s.judge(301, lone, "v3", 5) }},
+		"order never decided":       {rollbacks, "never decided", func(s *story) { s.call("order").Version = "v1" }},
+		"revoked token obeyed":      {rollbacks, "had revoked", func(s *story) { s.call("change 5").Revoked = true }},
 		"candidate outlives a cut":  {rollbacks, "served the candidate", func(s *story) { s.fault(16, 26, Effect{CutOff: true}, n1) }},
 		"silent canary":             {waves, "no fresh report from p02/l01/n1", func(s *story) { s.reportAnew(28, 27, "v2", n1, n2) }},
 		"silent earlier wave":       {waves, "no fresh report from p01/l01/n2", func(s *story) { s.reportAnew(28, 27, "v2", n1, lone) }},

@@ -40,6 +40,8 @@ func (r *Record) checkRollbacks(t *timeline) Finding {
 	f.count(len(times), "nodes rolled back")
 	f.note("the slowest in %v of connected time", slices.Max(append(times, 0)).Round(time.Millisecond))
 	f.count(r.checkCutOff(&f, t), "verdicts in cut-off plants")
+	r.checkColdStarts(&f, t)
+	r.checkOrders(&f)
 	return f
 }
 

@@ -47,7 +47,7 @@ var mutants = []mutant{
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, lineMutants, coldStartMutants, rewindMutants, orderMutants) {
+	for _, m := range slices.Concat(mutants, lineMutants, coldStartMutants, rewindMutants, orderMutants, replicaMutants) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
@@ -68,6 +68,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			run := []string{"-run", "TestSchedules", ".", "-schedules", "20000", "-breaches", "1"}
 			if slices.Contains(lineMutants, m) {
 				run = []string{"-run", "TestLines", "-failfast", ".", "-line-seeds", "6"}
+			}
+			if slices.Contains(replicaMutants, m) {
+				run = []string{"-run", "TestReplicas", ".", "-schedules", "2000"}
 			}
 			out, _ := exec.Command("go", append([]string{"test", "-vet=off", "-overlay", overlay}, run...)...).CombinedOutput()
 			breach := regexp.MustCompile(`breach in .*`).Find(out)

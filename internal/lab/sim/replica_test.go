@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"testing"
 	"time"
 
 	"kestrel/internal/hq/rollout"
@@ -183,4 +185,42 @@ func (r *replica) exit3(req *rollbackRequest, o plan.Order) {
 func (h *hq) commitAnswer() int {
 	h.states, h.since = append(h.states, h.state()), append(h.since, h.w.now)
 	return len(h.states) - 1
+}
+
+// TestReplicas has only replicas fail, and many more rollbacks meet them than in a schedule of the whole fleet.
+func TestReplicas(t *testing.T) {
+	for seed := range *schedules {
+		w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), seen: map[string]int{}}
+		w.foundOn("plants: [{id: p1, lines: [{id: l1, nodes: 1}]}]")
+		w.runFor(10 * time.Second)
+		w.stormy = true
+		for range 40 {
+			r := pick(w, w.replicas)
+			pick(w, []func(){
+				func() { r.setApart(w.between(0, 3*time.Second)) },
+				func() { r.restart(w.between(0, time.Second), w.chance(0.3)) },
+				w.changeTokens,
+				w.askReplica,
+				w.rollBackFresh,
+				w.rollBackFresh,
+				w.rollBackFresh,
+			})()
+			w.runFor(w.between(0, 3*time.Second))
+			if !w.hq.up {
+				w.hq.start()
+			}
+		}
+		w.heal()
+		w.converge()
+		if w.breach != "" {
+			t.Fatalf("breach in schedule %d: %s", seed, w.breach)
+		}
+	}
+}
+
+// rollBackFresh asks for the rollback of a version that no replica can have known in an earlier boot.
+func (w *world) rollBackFresh() {
+	v := w.hq.publish()
+	w.runFor(2 * lag)
+	w.sendRollback(rollout.FirstAdmin, v)
 }

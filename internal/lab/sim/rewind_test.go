@@ -92,6 +92,9 @@ func (w *world) reconnect(p *plant) {
 func (w *world) reviveAtHQ() {
 	w.runFor(3*w.settings.HealthMaxAge + time.Minute) // nothing that the storm delayed is on its way any more
 	h, n := w.hq, pick(w, w.nodes())
+	text := fmt.Sprintf("version: %s\nwaves: [{on: [%s]}]\ngate: {min_soak: 1s, min_recall: 0.9}\n", h.publish(), n.ID.Line())
+	h.command(rollout.Start{Spec: must(rollout.ParseSpec("rollout.yaml", []byte(text)))})
+	w.runFor(time.Minute)
 	p, v, old := n.plant, n.serving(), h.state()
 	if len(old.Fallbacks(n.ID.Line())) < 2 || old.Fallbacks(n.ID.Line())[0].Version != v || !h.command(rollout.Rollback{Version: v}) {
 		return
@@ -117,8 +120,36 @@ func (w *world) reviveAtHQ() {
 	p.cutUp, p.cutDown = false, false
 	w.runFor(10 * time.Second)
 	p.join()
+	if w.chance(0.5) {
+		w.loseProof(p)
+	}
 	w.runFor(time.Minute)
 	if !h.state().IsWithdrawn(v) {
 		w.fail("HQ has not learned again from the nodes that %s is withdrawn", v)
 	}
+}
+
+// loseProof cuts the plant off, and its agents down, just as a node gets HQ's plan. Once that has gone round the nodes,
+// all start again, and the agents have forgotten whatever they were told.
+func (w *world) loseProof(p *plant) {
+	p.cutUp, p.cutDown = true, true
+	hasPlan := func(n *node) bool { return n.orders.Save.Memory.Epoch() >= w.hq.state().Epoch }
+	for tries := 0; !slices.ContainsFunc(p.nodes, hasPlan) && tries < 20_000; tries++ {
+		w.runFor(time.Millisecond)
+	}
+	for _, a := range p.agents {
+		a.up = false
+	}
+	for range 2 {
+		w.runFor(5 * time.Second)
+		for _, n := range p.nodes {
+			n.kill()
+			n.start()
+		}
+	}
+	for _, a := range p.agents {
+		a.disk.memory = relay.Memory{}
+		a.start()
+	}
+	p.cutUp, p.cutDown = false, false
 }

@@ -82,6 +82,10 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 		return false
 	}
 	n.now = now
+	// What an agent hears later of another boot is a clone's doing.
+	if n.agents[q.Agent].view.Boot == 0 {
+		n.start.stampedBefore = max(n.start.stampedBefore, a.StampedBefore)
+	}
 	n.agents[q.Agent] = agent{
 		view: a.View, beacon: a.Beacon, holds: a.Holds, line: a.Line, asked: q.asked, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
 		references: a.References,
@@ -98,7 +102,6 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 		n.memory.Notes = nil
 		n.changes++
 	}
-	n.start.stampedBefore = max(n.start.stampedBefore, a.StampedBefore)
 	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()
 	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
 	if confirmed && q.asked >= n.confirm.asked {
