@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"html/template"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -27,10 +26,10 @@ func (room *Room) funcs() template.FuncMap {
 		"seconds": words.Seconds, "estimate": words.Estimate,
 		"phase": words.Phase, "wave": words.Wave, "nextWave": words.NextWave, "waveKind": words.WaveKind, "stratum": words.Stratum, "test": words.Test,
 		"order": words.Order, "nodeTone": words.NodeTone, "agent": words.Agent, "some": prose.List[fleet.Scope], "someLines": prose.List[fleet.LineID],
+		"unwatched": words.Unwatched, "interval": words.Interval,
 		"waysOut": func() string { return words.WaysOut },
 		"next":    func(n int) int { return n + 1 },
-		// The server's zone is named, since the reader may be in another.
-		"when":      func(t time.Time) string { return t.Local().Format("2 Jan 2006, 15:04:05 MST") },
+		"when":    When, "inZone": inZone, "zone": currentZone,
 		"link":      room.link,
 		"fold":      func(list []fleet.Scope) Folded[fleet.Scope] { return foldAt(list, shownNames) },
 		"obstacles": func(tone words.Tone, list []api.Obstacle) Folded[Concern] { return Fold(Obstacles(tone, list)) },

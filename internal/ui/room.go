@@ -10,6 +10,7 @@ import (
 	"context"
 	"embed"
 	"errors"
+	"fmt"
 	"html/template"
 	"io"
 	"io/fs"
@@ -76,14 +77,46 @@ func New(mux *http.ServeMux, options Options) *Room {
 		shared := template.Must(template.New("").Funcs(room.funcs()).ParseFS(files, "templates/*.html"))
 		return template.Must(shared.ParseFS(options.Templates, "templates/*.html"))
 	})
-	room.handle("GET /static/{file}", http.FileServerFS(files).ServeHTTP)
+	room.handle("GET /static/{file}", room.serveStatic)
 	room.mountSignIn()
 	return room
 }
 
+func (room *Room) serveStatic(w http.ResponseWriter, r *http.Request) {
+	if _, err := fs.Stat(files, "static/"+r.PathValue("file")); err != nil {
+		room.signedIn(noSuchPage)(w, r)
+		return
+	}
+	http.FileServerFS(files).ServeHTTP(w, r)
+}
+
+func noSuchPage(_ http.ResponseWriter, v *Visit) error {
+	return &Problem{http.StatusNotFound, "There is no such page", fmt.Sprintf("Nothing is at %.200q. The address may be mistyped.", v.URL.Path)}
+}
+
+// Otherwise answers the addresses that nothing else does: a browser with a page, and any other program with noSuchCall.
+func (room *Room) Otherwise(noSuchCall http.HandlerFunc) {
+	page := room.guard(room.signedIn(noSuchPage))
+	room.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.Header.Get("Accept"), "text/html") {
+			page(w, r)
+		} else {
+			noSuchCall(w, r)
+		}
+	})
+}
+
 func (room *Room) handle(pattern string, serve http.HandlerFunc) {
-	guarded := http.NewCrossOriginProtection().Handler(serve)
-	room.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+	room.mux.HandleFunc(pattern, room.guard(serve))
+}
+
+func (room *Room) guard(serve http.HandlerFunc) http.HandlerFunc {
+	protection := http.NewCrossOriginProtection()
+	protection.SetDenyHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		room.fail(w, &Visit{Request: r}, rpc.Errorf(http.StatusForbidden, "the form was sent from a page of another site"))
+	}))
+	guarded := protection.Handler(serve)
+	return func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
 		h.Set("Content-Security-Policy", policy)
 		h.Set("X-Content-Type-Options", "nosniff")
@@ -92,7 +125,7 @@ func (room *Room) handle(pattern string, serve http.HandlerFunc) {
 		h.Set("Cache-Control", "no-store")
 		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
 		guarded.ServeHTTP(w, r)
-	})
+	}
 }
 
 // Visit is one request by someone who is signed in.
@@ -154,7 +187,11 @@ func (room *Room) visit(r *http.Request) (_ *Visit, err error) {
 
 // Serve adds a handler for people who are signed in. Its error becomes a page.
 func (room *Room) Serve(pattern string, serve func(http.ResponseWriter, *Visit) error) {
-	room.handle(pattern, func(w http.ResponseWriter, r *http.Request) {
+	room.handle(pattern, room.signedIn(serve))
+}
+
+func (room *Room) signedIn(serve func(http.ResponseWriter, *Visit) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
 		v, err := room.visit(r)
 		if refusesEntry(err) {
 			room.turnAway(w, v, err)
@@ -166,7 +203,7 @@ func (room *Room) Serve(pattern string, serve func(http.ResponseWriter, *Visit) 
 		if err != nil {
 			room.fail(w, v, err)
 		}
-	})
+	}
 }
 
 // Show adds a page.
@@ -215,6 +252,8 @@ func problemOf(v *Visit, err error) *Problem {
 		p.Title = "This may or may not have been done"
 	case v.Method == http.MethodPost:
 		p.Title = "Nothing was changed"
+	case p.Status == http.StatusNotFound:
+		p.Title = "There is no such page"
 	case p.Status < http.StatusInternalServerError:
 		p.Title = "This cannot be shown"
 	}
@@ -240,7 +279,11 @@ func (room *Room) render(w http.ResponseWriter, v *Visit, status int, page Page)
 	}
 	if err != nil {
 		slog.Error("cannot render a page", "template", page.Template, "error", err)
-		http.Error(w, "the page cannot be rendered: see the server's log", http.StatusInternalServerError)
+		if problem := (&Problem{http.StatusInternalServerError, "This page has a fault", "The server's log says why it cannot be made."}); page.Template != "problem" && !v.Live {
+			room.render(w, v, problem.Status, Page{Template: "problem", Title: problem.Title, Data: problem})
+		} else {
+			http.Error(w, problem.Error(), problem.Status)
+		}
 		return
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")

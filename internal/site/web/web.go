@@ -65,6 +65,9 @@ func Mount(mux *http.ServeMux, agent Agent) (run func(context.Context)) {
 	room.Act("/rollbacks/{version}", p.rollBack)
 	room.Show("/trace", p.trace)
 	room.Serve("GET /trace.csv", p.download)
+	room.Otherwise(func(w http.ResponseWriter, r *http.Request) {
+		rpc.WriteError(w, rpc.Errorf(http.StatusNotFound, "a site agent has no call %.20s %.200q", r.Method, r.URL.Path))
+	})
 	return signOuts.keepShared
 }
 

@@ -73,7 +73,10 @@ function warn(markup, asOf) {
   const banner = document.createElement("template");
   banner.innerHTML = markup;
   const when = banner.content.querySelector(".as-of");
-  if (when) when.textContent = `What you see below is from ${asOf.toLocaleTimeString()}, and may no longer be true.`;
+  // The time is in the server's zone, like all others on the page.
+  const { zone, offset } = document.body.dataset;
+  const time = new Date(asOf.getTime() + 1000 * Number(offset)).toISOString().slice(11, 19);
+  if (when) when.textContent = `What you see below is from ${time} ${zone}, and may no longer be true.`;
   patchChildren(byId("notice"), banner.content);
   document.body.classList.toggle("stale", markup !== "");
   document.title = (markup ? "Not live · " : "") + document.title.replace(/^Not live · /, "");
