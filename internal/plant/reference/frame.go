@@ -89,15 +89,19 @@ func (f Frame) Opaque() bool {
 }
 
 // SignatureSize is how many of a file's first bytes PictureType needs.
-const SignatureSize = 8
+const SignatureSize = 18
 
 // signatures are the first bytes of the picture files that nodes decode.
 var signatures = []struct{ start, kind string }{
-	{"\x89PNG\r\n\x1a\n", "png"}, {"\xff\xd8\xff", "jpeg"}, {"BM", "bmp"}, {"II*\x00", "tiff"}, {"MM\x00*", "tiff"},
+	{"\x89PNG\r\n\x1a\n", "png"}, {"\xff\xd8\xff", "jpeg"}, {"II*\x00", "tiff"}, {"MM\x00*", "tiff"},
 }
 
 // PictureType returns "png", "jpeg", "bmp" or "tiff" for the start of such a file, and otherwise "".
 func PictureType(start []byte) string {
+	// Text can begin with BM too. A BMP goes on to give the length of a header, which is short.
+	if len(start) >= SignatureSize && string(start[:2]) == "BM" && string(start[15:SignatureSize]) == "\x00\x00\x00" {
+		return "bmp"
+	}
 	for _, s := range signatures {
 		if bytes.HasPrefix(start, []byte(s.start)) {
 			return s.kind

@@ -84,29 +84,59 @@ type numbered[T any] struct {
 type line struct {
 	// seq is the catalog's at the last change to its entries.
 	seq     uint64
-	entries map[reference.Key]numbered[entry]
+	entries map[reference.Key]*numbered[entry]
+	// size counts the entries that are not removed.
+	size int
 	// collected finds the entry of a live part.
 	collected map[partKey]reference.Key
 	rollouts  map[plan.Epoch]uint64
 	missed    map[plan.Version]numbered[reference.Missed]
+	// rotated is what the last rotation found, and forgotAt the seq at which old tombstones last went.
+	rotated  rotation
+	forgotAt uint64
 }
 
-// catalog is all references of a plant, without their images. It does no I/O.
+// catalog lists all references of a plant. It does no I/O.
 type catalog struct {
 	// lines go by their names within the plant.
 	lines map[string]*line
 	// seq counts the changes since the agent started.
 	seq uint64
-	// users counts the references of each image.
-	users map[plan.Digest]int
+	// importedBytes is the size of all imported references.
+	importedBytes int64
+	// users counts the references of each image, and stored has the images that are on the disk. The images that are in
+	// only one of the two are absent or unused.
+	users                  map[plan.Digest]int
+	stored, absent, unused map[plan.Digest]bool
 }
 
-func newCatalog() *catalog { return &catalog{lines: map[string]*line{}, users: map[plan.Digest]int{}} }
+func newCatalog() *catalog {
+	return &catalog{
+		lines: map[string]*line{}, users: map[plan.Digest]int{},
+		stored: map[plan.Digest]bool{}, absent: map[plan.Digest]bool{}, unused: map[plan.Digest]bool{},
+	}
+}
+
+// noteImage notes whether an image is on the disk.
+func (c *catalog) noteImage(image plan.Digest, stored bool) {
+	used := c.users[image] > 0
+	include(c.stored, image, stored)
+	include(c.absent, image, used && !stored)
+	include(c.unused, image, stored && !used)
+}
+
+func include(set map[plan.Digest]bool, image plan.Digest, member bool) {
+	if member {
+		set[image] = true
+	} else {
+		delete(set, image)
+	}
+}
 
 func (c *catalog) line(name string) *line {
 	if c.lines[name] == nil {
 		c.lines[name] = &line{
-			entries: map[reference.Key]numbered[entry]{}, collected: map[partKey]reference.Key{},
+			entries: map[reference.Key]*numbered[entry]{}, collected: map[partKey]reference.Key{},
 			rollouts: map[plan.Epoch]uint64{}, missed: map[plan.Version]numbered[reference.Missed]{},
 		}
 	}
@@ -138,21 +168,31 @@ func (c *catalog) merge(ch change) {
 func (c *catalog) put(l *line, e entry) {
 	if old, known := l.entries[e.Key]; known && !old.value.Removed {
 		delete(l.collected, old.value.part())
-		c.users[old.value.Image]--
-		if c.users[old.value.Image] == 0 {
-			delete(c.users, old.value.Image)
-		}
+		c.count(l, old.value, -1)
 	}
 	c.seq++
 	l.seq = c.seq
-	l.entries[e.Key] = numbered[entry]{e, c.seq}
+	l.entries[e.Key] = &numbered[entry]{e, c.seq}
 	if e.Removed {
 		return
 	}
-	c.users[e.Image]++
+	c.count(l, e, 1)
 	if e.Origin == reference.Collected {
 		l.collected[e.part()] = e.Key
 	}
+}
+
+// count adds an entry to the totals, or with -1 takes it off.
+func (c *catalog) count(l *line, e entry, n int) {
+	l.size += n
+	if e.Origin == reference.Imported {
+		c.importedBytes += int64(n) * e.Size
+	}
+	c.users[e.Image] += n
+	if c.users[e.Image] == 0 {
+		delete(c.users, e.Image)
+	}
+	c.noteImage(e.Image, c.stored[e.Image])
 }
 
 // since returns the oldest changes after seq, at most limit of them, and the seq that they reach.
@@ -162,10 +202,8 @@ func (c *catalog) since(seq uint64, limit int) ([]change, uint64) {
 	}
 	var found []numbered[change]
 	for name, l := range c.lines {
-		for _, e := range l.entries {
-			if e.seq > seq {
-				found = append(found, numbered[change]{change{Line: name, Entry: new(e.value)}, e.seq})
-			}
+		for _, e := range l.changedAfter(seq) {
+			found = append(found, numbered[change]{change{Line: name, Entry: &e.value}, e.seq})
 		}
 		for rollout, at := range l.rollouts {
 			if at > seq {
@@ -188,6 +226,19 @@ func (c *catalog) since(seq uint64, limit int) ([]change, uint64) {
 		changes[i] = f.value
 	}
 	return changes, reached
+}
+
+// changedAfter returns entries that are never changed in place, and so can be read without a lock.
+func (l *line) changedAfter(seq uint64) (changed []*numbered[entry]) {
+	if l.seq <= seq {
+		return nil
+	}
+	for _, e := range l.entries {
+		if e.seq > seq {
+			changed = append(changed, e)
+		}
+	}
+	return changed
 }
 
 // size returns how many entries the catalog has, tombstones included.

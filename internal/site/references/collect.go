@@ -122,7 +122,7 @@ type view struct {
 
 // findViews asks a line's nodes for the parts. It returns the best view of each by its place, and whether all nodes answered.
 func (lib *Library) findViews(ctx context.Context, p *plan.Plan, name string, parts reference.Parts) (best map[int]view, all bool) {
-	planned := p.Line(fleet.LineID(string(p.Plant) + "/" + name))
+	planned := p.Line(lineOf(p, name))
 	if planned == nil {
 		return nil, true
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -69,7 +70,7 @@ func (lib *Library) load() (err error) {
 	for _, file := range files {
 		var image plan.Digest
 		if image.UnmarshalText([]byte(file.Name())) == nil {
-			lib.images[image] = true
+			lib.catalog.noteImage(image, true)
 		} else {
 			_ = os.Remove(filepath.Join(lib.imagesDir(), file.Name())) // a write that a crash cut short
 		}
@@ -129,14 +130,14 @@ func (lib *Library) writeImage(image plan.Digest, encoded []byte) error {
 	}
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
-	lib.images[image] = true
+	lib.catalog.noteImage(image, true)
 	return nil
 }
 
 func (lib *Library) hasImage(image plan.Digest) bool {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
-	return lib.images[image]
+	return lib.catalog.stored[image]
 }
 
 // readImage returns an encoded frame. One that is damaged or gone counts as lacking from then on, and so is copied again.
@@ -157,7 +158,7 @@ func (lib *Library) readImage(image plan.Digest) ([]byte, error) {
 
 func (lib *Library) deleteImage(image plan.Digest) {
 	lib.mu.Lock()
-	delete(lib.images, image)
+	lib.catalog.noteImage(image, false)
 	lib.deletions++
 	lib.mu.Unlock()
 	_ = os.Remove(lib.imagePath(image)) // what a read-only disk keeps is swept away after the next start
@@ -169,13 +170,8 @@ func (lib *Library) sweep() {
 		return
 	}
 	defer lib.adding.Unlock()
-	var unused []plan.Digest
 	lib.mu.Lock()
-	for image := range lib.images {
-		if lib.catalog.users[image] == 0 {
-			unused = append(unused, image)
-		}
-	}
+	unused := slices.Collect(maps.Keys(lib.catalog.unused))
 	lib.mu.Unlock()
 	for _, image := range unused {
 		lib.deleteImage(image)
@@ -186,7 +182,7 @@ func (lib *Library) sweep() {
 func (lib *Library) scrub() {
 	var image plan.Digest
 	lib.mu.Lock()
-	for image = range lib.images {
+	for image = range lib.catalog.stored {
 		break
 	}
 	lib.mu.Unlock()

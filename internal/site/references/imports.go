@@ -90,7 +90,7 @@ func (lib *Library) newImporter(p *plan.Plan, name string, in Import) (*importer
 	defer lib.mu.Unlock()
 	im := &importer{
 		known: map[reference.Key]entry{}, opposed: map[plan.Digest]entry{},
-		count: reference.MaxImported, bytes: p.Site.References.OnAgent() - lib.importedBytes(),
+		count: reference.MaxImported, bytes: p.Site.References.OnAgent() - lib.catalog.importedBytes,
 	}
 	im.template.Reference = reference.Reference{Defective: in.Defective, Class: class, Origin: reference.Imported, Time: time.Now().UTC().Truncate(time.Second)}
 	im.template.Epoch = p.Epoch

@@ -75,22 +75,19 @@ type Library struct {
 	// mu is never held across I/O.
 	mu      sync.Mutex
 	catalog *catalog
-	// images has those that are on the disk, and deletions counts those that have left it.
-	images    map[plan.Digest]bool
+	// deletions counts the images that have left the disk.
 	deletions int
 	sets      map[string]cachedSet
 	rejects   map[string]*labelledRejects
 	// wanted has each line's labelled parts whose images may be on its nodes.
 	wanted map[string]map[partKey]*want
-	// rotated is the plan and the seq at the last rotation.
-	rotated numbered[*plan.Plan]
 }
 
 // Open opens the library, also on a disk that is full or read-only.
 func Open(o Options) (*Library, error) {
 	lib := &Library{
 		Options: o, boot: 1 + rand.Uint64N(1<<53-1), importing: make(chan struct{}, 1),
-		catalog: newCatalog(), images: map[plan.Digest]bool{}, wanted: map[string]map[partKey]*want{},
+		catalog: newCatalog(), wanted: map[string]map[partKey]*want{},
 		sets: map[string]cachedSet{}, rejects: map[string]*labelledRejects{},
 	}
 	for i, addr := range o.Agents {
@@ -182,7 +179,7 @@ func (lib *Library) Set(id fleet.LineID, rollout plan.Epoch) (reference.Set, err
 	if cached.basis != basis || !cached.whole || cached.deletions != lib.deletions {
 		chosen := l.set(basis.rollout, basis.incumbent)
 		size := len(chosen)
-		chosen = slices.DeleteFunc(chosen, func(e entry) bool { return !lib.images[e.Image] })
+		chosen = slices.DeleteFunc(chosen, func(e entry) bool { return !lib.catalog.stored[e.Image] })
 		cached = cachedSet{basis: basis, set: setOf(chosen), whole: len(chosen) == size, deletions: lib.deletions}
 		lib.sets[name] = cached
 	}
@@ -212,11 +209,15 @@ func (lib *Library) NoteMissed(id fleet.LineID, missed reference.Missed) {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
 	entries := lib.catalog.line(shortName(id)).entries
-	missed.Keys = slices.DeleteFunc(slices.Clone(missed.Keys), func(key reference.Key) bool { return entries[key].seq == 0 })
+	missed.Keys = slices.DeleteFunc(slices.Clone(missed.Keys), func(key reference.Key) bool { return entries[key] == nil })
 	lib.catalog.merge(change{Line: shortName(id), Missed: &missed})
 }
 
 func shortName(id fleet.LineID) string {
 	_, name, _ := strings.Cut(string(id), "/")
 	return name
+}
+
+func lineOf(p *plan.Plan, name string) fleet.LineID {
+	return fleet.LineID(string(p.Plant) + "/" + name)
 }

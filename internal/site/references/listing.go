@@ -44,7 +44,7 @@ func (lib *Library) lineNames(p *plan.Plan) (names []string) {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
 	for _, name := range lib.catalog.names() {
-		if !slices.Contains(names, name) && len(lib.catalog.line(name).kept()) > 0 {
+		if !slices.Contains(names, name) && lib.catalog.line(name).size > 0 {
 			names = append(names, name)
 		}
 	}
@@ -94,7 +94,7 @@ func (lib *Library) listLine(name string, missedBy plan.Version) (listed []refer
 		if missedInSet {
 			e.CaughtBy, e.MissedBy = scored.Against, missedBy
 		}
-		listed = append(listed, reference.Listed{Line: name, Reference: e.Reference, Inputs: e.Inputs, Lacking: !lib.images[e.Image]})
+		listed = append(listed, reference.Listed{Line: name, Reference: e.Reference, Inputs: e.Inputs, Lacking: !lib.catalog.stored[e.Image]})
 	}
 	slices.SortFunc(listed, func(a, b reference.Listed) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Key, b.Key)) })
 	return listed

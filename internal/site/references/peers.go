@@ -80,8 +80,11 @@ func (lib *Library) settled() bool {
 
 // lacking needs lib.mu.
 func (lib *Library) lacking(name string) (entries []entry) {
+	if len(lib.catalog.absent) == 0 {
+		return nil
+	}
 	for _, e := range lib.catalog.line(name).entries {
-		if !e.value.Removed && !lib.images[e.value.Image] {
+		if lib.catalog.absent[e.value.Image] {
 			entries = append(entries, e.value)
 		}
 	}

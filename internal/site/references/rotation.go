@@ -18,6 +18,8 @@ const (
 	// freshShare is the part of a line's space that is set aside for what is collected during a rollout, since the
 	// references in that rollout's set must stay.
 	freshShare = 8
+	// slack is the part of its space that a full line gives up at once.
+	slack = 50
 	// A line remembers this many removals of each kind, rollouts, and versions' misses.
 	maxTombstones = 2 * reference.MaxImported
 	maxRollouts   = 64
@@ -123,19 +125,36 @@ func setOf(entries []entry) reference.Set {
 	return set
 }
 
-// surplus returns the collected references that must go for the line to fit in its bytes. rollout is the one that runs
-// on the line, or zero.
-func (l *line) surplus(bytes int64, rollout plan.Epoch) []entry {
-	var settled, fresh []entry
-	for _, e := range l.kept() {
-		switch {
-		case e.Origin != reference.Collected:
-		case rollout != 0 && e.Epoch >= rollout:
-			fresh = append(fresh, e)
-		default:
-			settled = append(settled, e)
-		}
+// rotate removes what a line has too much of. rollout is the one that runs on it, or zero.
+func (c *catalog) rotate(name string, bytes int64, rollout plan.Epoch) {
+	c.merge(change{Line: name, Rollout: rollout})
+	l := c.line(name)
+	if l.rotated == (rotation{l.seq, bytes, rollout}) {
+		return
 	}
+	surplus := l.surplus(bytes, rollout)
+	for _, e := range surplus {
+		c.put(l, e.tombstone())
+	}
+	// Sorting out tombstones is too much work for every new reference.
+	if len(surplus) > 0 || l.seq > l.forgotAt+maxTombstones {
+		l.forget()
+		l.forgotAt = l.seq
+	}
+	l.rotated = rotation{l.seq, bytes, rollout}
+}
+
+// rotation is what the outcome of rotate depends on.
+type rotation struct {
+	seq     uint64
+	bytes   int64
+	rollout plan.Epoch
+}
+
+// surplus returns the collected references that must go for the line to fit in its bytes.
+func (l *line) surplus(bytes int64, rollout plan.Epoch) []entry {
+	fresh := func(e *entry) bool { return rollout != 0 && e.Epoch >= rollout }
+	settled := func(e *entry) bool { return !fresh(e) }
 	return slices.Concat(
 		l.surplusOf(settled, bytes-bytes/freshShare, maxCollected),
 		l.surplusOf(fresh, bytes/freshShare, maxCollected/freshShare))
@@ -144,14 +163,22 @@ func (l *line) surplus(bytes int64, rollout plan.Epoch) []entry {
 // surplusOf gives up the disputed and the worn first, and last those that a version has been found to miss. Between them it
 // thins out the largest group with one truth, class and catching version, oldest first. So a busy week displaces neither
 // a rare class nor what earlier versions caught.
-func (l *line) surplusOf(entries []entry, bytes int64, count int) []entry {
+func (l *line) surplusOf(among func(*entry) bool, bytes int64, count int) []entry {
+	counts := func(e *entry) bool { return !e.Removed && e.Origin == reference.Collected && among(e) }
 	var total int64
-	for _, e := range entries {
-		total += e.Size
+	var n int
+	for _, e := range l.entries {
+		if counts(&e.value) {
+			total += e.value.Size
+			n++
+		}
 	}
-	if total <= bytes && len(entries) <= count {
+	if total <= bytes && n <= count {
 		return nil
 	}
+	// Some more go than must, so that the line is not sorted again for each new reference.
+	bytes, count = bytes-bytes/slack, count-count/slack
+	entries := slices.DeleteFunc(l.kept(), func(e entry) bool { return !counts(&e) })
 	type group struct {
 		defective bool
 		class     string
@@ -192,10 +219,10 @@ func (l *line) forget() {
 	forgetOldest(l.rollouts, maxRollouts, func(rollout plan.Epoch, _ uint64) (uint64, bool) { return uint64(rollout), true })
 	forgetOldest(l.missed, maxMissed, func(_ plan.Version, m numbered[reference.Missed]) (uint64, bool) { return m.seq, true })
 	// Rotation leaves tombstones all day, which must not displace those of people's removals.
-	forgetOldest(l.entries, maxCollected/freshShare, func(_ reference.Key, e numbered[entry]) (uint64, bool) {
+	forgetOldest(l.entries, maxCollected/freshShare, func(_ reference.Key, e *numbered[entry]) (uint64, bool) {
 		return e.seq, e.value.Removed && e.value.Edits == 0
 	})
-	forgetOldest(l.entries, maxTombstones, func(_ reference.Key, e numbered[entry]) (uint64, bool) {
+	forgetOldest(l.entries, maxTombstones, func(_ reference.Key, e *numbered[entry]) (uint64, bool) {
 		return e.seq, e.value.Removed && e.value.Edits > 0
 	})
 }

@@ -30,45 +30,23 @@ func (lib *Library) hasRoom(p *plan.Plan, origin reference.Origin, bytes int64) 
 	return lib.Room(p)-bytes >= floor(origin)+floorMargin
 }
 
-// importedBytes needs lib.mu.
-func (lib *Library) importedBytes() (bytes int64) {
-	for _, l := range lib.catalog.lines {
-		for _, e := range l.entries {
-			if e.value.Origin == reference.Imported {
-				bytes += e.value.Size
-			}
-		}
-	}
-	return bytes
-}
-
 // rotate notes the running rollouts, and removes the collected references for which a line has no space. The lines share
 // equally what the imported ones leave.
 func (lib *Library) rotate(p *plan.Plan) {
-	lib.mu.Lock()
-	defer lib.mu.Unlock()
-	running := map[string]plan.Epoch{}
-	for _, l := range p.Lines {
-		lib.catalog.line(shortName(l.ID))
-		if l.Candidate != nil {
-			running[shortName(l.ID)] = l.Candidate.Since
-			lib.catalog.merge(change{Line: shortName(l.ID), Rollout: l.Candidate.Since})
+	names := lib.lineNames(p)
+	for _, name := range names {
+		var running plan.Epoch
+		if planned := p.Line(lineOf(p, name)); planned != nil && planned.Candidate != nil {
+			running = planned.Candidate.Since
 		}
-	}
-	if lib.rotated == (numbered[*plan.Plan]{p, lib.catalog.seq}) {
-		return
-	}
-	var share int64
-	if settings := p.Site.References; settings.Collects() {
-		share = max(0, settings.OnAgent()-lib.importedBytes()) / int64(max(1, len(lib.catalog.lines)))
-	}
-	for name, l := range lib.catalog.lines {
-		for _, e := range l.surplus(share, running[name]) {
-			lib.catalog.put(l, e.tombstone())
+		lib.mu.Lock()
+		var share int64
+		if settings := p.Site.References; settings.Collects() {
+			share = max(0, settings.OnAgent()-lib.catalog.importedBytes) / int64(len(names))
 		}
-		l.forget()
+		lib.catalog.rotate(name, share, running)
+		lib.mu.Unlock()
 	}
-	lib.rotated = numbered[*plan.Plan]{p, lib.catalog.seq}
 }
 
 // giveWay deletes images until the disk has room again: collected ones first, and the oldest first. The catalog keeps their
@@ -81,7 +59,7 @@ func (lib *Library) giveWay(p *plan.Plan) {
 	var entries []entry
 	lib.mu.Lock()
 	for _, l := range lib.catalog.lines {
-		entries = append(entries, slices.DeleteFunc(l.kept(), func(e entry) bool { return !lib.images[e.Image] })...)
+		entries = append(entries, slices.DeleteFunc(l.kept(), func(e entry) bool { return !lib.catalog.stored[e.Image] })...)
 	}
 	lib.mu.Unlock()
 	slices.SortFunc(entries, func(a, b entry) int {
