@@ -61,8 +61,7 @@ func (r *roster) order(now time.Time) (nodes []*node, patience time.Duration) {
 	}
 	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(place(a), place(b)) })
 	r.debt = max(0, r.debt-1)
-	first := slices.Index(r.nodes, nodes[0])
-	r.nodes = append(slices.Delete(r.nodes, first, first+1), nodes[0])
+	r.toBack(nodes[0])
 	// A line on which every node is slow must not double its own load.
 	return nodes, max(r.deadline/4, r.typical*3/2)
 }
@@ -102,6 +101,15 @@ func (r *roster) sending(n *node) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	n.out++
+	// A node that takes a part in a mate's place has had its turn. The next part would otherwise wait behind that one.
+	r.toBack(n)
+}
+
+// toBack needs r.mu.
+func (r *roster) toBack(n *node) {
+	if i := slices.Index(r.nodes, n); i >= 0 {
+		r.nodes = append(slices.Delete(r.nodes, i, i+1), n)
+	}
 }
 
 // answered notes how a request ended. works is false if the node refused or never answered.

@@ -79,6 +79,13 @@ func TestPartsAreSpreadEvenly(t *testing.T) {
 	}
 }
 
+func TestANodeThatStandsInForAMateDoesNotGetTheNextPartToo(t *testing.T) {
+	line := start(t, patient, &node{before: refusing}, &node{}, &node{})
+	if first, second := judge(t, line, 1), judge(t, line, 1); first.Node == second.Node {
+		t.Errorf("%s got both", first.Node)
+	}
+}
+
 func TestRefusingAndDeadNodesCostNoPart(t *testing.T) {
 	dead, good := &node{}, &node{}
 	line := start(t, patient, &node{before: refusing}, dead, good)
