@@ -17,6 +17,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab"
+	"kestrel/internal/lab/traffic"
 	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 	"kestrel/station"
@@ -37,7 +38,7 @@ var rhythms = map[string]func(part int) time.Duration{
 
 // BenchmarkScoringReferences has one line with default settings score 1,500 references, with models in child processes that
 // take one part at a time. It reports how long that takes, and the parts that reach the station after 80 ms meanwhile. For
-// comparison it counts those of as long a time afterwards. Each case takes minutes: run it with -benchtime 1x.
+// comparison it counts those of a twin line without references. Each case takes minutes: run it with -benchtime 1x.
 func BenchmarkScoringReferences(b *testing.B) {
 	for _, c := range []struct {
 		nodes, ms int
@@ -60,7 +61,7 @@ func timeScoring(b *testing.B, nodes int, model probe, rhythm func(int) time.Dur
 	const limit = 4 * time.Minute
 	ctx, dir := b.Context(), b.TempDir()
 	options := lab.Options{Binary: binary, Dir: dir, Fleet: filepath.Join(dir, "fleet.yaml"), Model: model.folder(b)}
-	if err := os.WriteFile(options.Fleet, fmt.Appendf(nil, "plants: [{id: p01, lines: [{id: l01, nodes: %d}]}]", nodes), 0o644); err != nil {
+	if err := os.WriteFile(options.Fleet, fmt.Appendf(nil, "plants: [{id: p01, lines: [{id: l01, nodes: %d}, {id: l02, nodes: %[1]d}]}]", nodes), 0o644); err != nil {
 		return err
 	}
 	l, err := lab.Up(ctx, options)
@@ -68,11 +69,16 @@ func timeScoring(b *testing.B, nodes int, model probe, rhythm func(int) time.Dur
 		return err
 	}
 	defer l.Down()
-	count, stop, err := sendProbeParts(l, rhythm)
+	count, stop, err := sendProbeParts(l.Traffic().Plants[0].Lines[0], rhythm)
 	if err != nil {
 		return err
 	}
 	defer stop()
+	countTwin, stopTwin, err := sendProbeParts(l.Traffic().Plants[0].Lines[1], rhythm)
+	if err != nil {
+		return err
+	}
+	defer stopTwin()
 	rollout, err := l.WriteRollout("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate)
 	if err != nil {
 		return err
@@ -85,6 +91,7 @@ func timeScoring(b *testing.B, nodes int, model probe, rhythm func(int) time.Dur
 		}
 	}
 	count()
+	countTwin()
 	began := clock.Now()
 	var scored int64
 	for ; clock.Now() < began+limit; time.Sleep(time.Second) {
@@ -99,20 +106,19 @@ func timeScoring(b *testing.B, nodes int, model probe, rhythm func(int) time.Dur
 	}
 	took := clock.Now() - began
 	parts, late, extra := count()
-	time.Sleep(took)
-	_, lateAfter, extraAfter := count()
+	_, twinLate, twinExtra := countTwin()
 	b.ReportMetric(took.Seconds(), "seconds")
-	for unit, n := range map[string]int64{"scored": scored, "parts": parts, "late": late, "late-after": lateAfter, "resent": extra, "resent-after": extraAfter} {
+	for unit, n := range map[string]int64{"scored": scored, "parts": parts, "late": late, "twin-late": twinLate, "resent": extra, "twin-resent": twinExtra} {
 		b.ReportMetric(float64(n), unit)
 	}
 	return nil
 }
 
-// sendProbeParts plays the station of a lab's only line. count returns, since its last call, the parts, those that were
+// sendProbeParts plays the station of a line. count returns, since its last call, the parts, those that were
 // late or had no verdict, and the requests beyond one a part.
-func sendProbeParts(l *lab.Lab, rhythm func(int) time.Duration) (count func() (parts, late, extra int64), stop func(), err error) {
+func sendProbeParts(to traffic.Line, rhythm func(int) time.Duration) (count func() (parts, late, extra int64), stop func(), err error) {
 	var urls []string
-	for _, node := range l.Traffic().Plants[0].Lines[0].Nodes {
+	for _, node := range to.Nodes {
 		urls = append(urls, node.URL)
 	}
 	var parts, late, requests atomic.Int64

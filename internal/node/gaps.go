@@ -37,14 +37,14 @@ func (g *gaps) arrived(now time.Duration) {
 // usual returns how long the models take over a part. Three parts in four take no longer.
 func (g *gaps) usual() time.Duration { return g.took.quantile(0.75) }
 
-// slack returns how long a part can wait for a reference, and still be judged in time here or by a mate.
+// slack returns how long a part can wait for a reference, and still be judged in time.
 func (g *gaps) slack(deadline time.Duration) time.Duration {
-	return max(0, min(deadline/2, deadline*3/4-g.usual()))
+	return max(0, min(deadline/2, deadline*7/8-g.usual()))
 }
 
 var policy = os.Getenv("KESTREL_SCORING_POLICY")
 
-// open reports whether a reference may begin now. mates is how many nodes could take this one's parts, if it must.
+// open reports whether a reference may begin now. mates is how many nodes could take this one's parts, if they must.
 func (g *gaps) open(now, deadline time.Duration, mates int) bool {
 	switch policy {
 	case "queue":
@@ -53,30 +53,26 @@ func (g *gaps) open(now, deadline time.Duration, mates int) bool {
 		return g.inHand == 0
 	}
 	quiet, takes, slack := now-g.last, g.usual(), g.slack(deadline)
-	gap := g.between.quantile(0.1)
+	shortest := g.between.quantile(0)
 	switch {
 	case g.inHand > 0:
 		return false
 	case !g.seen || quiet > max(leastIdle, 2*g.between.quantile(1)):
 		return true
-	case takes <= slack/4:
+	case takes <= deadline/8:
 		// No part would notice the wait.
 		return true
-	case 2*takes <= gap:
-		return quiet+takes <= gap
-	case takes <= slack || 2*takes-slack <= gap:
-		// No gap holds a part and a reference, but the next part can wait for the rest.
-		return quiet+takes-slack <= max(gap, quiet*btoi(takes <= slack))
+	case 2*takes <= shortest:
+		return quiet+takes <= shortest
+	case takes <= slack:
+		// No gap holds a part and a reference, but the next part can wait for one that follows a part at once.
+		return quiet < 2*takes
+	case 2*takes-slack <= g.between.quantile(0.1):
+		return quiet+takes-slack <= shortest
 	}
-	// Only sending parts to the mates makes time.
-	return policy != "gaps" && mates > 0 && float64(takes)*float64(mates+1) <= matesLoad*float64(g.between.mean())*float64(mates)
-}
-
-func btoi(b bool) time.Duration {
-	if b {
-		return 1
-	}
-	return 0
+	// The line leaves no time, unless the mates take this node's parts.
+	load := float64(takes) / float64(g.between.mean()) * float64(mates+1) / float64(mates)
+	return policy != "gaps" && load <= matesLoad
 }
 
 // recent holds the latest durations of a series.

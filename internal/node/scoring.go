@@ -33,6 +33,8 @@ type scoring struct {
 	// slot is the model that has a reference in hand, or nil, and done is closed when it has finished.
 	slot *slot
 	done chan struct{}
+	// began is when it was given that, and took how long the one before took.
+	began, took time.Duration
 	// covered says that a line mate was free when the task began.
 	covered bool
 	// settled is signalled when the node has no live part left.
@@ -194,11 +196,14 @@ func (n *node) takeGap(v plan.Version) (s *slot, possible bool) {
 	if n.scoring.covered {
 		mates = len(n.rules.MateAddresses())
 	}
-	if duty.Version != "" && !n.scoring.gaps.open(clock.Now(), duty.Deadline, mates) {
+	// A candidate in shadow holds no verdict up, and takes no more of the machine than its second opinions would.
+	inShadow := v != duty.Version && v == duty.Newer && n.scoring.gaps.usual() <= duty.Deadline*7/8
+	now := clock.Now()
+	if duty.Version != "" && !(inShadow && policy != "queue" && policy != "idle") && !n.scoring.gaps.open(now, duty.Deadline, mates) {
 		return nil, true
 	}
 	s.users++
-	n.scoring.slot, n.scoring.done = s, make(chan struct{})
+	n.scoring.slot, n.scoring.done, n.scoring.began = s, make(chan struct{}), now
 	return s, true
 }
 
@@ -214,7 +219,7 @@ func (n *node) scoreReference(s *slot, r fetched) reference.Answer {
 	defer n.clearAway()
 	s.users--
 	close(n.scoring.done)
-	n.scoring.slot = nil
+	n.scoring.slot, n.scoring.took = nil, clock.Now()-n.scoring.began
 	switch {
 	case errors.Is(err, runtime.ErrCrashed):
 		n.died(s, err)
@@ -239,23 +244,27 @@ func (n *node) scoreReference(s *slot, r fetched) reference.Answer {
 }
 
 // passReference lets a live part through at once, unless the serving model has a reference in hand, as when the line has
-// just started again. The part then waits for as long as it can spare, and goes to a mate after that.
+// just started again. The part then waits if it can spare the time, and otherwise goes to a mate.
 func (n *node) passReference(upload time.Duration) error {
 	n.mu.Lock()
-	n.scoring.gaps.arrived(clock.Now())
-	n.scoring.gaps.inHand++
-	duty, now := n.duty(), n.scoring
-	if now.slot == nil || now.slot.version != duty.Version || policy == "queue" || policy == "idle" {
+	now, duty, s := clock.Now(), n.duty(), &n.scoring
+	s.gaps.arrived(now)
+	s.gaps.inHand++
+	if s.slot == nil || s.slot.version != duty.Version || policy == "queue" || policy == "idle" {
 		n.mu.Unlock()
 		return nil
 	}
-	slack := time.NewTimer(now.gaps.slack(duty.Deadline) - upload)
-	defer slack.Stop()
+	done, covered, slack := s.done, s.covered && policy != "gaps", s.gaps.slack(duty.Deadline)-upload
+	if s.began+max(s.gaps.usual(), s.took) > now+slack {
+		slack = 0
+	}
 	n.mu.Unlock()
+	timer := time.NewTimer(slack)
+	defer timer.Stop()
 	select {
-	case <-now.done:
-	case <-slack.C:
-		if now.covered && policy != "gaps" {
+	case <-done:
+	case <-timer.C:
+		if covered {
 			n.counters.SentOn.Add(1)
 			return errScoring
 		}
