@@ -161,7 +161,7 @@ type spoiler struct {
 
 func (s *spoiler) Read(p []byte) (int, error) {
 	n, err := s.ReadCloser.Read(p)
-	if s.read += n; s.read > 50_000 && n > 1 && s.spoil != nil {
+	if s.read += n; s.read > 10_000 && n > 1 && s.spoil != nil {
 		n, err = s.spoil(p[:n])
 		s.spoil = nil
 	}

@@ -133,9 +133,9 @@ func open(cfg config.Machine) (*server, error) {
 		turn: make(chan struct{}, 1), applicants: make(chan waiting, rollout.MaxApplicants), leaderless: clock.Now(),
 	}
 	var sources []modelstore.Source
-	bulk := rpc.NewBulkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy())
+	bulk := rpc.NewFarClient(identity.ClientTLS(pki.HQ), cfg.HQProxy())
 	for i := 1; i < len(cfg.Replicas); i++ {
-		sources = append(sources, modelstore.Source{Addr: cfg.Replicas[(number-1+i)%len(cfg.Replicas)], Client: bulk})
+		sources = append(sources, modelstore.Source{Addr: cfg.Replicas[(number-1+i)%len(cfg.Replicas)], Client: bulk, Far: true})
 	}
 	s.shelf = newShelf(models, sources, func() []plan.Model { return s.machine.state().Keep() })
 	s.log, err = replica.Open(replica.Options{

@@ -168,7 +168,7 @@ func (s *shelf) fetch(ctx context.Context, model plan.Model, f *fetch) {
 		defer s.mu.Unlock()
 		f.trouble = trouble
 	}
-	options := modelstore.FetchOptions{Sources: func() []modelstore.Source { return s.sources }, Progress: report, Race: true}
+	options := modelstore.FetchOptions{Sources: func() []modelstore.Source { return s.sources }, Progress: report}
 	for warned := false; ; warned = true {
 		err := s.store.Fetch(ctx, model, options)
 		report(0, err)

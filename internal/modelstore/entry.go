@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrel/internal/plan"
 )
@@ -55,12 +58,8 @@ const (
 type feed struct {
 	// until is when the download counts as dead, unless it hears more.
 	until time.Time
-	// starving says that no source works.
-	starving bool
-	// next is the chunk that the download is getting. It will not come back for earlier ones soon.
-	next int
-	// via lists the stores that it gets chunks through, nearest first.
-	via chain
+	// trouble is set while no source works.
+	trouble error
 }
 
 func newEntry(dir folder) *entry {
@@ -131,23 +130,16 @@ func (e *entry) mark(i int, have bool) {
 	}
 }
 
-// run is the chunks from from up to to.
-type run struct{ from, to int }
-
-// gaps returns the first runs of missing chunks, at most so many. The caller holds mu.
-func (e *entry) gaps(most int) (runs []run) {
+// lacking returns the numbers of the chunks that must come from a source.
+func (e *entry) lacking() (chunks []int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	for i, where := range e.chunks {
-		switch last := len(runs) - 1; {
-		case where != missing:
-		case last >= 0 && runs[last].to == i:
-			runs[last].to++
-		case len(runs) == most:
-			return runs
-		default:
-			runs = append(runs, run{i, i + 1})
+		if where == missing {
+			chunks = append(chunks, i)
 		}
 	}
-	return runs
+	return chunks
 }
 
 // unseal records damage, so that the next Fetch looks at everything again. The caller holds mu.
@@ -176,18 +168,20 @@ func (e *entry) read(m *manifest, i int, buf []byte) ([]byte, error) {
 	return data, nil
 }
 
-// readToSend leaves the hash to the reader while a download runs, which has just checked the chunk itself.
-// That is two of the three hashes that a relay would take.
-func (e *entry) readToSend(m *manifest, i int, buf []byte) ([]byte, error) {
+// readToSend reads a span to its place in buf. It checks the chunk only with its last span, and not while a download runs,
+// which has just checked it. That saves a relay two hashes of three, and the reader checks every chunk anyway.
+func (e *entry) readToSend(m *manifest, s span, buf []byte) error {
 	e.mu.Lock()
-	downloading := !e.feed.starving && !e.feed.until.IsZero()
+	downloading := e.feed.trouble == nil && !e.feed.until.IsZero()
 	e.mu.Unlock()
-	if downloading {
-		if data, err := e.dir.readUnchecked(m.chunks[i], buf); err == nil {
-			return data, nil
+	if part := m.chunks[s.chunk]; downloading || s.to < part.Len {
+		part.offset, part.Len = part.offset+int64(s.from), s.to-s.from
+		if _, err := e.dir.readUnchecked(part, buf[s.from:]); err == nil {
+			return nil
 		}
 	}
-	return e.read(m, i, buf)
+	_, err := e.read(m, s.chunk, buf)
+	return err
 }
 
 func (e *entry) verify(ctx context.Context) error {
@@ -199,14 +193,24 @@ func (e *entry) verify(ctx context.Context) error {
 		e.update(func() { e.unseal(err) })
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	buf := make([]byte, m.longest)
-	for i := range m.chunks {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if _, err := e.read(m, i, buf); err != nil {
-			return err
-		}
+	// A rollback may be waiting for this. One core is left for verdicts.
+	readers, ctx := errgroup.WithContext(ctx)
+	var taken atomic.Int64
+	for range max(1, runtime.GOMAXPROCS(0)-1) {
+		readers.Go(func() error {
+			buf := takeBuffer(m.longest)
+			defer buffers.Put(buf)
+			for ctx.Err() == nil {
+				i := int(taken.Add(1)) - 1
+				if i >= len(m.chunks) {
+					return nil
+				}
+				if _, err := e.read(m, i, *buf); err != nil {
+					return err
+				}
+			}
+			return ctx.Err()
+		})
 	}
-	return nil
+	return readers.Wait()
 }

@@ -19,23 +19,24 @@ import (
 type Source struct {
 	// Addr is its host:port.
 	Addr string
-	// Client should come from wire.NewBulkClient, so that no message queues behind its bytes.
+	// Client should come from rpc.NewBulkClient, so that no message queues behind its bytes.
 	Client *http.Client
-	// Expected says that it is about to fetch the model too. It then holds a request that comes a moment too early.
+	// Expected says that it fetches the model too, and is to be waited for. Stores must not wait for each other in a ring.
+	// Any other source gives only what it has.
 	Expected bool
+	// Far says that it lies across a link that may be long, lose packets and carry other traffic.
+	// RoundTrip is that link's, if it is known.
+	Far       bool
+	RoundTrip time.Duration
 }
 
 // FetchOptions says where to get a model, and whom to tell.
 type FetchOptions struct {
 	// Sources lists the stores to try, best first. It is asked again several times a second.
-	// Stores may list each other: those that would wait in a ring notice it, and one of them turns to its next source.
 	Sources func() []Source
 	// Progress, which may be nil, hears how many bytes are held. trouble is nil unless every source is failing
-	// or the disk is. While the sources fail it hears so several times a second. Calls do not overlap, and must be quick.
+	// or the disk is. It hears about once a second at least. Calls do not overlap, and must be quick.
 	Progress func(have int64, trouble error)
-	// Race asks every source at once and takes the first that has the model, so that a frozen one costs no time.
-	// It suits sources that are all alike.
-	Race bool
 	// Unsynced leaves the wait for the disk to a later Sync. It suits a store whose copy is easily replaced.
 	Unsynced bool
 }
@@ -50,7 +51,7 @@ func (s *Store) Fetch(ctx context.Context, model plan.Model, options FetchOption
 	e := s.entry(model.Digest)
 	s.moving.Unlock()
 
-	d := &download{s: s, e: e, model: model, options: options}
+	d := &download{s: s, e: e, model: model, options: options, records: records{}}
 	err := d.takeTurn(ctx)
 	switch {
 	case err == nil:
@@ -59,7 +60,7 @@ func (s *Store) Fetch(ctx context.Context, model plan.Model, options FetchOption
 		return ctx.Err()
 	case e.alive.Err() == nil:
 		err = diskError(err)
-		d.report(err)
+		d.tell(err)
 		return err
 	}
 	// An upload of the same model may be taking the download's place.
@@ -77,17 +78,16 @@ type download struct {
 	e       *entry
 	model   plan.Model
 	options FetchOptions
-	roster  roster
+	records records
+	// leftAtRate is the rate of the last source that was left for being slow.
+	leftAtRate float64
 	// reporting keeps calls of Progress apart.
 	reporting sync.Mutex
 
 	// The rest belongs to the transfer under way, if there is one.
-	m *manifest
-	w *writer
-	// partial is the start of chunk partialOf. It outlives its transfer, so that even a link that breaks
-	// more often than once a chunk gets somewhere.
-	partial   []byte
-	partialOf int
+	m     *manifest
+	w     *writer
+	wants *wants
 }
 
 // takeTurn runs the download once no other of the same model does.
@@ -105,10 +105,10 @@ func (d *download) takeTurn(ctx context.Context) error {
 		return nil
 	}
 	defer d.e.update(func() { d.e.feed = feed{} })
+	d.heard()
 	if err := d.getManifest(ctx); err != nil {
 		return err
 	}
-	d.partial = make([]byte, 0, d.m.longest)
 	// Damage that a stream finds meanwhile takes another round.
 	for done := false; !done; done = d.finish() {
 		if err := d.round(ctx); err != nil {
@@ -127,7 +127,7 @@ func (d *download) getManifest(ctx context.Context) error {
 		if err := d.drive(ctx, d.pullManifest); err != nil {
 			return err
 		}
-		d.roster.forgetRefusals() // stores that lacked the manifest a moment ago may have it too by now
+		d.records.forgetRefusals() // stores that lacked the manifest a moment ago may have it too by now
 	}
 	_, statErr := os.Lstat(d.e.dir.files())
 	fresh := errors.Is(statErr, fs.ErrNotExist)
@@ -152,7 +152,7 @@ func (d *download) round(ctx context.Context) error {
 	if err := d.s.disk.checkRoom(d.s.dir, d.model.Size-d.held()); err != nil {
 		return err
 	}
-	d.report(nil)
+	d.report()
 	d.w = newWriter(d.e.dir, d.s.disk)
 	err := d.fill(ctx)
 	if syncErr := d.w.close(); syncErr != nil {
@@ -174,7 +174,8 @@ func (d *download) round(ctx context.Context) error {
 // fill gets every missing chunk: from the store's other models if they have it, and otherwise from a source.
 func (d *download) fill(ctx context.Context) error {
 	pull := func(ctx context.Context) error {
-		if len(d.aim()) == 0 {
+		d.wants = newWants(d.m, d.e.lacking())
+		if d.wants.empty() {
 			return nil
 		}
 		return d.drive(ctx, d.pullChunks)
@@ -200,7 +201,9 @@ func (d *download) audit(ctx context.Context) error {
 	// Someone may have deleted files since the last Fetch, above all if that failed for want of room.
 	audited := d.held() == 0 || d.e.dir.hasFiles(d.m)
 	d.e.update(func() {
-		if audited, d.e.audited, d.e.feed.next = audited && d.e.audited, true, 0; !audited {
+		audited = audited && d.e.audited
+		d.e.audited = true
+		if !audited {
 			clear(d.e.chunks) // a download passes on what it holds without another look
 			d.e.bytes = 0
 		}
@@ -239,7 +242,7 @@ func (d *download) finish() (done bool) {
 	return done
 }
 
-func (d *download) liveUntil() time.Time { return time.Now().Add(d.s.timing.dead) }
+func (d *download) liveUntil() time.Time { return time.Now().Add(d.s.times.dead) }
 
 func (d *download) held() int64 {
 	d.e.mu.Lock()
@@ -247,7 +250,15 @@ func (d *download) held() int64 {
 	return d.e.bytes
 }
 
-func (d *download) report(trouble error) {
+// report tells the owner how far the download is, and whether any source works.
+func (d *download) report() {
+	d.e.mu.Lock()
+	trouble := d.e.feed.trouble
+	d.e.mu.Unlock()
+	d.tell(trouble)
+}
+
+func (d *download) tell(trouble error) {
 	if d.options.Progress != nil {
 		d.reporting.Lock()
 		defer d.reporting.Unlock()

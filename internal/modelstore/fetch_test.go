@@ -20,6 +20,16 @@ func status(code int) fault {
 
 func frozen(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() }
 
+// nearAndFar runs a test with sources in the plant, and with sources across a link.
+func nearAndFar(t *testing.T, name string, test func(t *testing.T, far bool)) {
+	for where, far := range map[string]bool{"near": false, "far": true} {
+		t.Run(name+"/"+where, func(t *testing.T) {
+			t.Parallel()
+			test(t, far)
+		})
+	}
+}
+
 func TestMovesOnFromABadSource(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault   fault
@@ -30,8 +40,9 @@ func TestMovesOnFromABadSource(t *testing.T) {
 		"dead":   {func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) }, "no source"},
 		"frozen": {frozen, "silent"},
 		"frozen in mid-stream": {func(w http.ResponseWriter, r *http.Request, store http.Handler) {
-			tapped(func(at int, data []byte) []byte {
-				if at > 0 && len(data) > 100 {
+			tapped(func(_ int, data []byte) []byte {
+				if len(data) > 100 {
+					_ = http.NewResponseController(w).Flush()
 					<-r.Context().Done()
 				}
 				return data
@@ -52,16 +63,16 @@ func TestMovesOnFromABadSource(t *testing.T) {
 			_, _ = w.Write([]byte("<html>Please log in</html>"))
 		}, "no source"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		nearAndFar(t, name, func(t *testing.T, far bool) {
 			r := newRig(t, 4)
+			r.far = far
 			bad, good, m := r.holder(pki.HQ).inject(c.fault), r.holder(pki.HQ), r.machine(pki.Site)
-			m.timing.stall = 500 * time.Millisecond
+			m.times.stall = 500 * time.Millisecond
 			m.fetch(bad, good).succeeds()
 
 			// With no other source, the trouble shows, and ends when the fault does.
 			alone := r.machine(pki.Site)
-			alone.timing.stall = 500 * time.Millisecond
+			alone.times.stall = 500 * time.Millisecond
 			var seen atomic.Bool
 			must(t, alone.Fetch(t.Context(), r.model, FetchOptions{
 				Sources: func() []Source { return alone.sources(bad) },
@@ -94,11 +105,13 @@ func TestBacksOffUntilCancelled(t *testing.T) {
 	f.fails(context.Canceled)
 }
 
-func TestALinkThatBreaksWithinEveryChunkStillDelivers(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 3)
-	source := r.holder(pki.HQ).inject(tapped(func(_ int, data []byte) []byte { return data[:min(len(data), chunkSize/3)] }))
-	r.machine(pki.Site).fetch(source).succeeds()
+func TestALinkThatBreaksWithinEveryRequestStillDelivers(t *testing.T) {
+	nearAndFar(t, "breaks", func(t *testing.T, far bool) {
+		r := newRig(t, 1)
+		r.far = far
+		source := r.holder(pki.HQ).inject(tapped(func(_ int, data []byte) []byte { return data[:min(len(data), minRequest*2/3)] }))
+		r.machine(pki.Site).fetch(source).succeeds()
+	})
 }
 
 func TestOnlyTheRestCrossesAfterARestart(t *testing.T) {
@@ -149,7 +162,7 @@ func TestAWaitingRelayIsNotTakenForFrozenOrSlow(t *testing.T) {
 	release := hq.holdAfter(1)
 	relay.fetch(hq)
 	relay.awaitChunks(1)
-	m.timing.stall, m.timing.window, m.timing.worthTrial = 3*time.Second, 2*time.Second, 0
+	m.times.stall, m.times.window = 3*time.Second, 2*time.Second
 	f := m.fetch(relay, other)
 	time.Sleep(4500 * time.Millisecond)
 	release()
@@ -162,65 +175,76 @@ func TestARelayThatHearsNothingLetsItsReadersGo(t *testing.T) {
 	r := newRig(t, 4)
 	hq, relay := r.holder(pki.HQ), r.machine(pki.Site)
 	hq.holdAfter(1)
-	relay.timing.dead = 200 * time.Millisecond
+	relay.times.dead = 200 * time.Millisecond
 	relay.fetch(hq)
 	relay.awaitChunks(1)
 	r.machine(pki.Site).fetch(relay, r.holder(pki.HQ)).succeeds()
 }
 
-// Each store first gets a few chunks and is stopped, so that all have the manifest and will wait for each other.
-func TestARingOfSourcesBreaksAtOnce(t *testing.T) {
-	for name, c := range map[string]struct{ size, withHQ int }{"both reach HQ": {2, 2}, "one reaches HQ": {2, 1}, "three": {3, 1}} {
-		for _, order := range []int{1, -1} {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				r := newRig(t, 8)
-				first, hq := r.holder(pki.HQ), r.holder(pki.HQ)
+// Each store first gets a few chunks and is stopped, so that all have the manifest and are downloading when they are asked.
+func TestStoresThatListEachOtherDoNotWaitInARing(t *testing.T) {
+	for name, size := range map[string]int{"two": 2, "three": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 8)
+			first, hq := r.holder(pki.HQ), r.holder(pki.HQ)
+			var ring []*machine
+			for range size {
+				m := r.machine(pki.Site)
 				first.holdAfter(2)
-				var ring []*machine
-				gate := make(chan struct{})
-				for i := range c.size {
-					m := r.machine(pki.Site)
-					m.id = storeID(10 + order*i)
-					f := m.fetch(first)
-					m.awaitChunks(2)
-					f.cancel()
-					f.fails(context.Canceled)
-					m.have.Store(0)
-					ring = append(ring, m.inject(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
-						<-gate
-						store.ServeHTTP(w, r)
-					}))
+				f := m.fetch(first)
+				m.awaitChunks(2)
+				f.cancel()
+				f.fails(context.Canceled)
+				ring = append(ring, m)
+			}
+			var fetches []fetching
+			for i, m := range ring {
+				sources := m.sources(ring[(i+1)%size])
+				sources[0].Expected = false
+				if i == 0 {
+					sources = append(sources, m.sources(hq)...)
 				}
-				var fetches []fetching
-				for i, m := range ring {
-					from := []*machine{ring[(i+1)%c.size]}
-					if i < c.withHQ {
-						from = append(from, hq)
-					}
-					fetches = append(fetches, m.fetch(from...))
-					m.awaitChunks(2)
-				}
-				close(gate)
-				for _, f := range fetches {
-					f.succeeds()
-				}
-				hq.sentAbout(6)
-			})
-		}
+				fetches = append(fetches, m.fetchFrom(func() []Source { return sources }))
+			}
+			for _, f := range fetches {
+				f.succeeds()
+			}
+			hq.sentAbout(6)
+		})
 	}
 }
 
-func TestReturnsToABetterSource(t *testing.T) {
+func TestTurnsToABetterSourceOnceItIsListed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 6)
-	better, worse, m := r.holder(pki.Site).inject(status(http.StatusServiceUnavailable)), r.holder(pki.HQ), r.machine(pki.Site)
+	better, worse, m := r.holder(pki.Site), r.holder(pki.HQ), r.machine(pki.Site)
 	worse.holdAfter(2)
-	f := m.fetch(better, worse)
+	var listed atomic.Pointer[[]Source]
+	listed.Store(new(m.sources(worse)))
+	f := m.fetchFrom(func() []Source { return *listed.Load() })
 	m.awaitChunks(2)
-	better.heal()
+	listed.Store(new(m.sources(better, worse)))
 	f.succeeds()
 	better.sentAbout(4)
+}
+
+func TestReadersStayWithARelayThatHasYetToGetTheManifest(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	hq, other, relay, m := r.holder(pki.HQ), r.holder(pki.HQ), r.machine(pki.Site), r.machine(pki.Site)
+	slow, arrive := context.WithCancel(t.Context())
+	hq.inject(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		<-slow.Done()
+		store.ServeHTTP(w, r)
+	})
+	relay.fetch(hq)
+	eventually(t, "the relay has begun", func() bool { return hq.asked.Load() > 0 })
+	f := m.fetch(relay, other)
+	eventually(t, "the relay has been asked again", func() bool { return relay.asked.Load() > 2 })
+	arrive()
+	f.succeeds()
+	other.sentAbout(0)
 }
 
 func TestLeavesASourceThatIsNoLongerListed(t *testing.T) {
@@ -260,21 +284,19 @@ func (w trickle) Write(data []byte) (int, error) {
 }
 
 func TestLeavesASlowSource(t *testing.T) {
-	for _, role := range []pki.Role{pki.HQ, pki.Site} {
-		t.Run(string(role), func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t, 4)
-			slow := r.holder(role).inject(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
-				if strings.HasSuffix(r.URL.Path, "/chunks") {
-					w = trickle{w}
-				}
-				store.ServeHTTP(w, r)
-			})
-			m := r.machine(pki.Site)
-			m.timing.window = 200 * time.Millisecond
-			m.fetch(slow, r.holder(role)).succeeds()
+	nearAndFar(t, "trickle", func(t *testing.T, far bool) {
+		r := newRig(t, 4)
+		r.far = far
+		slow := r.holder(pki.HQ).inject(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+			if strings.HasSuffix(r.URL.Path, "/chunks") {
+				w = trickle{w}
+			}
+			store.ServeHTTP(w, r)
 		})
-	}
+		m := r.machine(pki.Site)
+		m.times.window, m.times.stall = 200*time.Millisecond, 3*time.Second
+		m.fetch(slow, r.holder(pki.HQ)).succeeds()
+	})
 }
 
 func TestADamagedSourcePassesNothingWrongOn(t *testing.T) {
@@ -333,9 +355,8 @@ func TestAnExpectedSourceHoldsARequestThatComesEarly(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 4)
 	hq, relay, m := r.holder(pki.HQ), r.machine(pki.Site), r.machine(pki.Site)
-	relay.timing.grace = patience
+	relay.times.grace = patience
 	sources := m.sources(relay, hq)
-	sources[0].Expected = true
 	f := m.fetchFrom(func() []Source { return sources })
 	eventually(t, "the relay has been asked", func() bool { return relay.asked.Load() > 0 })
 	relay.fetch(hq).succeeds()
@@ -349,7 +370,7 @@ func TestReadersStayWithARelayThatChangesItsSource(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 4)
 	first, second, relay, m := r.holder(pki.HQ), r.holder(pki.HQ), r.machine(pki.Site), r.machine(pki.Site)
-	relay.timing.grace = patience
+	relay.times.grace = patience
 	first.holdAfter(2)
 	var listed atomic.Pointer[[]Source]
 	listed.Store(new(relay.sources(first)))

@@ -8,19 +8,17 @@ type offer struct {
 	Next int `json:"next"`
 	// Coming says that it expects that chunk.
 	Coming bool `json:"coming"`
-	// Via is the store itself, and then those that it is getting chunks through.
-	Via chain `json:"via"`
 }
 
 // offer looks at chunks from up to limit. The channel closes when the answer may have changed.
-func (e *entry) offer(self storeID, from, limit int) (offer, <-chan struct{}) {
+func (e *entry) offer(from, limit int) (offer, <-chan struct{}) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	o := offer{Next: from, Via: append(chain{self}, e.feed.via...)}
+	o := offer{Next: from}
 	for o.Next < min(limit, len(e.chunks)) && e.chunks[o.Next] == held {
 		o.Next++
 	}
 	copying := o.Next < len(e.chunks) && e.chunks[o.Next] == borrowed
-	o.Coming = copying || o.Next >= e.feed.next && time.Now().Before(e.feed.until)
+	o.Coming = copying || time.Now().Before(e.feed.until)
 	return o, e.changed
 }

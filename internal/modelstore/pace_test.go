@@ -40,7 +40,7 @@ func TestACappedSourceIsNotTakenForFrozenOrSlow(t *testing.T) {
 	r := newRig(t, 2)
 	capped, other, m := r.holder(pki.Site), r.holder(pki.Site), r.machine(pki.Site)
 	capped.limits = []Limit{{Meter: new(Meter), Rate: 8 * chunkSize / 4}}
-	m.timing.stall, m.timing.window = 3*time.Second, 2*time.Second
+	m.times.stall, m.times.window = 3*time.Second, 2*time.Second
 	start := time.Now()
 	m.fetch(capped, other).succeeds()
 	if other.sentAbout(0); time.Since(start) < 3800*time.Millisecond {

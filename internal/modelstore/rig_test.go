@@ -61,6 +61,8 @@ type rig struct {
 	upload    *Upload
 	cuts      cuts
 	model     plan.Model
+	// far says that sources lie across a link.
+	far bool
 }
 
 func newRig(t testing.TB, chunks int) *rig {
@@ -115,7 +117,7 @@ func (r *rig) machine(role pki.Role) *machine {
 }
 
 func (m *machine) dial(proxy *url.URL) {
-	m.client = rpc.NewBulkClient(m.identity.ClientTLS(pki.HQ, pki.Site), proxy)
+	m.client = rpc.NewFarClient(m.identity.ClientTLS(pki.HQ, pki.Site), proxy)
 	m.r.t.Cleanup(m.client.CloseIdleConnections)
 }
 
@@ -131,8 +133,8 @@ func (m *machine) open(dir string) {
 	s, err := Open(dir)
 	must(t, err)
 	// A busy test machine must not make a source look slow or silent. The tests of those shorten the times again.
-	s.timing.stall, s.timing.dead, s.timing.window, s.timing.beat = patience, patience, patience, 20*time.Millisecond
-	s.cuts, s.timing.grace = m.r.cuts, 0
+	s.times.stall, s.times.dead, s.times.window, s.times.beat = patience, patience, patience, 20*time.Millisecond
+	s.cuts, s.times.grace = m.r.cuts, 0
 	listener, handler := listen(t), s.Handler(func(*http.Request, plan.Digest) []Limit { return m.limits })
 	m.Store, m.addr = s, listener.Addr().String()
 	counted := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -234,7 +236,7 @@ func (m *machine) awaitTrouble(text string) {
 
 func (m *machine) sources(from ...*machine) (sources []Source) {
 	for _, other := range from {
-		sources = append(sources, Source{Addr: other.addr, Client: m.client})
+		sources = append(sources, Source{Addr: other.addr, Client: m.client, Expected: !m.r.far, Far: m.r.far})
 	}
 	return sources
 }

@@ -1,11 +1,11 @@
 package modelstore
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -35,7 +35,7 @@ func (s *Store) Handler(pace Pace) http.Handler {
 		})
 	}
 	handle("manifest", serveManifest)
-	handle("offer", s.serveOffer)
+	handle("offer", serveOffer)
 	handle("chunks", func(w http.ResponseWriter, r *http.Request, e *entry, m *manifest) error {
 		return (&sender{s: s, e: e, m: m, w: w, r: r, pace: pace}).serve()
 	})
@@ -48,14 +48,15 @@ func (s *Store) requested(r *http.Request) (*entry, *manifest, error) {
 		return nil, nil, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	var patience time.Duration
-	if r.URL.Query().Get("wait") == "true" {
-		patience = s.timing.grace
+	if willWait(r) {
+		patience = s.times.grace
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
 	for {
 		_, same := s.begun.Get()
-		if e := s.lookup(digest); e != nil {
+		e := s.lookup(digest)
+		if e != nil {
 			if m := e.manifest(); m != nil {
 				return e, m, nil
 			}
@@ -63,10 +64,17 @@ func (s *Store) requested(r *http.Request) (*entry, *manifest, error) {
 		select {
 		case <-same.Done():
 		case <-ctx.Done():
+			if e != nil && willWait(r) {
+				if o, _ := e.offer(0, 0); o.Coming {
+					return nil, nil, rpc.Errorf(http.StatusTooEarly, "it has yet to get the manifest")
+				}
+			}
 			return nil, nil, rpc.Errorf(http.StatusNotFound, "it does not have the model")
 		}
 	}
 }
+
+func willWait(r *http.Request) bool { return r.URL.Query().Get("wait") == "true" }
 
 // number reads a parameter that must lie between least and most.
 func number(name, text string, least, most int) (int, error) {
@@ -83,33 +91,41 @@ func serveManifest(w http.ResponseWriter, _ *http.Request, _ *entry, m *manifest
 	return nil
 }
 
-func (s *Store) serveOffer(w http.ResponseWriter, r *http.Request, e *entry, m *manifest) error {
+func serveOffer(w http.ResponseWriter, r *http.Request, e *entry, m *manifest) error {
 	from, err := number("from", r.URL.Query().Get("from"), 0, len(m.chunks))
 	if err != nil {
 		return err
 	}
-	o, _ := e.offer(s.id, from, len(m.chunks))
+	o, _ := e.offer(from, len(m.chunks))
 	rpc.WriteJSON(w, http.StatusOK, o)
 	return nil
 }
 
-func readRuns(query url.Values, m *manifest) (runs []run, skip int, err error) {
+// readSpans returns what a request for chunks asks for.
+func readSpans(query url.Values, m *manifest) (spans []span, err error) {
 	froms, tos := query["from"], query["to"]
 	if len(froms) == 0 || len(froms) != len(tos) {
-		return nil, 0, rpc.Errorf(http.StatusBadRequest, "from and to must come in pairs")
+		return nil, rpc.Errorf(http.StatusBadRequest, "from and to must come in pairs")
 	}
-	var r run
+	var from, to int
 	for i := range froms {
-		if r.from, err = number("from", froms[i], r.to, len(m.chunks)-1); err != nil {
-			return nil, 0, err
+		if from, err = number("from", froms[i], to, len(m.chunks)-1); err != nil {
+			return nil, err
 		}
-		if r.to, err = number("to", tos[i], r.from+1, len(m.chunks)); err != nil {
-			return nil, 0, err
+		if to, err = number("to", tos[i], from+1, len(m.chunks)); err != nil {
+			return nil, err
 		}
-		runs = append(runs, r)
+		for chunk := from; chunk < to; chunk++ {
+			spans = append(spans, span{chunk, 0, m.chunks[chunk].Len})
+		}
 	}
-	skip, err = number("skip", query.Get("skip"), 0, m.chunks[runs[0].from].Len-1)
-	return runs, skip, err
+	first, last := &spans[0], &spans[len(spans)-1]
+	if first.from, err = number("skip", query.Get("skip"), 0, first.to-1); err != nil {
+		return nil, err
+	}
+	trim, err := number("trim", cmp.Or(query.Get("trim"), "0"), 0, last.to-last.from-1)
+	last.to -= trim
+	return spans, err
 }
 
 // sender is the serving end of a stream.
@@ -120,65 +136,63 @@ type sender struct {
 	w    http.ResponseWriter
 	r    *http.Request
 	pace Pace
-	// told is the last chain sent, and nextBeat is when the reader should next hear of a wait.
-	told     chain
+	// nextBeat is when the reader should next hear of a wait.
 	nextBeat time.Time
 }
 
 func (out *sender) serve() error {
-	runs, skip, err := readRuns(out.r.URL.Query(), out.m)
+	spans, err := readSpans(out.r.URL.Query(), out.m)
 	if err != nil {
 		return err
 	}
-	out.w.Header().Set("Content-Type", "application/octet-stream")
-	if out.sendRuns(runs, skip) != nil {
+	// A model takes thousands of requests, and its reader needs neither header.
+	out.w.Header()["Content-Type"], out.w.Header()["Date"] = nil, nil
+	if out.sendSpans(spans) != nil {
 		_ = send(out.w, []byte{frameEnd})
 	}
 	return nil
 }
 
-func (out *sender) sendRuns(runs []run, skip int) error {
-	buf := make([]byte, 1+out.m.longest)
-	for _, r := range runs {
-		for i := r.from; i < r.to; i, skip = i+1, 0 {
-			if err := out.await(i); err != nil {
-				return err
-			}
-			data, err := out.e.readToSend(out.m, i, buf[1:])
-			if err != nil {
-				return err
-			}
-			buf[skip] = frameChunk // the byte before those to send
-			if err := send(out.w, buf[skip:1+len(data)]); err != nil {
-				return err
-			}
+func (out *sender) sendSpans(spans []span) error {
+	buf := takeBuffer(1 + out.m.longest)
+	defer buffers.Put(buf)
+	for i, s := range spans {
+		if err := out.await(s); err != nil {
+			return err
+		}
+		if err := out.e.readToSend(out.m, s, (*buf)[1:]); err != nil {
+			return err
+		}
+		frame := (*buf)[s.from : 1+s.to]
+		frame[0] = frameChunk // the byte before those to send
+		if i == len(spans)-1 {
+			return write(out.w, frame) // it leaves together with the end of the answer
+		}
+		if err := send(out.w, frame); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// await returns nil once chunk i is on the disk and may be sent. Until then it tells the reader why nothing comes.
-func (out *sender) await(i int) error {
+// await returns nil once the span is on the disk and may be sent. Until then it tells the reader why nothing comes.
+func (out *sender) await(s span) error {
 	for ctx := out.r.Context(); ctx.Err() == nil; {
-		o, changed := out.e.offer(out.s.id, i, i+1)
-		news := !slices.Equal(o.Via, out.told)
-		out.told = o.Via
-		wait := out.s.timing.beat
-		if o.Next > i {
-			wait, changed = out.pace.admit(out.r, out.m.model.Digest, out.m.chunks[i].Len), nil
-		} else if !o.Coming {
+		o, changed := out.e.offer(s.chunk, s.chunk+1)
+		wait := out.s.times.beat
+		if o.Next > s.chunk {
+			wait, changed = out.pace.admit(out.r, out.m.model.Digest, s.to-s.from), nil
+		} else if !o.Coming || !willWait(out.r) {
 			return errNotComing
 		}
-		switch {
-		case wait == 0 && news:
-			return send(out.w, appendChain(nil, frameVia, o.Via))
-		case wait == 0:
+		if wait == 0 {
 			return nil
-		case news || !time.Now().Before(out.nextBeat):
-			if err := send(out.w, appendChain(nil, frameWait, o.Via)); err != nil {
+		}
+		if !time.Now().Before(out.nextBeat) {
+			if err := send(out.w, []byte{frameWait, 0, 0}); err != nil {
 				return err
 			}
-			out.nextBeat = time.Now().Add(out.s.timing.beat)
+			out.nextBeat = time.Now().Add(out.s.times.beat)
 		}
 		select {
 		case <-changed:
@@ -189,11 +203,16 @@ func (out *sender) await(i int) error {
 	return out.r.Context().Err()
 }
 
+func write(w http.ResponseWriter, data []byte) error {
+	// Without a deadline, TCP still ends the stream of a dead reader.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout))
+	_, err := w.Write(data)
+	return err
+}
+
 func send(w http.ResponseWriter, data []byte) error {
-	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Now().Add(sendTimeout)) // without it, TCP still ends the stream of a dead reader
-	if _, err := w.Write(data); err != nil {
+	if err := write(w, data); err != nil {
 		return err
 	}
-	return control.Flush()
+	return http.NewResponseController(w).Flush()
 }

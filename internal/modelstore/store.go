@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,11 +37,10 @@ const scratchPrefix = "tmp-"
 
 // Store is a folder of models, each under its digest. Its methods may be called concurrently.
 type Store struct {
-	dir    string
-	id     storeID
-	disk   disk
-	timing timing
-	cuts   cuts
+	dir   string
+	disk  disk
+	times times
+	cuts  cuts
 
 	// moving is held to add or remove an entry with its folder. It is taken before mu, which never waits for the disk.
 	moving  sync.Mutex
@@ -55,7 +53,7 @@ type Store struct {
 // Open opens or makes a store. It reads no model's bytes: Verify does.
 func Open(dir string) (*Store, error) {
 	s := &Store{
-		dir: dir, id: storeID(rand.Uint64()), disk: realDisk(), timing: defaultTiming(), cuts: defaultCuts(),
+		dir: dir, disk: realDisk(), times: defaultTimes(), cuts: defaultCuts(),
 		entries: map[plan.Digest]*entry{},
 	}
 	if err := durable.MkdirAll(dir); err != nil {

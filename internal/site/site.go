@@ -102,7 +102,7 @@ func newSite(m *host.Machine) (*site, error) {
 	s := &site{
 		Machine: m, booted: clock.Now(), silenceAtBoot: earlierSilence(cfg.Data),
 		link:     rpc.Compressing(rpc.NewLinkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy())),
-		bulkLink: rpc.NewBulkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
+		bulkLink: rpc.NewFarClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 	}
 	var err error
 	if len(memory.Audit) == 0 {
@@ -239,7 +239,8 @@ func (s *site) remember(ctx context.Context, seq uint64) {
 func (s *site) sources() []modelstore.Source {
 	var from relay.Sources
 	var leader int
-	s.update(func(now time.Duration) { from, leader = s.rules.Sources(now), s.leader })
+	var roundTrip time.Duration
+	s.update(func(now time.Duration) { from, leader, roundTrip = s.rules.Sources(now), s.leader, s.rules.RoundTrip() })
 	var sources []modelstore.Source
 	for _, number := range from.Agents {
 		sources = append(sources, modelstore.Source{Addr: s.Config.Agents[number-1], Client: s.LAN, Expected: !from.HQ})
@@ -250,7 +251,7 @@ func (s *site) sources() []modelstore.Source {
 	if replicas := s.Config.Replicas; from.HQ {
 		// The leader is the one replica that is known to be up.
 		for i := range replicas {
-			sources = append(sources, modelstore.Source{Addr: replicas[(leader+i)%len(replicas)], Client: s.bulkLink})
+			sources = append(sources, modelstore.Source{Addr: replicas[(leader+i)%len(replicas)], Client: s.bulkLink, Far: true, RoundTrip: roundTrip})
 		}
 	}
 	return sources

@@ -15,9 +15,10 @@ const (
 	Reply = MaxRoundTrip + slack
 	// Exchange bounds what takes up to three: a large message on an open connection, or a server's part in a handshake.
 	Exchange = 3*MaxRoundTrip + slack
-	// FirstByte bounds the wait for an answer on a new connection. The round trips are those of TCP, TLS with a proxy,
-	// the proxy's tunnel, TLS with the server, and the request.
-	FirstByte = 5*MaxRoundTrip + slack
+	// FirstByte bounds the wait for an answer on a new connection.
+	FirstByte = connectingTrips*MaxRoundTrip + slack
+	// connectingTrips are those of TCP, TLS with a proxy, the proxy's tunnel, TLS with the server, and the request.
+	connectingTrips = 5
 
 	// LANWindow is how long after asking an answer from within the plant still says something about the present.
 	LANWindow = 3 * slack
@@ -26,6 +27,9 @@ const (
 // Supported returns a measured round trip, but no more than the longest supported.
 // So whoever delays a link's messages cannot stretch a limit at will.
 func Supported(roundTrip time.Duration) time.Duration { return min(max(0, roundTrip), MaxRoundTrip) }
+
+// Connecting returns what a link adds to the wait for an answer on a new connection.
+func Connecting(roundTrip time.Duration) time.Duration { return connectingTrips * Supported(roundTrip) }
 
 // ConfirmationHold is how long an agent holds a node's poll for HQ's word.
 // The exchange under way when the poll arrives must end, and then a whole further one.

@@ -1,0 +1,78 @@
+package modelstore
+
+import (
+	"context"
+	"errors"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+)
+
+// outcome is what came of one request across a link.
+type outcome struct {
+	sample
+	bytes int
+	err   error
+}
+
+// pullFromFar gets all that is wanted in many small requests, each on a connection that carries nothing else meanwhile.
+// A lost packet then slows only one of many connections, and the call's window keeps them from filling the link's queue.
+func (d *download) pullFromFar(ctx context.Context, c *call) error {
+	outcomes := make(chan outcome)
+	var running, asked int
+	var failure error
+	// After a connection has failed, no more are used than still work: a proxy may allow only so many.
+	allowed := rpc.MaxConnections
+	for {
+		for failure == nil && !c.leaving.Load() && running < allowed && c.window.admits(asked) {
+			spans, bytes := d.wants.take(c.window.request())
+			if bytes == 0 {
+				break
+			}
+			running, asked = running+1, asked+bytes
+			go func() { outcomes <- d.timedPull(ctx, c, spans, bytes) }()
+		}
+		if running == 0 {
+			break
+		}
+		o := <-outcomes
+		running, asked = running-1, asked-o.bytes
+		_, local := errors.AsType[localError](o.err)
+		switch {
+		case o.err == nil:
+			if roundEnded := c.window.observe(o.sample); roundEnded {
+				allowed = min(allowed+1, rpc.MaxConnections)
+			}
+		case local:
+			failure = o.err
+		case failure != nil:
+		case running == 0 || isSourceFault(o.err):
+			failure = o.err
+		default:
+			allowed = min(allowed, running)
+		}
+	}
+	if failure == nil && !d.wants.empty() {
+		return errDisplaced
+	}
+	return failure
+}
+
+// isSourceFault reports whether the error would recur on another connection.
+func isSourceFault(err error) bool {
+	return errors.Is(err, errWrongBytes) || errors.Is(err, errNotComing) || rpc.StatusOf(err) != 0
+}
+
+// timedPull makes one request, and measures the round trip that it met.
+func (d *download) timedPull(ctx context.Context, c *call, spans []span, bytes int) outcome {
+	var sent, answered atomic.Int64
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:              func(httptrace.GotConnInfo) { sent.Store(int64(clock.Now())) },
+		GotFirstResponseByte: func() { answered.Store(int64(clock.Now())) },
+	})
+	err := d.pullSpans(traced, c, spans)
+	return outcome{sample{time.Duration(sent.Load()), time.Duration(answered.Load()), clock.Now()}, bytes, err}
+}

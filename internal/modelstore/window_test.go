@@ -1,0 +1,96 @@
+package modelstore
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/rpc"
+)
+
+// link is a bottleneck in virtual time. A request that loses a packet takes a further round trip, as does each
+// perTrip bytes of it, which stands for the window that loss leaves a TCP connection.
+type link struct {
+	mbps              float64
+	roundTrip, jitter time.Duration
+	loss              float64
+	perTrip           int
+	// others is the queue that other traffic keeps, from the second second on.
+	others time.Duration
+}
+
+// carry runs a window over the link for 400 round trips. It returns the part of the link's rate that it used,
+// and the median queue that it made.
+func (l link) carry() (used float64, queue time.Duration) {
+	type request struct {
+		sample
+		bytes int
+	}
+	var w window
+	var running []request
+	var queues []time.Duration
+	var now, free, busy time.Duration
+	random, asked := rand.New(rand.NewPCG(1, 2)), 0
+	for now < 400*l.roundTrip {
+		for len(running) < rpc.MaxConnections && w.admits(asked) {
+			r := request{sample{sent: now}, w.request()}
+			wire, start := time.Duration(float64(r.bytes)*8000/l.mbps), max(now, free)
+			free, busy, queues = start+wire, busy+wire, append(queues, start-now)
+			r.answered = start + l.roundTrip + time.Duration(random.Float64()*float64(l.jitter))
+			if now > time.Second {
+				r.answered += l.others
+			}
+			trips := r.bytes / cmp.Or(l.perTrip, MaxSize)
+			if random.Float64() < l.loss*float64(r.bytes)/1448 {
+				trips++
+			}
+			r.ended = r.answered + wire + time.Duration(trips)*l.roundTrip
+			running, asked = append(running, r), asked+r.bytes
+		}
+		slices.SortFunc(running, func(a, b request) int { return cmp.Compare(a.ended, b.ended) })
+		now, asked = running[0].ended, asked-running[0].bytes
+		w.observe(running[0].sample)
+		running = running[1:]
+	}
+	slices.Sort(queues)
+	return ratio(busy, max(now, free)), queues[len(queues)/2]
+}
+
+func TestTheWindowFillsALinkAndKeepsItsQueueShort(t *testing.T) {
+	const ms = time.Millisecond
+	for name, l := range map[string]link{
+		"clean":          {mbps: 100, roundTrip: 30 * ms},
+		"short":          {mbps: 100, roundTrip: 2 * ms},
+		"fast":           {mbps: 1000, roundTrip: 30 * ms},
+		"slow":           {mbps: 10, roundTrip: 60 * ms},
+		"lossy":          {mbps: 100, roundTrip: 30 * ms, loss: 0.001, perTrip: 55_000},
+		"long and lossy": {mbps: 100, roundTrip: 150 * ms, loss: 0.001, perTrip: 55_000},
+		"very lossy":     {mbps: 100, roundTrip: 30 * ms, loss: 0.01, perTrip: 17_000},
+		"jittery":        {mbps: 100, roundTrip: 60 * ms, jitter: 40 * ms},
+	} {
+		if used, queue := l.carry(); used < 0.92 || queue > 30*ms {
+			t.Errorf("%s: it used %.2f of the link, with a queue of %v", name, used, queue)
+		}
+	}
+}
+
+func TestTheWindowIsNotStarvedByAQueueThatOthersKeep(t *testing.T) {
+	if used, _ := (link{mbps: 100, roundTrip: 150 * time.Millisecond, others: 80 * time.Millisecond}).carry(); used < 0.5 {
+		t.Errorf("it used %.2f of what the others left", used)
+	}
+}
+
+func TestTheWindowStopsGrowingOnALinkThatDropsWhatItCannotCarry(t *testing.T) {
+	const roundTrip, holds = 30 * time.Millisecond, 400_000
+	var w window
+	for now := time.Duration(0); now < time.Minute; {
+		took := roundTrip * time.Duration(1+w.bytes()/holds)
+		w.observe(sample{now, now + roundTrip, now + took})
+		now += took
+		if w.bytes() > 6*holds {
+			t.Fatalf("the window has %d bytes", w.bytes())
+		}
+	}
+}
