@@ -48,16 +48,20 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 	if err := s.log.Barrier(ctx); err != nil {
 		return pki.Grant{}, err
 	}
-	// Only those who will be admitted get into the queue, so strangers cannot hold it up.
-	state, err := s.admitted(a)
-	if err != nil || in.Trial {
+	if in.Trial {
+		_, err := s.admitted(a, (*rollout.State).Admit)
+		return pki.Grant{}, err
+	}
+	// Only those with a token or a certificate get into the queue, so strangers cannot hold it up.
+	state, err := s.admitted(a, (*rollout.State).Screen)
+	if err != nil {
 		return pki.Grant{}, err
 	}
 	if !s.renewals.canWait(state.Machines[a.Name], a, time.Now()) {
 		if err := s.queueUp(ctx, a); err != nil {
 			return pki.Grant{}, err
 		}
-		if state, err = s.admitted(a); err != nil {
+		if state, err = s.admitted(a, (*rollout.State).Admit); err != nil {
 			return pki.Grant{}, err
 		}
 	}
@@ -113,9 +117,9 @@ func (s *server) checkRoute(claim pki.Claim, from pki.Name) error {
 	return nil
 }
 
-func (s *server) admitted(a rollout.Applicant) (*rollout.State, error) {
+func (s *server) admitted(a rollout.Applicant, check func(*rollout.State, rollout.Applicant, time.Time) (string, error)) (*rollout.State, error) {
 	state := s.machine.state()
-	_, err := state.Admit(a, time.Now())
+	_, err := check(state, a, time.Now())
 	if err == nil && s.identity.IsRevoked(a.Key) {
 		err = pki.ErrRevoked // after the backup that HQ was restored from
 	}

@@ -67,6 +67,12 @@ func (s *State) Admit(a Applicant, now time.Time) (token string, err error) {
 	return s.admitAmong(a, now, s.namesOf)
 }
 
+// Screen is Admit without the search for another holder of the key, which would let a plant that starts in a large fleet
+// take all of the leader's cores. Enrol makes that search once for a whole batch.
+func (s *State) Screen(a Applicant, now time.Time) (token string, err error) {
+	return s.admitAmong(a, now, func(plan.KeyID) []string { return nil })
+}
+
 // admitAmong asks namesOf who else holds the key, which takes a pass over all machines.
 func (s *State) admitAmong(a Applicant, now time.Time, namesOf func(plan.KeyID) []string) (token string, err error) {
 	holder, taken := s.Machines[a.Name]

@@ -31,6 +31,7 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 	if scope == fleet.Everything {
 		view.Nodes = slices.Grow(view.Nodes, len(t.nodes))
 	}
+	view.Lines = slices.Grow(view.Lines, len(within))
 	unwatched := blindSpots{}
 	var row account.Line
 	for _, p := range s.Fleet.Plants {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +29,8 @@ const (
 
 	shipped plan.Version = "v2"
 )
+
+var partHash = regexp.MustCompile(`data-hash="([^"]+)"`)
 
 // Leader measures HQ's leader while one version goes through the default waves, is watched, and is rolled back.
 // All the while the leader serves the fleet's page and its metrics. The first plant is real, and the others are extras.
@@ -110,9 +114,16 @@ func (r *leaderRun) observed(ctx context.Context, browser *http.Client, site str
 	working, finish := context.WithCancel(ctx)
 	for path, pause := range map[string]time.Duration{"/": pageEvery, "/metrics": scrapeEvery} {
 		group.Go(func() error {
+			var have []string
 			for ok := true; ok; ok = clock.Sleep(working, pause) {
-				if err := r.fetch(ctx, browser, http.MethodGet, site+path, nil); err != nil {
+				// A page's script names the parts that it has, and is sent only the others.
+				body, err := r.load(ctx, browser, http.MethodGet, site+path, nil, http.Header{"Kestrel-Have": {strings.Join(have, " ")}})
+				if err != nil {
 					return fmt.Errorf("GET %s: %w", path, err)
+				}
+				have = nil
+				for _, part := range partHash.FindAllSubmatch(body, -1) {
+					have = append(have, string(part[1]))
 				}
 			}
 			return nil

@@ -117,22 +117,27 @@ func (s *session) signIn(ctx context.Context) (browser *http.Client, site string
 }
 
 func (s *session) fetch(ctx context.Context, client *http.Client, method, address string, form url.Values) error {
+	_, err := s.load(ctx, client, method, address, form, http.Header{})
+	return err
+}
+
+func (s *session) load(ctx context.Context, client *http.Client, method, address string, form url.Values, header http.Header) ([]byte, error) {
 	req, err := http.NewRequestWithContext(ctx, method, address, strings.NewReader(form.Encode()))
 	if err != nil {
-		return err
+		return nil, err
 	}
+	req.Header = header
 	req.Header.Set("Authorization", "Bearer "+s.operator.Token)
 	req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	resp, err := client.Do(req)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
-		return rpc.ReadError(resp)
+		return nil, rpc.ReadError(resp)
 	}
-	_, err = io.Copy(io.Discard, resp.Body)
-	return err
+	return io.ReadAll(resp.Body)
 }
 
 func (s *session) adminRound(ctx context.Context, n int) {
