@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,7 +23,6 @@ import (
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 )
 
@@ -93,7 +95,7 @@ func TestReferencesStopAModelThatIsBadOnOneLineBeforeItsFirstVerdict(t *testing.
 }
 
 func TestALineThatCannotShadowScoresItsReferencesBeforeItServes(t *testing.T) {
-	const fleetText = "plants:\n  - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, {id: n3, slots: 1}]}]}\n"
+	const fleetText = "plants:\n  - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}\n"
 	r := upWithReferences(t, fleetText, "p01/l01")
 	r.publish("v2", except(usualModel, runtime.Override{Scope: "p01", Recall: new(0.90)}))
 	r.start("v2", atOnce+oneSlotGate)
@@ -159,22 +161,23 @@ func TestPoisonousReferencesNeverTakeTwoMatesAndCanBeRemoved(t *testing.T) {
 	line.awaitVerdicts("v2")
 }
 
-func TestAPartDoesNotWaitBehindASlowReference(t *testing.T) {
+func TestAPartThatMeetsASlowReferenceGoesToAMate(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, model: probe{}.folder(t)})
 	line := r.probeLine()
-	r.run(importFrames(t, r.Lab, "p01/l01", slowFrame, 0, 2)...)
+	r.run(importFrames(t, r.Lab, "p01/l01", slowFrame, 0, 50)...)
 	r.publishProbe("v2", probe{})
 	r.run("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
-	// This station never hedges, so only the node can save its part.
-	for done := false; !done; {
-		began := clock.Now()
+	r.await(func() error {
 		must(t, line.goRound(plainFrame))
-		if took := clock.Now() - began; took > 2500*time.Millisecond {
-			t.Fatalf("a part waited %s", took)
+		request, err := oip.NewRequest(line.next(plainFrame))
+		must(t, err)
+		for _, url := range line.urls {
+			if _, err := request.Send(t.Context(), &http.Transport{DisableKeepAlives: true}, url); err != nil && strings.Contains(err.Error(), "reference image") {
+				return nil
+			}
 		}
-		s := r.awaitScoring("p01/l01", func(api.Scoring) bool { return true })
-		done = s.Outcome != health.ReferencesScoring
-	}
+		return errors.New("no node has sent a part on")
+	})
 }
 
 func TestONNXExampleIsJudgedOnItsMasterImagesWithNoLabels(t *testing.T) {

@@ -11,6 +11,8 @@ const (
 	recentParts = 32
 	// leastIdle is the shortest silence that counts as a stop of the line, and longestGap the longest that does not.
 	leastIdle, longestGap = time.Second, 30 * time.Second
+	// starveAfter is how long a node looks for a gap before it turns to its mates. It outlasts the trace of one stall.
+	starveAfter = 20 * time.Second
 	// matesLoad is the share of their time that mates may be busy, once they have taken this node's parts too.
 	matesLoad = 0.75
 )
@@ -25,6 +27,9 @@ type gaps struct {
 	seen bool
 	// between has the times from one part to the next, and took how long the models had each.
 	between, took recent
+	// found is when a reference last fitted. stepsOut says that the node leaves its parts to its mates, since none does.
+	found    time.Duration
+	stepsOut bool
 }
 
 func (g *gaps) arrived(now time.Duration) {
@@ -44,6 +49,9 @@ func (g *gaps) slack(deadline time.Duration) time.Duration {
 
 var policy = os.Getenv("KESTREL_SCORING_POLICY")
 
+// begin forgets how the last spell of scoring went.
+func (g *gaps) begin(now time.Duration) { g.found, g.stepsOut = now, false }
+
 // open reports whether a reference may begin now. mates is how many nodes could take this one's parts, if they must.
 func (g *gaps) open(now, deadline time.Duration, mates int) bool {
 	switch policy {
@@ -52,11 +60,28 @@ func (g *gaps) open(now, deadline time.Duration, mates int) bool {
 	case "idle", "divert":
 		return g.inHand == 0
 	}
-	quiet, takes, slack := now-g.last, g.usual(), g.slack(deadline)
-	shortest := g.between.quantile(0)
-	switch {
-	case g.inHand > 0:
+	if g.inHand > 0 {
 		return false
+	}
+	if g.fits(now, deadline) {
+		g.found = now
+		return true
+	}
+	if mates == 0 || policy == "gaps" {
+		return false
+	}
+	if now > g.found+starveAfter && !g.stepsOut {
+		// This is decided once, since the node gets fewer parts afterwards.
+		load := float64(g.usual()) / float64(g.between.mean()) * float64(mates+1) / float64(mates)
+		g.stepsOut = load <= matesLoad
+	}
+	return g.stepsOut
+}
+
+// fits reports whether the next part will be in time if a reference begins now.
+func (g *gaps) fits(now, deadline time.Duration) bool {
+	quiet, takes, slack, shortest := now-g.last, g.usual(), g.slack(deadline), g.between.quantile(0)
+	switch {
 	case !g.seen || quiet > max(leastIdle, 2*g.between.quantile(1)):
 		return true
 	case takes <= deadline/8:
@@ -67,12 +92,8 @@ func (g *gaps) open(now, deadline time.Duration, mates int) bool {
 	case takes <= slack:
 		// No gap holds a part and a reference, but the next part can wait for one that follows a part at once.
 		return quiet < 2*takes
-	case 2*takes-slack <= g.between.quantile(0.1):
-		return quiet+takes-slack <= shortest
 	}
-	// The line leaves no time, unless the mates take this node's parts.
-	load := float64(takes) / float64(g.between.mean()) * float64(mates+1) / float64(mates)
-	return policy != "gaps" && load <= matesLoad
+	return quiet+takes-slack <= shortest
 }
 
 // recent holds the latest durations of a series.

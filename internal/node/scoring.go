@@ -49,6 +49,9 @@ func (n *node) scoreReferences(ctx context.Context, due bool) {
 	offers := make([]reference.Offer, len(n.Config.Agents))
 	// retry keeps an agent that has gone silent from costing every task its timeout.
 	retry := make([]time.Duration, len(offers))
+	n.mu.Lock()
+	n.scoring.gaps.begin(clock.Now())
+	n.mu.Unlock()
 	for due && ctx.Err() == nil {
 		var task reference.Task
 		var from int
@@ -94,10 +97,14 @@ func (n *node) offer(ctx context.Context, agent int, o reference.Offer) (referen
 	n.mu.Unlock()
 	covered := n.tell(mates, hazard{}, func() {})
 	o.Alone = !covered
+	task, err := n.sendOffer(context.WithoutCancel(ctx), agent, o)
 	n.mu.Lock()
+	defer n.mu.Unlock()
 	n.scoring.covered = covered
-	n.mu.Unlock()
-	return n.sendOffer(context.WithoutCancel(ctx), agent, o)
+	if covered && task.Version != "" {
+		n.rules.Scoring(clock.Now())
+	}
+	return task, err
 }
 
 func (n *node) sendOffer(ctx context.Context, agent int, o reference.Offer) (reference.Task, error) {
@@ -201,6 +208,9 @@ func (n *node) takeGap(v plan.Version) (s *slot, possible bool) {
 	now := clock.Now()
 	if duty.Version != "" && !(inShadow && policy != "queue" && policy != "idle") && !n.scoring.gaps.open(now, duty.Deadline, mates) {
 		return nil, true
+	}
+	if inShadow {
+		n.scoring.gaps.found = now
 	}
 	s.users++
 	n.scoring.slot, n.scoring.done, n.scoring.began = s, make(chan struct{}), now

@@ -32,7 +32,7 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll
 		answer, due = s.rules.Answer(now, held)
 		return due
 	})
-	answer.References = s.scoringDue(p.Report.ID.Line())
+	answer.References = s.scoringDue(p.Statement)
 	return answer, err
 }
 

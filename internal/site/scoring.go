@@ -35,7 +35,9 @@ type standing struct {
 	scoring.Standing
 	// rollout is that of the candidate that was weighed, or zero.
 	rollout plan.Epoch
-	at      time.Duration
+	// loaded lists the versions that the line's nodes had in memory.
+	loaded []plan.Version
+	at     time.Duration
 }
 
 func (all *scores) of(id fleet.LineID) standing {
@@ -80,7 +82,7 @@ func (s *site) trial(id fleet.LineID) scoring.Trial {
 
 // weigh gives a trial its set, brings the line's standing up to date, and acts on it.
 func (s *site) weigh(t *scoring.Trial) standing {
-	id, now := t.Line, standing{rollout: t.Offered.Since, at: clock.Now()}
+	id, now := t.Line, standing{rollout: t.Offered.Since, loaded: t.Loaded, at: clock.Now()}
 	var copying error
 	t.Set, copying = s.references.Set(id, now.rollout)
 	s.scores.mu.Lock()
@@ -107,9 +109,10 @@ func (s *site) weigh(t *scoring.Trial) standing {
 	return now
 }
 
-// scoringDue returns what a line's references ask of its nodes. A new candidate is weighed at once, or a node could start
+// scoringDue returns what a line's references ask of one of its nodes. A new candidate is weighed at once, or a node could start
 // to serve it first. Nothing else is, since the answer may be a rollback's.
-func (s *site) scoringDue(id fleet.LineID) poll.Scoring {
+func (s *site) scoringDue(node poll.Statement) poll.Scoring {
+	id := node.Report.ID.Line()
 	s.mu.Lock()
 	memory := s.rules.Memory()
 	s.mu.Unlock()
@@ -118,7 +121,12 @@ func (s *site) scoringDue(id fleet.LineID) poll.Scoring {
 		t := s.trial(id)
 		known = s.weigh(&t)
 	}
-	return known.Due
+	due := known.Due
+	if slices.Contains(known.loaded, due.Hold) && !slices.Contains(node.Loaded, due.Hold) {
+		// A mate can score the candidate, so a node with one slot need not leave service for that.
+		due.Unscored = slices.DeleteFunc(slices.Clone(due.Unscored), func(v plan.Version) bool { return v == due.Hold })
+	}
+	return due
 }
 
 // referenceCounts returns what may leave the plant of each line's references.

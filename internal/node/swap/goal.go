@@ -77,9 +77,6 @@ func (n *Node) leftFor(v plan.Version) bool {
 	if v == "" || n.turn.leftFor != v {
 		return false
 	}
-	if n.scoresFirst(v) && n.isLoaded(v) {
-		n.turn.since = n.now
-	}
 	if n.confirmed() && !n.resting(v) && (n.loadOrder().Version == v || n.before(n.turn.since+n.startPatience())) {
 		return true
 	}

@@ -2,6 +2,7 @@ package swap
 
 import (
 	"slices"
+	"time"
 
 	"kestrel/internal/plan"
 )
@@ -20,6 +21,14 @@ func (n *Node) ToScore() (versions []plan.Version) {
 		}
 	}
 	return versions
+}
+
+// Scoring reports that the node has references to score, and that a mate is free to carry the line. A one-slot node stays
+// out of service only while that is repeated.
+func (n *Node) Scoring(now time.Duration) {
+	if v := n.turn.leftFor; n.scoresFirst(v) && n.isLoaded(v) {
+		n.turn.since = now
+	}
 }
 
 // heldByReferences reports whether the line's references keep the node from starting to serve the version.
