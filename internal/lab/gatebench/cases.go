@@ -2,6 +2,8 @@ package gatebench
 
 import (
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 )
 
@@ -44,8 +46,6 @@ type scenario struct {
 	// step is the time between two looks at the gate. Unless the case is timed, that grows to a twentieth of the wave's age.
 	step  int
 	timed bool
-	// lookEvery, if set, is the time between two looks at the watches after promotion.
-	lookEvery int
 
 	// realistic marks the fleet whose lines and labs differ. The fields below are only for that.
 	realistic                         bool
@@ -61,6 +61,17 @@ type scenario struct {
 	// oneSlot splits every line. With uneven, the half that keeps the incumbent gets 20% more of the defects.
 	oneSlot, uneven        bool
 	promoted, firstRollout bool
+	// fixedDelays makes every label take just its lab's mean delay.
+	fixedDelays bool
+	// references is the origin of every line's reference set, and the zero value is none. On stale ones the candidate is as
+	// good as the incumbent, whatever it does with live parts.
+	references      gate.Origin
+	staleReferences bool
+	// badCanary puts the first canary line in the place of only.
+	badCanary bool
+	// namedWaves replaces the default ones, and patience is how long a wave may take before it counts as needing a person.
+	namedWaves []rollout.WaveSpec
+	patience   int
 }
 
 // change makes a scenario differ from the usual one.

@@ -24,6 +24,7 @@ var (
 	tripped       = figure{name: "tripwire went off", unit: "%", of: share(func(e ending) bool { return e.tripped }), ownOnly: true}
 	slowestTrip   = figure{name: "out of service, slowest run", unit: " s", of: mostSeconds, ownOnly: true}
 	notShipped    = figure{name: "not shipped without a person", unit: "%", of: share(func(e ending) bool { return e.outcome != gate.Advance })}
+	served        = figure{name: "gave verdicts where it is worse", unit: "%", of: share(func(e ending) bool { return e.served })}
 	falseAlarm    = figure{name: "paused or rolled back", unit: "%", of: share(stopped)}
 	minutesToPass = figure{name: "minutes to ship, median", of: median(endedIn(gate.Advance), minutes)}
 	minutesToStop = figure{name: "minutes to pause or roll back, median", of: median(stopped, minutes)}
@@ -47,14 +48,14 @@ func share(counts func(ending) bool) func([]ending) (float64, bool) {
 
 func stopped(e ending) bool { return e.outcome == gate.RollBack || e.outcome == gate.Pause }
 
-func defects(e ending) int { return e.defects }
+func defects(e ending) float64 { return float64(e.defects) }
 
-func minutes(e ending) int { return e.seconds / minute }
+func minutes(e ending) float64 { return float64(e.seconds) / minute }
 
 // median ranks the runs that ended otherwise as the slowest.
-func median(counts func(ending) bool, of func(ending) int) func([]ending) (float64, bool) {
+func median(counts func(ending) bool, of func(ending) float64) func([]ending) (float64, bool) {
 	return func(all []ending) (float64, bool) {
-		var values []int
+		var values []float64
 		for _, e := range all {
 			if counts(e) {
 				values = append(values, of(e))
@@ -64,7 +65,7 @@ func median(counts func(ending) bool, of func(ending) int) func([]ending) (float
 			return 0, false
 		}
 		slices.Sort(values)
-		return float64(values[len(all)/2]), true
+		return values[len(all)/2], true
 	}
 }
 

@@ -7,33 +7,22 @@ import (
 	"kestrel/internal/gate"
 )
 
-// The realistic fleet. Its lines' defect rates and its labs' delays are spread evenly on a logarithmic scale.
+// The realistic fleet. Its lines' defect rates and its labs' mean delays are spread evenly on a logarithmic scale.
 const (
 	fewestDefects, mostDefects = 0.0001, 0.005
 	fastestLab, slowestLab     = 5 * minute, 4 * hour
 	secondLookDelay            = 2 * minute
 	shift                      = 8 * hour
+	// longStride is the stride of a stretch in which no minute matters.
+	longStride = 10 * minute
+	// The records of lateShare of a line's strides reach the agent up to latestRecords late, after those of newer parts.
+	lateShare, latestRecords = 0.02, 20 * minute
 	// smallLab is the labels that a small lab gives its plant in an hour.
 	smallLab = 600
 	// rareShare is the share of defects that are of the class which a blind candidate never catches.
 	rareShare   = 0.05
 	rare, other = "crack", "burr"
 )
-
-// drawDefectRates returns those of a plant's lines. The canaries come first: the default waves take the lines on which
-// earlier rollouts found the most defects, which a fleet's first rollout cannot know.
-func (w *world) drawDefectRates() []float64 {
-	const canaries = 2
-	rates := make([]float64, linesPerPlant)
-	for i := range rates {
-		rates[i] = w.between(fewestDefects, mostDefects)
-	}
-	for i := 0; i < canaries && !w.firstRollout; i++ {
-		most := i + slices.Index(rates[i:], slices.Max(rates[i:]))
-		rates[i], rates[most] = rates[most], rates[i]
-	}
-	return rates
-}
 
 // chances holds the share of parts that both versions reject, and that only one does.
 type chances struct{ both, onlyIncumbent, onlyCandidate float64 }
@@ -57,9 +46,21 @@ func caught(candidate, incumbent float64, nested bool) chances {
 // idle reports whether it is night or the weekend, for a fleet that rests then. Runs begin on a Monday morning.
 func (w *world) idle() bool { return w.rests && (w.now%day >= 2*shift || w.now%week >= 5*day) }
 
-// runPlant runs a plant of the realistic fleet for one step. It draws only how many parts of each kind there are.
+// stretch is the parts that a line has judged with the candidate in one stride.
+type stretch struct {
+	line *line
+	// like has all that the parts have in common.
+	like  gate.Observation
+	parts int64
+	// good and defective are the chances of either kind of part.
+	good, defective chances
+	// arrives is when their records reach the agent.
+	arrives int
+}
+
+// runPlant runs a plant of the realistic fleet for one stride. It draws only how many parts of each kind there are.
 func (w *world) runPlant(p *plant) {
-	if w.shifts && (w.now+p.delay)%shift < w.step {
+	if w.shifts && (w.now+p.delay)%shift < w.stride {
 		p.wrong = w.wrong * w.random.Float64()
 	}
 	if w.idle() {
@@ -74,27 +75,56 @@ func (w *world) runPlant(p *plant) {
 		w.ration(p, good)
 	}
 	for _, l := range p.lines {
-		recall := w.incumbentRecall
-		if w.worse(l) {
-			recall = w.recall
+		seconds := min(w.stride, w.now+w.stride-l.loaded)
+		if l.share == 0 || seconds <= 0 {
+			continue
 		}
-		parts := int64(w.step * partsPerSecond)
-		defects := w.binomial(parts, l.defectRate)
-		var blindTo int64
-		if w.blind {
-			blindTo = w.binomial(defects, rareShare)
+		s := stretch{
+			line: l, like: w.observe(l, time.Unix(int64(w.now), 0), gate.NoOpinion, gate.NoOpinion),
+			parts: int64(l.share * float64(seconds*partsPerSecond)), good: good, defective: caught(w.recallOn(l), w.incumbentRecall, w.nested),
 		}
-		class := other
-		if w.blind && w.random.Float64() < rareShare {
-			class = rare // what an inspector names if a good part is taken for defective
+		if w.random.Float64() < lateShare {
+			s.arrives = w.now + w.random.IntN(latestRecords)
+			w.late = append(w.late, s)
+		} else {
+			w.judgeStretch(&s)
 		}
-		var judged [3][3]int64
-		w.deal(lot{line: l, n: parts - defects, class: class}, good, &judged)
-		w.deal(lot{line: l, n: defects - blindTo, defective: true, class: other}, caught(recall, w.incumbentRecall, w.nested), &judged)
-		w.deal(lot{line: l, n: blindTo, defective: true, class: rare}, chances{onlyIncumbent: w.incumbentRecall}, &judged)
-		if !w.promoted && !w.oneSlot {
-			w.tripWire(l, judged)
+	}
+}
+
+// catchUp delivers the late records that are due.
+func (w *world) catchUp() {
+	w.late = slices.DeleteFunc(w.late, func(s stretch) bool {
+		if s.arrives <= w.now {
+			w.judgeStretch(&s)
 		}
+		return s.arrives <= w.now
+	})
+}
+
+func (w *world) recallOn(l *line) float64 {
+	if w.worse(l) {
+		return w.recall
+	}
+	return w.incumbentRecall
+}
+
+func (w *world) judgeStretch(s *stretch) {
+	defects := w.binomial(s.parts, s.line.defectRate)
+	var blindTo int64
+	if w.blind {
+		blindTo = w.binomial(defects, rareShare)
+	}
+	class := other
+	if w.blind && w.random.Float64() < rareShare {
+		class = rare // what an inspector names if a good part is taken for defective
+	}
+	var judged [3][3]int64
+	w.deal(lot{line: s.line, part: s.like, n: s.parts - defects, class: class}, s.good, &judged)
+	w.deal(lot{line: s.line, part: s.like, n: defects - blindTo, defective: true, class: other}, s.defective, &judged)
+	w.deal(lot{line: s.line, part: s.like, n: blindTo, defective: true, class: rare}, chances{onlyIncumbent: w.incumbentRecall}, &judged)
+	if !w.promoted && !w.oneSlot {
+		w.tripWire(s, judged)
 	}
 }
 
@@ -102,28 +132,36 @@ func (w *world) runPlant(p *plant) {
 func (w *world) ration(p *plant, good chances) {
 	var disagreements, rejects float64
 	for _, l := range p.lines {
-		defects := caught(w.incumbentRecall, w.incumbentRecall, w.nested)
-		if w.worse(l) {
-			defects = caught(w.recall, w.incumbentRecall, w.nested)
-		}
-		disagreements += hour * partsPerSecond * (good.onlyIncumbent + good.onlyCandidate + l.defectRate*(defects.onlyIncumbent+defects.onlyCandidate))
-		rejects += hour * partsPerSecond * (good.both + l.defectRate*defects.both)
+		defects, parts := caught(w.recallOn(l), w.incumbentRecall, w.nested), l.share*hour*partsPerSecond
+		disagreements += parts * (good.onlyIncumbent + good.onlyCandidate + l.defectRate*(defects.onlyIncumbent+defects.onlyCandidate))
+		rejects += parts * (good.both + l.defectRate*defects.both)
 	}
 	const firstLooks = 0.95 * smallLab
 	p.disagreements = min(1, 0.9*firstLooks/max(1, disagreements))
 	p.rejects = min(1, (firstLooks-p.disagreements*disagreements)/max(1, rejects))
 }
 
+// sorted is the number of some parts on which the versions have the given opinions.
+type sorted struct {
+	candidate, incumbent gate.Opinion
+	n                    int64
+}
+
+// sort draws the opinions on n parts.
+func (w *world) sort(n int64, c chances) [4]sorted {
+	kinds := [...]sorted{{gate.Pass, gate.Reject, 0}, {gate.Reject, gate.Pass, 0}, {gate.Reject, gate.Reject, 0}, {gate.Pass, gate.Pass, 0}}
+	share := 1.0
+	for i, chance := range [...]float64{c.onlyIncumbent, c.onlyCandidate, c.both, 1} {
+		kinds[i].n = w.binomial(n, chance/max(share, chance, 1e-12))
+		n, share = n-kinds[i].n, share-chance
+	}
+	return kinds
+}
+
 // deal judges a lot's parts, and adds them to judged by the candidate's opinion and the incumbent's.
 func (w *world) deal(l lot, c chances, judged *[3][3]int64) {
-	left, share := l.n, 1.0
-	for _, kind := range [...]struct {
-		candidate, incumbent gate.Opinion
-		chance               float64
-	}{{gate.Pass, gate.Reject, c.onlyIncumbent}, {gate.Reject, gate.Pass, c.onlyCandidate}, {gate.Reject, gate.Reject, c.both}, {gate.Pass, gate.Pass, 1}} {
-		l.n = w.binomial(left, kind.chance/max(share, kind.chance, 1e-12))
-		left, share = left-l.n, share-kind.chance
-		l.part = w.observe(l.line, time.Unix(int64(w.now), 0), kind.candidate, kind.incumbent)
+	for _, kind := range w.sort(l.n, c) {
+		l.n, l.part.Candidate, l.part.Incumbent = kind.n, kind.candidate, kind.incumbent
 		judged[kind.candidate][kind.incumbent] += l.n
 		if w.oneSlot {
 			w.halve(l)
@@ -161,9 +199,10 @@ func (w *world) record(l lot) {
 }
 
 // tripWire shows the tripwire a step's parts in a random order.
-func (w *world) tripWire(l *line, judged [3][3]int64) {
-	wire := &l.plant.watch.Tripwire
-	part := w.observe(l, time.Time{}, gate.Pass, gate.Pass)
+func (w *world) tripWire(s *stretch, judged [3][3]int64) {
+	wire := &s.line.plant.watch.Tripwire
+	part := s.like
+	part.Candidate, part.Incumbent = gate.Pass, gate.Pass
 	agreed := part
 	lost, gained, both := &judged[gate.Pass][gate.Reject], &judged[gate.Reject][gate.Pass], &judged[gate.Reject][gate.Reject]
 	between := judged[gate.Pass][gate.Pass] / max(1, *gained)

@@ -1,6 +1,8 @@
 package gatebench
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"kestrel/internal/gate"
@@ -9,8 +11,37 @@ import (
 // skew is how far the clocks of a line's nodes differ.
 const skew = time.Second
 
-// produce runs a line of the uniform fleet for one step. It draws the defective and rejected parts one by one.
+// lag is the most by which a node's records reach the agent after those of its mates.
+const lag = 5 * time.Second
+
+// arrival is a lot whose record is on its way to the agent.
+type arrival struct {
+	lot
+	at time.Time
+}
+
+// produce runs a line of the uniform fleet for one step. The agent gets each node's records with a lag of their own.
 func (w *world) produce(l *line) {
+	w.arrivals = w.arrivals[:0]
+	w.draw(l)
+	var lags [nodesPerLine]time.Duration
+	for i := range lags {
+		lags[i] = time.Duration(w.random.Int64N(int64(lag)))
+	}
+	for i := range w.arrivals {
+		w.arrivals[i].at = w.arrivals[i].part.At.Add(lags[w.random.IntN(nodesPerLine)])
+	}
+	slices.SortStableFunc(w.arrivals, func(a, b arrival) int { return cmp.Compare(a.at.UnixNano(), b.at.UnixNano()) })
+	for i := range w.arrivals {
+		a := &w.arrivals[i].lot
+		l.plant.watch.UpdateMany(&gate.Observation{}, &a.part, a.n)
+		l.plant.watch.Tripwire.Judge(&a.part, a.n)
+		w.send(*a)
+	}
+}
+
+// draw draws a step's defective and rejected parts one by one, and the good ones between them.
+func (w *world) draw(l *line) {
 	runs := l.defectRate / float64(w.runLength)
 	if w.surges && w.surging {
 		runs *= 4
@@ -72,9 +103,7 @@ func (w *world) passGood(l *line, from, to int64) {
 		return
 	}
 	part := w.observe(l, timeOf(from), gate.Pass, gate.Pass)
-	l.plant.watch.UpdateMany(&gate.Observation{}, &part, to-from)
-	l.plant.watch.Tripwire.Judge(&part, to-from)
-	w.send(lot{line: l, part: part, n: to - from})
+	w.arrivals = append(w.arrivals, arrival{lot: lot{line: l, part: part, n: to - from}})
 }
 
 func (w *world) judge(l *line, part gate.Observation, defective bool) {
@@ -89,6 +118,5 @@ func (w *world) judge(l *line, part gate.Observation, defective bool) {
 	if lost {
 		w.lost++
 	}
-	l.plant.watch.Update(gate.Observation{}, part)
-	w.send(lot{line: l, part: part, n: 1, defective: defective})
+	w.arrivals = append(w.arrivals, arrival{lot: lot{line: l, part: part, n: 1, defective: defective}})
 }

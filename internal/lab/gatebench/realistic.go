@@ -3,6 +3,7 @@ package gatebench
 import (
 	"fmt"
 
+	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 )
 
@@ -11,7 +12,7 @@ func realWorld(trial func(*world) trial, recall float64, changes ...change) *sce
 	all := labelling{share: 1}
 	s := &scenario{
 		trial: trial, realistic: true, criteria: plan.DefaultCriteria(), recall: recall, incumbentRecall: incumbentRecall,
-		falseRejects: 0.0025, candidateRejects: 0.0025, wrong: 0.02, labels: habits{rejects: all, reinspect: all}, step: 2 * minute,
+		falseRejects: 0.0025, candidateRejects: 0.0025, wrong: 0.02, labels: habits{rejects: all, reinspect: all}, step: minute, patience: day,
 	}
 	for _, c := range changes {
 		c(s)
@@ -22,10 +23,6 @@ func realWorld(trial func(*world) trial, recall float64, changes ...change) *sce
 func wrongLabels(share float64) change { return func(s *scenario) { s.wrong = share } }
 
 func rejecting(share float64) change { return func(s *scenario) { s.candidateRejects = share } }
-
-func secondLooks(s *scenario) { s.looks = true }
-
-func noSecondLooks(*scenario) {}
 
 func smallLabs(s *scenario) { s.smallLabs = true }
 
@@ -49,72 +46,143 @@ func riseAllowed(s *scenario) { s.criteria.MaxFalseRejectRise = new(0.005) }
 
 func oneSlot(s *scenario) {
 	s.oneSlot, s.criteria.MinRecall, s.labels.passes, s.step = true, new(0.93), labelling{share: 0.02}, 5*minute
+	s.patience = week
 }
 
 func unevenly(s *scenario) { s.uneven = true }
 
-func allWeek(s *scenario) { s.promoted, s.step, s.lookEvery = true, 10*minute, day }
+func allWeek(s *scenario) { s.promoted, s.step = true, longStride }
 
-func turningBad(s *scenario) {
-	s.promoted, s.soundUntil, s.timed, s.lookEvery = true, 6*hour, true, 6*hour
-}
+func turningBad(s *scenario) { s.promoted, s.soundUntil, s.step = true, 6*hour, 30 }
 
-// realisticRows returns the cases of the realistic fleet, which goes through the default waves.
-func realisticRows() []row {
-	waves := []wave{{0, 3, 2, true}, {0, 3, 2, false}, {1, 3, 2, false}, {4, 3, 2, false}, {13, 3, 2, false}, {plants, 3, 2, false}}
-	rollout, live := through(waves, 1, len(waves)), through(waves[1:], 1, len(waves)-1)
-	fleetWeek := afterPromotion(waves[len(waves)-1], week)
-	half := rejecting(0.00125)
-	var rows []row
-	for _, looks := range []struct {
-		words string
-		change
-		// mustShip is the most runs in which a sound candidate may wait for a person.
-		mustShip float64
-	}{{"second looks", secondLooks, 1}, {"no second looks", noSecondLooks, noTarget}} {
-		add := func(name string, s *scenario, targets ...target) {
-			looks.change(s)
-			kind := "Real rollout"
-			if s.promoted {
-				kind = "Real week"
-			}
-			for _, t := range targets {
-				rows = append(rows, row{fmt.Sprintf("%s, %s: %s", kind, looks.words, name), s, t.figure, t.most})
-			}
-		}
-		kept, ships, stopped := target{rolledBack, 1}, target{notShipped, looks.mustShip}, target{passed, 1}
-		quick, timeToStop := target{minutesToPass, noTarget}, target{minutesToStop, noTarget}
+func everyHalfMinute(s *scenario) { s.timed, s.step = true, 30 }
 
-		add("equal", realWorld(rollout, 0.98), kept, ships, quick)
-		add("equal, a fleet's first rollout", realWorld(rollout, 0.98, firstRollout), kept, ships, quick)
-		add("equal, small labs", realWorld(rollout, 0.98, smallLabs), kept, target{notShipped, noTarget}, quick)
-		for _, wrong := range []float64{0.01, 0.02, 0.05} {
-			add(fmt.Sprintf("half the false rejects, %g%% wrong", 100*wrong), realWorld(rollout, 0.98, half, wrongLabels(wrong)), kept, ships)
-		}
-		add("recall 0.96, more false rejects, 5% wrong", realWorld(rollout, 0.96, rejecting(0.003), wrongLabels(0.05)), stopped)
-		add("one plant at 0.90, 5% wrong", realWorld(rollout, 0.90, onlyIn("p24"), wrongLabels(0.05)), stopped)
-		add("better, but blind to one class", realWorld(rollout, 0.985, blindToOneClass), stopped)
-		add("recall 0.995, 0.5% false rejects", realWorld(rollout, 0.995, rejecting(0.005)), kept, stopped)
-		add("the same, allowed by the file", realWorld(rollout, 0.995, rejecting(0.005), riseAllowed), kept, ships)
-		add("a stricter threshold, allowed by the file", realWorld(rollout, 0.99, stricter, riseAllowed), kept, ships)
-		add("equal, false rejects drift", realWorld(rollout, 0.98, driftingRejects), target{falseAlarm, 1})
-		add("equal, wrong labels vary by shift", realWorld(rollout, 0.98, byShift), target{falseAlarm, 1})
-		add("equal, inspectors lean", realWorld(rollout, 0.98, leaning), kept, ships)
-		add("equal, one slot, min_recall, 0.1% wrong", realWorld(live, 0.98, oneSlot, wrongLabels(0.001)), kept, target{notShipped, 1}, quick)
-		add("equal, one slot, defects dealt unevenly", realWorld(live, 0.98, oneSlot, wrongLabels(0.001), unevenly), kept)
-		add("one slot, one line blind", realWorld(live, 0, oneSlot, wrongLabels(0.001), onlyIn("p24/l25")), stopped)
-		add("recall 0.90", realWorld(rollout, 0.90), stopped, timeToStop)
-		add("one line of 600 at 0.90", realWorld(rollout, 0.90, onlyIn("p24/l25")), target{passed, noTarget})
-		add("one line of 600 blind", realWorld(rollout, 0, onlyIn("p24/l25")), target{passed, noTarget})
-		add("equal, drift, shifts and idle nights", realWorld(fleetWeek, 0.98, allWeek, driftingRejects, byShift, resting), kept)
-		add("half the false rejects, wrong labels vary by shift", realWorld(fleetWeek, 0.98, allWeek, half, byShift), kept)
-		add("the fleet falls to 0.50", realWorld(fleetWeek, 0.50, turningBad), timeToStop)
-		add("the fleet falls to 0.90", realWorld(fleetWeek, 0.90, turningBad), timeToStop)
-	}
-	return rows
-}
+func fixedDelays(s *scenario) { s.fixedDelays = true }
+
+func withReferences(origin gate.Origin) change { return func(s *scenario) { s.references = origin } }
+
+func stale(s *scenario) { s.staleReferences = true }
+
+func badCanary(s *scenario) { s.badCanary = true }
 
 type target struct {
 	figure figure
 	most   float64
+}
+
+// realisticRows returns the cases of the realistic fleet, with second looks and without.
+func realisticRows() (rows []row) {
+	for _, looks := range []bool{true, false} {
+		t := table{looks: looks}
+		t.wrongDecisions()
+		t.times()
+		rows = append(rows, t.rows...)
+	}
+	return rows
+}
+
+// table collects the rows of a fleet that gives second looks, or of one that does not.
+type table struct {
+	looks bool
+	rows  []row
+}
+
+func (t *table) add(kind, name string, s *scenario, targets ...target) {
+	words := "no second looks"
+	if s.looks = t.looks; t.looks {
+		words = "second looks"
+	}
+	for _, target := range targets {
+		t.rows = append(t.rows, row{fmt.Sprintf("%s, %s: %s", kind, words, name), s, target.figure, target.most})
+	}
+}
+
+// withLooks returns a target that holds only for a fleet that gives second looks.
+func (t *table) withLooks(f figure, most float64) target {
+	if !t.looks {
+		most = noTarget
+	}
+	return target{f, most}
+}
+
+var fleetWeek = afterPromotion(wave{}, week)
+
+func (t *table) wrongDecisions() {
+	kept, ships, stopped := target{rolledBack, 1}, t.withLooks(notShipped, 1), target{passed, 1}
+	half, imported := rejecting(0.00125), withReferences(gate.Imported)
+	add := func(name string, recall float64, changes []change, targets ...target) {
+		t.add("Real rollout", name, realWorld(wholeRollout, recall, changes...), targets...)
+	}
+	add("equal", 0.98, nil, kept, ships)
+	add("equal, a fleet's first rollout", 0.98, []change{firstRollout}, kept, ships)
+	for _, wrong := range []float64{0.01, 0.02, 0.05} {
+		add(fmt.Sprintf("half the false rejects, %g%% wrong", 100*wrong), 0.98, []change{half, wrongLabels(wrong)}, kept, ships)
+	}
+	add("recall 0.96, more false rejects, 5% wrong", 0.96, []change{rejecting(0.003), wrongLabels(0.05)}, stopped)
+	add("one plant at 0.90, 5% wrong", 0.90, []change{onlyIn("p24"), wrongLabels(0.05)}, stopped, target{served, noTarget})
+	add("better, but blind to one class", 0.985, []change{blindToOneClass}, stopped)
+	add("recall 0.995, 0.5% false rejects", 0.995, []change{rejecting(0.005)}, kept, stopped)
+	add("the same, allowed by the file", 0.995, []change{rejecting(0.005), riseAllowed}, kept, ships)
+	add("a stricter threshold, allowed by the file", 0.99, []change{stricter, riseAllowed}, kept, ships)
+	add("equal, false rejects drift", 0.98, []change{driftingRejects}, target{falseAlarm, 1})
+	add("equal, wrong labels vary by shift", 0.98, []change{byShift}, target{falseAlarm, 1})
+	add("equal, inspectors lean", 0.98, []change{leaning}, kept, ships)
+	add("equal, one slot, min_recall, 0.1% wrong", 0.98, []change{oneSlot, wrongLabels(0.001)}, kept, target{notShipped, 1}, target{minutesToPass, noTarget})
+	add("equal, one slot, defects dealt unevenly", 0.98, []change{oneSlot, wrongLabels(0.001), unevenly}, kept)
+	add("one slot, one line blind", 0, []change{oneSlot, wrongLabels(0.001), onlyIn("p24/l25")}, stopped)
+	add("one line of 600 at 0.90", 0.90, []change{onlyIn("p24/l25")}, target{passed, noTarget})
+	add("one line of 600 blind", 0, []change{onlyIn("p24/l25")}, target{passed, noTarget})
+	add("one canary line at 0.95", 0.95, []change{badCanary}, target{passed, noTarget})
+
+	add("references, equal", 0.98, []change{imported}, kept, ships)
+	add("references, one line of 600 at 0.90", 0.90, []change{imported, onlyIn("p24/l25")}, target{served, 0})
+	add("references, one canary line at 0.95", 0.95, []change{imported, badCanary}, stopped)
+	add("references, stale, recall 0.90", 0.90, []change{imported, stale}, target{served, 1})
+	add("references, stale, one plant at 0.90", 0.90, []change{imported, stale, onlyIn("p24")}, target{served, noTarget})
+	for _, set := range []struct {
+		words  string
+		origin gate.Origin
+	}{{"the incumbent's catches", gate.CaughtByIncumbent}, {"an earlier version's catches", gate.CaughtEarlier}} {
+		collected := withReferences(set.origin)
+		add(set.words+", equal", 0.98, []change{collected}, kept, ships)
+		add(set.words+", half the false rejects, 5% wrong", 0.98, []change{collected, half, wrongLabels(0.05)}, kept, ships)
+		add(set.words+", one line of 600 at 0.90", 0.90, []change{collected, onlyIn("p24/l25")}, target{served, noTarget})
+	}
+
+	t.add("Real week", "equal, drift, shifts and idle nights", realWorld(fleetWeek, 0.98, allWeek, driftingRejects, byShift, resting), kept)
+	t.add("Real week", "half the false rejects, wrong labels vary by shift", realWorld(fleetWeek, 0.98, allWeek, half, byShift), kept)
+}
+
+func (t *table) times() {
+	imported := withReferences(gate.Imported)
+	stop := func(name string, most, recall float64, changes ...change) {
+		t.add("Time", name, realWorld(wholeRollout, recall, append([]change{everyHalfMinute}, changes...)...), t.withLooks(minutesToStop, most))
+	}
+	stop("stop 0.90", 15, 0.90)
+	stop("stop 0.90, references", 2, 0.90, imported, everyFiveSeconds)
+	stop("stop 0.90 in one plant", 80, 0.90, onlyIn("p24"))
+	stop("stop 0.90 in one plant, references", 4, 0.90, onlyIn("p24"), imported, everyFiveSeconds)
+	stop("stop 0.90, fixed delays", noTarget, 0.90, fixedDelays)
+
+	fall := func(name string, most, recall float64, changes ...change) {
+		t.add("Time", name, realWorld(fleetWeek, recall, append(changes, turningBad)...), t.withLooks(minutesToStop, most))
+	}
+	fall("the fleet falls to 0.50", 9, 0.50)
+	fall("the fleet falls to 0.90", 17, 0.90)
+	fall("the fleet falls to 0.90, small labs", 45, 0.90, smallLabs)
+	fall("one plant falls to 0.90", 70, 0.90, onlyIn("p24"))
+	fall("one line falls to 0.50, small lab", 650, 0.50, onlyIn("p24/l25"), smallLabs)
+
+	ship := func(name string, goal target, changes ...change) {
+		t.add("Time", name, realWorld(wholeRollout, 0.98, append(changes, everyHalfMinute)...), goal)
+	}
+	equal := target{minutesToPass, 170}
+	if !t.looks {
+		equal.most = 260
+	}
+	ship("ship an equal model", equal)
+	ship("ship an equal model, references", t.withLooks(minutesToPass, 50), imported)
+	ship("ship an equal model, small labs", t.withLooks(minutesToPass, 360), smallLabs)
+	ship("ship an equal model, small labs, references", t.withLooks(minutesToPass, 70), smallLabs, imported)
+	ship("ship an equal model, fixed delays", target{minutesToPass, noTarget}, fixedDelays)
 }

@@ -1,7 +1,6 @@
 package gatebench
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +27,8 @@ type ending struct {
 	seconds int
 	// tripped says that a tripwire took the candidate out of service.
 	tripped bool
+	// served says that it gave verdicts on a line on which it is worse.
+	served bool
 }
 
 // trial is one run, as the two gates ended it.
@@ -104,7 +105,7 @@ func (w *world) input(waves []gate.Wave) gate.Input {
 	in := gate.Input{Version: "v2", Criteria: w.criteria, Waves: waves, Wave: w.wave, Trips: map[fleet.PlantID][]health.Doubt{}}
 	for _, p := range w.plants {
 		for _, l := range p.lines {
-			in.Lines = append(in.Lines, gate.Line{ID: l.id, First: l.first, Split: w.oneSlot})
+			in.Lines = append(in.Lines, gate.Line{ID: l.id, First: l.first})
 		}
 	}
 	return in
@@ -116,7 +117,7 @@ func (w *world) runWave(in gate.Input) ending {
 	var result ending
 	decided := func() bool { return result.outcome != gate.Wait && result.outcome != gate.Pause }
 	for start, look, deadline := w.now, w.now, w.now+longestWave; w.now < deadline; {
-		if decided() && (w.realistic || w.threshold.outcome != gate.Wait) {
+		if decided() && w.threshold.outcome != gate.Wait {
 			break
 		}
 		w.advance()
@@ -126,7 +127,7 @@ func (w *world) runWave(in gate.Input) ending {
 		if !w.timed {
 			look = w.now + (w.now-start)/20
 		}
-		switch outcome := w.look(&in); {
+		switch outcome := w.look(&in).Outcome; {
 		case result.outcome == gate.Pause && outcome == gate.RollBack:
 			result.outcome = outcome
 		case result.outcome == gate.Pause:
@@ -141,16 +142,16 @@ func (w *world) runWave(in gate.Input) ending {
 }
 
 // look lets each plant act on its own evidence and report, and then HQ decide.
-func (w *world) look(in *gate.Input) gate.Outcome {
+func (w *world) look(in *gate.Input) gate.Decision {
 	for _, p := range w.plants {
 		if len(p.lines) > 0 && w.check(p, in) {
-			return gate.RollBack
+			return gate.Decision{Outcome: gate.RollBack}
 		}
 		for _, t := range p.watch.Tallies(1) {
 			w.pool.Take(&t)
 		}
 	}
-	return w.pool.Decide(*in, time.Duration(w.now)*time.Second).Outcome
+	return w.pool.Decide(*in, time.Duration(w.now)*time.Second)
 }
 
 // check obeys a plant's tripwires, and reports whether the plant withdraws the version.
@@ -184,40 +185,4 @@ func untilTripped(this wave) func(*world) trial {
 		}
 		return trial{paired: w.end(gate.Wait)}
 	}
-}
-
-// afterPromotion returns a trial of the plants' watches alone. It counts from when the model turns bad. The plants share
-// nothing then, so they run one after the other, each until the earliest alarm so far. That keeps a run's memory small.
-func afterPromotion(lines wave, seconds int) func(*world) trial {
-	return func(w *world) trial {
-		w.widen(lines)
-		w.wave = 0
-		all := slices.DeleteFunc(w.plants, func(p *plant) bool { return len(p.lines) == 0 })
-		earliest, until := ending{}, seconds
-		for _, p := range all {
-			w.plants, w.now, w.spellEnds = []*plant{p}, 0, 0
-			clear(w.pending)
-			if w.watchUntil(p, until) {
-				earliest, until = w.end(gate.RollBack), w.now
-			}
-			p.watch = gate.Watch{}
-		}
-		return trial{paired: earliest}
-	}
-}
-
-// watchUntil reports whether the plant's watch raises an alarm in time.
-func (w *world) watchUntil(p *plant, until int) bool {
-	for w.now < until {
-		if w.now == w.soundUntil {
-			w.defects, w.shipped = 0, 0
-		}
-		w.advance()
-		// An alarm stays, so only a case that is timed needs to look often.
-		look := w.timed && w.now > w.soundUntil || w.now%cmp.Or(w.lookEvery, w.step) == 0
-		if look && p.watch.Loss() != nil {
-			return true
-		}
-	}
-	return false
 }

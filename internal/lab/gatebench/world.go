@@ -14,7 +14,7 @@ import (
 const (
 	plants          = 24
 	linesPerPlant   = 25
-	nodesPerLine    = 4
+	nodesPerLine    = 5
 	partsPerSecond  = 40
 	incumbentRecall = 0.98
 	minute          = 60
@@ -29,9 +29,8 @@ type plant struct {
 	lines []*line
 	watch gate.Watch
 	// tripped says that the tripwire has returned the plant to shadow for this wave.
-	tripped     bool
-	defectRates []float64
-	// delay is added to that of every label, and wrong is the share of wrong labels in the current shift.
+	tripped bool
+	// delay is the mean time that its lab takes over a label, and wrong is the share of wrong labels in the current shift.
 	delay int
 	wrong float64
 	// disagreements and rejects are the shares of those parts that the lab has time for.
@@ -42,7 +41,13 @@ type line struct {
 	id         fleet.LineID
 	plant      *plant
 	defectRate float64
-	first      int
+	// first is the wave that brought the candidate, and shadow says that the incumbent still gives the verdicts.
+	first  int
+	shadow bool
+	// share is how many of its parts go to nodes that run the candidate, and loaded is when the first of those was ready.
+	share      float64
+	loaded     int
+	references referenceSet
 	// tripped says that the line's own tripwire has returned it to shadow for this wave.
 	tripped bool
 	// next is the position of the next part that is drawn by itself.
@@ -64,14 +69,23 @@ type world struct {
 	random *rand.Rand
 	plants []*plant
 	now    int
+	// stride is how far the next advance goes. It is a whole number of steps.
+	stride int
 	// pending holds the lots that are inspected at each step, in a ring.
 	pending [][]lot
-	// drifted and surging say which spell the fleet is in until spellEnds.
+	// late holds the parts whose records have yet to reach the agent.
+	late []stretch
+	// arrivals is where a line of the uniform fleet sorts its records.
+	arrivals []arrival
+	// drifted and surging say which spell the fleet is in until spellEnds. Spells have their own random numbers, so that
+	// plants which run one after the other can share them.
 	drifted, surging bool
 	spellEnds        int
+	spells           *rand.Rand
 
+	// bad covers the lines on which the candidate has its own recall, if not all do.
+	bad       fleet.Scope
 	wave      int
-	shadow    bool
 	pool      gate.Pool
 	threshold thresholdGate
 	// defects counts the labelled defects so far, and lost the defects that only the incumbent rejected. Those in
@@ -80,16 +94,25 @@ type world struct {
 }
 
 func newWorld(s *scenario, random *rand.Rand) *world {
-	longest := max(s.labels.rejects.delay, s.labels.reinspect.delay, s.labels.passes.delay) + max(slowestLab, secondLookDelay)
-	w := &world{scenario: s, random: random, pending: make([][]lot, longest/s.step+2), surging: random.IntN(2) == 0}
+	longest := max(s.labels.rejects.delay, s.labels.reinspect.delay, s.labels.passes.delay) + longestDelay*slowestLab + longStride
+	w := &world{scenario: s, random: random, stride: s.step, pending: make([][]lot, longest/s.step+2), bad: s.only}
+	w.beginSpells(random.Uint64())
 	for i := range plants {
 		p := &plant{id: plantID(i), wrong: s.wrong, disagreements: 1, rejects: 1}
 		if s.realistic {
-			p.delay, p.defectRates = int(w.between(fastestLab, slowestLab)), w.drawDefectRates()
+			p.delay = int(w.between(fastestLab, slowestLab))
+			for l := range linesPerPlant {
+				p.lines = append(p.lines, &line{id: lineID(i, l), plant: p, defectRate: w.between(fewestDefects, mostDefects)})
+			}
 		}
 		w.plants = append(w.plants, p)
 	}
 	return w
+}
+
+func (w *world) beginSpells(seed uint64) {
+	w.spells, w.spellEnds = rand.New(rand.NewPCG(seed, 0)), 0
+	w.surging = w.spells.IntN(2) == 0
 }
 
 // between draws a number whose logarithm is uniform.
@@ -97,21 +120,18 @@ func (w *world) between(low, high float64) float64 {
 	return low * math.Pow(high/low, w.random.Float64())
 }
 
-// widen gives the candidate to the first lines of the first plants, and begins a wave.
+// widen gives the candidate to the first lines of the uniform fleet's first plants, and begins a wave.
 func (w *world) widen(this wave) {
-	w.wave, w.shadow = w.wave+1, this.shadow
+	w.wave++
 	for i, p := range w.plants {
 		for len(p.lines) < this.linesIn(i) {
 			l := &line{id: lineID(i, len(p.lines)), plant: p, first: w.wave, defectRate: w.defectRate}
-			if w.realistic {
-				l.defectRate = p.defectRates[len(p.lines)]
-			}
 			l.next = int64(w.now*partsPerSecond) + w.skip(l.defectRate+2*w.falseRejects)
 			p.lines = append(p.lines, l)
 		}
 		p.tripped = false
 		for _, l := range p.lines {
-			l.tripped = false
+			l.tripped, l.shadow = false, this.shadow
 		}
 	}
 }
@@ -120,11 +140,11 @@ func plantID(p int) fleet.PlantID { return fleet.PlantID(fmt.Sprintf("p%02d", p+
 
 func lineID(p, l int) fleet.LineID { return fleet.LineID(fmt.Sprintf("%s/l%02d", plantID(p), l+1)) }
 
-// advance runs every line for one step, and delivers the labels that fall due.
+// advance runs every line for one stride, and delivers the labels that fall due.
 func (w *world) advance() {
 	if w.now >= w.spellEnds {
-		w.spellEnds = w.now + 10*minute + w.random.IntN(30*minute)
-		w.drifted, w.surging = w.random.IntN(3) == 0, !w.surging
+		w.spellEnds = w.now + 10*minute + w.spells.IntN(30*minute)
+		w.drifted, w.surging = w.spells.IntN(3) == 0, !w.surging
 	}
 	for _, p := range w.plants {
 		if w.realistic {
@@ -135,23 +155,25 @@ func (w *world) advance() {
 			w.produce(l)
 		}
 	}
-	due := &w.pending[w.now/w.step%len(w.pending)]
-	for i := 0; i < len(*due); i++ { // a second look may fall due in the same step
-		w.inspect((*due)[i])
+	w.catchUp()
+	for end := w.now + w.stride; w.now < end; w.now += w.step {
+		due := &w.pending[w.now/w.step%len(w.pending)]
+		for i := 0; i < len(*due); i++ { // a second look may fall due in the same step
+			w.inspect((*due)[i])
+		}
+		*due = (*due)[:0]
 	}
-	*due = (*due)[:0]
-	w.now += w.step
 }
 
 // worse reports whether the candidate has its own recall on the line at present.
 func (w *world) worse(l *line) bool {
-	return w.now >= w.soundUntil && (w.only == "" || w.only.Covers(string(l.id)))
+	return w.now >= w.soundUntil && (w.bad == "" || w.bad.Covers(string(l.id)))
 }
 
 // observe returns a part that the line has judged at the given time.
 func (w *world) observe(l *line, at time.Time, candidate, incumbent gate.Opinion) gate.Observation {
 	return gate.Observation{
-		Line: l.id, Wave: w.wave, At: at, Shadow: w.shadow || l.tripped || l.plant.tripped, Candidate: candidate, Incumbent: incumbent,
+		Line: l.id, Wave: w.wave, At: at, Shadow: l.shadow || l.tripped || l.plant.tripped, Candidate: candidate, Incumbent: incumbent,
 	}
 }
 
@@ -161,78 +183,4 @@ func opinions(o *gate.Observation) (verdict, second gate.Opinion) {
 		return o.Incumbent, o.Candidate
 	}
 	return o.Candidate, o.Incumbent
-}
-
-// send gives the lab its share of a lot that has just been judged.
-func (w *world) send(l lot) {
-	verdict, second := opinions(&l.part)
-	by := w.labels.passes
-	if verdict == gate.Reject {
-		by = w.labels.rejects
-	} else if gate.Reinspect(verdict, second) {
-		by = w.labels.reinspect
-	}
-	switch l.part.Want() {
-	case gate.WantDisagreement:
-		by.share *= l.line.plant.disagreements
-	case gate.WantReject:
-		by.share *= l.line.plant.rejects
-	case gate.WantNothing, gate.WantSecondLook:
-	}
-	l.n = w.binomial(l.n, by.share)
-	w.schedule(l, by.delay+l.line.plant.delay)
-}
-
-func (w *world) schedule(l lot, delay int) {
-	if l.n > 0 {
-		due := &w.pending[(w.now+delay)/w.step%len(w.pending)]
-		*due = append(*due, l)
-	}
-}
-
-// inspect gives a lot its labels, or its second looks if it has those already.
-func (w *world) inspect(l lot) {
-	first := l.part.Label == gate.Unlabelled
-	wrong := l.line.plant.wrong
-	if verdict, _ := opinions(&l.part); first && w.leans {
-		wrong /= 2
-		if (verdict == gate.Reject) != l.defective {
-			wrong *= 3
-		}
-	}
-	mistaken := w.binomial(l.n, wrong)
-	w.label(l, l.n-mistaken, l.defective)
-	w.label(l, mistaken, !l.defective)
-}
-
-// label finds n of the lot's parts defective or good.
-func (w *world) label(l lot, n int64, defective bool) {
-	if n == 0 {
-		return
-	}
-	before := l.part
-	if before.Label != gate.Unlabelled {
-		l.part.SecondLook = gate.LabelOf(defective)
-		l.line.plant.watch.UpdateMany(&before, &l.part, n)
-		return
-	}
-	l.part.Label = gate.LabelOf(defective)
-	if defective && w.blind {
-		l.part.Class = l.class
-	}
-	if n == 1 && !w.realistic {
-		l.line.plant.watch.Update(before, l.part)
-	} else {
-		l.line.plant.watch.UpdateMany(&before, &l.part, n)
-	}
-	if defective {
-		w.defects += int(n)
-	}
-	if defective && !w.realistic {
-		w.threshold.observe(l.part.Candidate == gate.Reject, w.defects, w.lost)
-	}
-	if w.looks && l.part.Want() == gate.WantSecondLook {
-		l.n = n
-		w.schedule(l, secondLookDelay)
-	}
 }
