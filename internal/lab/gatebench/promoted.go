@@ -53,7 +53,7 @@ func (w *world) watchUntil(p *plant, until int, reports *[]report) bool {
 	for _, l := range p.lines {
 		l.share = 1
 	}
-	for i := 0; w.now < until; i++ {
+	for i := 0; w.now < until; {
 		if w.now == w.soundUntil {
 			w.defects, w.shipped = 0, 0
 		}
@@ -61,10 +61,14 @@ func (w *world) watchUntil(p *plant, until int, reports *[]report) bool {
 			w.stride = longStride
 		}
 		w.advance()
+		if w.stride == longStride && w.now%hour != 0 && (w.soundUntil == 0 || w.now < w.soundUntil) {
+			continue // a look runs the detectors again from the oldest late label, which is most of the work
+		}
 		if i == len(*reports) {
 			*reports = append(*reports, report{at: w.now})
 		}
 		(*reports)[i].total.Add(new(gate.VersionTally(p.id, candidate, &p.watch)), 1)
+		i++
 		if p.watch.Loss() != nil {
 			return true
 		}

@@ -61,6 +61,9 @@ func fixedDelays(s *scenario) { s.fixedDelays = true }
 
 func withReferences(origin gate.Origin) change { return func(s *scenario) { s.references = origin } }
 
+// halfOfReinspect is a plant whose stations hold back only half of the parts that carry reinspect.
+func halfOfReinspect(s *scenario) { s.labels.reinspect.share = 0.5 }
+
 func stale(s *scenario) { s.staleReferences = true }
 
 func badCanary(s *scenario) { s.badCanary = true }
@@ -127,6 +130,8 @@ func (t *table) wrongDecisions() {
 	add("equal, false rejects drift", 0.98, []change{driftingRejects}, target{falseAlarm, 1})
 	add("equal, wrong labels vary by shift", 0.98, []change{byShift}, target{falseAlarm, 1})
 	add("equal, inspectors lean", 0.98, []change{leaning}, kept, ships)
+	add("equal, small labs, half of reinspect labelled", 0.98, []change{smallLabs, halfOfReinspect}, kept, ships)
+	add("recall 0.96, small labs, half of reinspect labelled", 0.96, []change{smallLabs, halfOfReinspect}, stopped)
 	add("equal, one slot, min_recall, 0.1% wrong", 0.98, []change{oneSlot, wrongLabels(0.001)}, kept, target{notShipped, 1}, target{minutesToPass, noTarget})
 	add("equal, one slot, defects dealt unevenly", 0.98, []change{oneSlot, wrongLabels(0.001), unevenly}, kept)
 	add("one slot, one line blind", 0, []change{oneSlot, wrongLabels(0.001), onlyIn("p24/l25")}, stopped)
