@@ -43,12 +43,13 @@ func (w *window) advance(before *progress) {
 	p.noteLooks(w)
 
 	w.sums, w.classes = health.Sums{}, map[string]health.Balance{}
+	tilt := w.tilt()
 	for i := range w.Lines {
 		l, line := &w.Lines[i], &p.Lines[i]
 		if l.sums = (health.Sums{}); l.Parts <= 0 {
 			continue
 		}
-		s := scale{l, &line.Habits, p.Looks}
+		s := scale{l, &line.Habits, p.Looks, tilt}
 		l.sums = s.sums(w.classes)
 		line.Habits.learn(l)
 		if l.sums.Rise != (health.Balance{}) || l.sums.Recall != (health.Balance{}) {

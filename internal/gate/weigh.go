@@ -54,6 +54,8 @@ type scale struct {
 	// looks says that the plant gives second looks. Otherwise the few that there are may have been picked, and only
 	// first labels count.
 	looks bool
+	// tilt is the plant's in the window.
+	tilt float64
 }
 
 // coverage returns the lowest share labelled among the kinds. An empty cell has its usual share: otherwise the windows
@@ -168,8 +170,9 @@ func (s *scale) sums(classes map[string]health.Balance) (sums health.Sums) {
 // compare fills in the balances of the parts that both versions scored. Only the disagreements set the weights, since
 // only they tell the versions apart.
 func (s *scale) compare(sums *health.Sums, classes map[string]health.Balance) {
-	share := s.coverage(onlyIncumbent, onlyCandidate)
-	dropped, added, joint := s.sample(share, onlyIncumbent), s.sample(share, onlyCandidate), s.sample(share, both)
+	shares := s.shares()
+	share := shares.joint
+	dropped, added, joint := s.sample(shares.dropped, onlyIncumbent), s.sample(shares.added, onlyCandidate), s.sample(share, both)
 	if usual := s.habits.Labelled[both]; s.Cells[both].labels() == 0 && usual > tiny {
 		all := share * s.judged(both)
 		joint.defects = all * s.habits.Defective[both] / usual
@@ -191,8 +194,8 @@ func (s *scale) compare(sums *health.Sums, classes map[string]health.Balance) {
 
 	for name, found := range s.Classes {
 		var b health.Balance
-		b.Against, b.UnsureAgainst = s.found(found[onlyIncumbent], s.weight(onlyIncumbent, share))
-		b.For, b.UnsureFor = s.found(found[onlyCandidate], s.weight(onlyCandidate, share))
+		b.Against, b.UnsureAgainst = s.found(found[onlyIncumbent], s.weight(onlyIncumbent, shares.dropped))
+		b.For, b.UnsureFor = s.found(found[onlyCandidate], s.weight(onlyCandidate, shares.added))
 		caught, _ := s.found(found[both], s.weight(both, share))
 		b.Base = b.Against + b.For + caught
 		// Runs are not followed by class. Any of the window's runs may be this class's.
