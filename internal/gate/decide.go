@@ -280,8 +280,10 @@ func (h *hearing) hearTrip(u *unit, ground plan.Ground) {
 	switch {
 	case ground == plan.GroundFewerCatches || ground == plan.GroundManyMisses:
 		h.hold(u, "the new version "+ground.Words("")+", so the line has gone back to the old one")
-	case ground == plan.GroundPassesRejects && (u.onReferences || h.probes()):
+	case ground == plan.GroundPassesRejects && h.probes():
 		// In shadow only extra rejects do harm, by flooding the lab.
+	case ground == plan.GroundPassesRejects && u.onReferences && u.all.keepsMostRejects():
+		// References may be stale, so they do not excuse a line on which the version rejects next to nothing.
 	case h.Criteria.MaxRecallDrop != nil && !u.recent.clearsTripwire(passThreshold(h.Criteria)):
 		h.hold(u, "the tripwire stands, because the new version "+ground.Words("")+": labels on those parts must show that it loses no defects")
 	}

@@ -174,6 +174,12 @@ func (r *record) ifAllGood(c Criterion) health.Balance {
 	return health.Balance{}
 }
 
+// keepsMostRejects reports whether the candidate rejects at least half as many parts as the incumbent.
+func (r *record) keepsMostRejects() bool {
+	c := &r.counts
+	return 2*(c.Both.Judged+c.OnlyCandidate.Judged) >= c.Both.Judged+c.OnlyIncumbent.Judged
+}
+
 // clearsTripwire reports whether labels show that the rejects which the candidate has dropped or added cost no defects
 // to speak of.
 func (r *record) clearsTripwire(threshold float64) bool {

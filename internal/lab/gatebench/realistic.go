@@ -144,6 +144,8 @@ func (t *table) wrongDecisions() {
 	add("references, one canary line at 0.95", 0.95, []change{imported, badCanary}, stopped)
 	add("references, stale, recall 0.90", 0.90, []change{imported, stale}, target{served, 1})
 	add("references, stale, one plant at 0.90", 0.90, []change{imported, stale, onlyIn("p24")}, target{served, noTarget})
+	add("references, stale, one line blind", 0, []change{imported, stale, onlyIn("p24/l25")}, target{served, noTarget})
+	add("references, half the false rejects", 0.98, []change{imported, half}, kept, ships)
 	for _, set := range []struct {
 		words  string
 		origin gate.Origin

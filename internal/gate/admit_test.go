@@ -1,0 +1,57 @@
+package gate
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// queueing returns the canaries' wave of a rollout in which p02 and p03 have run in shadow with the given counts.
+func queueing(p02, p03 health.Counts) rollout {
+	canaries := []Stratum{{Scope: "p01"}}
+	r := rollout{Input: Input{
+		Version: "v2", Criteria: plan.DefaultCriteria(), Wave: 3, Queue: []fleet.PlantID{"p02", "p03"}, Admit: 1,
+		Waves: []Wave{{Shadow: true, Probe: true}, {Shadow: true, Strata: canaries}, {Strata: canaries}, {}, {}},
+	}}
+	r = r.count(2, lines{"p01/l01": sound, "p02/l01": p02, "p03/l01": p03}).count(3, lines{"p01/l01": unlabelled})
+	for i := range r.Lines {
+		r.Lines[i].Queued = r.Lines[i].ID != "p01/l01"
+	}
+	return r
+}
+
+func TestTheNextWaveTakesAPlantThatHasPassed(t *testing.T) {
+	trippedInShadow := func(r *rollout) {
+		r.Trips = map[fleet.PlantID][]health.Doubt{"p02": {{Line: "p02/l01", Ground: plan.GroundPassesRejects, Wave: 2}}}
+	}
+	onReferences := func(r *rollout) {
+		r.References = map[fleet.LineID]health.References{"p02/l01": {Outcome: health.ReferencesPassed}}
+	}
+	passing := func(rejects int64) health.Counts {
+		return health.Counts{Both: cellOf(500-rejects, 0, 0), OnlyIncumbent: cellOf(rejects, 0, 0), Neither: cellOf(100000, 0, 0)}
+	}
+	flooding := health.Counts{OnlyCandidate: cellOf(1500, 0, 0), Neither: cellOf(100000, 0, 0)}
+	for name, tc := range map[string]struct {
+		rollout
+		next  fleet.PlantID
+		waits string
+	}{
+		"in the waves' order":                      {queueing(sound, sound), "p02", ""},
+		"before one that has not":                  {queueing(unlabelled, sound), "p03", ""},
+		"or waits for the nearest":                 {queueing(unlabelled, compared(30, 0, 0)), "p03", "p03 needs about"},
+		"on references":                            {with(queueing(unlabelled, unlabelled), onReferences), "p02", ""},
+		"which do not cover a flood of rejects":    {with(queueing(flooding, flooding), onReferences), "p03", "p03 has no labels"},
+		"a tripwire of an earlier wave stands":     {with(queueing(passing(150), sound), trippedInShadow), "p03", ""},
+		"references clear it":                      {with(queueing(passing(150), sound), trippedInShadow, onReferences), "p02", ""},
+		"unless next to nothing is rejected there": {with(queueing(passing(490), sound), trippedInShadow, onReferences), "p03", ""},
+	} {
+		d := tc.decide()
+		if !slices.Equal(d.Evidence.Next, []fleet.PlantID{tc.next}) || (d.Outcome == Advance) != (tc.waits == "") || !strings.Contains(d.Reason, tc.waits) {
+			t.Errorf("%s: %v with %v next: %s", name, d.Outcome, d.Evidence.Next, d.Reason)
+		}
+	}
+}
