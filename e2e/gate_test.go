@@ -19,12 +19,12 @@ func TestBlindLineWithNoSecondOpinionKeepsItsVersion(t *testing.T) {
 	r.start("v2", quickGate)
 	r.awaitHistory("tripwire")
 	r.awaitServing("p01/l02", "v1")
-	r.awaitRollout("v2", api.Running, 3, "p01/l02")
+	r.awaitRollout("v2", api.Running, 4, "p01/l02")
 	r.run("rollout", "explain", "v2").says("held back", "has gone back to the old one", "time left in this wave: unknown")
 	r.neverServed("p01/l02/n2", "v2", 0)
 
 	r.run("rollout", "skip", "v2", "p01/l02", "--reason", "blind there")
-	r.awaitRollout("v2", api.Done, 3)
+	r.awaitRollout("v2", api.Done, 4)
 	r.awaitServing("p01/l01", "v2")
 	r.awaitServing("p01/l02", "v1")
 }
