@@ -83,10 +83,15 @@ type numbered[T any] struct {
 // line is what the catalog knows of one production line.
 type line struct {
 	// seq is the catalog's at the last change to its entries.
-	seq     uint64
+	seq uint64
+	// entries are replaced and never changed in place, so one can be read without a lock.
 	entries map[reference.Key]*numbered[entry]
-	// size counts the entries that are not removed.
-	size int
+	// size counts the entries that are not removed, and collectedBytes is that of the collected ones.
+	size           int
+	collectedBytes int64
+	// unchecked has the entries whose images may not be on the disk, if the catalog's deletions is still this.
+	unchecked map[reference.Key]bool
+	deletions int
 	// collected finds the entry of a live part.
 	collected map[partKey]reference.Key
 	rollouts  map[plan.Epoch]uint64
@@ -104,24 +109,26 @@ type catalog struct {
 	seq uint64
 	// importedBytes is the size of all imported references.
 	importedBytes int64
-	// users counts the references of each image, and stored has the images that are on the disk. The images that are in
-	// only one of the two are absent or unused.
-	users                  map[plan.Digest]int
-	stored, absent, unused map[plan.Digest]bool
+	// recent has the last changes up to seq, so that a catalog need not be searched for them every second.
+	recent []change
+	// users counts the references of each image. stored has the images that are on the disk, unused those of them that no
+	// reference has, and deletions counts the times that a used one has left it.
+	users          map[plan.Digest]int
+	stored, unused map[plan.Digest]bool
+	deletions      int
 }
 
 func newCatalog() *catalog {
-	return &catalog{
-		lines: map[string]*line{}, users: map[plan.Digest]int{},
-		stored: map[plan.Digest]bool{}, absent: map[plan.Digest]bool{}, unused: map[plan.Digest]bool{},
-	}
+	return &catalog{lines: map[string]*line{}, users: map[plan.Digest]int{}, stored: map[plan.Digest]bool{}, unused: map[plan.Digest]bool{}}
 }
 
 // noteImage notes whether an image is on the disk.
 func (c *catalog) noteImage(image plan.Digest, stored bool) {
 	used := c.users[image] > 0
+	if used && c.stored[image] && !stored {
+		c.deletions++
+	}
 	include(c.stored, image, stored)
-	include(c.absent, image, used && !stored)
 	include(c.unused, image, stored && !used)
 }
 
@@ -133,10 +140,29 @@ func include(set map[plan.Digest]bool, image plan.Digest, member bool) {
 	}
 }
 
+// lacking returns the line's references whose images are not on the disk.
+func (c *catalog) lacking(name string) (entries []entry) {
+	l := c.line(name)
+	if l.deletions != c.deletions {
+		for key := range l.entries {
+			l.unchecked[key] = true
+		}
+		l.deletions = c.deletions
+	}
+	for key := range l.unchecked {
+		if e := l.entries[key]; e == nil || e.value.Removed || c.stored[e.value.Image] {
+			delete(l.unchecked, key)
+		} else {
+			entries = append(entries, e.value)
+		}
+	}
+	return entries
+}
+
 func (c *catalog) line(name string) *line {
 	if c.lines[name] == nil {
 		c.lines[name] = &line{
-			entries: map[reference.Key]*numbered[entry]{}, collected: map[partKey]reference.Key{},
+			entries: map[reference.Key]*numbered[entry]{}, collected: map[partKey]reference.Key{}, unchecked: map[reference.Key]bool{},
 			rollouts: map[plan.Epoch]uint64{}, missed: map[plan.Version]numbered[reference.Missed]{},
 		}
 	}
@@ -149,30 +175,39 @@ func (c *catalog) merge(ch change) {
 	switch {
 	case ch.Entry != nil:
 		if old, known := l.entries[ch.Entry.Key]; !known || ch.Entry.supersedes(old.value) {
-			c.put(l, *ch.Entry)
+			c.put(ch.Line, *ch.Entry)
 		}
 	case ch.Missed != nil:
 		known, missed := l.missed[ch.Missed.Version].value.Keys, *ch.Missed
 		missed.Keys = slices.Compact(slices.Sorted(slices.Values(slices.Concat(known, missed.Keys))))
 		if len(missed.Keys) > len(known) {
-			c.seq++
-			l.missed[missed.Version] = numbered[reference.Missed]{missed, c.seq}
+			l.missed[missed.Version] = numbered[reference.Missed]{missed, c.number(change{Line: ch.Line, Missed: &missed})}
 		}
 	case ch.Rollout != 0 && l.rollouts[ch.Rollout] == 0:
-		c.seq++
-		l.rollouts[ch.Rollout] = c.seq
+		l.rollouts[ch.Rollout] = c.number(ch)
 	}
 }
 
+// maxRecent is how many changes the catalog can give without a search.
+const maxRecent = 2000
+
+// number gives a change its seq.
+func (c *catalog) number(ch change) uint64 {
+	c.recent = append(c.recent[max(0, len(c.recent)+1-maxRecent):], ch)
+	c.seq++
+	return c.seq
+}
+
 // put replaces an entry, whatever its state was.
-func (c *catalog) put(l *line, e entry) {
+func (c *catalog) put(name string, e entry) {
+	l := c.line(name)
 	if old, known := l.entries[e.Key]; known && !old.value.Removed {
 		delete(l.collected, old.value.part())
 		c.count(l, old.value, -1)
 	}
-	c.seq++
-	l.seq = c.seq
-	l.entries[e.Key] = &numbered[entry]{e, c.seq}
+	stored := &numbered[entry]{value: e}
+	stored.seq = c.number(change{Line: name, Entry: &stored.value})
+	l.entries[e.Key], l.unchecked[e.Key], l.seq = stored, true, stored.seq
 	if e.Removed {
 		return
 	}
@@ -187,6 +222,8 @@ func (c *catalog) count(l *line, e entry, n int) {
 	l.size += n
 	if e.Origin == reference.Imported {
 		c.importedBytes += int64(n) * e.Size
+	} else {
+		l.collectedBytes += int64(n) * e.Size
 	}
 	c.users[e.Image] += n
 	if c.users[e.Image] == 0 {
@@ -197,13 +234,20 @@ func (c *catalog) count(l *line, e entry, n int) {
 
 // since returns the oldest changes after seq, at most limit of them, and the seq that they reach.
 func (c *catalog) since(seq uint64, limit int) ([]change, uint64) {
-	if seq >= c.seq {
-		return nil, c.seq
+	if behind := int(c.seq - min(seq, c.seq)); behind <= min(len(c.recent), limit) {
+		return slices.Clone(c.recent[len(c.recent)-behind:]), c.seq
 	}
+	return c.search(seq, limit)
+}
+
+// search is since without the changes that later ones have outdated.
+func (c *catalog) search(seq uint64, limit int) ([]change, uint64) {
 	var found []numbered[change]
 	for name, l := range c.lines {
-		for _, e := range l.changedAfter(seq) {
-			found = append(found, numbered[change]{change{Line: name, Entry: &e.value}, e.seq})
+		for _, e := range l.entries {
+			if e.seq > seq {
+				found = append(found, numbered[change]{change{Line: name, Entry: &e.value}, e.seq})
+			}
 		}
 		for rollout, at := range l.rollouts {
 			if at > seq {
@@ -226,19 +270,6 @@ func (c *catalog) since(seq uint64, limit int) ([]change, uint64) {
 		changes[i] = f.value
 	}
 	return changes, reached
-}
-
-// changedAfter returns entries that are never changed in place, and so can be read without a lock.
-func (l *line) changedAfter(seq uint64) (changed []*numbered[entry]) {
-	if l.seq <= seq {
-		return nil
-	}
-	for _, e := range l.entries {
-		if e.seq > seq {
-			changed = append(changed, e)
-		}
-	}
-	return changed
 }
 
 // size returns how many entries the catalog has, tombstones included.

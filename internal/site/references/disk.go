@@ -83,11 +83,11 @@ func (lib *Library) save() error {
 	lib.saving.Lock()
 	defer lib.saving.Unlock()
 	lib.mu.Lock()
-	from, anew := lib.saved, lib.logged > 2*lib.catalog.size()+logSlack
+	anew := lib.logged > 2*lib.catalog.size()+logSlack
+	changes, reached := lib.catalog.since(lib.saved, math.MaxInt)
 	if anew {
-		from = 0
+		changes, reached = lib.catalog.search(0, math.MaxInt)
 	}
-	changes, reached := lib.catalog.since(from, math.MaxInt)
 	lib.mu.Unlock()
 	if len(changes) == 0 {
 		return nil
@@ -159,7 +159,6 @@ func (lib *Library) readImage(image plan.Digest) ([]byte, error) {
 func (lib *Library) deleteImage(image plan.Digest) {
 	lib.mu.Lock()
 	lib.catalog.noteImage(image, false)
-	lib.deletions++
 	lib.mu.Unlock()
 	_ = os.Remove(lib.imagePath(image)) // what a read-only disk keeps is swept away after the next start
 }

@@ -75,10 +75,8 @@ type Library struct {
 	// mu is never held across I/O.
 	mu      sync.Mutex
 	catalog *catalog
-	// deletions counts the images that have left the disk.
-	deletions int
-	sets      map[string]cachedSet
-	rejects   map[string]*labelledRejects
+	sets    map[string]cachedSet
+	rejects map[string]*labelledRejects
 	// wanted has each line's labelled parts whose images may be on its nodes.
 	wanted map[string]map[partKey]*want
 }
@@ -176,11 +174,11 @@ func (lib *Library) Set(id fleet.LineID, rollout plan.Epoch) (reference.Set, err
 	basis.seq = l.seq
 	cached := lib.sets[name]
 	// Images come and go without a change to the catalog.
-	if cached.basis != basis || !cached.whole || cached.deletions != lib.deletions {
+	if cached.basis != basis || !cached.whole || cached.deletions != lib.catalog.deletions {
 		chosen := l.set(basis.rollout, basis.incumbent)
 		size := len(chosen)
 		chosen = slices.DeleteFunc(chosen, func(e entry) bool { return !lib.catalog.stored[e.Image] })
-		cached = cachedSet{basis: basis, set: setOf(chosen), whole: len(chosen) == size, deletions: lib.deletions}
+		cached = cachedSet{basis: basis, set: setOf(chosen), whole: len(chosen) == size, deletions: lib.catalog.deletions}
 		lib.sets[name] = cached
 	}
 	if !cached.whole && lib.peerHasMore(name) {
@@ -199,7 +197,7 @@ type setBasis struct {
 type cachedSet struct {
 	basis setBasis
 	set   reference.Set
-	// whole says that the disk had every image, when the library's count of deletions was this.
+	// whole says that the disk had every image, when the catalog's count of deletions was this.
 	whole     bool
 	deletions int
 }

@@ -78,22 +78,9 @@ func (lib *Library) settled() bool {
 	return !slices.ContainsFunc(lib.peers, func(p *peer) bool { return !p.tried || patient && p.cursor.Boot == 0 })
 }
 
-// lacking needs lib.mu.
-func (lib *Library) lacking(name string) (entries []entry) {
-	if len(lib.catalog.absent) == 0 {
-		return nil
-	}
-	for _, e := range lib.catalog.line(name).entries {
-		if lib.catalog.absent[e.value.Image] {
-			entries = append(entries, e.value)
-		}
-	}
-	return entries
-}
-
 // peerHasMore reports whether another agent answers, and lacks fewer of the line's images. It needs lib.mu.
 func (lib *Library) peerHasMore(name string) bool {
-	lacking := len(lib.lacking(name))
+	lacking := len(lib.catalog.lacking(name))
 	return slices.ContainsFunc(lib.peers, func(p *peer) bool { return p.err == nil && p.lacking[name] < lacking })
 }
 
@@ -106,7 +93,7 @@ func (lib *Library) serveChanges(_ context.Context, _ pki.Name, from cursor) (ne
 	changes, reached := lib.catalog.since(from.Seq, maxNews)
 	answer := news{Changes: changes, Next: cursor{lib.boot, reached}, More: reached < lib.catalog.seq, Lacking: map[string]int{}}
 	for name := range lib.catalog.lines {
-		if n := len(lib.lacking(name)); n > 0 {
+		if n := len(lib.catalog.lacking(name)); n > 0 {
 			answer.Lacking[name] = n
 		}
 	}
@@ -155,7 +142,7 @@ func (lib *Library) copyLacking(ctx context.Context, p *plan.Plan, other *peer) 
 	lib.mu.Lock()
 	if other.err == nil && clock.Now() >= other.askAgain {
 		for name := range lib.catalog.lines {
-			entries = append(entries, lib.lacking(name)...)
+			entries = append(entries, lib.catalog.lacking(name)...)
 		}
 	}
 	lib.mu.Unlock()

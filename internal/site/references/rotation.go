@@ -134,7 +134,7 @@ func (c *catalog) rotate(name string, bytes int64, rollout plan.Epoch) {
 	}
 	surplus := l.surplus(bytes, rollout)
 	for _, e := range surplus {
-		c.put(l, e.tombstone())
+		c.put(name, e.tombstone())
 	}
 	// Sorting out tombstones is too much work for every new reference.
 	if len(surplus) > 0 || l.seq > l.forgotAt+maxTombstones {
@@ -153,6 +153,9 @@ type rotation struct {
 
 // surplus returns the collected references that must go for the line to fit in its bytes.
 func (l *line) surplus(bytes int64, rollout plan.Epoch) []entry {
+	if rollout == 0 && l.collectedBytes <= bytes-bytes/freshShare && len(l.collected) <= maxCollected {
+		return nil
+	}
 	fresh := func(e *entry) bool { return rollout != 0 && e.Epoch >= rollout }
 	settled := func(e *entry) bool { return !fresh(e) }
 	return slices.Concat(

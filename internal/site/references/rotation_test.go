@@ -1,6 +1,7 @@
 package references
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -174,15 +175,20 @@ func BenchmarkFullPlant(b *testing.B) {
 			lib.catalog.merge(change{Line: fmt.Sprint("l", line), Entry: &e})
 		}
 	}
+	// It leaves out the scrub, since these images are on no disk.
+	second := func() {
+		from := cursor{lib.boot, lib.catalog.seq}
+		collect()
+		lib.rotate(p)
+		_, err := lib.serveChanges(b.Context(), pki.Name{}, from)
+		must(b, errors.Join(err, lib.save()))
+		lib.sweep()
+	}
 	for range maxCollected {
 		collect()
 	}
-	must(b, lib.maintain(p))
+	second()
 	for b.Loop() {
-		from := cursor{lib.boot, lib.catalog.seq}
-		collect()
-		must(b, lib.maintain(p))
-		_, err := lib.serveChanges(b.Context(), pki.Name{}, from)
-		must(b, err)
+		second()
 	}
 }
