@@ -55,7 +55,8 @@ A file that would stop a running line or drop a plant is refused, unless --retir
 			drawDetails(p, result.Details)
 		})
 	})
-	cmd := &cobra.Command{Use: "fleet", Short: "Say which plants, lines and nodes exist"}
+	cmd := &cobra.Command{Use: "fleet", Short: "Say which plants, lines and nodes exist, and freeze them"}
 	cmd.AddCommand(apply)
+	cmd.AddCommand(a.freezeCommands()...)
 	return cmd
 }

@@ -28,6 +28,7 @@ func diffPlant(old, next Plant) []string {
 	diff = changed(diff, string(old.ID)+" sends labels", !old.NoLabels, !next.NoLabels)
 	diff = changed(diff, string(old.ID)+" retention", yamlfile.FormatDuration(old.Retention), yamlfile.FormatDuration(next.Retention))
 	diff = changed(diff, string(old.ID)+" references", old.References.String(), next.References.String())
+	diff = changed(diff, string(old.ID)+" windows", old.Calendar.String(), next.Calendar.String())
 	diff = changed(diff, string(old.ID)+" link_cap", old.LinkCap, next.LinkCap)
 	diff = changed(diff, string(old.ID)+" lan_cap", old.LANCap, next.LANCap)
 	diff = changed(diff, string(old.ID)+" classes", fmt.Sprintf("%q", old.Classes), fmt.Sprintf("%q", next.Classes))

@@ -106,7 +106,7 @@ func (r *reader) id(v yamlfile.Value, kind, parent, reserved string) string {
 }
 
 func (r *reader) readPlant(v yamlfile.Value) {
-	f := v.Fields("id", "labels", "classes", "retention", "references", "link_rate", "link_cap", "lan_cap", "tags", "lines")
+	f := v.Fields("id", "labels", "classes", "retention", "references", "link_rate", "link_cap", "lan_cap", "time_zone", "windows", "tags", "lines")
 	p := Plant{ID: PlantID(r.id(f["id"], "plant", "", "hq"))}
 	p.NoLabels = f["labels"].Is("none")
 	if f["labels"].Present() && !p.NoLabels {
@@ -115,6 +115,7 @@ func (r *reader) readPlant(v yamlfile.Value) {
 	p.Classes = readClasses(f["classes"], r.classes)
 	p.Retention = f["retention"].Duration(DefaultRetention, time.Minute, 3650*24*time.Hour)
 	p.References = readReferences(f["references"])
+	p.Calendar = readCalendar(f["time_zone"], f["windows"])
 	p.LinkCap, p.LANCap = BitRate(f["link_cap"].BitRate(0)), BitRate(f["lan_cap"].BitRate(0))
 	if rate := f["link_rate"].BitRate(0); rate > 0 {
 		if r.file.LinkRates == nil {

@@ -50,6 +50,8 @@ type Site struct {
 	LANCap  BitRate `json:"lan_cap,omitempty"`
 	// Classes names the kinds of defect that the plant's labels may give. No other name leaves the plant.
 	Classes []string `json:"classes,omitempty"`
+	// Calendar says when waves may begin in the plant.
+	Calendar Calendar `json:"calendar,omitzero"`
 	// References bounds the images that the plant keeps.
 	References References `json:"references,omitzero"`
 }

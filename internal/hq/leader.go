@@ -50,7 +50,9 @@ type tenure struct {
 func newTracker(since time.Duration) *tracker.Tracker {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // it never fails
-	return tracker.New(seed, since)
+	t := tracker.New(seed, since)
+	t.SetWall(time.Now(), clock.Now())
+	return t
 }
 
 // leading returns the current tenure, or nil if this replica does not lead, and a channel that is closed when that changes.
@@ -100,6 +102,7 @@ func (s *server) lead(ctx context.Context) error {
 func (s *server) step(ctx context.Context, t *tenure) {
 	t.mu.Lock()
 	now := s.machine.current.Load()
+	t.tracker.SetWall(time.Now(), clock.Now())
 	due := t.tracker.Step(now.State, clock.Now())
 	t.mu.Unlock()
 	for _, req := range due {

@@ -105,6 +105,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	r.modelCalls()
 	r.rolloutCalls()
 	r.approvalCalls()
+	r.freezeCalls()
 	r.tokenCalls()
 	r.machineCalls()
 	r.webhookCalls()

@@ -38,7 +38,7 @@ func onlyPrefetches(s *rollout.State, plant *fleet.Plant, model plan.Digest) boo
 	for _, line := range plant.Lines {
 		reached := func(r *rollout.Rollout) bool {
 			place, ok := s.Targets[r.Version].Lines[line.ID]
-			return ok && place.First <= r.Wave()
+			return ok && place.First <= r.WaveIn(plant.ID)
 		}
 		if slices.ContainsFunc(active, reached) || slices.ContainsFunc(s.Good[line.ID], isModel) {
 			return false

@@ -42,6 +42,7 @@ type Patch struct {
 	Former      map[fleet.NodeID]plan.Epoch     `json:"former,omitempty"`
 	Closed      map[fleet.PlantID]fleet.Site    `json:"closed,omitempty"`
 	RetiredGood map[fleet.LineID][]plan.Release `json:"retired_good,omitempty"`
+	Freeze      *api.Freeze                     `json:"freeze,omitempty"`
 	// Refusals replaces the whole list.
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
 	// PlanKey is assigned only if it is higher.
@@ -79,6 +80,9 @@ func (s *State) assign(p Patch) {
 	}
 	if p.Recovery != nil {
 		s.Recovery = p.Recovery
+	}
+	if p.Freeze != nil {
+		s.Freeze = p.Freeze
 	}
 	if p.Refusals != nil {
 		s.Refusals = p.Refusals

@@ -58,7 +58,7 @@ func (s *State) goodInPlan(line fleet.LineID) []plan.Release {
 }
 
 func (s *State) addRollout(p *plan.Plan, r *Rollout) {
-	t, arrived := s.Targets[r.Version], false
+	t, wave, arrived := s.Targets[r.Version], r.WaveIn(p.Plant), false
 	for i := range p.Lines {
 		line := &p.Lines[i]
 		place, ok := t.Lines[line.ID]
@@ -66,12 +66,15 @@ func (s *State) addRollout(p *plan.Plan, r *Rollout) {
 			continue
 		}
 		p.Models[r.Version] = s.Models[r.Version].Model
-		if place.First > r.Wave() {
+		if place.First > wave {
 			line.Prefetch = r.Version
 			continue
 		}
 		line.Candidate = &plan.Candidate{
-			Release: r.Release, Wave: r.Wave(), Shadow: place.Live > r.Wave(), Kept: place.Kept(line.Line), Spared: place.Spared(line.Line, r.Wave()),
+			Release: r.Release, Wave: r.Wave(), Shadow: place.Live > wave, Kept: place.Kept(line.Line), Spared: place.Spared(line.Line, wave),
+		}
+		if wave > len(r.Spec.Waves) {
+			line.Candidate.Kept = nil
 		}
 		arrived = true
 	}

@@ -22,7 +22,7 @@ func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 		reached := s.reached(name)
 		for line := range s.Good {
 			r, place := s.Occupant(line)
-			onTrial := r != nil && r.Version == name && place.First <= r.Wave()
+			onTrial := r != nil && r.Version == name && place.First <= r.WaveIn(line.Plant())
 			lines[line] = lines[line] || s.newestGood(line, name) || onTrial || reached(line) && s.Held(line)
 		}
 	}
@@ -111,7 +111,7 @@ func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version
 
 // serves returns the version that HQ wants to give a line's verdicts, or "".
 func (s *State) serves(line fleet.LineID) plan.Version {
-	if r, place := s.Occupant(line); r != nil && place.Live <= r.Wave() {
+	if r, place := s.Occupant(line); r != nil && place.Live <= r.WaveIn(line.Plant()) {
 		return r.Version
 	}
 	if good := s.Fallbacks(line); len(good) > 0 {

@@ -36,11 +36,14 @@ func (c Start) decide(d *draft) error {
 	}
 	d.noteFirst(v)
 	r.Since, r.Started, r.Again = d.raise(), d.entry.Time, old != nil
-	if !r.NeedsApproval() {
-		r.Began = []plan.Epoch{r.Since}
-	}
 	d.save(r)
 	d.saveTargets(v, t)
+	if opening := d.Opening(r, nil, d.entry.Time); !opening.Allowed() {
+		d.detail("%s", opening)
+	} else if !r.NeedsApproval() {
+		d.begin(*r, 1)
+		d.holdClosedPlants(v)
+	}
 	d.say(api.ActionStart, v, "started the rollout of %s to %s in %s", v, prose.Count(len(t.Lines), "line"), prose.Count(len(r.Spec.Waves), "wave"))
 	if lines := d.Fleet.Cover(func(line fleet.LineID) bool { return d.newestGood(line, v) }); len(lines) > 0 && !r.SentBack {
 		d.detail("%s is the good version of %s: a rollback, also one by the gate, withdraws it there too", v, prose.Some(lines))

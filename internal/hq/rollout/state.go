@@ -59,6 +59,8 @@ type State struct {
 	Paces map[fleet.LineID]Pace `json:"paces"`
 	// Quality has the plants' totals of each version, and what they gained over time.
 	Quality quality.Log `json:"quality,omitzero"`
+	// Freeze is the latest freeze, and is empty once that has ended.
+	Freeze *api.Freeze `json:"freeze,omitempty"`
 	// Recovery is set once HQ has been restored, or has found itself behind a plant.
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// History is the audit trail, oldest first.
@@ -93,8 +95,12 @@ type Rollout struct {
 	Again bool `json:"again,omitempty"`
 	// Why says why it is paused or has ended.
 	Why string `json:"why,omitempty"`
-	// Began has the epoch at which each wave so far began. It is empty while the first waits for approval.
+	// Began has the epoch at which each wave so far began. It is empty while the first waits for approval or a window.
 	Began []plan.Epoch `json:"began,omitempty"`
+	// Waiting lists the plants in which the current wave waits for a change window. Finished lists those that have had
+	// their window for the promotion, which waits for others.
+	Waiting  []fleet.PlantID `json:"waiting,omitempty"`
+	Finished []fleet.PlantID `json:"finished,omitempty"`
 	// Approved is the latest wave that a person has approved, and Waived the latest whose soak and evidence one waived.
 	Approved int `json:"approved,omitempty"`
 	Waived   int `json:"waived,omitempty"`
@@ -111,7 +117,7 @@ type Rollout struct {
 	Ended   time.Time     `json:"ended,omitzero"`
 }
 
-// Wave returns the current wave, counted from 1, or zero while the first waits for approval.
+// Wave returns the current wave, counted from 1, or zero while the first waits for approval or a window.
 func (r *Rollout) Wave() int { return len(r.Began) }
 
 // NeedsApproval reports whether the next wave may not begin until a person approves it.

@@ -158,8 +158,10 @@ func (c Advance) decide(d *draft) error {
 	switch {
 	case r.Phase == api.Paused:
 		return refused("the rollout of %s is paused: resume it first", r.Version)
-	case r.Wave() == 0:
+	case r.Wave() == 0 && r.NeedsApproval():
 		return refused("the first wave of %s has not begun: approve it first", r.Version)
+	case r.Wave() == 0:
+		return refused("the first wave of %s has not begun: %s", r.Version, d.Opening(r, nil, d.entry.Time))
 	case r.Waived != r.Wave():
 		r.Waived = r.Wave()
 		d.save(r)
@@ -202,8 +204,17 @@ func (c Judgement) decide(d *draft) error {
 	if c.Decision.Outcome != gate.Advance || c.Seq != d.Seq || r.Phase != api.Running || r.NeedsApproval() {
 		return refused("the rollout of %s may not advance on this decision", r.Version)
 	}
+	opening := d.Opening(r, c.Decision.Evidence.Next, d.entry.Time)
+	if opening.Wave == c.Wave || !opening.Allowed() {
+		return refused("the rollout of %s may not advance: %s", r.Version, opening)
+	}
+	if opening.promote && len(opening.Closed) > 0 {
+		d.finishIn(*r, opening)
+		return nil
+	}
 	d.put(Patch{Paces: c.Paces})
 	r = new(*r)
+	r.Waiting = nil
 	if r.Waived == c.Wave && c.Wave > 0 {
 		r.WaivedWaves = append(slices.Clip(r.WaivedWaves), c.Wave)
 		d.noteHeldLines(c.Decision.Evidence)
@@ -215,6 +226,7 @@ func (c Judgement) decide(d *draft) error {
 	}
 	d.admit(r, c.Decision.Evidence.Next)
 	d.begin(*r, c.Wave+1)
+	d.holdClosedPlants(r.Version)
 	d.say(api.ActionPass, r.Version, "wave %d of %s began, on %s", c.Wave+1, r.Version, prose.Some(r.Spec.Waves[c.Wave].On))
 	return nil
 }

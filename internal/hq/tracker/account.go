@@ -70,7 +70,7 @@ func (r rows) fill(row *account.Node, id fleet.NodeID, n *node) {
 func intent(s *rollout.State, line fleet.LineID) account.Intent {
 	in := account.Intent{Epoch: s.Epoch}
 	r, place := s.Occupant(line)
-	if r != nil && place.Live <= r.Wave() && !s.LineTripped(r, line) && !s.Locals[line.Plant()].Withdrawn(r.Version) {
+	if r != nil && place.Live <= r.WaveIn(line.Plant()) && !s.LineTripped(r, line) && !s.Locals[line.Plant()].Withdrawn(r.Version) {
 		in.Version = r.Version
 	} else if good := s.Fallbacks(line); len(good) > 0 {
 		in.Version = good[0].Version

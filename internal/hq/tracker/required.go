@@ -100,7 +100,12 @@ func (t *Tracker) assess(s *rollout.State, r *rollout.Rollout, now time.Duration
 
 func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave int, deciding bool) {
 	r := in.r
-	shadow := in.s.Targets[r.Version].Lines[line].Live > r.Wave() || in.s.LineTripped(r, line)
+	if r.WaveIn(line.Plant()) < wave {
+		// Its plant waits for a change window, and the wave waits for that.
+		in.deciding++
+		return
+	}
+	shadow := in.s.Targets[r.Version].Lines[line].Live > r.WaveIn(line.Plant()) || in.s.LineTripped(r, line)
 	complete, allWell := forever, true
 	var anyFailed, anyHope bool
 	state := lineState{id: line}

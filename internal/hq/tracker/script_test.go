@@ -134,7 +134,8 @@ func (s *script) hq(args words) (err error) {
 		"pause":  rollout.Pause{Version: v}, "resume": rollout.Resume{Version: v},
 		"approve": rollout.Approve{Version: v}, "cancel": rollout.Cancel{Version: v},
 		"advance": rollout.Advance{Version: v}, "excuse": rollout.Excuse{Version: v, Scope: fleet.Scope(second)},
-		"skip":           rollout.Skip{Version: v, Scope: fleet.Scope(second)},
+		"skip":   rollout.Skip{Version: v, Scope: fleet.Scope(second)},
+		"freeze": rollout.Freeze{}, "unfreeze": rollout.Unfreeze{},
 		"revoke-machine": rollout.RevokeMachines{Names: args[1:]},
 		"revoke":         rollout.RevokeToken{Name: args.at(1)},
 		"token": rollout.CreateToken{
@@ -190,6 +191,9 @@ func (s *script) sim(args words) (err error) {
 		s.plants[fleet.PlantID(args[1])].roundTrip = d
 	case "skew":
 		s.plants[fleet.PlantID(args[1])].skew = d
+	case "set-hq-clock":
+		s.wall, err = time.Parse(time.RFC3339, args[1])
+		s.tracker.SetWall(s.wall, s.now)
 	case "step-hq-clock":
 		s.wall = s.wall.Add(d)
 	case "local":

@@ -33,6 +33,11 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 	}
 	var advances []rollout.Request
 	for _, r := range s.Active() {
+		if len(r.Waiting) > 0 && r.Phase == api.Running {
+			if o := s.Opening(r, nil, t.wall(now)); o.Wave == r.Wave() && o.Allowed() {
+				chores = append(chores, rollout.Request{By: api.ByGate, Command: rollout.OpenPlants{Rollout: r.Release}})
+			}
+		}
 		a := t.assess(s, r, now)
 		w := t.watch(r)
 		w.wave.tick(a.lines, now)
@@ -99,13 +104,14 @@ func (t *Tracker) evidenceFor(s *rollout.State, l plan.Local, now time.Duration)
 // hold back a rollback.
 func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now time.Duration) gate.Decision {
 	w := t.watch(r)
-	counts := gate.Decision{Outcome: gate.Advance, Reason: "it was approved"}
+	counts := gate.Decision{Outcome: gate.Advance, Reason: "it no longer waits for an approval or a window"}
 	if r.Wave() > 0 {
 		counts = w.decide(s, r, now)
 	}
 	decided := func(outcome gate.Outcome, reason string) gate.Decision {
 		return gate.Decision{Outcome: outcome, Reason: reason, Evidence: counts.Evidence}
 	}
+	opening := s.Opening(r, counts.Evidence.Next, t.wall(now))
 	switch {
 	case counts.Outcome == gate.RollBack, counts.Outcome == gate.Cancel:
 		return counts
@@ -118,6 +124,8 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 		return counts
 	case a.blocked > 0:
 		return decided(gate.Wait, a.reason())
+	case opening.Wave == r.Wave():
+		return decided(gate.Wait, opening.String())
 	}
 	var waits []string
 	if r.Waived == r.Wave() && r.Wave() > 0 {
@@ -135,6 +143,9 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 	}
 	if r.NeedsApproval() {
 		waits = append(waits, fmt.Sprintf("wave %d waits for approval: kestrel rollout approve %s", r.Wave()+1, r.Version))
+	}
+	if !opening.Allowed() {
+		waits = append(waits, opening.String())
 	}
 	if len(waits) > 0 {
 		return decided(gate.Wait, strings.Join(waits, "; "))

@@ -21,9 +21,11 @@ import (
 // Tracker is what one leader has heard during one tenure. Make a new one for each tenure. It is not safe for concurrent
 // use. Each call takes the newest committed state, and now from clock.Now.
 type Tracker struct {
-	born    time.Duration
-	tenure  uint64
-	beacons beacons
+	born time.Duration
+	// wallAtZero is what the wall clock showed when now was zero.
+	wallAtZero time.Time
+	tenure     uint64
+	beacons    beacons
 	// seq and roster are those of the newest state seen. The maps hold only what that state names.
 	seq     uint64
 	roster  *fleet.File
@@ -134,8 +136,8 @@ func (t *Tracker) starts(s *rollout.State, p *fleet.Plant, now time.Duration) []
 		for _, line := range p.Lines {
 			place := s.Targets[r.Version].Lines[line.ID]
 			for _, w := range [...]int{place.First, place.Live} {
-				if w <= r.Wave() {
-					wave = max(wave, w)
+				if w <= r.WaveIn(p.ID) {
+					wave = max(wave, min(w, r.Wave()))
 				}
 			}
 		}

@@ -51,7 +51,7 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 	switch {
 	case p.NoLabels:
 		return blindSpot{words: noLabels}
-	case r != nil && place.First <= r.Wave():
+	case r != nil && place.First <= r.WaveIn(p.ID):
 		return blindSpot{} // the rollout's gate accounts for it
 	case release.SentBack:
 		return blindSpot{sentBack, release.Version}

@@ -91,6 +91,7 @@ func (w *world) run(d time.Duration) error {
 }
 
 func (w *world) step() error {
+	w.tracker.SetWall(w.wall, w.now)
 	for _, req := range w.tracker.Step(w.state, w.now) {
 		if _, err := w.commit(req); err != nil {
 			return err
