@@ -91,7 +91,7 @@ func (g *gaps) fits(now, deadline time.Duration) bool {
 		return quiet+takes <= shortest
 	case takes <= slack:
 		// No gap holds a part and a reference, but the next part can wait for one that follows a part at once.
-		return quiet < 2*takes
+		return quiet < takes*5/4
 	}
 	return quiet+takes-slack <= shortest
 }

@@ -123,6 +123,22 @@ func TestALinePassesOnlyOnItsWholeSet(t *testing.T) {
 	}
 }
 
+func TestAVersionDoesNotScoreWhatItJudgedAsALivePart(t *testing.T) {
+	l := newLine(t)
+	for i := range l.trial.Set.References {
+		r := &l.trial.Set.References[i]
+		if r.Origin, r.CaughtBy = reference.Collected, "v1"; i < 30 {
+			r.CaughtBy, r.MissedBy = "v0", "v1"
+		}
+	}
+	l.weigh()
+	l.work("n1", inShadow)
+	counts := l.weigh().Report.Counts
+	if l.asked["v1"] != 0 || counts.Left != 0 || counts.Earlier.Defective.OnlyCandidate != 29 || counts.Incumbent.Defective.OnlyIncumbent != 29 {
+		t.Errorf("after %v: %+v", l.asked, counts)
+	}
+}
+
 func TestALossIsProvenOnPartOfTheSet(t *testing.T) {
 	l := newLine(t)
 	l.answer = missesEvery(10)

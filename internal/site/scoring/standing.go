@@ -55,6 +55,7 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 		}
 		return s
 	}
+	b.takeVerdicts(t)
 	gaveUp := b.gaveUp(t)
 	if !gaveUp {
 		s.Due.Unscored = b.unscored(t)
@@ -101,6 +102,21 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 		s.Report.Waits = health.ReferencesNoTime
 	}
 	return s
+}
+
+// takeVerdicts notes what the versions said of collected references as live parts. So the serving model, whose time is
+// the scarcest, need score little but imported ones.
+func (b *Board) takeVerdicts(t *Trial) {
+	for _, side := range t.sides() {
+		for _, r := range t.Set.References {
+			switch side.Version {
+			case r.CaughtBy:
+				b.note(t.sheet(side), r.Key, reference.Rejects)
+			case r.MissedBy:
+				b.note(t.sheet(side), r.Key, reference.Passes)
+			}
+		}
+	}
 }
 
 // holds reports whether nodes must not start to serve the candidate. A doubt holds them until its wave ends, which takes
