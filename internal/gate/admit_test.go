@@ -31,6 +31,9 @@ func TestTheNextWaveTakesAPlantThatHasPassed(t *testing.T) {
 	onReferences := func(r *rollout) {
 		r.References = map[fleet.LineID]health.References{"p02/l01": {Outcome: health.ReferencesPassed}}
 	}
+	inDoubt := func(r *rollout) {
+		r.References = map[fleet.LineID]health.References{"p02/l01": {Outcome: health.ReferencesDoubt}}
+	}
 	passing := func(rejects int64) health.Counts {
 		return health.Counts{Both: cellOf(500-rejects, 0, 0), OnlyIncumbent: cellOf(rejects, 0, 0), Neither: cellOf(100000, 0, 0)}
 	}
@@ -46,6 +49,8 @@ func TestTheNextWaveTakesAPlantThatHasPassed(t *testing.T) {
 		"on references":                            {with(queueing(unlabelled, unlabelled), onReferences), "p02", ""},
 		"which do not cover a flood of rejects":    {with(queueing(flooding, flooding), onReferences), "p03", "p03 has no labels"},
 		"a tripwire of an earlier wave stands":     {with(queueing(passing(150), sound), trippedInShadow), "p03", ""},
+		"a doubt outlasts a stratum's pass":        {with(queueing(compared(2000, 60, 20), sound), inDoubt), "p03", ""},
+		"but not labels that show no loss":         {with(queueing(sound, sound), inDoubt), "p02", ""},
 		"references clear it":                      {with(queueing(passing(150), sound), trippedInShadow, onReferences), "p02", ""},
 		"unless next to nothing is rejected there": {with(queueing(passing(490), sound), trippedInShadow, onReferences), "p03", ""},
 	} {

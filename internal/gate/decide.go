@@ -294,7 +294,7 @@ func (h *hearing) hearReferences(line *unit) {
 	switch r := h.References[fleet.LineID(line.scope)]; {
 	case r.Outcome == health.ReferencesLoss:
 		h.stop(RollBack, plan.GroundReferences, accuse(line.scope, plan.GroundReferences, "", nil))
-	case r.Outcome == health.ReferencesDoubt && !h.probes() && !passesAlone(h.Criteria, &line.all):
+	case r.Outcome == health.ReferencesDoubt && !h.probes() && !line.all.clearsReferences(h.Criteria):
 		h.hold(line, doubtOnReferences(&r.Counts)+": labels on the line's own parts must show that it loses no defects")
 	}
 }

@@ -174,6 +174,13 @@ func (r *record) ifAllGood(c Criterion) health.Balance {
 	return health.Balance{}
 }
 
+// clearsReferences reports whether a line's labels outweigh the doubt of its references. A stratum's limit would not do,
+// since it allows more than the loss that they suggest.
+func (r *record) clearsReferences(c plan.Criteria) bool {
+	b, hidden := r.comparison()
+	return c.MaxRecallDrop == nil || below(b, *c.MaxRecallDrop, hidden).reaches(passThreshold(c))
+}
+
 // keepsMostRejects reports whether the candidate rejects at least half as many parts as the incumbent.
 func (r *record) keepsMostRejects() bool {
 	c := &r.counts
