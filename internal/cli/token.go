@@ -27,7 +27,8 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 		Short: "Make a token and print it",
 		Long: `Prints a new token. HQ keeps only its hash, so it cannot be shown again. The name appears in the audit history.
 
-Roles at HQ: viewer, operator, admin, backup. Roles in one plant, which need --plant: labels, metrics, plant-operator.
+Roles at HQ: viewer, operator, admin, backup.
+Roles in one plant, which need --plant: labels, metrics, plant-viewer, plant-quality, plant-operator.
 Join tokens enrol a plant's new machines until they expire: join-site, join-node.`,
 		Example: `  kestrel token create dana --role operator
   kestrel token create p01-lab --role labels --plant p01

@@ -147,6 +147,8 @@ const (
 	Backup        Role = "backup"
 	Labels        Role = "labels"
 	PlantOperator Role = "plant-operator"
+	PlantQuality  Role = "plant-quality"
+	PlantViewer   Role = "plant-viewer"
 	Metrics       Role = "metrics"
 )
 
@@ -155,6 +157,17 @@ const (
 	JoinSite Role = "join-site"
 	JoinNode Role = "join-node"
 )
+
+// Covers reports whether a token of this role may do, in its plant, all that one of the other may.
+func (r Role) Covers(other Role) bool {
+	switch r {
+	case PlantOperator:
+		return slices.Contains([]Role{r, PlantQuality, PlantViewer, Labels, Metrics}, other)
+	case PlantQuality:
+		return slices.Contains([]Role{r, PlantViewer, Labels}, other)
+	}
+	return r == other
+}
 
 // Joins reports whether the role is that of a join token.
 func (r Role) Joins() bool { return r == JoinSite || r == JoinNode }

@@ -35,23 +35,31 @@ func required(p *huma.Param) *huma.Param {
 }
 
 func documentedCalls() []documented {
-	const operators, inspectors = "plant-operator", "labels or plant-operator"
+	const (
+		engineers  = "plant-quality or plant-operator"
+		viewers    = "plant-viewer, " + engineers
+		inspectors = "labels, " + engineers
+	)
 	line := func() *huma.Param { return param("line", huma.TypeString, "A production line, such as l01") }
 	return []documented{
-		{id: "get-status", route: "GET " + api.PathPlantStatus, roles: operators, out: api.SiteStatus{}, summary: "Show the plant as this agent sees it"},
+		{id: "get-status", route: "GET " + api.PathPlantStatus, roles: viewers, out: api.SiteStatus{}, summary: "Show the plant as this agent sees it"},
 		{id: "send-labels", route: "POST " + part.PathLabels, roles: inspectors, in: part.Batch{}, out: part.Saved{}, summary: "Send what inspectors found"},
+		{
+			id: "get-labels", route: "GET " + part.PathLabels, roles: viewers, out: part.Labels{},
+			summary: "List the labels for a part's id", params: []*huma.Param{required(param("part", huma.TypeString, "The part's id"))},
+		},
 		{
 			id: "get-queue", route: "GET " + part.PathQueue, roles: inspectors, out: part.Queue{},
 			summary: "List the parts whose labels the gate needs most",
 			params:  []*huma.Param{line(), param("limit", huma.TypeInteger, "The most parts to list")},
 		},
 		{
-			id: "list-references", route: "GET " + reference.PathReferences, roles: operators, out: reference.Listing{},
+			id: "list-references", route: "GET " + reference.PathReferences, roles: viewers, out: reference.Listing{},
 			summary: "Count each line's references, list those of a line, or list the defects that a version misses",
 			params:  []*huma.Param{line(), param("missed_by", huma.TypeString, "Only the defects that this version passes and the one before it rejects")},
 		},
 		{
-			id: "add-references", route: "POST " + reference.PathReferences, roles: operators, in: formType, out: reference.Added{},
+			id: "add-references", route: "POST " + reference.PathReferences, roles: engineers, in: formType, out: reference.Added{},
 			summary: "Import master images",
 			params: []*huma.Param{
 				required(line()), required(param("defective", huma.TypeBoolean, "What the images show")),
@@ -59,11 +67,11 @@ func documentedCalls() []documented {
 			},
 		},
 		{
-			id: "remove-references", route: "POST " + reference.PathRemove, roles: operators, in: reference.Removal{}, out: reference.Removed{},
+			id: "remove-references", route: "POST " + reference.PathRemove, roles: engineers, in: reference.Removal{}, out: reference.Removed{},
 			summary: "Remove references for good",
 		},
 		{
-			id: "get-reference-file", route: "GET " + reference.PathFile, roles: operators, out: "*/*",
+			id: "get-reference-file", route: "GET " + reference.PathFile, roles: viewers, out: "*/*",
 			summary: "Get an image of a reference, as it was sent",
 			params: []*huma.Param{
 				required(line()), required(param("key", huma.TypeString, "The reference's key")),

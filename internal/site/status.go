@@ -16,7 +16,7 @@ import (
 )
 
 func (s *site) serveStatus(w http.ResponseWriter, r *http.Request) {
-	if _, err := s.authorize(r, plan.PlantOperator); err != nil {
+	if _, err := s.authorize(r, plan.PlantViewer); err != nil {
 		rpc.WriteError(w, err)
 		return
 	}

@@ -60,7 +60,7 @@ func (c CreateToken) check(s *State) error {
 		if c.Plant != "" {
 			return BadInput("the role %s is for the whole fleet, so it takes no plant", c.Role)
 		}
-	case plan.Labels, plan.PlantOperator, plan.Metrics, plan.JoinSite, plan.JoinNode:
+	case plan.Labels, plan.PlantViewer, plan.PlantQuality, plan.PlantOperator, plan.Metrics, plan.JoinSite, plan.JoinNode:
 		if c.Plant == "" {
 			return BadInput("the role %s is for one plant: name it", c.Role)
 		}
@@ -68,8 +68,9 @@ func (c CreateToken) check(s *State) error {
 			return BadInput("the fleet has no plant %.80q", c.Plant)
 		}
 	default:
-		return BadInput("%.40q is not a role: use %s, %s, %s, %s, %s, %s, %s, %s or %s", c.Role,
-			plan.Viewer, plan.Operator, plan.Admin, plan.Backup, plan.Labels, plan.Metrics, plan.PlantOperator, plan.JoinSite, plan.JoinNode)
+		return BadInput("%.40q is not a role: use %s, %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", c.Role,
+			plan.Viewer, plan.Operator, plan.Admin, plan.Backup, plan.Labels, plan.Metrics,
+			plan.PlantViewer, plan.PlantQuality, plan.PlantOperator, plan.JoinSite, plan.JoinNode)
 	}
 	return c.checkLife()
 }

@@ -11,7 +11,7 @@ import (
 	"kestrel/internal/rpc"
 )
 
-// Authorize returns the name of the request's token, if the plan gives it one of the roles. p may be nil.
+// Authorize returns the name of the request's token, if the plan gives it a role that covers one of these. p may be nil.
 func Authorize(p *plan.Plan, r *http.Request, roles ...plan.Role) (string, error) {
 	if p == nil {
 		return "", rpc.Errorf(http.StatusServiceUnavailable, "this machine has no current plan yet, so it knows no tokens")
@@ -21,7 +21,7 @@ func Authorize(p *plan.Plan, r *http.Request, roles ...plan.Role) (string, error
 	if i < 0 {
 		return "", rpc.Errorf(http.StatusUnauthorized, "the token is not one of plant %s, or has been revoked", p.Plant)
 	}
-	if token := p.Tokens[i]; !slices.Contains(roles, token.Role) {
+	if token := p.Tokens[i]; !slices.ContainsFunc(roles, token.Role.Covers) {
 		return "", rpc.Errorf(http.StatusForbidden, "token %s has the role %s, and this needs one of %v", token.Name, token.Role, roles)
 	}
 	return p.Tokens[i].Name, nil

@@ -16,9 +16,6 @@ import (
 // traceGrace is how long a trace waits for the other agents once one has answered.
 const traceGrace = 5 * time.Second
 
-// maxOthers bounds a trace's Others.
-const maxOthers = 20
-
 // Trace is a plant's answer to a query. It has the records of all agents that answer. So the account of any one of them
 // holds for it, and it takes the one that vouches for most.
 type Trace struct {
@@ -28,8 +25,10 @@ type Trace struct {
 	// Widened counts the records that were selected although their time is outside the query's range, because their
 	// node's clock was wrong or never checked.
 	Widened int
-	// Others has the first verdicts on the query's part that it does not select, if it asks for them.
-	Others []Other
+	// Others has the latest verdicts on the query's part that it does not select, if it asks for them. MoreOthers says
+	// that there are earlier ones.
+	Others     []Other
+	MoreOthers bool
 
 	query  Query
 	agents []*traceReader
@@ -145,10 +144,10 @@ func (t *Trace) visitBlock(filter *Filter, node fleet.NodeID, records []Record, 
 	for i := range records {
 		r := &records[i]
 		if !filter.Selects(r, wrong) {
-			if filter.names(r) && len(t.Others) < maxOthers {
+			if filter.names(r) {
 				other := Other{node, *r}
 				other.ID = strings.Clone(r.ID)
-				t.Others = append(t.Others, other)
+				t.addOther(other)
 			}
 			continue
 		}

@@ -87,7 +87,7 @@ func (q *Query) Filter(withdrawn []plan.Version) *Filter {
 // Selects reports whether the record belongs in the trace. One whose time or second opinion is in doubt does.
 func (f *Filter) Selects(r *Record, wrong ClockError) bool {
 	q := &f.query
-	if r.Version != q.Version || r.Reject || q.Part != "" && f.id != NormalID(r.ID) {
+	if r.Version != q.Version || q.OfPart() || r.Reject || q.Part != "" && f.id != NormalID(r.ID) {
 		return false
 	}
 	if q.Suspect && r.HasSecond() && !r.OtherReject && !slices.Contains(f.withdrawn, r.Other) {

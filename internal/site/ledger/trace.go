@@ -52,13 +52,13 @@ func (l *Ledger) serveTrace(w http.ResponseWriter, r *http.Request) {
 
 // prepareTrace brings the ledger up to date for the request's query.
 func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, err error) {
-	if _, err := l.Authorize(r, plan.PlantOperator); err != nil {
+	if _, err := l.Authorize(r, plan.PlantViewer); err != nil {
 		return t, err
 	}
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 1<<16)).Decode(&t.Query); err != nil {
 		return t, rpc.Errorf(http.StatusBadRequest, "read the query: %v", plainly(err))
 	}
-	if _, err := plan.ParseVersion(string(t.Version)); err != nil {
+	if _, err := plan.ParseVersion(string(t.Version)); err != nil && !t.OfPart() {
 		return t, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	p, err := l.currentPlan()
@@ -71,7 +71,7 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 		p = l.plan.Load()
 		l.learn(p)
 		// A mistyped name must not read as a version that passed nothing.
-		if _, known := l.history.Versions[t.Version]; !known {
+		if _, known := l.history.Versions[t.Version]; !known && !t.OfPart() {
 			return rpc.Errorf(http.StatusNotFound, "plant %s knows of no version %s", p.Plant, t.Version)
 		}
 		t.account = l.account(t.Query, p, flushed)
@@ -80,8 +80,10 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 			t.account.Gaps = append(t.account.Gaps, part.Gap{Cause: part.Damaged})
 		}
 		t.starts, t.behind = maps.Clone(l.history.Starts), maps.Clone(l.behind)
-		if hold := l.holds[t.Version]; hold != nil {
-			t.logs = append(t.logs, hold.Read(seglog.Position{}))
+		for version, hold := range l.holds {
+			if version == t.Version || t.OfPart() {
+				t.logs = append(t.logs, hold.Read(seglog.Position{}))
+			}
 		}
 		t.logs = append(t.logs, l.records.Read(seglog.Position{}))
 		return nil

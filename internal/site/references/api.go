@@ -15,9 +15,9 @@ import (
 )
 
 func (lib *Library) mountAPI(mux *http.ServeMux) {
-	handle := func(route string, serve func(w http.ResponseWriter, r *http.Request, who string) error) {
+	handle := func(route string, role plan.Role, serve func(w http.ResponseWriter, r *http.Request, who string) error) {
 		mux.HandleFunc(route, func(w http.ResponseWriter, r *http.Request) {
-			who, err := lib.Authorize(r, plan.PlantOperator)
+			who, err := lib.Authorize(r, role)
 			if err == nil {
 				err = serve(w, r, who)
 			}
@@ -26,10 +26,10 @@ func (lib *Library) mountAPI(mux *http.ServeMux) {
 			}
 		})
 	}
-	handle("GET "+reference.PathReferences, lib.serveList)
-	handle("POST "+reference.PathReferences, lib.serveAdd)
-	handle("POST "+reference.PathRemove, lib.serveRemove)
-	handle("GET "+reference.PathFile, lib.serveFile)
+	handle("GET "+reference.PathReferences, plan.PlantViewer, lib.serveList)
+	handle("POST "+reference.PathReferences, plan.PlantQuality, lib.serveAdd)
+	handle("POST "+reference.PathRemove, plan.PlantQuality, lib.serveRemove)
+	handle("GET "+reference.PathFile, plan.PlantViewer, lib.serveFile)
 }
 
 func (lib *Library) serveList(w http.ResponseWriter, r *http.Request, _ string) error {

@@ -1,0 +1,100 @@
+package part
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// QueryOfPart asks for every verdict on an id, by any version and on any line.
+func QueryOfPart(id string) Query { return Query{Part: id, Others: true} }
+
+// OfPart reports whether the query is one that QueryOfPart returns. It selects nothing, so all verdicts are Others.
+func (q *Query) OfPart() bool { return q.Version == "" && q.Others && NormalID(q.Part) != "" }
+
+// Labels is what an agent answers to a GET of PathLabels with the parameter part: the labels for that id, as they came.
+type Labels struct {
+	Labels []Label `json:"labels"`
+}
+
+// History is all that a plant knows of one id.
+type History struct {
+	Part     string    `json:"part"`
+	Verdicts []Verdict `json:"verdicts"`
+	// More says that the id has more than MaxOthers verdicts, of which Verdicts has the latest.
+	More   bool    `json:"more,omitempty"`
+	Labels []Label `json:"labels"`
+	Gaps   []Gap   `json:"gaps"`
+}
+
+// Verdict is one record in a History.
+type Verdict struct {
+	Time time.Time    `json:"time"`
+	Node fleet.NodeID `json:"node"`
+	// Version is empty, and Verdict "none", for a part that no version could judge.
+	Version   plan.Version `json:"version"`
+	Verdict   string       `json:"verdict"`
+	Score     string       `json:"score,omitempty"`
+	Reinspect bool         `json:"reinspect,omitempty"`
+	// Second is the opinion of the version Other, if it gave one.
+	Other  plan.Version `json:"other,omitempty"`
+	Second string       `json:"second_opinion,omitempty"`
+}
+
+// History reads a trace of a QueryOfPart to its end.
+func (t *Trace) History(labels []Label) (History, error) {
+	if err := t.Each(func(fleet.NodeID, *Record) error { return nil }); err != nil {
+		return History{}, err
+	}
+	h := History{Part: t.query.Part, Verdicts: []Verdict{}, More: t.MoreOthers, Labels: labels, Gaps: append([]Gap{}, t.Gaps...)}
+	for _, o := range t.Others {
+		v := Verdict{Time: o.Time.UTC(), Node: o.Node, Version: o.Version, Verdict: "pass", Score: o.ScoreText(), Reinspect: o.Reinspect}
+		switch {
+		case o.Version == "":
+			v.Verdict = "none"
+		case o.Reject:
+			v.Verdict = "reject"
+		}
+		if o.HasSecond() {
+			v.Other, v.Second = o.Other, o.SecondOpinion()
+		}
+		h.Verdicts = append(h.Verdicts, v)
+	}
+	return h, nil
+}
+
+// MaxOthers bounds a trace's Others.
+const MaxOthers = 100
+
+// addOther keeps the latest in the order of their times.
+func (t *Trace) addOther(other Other) {
+	i, _ := slices.BinarySearchFunc(t.Others, other.Time, func(o Other, at time.Time) int { return o.Time.Compare(at) })
+	t.Others = slices.Insert(t.Others, i, other)
+	if len(t.Others) > MaxOthers {
+		t.Others, t.MoreOthers = t.Others[1:], true
+	}
+}
+
+// Kind names what sort of label it is.
+func (l Label) Kind() string {
+	switch {
+	case l.Correction:
+		return "correction"
+	case l.SecondLook:
+		return "second look"
+	}
+	return "label"
+}
+
+// Result returns "defective" or "good".
+func (l Label) Result() string {
+	if l.Defective {
+		return "defective"
+	}
+	return "good"
+}
+
+// ReceivedAt returns Received as a time.
+func (l Label) ReceivedAt() time.Time { return time.UnixMilli(l.Received) }
