@@ -20,6 +20,7 @@ func queueing(p02, p03 health.Counts) rollout {
 	r = r.count(2, lines{"p01/l01": sound, "p02/l01": p02, "p03/l01": p03}).count(3, lines{"p01/l01": unlabelled})
 	for i := range r.Lines {
 		r.Lines[i].Queued = r.Lines[i].ID != "p01/l01"
+		r.Lines[i].Shadow = r.Lines[i].Queued
 	}
 	return r
 }

@@ -24,8 +24,8 @@ type unit struct {
 	// plants is set for the whole. They have its since, and not their own.
 	plants []*unit
 	doubts []health.Doubt
-	// queued says that all of its lines wait in shadow, and split that one of them is split.
-	queued, split bool
+	// shadow and queued say that all of its lines are so, and split that one of them is.
+	shadow, queued, split bool
 	// onReferences says that all of its lines have passed on their references.
 	onReferences bool
 }
@@ -148,13 +148,14 @@ func newHearing(in Input, tallies []health.Tally) *hearing {
 // addLine makes the line's unit, and notes it in those of its plant and of the whole.
 func (h *hearing) addLine(line Line) {
 	passed := h.References[line.ID].Outcome == health.ReferencesPassed
-	h.units[fleet.Scope(line.ID)] = &unit{scope: fleet.Scope(line.ID), level: lineLevel, since: 1, queued: line.Queued, split: line.Split, onReferences: passed}
+	h.units[fleet.Scope(line.ID)] = &unit{scope: fleet.Scope(line.ID), level: lineLevel, since: 1, shadow: line.Shadow, queued: line.Queued, split: line.Split, onReferences: passed}
 	scope := fleet.Scope(line.ID.Plant())
 	plant := h.units[scope]
 	if plant == nil {
-		plant = &unit{scope: scope, level: plantLevel, since: 1, doubts: slices.Clone(h.Trips[line.ID.Plant()]), queued: true, onReferences: true}
+		plant = &unit{scope: scope, level: plantLevel, since: 1, doubts: slices.Clone(h.Trips[line.ID.Plant()]), shadow: true, queued: true, onReferences: true}
 		h.units[scope] = plant
 	}
+	plant.shadow = plant.shadow && line.Shadow
 	plant.queued = plant.queued && line.Queued
 	plant.onReferences = plant.onReferences && passed
 	plant.split = plant.split || line.Split
@@ -252,7 +253,7 @@ func (h *hearing) hearDoubts(plant *unit) {
 		compares := h.Criteria.MaxRecallDrop != nil
 		switch {
 		case u == nil:
-		case d.Wave == h.Wave, d.Wave > 0 && u.queued:
+		case d.Wave == h.Wave, d.Wave > 0 && u.shadow:
 			h.hearTrip(u, d.Ground)
 		case d.Wave > 0:
 			// The wave in which it tripped has passed, so labels or a person have cleared it.

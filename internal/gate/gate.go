@@ -76,6 +76,8 @@ type Line struct {
 	ID fleet.LineID
 	// First is the wave that brought the candidate to it.
 	First int
+	// Shadow marks a line on which the candidate has yet to serve. A tripwire there stands through later waves.
+	Shadow bool
 	// Queued marks a line that stays in shadow until its plant is admitted. A doubt about it holds back only that plant.
 	Queued bool
 	// Split marks a line with no second opinion, some of whose nodes keep the incumbent until the rollout ends.

@@ -1,6 +1,8 @@
 package rollout
 
 import (
+	"slices"
+
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
@@ -14,10 +16,14 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 		Version: r.Version, Criteria: r.Spec.Gate, Waves: t.GateWaves(&s.Fleet.Fleet, r.Spec), Wave: r.Wave(),
 		Trips: map[fleet.PlantID][]health.Doubt{}, Overruled: r.Overruled,
 	}
+	in.Queue, in.Admit = s.queue(r)
 	for _, p := range s.Fleet.Plants {
+		inQueue := slices.Contains(in.Queue, p.ID)
 		for _, line := range p.Lines {
 			if place, ok := t.Lines[line.ID]; ok && (place.First <= r.Wave() || r.Wave() == len(r.Spec.Waves)) {
-				in.Lines = append(in.Lines, gate.Line{ID: line.ID, First: place.First, Split: place.Split, Queued: r.queued(place)})
+				// A plant outside the queue is not the gate's to choose, so a doubt there must hold the wave before its own.
+				queued := r.queued(place) && (inQueue || place.Live > r.Wave()+1)
+				in.Lines = append(in.Lines, gate.Line{ID: line.ID, First: place.First, Shadow: place.Live > r.Wave(), Queued: queued, Split: place.Split})
 			}
 		}
 		for _, l := range s.Locals[p.ID] {
@@ -26,6 +32,5 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 			}
 		}
 	}
-	in.Queue, in.Admit = s.queue(r)
 	return in
 }
