@@ -76,6 +76,8 @@ type Token struct {
 	Revoked time.Time     `json:"revoked,omitzero"`
 	// Expires is set for a join token.
 	Expires time.Time `json:"expires,omitzero"`
+	// Person is set for a token that counts as its maker under two_people.
+	Person string `json:"counts_as,omitempty"`
 	// Since is the epoch that was current when the token was made.
 	Since plan.Epoch `json:"since,omitempty"`
 }

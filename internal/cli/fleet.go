@@ -56,7 +56,7 @@ A file that would stop a running line or drop a plant is refused, unless --retir
 		})
 	})
 	cmd := &cobra.Command{Use: "fleet", Short: "Say which plants, lines and nodes exist, and freeze them"}
-	cmd.AddCommand(apply)
+	cmd.AddCommand(apply, a.fleetApproveCommand())
 	cmd.AddCommand(a.freezeCommands()...)
 	return cmd
 }

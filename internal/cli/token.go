@@ -16,7 +16,7 @@ import (
 
 func (a *app) tokenCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "token", Short: "Say who may do what"}
-	cmd.AddCommand(a.tokenCreateCommand(), a.tokenListCommand(), a.tokenRevokeCommand())
+	cmd.AddCommand(a.tokenCreateCommand(), a.tokenListCommand(), a.tokenVouchCommand(), a.tokenRevokeCommand())
 	return cmd
 }
 
@@ -27,7 +27,7 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 		Short: "Make a token and print it",
 		Long: `Prints a new token. HQ keeps only its hash, so it cannot be shown again. The name appears in the audit history.
 
-Roles at HQ: viewer, operator, admin, backup.
+Roles at HQ: viewer, publisher, operator, admin, backup.
 Roles in one plant, which need --plant: labels, metrics, plant-viewer, plant-quality, plant-operator.
 Join tokens enrol a plant's new machines until they expire: join-site, join-node.`,
 		Example: `  kestrel token create dana --role operator
@@ -83,6 +83,8 @@ func (a *app) tokenListCommand() *cobra.Command {
 						state = faint.of("revoked %s", localTime(t.Revoked))
 					case t.Expired(time.Now()):
 						state = faint.of("expired %s", localTime(t.Expires))
+					case t.Person != "":
+						state = wary.of("in force, and counts as %s", t.Person)
 					case t.Role.Joins():
 						state = well.of("in force until %s", localTime(t.Expires))
 					}

@@ -17,6 +17,7 @@ func (f *File) Diff(next *File) []string {
 	diff = changed(diff, "min_serving_per_line", f.Settings.MinServing, next.Settings.MinServing)
 	diff = changed(diff, "max_unavailable_per_line", f.Settings.MaxUnavailable, next.Settings.MaxUnavailable)
 	diff = changed(diff, "uplink_cap", f.Settings.UplinkCap, next.Settings.UplinkCap)
+	diff = changed(diff, "two_people", f.Settings.TwoPeople, next.Settings.TwoPeople)
 	if !maps.Equal(f.LinkRates, next.LinkRates) {
 		diff = append(diff, "change the plants' link_rate")
 	}

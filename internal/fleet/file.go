@@ -69,7 +69,7 @@ func Parse(name string, data []byte) (*File, error) {
 }
 
 func readSettings(v yamlfile.Value) Settings {
-	f := v.Fields("health_max_age", "verdict_deadline", "min_serving_per_line", "max_unavailable_per_line", "uplink_cap")
+	f := v.Fields("health_max_age", "verdict_deadline", "min_serving_per_line", "max_unavailable_per_line", "uplink_cap", "two_people")
 	d := DefaultSettings()
 	return Settings{
 		HealthMaxAge:    f["health_max_age"].Duration(d.HealthMaxAge, time.Second, time.Hour),
@@ -77,6 +77,7 @@ func readSettings(v yamlfile.Value) Settings {
 		MinServing:      f["min_serving_per_line"].Int(d.MinServing, 1, MaxNodesPerLine),
 		MaxUnavailable:  f["max_unavailable_per_line"].Int(d.MaxUnavailable, 1, MaxNodesPerLine),
 		UplinkCap:       BitRate(f["uplink_cap"].BitRate(0)),
+		TwoPeople:       f["two_people"].Bool(),
 	}
 }
 

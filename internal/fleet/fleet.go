@@ -24,6 +24,8 @@ type Settings struct {
 	MaxUnavailable int `json:"max_unavailable_per_line"`
 	// UplinkCap is the most model bytes that a replica sends to all plants together. Zero is no limit.
 	UplinkCap BitRate `json:"uplink_cap,omitempty"`
+	// TwoPeople keeps whoever started a rollout from taking it past a gate.
+	TwoPeople bool `json:"two_people,omitempty"`
 }
 
 // DefaultSettings returns the settings of a fleet file that states none.

@@ -46,6 +46,11 @@ func authorize(state *rollout.State, r *http.Request, need plan.Role) (string, e
 	return token.Name, nil
 }
 
+// roleOf returns the role of an admitted request.
+func (s *server) roleOf(ctx context.Context) plan.Role {
+	return s.machine.state().Tokens[callerOf(ctx).name].Role
+}
+
 // anyRole is what a call needs that every client makes, to find a replica that answers.
 const anyRole plan.Role = "viewer or backup"
 
@@ -58,7 +63,7 @@ func allows(role, need plan.Role) bool {
 	case plan.Backup:
 		return role == plan.Backup || role == plan.Admin
 	}
-	ranks := []plan.Role{plan.Viewer, plan.Operator, plan.Admin}
+	ranks := []plan.Role{plan.Viewer, plan.Publisher, plan.Operator, plan.Admin}
 	return slices.Index(ranks, role) >= slices.Index(ranks, need)
 }
 

@@ -15,7 +15,7 @@ func (r rest) modelCalls() {
 	answer(r, r.operation("models", "GET /v1/models", viewing, "List every version ever published"),
 		func(context.Context, *struct{}) ([]api.Model, error) { return listModels(r.machine.state()), nil })
 
-	upload := r.operation("upload", "POST /v1/uploads", access{role: plan.Operator, local: true}, "Store a model's bytes until they are published")
+	upload := r.operation("upload", "POST /v1/uploads", access{role: plan.Publisher, local: true}, "Store a model's bytes until they are published")
 	upload.RequestBody = octetStream("The manifest's length as 4 bytes, big-endian; the manifest; then each file's bytes.")
 	answer(r, upload, func(ctx context.Context, _ *struct{}) (plan.Model, error) {
 		model, err := r.shelf.receive(ctx, callerOf(ctx).stream)
@@ -29,11 +29,11 @@ func (r rest) modelCalls() {
 	publish := func(ctx context.Context, in *onVersion[api.PublishRequest]) proposal {
 		return propose(ctx, &in.Body.Options, rollout.Publish{Version: in.Version, Model: in.Body.Model})
 	}
-	answer(r, r.operation("preview-publish", "POST /v1/previews/models/{version}", access{role: plan.Operator}, "Say what publishing would do"),
+	answer(r, r.operation("preview-publish", "POST /v1/previews/models/{version}", access{role: plan.Publisher}, "Say what publishing would do"),
 		func(ctx context.Context, in *onVersion[api.PublishRequest]) (api.Result, error) {
 			return r.preview(publish(ctx, in))
 		})
-	answer(r, r.operation("publish", "PUT /v1/models/{version}", operating, "Name uploaded bytes, once a majority of replicas holds them"),
+	answer(r, r.operation("publish", "PUT /v1/models/{version}", publishing, "Name uploaded bytes, once a majority of replicas holds them"),
 		func(ctx context.Context, in *onVersion[api.PublishRequest]) (api.Result, error) {
 			p := publish(ctx, in)
 			needs, err := r.secure(ctx, in.Body.Model)

@@ -24,6 +24,7 @@ const pathOpenAPI = "/v1/openapi"
 
 var (
 	viewing       = access{role: plan.Viewer}
+	publishing    = access{role: plan.Publisher, changes: true}
 	operating     = access{role: plan.Operator, changes: true}
 	administering = access{role: plan.Admin, changes: true}
 )
@@ -106,6 +107,7 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	r.rolloutCalls()
 	r.approvalCalls()
 	r.freezeCalls()
+	r.peopleCalls()
 	r.tokenCalls()
 	r.machineCalls()
 	r.webhookCalls()

@@ -40,7 +40,7 @@ func (r rest) rolloutCalls() {
 		func(_ context.Context, p proposal) (api.Result, error) { return r.preview(p) })
 
 	answer(r, r.operation("preview-rollout", "POST /v1/previews/rollout", viewing, "Say what starting a rollout would do"), r.previewRollout)
-	answer(r, r.operation("start", "POST /v1/rollouts", operating, "Start a rollout"), r.start)
+	answer(r, r.operation("start", "POST /v1/rollouts", publishing, "Start a rollout"), r.start)
 	steer := func(verb hqclient.Verb, summary string, command func(plan.Version) rollout.Command) {
 		answer(r, r.operation(string(verb), "POST /v1/rollouts/{version}/"+string(verb), operating, summary),
 			func(ctx context.Context, in *onVersion[*api.Options]) (api.Result, error) {
@@ -80,8 +80,14 @@ func rollbackOf(v plan.Version, req *api.RollbackRequest) rollout.Rollback {
 	return rollout.Rollback{Version: v, To: req.To, WithoutFallback: req.WithoutFallback}
 }
 
+func (s *server) readSpec(ctx context.Context, file api.File) (rollout.Spec, error) {
+	spec, err := rollout.ParseSpec(file.Name, []byte(file.Text))
+	spec.ByPublisher = s.roleOf(ctx) == plan.Publisher
+	return spec, err
+}
+
 func (s *server) previewRollout(ctx context.Context, in *struct{ Body api.StartRequest }) (api.Preview, error) {
-	spec, err := rollout.ParseSpec(in.Body.File.Name, []byte(in.Body.File.Text))
+	spec, err := s.readSpec(ctx, in.Body.File)
 	if err != nil {
 		return api.Preview{}, err
 	}
@@ -95,7 +101,7 @@ func (s *server) previewRollout(ctx context.Context, in *struct{ Body api.StartR
 }
 
 func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest }) (api.Result, error) {
-	spec, err := rollout.ParseSpec(in.Body.File.Name, []byte(in.Body.File.Text))
+	spec, err := s.readSpec(ctx, in.Body.File)
 	if err != nil {
 		return api.Result{}, err
 	}

@@ -139,9 +139,10 @@ type Join struct {
 // Role is what a token's holder may do.
 type Role string
 
-// The first four roles are for HQ's API, and the others for one plant's.
+// The first five roles are for HQ's API, and the others for one plant's.
 const (
 	Viewer        Role = "viewer"
+	Publisher     Role = "publisher"
 	Operator      Role = "operator"
 	Admin         Role = "admin"
 	Backup        Role = "backup"

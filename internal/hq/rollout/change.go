@@ -43,6 +43,7 @@ type Patch struct {
 	Closed      map[fleet.PlantID]fleet.Site    `json:"closed,omitempty"`
 	RetiredGood map[fleet.LineID][]plan.Release `json:"retired_good,omitempty"`
 	Freeze      *api.Freeze                     `json:"freeze,omitempty"`
+	Consent     *Consent                        `json:"consent,omitempty"`
 	// Refusals replaces the whole list.
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
 	// PlanKey is assigned only if it is higher.
@@ -83,6 +84,9 @@ func (s *State) assign(p Patch) {
 	}
 	if p.Freeze != nil {
 		s.Freeze = p.Freeze
+	}
+	if p.Consent != nil {
+		s.Consent = p.Consent
 	}
 	if p.Refusals != nil {
 		s.Refusals = p.Refusals

@@ -36,6 +36,8 @@ type ApplyFleet struct {
 	Retire []fleet.Scope `json:",omitempty"`
 	// Idle covers what the leader knows not to be at work. It is no part of the request, and may differ on a retry.
 	Idle fleet.Scopes `json:"-"`
+	// SignOn says that people can come in through an identity provider, without a token.
+	SignOn bool `json:"-"`
 }
 
 // Start starts a rollout.

@@ -84,6 +84,9 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 		return nil, api.Result{}, refusal{ErrWrongEpoch, fmt.Errorf("the fleet is at epoch %d, not %d: look at it again first", s.Epoch, *req.Expect)}
 	}
 	d := &draft{State: *s, entry: entry}
+	if err := d.checkTwoPeople(req.Command); err != nil {
+		return nil, api.Result{}, err
+	}
 	if err := req.Command.decide(d); err != nil {
 		return nil, api.Result{}, err
 	}

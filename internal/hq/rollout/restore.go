@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -103,6 +104,11 @@ func (s *State) RestoreOver(current *State, restore Restore, req Request) (*Stat
 	}
 	state.Former = combine(s.Former, current.Former, func(kept, now plan.Epoch) bool { return kept > now })
 	state.Models = combine(s.Models, current.Models, func(kept, now api.ModelRecord) bool { return !kept.Deleted || now.Deleted || kept.Digest != now.Digest })
+
+	// Neither is for one administrator to undo in passing.
+	state.Freeze = cmp.Or(current.Frozen(), s.Freeze)
+	state.Fleet, state.Consent = new(*s.Fleet), nil
+	state.Fleet.Settings.TwoPeople = s.Fleet.Settings.TwoPeople || current.Fleet.Settings.TwoPeople
 
 	restore.Past = current.Epoch
 	req.Command = restore

@@ -43,6 +43,9 @@ func (c ApplyFleet) decide(d *draft) error {
 	if orphans := d.retarget(); len(orphans) > 0 {
 		return refused("this would leave the rollout of %s with no required node, and so no evidence: cancel it first", orphans[0].Version)
 	}
+	if err := c.checkTwoPeople(d, &before); err != nil {
+		return err
+	}
 	d.sayWhatNewLinesServe(&before, c.Initial)
 	lines, nodes := 0, 0
 	for line := range d.Fleet.Lines(fleet.Everything) {

@@ -25,6 +25,8 @@ type Spec struct {
 	Gate   plan.Criteria `json:"gate"`
 	// ReinspectCap is max_reinspect_share, or zero for the default.
 	ReinspectCap float64 `json:"max_reinspect_share,omitempty"`
+	// ByPublisher says that the file comes from the role that may waive nothing.
+	ByPublisher bool `json:"-"`
 	// at lets a fault that only the fleet can show name its line too. A spec that no file gave has none.
 	at map[mention]yamlfile.Position
 }

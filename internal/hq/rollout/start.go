@@ -38,6 +38,9 @@ func (c Start) decide(d *draft) error {
 	r.Since, r.Started, r.Again = d.raise(), d.entry.Time, old != nil
 	d.save(r)
 	d.saveTargets(v, t)
+	if why := d.waiver(c.Spec); why != "" {
+		d.detail("wave 1 waits for approval, since %s: another person must run kestrel rollout approve %s", why, v)
+	}
 	if opening := d.Opening(r, nil, d.entry.Time); !opening.Allowed() {
 		d.detail("%s", opening)
 	} else if !r.NeedsApproval() {
@@ -77,6 +80,10 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 		if r.Spec.Waves = s.layout(r).defaultWaves(); len(r.Spec.Waves) == 0 {
 			return nil, nil, s.noCanary(r)
 		}
+	}
+	if s.waiver(spec) != "" {
+		r.Spec.Waves = slices.Clone(r.Spec.Waves)
+		r.Spec.Waves[0].Approve = true
 	}
 	l := s.layout(r)
 	t := l.targets(&Targets{}, func(fleet.LineID) bool { return true })

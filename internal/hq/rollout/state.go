@@ -59,6 +59,8 @@ type State struct {
 	Paces map[fleet.LineID]Pace `json:"paces"`
 	// Quality has the plants' totals of each version, and what they gained over time.
 	Quality quality.Log `json:"quality,omitzero"`
+	// Consent is the latest approval of a fleet file, and is empty once the fleet has changed.
+	Consent *Consent `json:"consent,omitempty"`
 	// Freeze is the latest freeze, and is empty once that has ended.
 	Freeze *api.Freeze `json:"freeze,omitempty"`
 	// Recovery is set once HQ has been restored, or has found itself behind a plant.

@@ -44,6 +44,7 @@ func (c CreateToken) decide(d *draft) error {
 		return refused("the limit of %d tokens is reached: revoke some", MaxTokens)
 	}
 	t.Since = d.Epoch
+	d.bindToMaker(&t)
 	d.saveToken(t)
 	return nil
 }
@@ -56,7 +57,7 @@ func (c CreateToken) check(s *State) error {
 		return BadInput("%q stands for HQ itself in the history: choose another name", c.Name)
 	}
 	switch c.Role {
-	case plan.Viewer, plan.Operator, plan.Admin, plan.Backup:
+	case plan.Viewer, plan.Publisher, plan.Operator, plan.Admin, plan.Backup:
 		if c.Plant != "" {
 			return BadInput("the role %s is for the whole fleet, so it takes no plant", c.Role)
 		}
@@ -68,8 +69,8 @@ func (c CreateToken) check(s *State) error {
 			return BadInput("the fleet has no plant %.80q", c.Plant)
 		}
 	default:
-		return BadInput("%.40q is not a role: use %s, %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", c.Role,
-			plan.Viewer, plan.Operator, plan.Admin, plan.Backup, plan.Labels, plan.Metrics,
+		return BadInput("%.40q is not a role: use %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s or %s", c.Role,
+			plan.Viewer, plan.Publisher, plan.Operator, plan.Admin, plan.Backup, plan.Labels, plan.Metrics,
 			plan.PlantViewer, plan.PlantQuality, plan.PlantOperator, plan.JoinSite, plan.JoinNode)
 	}
 	return c.checkLife()

@@ -1,0 +1,143 @@
+package rollout
+
+import (
+	"crypto/sha256"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+)
+
+const twoPeople = "settings: {two_people: true}\n"
+
+// office is a fleet with two_people on, and the admins ann and bob.
+type office struct {
+	*testing.T
+	*State
+	now time.Time
+}
+
+func token(name string, role plan.Role) CreateToken {
+	return CreateToken{Name: name, Role: role, Hash: sha256.Sum256([]byte(name))}
+}
+
+func newOffice(t *testing.T) *office {
+	s := commit(t, founded(t, grid(2, 2)), token("ann", plan.Admin), token("bob", plan.Admin), RevokeToken{FirstAdmin})
+	return &office{t, commit(t, s, ApplyFleet{File: fleetFile(t, twoPeople+grid(2, 2))}), time.Unix(2e9, 0)}
+}
+
+func (o *office) does(by string, c Command) api.Result {
+	o.Helper()
+	next, result, err := o.Enact(Request{By: by, Time: o.now, Reason: "a reason", Command: c})
+	if err != nil {
+		o.Fatalf("%s, %T: %v", by, c, err)
+	}
+	o.State = next
+	return result
+}
+
+func (o *office) mayNot(by string, c Command) {
+	o.Helper()
+	if _, _, err := o.Decide(Request{By: by, Time: o.now, Reason: "a reason", Command: c}); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "another person") {
+		o.Errorf("%s, %T: %v", by, c, err)
+	}
+}
+
+func TestNobodyTakesTheirOwnRolloutPastAGate(t *testing.T) {
+	o := newOffice(t)
+	o.does("ann", token("second", plan.Admin))
+	o.does("second", token("third", plan.Operator))
+	o.does("ann", start(t, "version: v2\nwaves: [{on: [p1]}, {on: ['*'], approve: true}]"))
+	o.does("bob", Approve{"v2"})
+	o.does(api.ByGate, judgement(o.State, "v2", gate.Advance))
+	fleetWith := func(old, text string) ApplyFleet {
+		return ApplyFleet{File: fleetFile(t, strings.Replace(twoPeople+grid(2, 2), old, text, 1)), Retire: everything}
+	}
+	for _, c := range []Command{
+		Approve{"v2"}, ApproveWave{"v2", 2}, Advance{"v2"}, Excuse{"v2", "p1/l1"}, Skip{"v2", "p1/l1"},
+		fleetWith("nodes: 5", "nodes: 4"), fleetWith("nodes: 5", "nodes: [n1, n2, n3, n4, {id: n5, maintenance: true}]"),
+		fleetWith("- id: p2\n", "- id: p2\n  labels: none\n"), fleetWith("true", "true, health_max_age: 1h"),
+	} {
+		for _, by := range []string{"ann", "second", "third"} {
+			o.mayNot(by, c)
+		}
+		new(*o).does("bob", c)
+	}
+	for _, c := range []Command{fleetWith("nodes: 5", "nodes: 6"), Pause{"v2"}, Resume{"v2"}} {
+		o.does("ann", c)
+	}
+	for by, pause := range map[string]Command{"bob": Pause{"v2"}, api.ByGate: nil, "p1": Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}} {
+		if pause == nil {
+			pause = judgement(o.State, "v2", gate.Pause)
+		}
+		o.does(by, pause)
+		o.does("ann", Pause{"v2"})
+		o.mayNot("ann", Resume{"v2"})
+		o.does("bob", Resume{"v2"})
+	}
+	o.mayNot("ann", Vouch{"third"})
+	o.mayNot("second", Vouch{"third"})
+	o.does("bob", Vouch{"third"})
+	o.does("third", Advance{"v2"})
+	new(*o).does("ann", Cancel{"v2"})
+	o.does("ann", Rollback{Version: "v2"})
+}
+
+func TestAWaiverInTheFileNeedsApproval(t *testing.T) {
+	for text, want := range map[string][2]bool{ // with two_people, and from a publisher without
+		"": {}, "gate: {min_soak: 1h, min_recall: 0.9}": {}, "waves: [{on: ['*']}]": {true, false},
+		"gate: {min_soak: off}": {true, true}, "gate: {min_labelled_defects: 1}": {true, true}, "gate: {confidence: 0.5}": {true, true},
+		"gate: {max_recall_drop: 0.9}": {true, true}, "gate: {max_recall_drop: off, min_recall: 0.01}": {true, true},
+		"gate: {max_false_reject_rate: off}": {true, true}, "gate: {max_false_reject_rise: off}": {true, true}, "gate: {max_late_fraction: off}": {true, true},
+	} {
+		c := start(t, "version: v2\n"+text)
+		alone, two := commit(t, founded(t, grid(2, 2)), c), commit(t, newOffice(t).State, c)
+		c.Spec.ByPublisher = true
+		ci := commit(t, founded(t, grid(2, 2)), c)
+		waits := func(s *State) bool { return s.Rollouts["v2"].Wave() == 0 }
+		if got := [2]bool{waits(two), waits(ci)}; got != want || waits(alone) {
+			t.Errorf("%q waits for approval: %v, and for one operator: %v", text, got, waits(alone))
+		}
+	}
+}
+
+func TestNobodyMakesTheirOwnVersionGoodWithoutAGate(t *testing.T) {
+	o := newOffice(t)
+	for _, c := range []Command{Rollback{Version: "v1", To: "v2"}, ApplyFleet{File: fleetFile(t, twoPeople+grid(3, 2)), Initial: "v2"}} {
+		o.mayNot("ann", c)
+		new(*o).does("bob", c)
+	}
+	o.does("ann", ApplyFleet{File: fleetFile(t, twoPeople+grid(3, 2)), Initial: "v1"})
+}
+
+func TestItTakesTwoToTurnTwoPeopleOff(t *testing.T) {
+	says(t, founded(t, grid(1, 1)), ApplyFleet{File: fleetFile(t, twoPeople+grid(1, 1))}, ErrRefused, "give another person a token")
+	o := newOffice(t)
+	off := ApplyFleet{File: fleetFile(t, grid(2, 2))}
+	o.mayNot("ann", off)
+	o.does("ann", token("second", plan.Admin))
+	o.does("second", ApproveFleet{off.File})
+	o.mayNot("ann", off)
+	o.does("bob", ApproveFleet{fleetFile(t, grid(2, 3))})
+	o.mayNot("ann", off)
+
+	restored, _, err := founded(t, grid(2, 2)).RestoreOver(o.State, Restore{}, request(nil))
+	if err != nil || !restored.Fleet.Settings.TwoPeople {
+		t.Errorf("a restore has turned it off: %v", err)
+	}
+
+	alone := new(*o)
+	alone.does("ann", RevokeToken{"bob"})
+	alone.mayNot("ann", off)
+	alone.now = alone.now.Add(aloneFor)
+	alone.does("ann", off)
+
+	o.does("bob", ApproveFleet{off.File})
+	o.does("ann", off)
+	o.does("ann", ApplyFleet{File: fleetFile(t, twoPeople+grid(2, 2))})
+	o.mayNot("ann", off)
+}

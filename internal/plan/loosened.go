@@ -1,0 +1,31 @@
+package plan
+
+import "math"
+
+// Loosened returns the name of a criterion that asks for less than its default, or "".
+func (c Criteria) Loosened() string {
+	def := DefaultCriteria()
+	limit := func(x *float64) float64 {
+		if x == nil {
+			return math.Inf(1)
+		}
+		return *x
+	}
+	switch {
+	case c.MinSoak < def.MinSoak:
+		return "min_soak"
+	case c.MinLabelledDefects < def.MinLabelledDefects:
+		return "min_labelled_defects"
+	case c.Confidence < def.Confidence:
+		return "confidence"
+	case limit(c.MaxRecallDrop) > limit(def.MaxRecallDrop):
+		return "max_recall_drop"
+	case limit(c.MaxFalseRejectRate) > limit(def.MaxFalseRejectRate):
+		return "max_false_reject_rate"
+	case c.FalseRejectRise() > def.FalseRejectRise():
+		return "max_false_reject_rise"
+	case limit(c.MaxLateFraction) > limit(def.MaxLateFraction):
+		return "max_late_fraction"
+	}
+	return ""
+}
