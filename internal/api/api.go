@@ -90,7 +90,7 @@ type RepublishRequest struct {
 // TokenRequest creates a token. The caller makes the secret, so that it never reaches HQ's log and a retry cannot lose it.
 type TokenRequest struct {
 	Options
-	Role  plan.Role     `json:"role" enum:"viewer,operator,admin,backup,labels,metrics,plant-operator,join-site,join-node"`
+	Role  plan.Role     `json:"role" enum:"viewer,operator,admin,backup,labels,metrics,plant-operator,plant-viewer,plant-quality,join-site,join-node"`
 	Plant fleet.PlantID `json:"plant,omitempty" doc:"The plant, for all roles but viewer, operator, admin and backup."`
 	Hash  plan.Digest   `json:"hash" doc:"The SHA-256 of a random secret, in hex."`
 	Life  int32         `json:"life_s,omitempty" doc:"How many seconds a join token lasts."`
@@ -148,5 +148,6 @@ type HistoryQuery struct {
 	Version plan.Version `query:"version" doc:"Keep only the entries about this version."`
 	Before  uint64       `query:"before" doc:"Keep only the entries with a lower seq. To page back, give the first seq of the last page."`
 	Limit   int          `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	Search  string       `query:"search" maxLength:"200" doc:"Keep only the entries that have all of these words, in any case: in who, what, why or the details."`
 	Brief   bool         `query:"brief" doc:"Leave out the evidence, which is most of the bytes."`
 }

@@ -26,11 +26,14 @@ type QualityQuery struct {
 	Plant   fleet.PlantID `query:"plant" doc:"Only this plant."`
 	ByPlant bool          `query:"by_plant" doc:"A row for each plant, instead of their sum."`
 	ByClass bool          `query:"by_class" doc:"A row for each class of defect, instead of all defects."`
-	Every   string        `query:"every" doc:"Joins the periods that begin in the same stretch, such as 1h or 24h. all joins each stage into one."`
+	Every   string        `query:"every" doc:"Joins the periods that begin in the same stretch, such as 1h or 24h. even makes them equally long, for a plot, and all joins each stage into one."`
 }
 
-// EveryAll is the QualityQuery.Every that gives one period for each stage.
-const EveryAll = "all"
+// The values of QualityQuery.Every that give each stage periods of one length, and just one period.
+const (
+	EveryEven = "even"
+	EveryAll  = "all"
+)
 
 // Quality is a version's recall and false rejects, from the counts that reached HQ in one period. Its parts were judged
 // earlier, by as long as labels take. A rate is absent while no label bears on it.

@@ -105,6 +105,8 @@ type RolloutStatus struct {
 	Blocked  int        `json:"blocked,omitempty"`
 	// Awaited says that some of them have yet to report to a new leader, and that none is overdue.
 	Awaited bool `json:"awaited,omitempty"`
+	// NeedsPerson says what only a person can end, if there is any such thing.
+	NeedsPerson string `json:"needs_person,omitempty"`
 	// NeedsApproval says that the next wave waits for a person.
 	NeedsApproval bool          `json:"needs_approval,omitempty"`
 	Waves         []WaveStatus  `json:"waves"`

@@ -12,15 +12,18 @@ import (
 
 func (a *app) historyCommand() *cobra.Command {
 	var limit uint
+	var search string
 	cmd := &cobra.Command{
 		Use:   "history [VERSION]",
 		Short: "Show who changed what, and why",
 		Long:  "Shows the audit history, oldest first. With -o json, each of the gate's decisions comes with its evidence.",
 		Example: `  kestrel history
+  kestrel history --search "p03 cracks"
   kestrel history v2 --limit 0 -o json`,
 		Args: arguments(0, 1),
 	}
 	cmd.Flags().UintVar(&limit, "limit", 100, "show the newest `N` entries; 0 is all")
+	cmd.Flags().StringVar(&search, "search", "", "only the entries that have all of these `words`, in any case")
 	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) (err error) {
 		var version plan.Version
 		if len(args) > 0 {
@@ -28,7 +31,7 @@ func (a *app) historyCommand() *cobra.Command {
 				return badInput(err)
 			}
 		}
-		entries, more, err := readHistory(ctx, hq, api.HistoryQuery{Version: version, Brief: !a.wantsJSON()}, limit)
+		entries, more, err := readHistory(ctx, hq, api.HistoryQuery{Version: version, Search: search, Brief: !a.wantsJSON()}, limit)
 		if err != nil {
 			return err
 		}

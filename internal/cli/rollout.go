@@ -29,6 +29,7 @@ func (a *app) rolloutCommand() *cobra.Command {
 		a.rolloutStartCommand(),
 		a.rolloutWaitCommand(),
 		a.rolloutExplainCommand(),
+		a.rolloutReportCommand(),
 		a.rolloutExcuseCommand(),
 		a.rolloutSkipCommand(),
 		a.steerCommand(hqclient.Pause, "Keep a rollout from advancing", "Its gate keeps watching, and can still roll it back."),

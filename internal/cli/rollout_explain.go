@@ -94,11 +94,7 @@ func shortfall(m api.Shortfall, lacks string) string {
 
 func drawEvidence(p *page, candidate plan.Version, e gate.Evidence) {
 	p.gap()
-	title := fmt.Sprintf("Evidence of wave %d", e.Wave)
-	if 0 < e.Since && e.Since < e.Wave {
-		title += fmt.Sprintf(", with the labels since wave %d", e.Since)
-	}
-	p.line(strong.of("%s", title), faint.of("  percentages, with 95%% intervals; OLD is the incumbent, on the same parts"))
+	p.line(strong.of("%s", words.EvidenceTitle(e)), faint.of("  percentages, with 95%% intervals; OLD is the incumbent, on the same parts"))
 	for _, alert := range e.Alerts {
 		p.line(alarm.of("  %s", alert))
 	}
@@ -107,6 +103,7 @@ func drawEvidence(p *page, candidate plan.Version, e gate.Evidence) {
 		p.line(faint.of("  and %d lines with higher recall: -o json has all", len(e.Lines)-shownLines))
 	}
 	drawClasses(p, e.Classes)
+	drawReferenceFindings(p, e.References)
 	drawTests(p, e)
 	drawBases(p, e.Bases)
 }
@@ -118,6 +115,20 @@ func drawClasses(p *page, classes []gate.Class) {
 	rows := [][]span{header("CLASS", "DEFECTS", "ONLY OLD CAUGHT", "ONLY NEW CAUGHT")}
 	for _, c := range classes {
 		rows = append(rows, []span{plain.of("%s", c.Name), plain.of("%d", c.Defects), plain.of("%d", c.Lost), plain.of("%d", c.Gained)})
+	}
+	p.gap()
+	p.table("  ", rows)
+}
+
+func drawReferenceFindings(p *page, found *gate.ReferenceFindings) {
+	if found == nil {
+		return
+	}
+	rows := [][]span{header("REFERENCES", "DEFECTS", "ONLY OLD CAUGHT", "ONLY NEW CAUGHT", "GOOD", "ONLY OLD REJECTED", "ONLY NEW REJECTED", "")}
+	for _, f := range append([]gate.ReferenceFinding{found.Whole}, found.Worst...) {
+		d, g := f.Defective, f.Good
+		row := cells(words.ReferenceScope(f), d.Total(), d.OnlyIncumbent, d.OnlyCandidate, g.Total(), g.OnlyIncumbent, g.OnlyCandidate)
+		rows = append(rows, append(row, noted(words.ReferenceResult(found, f))))
 	}
 	p.gap()
 	p.table("  ", rows)

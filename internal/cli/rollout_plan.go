@@ -2,19 +2,13 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"math"
-	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/gate"
-	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
-	"kestrel/internal/platform/yamlfile"
 	"kestrel/internal/ui/words"
 )
 
@@ -46,21 +40,13 @@ func drawPreview(p *page, v api.Preview) {
 	for i, w := range v.Waves {
 		rows = append(rows, []span{
 			plain.of("%d", i+1), plain.of("%s", prose.List(w.On, 4)), faint.of("%s", words.WaveKind(w.Shadow, w.Approve)),
-			plain.of("%d", w.Lines), plain.of("%d", w.Nodes), defectsNeeded(w), plain.of("%s", words.Estimate(w.Seconds)),
+			plain.of("%d", w.Lines), plain.of("%d", w.Nodes), plain.of("%s", words.DefectsNeeded(w)), plain.of("%s", words.Estimate(w.Seconds)),
 			plain.of("%s on %s", prose.Count(w.RequiredNodes, "node"), prose.List(w.RequiredLines, 4)),
 		})
 	}
 	p.table("", rows)
-	p.line(faint.of("DEFECTS NEEDED counts labelled defects, for a candidate as good as the incumbent."))
-	if r := v.References; r.Defects > 0 {
-		p.line(faint.of("%d of %s can pass on reference images, which takes about %d defective ones. A plant whose lines all do needs no labels of its own.",
-			r.Lines, prose.Count(r.Of, "line"), r.Defects))
-	}
-	if seconds := total(v.Waves); seconds != nil {
-		p.line(plain.of("All waves take %s, once the plants have the model.", words.Estimate(seconds)))
-	}
-	if !v.Measured {
-		p.line(faint.of("No rollout has measured the label rates yet. Once this one runs, kestrel rollout explain gives the time."))
+	for _, note := range words.PlanNotes(v) {
+		p.line(faint.of("%s", note))
 	}
 	drawGate(p, v.Gate)
 	drawLimits(p, v.Gate.Rules)
@@ -75,91 +61,33 @@ func drawPreview(p *page, v api.Preview) {
 	}
 }
 
-// total returns the time of all waves, or nil if that of one is unknown.
-func total(waves []api.WavePreview) *float64 {
-	var sum float64
-	for _, w := range waves {
-		if w.Seconds == nil {
-			return nil
-		}
-		sum += *w.Seconds
-	}
-	return &sum
-}
-
-func defectsNeeded(w api.WavePreview) span {
-	if w.Defects == 0 {
-		return faint.of("no more")
-	}
-	return plain.of("~%d", w.Defects)
-}
-
-// drawGate uses the names and notation of a rollout file.
 func drawGate(p *page, c api.Criteria) {
-	limit := func(x *float64) any {
-		if x == nil {
-			return "off"
-		}
-		return *x
+	var rows [][]span
+	for _, setting := range words.Gate(c) {
+		rows = append(rows, cells(setting.Name+":", setting.Value))
 	}
-	row := func(name string, value any) []span { return []span{plain.of("%s:", name), plain.of("%v", value)} }
 	p.gap()
 	p.line(strong.of("Gate after every wave"))
-	p.table("  ", [][]span{
-		row("min_soak", yamlfile.FormatDuration(time.Duration(math.Round(c.MinSoak*float64(time.Second))))),
-		row("min_labelled_defects", c.MinLabelledDefects),
-		row("confidence", c.Confidence),
-		row("max_recall_drop", limit(c.MaxRecallDrop)),
-		row("min_recall", limit(c.MinRecall)),
-		row("max_false_reject_rate", limit(c.MaxFalseRejectRate)),
-		row("max_false_reject_rise", limit(c.MaxFalseRejectRise)),
-		row("max_late_fraction", limit(c.MaxLateFraction)),
-	})
+	p.table("  ", rows)
 }
 
-// drawLimits shows every limit that the gate applies, including those that follow from the file's.
 func drawLimits(p *page, rules []gate.Rule) {
-	pair := func(wave, stratum float64) span {
-		if wave == 0 {
-			return faint.of("-")
-		}
-		return plain.of("%.3g%% / %.3g%%", 100*wave, 100*stratum)
-	}
 	rows := [][]span{header("HARM", "PASSES IF PROVEN BELOW", "IF PROVEN ABOVE", "THEN")}
-	for _, r := range rules {
-		rows = append(rows, []span{
-			plain.of("%s", words.Harm(r.Criterion)), pair(r.Wave.Pass, r.Stratum.Pass), pair(r.Wave.Fail, r.Stratum.Fail), plain.of("%s", words.Consequence(r)),
-		})
+	for _, limit := range words.Limits(rules) {
+		rows = append(rows, cells(limit.Harm, limit.Pass, limit.Fail, limit.Then))
 	}
 	p.gap()
 	p.line(strong.of("Limits"), faint.of("  for the whole wave / for one line or plant"))
 	p.table("  ", rows)
-	if slices.ContainsFunc(rules, func(r gate.Rule) bool { return r.Criterion == gate.RecallDrop }) {
-		p.line(faint.of("  Tripwire, without labels: a line or plant goes back to shadow if the new version %s,", plan.GroundPassesRejects.Words("")))
-		p.line(faint.of("  or %s.", plan.GroundExtraRejects.Words("")))
+	if tripwire := words.Tripwire(rules); tripwire != "" {
+		p.line(faint.of("  %s", tripwire))
 	}
 }
 
-// drawLinks gives one row to all plants whose links are alike.
 func drawLinks(p *page, links []api.LinkPreview) {
-	var times []string
-	plants := map[string][]string{}
-	for _, link := range links {
-		time := "unknown until a download has taken a few seconds, or the fleet file gives link_rate"
-		if link.Rate > 0 {
-			time = fmt.Sprintf("%s at %.4g Mbps", words.Seconds(link.Seconds), float64(link.Rate)/1e6)
-			if link.Measured {
-				time += ", as last measured"
-			}
-		}
-		if plants[time] == nil {
-			times = append(times, time)
-		}
-		plants[time] = append(plants[time], string(link.Plant))
-	}
 	var rows [][]span
-	for _, time := range times {
-		rows = append(rows, []span{plain.of("%s", prose.List(plants[time], 6)), plain.of("%s", time)})
+	for _, link := range words.LinkTimes(links) {
+		rows = append(rows, cells(prose.List(link.Plants, 6), link.Time))
 	}
 	p.gap()
 	p.line(strong.of("Time on each plant's link"))

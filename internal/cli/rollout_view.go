@@ -40,6 +40,9 @@ func drawRollout(p *page, r api.RolloutStatus) {
 	if r.Blocked > 1 {
 		drawObstacles(p, "    ", r.Blockers[:min(shownBlockers, len(r.Blockers))], r.Blocked)
 	}
+	if r.NeedsPerson != "" && !r.NeedsApproval {
+		p.line(wary.of("  waits for a person: %s", r.NeedsPerson))
+	}
 	if len(r.Skipped) > 0 {
 		p.line(faint.of("  skipped: %s", prose.List(r.Skipped, shownBlockers)))
 	}

@@ -18,6 +18,8 @@ type Evidence struct {
 	Lines []Rates `json:"lines,omitempty"`
 	// Classes has the comparison of each class of defect that labels have named, over the whole rollout.
 	Classes []Class `json:"classes,omitempty"`
+	// References is nil if no line has reference images.
+	References *ReferenceFindings `json:"references,omitempty"`
 	// Bases accounts for every line: it says what giving the version to that line would rest on.
 	Bases []Basis `json:"bases,omitempty"`
 	// Missing estimates how many more labelled defects the wave needs, if the candidate is as good as it looks so far.

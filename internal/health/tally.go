@@ -24,6 +24,8 @@ type Tally struct {
 	Doubts  []Doubt     `json:"doubts,omitempty"`
 	// Labelled is only in a version's tally. It lists the lines that have lately had a batch of labels, since its promotion.
 	Labelled []fleet.LineID `json:"labelled,omitempty"`
+	// Served is all that a withdrawn version's tally has.
+	Served []Served `json:"served,omitempty"`
 }
 
 // Key says which parts a tally counts.
@@ -37,12 +39,15 @@ type Key struct {
 	// Version is set, instead of Rollout and Wave, in a plant's totals of all that it has counted of one version:
 	// in its rollouts, and after them.
 	Version plan.Version `json:"version,omitempty"`
+	// Withdrawn marks the tally that follows that one, once HQ has rolled the version back.
+	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
 // Equal reports whether two tallies say the same.
 func (t *Tally) Equal(other *Tally) bool {
 	return t.Key == other.Key && t.Labels == other.Labels && t.Counts == other.Counts && t.Sums == other.Sums &&
-		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts) && slices.Equal(t.Labelled, other.Labelled)
+		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts) &&
+		slices.Equal(t.Labelled, other.Labelled) && slices.Equal(t.Served, other.Served)
 }
 
 // Fuller reports whether t covers more labels and verdicts than other.

@@ -159,8 +159,5 @@ func (s *server) handler(data string) http.Handler {
 	s.mountAPI(mux)
 	s.mountPages(mux)
 	s.mountMetrics(mux, data)
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		rpc.WriteError(w, rpc.Errorf(http.StatusNotFound, "HQ has no call %.20s %.200q: see %s.json", r.Method, r.URL.Path, pathOpenAPI))
-	})
 	return mux
 }

@@ -12,13 +12,18 @@ import (
 	"kestrel/internal/hq/tracker"
 	hqweb "kestrel/internal/hq/web"
 	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
 	"kestrel/internal/ui"
 )
 
 // mountPages adds the control room, which is one more client of the API on the same mux.
 func (s *server) mountPages(mux *http.ServeMux) {
 	others := slices.Delete(slices.Clone(s.replicas), s.number-1, s.number)
-	hqweb.Mount(mux, s.authority.SessionKey(), s, s.ownStatus, s.identity.Name.ID, others)
+	hqweb.Mount(mux, s.authority.SessionKey(), s, s.ownStatus, s.identity.Name.ID, others, noSuchCall)
+}
+
+func noSuchCall(w http.ResponseWriter, r *http.Request) {
+	rpc.WriteError(w, rpc.Errorf(http.StatusNotFound, "HQ has no call %.20s %.200q: see %s.json", r.Method, r.URL.Path, pathOpenAPI))
 }
 
 // ownStatus implements web.OwnStatus. The visitor's token has just been checked, with a majority behind it.
@@ -51,9 +56,10 @@ func (r rest) pageCalls() {
 	answer(r, r.operation("preview-rollback", "POST /v1/previews/rollbacks/{version}", viewing, "Say what withdrawing a version would do"),
 		func(ctx context.Context, in *struct {
 			Version plan.Version `path:"version"`
+			To      plan.Version `query:"to" doc:"The version to return to. The details then say what each line would serve."`
 		}) (api.RollbackPreview, error) {
 			preview, _, err := look(ctx, r.server, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.RollbackPreview, error) {
-				return t.PreviewRollback(state, in.Version, now)
+				return t.PreviewRollback(state, in.Version, in.To, now)
 			})
 			return preview, err
 		})

@@ -32,6 +32,7 @@ func (s *server) saveQuality(ctx context.Context, t *tenure) {
 
 func (r rest) qualityCalls() {
 	answer(r, r.operation("quality", "GET /v1/quality", viewing, "List recall and false rejects over time"), r.quality)
+	answer(r, r.operation("report", "GET /v1/rollbacks/{version}/report", viewing, "Report on a version that was rolled back"), r.report)
 }
 
 func (s *server) quality(ctx context.Context, q *api.QualityQuery) ([]api.Quality, error) {

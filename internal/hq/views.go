@@ -37,7 +37,7 @@ func (r rest) viewCalls() {
 	versionView(r, r.operation("rollback-progress", "GET /v1/rollbacks/{version}", viewing, "Show how far a rollback has come"), (*tracker.Tracker).Rollback)
 	answer(r, r.operation("history", "GET /v1/history", viewing, "List a page of the audit history, oldest first"),
 		func(_ context.Context, in *api.HistoryQuery) ([]*api.Entry, error) {
-			page := r.machine.state().Entries(in.Version, in.Before, in.Limit)
+			page := r.machine.state().Search(*in)
 			for i, entry := range page {
 				if in.Brief {
 					page[i] = new(*entry)

@@ -3,6 +3,7 @@ package ui
 import (
 	"fmt"
 	"html/template"
+	"math"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -26,10 +27,14 @@ func (room *Room) funcs() template.FuncMap {
 		"seconds": words.Seconds, "estimate": words.Estimate,
 		"phase": words.Phase, "wave": words.Wave, "nextWave": words.NextWave, "waveKind": words.WaveKind, "stratum": words.Stratum, "test": words.Test,
 		"order": words.Order, "nodeTone": words.NodeTone, "agent": words.Agent, "some": prose.List[fleet.Scope], "someLines": prose.List[fleet.LineID],
-		"unwatched": words.Unwatched, "interval": words.Interval,
-		"waysOut": func() string { return words.WaysOut },
-		"next":    func(n int) int { return n + 1 },
-		"when":    When, "inZone": inZone, "zone": currentZone,
+		"defectsNeeded": words.DefectsNeeded, "minutes": words.Minutes, "reportLine": words.ReportLine, "evidenceTitle": words.EvidenceTitle,
+		"referenceScope": words.ReferenceScope, "referenceResult": words.ReferenceResult,
+		"qualityCaveat": func() string { return words.QualityCaveat },
+		"whole":         func(n float64) string { return Number(int64(math.Round(n))) },
+		"worse":         func(q api.Quality) bool { return q.Recall != nil && q.Recall.High < q.OldRecall.Low },
+		"waysOut":       func() string { return words.WaysOut },
+		"next":          func(n int) int { return n + 1 },
+		"when":          When, "inZone": inZone, "zone": currentZone,
 		"link":      room.link,
 		"fold":      func(list []fleet.Scope) Folded[fleet.Scope] { return foldAt(list, shownNames) },
 		"obstacles": func(tone words.Tone, list []api.Obstacle) Folded[Concern] { return Fold(Obstacles(tone, list)) },

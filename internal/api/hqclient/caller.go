@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"net/url"
 
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
@@ -23,9 +24,13 @@ func (c *Client) Caller(ctx context.Context) (api.Caller, error) {
 	return get[api.Caller](ctx, c, "/v1/caller")
 }
 
-// PreviewRollback says what withdrawing the version would do.
-func (c *Client) PreviewRollback(ctx context.Context, v plan.Version) (api.RollbackPreview, error) {
-	return decode[api.RollbackPreview](c.race(ctx, request{method: http.MethodPost, path: pathOf("previews/rollbacks", v)}))
+// PreviewRollback says what withdrawing the version would do. to may be empty.
+func (c *Client) PreviewRollback(ctx context.Context, v, to plan.Version) (api.RollbackPreview, error) {
+	path := pathOf("previews/rollbacks", v)
+	if to != "" {
+		path += "?to=" + url.QueryEscape(string(to))
+	}
+	return decode[api.RollbackPreview](c.race(ctx, request{method: http.MethodPost, path: path}))
 }
 
 // RollbackProgress returns how far a version's withdrawal has come.

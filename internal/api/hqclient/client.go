@@ -58,6 +58,9 @@ func (c *Client) Status(ctx context.Context, scope fleet.Scope) (api.Status, err
 // History returns a page of the audit history, oldest first.
 func (c *Client) History(ctx context.Context, q api.HistoryQuery) ([]*api.Entry, error) {
 	query := url.Values{"version": {string(q.Version)}, "before": {strconv.FormatUint(q.Before, 10)}}
+	if q.Search != "" {
+		query.Set("search", q.Search)
+	}
 	if q.Brief {
 		query.Set("brief", "true")
 	}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"kestrel/internal/api"
+	"kestrel/internal/plan"
 )
 
 // Quality returns recall and false rejects over time.
@@ -15,4 +16,9 @@ func (c *Client) Quality(ctx context.Context, q api.QualityQuery) ([]api.Quality
 		"by_plant": {strconv.FormatBool(q.ByPlant)}, "by_class": {strconv.FormatBool(q.ByClass)},
 	}
 	return get[[]api.Quality](ctx, c, "/v1/quality?"+query.Encode())
+}
+
+// Report returns the report on a version that was rolled back.
+func (c *Client) Report(ctx context.Context, v plan.Version) (api.Report, error) {
+	return get[api.Report](ctx, c, pathOf("rollbacks", v)+"/report")
 }

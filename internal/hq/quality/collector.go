@@ -29,7 +29,9 @@ const trailingLimit = 30 * time.Second
 // Collector is what a leader has heard since it began from the log. The zero value is ready. It is not safe for concurrent use.
 type Collector struct {
 	versions map[plan.Version]*collected
-	savedAt  time.Duration
+	// served has what the log may lack of withdrawn versions.
+	served  []Withdrawal
+	savedAt time.Duration
 }
 
 type collected struct {
@@ -126,7 +128,7 @@ func (c *Collector) Watch(log Log, version plan.Version, now time.Duration) gate
 	for _, id := range slices.Sorted(maps.Keys(v.Plants)) {
 		tallies = append(tallies, new(v.Plants[id].Total))
 	}
-	v.decision = v.Totals.Watch.Look(gate.RecallByClass(tallies...), now)
+	v.decision = v.Watch.Look(gate.RecallByClass(tallies...), now)
 	v.unseen, v.lookedAt = false, now
 	return v.decision
 }
@@ -138,9 +140,9 @@ func (c *Collector) Labelled(log Log, v plan.Version, plant fleet.PlantID) []fle
 
 // Unsaved returns what the log lacks. Its time is for the caller to set.
 func (c *Collector) Unsaved(log Log) Update {
-	u := Update{Format: Format, Versions: map[plan.Version]Totals{}}
+	u := Update{Format: Format, Versions: map[plan.Version]Totals{}, Withdrawals: c.unsavedServed(log)}
 	for version, v := range c.versions {
-		changed := Totals{Stage: v.Stage, Plants: map[fleet.PlantID]Plant{}, Watch: v.Totals.Watch}
+		changed := Totals{Stage: v.Stage, Plants: map[fleet.PlantID]Plant{}, Watch: v.Watch}
 		for id, plant := range v.Plants {
 			if saved := log.Versions[version].Plants[id]; !saved.Total.Equal(&plant.Total) {
 				changed.Plants[id] = plant
@@ -178,5 +180,5 @@ func (c *Collector) Due(log Log, stages map[plan.Version]api.Stage, pause, now t
 			delete(c.versions, version)
 		}
 	}
-	return u, len(u.Versions)+len(u.Ended) > 0
+	return u, len(u.Versions)+len(u.Ended)+len(u.Withdrawals) > 0
 }

@@ -1,5 +1,5 @@
 // Package quality keeps each version's recall and false rejects over time, and pools the plants' counts after a
-// promotion. It does no I/O and reads no clock.
+// promotion, and keeps what withdrawn versions served. It does no I/O and reads no clock.
 //
 // Plants send running totals. The leader's Collector gathers them, and about once a minute commits an Update. Every
 // replica applies that to its Log, which has the totals, the fleet's watch, and what the totals gained in each period.
@@ -35,6 +35,8 @@ type Log struct {
 	Versions map[plan.Version]Totals `json:"versions,omitempty"`
 	// Series is in the order in which they began.
 	Series []Series `json:"series,omitempty"`
+	// Withdrawals is in the order of their epochs.
+	Withdrawals []Withdrawal `json:"withdrawals,omitempty"`
 }
 
 // Totals is where one version's counting stands.
@@ -58,12 +60,14 @@ type Update struct {
 	Time     time.Time               `json:"time"`
 	Versions map[plan.Version]Totals `json:"versions,omitempty"`
 	// Ended lists the versions that are counted no longer.
-	Ended []plan.Version `json:"ended,omitempty"`
+	Ended       []plan.Version `json:"ended,omitempty"`
+	Withdrawals []Withdrawal   `json:"withdrawals,omitempty"`
 }
 
 // With returns the log after the update.
 func (l Log) With(u Update) Log {
 	next := Log{Format: Format, Versions: map[plan.Version]Totals{}, Series: slices.Clone(l.Series)}
+	next.Withdrawals = withWithdrawals(l.Withdrawals, u.Withdrawals)
 	maps.Copy(next.Versions, l.Versions)
 	for _, v := range slices.Sorted(maps.Keys(u.Versions)) {
 		before, totals := l.Versions[v], u.Versions[v]

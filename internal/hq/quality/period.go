@@ -165,12 +165,16 @@ func stepFor(periods []Period, most int) time.Duration {
 
 func thin(periods []Period) []Period {
 	old := periods[:max(0, len(periods)-newPeriods)]
-	// Going on with the step so far keeps the old periods equally long.
-	step := stepFor(old, oldPeriods)
-	for _, p := range old {
+	return append(join(old, evenStep(old)), periods[len(old):]...)
+}
+
+// evenStep returns the shortest round step that makes the periods equally long, and few enough.
+func evenStep(periods []Period) time.Duration {
+	step := stepFor(periods, oldPeriods)
+	for _, p := range periods {
 		step = max(step, stepAround(p))
 	}
-	return append(join(old, step), periods[len(old):]...)
+	return step
 }
 
 // stepAround returns the shortest round step that holds the whole period.

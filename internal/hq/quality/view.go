@@ -29,6 +29,9 @@ func (l Log) Rows(q api.QualityQuery) ([]api.Quality, error) {
 		if q.Version != "" && s.Version != q.Version {
 			continue
 		}
+		if q.Every == api.EveryEven {
+			step = evenStep(s.Periods)
+		}
 		for _, p := range join(s.Periods, step) {
 			scopes := p.scopes(q)
 			for _, scope := range slices.Sorted(maps.Keys(scopes)) {
@@ -45,14 +48,14 @@ func (l Log) Rows(q api.QualityQuery) ([]api.Quality, error) {
 
 func parseStep(every string) (time.Duration, error) {
 	switch every {
-	case "":
+	case "", api.EveryEven:
 		return time.Minute, nil
 	case api.EveryAll:
 		return whole, nil
 	}
 	step, ok := yamlfile.ParseDuration(every)
 	if !ok || step < time.Minute {
-		return 0, errors.New("a period must be a minute or more, such as 15m, 1h or 7d, or else all")
+		return 0, errors.New("a period must be a minute or more, such as 15m, 1h or 7d, or else even or all")
 	}
 	return step, nil
 }

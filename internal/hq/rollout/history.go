@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"kestrel/internal/api"
@@ -30,17 +31,30 @@ func (s *State) MadeBy(request string) *api.Entry {
 // Entries returns up to limit entries from before the one numbered before, oldest first. A before of zero means the
 // newest entries, and a version other than "" keeps only those about it.
 func (s *State) Entries(version plan.Version, before uint64, limit int) []*api.Entry {
-	page := []*api.Entry{}
+	return s.Search(api.HistoryQuery{Version: version, Before: before, Limit: limit})
+}
+
+// Search is Entries for a query that may also have words to look for.
+func (s *State) Search(q api.HistoryQuery) []*api.Entry {
+	page, words := []*api.Entry{}, strings.Fields(strings.ToLower(q.Search))
 	for _, e := range slices.Backward(s.History) {
-		if len(page) >= limit {
+		if len(page) >= q.Limit {
 			break
 		}
-		if (before == 0 || e.Seq < before) && (version == "" || e.Version == version) {
+		if (q.Before == 0 || e.Seq < q.Before) && (q.Version == "" || e.Version == q.Version) && mentions(e, words) {
 			page = append(page, e)
 		}
 	}
 	slices.Reverse(page)
 	return page
+}
+
+func mentions(e *api.Entry, words []string) bool {
+	if len(words) == 0 {
+		return true
+	}
+	text := strings.ToLower(strings.Join(append([]string{e.By, string(e.Action), string(e.Version), e.Summary, e.Reason}, e.Details...), " "))
+	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
 }
 
 const (

@@ -35,14 +35,30 @@ func (t *Tracker) counted(s *rollout.State) *totals {
 func (t *Tracker) takeTotals(s *rollout.State, a Arrival, now time.Duration) {
 	for i := range a.Report.Tallies {
 		tally := &a.Report.Tallies[i]
-		if tally.Version == "" || tally.Key != (health.Key{Scope: fleet.Scope(a.Plant), Version: tally.Version}) {
+		if tally.Version == "" || tally.Key != (health.Key{Scope: fleet.Scope(a.Plant), Version: tally.Version, Withdrawn: tally.Withdrawn}) {
+			continue
+		}
+		if tally.Withdrawn {
+			t.takeServed(s, tally)
 			continue
 		}
 		c, plant := t.counted(s), s.Fleet.Plant(a.Plant)
 		if stage := c.stages[tally.Version]; stage != "" && plant != nil && gate.WellFormed(tally) &&
-			len(tally.Doubts) == 0 && len(tally.Labelled) <= len(plant.Lines) && knownClasses(plant, tally) {
+			len(tally.Doubts)+len(tally.Served) == 0 && len(tally.Labelled) <= len(plant.Lines) && knownClasses(plant, tally) {
 			c.Take(s.Quality, stage, a.Agent, tally, now)
 		}
+	}
+}
+
+// takeServed keeps what a plant says that a withdrawn version did on its own lines.
+func (t *Tracker) takeServed(s *rollout.State, tally *health.Tally) {
+	const most = 1 << 40
+	odd := func(l health.Served) bool {
+		own := l.Line == "" || fleet.Scope(l.Line.Plant()) == tally.Scope && s.Fleet.Has(fleet.Scope(l.Line))
+		return !own || l.Minutes < 0 || l.Suspect < 0 || l.Suspect > l.Passed || l.Passed > most
+	}
+	if w, withdrawn := s.Withdrawn[tally.Version]; withdrawn && !slices.ContainsFunc(tally.Served, odd) {
+		t.totals.TakeServed(s.Quality, w.Epoch, tally)
 	}
 }
 

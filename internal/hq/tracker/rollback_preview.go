@@ -11,10 +11,10 @@ import (
 	"kestrel/internal/plan/preview"
 )
 
-// PreviewRollback says what withdrawing the version would do, or why it would be refused.
-func (t *Tracker) PreviewRollback(s *rollout.State, v plan.Version, now time.Duration) (api.RollbackPreview, error) {
+// PreviewRollback says what withdrawing the version would do, or why it would be refused. to is as in a rollback.
+func (t *Tracker) PreviewRollback(s *rollout.State, v, to plan.Version, now time.Duration) (api.RollbackPreview, error) {
 	t.follow(s)
-	next, result, err := s.Enact(rollout.Request{Command: rollout.Rollback{Version: v, WithoutFallback: true}})
+	next, result, err := s.Enact(rollout.Request{Command: rollout.Rollback{Version: v, To: to, WithoutFallback: true}})
 	p := api.RollbackPreview{Version: v, Withdrawn: s.IsWithdrawn(v), Details: result.Details}
 	if err != nil || p.Withdrawn {
 		return p, err

@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -58,7 +59,9 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 	a, targets := t.assess(s, r, now), s.Targets[r.Version]
 	view.Blockers, view.Blocked, view.NeedsApproval = a.blockers(), a.blocked, r.NeedsApproval()
 	view.Awaited = a.awaited > 0 && a.silence == 0
-	switch d := t.judge(s, r, a, now); r.Consequence(d.Outcome) {
+	d := t.judge(s, r, a, now)
+	view.NeedsPerson = needsPerson(r, a, d.Evidence)
+	switch r.Consequence(d.Outcome) {
 	case gate.Wait:
 		view.Reason = d.Reason
 	case gate.Advance:
@@ -87,6 +90,21 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 		}
 	}
 	return view
+}
+
+// needsPerson says what will not end by itself, or not unless a plant acts.
+func needsPerson(r *rollout.Rollout, a assessment, e gate.Evidence) string {
+	switch held := slices.IndexFunc(e.Bases, func(b gate.Basis) bool { return b.Holds }); {
+	case r.Phase == api.Paused:
+		return "it is paused: resume it, or cancel it"
+	case a.silence > 0:
+		return "required nodes are silent: bring them back, or excuse them"
+	case held >= 0 && r.Waived != r.Wave():
+		return fmt.Sprintf("the gate holds back %s: unless more labels clear that, skip or waive it", prose.Some(e.Bases[held].Lines))
+	case r.NeedsApproval():
+		return fmt.Sprintf("wave %d needs approval", r.Wave()+1)
+	}
+	return ""
 }
 
 func waveState(r *rollout.Rollout, wave int, promoted bool) api.WaveState {

@@ -89,6 +89,7 @@ func (w *watch) renew(s *rollout.State, r *rollout.Rollout, now time.Duration) {
 	in := s.GateInput(r)
 	in.References = w.references
 	w.gate.Decision = w.pool.Decide(in, now)
+	w.gate.Evidence.References = gate.ReferencesFound(in)
 	w.gate.seq, w.gate.outdated = s.Seq, false
 	w.gate.next = now + min(time.Duration(w.pool.Len())*pausePerTally, longestPause)
 }

@@ -29,8 +29,10 @@ type overview struct {
 	Ended   []api.RolloutStatus
 	Cards   []ui.Part
 	Choices []ui.Key
-	palette *ui.Palette
-	nodes   map[string][]api.NodeStatus
+	// UnwatchedLines is the sum of Unwatched.
+	UnwatchedLines int
+	palette        *ui.Palette
+	nodes          map[string][]api.NodeStatus
 }
 
 // card is one plant in the overview.
@@ -60,6 +62,9 @@ func (p *pages) overview(v *ui.Visit) (*overview, error) {
 
 func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	o, nodes := &overview{Status: s, Trouble: words.HQ(s), Ended: lately(s.Rollouts, now)}, words.Nodes(s)
+	for _, u := range s.Unwatched {
+		o.UnwatchedLines += u.Lines
+	}
 	var candidates, withdrawn []plan.Version
 	for _, r := range slices.Backward(s.Rollouts) {
 		if r.State.Active() {
@@ -76,6 +81,9 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	o.Headline, o.Choices, o.Concerns = ui.Qualify(ui.Headline(s.Account, o.palette), list), o.palette.Choices(nodes), ui.Fold(list)
 	if o.Headline.Tone == words.Well && len(s.Rollbacks) > 0 {
 		o.Headline = words.Wary.Of("The rollback of %s is not confirmed yet", s.Rollbacks[0].Version)
+	}
+	if i := slices.IndexFunc(o.Active, func(r api.RolloutStatus) bool { return r.NeedsPerson != "" }); i >= 0 && o.Headline.Tone == words.Well {
+		o.Headline = words.Wary.Of("%s, and the rollout of %s waits for a person", o.Headline.Text, o.Active[i].Version)
 	}
 	o.Legend = o.palette.Legend(nodes)
 	_, o.nodes = words.GroupNodes(nodes, func(id fleet.NodeID) string { return string(id.Plant()) })

@@ -2,12 +2,10 @@ package web
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"strconv"
 
 	"kestrel/internal/api"
-	"kestrel/internal/api/hqclient"
 	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
 	"kestrel/internal/ui"
@@ -16,16 +14,14 @@ import (
 const historyPage = 50
 
 func (p *pages) models(v *ui.Visit) (ui.Page, error) {
-	models, err := share(p, v, "models", usual, func(ctx context.Context, hq *hqclient.Client) ([]api.Model, error) {
-		models, err := hq.Models(ctx)
-		return newestFirst(models), err
-	})
+	models, err := p.published(v)
 	return ui.Page{Template: "models", Title: "Models", Section: "Models", Every: usual, Data: models}, err
 }
 
 // entries is a page of the history, newest first.
 type entries struct {
 	Version plan.Version
+	Search  string
 	Entries []*api.Entry
 	// Older is the number before which the next page starts, or zero.
 	Older uint64
@@ -36,8 +32,8 @@ func (p *pages) history(v *ui.Visit) (ui.Page, error) {
 	if err != nil {
 		return ui.Page{}, err
 	}
-	page := entries{Version: plan.Version(v.FormValue("version"))}
-	page.Entries, err = p.entries(v, api.HistoryQuery{Version: page.Version, Before: before, Limit: historyPage + 1})
+	page := entries{Version: plan.Version(v.FormValue("version")), Search: v.FormValue("search")}
+	page.Entries, err = p.entries(v, api.HistoryQuery{Version: page.Version, Search: page.Search, Before: before, Limit: historyPage + 1})
 	if len(page.Entries) > historyPage {
 		page.Entries, page.Older = page.Entries[:historyPage], page.Entries[historyPage-1].Seq
 	}

@@ -28,6 +28,8 @@ type proof struct {
 	Hidden   int
 	Footnote string
 	Findings []words.Finding
+	// ReferenceRows has the sum of the lines' references, and then the worst lines.
+	ReferenceRows []gate.ReferenceFinding
 }
 
 // plot shows one rate of both versions, a scope a row. Positions are percentages of its width.
@@ -53,6 +55,9 @@ func newProof(v plan.Version, e *gate.Evidence) *proof {
 		return nil
 	}
 	p := &proof{Evidence: *e, Version: v, Findings: words.Findings(*e)}
+	if found := e.References; found != nil {
+		p.ReferenceRows = append([]gate.ReferenceFinding{found.Whole}, found.Worst...)
+	}
 	all := words.Rates(*e, len(e.Lines))
 	strata, lines := all[1:1+len(e.Strata)], all[1+len(e.Strata):]
 	rates := slices.Concat(all[:1], worst(strata, shownStrata), worst(lines, shownLines))
@@ -69,6 +74,14 @@ func newProof(v plan.Version, e *gate.Evidence) *proof {
 		}),
 	}
 	return p
+}
+
+// Shown returns the plots that have something to show. The watch after a promotion looks only at recall.
+func (p *proof) Shown() []plot {
+	if p.Wave == 0 {
+		return p.Plots[:1]
+	}
+	return p.Plots[:]
 }
 
 // worst returns the n with the lowest recall. They come in the order of their names, so that rows do not jump about.

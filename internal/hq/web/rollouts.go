@@ -1,7 +1,6 @@
 package web
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -23,6 +22,8 @@ type rolloutPage struct {
 	api.Explanation
 	Proof      *proof
 	Deliveries []delivery
+	Ways       ui.Folded[wayOut]
+	Stages     []stageCharts
 	// Entries has the decisions, newest first.
 	Entries []*api.Entry
 }
@@ -44,8 +45,11 @@ func (p *pages) rollout(v *ui.Visit) (ui.Page, error) {
 	}
 	page, err := share(p, v, "rollout "+string(name), usual, func(ctx context.Context, hq *hqclient.Client) (rolloutPage, error) {
 		e, err := hq.Explain(ctx, name)
-		return rolloutPage{Explanation: e, Proof: newProof(name, e.Evidence), Entries: newestFirst(e.Decisions)}, err
+		return rolloutPage{Explanation: e, Proof: newProof(name, e.Evidence), Entries: newestFirst(e.Decisions), Ways: ui.Fold(waysOut(e))}, err
 	})
+	if err == nil {
+		page.Stages, err = p.charts(v, name)
+	}
 	if err == nil && page.State.Active() {
 		page.Deliveries, err = p.deliveries(v, name)
 	}
@@ -71,46 +75,4 @@ func newestFirst[T any](list []T) []T {
 	list = slices.Clone(list)
 	slices.Reverse(list)
 	return list
-}
-
-func (p *pages) chooseRollback(v *ui.Visit) (ui.Page, error) {
-	o, err := p.overview(v)
-	if err != nil {
-		return ui.Page{}, err
-	}
-	return ui.Page{Template: "choose", Title: "Roll back", Data: o.Choices}, nil
-}
-
-// rollback shows what a rollback would do, or once it is made, how far it has come.
-func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
-	name, err := version(v)
-	if err != nil {
-		return ui.Page{}, err
-	}
-	preview, err := share(p, v, "preview "+string(name), usual, func(ctx context.Context, hq *hqclient.Client) (api.RollbackPreview, error) {
-		return hq.PreviewRollback(ctx, name)
-	})
-	if err != nil || !preview.Withdrawn {
-		return ui.Page{Template: "confirm", Title: "Roll back " + string(name) + "?", Every: usual, Data: preview}, err
-	}
-	progress, err := share(p, v, "rollback "+string(name), urgent, func(ctx context.Context, hq *hqclient.Client) (api.RollbackStatus, error) {
-		return hq.RollbackProgress(ctx, name)
-	})
-	page := ui.Page{Template: "rollback", Title: "Rollback of " + string(name), Every: urgent, Data: progress}
-	if progress.Done {
-		page.Every = usual
-	}
-	return page, err
-}
-
-func (p *pages) rollBack(v *ui.Visit) (next string, _ error) {
-	name, err := version(v)
-	hq, unavailable := p.client(v)
-	if err = cmp.Or(err, unavailable); err != nil {
-		return "", err
-	}
-	_, err = hq.RollbackAs(v.Context(), name, api.RollbackRequest{
-		Options: api.Options{Reason: v.PostFormValue("reason")}, WithoutFallback: v.PostFormValue("without-fallback") != "",
-	})
-	return "/rollbacks/" + string(name), err
 }

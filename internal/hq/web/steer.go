@@ -2,10 +2,14 @@ package web
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
@@ -18,87 +22,211 @@ import (
 // steering is an action on a rollout, spelled out for the person who is to confirm it.
 type steering struct {
 	api.RolloutStatus
-	Verb                     hqclient.Verb
-	Question, Effect, Button string
-	// On is where it takes effect, and Approves the wave that it approves, if any.
-	On       []fleet.Scope
-	Approves int
+	Verb           string
+	Button, Effect string
+	// On is where it takes effect. Names is the wave that it acts on, and Scope the plant, line or node, if it needs one.
+	On    []fleet.Scope
+	Names int
+	Scope fleet.Scope
+	// Asks says what kind of scope the visitor has yet to name.
+	Asks        string
+	NeedsReason bool
 	// Moot says why there is nothing to do, if there is not.
 	Moot string
 	// Request makes the form one change, however often it is sent.
 	Request string
 }
 
-// steered returns the rollout that the visit names. A page that was made for an earlier run of the version is refused.
-func (p *pages) steered(v *ui.Visit) (*hqclient.Client, api.RolloutStatus, error) {
+// action is what a person can do to a rollout.
+type action struct {
+	// describe fills in the words.
+	describe func(*steering) error
+	do       func(context.Context, *hqclient.Client, *steering, api.Options) (api.Result, error)
+}
+
+var actions = map[string]action{
+	"pause": {describePause, plainly}, "resume": {describeResume, plainly}, "cancel": {describeCancel, plainly},
+	"approve": {describeApproval, func(ctx context.Context, hq *hqclient.Client, s *steering, o api.Options) (api.Result, error) {
+		return hq.ApproveWave(ctx, s.Version, s.Names, o)
+	}},
+	"advance": {describeWaiver, plainly},
+	"excuse": {describeExcuse, func(ctx context.Context, hq *hqclient.Client, s *steering, o api.Options) (api.Result, error) {
+		return hq.Excuse(ctx, s.Version, s.Scope, o)
+	}},
+	"skip": {describeSkip, func(ctx context.Context, hq *hqclient.Client, s *steering, o api.Options) (api.Result, error) {
+		return hq.Skip(ctx, s.Version, s.Scope, o)
+	}},
+}
+
+func plainly(ctx context.Context, hq *hqclient.Client, s *steering, o api.Options) (api.Result, error) {
+	return hq.Steer(ctx, hqclient.Verb(s.Verb), s.Version, o)
+}
+
+func describePause(s *steering) error {
+	s.Button = fmt.Sprintf("Pause the rollout of %s", s.Version)
+	s.Effect = fmt.Sprintf("No further wave begins. The lines that have %s keep it, and the gate keeps watching them. Wave %d is on:", s.Version, s.Wave)
+	if s.State == api.Paused {
+		s.Moot = "It is paused already."
+	}
+	return nil
+}
+
+func describeResume(s *steering) error {
+	s.Button = fmt.Sprintf("Resume the rollout of %s", s.Version)
+	s.Effect = fmt.Sprintf("If the gate has paused it, this accepts what the gate found. It goes on once wave %d has passed. That wave is on:", s.Wave)
+	if s.State == api.Running {
+		s.Moot = "It is running already."
+	}
+	return nil
+}
+
+func describeCancel(s *steering) error {
+	s.Button, s.On = fmt.Sprintf("Cancel the rollout of %s", s.Version), nil
+	s.Effect = fmt.Sprintf("%s is not withdrawn, and may start again. No line has it yet.", s.Version)
+	for _, w := range s.Waves[:words.NextWave(s.RolloutStatus)-1] {
+		s.Effect = fmt.Sprintf("%s is not withdrawn, and may start again. These go back to their good version:", s.Version)
+		s.On = append(s.On, w.On...)
+	}
+	s.On = outermost(s.On)
+	return nil
+}
+
+// outermost drops the scopes that another covers.
+func outermost(scopes []fleet.Scope) []fleet.Scope {
+	all := fleet.NewScopes(scopes...)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(s fleet.Scope) bool {
+		return s != fleet.Everything && all[fleet.Everything] || s.Kind() == "line" && all[fleet.Scope(fleet.LineID(s).Plant())]
+	})
+}
+
+// wave checks the wave that the action names. Without one, a second click would act on the wave after it.
+func (s *steering) wave() (api.WaveStatus, error) {
+	if s.Names < 1 {
+		return api.WaveStatus{}, rpc.Errorf(http.StatusBadRequest, "this action must name its wave")
+	}
+	if s.Names > len(s.Waves) {
+		return api.WaveStatus{}, rpc.Errorf(http.StatusNotFound, "the rollout of %s has no wave %d", s.Version, s.Names)
+	}
+	return s.Waves[s.Names-1], nil
+}
+
+func describeApproval(s *steering) error {
+	w, err := s.wave()
+	s.Button, s.On = fmt.Sprintf("Approve wave %d of %s", s.Names, s.Version), w.On
+	s.Effect = fmt.Sprintf("Once the waves before it have passed their gates, %s goes to:", s.Version)
+	if !s.NeedsApproval || words.NextWave(s.RolloutStatus) != s.Names {
+		s.Moot = fmt.Sprintf("Wave %d does not wait for approval now.", s.Names)
+	}
+	return err
+}
+
+func describeWaiver(s *steering) error {
+	w, err := s.wave()
+	s.Button, s.On, s.NeedsReason = fmt.Sprintf("Waive the gate of wave %d of %s", s.Names, s.Version), w.On, true
+	s.Effect = "The wave passes without its soak and evidence, and lines that are in doubt get the version too. " +
+		"It still needs fresh reports from its required nodes, and the gate can still roll it back. The wave is on:"
+	if w.State != api.WaveCurrent {
+		s.Moot = fmt.Sprintf("Wave %d is not under way now.", s.Names)
+	}
+	return err
+}
+
+func describeExcuse(s *steering) error {
+	s.describeScope("Excuse", "a plant, line or node")
+	s.Effect = fmt.Sprintf("No wave waits for these nodes any more, so no gate needs evidence from them. They still get %s.", s.Version)
+	return nil
+}
+
+func describeSkip(s *steering) error {
+	s.describeScope("Skip", "a plant or line")
+	s.Effect = fmt.Sprintf("These lines stay on their good version, or go back to it, also when %s is promoted. They are then free for another rollout.", s.Version)
+	return nil
+}
+
+func (s *steering) describeScope(verb, kinds string) {
+	s.Button, s.NeedsReason = fmt.Sprintf("%s %s in the rollout of %s", verb, cmp.Or(string(s.Scope), kinds), s.Version), true
+	s.On = []fleet.Scope{s.Scope}
+	if s.Scope == "" {
+		s.On, s.Asks = nil, kinds
+	}
+}
+
+// steered returns the action that the visit names. A page that was made for an earlier run of the version is refused.
+func (p *pages) steered(v *ui.Visit, verb string) (*hqclient.Client, *steering, error) {
 	name, err := version(v)
 	hq, unavailable := p.client(v)
 	if err = cmp.Or(err, unavailable); err != nil {
-		return nil, api.RolloutStatus{}, err
+		return nil, nil, err
 	}
 	r, err := hq.Rollout(v.Context(), name)
-	if run := v.FormValue("run"); err == nil && run != "" && run != fmt.Sprint(r.Epoch) {
-		err = rpc.Errorf(http.StatusConflict, "the rollout of %s has been started again since that page was shown", name)
+	if err != nil {
+		return nil, nil, err
 	}
-	return hq, r, err
+	if run := v.FormValue("run"); run != "" && run != fmt.Sprint(r.Epoch) {
+		return nil, nil, rpc.Errorf(http.StatusConflict, "the rollout of %s has been started again since that page was shown", name)
+	}
+	s := &steering{RolloutStatus: r, Verb: verb, On: r.Waves[r.Wave-1].On, Request: rand.Text()}
+	s.Names, _ = strconv.Atoi(v.FormValue("wave")) // an action that needs one refuses zero
+	if text := strings.TrimSpace(v.FormValue("scope")); text != "" {
+		if s.Scope, err = fleet.ParseScope(text); err != nil {
+			return nil, nil, rpc.Errorf(http.StatusBadRequest, "%v", err)
+		}
+	}
+	return hq, s, actions[verb].describe(s)
 }
 
-func (p *pages) confirmSteering(v *ui.Visit, verb hqclient.Verb) (ui.Page, error) {
-	_, r, err := p.steered(v)
+func (p *pages) confirmSteering(v *ui.Visit, verb string) (ui.Page, error) {
+	_, s, err := p.steered(v, verb)
 	if err != nil {
 		return ui.Page{}, err
 	}
-	s := steering{RolloutStatus: r, Verb: verb, On: r.Waves[r.Wave-1].On, Request: rand.Text()}
-	switch verb {
-	case hqclient.Approve:
-		if s.Approves, err = waveOf(v); err != nil || s.Approves > len(r.Waves) {
-			return ui.Page{}, cmp.Or(err, rpc.Errorf(http.StatusNotFound, "the rollout of %s has no wave %d", r.Version, s.Approves))
-		}
-		s.Button, s.On = fmt.Sprintf("Approve wave %d of %s", s.Approves, r.Version), r.Waves[s.Approves-1].On
-		s.Effect = fmt.Sprintf("Once the waves before it have passed their gates, %s goes to:", r.Version)
-		if !r.NeedsApproval || words.NextWave(r) != s.Approves {
-			s.Moot = fmt.Sprintf("Wave %d does not wait for approval now.", s.Approves)
-		}
-	case hqclient.Pause:
-		s.Button = fmt.Sprintf("Pause the rollout of %s", r.Version)
-		s.Effect = fmt.Sprintf("No further wave begins. The lines that have %s keep it, and the gate keeps watching them. Wave %d is on:", r.Version, r.Wave)
-		if r.State == api.Paused {
-			s.Moot = "It is paused already."
-		}
-	default:
-		s.Button = fmt.Sprintf("Resume the rollout of %s", r.Version)
-		s.Effect = fmt.Sprintf("It goes on to the next wave once wave %d has passed its gate. That wave is on:", r.Wave)
-		if r.State == api.Running {
-			s.Moot = "It is running already."
-		}
-	}
-	if s.Question = s.Button + "?"; !r.State.Active() {
+	if !s.State.Active() {
 		s.Moot = "The rollout has ended."
 	}
-	return ui.Page{Template: "steer", Title: s.Question, Section: "Rollouts", Data: s}, nil
+	return ui.Page{Template: "steer", Title: s.Button + "?", Section: "Rollouts", Data: s}, nil
 }
 
-func (p *pages) steer(v *ui.Visit, verb hqclient.Verb) (next string, _ error) {
-	hq, r, err := p.steered(v)
+func (p *pages) steer(v *ui.Visit, verb string) (next string, _ error) {
+	hq, s, err := p.steered(v, verb)
 	if err != nil {
 		return "", err
 	}
-	ctx, options := hqclient.WithRequestID(v.Context(), v.PostFormValue("request")), api.Options{Reason: v.PostFormValue("reason")}
-	if verb != hqclient.Approve {
-		_, err = hq.Steer(ctx, verb, r.Version, options)
-	} else if wave, missing := waveOf(v); missing != nil {
-		err = missing
-	} else {
-		_, err = hq.ApproveWave(ctx, r.Version, wave, options)
+	options := api.Options{Reason: v.PostFormValue("reason")}
+	if verb == string(hqclient.Advance) {
+		// The API waives whichever wave is under way. Each wave begins with an epoch, and this one was read before the wave was.
+		if s.Moot != "" {
+			return "", rpc.Errorf(http.StatusConflict, "wave %d of %s is not under way any more", s.Names, s.Version)
+		}
+		options.Expect = &v.Caller.Epoch
 	}
-	return "/rollouts/" + string(r.Version), err
+	_, err = actions[verb].do(hqclient.WithRequestID(v.Context(), v.PostFormValue("request")), hq, s, options)
+	return "/rollouts/" + string(s.Version), err
 }
 
-// waveOf returns the wave that an approval names. Without one, a second click would approve the wave after it.
-func waveOf(v *ui.Visit) (int, error) {
-	wave, err := strconv.Atoi(v.FormValue("wave"))
-	if err != nil || wave < 1 {
-		return 0, rpc.Errorf(http.StatusBadRequest, "an approval must name its wave")
+// wayOut is something that holds a wave back, with the scopes that a person could excuse or skip to end that.
+type wayOut struct {
+	ui.Concern
+	Excuse, Skip fleet.Scope
+}
+
+// waysOut lists the wave's blockers, and the lines that its gate holds back.
+func waysOut(e api.Explanation) (ways []wayOut) {
+	for _, blocker := range ui.Obstacles(words.Wary, e.Blockers) {
+		way := wayOut{Concern: blocker, Excuse: blocker.Scope, Skip: blocker.Scope}
+		if blocker.Scope.Kind() == "node" {
+			way.Skip = fleet.Scope(fleet.NodeID(blocker.Scope).Line())
+		}
+		ways = append(ways, way)
 	}
-	return wave, nil
+	if e.Evidence == nil || !e.State.Active() {
+		return ways
+	}
+	for _, basis := range e.Evidence.Bases {
+		for _, line := range basis.Lines {
+			if scope := fleet.Scope(line); basis.Holds {
+				ways = append(ways, wayOut{Concern: ui.Concern{Scope: scope, Note: words.Alarm.Of("%s", basis.Words)}, Skip: scope})
+			}
+		}
+	}
+	return ways
 }

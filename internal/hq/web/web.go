@@ -38,12 +38,14 @@ type pages struct {
 type OwnStatus func(context.Context) (_ api.Status, leads bool)
 
 // Mount adds the pages to a mux that serves the API. machine is this replica's name, and others has the addresses of the rest.
-func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, ownStatus OwnStatus, machine string, others []string) {
+// noSuchCall answers a program that asks for an unknown address.
+func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, ownStatus OwnStatus, machine string, others []string, noSuchCall http.HandlerFunc) {
 	p := &pages{api: mux, ownStatus: ownStatus}
 	p.Room = ui.New(mux, ui.Options{
 		Key: sessionKey, SignOuts: signOuts, Machine: machine, Place: "HQ", Server: "HQ", Others: others, Templates: templates,
 		Nav: []ui.Link{
-			{Name: "Fleet", Path: "/"}, {Name: "Rollouts", Path: "/rollouts"}, {Name: "Models", Path: "/models"}, {Name: "History", Path: "/history"},
+			{Name: "Fleet", Path: "/"}, {Name: "Rollouts", Path: "/rollouts"},
+			{Name: "Quality", Path: "/quality"}, {Name: "Models", Path: "/models"}, {Name: "History", Path: "/history"},
 		},
 		PlantPath: func(id fleet.PlantID) string { return "/plants/" + string(id) },
 		Identify: func(ctx context.Context, token string) (api.Caller, error) {
@@ -59,11 +61,18 @@ func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, ow
 	p.Show("/models", p.models)
 	p.Show("/history", p.history)
 	p.Show("/history/{seq}", p.decision)
-	for _, verb := range []hqclient.Verb{hqclient.Approve, hqclient.Pause, hqclient.Resume} {
-		p.Show("/rollouts/{version}/"+string(verb), func(v *ui.Visit) (ui.Page, error) { return p.confirmSteering(v, verb) })
-		p.Act("/rollouts/{version}/"+string(verb), func(v *ui.Visit) (string, error) { return p.steer(v, verb) })
+	p.Show("/rollbacks/{version}/report", p.report)
+	p.Show("/quality", p.quality)
+	p.Serve("GET /quality/{version}/csv", p.downloadQuality)
+	p.Show("/start", p.chooseStart)
+	p.Show("/start/{version}", p.plan)
+	p.Act("/start/{version}", p.start)
+	for verb := range actions {
+		p.Show("/rollouts/{version}/"+verb, func(v *ui.Visit) (ui.Page, error) { return p.confirmSteering(v, verb) })
+		p.Act("/rollouts/{version}/"+verb, func(v *ui.Visit) (string, error) { return p.steer(v, verb) })
 	}
 	p.Act("/rollbacks/{version}", p.rollBack)
+	p.Otherwise(noSuchCall)
 }
 
 // client returns the API as the visitor may use it. Without a majority it says so at once, where the API would wait.

@@ -70,6 +70,7 @@ type Ledger struct {
 	plan            atomic.Pointer[plan.Plan]
 	status          atomic.Pointer[health.Ledger]
 	releases        atomic.Pointer[map[plan.Version]Release]
+	services        atomic.Pointer[[]health.Tally]
 	records, labels *seglog.Log
 	freshness       *freshness
 	evidence        evidence
@@ -164,13 +165,17 @@ func (l *Ledger) Mount(mux *http.ServeMux) {
 	mux.Handle("POST "+pathPull, rpc.Only(rpc.Handle(l.servePull), pki.Site))
 }
 
-// Tallies returns the running rollouts' counts, fit to leave the plant. It never waits for the disk.
+// Tallies returns the counts of running rollouts and of versions, fit to leave the plant. It never waits for the disk.
 func (l *Ledger) Tallies() []health.Tally {
 	p := l.plan.Load()
 	if p == nil || l.freshness.isBehind() {
 		return nil
 	}
-	return l.evidence.tallies(p)
+	tallies := l.evidence.tallies(p)
+	if services := l.services.Load(); services != nil {
+		tallies = append(tallies, *services...)
+	}
+	return tallies
 }
 
 // Counted returns the newest beacon such that all that the node judged before it got that beacon is counted.
@@ -291,6 +296,7 @@ func (l *Ledger) maintain(ctx context.Context) error {
 	l.learn(p)
 	err := l.expire(limits)
 	l.updateStatus(p, limits)
+	l.publishServices(p)
 	if l.saveSoon || clock.Now()-l.savedAt > saveEvery {
 		return errors.Join(err, l.index.Check(), l.save())
 	}

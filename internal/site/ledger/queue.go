@@ -22,6 +22,10 @@ import (
 // maxWanted is how many of its newest parts a line keeps in the queue, for each reason.
 const maxWanted = 250
 
+// rolloutPreference is how much likelier a running rollout's part is to be listed than one of the watch after a promotion.
+// The watch keeps a share, since a rollout may stand still for days.
+const rolloutPreference = 16
+
 // wanted is a part that the gate would like inspected.
 type wanted struct {
 	ID     string    `json:"id"`
@@ -119,8 +123,12 @@ func (s *lineState) waiting(line fleet.LineID, p *plan.Plan) (all []gate.Waiting
 			}
 			draw := fnv.New64a()
 			_, _ = draw.Write([]byte(w.ID + string(line))) // the line comes last, to mix ids that differ only in their last digit
+			place := draw.Sum64()
+			if slices.ContainsFunc(p.Rollouts, func(r plan.Rollout) bool { return r.Since == w.Trial.Rollout }) {
+				place /= rolloutPreference
+			}
 			queued := part.Queued{Part: w.ID, Line: shortName(line), Judged: w.Judged, SecondLook: want == gate.WantSecondLook}
-			all = append(all, gate.Waiting[part.Queued]{Part: queued, Want: want, Draw: draw.Sum64()})
+			all = append(all, gate.Waiting[part.Queued]{Part: queued, Want: want, Draw: place})
 		}
 	}
 	return all

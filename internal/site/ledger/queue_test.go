@@ -191,3 +191,23 @@ func TestFollowingTheQueueBiasesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestQueuePrefersARunningRolloutAndLeavesTheWatchAShare(t *testing.T) {
+	candidate := plan.Release{Version: "v3", Since: 9}
+	line := plan.Line{Line: fleet.Line{ID: "p01/l01"}, Candidate: &plan.Candidate{Release: candidate}, Good: []plan.Release{{Version: "v2", Since: 5}}}
+	p := &plan.Plan{Lines: []plan.Line{line}, Rollouts: []plan.Rollout{{Release: candidate}}}
+	state := lineState{Wanted: map[gate.Want][]wanted{}}
+	for i := range 5000 {
+		state.Wanted[gate.WantDisagreement] = append(state.Wanted[gate.WantDisagreement],
+			wanted{ID: fmt.Sprint("new", i), Trial: trial{"v3", 9}}, wanted{ID: fmt.Sprint("old", i), Trial: trial{Candidate: "v2"}})
+	}
+	old := 0
+	for _, w := range gate.Queue(state.waiting(line.ID, p), 1000) {
+		if w.Part.Part[0] == 'o' {
+			old++
+		}
+	}
+	if old < 30 || old > 100 {
+		t.Errorf("the watch has %d places of 1,000, want about one in 17", old)
+	}
+}

@@ -12,6 +12,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
@@ -38,6 +39,8 @@ type state struct {
 	Held   map[fleet.NodeID]seglog.Position `json:"held"`
 	Pulled map[string]positions             `json:"pulled"`
 	Lines  map[fleet.LineID]*lineState      `json:"lines"`
+	// Services has what each version has done, for the report on its rollback.
+	Services map[plan.Version]*service `json:"services,omitempty"`
 	// Unmatched counts the labels that fit no part, by the Unix minute in which they came.
 	Unmatched map[int64]int `json:"unmatched"`
 	// Age is the agent's running time, summed over its restarts. Ended has its value at the end of each segment.

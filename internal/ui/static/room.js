@@ -189,6 +189,10 @@ function redeem() {
   form.submit();
 }
 
+// Paper has no folds.
+addEventListener("beforeprint", () => document.querySelectorAll("details").forEach((fold) => (fold.open = true)));
+if (byId("print")) Object.assign(byId("print"), { hidden: false, onclick: () => print() });
+
 addEventListener("hashchange", redeem);
 redeem();
 follow(byId("main"));

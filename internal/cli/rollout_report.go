@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
+	"kestrel/internal/plan"
+	"kestrel/internal/ui/words"
+)
+
+func (a *app) rolloutReportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "report VERSION",
+		Short: "Report on a version that was rolled back",
+		Long: `Gives what a corrective-action report asks for: what happened when, who decided on what evidence, which lines ran the
+version for how long, and how many parts it passed and how many are suspect in each plant. The control room has it as a page to print.`,
+		Example: "  kestrel rollout report v2",
+		Args:    arguments(1, 1),
+		RunE: a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
+			report, err := hq.Report(ctx, v)
+			if err != nil {
+				return err
+			}
+			return a.show(report, func(p *page) { drawRollbackReport(p, report) })
+		}),
+	}
+}
+
+func drawRollbackReport(p *page, r api.Report) {
+	p.line(strong.of("Rollback of %s", r.Version()), faint.of("  as of %s; times are in %s", localTime(r.Made), r.Made.Local().Format("MST (UTC-07:00)")))
+	rows := [][]span{
+		{faint.of("Model"), plain.of("%s, published %s by %s", r.Model.Digest, localTime(r.Model.Published), r.Model.By)},
+		{faint.of("Withdrawn"), plain.of("%s by %s", localTime(r.Decision.Time), words.Decider(r))},
+		{faint.of("Reason"), plain.of("%s", cmp.Or(r.Decision.Reason, "none was given"))},
+		{faint.of("Containment"), noted(words.Containment(r))},
+		{faint.of("Parts"), noted(words.Exposure(r))},
+	}
+	p.table("  ", rows)
+	drawStragglers(p, r.Rollback, math.MaxInt)
+	drawServices(p, r)
+	if len(r.Quality) > 0 {
+		p.gap()
+		drawQuality(p, r.Quality, false)
+	}
+	p.gap()
+	switch judged := cmp.Or(r.LastJudged, r.Decision); {
+	case judged.Evidence == nil:
+		p.line(plain.of("HQ has no evidence of the gate's on %s.", r.Version()))
+	case r.LastJudged != nil:
+		p.line(plain.of("The decision came with no evidence of the gate's. Its last, of %s, follows.", localTime(judged.Time)))
+		fallthrough
+	default:
+		drawEvidence(p, r.Version(), *judged.Evidence)
+	}
+	p.gap()
+	p.line(strong.of("What happened"))
+	drawHistory(p, r.Events)
+}
+
+func drawServices(p *page, r api.Report) {
+	if len(r.Plants) == 0 {
+		return
+	}
+	row := func(t tone, name string, s api.Service, open bool) []span {
+		from, note := "-", span{}
+		if !s.From.IsZero() {
+			from = localTime(s.From)
+		}
+		if open {
+			note = wary.of("may rise")
+		}
+		return []span{t.of("%s", name), t.of("%s", from), t.of("%s", words.Minutes(s.Minutes)), t.of("%s", humanize.Comma(s.Passed)), t.of("%s", humanize.Comma(s.Suspect)), note}
+	}
+	rows := [][]span{header("WHERE", "NOT BEFORE", "RAN FOR", "PASSED", "SUSPECT")}
+	for _, plant := range r.Plants {
+		rows = append(rows, row(strong, string(plant.ID), plant.Service, plant.Open))
+		for _, line := range plant.Lines {
+			rows = append(rows, row(plain, "  "+words.ReportLine(line), line.Service, false))
+		}
+	}
+	p.gap()
+	p.table("", rows)
+	p.line(faint.of("%s", strings.ReplaceAll(words.ReportCaveat, "VERSION", string(r.Version()))))
+}

@@ -1,0 +1,27 @@
+package hq
+
+import (
+	"context"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
+	"kestrel/internal/plan"
+)
+
+func (s *server) report(ctx context.Context, in *struct {
+	Version plan.Version `path:"version"`
+}) (api.Report, error) {
+	progress, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.RollbackStatus, error) {
+		return t.Rollback(state, in.Version, now)
+	})
+	if err != nil {
+		return api.Report{}, err
+	}
+	state, figures, err := s.qualityLog(ctx)
+	if err != nil {
+		return api.Report{}, err
+	}
+	return state.Report(progress, figures, time.Now())
+}

@@ -1,0 +1,105 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
+	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
+	"kestrel/internal/ui"
+	"kestrel/internal/ui/words"
+)
+
+// published returns every version, newest first.
+func (p *pages) published(v *ui.Visit) ([]api.Model, error) {
+	return share(p, v, "models", usual, func(ctx context.Context, hq *hqclient.Client) ([]api.Model, error) {
+		models, err := hq.Models(ctx)
+		return newestFirst(models), err
+	})
+}
+
+// usable returns the versions that could be given to a line.
+func usable(models []api.Model) []api.Model {
+	return slices.DeleteFunc(slices.Clone(models), func(m api.Model) bool { return m.Withdrawn || m.Deleted || m.Rollout.Active() })
+}
+
+func (p *pages) chooseStart(v *ui.Visit) (ui.Page, error) {
+	models, err := p.published(v)
+	return ui.Page{Template: "choose-start", Title: "Start a rollout", Section: "Rollouts", Data: ui.Fold(usable(models))}, err
+}
+
+// startPage is a rollout file with what it would do.
+type startPage struct {
+	Version plan.Version
+	File    string
+	// Plan is nil if HQ would refuse the file, and Refusal then says why.
+	Plan    *planView
+	Refusal string
+	// Planned is the hash of File, by which a form shows that its sender has seen the plan of what it starts.
+	Planned, Request string
+}
+
+type planView struct {
+	api.Preview
+	Notes    []string
+	Settings []words.Setting
+	Limits   []words.Limit
+	Tripwire string
+	Times    []words.LinkTime
+}
+
+// rolloutFile returns the visit's file, which is at first the one for the default waves and gate.
+func rolloutFile(v *ui.Visit, name plan.Version) (file api.File, hash string) {
+	text := strings.ReplaceAll(cmp.Or(v.FormValue("file"), fmt.Sprintf("version: %s\n", name)), "\r\n", "\n")
+	sum := sha256.Sum256([]byte(text))
+	return api.File{Name: "rollout.yaml", Text: text}, hex.EncodeToString(sum[:8])
+}
+
+func (p *pages) plan(v *ui.Visit) (ui.Page, error) {
+	name, err := version(v)
+	hq, unavailable := p.client(v)
+	if err = cmp.Or(err, unavailable); err != nil {
+		return ui.Page{}, err
+	}
+	file, hash := rolloutFile(v, name)
+	page := startPage{Version: name, File: file.Text, Planned: hash, Request: rand.Text()}
+	preview, err := hq.Preview(v.Context(), file)
+	refusal, refused := errors.AsType[*rpc.Error](err)
+	switch {
+	case refused && refusal.Status < http.StatusInternalServerError:
+		page.Refusal = err.Error()
+	case err != nil:
+		return ui.Page{}, err
+	case preview.Version != name:
+		page.Refusal = fmt.Sprintf("this page starts %s, and the file names %s", name, preview.Version)
+	default:
+		rules := preview.Gate.Rules
+		page.Plan = &planView{preview, words.PlanNotes(preview), words.Gate(preview.Gate), words.Limits(rules), words.Tripwire(rules), words.LinkTimes(preview.Links)}
+	}
+	return ui.Page{Template: "start", Title: "Plan for " + string(name), Section: "Rollouts", Data: page}, nil
+}
+
+func (p *pages) start(v *ui.Visit) (next string, _ error) {
+	name, err := version(v)
+	hq, unavailable := p.client(v)
+	if err = cmp.Or(err, unavailable); err != nil {
+		return "", err
+	}
+	file, hash := rolloutFile(v, name)
+	if reason := v.PostFormValue("reason"); hash != v.PostFormValue("planned") {
+		return "/start/" + string(name) + "?" + url.Values{"file": {file.Text}, "reason": {reason}, "edited": {"yes"}}.Encode(), nil
+	}
+	result, err := hq.Start(hqclient.WithRequestID(v.Context(), v.PostFormValue("request")), file, api.Options{Reason: v.PostFormValue("reason")})
+	return "/rollouts/" + string(cmp.Or(result.Version, name)), err
+}
