@@ -27,18 +27,26 @@ func (d *download) pullFromFar(ctx context.Context, c *call) error {
 	// After a connection has failed, no more are used than still work: a proxy may allow only so many.
 	allowed := rpc.MaxConnections
 	for {
-		for failure == nil && !c.leaving.Load() && running < allowed && c.window.admits(asked) {
-			spans, bytes := d.wants.take(c.window.request())
-			if bytes == 0 {
-				break
-			}
-			running, asked = running+1, asked+bytes
-			go func() { outcomes <- d.timedPull(ctx, c, spans, bytes) }()
-		}
-		if running == 0 {
+		var due <-chan time.Time
+		if failure == nil && !c.leaving.Load() && running < allowed && c.window.admits(asked) && !d.wants.empty() {
+			due = time.After(c.window.pause(clock.Now()))
+		} else if running == 0 {
 			break
 		}
-		o := <-outcomes
+		var o outcome
+		select {
+		case o = <-outcomes:
+		case <-due:
+			spans, bytes := d.wants.take(c.window.request())
+			c.window.sending(clock.Now())
+			running, asked = running+1, asked+bytes
+			request := outcome{sample: sample{window: c.window.bytes()}, bytes: bytes}
+			go func() {
+				request.err = d.timedPull(ctx, c, spans, &request.sample)
+				outcomes <- request
+			}()
+			continue
+		}
 		running, asked = running-1, asked-o.bytes
 		_, local := errors.AsType[localError](o.err)
 		switch {
@@ -67,12 +75,13 @@ func isSourceFault(err error) bool {
 }
 
 // timedPull makes one request, and measures the round trip that it met.
-func (d *download) timedPull(ctx context.Context, c *call, spans []span, bytes int) outcome {
+func (d *download) timedPull(ctx context.Context, c *call, spans []span, s *sample) error {
 	var sent, answered atomic.Int64
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn:              func(httptrace.GotConnInfo) { sent.Store(int64(clock.Now())) },
 		GotFirstResponseByte: func() { answered.Store(int64(clock.Now())) },
 	})
 	err := d.pullSpans(traced, c, spans)
-	return outcome{sample{time.Duration(sent.Load()), time.Duration(answered.Load()), clock.Now()}, bytes, err}
+	s.sent, s.answered, s.ended = time.Duration(sent.Load()), time.Duration(answered.Load()), clock.Now()
+	return err
 }

@@ -2,6 +2,7 @@ package modelstore
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"kestrel/internal/rpc"
@@ -15,23 +16,31 @@ const (
 	minRequest   = 16 << 10
 	usualRequest = 48 << 10
 	firstWindow  = 4 * minRequest
-	// queueTarget is how much a download aims to add to a link's round trip, at the least, or a fifteenth of a long one.
-	queueTarget = 10 * time.Millisecond
+	// queueTarget is the least that a download aims to add to a link's round trip. On a long one it is a tenth.
+	queueTarget = 15 * time.Millisecond
 	// Loss makes a request take several round trips. Beyond usualTrips, smaller requests on more connections do better.
 	// Beyond maxTrips the window shrinks, since the link may be full and drop packets instead of queueing them.
 	usualTrips = 1.5
 	maxTrips   = 3
-	// queueSamples is how many requests must all meet a queue before it is believed. A busy machine delays a few.
+	// queueSamples is how many requests it takes to show a queue. A busy machine delays a few.
 	queueSamples = 12
-	// quietRounds is how many rounds must show no queue before the window doubles in each. Until then it grows by gentleStep at most.
-	quietRounds = 4
+	// The window grows by gentleStep at most until it has met no queue for quietRounds. Then it doubles, or grows by
+	// briskStep if it is large.
 	gentleStep  = 1.25
+	briskStep   = 1.5
+	quietRounds = 4
 	// sharedRequest is how long a request should last while other traffic fills the link's queue.
 	sharedRequest = time.Second
+	// sharedRounds is how long that goes on before the download starts anew, since the route may have become longer.
+	sharedRounds = 30
+	// timerSlack is the lateness of a timer that is made up for.
+	timerSlack = 2 * time.Millisecond
 )
 
 // sample is what one request showed.
 type sample struct {
+	// window is the window's size when it was made.
+	window int
 	// sent is when it left, answered when its first byte came, and ended when its last did.
 	sent, answered, ended time.Duration
 }
@@ -45,27 +54,35 @@ type window struct {
 	carried int
 	// base is the shortest round trip seen, which stands for the link with an empty queue.
 	base time.Duration
-	// caution counts down the rounds after a queue in which the window grows only gently.
+	// caution counts down the rounds since the last queue.
 	caution int
-	// sharing says that other traffic fills the queue. To yield to that would stop the download, so it makes
-	// one large request at a time, and gets at most the share of one TCP connection.
-	sharing bool
-	round   round
+	// shared counts the rounds in which other traffic has filled the queue. To yield to that would stop the download,
+	// so it makes one large request at a time, and gets at most the share of one TCP connection.
+	shared int
+	// took is the mean time of the last round's requests, and next is when the next request is due.
+	took, next time.Duration
+	round      round
 }
 
 // round lasts at least until a request that was sent in it has ended.
 type round struct {
-	began   time.Duration
-	samples int
-	// shortest is the least of its round trips, and took the sum of its requests' times.
-	shortest, took time.Duration
+	began time.Duration
+	// roundTrips is sorted. took and windows are sums.
+	roundTrips []time.Duration
+	took       time.Duration
+	windows    int
 }
 
-func (w *window) bytes() int { return cmp.Or(w.size, firstWindow) }
+// roundTrip returns a low one, which leaves out jitter and the requests that lost a packet, but not a lone lucky one.
+func (r round) roundTrip() time.Duration { return r.roundTrips[len(r.roundTrips)/8] }
+
+func (w *window) bytes() int            { return cmp.Or(w.size, firstWindow) }
+func (w *window) queue() time.Duration  { return w.round.roundTrip() - w.base }
+func (w *window) target() time.Duration { return max(queueTarget, w.base/10) }
 
 // request returns the bytes to ask for at once.
 func (w *window) request() int {
-	if w.sharing {
+	if w.shared > 0 {
 		return w.size
 	}
 	return max(minRequest, min(w.carried, w.bytes()/16), w.bytes()/rpc.MaxConnections)
@@ -74,31 +91,59 @@ func (w *window) request() int {
 // admits reports whether a request may be made while so many bytes are on their way.
 func (w *window) admits(asked int) bool { return asked == 0 || asked+w.request() <= w.bytes() }
 
+// pause returns how long to wait before a request. Requests that left together would overflow a short queue.
+func (w *window) pause(now time.Duration) time.Duration { return w.next - now }
+
+// sending notes that a request leaves.
+func (w *window) sending(now time.Duration) {
+	if w.shared == 0 {
+		gap := float64(w.took) * float64(w.request()) / float64(w.bytes()) / gentleStep
+		w.next = max(w.next, now-timerSlack) + time.Duration(gap)
+	}
+}
+
 // observe takes the sample of a request that has just ended.
 func (w *window) observe(s sample) (roundEnded bool) {
 	r, roundTrip := &w.round, max(1, s.answered-s.sent)
 	w.base = min(cmp.Or(w.base, roundTrip), roundTrip)
-	r.shortest = min(cmp.Or(r.shortest, roundTrip), roundTrip)
-	r.samples, r.took = r.samples+1, r.took+s.ended-s.sent
-	unproven := w.queue() > w.target()/2 && r.samples < queueSamples && !w.sharing
+	place, _ := slices.BinarySearch(r.roundTrips, roundTrip)
+	r.roundTrips = slices.Insert(r.roundTrips, place, roundTrip)
+	r.took += s.ended - s.sent
+	r.windows += s.window
+	unproven := w.queue() > w.target()/2 && len(r.roundTrips) < queueSamples && w.shared == 0
 	if s.sent < r.began || unproven {
 		return false
 	}
+	w.took = r.took / time.Duration(len(r.roundTrips))
 	w.adjust()
 	w.round = round{began: s.ended}
 	return true
 }
 
-func (w *window) queue() time.Duration  { return w.round.shortest - w.base }
-func (w *window) target() time.Duration { return max(queueTarget, w.base/15) }
-
 // adjust sets the window at the end of a round.
 func (w *window) adjust() {
-	aim, took := w.base+w.target(), w.round.took/time.Duration(w.round.samples)
-	trips := ratio(took, max(aim, w.round.shortest))
 	// With one request at a time, none of the queue is the download's own.
-	wasSharing, alone := w.sharing, !w.admits(minRequest)
-	w.sharing = (alone || wasSharing) && w.queue() > w.target()
+	alone := !w.admits(minRequest) || w.shared > 0
+	aim := w.base + w.target()
+	switch {
+	case w.shared == sharedRounds:
+		*w = window{}
+	case alone && w.queue() > w.target():
+		w.shared++
+		w.size = max(minRequest, scaled(w.size, min(2, ratio(max(sharedRequest, 4*aim), w.took))))
+	case w.shared > 0:
+		w.shared = 0
+		w.size, w.took = max(minRequest, scaled(w.size, ratio(aim, w.took))), aim
+	default:
+		w.steer(aim)
+	}
+}
+
+// steer moves the round trip towards aim. It starts from the window that the round's requests met, not from the present
+// one, whose effect is still on its way.
+func (w *window) steer(aim time.Duration) {
+	samples, request := len(w.round.roundTrips), w.request()
+	trips := ratio(w.took, max(aim, w.round.roundTrip()))
 	least := minRequest
 	if w.queue() > w.target()/2 || trips > maxTrips {
 		w.caution = quietRounds
@@ -106,24 +151,24 @@ func (w *window) adjust() {
 		w.caution = max(0, w.caution-1)
 		least *= 2
 	}
-	var factor float64
+	met, bound := w.round.windows/samples, max(maxTrips/trips, 1/gentleStep)
 	switch {
-	case w.sharing:
-		factor = ratio(max(sharedRequest, 4*aim), took)
-	case wasSharing:
-		factor = ratio(aim, took)
 	case w.caution > 0:
-		factor = min(ratio(aim, w.round.shortest), max(maxTrips/trips, 1/gentleStep), gentleStep)
+		w.size = scaled(met, min(ratio(aim, w.round.roundTrip()), bound, gentleStep))
+	case w.bytes() >= rpc.MaxConnections*minRequest:
+		w.size = max(w.size, scaled(met, min(bound, briskStep)))
 	default:
 		// Growth follows the bytes that have arrived, since new connections take some round trips to bring any.
-		factor = min(maxTrips/trips, 1+2*float64(w.round.samples*w.request())/float64(w.bytes()))
+		w.size = min(scaled(w.bytes(), min(bound, 2)), w.bytes()+2*samples*request)
 	}
+	w.size = max(w.size, least)
 	if trips > usualTrips {
-		w.carried = w.request() * 9 / 10
+		w.carried = scaled(request, 0.9)
 	} else {
-		w.carried = min(w.request()*11/10, usualRequest)
+		w.carried = min(scaled(request, 1.1), usualRequest)
 	}
-	w.size = max(least, int(float64(w.bytes())*min(factor, 2)))
 }
 
 func ratio(a, b time.Duration) float64 { return float64(a) / float64(max(1, b)) }
+
+func scaled(bytes int, factor float64) int { return int(float64(bytes) * factor) }

@@ -35,7 +35,13 @@ func (l link) carry() (used float64, queue time.Duration) {
 	random, asked := rand.New(rand.NewPCG(1, 2)), 0
 	for now < 400*l.roundTrip {
 		for len(running) < rpc.MaxConnections && w.admits(asked) {
-			r := request{sample{sent: now}, w.request()}
+			due := now + max(0, w.pause(now))
+			if slices.ContainsFunc(running, func(r request) bool { return r.ended < due }) {
+				break
+			}
+			now = due
+			w.sending(now)
+			r := request{sample{window: w.bytes(), sent: now}, w.request()}
 			wire, start := time.Duration(float64(r.bytes)*8000/l.mbps), max(now, free)
 			free, busy, queues = start+wire, busy+wire, append(queues, start-now)
 			r.answered = start + l.roundTrip + time.Duration(random.Float64()*float64(l.jitter))
@@ -87,7 +93,7 @@ func TestTheWindowStopsGrowingOnALinkThatDropsWhatItCannotCarry(t *testing.T) {
 	var w window
 	for now := time.Duration(0); now < time.Minute; {
 		took := roundTrip * time.Duration(1+w.bytes()/holds)
-		w.observe(sample{now, now + roundTrip, now + took})
+		w.observe(sample{w.bytes(), now, now + roundTrip, now + took})
 		now += took
 		if w.bytes() > 6*holds {
 			t.Fatalf("the window has %d bytes", w.bytes())
