@@ -102,6 +102,9 @@ func (d *download) pullManifest(ctx context.Context, c *call) error {
 
 // pullChunks gets all that is wanted. Within a plant one request does that, and TCP keeps the port busy.
 func (d *download) pullChunks(ctx context.Context, c *call) error {
+	if c.Far {
+		return d.pullFromFar(ctx, c)
+	}
 	for !d.wants.empty() {
 		spans, _ := d.wants.take(MaxSize)
 		if err := d.pullSpans(ctx, c, spans); err != nil {

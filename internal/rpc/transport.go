@@ -58,7 +58,6 @@ func newTransport(config *tls.Config, proxy *url.URL) *http.Transport {
 
 // Serve serves on the listener until ctx ends. A nil config means plain HTTP.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
-	preferBBR(listener)
 	return run(ctx, listener, &http.Server{
 		Handler:           loggingPanics(uncompressing(handler)),
 		TLSConfig:         config,

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package rpc
-
-import "net"
-
-func preferBBR(net.Listener) {}
