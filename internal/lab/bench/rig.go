@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -79,6 +80,8 @@ type rig struct {
 	fleet *fleet.File
 	// quiet has the camera ports of the nodes without traffic.
 	quiet map[fleet.NodeID]string
+	// thin cuts the traffic to a tenth.
+	thin atomic.Bool
 }
 
 // with runs measure on a new lab for the shape, and returns the number of verdicts that it has checked.
@@ -115,7 +118,9 @@ func (r *rig) run(ctx context.Context, text string, first runtime.Sim, firstSize
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, l.Down()) }()
-	if r.Watched, err = l.Watch(options.Model, r.thinTraffic(r.shapeTraffic(l.Traffic()))); err != nil {
+	cameras := r.thinTraffic(r.shapeTraffic(l.Traffic()))
+	cameras.Thin = r.thin.Load
+	if r.Watched, err = l.Watch(options.Model, cameras); err != nil {
 		return 0, err
 	}
 	r.Verdicts.Overloaded.Store(true)

@@ -79,6 +79,9 @@ func (c *camera) run(ctx context.Context) {
 			c.finish(part, oip.Verdict{}, errBacklog)
 		}
 		due += c.period
+		if c.Thin != nil && c.Thin() {
+			due += 9 * c.period
+		}
 	}
 }
 

@@ -53,6 +53,8 @@ type Options struct {
 	Deadline time.Duration
 	// Rejects and Passes say how parts with each verdict get labels. A part marked reinspect always gets one, as soon as a reject.
 	Rejects, Passes Labelling
+	// Thin, if set, says when lines carry only one part in ten.
+	Thin func() bool
 }
 
 // Labelling is the share of parts that get a label, and the time from their verdict to it.
