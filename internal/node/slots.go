@@ -35,7 +35,7 @@ type slot struct {
 }
 
 func (n *node) loadModel(ctx context.Context, load swap.Load) {
-	if load.ID == 0 || !n.waitForMemory(ctx) {
+	if load.ID == 0 {
 		return
 	}
 	began := clock.Now()
@@ -74,6 +74,10 @@ func (n *node) verifyAndLoad(ctx context.Context, model plan.Model) (runtime.Mod
 	defer cancel()
 	if err := n.Store.Verify(ctx, model); err != nil {
 		return nil, err
+	}
+	// The check needs no room, so it has run while the last model was being freed.
+	if !n.waitForMemory(ctx) {
+		return nil, ctx.Err()
 	}
 	return runtime.Load(ctx, n.Store.Dir(model.Digest), n.id)
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -32,16 +33,33 @@ type frame[T any] struct {
 
 func writeFrame[T any](w io.Writer, f frame[T]) error { return json.NewEncoder(w).Encode(f) }
 
+// numberOf reads a frame's number, which comes first, and leaves the rest unread.
+func numberOf(line []byte) (number uint64, _ error) {
+	_, err := fmt.Fscanf(bytes.NewReader(line), `{"n":%d`, &number)
+	return number, err
+}
+
 // readFrames hands on each frame until the connection fails, and returns why it did.
 func readFrames[T any](r io.Reader, each func(frame[T])) error {
+	return readLines(r, func(line []byte) error {
+		var f frame[T]
+		err := json.Unmarshal(line, &f)
+		if err == nil {
+			each(f)
+		}
+		return err
+	})
+}
+
+// readLines hands on each frame's line until that or the connection fails, and returns why it did.
+func readLines(r io.Reader, each func(line []byte) error) error {
 	lines := bufio.NewScanner(r)
 	lines.Buffer(nil, maxMessage)
-	for lines.Scan() {
-		var f frame[T]
-		if err := json.Unmarshal(lines.Bytes(), &f); err != nil {
-			return cmp.Or(lines.Err(), err) // the scanner hands on what it has when a read fails
+	// When a read fails, the scanner hands on the start of a line.
+	for lines.Scan() && lines.Err() == nil {
+		if err := each(lines.Bytes()); err != nil {
+			return err
 		}
-		each(f)
 	}
 	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
 }
@@ -54,7 +72,7 @@ type Stream[In, Out any] struct {
 	client     *http.Client
 	addr, path string
 	asked      uint64
-	conn       *streamConn[Out]
+	conn       *streamConn
 }
 
 // NewStream returns a stream to the path at addr, which connects when it needs to until ctx ends.
@@ -63,12 +81,13 @@ func NewStream[In, Out any](ctx context.Context, client *http.Client, addr, path
 	return &Stream[In, Out]{life: ctx, client: client, addr: addr, path: path}
 }
 
-type streamConn[Out any] struct {
+type streamConn struct {
 	io.Writer
 	open  context.Context
 	close context.CancelCauseFunc
-	// answers holds the newest answer, since nobody waits for an older one.
-	answers chan frame[Out]
+	// answers holds the newest answer, since nobody waits for an older one. It is decoded only if it is still wanted:
+	// a node hears all news from two agents, and drops its other poll as soon as one has answered.
+	answers chan []byte
 	// silence runs while waiting, which is from a question until any answer is seen.
 	silence *time.Timer
 	waiting bool
@@ -93,12 +112,19 @@ func (s *Stream[In, Out]) Ask(ctx context.Context, in In) (out Out, err error) {
 	}
 	for {
 		select {
-		case answer := <-c.answers:
-			if c.waiting = answer.Number != s.asked; c.waiting {
+		case line := <-c.answers:
+			if number, err := numberOf(line); err == nil && number != s.asked || ctx.Err() != nil {
 				c.silence.Reset(streamSilence)
 				continue
 			}
-			if c.silence.Stop(); answer.Refusal != "" {
+			c.waiting = false
+			c.silence.Stop()
+			var answer frame[Out]
+			if err := json.Unmarshal(line, &answer); err != nil {
+				c.close(err)
+				return out, err
+			}
+			if answer.Refusal != "" {
 				return out, errors.New(answer.Refusal)
 			}
 			return answer.Body, nil
@@ -133,18 +159,19 @@ func (s *Stream[In, Out]) connect() error {
 		defer resp.Body.Close()
 		return ReadError(resp)
 	}
-	c := &streamConn[Out]{Writer: w, answers: make(chan frame[Out], 1)}
+	c := &streamConn{Writer: w, answers: make(chan []byte, 1)}
 	c.open, c.close = context.WithCancelCause(s.life)
 	c.silence = time.AfterFunc(streamSilence, func() { c.close(errSilent) })
 	context.AfterFunc(c.open, func() { _ = resp.Body.Close() })
 	c.reader.Go(func() {
 		defer c.silence.Stop()
-		c.close(readFrames(resp.Body, func(answer frame[Out]) {
+		c.close(readLines(resp.Body, func(line []byte) error {
 			select {
 			case <-c.answers:
 			default:
 			}
-			c.answers <- answer
+			c.answers <- bytes.Clone(line)
+			return nil
 		}))
 	})
 	s.conn = c

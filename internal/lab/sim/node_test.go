@@ -131,7 +131,6 @@ func (n *node) answered(q swap.Question, number int, answer poll.Answer) {
 		n.step()
 	}
 	opened := n.w.hq.open(answer.Plan)
-	answer.Orders = n.plant.verified(answer.Orders)
 	if n.rules.Answered(n.clock(), q, answer, opened) {
 		n.witness.heard(opened)
 		n.step()

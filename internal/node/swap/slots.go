@@ -97,13 +97,14 @@ func (n *Node) dropImpostors() {
 	})
 }
 
-// unloadUseless frees the slot of a version that can neither serve nor give an opinion.
+// unloadUseless frees the slot of a version that can neither serve nor give an opinion. A suspended one stays until HQ
+// has decided or its slot is needed, since it may return to service.
 func (n *Node) unloadUseless(g goal) {
 	f := n.fence()
 	candidate, _ := n.candidate()
 	self, _ := f.Node(n.id)
 	n.unload(func(s plan.Item) bool {
-		useful := !self.OneSlot && (f.IsGood(s.Version) || s.Version == candidate.Version)
+		useful := !self.OneSlot && (f.IsGood(s.Version) || s.Version == candidate.Version || f.Suspended(s.Version))
 		return s.Version != n.serving && s.Version != g.Version && !useful
 	})
 }
