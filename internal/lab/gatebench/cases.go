@@ -3,7 +3,6 @@ package gatebench
 import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
-	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 )
 
@@ -69,9 +68,11 @@ type scenario struct {
 	staleReferences bool
 	// badCanary puts the first canary line in the place of only.
 	badCanary bool
-	// namedWaves replaces the default ones, and patience is how long a wave may take before it counts as needing a person.
-	namedWaves []rollout.WaveSpec
-	patience   int
+	// patience is how long a wave may take before it counts as needing a person.
+	patience int
+	omits    omission
+	// outlastsPause lets a paused rollout run on, for a figure that asks whether it is rolled back later.
+	outlastsPause bool
 }
 
 // change makes a scenario differ from the usual one.

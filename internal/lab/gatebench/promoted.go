@@ -38,9 +38,12 @@ func afterPromotion(uniform wave, seconds int) func(*world) trial {
 			}
 			p.watch = gate.Watch{}
 		}
+		if !w.realistic || w.omits == noFleetWatch {
+			reports = nil
+		}
 		var hq gate.FleetWatch
 		for _, r := range reports {
-			if r.at < until && w.realistic && hq.Look(gate.RecallByClass(&r.total), time.Duration(r.at)*time.Second).Outcome == gate.RollBack {
+			if r.at < until && hq.Look(gate.RecallByClass(&r.total), time.Duration(r.at)*time.Second).Outcome == gate.RollBack {
 				return trial{paired: ending{outcome: gate.RollBack, seconds: r.at - w.soundUntil}}
 			}
 		}

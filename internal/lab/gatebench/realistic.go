@@ -96,6 +96,7 @@ func (t *table) add(kind, name string, s *scenario, targets ...target) {
 		words = "second looks"
 	}
 	for _, target := range targets {
+		s.outlastsPause = s.outlastsPause || target.figure.name == rolledBack.name
 		t.rows = append(t.rows, row{fmt.Sprintf("%s, %s: %s", kind, words, name), s, target.figure, target.most})
 	}
 }

@@ -73,7 +73,11 @@ func (w *world) start() *rollout.State {
 			}
 		}
 	}
-	return enact(&s, rollout.Start{Spec: rollout.Spec{Version: candidate, Gate: w.criteria, Waves: w.namedWaves}})
+	spec := rollout.Spec{Version: candidate, Gate: w.criteria}
+	if w.omits == noFleetShadow {
+		spec.Waves = canariesAlone(enact(&s, rollout.Start{Spec: spec}).Rollouts[candidate].Spec.Waves)
+	}
+	return enact(&s, rollout.Start{Spec: spec})
 }
 
 // wholeRollout takes the realistic fleet through the waves that HQ's rules make, as its gate decides.
@@ -89,6 +93,7 @@ func wholeRollout(w *world) trial {
 		w.obey(s, r)
 		in := s.GateInput(r)
 		in.References = references
+		w.omit(&in, s.Targets[candidate])
 		end, decision := w.runRealWave(in, int(r.Spec.Soak(w.wave).Seconds()))
 		served = served || w.servesBadLine(references)
 		if end.served = served; end.outcome != gate.Advance || w.wave == len(r.Spec.Waves) {
@@ -137,7 +142,7 @@ func (w *world) runRealWave(in gate.Input, soak int) (result ending, _ gate.Deci
 			result.outcome = d.Outcome
 			return result, d
 		case result.outcome == gate.Pause, d.Outcome == gate.Wait:
-		case d.Outcome == gate.Pause:
+		case d.Outcome == gate.Pause && w.outlastsPause:
 			result, deadline = w.end(d.Outcome), w.now+longestPause
 		case d.Outcome == gate.Advance && (w.now < soaked || scoring):
 		default:
