@@ -61,6 +61,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 	return run(ctx, listener, &http.Server{
 		Handler:           loggingPanics(uncompressing(handler)),
 		TLSConfig:         config,
+		ConnContext:       withSocket,
 		HTTP2:             pings(),
 		ReadHeaderTimeout: connectTimeout,
 		MaxHeaderBytes:    64 << 10, // callers send these before any token is checked

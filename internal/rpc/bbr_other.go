@@ -1,0 +1,7 @@
+//go:build !linux
+
+package rpc
+
+import "syscall"
+
+func setBBR(syscall.RawConn) {}
