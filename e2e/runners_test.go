@@ -56,7 +56,7 @@ func TestARolloutNamesTheLinesThatLackItsRunner(t *testing.T) {
 			out, err := r.Command(t.Context(), "rollout", "plan", file).CombinedOutput()
 			said := strings.Join(strings.Fields(string(out)), " ")
 			if err != nil || !strings.Contains(said, want) || want == "" && strings.Contains(said, "cannot run") {
-				return fmt.Errorf("want %q, got %v:\n%s", want, err, out)
+				return fmt.Errorf("want %q and no refusal in:\n%s", want, out)
 			}
 			return nil
 		})
