@@ -90,8 +90,8 @@ type RepublishRequest struct {
 // TokenRequest creates a token. The caller makes the secret, so that it never reaches HQ's log and a retry cannot lose it.
 type TokenRequest struct {
 	Options
-	Role  plan.Role     `json:"role" enum:"viewer,operator,admin,backup,labels,metrics,plant-operator,plant-viewer,plant-quality,join-site,join-node"`
-	Plant fleet.PlantID `json:"plant,omitempty" doc:"The plant, for all roles but viewer, operator, admin and backup."`
+	Role  plan.Role     `json:"role" enum:"viewer,publisher,operator,admin,backup,labels,metrics,plant-operator,plant-viewer,plant-quality,join-site,join-node"`
+	Plant fleet.PlantID `json:"plant,omitempty" doc:"The plant, for all roles but viewer, publisher, operator, admin and backup."`
 	Hash  plan.Digest   `json:"hash" doc:"The SHA-256 of a random secret, in hex."`
 	Life  int32         `json:"life_s,omitempty" doc:"How many seconds a join token lasts."`
 }

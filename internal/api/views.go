@@ -13,6 +13,8 @@ import (
 // is the time since it became leader.
 type FleetView struct {
 	Epoch plan.Epoch `json:"epoch"`
+	// Freeze is set while the fleet is frozen.
+	Freeze *Freeze `json:"freeze,omitempty"`
 	// Rollouts has those that have not ended and the latest few that have, newest first.
 	Rollouts []RolloutStatus `json:"rollouts"`
 	// Rollbacks has the withdrawals that some node has not confirmed.
@@ -107,6 +109,8 @@ type RolloutStatus struct {
 	Awaited bool `json:"awaited,omitempty"`
 	// NeedsPerson says what only a person can end, if there is any such thing.
 	NeedsPerson string `json:"needs_person,omitempty"`
+	// WindowOpens is the next opening of a change window that the current wave, or else the next, must wait for.
+	WindowOpens time.Time `json:"window_opens,omitzero"`
 	// NeedsApproval says that the next wave waits for a person.
 	NeedsApproval bool          `json:"needs_approval,omitempty"`
 	Waves         []WaveStatus  `json:"waves"`
@@ -242,6 +246,8 @@ type WavePreview struct {
 	Defects int `json:"labelled_defects"`
 	// Seconds is roughly how long the wave will take. It is nil if it waits for labels whose rate no rollout has measured.
 	Seconds *float64 `json:"estimate_s,omitempty"`
+	// Begins is set if the fleet has change windows.
+	Begins []PlantStart `json:"begins,omitempty"`
 }
 
 // LinkPreview is the time that the whole model needs on a plant's link. Without a known rate it has only the plant.

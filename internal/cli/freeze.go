@@ -2,10 +2,14 @@ package cli
 
 import (
 	"context"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
+	"kestrel/internal/fleet"
+	"kestrel/internal/platform/prose"
 )
 
 func (a *app) freezeCommands() []*cobra.Command {
@@ -25,4 +29,34 @@ Lines that have a candidate keep it, and its gate keeps watching. A rollback nev
 		})
 	}
 	return []*cobra.Command{freeze, unfreeze}
+}
+
+func drawFreeze(p *page, f *api.Freeze) {
+	if f != nil {
+		p.line(wary.of("Frozen by %s since %s: %s", f.By, localTime(f.Since), oneLine(f.Reason)))
+	}
+}
+
+// drawSchedule gives one row to the plants in which a wave begins at the same time.
+func drawSchedule(p *page, waves []api.WavePreview) {
+	var rows [][]span
+	for i, w := range waves {
+		var times []string
+		plants := map[string][]fleet.PlantID{}
+		for _, start := range slices.SortedStableFunc(slices.Values(w.Begins), func(a, b api.PlantStart) int { return a.At.Compare(b.At) }) {
+			at := fleet.Calendar{Zone: start.Zone}.In(start.At).Format(api.WindowTime)
+			if plants[at] == nil {
+				times = append(times, at)
+			}
+			plants[at] = append(plants[at], start.Plant)
+		}
+		for _, at := range times {
+			rows = append(rows, cells(i+1, at, prose.List(plants[at], 6)))
+		}
+	}
+	if len(rows) > 0 {
+		p.gap()
+		p.line(strong.of("Change windows"), faint.of("  the earliest beginning, on each plant's clocks"))
+		p.table("  ", append([][]span{header("WAVE", "BEGINS", "IN")}, rows...))
+	}
 }

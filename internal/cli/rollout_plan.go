@@ -48,6 +48,7 @@ func drawPreview(p *page, v api.Preview) {
 	for _, note := range words.PlanNotes(v) {
 		p.line(faint.of("%s", note))
 	}
+	drawSchedule(p, v.Waves)
 	drawGate(p, v.Gate)
 	drawLimits(p, v.Gate.Rules)
 	drawLinks(p, v.Links)

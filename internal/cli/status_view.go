@@ -32,6 +32,7 @@ func (v statusViewer) draw(p *page, s api.Status) {
 	nodes := words.Nodes(s)
 	drawAlarms(p, s.Account)
 	drawHeadline(p, v.scope, s, words.TakeCensus(nodes))
+	drawFreeze(p, s.Freeze)
 	drawRollbacks(p, s)
 	drawRollouts(p, s.Rollouts)
 	if len(s.Refused)+len(s.Held)+len(s.Unlisted) > 0 {

@@ -26,7 +26,7 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 	if err != nil {
 		return api.FleetView{}, err
 	}
-	view := api.FleetView{Epoch: s.Epoch, Rollouts: t.rollouts(s, now), Rollbacks: t.rollbacks(s, now), Plants: []api.PlantStatus{}}
+	view := api.FleetView{Epoch: s.Epoch, Freeze: s.Frozen(), Rollouts: t.rollouts(s, now), Rollbacks: t.rollbacks(s, now), Plants: []api.PlantStatus{}}
 	view.Nodes = []api.NodeStatus{}
 	if scope == fleet.Everything {
 		view.Nodes = slices.Grow(view.Nodes, len(t.nodes))

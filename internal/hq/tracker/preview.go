@@ -55,6 +55,7 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 		}
 	}
 	f.estimate(r.Spec)
+	f.schedule(r.Spec, t.wall(now))
 	for _, p := range s.Fleet.Plants {
 		if slices.ContainsFunc(p.Lines, f.reaches) {
 			f.addLink(p.ID, t.plant(p.ID).rate)

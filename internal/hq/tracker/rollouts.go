@@ -73,6 +73,9 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 	case gate.RollBack:
 		view.Reason = "about to roll back: " + d.Reason
 	}
+	if o := s.Opening(r, nil, t.wall(now)); !o.Allowed() {
+		view.WindowOpens = o.At
+	}
 	lines := map[rollout.Place]int{}
 	for _, place := range targets.Lines {
 		lines[place]++
@@ -144,7 +147,7 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 		e.Missing = shortfalls(d.Evidence, w.pace.paces())
 	}
 	switch {
-	case view.Blocked > 0 || view.NeedsApproval || r.Phase == api.Paused || !waived && t.stillScoring(s, r, now) != "":
+	case view.Blocked > 0 || view.NeedsApproval || !s.Opening(r, nil, t.wall(now)).Allowed() || r.Phase == api.Paused || !waived && t.stillScoring(s, r, now) != "":
 		// No clock runs for what a person, a silent node or a line's spare time must end.
 	case waived:
 		e.Remaining = new(0.0)

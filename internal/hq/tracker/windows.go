@@ -1,6 +1,8 @@
 package tracker
 
 import (
+	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
 	"time"
 )
 
@@ -8,3 +10,30 @@ import (
 func (t *Tracker) SetWall(wall time.Time, now time.Duration) { t.wallAtZero = wall.Round(0).Add(-now) }
 
 func (t *Tracker) wall(now time.Duration) time.Time { return t.wallAtZero.Add(now) }
+
+// schedule says when each wave could begin in each of its plants, if each gate takes its estimate, or else its soak.
+func (f *forecast) schedule(spec rollout.Spec, at time.Time) {
+	if freeze := f.s.Frozen(); freeze != nil {
+		f.warn("no wave begins until kestrel fleet unfreeze: %s has frozen the fleet: %s", freeze.By, freeze.Reason)
+	}
+	if !f.s.Fleet.HasWindows() {
+		return
+	}
+	at = at.Truncate(time.Second)
+	for i := range f.Waves {
+		w, last := &f.Waves[i], at
+		for _, id := range f.targets.ChangedBy(&f.s.Fleet.Fleet, i+1, len(f.Waves)) {
+			calendar := f.s.Fleet.Plant(id).Calendar
+			opens := calendar.In(calendar.Opens(at))
+			w.Begins = append(w.Begins, api.PlantStart{Plant: id, At: opens, Zone: calendar.Zone})
+			if opens.After(last) {
+				last = opens
+			}
+		}
+		at = last.Add(spec.Soak(i + 1))
+		if w.Seconds != nil {
+			const century = 100 * 365 * 24 * time.Hour
+			at = last.Add(time.Duration(min(*w.Seconds, century.Seconds())) * time.Second)
+		}
+	}
+}
