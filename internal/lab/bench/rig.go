@@ -120,6 +120,10 @@ func (r *rig) run(ctx context.Context, text string, first runtime.Sim, firstSize
 	defer func() { err = errors.Join(err, l.Down()) }()
 	cameras := r.thinTraffic(r.shapeTraffic(l.Traffic()))
 	cameras.Thin = r.thin.Load
+	if r.crowded() {
+		r.Logf("this machine is crowded, so lines get a tenth of their parts while all nodes start or take a new version")
+		r.thin.Store(true)
+	}
 	if r.Watched, err = l.Watch(options.Model, cameras); err != nil {
 		return 0, err
 	}
@@ -148,7 +152,7 @@ func (r *rig) untilBreach(ctx context.Context, measure func(context.Context, *ri
 		if err := r.AwaitServing(ctx, r.patience(), r.nodes(), lab.FirstVersion, 0); err != nil {
 			return err
 		}
-		if err := r.awaitCalm(ctx); err != nil {
+		if err := r.awaitFullTraffic(ctx); err != nil {
 			return err
 		}
 		// Nodes that share a process stall together when the machine is busy. That shows in the count of missed parts.
@@ -156,6 +160,25 @@ func (r *rig) untilBreach(ctx context.Context, measure func(context.Context, *ri
 		return measure(ctx, r)
 	})
 	return group.Wait()
+}
+
+// crowded reports whether so many nodes share each core that it takes them seconds to start or load together.
+// Under full traffic, the parts that piled up meanwhile would use up the cameras' open files.
+func (s Setup) crowded() bool {
+	const nodesPerCore = 32
+	return float64(s.Nodes)*(1-s.Quiet) > nodesPerCore*float64(goruntime.NumCPU())
+}
+
+// awaitFullTraffic ends the thinning, and waits until the machine keeps up.
+func (r *rig) awaitFullTraffic(ctx context.Context) error {
+	if r.thin.Load() {
+		// Nodes ship their records every few seconds, and the first shipment opens its connections.
+		const shipments = 3 * time.Second
+		clock.Sleep(ctx, shipments)
+		r.thin.Store(false)
+		clock.Sleep(ctx, shipments)
+	}
+	return r.awaitCalm(ctx)
 }
 
 // awaitCalm waits for a second in which the machine keeps up with the traffic, after the whole fleet has started or swapped.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -74,13 +73,6 @@ const (
 	downloadTime = 25 * time.Second
 )
 
-// crowded reports whether lines get only a tenth of their parts during each rollout. That many nodes take seconds to
-// download and load on shared cores, and the parts that piled up meanwhile would use up the cameras' open files.
-func (b Rollback) crowded() bool {
-	const nodesPerCore = 32
-	return float64(b.Nodes)*(1-b.Quiet) > nodesPerCore*float64(runtime.NumCPU())
-}
-
 // Run runs the benchmark.
 func (b Rollback) Run(ctx context.Context) (result RollbackResult, err error) {
 	if !slices.Contains([]string{"none", "kill", "freeze"}, b.Fault) {
@@ -91,9 +83,6 @@ func (b Rollback) Run(ctx context.Context) (result RollbackResult, err error) {
 	}
 	shape := shape{oneSlot: b.OneSlot, spare: b.Download}
 	result.Verdicts, err = b.with(ctx, shape, model(lab.FirstVersion, b.Load), b.Size, func(ctx context.Context, r *rig) (err error) {
-		if b.crowded() {
-			b.Logf("this machine is crowded: lines get a tenth of their parts during rollouts, and all of them during rollbacks")
-		}
 		clock.Sleep(ctx, rest)
 		r.Meter.Lap()
 		if result.Rest, err = r.atRest(ctx, b.Idle); err != nil {
@@ -141,6 +130,7 @@ func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err
 	// Thousands of nodes that download and load at the same moment can swamp one machine. The result counts what that
 	// costs. During the rollback itself, a stalled line voids the figure, unless the nodes' logs vouch for it.
 	r.Verdicts.Overloaded.Store(true)
+	r.thin.Store(b.crowded())
 	if err := b.serveEverywhere(ctx, r, bad, spares); err != nil {
 		return run, err
 	}
@@ -172,6 +162,7 @@ func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err
 	run.LastBadMS = milliseconds(max(0, r.Verdicts.Last(fleet.Everything, bad)-start))
 
 	r.Verdicts.Overloaded.Store(true)
+	r.thin.Store(b.crowded())
 	if victims != nil {
 		run.FaultMS = milliseconds(start - struck)
 		err = b.revive(ctx, r, victims)
@@ -186,7 +177,6 @@ func (b Rollback) serveEverywhere(ctx context.Context, r *rig, bad plan.Version,
 	if err := r.publish(ctx, bad, b.Load, b.Size); err != nil {
 		return err
 	}
-	r.thin.Store(b.crowded())
 	result, err := r.StartRollout(ctx, bad, r.rolloutText(except))
 	if err != nil {
 		return err
@@ -197,9 +187,8 @@ func (b Rollback) serveEverywhere(ctx context.Context, r *rig, bad plan.Version,
 	if err := r.awaitQuietNodes(ctx, bad); err != nil {
 		return err
 	}
-	r.thin.Store(false)
 	clock.Sleep(ctx, rest)
-	if err := r.awaitCalm(ctx); err != nil {
+	if err := r.awaitFullTraffic(ctx); err != nil {
 		return err
 	}
 	if i := slices.IndexFunc(r.nodes(), func(node fleet.NodeID) bool { return !r.Verdicts.Serves(node, bad, 0) }); i >= 0 {
