@@ -25,6 +25,9 @@ type Machine struct {
 	Proxy string `yaml:"proxy,omitempty"`
 	// PlantProxy is the URL of an HTTP proxy for connections within the plant.
 	PlantProxy string `yaml:"plant_proxy,omitempty"`
+	// SignOn and Pages are only for a replica.
+	SignOn *SignOn `yaml:"sign_on,omitempty"`
+	Pages  *Pages  `yaml:"pages,omitempty"`
 }
 
 // Operator configures the command line, for HQ's commands with Replicas and for a plant's with Agents.
@@ -32,6 +35,7 @@ type Operator struct {
 	Replicas []string `yaml:"replicas,omitempty"`
 	Agents   []string `yaml:"agents,omitempty"`
 	// CA is the path of the cluster's CA certificate.
-	CA    string `yaml:"ca"`
-	Token string `yaml:"token"`
+	CA string `yaml:"ca"`
+	// Token may be left out at HQ, by someone who signs on through its identity provider.
+	Token string `yaml:"token,omitempty"`
 }

@@ -26,7 +26,7 @@ func LoadMachine(path string) (Machine, error) {
 	if err != nil {
 		return Machine{}, err
 	}
-	f := root.Fields("name", "join", "identity", "data", "listen", "advertise", "camera", "replicas", "agents", "proxy", "plant_proxy")
+	f := root.Fields("name", "join", "identity", "data", "listen", "advertise", "camera", "replicas", "agents", "proxy", "plant_proxy", "sign_on", "pages")
 	name, err := pki.ParseName(f["name"].Required().Text(""))
 	f["name"].Check(err)
 	m := Machine{
@@ -40,6 +40,8 @@ func LoadMachine(path string) (Machine, error) {
 		Replicas:   addresses(f["replicas"]),
 		Agents:     addresses(f["agents"]),
 		Proxy:      proxy(f["proxy"]),
+		SignOn:     readSignOn(f["sign_on"]),
+		Pages:      readPages(path, f["pages"]),
 		PlantProxy: proxy(f["plant_proxy"]),
 	}
 	if rel, err := filepath.Rel(m.Data, m.Identity); err == nil && filepath.IsLocal(rel) {
@@ -56,6 +58,11 @@ func (m *Machine) fitRole(name pki.Name, f map[string]yamlfile.Value) {
 	}
 	if name.Role != pki.HQ && (len(m.Agents) == 0 || len(m.Agents) > pki.MaxAgents) {
 		f["agents"].Failf("list the addresses of the plant's one or two site agents under agents")
+	}
+	for _, key := range []string{"sign_on", "pages"} {
+		if name.Role != pki.HQ && f[key].Present() {
+			f[key].Failf("%s is only for a replica of HQ", key)
+		}
 	}
 	key, own := "agents", m.Agents
 	switch name.Role {
@@ -91,7 +98,10 @@ func LoadOperator(path string) (Operator, error) {
 		Replicas: addresses(f["replicas"]),
 		Agents:   addresses(f["agents"]),
 		CA:       beside(path, f["ca"].Required(), ""),
-		Token:    f["token"].Required().Text(""),
+		Token:    f["token"].Text(""),
+	}
+	if len(o.Replicas) == 0 {
+		f["token"].Required()
 	}
 	if len(o.Replicas)+len(o.Agents) == 0 {
 		root.Failf("list HQ's addresses under replicas, or a plant's under agents")

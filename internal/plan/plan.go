@@ -153,6 +153,9 @@ const (
 	Metrics       Role = "metrics"
 )
 
+// Ranks lists the roles at HQ of which each may do all that those before it may.
+var Ranks = []Role{Viewer, Publisher, Operator, Admin}
+
 // The roles of join tokens, which can only enrol one plant's site agents, or its nodes.
 const (
 	JoinSite Role = "join-site"
