@@ -181,5 +181,13 @@ func (m merger) takeTrust() {
 			revoked[key] = Revocation{Plant: m.plan.Plant, Epoch: m.Epoch, Time: m.entry.Time}
 		}
 	}
-	m.put(Patch{Revoked: revoked, PlanKey: m.plan.Key})
+	// HQ may be from between the finding of a clone and its replacement, whose reports must count until it enrols here again.
+	replaced := map[string]api.MachineRecord{}
+	for name, record := range m.Machines {
+		if record.Cloned && slices.Contains(m.plan.Revoked, record.Key) {
+			record.Cloned = false
+			replaced[name] = record
+		}
+	}
+	m.put(Patch{Revoked: revoked, Machines: replaced, PlanKey: m.plan.Key})
 }

@@ -25,7 +25,7 @@ func (b blow) startSome() error {
 	isAgent := func(name string) bool { return strings.Contains(name, "/site/") }
 	nodes := slices.DeleteFunc(slices.Clone(b.names), isAgent)
 	off := pick(b.random, [][]string{{b.target + "/site/1"}, {b.target + "/site/2"}, {b.target + "/site/1", b.target + "/site/2"}})
-	if len(nodes) > 0 && b.random.IntN(2) == 0 {
+	if len(nodes) > 0 && b.dice%2 == 0 {
 		off = append(off, pick(b.random, nodes))
 	}
 	back := slices.DeleteFunc(slices.Clone(b.names), func(name string) bool { return slices.Contains(off, name) })

@@ -65,9 +65,9 @@ func (r *run) close(ctx context.Context) error {
 	if err := r.awaitJudging(ctx, func(v plan.Version, _ plan.Epoch) bool { return v == last.Version }); err != nil {
 		return err
 	}
-	// In a storm, some other fault nearly always excuses a slow cold start.
+	// In a storm, some other fault nearly always excuses a slow cold start. Even dice keep a node off too, which is the slow case.
 	random := rand.New(rand.NewPCG(r.Seed, 0))
-	if err := r.inflict(ctx, fault{kind: &coldStart, target: string(pick(random, r.roster.Plants).ID), dice: random.Uint64()}); err != nil {
+	if err := r.inflict(ctx, fault{kind: &coldStart, target: string(pick(random, r.roster.Plants).ID), dice: random.Uint64() &^ 1}); err != nil {
 		return err
 	}
 	if err := r.suspendWithRevokedToken(ctx, last.Version); err != nil {
