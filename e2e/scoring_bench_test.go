@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -57,7 +58,7 @@ func BenchmarkScoringReferences(b *testing.B) {
 	}
 }
 
-func timeScoring(b *testing.B, nodes int, model probe, rhythm func(int) time.Duration) error {
+func timeScoring(b *testing.B, nodes int, model probe, rhythm func(int) time.Duration) (err error) {
 	const limit = 4 * time.Minute
 	ctx, dir := b.Context(), b.TempDir()
 	options := lab.Options{Binary: binary, Dir: dir, Fleet: filepath.Join(dir, "fleet.yaml"), Model: model.folder(b)}
@@ -68,7 +69,7 @@ func timeScoring(b *testing.B, nodes int, model probe, rhythm func(int) time.Dur
 	if err != nil {
 		return err
 	}
-	defer l.Down()
+	defer func() { err = errors.Join(err, l.Down()) }()
 	count, stop, err := sendProbeParts(l.Traffic().Plants[0].Lines[0], rhythm)
 	if err != nil {
 		return err
@@ -84,7 +85,7 @@ func timeScoring(b *testing.B, nodes int, model probe, rhythm func(int) time.Dur
 		return err
 	}
 	for _, args := range [][]string{
-		importFrames(b, l, "p01/l01", defectFrame, 0, 1500), {"model", "publish", model.folder(b), "--version", "v2"}, {"rollout", "start", rollout},
+		importFrames(b, l, defectFrame, 0, 1500), {"model", "publish", model.folder(b), "--version", "v2"}, {"rollout", "start", rollout},
 	} {
 		if _, err := l.Run(ctx, args...); err != nil {
 			return err

@@ -62,15 +62,16 @@ func (r *rig) awaitScoring(line fleet.LineID, check func(api.Scoring) bool) (fou
 
 func passed(s api.Scoring) bool { return s.Outcome == health.ReferencesPassed }
 
-// importFrames writes probes' frames of a kind with the numbers from first on, and returns the command that imports them.
-func importFrames(t testing.TB, l *lab.Lab, line fleet.LineID, kind byte, first, count int) []string {
+// importFrames writes probes' frames of a kind with the numbers from first on, and returns the command that imports them
+// into p01/l01.
+func importFrames(t testing.TB, l *lab.Lab, kind byte, first, count int) []string {
 	dir := t.TempDir()
 	for i := first; i < first+count; i++ {
 		if err := os.WriteFile(filepath.Join(dir, fmt.Sprintf("frame-%d.raw", i)), []byte{kind, 2, byte(i >> 8), byte(i)}, 0o644); err != nil {
 			t.Fatal(err)
 		}
 	}
-	return []string{"plant", "references", "add", dir, "--line", string(line), "--defective", "--shape", "4", "--config", l.PlantConfig(line.Plant())}
+	return []string{"plant", "references", "add", dir, "--line", "l01", "--defective", "--shape", "4", "--config", l.PlantConfig("p01")}
 }
 
 func TestReferencesStopAModelThatIsBadOnOneLineBeforeItsFirstVerdict(t *testing.T) {
@@ -82,6 +83,7 @@ func TestReferencesStopAModelThatIsBadOnOneLineBeforeItsFirstVerdict(t *testing.
 	r.start("v2", quickGate)
 	r.awaitRollout("v2", api.RolledBack, 0, "p02/l03", "reference")
 	r.neverServed("*", "v2", 0)
+	r.run("rollout", "explain", "v2").says("ONLY OLD CAUGHT")
 	r.inPlant("p02", 0, "status").says("known defects it missed")
 	r.inPlant("p02", 0, "references", "missed", "v2").says("p02-l03-D")
 
@@ -122,11 +124,11 @@ func TestALineThatCannotShadowScoresItsReferencesBeforeItServes(t *testing.T) {
 func TestAnIdleLineScoresThroughRestartsADeadAgentAndAChangingSet(t *testing.T) {
 	model := probe{Takes: 4 * time.Millisecond}
 	r := up(t, setup{fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: 3}]}\n", model: model.folder(t)})
-	r.run(importFrames(t, r.Lab, "p01/l01", defectFrame, 0, 1000)...)
+	r.run(importFrames(t, r.Lab, defectFrame, 0, 1000)...)
 	r.publishProbe("v2", model)
 	r.run("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
 	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Counts.Scored() > 0 })
-	r.run(importFrames(t, r.Lab, "p01/l01", defectFrame, 1000, 500)...)
+	r.run(importFrames(t, r.Lab, defectFrame, 1000, 500)...)
 	r.kill("p01/site/1", "p01/l01/n1", "p01/l01/n2")
 	r.boot("p01/l01/n1", "p01/l01/n2")
 	if s := r.awaitScoring("p01/l01", passed); s.Counts.Scored() != 1500 {
@@ -144,8 +146,8 @@ func TestPoisonousReferencesNeverTakeTwoMatesAndCanBeRemoved(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, model: probe{}.folder(t)})
 	line := r.probeLine()
 	line.flow(plainFrame, 25*time.Millisecond)
-	r.run(importFrames(t, r.Lab, "p01/l01", defectFrame, 0, 400)...)
-	r.run(importFrames(t, r.Lab, "p01/l01", poisonousFrame, 400, 8)...)
+	r.run(importFrames(t, r.Lab, defectFrame, 0, 400)...)
+	r.run(importFrames(t, r.Lab, poisonousFrame, 400, 8)...)
 	r.publishProbe("v2", probe{})
 	r.run("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
 	stopped := r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Waits == health.ReferencesCrash })
@@ -164,7 +166,7 @@ func TestPoisonousReferencesNeverTakeTwoMatesAndCanBeRemoved(t *testing.T) {
 func TestAPartThatMeetsASlowReferenceGoesToAMate(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, model: probe{}.folder(t)})
 	line := r.probeLine()
-	r.run(importFrames(t, r.Lab, "p01/l01", slowFrame, 0, 50)...)
+	r.run(importFrames(t, r.Lab, slowFrame, 0, 50)...)
 	r.publishProbe("v2", probe{})
 	r.run("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
 	r.await(func() error {

@@ -21,8 +21,8 @@ import (
 	"kestrel/internal/site/scoring"
 )
 
-// An agent weighs a line's references when a node brings answers, and otherwise at these paces, in a rollout and at rest.
-const weighEvery, weighAtRest = time.Second, 10 * time.Second
+// weighEvery is how often an agent weighs each line's references, besides whenever a node brings answers.
+const weighEvery = time.Second
 
 // scores is the agent's part in scoring references. Its lock is never held across I/O, nor while taking the agent's.
 type scores struct {
@@ -37,7 +37,6 @@ type standing struct {
 	rollout plan.Epoch
 	// loaded lists the versions that the line's nodes had in memory.
 	loaded []plan.Version
-	at     time.Duration
 }
 
 func (all *scores) of(id fleet.LineID) standing {
@@ -82,16 +81,16 @@ func (s *site) trial(id fleet.LineID) scoring.Trial {
 
 // weigh gives a trial its set, brings the line's standing up to date, and acts on it.
 func (s *site) weigh(t *scoring.Trial) standing {
-	id, now := t.Line, standing{rollout: t.Offered.Since, loaded: t.Loaded, at: clock.Now()}
+	id, now := t.Line, standing{rollout: t.Offered.Since, loaded: t.Loaded}
 	var copying error
 	t.Set, copying = s.references.Set(id, now.rollout)
 	s.scores.mu.Lock()
 	before := s.scores.standings[id]
 	if copying == nil {
-		now.Standing = s.scores.board.Weigh(now.at, t)
+		now.Standing = s.scores.board.Weigh(clock.Now(), t)
 	} else {
 		// Part of a set proves nothing. The other agent can still clear the candidate.
-		now.Due.Hold, now.at = t.Candidate.Version, 0
+		now.Due.Hold = t.Candidate.Version
 	}
 	s.scores.standings[id] = now
 	s.scores.mu.Unlock()
@@ -168,10 +167,8 @@ func (s *site) keepWeighing(ctx context.Context) {
 			continue
 		}
 		for _, line := range p.Lines {
-			t, known := s.trial(line.ID), s.scores.of(line.ID)
-			if t.Incumbent.Version != "" || t.Offered.Since != known.rollout || known.at == 0 || clock.Now() >= known.at+weighAtRest {
-				s.weigh(&t)
-			}
+			t := s.trial(line.ID)
+			s.weigh(&t)
 		}
 		s.scores.mu.Lock()
 		for id := range s.scores.standings {
