@@ -234,7 +234,7 @@ func (p *plant) nodeAddrs() map[fleet.NodeID]string {
 
 // authorize takes a role's name for its token.
 func authorize(r *http.Request, roles ...plan.Role) (string, error) {
-	if token := pki.BearerToken(r.Header); slices.Contains(roles, plan.Role(token)) {
+	if token := pki.BearerToken(r.Header); slices.ContainsFunc(roles, plan.Role(token).Covers) {
 		return token, nil
 	}
 	return "", rpc.Errorf(http.StatusForbidden, "wrong role")
