@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrel/internal/pki"
+	"kestrel/internal/plant/labelfile"
 	"kestrel/internal/plant/part"
 )
 
@@ -71,7 +72,7 @@ func TestPlantLabels(t *testing.T) {
 
 func TestPlantLabelsSendsEverythingAndNamesTheRefusedRows(t *testing.T) {
 	path, text := filepath.Join(t.TempDir(), "audit.csv"), "part,line,defective\n"
-	for n := range 2*labelBatch + 1 {
+	for n := range 2*labelfile.BatchSize + 1 {
 		text += fmt.Sprintf("A-%d,l01,yes\n", n)
 	}
 	mustSucceed(t, os.WriteFile(path, []byte(text), 0o600))

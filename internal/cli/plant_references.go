@@ -82,7 +82,7 @@ For a model with several inputs, name them with --inputs, and call the files A-1
 			return badInput(err)
 		}
 		query := url.Values{"line": {line}, "defective": {strconv.FormatBool(*defective)}, "class": {class}}
-		result := importResult{Skipped: found.Skipped, Opaque: found.Opaque}
+		result := importResult{Skipped: found.Skipped, Notes: found.Notes()}
 		result.Refused = found.Refused
 		if err := result.send(ctx, client, query, found.Parts); err != nil {
 			if saved := result.Added.Added; saved > 0 {
@@ -98,7 +98,7 @@ For a model with several inputs, name them with --inputs, and call the files A-1
 type importResult struct {
 	reference.Added
 	Skipped []string `json:"skipped,omitempty"`
-	Opaque  bool     `json:"opaque,omitempty"`
+	Notes   []string `json:"notes,omitempty"`
 }
 
 func (r *importResult) send(ctx context.Context, client *plantClient, query url.Values, parts []folder.Part) error {
@@ -128,11 +128,8 @@ func (r *importResult) send(ctx context.Context, client *plantClient, query url.
 func (a *app) reportImport(r importResult) error {
 	err := a.print(r, func(w io.Writer) {
 		fmt.Fprintln(w, r.String())
-		if r.Opaque && r.Added.Added > 0 {
-			fmt.Fprintln(w, "None is a PNG, JPEG, BMP or TIFF, so each goes to the model as BYTES. For raw frames, give --datatype and --shape.")
-		}
-		if len(r.Skipped) > 0 {
-			fmt.Fprintf(w, "Skipped what is no image: %s, such as %q.\n", prose.Count(len(r.Skipped), "file"), r.Skipped[0])
+		for _, note := range r.Notes {
+			fmt.Fprintln(w, note)
 		}
 	})
 	if err != nil {

@@ -29,7 +29,7 @@ type bodies struct {
 
 // serve reads the request's body, and calls next unless it has refused it.
 func (b *bodies) serve(w http.ResponseWriter, r *http.Request, next func(body []byte)) {
-	source := patientReader{http.MaxBytesReader(w, r.Body, api.MaxBody), http.NewResponseController(w)}
+	source := rpc.Patient(w, http.MaxBytesReader(w, r.Body, api.MaxBody), api.MaxStall)
 	var body bytes.Buffer
 	_, err := body.ReadFrom(io.LimitReader(source, smallBody+1))
 	if err == nil && body.Len() > smallBody {

@@ -81,7 +81,7 @@ func (s *server) routeLocal(w http.ResponseWriter, r *http.Request, a access, ne
 	if a.stale {
 		patience = stalePatience
 	}
-	c := caller{stale: s.barrier(r.Context(), patience) != nil, stream: patientReader{r.Body, http.NewResponseController(w)}}
+	c := caller{stale: s.barrier(r.Context(), patience) != nil, stream: rpc.Patient(w, r.Body, api.MaxStall)}
 	if c.stale && !a.stale {
 		rpc.WriteError(w, s.noMajority(false))
 		return
@@ -229,17 +229,4 @@ func (r *reply) replay(w http.ResponseWriter) {
 	maps.Copy(w.Header(), r.header)
 	w.WriteHeader(r.status)
 	_, _ = w.Write(r.Bytes()) // a caller that has gone away will ask again
-}
-
-// patientReader fails once the sender has been silent for api.MaxStall.
-type patientReader struct {
-	body    io.Reader
-	control *http.ResponseController
-}
-
-func (p patientReader) Read(buf []byte) (int, error) {
-	// Both of HQ's protocols have deadlines. One left standing would end the request while it is being worked on.
-	_ = p.control.SetReadDeadline(time.Now().Add(api.MaxStall))
-	defer func() { _ = p.control.SetReadDeadline(time.Time{}) }()
-	return p.body.Read(buf)
 }

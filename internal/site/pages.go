@@ -18,6 +18,7 @@ func (s *site) mountPages(mux *http.ServeMux) func(context.Context) {
 	return web.Mount(mux, web.Agent{
 		Identity: s.Identity, Others: slices.Delete(slices.Clone(s.Config.Agents), number-1, number),
 		Proxy: s.Config.LANProxy(), LAN: s.LAN, Authorize: s.authorize, Status: s.status,
+		Ledger: s.ledger, References: s.references,
 		Rollback: func(v plan.Version) api.RollbackStatus {
 			s.mu.Lock()
 			defer s.mu.Unlock()

@@ -22,6 +22,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/host"
+	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/watch"
 	"kestrel/internal/rpc"
@@ -148,6 +149,7 @@ func (s *site) routes() *http.ServeMux {
 	s.mountSpares(mux)
 	rpc.MountEnrol(mux, s.relayEnrolment)
 	s.ledger.Mount(mux)
+	mux.HandleFunc("GET "+part.PathLabels, s.ledger.ServeLabelsOf)
 	s.references.Mount(mux)
 	mux.HandleFunc("GET "+pathOpenAPI, serveOpenAPI)
 	s.mountScoring(mux)

@@ -111,6 +111,10 @@ func (room *Room) handle(pattern string, serve http.HandlerFunc) {
 }
 
 func (room *Room) guard(serve http.HandlerFunc) http.HandlerFunc {
+	return room.guardUpTo(maxForm, serve)
+}
+
+func (room *Room) guardUpTo(maxBody int64, serve http.HandlerFunc) http.HandlerFunc {
 	protection := http.NewCrossOriginProtection()
 	protection.SetDenyHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		room.fail(w, &Visit{Request: r}, rpc.Errorf(http.StatusForbidden, "the form was sent from a page of another site"))
@@ -123,7 +127,7 @@ func (room *Room) guard(serve http.HandlerFunc) http.HandlerFunc {
 		h.Set("Referrer-Policy", "same-origin")
 		h.Set("Cross-Origin-Resource-Policy", "same-origin")
 		h.Set("Cache-Control", "no-store")
-		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
+		r.Body = http.MaxBytesReader(w, r.Body, maxBody)
 		guarded.ServeHTTP(w, r)
 	}
 }
@@ -140,7 +144,12 @@ type Visit struct {
 }
 
 // Operates reports whether to offer the visitor any buttons. The API decides what happens when one is pressed.
-func (v *Visit) Operates() bool { return v.Role != plan.Viewer }
+func (v *Visit) Operates() bool {
+	return v.Role != plan.Viewer && v.Role != plan.PlantViewer && v.Role != plan.PlantQuality
+}
+
+// Inspects reports the same for the buttons that send labels or change references.
+func (v *Visit) Inspects() bool { return v.Role.Covers(plan.PlantQuality) }
 
 // Page is a template with what it shows.
 type Page struct {

@@ -17,9 +17,10 @@ const (
 const (
 	// MaxImported is the most imported references of one line.
 	MaxImported = 10_000
-	// A Set has at most SetDefective defects and SetGood good parts.
+	// SetDefective is the most defects in a Set.
 	SetDefective = 2000
-	SetGood      = 500
+	// SetGood is the most good parts in one.
+	SetGood = 500
 )
 
 // Listing is what an agent knows of a plant's references.

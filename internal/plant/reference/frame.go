@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
 	"kestrel/oip"
 )
 
@@ -39,6 +41,15 @@ func (f Frame) Size() (size int) {
 		size += len(in.Data)
 	}
 	return size
+}
+
+// Input returns the input with this name, or for no name the first.
+func (f Frame) Input(name string) (oip.Tensor, error) {
+	i := slices.IndexFunc(f, func(in oip.Tensor) bool { return name == "" || in.Name == name })
+	if i < 0 {
+		return oip.Tensor{}, rpc.Errorf(http.StatusNotFound, "the part has no input %.80q", name)
+	}
+	return f[i], nil
 }
 
 // Encode returns the frame as it is stored and sent. The result shares no memory with it.

@@ -13,7 +13,7 @@ import (
 	"kestrel/internal/rpc"
 )
 
-// PathImage, on a site agent or a node, answers a GET with an image's hash after the path. It gives the encoded Frame.
+// PathImage is where a site agent or a node answers a GET with an image's hash after the path. It gives the encoded Frame.
 const PathImage = "/references/v1/images/"
 
 // callTimeout bounds one call. It lets the largest frame through at 10 Mbps.

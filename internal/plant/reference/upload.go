@@ -106,7 +106,9 @@ type Upload struct {
 }
 
 // ReadUploads returns an import's references, one at a time. An error ends them.
-func ReadUploads(form *multipart.Reader) iter.Seq2[Upload, error] {
+func ReadUploads(form interface {
+	NextRawPart() (*multipart.Part, error)
+}) iter.Seq2[Upload, error] {
 	return func(yield func(Upload, error) bool) {
 		var current *Upload
 		for {

@@ -2,10 +2,8 @@ package references
 
 import (
 	"context"
-	"io"
 	"net/http"
 	"strconv"
-	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/pki"
@@ -47,7 +45,7 @@ func (lib *Library) serveAdd(w http.ResponseWriter, r *http.Request, who string)
 	if err != nil {
 		return rpc.Errorf(http.StatusBadRequest, "say what the images show: defective=true or defective=false")
 	}
-	r.Body = patientBody{r.Body, http.NewResponseController(w)}
+	r.Body = rpc.Patient(w, r.Body, api.MaxStall) // a dead sender must not hold up every import
 	form, err := r.MultipartReader()
 	if err != nil {
 		return rpc.Errorf(http.StatusBadRequest, "send the files as multipart/form-data")
@@ -59,19 +57,6 @@ func (lib *Library) serveAdd(w http.ResponseWriter, r *http.Request, who string)
 	return err
 }
 
-// patientBody fails once its sender has been silent for api.MaxStall, so that a dead one does not hold up every import.
-type patientBody struct {
-	io.ReadCloser
-	control *http.ResponseController
-}
-
-func (b patientBody) Read(buf []byte) (int, error) {
-	// Setting a deadline fails only where there is no socket.
-	_ = b.control.SetReadDeadline(time.Now().Add(api.MaxStall))
-	defer func() { _ = b.control.SetReadDeadline(time.Time{}) }()
-	return b.ReadCloser.Read(buf)
-}
-
 func (lib *Library) serveRemove(w http.ResponseWriter, r *http.Request, who string) error {
 	rpc.Small(rpc.Handle(func(ctx context.Context, _ pki.Name, removal reference.Removal) (reference.Removed, error) {
 		return lib.Remove(ctx, who, removal)
@@ -81,7 +66,11 @@ func (lib *Library) serveRemove(w http.ResponseWriter, r *http.Request, who stri
 
 func (lib *Library) serveFile(w http.ResponseWriter, r *http.Request, _ string) error {
 	query := r.URL.Query()
-	file, err := lib.File(r.Context(), query.Get("line"), reference.Key(query.Get("key")), query.Get("input"))
+	frame, err := lib.Frame(r.Context(), query.Get("line"), reference.Key(query.Get("key")))
+	if err != nil {
+		return err
+	}
+	file, err := frame.Input(query.Get("input"))
 	if err != nil {
 		return err
 	}

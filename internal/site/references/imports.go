@@ -144,7 +144,7 @@ func (lib *Library) writeUploads(p *plan.Plan, im *importer, uploads iter.Seq2[r
 		writes.Go(func() error { return lib.writeImage(e.Image, encoded) })
 	}
 	if files == 0 {
-		return rpc.Errorf(http.StatusBadRequest, "there is no file to add")
+		return rpc.Errorf(http.StatusBadRequest, "none of the files is an image")
 	}
 	return writes.Wait()
 }

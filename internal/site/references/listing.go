@@ -11,7 +11,6 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/rpc"
-	"kestrel/oip"
 )
 
 // Query chooses references. The zero value asks only for each line's counts.
@@ -119,17 +118,17 @@ func summarize(name string, listed []reference.Listed) reference.Summary {
 	return s
 }
 
-// File returns one input of a reference, or its first if input is empty. It asks another agent for an image that this lacks.
-func (lib *Library) File(ctx context.Context, lineName string, key reference.Key, input string) (oip.Tensor, error) {
+// Frame returns a reference's images. It asks another agent for those that this one lacks.
+func (lib *Library) Frame(ctx context.Context, lineName string, key reference.Key) (reference.Frame, error) {
 	_, name, err := lib.findLine(lineName)
 	if err != nil {
-		return oip.Tensor{}, err
+		return nil, err
 	}
 	lib.mu.Lock()
 	stored, known := lib.catalog.line(name).entries[key]
 	lib.mu.Unlock()
 	if !known || stored.value.Removed {
-		return oip.Tensor{}, rpc.Errorf(http.StatusNotFound, "line %s has no reference with the key %.80q", name, key)
+		return nil, rpc.Errorf(http.StatusNotFound, "line %s has no reference with the key %.80q", name, key)
 	}
 	encoded, err := lib.readImage(stored.value.Image)
 	for _, other := range lib.peers {
@@ -138,19 +137,35 @@ func (lib *Library) File(ctx context.Context, lineName string, key reference.Key
 		}
 	}
 	if err != nil {
-		return oip.Tensor{}, err
+		return nil, err
 	}
-	return inputOf(encoded, input)
+	return reference.DecodeFrame(encoded)
 }
 
-func inputOf(encoded []byte, input string) (oip.Tensor, error) {
-	frame, err := reference.DecodeFrame(encoded)
+// FrameOfPart returns a live part's images: from the library if it has been collected, and otherwise from its node.
+func (lib *Library) FrameOfPart(ctx context.Context, lineName string, wanted reference.Part) (reference.Frame, error) {
+	p, name, err := lib.findLine(lineName)
 	if err != nil {
-		return oip.Tensor{}, err
+		return nil, err
 	}
-	i := slices.IndexFunc(frame, func(in oip.Tensor) bool { return input == "" || in.Name == input })
-	if i < 0 {
-		return oip.Tensor{}, rpc.Errorf(http.StatusNotFound, "the part has no input %.80q", input)
+	collected := func() (key reference.Key, found bool) {
+		lib.mu.Lock()
+		defer lib.mu.Unlock()
+		key, found = lib.catalog.line(name).collected[partKey{wanted.ID, wanted.Judged.UnixMilli()}]
+		return key, found
 	}
-	return frame[i], nil
+	if key, found := collected(); found {
+		return lib.Frame(ctx, name, key)
+	}
+	if views, _ := lib.findViews(ctx, p, name, reference.Parts{Parts: []reference.Part{wanted}}); len(views) > 0 {
+		if frame, err := reference.Fetch(ctx, lib.Client, views[0].addr, reference.Reference{Image: views[0].Image}); err == nil {
+			return frame, nil
+		}
+	}
+	// An agent may have just taken it from the node.
+	lib.catchUp(ctx)
+	if key, found := collected(); found {
+		return lib.Frame(ctx, name, key)
+	}
+	return nil, rpc.Errorf(http.StatusNotFound, "no machine that answers holds the part's images")
 }

@@ -18,14 +18,21 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 	"kestrel/internal/ui"
 )
 
-// shownParts is how many parts the page lists. A trace may have many millions, which are for the download.
-const shownParts = 50
+const (
+	// shownParts is how many parts the page lists at a time, and reachedParts how many it can page through. A trace may
+	// have many millions, which are for the download.
+	shownParts   = 50
+	reachedParts = 5000
+	// countingTime is how long the page counts a trace's parts.
+	countingTime = 20 * time.Second
+)
 
-var errEnough = errors.New("the page is full")
+var errEnough = errors.New("the page has counted for long enough")
 
 // tracePage is the trace's form, and the start of its result.
 type tracePage struct {
@@ -34,9 +41,10 @@ type tracePage struct {
 	Asked    bool
 	Refusal  string
 	Parts    []tracedPart
-	// More says that the download has more than Parts.
-	More bool
-	Gaps ui.Folded[part.Gap]
+	Pager    pager
+	// Unfinished says that the count was given up, so that Parts may not be the earliest, and Gaps not all.
+	Unfinished bool
+	Gaps       ui.Folded[part.Gap]
 	// Part is the id that was asked for, if any. Others has the verdicts on it that the query leaves out.
 	Part   string
 	Others []tracedPart
@@ -70,6 +78,10 @@ func (p *pages) read(v *ui.Visit, use func(part.Query, *part.Trace) error) error
 	if err != nil {
 		return err
 	}
+	return p.ask(v, q, use)
+}
+
+func (p *pages) ask(v *ui.Visit, q part.Query, use func(part.Query, *part.Trace) error) error {
 	body, err := json.Marshal(q)
 	if err != nil {
 		return err
@@ -111,7 +123,7 @@ func (p *pages) trace(v *ui.Visit) (ui.Page, error) {
 	page := tracePage{Versions: slices.Compact(versions)}
 	page.Zone, _ = time.Now().Zone()
 	if v.FormValue("version") != "" {
-		err := p.read(v, page.fill)
+		err := p.read(v, func(q part.Query, trace *part.Trace) error { return page.fill(v, q, trace) })
 		if page.Asked = err == nil; err != nil {
 			page.Refusal = err.Error()
 		}
@@ -123,22 +135,60 @@ func traced(node fleet.NodeID, r *part.Record) tracedPart {
 	return tracedPart{ID: strings.Clone(r.ID), Second: r.SecondOpinion(), Version: r.Version, Rejected: r.Reject, Time: r.Time, Node: node}
 }
 
-func (page *tracePage) fill(q part.Query, trace *part.Trace) error {
+func (page *tracePage) fill(v *ui.Visit, q part.Query, trace *part.Trace) error {
+	wanted, total, deadline := number(v, "skip", reachedParts)+shownParts, 0, clock.Now()+countingTime
+	var earliest []tracedPart
 	err := trace.Each(func(node fleet.NodeID, r *part.Record) error {
-		if page.More = len(page.Parts) == shownParts; page.More {
+		if clock.Now() > deadline {
 			return errEnough
 		}
-		page.Parts = append(page.Parts, traced(node, r))
+		total++
+		if len(earliest) == wanted && r.Time.After(earliest[wanted-1].Time) {
+			return nil
+		}
+		found := traced(node, r)
+		i, _ := slices.BinarySearchFunc(earliest, found, func(a, b tracedPart) int {
+			return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Node, b.Node), cmp.Compare(a.ID, b.ID))
+		})
+		earliest = slices.Insert(earliest, i, found)
+		earliest = earliest[:min(len(earliest), wanted)]
 		return nil
 	})
-	page.Part, page.Widened = q.Part, trace.Widened
+	page.Pager = pagerOf(v, shownParts, total, reachedParts)
+	page.Parts = earliest[page.Pager.From:page.Pager.To]
+	page.Part, page.Widened, page.Gaps = q.Part, trace.Widened, ui.Fold(trace.Gaps)
 	for _, other := range trace.Others {
 		page.Others = append(page.Others, traced(other.Node, &other.Record))
 	}
-	if page.Gaps = ui.Fold(trace.Gaps); page.More {
+	if errors.Is(err, errEnough) {
+		page.Unfinished = true
 		return nil
 	}
 	return err
+}
+
+// partPage is all that the plant knows of an id.
+type partPage struct {
+	part.History
+	Gaps ui.Folded[part.Gap]
+}
+
+func (p *pages) part(v *ui.Visit) (ui.Page, error) {
+	var page partPage
+	id := part.NormalID(v.FormValue("id"))
+	if id == "" {
+		return ui.Page{Template: "part", Title: "Find a part", Section: "Part", Data: page}, nil
+	}
+	labels, err := p.Ledger.LabelsOf(v.Context(), id)
+	if err != nil {
+		return ui.Page{}, err
+	}
+	err = p.ask(v, part.QueryOfPart(id), func(_ part.Query, trace *part.Trace) (err error) {
+		page.History, err = trace.History(labels)
+		return err
+	})
+	page.Gaps = ui.Fold(page.History.Gaps)
+	return ui.Page{Template: "part", Title: "Find a part", Section: "Part", Data: page}, err
 }
 
 // download streams the trace as CSV. A file that may lack parts says so in its name.

@@ -1,5 +1,5 @@
 // Package web is a plant's own control room. It needs nothing but the site agent that serves it, so it works while the
-// plant is cut off. Orders and traces go through the agent's API, with the visitor's own token.
+// plant is cut off. Orders, labels and traces go through the agent's API, with the visitor's own token.
 package web
 
 import (
@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
+	"strconv"
 	"time"
 
 	"kestrel/internal/api"
@@ -19,6 +21,8 @@ import (
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plan/preview"
 	"kestrel/internal/rpc"
+	"kestrel/internal/site/ledger"
+	"kestrel/internal/site/references"
 	"kestrel/internal/ui"
 	"kestrel/internal/ui/words"
 )
@@ -41,6 +45,9 @@ type Agent struct {
 	// Rollback says how far the plant has come in leaving a version, and Unheard what could not hear of a rollback now.
 	Rollback func(plan.Version) api.RollbackStatus
 	Unheard  func() []api.Obstacle
+	// Ledger and References check no token, so a page that changes them must.
+	Ledger     *ledger.Ledger
+	References *references.Library
 }
 
 type pages struct {
@@ -56,7 +63,10 @@ func Mount(mux *http.ServeMux, agent Agent) (run func(context.Context)) {
 		Key: agent.Identity.SessionKey(), SignOuts: signOuts, Machine: agent.Identity.Name.ID,
 		Place: "Plant " + plant, Server: "This site agent",
 		Others: agent.Others, Templates: templates, Identify: p.identify,
-		Nav:       []ui.Link{{Name: "Plant", Path: "/"}, {Name: "Trace", Path: "/trace"}},
+		Nav: []ui.Link{
+			{Name: "Plant", Path: "/"}, {Name: "Trace", Path: "/trace"}, {Name: "Part", Path: "/part"},
+			{Name: "Labels", Path: "/labels"}, {Name: "References", Path: "/references"},
+		},
 		PlantPath: func(fleet.PlantID) string { return "/" },
 	})
 	room.Show("/{$}", p.plant)
@@ -65,16 +75,89 @@ func Mount(mux *http.ServeMux, agent Agent) (run func(context.Context)) {
 	room.Act("/rollbacks/{version}", p.rollBack)
 	room.Show("/trace", p.trace)
 	room.Serve("GET /trace.csv", p.download)
+	room.Show("/nodes/{node...}", p.node)
+	room.Act("/nodes/{node...}", p.resolve)
+	room.Show("/part", p.part)
+	room.Show("/labels", p.labels)
+	room.Receive("/labels", p.uploadLabels)
+	room.Show("/queue", p.queue)
+	room.Act("/queue", p.label)
+	room.Serve("GET /queue/picture", p.partPicture)
+	room.Show("/references", p.references)
+	room.Receive("/references", p.addReferences)
+	room.Show("/references/{line}", p.gallery)
+	room.Show("/missed/{version}", p.gallery)
+	room.Show("/references/{line}/{key}", p.reference)
+	room.Act("/references/{line}/{key}", p.removeReference)
+	room.Serve("GET /references/{line}/{key}/picture", p.referencePicture)
 	room.Otherwise(func(w http.ResponseWriter, r *http.Request) {
 		rpc.WriteError(w, rpc.Errorf(http.StatusNotFound, "a site agent has no call %.20s %.200q", r.Method, r.URL.Path))
 	})
 	return signOuts.keepShared
 }
 
-func (p *pages) identify(ctx context.Context, token string) (api.Caller, error) {
+func (p *pages) identify(ctx context.Context, token string) (caller api.Caller, err error) {
 	request := http.Request{Header: http.Header{"Authorization": {"Bearer " + token}}}
-	name, err := p.Authorize(request.WithContext(ctx), plan.PlantOperator)
-	return api.Caller{Name: name, Role: plan.PlantOperator}, err
+	for _, role := range []plan.Role{plan.PlantOperator, plan.PlantQuality, plan.PlantViewer} {
+		caller.Role = role
+		if caller.Name, err = p.Authorize(request.WithContext(ctx), role); rpc.StatusOf(err) != http.StatusForbidden {
+			break
+		}
+	}
+	return caller, err
+}
+
+// post makes a call of the agent's API with the visitor's token.
+func post[Out any](p *pages, v *ui.Visit, path string, in any) (Out, error) {
+	return rpc.Call[Out](v.Context(), rpc.Loopback(p.api, v.Token), "agent", path, in)
+}
+
+// mayInspect refuses a visitor who may only read.
+func mayInspect(v *ui.Visit) error {
+	if !v.Inspects() {
+		return rpc.Errorf(http.StatusForbidden, "token %s has the role %s, and this needs %s", v.Name, v.Role, plan.PlantQuality)
+	}
+	return nil
+}
+
+// lineNames returns the names of the plant's lines within it.
+func (p *pages) lineNames() (names []string) {
+	for _, line := range p.Memory().Plan.Lines {
+		names = append(names, path.Base(string(line.ID)))
+	}
+	return names
+}
+
+// number reads a parameter that counts from zero.
+func number(v *ui.Visit, name string, most int) int {
+	n, _ := strconv.Atoi(v.FormValue(name)) // a mangled address gives the first page
+	return min(max(n, 0), most)
+}
+
+// pager is the part of a list that a page shows, and the addresses of those beside it.
+type pager struct {
+	From, To, Total int
+	Previous, Next  string
+}
+
+// pagerOf reads the parameter skip. It leads no further than reach items into the list.
+func pagerOf(v *ui.Visit, size, total, reach int) pager {
+	reach = min(reach, total)
+	skip := number(v, "skip", max(0, reach-1))
+	at := func(skip int) string {
+		query := v.URL.Query()
+		query.Set("skip", strconv.Itoa(skip))
+		query.Del("removed")
+		return v.URL.Path + "?" + query.Encode()
+	}
+	page := pager{From: skip, To: min(skip+size, reach), Total: total}
+	if skip > 0 {
+		page.Previous = at(max(0, skip-size))
+	}
+	if page.To < reach {
+		page.Next = at(page.To)
+	}
+	return page
 }
 
 func (p *pages) palette(s api.SiteStatus) *ui.Palette {
@@ -149,7 +232,7 @@ func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 
 func (p *pages) rollBack(v *ui.Visit) (next string, _ error) {
 	order := api.Order{Kind: plan.OperatorRollback, Version: plan.Version(v.PathValue("version")), Reason: v.PostFormValue("reason")}
-	_, err := rpc.Call[api.Audit](v.Context(), rpc.Loopback(p.api, v.Token), "agent", api.PathPlantOrder, order)
+	_, err := post[api.Audit](p, v, api.PathPlantOrder, order)
 	if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
 		return "", &ui.Problem{Status: refusal.Status, Title: "The rollback is not safely saved yet", Cause: refusal.Message + " by reloading this page."}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"kestrel/internal/plant/labelfile"
 	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/prose"
 	"kestrel/oip"
 )
 
@@ -107,11 +108,11 @@ func (f *Folder) refuse(name string, why error) {
 	f.Refused = append(f.Refused, reference.Refusal{ID: name, Why: why.Error()})
 }
 
-// Litter reports whether an operating system, an archiver or a NAS leaves such a file or folder beside people's own.
-func Litter(name string) bool {
-	litter := []string{"thumbs.db", "ehthumbs.db", "desktop.ini", "icon\r", "__macosx", "@eadir", "$recycle.bin", "system volume information", "lost+found"}
+// litter reports whether an operating system, an archiver or a NAS leaves such a file or folder beside people's own.
+func litter(name string) bool {
+	names := []string{"thumbs.db", "ehthumbs.db", "desktop.ini", "icon\r", "__macosx", "@eadir", "$recycle.bin", "system volume information", "lost+found"}
 	return strings.HasPrefix(name, ".") || strings.HasPrefix(name, "~$") || strings.HasSuffix(name, ":Zone.Identifier") ||
-		slices.Contains(litter, strings.ToLower(name))
+		slices.Contains(names, strings.ToLower(name))
 }
 
 func (f *Folder) walk(root string, o Options) (files []File, _ error) {
@@ -129,9 +130,9 @@ func (f *Folder) walk(root string, o Options) (files []File, _ error) {
 			name = filepath.Base(root)
 		case name == ".":
 			return err
-		case Litter(entry.Name()) && entry.IsDir():
+		case litter(entry.Name()) && entry.IsDir():
 			return fs.SkipDir
-		case Litter(entry.Name()):
+		case litter(entry.Name()):
 			return nil
 		case err != nil:
 			return err
@@ -140,7 +141,7 @@ func (f *Folder) walk(root string, o Options) (files []File, _ error) {
 		case entry.IsDir():
 			return nil
 		}
-		if err := CheckTruth(name, o.Defective); err != nil {
+		if err := checkTruth(name, o.Defective); err != nil {
 			return err
 		}
 		if file, err := look(at, name); err != nil {
@@ -153,8 +154,8 @@ func (f *Folder) walk(root string, o Options) (files []File, _ error) {
 	return files, err
 }
 
-// CheckTruth refuses a file that lies in a folder named for the other truth, as when all of a data set is given at once.
-func CheckTruth(name string, defective bool) error {
+// checkTruth refuses a file that lies in a folder named for the other truth, as when all of a data set is given at once.
+func checkTruth(name string, defective bool) error {
 	for dir := range strings.SplitSeq(path.Dir(name), "/") {
 		if says, ok := labelfile.Finding(dir); ok && says != defective {
 			return fmt.Errorf("%q is in the folder %q, which says the opposite of what you gave: add the good and the defective images apart", name, dir)
@@ -189,42 +190,61 @@ var (
 	picturesOtherwise = strings.Fields(".webp .gif .heic .avif .jp2 .pgm .ppm .npy")
 )
 
-// ErrNoPicture is for a file that is named like a picture, among pictures, and is none that a node reads.
-var ErrNoPicture = errors.New("it is not a PNG, JPEG, BMP or TIFF inside")
+// errNoPicture is for a file that is named like a picture, among pictures, and is none that a node reads.
+var errNoPicture = errors.New("it is not a PNG, JPEG, BMP or TIFF inside")
 
-// NamedLikePicture reports whether a file that is no picture was meant to be one.
-func NamedLikePicture(name string) bool {
+// namedLikePicture reports whether a file that is no picture was meant to be one.
+func namedLikePicture(name string) bool {
 	return slices.Contains(slices.Concat(picturesRead, picturesOtherwise), strings.ToLower(path.Ext(name)))
 }
 
 // chooseImages returns the files that a station could have sent.
 func (f *Folder) chooseImages(files []File, raw reference.Raw) (images []File) {
-	hasRaw := raw.Datatype != ""
-	f.Opaque = !hasRaw && !slices.ContainsFunc(files, func(file File) bool { return file.picture })
+	f.Opaque = raw.Datatype == "" && !slices.ContainsFunc(files, func(file File) bool { return file.picture })
 	for _, file := range files {
-		ending := strings.ToLower(path.Ext(file.Name))
-		switch {
-		// A raw frame may begin like a picture by chance.
-		case hasRaw && raw.Fits(file.Size) == nil && !(file.picture && NamedLikePicture(file.Name)):
-			file.Raw = raw
+		if f.isImage(&file, raw) {
 			images = append(images, file)
-		case file.picture:
-			images = append(images, file)
-		case slices.Contains(documents, ending):
-			f.Skipped = append(f.Skipped, file.Name)
-		case hasRaw:
-			f.refuse(file.Name, raw.Fits(file.Size))
-		case ending == ".raw":
-			f.refuse(file.Name, errors.New("a raw frame needs --datatype and --shape"))
-		case f.Opaque && !slices.Contains(picturesOtherwise, ending):
-			images = append(images, file)
-		case NamedLikePicture(file.Name):
-			f.refuse(file.Name, ErrNoPicture)
-		default:
-			f.Skipped = append(f.Skipped, file.Name)
 		}
 	}
 	return images
+}
+
+// isImage notes in the file that it is a raw frame, or in the folder why it is left out.
+func (f *Folder) isImage(file *File, raw reference.Raw) bool {
+	hasRaw, ending := raw.Datatype != "", strings.ToLower(path.Ext(file.Name))
+	switch {
+	case file.picture && namedLikePicture(file.Name):
+		return true
+	case hasRaw && raw.Fits(file.Size) == nil: // it may begin like a picture by chance
+		file.Raw = raw
+		return true
+	case file.picture:
+		return true
+	case slices.Contains(documents, ending):
+		f.Skipped = append(f.Skipped, file.Name)
+	case hasRaw:
+		f.refuse(file.Name, raw.Fits(file.Size))
+	case ending == ".raw":
+		f.refuse(file.Name, errors.New("a raw frame needs --datatype and --shape"))
+	case f.Opaque && !slices.Contains(picturesOtherwise, ending):
+		return true
+	case namedLikePicture(file.Name):
+		f.refuse(file.Name, errNoPicture)
+	default:
+		f.Skipped = append(f.Skipped, file.Name)
+	}
+	return false
+}
+
+// Notes says what was taken or left without a refusal.
+func (f *Folder) Notes() (notes []string) {
+	if f.Opaque {
+		notes = append(notes, "None is a PNG, JPEG, BMP or TIFF, so each goes to the model as BYTES. Raw frames need --datatype and --shape.")
+	}
+	if len(f.Skipped) > 0 {
+		notes = append(notes, fmt.Sprintf("Skipped what is no image: %s, such as %q.", prose.Count(len(f.Skipped), "file"), f.Skipped[0]))
+	}
+	return notes
 }
 
 // group makes parts of files.

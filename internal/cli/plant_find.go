@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/plant/part"
+)
+
+func (a *app) plantFindCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "find PART",
+		Short: "Show every verdict and label that a part has had",
+		Long: `Searches all of the plant's records for the id, on any line. It exits with status 3 if records may be missing,
+and otherwise with 1 if there is no verdict.`,
+		Example: "  kestrel plant find A-1041",
+		Args:    arguments(1, 1),
+		RunE: a.inPlant(func(ctx context.Context, client *plantClient, args []string) error {
+			history, err := client.history(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			if err := a.show(history, func(p *page) { drawPart(p, history) }); err != nil {
+				return err
+			}
+			for _, gap := range history.Gaps {
+				a.notef("gap: %s\n", gap)
+			}
+			switch {
+			case len(history.Gaps) > 0:
+				return outcomeUnknown(errors.New("the records have gaps, so verdicts may be missing"))
+			case len(history.Verdicts) == 0:
+				return fmt.Errorf("the plant has no verdict on %q, which does not make the part safe: check the id", history.Part)
+			}
+			return nil
+		}),
+	}
+}
+
+func (c *plantClient) history(ctx context.Context, id string) (part.History, error) {
+	var found part.Labels
+	if err := c.call(ctx, http.MethodGet, part.PathLabels+"?"+url.Values{"part": {id}}.Encode(), nil, &found); err != nil {
+		return part.History{}, err
+	}
+	trace, err := c.trace(ctx, part.QueryOfPart(id))
+	if err != nil {
+		return part.History{}, err
+	}
+	defer trace.Close()
+	history, err := trace.History(found.Labels)
+	return history, outcomeUnknown(err)
+}
+
+func drawPart(p *page, h part.History) {
+	if len(h.Verdicts) > 0 {
+		rows := [][]span{header("JUDGED", "NODE", "VERSION", "VERDICT", "SCORE", "SECOND OPINION")}
+		for _, v := range h.Verdicts {
+			second := "-"
+			if v.Other != "" {
+				second = fmt.Sprintf("%s by %s", v.Second, v.Other)
+			}
+			rows = append(rows, cells(localTime(v.Time), v.Node, cmp.Or(v.Version, "-"), v.Verdict, cmp.Or(v.Score, "-"), second))
+		}
+		p.table("", rows)
+	}
+	if h.More {
+		p.line(plain.of("These are the latest %d of more.", len(h.Verdicts)))
+	}
+	if len(h.Labels) > 0 {
+		rows := [][]span{header("LABELLED", "LINE", "KIND", "RESULT", "CLASS")}
+		for _, l := range h.Labels {
+			rows = append(rows, cells(localTime(l.ReceivedAt()), l.Line, l.Kind(), l.Result(), cmp.Or(oneLine(l.Class), "-")))
+		}
+		p.gap()
+		p.table("", rows)
+	}
+}
