@@ -38,4 +38,6 @@ type Operator struct {
 	CA string `yaml:"ca"`
 	// Token may be left out at HQ, by someone who signs on through its identity provider.
 	Token string `yaml:"token,omitempty"`
+	// Proxy is the URL of an HTTP proxy for every connection that a command makes to those machines.
+	Proxy string `yaml:"proxy,omitempty"`
 }

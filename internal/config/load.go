@@ -93,12 +93,13 @@ func LoadOperator(path string) (Operator, error) {
 	if err != nil {
 		return Operator{}, err
 	}
-	f := root.Fields("replicas", "agents", "ca", "token")
+	f := root.Fields("replicas", "agents", "ca", "token", "proxy")
 	o := Operator{
 		Replicas: addresses(f["replicas"]),
 		Agents:   addresses(f["agents"]),
 		CA:       beside(path, f["ca"].Required(), ""),
 		Token:    f["token"].Text(""),
+		Proxy:    proxy(f["proxy"]),
 	}
 	if len(o.Replicas) == 0 {
 		f["token"].Required()
@@ -108,6 +109,9 @@ func LoadOperator(path string) (Operator, error) {
 	}
 	return o, root.Err()
 }
+
+// ProxyURL returns the operator's proxy, or nil.
+func (o Operator) ProxyURL() *url.URL { return proxyURL(o.Proxy) }
 
 // HQProxy returns the proxy for connections to HQ's replicas, or nil.
 func (m Machine) HQProxy() *url.URL { return proxyURL(m.Proxy) }
@@ -170,7 +174,7 @@ func proxy(v yamlfile.Value) string {
 	text := v.Text("")
 	if text != "" && proxyURL(text) == nil {
 		// The text is left out because it may hold a password.
-		v.Failf("a proxy is written as http://HOST:PORT")
+		v.Failf("a proxy is written as http://HOST:PORT or https://HOST:PORT")
 	}
 	return text
 }
