@@ -14,6 +14,9 @@ import (
 	"slices"
 	"time"
 
+	jsonv2 "github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+
 	"kestrel/internal/pki"
 )
 
@@ -96,7 +99,8 @@ func Only(next http.Handler, roles ...pki.Role) http.Handler {
 func Handle[In, Out any](serve func(ctx context.Context, from pki.Name, in In) (Out, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var in In
-		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxMessage)).Decode(&in); err != nil {
+		// This decoder follows the rules of encoding/json in less than half the time, which HQ's leader needs for the reports.
+		if err := jsonv2.UnmarshalRead(http.MaxBytesReader(w, r.Body, maxMessage), &in, jsonv1.DefaultOptionsV1()); err != nil {
 			WriteError(w, Errorf(http.StatusBadRequest, "read request: %v", err))
 			return
 		}
