@@ -83,6 +83,13 @@ said "untested". It now lasts until the fleet is next seen whole.
 The operators' client asks every replica at once, so the majority nearly always answered first, and a stale replica's order was never the only one. Two faults now send a rollback to one
 replica alone, and the close does both: a revoked token at a follower, which HQ must lift, and the last rollback at a deposed leader, which only the plants can report.
 
+The new faults changed each seed's storms, and two runs of 3 minutes then failed in the last act, both through the system's fault:
+
+| Seed | What happened | Now |
+|---|---|---|
+| 2 | HQ went back to a snapshot from between the finding of a clone and its revocation, and took the replacement for a clone | A plan that revokes the key clears the mark |
+| 3 | A line ran v14, could load neither v17 nor v18, and took the candidate v26. The promotion pinned the newest good version on its disks, v18, and dropped v14. After the rollback of v26 it had nothing that loads | Every good version on a node's disk is pinned |
+
 ## Not covered
 
 Killed processes lose no unsynced write. Full disks, restores, excuses, roster changes and messages replayed within a plant are not among

@@ -28,9 +28,13 @@ func (t *Tracker) pins(s *rollout.State, r *rollout.Rollout, now time.Duration) 
 			pins[line.ID] = append(pins[line.ID], n.Report.Serving)
 			// All of them are older than the candidate, which is not among them.
 			older := good[slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == n.Report.Serving })+1:]
-			if len(older) > 0 {
-				held := slices.IndexFunc(older, func(r plan.Release) bool { return slices.Contains(n.Report.Holds, r.Version) })
-				pins[line.ID] = append(pins[line.ID], older[max(0, held)].Version)
+			// It also holds the newest version that it has yet to take, which may never load there. So all that it holds stay.
+			held := slices.DeleteFunc(slices.Clone(older), func(r plan.Release) bool { return !slices.Contains(n.Report.Holds, r.Version) })
+			if len(held) == 0 {
+				held = older[:min(1, len(older))]
+			}
+			for _, r := range held {
+				pins[line.ID] = append(pins[line.ID], r.Version)
 			}
 		}
 	}
