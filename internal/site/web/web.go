@@ -87,9 +87,9 @@ func Mount(mux *http.ServeMux, agent Agent) (run func(context.Context)) {
 	room.Receive("/references", p.addReferences)
 	room.Show("/references/{line}", p.gallery)
 	room.Show("/missed/{version}", p.gallery)
-	room.Show("/references/{line}/{key}", p.reference)
-	room.Act("/references/{line}/{key}", p.removeReference)
-	room.Serve("GET /references/{line}/{key}/picture", p.referencePicture)
+	room.Show("/reference/{line}/{key}", p.reference)
+	room.Act("/reference/{line}/{key}", p.removeReference)
+	room.Serve("GET /reference/{line}/{key}/picture", p.referencePicture)
 	room.Otherwise(func(w http.ResponseWriter, r *http.Request) {
 		rpc.WriteError(w, rpc.Errorf(http.StatusNotFound, "a site agent has no call %.20s %.200q", r.Method, r.URL.Path))
 	})
