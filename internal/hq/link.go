@@ -18,13 +18,6 @@ import (
 	"kestrel/internal/rpc"
 )
 
-// exchangeGap returns the least time between an agent's exchanges. It holds the leader to about 500 exchanges a second when
-// all nodes change at once. A fleet of up to 24 plants may make twice as many, so that its rollbacks are confirmed sooner.
-func exchangeGap(plants int) time.Duration {
-	const perPlant, freePlants = 4 * time.Millisecond, 12
-	return perPlant * time.Duration(max(0, plants-freePlants))
-}
-
 // servePlan holds an agent's poll until its plant has a newer plan, or a version must stop without one.
 // Every replica does, from what it has applied.
 func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanRequest) (rpc.PlanAnswer, error) {
@@ -39,8 +32,11 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 		booting := s.log.Status().Booting
 		_, noNewOrder := s.suspensions.changes.Get()
 		now := s.machine.current.Load()
+		var turn <-chan time.Time
 		if !booting && now.Epoch > req.After && now.Knows(from.Plant(), req.Holds) {
-			if signed, err := s.signedPlan(now, from.Plant()); signed != nil || err != nil {
+			if wait := s.planTurn(now, from.Plant()) - clock.Now(); wait > 0 {
+				turn = time.After(wait)
+			} else if signed, err := s.signedPlan(now, from.Plant()); signed != nil || err != nil {
 				return rpc.PlanAnswer{Plan: signed}, err
 			}
 		}
@@ -53,6 +49,7 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 		select {
 		case <-now.replaced:
 		case <-noNewOrder.Done():
+		case <-turn:
 		case <-ctx.Done():
 			return rpc.PlanAnswer{}, nil
 		}
@@ -107,6 +104,7 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchan
 	defer cancel()
 	ctx, cancel = clock.Until(ctx, t.ended)
 	defer cancel()
+	awaitBatch(ctx, s.machine.state())
 	if err := s.log.Barrier(ctx); err != nil {
 		return health.Confirmation{}, err
 	}
@@ -127,7 +125,7 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchan
 	state := s.machine.state()
 	answer := t.tracker.Exchange(state, arrival, clock.Now())
 	answer.Nonce, answer.Groups = in.Nonce, true
-	answer.Gap = exchangeGap(len(state.Fleet.Plants))
+	answer.Gap = exchangeGap(state)
 	if len(in.Report.Nodes)+len(in.Report.Groups)+len(in.Report.Tallies) > 0 {
 		t.reports++
 		close(t.news)

@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/webhook"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/ui"
 )
 
@@ -82,6 +83,8 @@ type committed struct {
 	backedUp time.Time
 	// signed caches the plants' plans at this epoch.
 	signed *sync.Map
+	// epochBegan is when this replica applied the epoch, by its own clock.
+	epochBegan time.Duration
 	// replaced is closed once there is a newer one.
 	replaced chan struct{}
 }
@@ -139,7 +142,7 @@ func (m *machine) Apply(data []byte) any {
 		return err
 	}
 	if next.Epoch != now.Epoch {
-		next.signed = &sync.Map{}
+		next.signed, next.epochBegan = &sync.Map{}, clock.Now()
 	}
 	m.publish(next)
 	return nil

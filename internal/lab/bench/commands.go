@@ -77,7 +77,7 @@ func (b Commands) Run(ctx context.Context) (CommandsResult, error) {
 		return CommandsResult{}, lab.BadInput("there must be at least three plants, one week and one run")
 	}
 	s := &session{}
-	err := s.withExtras(ctx, b.Setup, func(ctx context.Context) error {
+	err := s.withExtras(ctx, b.Setup, shape{}, func(ctx context.Context) error {
 		if err := s.liveThrough(ctx, b.Weeks); err != nil {
 			return err
 		}
@@ -87,15 +87,15 @@ func (b Commands) Run(ctx context.Context) (CommandsResult, error) {
 }
 
 // withExtras runs measure on a lab of the fleet's first plant, with extras for the others.
-func (s *session) withExtras(ctx context.Context, setup Setup, measure func(context.Context) error) (err error) {
+func (s *session) withExtras(ctx context.Context, setup Setup, whole shape, measure func(context.Context) error) (err error) {
 	// Each extra would log its enrolment.
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelWarn))
 	s.good = lab.FirstVersion
-	if s.roster, s.whole, err = setup.fleetFile(shape{}); err != nil {
+	if s.roster, s.whole, err = setup.fleetFile(whole); err != nil {
 		return err
 	}
 	first := setup
-	first.Plants, first.Nodes, first.ShareProcesses = 1, (setup.Nodes+setup.Plants-1)/setup.Plants, true
+	first.Plants, first.Nodes, first.ShareProcesses = 1, setup.nodesIn(0, whole), whole.first == 0
 	_, err = first.with(ctx, shape{}, model(lab.FirstVersion, 0), setup.Size, func(ctx context.Context, r *rig) error {
 		var extras sync.WaitGroup
 		defer extras.Wait()

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -76,18 +77,23 @@ func call[Out any](ctx context.Context, a *extraAgent, replica, path string, in 
 
 func (a *extraAgent) pollPlans(ctx context.Context, replica string) {
 	var request rpc.PlanRequest
+	var withdrawn []plan.Version
 	for ctx.Err() == nil {
 		if p, _ := a.newest(); p != nil {
 			request.After, request.Holds = p.Epoch, p.Point()
 			request.Versions = p.Versions()[len(p.Withdrawn):]
-			request.Versions = slices.DeleteFunc(request.Versions, func(v plan.Version) bool { return slices.Contains(p.Withdrawn, v) })
+			request.Versions = slices.DeleteFunc(request.Versions, func(v plan.Version) bool {
+				return slices.Contains(p.Withdrawn, v) || slices.Contains(withdrawn, v)
+			})
 		}
 		answer, _ := call[rpc.PlanAnswer](ctx, a, replica, rpc.PathPlan, request)
 		for _, order := range answer.Orders {
 			a.plant.note(a.plant.stopped, order.Version)
 			request.Orders = answer.Orders.IDs()
 		}
-		if answer.Plan != nil && a.take(answer.Plan) != nil || len(answer.Withdrawn) > 0 {
+		withdrawn = append(withdrawn, answer.Withdrawn...)
+		a.plant.note(a.plant.stopped, answer.Withdrawn...)
+		if answer.Plan != nil && a.take(answer.Plan) != nil {
 			clock.Sleep(ctx, retryPause) // a plant that gets no plan shows as behind, which ends the benchmark
 		}
 	}
@@ -124,7 +130,7 @@ func (a *extraAgent) report(ctx context.Context) {
 			nodes.obey(began, p, sparse)
 		}
 		nodes.poll(began, rules, last)
-		e := rules.Begin(began, nodes.counted, nodes.tallies(began))
+		e := rules.Begin(began, maps.Clone(nodes.counted), nodes.tallies(began))
 		e.Report.Agent.ClockUnix = time.Now().Unix()
 		_, urgent := rules.News()
 		answer, err := call[health.Confirmation](ctx, a, a.replicas[leader], rpc.PathExchange, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan})

@@ -16,6 +16,8 @@ type shape struct {
 	oneSlot bool
 	// spare adds a line of one node to each plant, which can run a second rollout.
 	spare bool
+	// first, if set, is the number of nodes in the first plant. The other plants share the rest.
+	first int
 }
 
 func spareLine(plant fleet.PlantID) string { return string(plant) + "/spare" }
@@ -51,7 +53,7 @@ func (s Setup) fleetFile(shape shape) (string, *fleet.File, error) {
 		writeRate("    link_cap", s.LinkCap)
 		writeRate("    lan_cap", s.LANCap)
 		text.WriteString("    lines:\n")
-		for l, size := range LineSizes((s.Nodes + s.Plants - 1 - p) / s.Plants) {
+		for l, size := range LineSizes(s.nodesIn(p, shape)) {
 			fmt.Fprintf(&text, "      - {id: l%02d, nodes: %s}\n", l+1, shape.nodes(size))
 		}
 		if shape.spare {
@@ -63,6 +65,17 @@ func (s Setup) fleetFile(shape shape) (string, *fleet.File, error) {
 		return "", nil, lab.BadInput("%w", err)
 	}
 	return text.String(), file, nil
+}
+
+// nodesIn returns the size of a plant, counting plants from 0.
+func (s Setup) nodesIn(plant int, shape shape) int {
+	switch {
+	case shape.first == 0:
+		return (s.Nodes + s.Plants - 1 - plant) / s.Plants
+	case plant == 0:
+		return shape.first
+	}
+	return (s.Nodes - shape.first + s.Plants - 1 - plant) / (s.Plants - 1)
 }
 
 func (s shape) nodes(size int) string {

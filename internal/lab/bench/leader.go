@@ -33,7 +33,7 @@ const (
 var partHash = regexp.MustCompile(`data-hash="([^"]+)"`)
 
 // Leader measures HQ's leader while one version goes through the default waves, is watched, and is rolled back.
-// All the while the leader serves the fleet's page and its metrics. The first plant is real, and the others are extras.
+// All the while the leader serves the fleet's page and its metrics. The first plant is real and has one node, and the others are extras.
 type Leader struct {
 	Setup
 	// Hold is how long the fleet stays at rest, in the last wave, and under watch.
@@ -71,7 +71,7 @@ func (b Leader) Run(ctx context.Context) (LeaderResult, error) {
 		return LeaderResult{}, lab.BadInput("there must be at least three plants")
 	}
 	r := &leaderRun{session: &session{}, hold: b.Hold, size: b.Nodes}
-	err := r.withExtras(ctx, b.Setup, r.measure)
+	err := r.withExtras(ctx, b.Setup, shape{first: 1}, r.measure)
 	return r.LeaderResult, err
 }
 
@@ -87,7 +87,7 @@ func (r *leaderRun) measure(ctx context.Context) error {
 	for _, phase := range []struct {
 		name string
 		work func(context.Context) error
-		// check looks at HQ's answers once the phase has been measured.
+		// check looks at HQ's answers once the phase has been measured. It must pass within a minute.
 		check func(context.Context) error
 	}{
 		{"at rest", r.stay, r.serving(lab.FirstVersion)},
@@ -98,7 +98,7 @@ func (r *leaderRun) measure(ctx context.Context) error {
 		r.Logf("measuring: %s", phase.name)
 		usage, err := leaderUsage(ctx, r.Lab, func() error { return r.observed(ctx, browser, site, phase.work) })
 		if err == nil {
-			err = phase.check(ctx)
+			err = lab.Await(ctx, time.Minute, phase.check)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", phase.name, err)
@@ -183,7 +183,7 @@ func (r *leaderRun) promote(ctx context.Context) error {
 
 func (r *leaderRun) rollBack(ctx context.Context) error {
 	start := clock.Now()
-	if _, err := r.Lab.Run(ctx, "rollback", string(shipped), "--wait", "--reason", why); err != nil {
+	if _, err := r.Run(ctx, "rollback", string(shipped), "--wait", "--reason", why); err != nil {
 		return err
 	}
 	r.ConfirmedMS = milliseconds(clock.Now() - start)

@@ -36,9 +36,8 @@ type link struct {
 	tallies             map[health.Key]health.Tally
 	// references has what this leader knows of each line's reference set.
 	references map[fleet.LineID]health.References
-	// counted dates the tallies that this leader has. Newer counts wait until countsDue.
-	counted   map[fleet.NodeID]health.Beacon
-	countsDue time.Duration
+	// counted dates the tallies that this leader has.
+	counted map[fleet.NodeID]health.Beacon
 }
 
 // Exchange is one report on its way to HQ.
@@ -60,8 +59,8 @@ type Exchange struct {
 func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon, tallies []health.Tally) Exchange {
 	a.link.begun++
 	e := Exchange{number: a.link.begun, revision: a.link.revision, asked: now, counted: a.link.counted}
-	if now >= a.link.countsDue {
-		e.counted, e.Report.Tallies = counted, a.link.changedTallies(tallies)
+	if changed := a.link.changedTallies(tallies); a.countsDue(now, len(changed)) {
+		e.counted, e.Report.Tallies = counted, changed
 	}
 	if a.link.last.WantPlan {
 		e.Plan = a.memory.Signed
@@ -94,6 +93,17 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 	return e
 }
 
+// countsDue reports whether so many counts may go in an exchange that begins now. They go once in each period, whose length
+// grows with their number. Each agent's periods begin at their own time, or the whole fleet would send its counts together.
+func (a *Agent) countsDue(now time.Duration, counts int) bool {
+	period := min(time.Duration(counts)*a.link.last.Gap/countsPerGap, a.settings().HealthMaxAge/8)
+	if period <= 0 {
+		return true
+	}
+	offset := time.Duration(a.boot % uint64(period))
+	return (now+offset)/period > (a.link.asked+offset)/period
+}
+
 // changedTallies returns those that this leader lacks, and forgets what it sent of those that the plant no longer keeps.
 func (l *link) changedTallies(all []health.Tally) (changed []health.Tally) {
 	known := make(map[health.Key]health.Tally, len(all))
@@ -112,13 +122,13 @@ func (l *link) changedTallies(all []health.Tally) (changed []health.Tally) {
 
 // AddReferences adds to an exchange those of the lines' reference counts that this leader has not had.
 func (a *Agent) AddReferences(e *Exchange, lines []health.References) {
-	if e.asked < a.link.countsDue {
-		return
-	}
 	for _, r := range lines {
 		if sent, known := a.link.references[r.Line]; !known || sent != r {
 			e.Report.References = append(e.Report.References, r)
 		}
+	}
+	if !a.countsDue(e.asked, len(e.Report.References)) {
+		e.Report.References = nil
 	}
 }
 
@@ -135,13 +145,10 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 		l.references = map[fleet.LineID]health.References{}
 	}
 	if c.Tenure != l.last.Tenure || c.WantPlan && e.Plan == nil && a.memory.Signed != nil {
-		l.delivered, l.countsDue = 0, 0
+		l.delivered, l.counted = 0, nil
 		a.urgent++
 	} else {
 		l.delivered, l.counted = e.revision, e.counted
-		if sent := len(e.Report.Tallies) + len(e.Report.References); sent > 0 {
-			l.countsDue = e.asked + min(time.Duration(sent)*c.Gap/countsPerGap, a.settings().HealthMaxAge/8)
-		}
 		for _, t := range e.Report.Tallies {
 			l.tallies[t.Key] = t
 		}
@@ -167,8 +174,9 @@ func (a *Agent) Pace() (gap, pace time.Duration) {
 	if a.stock.fetch.Version != "" {
 		pace = busyPace
 	}
-	pace = min(pace, a.settings().HealthMaxAge/8)
-	return min(max(leastGap, a.link.last.Gap), pace), pace
+	longest := min(restPace, a.settings().HealthMaxAge/8)
+	gap = min(max(leastGap, a.link.last.Gap), longest)
+	return gap, min(max(pace, gap), longest)
 }
 
 // Current reports whether the plan in force is the one that HQ last called current.

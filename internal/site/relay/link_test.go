@@ -1,0 +1,80 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+const onlyNode fleet.NodeID = "p01/l01/n1"
+
+// reporting returns an agent with one node, which HQ has answered once.
+func reporting(boot uint64, answer health.Confirmation) *Agent {
+	a := New(0, 1, 2, boot, Memory{})
+	line := plan.Line{Line: fleet.Line{ID: onlyNode.Line(), Nodes: []fleet.Node{{ID: onlyNode}}}}
+	a.Take(0, &plan.Plan{Epoch: 1, Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}}, &plan.Signed{})
+	a.Confirmed(0, a.Begin(0, nil, nil), answer)
+	return a
+}
+
+// exchangeAt has the node and 24 tallies change, and returns the report. The second is also the beacon that dates the tallies.
+func exchangeAt(a *Agent, second int, answer health.Confirmation) health.Report {
+	now := time.Duration(second) * time.Second
+	a.Hear(now, poll.Poll{Statement: poll.Statement{Report: health.Node{ID: onlyNode, Boot: 1, Seq: uint64(second)}}})
+	tallies := make([]health.Tally, 24)
+	for i := range tallies {
+		tallies[i] = health.Tally{Key: health.Key{Scope: fleet.Scope(fmt.Sprintf("p01/l%02d", i))}, Labels: int64(second)}
+	}
+	e := a.Begin(now, map[fleet.NodeID]health.Beacon{onlyNode: health.Beacon(second)}, tallies)
+	a.Confirmed(now, e, answer)
+	return e.Report
+}
+
+func TestCountsThatWaitForTheirTurnAreNotCalledComplete(t *testing.T) {
+	answer := health.Confirmation{Tenure: 1, Gap: 2 * time.Second, Groups: true}
+	const period = 24 * 2 / countsPerGap
+	firstTurns := map[int]bool{}
+	for agent := range uint64(period) {
+		a := reporting(1+agent*uint64(time.Second), answer)
+		var turns []int
+		var sent health.Beacon
+		for second := 1; second <= 3*period; second++ {
+			report := exchangeAt(a, second, answer)
+			if len(report.Tallies) > 0 {
+				turns, sent = append(turns, second), health.Beacon(second)
+			}
+			if nodes := slices.Collect(report.AllNodes()); len(nodes) != 1 || nodes[0].Counted != sent {
+				t.Fatalf("after %d s HQ has the tallies of beacon %d, and is told %+v", second, sent, nodes)
+			}
+		}
+		if len(turns) != 3 || turns[2]-turns[0] != 2*period {
+			t.Fatalf("the tallies went after %v s, and should every %d s", turns, period)
+		}
+		firstTurns[turns[0]] = true
+	}
+	if len(firstTurns) != period {
+		t.Errorf("%d agents share the turns %v", period, firstTurns)
+	}
+}
+
+func TestASmallFleetsCountsNeverWaitAndReleaseOneGetsNoGroups(t *testing.T) {
+	answer := health.Confirmation{Tenure: 1, Gap: 48 * time.Millisecond}
+	a := reporting(1, answer)
+	for second := 1; second <= 5; second++ {
+		if report := exchangeAt(a, second, answer); len(report.Tallies) != 24 || len(report.Nodes) != 1 || len(report.Groups) != 0 {
+			t.Fatalf("after %d s: %+v", second, report)
+		}
+	}
+}
+
+func TestNoGapMakesAnAgentSlowerThanAtRest(t *testing.T) {
+	if gap, pace := reporting(1, health.Confirmation{Tenure: 1, Gap: time.Hour}).Pace(); gap != restPace || pace != restPace {
+		t.Errorf("the gap is %v and the pace %v", gap, pace)
+	}
+}
