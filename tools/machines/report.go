@@ -1,0 +1,156 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// results is what one host has seen, or all of them. Times are on the shared clock.
+type results struct {
+	// The operator gives the size of the fleet, and each round's command.
+	Plants, Nodes int
+	Commands      []commandResult
+
+	mu   sync.Mutex
+	Seen []plantResult
+}
+
+type commandResult struct {
+	Round            int
+	Case             string
+	Due, Began, Took time.Duration
+	Exit             int
+	Error            string
+	// Epoch withdrew the version. It is zero if the command did not learn it.
+	Epoch plan.Epoch
+	// Load is the runtime's own time for the fallback.
+	Load time.Duration
+}
+
+type plantResult struct {
+	ID                    fleet.PlantID
+	RoundTrip             time.Duration
+	Rounds                []plantRound
+	Parts, Late, Unjudged int64
+	Breach                string
+}
+
+type plantRound struct {
+	// Serving counts the nodes whose last verdict before the command was the bad version's.
+	Serving  int
+	LastBad  time.Duration
+	BadEpoch plan.Epoch
+	// These concern the parts that were due while the round was watched. Pause is a line's longest time without a verdict.
+	Parts, Late, Unjudged int
+	Pause                 time.Duration
+}
+
+func (r *results) addPlant(p plantResult) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Seen = append(r.Seen, p)
+}
+
+func readResults(paths []string) (*results, error) {
+	all := &results{}
+	for _, path := range paths {
+		var one results
+		text, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(text, &one)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		all.Plants, all.Nodes = all.Plants+one.Plants, all.Nodes+one.Nodes
+		all.Commands, all.Seen = append(all.Commands, one.Commands...), append(all.Seen, one.Seen...)
+	}
+	otherRun := func(p plantResult) bool { return len(p.Rounds) != len(all.Commands) }
+	if len(all.Commands) == 0 || len(all.Seen) != all.Plants || slices.ContainsFunc(all.Seen, otherRun) {
+		return nil, errors.New("give the results of one run: the operator's, and those of each plant's first host")
+	}
+	return all, nil
+}
+
+// round sums one round up over all plants.
+func (r *results) round(i int) (sum plantRound) {
+	for _, p := range r.Seen {
+		one := p.Rounds[i]
+		sum.Serving, sum.Parts = sum.Serving+one.Serving, sum.Parts+one.Parts
+		sum.Late, sum.Unjudged = sum.Late+one.Late, sum.Unjudged+one.Unjudged
+		sum.LastBad, sum.BadEpoch, sum.Pause = max(sum.LastBad, one.LastBad), max(sum.BadEpoch, one.BadEpoch), max(sum.Pause, one.Pause)
+	}
+	return sum
+}
+
+// report prints every round, and fails if any of them gives no fair figure.
+func report(w io.Writer, paths []string) error {
+	all, err := readResults(paths)
+	if err != nil {
+		return err
+	}
+	var faults []error
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "round\tcase\tlast bad ms\tmedian plant\tcommand ms\texit\tload ms\tparts\tlate\tunjudged\tlongest pause ms\t")
+	for i, c := range all.Commands {
+		sum := all.round(i)
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t\n", c.Round, c.Case, ms(sum.LastBad-c.Began), ms(all.medianLastBad(i)-c.Began),
+			ms(c.Took), c.Exit, ms(c.Load), sum.Parts, sum.Late, sum.Unjudged, ms(sum.Pause))
+		if err := all.judge(c, sum); err != nil {
+			faults = append(faults, fmt.Errorf("round %d: %w", c.Round, err))
+		}
+	}
+	faults = append(faults, table.Flush())
+	var total plantResult
+	for _, p := range all.Seen {
+		total.Parts, total.Late, total.Unjudged = total.Parts+p.Parts, total.Late+p.Late, total.Unjudged+p.Unjudged
+		total.RoundTrip = max(total.RoundTrip, p.RoundTrip)
+		if p.Breach != "" {
+			faults = append(faults, fmt.Errorf("%s: %s", p.ID, p.Breach))
+		}
+	}
+	fmt.Fprintf(w, "%d nodes in %d plants, at most %d ms there and back. Rollouts included, %d of %d parts were late and %d unjudged.\n",
+		all.Nodes, all.Plants, ms(total.RoundTrip), total.Late, total.Parts, total.Unjudged)
+	return errors.Join(faults...)
+}
+
+func (r *results) medianLastBad(i int) time.Duration {
+	var times []time.Duration
+	for _, p := range r.Seen {
+		times = append(times, p.Rounds[i].LastBad)
+	}
+	slices.Sort(times)
+	return times[len(times)/2]
+}
+
+// judge returns why a round gives no fair figure, or nil.
+func (r *results) judge(c commandResult, sum plantRound) error {
+	const unsaved = 3
+	switch {
+	case c.Began-c.Due > firewallLead:
+		return fmt.Errorf("the command began %d ms late", ms(c.Began-c.Due))
+	case c.Error != "" && (c.Case != minority || c.Exit != unsaved):
+		return errors.New(c.Error)
+	case c.Error == "" && c.Case == minority:
+		return errors.New("HQ still had a majority")
+	case sum.Serving < r.Nodes:
+		return fmt.Errorf("only %d nodes served the bad version before the command", sum.Serving)
+	case sum.Unjudged > 0:
+		return errors.New("a line stalled")
+	case c.Epoch != 0 && sum.BadEpoch >= c.Epoch:
+		return fmt.Errorf("the bad version was stamped with epoch %d, though epoch %d withdrew it", sum.BadEpoch, c.Epoch)
+	}
+	return nil
+}
+
+func ms(d time.Duration) int64 { return d.Round(time.Millisecond).Milliseconds() }
