@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
@@ -141,6 +142,10 @@ func (s *Stream[In, Out]) Ask(ctx context.Context, in In) (out Out, err error) {
 
 // connect outlasts the question that it is for, or a caller whose questions change quickly would never get through.
 func (s *Stream[In, Out]) connect() error {
+	if s.conn != nil && os.IsTimeout(context.Cause(s.conn.open)) {
+		// A firewall that has forgotten this connection has forgotten the idle ones too, and each would cost the same wait.
+		s.client.CloseIdleConnections()
+	}
 	s.Close()
 	ctx, cancel := context.WithTimeout(s.life, connectTimeout)
 	defer cancel()
