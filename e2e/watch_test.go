@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,6 +18,7 @@ import (
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 )
 
@@ -123,6 +126,11 @@ func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 			t.Errorf("row %d is %v", i+1, row)
 		}
 	}
+	r.run("rollout", "report", "v2").says("by HQ's gate, automatically", "in all plants together, v2 caught 0.0")
+	pages := webClient(t, r.CA(), pki.HQ)
+	room := r.process(r.leader()).URL
+	webCall(t, pages, http.MethodPost, room+"/sign-in", url.Values{"token": {r.webToken("vera", plan.Viewer, "")}})
+	webCall(t, pages, http.MethodGet, room+"/rollbacks/v2/report", nil).is(http.StatusOK, "Evidence after promotion", "v2 caught 0.0")
 	r.run("quality").says("rollout", "promoted", "nothing is known")
 	r.exits(2, "quality", "v9").says("v9")
 	r.exits(2, "quality", "--plant", "p09").says("p09")

@@ -56,6 +56,7 @@ func TestControlRoomActsOnceAndKeepsTheRecordStraight(t *testing.T) {
 	b.enter("#reason input", "change of shift")
 	b.clickTwice("#steer button", 200*time.Millisecond)
 	r.awaitRollout("v2", api.Paused, 1, "change of shift")
+	b.sees("#headline", "paused") // the form's own answer, which would abort another navigation
 	b.open(page)
 	if resume := b.middle("#resume-v2"); math.Hypot(resume[0]-pause[0], resume[1]-pause[1]) > 2 || len(r.entries(api.ActionResume)) > 0 {
 		t.Errorf("a double click on Pause resumed, or the button moved from %v to %v", pause, resume)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/cdproto/log"
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 
@@ -125,6 +126,31 @@ func (b *browser) sees(selector string, words ...string) {
 		}
 		return err
 	}))
+}
+
+// reloadsUntil opens a page that is not live, again and again, until an element has all the words.
+func (b *browser) reloadsUntil(url, selector string, words ...string) {
+	b.t.Helper()
+	b.must(lab.Await(b.t.Context(), patience, func(context.Context) error {
+		b.open(url)
+		if text := webEval[string](b, "document.querySelector(%q)?.textContent ?? document.body.innerText", selector); !hasAll(strings.Join(strings.Fields(text), " "), words) {
+			return fmt.Errorf("want %s with %q, got %.4000s", selector, words, text)
+		}
+		return nil
+	}))
+}
+
+// print prints the page on A4, which opens its folds, and saves the result if screenshots are wanted.
+func (b *browser) print(name string) {
+	b.t.Helper()
+	pdf, err := chromedp.Call(b.ctx, page.PrintToPDF, page.PrintToPDFParams{PaperWidth: 8.27, PaperHeight: 11.69})
+	b.must(err)
+	if closed := b.count("details:not([open])"); closed > 0 {
+		b.t.Errorf("%d folds of %s stay closed on paper", closed, name)
+	}
+	if dir := os.Getenv(webShots); dir != "" {
+		b.must(os.WriteFile(filepath.Join(dir, name+".pdf"), pdf.Data, 0o644))
+	}
 }
 
 func (b *browser) count(selector string) int {

@@ -114,7 +114,7 @@ func paperRoster(plants int, maxAge time.Duration) string {
 	fmt.Fprintf(&text, "settings: {health_max_age: %s}\nplants:\n", maxAge)
 	random := rand.New(rand.NewPCG(1, 2))
 	for p := range plants {
-		fmt.Fprintf(&text, "  - id: p%02d\n    lines:\n", p+1)
+		fmt.Fprintf(&text, "  - id: p%02d\n    classes: [crack, porosity, burr]\n    lines:\n", p+1)
 		for line, left := 1, 125; left > 0; line++ {
 			nodes := min(left, 1+random.IntN(8))
 			fmt.Fprintf(&text, "      - {id: l%02d, nodes: %d}\n", line, nodes)
@@ -164,6 +164,7 @@ func (f *paperFleet) report(ctx context.Context, identity *pki.Identity) {
 	var memory fence.Memory
 	var last health.Confirmation
 	var refreshed time.Duration
+	totals := paperTotals{rand.New(rand.NewPCG(uint64(plant[1]), uint64(plant[2]))), map[plan.Version]*health.Tally{}, map[plan.Version][]health.Served{}}
 	sent, replica := map[fleet.NodeID]health.Node{}, 0
 	for seq := uint64(1); clock.Sleep(ctx, 250*time.Millisecond); seq++ {
 		if _, silent := f.quirk(string(plant)); silent {
@@ -181,6 +182,9 @@ func (f *paperFleet) report(ctx context.Context, identity *pki.Identity) {
 				refreshed, sent = clock.Now(), map[fleet.NodeID]health.Node{}
 			}
 			f.describe(&report, &memory, seq, sent)
+			if seq%8 == 0 {
+				report.Tallies, report.References = append(report.Tallies, totals.grow(memory.Plan)...), paperReferences(memory.Plan)
+			}
 		}
 		answer, err := rpc.Call[health.Confirmation](ctx, client, addr, rpc.PathExchange, rpc.Exchange{Report: report})
 		if err != nil {
@@ -224,6 +228,58 @@ func (f *paperFleet) describe(report *health.Report, memory *fence.Memory, seq u
 	if candidate != nil {
 		report.Tallies = gate.Summarize(candidate.Since, candidate.Wave, counts)
 	}
+}
+
+// paperTotals is a plant's totals of each version, and what the withdrawn ones served.
+type paperTotals struct {
+	random   *rand.Rand
+	versions map[plan.Version]*health.Tally
+	served   map[plan.Version][]health.Served
+}
+
+// grow adds a few seconds of production to the newest version, and returns all tallies.
+func (t *paperTotals) grow(p *plan.Plan) (tallies []health.Tally) {
+	served := map[plan.Version][]health.Served{}
+	for i, line := range p.Lines {
+		if len(line.Good) == 0 {
+			continue
+		}
+		release := line.Good[0]
+		if c := line.Candidate; c != nil && !c.Shadow {
+			release = c.Release
+		}
+		n := int64(i + 1)
+		served[release.Version] = append(served[release.Version], health.Served{Line: line.ID, Epoch: release.Since, Minutes: 1, Passed: 21_730 * n, Suspect: 60 * n})
+	}
+	for v, lines := range served {
+		if t.served[v] = lines; v == "v41" {
+			continue // the first version is compared with none
+		}
+		if t.versions[v] == nil {
+			t.versions[v] = &health.Tally{Key: health.Key{Scope: fleet.Scope(p.Plant), Version: v}}
+		}
+		lost, gained := float64(t.random.IntN(3)/2), float64(t.random.IntN(2))
+		step := health.Tally{Labels: 100, Counts: health.Counts{Neither: health.Cell{Judged: 20_000}}}
+		step.Sums = health.Sums{Recall: health.Balance{Against: lost, For: gained, Base: 25}, Rise: health.Balance{Against: 20, For: 25, Base: 20_000}, GoodRejects: 65 + 10*t.random.Float64()}
+		step.Classes = []health.ClassSums{{Class: "burr", Recall: health.Balance{For: gained, Base: 15}}, {Class: "crack", Recall: health.Balance{Against: lost, Base: 10}}}
+		t.versions[v].Add(&step, 1)
+		tallies = append(tallies, *t.versions[v])
+	}
+	for _, v := range p.Withdrawn {
+		tallies = append(tallies, health.Tally{Key: health.Key{Scope: fleet.Scope(p.Plant), Version: v, Withdrawn: true}, Served: t.served[v]})
+	}
+	return tallies
+}
+
+// paperReferences has every third line with a candidate pass on its references.
+func paperReferences(p *plan.Plan) (all []health.References) {
+	for i, line := range p.Lines {
+		if c := line.Candidate; c != nil && i%3 == 0 {
+			group := health.ReferenceGroup{Defective: health.Opinions{Both: 1450, OnlyIncumbent: int64(8 + i%11), OnlyCandidate: 19, Neither: 12}, Good: health.Opinions{Neither: 490, OnlyIncumbent: 6, OnlyCandidate: 4}}
+			all = append(all, health.References{Line: line.ID, Size: 2000, Defects: 1500, Rollout: c.Since, Outcome: health.ReferencesPassed, Counts: health.ReferenceCounts{Imported: group}})
+		}
+	}
+	return all
 }
 
 // paperCounts is the counts of a candidate that is a little better than its incumbent.

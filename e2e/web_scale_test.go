@@ -28,6 +28,14 @@ func TestControlRoomShowsThreeThousandNodesAndTheirTroubles(t *testing.T) {
 	b.sees("h1", "All 3,000 nodes are current")
 	b.look("fleet-well")
 
+	f.publish("v42")
+	b.open(room + "/start")
+	b.look("start-choose")
+	b.press("#choose a")
+	b.sees("#waves", "Wave 7", "required")
+	b.look("start")
+	b.open(room)
+
 	f.start("v42", `waves:
   - {on: [p01/l01, p02/l03], shadow: true}
   - on: [p01, p02]
@@ -67,7 +75,19 @@ func TestControlRoomShowsThreeThousandNodesAndTheirTroubles(t *testing.T) {
 	b.sees("#reason a[href^='/plants/p']")
 	b.sees("#evidence:has(.new circle):has(.old rect)", "Recall", "False rejects", "whole wave")
 	b.sees("#deliveries", "p24", "on 125 of 125 nodes", "no fresh report")
+	b.sees("#way-p09", "no report", "Excuse", "Skip plant")
+	b.sees("#references", "all lines", "passed")
+	b.sees("#over-time:has(line.new)", "v42 in the rollout")
 	b.look("rollout")
+	for _, page := range [][2]string{
+		{"skip", "/rollouts/v42/skip?scope=p09"}, {"excuse", "/rollouts/v42/excuse"}, {"cancel", "/rollouts/v42/cancel"}, {"waive", "/rollouts/v42/advance?wave=3"},
+		{"confirm-to", "/rollbacks/v42?to=v41"}, {"quality-class", "/quality?class=crack&plant=p03"}, {"unknown", "/no/such/page"}, {"quality", "/quality"},
+	} {
+		b.open(room + page[1])
+		b.look(page[0])
+	}
+	b.sees("#by-plant", "p01", "p14")
+	b.sees("#by-class", "crack", "burr")
 
 	b.press("#roll-back")
 	b.sees("#choose", "v42 candidate", "v41")
@@ -83,6 +103,10 @@ func TestControlRoomShowsThreeThousandNodesAndTheirTroubles(t *testing.T) {
 	b.enter("#reason input", "misses hairline cracks on p03\r")
 	b.sees("#progress", "125 nodes still on v42", "Not confirmed", "p09")
 	b.look("rollback")
+	b.reloadsUntil(room+"/rollbacks/v42/report", "#summary", "misses hairline cracks", "are suspect", "leaves out p09")
+	b.sees("#parts-p09", "not known")
+	b.look("report")
+	b.print("report")
 	for _, page := range [][2]string{{"fleet-rollback", "/"}, {"rollouts", "/rollouts"}, {"models", "/models"}, {"history", "/history"}, {"missing", "/plants/p99"}} {
 		b.open(room + page[1])
 		b.look(page[0])

@@ -94,6 +94,11 @@ func shortfall(m api.Shortfall, lacks string) string {
 
 func drawEvidence(p *page, candidate plan.Version, e gate.Evidence) {
 	p.gap()
+	if e.Wave == 0 {
+		p.line(strong.of("%s", words.EvidenceTitle(e)))
+		p.line(plain.of("  %s", words.WatchEvidence(candidate, e)))
+		return
+	}
 	p.line(strong.of("%s", words.EvidenceTitle(e)), faint.of("  percentages, with 95%% intervals; OLD is the incumbent, on the same parts"))
 	for _, alert := range e.Alerts {
 		p.line(alarm.of("  %s", alert))

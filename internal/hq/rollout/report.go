@@ -30,7 +30,7 @@ func (s *State) Report(progress api.RollbackStatus, figures quality.Log, now tim
 		if e.Evidence != nil && r.Decision.Evidence == nil && e.Epoch < w.Epoch {
 			r.LastJudged = e
 		}
-		if e.Action == api.ActionConfirm && progress.Done && w.Finished != 0 {
+		if e.Action == api.ActionConfirm && progress.Done && e.Epoch <= w.Finished {
 			r.Confirmed = e.Time
 		}
 		brief := *e

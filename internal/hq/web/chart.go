@@ -42,7 +42,11 @@ func chartsOf(rows []api.Quality) (stages []stageCharts) {
 		if len(own) == 0 {
 			continue
 		}
-		charts := []chart{newChart("Recall", "higher", own, func(r api.Quality) (_, _ *gate.Interval) { return cmp.Or(r.Recall, r.AuditedRecall), r.OldRecall })}
+		charts := []chart{newChart("Recall", "higher", own, func(r api.Quality) (_, _ *gate.Interval) { return r.Recall, r.OldRecall })}
+		audited := newChart("Audited recall", "higher", own, func(r api.Quality) (_, _ *gate.Interval) { return r.AuditedRecall, nil })
+		if len(charts[0].Columns) == 0 && len(audited.Columns) > 0 {
+			charts[0] = audited // no node gives a second opinion
+		}
 		if own[0].Class == "" {
 			charts = append(charts, newChart("False rejects", "lower", own, func(r api.Quality) (_, _ *gate.Interval) { return r.FalseRejects, r.OldFalseRejects }))
 		}
@@ -75,11 +79,11 @@ func newChart(title, better string, rows []api.Quality, pick func(api.Quality) (
 		col := column{
 			Left: percent(x(r.From)), Right: percent(x(r.To)), Width: percent(x(r.To) - x(r.From)),
 			New: percent(y(newer.Value)), Top: percent(y(newer.High)), Height: percent(y(newer.Low) - y(newer.High)),
-			Text: fmt.Sprintf("%s: %s, on %s", ui.When(r.From), words.Percent(newer.Value), ui.Count(int(r.Defects), "labelled defect")),
+			Text: fmt.Sprintf("%s: %s", ui.When(r.From), words.Percent(newer.Value)),
 		}
 		if older != nil {
 			col.Old = percent(y(older.Value))
-			col.Text += "; the version before had " + words.Percent(older.Value)
+			col.Text += fmt.Sprintf(", and the version before %s, with %s", words.Percent(older.Value), ui.Count(int(r.Defects), "labelled defect"))
 		}
 		c.Columns = append(c.Columns, col)
 	}

@@ -76,13 +76,8 @@ func newProof(v plan.Version, e *gate.Evidence) *proof {
 	return p
 }
 
-// Shown returns the plots that have something to show. The watch after a promotion looks only at recall.
-func (p *proof) Shown() []plot {
-	if p.Wave == 0 {
-		return p.Plots[:1]
-	}
-	return p.Plots[:]
-}
+// Watch words the evidence of the watch after a promotion, which has no waves to plot.
+func (p *proof) Watch() string { return words.WatchEvidence(p.Version, p.Evidence) }
 
 // worst returns the n with the lowest recall. They come in the order of their names, so that rows do not jump about.
 func worst(rates []gate.Rates, n int) []gate.Rates {

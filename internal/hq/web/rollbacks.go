@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
@@ -27,6 +28,17 @@ type rollbackPage struct {
 	// To is the version that the visitor has named to return to, and Targets has those that could be named.
 	To      plan.Version
 	Targets ui.Folded[api.Model]
+}
+
+// Serves says what each line will serve. The history's "*" would read as a bullet.
+func (r rollbackPage) Serves() (lines []string) {
+	for _, detail := range r.Preview.Details {
+		if rest, all := strings.CutPrefix(detail, "* "); all {
+			detail = "Every line " + rest
+		}
+		lines = append(lines, detail)
+	}
+	return lines
 }
 
 // rollback shows what a rollback would do, or once it is made, how far it has come. A version to return to can be named even then.

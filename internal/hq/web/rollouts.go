@@ -45,22 +45,23 @@ func (p *pages) rollout(v *ui.Visit) (ui.Page, error) {
 	}
 	page, err := share(p, v, "rollout "+string(name), usual, func(ctx context.Context, hq *hqclient.Client) (rolloutPage, error) {
 		e, err := hq.Explain(ctx, name)
-		return rolloutPage{Explanation: e, Proof: newProof(name, e.Evidence), Entries: newestFirst(e.Decisions), Ways: ui.Fold(waysOut(e))}, err
+		return rolloutPage{Explanation: e, Proof: newProof(name, e.Evidence), Entries: newestFirst(e.Decisions)}, err
 	})
-	if err == nil {
-		page.Stages, err = p.charts(v, name)
+	if err != nil {
+		return ui.Page{}, err
 	}
-	if err == nil && page.State.Active() {
-		page.Deliveries, err = p.deliveries(v, name)
+	if page.State.Active() {
+		o, err := p.overview(v)
+		if err != nil {
+			return ui.Page{}, err
+		}
+		page.Deliveries, page.Ways = deliveries(o, name), ui.Fold(waysOut(page.Explanation, o.Plants))
 	}
+	page.Stages, err = p.charts(v, name)
 	return ui.Page{Template: "rollout", Title: "Rollout " + string(name), Section: "Rollouts", Every: usual, Data: page}, err
 }
 
-func (p *pages) deliveries(v *ui.Visit, name plan.Version) (list []delivery, _ error) {
-	o, err := p.overview(v)
-	if err != nil {
-		return nil, err
-	}
+func deliveries(o *overview, name plan.Version) (list []delivery) {
 	for _, plant := range o.Plants {
 		for _, d := range plant.Deliveries {
 			if d.Version == name {
@@ -68,7 +69,7 @@ func (p *pages) deliveries(v *ui.Visit, name plan.Version) (list []delivery, _ e
 			}
 		}
 	}
-	return list, nil
+	return list
 }
 
 func newestFirst[T any](list []T) []T {

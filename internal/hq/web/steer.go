@@ -197,36 +197,8 @@ func (p *pages) steer(v *ui.Visit, verb string) (next string, _ error) {
 		if s.Moot != "" {
 			return "", rpc.Errorf(http.StatusConflict, "wave %d of %s is not under way any more", s.Names, s.Version)
 		}
-		options.Expect = &v.Caller.Epoch
+		options.Expect = &v.Epoch
 	}
 	_, err = actions[verb].do(hqclient.WithRequestID(v.Context(), v.PostFormValue("request")), hq, s, options)
 	return "/rollouts/" + string(s.Version), err
-}
-
-// wayOut is something that holds a wave back, with the scopes that a person could excuse or skip to end that.
-type wayOut struct {
-	ui.Concern
-	Excuse, Skip fleet.Scope
-}
-
-// waysOut lists the wave's blockers, and the lines that its gate holds back.
-func waysOut(e api.Explanation) (ways []wayOut) {
-	for _, blocker := range ui.Obstacles(words.Wary, e.Blockers) {
-		way := wayOut{Concern: blocker, Excuse: blocker.Scope, Skip: blocker.Scope}
-		if blocker.Scope.Kind() == "node" {
-			way.Skip = fleet.Scope(fleet.NodeID(blocker.Scope).Line())
-		}
-		ways = append(ways, way)
-	}
-	if e.Evidence == nil || !e.State.Active() {
-		return ways
-	}
-	for _, basis := range e.Evidence.Bases {
-		for _, line := range basis.Lines {
-			if scope := fleet.Scope(line); basis.Holds {
-				ways = append(ways, wayOut{Concern: ui.Concern{Scope: scope, Note: words.Alarm.Of("%s", basis.Words)}, Skip: scope})
-			}
-		}
-	}
-	return ways
 }

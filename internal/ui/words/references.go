@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 )
 
 // EvidenceTitle says what some evidence is of.
@@ -19,6 +20,21 @@ func EvidenceTitle(e gate.Evidence) string {
 		return fmt.Sprintf("Evidence of wave %d, with the labels since wave %d", e.Wave, e.Since)
 	}
 	return fmt.Sprintf("Evidence of wave %d", e.Wave)
+}
+
+// WatchEvidence words the evidence of the fleet-wide watch, which is one test on all plants together.
+func WatchEvidence(v plan.Version, e gate.Evidence) string {
+	w := e.Whole
+	if w.Candidate.Recall == nil || w.Incumbent.Recall == nil || len(w.Tests) == 0 {
+		return "It has no figures."
+	}
+	of := ""
+	if len(e.Classes) > 0 {
+		of = " of the class " + e.Classes[0].Name
+	}
+	return fmt.Sprintf("Of %d labelled defects%s that either version rejected in all plants together, %s caught %s percent and the version before it %s, with 95%% intervals. "+
+		"That proves a loss of over %s, after allowing for wrong labels.",
+		w.LabelledDefects, of, v, Interval(*w.Candidate.Recall), Interval(*w.Incumbent.Recall), Percent(w.Tests[0].Fail.Limit))
 }
 
 // ReferenceScope names the lines of a finding.

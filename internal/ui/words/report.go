@@ -58,7 +58,7 @@ func Containment(r api.Report) Note {
 func Exposure(r api.Report) Note {
 	note := Note{Text: "It gave no verdict on any line", Tone: Well}
 	if r.Lines() > 0 {
-		note = Wary.Of("On %s it passed %s parts, of which %s are suspect", prose.Count(r.Lines(), "line"), humanize.Comma(r.Passed), humanize.Comma(r.Suspect))
+		note = Wary.Of("On %s it passed about %s parts, of which about %s are suspect", prose.Count(r.Lines(), "line"), humanize.Comma(r.Passed), humanize.Comma(r.Suspect))
 	}
 	switch {
 	case len(r.Unreported) > 0 && len(r.Plants) == 0:

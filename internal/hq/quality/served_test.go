@@ -1,0 +1,48 @@
+package quality
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+func (h *hq) hearServed(v plan.Version, withdrawn plan.Epoch, lines ...health.Served) {
+	h.TakeServed(h.log, withdrawn, &health.Tally{Key: health.Key{Scope: "p01", Version: v, Withdrawn: true}, Served: lines})
+}
+
+func TestEachLineKeepsItsHighestFigures(t *testing.T) {
+	h := newHQ(t)
+	first, second := health.Served{Line: "p01/l01", Epoch: 7, Minutes: 90, Passed: 900, Suspect: 50}, health.Served{Line: "p01/l02", Epoch: 9, Minutes: 5, Passed: 40}
+	h.hearServed("v3", 12, first, second)
+	h.wait(time.Minute)
+	h.failOver()
+	// This agent has lost the oldest records, and no longer names l02. The version that agreed on l01 has been withdrawn too.
+	h.hearServed("v3", 12, health.Served{Line: "p01/l01", Epoch: 8, Minutes: 60, Passed: 600, Suspect: 600}, health.Served{Epoch: 9, Minutes: 5, Passed: 40})
+	h.wait(time.Minute)
+	first.Suspect = 600
+	if got := h.log.Served("v3")["p01"]; !slices.Equal(got, []health.Served{first, second}) {
+		t.Errorf("the lines are %+v", got)
+	}
+	h.hearServed("v3", 12, first, second)
+	if _, due := h.Due(h.log, h.stages, 0, h.now); due {
+		t.Error("a repeat is saved again")
+	}
+}
+
+func TestAPlantThatServedNothingIsNotUnknownAndOldWithdrawalsGo(t *testing.T) {
+	h := newHQ(t)
+	for i := range plan.Epoch(2 * mostWithdrawals) {
+		h.hearServed(plan.Version(fmt.Sprint("w", i)), i+1)
+		h.wait(time.Minute)
+	}
+	h.hearServed("w0", 1)
+	h.wait(time.Minute)
+	h.failOver()
+	if _, heard := h.log.Served("w47")["p01"]; !heard || len(h.log.Withdrawals) != mostWithdrawals || h.log.Served("w0") != nil {
+		t.Errorf("the log has %+v", h.log.Withdrawals)
+	}
+}

@@ -1,0 +1,24 @@
+package web
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/gate"
+)
+
+func TestChartLeavesAGapWithoutLabelsAndIsNotFlattenedByAFew(t *testing.T) {
+	var rows []api.Quality
+	for i, recall := range []*gate.Interval{gate.Share(980, 1000), nil, gate.Share(2, 2), gate.Share(970, 1000)} {
+		from := time.Unix(int64(3600*i), 0)
+		rows = append(rows, api.Quality{Stage: api.StagePromoted, From: from, To: from.Add(time.Hour), Recall: recall})
+	}
+	charts := chartsOf(rows)[0].Charts
+	if c := charts[0]; len(c.Columns) != 3 || c.Columns[0].Right != "25.00%" || c.Columns[1].Left != "50.00%" || c.Rates[0].Label != "94%" {
+		t.Errorf("the chart is %+v", c)
+	}
+	if len(charts[1].Columns) > 0 {
+		t.Error("false rejects are drawn although nothing is known of them")
+	}
+}
