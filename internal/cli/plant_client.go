@@ -54,7 +54,7 @@ func (a *app) plant() (*plantClient, error) {
 	if err != nil {
 		return nil, badInput(err)
 	}
-	return &plantClient{agents: operator.Agents, token: operator.Token, client: rpc.NewClient(tlsConfig, nil)}, nil
+	return &plantClient{agents: operator.Agents, token: operator.Token, client: rpc.NewClient(tlsConfig, operator.ProxyURL())}, nil
 }
 
 func (c *plantClient) status(ctx context.Context) (status api.SiteStatus, err error) {

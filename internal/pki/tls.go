@@ -21,13 +21,24 @@ func (id *Identity) ServerTLS() *tls.Config {
 	// Naming our CA keeps browsers from offering their users' other certificates.
 	pool := x509.NewCertPool()
 	pool.AddCert(id.ca)
+	oldest := uint16(tls.VersionTLS13)
+	if id.Name.Role == Site {
+		oldest = tls.VersionTLS12 // a plant's quality system may have nothing newer to send its labels with
+	}
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
+		MinVersion: oldest, SessionTicketsDisabled: true,
+		// These are for TLS 1.2, where Go's own list also has ciphers in CBC mode.
+		CipherSuites: []uint16{
+			tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
+		},
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.cert.Load(), nil },
 		ClientAuth:     tls.RequestClientCert, ClientCAs: pool,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if len(state.PeerCertificates) == 0 {
 				return nil
+			}
+			if state.Version < tls.VersionTLS13 {
+				return errors.New("a machine's certificate is taken only over TLS 1.3")
 			}
 			return id.admit(state, HQ, Site, Node)
 		},

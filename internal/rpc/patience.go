@@ -18,12 +18,12 @@ var (
 	errNoAnswer     = errors.New("no answer")
 )
 
-// WithPatience limits the requests made with the context. Each step of connecting gets timing.Reply, so a slow link has
+// WithPatience limits the requests made with the context. Each step of connecting gets a time of its own, so a slow link has
 // time for all of them and a dead one costs only the first. From the first connection, a server has work, and a round trip.
 func WithPatience(ctx context.Context, work time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var mu sync.Mutex
-	cause := errNoConnection
+	began, cause := time.Now(), errNoConnection
 	timer := time.AfterFunc(timing.Reply, func() {
 		mu.Lock()
 		defer mu.Unlock()
@@ -39,7 +39,8 @@ func WithPatience(ctx context.Context, work time.Duration) (context.Context, con
 	}
 	stepEnded := func(err error) {
 		if err == nil {
-			progressed(timing.Reply, errNoConnection)
+			// The steps so far show a slow link, on which the next may take several round trips.
+			progressed(min(timing.Reply+2*time.Since(began), timing.Exchange), errNoConnection)
 		}
 	}
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{

@@ -20,7 +20,7 @@ func TestPatienceLastsAsLongAsAConnectionIsBeingMade(t *testing.T) {
 		func(c *httptrace.ClientTrace) { c.TLSHandshakeStart() },
 		func(c *httptrace.ClientTrace) { c.GotConn(httptrace.GotConnInfo{}) },
 	}
-	for taken, want := range []time.Duration{timing.Reply, timing.Reply, timing.Reply, work + timing.MaxRoundTrip} {
+	for taken, want := range []time.Duration{timing.Reply, timing.Exchange, timing.Exchange, work + timing.MaxRoundTrip} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := WithPatience(t.Context(), work)
 			defer cancel()

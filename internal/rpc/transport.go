@@ -13,7 +13,7 @@ import (
 	"kestrel/internal/timing"
 )
 
-// connectTimeout bounds a dial and a handshake each. Through a proxy, a server waits two round trips for its handshake.
+// connectTimeout bounds a dial and a handshake each.
 const connectTimeout = timing.Exchange
 
 // pings find a connection that has gone silent. They start after MaxHold, so a healthy long poll needs none.
@@ -44,16 +44,23 @@ func NewBulkClient(config *tls.Config, proxy *url.URL) *http.Client {
 	return &http.Client{Transport: newTransport(config, proxy)}
 }
 
+// NewLANClient returns a bulk client that makes its connections with dial.
+func NewLANClient(config *tls.Config, proxy *url.URL, dial Dial) *http.Client {
+	transport := newTransport(config, proxy)
+	route(transport, proxy, dial)
+	return &http.Client{Transport: transport}
+}
+
 func newTransport(config *tls.Config, proxy *url.URL) *http.Transport {
-	return &http.Transport{
-		Proxy:               http.ProxyURL(proxy),
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+	transport := &http.Transport{
 		TLSClientConfig:     config.Clone(),
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: 8,
 		IdleConnTimeout:     3 * MaxHold,
 		DisableCompression:  true,
 	}
+	route(transport, proxy, (&net.Dialer{Timeout: connectTimeout}).DialContext)
+	return transport
 }
 
 // Serve serves on the listener until ctx ends. A nil config means plain HTTP.
@@ -63,7 +70,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 		TLSConfig:         config,
 		ConnContext:       withSocket,
 		HTTP2:             pings(),
-		ReadHeaderTimeout: connectTimeout,
+		ReadHeaderTimeout: timing.FirstByte,
 		MaxHeaderBytes:    64 << 10, // callers send these before any token is checked
 		IdleTimeout:       10 * time.Minute,
 	})

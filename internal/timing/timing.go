@@ -13,7 +13,7 @@ const (
 
 	// Reply bounds what takes one round trip: a ping, or one step of making a connection.
 	Reply = MaxRoundTrip + slack
-	// Exchange bounds what takes up to three: a large message on an open connection, or a server's part in a handshake.
+	// Exchange bounds what takes up to three: a large message on an open connection, or a handshake through a proxy.
 	Exchange = 3*MaxRoundTrip + slack
 	// FirstByte bounds the wait for an answer on a new connection.
 	FirstByte = connectingTrips*MaxRoundTrip + slack

@@ -42,7 +42,7 @@ func SignInLink(ctx context.Context, operator config.Operator) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	client := rpc.NewClient(tlsConfig, nil)
+	client := rpc.NewClient(tlsConfig, operator.ProxyURL())
 	defer client.CloseIdleConnections()
 	link, err := rpc.AskInTurn(ctx, addrs, linkPatience, refusesEntry, func(ctx context.Context, addr string) (string, error) {
 		ctx, cancel := rpc.WithPatience(ctx, linkPatience)

@@ -40,7 +40,7 @@ func NewClient(operator config.Operator) (*Client, error) {
 	}
 	return &Client{
 		replicas: operator.Replicas, token: operator.Token, ca: operator.CA,
-		calls: rpc.NewCommandClient(tlsConfig, nil), bulk: rpc.NewBulkClient(tlsConfig, nil),
+		calls: rpc.NewCommandClient(tlsConfig, operator.ProxyURL()), bulk: rpc.NewBulkClient(tlsConfig, operator.ProxyURL()),
 	}, nil
 }
 

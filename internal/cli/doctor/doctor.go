@@ -76,7 +76,7 @@ func (r *Report) operator(ctx context.Context, path string) error {
 			r.add(Fail, "certificate", err, "`ca` must be the path of the ca.pem that 'kestrel hq init' wrote")
 			return nil
 		}
-		g.token = cfg.Token
+		g.token, g.proxy = cfg.Token, cfg.ProxyURL()
 		r.token(r.reach(ctx, g))
 	}
 	return nil

@@ -102,8 +102,15 @@ func (g group) call(ctx context.Context, addr string) answer {
 func (g group) advise(err error) string {
 	_, unknownHost := errors.AsType[*net.DNSError](err)
 	op, network := errors.AsType[*net.OpError](err)
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, plainText := errors.AsType[tls.RecordHeaderError](err)
+	atProxy := network && op.Op == "proxyconnect"
 	switch {
-	case network && op.Op == "proxyconnect":
+	case atProxy && untrusted:
+		return "name the proxy as its certificate does, and add the company's CA to this machine's certificates or to SSL_CERT_FILE"
+	case atProxy && plainText:
+		return "this proxy does not speak TLS: write it as http://HOST:PORT"
+	case atProxy:
 		return "the proxy itself is out of reach: check its address in the configuration"
 	case errors.Is(err, pki.ErrDates):
 		return "if that is not today's date, set this machine's clock; otherwise set the other machine's, and restart it"
@@ -118,7 +125,7 @@ func (g group) advise(err error) string {
 	case g.proxy != nil:
 		return "check that the other machine runs, and that the proxy takes this user and allows CONNECT to that port"
 	}
-	return "check that the other machine runs, and that firewalls let TCP through to that port; a site agent behind a proxy needs `proxy`"
+	return "check that the other machine runs, and that firewalls let TCP through to that port; behind a proxy, the file needs `proxy`"
 }
 
 func (r *Report) clock(reached []answer) {

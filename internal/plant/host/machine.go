@@ -74,8 +74,7 @@ func (m *Machine) open(ctx context.Context) error {
 	if m.names, err = loadNames(filepath.Join(cfg.Data, "names")); err != nil {
 		return err
 	}
-	lan := rpc.NewBulkClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy())
-	lan.Transport.(*http.Transport).DialContext = m.names.dial
+	lan := rpc.NewLANClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy(), m.names.dial)
 	m.LAN = rpc.CallTrusted(id, lan)
 	if m.Store, err = modelstore.Open(filepath.Join(cfg.Data, "models")); err != nil {
 		return err
