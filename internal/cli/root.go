@@ -75,7 +75,7 @@ Exit status: 0 done, 1 failed or refused, 2 bad usage or input, 3 timed out or o
 	root.PersistentFlags().VarP(&a.output, "output", "o", "how to print results: text or json")
 	root.PersistentFlags().StringVar(&a.configPath, "config", "", "configuration `file` (default $KESTREL_CONFIG)")
 	addGroup(root, "At HQ:", a.statusCommand(), a.rollbackCommand(), a.rolloutCommand(), a.modelCommand(), a.fleetCommand(),
-		a.historyCommand(), a.qualityCommand(), a.webCommand(), a.tokenCommand(), a.machineCommand(), a.webhookCommand())
+		a.historyCommand(), a.qualityCommand(), a.webCommand(), a.loginCommand(), a.logoutCommand(), a.tokenCommand(), a.machineCommand(), a.webhookCommand())
 	addGroup(root, "In a plant:", a.plantCommand())
 	addGroup(root, "On a machine:", a.hqCommand(), a.siteCommand(), a.nodeCommand(), a.doctorCommand())
 	addGroup(root, "To try it out:", a.demoCommand(), a.labCommand())
@@ -103,6 +103,14 @@ func (a *app) configFile() (string, error) {
 
 // operator reads the configuration of an operator's command.
 func (a *app) operator() (config.Operator, error) {
+	operator, err := a.operatorFile()
+	if err == nil && operator.Token == "" {
+		operator.Token, err = savedSession(operator)
+	}
+	return operator, err
+}
+
+func (a *app) operatorFile() (config.Operator, error) {
 	path, err := a.configFile()
 	if err != nil {
 		return config.Operator{}, err

@@ -98,15 +98,19 @@ func (a *app) tokenListCommand() *cobra.Command {
 
 func (a *app) tokenRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "revoke NAME",
-		Short:   "End a token",
-		Long:    "Ends a token. A plant that is cut off accepts one of its own tokens until it next hears from HQ.",
+		Use:   "revoke NAME",
+		Short: "End a token",
+		Long: "Ends a token. A plant that is cut off accepts one of its own tokens until it next hears from HQ.\n" +
+			"Given the address of a person who signs on through the identity provider, it ends all of their sessions.",
 		Example: `  kestrel token revoke dana --reason "left the company"`,
 		Args:    arguments(1, 1),
 	}
 	options := changeFlags(cmd, false)
-	cmd.RunE = a.onName(func(ctx context.Context, hq *hqclient.Client, name string, _ []string) error {
-		return a.showChange(hq.RevokeToken(ctx, name, options()))
+	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
+		if err := fleet.CheckName(args[0]); err != nil && !api.IsPerson(args[0]) {
+			return badInput(err)
+		}
+		return a.showChange(hq.RevokeToken(ctx, args[0], options()))
 	})
 	return cmd
 }

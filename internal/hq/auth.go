@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/hq/replica"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/signon"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
@@ -28,17 +29,10 @@ func errBadToken() error {
 }
 
 // authorize returns the name of the request's token, if it has the role or a higher one.
-func authorize(state *rollout.State, r *http.Request, need plan.Role) (string, error) {
-	hash := pki.HashToken(pki.BearerToken(r.Header))
-	token, ok := state.Authenticate(hash)
-	if !ok {
-		// A token may revoke itself, and the other copies of that very request deserve the same answer as the first.
-		e := state.MadeBy(r.Header.Get(api.HeaderRequestID))
-		if e == nil || e.Action != api.ActionRevokeToken || r.Method != http.MethodDelete ||
-			r.PathValue("name") != e.By || state.Tokens[e.By].Hash != hash {
-			return "", errBadToken()
-		}
-		token = state.Tokens[e.By]
+func (s *server) authorize(state *rollout.State, r *http.Request, need plan.Role) (string, error) {
+	token, err := s.authenticate(state, r)
+	if err != nil {
+		return "", err
 	}
 	if !allows(token.Role, need) {
 		return "", rpc.Errorf(http.StatusForbidden, "this needs the role %s, and the token %s has the role %s", need, token.Name, token.Role)
@@ -46,9 +40,40 @@ func authorize(state *rollout.State, r *http.Request, need plan.Role) (string, e
 	return token.Name, nil
 }
 
+// authenticate returns the name and role behind the request's token or session.
+func (s *server) authenticate(state *rollout.State, r *http.Request) (plan.Token, error) {
+	// A token may revoke itself, and the other copies of that very request deserve the same answer as the first.
+	revokesItself := func(name string) bool {
+		e := state.MadeBy(r.Header.Get(api.HeaderRequestID))
+		return e != nil && e.Action == api.ActionRevokeToken && e.By == name && r.Method == http.MethodDelete && r.PathValue("name") == name
+	}
+	bearer := pki.BearerToken(r.Header)
+	if signon.IsSession(bearer) {
+		person, ok := s.signOn.Open(bearer)
+		if !ok || state.SessionEnded(person.Name, person.Epoch) && !revokesItself(person.Name) {
+			return plan.Token{}, signon.ErrEnded
+		}
+		return plan.Token{Name: person.Name, Role: person.Role}, nil
+	}
+	hash := pki.HashToken(bearer)
+	if token, ok := state.Authenticate(hash); ok {
+		return token.Token, nil
+	}
+	if token := state.Tokens[r.PathValue("name")]; token.Hash == hash && revokesItself(token.Name) {
+		return token.Token, nil
+	}
+	return plan.Token{}, errBadToken()
+}
+
 // roleOf returns the role of an admitted request.
 func (s *server) roleOf(ctx context.Context) plan.Role {
-	return s.machine.state().Tokens[callerOf(ctx).name].Role
+	c := callerOf(ctx)
+	if !api.IsPerson(c.name) {
+		return s.machine.state().Tokens[c.name].Role
+	}
+	// A session that has expired since it was admitted still says what it was.
+	person, _ := s.signOn.Open(pki.BearerToken(c.request.Header))
+	return person.Role
 }
 
 // anyRole is what a call needs that every client makes, to find a replica that answers.
@@ -63,13 +88,12 @@ func allows(role, need plan.Role) bool {
 	case plan.Backup:
 		return role == plan.Backup || role == plan.Admin
 	}
-	ranks := []plan.Role{plan.Viewer, plan.Publisher, plan.Operator, plan.Admin}
-	return slices.Index(ranks, role) >= slices.Index(ranks, need)
+	return slices.Index(plan.Ranks, role) >= slices.Index(plan.Ranks, need)
 }
 
 // authorizeStale is authorize for a state that may be from before the token was revoked, so it asks the identity folder too.
 func (s *server) authorizeStale(state *rollout.State, r *http.Request, need plan.Role) (string, error) {
-	name, err := authorize(state, r, need)
+	name, err := s.authorize(state, r, need)
 	if err == nil && s.endings.known.Load().Ends(state, name) {
 		return "", errBadToken()
 	}
@@ -79,7 +103,7 @@ func (s *server) authorizeStale(state *rollout.State, r *http.Request, need plan
 // identify authorizes by this replica's state. Without a majority, the replicas within reach are asked too.
 func (s *server) identify(r *http.Request, need plan.Role, stale bool) (string, error) {
 	if !stale {
-		return authorize(s.machine.state(), r, need)
+		return s.authorize(s.machine.state(), r, need)
 	}
 	return s.authorizeWithPeers(s.machine.state(), r, need)
 }

@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/config"
 	"kestrel/internal/hq/replica"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/signon"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/pki/enrol"
@@ -34,6 +35,8 @@ type server struct {
 	authority   *pki.Authority
 	endings     *endings
 	suspensions *suspensions
+	// signOn is nil without an identity provider.
+	signOn *signon.Provider
 	// number is this replica's place in replicas, counting from 1.
 	number   int
 	replicas []string
@@ -88,8 +91,12 @@ func serve(ctx context.Context, cfg config.Machine, checkModel ModelChecker, lis
 	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.settleOrders, s.shelf.repair, s.shelf.scrub, s.sweep, s.enrol, s.renew, s.keepTrust, s.renewSelf} {
 		group.Go(func() error { return run(ctx) })
 	}
+	handler := s.handler(cfg.Data)
+	if cfg.Pages != nil {
+		group.Go(func() error { return serveCompanyPort(ctx, *cfg.Pages, handler) })
+	}
 	group.Go(func() error {
-		return rpc.Serve(ctx, listener, s.identity.ServerTLS(), rpc.ServeTrusted(s.identity, s.handler(cfg.Data)))
+		return rpc.Serve(ctx, listener, s.identity.ServerTLS(), rpc.ServeTrusted(s.identity, handler))
 	})
 	return group.Wait()
 }
@@ -131,6 +138,9 @@ func open(cfg config.Machine) (*server, error) {
 		peers:   rpc.NewClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 		founded: founded, machine: newMachine(founded),
 		turn: make(chan struct{}, 1), applicants: make(chan waiting, rollout.MaxApplicants), leaderless: clock.Now(),
+	}
+	if cfg.SignOn != nil {
+		s.signOn = signon.New(*cfg.SignOn, authority.SessionKey(), func() plan.Epoch { return s.machine.state().Epoch })
 	}
 	var sources []modelstore.Source
 	bulk := rpc.NewFarClient(identity.ClientTLS(pki.HQ), cfg.HQProxy())

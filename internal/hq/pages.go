@@ -19,7 +19,12 @@ import (
 // mountPages adds the control room, which is one more client of the API on the same mux.
 func (s *server) mountPages(mux *http.ServeMux) {
 	others := slices.Delete(slices.Clone(s.replicas), s.number-1, s.number)
-	hqweb.Mount(mux, s.authority.SessionKey(), s, s.ownStatus, s.identity.Name.ID, others, noSuchCall)
+	room := hqweb.Mount(mux, s.authority.SessionKey(), s, s.ownStatus, s.identity.Name.ID, others, noSuchCall)
+	if s.signOn != nil {
+		room.OfferSignOn(s.signOn.Pages(room.Enter))
+	}
+	mux.Handle("POST "+api.PathSignOn, rpc.Small(rpc.Handle(s.signOn.BeginDevice)))
+	mux.Handle("POST "+api.PathSignOnWait, rpc.Small(rpc.Handle(s.signOn.FinishDevice)))
 }
 
 func noSuchCall(w http.ResponseWriter, r *http.Request) {
@@ -47,7 +52,7 @@ func (r rest) pageCalls() {
 	answer(r, r.operation("caller", "GET /v1/caller", access{role: plan.Viewer, local: true, stale: true}, "Say whose token this is"),
 		func(ctx context.Context, _ *struct{}) (api.Caller, error) {
 			c, state := callerOf(ctx), r.machine.state()
-			out := api.Caller{Name: c.name, Role: state.Tokens[c.name].Role, Epoch: state.Epoch, Seq: state.Seq}
+			out := api.Caller{Name: c.name, Role: r.roleOf(ctx), Epoch: state.Epoch, Seq: state.Seq}
 			if c.stale {
 				out.NoMajority = r.trouble()
 			}

@@ -32,6 +32,7 @@ func (r rest) rolloutCalls() {
 				return api.Result{}, err
 			}
 			command := rollout.ApplyFleet{File: file, Initial: in.Body.Initial, Retire: in.Body.Retire, ShortenRetention: in.Body.ShortenRetention, Idle: idle}
+			command.SignOn = r.signOn != nil
 			return decide(ctx, propose(ctx, &in.Body.Options, command))
 		})
 	}

@@ -64,6 +64,8 @@ type Link struct{ Name, Path string }
 // Room serves one control room.
 type Room struct {
 	Options
+	// SignOn says that people can also enter through an identity provider.
+	SignOn    bool
 	mux       *http.ServeMux
 	templates func() *template.Template
 	tickets   tickets
@@ -145,7 +147,7 @@ type Visit struct {
 
 // Operates reports whether to offer the visitor any buttons. The API decides what happens when one is pressed.
 func (v *Visit) Operates() bool {
-	return v.Role != plan.Viewer && v.Role != plan.PlantViewer && v.Role != plan.PlantQuality
+	return v.Role != plan.Publisher && v.Role != plan.Viewer && v.Role != plan.PlantViewer && v.Role != plan.PlantQuality
 }
 
 // Inspects reports the same for the buttons that send labels or change references.

@@ -90,6 +90,28 @@ func (room *Room) signIn(w http.ResponseWriter, r *http.Request) {
 	http.Redirect(w, r, next, http.StatusSeeOther)
 }
 
+// OfferSignOn adds the pages that take a browser to the identity provider and back, and links to them from the sign-in form.
+func (room *Room) OfferSignOn(pages map[string]http.HandlerFunc) {
+	room.SignOn = true
+	for pattern, page := range pages {
+		room.handle(pattern, page)
+	}
+}
+
+// Enter ends a sign-on at the identity provider, which has given either a token or an error.
+func (room *Room) Enter(w http.ResponseWriter, r *http.Request, token, next string, err error) {
+	var caller api.Caller
+	if err == nil {
+		caller, err = room.identify(r.Context(), token)
+	}
+	if err != nil {
+		room.askToken(w, r, http.StatusUnauthorized, signInForm{Next: ownPath(next), Refusal: "Not signed in: " + err.Error()})
+		return
+	}
+	http.SetCookie(w, room.begin(token, caller.Name, time.Now()))
+	http.Redirect(w, r, ownPath(next), http.StatusSeeOther)
+}
+
 // ownPath returns the path if no browser could take it for another site's, and otherwise the first page.
 func ownPath(path string) string {
 	if _, err := url.Parse(path); err != nil || !strings.HasPrefix(path, "/") || strings.Contains(path, `\`) || strings.HasPrefix(path, "//") {

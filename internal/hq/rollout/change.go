@@ -44,6 +44,7 @@ type Patch struct {
 	RetiredGood map[fleet.LineID][]plan.Release `json:"retired_good,omitempty"`
 	Freeze      *api.Freeze                     `json:"freeze,omitempty"`
 	Consent     *Consent                        `json:"consent,omitempty"`
+	SignedOut   map[string]plan.Epoch           `json:"signed_out,omitempty"`
 	// Refusals replaces the whole list.
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
 	// PlanKey is assigned only if it is higher.
@@ -118,6 +119,7 @@ func (s *State) assign(p Patch) {
 	s.Left = overlay(s.Left, p.Left)
 	s.First = overlay(s.First, p.First)
 	s.Tokens = overlay(s.Tokens, p.Tokens)
+	s.SignedOut = overlay(s.SignedOut, p.SignedOut)
 	s.Webhooks = overlay(s.Webhooks, p.Webhooks)
 	s.Machines = overlay(s.Machines, p.Machines)
 	s.Revoked = overlay(s.Revoked, p.Revoked)

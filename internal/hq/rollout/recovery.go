@@ -103,7 +103,7 @@ func (c Reached) decide(d *draft) error { //nolint:unparam // Command needs the 
 // Blank reports whether nobody has changed anything at HQ. It may have learned things from its plants.
 func (s *State) Blank() bool {
 	for _, e := range s.History {
-		if _, byPerson := s.Tokens[e.By]; byPerson && e.Action != api.ActionMerge || e.Action == api.ActionRestore {
+		if _, byToken := s.Tokens[e.By]; (byToken || api.IsPerson(e.By)) && e.Action != api.ActionMerge || e.Action == api.ActionRestore {
 			return false
 		}
 	}

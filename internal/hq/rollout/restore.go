@@ -102,6 +102,7 @@ func (s *State) RestoreOver(current *State, restore Restore, req Request) (*Stat
 		w.Since = min(w.Since, s.Seq+1) // the later numbers will be given out again
 		state.Webhooks[name] = w
 	}
+	state.SignedOut = combine(s.SignedOut, current.SignedOut, func(kept, now plan.Epoch) bool { return kept > now })
 	state.Former = combine(s.Former, current.Former, func(kept, now plan.Epoch) bool { return kept > now })
 	state.Models = combine(s.Models, current.Models, func(kept, now api.ModelRecord) bool { return !kept.Deleted || now.Deleted || kept.Digest != now.Digest })
 

@@ -42,6 +42,8 @@ type State struct {
 	First map[plan.Version]plan.Epoch `json:"first,omitempty"`
 	// Tokens has every token by name, revoked ones too.
 	Tokens map[string]api.Token `json:"tokens"`
+	// SignedOut has, for people who sign on through the identity provider, the epoch at which their sessions were last ended.
+	SignedOut map[string]plan.Epoch `json:"signed_out,omitempty"`
 	// Webhooks has every webhook by name, removed ones too.
 	Webhooks map[string]Webhook `json:"webhooks,omitempty"`
 	// Machines has each name that has been enrolled, and Revoked every key that has been ended.

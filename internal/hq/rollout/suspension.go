@@ -52,6 +52,8 @@ func (s *State) Settle(d plan.Decision, refusal string) (Request, bool) {
 	req := Request{ID: d.Request, By: d.By, Reason: d.Reason, Command: Rollback{Version: d.Version}}
 	if !s.Tokens[d.By].Revoked.IsZero() {
 		refusal = "the token is revoked"
+	} else if s.SessionEnded(d.By, d.Epoch) {
+		refusal = "the session has been ended"
 	} else if _, _, err := s.Decide(req); err != nil {
 		refusal = err.Error()
 	}

@@ -77,6 +77,9 @@ func (c CreateToken) check(s *State) error {
 }
 
 func (c RevokeToken) decide(d *draft) error {
+	if api.IsPerson(c.Name) {
+		return d.endSessions(c.Name)
+	}
 	t, ok := d.Tokens[c.Name]
 	if !ok {
 		return BadInput("there is no token named %.80q", c.Name)

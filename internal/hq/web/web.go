@@ -39,7 +39,7 @@ type OwnStatus func(context.Context) (_ api.Status, leads bool)
 
 // Mount adds the pages to a mux that serves the API. machine is this replica's name, and others has the addresses of the rest.
 // noSuchCall answers a program that asks for an unknown address.
-func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, ownStatus OwnStatus, machine string, others []string, noSuchCall http.HandlerFunc) {
+func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, ownStatus OwnStatus, machine string, others []string, noSuchCall http.HandlerFunc) *ui.Room {
 	p := &pages{api: mux, ownStatus: ownStatus}
 	p.Room = ui.New(mux, ui.Options{
 		Key: sessionKey, SignOuts: signOuts, Machine: machine, Place: "HQ", Server: "HQ", Others: others, Templates: templates,
@@ -73,6 +73,7 @@ func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, ow
 	}
 	p.Act("/rollbacks/{version}", p.rollBack)
 	p.Otherwise(noSuchCall)
+	return p.Room
 }
 
 // client returns the API as the visitor may use it. Without a majority it says so at once, where the API would wait.

@@ -1,0 +1,138 @@
+// Package signon lets people into HQ through the company's OpenID Connect provider.
+//
+// Only HQ talks to the provider, and only while a person signs on. What the person gets is a session: a bearer token that
+// any replica can check by itself, without the provider or a majority.
+package signon
+
+import (
+	"context"
+	"crypto/cipher"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
+
+	"kestrel/internal/api"
+	"kestrel/internal/config"
+	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
+)
+
+// providerTimeout bounds each call to the provider.
+const providerTimeout = 10 * time.Second
+
+// Provider is the identity provider, as one replica sees it.
+type Provider struct {
+	config config.SignOn
+	client *http.Client
+	aead   cipher.AEAD
+	// epoch returns the replica's own.
+	epoch func() plan.Epoch
+	// waiting has a place for each command line that may wait for its person.
+	waiting chan struct{}
+}
+
+// New calls nobody, so HQ starts while the provider is down. The key must be the same on every replica.
+func New(cfg config.SignOn, key [32]byte, epoch func() plan.Epoch) *Provider {
+	return &Provider{config: cfg, client: &http.Client{Timeout: providerTimeout}, aead: newAEAD(key), epoch: epoch, waiting: make(chan struct{}, maxWaiting)}
+}
+
+// flow is one step of a sign-on. It asks the provider for its endpoints anew, since people sign on seldom.
+type flow struct {
+	ctx      context.Context
+	provider *oidc.Provider
+	oauth    oauth2.Config
+}
+
+func (p *Provider) discover(ctx context.Context) (flow, error) {
+	ctx = oidc.ClientContext(ctx, p.client)
+	provider, err := oidc.NewProvider(ctx, p.config.Issuer)
+	if err != nil {
+		return flow{}, rpc.Errorf(http.StatusBadGateway, "HQ cannot reach the identity provider, but tokens still work: %.300s", err)
+	}
+	// Some providers give groups only under this scope, and others refuse a scope that they do not know.
+	var offers struct {
+		Scopes []string `json:"scopes_supported"`
+	}
+	scopes := []string{oidc.ScopeOpenID, "email"}
+	if provider.Claims(&offers) == nil && slices.Contains(offers.Scopes, "groups") {
+		scopes = append(scopes, "groups")
+	}
+	oauth := oauth2.Config{ClientID: p.config.ClientID, ClientSecret: p.config.ClientSecret, Endpoint: provider.Endpoint(), Scopes: scopes}
+	if oauth.ClientSecret == "" {
+		oauth.Endpoint.AuthStyle = oauth2.AuthStyleInParams
+	}
+	return flow{ctx, provider, oauth}, nil
+}
+
+func denied(format string, args ...any) error {
+	return rpc.Errorf(http.StatusForbidden, format, args...)
+}
+
+// admit turns the provider's tokens into a session. nonce is empty in the flow that has none.
+func (p *Provider) admit(f flow, tokens *oauth2.Token, nonce string) (api.Session, error) {
+	raw, _ := tokens.Extra("id_token").(string)
+	id, err := f.provider.Verifier(&oidc.Config{ClientID: p.config.ClientID}).Verify(f.ctx, raw)
+	if err != nil {
+		return api.Session{}, denied("the identity provider's ID token is not valid: %.300s", err)
+	}
+	var claims map[string]any
+	if id.Nonce != nonce || id.Claims(&claims) != nil {
+		return api.Session{}, denied("the identity provider's ID token is for another sign-on")
+	}
+	if (claims["email"] == nil || claims[p.config.GroupsClaim] == nil) && f.provider.UserInfoEndpoint() != "" {
+		info, err := f.provider.UserInfo(f.ctx, oauth2.StaticTokenSource(tokens))
+		if err != nil {
+			return api.Session{}, rpc.Errorf(http.StatusBadGateway, "the identity provider does not say who this is: %.300s", err)
+		}
+		if info.Subject != id.Subject || info.Claims(&claims) != nil {
+			return api.Session{}, denied("the identity provider describes another person than its ID token")
+		}
+	}
+	name, err := p.name(id.Subject, claims)
+	if err != nil {
+		return api.Session{}, err
+	}
+	role, ok := p.role(claims[p.config.GroupsClaim])
+	if !ok {
+		return api.Session{}, denied("%s is in none of the groups that have a role at HQ, going by the claim %q", name, p.config.GroupsClaim)
+	}
+	return p.begin(name, role), nil
+}
+
+// name returns the person's address, or else their subject at the provider's host. It has an @, as no token's name can.
+// People may be able to choose any other claim, and an address that is not verified, and so pass for a colleague.
+func (p *Provider) name(subject string, claims map[string]any) (string, error) {
+	name, _ := claims["email"].(string)
+	name = strings.ToLower(name)
+	if !api.IsPerson(name) || fmt.Sprint(claims["email_verified"]) == "false" {
+		issuer, _ := url.Parse(p.config.Issuer) // the configuration has been checked
+		name = subject + "@" + issuer.Hostname()
+	}
+	if len(name) > api.MaxPersonName || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+		return "", denied("%.80q cannot be a name in HQ's history", name)
+	}
+	return name, nil
+}
+
+// role returns the highest that any of the groups has.
+func (p *Provider) role(claim any) (plan.Role, bool) {
+	groups, isList := claim.([]any)
+	if !isList {
+		groups = []any{claim}
+	}
+	for _, role := range slices.Backward(plan.Ranks) {
+		for _, group := range p.config.Groups[role] {
+			if slices.ContainsFunc(groups, func(g any) bool { return g == any(group) }) {
+				return role, true
+			}
+		}
+	}
+	return "", false
+}
