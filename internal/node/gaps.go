@@ -27,9 +27,10 @@ type gaps struct {
 	seen bool
 	// between has the times from one part to the next, and took how long the models had each.
 	between, took recent
-	// found is when a reference last fitted. stepsOut says that the node leaves its parts to its mates, since none does.
-	found    time.Duration
-	stepsOut bool
+	// found is when a reference last fitted. starved says that none has for long, and stepsOut that the node
+	// therefore leaves its parts to its mates.
+	found             time.Duration
+	starved, stepsOut bool
 }
 
 func (g *gaps) arrived(now time.Duration) {
@@ -50,7 +51,7 @@ func (g *gaps) slack(deadline time.Duration) time.Duration {
 var policy = os.Getenv("KESTREL_SCORING_POLICY")
 
 // begin forgets how the last spell of scoring went.
-func (g *gaps) begin(now time.Duration) { g.found, g.stepsOut = now, false }
+func (g *gaps) begin(now time.Duration) { g.found, g.starved, g.stepsOut = now, false, false }
 
 // open reports whether a reference may begin now. mates is how many nodes could take this one's parts, if they must.
 func (g *gaps) open(now, deadline time.Duration, mates int) bool {
@@ -67,15 +68,16 @@ func (g *gaps) open(now, deadline time.Duration, mates int) bool {
 		g.found = now
 		return true
 	}
-	if mates == 0 || policy == "gaps" {
-		return false
-	}
-	if now > g.found+starveAfter && !g.stepsOut {
-		// This is decided once, since the node gets fewer parts afterwards.
+	if now > g.found+starveAfter && !g.starved {
+		// This is decided once, since a node that steps out gets fewer parts afterwards.
 		load := float64(g.usual()) / float64(g.between.mean()) * float64(mates+1) / float64(mates)
-		g.stepsOut = load <= matesLoad
+		g.starved, g.stepsOut = true, load <= matesLoad && policy != "gaps"
 	}
-	return g.stepsOut
+	if g.stepsOut && mates > 0 {
+		return true
+	}
+	// The shortest gap may be a stall's. Rather than hold the rollout for ever, go by the usual gaps, with a thinner margin.
+	return g.starved && now-g.last+2*g.usual()-deadline*15/16 <= g.between.quantile(0.25)
 }
 
 // fits reports whether the next part will be in time if a reference begins now.

@@ -53,10 +53,18 @@ func TestAReferenceBeginsOnlyWhereNoPartWouldBeLate(t *testing.T) {
 
 func TestANodeThatFindsNoGapStepsOutOnlyIfItsMatesHaveRoom(t *testing.T) {
 	for mates, want := range map[int]bool{0: false, 1: false, 4: true} {
-		g := afterParts(65*ms, 125*ms, 120*ms)
+		g := afterParts(70*ms, 125*ms, 120*ms)
 		g.found -= starveAfter
-		if got := g.open(g.last+66*ms, deadline, mates); got != want {
+		if got := g.open(g.last+71*ms, deadline, mates); got != want {
 			t.Errorf("with %d mates: got %v", mates, got)
 		}
+	}
+}
+
+func TestAStallNowAndThenDoesNotEndTheScoringOnABusyLine(t *testing.T) {
+	g := afterParts(45*ms, 75*ms, 10*ms)
+	g.found -= starveAfter
+	if !g.open(g.last+46*ms, deadline, 2) || g.open(g.last+63*ms, deadline, 2) {
+		t.Error("want a reference right after a part, and none after one that had to wait")
 	}
 }
