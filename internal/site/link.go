@@ -120,6 +120,13 @@ func (s *site) exchange(ctx context.Context) {
 	}
 }
 
+// exchangeOutOfTurn tells HQ that every node has the plan, without waiting for the exchange that is under way.
+func (s *site) exchangeOutOfTurn(ctx context.Context, complete plan.Epoch) {
+	if complete != 0 {
+		_ = s.exchangeOnce(ctx) // the next in turn says the same
+	}
+}
+
 func (s *site) exchangeOnce(ctx context.Context) error {
 	counted := map[fleet.NodeID]health.Beacon{}
 	for id := range s.nodeAddrs() {

@@ -18,6 +18,8 @@ type copies struct {
 	// working is how many of the roster's nodes are outside maintenance, and only is one of them.
 	working int
 	only    fleet.NodeID
+	// lacking is how many of those have not saved the agent's plan.
+	lacking int
 }
 
 func (a *Agent) countCopies() {
@@ -31,6 +33,9 @@ func (a *Agent) countCopies() {
 				c.working, c.only = c.working+1, listed.ID
 			}
 			n := a.nodes[listed.ID]
+			if !listed.Maintenance && (n == nil || n.said.Report.Epoch < a.memory.Epoch()) {
+				c.lacking++
+			}
 			if n == nil {
 				continue
 			}

@@ -179,6 +179,15 @@ func (a *Agent) Pace() (gap, pace time.Duration) {
 	return gap, min(max(pace, gap), longest)
 }
 
+// Complete returns the plan's epoch once every node has saved it, and otherwise zero. Whoever waits for a rollback
+// waits for that news, so it is worth one exchange out of turn, unless the fleet is so large that HQ has asked for a longer gap.
+func (a *Agent) Complete() plan.Epoch {
+	if a.copies.lacking > 0 || a.link.last.Gap > leastGap {
+		return 0
+	}
+	return a.memory.Epoch()
+}
+
 // Current reports whether the plan in force is the one that HQ last called current.
 func (a *Agent) Current() bool {
 	return a.link.last.Epoch != 0 && a.link.last.Epoch == a.memory.Epoch()
