@@ -52,6 +52,7 @@ type site struct {
 	silenceAtBoot time.Duration
 
 	news, urgent, save watch.Value[uint64]
+	complete           watch.Value[plan.Epoch]
 }
 
 // Run runs a site agent until ctx ends.
@@ -77,6 +78,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	workers.Go(func() { s.cache.Run(ctx) })
 	workers.Go(func() { s.save.Follow(ctx, s.remember) })
 	workers.Go(func() { s.exchange(ctx) })
+	workers.Go(func() { s.complete.Follow(ctx, s.exchangeOutOfTurn) })
 	workers.Go(func() { keepPages(ctx) })
 	workers.Go(func() { s.references.Run(ctx) })
 	workers.Go(func() { s.keepWeighing(ctx) })
@@ -171,6 +173,7 @@ func (s *site) update(event func(now time.Duration)) {
 	news, urgent := s.rules.News()
 	s.news.Set(news)
 	s.urgent.Set(urgent)
+	s.complete.Set(s.rules.Complete())
 	if p := s.rules.Memory().Plan; p != s.plan {
 		s.plan = p
 		s.ledger.SetPlan(p)
