@@ -119,7 +119,7 @@ func (room *Room) guard(serve http.HandlerFunc) http.HandlerFunc {
 func (room *Room) guardUpTo(maxBody int64, serve http.HandlerFunc) http.HandlerFunc {
 	protection := http.NewCrossOriginProtection()
 	protection.SetDenyHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		room.fail(w, &Visit{Request: r}, rpc.Errorf(http.StatusForbidden, "the form was sent from a page of another site"))
+		room.fail(w, &Visit{Request: r}, rpc.Errorf(http.StatusForbidden, "this cross-origin form was sent from a page of another site"))
 	}))
 	guarded := protection.Handler(serve)
 	return func(w http.ResponseWriter, r *http.Request) {
