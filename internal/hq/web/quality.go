@@ -57,7 +57,7 @@ func (p *pages) quality(v *ui.Visit) (ui.Page, error) {
 		err = cmp.Or(err, failure)
 		return slices.DeleteFunc(slices.Clone(found), func(r api.Quality) bool { return ofClass && r.Class != page.Class })
 	}
-	versions := newestFirst(rows(api.QualityQuery{Plant: page.Plant, Every: api.EveryAll}, false))
+	versions := newestFirst(rows(api.QualityQuery{Plant: page.Plant, Every: api.EveryAll}, true))
 	page.Versions = ui.Fold(versions)
 	if page.Version == "" && len(versions) > 0 {
 		page.Version = versions[0].Version
