@@ -125,11 +125,7 @@ func readCalendar(zone, windows yamlfile.Value) Calendar {
 	if !windows.Present() {
 		return c
 	}
-	items := []yamlfile.Value{windows}
-	if !windows.IsScalar() {
-		items = windows.List()
-	}
-	for _, item := range items {
+	for _, item := range windows.List() {
 		w, err := parseWindow(item.Text(""))
 		item.Check(err)
 		c.Windows = append(c.Windows, w)
@@ -146,12 +142,12 @@ func readCalendar(zone, windows yamlfile.Value) Calendar {
 var windowText = regexp.MustCompile(`^(.*?)\s*(\d\d?):([0-5]\d)\s*-\s*(\d\d?):([0-5]\d)$`)
 
 func parseWindow(text string) (Window, error) {
-	bad := func(why string) (Window, error) {
-		return Window{}, fmt.Errorf(`%.60q is not a window: %s. Write it as "Mon-Fri 22:00-06:00" or "Sat,Sun 00:00-24:00", with the quotes`, text, why)
+	bad := func(why string) error {
+		return fmt.Errorf(`%.60q is not a window: %s. Write it as "Mon-Fri 22:00-06:00" or "Sat,Sun 00:00-24:00", with the quotes`, text, why)
 	}
 	parts := windowText.FindStringSubmatch(strings.ReplaceAll(strings.TrimSpace(text), "–", "-"))
 	if parts == nil {
-		return bad("it must end with two times of day")
+		return Window{}, bad("it must end with two times of day")
 	}
 	number := func(i int) int {
 		n, _ := strconv.Atoi(parts[i]) // the pattern admits only digits
@@ -160,9 +156,9 @@ func parseWindow(text string) (Window, error) {
 	w := Window{From: clockTime(number(2), number(3)), To: clockTime(number(4), number(5))}
 	switch {
 	case w.From >= day || w.To > day:
-		return bad("it must begin before 24:00, and end by then")
+		return Window{}, bad("it must begin before 24:00, and end by then")
 	case w.From == w.To:
-		return bad("it ends when it begins")
+		return Window{}, bad("it ends when it begins")
 	case parts[1] == "" || strings.EqualFold(parts[1], "daily"):
 		parts[1] = "Sun-Sat"
 	}
@@ -173,7 +169,7 @@ func parseWindow(text string) (Window, error) {
 		}
 		first, last := weekday(from), weekday(to)
 		if first < 0 || last < 0 {
-			return bad(fmt.Sprintf("%.20q is no day, or range of days", strings.TrimSpace(span)))
+			return Window{}, bad(fmt.Sprintf("%.20q is no day, or range of days", strings.TrimSpace(span)))
 		}
 		for i := range (last-first+7)%7 + 1 {
 			w.Days |= 1 << ((first + i) % 7)

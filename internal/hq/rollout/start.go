@@ -38,7 +38,7 @@ func (c Start) decide(d *draft) error {
 	r.Since, r.Started, r.Again = d.raise(), d.entry.Time, old != nil
 	d.save(r)
 	d.saveTargets(v, t)
-	if why := d.waiver(c.Spec); why != "" {
+	if why := d.Waiver(c.Spec); why != "" {
 		d.detail("wave 1 waits for approval, since %s: another person must run kestrel rollout approve %s", why, v)
 	}
 	if opening := d.Opening(r, nil, d.entry.Time); !opening.Allowed() {
@@ -81,7 +81,7 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 			return nil, nil, s.noCanary(r)
 		}
 	}
-	if s.waiver(spec) != "" {
+	if s.Waiver(spec) != "" {
 		r.Spec.Waves = slices.Clone(r.Spec.Waves)
 		r.Spec.Waves[0].Approve = true
 	}

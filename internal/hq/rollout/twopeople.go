@@ -98,8 +98,8 @@ func (d *draft) checkUngated(v plan.Version, what string) error {
 	return d.notAlone(m.By, fmt.Sprintf("published %s, which has passed no gate", v), what)
 }
 
-// waiver says how a rollout file asks for less than its author may waive, or returns "". Its first wave then needs approval.
-func (s *State) waiver(spec Spec) string {
+// Waiver says how a rollout file asks for less than its author may waive, or returns "". Its first wave then needs approval.
+func (s *State) Waiver(spec Spec) string {
 	switch two := s.Fleet.Settings.TwoPeople; {
 	case !two && !spec.ByPublisher:
 		return ""

@@ -62,6 +62,9 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 		}
 	}
 	t.warnOfSlowLines(&f)
+	if why := s.Waiver(spec); why != "" {
+		f.warn("wave 1 would wait for another person's approval, since %s", why)
+	}
 	if old := s.Rollouts[r.Version]; old != nil && old.Phase.Active() {
 		f.warn("%s already has a rollout, which is %s", r.Version, old.Phase)
 	}

@@ -177,12 +177,11 @@ func (d *desk) read(ctx context.Context) error {
 }
 
 // insist repeats a change until HQ has taken it.
-func (d *desk) insist(ctx context.Context, action api.Action, r release) (c check.Call, err error) {
-	err = lab.Await(ctx, patience, func(ctx context.Context) error {
-		if c = d.change(ctx, action, r, false); c.Outcome == check.Refused || c.Outcome == check.Unknown {
+func (d *desk) insist(ctx context.Context, action api.Action, r release) error {
+	return lab.Await(ctx, patience, func(ctx context.Context) error {
+		if c := d.change(ctx, action, r, false); c.Outcome == check.Refused || c.Outcome == check.Unknown {
 			return fmt.Errorf("%s %s: %s", action, r.Version, c.Text)
 		}
 		return nil
 	})
-	return c, err
 }

@@ -51,7 +51,7 @@ func (d *desk) operate(ctx context.Context) error {
 // ship publishes a version and sees its rollout through. It returns nil once the version is good.
 func (d *desk) ship(ctx context.Context, r release, limit time.Duration) error {
 	deadline := clock.Now() + limit
-	if _, err := d.insist(ctx, api.ActionPublish, r); err != nil {
+	if err := d.insist(ctx, api.ActionPublish, r); err != nil {
 		return err
 	}
 	wave, since, why := 0, clock.Now(), "HQ does not answer"

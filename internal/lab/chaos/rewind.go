@@ -90,7 +90,7 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	if err := r.record.Stayed(began, kept.Version, harmed); err != nil {
 		return err
 	}
-	if _, err := r.desk.insist(ctx, api.ActionRollback, kept); err != nil {
+	if err := r.desk.insist(ctx, api.ActionRollback, kept); err != nil {
 		return err
 	}
 	return r.awaitJudging(ctx, func(v plan.Version, _ plan.Epoch) bool { return v != kept.Version })
