@@ -40,6 +40,7 @@ func (d *download) pullFromFar(ctx context.Context, c *call) error {
 			spans, bytes := d.wants.take(c.window.request())
 			c.window.sending(clock.Now())
 			running, asked = running+1, asked+bytes
+			c.bbr.Store(c.window.lossy())
 			request := outcome{sample: sample{window: c.window.bytes()}, bytes: bytes}
 			go func() {
 				request.err = d.timedPull(ctx, c, spans, &request.sample)

@@ -29,6 +29,8 @@ type call struct {
 	window   *window
 	// bytes counts what has been read, and waits how often the source had to wait itself.
 	bytes, waits atomic.Int64
+	// bbr has requests ask the source to send with BBR.
+	bbr atomic.Bool
 	// leaving says that no further request is to be made.
 	leaving atomic.Bool
 }
@@ -41,6 +43,9 @@ func (d *download) get(ctx context.Context, c *call, resource string, read func(
 	defer silence.Stop()
 	if c.Expected {
 		resource += "&wait=true"
+	}
+	if c.bbr.Load() {
+		resource += "&" + rpc.AskBBR
 	}
 	err := func() error {
 		req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+c.Addr+PathPrefix+d.model.Digest.String()+resource, nil)
@@ -88,6 +93,7 @@ func (d *download) stillAlive() {
 }
 
 func (d *download) pullManifest(ctx context.Context, c *call) error {
+	c.bbr.Store(c.Far) // the manifest has only one connection
 	return d.get(ctx, c, "/manifest?", func(r io.Reader) error {
 		raw, err := io.ReadAll(io.LimitReader(r, maxManifest))
 		if err == nil {

@@ -22,6 +22,9 @@ const (
 	// Beyond maxTrips the window shrinks, since the link may be full and drop packets instead of queueing them.
 	usualTrips = 1.5
 	maxTrips   = 3
+	// A link is lossy once requests have taken over lossyTrips in so many rounds in a row, with no queue to explain it.
+	lossyTrips  = 2
+	lossyRounds = 3
 	// queueSamples is how many requests it takes to show a queue. A busy machine delays a few.
 	queueSamples = 12
 	// The window grows by gentleStep at most until it has met no queue for quietRounds. Then it doubles, or grows by
@@ -59,6 +62,8 @@ type window struct {
 	// shared counts the rounds in which other traffic has filled the queue. To yield to that would stop the download,
 	// so it makes one large request at a time, and gets at most the share of one TCP connection.
 	shared int
+	// strained counts the rounds towards lossyRounds, and then stays.
+	strained int
 	// took is the mean time of the last round's requests, and next is when the next request is due.
 	took, next time.Duration
 	round      round
@@ -87,6 +92,9 @@ func (w *window) request() int {
 	}
 	return max(minRequest, min(w.carried, w.bytes()/16), w.bytes()/rpc.MaxConnections)
 }
+
+// lossy reports whether the source should send with BBR. On a better link, its pacing only slows small requests down.
+func (w *window) lossy() bool { return w.strained >= lossyRounds }
 
 // admits reports whether a request may be made while so many bytes are on their way.
 func (w *window) admits(asked int) bool { return asked == 0 || asked+w.request() <= w.bytes() }
@@ -144,6 +152,11 @@ func (w *window) adjust() {
 func (w *window) steer(aim time.Duration) {
 	samples, request := len(w.round.roundTrips), w.request()
 	trips := ratio(w.took, max(aim, w.round.roundTrip()))
+	if trips > lossyTrips && w.queue() <= w.target()/2 {
+		w.strained++
+	} else if !w.lossy() {
+		w.strained = 0
+	}
 	least := minRequest
 	if w.queue() > w.target()/2 || trips > maxTrips {
 		w.caution = quietRounds

@@ -21,14 +21,13 @@ type link struct {
 	others time.Duration
 }
 
-// carry runs a window over the link for 400 round trips. It returns the part of the link's rate that it used,
+// carry runs a window over the link for 400 round trips. It returns it with the part of the link's rate that it used,
 // and the median queue that it made.
-func (l link) carry() (used float64, queue time.Duration) {
+func (l link) carry() (w window, used float64, queue time.Duration) {
 	type request struct {
 		sample
 		bytes int
 	}
-	var w window
 	var running []request
 	var queues []time.Duration
 	var now, free, busy time.Duration
@@ -61,7 +60,7 @@ func (l link) carry() (used float64, queue time.Duration) {
 		running = running[1:]
 	}
 	slices.Sort(queues)
-	return ratio(busy, max(now, free)), queues[len(queues)/2]
+	return w, ratio(busy, max(now, free)), queues[len(queues)/2]
 }
 
 func TestTheWindowFillsALinkAndKeepsItsQueueShort(t *testing.T) {
@@ -76,14 +75,25 @@ func TestTheWindowFillsALinkAndKeepsItsQueueShort(t *testing.T) {
 		"very lossy":     {mbps: 100, roundTrip: 30 * ms, loss: 0.01, perTrip: 17_000},
 		"jittery":        {mbps: 100, roundTrip: 60 * ms, jitter: 40 * ms},
 	} {
-		if used, queue := l.carry(); used < 0.92 || queue > 30*ms {
+		if _, used, queue := l.carry(); used < 0.92 || queue > 30*ms {
 			t.Errorf("%s: it used %.2f of the link, with a queue of %v", name, used, queue)
 		}
 	}
 }
 
+func TestOnlyHeavyLossCallsForBBR(t *testing.T) {
+	for l, want := range map[link]bool{
+		{mbps: 100, roundTrip: 150 * time.Millisecond, loss: 0.001, perTrip: 55_000}: false,
+		{mbps: 100, roundTrip: 150 * time.Millisecond, loss: 0.01, perTrip: 17_000}:  true,
+	} {
+		if w, _, _ := l.carry(); w.lossy() != want {
+			t.Errorf("at a loss of %v, lossy is %v", l.loss, w.lossy())
+		}
+	}
+}
+
 func TestTheWindowIsNotStarvedByAQueueThatOthersKeep(t *testing.T) {
-	if used, _ := (link{mbps: 100, roundTrip: 150 * time.Millisecond, others: 80 * time.Millisecond}).carry(); used < 0.5 {
+	if _, used, _ := (link{mbps: 100, roundTrip: 150 * time.Millisecond, others: 80 * time.Millisecond}).carry(); used < 0.5 {
 		t.Errorf("it used %.2f of what the others left", used)
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestOnlyTheHandlerThatPrefersBBRGetsIt(t *testing.T) {
+func TestOnlyACallerThatAsksForBBRGetsIt(t *testing.T) {
 	if allowed, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_allowed_congestion_control"); !strings.Contains(string(allowed), "bbr") {
 		t.Skip("this kernel does not allow BBR")
 	}
@@ -32,14 +32,11 @@ func TestOnlyTheHandlerThatPrefersBBRGetsIt(t *testing.T) {
 			_, _ = io.WriteString(w, name)
 		})
 	})
-	mux := http.NewServeMux()
-	mux.Handle("/reno", tell)
-	mux.Handle("/bbr", PreferBBR(tell))
 	var server sync.WaitGroup
 	t.Cleanup(server.Wait)
-	server.Go(func() { _ = Serve(t.Context(), listener, nil, mux) })
+	server.Go(func() { _ = Serve(t.Context(), listener, nil, PreferBBR(tell)) })
 	for _, want := range []string{"reno", "bbr"} {
-		req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+listener.Addr().String()+"/"+want, nil)
+		req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+listener.Addr().String()+"/?"+want, nil)
 		resp, err := http.DefaultClient.Do(req)
 		if err != nil {
 			t.Fatal(err)

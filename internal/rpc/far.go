@@ -30,11 +30,14 @@ func withSocket(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, conn)
 }
 
-// PreferBBR has the handler's connections send with BBR where the kernel allows it. BBR does not slow down for a lost
-// packet, so MaxConnections of them fill a link that loses far more.
+// AskBBR is the query parameter with which a caller asks for BBR.
+const AskBBR = "bbr"
+
+// PreferBBR switches the connection of a request that asks for it to BBR, where the kernel allows that.
+// BBR does not slow down for a lost packet, so MaxConnections of them fill a link that loses far more.
 func PreferBBR(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if conn, ok := r.Context().Value(socketKey{}).(syscall.Conn); ok {
+		if conn, ok := r.Context().Value(socketKey{}).(syscall.Conn); ok && r.URL.Query().Has(AskBBR) {
 			if socket, err := conn.SyscallConn(); err == nil {
 				setBBR(socket)
 			}
