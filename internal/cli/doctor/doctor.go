@@ -67,7 +67,11 @@ func (r *Report) operator(ctx context.Context, path string) error {
 		return err
 	}
 	r.ok("configuration", "%s is an operator's", path)
-	r.secrecy(path)
+	if cfg.Token == "" {
+		r.ok("token", "there is none, so commands need 'kestrel login'")
+	} else {
+		r.secrecy(path)
+	}
 	for _, g := range []group{{role: pki.HQ, addrs: cfg.Replicas, path: "/v1/replica"}, {role: pki.Site, addrs: cfg.Agents, path: api.PathPlantStatus}} {
 		if len(g.addrs) == 0 {
 			continue
@@ -77,7 +81,9 @@ func (r *Report) operator(ctx context.Context, path string) error {
 			return nil
 		}
 		g.token, g.proxy = cfg.Token, cfg.ProxyURL()
-		r.token(r.reach(ctx, g))
+		if answers := r.reach(ctx, g); cfg.Token != "" {
+			r.token(answers)
+		}
 	}
 	return nil
 }
