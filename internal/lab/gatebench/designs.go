@@ -47,11 +47,11 @@ func designRows() []row {
 		t.add("Without "+string(o), name, s, target{f, noTarget})
 	}
 	for _, o := range []omission{noFleetShadow, noCarryOver, noQueue} {
-		add(o, "ship an equal model", minutesToPass, realWorld(wholeRollout, 0.98))
+		add(o, "ship an equal model", minutesToPass, realWorld(wholeRollout, 0.98, everyHalfMinute))
 	}
-	add(noQueue, "ship an equal model, small labs", minutesToPass, realWorld(wholeRollout, 0.98, smallLabs))
+	add(noQueue, "ship an equal model, small labs", minutesToPass, realWorld(wholeRollout, 0.98, smallLabs, everyHalfMinute))
 	add(noFleetShadow, "stop 0.90", minutesToStop, realWorld(wholeRollout, 0.90, everyHalfMinute))
-	add(noFleetShadow, "stop 0.90 in one plant", minutesToStop, realWorld(wholeRollout, 0.90, onlyIn("p24")))
+	add(noFleetShadow, "stop 0.90 in one plant", minutesToStop, realWorld(wholeRollout, 0.90, onlyIn("p24"), everyHalfMinute))
 	add(noFleetShadow, "one line of 600 blind", passed, realWorld(wholeRollout, 0, onlyIn("p24/l25")))
 	add(noFleetWatch, "the fleet falls to 0.50", minutesToStop, realWorld(fleetWeek, 0.50, turningBad))
 	add(noFleetWatch, "the fleet falls to 0.90", minutesToStop, realWorld(fleetWeek, 0.90, turningBad))

@@ -12,7 +12,7 @@ func realWorld(trial func(*world) trial, recall float64, changes ...change) *sce
 	all := labelling{share: 1}
 	s := &scenario{
 		trial: trial, realistic: true, criteria: plan.DefaultCriteria(), recall: recall, incumbentRecall: incumbentRecall,
-		falseRejects: 0.0025, candidateRejects: 0.0025, wrong: 0.02, labels: habits{rejects: all, reinspect: all}, step: minute, patience: day,
+		falseRejects: 0.0025, candidateRejects: 0.0025, wrong: 0.02, labels: habits{rejects: all, reinspect: all}, step: 2 * minute, patience: day,
 	}
 	for _, c := range changes {
 		c(s)

@@ -141,6 +141,8 @@ func (w *world) runRealWave(in gate.Input, soak int) (result ending, _ gate.Deci
 		case result.outcome == gate.Pause && d.Outcome == gate.RollBack:
 			result.outcome = d.Outcome
 			return result, d
+		case w.oneSlot && d.Outcome == gate.Wait && len(in.Trips) > 0:
+			return result, d // only a person ends the hold of a split line
 		case result.outcome == gate.Pause, d.Outcome == gate.Wait:
 		case d.Outcome == gate.Pause && w.outlastsPause:
 			result, deadline = w.end(d.Outcome), w.now+longestPause
