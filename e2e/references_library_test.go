@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"image"
@@ -283,6 +284,46 @@ func TestReferencesGiveWayOnAFullDiskAndObeyTheFleetFile(t *testing.T) {
 	r.awaitFiles("references/images", exactly(1), agent)
 }
 
+func TestAFullSetRotatesAlikeAtBothAgents(t *testing.T) {
+	const imageSize, space = 50_000, 1_000_000
+	machines := []string{"p01/site/1", "p01/site/2", "p01/l01/n1", "p01/l01/n2"}
+	small := strings.Replace(onePlant, "id: p01,", "id: p01, references: {agent_space: 1MB, node_space: 1MB},", 1)
+	r := up(t, setup{fleet: small, traffic: func(o *traffic.Options) {
+		o.Image = func(defective bool) oip.Tensor {
+			data := make([]byte, imageSize)
+			_, _ = rand.Read(data)
+			data[0] = map[bool]byte{true: 'D', false: 'G'}[defective]
+			return oip.Bytes(data)
+		}
+	}})
+	var early []reference.Listed
+	r.await(func() error {
+		now := r.listed()
+		if len(early) == 0 {
+			early = now
+		}
+		if len(early) == 0 || slices.ContainsFunc(now, func(l reference.Listed) bool { return l.Key == early[0].Key }) {
+			return fmt.Errorf("none of %d references has been replaced", len(now))
+		}
+		return nil
+	})
+	must(t, r.cameras.stop())
+
+	for _, name := range machines {
+		r.awaitFiles("held", func(n int) bool { return n*imageSize <= space }, name)
+	}
+	r.await(func() error {
+		var kept [2][]string
+		for i := range kept {
+			kept[i], _ = fs.Glob(os.DirFS(r.process(machines[i]).Data), "references/images/*")
+		}
+		if n := len(kept[0]); n*imageSize < space/2 || n*imageSize > space || !slices.Equal(kept[0], kept[1]) {
+			return fmt.Errorf("the agents have %d and %d images, or not the same", n, len(kept[1]))
+		}
+		return nil
+	})
+}
+
 func TestNoReferenceLeavesThePlantAndItSeesWhatAVersionMisses(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, traffic: noLabels})
 	r.tapped("p01")
@@ -300,8 +341,8 @@ func TestNoReferenceLeavesThePlantAndItSeesWhatAVersionMisses(t *testing.T) {
 		t.Fatalf("%d references are missed, and %d saved", len(missed), len(files))
 	}
 	for _, m := range missed {
-		if old, new := seeded(firstModel, "v1").Rejects("p01/l01/n1", m.ID, true), seeded(badModel, "v2").Rejects("p01/l01/n1", m.ID, true); !old || new {
-			t.Errorf("%s is listed, but v1 rejects it: %t, and v2: %t", m.ID, old, new)
+		if before, after := seeded(firstModel, "v1").Rejects("p01/l01/n1", m.ID, true), seeded(badModel, "v2").Rejects("p01/l01/n1", m.ID, true); !before || after {
+			t.Errorf("%s is listed, but v1 rejects it: %t, and v2: %t", m.ID, before, after)
 		}
 	}
 

@@ -43,11 +43,11 @@ func chromium(t testing.TB) string {
 }
 
 // newBrowser starts a browser with an empty profile. An exception in a page, or a breach of its policy, fails the test.
-func newBrowser(t testing.TB) *browser {
+func newBrowser(t testing.TB, more ...chromedp.ExecAllocatorOption) *browser {
 	t.Helper()
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium(t)), chromedp.IgnoreCertErrors, chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(patience))
-	ctx, quit := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, quit := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	var mu sync.Mutex
 	var faults []string
 	ctx, closeTab := chromedp.NewContext(ctx, chromedp.WithListener(func(event any) {

@@ -57,6 +57,15 @@ same is true. With --save it writes their images into a folder, for whoever trai
 	}
 	a.listReferences(cmd, func(p *page, listing reference.Listing) {
 		p.line(strong.of("It is known to miss %s that the version before it caught.", prose.Count(len(listing.References), "defect")))
+		var counts []string
+		for _, s := range listing.Lines {
+			if s.Defective > 0 {
+				counts = append(counts, fmt.Sprintf("%s %d", s.Line, s.Defective))
+			}
+		}
+		if len(counts) > 1 {
+			p.line(plain.of("By line: %s", strings.Join(counts, ", ")))
+		}
 		referenceTable(p, listing.References)
 	})
 	return cmd

@@ -66,9 +66,17 @@ func (lib *Library) Labelled(id fleet.LineID, f part.Finding) {
 		return
 	}
 	wanted, now := lib.wanted[name], clock.Now()
-	if wanted[key] != nil || len(wanted) < maxWanted && (f.Defective || f.Rejected) {
-		wanted[key] = &want{Finding: f, since: now, due: now}
+	if wanted[key] == nil && !f.Defective && !f.Rejected {
+		return
 	}
+	// Any part may give way, or those that wait for a dead node would keep all new ones out.
+	for other := range wanted {
+		if len(wanted) < maxWanted {
+			break
+		}
+		delete(wanted, other)
+	}
+	wanted[key] = &want{Finding: f, since: now, due: now}
 }
 
 // relabel reports whether the catalog has the part, and brings it up to date. It needs lib.mu.

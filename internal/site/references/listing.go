@@ -50,7 +50,7 @@ func (lib *Library) lineNames(p *plan.Plan) (names []string) {
 	return names
 }
 
-// List returns the references that are asked for, by line and id.
+// List returns the references that are asked for, by line and id. The line with the most misses comes first.
 func (lib *Library) List(ctx context.Context, q Query) (reference.Listing, error) {
 	lib.catchUp(ctx)
 	p := lib.plan.Load()
@@ -75,6 +75,15 @@ func (lib *Library) List(ctx context.Context, q Query) (reference.Listing, error
 		if q != (Query{}) {
 			listing.References = append(listing.References, listed...)
 		}
+	}
+	if q.MissedBy != "" {
+		// Every line has a few misses by chance, which must not hide the one with the loss.
+		misses := map[string]int{}
+		for _, s := range listing.Lines {
+			misses[s.Line] = s.Defective
+		}
+		slices.SortStableFunc(listing.Lines, func(a, b reference.Summary) int { return misses[b.Line] - misses[a.Line] })
+		slices.SortStableFunc(listing.References, func(a, b reference.Listed) int { return misses[b.Line] - misses[a.Line] })
 	}
 	return listing, nil
 }

@@ -128,7 +128,7 @@ func (p *pages) queue(v *ui.Visit) (ui.Page, error) {
 	if page.Second {
 		parts = second
 	}
-	page.Skipped = number(v, "skip", len(parts))
+	page.Skipped = skipped(v, len(parts))
 	page.Left, page.Classes = len(parts)-page.Skipped, p.Memory().Plan.Site.Classes
 	page.Here, page.Skip = "/queue?"+place(v, page.Skipped).Encode(), "/queue?"+place(v, page.Skipped+1).Encode()
 	if page.Left > 0 {
@@ -164,7 +164,7 @@ func (p *pages) label(v *ui.Visit) (next string, _ error) {
 	if rpc.StatusOf(err) == http.StatusServiceUnavailable {
 		return "", &ui.Problem{Status: http.StatusServiceUnavailable, Title: "The label is not safely saved yet", Cause: "Reload this page to send it again. " + err.Error()}
 	}
-	query := place(v, number(v, "skip", part.MaxQueue))
+	query := place(v, skipped(v, part.MaxQueue))
 	query.Set("saved", label.Part)
 	if saved.Contradicted > 0 {
 		query.Set("contradicted", "yes")

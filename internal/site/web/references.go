@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"net/url"
@@ -77,12 +78,14 @@ func (p *pages) addReferences(v *ui.Visit, upload *ui.Upload) (ui.Page, error) {
 type galleryPage struct {
 	Line    string
 	Version plan.Version
-	Shown   []reference.Listed
-	Pager   pager
+	// Lines counts the misses by line, if the page has those of several.
+	Lines []reference.Summary
+	Shown []reference.Listed
+	Pager pager
 }
 
 func (p *pages) gallery(v *ui.Visit) (ui.Page, error) {
-	page := galleryPage{Line: v.PathValue("line"), Version: plan.Version(v.PathValue("version"))}
+	page := galleryPage{Line: cmp.Or(v.PathValue("line"), v.FormValue("line")), Version: plan.Version(v.PathValue("version"))}
 	title := "References of " + page.Line
 	if page.Version != "" {
 		title = "What " + string(page.Version) + " misses"
@@ -96,6 +99,9 @@ func (p *pages) gallery(v *ui.Visit) (ui.Page, error) {
 	found := slices.DeleteFunc(listing.References, func(r reference.Listed) bool {
 		return only != "" && only != r.Truth() && only != string(r.Origin) || !strings.Contains(strings.ToLower(r.ID+"\n"+r.Class), text)
 	})
+	if len(found) > 0 && found[0].Line != found[len(found)-1].Line {
+		page.Lines = listing.Lines
+	}
 	page.Pager = pagerOf(v, shownReferences, len(found), len(found))
 	page.Shown = found[page.Pager.From:page.Pager.To]
 	return ui.Page{Template: "gallery", Title: title, Section: "References", Data: page}, err

@@ -136,7 +136,7 @@ func traced(node fleet.NodeID, r *part.Record) tracedPart {
 }
 
 func (page *tracePage) fill(v *ui.Visit, q part.Query, trace *part.Trace) error {
-	wanted, total, deadline := number(v, "skip", reachedParts)+shownParts, 0, clock.Now()+countingTime
+	wanted, total, deadline := skipped(v, reachedParts)+shownParts, 0, clock.Now()+countingTime
 	var earliest []tracedPart
 	err := trace.Each(func(node fleet.NodeID, r *part.Record) error {
 		if clock.Now() > deadline {

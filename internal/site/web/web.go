@@ -128,9 +128,9 @@ func (p *pages) lineNames() (names []string) {
 	return names
 }
 
-// number reads a parameter that counts from zero.
-func number(v *ui.Visit, name string, most int) int {
-	n, _ := strconv.Atoi(v.FormValue(name)) // a mangled address gives the first page
+// skipped returns how many items of a list the visitor has passed over.
+func skipped(v *ui.Visit, most int) int {
+	n, _ := strconv.Atoi(v.FormValue("skip")) // a mangled address gives the first page
 	return min(max(n, 0), most)
 }
 
@@ -140,10 +140,10 @@ type pager struct {
 	Previous, Next  string
 }
 
-// pagerOf reads the parameter skip. It leads no further than reach items into the list.
+// pagerOf leads no further than reach items into the list.
 func pagerOf(v *ui.Visit, size, total, reach int) pager {
 	reach = min(reach, total)
-	skip := number(v, "skip", max(0, reach-1))
+	skip := skipped(v, max(0, reach-1))
 	at := func(skip int) string {
 		query := v.URL.Query()
 		query.Set("skip", strconv.Itoa(skip))

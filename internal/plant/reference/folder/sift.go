@@ -15,43 +15,52 @@ const maxUndecided = 32 << 20
 // Sift applies the rules of Read to files of one input each that a browser sends. It notes in f those that it leaves out.
 func (f *Folder) Sift(uploads iter.Seq2[reference.Upload, error], defective bool) iter.Seq2[reference.Upload, error] {
 	return func(yield func(reference.Upload, error) bool) {
-		var undecided []File
-		var waiting []reference.Upload
-		bytes := 0
+		s := sieve{Folder: f, defective: defective}
 		f.Opaque = true
 		for upload, err := range uploads {
-			if err == nil && slices.ContainsFunc(strings.Split(upload.ID, "/"), litter) {
-				continue
-			}
+			picture := false
 			if err == nil {
-				err = checkTruth(upload.ID, defective)
+				picture, err = s.sort(upload)
 			}
 			if err != nil {
 				yield(upload, err)
 				return
 			}
-			if !upload.Frame.Opaque() {
-				f.Opaque = false
-				if !yield(upload, nil) {
-					return
-				}
-				continue
-			}
-			bytes += upload.Frame.Size()
-			if bytes > maxUndecided || len(undecided) >= reference.MaxImported {
-				f.refuse(upload.ID, errors.New("too much of the upload is no picture: use 'kestrel plant references add'"))
-			} else {
-				undecided, waiting = append(undecided, File{Name: upload.ID}), append(waiting, upload)
-			}
-			if len(f.Refused) > reference.MaxImported {
-				yield(upload, errors.New("too many of the files are no pictures"))
+			if picture && !yield(upload, nil) {
 				return
 			}
 		}
-		for i, file := range undecided {
-			if f.isImage(&file, reference.Raw{}) && !yield(waiting[i], nil) {
+		for _, upload := range s.undecided {
+			if f.isImage(&File{Name: upload.ID}, reference.Raw{}) && !yield(upload, nil) {
 				return
 			}
 		}
 	}
+}
+
+type sieve struct {
+	*Folder
+	defective bool
+	undecided []reference.Upload
+	bytes     int
+}
+
+// sort reports whether a file is a picture. It sets any other aside.
+func (s *sieve) sort(upload reference.Upload) (picture bool, _ error) {
+	if slices.ContainsFunc(strings.Split(upload.ID, "/"), litter) {
+		return false, nil
+	}
+	if err := checkTruth(upload.ID, s.defective); err != nil {
+		return false, err
+	}
+	if !upload.Frame.Opaque() {
+		s.Opaque = false
+		return true, nil
+	}
+	s.bytes += upload.Frame.Size()
+	if s.bytes > maxUndecided || len(s.undecided) == reference.MaxImported {
+		return false, errors.New("too much of the upload is no PNG, JPEG, BMP or TIFF: leave that out, or use 'kestrel plant references add'")
+	}
+	s.undecided = append(s.undecided, upload)
+	return false, nil
 }

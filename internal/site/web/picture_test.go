@@ -1,0 +1,52 @@
+package web
+
+import (
+	"bytes"
+	"image"
+	"image/color"
+	"image/png"
+	"testing"
+
+	"golang.org/x/image/tiff"
+
+	"kestrel/oip"
+)
+
+func TestFramesAreDrawnForBrowsers(t *testing.T) {
+	grey := image.NewGray(image.Rect(0, 0, 2, 2))
+	grey.Pix[3] = 200
+	var file bytes.Buffer
+	if err := tiff.Encode(&file, grey, nil); err != nil {
+		t.Fatal(err)
+	}
+	raw := func(datatype string, data []byte, shape ...int64) oip.Tensor {
+		return oip.Tensor{Datatype: datatype, Shape: shape, Data: data}
+	}
+	for name, c := range map[string]struct {
+		sent oip.Tensor
+		// last is the pixel at the bottom right, or zero if there is no picture.
+		last color.RGBA
+	}{
+		"a TIFF":              {oip.Bytes(file.Bytes()), color.RGBA{200, 200, 200, 255}},
+		"half a TIFF":         {sent: oip.Bytes(file.Bytes()[:20])},
+		"other bytes":         {sent: oip.Bytes([]byte("D"))},
+		"grey":                {raw("UINT8", []byte{0, 0, 0, 7}, 1, 2, 2), color.RGBA{7, 7, 7, 255}},
+		"colours last":        {raw("UINT8", []byte{9: 1, 10: 2, 11: 3}, 2, 2, 3), color.RGBA{1, 2, 3, 255}},
+		"colours first":       {raw("UINT8", []byte{3: 1, 7: 2, 11: 3}, 1, 3, 2, 2), color.RGBA{1, 2, 3, 255}},
+		"12 bits in 16":       {raw("UINT16", []byte{6: 0xff, 7: 0x0f}, 2, 2), color.RGBA{255, 255, 255, 255}},
+		"a list of numbers":   {sent: raw("FP32", make([]byte, 16), 4)},
+		"an unusual datatype": {sent: raw("INT64", make([]byte, 32), 2, 2)},
+	} {
+		var got color.RGBA
+		if converted, err := convert(c.sent); err == nil {
+			drawn, err := png.Decode(bytes.NewReader(converted))
+			if err != nil {
+				t.Fatal(err)
+			}
+			got = color.RGBAModel.Convert(drawn.At(1, 1)).(color.RGBA)
+		}
+		if got != c.last {
+			t.Errorf("%s: got %v, want %v", name, got, c.last)
+		}
+	}
+}
