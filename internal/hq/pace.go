@@ -13,10 +13,10 @@ import (
 // After a change, every agent of the fleet wants its plan and reports all its nodes. The leader spreads that work over a
 // time that grows with the fleet. Stop orders and withdrawals never wait.
 
-// exchangeGap returns the least time between an agent's exchanges: 48 ms with 24 plants, and 1.3 s with 240.
+// exchangeGap returns the least time between an agent's exchanges: 50 ms with 24 plants, and 2.2 s with 240.
 // Agents wait three seconds at most, whatever it is.
 func exchangeGap(state *rollout.State) time.Duration {
-	const perPlant, freePlants = 6 * time.Millisecond, 16
+	const perPlant, freePlants = 10 * time.Millisecond, 19
 	return perPlant * time.Duration(max(0, len(state.Fleet.Plants)-freePlants))
 }
 
@@ -36,5 +36,5 @@ func (s *server) planTurn(now *committed, plant fleet.PlantID) time.Duration {
 	}
 	const places = 1024
 	place := time.Duration(crc32.ChecksumIEEE([]byte(plant)) % places)
-	return now.epochBegan + 2*exchangeGap(now.State)*place/places
+	return now.epochBegan + exchangeGap(now.State)*place/places
 }

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -101,7 +102,8 @@ func mayHaveForgotten(s *rollout.State) bool { return s.Recovery != nil || len(s
 
 // enrolment is an index of the state's machines.
 type enrolment struct {
-	seq uint64
+	// of is the state that it was made from. Most changes leave the machines alone.
+	of *rollout.State
 	// built has the plants in which any machine has ever enrolled.
 	built map[fleet.PlantID]bool
 	// agents has the numbers of the site agents that are not revoked, in order.
@@ -110,11 +112,16 @@ type enrolment struct {
 	unlisted map[fleet.PlantID][]fleet.NodeID
 }
 
+// sameMap reports whether two states share a map, which a change that touches it would have replaced.
+func sameMap[K comparable, V any](a, b map[K]V) bool {
+	return reflect.ValueOf(a).Pointer() == reflect.ValueOf(b).Pointer()
+}
+
 func (t *Tracker) enrolment(s *rollout.State) *enrolment {
-	if t.enrolled != nil && t.enrolled.seq == s.Seq {
-		return t.enrolled
+	if e := t.enrolled; e != nil && e.of.Fleet == s.Fleet && sameMap(e.of.Machines, s.Machines) && sameMap(e.of.Revoked, s.Revoked) {
+		return e
 	}
-	e := &enrolment{seq: s.Seq, built: map[fleet.PlantID]bool{}, agents: map[fleet.PlantID][]int{}, unlisted: map[fleet.PlantID][]fleet.NodeID{}}
+	e := &enrolment{of: s, built: map[fleet.PlantID]bool{}, agents: map[fleet.PlantID][]int{}, unlisted: map[fleet.PlantID][]fleet.NodeID{}}
 	for name, m := range s.Machines {
 		id := fleet.NodeID(name)
 		plant := id.Plant()

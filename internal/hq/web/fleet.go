@@ -137,7 +137,14 @@ func concerns(s api.Status, nodes []api.NodeStatus) []ui.Concern {
 }
 
 // notCurrent copies only the nodes that may need attention, which in a large fleet are few of many.
-func notCurrent(nodes []api.NodeStatus) (some []api.NodeStatus) {
+func notCurrent(nodes []api.NodeStatus) []api.NodeStatus {
+	count := 0
+	for i := range nodes {
+		if nodes[i].State != health.Current {
+			count++
+		}
+	}
+	some := make([]api.NodeStatus, 0, count)
 	for _, n := range nodes {
 		if n.State != health.Current {
 			some = append(some, n)

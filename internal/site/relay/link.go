@@ -19,8 +19,8 @@ const (
 	// linkSilence is how long HQ may be silent before the agent counts as cut off, on a link with no delay.
 	linkSilence = 3 * restPace
 	// countsPerGap is how many tallies and reference counts an agent sends in each of HQ's gaps, on average. Every busy
-	// line's counts change all the time, and reading eight of them costs the leader about as much as an exchange.
-	countsPerGap = 8
+	// line's counts change all the time, and would otherwise be most of what the leader reads.
+	countsPerGap = 12
 )
 
 // link is the state of the agent's exchanges with HQ.
