@@ -26,6 +26,7 @@ func (s *server) dispatch(ctx context.Context, t *tenure) {
 		}
 	}
 	t.webhooks.Run(ctx, webhook.HQ{
+		Pages: s.pagesURL(),
 		Read: func() (*rollout.State, webhook.Feeds) {
 			now := s.machine.current.Load()
 			return now.State, now.feeds
@@ -42,6 +43,8 @@ func (s *server) dispatch(ctx context.Context, t *tenure) {
 		},
 	})
 }
+
+func (s *server) pagesURL() string { return "https://" + s.replicas[s.number-1] }
 
 func (r rest) webhookCalls() {
 	reading := access{role: plan.Admin}
@@ -88,7 +91,8 @@ func (s *server) testWebhook(ctx context.Context, in *struct {
 	// A client may send one request through several replicas. The receiver then sees one id.
 	id := "msg_" + pki.HashToken(c.id).String()[:26]
 	data := webhook.Data{Cluster: state.Cluster, Epoch: state.Epoch, By: c.name, Summary: "this is a test of the webhook " + in.Name}
-	if err := webhook.Send(ctx, hook, webhook.Message{ID: id, Event: webhook.Event{Type: webhook.Test, Time: time.Now().UTC(), Data: data}}); err != nil {
+	event := webhook.Event{Type: webhook.Test, Time: time.Now().UTC(), Data: data}.WithText(s.pagesURL())
+	if err := webhook.Send(ctx, hook, webhook.Message{ID: id, Event: event}); err != nil {
 		return api.WebhookTest{Trouble: err.Error()}, nil //nolint:nilerr // the trouble is the answer
 	}
 	return api.WebhookTest{Delivered: true}, nil

@@ -24,6 +24,8 @@ const (
 
 // HQ is what a dispatcher needs of the leader.
 type HQ struct {
+	// Pages is the URL of the leader's pages.
+	Pages string
 	// Read returns what is committed.
 	Read func() (*rollout.State, Feeds)
 	See  func() Sight
@@ -145,7 +147,7 @@ func (c *courier) stage(feed Feed, state *rollout.State) Feed {
 	c.mu.Unlock()
 	feed, event := feed.next(state, seen, time.Now())
 	if event != nil {
-		feed.Pending = &Message{ID: "msg_" + rand.Text(), Event: *event}
+		feed.Pending = &Message{ID: "msg_" + rand.Text(), Event: event.WithText(c.hq.Pages)}
 	}
 	return feed
 }

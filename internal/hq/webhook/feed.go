@@ -44,6 +44,8 @@ type Event struct {
 	Type Type      `json:"type"`
 	Time time.Time `json:"timestamp"`
 	Data Data      `json:"data"`
+	// Text says the same for Slack and its likes, which refuse a body without one.
+	Text string `json:"text,omitempty"`
 }
 
 // Data says what an event is about.
@@ -151,12 +153,12 @@ func eventsOf(s *rollout.State, e *api.Entry) (events []Event) {
 	data := Data{Cluster: s.Cluster, Epoch: e.Epoch, Summary: e.Summary, Version: e.Version, By: e.By, Reason: e.Reason}
 	switch {
 	case e.Action == api.ActionPass:
-		events = append(events, Event{Advanced, e.Time, data})
+		events = append(events, Event{Type: Advanced, Time: e.Time, Data: data})
 	case e.Action == api.ActionLift:
-		events = append(events, Event{Lifted, e.Time, data})
+		events = append(events, Event{Type: Lifted, Time: e.Time, Data: data})
 	// A rollback that only names another version to fall back to withdraws nothing.
 	case e.Action == api.ActionRollback && s.Withdrawn[e.Version].Epoch == e.Epoch:
-		events = append(events, Event{RolledBack, e.Time, data})
+		events = append(events, Event{Type: RolledBack, Time: e.Time, Data: data})
 	}
 	types := map[api.Phase]Type{api.Paused: Paused, api.Running: Resumed, api.Cancelled: Cancelled}
 	for _, move := range e.Moves {
@@ -164,7 +166,7 @@ func eventsOf(s *rollout.State, e *api.Entry) (events []Event) {
 		if data.Reason = move.Why; e.Version == move.Version && e.Reason != "" {
 			data.Reason = e.Reason
 		}
-		events = append(events, Event{types[move.To], e.Time, data})
+		events = append(events, Event{Type: types[move.To], Time: e.Time, Data: data})
 	}
 	return events
 }
