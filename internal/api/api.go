@@ -113,6 +113,8 @@ type Replica struct {
 	// Booting says that it may not take part yet.
 	Booting bool       `json:"booting"`
 	Epoch   plan.Epoch `json:"epoch"`
+	// Build is the version of kestrel that it runs.
+	Build string `json:"build,omitempty"`
 	// Silent lists the replicas that do not answer this one.
 	Silent []int `json:"silent,omitempty"`
 	// Trouble says whom it waits for and what to do.

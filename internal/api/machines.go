@@ -8,9 +8,14 @@ import (
 type Machine struct {
 	MachineRecord
 	Revoked time.Time `json:"revoked,omitzero"`
+	// Build is the version of kestrel that it last reported. It is empty if HQ's leader has not heard it.
+	Build string `json:"build,omitempty"`
 	// InFleet is false once the fleet file has no place for it.
 	InFleet bool `json:"in_fleet"`
 }
+
+// FirstRelease stands for the build of a machine that reports none.
+const FirstRelease = "release 1"
 
 // RevokeRequest revokes machines.
 type RevokeRequest struct {

@@ -26,6 +26,8 @@ type FleetView struct {
 	Held    []Obstacle `json:"held_lines,omitempty"`
 	// Unlisted names the machines that are enrolled, and may be running, although the fleet file has no place for them.
 	Unlisted []Obstacle `json:"unlisted_machines,omitempty"`
+	// Builds counts the nodes and site agents on show that have reported, by the version of kestrel that they run.
+	Builds map[string]int `json:"builds,omitempty"`
 	// Unwatched lists the lines on which a fall in recall would go unnoticed, by reason.
 	Unwatched []Unwatched `json:"unwatched_lines,omitempty"`
 	Account

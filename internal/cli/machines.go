@@ -33,9 +33,9 @@ func (a *app) machineListCommand() *cobra.Command {
 				return err
 			}
 			return a.show(machines, func(p *page) {
-				rows := [][]span{header("NAME", "HOST", "ENROLLED", "TOKEN", "CERTIFICATE UNTIL", "STATE")}
+				rows := [][]span{header("NAME", "HOST", "ENROLLED", "TOKEN", "CERTIFICATE UNTIL", "STATE", "BUILD")}
 				for _, m := range machines {
-					rows = append(rows, append(cells(m.Name, m.Host, localTime(m.Enrolled), m.Token, m.Expires.Format(time.DateOnly)), machineState(m)))
+					rows = append(rows, append(cells(m.Name, m.Host, localTime(m.Enrolled), m.Token, m.Expires.Format(time.DateOnly)), machineState(m), plain.of("%s", m.Build)))
 				}
 				p.table("", rows)
 			})

@@ -41,7 +41,12 @@ func (a *app) siteCommand() *cobra.Command {
 }
 
 func (a *app) nodeCommand() *cobra.Command {
-	return a.roleCommand("node", "Run an inspection node", node.Run)
+	var cmd *cobra.Command
+	cmd = a.roleCommand("node", "Run an inspection node", func(ctx context.Context, cfg config.Machine) error {
+		return node.RunUntilSpared(ctx, cmd.Context(), cfg)
+	})
+	cmd.Long += "\nAfter that signal it goes on judging until its line can spare it, for a minute and its model's load time at most."
+	return cmd
 }
 
 func (a *app) roleCommand(role, short string, run func(context.Context, config.Machine) error) *cobra.Command {
@@ -66,7 +71,11 @@ func (a *app) roleCommand(role, short string, run func(context.Context, config.M
 			}
 			defer logs.Start(a.stderr, a.wantsJSON(), level)()
 			slog.Info("starting", "role", role, "build", build.Version(), "config", path)
-			err = runOnItsDisk(cmd.Context(), machine, run)
+			ctx := cmd.Context()
+			if role == string(pki.Node) {
+				ctx = context.WithoutCancel(ctx) // a node chooses its own moment
+			}
+			err = runOnItsDisk(ctx, machine, run)
 			if stop := cmd.Context().Err(); err != nil && (stop == nil || !errors.Is(err, stop)) {
 				return exitWith(exitFailed, err)
 			}

@@ -32,6 +32,7 @@ func (v statusViewer) draw(p *page, s api.Status) {
 	nodes := words.Nodes(s)
 	drawAlarms(p, s.Account)
 	drawHeadline(p, v.scope, s, words.TakeCensus(nodes))
+	drawBuilds(p, s.Builds)
 	drawFreeze(p, s.Freeze)
 	drawRollbacks(p, s)
 	drawRollouts(p, s.Rollouts)
@@ -214,4 +215,14 @@ func (v statusViewer) facts(s api.Status) []fact {
 		facts = append(facts, fact{string(plant.ID), strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), "; ")})
 	}
 	return append(facts, obstacleFacts(shownTroubles, s.Refused, s.Held, s.Unlisted)...)
+}
+
+func drawBuilds(p *page, builds map[string]int) {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(builds)) {
+		parts = append(parts, fmt.Sprintf("%s on %s", name, prose.Count(builds[name], "machine")))
+	}
+	if len(parts) > 0 {
+		p.line(faint.of("kestrel %s", strings.Join(parts, ", ")))
+	}
 }

@@ -35,7 +35,8 @@ type Agent struct {
 	// Mark tells which history the plan of that epoch belongs to.
 	Mark plan.Mark `json:"mark,omitempty"`
 	// Boot is random for each start of the agent.
-	Boot uint64 `json:"boot,omitempty"`
+	Boot  uint64 `json:"boot,omitempty"`
+	Build Build  `json:"build,omitempty"`
 	// RoundTrip is how long its last exchange took.
 	RoundTrip time.Duration `json:"round_trip,omitempty"`
 }

@@ -26,6 +26,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/systemd"
 	"kestrel/internal/rpc"
 )
 
@@ -91,6 +92,10 @@ func serve(ctx context.Context, cfg config.Machine, checkModel ModelChecker, lis
 	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.settleOrders, s.shelf.repair, s.shelf.scrub, s.sweep, s.enrol, s.renew, s.keepTrust, s.renewSelf} {
 		group.Go(func() error { return run(ctx) })
 	}
+	group.Go(func() error {
+		systemd.Attend(ctx, &s.mu)
+		return nil
+	})
 	handler := s.handler(cfg.Data)
 	if cfg.Pages != nil {
 		group.Go(func() error { return serveCompanyPort(ctx, *cfg.Pages, handler) })

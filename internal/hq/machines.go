@@ -4,22 +4,31 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 )
 
 func (r rest) machineCalls() {
 	answer(r, r.operation("machines", "GET /v1/machines", viewing, "List the site agents and nodes that have enrolled"),
-		func(_ context.Context, in *struct {
+		func(ctx context.Context, in *struct {
 			Scope string `query:"scope" default:"*" doc:"*, a plant, a line or a machine."`
 		}) ([]api.Machine, error) {
 			scope, err := fleet.ParseScope(in.Scope)
 			if err != nil {
 				return nil, rollout.BadInput("%w", err)
 			}
-			return listMachines(r.machine.state(), scope), nil
+			list := listMachines(r.machine.state(), scope)
+			list, _, err = look(ctx, r.server, "", func(t *tracker.Tracker, _ *rollout.State, _ time.Duration) ([]api.Machine, error) {
+				for i := range list {
+					list[i].Build = t.Build(list[i].Name)
+				}
+				return list, nil
+			})
+			return list, err
 		})
 	answer(r, r.operation("revoke-machines", "POST /v1/machines/revoke", administering, "Revoke site agents or nodes"),
 		func(ctx context.Context, in *struct{ Body api.RevokeRequest }) (api.Result, error) {

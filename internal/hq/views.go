@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/build"
 	"kestrel/internal/platform/clock"
 )
 
@@ -83,7 +84,7 @@ func (s *server) status(ctx context.Context, in *watchScope) (*watched[api.Statu
 func (s *server) ownView() api.Replica {
 	own, state := s.log.Status(), s.machine.state()
 	return api.Replica{
-		Number: own.Number, Leader: own.Leader, Booting: own.Booting, Epoch: state.Epoch,
+		Number: own.Number, Leader: own.Leader, Booting: own.Booting, Epoch: state.Epoch, Build: build.Version(),
 		Silent: own.Silent, Trouble: own.Trouble, Lacks: s.lacking(state),
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/host"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/systemd"
 	"kestrel/internal/platform/watch"
 	"kestrel/internal/rpc"
 	"kestrel/oip"
@@ -69,11 +70,18 @@ type node struct {
 
 	statement, save, ask, hail watch.Value[uint64]
 	load                       watch.Value[swap.Load]
-	unscored                   watch.Value[bool]
+	unscored, spared           watch.Value[bool]
 }
 
 // Run runs a node until ctx ends.
-func Run(ctx context.Context, cfg config.Machine) error {
+func Run(ctx context.Context, cfg config.Machine) error { return RunUntilSpared(ctx, ctx, cfg) }
+
+// RunUntilSpared is Run, and also ends once told has ended and the node's line can spare it, or it has waited long enough.
+func RunUntilSpared(ctx, told context.Context, cfg config.Machine) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	// A node that is still starting serves nothing, and need not ask.
+	started := context.AfterFunc(told, stop)
 	m, err := host.Start(ctx, cfg)
 	if err != nil {
 		return err
@@ -88,11 +96,17 @@ func Run(ctx context.Context, cfg config.Machine) error {
 		return err
 	}
 	slog.Info("node started", "id", n.id, "camera", cfg.Camera)
+	started()
 
 	// The journal outlives the rest, so that it gets the last verdict.
 	journalCtx, stopJournal := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.journal.Run(journalCtx) })
+	group.Go(func() error {
+		defer stop()
+		n.awaitTurnToStop(ctx, told)
+		return nil
+	})
 	group.Go(func() error {
 		defer stopJournal()
 		return n.run(ctx, camera)
@@ -145,6 +159,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	group.Go(func() error { return n.Serve(ctx, mux) })
 	group.Go(func() error { return rpc.ServeOpen(ctx, camera, n.afterThaw(oip.Port(cameraPort{n}))) })
 	var workers sync.WaitGroup
+	workers.Go(func() { systemd.Attend(ctx, &n.mu) })
 	workers.Go(func() { n.cache.Run(ctx) })
 	workers.Go(func() { n.save.Follow(ctx, n.remember) })
 	workers.Go(func() { n.load.Follow(ctx, n.loadModel) })
@@ -190,6 +205,7 @@ func (n *node) step(now time.Duration) {
 	n.load.Set(n.orders.Load)
 	n.ask.Set(n.orders.Ask.Nonce)
 	n.hail.Set(n.orders.Hail.Round)
+	n.spared.Set(n.orders.Quit)
 	n.unscored.Set(len(n.rules.ToScore()) > 0)
 	n.cache.Want(n.orders.Fetch, n.orders.Keep)
 	if p := n.rules.Plan(); p != n.plan {

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/build"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/relay"
@@ -141,7 +142,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 		s.rules.AddReferences(&e, references)
 		headStart = leaderPatience + s.rules.RoundTrip()
 	})
-	e.Report.Agent.ClockUnix = time.Now().Unix()
+	e.Report.Agent.ClockUnix, e.Report.Agent.Build = time.Now().Unix(), health.Build(build.Version())
 	e.Report.Agent.Ledger = s.ledger.Status()
 
 	confirmation, leader, err := s.callLeader(ctx, leader, headStart, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders})

@@ -24,6 +24,7 @@ import (
 	"kestrel/internal/plant/host"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/systemd"
 	"kestrel/internal/platform/watch"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger"
@@ -75,6 +76,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	group.Go(func() error { return s.ledger.Run(ctx) })
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	workers.Go(func() { systemd.Attend(ctx, &s.mu) })
 	workers.Go(func() { s.cache.Run(ctx) })
 	workers.Go(func() { s.save.Follow(ctx, s.remember) })
 	workers.Go(func() { s.exchange(ctx) })

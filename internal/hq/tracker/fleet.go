@@ -27,7 +27,7 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 		return api.FleetView{}, err
 	}
 	view := api.FleetView{Epoch: s.Epoch, Freeze: s.Frozen(), Rollouts: t.rollouts(s, now), Rollbacks: t.rollbacks(s, now), Plants: []api.PlantStatus{}}
-	view.Nodes = []api.NodeStatus{}
+	view.Nodes, view.Builds = []api.NodeStatus{}, map[string]int{}
 	if scope == fleet.Everything {
 		view.Nodes = slices.Grow(view.Nodes, len(t.nodes))
 	}
@@ -47,6 +47,9 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 			}
 		}
 		view.Plants = append(view.Plants, plant)
+		for _, g := range t.plant(p.ID).agents {
+			view.Builds[buildName(g.Build)]++
+		}
 		warnings, _ := t.Warnings(s, p.ID, now)
 		view.Warnings = append(view.Warnings, warnings...)
 		for _, g := range plant.Agents {
@@ -78,6 +81,11 @@ func shown(s *rollout.State, scope fleet.Scope) (within map[fleet.LineID]fleet.S
 func addLine(view *api.FleetView, plant *api.PlantStatus, s *rollout.State, line account.Line, scope fleet.Scope) {
 	before := len(view.Nodes)
 	line.Add(&view.Account, scope)
+	for i := range line.Nodes {
+		if n := &line.Nodes[i]; n.Report.ID != "" && scope.Covers(string(n.ID)) {
+			view.Builds[buildName(n.Report.Build)]++
+		}
+	}
 	refusal := ""
 	for _, node := range view.Nodes[before:] {
 		addNode(&view.Totals, node)

@@ -90,6 +90,12 @@ func (n *Node) pursue(g goal, held func(plan.Digest) bool) health.Cause {
 		n.serving = ""
 	}
 	n.unloadUseless(g)
+	// A rollback comes first. It may take the node out of service, and then the node can end at once.
+	if n.quit.asked && g.why != backward {
+		n.cancelLoad()
+		n.askToQuit()
+		return health.WaitingForTurn
+	}
 	obstacle := n.obstacle(g, held)
 	due := g.Version != "" && obstacle == "" && !n.isLoaded(g.Version)
 	r := n.request(g, due, held)

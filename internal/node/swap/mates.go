@@ -59,7 +59,7 @@ func (n *Node) hearMate(m poll.Mate) {
 func (n *Node) Mate() poll.Mate {
 	t := n.turn
 	m := poll.Mate{
-		ID: n.id, Serving: n.serving != "", Leaving: t.marked || t.out || n.load != nil && n.load.first,
+		ID: n.id, Serving: n.serving != "", Leaving: t.marked || t.out || n.quit.granted || n.load != nil && n.load.first,
 		FallingBack: n.rolledBack() && !t.request.stop, LoadTime: n.loadTimes[n.serving],
 		Works: n.passed(), Failed: n.failures(),
 	}

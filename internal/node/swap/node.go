@@ -71,6 +71,7 @@ type Node struct {
 	// lastWords has what each line mate said last.
 	lastWords map[fleet.NodeID]lastWord
 	turn      turn
+	quit      quit
 	serving   plan.Version
 	// switched is when the node took up its version, returned when it came into service, and rollbackBegan when it
 	// heard that the version was rolled back.
@@ -96,6 +97,8 @@ type Orders struct {
 	Duty Duty
 	// Thawing holds the duty back for a moment: the node has been frozen, and is asking its agents what it has missed.
 	Thawing bool
+	// Quit says that a node which was told to stop may do so now.
+	Quit bool
 	// Loaded lists the versions to keep in memory. Others must be gone before Load begins.
 	Loaded []plan.Version
 	Load   Load
@@ -159,6 +162,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	cause := n.pursue(goal, held)
 	orders := Orders{Duty: n.duty(), Thawing: n.thawing(), Loaded: n.loaded(), Load: n.loadOrder(), Ask: n.turn.ask, Hail: n.start.hail}
 	orders.Fetch, orders.Keep = n.downloads(goal, held)
+	orders.Quit = n.mayQuit()
 	n.state(goal, cause, orders)
 	if n.saved.Seq >= n.tookSeq || !n.before(n.took+syncPatience) {
 		orders.Seq = n.statement.Report.Seq

@@ -26,6 +26,8 @@ const (
 type request struct {
 	// leave takes the node out of service, and stop does so with nothing to come back on.
 	leave, stop bool
+	// quit goes with both, when the node has been told to end its process.
+	quit bool
 	// first is a version that no node of the line has loaded yet. It may kill the node, so only one at a time tries it.
 	first plan.Version
 }
@@ -111,10 +113,17 @@ func (n *Node) limits(r request) (fleet.Line, fleet.Settings) {
 	if r.first != "" {
 		settings.MaxUnavailable = 1
 	}
+	if r.quit {
+		settings.MinServing = n.minServingToQuit(line, settings)
+	}
 	return line, settings
 }
 
 func (n *Node) useTurn(g goal, r request) {
+	if r.quit {
+		n.quit.granted = true
+		return
+	}
 	n.turn = turn{nonce: n.turn.nonce, out: r.leave && !r.stop, since: n.now}
 	if !r.leave {
 		return
@@ -142,6 +151,9 @@ func (n *Node) askMates(line fleet.Line) {
 func (n *Node) weighAnswers(g goal, line fleet.Line, settings fleet.Settings) bool {
 	t := &n.turn
 	c := takeCensus(line, n.id, t.request, t.answers)
+	if t.request.quit {
+		c.leaving += n.restarting(line, t.answers)
+	}
 	failed := n.failedOnMate(t.request.first)
 	running, lost := n.trials(t.request.first, t.answers)
 	if lost == 0 && n.outOfSight(t.request.first, t.answers) {

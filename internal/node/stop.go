@@ -1,0 +1,28 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"time"
+)
+
+// awaitTurnToStop returns once the node has been told to stop and its line can spare it, or when ctx ends.
+func (n *node) awaitTurnToStop(ctx, told context.Context) {
+	select {
+	case <-ctx.Done():
+		return
+	case <-told.Done():
+	}
+	slog.Info("told to stop: judging on until the line can spare this node, or a second signal comes")
+	n.update(func(now time.Duration) { n.rules.Quit(now) })
+	for ctx.Err() == nil {
+		spared, unchanged := n.spared.Get()
+		if spared {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-unchanged.Done():
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package swap
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+const third fleet.NodeID = "p01/l01/n3"
+
+// quitsAfter tells the node to stop, and returns how long it goes on serving while its mates give these answers.
+func (s *script) quitsAfter(answers ...poll.Mate) time.Duration {
+	s.Helper()
+	s.mate = nil
+	told := s.now
+	s.node.Quit(told)
+	for s.step(); !s.orders.Quit; s.wait(askAgain) {
+		s.serves("v1")
+		if s.now-told > longestQuit {
+			s.Fatal("the node never stops")
+		}
+		s.node.MatesAnswered(s.orders.Ask.Nonce, answers)
+	}
+	if !s.node.Mate().Leaving {
+		s.Error("mates may still rely on a node that is stopping")
+	}
+	return (s.now - told).Truncate(time.Second)
+}
+
+func TestANodeThatIsToldToStopTakesItsTurn(t *testing.T) {
+	up := func(id fleet.NodeID) poll.Mate { return poll.Mate{ID: id, Serving: true} }
+	for name, c := range map[string]struct {
+		mates      []fleet.Node
+		minServing int
+		answers    []poll.Mate
+		want       time.Duration
+	}{
+		"alone":                         {nil, 1, nil, 0},
+		"its mate is in maintenance":    {[]fleet.Node{{ID: mate, Maintenance: true}}, 1, nil, 0},
+		"its mate serves":               {[]fleet.Node{{ID: mate}}, 1, []poll.Mate{up(mate)}, 0},
+		"the minimum is the whole line": {[]fleet.Node{{ID: mate}}, 2, []poll.Mate{up(mate)}, 0},
+		"its mate is silent":            {[]fleet.Node{{ID: mate}}, 1, nil, quitPatience},
+		"the same, with no minimum":     {[]fleet.Node{{ID: mate}}, 0, nil, quitPatience},
+		"its mate is loading":           {[]fleet.Node{{ID: mate}}, 1, []poll.Mate{{ID: mate}}, quitPatience},
+		"its mate is stopping":          {[]fleet.Node{{ID: mate}}, 1, []poll.Mate{{ID: mate, Serving: true, Leaving: true}}, quitPatience},
+		"one of two mates is away":      {[]fleet.Node{{ID: mate}, {ID: third}}, 1, []poll.Mate{up(mate)}, quitPatience / 2},
+		"the same, and both are needed": {[]fleet.Node{{ID: mate}, {ID: third}}, 2, []poll.Mate{up(mate)}, quitPatience * 3 / 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := serving(t, false)
+			s.commit(func(p *plan.Plan, line *plan.Line) {
+				line.Nodes, p.Settings.MinServing = append([]fleet.Node{{ID: self}}, c.mates...), c.minServing
+			})
+			s.confirm()
+			if got := s.quitsAfter(c.answers...); got != c.want {
+				t.Errorf("it stops after %v, want %v", got, c.want)
+			}
+		})
+	}
+}
+
+func TestANodeThatWaitsToStopStillRollsBack(t *testing.T) {
+	s := serving(t, false)
+	s.try("v2")
+	s.mate = &poll.Mate{ID: mate}
+	s.node.Quit(s.now)
+	s.step()
+	s.commit(func(p *plan.Plan, line *plan.Line) { line.Candidate, p.Withdrawn = nil, []plan.Version{"v2"} })
+	s.confirm()
+	s.serves("v1")
+	if s.orders.Quit {
+		t.Error("it stops while its mate does not serve")
+	}
+}
