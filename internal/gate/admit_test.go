@@ -61,3 +61,11 @@ func TestTheNextWaveTakesAPlantThatHasPassed(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreadableReferencesRaiseAnAlert(t *testing.T) {
+	r := canary(sound)
+	r.References = map[fleet.LineID]health.References{"p01/l01": {Outcome: health.ReferencesTooFew, Counts: health.ReferenceCounts{Unreadable: 1500}}}
+	if alerts := r.decide().Evidence.Alerts; len(alerts) != 1 || !strings.Contains(alerts[0], "1500 reference images of p01/l01") {
+		t.Errorf("got the alerts %q", alerts)
+	}
+}

@@ -68,6 +68,10 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 		if u.level == lineLevel {
 			h.hearFloors(u)
 			h.hearReferences(u)
+			if c := h.References[fleet.LineID(scope)].Counts; 10*c.Unreadable > c.Scored()+c.Left {
+				ev.Alerts = append(ev.Alerts, fmt.Sprintf(
+					"the old version cannot score %d reference images of %s, so they are left out: import the bytes that a station sends", c.Unreadable, scope))
+			}
 		}
 		if u.level == lineLevel && u.recent.counts.Parts() > 0 {
 			ev.Lines = append(ev.Lines, ratesOf(scope, &u.recent.counts))

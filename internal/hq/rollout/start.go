@@ -177,7 +177,7 @@ func (l layout) checkLines(t *Targets, wave int) error {
 			lines++
 		}
 	}
-	if lines == 0 && !l.rollout.DefaultWaves {
+	if lines == 0 {
 		return spec.fault(on, "wave %d adds no line: all that it names is in an earlier wave, is excepted, or already has %s", wave, spec.Version)
 	}
 	if len(t.Required[wave-1]) == 0 {

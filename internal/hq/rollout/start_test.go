@@ -94,7 +94,7 @@ func TestDefaultWavesWiden(t *testing.T) {
 			}
 		}
 	}
-	if want := []int{6, 594, 6, 23, 71, 225, 275}; !slices.Equal(lines, want) {
+	if want := []int{6, 600, 6, 23, 71, 225, 275}; !slices.Equal(lines, want) {
 		t.Errorf("the waves have %v lines, want %v", lines, want)
 	}
 	if want := []int{6, 72, 6, 3, 9, 27, 33}; !slices.Equal(required, want) {

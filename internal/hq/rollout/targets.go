@@ -52,8 +52,10 @@ func (p Place) Kept(line fleet.Line) (kept []fleet.NodeID) {
 	return kept
 }
 
-// In reports whether the wave is one that changes something on the line.
-func (p Place) In(wave int) bool { return p.First == wave || p.Live == wave }
+// In reports whether the wave is one that changes something on the line. The fleet's shadow counts for the canaries too.
+func (p Place) In(wave int) bool {
+	return p.First == wave || p.Live == wave || p.Halved && wave == fleetShadow
+}
 
 // Deciding returns the wave whose required lines must give the evidence for the given one. That is the wave itself,
 // unless all of its nodes have been excused or retired: then it is the latest before it with any left, or zero.

@@ -10,6 +10,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/gate"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
@@ -96,6 +97,11 @@ func (t *Tracker) evidenceFor(s *rollout.State, l plan.Local, now time.Duration)
 		return nil
 	}
 	w := t.watch(r)
+	if entry, known := w.references[l.Line]; known && l.Ground == plan.GroundReferences {
+		// The other agent can bring the order before the one that found the loss brings its counts.
+		entry.Outcome = health.ReferencesLoss
+		w.references[l.Line] = entry
+	}
 	w.renew(s, r, now)
 	return new(w.gate.Evidence)
 }

@@ -163,14 +163,14 @@ func (t *table) wrongDecisions() {
 
 func (t *table) times() {
 	imported := withReferences(gate.Imported)
-	stop := func(name string, most, recall float64, changes ...change) {
-		t.add("Time", name, realWorld(wholeRollout, recall, append([]change{everyHalfMinute}, changes...)...), t.withLooks(minutesToStop, most))
+	stop := func(name string, most float64, changes ...change) {
+		t.add("Time", name, realWorld(wholeRollout, 0.90, append([]change{everyHalfMinute}, changes...)...), t.withLooks(minutesToStop, most))
 	}
-	stop("stop 0.90", 15, 0.90)
-	stop("stop 0.90, references", 2, 0.90, imported, everyFiveSeconds)
-	stop("stop 0.90 in one plant", 80, 0.90, onlyIn("p24"))
-	stop("stop 0.90 in one plant, references", 4, 0.90, onlyIn("p24"), imported, everyFiveSeconds)
-	stop("stop 0.90, fixed delays", noTarget, 0.90, fixedDelays)
+	stop("stop 0.90", 15)
+	stop("stop 0.90, references", 2, imported, everyFiveSeconds)
+	stop("stop 0.90 in one plant", 80, onlyIn("p24"))
+	stop("stop 0.90 in one plant, references", 4, onlyIn("p24"), imported, everyFiveSeconds)
+	stop("stop 0.90, fixed delays", noTarget, fixedDelays)
 
 	fall := func(name string, most, recall float64, changes ...change) {
 		t.add("Time", name, realWorld(fleetWeek, recall, append(changes, turningBad)...), t.withLooks(minutesToStop, most))

@@ -127,7 +127,9 @@ func (a *Agent) AddReferences(e *Exchange, lines []health.References) {
 			e.Report.References = append(e.Report.References, r)
 		}
 	}
-	if !a.countsDue(e.asked, len(e.Report.References)) {
+	// A loss goes with the order that it causes, so that HQ's history has the counts behind it.
+	lost := slices.ContainsFunc(e.Report.References, func(r health.References) bool { return r.Outcome == health.ReferencesLoss })
+	if !lost && !a.countsDue(e.asked, len(e.Report.References)) {
 		e.Report.References = nil
 	}
 }
