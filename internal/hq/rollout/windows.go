@@ -55,17 +55,19 @@ type Opening struct {
 func (s *State) Opening(r *Rollout, admitted []fleet.PlantID, wall time.Time) Opening {
 	o := Opening{Wave: r.Wave(), freeze: s.Frozen()}
 	t, last := s.Targets[r.Version], len(r.Spec.Waves)
-	var plants []fleet.PlantID
-	if len(r.Waiting) > 0 {
-		plants = without(t.ChangedBy(&s.Fleet.Fleet, o.Wave, last), func(p fleet.PlantID) bool { return !slices.Contains(r.Waiting, p) })
+	// A plant may have been skipped or retired since it began to wait, or since the gate looked.
+	gone := func(id fleet.PlantID) bool {
+		p := s.Fleet.Plant(id)
+		return p == nil || !slices.ContainsFunc(p.Lines, func(line fleet.Line) bool { return t.Lines[line.ID] != Place{} })
 	}
+	plants := without(r.Waiting, gone)
 	if len(plants) == 0 {
 		o.Wave++
 		o.promote = o.Wave > last
 		switch {
 		case o.freeze == nil && !s.Fleet.HasWindows():
 		case len(admitted) > 0 && o.Wave < last:
-			plants = admitted
+			plants = without(admitted, gone)
 		default:
 			plants = without(t.ChangedBy(&s.Fleet.Fleet, o.Wave, last), among(r.Finished))
 		}

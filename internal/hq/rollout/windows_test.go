@@ -45,3 +45,14 @@ func TestEveryNodeGetsADefaultRolloutWithinItsPlantsWindow(t *testing.T) {
 		t.Fatalf("the rollout ends as %+v", s.Rollouts["v2"])
 	}
 }
+
+func TestAWaveWaitsForAClosedPlantUntilAllOfItIsSkipped(t *testing.T) {
+	s := founded(t, `plants:
+  - {id: p1, lines: [{id: l1, nodes: 2}]}
+  - {id: p2, time_zone: UTC, windows: ["Sat 02:00-06:00"], lines: [{id: l1, nodes: 2}, {id: l2, nodes: 2}]}
+`)
+	s = commit(t, s, start(t, "version: v2\nwaves: [{on: ['*']}]"), Skip{"v2", "p2/l1"})
+	says(t, s, judgement(s, "v2", gate.Advance), ErrRefused, "change window of p2")
+	s = commit(t, s, Skip{"v2", "p2/l2"})
+	says(t, s, judgement(s, "v2", gate.Advance), nil, "it is now good")
+}
