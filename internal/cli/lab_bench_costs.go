@@ -54,20 +54,23 @@ func (a *app) benchLeaderCommand() *cobra.Command {
 	b := bench.Leader{Setup: bench.Setup{Plants: 3, Nodes: 30, Size: 10e3}}
 	a.benchFlags(cmd, &b.Setup)
 	cmd.Flags().DurationVar(&b.Hold, "hold", 10*time.Second, "how long the fleet stays at rest, in the last wave, and under watch")
+	cmd.Flags().IntVar(&b.Runs, "runs", 1, "how many versions to roll out and back")
 	binary := cmd.Flags().String("binary", "", "the `path` of another kestrel to measure")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		b.Binary = cmp.Or(*binary, b.Binary)
-		r, err := b.Run(cmd.Context())
+		results, err := b.Run(cmd.Context())
 		if err != nil {
 			return err
 		}
-		return a.print(r, func(w io.Writer) {
+		return a.print(results, func(w io.Writer) {
 			fmt.Fprintf(w, "HQ's leader, with %d nodes in %d plants:\n", b.Nodes, b.Plants)
-			for _, phase := range r.Phases {
-				fmt.Fprintf(w, "  %s: %v\n", phase.Name, phase.Leader)
+			for _, r := range results {
+				for _, phase := range r.Phases {
+					fmt.Fprintf(w, "  %s: %v\n", phase.Name, phase.Leader)
+				}
+				fmt.Fprintf(w, "every plant had the rollback after %.0f ms, and its plan after %.0f ms; --wait returned after %.0f ms\n",
+					r.StoppedMS, r.WithdrawnMS, r.ConfirmedMS)
 			}
-			fmt.Fprintf(w, "every plant had the rollback after %.0f ms, and its plan after %.0f ms; --wait returned after %.0f ms\n",
-				r.StoppedMS, r.WithdrawnMS, r.ConfirmedMS)
 		})
 	}
 	return cmd

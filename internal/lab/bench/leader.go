@@ -26,8 +26,6 @@ const (
 	scrapeEvery = 5 * time.Second
 	// waveTime is how long each wave runs before it is told to pass.
 	waveTime = 2 * time.Second
-
-	shipped plan.Version = "v2"
 )
 
 var partHash = regexp.MustCompile(`data-hash="([^"]+)"`)
@@ -38,9 +36,11 @@ type Leader struct {
 	Setup
 	// Hold is how long the fleet stays at rest, in the last wave, and under watch.
 	Hold time.Duration
+	// Runs is how many versions go through all that, on one lab.
+	Runs int
 }
 
-// LeaderResult is what Leader measured.
+// LeaderResult is what Leader measured in one run.
 type LeaderResult struct {
 	Phases []Phase `json:"phases"`
 	// These count from the start of 'kestrel rollback': until every extra had an order or a plan that stops the version,
@@ -56,27 +56,37 @@ type Phase struct {
 	Leader Usage  `json:"leader"`
 }
 
-// leaderRun is one run of Leader.
+// leaderRun is the passage of one version.
 type leaderRun struct {
 	*session
 	LeaderResult
-	hold time.Duration
+	hold    time.Duration
+	shipped plan.Version
 	// size is the number of nodes in the whole fleet.
 	size int
 }
 
 // Run runs the benchmark.
-func (b Leader) Run(ctx context.Context) (LeaderResult, error) {
-	if b.Plants < 3 {
-		return LeaderResult{}, lab.BadInput("there must be at least three plants")
+func (b Leader) Run(ctx context.Context) (results []LeaderResult, err error) {
+	if b.Plants < 3 || b.Runs < 1 {
+		return nil, lab.BadInput("there must be at least three plants and one run")
 	}
-	r := &leaderRun{session: &session{}, hold: b.Hold, size: b.Nodes}
-	err := r.withExtras(ctx, b.Setup, shape{first: 1}, r.measure)
-	return r.LeaderResult, err
+	s := &session{}
+	err = s.withExtras(ctx, b.Setup, shape{first: 1}, func(ctx context.Context) error {
+		for run := range b.Runs {
+			r := &leaderRun{session: s, hold: b.Hold, size: b.Nodes, shipped: plan.Version(fmt.Sprintf("v%d", run+2))}
+			if err := r.measure(ctx); err != nil {
+				return err
+			}
+			results = append(results, r.LeaderResult)
+		}
+		return nil
+	})
+	return results, err
 }
 
 func (r *leaderRun) measure(ctx context.Context) error {
-	if err := errors.Join(r.publish(ctx, shipped, 0, r.Size), r.AwaitWhole(ctx)); err != nil {
+	if err := errors.Join(r.publish(ctx, r.shipped, 0, r.Size), r.AwaitWhole(ctx)); err != nil {
 		return err
 	}
 	browser, site, err := r.signIn(ctx)
@@ -92,7 +102,7 @@ func (r *leaderRun) measure(ctx context.Context) error {
 	}{
 		{"at rest", r.stay, r.serving(lab.FirstVersion)},
 		{"through the waves", r.rollOut, r.countsArrive},
-		{"promoted and watched", r.promote, r.serving(shipped)},
+		{"promoted and watched", r.promote, r.serving(r.shipped)},
 		{"rolled back", r.rollBack, r.serving(lab.FirstVersion)},
 	} {
 		r.Logf("measuring: %s", phase.name)
@@ -143,11 +153,11 @@ func (r *leaderRun) stay(ctx context.Context) error {
 
 // rollOut takes the version to its last wave, and stays there. The real plant stays out of it.
 func (r *leaderRun) rollOut(ctx context.Context) error {
-	text := fmt.Sprintf("version: %s\nexcept: [%s]\ngate: {min_soak: 24h}\n", shipped, r.whole.Plants[0].ID)
+	text := fmt.Sprintf("version: %s\nexcept: [%s]\ngate: {min_soak: 24h}\n", r.shipped, r.whole.Plants[0].ID)
 	if _, err := r.hq.Start(ctx, api.File{Name: "rollout.yaml", Text: text}, api.Options{}); err != nil {
 		return err
 	}
-	view, err := r.hq.Rollout(ctx, shipped)
+	view, err := r.hq.Rollout(ctx, r.shipped)
 	for err == nil && view.Wave < len(view.Waves) {
 		clock.Sleep(ctx, waveTime)
 		view, err = r.pass(ctx, view.Wave)
@@ -159,10 +169,10 @@ func (r *leaderRun) rollOut(ctx context.Context) error {
 func (r *leaderRun) pass(ctx context.Context, wave int) (view api.RolloutStatus, err error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if _, err := r.hq.Steer(ctx, hqclient.Advance, shipped, api.Options{Reason: why}); err != nil {
+	if _, err := r.hq.Steer(ctx, hqclient.Advance, r.shipped, api.Options{Reason: why}); err != nil {
 		return view, err
 	}
-	for next, err := range r.hq.WatchRollout(ctx, shipped) {
+	for next, err := range r.hq.WatchRollout(ctx, r.shipped) {
 		if err != nil {
 			continue
 		}
@@ -170,11 +180,11 @@ func (r *leaderRun) pass(ctx context.Context, wave int) (view api.RolloutStatus,
 			return view, nil
 		}
 	}
-	return view, fmt.Errorf("%s stays in wave %d: %s", shipped, wave, view.Reason)
+	return view, fmt.Errorf("%s stays in wave %d: %s", r.shipped, wave, view.Reason)
 }
 
 func (r *leaderRun) promote(ctx context.Context) error {
-	view, err := r.hq.Rollout(ctx, shipped)
+	view, err := r.hq.Rollout(ctx, r.shipped)
 	if err == nil {
 		_, err = r.pass(ctx, view.Wave)
 	}
@@ -183,14 +193,14 @@ func (r *leaderRun) promote(ctx context.Context) error {
 
 func (r *leaderRun) rollBack(ctx context.Context) error {
 	start := clock.Now()
-	if _, err := r.Run(ctx, "rollback", string(shipped), "--wait", "--reason", why); err != nil {
+	if _, err := r.Run(ctx, "rollback", string(r.shipped), "--wait", "--reason", why); err != nil {
 		return err
 	}
 	r.ConfirmedMS = milliseconds(clock.Now() - start)
 	for i, e := range r.extras {
-		stopped, withdrawn, ok := e.heard(shipped)
+		stopped, withdrawn, ok := e.heard(r.shipped)
 		if !ok {
-			return fmt.Errorf("rollback --wait has returned, and %s has no plan that withdraws %s", r.whole.Plants[i+1].ID, shipped)
+			return fmt.Errorf("rollback --wait has returned, and %s has no plan that withdraws %s", r.whole.Plants[i+1].ID, r.shipped)
 		}
 		r.StoppedMS, r.WithdrawnMS = max(r.StoppedMS, milliseconds(stopped-start)), max(r.WithdrawnMS, milliseconds(withdrawn-start))
 	}
@@ -220,7 +230,7 @@ func (r *leaderRun) serving(v plan.Version) func(context.Context) error {
 
 // countsArrive checks that nothing blocks the last wave, and that its evidence has the labels of every extra's every line.
 func (r *leaderRun) countsArrive(ctx context.Context) error {
-	e, err := r.hq.Explain(ctx, shipped)
+	e, err := r.hq.Explain(ctx, r.shipped)
 	if err != nil {
 		return err
 	}
