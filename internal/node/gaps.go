@@ -70,7 +70,7 @@ func (g *gaps) open(now, deadline time.Duration, mates int) bool {
 	}
 	if now > g.found+starveAfter && !g.starved {
 		// This is decided once, since a node that steps out gets fewer parts afterwards.
-		load := float64(g.usual()) / float64(g.between.mean()) * float64(mates+1) / float64(mates)
+		load := float64(g.usual()) / float64(g.between.quantile(0.5)) * float64(mates+1) / float64(mates)
 		g.starved, g.stepsOut = true, load <= matesLoad && policy != "gaps"
 	}
 	if g.stepsOut && mates > 0 {
@@ -111,11 +111,4 @@ func (r *recent) quantile(q float64) time.Duration {
 		return 0
 	}
 	return slices.Sorted(slices.Values(r.all))[int(q*float64(len(r.all)-1))]
-}
-
-func (r *recent) mean() (mean time.Duration) {
-	for _, d := range r.all {
-		mean += d / time.Duration(len(r.all))
-	}
-	return mean
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrel/internal/node/runtime"
@@ -35,8 +36,8 @@ type scoring struct {
 	done chan struct{}
 	// began is when it was given that, and took how long the one before took.
 	began, took time.Duration
-	// covered says that a line mate was free when the task began.
-	covered bool
+	// freeMates counts the line mates that were free when the task began.
+	freeMates int
 	// settled is signalled when the node has no live part left.
 	settled chan struct{}
 }
@@ -95,12 +96,13 @@ func (n *node) offer(ctx context.Context, agent int, o reference.Offer) (referen
 	}
 	mates := n.rules.MateAddresses()
 	n.mu.Unlock()
-	covered := n.tell(mates, hazard{}, func() {})
+	var free atomic.Int64
+	covered := n.tell(mates, hazard{}, func() { free.Add(1) })
 	o.Alone = !covered
 	task, err := n.sendOffer(context.WithoutCancel(ctx), agent, o)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.scoring.covered = covered
+	n.scoring.freeMates = int(free.Load())
 	if covered && task.Version != "" {
 		n.rules.Scoring(clock.Now())
 	}
@@ -199,14 +201,10 @@ func (n *node) takeGap(v plan.Version) (s *slot, possible bool) {
 	if s = n.slots[v]; s == nil || s.death != nil || !slices.Contains(n.rules.ToScore(), v) {
 		return nil, false
 	}
-	var mates int
-	if n.scoring.covered {
-		mates = len(n.rules.MateAddresses())
-	}
 	// A candidate in shadow holds no verdict up, and takes no more of the machine than its second opinions would.
 	inShadow := v != duty.Version && v == duty.Newer && n.scoring.gaps.usual() <= duty.Deadline*7/8
 	now := clock.Now()
-	if duty.Version != "" && !(inShadow && policy != "queue" && policy != "idle") && !n.scoring.gaps.open(now, duty.Deadline, mates) {
+	if duty.Version != "" && !(inShadow && policy != "queue" && policy != "idle") && !n.scoring.gaps.open(now, duty.Deadline, n.scoring.freeMates) {
 		return nil, true
 	}
 	if inShadow {
@@ -264,7 +262,7 @@ func (n *node) passReference(upload time.Duration) error {
 		n.mu.Unlock()
 		return nil
 	}
-	done, covered, slack := s.done, s.covered && policy != "gaps", s.gaps.slack(duty.Deadline)-upload
+	done, covered, slack := s.done, s.freeMates > 0 && policy != "gaps", s.gaps.slack(duty.Deadline)-upload
 	if s.began+max(s.gaps.usual(), s.took) > now+slack {
 		slack = 0
 	}
