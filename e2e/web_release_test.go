@@ -186,7 +186,8 @@ func TestControlRoomsFitLongNamesAndHaveAPageForEveryAddress(t *testing.T) {
 	lookAt(room, "hq", "/", "/plants/"+plant, "/rollouts", "/rollouts/"+v, "/rollouts/"+v+"/skip?scope="+plant+"/"+line, "/quality", "/models", "/history",
 		"/rollbacks", "/rollbacks/"+v, "/rollbacks/"+v+"?to=v1")
 	site := b.signIn(r.webLink("--config", r.PlantConfig(fleet.PlantID(plant))))
-	lookAt(site, "site", "/", "/trace?version="+v, "/rollbacks", "/rollbacks/"+v)
+	lookAt(site, "site", "/", "/trace?version="+v, "/rollbacks", "/rollbacks/"+v, "/nodes/"+plant+"/"+line+"/"+node,
+		"/part?id="+url.QueryEscape(r.awaitParts("*", 1)[0].Part), "/labels", "/queue", "/references", "/references/"+line, "/missed/"+v)
 	r.rollBack(plan.Version(v), "--reason", strings.Repeat("W", 300))
 	b.reloadsUntil(room+"/rollbacks/"+v+"/report", "#lines", line)
 	lookAt(room, "after", "/", "/rollbacks/"+v, "/rollbacks/"+v+"/report")
