@@ -8,6 +8,7 @@ wire time when one machine served every node, and 1.06 to 1.15 times when nodes 
 every role, and serves a download while it is still under way.
 
 Chunks have since been cut [by their content](chunking.md), nodes [relay them down a tree](relay-tree.md) and sync later.
+Sources are now [taken in order](source-order.md), and a link is crossed in [many small requests](lossy-links.md).
 Only the design below was built at first. The alternatives were set aside by reasoning, not by measurement.
 
 ## Choices

@@ -1,0 +1,48 @@
+# Links with round trips of seconds
+
+## The problem
+
+Enrolment failed at a round trip of 1.5 s, and no node started a version at 2 s. Each caller had a limit of its own, chosen on a 30 ms link:
+
+| Limit | Why it failed |
+|---|---|
+| 4 s for a replica to enrol a machine | A new connection takes three round trips, and four or five through a proxy |
+| 2 s for which an agent held a poll for HQ's confirmation, and 3 s of life for that | The exchange under way must end and a whole further one follow: up to two round trips |
+| 5 s for the command line's first connection; 4 s for its pings; 8 s for `doctor`; 5 s for a sign-in link | The same handshakes |
+| 5 s for an exchange; 9 s until an agent counted as cut off | A large report takes two round trips, and silence counts from the start of the last answered exchange |
+| 3 s of silence from a download's source, doubled twice | It included connecting |
+| 2 s for which a relay held a request for a manifest that it did not have yet | Its readers then went to other sources |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Raise every limit to suit 4 s | Not built. An operator would wait 21 s to hear that HQ is unreachable, and every node could start a version on a word 10 s old |
+| A setting for each plant | Not built. The link that needs it is the backup line that nobody measured |
+| Derive the limits from one longest round trip, and scale those that cost a fast link something | Kept: package `timing` |
+
+Three rules cover the cases:
+
+- **A caller who waits gets time for each step of connecting**, not for the whole. A dead address still costs 5 s.
+- **A slow machine is not given up for the next; the next is asked as well.** Enrolment used to cancel each replica after 4 s.
+- **What bounds staleness grows with the measured round trip**, and only above 0.5 s. The measure is the shorter of the last two
+  exchanges, capped at 4 s. With the last one alone, an answer that a partition had held up would have lengthened its own life.
+
+## A wrong guess
+
+We took each step of connecting for one round trip, and gave it 5 s. That passed on the lab's link at 4 s. Over real TCP, with
+tinyproxy at HQ's end, enrolment never succeeded: the TLS handshake ran out of time. It probably took two round trips, with the proxy
+holding back the second small write of HQ's answer, but we did not capture packets. A step now also gets twice what the steps before it took.
+
+## Figures
+
+At a round trip of 4 s, one run each, on a busy 32-core machine:
+
+| Link | What | Seconds |
+|---|---|---|
+| The lab's | From an empty plant until its nodes judge | 63 |
+| | From `rollout start` until a one-slot node and its mate serve 100 kB | 38 |
+| Real TCP between network namespaces, 10 Mbps | From `rollout start`, run across the link, until a node holds 5 MB | 68; with 0.1% loss 72 |
+| The same, through a proxy at HQ's end | 1 MB | 80 |
+
+Nothing was tuned for speed here. Replicas still expect short round trips between each other.
