@@ -12,7 +12,7 @@ const (
 	// leastIdle is the shortest silence that counts as a stop of the line, and longestGap the longest that does not.
 	leastIdle, longestGap = time.Second, 30 * time.Second
 	// starveAfter is how long a node looks for a gap before it turns to its mates. It outlasts the trace of one stall.
-	starveAfter = 20 * time.Second
+	starveAfter = 10 * time.Second
 	// matesLoad is the share of their time that mates may be busy, once they have taken this node's parts too.
 	matesLoad = 0.75
 )
@@ -27,9 +27,14 @@ type gaps struct {
 	seen bool
 	// between has the times from one part to the next, and took how long the models had each.
 	between, took recent
-	// found is when a reference last fitted. starved says that none has for long, and stepsOut that the node
-	// therefore leaves its parts to its mates.
-	found             time.Duration
+	search
+}
+
+// search is how the looking for gaps has gone in one spell of scoring.
+type search struct {
+	// looked is when the node last looked, and inVain for how long it has since a reference fitted.
+	looked, inVain time.Duration
+	// starved says that this was once too long, and stepsOut that the node therefore leaves its parts to its mates.
 	starved, stepsOut bool
 }
 
@@ -50,9 +55,6 @@ func (g *gaps) slack(deadline time.Duration) time.Duration {
 
 var policy = os.Getenv("KESTREL_SCORING_POLICY")
 
-// begin forgets how the last spell of scoring went.
-func (g *gaps) begin(now time.Duration) { g.found, g.starved, g.stepsOut = now, false, false }
-
 // open reports whether a reference may begin now. mates is how many nodes could take this one's parts, if they must.
 func (g *gaps) open(now, deadline time.Duration, mates int) bool {
 	switch policy {
@@ -61,14 +63,16 @@ func (g *gaps) open(now, deadline time.Duration, mates int) bool {
 	case "idle", "divert":
 		return g.inHand == 0
 	}
+	g.inVain += min(now-g.looked, idleLook)
+	g.looked = now
 	if g.inHand > 0 {
 		return false
 	}
 	if g.fits(now, deadline) {
-		g.found = now
+		g.inVain = 0
 		return true
 	}
-	if now > g.found+starveAfter && !g.starved {
+	if g.inVain > starveAfter && !g.starved {
 		// This is decided once, since a node that steps out gets fewer parts afterwards.
 		load := float64(g.usual()) / float64(g.between.quantile(0.5)) * float64(mates+1) / float64(mates)
 		g.starved, g.stepsOut = true, load <= matesLoad && policy != "gaps"

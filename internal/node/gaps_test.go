@@ -18,7 +18,6 @@ func afterParts(takes, gap, shortest time.Duration) *gaps {
 		}
 		g.took.add(takes)
 	}
-	g.begin(g.last)
 	return &g
 }
 
@@ -54,7 +53,7 @@ func TestAReferenceBeginsOnlyWhereNoPartWouldBeLate(t *testing.T) {
 func TestANodeThatFindsNoGapStepsOutOnlyIfItsMatesHaveRoom(t *testing.T) {
 	for mates, want := range map[int]bool{0: false, 1: false, 4: true} {
 		g := afterParts(70*ms, 125*ms, 120*ms)
-		g.found -= starveAfter
+		g.inVain = starveAfter
 		if got := g.open(g.last+71*ms, deadline, mates); got != want {
 			t.Errorf("with %d mates: got %v", mates, got)
 		}
@@ -63,7 +62,7 @@ func TestANodeThatFindsNoGapStepsOutOnlyIfItsMatesHaveRoom(t *testing.T) {
 
 func TestAStallNowAndThenDoesNotEndTheScoringOnABusyLine(t *testing.T) {
 	g := afterParts(45*ms, 75*ms, 10*ms)
-	g.found -= starveAfter
+	g.inVain = starveAfter
 	if !g.open(g.last+46*ms, deadline, 2) || g.open(g.last+63*ms, deadline, 2) {
 		t.Error("want a reference right after a part, and none after one that had to wait")
 	}

@@ -51,7 +51,7 @@ func (n *node) scoreReferences(ctx context.Context, due bool) {
 	// retry keeps an agent that has gone silent from costing every task its timeout.
 	retry := make([]time.Duration, len(offers))
 	n.mu.Lock()
-	n.scoring.gaps.begin(clock.Now())
+	n.scoring.gaps.search = search{}
 	n.mu.Unlock()
 	for due && ctx.Err() == nil {
 		var task reference.Task
@@ -206,9 +206,6 @@ func (n *node) takeGap(v plan.Version) (s *slot, possible bool) {
 	now := clock.Now()
 	if duty.Version != "" && !(inShadow && policy != "queue" && policy != "idle") && !n.scoring.gaps.open(now, duty.Deadline, n.scoring.freeMates) {
 		return nil, true
-	}
-	if inShadow {
-		n.scoring.gaps.found = now
 	}
 	s.users++
 	n.scoring.slot, n.scoring.done, n.scoring.began = s, make(chan struct{}), now

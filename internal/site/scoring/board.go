@@ -129,7 +129,9 @@ func (b *Board) Assign(now time.Duration, t *Trial, node fleet.NodeID, o referen
 			if l, taken := b.leases[id]; side.Version != v || taken && l.node != node {
 				continue
 			}
-			next := b.next(t, side, o.Alone && v == o.Serving)
+			// A bad image should meet a candidate in shadow first, and never two nodes at once.
+			follows := o.Alone || side == t.Incumbent && slices.Contains(t.Loaded, t.Candidate.Version)
+			next := b.next(t, side, follows && v == o.Serving)
 			if len(next) == 0 {
 				continue
 			}

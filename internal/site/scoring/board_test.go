@@ -40,7 +40,7 @@ func newLine(t *testing.T) *line {
 	l := &line{Board: New(), t: t, asked: map[plan.Version]int{}}
 	l.trial = Trial{
 		Line: "p01/l01", Set: reference.Set{References: defects(0, 1500)}, Incumbent: item("v1"), Candidate: item("v2"),
-		Offered: plan.Candidate{Release: plan.Release{Version: "v2", Since: 7}, Wave: 1}, Criteria: plan.DefaultCriteria(), Loaded: []plan.Version{"v1", "v2"},
+		Offered: plan.Candidate{Release: plan.Release{Version: "v2", Since: 7}, Wave: 1}, Criteria: plan.DefaultCriteria(), Loaded: []plan.Version{"v1"},
 	}
 	l.answer = missesEvery(50)
 	return l
@@ -169,6 +169,19 @@ func TestOneNodeAtATimeScoresAVersion(t *testing.T) {
 	}
 }
 
+func TestTheIncumbentFollowsALoadedCandidate(t *testing.T) {
+	l := newLine(t)
+	l.trial.Loaded = []plan.Version{"v1", "v2"}
+	first := l.offer("n1", inShadow)
+	if task := l.offer("n2", unswapped); task.Version != "" {
+		t.Fatal("two nodes have images in hand that no model has survived")
+	}
+	l.offer("n1", l.do(first, inShadow))
+	if task := l.offer("n2", unswapped); !slices.Equal(task.References, first.References) {
+		t.Errorf("the incumbent got %d images", len(task.References))
+	}
+}
+
 func TestANodeAloneRisksItsServingVersionOnlyOnImagesThatTheOtherSurvived(t *testing.T) {
 	l := newLine(t)
 	if task := l.offer("n1", reference.Offer{Serving: "v1", Alone: true}); task.Version != "" {
@@ -247,6 +260,7 @@ func TestAMateTakesOverFromASilentNodeAndAnAgentFromTheOther(t *testing.T) {
 
 func TestALineSaysWhyItsScoringStandsStill(t *testing.T) {
 	l := newLine(t)
+	l.trial.Loaded = []plan.Version{"v1", "v2"}
 	l.weigh()
 	l.now += stallAfter
 	if got := l.weigh().Report.Waits; got != health.ReferencesNoTime {
