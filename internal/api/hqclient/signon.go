@@ -14,7 +14,7 @@ import (
 func (c *Client) SignOn(ctx context.Context, show func(api.DeviceSignOn)) (api.Session, error) {
 	var failures []error
 	for _, replica := range c.replicas {
-		begin, cancel := context.WithTimeout(ctx, answerPatience)
+		begin, cancel := rpc.WithPatience(ctx, answerPatience)
 		device, err := rpc.Call[api.DeviceSignOn](begin, c.calls, replica, api.PathSignOn, struct{}{})
 		cancel()
 		if err == nil {
