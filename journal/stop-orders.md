@@ -60,7 +60,7 @@ rules for refusals survived 400 schedules. The simulated leader now also refuses
 
 At first the simulation had no replicas, only a function that issued an order from some past state. So the rules that live in a replica had no mutant. They are now a pure
 type, which three simulated replicas run with their own disks, boots and places in the log. Their mutants took up to 882 schedules of the whole fleet,
-and the leader's check of the token 360. In schedules of one node and many rollbacks, all but that one take under 60, at a quarter of the cost.
+and the leader's check of the token 360. In schedules of one node and many rollbacks, each takes far fewer, and a schedule costs a quarter as much.
 
 We could not at first say what "a booting replica issues nothing" is for, since a running replica may be as far behind. It protects the replica's word. A replica that
 has applied a refusal says that it will never issue an order for that request. On an old disk it has forgotten the refusal, and a late copy of the request makes it break its word.

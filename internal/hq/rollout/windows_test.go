@@ -54,5 +54,5 @@ func TestAWaveWaitsForAClosedPlantUntilAllOfItIsSkipped(t *testing.T) {
 	s = commit(t, s, start(t, "version: v2\nwaves: [{on: ['*']}]"), Skip{"v2", "p2/l1"})
 	says(t, s, judgement(s, "v2", gate.Advance), ErrRefused, "change window of p2")
 	s = commit(t, s, Skip{"v2", "p2/l2"})
-	says(t, s, judgement(s, "v2", gate.Advance), nil, "it is now good")
+	wantGood(t, commit(t, s, judgement(s, "v2", gate.Advance)), "p1/l1", "v2", "v1")
 }

@@ -199,7 +199,7 @@ func TestReplicas(t *testing.T) {
 			pick(w, []func(){
 				func() { r.setApart(w.between(0, 3*time.Second)) },
 				func() { r.restart(w.between(0, time.Second), w.chance(0.3)) },
-				w.changeTokens,
+				func() { w.useRevokedToken(r) },
 				w.askReplica,
 				w.rollBackFresh,
 				w.rollBackFresh,
@@ -223,4 +223,15 @@ func (w *world) rollBackFresh() {
 	v := w.hq.publish()
 	w.runFor(2 * lag)
 	w.sendRollback(rollout.FirstAdmin, v)
+}
+
+// useRevokedToken sends a rollback with a token whose revocation the replica has missed.
+func (w *world) useRevokedToken(r *replica) {
+	v := w.hq.publish()
+	name := "leaver-" + string(v)
+	w.hq.command(rollout.CreateToken{Name: name, Role: plan.Operator, Hash: plan.Digest{2, byte(w.hq.versions)}})
+	w.runFor(2 * lag)
+	r.setApart(3 * time.Second)
+	w.hq.command(rollout.RevokeToken{Name: name})
+	w.sendRollback(name, v)
 }
