@@ -58,6 +58,10 @@ Six nodes, 120 parts a second of 1 MB, 6% rejected, 25 s a run, alternately:
 
 That is about 9 ms of a node's CPU for each megabyte held and fetched, with no effect on latency that this machine could show.
 
+The ledger does not know which node judged a part, so an agent asks all of a line's. At first both agents did so every second, and synced the catalog once for each
+line, as in the runs above. With labels flowing that is up to two calls a second to every node. Now they ask every 3 s, sync once, and the second agent waits 6 s, by
+when the first has usually told it. The gain was not measured.
+
 ## A full disk
 
 Imported images are deleted too, last, before the ledger would cut a record. A record cannot be made again, and a folder can be imported twice. Only the files

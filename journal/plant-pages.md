@@ -21,6 +21,7 @@ The page counts for 20 s, and then says that its list may not be the earliest.
 
 **Uploads are read as they arrive.** A form's fields stand before its files, so 1,500 pictures need the memory of a few, and no temporary folder on an agent's disk.
 The command decides from a whole folder whether files that are no pictures are images. A page cannot look ahead, so it sets such files aside until the end.
+On a machine with a load average of 200, 1,500 files of 200 kB took 14 s from the page and 13 s from the command; in a plant of 98 nodes on that machine, 68 s from the page.
 
 **What went wrong.** A reference's page was first at `/references/LINE/KEY/picture`. That pattern overlaps the agents' own `/references/v1/images/HASH`, and Go's
 router panics on such a pair when the agent starts. No unit test mounts both; any end-to-end test shows it.

@@ -20,6 +20,10 @@ const (
 	// maxWanted bounds a line's labelled parts that wait to be collected, and maxAsked those in one question to a node.
 	maxWanted = 2 * maxCollected
 	maxAsked  = 500
+	// collectEvery is the pause between two rounds of questions to the nodes. Each agent leaves a part to those before it
+	// for headStart, so that a node is usually asked by one.
+	collectEvery = 3 * time.Second
+	headStart    = 2 * collectEvery
 	// A part that no node has is asked for again for writeTime, since its image may be on the way to a disk. While one of
 	// the line's nodes does not answer, it is asked for every awayRetry until awayTime has passed.
 	writeTime = 3 * time.Second
@@ -76,7 +80,7 @@ func (lib *Library) Labelled(id fleet.LineID, f part.Finding) {
 		}
 		delete(wanted, other)
 	}
-	wanted[key] = &want{Finding: f, since: now, due: now}
+	wanted[key] = &want{Finding: f, since: now, due: now + time.Duration(lib.Number-1)*headStart}
 }
 
 // relabel reports whether the catalog has the part, and brings it up to date. It needs lib.mu.
@@ -94,13 +98,30 @@ func (e entry) labelled(f part.Finding) entry {
 	return e
 }
 
-// collect fetches the images of labelled parts from the nodes. Each line goes by itself, so a silent node holds up no other.
+// collect fetches the images of labelled parts from the nodes.
 func (lib *Library) collect(ctx context.Context, p *plan.Plan) {
-	var lines sync.WaitGroup
-	defer lines.Wait()
-	for name, due := range lib.dueParts(p) {
-		lines.Go(func() { lib.collectLine(ctx, p, name, due) })
+	due := lib.dueParts(p)
+	taken := make(chan map[string][]reference.Part, len(due))
+	var calls sync.WaitGroup
+	for name, parts := range due {
+		calls.Go(func() { taken <- lib.collectLine(ctx, p, name, parts) })
 	}
+	calls.Wait()
+	close(taken)
+	if len(due) == 0 || lib.save() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for byNode := range taken {
+		for addr, released := range byNode {
+			// A node that misses this lets the images go when it needs their space.
+			calls.Go(func() {
+				_, _ = rpc.Call[struct{}](ctx, lib.Client, addr, reference.PathRelease, reference.Parts{Parts: released})
+			})
+		}
+	}
+	calls.Wait()
 }
 
 func (lib *Library) dueParts(p *plan.Plan) map[string][]*want {
@@ -171,7 +192,8 @@ func showsMore(a, b reference.Held) bool {
 	return cmp.Or(compareBool(a.CaughtBy == "", b.CaughtBy == ""), compareBool(a.MissedBy != "", b.MissedBy != ""), a.Judged.Compare(b.Judged)) < 0
 }
 
-func (lib *Library) collectLine(ctx context.Context, p *plan.Plan, name string, due []*want) {
+// collectLine returns the parts that it has taken, by the addresses of their nodes.
+func (lib *Library) collectLine(ctx context.Context, p *plan.Plan, name string, due []*want) map[string][]reference.Part {
 	var parts reference.Parts
 	for _, w := range due {
 		parts.Parts = append(parts.Parts, reference.Part{ID: w.ID, Judged: w.Judged})
@@ -192,15 +214,7 @@ func (lib *Library) collectLine(ctx context.Context, p *plan.Plan, name string, 
 			taken[v.addr] = append(taken[v.addr], parts.Parts[i])
 		}
 	}
-	if len(taken) == 0 || lib.save() != nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	for addr, released := range taken {
-		// A node that misses this lets the images go when it needs their space.
-		_, _ = rpc.Call[struct{}](ctx, lib.Client, addr, reference.PathRelease, reference.Parts{Parts: released})
-	}
+	return taken
 }
 
 // postpone has a part asked for again after a pause, unless it has been wanted for longer than limit.

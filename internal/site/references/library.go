@@ -27,7 +27,7 @@ import (
 	"kestrel/internal/rpc"
 )
 
-// tick is the pause in each of the library's background jobs.
+// tick is the pause in the library's background jobs.
 const tick = time.Second
 
 var (
@@ -110,9 +110,9 @@ func (lib *Library) Mount(mux *http.ServeMux) {
 // Run does the library's background work until ctx ends.
 func (lib *Library) Run(ctx context.Context) {
 	var jobs sync.WaitGroup
-	every := func(work func(*plan.Plan)) {
+	every := func(pause time.Duration, work func(*plan.Plan)) {
 		jobs.Go(func() {
-			for running := true; running; running = clock.Sleep(ctx, tick) {
+			for running := true; running; running = clock.Sleep(ctx, pause) {
 				if p := lib.plan.Load(); p != nil {
 					work(p)
 				}
@@ -120,17 +120,17 @@ func (lib *Library) Run(ctx context.Context) {
 		})
 	}
 	failing := false
-	every(func(p *plan.Plan) {
+	every(tick, func(p *plan.Plan) {
 		err := lib.maintain(p)
 		if err != nil && !failing {
 			slog.Warn("cannot save the list of references", "error", err)
 		}
 		failing = err != nil
 	})
-	every(func(p *plan.Plan) { lib.collect(ctx, p) })
+	every(collectEvery, func(p *plan.Plan) { lib.collect(ctx, p) })
 	for _, other := range lib.peers {
-		every(func(*plan.Plan) { _ = lib.pull(ctx, other) }) // the peer notes a failure
-		every(func(p *plan.Plan) { lib.copyLacking(ctx, p, other) })
+		every(tick, func(*plan.Plan) { _ = lib.pull(ctx, other) }) // the peer notes a failure
+		every(tick, func(p *plan.Plan) { lib.copyLacking(ctx, p, other) })
 	}
 	jobs.Wait()
 	err := lib.save()
