@@ -42,6 +42,8 @@ type ModelRecord struct {
 	// From is the version whose bytes this one repeats.
 	From  plan.Version `json:"from,omitempty"`
 	Needs ModelNeeds   `json:"needs,omitzero"`
+	// Metadata has the publisher's free notes, such as the training run. It is no part of the model.
+	Metadata map[string]string `json:"metadata,omitempty"`
 	// Used is the Seq of the change that published it or last made it good. Clean-up takes the lowest first.
 	Used uint64 `json:"used"`
 	// Proven says that it has been good on some line.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
+	"kestrel/internal/cli/registry"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
@@ -22,36 +24,48 @@ import (
 )
 
 func (a *app) modelCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "model", Short: "Publish, list and delete model versions", SuggestFor: []string{"publish"}}
-	cmd.AddCommand(a.modelPublishCommand(), a.modelListCommand(), a.modelDeleteCommand())
+	cmd := &cobra.Command{Use: "model", Short: "Publish, list, download and delete model versions", SuggestFor: []string{"publish"}}
+	cmd.AddCommand(a.modelPublishCommand(), a.modelListCommand(), a.modelShowCommand(), a.modelGetCommand(), a.modelDeleteCommand())
 	return cmd
 }
 
 func (a *app) modelPublishCommand() *cobra.Command {
 	var version, from versionFlag
 	cmd := &cobra.Command{
-		Use:   "publish DIR_OR_FILE --version VERSION",
+		Use:   "publish DIR_OR_FILE_OR_URL --version VERSION",
 		Short: "Store a model at HQ under a name",
 		Long: `Uploads a model, and returns once a majority of HQ's replicas holds its verified bytes. No node gets it until a rollout.
 A folder is uploaded whole, and needs a model.json. A file brings the model.json beside it and the model's other files, and no more.
+An oci:// URL names what 'oras push' has put into a registry. Its annotations become the version's metadata.
 A name stands for the same bytes for ever. After a false alarm, --from gives a withdrawn version's bytes a new name.`,
 		Example: `  kestrel model publish ./model --version v2
   kestrel model publish export/model.onnx --version v2
+  kestrel model publish oci://registry.example.com/vision/cracks:v2 --version v2 --meta run=4711
   kestrel model publish --from v2 --version v2b --reason "the labels were wrong, not the model"`,
 		Args: arguments(0, 1),
 	}
 	cmd.Flags().Var(&version, "version", "the new version's name (required)")
 	cobra.CheckErr(cmd.MarkFlagRequired("version"))
 	cmd.Flags().Var(&from, "from", "take the bytes of this published version; needs --reason")
+	meta := cmd.Flags().StringArray("meta", nil, "a note to keep with the version, as `KEY=VALUE`; may be repeated")
+	cmd.MarkFlagsMutuallyExclusive("from", "meta")
 	options := changeFlags(cmd, false)
 	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
 		switch {
 		case (len(args) == 0) == (from.Version == ""):
-			return badInput(errors.New("give either a model's folder or file, or --from VERSION"))
+			return badInput(errors.New("give either a model's folder, file or URL, or --from VERSION"))
 		case len(args) == 0:
 			return a.showChange(hq.Republish(ctx, from.Version, version.Version, options()))
 		}
-		return a.showChange(a.upload(ctx, hq, args[0], version.Version, options()))
+		metadata, err := parseMetadata(*meta)
+		if err != nil {
+			return err
+		}
+		req := api.PublishRequest{Options: options(), Metadata: metadata}
+		if reference, ok := strings.CutPrefix(args[0], registry.Scheme); ok {
+			return a.showChange(a.uploadFromRegistry(ctx, hq, reference, version.Version, req))
+		}
+		return a.showChange(a.upload(ctx, hq, args[0], version.Version, req))
 	})
 	return cmd
 }
@@ -59,7 +73,7 @@ A name stands for the same bytes for ever. After a false alarm, --from gives a w
 // progressInterval is the time between two frames of an upload's progress. A quicker upload shows none.
 const progressInterval = 200 * time.Millisecond
 
-func (a *app) upload(ctx context.Context, hq *hqclient.Client, path string, v plan.Version, options api.Options) (api.Result, error) {
+func (a *app) upload(ctx context.Context, hq *hqclient.Client, path string, v plan.Version, req api.PublishRequest) (api.Result, error) {
 	var sent, size atomic.Int64
 	showing, stop := context.WithCancel(ctx)
 	var shower sync.WaitGroup
@@ -82,7 +96,7 @@ func (a *app) upload(ctx context.Context, hq *hqclient.Client, path string, v pl
 		return api.Result{}, err
 	}
 	size.Store(model.Len())
-	return hq.Publish(ctx, v, model, options, sent.Store)
+	return hq.PublishAs(ctx, v, model, req, sent.Store)
 }
 
 // chooseUpload leaves the decoder unrecorded if HQ knows these files from before publishing recorded one. Publishing that

@@ -3,31 +3,37 @@ package hq
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
 	"slices"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+
+	"github.com/danielgtaylor/huma/v2"
 )
 
 func (r rest) modelCalls() {
 	answer(r, r.operation("models", "GET /v1/models", viewing, "List every version ever published"),
 		func(context.Context, *struct{}) ([]api.Model, error) { return listModels(r.machine.state()), nil })
 
-	upload := r.operation("upload", "POST /v1/uploads", access{role: plan.Publisher, local: true}, "Store a model's bytes until they are published")
-	upload.RequestBody = octetStream("The manifest's length as 4 bytes, big-endian; the manifest; then each file's bytes.")
-	answer(r, upload, func(ctx context.Context, _ *struct{}) (plan.Model, error) {
-		model, err := r.shelf.receive(ctx, callerOf(ctx).stream)
-		if err != nil {
-			return model, err
-		}
-		_, err = r.shelf.check(model)
-		return model, err
-	})
+	answer(r, r.operation("model", "GET /v1/models/{version}", viewing, "Show one version"),
+		func(_ context.Context, in *named) (api.Model, error) { return findModel(r.machine.state(), in.Version) })
+	files := r.operation("model-files", "GET /v1/models/{version}/files", access{role: plan.Publisher, local: true}, "Download a version's files")
+	files.Responses = map[string]*huma.Response{"200": {Description: "A tar archive.", Content: map[string]*huma.MediaType{"application/x-tar": {}}}}
+	register(r, files, r.modelFiles)
+
+	r.uploadCall("upload", "POST /v1/uploads", r.shelf.store.Receive,
+		"What the command line sends: the manifest's length as 4 bytes, big-endian; the manifest; then each file's bytes. Other clients use uploads/tar.")
+	r.uploadCall("upload-tar", "POST /v1/uploads/tar", r.shelf.store.ReceiveTar,
+		"An uncompressed tar archive of the model's files, with model.json at its top.")
 
 	publish := func(ctx context.Context, in *onVersion[api.PublishRequest]) proposal {
-		return propose(ctx, &in.Body.Options, rollout.Publish{Version: in.Version, Model: in.Body.Model})
+		return propose(ctx, &in.Body.Options, rollout.Publish{Version: in.Version, Model: in.Body.Model, Metadata: in.Body.Metadata})
 	}
 	answer(r, r.operation("preview-publish", "POST /v1/previews/models/{version}", access{role: plan.Publisher}, "Say what publishing would do"),
 		func(ctx context.Context, in *onVersion[api.PublishRequest]) (api.Result, error) {
@@ -40,7 +46,7 @@ func (r rest) modelCalls() {
 			if ctx.Err() != nil {
 				return api.Result{}, ctx.Err()
 			}
-			p.Command = rollout.PublishChecked{Publish: rollout.Publish{Version: in.Version, Model: in.Body.Model}, Needs: needs}
+			p.Command = rollout.PublishChecked{Publish: p.Command.(rollout.Publish), Needs: needs}
 			p.veto = err
 			return r.commit(ctx, p)
 		})
@@ -52,6 +58,56 @@ func (r rest) modelCalls() {
 		func(ctx context.Context, in *onVersion[*api.Options]) (api.Result, error) {
 			return r.commit(ctx, propose(ctx, in.Body, rollout.DeleteModel{Version: in.Version}))
 		})
+}
+
+// named is the input of a call that only names a version.
+type named struct {
+	Version plan.Version `path:"version"`
+}
+
+// receiver stores a model that comes in one format.
+type receiver func(context.Context, io.Reader) (plan.Model, error)
+
+func (r rest) uploadCall(id, route string, receive receiver, format string) {
+	upload := r.operation(id, route, access{role: plan.Publisher, local: true}, "Store a model's bytes until they are published")
+	upload.RequestBody = octetStream(format)
+	answer(r, upload, func(ctx context.Context, _ *struct{}) (plan.Model, error) {
+		model, err := r.shelf.receiveWith(ctx, receive, callerOf(ctx).stream)
+		if err != nil {
+			return model, err
+		}
+		_, err = r.shelf.check(model)
+		return model, err
+	})
+}
+
+func (s *server) modelFiles(_ context.Context, in *named) (*huma.StreamResponse, error) {
+	m, err := findModel(s.machine.state(), in.Version)
+	switch {
+	case err != nil:
+		return nil, err
+	case m.Deleted:
+		return nil, rollout.BadInput("HQ no longer holds the files of %s", m.Version)
+	case !s.shelf.store.Has(m.Digest):
+		return nil, fmt.Errorf("this replica has yet to copy %s from the others", m.Version)
+	}
+	return &huma.StreamResponse{Body: func(out huma.Context) {
+		out.SetHeader("Content-Type", "application/x-tar")
+		if err := s.shelf.store.WriteTar(out.BodyWriter(), m.Digest); err != nil {
+			slog.Warn("a model's download broke off", "version", m.Version, "error", err)
+			// The status has been sent. This breaks the stream, so that no client takes it for whole.
+			panic(http.ErrAbortHandler)
+		}
+	}}, nil
+}
+
+func findModel(state *rollout.State, v plan.Version) (api.Model, error) {
+	for _, m := range listModels(state) {
+		if m.Version == v {
+			return m, nil
+		}
+	}
+	return api.Model{}, rollout.BadInput("no model %.80q has been published", v)
 }
 
 func listModels(state *rollout.State) []api.Model {

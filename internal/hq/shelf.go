@@ -66,9 +66,13 @@ func newShelf(s *modelstore.Store, sources []modelstore.Source, named func() []p
 
 // receive stores an upload, and pins it.
 func (s *shelf) receive(ctx context.Context, upload io.Reader) (plan.Model, error) {
+	return s.receiveWith(ctx, s.store.Receive, upload)
+}
+
+func (s *shelf) receiveWith(ctx context.Context, receive receiver, upload io.Reader) (plan.Model, error) {
 	s.receiving.RLock()
 	defer s.receiving.RUnlock()
-	model, err := s.store.Receive(ctx, upload)
+	model, err := receive(ctx, upload)
 	if err == nil {
 		s.pinHeld(model)
 	}

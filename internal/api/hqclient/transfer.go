@@ -2,6 +2,7 @@ package hqclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -11,6 +12,8 @@ import (
 	"net/url"
 	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrel/internal/api"
 	"kestrel/internal/modelstore"
@@ -25,7 +28,12 @@ const copyPatience = time.Hour
 // name is committed. progress, which may be nil, hears how many of upload.Len() bytes have been sent; it starts again
 // from zero if the replica fails, and is not called if HQ has the version already.
 func (c *Client) Publish(ctx context.Context, v plan.Version, upload *modelstore.Upload, o api.Options, progress func(sent int64)) (api.Result, error) {
-	req := api.PublishRequest{Options: o, Model: upload.Model}
+	return c.PublishAs(ctx, v, upload, api.PublishRequest{Options: o}, progress)
+}
+
+// PublishAs is Publish with metadata. It fills in the request's Model.
+func (c *Client) PublishAs(ctx context.Context, v plan.Version, upload *modelstore.Upload, req api.PublishRequest, progress func(sent int64)) (api.Result, error) {
+	req.Model = upload.Model
 	// A name that will be refused should not cost an upload first.
 	preview, err := call[api.Result](ctx, c, request{method: http.MethodPost, path: pathOf("previews/models", v)}, req)
 	if err != nil {
@@ -63,17 +71,44 @@ func (c *Client) name(ctx context.Context, v plan.Version, req api.PublishReques
 	}
 }
 
+// Model returns one published version.
+func (c *Client) Model(ctx context.Context, v plan.Version) (api.Model, error) {
+	return get[api.Model](ctx, c, pathOf("models", v))
+}
+
+// ModelFiles hands read a tar archive of a version's files.
+func (c *Client) ModelFiles(ctx context.Context, v plan.Version, read func(archive io.Reader) error) error {
+	archive, w := io.Pipe()
+	var reader errgroup.Group
+	reader.Go(func() error {
+		err := read(archive)
+		if err == nil {
+			_, err = io.Copy(io.Discard, archive)
+		}
+		archive.CloseWithError(err)
+		return err
+	})
+	err := c.download(ctx, pathOf("models", v)+"/files", w, "download")
+	w.CloseWithError(err)
+	return cmp.Or(err, reader.Wait())
+}
+
 // Backup writes HQ's state, history and models to w. After an error, what it wrote is of no use.
 func (c *Client) Backup(ctx context.Context, w io.Writer, q api.BackupQuery) error {
 	path := "/v1/backup"
 	if q.Replaces != "" {
 		path += "?replaces=" + url.QueryEscape(q.Replaces)
 	}
+	return c.download(ctx, path, w, "backup")
+}
+
+// download tries the next replica only while nothing has been written.
+func (c *Client) download(ctx context.Context, path string, w io.Writer, what string) error {
 	return c.inTurn(ctx, func(replica int) error {
 		out := &tap{Writer: w, moved: func(int64) {}}
 		err := c.transfer(ctx, replica, http.MethodGet, path, nil, out, nil)
 		if err != nil && out.total > 0 {
-			return final{fmt.Errorf("the backup broke off: %w", err)}
+			return final{fmt.Errorf("the %s broke off: %w", what, err)}
 		}
 		return err
 	})

@@ -15,8 +15,9 @@ type Command interface {
 
 // Publish names a model whose verified bytes a majority of replicas holds.
 type Publish struct {
-	Version plan.Version
-	Model   plan.Model
+	Version  plan.Version
+	Model    plan.Model
+	Metadata map[string]string
 }
 
 // Republish gives a published model's bytes a new name, after a false alarm. It needs a reason.

@@ -61,7 +61,7 @@ func TestADecisionHoldsOnlyWhereItWasMade(t *testing.T) {
 func TestBadInput(t *testing.T) {
 	s := commit(t, founded(t, grid(2, 2)), start(t, "version: v2"))
 	for _, c := range []Command{
-		Publish{"v1", publish("other").Model}, publish("../v"), Rollback{Version: "v9"}, Rollback{Version: "v2", To: "v9"}, Rollback{Version: "v2", To: "v2"},
+		Publish{Version: "v1", Model: publish("other").Model}, publish("../v"), Rollback{Version: "v9"}, Rollback{Version: "v2", To: "v9"}, Rollback{Version: "v2", To: "v2"},
 		Pause{"v1"}, ApplyFleet{File: s.Fleet, Initial: "v9"}, DeleteModel{"v9"}, RevokeToken{"nobody"},
 		// These lack a reason.
 		Advance{"v2"}, Excuse{"v2", "p2"}, Republish{"v1", "v1b"},

@@ -83,7 +83,7 @@ func TestRollbackMayLeaveSomeLinesWithNothingButNotAll(t *testing.T) {
 }
 
 func TestTwinsFallTogetherUntilAPersonBringsThemBack(t *testing.T) {
-	s := says(t, withShaftLine(t), Publish{"again", publish("v2").Model}, nil, "same files as v2")
+	s := says(t, withShaftLine(t), Publish{Version: "again", Model: publish("v2").Model}, nil, "same files as v2")
 	s = commit(t, s, start(t, "version: again\nwaves: [{on: [p1/l1]}]"))
 	s = says(t, s, judgement(s, "again", gate.RollBack), nil, "v2 has the same files")
 	if !s.Held("p1/l3") || !fleet.NewScopes(s.Withdrawn["again"].Exposed...).CoversLine("p1/l3") {
@@ -127,7 +127,7 @@ func TestTheReinspectCapReachesThePlanAndOutlivesThePromotion(t *testing.T) {
 
 func TestFilesThatAPlantRolledBackDoNotReturnUnderANewName(t *testing.T) {
 	s := commit(t, founded(t, grid(2, 1)), Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}})
-	s = commit(t, s, Publish{"again", publish("v2").Model}, Republish{"v2", "cleared"})
+	s = commit(t, s, Publish{Version: "again", Model: publish("v2").Model}, Republish{"v2", "cleared"})
 	says(t, s, start(t, "version: again"), ErrRefused, "p1 has rolled back")
 	says(t, s, start(t, "version: again\nexcept: [p1]"), nil, "")
 	says(t, s, start(t, "version: cleared"), nil, "")

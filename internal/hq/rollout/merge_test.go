@@ -148,7 +148,7 @@ func TestAFleetFileRemovesOnlyNodesThatHQKnew(t *testing.T) {
 func TestOneNameForOtherFilesWaitsForAPerson(t *testing.T) {
 	old := founded(t, grid(2, 1))
 	lost := commit(t, release(t, old, "v3", gate.Evidence{}), Rollback{Version: "v2"})
-	s := commit(t, old, Publish{"v3", plan.Model{Digest: plan.Digest{9}, Size: 1}}, start(t, "version: v3"))
+	s := commit(t, old, Publish{Version: "v3", Model: plan.Model{Digest: plan.Digest{9}, Size: 1}}, start(t, "version: v3"))
 	merge := Merge{Plant: "p2", Plan: lost.Plan("p2")}
 	s = commit(t, s, merge)
 	if s.Knows("p2", merge.Plan.Point()) || s.IsWithdrawn("v3") || !s.IsWithdrawn("v2") || !strings.Contains(s.WhyNoPlan("p2"), "rollback v3") {

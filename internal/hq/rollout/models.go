@@ -58,7 +58,7 @@ func (c PublishChecked) decide(d *draft) error {
 			}
 		}
 	}
-	return d.publish(api.ModelRecord{Model: c.Model, Version: c.Version, Needs: c.Needs})
+	return d.publish(api.ModelRecord{Model: c.Model, Version: c.Version, Needs: c.Needs, Metadata: c.Metadata})
 }
 
 func (c Republish) decide(d *draft) error {
@@ -68,13 +68,17 @@ func (c Republish) decide(d *draft) error {
 	if c.From == c.Version {
 		return BadInput("the files of %s need a new name", c.From)
 	}
-	return d.publish(api.ModelRecord{Model: d.Models[c.From].Model, Version: c.Version, From: c.From, Needs: d.Models[c.From].Needs})
+	from := d.Models[c.From]
+	return d.publish(api.ModelRecord{Model: from.Model, Version: c.Version, From: c.From, Needs: from.Needs, Metadata: from.Metadata})
 }
 
 func (d *draft) publish(m api.ModelRecord) error {
 	v := m.Version
 	if _, err := plan.ParseVersion(string(v)); err != nil {
 		return BadInput("%w", err)
+	}
+	if err := checkMetadata(m.Metadata); err != nil {
+		return err
 	}
 	old, known := d.Models[v]
 	switch {
@@ -87,12 +91,18 @@ func (d *draft) publish(m api.ModelRecord) error {
 		if d.IsWithdrawn(v) {
 			d.detail("it stays rolled back")
 		}
+		if len(m.Metadata) > 0 && !maps.Equal(m.Metadata, old.Metadata) {
+			d.detail("it keeps the metadata that it was published with")
+		}
 		return nil
 	case known && old.Model != m.Model:
 		d.raise() // plans may name it, and its chunks are now cut differently
 	}
 	m.Published, m.By, m.Used = d.entry.Time, d.entry.By, d.entry.Seq
 	m.Proven, m.Stopgap = old.Proven, old.Stopgap
+	if len(old.Metadata) > 0 {
+		m.Metadata = old.Metadata
+	}
 	d.saveModel(m)
 	d.say(api.ActionPublish, v, "published %s", v)
 	if m.From != "" {

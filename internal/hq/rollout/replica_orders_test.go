@@ -31,7 +31,7 @@ func TestARepeatedRollbackMakesOneOrder(t *testing.T) {
 }
 
 func TestASuspensionStopsATwinInAPlantThatLacksTheVersion(t *testing.T) {
-	s := commit(t, founded(t, grid(1, 1)), Publish{"again", publish("v2").Model}, start(t, "version: again\nwaves: [{on: [p1]}]"))
+	s := commit(t, founded(t, grid(1, 1)), Publish{Version: "again", Model: publish("v2").Model}, start(t, "version: again\nwaves: [{on: [p1]}]"))
 	o, _ := running(s).Issue(s, Request{By: FirstAdmin, Command: Rollback{Version: "v2"}}, false, unsigned)
 	m := fence.Memory{Plan: s.Plan("p1")}
 	if _, listed := m.Plan.Models["v2"]; listed || o == nil || !m.Obey(*o) {
@@ -43,7 +43,7 @@ func TestASuspensionStopsATwinInAPlantThatLacksTheVersion(t *testing.T) {
 }
 
 func TestAPlantsRollbackTakesATwinThatHQGaveItMeanwhile(t *testing.T) {
-	s := commit(t, founded(t, grid(2, 1)), Publish{"again", publish("v2").Model}, start(t, "version: again\nwaves: [{on: ['*']}]"))
+	s := commit(t, founded(t, grid(2, 1)), Publish{Version: "again", Model: publish("v2").Model}, start(t, "version: again\nwaves: [{on: ['*']}]"))
 	s = says(t, s, Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}, nil, "again has the same files")
 	if !s.Plan("p1").Locals.Withdrawn("again") || s.Plan("p2").Locals.Withdrawn("again") || s.Rollouts["again"].Phase != "paused" {
 		t.Errorf("p1 has %v, p2 has %v, and the rollout is %s", s.Plan("p1").Locals, s.Plan("p2").Locals, s.Rollouts["again"].Phase)

@@ -35,7 +35,7 @@ func commit(t fataler, s *State, commands ...Command) *State {
 }
 
 func publish(v plan.Version) Publish {
-	return Publish{v, plan.Model{Digest: sha256.Sum256([]byte(v)), Size: 1}}
+	return Publish{Version: v, Model: plan.Model{Digest: sha256.Sum256([]byte(v)), Size: 1}}
 }
 
 func start(t fataler, text string) Start {

@@ -1,0 +1,102 @@
+// Package registry fetches a model from an OCI registry, as 'oras push' leaves it there.
+package registry
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	ocispec "github.com/opencontainers/image-spec/specs-go/v1"
+	"oras.land/oras-go/v2"
+	"oras.land/oras-go/v2/content/file"
+	"oras.land/oras-go/v2/registry/remote"
+	"oras.land/oras-go/v2/registry/remote/auth"
+	"oras.land/oras-go/v2/registry/remote/credentials"
+	"oras.land/oras-go/v2/registry/remote/retry"
+
+	"kestrel/internal/modelstore"
+)
+
+// Scheme begins a reference, as in oci://HOST/NAME:TAG.
+const Scheme = "oci://"
+
+// answerTimeout is how long a registry may take to begin an answer.
+const answerTimeout = time.Minute
+
+// Artifact is a model in a registry.
+type Artifact struct{ repository *remote.Repository }
+
+// Parse reads a reference that lacks its Scheme. It calls nobody.
+func Parse(reference string) (Artifact, error) {
+	repository, err := remote.NewRepository(reference)
+	if err != nil || repository.Reference.Reference == "" {
+		return Artifact{}, fmt.Errorf("write the model as %[1]sHOST/NAME:TAG or %[1]sHOST/NAME@sha256:DIGEST, with the name in lower case and no password", Scheme)
+	}
+	host := (&url.URL{Host: repository.Reference.Registry}).Hostname()
+	repository.PlainHTTP = host == "localhost" || net.ParseIP(host).IsLoopback()
+	return Artifact{repository}, nil
+}
+
+// Pull writes the artifact's files into an empty folder, and verifies each. It returns the manifest's annotations, and under
+// "source" the reference with the digest that was fetched. It signs in with what 'docker login' or 'oras login' has saved.
+func (a Artifact) Pull(ctx context.Context, dir string) (metadata map[string]string, _ error) {
+	logins, err := credentials.NewStoreFromDocker(credentials.StoreOptions{})
+	if err != nil {
+		return nil, err
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.ResponseHeaderTimeout = answerTimeout
+	defer transport.CloseIdleConnections()
+	a.repository.Client = &auth.Client{
+		Client: &http.Client{Transport: retry.NewTransport(transport)}, Cache: auth.NewCache(), Credential: credentials.Credential(logins),
+	}
+
+	found, text, err := oras.FetchBytes(ctx, a.repository, a.repository.Reference.Reference, oras.DefaultFetchBytesOptions)
+	if err != nil {
+		return nil, err
+	}
+	var manifest ocispec.Manifest
+	if err := json.Unmarshal(text, &manifest); err != nil {
+		return nil, fmt.Errorf("read the manifest: %w", err)
+	}
+	if err := checkLayers(manifest.Layers); err != nil {
+		return nil, err
+	}
+	files, err := file.New(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer files.Close()
+	if err := oras.CopyGraph(ctx, a.repository, files, found, oras.DefaultCopyGraphOptions); err != nil {
+		return nil, err
+	}
+
+	metadata = map[string]string{}
+	maps.Copy(metadata, manifest.Annotations)
+	pinned := a.repository.Reference
+	pinned.Reference = found.Digest.String()
+	metadata["source"] = Scheme + pinned.String()
+	return metadata, nil
+}
+
+func checkLayers(layers []ocispec.Descriptor) error {
+	var total int64
+	for _, layer := range layers {
+		if layer.Annotations[ocispec.AnnotationTitle] == "" {
+			return fmt.Errorf("%w: it has a layer with no file name, as a container's image does: push the model's files with 'oras push'", modelstore.ErrBadModel)
+		}
+		if layer.Size < 0 || layer.Size > modelstore.MaxSize-total {
+			return fmt.Errorf("%w: it is larger than the limit of %d GiB", modelstore.ErrBadModel, modelstore.MaxSize>>30)
+		}
+		total += layer.Size
+	}
+	if len(layers) == 0 {
+		return fmt.Errorf("%w: it lists no files: if it is an index, name one of its manifests", modelstore.ErrBadModel)
+	}
+	return nil
+}
