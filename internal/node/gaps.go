@@ -27,6 +27,8 @@ type gaps struct {
 	seen bool
 	// between has the times from one part to the next, and took how long the models had each.
 	between, took recent
+	// lastReference is how long the last reference took.
+	lastReference time.Duration
 	search
 }
 
@@ -34,8 +36,8 @@ type gaps struct {
 type search struct {
 	// looked is when the node last looked, and inVain for how long it has since a reference fitted.
 	looked, inVain time.Duration
-	// starved says that this was once too long, and stepsOut that the node therefore leaves its parts to its mates.
-	starved, stepsOut bool
+	// stepsOut says that this was once too long, so that the node leaves its parts to its mates.
+	stepsOut bool
 }
 
 func (g *gaps) arrived(now time.Duration) {
@@ -51,6 +53,14 @@ func (g *gaps) usual() time.Duration { return g.took.quantile(0.75) }
 // slack returns how long a part can wait for a reference, and still be judged in time.
 func (g *gaps) slack(deadline time.Duration) time.Duration {
 	return max(0, min(deadline/2, deadline*7/8-g.usual()))
+}
+
+// patience returns how long a part should wait for a reference that has been running for so long, before it goes to a mate.
+func (g *gaps) patience(running, deadline time.Duration) time.Duration {
+	if slack := g.slack(deadline); max(g.usual(), g.lastReference)-running <= slack {
+		return slack
+	}
+	return 0
 }
 
 var policy = os.Getenv("KESTREL_SCORING_POLICY")
@@ -72,16 +82,12 @@ func (g *gaps) open(now, deadline time.Duration, mates int) bool {
 		g.inVain = 0
 		return true
 	}
-	if g.inVain > starveAfter && !g.starved {
-		// This is decided once, since a node that steps out gets fewer parts afterwards.
+	if g.inVain > starveAfter && !g.stepsOut {
+		// This stands, since a node that steps out gets fewer parts and could no longer tell.
 		load := float64(g.usual()) / float64(g.between.quantile(0.5)) * float64(mates+1) / float64(mates)
-		g.starved, g.stepsOut = true, load <= matesLoad && policy != "gaps"
+		g.stepsOut = load <= matesLoad && policy != "gaps"
 	}
-	if g.stepsOut && mates > 0 {
-		return true
-	}
-	// The shortest gap may be a stall's. Rather than hold the rollout for ever, go by the usual gaps, with a thinner margin.
-	return g.starved && now-g.last+2*g.usual()-deadline*15/16 <= g.between.quantile(0.25)
+	return g.stepsOut && mates > 0
 }
 
 // fits reports whether the next part will be in time if a reference begins now.

@@ -59,11 +59,3 @@ func TestANodeThatFindsNoGapStepsOutOnlyIfItsMatesHaveRoom(t *testing.T) {
 		}
 	}
 }
-
-func TestAStallNowAndThenDoesNotEndTheScoringOnABusyLine(t *testing.T) {
-	g := afterParts(45*ms, 75*ms, 10*ms)
-	g.inVain = starveAfter
-	if !g.open(g.last+46*ms, deadline, 2) || g.open(g.last+63*ms, deadline, 2) {
-		t.Error("want a reference right after a part, and none after one that had to wait")
-	}
-}

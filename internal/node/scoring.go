@@ -34,8 +34,8 @@ type scoring struct {
 	// slot is the model that has a reference in hand, or nil, and done is closed when it has finished.
 	slot *slot
 	done chan struct{}
-	// began is when it was given that, and took how long the one before took.
-	began, took time.Duration
+	// began is when it was given that.
+	began time.Duration
 	// freeMates counts the line mates that were free when the task began.
 	freeMates int
 	// settled is signalled when the node has no live part left.
@@ -224,7 +224,7 @@ func (n *node) scoreReference(s *slot, r fetched) reference.Answer {
 	defer n.clearAway()
 	s.users--
 	close(n.scoring.done)
-	n.scoring.slot, n.scoring.took = nil, clock.Now()-n.scoring.began
+	n.scoring.slot, n.scoring.gaps.lastReference = nil, clock.Now()-n.scoring.began
 	switch {
 	case errors.Is(err, runtime.ErrCrashed):
 		n.died(s, err)
@@ -259,12 +259,10 @@ func (n *node) passReference(upload time.Duration) error {
 		n.mu.Unlock()
 		return nil
 	}
-	done, covered, slack := s.done, s.freeMates > 0 && policy != "gaps", s.gaps.slack(duty.Deadline)-upload
-	if s.began+max(s.gaps.usual(), s.took) > now+slack {
-		slack = 0
-	}
+	done, covered := s.done, s.freeMates > 0 && policy != "gaps"
+	patience := s.gaps.patience(now-s.began, duty.Deadline-upload)
 	n.mu.Unlock()
-	timer := time.NewTimer(slack)
+	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	select {
 	case <-done:
