@@ -1,7 +1,6 @@
 package node
 
 import (
-	"os"
 	"slices"
 	"time"
 )
@@ -63,16 +62,8 @@ func (g *gaps) patience(running, deadline time.Duration) time.Duration {
 	return 0
 }
 
-var policy = os.Getenv("KESTREL_SCORING_POLICY")
-
 // open reports whether a reference may begin now. mates is how many nodes could take this one's parts, if they must.
 func (g *gaps) open(now, deadline time.Duration, mates int) bool {
-	switch policy {
-	case "queue":
-		return true
-	case "idle", "divert":
-		return g.inHand == 0
-	}
 	g.inVain += min(now-g.looked, idleLook)
 	g.looked = now
 	if g.inHand > 0 {
@@ -85,7 +76,7 @@ func (g *gaps) open(now, deadline time.Duration, mates int) bool {
 	if g.inVain > starveAfter && !g.stepsOut {
 		// This stands, since a node that steps out gets fewer parts and could no longer tell.
 		load := float64(g.usual()) / float64(g.between.quantile(0.5)) * float64(mates+1) / float64(mates)
-		g.stepsOut = load <= matesLoad && policy != "gaps"
+		g.stepsOut = load <= matesLoad
 	}
 	return g.stepsOut && mates > 0
 }

@@ -38,7 +38,7 @@ func (l *simulatedLine) part(now time.Duration) {
 		if node == 0 {
 			l.gaps.arrived(now)
 			patience := l.gaps.patience(now-l.began, deadline)
-			if now+patience < l.ends && len(l.turns) > 1 && policy != "queue" && policy != "idle" && policy != "gaps" {
+			if now+patience < l.ends && len(l.turns) > 1 {
 				now += patience + ms
 				l.avoidUntil = now + 200*ms
 				continue

@@ -98,7 +98,7 @@ func (n *node) begin(j *job) error {
 	j.first = j.ask(n.slots[j.duty.Version])
 	n.scoring.gaps.inHand++
 	// Behind a reference, a second opinion would be late through no fault of its own.
-	if s := n.slots[j.duty.Second]; s != nil && (s != n.scoring.slot || policy == "queue" || policy == "idle") && n.share.admit() {
+	if s := n.slots[j.duty.Second]; s != nil && s != n.scoring.slot && n.share.admit() {
 		j.second = j.ask(s)
 		n.background.Go(func() { n.score(j, j.second) })
 	}

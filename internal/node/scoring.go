@@ -204,7 +204,7 @@ func (n *node) takeGap(v plan.Version) (s *slot, possible bool) {
 	// A candidate in shadow holds no verdict up, and takes no more of the machine than its second opinions would.
 	inShadow := v != duty.Version && v == duty.Newer && n.scoring.gaps.usual() <= duty.Deadline*7/8
 	now := clock.Now()
-	if duty.Version != "" && !(inShadow && policy != "queue" && policy != "idle") && !n.scoring.gaps.open(now, duty.Deadline, n.scoring.freeMates) {
+	if duty.Version != "" && !inShadow && !n.scoring.gaps.open(now, duty.Deadline, n.scoring.freeMates) {
 		return nil, true
 	}
 	s.users++
@@ -255,11 +255,11 @@ func (n *node) passReference(upload time.Duration) error {
 	now, duty, s := clock.Now(), n.duty(), &n.scoring
 	s.gaps.arrived(now)
 	s.gaps.inHand++
-	if s.slot == nil || s.slot.version != duty.Version || policy == "queue" || policy == "idle" {
+	if s.slot == nil || s.slot.version != duty.Version {
 		n.mu.Unlock()
 		return nil
 	}
-	done, covered := s.done, s.freeMates > 0 && policy != "gaps"
+	done, covered := s.done, s.freeMates > 0
 	patience := s.gaps.patience(now-s.began, duty.Deadline-upload)
 	n.mu.Unlock()
 	timer := time.NewTimer(patience)
