@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	jsonv1 "github.com/go-json-experiment/json/v1"
 	"github.com/klauspost/compress/s2"
 
 	"kestrel/internal/fleet"
@@ -47,7 +48,8 @@ func (id *Identity) readPlan(signed *plan.Signed, plant fleet.PlantID) (*plan.Pl
 	var p plan.Plan
 	text, err := s2.Decode(nil, signed.Body)
 	if err == nil {
-		err = json.Unmarshal(text, &p)
+		// Every node reads every plan, and this follows the rules of encoding/json in half the time.
+		err = jsonv1.Unmarshal(text, &p)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read plan: %w", err)

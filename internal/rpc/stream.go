@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	json "github.com/go-json-experiment/json/v1" // encoding/json's rules in half the time
 
 	"kestrel/internal/pki"
 )
