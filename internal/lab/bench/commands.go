@@ -204,7 +204,7 @@ func (s *session) command(ctx context.Context, name string, values ...any) {
 // settle waits until HQ has heard every node at the newest epoch, so that the next call meets a whole fleet at ease.
 func (s *session) settle(ctx context.Context) {
 	s.do(func() error { return s.AwaitWhole(ctx) })
-	clock.Sleep(ctx, 10*sparsePause)
+	clock.Sleep(ctx, 2*retryPause)
 }
 
 // file writes a file for a command to read, and returns its path.

@@ -19,10 +19,8 @@ import (
 )
 
 const (
-	// sparsePause is the time between the exchanges of an extra that hurries through years of rollouts.
-	sparsePause = 40 * time.Millisecond
-	retryPause  = 200 * time.Millisecond
-	callLimit   = rpc.MaxHold + 5*time.Second
+	retryPause = 200 * time.Millisecond
+	callLimit  = rpc.MaxHold + 5*time.Second
 )
 
 // extraAgent talks to HQ as a site agent does: it holds a poll on each replica, and a real agent's rules make and pace its reports.
@@ -138,13 +136,13 @@ func (a *extraAgent) report(ctx context.Context) {
 			leader = (leader + 1) % len(a.replicas)
 			continue
 		}
+		if sparse {
+			answer.Gap = 0
+		}
 		rules.Confirmed(clock.Now(), e, answer)
 		last = answer
 
 		gap, pace := rules.Pace()
-		if sparse {
-			gap = sparsePause
-		}
 		if _, now := rules.News(); now == urgent && !nodes.changing(began) {
 			select {
 			case <-time.After(began + pace - clock.Now()):
