@@ -119,7 +119,7 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 	return h.decision(ev)
 }
 
-func newHearing(in Input, tallies []health.Tally) *hearing {
+func newHearing(in Input, tallies []*health.Tally) *hearing {
 	h := &hearing{
 		Input: in, rules: Rules(in.Criteria), units: make(map[fleet.Scope]*unit, len(in.Lines)), whole: unit{scope: fleet.Everything, level: fleetLevel, since: 1},
 		stops: map[Outcome]Decision{}, held: map[fleet.Scope]string{},
@@ -128,8 +128,7 @@ func newHearing(in Input, tallies []health.Tally) *hearing {
 		h.addLine(line)
 	}
 	shares := map[fleet.Scope]*unit{}
-	for i := range tallies {
-		t := &tallies[i]
+	for _, t := range tallies {
 		u := h.units[t.Scope]
 		if u == nil || t.Wave > in.Wave {
 			continue

@@ -12,7 +12,8 @@ import (
 // come. A new pool takes all that has come so far as one step, so a change of leader loses no evidence, only the
 // knowledge of when it came. The zero value is ready.
 type Pool struct {
-	tallies []health.Tally
+	// tallies has pointers, since a large fleet's take 100 MB, which a growing slice would hold twice.
+	tallies []*health.Tally
 	index   map[health.Key]int
 	fleet   fleetDetectors
 }
@@ -24,12 +25,12 @@ func (p *Pool) Take(t *health.Tally) bool {
 	case !WellFormed(t), known && (p.tallies[i].Fuller(t) || p.tallies[i].Equal(t)):
 		return false
 	case known:
-		p.tallies[i] = *t
+		*p.tallies[i] = *t
 		return true
 	case p.index == nil:
 		p.index = map[health.Key]int{}
 	}
-	p.index[t.Key], p.tallies = len(p.tallies), append(p.tallies, *t)
+	p.index[t.Key], p.tallies = len(p.tallies), append(p.tallies, new(*t))
 	return true
 }
 
@@ -60,8 +61,8 @@ func WellFormed(t *health.Tally) bool {
 // detect returns the fleet's detector, and then those of the classes by name.
 func (p *Pool) detect(now time.Duration) []finding {
 	var plants []*health.Tally
-	for i := range p.tallies {
-		if t := &p.tallies[i]; isPlant(t.Scope) {
+	for _, t := range p.tallies {
+		if isPlant(t.Scope) {
 			plants = append(plants, t)
 		}
 	}
