@@ -66,7 +66,7 @@ type FleetWatch struct {
 	Soundest map[string]health.Balance `json:"soundest,omitempty"`
 }
 
-// RecallByClass sums the tallies' Recall under the name "", and that of each class under its own.
+// RecallByClass sums the tallies' Recall under the name "", and that of each class under its own. It leaves out what is accepted.
 func RecallByClass(tallies ...*health.Tally) map[string]health.Balance {
 	totals := map[string]health.Balance{"": {}}
 	add := func(name string, b health.Balance) {
@@ -77,6 +77,11 @@ func RecallByClass(tallies ...*health.Tally) map[string]health.Balance {
 		add("", t.Sums.Recall)
 		for _, c := range t.Classes {
 			add(c.Class, c.Recall)
+		}
+		for _, c := range t.Accepted {
+			rest := totals[c.Class]
+			rest.Add(&c.Recall, -1)
+			totals[c.Class] = rest
 		}
 	}
 	return totals

@@ -24,6 +24,9 @@ type Tally struct {
 	Doubts  []Doubt     `json:"doubts,omitempty"`
 	// Labelled is only in a version's tally. It lists the lines that have lately had a batch of labels, since its promotion.
 	Labelled []fleet.LineID `json:"labelled,omitempty"`
+	// Accepted is only in a version's tally. It has the part of Classes, and under the name "" that of Sums.Recall, which is
+	// from rollouts that a person ran without a comparison. No watch holds that against the version.
+	Accepted []ClassSums `json:"accepted,omitempty"`
 	// Served is all that a withdrawn version's tally has.
 	Served []Served `json:"served,omitempty"`
 }
@@ -46,7 +49,7 @@ type Key struct {
 // Equal reports whether two tallies say the same.
 func (t *Tally) Equal(other *Tally) bool {
 	return t.Key == other.Key && t.Labels == other.Labels && t.Counts == other.Counts && t.Sums == other.Sums &&
-		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts) &&
+		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts) && slices.Equal(t.Accepted, other.Accepted) &&
 		slices.Equal(t.Labelled, other.Labelled) && slices.Equal(t.Served, other.Served)
 }
 
@@ -66,16 +69,22 @@ func (t *Tally) Add(other *Tally, times int64) {
 	t.Counts.add(&other.Counts, times)
 	t.Sums.Add(&other.Sums, float64(times))
 	t.Sums = t.Sums.Rounded()
-	t.Classes = slices.Clone(t.Classes)
-	for _, c := range other.Classes {
-		i, known := slices.BinarySearchFunc(t.Classes, c.Class, func(own ClassSums, name string) int { return cmp.Compare(own.Class, name) })
+	t.Classes = addClasses(t.Classes, other.Classes, times)
+	t.Accepted = addClasses(t.Accepted, other.Accepted, times)
+}
+
+func addClasses(classes, others []ClassSums, times int64) []ClassSums {
+	classes = slices.Clone(classes)
+	for _, c := range others {
+		i, known := slices.BinarySearchFunc(classes, c.Class, func(own ClassSums, name string) int { return cmp.Compare(own.Class, name) })
 		if !known {
-			t.Classes = slices.Insert(t.Classes, i, ClassSums{Class: c.Class})
+			classes = slices.Insert(classes, i, ClassSums{Class: c.Class})
 		}
-		sum := &t.Classes[i].Recall
+		sum := &classes[i].Recall
 		sum.Add(&c.Recall, float64(times))
 		*sum = sum.Rounded()
 	}
+	return classes
 }
 
 // Doubt is evidence against the candidate that does not prove it worse.

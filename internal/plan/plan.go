@@ -94,11 +94,14 @@ type Release struct {
 	// Unwatched says that it is not compared with the version before it: its rollout turned that off, or a rollback chose it.
 	Unwatched bool `json:"unwatched,omitempty"`
 	// SentBack says that its rollout took lines back to it from a newer version. It may well be the weaker of the two,
-	// and other lines rely on it, so counts never withdraw it.
+	// and other lines rely on it, so those lines' counts never withdraw it.
 	SentBack bool `json:"sent_back,omitempty"`
 	// ReinspectCap is what its rollout file set instead of DefaultMaxReinspect, or zero.
 	ReinspectCap float64 `json:"reinspect_cap,omitempty"`
 }
+
+// Compared reports whether a loss against the version before it counts against the release.
+func (r Release) Compared() bool { return !r.Unwatched && !r.SentBack }
 
 // MaxReinspect returns the share of a line's parts that the version before it may send to re-inspection.
 func (r Release) MaxReinspect() float64 { return cmp.Or(r.ReinspectCap, DefaultMaxReinspect) }

@@ -25,27 +25,22 @@ func (c ProvenLoss) decide(d *draft) error {
 }
 
 // Counted returns the stage of each version that is a candidate or good somewhere, and whether the fleet-wide watch may
-// withdraw it. It may not if a person has chosen the version for any line without a comparison, or knowing it to be older.
+// withdraw it. It may while any line compares the version with the one before: plants mark the counts of the others as accepted.
 func (s *State) Counted() (stages map[plan.Version]api.Stage, watched map[plan.Version]bool) {
-	releases := map[plan.Release]bool{}
+	stages, watched = map[plan.Version]api.Stage{}, map[plan.Version]bool{}
 	for _, good := range s.Good {
 		for _, r := range good {
-			releases[r] = true
-		}
-	}
-	stages, watched = map[plan.Version]api.Stage{}, map[plan.Version]bool{}
-	for r := range releases {
-		if !s.IsWithdrawn(r.Version) {
-			stages[r.Version], watched[r.Version] = api.StagePromoted, true
+			if s.IsWithdrawn(r.Version) {
+				continue
+			}
+			stages[r.Version] = api.StagePromoted
+			if r.Compared() {
+				watched[r.Version] = true
+			}
 		}
 	}
 	for _, r := range s.Active() {
-		stages[r.Version], releases[r.Release] = api.StageRollout, true
-	}
-	for r := range releases {
-		if r.Unwatched || r.SentBack {
-			delete(watched, r.Version)
-		}
+		stages[r.Version] = api.StageRollout
 	}
 	return stages, watched
 }

@@ -3,6 +3,8 @@ package tracker_test
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,6 +67,33 @@ func TestWatchWithdrawsOnlyAComparedVersionOnPlantsOwnTotals(t *testing.T) {
 				t.Errorf("the history has %+v", last)
 			}
 		})
+	}
+}
+
+func TestALineWithoutAComparisonLeavesTheOthersWatched(t *testing.T) {
+	s := promoted(t, standardFleet, "{}")
+	// As after a rollback --to, or a rollout of its own with the comparison off.
+	chosen := *s.state
+	chosen.Good = maps.Clone(chosen.Good)
+	chosen.Good["p03/l01"] = []plan.Release{{Version: "v2", Since: chosen.Epoch, Unwatched: true}}
+	chosen.Seq++
+	s.state = &chosen
+	view := must[api.FleetView](t)(s.tracker.Status(s.state, fleet.Everything, s.now))
+	if !slices.ContainsFunc(view.Unwatched, func(u api.Unwatched) bool { return u.Lines == 1 && strings.Contains(u.Reason, "without a comparison") }) {
+		t.Errorf("status has %+v", view.Unwatched)
+	}
+
+	accepted := health.Tally{Key: health.Key{Scope: "p03", Version: "v2"}, Labels: 100}
+	accepted.Sums.Recall = health.Balance{Against: 60, Base: 100}
+	accepted.Accepted = []health.ClassSums{{Recall: accepted.Sums.Recall}}
+	s.send("p03", 1, health.Report{Tallies: []health.Tally{accepted}})
+	if err := s.step(); err != nil || s.state.IsWithdrawn("v2") {
+		t.Fatalf("a loss that was accepted has withdrawn v2: %v", err)
+	}
+	s.sendTotals("p01", "p01", "v2", 10)
+	s.sendTotals("p02", "p02", "v2", 10)
+	if err := s.step(); err != nil || !s.state.IsWithdrawn("v2") {
+		t.Fatalf("the other lines' loss has not withdrawn v2: %v", err)
 	}
 }
 

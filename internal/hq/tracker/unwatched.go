@@ -55,7 +55,7 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 		return blindSpot{} // the rollout's gate accounts for it
 	case release.SentBack:
 		return blindSpot{sentBack, release.Version}
-	case !t.counted(s).watched[release.Version] && chosenUncompared(s, p, release.Version):
+	case release.Unwatched:
 		return blindSpot{notCompared, release.Version}
 	case len(good) == 1:
 		return blindSpot{noEarlier, release.Version}
@@ -74,13 +74,6 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 		return blindSpot{notServingYet, release.Version}
 	}
 	return blindSpot{noSecond, release.Version}
-}
-
-// chosenUncompared reports whether any of the plant's lines got the version without a comparison, which ends the plant's watch on it.
-func chosenUncompared(s *rollout.State, p *fleet.Plant, v plan.Version) bool {
-	return slices.ContainsFunc(p.Lines, func(line fleet.Line) bool {
-		return slices.ContainsFunc(s.Good[line.ID], func(r plan.Release) bool { return r.Version == v && r.Unwatched })
-	})
 }
 
 // blindSpots gathers lines by why nothing watches them.

@@ -73,6 +73,7 @@ func (t *Tracker) takeTallies(s *rollout.State, a Arrival) {
 func knownClasses(p *fleet.Plant, t *health.Tally) bool {
 	unknown := func(class string) bool { return p == nil || !slices.Contains(p.Classes, class) }
 	return !slices.ContainsFunc(t.Classes, func(c health.ClassSums) bool { return unknown(c.Class) }) &&
+		!slices.ContainsFunc(t.Accepted, func(c health.ClassSums) bool { return c.Class != "" && unknown(c.Class) }) &&
 		!slices.ContainsFunc(t.Doubts, func(d health.Doubt) bool { return d.Class != "" && unknown(d.Class) })
 }
 

@@ -47,6 +47,15 @@ func (t trial) releases(p *plan.Plan) (found []plan.Release) {
 	return found
 }
 
+// compared returns a release whose loss the trial's counts would prove, if a line still has one.
+func (t trial) compared(p *plan.Plan) (_ plan.Release, ok bool) {
+	releases := t.releases(p)
+	if i := slices.IndexFunc(releases, plan.Release.Compared); i >= 0 {
+		return releases[i], true
+	}
+	return plan.Release{}, false
+}
+
 // evidence holds the gate's watch on each trial. It takes every part whatever the plan says, since a wiped agent may
 // get parts before a plan. Its lock is never held during I/O. The zero value is ready.
 type evidence struct {
@@ -99,6 +108,7 @@ func (e *evidence) tallies(p *plan.Plan) (all []health.Tally) {
 			continue
 		}
 		t.Classes = slices.DeleteFunc(slices.Clone(t.Classes), func(c health.ClassSums) bool { return !slices.Contains(p.Site.Classes, c.Class) })
+		t.Accepted = slices.DeleteFunc(t.Accepted, func(c health.ClassSums) bool { return c.Class != "" && !slices.Contains(p.Site.Classes, c.Class) })
 		t.Doubts = slices.DeleteFunc(slices.Clone(t.Doubts), func(d health.Doubt) bool { return !named(p, d) })
 		t.Labelled = slices.DeleteFunc(t.Labelled, func(line fleet.LineID) bool { return p.Line(line) == nil })
 		all = append(all, t)
@@ -108,14 +118,26 @@ func (e *evidence) tallies(p *plan.Plan) (all []health.Tally) {
 
 // versionTallies needs the lock. A rollout's watch counts for its version after the promotion too, as late labels come.
 func (e *evidence) versionTallies(p *plan.Plan) (tallies []health.Tally) {
-	watches := map[plan.Version][]*gate.Watch{}
+	watches, accepted := map[plan.Version][]*gate.Watch{}, map[plan.Version][]*gate.Watch{}
 	for t, w := range e.watches {
-		if releases := t.releases(p); len(releases) > 0 {
-			watches[releases[0].Version] = append(watches[releases[0].Version], w)
+		releases := t.releases(p)
+		if len(releases) == 0 {
+			continue
+		}
+		v := releases[0].Version
+		watches[v] = append(watches[v], w)
+		// After a promotion only the lines that compare the version give counts, so only a rollout's can be accepted.
+		if t.Rollout != 0 && !releases[0].Compared() {
+			accepted[v] = append(accepted[v], w)
 		}
 	}
 	for _, v := range slices.Sorted(maps.Keys(watches)) {
-		if t := gate.VersionTally(p.Plant, v, watches[v]...); t.Labels+t.Counts.Parts() > 0 {
+		t := gate.VersionTally(p.Plant, v, watches[v]...)
+		if len(accepted[v]) > 0 {
+			rollouts := gate.VersionTally(p.Plant, v, accepted[v]...)
+			t.Accepted = append([]health.ClassSums{{Recall: rollouts.Sums.Recall}}, rollouts.Classes...)
+		}
+		if t.Labels+t.Counts.Parts() > 0 {
 			tallies = append(tallies, t)
 		}
 	}
@@ -148,12 +170,12 @@ func (e *evidence) decisions(p *plan.Plan) (due []decision) {
 	}
 	for t, w := range e.watches {
 		// Late labels must not withdraw a version whose rollout was cancelled, nor one that was accepted without a comparison.
-		releases := t.releases(p)
-		if len(releases) == 0 || slices.ContainsFunc(releases, func(r plan.Release) bool { return r.Unwatched }) {
+		release, compared := t.compared(p)
+		if !compared {
 			continue
 		}
 		if alarm := w.Loss(); alarm != nil {
-			add(releases[0], alarm)
+			add(release, alarm)
 		}
 	}
 	for _, r := range p.Rollouts {
