@@ -52,4 +52,46 @@ times 125 looks for each plan. `746aa2d` ends that. **Its gain is within the noi
 | Bring the quiet time back | It serves only nodes that share cores, and delays every confirmation |
 | Hold the order back for a moment, so that the plan usually comes alone | It saves a round on shared cores, but gives up the head start where each node has its own. Not built |
 
-Still to be timed: a machine for each node, 24 plants, the runs with faults, and the leader's step at 30,000 nodes.
+## The second look: where the time went
+
+`perf` over all processes, for the second after each of three rollbacks (375 nodes on 8 cores), gave about 7 ms of CPU for each node beyond its parts.
+There was no hot spot because there were six warm ones. The times include `perf`'s own cost and cold caches.
+
+| Work | ms a node | What we did |
+|---|---|---|
+| Three saves: the order, the plan, and the first verdict of the good version | 1.6 | One. A suspension and the switch that it causes wait for the plan's sync, or a second |
+| Go's monitor thread, which wakes whenever the process does | 1.3 | Fewer wakings |
+| The garbage collector | 0.7 | Less garbage, by the rows around it |
+| Searching `PATH` for the JPEG decoder, in every poll | 0.7 | Gone |
+| Freeing the bad model, before the next node's turn | 0.4 | A suspended version stays loaded until the plan |
+| Reading the plan, and both agents' answers | 0.7 | A faster decoder, and an answer that has been overtaken is not decoded |
+| Two signature checks for the order | 0.2 | Gone for orders from the node's own agents, which could sign one anyway |
+
+Signatures had been our first suspect, and were the smallest item. The thaw's lock cost nothing, but its wait did: each part that a starved node held back
+looked at the lock every 2 ms. It now sleeps until the hold ends. About 4 ms a node remain, half of them in three rounds of polls.
+
+## Why the large labs collapsed
+
+Not in the rollback. They failed in the rollout before it, or as traffic began. Four seconds of a rollout took each node 66 ms of CPU, a quarter of it in TLS handshakes.
+Late parts make stations ask a second node, on a new connection, so the cameras took 9 cores in place of 3 and then ran out of open files.
+The benchmark now sends a tenth of the parts during those moments, if more than 32 nodes share a core.
+
+## Getting every switch ahead of every save
+
+Even 4 ms are 190 ms on a core with 47 nodes, and the last switch waits behind most of that. Release 1 avoided this with its quiet time. We built two ways
+that cost nothing where a node has its own core, and ran each in one lab on the same quiet machine. Neither is in the history, since both were switches in a throwaway build.
+
+- **Yield:** after an order, the node calls `sched_yield` once.
+- **Hold:** the agent keeps the plan from nodes that have switched for as long as others are switching, and at most 40 ms after the last did.
+
+| Last bad verdict, ms | 1,500 nodes on 32 cores | 6 plants of 125 nodes, 4 cores each | Late of 15,600 in those |
+|---|---|---|---|
+| Neither | 1,141, then out of files | 65, 67, 159, 64 | 26 to 170 |
+| Yield | 564, then out of files | 62, 62, 50, 59 | 194 to 509 |
+| Hold | 562, 799 | 63, 67, 66, 73 | 108 to 176 |
+| Both | 383, 133 | | |
+| Release 1 | 93, 113, 82 | 48, 54, 59, 51 | 7 to 49 |
+
+The hold is the quiet time under another name, and gains nothing with a machine for each plant, so we dropped it.
+
+NEXT

@@ -1,7 +1,7 @@
 # Separate machines, and real power loss
 
 The lab shares one kernel, clock and disk, and killing a process loses no unsynced write. So three things were tried on separate
-virtual machines: the install page, power cuts, and the fleet at full size. The scripts were throwaway and are not in the repository.
+virtual machines: the install page, power cuts, and the fleet at full size. Those scripts were throwaway. [The last section](#a-tool-that-anyone-can-repeat) is about the one that replaced them.
 
 All machines ran Debian 12 on AMD EPYC cores with 4 GiB a core. Their network is a tunnel that uses the machines' own processors,
 with a round trip of 1 to 2 ms. Cores can differ in speed by a factor of two between machines, and speeds vary between runs.
@@ -223,3 +223,17 @@ cameras on one four-core machine, and once spread out. The build was `68e7fb4`. 
 We asked for 180 machines and got 146, so 34 of them ran two nodes. On the shared machine, 58 of 431 quarter-seconds ended a gap of 250 ms or more.
 In every one of them the cores were at least 95% busy, with 304 tasks ready to run on average. Before the first wave they were about half busy, with 2 to 12.
 So the cores explain it. Each shape was run once, and the stalls were fewer than in the first report, whose models and build differed.
+
+## A tool that anyone can repeat
+
+`tools/machines` needs faults on 25 machines within milliseconds of a command on another, and must run any release.
+
+| Choice | Why |
+|---|---|
+| Every host gets the same arguments, and follows a timetable | A driver that sends commands would need a remote shell or a server of our own, and its delay would be in the fault's timing |
+| Hosts probe the operator's clock over UDP, and keep the quickest of the last 50 probes | Machines' clocks differ by tens of milliseconds, which is the figure itself |
+| It uses only documented commands and files | The same program times release 1. It does not time the baseline, which we did not try |
+| The firewall is `nft`, marking new connections and dropping the rest | A proxy that forgets covers only the link. Real filters found [a fault within the plant](forgotten-connections.md#what-we-missed-at-first) |
+
+It has not yet run on separate machines: none could be had on the day that it was written. `tools/machines/namespaces` plays the hosts on one machine.
+That kernel had no `netem`, so the delay is a relay between two TAP devices.
