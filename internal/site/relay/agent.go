@@ -71,8 +71,7 @@ type Agent struct {
 	// news counts the events that may make a held poll due, and urgent those that HQ should hear of at once.
 	news, urgent uint64
 	// told is the last thing said to the other agent.
-	told           poll.Peer
-	switchingUntil time.Duration
+	told poll.Peer
 }
 
 // New returns an agent that has just booted. number is its own, counting from 1, out of agents. boot is random and not

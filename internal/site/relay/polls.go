@@ -74,9 +74,6 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 		if !known || old.said.Report.Epoch != p.Report.Epoch {
 			a.countCopies()
 		}
-		if known && old.said.Report.Serving != p.Report.Serving && a.servesStopped(old.said.Report) {
-			a.noteSwitch(now)
-		}
 	}
 	a.nodes[p.Report.ID].boots = boots
 	a.noteStamp(p.Statement)
@@ -113,9 +110,6 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 		} else {
 			answer.View.Notice = answer.Notice.Load
 		}
-	}
-	if until := a.switchingUntil; answer.Plan != nil && now < until && !a.servesStopped(p.Report) {
-		return answer, until
 	}
 	confirmed := a.link.answered > h.exchanges
 	if confirmed {
