@@ -28,12 +28,12 @@ func (t *Tracker) pins(s *rollout.State, r *rollout.Rollout, now time.Duration) 
 			pins[line.ID] = append(pins[line.ID], n.Report.Serving)
 			// All of them are older than the candidate, which is not among them.
 			older := good[slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == n.Report.Serving })+1:]
-			// It also holds the newest version that it has yet to take, which may never load there. So all that it holds stay.
+			// The newest that it holds may be one that it has yet to take, and that never loads there. So two stay.
 			held := slices.DeleteFunc(slices.Clone(older), func(r plan.Release) bool { return !slices.Contains(n.Report.Holds, r.Version) })
 			if len(held) == 0 {
 				held = older[:min(1, len(older))]
 			}
-			for _, r := range held {
+			for _, r := range held[:min(2, len(held))] {
 				pins[line.ID] = append(pins[line.ID], r.Version)
 			}
 		}
