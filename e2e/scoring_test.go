@@ -29,6 +29,8 @@ import (
 // usualModel is as good as a real one, so that only many defects tell it from one at 0.90.
 var usualModel = runtime.Sim{Recall: 0.98, FalseRejectRate: 0.0025}
 
+const oneSlotPair = "plants:\n  - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}\n"
+
 func labsClosed(o *traffic.Options) { o.DefectRate, o.Rejects.Share, o.Passes.Share = 0.002, 0, 0 }
 
 // upWithReferences starts a lab on usualModel whose labs send no labels, and gives each of the lines 1,500 references.
@@ -88,17 +90,17 @@ func TestReferencesStopAModelThatIsBadOnOneLineBeforeItsFirstVerdict(t *testing.
 	r.inPlant("p02", 0, "references", "missed", "v2").says("p02-l03-D")
 
 	r.publish("v3", usualModel)
-	r.start("v3", quickGate)
-	r.awaitScoring("p01/l01", passed)
-	r.awaitScoring("p02/l03", passed)
+	epoch := r.start("v3", quickGate)
+	for _, line := range []fleet.LineID{"p01/l01", "p02/l03"} {
+		r.awaitScoring(line, func(s api.Scoring) bool { return s.Rollout == epoch && passed(s) })
+	}
 	r.awaitRollout("v3", api.Running, 2, "label")
 	r.run("rollout", "explain", "v3").says("reference")
 	r.neverServed("*", "v3", 0)
 }
 
 func TestALineThatCannotShadowScoresItsReferencesBeforeItServes(t *testing.T) {
-	const fleetText = "plants:\n  - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}\n"
-	r := upWithReferences(t, fleetText, "p01/l01")
+	r := upWithReferences(t, oneSlotPair, "p01/l01")
 	r.publish("v2", except(usualModel, runtime.Override{Scope: "p01", Recall: new(0.90)}))
 	r.start("v2", atOnce+oneSlotGate)
 	r.awaitRollout("v2", api.RolledBack, 0, "reference")
@@ -109,8 +111,8 @@ func TestALineThatCannotShadowScoresItsReferencesBeforeItServes(t *testing.T) {
 	slow := usualModel
 	slow.JudgeMS = 6
 	r.publish("v3", slow)
-	r.start("v3", atOnce+oneSlotGate)
-	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Counts.Scored() > 0 })
+	epoch := r.start("v3", atOnce+oneSlotGate)
+	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Rollout == epoch && s.Counts.Scored() > 0 })
 	r.neverServed("*", "v3", 0)
 	r.awaitServing("*", "v3")
 	r.awaitScoring("p01/l01", passed)
@@ -160,6 +162,20 @@ func TestPoisonousReferencesNeverTakeTwoMatesAndCanBeRemoved(t *testing.T) {
 	}
 	r.inPlant("p01", 0, remove...)
 	r.awaitScoring("p01/l01", passed)
+	line.awaitVerdicts("v2")
+}
+
+func TestADoubtOnReferencesKeepsAOneSlotLineOnItsVersionUntilAPersonDecides(t *testing.T) {
+	r := up(t, setup{fleet: oneSlotPair, model: probe{}.folder(t)})
+	line := r.probeLine()
+	line.flow(plainFrame, 25*time.Millisecond)
+	r.run(importFrames(t, r.Lab, oldFrame, 0, 50)...)
+	r.publishProbe("v2", probe{Picky: true})
+	r.run("rollout", "start", r.rolloutFile("v2", atOnce+oneSlotGate))
+	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Outcome == health.ReferencesDoubt })
+	r.awaitRollout("v2", api.Running, 1, "in doubt", "advance")
+	line.awaitVerdicts("v1")
+	r.run("rollout", "advance", "v2", "--reason", "those images are of the old camera")
 	line.awaitVerdicts("v2")
 }
 

@@ -25,7 +25,7 @@ Real processes, `BenchmarkScoringReferences`: late parts, the twin line's in bra
 | Divert | 1 (0), 80 s | 1,153 (0), 90 s |
 | Chosen | 2 (3), 190 s | 0 (0), 152 s |
 
-Those were the calmest of seven rounds. In the others the load reached 360, and the twin itself had up to 30% late parts. The chosen design's worst there were 503
+Those were the calmest of six rounds. In the others the load reached 360, and the twin itself had up to 30% late parts. The chosen design's worst there were 503
 against 374 (5 nodes, 45 ms, uneven) and 347 against 132 (2 nodes, 30 ms), before the last fixes below. To see small differences at all, I then played the same rule in
 virtual time (`TestScoringMakesNoPartLateInVirtualTime`), on six lines under three rhythms. Without scoring, no part is late there.
 

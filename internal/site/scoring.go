@@ -72,6 +72,7 @@ func (s *site) trial(id fleet.LineID) scoring.Trial {
 	if incumbent != "" && canTry {
 		t.Incumbent, t.Loaded = plan.Item{Version: incumbent, Model: p.Models[incumbent]}, loaded
 	}
+	t.CanShadow = slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return !n.OneSlot })
 	if i := slices.IndexFunc(p.Rollouts, func(r plan.Rollout) bool { return r.Since == candidate.Since }); offered && i >= 0 {
 		t.Candidate = plan.Item{Version: candidate.Version, Model: p.Models[candidate.Version]}
 		t.Offered, t.Criteria = candidate, p.Rollouts[i].Criteria

@@ -118,6 +118,10 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 			// A tripwire has put its plant in shadow, which it cannot run. It must still be heard from.
 			continue
 		}
+		if in.heldByDoubt(n) && r.Waived == r.Wave() && n.Known() && counted > in.since {
+			// Its references keep it off the candidate until this wave ends, and a person has overruled them.
+			continue
+		}
 		// A report from before the wave began may show the same version from an earlier rollout.
 		// A node that is not current may still show the candidate, but is on its way back from it.
 		runs := n.Known() && n.Report.Epoch >= r.Began[wave-1] && n.Report.State == health.Current &&
@@ -173,6 +177,11 @@ func (in *inspection) hasStandIn(plant fleet.PlantID) bool {
 	return has
 }
 
+// heldByDoubt reports whether the node stays on its version because its line's references leave the candidate in doubt.
+func (in *inspection) heldByDoubt(n *account.Node) bool {
+	return n.Report.Cause == health.ScoringReferences && in.watch(in.r).references[n.ID.Line()].Outcome == health.ReferencesDoubt
+}
+
 func (in *inspection) failedToLoad(n *account.Node) bool {
 	failed := n.Report.Cause == health.LoadFailed || n.Report.Cause == health.FailedOnMate
 	return n.Known() && n.Report.Epoch >= in.r.Since && failed && n.Report.About == in.r.Version
@@ -209,6 +218,8 @@ func (in *inspection) whyNot(n *account.Node, runs bool, counted time.Duration) 
 		return fmt.Sprintf("%s has rolled back %s by itself: excuse the plant, or roll back everywhere", id.Plant(), v)
 	case n.OneSlot && in.s.LineTripped(in.r, id.Line()) && !in.hasStandIn(id.Plant()):
 		return fmt.Sprintf("the tripwire of %s has put %s in shadow, which none of its required nodes can run: excuse the plant, or roll back", id.Plant(), v)
+	case in.heldByDoubt(n):
+		return fmt.Sprintf("the reference images of %s leave %s in doubt, and the line cannot run it in shadow: skip the line, or advance", id.Line(), v)
 	case runs && !in.failedToLoad(n):
 		return fmt.Sprintf("no complete counts from %s for %s", id, roughly(in.age(counted, in.now)))
 	default:

@@ -34,6 +34,8 @@ type Trial struct {
 	Candidate plan.Item
 	Offered   plan.Candidate
 	Criteria  plan.Criteria
+	// CanShadow says that some node of the line has two slots.
+	CanShadow bool
 	// Loaded lists the versions that some node of the line has in memory.
 	Loaded []plan.Version
 }

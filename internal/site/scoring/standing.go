@@ -88,7 +88,7 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 	if outcome != health.ReferencesScoring {
 		s.Due.Unscored = nil
 	}
-	if r.holds(outcome, t.Offered) {
+	if r.holds(outcome, t) {
 		s.Due.Hold = t.Candidate.Version
 	}
 	switch unloaded := func(v plan.Version) bool { return !slices.Contains(t.Loaded, v) }; {
@@ -119,9 +119,10 @@ func (b *Board) takeVerdicts(t *Trial) {
 	}
 }
 
-// holds reports whether nodes must not start to serve the candidate. A doubt holds them until its wave ends, which takes
-// the line's own labels or a person.
-func (r *run) holds(outcome health.ReferenceOutcome, c plan.Candidate) bool {
+// holds reports whether nodes must not start to serve the candidate. A doubt is for HQ to act on, but a line that can
+// have no second opinion does not serve under one either, until a person has ended the wave.
+func (r *run) holds(outcome health.ReferenceOutcome, t *Trial) bool {
+	c := t.Offered
 	if outcome != health.ReferencesDoubt {
 		r.doubtWave = 0
 		return outcome == health.ReferencesScoring || outcome == health.ReferencesLoss
@@ -129,7 +130,7 @@ func (r *run) holds(outcome health.ReferenceOutcome, c plan.Candidate) bool {
 	if r.doubtWave == 0 {
 		r.doubtWave = c.Wave
 	}
-	return r.doubtWave == c.Wave && !c.SentBack
+	return r.doubtWave == c.Wave && !c.SentBack && !t.CanShadow
 }
 
 // release returns the counts that may leave the plant. They move by whole batches, so that none tells of one image.
