@@ -22,7 +22,8 @@ func (a *app) plantQueueCommand() *cobra.Command {
 		Short: "List the parts whose labels the gate needs most",
 		Long: `Prints CSV with the parts to inspect, the most useful first. It shows no verdict, which would sway the inspector.
 Fill in the column "result" and send the file with 'kestrel plant labels'. Give a second look to another inspector
-than the one who first labelled the part.`,
+than the one who first labelled the part, among other parts and without the column "second_look": it is asked for
+only where the first label was "defective".`,
 		Example: "  kestrel plant queue --limit 50 > inspect.csv",
 		Args:    arguments(0, 0),
 	}

@@ -12,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"kestrel/internal/api"
@@ -91,9 +92,23 @@ func Mount(mux *http.ServeMux, agent Agent) (run func(context.Context)) {
 	room.Act("/reference/{line}/{key}", p.removeReference)
 	room.Serve("GET /reference/{line}/{key}/picture", p.referencePicture)
 	room.Otherwise(func(w http.ResponseWriter, r *http.Request) {
-		rpc.WriteError(w, rpc.Errorf(http.StatusNotFound, "a site agent has no call %.20s %.200q", r.Method, r.URL.Path))
+		status := http.StatusNotFound
+		if allowed := methodsAt(mux, r); len(allowed) > 0 {
+			status = http.StatusMethodNotAllowed
+			w.Header().Set("Allow", strings.Join(allowed, ", "))
+		}
+		rpc.WriteError(w, rpc.Errorf(status, "a site agent has no call %.20s %.200q", r.Method, r.URL.Path))
 	})
 	return signOuts.keepShared
+}
+
+// methodsAt returns the methods that the request's path has. A mux says so itself only while no pattern takes all paths.
+func methodsAt(mux *http.ServeMux, r *http.Request) []string {
+	methods := []string{http.MethodDelete, http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut}
+	return slices.DeleteFunc(methods, func(method string) bool {
+		_, pattern := mux.Handler(&http.Request{Method: method, URL: r.URL, Host: r.Host})
+		return pattern == "/"
+	})
 }
 
 func (p *pages) identify(ctx context.Context, token string) (caller api.Caller, err error) {
