@@ -127,9 +127,21 @@ func TestCutOffPlantRollsBackByItsOwnCountsAfterPromotion(t *testing.T) {
 	r.awaitServing("p01", "v1")
 	r.awaitServing("p02", "v2")
 
+	// A node that dies on the version may take its last records with it.
+	r.kill("p02/l01/n2")
 	r.heal("p01")
+	r.awaitServing("p02/l01/n1", "v1")
+	r.boot("p02/l01/n2")
 	r.awaitServing("*", "v1")
 	r.rollBackAndWait("v2")
+	r.await(func() error {
+		report := decode[api.Report](r.run("rollout", "report", "v2", "-o", "json"))
+		if len(report.Plants) != 2 || report.Plants[0].Incomplete || !report.Plants[1].Incomplete || len(report.Proofs) != 1 {
+			return fmt.Errorf("the report has the plants %+v and the proofs %+v", report.Plants, report.Proofs)
+		}
+		return nil
+	})
+	r.run("rollout", "report", "v2").says("by plant p01, automatically", "own counts proved a loss on p01", "or more", "Records of p02/l01 are missing")
 }
 
 func TestTraceAfterARollbackMatchesTheCamerasRecord(t *testing.T) {

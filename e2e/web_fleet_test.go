@@ -249,7 +249,7 @@ func (t *paperTotals) grow(p *plan.Plan) (tallies []health.Tally) {
 			release = c.Release
 		}
 		n := int64(i + 1)
-		served[release.Version] = append(served[release.Version], health.Served{Line: line.ID, Epoch: release.Since, Minutes: 1, Passed: 21_730 * n, Suspect: 60 * n})
+		served[release.Version] = append(served[release.Version], health.Served{Line: line.ID, Epoch: release.Since, Minutes: 1, Passed: 21_730 * n, Suspect: 60 * n, Whole: line.ID != "p05/l02"})
 	}
 	for v, lines := range served {
 		if t.served[v] = lines; v == "v41" {

@@ -143,7 +143,7 @@ func TestControlRoomShowsQualityRollsBackToANamedVersionAndReports(t *testing.T)
 	r.boot("p01/site")
 	r.await(func() error {
 		got := decode[api.Report](r.run("rollout", "report", "v3", "-o", "json"))
-		if len(got.Plants) != 2 || got.Plants[0].Passed != passed || got.Plants[0].Suspect != suspect || got.Confirmed.IsZero() || suspect >= passed {
+		if len(got.Plants) != 2 || got.Plants[0].Passed != passed || got.Plants[0].Suspect != suspect || got.Confirmed.IsZero() || got.Incomplete || suspect >= passed {
 			return fmt.Errorf("the traces have %d and %d parts, and the report %+v", passed, suspect, got)
 		}
 		return nil
@@ -201,4 +201,7 @@ func TestControlRoomsFitLongNamesAndHaveAPageForEveryAddress(t *testing.T) {
 		}
 	}
 	webCall(t, webClient(t, r.CA(), pki.HQ), http.MethodGet, room+"/v1/nothing", nil).is(http.StatusNotFound, `{"error"`)
+	agent := webClient(t, r.CA(), pki.Site)
+	webCall(t, agent, http.MethodGet, site+"/v1/nothing", nil).is(http.StatusNotFound, `{"error"`)
+	webCall(t, agent, http.MethodPut, site+"/v1/labels", nil).is(http.StatusMethodNotAllowed, `{"error"`)
 }

@@ -22,6 +22,17 @@ but those are the times of two parts. The plant sends their distance in minutes 
 HQ keeps each line's highest figures, since either agent may lack records. A plant with nothing to report sends an empty list, because otherwise a plant that
 only ran the version in shadow would look the same as one that is cut off.
 
+## Saying what is missing
+
+The first report stated its counts as if they were whole, and left gaps to each plant's trace. Yet a node that dies with the bad version is just the case in which
+someone reads it. An agent now runs the trace's own account of gaps, without the scan, and says of each line whether it is whole. The flag is "whole" and not "has gaps",
+so silence reads as incomplete, and HQ can keep it once either agent has said it. For that the agent lists every line, also those without a verdict: a line whose only node
+never shipped a record would otherwise look like one that never ran the version. HQ drops the lines that the version never reached, which the plant cannot know.
+
+A person's rollback had no evidence, since the leader drops a rollout's counts when it ends. A second entry after the rollback would have doubled the history, and asking the
+tracker would have made the rollback wait for its lock. The tracker publishes its latest evidence at each step, and the rollback takes that along.
+A plant's own proof travels with its counts and not in its decision: decisions are compared for equality, and the two agents' figures can differ by a label.
+
 ## Forms that cannot drift from what was read
 
 - The start page has the file and the button in one form, with the hash of the file whose plan is shown. An edited file leads back to its plan. With two forms,

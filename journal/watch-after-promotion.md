@@ -28,6 +28,11 @@ minute, and every advance that the gate had decided meanwhile would be refused.
 
 A minute of 240 plants (9,600 tallies, 60 looks and one save) took 38 ms of a busy EPYC core, and the entry had 62 kB without classes (`BenchmarkLeader`).
 
+## A line that a person chose
+
+At first one line with an uncompared release ended the watch on that version for the whole fleet, because that line's rollout is in the plant's total, and its loss was accepted.
+Leaving such rollouts out of the total would have emptied their charts. So the total says which part of it is accepted, and only the watch subtracts that.
+
 ## An agent that has forgotten
 
 HQ keeps the fuller of the two agents' totals. Within a rollout that is enough. A version can serve for longer than records are kept, though, and an agent
@@ -46,4 +51,5 @@ not: halving or doubling them moved the estimate by under 0.03 points. A real lo
 find out whether that is chance. It cannot feign a loss, and unweighted labels show 39.9.
 
 Second looks take no fixed 5% of the lab, as first designed: they come first, since they are few and a loss is not proven without them. Their column in the file tells
-an inspector who knows the rule that the first label was "defective". Mixing in decoys would hide that, at the lab's cost; it is not built.
+an inspector who knows the rule that the first label was "defective". Mixing in decoys would hide that, but an even mix doubles the cost of second looks, and
+the queue would have to remember how many it has handed out, or a page that shows one part at a time offers decoys for ever. It is not built; the docs tell the lab to hide the column.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -13,10 +14,12 @@ type Report struct {
 	Model   ModelRecord `json:"model"`
 	// Made is when the report was made, by the leader's clock like all its times.
 	Made time.Time `json:"made"`
-	// Decision is the change that withdrew the version. It has the evidence, if the gate had any.
+	// Decision is the change that withdrew the version. It has the evidence that the gate had then, whoever decided.
 	Decision *Entry `json:"decision"`
 	// LastJudged is the gate's last decision with evidence before that, if Decision has none.
 	LastJudged *Entry `json:"last_gate_decision,omitempty"`
+	// Proofs has the counts on which plants proved a loss by themselves.
+	Proofs []health.Proof `json:"plant_evidence,omitempty"`
 	// Rollback says who has yet to confirm. Confirmed is when HQ recorded that all had.
 	Rollback  RollbackStatus `json:"rollback"`
 	Confirmed time.Time      `json:"confirmed,omitzero"`
@@ -39,6 +42,8 @@ type Service struct {
 	Passed  int64 `json:"passed"`
 	// Suspect counts the passes that kestrel plant trace --suspect lists.
 	Suspect int64 `json:"suspect"`
+	// Incomplete says that records are missing or a plant has not reported, so that the true figures may be higher.
+	Incomplete bool `json:"incomplete,omitempty"`
 }
 
 // PlantReport is a plant that has reported what the version did there.
@@ -47,7 +52,7 @@ type PlantReport struct {
 	Service
 	// Open says that some of its nodes have not confirmed the rollback, so that its figures may rise.
 	Open bool `json:"open,omitempty"`
-	// Lines has those on which the version gave verdicts.
+	// Lines has those on which the version gave verdicts, or may have.
 	Lines []LineReport `json:"lines"`
 }
 
@@ -65,14 +70,33 @@ func (s *Service) Add(other Service) {
 	s.Minutes = max(s.Minutes, other.Minutes)
 	s.Passed += other.Passed
 	s.Suspect += other.Suspect
+	s.Incomplete = s.Incomplete || other.Incomplete
 }
 
-// Lines returns on how many lines the version gave verdicts.
-func (r Report) Lines() (n int) {
-	for _, p := range r.Plants {
-		n += len(p.Lines)
+// Ran returns on how many of the plant's lines the version is known to have given verdicts.
+func (p PlantReport) Ran() (n int) {
+	for _, line := range p.Lines {
+		if line.Minutes > 0 {
+			n++
+		}
 	}
 	return n
+}
+
+// Ran returns on how many lines the version is known to have given verdicts.
+func (r Report) Ran() (n int) {
+	for _, p := range r.Plants {
+		n += p.Ran()
+	}
+	return n
+}
+
+// Lines returns the lines of all plants.
+func (r Report) Lines() (lines []LineReport) {
+	for _, p := range r.Plants {
+		lines = append(lines, p.Lines...)
+	}
+	return lines
 }
 
 // Version returns the version that the report is about.

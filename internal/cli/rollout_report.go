@@ -6,7 +6,6 @@ import (
 	"math"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
@@ -50,14 +49,11 @@ func drawRollbackReport(p *page, r api.Report) {
 		drawQuality(p, r.Quality, false)
 	}
 	p.gap()
-	switch judged := cmp.Or(r.LastJudged, r.Decision); {
-	case judged.Evidence == nil:
-		p.line(plain.of("HQ has no evidence of the gate's on %s.", r.Version()))
-	case r.LastJudged != nil:
-		p.line(plain.of("The decision came with no evidence of the gate's. Its last, of %s, follows.", localTime(judged.Time)))
-		fallthrough
-	default:
-		drawEvidence(p, r.Version(), *judged.Evidence)
+	for _, sentence := range words.Grounds(r, localTime) {
+		p.line(plain.of("%s", sentence))
+	}
+	if e := cmp.Or(r.LastJudged, r.Decision).Evidence; e != nil {
+		drawEvidence(p, r.Version(), *e)
 	}
 	p.gap()
 	p.line(strong.of("What happened"))
@@ -73,10 +69,13 @@ func drawServices(p *page, r api.Report) {
 		if !s.From.IsZero() {
 			from = localTime(s.From)
 		}
-		if open {
+		if s.Incomplete {
+			note = alarm.of("incomplete")
+		} else if open {
 			note = wary.of("may rise")
 		}
-		return []span{t.of("%s", name), t.of("%s", from), t.of("%s", words.Minutes(s.Minutes)), t.of("%s", humanize.Comma(s.Passed)), t.of("%s", humanize.Comma(s.Suspect)), note}
+		passed, suspect := words.Parts(s.Passed, s.Incomplete), words.Parts(s.Suspect, s.Incomplete)
+		return []span{t.of("%s", name), t.of("%s", from), t.of("%s", words.Minutes(s.Minutes)), t.of("%s", passed), t.of("%s", suspect), note}
 	}
 	rows := [][]span{header("WHERE", "NOT BEFORE", "RAN FOR", "PASSED", "SUSPECT")}
 	for _, plant := range r.Plants {
@@ -84,6 +83,9 @@ func drawServices(p *page, r api.Report) {
 		for _, line := range plant.Lines {
 			rows = append(rows, row(plain, "  "+words.ReportLine(line), line.Service, false))
 		}
+	}
+	for _, id := range r.Unreported {
+		rows = append(rows, row(strong, string(id), api.Service{Incomplete: true}, false))
 	}
 	p.gap()
 	p.table("", rows)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"kestrel/internal/fleet"
@@ -18,6 +19,8 @@ type Alarm struct {
 	health.Doubt
 	// Reason gives the evidence in plain words. It holds only counts.
 	Reason string
+	// Proof has those counts, for a loss of recall.
+	Proof health.Proof
 }
 
 // detectors calls visit for each of the plant's detectors, the narrowest first, with a doubt that lacks only its ground.
@@ -53,6 +56,10 @@ func (w *Watch) Loss() *Alarm {
 		if d.Proven && alarm == nil {
 			doubt.Ground = plan.GroundRecall
 			alarm = w.alarm(plan.CountsRollback, doubt, &health.Sums{Recall: d.Total})
+			alarm.Proof = health.Proof{
+				Scope: scopeOf(w.Lines[0].Plant(), doubt.Line), Class: doubt.Class,
+				Defects: int64(math.Round(d.Total.Base)), Lost: int64(math.Round(d.Total.Against)), Gained: int64(math.Round(d.Total.For)),
+			}
 		}
 	})
 	return alarm

@@ -27,8 +27,9 @@ type Tally struct {
 	// Accepted is only in a version's tally. It has the part of Classes, and under the name "" that of Sums.Recall, which is
 	// from rollouts that a person ran without a comparison. No watch holds that against the version.
 	Accepted []ClassSums `json:"accepted,omitempty"`
-	// Served is all that a withdrawn version's tally has.
+	// Served and Proof are all that a withdrawn version's tally has.
 	Served []Served `json:"served,omitempty"`
+	Proof  Proof    `json:"proof,omitzero"`
 }
 
 // Key says which parts a tally counts.
@@ -50,7 +51,7 @@ type Key struct {
 func (t *Tally) Equal(other *Tally) bool {
 	return t.Key == other.Key && t.Labels == other.Labels && t.Counts == other.Counts && t.Sums == other.Sums &&
 		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts) && slices.Equal(t.Accepted, other.Accepted) &&
-		slices.Equal(t.Labelled, other.Labelled) && slices.Equal(t.Served, other.Served)
+		slices.Equal(t.Labelled, other.Labelled) && slices.Equal(t.Served, other.Served) && t.Proof == other.Proof
 }
 
 // Fuller reports whether t covers more labels and verdicts than other.

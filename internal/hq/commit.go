@@ -35,6 +35,12 @@ func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
 	case <-ctx.Done():
 		return api.Result{}, fmt.Errorf("HQ is busy: %w", replica.ErrNotApplied)
 	}
+	if c, isRollback := p.Command.(rollout.Rollback); isRollback {
+		if t, _ := s.leading(); t != nil {
+			c.Evidence = t.tracker.LatestEvidence(c.Version)
+			p.Command = c
+		}
+	}
 	for {
 		p.Time = time.Now()
 		now := s.machine.current.Load()

@@ -27,7 +27,7 @@ func (room *Room) funcs() template.FuncMap {
 		"seconds": words.Seconds, "estimate": words.Estimate,
 		"phase": words.Phase, "wave": words.Wave, "nextWave": words.NextWave, "waveKind": words.WaveKind, "stratum": words.Stratum, "test": words.Test,
 		"order": words.Order, "nodeTone": words.NodeTone, "agent": words.Agent, "some": prose.List[fleet.Scope], "someLines": prose.List[fleet.LineID],
-		"defectsNeeded": words.DefectsNeeded, "minutes": words.Minutes, "reportLine": words.ReportLine, "evidenceTitle": words.EvidenceTitle,
+		"defectsNeeded": words.DefectsNeeded, "minutes": words.Minutes, "parts": words.Parts, "reportLine": words.ReportLine, "evidenceTitle": words.EvidenceTitle,
 		"referenceScope": words.ReferenceScope, "referenceResult": words.ReferenceResult,
 		"qualityCaveat": func() string { return words.QualityCaveat },
 		"whole":         func(n float64) string { return Number(int64(math.Round(n))) },

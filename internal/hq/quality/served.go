@@ -18,24 +18,32 @@ type Withdrawal struct {
 	Version plan.Version                      `json:"version"`
 	Epoch   plan.Epoch                        `json:"epoch"`
 	Plants  map[fleet.PlantID][]health.Served `json:"plants"`
+	// Proofs has the first proof that each plant has sent.
+	Proofs map[fleet.PlantID]health.Proof `json:"proofs,omitempty"`
 }
 
 // Served returns what the plants have said of a withdrawn version.
-func (l Log) Served(v plan.Version) map[fleet.PlantID][]health.Served {
+func (l Log) Served(v plan.Version) map[fleet.PlantID][]health.Served { return l.Withdrawal(v).Plants }
+
+// Withdrawal is zero for a version of which no plant has said anything.
+func (l Log) Withdrawal(v plan.Version) Withdrawal {
 	if i := slices.IndexFunc(l.Withdrawals, func(w Withdrawal) bool { return w.Version == v }); i >= 0 {
-		return l.Withdrawals[i].Plants
+		return l.Withdrawals[i]
 	}
-	return nil
+	return Withdrawal{}
 }
 
 func withWithdrawals(all, news []Withdrawal) []Withdrawal {
 	for _, w := range news {
-		plants := map[fleet.PlantID][]health.Served{}
-		maps.Copy(plants, Log{Withdrawals: all}.Served(w.Version))
+		known, plants := Log{Withdrawals: all}.Withdrawal(w.Version), map[fleet.PlantID][]health.Served{}
+		maps.Copy(plants, known.Plants)
 		for id, lines := range w.Plants {
 			plants[id] = most(plants[id], lines)
 		}
-		w.Plants = plants
+		proofs := map[fleet.PlantID]health.Proof{}
+		maps.Copy(proofs, w.Proofs)
+		maps.Copy(proofs, known.Proofs)
+		w.Plants, w.Proofs = plants, proofs
 		all = append(slices.DeleteFunc(slices.Clone(all), func(old Withdrawal) bool { return old.Version == w.Version }), w)
 		slices.SortFunc(all, func(a, b Withdrawal) int {
 			return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Version, b.Version))
@@ -45,6 +53,7 @@ func withWithdrawals(all, news []Withdrawal) []Withdrawal {
 }
 
 // most returns each line's highest figures. An agent lacks the records that have yet to reach it, and after a rebuild those that have expired.
+// They are whole once either agent has had them all.
 func most(known, news []health.Served) []health.Served {
 	lines := slices.Clone(known)
 	for _, line := range news {
@@ -52,8 +61,9 @@ func most(known, news []health.Served) []health.Served {
 		switch {
 		case i >= 0:
 			l := &lines[i]
-			l.Epoch, l.Minutes = min(l.Epoch, line.Epoch), max(l.Minutes, line.Minutes)
+			l.Epoch, l.Minutes = cmp.Or(min(l.Epoch, line.Epoch), l.Epoch, line.Epoch), max(l.Minutes, line.Minutes)
 			l.Passed, l.Suspect = max(l.Passed, line.Passed), max(l.Suspect, line.Suspect)
+			l.Whole = l.Whole || line.Whole
 		case line.Line != "" || !retiredSince(known, news):
 			lines = append(lines, line)
 		}
@@ -64,32 +74,38 @@ func most(known, news []health.Served) []health.Served {
 // retiredSince reports whether a known line has lost its name. Its parts must not be counted again among the unnamed.
 func retiredSince(known, news []health.Served) bool {
 	return slices.ContainsFunc(known, func(old health.Served) bool {
-		return !slices.ContainsFunc(news, func(l health.Served) bool { return l.Line == old.Line })
+		return old.Minutes > 0 && !slices.ContainsFunc(news, func(l health.Served) bool { return l.Line == old.Line })
 	})
 }
 
 // TakeServed takes what an agent says of a version that was withdrawn at the epoch.
 func (c *Collector) TakeServed(log Log, withdrawn plan.Epoch, t *health.Tally) {
 	id := fleet.PlantID(t.Scope)
-	saved, heard := log.Served(t.Version)[id]
-	tooOld := len(log.Withdrawals) == mostWithdrawals && withdrawn < log.Withdrawals[0].Epoch
-	if tooOld || heard && slices.Equal(saved, most(saved, t.Served)) {
-		return
+	news := Withdrawal{Version: t.Version, Epoch: withdrawn, Plants: map[fleet.PlantID][]health.Served{id: t.Served}}
+	if t.Proof != (health.Proof{}) {
+		news.Proofs = map[fleet.PlantID]health.Proof{id: t.Proof}
 	}
-	news := Withdrawal{t.Version, withdrawn, map[fleet.PlantID][]health.Served{id: t.Served}}
-	c.served = withWithdrawals(c.served, []Withdrawal{news})
+	tooOld := len(log.Withdrawals) == mostWithdrawals && withdrawn < log.Withdrawals[0].Epoch
+	if !tooOld && !log.Withdrawal(t.Version).has(news, id) {
+		c.served = withWithdrawals(c.served, []Withdrawal{news})
+	}
+}
+
+// has reports whether the news adds nothing about a plant.
+func (w Withdrawal) has(news Withdrawal, id fleet.PlantID) bool {
+	lines, heard := w.Plants[id]
+	_, proven := w.Proofs[id]
+	_, proves := news.Proofs[id]
+	return heard && slices.Equal(lines, most(lines, news.Plants[id])) && (proven || !proves)
 }
 
 // unsavedServed drops what the log has by now, and returns the rest.
 func (c *Collector) unsavedServed(log Log) []Withdrawal {
 	var unsaved []Withdrawal
 	for _, w := range c.served {
-		saved := log.Served(w.Version)
+		saved := log.Withdrawal(w.Version)
 		w.Plants = maps.Clone(w.Plants)
-		maps.DeleteFunc(w.Plants, func(id fleet.PlantID, lines []health.Served) bool {
-			old, heard := saved[id]
-			return heard && slices.Equal(old, most(old, lines))
-		})
+		maps.DeleteFunc(w.Plants, func(id fleet.PlantID, _ []health.Served) bool { return saved.has(w, id) })
 		if len(w.Plants) > 0 {
 			unsaved = append(unsaved, w)
 		}

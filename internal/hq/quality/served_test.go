@@ -46,3 +46,19 @@ func TestAPlantThatServedNothingIsNotUnknownAndOldWithdrawalsGo(t *testing.T) {
 		t.Errorf("the log has %+v", h.log.Withdrawals)
 	}
 }
+
+func TestALineIsWholeOnceEitherAgentSaysSoAndAProofIsKept(t *testing.T) {
+	h := newHQ(t)
+	whole, proof := health.Served{Line: "p01/l01", Epoch: 7, Minutes: 9, Passed: 900, Whole: true}, health.Proof{Scope: "p01", Defects: 90, Lost: 30}
+	h.hearServed("v3", 12, health.Served{Line: "p01/l01"})
+	h.hearServed("v3", 12, whole)
+	h.wait(time.Minute)
+	h.TakeServed(h.log, 12, &health.Tally{Key: health.Key{Scope: "p01", Version: "v3", Withdrawn: true}, Served: []health.Served{whole}, Proof: proof})
+	h.wait(time.Minute)
+	h.failOver()
+	h.hearServed("v3", 12, health.Served{Line: "p01/l01"})
+	h.wait(time.Minute)
+	if got := h.log.Withdrawal("v3"); !slices.Equal(got.Plants["p01"], []health.Served{whole}) || got.Proofs["p01"] != proof {
+		t.Errorf("the log has %+v", got)
+	}
+}

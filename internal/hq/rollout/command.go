@@ -71,6 +71,8 @@ type Rollback struct {
 	Version, To plan.Version
 	// WithoutFallback goes ahead even if none of the version's lines has another good one.
 	WithoutFallback bool `json:",omitempty"`
+	// Evidence is what the gate has on the version's running rollout. It is no part of the request, and may differ on a retry.
+	Evidence *gate.Evidence `json:"-"`
 }
 
 // Confirmed remembers who has confirmed a rollback, so that a new leader need not hear them again. On replaces what was

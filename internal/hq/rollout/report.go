@@ -37,7 +37,9 @@ func (s *State) Report(progress api.RollbackStatus, figures quality.Log, now tim
 		brief.Evidence = nil
 		r.Events = append(r.Events, &brief)
 	}
-	s.reportPlants(&r, figures.Served(v))
+	said := figures.Withdrawal(v)
+	s.reportPlants(&r, said.Plants)
+	r.Proofs = slices.SortedFunc(maps.Values(said.Proofs), func(a, b health.Proof) int { return cmp.Compare(a.Scope, b.Scope) })
 	var err error
 	r.Quality, err = figures.Rows(api.QualityQuery{Version: v, Every: api.EveryAll})
 	return r, err
@@ -55,32 +57,47 @@ func (s *State) reportPlants(r *api.Report, served map[fleet.PlantID][]health.Se
 			wasExposed[line.ID.Plant()] = true
 		}
 	}
+	for scope := range exposed { // a plant that has left the fleet file since is still part of the account
+		if scope != fleet.Everything {
+			wasExposed[fleet.LineID(scope).Plant()] = true
+		}
+	}
 	for id := range open {
-		wasExposed[id] = s.Planned(id) != nil
+		wasExposed[id] = wasExposed[id] || s.Planned(id) != nil
 	}
 	for _, id := range slices.Sorted(maps.Keys(wasExposed)) {
 		if _, heard := served[id]; !heard && wasExposed[id] {
-			r.Unreported = append(r.Unreported, id)
+			r.Unreported, r.Incomplete = append(r.Unreported, id), true
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(served)) {
-		if len(served[id]) == 0 && !wasExposed[id] {
-			continue
-		}
 		plant := api.PlantReport{ID: id, Open: open[id], Lines: []api.LineReport{}}
 		for _, line := range served[id] {
-			service := api.Service{From: s.timeOf(line.Epoch), Minutes: line.Minutes, Passed: line.Passed, Suspect: line.Suspect}
-			if !service.From.IsZero() {
-				// A node's clock may have jumped between two verdicts.
-				service.Minutes = min(service.Minutes, max(1, int64(math.Ceil(r.Made.Sub(service.From).Minutes()))))
+			// A plant knows when the version could serve, but only HQ knows where.
+			mayHaveRun := exposed.CoversLine(line.Line) || line.Line == "" && wasExposed[id]
+			if line.Minutes == 0 && (line.Whole || !mayHaveRun) {
+				continue
 			}
+			service := s.service(line, r.Made)
 			plant.Lines = append(plant.Lines, api.LineReport{ID: line.Line, Service: service})
 			plant.Add(service)
+		}
+		if len(plant.Lines) == 0 && !wasExposed[id] {
+			continue
 		}
 		slices.SortFunc(plant.Lines, func(a, b api.LineReport) int { return cmp.Compare(a.ID, b.ID) })
 		r.Plants = append(r.Plants, plant)
 		r.Add(plant.Service)
 	}
+}
+
+func (s *State) service(line health.Served, now time.Time) api.Service {
+	service := api.Service{Minutes: line.Minutes, Passed: line.Passed, Suspect: line.Suspect, Incomplete: !line.Whole}
+	if from := s.timeOf(line.Epoch); line.Minutes > 0 && !from.IsZero() {
+		// A node's clock may have jumped between two verdicts.
+		service.From, service.Minutes = from, min(line.Minutes, max(1, int64(math.Ceil(now.Sub(from).Minutes()))))
+	}
+	return service
 }
 
 // timeOf returns when an epoch began, or zero if it is not in this history.

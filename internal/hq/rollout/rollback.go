@@ -33,6 +33,9 @@ func (c Rollback) decide(d *draft) error {
 	before, leaving := d.State, d.running(c.Version)
 	d.say(api.ActionRollback, c.Version, "%s is already rolled back", c.Version)
 	if !d.IsWithdrawn(c.Version) {
+		if r := d.Rollouts[c.Version]; c.Evidence != nil && r != nil && r.Phase.Active() {
+			d.keepEvidence(*c.Evidence)
+		}
 		d.withdraw(c.Version, d.why("rolled back by %s", d.entry.By))
 		d.say(api.ActionRollback, c.Version, "rolled back %s", c.Version)
 		if err := c.checkFallback(&before, &d.State, leaving); err != nil {

@@ -57,9 +57,15 @@ func (t *Tracker) takeServed(s *rollout.State, tally *health.Tally) {
 		own := l.Line == "" || fleet.Scope(l.Line.Plant()) == tally.Scope && s.Fleet.Has(fleet.Scope(l.Line))
 		return !own || l.Minutes < 0 || l.Suspect < 0 || l.Suspect > l.Passed || l.Passed > most
 	}
-	if w, withdrawn := s.Withdrawn[tally.Version]; withdrawn && !slices.ContainsFunc(tally.Served, odd) {
-		t.totals.TakeServed(s.Quality, w.Epoch, tally)
+	w, withdrawn := s.Withdrawn[tally.Version]
+	if !withdrawn || slices.ContainsFunc(tally.Served, odd) {
+		return
 	}
+	said, plant := *tally, s.Fleet.Plant(fleet.PlantID(tally.Scope))
+	if p := said.Proof; !said.Scope.Covers(string(p.Scope)) || !s.Fleet.Has(p.Scope) || p.Class != "" && !slices.Contains(plant.Classes, p.Class) {
+		said.Proof = health.Proof{}
+	}
+	t.totals.TakeServed(s.Quality, w.Epoch, &said)
 }
 
 // provenLosses returns the rollbacks that the fleet-wide watch asks for.

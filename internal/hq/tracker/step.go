@@ -33,6 +33,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		chores = append(chores, t.confirmationsDue(s, now)...)
 	}
 	var advances []rollout.Request
+	evidence := map[plan.Version]*gate.Evidence{}
 	for _, r := range s.Active() {
 		if len(r.Waiting) > 0 && r.Phase == api.Running {
 			if o := s.Opening(r, nil, t.wall(now)); o.Wave == r.Wave() && o.Allowed() {
@@ -49,6 +50,9 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 			w.renew(s, r, now)
 			decision = t.judge(s, r, a, now)
 		}
+		if r.Wave() > 0 {
+			evidence[r.Version] = &decision.Evidence
+		}
 		j := rollout.Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: decision}
 		switch decision.Outcome {
 		case gate.RollBack, gate.Cancel, gate.Pause:
@@ -62,6 +66,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		case gate.Wait:
 		}
 	}
+	t.evidence.Store(&evidence)
 	if len(rollbacks)+len(chores) > 0 {
 		return append(rollbacks, chores[:min(len(chores), maxChores)]...)
 	}

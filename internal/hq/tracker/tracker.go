@@ -10,9 +10,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
@@ -32,6 +34,8 @@ type Tracker struct {
 	nodes   map[fleet.NodeID]*node
 	plants  map[fleet.PlantID]*plant
 	watches map[plan.Epoch]*watch
+	// evidence has what the gate had on each running rollout at the last step.
+	evidence atomic.Pointer[map[plan.Version]*gate.Evidence]
 	// paces has what the last waves of ended rollouts measured. The state has only the waves that passed, and so
 	// nothing on a line that could not decide.
 	paces         map[fleet.LineID]rollout.Pace

@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
 )
 
 // watch is the leader's knowledge of one rollout that has not ended.
@@ -93,4 +94,13 @@ func (w *watch) renew(s *rollout.State, r *rollout.Rollout, now time.Duration) {
 	w.gate.Evidence.References = gate.ReferencesFound(in)
 	w.gate.seq, w.gate.outdated = s.Seq, false
 	w.gate.next = now + min(time.Duration(w.pool.Len())*pausePerTally, longestPause)
+}
+
+// LatestEvidence returns what the gate had on a version's running rollout at the last step, or nil. Unlike the other
+// methods it may be called at any time, so that a rollback waits for no step or view.
+func (t *Tracker) LatestEvidence(v plan.Version) *gate.Evidence {
+	if all := t.evidence.Load(); all != nil {
+		return (*all)[v]
+	}
+	return nil
 }

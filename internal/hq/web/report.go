@@ -16,6 +16,7 @@ type reportPage struct {
 	api.Report
 	Decider, Caveat       string
 	Containment, Exposure words.Note
+	Grounds               []string
 	Proof                 *proof
 	Stages                []stageCharts
 }
@@ -35,6 +36,7 @@ func (p *pages) report(v *ui.Visit) (ui.Page, error) {
 		Report: r, Decider: words.Decider(r), Caveat: strings.ReplaceAll(words.ReportCaveat, "VERSION", string(name)),
 		Containment: words.Containment(r), Exposure: words.Exposure(r), Proof: newProof(name, cmp.Or(r.LastJudged, r.Decision).Evidence),
 	}
+	page.Grounds = words.Grounds(r, ui.When)
 	page.Stages, err = p.charts(v, name)
 	return ui.Page{Template: "report", Title: "Report on the rollback of " + string(name), Section: "Rollouts", Data: page}, err
 }

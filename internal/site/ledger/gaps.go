@@ -13,8 +13,26 @@ import (
 // account returns the nodes that may have judged parts, and the stretches of their lives for which the ledger cannot
 // vouch and which may hide parts that the query selects. flushed has the nodes that have just shipped all they had.
 func (l *Ledger) account(q part.Query, p *plan.Plan, flushed map[fleet.NodeID]bool) (a part.Account) {
+	var holes []coverage.Hole
+	if expired, ok := l.history.Expired[q.Version]; ok {
+		holes = append(holes, coverage.Hole{Gap: expired})
+	}
+	nodes, unreceived := l.unreceived(p, flushed)
+	a.Nodes = nodes
+	named := map[part.Gap]bool{} // boots whose clock is unknown can leave the same gap
+	for _, h := range append(holes, unreceived...) {
+		if l.history.Versions[q.Version].meets(h) && q.Overlaps(h.From, h.To) && !named[h.Gap] {
+			a.Gaps = append(a.Gaps, h.Gap)
+			named[h.Gap] = true
+		}
+	}
+	return a
+}
+
+// unreceived returns the nodes that may have judged parts, and the stretches whose records may never have come.
+func (l *Ledger) unreceived(p *plan.Plan, flushed map[fleet.NodeID]bool) (nodes []fleet.NodeID, holes []coverage.Hole) {
 	listed := roster(p)
-	nodes := slices.Concat(slices.Collect(maps.Keys(l.state.Stored)), slices.Collect(maps.Keys(l.history.Departures)))
+	nodes = slices.Concat(slices.Collect(maps.Keys(l.state.Stored)), slices.Collect(maps.Keys(l.history.Departures)))
 	for id, node := range listed {
 		// A node that has been in maintenance ever since it was listed may not exist yet.
 		if !node.Maintenance || p.Former[id] != 0 {
@@ -22,27 +40,16 @@ func (l *Ledger) account(q part.Query, p *plan.Plan, flushed map[fleet.NodeID]bo
 		}
 	}
 	slices.Sort(nodes)
-	a.Nodes = slices.Compact(nodes)
+	nodes = slices.Compact(nodes)
 
-	var holes []coverage.Hole
-	if expired, ok := l.history.Expired[q.Version]; ok {
-		holes = append(holes, coverage.Hole{Gap: expired})
-	}
 	if l.history.Forgotten != 0 {
 		holes = append(holes, coverage.Hole{Gap: part.Gap{Cause: part.Forgotten}, Before: l.history.Forgotten})
 	}
-	for _, node := range a.Nodes {
+	for _, node := range nodes {
 		_, isListed := listed[node]
 		holes = append(holes, l.holesOf(node, p, isListed, flushed[node])...)
 	}
-	named := map[part.Gap]bool{} // boots whose clock is unknown can leave the same gap
-	for _, h := range holes {
-		if l.history.Versions[q.Version].meets(h) && q.Overlaps(h.From, h.To) && !named[h.Gap] {
-			a.Gaps = append(a.Gaps, h.Gap)
-			named[h.Gap] = true
-		}
-	}
-	return a
+	return nodes, holes
 }
 
 func (l *Ledger) holesOf(node fleet.NodeID, p *plan.Plan, listed, flushed bool) []coverage.Hole {

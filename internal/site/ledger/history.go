@@ -273,6 +273,7 @@ func (l *Ledger) mergeHistory(other *history) {
 			h.noteExpired(v, gap.From, gap.To)
 		}
 		h.revision = rand.Uint64()
+		l.noteUncounted()
 	}
 	if other.Forgotten > h.Forgotten {
 		h.Forgotten, h.revision = other.Forgotten, rand.Uint64()

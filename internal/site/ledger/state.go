@@ -77,7 +77,9 @@ func (l *Ledger) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.state.Stored.Merge(l.history.Dropped)
+	if l.state.Stored.Merge(l.history.Dropped) {
+		l.noteUncounted()
+	}
 	l.freshness.forgetNodes()
 	l.agedAt = clock.Now()
 	l.age()

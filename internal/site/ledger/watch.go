@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -158,15 +159,16 @@ func (e *evidence) decisions(p *plan.Plan) (due []decision) {
 			return
 		}
 		l := plan.Local{Kind: a.Kind, Version: r.Version, Ground: a.Ground}
+		var proof health.Proof
 		if named(p, a.Doubt) {
-			l.Line, l.Class = a.Line, a.Class
+			l.Line, l.Class, proof = a.Line, a.Class, a.Proof
 		} else if a.Kind == plan.Tripwire {
 			return
 		}
 		if a.Kind == plan.Tripwire {
 			l.Rollout, l.Wave = r.Since, a.Wave
 		}
-		due = append(due, decision{l, a.Reason})
+		due = append(due, decision{l, a.Reason, proof})
 	}
 	for t, w := range e.watches {
 		// Late labels must not withdraw a version whose rollout was cancelled, nor one that was accepted without a comparison.
@@ -235,15 +237,18 @@ type alarms struct {
 	mu      sync.Mutex
 	raised  map[plan.Local]bool
 	pending chan decision
+	// proofs has the counts behind each rollback that was raised on a loss.
+	proofs map[plan.Version]health.Proof
 }
 
 type decision struct {
 	local    plan.Local
 	evidence string
+	proof    health.Proof
 }
 
 func newAlarms() *alarms {
-	return &alarms{raised: map[plan.Local]bool{}, pending: make(chan decision, 64)}
+	return &alarms{raised: map[plan.Local]bool{}, pending: make(chan decision, 64), proofs: map[plan.Version]health.Proof{}}
 }
 
 // raise queues a decision once. One that finds the queue full is raised again later.
@@ -260,8 +265,15 @@ func (a *alarms) raise(d decision) {
 	select {
 	case a.pending <- d:
 		a.raised[key] = true
+		a.proofs[key.Version] = cmp.Or(a.proofs[key.Version], d.proof)
 	default:
 	}
+}
+
+func (a *alarms) proof(v plan.Version) health.Proof {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.proofs[v]
 }
 
 func (a *alarms) deliver(ctx context.Context, decide func(plan.Local, string)) {

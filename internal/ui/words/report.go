@@ -15,6 +15,8 @@ import (
 // Minutes writes a time that is known to a minute.
 func Minutes(n int64) string {
 	switch hours := n / 60; {
+	case n == 0:
+		return "–"
 	case hours == 0:
 		return fmt.Sprintf("%d min", n)
 	case hours < 48:
@@ -29,11 +31,16 @@ func Decider(r api.Report) string {
 	switch by := r.Decision.By; {
 	case by == api.ByGate:
 		return "HQ's gate, automatically"
-	case r.Decision.Action == api.ActionRollback && r.Decision.Request == "" && hasPlant(r, fleet.PlantID(by)):
+	case automatic(r):
 		return fmt.Sprintf("plant %s, automatically", by)
 	default:
 		return by
 	}
+}
+
+func automatic(r api.Report) bool {
+	d := r.Decision
+	return d.By == api.ByGate || d.Action == api.ActionRollback && d.Request == "" && hasPlant(r, fleet.PlantID(d.By))
 }
 
 func hasPlant(r api.Report, id fleet.PlantID) bool {
@@ -56,19 +63,71 @@ func Containment(r api.Report) Note {
 
 // Exposure says what the version did, and whether that is all.
 func Exposure(r api.Report) Note {
-	note := Note{Text: "It gave no verdict on any line", Tone: Well}
-	if r.Lines() > 0 {
-		note = Wary.Of("On %s it passed about %s parts, of which about %s are suspect", prose.Count(r.Lines(), "line"), humanize.Comma(r.Passed), humanize.Comma(r.Suspect))
+	if len(r.Unreported) > 0 && len(r.Plants) == 0 {
+		return Alarm.Of("Not known: no figures have come from %s", prose.Some(r.Unreported))
+	}
+	note, orMore := Well.Of("It gave no verdict on any line"), ""
+	if r.Incomplete {
+		note, orMore = Alarm.Of("No verdict of it is on record"), " or more"
+	}
+	if r.Ran() > 0 {
+		note = Wary.Of("On %s it passed about %s parts%s, of which about %s%s are suspect",
+			prose.Count(r.Ran(), "line"), humanize.Comma(r.Passed), orMore, humanize.Comma(r.Suspect), orMore)
+	}
+	if len(r.Unreported) > 0 {
+		note = Alarm.Of("%s. That leaves out %s, from which no figures have come", note.Text, prose.Some(r.Unreported))
+	}
+	var gaps []string
+	for _, line := range r.Lines() {
+		if line.Incomplete {
+			gaps = append(gaps, ReportLine(line))
+		}
 	}
 	switch {
-	case len(r.Unreported) > 0 && len(r.Plants) == 0:
-		return Alarm.Of("Not known: no figures have come from %s", prose.Some(r.Unreported))
-	case len(r.Unreported) > 0:
-		return Alarm.Of("%s. That leaves out %s, from which no figures have come", note.Text, prose.Some(r.Unreported))
-	case !r.Rollback.Done:
+	case len(gaps) > 0:
+		return Alarm.Of("%s. Records of %s are missing, or have yet to come", note.Text, prose.Some(gaps))
+	case !r.Incomplete && !r.Rollback.Done:
 		return Wary.Of("%s, so far", note.Text)
 	}
 	return note
+}
+
+// Parts writes one of a report's counts, which is only a lower bound if it is incomplete.
+func Parts(n int64, incomplete bool) string {
+	switch {
+	case !incomplete:
+		return humanize.Comma(n)
+	case n == 0:
+		return "not known"
+	}
+	return "≥\u00a0" + humanize.Comma(n)
+}
+
+// Grounds says, a sentence at a time, what evidence the decision had, beside the gate's that follows it.
+// when writes a time.
+func Grounds(r api.Report, when func(time.Time) string) (sentences []string) {
+	for _, p := range r.Proofs {
+		of := ""
+		if p.Class != "" {
+			of = " of the class " + p.Class
+		}
+		sentences = append(sentences, fmt.Sprintf("The plant's own counts proved a loss on %s: of %s labelled defects%s, %s missed %s that the version before it caught, and caught %s that it missed.",
+			p.Scope, humanize.Comma(p.Defects), of, r.Version(), humanize.Comma(p.Lost), humanize.Comma(p.Gained)))
+	}
+	switch {
+	case r.Decision.Evidence != nil && !automatic(r):
+		sentences = append(sentences, "A person decided. What follows is what the gate had at that moment.")
+	case r.Decision.Evidence != nil:
+	case len(r.Proofs) > 0:
+	case r.Decision.By != api.ByGate && automatic(r):
+		sentences = append(sentences, fmt.Sprintf("The counts on which %s decided have not reached HQ: kestrel plant status has them there.", r.Decision.By))
+	default:
+		sentences = append(sentences, "The decision came with no evidence of the gate's.")
+	}
+	if r.LastJudged != nil {
+		sentences = append(sentences, fmt.Sprintf("What follows is from the gate's last decision before that, of %s.", when(r.LastJudged.Time)))
+	}
+	return sentences
 }
 
 // ReportLine names a line of a report.
@@ -81,5 +140,5 @@ func ReportLine(l api.LineReport) string {
 
 // ReportCaveat says how to read a report's figures.
 const ReportCaveat = "A pass is suspect unless another version, which is not withdrawn, passed the part too. " +
-	"Each view of a part counts. Each line's counts are rounded up to ten, and cover the records that have reached the plant's site agents. " +
-	"The parts themselves, and any gaps in the records, are listed in each plant: kestrel plant trace VERSION --suspect."
+	"Each view of a part counts. Each line's counts are rounded up to ten. One marked ≥ lacks records, and may be higher. " +
+	"The parts themselves, and each gap in the records, are listed in each plant: kestrel plant trace VERSION --suspect."
