@@ -114,12 +114,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		heard := in.node(id)
 		rows.fill(n, id, heard)
 		counted := heard.counted
-		if shadow && n.OneSlot && n.Known() && counted > in.since && in.hasStandIn(line.Plant()) {
-			// A tripwire has put its plant in shadow, which it cannot run. It must still be heard from.
-			continue
-		}
-		if in.heldByDoubt(n) && r.Waived == r.Wave() && n.Known() && counted > in.since {
-			// Its references keep it off the candidate until this wave ends, and a person has overruled them.
+		if n.Known() && counted > in.since && in.cannotRun(n, shadow) {
 			continue
 		}
 		// A report from before the wave began may show the same version from an earlier rollout.
@@ -162,6 +157,12 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 			return fmt.Sprintf("%s has judged no parts with %s for %s", line, r.Version, roughly(in.age(after, in.now)))
 		})
 	}
+}
+
+// cannotRun reports whether a required node need only be heard from. Either a tripwire has put its plant in shadow, which
+// it cannot run, or its line's references keep it off the candidate until the wave ends and a person has overruled them.
+func (in *inspection) cannotRun(n *account.Node, shadow bool) bool {
+	return shadow && n.OneSlot && in.hasStandIn(n.ID.Plant()) || in.heldByDoubt(n) && in.r.Waived == in.r.Wave()
 }
 
 // hasStandIn reports whether some required node of the plant can run the candidate in shadow. Without one, a wave would
