@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -133,13 +134,26 @@ func (b Delivery) measure(ctx context.Context, r *rig, result *DeliveryResult) e
 	if err != nil {
 		return err
 	}
+	after, err := r.Links(ctx)
+	if err != nil {
+		return err
+	}
+	// While an agent and a line's first node are both silent, its mates cannot tell whether that node is trying the model.
+	if agents := slices.DeleteFunc(slices.Clone(result.Struck), func(name string) bool { return !strings.Contains(name, "/site/") }); len(agents) > 0 {
+		revive := r.Start
+		if b.Fault == "freeze" {
+			revive = r.Resume
+		}
+		if err := revive(ctx, agents...); err != nil {
+			return err
+		}
+	}
 	if err := r.AwaitServing(ctx, r.patience(), survivors, delivered, 0); err != nil {
 		return err
 	}
 	result.ServingSeconds = (clock.Now() - start).Seconds()
 	result.Missed.add(r.Meter.Lap())
 
-	after, err := r.Links(ctx)
 	for plant, link := range after {
 		down, up := link.BytesToPlant-before[plant].BytesToPlant, link.BytesToHQ-before[plant].BytesToHQ
 		if down+up > result.Payload {
@@ -148,7 +162,7 @@ func (b Delivery) measure(ctx context.Context, r *rig, result *DeliveryResult) e
 	}
 	result.WireSeconds = r.wireTime().Seconds()
 	result.OverWire, result.OverSize = result.Seconds/result.WireSeconds, float64(result.Payload)/float64(b.Size)
-	return err
+	return nil
 }
 
 func held(s api.FleetView, plants []fleet.Plant, want int) error {
