@@ -49,7 +49,6 @@ var orderMutants = []mutant{
 	{"a refusal has an epoch of its own", "hq/rollout/suspension.go", "max(d.raise(), c.Issued+1)", "max(d.Epoch, c.Issued+1)"},
 	{"a refusal voids all of the token's earlier orders", "plan/order.go", "d.Epoch < r.Epoch", "d.Epoch+1 == r.Epoch"},
 	{"a refusal voids no later order", "plan/order.go", " && d.Epoch < r.Epoch", ""},
-	{"a refusal voids no other token's order", "plan/order.go", "r.Token == d.By && ", ""},
 	{"a newer plan alone drops no suspension", "plan/order.go", "case d.Kind == Suspension:", "case d.Kind == Suspension && p.Epoch > d.Epoch:\n\t\treturn true\n\tcase d.Kind == Suspension:"},
 	{"a revoked agent's order still reaches new disks", "pki/order.go", "	issuer := nameOf(cert.URIs)\n",
 		"	issuer := nameOf(cert.URIs)\n\tif id.IsRevoked(keyID(cert.RawSubjectPublicKeyInfo)) {\n\t\treturn ErrBadOrder\n\t}\n"},
@@ -74,4 +73,5 @@ var replicaMutants = []mutant{
 	{"a replica that has issued an order says so", "hq/rollout/replica_orders.go", "if knownBeforeBoot || issued {", "if knownBeforeBoot || issued && false {"},
 	{"a replica gives no word for its earlier boots", "hq/rollout/replica_orders.go", "if knownBeforeBoot || issued {", "if knownBeforeBoot && false || issued {"},
 	{"a replica gives its word only once it has the refusal", "hq/rollout/replica_orders.go", "if !answered || r.booted == nil {", "if r.booted == nil {"},
+	{"a refusal voids no other token's order", "plan/order.go", "r.Token == d.By && ", ""},
 }

@@ -234,4 +234,7 @@ func (w *world) useRevokedToken(r *replica) {
 	r.setApart(3 * time.Second)
 	w.hq.command(rollout.RevokeToken{Name: name})
 	w.sendRollback(name, v)
+	if w.chance(0.5) {
+		w.sendRollback(rollout.FirstAdmin, v)
+	}
 }
