@@ -17,11 +17,9 @@ const (
 	// grossReferenceLoss is the loss that the incumbent's own catches must prove. An equal candidate misses some of those,
 	// and gets no credit for the defects that the incumbent missed, since they were never collected.
 	grossReferenceLoss = 0.1
+	// ampleReferences is the number of defects on which an equal candidate all but always passes.
+	ampleReferences = 1500
 )
-
-// referenceDoubt is the ln E of any loss at all that holds a line which has not passed. Every line is tested in every
-// rollout, so at odds of 20 to 1 most rollouts would need a person.
-var referenceDoubt = math.Log(1000)
 
 // Origin is how an image came into a reference set, as seen from one candidate.
 type Origin uint8
@@ -126,7 +124,7 @@ func (t *ReferenceTest) Judge(line fleet.LineID, c plan.Criteria) (health.Refere
 		return health.ReferencesScoring, nil
 	case t.passes(c, imported, fair, fair.plus(own)):
 		return health.ReferencesPassed, nil
-	case imported.loses(0, referenceDoubt), fair.loses(0, referenceDoubt), t.Failed >= health.Batch && 10*t.Failed > t.Scored():
+	case imported.doubts(), fair.doubts(), t.Failed >= health.Batch && 10*t.Failed > t.Scored():
 		return health.ReferencesDoubt, nil
 	}
 	return health.ReferencesTooFew, nil
@@ -181,6 +179,15 @@ func (s referenceSample) plus(other referenceSample) referenceSample {
 
 func (s referenceSample) loses(share, threshold float64) bool {
 	return above(s.Balance, share).reaches(threshold)
+}
+
+// doubts reports whether a sample that has not passed suggests any loss at all. A small one often fails to pass, on every
+// line and in every rollout, so at odds of 20 to 1 most rollouts would need a person.
+func (s referenceSample) doubts() bool {
+	if s.sure >= ampleReferences {
+		return s.loses(0, math.Log(200))
+	}
+	return s.loses(0, math.Log(1000))
 }
 
 func referenceAlarm(line fleet.LineID, class string, s referenceSample) *Alarm {

@@ -58,6 +58,8 @@ func TestReferenceOutcomes(t *testing.T) {
 			r.Uses = 52
 			images(r, master, 1925, 50, 20)
 		}, health.ReferencesTooFew},
+		"odds of 400 to 1 on an ample set": {func(r *ReferenceTest) { images(r, master, 1500, 53, 20) }, health.ReferencesDoubt},
+		"the same on a smaller one":        {func(r *ReferenceTest) { images(r, master, 1200, 53, 20) }, health.ReferencesTooFew},
 		"better, but blind to a class": {func(r *ReferenceTest) {
 			images(r, master, 1750, 15, 120)
 			images(r, Reference{Origin: Imported, Defective: true, Class: "crack"}, 0, 93, 0)
