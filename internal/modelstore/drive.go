@@ -33,7 +33,7 @@ func (d *download) drive(ctx context.Context, pull func(context.Context, *call) 
 		if _, local := errors.AsType[localError](err); err == nil || local {
 			return err
 		}
-		if c.bytes.Load() > 0 && !errors.Is(err, errWrongBytes) {
+		if c.gained.Load() && !errors.Is(err, errWrongBytes) {
 			record.stalls = 0
 			backoff.Reset()
 		}

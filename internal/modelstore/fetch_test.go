@@ -105,6 +105,19 @@ func TestBacksOffUntilCancelled(t *testing.T) {
 	f.fails(context.Canceled)
 }
 
+func TestBacksOffFromASourceThatHasNoMoreToGive(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	source, m := r.holder(pki.Site), r.machine(pki.Site)
+	source.flipBit(1)
+	start := time.Now()
+	m.fetch(source)
+	eventually(t, "it has asked ten times", func() bool { return source.asked.Load() >= 10 })
+	if took := time.Since(start); took < time.Second {
+		t.Errorf("ten requests in %v", took)
+	}
+}
+
 func TestALinkThatBreaksWithinEveryRequestStillDelivers(t *testing.T) {
 	nearAndFar(t, "breaks", func(t *testing.T, far bool) {
 		r := newRig(t, 1)

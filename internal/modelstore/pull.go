@@ -29,6 +29,8 @@ type call struct {
 	window   *window
 	// bytes counts what has been read, and waits how often the source had to wait itself.
 	bytes, waits atomic.Int64
+	// gained says that bytes of a chunk have come, and not only frames.
+	gained atomic.Bool
 	// bbr has requests ask the source to send with BBR.
 	bbr atomic.Bool
 	// leaving says that no further request is to be made.
@@ -130,6 +132,9 @@ func (d *download) pullSpans(ctx context.Context, c *call, spans []span) error {
 			}
 			s := &spans[0]
 			n, err := io.ReadFull(r, d.wants.place(*s))
+			if n > 0 {
+				c.gained.Store(true)
+			}
 			s.from += n
 			whole := d.wants.arrived(s.chunk, n)
 			if err != nil {
