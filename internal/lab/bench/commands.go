@@ -102,6 +102,8 @@ func (s *session) withExtras(ctx context.Context, setup Setup, whole shape, meas
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		s.rig = r
+		// The cameras share this process with the extras, and stall with them.
+		r.Verdicts.Overloaded.Store(true)
 		if err := s.castExtras(ctx, &extras); err != nil {
 			return err
 		}
@@ -111,7 +113,7 @@ func (s *session) withExtras(ctx context.Context, setup Setup, whole shape, meas
 }
 
 func (s *session) castExtras(ctx context.Context, running *sync.WaitGroup) (err error) {
-	const atOnce = 4
+	const atOnce = 8
 	if s.operator, err = config.LoadOperator(s.OperatorConfig()); err != nil {
 		return err
 	}
