@@ -68,6 +68,16 @@ func TestControlRoomStartsARolloutAndGetsItPastItsBlockers(t *testing.T) {
 
 	b.sees("#reason", "Waits for a person", "required nodes are silent")
 	b.look("blocked")
+	// An update that shortens what stands above a button leaves it the focus.
+	kept := webEval[bool](b, `new Promise(done => {
+		const button = document.querySelector("#waive"), stray = new Text("stray");
+		document.querySelector("#more").before(stray);
+		button.focus();
+		setInterval(() => stray.data == "stray" && stray.isConnected || done(document.activeElement === button), 50);
+	})`)
+	if !kept {
+		t.Error("a live update has taken the focus")
+	}
 	b.press("[id='way-p01/l01/n2'] .excuse")
 	b.confirms("Excuse p01/l01/n2 in the rollout of v2?", "its power supply failed")
 	b.press("#skip")

@@ -56,10 +56,10 @@ function patchChildren(shown, fresh) {
   });
   const wanted = new Set(kept);
   for (const child of [...shown.childNodes]) if (!wanted.has(child)) child.remove();
-  // Moving a node would take its focus away, so those that are in place stay.
+  // Moving a node would take its focus away, so the one that has it stays, and the others move round it.
   let next = shown.firstChild;
   for (const child of kept) {
-    if (child === next) next = next.nextSibling;
+    if (child === next || child.contains(document.activeElement)) next = child.nextSibling;
     else shown.insertBefore(child, next);
   }
 }
