@@ -53,6 +53,8 @@ type setup struct {
 	maxAge time.Duration
 	// settings are further ones, such as "uplink_cap: 1Mbps".
 	settings string
+	// defaults leaves out all settings, also the long deadline.
+	defaults bool
 	// first replaces firstModel.
 	first *runtime.Sim
 	// size and loadMS are those of the first model, which is simulated.
@@ -109,6 +111,9 @@ func up(t *testing.T, s setup) *rig {
 
 // fleetText gives a fleet its settings. The deadline is long, so that a loaded machine still gives second opinions.
 func (r *rig) fleetText(fleet string) string {
+	if r.setup.defaults {
+		return fleet
+	}
 	return fmt.Sprintf("settings: {health_max_age: %s, verdict_deadline: 1s, %s}\n%s", cmp.Or(r.setup.maxAge, 5*time.Minute), r.setup.settings, fleet)
 }
 

@@ -143,7 +143,7 @@ func TestControlRoomSaysWhatItCannotSee(t *testing.T) {
 	b.look("fleet-rollback-unheard")
 }
 
-func TestPlantPageCountsNoFrozenNodeAsConfirmed(t *testing.T) {
+func TestControlRoomOfAPlantCountsNoFrozenNodeAsConfirmed(t *testing.T) {
 	r, b := webLab(t, setup{fleet: onePlant})
 	room := b.signIn(r.webLink("--config", r.PlantConfig("p01")))
 	r.publish("v2", goodModel)
@@ -157,7 +157,7 @@ func TestPlantPageCountsNoFrozenNodeAsConfirmed(t *testing.T) {
 	b.sees("#progress", "v2 is out of service here")
 }
 
-func TestChangeOfLeaderRaisesNoAlarm(t *testing.T) {
+func TestControlRoomRaisesNoAlarmAtAChangeOfLeader(t *testing.T) {
 	r, b := webLab(t, setup{fleet: twoPlants})
 	r.trial("v2")
 	r.awaitWhole()
@@ -180,7 +180,7 @@ func TestChangeOfLeaderRaisesNoAlarm(t *testing.T) {
 	}
 }
 
-func TestPlantPagesThatAreNotLive(t *testing.T) {
+func TestControlRoomPagesThatAreNotLive(t *testing.T) {
 	r, b := webLab(t, setup{fleet: onePlant})
 	token := r.webToken("lena", plan.PlantOperator, "p01")
 	r.awaitWhole()
@@ -221,7 +221,7 @@ func TestPlantPagesThatAreNotLive(t *testing.T) {
 	b.sees("#sign-in", "You are signed out")
 }
 
-func TestTracePageTellsAMistypedPartFromASafeOne(t *testing.T) {
+func TestControlRoomTellsAMistypedPartFromASafeOne(t *testing.T) {
 	r, b := webLab(t, setup{fleet: onePlant})
 	id := r.awaitParts("p01", 1)[0].Part
 	r.trial("v2")

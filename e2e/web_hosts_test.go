@@ -61,7 +61,7 @@ func trustingBrowser(t *testing.T, ca string) *browser {
 
 func TestControlRoomOnAgentsWithTheirOwnHostNames(t *testing.T) {
 	chromium(t)
-	r := up(t, setup{fleet: onePlant, traffic: noLabels})
+	r := up(t, setup{fleet: onePlant, traffic: noLabels, defaults: true})
 	agents, hosts := []string{"p01/site/1", "p01/site/2"}, []string{"first.p01.test", "second.p01.test"}
 	var named []string
 	for i, addr := range r.config(agents[0]).Agents {

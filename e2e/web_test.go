@@ -25,9 +25,10 @@ const hostile = `</blockquote><img id=planted src=/planted><script>throw "ran"</
 // download fetches what the Trace page's button would: its form as it stands, sent to the button's address.
 const download = `(b => fetch(b.formAction + "?" + new URLSearchParams(new FormData(b.form))))(document.querySelector("#download"))`
 
-// webLab starts a lab and a browser.
+// webLab starts a lab on default settings, and a browser.
 func webLab(t *testing.T, s setup) (*rig, *browser) {
 	chromium(t)
+	s.defaults = true
 	return up(t, s), newBrowser(t)
 }
 
@@ -108,7 +109,7 @@ func (b *browser) seesOnlyText(selector string) {
 }
 
 func TestControlRoomFollowsARolloutAndRollsItBack(t *testing.T) {
-	r, b := webLab(t, setup{fleet: twoPlants, maxAge: shortAge})
+	r, b := webLab(t, setup{fleet: twoPlants})
 	room := b.signIn(r.webLink())
 	b.sees("h1", "All 4 nodes are current")
 	r.publish("v2", goodModel)
@@ -164,7 +165,7 @@ func TestControlRoomFollowsARolloutAndRollsItBack(t *testing.T) {
 }
 
 func TestControlRoomOfACutOffPlantRollsBackAndTraces(t *testing.T) {
-	r, b := webLab(t, setup{fleet: twoPlants, maxAge: shortAge})
+	r, b := webLab(t, setup{fleet: twoPlants})
 	r.trial("v2")
 	r.promote("v2")
 	hq := b.signIn(r.webLink())

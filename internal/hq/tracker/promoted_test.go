@@ -37,8 +37,8 @@ func promoted(t *testing.T, fleetFile, gate string) *script {
 	return s
 }
 
-func (s *script) sendTotals(from, about fleet.PlantID, v plan.Version, lost float64, labelled ...fleet.LineID) {
-	tally := health.Tally{Key: health.Key{Scope: fleet.Scope(about), Version: v}, Labels: 100, Labelled: labelled}
+func (s *script) sendTotals(from, about fleet.PlantID, lost float64, labelled ...fleet.LineID) {
+	tally := health.Tally{Key: health.Key{Scope: fleet.Scope(about), Version: "v2"}, Labels: 100, Labelled: labelled}
 	tally.Sums.Recall = health.Balance{Against: lost, Base: 100}
 	s.send(from, 1, health.Report{Tallies: []health.Tally{tally}})
 }
@@ -55,11 +55,11 @@ func TestWatchWithdrawsOnlyAComparedVersionOnPlantsOwnTotals(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := promoted(t, standardFleet, c.gate)
-			s.sendTotals("p01", "p01", "v2", 10)
+			s.sendTotals("p01", "p01", 10)
 			if err := s.step(); err != nil || s.state.IsWithdrawn("v2") {
 				t.Fatalf("ten lost defects were taken for proof: %v", err)
 			}
-			s.sendTotals(c.from, "p02", "v2", 10)
+			s.sendTotals(c.from, "p02", 10)
 			if err := s.step(); err != nil || s.state.IsWithdrawn("v2") != c.withdrawn {
 				t.Fatalf("withdrawn is %t: %v", !c.withdrawn, err)
 			}
@@ -90,8 +90,8 @@ func TestALineWithoutAComparisonLeavesTheOthersWatched(t *testing.T) {
 	if err := s.step(); err != nil || s.state.IsWithdrawn("v2") {
 		t.Fatalf("a loss that was accepted has withdrawn v2: %v", err)
 	}
-	s.sendTotals("p01", "p01", "v2", 10)
-	s.sendTotals("p02", "p02", "v2", 10)
+	s.sendTotals("p01", "p01", 10)
+	s.sendTotals("p02", "p02", 10)
 	if err := s.step(); err != nil || !s.state.IsWithdrawn("v2") {
 		t.Fatalf("the other lines' loss has not withdrawn v2: %v", err)
 	}
@@ -130,7 +130,7 @@ plants:
 		report.Nodes = append(report.Nodes, n)
 	}
 	s.send("p01", 1, report)
-	s.sendTotals("p01", "p01", "v2", 0, "p01/l01")
+	s.sendTotals("p01", "p01", 0, "p01/l01")
 	want(map[string]string{
 		"[p01/l02]": "fewer than ten labels", "[p01/l03]": "no node gives a second opinion on v2", "[p01/l04]": "one slot",
 		"[p02]": "sends no labels", "[p03]": "no fresh report",

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -50,15 +51,16 @@ func hasPlant(r api.Report, id fleet.PlantID) bool {
 // Containment says whether the version is out of service.
 func Containment(r api.Report) Note {
 	p := r.Rollback
+	nodes := humanize.Comma(int64(p.Nodes)) + " " + english.PluralWord(p.Nodes, "node", "")
 	switch {
 	case !p.Done:
-		return Alarm.Of("%d of %s have confirmed. The others may still be using %s", p.Confirmed, prose.Count(p.Nodes, "node"), p.Version)
+		return Alarm.Of("%s of %s have confirmed. The others may still be using %s", humanize.Comma(int64(p.Confirmed)), nodes, p.Version)
 	case p.Nodes == 0:
 		return Well.Of("No node ran it")
 	case r.Confirmed.IsZero():
-		return Well.Of("Out of service on all %s", prose.Count(p.Nodes, "node"))
+		return Well.Of("Out of service on all %s", nodes)
 	}
-	return Well.Of("Out of service on all %s, within %s of the decision", prose.Count(p.Nodes, "node"), Duration(max(time.Second, r.Confirmed.Sub(r.Decision.Time))))
+	return Well.Of("Out of service on all %s, within %s of the decision", nodes, Duration(max(time.Second, r.Confirmed.Sub(r.Decision.Time))))
 }
 
 // Exposure says what the version did, and whether that is all.
