@@ -15,7 +15,6 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/plant/reference"
-	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 )
 
@@ -40,6 +39,7 @@ func (lib *Library) load() (err error) {
 	if lib.log, err = seglog.Open(filepath.Join(lib.Dir, "catalog"), segmentSize); err != nil {
 		return err
 	}
+	lib.partial = !lib.markedWhole()
 	for _, segment := range lib.log.Segments() {
 		for stored, err := range lib.log.ReadSegment(segment) {
 			if err != nil {
@@ -48,6 +48,7 @@ func (lib *Library) load() (err error) {
 			var p page
 			if stored.Damaged || json.Unmarshal(stored.Data, &p) != nil {
 				slog.Warn("part of the list of references is damaged, and will be copied from the other agent")
+				lib.partial = true
 				continue
 			}
 			if p.Format > catalogFormat {
@@ -60,8 +61,9 @@ func (lib *Library) load() (err error) {
 		}
 	}
 	lib.saved = lib.catalog.seq
-	if lib.saved == 0 {
-		lib.emptyUntil = clock.Now() + emptyPatience
+	if lib.partial {
+		_ = os.Remove(lib.wholeMark()) // on a read-only disk the next start finds the damage again
+		slog.Info("until this agent has copied the other's references, it lets no line start a new version")
 	}
 	files, err := os.ReadDir(lib.imagesDir())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

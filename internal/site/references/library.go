@@ -59,8 +59,6 @@ type Library struct {
 	plan  atomic.Pointer[plan.Plan]
 	boot  uint64
 	peers []*peer
-	// emptyUntil is the end of the emptyPatience, or zero.
-	emptyUntil time.Duration
 	// importing admits one import at a time, which bounds their memory.
 	importing chan struct{}
 	// adding is held for reading by whoever has written an image that the catalog does not name yet.
@@ -75,6 +73,8 @@ type Library struct {
 	// mu is never held across I/O.
 	mu      sync.Mutex
 	catalog *catalog
+	// partial is set from a start on an empty or damaged disk until the other agents' references have been copied.
+	partial bool
 	sets    map[string]cachedSet
 	rejects map[string]*labelledRejects
 	// wanted has each line's labelled parts whose images may be on its nodes.
@@ -90,7 +90,7 @@ func Open(o Options) (*Library, error) {
 	}
 	for i, addr := range o.Agents {
 		if i+1 != o.Number {
-			lib.peers = append(lib.peers, &peer{addr: addr})
+			lib.peers = append(lib.peers, &peer{number: i + 1, addr: addr})
 		}
 	}
 	return lib, lib.load()
@@ -145,10 +145,14 @@ func (lib *Library) maintain(p *plan.Plan) error {
 	lib.rotate(p)
 	lib.giveWay(p)
 	lib.scrub()
+	settled := lib.settled()
 	err := lib.save()
 	// After damage to the catalog, the other agent may yet name the images that look unused.
-	if lib.settled() {
+	if settled {
 		lib.sweep()
+		if err == nil {
+			err = lib.noteWhole()
+		}
 	}
 	return err
 }
@@ -158,10 +162,10 @@ func (lib *Library) maintain(p *plan.Plan) error {
 func (lib *Library) Set(id fleet.LineID, rollout plan.Epoch) (reference.Set, error) {
 	p := lib.plan.Load()
 	switch {
+	case p != nil && p.Site.References.Off:
+		return reference.Set{}, nil
 	case p == nil || !lib.settled():
 		return reference.Set{}, errCopying
-	case p.Site.References.Off:
-		return reference.Set{}, nil
 	}
 	basis := setBasis{rollout: cmp.Or(rollout, p.Epoch+1)}
 	if planned := p.Line(id); planned != nil && len(planned.Good) > 0 {

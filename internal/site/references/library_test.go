@@ -42,6 +42,30 @@ type agent struct {
 	room atomic.Int64
 }
 
+func TestAnAgentOnAnEmptyDiskGivesNoSetUntilItHasCopiedTheOthers(t *testing.T) {
+	a, b := twoAgents(t)
+	restart := func(dir string) error {
+		options := a.Options
+		options.Dir = dir
+		a.open(options)
+		_ = a.pull(t.Context(), a.peers[0])
+		must(t, a.maintain(testPlan()))
+		_, err := a.Set(lineID, 6)
+		return err
+	}
+	empty := t.TempDir()
+	b.down.Store(true)
+	for range 2 {
+		if err := restart(empty); !errors.Is(err, errCopying) {
+			t.Fatalf("with the other agent down: %v", err)
+		}
+	}
+	b.down.Store(false)
+	must(t, restart(empty))
+	b.down.Store(true)
+	must(t, restart(empty))
+}
+
 func testPlan() *plan.Plan {
 	return &plan.Plan{Plant: "p01", Epoch: 5, Lines: []plan.Line{{Line: fleet.Line{ID: lineID}, Good: []plan.Release{{Version: "v1"}}}}}
 }

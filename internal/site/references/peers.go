@@ -33,8 +33,6 @@ const (
 	copyTimeout = 2 * time.Minute
 	// lackingRetry is the pause before images are asked for again that the other agent lacked too.
 	lackingRetry = 10 * time.Second
-	// emptyPatience is how long an agent that starts without a catalog waits for another's.
-	emptyPatience = 10 * time.Second
 	// transfers is how many images are fetched or written at once.
 	transfers = 8
 )
@@ -43,6 +41,8 @@ const (
 type cursor struct {
 	Boot uint64 `json:"boot"`
 	Seq  uint64 `json:"seq"`
+	// Empty says that the asking agent has no references, so that of two new agents neither waits for the other.
+	Empty bool `json:"empty,omitempty"`
 }
 
 type news struct {
@@ -59,12 +59,14 @@ type copyOrder struct {
 
 // peer is another agent. Its fields need the library's mu.
 type peer struct {
+	number int
 	addr   string
 	cursor cursor
 	// tried says that a pull has ended since the start, and err how the last one did.
-	tried   bool
-	err     error
-	lacking map[string]int
+	// heard says that one has brought its whole catalog.
+	tried, heard bool
+	err          error
+	lacking      map[string]int
 	// askAgain is when to look again for images that it lacked.
 	askAgain time.Duration
 }
@@ -73,25 +75,29 @@ type peer struct {
 func (lib *Library) settled() bool {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
-	// An agent with an empty disk would otherwise say that the plant has no references, after one failed call.
-	patient := clock.Now() < lib.emptyUntil
-	return !slices.ContainsFunc(lib.peers, func(p *peer) bool { return !p.tried || patient && p.cursor.Boot == 0 })
+	return !slices.ContainsFunc(lib.peers, func(p *peer) bool { return !p.tried || lib.partial && !p.heard })
 }
 
-// peerHasMore reports whether another agent answers, and lacks fewer of the line's images. It needs lib.mu.
+// peerHasMore reports whether another agent lacks fewer of the line's images. A silent one counts only while this
+// library is partial. It needs lib.mu.
 func (lib *Library) peerHasMore(name string) bool {
 	lacking := len(lib.catalog.lacking(name))
-	return slices.ContainsFunc(lib.peers, func(p *peer) bool { return p.err == nil && p.lacking[name] < lacking })
+	return slices.ContainsFunc(lib.peers, func(p *peer) bool { return (p.err == nil || lib.partial) && p.lacking[name] < lacking })
 }
 
-func (lib *Library) serveChanges(_ context.Context, _ pki.Name, from cursor) (news, error) {
+func (lib *Library) serveChanges(_ context.Context, caller pki.Name, from cursor) (news, error) {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
+	for _, other := range lib.peers {
+		if from.Empty && other.number == caller.Number() {
+			other.heard = true
+		}
+	}
 	if from.Boot != lib.boot {
 		from.Seq = 0
 	}
 	changes, reached := lib.catalog.since(from.Seq, maxNews)
-	answer := news{Changes: changes, Next: cursor{lib.boot, reached}, More: reached < lib.catalog.seq, Lacking: map[string]int{}}
+	answer := news{Changes: changes, Next: cursor{Boot: lib.boot, Seq: reached}, More: reached < lib.catalog.seq, Lacking: map[string]int{}}
 	for name := range lib.catalog.lines {
 		if n := len(lib.catalog.lacking(name)); n > 0 {
 			answer.Lacking[name] = n
@@ -105,6 +111,7 @@ func (lib *Library) pull(ctx context.Context, other *peer) error {
 	for {
 		lib.mu.Lock()
 		from := other.cursor
+		from.Empty = lib.catalog.seq == 0
 		lib.mu.Unlock()
 		call, cancel := context.WithTimeout(ctx, callTimeout)
 		answer, err := rpc.Call[news](call, lib.Client, other.addr, pathChanges, from)
@@ -117,6 +124,10 @@ func (lib *Library) pull(ctx context.Context, other *peer) error {
 			other.cursor, other.lacking = answer.Next, answer.Lacking
 		}
 		other.tried, other.err = other.tried || !answer.More, err
+		// An agent of the first release has no such call, and no references.
+		if err == nil && !answer.More || rpc.StatusOf(err) == http.StatusNotFound {
+			other.heard = true
+		}
 		lib.mu.Unlock()
 		if !answer.More {
 			return err
