@@ -129,7 +129,12 @@ func (lib *Library) Run(ctx context.Context) {
 	})
 	every(collectEvery, func(p *plan.Plan) { lib.collect(ctx, p) })
 	for _, other := range lib.peers {
-		every(tick, func(*plan.Plan) { _ = lib.pull(ctx, other) }) // the peer notes a failure
+		// This waits for no plan: once a replaced agent shows in status, its operator may take the other one down.
+		jobs.Go(func() {
+			for running := true; running; running = clock.Sleep(ctx, tick) {
+				_ = lib.pull(ctx, other) // the peer notes a failure
+			}
+		})
 		every(tick, func(p *plan.Plan) { lib.copyLacking(ctx, p, other) })
 	}
 	jobs.Wait()

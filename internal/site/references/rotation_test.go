@@ -177,7 +177,7 @@ func BenchmarkFullPlant(b *testing.B) {
 	}
 	// It leaves out the scrub, since these images are on no disk.
 	second := func() {
-		from := cursor{lib.boot, lib.catalog.seq}
+		from := cursor{Boot: lib.boot, Seq: lib.catalog.seq}
 		collect()
 		lib.rotate(p)
 		_, err := lib.serveChanges(b.Context(), pki.Name{}, from)
