@@ -45,7 +45,7 @@ func (d *distant) serve(w http.ResponseWriter, r *http.Request, store http.Handl
 func TestALongLinkIsFilledWithManyConnectionsAndCrossedOnce(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 32)
-	r.far = true
+	r.kind = Source{Far: true}
 	var link distant
 	hq := r.holder(pki.HQ).inject(link.serve)
 	r.machine(pki.Site).fetch(hq).succeeds()
@@ -58,7 +58,7 @@ func TestALongLinkIsFilledWithManyConnectionsAndCrossedOnce(t *testing.T) {
 func TestAProxyThatAllowsFewConnectionsIsNoReasonToLeaveASource(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
-	r.far = true
+	r.kind = Source{Far: true}
 	link := distant{refuseAbove: 3}
 	hq, other := r.holder(pki.HQ).inject(link.serve), r.holder(pki.HQ)
 	r.machine(pki.Site).fetch(hq, other).succeeds()
@@ -69,7 +69,7 @@ func TestAProxyThatAllowsFewConnectionsIsNoReasonToLeaveASource(t *testing.T) {
 func TestLeavingAFarSourceWastesNothingThatIsOnItsWay(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 16)
-	r.far = true
+	r.kind = Source{Far: true}
 	first, second, m := r.holder(pki.HQ).inject(new(distant).serve), r.holder(pki.HQ), r.machine(pki.Site)
 	var listed atomic.Pointer[machine]
 	listed.Store(first)
@@ -83,9 +83,9 @@ func TestLeavingAFarSourceWastesNothingThatIsOnItsWay(t *testing.T) {
 
 // Release 1 sends whole chunks, whatever is to be trimmed, and pads its streams.
 func TestDownloadsFromAMachineThatHasYetToBeUpgraded(t *testing.T) {
-	nearAndFar(t, "release 1", func(t *testing.T, far bool) {
+	nearAndFar(t, "release 1", func(t *testing.T, kind Source) {
 		r := newRig(t, 2)
-		r.far = far
+		r.kind = kind
 		old := r.holder(pki.HQ).inject(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
 			if strings.HasSuffix(r.URL.Path, "/chunks") {
 				query := r.URL.Query()

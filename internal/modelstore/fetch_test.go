@@ -20,12 +20,12 @@ func status(code int) fault {
 
 func frozen(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() }
 
-// nearAndFar runs a test with sources in the plant, and with sources across a link.
-func nearAndFar(t *testing.T, name string, test func(t *testing.T, far bool)) {
-	for where, far := range map[string]bool{"near": false, "far": true} {
+// nearAndFar runs a test with each kind of source: those in the plant, and those across a link.
+func nearAndFar(t *testing.T, name string, test func(t *testing.T, kind Source)) {
+	for where, kind := range map[string]Source{"relay": {Expected: true}, "neighbour": {}, "far": {Far: true}} {
 		t.Run(name+"/"+where, func(t *testing.T) {
 			t.Parallel()
-			test(t, far)
+			test(t, kind)
 		})
 	}
 }
@@ -40,6 +40,14 @@ func TestMovesOnFromABadSource(t *testing.T) {
 		"dead":   {func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) }, "no source"},
 		"frozen": {frozen, "silent"},
 		"frozen in mid-stream": {func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+			tapped(func(at int, data []byte) []byte {
+				if at > 0 && len(data) > 100 {
+					<-r.Context().Done()
+				}
+				return data
+			})(w, r, store)
+		}, "silent"},
+		"frozen at the first chunk": {func(w http.ResponseWriter, r *http.Request, store http.Handler) {
 			tapped(func(_ int, data []byte) []byte {
 				if len(data) > 100 {
 					_ = http.NewResponseController(w).Flush()
@@ -63,9 +71,9 @@ func TestMovesOnFromABadSource(t *testing.T) {
 			_, _ = w.Write([]byte("<html>Please log in</html>"))
 		}, "no source"},
 	} {
-		nearAndFar(t, name, func(t *testing.T, far bool) {
+		nearAndFar(t, name, func(t *testing.T, kind Source) {
 			r := newRig(t, 4)
-			r.far = far
+			r.kind = kind
 			bad, good, m := r.holder(pki.HQ).inject(c.fault), r.holder(pki.HQ), r.machine(pki.Site)
 			m.times.stall = 500 * time.Millisecond
 			m.fetch(bad, good).succeeds()
@@ -118,10 +126,19 @@ func TestBacksOffFromASourceThatHasNoMoreToGive(t *testing.T) {
 	}
 }
 
+func TestALinkThatBreaksWithinEveryChunkStillDelivers(t *testing.T) {
+	nearAndFar(t, "breaks", func(t *testing.T, kind Source) {
+		r := newRig(t, 3)
+		r.kind = kind
+		source := r.holder(pki.HQ).inject(tapped(func(_ int, data []byte) []byte { return data[:min(len(data), chunkSize/3)] }))
+		r.machine(pki.Site).fetch(source).succeeds()
+	})
+}
+
 func TestALinkThatBreaksWithinEveryRequestStillDelivers(t *testing.T) {
-	nearAndFar(t, "breaks", func(t *testing.T, far bool) {
+	nearAndFar(t, "breaks", func(t *testing.T, kind Source) {
 		r := newRig(t, 1)
-		r.far = far
+		r.kind = kind
 		source := r.holder(pki.HQ).inject(tapped(func(_ int, data []byte) []byte { return data[:min(len(data), minRequest*2/3)] }))
 		r.machine(pki.Site).fetch(source).succeeds()
 	})
@@ -297,9 +314,9 @@ func (w trickle) Write(data []byte) (int, error) {
 }
 
 func TestLeavesASlowSource(t *testing.T) {
-	nearAndFar(t, "trickle", func(t *testing.T, far bool) {
+	nearAndFar(t, "trickle", func(t *testing.T, kind Source) {
 		r := newRig(t, 4)
-		r.far = far
+		r.kind = kind
 		slow := r.holder(pki.HQ).inject(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
 			if strings.HasSuffix(r.URL.Path, "/chunks") {
 				w = trickle{w}
@@ -307,7 +324,10 @@ func TestLeavesASlowSource(t *testing.T) {
 			store.ServeHTTP(w, r)
 		})
 		m := r.machine(pki.Site)
-		m.times.window, m.times.stall = 200*time.Millisecond, 3*time.Second
+		m.times.window = 200 * time.Millisecond
+		if kind.Far {
+			m.times.stall = 3 * time.Second // it waits this long for what is on its way
+		}
 		m.fetch(slow, r.holder(pki.HQ)).succeeds()
 	})
 }

@@ -61,14 +61,14 @@ type rig struct {
 	upload    *Upload
 	cuts      cuts
 	model     plan.Model
-	// far says that sources lie across a link.
-	far bool
+	// kind has what all sources have in common.
+	kind Source
 }
 
 func newRig(t testing.TB, chunks int) *rig {
 	weights := make([]byte, chunks*chunkSize-100)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(weights)
-	r := &rig{t: t, files: map[string][]byte{"weights.bin": weights, "model.json": []byte("{}"), "a b/é.txt": []byte("x"), "a b/empty": {}}}
+	r := &rig{kind: Source{Expected: true}, t: t, files: map[string][]byte{"weights.bin": weights, "model.json": []byte("{}"), "a b/é.txt": []byte("x"), "a b/empty": {}}}
 	var err error
 	r.authority, err = pki.NewAuthority()
 	must(t, err)
@@ -236,7 +236,7 @@ func (m *machine) awaitTrouble(text string) {
 
 func (m *machine) sources(from ...*machine) (sources []Source) {
 	for _, other := range from {
-		sources = append(sources, Source{Addr: other.addr, Client: m.client, Expected: !m.r.far, Far: m.r.far})
+		sources = append(sources, Source{Addr: other.addr, Client: m.client, Expected: m.r.kind.Expected, Far: m.r.kind.Far})
 	}
 	return sources
 }

@@ -34,14 +34,14 @@ func TestGateOnSimulatedParts(t *testing.T) {
 		{"Recall 0.90, no shadow, reinspect honoured", escaped, 20, 0},
 		{"Slow labels: equal model", labelsToPass, 10, 1800},
 		{"After promotion: falls to 0.90", labelsToAlarm, 3, 2000},
-		{"no second looks: half the false rejects, 5% wrong", rolledBack, 2, 0},
+		{"no second looks: half the false rejects, 5% wrong", rolledBack, 4, 0},
 		{"Time, second looks: ship an equal model, references", minutesToPass, 1, 70},
 		{"Time, second looks: stop 0.90 in one plant, references", minutesToStop, 3, 4},
 		{"Real rollout, second looks: references, one line of 600", served, 5, 0},
 		{"Real rollout, second looks: references, stale, recall 0.90", served, 3, 0},
 		{"Real rollout, second looks: a stricter threshold", rolledBack, 2, 0},
-		{"no second looks: recall 0.96, more false rejects", passed, 3, 0},
-		{"no second looks: better, but blind", passed, 3, 0},
+		{"no second looks: recall 0.96, more false rejects", passed, 10, 0},
+		{"no second looks: better, but blind", passed, 10, 0},
 		{"no second looks: the fleet falls to 0.90", minutesToStop, 1, 200},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
