@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,6 +23,8 @@ type replica struct {
 	// Until apartUntil it reaches no majority, and until aloneUntil no plant either.
 	apartUntil, aloneUntil time.Duration
 	saving, reporting      bool
+	// owed is the orders that it has had in this boot, and has not been seen to drop.
+	owed plan.Orders
 }
 
 type replicaDisk struct {
@@ -84,6 +87,7 @@ func (r *replica) restart(down time.Duration, oldDisk bool) {
 		r.powerOn()
 		r.rules, r.applied = rollout.NewReplicaOrders(r.disk.memory.orders), r.disk.memory.applied
 		r.booting, r.saving, r.reporting = true, false, false
+		r.owed = slices.Clone(r.disk.memory.orders)
 		r.after(w.between(100*time.Millisecond, time.Second), r.endBoot)
 	})
 }
@@ -113,6 +117,7 @@ func (r *replica) receive(req *rollbackRequest) *plan.Order {
 	if s.Epoch < w.hq.state().Epoch {
 		w.seen["stale replica's order"]++
 	}
+	r.owed = append(r.owed, *order)
 	r.tellPlants(*order)
 	r.keepReporting()
 	return order
@@ -142,6 +147,7 @@ func (r *replica) keepReporting() {
 	r.after(250*time.Millisecond, func() {
 		r.save()
 		before := r.rules.Standing(r.state())
+		r.checkDropped(before)
 		r.reporting = false
 		for _, o := range before {
 			if r.inTouch() {
@@ -152,6 +158,16 @@ func (r *replica) keepReporting() {
 			r.keepReporting()
 		}
 	})
+}
+
+// checkDropped requires that HQ has decided each order that no longer stands.
+func (r *replica) checkDropped(standing plan.Orders) {
+	for _, o := range r.owed {
+		if !slices.Contains(standing.IDs(), o.ID) && !r.w.decided(o) {
+			r.w.fail("%s has dropped the suspension of %s, which HQ has not decided", r.name, o.Version)
+		}
+	}
+	r.owed = slices.Clone(standing)
 }
 
 func (r *replica) save() {
