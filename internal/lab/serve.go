@@ -22,7 +22,7 @@ const (
 	firstClaim = 3
 	// crowd is the number of nodes above which each gets one core, which keeps 3,000 well under the usual 32,768 threads.
 	crowd = 500
-	// crowdNice keeps HQ, agents and links, which have machines of their own in a real fleet, from queueing behind the crowd.
+	// crowdNice keeps HQ, agents and links, which have machines of their own in a real fleet, from queueing behind shared processes.
 	crowdNice = 19
 )
 
@@ -86,7 +86,8 @@ func (l *Lab) programs() []keeper.Program {
 	cores := map[pki.Role][]string{pki.HQ: {"GOMAXPROCS=4"}, pki.Site: {"GOMAXPROCS=4"}, pki.Node: {"GOMAXPROCS=2"}}
 	nice := map[pki.Role]int{}
 	if len(l.layout.withRole(pki.Node)) > crowd {
-		cores[pki.Node], nice[pki.Node] = []string{"GOMAXPROCS=1"}, crowdNice
+		// They keep their priority. At the lowest, some waited for a second while cores stood idle.
+		cores[pki.Node] = []string{"GOMAXPROCS=1"}
 	}
 	if l.layout.Nodes == SharedProcesses {
 		// Hundreds of agents are a crowd too. Ahead of the nodes, their work would keep every node from hearing of it.
