@@ -79,7 +79,7 @@ The benchmark now sends a tenth of the parts during those moments, if more than 
 ## Getting every switch ahead of every save
 
 Even 4 ms are 190 ms on a core with 47 nodes, and the last switch waits behind most of that. Release 1 avoided this with its quiet time. We built two ways
-that cost nothing where a node has its own core, and ran each in one lab on the same quiet machine. Neither is in the history, since both were switches in a throwaway build.
+that cost nothing where a node has its own core, and ran each in one lab on the same quiet machine. The hold is `e5353ad`. The yield was three lines in a throwaway build.
 
 - **Yield:** after an order, the node calls `sched_yield` once.
 - **Hold:** the agent keeps the plan from nodes that have switched for as long as others are switching, and at most 40 ms after the last did.
@@ -94,4 +94,19 @@ that cost nothing where a node has its own core, and ran each in one lab on the 
 
 The hold is the quiet time under another name, and gains nothing with a machine for each plant, so we dropped it.
 
-NEXT
+A second session, on a noisier host, gave 111, 78, 228, 83, 65, 79 and 242 ms in the six plants, 74, 79, 73, 129, 98 and 110 with the yield, and 54, 58 and 54 for release 1.
+The host withheld 98, 8 and 19 s of CPU from those three labs, so the first is the least fair. The yield probably halves the worst run. But it meets the target no more than
+the plain code does, it made more parts late in the first session, and it does nothing for a node with its own machine. We left it out. With 8 nodes a core, the plain code takes 36 to 42 ms.
+
+## The lab's own priorities
+
+31 nodes a core took 65 ms in those plants, and 47 a core took 1,141 ms in the lab. The difference was too large for the numbers. The lab ran its nodes at niceness 19, and the
+profile of one slow rollback showed 6 of 32 cores idle. We think that Linux, which balances by weight, piled the light processes onto few cores.
+At ordinary priority the next lab of 1,500 nodes finished with no part unjudged, in 167 and 536 ms. That is one lab, and release 1 still has its nodes at 19.
+A lab of 3,000 gave no figure in the 70 s that we allowed it.
+
+## `rollback --wait`
+
+An agent has one exchange with HQ under way at a time, 50 ms apart, so the last node's confirmation could wait that long. When its whole plant has saved a plan,
+an agent of a fleet of up to 24 plants now sends one exchange out of turn. We did not time that change alone. The plan also comes a round trip after the order,
+since the order uses up the agent's poll on every replica. We left that: it is the 30 ms in which nodes that share cores can switch undisturbed.

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"net"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -80,6 +81,9 @@ func parseSetup(args []string) (*setup, error) {
 		s.plants = append(s.plants, newPlant(fleet.PlantID(fmt.Sprintf("p%02d", i+1)), strings.Split(hosts, "+"), *nodes))
 	}
 	s.rounds, err = timetable(*cases, *lead)
+	if slices.ContainsFunc(s.rounds, func(r round) bool { return r.kind == firewall }) {
+		_, err = exec.LookPath("nft")
+	}
 	return s, err
 }
 
