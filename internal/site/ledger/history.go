@@ -219,6 +219,9 @@ func (l *Ledger) learn(p *plan.Plan) {
 		}
 		if slices.Contains(p.Withdrawn, v) {
 			said.Withdrawn = p.Epoch
+			if h.Versions[v].Withdrawn == 0 {
+				l.state.service(v) // HQ waits for its counts, even if no plan that offered it has come here
+			}
 		}
 		news = h.noteVersion(v, said) || news
 	}

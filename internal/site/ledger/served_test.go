@@ -98,3 +98,15 @@ func TestAPlantTellsHQOnWhatItWithdrewAVersion(t *testing.T) {
 		return slices.ContainsFunc(a.ledger.Tallies(), func(t health.Tally) bool { return t.Withdrawn && t.Proof == want })
 	})
 }
+
+// As in a plant that was cut off from before a rollout until after its rollback.
+func TestAVersionThatCameAlreadyWithdrawnIsReportedToo(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.settle(a)
+	p.setPlan(func(next *plan.Plan) { next.Withdrawn = []plan.Version{"v9"} })
+	p.await("a tally of v9", func() bool {
+		return slices.ContainsFunc(a.ledger.Tallies(), func(t health.Tally) bool { return t.Withdrawn && t.Version == "v9" })
+	})
+}
