@@ -110,3 +110,16 @@ A lab of 3,000 gave no figure in the 70 s that we allowed it.
 An agent has one exchange with HQ under way at a time, 50 ms apart, so the last node's confirmation could wait that long. When its whole plant has saved a plan,
 an agent of a fleet of up to 24 plants now sends one exchange out of turn. We did not time that change alone. The plan also comes a round trip after the order,
 since the order uses up the agent's poll on every replica. We left that: it is the 30 ms in which nodes that share cores can switch undisturbed.
+
+## The faults
+
+The quiet machine lacked `nft`, which ended its run of the faults without a result. The tool now looks for `nft` first. So these ran beside other work, at a load of 20 to 110.
+
+| Last bad verdict, ms | Killed | Frozen | No majority | Firewall |
+|---|---|---|---|---|
+| 2 plants of 20 nodes, 12 cores each | 39, 30, 49 | 40, 32, 35 | 40, 35 | 3,663, 3,016 |
+| 3 plants of 125 nodes, 4 cores each | 221, 93, 161, 160 | 78, 74, 71, 81 | 78, 99 | 4,322 |
+| Release 1, 6 such plants, on the quiet machine | 78 | 344 | | |
+
+A kill costs more than a freeze, and we have not profiled why. Every node wakes for the broken connection and logs it, and the kernel frees the agent's memory on the same cores.
+A new leader also commits the plan within 50 ms, where a frozen one leaves the nodes 300 ms to switch in.
