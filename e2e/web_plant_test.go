@@ -241,10 +241,10 @@ func TestControlRoomShowsAViewerAllAndLetsThemChangeNothing(t *testing.T) {
 	b.press("[rel=next]")
 	b.sees(".pager", "51 to 100")
 	for i, id := range append(shown, b.texts("#parts tbody th")...) {
-		// Two parts of one millisecond on one node may stand in either order.
-		at := slices.IndexFunc(rows, func(row string) bool { return strings.HasPrefix(row, id+",") })
-		if at < 0 || strings.Split(rows[at], ",")[1] != strings.Split(rows[i], ",")[1] {
-			t.Fatalf("row %d of the page is %s, which is row %d by time", i, id, at)
+		// Two parts of one millisecond may stand in either order, and a part that two nodes judged has two rows.
+		judged := strings.Split(rows[i], ",")[1]
+		if !slices.ContainsFunc(rows, func(row string) bool { return strings.HasPrefix(row, id+","+judged+",") }) {
+			t.Fatalf("row %d of the page is %s, where a part of %s belongs:\n%s", i, id, judged, strings.Join(rows, "\n"))
 		}
 	}
 	b.press("#parts tbody a")
