@@ -72,6 +72,22 @@ shorter time. One line at 0.90 went from 57 to 91 of 100. A line at 0.02% defect
 hour of shadow. Asking every line for five would take the slowest about five hours, and a sharper test of suspicion would save three or four labels; both are arithmetic, not runs. The remedy
 is references, which fill by themselves.
 
+A later check on seed 90517 gave 27% in 500 runs (31 of the first 100), so 38 was a high draw, and 91 of 100 again at 0.90. A prototype of this design had let a blind line *serve* in 17%,
+with rollouts of 166 minutes. To find the cause we changed one thing at a time, in a copy that was not committed (seed 77, 200 runs with second looks; 40 or 100 for the times, with coarse looks):
+
+| Change | Promoted | Gave verdicts | Minutes to ship an equal model |
+|---|---|---|---|
+| None | 23% | 34% | 64 (from the table above) |
+| A line's tripwire keeps its evidence from wave to wave | 23% | 34% | not run |
+| That, with a limit of 5% and half the threshold | 14.5% | 26.5% | 104 |
+| The fleet's shadow soaks 45 minutes | 22% | 26.5% | 78 |
+| The fleet's shadow soaks 105 minutes | 6% | 7.5% | 138 |
+
+We suspected the tripwire's fresh start in each wave, and were wrong. The cause is time. Of the 46 promoted lines, 41 had under 0.04% defects, and the other five had labs of over an hour.
+The bench's blind version keeps its false rejects, so on such a line it loses under 10% of the rejects and can never trip. No line under 0.14% tripped at all. Only labels are left,
+and a plant passes on its other lines' before this one has given enough. The smallest remedy is a long soak of the fleet's shadow while some line has not passed on references.
+It would stay within the target of 170 minutes, and double the time of a good release on such a fleet. It is not built.
+
 **Leaning inspectors without second looks** now always pause an equal model. The canaries had so many defects that the lean stayed under the limit, and the whole fleet has not.
 
 **A silent plant now holds back the canaries,** since three of its lines are required from the second wave. Before, it held back only its own wave.

@@ -43,8 +43,14 @@ although its references had shown the loss. It must now prove `max_recall_drop` 
 | **200 to 1** | 0.36% | 0.0007% | 0.01% |
 | 20 to 1 | 0.13% | 0.001% | 0.15%, which is most rollouts to 600 lines |
 
+After that change we ran the realistic fleet again on seed 90517, which nothing had used. The canary at 0.95 was promoted in 3 of 1,000 runs, and no equal model with references
+needed a person in 600.
+
 **Passed references cleared any tripwire.** A line that is blind to today's parts passes on stale ones. They now clear it only while the version keeps half of the line's rejects.
 
 ## Left
+
+A doubt keeps only lines of one-slot nodes from serving. The agent takes any line with a two-slot node to be in shadow, but the default waves shadow only lines with two of them.
+It should ask whether the line was in shadow before. We found this by reading; the bench has no such line.
 
 A stale set passes a plant in which only today's parts are missed: at 0.90 it gave verdicts in 33 of 100 runs, and never without references. Asking each plant for live labels too would close that, and cost what references gain in time to ship.
