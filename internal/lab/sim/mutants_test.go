@@ -39,7 +39,7 @@ var mutants = []mutant{
 	{"silence counts as not serving", "node/swap/mates.go", "if node.ID == self || i < 0 {", "if node.ID == self || i < 0 {\n\t\t\tif node.ID != self {\n\t\t\t\tc.staying++\n\t\t\t}"},
 	{"the later mate gives way", "node/swap/mates.go", " || earlier && m.Leaving && m.Serving", ""},
 	{"a report is as old as its beacon", "site/relay/link.go", "Beacon: r.Beacon, Counted: counted,", "Beacon: a.link.last.Beacon, Counted: a.link.last.Beacon,"},
-	{"a tripped plant must still run the candidate", "hq/tracker/required.go", " && in.hasStandIn(line.Plant())", ""},
+	{"a tripped plant must still run the candidate", "hq/tracker/required.go", " && in.hasStandIn(n.ID.Plant())", ""},
 	{"a cloned node confirms no rollback", "account/node.go", `n.Report.ID != "" && !n.Cloned && `, `n.Report.ID != "" && `},
 	{"HQ saves that a node is cloned", "hq/tracker/account.go", "n.cloned || len(p.clones)", "len(p.clones)"},
 	{"a late message is no sign of a clone", "account/boots.go", "heard.alive >= other.first && other.alive >= heard.first", "heard.first < other.first && now > other.first"},
