@@ -90,6 +90,15 @@ The new faults changed each seed's storms, and two runs of 3 minutes then failed
 | 2 | HQ went back to a snapshot from between the finding of a clone and its revocation, and took the replacement for a clone | A plan that revokes the key clears the mark |
 | 3 | A line ran v14, could load neither v17 nor v18, and took the candidate v26. The promotion pinned the newest good version on its disks, v18, and dropped v14. After the rollback of v26 it had nothing that loads | The two newest on a node's disk are pinned. Pinning all that it holds kept seven on the agents after quick releases, since nodes delete theirs a little later |
 
+## Two runs that fail
+
+At `133faf8` the short run passes, and both of those seeds fail with `--duration 3m`, side by side on a quiet machine. Neither is mended.
+
+| Seed | The breach | What the logs show |
+|---|---|---|
+| 2 | Waves 3 and 4 passed with no fresh report of the candidate from four required nodes | Both passed within 5 ms of a waiver, and at least two of the nodes had not yet loaded it. Perhaps the rule that a waiver overrules a doubt of references, under which a held node need only be heard from. We have not confirmed that |
+| 3 | Four nodes left the good v3 for v2 without cause | A racing operator started a rollout of v2 just after v3's promotion, and the nodes obeyed it until it was cancelled. The checker knows no such cause, so it is probably the one at fault |
+
 ## Not covered
 
 Killed processes lose no unsynced write. Full disks, restores, excuses, roster changes and messages replayed within a plant are not among

@@ -22,6 +22,17 @@ While release 2 was built, the whole suite ran 14 times on 32 cores, at loads fr
 in a row, from a change of behaviour until its test was adapted, which is not how starvation looks. That is no proof of absence: the busiest of those
 runs had four waiting threads a core, which is less than four labs a core, and that load has not been run again.
 
+## Failures with no fix
+
+With the race detector and other work on the same 32 cores, these failed, and passed on a quiet machine with no change to the system. We suspect
+starvation, and have not shown it. Treat each as a fault that is still there.
+
+| Test | Load | What it saw |
+|---|---|---|
+| Six tests of `internal/hq`, one in each of seven runs | 96 to 230 | A change's outcome was unknown, or a replica heard no other. `ab07b22` fails likewise. CI now runs eight of them at a time, which avoids it and mends nothing |
+| `TestONNXExampleRollsOutTheBetterModelAndRollsBackTheWorse`, once | 230 | 3,214 of 10,637 parts had no verdict. It began as the nodes took a new candidate, so scoring references may have a share |
+| `TestPlantThatHasForgottenPartsSaysSo`, once | 230 | A trace named a gap for a node that it could not reach |
+
 ## The hang
 
 The tests of that time had two waits without a bound. `rollout wait` and `rollback --wait` have none by design, and `httptest.Server.Close` waits for handlers,

@@ -62,6 +62,20 @@ The ledger does not know which node judged a part, so an agent asks all of a lin
 line, as in the runs above. With labels flowing that is up to two calls a second to every node. Now they ask every 3 s, sync once, and the second agent waits 6 s, by
 when the first has usually told it. The gain was not measured.
 
+## An empty disk
+
+An agent that started without a catalog waited 10 s for the other, and then said that its lines had no references. The independent check wiped one agent
+with the other down, and a model that the references would have stopped gave 3,290 verdicts.
+
+| Option | Outcome |
+|---|---|
+| Hold candidates until the other agent has been heard since this start | Covers an old disk too, but after any power cut with one agent dead the plant takes no new version. Not built |
+| Let nodes remember the size of their line's set | They would have to hear of an import before the disk is lost, and a removal looks like a loss. Not built |
+| **Hold until the library has been copied once, and mark that on the disk** | The same scenario then showed no breach. An old disk goes unnoticed |
+
+Our first version failed the test of a replaced agent, whose peer is killed 0.4 s after it starts: the agent asked for the catalog only once it had a plan.
+It now asks at once. That narrows the window and does not close it, but an agent that misses it only holds candidates back.
+
 ## A full disk
 
 Imported images are deleted too, last, before the ledger would cut a record. A record cannot be made again, and a folder can be imported twice. Only the files
