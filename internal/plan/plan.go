@@ -98,6 +98,8 @@ type Release struct {
 	SentBack bool `json:"sent_back,omitempty"`
 	// ReinspectCap is what its rollout file set instead of DefaultMaxReinspect, or zero.
 	ReinspectCap float64 `json:"reinspect_cap,omitempty"`
+	// AllowedLoss is the loss of recall that its rollout file allows, or zero for the default.
+	AllowedLoss float64 `json:"allowed_loss,omitempty"`
 }
 
 // Compared reports whether a loss against the version before it counts against the release.
@@ -117,6 +119,9 @@ type Candidate struct {
 	Kept []fleet.NodeID `json:"kept,omitempty"`
 	// Spared lists the nodes that do not load it yet, and so keep the good version's fallback loaded.
 	Spared []fleet.NodeID `json:"spared,omitempty"`
+	// Cleared says that a doubt on the line's references does not hold it: a person waived the doubt, or the gate let the
+	// line go live knowing of it.
+	Cleared bool `json:"cleared,omitempty"`
 }
 
 // Rollout is what a plant needs to run a rollout's rollback tests by itself.

@@ -24,6 +24,8 @@ type PlanRequest struct {
 	// in its plan lifts.
 	Orders []plan.OrderID `json:"orders,omitempty"`
 	Void   []plan.OrderID `json:"void,omitempty"`
+	// Alone says that the agent has heard none of its nodes since it started, which may hold a newer plan.
+	Alone bool `json:"alone,omitempty"`
 }
 
 // PlanAnswer is empty if nothing came within MaxHold.

@@ -19,7 +19,7 @@ import (
 	"kestrel/internal/platform/durable"
 )
 
-const diskFormat = 1
+const diskFormat = 2
 
 var errDamaged = durable.ErrDamaged
 

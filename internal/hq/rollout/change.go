@@ -31,6 +31,7 @@ type Patch struct {
 	Targets     map[plan.Version]*Targets       `json:"targets,omitempty"`
 	Withdrawn   map[plan.Version]Withdrawal     `json:"withdrawn,omitempty"`
 	Left        map[fleet.NodeID]plan.Epoch     `json:"left,omitempty"`
+	Heard       map[fleet.NodeID]plan.Epoch     `json:"heard,omitempty"`
 	First       map[plan.Version]plan.Epoch     `json:"first,omitempty"`
 	Tokens      map[string]api.Token            `json:"tokens,omitempty"`
 	Locals      map[fleet.PlantID]plan.Locals   `json:"locals,omitempty"`
@@ -117,6 +118,7 @@ func (s *State) assign(p Patch) {
 	s.Rollouts = overlay(s.Rollouts, p.Rollouts)
 	s.Withdrawn = overlay(s.Withdrawn, p.Withdrawn)
 	s.Left = overlay(s.Left, p.Left)
+	s.Heard = overlay(s.Heard, p.Heard)
 	s.First = overlay(s.First, p.First)
 	s.Tokens = overlay(s.Tokens, p.Tokens)
 	s.SignedOut = overlay(s.SignedOut, p.SignedOut)

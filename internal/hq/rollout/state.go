@@ -38,6 +38,8 @@ type State struct {
 	Withdrawn map[plan.Version]Withdrawal `json:"withdrawn"`
 	// Left has the epoch at which a node was last retired or put in maintenance.
 	Left map[fleet.NodeID]plan.Epoch `json:"left,omitempty"`
+	// Heard has the epoch at which a node in maintenance was heard, and so was not off as declared.
+	Heard map[fleet.NodeID]plan.Epoch `json:"heard,omitempty"`
 	// First has an epoch before which no node served the version, by which a trace leaves out older gaps.
 	First map[plan.Version]plan.Epoch `json:"first,omitempty"`
 	// Tokens has every token by name, revoked ones too.
@@ -110,13 +112,19 @@ type Rollout struct {
 	Waived   int `json:"waived,omitempty"`
 	// WaivedWaves lists the waves that have passed on such a waiver.
 	WaivedWaves []int `json:"waived_waves,omitempty"`
+	// Cleared lists the lines that a doubt on their references does not hold.
+	Cleared []fleet.LineID `json:"cleared,omitempty"`
 	// PausedOn is the ground on which the gate has paused it, and Overruled lists those that a person has resumed from.
 	PausedOn  plan.Ground   `json:"paused_on,omitempty"`
 	Overruled []plan.Ground `json:"overruled,omitempty"`
+	// OwnPause says that only its starter has paused it, who may then resume it without a second person.
+	OwnPause bool `json:"own_pause,omitempty"`
 	// Excused lists what an operator has freed from being required.
 	Excused []fleet.Scope `json:"excused,omitempty"`
 	// Skipped lists what an operator has taken out of the rollout. Unlike the file's exceptions, it may have run the version.
 	Skipped []fleet.Scope `json:"skipped,omitempty"`
+	// Reached covers every line that it has ever given the version to, and never shrinks. Without it, any line may have.
+	Reached []fleet.Scope `json:"reached,omitempty"`
 	Started time.Time     `json:"started"`
 	Ended   time.Time     `json:"ended,omitzero"`
 }
@@ -135,6 +143,8 @@ type Withdrawal struct {
 	Time   time.Time  `json:"time"`
 	By     string     `json:"by"`
 	Reason string     `json:"reason,omitempty"`
+	// To is the version that the rollback named for the lines, if any.
+	To plan.Version `json:"to,omitempty"`
 	// Exposed covers the lines on which the version may have been running.
 	Exposed []fleet.Scope `json:"exposed,omitempty"`
 	// Confirmed covers the nodes that some leader has heard to be off the version, and those that never had it.

@@ -26,6 +26,8 @@ type Place struct {
 	Split bool `json:"split,omitempty"`
 	// Halved says that only half of the line's two-slot nodes run the candidate in shadow.
 	Halved bool `json:"halved,omitempty"`
+	// Back says that the line had a newer version when it joined, and so goes back to this one.
+	Back bool `json:"back,omitempty"`
 }
 
 // Spared returns the line's nodes that keep their fallback loaded in the given wave. A canary line with one such node

@@ -13,6 +13,10 @@ type Mate struct {
 	Serving bool         `json:"serving,omitempty"`
 	// Leaving is set from the moment that the node asks for its turn until it has had it or gives way.
 	Leaving bool `json:"leaving,omitempty"`
+	// Quitting says that it has been told to stop, and so is cover only for others that were told so.
+	Quitting bool `json:"quitting,omitempty"`
+	// Untried says that it has judged no part with its serving version.
+	Untried bool `json:"untried,omitempty"`
 	// Returned says that it has only just begun to serve, so a station may have been turned away by it a moment ago.
 	Returned bool `json:"returned,omitempty"`
 	// FallingBack says that it serves a version that was rolled back, and has not given up on loading another.
