@@ -227,7 +227,7 @@ type Preview struct {
 	Warnings []string `json:"warnings,omitempty"`
 }
 
-// ReferencesPreview says that so many Lines, Of those in the rollout, have the Defects that it takes to pass on reference images.
+// ReferencesPreview says that so many Lines, Of those in the rollout, have the Defects that it takes for reference images to rule out a loss.
 type ReferencesPreview struct {
 	Lines   int `json:"lines_with_enough"`
 	Of      int `json:"lines"`

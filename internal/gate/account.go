@@ -52,8 +52,6 @@ func (h *hearing) ownBasis(line Line, u *unit) string {
 	switch {
 	case passesAlone(h.Criteria, &u.all):
 		return "its own labels"
-	case u.onReferences:
-		return "its reference images"
 	case line.Split && below(u.all.split(), splitPass, max(0, -u.all.sums.Split.Wrong)).reaches(passThreshold(h.Criteria)):
 		return "labels on both halves of the line, which rule out only a gross loss"
 	}
@@ -70,10 +68,11 @@ func passesAlone(c plan.Criteria, r *record) bool {
 	return c.MinRecall != nil && below(r.sums.Misses, 1-*c.MinRecall+recallSlack, 0).reaches(threshold)
 }
 
-// referenceNotes says why a line's references are no basis.
+// referenceNotes says what a line's references add to its basis. They may be older than today's parts, so they are none by themselves.
 var referenceNotes = map[health.ReferenceOutcome]string{
 	health.ReferencesScoring: "; its reference images are still to be scored",
-	health.ReferencesTooFew:  "; its reference images are too few to pass it",
+	health.ReferencesTooFew:  "; its reference images are too few to rule out a loss",
+	health.ReferencesPassed:  "; its reference images show no loss",
 }
 
 func borrowedBasis(u *unit, plantPasses, wholePasses bool) string {

@@ -38,22 +38,19 @@ func TestTheNextWaveTakesAPlantThatHasPassed(t *testing.T) {
 	passing := func(rejects int64) health.Counts {
 		return health.Counts{Both: cellOf(500-rejects, 0, 0), OnlyIncumbent: cellOf(rejects, 0, 0), Neither: cellOf(100000, 0, 0)}
 	}
-	flooding := health.Counts{OnlyCandidate: cellOf(1500, 0, 0), Neither: cellOf(100000, 0, 0)}
 	for name, tc := range map[string]struct {
 		rollout
 		next  fleet.PlantID
 		waits string
 	}{
-		"in the waves' order":                      {queueing(sound, sound), "p02", ""},
-		"before one that has not":                  {queueing(unlabelled, sound), "p03", ""},
-		"or waits for the nearest":                 {queueing(unlabelled, compared(30, 0, 0)), "p03", "p03 needs about"},
-		"on references":                            {with(queueing(unlabelled, unlabelled), onReferences), "p02", ""},
-		"which do not cover a flood of rejects":    {with(queueing(flooding, flooding), onReferences), "p03", "p03 has no labels"},
-		"a tripwire of an earlier wave stands":     {with(queueing(passing(150), sound), trippedInShadow), "p03", ""},
-		"a doubt outlasts a stratum's pass":        {with(queueing(compared(2000, 60, 20), sound), inDoubt), "p03", ""},
-		"but not labels that show no loss":         {with(queueing(sound, sound), inDoubt), "p02", ""},
-		"references clear it":                      {with(queueing(passing(150), sound), trippedInShadow, onReferences), "p02", ""},
-		"unless next to nothing is rejected there": {with(queueing(passing(490), sound), trippedInShadow, onReferences), "p03", ""},
+		"in the waves' order":                  {queueing(sound, sound), "p02", ""},
+		"before one that has not":              {queueing(unlabelled, sound), "p03", ""},
+		"or waits for the nearest":             {queueing(unlabelled, compared(30, 0, 0)), "p03", "p03 needs about"},
+		"references stand in for no labels":    {with(queueing(unlabelled, unlabelled), onReferences), "p02", "p02 has no labels"},
+		"a tripwire of an earlier wave stands": {with(queueing(passing(150), sound), trippedInShadow), "p03", ""},
+		"a doubt outlasts a stratum's pass":    {with(queueing(compared(2000, 60, 20), sound), inDoubt), "p03", ""},
+		"but not labels that show no loss":     {with(queueing(sound, sound), inDoubt), "p02", ""},
+		"references clear no tripwire":         {with(queueing(passing(150), sound), trippedInShadow, onReferences), "p03", ""},
 	} {
 		d := tc.decide()
 		if !slices.Equal(d.Evidence.Next, []fleet.PlantID{tc.next}) || (d.Outcome == Advance) != (tc.waits == "") || !strings.Contains(d.Reason, tc.waits) {

@@ -26,8 +26,6 @@ type unit struct {
 	doubts []health.Doubt
 	// shadow and queued say that all of its lines are so, and split that one of them is.
 	shadow, queued, split bool
-	// onReferences says that all of its lines have passed on their references.
-	onReferences bool
 }
 
 // hearing is one look at a rollout.
@@ -150,24 +148,22 @@ func newHearing(in Input, tallies []*health.Tally) *hearing {
 
 // addLine makes the line's unit, and notes it in those of its plant and of the whole.
 func (h *hearing) addLine(line Line) {
-	passed := h.References[line.ID].Outcome == health.ReferencesPassed
-	h.units[fleet.Scope(line.ID)] = &unit{scope: fleet.Scope(line.ID), level: lineLevel, since: 1, shadow: line.Shadow, queued: line.Queued, split: line.Split, onReferences: passed}
+	h.units[fleet.Scope(line.ID)] = &unit{scope: fleet.Scope(line.ID), level: lineLevel, since: 1, shadow: line.Shadow, queued: line.Queued, split: line.Split}
 	scope := fleet.Scope(line.ID.Plant())
 	plant := h.units[scope]
 	if plant == nil {
-		plant = &unit{scope: scope, level: plantLevel, since: 1, doubts: slices.Clone(h.Trips[line.ID.Plant()]), shadow: true, queued: true, onReferences: true}
+		plant = &unit{scope: scope, level: plantLevel, since: 1, doubts: slices.Clone(h.Trips[line.ID.Plant()]), shadow: true, queued: true}
 		h.units[scope] = plant
 	}
 	plant.shadow = plant.shadow && line.Shadow
 	plant.queued = plant.queued && line.Queued
-	plant.onReferences = plant.onReferences && passed
 	plant.split = plant.split || line.Split
 	h.whole.split = h.whole.split || line.Split
 	if line.First > h.Wave {
 		return
 	}
-	// Labels from before a line joined say nothing about it. One that is split or has passed on references has its own proof.
-	if !line.Split && !passed {
+	// Labels from before a line joined say nothing about it. One that is split has its own proof.
+	if !line.Split {
 		plant.since = max(plant.since, line.First)
 	}
 	if !h.Waves[0].Probe {
@@ -286,8 +282,6 @@ func (h *hearing) hearTrip(u *unit, ground plan.Ground) {
 		h.hold(u, "the new version "+ground.Words("")+", so the line has gone back to the old one")
 	case ground == plan.GroundPassesRejects && h.probes():
 		// In shadow only extra rejects do harm, by flooding the lab.
-	case ground == plan.GroundPassesRejects && u.onReferences && u.all.keepsMostRejects():
-		// References may be stale, so they do not excuse a line on which the version rejects next to nothing.
 	case h.Criteria.MaxRecallDrop != nil && !u.recent.clearsTripwire(passThreshold(h.Criteria)):
 		h.hold(u, "the tripwire stands, because the new version "+ground.Words("")+": labels on those parts must show that it loses no defects")
 	}

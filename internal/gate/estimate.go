@@ -31,7 +31,7 @@ func Needed(c plan.Criteria, strata int) (each, inStrata, whole int) {
 	return each, int(slowest) * strata, whole
 }
 
-// ReferencesNeeded estimates how many imported defects let nearly every line pass a candidate as good as the incumbent.
+// ReferencesNeeded estimates how many imported defects let the references of nearly every line rule out a loss, for a candidate as good as the incumbent.
 // It is zero if no number would.
 func ReferencesNeeded(c plan.Criteria) int {
 	if c.MaxRecallDrop == nil {

@@ -52,8 +52,6 @@ type Finding struct {
 	Tests []Test `json:"tests,omitempty"`
 	// Passed says that nothing here holds the wave back.
 	Passed bool `json:"passed"`
-	// OnReferences says that all of its lines have passed on their reference images, which stands in for its labels.
-	OnReferences bool `json:"passed_on_references,omitempty"`
 	// Lacks says what does, in words that follow the scope's name.
 	Lacks string `json:"lacks,omitempty"`
 	// Missing estimates how many more labelled defects it needs.

@@ -20,7 +20,7 @@ type trial struct {
 
 // examine applies every rule to a stratum or to the whole.
 func (h *hearing) examine(u *unit, labelled bool) Finding {
-	f := Finding{Rates: ratesOf(u.scope, &u.recent.counts), OnReferences: u.onReferences}
+	f := Finding{Rates: ratesOf(u.scope, &u.recent.counts)}
 	if u.now.counts.Total().Judged == 0 && !u.queued {
 		f.Lacks = "has not judged a part with the candidate yet"
 	}
@@ -61,8 +61,6 @@ func (h *hearing) applies(c Criterion, u *unit, labelled bool) bool {
 	case c == LateFraction:
 		return !u.queued // it is tested in the plant's own wave
 	case !labelled, c == ClassDrop:
-		return false
-	case u.onReferences && (c == RecallDrop || c == SplitDrop):
 		return false
 	case c == RecallDrop:
 		return paired || !split && h.Criteria.MinRecall == nil
@@ -112,12 +110,6 @@ func (h *hearing) try(r Rule, u *unit) trial {
 		t.Harm = harm(t.balance)
 	}
 	t.Criterion, t.have = r.Criterion, below(t.balance, limit.Pass, hidden)
-	if worst := u.recent.ifAllGood(r.Criterion); u.onReferences && worst.Base > 0 && harm(worst) <= r.Wave.Pass {
-		// The plant then need not wait for its lab at all.
-		if have := below(worst, limit.Pass, 0); have.lnE() > t.have.lnE() {
-			t.balance, t.have = worst, have
-		}
-	}
 	if r.Criterion == RecallDrop && u.level != fleetLevel {
 		// The slowest stratum sets the length of the wave.
 		t.have = t.have.boldly()

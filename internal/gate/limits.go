@@ -161,30 +161,11 @@ func (r *record) comparison() (b health.Balance, hidden float64) {
 	return b, wrong * max(0, rise.Against-rise.For)
 }
 
-// ifAllGood returns the balance of a criterion about false rejects if every part that counts against the candidate were
-// good, and none that counts for it. That needs no labels. It is empty for the other criteria.
-func (r *record) ifAllGood(c Criterion) health.Balance {
-	counts := &r.counts
-	if c == FalseRejectRise {
-		return health.Balance{Against: float64(counts.OnlyCandidate.Judged), Base: float64(counts.OnlyCandidate.Judged + counts.Neither.Judged)}
-	}
-	if c == FalseRejectRate {
-		return health.Balance{Against: float64(counts.Both.Judged + counts.OnlyCandidate.Judged + counts.Rejected.Judged), Base: float64(counts.Total().Judged)}
-	}
-	return health.Balance{}
-}
-
 // clearsReferences reports whether a line's labels outweigh the doubt of its references. A stratum's limit would not do,
 // since it allows more than the loss that they suggest.
 func (r *record) clearsReferences(c plan.Criteria) bool {
 	b, hidden := r.comparison()
 	return c.MaxRecallDrop == nil || below(b, *c.MaxRecallDrop, hidden).reaches(passThreshold(c))
-}
-
-// keepsMostRejects reports whether the candidate rejects at least half as many parts as the incumbent.
-func (r *record) keepsMostRejects() bool {
-	c := &r.counts
-	return 2*(c.Both.Judged+c.OnlyCandidate.Judged) >= c.Both.Judged+c.OnlyIncumbent.Judged
 }
 
 // clearsTripwire reports whether labels show that the rejects which the candidate has dropped or added cost no defects

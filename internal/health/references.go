@@ -31,7 +31,7 @@ const (
 	ReferencesScoring ReferenceOutcome = "scoring"
 	// ReferencesTooFew leaves the line to live labels, like one with no set.
 	ReferencesTooFew ReferenceOutcome = "too_few"
-	// ReferencesPassed lets the line go on, once the fleet has passed on live labels.
+	// ReferencesPassed rules out a loss on the images. They may be stale, so the line still needs live labels.
 	ReferencesPassed ReferenceOutcome = "passed"
 	// ReferencesDoubt holds the wave until the line passes on its own live labels, or a person decides.
 	ReferencesDoubt ReferenceOutcome = "doubt"

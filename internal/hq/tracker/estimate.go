@@ -19,8 +19,6 @@ type supply struct {
 	perHour float64
 	// since is the first wave whose labels count.
 	since int
-	// needed says that some line has too few references to pass on.
-	needed bool
 }
 
 // timeline works out when each wave would end, for a candidate as good as the incumbent. A scope passes once its labels
@@ -64,7 +62,7 @@ func (t *timeline) labelsDone(wave int) (done float64) {
 		t.checkPace(wave, scope, defects, s.perHour)
 		done = max(done, t.began[max(0, s.since-1)]+float64(defects)/s.perHour*time.Hour.Seconds())
 	}
-	strata := slices.DeleteFunc(t.strata(wave, supplies), func(scope fleet.Scope) bool { return !supplies[scope].needed || !due(scope) })
+	strata := slices.DeleteFunc(t.strata(wave, supplies), func(scope fleet.Scope) bool { return !due(scope) })
 	each, inStrata, whole := gate.Needed(t.criteria, len(strata))
 	for _, scope := range strata {
 		await(scope, each)
@@ -95,7 +93,7 @@ func (t *timeline) strata(wave int, supplies map[fleet.Scope]supply) (scopes []f
 		return scopes
 	}
 	speed := func(scope fleet.Scope) float64 {
-		if s := supplies[scope]; s.needed && t.awaited[scope] != s.since {
+		if s := supplies[scope]; t.awaited[scope] != s.since {
 			return s.perHour
 		}
 		return math.Inf(1)
@@ -118,7 +116,6 @@ func (t *timeline) supplies(wave int) map[fleet.Scope]supply {
 		for _, scope := range [...]fleet.Scope{fleet.Everything, fleet.Scope(line.ID.Plant()), fleet.Scope(line.ID)} {
 			s := supplies[scope]
 			s.perHour += t.defectRate(line.ID)
-			s.needed = s.needed || !t.references[line.ID]
 			s.since = max(s.since, place.First)
 			supplies[scope] = s
 		}

@@ -23,8 +23,6 @@ type forecast struct {
 	paces    map[fleet.LineID]rollout.Pace
 	// typical stands in for the lines that no rollout has measured.
 	typical float64
-	// references has the lines with enough reference defects to pass on.
-	references map[fleet.LineID]bool
 }
 
 // Preview says what starting the rollout would do, or why it would be refused.
@@ -37,16 +35,15 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 	f := forecast{Preview: api.Preview{Version: r.Version, Size: s.Models[r.Version].Size, Gate: criteriaOf(r)}, criteria: r.Spec.Gate, s: s, targets: targets}
 	f.paces = t.recentPaces(s)
 	f.Measured = len(f.paces) > 0
-	f.references = map[fleet.LineID]bool{}
 	enough := gate.ReferencesNeeded(r.Spec.Gate)
+	f.References = api.ReferencesPreview{Of: len(targets.Lines), Defects: enough}
 	for line := range s.Fleet.Lines(fleet.Everything) {
 		f.typical += f.paces[line.ID].Defects / float64(max(1, len(f.paces)))
 		f.checkLine(line)
 		if f.reaches(line) && enough > 0 && t.referenceDefects(line.ID) >= int64(enough) {
-			f.references[line.ID] = true
+			f.References.Lines++
 		}
 	}
-	f.References = api.ReferencesPreview{Lines: len(f.references), Of: len(targets.Lines), Defects: enough}
 	for i, w := range r.Spec.Waves {
 		f.addWave(i+1, w)
 		silent := slices.DeleteFunc(slices.Clone(targets.Required[i]), func(id fleet.NodeID) bool { return new(t.Node(s, id, now)).Known() })

@@ -218,8 +218,6 @@ func (w *world) judgeParts(p *plant, line plan.Line) {
 		counts = health.Counts{}
 	case has("unlabelled") && line.Candidate.Kept != nil:
 		counts = health.Counts{Passed: health.Cell{Judged: 500}, KeptPassed: health.Cell{Judged: 500}}
-	case has("unlabelled") && has("few-rejects"):
-		counts = health.Counts{Both: health.Cell{Judged: 20}, Neither: health.Cell{Judged: 980}}
 	case has("unlabelled"):
 		counts = health.Counts{Both: health.Cell{Judged: 100}, Neither: health.Cell{Judged: 900}}
 	case has("errors"):

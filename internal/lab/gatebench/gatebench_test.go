@@ -35,7 +35,7 @@ func TestGateOnSimulatedParts(t *testing.T) {
 		{"Slow labels: equal model", labelsToPass, 10, 1800},
 		{"After promotion: falls to 0.90", labelsToAlarm, 3, 2000},
 		{"no second looks: half the false rejects, 5% wrong", rolledBack, 4, 0},
-		{"Time, second looks: ship an equal model, references", minutesToPass, 1, 70},
+		{"Time, second looks: ship an equal model, references", minutesToPass, 1, 480},
 		{"Time, second looks: stop 0.90 in one plant, references", minutesToStop, 3, 4},
 		{"Real rollout, second looks: references, one line of 600", served, 5, 0},
 		{"Real rollout, second looks: references, stale, recall 0.90", served, 3, 0},

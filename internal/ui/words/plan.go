@@ -18,7 +18,7 @@ import (
 func PlanNotes(v api.Preview) []string {
 	notes := []string{"The defects that a wave needs are labelled ones, for a candidate as good as the incumbent."}
 	if r := v.References; r.Defects > 0 {
-		notes = append(notes, fmt.Sprintf("%d of %s can pass on reference images, which takes about %d defective ones. A plant whose lines all do needs no labels of its own.",
+		notes = append(notes, fmt.Sprintf("%d of %s have reference images enough to rule out a loss on them, which takes about %d defective ones. Every line needs live labels too.",
 			r.Lines, prose.Count(r.Of, "line"), r.Defects))
 	}
 	if seconds := total(v.Waves); seconds != nil {
