@@ -235,14 +235,21 @@ func TestLabelsMakeChangeAndWithdrawReferences(t *testing.T) {
 	label(falseReject+",NOK,\n", "--correction")
 	r.awaitListed(2, "--defective")
 	label(defect+",OK,\n"+falseReject+",NOK,\n", "--second-look")
-	if left := r.awaitListed(1)[0]; left.ID != falseReject || !left.Confirmed {
-		t.Errorf("after the second looks there is %+v", left)
-	}
+	r.await(func() error {
+		if left := r.listed(); len(left) != 2 || !left[0].Disputed || left[1].ID != falseReject || left[1].Disputed || !left[1].Confirmed {
+			return fmt.Errorf("after the second looks there are %+v", left)
+		}
+		return nil
+	})
 	r.references(0, "remove", falseReject)
 	label(falseReject+",OK,\n"+defect+",OK,\n", "--correction")
-	if left := r.awaitListed(1)[0]; left.ID != defect || left.Defective {
-		t.Errorf("after a removal and corrections there is %+v", left)
-	}
+	r.await(func() error {
+		if left := r.listed(); len(left) != 1 || left[0].ID != defect || left[0].Defective || left[0].Disputed {
+			return fmt.Errorf("after a removal and corrections there are %+v", left)
+		}
+		return nil
+	})
+	r.inPlant("p01", 0, "status").says("removed references from line p01/l01: 1 image")
 }
 
 // holdsImage fails unless one of the node's held images has the text.
@@ -268,7 +275,7 @@ func TestReferencesGiveWayOnAFullDiskAndObeyTheFleetFile(t *testing.T) {
 	r.awaitFiles("references/images", exactly(1), agent)
 	r.pretendRoom(2<<30, agent, "p01/site/2")
 	r.references(1, "add", folderOf(t, map[string]string{"b.img": "D b"}), "--defective").says("under 4 GiB free")
-	r.awaitFiles("references/images", exactly(0), agent, "p01/site/2")
+	r.awaitFiles("references/images", exactly(2), agent, "p01/site/2")
 	r.references(0, "list").says("nearly full", "lacks the images")
 	r.awaitFiles("held", some, nodes...)
 	r.pretendRoom(1<<30, nodes...)
@@ -276,7 +283,6 @@ func TestReferencesGiveWayOnAFullDiskAndObeyTheFleetFile(t *testing.T) {
 	r.awaitParts("*", 20)
 
 	r.pretendRoom(1<<40, append(nodes, agent, "p01/site/2")...)
-	r.references(0, "add", folderOf(t, map[string]string{"a.img": "D a"}), "--defective")
 	off := strings.Replace(onePlant, "id: p01,", "id: p01, references: {collect: false},", 1)
 	r.run("fleet", "apply", r.file("off.yaml", r.fleetText(off))).says("imported only")
 	r.awaitListed(1)

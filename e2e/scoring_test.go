@@ -137,10 +137,11 @@ func TestAnIdleLineScoresThroughRestartsADeadAgentAndAChangingSet(t *testing.T) 
 		t.Errorf("the line passed on %+v", s.Counts)
 	}
 
-	// With no node left to ask, the answers must be on the agent's disk.
+	// With no node left to ask, the answers must be on the second agent's disk.
 	r.stopCleanly("p01/site/2")
 	r.kill("p01/l01")
-	r.boot("p01/site/2")
+	r.wipe("p01/site/1")
+	r.boot("p01/site/2", "p01/site/1")
 	r.awaitScoring("p01/l01", passed)
 }
 

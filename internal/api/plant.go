@@ -21,6 +21,13 @@ const (
 // ReleaseRecords is the kind of the audit entry that says who ended the hold of a withdrawn version's passes.
 const ReleaseRecords plan.LocalKind = "release_records"
 
+// AddReferences and RemoveReferences are the kinds of the audit entries that say who changed a line's references. Their
+// Reason says how many.
+const (
+	AddReferences    plan.LocalKind = "add_references"
+	RemoveReferences plan.LocalKind = "remove_references"
+)
+
 // Order is a decision by a plant's operator.
 type Order struct {
 	// Kind is OperatorRollback with a Version, AllowStop with a Line, or StartNode with a Node.

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -136,24 +136,43 @@ func saveReferences(ctx context.Context, client *plantClient, dir string, refere
 		return badInput(err)
 	}
 	defer root.Close()
+	folderOf := func(r reference.Listed) string { return path.Join(safeName(r.Line), r.Truth(), safeName(r.Class)) }
 	taken := map[string]bool{}
 	for _, r := range references {
-		name := path.Join(safeName(r.Line), r.Truth(), safeName(r.Class), safeName(r.ID))
-		if taken[strings.ToLower(name)] {
-			name = path.Join(path.Dir(name), string(r.Key)+"-"+path.Base(name))
-		}
-		taken[strings.ToLower(name)] = true
+		taken[strings.ToLower(folderOf(r))] = true
+	}
+	for _, r := range references {
+		files := map[string][]byte{}
 		for _, input := range r.Inputs {
-			at := name
-			if len(r.Inputs) > 1 {
-				at += "_" + safeName(input)
-			}
-			if err := saveInput(ctx, client, root, at, r, input); err != nil {
+			suffix, data, err := fetchInput(ctx, client, r, input)
+			if err != nil {
 				return fmt.Errorf("save %q: %w", r.ID, err)
+			}
+			files[suffix] = data
+		}
+		if err := root.MkdirAll(folderOf(r), 0o750); err != nil {
+			return err
+		}
+		stem := freeStem(taken, folderOf(r), r, slices.Collect(maps.Keys(files)))
+		for suffix, data := range files {
+			if err := root.WriteFile(stem+suffix, data, 0o640); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// freeStem returns how the paths of a reference's files begin, and marks them as taken. A file system may ignore case.
+func freeStem(taken map[string]bool, folder string, r reference.Listed, suffixes []string) string {
+	name := safeName(r.ID)
+	for slices.ContainsFunc(suffixes, func(s string) bool { return taken[strings.ToLower(path.Join(folder, name)+s)] }) {
+		name = string(r.Key) + "-" + name
+	}
+	for _, s := range suffixes {
+		taken[strings.ToLower(path.Join(folder, name)+s)] = true
+	}
+	return path.Join(folder, name)
 }
 
 // safeName makes a name that any file system takes, and that is neither hidden nor a path.
@@ -171,22 +190,20 @@ func safeName(id string) string {
 	return name
 }
 
-func saveInput(ctx context.Context, client *plantClient, root *os.Root, name string, r reference.Listed, input string) error {
+// fetchInput returns one of a reference's images, and what follows the id in its file's name.
+func fetchInput(ctx context.Context, client *plantClient, r reference.Listed, input string) (suffix string, data []byte, _ error) {
 	query := url.Values{"line": {r.Line}, "key": {string(r.Key)}, "input": {input}}
 	resp, err := client.do(ctx, http.MethodGet, reference.PathFile+"?"+query.Encode(), nil)
 	if err != nil {
-		return err
+		return "", nil, err
 	}
 	defer resp.Body.Close()
-	data, err := io.ReadAll(io.LimitReader(resp.Body, reference.MaxFrame))
-	if err != nil {
-		return outcomeUnknown(err)
+	if len(r.Inputs) > 1 {
+		suffix = "_" + safeName(input)
 	}
 	if r.Origin == reference.Collected || len(r.Inputs) > 1 {
-		name += reference.Ending(resp.Header.Get("Content-Type"))
+		suffix += reference.Ending(resp.Header.Get("Content-Type"))
 	}
-	if err := root.MkdirAll(filepath.Dir(name), 0o750); err != nil {
-		return err
-	}
-	return root.WriteFile(name, data, 0o640)
+	data, err = io.ReadAll(io.LimitReader(resp.Body, reference.MaxFrame))
+	return suffix, data, outcomeUnknown(err)
 }

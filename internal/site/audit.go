@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/prose"
 )
 
 // earlierAuditFormat is that of the file in which the first release kept the audit, apart from the agent's memory.
@@ -28,6 +30,15 @@ func (s *site) audit() []api.Audit {
 	}
 	for v, r := range s.ledger.Releases() {
 		entries = append(entries, api.Audit{Order: api.Order{Kind: api.ReleaseRecords, Version: v}, Time: r.Time, By: r.By})
+	}
+	for name, edits := range s.references.Edits() {
+		for _, e := range edits {
+			order := api.Order{Kind: api.AddReferences, Line: fleet.LineID(string(s.plan.Plant) + "/" + name), Reason: prose.Count(e.Added+e.Removed, "image")}
+			if e.Removed > 0 {
+				order.Kind = api.RemoveReferences
+			}
+			entries = append(entries, api.Audit{Order: order, Time: e.Time, By: e.By})
+		}
 	}
 	slices.SortStableFunc(entries, func(a, b api.Audit) int { return a.Time.Compare(b.Time) })
 	return entries

@@ -48,8 +48,9 @@ type Summary struct {
 type Listed struct {
 	Line string `json:"line"`
 	Reference
-	Inputs  []string `json:"inputs" doc:"The names of its images"`
-	Lacking bool     `json:"lacking,omitempty" doc:"Its image is not on this agent's disk"`
+	Inputs   []string `json:"inputs" doc:"The names of its images"`
+	Lacking  bool     `json:"lacking,omitempty" doc:"Its image is not on this agent's disk"`
+	Disputed bool     `json:"disputed,omitempty" doc:"Its labels disagree, so it is in no set and no count"`
 }
 
 // Added acknowledges an import.

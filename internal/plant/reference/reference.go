@@ -64,6 +64,8 @@ type Set struct {
 	// FalseRejects is how many of the line's rejects were labelled good for every hundred labelled defective, while its
 	// defects were collected.
 	FalseRejects int64
+	// Lost counts the line's imported references that are left out, because no agent has their images.
+	Lost int64
 }
 
 // NewSet makes a set of references that are in the order of their keys.

@@ -15,6 +15,14 @@ func (r Reference) Truth() string {
 	return "good"
 }
 
+// Truth is "disputed" for a part whose labels disagree.
+func (l Listed) Truth() string {
+	if l.Disputed {
+		return "disputed"
+	}
+	return l.Reference.Truth()
+}
+
 // Add takes in the answer to a further request of the same import.
 func (a *Added) Add(more Added) {
 	a.Added += more.Added

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"time"
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
@@ -28,13 +29,21 @@ type entry struct {
 	Removed bool `json:"removed,omitempty"`
 }
 
-func (e entry) inUse() bool { return !e.Removed && !e.Disputed }
+// eligible reports whether the rollout's set may have the reference.
+func (e entry) eligible(rollout plan.Epoch) bool {
+	return !e.Removed && !e.Disputed && (e.Origin != reference.Collected || e.Epoch < rollout)
+}
 
 func (e entry) part() partKey { return partKey{e.ID, e.Time.UnixMilli()} }
 
-// tombstone returns the entry's state once it has gone.
+// tombstone returns the entry's state once it has gone. That of a live part which a person has removed still names the part,
+// since other nodes may hold other views of it.
 func (e entry) tombstone() entry {
-	return entry{Reference: reference.Reference{Key: e.Key, Origin: e.Origin}, Edits: e.Edits, Removed: true}
+	gone := entry{Reference: reference.Reference{Key: e.Key, Origin: e.Origin}, Edits: e.Edits, Removed: true}
+	if e.Origin == reference.Collected && e.Edits > 0 {
+		gone.ID, gone.Time = e.ID, e.Time
+	}
+	return gone
 }
 
 // supersedes orders two states of one reference. A person's word beats any label, and a removal whatever ties with it.
@@ -72,6 +81,16 @@ type change struct {
 	// Rollout is one that has used the line's references.
 	Rollout plan.Epoch        `json:"rollout,omitempty"`
 	Missed  *reference.Missed `json:"missed,omitempty"`
+	Edit    *Edit             `json:"edit,omitempty"`
+}
+
+// Edit says who added or removed how many of a line's references, for the plant's audit.
+type Edit struct {
+	By string `json:"by"`
+	// Time is in UTC, so that an Edit equals itself after it has been stored.
+	Time    time.Time `json:"time"`
+	Added   int       `json:"added,omitempty"`
+	Removed int       `json:"removed,omitempty"`
 }
 
 // numbered is a value with the catalog's seq at its last change.
@@ -92,10 +111,11 @@ type line struct {
 	// unchecked has the entries whose images may not be on the disk, if the catalog's deletions is still this.
 	unchecked map[reference.Key]bool
 	deletions int
-	// collected finds the entry of a live part.
-	collected map[partKey]reference.Key
-	rollouts  map[plan.Epoch]uint64
-	missed    map[plan.Version]numbered[reference.Missed]
+	// collected finds the entry of a live part, and removed the tombstone of one that a person has removed.
+	collected, removed map[partKey]reference.Key
+	edits              map[Edit]uint64
+	rollouts           map[plan.Epoch]uint64
+	missed             map[plan.Version]numbered[reference.Missed]
 	// rotated is what the last rotation found, and forgotAt the seq at which old tombstones last went.
 	rotated  rotation
 	forgotAt uint64
@@ -164,6 +184,7 @@ func (c *catalog) line(name string) *line {
 		c.lines[name] = &line{
 			entries: map[reference.Key]*numbered[entry]{}, collected: map[partKey]reference.Key{}, unchecked: map[reference.Key]bool{},
 			rollouts: map[plan.Epoch]uint64{}, missed: map[plan.Version]numbered[reference.Missed]{},
+			removed: map[partKey]reference.Key{}, edits: map[Edit]uint64{},
 		}
 	}
 	return c.lines[name]
@@ -183,6 +204,8 @@ func (c *catalog) merge(ch change) {
 		if len(missed.Keys) > len(known) {
 			l.missed[missed.Version] = numbered[reference.Missed]{missed, c.number(change{Line: ch.Line, Missed: &missed})}
 		}
+	case ch.Edit != nil && l.edits[*ch.Edit] == 0:
+		l.edits[*ch.Edit] = c.number(ch)
 	case ch.Rollout != 0 && l.rollouts[ch.Rollout] == 0:
 		l.rollouts[ch.Rollout] = c.number(ch)
 	}
@@ -209,6 +232,9 @@ func (c *catalog) put(name string, e entry) {
 	stored.seq = c.number(change{Line: name, Entry: &stored.value})
 	l.entries[e.Key], l.unchecked[e.Key], l.seq = stored, true, stored.seq
 	if e.Removed {
+		if e.ID != "" {
+			l.removed[e.part()] = e.Key
+		}
 		return
 	}
 	c.count(l, e, 1)
@@ -252,6 +278,11 @@ func (c *catalog) search(seq uint64, limit int) ([]change, uint64) {
 		for rollout, at := range l.rollouts {
 			if at > seq {
 				found = append(found, numbered[change]{change{Line: name, Rollout: rollout}, at})
+			}
+		}
+		for edit, at := range l.edits {
+			if at > seq {
+				found = append(found, numbered[change]{change{Line: name, Edit: &edit}, at})
 			}
 		}
 		for _, m := range l.missed {

@@ -83,10 +83,13 @@ func (lib *Library) Labelled(id fleet.LineID, f part.Finding) {
 	wanted[key] = &want{Finding: f, since: now, due: now + time.Duration(lib.Number-1)*headStart}
 }
 
-// relabel reports whether the catalog has the part, and brings it up to date. It needs lib.mu.
+// relabel reports whether the catalog has the part, or a person has removed it, and brings it up to date. It needs lib.mu.
 func (lib *Library) relabel(name string, f part.Finding) bool {
-	l := lib.catalog.line(name)
-	key, known := l.collected[partKey{f.ID, f.Judged.UnixMilli()}]
+	l, labelled := lib.catalog.line(name), partKey{f.ID, f.Judged.UnixMilli()}
+	if _, removed := l.removed[labelled]; removed {
+		return true
+	}
+	key, known := l.collected[labelled]
 	if known {
 		lib.catalog.merge(change{Line: name, Entry: new(l.entries[key].value.labelled(f))})
 	}
@@ -257,9 +260,8 @@ func (lib *Library) take(ctx context.Context, p *plan.Plan, name string, w *want
 	latest := cmp.Or(lib.wanted[name][e.part()], w)
 	delete(lib.wanted[name], e.part())
 	// A picture that the line has already, or that a person has removed, stays as it is.
-	if _, known := lib.catalog.line(name).entries[e.Key]; !known {
+	if _, known := lib.catalog.line(name).entries[e.Key]; !known && !lib.relabel(name, latest.Finding) {
 		lib.catalog.merge(change{Line: name, Entry: new(e.labelled(latest.Finding))})
 	}
-	lib.relabel(name, latest.Finding)
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part/seglog"
@@ -39,7 +40,6 @@ func (lib *Library) load() (err error) {
 	if lib.log, err = seglog.Open(filepath.Join(lib.Dir, "catalog"), segmentSize); err != nil {
 		return err
 	}
-	lib.partial = !lib.markedWhole()
 	for _, segment := range lib.log.Segments() {
 		for stored, err := range lib.log.ReadSegment(segment) {
 			if err != nil {
@@ -48,7 +48,6 @@ func (lib *Library) load() (err error) {
 			var p page
 			if stored.Damaged || json.Unmarshal(stored.Data, &p) != nil {
 				slog.Warn("part of the list of references is damaged, and will be copied from the other agent")
-				lib.partial = true
 				continue
 			}
 			if p.Format > catalogFormat {
@@ -60,11 +59,7 @@ func (lib *Library) load() (err error) {
 			lib.logged += len(p.Changes)
 		}
 	}
-	lib.saved = lib.catalog.seq
-	if lib.partial {
-		_ = os.Remove(lib.wholeMark()) // on a read-only disk the next start finds the damage again
-		slog.Info("until this agent has copied the other's references, it lets no line start a new version")
-	}
+	lib.saved, lib.beganEmpty = lib.catalog.seq, lib.catalog.seq == 0
 	files, err := os.ReadDir(lib.imagesDir())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -148,13 +143,20 @@ func (lib *Library) readImage(image plan.Digest) ([]byte, error) {
 	if err == nil && reference.DigestOf(encoded) == image {
 		return encoded, nil
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
-	if lib.hasImage(image) {
-		slog.Warn("a reference's image is damaged or gone, and will be copied from the other agent")
+	if !lib.hasImage(image) {
+		return nil, errLacking
+	}
+	slog.Warn("a reference's image is damaged or gone, and will be copied from the other agent", "error", err)
+	if err == nil {
 		lib.deleteImage(image)
 	}
+	// A file that cannot be read now may be the only copy, so it stays until a sound one replaces it.
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	lib.catalog.noteImage(image, false)
 	return nil, errLacking
 }
 

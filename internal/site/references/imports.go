@@ -1,11 +1,13 @@
 package references
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"log/slog"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -34,11 +36,22 @@ type importer struct {
 	// known has the line's entries, and opposed the imported ones that have the other truth.
 	known   map[reference.Key]entry
 	opposed map[plan.Digest]entry
+	// files has the keys of the imported ones.
+	files map[file]reference.Key
 	// count and bytes are how much more may be imported.
 	count   int
 	bytes   int64
 	changes []entry
 }
+
+// file tells an image from others whatever folder it came in. The key of opaque bytes has the whole path, which a browser and
+// the command give differently.
+type file struct {
+	name  string
+	image plan.Digest
+}
+
+func (e entry) file() file { return file{path.Base(e.ID), e.Image} }
 
 // Add imports references. Unless it fails, all that it does not refuse are saved.
 func (lib *Library) Add(ctx context.Context, in Import, uploads iter.Seq2[reference.Upload, error]) (reference.Added, error) {
@@ -63,7 +76,8 @@ func (lib *Library) Add(ctx context.Context, in Import, uploads iter.Seq2[refere
 		return reference.Added{}, err
 	}
 	changes := lib.edit(name, im.changes)
-	if im.Added.Added+im.Changed > 0 {
+	if n := im.Added.Added + im.Changed; n > 0 {
+		changes = append(changes, lib.audit(name, Edit{By: in.By, Added: n}))
 		slog.Info("imported references", "by", in.By, "line", name, "defective", in.Defective, "added", im.Added.Added, "changed", im.Changed)
 	}
 	im.Copies, err = lib.commit(ctx, changes)
@@ -89,7 +103,7 @@ func (lib *Library) newImporter(p *plan.Plan, name string, in Import) (*importer
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
 	im := &importer{
-		known: map[reference.Key]entry{}, opposed: map[plan.Digest]entry{},
+		known: map[reference.Key]entry{}, opposed: map[plan.Digest]entry{}, files: map[file]reference.Key{},
 		count: reference.MaxImported, bytes: p.Site.References.OnAgent() - lib.catalog.importedBytes,
 	}
 	im.template.Reference = reference.Reference{Defective: in.Defective, Class: class, Origin: reference.Imported, Time: time.Now().UTC().Truncate(time.Second)}
@@ -101,6 +115,7 @@ func (lib *Library) newImporter(p *plan.Plan, name string, in Import) (*importer
 			continue
 		}
 		im.count--
+		im.files[e.file()] = key
 		if e.Defective != in.Defective {
 			im.opposed[e.Image] = e
 		}
@@ -169,6 +184,8 @@ func (im *importer) take(e entry) bool {
 		im.refuse(e.ID, fmt.Sprintf("the line has the same image as %s, with the id %q: remove that first if it is wrong", other.Truth(), other.ID))
 		return false
 	}
+	e.Key = cmp.Or(im.files[e.file()], e.Key)
+	im.files[e.file()] = e.Key
 	old, known := im.known[e.Key]
 	e.Edits = old.Edits + 1
 	switch {
@@ -207,6 +224,16 @@ func (lib *Library) edit(name string, entries []entry) (changes []change) {
 	return changes
 }
 
+// audit dates an edit, and puts it into the catalog.
+func (lib *Library) audit(name string, edit Edit) change {
+	edit.Time = time.Now().UTC().Round(0)
+	ch := change{Line: name, Edit: &edit}
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	lib.catalog.merge(ch)
+	return ch
+}
+
 // Remove removes references for good: no label and no other agent brings them back.
 func (lib *Library) Remove(ctx context.Context, by string, r reference.Removal) (reference.Removed, error) {
 	lib.catchUp(ctx)
@@ -233,9 +260,11 @@ func (lib *Library) Remove(ctx context.Context, by string, r reference.Removal) 
 		}
 	}
 	lib.mu.Unlock()
+	changes := lib.edit(name, gone)
 	if removed.Removed > 0 {
+		changes = append(changes, lib.audit(name, Edit{By: by, Removed: removed.Removed}))
 		slog.Info("removed references", "by", by, "line", name, "removed", removed.Removed)
 	}
-	removed.Copies, err = lib.commit(ctx, lib.edit(name, gone))
+	removed.Copies, err = lib.commit(ctx, changes)
 	return removed, err
 }

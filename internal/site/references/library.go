@@ -73,10 +73,10 @@ type Library struct {
 	// mu is never held across I/O.
 	mu      sync.Mutex
 	catalog *catalog
-	// partial is set from a start on an empty or damaged disk until the other agents' references have been copied.
-	partial bool
-	sets    map[string]cachedSet
-	rejects map[string]*labelledRejects
+	// beganEmpty says that the disk had no catalog at the start, and whole that the others' references have since been copied.
+	beganEmpty, whole bool
+	sets              map[string]cachedSet
+	rejects           map[string]*labelledRejects
 	// wanted has each line's labelled parts whose images may be on its nodes.
 	wanted map[string]map[partKey]*want
 }
@@ -150,26 +150,23 @@ func (lib *Library) maintain(p *plan.Plan) error {
 	lib.rotate(p)
 	lib.giveWay(p)
 	lib.scrub()
-	settled := lib.settled()
 	err := lib.save()
 	// After damage to the catalog, the other agent may yet name the images that look unused.
-	if settled {
+	if lib.Completeness() == Whole {
 		lib.sweep()
-		if err == nil {
-			err = lib.noteWhole()
-		}
 	}
 	return err
 }
 
 // Set returns the references on which a rollout is scored on a line; for rollout zero, those that the next would get.
-// It fails while another agent may have more of them, since part of a set proves less. It never waits for the disk.
+// It fails while another agent may have more of them, since part of a set proves less: after every start until that one is
+// heard, and while it has images that this one lacks. It never waits for the disk.
 func (lib *Library) Set(id fleet.LineID, rollout plan.Epoch) (reference.Set, error) {
 	p := lib.plan.Load()
 	switch {
 	case p != nil && p.Site.References.Off:
 		return reference.Set{}, nil
-	case p == nil || !lib.settled():
+	case p == nil:
 		return reference.Set{}, errCopying
 	}
 	basis := setBasis{rollout: cmp.Or(rollout, p.Epoch+1)}
@@ -179,21 +176,18 @@ func (lib *Library) Set(id fleet.LineID, rollout plan.Epoch) (reference.Set, err
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
 	name := shortName(id)
-	l := lib.catalog.line(name)
-	basis.seq = l.seq
-	cached := lib.sets[name]
-	// Images come and go without a change to the catalog.
-	if cached.basis != basis || !cached.whole || cached.deletions != lib.catalog.deletions {
-		chosen := l.set(basis.rollout, basis.incumbent)
-		size := len(chosen)
-		chosen = slices.DeleteFunc(chosen, func(e entry) bool { return !lib.catalog.stored[e.Image] })
-		cached = cachedSet{basis: basis, set: setOf(chosen), whole: len(chosen) == size, deletions: lib.catalog.deletions}
-		lib.sets[name] = cached
-	}
-	if !cached.whole && lib.peerHasMore(name) {
+	l, lacking := lib.catalog.line(name), lib.catalog.lacking(name)
+	basis.seq, basis.lacking, basis.deletions = l.seq, len(lacking), lib.catalog.deletions
+	lacking = slices.DeleteFunc(lacking, func(e entry) bool { return !e.eligible(basis.rollout) })
+	if !lib.heardAll() || lib.peerMayHave(name, lacking) {
 		return reference.Set{}, errCopying
 	}
-	return cached.set, nil
+	if lib.sets[name].basis != basis {
+		set := setOf(l.set(basis.rollout, basis.incumbent, func(e entry) bool { return lib.catalog.stored[e.Image] }))
+		set.Lost = int64(len(slices.DeleteFunc(lacking, func(e entry) bool { return e.Origin != reference.Imported })))
+		lib.sets[name] = cachedSet{basis, set}
+	}
+	return lib.sets[name].set, nil
 }
 
 // setBasis is what the choice of a line's set depends on.
@@ -201,14 +195,13 @@ type setBasis struct {
 	rollout   plan.Epoch
 	incumbent plan.Version
 	seq       uint64
+	// Images come and go without a change to the catalog.
+	lacking, deletions int
 }
 
 type cachedSet struct {
 	basis setBasis
 	set   reference.Set
-	// whole says that the disk had every image, when the catalog's count of deletions was this.
-	whole     bool
-	deletions int
 }
 
 // NoteMissed adds to the references that a version is known to miss. It never waits for the disk.

@@ -42,30 +42,6 @@ type agent struct {
 	room atomic.Int64
 }
 
-func TestAnAgentOnAnEmptyDiskGivesNoSetUntilItHasCopiedTheOthers(t *testing.T) {
-	a, b := twoAgents(t)
-	restart := func(dir string) error {
-		options := a.Options
-		options.Dir = dir
-		a.open(options)
-		_ = a.pull(t.Context(), a.peers[0])
-		must(t, a.maintain(testPlan()))
-		_, err := a.Set(lineID, 6)
-		return err
-	}
-	empty := t.TempDir()
-	b.down.Store(true)
-	for range 2 {
-		if err := restart(empty); !errors.Is(err, errCopying) {
-			t.Fatalf("with the other agent down: %v", err)
-		}
-	}
-	b.down.Store(false)
-	must(t, restart(empty))
-	b.down.Store(true)
-	must(t, restart(empty))
-}
-
 func testPlan() *plan.Plan {
 	return &plan.Plan{Plant: "p01", Epoch: 5, Lines: []plan.Line{{Line: fleet.Line{ID: lineID}, Good: []plan.Release{{Version: "v1"}}}}}
 }
@@ -168,9 +144,10 @@ func TestAnAcknowledgedImportIsOnBothDisks(t *testing.T) {
 		t.Fatalf("got %+v", added)
 	}
 	want := a.hasSet("x", "y")
-	a.down.Store(true)
 	b.crash()
-	settle(b)
+	a.Dir = t.TempDir()
+	a.crash()
+	must(t, b.pull(t.Context(), b.peers[0]))
 	if got := b.hasSet("x", "y"); got.Identity != want.Identity {
 		t.Errorf("the agents call one set %s and %s", want.Identity, got.Identity)
 	}
@@ -239,11 +216,11 @@ func TestDamageIsMendedFromTheOtherAgent(t *testing.T) {
 	settle(a, b)
 	a.hasSet("x", "y")
 
-	// What both have lost is left out, so that it holds up no rollout.
+	// What both have lost is left out, and counted.
 	a.deleteImage(image)
 	b.deleteImage(image)
 	settle(a, b)
-	if set, err := a.Set(lineID, 0); err != nil || len(set.References) != 1 {
+	if set, err := a.Set(lineID, 0); err != nil || len(set.References) != 1 || set.Lost != 1 {
 		t.Errorf("got %+v, %v", set, err)
 	}
 }

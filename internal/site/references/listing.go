@@ -3,6 +3,7 @@ package references
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -93,16 +94,16 @@ func (lib *Library) listLine(name string, missedBy plan.Version) (listed []refer
 	defer lib.mu.Unlock()
 	l := lib.catalog.line(name)
 	scored := l.missed[missedBy].value
-	for _, e := range l.inUse(math.MaxUint64) {
+	for _, e := range l.withUses(math.MaxUint64) {
 		_, missedInSet := slices.BinarySearch(scored.Keys, e.Key)
 		missedLive := e.MissedBy == missedBy && e.CaughtBy != ""
-		if missedBy != "" && (!e.Defective || !missedInSet && !missedLive) {
+		if missedBy != "" && (!e.Defective || e.Disputed || !missedInSet && !missedLive) {
 			continue
 		}
 		if missedInSet {
 			e.CaughtBy, e.MissedBy = scored.Against, missedBy
 		}
-		listed = append(listed, reference.Listed{Line: name, Reference: e.Reference, Inputs: e.Inputs, Lacking: !lib.catalog.stored[e.Image]})
+		listed = append(listed, reference.Listed{Line: name, Reference: e.Reference, Inputs: e.Inputs, Disputed: e.Disputed, Lacking: !lib.catalog.stored[e.Image]})
 	}
 	slices.SortFunc(listed, func(a, b reference.Listed) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Key, b.Key)) })
 	return listed
@@ -116,6 +117,9 @@ func summarize(name string, listed []reference.Listed) reference.Summary {
 		}
 	}
 	for _, r := range listed {
+		if r.Disputed {
+			continue
+		}
 		count(&s.Defective, r.Defective)
 		count(&s.Good, !r.Defective)
 		count(&s.Imported, r.Origin == reference.Imported)
@@ -125,6 +129,17 @@ func summarize(name string, listed []reference.Listed) reference.Summary {
 		s.Bytes += r.Size
 	}
 	return s
+}
+
+// Edits returns who has lately added and removed references, by line and in order of time. It never waits for the disk.
+func (lib *Library) Edits() map[string][]Edit {
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	all := map[string][]Edit{}
+	for name, l := range lib.catalog.lines {
+		all[name] = slices.SortedFunc(maps.Keys(l.edits), func(a, b Edit) int { return a.Time.Compare(b.Time) })
+	}
+	return all
 }
 
 // Frame returns a reference's images. It asks another agent for those that this one lacks.

@@ -1,6 +1,7 @@
 package references
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,27 +63,15 @@ type peer struct {
 	number int
 	addr   string
 	cursor cursor
-	// tried says that a pull has ended since the start, and err how the last one did.
-	// heard says that one has brought its whole catalog.
-	tried, heard bool
-	err          error
-	lacking      map[string]int
-	// askAgain is when to look again for images that it lacked.
+	// heard says that a pull since the start has brought its whole catalog, and err how the last one ended.
+	heard   bool
+	err     error
+	lacking map[string]int
+	// uncopied says why the last round of copying left images out, and askAgain is when to try those again.
+	uncopied map[plan.Digest]error
 	askAgain time.Duration
-}
-
-// settled reports whether the agent has had its chance to learn what the others know.
-func (lib *Library) settled() bool {
-	lib.mu.Lock()
-	defer lib.mu.Unlock()
-	return !slices.ContainsFunc(lib.peers, func(p *peer) bool { return !p.tried || lib.partial && !p.heard })
-}
-
-// peerHasMore reports whether another agent lacks fewer of the line's images. A silent one counts only while this
-// library is partial. It needs lib.mu.
-func (lib *Library) peerHasMore(name string) bool {
-	lacking := len(lib.catalog.lacking(name))
-	return slices.ContainsFunc(lib.peers, func(p *peer) bool { return (p.err == nil || lib.partial) && p.lacking[name] < lacking })
+	// copied says that a round since its catalog came has left out no imported image that it has.
+	copied bool
 }
 
 func (lib *Library) serveChanges(_ context.Context, caller pki.Name, from cursor) (news, error) {
@@ -123,7 +112,7 @@ func (lib *Library) pull(ctx context.Context, other *peer) error {
 		if err == nil {
 			other.cursor, other.lacking = answer.Next, answer.Lacking
 		}
-		other.tried, other.err = other.tried || !answer.More, err
+		other.err = err
 		// An agent of the first release has no such call, and no references.
 		if err == nil && !answer.More || rpc.StatusOf(err) == http.StatusNotFound {
 			other.heard = true
@@ -151,41 +140,58 @@ func (lib *Library) catchUp(ctx context.Context) {
 func (lib *Library) copyLacking(ctx context.Context, p *plan.Plan, other *peer) {
 	var entries []entry
 	lib.mu.Lock()
-	if other.err == nil && clock.Now() >= other.askAgain {
+	due := other.heard && other.err == nil && clock.Now() >= other.askAgain
+	if due {
 		for name := range lib.catalog.lines {
 			entries = append(entries, lib.catalog.lacking(name)...)
 		}
 	}
 	lib.mu.Unlock()
+	if !due {
+		return
+	}
 	slices.SortFunc(entries, func(a, b entry) int {
 		return compareBool(a.Origin == reference.Collected, b.Origin == reference.Collected)
 	})
-	if lib.copyImages(ctx, p, other.addr, entries) != nil {
-		lib.mu.Lock()
-		defer lib.mu.Unlock()
+	skipped, err := lib.copyImages(ctx, p, other.addr, entries)
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	if err != nil || cmp.Or(skipped...) != nil {
 		other.askAgain = clock.Now() + lackingRetry
 	}
+	if err != nil {
+		return
+	}
+	other.uncopied = map[plan.Digest]error{}
+	copied := true
+	for i, e := range entries {
+		other.uncopied[e.Image] = skipped[i]
+		copied = copied && (e.Origin != reference.Imported || !errors.Is(skipped[i], errNoRoom))
+	}
+	other.copied = other.copied || copied
 }
 
 var errNoRoom = rpc.Errorf(http.StatusInsufficientStorage,
-	"the site agent's disk has under %d GiB free, which records and models need", (importedFloor+floorMargin)>>30)
+	"the site agent's disk has under %d GiB free, which records and models need", importRoom>>30)
 
-// copyImages fetches those of the entries' images that the disk lacks. It goes on past one that the other agent lacks too.
-func (lib *Library) copyImages(ctx context.Context, p *plan.Plan, addr string, entries []entry) error {
+// copyImages fetches those of the entries' images that the disk lacks. It skips those that the other agent lacks too, or
+// that the disk has no room for, and says for each entry which it was.
+func (lib *Library) copyImages(ctx context.Context, p *plan.Plan, addr string, entries []entry) (skipped []error, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(transfers)
-	missing := make([]error, len(entries))
+	skipped = make([]error, len(entries))
 	for i, e := range entries {
 		group.Go(func() error {
 			if ctx.Err() != nil || e.Removed || lib.hasImage(e.Image) {
 				return ctx.Err()
 			}
 			if !lib.hasRoom(p, e.Origin, e.Size) {
-				return errNoRoom
+				skipped[i] = errNoRoom
+				return nil
 			}
 			encoded, err := reference.FetchEncoded(ctx, lib.Client, addr, e.Image)
 			if rpc.StatusOf(err) == http.StatusNotFound {
-				missing[i] = err
+				skipped[i] = err
 				return nil
 			}
 			if err != nil {
@@ -194,13 +200,7 @@ func (lib *Library) copyImages(ctx context.Context, p *plan.Plan, addr string, e
 			return lib.writeImage(e.Image, encoded)
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	if i := slices.IndexFunc(missing, func(err error) bool { return err != nil }); i >= 0 {
-		return missing[i]
-	}
-	return nil
+	return skipped, group.Wait()
 }
 
 // commit saves a person's changes, which are in the catalog already, and has another agent save them too.
@@ -243,11 +243,11 @@ func (lib *Library) serveCopy(ctx context.Context, from pki.Name, order copyOrde
 		}
 	}
 	// The images come first. Otherwise the line's set would lack them meanwhile, and copyLacking would fetch them too.
-	err := lib.copyImages(ctx, p, lib.Agents[from.Number()-1], entries)
+	skipped, err := lib.copyImages(ctx, p, lib.Agents[from.Number()-1], entries)
 	lib.mu.Lock()
 	for _, ch := range order.Changes {
 		lib.catalog.merge(ch)
 	}
 	lib.mu.Unlock()
-	return struct{}{}, errors.Join(err, lib.save())
+	return struct{}{}, errors.Join(err, cmp.Or(skipped...), lib.save())
 }

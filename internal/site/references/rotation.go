@@ -20,10 +20,11 @@ const (
 	freshShare = 8
 	// slack is the part of its space that a full line gives up at once.
 	slack = 50
-	// A line remembers this many removals of each kind, rollouts, and versions' misses.
+	// A line remembers this many removals of each kind, rollouts, versions' misses, and entries of the audit.
 	maxTombstones = 2 * reference.MaxImported
 	maxRollouts   = 64
 	maxMissed     = 8
+	maxEdits      = 200
 )
 
 func setSize(defective bool) int {
@@ -33,9 +34,9 @@ func setSize(defective bool) int {
 	return reference.SetGood
 }
 
-// inUse returns the line's references, with their uses at the start of a rollout.
-func (l *line) inUse(rollout plan.Epoch) []entry {
-	entries := slices.DeleteFunc(l.kept(), func(e entry) bool { return !e.inUse() })
+// withUses returns the line's references, with their uses at the start of a rollout.
+func (l *line) withUses(rollout plan.Epoch) []entry {
+	entries := l.kept()
 	imported := map[bool]int{}
 	for _, e := range entries {
 		if e.Origin == reference.Imported {
@@ -58,13 +59,13 @@ func (l *line) inUse(rollout plan.Epoch) []entry {
 // set chooses the references for a rollout, in the order of their keys. Where there are more than a set takes, it prefers
 // those that are not worn; among them imported ones, then those that an earlier version than the incumbent caught; and
 // otherwise draws anew for each rollout.
-func (l *line) set(rollout plan.Epoch, incumbent plan.Version) []entry {
+func (l *line) set(rollout plan.Epoch, incumbent plan.Version, hasImage func(entry) bool) []entry {
 	type ticket struct {
 		entry
 		draw uint64
 	}
 	var tickets []ticket
-	eligible := slices.DeleteFunc(l.inUse(rollout), func(e entry) bool { return e.Origin == reference.Collected && e.Epoch >= rollout })
+	eligible := slices.DeleteFunc(l.withUses(rollout), func(e entry) bool { return !e.eligible(rollout) || !hasImage(e) })
 	for _, e := range withoutRuns(eligible) {
 		draw := fnv.New64a()
 		_, _ = draw.Write([]byte(strconv.FormatUint(uint64(rollout), 10) + string(e.Key)))
@@ -137,7 +138,7 @@ func (c *catalog) rotate(name string, bytes int64, rollout plan.Epoch) {
 		c.put(name, e.tombstone())
 	}
 	// Sorting out tombstones is too much work for every new reference.
-	if len(surplus) > 0 || l.seq > l.forgotAt+maxTombstones {
+	if len(surplus) > 0 || l.seq > l.forgotAt+maxTombstones || len(l.edits) > maxEdits {
 		l.forget()
 		l.forgotAt = l.seq
 	}
@@ -228,6 +229,8 @@ func (l *line) forget() {
 	forgetOldest(l.entries, maxTombstones, func(_ reference.Key, e *numbered[entry]) (uint64, bool) {
 		return e.seq, e.value.Removed && e.value.Edits > 0
 	})
+	maps.DeleteFunc(l.removed, func(_ partKey, key reference.Key) bool { return l.entries[key] == nil })
+	forgetOldest(l.edits, maxEdits, func(e Edit, _ uint64) (uint64, bool) { return uint64(e.Time.UnixNano()), true })
 }
 
 // forgetOldest deletes all but the last keep of the items that age counts.

@@ -49,18 +49,18 @@ func TestASetPrefersWhatTheIncumbentDidNotChoose(t *testing.T) {
 	fill(c, 500, "", 1, "")
 	fill(c, 1000, "v1", 1, "")
 	fill(c, 2000, "v2", 2, "")
-	wantCensus(t, c.line("l01").set(9, "v2"), map[string]int{"": 500, "v1": 1000, "v2": 500})
+	wantCensus(t, c.line("l01").set(9, "v2", anyEntry), map[string]int{"": 500, "v1": 1000, "v2": 500})
 }
 
 func TestPartsCollectedDuringARolloutNeitherJoinNorDisplaceItsSet(t *testing.T) {
 	c := newCatalog()
 	fill(c, 70, "v1", 8, "")
 	l := c.line("l01")
-	before := setOf(l.set(9, "v1"))
+	before := setOf(l.set(9, "v1", anyEntry))
 	fill(c, 500, "v2", 9, "")
 	surplus := l.surplus(8000, 9)
 	wantCensus(t, surplus, map[string]int{"v2": 491})
-	if after := setOf(l.set(9, "v1")); after.Identity != before.Identity {
+	if after := setOf(l.set(9, "v1", anyEntry)); after.Identity != before.Identity {
 		t.Error("the set has changed")
 	}
 }
@@ -69,13 +69,13 @@ func TestWornReferencesGiveWayAndAreCountedAsUsed(t *testing.T) {
 	c := newCatalog()
 	fill(c, 1500, "", 1, "")
 	for rollout := range plan.Epoch(reference.MaxUses) {
-		if got := setOf(c.line("l01").set(10+rollout, "v1")).Uses; got != int64(rollout) {
+		if got := setOf(c.line("l01").set(10+rollout, "v1", anyEntry)).Uses; got != int64(rollout) {
 			t.Errorf("after %d rollouts the set has %d uses", rollout, got)
 		}
 		c.merge(change{Line: "l01", Rollout: 10 + rollout})
 	}
 	fill(c, 1500, "v1", 19, "")
-	wantCensus(t, c.line("l01").set(20, "v1"), map[string]int{"": 500, "v1": 1500})
+	wantCensus(t, c.line("l01").set(20, "v1", anyEntry), map[string]int{"": 500, "v1": 1500})
 }
 
 func TestEachRolloutDrawsAnotherShareOfALargeImport(t *testing.T) {
@@ -83,13 +83,13 @@ func TestEachRolloutDrawsAnotherShareOfALargeImport(t *testing.T) {
 	fill(c, 8000, "", 1, "")
 	seen := map[reference.Key]bool{}
 	for rollout := range plan.Epoch(8) {
-		for _, e := range c.line("l01").set(10+rollout, "v1") {
+		for _, e := range c.line("l01").set(10+rollout, "v1", anyEntry) {
 			seen[e.Key] = true
 		}
 		c.merge(change{Line: "l01", Rollout: 10 + rollout})
 	}
 	// Eight independent draws of a quarter leave out a tenth.
-	if uses := setOf(c.line("l01").set(20, "v1")).Uses; len(seen) < 7000 || len(seen) > 7400 || uses != 2 {
+	if uses := setOf(c.line("l01").set(20, "v1", anyEntry)).Uses; len(seen) < 7000 || len(seen) > 7400 || uses != 2 {
 		t.Errorf("eight sets drew %d different references, with %d uses each", len(seen), uses)
 	}
 }
@@ -100,7 +100,7 @@ func TestARunOfDefectsCountsOnce(t *testing.T) {
 		at := time.Unix(1e9, 0).Add(time.Duration(i) * 25 * time.Millisecond)
 		c.merge(change{Line: "l01", Entry: &entry{Reference: reference.Reference{Key: reference.Key(fmt.Sprint(i)), Defective: true, Origin: reference.Collected, Time: at}}})
 	}
-	if set := c.line("l01").set(9, "v1"); len(set) != 3 {
+	if set := c.line("l01").set(9, "v1", anyEntry); len(set) != 3 {
 		t.Errorf("the set has %d", len(set))
 	}
 }
@@ -192,3 +192,5 @@ func BenchmarkFullPlant(b *testing.B) {
 		second()
 	}
 }
+
+func anyEntry(entry) bool { return true }

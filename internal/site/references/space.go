@@ -1,7 +1,6 @@
 package references
 
 import (
-	"cmp"
 	"log/slog"
 	"slices"
 
@@ -9,25 +8,21 @@ import (
 	"kestrel/internal/plant/reference"
 )
 
-// The ledger warns and gives up spare models under 4 GiB free, and cuts records under 2 GiB. References give way before
-// either: records and models cannot be made again, while a set fills up by itself and a folder can be imported twice.
+// The ledger warns and gives up spare models under 4 GiB free, and cuts records under 2 GiB. Collected images give way before
+// either, since a set fills up again by itself. An imported one is never deleted for room: it may be the only copy.
 const (
-	// Images of an origin are deleted while the disk has less room than this,
+	// collectedFloor is the room under which collected images are deleted.
 	collectedFloor = 5 << 30
-	importedFloor  = 3 << 30
-	// and are written only while it has floorMargin more, so that none is fetched just to be deleted.
-	floorMargin = 1 << 30
+	// collectRoom and importRoom are what must be left after an image is written. So none is fetched just to be deleted.
+	collectRoom = collectedFloor + 1<<30
+	importRoom  = 4 << 30
 )
 
-func floor(origin reference.Origin) int64 {
-	if origin == reference.Imported {
-		return importedFloor
-	}
-	return collectedFloor
-}
-
 func (lib *Library) hasRoom(p *plan.Plan, origin reference.Origin, bytes int64) bool {
-	return lib.Room(p)-bytes >= floor(origin)+floorMargin
+	if origin == reference.Imported {
+		return lib.Room(p)-bytes >= importRoom
+	}
+	return lib.Room(p)-bytes >= collectRoom
 }
 
 // rotate notes the running rollouts, and removes the collected references for which a line has no space. The lines share
@@ -49,31 +44,35 @@ func (lib *Library) rotate(p *plan.Plan) {
 	}
 }
 
-// giveWay deletes images until the disk has room again: collected ones first, and the oldest first. The catalog keeps their
-// references, so they come back from the other agent once there is room.
+// giveWay deletes collected images, the oldest first, until the disk has room again. The catalog keeps their references, so
+// they come back from the other agent once there is room.
 func (lib *Library) giveWay(p *plan.Plan) {
 	room := lib.Room(p)
-	if room >= collectedFloor {
+	// An import that is under way may count on an image that so far only a collected reference has.
+	if room >= collectedFloor || !lib.adding.TryLock() {
 		return
 	}
+	defer lib.adding.Unlock()
 	var entries []entry
+	imported := map[plan.Digest]bool{}
 	lib.mu.Lock()
 	for _, l := range lib.catalog.lines {
-		entries = append(entries, slices.DeleteFunc(l.kept(), func(e entry) bool { return !lib.catalog.stored[e.Image] })...)
+		entries = append(entries, l.kept()...)
 	}
 	lib.mu.Unlock()
-	slices.SortFunc(entries, func(a, b entry) int {
-		return cmp.Or(cmp.Compare(floor(b.Origin), floor(a.Origin)), a.Time.Compare(b.Time))
-	})
-	deleted := map[reference.Origin]int{}
 	for _, e := range entries {
-		if room < floor(e.Origin) {
+		imported[e.Image] = imported[e.Image] || e.Origin == reference.Imported
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return a.Time.Compare(b.Time) })
+	deleted := 0
+	for _, e := range entries {
+		if room < collectedFloor && !imported[e.Image] && lib.hasImage(e.Image) {
 			lib.deleteImage(e.Image)
 			room += e.Size
-			deleted[e.Origin]++
+			deleted++
 		}
 	}
-	if len(deleted) > 0 {
-		slog.Warn("deleted references' images, because the disk is nearly full", "collected", deleted[reference.Collected], "imported", deleted[reference.Imported])
+	if deleted > 0 {
+		slog.Warn("deleted collected references' images, because the disk is nearly full", "images", deleted)
 	}
 }

@@ -76,6 +76,10 @@ func Order(o api.Order) string {
 		return fmt.Sprintf("let a spare replace node %s", o.Node)
 	case api.ReleaseRecords:
 		return fmt.Sprintf("released the held records of %s", o.Version)
+	case api.AddReferences:
+		return fmt.Sprintf("added references to line %s", o.Line)
+	case api.RemoveReferences:
+		return fmt.Sprintf("removed references from line %s", o.Line)
 	case plan.Suspension:
 		return fmt.Sprintf("asked HQ to roll back %s, which is suspended until HQ decides", o.Version)
 	case plan.WentBack:

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"io/fs"
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+
+	"kestrel/internal/pki"
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/rpc"
+)
+
+func TestSavingReferencesWritesNoImageOverAnother(t *testing.T) {
+	listed := func(key reference.Key, id, class string, origin reference.Origin, inputs ...string) reference.Listed {
+		return reference.Listed{Line: "l01", Reference: reference.Reference{Key: key, ID: id, Class: class, Origin: origin}, Inputs: inputs}
+	}
+	ending := reference.Ending("image/png")
+	listing := reference.Listing{References: []reference.Listed{
+		listed("1", "A17", "", reference.Collected, "image"),
+		listed("2", "a17"+ending, "", reference.Imported, "image"),
+		listed("3", "B", "", reference.Imported, "top", "side"),
+		listed("4", "B_top"+ending, "", reference.Imported, "image"),
+		listed("5", "crack", "", reference.Imported, "image"),
+		listed("6", "C", "crack", reference.Imported, "image"),
+	}}
+	pretend(t, pki.AgentName("p01", 1), func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != reference.PathFile {
+			rpc.WriteJSON(w, http.StatusOK, listing)
+			return
+		}
+		w.Header().Set("Content-Type", "image/png")
+		_, _ = w.Write([]byte(r.FormValue("key")))
+	})
+	dir := t.TempDir()
+	kestrel(t, "plant", "references", "list", "--line", "l01", "--save", dir).want(t, exitDone)
+	var saved []string
+	mustSucceed(t, fs.WalkDir(os.DirFS(dir), ".", func(name string, _ fs.DirEntry, err error) error {
+		if data, _ := fs.ReadFile(os.DirFS(dir), name); len(data) > 0 {
+			saved = append(saved, string(data))
+		}
+		return err
+	}))
+	if slices.Sort(saved); !slices.Equal(saved, []string{"1", "2", "3", "3", "4", "5", "6"}) {
+		t.Errorf("the folder has the images %q", saved)
+	}
+}

@@ -1,0 +1,65 @@
+package references
+
+import (
+	"slices"
+	"testing"
+
+	"kestrel/internal/plant/reference"
+	"kestrel/oip"
+)
+
+func TestNoLabelBringsARemovedPartBack(t *testing.T) {
+	a, b := twoAgents(t)
+	twoViews, disputed := a.collected("A", "D one view", 1), a.collected("B", "D disputed", 2)
+	disputed.Labels, disputed.Disputed = 2, true
+	a.Labelled(lineID, disputed)
+	listing, err := a.List(t.Context(), Query{Line: "l01"})
+	must(t, err)
+	removal := reference.Removal{Line: "l01"}
+	for _, r := range listing.References {
+		removal.Keys = append(removal.Keys, r.Key)
+	}
+	_, err = a.Remove(t.Context(), "", removal)
+	must(t, err)
+	b.crash()
+	settle(a, b)
+
+	twoViews.Labels, disputed.Labels, disputed.Disputed = 2, 3, false
+	for _, agent := range []*agent{a, b} {
+		agent.Labelled(lineID, twoViews)
+		agent.Labelled(lineID, disputed)
+		agent.hasSet()
+		if n := len(agent.wanted["l01"]); n > 0 {
+			t.Errorf("agent %d would ask the nodes for other views of %d removed parts", agent.Number, n)
+		}
+	}
+}
+
+func TestAFolderThatIsAddedUnderAnotherPathCountsOnce(t *testing.T) {
+	a, _ := twoAgents(t)
+	for _, id := range []string{"x", "masters/x"} {
+		_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true}, func(yield func(reference.Upload, error) bool) {
+			yield(reference.Upload{ID: id, Frame: reference.Frame{oip.Bytes([]byte("D opaque"))}}, nil)
+		})
+		must(t, err)
+	}
+	a.hasSet("x")
+}
+
+func TestWhoAddedAndRemovedReferencesOutlivesADisk(t *testing.T) {
+	a, b := twoAgents(t)
+	_, err := a.Add(t.Context(), Import{By: "ann", Line: "l01", Defective: true}, uploads("x", "y"))
+	must(t, err)
+	a.add("x")
+	_, err = a.Remove(t.Context(), "bob", reference.Removal{Line: "l01", IDs: []string{"x"}})
+	must(t, err)
+	a.Dir = t.TempDir()
+	a.crash()
+	b.crash()
+	settle(a, b)
+	got := a.Edits()["l01"]
+	want := []Edit{{By: "ann", Added: 2}, {By: "bob", Removed: 1}}
+	if !slices.EqualFunc(got, want, func(g, w Edit) bool { w.Time = g.Time; return g == w && !g.Time.IsZero() }) {
+		t.Errorf("got %+v", got)
+	}
+}
