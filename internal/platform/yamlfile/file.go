@@ -17,6 +17,7 @@ import (
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/parser"
+	"github.com/goccy/go-yaml/token"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -117,21 +118,35 @@ func parseDocument(name, text string) (body ast.Node, err error) {
 	if err := checkLimits(name, tokens); err != nil {
 		return nil, err
 	}
+	if tokens, err = onlyDocument(name, tokens); err != nil {
+		return nil, err
+	}
 	file, err := parser.Parse(tokens, 0)
 	if err != nil {
 		return nil, syntaxError(name, text, err)
 	}
-	for _, doc := range file.Docs {
-		if doc.Body == nil || doc.Body.Type() == ast.DirectiveType {
-			continue
-		}
-		if body != nil {
-			return nil, Position{name, lineOf(doc.Body)}.Errorf("a second document starts here, but the file may hold only one")
-		}
-		body = doc.Body
-	}
-	if body == nil {
+	if len(file.Docs) == 0 || file.Docs[0].Body == nil {
 		return nil, whole.Errorf("the file is empty")
+	}
+	return file.Docs[0].Body, nil
+}
+
+// onlyDocument returns the tokens of the one document that is not empty. The parser cannot be left to find it, since it
+// drops whatever follows an empty one.
+func onlyDocument(name string, tokens token.Tokens) (body token.Tokens, _ error) {
+	ended, directive := false, 0
+	for _, t := range tokens {
+		switch {
+		case t.Type == token.DocumentHeaderType || t.Type == token.DocumentEndType:
+			ended = len(body) > 0
+		case t.Type == token.DirectiveType:
+			directive = t.Position.Line
+		case t.Type == token.CommentType || t.Position.Line == directive:
+		case ended:
+			return nil, Position{name, t.Position.Line}.Errorf("a second document starts here, but the file may hold only one")
+		default:
+			body = append(body, t)
+		}
 	}
 	return body, nil
 }

@@ -95,7 +95,7 @@ func (v Value) Fraction(absent, low, high float64) float64 {
 
 // Duration reads a time such as 80ms, 5 min, 1h30m or 30 days, from low to high.
 func (v Value) Duration(absent, low, high time.Duration) time.Duration {
-	want := fmt.Sprintf("a time with its unit, from %s to %s", FormatDuration(low), FormatDuration(high))
+	want := fmt.Sprintf("a time with its unit (m is minutes, and a month is 30d), from %s to %s", FormatDuration(low), FormatDuration(high))
 	return scalar(v, absent, want, func(text string) (time.Duration, bool) {
 		d, ok := ParseDuration(text)
 		return d, ok && low <= d && d <= high
@@ -104,7 +104,7 @@ func (v Value) Duration(absent, low, high time.Duration) time.Duration {
 
 // ParseDuration reads a time as a file may state it.
 func ParseDuration(text string) (time.Duration, bool) {
-	n, ok := quantity(strings.ToLower(text), timeUnit)
+	n, ok := quantity(text, timeUnit)
 	return time.Duration(n), ok
 }
 
@@ -141,7 +141,10 @@ func quantity(text string, unit func(string) int64) (int64, bool) {
 const day = 24 * time.Hour
 
 func timeUnit(name string) int64 {
-	switch name {
+	if name == "M" {
+		return 0 // many tools read it as months
+	}
+	switch strings.ToLower(name) {
 	case "us", "µs":
 		return int64(time.Microsecond)
 	case "ms", "msec", "millisecond", "milliseconds":
