@@ -82,6 +82,7 @@ const (
 	ActionWentBack      Action = "node_went_back"
 	ActionCloned        Action = "cloned_machine"
 	ActionConfirm       Action = "confirm_rollback"
+	ActionAtWork        Action = "node_at_work"
 	ActionLocal         Action = "local_decision"
 	ActionMerge         Action = "merge_plan"
 	ActionEnrol         Action = "enrol"

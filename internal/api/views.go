@@ -151,7 +151,7 @@ const (
 type RollbackStatus struct {
 	Version plan.Version `json:"version"`
 	Epoch   plan.Epoch   `json:"epoch"`
-	// Done says that all have confirmed. A node in maintenance counts only while it reports the version.
+	// Done says that all have confirmed. It says nothing of those in TakenOff.
 	Done      bool `json:"done"`
 	Nodes     int  `json:"nodes"`
 	Confirmed int  `json:"confirmed"`
@@ -165,6 +165,8 @@ type RollbackStatus struct {
 	Waiting []Obstacle `json:"waiting,omitempty"`
 	// Refused names the lines that cannot leave the version now, for want of a serving mate or of a good version.
 	Refused []Obstacle `json:"refused,omitempty"`
+	// TakenOff names the nodes that may have the version, and that nobody waits for because a fleet file has declared them off.
+	TakenOff []Obstacle `json:"taken_off,omitempty"`
 }
 
 // Criteria is a plan.Criteria with its duration in seconds, like all others in a view. A nil criterion is off.

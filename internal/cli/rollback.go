@@ -38,7 +38,8 @@ Repeating a rollback changes nothing, so it is also the way to see how far one h
 Each replica that gets a plain rollback suspends the version at once, so lines leave it even while HQ has no majority.
 The command then exits 3 and names the plants that obey, and HQ decides the rollback once it has a majority again.
 
-With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave the version yet, and 3 at the timeout.`,
+With --wait it exits 0 once every node has confirmed, 1 if a line cannot leave the version yet, and 3 at the timeout.
+It names the nodes that it takes to be off because they are in maintenance or retired.`,
 		Example: `  kestrel rollback v2 --reason "misses cracks on p03" --wait
   kestrel rollback v2 --to v1`,
 		Args: arguments(1, 1),
@@ -143,6 +144,7 @@ func (w *rollbackWait) facts(r api.RollbackStatus) []fact {
 
 func (w *rollbackWait) drawReport(p *page) {
 	drawStragglers(p, w.RollbackStatus, math.MaxInt)
+	drawSection(p, wary.of("Not heard, and taken to be off. Any that is on may still judge with %s:", w.Version), w.TakenOff, math.MaxInt)
 	switch {
 	case !w.Done:
 		p.line(wary.of("%s; %d did not.", w.confirmed(), w.Nodes-w.Confirmed))

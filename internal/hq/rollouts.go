@@ -25,13 +25,14 @@ func (r rest) rolloutCalls() {
 			if err != nil {
 				return api.Result{}, err
 			}
-			idle, _, err := look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, now time.Duration) (fleet.Scopes, error) {
-				return t.Idle(s, now), nil
+			command, _, err := look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, now time.Duration) (rollout.ApplyFleet, error) {
+				c := rollout.ApplyFleet{File: file, Initial: in.Body.Initial, Retire: in.Body.Retire, ShortenRetention: in.Body.ShortenRetention}
+				c.Idle, c.Serving = t.Activity(s, now)
+				return c, nil
 			})
 			if err != nil {
 				return api.Result{}, err
 			}
-			command := rollout.ApplyFleet{File: file, Initial: in.Body.Initial, Retire: in.Body.Retire, ShortenRetention: in.Body.ShortenRetention, Idle: idle}
 			command.SignOn = r.signOn != nil
 			return decide(ctx, propose(ctx, &in.Body.Options, command))
 		})
@@ -64,7 +65,14 @@ func (r rest) rolloutCalls() {
 	answer(r, r.operation("rollback", "PUT /v1/rollbacks/{version}", rollingBack, "Withdraw a version for ever"),
 		func(ctx context.Context, in *onVersion[*api.RollbackRequest]) (api.Result, error) {
 			body := cmp.Or(in.Body, &api.RollbackRequest{})
-			result, err := r.rollBack(ctx, propose(ctx, &body.Options, rollbackOf(in.Version, body)), in.Version)
+			command := rollbackOf(in.Version, body)
+			if command.To != "" {
+				// A failure here must not hold up the rollback, and a repeat moves the lines that it has missed.
+				command.Stuck, _, _ = look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, now time.Duration) ([]fleet.LineID, error) {
+					return t.Stuck(s, in.Version, now), nil
+				})
+			}
+			result, err := r.rollBack(ctx, propose(ctx, &body.Options, command), in.Version)
 			if err != nil {
 				return result, err
 			}

@@ -93,8 +93,8 @@ type Release struct {
 	Since Epoch `json:"since"`
 	// Unwatched says that it is not compared with the version before it: its rollout turned that off, or a rollback chose it.
 	Unwatched bool `json:"unwatched,omitempty"`
-	// SentBack says that its rollout took lines back to it from a newer version. It may well be the weaker of the two,
-	// and other lines rely on it, so those lines' counts never withdraw it.
+	// SentBack says that the line's counts never withdraw it. Of a good version it says that the line went back to it from
+	// a newer one, which may well be the stronger. Of a candidate it says that some line goes back to it, or has no other.
 	SentBack bool `json:"sent_back,omitempty"`
 	// ReinspectCap is what its rollout file set instead of DefaultMaxReinspect, or zero.
 	ReinspectCap float64 `json:"reinspect_cap,omitempty"`
@@ -115,6 +115,8 @@ type Candidate struct {
 	Wave int `json:"wave"`
 	// Shadow keeps the good version giving the verdict, while the candidate only gives its opinion.
 	Shadow bool `json:"shadow,omitempty"`
+	// Back says that this line goes back to it from a newer version, and so is not held by its references.
+	Back bool `json:"back,omitempty"`
 	// Kept lists the nodes on which it is in shadow whatever the wave, so that they can be compared with their mates.
 	Kept []fleet.NodeID `json:"kept,omitempty"`
 	// Spared lists the nodes that do not load it yet, and so keep the good version's fallback loaded.

@@ -35,8 +35,9 @@ type ApplyFleet struct {
 	ShortenRetention bool `json:",omitempty"`
 	// Retire covers the lines and plants that the file is meant to stop.
 	Retire []fleet.Scope `json:",omitempty"`
-	// Idle covers what the leader knows not to be at work. It is no part of the request, and may differ on a retry.
-	Idle fleet.Scopes `json:"-"`
+	// Idle covers what the leader knows not to be at work, and Serving the nodes that it knows to judge parts. They are no
+	// part of the request, and may differ on a retry.
+	Idle, Serving fleet.Scopes `json:"-"`
 	// SignOn says that people can come in through an identity provider, without a token.
 	SignOn bool `json:"-"`
 }
@@ -73,6 +74,8 @@ type Rollback struct {
 	WithoutFallback bool `json:",omitempty"`
 	// Evidence is what the gate has on the version's running rollout. It is no part of the request, and may differ on a retry.
 	Evidence *gate.Evidence `json:"-"`
+	// Stuck lists the lines that have no way off the version, since their newer ones fail there. It may differ too.
+	Stuck []fleet.LineID `json:"-"`
 }
 
 // Confirmed remembers who has confirmed a rollback, so that a new leader need not hear them again. On replaces what was

@@ -90,6 +90,9 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if err := req.Command.decide(d); err != nil {
 		return nil, api.Result{}, err
 	}
+	if d.raised {
+		d.spareReliedOn()
+	}
 	d.entry.Epoch, d.entry.Moves = d.Epoch, s.movesTo(&d.State)
 	result := d.entry.Result()
 	if result.Changed = len(d.patches) > 0; !result.Changed && d.entry.Action != api.ActionNote {

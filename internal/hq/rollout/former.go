@@ -12,11 +12,11 @@ import (
 
 // noteFormer marks the enrolled nodes that the next roster retires or puts in maintenance.
 func (d *draft) noteFormer(next *fleet.File) {
-	former, stays := map[fleet.NodeID]plan.Epoch{}, atWork(next)
+	former, stays := map[fleet.NodeID]plan.Epoch{}, nodesOf(next)
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		for _, n := range line.Nodes {
 			_, enrolled := d.Machines[string(n.ID)]
-			if enrolled && !stays[n.ID] && (!n.Maintenance || !next.Has(fleet.Scope(n.ID))) {
+			if now, listed := stays[n.ID]; enrolled && (!listed || now.Maintenance && !n.Maintenance) {
 				former[n.ID] = d.Epoch
 			}
 		}

@@ -15,14 +15,16 @@ const oldest plan.Epoch = 1
 // Pins has the good versions that each line runs or would fall back to. A line of which that is not known is missing.
 type Pins map[fleet.LineID][]plan.Version
 
-// makeGood makes a release the newest good version of the chosen lines.
+// makeGood makes a release the newest good version of the chosen lines. A line that has been retooled then loses those of
+// its former product, which are no fallback.
 func (d *draft) makeGood(r plan.Release, chosen func(fleet.LineID) bool, pins Pins) {
 	d.noteFirst(r.Version)
-	d.setGood(func(line fleet.LineID) []plan.Release {
-		if !chosen(line) {
-			return nil
+	d.setGood(func(line fleet.Line) []plan.Release {
+		if !chosen(line.ID) {
+			return d.Good[line.ID]
 		}
-		return d.newest(line, append([]plan.Release{r}, d.Good[line]...), pins)
+		earlier := without(d.Good[line.ID], func(old plan.Release) bool { return !d.isFor(old.Version, line) })
+		return d.newest(line.ID, append([]plan.Release{r}, earlier...), pins)
 	})
 	m := d.Models[r.Version]
 	m.Proven, m.Stopgap, m.Used = true, false, d.entry.Seq
@@ -50,13 +52,13 @@ func (s *State) newest(line fleet.LineID, releases []plan.Release, pins Pins) []
 	return slices.Concat(kept[:plan.NewestGood], older)
 }
 
-// setGood gives each line the good versions that pick returns for it, if any.
-func (d *draft) setGood(pick func(fleet.LineID) []plan.Release) {
+// setGood gives each line the good versions that pick returns for it.
+func (d *draft) setGood(pick func(fleet.Line) []plan.Release) {
 	var groups []GoodLines
 	index := map[[plan.MaxGood]plan.Release]int{}
 	for line := range d.Fleet.Lines(fleet.Everything) {
-		releases := pick(line.ID)
-		if len(releases) == 0 || slices.Equal(releases, d.Good[line.ID]) {
+		releases := pick(line)
+		if slices.Equal(releases, d.Good[line.ID]) {
 			continue
 		}
 		key := goodKey(releases)

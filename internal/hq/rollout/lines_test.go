@@ -69,8 +69,12 @@ func TestFleetFileStopsOnlyWhatItNamesOrIsIdle(t *testing.T) {
 	renamed := strings.Replace(grid(2, 2), "nodes: 5", "nodes: [a, b]", 1)
 	says(t, s, apply(renamed, nil), ErrRefused, "--retire p1/l1")
 	onlyFirst := strings.Replace(grid(2, 2), "nodes: 5", "nodes: 1", 1)
-	says(t, s, apply(onlyFirst, nil), nil, "")
-	says(t, s, apply(onlyFirst, nil, "p1/l1/n1"), ErrRefused, "--retire p1/l1")
+	shrink := apply(onlyFirst, nil)
+	says(t, s, shrink, ErrRefused, "--retire p1/l1")
+	shrink.Serving = fleet.NewScopes("p1/l1/n2")
+	says(t, s, shrink, ErrRefused, "--retire p1/l1")
+	shrink.Serving = fleet.NewScopes("p1/l1/n1")
+	says(t, s, shrink, nil, "")
 }
 
 func TestRollbackMayLeaveSomeLinesWithNothingButNotAll(t *testing.T) {
@@ -85,7 +89,7 @@ func TestRollbackMayLeaveSomeLinesWithNothingButNotAll(t *testing.T) {
 func TestTwinsFallTogetherUntilAPersonBringsThemBack(t *testing.T) {
 	s := says(t, withShaftLine(t), Publish{Version: "again", Model: publish("v2").Model}, nil, "same files as v2")
 	s = commit(t, s, start(t, "version: again\nwaves: [{on: [p1/l1]}]"))
-	s = says(t, s, judgement(s, "again", gate.RollBack), nil, "v2 has the same files")
+	s = says(t, s, Rollback{Version: "again"}, nil, "v2 has the same files")
 	if !s.Held("p1/l3") || !fleet.NewScopes(s.Withdrawn["again"].Exposed...).CoversLine("p1/l3") {
 		t.Fatalf("the line on the twin is not held and waited for: %+v", s.Withdrawn)
 	}

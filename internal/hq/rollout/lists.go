@@ -3,6 +3,8 @@ package rollout
 import (
 	"maps"
 	"slices"
+
+	"kestrel/internal/fleet"
 )
 
 // overlay returns base with the keys of set assigned and those in drop deleted. It modifies neither map.
@@ -58,4 +60,16 @@ func trueFirst(a, b bool) int {
 		return -1
 	}
 	return 1
+}
+
+// joinScopes returns the scopes that no other covers. It asks no roster, which may lack a line that is still at work.
+func joinScopes(lists ...[]fleet.Scope) []fleet.Scope {
+	all := fleet.NewScopes(slices.Concat(lists...)...)
+	if all[fleet.Everything] {
+		return []fleet.Scope{fleet.Everything}
+	}
+	return without(slices.Sorted(maps.Keys(all)), func(s fleet.Scope) bool {
+		plant := fleet.Scope(fleet.LineID(s).Plant())
+		return plant != s && all[plant]
+	})
 }

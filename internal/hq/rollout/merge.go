@@ -54,7 +54,7 @@ func (c Merge) decide(d *draft) error {
 	m.takeLines(known)
 	m.takeTokens()
 	m.takeTrust()
-	for _, r := range d.retarget() {
+	for _, r := range d.retarget(noLine) {
 		d.end(*r, api.Cancelled, "cancelled because none of its required nodes is left in it")
 	}
 	r := d.recovery()

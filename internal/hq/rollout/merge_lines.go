@@ -36,7 +36,7 @@ func (m merger) takePromotions() {
 				continue
 			}
 			switch r := m.Rollouts[good.Version]; {
-			case r == nil || r.Release != good:
+			case r == nil || !sameRun(r.Release, good):
 			case r.Phase.Active() && r.Since <= m.parted:
 				m.promote(*r, why, nil)
 			case r.Phase == api.Cancelled:
@@ -65,11 +65,11 @@ func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
 			overruled[line.ID] = fmt.Sprintf("%s, where HQ had %s", theirs[0].Version, ours[0].Version)
 		}
 	}
-	m.setGood(func(id fleet.LineID) []plan.Release {
-		if !moved[id] {
-			return nil
+	m.setGood(func(line fleet.Line) []plan.Release {
+		if !moved[line.ID] {
+			return m.Good[line.ID]
 		}
-		return m.newest(id, m.plan.Line(id).Good, nil)
+		return m.newest(line.ID, m.plan.Line(line.ID).Good, nil)
 	})
 	for words, lines := range groupLines(m.Fleet, func(id fleet.LineID) string { return overruled[id] }) {
 		m.detail("%s stays on %s", prose.Some(lines), words)
@@ -82,7 +82,7 @@ func (m merger) catchUp(r *Rollout) {
 	for _, line := range m.plan.Lines {
 		_, member := m.Targets[r.Version].Lines[line.ID]
 		switch c := line.Candidate; {
-		case c != nil && c.Release == r.Release:
+		case c != nil && sameRun(c.Release, r.Release):
 			if r.Spec.queues() && c.Wave > max(r.Wave(), canariesServe) && c.Wave < len(r.Spec.Waves) {
 				// The gate chose that wave's plants, and one plan does not show which.
 				m.end(*r, api.Cancelled, "cancelled because HQ had forgotten which plants it had reached: start its file again")
@@ -130,7 +130,7 @@ func (m merger) spare(r *Rollout, moved map[fleet.LineID]bool) {
 func (m merger) cancelForgotten(theirs plan.Rollout) {
 	ours := m.Rollouts[theirs.Version]
 	switch {
-	case m.IsWithdrawn(theirs.Version), ours != nil && ours.Release == theirs.Release && ours.Since <= m.parted:
+	case m.IsWithdrawn(theirs.Version), ours != nil && sameRun(ours.Release, theirs.Release) && ours.Since <= m.parted:
 		return
 	case ours != nil:
 		again := *ours

@@ -138,7 +138,7 @@ func TestARolloutThatBothSidesKnowIsPausedWhereItStood(t *testing.T) {
 func TestAFleetFileRemovesOnlyNodesThatHQKnew(t *testing.T) {
 	old := founded(t, grid(2, 2))
 	lost := commit(t, old, ApplyFleet{File: fleetFile(t, grid(2, 3))})
-	s := commit(t, old, ApplyFleet{File: fleetFile(t, strings.ReplaceAll(grid(2, 2), "nodes: 5", "nodes: 4"))})
+	s := commit(t, old, ApplyFleet{File: fleetFile(t, strings.ReplaceAll(grid(2, 2), "nodes: 5", "nodes: 4")), Retire: everything})
 	s = mergeFrom(t, s, lost, "p1")
 	if s.InFleet("p1/l1/n5") || !s.InFleet("p1/l3/n5") {
 		t.Errorf("the plant is now %+v", s.Fleet.Plant("p1"))

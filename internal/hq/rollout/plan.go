@@ -71,7 +71,8 @@ func (s *State) addRollout(p *plan.Plan, r *Rollout) {
 			continue
 		}
 		line.Candidate = &plan.Candidate{
-			Release: r.Release, Wave: r.Wave(), Shadow: place.Live > wave, Kept: place.Kept(line.Line), Spared: place.Spared(line.Line, wave),
+			Release: r.Release, Wave: r.Wave(), Shadow: place.Live > wave, Back: place.Back,
+			Kept: t.Kept(line.Line), Spared: t.Spared(line.Line, wave),
 		}
 		if wave > len(r.Spec.Waves) {
 			line.Candidate.Kept = nil

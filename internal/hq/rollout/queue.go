@@ -70,7 +70,7 @@ func (d *draft) admit(r *Rollout, plants []fleet.PlantID) {
 			t.Lines[line.ID] = place
 		}
 	}
-	d.saveTargets(r.Version, l.targets(&t, func(fleet.LineID) bool { return false }))
+	d.saveTargets(r.Version, l.targets(&t, noLine))
 }
 
 // replace returns the wave with another plant, and with the lines that the other wave required of that one.

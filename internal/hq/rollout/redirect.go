@@ -14,16 +14,28 @@ import (
 // mostNamed is how many scopes a result lists when each of them matters.
 const mostNamed = 30
 
+// fallenWith returns v, and the twins that were withdrawn with it or have yet to be.
+func (s *State) fallenWith(v plan.Version) []plan.Version {
+	return without(s.names(v), func(name plan.Version) bool { return s.Withdrawn[name].Epoch != s.Withdrawn[v].Epoch })
+}
+
+// reached covers the lines that the version's latest rollout is known to have given it to.
+func (s *State) reached(v plan.Version) fleet.Scopes {
+	if r := s.Rollouts[v]; r != nil {
+		return fleet.NewScopes(r.Reached...)
+	}
+	return nil
+}
+
 // running returns the lines whose plan puts them on the version's files, or did until those were withdrawn.
 func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 	lines := map[fleet.LineID]bool{}
-	twins := without(s.twins(v), func(twin plan.Version) bool { return s.Withdrawn[twin].Epoch != s.Withdrawn[v].Epoch })
-	for _, name := range append(twins, v) {
+	for _, name := range s.fallenWith(v) {
 		reached := s.reached(name)
 		for line := range s.Good {
 			r, place := s.Occupant(line)
 			onTrial := r != nil && r.Version == name && place.First <= r.WaveIn(line.Plant())
-			lines[line] = lines[line] || s.newestGood(line, name) || onTrial || reached(line) && s.Held(line)
+			lines[line] = lines[line] || s.newestGood(line, name) || onTrial || reached.CoversLine(line) && s.Held(line)
 		}
 	}
 	return lines
@@ -32,7 +44,9 @@ func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 // redirect makes a version the newest good one of the lines that leave another, and says what each will serve.
 // A version that no gate has passed goes only where there is nothing else, or where it is good already: otherwise a
 // rollback would be a way around the gates.
-func (d *draft) redirect(leaving map[fleet.LineID]bool, from, to plan.Version) {
+func (c Rollback) redirect(d *draft, leaving map[fleet.LineID]bool) {
+	from, to, stuck := c.Version, c.To, among(c.Stuck)
+	repeat := d.noteTo(from, to)
 	held, moved, whyNot := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]string{}
 	// interim is what each moved line falls back to by itself.
 	interim := map[fleet.LineID]plan.Version{}
@@ -41,7 +55,7 @@ func (d *draft) redirect(leaving map[fleet.LineID]bool, from, to plan.Version) {
 	for line := range leaving {
 		good := d.Fallbacks(line)
 		switch later, _ := d.Occupant(line); {
-		case !leaving[line]:
+		case !leaving[line] && !stuck(line):
 		case d.withdrawnIn(line.Plant(), to):
 			whyNot[line] = "their plant has rolled it back"
 		case others[line]:
@@ -50,11 +64,16 @@ func (d *draft) redirect(leaving map[fleet.LineID]bool, from, to plan.Version) {
 			held[line] = true
 		case later != nil:
 			whyNot[line] = fmt.Sprintf("the rollout of %s has started there since", later.Version)
-		case good[0].Version == to:
-		case trusted || slices.ContainsFunc(good, named(to)):
-			moved[line], interim[line] = true, good[0].Version
-		default:
+		case d.SameFiles(good[0].Version, to):
+			whyNot[line] = "those are the same files"
+		case stuck(line):
+			moved[line] = true
+		case !trusted && !slices.ContainsFunc(good, named(to)):
 			whyNot[line] = "it has passed no gate, so it needs a rollout ('kestrel rollout advance' hurries one)"
+		case repeat:
+			whyNot[line] = "a repeat moves only lines that have no good version, so it needs a rollout"
+		default:
+			moved[line], interim[line] = true, good[0].Version
 		}
 	}
 	// The operator has chosen it over the versions in between, so it is not compared with them.
@@ -70,14 +89,30 @@ func (d *draft) redirect(leaving map[fleet.LineID]bool, from, to plan.Version) {
 		d.saveModel(m)
 		d.entry.Summary += fmt.Sprintf("; %s is now the good version of %s", to, prose.Some(changed))
 	}
-	exposed := fleet.NewScopes(d.Withdrawn[from].Exposed...)
-	d.sayWhatServes(func(line fleet.LineID) bool { return leaving[line] || exposed.CoversLine(line) }, to, func(line fleet.LineID) string {
+	reached := d.reached(from)
+	hadIt := func(line fleet.LineID) bool {
+		return leaving[line] || moved[line] || reached.CoversLine(line) || slices.ContainsFunc(d.Good[line], named(from))
+	}
+	d.sayWhatServes(hadIt, to, func(line fleet.LineID) string {
 		return cmp.Or(whyNot[line], fmt.Sprintf("--to moves only lines that are on %s", from))
 	})
 	for v, on := range groupLines(d.Fleet, func(line fleet.LineID) string { return string(interim[line]) }) {
 		d.detail("%s will serve %s until %s has loaded, since leaving %s waits for no load. If %[2]s must not serve, roll it back too",
 			prose.List(on, mostNamed), v, to, from)
 	}
+}
+
+// noteTo records the version that a rollback names, and reports whether it had named that one already.
+func (d *draft) noteTo(from, to plan.Version) (repeat bool) {
+	if d.Withdrawn[from].To == to {
+		return true
+	}
+	for _, name := range d.fallenWith(from) {
+		w := d.Withdrawn[name]
+		w.To = to
+		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{name: w}})
+	}
+	return false
 }
 
 // sayWhatServes names the version of each chosen line, and the reason wherever that is not the one asked for.

@@ -76,7 +76,7 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 		}
 		merger{d, p, c.parted}.takeLines(&plant)
 	}
-	for _, r := range d.retarget() {
+	for _, r := range d.retarget(noLine) {
 		d.end(*r, api.Cancelled, "cancelled because none of its required nodes is left in it")
 	}
 	return nil

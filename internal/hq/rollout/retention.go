@@ -31,3 +31,12 @@ func (c ApplyFleet) checkRetention(s *State) error {
 }
 
 func retention(s fleet.Site) time.Duration { return cmp.Or(s.Retention, fleet.DefaultRetention) }
+
+// sayShortRetention names the new plants that keep records for under a day, since the diff shows no setting of a new plant.
+func (d *draft) sayShortRetention(before *State) {
+	for _, p := range d.Fleet.Plants {
+		if kept := retention(p.Site); kept < 24*time.Hour && before.Fleet.Plant(p.ID) == nil {
+			d.detail("%s deletes its records and labels after only %s: a month is 30d", p.ID, prose.Count(int(kept.Minutes()), "minute"))
+		}
+	}
+}

@@ -30,3 +30,8 @@ func TestAnHQThatIsBehindShortensNoRetention(t *testing.T) {
 		}
 	}
 }
+
+func TestAFleetFileSaysThatANewPlantKeepsRecordsForMinutes(t *testing.T) {
+	file := fleetFile(t, strings.Replace(grid(2, 1), "id: p2\n", "id: p2\n  retention: 6m\n", 1))
+	says(t, founded(t, grid(1, 1)), ApplyFleet{File: file}, nil, "p2 deletes its records and labels after only 6 minutes")
+}

@@ -9,7 +9,7 @@ import (
 	"kestrel/internal/platform/prose"
 )
 
-// checkRetirements refuses a fleet file that would stop a line or drop a plant that may be at work, unless Retire names it.
+// checkRetirements refuses a fleet file that could stop a line or drop a plant that may be at work, unless Retire names it.
 func (c ApplyFleet) checkRetirements(s *State) error {
 	for _, scope := range c.Retire {
 		if _, err := fleet.ParseScope(string(scope)); err != nil {
@@ -26,10 +26,9 @@ func (c ApplyFleet) checkRetirements(s *State) error {
 	for _, p := range s.Fleet.Plants {
 		dropped := c.File.Plant(p.ID) == nil && !c.Idle[fleet.Scope(p.ID)]
 		for _, line := range p.Lines {
-			working := without(line.Nodes, func(n fleet.Node) bool { return c.Idle.CoversNode(n.ID) })
-			running := len(s.Good[line.ID]) > 0 && len(working) > 0
-			goesOn := slices.ContainsFunc(working, func(n fleet.Node) bool { return listed[n.ID] })
-			stopped[line.ID] = (dropped || running && !goesOn) && !meant.CoversLine(line.ID)
+			loses := slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return !listed[n.ID] && !c.Idle.CoversNode(n.ID) })
+			goesOn := slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return listed[n.ID] && c.Serving.CoversNode(n.ID) })
+			stopped[line.ID] = (dropped || loses && !goesOn && len(s.Good[line.ID]) > 0) && !meant.CoversLine(line.ID)
 		}
 	}
 	scopes := s.Fleet.Cover(func(line fleet.LineID) bool { return stopped[line] })
@@ -37,7 +36,7 @@ func (c ApplyFleet) checkRetirements(s *State) error {
 		return nil
 	}
 	flag := strings.ReplaceAll(prose.List(slices.Concat(c.Retire, scopes), mostNamed), ", ", ",")
-	return refused("this file leaves out the nodes that may be judging parts on %s, which would then stop: if that is meant, add --retire %s",
+	return refused("this file leaves out nodes that may be judging parts on %s, and keeps none there that is known to, so that could stop: if that is meant, add --retire %s",
 		prose.Some(scopes), flag)
 }
 

@@ -3,7 +3,6 @@ package rollout
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"kestrel/internal/api"
@@ -43,7 +42,7 @@ func (c Rollback) decide(d *draft) error {
 		}
 	}
 	if c.To != "" {
-		d.redirect(leaving, c.Version, c.To)
+		c.redirect(d, leaving)
 	}
 	for remedy, held := range groupLines(d.Fleet, d.Remedy) {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
@@ -127,42 +126,6 @@ func (d *draft) doubtNewcomers(next *fleet.File) {
 	}
 }
 
-// reopenRollbacks asks a node that returns, to the fleet or from maintenance, about those that finished without it.
-func (d *draft) reopenRollbacks(next *fleet.File) {
-	before, after := atWork(d.Fleet), atWork(next)
-	left, reopened := map[fleet.NodeID]plan.Epoch{}, map[plan.Version]Withdrawal{}
-	for id := range before {
-		if !after[id] {
-			left[id] = d.Epoch
-		}
-	}
-	earliest := d.Epoch
-	for id, since := range d.Left {
-		if after[id] && !before[id] {
-			earliest = min(earliest, since)
-		}
-	}
-	for v, w := range d.Withdrawn {
-		if w.Finished >= earliest && len(w.Exposed) > 0 {
-			w.Finished = 0
-			reopened[v] = w
-		}
-	}
-	d.put(Patch{Left: left, Withdrawn: reopened})
-}
-
-func atWork(f *fleet.File) map[fleet.NodeID]bool {
-	nodes := map[fleet.NodeID]bool{}
-	for line := range f.Lines(fleet.Everything) {
-		for _, n := range line.Nodes {
-			if !n.Maintenance {
-				nodes[n.ID] = true
-			}
-		}
-	}
-	return nodes
-}
-
 // Held reports whether a line has had good versions, and all of them are withdrawn.
 func (s *State) Held(line fleet.LineID) bool {
 	return len(s.Good[line]) > 0 && len(s.Fallbacks(line)) == 0
@@ -218,25 +181,13 @@ func (s *State) fallsBackTo(r *Rollout, v plan.Version) bool {
 	return false
 }
 
-// reached returns a test for the lines that the version's latest rollout has given it to.
-func (s *State) reached(v plan.Version) func(fleet.LineID) bool {
-	on, except := fleet.Scopes{}, fleet.Scopes{}
-	if r := s.Rollouts[v]; r != nil {
-		except = s.excepted(r.Spec)
-		for _, w := range r.Spec.Waves[:r.Wave()] {
-			maps.Copy(on, s.Fleet.Select(w.On...))
-		}
-	}
-	return func(line fleet.LineID) bool { return on.CoversLine(line) && !except.CoversLine(line) }
-}
-
-// exposed covers the lines on which the version may be running, so that nobody waits for a plant that never had it.
+// exposed covers the lines on which the version may be running. Only for a candidate that has had one rollout is that known.
 func (s *State) exposed(v plan.Version) []fleet.Scope {
-	if r := s.Rollouts[v]; s.mayHaveForgotten(v) || r != nil && r.Again {
+	switch r := s.Rollouts[v]; {
+	case s.Models[v].Proven || s.mayHaveForgotten(v) || r != nil && r.Again:
 		return []fleet.Scope{fleet.Everything}
+	case r != nil:
+		return r.reached()
 	}
-	reached := s.reached(v)
-	// Later versions push it off a line's list, whether or not the line's plant has heard of them.
-	hadIt := func(r plan.Release) bool { return r.Version == v || s.Models[v].Proven && r.Since > s.First[v] }
-	return s.Fleet.Cover(func(line fleet.LineID) bool { return reached(line) || slices.ContainsFunc(s.Good[line], hadIt) })
+	return nil
 }

@@ -40,12 +40,13 @@ func (c ApplyFleet) decide(d *draft) error {
 		d.say(api.ActionApplyFleet, "", "the fleet is already as the file says")
 		return nil
 	}
-	if orphans := d.retarget(); len(orphans) > 0 {
+	if orphans := d.retarget(func(line fleet.LineID) bool { return len(before.Good[line]) == 0 }); len(orphans) > 0 {
 		return refused("this would leave the rollout of %s with no required node, and so no evidence: cancel it first", orphans[0].Version)
 	}
 	if err := c.checkTwoPeople(d, &before); err != nil {
 		return err
 	}
+	d.sayShortRetention(&before)
 	d.sayWhatNewLinesServe(&before, c.Initial)
 	lines, nodes := 0, 0
 	for line := range d.Fleet.Lines(fleet.Everything) {
@@ -103,11 +104,12 @@ func (d *draft) setFleet(next *fleet.File) {
 		return d.stored(v) != nil || others[v][line]
 	}
 	d.setRoster(next)
-	d.setGood(func(line fleet.LineID) []plan.Release {
+	d.setGood(func(roster fleet.Line) []plan.Release {
+		line := roster.ID
 		own := d.RetiredGood[line]
 		switch {
 		case len(d.Good[line]) > 0:
-			return nil
+			return d.Good[line]
 		case len(own) > 0:
 			return without(d.usable(line.Plant(), own), func(r plan.Release) bool { return lost(r.Version, line) })
 		}
@@ -132,7 +134,7 @@ func (d *draft) setRoster(next *fleet.File) {
 	d.rememberRetired(retired)
 	d.noteClosed(next)
 	d.doubtNewcomers(next)
-	d.reopenRollbacks(next)
+	d.noteLeaving(next)
 	d.put(Patch{Fleet: &fleet.File{Fleet: next.Fleet, LinkRates: next.LinkRates}, Retired: retired})
 }
 
@@ -189,11 +191,12 @@ func (d *draft) initialise(v plan.Version) error {
 	return nil
 }
 
-// retarget lays the rollouts over a changed fleet, and returns those that are left with no required node.
-func (d *draft) retarget() (orphans []*Rollout) {
+// retarget lays the rollouts over a changed fleet, and returns those that are left with no required node. Only a
+// newcomer may join one: any other line that is not in it was left out for a reason.
+func (d *draft) retarget(newcomer func(fleet.LineID) bool) (orphans []*Rollout) {
 	for _, r := range d.Active() {
-		old := d.Targets[r.Version]
-		t := d.layout(r).targets(old, func(line fleet.LineID) bool { return d.mayJoin(line, r.Release) })
+		old, l := d.Targets[r.Version], d.layout(r)
+		t := l.targets(old, func(line fleet.LineID) bool { return newcomer(line) && l.mayJoin(line) })
 		d.saveTargets(r.Version, t)
 		if t.Deciding(max(1, r.Wave())) == 0 {
 			orphans = append(orphans, r)

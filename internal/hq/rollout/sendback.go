@@ -1,12 +1,87 @@
 package rollout
 
-import "kestrel/internal/gate"
+import (
+	"cmp"
+	"slices"
 
-// Consequence returns what an outcome of its gate does to the rollout. One that sends lines back is only ever cancelled,
-// since other lines may rely on its version.
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// Consequence returns what an outcome of its gate does to the rollout. One that sends a line back, or brings some line's
+// only version, is only ever cancelled.
 func (r *Rollout) Consequence(o gate.Outcome) gate.Outcome {
 	if o == gate.RollBack && r.SentBack {
 		return gate.Cancel
 	}
 	return o
+}
+
+// goesBack reports whether the version's files would take the line back from a newer version.
+func (l layout) goesBack(line fleet.LineID) bool {
+	good := l.Fallbacks(line)
+	if len(good) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(l.names, func(v plan.Version) bool {
+		listed := slices.ContainsFunc(good, named(v))
+		// A version that was compared with the line's list came after it. Any other may have been a way back itself.
+		if listed && good[0].Compared() {
+			return true
+		}
+		passed := l.Models[v].Proven && !l.Models[v].Stopgap && !l.IsWithdrawn(v)
+		return (listed || passed) && l.older(v, good[0].Version)
+	})
+}
+
+// older reports whether lines were given a before b. A merge gives the versions that HQ had forgotten one First.
+func (s *State) older(a, b plan.Version) bool {
+	return cmp.Or(cmp.Compare(s.First[a], s.First[b]), cmp.Compare(s.Models[a].Used, s.Models[b].Used)) < 0
+}
+
+// goingBack covers the lines that the rollout sends back.
+func (t *Targets) goingBack(f *fleet.File) []fleet.Scope {
+	return f.Cover(func(line fleet.LineID) bool { return t.Lines[line].Back })
+}
+
+// reliedOn reports whether some line has no good version but these files.
+func (s *State) reliedOn(v plan.Version) bool {
+	names := s.names(v)
+	if !slices.ContainsFunc(names, func(name plan.Version) bool { return s.Models[name].Proven }) {
+		return false
+	}
+	other := func(r plan.Release) bool { return !slices.Contains(names, r.Version) }
+	for line := range s.Good {
+		if good := s.Fallbacks(line); len(good) > 0 && !slices.ContainsFunc(good, other) {
+			return true
+		}
+	}
+	return false
+}
+
+// spareReliedOn follows each change to a plan, since any may leave a line with a running rollout's version alone.
+func (d *draft) spareReliedOn() {
+	for _, r := range d.Active() {
+		if !r.SentBack && d.reliedOn(r.Version) {
+			spared := *r
+			spared.SentBack = true
+			d.save(&spared)
+		}
+	}
+}
+
+// checkSendingBack keeps a job that runs again from sending lines back.
+func (d *draft) checkSendingBack(v plan.Version, t *Targets) error {
+	back := t.goingBack(d.Fleet)
+	if len(back) == 0 {
+		return nil
+	}
+	if d.entry.Reason == "" && slices.ContainsFunc(d.names(v), func(name plan.Version) bool { return d.Rollouts[name] != nil }) {
+		return refused("a newer version has replaced %s on %s: to send lines back to %[1]s, start it with a --reason, or else list them under except",
+			v, prose.Some(back))
+	}
+	d.detail("this sends %s back from a newer version", prose.List(back, mostNamed))
+	return nil
 }

@@ -36,7 +36,7 @@ func (c Skip) decide(d *draft) error {
 		return BadInput("%s has no whole line in the rollout of %s: skip takes a plant or a line, and excuse takes a node", c.Scope, r.Version)
 	}
 	r.Skipped = append(slices.Clip(r.Skipped), c.Scope)
-	t := d.layout(r).targets(old, func(fleet.LineID) bool { return false })
+	t := d.layout(r).targets(old, noLine)
 	if t.Deciding(max(1, r.Wave())) == 0 {
 		return refused("skipping %s would leave no required node, and so no evidence: cancel the rollout instead", c.Scope)
 	}

@@ -15,23 +15,18 @@ func (c Start) decide(d *draft) error {
 	v := c.Spec.Version
 	old := d.Rollouts[v]
 	repeated := old != nil && old.File == fingerprint(c.Spec) && (old.Phase.Active() || old.Phase == api.Done) && !d.IsWithdrawn(v)
-	if repeated {
-		lacking, newer := d.linesWithout(old)
-		if old.Phase.Active() || len(lacking) == 0 {
-			d.say(api.ActionStart, v, "the rollout of %s is already %s", v, old.Phase)
-			return nil
-		}
-		// A job that runs again must not send lines back.
-		if len(newer) > 0 && d.entry.Reason == "" {
-			return refused("the rollout of %s is done, and a newer version has replaced it on %s: to send lines back to %s, start it with a --reason",
-				v, prose.Some(newer), v)
-		}
+	if repeated && (old.Phase.Active() || !d.layout(old).lacking()) {
+		d.say(api.ActionStart, v, "the rollout of %s is already %s", v, old.Phase)
+		return nil
 	}
 	if old != nil && old.Phase.Active() {
 		return refused("%s already has a rollout, from a different file: cancel that first", v)
 	}
 	r, t, err := d.Prepare(c.Spec)
 	if err != nil {
+		return err
+	}
+	if err := d.checkSendingBack(v, t); err != nil {
 		return err
 	}
 	d.noteFirst(v)
@@ -54,15 +49,14 @@ func (c Start) decide(d *draft) error {
 	return nil
 }
 
-// linesWithout covers the lines that a rollout's waves name and that have another good version, and those of them on which
-// that is a newer one.
-func (s *State) linesWithout(r *Rollout) (lacking, newer []fleet.Scope) {
-	reached := s.reached(r.Version)
-	lacks := func(line fleet.LineID) bool { return reached(line) && !s.newestGood(line, r.Version) }
-	return s.Fleet.Cover(lacks), s.Fleet.Cover(func(line fleet.LineID) bool {
-		good := s.Fallbacks(line)
-		return lacks(line) && len(good) > 0 && good[0].Since > r.Since
-	})
+// lacking reports whether the rollout's waves name a line that has another good version.
+func (l layout) lacking() bool {
+	for line := range l.Fleet.Lines(fleet.Everything) {
+		if _, wanted := l.place(line); wanted {
+			return true
+		}
+	}
+	return false
 }
 
 // Prepare returns the rollout that the spec would start, or why it cannot. It overlooks a rollout of the same version.
@@ -95,23 +89,8 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 		}
 	}
 	r.Spec.at = nil
-	r.SentBack = s.sendsBack(r.Version, t)
+	r.SentBack = len(t.goingBack(s.Fleet)) > 0 || s.reliedOn(r.Version)
 	return r, t, s.checkVacant(r, t)
-}
-
-// sendsBack reports whether the version has been good, and some of the lines now have one that came after it.
-func (s *State) sendsBack(v plan.Version, t *Targets) bool {
-	for line := range t.Lines {
-		good := s.Fallbacks(line)
-		if len(good) == 0 || good[0].Version == v {
-			continue
-		}
-		passed := s.Models[v].Proven && !s.Models[v].Stopgap
-		if passed && (slices.ContainsFunc(good, named(v)) || s.First[good[0].Version] > s.First[v]) {
-			return true
-		}
-	}
-	return false
 }
 
 func (s *State) checkScopes(spec Spec) error {
@@ -149,7 +128,7 @@ func (s *State) noCanary(r *Rollout) error {
 		return s.CheckScope(fleet.Everything)
 	}
 	if len(s.Fleet.Cover(l.wants)) == 0 {
-		return r.Spec.fault(at, "every line is excepted, or already has %s as its good version", r.Version)
+		return r.Spec.fault(at, "every line is excepted, or already has %s or the same files as its good version", r.Version)
 	}
 	if r.Spec.Gate.MinRecall == nil {
 		return r.Spec.fault(at, "no line can be a canary: that takes a plant that sends labels, and a node with two slots or else min_recall in the gate")
@@ -178,7 +157,7 @@ func (l layout) checkLines(t *Targets, wave int) error {
 		}
 	}
 	if lines == 0 {
-		return spec.fault(on, "wave %d adds no line: all that it names is in an earlier wave, is excepted, or already has %s", wave, spec.Version)
+		return spec.fault(on, "wave %d adds no line: all that it names is in an earlier wave, is excepted, or already has %s or the same files", wave, spec.Version)
 	}
 	if len(t.Required[wave-1]) == 0 {
 		return spec.fault(on, "wave %d has no node to require: each is in maintenance, can never swap, or has one slot in a shadow wave", wave)

@@ -132,6 +132,17 @@ type Rollout struct {
 // Wave returns the current wave, counted from 1, or zero while the first waits for approval or a window.
 func (r *Rollout) Wave() int { return len(r.Began) }
 
+// reached covers the lines that it may have given its version to.
+func (r *Rollout) reached() []fleet.Scope {
+	if r.Wave() > 0 && len(r.Reached) == 0 {
+		return []fleet.Scope{fleet.Everything}
+	}
+	return r.Reached
+}
+
+// sameRun reports whether two releases come from one rollout. Their SentBack may differ.
+func sameRun(a, b plan.Release) bool { return byAge(a, b) == 0 }
+
 // NeedsApproval reports whether the next wave may not begin until a person approves it.
 func (r *Rollout) NeedsApproval() bool {
 	return r.Wave() < len(r.Spec.Waves) && r.Spec.Waves[r.Wave()].Approve && r.Approved <= r.Wave()

@@ -63,7 +63,11 @@ func (d *draft) end(r Rollout, phase api.Phase, why string) {
 // promote makes the candidate good on all of the rollout's lines.
 func (d *draft) promote(r Rollout, why string, pins Pins) {
 	t := d.Targets[r.Version]
-	d.makeGood(r.Release, func(line fleet.LineID) bool { return t.Lines[line] != Place{} }, pins)
+	for _, back := range [...]bool{false, true} {
+		release := r.Release
+		release.SentBack = back
+		d.makeGood(release, func(line fleet.LineID) bool { return t.Lines[line] != Place{} && t.Lines[line].Back == back }, pins)
+	}
 	d.end(r, api.Done, why)
 }
 
@@ -181,10 +185,10 @@ func (c Judgement) decide(d *draft) error {
 	}
 	switch outcome := c.Decision.Outcome; {
 	case outcome == gate.RollBack && r.SentBack:
-		const remedy = "to go back to it all the same, set max_recall_drop to off, and a min_recall that it meets"
+		const remedy = "to roll it out all the same, set max_recall_drop to off, and a min_recall that it meets"
 		d.end(*r, api.Cancelled, d.why("cancelled by its gate in wave %d", c.Wave)+"; "+remedy)
 		d.say(api.ActionCancel, r.Version, "the rollout of %s is cancelled", r.Version)
-		d.detail("%s is not withdrawn, since it was good before the version that it would replace: %s", r.Version, remedy)
+		d.detail("%s is not withdrawn, since a line goes back to it or has no other version: %s", r.Version, remedy)
 		return nil
 	case outcome == gate.RollBack:
 		d.withdraw(r.Version, d.why("rolled back by its gate in wave %d", c.Wave))
@@ -259,8 +263,15 @@ func (r *Rollout) howItPassed() string {
 
 // begin moves the rollout on to the given wave.
 func (d *draft) begin(r Rollout, wave int) {
+	d.reach(&r, func(line fleet.LineID) bool { return d.Targets[r.Version].Lines[line].First <= wave })
 	for r.Wave() < wave {
 		r.Began = append(slices.Clip(r.Began), d.raise())
 	}
 	d.save(&r)
+}
+
+// reach records that the chosen lines of the rollout are about to get its version.
+func (d *draft) reach(r *Rollout, chosen func(fleet.LineID) bool) {
+	t := d.Targets[r.Version]
+	r.Reached = joinScopes(r.reached(), d.Fleet.Cover(func(line fleet.LineID) bool { return t.Lines[line] != Place{} && chosen(line) }))
 }

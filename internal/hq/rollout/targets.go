@@ -14,6 +14,8 @@ type Targets struct {
 	// Required has each wave's required nodes in roster order. A wave that has begun can only lose nodes, and only
 	// through an operator: by an excuse, a skip or a fleet file.
 	Required [][]fleet.NodeID `json:"required"`
+	// Takers has the nodes that run the candidate on each line that is split or halved.
+	Takers map[fleet.LineID][]fleet.NodeID `json:"takers,omitempty"`
 }
 
 // Place says when a line gets the candidate. A wave past the last means that it gets it only once it is good.
@@ -30,16 +32,33 @@ type Place struct {
 	Back bool `json:"back,omitempty"`
 }
 
-// Spared returns the line's nodes that keep their fallback loaded in the given wave. A canary line with one such node
-// spares none.
-func (p Place) Spared(line fleet.Line, wave int) (spared []fleet.NodeID) {
-	if !p.Halved || wave >= p.Live {
-		return nil
+// takers returns the half of a split or halved line that runs the candidate. Without a record, it goes by the roster.
+func (t *Targets) takers(line fleet.Line) (takers []fleet.NodeID) {
+	if takers, recorded := t.Takers[line.ID]; recorded {
+		return takers
+	}
+	if t.Lines[line.ID].Split {
+		for i := 0; i < len(line.Nodes); i += 2 {
+			takers = append(takers, line.Nodes[i].ID)
+		}
+		return takers
 	}
 	able := twoSlots(line)
-	shadows := first(able, max(1, len(able)/2))
+	for _, n := range first(able, max(1, len(able)/2)) {
+		takers = append(takers, n.ID)
+	}
+	return takers
+}
+
+// Spared returns the line's nodes that keep their fallback loaded in the given wave. A canary line with one such node
+// spares none.
+func (t *Targets) Spared(line fleet.Line, wave int) (spared []fleet.NodeID) {
+	if p := t.Lines[line.ID]; !p.Halved || wave >= p.Live {
+		return nil
+	}
+	takers := t.takers(line)
 	for _, n := range line.Nodes {
-		if !n.OneSlot && !slices.ContainsFunc(shadows, func(s fleet.Node) bool { return s.ID == n.ID }) {
+		if !n.OneSlot && !slices.Contains(takers, n.ID) {
 			spared = append(spared, n.ID)
 		}
 	}
@@ -47,9 +66,15 @@ func (p Place) Spared(line fleet.Line, wave int) (spared []fleet.NodeID) {
 }
 
 // Kept returns the line's nodes that keep the incumbent.
-func (p Place) Kept(line fleet.Line) (kept []fleet.NodeID) {
-	for i := 1; p.Split && i < len(line.Nodes); i += 2 {
-		kept = append(kept, line.Nodes[i].ID)
+func (t *Targets) Kept(line fleet.Line) (kept []fleet.NodeID) {
+	if !t.Lines[line.ID].Split {
+		return nil
+	}
+	takers := t.takers(line)
+	for _, n := range line.Nodes {
+		if !slices.Contains(takers, n.ID) {
+			kept = append(kept, n.ID)
+		}
 	}
 	return kept
 }
@@ -80,9 +105,10 @@ func (t *Targets) RequiredLines(wave int) []fleet.LineID {
 }
 
 // Leads reports whether a required line must soak and pass in the given wave. When the whole fleet is put in shadow, only the
-// canaries must: the other plants may be off shift, and have their own waves to come.
+// canaries must: the other plants may be off shift, and have their own waves to come. If none of the nodes that run it in
+// shadow on the canaries is still required, as the first wave shows, all lines lead.
 func (t *Targets) Leads(spec Spec, line fleet.LineID, wave int) bool {
-	return !spec.queues() || wave != fleetShadow || t.Lines[line].Live == canariesServe || len(t.Required[canariesServe-1]) == 0
+	return !spec.queues() || wave != fleetShadow || t.Lines[line].Live == canariesServe || len(t.Required[0]) == 0
 }
 
 // GateWaves returns the waves as the gate sees them. A wave with no stratum that sends labels borrows those of the wave
@@ -134,11 +160,13 @@ type layout struct {
 	// on and require hold each wave's scopes.
 	on, require              []fleet.Scopes
 	except, excused, skipped fleet.Scopes
+	// names has the version and its twins.
+	names []plan.Version
 }
 
 func (s *State) layout(r *Rollout) layout {
 	l := layout{State: s, rollout: r, except: s.excepted(r.Spec), excused: fleet.NewScopes(r.Excused...)}
-	l.skipped = fleet.NewScopes(r.Skipped...)
+	l.skipped, l.names = fleet.NewScopes(r.Skipped...), s.names(r.Version)
 	for _, w := range r.Spec.Waves {
 		l.on, l.require = append(l.on, s.Fleet.Select(w.On...)), append(l.require, s.Fleet.Select(w.Require...))
 	}
@@ -148,7 +176,7 @@ func (s *State) layout(r *Rollout) layout {
 // wants reports whether the rollout has anything to bring to the line.
 func (l layout) wants(line fleet.LineID) bool {
 	good := l.Fallbacks(line)
-	return !l.except.CoversLine(line) && (len(good) == 0 || good[0].Version != l.rollout.Version)
+	return !l.except.CoversLine(line) && (len(good) == 0 || !slices.Contains(l.names, good[0].Version))
 }
 
 // place finds the waves that name a line. One that joins the fleet after its wave has begun waits for the next wave that
@@ -187,7 +215,7 @@ func (l layout) splits(line fleet.Line) bool {
 // targets lays the rollout over the fleet. The lines in old keep their places, and its begun waves gain no nodes.
 // free says whether a further line may join.
 func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
-	t := &Targets{Lines: map[fleet.LineID]Place{}}
+	t := &Targets{Lines: map[fleet.LineID]Place{}, Takers: map[fleet.LineID][]fleet.NodeID{}}
 	for line := range l.Fleet.Lines(fleet.Everything) {
 		if l.skipped.CoversLine(line.ID) {
 			continue
@@ -196,7 +224,17 @@ func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 			t.Lines[line.ID] = place
 		} else if place, ok := l.place(line); ok && free(line.ID) {
 			place.Split = place.First <= len(l.on) && l.splits(line)
+			place.Back = l.goesBack(line.ID)
 			t.Lines[line.ID] = place
+		}
+		if place := t.Lines[line.ID]; place.Split || place.Halved {
+			// The halves are fixed once the line has the candidate, for as long as one of its takers is at work.
+			takers := old.Takers[line.ID]
+			atWork := func(n fleet.Node) bool { return !n.Maintenance && slices.Contains(takers, n.ID) }
+			if place.First > l.rollout.Wave() || !slices.ContainsFunc(line.Nodes, atWork) {
+				takers = t.takers(line)
+			}
+			t.Takers[line.ID] = takers
 		}
 	}
 	for i := range l.on {
@@ -220,7 +258,7 @@ func (l layout) eligible(t *Targets, p fleet.Plant, wave int, chosen func(fleet.
 		if !chosen(line.ID) {
 			continue
 		}
-		kept := slices.Concat(t.Lines[line.ID].Kept(line), t.Lines[line.ID].Spared(line, wave))
+		kept := slices.Concat(t.Kept(line), t.Spared(line, wave))
 		for _, n := range line.Nodes {
 			if LeftOut(line, n, l.Fleet.Settings, l.rollout.Spec.Waves[wave-1].Shadow) == "" && !slices.Contains(kept, n.ID) {
 				nodes = append(nodes, n.ID)
@@ -268,10 +306,14 @@ func (s *State) Occupant(line fleet.LineID) (*Rollout, Place) {
 	return nil, Place{}
 }
 
-// mayJoin reports whether a line can join a rollout that has started: it is in none, and has an older version to fall
-// back to.
-func (s *State) mayJoin(line fleet.LineID, r plan.Release) bool {
-	other, _ := s.Occupant(line)
-	good := s.Fallbacks(line)
-	return other == nil && len(good) > 0 && good[0].Since < r.Since
+// mayJoin reports whether a line that is new to the fleet can join a rollout that has started: it is in none, has not had
+// the files, and has an older version to fall back to.
+func (l layout) mayJoin(line fleet.LineID) bool {
+	other, _ := l.Occupant(line)
+	good := l.Fallbacks(line)
+	had := slices.ContainsFunc(good, func(r plan.Release) bool { return slices.Contains(l.names, r.Version) })
+	return other == nil && len(good) > 0 && good[0].Since < l.rollout.Since && !had && !l.goesBack(line) &&
+		!l.withdrawnIn(line.Plant(), l.rollout.Version)
 }
+
+func noLine(fleet.LineID) bool { return false }

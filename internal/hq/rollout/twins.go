@@ -23,6 +23,9 @@ func (s *State) twins(v plan.Version) []plan.Version {
 	})
 }
 
+// names returns v and its twins.
+func (s *State) names(v plan.Version) []plan.Version { return append(s.twins(v), v) }
+
 // withdraw rolls back a version, and with it every other name for the same files.
 func (d *draft) withdraw(v plan.Version, why string) {
 	exposed := d.exposed(v)
@@ -34,7 +37,7 @@ func (d *draft) withdraw(v plan.Version, why string) {
 	d.withdrawOnly(v, why)
 	// Whoever waits for this rollback waits for the lines that ran a twin too.
 	if w := d.Withdrawn[v]; len(exposed) > len(w.Exposed) {
-		w.Exposed, w.Finished = d.Fleet.Cover(fleet.NewScopes(exposed...).CoversLine), 0
+		w.Exposed, w.Finished = joinScopes(exposed), 0
 		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
 	}
 }

@@ -76,8 +76,27 @@ func (t *Tracker) Stranded(s *rollout.State, v plan.Version, now time.Duration) 
 		stranded[line.ID] = row.Serves(v) && !movedOn
 	}
 	if lines := cover(s, stranded); len(lines) > 0 {
-		details = append(details, fmt.Sprintf("%s may have nothing to fall back to, since no newer good version has served there: 'kestrel status' says why",
-			prose.Some(lines)))
+		details = append(details, fmt.Sprintf("%s may have nothing to fall back to, since no newer good version has served there: 'kestrel status' says why. "+
+			"Where those fail, name another with kestrel rollback %s --to VERSION", prose.Some(lines), v))
 	}
 	return details
+}
+
+// Stuck returns the lines that have had the version, have no older good one, and on which the newer ones are known to fail.
+func (t *Tracker) Stuck(s *rollout.State, v plan.Version, now time.Duration) (stuck []fleet.LineID) {
+	t.follow(s)
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		all := s.Good[line.ID]
+		i := slices.IndexFunc(all, func(r plan.Release) bool { return s.SameFiles(r.Version, v) })
+		others := slices.DeleteFunc(slices.Clone(s.Fallbacks(line.ID)), func(r plan.Release) bool { return s.SameFiles(r.Version, v) })
+		if i < 1 || len(others) == 0 || slices.Contains(all[i:], others[len(others)-1]) {
+			continue
+		}
+		row := t.Line(s, line, now)
+		serves := slices.ContainsFunc(others, func(r plan.Release) bool { return row.Serves(r.Version) })
+		if !serves && slices.ContainsFunc(others, func(r plan.Release) bool { return row.FailsOn(r.Version) }) {
+			stuck = append(stuck, line.ID)
+		}
+	}
+	return stuck
 }

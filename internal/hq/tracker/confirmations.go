@@ -3,6 +3,7 @@ package tracker
 import (
 	"time"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
@@ -31,6 +32,9 @@ func (t *Tracker) confirmationsDue(s *rollout.State, now time.Duration) (due []r
 		return due
 	}
 	t.confirmations = confirmations{now + confirmationPace, map[plan.Version]time.Duration{}}
+	if heard := t.heardInMaintenance(s); len(heard) > 0 {
+		due = append(due, rollout.Request{By: api.ByNodes, Command: rollout.AtWork{Nodes: heard}})
+	}
 	for _, v := range followed(s, nil) {
 		on, grown := t.survey(s, v, now).cleared()
 		if !grown && s.Withdrawn[v].Finished != 0 {
@@ -51,6 +55,22 @@ func (t *Tracker) confirmationsDue(s *rollout.State, now time.Duration) (due []r
 		}
 	}
 	return due
+}
+
+// heardInMaintenance returns the epochs of the nodes that the state has as off, and whose reports show that they are not.
+func (t *Tracker) heardInMaintenance(s *rollout.State) map[fleet.NodeID]plan.Epoch {
+	heard := map[fleet.NodeID]plan.Epoch{}
+	for id, n := range t.nodes {
+		if s.DeclaredOff(n.roster) && s.ShowsAtWork(id, n.Epoch) {
+			heard[id] = n.Epoch
+		}
+	}
+	return heard
+}
+
+// takenOff reports whether a fleet file has declared the node off, and neither the state nor its report says otherwise.
+func takenOff(s *rollout.State, n *account.Node) bool {
+	return s.DeclaredOff(n.Node) && !s.ShowsAtWork(n.ID, n.Report.Epoch)
 }
 
 // cleared covers the nodes that have confirmed or never had the version, and says whether the state lacks a confirmation.

@@ -41,17 +41,19 @@ func (t *Tracker) pins(s *rollout.State, r *rollout.Rollout, now time.Duration) 
 	return pins
 }
 
-// Idle covers the nodes that are known not to judge parts, and the plants that never have.
-func (t *Tracker) Idle(s *rollout.State, now time.Duration) fleet.Scopes {
+// Activity returns what is known not to judge parts, with the plants that never have, and the nodes that are known to.
+// A silent node is in neither: it may have lost only the plant's network.
+func (t *Tracker) Activity(s *rollout.State, now time.Duration) (idle, serving fleet.Scopes) {
 	t.follow(s)
-	idle := fleet.Scopes{}
+	idle, serving = fleet.Scopes{}, fleet.Scopes{}
 	for _, p := range s.Fleet.Plants {
 		idle[fleet.Scope(p.ID)] = t.notBuilt(s, p.ID)
 		for _, line := range p.Lines {
 			for _, n := range t.Line(s, line, now).Nodes {
-				idle[fleet.Scope(n.ID)] = n.Down || n.NotBuilt && len(s.Machines) > 0 || n.Known() && n.Report.Serving == ""
+				idle[fleet.Scope(n.ID)] = n.NotBuilt || n.Known() && n.Report.Serving == ""
+				serving[fleet.Scope(n.ID)] = n.Known() && n.Report.Serving != ""
 			}
 		}
 	}
-	return idle
+	return idle, serving
 }

@@ -92,7 +92,7 @@ func (f *forecast) checkLine(line fleet.Line) {
 	if !f.reaches(line) {
 		return
 	}
-	for _, id := range f.targets.Lines[line.ID].Kept(line) {
+	for _, id := range f.targets.Kept(line) {
 		f.LeftOut = append(f.LeftOut, api.Obstacle{Scope: fleet.Scope(id),
 			Reason: "keeps the old version until the rollout ends: no node of its line gives a second opinion, so the gate compares its halves"})
 	}

@@ -72,6 +72,8 @@ type survey struct {
 	awaited int
 	// line is the row that is being counted.
 	line account.Line
+	// invited has the plants that have ever had a join token for nodes, once that is needed.
+	invited map[fleet.PlantID]bool
 }
 
 func (t *Tracker) survey(s *rollout.State, v plan.Version, now time.Duration) *survey {
@@ -114,6 +116,9 @@ func (u *survey) countPlant(p fleet.Plant) {
 	}
 	if _, epoch := u.plant(p.ID).newest(); epoch < u.Epoch && u.Confirmed == before.Confirmed && len(u.Waiting) > len(before.Waiting) {
 		whole := api.Obstacle{Scope: fleet.Scope(p.ID), Reason: unconfirmed(u.plantContact(u.s, p.ID, u.now).Age)}
+		if u.notBuilt(u.s, p.ID) {
+			whole.Reason = "has a join token, so it may have been built: if it has not, put its nodes in maintenance"
+		}
 		u.Waiting = append(u.Waiting[:len(before.Waiting)], whole)
 	}
 }
@@ -126,7 +131,13 @@ func (u *survey) countLine(roster fleet.Line) {
 	for i := range line.Nodes {
 		n := &line.Nodes[i]
 		reported := u.s.SameFiles(n.Report.Serving, u.Version)
-		if counts := reported && u.stillAtWork(n) || !n.Maintenance && (exposed || reported); !counts || n.NotBuilt {
+		if !exposed && !reported || u.unbuilt(n) {
+			continue
+		}
+		if takenOff(u.s, n) && (!reported || !n.Fresh()) {
+			if !n.NotBuilt && !u.confirmed(n) {
+				u.TakenOff = append(u.TakenOff, api.Obstacle{Scope: fleet.Scope(n.ID), Reason: "is in maintenance, and has not been heard since"})
+			}
 			continue
 		}
 		u.Nodes++
@@ -159,13 +170,23 @@ func (u *survey) countLine(roster fleet.Line) {
 	}
 }
 
-// stillAtWork reports whether a node that was last heard serving the version must confirm, even in maintenance.
-// Maintenance excuses one that was silent already. It does not excuse one that falls silent while a rollback waits for it.
-func (u *survey) stillAtWork(n *account.Node) bool {
-	if n.Fresh() && n.Maintenance && n.Report.Epoch >= u.s.Left[n.ID] {
-		u.heardInMaintenance[n.ID] = u.Epoch
+// unbuilt reports whether no machine can have the node's name. Enrolling raises no epoch, so an HQ that has been put back in
+// time cannot know that it has forgotten one. A plant that has the rollback would report such a node.
+func (u *survey) unbuilt(n *account.Node) bool {
+	if !n.NotBuilt {
+		return false
 	}
-	return n.Fresh() || u.heardInMaintenance[n.ID] == u.Epoch
+	plant := n.ID.Plant()
+	if _, epoch := u.plant(plant).newest(); epoch >= u.Epoch || u.s.Withdrawn[u.Version].Finished != 0 {
+		return true
+	}
+	if u.invited == nil {
+		u.invited = map[fleet.PlantID]bool{}
+		for _, token := range u.s.Tokens {
+			u.invited[token.Plant] = u.invited[token.Plant] || token.Role == plan.JoinNode
+		}
+	}
+	return !u.invited[plant]
 }
 
 // countForgotten counts one node for each plant that HQ has lost with its history, since it cannot know how many they have.
@@ -181,11 +202,18 @@ func (u *survey) countForgotten() {
 
 // countUnlisted counts the plant's nodes that left the fleet file when they may have had the version, and may still run.
 func (u *survey) countUnlisted(plant fleet.PlantID) {
-	if u.remembered[fleet.Scope(plant)] && u.s.Fleet.Plant(plant) != nil {
-		return
+	var running []fleet.NodeID
+	if !u.remembered[fleet.Scope(plant)] || u.s.Fleet.Plant(plant) == nil {
+		running = u.stillRunning(u.s, plant)
 	}
-	for _, id := range u.stillRunning(u.s, plant) {
+	for _, id := range u.enrolment(u.s).unlisted[plant] {
 		if left, known := u.s.Left[id]; known && left < u.s.First[u.Version] {
+			continue
+		}
+		if !slices.Contains(running, id) {
+			if u.exposed.CoversLine(id.Line()) {
+				u.TakenOff = append(u.TakenOff, api.Obstacle{Scope: fleet.Scope(id), Reason: "has left the fleet file, and stops when it hears of that"})
+			}
 			continue
 		}
 		u.Nodes++
@@ -216,6 +244,8 @@ func (u *survey) why(n *account.Node) string {
 		return "has yet to notice that a line mate is back"
 	case n.Known() && n.Report.State == health.Pending && n.Report.Cause.Words() != "":
 		return lately(n, n.Trouble())
+	case n.Maintenance && !n.Fresh():
+		return unconfirmed(n.Age) + "; it was running in maintenance: if it is off now, take it out of maintenance and put it in again"
 	}
 	return unconfirmed(n.Age)
 }

@@ -14,7 +14,7 @@ import (
 // PreviewRollback says what withdrawing the version would do, or why it would be refused. to is as in a rollback.
 func (t *Tracker) PreviewRollback(s *rollout.State, v, to plan.Version, now time.Duration) (api.RollbackPreview, error) {
 	t.follow(s)
-	next, result, err := s.Enact(rollout.Request{Command: rollout.Rollback{Version: v, To: to, WithoutFallback: true}})
+	next, result, err := s.Enact(rollout.Request{Command: rollout.Rollback{Version: v, To: to, WithoutFallback: true, Stuck: t.Stuck(s, v, now)}})
 	p := api.RollbackPreview{Version: v, Withdrawn: s.IsWithdrawn(v), Details: result.Details}
 	if err != nil || p.Withdrawn {
 		return p, err

@@ -129,7 +129,7 @@ func (s *script) hq(args words) (err error) {
 	v, second := plan.Version(args.at(1)), plan.Version(args.at(2))
 	c := map[string]rollout.Command{
 		"publish": publish(v, args[len(args)-1]), "republish": rollout.Republish{From: v, Version: second},
-		"delete": rollout.DeleteModel{Version: v}, "rollback": rollout.Rollback{Version: v, To: second},
+		"delete": rollout.DeleteModel{Version: v},
 		"strand": rollout.Rollback{Version: v, WithoutFallback: true},
 		"pause":  rollout.Pause{Version: v}, "resume": rollout.Resume{Version: v},
 		"approve": rollout.Approve{Version: v}, "cancel": rollout.Cancel{Version: v},
@@ -151,6 +151,15 @@ func (s *script) hq(args words) (err error) {
 		apply := rollout.ApplyFleet{Initial: second, Retire: []fleet.Scope{fleet.Everything}}
 		apply.File, err = fleet.Parse(args[1], []byte(s.read(args[1])))
 		c = apply
+	case "apply-only": // with no --retire
+		var apply rollout.ApplyFleet
+		apply.File, err = fleet.Parse(args[1], []byte(s.read(args[1])))
+		apply.Idle, apply.Serving = s.tracker.Activity(s.state, s.now)
+		c = apply
+	case "rollback":
+		c = rollout.Rollback{Version: v, To: second, Stuck: s.tracker.Stuck(s.state, v, s.now)}
+	case "join-token":
+		c = rollout.CreateToken{Name: "join-" + args[1], Role: plan.JoinNode, Plant: fleet.PlantID(v), Hash: sha256.Sum256([]byte(v)), Life: time.Hour}
 	}
 	if err != nil {
 		return err

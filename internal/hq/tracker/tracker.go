@@ -43,8 +43,6 @@ type Tracker struct {
 	references    map[fleet.PlantID]referenceReports
 	confirmations confirmations
 	enrolled      *enrolment
-	// heardInMaintenance has, for each node that served a withdrawn version while in maintenance, that rollback's epoch.
-	heardInMaintenance map[fleet.NodeID]plan.Epoch
 }
 
 // New returns a tracker that knows nothing. The seed must be random: beacons and the tenure come from it.
@@ -54,8 +52,7 @@ func New(seed [32]byte, now time.Duration) *Tracker {
 		born: now, tenure: random.Uint64()>>1 | 1,
 		beacons: beacons{random: random, issued: map[health.Beacon]time.Duration{}},
 		plants:  map[fleet.PlantID]*plant{}, watches: map[plan.Epoch]*watch{}, paces: map[fleet.LineID]rollout.Pace{},
-		references:         map[fleet.PlantID]referenceReports{},
-		heardInMaintenance: map[fleet.NodeID]plan.Epoch{},
+		references: map[fleet.PlantID]referenceReports{},
 	}
 }
 

@@ -183,6 +183,9 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 	case w.faults["stuck"].CoversNode(n.ID) && n.Serving != good[0].Version:
 		n.State, n.Cause = health.Refused, health.LineMinimum
 		return false
+	case w.faults["never-loads-"+string(good[0].Version)].CoversNode(n.ID):
+		n.Epoch, n.State, n.Cause, n.About = p.plan.Epoch, health.Pending, health.LoadFailed, good[0].Version
+		return false
 	}
 	c, before := line.Candidate, *n
 	n.Epoch, n.Serving, n.Second, n.State, n.Cause, n.About = p.plan.Epoch, good[0].Version, "", health.Current, "", ""
@@ -193,7 +196,7 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 	switch {
 	case shadow && roster.OneSlot, slices.Contains(c.Kept, n.ID), slices.Contains(c.Spared, n.ID):
 		return false
-	case w.faults["load-fails"].CoversNode(n.ID):
+	case w.faults["load-fails"].CoversNode(n.ID), w.faults["never-loads-"+string(c.Version)].CoversNode(n.ID):
 		n.State, n.Cause, n.About = health.Pending, health.LoadFailed, c.Version
 	case shadow:
 		n.Second = c.Version

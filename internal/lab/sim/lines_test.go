@@ -407,8 +407,6 @@ var scenarios = map[string]func(s *shop){
 	"a rollback takes twins with it": func(s *shop) {
 		s.open(1, s.anySlots()...)
 		s.must(rollout.Republish{From: s.ship(), Version: "twin"})
-		s.release("twin", "0.02")
-		s.awaitServing("twin", time.Minute)
 		s.must(rollout.Rollback{Version: "twin"})
 		s.awaitServing("v1", time.Minute)
 	},

@@ -73,3 +73,13 @@ func TestHQsWatchGetsNoLossFromARolloutWithoutAComparison(t *testing.T) {
 		t.Errorf("the figures have %+v, and the watch %+v", tally.Sums.Recall, watched)
 	}
 }
+
+func TestARolloutThatSentOneLineBackProvesNoLossAfterItsPromotion(t *testing.T) {
+	p := &plan.Plan{Lines: []plan.Line{
+		{Good: []plan.Release{{Version: "v2", Since: 9}}}, {Good: []plan.Release{{Version: "v2", Since: 9, SentBack: true}}},
+	}}
+	_, rollout := trial{Rollout: 9}.compared(p)
+	if _, watch := (trial{Candidate: "v2"}).compared(p); rollout || !watch {
+		t.Errorf("the rollout's pooled counts may withdraw it: %t; those of the other line's watch: %t", rollout, watch)
+	}
+}

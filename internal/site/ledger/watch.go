@@ -51,7 +51,9 @@ func (t trial) releases(p *plan.Plan) (found []plan.Release) {
 // compared returns a release whose loss the trial's counts would prove, if a line still has one.
 func (t trial) compared(p *plan.Plan) (_ plan.Release, ok bool) {
 	releases := t.releases(p)
-	if i := slices.IndexFunc(releases, plan.Release.Compared); i >= 0 {
+	// A rollout pools its lines, so one that it sent back spoils the counts of all.
+	pooled := t.Rollout != 0 && slices.ContainsFunc(releases, func(r plan.Release) bool { return r.SentBack })
+	if i := slices.IndexFunc(releases, plan.Release.Compared); i >= 0 && !pooled {
 		return releases[i], true
 	}
 	return plan.Release{}, false
@@ -128,7 +130,7 @@ func (e *evidence) versionTallies(p *plan.Plan) (tallies []health.Tally) {
 		v := releases[0].Version
 		watches[v] = append(watches[v], w)
 		// After a promotion only the lines that compare the version give counts, so only a rollout's can be accepted.
-		if t.Rollout != 0 && !releases[0].Compared() {
+		if _, compared := t.compared(p); t.Rollout != 0 && !compared {
 			accepted[v] = append(accepted[v], w)
 		}
 	}

@@ -149,6 +149,10 @@ func TestALossIsProvenOnPartOfTheSet(t *testing.T) {
 		t.Errorf("%+v after %v", s, l.asked)
 	}
 	l.trial.Offered.SentBack = true
+	if s := l.want(health.ReferencesLoss, "v2"); s.Alarm != nil {
+		t.Error("counts withdrew a version that other lines rely on")
+	}
+	l.trial.Offered.Back = true
 	if s := l.want(health.ReferencesDoubt, ""); s.Alarm != nil {
 		t.Error("counts withdrew a version that the line was sent back to")
 	}

@@ -79,9 +79,11 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 		r.answered, r.moved = answered, now
 	}
 	outcome, alarm := test.Judge(t.Line, t.Criteria)
-	if outcome == health.ReferencesLoss && t.Offered.SentBack {
-		// Other lines rely on the older version that this one is sent back to, so counts never withdraw it.
-		outcome, alarm = health.ReferencesDoubt, nil
+	if t.Offered.SentBack {
+		alarm = nil // other lines rely on it, so a loss only holds this line, and HQ cancels the rollout
+	}
+	if outcome == health.ReferencesLoss && t.Offered.Back {
+		outcome = health.ReferencesDoubt
 	}
 	s.Alarm, s.Missed = alarm, missed
 	s.Report.Rollout, s.Report.Outcome, s.Report.Counts = r.rollout, outcome, r.release(test.ReferenceCounts)
@@ -130,7 +132,7 @@ func (r *run) holds(outcome health.ReferenceOutcome, t *Trial) bool {
 	if r.doubtWave == 0 {
 		r.doubtWave = c.Wave
 	}
-	return r.doubtWave == c.Wave && !c.SentBack && !t.CanShadow
+	return r.doubtWave == c.Wave && !c.Back && !t.CanShadow
 }
 
 // release returns the counts that may leave the plant. They move by whole batches, so that none tells of one image.

@@ -1,0 +1,128 @@
+package rollout
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+)
+
+// startOn starts a rollout whose one wave is the given scopes.
+func startOn(t fataler, v plan.Version, on string) Start {
+	t.Helper()
+	return start(t, fmt.Sprintf("version: %s\nwaves: [{on: [%s]}]", v, on))
+}
+
+func pass(t fataler, s *State, v plan.Version) *State {
+	t.Helper()
+	return commit(t, s, judgement(s, v, gate.Advance))
+}
+
+// ship makes a version good on the scopes, and publishes it first if it is new.
+func ship(t fataler, s *State, v plan.Version, on string) *State {
+	t.Helper()
+	if _, known := s.Models[v]; !known {
+		s = commit(t, s, publish(v))
+	}
+	return pass(t, commit(t, s, startOn(t, v, on)), v)
+}
+
+func twinOf(v, name plan.Version) Publish { return Publish{Version: name, Model: publish(v).Model} }
+
+func candidate(s *State, line fleet.LineID) *plan.Candidate {
+	return s.Plan(line.Plant()).Line(line).Candidate
+}
+
+// skippedAndOvertaken has v2 good on p1/l1, where v3 has since replaced it, and in its second run on p1/l2.
+func skippedAndOvertaken(t *testing.T) *State {
+	all := startOn(t, "v2", "'*'")
+	s := pass(t, commit(t, founded(t, grid(1, 2)), all, Skip{"v2", "p1/l2"}), "v2")
+	return pass(t, commit(t, s, publish("v3"), startOn(t, "v3", "p1/l1"), all), "v3")
+}
+
+func TestOnlyALineThatTheFleetFileAddsJoinsARunningRollout(t *testing.T) {
+	s := commit(t, skippedAndOvertaken(t), ApplyFleet{File: fleetFile(t, grid(1, 3)), Initial: "v1"})
+	s = pass(t, s, "v2")
+	wantServes(t, s, "v3", "p1/l1")
+	wantServes(t, s, "v2", "p1/l2", "p1/l3")
+}
+
+func TestAnOldJobSendsNoLineBackWithoutAReason(t *testing.T) {
+	twoFiles := ship(t, ship(t, ship(t, founded(t, grid(2, 1)), "v2", "p1"), "v2", "p2"), "v3", "'*'")
+	for name, c := range map[string]struct {
+		s     *State
+		start Start
+	}{
+		"the first of two files": {twoFiles, startOn(t, "v2", "p1")},
+		"after a second run":     {pass(t, skippedAndOvertaken(t), "v2"), startOn(t, "v2", "'*'")},
+		"under a new name":       {commit(t, twoFiles, twinOf("v2", "again")), startOn(t, "again", "p1")},
+	} {
+		if _, _, err := c.s.Decide(Request{By: "job", Command: c.start}); !errors.Is(err, ErrRefused) {
+			t.Errorf("%s: %v", name, err)
+		}
+		wantServes(t, commit(t, c.s, c.start), c.start.Spec.Version, "p1/l1")
+	}
+}
+
+func TestOnlyTheLinesThatGoBackAreSparedTheirProofs(t *testing.T) {
+	s := ship(t, ship(t, founded(t, grid(2, 1)), "v2", "p1"), "v3", "p1")
+	s = commit(t, s, startOn(t, "v2", "'*'"))
+	if back, forward := candidate(s, "p1/l1"), candidate(s, "p2/l1"); !back.Back || forward.Back || !back.SentBack {
+		t.Errorf("the candidates are %+v and %+v", back, forward)
+	}
+	if s = pass(t, s, "v2"); s.Good["p1/l1"][0].Compared() || !s.Good["p2/l1"][0].Compared() {
+		t.Errorf("only the line that went forward is to be watched: %+v", s.Good)
+	}
+}
+
+func TestALineThatWentBackGoesForwardAgain(t *testing.T) {
+	onV2 := ship(t, founded(t, grid(1, 1)), "v2", "p1")
+	for name, s := range map[string]*State{
+		"by a rollout":  ship(t, onV2, "v1", "p1"),
+		"by a rollback": commit(t, ship(t, onV2, "v3", "p1"), Rollback{Version: "v3", To: "v1"}),
+	} {
+		if c := candidate(commit(t, s, startOn(t, "v2", "p1")), "p1/l1"); c.SentBack || c.Back {
+			t.Errorf("after going back %s: %+v", name, c)
+		}
+	}
+}
+
+func TestAGateWithdrawsNoVersionThatALineGoesBackToOrHasAlone(t *testing.T) {
+	standIn := ship(t, commit(t, founded(t, grid(1, 2)), Rollback{Version: "v1", To: "v2"}), "v3", "p1")
+	longAgo := ship(t, commit(t, founded(t, grid(1, 2)), Restore{Forced: true}), "v2", "p1")
+	for _, v := range []plan.Version{"v3", "v4", "v5"} {
+		longAgo = commit(t, longAgo, publish(v), startOn(t, v, "p1/l1"))
+		passed := judgement(longAgo, v, gate.Advance)
+		passed.Pins = Pins{"p1/l1": {v}}
+		longAgo = commit(t, longAgo, passed)
+	}
+	alone := withShaftLine(t)
+	later := ship(t, founded(t, grid(1, 2)), "v2", "p1/l2")
+	later = commit(t, later, publish("v0"), ApplyFleet{File: fleetFile(t, grid(1, 3)), Initial: "v0"}, startOn(t, "v2", "p1/l3"))
+	for name, s := range map[string]*State{
+		"a stand-in":                    commit(t, standIn, startOn(t, "v2", "p1/l1")),
+		"off the list, after a restore": commit(t, longAgo, startOn(t, "v2", "p1/l1")),
+		"another line's only one":       commit(t, alone, startOn(t, "v2", "p1/l1")),
+		"a twin of that":                commit(t, alone, twinOf("v2", "again"), startOn(t, "again", "p1/l1")),
+		"the only one since the start":  commit(t, later, Rollback{Version: "v1", WithoutFallback: true}),
+	} {
+		r := s.Active()[0]
+		if !s.Plan("p1").Rollouts[0].SentBack {
+			t.Errorf("%s: the plant's counts could withdraw it", name)
+		}
+		if s = commit(t, s, judgement(s, r.Version, gate.RollBack)); s.IsWithdrawn("v2") || len(s.Active()) > 0 {
+			t.Errorf("%s: the rollout is %s", name, s.Rollouts[r.Version].Phase)
+		}
+	}
+}
+
+func TestALineThatHasTheFilesTakesNoPartInATwinsRollout(t *testing.T) {
+	s := commit(t, ship(t, founded(t, grid(1, 2)), "v2", "p1/l1"), twinOf("v2", "again"))
+	says(t, s, startOn(t, "again", "p1/l1"), ErrBadInput, "already has")
+	s = ship(t, s, "again", "p1")
+	wantGood(t, s, "p1/l1", "v2", "v1")
+	wantGood(t, s, "p1/l2", "again", "v1")
+}

@@ -1,0 +1,14 @@
+# `retention: 1M` was one minute
+
+**Found by.** A tester of the clients and connectors, a model that had written none of the code.
+
+**How it showed.** A new plant's entry said `1M` for a month. The file was taken without a word, and the plant deleted its records after a minute.
+
+**Cause.** Units of time were put in lower case before they were looked up. The guard on shorter retention covers only plants that HQ knows.
+
+**Fix.** The unit `M` is refused wherever a file states a time, and the message says how to write a month. `6m` cannot be told from six minutes, which
+labs use, so `fleet apply` names each new plant that keeps records for under a day.
+
+**Test.** `TestFaultsNameTheLine` and `TestAFleetFileSaysThatANewPlantKeepsRecordsForMinutes`, which failed first.
+
+**Cost.** A file that writes minutes as `5M` is refused. The manual never showed that form.
