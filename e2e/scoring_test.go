@@ -180,6 +180,46 @@ func TestADoubtOnReferencesKeepsAOneSlotLineOnItsVersionUntilAPersonDecides(t *t
 	line.awaitVerdicts("v2")
 }
 
+func TestALineThatWasOffScoresThePromotedVersionBeforeItServesIt(t *testing.T) {
+	r := upWithReferences(t, "plants:\n  - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}\n", "p01/l02")
+	r.publish("v2", except(usualModel, runtime.Override{Scope: "p01/l02", Recall: new(0.5)}))
+	r.allowStall("p01/l02")
+	r.kill("p01/l02")
+	r.start("v2", atOnce+oneSlotGate)
+	r.run("rollout", "excuse", "v2", "p01/l02", "--reason", "it is off tonight")
+	r.run("rollout", "advance", "v2", "--reason", "the lab is closed")
+	r.awaitRollout("v2", api.Done, 0)
+	r.boot("p01/l02")
+	r.awaitServing("*", "v1")
+	r.neverServed("p01/l02", "v2", 0)
+	r.await(func() error {
+		out, err := r.Run(t.Context(), "rollout", "report", "v2", "-o", "json")
+		if err == nil && !bytes.Contains(out, []byte("plant_evidence")) {
+			err = fmt.Errorf("the report lacks the counts of the proof: %s", out)
+		}
+		return err
+	})
+}
+
+func TestALinesLastNodeGivesItsServingModelNoReference(t *testing.T) {
+	r := up(t, setup{fleet: onePlant, model: probe{}.folder(t)})
+	r.publishProbe("v2", probe{})
+	r.run("rollout", "start", r.rolloutFile("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate))
+	r.await(func() error {
+		if r.logged("p01/l01/n1", "msg=loaded version=v2") == 0 {
+			return errors.New("n1 has not loaded v2")
+		}
+		return nil
+	})
+	r.kill("p01/l01/n2")
+	r.run(importFrames(t, r.Lab, defectFrame, 0, 50)...)
+	if s := r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Waits != "" || s.Counts.Scored() > 0 }); s.Counts.Scored() > 0 {
+		t.Fatalf("with its mate dead, the serving model scored references: %+v", s)
+	}
+	r.boot("p01/l01/n2")
+	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Counts.Scored() == 50 })
+}
+
 func TestAPartThatMeetsASlowReferenceGoesToAMate(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, model: probe{}.folder(t)})
 	line := r.probeLine()

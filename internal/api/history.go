@@ -77,6 +77,7 @@ const (
 	ActionRotateKey     Action = "rotate_plan_key"
 	ActionRestore       Action = "restore"
 	ActionPass          Action = "pass_wave"
+	ActionClear         Action = "clear_doubt"
 	ActionRefuse        Action = "refuse_rollback"
 	ActionLift          Action = "lift_suspension"
 	ActionWentBack      Action = "node_went_back"

@@ -83,9 +83,11 @@ type SiteStatus struct {
 	Audit     []Audit        `json:"audit"`
 }
 
-// Scoring is how a line's references stand with its candidate.
+// Scoring is how a line's references stand with a version that it has yet to serve.
 type Scoring struct {
 	health.References
+	// Promoted is that version, if it has become good meanwhile. Otherwise it is the line's candidate.
+	Promoted plan.Version `json:"promoted,omitempty"`
 	// Crashing has the ids of the references that crashed a model.
 	Crashing []string `json:"crashing,omitempty"`
 }

@@ -28,6 +28,8 @@ func (h *hearing) account() []Basis {
 		}
 		var basis Basis
 		switch why := cmp.Or(h.held[u.scope], h.held[plant.scope]); {
+		case h.References[line.ID].Outcome == health.ReferencesLoss:
+			basis.Words = "is proven worse on its reference images"
 		case why != "" && h.due(u):
 			basis = Basis{Words: "held back: " + why, Holds: true}
 		case why != "":

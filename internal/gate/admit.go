@@ -48,7 +48,12 @@ func (h *hearing) admit() []Finding {
 func doubtOnReferences(c *health.ReferenceCounts) string {
 	lost := c.Imported.Defective.OnlyIncumbent + c.Earlier.Defective.OnlyIncumbent
 	gained := c.Imported.Defective.OnlyCandidate + c.Earlier.Defective.OnlyCandidate
-	if c.Failed > lost {
+	switch {
+	case TooManyUnreadable(c):
+		return fmt.Sprintf("%d reference images are lost, or the old version cannot score them", c.Unreadable)
+	case c.Scored() == 0:
+		return "the new version misses most of the line's few reference defects"
+	case c.Failed > lost:
 		return fmt.Sprintf("the new version fails to score %d of %d reference images", c.Failed, c.Scored())
 	}
 	return fmt.Sprintf("the new version misses %d reference defects that the old one catches, and catches %d that the old one misses", lost, gained)

@@ -40,6 +40,8 @@ type hearing struct {
 	stops map[Outcome]Decision
 	// held has what holds back lines or plants.
 	held map[fleet.Scope]string
+	// cleared becomes the decision's Cleared.
+	cleared []fleet.LineID
 	// next lists the plants that the next wave is to take.
 	next []fleet.PlantID
 	// waits has all that speaks against an advance, the gravest first.
@@ -114,7 +116,9 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 		h.waits = append(h.waits, "the wave "+ev.Whole.Lacks)
 	}
 	ev.Missing = max(ev.Missing, ev.Whole.Missing)
-	return h.decision(ev)
+	d := h.decision(ev)
+	d.Cleared = h.cleared
+	return d
 }
 
 func newHearing(in Input, tallies []*health.Tally) *hearing {
@@ -292,7 +296,10 @@ func (h *hearing) hearReferences(line *unit) {
 	switch r := h.References[fleet.LineID(line.scope)]; {
 	case r.Outcome == health.ReferencesLoss:
 		h.stop(RollBack, plan.GroundReferences, accuse(line.scope, plan.GroundReferences, "", nil))
-	case r.Outcome == health.ReferencesDoubt && !h.probes() && !line.all.clearsReferences(h.Criteria):
+	case r.Outcome != health.ReferencesDoubt || h.probes():
+	case line.all.clearsReferences(h.Criteria):
+		h.cleared = append(h.cleared, fleet.LineID(line.scope))
+	default:
 		h.hold(line, doubtOnReferences(&r.Counts)+": labels on the line's own parts must show that it loses no defects")
 	}
 }

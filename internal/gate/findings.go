@@ -48,7 +48,7 @@ func ReferencesFound(in Input) *ReferenceFindings {
 	found := &ReferenceFindings{Lines: map[health.ReferenceOutcome]int{}, Whole: ReferenceFinding{Scope: fleet.Everything}}
 	for _, line := range in.Lines {
 		entry := in.References[line.ID]
-		if entry.Size == 0 {
+		if entry.Size == 0 && (entry.Outcome == "" || entry.Outcome == health.ReferencesTooFew) {
 			continue
 		}
 		f := ReferenceFinding{Scope: fleet.Scope(line.ID), Outcome: entry.Outcome}

@@ -112,6 +112,8 @@ type Decision struct {
 	// Ground is what a pause is for. A person who resumes the rollout overrules it.
 	Ground   plan.Ground `json:"ground,omitempty"`
 	Evidence Evidence    `json:"evidence"`
+	// Cleared lists the lines whose references leave a doubt, and whose own labels have answered it.
+	Cleared []fleet.LineID `json:"-"`
 }
 
 // OnlyLacksLabels reports whether the gate waits for nothing but the labelled defects that its evidence says are missing.

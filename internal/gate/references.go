@@ -24,24 +24,13 @@ const (
 // Origin is how an image came into a reference set, as seen from one candidate.
 type Origin uint8
 
-// The origins, as in health.ReferenceCounts. An image that only the candidate caught would favour it, and counts nowhere.
+// The origins, as in health.ReferenceCounts. An image that only a candidate caught would favour this one, and counts nowhere.
 const (
 	CaughtByCandidate Origin = iota
 	Imported
 	CaughtEarlier
 	CaughtByIncumbent
 )
-
-// OriginOf returns the origin of a collected image, given the versions that rejected its part on the line.
-func OriginOf(rejectedBy []plan.Version, candidate, incumbent plan.Version) Origin {
-	switch {
-	case slices.ContainsFunc(rejectedBy, func(v plan.Version) bool { return v != candidate && v != incumbent }):
-		return CaughtEarlier
-	case slices.Contains(rejectedBy, incumbent):
-		return CaughtByIncumbent
-	}
-	return CaughtByCandidate
-}
 
 // Reference is an image of a line's set, with what the versions have said of it so far.
 type Reference struct {
@@ -122,6 +111,8 @@ func (t *ReferenceTest) Judge(line fleet.LineID, c plan.Criteria) (health.Refere
 	switch {
 	case t.Left > 0:
 		return health.ReferencesScoring, nil
+	case TooManyUnreadable(&t.ReferenceCounts), imported.losesMost():
+		return health.ReferencesDoubt, nil
 	case t.passes(c, imported, fair, fair.plus(own)):
 		return health.ReferencesPassed, nil
 	case imported.doubts(), fair.doubts(), t.Failed >= health.Batch && 10*t.Failed > t.Scored():
@@ -129,6 +120,9 @@ func (t *ReferenceTest) Judge(line fleet.LineID, c plan.Criteria) (health.Refere
 	}
 	return health.ReferencesTooFew, nil
 }
+
+// TooManyUnreadable reports whether over a tenth of a set is left out. A fault may be the cause, and must not switch the test off.
+func TooManyUnreadable(c *health.ReferenceCounts) bool { return 9*c.Unreadable > c.Scored()+c.Left }
 
 // passes reports whether the samples rule out a loss. Each holds the one before it and images of a worse kind, which
 // could drown what that one shows, so they share the stake.
@@ -190,9 +184,16 @@ func (s referenceSample) doubts() bool {
 	return s.loses(0, math.Log(1000))
 }
 
+// losesMost reports a gross loss on master images that are too few for a bet to show it.
+func (s referenceSample) losesMost() bool {
+	net := s.Against - s.For
+	return net >= 8 && 2*net > s.Base || net >= 3 && net == s.Base
+}
+
 func referenceAlarm(line fleet.LineID, class string, s referenceSample) *Alarm {
 	doubt := health.Doubt{Line: line, Class: class, Ground: plan.GroundReferences}
-	return &Alarm{Kind: plan.CountsRollback, Doubt: doubt, Reason: fmt.Sprintf(
+	proof := health.Proof{Scope: fleet.Scope(line), Class: class, Defects: int64(s.Base), Lost: int64(s.Against), Gained: int64(s.For)}
+	return &Alarm{Kind: plan.CountsRollback, Doubt: doubt, Proof: proof, Reason: fmt.Sprintf(
 		"%s: of %.0f known defects it missed %.0f that the old one catches, and caught %.0f that the old one misses",
 		accuse(fleet.Scope(line), doubt.Ground, class, nil), s.Base, s.Against, s.For)}
 }

@@ -25,8 +25,19 @@ func TestReferenceOutcomes(t *testing.T) {
 		fill func(*ReferenceTest)
 		want health.ReferenceOutcome
 	}{
-		"no images":      {func(*ReferenceTest) {}, health.ReferencesTooFew},
-		"a few images":   {func(r *ReferenceTest) { images(r, master, 28, 2, 0) }, health.ReferencesTooFew},
+		"no images":                    {func(*ReferenceTest) {}, health.ReferencesTooFew},
+		"a few images":                 {func(r *ReferenceTest) { images(r, master, 28, 2, 0) }, health.ReferencesTooFew},
+		"misses two of twelve masters": {func(r *ReferenceTest) { images(r, master, 10, 2, 0) }, health.ReferencesTooFew},
+		"misses nine of twelve":        {func(r *ReferenceTest) { images(r, master, 3, 9, 0) }, health.ReferencesDoubt},
+		"misses all of three":          {func(r *ReferenceTest) { images(r, master, 0, 3, 0) }, health.ReferencesDoubt},
+		"a tenth is unreadable": {func(r *ReferenceTest) {
+			images(r, master, 1800, 0, 0)
+			r.Unreadable = 200
+		}, health.ReferencesPassed},
+		"more is unreadable": {func(r *ReferenceTest) {
+			images(r, master, 1799, 0, 0)
+			r.Unreadable = 201
+		}, health.ReferencesDoubt},
 		"an equal model": {func(r *ReferenceTest) { images(r, master, 1440, 30, 30) }, health.ReferencesPassed},
 		"only the whole set passes": {func(r *ReferenceTest) {
 			images(r, master, 1440, 30, 30)
@@ -77,14 +88,6 @@ func TestReferenceOutcomes(t *testing.T) {
 		}
 		if alarm != nil && !strings.Contains(alarm.Reason, "on p01/l01, the new version has a lower recall") {
 			t.Errorf("%s: the reason is %q", name, alarm.Reason)
-		}
-	}
-}
-
-func TestOriginOfACollectedImage(t *testing.T) {
-	for want, rejectedBy := range map[Origin][]plan.Version{CaughtEarlier: {"v1", "v2"}, CaughtByIncumbent: {"v2", "v3"}, CaughtByCandidate: {"v3"}} {
-		if got := OriginOf(rejectedBy, "v3", "v2"); got != want {
-			t.Errorf("rejected by %v: origin %d, want %d", rejectedBy, got, want)
 		}
 	}
 }

@@ -21,8 +21,10 @@ const (
 	SourceFailing  Cause = "source_failing"
 	WaitingForMate Cause = "waiting_for_mate"
 	FailedOnMate   Cause = "failed_on_mate"
-	// ScoringReferences is a node's cause, and the three after it say why a line's scoring stands still.
+	// ScoringReferences and WorseOnReferences are a node's causes, and the four after them say why a line's scoring stands still.
 	ScoringReferences Cause = "scoring_references"
+	WorseOnReferences Cause = "worse_on_references"
+	ReferencesCopying Cause = "references_copying"
 	ReferencesNoModel Cause = "references_no_model"
 	ReferencesNoTime  Cause = "references_no_time"
 	ReferencesCrash   Cause = "references_crash"
@@ -50,6 +52,8 @@ var words = map[Cause]string{
 	WaitingForMate:    "waits for a line mate to load the model first",
 	FailedOnMate:      "keeps its version, because the model failed on a line mate",
 	ScoringReferences: "waits until the line's reference images clear the model",
+	WorseOnReferences: "keeps its version, because the line's reference images prove the newer one worse",
+	ReferencesCopying: "cannot score its reference images until its site agent has copied the other agent's: start that one, on an empty disk if its own is lost",
 	ReferencesNoModel: "cannot score its reference images, because no node has one of the two versions loaded",
 	ReferencesNoTime:  "is not getting on with its reference images: live parts leave no time, or no second node is free to carry the line",
 	ReferencesCrash:   "has stopped scoring its reference images, because several crashed a model: kestrel plant status names them",

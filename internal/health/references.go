@@ -9,7 +9,7 @@ import (
 // candidate and the version before it. An agent's later entry for a line replaces its earlier one.
 type References struct {
 	Line fleet.LineID `json:"line"`
-	// Size counts the images in the set, and Defects the defective ones. Both are zero once the line has no set.
+	// Size counts the images in the set, and Defects the defective ones. They leave the plant rounded down to whole batches.
 	Size    int64 `json:"size,omitempty"`
 	Defects int64 `json:"defects,omitempty"`
 
@@ -33,7 +33,7 @@ const (
 	ReferencesTooFew ReferenceOutcome = "too_few"
 	// ReferencesPassed rules out a loss on the images. They may be stale, so the line still needs live labels.
 	ReferencesPassed ReferenceOutcome = "passed"
-	// ReferencesDoubt holds the wave until the line passes on its own live labels, or a person decides.
+	// ReferencesDoubt holds the line and its wave until it passes on its own live labels, or a person decides.
 	ReferencesDoubt ReferenceOutcome = "doubt"
 	// ReferencesLoss withdraws the version.
 	ReferencesLoss ReferenceOutcome = "loss"
@@ -48,7 +48,7 @@ type ReferenceCounts struct {
 	Incumbent ReferenceGroup `json:"incumbent,omitzero"`
 	// Left counts the images that have yet to be scored.
 	Left int64 `json:"left,omitempty"`
-	// Unreadable counts those that the incumbent cannot score. They count nowhere else.
+	// Unreadable counts those that the incumbent cannot score, and imported ones whose images are lost. They count nowhere else.
 	Unreadable int64 `json:"unreadable,omitempty"`
 	// Failed counts the images that the incumbent scored and the candidate could not.
 	Failed int64 `json:"failed,omitempty"`

@@ -37,7 +37,9 @@ type Agent struct {
 	// Boot is random for each start of the agent.
 	Boot  uint64 `json:"boot,omitempty"`
 	Build Build  `json:"build,omitempty"`
-	// RoundTrip is how long its last exchange took.
+	// Exchange counts its exchanges in this boot. It orders them even after HQ has forgotten their beacons.
+	Exchange uint64 `json:"exchange,omitempty"`
+	// RoundTrip is how long its exchanges usually take.
 	RoundTrip time.Duration `json:"round_trip,omitempty"`
 }
 

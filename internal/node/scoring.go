@@ -94,11 +94,15 @@ func (n *node) offer(ctx context.Context, agent int, o reference.Offer) (referen
 			o.Others = append(o.Others, v)
 		}
 	}
-	mates := n.rules.MateAddresses()
+	mates, onlyNode := n.rules.MateAddresses(), n.rules.OnlyNode()
 	n.mu.Unlock()
 	var free atomic.Int64
 	covered := n.tell(mates, hazard{}, func() { free.Add(1) })
 	o.Alone = !covered
+	if !covered && !onlyNode {
+		// A reference may crash the model, and with it the line.
+		o.Serving = ""
+	}
 	task, err := n.sendOffer(context.WithoutCancel(ctx), agent, o)
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -204,6 +208,10 @@ func (n *node) takeGap(v plan.Version) (s *slot, possible bool) {
 	// A candidate in shadow holds no verdict up, and takes no more of the machine than its second opinions would.
 	inShadow := v != duty.Version && v == duty.Newer && n.scoring.gaps.usual() <= duty.Deadline*7/8
 	now := clock.Now()
+	if v == duty.Version && n.scoring.freeMates == 0 && !n.rules.OnlyNode() {
+		// The node has begun to serve the version since it took the task.
+		return nil, false
+	}
 	if duty.Version != "" && !inShadow && !n.scoring.gaps.open(now, duty.Deadline, n.scoring.freeMates) {
 		return nil, true
 	}

@@ -12,6 +12,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -31,12 +32,20 @@ type scores struct {
 	standings map[fleet.LineID]standing
 }
 
+// standing is what a line's references said when they were last weighed.
 type standing struct {
-	scoring.Standing
-	// rollout is that of the candidate that was weighed, or zero.
-	rollout plan.Epoch
-	// loaded lists the versions that the line's nodes had in memory.
-	loaded []plan.Version
+	// trials has their trials, and found what each gave.
+	trials []scoring.Trial
+	found  []scoring.Standing
+	// outgoing may leave the plant. It has no line while the agent cannot tell what the set is.
+	outgoing health.References
+}
+
+// covers reports whether the trial is among those that were weighed.
+func (s standing) covers(t scoring.Trial) bool {
+	return t.Candidate.Version == "" || slices.ContainsFunc(s.trials, func(known scoring.Trial) bool {
+		return known.Offered.Release == t.Offered.Release && known.Promoted == t.Promoted && known.Incumbent.Version == t.Incumbent.Version
+	})
 }
 
 func (all *scores) of(id fleet.LineID) standing {
@@ -49,83 +58,91 @@ func (all *scores) status() (lines []api.Scoring) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(all.standings)) {
-		if known := all.standings[id]; known.Report.Rollout != 0 && known.Report.Size > 0 {
-			lines = append(lines, api.Scoring{References: known.Report, Crashing: known.Crashing})
+		known := all.standings[id]
+		for i, found := range known.found {
+			r := found.Report
+			if r.Rollout == 0 || r.Size == 0 && r.Outcome == health.ReferencesTooFew {
+				continue
+			}
+			view := api.Scoring{References: r, Crashing: found.Crashing}
+			if t := known.trials[i]; t.Promoted {
+				view.Promoted = t.Candidate.Version
+			}
+			lines = append(lines, view)
 		}
 	}
 	return lines
 }
 
-// trial returns what a line has to score, without its set. It has no incumbent if there is nothing to compare.
-func (s *site) trial(id fleet.LineID) scoring.Trial {
+func (s *site) trials(id fleet.LineID) []scoring.Trial {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t, memory := scoring.Trial{Line: id}, s.rules.Memory()
-	f := memory.Line(id)
-	candidate, offered := f.Candidate()
-	if !offered && f.Prefetch() == "" {
-		return t
-	}
-	p := memory.Plan
-	incumbent, loaded := s.rules.Running(clock.Now(), id)
-	canTry := slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return f.Roster().CanSwap(n, p.Settings) })
-	if incumbent != "" && canTry {
-		t.Incumbent, t.Loaded = plan.Item{Version: incumbent, Model: p.Models[incumbent]}, loaded
-	}
-	t.CanShadow = slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return !n.OneSlot })
-	if i := slices.IndexFunc(p.Rollouts, func(r plan.Rollout) bool { return r.Since == candidate.Since }); offered && i >= 0 {
-		t.Candidate = plan.Item{Version: candidate.Version, Model: p.Models[candidate.Version]}
-		t.Offered, t.Criteria = candidate, p.Rollouts[i].Criteria
-	}
-	return t
+	return scoring.Trials(new(s.rules.Memory()), id, s.rules.Statements(clock.Now(), id))
 }
 
-// weigh gives a trial its set, brings the line's standing up to date, and acts on it.
-func (s *site) weigh(t *scoring.Trial) standing {
-	id, now := t.Line, standing{rollout: t.Offered.Since, loaded: t.Loaded}
-	var copying error
-	t.Set, copying = s.references.Set(id, now.rollout)
+// weigh gives a line's trials their set, brings its standing up to date, and acts on it. The agent must have a plan.
+func (s *site) weigh(id fleet.LineID, trials []scoring.Trial) standing {
+	p := s.currentPlan()
+	var newest plan.Epoch
+	for _, t := range trials {
+		newest = max(newest, t.Offered.Since)
+	}
+	set, copying := s.references.Set(id, newest)
+	now, planned := standing{trials: trials}, p.Line(id)
 	s.scores.mu.Lock()
 	before := s.scores.standings[id]
-	if copying == nil {
-		now.Standing = s.scores.board.Weigh(clock.Now(), t)
-	} else {
-		// Part of a set proves nothing. The other agent can still clear the candidate.
-		now.Due.Hold = t.Candidate.Version
+	for i := range trials {
+		trials[i].Set, trials[i].Partial = set, copying != nil
+		now.found = append(now.found, s.scores.board.Weigh(clock.Now(), &trials[i]))
+	}
+	switch report := now.found[len(trials)-1].Report; {
+	case report.Rollout == 0 && before.outgoing.Outcome == health.ReferencesLoss && planned != nil && planned.Candidate != nil:
+		// The plant has withdrawn the candidate, and HQ may have yet to hear why.
+		now.outgoing = before.outgoing
+	case report.Rollout != 0 || copying == nil:
+		now.outgoing = s.scores.board.Outgoing(report)
 	}
 	s.scores.standings[id] = now
 	s.scores.mu.Unlock()
 
-	if !slices.Equal(now.Missed, before.Missed) && now.Report.Rollout != 0 {
-		s.references.NoteMissed(id, reference.Missed{Version: t.Candidate.Version, Against: t.Incumbent.Version, Keys: now.Missed})
-	}
-	if a := now.Alarm; a != nil {
-		loss := plan.Local{Kind: a.Kind, Version: t.Candidate.Version, Line: id, Ground: a.Ground}
-		if slices.Contains(s.currentPlan().Site.Classes, a.Class) {
-			loss.Class = a.Class
+	for i, found := range now.found {
+		t := &trials[i]
+		if len(found.Missed) > 0 && !slices.ContainsFunc(before.found, func(old scoring.Standing) bool {
+			return old.Report.Rollout == found.Report.Rollout && slices.Equal(old.Missed, found.Missed)
+		}) {
+			s.references.NoteMissed(id, reference.Missed{Version: t.Candidate.Version, Against: t.Incumbent.Version, Keys: found.Missed})
 		}
-		s.decideByCounts(loss, a.Reason)
+		if found.Alarm != nil {
+			s.withdrawOnReferences(t.Candidate.Version, *found.Alarm)
+		}
 	}
 	return now
 }
 
-// scoringDue returns what a line's references ask of one of its nodes. A new candidate is weighed at once, or a node could start
-// to serve it first. Nothing else is, since the answer may be a rollback's.
-func (s *site) scoringDue(node poll.Statement) poll.Scoring {
+func (s *site) withdrawOnReferences(v plan.Version, a gate.Alarm) {
+	if !slices.Contains(s.currentPlan().Site.Classes, a.Class) {
+		// Only the fleet file's names may leave the plant.
+		a.Class, a.Proof.Class = "", ""
+	}
+	s.ledger.NoteProof(v, a.Proof)
+	s.decideByCounts(plan.Local{Kind: a.Kind, Version: v, Line: a.Line, Class: a.Class, Ground: a.Ground}, a.Reason)
+}
+
+// scoringDue returns what a line's references ask of one of its nodes. A new trial is weighed at once, or a node could start
+// to serve its version first. Nothing else is, since the answer may be a rollback's.
+func (s *site) scoringDue(node poll.Statement) (due poll.Scoring) {
 	id := node.Report.ID.Line()
-	s.mu.Lock()
-	memory := s.rules.Memory()
-	s.mu.Unlock()
-	known := s.scores.of(id)
-	if candidate, offered := memory.Line(id).Candidate(); offered && candidate.Since != known.rollout {
-		t := s.trial(id)
-		known = s.weigh(&t)
+	known, trials := s.scores.of(id), s.trials(id)
+	if slices.ContainsFunc(trials, func(t scoring.Trial) bool { return !known.covers(t) }) {
+		known = s.weigh(id, trials)
 	}
-	due := known.Due
-	if slices.Contains(known.loaded, due.Hold) && !slices.Contains(node.Loaded, due.Hold) {
-		// A mate can score the candidate, so a node with one slot need not leave service for that.
-		due.Unscored = slices.DeleteFunc(slices.Clone(due.Unscored), func(v plan.Version) bool { return v == due.Hold })
+	for _, found := range known.found {
+		due = due.Plus(found.Due)
 	}
+	due.Unscored = slices.DeleteFunc(due.Unscored, func(v plan.Version) bool {
+		// If a mate can score a held version, a node with one slot need not leave service for that.
+		return due.Holds(v) && len(trials[0].Loaded[v]) > 0 && !slices.Contains(node.Loaded, v)
+	})
 	return due
 }
 
@@ -134,8 +151,8 @@ func (s *site) referenceCounts() (lines []health.References) {
 	s.scores.mu.Lock()
 	defer s.scores.mu.Unlock()
 	for _, known := range s.scores.standings {
-		if known.Report.Line != "" {
-			lines = append(lines, known.Report)
+		if known.outgoing.Line != "" {
+			lines = append(lines, known.outgoing)
 		}
 	}
 	return lines
@@ -147,17 +164,28 @@ func (s *site) mountScoring(mux *http.ServeMux) {
 }
 
 func (s *site) answerOffer(_ context.Context, from pki.Name, o reference.Offer) (reference.Task, error) {
-	node := fleet.NodeID(from.ID)
-	s.scores.mu.Lock()
-	s.scores.board.Hear(clock.Now(), node, o)
-	s.scores.mu.Unlock()
-	t := s.trial(node.Line())
-	if len(s.weigh(&t).Due.Unscored) == 0 {
+	node, p := fleet.NodeID(from.ID), s.currentPlan()
+	if p == nil {
 		return reference.Task{}, nil
 	}
 	s.scores.mu.Lock()
+	s.scores.board.Hear(clock.Now(), p.Epoch, node, o)
+	s.scores.mu.Unlock()
+	known := s.weigh(node.Line(), s.trials(node.Line()))
+	s.scores.mu.Lock()
 	defer s.scores.mu.Unlock()
-	return s.scores.board.Assign(clock.Now(), &t, node, o), nil
+	var none reference.Task
+	for i, found := range known.found {
+		if len(found.Due.Unscored) == 0 {
+			continue
+		}
+		task := s.scores.board.Assign(clock.Now(), &known.trials[i], node, o)
+		if task.Version != "" {
+			return task, nil
+		}
+		none.Wait = none.Wait || task.Wait
+	}
+	return none, nil
 }
 
 // keepWeighing follows changes to the sets, and the answers that come from the other agent.
@@ -168,8 +196,7 @@ func (s *site) keepWeighing(ctx context.Context) {
 			continue
 		}
 		for _, line := range p.Lines {
-			t := s.trial(line.ID)
-			s.weigh(&t)
+			s.weigh(line.ID, s.trials(line.ID))
 		}
 		s.scores.mu.Lock()
 		for id := range s.scores.standings {

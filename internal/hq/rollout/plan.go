@@ -74,6 +74,7 @@ func (s *State) addRollout(p *plan.Plan, r *Rollout) {
 			Release: r.Release, Wave: r.Wave(), Shadow: place.Live > wave, Back: place.Back,
 			Kept: t.Kept(line.Line), Spared: t.Spared(line.Line, wave),
 		}
+		line.Candidate.Cleared = slices.Contains(r.Cleared, line.ID)
 		if wave > len(r.Spec.Waves) {
 			line.Candidate.Kept = nil
 		}

@@ -18,9 +18,9 @@ import (
 type referenceReports map[int]*agentReferences
 
 type agentReferences struct {
-	boot  uint64
-	taken time.Duration
-	lines map[fleet.LineID]health.References
+	boot, exchange uint64
+	taken          time.Duration
+	lines          map[fleet.LineID]health.References
 }
 
 // takeReferences keeps an agent's entries on its own plant's lines, and passes them on to the running rollouts.
@@ -31,13 +31,16 @@ func (t *Tracker) takeReferences(s *rollout.State, a Arrival, now time.Duration)
 	reports, taken := t.references[a.Plant], t.beacons.date(a.Report.Agent.Beacon)
 	agent := reports[a.Agent]
 	switch {
+	case agent != nil && agent.boot != a.Report.Agent.Boot && taken != never && taken < agent.taken:
+		return
 	case agent == nil || agent.boot != a.Report.Agent.Boot:
 		agent = &agentReferences{boot: a.Report.Agent.Boot, lines: map[fleet.LineID]health.References{}}
 		reports[a.Agent] = agent
-	case taken < agent.taken:
+	case a.Report.Agent.Exchange < agent.exchange:
 		return
 	}
-	agent.taken = taken
+	// An agent sends each entry once, so those of the first exchange after a cut count, although its beacon is forgotten.
+	agent.exchange, agent.taken = a.Report.Agent.Exchange, taken
 	for _, entry := range a.Report.References {
 		if entry.Line.Plant() != a.Plant || !s.Fleet.Has(fleet.Scope(entry.Line)) {
 			continue
@@ -58,7 +61,7 @@ func (reports referenceReports) on(line fleet.LineID, rollout plan.Epoch, freshS
 	top := -1
 	for _, number := range slices.Sorted(maps.Keys(reports)) {
 		entry := reports[number].lines[line]
-		if entry.Size == 0 {
+		if entry.Size == 0 && (entry.Rollout != rollout || entry.Outcome == health.ReferencesTooFew) {
 			continue
 		}
 		if entry.Rollout != rollout {

@@ -159,10 +159,9 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	}
 }
 
-// cannotRun reports whether a required node need only be heard from. Either a tripwire has put its plant in shadow, which
-// it cannot run, or its line's references keep it off the candidate until the wave ends and a person has overruled them.
+// cannotRun reports whether a required node need only be heard from: a tripwire has put its plant in shadow, which it cannot run.
 func (in *inspection) cannotRun(n *account.Node, shadow bool) bool {
-	return shadow && n.OneSlot && in.hasStandIn(n.ID.Plant()) || in.heldByDoubt(n) && in.r.Waived == in.r.Wave()
+	return shadow && n.OneSlot && in.hasStandIn(n.ID.Plant())
 }
 
 // hasStandIn reports whether some required node of the plant can run the candidate in shadow. Without one, a wave would
@@ -180,7 +179,8 @@ func (in *inspection) hasStandIn(plant fleet.PlantID) bool {
 
 // heldByDoubt reports whether the node stays on its version because its line's references leave the candidate in doubt.
 func (in *inspection) heldByDoubt(n *account.Node) bool {
-	return n.Report.Cause == health.ScoringReferences && in.watch(in.r).references[n.ID.Line()].Outcome == health.ReferencesDoubt
+	return n.Report.Cause == health.ScoringReferences && in.watch(in.r).references[n.ID.Line()].Outcome == health.ReferencesDoubt &&
+		!slices.Contains(in.r.Cleared, n.ID.Line())
 }
 
 func (in *inspection) failedToLoad(n *account.Node) bool {
@@ -220,7 +220,7 @@ func (in *inspection) whyNot(n *account.Node, runs bool, counted time.Duration) 
 	case n.OneSlot && in.s.LineTripped(in.r, id.Line()) && !in.hasStandIn(id.Plant()):
 		return fmt.Sprintf("the tripwire of %s has put %s in shadow, which none of its required nodes can run: excuse the plant, or roll back", id.Plant(), v)
 	case in.heldByDoubt(n):
-		return fmt.Sprintf("the reference images of %s leave %s in doubt, and the line cannot run it in shadow: skip the line, or advance", id.Line(), v)
+		return fmt.Sprintf("the reference images of %s leave %s in doubt, so the line does not serve it: skip the line, or advance", id.Line(), v)
 	case runs && !in.failedToLoad(n):
 		return fmt.Sprintf("no complete counts from %s for %s", id, roughly(in.age(counted, in.now)))
 	default:

@@ -53,6 +53,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		if r.Wave() > 0 {
 			evidence[r.Version] = &decision.Evidence
 		}
+		chores = append(chores, t.doubtsToClear(s, r)...)
 		j := rollout.Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: decision}
 		switch decision.Outcome {
 		case gate.RollBack, gate.Cancel, gate.Pause:

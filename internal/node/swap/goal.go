@@ -129,6 +129,8 @@ func (n *Node) request(g goal, due bool, held func(plan.Digest) bool) request {
 // obstacle returns what keeps the goal's load from starting or going on.
 func (n *Node) obstacle(g goal, held func(plan.Digest) bool) health.Cause {
 	switch {
+	case g.why == forward && n.provenWorse(g.Version):
+		return health.WorseOnReferences
 	case g.why == forward && !g.shadow && n.isLoaded(g.Version) && n.heldByReferences(g.Version):
 		return health.ScoringReferences
 	case g.Version == "" || n.isLoaded(g.Version):

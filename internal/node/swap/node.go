@@ -248,7 +248,7 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Pending, health.CatchingUp, ""
 	case g.why == stranded:
 		return health.Refused, health.NoGoodVersion, n.serving
-	case cause == health.LineMinimum || cause == health.FailedOnMate && g.why == forward:
+	case cause == health.LineMinimum || cause == health.WorseOnReferences || cause == health.FailedOnMate && g.why == forward:
 		return health.Refused, cause, g.Version
 	case cause == health.Downloading && fetch.Trouble == health.DiskFull && g.why == forward:
 		return health.Refused, health.DiskFull, g.Version

@@ -4,14 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
 )
 
 // ToScore returns the loaded versions that some agent has references left for.
 func (n *Node) ToScore() (versions []plan.Version) {
 	f := n.fence()
 	candidate, _ := f.Candidate()
-	if candidate.Version == "" && f.Prefetch() == "" {
+	if next, _ := n.next(); next.Version == "" && candidate.Version == "" && f.Prefetch() == "" {
 		return nil
 	}
 	for _, v := range n.loaded() {
@@ -32,12 +34,24 @@ func (n *Node) Scoring(now time.Duration) {
 }
 
 // heldByReferences reports whether the line's references keep the node from starting to serve the version.
-func (n *Node) heldByReferences(v plan.Version) bool {
-	return v != "" && n.confirm.references.Hold == v
+func (n *Node) heldByReferences(v plan.Version) bool { return n.confirm.references.Holds(v) }
+
+// provenWorse reports whether some agent has found the good version worse than the one that the line runs. The node then
+// passes it over, so that the line can still take a later one.
+func (n *Node) provenWorse(v plan.Version) bool {
+	return slices.ContainsFunc(n.agents, func(a agent) bool {
+		return slices.Contains(a.references.Worse, v) && n.before(a.asked+2*poll.MaxHold)
+	})
 }
 
 // scoresFirst reports whether a one-slot node must load the version in order to score the references, out of service. It
 // waits until the incumbent has scored them, since its mates may have no time for that while it is gone.
 func (n *Node) scoresFirst(v plan.Version) bool {
-	return n.heldByReferences(v) && slices.Equal(n.confirm.references.Unscored, []plan.Version{v})
+	unscored := n.confirm.references.Unscored
+	return n.heldByReferences(v) && slices.Contains(unscored, v) && !slices.Contains(unscored, n.memory.Served.Version)
+}
+
+// OnlyNode reports whether the node's line has no other in service, so that to wait for a free mate would be to wait for ever.
+func (n *Node) OnlyNode() bool {
+	return !slices.ContainsFunc(n.fence().Roster().Nodes, func(mate fleet.Node) bool { return mate.ID != n.id && !mate.Maintenance })
 }

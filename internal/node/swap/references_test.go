@@ -18,9 +18,7 @@ func (s *script) offerHeld(unscored ...plan.Version) {
 }
 
 func (s *script) confirmHeld(unscored ...plan.Version) {
-	a := s.confirmation()
-	a.References = poll.Scoring{Unscored: unscored, Hold: "v2"}
-	s.hear(a, s.plan)
+	s.confirmWith(poll.Scoring{Unscored: unscored, Hold: "v2"})
 }
 
 func TestNoNodeServesACandidateThatReferencesHold(t *testing.T) {
@@ -60,4 +58,58 @@ func TestOneSlotNodeScoresOutOfServiceOnlyWhileItsLineCanSpareIt(t *testing.T) {
 	s.wait(2 * poll.Window)
 	s.loads("v1")
 	s.serves("v1")
+}
+
+// confirmWith has the agent confirm the plan, and say what the line's references ask.
+func (s *script) confirmWith(references poll.Scoring) {
+	a := s.confirmation()
+	a.References = references
+	s.hear(a, s.plan)
+}
+
+func (s *script) promoteUnseen(v plan.Version) {
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Good = slices.Insert(slices.Clone(line.Good), 0, plan.Release{Version: v, Since: p.Epoch})
+	})
+}
+
+func TestANodeScoresAGoodVersionThatItsLineMissedBeforeItServesIt(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.promoteUnseen("v2")
+	held := poll.Scoring{Unscored: []plan.Version{"v2"}, HoldGood: []plan.Version{"v2"}}
+	s.confirmWith(held)
+	s.loads("v2")
+	s.confirmWith(held)
+	s.serves("v1")
+	if got := s.node.ToScore(); !slices.Equal(got, []plan.Version{"v2"}) {
+		t.Errorf("it scores %v", got)
+	}
+	s.confirm()
+	s.serves("v2")
+}
+
+func TestAVersionProvenWorseHoldsUpNeitherTheNextOneNorARollback(t *testing.T) {
+	worse := poll.Scoring{Worse: []plan.Version{"v2"}}
+	held := func() *script {
+		s := serving(t, twoSlots)
+		s.promoteUnseen("v2")
+		s.confirmWith(worse)
+		s.serves("v1")
+		s.reports(health.WorseOnReferences)
+		return s
+	}
+	s := held()
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v3", Since: p.Epoch}, Wave: 1}
+	})
+	s.confirmWith(worse)
+	s.loads("v3")
+	s.confirmWith(worse)
+	s.serves("v3")
+
+	s = held()
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v1"}, line.Good[:1] })
+	s.confirmWith(worse)
+	s.loads("v2")
+	s.serves("v2")
 }

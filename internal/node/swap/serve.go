@@ -54,7 +54,7 @@ func (n *Node) next() (next plan.Release, shadow bool) {
 	// A node that is being sent back may have the candidate already, as an older good version.
 	arrived := onTrial && !c.Shadow && c.Version == current.Version
 	for _, r := range good {
-		if r.Since > current.Since && !arrived && !n.failed(r.Version) && !n.failedOnMate(r.Version) {
+		if r.Since > current.Since && !arrived && !n.failed(r.Version) && !n.failedOnMate(r.Version) && !n.provenWorse(r.Version) {
 			return r, false
 		}
 	}

@@ -5,6 +5,8 @@
 package poll
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -137,6 +139,23 @@ type Scoring struct {
 	Unscored []plan.Version `json:"unscored,omitempty"`
 	// Hold is the candidate, while no node may start to serve it.
 	Hold plan.Version `json:"hold,omitempty"`
+	// HoldGood has the same for the good versions that the line has yet to serve. Worse lists those of them that its references
+	// have proven worse than the version that it runs. No node moves forward to one, but any may fall back to it.
+	HoldGood []plan.Version `json:"hold_good,omitempty"`
+	Worse    []plan.Version `json:"worse,omitempty"`
+}
+
+// Holds reports whether no node may move forward to the version.
+func (s Scoring) Holds(v plan.Version) bool {
+	return v != "" && s.Hold == v || slices.Contains(s.HoldGood, v) || slices.Contains(s.Worse, v)
+}
+
+// Plus returns what two trials ask together.
+func (s Scoring) Plus(other Scoring) Scoring {
+	return Scoring{
+		Unscored: slices.Concat(s.Unscored, other.Unscored), Hold: cmp.Or(s.Hold, other.Hold),
+		HoldGood: slices.Concat(s.HoldGood, other.HoldGood), Worse: slices.Concat(s.Worse, other.Worse),
+	}
 }
 
 // LineNews is what an agent has lately heard from a node's line mates.

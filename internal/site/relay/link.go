@@ -66,7 +66,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 		e.Plan = a.memory.Signed
 	}
 	e.Report.Agent = health.Agent{Beacon: a.link.last.Beacon, Epoch: a.memory.Epoch(), Holds: a.stock.holds, Fetch: a.stock.fetch}
-	e.Report.Agent.Boot, e.Report.Agent.RoundTrip = a.boot, a.link.took[0]
+	e.Report.Agent.Boot, e.Report.Agent.Exchange, e.Report.Agent.RoundTrip = a.boot, e.number, a.RoundTrip()
 	if a.memory.Plan != nil {
 		e.Report.Agent.Mark = a.memory.Plan.Point().Mark
 	}
@@ -120,17 +120,25 @@ func (l *link) changedTallies(all []health.Tally) (changed []health.Tally) {
 	return changed
 }
 
-// AddReferences adds to an exchange those of the lines' reference counts that this leader has not had.
+// AddReferences adds to an exchange those of the lines' reference counts that this leader has not had. Counts may wait for
+// their period. An outcome never does, since the same report may let a wave pass.
 func (a *Agent) AddReferences(e *Exchange, lines []health.References) {
+	var counts []health.References
 	for _, r := range lines {
-		if sent, known := a.link.references[r.Line]; !known || sent != r {
+		switch sent, known := a.link.references[r.Line]; {
+		case known && sent == r:
+		case sent.Rollout != r.Rollout || sent.Outcome != r.Outcome:
 			e.Report.References = append(e.Report.References, r)
+		default:
+			counts = append(counts, r)
 		}
 	}
-	// A loss goes with the order that it causes, so that HQ's history has the counts behind it.
-	lost := slices.ContainsFunc(e.Report.References, func(r health.References) bool { return r.Outcome == health.ReferencesLoss })
-	if !lost && !a.countsDue(e.asked, len(e.Report.References)) {
-		e.Report.References = nil
+	if a.countsDue(e.asked, len(counts)) {
+		e.Report.References = append(e.Report.References, counts...)
+	}
+	// If the answer is lost, the leader may have either entry.
+	for _, r := range e.Report.References {
+		delete(a.link.references, r.Line)
 	}
 }
 

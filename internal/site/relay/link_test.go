@@ -78,3 +78,38 @@ func TestNoGapMakesAnAgentSlowerThanAtRest(t *testing.T) {
 		t.Errorf("the gap is %v and the pace %v", gap, pace)
 	}
 }
+
+func TestOneExchangeThatWasHeldUpIsNotTheRoundTrip(t *testing.T) {
+	answer := health.Confirmation{Tenure: 1}
+	a := reporting(1, answer)
+	const usual = 30 * time.Millisecond
+	a.Confirmed(time.Second+usual, a.Begin(time.Second, nil, nil), answer)
+	a.Confirmed(13*time.Second, a.Begin(2*time.Second, nil, nil), answer)
+	if got := a.Begin(14*time.Second, nil, nil).Report.Agent.RoundTrip; got != usual {
+		t.Errorf("after an outage, HQ is told of a round trip of %v", got)
+	}
+}
+
+func TestAnOutcomeThatTheLeaderMayLackNeverWaits(t *testing.T) {
+	answer := health.Confirmation{Tenure: 1, Gap: 2 * time.Second}
+	a, now := reporting(1, answer), time.Duration(0)
+	lines := make([]health.References, 25)
+	send := func(outcome health.ReferenceOutcome, answered bool) int {
+		for i := range lines {
+			lines[i] = health.References{Line: fleet.LineID(fmt.Sprintf("p01/l%02d", i)), Rollout: 1, Outcome: outcome}
+		}
+		now += time.Millisecond
+		e := a.Begin(now, nil, nil)
+		a.AddReferences(&e, lines)
+		if answered {
+			a.Confirmed(now, e, answer)
+		}
+		return len(e.Report.References)
+	}
+	got := []int{send(health.ReferencesDoubt, true), send(health.ReferencesDoubt, true), send(health.ReferencesPassed, false), send(health.ReferencesDoubt, true)}
+	answer.Tenure++
+	got = append(got, send(health.ReferencesDoubt, true), send(health.ReferencesDoubt, true))
+	if want := []int{25, 0, 25, 25, 0, 25}; !slices.Equal(got, want) {
+		t.Errorf("the exchanges had %v entries, want %v", got, want)
+	}
+}

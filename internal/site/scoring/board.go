@@ -24,46 +24,14 @@ const (
 	maxCrashes = 3
 )
 
-// Trial is what a line has to score.
-type Trial struct {
-	Line fleet.LineID
-	Set  reference.Set
-	// Incumbent is the good version that the line runs. It is zero if the line has none, or no node can try a candidate.
-	Incumbent plan.Item
-	// Candidate is zero while a rollout has yet to reach the line. The incumbent's answers are then got ahead of time.
-	Candidate plan.Item
-	Offered   plan.Candidate
-	Criteria  plan.Criteria
-	// CanShadow says that some node of the line has two slots.
-	CanShadow bool
-	// Loaded lists the versions that some node of the line has in memory.
-	Loaded []plan.Version
-}
-
-func (t *Trial) sheet(of plan.Item) SheetID { return SheetID{t.Line, of.Model.Digest} }
-
-// sides returns the trial's versions.
-func (t *Trial) sides() []plan.Item {
-	if t.Candidate.Version == "" {
-		return []plan.Item{t.Incumbent}
-	}
-	return []plan.Item{t.Incumbent, t.Candidate}
-}
-
-func (t *Trial) other(than plan.Item) plan.Item {
-	if than == t.Incumbent {
-		return t.Candidate
-	}
-	return t.Incumbent
-}
-
 // Board is one agent's knowledge of the scoring in its plant.
 type Board struct {
 	sheets  map[SheetID]*sheet
 	changes uint64
 	// leases lets one node at a time score each of a line's versions, so that bad images cannot take several at once.
-	leases map[SheetID]lease
-	runs   map[fleet.LineID]*run
+	leases   map[SheetID]lease
+	runs     map[runID]*run
+	outgoing map[fleet.LineID]*outgoing
 }
 
 type lease struct {
@@ -71,15 +39,17 @@ type lease struct {
 	boot uint64
 	keys []reference.Key
 	ends time.Duration
+	// serving says that the node scores with the version that gives its verdicts, and may send parts on to its mates.
+	serving bool
 }
 
 // New returns an empty Board.
 func New() *Board {
-	return &Board{sheets: map[SheetID]*sheet{}, leases: map[SheetID]lease{}, runs: map[fleet.LineID]*run{}}
+	return &Board{sheets: map[SheetID]*sheet{}, leases: map[SheetID]lease{}, runs: map[runID]*run{}, outgoing: map[fleet.LineID]*outgoing{}}
 }
 
-// Hear takes the answers in a node's offer, and ends its task.
-func (b *Board) Hear(now time.Duration, node fleet.NodeID, o reference.Offer) {
+// Hear takes the answers in a node's offer, and ends its task. epoch is that of the agent's plan.
+func (b *Board) Hear(now time.Duration, epoch plan.Epoch, node fleet.NodeID, o reference.Offer) {
 	scored := SheetID{node.Line(), o.Scored}
 	b.Merge(Sheet{SheetID: scored, Answers: o.Answers})
 	for id, l := range b.leases {
@@ -90,7 +60,10 @@ func (b *Board) Hear(now time.Duration, node fleet.NodeID, o reference.Offer) {
 			delete(b.leases, id)
 		}
 	}
-	for _, answer := range o.Answers {
+	for key, answer := range o.Answers {
+		if answer == reference.Fails {
+			b.noteFailure(scored, key, Failure{Try: b.sheets[scored].entries[key].failure.Try + 1, Epoch: epoch, Boot: o.Boot})
+		}
 		if answer == reference.Crashes {
 			// No mate takes the version up meanwhile, since the next image may be as bad.
 			b.leases[scored] = lease{node: node, boot: o.Boot, ends: now + crashRest}
@@ -128,16 +101,16 @@ func (b *Board) Assign(now time.Duration, t *Trial, node fleet.NodeID, o referen
 	for _, v := range versions {
 		for _, side := range t.sides() {
 			id := t.sheet(side)
-			if l, taken := b.leases[id]; side.Version != v || taken && l.node != node {
+			if l, taken := b.leases[id]; side.Version != v || taken && l.node != node || v == o.Serving && b.mateScoresInService(node) {
 				continue
 			}
 			// A bad image should meet a candidate in shadow first, and never two nodes at once.
-			follows := o.Alone || side == t.Incumbent && slices.Contains(t.Loaded, t.Candidate.Version)
+			follows := o.Alone || side == t.Incumbent && len(t.Loaded[t.Candidate.Version]) > 0
 			next := b.next(t, side, follows && v == o.Serving)
 			if len(next) == 0 {
 				continue
 			}
-			l := lease{node: node, boot: o.Boot, ends: now + leaseLife}
+			l := lease{node: node, boot: o.Boot, ends: now + leaseLife, serving: v == o.Serving}
 			for _, r := range next {
 				l.keys = append(l.keys, r.Key)
 			}
@@ -148,14 +121,29 @@ func (b *Board) Assign(now time.Duration, t *Trial, node fleet.NodeID, o referen
 	return reference.Task{Wait: len(b.unscored(t)) > 0}
 }
 
+// mateScoresInService reports whether another node of the line has a task for its serving version. Two such nodes would each
+// send their parts to the other.
+func (b *Board) mateScoresInService(node fleet.NodeID) bool {
+	for id, l := range b.leases {
+		if l.serving && l.node != node && id.Line == node.Line() {
+			return true
+		}
+	}
+	return false
+}
+
 // next returns the first references that the version has yet to score, in the set's own order. With vettedOnly, it takes
-// only those that the other version has survived.
+// only those that a version has survived.
 func (b *Board) next(t *Trial, side plan.Item, vettedOnly bool) (next []reference.Reference) {
 	own, other := b.sheets[t.sheet(side)], b.sheets[t.sheet(t.other(side))]
 	for _, r := range t.Set.References {
 		mine, theirs := own.answer(r.Key), other.answer(r.Key)
+		survived := max(mine, theirs) > reference.Crashes
+		if mine == reference.Fails && t.triesAgain(side, own.entries[r.Key].failure) {
+			mine = reference.Unscored
+		}
 		switch {
-		case !t.needs(side, r, mine, theirs) || vettedOnly && theirs <= reference.Crashes:
+		case !t.needs(side, r, mine, theirs) || vettedOnly && !survived:
 		case mine == reference.Lost && len(next) == 0:
 			return []reference.Reference{r}
 		case mine == reference.Lost || len(next) == taskSize:
@@ -165,6 +153,13 @@ func (b *Board) next(t *Trial, side plan.Item, vettedOnly bool) (next []referenc
 		}
 	}
 	return next
+}
+
+// triesAgain reports whether an image that a version has failed on is due for another try. The fault may have been the node's,
+// so a failure stands only for one rollout, and while that node has not restarted.
+func (t *Trial) triesAgain(side plan.Item, f Failure) bool {
+	boots := t.Loaded[side.Version]
+	return len(boots) > 0 && (f.Epoch < t.Offered.Since || !slices.Contains(boots, f.Boot))
 }
 
 // needs reports whether the version has yet to score the reference, given its own answer and the other version's.

@@ -40,10 +40,19 @@ func newLine(t *testing.T) *line {
 	l := &line{Board: New(), t: t, asked: map[plan.Version]int{}}
 	l.trial = Trial{
 		Line: "p01/l01", Set: reference.Set{References: defects(0, 1500)}, Incumbent: item("v1"), Candidate: item("v2"),
-		Offered: plan.Candidate{Release: plan.Release{Version: "v2", Since: 7}, Wave: 1}, Criteria: plan.DefaultCriteria(), Loaded: []plan.Version{"v1"},
+		Offered: plan.Candidate{Release: plan.Release{Version: "v2", Since: 7}, Wave: 1}, Criteria: plan.DefaultCriteria(), Loaded: loaded("v1"),
 	}
 	l.answer = missesEvery(50)
 	return l
+}
+
+// loaded puts the versions on a node in the boot that offers have by default.
+func loaded(versions ...plan.Version) map[plan.Version][]uint64 {
+	boots := map[plan.Version][]uint64{}
+	for _, v := range versions {
+		boots[v] = []uint64{0}
+	}
+	return boots
 }
 
 func missesEvery(n int) func(plan.Version, int) reference.Answer {
@@ -57,7 +66,7 @@ func missesEvery(n int) func(plan.Version, int) reference.Answer {
 
 func (l *line) offer(node fleet.NodeID, o reference.Offer) reference.Task {
 	node = "p01/l01/" + node
-	l.Hear(l.now, node, o)
+	l.Hear(l.now, l.trial.Offered.Since, node, o)
 	return l.Assign(l.now, &l.trial, node, o)
 }
 
@@ -131,6 +140,7 @@ func TestAVersionDoesNotScoreWhatItJudgedAsALivePart(t *testing.T) {
 			r.CaughtBy, r.MissedBy = "v0", "v1"
 		}
 	}
+	l.trial.Earlier = []plan.Version{"v0"}
 	l.weigh()
 	l.work("n1", inShadow)
 	counts := l.weigh().Report.Counts
@@ -175,7 +185,7 @@ func TestOneNodeAtATimeScoresAVersion(t *testing.T) {
 
 func TestTheIncumbentFollowsALoadedCandidate(t *testing.T) {
 	l := newLine(t)
-	l.trial.Loaded = []plan.Version{"v1", "v2"}
+	l.trial.Loaded = loaded("v1", "v2")
 	first := l.offer("n1", inShadow)
 	if task := l.offer("n2", unswapped); task.Version != "" {
 		t.Fatal("two nodes have images in hand that no model has survived")
@@ -264,13 +274,13 @@ func TestAMateTakesOverFromASilentNodeAndAnAgentFromTheOther(t *testing.T) {
 
 func TestALineSaysWhyItsScoringStandsStill(t *testing.T) {
 	l := newLine(t)
-	l.trial.Loaded = []plan.Version{"v1", "v2"}
+	l.trial.Loaded = loaded("v1", "v2")
 	l.weigh()
 	l.now += stallAfter
 	if got := l.weigh().Report.Waits; got != health.ReferencesNoTime {
 		t.Errorf("got %q", got)
 	}
-	l.trial.Loaded = []plan.Version{"v1"}
+	l.trial.Loaded = loaded("v1")
 	if got := l.weigh().Report.Waits; got != health.ReferencesNoModel {
 		t.Errorf("got %q", got)
 	}
@@ -282,7 +292,7 @@ func TestCountsLeaveThePlantInBatches(t *testing.T) {
 	var before int64
 	for _, r := range l.trial.Set.References[:100] {
 		l.Merge(Sheet{SheetID: l.trial.sheet(item("v2")), Answers: map[reference.Key]reference.Answer{r.Key: reference.Rejects}})
-		counts := l.weigh().Report.Counts
+		counts := l.Outgoing(l.weigh().Report).Counts
 		if step := counts.Scored() - before; step != 0 && step < health.Batch || counts.Scored()+counts.Left != 1500 {
 			t.Fatalf("from %d to %+v", before, counts)
 		}
@@ -290,5 +300,88 @@ func TestCountsLeaveThePlantInBatches(t *testing.T) {
 	}
 	if before != 100 {
 		t.Errorf("%d have left", before)
+	}
+}
+
+func TestNoSingleImageMovesWhatLeavesThePlant(t *testing.T) {
+	l := newLine(t)
+	l.trial.Candidate, l.trial.Offered, l.trial.Set.References = plan.Item{}, plan.Candidate{}, nil
+	for i, r := range defects(0, 45) {
+		r.Defective = i%3 > 0
+		l.trial.Set.References = append(l.trial.Set.References, r)
+		want := []health.References{{}, {Size: 10}, {Size: 20, Defects: 10}, {Size: 30, Defects: 20}, {Size: 40, Defects: 20}}[(i+1)/10]
+		if got := l.Outgoing(l.weigh().Report); got.Size != want.Size || got.Defects != want.Defects {
+			t.Fatalf("with %d references: %+v", i+1, got)
+		}
+	}
+
+	set := l.trial.Set
+	l.trial = newLine(t).trial
+	l.trial.Set = set
+	l.work("n1", unswapped)
+	var steps []int64
+	for _, r := range set.References {
+		l.Merge(Sheet{SheetID: l.trial.sheet(item("v2")), Answers: map[reference.Key]reference.Answer{r.Key: reference.Rejects}})
+		counts := l.Outgoing(l.weigh().Report).Counts
+		steps = append(steps, counts.Scored())
+	}
+	if steps = slices.Compact(steps); !slices.Equal(steps, []int64{0, 10, 20, 30, 45}) {
+		t.Errorf("the counts went %v", steps)
+	}
+	whole := l.Outgoing(l.weigh().Report)
+	set.References[0].Defective = true
+	if got := l.Outgoing(l.weigh().Report); got != whole {
+		t.Errorf("one corrected label made %+v of %+v", got, whole)
+	}
+}
+
+func TestAFailureIsTriedAgainAfterARestartAndInEachRollout(t *testing.T) {
+	l := newLine(t)
+	sound := l.answer
+	l.answer = func(plan.Version, int) reference.Answer { return reference.Fails }
+	l.work("n1", unswapped)
+	if s := l.want(health.ReferencesDoubt, "v2"); len(s.Due.Unscored) > 0 {
+		t.Fatalf("the node that failed is asked again: %v", s.Due.Unscored)
+	}
+
+	// One image is beyond every model.
+	l.answer = func(v plan.Version, i int) reference.Answer {
+		if i == 3 {
+			return reference.Fails
+		}
+		return sound(v, i)
+	}
+	restarted := inShadow
+	restarted.Boot, l.trial.Loaded = 1, map[plan.Version][]uint64{"v1": {1}, "v2": {1}}
+	l.work("n1", restarted)
+	if s := l.want(health.ReferencesPassed, ""); s.Report.Counts.Unreadable != 1 || len(s.Due.Unscored) > 0 {
+		t.Fatalf("after a restart: %+v", s)
+	}
+	other := newLine(t)
+	other.trial = l.trial
+	sheets, _ := l.Since(0)
+	for _, sheet := range sheets {
+		other.Merge(sheet)
+	}
+	if due := other.weigh().Due; len(due.Unscored) > 0 {
+		t.Errorf("the other agent asks for %v", due.Unscored)
+	}
+
+	l.answer, l.trial.Offered.Since = sound, 9
+	l.work("n1", restarted)
+	if s := l.want(health.ReferencesPassed, ""); s.Report.Counts.Unreadable != 0 {
+		t.Errorf("in the next rollout: %+v", s)
+	}
+}
+
+func TestOneNodeOfALineAtATimeScoresWithItsServingVersion(t *testing.T) {
+	l := newLine(t)
+	first := l.offer("n1", reference.Offer{Serving: "v2"})
+	if task := l.offer("n2", unswapped); first.Version != "v2" || task.Version != "" || !task.Wait {
+		t.Fatalf("tasks for %q and %q", first.Version, task.Version)
+	}
+	l.Hear(l.now, 7, "p01/l01/n1", l.do(first, reference.Offer{}))
+	if task := l.offer("n2", unswapped); task.Version != "v1" {
+		t.Errorf("once its mate has ended, it gets %q", task.Version)
 	}
 }

@@ -1,6 +1,10 @@
 package scoring
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
@@ -17,6 +21,17 @@ type SheetID struct {
 type Sheet struct {
 	SheetID
 	Answers map[reference.Key]reference.Answer `json:"answers"`
+	// Failures says where each answer of Fails was last given.
+	Failures map[reference.Key]Failure `json:"failures,omitempty"`
+}
+
+// Failure is a try in which a model could not score an image.
+type Failure struct {
+	// Try counts them. Of two, the later stands.
+	Try int `json:"try"`
+	// Epoch is that of the agent's plan then, and Boot that of the node.
+	Epoch plan.Epoch `json:"epoch"`
+	Boot  uint64     `json:"boot"`
 }
 
 type sheet struct {
@@ -27,6 +42,7 @@ type sheet struct {
 
 type entry struct {
 	answer  reference.Answer
+	failure Failure
 	changed uint64
 }
 
@@ -43,6 +59,20 @@ func (b *Board) Merge(from Sheet) {
 	for key, answer := range from.Answers {
 		b.note(from.SheetID, key, answer)
 	}
+	for key, f := range from.Failures {
+		b.noteFailure(from.SheetID, key, f)
+	}
+}
+
+func (b *Board) noteFailure(id SheetID, key reference.Key, f Failure) {
+	s := b.sheets[id]
+	if s.answer(key) != reference.Fails {
+		return
+	}
+	if old := s.entries[key].failure; cmp.Or(cmp.Compare(f.Try, old.Try), cmp.Compare(f.Epoch, old.Epoch), cmp.Compare(f.Boot, old.Boot)) > 0 {
+		b.changes++
+		s.entries[key], s.changed = entry{reference.Fails, f, b.changes}, b.changes
+	}
 }
 
 func (b *Board) note(id SheetID, key reference.Key, answer reference.Answer) {
@@ -53,7 +83,7 @@ func (b *Board) note(id SheetID, key reference.Key, answer reference.Answer) {
 		b.sheets[id] = &sheet{entries: map[reference.Key]entry{}}
 	}
 	b.changes++
-	b.sheets[id].entries[key], b.sheets[id].changed = entry{answer, b.changes}, b.changes
+	b.sheets[id].entries[key], b.sheets[id].changed = entry{answer: answer, changed: b.changes}, b.changes
 }
 
 // Since returns the answers that came after the numbered change, and the number of the last one.
@@ -77,10 +107,13 @@ func (b *Board) ChangedSince(change uint64) (whole []Sheet, last uint64) {
 }
 
 func (s *sheet) since(id SheetID, change uint64) Sheet {
-	part := Sheet{SheetID: id, Answers: map[reference.Key]reference.Answer{}}
+	part := Sheet{SheetID: id, Answers: map[reference.Key]reference.Answer{}, Failures: map[reference.Key]Failure{}}
 	for key, e := range s.entries {
 		if e.changed > change {
 			part.Answers[key] = e.answer
+		}
+		if e.changed > change && e.failure.Try > 0 {
+			part.Failures[key] = e.failure
 		}
 	}
 	return part
@@ -99,5 +132,11 @@ func (b *Board) Prune(p *plan.Plan) (dropped []SheetID) {
 			dropped = append(dropped, id)
 		}
 	}
+	maps.DeleteFunc(b.outgoing, func(id fleet.LineID, _ *outgoing) bool { return p.Line(id) == nil })
+	maps.DeleteFunc(b.runs, func(id runID, _ *run) bool {
+		l := p.Line(id.line)
+		return l == nil || (l.Candidate == nil || l.Candidate.Since != id.rollout) &&
+			!slices.ContainsFunc(l.Good, func(r plan.Release) bool { return r.Since == id.rollout })
+	})
 	return dropped
 }

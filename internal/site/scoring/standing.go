@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
@@ -14,9 +15,9 @@ import (
 // stallAfter is how long scoring must stand still before the line says why.
 const stallAfter = 30 * time.Second
 
-// Standing is what a line's references say now.
+// Standing is what a line's references say now of one trial.
 type Standing struct {
-	// Report may leave the plant.
+	// Report has exact figures, which must stay in the plant.
 	Report health.References
 	Due    poll.Scoring
 	// Alarm is the proof of a loss, on which the plant must withdraw the candidate.
@@ -27,32 +28,48 @@ type Standing struct {
 	Crashing []string
 }
 
-// run is what a Board remembers of one line in one rollout.
-type run struct {
+type runID struct {
+	line    fleet.LineID
 	rollout plan.Epoch
-	// answered counts both versions' answers, and moved is when that last changed.
-	answered int
-	moved    time.Duration
-	// reported has the counts that left the plant last.
-	reported health.ReferenceCounts
-	// doubtWave is the wave in which the references first left a doubt, or zero.
-	doubtWave int
 }
 
-// Weigh returns the line's standing.
+// run is what a Board remembers of one trial: how many answers both versions have given, and when that last changed.
+type run struct {
+	answered int
+	moved    time.Duration
+}
+
+// stalled reports whether the trial has had no new answer for a while.
+func (b *Board) stalled(now time.Duration, t *Trial, answered int) bool {
+	id := runID{t.Line, t.Offered.Since}
+	if r := b.runs[id]; r == nil || r.answered != answered {
+		b.runs[id] = &run{answered, now}
+	}
+	return now >= b.runs[id].moved+stallAfter
+}
+
+// Weigh returns the trial's standing.
 func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
-	s := Standing{Report: health.References{Line: t.Line}}
+	s := Standing{Report: health.References{Line: t.Line, Rollout: t.Offered.Since, Size: int64(len(t.Set.References))}}
 	for _, r := range t.Set.References {
-		s.Report.Size++
 		if r.Defective {
 			s.Report.Defects++
 		}
 	}
-	if t.Incumbent.Version == "" || s.Report.Size == 0 {
-		delete(b.runs, t.Line)
-		if t.Candidate.Version != "" {
-			s.Report.Rollout, s.Report.Outcome = t.Offered.Since, health.ReferencesTooFew
+	offered := t.Candidate.Version != ""
+	switch {
+	case offered && (t.Incumbent.Version == "" || t.Criteria.MaxRecallDrop == nil):
+		s.Report.Outcome = health.ReferencesTooFew
+		return s
+	case offered && t.Partial:
+		// Part of a set proves nothing. The other agent can still clear the candidate.
+		s.Report.Outcome = health.ReferencesScoring
+		if b.stalled(now, t, -1) {
+			s.Report.Waits = health.ReferencesCopying
 		}
+		s.hold(t)
+		return s
+	case t.Incumbent.Version == "":
 		return s
 	}
 	b.takeVerdicts(t)
@@ -65,45 +82,60 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 			s.Crashing = append(s.Crashing, r.ID)
 		}
 	}
-	if t.Candidate.Version == "" {
-		delete(b.runs, t.Line)
+	if !offered {
 		return s
 	}
-	r := b.runs[t.Line]
-	if r == nil || r.rollout != t.Offered.Since {
-		r = &run{rollout: t.Offered.Since, moved: now}
-		b.runs[t.Line] = r
-	}
 	test, missed, answered := b.count(t)
-	if answered != r.answered {
-		r.answered, r.moved = answered, now
-	}
-	outcome, alarm := test.Judge(t.Line, t.Criteria)
-	if t.Offered.SentBack {
-		alarm = nil // other lines rely on it, so a loss only holds this line, and HQ cancels the rollout
-	}
-	if outcome == health.ReferencesLoss && t.Offered.Back {
-		outcome = health.ReferencesDoubt
-	}
-	s.Alarm, s.Missed = alarm, missed
-	s.Report.Rollout, s.Report.Outcome, s.Report.Counts = r.rollout, outcome, r.release(test.ReferenceCounts)
-	if outcome != health.ReferencesScoring {
+	s.Report.Counts, s.Missed = test.ReferenceCounts, missed
+	s.Report.Outcome, s.Alarm = test.Judge(t.Line, t.Criteria)
+	if s.Report.Outcome == health.ReferencesLoss {
 		s.Due.Unscored = nil
+		if t.Offered.Back {
+			// A person has sent the line back to a version that may well be the weaker.
+			s.Report.Outcome = health.ReferencesDoubt
+		}
+		if t.Offered.SentBack || t.Skips {
+			// Other lines rely on a version that some are sent back to, and a loss over several releases may be any one's.
+			s.Alarm = nil
+		}
 	}
-	if r.holds(outcome, t) {
-		s.Due.Hold = t.Candidate.Version
-	}
-	switch unloaded := func(v plan.Version) bool { return !slices.Contains(t.Loaded, v) }; {
-	case outcome != health.ReferencesScoring:
+	s.hold(t)
+	stalled := b.stalled(now, t, answered)
+	switch unloaded := func(v plan.Version) bool { return len(t.Loaded[v]) == 0 }; {
+	case s.Report.Outcome != health.ReferencesScoring:
 	case gaveUp:
 		s.Report.Waits = health.ReferencesCrash
-	case now < r.moved+stallAfter:
+	case !stalled:
 	case slices.ContainsFunc(s.Due.Unscored, unloaded):
 		s.Report.Waits = health.ReferencesNoModel
 	default:
 		s.Report.Waits = health.ReferencesNoTime
 	}
 	return s
+}
+
+// hold keeps nodes from starting to serve the candidate, if the outcome asks for that. A doubt does until the plan has cleared
+// the line. After the promotion nobody could, so it then holds nothing.
+func (s *Standing) hold(t *Trial) {
+	v, outcome := t.Candidate.Version, s.Report.Outcome
+	doubted := outcome == health.ReferencesDoubt && !t.Promoted && !t.Offered.Cleared && !t.Offered.Back
+	switch {
+	case outcome != health.ReferencesScoring && outcome != health.ReferencesLoss && !doubted:
+	case !t.Promoted:
+		s.Due.Hold = v
+	case outcome == health.ReferencesLoss:
+		s.Due.Worse = []plan.Version{v}
+	default:
+		s.Due.HoldGood = []plan.Version{v}
+	}
+}
+
+// Outgoing returns what may leave the plant of a report.
+func (b *Board) Outgoing(exact health.References) health.References {
+	if b.outgoing[exact.Line] == nil {
+		b.outgoing[exact.Line] = &outgoing{}
+	}
+	return b.outgoing[exact.Line].follow(exact)
 }
 
 // takeVerdicts notes what the versions said of collected references as live parts. So the serving model, whose time is
@@ -121,41 +153,10 @@ func (b *Board) takeVerdicts(t *Trial) {
 	}
 }
 
-// holds reports whether nodes must not start to serve the candidate. A doubt is for HQ to act on, but a line that can
-// have no second opinion does not serve under one either, until a person has ended the wave.
-func (r *run) holds(outcome health.ReferenceOutcome, t *Trial) bool {
-	c := t.Offered
-	if outcome != health.ReferencesDoubt {
-		r.doubtWave = 0
-		return outcome == health.ReferencesScoring || outcome == health.ReferencesLoss
-	}
-	if r.doubtWave == 0 {
-		r.doubtWave = c.Wave
-	}
-	return r.doubtWave == c.Wave && !c.Back && !t.CanShadow
-}
-
-// release returns the counts that may leave the plant. They move by whole batches, so that none tells of one image.
-func (r *run) release(counts health.ReferenceCounts) health.ReferenceCounts {
-	scored, before := counts.Scored(), r.reported.Scored()
-	switch {
-	case scored < health.Batch:
-		r.reported = health.ReferenceCounts{Unreadable: counts.Unreadable}
-		if counts.Left > 0 {
-			r.reported.Left = counts.Left + scored
-		}
-	case counts.Left == 0 || scored >= before+health.Batch || scored < before:
-		r.reported = counts
-	default:
-		r.reported.Left = counts.Left + scored - before
-	}
-	return r.reported
-}
-
 // count sorts the set by what the two versions said. answered is how many answers they have given.
 func (b *Board) count(t *Trial) (test gate.ReferenceTest, missed []reference.Key, answered int) {
 	candidate, incumbent := b.sheets[t.sheet(t.Candidate)], b.sheets[t.sheet(t.Incumbent)]
-	test.Uses, test.FalseRejects = t.Set.Uses, t.Set.FalseRejects
+	test.Uses, test.FalseRejects, test.Unreadable = t.Set.Uses, t.Set.FalseRejects, t.Set.Lost
 	for _, r := range t.Set.References {
 		ours, theirs := candidate.answer(r.Key), incumbent.answer(r.Key)
 		for _, a := range [...]reference.Answer{ours, theirs} {
@@ -163,7 +164,7 @@ func (b *Board) count(t *Trial) (test gate.ReferenceTest, missed []reference.Key
 				answered++
 			}
 		}
-		if theirs == reference.Fails || theirs == reference.Crashes {
+		if t.counts(r) && (theirs == reference.Fails || theirs == reference.Crashes) {
 			test.Unreadable++
 			continue
 		}
@@ -189,13 +190,3 @@ func opinion(a reference.Answer) gate.Opinion {
 	}
 	return gate.OpinionOf(a == reference.Rejects)
 }
-
-func (t *Trial) origin(r reference.Reference) gate.Origin {
-	if r.Origin == reference.Imported {
-		return gate.Imported
-	}
-	return gate.OriginOf([]plan.Version{r.CaughtBy}, t.Candidate.Version, t.Incumbent.Version)
-}
-
-// counts reports whether the gate would use the reference.
-func (t *Trial) counts(r reference.Reference) bool { return t.origin(r) != gate.CaughtByCandidate }

@@ -23,6 +23,9 @@ func Scoring(s api.Scoring) string {
 	if c.Scored() == 0 && c.Left == 0 && c.Unreadable == 0 {
 		text = fmt.Sprintf("%d in the set", s.Size)
 	}
+	if s.Promoted != "" {
+		text = fmt.Sprintf("%s, which became good without this line: %s", s.Promoted, text)
+	}
 	if c.Scored() > 0 {
 		var lost, gained int64
 		for _, g := range []health.ReferenceGroup{c.Imported, c.Earlier, c.Incumbent} {
@@ -34,7 +37,7 @@ func Scoring(s api.Scoring) string {
 		text += fmt.Sprintf("; the new version cannot score %d", c.Failed)
 	}
 	if c.Unreadable > 0 {
-		text += fmt.Sprintf("; the old version cannot score %d, which count for nothing", c.Unreadable)
+		text += fmt.Sprintf("; %d are lost or the old version cannot score them, so they count for nothing", c.Unreadable)
 	}
 	if len(s.Crashing) > 0 {
 		text += fmt.Sprintf("; %s crashed a model", strings.Trim(fmt.Sprintf("%q", s.Crashing), "[]"))

@@ -1,0 +1,40 @@
+package scoring
+
+import "kestrel/internal/health"
+
+// outgoing is what has last left the plant of a line's references. It moves by whole batches, since a figure that moved with
+// one image would give that part's label away.
+type outgoing struct{ health.References }
+
+// follow returns what may leave the plant now.
+func (o *outgoing) follow(exact health.References) health.References {
+	size := wholeBatches(exact.Size)
+	if size != o.Size || !near(exact.Defects, o.Defects, 2*health.Batch) {
+		o.Size, o.Defects = size, wholeBatches(exact.Defects)
+	}
+	if exact.Rollout != o.Rollout {
+		o.Counts = health.ReferenceCounts{}
+	}
+	o.Line, o.Rollout, o.Outcome, o.Waits = exact.Line, exact.Rollout, exact.Outcome, exact.Waits
+
+	counts, scored, before := exact.Counts, exact.Counts.Scored(), o.Counts.Scored()
+	// Counts wait while only part of a batch is left, or the last step would be that part.
+	nearlyDone := counts.Left > 0 && counts.Left < health.Batch
+	switch {
+	case scored < health.Batch:
+		o.Counts = health.ReferenceCounts{}
+	case exact.Outcome == health.ReferencesLoss || !near(scored, before, health.Batch) && !nearlyDone:
+		o.Counts = counts
+	}
+	o.Counts.Unreadable = counts.Unreadable
+	if left := counts.Left + scored - o.Counts.Scored(); counts.Left == 0 {
+		o.Counts.Left = 0
+	} else if o.Counts.Left == 0 || !near(left, o.Counts.Left, health.Batch) {
+		o.Counts.Left = max(left, counts.Left)
+	}
+	return o.References
+}
+
+func wholeBatches(n int64) int64 { return n / health.Batch * health.Batch }
+
+func near(a, b, distance int64) bool { return max(a-b, b-a) < distance }

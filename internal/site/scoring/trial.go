@@ -1,0 +1,140 @@
+package scoring
+
+import (
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
+	"kestrel/internal/plant/poll"
+	"kestrel/internal/plant/reference"
+)
+
+// Trial compares one version that a line has yet to serve with the one that it runs.
+type Trial struct {
+	Line fleet.LineID
+	// Set is the line's references. Partial says instead that another agent may have more of them.
+	Set     reference.Set
+	Partial bool
+	// Incumbent is the good version that the line runs. It is zero if the line has none, or no node can try a candidate.
+	Incumbent plan.Item
+	// Candidate is zero while a rollout has yet to reach the line. The incumbent's answers are then got ahead of time.
+	Candidate plan.Item
+	Offered   plan.Candidate
+	Criteria  plan.Criteria
+	// Promoted says that Candidate has become good before the line served it. Skips says that the incumbent is not the
+	// version just before it, or that a newer one has followed it.
+	Promoted, Skips bool
+	// Loaded has, for each version that nodes of the line have in memory, the boots of those nodes.
+	Loaded map[plan.Version][]uint64
+	// Models is the plan's, and Earlier lists the versions from before the incumbent.
+	Models  map[plan.Version]plan.Model
+	Earlier []plan.Version
+}
+
+// Trials returns what a line has to score, without its set, in the order in which its nodes move: the good versions that
+// are newer than the one that it runs, and last its candidate. That last one is always there, and may have no candidate.
+// nodes is what they last said.
+func Trials(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) (trials []Trial) {
+	f, p := m.Line(id), m.Plan
+	candidate, offered := f.Candidate()
+	good := slices.DeleteFunc(slices.Clone(f.Good()), func(r plan.Release) bool { return r.Version == candidate.Version })
+	base := Trial{Line: id, Loaded: map[plan.Version][]uint64{}}
+	for _, n := range nodes {
+		for _, v := range n.Loaded {
+			base.Loaded[v] = append(base.Loaded[v], n.Report.Boot)
+		}
+	}
+	canTry := slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return f.Roster().CanSwap(n, p.Settings) })
+	item := func(v plan.Version) plan.Item { return plan.Item{Version: v, Model: p.Models[v]} }
+	if canTry && len(good) > 0 {
+		runs := running(good, nodes)
+		base.Incumbent, base.Models, base.Earlier = item(good[runs].Version), p.Models, earlier(p, good[runs:])
+		for _, r := range good[:runs] {
+			// A rollback chooses an Unwatched version, and must wait for nothing.
+			if r.Compared() {
+				t := base
+				t.Candidate, t.Offered, t.Criteria = item(r.Version), plan.Candidate{Release: r}, plan.DefaultCriteria()
+				t.Promoted, t.Skips = true, runs > 1
+				trials = append(trials, t)
+			}
+		}
+	}
+	if offered {
+		if i := slices.IndexFunc(p.Rollouts, func(r plan.Rollout) bool { return r.Since == candidate.Since }); i >= 0 {
+			base.Candidate, base.Offered, base.Criteria = item(candidate.Version), candidate, p.Rollouts[i].Criteria
+		}
+	} else if f.Prefetch() == "" {
+		base.Incumbent = plan.Item{}
+	}
+	return append(trials, base)
+}
+
+// running returns the place of the good version that a line runs: the newest that a node has last served. If all have
+// moved on to a candidate, it is the newest that works on any of them.
+func running(good []plan.Release, nodes []poll.Statement) int {
+	newest := func(has func(poll.Statement, plan.Version) bool) int {
+		return slices.IndexFunc(good, func(r plan.Release) bool {
+			return slices.ContainsFunc(nodes, func(n poll.Statement) bool { return has(n, r.Version) })
+		})
+	}
+	if i := newest(func(n poll.Statement, v plan.Version) bool { return n.Served.Version == v }); i >= 0 {
+		return i
+	}
+	return max(0, newest(func(n poll.Statement, v plan.Version) bool { return slices.Contains(n.Works, v) }))
+}
+
+// earlier returns the versions that came before the first of the good ones, withdrawn ones too.
+func earlier(p *plan.Plan, good []plan.Release) (versions []plan.Version) {
+	for _, r := range good[1:] {
+		versions = append(versions, r.Version)
+	}
+	for i, v := range p.Withdrawn {
+		if i < len(p.First) && p.First[i] < good[0].Since {
+			versions = append(versions, v)
+		}
+	}
+	return versions
+}
+
+func (t *Trial) sheet(of plan.Item) SheetID { return SheetID{t.Line, of.Model.Digest} }
+
+// sides returns the trial's versions.
+func (t *Trial) sides() []plan.Item {
+	if t.Candidate.Version == "" {
+		return []plan.Item{t.Incumbent}
+	}
+	return []plan.Item{t.Incumbent, t.Candidate}
+}
+
+func (t *Trial) other(than plan.Item) plan.Item {
+	if than == t.Incumbent {
+		return t.Candidate
+	}
+	return t.Incumbent
+}
+
+// is reports whether the version has the files of one side of the trial.
+func (t *Trial) is(v plan.Version, side plan.Item) bool {
+	model, listed := t.Models[v]
+	return v != "" && v == side.Version || listed && model.Digest == side.Model.Digest
+}
+
+func (t *Trial) origin(r reference.Reference) gate.Origin {
+	switch {
+	case r.Origin == reference.Imported:
+		return gate.Imported
+	case t.is(r.CaughtBy, t.Incumbent):
+		return gate.CaughtByIncumbent
+	case t.is(r.CaughtBy, t.Candidate):
+		return gate.CaughtByCandidate
+	case t.is(r.MissedBy, t.Incumbent) && !slices.Contains(t.Earlier, r.CaughtBy):
+		// What a cancelled candidate caught is credited to it only where the incumbent missed it. Any version gains on those.
+		return gate.CaughtByCandidate
+	}
+	return gate.CaughtEarlier
+}
+
+// counts reports whether the gate would use the reference.
+func (t *Trial) counts(r reference.Reference) bool { return t.origin(r) != gate.CaughtByCandidate }

@@ -1,0 +1,120 @@
+package scoring
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
+	"kestrel/internal/plant/poll"
+	"kestrel/internal/plant/reference"
+)
+
+// behind returns the trials of a line whose node last served v1, and has loaded all of the good versions.
+func behind(good ...plan.Release) []Trial {
+	p := &plan.Plan{Settings: fleet.DefaultSettings(), Models: map[plan.Version]plan.Model{}}
+	node := poll.Statement{Served: plan.Release{Version: "v1", Since: 1}}
+	good = append(good, node.Served)
+	for _, r := range good {
+		p.Models[r.Version], node.Works = item(r.Version).Model, append(node.Works, r.Version)
+	}
+	node.Loaded = node.Works
+	p.Lines = []plan.Line{{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}}}, Good: good}}
+	return Trials(&fence.Memory{Plan: p}, "p01/l01", []poll.Statement{node})
+}
+
+func TestALineScoresAGoodVersionThatItMissed(t *testing.T) {
+	v2, v3 := plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
+	for name, tc := range map[string]struct {
+		good             []plan.Release
+		missesEvery      int
+		outcome          health.ReferenceOutcome
+		worse, withdraws bool
+	}{
+		"an equal one":               {[]plan.Release{v2}, 50, health.ReferencesPassed, false, false},
+		"one in doubt":               {[]plan.Release{v2}, 20, health.ReferencesDoubt, false, false},
+		"a worse one":                {[]plan.Release{v2}, 2, health.ReferencesLoss, true, true},
+		"a worse one, after another": {[]plan.Release{v3, v2}, 2, health.ReferencesLoss, true, false},
+	} {
+		l, v := newLine(t), tc.good[0].Version
+		set := l.trial.Set
+		l.trial, l.answer = behind(tc.good...)[0], missesEvery(tc.missesEvery)
+		l.trial.Set = set
+		if due := l.weigh().Due; !due.Holds(v) || !slices.Equal(due.Unscored, []plan.Version{"v1", v}) {
+			t.Fatalf("%s: before any answer: %+v", name, due)
+		}
+		l.work("n1", reference.Offer{Serving: "v1", Others: []plan.Version{v}})
+		s := l.weigh()
+		if s.Report.Outcome != tc.outcome || s.Due.Holds(v) != tc.worse || slices.Contains(s.Due.Worse, v) != tc.worse || (s.Alarm != nil) != tc.withdraws {
+			t.Errorf("%s: %+v", name, s)
+		}
+	}
+}
+
+func TestAVersionThatARollbackChoseIsNotScored(t *testing.T) {
+	if trials := behind(plan.Release{Version: "v0", Since: 9, Unwatched: true}); len(trials) != 1 || trials[0].Candidate.Version != "" {
+		t.Errorf("got %+v", trials)
+	}
+}
+
+func TestADoubtHoldsEveryLineUntilThePlanClearsIt(t *testing.T) {
+	l := newLine(t)
+	l.answer, l.trial.Offered.Cleared = missesEvery(20), true
+	l.want(health.ReferencesScoring, "v2")
+	l.trial.Offered.Cleared = false
+	l.work("n1", inShadow)
+	l.want(health.ReferencesDoubt, "v2")
+	l.trial.Offered.Wave++
+	l.want(health.ReferencesDoubt, "v2")
+	l.trial.Offered.Cleared = true
+	l.want(health.ReferencesDoubt, "")
+}
+
+func TestAnAgentThatMayLackReferencesHoldsTheLineAndSaysWhy(t *testing.T) {
+	l := newLine(t)
+	l.trial.Set, l.trial.Partial = reference.Set{}, true
+	l.want(health.ReferencesScoring, "v2")
+	l.now += stallAfter
+	if s := l.want(health.ReferencesScoring, "v2"); l.Outgoing(s.Report).Waits != health.ReferencesCopying || s.Report.Rollout != 7 {
+		t.Errorf("got %+v", s.Report)
+	}
+	l.trial.Criteria.MaxRecallDrop = nil
+	l.want(health.ReferencesTooFew, "")
+}
+
+func TestLostMasterImagesLeaveADoubt(t *testing.T) {
+	l := newLine(t)
+	l.trial.Set = reference.Set{Lost: 300}
+	l.want(health.ReferencesDoubt, "v2")
+}
+
+func TestAnImageCountsByTheFilesThatChoseIt(t *testing.T) {
+	var none health.ReferenceCounts
+	caught := health.ReferenceGroup{Defective: health.Opinions{Both: 1}}
+	gained := health.ReferenceGroup{Defective: health.Opinions{OnlyCandidate: 1}}
+	for _, tc := range []struct {
+		caughtBy, missedBy plan.Version
+		want               health.ReferenceCounts
+	}{
+		{"v1", "", health.ReferenceCounts{Incumbent: caught}},
+		{"twin-of-v1", "", health.ReferenceCounts{Incumbent: caught}},
+		{"v0", "v1", health.ReferenceCounts{Earlier: gained}},
+		{"cancelled", "", health.ReferenceCounts{Earlier: caught}},
+		{"cancelled", "v1", none},
+		{"cancelled", "twin-of-v1", none},
+		{"v2", "v1", none},
+		{"twin-of-v2", "", none},
+	} {
+		l := newLine(t)
+		l.trial.Earlier, l.trial.Models = []plan.Version{"v0"}, map[plan.Version]plan.Model{"twin-of-v1": item("v1").Model, "twin-of-v2": item("v2").Model}
+		l.trial.Set.References = []reference.Reference{{Key: "0", Defective: true, Origin: reference.Collected, CaughtBy: tc.caughtBy, MissedBy: tc.missedBy}}
+		l.weigh()
+		l.work("n1", inShadow)
+		if got := l.weigh().Report.Counts; !reflect.DeepEqual(got, tc.want) {
+			t.Errorf("caught by %s and missed by %q: %+v", tc.caughtBy, tc.missedBy, got)
+		}
+	}
+}
