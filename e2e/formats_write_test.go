@@ -56,6 +56,8 @@ func TestWriteTheFoldersOfARelease(t *testing.T) {
 		r.stopCleanly(name)
 		c := r.config(name)
 		must(t, os.CopyFS(filepath.Join(stage, name, "identity"), os.DirFS(c.Identity)))
+		// It names this machine's folder and network cards, so a node that is started elsewhere would take itself for a copy.
+		must(t, os.RemoveAll(filepath.Join(stage, name, "identity", "home.json")))
 		must(t, os.CopyFS(filepath.Join(stage, name, "data"), os.DirFS(c.Data)))
 	}
 
