@@ -1,25 +1,25 @@
 package e2e
 
 import (
-	"errors"
+	"fmt"
+	"math"
+	"strings"
 	"testing"
-
-	"kestrel/internal/platform/durable"
 )
 
-func TestLeaderWhoseDiskFillsLeavesAndLosesNothing(t *testing.T) {
+func TestLeaderWhoseDiskFillsWaitsForRoomAndLosesNothing(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")
 	leader := r.leader()
 	r.limitFiles(leader, 0)
 	r.rollBackAndWait("v2")
 	r.await(func() error {
-		if durable.Locked(r.config(leader).Data) {
-			return errors.New("the replica still runs, though it can save nothing")
+		if out, _ := r.Run(t.Context(), "hq", "replicas"); !strings.Contains(string(out), "cannot write its log") {
+			return fmt.Errorf("the replica can save nothing, and does not say so: %s", out)
 		}
 		return nil
 	})
-	r.boot(leader)
+	r.limitFiles(leader, math.MaxUint64)
 	r.awaitWhole()
 	r.withdrawnAt("v2")
 }

@@ -14,6 +14,8 @@ const (
 	HeaderRequestID = "Idempotency-Key"
 	// HeaderStale marks an answer from a replica that has no majority.
 	HeaderStale = "Kestrel-Stale"
+	// HeaderConfirms says that the caller of a backup will tell HQ once it is saved, so that it counts only then.
+	HeaderConfirms = "Kestrel-Confirms"
 	// HeaderCursor comes with a view. Given back as the parameter "after", it holds the call until the view may have changed.
 	HeaderCursor = "Kestrel-Cursor"
 )

@@ -10,6 +10,8 @@ type ModelNeeds struct {
 	Runner string `json:"runner,omitempty"`
 	// JPEGHelper is set if a node needs kestrel-jpeg to give the model a JPEG.
 	JPEGHelper bool `json:"jpeg_helper,omitempty"`
+	// UnnamedDecoder is set if the model takes pictures, and its file names no decoder.
+	UnnamedDecoder bool `json:"unnamed_decoder,omitempty"`
 	// Thresholds lists the plants and lines that have a threshold of their own.
 	Thresholds []fleet.Scope `json:"thresholds,omitempty"`
 }

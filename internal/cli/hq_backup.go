@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
@@ -34,6 +38,9 @@ changes which HQ lacks.`,
 			if err != nil {
 				return err
 			}
+			if err := client.BackupSaved(ctx); err != nil {
+				a.notef("The backup is saved, but HQ could not be told, so its metric still counts from the one before: %v\n", err)
+			}
 			return a.show(map[string]any{"file": args[0], "size": size}, func(p *page) {
 				p.line(plain.of("saved a backup of %s to %s", words.Size(size), args[0]))
 			})
@@ -52,27 +59,62 @@ func saveBackup(ctx context.Context, client *hqclient.Client, path string, repla
 		// Typing backup for restore on an emptied HQ would destroy the only copy.
 		return 0, badInput(fmt.Errorf("%s exists: choose another name, or give --replace to overwrite it", path))
 	}
-	var query api.BackupQuery
-	if old, err := os.Open(path); err == nil {
-		query = hq.QueryToReplace(old)
-		_ = old.Close() // it was only read
+	query, err := queryToReplace(path)
+	if err != nil {
+		return 0, badInput(fmt.Errorf("%s may have changes that HQ lacks, so move it away first: %w", path, err))
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
+	file, err := createPartial(path)
 	if err != nil {
 		return 0, badInput(err)
 	}
-	defer func() { _ = file.Cleanup() }() // it leaves a finished file alone
+	defer file.Close()
+	defer os.Remove(file.Name()) // a finished file has another name
 	if err := client.Backup(ctx, file, query); err != nil {
 		return 0, err
 	}
 	info, err := file.Stat()
-	if err != nil {
+	if err := cmp.Or(err, file.Sync()); err != nil {
 		return 0, err
 	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
+	if err := os.Rename(file.Name(), path); err != nil {
 		return 0, err
 	}
 	return info.Size(), durable.Sync(filepath.Dir(path))
+}
+
+func queryToReplace(path string) (api.BackupQuery, error) {
+	old, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return api.BackupQuery{}, nil
+	} else if err != nil {
+		return api.BackupQuery{}, err
+	}
+	defer old.Close()
+	return hq.QueryToReplace(old)
+}
+
+// createPartial returns a hidden file beside the path, which is locked while it is open. It first removes those that
+// nobody has locked, since a backup that is killed leaves its file.
+func createPartial(path string) (*os.File, error) {
+	lock := func(f *os.File) error { return syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }
+	dir, prefix := filepath.Dir(path), "."+filepath.Base(path)+".partial-"
+	entries, _ := os.ReadDir(dir) // a folder may take files that it does not list
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), prefix) || !entry.Type().IsRegular() {
+			continue
+		}
+		if left, err := os.OpenFile(filepath.Join(dir, entry.Name()), os.O_WRONLY, 0); err == nil {
+			if lock(left) == nil {
+				_ = os.Remove(left.Name()) // the next backup tries again
+			}
+			_ = left.Close()
+		}
+	}
+	file, err := os.CreateTemp(dir, prefix)
+	if err == nil {
+		_ = lock(file) // where locks fail, so do those that would remove it
+	}
+	return file, err
 }
 
 func (a *app) hqRestoreCommand() *cobra.Command {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -54,12 +55,19 @@ configuration has no token then run under your own name, with the role of your g
 func (a *app) logoutCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "logout",
-		Short: "Forget the sign-on on this machine",
+		Short: "End the sign-on, and forget it on this machine",
 		Args:  arguments(0, 0),
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			_, path, err := a.sessionFile()
 			if err != nil {
 				return err
+			}
+			if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			signOut := a.atHQ(func(ctx context.Context, hq *hqclient.Client, _ []string) error { return hq.SignOut(ctx) })
+			if err := signOut(cmd, args); err != nil {
+				return errors.Join(fmt.Errorf("HQ has not ended the sign-on, so a copy of it works until it expires: %w", err), os.RemoveAll(path))
 			}
 			return os.RemoveAll(path)
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"slices"
@@ -28,19 +29,23 @@ func errBadToken() error {
 	return rpc.Errorf(http.StatusUnauthorized, "the token is missing, unknown or revoked")
 }
 
-// authorize returns the name of the request's token, if it has the role or a higher one.
+// authorize returns the name of the request's token, if it has the role or a higher one. A session that lacks nothing but
+// its date gives its name with signon.ErrOutOfDate.
 func (s *server) authorize(state *rollout.State, r *http.Request, need plan.Role) (string, error) {
 	token, err := s.authenticate(state, r)
-	if err != nil {
+	switch {
+	case allows(token.Role, need):
+		return token.Name, err
+	case errors.Is(err, signon.ErrOutOfDate):
+		return "", signon.ErrEnded
+	case err != nil:
 		return "", err
 	}
-	if !allows(token.Role, need) {
-		return "", rpc.Errorf(http.StatusForbidden, "this needs the role %s, and the token %s has the role %s", need, token.Name, token.Role)
-	}
-	return token.Name, nil
+	return "", rpc.Errorf(http.StatusForbidden, "this needs the role %s, and the token %s has the role %s", need, token.Name, token.Role)
 }
 
-// authenticate returns the name and role behind the request's token or session.
+// authenticate returns the name and role behind the request's token or session. It asks the identity folder too, since
+// the state may be from before a revocation.
 func (s *server) authenticate(state *rollout.State, r *http.Request) (plan.Token, error) {
 	// A token may revoke itself, and the other copies of that very request deserve the same answer as the first.
 	revokesItself := func(name string) bool {
@@ -48,15 +53,21 @@ func (s *server) authenticate(state *rollout.State, r *http.Request) (plan.Token
 		return e != nil && e.Action == api.ActionRevokeToken && e.By == name && r.Method == http.MethodDelete && r.PathValue("name") == name
 	}
 	bearer := pki.BearerToken(r.Header)
+	ended := s.endings.known.Load()
 	if signon.IsSession(bearer) {
-		person, ok := s.signOn.Open(bearer)
-		if !ok || state.SessionEnded(person.Name, person.Epoch) && !revokesItself(person.Name) {
+		person, err := s.signOn.Open(bearer)
+		for _, name := range []string{person.Name, person.Claimed} {
+			if (state.SessionEnded(name, person.Epoch) || ended.EndsSession(name, person.Epoch)) && !revokesItself(person.Name) {
+				return plan.Token{}, signon.ErrEnded
+			}
+		}
+		if person.Name != "" && s.SignOuts().Has(signOnOf(person)) && r.Pattern != routeSignOut {
 			return plan.Token{}, signon.ErrEnded
 		}
-		return plan.Token{Name: person.Name, Role: person.Role}, nil
+		return plan.Token{Name: person.Name, Role: person.Role}, err
 	}
 	hash := pki.HashToken(bearer)
-	if token, ok := state.Authenticate(hash); ok {
+	if token, ok := state.Authenticate(hash); ok && !ended.Ends(state, token.Name) {
 		return token.Token, nil
 	}
 	if token := state.Tokens[r.PathValue("name")]; token.Hash == hash && revokesItself(token.Name) {
@@ -76,6 +87,29 @@ func (s *server) roleOf(ctx context.Context) plan.Role {
 	return person.Role
 }
 
+// whileAuthorized returns a writer for a long answer, which fails once the caller's token or session has been ended.
+func (s *server) whileAuthorized(ctx context.Context, need plan.Role, w io.Writer) io.Writer {
+	return &authorizedWriter{server: s, request: callerOf(ctx).request, need: need, w: w}
+}
+
+type authorizedWriter struct {
+	server  *server
+	request *http.Request
+	need    plan.Role
+	w       io.Writer
+	checked *committed
+}
+
+func (a *authorizedWriter) Write(p []byte) (int, error) {
+	if now := a.server.machine.current.Load(); now != a.checked {
+		if _, err := a.server.authorize(now.State, a.request, a.need); err != nil {
+			return 0, err
+		}
+		a.checked = now
+	}
+	return a.w.Write(p)
+}
+
 // anyRole is what a call needs that every client makes, to find a replica that answers.
 const anyRole plan.Role = "viewer or backup"
 
@@ -91,15 +125,6 @@ func allows(role, need plan.Role) bool {
 	return slices.Index(plan.Ranks, role) >= slices.Index(plan.Ranks, need)
 }
 
-// authorizeStale is authorize for a state that may be from before the token was revoked, so it asks the identity folder too.
-func (s *server) authorizeStale(state *rollout.State, r *http.Request, need plan.Role) (string, error) {
-	name, err := s.authorize(state, r, need)
-	if err == nil && s.endings.known.Load().Ends(state, name) {
-		return "", errBadToken()
-	}
-	return name, err
-}
-
 // identify authorizes by this replica's state. Without a majority, the replicas within reach are asked too.
 func (s *server) identify(r *http.Request, need plan.Role, stale bool) (string, error) {
 	if !stale {
@@ -108,9 +133,9 @@ func (s *server) identify(r *http.Request, need plan.Role, stale bool) (string, 
 	return s.authorizeWithPeers(s.machine.state(), r, need)
 }
 
-// authorizeWithPeers is authorizeStale, and also refuses a token that any replica within reach knows to be revoked.
+// authorizeWithPeers is authorize, and also refuses a token that any replica within reach knows to be revoked.
 func (s *server) authorizeWithPeers(state *rollout.State, r *http.Request, need plan.Role) (string, error) {
-	name, err := s.authorizeStale(state, r, need)
+	name, err := s.authorize(state, r, need)
 	if err != nil {
 		return "", err
 	}

@@ -34,6 +34,12 @@ type backupLabel struct {
 	Epoch   plan.Epoch  `json:"epoch"`
 	Time    time.Time   `json:"time"`
 	State   plan.Digest `json:"state_sha256"`
+	// Sum is the hash of those fields that the state cannot vouch for. Backups of releases 1 and 2 have none.
+	Sum plan.Digest `json:"label_sha256,omitzero"`
+}
+
+func (l backupLabel) sum() plan.Digest {
+	return sha256.Sum256(fmt.Appendf(nil, "%d %d %d", l.Format, l.Epoch, l.Time.UnixNano()))
 }
 
 func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, models *modelstore.Store) error {
@@ -42,7 +48,9 @@ func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, models 
 		return err
 	}
 	now := time.Now().UTC()
-	label, err := json.Marshal(backupLabel{backupFormat, state.Cluster, state.Epoch, now, sha256.Sum256(encoded)})
+	facts := backupLabel{Format: backupFormat, Cluster: state.Cluster, Epoch: state.Epoch, Time: now, State: sha256.Sum256(encoded)}
+	facts.Sum = facts.sum()
+	label, err := json.Marshal(facts)
 	if err != nil {
 		return err
 	}
@@ -86,6 +94,8 @@ func readBackupState(archive *tar.Reader) (label backupLabel, _ *rollout.State, 
 		return label, nil, rollout.BadInput("the backup has format %d: %w", label.Format, rollout.ErrNewerFormat)
 	case err != nil:
 		return label, nil, badBackup(err)
+	case label.Sum != plan.Digest{} && label.Sum != label.sum():
+		return label, nil, badBackup(fmt.Errorf("%s does not match its checksum", labelFile))
 	}
 	if raw, err = readNext(archive, stateFile, maxState); err != nil {
 		return label, nil, err

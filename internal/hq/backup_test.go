@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,7 +25,7 @@ func TestAnHQThatHasLostChangesReplacesNoBackup(t *testing.T) {
 	a := c.agent("p01")
 	a.catchUp(1)
 	nightly := c.backup()
-	replace := func() error { return c.admin.Backup(ctx, io.Discard, QueryToReplace(bytes.NewReader(nightly))) }
+	replace := func() error { return c.admin.Backup(ctx, io.Discard, must(QueryToReplace(bytes.NewReader(nightly)))) }
 	c.publish("v3")
 	must(0, replace())
 
@@ -77,6 +79,10 @@ func TestABackupTokenOnlyBacksUpAndTheMetricShowsIt(t *testing.T) {
 		t.Error("the metric shows a backup before there was one")
 	}
 	c.await("a backup", func() bool { return nightly.Backup(ctx, io.Discard, api.BackupQuery{}) == nil })
+	if since := time.Since(began); c.backupAge() <= since {
+		t.Error("the metric shows a backup that nobody has saved")
+	}
+	must(0, nightly.BackupSaved(ctx))
 	leader, _, _ := c.leader()
 	c.stop(leader)
 	c.start(leader)
@@ -105,4 +111,49 @@ func TestVerifyFindsDamageAnywhereInABackup(t *testing.T) {
 	if VerifyIdentity(filepath.Join(other, "hq1"), contents.Cluster) == nil {
 		t.Error("another cluster's identity passes")
 	}
+}
+
+func TestEveryFlippedBitInABackupsLabelIsFoundOrHarmless(t *testing.T) {
+	c := newCluster(t)
+	c.newAdmin("second") // an empty HQ gives no backup
+	whole := c.backup()
+	want := must(VerifyBackup(t.Context(), bytes.NewReader(whole)))
+	start := bytes.Index(whole, []byte(`{"format"`))
+	for at := start; whole[at] != 0; at++ {
+		damaged := bytes.Clone(whole)
+		damaged[at] ^= 1
+		if got, err := VerifyBackup(t.Context(), bytes.NewReader(damaged)); err == nil && !reflect.DeepEqual(got, want) {
+			t.Fatalf("with byte %d flipped, it vouches for %+v", at-start, got)
+		}
+	}
+}
+
+func TestADamagedKeyFailsTheCheckOfAnIdentityFolder(t *testing.T) {
+	for _, name := range []string{"plan-key.pem", "ca-key.pem"} {
+		dir, other := t.TempDir(), t.TempDir()
+		must(Init(dir, []string{"127.0.0.1:1"}))
+		must(Init(other, []string{"127.0.0.1:1"}))
+		folder := filepath.Join(dir, "hq1")
+		cluster := must(pki.Load(folder)).Cluster()
+		must(0, VerifyIdentity(folder, cluster))
+		// Damage to a key's bytes gives another key.
+		must(0, os.Rename(filepath.Join(other, "hq1", name), filepath.Join(folder, name)))
+		if err := VerifyIdentity(folder, cluster); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestABackupOfAnotherClientCountsOnceItIsSent(t *testing.T) {
+	c := newFleet(t)
+	leader, _, _ := c.leader()
+	began := time.Now()
+	req := must(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+c.addrs[leader-1]+"/v1/backup", nil))
+	req.Header.Set("Authorization", "Bearer "+c.token)
+	c.await("a backup that counts", func() bool {
+		resp := must(c.agent("p01").http.Do(req))
+		defer resp.Body.Close()
+		must(io.Copy(io.Discard, resp.Body))
+		return c.backupAge() <= time.Since(began)
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -87,6 +88,7 @@ func (c *cluster) start(numbers ...int) {
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		c.fronts[n-1].pointAt(listener.Addr().String())
 		cfg := config.Machine{Name: pki.ReplicaName(n).ID, Identity: filepath.Join(c.dir, fmt.Sprintf("hq%d", n)), Data: c.data(n), Replicas: c.addrs}
+		cfg.SignOn = &config.SignOn{} // tests seal their own sessions, so no provider is called
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan error, 1)
 		go func() { done <- serve(ctx, cfg, needWeights, listener) }()
@@ -227,6 +229,8 @@ type front struct {
 	changed  sync.Cond
 	target   string
 	frozen   bool
+	// firewalls counts the times that the open connections were forgotten.
+	firewalls atomic.Int32
 }
 
 func newFront(t *testing.T) *front {
@@ -281,11 +285,15 @@ func (f *front) relay(outer net.Conn) {
 	if err != nil {
 		return
 	}
+	opened := f.firewalls.Load()
 	pump := func(to, from net.Conn) {
 		defer to.Close()
 		for buf := make([]byte, 32<<10); ; {
 			n, err := from.Read(buf)
 			f.awaitThaw()
+			if f.firewalls.Load() != opened {
+				n = 0
+			}
 			if _, failed := to.Write(buf[:n]); err != nil || failed != nil {
 				return
 			}

@@ -8,13 +8,19 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"kestrel/internal/config"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
 
+// portRetry is the pause before another try at a port that could not be opened.
+const portRetry = 5 * time.Second
+
 // serveCompanyPort serves the pages and the API under the company's certificate. It needs a port of its own, because machines
 // may call the same host name and must see the cluster's. It asks no client for a certificate, so nobody is a machine there.
+// No failure here ends the replica, which rollbacks need.
 func serveCompanyPort(ctx context.Context, pages config.Pages, handler http.Handler) error {
 	// The files are read at each handshake, so a renewal needs no restart. While they do not match, the last pair serves.
 	var latest atomic.Pointer[tls.Certificate]
@@ -27,17 +33,28 @@ func serveCompanyPort(ctx context.Context, pages config.Pages, handler http.Hand
 		return nil
 	}
 	if err := load(); err != nil {
-		return err
-	}
-	listener, err := net.Listen("tcp", pages.Listen)
-	if err != nil {
-		return err
+		slog.Error("the pages' port refuses callers until its certificate is mended", "error", err)
 	}
 	certificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		if err := load(); err != nil {
-			slog.Warn("keeping the last certificate", "error", err)
+		err := load()
+		if err != nil {
+			slog.Warn("keeping the last certificate, if there was one", "error", err)
 		}
-		return latest.Load(), nil
+		if pair := latest.Load(); pair != nil {
+			return pair, nil
+		}
+		return nil, err
 	}
-	return rpc.Serve(ctx, listener, &tls.Config{GetCertificate: certificate}, handler)
+	for {
+		listener, err := net.Listen("tcp", pages.Listen)
+		if err == nil {
+			err = rpc.Serve(ctx, listener, &tls.Config{GetCertificate: certificate}, handler)
+		}
+		if err != nil {
+			slog.Error("cannot serve the pages' port, and will try again", "error", err)
+		}
+		if !clock.Sleep(ctx, portRetry) {
+			return nil
+		}
+	}
 }

@@ -140,7 +140,7 @@ func open(cfg config.Machine) (*server, error) {
 	founded := rollout.New(identity.Cluster(), firstToken)
 	s := &server{
 		identity: identity, authority: authority, endings: endings, suspensions: suspensions, number: number, replicas: cfg.Replicas,
-		peers:   rpc.NewClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
+		peers:   rpc.NewLinkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 		founded: founded, machine: newMachine(founded),
 		turn: make(chan struct{}, 1), applicants: make(chan waiting, rollout.MaxApplicants), leaderless: clock.Now(),
 	}
@@ -165,9 +165,9 @@ func (s *server) handler(data string) http.Handler {
 	mux.Handle(modelstore.PathPrefix, rpc.Only(rpc.PreferBBR(s.shelf.store.Handler(paceModels(s.machine.state))), pki.HQ, pki.Site))
 	mux.Handle("POST "+rpc.PathPlan, rpc.Only(rpc.Handle(s.servePlan), pki.Site))
 	mux.Handle("POST "+rpc.PathExchange, rpc.Only(rpc.Handle(s.serveExchange), pki.Site))
+	mux.Handle("POST "+pathRelayed, rpc.Only(rpc.Handle(s.serveRelayed), pki.HQ))
 	mux.Handle("POST "+pathHold, rpc.Only(rpc.Handle(s.serveHold), pki.HQ))
 	mux.Handle("POST "+pathOrders, rpc.Only(rpc.Handle(s.serveOrders), pki.HQ))
-	mux.Handle("POST "+pathUnissued, rpc.Only(rpc.Handle(s.serveUnissued), pki.HQ))
 	mux.Handle("POST "+pathRevoked, rpc.Only(rpc.Handle(s.serveRevoked), pki.HQ))
 	mux.Handle("POST "+rpc.PathRatify, rpc.Only(rpc.Handle(s.serveRatify), pki.Site))
 	rpc.MountEnrol(mux, s.serveEnrol)

@@ -3,6 +3,7 @@ package hq
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -28,12 +29,12 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 		req.Holds.Epoch = req.After // all that an agent of release 1 says, while the fleet is upgraded
 	}
 	for {
-		// A booting replica's disk may be old, and an agent that has lost its own would take an old plan for the newest.
-		booting := s.log.Status().Booting
+		booting := s.log.Status().Booting // read before the state, which a boot replaces
 		_, noNewOrder := s.suspensions.changes.Get()
 		now := s.machine.current.Load()
 		var turn <-chan time.Time
-		if !booting && now.Epoch > req.After && now.Knows(from.Plant(), req.Holds) {
+		withheld := whyNoPlan(now.State, booting, from.Plant(), req)
+		if withheld == nil && now.Epoch > req.After && now.Knows(from.Plant(), req.Holds) {
 			if wait := s.planTurn(now, from.Plant()) - clock.Now(); wait > 0 {
 				turn = time.After(wait)
 			} else if signed, err := s.signedPlan(now, from.Plant()); signed != nil || err != nil {
@@ -43,8 +44,8 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 		if answer := s.stops(now.State, from.Plant(), req); len(answer.Orders)+len(answer.Withdrawn) > 0 {
 			return answer, nil
 		}
-		if booting {
-			return rpc.PlanAnswer{}, errors.New("this replica has not caught up since it started")
+		if withheld != nil {
+			return rpc.PlanAnswer{}, withheld
 		}
 		select {
 		case <-now.replaced:
@@ -54,6 +55,18 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 			return rpc.PlanAnswer{}, nil
 		}
 	}
+}
+
+// whyNoPlan returns the reason, if any, for which an agent must ask again and gets only orders and withdrawals meanwhile.
+func whyNoPlan(state *rollout.State, booting bool, plant fleet.PlantID, req rpc.PlanRequest) error {
+	switch {
+	case booting:
+		// Its disk may be old, and an agent that has lost its own would take an old plan for the newest.
+		return errors.New("this replica has not caught up since it started")
+	case req.Alone && state.LeapsOver(plant, req.Holds.Epoch):
+		return errors.New("the agent must first hear one of its nodes")
+	}
+	return nil
 }
 
 // stops returns the orders and withdrawals that an agent lacks. Any disk will do for a withdrawal, which stays true.
@@ -83,8 +96,40 @@ func (s *server) signedPlan(now *committed, plant fleet.PlantID) (*plan.Signed, 
 	return sign.(func() (*plan.Signed, error))()
 }
 
-// serveExchange takes in an agent's report and confirms the current epoch.
+// pathRelayed takes a relayedExchange from a follower, and gives a health.Confirmation.
+const pathRelayed = "/peer/v1/exchange"
+
+type relayedExchange struct {
+	Agent    string       `json:"agent"`
+	Exchange rpc.Exchange `json:"exchange"`
+}
+
+// serveExchange answers an agent, or passes its exchange on to the leader if it asks for that.
 func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchange) (health.Confirmation, error) {
+	if leadership, changed := s.log.Leader(); in.Relay && leadership.Leader != 0 && leadership.Leader != s.number {
+		ctx, cancel := clock.Until(ctx, changed)
+		defer cancel()
+		return rpc.Call[health.Confirmation](ctx, s.peers, s.replicas[leadership.Leader-1], pathRelayed, relayedExchange{from.ID, in})
+	}
+	return s.exchangeOnce(ctx, from, in)
+}
+
+func (s *server) serveRelayed(ctx context.Context, _ pki.Name, in relayedExchange) (health.Confirmation, error) {
+	agent, err := pki.ParseName(in.Agent)
+	if err != nil {
+		return health.Confirmation{}, err
+	}
+	return s.exchangeOnce(ctx, agent, in.Exchange)
+}
+
+// exchangeOnce lets the copies of an exchange share the work, or a leader that is slow would get each through every replica.
+func (s *server) exchangeOnce(ctx context.Context, from pki.Name, in rpc.Exchange) (health.Confirmation, error) {
+	answer, err, _ := s.copies.Do(fmt.Sprint(from.ID, " ", in.Nonce), func() (any, error) { return s.exchange(ctx, from, in) })
+	return answer.(health.Confirmation), err
+}
+
+// exchange takes in an agent's report and confirms the current epoch.
+func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (health.Confirmation, error) {
 	t, _ := s.leading()
 	if t == nil {
 		return health.Confirmation{}, errNotLeader

@@ -81,7 +81,7 @@ func (r rest) uploadCall(id, route string, receive receiver, format string) {
 	})
 }
 
-func (s *server) modelFiles(_ context.Context, in *named) (*huma.StreamResponse, error) {
+func (s *server) modelFiles(ctx context.Context, in *named) (*huma.StreamResponse, error) {
 	m, err := findModel(s.machine.state(), in.Version)
 	switch {
 	case err != nil:
@@ -93,7 +93,7 @@ func (s *server) modelFiles(_ context.Context, in *named) (*huma.StreamResponse,
 	}
 	return &huma.StreamResponse{Body: func(out huma.Context) {
 		out.SetHeader("Content-Type", "application/x-tar")
-		if err := s.shelf.store.WriteTar(out.BodyWriter(), m.Digest); err != nil {
+		if err := s.shelf.store.WriteTar(s.whileAuthorized(ctx, plan.Publisher, out.BodyWriter()), m.Digest); err != nil {
 			slog.Warn("a model's download broke off", "version", m.Version, "error", err)
 			// The status has been sent. This breaks the stream, so that no client takes it for whole.
 			panic(http.ErrAbortHandler)

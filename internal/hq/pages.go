@@ -9,8 +9,10 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/signon"
 	"kestrel/internal/hq/tracker"
 	hqweb "kestrel/internal/hq/web"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
 	"kestrel/internal/ui"
@@ -40,7 +42,17 @@ func (s *server) ownStatus(ctx context.Context) (api.Status, bool) {
 }
 
 // SignOuts implements web.SignOutStore.
-func (s *server) SignOuts() ui.SignOuts { return s.machine.current.Load().signOuts }
+func (s *server) SignOuts() ui.SignOuts {
+	return s.endings.known.Load().SignOuts.WithAll(s.machine.current.Load().signOuts)
+}
+
+// routeSignOut is the call of kestrel logout.
+const routeSignOut = "DELETE /v1/session"
+
+// signOnOf names a sign-on among the browsers' sessions.
+func signOnOf(p signon.Person) ui.Session {
+	return ui.Session{Name: "the sign-on of " + p.Name, Expires: p.Expires.UnixNano()}
+}
 
 // SignOut implements web.SignOutStore.
 func (s *server) SignOut(ctx context.Context, session ui.Session) error {
@@ -49,6 +61,14 @@ func (s *server) SignOut(ctx context.Context, session ui.Session) error {
 
 // pageCalls adds the calls that the control room needs beyond the command line's.
 func (r rest) pageCalls() {
+	answer(r, r.operation("sign-out", routeSignOut, viewing, "End the sign-on that makes this call"),
+		func(ctx context.Context, _ *struct{}) (struct{}, error) {
+			person, _ := r.signOn.Open(pki.BearerToken(callerOf(ctx).request.Header))
+			if person.Name == "" {
+				return struct{}{}, rollout.BadInput("this is a token, and no sign-on: revoke it instead")
+			}
+			return struct{}{}, r.SignOut(ctx, signOnOf(person))
+		})
 	answer(r, r.operation("caller", "GET /v1/caller", access{role: plan.Viewer, local: true, stale: true}, "Say whose token this is"),
 		func(ctx context.Context, _ *struct{}) (api.Caller, error) {
 			c, state := callerOf(ctx), r.machine.state()

@@ -33,6 +33,10 @@ func (r rest) recoveryCalls() {
 	backup := r.operation("backup", "GET /v1/backup", access{role: plan.Backup, local: true}, "Stream HQ's state, history and models")
 	backup.Responses = map[string]*huma.Response{"200": {Description: "A tar archive.", Content: map[string]*huma.MediaType{"application/x-tar": {}}}}
 	register(r, backup, r.backup)
+	answer(r, r.operation("backup-saved", "POST /v1/backup/saved", access{role: plan.Backup}, "Say that a backup is on disk, if it was asked for with "+api.HeaderConfirms),
+		func(ctx context.Context, _ *struct{}) (struct{}, error) {
+			return struct{}{}, r.noteBackup(ctx, time.Now().UTC())
+		})
 
 	rescuing := access{role: plan.Admin, local: true, stale: true}
 	restore := r.operation("restore", "PUT /v1/backup", rescuing, "Make a backup HQ's state")
@@ -42,7 +46,8 @@ func (r rest) recoveryCalls() {
 }
 
 func (s *server) backup(ctx context.Context, in *api.BackupQuery) (*huma.StreamResponse, error) {
-	state, began := s.machine.state(), time.Now().UTC()
+	now, began := s.machine.current.Load(), time.Now().UTC()
+	state := now.feeds.Mark(now.State)
 	if err := checkWorthSaving(in, state); err != nil {
 		return nil, err
 	}
@@ -51,12 +56,17 @@ func (s *server) backup(ctx context.Context, in *api.BackupQuery) (*huma.StreamR
 	}
 	return &huma.StreamResponse{Body: func(out huma.Context) {
 		out.SetHeader("Content-Type", "application/x-tar")
-		if err := writeBackup(ctx, out.BodyWriter(), state, s.shelf.store); err != nil {
+		if err := writeBackup(ctx, s.whileAuthorized(ctx, plan.Backup, out.BodyWriter()), state, s.shelf.store); err != nil {
 			slog.Error("backup failed", "error", err)
 			// The status has been sent. This breaks the stream, so that no client takes it for whole.
 			panic(http.ErrAbortHandler)
 		}
-		s.noteBackup(ctx, began)
+		if out.Header(api.HeaderConfirms) != "" {
+			return
+		}
+		if err := s.noteBackup(ctx, began); err != nil {
+			slog.Warn("cannot record the time of a backup", "error", err)
+		}
 	}}, nil
 }
 
@@ -74,13 +84,11 @@ func checkWorthSaving(in *api.BackupQuery, state *rollout.State) error {
 }
 
 // noteBackup commits the time of a backup for the metric. It is no change to the fleet, so the history omits it.
-func (s *server) noteBackup(ctx context.Context, taken time.Time) {
+func (s *server) noteBackup(ctx context.Context, taken time.Time) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), api.Patience)
 	defer cancel()
 	// A replica of release 1 passes over an entry with this Seq.
-	if err := s.propose(ctx, &entry{Format: logFormat, Seq: math.MaxUint64, BackedUp: taken}); err != nil {
-		slog.Warn("cannot record the time of a backup", "error", err)
-	}
+	return s.propose(ctx, &entry{Format: logFormat, Seq: math.MaxUint64, BackedUp: taken})
 }
 
 func checkReason(reason string) error {
@@ -131,7 +139,7 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 			return nil, nil, err
 		}
 		var state *rollout.State
-		restore := rollout.Restore{Drill: in.Drill, Ended: *s.endings.known.Load()}
+		restore := rollout.Restore{Drill: in.Drill, Ended: s.endings.known.Load().Ended}
 		state, result, err = backup.RestoreOver(current, restore, rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
 		if err != nil {
 			return nil, nil, err
@@ -167,7 +175,7 @@ func (s *server) forceStart(ctx context.Context, in *forceQuery) (api.Result, er
 			return nil, err
 		}
 		slog.Warn("starting HQ by force", "by", c.name, "reason", in.Reason)
-		return json.Marshal(entry{Format: logFormat, ID: id, Override: &override{By: c.name, Time: time.Now(), Reason: in.Reason, Ended: *s.endings.known.Load()}})
+		return json.Marshal(entry{Format: logFormat, ID: id, Override: &override{By: c.name, Time: time.Now(), Reason: in.Reason, Ended: s.endings.known.Load().Ended}})
 	})
 	if err != nil {
 		return api.Result{}, err

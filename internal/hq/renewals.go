@@ -20,8 +20,9 @@ const (
 	renewalGap = 10 * time.Minute
 	// urgentLife is the life below which a certificate is renewed while its machine waits.
 	urgentLife = pki.CertificateLife / 4
-	// renewalCheck is how often a replica looks at its own certificate.
-	renewalCheck = time.Hour
+	// renewalCheck is how often a replica looks at its own certificate. One that it made while its clock was wrong keeps it
+	// out of HQ until the next look.
+	renewalCheck = 5 * time.Second
 )
 
 // renewals gathers the machines that have asked for a new certificate with months to spare. They call one by one, and an

@@ -34,7 +34,11 @@ func (r rest) rolloutCalls() {
 				return api.Result{}, err
 			}
 			command.SignOn = r.signOn != nil
-			return decide(ctx, propose(ctx, &in.Body.Options, command))
+			p := propose(ctx, &in.Body.Options, command)
+			if file.Settings.TwoPeople && !r.machine.state().Fleet.Settings.TwoPeople {
+				p.veto = r.refuseWithRelease1(ctx, "two_people")
+			}
+			return decide(ctx, p)
 		})
 	}
 	fleetCall(r.operation("apply-fleet", "PUT /v1/fleet", operating, "Replace the roster"), r.commit)
@@ -66,6 +70,10 @@ func (r rest) rolloutCalls() {
 		func(ctx context.Context, in *onVersion[*api.RollbackRequest]) (api.Result, error) {
 			body := cmp.Or(in.Body, &api.RollbackRequest{})
 			command := rollbackOf(in.Version, body)
+			if anticipate := callerOf(ctx).anticipate; anticipate != nil {
+				anticipate(propose(ctx, &body.Options, command).Request)
+				return api.Result{}, nil
+			}
 			if command.To != "" {
 				// A failure here must not hold up the rollback, and a repeat moves the lines that it has missed.
 				command.Stuck, _, _ = look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, now time.Duration) ([]fleet.LineID, error) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -13,9 +14,11 @@ import (
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/signon"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -53,6 +56,26 @@ type caller struct {
 	request *http.Request
 	// stream is the body of a local call.
 	stream io.Reader
+	// anticipate, if set, takes a rollback in the place of the log.
+	anticipate func(rollout.Request)
+	// refusal is the answer to a rollback whose session is out of date by this clock. Another replica may have taken
+	// it for valid, so the refusal must be recorded.
+	refusal error
+}
+
+// enter calls the handler as this caller.
+func (c caller) enter(w http.ResponseWriter, r *http.Request, handler http.HandlerFunc) {
+	c.id, c.request = r.Header.Get(api.HeaderRequestID), r
+	// There is only one encoding, and curl names another unless it is told.
+	r.Header.Set("Content-Type", "application/json")
+	handler(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
+}
+
+// withBody returns a copy of a request that has been read.
+func withBody(ctx context.Context, r *http.Request, body []byte) *http.Request {
+	again := r.WithContext(ctx)
+	again.Body = io.NopCloser(bytes.NewReader(body))
+	return again
 }
 
 type callerKey struct{}
@@ -69,6 +92,9 @@ func (s *server) route(w http.ResponseWriter, r *http.Request, a access, next ht
 		rpc.WriteError(w, errBadToken())
 	case len(r.Header.Get(api.HeaderRequestID)) > rollout.MaxRequestID:
 		rpc.WriteError(w, rpc.Errorf(http.StatusBadRequest, "%s may have at most %d bytes", api.HeaderRequestID, rollout.MaxRequestID))
+	case !utf8.ValidString(r.Header.Get(api.HeaderRequestID)):
+		// The log would keep other bytes, and so never know a repeat.
+		rpc.WriteError(w, rpc.Errorf(http.StatusBadRequest, "%s must be UTF-8", api.HeaderRequestID))
 	case a.local:
 		s.routeLocal(w, r, a, next)
 	default:
@@ -92,13 +118,11 @@ func (s *server) routeLocal(w http.ResponseWriter, r *http.Request, a access, ne
 func (s *server) routeToLeader(w http.ResponseWriter, r *http.Request, body []byte, a access, next http.HandlerFunc) {
 	c := caller{call: sha256.Sum256(fmt.Appendf(nil, "%s %s %s %s", pki.BearerToken(r.Header), r.Method, r.RequestURI, body))}
 	serve := func(ctx context.Context, w http.ResponseWriter) {
-		again := r.WithContext(ctx)
-		again.Body = io.NopCloser(bytes.NewReader(body))
-		s.bodies.parse(body, func() { s.admit(w, again, a, c, next) })
+		s.bodies.parse(body, func() { s.admit(w, withBody(ctx, r, body), a, c, next) })
 	}
 	var order *plan.Order
 	if a.suspends {
-		order = s.anticipate(r, body)
+		order = s.anticipate(r, body, next)
 	}
 	answer, lost := s.findLeader(r, body, c.call.String()+r.Header.Get(api.HeaderRequestID), a, serve)
 	switch {
@@ -187,14 +211,15 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, a access, c calle
 		w.Header().Set(api.HeaderStale, "true")
 	}
 	var err error
-	if c.name, err = s.identify(r, a.role, c.stale); err != nil {
+	c.name, err = s.identify(r, a.role, c.stale)
+	if a.suspends && errors.Is(err, signon.ErrOutOfDate) {
+		c.refusal, err = err, nil
+	}
+	if err != nil {
 		rpc.WriteError(w, err)
 		return
 	}
-	c.id, c.request = r.Header.Get(api.HeaderRequestID), r
-	// There is only one encoding, and curl names another unless it is told.
-	r.Header.Set("Content-Type", "application/json")
-	next(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
+	c.enter(w, r, next)
 }
 
 func (s *server) barrier(ctx context.Context, patience time.Duration) error {

@@ -1,10 +1,8 @@
 package hq
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -29,14 +27,10 @@ import (
 
 const (
 	// pathOrders takes another replica's plan.Orders.
-	pathOrders = "/peer/v1/orders"
-	// pathUnissued takes a refusedRollback, and gives this replica's rollout.Word on it.
-	pathUnissued = "/peer/v1/unissued"
+	pathOrders   = "/peer/v1/orders"
 	ordersFormat = 1
 	// reportPace is the time between a replica's reports of its orders. An ordinary rollback is committed before the first.
 	reportPace = 250 * time.Millisecond
-	// bootLook is how often a replica that has just started looks whether it may issue orders.
-	bootLook = 10 * time.Millisecond
 )
 
 // suspensions keeps this replica's stop orders for its handlers, and on its disk.
@@ -45,7 +39,6 @@ type suspensions struct {
 	// changes counts the orders that have been added.
 	changes watch.Value[int]
 
-	// mu is also held from reading the state to issuing an order, or to giving the replica's word that it has issued none.
 	mu    sync.Mutex
 	rules *rollout.ReplicaOrders
 	// obeyed says, for the plants whose agents have had an order from this replica, whether they obey it.
@@ -124,26 +117,26 @@ func (s *suspensions) save(state *rollout.State) error {
 }
 
 // anticipate suspends the version of a rollback that this replica's own state would accept, and returns the order.
-// It returns nil for any other request, which the leader then answers alone.
-func (s *server) anticipate(r *http.Request, body []byte) *plan.Order {
-	var in api.RollbackRequest
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	// What the leader would refuse unread must not be anticipated, and no plain rollback is long.
-	const longest = 8 * plan.MaxReason
-	if len(body) > longest || r.URL.RawQuery != "" || len(body) > 0 && (!json.Valid(body) || decoder.Decode(&in) != nil) {
+// It returns nil for any other request, which the leader then answers alone. The API's own handler reads the request,
+// so that nothing is anticipated which the leader would refuse unread.
+func (s *server) anticipate(r *http.Request, body []byte, handler http.HandlerFunc) (order *plan.Order) {
+	const longest = 8 * plan.MaxReason // no plain rollback is long
+	now := s.machine.current.Load()
+	name, err := s.authorize(now.State, r, rollingBack.role)
+	if err != nil || now.Drill() || len(body) > longest {
 		return nil
 	}
+	c := caller{name: name, anticipate: func(req rollout.Request) { order = s.issue(req) }}
+	c.enter(&reply{header: http.Header{}}, withBody(r.Context(), r, body), handler)
+	return order
+}
+
+func (s *server) issue(req rollout.Request) *plan.Order {
 	s.suspensions.mu.Lock()
 	defer s.suspensions.mu.Unlock()
-	now, id := s.machine.current.Load(), r.Header.Get(api.HeaderRequestID)
-	name, err := s.authorizeStale(now.State, r, rollingBack.role)
-	if err != nil || now.Drill() {
-		return nil
-	}
-	command := rollbackOf(plan.Version(r.PathValue("version")), &in)
-	req := rollout.Request{ID: id, By: name, Time: time.Now(), Expect: in.Expect, Reason: in.Reason, Command: command}
-	order, err := s.suspensions.rules.Issue(now.State, req, now.answerTo(id) != nil, s.identity.SignOrder)
+	now := s.machine.current.Load()
+	req.Time = time.Now()
+	order, err := s.suspensions.rules.Issue(now.State, req, now.answerTo(req.ID) != nil, s.identity.SignOrder)
 	if err != nil {
 		slog.Error("cannot sign a stop order", "error", err)
 	}
@@ -215,14 +208,6 @@ func (s *server) serveOrders(_ context.Context, _ pki.Name, orders plan.Orders) 
 
 // settleOrders saves the orders that stand and reports them to the other replicas, and decides them when this one leads.
 func (s *server) settleOrders(ctx context.Context) error {
-	for s.log.Status().Booting {
-		if !clock.Sleep(ctx, bootLook) {
-			return nil
-		}
-	}
-	s.suspensions.mu.Lock()
-	s.suspensions.rules.Booted(s.machine.state())
-	s.suspensions.mu.Unlock()
 	for clock.Sleep(ctx, reportPace) {
 		if err := s.suspensions.save(s.machine.state()); err != nil {
 			slog.Debug("cannot save the stop orders", "error", err)
@@ -257,55 +242,22 @@ func (s *server) settle(ctx context.Context, o plan.Order) {
 	}
 }
 
-// rollBack commits a rollback. Before it refuses a plain one, it makes sure that no replica's order outlasts the refusal.
+// rollBack commits a rollback. Before it refuses a plain one, it lifts any order that a replica has issued for it.
 func (s *server) rollBack(ctx context.Context, p proposal, v plan.Version) (api.Result, error) {
+	p.veto = callerOf(ctx).refusal
 	result, refusal := s.commit(ctx, p)
-	if !p.Plain() || statusOf(refusal) != http.StatusConflict {
+	if refusal == nil || statusOf(refusal) >= http.StatusInternalServerError {
 		return result, refusal
 	}
-	if !rollout.NoneIssued(s.askForWords(ctx, refusedRollback{p.ID, v}), len(s.replicas)) {
-		refuse := rollout.Request{By: p.By, Reason: p.Reason, Command: rollout.Refuse{Version: v, Why: refusal.Error()}}
+	refusal = cmp.Or(p.veto, refusal)
+	// Input that is bad here is bad at every replica, so only these two refusals can have an order.
+	if status := statusOf(refusal); p.Plain() && (status == http.StatusConflict || status == http.StatusUnauthorized) {
+		// The id makes one entry of all the copies of the request.
+		id := pki.HashToken("refusal of " + p.ID).String()
+		refuse := rollout.Request{ID: id, By: p.By, Reason: p.Reason, Command: rollout.Refuse{Version: v, Why: refusal.Error()}}
 		if _, err := s.commit(ctx, proposal{Request: refuse}); err != nil {
 			return result, err
 		}
 	}
 	return result, refusal
-}
-
-type refusedRollback struct {
-	Request string       `json:"request"`
-	Version plan.Version `json:"version"`
-}
-
-// askForWords returns the words of the replicas that answer within a second, or as many as show that an order may exist.
-func (s *server) askForWords(ctx context.Context, refused refusedRollback) (words []rollout.Word) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	doubt := func(answers []peerAnswer[rollout.Word]) bool {
-		return slices.ContainsFunc(answers, func(a peerAnswer[rollout.Word]) bool { return a.value != rollout.Unissued })
-	}
-	for _, a := range askAll(ctx, s, pathUnissued, s.serveUnissued, refused, doubt) {
-		if a.err == nil {
-			words = append(words, a.value)
-		}
-	}
-	return words
-}
-
-// serveUnissued waits until this replica can give its word.
-func (s *server) serveUnissued(ctx context.Context, _ pki.Name, refused refusedRollback) (rollout.Word, error) {
-	for {
-		s.suspensions.mu.Lock()
-		now := s.machine.current.Load()
-		word := s.suspensions.rules.Word(now.State, refused.Request, refused.Version, now.answerTo(refused.Request) != nil)
-		s.suspensions.mu.Unlock()
-		if word != rollout.NotYet {
-			return word, nil
-		}
-		select {
-		case <-now.replaced:
-		case <-ctx.Done():
-			return word, ctx.Err()
-		}
-	}
 }

@@ -1,15 +1,20 @@
 package hq
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
 )
 
 func (c *cluster) awaitHistory(text string) {
@@ -32,34 +37,62 @@ func TestAnOrderOutlivesItsReplicasRestartAndIsDecided(t *testing.T) {
 	c.awaitHistory("rolled back v2")
 }
 
-func TestABootingReplicaIssuesNoOrder(t *testing.T) {
+func TestAReplicaThatWaitsToBootIssuesAnOrderThatIsDecidedLater(t *testing.T) {
 	c := newFleet(t)
+	c.reboot(1, 2, 3)
 	c.stop(1, 2, 3)
 	c.start(1)
-	if _, err := c.client(c.token).Rollback(t.Context(), "v2", "", api.Options{}); !errors.Is(err, hqclient.ErrUnavailable) {
+	if _, err := c.client(c.token).Rollback(t.Context(), "v2", "", api.Options{}); !errors.Is(err, hqclient.ErrOutcomeUnknown) {
 		t.Fatalf("rollback: %v", err)
+	}
+	if orders := c.agent("p01").orders(1); len(orders) != 1 || orders[0].Version != "v2" {
+		t.Errorf("the plant is given the orders %+v", orders)
+	}
+	c.start(2, 3)
+	c.leader()
+	c.awaitHistory("rolled back v2")
+}
+
+// reboot restarts the replicas in turn. Each then holds on its disk all that was committed before.
+func (c *cluster) reboot(numbers ...int) {
+	for _, n := range numbers {
+		c.stop(n)
+		c.start(n)
+		c.leader()
 	}
 }
 
-func TestARefusalRaisesTheEpochOnlyIfAReplicaMayHaveIssuedAnOrder(t *testing.T) {
+// orders returns those that a replica has for the plant, if it has any within a second.
+func (a *agent) orders(n int) plan.Orders {
+	ctx, cancel := context.WithTimeout(a.Context(), time.Second)
+	defer cancel()
+	request := rpc.PlanRequest{After: math.MaxUint32, Versions: []plan.Version{"v1", "v2"}}
+	answer, _ := rpc.Call[rpc.PlanAnswer](ctx, a.http, a.addrs[n-1], rpc.PathPlan, request)
+	return answer.Orders
+}
+
+func TestEachRefusalOfAPlainRollbackIsRecordedOnce(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
-	epochAfterRefusal := func() plan.Epoch {
-		_, err := c.client(c.token).Rollback(ctx, "v1", "", api.Options{})
-		c.wantRefusal(err, http.StatusConflict, "nothing was rolled back")
-		return must(c.admin.Status(ctx, "*")).Epoch
-	}
 	before := must(c.admin.Status(ctx, "*")).Epoch
-	if after := epochAfterRefusal(); after != before {
-		t.Errorf("with every replica's word, the epoch went from %d to %d", before, after)
+	for n := 1; n <= 3; n++ {
+		if status, text := c.raw(n, http.MethodPut, "/v1/rollbacks/v1", "one request", nil); status != http.StatusConflict {
+			t.Fatalf("%d: %s", status, text)
+		}
 	}
-	_, a, _ := c.leader()
-	c.stop(a)
-	if after := epochAfterRefusal(); after != before+1 {
-		t.Errorf("with a replica silent, the epoch went from %d to %d", before, after)
+	if after := must(c.admin.Status(ctx, "*")).Epoch; after != before+1 {
+		t.Errorf("the epoch went from %d to %d", before, after)
 	}
-	c.start(a)
-	c.leader()
-	if after := epochAfterRefusal(); after != before+2 {
-		t.Errorf("with a replica that may have lost an order in its restart, the epoch went from %d to %d", before+1, after)
+}
+
+func TestARollbackThatTheAPICannotReadLeavesNoOrder(t *testing.T) {
+	c := newFleet(t)
+	leader, _, _ := c.leader()
+	for i, body := range []string{`null`, `{"reason": 1}`, `{"other": 1}`, `[]`} {
+		if status, text := c.raw(leader, http.MethodPut, "/v1/rollbacks/v2", fmt.Sprint(i), strings.NewReader(body)); status != http.StatusUnprocessableEntity {
+			t.Errorf("%s gave %d: %s", body, status, text)
+		}
+	}
+	if orders := c.agent("p01").orders(leader); len(orders) > 0 || must(c.admin.Model(t.Context(), "v2")).Withdrawn {
+		t.Errorf("v2 is withdrawn, or has the orders %+v", orders)
 	}
 }

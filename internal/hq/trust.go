@@ -11,23 +11,30 @@ import (
 
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/ui"
 )
 
 const (
-	// endedFile, in a replica's identity folder, holds its rollout.Ended.
+	// endedFile, in a replica's identity folder, holds its ended.
 	endedFile   = "ended.json"
 	endedFormat = 1
 )
 
+// ended adds to the state's endings those of single sessions, which the log keeps beside it.
+type ended struct {
+	rollout.Ended
+	SignOuts ui.SignOuts `json:"sign_outs,omitempty"`
+}
+
 // endings is every revocation and rotation that this replica has seen, whatever has become of its data folder since.
 type endings struct {
 	path    string
-	known   atomic.Pointer[rollout.Ended]
+	known   atomic.Pointer[ended]
 	unsaved bool
 }
 
 func loadEndings(path string) (*endings, error) {
-	var known rollout.Ended
+	var known ended
 	if err := durable.Load(path, endedFormat, &known); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -37,8 +44,11 @@ func loadEndings(path string) (*endings, error) {
 }
 
 // note is for one goroutine at a time.
-func (e *endings) note(state *rollout.State) error {
-	known, grown := e.known.Load().With(state)
+func (e *endings) note(now *committed) error {
+	before := e.known.Load()
+	trust, grown := before.With(now.State)
+	known := ended{trust, before.SignOuts.WithAll(now.signOuts)}
+	grown = grown || !maps.EqualFunc(known.SignOuts, before.SignOuts, slices.Equal)
 	if e.known.Store(&known); !grown && !e.unsaved {
 		return nil
 	}
@@ -51,19 +61,19 @@ func (e *endings) note(state *rollout.State) error {
 func (s *server) keepTrust(ctx context.Context) error {
 	for {
 		now := s.machine.current.Load()
-		s.noteTrust(now.State)
+		s.noteTrust(now)
 		select {
 		case <-now.replaced:
 		case <-ctx.Done():
-			s.noteTrust(s.machine.state())
+			s.noteTrust(s.machine.current.Load())
 			return nil
 		}
 	}
 }
 
-func (s *server) noteTrust(state *rollout.State) {
-	s.identity.Revoke(slices.Collect(maps.Keys(state.Revoked))...)
-	if err := errors.Join(s.identity.SaveTrust(), s.endings.note(state)); err != nil {
+func (s *server) noteTrust(now *committed) {
+	s.identity.Revoke(slices.Collect(maps.Keys(now.Revoked))...)
+	if err := errors.Join(s.identity.SaveTrust(), s.endings.note(now)); err != nil {
 		slog.Error("cannot save the revocations in the identity folder", "error", err)
 	}
 }

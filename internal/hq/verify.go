@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"time"
 
@@ -60,13 +61,17 @@ func VerifyIdentity(dir, cluster string) error {
 }
 
 // QueryToReplace returns the query for a backup that is to take the place of the one in r.
-// It is empty if r holds nothing that a restore could use.
-func QueryToReplace(r io.Reader) api.BackupQuery {
+// It is empty if r holds nothing that a restore could use, and an error if that cannot be told.
+func QueryToReplace(r io.Reader) (api.BackupQuery, error) {
 	_, state, err := readBackupState(tar.NewReader(r))
-	if err != nil {
-		return api.BackupQuery{}
+	_, unread := errors.AsType[*fs.PathError](err)
+	switch {
+	case unread, errors.Is(err, rollout.ErrNewerFormat):
+		return api.BackupQuery{}, err
+	case err != nil:
+		return api.BackupQuery{}, nil //nolint:nilerr // it is no backup
 	}
-	return api.BackupQuery{Replaces: headOf(state)}
+	return api.BackupQuery{Replaces: headOf(state)}, nil
 }
 
 const headFormat = "%d-%x"

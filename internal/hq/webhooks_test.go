@@ -1,6 +1,8 @@
 package hq
 
 import (
+	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -9,9 +11,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/webhook"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/plan"
 )
@@ -91,5 +95,40 @@ func TestAModelThatNoNodeCouldLoadIsRefused(t *testing.T) {
 	}
 	if status, text := c.raw(1, http.MethodPut, "/v1/models/v1", "", jsonBody(api.PublishRequest{Model: upload.Model})); status != http.StatusPreconditionFailed {
 		t.Errorf("publishing it all the same: %d %s", status, text)
+	}
+}
+
+func TestARestoreTellsWhatItsBackupHadNotToldAndWhatItPaused(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	var up atomic.Bool
+	var got sync.Map
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var e webhook.Event
+		if !up.Load() || json.NewDecoder(r.Body).Decode(&e) != nil {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		got.Store(fmt.Sprint(e.Type, " ", e.Data.Version), true)
+	}))
+	defer receiver.Close()
+	_, _, err := c.admin.AddWebhook(ctx, "on-call", receiver.URL, api.Options{})
+	must(0, err)
+	c.publish("v3")
+	must(c.admin.Republish(ctx, "v3", "v3-prod", api.Options{Reason: "a twin"}))
+	must(c.admin.Rollback(ctx, "v3", "", api.Options{}))
+	c.startRollout()
+	backup := c.backup()
+	c.wipe(1, 2, 3)
+	up.Store(true)
+	c.start(1, 2, 3)
+	c.leader()
+	must(c.restore(backup, false))
+	a := c.agent("p01")
+	for _, event := range []string{"rollout.rolled_back v3", "rollout.rolled_back v3-prod", "rollout.paused v2"} {
+		c.await(event, func() bool {
+			a.report(nil)
+			_, told := got.Load(event)
+			return told
+		})
 	}
 }

@@ -78,6 +78,10 @@ func newWriter(dir folder, disk disk) *writer {
 }
 
 func (w *writer) write(c chunk, data []byte) error {
+	// Transfers that begin together have all counted on the same room.
+	if err := w.disk.checkRoom(string(w.dir), int64(len(data))); err != nil {
+		return err
+	}
 	f, err := os.OpenFile(w.dir.file(c.path), os.O_WRONLY, 0)
 	if err != nil {
 		return err

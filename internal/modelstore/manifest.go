@@ -1,6 +1,7 @@
 package modelstore
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -26,6 +27,8 @@ const (
 	manifestFormat = 1
 	// maxManifest has room for a model at all of the limits at once.
 	maxManifest = 32 << 20
+	// maxCommas bounds the elements of a manifest before it is parsed. A model at the limits has about half as many.
+	maxCommas = 1 << 20
 	// maxChunk is the longest chunk that a manifest may have, however it was cut.
 	maxChunk = 4 << 20
 )
@@ -92,6 +95,9 @@ func parseManifestOf(model plan.Model, raw []byte) (*manifest, error) {
 }
 
 func parseManifest(raw []byte) (*manifest, error) {
+	if bytes.Count(raw, []byte(",")) > maxCommas {
+		return nil, badModel("its manifest lists more than %d files of %d GiB in all can have", MaxFiles, MaxSize>>30)
+	}
 	var l listing
 	err := json.Unmarshal(raw, &l)
 	switch {

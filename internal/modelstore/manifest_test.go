@@ -130,3 +130,11 @@ func FuzzParseManifest(f *testing.F) {
 		}
 	})
 }
+
+func TestAManifestOfMillionsOfEmptyFilesIsRefusedUnread(t *testing.T) {
+	raw := []byte(`{"format":1,"files":[` + strings.Repeat("{},", 2<<20) + "{}]}")
+	var err error
+	if allocations := testing.AllocsPerRun(1, func() { _, err = parseManifest(raw) }); !errors.Is(err, ErrBadModel) || allocations > 20 {
+		t.Errorf("got %v after %.0f allocations", err, allocations)
+	}
+}

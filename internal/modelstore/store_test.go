@@ -163,3 +163,21 @@ func TestVerifyFindsAManifestThatRotsWhileTheStoreRuns(t *testing.T) {
 	m.open(m.dir)
 	must(t, m.Verify(t.Context(), r.model))
 }
+
+func TestAnUploadStopsAtTheReserveWhenSomethingElseTakesTheRoom(t *testing.T) {
+	upload, err := Scan(writeFiles(t, map[string][]byte{"weights.bin": make([]byte, 4<<20)}))
+	must(t, err)
+	s, err := Open(t.TempDir())
+	must(t, err)
+	free, write := int64(reserve+5<<20), s.disk.writeAt
+	s.disk.free = func(string) (int64, error) { return free, nil }
+	s.disk.writeAt = func(f *os.File, data []byte, offset int64) (int, error) {
+		free -= 2 * int64(len(data)) // as does a second transfer
+		return write(f, data, offset)
+	}
+	content := upload.Open()
+	defer content.Close()
+	if _, err := s.Receive(t.Context(), content); !errors.Is(err, ErrDiskFull) || free < reserve-1<<20 {
+		t.Errorf("got %v, with %d bytes free", err, free)
+	}
+}

@@ -4,11 +4,13 @@ import (
 	"archive/tar"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
+	"time"
 
 	"kestrel/internal/plan"
 )
@@ -16,11 +18,31 @@ import (
 // maxEntries leaves room in an archive for the folders of a model's files.
 const maxEntries = 4 * MaxFiles
 
-// WriteTar writes the files of a stored model as a tar archive.
+// WriteTar writes the files of a stored model as a tar archive. It stops at damage, and marks the model for repair.
 func (s *Store) WriteTar(w io.Writer, digest plan.Digest) error {
-	archive := tar.NewWriter(w)
-	if err := archive.AddFS(os.DirFS(s.Dir(digest))); err != nil {
-		return err
+	var m *manifest
+	e := s.lookup(digest)
+	if e != nil {
+		m = e.manifest()
+	}
+	if m == nil {
+		return fmt.Errorf("%w: its manifest is missing or wrong", ErrDamaged)
+	}
+	archive, buf, next := tar.NewWriter(w), make([]byte, m.longest), 0
+	for _, f := range m.files {
+		if err := archive.WriteHeader(&tar.Header{Name: f.Path, Size: f.Size, Mode: 0o644, ModTime: time.Now()}); err != nil {
+			return err
+		}
+		for range f.Chunks {
+			data, err := e.read(m, next, buf)
+			if err != nil {
+				return err
+			}
+			if _, err := archive.Write(data); err != nil {
+				return err
+			}
+			next++
+		}
 	}
 	return archive.Close()
 }

@@ -4,10 +4,13 @@ import (
 	"archive/tar"
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"kestrel/internal/pki"
 )
 
 func archiveOf(t *testing.T, headers ...tar.Header) []byte {
@@ -51,5 +54,14 @@ func TestAnArchiveThatIsNoModelIsRefusedAndLeavesNothing(t *testing.T) {
 		if after, _ := os.ReadDir(dir); len(after) != len(before) {
 			t.Errorf("%s: the store is left with %v", words, after)
 		}
+	}
+}
+
+func TestAnArchiveOfADamagedModelBreaksOffAndStartsTheRepair(t *testing.T) {
+	m := newRig(t, 4).holder(pki.HQ)
+	must(t, m.WriteTar(io.Discard, m.r.model.Digest))
+	m.flipBit(2)
+	if err := m.WriteTar(io.Discard, m.r.model.Digest); !errors.Is(err, ErrDamaged) || m.Has(m.r.model.Digest) {
+		t.Errorf("got %v, and the store still has the model: %v", err, m.Has(m.r.model.Digest))
 	}
 }

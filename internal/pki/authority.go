@@ -7,11 +7,14 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
+	"fmt"
 	"net/url"
 	"path/filepath"
 	"strings"
 	"sync"
 	"time"
+
+	"kestrel/internal/platform/durable"
 )
 
 const (
@@ -60,8 +63,16 @@ func LoadAuthority(dir string) (*Authority, error) {
 	ca, err1 := readCert(filepath.Join(dir, CAFile))
 	caKey, err2 := readKey(filepath.Join(dir, caKeyFile))
 	planKey, err3 := readPEM[ed25519.PrivateKey](filepath.Join(dir, planKeyFile), x509.ParsePKCS8PrivateKey)
-	if err := errors.Join(err1, err2, err3); err != nil {
+	trust, err4 := readTrust(dir)
+	if err := errors.Join(err1, err2, err3, err4); err != nil {
 		return nil, err
+	}
+	// Most damage to a key gives another valid key.
+	switch {
+	case !caKey.PublicKey.Equal(ca.PublicKey):
+		return nil, fmt.Errorf("%s: %w: it is not the key of %s", filepath.Join(dir, caKeyFile), durable.ErrDamaged, CAFile)
+	case !trust.PlanKeys.Keys[0].Equal(planKey.Public()):
+		return nil, fmt.Errorf("%s: %w: it is not the key that %s names", filepath.Join(dir, planKeyFile), durable.ErrDamaged, trustFile)
 	}
 	return &Authority{ca: ca, caKey: caKey, planKey: planKey}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/x509"
+	"time"
 )
 
 // SessionKey returns the key that seals HQ's browser sessions. It is the same on every replica.
@@ -23,4 +24,17 @@ func sessionKey(private crypto.Signer) [32]byte {
 		panic(err) // only a far longer key fails
 	}
 	return [32]byte(key)
+}
+
+const (
+	// SessionLife outlasts a shift. It is also how long a person keeps a role after leaving its group.
+	SessionLife = 12 * time.Hour
+	// sessionSkew is how far a clock may be behind that of the machine at which a session began.
+	sessionSkew = time.Hour
+)
+
+// SessionInDate reports whether a session that ends at the given time may be used now. One with more than its life left
+// began on a clock that was ahead.
+func SessionInDate(expires, now time.Time) bool {
+	return now.Before(expires) && expires.Sub(now) <= SessionLife+sessionSkew
 }

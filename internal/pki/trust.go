@@ -86,14 +86,21 @@ func keyID(publicKeyInfo []byte) plan.KeyID {
 	return plan.KeyID(base64.RawURLEncoding.EncodeToString(sum[:18]))
 }
 
-func (id *Identity) loadTrust() error {
-	var saved savedTrust
-	path := filepath.Join(id.dir, trustFile)
+func readTrust(dir string) (saved savedTrust, _ error) {
+	path := filepath.Join(dir, trustFile)
 	if err := durable.Load(path, trustFormat, &saved); err != nil {
-		return err
+		return saved, err
 	}
 	if len(saved.PlanKeys.Keys) == 0 {
-		return fmt.Errorf("%s: %w", path, durable.ErrDamaged)
+		return saved, fmt.Errorf("%s: %w", path, durable.ErrDamaged)
+	}
+	return saved, nil
+}
+
+func (id *Identity) loadTrust() error {
+	saved, err := readTrust(id.dir)
+	if err != nil {
+		return err
 	}
 	id.planKeys, id.revoked, id.calls = saved.PlanKeys, map[plan.KeyID]bool{}, map[*call]bool{}
 	id.reserved = map[Name]plan.KeyID{}

@@ -66,8 +66,22 @@ type Plan struct {
 	Joins []Join `json:"joins,omitempty"`
 	// Revoked lists the keys of the plant's machines that have been revoked.
 	Revoked []KeyID `json:"revoked,omitempty"`
+	// Ended is only kept for HQ, which learns from it what a restore has brought back.
+	Ended Ended `json:"ended,omitzero"`
 	// Key is the number of the key that signs the plan. It starts at zero, and each rotation raises it.
 	Key int `json:"key,omitempty"`
+}
+
+// Ended has the latest of HQ's own tokens that are revoked, and the epochs at which people's sessions were last ended.
+type Ended struct {
+	Tokens    []EndedToken     `json:"tokens,omitempty"`
+	SignedOut map[string]Epoch `json:"signed_out,omitempty"`
+}
+
+// EndedToken is a token with the time of its revocation.
+type EndedToken struct {
+	Token
+	Revoked time.Time `json:"revoked"`
 }
 
 // KeyID is the hash of a machine's public key, which stays the same when its certificate is renewed.

@@ -9,7 +9,8 @@ import (
 const (
 	// PathPlan takes a PlanRequest and gives a PlanAnswer. Any replica answers it.
 	PathPlan = "/plant/v1/plan"
-	// PathExchange takes an Exchange and gives a health.Confirmation. Only the leader answers it; the others refuse at once.
+	// PathExchange takes an Exchange and gives a health.Confirmation. Only the leader answers it; the others refuse at once,
+	// unless they are asked to relay it.
 	PathExchange = "/plant/v1/exchange"
 )
 
@@ -24,7 +25,7 @@ type PlanRequest struct {
 	// in its plan lifts.
 	Orders []plan.OrderID `json:"orders,omitempty"`
 	Void   []plan.OrderID `json:"void,omitempty"`
-	// Alone says that the agent has heard none of its nodes since it started, which may hold a newer plan.
+	// Alone says that the agent has heard no node with its own plan or an older one, so the nodes may hold a newer one.
 	Alone bool `json:"alone,omitempty"`
 }
 
@@ -46,4 +47,6 @@ type Exchange struct {
 	Plan *plan.Signed `json:"plan,omitempty"`
 	// Orders has the suspensions that the plant holds. Like Plan, they are bytes that HQ signed.
 	Orders plan.Orders `json:"orders,omitempty"`
+	// Relay asks a follower to pass it on, since the agent may have no way to the leader.
+	Relay bool `json:"relay,omitempty"`
 }

@@ -35,7 +35,7 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 	for ctx.Err() == nil {
 		asking := s.nextAsking(ctx)
 		call, cancel := context.WithTimeout(ctx, rpc.MaxHold+exchangeTimeout)
-		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given)}
+		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given), Alone: asking.Alone}
 		answer, err := rpc.Call[rpc.PlanAnswer](call, s.link, replica, rpc.PathPlan, request)
 		cancel()
 		if len(answer.Orders)+len(answer.Withdrawn) > 0 && err == nil {
@@ -171,8 +171,10 @@ func (s *site) callLeader(ctx context.Context, last int, headStart time.Duration
 			if i != last {
 				<-alone.Done()
 			}
+			e := e
 			for backoff := (clock.Backoff{}); ctx.Err() == nil; backoff.Wait(ctx) {
 				c, err := rpc.Call[health.Confirmation](ctx, s.link, replica, rpc.PathExchange, e)
+				e.Relay = true // only from the second try on, so that a leader within reach answers first
 				if err == nil && c.Nonce != e.Nonce {
 					err = errors.New("the answer is to an earlier exchange")
 				}

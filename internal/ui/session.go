@@ -9,10 +9,9 @@ import (
 	"fmt"
 	"net/http"
 	"time"
-)
 
-// sessionLife outlasts a shift.
-const sessionLife = 12 * time.Hour
+	"kestrel/internal/pki"
+)
 
 // sessions seals tokens into cookies. A browser sends a cookie to every port of its host, so the cookie must be of no
 // use at the API. The token inside is checked at each request, so the session ends with it, or with a sign-out.
@@ -57,7 +56,7 @@ func (s sessions) open(r *http.Request, now time.Time) (session sealed) {
 	}
 	box, _ := base64.RawURLEncoding.DecodeString(cookie.Value) // what is left of a damaged one does not open
 	plain, err := s.aead.Open(nil, nil, box, nil)
-	if err != nil || json.Unmarshal(plain, &session) != nil || now.UnixNano() >= session.Expires {
+	if err != nil || json.Unmarshal(plain, &session) != nil || !pki.SessionInDate(time.Unix(0, session.Expires), now) {
 		return sealed{}
 	}
 	return session
@@ -66,7 +65,7 @@ func (s sessions) open(r *http.Request, now time.Time) (session sealed) {
 // begin returns the cookie of a new session.
 func (room *Room) begin(token, name string, now time.Time) *http.Cookie {
 	return room.sessions.seal(sealed{
-		Token: token, Expires: now.Add(sessionLife).UnixNano(), Machine: room.Machine,
+		Token: token, Expires: now.Add(pki.SessionLife).UnixNano(), Machine: room.Machine,
 		Elsewhere: room.SignOuts.SignOuts().Elsewhere(name, room.Machine),
 	})
 }

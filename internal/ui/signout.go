@@ -69,6 +69,18 @@ func (s SignOuts) With(session Session) SignOuts {
 	return next
 }
 
+// WithAll adds the sessions that the list lacks.
+func (s SignOuts) WithAll(more SignOuts) SignOuts {
+	for name, list := range more {
+		for _, expires := range list {
+			if session := (Session{name, expires}); !s.Has(session) {
+				s = s.With(session)
+			}
+		}
+	}
+	return s
+}
+
 // SignOutStore keeps the sign-outs for all machines that serve the same room.
 type SignOutStore interface {
 	// SignOuts is called after Options.Identify, and must be as current as that was.
@@ -109,11 +121,7 @@ func (f *SignOutFile) SignOut(_ context.Context, session Session) error {
 func (f *SignOutFile) Add(more SignOuts) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for name, list := range more {
-		for _, expires := range list {
-			f.all = f.all.With(Session{name, expires})
-		}
-	}
+	f.all = f.all.WithAll(more)
 	return durable.Save(f.path, signOutsFormat, f.all)
 }
 

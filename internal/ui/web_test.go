@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
 )
@@ -144,7 +145,7 @@ func TestSessionIsNoTokenAndEndsInTimeOrWithItsTokenOrASignOut(t *testing.T) {
 	}
 	refusals := map[string]*httptest.ResponseRecorder{
 		"as a token":      post(room, pathSignIn, "token="+session.Value),
-		"expired":         post(room, "/page", "", room.begin(valid, "", time.Now().Add(-sessionLife))),
+		"expired":         post(room, "/page", "", room.begin(valid, "", time.Now().Add(-pki.SessionLife))),
 		"cut short":       post(room, "/page", "", room.sessions.cookie(session.Value[:8])),
 		"a bare token":    post(room, "/page", "", room.sessions.cookie(valid)),
 		"in another room": post(replica(2), "/page", "", replica(2).sessions.cookie(session.Value)),

@@ -157,6 +157,9 @@ func (c *Client) do(ctx context.Context, client *http.Client, replica int, metho
 	}
 	req.Header.Set("Authorization", "Bearer "+c.token)
 	req.Header.Set(api.HeaderRequestID, id)
+	if req.URL.Path == pathBackup {
+		req.Header.Set(api.HeaderConfirms, "true")
+	}
 	resp, err := client.Do(req)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		err = failure.Err
@@ -178,4 +181,12 @@ func (c *Client) explain(ctx context.Context, req request, failed []attempt) err
 		return fmt.Errorf("%w: %w", kind, ctx.Err())
 	}
 	return fmt.Errorf("%w:%s", kind, strings.Join(lines, ""))
+}
+
+// failure returns the attempt's error, unless that is a refusal with the given status.
+func (a attempt) failure(harmless int) error {
+	if rpc.StatusOf(a.err) == harmless {
+		return nil
+	}
+	return a.err
 }

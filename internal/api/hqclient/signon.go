@@ -28,3 +28,8 @@ func (c *Client) SignOn(ctx context.Context, show func(api.DeviceSignOn)) (api.S
 	}
 	return api.Session{}, fmt.Errorf("no replica can sign you on:\n%w", errors.Join(failures...))
 }
+
+// SignOut ends the client's sign-on, unless that has ended already.
+func (c *Client) SignOut(ctx context.Context) error {
+	return c.race(ctx, request{method: http.MethodDelete, path: "/v1/session"}).failure(http.StatusUnauthorized)
+}

@@ -95,11 +95,18 @@ func (c *Client) ModelFiles(ctx context.Context, v plan.Version, read func(archi
 
 // Backup writes HQ's state, history and models to w. After an error, what it wrote is of no use.
 func (c *Client) Backup(ctx context.Context, w io.Writer, q api.BackupQuery) error {
-	path := "/v1/backup"
+	path := pathBackup
 	if q.Replaces != "" {
 		path += "?replaces=" + url.QueryEscape(q.Replaces)
 	}
 	return c.download(ctx, path, w, "backup")
+}
+
+const pathBackup = "/v1/backup"
+
+// BackupSaved tells HQ that what Backup gave is on disk. Only then does it count as taken.
+func (c *Client) BackupSaved(ctx context.Context) error {
+	return c.race(ctx, request{method: http.MethodPost, path: pathBackup + "/saved"}).failure(http.StatusNotFound) // an older HQ has counted it
 }
 
 // download tries the next replica only while nothing has been written.
@@ -120,7 +127,7 @@ func (c *Client) Restore(ctx context.Context, backup io.Reader, q api.RestoreQue
 	if q.Drill {
 		query.Set("drill", "true")
 	}
-	return c.intervene(ctx, http.MethodPut, "/v1/backup?"+query.Encode(), backup)
+	return c.intervene(ctx, http.MethodPut, pathBackup+"?"+query.Encode(), backup)
 }
 
 // ForceStart starts replicas that wait for one that will never return. Acknowledged changes may be lost.

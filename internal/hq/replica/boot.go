@@ -28,7 +28,7 @@ func (r *Replica) boot(ctx context.Context) *image {
 	logged, patience := time.Now(), stragglerWait
 	for ctx.Err() == nil {
 		reports, refusals := r.survey(ctx, patience, pause{})
-		v := decide(r.size(), earlier, reports)
+		v := decide(r.size(), earlier, reports, uint64(max(0, time.Now().UnixMilli())))
 		v.refusals, earlier = refusals, reports
 		if v.step == confirm {
 			continue
@@ -40,7 +40,9 @@ func (r *Replica) boot(ctx context.Context) *image {
 		var err error
 		switch v.step {
 		case found:
-			return &r.genesis
+			log := r.genesis
+			log.Term = max(log.Term, v.term)
+			return &log
 		case join, adopt:
 			var log image
 			if log, err = r.fetch(ctx, v.from, v.step == join); err == nil {

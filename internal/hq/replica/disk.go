@@ -21,7 +21,19 @@ import (
 
 const diskFormat = 2
 
-var errDamaged = durable.ErrDamaged
+var (
+	errDamaged = durable.ErrDamaged
+	// errDisk ends a session without ending Run. The replica boots again, and meanwhile answers from memory.
+	errDisk = errors.New("cannot write its log")
+)
+
+// writing runs a write, and turns its failure, or damage that it meets in the file, into errDisk.
+func writing(write func() error) error {
+	if err := boltfile.Guard(write); err != nil {
+		return fmt.Errorf("%w: %w", errDisk, err)
+	}
+	return nil
+}
 
 // Each record has a bucket to itself, or bbolt would write a large one out again whenever a neighbour changed.
 // An entry's bucket is named by its index.
@@ -110,14 +122,16 @@ func (d *disk) readLog(tx *bolt.Tx) (image, error) {
 	return log, nil
 }
 
-// replace swaps the file for a new one that holds the log, and leaves it open for save. A damaged file is set aside.
-func (d *disk) replace(log image, damaged bool) (err error) {
+// replace swaps the file for a new one that holds the log, and leaves it open for save. The old one is kept under
+// the suffix aside, if there is one.
+func (d *disk) replace(log image, aside string) (err error) {
 	if d.db, err = d.create(); err != nil {
 		return err
 	}
 	defer func() {
 		if err != nil {
 			d.close()
+			_ = os.Remove(d.freshPath()) // it only takes room
 		}
 	}()
 	d.header = header{Format: diskFormat, Size: d.size, History: log.History}
@@ -125,8 +139,8 @@ func (d *disk) replace(log image, damaged bool) (err error) {
 	if err := d.save([]write{first}); err != nil {
 		return err
 	}
-	if damaged {
-		_ = os.Rename(d.path(), d.path()+".damaged") // it is kept only for a post-mortem
+	if aside != "" {
+		_ = os.Rename(d.path(), d.path()+aside) // it is kept only for a post-mortem
 	}
 	return d.install()
 }
@@ -161,7 +175,7 @@ func (d *disk) save(batch []write) error {
 	}) {
 		return nil
 	}
-	return d.db.Update(func(tx *bolt.Tx) error {
+	err := d.db.Update(func(tx *bolt.Tx) error {
 		for _, w := range batch {
 			if err := d.header.apply(tx, w); err != nil {
 				return err
@@ -169,6 +183,11 @@ func (d *disk) save(batch []write) error {
 		}
 		return d.header.store(tx)
 	})
+	if err != nil || d.size > 1 {
+		return err
+	}
+	// bbolt falls back to its other root if one is damaged. With no other replica to notice that, both must have the change.
+	return d.db.Update(d.header.store)
 }
 
 func (h *header) store(tx *bolt.Tx) error {

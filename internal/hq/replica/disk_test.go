@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -10,6 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel/internal/platform/boltfile"
+
+	bolt "go.etcd.io/bbolt"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -19,7 +23,7 @@ func sampleDisk(t *testing.T) (*disk, image) {
 	for _, item := range numbered(strings.Repeat("x", 200), 60) {
 		log.Entries = append(log.Entries, entry{2, []byte(item)})
 	}
-	if err := d.replace(log, false); err != nil {
+	if err := d.replace(log, ""); err != nil {
 		t.Fatal(err)
 	}
 	return d, log
@@ -124,5 +128,34 @@ func TestDamagedRootGivesAWholeEarlierLog(t *testing.T) {
 	// Transactions use the two roots in turn, and this was the third.
 	if got, err := spoil(t, d, func(pages [][]byte) { clear(pages[1]) }); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %d entries, and %v", len(got.Entries), err)
+	}
+}
+
+func TestALoneReplicaKeepsItsLastChangeThroughDamageToEitherRoot(t *testing.T) {
+	for root := range 2 {
+		d, want := &disk{dir: t.TempDir(), size: 1}, founding([]byte("state"))
+		err := d.replace(want, "")
+		want.Entries = []entry{{1, []byte("acknowledged")}}
+		err = errors.Join(err, d.save([]write{{term: 1, commit: 1, entries: want.raftEntries()}}))
+		if d.close(); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := spoil(t, d, func(pages [][]byte) { clear(pages[root]) }); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("without root %d: got %d entries, and %v", root, len(got.Entries), err)
+		}
+	}
+}
+
+// Releases 1 and 2 refuse any format above 1, and would drop the parts of the state that they do not know.
+func TestALogIsWrittenInAFormatThatOlderReleasesRefuse(t *testing.T) {
+	d, _ := sampleDisk(t)
+	d.close()
+	var h header
+	err := boltfile.View(d.path(), func(tx *bolt.Tx) error {
+		data, err := get(tx, headerRecord)
+		return errors.Join(err, json.Unmarshal(data, &h))
+	})
+	if err != nil || h.Format <= 1 {
+		t.Errorf("the header is %+v, %v", h, err)
 	}
 }

@@ -13,8 +13,9 @@ const (
 	turnTicks = 4
 	// retryTicks separates pre-votes, which cost nothing when they fail.
 	retryTicks = 20
-	// maxPatience bounds the doubling of the wait for an election to finish.
-	maxPatience = 16
+	// maxPatience bounds the doubling of the wait for an election to finish, at over a minute. A vote needs a write, and
+	// on overloaded storage that takes many seconds.
+	maxPatience = 256
 )
 
 type move int

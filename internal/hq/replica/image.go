@@ -60,6 +60,22 @@ func (m image) last() position {
 	return position{m.Entries[len(m.Entries)-1].Term, m.Snapshot.Last.Index + uint64(len(m.Entries))}
 }
 
+// contradicts reports whether the log has a committed entry that the other is known to lack.
+func (m image) contradicts(other image) bool {
+	if m.History != other.History || m.Commit > other.last().Index {
+		return m.History.Number != 0
+	}
+	return m.Commit >= other.Snapshot.Last.Index && m.termAt(m.Commit) != other.termAt(m.Commit)
+}
+
+// termAt needs an index from the snapshot's to the last.
+func (m image) termAt(index uint64) uint64 {
+	if index <= m.Snapshot.Last.Index {
+		return m.Snapshot.Last.Term
+	}
+	return m.Entries[index-m.Snapshot.Last.Index-1].Term
+}
+
 func (m image) raftEntries() []*pb.Entry {
 	entries := make([]*pb.Entry, len(m.Entries))
 	for i, e := range m.Entries {

@@ -17,11 +17,15 @@ import (
 	"time"
 
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
 
 // PathPrefix is where Handler must be mounted (without stripping it).
 const PathPrefix = "/replica/"
+
+// diskRetry is the pause before another try at a disk that has failed.
+const diskRetry = time.Second
 
 // MaxEntry is the size of the largest entry.
 const MaxEntry = 32 << 20
@@ -79,6 +83,8 @@ type Replica struct {
 	session *session
 	held    image
 	damaged bool
+	// diskFailure is set from a failed write until the log has been written anew.
+	diskFailure error
 	// waiting is the outcome of the last survey during a boot.
 	waiting verdict
 	// newest is the highest history in which this process has run Raft.
@@ -148,7 +154,7 @@ func Open(o Options) (*Replica, error) {
 	return r, nil
 }
 
-// Run takes part in the cluster until ctx ends (nil) or the disk fails.
+// Run takes part in the cluster until ctx ends (nil), or the log has an entry that cannot be applied.
 func (r *Replica) Run(ctx context.Context) error {
 	defer r.client.CloseIdleConnections()
 	for {
@@ -158,7 +164,10 @@ func (r *Replica) Run(ctx context.Context) error {
 			return nil
 		default:
 		}
-		if !errors.Is(err, errNewHistory) {
+		if errors.Is(err, errDisk) {
+			r.noteDisk(err)
+			clock.Sleep(ctx, diskRetry)
+		} else if !errors.Is(err, errNewHistory) {
 			return err
 		}
 	}
@@ -175,7 +184,7 @@ func (r *Replica) live(ctx context.Context) error {
 		log = &invited.Log
 	}
 	r.invited, r.interrupt, r.waiting = invitation{}, cancel, verdict{}
-	damaged := r.damaged
+	own, damaged := r.held, r.damaged
 	r.mu.Unlock()
 
 	if log == nil {
@@ -183,8 +192,16 @@ func (r *Replica) live(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
-	if err := r.disk.replace(*log, damaged); err != nil {
-		return fmt.Errorf("save the log: %w", err)
+	aside := ""
+	if damaged {
+		aside = ".damaged"
+	} else if own.contradicts(*log) {
+		aside = ".replaced"
+	}
+	for !r.noteDisk(writing(func() error { return r.disk.replace(*log, aside) })) {
+		if !clock.Sleep(ctx, diskRetry) {
+			return context.Cause(ctx)
+		}
 	}
 	defer r.disk.close()
 	s, err := newSession(r, *log, cancel)
@@ -203,6 +220,17 @@ func (r *Replica) live(ctx context.Context) error {
 	r.session, r.held = nil, s.image()
 	r.announce(Leadership{})
 	return context.Cause(ctx)
+}
+
+// noteDisk keeps the outcome of a write for Status, and reports whether it succeeded.
+func (r *Replica) noteDisk(err error) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil && r.diskFailure == nil {
+		slog.Error("this replica takes no part until its disk takes writes again", "error", err)
+	}
+	r.diskFailure = err
+	return err == nil
 }
 
 func (r *Replica) size() int { return len(r.addrs) }

@@ -53,7 +53,7 @@ type verdict struct {
 func majority(size int) int { return size/2 + 1 }
 
 // decide applies the boot rule to the last two surveys. Both were made during this boot, and include the replica itself.
-func decide(size int, earlier, reports []report) verdict {
+func decide(size int, earlier, reports []report, unixMilli uint64) verdict {
 	v := verdict{silent: absent(size, reports)}
 	holders := inForce(size, reports)
 	if len(v.silent) > 0 {
@@ -70,6 +70,10 @@ func decide(size int, earlier, reports []report) verdict {
 		return v
 	}
 	v.empty, v.term = absent(size, holders), highestTerm(reports)
+	if len(runningOf(reports)) == 0 {
+		// All disks may be empty or old. The time passes the terms of a disk that is missing now and turns up later.
+		v.term = max(v.term, unixMilli)
+	}
 	hasPast := slices.ContainsFunc(reports, func(r report) bool { return r.used() || r.Damaged })
 	switch {
 	case hasPast && len(holders) < majority(size):
@@ -84,6 +88,8 @@ func decide(size int, earlier, reports []report) verdict {
 
 // inForce returns the reports that have a log of the history in force: the highest that a majority has joined.
 // One that an override left with a minority, by failing half-way, counts only when there is no other.
+// A majority that is running has all that was committed, so no disk counts beside it: one may be from an HQ that was
+// lost and founded again, whose terms and history look like this one's.
 func inForce(size int, reports []report) []report {
 	var chosen []report
 	rank := func(holders []report) []uint64 {
@@ -94,11 +100,18 @@ func inForce(size int, reports []report) []report {
 	}
 	for _, r := range reports {
 		holders := slices.DeleteFunc(slices.Clone(reports), func(o report) bool { return o.History != r.History })
+		if running := runningOf(holders); len(running) >= majority(size) {
+			return running
+		}
 		if r.History.Number != 0 && (chosen == nil || slices.Compare(rank(holders), rank(chosen)) > 0) {
 			chosen = holders
 		}
 	}
 	return chosen
+}
+
+func runningOf(reports []report) []report {
+	return slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return !r.Running })
 }
 
 func best(holders []report) report {
@@ -131,9 +144,8 @@ func yields(self, peer report, trialOver bool) bool {
 // or says why there should be no forced start.
 func forcedSource(size int, reports []report) (report, error) {
 	holders := inForce(size, reports)
-	running := slices.DeleteFunc(slices.Clone(holders), func(r report) bool { return !r.Running })
-	switch step := decide(size, reports, reports).step; {
-	case len(running) >= majority(size) || step == adopt || step == found:
+	switch step := decide(size, reports, reports, 0).step; {
+	case len(runningOf(holders)) >= majority(size) || step == adopt || step == found:
 		return report{}, errors.New("HQ is running or about to start by itself, so it needs no forced start")
 	case len(holders) > 0:
 		return best(holders), nil

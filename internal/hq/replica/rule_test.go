@@ -20,6 +20,11 @@ func leading(r report) report {
 	return r
 }
 
+func following(r report) report {
+	r.Running = true
+	return r
+}
+
 func TestBootRule(t *testing.T) {
 	for _, test := range []struct {
 		name    string
@@ -46,10 +51,14 @@ func TestBootRule(t *testing.T) {
 			[]report{holding(1, first, 50, 50, 999), holding(2, second, 9, 9, 2), holding(3, second, 9, 9, 2)}, adopt, 3, 50},
 		{"a failed restore beats nothing", 3,
 			[]report{holding(1, first, 2, 2, 9), holding(2, first, 2, 2, 8), holding(3, second, 9, 9, 2)}, adopt, 1, 9},
+		{"a running majority beats a disk with later terms", 3,
+			[]report{holding(1, first, 9, 9, 99), leading(holding(2, first, 2, 2, 5)), following(holding(3, first, 2, 2, 4))}, adopt, 2, 9},
+		{"a running majority beats a disk of a later history", 3,
+			[]report{holding(1, second, 10, 10, 99), leading(holding(2, first, 2, 2, 5)), following(holding(3, first, 2, 2, 4))}, adopt, 2, 10},
 		{"old disks do not undo a restore", 3,
 			[]report{holding(1, first, 2, 2, 9), holding(2, first, 2, 2, 9), holding(3, second, 10, 10, 3)}, stuck, 0, 10},
 	} {
-		v := decide(test.size, test.reports, test.reports)
+		v := decide(test.size, test.reports, test.reports, 0)
 		var from report
 		if test.from != 0 {
 			from = test.reports[test.from-1]
@@ -65,7 +74,7 @@ func TestEveryoneMustAnswerTwiceFromTheSameProcess(t *testing.T) {
 	restarted := slices.Clone(reports)
 	restarted[2].Nonce++
 	for _, earlier := range [][]report{nil, reports[:2], restarted} {
-		if v := decide(3, earlier, reports); v.step != confirm {
+		if v := decide(3, earlier, reports, 0); v.step != confirm {
 			t.Errorf("after %+v: got %+v", earlier, v)
 		}
 	}

@@ -244,7 +244,7 @@ func (s *session) append(m *pb.Message) {
 func (s *session) save(w write) {
 	w.term, w.commit = s.term, s.commit
 	if s.writes.push(w) > maxBacklog {
-		s.stop(fmt.Errorf("the disk under %s has stopped taking writes", s.r.disk.path()))
+		s.stop(fmt.Errorf("%w: the disk under %s has stopped taking writes", errDisk, s.r.disk.path()))
 	}
 }
 
@@ -254,8 +254,8 @@ func (s *session) writeLoop(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := s.r.disk.save(batch); err != nil {
-			return fmt.Errorf("save the log: %w", err)
+		if err := writing(func() error { return s.r.disk.save(batch) }); err != nil {
+			return err
 		}
 		s.locked(func() {
 			for _, w := range batch {
@@ -265,8 +265,8 @@ func (s *session) writeLoop(ctx context.Context) error {
 			}
 		})
 		if i := slices.IndexFunc(batch, func(w write) bool { return w.switched != nil }); i >= 0 {
-			if err := s.r.disk.switchOver(); err != nil {
-				return fmt.Errorf("save a snapshot: %w", err)
+			if err := writing(s.r.disk.switchOver); err != nil {
+				return err
 			}
 			close(batch[i].switched)
 		}

@@ -60,6 +60,10 @@ func (r *Replica) Status() Status {
 		status.Booting, status.Silent = true, r.waiting.silent
 		status.Trouble = bootTrouble(r.self, r.size(), r.waiting)
 		status.Stranded = r.waiting.step == stuck || r.waiting.step != join && len(status.Silent) > 0
+		if r.diskFailure != nil {
+			status.Stranded = true
+			status.Trouble = fmt.Sprintf("%s %v. Make room on its disk, or mend it; the replica then goes on by itself.", names(r.self), r.diskFailure)
+		}
 		return status
 	}
 	status.Booting = r.session.applied.Index < r.session.booted

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
@@ -15,6 +16,8 @@ import (
 type Ended struct {
 	Tokens   map[plan.Digest]api.Token `json:"tokens,omitempty"`
 	Machines map[plan.KeyID]Revocation `json:"machines,omitempty"`
+	// SignedOut is State.SignedOut.
+	SignedOut map[string]plan.Epoch `json:"signed_out,omitempty"`
 	// PlanKey is the number of the oldest plan key that has not been retired.
 	PlanKey int `json:"plan_key,omitempty"`
 	// Epoch is less than epochStride below the highest that the replica has seen.
@@ -29,11 +32,77 @@ func (e Ended) With(s *State) (_ Ended, grown bool) {
 			tokens[t.Hash] = t
 		}
 	}
-	next := Ended{overlay(e.Tokens, tokens), overlay(e.Machines, missing(s.Revoked, e.Machines)), max(e.PlanKey, s.PlanKey), e.Epoch}
+	signedOut := laterThan(s.SignedOut, e.SignedOut)
+	next := Ended{
+		overlay(e.Tokens, tokens), overlay(e.Machines, missing(s.Revoked, e.Machines)), overlay(e.SignedOut, signedOut),
+		max(e.PlanKey, s.PlanKey), e.Epoch,
+	}
 	if s.Epoch >= e.Epoch+epochStride {
 		next.Epoch = s.Epoch
 	}
-	return next, len(tokens) > 0 || len(next.Machines) > len(e.Machines) || next.PlanKey > e.PlanKey || next.Epoch > e.Epoch
+	return next, len(tokens)+len(signedOut) > 0 || len(next.Machines) > len(e.Machines) || next.PlanKey > e.PlanKey || next.Epoch > e.Epoch
+}
+
+// laterThan returns those of the epochs that are later than the known ones.
+func laterThan(epochs, known map[string]plan.Epoch) map[string]plan.Epoch {
+	later := map[string]plan.Epoch{}
+	for name, epoch := range epochs {
+		if epoch > known[name] {
+			later[name] = epoch
+		}
+	}
+	return later
+}
+
+// EndsSession is State.SessionEnded.
+func (e Ended) EndsSession(person string, at plan.Epoch) bool {
+	return at < e.SignedOut[strings.ToLower(person)]
+}
+
+// Due returns the requests that revoke again the tokens which the state has got back from an old disk.
+func (e Ended) Due(s *State) (due []Request) {
+	for _, t := range e.Tokens {
+		if held := s.Tokens[t.Name]; t.Plant == "" && held.Hash == t.Hash && held.Revoked.IsZero() && !s.lastAdmin(held) {
+			due = append(due, Request{By: api.ByGate, Reason: "it was revoked in a part of the history that HQ has lost", Command: RevokeToken{Name: t.Name}})
+		}
+	}
+	return due
+}
+
+// maxEndedInPlan bounds what a plan says of HQ's own tokens and sessions. A backup has the older ones.
+const maxEndedInPlan = 100
+
+// endedForPlan returns the latest of HQ's revoked tokens and ended sessions. The plants keep them for an HQ that has lost
+// its identity folders too.
+func (s *State) endedForPlan() (ended plan.Ended) {
+	var tokens []api.Token
+	for _, t := range s.Tokens {
+		if t.Plant == "" && !t.Revoked.IsZero() {
+			tokens = append(tokens, t)
+		}
+	}
+	slices.SortFunc(tokens, func(a, b api.Token) int { return cmp.Or(b.Revoked.Compare(a.Revoked), cmp.Compare(a.Name, b.Name)) })
+	for _, t := range tokens[:min(len(tokens), maxEndedInPlan)] {
+		ended.Tokens = append(ended.Tokens, plan.EndedToken{Token: t.Token, Revoked: t.Revoked})
+	}
+	people := slices.SortedFunc(maps.Keys(s.SignedOut), func(a, b string) int {
+		return cmp.Or(cmp.Compare(s.SignedOut[b], s.SignedOut[a]), cmp.Compare(a, b))
+	})
+	ended.SignedOut = maps.Clone(s.SignedOut)
+	for _, person := range people[min(len(people), maxEndedInPlan):] {
+		delete(ended.SignedOut, person)
+	}
+	return ended
+}
+
+// withPlan adds what a plan says that HQ has ended.
+func (e Ended) withPlan(p *plan.Plan) Ended {
+	tokens := map[plan.Digest]api.Token{}
+	for _, t := range p.Ended.Tokens {
+		tokens[t.Hash] = api.Token{Token: t.Token, Revoked: t.Revoked}
+	}
+	e.Tokens, e.SignedOut = overlay(tokens, e.Tokens), overlay(e.SignedOut, laterThan(p.Ended.SignedOut, e.SignedOut))
+	return e
 }
 
 // Ends reports whether the state's token of that name has been revoked. As in a restore, the state's last admin token is
@@ -50,7 +119,7 @@ func (d *draft) endAgain(e Ended) {
 	if len(machines) > 0 {
 		d.detail("the revocation of %s still holds", prose.Count(len(machines), "machine"))
 	}
-	d.put(Patch{Revoked: machines, PlanKey: e.PlanKey})
+	d.put(Patch{Revoked: machines, SignedOut: laterThan(e.SignedOut, d.SignedOut), PlanKey: e.PlanKey})
 	// The caller's token comes last, so that it is the one to be spared.
 	tokens := slices.SortedFunc(maps.Values(e.Tokens), func(a, b api.Token) int {
 		return cmp.Or(trueFirst(a.Name != d.entry.By, b.Name != d.entry.By), cmp.Compare(a.Name, b.Name), slices.Compare(a.Hash[:], b.Hash[:]))
@@ -64,7 +133,8 @@ func (d *draft) endAgain(e Ended) {
 		case d.lastAdmin(held):
 			d.detail("token %s had been revoked, but is the last admin token: create another, and revoke it again", t.Name)
 		default:
-			d.saveToken(t)
+			held.Revoked = t.Revoked
+			d.saveToken(held)
 			d.detail("token %s stays revoked", t.Name)
 		}
 	}

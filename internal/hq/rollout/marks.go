@@ -85,3 +85,19 @@ func (s *State) Head() (seq uint64, mark plan.Mark) {
 func (s *State) Continues(seq uint64, mark plan.Mark) bool {
 	return seq == 0 || seq <= uint64(len(s.History)) && markOf(s.History[seq-1]) == mark
 }
+
+// LeapsOver reports whether HQ's plan is so far ahead of an agent's that the plant's nodes may hold one from a history
+// that HQ has lost. They would take HQ's over it, so it must wait until the agent has heard one of them.
+func (s *State) LeapsOver(plant fleet.PlantID, agent plan.Epoch) bool {
+	if s.Epoch <= agent+epochStride {
+		return false
+	}
+	for line := range s.Fleet.Lines(fleet.Scope(plant)) {
+		for _, node := range line.Nodes {
+			if _, enrolled := s.Machines[string(node.ID)]; enrolled {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -46,7 +46,7 @@ func (c Merge) decide(d *draft) error {
 		return nil
 	}
 	d.raise()
-	d.endAgain(c.Ended)
+	d.endAgain(c.Ended.withPlan(p))
 	d.noteForgotten(p.Versions()...)
 	known := d.Fleet.Plant(p.Plant)
 	m.takeRoster()

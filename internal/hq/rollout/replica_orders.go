@@ -11,8 +11,6 @@ import (
 type ReplicaOrders struct {
 	orders plan.Orders
 	saved  []plan.OrderID
-	// booted is the state that the replica had caught up with when its boot ended, and nil until then.
-	booted *State
 }
 
 // NewReplicaOrders returns those of a replica that has just started, and has found these on its disk.
@@ -20,17 +18,13 @@ func NewReplicaOrders(onDisk plan.Orders) *ReplicaOrders {
 	return &ReplicaOrders{orders: onDisk, saved: onDisk.IDs()}
 }
 
-// Booted reports that the replica has caught up with all that it knew before it started.
-func (r *ReplicaOrders) Booted(s *State) { r.booted = s }
-
 // Issue returns the order that anticipates an authorized request, or nil if there is to be none. answered says that the
-// replica has applied HQ's answer to the request.
+// replica has applied HQ's answer to the request. If its disk has lost that answer, the refusal voids the order.
 func (r *ReplicaOrders) Issue(s *State, req Request, answered bool, sign func(plan.Decision) (plan.Order, error)) (*plan.Order, error) {
-	// The disk of a replica that is booting may lack an answer that it has had, and has given its word on.
-	if r.booted == nil || answered {
+	if answered {
 		return nil, nil
 	}
-	d, ok := s.anticipate(req)
+	d, ok := s.anticipate(req, r.Standing(s))
 	if !ok {
 		return nil, nil
 	}
@@ -75,37 +69,4 @@ func (r *ReplicaOrders) Saved(orders plan.Orders) { r.saved = orders.IDs() }
 // Exit 3 promises that.
 func (r *ReplicaOrders) WillBeDecided(s *State, o plan.Order) bool {
 	return slices.Contains(r.saved, o.ID) || s.Settles(o.Decision)
-}
-
-// Word is what a replica tells the leader about a rollback that HQ has refused.
-type Word string
-
-// The words.
-const (
-	// NotYet means that it has not applied the refusal, and so may still issue an order.
-	NotYet Word = ""
-	// Unissued means that it has issued no order for the request, and never will.
-	Unissued Word = "unissued"
-	// MayHaveIssued means that it has, or cannot tell.
-	MayHaveIssued Word = "may_have_issued"
-)
-
-// Word returns the replica's word on a request to roll back the version. answered is as for Issue.
-func (r *ReplicaOrders) Word(s *State, request string, v plan.Version, answered bool) Word {
-	if !answered || r.booted == nil {
-		return NotYet
-	}
-	// An order is sent before it is saved, so one from an earlier boot may have left no trace.
-	_, knownBeforeBoot := r.booted.Models[v]
-	issued := slices.ContainsFunc(r.Standing(s), func(o plan.Order) bool { return o.Request == request })
-	if knownBeforeBoot || issued {
-		return MayHaveIssued
-	}
-	return Unissued
-}
-
-// NoneIssued reports whether the words show that a refused rollback has left no order anywhere. Otherwise the leader
-// must commit a Refuse before it answers.
-func NoneIssued(words []Word, replicas int) bool {
-	return len(words) == replicas && !slices.ContainsFunc(words, func(w Word) bool { return w != Unissued })
 }

@@ -3,22 +3,18 @@ package rollout
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 )
 
 func unsigned(d plan.Decision) (plan.Order, error) { return plan.NewOrder(d), nil }
 
-func running(s *State) *ReplicaOrders {
-	r := NewReplicaOrders(nil)
-	r.Booted(s)
-	return r
-}
-
 func TestARepeatedRollbackMakesOneOrder(t *testing.T) {
 	s := founded(t, grid(1, 1))
-	r := running(s)
+	r := NewReplicaOrders(nil)
 	for i := range 100 {
 		req := Request{ID: fmt.Sprint(i), By: FirstAdmin, Command: Rollback{Version: "v2"}}
 		if o, err := r.Issue(s, req, false, unsigned); o == nil {
@@ -32,7 +28,7 @@ func TestARepeatedRollbackMakesOneOrder(t *testing.T) {
 
 func TestASuspensionStopsATwinInAPlantThatLacksTheVersion(t *testing.T) {
 	s := commit(t, founded(t, grid(1, 1)), Publish{Version: "again", Model: publish("v2").Model}, start(t, "version: again\nwaves: [{on: [p1]}]"))
-	o, _ := running(s).Issue(s, Request{By: FirstAdmin, Command: Rollback{Version: "v2"}}, false, unsigned)
+	o, _ := NewReplicaOrders(nil).Issue(s, Request{By: FirstAdmin, Command: Rollback{Version: "v2"}}, false, unsigned)
 	m := fence.Memory{Plan: s.Plan("p1")}
 	if _, listed := m.Plan.Models["v2"]; listed || o == nil || !m.Obey(*o) {
 		t.Fatalf("the plan lists %v, and the order is %v", m.Plan.Models, o)
@@ -59,7 +55,28 @@ func TestALaterRefusalRevivesNoOrderFromBeforeARestore(t *testing.T) {
 			t.Fatalf("%+v leaves %+v", refuse, s.Refusals)
 		}
 	}
-	if o, _ := running(s).Issue(s, Request{By: FirstAdmin, Command: Rollback{Version: "v2"}}, false, unsigned); o != nil {
+	if o, _ := NewReplicaOrders(nil).Issue(s, Request{By: FirstAdmin, Command: Rollback{Version: "v2"}}, false, unsigned); o != nil {
 		t.Error("a replica issues an order that no plant would obey")
+	}
+}
+
+func TestASecondRollbackWithoutAMajorityLiftsNoFirst(t *testing.T) {
+	s := release(t, founded(t, grid(1, 1)), "v2", gate.Evidence{})
+	ask := func(r *ReplicaOrders, v plan.Version, at int64) *plan.Order {
+		o, _ := r.Issue(s, Request{ID: string(v), By: FirstAdmin, Time: time.Unix(at, 0), Command: Rollback{Version: v}}, false, unsigned)
+		return o
+	}
+	r := NewReplicaOrders(nil)
+	first := ask(r, "v2", 1)
+	if o := ask(r, "v1", 2); first == nil || o != nil {
+		t.Errorf("one replica issues %v and then %v", first, o)
+	}
+	// A replica that has not heard of the first does issue the second.
+	second := ask(NewReplicaOrders(nil), "v1", 2)
+	for _, orders := range []plan.Orders{{*first, *second}, {*second, *first}} {
+		m := fence.Memory{Plan: s.Plan("p1")}
+		if m.Obey(orders...); !m.Line("p1/l1").Suspended("v2") || m.Line("p1/l1").Suspended("v1") {
+			t.Errorf("after %s and %s, the line keeps %v", orders[0].Version, orders[1].Version, m.Line("p1/l1").Good())
+		}
 	}
 }

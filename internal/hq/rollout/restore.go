@@ -90,6 +90,9 @@ func (s *State) RestoreOver(current *State, restore Restore, req Request) (*Stat
 	state.Cluster = current.Cluster // a drill may have a cluster of its own
 	state.assign(Patch{Revoked: current.Revoked, PlanKey: current.PlanKey})
 	state.Tokens = combine(s.Tokens, current.Tokens, func(kept, now api.Token) bool { return kept.Hash == now.Hash && !kept.Revoked.IsZero() })
+	if caller, byToken := current.Tokens[req.By]; byToken && state.lastAdmin(caller) {
+		state.Tokens[req.By] = caller // each side may have revoked the other's last admin
+	}
 	state.Machines = combine(s.Machines, current.Machines, func(kept, now api.MachineRecord) bool {
 		_, replaced := state.Revoked[now.Key]
 		_, revoked := state.Revoked[kept.Key]
@@ -100,6 +103,9 @@ func (s *State) RestoreOver(current *State, restore Restore, req Request) (*Stat
 	})
 	for name, w := range state.Webhooks {
 		w.Since = min(w.Since, s.Seq+1) // the later numbers will be given out again
+		if w.Told = 0; s.Webhooks[name].Created.Equal(w.Created) {
+			w.Told = s.Webhooks[name].Told
+		}
 		state.Webhooks[name] = w
 	}
 	state.SignedOut = combine(s.SignedOut, current.SignedOut, func(kept, now plan.Epoch) bool { return kept > now })

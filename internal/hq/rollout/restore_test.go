@@ -129,3 +129,13 @@ func TestARestoreDoesNotTakeAStopgapForAProvenVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreLeavesAnAdminWhenEachSideHasRevokedTheOthers(t *testing.T) {
+	second := CreateToken{Name: "second", Role: plan.Admin, Hash: plan.Digest{9}}
+	both := commit(t, founded(t, grid(1, 1)), second)
+	backup, current := commit(t, both, RevokeToken{Name: FirstAdmin}), commit(t, both, RevokeToken{Name: second.Name})
+	restored, _, err := backup.RestoreOver(current, Restore{}, Request{By: FirstAdmin, Reason: "why"})
+	if err != nil || !restored.Tokens[FirstAdmin].Revoked.IsZero() || restored.Tokens[second.Name].Revoked.IsZero() {
+		t.Errorf("%v, and the tokens are %+v", err, restored.Tokens)
+	}
+}

@@ -17,7 +17,8 @@ func (req Request) Plain() bool {
 }
 
 // anticipate returns the suspension that a replica with this state, which may be behind, issues for an authorized request.
-func (s *State) anticipate(req Request) (plan.Decision, bool) {
+// The standing orders count as withdrawals, since HQ will decide them first.
+func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bool) {
 	if !req.Plain() {
 		return plan.Decision{}, false
 	}
@@ -25,7 +26,16 @@ func (s *State) anticipate(req Request) (plan.Decision, bool) {
 	if s.IsWithdrawn(v) {
 		return plan.Decision{}, false
 	}
-	change, _, _ := s.Decide(req) // a refusal has no change
+	after := s
+	for _, o := range standing {
+		if o.Files == s.Models[v].Digest {
+			continue
+		}
+		if next, _, err := after.Enact(Request{By: o.By, Time: o.Time, Command: Rollback{Version: o.Version}}); err == nil {
+			after = next
+		}
+	}
+	change, _, _ := after.Decide(req) // a refusal has no change
 	if change == nil {
 		return plan.Decision{}, false
 	}

@@ -110,7 +110,8 @@ func (d *draft) revoke(t api.Token) {
 }
 
 func (d *draft) saveToken(t api.Token) {
-	if t.Plant != "" && t.Role != plan.JoinSite {
+	// Plans have their plant's tokens, and those of HQ's that are revoked.
+	if t.Plant != "" && t.Role != plan.JoinSite || t.Plant == "" && !t.Revoked.IsZero() {
 		d.raise()
 	}
 	d.put(Patch{Tokens: map[string]api.Token{t.Name: t}})

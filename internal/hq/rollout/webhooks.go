@@ -26,6 +26,8 @@ type Webhook struct {
 	// Since is the Seq of the change that added it.
 	Since   uint64    `json:"since"`
 	Created time.Time `json:"created"`
+	// Told is the Seq of the last change that the receiver had been told of when a backup was taken. Only backups set it.
+	Told uint64 `json:"told,omitempty"`
 	// Removed marks a record that is kept only so that restoring an older backup does not bring the webhook back.
 	Removed bool `json:"removed,omitempty"`
 }

@@ -103,7 +103,11 @@ func (p *Provider) admit(f flow, tokens *oauth2.Token, nonce string) (api.Sessio
 	if !ok {
 		return api.Session{}, denied("%s is in none of the groups that have a role at HQ, going by the claim %q", name, p.config.GroupsClaim)
 	}
-	return p.begin(name, role), nil
+	claimed, _ := claims["email"].(string)
+	if strings.EqualFold(claimed, name) || len(claimed) > api.MaxPersonName {
+		claimed = ""
+	}
+	return p.begin(name, claimed, role), nil
 }
 
 // name returns the person's address, or else their subject at the provider's host. It has an @, as no token's name can.

@@ -5,46 +5,62 @@ import (
 	"crypto/cipher"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
 )
 
-const (
-	// sessionLife outlasts a shift. It is also how long a person keeps a role after leaving its group.
-	sessionLife   = 12 * time.Hour
-	sessionPrefix = "kso_"
-)
+const sessionPrefix = "kso_"
 
 // Person is what a session says.
 type Person struct {
-	Name string    `json:"name"`
-	Role plan.Role `json:"role"`
+	Name string `json:"name"`
+	// Claimed is an address that the provider has not verified. It names nobody, but ending its sessions ends this one.
+	Claimed string    `json:"claimed,omitempty"`
+	Role    plan.Role `json:"role"`
 	// Epoch is the one at which the person signed on. HQ ends their sessions by naming a later one.
 	Epoch plan.Epoch `json:"epoch"`
+	// Expires tells the person's sessions apart.
+	Expires time.Time `json:"-"`
 }
 
-func (p *Provider) begin(name string, role plan.Role) api.Session {
+func (p *Provider) begin(name, claimed string, role plan.Role) api.Session {
 	slog.Info("signed on", "name", name, "role", role)
-	expires := time.Now().Add(sessionLife).Truncate(time.Second)
-	return api.Session{Name: name, Role: role, Expires: expires, Token: sessionPrefix + p.seal("session", Person{name, role, p.epoch()}, expires)}
+	expires := time.Now().Add(pki.SessionLife).Truncate(time.Second)
+	return api.Session{Name: name, Role: role, Expires: expires, Token: sessionPrefix + p.seal("session", Person{Name: name, Claimed: claimed, Role: role, Epoch: p.epoch()}, expires)}
 }
 
 // IsSession reports whether a bearer token has the form of a session.
 func IsSession(token string) bool { return strings.HasPrefix(token, sessionPrefix) }
 
-// ErrEnded is the refusal of a session that has expired or been revoked, or that never was one.
-var ErrEnded = rpc.Errorf(http.StatusUnauthorized, "the sign-on has ended: sign in again, on the command line with kestrel login")
+var (
+	// ErrEnded is the refusal of a session that has expired or been revoked, or that never was one.
+	ErrEnded = rpc.Errorf(http.StatusUnauthorized, "the sign-on has ended: sign in again, on the command line with kestrel login")
+	// ErrOutOfDate is the ErrEnded of a session that a replica with another clock may still take.
+	ErrOutOfDate = fmt.Errorf("%w", ErrEnded)
+)
 
-// Open returns the person whose session this is. A nil Provider knows nobody.
-func (p *Provider) Open(token string) (person Person, ok bool) {
-	ok = p != nil && p.unseal("session", strings.TrimPrefix(token, sessionPrefix), &person)
-	return person, ok
+// Open returns the person whose session this is, also with ErrOutOfDate. A nil Provider knows nobody.
+func (p *Provider) Open(token string) (person Person, _ error) {
+	if p == nil {
+		return Person{}, ErrEnded
+	}
+	expires, whole := p.open("session", strings.TrimPrefix(token, sessionPrefix), &person)
+	person.Expires = expires
+	switch now := time.Now(); {
+	case whole && pki.SessionInDate(expires, now):
+		return person, nil
+	case whole && expires.Sub(now).Abs() < pki.SessionLife+2*pki.Backdate:
+		return person, ErrOutOfDate
+	}
+	return Person{}, ErrEnded
 }
 
 func newAEAD(key [32]byte) cipher.AEAD {
@@ -64,9 +80,16 @@ func (p *Provider) seal(purpose string, value any, expires time.Time) string {
 	return base64.RawURLEncoding.EncodeToString(p.aead.Seal(nil, nil, plain, []byte(purpose)))
 }
 
+// unseal reads what seal made, unless it has expired.
 func (p *Provider) unseal(purpose, text string, value any) bool {
+	expires, whole := p.open(purpose, text, value)
+	return whole && time.Now().Before(expires)
+}
+
+func (p *Provider) open(purpose, text string, value any) (expires time.Time, whole bool) {
 	box, _ := base64.RawURLEncoding.DecodeString(text) // what is left of a damaged one does not open
 	plain, err := p.aead.Open(nil, nil, box, []byte(purpose))
 	e := envelope{Value: value}
-	return err == nil && json.Unmarshal(plain, &e) == nil && time.Now().Unix() < e.Expires
+	whole = err == nil && json.Unmarshal(plain, &e) == nil
+	return time.Unix(e.Expires, 0), whole
 }

@@ -6,6 +6,7 @@
 package webhook
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -104,10 +105,34 @@ func (f Feeds) Apply(u Update) (Feeds, error) {
 	return next, nil
 }
 
-// begin returns a webhook's first feed. A backup holds no feeds, so after a restore they start from there.
+// Mark returns the state for a backup, which holds no feeds. Each webhook says there how far its receiver has been told.
+func (f Feeds) Mark(s *rollout.State) *rollout.State {
+	marked := new(*s)
+	marked.Webhooks = maps.Clone(s.Webhooks)
+	for name, hook := range s.LiveWebhooks() {
+		feed := f[name]
+		if feed.Webhook != hook.Since {
+			feed = begin(s, hook)
+		}
+		hook.Told = feed.Seen
+		switch {
+		case feed.Gone:
+			hook.Told = 0
+		case feed.Pending != nil && feed.Told == 0 && feed.Seen > hook.Since:
+			hook.Told-- // the feed counts its pending message as told
+		}
+		marked.Webhooks[name] = hook
+	}
+	return marked
+}
+
+// begin returns a webhook's first feed. After a restore it goes on where the backup's was, or else with the restore.
 func begin(s *rollout.State, hook rollout.Webhook) Feed {
 	for _, e := range slices.Backward(s.History) {
-		if e.Action == api.ActionRestore || e.Action == api.ActionAddWebhook && e.Seq == hook.Since {
+		switch {
+		case e.Action == api.ActionRestore:
+			return Feed{Webhook: hook.Since, Seen: cmp.Or(hook.Told, e.Seq-1)}
+		case e.Action == api.ActionAddWebhook && e.Seq == hook.Since:
 			return Feed{Webhook: hook.Since, Seen: e.Seq}
 		}
 	}
@@ -156,9 +181,14 @@ func eventsOf(s *rollout.State, e *api.Entry) (events []Event) {
 		events = append(events, Event{Type: Advanced, Time: e.Time, Data: data})
 	case e.Action == api.ActionLift:
 		events = append(events, Event{Type: Lifted, Time: e.Time, Data: data})
-	// A rollback that only names another version to fall back to withdraws nothing.
-	case e.Action == api.ActionRollback && s.Withdrawn[e.Version].Epoch == e.Epoch:
-		events = append(events, Event{Type: RolledBack, Time: e.Time, Data: data})
+	case e.Action == api.ActionRollback, e.Action == api.ActionMerge:
+		// A rollback takes the version's twins with it. One that only names a version to fall back to withdraws nothing.
+		for _, v := range slices.Sorted(maps.Keys(s.Withdrawn)) {
+			if w := s.Withdrawn[v]; w.Epoch == e.Epoch && w.Time.Equal(e.Time) {
+				data.Version = v
+				events = append(events, Event{Type: RolledBack, Time: e.Time, Data: data})
+			}
+		}
 	}
 	types := map[api.Phase]Type{api.Paused: Paused, api.Running: Resumed, api.Cancelled: Cancelled}
 	for _, move := range e.Moves {

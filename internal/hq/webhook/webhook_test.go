@@ -158,7 +158,7 @@ func TestAFeedBeginsAtItsWebhookOrAtARestore(t *testing.T) {
 		{Seq: 1, Action: api.ActionAddWebhook}, {Seq: 2, Action: api.ActionRestore},
 		{Seq: 3, Action: api.ActionAddWebhook}, {Seq: 4, Action: api.ActionPass},
 	}}
-	for since, want := range map[uint64]uint64{1: 2, 3: 3, 99: 2} {
+	for since, want := range map[uint64]uint64{1: 1, 3: 3, 99: 1} {
 		if got := begin(s, rollout.Webhook{Since: since}).Seen; got != want {
 			t.Errorf("the feed of the webhook of change %d begins after %d, want %d", since, got, want)
 		}

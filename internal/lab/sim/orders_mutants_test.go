@@ -40,7 +40,7 @@ var orderMutants = []mutant{
 	{"only the fleet's withdrawal settles a plant's rollback", "plan/order.go", "would undo it.\n\treturn false", "would undo it.\n\treturn p.Epoch > d.Epoch"},
 	{"the end of its run settles a tripwire", "plan/order.go", "return p.Epoch >= d.Epoch && ", "return false && "},
 	{"a plan returns a plant's rollback to it", "hq/rollout/local.go", "		if s.stands(l) {", "		if false {"},
-	{"a suspension is obeyed", "plan/fence/orders.go", "return suspends(v) && ", "return false && "},
+	{"a suspension is obeyed", "plan/fence/orders.go", "return suspends(v)\n", "return false\n"},
 	{"suspensions are weighed together", "plan/fence/orders.go", "slices.ContainsFunc(f.line.Good, escapes)", "(true || slices.ContainsFunc(f.line.Good, escapes))"},
 	{"a suspension does not decide what is stamped", "plan/fence/fence.go", "return listed && !f.Banned(v)", "return listed && !f.Banned(v) && !f.Suspended(v)"},
 	{"only a plain rollback is anticipated", "hq/rollout/suspension.go", "if !req.Plain() {", "if _, ok := req.Command.(Rollback); !ok {"},
@@ -65,13 +65,8 @@ var orderMutants = []mutant{
 // TestReplicas catches these.
 var replicaMutants = []mutant{
 	{"the leader checks the token", "hq/rollout/suspension.go", "if !s.Tokens[d.By].Revoked.IsZero() {", "if false {"},
-	{"a booting replica issues nothing", "hq/rollout/replica_orders.go", "if r.booted == nil || answered {", "if answered {"},
-	{"a replica issues nothing for a request that is answered", "hq/rollout/replica_orders.go", "if r.booted == nil || answered {", "if r.booted == nil {"},
+	{"a replica issues nothing for a request that is answered", "hq/rollout/replica_orders.go", "if answered {", "if answered && false {"},
 	{"an order is synced before exit 3", "hq/rollout/replica_orders.go", "return slices.Contains(r.saved, o.ID) ||", "return true ||"},
 	{"a replica's orders outlive its restart", "hq/rollout/replica_orders.go", "{orders: onDisk, saved", "{saved"},
-	{"a refusal without an epoch needs every replica's word", "hq/rollout/replica_orders.go", "len(words) == replicas &&", "2*len(words) > replicas &&"},
-	{"a replica that has issued an order says so", "hq/rollout/replica_orders.go", "if knownBeforeBoot || issued {", "if knownBeforeBoot || issued && false {"},
-	{"a replica gives no word for its earlier boots", "hq/rollout/replica_orders.go", "if knownBeforeBoot || issued {", "if knownBeforeBoot && false || issued {"},
-	{"a replica gives its word only once it has the refusal", "hq/rollout/replica_orders.go", "if !answered || r.booted == nil {", "if r.booted == nil {"},
 	{"a refusal voids no other token's order", "plan/order.go", "r.Token == d.By && ", ""},
 }

@@ -35,7 +35,6 @@ type replicaDisk struct {
 func (w *world) foundReplicas() {
 	for number := 1; number <= 3; number++ {
 		r := &replica{process: process{w: w, name: fmt.Sprint("hq/", number), up: true}, rules: rollout.NewReplicaOrders(nil)}
-		r.rules.Booted(w.hq.state())
 		w.replicas = append(w.replicas, r)
 	}
 }
@@ -98,7 +97,6 @@ func (r *replica) endBoot() {
 		return
 	}
 	r.booting, r.applied = false, len(r.w.hq.states)-1
-	r.rules.Booted(r.state())
 	r.keepReporting()
 }
 

@@ -224,7 +224,7 @@ func TestSchedules(t *testing.T) {
 	t.Logf("%d schedules: %v", *schedules, seen)
 	for _, what := range []string{"start", "fall-back", "turn", "local", "amnesia", "six-hour cut", "retirement", "HQ put back", "merge_plan", "clone", "pass_wave", "rollback",
 		"cold start", "old disk", "allow-stop", "suspension", "every disk lost", "stale replica's order", "deposed leader", "exit 3",
-		"every replica's word", "keys changed", "revived at HQ"} {
+		"keys changed", "revived at HQ"} {
 		if seen[what] == 0 && !t.Failed() {
 			t.Errorf("no schedule had a %q, so its rules went untested", what)
 		}

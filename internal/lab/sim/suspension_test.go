@@ -128,38 +128,21 @@ func (w *world) answerRollback(req *rollbackRequest) {
 	}
 	req.answer, req.refusal = h.commitAnswer(), err.Error()
 	if req.Plain() && errors.Is(err, rollout.ErrRefused) {
-		w.askForWords(req)
+		w.recordRefusal(req)
 	} else {
 		req.refused = true
 	}
 }
 
-// askForWords gives the replicas a second to say that they have issued nothing, and then lets the command exit 1.
-func (w *world) askForWords(req *rollbackRequest) {
-	var words []rollout.Word
+// recordRefusal lifts the request's orders, while copies of it may still arrive, and then lets the command exit 1.
+func (w *world) recordRefusal(req *rollbackRequest) {
 	for _, r := range w.replicas {
-		var ask func()
-		ask = func() {
-			if !r.up || w.now < r.apartUntil {
-				return
-			}
-			if word := r.rules.Word(r.state(), req.ID, req.version, r.hasAnswer(req)); word != rollout.NotYet {
-				words = append(words, word)
-			} else {
-				r.after(100*time.Millisecond, ask)
-			}
-		}
-		ask()
 		if w.stormy && w.chance(0.1) {
 			w.after(lag/2, func() { w.deliver(req, r) })
 		}
 	}
 	w.hq.after(pick(w, []time.Duration{150 * time.Millisecond, time.Second}), func() {
-		if rollout.NoneIssued(words, len(w.replicas)) {
-			w.seen["every replica's word"]++
-		} else {
-			w.commitNow(rollout.Request{By: req.By, Command: rollout.Refuse{Version: req.version, Why: req.refusal}})
-		}
+		w.commitNow(rollout.Request{By: req.By, Command: rollout.Refuse{Version: req.version, Why: req.refusal}})
 		req.refused = true
 		if w.stormy {
 			w.afterRefusal(req)

@@ -125,6 +125,7 @@ func (s *childSpec) readOptions(v yamlfile.Value) {
 func (s *childSpec) needs() api.ModelNeeds {
 	needs := api.ModelNeeds{Tags: s.tags, Runner: path.Join(s.runtime, s.provider)}
 	needs.JPEGHelper = slices.ContainsFunc(s.inputs, func(in input) bool { return in.recipe != nil && in.recipe.Decoder == picture.Turbo })
+	needs.UnnamedDecoder = s.lacksDecoder()
 	for _, o := range s.overrides {
 		needs.Thresholds = append(needs.Thresholds, o.scope)
 	}

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrel/internal/plan"
@@ -51,17 +52,35 @@ func (m *Memory) WithdrawnHere(v plan.Version) bool {
 	return m.stands(func(l plan.Local) bool { return l.Withdraws() && l.Version == v })
 }
 
-// Suspended reports whether the line should leave the version because a replica has suspended it. Suspensions are
-// weighed together: if they would leave the line no good version, none of them counts.
+// Suspended reports whether the line should leave the version because a replica has suspended it. Suspensions count in
+// the order of their signed times, and one that would take the line's last good version does not count.
 func (f Fence) Suspended(v plan.Version) bool {
+	var counted plan.Orders
 	suspends := func(v plan.Version) bool {
-		return slices.ContainsFunc(f.memory.Orders, func(o plan.Order) bool {
+		return slices.ContainsFunc(counted, func(o plan.Order) bool {
 			// To fall back to the same files under another name would change nothing.
-			return o.Kind == plan.Suspension && (o.Version == v || f.memory.Plan != nil && f.memory.Plan.Models[v].Digest == o.Files)
+			return o.Version == v || f.memory.Plan != nil && f.memory.Plan.Models[v].Digest == o.Files
 		})
 	}
 	escapes := func(r plan.Release) bool { return !suspends(r.Version) && !f.Withdrawn(r.Version) }
-	return suspends(v) && slices.ContainsFunc(f.line.Good, escapes)
+	for _, o := range f.memory.suspensions() {
+		counted = append(counted, o)
+		if !slices.ContainsFunc(f.line.Good, escapes) {
+			counted = counted[:len(counted)-1]
+		}
+	}
+	return suspends(v)
+}
+
+// suspensions returns the machine's suspensions, oldest first.
+func (m *Memory) suspensions() (orders plan.Orders) {
+	for _, o := range m.Orders {
+		if o.Kind == plan.Suspension {
+			orders = append(orders, o)
+		}
+	}
+	slices.SortFunc(orders, func(a, b plan.Order) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.ID, b.ID)) })
+	return orders
 }
 
 func (f Fence) tripped(c plan.Candidate) bool {

@@ -73,7 +73,17 @@ const (
 // maxDepth bounds graphs within graphs, as the branches of an If are.
 const maxDepth = 32
 
-var errNotONNX = errors.New("this is not an ONNX model, or it is cut short")
+// maxListed bounds the memory for the names, dimensions and external files that a model lists. Each counts its bytes
+// and itemCost, which leaves room for a hundred thousand weights.
+const (
+	maxListed = 64 << 20
+	itemCost  = 64
+)
+
+var (
+	errNotONNX  = errors.New("this is not an ONNX model, or it is cut short")
+	errTooLarge = fmt.Errorf("its lists of inputs, outputs and weights pass the limit of %d MiB", maxListed>>20)
+)
 
 // Read reads the ONNX file at path.
 func Read(path string) (Graph, error) {
@@ -99,7 +109,7 @@ func parse(model []byte) (Graph, error) {
 	graph := r.last(model, modelGraph)
 	weights := map[string]bool{}
 	for weight := range r.each(graph, graphWeight) {
-		weights[string(r.last(weight, weightName))] = true
+		weights[r.keep(r.last(weight, weightName))] = true
 	}
 	for info := range r.each(graph, graphInput) {
 		if t := r.tensor(info); !weights[t.Name] {
@@ -110,6 +120,9 @@ func parse(model []byte) (Graph, error) {
 		r.Outputs = append(r.Outputs, r.tensor(info))
 	}
 	r.findExternal(graph, 0)
+	if r.listed > maxListed {
+		return Graph{}, errTooLarge
+	}
 	if r.malformed || len(r.Outputs) == 0 {
 		return Graph{}, errNotONNX
 	}
@@ -119,15 +132,25 @@ func parse(model []byte) (Graph, error) {
 type reader struct {
 	Graph
 	malformed bool
+	listed    int
+}
+
+// keep counts an item towards maxListed, and returns its text. Past the limit, each yields nothing more.
+func (r *reader) keep(text []byte) string {
+	if r.listed += itemCost + len(text); r.listed > maxListed {
+		return ""
+	}
+	return string(text)
 }
 
 func (r *reader) tensor(info []byte) Tensor {
-	t := Tensor{Name: string(r.last(info, infoName)), Datatype: "other"}
+	t := Tensor{Name: r.keep(r.last(info, infoName)), Datatype: "other"}
 	kind := r.last(r.last(info, infoType), typeTensor)
 	if element, _ := protowire.ConsumeVarint(r.last(kind, tensorElement)); element < uint64(len(datatypes)) {
 		t.Datatype = cmp.Or(datatypes[element], t.Datatype)
 	}
 	for dim := range r.each(r.last(kind, tensorShape), shapeDim) {
+		r.keep(nil)
 		size, _ := protowire.ConsumeVarint(r.last(dim, dimensionSize))
 		if t.Shape = append(t.Shape, int64(size)); int64(size) <= 0 {
 			t.Shape[len(t.Shape)-1] = Dynamic
@@ -157,7 +180,7 @@ func (r *reader) findExternal(graph []byte, depth int) {
 func (r *reader) noteExternal(weight []byte) {
 	entries := map[string]string{}
 	for entry := range r.each(weight, weightExternal) {
-		entries[string(r.last(entry, entryKey))] = string(r.last(entry, entryValue))
+		entries[r.keep(r.last(entry, entryKey))] = r.keep(r.last(entry, entryValue))
 	}
 	if location, ok := entries["location"]; ok {
 		// Either may be left out.
@@ -170,7 +193,7 @@ func (r *reader) noteExternal(weight []byte) {
 // each yields the values of one field of a message: the contents of a message or string, or the bytes of a number.
 func (r *reader) each(message []byte, field protowire.Number) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for rest := message; len(rest) > 0; {
+		for rest := message; len(rest) > 0 && r.listed <= maxListed; {
 			number, kind, size := protowire.ConsumeField(rest)
 			if size < 0 {
 				r.malformed = true

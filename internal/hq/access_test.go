@@ -1,0 +1,203 @@
+package hq
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
+	"kestrel/internal/modelstore"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+)
+
+// session returns an admin's sign-on as a replica would have sealed it, whose clock put its end at the given time.
+func (c *cluster) session(name string, expires time.Time) string {
+	key := must(pki.LoadAuthority(filepath.Join(c.dir, "hq1"))).SessionKey()
+	person := map[string]any{"name": name, "claimed": "unverified." + name, "role": plan.Admin, "epoch": must(c.admin.Status(c.Context(), "*")).Epoch}
+	plain := must(json.Marshal(map[string]any{"value": person, "expires": expires.Unix()}))
+	box := must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(key[:])))).Seal(nil, nil, plain, []byte("session"))
+	return "kso_" + base64.RawURLEncoding.EncodeToString(box)
+}
+
+func (c *cluster) wantLockedOut(secret string) {
+	c.Helper()
+	for n := 1; n <= 3; n++ {
+		c.wantRefusal(second(c.client(secret, n).Tokens(c.Context())), http.StatusUnauthorized, "")
+	}
+}
+
+// copyFolders returns a function that puts the replicas' data or identity folders back as they are now.
+func (c *cluster) copyFolders(folder func(n int) string) (putBack func()) {
+	c.reboot(1, 2, 3)
+	c.stop(1, 2, 3)
+	images := []string{c.TempDir(), c.TempDir(), c.TempDir()}
+	for i, image := range images {
+		must(0, os.CopyFS(image, os.DirFS(folder(i+1))))
+	}
+	c.start(1, 2, 3)
+	c.leader()
+	return func() {
+		for i, image := range images {
+			must(0, errors.Join(os.RemoveAll(folder(i+1)), os.CopyFS(folder(i+1), os.DirFS(image))))
+		}
+	}
+}
+
+func (c *cluster) identity(n int) string { return filepath.Join(c.dir, fmt.Sprint("hq", n)) }
+
+func TestARollbackWithASessionThatIsOutOfDateHereIsLiftedEverywhere(t *testing.T) {
+	c := newFleet(t)
+	late := c.client(c.session("ann@example.com", time.Now().Add(-time.Hour)))
+	c.wantRefusal(second(late.Rollback(t.Context(), "v2", "", api.Options{})), http.StatusUnauthorized, "sign-on has ended")
+	a := c.agent("p01")
+	a.catchUp(1)
+	order := plan.Decision{Local: plan.Local{Kind: plan.Suspension, Version: "v2"}, By: "ann@example.com", Epoch: a.plan.Epoch - 1}
+	if !a.plan.Settles(order) || len(a.plan.Withdrawn) > 0 {
+		t.Errorf("the plan has the refusals %v and the withdrawals %v", a.plan.Refusals, a.plan.Withdrawn)
+	}
+
+	// No clock can take this one, so it may write nothing.
+	before := len(c.history())
+	old := c.client(c.session("bob@example.com", time.Now().Add(-30*24*time.Hour)))
+	c.wantRefusal(second(old.Rollback(t.Context(), "v2", "", api.Options{})), http.StatusUnauthorized, "sign-on has ended")
+	if after := c.history(); len(after) != before {
+		t.Errorf("the history is now %q", after)
+	}
+}
+
+func TestASessionFromAClockThatWasAheadIsRefused(t *testing.T) {
+	c := newCluster(t)
+	must(c.client(c.session("ann@example.com", time.Now().Add(12*time.Hour))).Tokens(t.Context()))
+	c.wantLockedOut(c.session("ann@example.com", time.Now().Add(30*24*time.Hour)))
+}
+
+func TestOldDataFoldersLetNobodyBackIn(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	token, _, err := c.admin.CreateToken(ctx, "leaver", plan.Admin, "", api.Options{})
+	must(0, err)
+	session := c.session("ann@example.com", time.Now().Add(time.Hour))
+	_, cookies := c.browse(1, http.MethodPost, "/sign-in", nil)
+	putBack := c.copyFolders(c.data)
+	must(c.admin.RevokeToken(ctx, "leaver", api.Options{}))
+	must(c.admin.RevokeToken(ctx, "ann@example.com", api.Options{}))
+	c.browse(1, http.MethodPost, "/sign-out", cookies)
+	c.reboot(1, 2, 3)
+	c.stop(1, 2, 3)
+	putBack()
+	c.start(1, 2, 3)
+	c.leader()
+
+	c.wantLockedOut(token)
+	c.wantLockedOut(session)
+	if status, _ := c.browse(1, http.MethodGet, "/history", cookies); status == http.StatusOK {
+		t.Error("a cookie that was signed out works again")
+	}
+	c.awaitHistory("token leaver is revoked")
+}
+
+func TestThePlantsKeepRevocationsForAnHQThatHasLostItsIdentityFolders(t *testing.T) {
+	for name, plantFirst := range map[string]bool{"restored first": false, "the plant calls first": true} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := newFleet(t), t.Context()
+			putBack := c.copyFolders(c.identity)
+			token, _, err := c.admin.CreateToken(ctx, "leaver", plan.Admin, "", api.Options{})
+			must(0, err)
+			session, backup := c.session("ann@example.com", time.Now().Add(time.Hour)), c.backup()
+			must(c.admin.RevokeToken(ctx, "leaver", api.Options{}))
+			must(c.admin.RevokeToken(ctx, "ann@example.com", api.Options{}))
+			a := c.agent("p01")
+			a.catchUp(1)
+			c.wipe(1, 2, 3)
+			putBack()
+			c.start(1, 2, 3)
+			c.leader()
+
+			steps := []func(){func() { must(c.restore(backup, true)) }, func() {
+				c.await("the merge", func() bool {
+					a.report(nil)
+					return slices.ContainsFunc(c.history(), func(line string) bool { return strings.Contains(line, "caught up") })
+				})
+			}}
+			if plantFirst {
+				slices.Reverse(steps)
+			}
+			for _, step := range steps {
+				step()
+			}
+			c.leader()
+			c.wantLockedOut(token)
+			c.wantLockedOut(session)
+		})
+	}
+}
+
+func TestARequestIDThatIsNotUTF8IsRefused(t *testing.T) {
+	c := newCluster(t)
+	body := jsonBody(api.Options{Reason: "yearly"})
+	if status, text := c.raw(1, http.MethodPost, "/v1/plan-key/rotate", "Pr\xfcfung", body); status != http.StatusBadRequest {
+		t.Errorf("%d: %s", status, text)
+	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+func TestADownloadEndsWithItsToken(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	dir := t.TempDir()
+	// More than the sockets' buffers hold.
+	must(0, os.WriteFile(filepath.Join(dir, "weights.bin"), make([]byte, 48<<20), 0o600))
+	model := must(modelstore.Scan(dir))
+	must(c.admin.Publish(ctx, "v1", model, api.Options{}, nil))
+	leader, _, _ := c.leader()
+	c.await("the leader's copy", func() bool { return c.holds(leader, model.Model) })
+	for name, download := range map[string]func(*hqclient.Client, io.Writer) error{
+		"model": func(hq *hqclient.Client, w io.Writer) error {
+			return hq.ModelFiles(ctx, "v1", func(r io.Reader) error { return second(io.Copy(w, r)) })
+		},
+		"backup": func(hq *hqclient.Client, w io.Writer) error { return hq.Backup(ctx, w, api.BackupQuery{}) },
+	} {
+		token, _, err := c.admin.CreateToken(ctx, name, plan.Admin, "", api.Options{})
+		revoke := sync.OnceFunc(func() { must(c.admin.RevokeToken(ctx, name, api.Options{})) })
+		err = download(c.client(must(token, err), leader), writerFunc(func(p []byte) (int, error) {
+			revoke()
+			return len(p), nil
+		}))
+		if err == nil {
+			t.Errorf("the %s came whole", name)
+		}
+	}
+}
+
+func TestRevokingAnAddressEndsTheSessionsThatOnlyClaimIt(t *testing.T) {
+	c := newCluster(t)
+	ann, bob := c.session("ann@example.com", time.Now().Add(time.Hour)), c.session("bob@example.com", time.Now().Add(time.Hour))
+	must(c.admin.RevokeToken(t.Context(), "Unverified.Ann@example.com", api.Options{}))
+	c.wantLockedOut(ann)
+	must(c.client(bob).Tokens(t.Context()))
+}
+
+func TestSigningOutEndsThatSignOnAndNoOther(t *testing.T) {
+	c := newCluster(t)
+	laptop, desk := c.session("ann@example.com", time.Now().Add(time.Hour)), c.session("ann@example.com", time.Now().Add(2*time.Hour))
+	if status, text := (&cluster{T: t, dir: c.dir, addrs: c.addrs, token: laptop}).raw(1, http.MethodDelete, "/v1/session", "", nil); status != http.StatusOK {
+		t.Fatalf("%d: %s", status, text)
+	}
+	c.wantLockedOut(laptop)
+	must(c.client(desk).Tokens(t.Context()))
+}

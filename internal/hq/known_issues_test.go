@@ -1,0 +1,56 @@
+package hq
+
+import (
+	"crypto/x509"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
+	"kestrel/internal/rpc"
+)
+
+func TestAMachineThatEnrolledSinceTheBackupCanBeRevoked(t *testing.T) {
+	c := newFleet(t)
+	backup := c.backup()
+	must(c.apply(c.agent("p01").http, pki.NodeName("p01/l01/n1"), c.joinToken()))
+	c.wipe(1, 2, 3)
+	c.start(1, 2, 3)
+	c.leader()
+	must(c.restore(backup, false))
+	c.leader()
+	_, err := c.admin.RevokeMachines(t.Context(), []string{"p01/l01/n1"}, api.Options{Reason: "stolen"})
+	if err != nil {
+		c.wantRefusal(err, http.StatusBadRequest, "has enrolled as")
+	}
+	knownissue.Expect(t, err == nil, "machine revoke gave %v", err)
+}
+
+func TestAJoinTokenBuysNoCertificateForAHostOfItsHoldersChoice(t *testing.T) {
+	c, name := newFleet(t), pki.AgentName("p01", 1)
+	secret, _, err := c.admin.CreateJoinToken(t.Context(), "agents", plan.JoinSite, "p01", time.Hour, api.Options{})
+	token := must(pki.ParseJoinToken(must(secret, err)))
+	client := rpc.NewClient(token.TLS(name, pki.HQ), nil)
+	defer client.CloseIdleConnections()
+	hosts := must(x509.ParseCertificate(must(c.apply(client, name, secret, "login.example")).Certificate)).DNSNames
+	knownissue.Expect(t, !slices.Contains(hosts, "login.example"), "the certificate is for %q", hosts)
+}
+
+func TestAnHQFromImagesOfAllItsDisksGivesNoEpochTwice(t *testing.T) {
+	c := newFleet(t)
+	putBack := c.copyFolders(c.data)
+	rotate := func() plan.Epoch {
+		return must(c.admin.RotatePlanKey(t.Context(), api.Options{Reason: "yearly"})).Epoch
+	}
+	lost := rotate()
+	c.stop(1, 2, 3)
+	putBack()
+	c.start(1, 2, 3)
+	c.leader()
+	again := rotate()
+	knownissue.Expect(t, again > lost, "epoch %d follows epoch %d", again, lost)
+}

@@ -1,0 +1,84 @@
+package signon
+
+import (
+	"crypto/rand"
+	"crypto/rsa"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+
+	"kestrel/internal/config"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
+)
+
+// strictProvider takes the client's secret only in the header, or only in the form. Its person takes a moment to confirm,
+// and has an address that is not verified.
+func strictProvider(t *testing.T, inHeader bool) *Provider {
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mux := http.NewServeMux()
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	mux.Handle("/keys", &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "k", Algorithm: oidc.RS256}}})
+	mux.HandleFunc("/.well-known/openid-configuration", func(w http.ResponseWriter, _ *http.Request) {
+		rpc.WriteJSON(w, http.StatusOK, map[string]string{
+			"issuer": server.URL, "jwks_uri": server.URL + "/keys", "token_endpoint": server.URL + "/token", "device_authorization_endpoint": server.URL + "/device",
+		})
+	})
+	forClient := func(path string, answer func() (int, any)) {
+		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+			_, header, _ := r.BasicAuth()
+			status, body := http.StatusUnauthorized, any(map[string]string{"error": "invalid_client"})
+			if form := r.FormValue("client_secret"); header+form == "secret" && inHeader == (form == "") {
+				status, body = answer()
+			}
+			rpc.WriteJSON(w, status, body)
+		})
+	}
+	forClient("/device", func() (int, any) {
+		return http.StatusOK, map[string]any{"device_code": "d", "user_code": "u", "verification_uri": server.URL, "interval": 1, "expires_in": 600}
+	})
+	var confirmed atomic.Bool
+	forClient("/token", func() (int, any) {
+		if !confirmed.Swap(true) {
+			return http.StatusBadRequest, map[string]string{"error": "authorization_pending"}
+		}
+		claims := fmt.Sprintf(`{"iss": %q, "aud": "kestrel", "sub": "u1", "exp": %d, "email": "ann@example.com", "email_verified": false, "groups": ["ops"]}`,
+			server.URL, time.Now().Add(time.Hour).Unix())
+		return http.StatusOK, map[string]string{"access_token": "a", "id_token": oidctest.SignIDToken(key, "k", oidc.RS256, claims)}
+	})
+	cfg := config.SignOn{
+		Issuer: server.URL, ClientID: "kestrel", ClientSecret: "secret", GroupsClaim: "groups", Groups: map[plan.Role][]string{plan.Operator: {"ops"}},
+	}
+	return New(cfg, [32]byte{1}, func() plan.Epoch { return 1 })
+}
+
+func TestTheDeviceFlowSendsTheSecretAsTheProviderWantsItAndKeepsAnUnverifiedAddress(t *testing.T) {
+	for name, inHeader := range map[string]bool{"client_secret_basic": true, "client_secret_post": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := strictProvider(t, inHeader)
+			begun, err := p.BeginDevice(t.Context(), pki.Name{}, struct{}{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			session, err := p.FinishDevice(t.Context(), pki.Name{}, begun.Attempt)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if got, err := p.Open(session.Token); err != nil || got != (Person{"u1@127.0.0.1", "ann@example.com", plan.Operator, 1, got.Expires}) {
+				t.Errorf("got %+v, %v", got, err)
+			}
+		})
+	}
+}

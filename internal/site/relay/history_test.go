@@ -1,0 +1,28 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+func TestAnAgentIsAloneUntilItHasCaughtUpWithANode(t *testing.T) {
+	a := agentAt(1, planAt(5))
+	hear := func(epoch plan.Epoch) {
+		node := firstPlan().Lines[0].Nodes[0].ID
+		a.Hear(time.Hour, poll.Poll{Statement: poll.Statement{Epoch: epoch, Report: health.Node{ID: node, Boot: 1, Seq: 1, Epoch: epoch}}})
+	}
+	want := func(when string, alone bool) {
+		if asking, ready := a.Ask(time.Hour); !ready || asking.Alone != alone {
+			t.Errorf("%s: ready %v, alone %v", when, ready, asking.Alone)
+		}
+	}
+	want("before any node", true)
+	hear(9)
+	want("while the node is ahead", true)
+	a.Take(time.Hour, planAt(9), &plan.Signed{})
+	want("with the node's plan", false)
+}

@@ -1,0 +1,13 @@
+# After a restore, an agent that started before its plant took every line back
+
+**Found by.** A model that tested the operator's tools, on real processes.
+
+**How it showed.** v2 was promoted after the backup. HQ was restored while the plant was off, and an agent on a new disk started 8 s before the rest. The line came back on v1, and nothing told of it.
+
+**Cause.** The agent stopped waiting for its plant after 3 s. HQ knew its plan, which was none, and gave it the leapt epoch, which every node then took over its own.
+
+**Fix.** An agent says that it is alone until it has caught up with a node. If the plant has enrolled nodes, HQ then gives it withdrawals and orders, but no plan that is over 500 epochs ahead. Status says why.
+
+**Test.** `TestAnAgentThatHasHeardNoNodeGetsNoPlanFromARestoredHQ` and `TestAnAgentIsAloneUntilItHasCaughtUpWithANode`.
+
+**Cost.** A new agent in a plant whose nodes are all off has no plan until one starts. If the first node to start is on an empty disk too, the bug remains: nothing tells it from a plant that is rebuilt. An agent of release 2 never says that it is alone.

@@ -1,0 +1,15 @@
+# A restore dropped the webhook event of a rollback
+
+**Found by.** A model that read the manual for what it admits, and one that then ran each case on real processes.
+
+**How it showed.** The receiver was down during a rollback, and the backup was taken afterwards. After the restore it got later events, and never that one.
+
+**Cause.** A backup had no feeds, so each began at the restore.
+
+**Fix.** A backup notes in each webhook how far its receiver had been told, and the feed goes on from there. A rollback that HQ learns again from a plant, or from the state that it replaces, has an event too.
+
+**Test.** `TestARestoreTellsWhatItsBackupHadNotToldAndWhatItPaused`.
+
+**Cost.** Some events come twice after a restore.
+
+**What was tried or weighed, and dropped.** A file of feeds in the archive would have been a new format.
