@@ -87,7 +87,7 @@ func Encode(format int, v any) ([]byte, error) {
 // Load reads what Save wrote in this format or an older one.
 // Its errors match fs.ErrNotExist, ErrDamaged or ErrNewerFormat where one of those is the cause.
 func Load(path string, format int, v any) error {
-	raw, err := os.ReadFile(path)
+	raw, _, err := readFile(path)
 	if err != nil {
 		return err
 	}

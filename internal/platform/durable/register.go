@@ -32,7 +32,7 @@ type numbered[T any] struct {
 
 // Load reads the newest value that is whole. Its errors are those of the function Load.
 func (r *Register) Load(v any) error {
-	raw, err := os.ReadFile(r.Path)
+	raw, spoiled, err := readFile(r.Path)
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,9 @@ func (r *Register) Load(v any) error {
 	if newest.Seq == 0 || json.Unmarshal(newest.Value, v) != nil {
 		return fmt.Errorf("%s: %w", r.Path, ErrDamaged)
 	}
-	if r.seq = newest.Seq; len(raw)%(2*minHalf) == 0 {
+	r.seq = newest.Seq
+	// Writing a part of a page that cannot be read fails too, so such a file is made anew.
+	if len(raw)%(2*minHalf) == 0 && !spoiled {
 		r.half = half
 	}
 	return nil

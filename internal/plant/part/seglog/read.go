@@ -5,10 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"iter"
 	"os"
+
+	"kestrel/internal/platform/durable"
 )
 
 // A frame is magic, the entry's checksum, its length and the entry. After damage a reader looks for the next magic.
@@ -43,8 +44,9 @@ type Entry struct {
 	Damaged bool
 	// Unnumbered says that the damage is only that a segment's number does not follow the last one's.
 	Unnumbered bool
-	// Next is where to go on reading.
+	// Next is where to go on reading, and Size how many bytes before that the entry begins.
 	Next Position
+	Size int64
 }
 
 // Read yields the entries after the position, as far as the log went when it was called. If the log has no such
@@ -86,35 +88,40 @@ func (l *Log) read(segments []Segment, offset int64) iter.Seq2[Entry, error] {
 			} else if at.Segment != segments[i-1].End.Segment+1 && !yield(Entry{Damaged: true, Unnumbered: true, Next: at}, nil) {
 				return
 			}
-			buf, err := l.load(at, s.End.Offset)
+			buf, _, err := l.load(at, s.End.Offset)
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
-			if !split(buf, at, yield) {
+			noting := func(entry Entry, err error) bool {
+				if entry.Damaged {
+					l.noteHole(entry.Hole())
+				}
+				return yield(entry, err)
+			}
+			if !split(buf, at, noting) {
 				return
 			}
 		}
 	}
 }
 
-// load returns the segment's bytes from the position to end. Those that are gone read as zeros, and so as damage.
-func (l *Log) load(from Position, end int64) ([]byte, error) {
+// load returns the segment's bytes from the position to end. Those that are gone or cannot be read are zeros, and so
+// damage. spoiled says that there are some of the latter.
+func (l *Log) load(from Position, end int64) (_ []byte, spoiled bool, _ error) {
 	if from.Offset < 0 || from.Offset >= end {
-		return nil, nil
+		return nil, false, nil
 	}
 	buf := make([]byte, end-from.Offset)
 	file, err := os.Open(l.path(from))
-	if errors.Is(err, fs.ErrNotExist) {
-		return buf, nil
+	if errors.Is(err, fs.ErrNotExist) || durable.BadSector(err) {
+		return buf, durable.BadSector(err), nil
 	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer file.Close()
-	if _, err = file.ReadAt(buf, from.Offset); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	return buf, nil
+	spoiled, err = durable.ReadAround(file, buf, from.Offset)
+	return buf, spoiled, err
 }
 
 func split(buf []byte, at Position, yield func(Entry, error) bool) bool {
@@ -126,7 +133,7 @@ func split(buf []byte, at Position, yield func(Entry, error) bool) bool {
 		}
 		buf = buf[size:]
 		at.Offset += int64(size)
-		if !yield(Entry{Data: data, Damaged: data == nil, Next: at}, nil) {
+		if !yield(Entry{Data: data, Damaged: data == nil, Next: at, Size: int64(size)}, nil) {
 			return false
 		}
 	}

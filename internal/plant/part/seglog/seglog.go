@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -49,9 +48,11 @@ type Log struct {
 
 	mu       sync.Mutex // never held during I/O
 	segments []Segment
+	// holes is the damage that readers have met since the last call of TakeHoles.
+	holes map[Hole]bool
 }
 
-// Open reads the list of segments, and forgets an entry that a crash cut short. It works on a full or read-only disk.
+// Open reads the list of segments, and forgets an entry that a crash cut short. It works on a disk that takes no write.
 func Open(dir string, segmentSize int64) (*Log, error) {
 	l := &Log{dir: dir, segmentSize: segmentSize}
 	files, err := os.ReadDir(dir)
@@ -84,28 +85,30 @@ func (l *Log) cutTornTail() error {
 		return nil
 	}
 	last := &l.segments[len(l.segments)-1]
-	whole := int64(0)
-	for entry, err := range l.ReadSegment(*last) {
-		if err != nil {
-			return err
-		}
-		if !entry.Damaged {
-			whole = entry.Next.Offset
-		}
-	}
-	torn := whole < last.End.Offset
-	last.End.Offset = whole
-	file, err := os.OpenFile(l.path(last.End), os.O_WRONLY, 0)
-	if errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) {
-		return nil
-	} else if err != nil {
+	start := Position{Segment: last.End.Segment, Tag: last.End.Tag}
+	buf, spoiled, err := l.load(start, last.End.Offset)
+	if err != nil {
 		return err
 	}
-	defer file.Close()
-	if torn {
-		err = file.Truncate(whole)
+	size := last.End.Offset
+	if !spoiled { // what cannot be read may be whole
+		last.End.Offset = 0
+		split(buf, start, func(entry Entry, _ error) bool {
+			if !entry.Damaged {
+				last.End.Offset = entry.Next.Offset
+			}
+			return true
+		})
 	}
-	return errors.Join(err, file.Sync())
+	// A disk that takes no write can still be read. A tail that stays on it shows as damage after a later start.
+	if file, err := os.OpenFile(l.path(last.End), os.O_WRONLY, 0); err == nil {
+		defer file.Close()
+		if last.End.Offset < size {
+			_ = file.Truncate(last.End.Offset)
+		}
+		_ = file.Sync()
+	}
+	return nil
 }
 
 func (l *Log) path(p Position) string { return filepath.Join(l.dir, p.name()) }
