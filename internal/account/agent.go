@@ -28,7 +28,7 @@ func Warnings(agent string, l health.Ledger) (all []api.Warning) {
 		only health.Ledger
 	}{
 		{"records_deleted", health.Ledger{Cuts: l.Cuts}},
-		{"disk_low", health.Ledger{DiskLow: l.DiskLow, FreeMB: l.FreeMB}},
+		{"disk_low", health.Ledger{DiskLow: l.DiskLow, FreeMB: l.FreeMB, Full: l.Full}},
 		{"catching_up", health.Ledger{Rebuilding: l.Rebuilding, Copying: l.Copying}},
 		{"ids_reused", health.Ledger{Overrun: l.Overrun, Undated: l.Undated}},
 		{"labels_unmatched", health.Ledger{Unmatched: l.Unmatched}},

@@ -15,11 +15,13 @@ import (
 type Ledger struct {
 	// Rebuilding says that the agent is building its index again, after damage or an upgrade.
 	Rebuilding bool `json:"rebuilding,omitempty"`
-	// Copying says that it has a backlog to copy from another agent, as after the loss of its disk.
+	// Copying says that another agent may have records, labels or references that it lacks.
 	Copying bool `json:"copying,omitempty"`
 	// DiskLow says that the agent will have to delete records early unless it gets more room. FreeMB is what it has.
 	DiskLow bool  `json:"disk_low,omitempty"`
 	FreeMB  int64 `json:"free_mb,omitempty"`
+	// Full says that it refuses labels for want of room.
+	Full bool `json:"full,omitempty"`
 	// Cuts says what it has deleted early within the last day.
 	Cuts []Cut `json:"cuts,omitempty"`
 	// Overrun has the lines whose ids come round without rest, and Undated those whose labels are being refused because
@@ -64,7 +66,7 @@ func (l Ledger) Warnings() (all []string) {
 		say("it is rebuilding its index of parts, and takes no labels and gives no trace until that is done")
 	}
 	if l.Copying {
-		say("it is copying records from the other agent: do not replace that one until this is done")
+		say("it has not finished copying from the other agent, or cannot reach it: do not replace that one until this is done")
 	}
 	for _, c := range l.Cuts {
 		switch kept := prose.Count(int(c.Hours), "hour"); c.What {
@@ -75,6 +77,9 @@ func (l Ledger) Warnings() (all []string) {
 		case KeptRecords, KeptLabels:
 			say("%s older than %s were deleted for want of disk space, before the end of their retention", c.What, kept)
 		}
+	}
+	if l.Full {
+		say("it takes no labels for want of disk space: make room, or release the records of finished recalls")
 	}
 	if l.DiskLow {
 		say("the disk has %.1f GB free, and below 2.1 GB the oldest records go early: make room, or shorten the plant's retention", float64(l.FreeMB)/1000)

@@ -73,8 +73,8 @@ func (l *Lab) AwaitFleet(ctx context.Context, limit time.Duration, check func(ap
 // AwaitReplicas waits until every replica follows the same leader.
 func (l *Lab) AwaitReplicas(ctx context.Context) error { return Await(ctx, stepLimit, l.replicasWhole) }
 
-// AwaitWhole waits until every replica takes part, every agent has its plant's plan, and HQ sees every node as current.
-// A node in a lagging scope need only have the plan.
+// AwaitWhole waits until every replica takes part, every agent has its plant's plan and has copied the other's data, and
+// HQ sees every node as current. A node in a lagging scope need only have the plan.
 func (l *Lab) AwaitWhole(ctx context.Context, lagging ...fleet.Scope) error {
 	if err := l.AwaitReplicas(ctx); err != nil {
 		return err
@@ -83,6 +83,11 @@ func (l *Lab) AwaitWhole(ctx context.Context, lagging ...fleet.Scope) error {
 		for _, p := range s.Plants {
 			if made := l.layout.plant(p.ID); made != nil && agentsAt(p, s.Epoch) < len(made.Agents) {
 				return fmt.Errorf("not every agent of %s has reported epoch %d", p.ID, s.Epoch)
+			}
+		}
+		for _, w := range s.Warnings {
+			if w.Kind == "catching_up" {
+				return fmt.Errorf("%s: %s", w.Scope, w.Reason)
 			}
 		}
 		for _, node := range s.Nodes {

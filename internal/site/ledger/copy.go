@@ -67,9 +67,6 @@ func (l *Ledger) copyLabels(ctx context.Context, p *plan.Plan, labels []part.Lab
 			failed++
 		}
 	}
-	if len(l.peers) == 0 {
-		return nil // a plant that has chosen one agent, and has no node running, has only one disk
-	}
 	return fmt.Errorf("neither another site agent nor a node took a second copy: %w", err)
 }
 

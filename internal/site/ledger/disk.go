@@ -8,12 +8,11 @@ import (
 )
 
 const (
-	// Whatever the retention, each log is cut to maxLog, the holds together to maxHolds, and the index to maxIndex, a
-	// twentieth of which wants to be in memory.
+	// Whatever the retention, the records are cut to maxLog, and the index to maxIndex, a twentieth of which wants to be
+	// in memory. Labels and held passes are never cut: labels are refused instead.
 	maxLog   = 64 << 30
-	maxHolds = 32 << 30
 	maxIndex = 20 << 30
-	// The ledger leaves modelRoom for the models that rollouts bring. To keep that, it cuts each of the above to minLog.
+	// The ledger leaves modelRoom for the models that rollouts bring. To keep that, it cuts both to minLog.
 	modelRoom = 2 << 30
 	minLog    = 256 << 20
 	// lastRoom is for plans. It is less than any download leaves, so that none costs a record.
@@ -26,14 +25,14 @@ const (
 
 // limits is what may be kept.
 type limits struct {
-	retention         time.Duration
-	log, holds, index int64
+	retention  time.Duration
+	log, index int64
 	// free is the room on the disk, or negative if that is unknown.
 	free int64
 }
 
 func (l *Ledger) limits() limits {
-	limits := limits{retention: l.retention(), log: maxLog, holds: maxHolds, index: maxIndex, free: l.free(l.Dir)}
+	limits := limits{retention: l.retention(), log: maxLog, index: maxIndex, free: l.free(l.Dir)}
 	if limits.free < 0 || limits.free >= warnRoom {
 		l.roomyAt = l.state.Age
 		return limits
@@ -43,11 +42,27 @@ func (l *Ledger) limits() limits {
 		return limits
 	}
 	limits.log, limits.index = minLog, minLog
-	// The passes of withdrawn versions go last.
-	if max(l.records.Size(), l.labels.Size(), l.index.Size()) <= minLog {
-		limits.holds = minLog
-	}
 	return limits
+}
+
+// tooFullForLabels reports whether more labels would take the room that a rollback needs for its plan and its model.
+func (l *Ledger) tooFullForLabels() bool {
+	var fallback int64
+	if p := l.plan.Load(); p != nil {
+		for v, model := range p.Models {
+			if isGood(p, v) {
+				fallback = max(fallback, model.Size)
+			}
+		}
+	}
+	free := l.free(l.Dir)
+	return free >= 0 && free < lastRoom+fallback || l.labels.Size() >= maxLog
+}
+
+func isGood(p *plan.Plan, v plan.Version) bool {
+	return slices.ContainsFunc(p.Lines, func(line plan.Line) bool {
+		return slices.ContainsFunc(line.Good, func(r plan.Release) bool { return r.Version == v })
+	})
 }
 
 // incomingBytes returns the size of the models that are not yet good on any line. modelRoom is meant for them.
@@ -56,10 +71,7 @@ func incomingBytes(p *plan.Plan) (bytes int64) {
 		return 0
 	}
 	for v, model := range p.Models {
-		good := slices.ContainsFunc(p.Lines, func(line plan.Line) bool {
-			return slices.ContainsFunc(line.Good, func(r plan.Release) bool { return r.Version == v })
-		})
-		if !good {
+		if !isGood(p, v) {
 			bytes += model.Size
 		}
 	}

@@ -18,16 +18,63 @@ type freshness struct {
 	current map[fleet.NodeID]health.Beacon
 	// behind holds the reasons why the counts lack what is known to exist. While there is one, they decide nothing.
 	behind map[string]bool
+	// uncopied has the agents whose logs have not been read to their end since this run began, or since they had a backlog.
+	uncopied map[string]bool
+	// starting has the agents from which no pull has ended since this run began.
+	starting map[string]bool
 }
 
 func newFreshness() *freshness {
-	return &freshness{current: map[fleet.NodeID]health.Beacon{}, behind: map[string]bool{replaying: true}}
+	return &freshness{
+		current: map[fleet.NodeID]health.Beacon{}, behind: map[string]bool{replaying: true},
+		uncopied: map[string]bool{}, starting: map[string]bool{},
+	}
 }
 
-func (f *freshness) forgetNodes() {
+// begin starts a run, in which neither the nodes nor the other agents have been heard.
+func (f *freshness) begin(peers []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	clear(f.current)
+	for _, peer := range peers {
+		f.behind[peer], f.uncopied[peer], f.starting[peer] = true, true, true
+	}
+}
+
+// unanswered notes that a pull has failed. The plant must go on with one agent.
+func (f *freshness) unanswered(peer string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.behind, peer)
+	delete(f.starting, peer)
+}
+
+func (f *freshness) isStarting(peer string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.starting[peer]
+}
+
+// pulled takes a page from another agent. more says that others follow, and news that it had something that was not here.
+// A log that merely repeats this one's, as that of a new agent does, is no reason to stop counting.
+func (f *freshness) pulled(peer string, more, news bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !more {
+		delete(f.uncopied, peer)
+		delete(f.starting, peer)
+	}
+	if more && news {
+		f.behind[peer], f.uncopied[peer] = true, true
+	} else {
+		delete(f.behind, peer)
+	}
+}
+
+func (f *freshness) isCopying() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.uncopied) > 0
 }
 
 func (f *freshness) setBehind(reason string, behind bool) {

@@ -71,8 +71,12 @@ func (l *Ledger) holesOf(node fleet.NodeID, p *plan.Plan, listed, flushed bool) 
 	if listed || !departed || since.After > p.Epoch {
 		return append(holes, since)
 	}
-	if !left.HandedOver {
+	switch last := left.Through; {
+	case !left.HandedOver:
 		since.Cause = part.Retired
+		holes = append(holes, since)
+	case last.Boot != 0 && l.lacks(part.Header{Node: node, Boot: last.Boot, Seq: last.Seq}):
+		since.Cause = part.Lost
 		holes = append(holes, since)
 	}
 	for i := range holes {

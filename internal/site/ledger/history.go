@@ -33,6 +33,8 @@ type history struct {
 	// not held either.
 	Dropped coverage.Map              `json:"dropped"`
 	Expired map[plan.Version]part.Gap `json:"expired"`
+	// Gone has the boots that have left Dropped too, and that their node may still offer.
+	Gone map[fleet.NodeID][]uint64 `json:"gone,omitempty"`
 	// Released has the withdrawn versions whose passes need no longer be held.
 	Released map[plan.Version]Release `json:"releases"`
 	// Forgotten is an epoch up to which an agent of the first release could not vouch for every node, or zero.
@@ -41,6 +43,8 @@ type history struct {
 	// each segment that its holds should have.
 	DroppedTo uint64                             `json:"dropped_to,omitempty"`
 	HoldEnds  map[plan.Version][]seglog.Position `json:"hold_ends"`
+	// NeverCopied says that the agent began on an empty disk, and has not reached the end of the others' logs since.
+	NeverCopied bool `json:"never_copied,omitempty"`
 
 	// revision is random, and new after each change. saved is the revision on disk.
 	revision, saved uint64
@@ -72,13 +76,15 @@ type departure struct {
 	// HandedOver says that an agent has had all of its records since it obeyed that plan. An orderly stop before then is
 	// not enough: it may have started again where no agent could hear it.
 	HandedOver bool `json:"handed_over,omitempty"`
+	// Through is the last of those records' blocks, if that is known. Nothing else would show that it has been lost since.
+	Through coverage.Block `json:"through,omitzero"`
 }
 
 func newHistory() *history {
 	return &history{
 		Versions: map[plan.Version]lifetime{}, Starts: map[uint64]time.Time{}, Departures: map[fleet.NodeID]departure{},
 		Dropped: coverage.Map{}, Expired: map[plan.Version]part.Gap{}, Released: map[plan.Version]Release{},
-		HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
+		Gone: map[fleet.NodeID][]uint64{}, HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
 	}
 }
 
@@ -89,6 +95,7 @@ func (l *Ledger) loadHistory() error {
 	switch err := durable.Load(l.historyPath(), historyFormat, l.history); {
 	case errors.Is(err, fs.ErrNotExist):
 		l.history.takeOverFirstRelease(l.Dir)
+		l.history.NeverCopied = len(l.peers) > 0 && len(l.records.Segments()) == 0
 		fallthrough
 	case errors.Is(err, durable.ErrDamaged):
 		// An index would vouch for blocks that have expired, and only the history knew what was in them.
@@ -145,12 +152,12 @@ func (h *history) noteVersion(v plan.Version, news lifetime) bool {
 func (h *history) noteDeparture(node fleet.NodeID, d departure) {
 	old := h.Departures[node]
 	if old.Epoch == d.Epoch {
-		d.HandedOver = old.HandedOver || d.HandedOver
+		d.HandedOver, d.Through = old.HandedOver || d.HandedOver, cmp.Or(old.Through, d.Through)
 		if d.By.IsZero() || !old.By.IsZero() && old.By.Before(d.By) {
 			d.By = old.By
 		}
 	}
-	if d.Epoch >= old.Epoch && (d.Epoch != old.Epoch || d.HandedOver != old.HandedOver || !d.By.Equal(old.By)) {
+	if d.Epoch >= old.Epoch && (d.Epoch != old.Epoch || d.HandedOver != old.HandedOver || d.Through != old.Through || !d.By.Equal(old.By)) {
 		set(h, h.Departures, node, d)
 	}
 }
@@ -201,6 +208,8 @@ func (l *Ledger) forgetOldBoots() {
 			dropped.Forget(node, old.ID)
 			l.state.Stored.Forget(node, old.ID)
 			delete(l.history.Starts, old.ID)
+			gone := l.history.Gone[node]
+			l.history.Gone[node] = append(gone[max(0, len(gone)+1-part.MaxBoots):], old.ID)
 		}
 	}
 }
@@ -238,6 +247,9 @@ func (l *Ledger) learn(p *plan.Plan) {
 		// A plan does not name the nodes that left under the first release, for which an orderly stop was enough.
 		leftEarlier := p.Former[node] == 0 && h.Departures[node].Epoch == 0 && life.Last != nil && life.Last.Closed
 		d.HandedOver = life.Since.After >= d.Epoch && life.Since.After <= p.Epoch && p.Former[node] != 0 || leftEarlier
+		if d.HandedOver {
+			d.Through = life.Last.End()
+		}
 		h.noteDeparture(node, d)
 	}
 }
@@ -268,6 +280,9 @@ func (l *Ledger) mergeHistory(other *history) {
 	}
 	for v, r := range other.Released {
 		l.noteRelease(v, r)
+	}
+	for node, gone := range h.Gone {
+		other.Dropped[node] = slices.DeleteFunc(other.Dropped[node], func(b *coverage.Boot) bool { return slices.Contains(gone, b.ID) })
 	}
 	// Blocks that the other agent has dropped and this one never had are gone, and its gaps say what was in them.
 	if l.state.Stored.Merge(other.Dropped) {

@@ -22,6 +22,38 @@ const (
 	holdFor = 90 * day
 )
 
+// hold is one version's. Its fields need the turn.
+type hold struct {
+	*seglog.Log
+	// has is the blocks that are known to be in it. While it is mending it takes all others that another agent holds.
+	has     coverage.Map
+	mending bool
+	// holes is the damage that has been met since the agent started, and mended that for which it has been copied again.
+	holes, mended []seglog.Hole
+}
+
+// noteHoles returns all damage that has been met in the segments that the hold still has.
+func (h *hold) noteHoles() []seglog.Hole {
+	for _, hole := range h.TakeHoles() {
+		if !hole.Within(h.holes) {
+			h.holes = append(h.holes, hole)
+		}
+	}
+	h.holes = slices.DeleteFunc(h.holes, func(hole seglog.Hole) bool { return hole.End.Segment < h.Segments()[0].End.Segment })
+	return slices.Clone(h.holes)
+}
+
+func (l *Ledger) openHold(v plan.Version) error {
+	if l.holds[v] != nil {
+		return nil
+	}
+	log, err := seglog.Open(l.holdDir(v), segmentSize)
+	if err == nil {
+		l.holds[v] = &hold{Log: log, has: coverage.Map{}}
+	}
+	return err
+}
+
 func (l *Ledger) holdDir(v plan.Version) string { return filepath.Join(l.Dir, holdsName, string(v)) }
 
 func (l *Ledger) openHolds() error {
@@ -31,7 +63,7 @@ func (l *Ledger) openHolds() error {
 	}
 	for i := 0; err == nil && i < len(folders); i++ {
 		if v, malformed := plan.ParseVersion(folders[i].Name()); malformed == nil && folders[i].IsDir() {
-			l.holds[v], err = seglog.Open(l.holdDir(v), segmentSize)
+			err = l.openHold(v)
 		}
 	}
 	return err
@@ -80,19 +112,22 @@ func (l *Ledger) passesIn(h part.Header, records []part.Record) map[plan.Version
 	return spans
 }
 
+// hold adds the blocks that it has not added before, so it may be tried again.
 func (l *Ledger) hold(v plan.Version, blocks [][]byte) error {
-	if l.holds[v] == nil {
-		log, err := seglog.Open(l.holdDir(v), segmentSize)
-		if err != nil {
-			return err
-		}
-		l.holds[v] = log
-	}
-	if err := l.holds[v].Append(blocks...); err != nil {
+	if err := l.openHold(v); err != nil {
 		return err
 	}
-	err := l.holds[v].Sync()
-	l.history.HoldEnds[v] = ends(l.holds[v])
+	hold := l.holds[v]
+	for _, block := range blocks {
+		if h, err := part.DecodeHeader(block); err == nil && !hold.has.Has(h) {
+			if err := hold.Append(block); err != nil {
+				return err
+			}
+			hold.has.Add(h, nil)
+		}
+	}
+	err := hold.Sync()
+	l.history.HoldEnds[v], l.history.revision = ends(hold.Log), rand.Uint64()
 	return err
 }
 
@@ -100,8 +135,8 @@ func (l *Ledger) hold(v plan.Version, blocks [][]byte) error {
 func (l *Ledger) checkHolds() {
 	for v, want := range l.history.HoldEnds {
 		var have []seglog.Position
-		if hold := l.holds[v]; hold != nil {
-			have = ends(hold)
+		if l.openHold(v) == nil {
+			have = ends(l.holds[v].Log)
 		}
 		missing := func(end seglog.Position) bool {
 			return !slices.ContainsFunc(have, func(p seglog.Position) bool { return p.Tag == end.Tag && p.Offset >= end.Offset })
@@ -118,25 +153,25 @@ func (l *Ledger) loseHeld(v plan.Version) {
 	l.history.noteExpired(v, time.Time{}, time.Time{})
 }
 
-// giveUp notes the gap that the version's trace has without the blocks.
-func (l *Ledger) giveUp(v plan.Version, blocks [][]byte) {
-	var decoder part.Decoder
-	for _, block := range blocks {
-		h, records, err := decoder.Decode(block)
-		if err != nil {
-			l.loseHeld(v)
-		} else if passes, ok := l.passesIn(h, records)[v]; ok {
-			l.history.noteExpired(v, passes.From, passes.To)
-		}
-	}
+func (h *history) hasLostHeld(v plan.Version) bool {
+	return h.Expired[v] == part.Gap{Cause: part.Expired} && !h.isReleased(v)
 }
 
-// copyHeld takes blocks from another agent's holds.
-func (l *Ledger) copyHeld(blocks [][]byte) error {
-	var news [][]byte
+// copyHeld takes blocks from another agent's hold of the version. An agent of an earlier release does not name that.
+func (l *Ledger) copyHeld(v plan.Version, blocks [][]byte) error {
+	var news, dropped [][]byte
 	for _, block := range blocks {
-		if h, err := part.DecodeHeader(block); err == nil && !l.state.Stored.Has(h) {
+		switch h, err := part.DecodeHeader(block); {
+		case err != nil:
+		case l.history.Dropped.Has(h):
+			dropped = append(dropped, block)
+		case l.lacks(h):
 			news = append(news, block)
+		}
+	}
+	if hold := l.holds[v]; hold != nil && hold.mending && !l.history.isReleased(v) {
+		if err := l.hold(v, dropped); err != nil {
+			return err
 		}
 	}
 	if len(news) == 0 {
@@ -150,24 +185,15 @@ func (l *Ledger) copyHeld(blocks [][]byte) error {
 	return l.retire(news)
 }
 
-// expireHolds drops what is too old or has been released. Past the holds' budget, the oldest of all segments goes.
-func (l *Ledger) expireHolds(limits limits) (err error) {
-	var size int64
-	var eldest plan.Version
-	longest := time.Duration(-1)
-	for v, log := range l.holds {
-		size += log.Size()
-		if oldest, ok := log.Oldest(); ok && l.ageOf(holdsName+string(v), oldest) > longest {
-			eldest, longest = v, l.ageOf(holdsName+string(v), oldest)
-		}
-	}
-	for v, log := range l.holds {
+// expireHolds drops what is too old or has been released.
+func (l *Ledger) expireHolds() (err error) {
+	for v, hold := range l.holds {
 		retention := holdFor
 		if l.history.isReleased(v) {
 			retention = 0
 		}
 		drop := func(oldest seglog.Segment) error { return l.dropHeld(v, oldest) }
-		err = errors.Join(err, l.expireLog(holdsName+string(v), log, retention, size > limits.holds && v == eldest, drop))
+		err = errors.Join(err, l.expireLog(holdsName+string(v), hold.Log, retention, false, drop))
 	}
 	return err
 }
@@ -177,9 +203,13 @@ func (l *Ledger) dropHeld(v plan.Version, oldest seglog.Segment) error {
 		if err != nil {
 			return err
 		}
-		l.giveUp(v, [][]byte{entry.Data})
+		if h, records, err := l.decoder.Decode(entry.Data); err != nil {
+			l.loseHeld(v)
+		} else if passes, ok := l.passesIn(h, records)[v]; ok {
+			l.history.noteExpired(v, passes.From, passes.To)
+		}
 	}
-	l.history.HoldEnds[v] = slices.DeleteFunc(ends(l.holds[v]), func(end seglog.Position) bool { return end == oldest.End })
+	l.history.HoldEnds[v] = slices.DeleteFunc(ends(l.holds[v].Log), func(end seglog.Position) bool { return end == oldest.End })
 	l.history.revision = rand.Uint64()
 	// The history comes first: without it, the trace would vouch for what is gone.
 	if err := l.saveHistory(); err != nil {

@@ -84,6 +84,9 @@ func (l *Ledger) addLabels(labels []part.Label) error {
 	if err = errors.Join(err, l.checkFolder()); err != nil || len(news) == 0 {
 		return err
 	}
+	if l.tooFullForLabels() {
+		return errors.New("this site agent has no room for more labels")
+	}
 	if err := l.makeRoom(); err != nil {
 		return err
 	}

@@ -59,6 +59,8 @@ type Options struct {
 	Decide func(l plan.Local, evidence string)
 	// Labelled, if set, is told what a part's labels say whenever that changes, and again when they are replayed. It must not wait.
 	Labelled func(fleet.LineID, part.Finding)
+	// OthersCopied, if set, reports whether the agent has copied all else that the other agents keep. It must not wait.
+	OthersCopied func() bool
 	// Now is the plant's wall clock, by which the nodes' clocks are measured.
 	Now func() time.Time
 }
@@ -75,10 +77,6 @@ type Ledger struct {
 	freshness       *freshness
 	evidence        evidence
 	alarms          *alarms
-	// damaged says that the last trace met damage, so that the next can name it at the start.
-	damaged atomic.Bool
-	// copying counts the pulls that have been going on for long.
-	copying atomic.Int32
 	// backlogs and largeBatches each admit a few at a time.
 	backlogs, largeBatches chan struct{}
 
@@ -89,15 +87,17 @@ type Ledger struct {
 	index   *index.Index
 	state   state
 	history *history
-	holds   map[plan.Version]*seglog.Log
+	holds   map[plan.Version]*hold
 	decoder part.Decoder
 	// learned is the last plan that the history has taken in.
 	learned *plan.Plan
 	// live has each node's running boot, and behind how far its clock is behind the agent's.
 	live   map[fleet.NodeID]uint64
 	behind map[fleet.NodeID]time.Duration
-	// labelHoles is the damage that the log of labels had when it was last read.
-	labelHoles []seglog.Position
+	// lostRecords and lostLabels say that the index vouches for some that their log has lost.
+	lostRecords, lostLabels bool
+	// heldLosses counts the times that a hold was found to have lost blocks.
+	heldLosses int
 	// folder is Dir as it was when the ledger was opened, and free measures the room on its disk.
 	folder fs.FileInfo
 	free   func(dir string) int64
@@ -116,14 +116,15 @@ func Open(o Options) (*Ledger, error) {
 	l := &Ledger{
 		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: durable.FreeBytes,
 		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), largeBatches: make(chan struct{}, maxLargeBatches),
-		holds: map[plan.Version]*seglog.Log{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{},
+		holds: map[plan.Version]*hold{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{},
 	}
 	for i, addr := range o.Agents {
 		if i+1 != o.Self.Number() {
 			l.peers = append(l.peers, addr)
-			l.freshness.setBehind(addr, true)
 		}
 	}
+	l.freshness.begin(l.peers)
+	l.status.Store(&health.Ledger{Copying: len(l.peers) > 0})
 	var err error
 	if l.records, err = seglog.Open(filepath.Join(o.Dir, recordsName), segmentSize); err != nil {
 		return nil, err
@@ -189,7 +190,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	wg.Go(func() { l.alarms.deliver(ctx, l.Decide) })
 	wg.Go(func() { every(ctx, tick, l.check) })
 	wg.Go(func() { every(ctx, tick, func() { l.refill(ctx) }) })
-	wg.Go(func() { l.scrubLabels(ctx) })
+	wg.Go(func() { l.scrub(ctx) })
 	for _, peer := range l.peers {
 		p := &puller{Ledger: l, peer: peer}
 		wg.Go(func() { every(ctx, tick, func() { p.pull(ctx) }) })
@@ -294,11 +295,12 @@ func (l *Ledger) maintain(ctx context.Context) error {
 	p, limits := l.plan.Load(), l.limits()
 	l.age()
 	l.learn(p)
+	l.noteHoles()
 	err := l.expire(limits)
 	l.updateStatus(p, limits)
 	l.publishServices(p)
 	if l.saveSoon || clock.Now()-l.savedAt > saveEvery {
-		return errors.Join(err, l.index.Check(), l.save())
+		return errors.Join(err, l.index.Check(), l.saveOrCondemn())
 	}
 	// Nodes do not sync what an agent has taken, and a power cut may take the whole plant.
 	if l.records.Unsynced() {

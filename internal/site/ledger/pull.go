@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,8 +23,6 @@ const pathPull = "/parts/v2/pull"
 const (
 	// A silent agent holds back this one's counts for pullTimeout after a start.
 	pullTimeout = 2 * time.Second
-	// longCopy is how long a backlog takes before status shows it.
-	longCopy = 3 * pullTimeout
 	// pageSize is the bytes of blocks in a page. They are stored blocksPerTurn at a time.
 	pageSize      = 512 << 10
 	blocksPerTurn = 100
@@ -31,6 +30,8 @@ const (
 
 // positions are places in an agent's logs.
 type positions struct {
+	// Index is the name of its index. A new one may cover files that lie before these places, as from a backup.
+	Index   uint64                           `json:"index,omitempty"`
 	Labels  seglog.Position                  `json:"labels"`
 	Records seglog.Position                  `json:"records"`
 	Holds   map[plan.Version]seglog.Position `json:"holds,omitempty"`
@@ -45,6 +46,7 @@ type pullRequest struct {
 // page is the next part of an agent's logs. The held blocks come first, and the rest only once the caller has them all:
 // the history would else make it believe that it had every pass of a withdrawn version.
 type page struct {
+	HeldOf   plan.Version    `json:"held_of,omitempty"`
 	Held     [][]byte        `json:"held,omitempty"`
 	History  json.RawMessage `json:"history,omitempty"`
 	Revision uint64          `json:"revision"`
@@ -52,18 +54,20 @@ type page struct {
 	Labels   []part.Label    `json:"labels,omitempty"`
 	Next     positions       `json:"next"`
 	More     bool            `json:"more,omitempty"`
+	// NeverCopied says that the sender began on an empty disk, and is still filling it from the caller's.
+	NeverCopied bool `json:"never_copied,omitempty"`
 }
 
 func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (page, error) {
 	p := page{Revision: req.Revision, Next: req.From}
 	p.Next.Holds = map[plan.Version]seglog.Position{}
 	var hold *seglog.Log
-	var version plan.Version
 	err := l.withTurn(ctx, func() (err error) {
+		p.Next.Index, p.NeverCopied = l.state.Name, l.history.NeverCopied
 		for v, log := range l.holds {
 			p.Next.Holds[v] = req.From.Holds[v]
 			if req.From.Holds[v] != log.End() {
-				version, hold = v, log
+				p.HeldOf, hold = v, log.Log
 			}
 		}
 		if hold == nil && req.Revision != l.history.revision {
@@ -76,7 +80,7 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 		return page{}, err
 	}
 	if hold != nil {
-		err := l.readHeld(ctx, version, hold, &p)
+		err := l.readHeld(ctx, p.HeldOf, hold, &p)
 		return p, err
 	}
 	var faults [2]error
@@ -112,20 +116,20 @@ type puller struct {
 	*Ledger
 	peer     string
 	revision uint64
+	// heldLosses is the ledger's count when the other agent's holds were last asked for from their start.
+	heldLosses int
 }
 
 // pull returns once it has caught up, or has failed.
 func (p *puller) pull(ctx context.Context) {
-	notice := time.AfterFunc(longCopy, func() { p.copying.Add(1) })
-	defer func() {
-		if !notice.Stop() {
-			p.copying.Add(-1)
-		}
-	}()
-	for more := true; more; p.freshness.setBehind(p.peer, more) {
+	for more := true; more; {
 		var run uint64
 		req := pullRequest{Revision: p.revision}
 		err := p.withTurn(ctx, func() error {
+			if p.heldLosses != p.Ledger.heldLosses {
+				p.heldLosses = p.Ledger.heldLosses
+				clear(p.state.Pulled[p.peer].Holds)
+			}
 			run, req.From = p.run, p.state.Pulled[p.peer]
 			req.From.Holds = maps.Clone(req.From.Holds)
 			return nil
@@ -138,17 +142,26 @@ func (p *puller) pull(ctx context.Context) {
 		cancel()
 		if err != nil {
 			slog.Debug("pull records and labels", "agent", p.peer, "error", err)
-		} else if err := p.store(ctx, run, got); err != nil {
-			slog.Debug("store pulled records and labels", "agent", p.peer, "error", err)
-			p.freshness.setBehind(p.peer, true)
+			p.freshness.unanswered(p.peer)
 			return
 		}
-		more = got.More // false without an answer: the plant must go on with one agent
+		if got.Next.Index != req.From.Index && (req.From.Labels != seglog.Position{} || req.From.Records != seglog.Position{}) {
+			got.Next, got.More = positions{Index: got.Next.Index}, true
+		}
+		if more, err = p.store(ctx, run, got); err != nil {
+			slog.Debug("store pulled records and labels", "agent", p.peer, "error", err)
+			p.freshness.pulled(p.peer, true, true)
+		}
 	}
 }
 
-// store takes a page that was asked for during the given run.
-func (p *puller) store(ctx context.Context, run uint64, got page) error {
+// store takes a page that was asked for during the given run, and reports whether to ask for another.
+func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, _ error) {
+	news := false
+	lacks := func(block []byte) bool {
+		h, err := part.DecodeHeader(block)
+		return err == nil && p.lacks(h)
+	}
 	err := p.withTurn(ctx, func() error {
 		if got.History != nil {
 			other := newHistory()
@@ -157,10 +170,15 @@ func (p *puller) store(ctx context.Context, run uint64, got page) error {
 			}
 			p.mergeHistory(other)
 		}
-		return p.copyHeld(got.Held)
+		labels, err := p.unknown(got.Labels)
+		news = len(labels) > 0 || slices.ContainsFunc(got.Blocks, lacks) || slices.ContainsFunc(got.Held, lacks)
+		if news && got.More { // the counts must not be used with only some of the page in them
+			p.freshness.pulled(p.peer, true, true)
+		}
+		return errors.Join(err, p.copyHeld(got.HeldOf, got.Held))
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
 	for blocks := range slices.Chunk(got.Blocks, blocksPerTurn) {
 		err := p.withTurnFor(ctx, blocks, func() (err error) {
@@ -170,14 +188,20 @@ func (p *puller) store(ctx context.Context, run uint64, got page) error {
 			return err
 		})
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	return p.withTurn(ctx, func() error {
-		err := p.addLabels(got.Labels)
-		if err == nil && run == p.run { // a rebuilt index asks for everything again
-			p.state.Pulled[p.peer], p.revision = got.Next, got.Revision
+	err = p.withTurn(ctx, func() error {
+		if err := p.addLabels(got.Labels); err != nil || run != p.run { // a rebuilt index asks for everything again
+			return err
 		}
-		return err
+		p.state.Pulled[p.peer], p.revision, more = got.Next, got.Revision, got.More
+		// An agent that has just started may lack anything that is still to come, unless that was copied from itself.
+		p.freshness.pulled(p.peer, more, news || p.freshness.isStarting(p.peer) && !got.NeverCopied)
+		if p.history.NeverCopied && !p.freshness.isCopying() {
+			p.history.NeverCopied, p.history.revision = false, rand.Uint64()
+		}
+		return nil
 	})
+	return more, err
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"log/slog"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -36,6 +37,11 @@ func (l *Ledger) receive(ctx context.Context, from pki.Name, s part.Shipment) (r
 		for _, b := range l.state.Stored[node] {
 			if b.ID == s.Boot || s.Run != l.run || !s.Complete {
 				receipt.Next[b.ID] = b.Next()
+			}
+		}
+		if s.Run != l.run || !s.Complete {
+			for _, boot := range l.history.Gone[node] {
+				receipt.Next[boot] = math.MaxUint64
 			}
 		}
 		return nil
@@ -80,15 +86,16 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 		if err := l.addBlock(block); err != nil {
 			return err
 		}
-		boot := l.state.Stored.Boot(node, h.Boot)
-		boot.Shipped = max(boot.Shipped, h.Seq+1)
+		if boot := l.state.Stored.Boot(node, h.Boot); boot != nil {
+			boot.Shipped = max(boot.Shipped, h.Seq+1)
+		}
 	}
 	if s.Complete {
 		if boot := l.state.Stored.Boot(node, s.Boot); boot != nil {
 			boot.Reach(s.Epoch)
 		}
 		if left, ok := l.history.Departures[node]; ok && s.Epoch >= left.Epoch && !left.HandedOver {
-			left.HandedOver = true
+			left.HandedOver, left.Through = true, l.state.Stored.Boot(node, s.Boot).End()
 			l.history.noteDeparture(node, left)
 		}
 		l.live[node] = s.Boot
@@ -97,9 +104,14 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 	return nil
 }
 
+// lacks reports whether a block has yet to be stored and counted.
+func (l *Ledger) lacks(h part.Header) bool {
+	return !l.state.Stored.Has(h) && !slices.Contains(l.history.Gone[h.Node], h.Boot)
+}
+
 // addBlock stores and counts a block, unless it has come before.
 func (l *Ledger) addBlock(block []byte) error {
-	if h, err := part.DecodeHeader(block); err == nil && l.state.Stored.Has(h) {
+	if h, err := part.DecodeHeader(block); err == nil && !l.lacks(h) {
 		return nil
 	}
 	h, records, err := l.decoder.Decode(block)

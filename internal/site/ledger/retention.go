@@ -15,6 +15,8 @@ import (
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/site/ledger/coverage"
+	"kestrel/internal/site/ledger/index"
 )
 
 // The names of what expires. A hold has its version's name after holdsName.
@@ -71,8 +73,8 @@ func (l *Ledger) expire(limits limits) error {
 	return errors.Join(
 		l.expireIndex(limits),
 		l.expireLog(recordsName, l.records, limits.retention, l.records.Size() > limits.log, l.dropRecords),
-		l.expireLog(labelsName, l.labels, limits.retention, l.labels.Size() > limits.log, func(seglog.Segment) error { return l.labels.Drop() }),
-		l.expireHolds(limits),
+		l.expireLog(labelsName, l.labels, limits.retention, false, func(seglog.Segment) error { return l.labels.Drop() }),
+		l.expireHolds(),
 	)
 }
 
@@ -80,12 +82,10 @@ func (l *Ledger) expireLog(name string, log *seglog.Log, retention time.Duration
 	// A full disk fails this, and only a drop can cure that.
 	rotated := log.RotateAfter(min(time.Hour, retention/10))
 	segments := log.Segments()
-	for i := len(segments) - 2; i >= 0; i-- {
-		key := segmentKey(name, segments[i])
-		if _, ok := l.state.Ended[key]; ok {
-			break
+	for _, segment := range segments[:max(0, len(segments)-1)] {
+		if _, ok := l.state.Ended[segmentKey(name, segment)]; !ok {
+			l.state.Ended[segmentKey(name, segment)] = l.state.Age
 		}
-		l.state.Ended[key] = l.state.Age
 	}
 	oldest, ok := log.Oldest()
 	age := l.ageOf(name, oldest)
@@ -96,7 +96,8 @@ func (l *Ledger) expireLog(name string, log *seglog.Log, retention time.Duration
 		l.noteCut(name, age)
 	}
 	err := drop(oldest)
-	if next, _ := log.Oldest(); next.End != oldest.End {
+	// After a restore, two segments can have one number.
+	if next, _ := log.Oldest(); next.End.Segment != oldest.End.Segment {
 		delete(l.state.Ended, segmentKey(name, oldest))
 	}
 	return errors.Join(rotated, err)
@@ -135,44 +136,56 @@ func (l *Ledger) dropRecords(oldest seglog.Segment) error {
 		}
 		blocks = append(blocks, entry.Data)
 	}
-	held := l.retire(blocks)
+	if l.noteHoles(); l.lostRecords {
+		// The segment may be all that shows the loss, so it waits for the new index. A full disk cannot wait.
+		if err := l.saveOrCondemn(); errors.Is(err, index.ErrDamaged) {
+			return err
+		}
+		for v := range l.history.Versions {
+			l.loseHeld(v)
+		}
+	}
+	if err := l.retire(blocks); err != nil {
+		return err
+	}
 	l.forgetOldBoots()
 	l.history.DroppedTo, l.history.revision = oldest.End.Segment, rand.Uint64()
 	// A full disk fails the save, and only the drop can cure that. The next save has the gap, or else a start misses the segment.
-	return errors.Join(held, l.saveHistory(), l.records.Drop())
+	return errors.Join(l.saveHistory(), l.records.Drop())
 }
 
 // retire takes blocks that are not to be in the log of records. Each pass in them ends up in a hold or in a gap.
-func (l *Ledger) retire(blocks [][]byte) (faults error) {
+// If a hold fails, the blocks must stay where they are.
+func (l *Ledger) retire(blocks [][]byte) error {
 	var decoder part.Decoder
-	withdrawn, toHold, damaged := l.withdrawn(), map[plan.Version][][]byte{}, false
+	withdrawn, retired := l.withdrawn(), coverage.Map{}
+	toHold, toGiveUp := map[plan.Version][][]byte{}, map[plan.Version][]part.Gap{}
 	for _, block := range blocks {
 		h, records, err := decoder.Decode(block)
 		if err != nil {
-			damaged = true
-			continue
+			continue // the index does not vouch for it
 		}
-		l.history.Dropped.Add(h, records)
-		l.state.Stored.Add(h, records)
+		retired.Add(h, records)
 		for v, passes := range l.passesIn(h, records) {
 			if withdrawn[v] && !l.history.isReleased(v) {
 				toHold[v] = append(toHold[v], block)
 			} else {
-				l.history.noteExpired(v, passes.From, passes.To)
+				toGiveUp[v] = append(toGiveUp[v], passes)
 			}
 		}
 	}
-	l.history.revision = rand.Uint64()
 	for v, blocks := range toHold {
-		err := l.hold(v, blocks)
-		if err != nil {
-			l.noteCut(holdsName+string(v), 0)
+		if err := l.hold(v, blocks); err != nil {
+			return err
 		}
-		// A damaged block lies among others of its time and its versions.
-		if err != nil || damaged {
-			l.giveUp(v, blocks)
-		}
-		faults = errors.Join(faults, err)
 	}
-	return faults
+	for v, spans := range toGiveUp {
+		for _, passes := range spans {
+			l.history.noteExpired(v, passes.From, passes.To)
+		}
+	}
+	l.history.Dropped.Merge(retired)
+	l.state.Stored.Merge(retired)
+	l.history.revision = rand.Uint64()
+	return nil
 }

@@ -91,12 +91,6 @@ func TestPassesOfAWithdrawnVersionAreHeld(t *testing.T) {
 				p.Errorf("the other agent's audit has %+v", got)
 			}
 		},
-		"within a budget": func(p *plant, a, b *machine) {
-			for _, m := range []*machine{a, b} {
-				p.inTurn(m, func(l *Ledger) { p.check(l.expireHolds(limits{holds: 1})) })
-				p.awaitWarning(m, "held passes of v2 were deleted")
-			}
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,33 +1,38 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/site/ledger/coverage"
 	"kestrel/internal/site/ledger/index"
 )
 
-const scrubEvery = time.Hour
+// The index turns away a second copy of a label or block that its log has lost, which would leave that on one disk for
+// ever, and traces would vouch for it. So damage that the index does not know of condemns it, whoever has met it. The new
+// one has only what can be read, and asks the other agent and the nodes for all that they hold.
 
-// scrubLabels reads the log of labels now and then. The index would turn away a second copy of a label that the log has
-// lost, which would leave it on one disk for ever. So new damage condemns the index, and the new one asks the other agent
-// and the nodes for all that they hold.
-func (l *Ledger) scrubLabels(ctx context.Context) {
+const (
+	scrubEvery = time.Hour
+	// scrubRate, in bytes a second, leaves the disk to labels and traces.
+	scrubRate = 40 << 20
+)
+
+// scrub reads all logs now and then, so that damage is met while another machine still has a copy.
+func (l *Ledger) scrub(ctx context.Context) {
 	for {
-		holes, err := holesIn(ctx, l.labels)
+		err := cmp.Or(readSlowly(ctx, l.labels, func(seglog.Entry) {}), readSlowly(ctx, l.records, func(seglog.Entry) {}), l.scrubHolds(ctx))
 		if err != nil && ctx.Err() == nil {
-			slog.Warn("cannot check the stored labels", "error", err)
-		}
-		for noted := err != nil; !noted && clock.Sleep(ctx, tick); {
-			_ = l.withTurn(ctx, func() error { // maintain reports the damage, and a missed turn is tried again
-				noted = true
-				return l.noteHoles(holes)
-			})
+			slog.Warn("cannot check the stored records and labels", "error", err)
 		}
 		if !clock.Sleep(ctx, scrubEvery) {
 			return
@@ -35,30 +40,69 @@ func (l *Ledger) scrubLabels(ctx context.Context) {
 	}
 }
 
-// holesIn returns the end of each stretch of the log that cannot be read.
-func holesIn(ctx context.Context, log *seglog.Log) (holes []seglog.Position, _ error) {
-	for entry, err := range log.Read(seglog.Position{}) {
-		if err != nil {
-			return nil, err
+func readSlowly(ctx context.Context, log *seglog.Log, visit func(seglog.Entry)) error {
+	for _, segment := range log.Segments() {
+		for entry, err := range log.ReadSegment(segment) {
+			if err != nil {
+				return err
+			}
+			visit(entry)
 		}
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
+		if !clock.Sleep(ctx, time.Duration(segment.End.Offset)*time.Second/scrubRate) {
+			return ctx.Err()
 		}
-		if entry.Damaged {
-			holes = append(holes, entry.Next)
-		}
-	}
-	return holes, nil
-}
-
-// noteHoles needs the turn.
-func (l *Ledger) noteHoles(holes []seglog.Position) error {
-	segments := l.labels.Segments()
-	// A segment that expired while it was being read is no damage.
-	l.labelHoles = slices.DeleteFunc(holes, func(p seglog.Position) bool { return p.Segment < segments[0].End.Segment })
-	if slices.ContainsFunc(l.labelHoles, func(p seglog.Position) bool { return !slices.Contains(l.state.LabelHoles, p) }) {
-		slog.Warn("stored labels are damaged; fetching them again from the other machines")
-		return fmt.Errorf("%w: it has labels that the log has lost", index.ErrDamaged)
 	}
 	return nil
+}
+
+// awaitTurn is withTurn for work that can wait.
+func (l *Ledger) awaitTurn(ctx context.Context, change func()) {
+	for l.withTurn(ctx, func() error { change(); return nil }) != nil && clock.Sleep(ctx, tick) {
+	}
+}
+
+// scrubHolds has the other agents' holds copied again if one of this agent's has new damage, or has lost a file.
+func (l *Ledger) scrubHolds(ctx context.Context) error {
+	var holds map[plan.Version]*hold
+	l.awaitTurn(ctx, func() { holds = maps.Clone(l.holds) })
+	for v, hold := range holds {
+		readable := coverage.Map{}
+		err := readSlowly(ctx, hold.Log, func(entry seglog.Entry) {
+			if h, err := part.DecodeHeader(entry.Data); err == nil {
+				readable.Add(h, nil)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		l.awaitTurn(ctx, func() {
+			holes := hold.noteHoles()
+			if isNew(holes, hold.mended) || !hold.mending && l.history.hasLostHeld(v) {
+				slog.Warn("held passes are damaged; fetching them again from the other agent", "version", v)
+				hold.has, hold.mended, hold.mending = readable, holes, true
+				l.heldLosses++
+			}
+		})
+	}
+	return nil
+}
+
+func isNew(holes, known []seglog.Hole) bool {
+	return slices.ContainsFunc(holes, func(h seglog.Hole) bool { return !h.Within(known) })
+}
+
+// noteHoles takes in the damage that the logs' readers have met. It needs the turn.
+func (l *Ledger) noteHoles() {
+	records, labels := isNew(l.records.TakeHoles(), l.state.Holes), isNew(l.labels.TakeHoles(), l.state.Holes)
+	l.lostRecords, l.lostLabels = l.lostRecords || records, l.lostLabels || labels
+	l.saveSoon = l.saveSoon || records || labels
+}
+
+// saveOrCondemn gives up an index that vouches for what is lost, but only on a disk that can take a new one.
+func (l *Ledger) saveOrCondemn() error {
+	if err := l.save(); err != nil || !l.lostRecords && !l.lostLabels {
+		return err
+	}
+	slog.Warn("stored records or labels are damaged; fetching them again from the other machines")
+	return fmt.Errorf("%w: it has what the logs have lost", index.ErrDamaged)
 }

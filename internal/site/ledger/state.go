@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -31,8 +32,9 @@ type state struct {
 	// Records and Labels are how far the logs are covered.
 	Records seglog.Position `json:"records"`
 	Labels  seglog.Position `json:"labels"`
-	// LabelHoles is the damage that the log of labels was known to have when the index was built.
-	LabelHoles []seglog.Position `json:"label_holes,omitempty"`
+	// Name is random for each index that is built, and Holes is the damage that the logs had then.
+	Name  uint64        `json:"name,omitempty"`
+	Holes []seglog.Hole `json:"holes,omitempty"`
 	// Stored has the blocks in the log of records, and those that the history has as dropped.
 	Stored coverage.Map `json:"stored"`
 	// Held is how far the labels that each node holds are here, and Pulled how far each other agent's logs are, by address.
@@ -77,19 +79,28 @@ func (l *Ledger) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if l.state.Stored.Merge(l.history.Dropped) {
-		l.noteUncounted()
-	}
-	l.freshness.forgetNodes()
+	l.freshness.begin(l.peers)
 	l.agedAt = clock.Now()
 	l.age()
 	l.roomyAt = l.state.Age
 	// Saving is left to maintain, so that an agent with a full disk can still trace, and make room.
 	l.saveSoon = true
+	anew := l.state.Records == seglog.Position{} && l.state.Labels == seglog.Position{}
 	if err := l.replayRecords(ctx); err != nil {
 		return err
 	}
-	return l.replayLabels(ctx)
+	if err := l.replayLabels(ctx); err != nil {
+		return err
+	}
+	if anew {
+		l.state.Holes = append(l.records.TakeHoles(), l.labels.TakeHoles()...)
+		l.lostRecords, l.lostLabels = false, false
+	}
+	// This comes last, since a restored backup can have blocks that had been dropped.
+	if l.state.Stored.Merge(l.history.Dropped) {
+		l.noteUncounted()
+	}
+	return nil
 }
 
 func (l *Ledger) readCheckpoint() error {
@@ -105,7 +116,10 @@ func (l *Ledger) readCheckpoint() error {
 	}
 	saved := newCheckpoint()
 	if data == nil {
-		saved.LabelHoles = l.labelHoles
+		saved.Name = rand.Uint64()
+		if l.state.Ended != nil { // damage does not start the retention again
+			saved.Age, saved.Ended, saved.Cuts = l.state.Age, l.state.Ended, l.state.Cuts
+		}
 	} else if err := json.Unmarshal(data, &saved); err != nil {
 		return fmt.Errorf("%w: %w", index.ErrDamaged, err)
 	}
@@ -148,7 +162,8 @@ func (l *Ledger) replayRecords(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if h, records, err := decoder.Decode(entry.Data); err == nil { // a bad block leaves a hole
+		// A bad block leaves a hole, and a restored backup repeats blocks that the nodes have shipped again.
+		if h, records, err := decoder.Decode(entry.Data); err == nil && !l.state.Stored.Has(h) {
 			if err := l.countBlock(h, records); err != nil {
 				return err
 			}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -16,10 +15,9 @@ const notableError = 10 * time.Second
 
 // Status returns what a person should know of the ledger, fit to leave the plant. It never waits for the disk.
 func (l *Ledger) Status() health.Ledger {
-	if s := l.status.Load(); s != nil {
-		return *s
-	}
-	return health.Ledger{}
+	s := *l.status.Load()
+	s.Copying = s.Copying || l.freshness.isCopying()
+	return s
 }
 
 // updateStatus needs the turn. Every name in the result is one of the plan's.
@@ -27,23 +25,18 @@ func (l *Ledger) updateStatus(p *plan.Plan, limits limits) {
 	if p == nil {
 		return
 	}
-	s := health.Ledger{Copying: l.copying.Load() > 0, DiskLow: l.diskLow(limits), Unmatched: l.unmatched() / health.Batch * health.Batch}
+	s := health.Ledger{
+		Copying: l.OthersCopied != nil && !l.OthersCopied(), DiskLow: l.diskLow(limits), Full: l.tooFullForLabels(),
+		Unmatched: l.unmatched() / health.Batch * health.Batch,
+	}
 	if s.DiskLow {
 		s.FreeMB = limits.free / 1e8 * 100
 	}
 	for _, name := range slices.Sorted(maps.Keys(l.state.Cuts)) {
 		c := l.state.Cuts[name]
-		if l.state.Age-c.At > day {
-			continue
+		if l.state.Age-c.At <= day && (name == recordsName || name == indexName) {
+			s.Cuts = append(s.Cuts, health.Cut{What: health.Kept(name), Hours: int64(c.Kept.Hours())})
 		}
-		shown := health.Cut{What: health.Kept(name), Hours: int64(c.Kept.Hours())}
-		if version, held := strings.CutPrefix(name, holdsName); held {
-			shown.What = health.KeptPasses
-			if i := slices.Index(p.Versions(), plan.Version(version)); i >= 0 {
-				shown.Version = p.Versions()[i]
-			}
-		}
-		s.Cuts = append(s.Cuts, shown)
 	}
 	for _, line := range p.Lines {
 		state := l.state.line(line.ID)

@@ -27,6 +27,8 @@ type trace struct {
 	part.Query
 	account part.Account
 	logs    []iter.Seq2[seglog.Entry, error]
+	// holes is the damage that the account allows for.
+	holes []seglog.Hole
 	// starts and behind are copies of what the ledger knew of the nodes' clocks.
 	starts map[uint64]time.Time
 	behind map[fleet.NodeID]time.Duration
@@ -76,16 +78,19 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 		}
 		t.account = l.account(t.Query, p, flushed)
 		t.account.At, t.account.Withdrawn = began.UTC(), slices.Sorted(maps.Keys(l.withdrawn()))
-		if l.damaged.Load() {
-			t.account.Gaps = append(t.account.Gaps, part.Gap{Cause: part.Damaged})
-		}
-		t.starts, t.behind = maps.Clone(l.history.Starts), maps.Clone(l.behind)
+		l.noteHoles()
+		damaged := l.lostRecords
 		for version, hold := range l.holds {
 			if version == t.Version || t.OfPart() {
 				t.logs = append(t.logs, hold.Read(seglog.Position{}))
+				damaged = damaged || len(hold.noteHoles()) > 0
 			}
 		}
-		t.logs = append(t.logs, l.records.Read(seglog.Position{}))
+		if damaged {
+			t.account.Gaps = append(t.account.Gaps, part.Gap{Cause: part.Damaged})
+		}
+		t.starts, t.behind = maps.Clone(l.history.Starts), maps.Clone(l.behind)
+		t.logs, t.holes = append(t.logs, l.records.Read(seglog.Position{})), l.state.Holes
 		return nil
 	})
 	return t, err
@@ -102,7 +107,7 @@ func (l *Ledger) scan(ctx context.Context, t trace, out part.TraceWriter) error 
 				return err
 			}
 			// A segment that was missing at the start is in the account already, and a restored backup has numbers of its own.
-			if entry.Unnumbered {
+			if entry.Unnumbered || entry.Damaged && entry.Hole().Within(t.holes) {
 				continue
 			}
 			// A block spells out its versions, so most can be passed over without decoding.
@@ -122,7 +127,6 @@ func (l *Ledger) scan(ctx context.Context, t trace, out part.TraceWriter) error 
 			}
 		}
 	}
-	l.damaged.Store(found != nil)
 	if slices.Contains(t.account.Gaps, part.Gap{Cause: part.Damaged}) {
 		return out.End(nil)
 	}

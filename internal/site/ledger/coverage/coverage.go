@@ -69,6 +69,20 @@ func (m Map) Has(h part.Header) bool {
 	return b != nil && b.runWith(h.Seq) != nil
 }
 
+// Block names one of a node's blocks.
+type Block struct {
+	Boot uint64 `json:"boot"`
+	Seq  uint64 `json:"seq"`
+}
+
+// End returns the boot's last block that is known, or zero for a nil boot.
+func (b *Boot) End() Block {
+	if b == nil {
+		return Block{}
+	}
+	return Block{b.ID, b.Runs[len(b.Runs)-1].Last.Seq}
+}
+
 // Add enters a block.
 func (m Map) Add(h part.Header, records []part.Record) {
 	run := Run{First: PointOf(h), Last: PointOf(h)}
