@@ -38,6 +38,10 @@ type Label struct {
 	Judged time.Time `json:"judged,omitzero"`
 	// Received is when a site agent first took the label, in Unix milliseconds.
 	Received int64 `json:"received,omitempty"`
+	// Only agents set the rest. Sending is the hash of the Key of a correction's batch.
+	Sending uint64 `json:"sending,omitempty" hidden:"true"`
+	// Clocks has the earliest and the latest time that the line's nodes showed when a label without Judged was taken.
+	Clocks [2]int64 `json:"clocks,omitzero" hidden:"true"`
 }
 
 // Check reports whether the label names a part and a line. It does not know which lines exist.
@@ -68,13 +72,18 @@ type Batch struct {
 	Labels []Label `json:"labels"`
 	// Partial asks for Saved with its list of refusals, in place of a 409.
 	Partial bool `json:"partial,omitempty"`
+	// Key names one sending, as the header Idempotency-Key does. A correction that comes again with it is a repeat, and
+	// replaces no later one.
+	Key string `json:"key,omitempty"`
 }
 
 // Saved acknowledges a Batch.
 type Saved struct {
 	Saved int `json:"saved"`
 	// Contradicted counts the labels that were ignored, because the part's first label says the opposite.
-	Contradicted int `json:"contradicted,omitempty"`
+	// ContradictedLabels has their places in the batch, counted from 1.
+	Contradicted       int   `json:"contradicted,omitempty"`
+	ContradictedLabels []int `json:"contradicted_labels,omitempty"`
 	// Unmatched counts the saved labels that fit no part so far. Each counts if its part's record comes later.
 	// UnmatchedLabels has the places in the batch of the first MaxUnmatched of them, counted from 1.
 	Unmatched       int   `json:"unmatched,omitempty"`

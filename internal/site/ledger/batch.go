@@ -60,6 +60,7 @@ func parseBatch(body []byte, p *plan.Plan) (part.Batch, error) {
 	batch := struct {
 		Labels  labelList `json:"labels"`
 		Partial bool      `json:"partial"`
+		Key     string    `json:"key"`
 	}{Labels: labelList{plan: p}}
 	err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), &batch) // .NET sends a byte-order mark
 	if _, refused := errors.AsType[*rpc.Error](err); refused {
@@ -69,7 +70,7 @@ func parseBatch(body []byte, p *plan.Plan) (part.Batch, error) {
 		const form = `{"labels": [{"part": "A-1041", "line": "l01", "defective": true}]}`
 		return part.Batch{}, rpc.Errorf(http.StatusBadRequest, "the body must be JSON like %s: %v", form, cmp.Or(plainly(err), errors.New(`"labels" is missing`)))
 	}
-	return part.Batch{Labels: batch.Labels.labels, Partial: batch.Partial}, nil
+	return part.Batch{Labels: batch.Labels.labels, Partial: batch.Partial, Key: batch.Key}, nil
 }
 
 // labelList decodes one label at a time, so that a list of millions is refused before it takes any memory.
@@ -115,6 +116,7 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 		return part.Label{}, plainly(err)
 	}
 	label := in.Label
+	label.Sending, label.Clocks = 0, [2]int64{}
 	label.Defective = in.Defective == nil || *in.Defective
 	if err := label.Check(); err != nil {
 		return part.Label{}, err

@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/site/ledger/coverage"
 )
 
@@ -21,6 +23,7 @@ func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time
 		return
 	}
 	l.behind[node] = beyondSlack(arrived.Sub(s.Sent))
+	l.origins[node] = s.Sent.Add(-clock.Now())
 	now := l.Now()
 	l.history.dateDepartures(now, s.Sent.Add(now.Sub(arrived)))
 	start := arrived.Add(-s.Uptime).UTC()
@@ -33,6 +36,16 @@ func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time
 	if start.Sub(l.history.Starts[s.Boot]).Abs() > clockSlack/2 {
 		set(l.history, l.history.Starts, s.Boot, start)
 	}
+}
+
+// nodeClocks returns part.Label's Clocks for each line that has been heard. It needs the turn.
+func (l *Ledger) nodeClocks() map[fleet.LineID][2]int64 {
+	lines, now := map[fleet.LineID][2]int64{}, clock.Now()
+	for node, origin := range l.origins {
+		shown, others := max(origin.Add(now).UnixMilli(), 1), lines[node.Line()]
+		lines[node.Line()] = [2]int64{min(shown, cmp.Or(others[0], shown)), max(shown, others[1])}
+	}
+	return lines
 }
 
 func beyondSlack(d time.Duration) time.Duration {

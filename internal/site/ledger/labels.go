@@ -1,14 +1,19 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"time"
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
 
@@ -39,9 +44,12 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	if err != nil || len(labels) == 0 {
 		return part.Saved{}, err
 	}
-	now := l.Now().UnixMilli()
+	now, sending := l.Now().UnixMilli(), sendingOf(cmp.Or(batch.Key, r.Header.Get("Idempotency-Key")))
 	for i := range labels {
 		labels[i].Received = now
+		if labels[i].Correction {
+			labels[i].Sending = sending
+		}
 	}
 	saved, err := l.takeLabels(r.Context(), p, batch)
 	if err != nil {
@@ -54,9 +62,44 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	return saved, nil
 }
 
+// sendingOf returns zero for no key.
+func sendingOf(key string) uint64 {
+	if key == "" {
+		return 0
+	}
+	sum := sha256.Sum256([]byte(key))
+	return binary.BigEndian.Uint64(sum[:]) | 1
+}
+
+// firstCopyPatience is for how long after its start an agent holds labels back while it has not copied the other's.
+const firstCopyPatience = 3 * time.Second
+
+// awaitEarlierLabels fetches what the plant has acknowledged while this agent was away, from the other agent or else from
+// the nodes. Without those, only clocks could say which label came first.
+func (l *Ledger) awaitEarlierLabels(ctx context.Context) error {
+	if !l.freshness.isCopying() {
+		return nil
+	}
+	var until time.Duration
+	if err := l.withTurn(ctx, func() error { until = l.loadedAt + firstCopyPatience; return nil }); err != nil {
+		return err
+	}
+	for l.freshness.isCopying() && clock.Now() < until && clock.Sleep(ctx, tick/50) {
+	}
+	if l.freshness.isCopying() {
+		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		defer cancel()
+		l.refill(ctx)
+	}
+	return nil
+}
+
 // takeLabels returns once two disks have all of the labels that it does not refuse.
 func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, batch part.Batch) (saved part.Saved, err error) {
 	labels := batch.Labels
+	if err := l.awaitEarlierLabels(ctx); err != nil {
+		return saved, err
+	}
 	silent, err := l.catchUp(ctx, p, batch)
 	if err != nil {
 		return saved, err

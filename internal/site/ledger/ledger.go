@@ -94,6 +94,8 @@ type Ledger struct {
 	// live has each node's running boot, and behind how far its clock is behind the agent's.
 	live   map[fleet.NodeID]uint64
 	behind map[fleet.NodeID]time.Duration
+	// origins has what each node's clock showed when clock.Now was zero, which no step of the agent's clock changes.
+	origins map[fleet.NodeID]time.Time
 	// lostRecords and lostLabels say that the index vouches for some that their log has lost.
 	lostRecords, lostLabels bool
 	// heldLosses counts the times that a hold was found to have lost blocks.
@@ -106,7 +108,7 @@ type Ledger struct {
 	// rebuild has the index built again from the logs, and saveSoon brings the next checkpoint forward.
 	rebuild, saveSoon bool
 	// Readings of clock.Now.
-	savedAt, agedAt time.Duration
+	loadedAt, savedAt, agedAt time.Duration
 	// roomyAt is the state's Age when the disk last had no need of a warning, or when the agent started.
 	roomyAt time.Duration
 }
@@ -117,6 +119,7 @@ func Open(o Options) (*Ledger, error) {
 		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: durable.FreeBytes,
 		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), largeBatches: make(chan struct{}, maxLargeBatches),
 		holds: map[plan.Version]*hold{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{},
+		origins: map[fleet.NodeID]time.Time{},
 	}
 	for i, addr := range o.Agents {
 		if i+1 != o.Self.Number() {
@@ -286,7 +289,7 @@ func (l *Ledger) maintain(ctx context.Context) error {
 		if err := l.load(ctx); err != nil {
 			return err
 		}
-		l.run, l.learned = rand.Uint64()|1, nil
+		l.run, l.learned, l.loadedAt = rand.Uint64()|1, nil, clock.Now()
 		l.freshness.setBehind(replaying, false)
 		if err := l.adoptLabels(); err != nil {
 			return err

@@ -26,7 +26,9 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, batch part.Batch) (s
 			if silent[line] {
 				continue
 			}
-			placed, err := l.joiner(line).Place(label)
+			joiner := l.joiner(line)
+			joiner.Behind = true
+			placed, err := joiner.Place(label)
 			if err != nil {
 				return err
 			}
@@ -41,7 +43,7 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, batch part.Batch) (s
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	flushed := l.flush(ctx, part.Flush{}, func(node fleet.NodeID) bool { return silent[node.Line()] })
+	flushed := l.flush(ctx, part.Flush{Awaited: true}, func(node fleet.NodeID) bool { return silent[node.Line()] })
 	for line := range silent {
 		silent[line] = slices.ContainsFunc(p.Line(line).Nodes, func(n fleet.Node) bool { return !flushed[n.ID] && !n.Maintenance })
 	}
@@ -50,7 +52,7 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, batch part.Batch) (s
 
 // mayBeForALaterPart reports whether a label has its part only because no record has yet shown its id in use again.
 func mayBeForALaterPart(label part.Label, placed join.Placed) bool {
-	return label.Judged.IsZero() && placed.Part.Exists() && !placed.Part.Near(time.UnixMilli(label.Received))
+	return label.Judged.IsZero() && placed.Part.Exists() && !placed.Part.Near(label.ReceivedAt())
 }
 
 // draft is the index as it would be with a batch's labels so far.
@@ -70,10 +72,12 @@ func (d draft) Put(key string, value []byte) { d.changed[key] = value }
 
 // place returns the labels to store, and the answer to their sender. It needs the turn.
 func (l *Ledger) place(labels []part.Label, silent map[fleet.LineID]bool) (kept []part.Label, saved part.Saved, _ error) {
-	store := draft{l.index, map[string][]byte{}}
+	store, clocks, behind := draft{l.index, map[string][]byte{}}, l.nodeClocks(), l.freshness.isBehind()
 	for i, label := range labels {
 		line := l.joiner(l.lineOf(label))
 		line.Store, line.Changed, line.Waiting = store, func(join.Change) {}, func(time.Time, int) {}
+		line.Behind = behind || silent[line.ID]
+		label.Clocks = clocks[line.ID]
 		placed, err := line.Place(label)
 		if err != nil {
 			return nil, saved, err
@@ -83,8 +87,11 @@ func (l *Ledger) place(labels []part.Label, silent map[fleet.LineID]bool) (kept 
 			continue
 		}
 		// Without its part's time, the label is taken back if the missing records have the id again.
-		if (silent[line.ID] || l.freshness.isBehind()) && mayBeForALaterPart(label, placed) && !placed.Contradicted {
+		if line.Behind && mayBeForALaterPart(label, placed) && !placed.Contradicted {
 			placed.Label.Judged = time.Time{}
+		}
+		if !placed.Label.Judged.IsZero() {
+			placed.Label.Clocks = [2]int64{}
 		}
 		if err := line.Label(placed.Label); err != nil {
 			return nil, saved, err
@@ -93,6 +100,7 @@ func (l *Ledger) place(labels []part.Label, silent map[fleet.LineID]bool) (kept 
 		saved.Saved++
 		if placed.Contradicted {
 			saved.Contradicted++
+			saved.ContradictedLabels = append(saved.ContradictedLabels, i+1)
 		}
 		if !placed.Part.Exists() {
 			saved.Unmatched++

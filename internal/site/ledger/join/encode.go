@@ -52,7 +52,11 @@ func (e *entry) encode() []byte {
 func appendLabels(buf []byte, labels []label) []byte {
 	buf = appendNumbers(buf, int64(len(labels)))
 	for _, l := range labels {
-		buf = appendText(appendNumbers(buf, int64(flags(l.defective, l.correction, l.secondLook)), l.judged, l.received), l.class)
+		more := l.sending != 0 || l.clocks != [2]int64{}
+		buf = appendText(appendNumbers(buf, int64(flags(l.defective, l.correction, l.secondLook, more)), l.judged, l.received), l.class)
+		if more {
+			buf = appendNumbers(buf, int64(l.sending), l.clocks[0], l.clocks[1])
+		}
 	}
 	return buf
 }
@@ -121,10 +125,14 @@ func (r *reader) part() (p Part) {
 func (r *reader) labels() (labels []label) {
 	for n := r.number(); n > 0 && !r.short; n-- {
 		bits := r.number()
-		labels = append(labels, label{
+		l := label{
 			defective: bits&1 != 0, correction: bits&2 != 0, secondLook: bits&4 != 0,
 			judged: r.number(), received: r.number(), class: r.text(),
-		})
+		}
+		if bits&8 != 0 {
+			l.sending, l.clocks = uint64(r.number()), [2]int64{r.number(), r.number()}
+		}
+		labels = append(labels, l)
 	}
 	return labels
 }

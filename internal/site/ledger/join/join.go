@@ -42,8 +42,8 @@ type Change struct {
 type Line struct {
 	ID    fleet.LineID
 	Store Store
-	// Reuses says that the line has lately given some id to a second part.
-	Reuses bool
+	// Behind says that the line may have judged parts whose verdicts have not come. Only Place needs it.
+	Behind bool
 	// Laps is what the line's verdicts have shown so far. Judge updates it.
 	Laps *Laps
 	// Stepped is by how much the plant's clock has been set forward within the last Rest.
@@ -189,7 +189,8 @@ func (l *Line) Judge(r *part.Record, behind time.Duration) (Use, error) {
 }
 
 func (v *view) addView(p *Part, judged Part) Use {
-	merged := p.with(judged)
+	merged := p.with(judged, v.id)
+	merged.labels = v.adopt(merged)
 	if v.Laps.noteView(v.id, merged.Views, judged.at) {
 		merged.lapped = true
 	}
@@ -206,37 +207,47 @@ func (v *view) addView(p *Part, judged Part) Use {
 func (v *view) addPart(judged Part) error {
 	if earlier := v.latest(); earlier != nil {
 		if !v.head.reused {
-			v.recallUndated(earlier)
+			v.head.reused = true
+			v.recall(earlier)
 		}
 		e, err := v.period(periodOf(earlier.judged))
 		if err != nil {
 			return err
 		}
 		e.parts = append(e.parts, *earlier)
-		v.head.reused = true
 	}
-	v.head.waiting = slices.DeleteFunc(v.head.waiting, func(l label) bool {
-		if !v.fits(l, judged) {
-			return false
-		}
-		judged.labels = withLabel(judged.labels, l)
-		v.Waiting(time.UnixMilli(l.received), -1)
-		return true
-	})
+	judged.labels = v.adopt(judged)
 	v.head.parts = []Part{judged}
 	v.Changed(Change{Line: v.ID, ID: v.id, After: judged})
 	return nil
 }
 
-// recallUndated takes back from an id's first part the labels that it had only because it was the only one.
-func (v *view) recallUndated(first *Part) {
+// adopt returns the part's labels with the waiting ones that fit it, which then wait no more.
+func (v *view) adopt(p Part) []label {
+	var left []label
+	for i, l := range v.head.waiting {
+		if !v.fits(l, p) {
+			left = append(left, l)
+			continue
+		}
+		p.labels = withLabel(p.labels, l)
+		if !slices.ContainsFunc(v.head.waiting[:i], l.sameWait) {
+			v.Waiting(time.UnixMilli(l.received), -1)
+		}
+	}
+	v.head.waiting = left
+	return p.labels
+}
+
+// recall takes back from an id's first part the labels that it had only because it was the only one.
+func (v *view) recall(first *Part) {
 	after := *first
 	after.labels = nil
 	for _, l := range first.labels {
-		if l.judged == 0 && !first.near(l.received) {
-			v.wait(l)
-		} else {
+		if v.fits(l, *first) {
 			after.labels = append(after.labels, l)
+		} else {
+			v.wait(l)
 		}
 	}
 	if len(after.labels) < len(first.labels) {
@@ -245,6 +256,8 @@ func (v *view) recallUndated(first *Part) {
 }
 
 func (v *view) wait(l label) {
+	if !slices.ContainsFunc(v.head.waiting, l.sameWait) {
+		v.Waiting(time.UnixMilli(l.received), 1)
+	}
 	v.head.waiting = append(v.head.waiting[max(0, len(v.head.waiting)+1-maxWaiting):], l)
-	v.Waiting(time.UnixMilli(l.received), 1)
 }

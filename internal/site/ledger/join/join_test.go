@@ -89,10 +89,11 @@ func TestVersionsAreComparedOnlyOnViewsThatBothSaw(t *testing.T) {
 		views                [2]part.Record
 		candidate, incumbent gate.Opinion
 	}{
-		"one view is not compared": {[2]part.Record{alone(true), paired("A", start, false, false)}, gate.Pass, gate.Pass},
-		"no view is":               {[2]part.Record{alone(true), alone(false)}, gate.Reject, gate.NoOpinion},
-		"the incumbent's node":     {[2]part.Record{alone(false), kept(true)}, gate.NoOpinion, gate.Reject},
-		"the candidate's node":     {[2]part.Record{alone(true), kept(false)}, gate.Reject, gate.NoOpinion},
+		"one view is not compared":  {[2]part.Record{alone(true), paired("A", start, false, true)}, gate.Pass, gate.Reject},
+		"only that one is rejected": {[2]part.Record{alone(true), paired("A", start, false, false)}, gate.Reject, gate.NoOpinion},
+		"no view is":                {[2]part.Record{alone(true), alone(false)}, gate.Reject, gate.NoOpinion},
+		"the incumbent's node":      {[2]part.Record{alone(false), kept(true)}, gate.NoOpinion, gate.Reject},
+		"the candidate's node":      {[2]part.Record{alone(true), kept(false)}, gate.Reject, gate.NoOpinion},
 	} {
 		for first := range 2 {
 			c := newCounted()
@@ -127,7 +128,7 @@ func FuzzDecode(f *testing.F) {
 	r := paired("A", start, true, false)
 	p := partOf(&r, time.Hour)
 	p.lapped, p.otherJudged = true, 9
-	p.labels = []label{{judged: 7, defective: true, class: "crack"}}
+	p.labels = []label{{judged: 7, defective: true, class: "crack", sending: 1 << 63, clocks: [2]int64{3, 4}}}
 	f.Add((&entry{parts: []Part{p}, waiting: p.labels, reused: true}).encode())
 	f.Add([]byte{0xfe, 0xff, 0xff, 0xff, 0x0f})
 	f.Fuzz(func(t *testing.T, value []byte) {

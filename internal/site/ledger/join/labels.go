@@ -9,22 +9,25 @@ import (
 	"kestrel/internal/plant/part"
 )
 
-// distance returns the milliseconds between a label's time and a part's, by a node's clock or else the plant's.
+// distance returns the milliseconds between a label's time and a part's, by the clock of a node that judged it.
 func distance(judged int64, p Part) int64 {
-	return min(apart(judged, p.judged), apart(judged, cmp.Or(p.otherJudged, p.judged)), apart(judged, p.at))
+	return min(apart(judged, p.judged), apart(judged, cmp.Or(p.otherJudged, p.judged)))
 }
 
-// fits reports whether a stored label can be for the part. One without a time was taken before its part's record had
-// come, so on a reused id it can only be for a part that was judged about when it arrived.
+// fits reports whether a stored label can be for the part. An id's only part may fit by any clock. Among several parts,
+// the nodes' clocks decide where they can: every agent reads those alike, and its own may be out by just one lap.
 func (v *view) fits(l label, p Part) bool {
+	rest, earliest, latest := Rest.Milliseconds(), l.clocks[0], l.clocks[1]
 	switch {
 	case l.judged != 0:
-		return distance(l.judged, p) <= Rest.Milliseconds()
-	case v.head.reused:
+		return distance(l.judged, p) <= rest || !v.head.reused && apart(l.judged, p.at) <= rest
+	case !v.head.reused: // a mistyped id must not label the part that gets it later
+		return p.judged <= cmp.Or(latest, l.received)+rest || p.first <= l.received+rest
+	case latest == 0:
 		return p.near(l.received)
 	}
-	// If the label's own part has been lost, a later one with its id must not take it. Elsewhere no clock has a say.
-	return !v.Reuses || p.first <= l.received+Rest.Milliseconds()
+	// The label came before its part's record, and so soon after the verdict.
+	return p.judged+p.last-p.at >= earliest-rest && p.judged <= latest+exact.Milliseconds() && (latest-earliest <= exact.Milliseconds() || p.near(l.received))
 }
 
 // exact is how far out a label's time may be, if it is within Rest of two parts.
@@ -32,10 +35,7 @@ const exact = time.Minute
 
 // partFor returns the part that fits a stored label best, or nil. guessed says that another could as well be meant.
 func (v *view) partFor(l label) (_ *Part, guessed bool, _ error) {
-	at := l.judged
-	if at == 0 {
-		at = l.received
-	}
+	at := cmp.Or(l.judged, l.clocks[1], l.received)
 	parts, err := v.around(at)
 	parts = slices.DeleteFunc(parts, func(p *Part) bool { return !v.fits(l, *p) })
 	if len(parts) == 0 {
@@ -103,7 +103,7 @@ func (l *Line) Place(sent part.Label) (Placed, error) {
 	placed, p := Placed{Label: sent}, v.latest()
 	guessed := false
 	if found := labelOf(sent); found.judged != 0 {
-		p, guessed, err = v.partFor(found)
+		p, guessed, err = v.partMeant(found)
 	} else if v.head.reused || v.awaitsAnother() {
 		placed.Doubt = SeveralParts
 	}
@@ -120,6 +120,26 @@ func (l *Line) Place(sent part.Label) (Placed, error) {
 	}
 	placed.follow(earlier)
 	return placed, err
+}
+
+// partMeant is partFor for a sender, who may have dated the label by the plant's clock and not by the node's.
+func (v *view) partMeant(l label) (_ *Part, guessed bool, _ error) {
+	byNode, guessed, err := v.partFor(l)
+	if err != nil || byNode != nil && distance(l.judged, *byNode) <= exact.Milliseconds() {
+		return byNode, guessed, err
+	}
+	if byNode != nil && distance(l.judged, *byNode) > Rest.Milliseconds() { // it is the only part, and fits by the plant's clock
+		byNode = nil
+	}
+	parts, err := v.around(l.judged)
+	parts = slices.DeleteFunc(parts, func(p *Part) bool { return p == byNode || apart(l.judged, p.at) > Rest.Milliseconds() })
+	switch {
+	case byNode != nil:
+		return byNode, guessed || len(parts) > 0, err
+	case len(parts) == 0 || v.Behind: // a verdict that is still to come may have that time by its node's clock
+		return nil, false, err
+	}
+	return parts[0], len(parts) > 1, err
 }
 
 // awaitsAnother reports whether the labels that wait show that the id has more than one part.
@@ -143,35 +163,40 @@ func sameTime(a, b int64) bool { return apart(a, b) <= Rest.Milliseconds() }
 func (v *view) waitingWith(l label) []label {
 	return slices.DeleteFunc(slices.Clone(v.head.waiting), func(w label) bool {
 		switch {
-		case l.judged == 0:
-			return false
+		case l.judged == 0: // one that has waited for long by every clock may have been mistyped
+			return w.judged == 0 && l.received > w.received+Rest.Milliseconds() && l.clocks[1] > w.clocks[1]+Rest.Milliseconds()
 		case w.judged == 0:
-			return !sameTime(w.received, l.judged)
+			return !sameTime(cmp.Or(w.clocks[1], w.received), l.judged) && (v.head.reused || !sameTime(w.received, l.judged))
 		}
 		return !sameTime(w.judged, l.judged)
 	})
 }
 
-// follow weighs the label against the earlier ones of its part.
+// follow weighs the label against the earlier ones of its part. A repeat gets the time of its original, so that it is the
+// same label, and any other a time after theirs, whatever the clocks say.
 func (p *Placed) follow(earlier []label) {
-	stands, ok := standing(earlier, p.Label.SecondLook)
+	sent := labelOf(p.Label)
+	stands, ok := standing(earlier, sent.secondLook)
 	switch {
 	case !ok:
-	case p.Label.Correction && stands.correction && stands.defective == p.Label.Defective && stands.class == p.Label.Class:
-		p.Label.Received = stands.received // the same correction again
-	case p.Label.Correction:
-		p.Label.Received = max(p.Label.Received, stands.received+1) // it is the later one, whatever the clocks say
-	case stands.defective != p.Label.Defective:
+	case !sent.correction && stands.defective != sent.defective:
 		p.Contradicted = true
-		p.Label.Defective, p.Label.Class = stands.defective, stands.class
+		p.Label.Defective, p.Label.Class, p.Label.Correction = stands.defective, stands.class, stands.correction
+		p.Label.Received, p.Label.Sending = stands.received, stands.sending
+	case sent.correction && sent.sending == 0 && stands.correction && stands.defective == sent.defective && stands.class == sent.class:
+		p.Label.Received, p.Label.Sending = stands.received, stands.sending
+	case slices.ContainsFunc(earlier, sent.repeats):
+		p.Label.Received = original(earlier, earlier[slices.IndexFunc(earlier, sent.repeats)]).received
+	default:
+		for _, l := range earlier {
+			p.Label.Received = max(p.Label.Received, l.received+1)
+		}
 	}
 }
 
-// Key returns a key of the store that is the same for all copies of a stored label, and is no entry's.
+// Key returns a key of the store that is the same for all copies of a stored label, and is no entry's. Two agents that
+// each took a label keep both, or they could disagree on which label came first.
 func Key(l part.Label) string {
-	found := labelOf(l)
-	if !found.correction {
-		found.received = 0
-	}
-	return fmt.Sprintf("%v %s %s", found, l.Line, part.NormalID(l.Part))
+	k := labelOf(l)
+	return fmt.Sprintf("{%d %d %t %t %t %s} %s %s", k.judged, k.received, k.defective, k.correction, k.secondLook, k.class, l.Line, part.NormalID(l.Part))
 }

@@ -1,6 +1,9 @@
 package join
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // Laps tells a counter that comes round too soon from further cameras, without waiting for an id to outlast Rest.
 // Further cameras give each part the same number of views, while new ids keep coming. Once a counter has come round, no
@@ -8,7 +11,10 @@ import "time"
 type Laps struct {
 	// Newest is when the last new part was judged, in Unix milliseconds on the plant's clock.
 	Newest int64 `json:"newest,omitempty"`
-	// Most is the most views that any part has had, and Usual what that was when the last unknown id came.
+	// Peak is the most views that a part has had, and PeakID its id. That may be a scanner's word for no read.
+	Peak   int    `json:"peak,omitempty"`
+	PeakID string `json:"peak_id,omitempty"`
+	// Most is the most views that two ids have had, and Usual what that was when the last unknown id came.
 	Most  int `json:"most,omitempty"`
 	Usual int `json:"usual,omitempty"`
 	// Excess counts the views since then that were too many for their part, up to lapped. LastID had the latest.
@@ -41,7 +47,12 @@ func (l *Laps) noteView(id string, views int, at int64) (lap bool) {
 		l.LastID = id
 	}
 	if l.Excess < lapped {
-		l.Most = max(l.Most, views)
+		if id != l.PeakID {
+			l.Most = max(l.Most, min(views, l.Peak))
+		}
+		if views > l.Peak {
+			l.Peak, l.PeakID = views, strings.Clone(id)
+		}
 	}
 	return l.tooMany(views)
 }

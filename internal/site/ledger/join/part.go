@@ -1,7 +1,9 @@
 package join
 
 import (
-	"slices"
+	"cmp"
+	"hash/crc32"
+	"math/bits"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -29,7 +31,6 @@ type Part struct {
 	otherJudged int64
 	// lapped says that its id has come again on a line whose counter comes round too soon.
 	lapped bool
-	// labels are in the order of their arrival.
 	labels []label
 }
 
@@ -108,8 +109,8 @@ const clockSlack = 10 * time.Second
 func apart(a, b int64) int64 { return max(a-b, b-a) }
 
 // with returns the part with one more view.
-func (p Part) with(view Part) Part {
-	p.judgement = p.judgement.with(view.judgement, view.at < p.first)
+func (p Part) with(view Part, id string) Part {
+	p.judgement = p.judgement.with(view.judgement, id)
 	p.Views++
 	if apart(view.judged, p.judged) > Rest.Milliseconds() {
 		p.otherJudged = view.judged
@@ -119,32 +120,46 @@ func (p Part) with(view Part) Part {
 	return p
 }
 
-// with merges the judgement of another view, which may be the earlier one. A version rejects a part if it rejects any
+// with merges the judgement of another view, in whichever order they come. A version rejects a part if it rejects any
 // view, but the two versions are compared only on the views that both have seen.
-func (j judgement) with(view judgement, earlier bool) judgement {
-	if !j.sameTrial(view) {
-		if view.Trial != (Trial{}) && (j.Trial == Trial{} || view.epoch > j.epoch) {
-			return view
-		}
-		return j
+func (j judgement) with(view judgement, id string) judgement {
+	merged, other := j, view
+	if view.compare(j, id) > 0 {
+		merged, other = view, j
 	}
-	merged := j
-	switch {
-	case j.sides() == view.sides():
-		if view.candidate == gate.Reject {
+	if !j.sameTrial(view) {
+		return merged
+	}
+	if j.sides() == view.sides() {
+		if other.candidate == gate.Reject {
 			merged.candidate = gate.Reject
 		}
-		if view.incumbent == gate.Reject {
+		if other.incumbent == gate.Reject {
 			merged.incumbent = gate.Reject
 		}
-	case view.worth() > j.worth() || view.worth() == j.worth() && earlier:
-		merged = view
 	}
 	merged.late = j.late || view.late
 	merged.failed = j.failed || view.failed
 	merged.incumbentLate = j.incumbentLate || view.incumbentLate
 	merged.weight = max(j.weight, view.weight)
 	return merged
+}
+
+// compare ranks two views by which is to stand for their part. A reject comes first: a defect may show to one camera only,
+// and the views that passed then say nothing of it. Between the halves of a split line the id decides, since one camera's
+// views may always come first, and always go to one half.
+func (j judgement) compare(other judgement, id string) int {
+	rank := func(j judgement) (shows, seen uint64) {
+		sides := j.sides()
+		shows = flags(j.Trial != Trial{}, j.candidate == gate.Reject || j.incumbent == gate.Reject)
+		return shows, flags(sides[bits.OnesCount32(crc32.ChecksumIEEE([]byte(id)))%2], sides[0] || sides[1], sides[0] && sides[1])
+	}
+	shows, seen := rank(j)
+	otherShows, otherSeen := rank(other)
+	if j.sameTrial(other) {
+		return cmp.Or(cmp.Compare(shows, otherShows), cmp.Compare(seen, otherSeen), cmp.Compare(other.epoch, j.epoch), cmp.Compare(flags(j.shadow), flags(other.shadow)))
+	}
+	return cmp.Or(cmp.Compare(shows, otherShows), cmp.Compare(j.epoch, other.epoch), cmp.Compare(j.Rollout, other.Rollout))
 }
 
 // sameTrial allows for a promotion between two views, and for nodes of one line that a wave has not all swapped.
@@ -155,19 +170,6 @@ func (j judgement) sameTrial(other judgement) bool {
 // sides says which versions gave an opinion.
 func (j judgement) sides() [2]bool {
 	return [2]bool{j.candidate != gate.NoOpinion, j.incumbent != gate.NoOpinion}
-}
-
-// worth ranks views that different versions saw. Of two with one opinion each, a reject is the one that shows the defect.
-func (j judgement) worth() int {
-	switch sides := j.sides(); {
-	case sides[0] && sides[1]:
-		return 3
-	case j.candidate == gate.Reject || j.incumbent == gate.Reject:
-		return 2
-	case sides[0] || sides[1]:
-		return 1
-	}
-	return 0
 }
 
 // Observation returns the part as the gate counts it. It is zero for a part that bears on no version.
@@ -189,39 +191,4 @@ func (p Part) Observation(line fleet.LineID) gate.Observation {
 		o.SecondLook = gate.LabelOf(l.defective)
 	}
 	return o
-}
-
-// label is a part.Label without its part's name. Times are Unix milliseconds, and judged is zero if it gave none.
-type label struct {
-	judged, received                  int64
-	defective, correction, secondLook bool
-	class                             string
-}
-
-func labelOf(l part.Label) label {
-	stored := label{received: l.Received, defective: l.Defective, correction: l.Correction, secondLook: l.SecondLook, class: l.Class}
-	if !l.Judged.IsZero() {
-		stored.judged = max(l.Judged.UnixMilli(), 1)
-	}
-	return stored
-}
-
-// standing returns the label that counts among a part's second looks, or among its other labels: the latest correction,
-// or else the first. A repeat of the first may add the class.
-func standing(labels []label, secondLook bool) (found label, ok bool) {
-	for _, l := range labels {
-		switch {
-		case l.secondLook != secondLook:
-		case !ok, l.correction && (!found.correction || l.received > found.received):
-			found, ok = l, true
-		case !found.correction && found.class == "" && l.defective == found.defective:
-			found.class = l.class
-		}
-	}
-	return found, ok
-}
-
-// withLabel leaves the old list as it was. Beyond maxLabels it drops the one before the last, so that the first stays.
-func withLabel(labels []label, l label) []label {
-	return append(slices.Clone(labels[:min(len(labels), maxLabels-1)]), l)
 }

@@ -1,0 +1,158 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"testing"
+	"time"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+)
+
+func allGood(from, to int, judged time.Time) []part.Label {
+	return changed(allDefective(from, to, judged), func(l *part.Label) { l.Defective = false })
+}
+
+func (p *plant) exchange() {
+	p.settle(p.agents...)
+	for range 2 {
+		p.awaitPull(p.agents[0], p.agents[1])
+		p.awaitPull(p.agents[1], p.agents[0])
+	}
+}
+
+func TestAMistypedLabelGoesToNoPartThatIsMadeHoursLater(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	p.settle(a)
+	p.label(a, allDefective(0, 20, time.Time{}))
+	a.ahead.Store(int64(3 * time.Hour))
+	n.ahead.Store(int64(3 * time.Hour))
+	p.judge(0, 10, at(n.now()))
+	p.settle(a)
+	// Half of the true labels come after their records, and half before.
+	if saved := p.label(a, truth(0, 20)); saved.Contradicted != 0 {
+		t.Errorf("got %+v", saved)
+	}
+	p.judge(10, 20, at(n.now()))
+	p.expect(20, 20, 2, a)
+}
+
+func TestALabelThatASlowAgentTakesFindsItsPartAtBoth(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	p.judge(0, 10, at(time.Now().Add(-time.Hour)))
+	p.judge(0, 10, at(time.Now()))
+	p.settle(a, b)
+	a.ahead.Store(int64(-30 * time.Hour))
+	n.mute.Store(true)
+	p.judge(100, 110, at(time.Now()))
+	p.label(a, allDefective(100, 110, time.Time{}))
+	n.mute.Store(false)
+	p.expect(30, 10, 10, a, b)
+}
+
+// The node's clock is slow by a lap, so that a lap's time by the agents' clocks is the next one's by the node's.
+func TestALabelWithItsExactTimeGoesToNoOtherLap(t *testing.T) {
+	t.Parallel()
+	const lap = 30 * time.Minute
+	p := newPlant(t, 2, 1)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	n.stop()
+	n.ahead.Store(int64(-lap))
+	p.start(n)
+	third := n.now()
+	passed := func(_ int, r *part.Record) { r.Reject, r.OtherReject = false, false }
+	p.judge(0, 10, at(third.Add(-2*lap)), passed)
+	p.judge(0, 10, at(third.Add(-lap)), passed)
+	p.settle(a, b)
+	n.mute.Store(true)
+	p.judge(0, 10, at(third), func(_ int, r *part.Record) { r.Reject, r.OtherReject = true, true })
+	p.label(a, allDefective(0, 10, third))
+	n.mute.Store(false)
+	p.expect(30, 10, 10, a, b)
+	for _, m := range p.agents {
+		if got := m.ledger.Tallies()[0].Counts.Both; got.Defective != 10 {
+			t.Errorf("at %s the third lap has %+v", m.name, got)
+		}
+	}
+}
+
+// Agent 2 even gets its label twice, before and after agent 1 gets the opposite one.
+func TestAgentsThatWereApartAgreeOnTheFirstLabel(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	p.judge(0, 10)
+	p.exchange()
+	apart := func(apart bool) { a.deaf.Store(apart); b.deaf.Store(apart); n.mute.Store(apart) }
+	apart(true)
+	p.label(a, allDefective(0, 10, time.Time{}))
+	b.ahead.Store(int64(time.Second))
+	p.label(b, allGood(0, 10, time.Time{}))
+	apart(false)
+	p.exchange()
+	p.expect(10, 10, 10, a, b)
+}
+
+func TestAnAgentThatStartsAloneFetchesTheNodesCopiesBeforeItTakesLabels(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	p.judge(0, 10, at(time.Now()))
+	p.settle(a, b)
+	b.stop()
+	p.label(a, allDefective(0, 10, time.Time{}))
+	a.stop()
+	n.mute.Store(true)
+	b.ahead.Store(int64(-day))
+	p.start(b)
+	p.inTurn(b, func(*Ledger) {})
+	defer time.AfterFunc(time.Second, func() { n.mute.Store(false) }).Stop()
+	if saved := p.label(b, allGood(0, 10, time.Time{})); saved.Contradicted != 10 {
+		t.Errorf("got %+v", saved)
+	}
+}
+
+func TestALateCopyOfACorrectionUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 10)
+	p.exchange()
+	correct := func(m *machine, key string, labels []part.Label) {
+		body := must(json.Marshal(part.Batch{Labels: changed(labels, func(l *part.Label) { l.Correction = true })}))
+		req := must(http.NewRequest(http.MethodPost, "https://"+m.addr+part.PathLabels, bytes.NewReader(body)))
+		req.Header.Set("Authorization", "Bearer "+string(plan.Labels))
+		req.Header.Set("Idempotency-Key", key)
+		resp := must(p.person.Do(req))
+		if resp.Body.Close(); resp.StatusCode != http.StatusOK {
+			t.Fatalf("got %s", resp.Status)
+		}
+	}
+	correct(b, "monday", allDefective(0, 10, time.Time{}))
+	correct(b, "tuesday", allGood(0, 10, time.Time{}))
+	correct(a, "monday", allDefective(0, 10, time.Time{}))
+	p.exchange()
+	p.expect(10, 10, 0, a, b)
+	correct(a, "wednesday", allDefective(0, 10, time.Time{}))
+	p.expect(10, 10, 10, a, b)
+}
+
+func TestAContradictedLabelLeavesNoLabelThatNobodyGave(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 1)
+	p.settle(a)
+	p.label(a, allDefective(0, 1, time.Time{}))
+	p.label(a, changed(allGood(0, 1, time.Time{}), func(l *part.Label) { l.Correction = true }))
+	p.label(a, allDefective(0, 1, time.Time{}))
+	if got := storedLabels(a); len(got) != 2 {
+		t.Errorf("the agent stores %+v", got)
+	}
+}
