@@ -41,6 +41,7 @@ type Label struct {
 	// Only agents set the rest. Sending is the hash of the Key of a correction's batch.
 	Sending uint64 `json:"sending,omitempty" hidden:"true"`
 	// Clocks has the earliest and the latest time that the line's nodes showed when a label without Judged was taken.
+	// If the agent had heard none of them, it has only the latest of the plant's other nodes.
 	Clocks [2]int64 `json:"clocks,omitzero" hidden:"true"`
 }
 

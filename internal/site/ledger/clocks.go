@@ -38,14 +38,17 @@ func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time
 	}
 }
 
-// nodeClocks returns part.Label's Clocks for each line that has been heard. It needs the turn.
-func (l *Ledger) nodeClocks() map[fleet.LineID][2]int64 {
-	lines, now := map[fleet.LineID][2]int64{}, clock.Now()
+// nodeClocks returns part.Label's Clocks for a line. It needs the turn.
+func (l *Ledger) nodeClocks(line fleet.LineID) [2]int64 {
+	var earliest, latest, elsewhere int64
 	for node, origin := range l.origins {
-		shown, others := max(origin.Add(now).UnixMilli(), 1), lines[node.Line()]
-		lines[node.Line()] = [2]int64{min(shown, cmp.Or(others[0], shown)), max(shown, others[1])}
+		shown := max(origin.Add(clock.Now()).UnixMilli(), 1)
+		if node.Line() == line {
+			earliest, latest = min(shown, cmp.Or(earliest, shown)), max(shown, latest)
+		}
+		elsewhere = max(elsewhere, shown)
 	}
-	return lines
+	return [2]int64{earliest, cmp.Or(latest, elsewhere)}
 }
 
 func beyondSlack(d time.Duration) time.Duration {

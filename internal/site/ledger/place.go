@@ -21,6 +21,10 @@ const catchUpTimeout = time.Second
 func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, batch part.Batch) (silent map[fleet.LineID]bool, err error) {
 	silent = map[fleet.LineID]bool{}
 	err = l.withTurn(ctx, func() error {
+		heard := map[fleet.LineID]bool{} // the lines whose clocks are known
+		for node := range l.origins {
+			heard[node.Line()] = true
+		}
 		for _, label := range batch.Labels {
 			line := l.lineOf(label)
 			if silent[line] {
@@ -32,7 +36,8 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, batch part.Batch) (s
 			if err != nil {
 				return err
 			}
-			if placed.Doubt == join.NoSuchTime || mayBeForALaterPart(label, placed) || batch.Partial && !placed.Part.Exists() || l.state.line(line).reuses() {
+			ahead := !placed.Part.Exists() && (batch.Partial || !heard[line])
+			if ahead || placed.Doubt == join.NoSuchTime || mayBeForALaterPart(label, placed) || l.state.line(line).reuses() {
 				silent[line] = true
 			}
 		}
@@ -72,11 +77,14 @@ func (d draft) Put(key string, value []byte) { d.changed[key] = value }
 
 // place returns the labels to store, and the answer to their sender. It needs the turn.
 func (l *Ledger) place(labels []part.Label, silent map[fleet.LineID]bool) (kept []part.Label, saved part.Saved, _ error) {
-	store, clocks, behind := draft{l.index, map[string][]byte{}}, l.nodeClocks(), l.freshness.isBehind()
+	store, clocks, behind := draft{l.index, map[string][]byte{}}, map[fleet.LineID][2]int64{}, l.freshness.isBehind()
 	for i, label := range labels {
 		line := l.joiner(l.lineOf(label))
 		line.Store, line.Changed, line.Waiting = store, func(join.Change) {}, func(time.Time, int) {}
 		line.Behind = behind || silent[line.ID]
+		if _, known := clocks[line.ID]; !known {
+			clocks[line.ID] = l.nodeClocks(line.ID)
+		}
 		label.Clocks = clocks[line.ID]
 		placed, err := line.Place(label)
 		if err != nil {

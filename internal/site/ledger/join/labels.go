@@ -23,7 +23,7 @@ func (v *view) fits(l label, p Part) bool {
 		return distance(l.judged, p) <= rest || !v.head.reused && apart(l.judged, p.at) <= rest
 	case !v.head.reused: // a mistyped id must not label the part that gets it later
 		return p.judged <= cmp.Or(latest, l.received)+rest || p.first <= l.received+rest
-	case latest == 0:
+	case earliest == 0:
 		return p.near(l.received)
 	}
 	// The label came before its part's record, and so soon after the verdict.
@@ -35,7 +35,7 @@ const exact = time.Minute
 
 // partFor returns the part that fits a stored label best, or nil. guessed says that another could as well be meant.
 func (v *view) partFor(l label) (_ *Part, guessed bool, _ error) {
-	at := cmp.Or(l.judged, l.clocks[1], l.received)
+	at := cmp.Or(l.judged, l.clocks[0], l.received)
 	parts, err := v.around(at)
 	parts = slices.DeleteFunc(parts, func(p *Part) bool { return !v.fits(l, *p) })
 	if len(parts) == 0 {
@@ -166,7 +166,7 @@ func (v *view) waitingWith(l label) []label {
 		case l.judged == 0: // one that has waited for long by every clock may have been mistyped
 			return w.judged == 0 && l.received > w.received+Rest.Milliseconds() && l.clocks[1] > w.clocks[1]+Rest.Milliseconds()
 		case w.judged == 0:
-			return !sameTime(cmp.Or(w.clocks[1], w.received), l.judged) && (v.head.reused || !sameTime(w.received, l.judged))
+			return !sameTime(cmp.Or(w.clocks[0], w.received), l.judged) && (v.head.reused || !sameTime(w.received, l.judged))
 		}
 		return !sameTime(w.judged, l.judged)
 	})
