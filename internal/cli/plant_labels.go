@@ -20,7 +20,8 @@ func (a *app) plantLabelsCommand() *cobra.Command {
 		Use:   "labels FILE.csv",
 		Short: "Send the results of re-inspections and audits",
 		Long: `Reads a CSV file with the columns part, line and defective, in any order and among others, and sends it to the
-plant's site agents. Include the parts that were found good. Sending a file again is safe.
+plant's site agents. Include the parts that were found good. Sending a file again is safe,
+but its corrections count anew, and so replace any that were made since.
 If two columns could be the part or the result, it sends nothing until a flag names the right one.`,
 		Example: "  kestrel plant labels audit.csv --config p01.yaml",
 		Args:    arguments(1, 1),
@@ -76,6 +77,9 @@ func readLabelFile(path string, options labelfile.Options) (*labelfile.File, err
 func writeSent(w io.Writer, sent labelfile.Sent) {
 	fmt.Fprintln(w, strings.Join(sent.Summary(), "\n"))
 	if sent.Contradicted > 0 {
-		fmt.Fprintf(w, "%d of them contradict a part's first label, which stands. To replace it, give --correction.\n", sent.Contradicted)
+		fmt.Fprintf(w, "Ignored: %d that contradict the label that stands. To replace it, send just those rows with --correction.\n", sent.Contradicted)
+	}
+	for _, row := range sent.ContradictedRows {
+		fmt.Fprintf(w, "  %s\n", row)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // Field is something that a column can say of a part.
@@ -27,6 +28,8 @@ var Fields = []Field{Part, Line, Result, Class, Judged, Correction, SecondLook}
 
 // Flag is the name of the flag that chooses the field's column.
 func (f Field) Flag() string { return string(f) + "-column" }
+
+const saveAsUTF8 = `save the file as "CSV UTF-8"`
 
 // headerRows is how far down the header may be, below titles and notes.
 const headerRows = 20
@@ -83,6 +86,8 @@ type contents struct {
 	measured int
 	// numbered counts the cells that hold the number of their row.
 	numbered int
+	// hashed counts the cells that are # and a word, as a ticket's number is.
+	hashed int
 }
 
 // survey stops at a faulty row, which is reported when the labels are read.
@@ -107,6 +112,9 @@ func (c *contents) add(value string, row int) {
 		return
 	}
 	c.filled++
+	if len(value) > 1 && value[0] == '#' && value[1] != ' ' {
+		c.hashed++
+	}
 	if c.numbered == row-1 && value == strconv.Itoa(row) {
 		c.numbered++
 	}
@@ -127,6 +135,7 @@ func (c *contents) add(value string, row int) {
 func (f *File) candidates() map[Field][]int {
 	header := f.header
 	values, rows := f.survey()
+	f.hashed = values[0].hashed == values[0].filled
 	named := func(names []string) []int {
 		return where(header, func(i int) bool { return slices.Contains(names, squash(header[i])) })
 	}
@@ -179,7 +188,11 @@ func (f *File) chooseColumns() error {
 		case chosen && len(found) > 1:
 			return fmt.Errorf("the header has %d columns %.40q: rename one", len(found), name)
 		case len(found) > 1:
-			return fmt.Errorf("the columns %s could each be the %s: name the right one with --%s", f.quote(found), field, field.Flag())
+			err := fmt.Errorf("the columns %s could each be the %s: name the right one with --%s", f.quote(found), field, field.Flag())
+			if slices.ContainsFunc(found, func(i int) bool { return !utf8.ValidString(f.header[i]) }) {
+				err = fmt.Errorf("%w, and %s", err, saveAsUTF8)
+			}
+			return err
 		case len(found) == 0:
 			continue
 		case !chosen && field == Result && namesMachine(f.header[found[0]]):

@@ -2,6 +2,7 @@ package labelfile
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"strings"
 	"sync"
@@ -45,11 +46,13 @@ func allDigits(s string) bool { return s != "" && strings.Trim(s, "0123456789") 
 const keptDigits = 15
 
 // rounding finds out whether a spreadsheet has rounded a file's long ids, each of which would then name a neighbour.
-// A true id may end in zeros too, but rounding makes most of them do so, or makes several of them the same.
+// A true id may end in zeros too, but rounding makes far more of them do so than chance would, or makes several of them the same.
 type rounding struct {
 	long, zeros int
-	repeats     bool
-	first       Row
+	// expected is how many would end in zeros by chance.
+	expected float64
+	repeats  bool
+	first    Row
 }
 
 func (r *rounding) add(row Row, repeated bool) {
@@ -58,6 +61,7 @@ func (r *rounding) add(row Row, repeated bool) {
 		return
 	}
 	r.long++
+	r.expected += math.Pow10(keptDigits - len(row.Part))
 	if strings.Trim(row.Part[keptDigits:], "0") != "" {
 		return
 	}
@@ -69,7 +73,9 @@ func (r *rounding) add(row Row, repeated bool) {
 }
 
 func (r *rounding) err() error {
-	if r.zeros == 0 || 2*r.zeros < r.long && !r.repeats {
+	// Chance exceeds this in under one file in 10,000.
+	likely := float64(r.zeros) <= r.expected+5*math.Sqrt(r.expected)+2
+	if r.zeros == 0 || likely && 2*r.zeros < r.long && !r.repeats {
 		return nil
 	}
 	return fmt.Errorf("a spreadsheet seems to have rounded the part id %s to %d digits: %s", r.first.Part, keptDigits, keepAsText)

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -28,6 +29,8 @@ const (
 	MaxRows = 5_000_000
 	// maxLines is more production lines than a plant can have.
 	maxLines = 5000
+	// maxClasses is more classes than a fleet file can list.
+	maxClasses = 1000
 	// maxRepeats is the most rows that a file has for each part, on average, unless its sender has named the column of the ids.
 	maxRepeats = 10
 )
@@ -40,6 +43,8 @@ type Options struct {
 	Columns map[Field]string
 	// Correction and SecondLook mark every row.
 	Correction, SecondLook bool
+	// Key names the sending, as in a part.Batch. Without it, each call of Send is a new one.
+	Key string
 }
 
 // Row is a label, and the line of its file.
@@ -56,17 +61,19 @@ type File struct {
 	header  []string
 	body    table
 	columns map[Field]int
-	// first has the first row about each part, and lines the first row of each production line.
+	// hashed says that all values of the first column begin with #, which then marks no comment.
+	hashed bool
+	// first has the row that is sent for each part, and ahead one with each production line and each class.
 	first map[key]firstRow
-	lines map[string]Row
+	ahead map[key]Row
 }
 
 // key is the hash of what a label is about.
 type key [11]byte
 
 type firstRow struct {
-	at        int32
-	defective bool
+	at                 int32
+	defective, classed bool
 }
 
 func keyOf(l part.Label) key {
@@ -80,11 +87,14 @@ func Read(name string, r io.Reader, options Options) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	f := &File{options: options, columns: map[Field]int{}, first: map[key]firstRow{}, lines: map[string]Row{}}
+	f := &File{options: options, columns: map[Field]int{}, first: map[key]firstRow{}, ahead: map[key]Row{}}
 	f.header, f.body, err = findHeader(text, options.Columns)
 	at := f.body.at
 	if err == nil {
 		err = f.chooseColumns()
+	}
+	if err == nil {
+		at, err = f.checkTitles(newTable(text, f.body.separator))
 	}
 	if err == nil {
 		at, err = f.check()
@@ -105,13 +115,31 @@ func readText(r io.Reader) (string, error) {
 		return "", fmt.Errorf("the file is larger than %d MiB: split it", MaxSize>>20)
 	}
 	text := string(raw)
-	if !strings.Contains(text, "\n") {
-		text = strings.ReplaceAll(text, "\r", "\n")
+	// The first line shows how lines end. A later CR may be a scanner's, and a later LF a note's.
+	if i := strings.IndexAny(text, "\r\n"); i >= 0 && !strings.HasPrefix(strings.TrimLeft(text[i:], "\r"), "\n") {
+		text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
 	}
+	text = strings.ReplaceAll(text, "\n\ufeff", "\n") // each of several exports that were joined has a byte-order mark
 	if strings.Count(text, "\n") > MaxRows {
 		return "", fmt.Errorf("the file has more than %d rows: split it", MaxRows)
 	}
 	return text, err
+}
+
+// checkTitles refuses a label among the rows above the header, which are ignored.
+func (f *File) checkTitles(t table) (at int, _ error) {
+	for t.lines+1 < f.body.at {
+		cells, err := t.next()
+		if err != nil {
+			return t.at, err
+		}
+		// A sort puts ids and numbers that begin with # first, so only a space shows a comment.
+		comment := strings.HasPrefix(cells[0], "# ")
+		if !comment && f.cell(cells, Part) != "" && isResult(f.header[f.columns[Result]], f.plain(cells, Result)) {
+			return t.at, fmt.Errorf("this row has a result, and stands above the header on line %d: move the header to the top", f.body.at)
+		}
+	}
+	return 0, nil
 }
 
 // check returns the line of the file that an error is about.
@@ -119,6 +147,7 @@ func (f *File) check() (at int, _ error) {
 	var rounded rounding
 	var clash error
 	clashAt, rows := 0, 0
+	lines, classes := map[string]bool{}, map[string]bool{}
 	for row, err := range f.all() {
 		if err != nil {
 			return row.At, err
@@ -129,15 +158,18 @@ func (f *File) check() (at int, _ error) {
 		if !row.asText {
 			rounded.add(row, repeated)
 		}
-		if !repeated {
-			f.first[k] = firstRow{int32(row.At), row.Defective}
-		} else if earlier.defective != row.Defective && clash == nil {
+		if repeated && earlier.defective != row.Defective && clash == nil {
 			clashAt, clash = row.At, fmt.Errorf("part %q has the opposite result on line %d of the file: keep one", row.Part, earlier.at)
 		}
-		if _, known := f.lines[row.Line]; !known && !repeated {
-			f.lines[row.Line] = row
+		if repeated && (earlier.classed || row.Class == "") {
+			continue
 		}
-		if len(f.lines) > maxLines {
+		f.first[k] = firstRow{int32(row.At), row.Defective, row.Class != ""}
+		newClass := row.Class != "" && !classes[row.Class] && len(classes) < maxClasses
+		if _, replaces := f.ahead[k]; replaces || newClass || !lines[row.Line] {
+			f.ahead[k], lines[row.Line], classes[row.Class] = row, true, true
+		}
+		if len(lines) > maxLines {
 			return row.At, fmt.Errorf("the file names more than %d production lines: name their column with --%s", maxLines, Line.Flag())
 		}
 	}
@@ -152,11 +184,11 @@ func (f *File) check() (at int, _ error) {
 	return clashAt, clash
 }
 
-// Rows gives each label once. The first of every production line comes before all others, so that an agent refuses a
-// line that it does not know before it has saved anything.
+// Rows gives each label once. One with each production line and each class comes before all others, so that an agent refuses
+// a name that it does not know before it has saved anything.
 func (f *File) Rows() iter.Seq[Row] {
 	return func(yield func(Row) bool) {
-		for _, row := range slices.SortedFunc(maps.Values(f.lines), func(a, b Row) int { return a.At - b.At }) {
+		for _, row := range slices.SortedFunc(maps.Values(f.ahead), func(a, b Row) int { return a.At - b.At }) {
 			if !yield(row) {
 				return
 			}
@@ -165,7 +197,7 @@ func (f *File) Rows() iter.Seq[Row] {
 			if err != nil {
 				return // Read has refused any such file
 			}
-			if f.lines[row.Line].At != row.At && int(f.first[keyOf(row.Label)].at) == row.At && !yield(row) {
+			if k := keyOf(row.Label); f.ahead[k].At != row.At && int(f.first[k].at) == row.At && !yield(row) {
 				return
 			}
 		}
@@ -193,7 +225,7 @@ func (f *File) cells(body *table) iter.Seq2[[]string, error] {
 	return func(yield func([]string, error) bool) {
 		for body.more() {
 			cells, err := body.next()
-			if err == nil && (blank(cells) || slices.Equal(cells, f.header) || strings.HasPrefix(cells[0], "#") && blank(cells[1:])) {
+			if err == nil && (blank(cells) || slices.EqualFunc(cells, f.header, sameName) || strings.HasPrefix(cells[0], "#") && blank(cells[1:])) {
 				continue
 			}
 			if !yield(cells, err) || err != nil {
@@ -203,26 +235,31 @@ func (f *File) cells(body *table) iter.Seq2[[]string, error] {
 	}
 }
 
+func sameName(a, b string) bool { return strings.EqualFold(strings.TrimSpace(a), strings.TrimSpace(b)) }
+
 func blank(cells []string) bool {
 	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+}
+
+func (f *File) cell(cells []string, field Field) string {
+	if i, ok := f.columns[field]; ok && i < len(cells) {
+		return strings.TrimSpace(cells[i])
+	}
+	return ""
+}
+
+func (f *File) plain(cells []string, field Field) string {
+	text, _ := unwrap(f.cell(cells, field))
+	return text
 }
 
 func (f *File) read(cells []string) (row Row, err error) {
 	if err := f.checkShape(cells); err != nil {
 		return row, err
 	}
-	cell := func(field Field) string {
-		if i, ok := f.columns[field]; ok && i < len(cells) {
-			return strings.TrimSpace(cells[i])
-		}
-		return ""
-	}
-	plain := func(field Field) string {
-		text, _ := unwrap(cell(field))
-		return text
-	}
+	plain := func(field Field) string { return f.plain(cells, field) }
 	var faults [5]error
-	row.Part, row.asText, faults[0] = readID(cell(Part))
+	row.Part, row.asText, faults[0] = readID(f.cell(cells, Part))
 	row.Line = cmp.Or(plain(Line), f.options.Line)
 	row.Judged, faults[1] = readJudged(plain(Judged))
 	row.Defective, faults[2] = readResult(f.header[f.columns[Result]], plain(Result))
@@ -231,7 +268,14 @@ func (f *File) read(cells []string) (row Row, err error) {
 	if row.Defective && plain(Class) != "-" {
 		row.Class = plain(Class)
 	}
-	return row, cmp.Or(cmp.Or(faults[:]...), row.Check())
+	return row, cmp.Or(cmp.Or(faults[:]...), readable("part id", row.Part), readable("line", row.Line), readable("class", row.Class), row.Check())
+}
+
+func readable(what, text string) error {
+	if utf8.ValidString(text) {
+		return nil
+	}
+	return fmt.Errorf("the %s %.40q is not UTF-8 text: %s", what, text, saveAsUTF8)
 }
 
 // checkShape refuses a row whose cells may have slipped, or that has swallowed others.
@@ -241,6 +285,13 @@ func (f *File) checkShape(cells []string) error {
 	}
 	if i := f.columns[Part]; i < len(cells) && strings.HasPrefix(cells[i], `"`) && strings.Count(cells[i], `"`)%2 == 1 {
 		return errors.New(`extraneous or missing " around the part id`)
+	}
+	// An id may begin with #, and so may a number in a column of such numbers.
+	if first := strings.TrimSpace(cells[0]); strings.HasPrefix(first, "# ") || strings.HasPrefix(first, "#") && f.columns[Part] != 0 && !f.hashed {
+		return errors.New("the row begins with #, and may be a comment or a label: delete the row, or the #")
+	}
+	if id := f.cell(cells, Part); (sameName(id, f.header[f.columns[Part]]) || namesPart(id)) && namesResult(f.cell(cells, Result)) {
+		return errors.New("the row seems to be another header: send each table in a file of its own")
 	}
 	// Two stray quotes make one cell of all the rows between them.
 	for _, cell := range cells {

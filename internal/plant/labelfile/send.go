@@ -1,6 +1,8 @@
 package labelfile
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -16,9 +18,11 @@ const BatchSize = 5000
 
 // Sent is what became of a file.
 type Sent struct {
-	Saved        int `json:"saved"`
-	Contradicted int `json:"contradicted,omitempty"`
-	Defective    int `json:"defective"`
+	// Saved and Defective count the rows that an agent took, also those that it then ignored as Contradicted.
+	Saved            int               `json:"saved"`
+	Contradicted     int               `json:"contradicted,omitempty"`
+	ContradictedRows []ContradictedRow `json:"contradicted_rows,omitempty"`
+	Defective        int               `json:"defective"`
 	// Unmatched counts the saved labels that fit no part so far, and UnmatchedRows has the first of them.
 	Unmatched     int              `json:"unmatched"`
 	UnmatchedRows []UnmatchedRow   `json:"unmatched_rows,omitempty"`
@@ -31,6 +35,20 @@ type UnmatchedRow struct {
 	Row  int    `json:"row"`
 	Part string `json:"part"`
 }
+
+// ContradictedRow is a label that was ignored, because its part has the opposite one.
+type ContradictedRow struct {
+	Row       int    `json:"row"`
+	Part      string `json:"part"`
+	Defective bool   `json:"defective"`
+}
+
+func (r ContradictedRow) String() string {
+	return fmt.Sprintf("line %d: %q is %s here, and stands as %s", r.Row, r.Part, part.Label{Defective: r.Defective}.Result(), part.Label{Defective: !r.Defective}.Result())
+}
+
+// Kept returns how many labels were saved and not ignored.
+func (r Sent) Kept() int { return r.Saved - len(r.ContradictedRows) }
 
 // RefusedRow is a label that an agent did not take.
 type RefusedRow struct {
@@ -46,9 +64,15 @@ func (r Sent) Summary() []string {
 			columns = append(columns, fmt.Sprintf("%s from %q", field, name))
 		}
 	}
+	defective := r.Defective
+	for _, row := range r.ContradictedRows {
+		if row.Defective {
+			defective--
+		}
+	}
 	lines := []string{
 		fmt.Sprintf("Columns: %s.", strings.Join(columns, ", ")),
-		fmt.Sprintf("Labels saved: %d (%d defective, %d good).", r.Saved, r.Defective, r.Saved-r.Defective),
+		fmt.Sprintf("Labels saved: %d (%d defective, %d good).", r.Kept(), defective, r.Kept()-defective),
 		fmt.Sprintf("%d of them fit no part so far.", r.Unmatched),
 	}
 	for _, row := range r.UnmatchedRows {
@@ -61,14 +85,15 @@ func (r Sent) Summary() []string {
 func (f *File) Send(path string, post func(part.Batch) (part.Saved, error)) (Sent, error) {
 	result := Sent{Columns: f.Columns()}
 	var rows []Row
+	key := cmp.Or(f.options.Key, rand.Text())
 	send := func() error {
-		batch := part.Batch{Partial: true}
+		batch := part.Batch{Partial: true, Key: key}
 		for _, row := range rows {
 			batch.Labels = append(batch.Labels, row.Label)
 		}
 		saved, err := post(batch)
 		if err != nil {
-			return locateRefusal(err, path, rows)
+			return explain(err, path, rows, result.Kept())
 		}
 		return result.add(rows, saved)
 	}
@@ -87,6 +112,7 @@ func (f *File) Send(path string, post func(part.Batch) (part.Saved, error)) (Sen
 			return result, err
 		}
 	}
+	slices.SortFunc(result.ContradictedRows, func(a, b ContradictedRow) int { return a.Row - b.Row })
 	slices.SortFunc(result.Refused, func(a, b RefusedRow) int { return a.Row - b.Row })
 	return result, nil
 }
@@ -107,6 +133,9 @@ func (r *Sent) add(rows []Row, saved part.Saved) error {
 		} else if row.Defective {
 			r.Defective++
 		}
+		if _, ignored := slices.BinarySearch(saved.ContradictedLabels, i+1); ignored {
+			r.ContradictedRows = append(r.ContradictedRows, ContradictedRow{row.At, row.Part, row.Defective})
+		}
 		if slices.Contains(saved.UnmatchedLabels, i+1) && len(r.UnmatchedRows) < part.MaxUnmatched {
 			r.UnmatchedRows = append(r.UnmatchedRows, UnmatchedRow{row.At, row.Part})
 		}
@@ -117,14 +146,21 @@ func (r *Sent) add(rows []Row, saved part.Saved) error {
 	return nil
 }
 
-// locateRefusal turns the number of a refused label into its line of the file.
-func locateRefusal(err error, path string, batch []Row) error {
+// explain turns the number of a refused label into its line of the file, and says what the earlier batches have saved.
+func explain(err error, path string, batch []Row, saved int) error {
+	var earlier string
+	if saved > 0 {
+		earlier = fmt.Sprintf("; %d earlier labels were saved first", saved)
+	}
 	if refusal, ok := errors.AsType[*rpc.Error](err); ok {
 		var n int
 		label, cause, _ := strings.Cut(refusal.Message, ": ")
 		if _, err := fmt.Sscanf(label, "label %d", &n); err == nil && n >= 1 && n <= len(batch) {
+			if saved > 0 {
+				cause = strings.TrimSuffix(cause, part.NothingSaved) + earlier
+			}
 			return rpc.Errorf(http.StatusBadRequest, "%s:%d: %s", path, batch[n-1].At, cause)
 		}
 	}
-	return err
+	return fmt.Errorf("%w%s", err, earlier)
 }

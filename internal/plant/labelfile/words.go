@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // The names of columns and their values, without case, spaces or punctuation.
@@ -43,9 +44,14 @@ const tracedOpinion = "secondopinion"
 
 const punctuation = " \t\r\n\u00a0_-./?#:*()"
 
+// squash reads a byte that is not UTF-8 as the one letter beyond ASCII that the known names have. So they are known in any
+// code page, and none is guessed.
 func squash(s string) string {
 	return strings.Map(func(r rune) rune {
-		if strings.ContainsRune(punctuation, r) {
+		switch {
+		case r == utf8.RuneError:
+			return 'ü'
+		case strings.ContainsRune(punctuation, r):
 			return -1
 		}
 		return r
@@ -64,7 +70,10 @@ func namesResult(column string) bool {
 	return slices.Contains(resultNames, squash(column)) || endsWith(squash(column), resultEndings)
 }
 
-func namesReview(column string) bool { return endsWith(squash(column), reviewEndings) }
+// namesReview allows that a byte which cannot be read is a space.
+func namesReview(column string) bool {
+	return endsWith(squash(column), reviewEndings) || endsWith(squash(strings.ToValidUTF8(column, "")), reviewEndings)
+}
 
 func hintsAtResult(column string) bool {
 	return namesResult(column) || slices.ContainsFunc(resultHints, func(h string) bool { return strings.Contains(squash(column), h) })

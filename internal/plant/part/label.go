@@ -78,6 +78,9 @@ type Batch struct {
 	Key string `json:"key,omitempty"`
 }
 
+// NothingSaved ends the refusal of a batch that has a malformed label.
+const NothingSaved = "; nothing was saved"
+
 // Saved acknowledges a Batch.
 type Saved struct {
 	Saved int `json:"saved"`

@@ -100,7 +100,7 @@ func (list *labelList) UnmarshalJSON(data []byte) error {
 		}
 		label, err := parseLabel(raw, list.plan)
 		if err != nil {
-			malformed = rpc.Errorf(http.StatusBadRequest, "label %d: %v; nothing was saved", n, err)
+			malformed = rpc.Errorf(http.StatusBadRequest, "label %d: %v%s", n, err, part.NothingSaved)
 		}
 		list.labels = append(list.labels, label)
 	}

@@ -127,7 +127,7 @@ func Open(o Options) (*Ledger, error) {
 		}
 	}
 	l.freshness.begin(l.peers)
-	l.status.Store(&health.Ledger{})
+	l.status.Store(&health.Ledger{Copying: len(l.peers) > 0})
 	var err error
 	if l.records, err = seglog.Open(filepath.Join(o.Dir, recordsName), segmentSize); err != nil {
 		return nil, err

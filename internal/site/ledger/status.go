@@ -16,7 +16,7 @@ const notableError = 10 * time.Second
 // Status returns what a person should know of the ledger, fit to leave the plant. It never waits for the disk.
 func (l *Ledger) Status() health.Ledger {
 	s := *l.status.Load()
-	s.Copying = l.freshness.isCopying() || l.OthersCopied != nil && !l.OthersCopied()
+	s.Copying = s.Copying || l.freshness.isCopying()
 	return s
 }
 
@@ -26,7 +26,7 @@ func (l *Ledger) updateStatus(p *plan.Plan, limits limits) {
 		return
 	}
 	s := health.Ledger{
-		DiskLow: l.diskLow(limits), Full: l.tooFullForLabels(),
+		Copying: l.OthersCopied != nil && !l.OthersCopied(), DiskLow: l.diskLow(limits), Full: l.tooFullForLabels(),
 		Unmatched: l.unmatched() / health.Batch * health.Batch,
 	}
 	if s.DiskLow {

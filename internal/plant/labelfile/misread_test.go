@@ -1,0 +1,88 @@
+package labelfile
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
+)
+
+func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
+	var rounded strings.Builder
+	for n := range int64(200) {
+		id := 412026030200000001 + n*7919
+		if n >= 140 {
+			id -= id % 1000
+		}
+		fmt.Fprintf(&rounded, "%d,1\n", id)
+	}
+	for name, c := range map[string]struct{ text, want string }{
+		"a review in Windows-1252":   {"Seriennummer;Ergebnis;Nachpr\xfcfung\nA;NOK;Pseudofehler\nB;NOK;best\xe4tigt\n", `f.csv:1: .* could each be the result.*CSV UTF-8`},
+		"a review in a DOS encoding": {"Seriennummer;Ergebnis;Nachpr\x81fung\nA;NOK;Pseudofehler\n", `f.csv:1: .* could each be the result`},
+		"a review and a hard space":  {"Serial;Result;Review\xa0\nA;NOK;false call\n", `f.csv:1: .* could each be the result`},
+		"a class in Windows-1252":    {"part;result;class\nA;NOK;Ri\xdf\n", `f.csv:2: the class .*CSV UTF-8`},
+		"rows above the header":      {"Audit\nknuckle-1,NOK\npart,result\nshaft-1,NOK\n", `f.csv:2: .*above the header`},
+		"the header last":            {"A,1\nB,0\npart,ok\n", `f.csv:1: .*above the header`},
+		"a row behind #":             {"date,part,result\n2026-03-02,A,NOK\n# 2026-03-02,B,OK\n", `f.csv:3: .*begins with #`},
+		"a numbered row behind #":    {"no,part,result\n1,A,NOK\n#2,B,OK\n", `f.csv:3: .*begins with #`},
+		"a part behind #":            {"part,result\nA,NOK\n# B,OK\n", `f.csv:3: .*begins with #`},
+		"another table below":        {"part,defective\nA,1\npart,good\nB,1\n", `f.csv:3: .*another header`},
+		"some ids rounded":           {"part,ok\n" + rounded.String(), `seems to have rounded`},
+	} {
+		if _, err := readAll(strings.NewReader(c.text), "l01"); err == nil || !regexp.MustCompile(c.want).MatchString(err.Error()) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestFilesThatOnlyLookOddGiveEveryLabel(t *testing.T) {
+	for name, text := range map[string]string{
+		"joined exports":         "\ufeff\"Serial\",Result,Class\r\nA,NOK,crack\r\n\ufeff\"Serial\",Result,Class\r\nB,OK,\r\n",
+		"CR, and a note with LF": "part,result,class,note\rA,NOK,crack,\"deep\nand long\"\rB,OK,,\r",
+		"a scanner's CR":         "part,result,class\nA\r,NOK,crack\nB\r,OK,\n",
+		"CR CR LF":               "part,result,class\r\r\nA,NOK,crack\r\r\nB,OK,\r\r\n",
+		"numbers with #":         "ticket,part,result,class\n#1,A,NOK,crack\n,B,OK,\n",
+		"titles":                 "Audit,,\nInspector,Dana,late\n# C,OK,\npart,result,class\nA,NOK,crack\nB,OK,\n",
+		"the class comes later":  "part,result,class\nA,NOK,\nB,OK,\nA,NOK,crack\n",
+		"Windows-1252":           "Werkst\xfccknr;Pr\xfcfstatus;Fehlerklasse;Pr\xfcfer\nA;NOK;crack;M\xfcller\nB;OK;;\n",
+	} {
+		rows, err := readAll(strings.NewReader(text), "l01")
+		var got []string
+		for _, row := range rows {
+			got = append(got, row.Part+" "+row.Result()+" "+row.Class)
+		}
+		if slices.Sort(got); err != nil || !slices.Equal(got, []string{"A defective crack", "B good "}) {
+			t.Errorf("%s: got %q, %v", name, got, err)
+		}
+	}
+}
+
+func TestAFailedSendingSaysWhatWasSaved(t *testing.T) {
+	text := "part,result,class\n"
+	for n := range BatchSize + 1000 {
+		text += fmt.Sprintf("A-%d,NOK,%s\n", n, map[bool]string{false: "crack", true: "crak"}[n == BatchSize+500])
+	}
+	f, err := Read("f.csv", strings.NewReader(text), Options{Line: "l01"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for want, refuses := range map[string]func(part.Label) bool{
+		"f.csv:5502: no; nothing was saved":                    func(l part.Label) bool { return l.Class == "crak" },
+		"f.csv:5902: no; 5000 earlier labels were saved first": func(l part.Label) bool { return l.Part == "A-5900" },
+	} {
+		sent, err := f.Send("f.csv", func(batch part.Batch) (part.Saved, error) {
+			if i := slices.IndexFunc(batch.Labels, refuses); i >= 0 {
+				return part.Saved{}, rpc.Errorf(http.StatusBadRequest, "label %d: no; nothing was saved", i+1)
+			}
+			return part.Saved{Saved: len(batch.Labels)}, nil
+		})
+		if rpc.StatusOf(err) != http.StatusBadRequest || err.Error() != want || strings.Contains(want, "nothing") != (sent.Saved == 0) {
+			t.Errorf("got %v with %d saved, want %s", err, sent.Saved, want)
+		}
+	}
+}
