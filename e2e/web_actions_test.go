@@ -227,7 +227,7 @@ func TestControlRoomTellsAMistypedPartFromASafeOne(t *testing.T) {
 	r.trial("v2")
 	room := b.signIn(r.webLink("--config", r.PlantConfig("p01")))
 	b.open(room + "/trace?version=v2&part=" + url.QueryEscape(id))
-	b.sees("#parts", "0 parts")
+	b.sees("#parts", "0 pass verdicts")
 	b.sees("#others", "by v1")
 	b.look("trace-safe")
 	b.enter("[name=part]", "x\r")

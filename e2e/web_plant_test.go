@@ -111,7 +111,7 @@ func TestControlRoomLetsAQualityEngineerLabelAndFindParts(t *testing.T) {
 	}
 	skipped := b.texts("#part")[0]
 	b.press("#skip")
-	b.sees("#inspect[action*='skip=1']")
+	b.sees("#inspect[action*='skipped=']")
 	id := b.texts("#part")[0]
 	b.choose("[name=class]", "crack")
 	b.clickTwice("[value=defective]", 0)
@@ -235,7 +235,7 @@ func TestControlRoomShowsAViewerAllAndLetsThemChangeNothing(t *testing.T) {
 		return strings.Compare(a[strings.Index(a, ",")+1:], b[strings.Index(b, ",")+1:])
 	})
 	b.open(room + "/trace?version=v1")
-	b.sees("#parts h2", fmt.Sprintf("%d parts", len(rows)))
+	b.sees("#parts h2", fmt.Sprintf("%d pass verdicts", len(rows)))
 	b.look("plant-trace")
 	shown := b.texts("#parts tbody th")
 	b.press("[rel=next]")

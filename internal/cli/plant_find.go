@@ -18,7 +18,7 @@ func (a *app) plantFindCommand() *cobra.Command {
 		Use:   "find PART",
 		Short: "Show every verdict and label that a part has had",
 		Long: `Searches all of the plant's records for the id, on any line. It exits with status 3 if records may be missing,
-and otherwise with 1 if there is no verdict.`,
+as when it finds none and some have expired, and otherwise with 1 if there is no verdict.`,
 		Example: "  kestrel plant find A-1041",
 		Args:    arguments(1, 1),
 		RunE: a.inPlant(func(ctx context.Context, client *plantClient, args []string) error {
@@ -34,7 +34,7 @@ and otherwise with 1 if there is no verdict.`,
 			}
 			switch {
 			case len(history.Gaps) > 0:
-				return outcomeUnknown(errors.New("the records have gaps, so verdicts may be missing"))
+				return outcomeUnknown(errors.New("the records have gaps, so verdicts or labels may be missing"))
 			case len(history.Verdicts) == 0:
 				return fmt.Errorf("the plant has no verdict on %q, which does not make the part safe: check the id", history.Part)
 			}
@@ -45,7 +45,12 @@ and otherwise with 1 if there is no verdict.`,
 
 func (c *plantClient) history(ctx context.Context, id string) (part.History, error) {
 	var found part.Labels
-	if err := c.call(ctx, http.MethodGet, part.PathLabels+"?"+url.Values{"part": {id}}.Encode(), nil, &found); err != nil {
+	path := part.PathLabels + "?" + url.Values{"part": {id}}.Encode()
+	err := c.call(ctx, http.MethodGet, path, nil, &found)
+	if err != nil { // no agent that answers has all labels
+		err = c.call(ctx, http.MethodGet, path+"&partial=true", nil, &found)
+	}
+	if err != nil {
 		return part.History{}, err
 	}
 	trace, err := c.trace(ctx, part.QueryOfPart(id))
@@ -53,7 +58,7 @@ func (c *plantClient) history(ctx context.Context, id string) (part.History, err
 		return part.History{}, err
 	}
 	defer trace.Close()
-	history, err := trace.History(found.Labels)
+	history, err := trace.History(found)
 	return history, outcomeUnknown(err)
 }
 
@@ -68,6 +73,11 @@ func drawPart(p *page, h part.History) {
 			rows = append(rows, cells(localTime(v.Time), v.Node, cmp.Or(v.Version, "-"), v.Verdict, cmp.Or(v.Score, "-"), second))
 		}
 		p.table("", rows)
+		for i, v := range h.Verdicts {
+			if v.Part != "" {
+				p.line(plain.of("Verdict %d is on the id %q.", i+1, v.Part))
+			}
+		}
 	}
 	if h.More {
 		p.line(plain.of("These are the latest %d of more.", len(h.Verdicts)))

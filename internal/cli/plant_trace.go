@@ -104,7 +104,7 @@ func (a *app) trace(ctx context.Context, q part.Query, scores bool) error {
 		return err
 	}
 	if trace.Widened > 0 {
-		a.notef("listed %s with a time outside the range, because a node's clock was wrong or could not be checked\n", prose.Count(trace.Widened, "part"))
+		a.notef("listed %s with a time outside the range, because a node's clock was wrong or could not be checked\n", prose.Count(trace.Widened, "verdict"))
 	}
 	for _, gap := range trace.Gaps {
 		a.notef("gap: %s\n", gap)

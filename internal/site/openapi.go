@@ -46,7 +46,10 @@ func documentedCalls() []documented {
 		{id: "send-labels", route: "POST " + part.PathLabels, roles: inspectors, in: part.Batch{}, out: part.Saved{}, summary: "Send what inspectors found"},
 		{
 			id: "get-labels", route: "GET " + part.PathLabels, roles: viewers, out: part.Labels{},
-			summary: "List the labels for a part's id", params: []*huma.Param{required(param("part", huma.TypeString, "The part's id"))},
+			summary: "List the labels for a part's id", params: []*huma.Param{
+				required(param("part", huma.TypeString, "The part's id")),
+				param("partial", huma.TypeBoolean, "Answer even if this agent has yet to copy the other's labels"),
+			},
 		},
 		{
 			id: "get-queue", route: "GET " + part.PathQueue, roles: inspectors, out: part.Queue{},

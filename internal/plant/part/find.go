@@ -17,6 +17,8 @@ func (q *Query) OfPart() bool { return q.Version == "" && q.Others && NormalID(q
 // Labels is what an agent answers to a GET of PathLabels with the parameter part: the labels for that id, as they came.
 type Labels struct {
 	Labels []Label `json:"labels"`
+	// Partial says that the agent has never copied the other's. It then answers only a call with the parameter partial=true.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // History is all that a plant knows of one id.
@@ -31,6 +33,8 @@ type History struct {
 
 // Verdict is one record in a History.
 type Verdict struct {
+	// Part is set if the plant has two ids, one of which is how a trace spells the other.
+	Part string       `json:"part,omitempty"`
 	Time time.Time    `json:"time"`
 	Node fleet.NodeID `json:"node"`
 	// Version is empty, and Verdict "none", for a part that no version could judge.
@@ -44,11 +48,15 @@ type Verdict struct {
 }
 
 // History reads a trace of a QueryOfPart to its end.
-func (t *Trace) History(labels []Label) (History, error) {
+func (t *Trace) History(labels Labels) (History, error) {
 	if err := t.Each(func(fleet.NodeID, *Record) error { return nil }); err != nil {
 		return History{}, err
 	}
-	h := History{Part: t.query.Part, Verdicts: []Verdict{}, More: t.MoreOthers, Labels: labels, Gaps: append([]Gap{}, t.Gaps...)}
+	h := History{Part: t.query.Part, Verdicts: []Verdict{}, More: t.MoreOthers, Labels: labels.Labels, Gaps: append([]Gap{}, t.Gaps...)}
+	if labels.Partial {
+		h.Gaps = append(h.Gaps, Gap{Cause: Uncopied})
+	}
+	several := slices.ContainsFunc(t.Others, func(o Other) bool { return NormalID(o.ID) != NormalID(t.Others[0].ID) })
 	for _, o := range t.Others {
 		v := Verdict{Time: o.Time.UTC(), Node: o.Node, Version: o.Version, Verdict: "pass", Score: o.ScoreText(), Reinspect: o.Reinspect}
 		switch {
@@ -56,6 +64,9 @@ func (t *Trace) History(labels []Label) (History, error) {
 			v.Verdict = "none"
 		case o.Reject:
 			v.Verdict = "reject"
+		}
+		if several {
+			v.Part = o.ID
 		}
 		if o.HasSecond() {
 			v.Other, v.Second = o.Other, o.SecondOpinion()

@@ -43,6 +43,7 @@ const (
 	Expired     GapCause = "expired"
 	Damaged     GapCause = "damaged"
 	Forgotten   GapCause = "forgotten"
+	Uncopied    GapCause = "uncopied"
 )
 
 func (c GapCause) words() string {
@@ -59,6 +60,8 @@ func (c GapCause) words() string {
 		return "the records have been deleted, by retention or for want of room"
 	case Damaged:
 		return "records on a site agent's disk are damaged"
+	case Uncopied:
+		return "labels may be missing, since the site agent that gave them has yet to copy the other's"
 	case Forgotten:
 		return "the site agents had lost their disks before they were upgraded"
 	}

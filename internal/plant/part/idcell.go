@@ -3,6 +3,7 @@ package part
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -50,6 +51,11 @@ func CellID(cell string) string {
 		code, _ := strconv.ParseInt(escape[2:], 16, 32) // the pattern admits only digits
 		return string(rune(code))
 	})
+}
+
+// IDsMeant returns the ids that a person may mean by a text: the text itself, and the id that a trace spells so.
+func IDsMeant(text string) []string {
+	return slices.DeleteFunc(slices.Compact([]string{NormalID(text), NormalID(CellID(NormalID(text)))}), func(id string) bool { return id == "" })
 }
 
 func spellOut(id string) string {

@@ -75,19 +75,19 @@ func (e ClockError) Span(t time.Time) (from, to time.Time) {
 // Filter applies a query to records.
 type Filter struct {
 	query     Query
-	id        string
+	ids       []string
 	withdrawn []plan.Version
 }
 
 // Filter returns the query's filter. The second opinions of the withdrawn versions clear no part.
 func (q *Query) Filter(withdrawn []plan.Version) *Filter {
-	return &Filter{query: *q, id: NormalID(q.Part), withdrawn: withdrawn}
+	return &Filter{query: *q, ids: IDsMeant(q.Part), withdrawn: withdrawn}
 }
 
 // Selects reports whether the record belongs in the trace. One whose time or second opinion is in doubt does.
 func (f *Filter) Selects(r *Record, wrong ClockError) bool {
 	q := &f.query
-	if r.Version != q.Version || q.OfPart() || r.Reject || q.Part != "" && f.id != NormalID(r.ID) {
+	if r.Version != q.Version || q.OfPart() || r.Reject || q.Part != "" && !slices.Contains(f.ids, NormalID(r.ID)) {
 		return false
 	}
 	if q.Suspect && r.HasSecond() && !r.OtherReject && !slices.Contains(f.withdrawn, r.Other) {
@@ -97,7 +97,9 @@ func (f *Filter) Selects(r *Record, wrong ClockError) bool {
 }
 
 // names reports whether the query asks for all verdicts on the record's id.
-func (f *Filter) names(r *Record) bool { return f.query.Others && f.id != "" && f.id == NormalID(r.ID) }
+func (f *Filter) names(r *Record) bool {
+	return f.query.Others && slices.Contains(f.ids, NormalID(r.ID))
+}
 
 // Wants reports whether the asker needs any of a block's records.
 func (f *Filter) Wants(records []Record, wrong ClockError) bool {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -20,7 +21,10 @@ func (l *Ledger) ServeLabelsOf(w http.ResponseWriter, r *http.Request) {
 	var found part.Labels
 	_, err := l.Authorize(r, plan.PlantViewer)
 	if err == nil {
-		found.Labels, err = l.LabelsOf(r.Context(), r.URL.Query().Get("part"))
+		found, err = l.LabelsOf(r.Context(), r.URL.Query().Get("part"))
+	}
+	if err == nil && found.Partial && r.URL.Query().Get("partial") != "true" {
+		err = errors.New("this site agent has yet to copy the other's labels: ask that one")
 	}
 	if err != nil {
 		rpc.WriteError(w, err)
@@ -31,29 +35,42 @@ func (l *Ledger) ServeLabelsOf(w http.ResponseWriter, r *http.Request) {
 
 // LabelsOf returns the latest labels for an id on any line, in the order in which they came. It reads the log, since the
 // index has them only by line and time.
-func (l *Ledger) LabelsOf(ctx context.Context, id string) ([]part.Label, error) {
-	id = part.NormalID(id)
-	if id == "" {
-		return nil, rpc.Errorf(http.StatusBadRequest, "name the part")
+func (l *Ledger) LabelsOf(ctx context.Context, text string) (part.Labels, error) {
+	found, ids := part.Labels{Labels: []part.Label{}, Partial: l.neverCopied.Load()}, part.IDsMeant(text)
+	if len(ids) == 0 {
+		return found, rpc.Errorf(http.StatusBadRequest, "name the part")
 	}
-	quoted, _ := json.Marshal(id) // a string always encodes
-	found := []part.Label{}
+	var stored [][]byte
+	for _, id := range ids {
+		quoted, _ := json.Marshal(id) // a string always encodes
+		stored = append(stored, quoted[1:len(quoted)-1])
+	}
 	for entry, err := range l.labels.Read(seglog.Position{}) {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return nil, err
+			return found, err
 		}
 		var labels []part.Label
-		if !bytes.Contains(entry.Data, quoted[1:len(quoted)-1]) || json.Unmarshal(entry.Data, &labels) != nil {
+		if !slices.ContainsFunc(stored, func(id []byte) bool { return bytes.Contains(entry.Data, id) }) || json.Unmarshal(entry.Data, &labels) != nil {
 			continue
 		}
 		for _, label := range labels {
-			// After damage, the log has some labels twice.
-			same := func(other part.Label) bool { return join.Key(other) == join.Key(label) }
-			if part.NormalID(label.Part) == id && !slices.ContainsFunc(found, same) {
-				found = append(found[max(0, len(found)+1-part.MaxOthers):], label)
+			if slices.Contains(ids, part.NormalID(label.Part)) {
+				found.Labels = withListed(found.Labels, label)
 			}
 		}
 	}
-	slices.SortStableFunc(found, func(a, b part.Label) int { return cmp.Compare(a.Received, b.Received) })
+	for i := range found.Labels {
+		found.Labels[i].Sending, found.Labels[i].Clocks = 0, [2]int64{}
+	}
+	slices.SortStableFunc(found.Labels, func(a, b part.Label) int { return cmp.Compare(a.Received, b.Received) })
 	return found, nil
+}
+
+// withListed lists a label once, although both agents may have taken it, and the log may have it twice after damage.
+func withListed(listed []part.Label, label part.Label) []part.Label {
+	if i := slices.IndexFunc(listed, func(other part.Label) bool { return join.Repeats(other, label) }); i >= 0 {
+		listed[i].Received = min(listed[i].Received, label.Received)
+		return listed
+	}
+	return append(listed[max(0, len(listed)+1-part.MaxOthers):], label)
 }

@@ -77,6 +77,8 @@ type Ledger struct {
 	freshness       *freshness
 	evidence        evidence
 	alarms          *alarms
+	// neverCopied is the history's, for readers that do not take the turn.
+	neverCopied atomic.Bool
 	// backlogs and largeBatches each admit a few at a time.
 	backlogs, largeBatches chan struct{}
 
@@ -142,6 +144,7 @@ func Open(o Options) (*Ledger, error) {
 		return nil, err
 	}
 	l.publishReleases()
+	l.neverCopied.Store(l.history.NeverCopied && len(l.peers) > 0)
 	l.folder, _ = os.Stat(o.Dir) // checkFolder allows for one that could not be made
 	l.opened, _ = os.OpenRoot(o.Dir)
 	l.turn <- struct{}{} // Run gives it up

@@ -200,6 +200,7 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, _ 
 		p.freshness.pulled(p.peer, more, news || p.freshness.isStarting(p.peer) && !got.NeverCopied)
 		if p.history.NeverCopied && !p.freshness.isCopying() {
 			p.history.NeverCopied, p.history.revision = false, rand.Uint64()
+			p.neverCopied.Store(false)
 		}
 		return nil
 	})

@@ -27,6 +27,8 @@ type trace struct {
 	part.Query
 	account part.Account
 	logs    []iter.Seq2[seglog.Entry, error]
+	// ifNone is the gap to name if no record matches.
+	ifNone []part.Gap
 	// holes is the damage that the account allows for.
 	holes []seglog.Hole
 	// starts and behind are copies of what the ledger knew of the nodes' clocks.
@@ -78,6 +80,10 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 		}
 		t.account = l.account(t.Query, p, flushed)
 		t.account.At, t.account.Withdrawn = began.UTC(), slices.Sorted(maps.Keys(l.withdrawn()))
+		// Records of any age may have an id. A part that is found is taken for the one that is meant.
+		if t.OfPart() && len(l.history.Dropped) > 0 {
+			t.ifNone = []part.Gap{{Cause: part.Expired}}
+		}
 		l.noteHoles()
 		damaged := l.lostRecords
 		for version, hold := range l.holds {
@@ -122,13 +128,14 @@ func (l *Ledger) scan(ctx context.Context, t trace, out part.TraceWriter) error 
 			if !filter.Wants(records, wrong) {
 				continue
 			}
+			t.ifNone = nil
 			if err := out.Block(entry.Data, wrong); err != nil {
 				return err
 			}
 		}
 	}
 	if slices.Contains(t.account.Gaps, part.Gap{Cause: part.Damaged}) {
-		return out.End(nil)
+		found = nil
 	}
-	return out.End(found)
+	return out.End(append(found, t.ifNone...))
 }

@@ -1,11 +1,13 @@
 package web
 
 import (
+	"crypto/rand"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -29,6 +31,9 @@ type labelsPage struct {
 	File, Refusal string
 	Sent          *labelfile.Sent
 	Refused       ui.Folded[labelfile.RefusedRow]
+	Contradicted  ui.Folded[labelfile.ContradictedRow]
+	// Key is new for each form, so that a reload repeats its upload and undoes no later correction.
+	Key string
 }
 
 // waiting returns the queue's parts that want a first label, or a second look.
@@ -52,6 +57,7 @@ func (p *pages) showLabels(v *ui.Visit, page labelsPage) (ui.Page, error) {
 		err = nil // the outcome of the upload matters more than the counts
 	}
 	page.Lines, page.First, page.Second = p.lineNames(), len(first), len(second)
+	page.Key = rand.Text()
 	return ui.Page{Template: "labels", Title: "Labels", Section: "Labels", Data: page}, err
 }
 
@@ -66,10 +72,13 @@ func (p *pages) uploadLabels(v *ui.Visit, upload *ui.Upload) (ui.Page, error) {
 		return p.showLabels(v, page)
 	}
 	sent, err := file.Send(page.File, func(batch part.Batch) (part.Saved, error) { return post[part.Saved](p, v, part.PathLabels, batch) })
-	if err != nil {
+	switch {
+	case err == nil:
+		page.Sent, page.Refused, page.Contradicted = &sent, ui.Fold(sent.Refused), ui.Fold(sent.ContradictedRows)
+	case sent.Saved == 0 && rpc.StatusOf(err) == http.StatusBadRequest:
+		page.Refusal = "Nothing was saved. " + strings.TrimSuffix(err.Error(), part.NothingSaved)
+	default:
 		page.Refusal = "Not all of the file was saved, and it is safe to send it again. " + err.Error()
-	} else {
-		page.Sent, page.Refused = &sent, ui.Fold(sent.Refused)
 	}
 	return p.showLabels(v, page)
 }
@@ -81,7 +90,10 @@ func (page *labelsPage) read(upload *ui.Upload) (*labelfile.File, error) {
 	}
 	page.File = file.FileName()
 	kind := page.Fields.Get("kind")
-	options := labelfile.Options{Line: page.Fields.Get("line"), Correction: kind == "correction", SecondLook: kind == "second-look", Columns: map[labelfile.Field]string{}}
+	options := labelfile.Options{
+		Line: page.Fields.Get("line"), Correction: kind == "correction", SecondLook: kind == "second-look",
+		Key: page.Fields.Get("key"), Columns: map[labelfile.Field]string{},
+	}
 	for _, field := range labelfile.Fields {
 		if name := strings.TrimSpace(page.Fields.Get(field.Flag())); name != "" {
 			options.Columns[field] = strings.Trim(name, `"`) // as on the command line, "" ignores a column
@@ -108,14 +120,32 @@ type queuePage struct {
 	Skipped    int
 	Pictures   []picture
 	Classes    []string
-	// Saved is the id that has just been labelled, and Contradicted says that its earlier label stands.
-	Saved        string
-	Contradicted bool
+	// Saved is the id that has just been labelled. Contradicted says that its earlier label stands, and Unmatched that the
+	// label fits no part.
+	Saved                   string
+	Contradicted, Unmatched bool
+}
+
+// Cell returns the part's id in a form that a browser sends back unchanged, which a line break is not.
+func (page queuePage) Cell() string { return part.IDCell(page.Part) }
+
+const (
+	// The address has a mark for each of the last maxSkipped parts that were skipped, since the queue's order shifts.
+	maxSkipped = 300
+	markSize   = 8
+)
+
+func markOf(q part.Queued) string {
+	return fmt.Sprintf("%0*x", markSize, crc32.ChecksumIEEE(fmt.Appendf(nil, "%s %d %s", q.Line, q.Judged.UnixMilli(), q.Part)))
 }
 
 // place returns the parameters that say where in the queue the visitor is.
-func place(v *ui.Visit, skip int) url.Values {
-	return url.Values{"only": {v.FormValue("only")}, "second": {v.FormValue("second")}, "skip": {strconv.Itoa(skip)}}
+func place(v *ui.Visit, alsoSkipped string) url.Values {
+	query := url.Values{"only": {v.FormValue("only")}, "second": {v.FormValue("second")}}
+	if marks := v.FormValue("skipped") + alsoSkipped; marks != "" {
+		query.Set("skipped", marks[max(0, len(marks)-maxSkipped*markSize):])
+	}
+	return query
 }
 
 // queue keeps second looks apart, or whoever has just labelled a part would be asked for its second look.
@@ -125,15 +155,17 @@ func (p *pages) queue(v *ui.Visit) (ui.Page, error) {
 		return ui.Page{}, err
 	}
 	page := queuePage{Second: v.FormValue("second") != "", Saved: v.FormValue("saved"), Contradicted: v.FormValue("contradicted") != ""}
+	page.Unmatched = v.FormValue("unmatched") != ""
 	if page.Second {
 		parts = second
 	}
-	page.Skipped = skipped(v, len(parts))
-	page.Left, page.Classes = len(parts)-page.Skipped, p.Memory().Plan.Site.Classes
-	page.Here, page.Skip = "/queue?"+place(v, page.Skipped).Encode(), "/queue?"+place(v, page.Skipped+1).Encode()
+	all, marks := len(parts), place(v, "").Get("skipped")
+	parts = slices.DeleteFunc(parts, func(q part.Queued) bool { return strings.Contains(marks, markOf(q)) })
+	page.Left, page.Skipped, page.Classes = len(parts), all-len(parts), p.Memory().Plan.Site.Classes
 	if page.Left > 0 {
-		page.Queued = parts[page.Skipped]
-		query := url.Values{"line": {page.Line}, "part": {page.Part}, "judged": {page.Judged.Format(time.RFC3339Nano)}}
+		page.Queued = parts[0]
+		page.Here, page.Skip = "/queue?"+place(v, "").Encode(), "/queue?"+place(v, markOf(page.Queued)).Encode()
+		query := url.Values{"line": {page.Line}, "part": {page.Cell()}, "judged": {page.Judged.Format(time.RFC3339Nano)}}
 		// A part without a picture can still be inspected in the hand.
 		frame, _ := p.References.FrameOfPart(v.Context(), page.Line, reference.Part{ID: page.Part, Judged: page.Judged})
 		page.Pictures = picturesOf(frame, "/queue/picture?"+query.Encode()+"&")
@@ -146,7 +178,7 @@ func partOf(v *ui.Visit) (reference.Part, error) {
 	if err != nil {
 		return reference.Part{}, rpc.Errorf(http.StatusBadRequest, "the form does not say when the part was judged")
 	}
-	return reference.Part{ID: v.FormValue("part"), Judged: judged}, nil
+	return reference.Part{ID: part.CellID(v.FormValue("part")), Judged: judged}, nil
 }
 
 // label saves a label for the part that the form names, so a second click repeats it and labels no other.
@@ -164,10 +196,13 @@ func (p *pages) label(v *ui.Visit) (next string, _ error) {
 	if rpc.StatusOf(err) == http.StatusServiceUnavailable {
 		return "", &ui.Problem{Status: http.StatusServiceUnavailable, Title: "The label is not safely saved yet", Cause: "Reload this page to send it again. " + err.Error()}
 	}
-	query := place(v, skipped(v, part.MaxQueue))
+	query := place(v, "")
 	query.Set("saved", label.Part)
 	if saved.Contradicted > 0 {
 		query.Set("contradicted", "yes")
+	}
+	if saved.Unmatched > 0 {
+		query.Set("unmatched", "yes")
 	}
 	return "/queue?" + query.Encode(), err
 }

@@ -200,3 +200,11 @@ func Key(l part.Label) string {
 	k := labelOf(l)
 	return fmt.Sprintf("{%d %d %t %t %t %s} %s %s", k.judged, k.received, k.defective, k.correction, k.secondLook, k.class, l.Line, part.NormalID(l.Part))
 }
+
+// Repeats reports whether two stored labels say the same of one part, and so count as one.
+func Repeats(a, b part.Label) bool {
+	if labelOf(a).repeats(labelOf(b)) {
+		a.Received = b.Received
+	}
+	return Key(a) == Key(b)
+}

@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+)
+
+func (p *plant) labelsOf(a *machine, query url.Values) (found part.Labels, status int) {
+	req, w := httptest.NewRequest(http.MethodGet, part.PathLabels+"?"+query.Encode(), nil), httptest.NewRecorder()
+	req.Header.Set("Authorization", "Bearer "+string(plan.PlantOperator))
+	a.ledger.ServeLabelsOf(w, req)
+	p.check(json.Unmarshal(w.Body.Bytes(), &found))
+	return found, w.Code
+}
+
+func (p *plant) find(a *machine, id string) part.History {
+	p.inTurn(a, func(*Ledger) {})
+	found, _ := p.labelsOf(a, url.Values{"part": {id}})
+	trace := must(p.openTrace(part.QueryOfPart(id), a))
+	defer trace.Close()
+	return must(trace.History(found))
+}
+
+func TestAnIDIsFoundAsItIsAndAsATraceSpellsIt(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, ids := p.agents[0], []string{"10LOT7\x1d21SN41", "+A123", "'+B7", `C\x1d`}
+	p.judge(0, len(ids), func(n int, r *part.Record) { r.ID, r.Reject = ids[n], false })
+	for _, id := range ids {
+		p.label(a, []part.Label{{Part: id, Line: "l01"}})
+	}
+	for _, id := range ids {
+		for _, text := range []string{id, part.IDCell(id)} {
+			if h := p.find(a, text); len(h.Verdicts) != 1 || len(h.Labels) != 1 {
+				t.Errorf("%q has %+v", text, h)
+			}
+			p.expectTrace(a, part.Query{Version: "v2", Part: text}, 1)
+		}
+	}
+}
+
+func TestAPartWhoseRecordsMayHaveExpiredIsNotDenied(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 1) // a reject, which no version's trace has
+	p.settle(a)
+	if h := p.find(a, "unknown"); len(h.Gaps) != 0 {
+		t.Errorf("before anything has expired, an unknown id has %+v", h)
+	}
+	p.runFor(a, 8*day)
+	p.judge(1, 2)
+	if h := p.find(a, id(0)); len(h.Gaps) != 1 || h.Gaps[0].Cause != part.Expired {
+		t.Errorf("the expired part has %+v", h)
+	}
+	if h := p.find(a, id(1)); len(h.Gaps) != 0 || len(h.Verdicts) != 1 {
+		t.Errorf("the new part has %+v", h)
+	}
+}
+
+func TestAnAgentThatHasNeverCopiedDoesNotSayThatAPartHasNoLabel(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b, query := p.agents[0], p.agents[1], url.Values{"part": {id(0)}}
+	p.label(b, truth(0, 1))
+	p.wipe(a)
+	b.deaf.Store(true)
+	for range 2 {
+		p.start(a)
+		if _, status := p.labelsOf(a, query); status != http.StatusServiceUnavailable {
+			t.Errorf("got %d", status)
+		}
+		if found, _ := p.labelsOf(a, url.Values{"part": {id(0)}, "partial": {"true"}}); !found.Partial {
+			t.Errorf("got %+v", found)
+		}
+		a.stop()
+	}
+	b.deaf.Store(false)
+	p.start(a)
+	p.awaitPull(a, b)
+	b.stop()
+	a.stop()
+	p.start(a)
+	if found, status := p.labelsOf(a, query); status != http.StatusOK || len(found.Labels) != 1 {
+		t.Errorf("once it has copied, and is alone, it gives %d, %+v", status, found)
+	}
+}
