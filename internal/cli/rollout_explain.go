@@ -147,7 +147,7 @@ func drawBases(p *page, bases []gate.Basis) {
 	p.line(strong.of("Each line's promotion"))
 	for _, b := range bases {
 		what := plain.of("  %s: ", b.Words)
-		if b.Holds {
+		if b.NeedsPerson {
 			what = alarm.of("  %s: ", b.Words)
 		}
 		p.line(what, plain.of("%s", prose.List(b.Lines, shownLines)))

@@ -24,29 +24,49 @@ func (h *hearing) account() []Basis {
 		u, plant := h.units[fleet.Scope(line.ID)], h.units[fleet.Scope(line.ID.Plant())]
 		own := h.ownBasis(line, u)
 		if line.Split && own == "" && h.Wave == len(h.Waves) {
-			h.hold(u, "no node gives a second opinion, and labels on the rejects of both halves of the line have yet to show that the new version catches defects there")
+			h.hold(u, h.splitHold(line, plant))
 		}
 		var basis Basis
-		switch why := cmp.Or(h.held[u.scope], h.held[plant.scope]); {
+		held := h.held[u.scope]
+		if other := h.held[plant.scope]; held.why == "" || held.routine && other.why != "" {
+			held = other
+		}
+		if held.missing > 0 {
+			held.why += referenceNotes[h.References[line.ID].Outcome]
+		}
+		switch {
 		case h.References[line.ID].Outcome == health.ReferencesLoss:
 			basis.Words = "is proven worse on its reference images"
-		case why != "" && h.due(u):
-			basis = Basis{Words: "held back: " + why, Holds: true}
-		case why != "":
-			basis.Words = "will be held back when its turn comes: " + why
+		case held.why != "" && h.due(u):
+			basis = Basis{Words: "held back: " + held.why, Holds: true, NeedsPerson: !held.routine}
+		case held.why != "":
+			basis.Words = "will be held back when its turn comes: " + held.why
 		case own != "":
 			basis.Words = "rests on " + own + h.blindness(line, u)
 		default:
-			basis.Words = "rests on " + borrowedBasis(u, passes(plant), passes(&h.whole)) + h.blindness(line, u) + referenceNotes[h.References[line.ID].Outcome]
+			basis.Words = "rests on " + borrowedBasis(u, passes(plant), passes(&h.whole)) + h.ownLabels(u) + h.blindness(line, u) + referenceNotes[h.References[line.ID].Outcome]
 		}
-		i := slices.IndexFunc(bases, func(b Basis) bool { return b.Words == basis.Words })
+		i := slices.IndexFunc(bases, func(b Basis) bool { return b.Words == basis.Words && b.NeedsPerson == basis.NeedsPerson })
 		if i < 0 {
 			i, bases = len(bases), append(bases, basis)
 		}
 		bases[i].Lines = append(bases[i].Lines, line.ID)
 	}
-	slices.SortStableFunc(bases, func(a, b Basis) int { return cmp.Compare(one(b.Holds), one(a.Holds)) })
+	slices.SortStableFunc(bases, func(a, b Basis) int {
+		return cmp.Compare(one(b.Holds)+one(b.NeedsPerson), one(a.Holds)+one(a.NeedsPerson))
+	})
 	return bases
+}
+
+// splitHold says why a split line that has not passed holds the last wave.
+func (h *hearing) splitHold(line Line, plant *unit) hold {
+	if slices.ContainsFunc(h.Trips[fleet.PlantID(plant.scope)], func(d health.Doubt) bool { return d.Line == "" && d.Wave == h.Wave }) {
+		return hold{why: "its plant's tripwire has taken it back to the old version for the rest of the wave, so its halves cannot be compared"}
+	}
+	return hold{
+		why:     "no node gives a second opinion, and labels on the rejects of both halves of the line have yet to show that the new version catches defects there",
+		routine: !line.Idle && !line.Unlabelled,
+	}
 }
 
 // ownBasis names the test that a line has passed on its own evidence, if any.
@@ -87,6 +107,13 @@ func borrowedBasis(u *unit, plantPasses, wholePasses bool) string {
 		return "other lines' labels in its plant"
 	}
 	return "its plant's labels"
+}
+
+func (h *hearing) ownLabels(u *unit) string {
+	if u.all.rulesOutGrossLoss(h.Criteria) {
+		return "; its own rule out a gross loss"
+	}
+	return ""
 }
 
 // blindness says what keeps a line's tripwire from seeing its parts, if anything does.

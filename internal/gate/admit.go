@@ -17,14 +17,16 @@ func (h *hearing) admit() []Finding {
 	}
 	type applicant struct {
 		Finding
-		held, idle bool
+		held, waits, idle bool
 	}
 	var queue []applicant
 	for _, plant := range h.Queue {
 		u := h.unit(fleet.Scope(plant))
 		a := applicant{Finding: h.examine(u, true), idle: u.now.counts.Parts() == 0}
-		for scope := range h.held {
-			a.held = a.held || u.scope.Covers(string(scope))
+		for scope, held := range h.held {
+			if u.scope.Covers(string(scope)) {
+				a.waits, a.held = true, a.held || !held.routine
+			}
 		}
 		queue = append(queue, a)
 	}
@@ -32,6 +34,7 @@ func (h *hearing) admit() []Finding {
 		return cmp.Or(
 			cmp.Compare(one(a.held), one(b.held)),
 			cmp.Compare(one(!a.Passed), one(!b.Passed)),
+			cmp.Compare(one(a.waits), one(b.waits)),
 			cmp.Compare(one(a.idle), one(b.idle)),
 			cmp.Compare(one(a.Missing == 0), one(b.Missing == 0)), // if neither has passed, no number of labels would do
 			cmp.Compare(a.Missing, b.Missing),

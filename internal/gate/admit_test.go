@@ -49,7 +49,7 @@ func TestTheNextWaveTakesAPlantThatHasPassed(t *testing.T) {
 		"references stand in for no labels":    {with(queueing(unlabelled, unlabelled), onReferences), "p02", "p02 has no labels"},
 		"a tripwire of an earlier wave stands": {with(queueing(passing(150), sound), trippedInShadow), "p03", ""},
 		"a doubt outlasts a stratum's pass":    {with(queueing(compared(2000, 60, 20), sound), inDoubt), "p03", ""},
-		"but not labels that show no loss":     {with(queueing(sound, sound), inDoubt), "p02", ""},
+		"and labels from before it":            {with(queueing(sound, sound), inDoubt), "p03", ""},
 		"references clear no tripwire":         {with(queueing(passing(150), sound), trippedInShadow, onReferences), "p03", ""},
 	} {
 		d := tc.decide()
@@ -64,5 +64,19 @@ func TestUnreadableReferencesRaiseAnAlert(t *testing.T) {
 	r.References = map[fleet.LineID]health.References{"p01/l01": {Outcome: health.ReferencesTooFew, Counts: health.ReferenceCounts{Unreadable: 1500}}}
 	if alerts := r.decide().Evidence.Alerts; len(alerts) != 1 || !strings.Contains(alerts[0], "1500 reference images of p01/l01") {
 		t.Errorf("got the alerts %q", alerts)
+	}
+}
+
+func TestOnlyLaterLabelsEndADoubtOfReferences(t *testing.T) {
+	var pool Pool
+	for i, want := range []Outcome{Wait, Wait, Advance} {
+		r := canary([]health.Counts{sound, compared(2050, 40, 40), compared(4000, 80, 80)}[i])
+		r.References = map[fleet.LineID]health.References{"p01/l01": {Outcome: health.ReferencesDoubt}}
+		for i := range r.tallies {
+			pool.Take(&r.tallies[i])
+		}
+		if d := pool.Decide(r.Input, 0); d.Outcome != want {
+			t.Errorf("look %d: %v, since %s", i, d.Outcome, d.Reason)
+		}
 	}
 }

@@ -26,7 +26,9 @@ type Alarm struct {
 // detectors calls visit for each of the plant's detectors, the narrowest first, with a doubt that lacks only its ground.
 func (w *Watch) detectors(p *progress, visit func(health.Doubt, *detector)) {
 	for i := range p.Lines {
-		visit(health.Doubt{Line: w.Lines[i]}, &p.Lines[i].Own.Detector)
+		if !w.Terms.line(i).Left {
+			visit(health.Doubt{Line: w.Lines[i]}, &p.Lines[i].Own.Detector)
+		}
 	}
 	visit(health.Doubt{}, &p.Plant.Detector)
 	for _, name := range slices.Sorted(maps.Keys(p.Classes)) {
@@ -68,7 +70,7 @@ func (w *Watch) Loss() *Alarm {
 // Check returns the alarms that only a running rollout has: those of its tripwire, and of its limits other than the loss.
 func (w *Watch) Check(c plan.Criteria, wave int) (alarms []*Alarm) {
 	if c.MaxRecallDrop != nil && w.Tripwire.Wave == wave {
-		for _, t := range w.Tripwire.serving() {
+		for _, t := range w.Tripwire.serving(c) {
 			alarms = append(alarms, w.alarm(plan.Tripwire, t.Doubt, nil))
 		}
 	}
@@ -83,6 +85,9 @@ func (w *Watch) Check(c plan.Criteria, wave int) (alarms []*Alarm) {
 	}
 	for i := range lines {
 		line := &lines[i]
+		if w.Terms.line(i).Left {
+			continue
+		}
 		if ground := line.fault(c, lineLevel); withdraws(ground) {
 			alarms = append(alarms, w.alarm(plan.CountsRollback, health.Doubt{Line: w.Lines[i], Ground: ground}, &line.sums))
 		} else if ground := line.grossLoss(c, lineLevel.proof); ground != "" {
@@ -105,18 +110,22 @@ func accuse(scope fleet.Scope, ground plan.Ground, class string, s *health.Sums)
 	if s == nil {
 		return words
 	}
+	const weighted = " (weighted counts)"
+	if ground == plan.GroundLowRecall && harm(s.Recall) > harm(s.Misses) {
+		ground = plan.GroundRecall // the comparison has proven it, and not the audits
+	}
 	switch ground {
 	case plan.GroundRecall, plan.GroundDoubtfulLoss:
-		return fmt.Sprintf("%s: of %.0f labelled defects it missed %.0f that the old one caught, and caught %.0f that the old one missed",
-			words, s.Recall.Base, s.Recall.Against, s.Recall.For)
+		return fmt.Sprintf("%s: of %.0f labelled defects it missed %.0f that the old one caught, and caught %.0f that the old one missed%s",
+			words, s.Recall.Base, s.Recall.Against, s.Recall.For, weighted)
 	case plan.GroundLowRecall, plan.GroundManyMisses:
-		return fmt.Sprintf("%s: it missed %s of %.0f labelled defects", words, percent(harm(s.Misses)), s.Misses.Base)
+		return fmt.Sprintf("%s: it missed %s of %.0f labelled defects%s", words, percent(harm(s.Misses)), s.Misses.Base, weighted)
 	case plan.GroundFalseRejects, plan.GroundFalseRejectRate:
 		return fmt.Sprintf("%s: it rejects %s of the good parts", words, percent(harm(s.Rejects)))
 	case plan.GroundFalseRejectRise:
 		return fmt.Sprintf("%s: it rejects %s more of the good parts", words, percent(harm(s.Rise)))
 	case plan.GroundFewerCatches:
-		return fmt.Sprintf("%s: %.0f labelled defects against %.0f, in equally many parts", words, s.Split.For, s.Split.Against)
+		return fmt.Sprintf("%s: %.0f labelled defects against %.0f, in equally many parts%s", words, s.Split.For, s.Split.Against, weighted)
 	}
 	return words
 }

@@ -67,7 +67,7 @@ func passRunFactor(b health.Balance) float64 {
 
 // below bets that the harm is under the limit, even if wrong labels hide so many more parts.
 func below(b health.Balance, limit, hidden float64) wealth {
-	return bet(b.For-b.UnsureFor, b.Against, hidden-limit*b.Base, passRunFactor(b))
+	return bet(b.For-b.UnsureFor-b.SkewedFor, b.Against, hidden-limit*b.Base, passRunFactor(b))
 }
 
 // boldly returns the wealth if the gamblers with large stakes had started with most of it. That suits a limit which a

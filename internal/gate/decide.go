@@ -21,6 +21,8 @@ type unit struct {
 	all, recent, now record
 	// since is the first wave of recent.
 	since int
+	// line is set for a line.
+	line Line
 	// plants is set for the whole. They have its since, and not their own.
 	plants []*unit
 	doubts []health.Doubt
@@ -39,9 +41,11 @@ type hearing struct {
 	// stops has the first decision of each kind that ends or pauses the rollout.
 	stops map[Outcome]Decision
 	// held has what holds back lines or plants.
-	held map[fleet.Scope]string
+	held map[fleet.Scope]hold
 	// cleared becomes the decision's Cleared.
 	cleared []fleet.LineID
+	// undoubted has the totals that each line had before the doubt of its references.
+	undoubted map[fleet.LineID]record
 	// next lists the plants that the next wave is to take.
 	next []fleet.PlantID
 	// waits has all that speaks against an advance, the gravest first.
@@ -57,10 +61,15 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 	h := newHearing(in, p.tallies)
 	wave := in.Waves[in.Wave-1]
 	ev := Evidence{Wave: in.Wave, Shadow: wave.Shadow, Since: h.whole.since}
-	if in.Criteria.MaxRecallDrop != nil {
-		ev.Classes = h.hearDetectors(p.detect(now))
+	if in.Awaited != "" {
+		h.waits = append(h.waits, fmt.Sprintf("the counts of %s have yet to reach HQ's new leader", in.Awaited))
+	} else {
+		if in.Criteria.MaxRecallDrop != nil {
+			ev.Classes = h.hearDetectors(p.detect(&in, now))
+		}
+		h.hearCharges(&h.whole)
 	}
-	h.hearCharges(&h.whole)
+	h.undoubted = p.noteDoubts(h)
 	for _, scope := range slices.Sorted(maps.Keys(h.units)) {
 		u := h.units[scope]
 		h.hearCharges(u)
@@ -68,6 +77,7 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 		if u.level == lineLevel {
 			h.hearFloors(u)
 			h.hearReferences(u)
+			h.hearOwnLabels(u)
 			if c := h.References[fleet.LineID(scope)].Counts; 10*c.Unreadable > c.Scored()+c.Left {
 				ev.Alerts = append(ev.Alerts, fmt.Sprintf(
 					"the old version cannot score %d reference images of %s, so they are left out: import the bytes that a station sends", c.Unreadable, scope))
@@ -75,6 +85,10 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 		}
 		if u.level == lineLevel && u.recent.counts.Parts() > 0 {
 			ev.Lines = append(ev.Lines, ratesOf(scope, &u.recent.counts))
+		}
+		if u.level == plantLevel && u.recent.onlyFinds() {
+			ev.Alerts = append(ev.Alerts, fmt.Sprintf(
+				"no reject of %s is labelled good, and many have no label, so its counts prove little: label the parts found good too", scope))
 		}
 		if c := &u.recent.counts; u.level == plantLevel && h.labelsOnlyDefects(u.scope, c) {
 			ev.Alerts = append(ev.Alerts, fmt.Sprintf(
@@ -85,7 +99,7 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 
 	admitted := h.admit()
 	ev.Next, ev.Bases = h.next, h.account()
-	h.waitForHolds()
+	h.waitForHolds(false)
 
 	labelled := slices.ContainsFunc(wave.Strata, func(s Stratum) bool { return !s.NoLabels })
 	if err := CanJudge(in.Criteria, true); err != nil {
@@ -115,6 +129,8 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 	if !ev.Whole.Passed {
 		h.waits = append(h.waits, "the wave "+ev.Whole.Lacks)
 	}
+	h.waitForHolds(true)
+	ev.Short = h.short()
 	ev.Missing = max(ev.Missing, ev.Whole.Missing)
 	d := h.decision(ev)
 	d.Cleared = h.cleared
@@ -124,7 +140,7 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 func newHearing(in Input, tallies []*health.Tally) *hearing {
 	h := &hearing{
 		Input: in, rules: Rules(in.Criteria), units: make(map[fleet.Scope]*unit, len(in.Lines)), whole: unit{scope: fleet.Everything, level: fleetLevel, since: 1},
-		stops: map[Outcome]Decision{}, held: map[fleet.Scope]string{},
+		stops: map[Outcome]Decision{}, held: map[fleet.Scope]hold{},
 	}
 	for _, line := range in.Lines {
 		h.addLine(line)
@@ -147,12 +163,17 @@ func newHearing(in Input, tallies []*health.Tally) *hearing {
 		h.add(shares[u.scope], t)
 		h.add(&h.whole, t)
 	}
+	for _, t := range in.Unheard {
+		sums := t.Sums
+		sums.Recall = RecallByClass(t).Class("")
+		h.whole.all.add(&t.Counts, &sums)
+	}
 	return h
 }
 
 // addLine makes the line's unit, and notes it in those of its plant and of the whole.
 func (h *hearing) addLine(line Line) {
-	h.units[fleet.Scope(line.ID)] = &unit{scope: fleet.Scope(line.ID), level: lineLevel, since: 1, shadow: line.Shadow, queued: line.Queued, split: line.Split}
+	h.units[fleet.Scope(line.ID)] = &unit{scope: fleet.Scope(line.ID), level: lineLevel, line: line, since: 1, shadow: line.Shadow, queued: line.Queued, split: line.Split}
 	scope := fleet.Scope(line.ID.Plant())
 	plant := h.units[scope]
 	if plant == nil {
@@ -229,7 +250,7 @@ func (h *hearing) hearDetectors(findings []finding) (classes []Class) {
 // hearCharges looks for proof against the candidate in a unit's totals.
 func (h *hearing) hearCharges(u *unit) {
 	c, sums := h.Criteria, &u.all.sums
-	if c.MaxRecallDrop != nil && u.all.loss(u.level).reaches(u.level.proof) {
+	if c.MaxRecallDrop != nil && u.all.loss(u.level.allowing(AllowedLoss(c)).tolerated).reaches(u.level.proof) {
 		// A detector is nearly always first.
 		h.stop(RollBack, plan.GroundRecall, accuse(u.scope, plan.GroundRecall, "", sums))
 	}
@@ -246,84 +267,6 @@ func (h *hearing) hearCharges(u *unit) {
 	if late := u.now.lateness(); c.MaxLateFraction != nil && u.level == lineLevel && above(late, *c.MaxLateFraction).reaches(u.level.proof) {
 		h.stop(Cancel, "", fmt.Sprintf("%s, the new version is late or fails on %s of the parts, and the old one on %s: max_late_fraction allows %s more",
 			where(u.scope), percent(late.Against/late.Base), percent(late.For/late.Base), percent(*c.MaxLateFraction)))
-	}
-}
-
-// hearDoubts holds back the wave for each of a plant's doubts that still stands.
-func (h *hearing) hearDoubts(plant *unit) {
-	for _, d := range plant.doubts {
-		u := h.units[scopeOf(fleet.PlantID(plant.scope), d.Line)]
-		compares := h.Criteria.MaxRecallDrop != nil
-		switch {
-		case u == nil:
-		case d.Wave == h.Wave, d.Wave > 0 && u.shadow:
-			h.hearTrip(u, d.Ground)
-		case d.Wave > 0:
-			// The wave in which it tripped has passed, so labels or a person have cleared it.
-		case d.Ground == plan.GroundDoubtfulLoss && compares:
-			h.stop(Pause, d.Ground, accuse(u.scope, d.Ground, d.Class, nil)+leaning)
-		case d.Ground == plan.GroundRecall && compares && !h.probes():
-			h.hold(u, "labels suggest that the new version "+d.Ground.Words(d.Class)+", and more must show whether it has")
-		}
-	}
-}
-
-// hearFloors holds back the wave for any line, required or not, whose labels speak against the candidate by themselves.
-func (h *hearing) hearFloors(line *unit) {
-	ground := line.all.grossLoss(h.Criteria, suspicion)
-	if floor := h.Criteria.MinRecall; ground == "" && floor != nil && line.all.missesTooMany(*floor, suspicion) {
-		ground = plan.GroundLowRecall
-	}
-	if ground != "" && !h.probes() {
-		h.hold(line, "labels suggest that the new version "+ground.Words(""))
-	}
-}
-
-func (h *hearing) hearTrip(u *unit, ground plan.Ground) {
-	ground = cmp.Or(ground, plan.GroundPassesRejects)
-	switch {
-	case ground == plan.GroundFewerCatches || ground == plan.GroundManyMisses:
-		h.hold(u, "the new version "+ground.Words("")+", so the line has gone back to the old one")
-	case ground == plan.GroundPassesRejects && h.probes():
-		// In shadow only extra rejects do harm, by flooding the lab.
-	case h.Criteria.MaxRecallDrop != nil && !u.recent.clearsTripwire(passThreshold(h.Criteria)):
-		h.hold(u, "the tripwire stands, because the new version "+ground.Words("")+": labels on those parts must show that it loses no defects")
-	}
-}
-
-// hearReferences acts on what a line's reference images have shown. Its plant has usually acted on a loss already.
-func (h *hearing) hearReferences(line *unit) {
-	switch r := h.References[fleet.LineID(line.scope)]; {
-	case r.Outcome == health.ReferencesLoss:
-		h.stop(RollBack, plan.GroundReferences, accuse(line.scope, plan.GroundReferences, "", nil))
-	case r.Outcome != health.ReferencesDoubt || h.probes():
-	case line.all.clearsReferences(h.Criteria):
-		h.cleared = append(h.cleared, fleet.LineID(line.scope))
-	default:
-		h.hold(line, doubtOnReferences(&r.Counts)+": labels on the line's own parts must show that it loses no defects")
-	}
-}
-
-// hold notes the first thing that speaks against giving the version to a line or plant.
-func (h *hearing) hold(u *unit, why string) {
-	if h.held[u.scope] == "" {
-		h.held[u.scope] = why
-	}
-}
-
-// due reports whether a line or plant serves the candidate, or would once the wave has passed.
-func (h *hearing) due(u *unit) bool {
-	return !u.queued || slices.ContainsFunc(h.next, func(p fleet.PlantID) bool { return fleet.Scope(p).Covers(string(u.scope)) })
-}
-
-// waitForHolds keeps the wave back for each line or plant that is held and due, and says what a person can do.
-func (h *hearing) waitForHolds() {
-	for _, scope := range slices.Sorted(maps.Keys(h.held)) {
-		if !h.due(h.units[scope]) {
-			delete(h.held, scope)
-			continue
-		}
-		h.waits = append(h.waits, fmt.Sprintf("%s, %s (to go on without it: kestrel rollout skip %s %s)", where(scope), h.held[scope], h.Version, scope))
 	}
 }
 
@@ -354,10 +297,13 @@ func (h *hearing) decision(ev Evidence) Decision {
 			Reason: fmt.Sprintf("every test passed, on %d parts with %d labelled defects", ev.Whole.Judged, ev.Whole.LabelledDefects)}
 	}
 	reason := h.waits[0]
-	waiting := maps.Clone(h.held)
+	waiting := map[fleet.Scope]bool{}
+	for scope := range h.held {
+		waiting[scope] = true
+	}
 	for _, f := range ev.Strata {
 		if !f.Passed {
-			waiting[f.Scope] = f.Lacks
+			waiting[f.Scope] = true
 		}
 	}
 	if len(waiting) > 1 {

@@ -99,10 +99,34 @@ func with[T any](v T, changes ...func(*T)) T {
 	return v
 }
 
+func eachLineOf(scope fleet.Scope, change func(*Line)) func(*rollout) {
+	return func(r *rollout) {
+		for i := range r.Lines {
+			if scope.Covers(string(r.Lines[i].ID)) {
+				change(&r.Lines[i])
+			}
+		}
+	}
+}
+
 func TestDecide(t *testing.T) {
 	oneSlot := health.Counts{Rejected: cellOf(3000, 3000, 2000), Passed: cellOf(100000, 50000, 10)}
 	minRecall := func(r *rollout) { r.Criteria.MinRecall = new(0.95) }
-	noLabels := func(r *rollout) { r.Waves[1].Strata[1].NoLabels = true }
+	noLabels := func(r *rollout) {
+		r.Waves[1].Strata[1].NoLabels = true
+		eachLineOf("p02", func(l *Line) { l.NoLabels = true })(r)
+	}
+	lenient := func(r *rollout) {
+		r.Criteria.MaxRecallDrop = new(0.1)
+		r.tallies = slices.DeleteFunc(r.tallies, func(t health.Tally) bool { return t.Wave == 0 }) // the doubts of a plant with the default
+	}
+	idle := eachLineOf("p02/l02", func(l *Line) { l.Idle = true })
+	cleared := func(wave int) func(*rollout) {
+		return func(r *rollout) {
+			doubt := health.Doubt{Line: "p02/l02", Ground: plan.GroundPassesRejects, Wave: wave, Cleared: true}
+			r.tallies = append(r.tallies, health.Tally{Key: health.Key{Scope: "p02", Rollout: 7}, Labels: 1 << 20, Doubts: []health.Doubt{doubt}})
+		}
+	}
 	sameLines := func(r *rollout) { r.Waves[1] = Wave{Strata: []Stratum{{Scope: "p01"}}} }
 	tripped := func(line fleet.LineID) func(*rollout) {
 		return func(r *rollout) {
@@ -178,27 +202,41 @@ func TestDecide(t *testing.T) {
 		{"one slot, misses that may be wrong labels", with(canary(with(oneSlot, func(c *health.Counts) { c.Passed.Defective = 150 })), minRecall), Wait, "min_recall"},
 		{"one slot, far below min_recall", with(canary(with(oneSlot, func(c *health.Counts) { c.Passed.Defective = 6000 })), minRecall), RollBack, "min_recall"},
 		{"min_recall without audits", with(canary(sound), minRecall), Wait, "both versions passed"},
-		{"a split line needs no audits", with(canary(halves(9000, 9000)), minRecall), Advance, ""},
+		{"a split line needs no audits", canary(halves(9000, 9000)), Advance, ""},
+		{"but for min_recall", with(canary(halves(9000, 9000)), minRecall), Wait, "the candidate passed"},
+		{"split lines that catch a tenth less", canary(halves(8100, 9000)), Wait, "the wave has not passed"},
+		{"a comparison can prove a recall under min_recall", with(canary(compared(550, 450, 0)), minRecall, func(r *rollout) { r.Criteria.MaxRecallDrop = nil }), RollBack, "min_recall"},
+		{"a loss that the file allows", with(canary(compared(20000, 700, 100)), lenient), Advance, ""},
+		{"a loss beyond that", with(canary(compared(20000, 3000, 100)), lenient), RollBack, "(weighted counts)"},
 		{"a split line that catches little", with(canary(halves(3000, 9000)), minRecall), Wait, "on p01/l01, labels suggest that the new version catches far fewer"},
 		{"a split line passes by itself", third(halves(100, 100)), Advance, ""},
 		{"a split line that has not holds the last wave", third(halves(2, 10)), Wait, "rollout skip v2 p02/l02"},
 
 		{"an earlier wave passes no later one", lastWave(lines{"p01/l02": {}, "p02/l01": sound}), Wait, "p01 has not judged"},
 		{"labels from shadow count on the same lines", with(lastWave(lines{"p01/l01": unlabelled}), sameLines), Advance, ""},
-		{"a plant's lines count together", third(unlabelled), Advance, ""},
+		{"a plant's lines count together", third(compared(12, 0, 0)), Advance, ""},
+		{"but each must rule out a gross loss", third(unlabelled), Wait, "on p02/l02, its own labels"},
+		{"which a blind line does not", third(with(compared(0, 5, 0), func(c *health.Counts) { c.Neither.Judged = 50000 })), Wait, "on p02/l02, its own labels"},
+		{"and one with no defects does", third(compared(0, 0, 0)), Advance, ""},
+		{"unless it is idle", with(third(unlabelled), idle), Advance, ""},
+		{"and has second opinions", with(third(health.Counts{Passed: cellOf(9000, 0, 0)}), idle), Wait, "on p02/l02, nothing compares"},
+		{"audits do instead", third(oneSlot), Advance, ""},
 		{"a plant without labels", with(lastWave(lines{"p01/l01": sound, "p02/l01": unlabelled}), noLabels), Advance, ""},
 		{"a silent plant without labels", with(lastWave(lines{"p01/l01": sound}), noLabels), Wait, "p02"},
 		{"late labels on an earlier wave, and a better later one", lastWave(lines{"p01/l02": compared(9000, 0, 500)}).count(1, lines{"p01/l01": compared(3000, 400, 5)}), RollBack, "lower recall"},
 		{"late labels on an earlier wave", lastWave(lines{"p01/l01": sound}).count(1, lines{"p01/l01": compared(3000, 400, 5)}), RollBack, "lower recall"},
 
 		{"a tripwire stands without labels", with(third(unlabelled), tripped("p02/l02")), Wait, "on p02/l02, the tripwire stands"},
-		{"labels clear a tripwire", with(third(sound), tripped("p02/l02")), Advance, ""},
+		{"labels from before do not clear it", with(third(sound), tripped("p02/l02")), Wait, "on p02/l02, the tripwire stands"},
+		{"nor those that cleared an earlier one", with(third(sound), tripped("p02/l02"), cleared(1)), Wait, "on p02/l02, the tripwire stands"},
+		{"later labels do", with(third(sound), tripped("p02/l02"), cleared(2)), Advance, ""},
 		{"a skipped line's tripwire is void", with(third(sound), tripped("p02/l03")), Advance, ""},
 		{"the tripwire of a plant without labels", with(lastWave(lines{"p01/l01": sound, "p02/l01": unlabelled}), noLabels, tripped("")), Wait, "in p02, the tripwire"},
 		{"a line under min_recall in a plant that is above it", with(lastWave(lines{
 			"p01/l01": oneSlot, "p02/l01": oneSlot, "p02/l02": {Rejected: cellOf(5, 5, 5), Passed: cellOf(200, 200, 15)},
 		}), minRecall), Wait, "on p02/l02, labels suggest"},
 		{"a suspect line", with(third(sound), doubting(plan.GroundRecall)), Wait, "on p02/l02, labels suggest"},
+		{"a suspect class that has no name", with(third(sound), doubting(plan.GroundUnlistedClass)), Wait, "the fleet file does not list"},
 		{"a loss that inspectors may have made", with(third(sound), doubting(plan.GroundDoubtfulLoss)), Pause, "second looks"},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
@@ -217,6 +255,9 @@ func TestEveryLineIsAccountedFor(t *testing.T) {
 		"p02/l06": {Rejected: cellOf(100, 100, 50), Passed: cellOf(9000, 0, 0)}, "p02/l07": {}, "p03/l01": unlabelled,
 		"p02/l08": with(sound, func(c *health.Counts) { c.Passed.Judged = 1e6 }),
 	})
+	for i := range r.Lines {
+		r.Lines[i].Idle, r.Lines[i].NoLabels = true, r.Lines[i].ID == "p02/l06"
+	}
 	want := map[fleet.LineID]string{
 		"p01/l01": "rests on its own labels", "p02/l01": "rests on its own labels", "p02/l02": "rests on its plant's labels",
 		"p02/l03": "other lines' labels in its plant", "p02/l04": "both halves", "p02/l05": "held back", "p02/l06": "none of its parts gets a second opinion",

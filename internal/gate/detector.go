@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 )
 
 // level is the kind of scope that a test is about. Each kind has its share of a 1% chance of a false alarm in a rollout,
@@ -24,6 +25,21 @@ var (
 	plantClassLevel = level{0.1, math.Log(24 * 10 / 0.0005)}
 	lineClassLevel  = level{0.1, math.Log(600 * 10 / 0.0005)}
 )
+
+// allowing returns the level for a version whose file allows so much more loss than the default.
+func (l level) allowing(loss float64) level {
+	l.tolerated += loss
+	return l
+}
+
+// AllowedLoss returns by how much the criteria raise max_recall_drop above its default. Every test that could withdraw the
+// version for a loss tolerates so much more, also after its promotion.
+func AllowedLoss(c plan.Criteria) float64 {
+	if c.MaxRecallDrop == nil {
+		return 0
+	}
+	return max(0, math.Round(1e6*(*c.MaxRecallDrop-*plan.DefaultCriteria().MaxRecallDrop))/1e6)
+}
 
 // suspicion is the ln E at which a wave waits for more labels.
 var suspicion = math.Log(20)
@@ -106,3 +122,8 @@ func (d *detector) blindEvidence() float64 {
 }
 
 func (d *detector) suspects() bool { return d.evidence() >= suspicion }
+
+// unclear reports whether the labels would prove a loss if none of them could be wrong.
+func (d *detector) unclear(l level) bool {
+	return d.Started && !d.Proven && math.Log(mean(d.Plain)) >= l.proof
+}

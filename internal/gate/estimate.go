@@ -31,6 +31,9 @@ func Needed(c plan.Criteria, strata int) (each, inStrata, whole int) {
 	return each, int(slowest) * strata, whole
 }
 
+// NeededPerLine estimates how many labelled defects rule out a gross loss on one line, for a candidate as good as the incumbent.
+func NeededPerLine(c plan.Criteria) int { return Rule{Criterion: RecallDrop}.needs(c, grossLimit) }
+
 // ReferencesNeeded estimates how many imported defects let the references of nearly every line rule out a loss, for a candidate as good as the incumbent.
 // It is zero if no number would.
 func ReferencesNeeded(c plan.Criteria) int {
@@ -66,7 +69,7 @@ func (t *trial) missing(r Rule) int {
 	}
 	expected := r.typical()
 	expected.Add(&t.balance, 1)
-	growth := bet(expected.For-expected.UnsureFor, expected.Against, -t.Pass.Limit*expected.Base, passRunFactor(expected))
+	growth := bet(expected.For-expected.UnsureFor-expected.SkewedFor, expected.Against, -t.Pass.Limit*expected.Base, passRunFactor(expected))
 	n := sort.Search(mostLabels, func(n int) bool {
 		then := t.have
 		for i := range then {

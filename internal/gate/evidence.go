@@ -25,6 +25,8 @@ type Evidence struct {
 	// Missing estimates how many more labelled defects the wave needs, if the candidate is as good as it looks so far.
 	// It is zero if it needs none, or if no number would do.
 	Missing int `json:"missing_labelled_defects,omitempty"`
+	// Short has the same for each line that holds the wave until it has more labels of its own. It is not stored.
+	Short map[fleet.LineID]int `json:"-"`
 	// Alerts name faults in the labels that someone must put right.
 	Alerts []string `json:"alerts,omitempty"`
 }
@@ -41,9 +43,11 @@ type Class struct {
 // Basis is what the promotion of some lines rests on, or what holds it back.
 type Basis struct {
 	// Words follow the lines' names.
-	Words string         `json:"words"`
-	Holds bool           `json:"holds_wave,omitempty"`
-	Lines []fleet.LineID `json:"lines"`
+	Words string `json:"words"`
+	Holds bool   `json:"holds_wave,omitempty"`
+	// NeedsPerson says that the hold may not end by itself.
+	NeedsPerson bool           `json:"needs_person,omitempty"`
+	Lines       []fleet.LineID `json:"lines"`
 }
 
 // Finding is the rates and tests of a stratum or of a whole wave.

@@ -52,8 +52,8 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 	return f
 }
 
-// applies reports whether the unit must pass a criterion. Where no part has a second opinion, either min_recall or the
-// halves of split lines stand in for the comparison.
+// applies reports whether the unit must pass a criterion. Where no part has a second opinion, the halves of split lines stand
+// in for the comparison, unless min_recall does.
 func (h *hearing) applies(c Criterion, u *unit, labelled bool) bool {
 	paired := u.recent.counts.Paired() > 0
 	split := !paired && u.split
@@ -69,16 +69,9 @@ func (h *hearing) applies(c Criterion, u *unit, labelled bool) bool {
 	case c == FalseRejectRate:
 		return !h.overruled(plan.GroundFalseRejectRate)
 	case c == MinRecall:
-		return !split || h.auditsDecide(u)
+		return true
 	}
-	return split && (h.Criteria.MinRecall == nil || !h.auditsDecide(u))
-}
-
-// auditsDecide reports whether labels on the passed parts prove min_recall, or speak against it. One wrong label in a
-// thousand can keep them from doing either.
-func (h *hearing) auditsDecide(u *unit) bool {
-	limit := 1 - *h.Criteria.MinRecall
-	return below(u.recent.sums.Misses, limit, 0).reaches(passThreshold(h.Criteria)) || u.recent.missesTooMany(*h.Criteria.MinRecall, suspicion)
+	return split && h.Criteria.MinRecall == nil
 }
 
 // try places a rule's two bets.
@@ -90,9 +83,9 @@ func (h *hearing) try(r Rule, u *unit) trial {
 	switch r.Criterion {
 	case RecallDrop:
 		t.balance, hidden = u.comparison()
-		t.Harm, fail = harm(u.recent.sums.Recall), u.all.loss(u.level)
+		t.Harm, fail = harm(u.recent.sums.Recall), u.all.loss(limit.Fail)
 	case FalseRejectRise:
-		t.balance, fail = u.recent.sums.Rise, above(u.all.sums.Rise, limit.Fail)
+		t.balance, fail = u.recent.rise(), above(u.all.sums.Rise, limit.Fail)
 	case MinRecall:
 		t.balance, fail = u.recent.sums.Misses, above(u.all.sums.Misses, limit.Fail)
 	case FalseRejectRate:

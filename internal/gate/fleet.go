@@ -17,10 +17,43 @@ const poolStep = time.Minute
 // fleetDetectors runs the detector on the fleet's running totals. The zero value is ready.
 type fleetDetectors struct {
 	// Stepped has the fleet's detector under the name "", and one for each class, as they stood at steppedAt.
-	// A step replaces the map, so a copy of this value stays as it was.
-	Stepped   map[string]detector `json:"detectors,omitempty"`
+	// A step replaces both maps, so a copy of this value stays as it was.
+	Stepped map[string]detector `json:"detectors,omitempty"`
+	// Moved has each plant's standing at the last step in which its totals moved.
+	Moved     map[fleet.Scope]standing `json:"moved,omitempty"`
 	steppedAt time.Duration
 	running   bool
+}
+
+// standing is by how many defects a plant's loss, and the fleet's, were over the tolerated one some time ago.
+type standing struct {
+	Own   float64       `json:"own"`
+	Fleet float64       `json:"fleet"`
+	Ago   time.Duration `json:"ago,omitempty"`
+}
+
+// excess returns by how many defects a loss is over the tolerated one.
+func excess(b health.Balance, l level) float64 {
+	return math.Round(100*(b.Against-b.UnsureAgainst-b.For+b.UnsureFor-b.Wrong-l.tolerated*b.Base)) / 100
+}
+
+// backlogs returns how much of the loss that plants bring after a silence the other plants made up for meanwhile, and the
+// standings after the step. The detector has forgotten those gains, and must not judge the fleet on one plant's hours.
+func (f *fleetDetectors) backlogs(totals FleetTotals, took time.Duration, l level) (madeUp float64, moved map[fleet.Scope]standing) {
+	moved = make(map[fleet.Scope]standing, len(totals.plants))
+	for _, plant := range slices.Sorted(maps.Keys(totals.plants)) {
+		last, own := f.Moved[plant], excess(totals.plants[plant], l)
+		if own == last.Own {
+			last.Ago += took
+			moved[plant] = last
+			continue
+		}
+		if last.Ago >= windowLength {
+			madeUp += max(0, min(own-last.Own, last.Fleet-excess(f.Stepped[""].Total, l)))
+		}
+		moved[plant] = standing{Own: own, Fleet: excess(totals.classes[""], l)}
+	}
+	return madeUp, moved
 }
 
 // finding is one of the fleet's detectors, with all that has come.
@@ -29,27 +62,32 @@ type finding struct {
 	detector
 }
 
-func levelOf(class string) level {
+func (t FleetTotals) level(class string) level {
 	if class == "" {
-		return fleetLevel
+		return fleetLevel.allowing(t.AllowedLoss)
 	}
-	return fleetClassLevel
+	return fleetClassLevel.allowing(t.AllowedLoss)
 }
 
 // look returns the fleet's detector, and then those of the classes by name, after what totals have gained since the last step.
-func (f *fleetDetectors) look(totals map[string]health.Balance, now time.Duration) (findings []finding) {
+func (f *fleetDetectors) look(totals FleetTotals, now time.Duration) (findings []finding) {
 	if !f.running {
 		f.running, f.steppedAt = true, now
 	}
 	took := max(0, now-f.steppedAt)
-	for _, name := range slices.Sorted(maps.Keys(totals)) {
-		d, news := f.Stepped[name], totals[name]
+	madeUp, moved := f.backlogs(totals, took, totals.level(""))
+	for _, name := range slices.Sorted(maps.Keys(totals.classes)) {
+		d, news := f.Stepped[name], totals.classes[name]
 		news.Add(&d.Total, -1)
-		d.step(news, took, levelOf(name))
+		if name == "" {
+			news.Wrong += madeUp
+		}
+		d.step(news, took, totals.level(name))
+		d.Total = totals.classes[name]
 		findings = append(findings, finding{name, d})
 	}
 	if took >= poolStep {
-		f.Stepped, f.steppedAt = map[string]detector{}, now
+		f.Stepped, f.Moved, f.steppedAt = map[string]detector{}, moved, now
 		for _, found := range findings {
 			f.Stepped[found.class] = found.detector
 		}
@@ -66,22 +104,37 @@ type FleetWatch struct {
 	Soundest map[string]health.Balance `json:"soundest,omitempty"`
 }
 
-// RecallByClass sums the tallies' Recall under the name "", and that of each class under its own. It leaves out what is accepted.
-func RecallByClass(tallies ...*health.Tally) map[string]health.Balance {
-	totals := map[string]health.Balance{"": {}}
-	add := func(name string, b health.Balance) {
-		b.Add(new(totals[name]), 1)
-		totals[name] = b
-	}
+// FleetTotals is the running totals of all plants.
+type FleetTotals struct {
+	// AllowedLoss is the version's.
+	AllowedLoss float64
+	// classes has Recall under the name "", and that of each class under its own. plants has each plant's share of the first.
+	classes map[string]health.Balance
+	plants  map[fleet.Scope]health.Balance
+}
+
+// Class returns the fleet's Recall of one class, or of all defects if the name is empty.
+func (t FleetTotals) Class(name string) health.Balance { return t.classes[name] }
+
+// RecallByClass sums plants' tallies. It leaves out what is accepted.
+func RecallByClass(tallies ...*health.Tally) FleetTotals {
+	totals := FleetTotals{classes: map[string]health.Balance{"": {}}, plants: map[fleet.Scope]health.Balance{}}
 	for _, t := range tallies {
-		add("", t.Sums.Recall)
+		add := func(name string, b *health.Balance, times float64) {
+			sum := totals.classes[name]
+			sum.Add(b, times)
+			totals.classes[name] = sum
+			if own := totals.plants[t.Scope]; name == "" {
+				own.Add(b, times)
+				totals.plants[t.Scope] = own
+			}
+		}
+		add("", &t.Sums.Recall, 1)
 		for _, c := range t.Classes {
-			add(c.Class, c.Recall)
+			add(c.Class, &c.Recall, 1)
 		}
 		for _, c := range t.Accepted {
-			rest := totals[c.Class]
-			rest.Add(&c.Recall, -1)
-			totals[c.Class] = rest
+			add(c.Class, &c.Recall, -1)
 		}
 	}
 	return totals
@@ -90,18 +143,19 @@ func RecallByClass(tallies ...*health.Tally) map[string]health.Balance {
 // Look takes the fleet's running totals, as RecallByClass gives them, and decides to wait or to roll back.
 // The totals at its first look are those that the rollout has passed on, and count for nothing.
 // now may be on any clock that does not step.
-func (w *FleetWatch) Look(totals map[string]health.Balance, now time.Duration) Decision {
+func (w *FleetWatch) Look(totals FleetTotals, now time.Duration) Decision {
 	if w.Stepped == nil {
-		w.Stepped, w.Soundest = map[string]detector{}, totals
-		for name, b := range totals {
+		w.Stepped, w.Soundest = map[string]detector{}, totals.classes
+		_, w.Moved = w.backlogs(totals, 0, totals.level(""))
+		for name, b := range totals.classes {
 			w.Stepped[name] = detector{Total: b}
 		}
 	}
 	findings := w.look(totals, now)
-	w.noteSoundest()
+	w.noteSoundest(totals)
 	for _, f := range findings {
 		if f.Proven {
-			return w.rollBack(f)
+			return w.rollBack(f, totals.level(f.class))
 		}
 	}
 	return Decision{Reason: "the labels prove no loss"}
@@ -113,19 +167,19 @@ func (w *FleetWatch) sinceSoundest(class string, total health.Balance) health.Ba
 	return total
 }
 
-func (w *FleetWatch) noteSoundest() {
+func (w *FleetWatch) noteSoundest(totals FleetTotals) {
 	soundest := map[string]health.Balance{}
 	for name, d := range w.Stepped {
 		soundest[name] = w.Soundest[name]
-		if b := w.sinceSoundest(name, d.Total); b.Against-b.For-b.Wrong <= levelOf(name).tolerated*b.Base {
+		if b := w.sinceSoundest(name, d.Total); b.Against-b.For-b.Wrong <= totals.level(name).tolerated*b.Base {
 			soundest[name] = d.Total
 		}
 	}
 	w.Soundest = soundest
 }
 
-func (w *FleetWatch) rollBack(f finding) Decision {
-	b, l := w.sinceSoundest(f.class, f.Total), levelOf(f.class)
+func (w *FleetWatch) rollBack(f finding, l level) Decision {
+	b := w.sinceSoundest(f.class, f.Total)
 	whole := Finding{Rates: Rates{Scope: fleet.Everything, LabelledDefects: int64(math.Round(b.Base)), OfCaught: true}}
 	whole.Candidate.Recall, whole.Incumbent.Recall = Share(b.Base-b.Against, b.Base), Share(b.Base-b.For, b.Base)
 	test := Test{Criterion: RecallDrop, Harm: harm(b), Fail: Bet{Limit: l.tolerated, LnE: max(l.proof, f.blindEvidence()), Threshold: l.proof}}

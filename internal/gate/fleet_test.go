@@ -21,7 +21,7 @@ func (p *pooled) run(minutes int, each health.Balance) (int, Decision) {
 	for minute := 1; minute <= minutes; minute++ {
 		p.total.Add(&each, 1)
 		p.now += time.Minute
-		if d := p.Look(map[string]health.Balance{"": p.total}, p.now); d.Outcome == RollBack {
+		if d := p.Look(RecallByClass(&health.Tally{Sums: health.Sums{Recall: p.total}}), p.now); d.Outcome == RollBack {
 			return minute, d
 		}
 	}
@@ -68,5 +68,37 @@ func TestFleetWatchDoesNotJudgeTheRolloutAgain(t *testing.T) {
 	p := pooled{total: health.Balance{Against: 500, Base: 1000}}
 	if minute, d := p.run(60, soundMinute); minute != 0 {
 		t.Errorf("rolled back on what came before the promotion: %s", d.Reason)
+	}
+}
+
+// One plant is cut off for six hours, during which HQ's leader changes.
+func TestABacklogIsJudgedWithTheOtherPlantsHours(t *testing.T) {
+	for name, c := range map[string]struct {
+		away, others health.Balance
+		want         Outcome
+	}{
+		"the fleet gains": {health.Balance{Against: 0.6, For: 0.06, Base: 60}, health.Balance{Against: 0.12, For: 1.8, Base: 120}, Wait},
+		"the fleet loses": {health.Balance{Against: 3, Base: 60}, health.Balance{Against: 0.48, Base: 120}, RollBack},
+	} {
+		var w FleetWatch
+		away, others := health.Tally{Key: health.Key{Scope: "p01"}}, health.Tally{Key: health.Key{Scope: "p02"}}
+		got := Wait
+		for minute := 0; minute < 8*60 && got == Wait; minute++ {
+			if minute == 300 {
+				saved, err := json.Marshal(w)
+				if w = (FleetWatch{}); err != nil || json.Unmarshal(saved, &w) != nil {
+					t.Fatalf("%s: %v", saved, err)
+				}
+			}
+			others.Sums.Recall.Add(&c.others, 1)
+			if minute > 420 {
+				away.Sums.Recall = health.Balance{}
+				away.Sums.Recall.Add(&c.away, float64(minute-60))
+			}
+			got = w.Look(RecallByClass(&away, &others), time.Duration(minute)*time.Minute).Outcome
+		}
+		if got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
 	}
 }

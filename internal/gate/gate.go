@@ -69,6 +69,10 @@ type Input struct {
 	// all had passed. Admit is how many of them the next wave takes, and so how many must pass before it begins.
 	Queue []fleet.PlantID
 	Admit int
+	// Awaited names a plant whose tallies a new leader is about to get. Until then nothing is decided on the fleet's totals.
+	Awaited fleet.PlantID
+	// Unheard has the last committed totals of the plants whose tallies are overdue. They count only against a rollback, or for one.
+	Unheard []*health.Tally
 }
 
 // Line is a line that the gate must account for.
@@ -82,6 +86,14 @@ type Line struct {
 	Queued bool
 	// Split marks a line with no second opinion, some of whose nodes keep the incumbent until the rollout ends.
 	Split bool
+	// NoLabels marks a line of a plant that sends none.
+	NoLabels bool
+	// Loaded says that one of its nodes has the candidate, and so can score its references.
+	Loaded bool
+	// Cleared says that a doubt of its references no longer holds it.
+	Cleared bool
+	// Idle marks a line that has long judged no part, and Unlabelled one that has long worked without a label that counts.
+	Idle, Unlabelled bool
 }
 
 // Wave says who must give evidence in a wave.
@@ -120,8 +132,11 @@ type Decision struct {
 func (d Decision) OnlyLacksLabels() bool {
 	e := d.Evidence
 	stuck := func(f Finding) bool { return !f.Passed && f.Missing == 0 }
-	return d.Outcome == Wait && e.Missing > 0 && !stuck(e.Whole) && !slices.ContainsFunc(e.Strata, stuck) &&
-		!slices.ContainsFunc(e.Bases, func(b Basis) bool { return b.Holds })
+	otherwiseHeld := func(b Basis) bool {
+		return b.NeedsPerson || b.Holds && slices.ContainsFunc(b.Lines, func(line fleet.LineID) bool { return e.Short[line] == 0 })
+	}
+	return d.Outcome == Wait && e.Missing+len(e.Short) > 0 && !stuck(e.Whole) && !slices.ContainsFunc(e.Strata, stuck) &&
+		!slices.ContainsFunc(e.Bases, otherwiseHeld)
 }
 
 // CanJudge reports whether the criteria could ever pass a stratum that sends labels, and if not, what to set.

@@ -20,6 +20,12 @@ const (
 	recallSlack  = 0.03
 )
 
+// Each line's own labels must rule out a loss of grossLimit. A good part counts there for GoodPartWorth labelled defects.
+const (
+	grossLimit    = 0.5
+	GoodPartWorth = 0.0001
+)
+
 // Limit is what one criterion means for a whole wave, or for a stratum of it. A stratum has fewer parts, so its limits
 // are wider.
 type Limit struct {
@@ -41,9 +47,10 @@ type Rule struct {
 func Rules(c plan.Criteria) []Rule {
 	var rules []Rule
 	if drop := c.MaxRecallDrop; drop != nil {
+		fail := func(l level) float64 { return l.allowing(AllowedLoss(c)).tolerated }
 		rules = append(rules,
-			Rule{RecallDrop, Limit{*drop, fleetLevel.tolerated}, Limit{stratumDrops * *drop, plantLevel.tolerated}, RollBack},
-			Rule{ClassDrop, Limit{Fail: fleetClassLevel.tolerated}, Limit{Fail: plantClassLevel.tolerated}, RollBack})
+			Rule{RecallDrop, Limit{*drop, fail(fleetLevel)}, Limit{stratumDrops * *drop, fail(plantLevel)}, RollBack},
+			Rule{ClassDrop, Limit{Fail: fail(fleetClassLevel)}, Limit{Fail: fail(plantClassLevel)}, RollBack})
 		if rise := c.FalseRejectRise(); rise < 1 {
 			rules = append(rules, riseRule(rise))
 		}
@@ -68,12 +75,13 @@ func riseRule(rise float64) Rule {
 	return Rule{FalseRejectRise, Limit{rise + 0.004, rise}, Limit{rise + 0.019, rise + 0.004}, Pause}
 }
 
-// splitLimit is for all lines with no second opinion together, where their halves stand in for the audits of min_recall.
+// splitLimit is for a whole wave in which no part has a second opinion. Halves differ by chance far more than two versions
+// do on the same parts, so it has a stratum's limit.
 func splitLimit(c plan.Criteria) float64 {
-	if c.MinRecall == nil {
+	if c.MaxRecallDrop == nil {
 		return splitPass
 	}
-	return min(splitPass, 1-*c.MinRecall)
+	return min(splitPass, stratumDrops**c.MaxRecallDrop)
 }
 
 func (r Rule) at(l level) Limit {
@@ -104,7 +112,8 @@ func (r *record) add(c *health.Counts, s *health.Sums) {
 
 // fault returns the gravest ground that the totals prove, or "". A loss of recall is the detector's to find.
 func (r *record) fault(c plan.Criteria, l level) plan.Ground {
-	if c.MinRecall != nil && above(r.sums.Misses, 1-*c.MinRecall).reaches(l.proof) {
+	// Whatever the incumbent catches and the candidate does not is a miss, so the comparison can prove it without audits.
+	if c.MinRecall != nil && (above(r.sums.Misses, 1-*c.MinRecall).reaches(l.proof) || r.loss(1-*c.MinRecall).reaches(l.proof)) {
 		return plan.GroundLowRecall
 	}
 	if c.MaxFalseRejectRate != nil && above(r.sums.Rejects, *c.MaxFalseRejectRate).reaches(l.proof) {
@@ -121,11 +130,14 @@ func (r *record) rises(c plan.Criteria, l level) bool {
 	return c.MaxRecallDrop != nil && above(r.sums.Rise, riseRule(c.FalseRejectRise()).at(l).Fail).reaches(l.proof)
 }
 
-// grossLoss returns the ground on which a line with no second opinion must return to the incumbent, or "". Neither
-// of its tests sees the two versions on the same parts, so neither withdraws one.
+// grossLoss returns the ground on which a line must return to the incumbent, or "". None of its tests is proof enough to
+// withdraw the version. A line with second opinions returns only if the incumbent seems to do better there.
 func (r *record) grossLoss(c plan.Criteria, threshold float64) plan.Ground {
 	switch {
 	case r.counts.Paired() > r.counts.Rejected.Judged+r.counts.Passed.Judged:
+		if c.MinRecall != nil && r.missesTooMany(*c.MinRecall, threshold) && above(r.sums.Recall, 0).reaches(threshold) {
+			return plan.GroundManyMisses
+		}
 	case c.MaxRecallDrop != nil && above(r.split(), splitHold).reaches(threshold):
 		return plan.GroundFewerCatches
 	case c.MinRecall != nil && r.missesTooMany(*c.MinRecall, threshold):
@@ -161,19 +173,50 @@ func (r *record) comparison() (b health.Balance, hidden float64) {
 	return b, wrong * max(0, rise.Against-rise.For)
 }
 
-// clearsReferences reports whether a line's labels outweigh the doubt of its references. A stratum's limit would not do,
-// since it allows more than the loss that they suggest.
-func (r *record) clearsReferences(c plan.Criteria) bool {
-	b, hidden := r.comparison()
-	return c.MaxRecallDrop == nil || below(b, *c.MaxRecallDrop, hidden).reaches(passThreshold(c))
-}
-
-// clearsTripwire reports whether labels show that the rejects which the candidate has dropped or added cost no defects
-// to speak of.
-func (r *record) clearsTripwire(threshold float64) bool {
+// clearance bets that the rejects which the candidate has dropped or added cost no defects to speak of.
+func (r *record) clearance() wealth {
 	b, hidden := r.comparison()
 	b.Base = r.sums.Recall.Base + r.sums.GoodRejects
-	return below(b, lostRejectsLimit, hidden).reaches(threshold)
+	return below(b, lostRejectsLimit, hidden)
+}
+
+// rulesOutGrossLoss reports whether a line's own labels show that the candidate catches over half of its defects.
+func (r *record) rulesOutGrossLoss(c plan.Criteria) bool {
+	compared, hidden := r.ownComparison()
+	audited := r.sums.Misses
+	audited.Base += GoodPartWorth * float64(r.counts.Neither.Labelled+r.counts.Passed.Labelled)
+	threshold := passThreshold(c)
+	return c.MaxRecallDrop != nil && below(compared, grossLimit, hidden).boldly().reaches(threshold) ||
+		r.sums.Misses.Base+r.sums.Rejects.Base > 0 && below(audited, grossLimit, 0).boldly().reaches(threshold) || passesAlone(c, r)
+}
+
+// ownComparison is comparison with each good part counted for a little, or a line with no defects could never pass.
+func (r *record) ownComparison() (b health.Balance, hidden float64) {
+	b, hidden = r.comparison()
+	b.Base += GoodPartWorth * r.sums.Rise.Base
+	return b, hidden
+}
+
+// onlyFinds reports whether many rejects have no label, and none of the many that have one is labelled good.
+func (r *record) onlyFinds() bool {
+	const many = 30
+	var sum health.Cell
+	for k, c := range r.counts.Cells() {
+		if !kind(k).clean() {
+			sum = health.Cell{Judged: sum.Judged + c.Judged, Labelled: sum.Labelled + c.Labelled, Defective: sum.Defective + c.Defective}
+		}
+	}
+	return sum.Labelled >= many && sum.Defective == sum.Labelled && 10*(sum.Judged-sum.Labelled) >= sum.Judged
+}
+
+// rise returns the balance of false rejects for passing. A lab that reports only its finds would hide them all, so its
+// unlabelled rejects count as good.
+func (r *record) rise() health.Balance {
+	if c := &r.counts; r.onlyFinds() {
+		unlabelled := func(c health.Cell) float64 { return float64(max(0, c.Judged-c.Labelled)) }
+		return health.Balance{Against: unlabelled(c.OnlyCandidate), For: unlabelled(c.OnlyIncumbent), Base: float64(c.Paired())}
+	}
+	return r.sums.Rise
 }
 
 // lateness sets the parts on which the candidate was late against those that the incumbent, at its own share, would
@@ -192,8 +235,8 @@ func (r *record) lateness() health.Balance {
 }
 
 // loss is the detector's bet to withdraw, as if all labels had come in one step.
-func (r *record) loss(l level) wealth {
+func (r *record) loss(limit float64) wealth {
 	b := r.sums.Recall
 	b.Wrong = max(0, b.Wrong+b.Lean)
-	return above(b, l.tolerated)
+	return above(b, limit)
 }

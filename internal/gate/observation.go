@@ -41,6 +41,8 @@ type Observation struct {
 	Late, Failed bool
 	// IncumbentLate says that the incumbent did either.
 	IncumbentLate bool
+	// Views counts the verdicts on it that have come so far.
+	Views int
 	// Weight is k for a part that carried reinspect because it was drawn with a chance of one in k. Otherwise it is zero.
 	Weight float64
 
@@ -48,6 +50,18 @@ type Observation struct {
 	Label, SecondLook Label
 	// Class is the kind of defect, as the fleet file names it, or empty.
 	Class string
+}
+
+// samePlace reports whether both count in the same window and totals.
+func (o *Observation) samePlace(other *Observation) bool {
+	return o.Line == other.Line && o.Wave == other.Wave && o.At.Equal(other.At)
+}
+
+// labelledAs returns the part with the other's labels.
+func (o *Observation) labelledAs(other *Observation) Observation {
+	part := *o
+	part.Label, part.SecondLook, part.Class = other.Label, other.SecondLook, other.Class
+	return part
 }
 
 // Opinion is what one version said of a part.

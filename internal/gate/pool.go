@@ -2,6 +2,7 @@ package gate
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -15,23 +16,49 @@ type Pool struct {
 	// tallies has pointers, since a large fleet's take 100 MB, which a growing slice would hold twice.
 	tallies []*health.Tally
 	index   map[health.Key]int
-	fleet   fleetDetectors
+	// senders is indexed like tallies.
+	senders []int
+	// undoubted has the totals that each line had when this pool learned of the doubt of its references.
+	undoubted map[fleet.LineID]record
+	fleet     fleetDetectors
 }
 
-// Take keeps a tally unless it is malformed, or the pool has a fuller one. It reports whether that changed anything.
-func (p *Pool) Take(t *health.Tally) bool {
+// Take is TakeFrom for a plant with one sender, whose tallies may come in any order.
+func (p *Pool) Take(t *health.Tally) bool { return p.TakeFrom(0, t, func(int) bool { return false }) }
+
+// TakeFrom keeps a sender's tally unless it is malformed, or the pool has a fuller one. Even that gives way if the new one
+// supersedes those of its sender: an agent that has lost its disk counts again from less, and its new parts must be heard.
+// It reports whether that changed anything.
+func (p *Pool) TakeFrom(sender int, t *health.Tally, supersedes func(sender int) bool) bool {
 	i, known := p.index[t.Key]
 	switch {
-	case !WellFormed(t), known && (p.tallies[i].Fuller(t) || p.tallies[i].Equal(t)):
+	case !WellFormed(t), known && (p.tallies[i].Equal(t) || p.tallies[i].Fuller(t) && !supersedes(p.senders[i])):
 		return false
 	case known:
-		*p.tallies[i] = *t
+		*p.tallies[i], p.senders[i] = *t, sender
 		return true
 	case p.index == nil:
 		p.index = map[health.Key]int{}
 	}
-	p.index[t.Key], p.tallies = len(p.tallies), append(p.tallies, new(*t))
+	p.index[t.Key], p.tallies, p.senders = len(p.tallies), append(p.tallies, new(*t)), append(p.senders, sender)
 	return true
+}
+
+// noteDoubts returns the totals that each line had when its references came to be in doubt.
+func (p *Pool) noteDoubts(h *hearing) map[fleet.LineID]record {
+	undoubted := map[fleet.LineID]record{}
+	for _, line := range h.Lines {
+		if h.References[line.ID].Outcome != health.ReferencesDoubt {
+			continue
+		}
+		before := p.undoubted[line.ID]
+		if before.counts.Parts() == 0 {
+			before = h.units[fleet.Scope(line.ID)].all
+		}
+		undoubted[line.ID] = before
+	}
+	p.undoubted = undoubted
+	return undoubted
 }
 
 // Len returns the number of tallies.
@@ -46,8 +73,8 @@ func WellFormed(t *health.Tally) bool {
 		ok = ok && min(cell.Judged, cell.Defective) >= 0 && cell.Defective <= cell.Labelled && max(cell.Judged, cell.Labelled) < most
 	}
 	fits := func(b *health.Balance) bool {
-		return min(b.Against, b.For, b.UnsureAgainst, b.UnsureFor) >= 0 &&
-			max(b.Against, b.For, math.Abs(b.Base), b.UnsureAgainst, b.UnsureFor, math.Abs(b.Wrong), math.Abs(b.Lean), math.Abs(b.Runs), math.Abs(b.BaseRuns)) < most
+		return min(b.Against, b.For, b.UnsureAgainst, b.UnsureFor, b.SkewedFor) >= 0 &&
+			max(b.Against, b.For, math.Abs(b.Base), b.UnsureAgainst, b.UnsureFor, b.SkewedFor, math.Abs(b.Wrong), math.Abs(b.Lean), math.Abs(b.Runs), math.Abs(b.BaseRuns)) < most
 	}
 	for _, b := range t.Sums.Balances() {
 		ok = ok && fits(b)
@@ -59,14 +86,21 @@ func WellFormed(t *health.Tally) bool {
 }
 
 // detect returns the fleet's detector, and then those of the classes by name.
-func (p *Pool) detect(now time.Duration) []finding {
-	var plants []*health.Tally
+func (p *Pool) detect(in *Input, now time.Duration) []finding {
+	plants := slices.Clone(in.Unheard)
 	for _, t := range p.tallies {
 		if isPlant(t.Scope) {
 			plants = append(plants, t)
 		}
 	}
-	return p.fleet.look(RecallByClass(plants...), now)
+	totals := RecallByClass(plants...)
+	totals.AllowedLoss = AllowedLoss(in.Criteria)
+	return p.fleet.look(totals, now)
 }
 
 func isPlant(s fleet.Scope) bool { return s.Kind() == "plant" }
+
+// Weight returns a number that moves whenever a line's sums gain labels that can prove something of its recall.
+func Weight(s *health.Sums) float64 {
+	return s.Recall.Base + s.Rise.Base + s.Misses.Base + s.Split.Against + s.Split.For
+}

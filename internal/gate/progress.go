@@ -2,9 +2,14 @@ package gate
 
 import (
 	"maps"
+	"math"
 
 	"kestrel/internal/health"
 )
+
+// nextToNothing is the share of the labelled defects under which a version is taken to be blind. Wrong labels cannot
+// explain that, since it would still catch the true defects.
+const nextToNothing = 0.02
 
 // progress is where a plant's windows so far have left its detectors. A late label changes an old window, so each
 // window keeps the progress after it, and the detectors run again from there.
@@ -18,49 +23,79 @@ type progress struct {
 }
 
 type scopeProgress struct {
-	Wrong    wrongLabels
-	Detector detector
+	Wrong wrongLabels
+	// Defects counts the recent labelled defects, and Caught those of them that the candidate rejected.
+	Defects, Caught float64
+	Detector        detector
 }
 
 type lineProgress struct {
 	Own    scopeProgress
 	Habits habits
+	// Parts counts the line's parts so far, and Views their views.
+	Parts, Views int64
+}
+
+// usualViews returns how many views a part of the line gets. Up to one part in ten may get one more, as when it is reworked.
+func (l *lineProgress) usualViews() int {
+	return int(math.Ceil(float64(l.Views)/float64(max(1, l.Parts)) - 0.1))
 }
 
 // step fills in what wrong labels could explain of a window's loss, and shows the window to the detector.
 func (p *scopeProgress) step(recall, rise *health.Balance, looks bool, l level) {
 	recall.Wrong = p.Wrong.explain(recall, rise, looks)
+	if p.Defects > 0 && p.Caught+1 <= nextToNothing*p.Defects {
+		recall.Wrong = min(0, recall.Wrong)
+	}
 	p.Detector.step(*recall, windowLength, l)
 }
 
+// noteCatches takes a window of a line or of the plant. A class has no such counts, since all of its labels may be wrong ones.
+func (p *scopeProgress) noteCatches(recall *health.Balance) {
+	p.Defects = fade*p.Defects + recall.Base
+	p.Caught = fade*p.Caught + recall.Base - recall.Against
+}
+
 // advance works out the window's sums, and the progress after it.
-func (w *window) advance(before *progress) {
+func (w *window) advance(before *progress, t *terms) {
 	p := &w.after
 	lines := append(p.Lines[:0], before.Lines...)
 	*p = *before
 	p.Lines = append(lines, make([]lineProgress, max(0, len(w.Lines)-len(lines)))...)
 	p.Classes = maps.Clone(before.Classes)
-	p.noteLooks(w)
+	var counted []*lineWindow
+	for i := range w.Lines {
+		if !t.line(i).Left {
+			counted = append(counted, &w.Lines[i])
+		}
+	}
+	p.noteLooks(counted)
 
 	w.sums, w.classes = health.Sums{}, map[string]health.Balance{}
-	tilt := w.tilt()
+	tilt := tiltOf(counted...)
 	for i := range w.Lines {
 		l, line := &w.Lines[i], &p.Lines[i]
-		if l.sums = (health.Sums{}); l.Parts <= 0 {
+		if l.sums = (health.Sums{}); l.Parts <= 0 || t.line(i).Left {
 			continue
 		}
-		s := scale{l, &line.Habits, p.Looks, tilt}
+		line.Parts, line.Views = line.Parts+l.Parts, line.Views+l.Views
+		s := scale{lineWindow: l, habits: &line.Habits, looks: p.Looks, tilt: tilt}
+		if w.Number >= t.line(i).Awaited {
+			s.views = line.usualViews()
+		}
 		l.sums = s.sums(w.classes)
 		line.Habits.learn(l)
-		if l.sums.Rise != (health.Balance{}) || l.sums.Recall != (health.Balance{}) {
-			line.Own.step(&l.sums.Recall, &l.sums.Rise, p.Looks, lineLevel)
+		if l.compared() {
+			line.Own.noteCatches(&l.sums.Recall)
+			line.Own.step(&l.sums.Recall, &l.sums.Rise, p.Looks, lineLevel.allowing(t.AllowedLoss))
 		}
 		w.sums.Add(&l.sums, 1)
 	}
 	if w.sums == (health.Sums{}) {
 		return
 	}
-	p.Plant.step(&w.sums.Recall, &w.sums.Rise, p.Looks, plantLevel)
+	p.Plant.noteCatches(&w.sums.Recall)
+	p.Plant.step(&w.sums.Recall, &w.sums.Rise, p.Looks, plantLevel.allowing(t.AllowedLoss))
 
 	for name := range p.Classes {
 		if _, named := w.classes[name]; !named { // its detector still takes the step
@@ -74,22 +109,22 @@ func (w *window) advance(before *progress) {
 		class := p.Classes[name]
 		// Any of the plant's wrong labels may name this class.
 		recall.Lean = w.sums.Recall.Lean
-		class.step(&recall, &w.sums.Rise, p.Looks, plantClassLevel)
+		class.step(&recall, &w.sums.Rise, p.Looks, plantClassLevel.allowing(t.AllowedLoss))
 		p.Classes[name], w.classes[name] = class, recall
 	}
 }
 
 // noteLooks decides whether second looks count in the window. They do while nearly all that were due have been given,
 // whichever version passed the part.
-func (p *progress) noteLooks(w *window) {
+func (p *progress) noteLooks(lines []*lineWindow) {
 	const nearlyAll, underWay = 0.8, 2
 	var given, behind bool
 	for _, k := range [...]kind{onlyIncumbent, onlyCandidate, neither, passed} {
 		p.Suspects[k] *= fade
 		p.Looked[k] *= fade
-		for i := range w.Lines {
-			p.Suspects[k] += w.Lines[i].Cells[k].Found.First
-			p.Looked[k] += w.Lines[i].Cells[k].Found.Looked
+		for _, l := range lines {
+			p.Suspects[k] += l.Cells[k].Found.First
+			p.Looked[k] += l.Cells[k].Found.Looked
 		}
 		given = given || p.Looked[k] > tiny
 		behind = behind || p.Looked[k]+underWay < nearlyAll*p.Suspects[k]

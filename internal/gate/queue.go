@@ -2,6 +2,7 @@ package gate
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 )
 
@@ -13,6 +14,9 @@ const (
 	WantNothing Want = ""
 	// WantSecondLook is for a part that was labelled defective although a version passed it.
 	WantSecondLook Want = "second_look"
+	// WantDecoy is for a disagreement that was labelled good. Listed among the second looks, it keeps an inspector from
+	// knowing their first label. The gate ignores the answer.
+	WantDecoy Want = "decoy"
 	// WantDisagreement is for a part that only one version rejected.
 	WantDisagreement Want = "disagreement"
 	// WantReject is for a part that every version which scored it rejected.
@@ -26,6 +30,8 @@ func (o Observation) Want() Want {
 	switch {
 	case o.Label == Defective && o.SecondLook == Unlabelled && passed:
 		return WantSecondLook
+	case o.Label == Good && o.SecondLook == Unlabelled && passed && rejected:
+		return WantDecoy
 	case o.Label != Unlabelled || !rejected:
 		return WantNothing
 	case passed:
@@ -44,7 +50,7 @@ type Waiting[T any] struct {
 }
 
 // Queue returns at most n parts, in the order in which a lab should inspect them. Second looks come first, since a
-// loss is not proven without them. Then one part in ten is a reject, and the others are disagreements, for as long as
+// loss is not proven without them, shuffled with as many decoys. Then one part in ten is a reject, and the others are disagreements, for as long as
 // both kinds last.
 func Queue[T any](waiting []Waiting[T], n int) []Waiting[T] {
 	const rejectEvery = 10
@@ -55,7 +61,10 @@ func Queue[T any](waiting []Waiting[T], n int) []Waiting[T] {
 	for _, kind := range kinds {
 		slices.SortFunc(kind, func(a, b Waiting[T]) int { return cmp.Compare(a.Draw, b.Draw) })
 	}
-	queue, disagreements, rejects := kinds[WantSecondLook], kinds[WantDisagreement], kinds[WantReject]
+	looks, decoys, disagreements, rejects := kinds[WantSecondLook], kinds[WantDecoy], kinds[WantDisagreement], kinds[WantReject]
+	queue := slices.Concat(looks, decoys[:min(len(decoys), len(looks))])
+	// The decoys are those with the lowest draws, so the order must not go by those.
+	slices.SortFunc(queue, func(a, b Waiting[T]) int { return cmp.Compare(bits.Reverse64(a.Draw), bits.Reverse64(b.Draw)) })
 	for turn := 1; len(queue) < n && len(disagreements)+len(rejects) > 0; turn++ {
 		if len(disagreements) == 0 || turn%rejectEvery == 0 && len(rejects) > 0 {
 			queue, rejects = append(queue, rejects[0]), rejects[1:]

@@ -39,3 +39,22 @@ func TestQueueIsBlindToTheDirectionOfADisagreement(t *testing.T) {
 		t.Errorf("%.3f of the listed disagreements go against the candidate, but 0.75 of all do", share)
 	}
 }
+
+func TestASecondLookDoesNotTellTheFirstLabel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var waiting []Waiting[Observation]
+	for i := range 2000 {
+		o := Observation{Candidate: Pass, Incumbent: Reject, Label: LabelOf(i%20 == 0)}
+		waiting = append(waiting, Waiting[Observation]{o, o.Want(), random.Uint64()})
+	}
+	queue := Queue(waiting, len(waiting))
+	defects := func(some []Waiting[Observation]) (n int64) {
+		for _, w := range some {
+			n += one(w.Part.Label == Defective)
+		}
+		return n
+	}
+	if first := defects(queue[:min(100, len(queue))]); len(queue) != 200 || defects(queue) != 100 || first < 35 || first > 65 {
+		t.Errorf("%d parts are listed, with %d of the 100 defects, and %d among the first 100", len(queue), defects(queue), first)
+	}
+}

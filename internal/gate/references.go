@@ -91,20 +91,20 @@ func (t *ReferenceTest) Judge(line fleet.LineID, c plan.Criteria) (health.Refere
 		return health.ReferencesTooFew, nil
 	}
 	imported, earlier, own := t.weigh(t.Imported, false), t.weigh(t.Earlier, true), t.weigh(t.Incumbent, true)
-	fair := imported.plus(earlier)
+	fair, allowed := imported.plus(earlier), AllowedLoss(c)
 	switch {
-	case imported.loses(lineLevel.tolerated, lineLevel.proof):
+	case imported.loses(lineLevel.tolerated+allowed, lineLevel.proof):
 		return health.ReferencesLoss, referenceAlarm(line, "", imported)
-	case fair.loses(lineLevel.tolerated, lineLevel.proof):
+	case fair.loses(lineLevel.tolerated+allowed, lineLevel.proof):
 		return health.ReferencesLoss, referenceAlarm(line, "", fair)
-	case own.loses(grossReferenceLoss, lineLevel.proof):
+	case own.loses(grossReferenceLoss+allowed, lineLevel.proof):
 		return health.ReferencesLoss, referenceAlarm(line, "", own)
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.classes)) {
 		class := t.weigh(t.classes[name].Imported, false).plus(t.weigh(t.classes[name].Earlier, false))
 		// Any of the wrongly labelled images may name this class.
 		class.Wrong = earlier.Wrong
-		if class.loses(lineClassLevel.tolerated, lineClassLevel.proof) {
+		if class.loses(lineClassLevel.tolerated+allowed, lineClassLevel.proof) {
 			return health.ReferencesLoss, referenceAlarm(line, name, class)
 		}
 	}

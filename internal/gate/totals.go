@@ -21,9 +21,11 @@ type waveTotals struct {
 // totals is the running totals of a line or a plant in one wave, and what of them may leave the plant.
 type totals struct {
 	Now health.Counts
-	// Parts counts the parts in Now, and Labels every label, second look and correction.
+	// Parts counts the parts in Now, and Labels the labels, second looks and corrections that have made whole batches.
 	Parts, Labels int64
-	// Out may leave the plant. Its counts are those at a whole number of batches, and its sums those at SumsAt labels.
+	// Held has those of a line that have yet to make one.
+	Held []labelling
+	// Out may leave the plant. Its counts of parts are those at a whole number of batches, and all else is as of SumsAt labels.
 	Out    health.Tally
 	SumsAt int64
 	// Kept is the sum of the windows that have been dropped, and sums that of all.
@@ -107,18 +109,10 @@ func (t *totals) count(o *Observation, n int64) {
 	c.Defective += n * one(o.defective())
 }
 
-// update takes a change to n like parts, and lets each whole batch of parts, or of labels, out.
+// update takes a change to n like parts, and lets each whole batch of parts out.
 func (t *totals) update(before, after *Observation, n int64) {
 	t.count(before, -n)
 	t.count(after, n)
-	batches := t.Labels / health.Batch
-	if _, scored := after.kind(); scored {
-		// A label that is taken back counts too, or HQ would go on deciding by it on a line that gets no more.
-		t.Labels += n * one(before.Label != after.Label || after.Label != Unlabelled && before.SecondLook != after.SecondLook)
-	}
-	if t.Labels/health.Batch > batches {
-		copyLabels(&t.Out.Counts, &t.Now)
-	}
 	if t.Parts >= t.Out.Counts.Parts()+health.Batch {
 		labels := t.Out.Counts
 		t.Out.Counts = t.Now
@@ -133,27 +127,14 @@ func copyLabels(to, from *health.Counts) {
 	}
 }
 
-// release lets the sums out if a batch of labels has come since they last left.
-func (t *totals) release(classes map[string]health.Balance) {
-	if t.Labels < t.SumsAt+health.Batch {
-		return
-	}
-	t.SumsAt = t.Labels
-	t.Out.Labels = t.Labels - t.Labels%health.Batch
-	t.Out.Sums, t.Out.Classes = t.sums.Rounded(), nil
-	for _, name := range slices.Sorted(maps.Keys(classes)) {
-		t.Out.Classes = append(t.Out.Classes, health.ClassSums{Class: name, Recall: classes[name].Rounded()})
-	}
-}
-
 // Tallies returns all that may leave the plant of a rollout, in a fixed order. Their lists must not be changed.
-func (w *Watch) Tallies(rollout plan.Epoch) []health.Tally {
+func (w *Watch) Tallies(rollout plan.Epoch, c plan.Criteria) []health.Tally {
 	if len(w.Lines) == 0 {
 		return nil
 	}
-	p, plant := w.refresh(), fleet.Scope(w.Lines[0].Plant())
+	w.release()
+	plant := fleet.Scope(w.Lines[0].Plant())
 	var tallies []health.Tally
-	var labels int64
 	add := func(t *totals, scope fleet.Scope, wave int) {
 		if t.Out.Labels > 0 || t.Out.Counts != (health.Counts{}) {
 			t.Out.Key = health.Key{Scope: scope, Rollout: rollout, Wave: wave}
@@ -162,20 +143,15 @@ func (w *Watch) Tallies(rollout plan.Epoch) []health.Tally {
 	}
 	for _, number := range slices.Sorted(maps.Keys(w.Waves)) {
 		wave := w.Waves[number]
-		labels += wave.Plant.Labels
-		wave.Plant.release(wave.classes)
 		add(&wave.Plant, plant, number)
 		for i := range wave.Lines {
-			wave.Lines[i].release(nil)
 			add(&wave.Lines[i], fleet.Scope(w.Lines[i]), number)
 		}
-	}
-	if labels >= w.Doubts.Labels+health.Batch {
-		w.Doubts = health.Tally{Labels: labels, Doubts: w.doubts(p)}
 	}
 	doubts := health.Tally{Key: health.Key{Scope: plant, Rollout: rollout}, Doubts: slices.Clone(w.Doubts.Doubts)}
 	doubts.Labels = w.Doubts.Labels - w.Doubts.Labels%health.Batch
 	for _, t := range w.Tripwire.Trips {
+		t.Doubt.Cleared = t.cleared(c)
 		doubts.Doubts = append(doubts.Doubts, t.Doubt)
 	}
 	if doubts.Labels > 0 || len(doubts.Doubts) > 0 {
@@ -206,7 +182,11 @@ func Summarize(rollout plan.Epoch, wave int, lines map[fleet.LineID]health.Count
 		for _, t := range w.totals(&Observation{Line: line, Wave: wave}) {
 			t.Now.Add(&health.Counts{Late: counts.Late, Errors: counts.Errors, IncumbentLate: counts.IncumbentLate, LateSeconds: counts.LateSeconds})
 			t.Out.Counts = t.Now
+			for _, c := range cells {
+				t.Labels += c.Labelled
+			}
 		}
 	}
-	return w.Tallies(rollout)
+	w.Due = true
+	return w.Tallies(rollout, plan.DefaultCriteria())
 }

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -26,28 +27,41 @@ type Tripwire struct {
 	Trips []trip
 }
 
+// trip is a disagreement that labels must explain. A model with fewer false rejects sets its wire off in every wave, and
+// that is the same trip for as long as the disagreement gets no worse.
 type trip struct {
+	// Doubt has the latest wave in which the wire went off.
 	Doubt health.Doubt
-	// Serving says that the candidate was giving the verdicts.
+	// Serving says that the candidate has given verdicts since then, in that wave.
 	Serving bool
+	// Since has each line's parts from after At in the wave From. Labels on earlier parts say nothing of what set the wire off.
+	From  int
+	At    time.Time
+	Since map[fleet.LineID]*lineWindow
+	// Clearance is the ln E that the candidate loses next to none of those parts' defects, as of the last batch of labels.
+	Clearance float64
+	// Seen counts those parts by kind, and Worse is a wire whose limits lie above what they have shown.
+	Seen  [neither + 1]float64
+	Worse wire
 }
+
+// worsens returns the ground on which the parts show a disagreement beyond the one that tripped, if they do.
+func (t *trip) worsens(k kind, n int64) plan.Ground {
+	t.Seen[k] += float64(n)
+	rejects := t.Seen[both] + t.Seen[onlyIncumbent] + t.Seen[onlyCandidate]
+	lost := t.Seen[onlyIncumbent] - t.Seen[onlyCandidate]
+	return t.Worse.step(k, n, max(0, lost)/max(1, rejects), max(0, -lost)/max(1, rejects+t.Seen[neither]))
+}
+
+func (t *trip) cleared(c plan.Criteria) bool { return t.Clearance >= passThreshold(c) }
+
+func (t *trip) covers(line fleet.LineID) bool { return t.Doubt.Line == "" || t.Doubt.Line == line }
 
 // wire is two bets that start afresh whenever they are behind, so that a long good past cannot hide a change.
 type wire struct {
 	Lost, Extra wealth
 	Tripped     bool
 }
-
-// What one part of each paired kind adds to each bet.
-var (
-	lostGains = [...]wealth{
-		both: bet(0, 0, lostRejectsLimit, 1), onlyIncumbent: bet(1, 0, lostRejectsLimit, 1), onlyCandidate: bet(0, 1, lostRejectsLimit, 1), neither: {},
-	}
-	extraGains = [...]wealth{
-		both: bet(0, 0, extraRejectsLimit, 1), onlyIncumbent: bet(0, 1, extraRejectsLimit, 1), onlyCandidate: bet(1, 0, extraRejectsLimit, 1),
-		neither: bet(0, 0, extraRejectsLimit, 1),
-	}
-)
 
 // Judge takes n like parts of a rollout, roughly in their order. A negative n takes them back.
 func (t *Tripwire) Judge(o *Observation, n int64) {
@@ -63,26 +77,83 @@ func (t *Tripwire) Judge(o *Observation, n int64) {
 		line = &wire{}
 		t.Lines[o.Line] = line
 	}
-	if ground := line.step(k, n); ground != "" {
-		t.note(trip{health.Doubt{Line: o.Line, Ground: ground, Wave: o.Wave}, !o.Shadow})
+	for i := range t.Trips {
+		if old := &t.Trips[i]; old.covers(o.Line) {
+			if ground := old.worsens(k, n); ground != "" {
+				*old = newTrip(old.Doubt.Line, ground, o)
+			}
+		}
 	}
-	if ground := t.Plant.step(k, n); ground != "" {
-		t.note(trip{health.Doubt{Ground: ground, Wave: o.Wave}, !o.Shadow})
+	if ground := line.step(k, n, 0, 0); ground != "" {
+		t.note(newTrip(o.Line, ground, o))
 	}
+	if ground := t.Plant.step(k, n, 0, 0); ground != "" {
+		t.note(newTrip("", ground, o))
+	}
+	// A line may leave its shadow within a wave.
+	for i := range t.Trips {
+		if tripped := &t.Trips[i]; !o.Shadow && tripped.Doubt.Wave == o.Wave && tripped.covers(o.Line) {
+			tripped.Serving = true
+		}
+	}
+}
+
+func newTrip(line fleet.LineID, ground plan.Ground, o *Observation) trip {
+	return trip{Doubt: health.Doubt{Line: line, Ground: ground, Wave: o.Wave}, From: o.Wave, At: o.At}
+}
+
+// count adds n parts like o to the trips that they follow, or takes them out if n is negative.
+func (t *Tripwire) count(o *Observation, n int64) {
+	for i := range t.Trips {
+		tripped := &t.Trips[i]
+		later := o.Wave > tripped.From || o.Wave == tripped.From && o.At.After(tripped.At)
+		if !later || !tripped.covers(o.Line) {
+			continue
+		}
+		if tripped.Since == nil {
+			tripped.Since = map[fleet.LineID]*lineWindow{}
+		}
+		if tripped.Since[o.Line] == nil {
+			tripped.Since[o.Line] = &lineWindow{}
+		}
+		tripped.Since[o.Line].count(o, n)
+	}
+}
+
+// weighTrip works out a trip's clearance.
+func (w *Watch) weighTrip(t *trip, looks bool) {
+	var since record
+	for i, id := range w.Lines {
+		if l := t.Since[id]; l != nil && !w.Terms.line(i).Left {
+			s := scale{lineWindow: l, habits: &habits{}, looks: looks}
+			since.sums.Add(new(s.sums(map[string]health.Balance{})), 1)
+		}
+	}
+	t.Clearance = since.clearance().lnE()
 }
 
 func (t *Tripwire) note(latest trip) {
-	t.Trips = append(slices.DeleteFunc(t.Trips, func(old trip) bool { return old.Doubt.Line == latest.Doubt.Line }), latest)
+	switch i := slices.IndexFunc(t.Trips, func(old trip) bool { return old.Doubt.Line == latest.Doubt.Line }); {
+	case i < 0:
+		t.Trips = append(t.Trips, latest)
+	case t.Trips[i].Doubt.Ground == latest.Doubt.Ground:
+		t.Trips[i].Doubt, t.Trips[i].Serving = latest.Doubt, false
+	default:
+		t.Trips[i] = latest
+	}
 }
 
-// step returns the ground on which the parts trip the wire, if they do.
-func (w *wire) step(k kind, n int64) plan.Ground {
+// step returns the ground on which the parts trip the wire, if they do. Its limits are raised by the given shares.
+func (w *wire) step(k kind, n int64, lostMore, extraMore float64) plan.Ground {
 	if w.Tripped {
 		return ""
 	}
+	dropped, added := float64(one(k == onlyIncumbent)), float64(one(k == onlyCandidate))
+	lost := bet(dropped, added, float64(one(k != neither))*(lostRejectsLimit+lostMore), 1)
+	extra := bet(added, dropped, extraRejectsLimit+extraMore, 1)
 	for i := range stakes {
-		w.Lost[i] = max(0, w.Lost[i]+float64(n)*lostGains[k][i])
-		w.Extra[i] = max(0, w.Extra[i]+float64(n)*extraGains[k][i])
+		w.Lost[i] = max(0, w.Lost[i]+float64(n)*lost[i])
+		w.Extra[i] = max(0, w.Extra[i]+float64(n)*extra[i])
 	}
 	switch {
 	case k == onlyIncumbent && w.Lost.reaches(tripwireThreshold):
@@ -96,8 +167,8 @@ func (w *wire) step(k kind, n int64) plan.Ground {
 }
 
 // serving returns the trips that must take the candidate out of service. One of the whole plant covers those of its lines.
-func (t *Tripwire) serving() []trip {
-	trips := slices.DeleteFunc(slices.Clone(t.Trips), func(old trip) bool { return !old.Serving || old.Doubt.Wave != t.Wave })
+func (t *Tripwire) serving(c plan.Criteria) []trip {
+	trips := slices.DeleteFunc(slices.Clone(t.Trips), func(old trip) bool { return !old.Serving || old.Doubt.Wave != t.Wave || old.cleared(c) })
 	if i := slices.IndexFunc(trips, func(t trip) bool { return t.Doubt.Line == "" }); i >= 0 {
 		return trips[i : i+1]
 	}

@@ -1,9 +1,11 @@
 package gate
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -42,5 +44,63 @@ func TestTripwireIsQuietForLongAndThenQuick(t *testing.T) {
 			}
 			t.Errorf("no alarm within %d parts", tc.within)
 		})
+	}
+}
+
+func TestATripInShadowTakesTheLineOutOfServiceOnceItServes(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	for range 60 {
+		l.Update(Observation{}, l.placed(Observation{Candidate: Pass, Incumbent: Reject, Shadow: true}))
+	}
+	if alarms := l.Check(plan.DefaultCriteria(), 1); len(alarms) > 0 || len(l.Tripwire.Trips) == 0 {
+		t.Fatalf("in shadow: %+v", alarms)
+	}
+	if l.quiet(1); len(l.Check(plan.DefaultCriteria(), 1)) != 1 {
+		t.Error("the line serves on")
+	}
+}
+
+func TestOnlyLabelsOnLaterPartsClearATrip(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	l.work(20, 1, 1)
+	l.add(60, 100, with(droppedReject, func(o *Observation) { o.Label = Unlabelled }))
+	cleared := func() bool {
+		all := doubts(l.Watch)
+		return len(all) > 0 && !slices.ContainsFunc(all, func(d health.Doubt) bool { return !d.Cleared })
+	}
+	if len(l.Tripwire.Trips) == 0 || cleared() {
+		t.Fatalf("got the doubts %+v", doubts(l.Watch))
+	}
+	if l.add(100, 100, droppedReject); !cleared() {
+		t.Errorf("after labels on later parts: %+v", doubts(l.Watch))
+	}
+	if l.add(30, 400, lostDefect); cleared() {
+		t.Error("lost defects have not brought it back")
+	}
+}
+
+func TestAClearedTripStaysSoUntilTheDisagreementGrows(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	// work has the candidate pass so many in ten of the incumbent's rejects.
+	work := func(dropped int, label Label) []*Alarm {
+		for range 40 {
+			l.add(dropped, 100, with(droppedReject, func(o *Observation) { o.Label = label }))
+			l.add(10-dropped, 100, with(jointReject, func(o *Observation) { o.Label = label }))
+		}
+		doubts(l.Watch)
+		return l.Check(plan.DefaultCriteria(), l.next.Wave)
+	}
+	if len(work(4, Unlabelled)) != 1 {
+		t.Fatal("no trip")
+	}
+	if l.next.Wave++; len(work(4, Unlabelled)) != 1 {
+		t.Error("a trip that no label has cleared lets the line serve in the next wave")
+	}
+	work(4, Good)
+	if l.next.Wave++; len(work(4, Unlabelled)) != 0 || !doubts(l.Watch)[0].Cleared {
+		t.Errorf("the same disagreement needs new labels: %+v", doubts(l.Watch))
+	}
+	if len(work(10, Unlabelled)) != 1 || doubts(l.Watch)[0].Cleared {
+		t.Errorf("old labels clear a version that has gone blind: %+v", doubts(l.Watch))
 	}
 }

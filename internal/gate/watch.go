@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// keptWindows is three days of production. A label on an older part counts for nothing.
-	keptWindows = 432
+	// keptWindows is a week of production, which is a plant's usual retention. A label on an older part counts for nothing.
+	keptWindows = 1008
 	// quietWindows is the age at which a window gives up what it needs only while it changes.
 	quietWindows = 6
 )
@@ -37,9 +37,12 @@ type saved struct {
 	Before progress
 	// Waves has the totals of each wave, by its number.
 	Waves map[int]*waveTotals
-	// Doubts is the plant's tally of wave zero, as it last left the plant.
+	// Doubts has the plant's doubts and lists of lines, as of the last batch of labels.
 	Doubts   health.Tally
 	Tripwire Tripwire
+	// Due says that the totals which may leave the plant have yet to take in a batch of labels.
+	Due   bool
+	Terms terms
 }
 
 // Update takes a change to one part. before is the zero Observation for a new part, and after for one that no longer counts.
@@ -54,9 +57,12 @@ func (w *Watch) Update(before, after Observation) {
 	if l == nil {
 		return
 	}
+	var pairs int64
 	if after.Label != Unlabelled && (was != is || before.Label != after.Label) {
-		l.chain(&after)
+		pairs = l.chain(&after)
+		l.pair(&after, pairs)
 	}
+	w.batch(&before, &after, 1, pairs)
 	if (after.Late || after.Failed) && !before.Late && !before.Failed && l.firstLateIn(after.At) {
 		for _, t := range w.totals(&after) {
 			t.Now.LateSeconds++
@@ -66,11 +72,15 @@ func (w *Watch) Update(before, after Observation) {
 
 // UpdateMany is Update for n like parts that came in no runs, except that it leaves the tripwire to the caller. It lets a
 // simulation run weeks of a fleet.
-func (w *Watch) UpdateMany(before, after *Observation, n int64) { w.count(before, after, n) }
+func (w *Watch) UpdateMany(before, after *Observation, n int64) {
+	if w.count(before, after, n) != nil {
+		w.batch(before, after, n, 0)
+	}
+}
 
 // count returns the share of a window that the parts are now in, or nil.
 func (w *Watch) count(before, after *Observation, n int64) *lineWindow {
-	if before.Line != "" && after.Line != "" && (before.Line != after.Line || before.Wave != after.Wave || !before.At.Equal(after.At)) {
+	if before.Line != "" && after.Line != "" && !before.samePlace(after) {
 		w.count(before, &Observation{}, n)
 		before = &Observation{}
 	}
@@ -87,6 +97,8 @@ func (w *Watch) count(before, after *Observation, n int64) *lineWindow {
 	}
 	l.count(before, -n)
 	l.count(after, n)
+	w.Tripwire.count(before, -n)
+	w.Tripwire.count(after, n)
 	for _, t := range w.totals(part) {
 		t.update(before, after, n)
 	}
@@ -107,7 +119,7 @@ func (w *Watch) line(id fleet.LineID) int {
 
 // lineWindow returns the part's place, and marks its window as changed. Only a new part may begin a window.
 func (w *Watch) lineWindow(o *Observation, isNew bool) *lineWindow {
-	number := o.At.UnixMilli() / windowLength.Milliseconds()
+	number := windowAt(o.At)
 	i := len(w.Windows) - 1
 	for i >= 0 && (w.Windows[i].Number != number || w.Windows[i].Wave != o.Wave) {
 		i--
@@ -145,7 +157,8 @@ func (w *Watch) begin(next *window) {
 			}
 		}
 	}
-	w.Windows = append(w.Windows, next)
+	// A line whose labels have stopped must drop off the list of labelled lines.
+	w.Windows, w.Due = append(w.Windows, next), true
 }
 
 // refresh runs the detectors over the windows from the oldest that has changed, and returns where that leaves them.
@@ -157,7 +170,7 @@ func (w *Watch) refresh() *progress {
 	for _, changed := range w.Windows[w.current:] {
 		totals := w.wave(changed.Wave)
 		totals.add(changed, -1)
-		changed.advance(p)
+		changed.advance(p, &w.Terms)
 		totals.add(changed, 1)
 		p = &changed.after
 	}

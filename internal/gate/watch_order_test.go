@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 )
 
 // judge gives the watch a part and the 49 good ones after it.
@@ -101,7 +102,7 @@ func TestSparseAuditsThatFindMissesCount(t *testing.T) {
 	}
 	r := canary(health.Counts{})
 	r.Criteria.MinRecall, r.Criteria.MinLabelledDefects, r.Criteria.MaxLateFraction = new(0.9), 10, nil
-	r.tallies = w.Tallies(7)
+	r.tallies = w.Tallies(7, plan.DefaultCriteria())
 	if d := r.decide(); d.Outcome != RollBack {
 		t.Errorf("got %v: %s", d.Outcome, d.Reason)
 	}

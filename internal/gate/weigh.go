@@ -10,6 +10,8 @@ import (
 const (
 	// mostWrong is the largest share of wrong labels that it allows for where nothing measures that share.
 	mostWrong = 0.06
+	// mostWrongTwice is that share among the labels that a second look has confirmed.
+	mostWrongTwice = mostWrong * mostWrong
 	// mostWrongMeasured caps the measured share in a plant that sends no second looks. The measure is an upper bound,
 	// and a loose one where the candidate rejects little that the incumbent passes.
 	mostWrongMeasured = 0.2
@@ -55,7 +57,9 @@ type scale struct {
 	// first labels count.
 	looks bool
 	// tilt is the plant's in the window.
-	tilt float64
+	tilt tilt
+	// views is how many views a part needs for a pass to be final. It is zero once no more records are awaited.
+	views int
 }
 
 // coverage returns the lowest share labelled among the kinds. An empty cell has its usual share: otherwise the windows
@@ -83,7 +87,7 @@ func (s *scale) judged(of ...kind) float64 {
 // sample is what labels would show of some parts.
 type sample struct {
 	defects, goods float64
-	// unsure is those of the defects that wait for a second look.
+	// unsure is those of the defects that wait for a second look, or for a further view.
 	unsure               float64
 	defectRuns, goodRuns float64
 }
@@ -113,6 +117,9 @@ func (s *scale) sample(share float64, of ...kind) (sum sample) {
 			continue
 		}
 		defects, unsure := s.found(c.Found, weight)
+		for views := 1; views < s.views; views++ {
+			unsure = min(defects, unsure+weight*s.Missed[viewed{k, views}])
+		}
 		goods := weight*c.Labelled - defects
 		// A run is as long as its labelled parts, and counts with their weight.
 		extra := func(part float64, pairs int64) float64 {
@@ -183,6 +190,7 @@ func (s *scale) compare(sums *health.Sums, classes map[string]health.Balance) {
 		Against: dropped.defects, For: added.defects, Base: defects, UnsureAgainst: dropped.unsure, UnsureFor: added.unsure,
 		Runs: dropped.defectRuns + added.defectRuns, BaseRuns: dropped.defectRuns + added.defectRuns + joint.defectRuns,
 	}
+	shares.doubt(&sums.Recall)
 	if !s.looks && s.Shadowed > 0 {
 		sums.Recall.Lean = mostLean * dropped.goods * float64(s.Shadowed) / max(1, s.judged(onlyIncumbent))
 	}
@@ -196,6 +204,7 @@ func (s *scale) compare(sums *health.Sums, classes map[string]health.Balance) {
 		var b health.Balance
 		b.Against, b.UnsureAgainst = s.found(found[onlyIncumbent], s.weight(onlyIncumbent, shares.dropped))
 		b.For, b.UnsureFor = s.found(found[onlyCandidate], s.weight(onlyCandidate, shares.added))
+		shares.doubt(&b)
 		caught, _ := s.found(found[both], s.weight(both, share))
 		b.Base = b.Against + b.For + caught
 		// Runs are not followed by class. Any of the window's runs may be this class's.
@@ -221,7 +230,7 @@ func (s *scale) floors(sums *health.Sums, rejects, passes []kind) {
 	// Nearly all passes are good, so a small share of wrong labels on them can outnumber the true misses.
 	wrong := mostWrong
 	if s.looks {
-		wrong *= mostWrong
+		wrong = mostWrongTwice
 	}
 	sums.Misses.Add(&health.Balance{
 		Against: missed.defects, Base: missed.defects + caught.defects, UnsureAgainst: missed.unsure,
@@ -258,7 +267,11 @@ func (w *wrongLabels) explain(recall, rise *health.Balance, looks bool) float64 
 		// The past says too little just after a careless shift has begun.
 		share = max(share, recall.For/(rise.Against+1))
 	}
-	if looks {
+	switch {
+	case looks:
+		return fewer * min(share, mostWrongTwice)
+	case 2*(recall.Against-recall.For) > recall.Base:
+		// A version that goes blind rejects too little for a measure, and that must not excuse it.
 		return fewer * min(share, mostWrong)
 	}
 	return fewer * min(share, mostWrongMeasured)

@@ -10,6 +10,8 @@ import (
 // rate and the share labelled both change with time.
 const windowLength = 10 * time.Minute
 
+func windowAt(t time.Time) int64 { return t.UnixMilli() / windowLength.Milliseconds() }
+
 // kind is an index into health.Counts.Cells.
 type kind int
 
@@ -72,11 +74,19 @@ type lineWindow struct {
 	Shadowed int64
 	// Compared counts the labelled parts that both versions scored and one or both rejected. It is not weighted.
 	Compared int64
-	// Parts came from First to Last, in Unix milliseconds.
-	Parts, First, Last int64
+	// Parts came from First to Last, in Unix milliseconds, and have had so many Views.
+	Parts, First, Last, Views int64
+	// Missed counts the labelled defects that a version passed.
+	Missed map[viewed]float64
 
 	recent *recent
 	sums   health.Sums
+}
+
+// viewed is the parts of one kind that have had so many views.
+type viewed struct {
+	Kind  kind
+	Views int
 }
 
 // recent is what a window needs only while it changes. Losing it cuts a run, or a late second, in two.
@@ -119,6 +129,7 @@ func (l *lineWindow) count(o *Observation, n int64) {
 		l.First, l.Last = at, at
 	}
 	l.Parts, l.First, l.Last = l.Parts+n, min(l.First, at), max(l.Last, at)
+	l.Views += n * int64(o.Views)
 	c := &l.Cells[k]
 	c.Judged += n
 	if k == onlyIncumbent && o.Shadow {
@@ -136,6 +147,12 @@ func (l *lineWindow) count(o *Observation, n int64) {
 		return
 	}
 	c.Found.add(o, weight)
+	if o.Views > 0 && (o.Candidate == Pass || o.Incumbent == Pass) {
+		if l.Missed == nil {
+			l.Missed = map[viewed]float64{}
+		}
+		l.Missed[viewed{k, o.Views}] += weight
+	}
 	if o.Class == "" || k >= neither {
 		return
 	}
@@ -148,6 +165,11 @@ func (l *lineWindow) count(o *Observation, n int64) {
 	l.Classes[o.Class][k].add(o, weight)
 }
 
+// compared reports whether labels compare the versions in the window. It needs the derived sums.
+func (l *lineWindow) compared() bool {
+	return l.sums.Rise != (health.Balance{}) || l.sums.Recall != (health.Balance{})
+}
+
 func (l *lineWindow) lately() *recent {
 	if l.recent == nil {
 		l.recent = &recent{lateSeconds: map[int64]bool{}}
@@ -155,16 +177,29 @@ func (l *lineWindow) lately() *recent {
 	return l.recent
 }
 
-// chain notes a newly labelled part in the runs of its cell. The window's own pace says how long the gap of a run is.
-func (l *lineWindow) chain(o *Observation) {
+// chain notes a newly labelled part in the runs of its cell, and returns how many more pairs of parts share a run. The
+// window's own pace says how long the gap of a run is.
+func (l *lineWindow) chain(o *Observation) (pairs int64) {
 	k, scored := o.kind()
 	at, gap := o.At.UnixMilli(), gapParts*(l.Last-l.First)/max(1, l.Parts-1)
 	switch {
 	case !scored:
 	case o.Label == Defective:
-		l.Cells[k].DefectPairs += l.lately().defects[k].add(at, gap)
+		pairs = l.lately().defects[k].add(at, gap)
 	case o.Label == Good && !k.clean():
-		l.Cells[k].GoodPairs += l.lately().goods[k].add(at, gap)
+		pairs = l.lately().goods[k].add(at, gap)
+	}
+	return pairs
+}
+
+// pair adds pairs of parts like o that came in one run.
+func (l *lineWindow) pair(o *Observation, pairs int64) {
+	switch k, scored := o.kind(); {
+	case !scored:
+	case o.Label == Defective:
+		l.Cells[k].DefectPairs += pairs
+	case o.Label == Good:
+		l.Cells[k].GoodPairs += pairs
 	}
 }
 

@@ -29,9 +29,12 @@ type Balance struct {
 	Against float64 `json:"against,omitempty"`
 	For     float64 `json:"for,omitempty"`
 	Base    float64 `json:"base,omitempty"`
-	// UnsureAgainst and UnsureFor are those of Against and For that still wait for a second look.
+	// UnsureAgainst and UnsureFor are those of Against and For that still wait for a second look or a further view.
+	// UnsureAgainst also has what rests only on weights that the order of the labels could have skewed.
 	UnsureAgainst float64 `json:"unsure_against,omitempty"`
 	UnsureFor     float64 `json:"unsure_for,omitempty"`
+	// SkewedFor is the further part of For that rests only on such weights. It counts against an alarm, and not for a pass.
+	SkewedFor float64 `json:"skewed_for,omitempty"`
 	// Wrong is how much of Against - For wrong labels could explain, and Lean how much more inspectors could who lean
 	// towards the verdict that they have seen.
 	Wrong float64 `json:"wrong,omitempty"`
@@ -48,6 +51,7 @@ func (b *Balance) Add(other *Balance, times float64) {
 	b.Base += times * other.Base
 	b.UnsureAgainst += times * other.UnsureAgainst
 	b.UnsureFor += times * other.UnsureFor
+	b.SkewedFor += times * other.SkewedFor
 	b.Wrong += times * other.Wrong
 	b.Lean += times * other.Lean
 	b.Runs += times * other.Runs
@@ -56,7 +60,7 @@ func (b *Balance) Add(other *Balance, times float64) {
 
 // Rounded returns the balance to a hundredth of a part, which keeps reports short.
 func (b Balance) Rounded() Balance {
-	for _, x := range [...]*float64{&b.Against, &b.For, &b.Base, &b.UnsureAgainst, &b.UnsureFor, &b.Wrong, &b.Lean, &b.Runs, &b.BaseRuns} {
+	for _, x := range [...]*float64{&b.Against, &b.For, &b.Base, &b.UnsureAgainst, &b.UnsureFor, &b.SkewedFor, &b.Wrong, &b.Lean, &b.Runs, &b.BaseRuns} {
 		*x = round(*x)
 	}
 	return b

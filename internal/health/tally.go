@@ -22,11 +22,15 @@ type Tally struct {
 	// Classes is only in a plant's tallies, and Doubts only in its tally of wave zero.
 	Classes []ClassSums `json:"classes,omitempty"`
 	Doubts  []Doubt     `json:"doubts,omitempty"`
-	// Labelled is only in a version's tally. It lists the lines that have lately had a batch of labels, since its promotion.
+	// Labelled is only in a version's tally. It lists the lines that have lately had a batch of labels that count, since its promotion.
 	Labelled []fleet.LineID `json:"labelled,omitempty"`
+	// Unclear is only in a version's tally. It lists the lines whose labels would prove a loss, if none could be wrong.
+	Unclear []fleet.LineID `json:"unclear,omitempty"`
 	// Accepted is only in a version's tally. It has the part of Classes, and under the name "" that of Sums.Recall, which is
 	// from rollouts that a person ran without a comparison. No watch holds that against the version.
 	Accepted []ClassSums `json:"accepted,omitempty"`
+	// Recounted is only in a version's tally. It says that the agent has counted again after some of the records had expired.
+	Recounted bool `json:"recounted,omitempty"`
 	// Served and Proof are all that a withdrawn version's tally has.
 	Served []Served `json:"served,omitempty"`
 	Proof  Proof    `json:"proof,omitzero"`
@@ -49,9 +53,9 @@ type Key struct {
 
 // Equal reports whether two tallies say the same.
 func (t *Tally) Equal(other *Tally) bool {
-	return t.Key == other.Key && t.Labels == other.Labels && t.Counts == other.Counts && t.Sums == other.Sums &&
+	return t.Key == other.Key && t.Labels == other.Labels && t.Recounted == other.Recounted && t.Counts == other.Counts && t.Sums == other.Sums &&
 		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts) && slices.Equal(t.Accepted, other.Accepted) &&
-		slices.Equal(t.Labelled, other.Labelled) && slices.Equal(t.Served, other.Served) && t.Proof == other.Proof
+		slices.Equal(t.Labelled, other.Labelled) && slices.Equal(t.Unclear, other.Unclear) && slices.Equal(t.Served, other.Served) && t.Proof == other.Proof
 }
 
 // Fuller reports whether t covers more labels and verdicts than other.
@@ -96,6 +100,8 @@ type Doubt struct {
 	Ground plan.Ground  `json:"ground"`
 	// Wave is the wave in which a tripwire went off, and zero for a doubt that rests on labels.
 	Wave int `json:"wave,omitempty"`
+	// Cleared says that labels on the parts since the tripwire went off show no loss to speak of.
+	Cleared bool `json:"cleared,omitempty"`
 }
 
 // Counts sorts parts into cells by what each version said of them.

@@ -14,6 +14,8 @@ const (
 	GroundLowRecall    Ground = "low_recall"
 	GroundFalseRejects Ground = "false_rejects"
 	GroundReferences   Ground = "references"
+	// GroundUnlistedClass is GroundRecall for a class whose name may not leave the plant.
+	GroundUnlistedClass Ground = "unlisted_class"
 )
 
 // The grounds of a tripwire, which returns lines to the incumbent until labels or a person decide.
@@ -34,6 +36,7 @@ const (
 var groundWords = map[Ground]string{
 	GroundRecall:          "has a lower recall than the version before it",
 	GroundReferences:      "has a lower recall than the version before it on the line's reference images",
+	GroundUnlistedClass:   "has a lower recall than the version before it on a class of defect that the fleet file does not list",
 	GroundLowRecall:       "catches fewer defects than min_recall asks for",
 	GroundFalseRejects:    "rejects more good parts than max_false_reject_rate allows, and more than the version before it",
 	GroundPassesRejects:   "passes over 10% of the parts that the version before it rejects",

@@ -112,7 +112,7 @@ type Release struct {
 	SentBack bool `json:"sent_back,omitempty"`
 	// ReinspectCap is what its rollout file set instead of DefaultMaxReinspect, or zero.
 	ReinspectCap float64 `json:"reinspect_cap,omitempty"`
-	// AllowedLoss is the loss of recall that its rollout file allows, or zero for the default.
+	// AllowedLoss is by how much its rollout file raised max_recall_drop above the default. Its watches tolerate so much more.
 	AllowedLoss float64 `json:"allowed_loss,omitempty"`
 }
 

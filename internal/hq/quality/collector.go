@@ -22,8 +22,8 @@ type Plant struct {
 	Forgotten map[int]health.Tally `json:"forgotten,omitempty"`
 }
 
-// trailingLimit is how long the totals may stand still while an agent's own move, before that agent is taken to have
-// forgotten the difference. An agent that is merely catching up sends no tallies.
+// trailingLimit is how long the totals may stand still while those of an agent that has counted again move, before that
+// agent is taken to have forgotten the difference.
 const trailingLimit = 30 * time.Second
 
 // Collector is what a leader has heard since it began from the log. The zero value is ready. It is not safe for concurrent use.
@@ -69,6 +69,9 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 	plant := v.Plants[id]
 	total := plant.restore(agent, t)
 	if plant.Total.Fuller(&total) {
+		if !t.Recounted {
+			return // what it lacks is still to come, from the nodes or the other agent
+		}
 		first, trails := v.trailing[id][agent]
 		if !trails {
 			v.trail(id, agent, trailer{*t, now})
@@ -110,7 +113,7 @@ func (p *Plant) restore(agent int, t *health.Tally) health.Tally {
 func (p *Plant) forget(agent int, t *health.Tally) {
 	forgotten := p.Total
 	forgotten.Add(t, -1)
-	forgotten.Labelled = nil
+	forgotten.Labelled, forgotten.Unclear = nil, nil
 	p.Forgotten = maps.Clone(p.Forgotten)
 	if p.Forgotten == nil {
 		p.Forgotten = map[int]health.Tally{}
@@ -119,7 +122,7 @@ func (p *Plant) forget(agent int, t *health.Tally) {
 }
 
 // Watch returns the fleet-wide watch's decision on a promoted version. It looks at most once a second.
-func (c *Collector) Watch(log Log, version plan.Version, now time.Duration) gate.Decision {
+func (c *Collector) Watch(log Log, version plan.Version, allowedLoss float64, now time.Duration) gate.Decision {
 	v := c.version(log, version)
 	if !v.unseen || now < v.lookedAt+time.Second || v.decision.Outcome == gate.RollBack {
 		return v.decision
@@ -128,14 +131,16 @@ func (c *Collector) Watch(log Log, version plan.Version, now time.Duration) gate
 	for _, id := range slices.Sorted(maps.Keys(v.Plants)) {
 		tallies = append(tallies, new(v.Plants[id].Total))
 	}
-	v.decision = v.Watch.Look(gate.RecallByClass(tallies...), now)
+	totals := gate.RecallByClass(tallies...)
+	totals.AllowedLoss = allowedLoss
+	v.decision = v.Watch.Look(totals, now)
 	v.unseen, v.lookedAt = false, now
 	return v.decision
 }
 
-// Labelled returns the plant's lines that have lately had labels on the promoted version.
-func (c *Collector) Labelled(log Log, v plan.Version, plant fleet.PlantID) []fleet.LineID {
-	return c.version(log, v).Plants[plant].Total.Labelled
+// Total returns a plant's latest totals of a version, which are the committed ones until it has sent any to this leader.
+func (c *Collector) Total(log Log, v plan.Version, plant fleet.PlantID) health.Tally {
+	return c.version(log, v).Plants[plant].Total
 }
 
 // Unsaved returns what the log lacks. Its time is for the caller to set.

@@ -118,12 +118,17 @@ func TestNothingIsCountedTwiceOrLost(t *testing.T) {
 	h.wantBatches(110)
 
 	t.Log("one agent dies, and the other counts again from the last few records")
-	h.hear(2, totals("p01", "v2", 10))
+	recounted := func(n int64) *health.Tally {
+		tally := totals("p01", "v2", n)
+		tally.Recounted = true
+		return tally
+	}
+	h.hear(2, recounted(10))
 	h.wait(time.Minute)
-	h.hear(2, totals("p01", "v2", 12))
+	h.hear(2, recounted(12))
 	h.wantBatches(112)
 	h.failOver()
-	h.hear(2, totals("p01", "v2", 13))
+	h.hear(2, recounted(13))
 	h.wantBatches(113)
 
 	t.Log("the first returns, and then the second gets all records back from it")
@@ -131,6 +136,16 @@ func TestNothingIsCountedTwiceOrLost(t *testing.T) {
 	h.wantBatches(114)
 	h.hear(2, totals("p01", "v2", 115))
 	h.wantBatches(115)
+}
+
+func TestAnAgentThatIsSlowlyRefilledCountsNothingTwice(t *testing.T) {
+	h := newHQ(t)
+	h.hear(1, totals("p01", "v2", 100))
+	for n := int64(10); n <= 100; n += 10 {
+		h.hear(2, totals("p01", "v2", n))
+		h.wait(time.Minute)
+	}
+	h.wantBatches(100)
 }
 
 func TestCountsStayWithTheStageInWhichTheyCame(t *testing.T) {
@@ -157,7 +172,7 @@ func TestWatchOutlivesItsLeaders(t *testing.T) {
 	minute := func(b health.Balance) gate.Outcome {
 		total.Add(&health.Tally{Labels: 10, Sums: health.Sums{Recall: b}}, 1)
 		h.hear(1, total)
-		outcome := h.Watch(h.log, "v2", h.now).Outcome
+		outcome := h.Watch(h.log, "v2", 0, h.now).Outcome
 		h.wait(time.Minute)
 		return outcome
 	}
@@ -237,7 +252,7 @@ func BenchmarkLeader(b *testing.B) {
 				h.hear(2, t)
 			}
 			h.now += time.Second
-			h.Watch(h.log, "v2", h.now)
+			h.Watch(h.log, "v2", 0, h.now)
 		}
 		u, _ := h.Due(h.log, h.stages, time.Minute, h.now)
 		u.Time = start.Add(h.now)

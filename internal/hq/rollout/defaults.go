@@ -38,7 +38,7 @@ func (l layout) defaultWaves() []WaveSpec {
 	canaries := l.pickCanaries(plants, compare)
 	if compare && len(canaries) > 0 {
 		waves = append(waves, WaveSpec{On: canaries, Shadow: true, Probe: true}, l.shadowWave(plants, canaries))
-	} else if l.rollout.Spec.Gate.MinRecall != nil {
+	} else {
 		canaries = l.pickCanaries(plants, false)
 	}
 	if len(canaries) == 0 {
@@ -122,10 +122,15 @@ func (l layout) pickCanaries(plants []ranked, shadow bool) []fleet.Scope {
 	var lines []fleet.Scope
 	for turn := range canaryLines {
 		for _, p := range first(plants, canaryPlants) {
-			if !p.NoLabels && turn < len(p.lines) && l.canRun(p.lines[turn], shadow) {
+			if !p.NoLabels && turn < len(p.lines) && l.canLead(p.lines[turn], shadow) {
 				lines = append(lines, fleet.Scope(p.lines[turn].ID))
 			}
 		}
 	}
 	return first(lines, min(canaryLines, max(1, total/canaryShare)))
+}
+
+// canLead reports whether the gate could judge the line as a canary: in shadow, or else by its halves or its audits.
+func (l layout) canLead(line fleet.Line, shadow bool) bool {
+	return l.canRun(line, shadow) && (shadow || l.splits(line) || l.rollout.Spec.Gate.MinRecall != nil)
 }

@@ -23,7 +23,10 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 			if place, ok := t.Lines[line.ID]; ok && (place.First <= r.Wave() || r.Wave() == len(r.Spec.Waves)) {
 				// A plant outside the queue is not the gate's to choose, so a doubt there must hold the wave before its own.
 				queued := r.queued(place) && (inQueue || place.Live > r.Wave()+1)
-				in.Lines = append(in.Lines, gate.Line{ID: line.ID, First: place.First, Shadow: place.Live > r.Wave(), Queued: queued, Split: place.Split})
+				in.Lines = append(in.Lines, gate.Line{
+					ID: line.ID, First: place.First, Shadow: place.Live > r.Wave(), Queued: queued, Split: place.Split,
+					NoLabels: p.NoLabels, Cleared: slices.Contains(r.Cleared, line.ID),
+				})
 			}
 		}
 		for _, l := range s.Locals[p.ID] {

@@ -68,6 +68,7 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 		return nil, nil, err
 	}
 	release := plan.Release{Version: spec.Version, Unwatched: spec.Gate.MaxRecallDrop == nil, ReinspectCap: spec.ReinspectCap}
+	release.AllowedLoss = gate.AllowedLoss(spec.Gate)
 	r := &Rollout{Release: release, Spec: spec, File: fingerprint(spec), Phase: api.Running}
 	if len(spec.Waves) == 0 {
 		r.DefaultWaves = true
@@ -131,7 +132,7 @@ func (s *State) noCanary(r *Rollout) error {
 		return r.Spec.fault(at, "every line is excepted, or already has %s or the same files as its good version", r.Version)
 	}
 	if r.Spec.Gate.MinRecall == nil {
-		return r.Spec.fault(at, "no line can be a canary: that takes a plant that sends labels, and a node with two slots or else min_recall in the gate")
+		return r.Spec.fault(at, "no line can be a canary: that takes a plant that sends labels, and a node with two slots, two nodes that can swap, or else min_recall in the gate")
 	}
 	return r.Spec.fault(at, "no line can be a canary: that takes a plant that sends labels, and a node that can swap")
 }

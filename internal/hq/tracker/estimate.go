@@ -19,6 +19,8 @@ type supply struct {
 	perHour float64
 	// since is the first wave whose labels count.
 	since int
+	// own is the second at which its slowest line has ruled out a gross loss.
+	own float64
 }
 
 // timeline works out when each wave would end, for a candidate as good as the incumbent. A scope passes once its labels
@@ -66,6 +68,7 @@ func (t *timeline) labelsDone(wave int) (done float64) {
 	each, inStrata, whole := gate.Needed(t.criteria, len(strata))
 	for _, scope := range strata {
 		await(scope, each)
+		done = max(done, supplies[scope].own)
 	}
 	t.Waves[wave-1].Defects = inStrata
 	if due(fleet.Everything) {
@@ -107,14 +110,17 @@ func (t *timeline) strata(wave int, supplies map[fleet.Scope]supply) (scopes []f
 
 // supplies returns those of the lines that a wave has reached, of their plants and of the whole.
 func (t *timeline) supplies(wave int) map[fleet.Scope]supply {
-	supplies := map[fleet.Scope]supply{}
+	supplies, perLine := map[fleet.Scope]supply{}, float64(gate.NeededPerLine(t.criteria))
 	for line := range t.s.Fleet.Lines(fleet.Everything) {
 		place, reached := t.targets.Lines[line.ID]
 		if !reached || place.First > wave || t.s.Fleet.Plant(line.ID.Plant()).NoLabels {
 			continue
 		}
+		rate := ownRate(rollout.Pace{Defects: t.defectRate(line.ID), Parts: t.paces[line.ID].Parts})
+		own := t.began[place.First-1] + perLine/rate*time.Hour.Seconds()
 		for _, scope := range [...]fleet.Scope{fleet.Everything, fleet.Scope(line.ID.Plant()), fleet.Scope(line.ID)} {
 			s := supplies[scope]
+			s.own = max(s.own, own)
 			s.perHour += t.defectRate(line.ID)
 			s.since = max(s.since, place.First)
 			supplies[scope] = s

@@ -36,16 +36,34 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 	if err != nil {
 		return unmet
 	}
-	var reported []fleet.NodeID
+	var reported, unheard, unfit []fleet.NodeID
 	for line := range s.Fleet.Lines(fleet.Everything) {
-		if _, reached := targets.Lines[line.ID]; !reached {
+		place, reached := targets.Lines[line.ID]
+		if !reached {
 			continue
 		}
+		// A node of the first release takes the candidate although its half of the line is to keep the old version, or its
+		// references are still to be scored.
+		needsUpgrade := place.Split || spec.Gate.MaxRecallDrop != nil && t.referenceDefects(line.ID) > 0
 		for _, n := range line.Nodes {
-			if t.node(n.ID).taken != never && !n.Maintenance {
+			switch report := t.node(n.ID); {
+			case n.Maintenance:
+			case report.taken == never:
+				unheard = append(unheard, n.ID)
+			case needsUpgrade && report.Build == "":
+				unfit = append(unfit, n.ID)
+			default:
 				reported = append(reported, n.ID)
 			}
 		}
+	}
+	if len(unfit) > 0 {
+		unmet.Refusal = fmt.Errorf("%w: %s or their agents run the first release, which can neither split a line nor wait for its reference images: "+
+			"upgrade them, or list those lines under except", rollout.ErrRefused, prose.Some(unfit))
+		return unmet
+	}
+	if len(unheard) > 0 && (needs.Runner != "" || needs.JPEGHelper) {
+		unmet.Warnings = append(unmet.Warnings, fmt.Sprintf("HQ has no report from %s, and cannot tell whether they have the programs that %s needs", prose.Some(unheard), v))
 	}
 	if needs.Runner != "" {
 		t.checkRunner(&unmet, v, needs.Runner, reported)

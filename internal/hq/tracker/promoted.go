@@ -17,16 +17,25 @@ import (
 // totals is the leader's knowledge of the plants' totals of each version, in rollouts and after them.
 type totals struct {
 	quality.Collector
-	// stages and watched are from the state whose Seq is seq.
+	// The fields below are from the state whose Seq is seq.
 	seq     uint64
 	stages  map[plan.Version]api.Stage
 	watched map[plan.Version]bool
+	// good has the versions that are good on some line, and allowed the most loss that any of their files allows.
+	good    map[plan.Version]bool
+	allowed map[plan.Version]float64
 }
 
 func (t *Tracker) counted(s *rollout.State) *totals {
 	if c := &t.totals; c.stages == nil || c.seq < s.Seq {
 		c.seq = s.Seq
 		c.stages, c.watched = s.Counted()
+		c.good, c.allowed = map[plan.Version]bool{}, map[plan.Version]float64{}
+		for _, releases := range s.Good {
+			for _, r := range releases {
+				c.good[r.Version], c.allowed[r.Version] = true, max(c.allowed[r.Version], r.AllowedLoss)
+			}
+		}
 	}
 	return &t.totals
 }
@@ -43,8 +52,11 @@ func (t *Tracker) takeTotals(s *rollout.State, a Arrival, now time.Duration) {
 			continue
 		}
 		c, plant := t.counted(s), s.Fleet.Plant(a.Plant)
+		if r := s.Rollouts[tally.Version]; r != nil && a.Report.Agent.Epoch < r.Since && !c.good[tally.Version] {
+			continue // these are the totals of a cancelled rollout, which have been counted
+		}
 		if stage := c.stages[tally.Version]; stage != "" && plant != nil && gate.WellFormed(tally) &&
-			len(tally.Doubts)+len(tally.Served) == 0 && len(tally.Labelled) <= len(plant.Lines) && knownClasses(plant, tally) {
+			len(tally.Doubts)+len(tally.Served) == 0 && max(len(tally.Labelled), len(tally.Unclear)) <= len(plant.Lines) && knownClasses(plant, tally) {
 			c.Take(s.Quality, stage, a.Agent, tally, now)
 		}
 	}
@@ -72,7 +84,10 @@ func (t *Tracker) takeServed(s *rollout.State, tally *health.Tally) {
 func (t *Tracker) provenLosses(s *rollout.State, now time.Duration) (rollbacks []rollout.Request) {
 	c := t.counted(s)
 	for _, v := range slices.Sorted(maps.Keys(c.watched)) {
-		if d := c.Watch(s.Quality, v, now); d.Outcome == gate.RollBack {
+		if slices.ContainsFunc(slices.Collect(maps.Keys(s.Quality.Versions[v].Plants)), func(p fleet.PlantID) bool { return t.awaitsCounts(s, p, now) }) {
+			continue // after an outage each plant brings a backlog, and the first must not stand for all
+		}
+		if d := c.Watch(s.Quality, v, c.allowed[v], now); d.Outcome == gate.RollBack {
 			rollbacks = append(rollbacks, rollout.Request{By: api.ByGate, Command: rollout.ProvenLoss{Version: v, Decision: d}})
 		}
 	}

@@ -1,8 +1,6 @@
 package tracker
 
 import (
-	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -11,7 +9,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/prose"
 )
 
 // referenceReports has what each of a plant's agents last said of its lines' reference sets, by the agent's number.
@@ -48,8 +45,11 @@ func (t *Tracker) takeReferences(s *rollout.State, a Arrival, now time.Duration)
 		agent.lines[entry.Line] = entry
 		if r, _ := s.Occupant(entry.Line); r != nil {
 			w := t.watch(r)
-			w.references[entry.Line] = reports.on(entry.Line, r.Since, freshSince(s, now))
-			w.gate.outdated = true
+			was, is := w.references[entry.Line], reports.on(entry.Line, r.Since, freshSince(s, now))
+			w.references[entry.Line], w.gate.outdated = is, true
+			if is.Waits != was.Waits {
+				w.gate.next = now // whether a person is needed has changed
+			}
 		}
 	}
 }
@@ -57,14 +57,16 @@ func (t *Tracker) takeReferences(s *rollout.State, a Arrival, now time.Duration)
 // on returns the line's standing in a rollout. The agents' entries differ for a while, and for good if one has died.
 // A loss stands whoever found it. Otherwise a fresh agent counts before a silent one, and then the gravest final outcome.
 func (reports referenceReports) on(line fleet.LineID, rollout plan.Epoch, freshSince time.Duration) (best health.References) {
-	order := []health.ReferenceOutcome{health.ReferencesScoring, health.ReferencesTooFew, health.ReferencesPassed, health.ReferencesDoubt}
+	order := []health.ReferenceOutcome{"", health.ReferencesScoring, health.ReferencesTooFew, health.ReferencesPassed, health.ReferencesDoubt}
 	top := -1
 	for _, number := range slices.Sorted(maps.Keys(reports)) {
-		entry := reports[number].lines[line]
-		if entry.Size == 0 && (entry.Rollout != rollout || entry.Outcome == health.ReferencesTooFew) {
+		entry, known := reports[number].lines[line]
+		if !known {
 			continue
 		}
-		if entry.Rollout != rollout {
+		if entry.Size == 0 && (entry.Rollout != rollout || entry.Outcome == health.ReferencesTooFew) {
+			entry = health.References{} // it knows of no set, which outweighs only an agent that has died
+		} else if entry.Rollout != rollout {
 			entry = health.References{Line: line, Size: entry.Size, Defects: entry.Defects, Outcome: health.ReferencesScoring}
 		}
 		if entry.Outcome == health.ReferencesLoss {
@@ -87,31 +89,6 @@ func (t *Tracker) referenceDefects(line fleet.LineID) (most int64) {
 		most = max(most, agent.lines[line].Defects)
 	}
 	return most
-}
-
-// stillScoring says which lines the wave waits for to score their references, or returns "". A line on which no node has the
-// candidate holds nothing back, or any that is switched off would stop the fleet. Its nodes score before they serve.
-func (t *Tracker) stillScoring(s *rollout.State, r *rollout.Rollout, now time.Duration) string {
-	if r.Spec.Waves[r.Wave()-1].Probe || r.Spec.Gate.MaxRecallDrop == nil {
-		return ""
-	}
-	var lines []fleet.LineID
-	w := t.watch(r)
-	for id, entry := range w.references {
-		if _, member := s.Targets[r.Version].Lines[id]; member && entry.Outcome == health.ReferencesScoring && t.hasLoaded(s, id, r.Version, now) {
-			lines = append(lines, id)
-		}
-	}
-	slices.SortFunc(lines, func(a, b fleet.LineID) int {
-		return cmp.Or(cmp.Compare(w.references[b].Waits, w.references[a].Waits), cmp.Compare(a, b))
-	})
-	switch {
-	case len(lines) == 0:
-		return ""
-	case w.references[lines[0]].Waits.Words() != "":
-		return fmt.Sprintf("%[1]s %[2]s (to go on without it: kestrel rollout skip %[3]s %[1]s)", lines[0], w.references[lines[0]].Waits.Words(), r.Version)
-	}
-	return "reference images are still being scored on " + prose.Some(lines)
 }
 
 // hasLoaded reports whether a node of the line is known to have the version in memory, or to be loading it.

@@ -52,6 +52,8 @@ type plant struct {
 	rate fleet.BitRate
 	// clones has the names under which two machines have been heard at once, with the key that held each.
 	clones map[string]plan.KeyID
+	// counted says that this leader has had its tallies.
+	counted bool
 	// steadySince is the date since which the plant's reports have come without a gap.
 	steadySince time.Duration
 }

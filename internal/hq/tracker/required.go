@@ -32,6 +32,10 @@ type assessment struct {
 	awaited int
 	// silence is the longest among the required nodes that have fallen silent.
 	silence time.Duration
+	// person says what a person must do about the first blocker that will not end by itself, and heard that some required
+	// node is not silent.
+	person string
+	heard  bool
 	// lines has the deciding wave's required lines that can soak.
 	lines []lineState
 }
@@ -93,7 +97,8 @@ func (t *Tracker) assess(s *rollout.State, r *rollout.Rollout, now time.Duration
 		}
 	}
 	if deciding == 0 && r.Wave() > 0 {
-		in.block(&in.others, string(fleet.Everything), func() string { return "no required node is left: cancel the rollout" })
+		in.person = "no required node is left: cancel the rollout"
+		in.block(&in.others, string(fleet.Everything), func() string { return in.person })
 	}
 	return in.assessment
 }
@@ -114,6 +119,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		heard := in.node(id)
 		rows.fill(n, id, heard)
 		counted := heard.counted
+		in.heard = in.heard || !n.Silent()
 		if n.Known() && counted > in.since && in.cannotRun(n, shadow) {
 			continue
 		}
@@ -126,9 +132,6 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		}
 		allWell = in.checkNode(n, runs, counted) && allWell
 		complete = min(complete, counted)
-		if n.Silent() {
-			state.silence = max(state.silence, n.Age)
-		}
 		failed := in.failedToLoad(n)
 		anyFailed = anyFailed || failed
 		// A node that is still on its way to the candidate may find that it works.
@@ -203,7 +206,9 @@ func (in *inspection) checkNode(n *account.Node, runs bool, counted time.Duratio
 		in.block(&in.others, string(id), func() string { return fmt.Sprintf("%s has yet to report to HQ's new leader", id) })
 		in.awaited++
 	default:
-		in.block(&in.others, string(id), func() string { return in.whyNot(n, runs, counted) })
+		stuck := in.stuck(n)
+		in.person = cmp.Or(in.person, stuck)
+		in.block(&in.others, string(id), func() string { return cmp.Or(stuck, in.whyNot(n, runs, counted)) })
 	}
 	in.seen[id] = true
 	return false
@@ -213,7 +218,8 @@ func (in *inspection) withdrew(id fleet.NodeID) bool {
 	return len(in.s.Locals) > 0 && in.s.Locals[id.Plant()].Withdrawn(in.r.Version)
 }
 
-func (in *inspection) whyNot(n *account.Node, runs bool, counted time.Duration) string {
+// stuck says why a node will not show the candidate unless a person acts, and what to do. It returns "" if it may.
+func (in *inspection) stuck(n *account.Node) string {
 	switch id, v := n.ID, in.r.Version; {
 	case in.withdrew(id):
 		return fmt.Sprintf("%s has rolled back %s by itself: excuse the plant, or roll back everywhere", id.Plant(), v)
@@ -221,9 +227,46 @@ func (in *inspection) whyNot(n *account.Node, runs bool, counted time.Duration) 
 		return fmt.Sprintf("the tripwire of %s has put %s in shadow, which none of its required nodes can run: excuse the plant, or roll back", id.Plant(), v)
 	case in.heldByDoubt(n):
 		return fmt.Sprintf("the reference images of %s leave %s in doubt, so the line does not serve it: skip the line, or advance", id.Line(), v)
-	case runs && !in.failedToLoad(n):
-		return fmt.Sprintf("no complete counts from %s for %s", id, roughly(in.age(counted, in.now)))
-	default:
-		return lately(n, cmp.Or(n.Trouble(), fmt.Sprintf("is not running %s yet", v)))
+	case in.failedToLoad(n), n.Cloned, n.Report.State == health.Refused:
+		return lately(n, n.Trouble()) + ": mend that, or excuse the node"
 	}
+	if mate := in.silentMate(n); mate != "" {
+		return fmt.Sprintf("%s, and %s is silent: bring that back, or put it in maintenance in the fleet file", lately(n, n.Trouble()), mate)
+	}
+	return ""
+}
+
+// silentMate returns a silent node that the given one may be waiting for, or "". An excuse does not end such a wait.
+func (in *inspection) silentMate(n *account.Node) (silent fleet.NodeID) {
+	scope := fleet.Scope(n.ID.Line())
+	if cause := n.Report.Cause; cause == health.NoCopy {
+		scope = fleet.Scope(n.ID.Plant())
+	} else if cause != health.WaitingForMate && cause != health.WaitingForTurn {
+		return ""
+	}
+	for line := range in.s.Fleet.Lines(scope) {
+		for _, listed := range line.Nodes {
+			if listed.ID == n.ID || listed.Maintenance {
+				continue
+			}
+			switch mate := in.Node(in.s, listed.ID, in.now); {
+			case mate.Silent():
+				silent = cmp.Or(silent, listed.ID)
+			case n.Report.Cause == health.NoCopy || mate.Report.Cause != n.Report.Cause && mate.State() != health.Current:
+				return "" // the wait may be for that one
+			}
+		}
+	}
+	return silent
+}
+
+// whyNot says what a node that is on its way to the candidate still lacks.
+func (in *inspection) whyNot(n *account.Node, runs bool, counted time.Duration) string {
+	if runs {
+		return fmt.Sprintf("no complete counts from %s for %s", n.ID, roughly(in.age(counted, in.now)))
+	}
+	return cmp.Or(
+		in.closedTo(in.s, in.r, in.s.Fleet.Plant(n.ID.Plant()), in.wall(in.now)),
+		lately(n, cmp.Or(n.Trouble(), fmt.Sprintf("is not running %s yet", in.r.Version))),
+	)
 }

@@ -60,7 +60,7 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 	view.Blockers, view.Blocked, view.NeedsApproval = a.blockers(), a.blocked, r.NeedsApproval()
 	view.Awaited = a.awaited > 0 && a.silence == 0
 	d := t.judge(s, r, a, now)
-	view.NeedsPerson = needsPerson(r, a, d.Evidence)
+	view.NeedsPerson = needsPerson(r, a, d, t.watch(r).wave.age(now))
 	switch r.Consequence(d.Outcome) {
 	case gate.Wait:
 		view.Reason = d.Reason
@@ -72,6 +72,9 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 		view.Reason = "about to be cancelled: " + d.Reason
 	case gate.RollBack:
 		view.Reason = "about to roll back: " + d.Reason
+	}
+	if r.Waived == r.Wave() && r.Wave() > 0 && r.Consequence(d.Outcome) == gate.Wait {
+		view.Reason += "; an operator has waived this wave's soak and evidence"
 	}
 	if o := s.Opening(r, nil, t.wall(now)); !o.Allowed() {
 		view.WindowOpens = o.At
@@ -95,17 +98,25 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 	return view
 }
 
-// needsPerson says what will not end by itself, or not unless a plant acts.
-func needsPerson(r *rollout.Rollout, a assessment, e gate.Evidence) string {
-	switch held := slices.IndexFunc(e.Bases, func(b gate.Basis) bool { return b.Holds }); {
+// needsPerson says what will not end by itself, or not unless a plant acts. age is the wave's.
+func needsPerson(r *rollout.Rollout, a assessment, d gate.Decision, age time.Duration) string {
+	const day = 24 * time.Hour
+	bases := d.Evidence.Bases
+	switch held := slices.IndexFunc(bases, func(b gate.Basis) bool { return b.NeedsPerson }); {
 	case r.Phase == api.Paused:
 		return "it is paused: resume it, or cancel it"
-	case a.silence > 0:
+	case a.silence > 0 && a.heard:
 		return "required nodes are silent: bring them back, or excuse them"
+	case a.silence > 0:
+		return "all required nodes are silent: bring them back, or cancel the rollout and start it again with their lines under except"
+	case a.person != "":
+		return a.person
 	case held >= 0 && r.Waived != r.Wave():
-		return fmt.Sprintf("the gate holds back %s: unless more labels clear that, skip or waive it", prose.Some(e.Bases[held].Lines))
+		return fmt.Sprintf("the gate holds back %s: unless more labels clear that, skip or waive it", prose.Some(bases[held].Lines))
 	case r.NeedsApproval():
 		return fmt.Sprintf("wave %d needs approval", r.Wave()+1)
+	case d.Outcome == gate.Wait && r.Wave() > 0 && age >= r.Spec.Soak(r.Wave())+day:
+		return fmt.Sprintf("wave %d has waited for over a day: give it what kestrel rollout explain says it lacks, or waive or cancel it", r.Wave())
 	}
 	return ""
 }
@@ -139,16 +150,16 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 		return e, nil
 	}
 	w := t.watch(r)
-	d := w.decide(s, r, now)
+	d := t.decide(s, r, now)
 	e.Evidence, e.GateReason, e.Soaked = &d.Evidence, d.Reason, seconds(w.wave.soaked)
-	e.Soak = seconds(r.Spec.Soak(r.Wave()))
 	waived := r.Waived == r.Wave()
 	if !waived {
+		e.Soak = seconds(r.Spec.Soak(r.Wave()))
 		e.Missing = shortfalls(d.Evidence, w.pace.paces())
 	}
 	switch {
-	case view.Blocked > 0 || view.NeedsApproval || !s.Opening(r, nil, t.wall(now)).Allowed() || r.Phase == api.Paused || !waived && t.stillScoring(s, r, now) != "":
-		// No clock runs for what a person, a silent node or a line's spare time must end.
+	case view.Blocked > 0 || view.NeedsApproval || !s.Opening(r, nil, t.wall(now)).Allowed() || r.Phase == api.Paused:
+		// No clock runs for what a person or a silent node must end.
 	case waived:
 		e.Remaining = new(0.0)
 	case d.Outcome == gate.Advance || d.OnlyLacksLabels():
@@ -171,8 +182,22 @@ func shortfalls(e gate.Evidence, paces map[fleet.LineID]rollout.Pace) []api.Shor
 			missing = append(missing, rates.shortfall(f.Scope, f.Missing))
 		}
 	}
-	return missing
+	var lines []api.Shortfall
+	for _, line := range slices.Sorted(maps.Keys(e.Short)) {
+		if !slices.ContainsFunc(missing, func(s api.Shortfall) bool { return s.Scope == fleet.Scope(line) }) {
+			lines = append(lines, defectRates{fleet.Scope(line): ownRate(paces[line])}.shortfall(fleet.Scope(line), e.Short[line]))
+		}
+	}
+	if len(lines) == 0 {
+		return missing
+	}
+	// Hundreds of lines may be short. The slowest sets the time.
+	hours := func(s api.Shortfall) float64 { return float64(s.Defects) / s.PerHour }
+	return append(missing, slices.MaxFunc(lines, func(a, b api.Shortfall) int { return cmp.Compare(hours(a), hours(b)) }))
 }
+
+// ownRate returns what an hour of a line's labels is worth in ruling out a gross loss there, in labelled defects.
+func ownRate(p rollout.Pace) float64 { return p.Defects + gate.GoodPartWorth*p.Parts }
 
 // defectRates holds labelled defects an hour for each line, each plant and the whole.
 type defectRates map[fleet.Scope]float64

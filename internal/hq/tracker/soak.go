@@ -9,6 +9,8 @@ import (
 // waveWatch follows how long the lines of one wave have worked.
 type waveWatch struct {
 	number int
+	// began is when this leader first saw the wave, or last saw it paused or waiting for a window.
+	began time.Duration
 	// judged counts each line's parts in the wave.
 	judged map[fleet.LineID]int64
 	// lines has the required lines. Each soaks by itself, since they may run in different shifts.
@@ -23,8 +25,8 @@ type lineWork struct {
 	judged int64
 	// complete is the date up to which judged is complete, and after one after which the line has judged a part.
 	complete, after time.Duration
-	// soaked is how long the line has worked, up to the step at workingAt. That is never if the latest step found it idle.
-	soaked, workingAt time.Duration
+	// soaked is how long the line has worked, up to soakedTo. That is never if the latest step found it idle.
+	soaked, soakedTo time.Duration
 }
 
 // lineState is how a required line stands at one step.
@@ -32,13 +34,11 @@ type lineState struct {
 	id fleet.LineID
 	// working says that its required nodes run the candidate, and that it has lately judged parts with it.
 	working bool
-	// silence is the longest among its required nodes that have fallen silent. So much of its soak was never seen.
-	silence time.Duration
 }
 
 func (w *waveWatch) line(id fleet.LineID) *lineWork {
 	if w.lines[id] == nil {
-		w.lines[id] = &lineWork{complete: never, after: never, workingAt: never}
+		w.lines[id] = &lineWork{complete: never, after: never, soakedTo: never}
 	}
 	return w.lines[id]
 }
@@ -47,29 +47,37 @@ func (w *waveWatch) line(id fleet.LineID) *lineWork {
 func (w *waveWatch) note(id fleet.LineID, complete time.Duration) *lineWork {
 	line := w.line(id)
 	if judged := w.judged[id]; judged > line.judged {
-		line.judged, line.after = judged, max(line.after, line.complete)
+		line.after = max(line.after, line.complete)
 	}
-	line.complete = complete
+	line.judged, line.complete = w.judged[id], complete
 	return line
 }
 
-// tick counts the time since the last step as soak for each line that was working at both ends of it.
-func (w *waveWatch) tick(required []lineState, now time.Duration) {
+// longestStride is the most soak that one batch of parts earns. A longer time between two batches had a break in it.
+const longestStride = time.Minute
+
+// tick counts the time between a working line's batches of parts as soak.
+func (w *waveWatch) tick(required []lineState) {
 	for i, state := range required {
 		line := w.line(state.id)
 		switch {
-		case line.workingAt == never:
-		case state.working:
-			line.soaked += now - line.workingAt
-		default:
-			line.soaked = max(0, line.soaked-state.silence)
-		}
-		line.workingAt = never
-		if state.working {
-			line.workingAt = now
+		case !state.working:
+			line.soakedTo = never
+		case line.soakedTo == never:
+			line.soakedTo = line.complete
+		case line.after > line.soakedTo:
+			line.soaked += min(line.after-line.soakedTo, longestStride)
+			line.soakedTo = line.after
 		}
 		if i == 0 || line.soaked < w.soaked {
 			w.soaked = line.soaked
 		}
 	}
+}
+
+func (w *waveWatch) age(now time.Duration) time.Duration {
+	if w.began == never {
+		return 0
+	}
+	return now - w.began
 }

@@ -35,19 +35,20 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 	var advances []rollout.Request
 	evidence := map[plan.Version]*gate.Evidence{}
 	for _, r := range s.Active() {
-		if len(r.Waiting) > 0 && r.Phase == api.Running {
-			if o := s.Opening(r, nil, t.wall(now)); o.Wave == r.Wave() && o.Allowed() {
-				chores = append(chores, rollout.Request{By: api.ByGate, Command: rollout.OpenPlants{Rollout: r.Release}})
-			}
-		}
 		a := t.assess(s, r, now)
 		w := t.watch(r)
-		w.wave.tick(a.lines, now)
+		w.wave.tick(a.lines)
 		w.pace.tick(now)
+		if t.mayOpen(s, r, now) {
+			chores = append(chores, rollout.Request{By: api.ByGate, Command: rollout.OpenPlants{Rollout: r.Release}})
+		}
+		if r.Phase != api.Running || !s.Opening(r, nil, t.wall(now)).Allowed() || w.wave.began == never {
+			w.wave.began = now
+		}
 		decision := t.judge(s, r, a, now)
-		if decision.Outcome == gate.Advance && w.gate.outdated && r.Wave() > 0 {
+		if decision.Outcome == gate.Advance && r.Wave() > 0 {
 			// Only the counts that came with the fresh reports may pass a wave.
-			w.renew(s, r, now)
+			t.renew(s, r, now)
 			decision = t.judge(s, r, a, now)
 		}
 		if r.Wave() > 0 {
@@ -73,6 +74,19 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 	}
 	// An advance holds only for the state that it was decided on, so a second one has to wait for the next step.
 	return advances[:min(len(advances), 1)]
+}
+
+// mayOpen reports whether the wave is due to begin in plants that have waited for their window.
+func (t *Tracker) mayOpen(s *rollout.State, r *rollout.Rollout, now time.Duration) bool {
+	if len(r.Waiting) == 0 || r.Phase != api.Running {
+		return false
+	}
+	o := s.Opening(r, nil, t.wall(now))
+	if o.Wave != r.Wave() || !o.Allowed() || t.heldAtWindow(s, r, o, t.decide(s, r, now).Evidence, now) != "" {
+		return false
+	}
+	t.renew(s, r, now)
+	return t.heldAtWindow(s, r, o, t.watch(r).gate.Evidence, now) == ""
 }
 
 // news returns what plants have brought that the state lacks.
@@ -108,7 +122,7 @@ func (t *Tracker) evidenceFor(s *rollout.State, l plan.Local, now time.Duration)
 		entry.Outcome = health.ReferencesLoss
 		w.references[l.Line] = entry
 	}
-	w.renew(s, r, now)
+	t.renew(s, r, now)
 	return new(w.gate.Evidence)
 }
 
@@ -118,7 +132,7 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 	w := t.watch(r)
 	counts := gate.Decision{Outcome: gate.Advance, Reason: "it no longer waits for an approval or a window"}
 	if r.Wave() > 0 {
-		counts = w.decide(s, r, now)
+		counts = t.decide(s, r, now)
 	}
 	decided := func(outcome gate.Outcome, reason string) gate.Decision {
 		return gate.Decision{Outcome: outcome, Reason: reason, Evidence: counts.Evidence}
@@ -137,15 +151,12 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 	case a.blocked > 0:
 		return decided(gate.Wait, a.reason())
 	case opening.Wave == r.Wave():
-		return decided(gate.Wait, opening.String())
+		return decided(gate.Wait, cmp.Or(t.heldAtWindow(s, r, opening, counts.Evidence, now), opening.String()))
 	}
 	var waits []string
 	if r.Waived == r.Wave() && r.Wave() > 0 {
 		counts.Reason = "an operator waived soak and evidence"
 	} else if r.Wave() > 0 {
-		if scoring := t.stillScoring(s, r, now); scoring != "" {
-			waits = append(waits, scoring)
-		}
 		if counts.Outcome != gate.Advance {
 			waits = append(waits, counts.Reason)
 		}

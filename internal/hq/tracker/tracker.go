@@ -77,7 +77,7 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 	c := health.Confirmation{Tenure: t.tenure}
 	if roster := s.Planned(a.Plant); roster != nil {
 		t.take(s, a, now)
-		c.Epoch, c.Starts = s.Epoch, t.starts(s, roster, now)
+		c.Epoch, c.Starts = s.Epoch, t.starts(s, roster, a.Wall, now)
 	} else {
 		// It gets no plan, and its nodes may be judging parts all the same.
 		c.Withdrawn = slices.Sorted(maps.Keys(s.Withdrawn))
@@ -120,9 +120,10 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 	for report := range a.Report.AllNodes() {
 		if n := t.nodes[report.ID]; n != nil && own.Covers(string(report.ID)) {
 			n.take(&report, t.beacons.date(report.Beacon), t.beacons.date(report.Counted), now)
+			p.counted = p.counted || n.counted != never
 		}
 	}
-	t.takeTallies(s, a)
+	t.takeTallies(s, a, now)
 	t.takeReferences(s, a, now)
 	t.takeTotals(s, a, now)
 	t.noteClones(s, a, now)
@@ -130,7 +131,7 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 
 // starts returns the candidates that the plant's nodes may start. An advance can commit long after it was decided, so
 // the required nodes of the waves before the plant's own must be fresh now as well.
-func (t *Tracker) starts(s *rollout.State, p *fleet.Plant, now time.Duration) []plan.Version {
+func (t *Tracker) starts(s *rollout.State, p *fleet.Plant, wall time.Time, now time.Duration) []plan.Version {
 	var starts []plan.Version
 	for _, r := range s.Active() {
 		wave := 0
@@ -142,7 +143,7 @@ func (t *Tracker) starts(s *rollout.State, p *fleet.Plant, now time.Duration) []
 				}
 			}
 		}
-		if wave > 0 && t.freshBefore(s, r, wave, now) {
+		if wave > 0 && t.freshBefore(s, r, wave, now) && t.closedTo(s, r, p, wall) == "" {
 			starts = append(starts, r.Version)
 		}
 	}
@@ -191,7 +192,10 @@ func (t *Tracker) plant(id fleet.PlantID) *plant {
 // age returns how old something of the given date is. What has no date is at least as old as this tenure.
 func (t *Tracker) age(date, now time.Duration) time.Duration { return max(0, now-max(date, t.born)) }
 
+// oldestCounts is the age past which no counts pass a wave, however long health_max_age lets a candidate outlast a cut link.
+const oldestCounts = 5 * time.Minute
+
 // freshSince returns the date after which counts are fresh. Whether a machine is, the account says.
 func freshSince(s *rollout.State, now time.Duration) time.Duration {
-	return now - s.Fleet.Settings.HealthMaxAge
+	return now - min(s.Fleet.Settings.HealthMaxAge, oldestCounts)
 }

@@ -28,7 +28,8 @@ const (
 	oneSlot       = "each node has one slot, so none gives a second opinion"
 	noSecond      = "no node gives a second opinion on %s: that takes one that came to it from the version before, and has not fallen back since"
 	notHeard      = "there is no fresh report, so HQ cannot tell: a plant that is cut off watches alone"
-	tooFewLabels  = "fewer than ten labels have come in the last day of production since %s was promoted"
+	tooFewLabels  = "fewer than ten labels that count have come in the last day of production since %s was promoted: label the parts that either version rejects, good ones too"
+	unclear       = "labels say that %s loses defects, but wrong labels could explain that: give second looks (kestrel plant queue)"
 	notServingYet = "no node serves %s"
 )
 
@@ -62,7 +63,11 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 	case !some(func(n *account.Node) bool { return !n.OneSlot }):
 		return blindSpot{words: oneSlot}
 	case some(func(n *account.Node) bool { return n.Serves(release.Version) && n.Report.Second != "" }):
-		if slices.Contains(t.totals.Labelled(s.Quality, release.Version, p.ID), line.ID) {
+		total := t.totals.Total(s.Quality, release.Version, p.ID)
+		if slices.Contains(total.Unclear, line.ID) {
+			return blindSpot{unclear, release.Version}
+		}
+		if slices.Contains(total.Labelled, line.ID) {
 			return blindSpot{}
 		}
 		return blindSpot{tooFewLabels, release.Version}

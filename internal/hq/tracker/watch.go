@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/account"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
@@ -14,6 +15,8 @@ import (
 // watch is the leader's knowledge of one rollout that has not ended.
 type watch struct {
 	pool gate.Pool
+	// pooled has the plants that the pool has a tally of.
+	pooled map[fleet.PlantID]bool
 	// references has each line's standing on its reference images.
 	references map[fleet.LineID]health.References
 	pace       paceWatch
@@ -37,17 +40,24 @@ type watch struct {
 func (t *Tracker) watch(r *rollout.Rollout) *watch {
 	w := t.watches[r.Since]
 	if w == nil {
-		w = &watch{references: map[fleet.LineID]health.References{}, pace: paceWatch{}, wave: waveWatch{number: -1}}
+		w = &watch{pooled: map[fleet.PlantID]bool{}, references: map[fleet.LineID]health.References{}, pace: paceWatch{}, wave: waveWatch{number: -1}}
 		t.watches[r.Since] = w
 	}
 	if r.Wave() > w.wave.number {
-		w.wave = waveWatch{number: r.Wave(), judged: map[fleet.LineID]int64{}, lines: map[fleet.LineID]*lineWork{}}
+		w.wave = waveWatch{number: r.Wave(), began: never, judged: map[fleet.LineID]int64{}, lines: map[fleet.LineID]*lineWork{}}
 	}
 	return w
 }
 
 // takeTallies keeps those of a plant's tallies that are about its own parts in a running rollout.
-func (t *Tracker) takeTallies(s *rollout.State, a Arrival) {
+func (t *Tracker) takeTallies(s *rollout.State, a Arrival, now time.Duration) {
+	p, taken := t.plant(a.Plant), t.beacons.date(a.Report.Agent.Beacon)
+	// An agent sends a leader all of its tallies together, once it has had an answer from it.
+	p.counted = p.counted || taken != never && len(a.Report.Tallies) > 0
+	supersedes := func(sender int) bool {
+		i := slices.IndexFunc(p.agents, func(g *agent) bool { return g.number == sender })
+		return taken != never && taken >= p.agents[i].taken && (sender == a.Agent || !t.contact(s, p, p.agents[i].taken, now).Fresh())
+	}
 	for _, r := range s.Active() {
 		w, lines := t.watch(r), s.Targets[r.Version].Lines
 		for i := range a.Report.Tallies {
@@ -55,13 +65,14 @@ func (t *Tracker) takeTallies(s *rollout.State, a Arrival) {
 			line := fleet.LineID(tally.Scope)
 			place, isLine := lines[line]
 			own := tally.Scope == fleet.Scope(a.Plant) && tally.Wave >= 0 || isLine && line.Plant() == a.Plant && place.First <= tally.Wave
-			if !own || tally.Rollout != r.Since || tally.Wave > r.Wave() || !knownClasses(s.Fleet.Plant(a.Plant), tally) || !w.pool.Take(tally) {
+			if !own || tally.Rollout != r.Since || tally.Wave > r.Wave() || !knownClasses(s.Fleet.Plant(a.Plant), tally) ||
+				!w.pool.TakeFrom(a.Agent, tally, supersedes) {
 				continue
 			}
-			w.gate.outdated = true
+			w.gate.outdated, w.pooled[a.Plant] = true, true
 			total := tally.Counts.Total()
 			if isLine {
-				w.pace.note(line, tally.Wave, sum{total.Judged, total.Defective})
+				w.pace.note(line, tally.Wave, sum{total.Judged, total.Defective, gate.Weight(&tally.Sums)})
 			}
 			if isLine && tally.Wave == w.wave.number {
 				w.wave.judged[line] = total.Judged
@@ -79,21 +90,57 @@ func knownClasses(p *fleet.Plant, t *health.Tally) bool {
 }
 
 // decide returns the gate's decision. A large fleet's is renewed less often, to bound the share of a core that it takes.
-func (w *watch) decide(s *rollout.State, r *rollout.Rollout, now time.Duration) gate.Decision {
-	if w.gate.seq != s.Seq || w.gate.outdated && now >= w.gate.next {
-		w.renew(s, r, now)
+func (t *Tracker) decide(s *rollout.State, r *rollout.Rollout, now time.Duration) gate.Decision {
+	w := t.watch(r)
+	if w.gate.seq != s.Seq || w.gate.outdated && now >= w.gate.next || now >= w.gate.next+time.Second {
+		t.renew(s, r, now)
 	}
 	return w.gate.Decision
 }
 
-func (w *watch) renew(s *rollout.State, r *rollout.Rollout, now time.Duration) {
+func (t *Tracker) renew(s *rollout.State, r *rollout.Rollout, now time.Duration) {
 	const pausePerTally, longestPause = 100 * time.Microsecond, 10 * time.Second
-	in := s.GateInput(r)
-	in.References = w.references
+	w, in := t.watch(r), t.gateInput(s, r, now)
 	w.gate.Decision = w.pool.Decide(in, now)
 	w.gate.Evidence.References = gate.ReferencesFound(in)
 	w.gate.seq, w.gate.outdated = s.Seq, false
 	w.gate.next = now + min(time.Duration(w.pool.Len())*pausePerTally, longestPause)
+}
+
+// gateInput adds what this leader has heard to what the state says of a rollout.
+func (t *Tracker) gateInput(s *rollout.State, r *rollout.Rollout, now time.Duration) gate.Input {
+	w, in := t.watch(r), s.GateInput(r)
+	in.References = w.references
+	var plants []fleet.PlantID
+	for i := range in.Lines {
+		line := &in.Lines[i]
+		if w.references[line.ID].Outcome == health.ReferencesScoring {
+			// The agent that said so may have died since.
+			w.references[line.ID] = t.references[line.ID.Plant()].on(line.ID, r.Since, freshSince(s, now))
+		}
+		line.Loaded = w.references[line.ID].Outcome == health.ReferencesScoring && t.hasLoaded(s, line.ID, r.Version, now)
+		line.Idle, line.Unlabelled = w.pace.standing(line.ID, w.wave.age(now), now)
+		if line.First <= r.Wave() {
+			plants = append(plants, line.ID.Plant())
+		}
+	}
+	for _, plant := range slices.Compact(plants) {
+		switch {
+		case t.awaitsCounts(s, plant, now):
+			in.Awaited = plant
+		case !w.pooled[plant] && !t.plant(plant).counted:
+			if total := t.totals.Total(s.Quality, r.Version, plant); total.Labels > 0 {
+				in.Unheard = append(in.Unheard, &total)
+			}
+		}
+	}
+	return in
+}
+
+// awaitsCounts reports whether this leader is too new to have had the plant's tallies.
+func (t *Tracker) awaitsCounts(s *rollout.State, plant fleet.PlantID, now time.Duration) bool {
+	p := t.plant(plant)
+	return !p.counted && now-t.born < account.SilenceLimit(s.Fleet.Settings, p.roundTrip())
 }
 
 // LatestEvidence returns what the gate had on a version's running rollout at the last step, or nil. Unlike the other

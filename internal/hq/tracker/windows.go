@@ -1,15 +1,63 @@
 package tracker
 
 import (
-	"kestrel/internal/api"
-	"kestrel/internal/hq/rollout"
+	"fmt"
+	"slices"
 	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/hq/rollout"
 )
 
 // SetWall gives the tracker a reading of the leader's wall clock. Only change windows go by it.
 func (t *Tracker) SetWall(wall time.Time, now time.Duration) { t.wallAtZero = wall.Round(0).Add(-now) }
 
 func (t *Tracker) wall(now time.Duration) time.Time { return t.wallAtZero.Add(now) }
+
+// closedTo says what keeps a plant from beginning to serve a wave that it was given while it was cut off or still
+// downloading, or returns "". Once one of its nodes has begun, the others follow.
+func (t *Tracker) closedTo(s *rollout.State, r *rollout.Rollout, p *fleet.Plant, wall time.Time) string {
+	opens, freeze := p.Calendar.Opens(wall), s.Frozen()
+	if freeze == nil && opens.Equal(wall) {
+		return ""
+	}
+	latest, begun := 0, true
+	for _, line := range p.Lines {
+		live := s.Targets[r.Version].Lines[line.ID].Live
+		if live > r.WaveIn(p.ID) || live < max(1, latest) {
+			continue
+		}
+		serves := slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return t.node(n.ID).Serving == r.Version })
+		latest, begun = live, serves || begun && live == latest
+	}
+	switch {
+	case begun:
+		return ""
+	case freeze != nil:
+		return fmt.Sprintf("%s did not begin to serve %s before the freeze, and waits for kestrel fleet unfreeze", p.ID, r.Version)
+	}
+	return fmt.Sprintf("%s did not begin to serve %s in its change window, and waits for the next, which opens %s",
+		p.ID, r.Version, p.Calendar.In(opens).Format(api.WindowTime))
+}
+
+// heldAtWindow says why the plants whose window has opened may not begin the wave, or returns "". They may have waited for
+// days since the gate admitted them.
+func (t *Tracker) heldAtWindow(s *rollout.State, r *rollout.Rollout, o rollout.Opening, e gate.Evidence, now time.Duration) string {
+	for _, plant := range o.Open {
+		if t.awaitsCounts(s, plant, now) {
+			return fmt.Sprintf("the counts of %s have yet to reach HQ's new leader", plant)
+		}
+		for _, b := range e.Bases {
+			i := slices.IndexFunc(b.Lines, func(line fleet.LineID) bool { return line.Plant() == plant })
+			if i >= 0 && b.Holds && r.Waived != r.Wave() && s.Targets[r.Version].Lines[b.Lines[i]].First < r.Wave() {
+				return fmt.Sprintf("the change window of %s is open, but %s is %s", plant, b.Lines[i], b.Words)
+			}
+		}
+	}
+	return ""
+}
 
 // schedule says when each wave could begin in each of its plants, if each gate takes its estimate, or else its soak.
 func (f *forecast) schedule(spec rollout.Spec, at time.Time) {

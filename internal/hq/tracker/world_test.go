@@ -118,6 +118,7 @@ func (w *world) live(id fleet.PlantID) {
 	for key, lines := range p.counts {
 		a.Report.Tallies = append(a.Report.Tallies, gate.Summarize(key.Rollout, key.Wave, lines)...)
 	}
+	a.Report.Tallies = append(a.Report.Tallies, w.trips(id)...)
 	if p.confirmed.WantPlan {
 		a.Plan = p.plan
 	}
@@ -129,6 +130,21 @@ func (w *world) live(id fleet.PlantID) {
 	}
 }
 
+// trips returns the plant's word on its tripwires. Labels clear them, unless a line of the plant gets none.
+func (w *world) trips(id fleet.PlantID) (tallies []health.Tally) {
+	cleared := true
+	for line := range w.state.Fleet.Lines(fleet.Scope(id)) {
+		cleared = cleared && !w.faults["unlabelled"].CoversLine(line.ID)
+	}
+	for _, l := range w.plants[id].locals {
+		if l.Kind == plan.Tripwire {
+			doubt := health.Doubt{Line: l.Line, Ground: l.Ground, Wave: l.Wave, Cleared: cleared}
+			tallies = append(tallies, health.Tally{Key: health.Key{Scope: fleet.Scope(id), Rollout: l.Rollout}, Doubts: []health.Doubt{doubt}})
+		}
+	}
+	return tallies
+}
+
 // references gives a line a set if it has a fault such as "references-passed".
 func (w *world) references(line plan.Line) health.References {
 	entry := health.References{Line: line.ID}
@@ -137,6 +153,9 @@ func (w *world) references(line plan.Line) health.References {
 			continue
 		}
 		entry.Size, entry.Defects = 2000, 2000
+		if w.faults["no-time"].CoversLine(line.ID) {
+			entry.Waits = health.ReferencesNoTime
+		}
 		if line.Candidate != nil {
 			entry.Rollout, entry.Outcome = line.Candidate.Since, outcome
 			entry.Counts.Imported.Defective = health.Opinions{Both: 1900, OnlyIncumbent: 80, OnlyCandidate: 20}
@@ -196,6 +215,8 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 	switch {
 	case shadow && roster.OneSlot, slices.Contains(c.Kept, n.ID), slices.Contains(c.Spared, n.ID):
 		return false
+	case w.faults["waits-for-mate"].CoversNode(n.ID):
+		n.State, n.Cause, n.About = health.Pending, health.WaitingForMate, c.Version
 	case w.faults["load-fails"].CoversNode(n.ID), w.faults["never-loads-"+string(c.Version)].CoversNode(n.ID):
 		n.State, n.Cause, n.About = health.Pending, health.LoadFailed, c.Version
 	case shadow:

@@ -133,7 +133,7 @@ func describeWaiver(s *steering) error {
 
 func describeExcuse(s *steering) error {
 	s.describeScope("Excuse", "a plant, line or node")
-	s.Effect = fmt.Sprintf("No wave waits for these nodes any more, so no gate needs evidence from them. They still get %s.", s.Version)
+	s.Effect = fmt.Sprintf("No wave waits for these nodes any more, so no gate needs evidence from them. They still get %s, unless their plant has rolled it back.", s.Version)
 	return nil
 }
 

@@ -40,7 +40,7 @@ func waysOut(e api.Explanation, plants []api.PlantStatus) (ways []wayOut) {
 	}
 	for _, basis := range e.Evidence.Bases {
 		for _, line := range basis.Lines {
-			if scope := fleet.Scope(line); basis.Holds {
+			if scope := fleet.Scope(line); basis.NeedsPerson {
 				add(wayOut{Concern: ui.Concern{Scope: scope, Note: words.Alarm.Of("%s", basis.Words)}, Skip: scope})
 			}
 		}

@@ -62,6 +62,10 @@ type scenario struct {
 	promoted, firstRollout bool
 	// fixedDelays makes every label take just its lab's mean delay.
 	fixedDelays bool
+	// goodsLate is how much later than its defects a lab sends the parts that it finds good.
+	goodsLate int
+	// fallenRejects is the share of its false rejects that the candidate keeps where it is worse, if that is set.
+	fallenRejects *float64
 	// references is the origin of every line's reference set, and the zero value is none. On stale ones the candidate is as
 	// good as the incumbent, whatever it does with live parts.
 	references      gate.Origin

@@ -35,7 +35,9 @@ func TestGateOnSimulatedParts(t *testing.T) {
 		{"Slow labels: equal model", labelsToPass, 10, 1800},
 		{"After promotion: falls to 0.90", labelsToAlarm, 3, 2000},
 		{"no second looks: half the false rejects, 5% wrong", rolledBack, 4, 0},
-		{"Time, second looks: ship an equal model, references", minutesToPass, 1, 480},
+		{"Real rollout, second looks: one line of 600 blind, fixed", passed, 3, 0},
+		{"Real rollout, second looks: references, stale, one line blind", served, 4, 0},
+		{"Time, second looks: the fleet falls to 0.90, and to half", minutesToStop, 1, 17},
 		{"Time, second looks: stop 0.90 in one plant, references", minutesToStop, 3, 4},
 		{"Real rollout, second looks: references, one line of 600", served, 5, 0},
 		{"Real rollout, second looks: references, stale, recall 0.90", served, 3, 0},
@@ -70,5 +72,12 @@ func TestWorkersDoNotChangeTheFigures(t *testing.T) {
 	o.Workers = 4
 	if four := measure(t, o); !reflect.DeepEqual(one, four) {
 		t.Errorf("one worker: %v labels, four: %v", *one[0].Paired, *four[0].Paired)
+	}
+}
+
+func TestAnEqualModelShipsWithinAShift(t *testing.T) {
+	results := measure(t, Options{Seed: 42, Runs: 1, Workers: 1, Match: "Real rollout, second looks: references, equal"})
+	if r := results[len(results)-1]; r.Figure != minutesToPass.name || r.Paired == nil || *r.Paired > 480 {
+		t.Errorf("got %+v", r)
 	}
 }

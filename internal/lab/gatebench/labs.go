@@ -22,7 +22,7 @@ func (w *world) send(l lot) {
 		by.share *= l.line.plant.disagreements
 	case gate.WantReject:
 		by.share *= l.line.plant.rejects
-	case gate.WantNothing, gate.WantSecondLook:
+	case gate.WantNothing, gate.WantSecondLook, gate.WantDecoy:
 	}
 	l.n = w.binomial(l.n, by.share)
 	if w.realistic {
@@ -53,6 +53,9 @@ func (w *world) spread(l lot) {
 }
 
 func (w *world) schedule(l lot, delay int) {
+	if l.part.Label == gate.Unlabelled && !l.defective {
+		delay += w.goodsLate
+	}
 	if l.n > 0 {
 		due := &w.pending[(w.now+delay)/w.step%len(w.pending)]
 		*due = append(*due, l)

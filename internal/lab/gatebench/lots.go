@@ -83,6 +83,9 @@ func (w *world) runPlant(p *plant) {
 			line: l, like: w.observe(l, time.Unix(int64(w.now), 0), gate.NoOpinion, gate.NoOpinion),
 			parts: int64(l.share * float64(seconds*partsPerSecond)), good: good, defective: caught(w.recallOn(l), w.incumbentRecall, w.nested),
 		}
+		if w.fallenRejects != nil && w.worse(l) {
+			s.good = paired(*w.fallenRejects*rejects, w.falseRejects, true)
+		}
 		if w.random.Float64() < lateShare {
 			s.arrives = w.now + w.random.IntN(latestRecords)
 			w.late = append(w.late, s)

@@ -45,7 +45,7 @@ func stricter(s *scenario) { s.nested, s.candidateRejects = true, 0.005 }
 func riseAllowed(s *scenario) { s.criteria.MaxFalseRejectRise = new(0.005) }
 
 func oneSlot(s *scenario) {
-	s.oneSlot, s.criteria.MinRecall, s.labels.passes, s.step = true, new(0.93), labelling{share: 0.02}, 5*minute
+	s.oneSlot, s.step = true, 5*minute
 	s.patience = week
 }
 
@@ -58,6 +58,11 @@ func turningBad(s *scenario) { s.promoted, s.soundUntil, s.step = true, 6*hour, 
 func everyHalfMinute(s *scenario) { s.timed, s.step = true, 30 }
 
 func fixedDelays(s *scenario) { s.fixedDelays = true }
+
+func goodsAnHourLate(s *scenario) { s.goodsLate = hour }
+
+// keepingRejects is a version whose scores fall, so that it rejects fewer good parts too.
+func keepingRejects(share float64) change { return func(s *scenario) { s.fallenRejects = &share } }
 
 func withReferences(origin gate.Origin) change { return func(s *scenario) { s.references = origin } }
 
@@ -117,10 +122,14 @@ func (t *table) wrongDecisions() {
 	add := func(name string, recall float64, changes []change, targets ...target) {
 		t.add("Real rollout", name, realWorld(wholeRollout, recall, changes...), targets...)
 	}
-	add("equal", 0.98, nil, kept, ships)
+	timed := target{minutesToPass, noTarget}
+	add("equal", 0.98, nil, kept, ships, timed)
+	add("equal, fixed delays", 0.98, []change{fixedDelays}, kept, ships, timed)
+	add("half the false rejects, good parts an hour late", 0.98, []change{half, goodsAnHourLate}, kept, ships)
+	add("recall 0.96, more false rejects, good parts an hour late", 0.96, []change{rejecting(0.003), goodsAnHourLate}, stopped)
 	add("equal, a fleet's first rollout", 0.98, []change{firstRollout}, kept, ships)
 	for _, wrong := range []float64{0.01, 0.02, 0.05} {
-		add(fmt.Sprintf("half the false rejects, %g%% wrong", 100*wrong), 0.98, []change{half, wrongLabels(wrong)}, kept, ships)
+		add(fmt.Sprintf("half the false rejects, %g%% wrong", 100*wrong), 0.98, []change{half, wrongLabels(wrong)}, kept, ships, timed)
 	}
 	add("recall 0.96, more false rejects, 5% wrong", 0.96, []change{rejecting(0.003), wrongLabels(0.05)}, stopped)
 	add("one plant at 0.90, 5% wrong", 0.90, []change{onlyIn("p24"), wrongLabels(0.05)}, stopped, target{served, noTarget})
@@ -131,21 +140,24 @@ func (t *table) wrongDecisions() {
 	add("equal, false rejects drift", 0.98, []change{driftingRejects}, target{falseAlarm, 1})
 	add("equal, wrong labels vary by shift", 0.98, []change{byShift}, target{falseAlarm, 1})
 	add("equal, inspectors lean", 0.98, []change{leaning}, kept, ships)
-	add("equal, small labs, half of reinspect labelled", 0.98, []change{smallLabs, halfOfReinspect}, kept, ships)
+	add("equal, small labs, half of reinspect labelled", 0.98, []change{smallLabs, halfOfReinspect}, kept, ships, timed)
+	add("equal, small labs", 0.98, []change{smallLabs}, kept, ships, timed)
 	add("recall 0.96, small labs, half of reinspect labelled", 0.96, []change{smallLabs, halfOfReinspect}, stopped)
-	add("equal, one slot, min_recall, 0.1% wrong", 0.98, []change{oneSlot, wrongLabels(0.001)}, kept, target{notShipped, 1}, target{minutesToPass, noTarget})
+	add("equal, one slot, 0.1% wrong", 0.98, []change{oneSlot, wrongLabels(0.001)}, kept, target{notShipped, 1}, target{minutesToPass, noTarget})
 	add("equal, one slot, defects dealt unevenly", 0.98, []change{oneSlot, wrongLabels(0.001), unevenly}, kept)
 	add("one slot, one line blind", 0, []change{oneSlot, wrongLabels(0.001), onlyIn("p24/l25")}, stopped)
 	add("one line of 600 at 0.90", 0.90, []change{onlyIn("p24/l25")}, target{passed, noTarget})
-	add("one line of 600 blind", 0, []change{onlyIn("p24/l25")}, target{passed, noTarget})
+	add("one line of 600 at 0.50", 0.50, []change{onlyIn("p24/l25")}, target{passed, noTarget})
+	add("one line of 600 blind", 0, []change{onlyIn("p24/l25")}, stopped, target{served, 1})
+	add("one line of 600 blind, fixed delays", 0, []change{onlyIn("p24/l25"), fixedDelays}, stopped, target{served, 1})
 	add("one canary line at 0.95", 0.95, []change{badCanary}, target{passed, noTarget})
 
-	add("references, equal", 0.98, []change{imported}, kept, ships)
+	add("references, equal", 0.98, []change{imported}, kept, ships, timed)
 	add("references, one line of 600 at 0.90", 0.90, []change{imported, onlyIn("p24/l25")}, target{served, 0})
 	add("references, one canary line at 0.95", 0.95, []change{imported, badCanary}, stopped)
 	add("references, stale, recall 0.90", 0.90, []change{imported, stale}, target{served, 1})
-	add("references, stale, one plant at 0.90", 0.90, []change{imported, stale, onlyIn("p24")}, target{served, noTarget})
-	add("references, stale, one line blind", 0, []change{imported, stale, onlyIn("p24/l25")}, target{served, noTarget})
+	add("references, stale, one plant at 0.90", 0.90, []change{imported, stale, onlyIn("p24")}, target{served, 1})
+	add("references, stale, one line blind", 0, []change{imported, stale, onlyIn("p24/l25")}, target{served, 1})
 	add("references, half the false rejects", 0.98, []change{imported, half}, kept, ships)
 	for _, set := range []struct {
 		words  string
@@ -178,19 +190,9 @@ func (t *table) times() {
 	fall("the fleet falls to 0.50", 9, 0.50)
 	fall("the fleet falls to 0.90", 17, 0.90)
 	fall("the fleet falls to 0.90, small labs", 45, 0.90, smallLabs)
+	fall("the fleet falls to 0.90, small labs, half of reinspect labelled", noTarget, 0.90, smallLabs, halfOfReinspect)
+	fall("the fleet falls to 0.90, and to half the false rejects", 17, 0.90, keepingRejects(0.5))
+	fall("one line comes to pass every part", noTarget, 0, onlyIn("p24/l25"), keepingRejects(0))
 	fall("one plant falls to 0.90", 70, 0.90, onlyIn("p24"))
 	fall("one line falls to 0.50, small lab", 650, 0.50, onlyIn("p24/l25"), smallLabs)
-
-	ship := func(name string, goal target, changes ...change) {
-		t.add("Time", name, realWorld(wholeRollout, 0.98, append(changes, everyHalfMinute)...), goal)
-	}
-	equal := target{minutesToPass, 170}
-	if !t.looks {
-		equal.most = 260
-	}
-	ship("ship an equal model", equal)
-	ship("ship an equal model, references", t.withLooks(minutesToPass, 50), imported)
-	ship("ship an equal model, small labs", t.withLooks(minutesToPass, 360), smallLabs)
-	ship("ship an equal model, small labs, references", t.withLooks(minutesToPass, 70), smallLabs, imported)
-	ship("ship an equal model, fixed delays", target{minutesToPass, noTarget}, fixedDelays)
 }

@@ -147,7 +147,7 @@ func (w *world) look(in *gate.Input) gate.Decision {
 		if len(p.lines) > 0 && w.check(p, in) {
 			return gate.Decision{Outcome: gate.RollBack}
 		}
-		for _, t := range p.watch.Tallies(1) {
+		for _, t := range p.watch.Tallies(1, in.Criteria) {
 			w.pool.Take(&t)
 		}
 	}

@@ -127,7 +127,7 @@ func TestTheQueueFollowsLabelsAndOutlivesARestart(t *testing.T) {
 	p.label(a, truth(0, 90))
 	a.stop()
 	p.start(a)
-	if got := queue(); !slices.Equal(got, []string{id(0) + " again", id(90)}) {
+	if got := queue(); len(got) != 3 || !slices.Contains(got[:2], id(0)+" again") || !strings.HasSuffix(got[0], " again") || !strings.HasSuffix(got[1], " again") || got[2] != id(90) {
 		t.Errorf("after the labels, got %v", got)
 	}
 	p.setPlan(withdrawV2)

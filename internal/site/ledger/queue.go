@@ -127,7 +127,7 @@ func (s *lineState) waiting(line fleet.LineID, p *plan.Plan) (all []gate.Waiting
 			if slices.ContainsFunc(p.Rollouts, func(r plan.Rollout) bool { return r.Since == w.Trial.Rollout }) {
 				place /= rolloutPreference
 			}
-			queued := part.Queued{Part: w.ID, Line: shortName(line), Judged: w.Judged, SecondLook: want == gate.WantSecondLook}
+			queued := part.Queued{Part: w.ID, Line: shortName(line), Judged: w.Judged, SecondLook: want == gate.WantSecondLook || want == gate.WantDecoy}
 			all = append(all, gate.Waiting[part.Queued]{Part: queued, Want: want, Draw: place})
 		}
 	}

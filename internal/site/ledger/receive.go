@@ -100,6 +100,7 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 		}
 		l.live[node] = s.Boot
 		l.freshness.setCurrent(node, s.Beacon)
+		l.evidence.noteShipped(node, l.Now().Add(-flushTimeout))
 	}
 	return nil
 }

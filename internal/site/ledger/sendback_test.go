@@ -69,7 +69,7 @@ func TestHQsWatchGetsNoLossFromARolloutWithoutAComparison(t *testing.T) {
 	}}
 	p.Site.Classes = []string{"crack"}
 	tally := e.tallies(p)[0]
-	if watched := gate.RecallByClass(&tally); tally.Sums.Recall.Against != 70 || watched[""].Against != 20 || watched["crack"].Against != 20 {
+	if watched := gate.RecallByClass(&tally); tally.Sums.Recall.Against != 70 || watched.Class("").Against != 20 || watched.Class("crack").Against != 20 {
 		t.Errorf("the figures have %+v, and the watch %+v", tally.Sums.Recall, watched)
 	}
 }

@@ -105,6 +105,7 @@ func (l *Ledger) publishServices(p *plan.Plan) {
 		s.Proof = cmp.Or(s.Proof, l.alarms.proof(v))
 	}
 	maps.DeleteFunc(l.state.Services, func(_ plan.Version, s *service) bool { return l.state.Age-s.Needed > holdFor })
+	l.evidence.noteUncounted(l.state.Services)
 	var tallies []health.Tally
 	withdrawn := l.withdrawn()
 	holes := sync.OnceValue(func() []coverage.Hole {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
@@ -32,18 +33,23 @@ func (t trial) key() trial {
 
 // releases returns the trial's release on each line that still has it.
 func (t trial) releases(p *plan.Plan) (found []plan.Release) {
+	for i := range p.Lines {
+		found = append(found, t.releasesOn(&p.Lines[i])...)
+	}
+	return found
+}
+
+func (t trial) releasesOn(line *plan.Line) (found []plan.Release) {
 	note := func(r plan.Release) {
 		if t.Rollout == 0 && r.Version == t.Candidate || t.Rollout != 0 && r.Since == t.Rollout {
 			found = append(found, r)
 		}
 	}
-	for _, line := range p.Lines {
-		if line.Candidate != nil {
-			note(line.Candidate.Release)
-		}
-		for _, r := range line.Good {
-			note(r)
-		}
+	if line.Candidate != nil {
+		note(line.Candidate.Release)
+	}
+	for _, r := range line.Good {
+		note(r)
 	}
 	return found
 }
@@ -64,6 +70,50 @@ func (t trial) compared(p *plan.Plan) (_ plan.Release, ok bool) {
 type evidence struct {
 	mu      sync.Mutex
 	watches map[trial]*gate.Watch
+	// shipped has the time on the plant's clock up to which each node has sent all of its records.
+	shipped map[fleet.NodeID]time.Time
+	// uncounted has the versions some of whose records expired before they could be counted.
+	uncounted []plan.Version
+}
+
+func (e *evidence) noteUncounted(services map[plan.Version]*service) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.uncounted = slices.DeleteFunc(slices.Collect(maps.Keys(services)), func(v plan.Version) bool { return !services[v].Uncounted })
+}
+
+func (e *evidence) noteShipped(node fleet.NodeID, until time.Time) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.shipped == nil {
+		e.shipped = map[fleet.NodeID]time.Time{}
+	}
+	e.shipped[node] = until
+}
+
+// follow tells each watch what the plan and the nodes' shipments mean for it. It needs the lock.
+func (e *evidence) follow(p *plan.Plan) {
+	byTime := func(a, b fleet.Node) int { return e.shipped[a.ID].Compare(e.shipped[b.ID]) }
+	complete := make(map[fleet.LineID]time.Time, len(p.Lines))
+	for _, line := range p.Lines {
+		if working := slices.DeleteFunc(slices.Clone(line.Nodes), func(n fleet.Node) bool { return n.Maintenance }); len(working) > 0 {
+			complete[line.ID] = e.shipped[slices.MinFunc(working, byTime).ID]
+		}
+	}
+	for t, w := range e.watches {
+		releases := t.releases(p)
+		if len(releases) == 0 {
+			continue // it is over, or this agent's plan is behind its nodes'
+		}
+		var allowed float64
+		for _, r := range releases {
+			allowed = max(allowed, r.AllowedLoss)
+		}
+		w.Follow(allowed, func(id fleet.LineID) (bool, time.Time) {
+			line := p.Line(id)
+			return line != nil && len(t.releasesOn(line)) > 0, complete[id]
+		})
+	}
 }
 
 // update takes a change to one part, as gate.Watch.Update does.
@@ -100,10 +150,11 @@ func (e *evidence) forget(p *plan.Plan) {
 func (e *evidence) tallies(p *plan.Plan) (all []health.Tally) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.follow(p)
 	var tallies []health.Tally
 	for _, r := range p.Rollouts {
 		if w := e.watches[trial{Rollout: r.Since}]; w != nil {
-			tallies = append(tallies, w.Tallies(r.Since)...)
+			tallies = append(tallies, w.Tallies(r.Since, r.Criteria)...)
 		}
 	}
 	for _, t := range append(tallies, e.versionTallies(p)...) {
@@ -112,8 +163,12 @@ func (e *evidence) tallies(p *plan.Plan) (all []health.Tally) {
 		}
 		t.Classes = slices.DeleteFunc(slices.Clone(t.Classes), func(c health.ClassSums) bool { return !slices.Contains(p.Site.Classes, c.Class) })
 		t.Accepted = slices.DeleteFunc(t.Accepted, func(c health.ClassSums) bool { return c.Class != "" && !slices.Contains(p.Site.Classes, c.Class) })
-		t.Doubts = slices.DeleteFunc(slices.Clone(t.Doubts), func(d health.Doubt) bool { return !named(p, d) })
-		t.Labelled = slices.DeleteFunc(t.Labelled, func(line fleet.LineID) bool { return p.Line(line) == nil })
+		unlisted := func(line fleet.LineID) bool { return p.Line(line) == nil }
+		t.Doubts = slices.DeleteFunc(slices.Clone(t.Doubts), func(d health.Doubt) bool { return d.Line != "" && unlisted(d.Line) })
+		for i, d := range t.Doubts {
+			t.Doubts[i] = withListedClass(p, d)
+		}
+		t.Labelled, t.Unclear = slices.DeleteFunc(slices.Clone(t.Labelled), unlisted), slices.DeleteFunc(slices.Clone(t.Unclear), unlisted)
 		all = append(all, t)
 	}
 	return all
@@ -136,6 +191,7 @@ func (e *evidence) versionTallies(p *plan.Plan) (tallies []health.Tally) {
 	}
 	for _, v := range slices.Sorted(maps.Keys(watches)) {
 		t := gate.VersionTally(p.Plant, v, watches[v]...)
+		t.Recounted = slices.Contains(e.uncounted, v)
 		if len(accepted[v]) > 0 {
 			rollouts := gate.VersionTally(p.Plant, v, accepted[v]...)
 			t.Accepted = append([]health.ClassSums{{Recall: rollouts.Sums.Recall}}, rollouts.Classes...)
@@ -147,26 +203,35 @@ func (e *evidence) versionTallies(p *plan.Plan) (tallies []health.Tally) {
 	return tallies
 }
 
-// named reports whether the plan has the doubt's line and class.
-func named(p *plan.Plan, d health.Doubt) bool {
-	return (d.Line == "" || p.Line(d.Line) != nil) && (d.Class == "" || slices.Contains(p.Site.Classes, d.Class))
+// withListedClass returns the doubt without the name of its class, unless the plan has that. It is a lab's free text.
+func withListedClass(p *plan.Plan, d health.Doubt) health.Doubt {
+	if d.Class == "" || slices.Contains(p.Site.Classes, d.Class) {
+		return d
+	}
+	d.Class = ""
+	if d.Ground == plan.GroundRecall {
+		d.Ground = plan.GroundUnlistedClass
+	}
+	return d
 }
 
 // decisions returns what the plant must do on its own evidence.
 func (e *evidence) decisions(p *plan.Plan) (due []decision) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.follow(p)
 	add := func(r plan.Release, a *gate.Alarm) {
 		if a.Kind == plan.CountsRollback && r.SentBack {
 			return
 		}
-		l := plan.Local{Kind: a.Kind, Version: r.Version, Ground: a.Ground}
-		var proof health.Proof
-		if named(p, a.Doubt) {
-			l.Line, l.Class, proof = a.Line, a.Class, a.Proof
-		} else if a.Kind == plan.Tripwire {
+		if a.Line != "" && p.Line(a.Line) == nil {
 			return
 		}
+		d, proof := withListedClass(p, a.Doubt), a.Proof
+		if d != a.Doubt {
+			proof = health.Proof{}
+		}
+		l := plan.Local{Kind: a.Kind, Version: r.Version, Line: d.Line, Class: d.Class, Ground: d.Ground}
 		if a.Kind == plan.Tripwire {
 			l.Rollout, l.Wave = r.Since, a.Wave
 		}

@@ -30,7 +30,7 @@ func newCounted() *counted {
 	c := &counted{parts: map[gate.Observation]int{}}
 	add := func(p Part, n int) {
 		o := p.Observation("p01/l01")
-		o.At = time.Time{}
+		o.At, o.Views = time.Time{}, 0
 		if c.parts[o] += n; c.parts[o] == 0 || !p.Exists() {
 			delete(c.parts, o)
 		}

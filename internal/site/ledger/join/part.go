@@ -179,7 +179,7 @@ func (p Part) Observation(line fleet.LineID) gate.Observation {
 	}
 	o := gate.Observation{
 		Line: line, Wave: p.wave, At: time.UnixMilli(p.at), Shadow: p.shadow, Candidate: p.candidate, Incumbent: p.incumbent,
-		Late: p.late, Failed: p.failed, IncumbentLate: p.incumbentLate, Weight: float64(p.weight),
+		Late: p.late, Failed: p.failed, IncumbentLate: p.incumbentLate, Weight: float64(p.weight), Views: p.Views,
 	}
 	if p.Overrun() {
 		return o

@@ -1,0 +1,55 @@
+package gate
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+)
+
+// terms is what a watch cannot tell from its parts.
+type terms struct {
+	AllowedLoss float64
+	// Lines is indexed like Watch.Lines, and may be shorter.
+	Lines []lineTerms
+}
+
+type lineTerms struct {
+	// Left marks a line that no longer has the version. What the version did there says nothing of the other lines.
+	Left bool
+	// Awaited is the first window whose parts may still get further views.
+	Awaited int64
+}
+
+func (t *terms) line(i int) lineTerms {
+	if i < len(t.Lines) {
+		return t.Lines[i]
+	}
+	return lineTerms{}
+}
+
+// Follow tells the watch the version's AllowedLoss, and of each line whether it still has the version, and up to when all
+// of its nodes have sent their records. Call it before asking the watch anything.
+func (w *Watch) Follow(allowedLoss float64, line func(fleet.LineID) (has bool, complete time.Time)) {
+	next := terms{AllowedLoss: allowedLoss}
+	changed := allowedLoss != w.Terms.AllowedLoss
+	for i, id := range w.Lines {
+		has, complete := line(id)
+		was, is := w.Terms.line(i), lineTerms{Left: !has, Awaited: max(0, windowAt(complete))}
+		next.Lines = append(next.Lines, is)
+		changed = changed || was.Left != is.Left
+		if was.Awaited == is.Awaited {
+			continue
+		}
+		if first := slices.IndexFunc(w.Windows, func(old *window) bool { return old.Number >= min(was.Awaited, is.Awaited) }); first >= 0 {
+			w.current = min(w.current, first)
+		}
+	}
+	w.Terms = next
+	if changed {
+		w.current, w.Due = 0, true
+		for _, wave := range w.Waves {
+			wave.Plant.SumsAt = outdated
+		}
+	}
+}

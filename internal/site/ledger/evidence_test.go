@@ -1,0 +1,86 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// onTrial returns a plan in which v2 is the candidate of both lines, each of which has two nodes.
+func onTrial() *plan.Plan {
+	release := plan.Release{Version: "v2", Since: 9}
+	p := &plan.Plan{Plant: "p01", Epoch: 9, Rollouts: []plan.Rollout{{Release: release, Criteria: plan.DefaultCriteria()}}}
+	for _, id := range []fleet.LineID{"p01/l01", "p01/l02"} {
+		nodes := []fleet.Node{{ID: fleet.NodeID(id + "/n1")}, {ID: fleet.NodeID(id + "/n2")}}
+		p.Lines = append(p.Lines, plan.Line{Line: fleet.Line{ID: id, Nodes: nodes}, Candidate: &plan.Candidate{Release: release, Wave: 1}})
+	}
+	return p
+}
+
+// defects counts n labelled defects on p01/l01 in shadow, which the incumbent rejects.
+func (e *evidence) defects(n int, candidate gate.Opinion, change func(*gate.Observation)) {
+	for i := range n {
+		o := gate.Observation{
+			Line: "p01/l01", Wave: 1, At: shift.Add(time.Duration(i) * 3 * time.Second), Shadow: true,
+			Candidate: candidate, Incumbent: gate.Reject, Label: gate.Defective, Views: 2,
+		}
+		change(&o)
+		e.watchOf(trial{Rollout: 9}).UpdateMany(&gate.Observation{}, &o, 1)
+	}
+}
+
+func (e *evidence) watchOf(t trial) *gate.Watch {
+	if e.watches == nil {
+		e.watches = map[trial]*gate.Watch{t: {}}
+	}
+	return e.watches[t]
+}
+
+func TestASkippedLinesLabelsWithdrawNothing(t *testing.T) {
+	var e evidence
+	e.defects(100, gate.Pass, func(*gate.Observation) {})
+	p := onTrial()
+	if len(e.decisions(p)) == 0 {
+		t.Fatal("no decision while the line is in the rollout")
+	}
+	p.Lines[0].Candidate = nil
+	if due := e.decisions(p); len(due) > 0 {
+		t.Errorf("got %+v", due)
+	}
+}
+
+func TestMissesWaitForTheViewsOfANodeThatIsBehind(t *testing.T) {
+	var e evidence
+	e.defects(100, gate.Reject, func(*gate.Observation) {})
+	e.defects(100, gate.Pass, func(o *gate.Observation) { o.Views = 1 })
+	e.noteShipped("p01/l01/n1", shift.Add(time.Hour))
+	e.noteShipped("p01/l01/n2", shift)
+	if due := e.decisions(onTrial()); len(due) > 0 {
+		t.Errorf("while n2 is behind: %+v", due)
+	}
+	if e.noteShipped("p01/l01/n2", shift.Add(time.Hour)); len(e.decisions(onTrial())) == 0 {
+		t.Error("no decision once it has sent all")
+	}
+}
+
+func TestHQHearsOfAnUnlistedClassWithoutItsName(t *testing.T) {
+	var e evidence
+	crack := func(o *gate.Observation) { o.Class = "crack" }
+	e.defects(5000, gate.Reject, func(o *gate.Observation) { o.At = shift })
+	e.defects(20, gate.Pass, crack)
+	tallies := e.tallies(onTrial())
+	if !slices.ContainsFunc(tallies, func(t health.Tally) bool {
+		return slices.Equal(t.Doubts, []health.Doubt{{Ground: plan.GroundUnlistedClass}})
+	}) {
+		t.Errorf("HQ gets %+v", tallies)
+	}
+	e.defects(30, gate.Pass, crack)
+	if due := e.decisions(onTrial()); len(due) != 1 || due[0].local.Ground != plan.GroundUnlistedClass || due[0].local.Class != "" {
+		t.Errorf("got %+v", due)
+	}
+}
