@@ -290,9 +290,9 @@ func (h *hq) committedAt(epoch plan.Epoch) time.Duration {
 	return h.since[slices.IndexFunc(h.states, func(s *rollout.State) bool { return s.Epoch >= epoch })]
 }
 
-// lacksCopy reports whether the node has saved the epoch, and is the only one of several to have done so.
+// lacksCopy reports whether the node has saved the epoch, and is the only one of several to have it in force.
 func (n *node) lacksCopy(epoch plan.Epoch) bool {
-	_, copied := n.holders(epoch)
+	copied := slices.ContainsFunc(n.plant.nodes, func(other *node) bool { return other != n && other.rules.Plan().Epoch >= epoch })
 	return n.disk.memory.Epoch() == epoch && len(n.plant.nodes) > 1 && !copied
 }
 

@@ -31,5 +31,6 @@ var lineMutants = []mutant{
 	{"only the replaced version gives a second opinion", "node/swap/duty.go", " && d.Fallback == n.memory.Replaced", ""},
 	{"a rollback's target is not compared", "hq/rollout/redirect.go", "Since: d.raise(), Unwatched: true}", "Since: d.raise()}"},
 	{"a node stays on its candidate when its mate goes", "node/swap/serve.go", "c.Version != n.serving && !f.Roster().CanSwap", "!f.Roster().CanSwap"},
+	{"an agent always sends the plan", "site/relay/earlier.go", "s.Format != 0 || ", ""},
 	{"a rollback withdraws twins", "hq/rollout/twins.go", "range without(d.twins(v), d.IsWithdrawn) {", "range d.twins(v)[:0] {"},
 }

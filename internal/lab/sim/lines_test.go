@@ -404,6 +404,22 @@ var scenarios = map[string]func(s *shop){
 			s.fail("the mate has the duty %+v", d)
 		}
 	},
+	"a node that has heard of a rollback needs no agent to finish it": func(s *shop) {
+		s.open(1, 1, 1)
+		v := s.ship()
+		s.loadTime = 30 * time.Second
+		s.must(rollout.Rollback{Version: v})
+		s.runFor(time.Second)
+		for _, a := range s.plants[1].agents {
+			a.up = false
+		}
+		s.await("the line serves v1", 2*time.Minute, func() bool {
+			if slices.ContainsFunc(s.on(v), func(n *node) bool { return !n.orders.Duty.Reinspect }) {
+				s.fail("a verdict of %s is not marked", v)
+			}
+			return len(s.on("v1")) == len(s.line)
+		})
+	},
 	"a rollback takes twins with it": func(s *shop) {
 		s.open(1, s.anySlots()...)
 		s.must(rollout.Republish{From: s.ship(), Version: "twin"})

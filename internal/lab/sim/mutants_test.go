@@ -30,7 +30,7 @@ var mutants = []mutant{
 	{"a candidate expires", "node/swap/serve.go", "return !c.Shadow && n.confirmed()", "return !c.Shadow"},
 	{"loading a newer version needs a young confirmation", "node/swap/goal.go", "(!n.confirmed() || !n.synced() && !n.isLoading(g.Version))", "false"},
 	{"starts wait for the earlier waves' nodes", "node/swap/agents.go", "slices.Contains(n.confirm.starts, v)", "true"},
-	{"a plan that would stall the node becomes a notice", "site/relay/nodes.go", "if slices.Contains(s.Loaded, fallback) {", "if fallback != \"\" {"},
+	{"a plan that would stall the node waits", "node/swap/stamp.go", "n.isLoaded(fallback) && after.canStamp(fallback)", "fallback != \"\""},
 	{"only a confirmed plan retires a node", "site/relay/offer.go", "case a.memory.Plan == nil ||", "case a.memory.Plan != nil || a.memory.Plan == nil ||"},
 	{"the answer to a dropped poll is not read", "node/swap/agents.go", "if q.Poll.Report.Seq != n.statement.Report.Seq {", "if false {"},
 	{"a line keeps its minimum", "node/swap/turn.go", " && c.staying >= settings.MinServing", ""},

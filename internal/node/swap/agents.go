@@ -12,9 +12,6 @@ import (
 	"kestrel/internal/timing"
 )
 
-// noticeLife is how long a notice stands without being repeated.
-const noticeLife = 5 * time.Second
-
 // agent is what one site agent said last.
 type agent struct {
 	view   poll.View
@@ -26,12 +23,8 @@ type agent struct {
 	behind     bool
 	wantsProof bool
 	references poll.Scoring
-}
-
-type notice struct {
-	poll.Notice
-	agent int
-	heard time.Duration
+	// locals has all that it has sent in the place of orders, if it is of the first release.
+	locals plan.Locals
 }
 
 // confirmation is the newest word that the node's plan was current at HQ. It ages from the moment of asking.
@@ -61,7 +54,7 @@ type Question struct {
 func (n *Node) Poll(now time.Duration, agent int) Question {
 	a := n.agents[agent]
 	p := poll.Poll{Statement: n.statement, Seen: a.view}
-	p.Report.Beacon = a.beacon
+	p.Report.Beacon, p.Locals = a.beacon, a.locals
 	if a.behind {
 		p.Plan = n.toSave().Signed
 	}
@@ -88,13 +81,14 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	}
 	n.agents[q.Agent] = agent{
 		view: a.View, beacon: a.Beacon, holds: a.Holds, line: a.Line, asked: q.asked, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
-		references: a.References,
+		references: a.References, locals: slices.Concat(q.Poll.Locals, a.Locals),
 	}
 	n.thawed = 0
 	n.copied = max(n.copied, a.Copied)
 	maps.Copy(n.mates, a.Mates)
 	n.hearFeeders(a.Feeders)
 	n.hearNotice(now, q.Agent, a.Notice)
+	n.hearLocals(a.Locals)
 	n.receive(opened, a.Plan, a.Orders)
 	n.hearAddresses(a.Addresses)
 	n.hearPermit(a.Permit)
@@ -114,19 +108,6 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 		n.start.answered(now)
 	}
 	return true
-}
-
-// hearNotice keeps one notice at a time, so that two agents with different plans cannot pull the spare slot to and fro.
-// The other agent may renew it, or the death of the first would cost the load that is under way.
-func (n *Node) hearNotice(now time.Duration, from int, heard *poll.Notice) {
-	if old := n.notice; old != nil && (old.agent == from || old.Epoch <= n.memory.Epoch()) {
-		n.notice = nil
-	}
-	if heard != nil && heard.Epoch > n.memory.Epoch() && (n.notice == nil || heard.Epoch > n.notice.Epoch) {
-		n.notice = &notice{Notice: *heard, agent: from, heard: now}
-	} else if heard != nil && n.notice != nil && heard.Epoch == n.notice.Epoch && heard.Load == n.notice.Load {
-		n.notice.heard = now
-	}
 }
 
 // allAgentsVouch reports whether no agent has a newer plan. A node stamps a plan once it is on some agent's disk, so

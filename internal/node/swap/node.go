@@ -54,7 +54,9 @@ type Node struct {
 	// took is when the newest plan or order came, and tookSeq the change that it made.
 	took    time.Duration
 	tookSeq uint64
-	waiting nextPlan
+	// waiting is the memory with a newer plan in it, while the node could not obey that and go on judging. It is what
+	// the node saves.
+	waiting fence.Memory
 	// stamped is the plan whose epoch the verdicts carry, and is nil until the node has started. copied is the highest
 	// epoch that other disks are known to have.
 	stamped   *plan.Plan
@@ -137,7 +139,7 @@ func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Mem
 // Step brings the node up to date with the events so far. held says whether a model is whole on disk.
 func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	n.now, n.wake = now, Never
-	if n.notice != nil && !n.before(n.notice.heard+noticeLife) {
+	if n.notice != nil && !n.notice.Suspect && !n.before(n.notice.heard+noticeLife) {
 		n.notice = nil
 	}
 	n.weighNextPlan()

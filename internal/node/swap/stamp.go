@@ -2,6 +2,7 @@ package swap
 
 import (
 	"slices"
+	"time"
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
@@ -14,25 +15,28 @@ import (
 // diskPatience is how long a rollback waits for a disk that hangs.
 const diskPatience = poll.Window
 
-// nextPlan is a plan that is being saved, and is not in force because the node could not obey it and go on judging.
-type nextPlan struct {
-	plan   *plan.Plan
-	signed *plan.Signed
+// notice says what the node must load before it can obey a newer plan. agent is the one that gave it, or -1 for the node itself.
+type notice struct {
+	poll.Notice
+	agent int
+	heard time.Duration
 }
 
 // receive takes verified orders, and a verified plan or nil.
 func (n *Node) receive(p *plan.Plan, signed *plan.Signed, orders plan.Orders) {
 	newPlan := p != nil && p.Epoch > n.highest()
 	if newPlan {
-		n.waiting = nextPlan{p, signed}
+		n.waiting = n.toSave().Memory
+		n.waiting.Take(p, signed)
 	}
-	// The orders come first, because they bear on what the node would fall back to.
-	newOrders := n.memory.Obey(orders...)
+	newOrders := false
+	for _, m := range n.memories() {
+		newOrders = m.Obey(orders...) || newOrders
+	}
 	fromPlant := func(o plan.Order) bool { return o.Kind != plan.Suspension }
 	switch {
 	case newPlan || newOrders && slices.ContainsFunc(orders, fromPlant):
-		n.changes++
-		n.took, n.tookSeq = n.now, n.changes
+		n.tookNews()
 	case newOrders:
 		// The plan that settles a suspension is usually right behind it, and the agents have saved it.
 		n.changeMinor(n.now)
@@ -40,9 +44,24 @@ func (n *Node) receive(p *plan.Plan, signed *plan.Signed, orders plan.Orders) {
 	n.weighNextPlan()
 }
 
+// memories returns those that an order must enter: the one in force, and the one that waits, if any.
+func (n *Node) memories() []*fence.Memory {
+	if n.waiting.Plan == nil {
+		return []*fence.Memory{&n.memory.Memory}
+	}
+	return []*fence.Memory{&n.memory.Memory, &n.waiting}
+}
+
+// tookNews notes a change that must reach the disk at once.
+func (n *Node) tookNews() {
+	n.changes++
+	n.took, n.tookSeq = n.now, n.changes
+}
+
 // weighNextPlan puts the next plan in force if it can, and otherwise gives the node a notice of it.
 func (n *Node) weighNextPlan() {
-	if n.waiting.plan == nil {
+	p := n.waiting.Plan
+	if p == nil {
 		return
 	}
 	after := *n
@@ -52,14 +71,14 @@ func (n *Node) weighNextPlan() {
 	canObey := !listed || !n.isLoaded(n.serving) || f.MayStamp(n.serving) || n.isLoaded(fallback) && after.canStamp(fallback)
 	n.wake = after.wake
 	if canObey {
-		n.memory, n.waiting = after.memory, nextPlan{}
+		n.memory, n.waiting = after.memory, fence.Memory{}
 		n.forgetOldStrikes()
 		if n.notice != nil && n.notice.Epoch <= n.memory.Epoch() {
 			n.notice = nil
 		}
 		return
 	}
-	if p := n.waiting.plan; n.notice == nil || n.notice.Epoch <= p.Epoch {
+	if n.notice == nil || n.notice.Epoch <= p.Epoch {
 		n.notice = &notice{agent: -1, heard: n.now, Notice: poll.Notice{
 			Epoch: p.Epoch, Load: fallback, Model: p.Models[fallback], Suspect: f.Banned(n.serving), Line: f.Roster(), Settings: p.Settings,
 		}}
@@ -78,19 +97,14 @@ func (n *Node) retires(p *plan.Plan) bool {
 // toSave returns the node's memory with the next plan in it.
 func (n *Node) toSave() Memory {
 	m := n.memory
-	if n.waiting.plan != nil {
-		m.Take(n.waiting.plan, n.waiting.signed)
+	if n.waiting.Plan != nil {
+		m.Memory = n.waiting
 	}
 	return m
 }
 
 // highest returns the epoch of the newest plan received.
-func (n *Node) highest() plan.Epoch {
-	if n.waiting.plan != nil {
-		return n.waiting.plan.Epoch
-	}
-	return n.memory.Epoch()
-}
+func (n *Node) highest() plan.Epoch { return max(n.memory.Epoch(), n.waiting.Epoch()) }
 
 // onDisk reports whether the plan in force, or a later one, is on disk.
 func (n *Node) onDisk() bool { return n.saved.Memory.Epoch() >= n.memory.Epoch() }

@@ -1,6 +1,7 @@
 package swap
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -211,4 +212,16 @@ func TestLateAnswerRetiresNoNode(t *testing.T) {
 	s.node.Answered(s.now, question, s.confirmation(), s.plan)
 	s.step()
 	s.serves("v1")
+}
+
+func TestAWithdrawalThatWaitsOutlivesAPlanThatForgetsIt(t *testing.T) {
+	s := serving(t, twoSlots)
+	good := s.plan.Lines[0].Good
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v1"}, nil })
+	s.confirm()
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = nil, good })
+	s.confirm()
+	if d := s.orders.Duty; !d.Reinspect || !slices.Contains(s.disk.Withdrawn, "v1") {
+		t.Errorf("the node has the duty %+v, and remembers %v", d, s.disk.Withdrawn)
+	}
 }

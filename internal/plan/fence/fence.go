@@ -1,7 +1,7 @@
 // Package fence decides which versions a node may stamp on its verdicts.
 //
-// A node asks about its own plan. Its agent asks the same questions about a newer plan, to learn whether the node
-// could obey that plan and keep serving.
+// A node asks about the plan in force. It asks the same questions about a newer plan, to learn whether it could obey that
+// and keep serving.
 package fence
 
 import (

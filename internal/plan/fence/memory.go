@@ -17,7 +17,7 @@ type Memory struct {
 	Earlier *plan.Signed `json:"earlier,omitempty"`
 	// Orders has the stop orders that the plan has not settled.
 	Orders plan.Orders `json:"orders,omitempty"`
-	// Locals has the decisions that the first release stored, without signatures. They bind only this machine.
+	// Locals has the decisions that the first release stored or sent, without signatures. They bind only this machine.
 	Locals plan.Locals `json:"locals,omitempty"`
 }
 

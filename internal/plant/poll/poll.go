@@ -51,7 +51,7 @@ type Statement struct {
 	Awaits uint64 `json:"awaits,omitempty"`
 	// Notes are events on this node that belong in the plant's audit, until an agent has saved them.
 	Notes []plan.Decision `json:"notes,omitempty"`
-	// Locals is what a node of the first release has in the place of orders. No agent acts on it.
+	// Locals is what the first release has in the place of orders. No later agent acts on it.
 	Locals plan.Locals `json:"locals,omitempty"`
 	// Confirm asks for a confirmation.
 	Confirm bool `json:"confirm,omitempty"`
@@ -90,6 +90,8 @@ type View struct {
 	Tenure uint64 `json:"tenure,omitempty"`
 	// Notice is the version that the answer's notice names.
 	Notice plan.Version `json:"notice,omitempty"`
+	// Retreat comes from an agent of the first release, which keeps a plan back until the node has repeated it.
+	Retreat plan.Version `json:"retreat,omitempty"`
 	// Orders changes with the agent's stop orders, and Addresses with the addresses that it knows.
 	Orders    uint64 `json:"orders,omitempty"`
 	Addresses uint64 `json:"addresses,omitempty"`
@@ -101,7 +103,7 @@ type Answer struct {
 	Plan   *plan.Signed  `json:"plan,omitempty"`
 	Notice *Notice       `json:"notice,omitempty"`
 	Beacon health.Beacon `json:"beacon,omitempty"`
-	// Orders has the stop orders that the node lacks. Locals has their effects, for a node of the first release.
+	// Orders has the stop orders that the node lacks. Locals has their effects, to or from a machine of the first release.
 	Orders plan.Orders `json:"orders,omitempty"`
 	Locals plan.Locals `json:"locals,omitempty"`
 	// WantProof says that the statement names an order or a withdrawal that the agent does not know.
@@ -166,7 +168,8 @@ type LineNews struct {
 }
 
 // Notice stands in for a plan that would put the node out of service, since the node has no version loaded that the
-// plan allows. It only ever loads. The plan follows, and makes the switch.
+// plan allows. It only ever loads, and the plan makes the switch. A node makes its own from such a plan. One travels only
+// to a node of the first release, or from an agent of the first two.
 type Notice struct {
 	Epoch plan.Epoch `json:"epoch"`
 	// Load is empty if the line has no good version left.

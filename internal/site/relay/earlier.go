@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
 )
 
@@ -41,4 +42,21 @@ func (a *Agent) bareEffects(s poll.Statement) plan.Locals {
 		}
 	}
 	return s.Locals.Missing(effects)
+}
+
+// notice returns nil if the node can have the plan. A node of the first release obeys one at once, even if that stops its
+// line, so it gets a notice until it has loaded a version that the plan allows.
+func notice(memory fence.Memory, f fence.Fence, s poll.Statement) *poll.Notice {
+	serving := s.Report.Serving
+	if _, listed := f.Node(s.Report.ID); s.Format != 0 || !listed || serving == "" || f.MayStamp(serving) {
+		return nil
+	}
+	fallback := f.LastKnownGood(fence.Holdings{Served: s.Served, Loaded: s.Loaded, Held: s.Report.Holds, Works: s.Works, Failed: s.Failed}).Version
+	if slices.Contains(s.Loaded, fallback) {
+		return nil
+	}
+	return &poll.Notice{
+		Epoch: memory.Epoch(), Load: fallback, Model: memory.Plan.Models[fallback],
+		Suspect: f.Banned(serving), Line: f.Roster(), Settings: memory.Plan.Settings,
+	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// busyHold is the pace at which notices are repeated and downloads report their progress.
+	// busyHold is the pace of reports from a node that downloads, or has a plan that it cannot obey yet.
 	busyHold = time.Second
 )
 
@@ -193,7 +193,7 @@ func (a *Agent) hold(h Held, answer poll.Answer) time.Duration {
 		return max(confirmHold, min(hold, h.steady/2))
 	case p.Confirm:
 		return confirmHold
-	case answer.Notice != nil || p.Report.Fetch.Version != "":
+	case answer.Notice != nil || p.Epoch > p.Report.Epoch || p.Report.Fetch.Version != "":
 		return min(hold, busyHold)
 	}
 	return hold
