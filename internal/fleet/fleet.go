@@ -79,15 +79,15 @@ type Node struct {
 }
 
 // CanSwap reports whether the node could ever change models without breaking its line's minimum.
-func (l Line) CanSwap(n Node, s Settings) bool {
-	if !n.OneSlot {
-		return true
-	}
+func (l Line) CanSwap(n Node, s Settings) bool { return !n.OneSlot || l.Mates(n.ID) >= s.MinServing }
+
+// Mates counts the line's other nodes that are not in maintenance.
+func (l Line) Mates(id NodeID) int {
 	mates := 0
 	for _, m := range l.Nodes {
-		if m.ID != n.ID && !m.Maintenance {
+		if m.ID != id && !m.Maintenance {
 			mates++
 		}
 	}
-	return mates >= s.MinServing
+	return mates
 }

@@ -20,6 +20,7 @@ const (
 	DiskFull       Cause = "disk_full"
 	SourceFailing  Cause = "source_failing"
 	WaitingForMate Cause = "waiting_for_mate"
+	WaitingForPart Cause = "waiting_for_part"
 	FailedOnMate   Cause = "failed_on_mate"
 	// ScoringReferences and WorseOnReferences are a node's causes, and the four after them say why a line's scoring stands still.
 	ScoringReferences Cause = "scoring_references"
@@ -50,6 +51,7 @@ var words = map[Cause]string{
 	DiskFull:          "cannot write to its disk",
 	SourceFailing:     "cannot get the model from any source",
 	WaitingForMate:    "waits for a line mate to load the model first",
+	WaitingForPart:    "keeps its version until a line mate has judged a part with the new one",
 	FailedOnMate:      "keeps its version, because the model failed on a line mate",
 	ScoringReferences: "waits until the line's reference images clear the model",
 	WorseOnReferences: "keeps its version, because the line's reference images prove the newer one worse",

@@ -261,11 +261,19 @@ func (n *node) checkLeave(was plan.Version) {
 		n.witness.failedAt = w.now
 		return
 	}
-	// A node that has failed to load its fallback gives up a version that was rolled back.
+	// A two-slot node gives up a version that was rolled back if a mate judges with another, or its fallback has failed.
 	rolledBack := w.hq.state().IsWithdrawn(was) || n.orders.Save.Memory.WithdrawnHere(was)
 	// Power cuts during its loads count against a version as failures do.
 	failed := n.witness.unlucky || slices.ContainsFunc(n.orders.Save.Memory.Strikes, func(s swap.Strike) bool { return s.Count >= 2 })
-	if !n.OneSlot && (!rolledBack || !failed) {
+	spared := slices.ContainsFunc(n.plant.nodes, func(mate *node) bool {
+		served := mate.orders.Duty.Version
+		if mate.witness.failedAt >= w.now-window {
+			served = mate.disk.memory.Served.Version
+		}
+		killed := slices.ContainsFunc(mate.disk.memory.Strikes, func(s swap.Strike) bool { return s.Count >= 2 && !s.Survived })
+		return mate.ID.Line() == n.ID.Line() && mate != n && (killed || served != "" && served != was)
+	})
+	if !n.OneSlot && (!rolledBack || !failed && !spared) {
 		w.fail("%s has two slots, and stopped serving", n.ID)
 	}
 	w.seen["turn"]++

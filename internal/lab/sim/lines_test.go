@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -32,6 +33,8 @@ const (
 	loads fate = iota
 	fails
 	kills
+	// crashes loads, and dies on its first part.
+	crashes
 )
 
 // shop is a world with default settings, no faults but those of a scenario, and an eye on one line.
@@ -48,6 +51,9 @@ type shop struct {
 	mostOut      int
 	// mayEmpty is set while the scenario itself keeps the line from serving.
 	mayEmpty bool
+	// idle keeps parts from the subject, and slow has the nodes whose loads take a minute.
+	idle bool
+	slow []*node
 }
 
 // open starts a fleet on v1 whose subject line has nodes with so many slots.
@@ -78,10 +84,17 @@ func (s *shop) load(n *node, v plan.Version) (time.Duration, fate) {
 	if !subject.Covers(string(n.ID)) {
 		return time.Second, loads
 	}
-	if fateOn := s.fates[v]; fateOn != nil {
-		return s.loadTime, fateOn(n)
+	if slices.Contains(s.slow, n) {
+		return time.Minute, s.fate(n, v)
 	}
-	return s.loadTime, loads
+	return s.loadTime, s.fate(n, v)
+}
+
+func (s *shop) fate(n *node, v plan.Version) fate {
+	if fateOn := s.fates[v]; fateOn != nil && subject.Covers(string(n.ID)) {
+		return fateOn(n)
+	}
+	return loads
 }
 
 func (s *shop) died(n *node) {
@@ -433,7 +446,9 @@ func (s *shop) cutOff(p *plant, cut bool) { p.cutUp, p.cutDown = cut, cut }
 // TestLines plays scenarios in which versions do not work on one line, or load slowly there. All checks of the random
 // schedules hold in them too.
 func TestLines(t *testing.T) {
-	for name, play := range scenarios {
+	all := maps.Clone(scenarios)
+	maps.Copy(all, coverScenarios)
+	for name, play := range all {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			first, last := uint64(1), *lineSeeds

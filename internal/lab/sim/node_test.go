@@ -61,6 +61,14 @@ func (n *node) step() {
 			n.w.shop.watch(n, before.Duty.Version)
 		}
 	}
+	if v := n.orders.Duty.Version; v != before.Duty.Version && v != "" {
+		n.after(partGap, n.judgePart)
+	}
+	if n.orders.Quit {
+		n.kill()
+		n.w.shop.watch(n, n.orders.Duty.Version)
+		return
+	}
 	if wake := n.orders.Wake; wake != swap.Never && (wake < n.wake || n.wake <= n.clock()) {
 		n.wake = wake
 		n.after(wake-n.clock(), n.step)
@@ -83,6 +91,20 @@ func (n *node) step() {
 	n.download.want(&n.process, n.orders.Fetch, n.fetch)
 	if !slices.Equal(n.orders.Keep, before.Keep) {
 		n.after(3*time.Second, func() { n.disk.keep(n.orders.Keep); n.step() })
+	}
+}
+
+// partGap is the time between two parts. Only the first that each version meets is played, unless a scenario sends more.
+const partGap = 25 * time.Millisecond
+
+func (n *node) judgePart() {
+	v, s := n.serving(), n.w.shop
+	switch {
+	case v == "" || s != nil && s.idle && slices.Contains(s.line, n):
+	case s != nil && s.fate(n, v) == crashes:
+		n.crash(v)
+	case n.rules.Judged(n.clock(), v, ""):
+		n.step()
 	}
 }
 
@@ -250,13 +272,16 @@ func (n *node) fetch() bool {
 
 func (n *node) crashModel() {
 	if n.up && len(n.orders.Loaded) > 0 && n.pausedUntil <= n.w.now {
-		v := pick(n.w, n.orders.Loaded)
-		n.w.trace("%s: %s crashes", n.ID, v)
-		n.witness.unlucky, n.witness.crashed = true, true
-		n.rules.Crashed(n.clock(), v)
-		n.step()
-		n.witness.crashed = false
+		n.crash(pick(n.w, n.orders.Loaded))
 	}
+}
+
+func (n *node) crash(v plan.Version) {
+	n.w.trace("%s: %s crashes", n.ID, v)
+	n.witness.unlucky, n.witness.crashed = true, true
+	n.rules.Crashed(n.clock(), v)
+	n.step()
+	n.witness.crashed = false
 }
 
 func (n *node) serving() plan.Version {

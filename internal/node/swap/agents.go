@@ -18,7 +18,8 @@ type agent struct {
 	beacon health.Beacon
 	holds  []plan.Version
 	line   poll.LineNews
-	asked  time.Duration
+	// asked is when the question left, and heard when the answer came.
+	asked, heard time.Duration
 	// behind says that it answered with a lower epoch than the node had told it of.
 	behind     bool
 	wantsProof bool
@@ -80,7 +81,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 		n.start.stampedBefore = max(n.start.stampedBefore, a.StampedBefore)
 	}
 	n.agents[q.Agent] = agent{
-		view: a.View, beacon: a.Beacon, holds: a.Holds, line: a.Line, asked: q.asked, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
+		view: a.View, beacon: a.Beacon, holds: a.Holds, line: a.Line, asked: q.asked, heard: now, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
 		references: a.References, locals: slices.Concat(q.Poll.Locals, a.Locals),
 	}
 	n.thawed = 0

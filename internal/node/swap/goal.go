@@ -36,7 +36,7 @@ func (n *Node) goal(held func(plan.Digest) bool) goal {
 	self, listed := f.Node(n.id)
 	next, shadow := n.next()
 	switch {
-	case !listed:
+	case !listed || n.retire.asked:
 		return goal{}
 	case n.notice != nil && n.notice.Load != "":
 		return goal{Item: plan.Item{Version: n.notice.Load, Model: n.notice.Model}, why: backward}
@@ -90,18 +90,32 @@ func (n *Node) pursue(g goal, held func(plan.Digest) bool) health.Cause {
 		n.serving = ""
 	}
 	n.unloadUseless(g)
-	// A rollback comes first. It may take the node out of service, and then the node can end at once.
-	if n.quit.asked && g.why != backward {
+	if n.quit.granted || n.quit.asked && n.serving == "" {
 		n.cancelLoad()
-		n.askToQuit()
 		return health.WaitingForTurn
 	}
 	obstacle := n.obstacle(g, held)
 	due := g.Version != "" && obstacle == "" && !n.isLoaded(g.Version)
-	r := n.request(g, due, held)
+	stuck := g.why == backward && n.stuck(g, held)
+	if stuck {
+		// A node that cannot get back into service must not hold up its line's other swaps.
+		n.turn.out = false
+	}
+	r := n.request(g, due, stuck)
+	// A node that waits for its turn to stop or step aside goes on trying to load beside its version.
+	beside := r.stop || r.aside
+	if n.ending().asked && n.serving != "" {
+		due = due && g.why == backward && r.first == "" && (beside || !r.leave)
+		r, beside = request{leave: true, stop: true, quit: true}, true
+	}
 	waiting := n.takeTurn(g, r)
-	// A node that waits for its turn to stop goes on trying to load beside its version.
-	if !due || waiting != "" && !r.stop {
+	if r.aside {
+		waiting = "" // it will be off its version once the load has ended, whatever the line says
+	}
+	if due && n.wouldRiskLine(g) {
+		due, obstacle = false, health.LoadFailed
+	}
+	if !due || waiting != "" && !beside {
 		n.cancelLoad()
 		return cmp.Or(waiting, obstacle)
 	}
@@ -109,21 +123,38 @@ func (n *Node) pursue(g goal, held func(plan.Digest) bool) health.Cause {
 	return cmp.Or(waiting, health.Loading)
 }
 
-// request returns what the node must ask its line for. due says that nothing else keeps the goal from being loaded.
-func (n *Node) request(g goal, due bool, held func(plan.Digest) bool) request {
+// wouldRiskLine reports whether the node must stop serving before it loads its fallback, which is known to kill nodes.
+func (n *Node) wouldRiskLine(g goal) bool {
+	return g.why == backward && n.serving != "" && n.deadly(g.Version)
+}
+
+// stuck reports whether the node cannot expect to load the goal beside its version.
+func (n *Node) stuck(g goal, held func(plan.Digest) bool) bool {
 	self, _ := n.fence().Node(n.id)
-	stuck := n.trouble(g, held) != "" || !self.OneSlot && n.failed(g.Version)
+	// A download to a disk that hangs reports no trouble.
+	hung := !held(g.Model.Digest) && n.saved.Seq < n.tookSeq && !n.before(n.took+diskPatience)
+	return hung || n.trouble(g, held) != "" || !self.OneSlot && (n.failed(g.Version) || n.deadly(g.Version))
+}
+
+// request returns what the node must ask its line for. due says that nothing else keeps the goal from being loaded.
+func (n *Node) request(g goal, due, stuck bool) request {
+	self, _ := n.fence().Node(n.id)
+	withdrawn := g.why == backward && n.onWithdrawn() && !n.isLoaded(g.Version)
+	// A one-slot node that falls back needs a mate that stays in any case.
+	first := !n.isLoading(g.Version) && !n.proven(g.Version) && (g.why != backward || !self.OneSlot)
 	switch {
 	case n.serving == "":
 		return request{}
-	case g.why == backward && stuck && n.onWithdrawn():
+	case withdrawn && stuck:
 		return request{leave: true, stop: true}
-	case !due:
-		return request{}
-	case g.why != backward && !n.isLoading(g.Version) && !n.proven(g.Version):
+	case due && first:
 		return request{leave: self.OneSlot, first: g.Version}
+	case due && self.OneSlot:
+		return request{leave: true}
+	case withdrawn:
+		return request{leave: true, aside: true}
 	}
-	return request{leave: self.OneSlot}
+	return request{}
 }
 
 // obstacle returns what keeps the goal's load from starting or going on.

@@ -50,16 +50,32 @@ func (n *Node) MatesAnswered(nonce uint64, answers []poll.Mate) {
 }
 
 func (n *Node) hearMate(m poll.Mate) {
-	if _, listed := n.fence().Node(m.ID); listed && m.ID != n.id {
+	if m.ID != n.id && slices.ContainsFunc(n.roster().Nodes, func(mate fleet.Node) bool { return mate.ID == m.ID }) {
 		n.lastWords[m.ID] = lastWord{m, n.now}
 	}
+}
+
+// roster returns the line as the newest plan has it, so that a mate which was added to rescue the line counts.
+func (n *Node) roster() fleet.Line {
+	if n.notice != nil {
+		return n.notice.Line
+	}
+	return n.fence().Roster()
+}
+
+// Stays reports whether the node's line can rely on it.
+func (n *Node) Stays() bool {
+	self, _ := n.fence().Node(n.id)
+	return n.Mate().Stays(self)
 }
 
 // Mate returns what the node says of itself to its line mates.
 func (n *Node) Mate() poll.Mate {
 	t := n.turn
 	m := poll.Mate{
-		ID: n.id, Serving: n.serving != "", Leaving: t.marked || t.out || n.quit.granted || n.load != nil && n.load.first,
+		ID: n.id, Serving: n.serving != "", Version: n.serving,
+		Leaving:  t.marked || t.out || n.quit.granted || n.load != nil && n.load.first,
+		Quitting: n.ending().asked, Untried: n.serving != "" && n.serving != n.memory.Judge && len(n.slots) == 1,
 		FallingBack: n.rolledBack() && !t.request.stop, LoadTime: n.loadTimes[n.serving],
 		Works: n.passed(), Failed: n.failures(),
 	}
@@ -89,7 +105,7 @@ func (n *Node) passed() []plan.Version {
 // proven reports whether the version has loaded on some node of the line.
 func (n *Node) proven(v plan.Version) bool {
 	relayed := slices.ContainsFunc(n.agents, func(a agent) bool { return slices.Contains(a.line.Works, v) })
-	return relayed || slices.Contains(n.passed(), v) || slices.ContainsFunc(n.fence().Roster().Nodes, func(mate fleet.Node) bool {
+	return relayed || slices.Contains(n.passed(), v) || slices.ContainsFunc(n.roster().Nodes, func(mate fleet.Node) bool {
 		return slices.Contains(n.lastWords[mate.ID].Works, v)
 	})
 }
@@ -99,14 +115,20 @@ func (n *Node) proven(v plan.Version) bool {
 func (n *Node) failedOnMate(v plan.Version) bool {
 	failed := 0
 	for _, last := range n.witnesses(v) {
-		if slices.Contains(last.Fatal, v) {
-			return true
-		}
 		if slices.Contains(last.Failed, v) {
 			failed++
 		}
 	}
-	return failed >= 2
+	return failed >= 2 || n.killedMate(v)
+}
+
+func (n *Node) killedMate(v plan.Version) bool {
+	return slices.ContainsFunc(n.witnesses(v), func(last lastWord) bool { return slices.Contains(last.Fatal, v) })
+}
+
+// deadly reports whether the version has killed this node, or has killed a mate and loaded on none.
+func (n *Node) deadly(v plan.Version) bool {
+	return n.failed(v) && !n.record(v).Survived || n.killedMate(v)
 }
 
 // trials reports whether a mate is finding out if the version works, and how many have been lost in the attempt.
@@ -154,51 +176,10 @@ func (n *Node) witnesses(v plan.Version) []lastWord {
 		return nil
 	}
 	var words []lastWord
-	for _, mate := range n.fence().Roster().Nodes {
+	for _, mate := range n.roster().Nodes {
 		if last, heard := n.lastWords[mate.ID]; heard && !mate.Maintenance {
 			words = append(words, last)
 		}
 	}
 	return words
-}
-
-// census is what one round of answers says of the rest of the line.
-type census struct {
-	// staying mates can be relied on. coming ones soon can, and leaving ones have their turn or ask for it.
-	staying, coming, leaving int
-	// yields says that this node should let another go first.
-	yields bool
-	// toSwap is how many one-slot mates have yet to leave a version that was rolled back.
-	toSwap   int
-	loadTime time.Duration
-}
-
-func takeCensus(line fleet.Line, self fleet.NodeID, r request, answers []poll.Mate) census {
-	var c census
-	earlier := true
-	for _, node := range line.Nodes {
-		earlier = earlier && node.ID != self
-		i := slices.IndexFunc(answers, func(m poll.Mate) bool { return m.ID == node.ID })
-		if node.ID == self || i < 0 {
-			continue
-		}
-		m := answers[i]
-		c.loadTime = max(c.loadTime, m.LoadTime)
-		if m.FallingBack && node.OneSlot {
-			c.toSwap++
-		}
-		// A node that would stop for good must not take the place that a mate needs in order to fall back.
-		precedes := r.stop && m.FallingBack
-		c.yields = c.yields || precedes || earlier && m.Leaving && m.Serving
-		switch {
-		case m.Leaving:
-			c.leaving++
-		case !m.Serving || node.Maintenance:
-		case m.Returned || precedes:
-			c.coming++
-		default:
-			c.staying++
-		}
-	}
-	return c
 }

@@ -73,8 +73,9 @@ type Node struct {
 	// lastWords has what each line mate said last.
 	lastWords map[fleet.NodeID]lastWord
 	turn      turn
-	quit      quit
-	serving   plan.Version
+	// quit is the wait of a node that has been told to stop, and retire that of one which the next plan no longer lists.
+	quit, retire quit
+	serving      plan.Version
 	// switched is when the node took up its version, returned when it came into service, and rollbackBegan when it
 	// heard that the version was rolled back.
 	switched, returned, rollbackBegan time.Duration
@@ -250,7 +251,9 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Pending, health.CatchingUp, ""
 	case g.why == stranded:
 		return health.Refused, health.NoGoodVersion, n.serving
-	case cause == health.LineMinimum || cause == health.WorseOnReferences || cause == health.FailedOnMate && g.why == forward:
+	case n.retire.asked:
+		return health.Pending, health.WaitingForTurn, ""
+	case cause == health.LineMinimum && g.why != spare || cause == health.WorseOnReferences || cause == health.FailedOnMate && g.why == forward:
 		return health.Refused, cause, g.Version
 	case cause == health.Downloading && fetch.Trouble == health.DiskFull && g.why == forward:
 		return health.Refused, health.DiskFull, g.Version

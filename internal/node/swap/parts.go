@@ -25,6 +25,8 @@ type parts struct {
 	judged   bool
 	last     time.Duration
 	unjudged int
+	// passedOver is zero unless the node waits for a mate's first part, and then rises with each of its own verdicts.
+	passedOver int
 	// The rest concerns one version, while it serves. run counts the parts in a row that it failed on and another version
 	// would have judged. debt rises with each such part and falls with its verdicts, and failing is set while that is high.
 	version   plan.Version
@@ -36,6 +38,9 @@ type parts struct {
 func (n *Node) Judged(now time.Duration, by, failed plan.Version) bool {
 	before := n.partsNews()
 	n.parts.judged, n.parts.last, n.parts.unjudged = true, now, 0
+	if n.parts.passedOver > 0 {
+		n.parts.passedOver++
+	}
 	if failed != "" {
 		return n.failedOnPart(now, failed) || n.partsNews() != before
 	}

@@ -1,71 +1,70 @@
 package swap
 
 import (
-	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/plant/poll"
 )
 
 // A node that is told to stop waits for its turn for quitPatience and its own load time, which a mate that restarts needs
-// too. The packaged unit's TimeoutStopSec must exceed longestQuit.
+// too, and for longestQuit at most. After that only parts that no mate could judge keep it.
 const (
 	quitPatience = time.Minute
 	longestQuit  = 4 * time.Minute
 )
 
-// quit is the state of a node that has been told to end its process.
+// quit is the state of a node that is to leave its line for good.
 type quit struct {
 	asked, granted bool
 	// The node keeps to all of its line's limits until lenient, then to min_serving until desperate, and then needs only
-	// one mate. At the deadline it needs none. Without these steps, nodes that wait for a dead mate would all go at once.
+	// one mate. Without these steps, nodes that wait for a dead mate would all go at once.
 	lenient, desperate, deadline time.Duration
 }
 
-// Quit tells the node to stop. It goes on serving until Orders.Quit is set.
-func (n *Node) Quit(now time.Duration) {
+func (n *Node) beginQuit(now time.Duration) quit {
 	patience := min(quitPatience+n.loadTimes[n.serving], longestQuit)
-	n.quit = quit{asked: true, lenient: now + patience/2, desperate: now + patience*3/4, deadline: now + patience}
+	return quit{asked: true, lenient: now + patience/2, desperate: now + patience*3/4, deadline: now + patience}
+}
+
+// Quit tells the node to stop. It goes on serving until Orders.Quit is set.
+func (n *Node) Quit(now time.Duration) { n.quit = n.beginQuit(now) }
+
+// ending returns the wait that governs the node's turn. It is not asked unless the node is to leave for good.
+func (n *Node) ending() *quit {
+	if n.retire.asked {
+		return &n.retire
+	}
+	return &n.quit
 }
 
 func (n *Node) mayQuit() bool {
-	if n.quit.asked && (n.serving == "" || !n.before(n.quit.deadline)) {
+	if n.quit.asked && (n.serving == "" || !n.before(n.quit.deadline) && !n.lineRuns()) {
 		n.quit.granted = true
 	}
 	return n.quit.granted
 }
 
-func (n *Node) askToQuit() {
-	if n.serving != "" && !n.quit.granted {
-		n.takeTurn(goal{}, request{leave: true, stop: true, quit: true})
+func (n *Node) lineRuns() bool { return n.parts.judged && n.before(n.parts.last+quitPatience) }
+
+// mayRetire reports whether the node may obey a plan that no longer lists it. A mate may have left on its word, so it
+// takes its turn if the line goes on. Its deadline holds whatever parts arrive, since no gate watches it any more.
+func (n *Node) mayRetire(line fleet.Line) bool {
+	if !n.retire.asked {
+		n.retire = n.beginQuit(n.now)
+		n.retire.lenient = n.now
 	}
+	return n.retire.granted || line.Mates(n.id) == 0 || !n.before(n.retire.deadline)
 }
 
-// minServingToQuit keeps one node serving whatever the fleet file allows, and asks for no more mates than the line has.
-func (n *Node) minServingToQuit(line fleet.Line, settings fleet.Settings) int {
-	mates := 0
-	for _, mate := range line.Nodes {
-		if mate.ID != n.id && !mate.Maintenance {
-			mates++
-		}
+// limitsToQuit keeps one node serving whatever the fleet file allows, and asks for no more mates than the line has.
+func (n *Node) limitsToQuit(line fleet.Line, settings fleet.Settings) fleet.Settings {
+	// A mate that is down counts as out, and must not keep the node on a version that was rolled back.
+	if n.now >= n.ending().lenient || n.rolledBack() {
+		settings.MaxUnavailable = len(line.Nodes) + 1
 	}
-	if n.now >= n.quit.desperate {
-		return min(1, mates)
+	if n.now >= n.ending().desperate {
+		settings.MinServing = 1
 	}
-	return min(max(1, settings.MinServing), mates)
-}
-
-// restarting counts the mates that neither serve nor hold a turn. A process that has ended cannot say that it has its turn still.
-func (n *Node) restarting(line fleet.Line, answers []poll.Mate) (count int) {
-	if n.now >= n.quit.lenient {
-		return 0
-	}
-	for _, mate := range line.Nodes {
-		present := slices.ContainsFunc(answers, func(m poll.Mate) bool { return m.ID == mate.ID && (m.Serving || m.Leaving) })
-		if mate.ID != n.id && !mate.Maintenance && !present {
-			count++
-		}
-	}
-	return count
+	settings.MinServing = min(max(1, settings.MinServing), line.Mates(n.id))
+	return settings
 }

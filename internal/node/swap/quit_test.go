@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 )
@@ -74,4 +75,55 @@ func TestANodeThatWaitsToStopStillRollsBack(t *testing.T) {
 	if s.orders.Quit {
 		t.Error("it stops while its mate does not serve")
 	}
+}
+
+// retire takes the node out of its line, which keeps a mate that serves and gets one that is not built yet.
+func (s *script) retire() {
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = []fleet.Node{{ID: mate}, {ID: third}} })
+	s.confirm()
+}
+
+func TestARetiredNodeJudgesUntilItsMateIsBack(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.mate = &poll.Mate{ID: mate, Leaving: true}
+	s.retire()
+	s.wait(10 * time.Second)
+	s.serves("v1")
+	if s.disk.Epoch() != s.plan.Epoch || s.node.Stays() {
+		t.Errorf("its disk has epoch %d, and its mates may rely on it: %v", s.disk.Epoch(), s.node.Stays())
+	}
+	s.mate = &poll.Mate{ID: mate, Serving: true}
+	s.wait(askLater)
+	s.serves("")
+	s.reports(health.NotInRoster)
+}
+
+func TestARetiredNodeKeepsItsDeadline(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.mate = &poll.Mate{}
+	s.retire()
+	s.wait(quitPatience - 1)
+	s.judged(1, "v1", "")
+	s.serves("v1")
+	s.wait(1)
+	s.serves("")
+}
+
+func TestARetiredNodeThatIsListedAgainStays(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.mate = &poll.Mate{}
+	s.retire()
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = []fleet.Node{{ID: self}, {ID: mate}} })
+	s.confirm()
+	s.mate = &poll.Mate{ID: mate, Serving: true}
+	s.wait(longestQuit)
+	s.serves("v1")
+}
+
+func TestARetiredNodeThatWaitsStillRollsBack(t *testing.T) {
+	s := onV2(t)
+	s.mate = &poll.Mate{}
+	s.retire()
+	s.hearOrder(plan.OperatorRollback, "v2")
+	s.serves("v1")
 }

@@ -88,6 +88,12 @@ func (n *Node) onWithdrawn() bool {
 	return n.serving != "" && (n.notice != nil && n.notice.Suspect || n.fence().Withdrawn(n.serving))
 }
 
+// knownWithdrawn reports whether any plan or order that the node has received withdraws the version.
+func (n *Node) knownWithdrawn(v plan.Version) bool {
+	newest := n.toSave()
+	return newest.Line(n.id.Line()).Withdrawn(v)
+}
+
 // rolledBack reports whether the serving version is withdrawn or suspended.
 func (n *Node) rolledBack() bool {
 	return n.onWithdrawn() || n.serving != "" && n.fence().Suspended(n.serving)
@@ -109,8 +115,8 @@ func (n *Node) choose() {
 	case !shadow && n.notice == nil && slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version):
 		n.serve(next, n.memory.Served.Version)
 	case n.fit():
-	case n.isLoaded(fallback.Version) && n.canStamp(fallback.Version) && (n.notice == nil || !f.MayStamp(n.serving)):
-		// A notice says that the newer plan allows none of the loaded versions, so the fallback is no improvement.
+	case n.isLoaded(fallback.Version) && n.canStamp(fallback.Version) && (n.notice == nil || n.retire.asked || !f.MayStamp(n.serving)):
+		// Any other notice says that the newer plan allows none of the loaded versions, so the fallback is no improvement.
 		n.serve(fallback, "")
 	case !f.MayStamp(n.serving):
 		n.serving = ""
@@ -126,6 +132,7 @@ func (n *Node) serve(r plan.Release, replaced plan.Version) {
 	if n.serving == "" {
 		n.returned = n.now
 	}
+	n.parts.passedOver = 0
 	n.serving, n.switched = r.Version, n.now
 	n.turn = turn{nonce: n.turn.nonce}
 	if r.Version == n.memory.Served.Version {

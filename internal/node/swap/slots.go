@@ -111,16 +111,16 @@ func (n *Node) unloadUseless(g goal) {
 
 func (n *Node) startLoad(g goal) {
 	if n.load != nil && n.load.Item == g.Item {
-		if g.why == backward {
-			n.load.urgent, n.load.first = true, false
-		}
+		n.load.urgent = n.load.urgent || g.why == backward
 		return
 	}
 	n.cancelLoad()
 	n.unload(func(s plan.Item) bool { return s.Version != n.serving })
 	n.loads++
 	urgent := g.why == backward
-	n.load = &attempt{Load: Load{ID: n.loads, Item: g.Item}, urgent: urgent, first: !urgent && !n.proven(g.Version), began: n.now}
+	// A fallback that has only given errors here puts the node's service at no risk.
+	first := !n.proven(g.Version) && (!urgent || n.serving != "" && !n.failed(g.Version))
+	n.load = &attempt{Load: Load{ID: n.loads, Item: g.Item}, urgent: urgent, first: first, began: n.now}
 	if !urgent || !n.works(g.Version) {
 		n.strike(g.Version, 1, false)
 		n.load.struck = n.changes

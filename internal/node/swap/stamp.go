@@ -68,8 +68,12 @@ func (n *Node) weighNextPlan() {
 	after.memory = n.toSave()
 	f, fallback := after.fence(), after.lastKnownGood().Version
 	_, listed := f.Node(n.id)
-	canObey := !listed || !n.isLoaded(n.serving) || f.MayStamp(n.serving) || n.isLoaded(fallback) && after.canStamp(fallback)
+	canObey := !n.isLoaded(n.serving) || listed && (f.MayStamp(n.serving) || n.isLoaded(fallback) && after.canStamp(fallback))
 	n.wake = after.wake
+	canObey = canObey || !listed && n.mayRetire(f.Roster())
+	if canObey || listed {
+		n.retire = quit{}
+	}
 	if canObey {
 		n.memory, n.waiting = after.memory, fence.Memory{}
 		n.forgetOldStrikes()

@@ -69,3 +69,19 @@ func TestNodeWithNoRoomForItsFallbackStopsToMakeRoom(t *testing.T) {
 	s.loads("v0")
 	s.serves("v0")
 }
+
+func TestNodeWhoseDiskHangsLeavesAWithdrawnVersion(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.mate.Version = "v1"
+	s.lacks, s.frozen = []plan.Version{"v0"}, true
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: 1}}
+	})
+	s.confirm()
+	s.serves("v1")
+	s.wait(diskPatience)
+	s.serves("")
+	if s.node.Mate().Leaving {
+		t.Error("it holds up its mates' swaps")
+	}
+}

@@ -26,8 +26,10 @@ const (
 type request struct {
 	// leave takes the node out of service, and stop does so with nothing to come back on.
 	leave, stop bool
-	// quit goes with both, when the node has been told to end its process.
+	// quit goes with both, when the node has been told to end its process or has been retired.
 	quit bool
+	// aside goes with leave, for a node that could load its fallback while it serves, but has a withdrawn version.
+	aside bool
 	// first is a version that no node of the line has loaded yet. It may kill the node, so only one at a time tries it.
 	first plan.Version
 }
@@ -45,6 +47,8 @@ type turn struct {
 	answers          []poll.Mate
 	thin             bool
 	thinSince        time.Duration
+	// untried says that the node waits only for a mate to judge a part.
+	untried bool
 	// out is set from leaving for a swap until the node serves again. leftFor is the newer version that it left for.
 	out     bool
 	leftFor plan.Version
@@ -69,7 +73,7 @@ func (n *Node) takeTurn(g goal, r request) health.Cause {
 	if r == (request{}) {
 		return ""
 	}
-	line, settings := n.limits(r)
+	line, settings := n.limits(g, r)
 	if r.leave && !line.CanSwap(fleet.Node{ID: n.id, OneSlot: true}, settings) {
 		n.giveWay()
 		return health.LineMinimum
@@ -91,37 +95,43 @@ func (n *Node) takeTurn(g goal, r request) health.Cause {
 		n.askMates(line)
 	}
 	switch {
-	case n.failedOnMate(r.first):
+	case g.why != backward && n.failedOnMate(r.first):
 		return health.FailedOnMate
 	case t.thin && !n.before(t.thinSince+refuseAfter):
 		return health.LineMinimum
 	case r.first != "":
 		return health.WaitingForMate
+	case t.untried:
+		return health.WaitingForPart
 	}
 	return health.WaitingForTurn
 }
 
 // limits returns the roster and the limits that the request must keep to.
-func (n *Node) limits(r request) (fleet.Line, fleet.Settings) {
-	line, settings := n.fence().Roster(), n.memory.Plan.Settings
+func (n *Node) limits(g goal, r request) (fleet.Line, fleet.Settings) {
+	line, settings := n.roster(), n.memory.Plan.Settings
 	if n.notice != nil {
-		line, settings = n.notice.Line, n.notice.Settings
+		settings = n.notice.Settings
 	}
-	if !r.leave || n.mayStop() {
+	switch {
+	case r.quit:
+		return line, n.limitsToQuit(line, settings)
+	case n.mayStop() || !r.leave && g.why == backward:
+		// A dead mate must not hold up a rollback that costs the line no node.
 		settings.MinServing = 0
+	case !r.leave:
+		settings.MinServing = min(1, line.Mates(n.id))
 	}
 	if r.first != "" {
 		settings.MaxUnavailable = 1
-	}
-	if r.quit {
-		settings.MinServing = n.minServingToQuit(line, settings)
 	}
 	return line, settings
 }
 
 func (n *Node) useTurn(g goal, r request) {
 	if r.quit {
-		n.quit.granted = true
+		n.ending().granted = true
+		n.weighNextPlan()
 		return
 	}
 	n.turn = turn{nonce: n.turn.nonce, out: r.leave && !r.stop, since: n.now}
@@ -150,34 +160,31 @@ func (n *Node) askMates(line fleet.Line) {
 // weighAnswers ends a round of asking, and reports whether the node has its turn now.
 func (n *Node) weighAnswers(g goal, line fleet.Line, settings fleet.Settings) bool {
 	t := &n.turn
-	c := takeCensus(line, n.id, t.request, t.answers)
-	if t.request.quit {
-		c.leaving += n.restarting(line, t.answers)
+	r, c := t.request, n.takeCensus(g, line)
+	first := n.weighFirstLoad(g, c)
+	cover := c.staying
+	if !r.leave {
+		cover += c.relayed
 	}
-	failed := n.failedOnMate(t.request.first)
-	running, lost := n.trials(t.request.first, t.answers)
-	if lost == 0 && n.outOfSight(t.request.first, t.answers) {
-		lost = 1
-	}
-	// One lost node may be a power cut, so another tries if the line could spare it too.
-	spared := lost == 0 || lost == 1 && c.staying >= max(1, n.memory.Plan.Settings.MinServing)
-	taken := failed || running || !spared
-	room := !taken && c.staying >= settings.MinServing && c.leaving < max(settings.MaxUnavailable, n.swapsNeeded(g, c))
+	untried := n.awaitsFirstPart(g, c, settings)
+	needed := r.aside && (c.sound == 0 || c.toSwap > 0)
+	taken := first.failed || first.running || first.lost || untried || needed
+	room := !taken && cover >= settings.MinServing && c.leaving < max(settings.MaxUnavailable, n.swapsNeeded(g, c))
 	if room && t.marked && n.now-t.asked <= poll.Window {
 		return true
 	}
-	thin := c.staying+c.coming+c.leaving < settings.MinServing
+	thin := !first.running && (cover+c.coming+c.leaving < settings.MinServing || first.lost && g.why == backward)
 	if thin && !t.thin {
 		t.thinSince = n.now
 	}
-	t.ask, t.answered, t.answers, t.thin = Ask{}, false, nil, thin
+	t.ask, t.answered, t.answers, t.thin, t.untried = Ask{}, false, nil, thin, untried
 	// A node that cannot expect its turn drops its mark, so that its mates may rely on it.
 	t.yielding = !room && (c.yields || thin || taken)
 	t.marked = t.marked && !t.yielding
 	switch {
 	case room:
 		t.nextAsk = n.now
-	case thin || failed:
+	case thin || first.failed || untried:
 		t.nextAsk = n.now + askLater
 	default:
 		// What it waits for is a mate's load, so a pause of a hundredth of that costs the line little.
@@ -186,15 +193,55 @@ func (n *Node) weighAnswers(g goal, line fleet.Line, settings fleet.Settings) bo
 	return false
 }
 
+// firstLoad is what keeps a node from being the first of its line to load a version.
+type firstLoad struct {
+	// failed says that the line has given the version up, and running that a mate is trying it. lost says that one may
+	// have died of it, and that the line cannot spare another.
+	failed, running, lost bool
+}
+
+func (n *Node) weighFirstLoad(g goal, c census) (first firstLoad) {
+	v, answers := n.turn.request.first, n.turn.answers
+	running, lost := n.trials(v, answers)
+	if g.why == backward {
+		first.running = running && (!n.rolledBack() || n.roundsLeft(g, c) >= 1)
+	} else {
+		first.running, first.failed = running, n.failedOnMate(v)
+		if lost == 0 && n.outOfSight(v, answers) {
+			lost = 1
+		}
+	}
+	// One lost node may be a power cut, so another tries if the line could spare it too.
+	spared := lost == 0 || lost == 1 && c.staying >= max(1, n.memory.Plan.Settings.MinServing)
+	first.lost = !spared && !n.mayStop()
+	return first
+}
+
+// awaitsFirstPart reports whether the node must keep its version because those of its mates have yet to meet a part.
+// A load shows little, and a version that fails on the line's frames would take them all at once.
+func (n *Node) awaitsFirstPart(g goal, c census, settings fleet.Settings) bool {
+	if g.why != forward || !n.turn.request.leave || settings.MinServing == 0 || c.staying == 0 || c.tried > 0 {
+		n.parts.passedOver = 0
+		return false
+	}
+	n.parts.passedOver = max(n.parts.passedOver, 1)
+	// A station that asks this node first would otherwise keep it waiting for ever.
+	return n.parts.passedOver <= longRun
+}
+
+// roundsLeft returns how many loads, one after the other, still fit in the time that a rollback may take.
+func (n *Node) roundsLeft(g goal, c census) int {
+	load := max(n.loadTimes[g.Version], n.loadTimes[n.serving], c.loadTime, time.Millisecond)
+	return int((n.rollbackBegan + rollbackBudget - n.now) / load)
+}
+
 // swapsNeeded returns how many nodes must be out at once if the line is to finish its rollback in the promised time.
 // It is zero outside a rollback.
 func (n *Node) swapsNeeded(g goal, c census) int {
 	if !n.rolledBack() {
 		return 0
 	}
-	load := max(n.loadTimes[g.Version], n.loadTimes[n.serving], c.loadTime, time.Millisecond)
-	rounds := int((n.rollbackBegan + rollbackBudget - n.now) / load)
-	waiting := c.toSwap + 1
+	rounds, waiting := n.roundsLeft(g, c), c.toSwap+1
 	if rounds < 1 {
 		return c.leaving + waiting
 	}

@@ -11,11 +11,13 @@ import (
 type Mate struct {
 	ID      fleet.NodeID `json:"id"`
 	Serving bool         `json:"serving,omitempty"`
+	// Version is the one that it serves. The first two releases do not say.
+	Version plan.Version `json:"version,omitempty"`
 	// Leaving is set from the moment that the node asks for its turn until it has had it or gives way.
 	Leaving bool `json:"leaving,omitempty"`
-	// Quitting says that it has been told to stop, and so is cover only for others that were told so.
+	// Quitting says that it has been told to stop, or has been retired, and so is cover only for others that were told so.
 	Quitting bool `json:"quitting,omitempty"`
-	// Untried says that it has judged no part with its serving version.
+	// Untried says that it has judged no part with its serving version, and has no other loaded.
 	Untried bool `json:"untried,omitempty"`
 	// Returned says that it has only just begun to serve, so a station may have been turned away by it a moment ago.
 	Returned bool `json:"returned,omitempty"`
@@ -31,4 +33,10 @@ type Mate struct {
 	Failed []plan.Version `json:"failed,omitempty"`
 	Fatal  []plan.Version `json:"fatal,omitempty"`
 	Trying []plan.Version `json:"trying,omitempty"`
+}
+
+// Stays reports whether the line can rely on the node, which has this entry in the roster. A serving node risks its own
+// service only while a mate stays.
+func (m Mate) Stays(listed fleet.Node) bool {
+	return m.Serving && !m.Leaving && !m.Returned && !m.Quitting && !listed.Maintenance
 }

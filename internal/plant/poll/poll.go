@@ -165,6 +165,8 @@ type LineNews struct {
 	// Works lists the versions that have loaded on any of them, and Moving the mates that may be about to load one.
 	Works  []plan.Version `json:"works,omitempty"`
 	Moving []fleet.NodeID `json:"moving,omitempty"`
+	// Staying lists those that have just said that they serve, and that they load no new version before an earlier mate has.
+	Staying []fleet.NodeID `json:"staying,omitempty"`
 }
 
 // Notice stands in for a plan that would put the node out of service, since the node has no version loaded that the

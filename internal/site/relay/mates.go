@@ -19,9 +19,14 @@ func (a *Agent) lineNews(now time.Duration, f fence.Fence, id fleet.NodeID) (new
 		}
 		news.Works = append(news.Works, n.said.Works...)
 		r := n.said.Report
-		staysPut := r.State == health.Current || r.Cause == health.LineTooSmall || r.Cause == health.LineMinimum
+		// A two-slot node that lacks a mate goes ahead as soon as it finds one.
+		staysPut := r.State == health.Current || r.Cause == health.LineTooSmall || r.Cause == health.LineMinimum && mate.OneSlot
 		if r.Epoch < a.memory.Epoch() || !staysPut {
 			news.Moving = append(news.Moving, mate.ID)
+		}
+		waits := staysPut || r.Cause == health.WaitingForMate || r.Cause == health.LineMinimum
+		if waits && r.Serving != "" && r.Epoch >= a.memory.Epoch() && now-n.heard < poll.Window {
+			news.Staying = append(news.Staying, mate.ID)
 		}
 	}
 	slices.Sort(news.Works)

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+)
+
+// produce sends these nodes a part every second for so long.
+func (s *shop) produce(d time.Duration, to ...*node) {
+	s.idle = false
+	for range d / time.Second {
+		for _, n := range to {
+			n.judgePart()
+		}
+		s.runFor(time.Second)
+	}
+}
+
+func (s *shop) tellToStop(n *node) {
+	n.rules.Quit(n.clock())
+	n.step()
+}
+
+func (s *shop) running() []*node {
+	return slices.DeleteFunc(slices.Clone(s.line), func(n *node) bool { return !n.up })
+}
+
+// coverScenarios show that a serving node risks its service only while a mate stays, and leaves a withdrawn version when one does.
+var coverScenarios = map[string]func(s *shop){
+	"a line's last node tries no new version": func(s *shop) {
+		s.open(1, 2, 2)
+		s.start(s.publish(kills), "{on: [p2]}", "off")
+		// It has saved the plan by now, so its mate may move on under it.
+		s.runFor(1100 * time.Millisecond)
+		s.line[1].kill()
+		s.runFor(time.Minute)
+		if r := s.line[0].report(); len(s.killed) > 0 || r.State != health.Refused {
+			s.fail("%d nodes died, and the last is %s", len(s.killed), r.State)
+		}
+	},
+	"a fallback that kills nodes leaves the line its minimum": func(s *shop) {
+		s.open(1, s.anySlots()...)
+		v := s.publish(kills)
+		if s.chance(0.5) {
+			s.release(v, "0.02")
+			s.runFor(30 * time.Second)
+			s.must(rollout.Rollback{Version: "v1"})
+		} else {
+			s.must(rollout.Rollback{Version: "v1", To: v})
+		}
+		s.runFor(10 * time.Minute)
+		if left := s.on("v1"); len(left) != 1 || left[0].report().State != health.Refused {
+			s.fail("%d nodes are on the withdrawn version", len(left))
+		}
+	},
+	"a fallback that has killed a mate for good is refused": func(s *shop) {
+		s.reboot = time.Hour
+		s.open(1, 2, 2)
+		s.must(rollout.Rollback{Version: "v1", To: s.publish(kills)})
+		s.runFor(10 * time.Minute)
+		if left := s.on("v1"); len(left) != 1 || left[0].report().State != health.Refused {
+			s.fail("%d nodes are on the withdrawn version", len(left))
+		}
+	},
+	"a dead mate holds up no rollback": func(s *shop) {
+		s.open(1, 2, 2)
+		s.line[0].kill()
+		v0 := s.publish(loads)
+		s.must(rollout.Rollback{Version: "v1", To: v0})
+		s.await("the other falls back", 15*time.Second, func() bool { return len(s.on(v0)) == 1 })
+	},
+	"a fallback's first load holds up no rollback past its time": func(s *shop) {
+		s.loadTime = 100 * time.Second
+		s.open(1, 2, 2)
+		s.loadTime = 3 * time.Minute
+		v0 := s.publish(loads)
+		s.must(rollout.Rollback{Version: "v1", To: v0})
+		s.await("the withdrawn version is out of service", 5*time.Minute, func() bool { return len(s.on("v1")) == 0 })
+	},
+	"nodes step aside from a withdrawn version, within the cap": func(s *shop) {
+		s.open(1, 2, 2, 2)
+		v := s.ship()
+		s.start(s.publish(loads), "{on: [p2], shadow: true}, {on: [p2]}", "0.02")
+		s.runFor(30 * time.Second)
+		s.slow = s.line[:2]
+		s.must(rollout.Rollback{Version: v})
+		s.runFor(10 * time.Second)
+		if len(s.on(v)) != 1 || s.on(v)[0].report().State != health.Pending {
+			s.fail("%d nodes serve the withdrawn version", len(s.on(v)))
+		}
+		s.awaitServing("v1", 2*time.Minute)
+	},
+	"an idle line keeps a node on the old version": func(s *shop) {
+		s.open(1, 1, 1, 1)
+		s.idle = true
+		v := s.publish(pick(s.world, []fate{loads, crashes}))
+		s.start(v, "{on: [p2]}", "off")
+		s.runFor(2 * time.Minute)
+		if old := s.on("v1"); len(old) != 1 || old[0].report().Cause != health.WaitingForPart {
+			s.fail("%d nodes are on the old version", len(old))
+		}
+		s.produce(20*time.Second, s.line...)
+		if s.fate(s.line[0], v) == loads {
+			s.awaitServing(v, time.Second)
+		}
+	},
+	"a station that asks only the last node does not hold it": func(s *shop) {
+		s.open(1, 1, 1)
+		s.idle = true
+		v := s.publish(loads)
+		s.start(v, "{on: [p2]}", "off")
+		s.runFor(time.Minute)
+		last := s.on("v1")
+		s.produce(20*time.Second, last...)
+		s.awaitServing(v, time.Second)
+	},
+	"a mate that stands still in its load counts as out": func(s *shop) {
+		s.loadTime = 6 * time.Second
+		s.open(1, 1, 1, 1, 1)
+		s.must(rollout.Rollback{Version: s.ship()})
+		s.runFor(2 * time.Second)
+		for _, n := range s.on("") {
+			s.freeze(n, 900*time.Millisecond)
+		}
+		s.awaitServing("v1", time.Minute)
+		if s.mostOut > 1 {
+			s.fail("%d nodes were out at once", s.mostOut)
+		}
+	},
+	"the last node that is told to stop stays while parts arrive": func(s *shop) {
+		s.open(1, s.anySlots()...)
+		for _, n := range s.line {
+			s.tellToStop(n)
+		}
+		s.produce(10*time.Minute, s.line...)
+		if len(s.running()) != 1 {
+			s.fail("%d nodes still run", len(s.running()))
+		}
+		s.mayEmpty = true
+		s.await("it ends with its line", 62*time.Second, func() bool { return len(s.running()) == 0 })
+	},
+	"no swap relies on a node that is told to stop": func(s *shop) {
+		s.open(1, 1, 1, 1)
+		// The dead node keeps it waiting, and the line is idle, so it ends by its deadline.
+		s.line[0].kill()
+		s.slow = s.line
+		s.tellToStop(s.line[2])
+		s.start(s.publish(loads), "{on: [p2]}", "off")
+		s.runFor(3 * time.Minute)
+		if s.line[2].up || s.line[1].serving() != "v1" {
+			s.fail("the node that is left serves %q", s.line[1].serving())
+		}
+	},
+}

@@ -1,0 +1,88 @@
+package swap
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plant/poll"
+)
+
+// census is what one round of answers says of the rest of the line.
+type census struct {
+	// staying mates can be relied on. coming ones soon can, and leaving ones have their turn or ask for it.
+	staying, coming, leaving int
+	// Of those that stay, sound ones serve a version that is not withdrawn, and tried ones would outlast a version that
+	// fails on the line's first part.
+	sound, tried int
+	// relayed mates do not answer, and stay by an agent's word.
+	relayed int
+	// yields says that this node should let another go first.
+	yields bool
+	// toSwap is how many one-slot mates have yet to leave a version that was rolled back.
+	toSwap   int
+	loadTime time.Duration
+}
+
+func (n *Node) takeCensus(g goal, line fleet.Line) census {
+	var c census
+	r, earlier := n.turn.request, true
+	for _, node := range line.Nodes {
+		if node.ID == n.id {
+			earlier = false
+			continue
+		}
+		i := slices.IndexFunc(n.turn.answers, func(m poll.Mate) bool { return m.ID == node.ID })
+		if i < 0 {
+			n.countSilent(&c, node, earlier)
+			continue
+		}
+		m := n.turn.answers[i]
+		m.Quitting = m.Quitting && !r.quit
+		c.loadTime = max(c.loadTime, m.LoadTime)
+		if m.FallingBack && node.OneSlot {
+			c.toSwap++
+		}
+		// A node that would stop for good must not take the place that a mate needs in order to fall back.
+		precedes := r.stop && !r.quit && m.FallingBack
+		c.yields = c.yields || precedes || m.Quitting || earlier && m.Leaving && m.Serving
+		switch {
+		case m.Stays(node) && !precedes:
+			n.countStaying(&c, g, m)
+		case m.Leaving:
+			c.leaving++
+		case m.Serving && !node.Maintenance:
+			c.coming++
+		case r.quit && !node.Maintenance:
+			c.leaving++ // it may be restarting
+		}
+	}
+	return c
+}
+
+func (n *Node) countStaying(c *census, g goal, m poll.Mate) {
+	c.staying++
+	if !m.FallingBack && m.Version != n.serving && !n.knownWithdrawn(m.Version) {
+		c.sound++
+	}
+	// On a line that has judged nothing, the old version is untried too, and still the better one to keep.
+	if !m.Untried || m.Version != g.Version && n.memory.Judge != n.serving {
+		c.tried++
+	}
+}
+
+// countSilent counts a mate that has not answered. It never counts as serving on its own old word.
+func (n *Node) countSilent(c *census, node fleet.Node, earlier bool) {
+	last := n.lastWords[node.ID]
+	saysItStays := func(a agent) bool { return n.now-a.heard < poll.Window && slices.Contains(a.line.Staying, node.ID) }
+	switch {
+	case last.Leaving && n.now < last.heard+last.LoadTime+poll.Window:
+		c.leaving++ // a load can hold a machine up
+	case node.Maintenance:
+	case n.turn.request.quit:
+		c.leaving++ // a process that has ended cannot say that it has its turn still
+	case !earlier && slices.ContainsFunc(n.agents, saysItStays):
+		// Only later mates count, or two that cannot reach each other would each rely on the other.
+		c.relayed++
+	}
+}
