@@ -48,9 +48,29 @@ func (j *Journal) hold(ctx context.Context, from pki.Name, batch part.Batch) (pa
 	case <-ctx.Done():
 		return part.Saved{}, ctx.Err()
 	}
-	if err := j.labels.Trim(diskLimit, maxSegments); err != nil {
+	if err := j.makeRoomForLabels(); err != nil {
 		return part.Saved{}, err
 	}
 	defer j.news.raise()
 	return part.Saved{Saved: len(batch.Labels)}, part.SaveLabels(j.labels, batch.Labels)
+}
+
+// makeRoomForLabels drops the oldest labels of a full log, if every agent has them. Until then this may be the second
+// copy on which they were acknowledged.
+func (j *Journal) makeRoomForLabels() error {
+	for j.labels.Size() > diskLimit || len(j.labels.Segments()) > maxSegments {
+		oldest, ok := j.labels.Oldest()
+		if !ok {
+			break
+		}
+		for _, s := range j.shippers {
+			if !s.has(oldest.End) {
+				return rpc.Errorf(http.StatusServiceUnavailable, "%s has no room for more labels until site agent %d has taken those that it holds", j.node, s.agent+1)
+			}
+		}
+		if err := j.labels.Drop(); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/rpc"
 )
 
@@ -86,5 +88,49 @@ func TestCanariesShipEverySecondAndAWholePlantLessOften(t *testing.T) {
 		if got := paceUnder(p, true); got != c.want {
 			t.Errorf("%d nodes with a candidate and a health_max_age of %v ship every %v", c.nodes, c.maxAge, got)
 		}
+	}
+}
+
+func TestAFullNodeRefusesLabelsUntilEveryAgentHasItsOldest(t *testing.T) {
+	var down atomic.Bool
+	down.Store(true)
+	agent := func(down *atomic.Bool) *httptest.Server {
+		server := httptest.NewTLSServer(rpc.Handle(func(_ context.Context, _ pki.Name, s part.Shipment) (part.Receipt, error) {
+			if down.Load() {
+				return part.Receipt{}, errors.New("down")
+			}
+			return part.Receipt{Run: 1, LabelsTo: s.LabelsTo}, nil
+		}))
+		t.Cleanup(server.Close)
+		return server
+	}
+	first, second := agent(new(atomic.Bool)), agent(&down)
+	j, err := Open(Options{
+		Dir: t.TempDir(), Identity: t.TempDir(), Node: "p01/l01/n1", Client: first.Client(),
+		Agents: []string{first.Listener.Addr().String(), second.Listener.Addr().String()},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	from, _ := pki.ParseName("p01/site/1")
+	// Each start of a node begins a file, so these fill the log as its bytes would.
+	hold := func() error {
+		_, err := j.hold(t.Context(), from, part.Batch{Labels: []part.Label{{Part: "A"}}})
+		for _, s := range j.shippers {
+			_ = s.ship(t.Context(), j.cut(false)) // the second fails while it is down
+		}
+		return errors.Join(err, j.labels.Close())
+	}
+	saved := 0
+	for saved < 2*maxSegments && hold() == nil {
+		saved++
+	}
+	if kept, _, _ := part.LoadLabels(j.labels, seglog.Position{}); len(kept) != saved || saved < maxSegments {
+		t.Fatalf("the node acknowledged %d labels, and has %d", saved, len(kept))
+	}
+	down.Store(false)
+	_ = hold() // it is refused, and the second agent catches up
+	if err := hold(); err != nil {
+		t.Errorf("once both agents have the labels: %v", err)
 	}
 }

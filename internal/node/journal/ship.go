@@ -30,6 +30,8 @@ type shipper struct {
 	client  *http.Client
 	latest  atomic.Pointer[cut]
 	due     signal
+	// labelsTo is how far the agent last said that it has the held labels.
+	labelsTo atomic.Pointer[seglog.Position]
 
 	turn    chan struct{} // a lock on the fields below, which a waiter can give up on
 	receipt part.Receipt
@@ -76,6 +78,7 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 			return errors.New("the agent gave no receipt")
 		}
 		s.receipt = receipt
+		s.labelsTo.Store(&receipt.LabelsTo)
 		if receipt.Run != shipment.Run {
 			s.scanned, s.current = seglog.Position{}, false
 			continue
@@ -89,6 +92,12 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 			return nil
 		}
 	}
+}
+
+// has reports whether the agent has the held labels up to the end of a segment.
+func (s *shipper) has(end seglog.Position) bool {
+	to := s.labelsTo.Load()
+	return to != nil && s.journal.labels.Reaches(*to) && (to.Segment > end.Segment || *to == end)
 }
 
 // pack returns the next shipment, and what scanned will be once it has arrived.
