@@ -157,6 +157,7 @@ func (m *Machine) Recall(whole any, core *fence.Memory) error {
 	if core.Plan, err = m.openWith(m.Identity.OpenPastPlan, core.Signed); err != nil {
 		return fmt.Errorf("%s: %w; if this machine has a new identity, empty its data folder", m.memory.Path, err)
 	}
+	core.Orders = m.CheckOrders(core.Orders)
 	return nil
 }
 

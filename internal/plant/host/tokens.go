@@ -16,9 +16,11 @@ func Authorize(p *plan.Plan, r *http.Request, roles ...plan.Role) (string, error
 	if p == nil {
 		return "", rpc.Errorf(http.StatusServiceUnavailable, "this machine has no current plan yet, so it knows no tokens")
 	}
-	hash := pki.HashToken(pki.BearerToken(r.Header))
+	secret := pki.BearerToken(r.Header)
+	hash := pki.HashToken(secret)
 	i := slices.IndexFunc(p.Tokens, func(t plan.Token) bool { return t.Hash == hash })
-	if i < 0 {
+	// A script whose variable for the secret was empty has made a token that every caller has.
+	if i < 0 || secret == "" {
 		return "", rpc.Errorf(http.StatusUnauthorized, "the token is not one of plant %s, or has been revoked", p.Plant)
 	}
 	if token := p.Tokens[i]; !slices.ContainsFunc(roles, token.Role.Covers) {
