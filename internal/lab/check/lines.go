@@ -68,8 +68,8 @@ func (r *Record) takenOut(node *seen, part traffic.Part) (since time.Duration, o
 	return since, out
 }
 
-// excuses reports whether faults alone emptied the line. One node with one slot may be away for a swap as well, if it
-// left while a mate's word that it was serving still held.
+// excuses reports whether faults alone emptied the line. One node may be away for a swap as well, if it left while a mate's
+// word that it was serving still held. With two slots it may leave only a version whose verdicts it was marking.
 func (r *Record) excuses(line fleet.Line, part traffic.Part) bool {
 	var away []*seen
 	var lastLoss time.Duration
@@ -81,7 +81,9 @@ func (r *Record) excuses(line fleet.Line, part traffic.Part) bool {
 		}
 	}
 	if len(away) == 1 && len(line.Nodes) > 1 {
-		return away[0].OneSlot && len(away[0].between(lastLoss+poll.Window, part.Due)) == 0
+		earlier := away[0].between(0, part.Due)
+		steppedAside := len(earlier) > 0 && earlier[len(earlier)-1].reinspect
+		return (away[0].OneSlot || steppedAside) && len(away[0].between(lastLoss+poll.Window, part.Due)) == 0
 	}
 	return len(away) == 0
 }

@@ -284,6 +284,27 @@ func TestSoundHistoriesPass(t *testing.T) {
 	}
 }
 
+func TestARolloutOfAnOlderVersionIsACauseToStepBack(t *testing.T) {
+	for _, rolledOut := range []bool{true, false} {
+		s := &story{}
+		s.commit(1, api.ActionApplyFleet, "", "admin")
+		for i, v := range []plan.Version{"v2", "v3"} {
+			at := float64(10 * (i + 1))
+			s.commit(at, api.ActionStart, v, "admin")
+			s.commit(at+2, api.ActionPass, v, api.ByGate)
+			s.commit(at+4, api.ActionPass, v, api.ByGate)
+		}
+		s.judge(26, n1, "v3", 7)
+		if rolledOut {
+			s.commit(30, api.ActionStart, "v2", "admin")
+		}
+		s.judge(32, n1, "v2", plan.Epoch(len(s.history)))
+		if f := s.findings(t)[stamps]; (f.Breaches == 0) != rolledOut {
+			t.Errorf("with a rollout %v: %+v", rolledOut, f)
+		}
+	}
+}
+
 func TestARunThatTestsNothingDoesNotPass(t *testing.T) {
 	for _, f := range NewRecord().Findings() {
 		if f.Held() || f.Breaches > 0 {

@@ -45,10 +45,13 @@ func (r *Record) checkStamp(f *Finding, t *timeline, node fleet.NodeID, v judged
 }
 
 // checkStepBack makes sure that last-known-good is not just any good version: a node leaves one for an older one only
-// because it is rolled back, or because a fault has cost the node what it had.
+// because it is rolled back, because a rollout sends its line back, or because a fault has cost the node what it had.
 func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from, to judged) {
 	left := from.version.Value()
 	if to.sent <= from.received || !t.isGood(left, from.epoch) || !t.isGood(to.version.Value(), t.promoted[left]) {
+		return
+	}
+	if r.isCandidate(t, to.version.Value(), node.Line(), to.epoch) {
 		return
 	}
 	withdrawal := t.withdrawn[left]
