@@ -208,6 +208,11 @@ func (p *Plan) Line(id fleet.LineID) *Line {
 	return nil
 }
 
+// SameRoster reports whether the two plans list the same nodes in the same order.
+func (p *Plan) SameRoster(other *Plan) bool {
+	return slices.EqualFunc(p.Lines, other.Lines, func(x, y Line) bool { return slices.Equal(x.Nodes, y.Nodes) })
+}
+
 // Versions returns the withdrawn versions, and then those of Models by name.
 func (p *Plan) Versions() []Version {
 	return slices.Concat(p.Withdrawn, slices.Sorted(maps.Keys(p.Models)))

@@ -87,10 +87,12 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	n.thawed = 0
 	n.copied = max(n.copied, a.Copied)
 	maps.Copy(n.mates, a.Mates)
-	n.hearFeeders(a.Feeders)
 	n.hearNotice(now, q.Agent, a.Notice)
 	n.hearLocals(a.Locals)
 	n.receive(opened, a.Plan, a.Orders)
+	if a.View.Epoch >= n.highest() {
+		n.hearFeeders(a.Feeders)
+	}
 	n.hearAddresses(a.Addresses)
 	n.hearPermit(a.Permit)
 	if a.Noted {

@@ -42,6 +42,7 @@ func (n *Node) duty() Duty {
 	c, takesPart := n.candidate()
 	onTrial := takesPart && n.confirmed() && n.isLoaded(c.Version)
 	offered, isOffered := n.offered()
+	watched, untested := n.watchedAgainst()
 	switch {
 	case onTrial:
 		d.Newer, d.Rollout, d.Wave, d.Second = c.Version, c.Since, c.Wave, c.Version
@@ -53,8 +54,11 @@ func (n *Node) duty() Duty {
 		}
 	case isOffered && !takesPart && offered.Shadow && offered.Version != n.serving:
 		d.Newer, d.Rollout, d.Wave = offered.Version, offered.Since, offered.Wave
-	case d.Fallback != "" && d.Fallback == n.memory.Replaced && f.IsGood(n.serving) && !served.Unwatched && !served.SentBack:
-		d.Newer, d.Second, d.ReinspectCap = n.serving, d.Fallback, served.MaxReinspect()
+	case d.Fallback != "" && d.Fallback == watched:
+		d.Newer, d.Second = n.serving, d.Fallback
+		if !untested {
+			d.ReinspectCap = served.MaxReinspect()
+		}
 	}
 	return d
 }

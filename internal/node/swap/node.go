@@ -27,7 +27,9 @@ type Memory struct {
 	fence.Memory
 	Served plan.Release `json:"served,omitzero"`
 	// Replaced is the version that the node ran before it moved forward to Served, while the two are to be compared.
-	Replaced plan.Version `json:"replaced,omitempty"`
+	// ReplacedBefore has those that Replaced was compared with in its turn, newest first.
+	Replaced       plan.Version   `json:"replaced,omitempty"`
+	ReplacedBefore []plan.Version `json:"replaced_before,omitempty"`
 	// Judge is the last version that gave a verdict while it served.
 	Judge plan.Version `json:"judge,omitempty"`
 	// Works lists the plan's versions that have loaded here, and not failed since.

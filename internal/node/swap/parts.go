@@ -59,6 +59,9 @@ func (n *Node) Judged(now time.Duration, by, failed plan.Version) bool {
 // Unjudged reports a part without a verdict, and the serving version if that failed on it and no other was tried.
 // It returns whether a Step is due.
 func (n *Node) Unjudged(now time.Duration, failed plan.Version) bool {
+	if n.turn.out {
+		return false // a mate has promised to judge it
+	}
 	before := n.partsNews()
 	if now-n.parts.last > unjudgedFor {
 		n.parts.unjudged = 0
@@ -91,6 +94,15 @@ func (n *Node) MateMayRead() bool {
 	return slices.ContainsFunc(f.Roster().Nodes, func(mate fleet.Node) bool {
 		return mate.ID != n.id && (!mate.OneSlot || n.parts.unjudged >= longRun)
 	})
+}
+
+// Lags reports whether a line mate may serve a version that is due here too, and that reads frames which this one cannot.
+func (n *Node) Lags() bool {
+	f := n.fence()
+	c, onTrial := f.Candidate()
+	good := f.Good()
+	newerGood := len(good) > 0 && good[0].Since > f.Place(n.memory.Served).Since
+	return n.roster().Mates(n.id) > 0 && (onTrial && !c.Shadow && c.Version != n.serving || newerGood || n.notice != nil)
 }
 
 // Doubtful reports whether the serving version is untried and has failed on a part, so that no mate should rely on it.

@@ -170,3 +170,45 @@ func TestAFrameIsTheStationsFaultOnlyIfNoMateMayHaveAnOlderVersion(t *testing.T)
 		t.Error("the mate may have gone back")
 	}
 }
+
+func TestPartsThatWereSentOnInASwapAreNotReported(t *testing.T) {
+	s := serving(t, oneSlot)
+	s.mate = &poll.Mate{ID: mate, Serving: true}
+	s.rollOut("v2")
+	s.unjudged(2*longRun, "")
+	if got := s.report().Parts; got != "" {
+		t.Errorf("while it is out, the node reports %q", got)
+	}
+	s.loads("v2")
+	s.confirm()
+	s.node.Lost("v2")
+	s.step()
+	s.unjudged(2*longRun, "")
+	s.loads("v1")
+	if got := s.report().Parts; got != "" {
+		t.Errorf("once it is back, the node reports %q", got)
+	}
+}
+
+func TestANodeLagsWhileAMateMayServeANewerVersion(t *testing.T) {
+	s := serving(t, twoSlots)
+	lags := func(when string, want bool) {
+		t.Helper()
+		if s.confirm(); s.node.Lags() != want {
+			t.Errorf("%s, Lags is %v", when, !want)
+		}
+	}
+	lags("at rest", false)
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v2", Since: p.Epoch}, Shadow: true}
+	})
+	lags("in shadow", false)
+	s.rollOut("v2")
+	lags("while it loads the candidate", true)
+	s.commit(func(_ *plan.Plan, line *plan.Line) {
+		line.Good, line.Candidate = []plan.Release{line.Candidate.Release, line.Good[0]}, nil
+	})
+	lags("while it loads the good version", true)
+	s.loads("v2")
+	lags("once it serves that", false)
+}

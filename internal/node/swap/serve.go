@@ -113,37 +113,31 @@ func (n *Node) choose() {
 	fallback := n.lastKnownGood()
 	switch {
 	case !shadow && n.notice == nil && slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version):
-		n.serve(next, n.memory.Served.Version)
+		n.serve(next, n.replacing())
 	case n.fit():
 	case n.isLoaded(fallback.Version) && n.canStamp(fallback.Version) && (n.notice == nil || n.retire.asked || !f.MayStamp(n.serving)):
 		// Any other notice says that the newer plan allows none of the loaded versions, so the fallback is no improvement.
-		n.serve(fallback, "")
+		n.serve(fallback, n.returningTo(fallback))
 	case !f.MayStamp(n.serving):
 		n.serving = ""
 	}
-	if c, ok := n.candidate(); ok && c.Version != n.serving && n.isLoaded(c.Version) {
-		// The next trial ends the comparison with the replaced version, however it turns out.
-		n.remember(n.memory.Served, "")
-	}
 }
 
-// serve switches to the release. replaced is the version that it follows, and is empty when the node falls back.
-func (n *Node) serve(r plan.Release, replaced plan.Version) {
+// serve switches to the release, which is to be compared with the first of replaced that is not withdrawn.
+func (n *Node) serve(r plan.Release, replaced []plan.Version) {
 	if n.serving == "" {
-		n.returned = n.now
+		// The parts that it turned away meanwhile say nothing of the line from now on.
+		n.returned, n.parts.unjudged = n.now, 0
 	}
 	n.parts.passedOver = 0
 	n.serving, n.switched = r.Version, n.now
 	n.turn = turn{nonce: n.turn.nonce}
 	if r.Version == n.memory.Served.Version {
-		replaced = n.memory.Replaced
+		replaced = n.replaced()
 	}
-	n.remember(r, replaced)
-}
-
-func (n *Node) remember(served plan.Release, replaced plan.Version) {
-	if n.memory.Served != served || n.memory.Replaced != replaced {
+	if n.memory.Served != r || !slices.Equal(n.replaced(), replaced) {
 		n.changeFrom(n.now, n.memory.Served.Version)
-		n.memory.Served, n.memory.Replaced = served, replaced
+		n.memory.Served = r
+		n.setReplaced(replaced)
 	}
 }

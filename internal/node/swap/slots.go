@@ -49,6 +49,9 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 		n.turn.since = now
 		n.loadTimes[item.Version] = now - began
 		n.setWorks(item.Version, true)
+		if s := n.record(item.Version); s.Count > 0 && !s.Survived {
+			n.strike(item.Version, -s.Count, false) // those loads were cut short by something else
+		}
 	case Failed:
 		delete(n.loadTimes, item.Version)
 		n.Crashed(now, item.Version)
@@ -121,7 +124,8 @@ func (n *Node) startLoad(g goal) {
 	// A fallback that has only given errors here puts the node's service at no risk.
 	first := !n.proven(g.Version) && (!urgent || n.serving != "" && !n.failed(g.Version))
 	n.load = &attempt{Load: Load{ID: n.loads, Item: g.Item}, urgent: urgent, first: first, began: n.now}
-	if !urgent || !n.works(g.Version) {
+	// What has worked before a boot may kill the node after it, as with a new driver.
+	if !urgent || !n.works(g.Version) || len(n.loadTimes) == 0 {
 		n.strike(g.Version, 1, false)
 		n.load.struck = n.changes
 	}
@@ -136,7 +140,7 @@ func (n *Node) cancelLoad() {
 }
 
 func (n *Node) loadOrder() Load {
-	if n.load == nil || n.load.struck > n.saved.Seq && (!n.load.urgent || n.before(n.load.began+strikePatience)) {
+	if n.load == nil || n.load.struck > n.saved.Seq && (!n.load.urgent || !n.diskFailed && n.before(n.load.began+strikePatience)) {
 		return Load{}
 	}
 	return n.load.Load

@@ -27,6 +27,10 @@ func (n *Node) receive(p *plan.Plan, signed *plan.Signed, orders plan.Orders) {
 	newPlan := p != nil && p.Epoch > n.highest()
 	if newPlan {
 		n.waiting = n.toSave().Memory
+		if n.waiting.Plan != nil && !n.waiting.Plan.SameRoster(p) {
+			// Feeders stand earlier in the roster. Those of two orders could wait for each other.
+			n.feeders = nil
+		}
 		n.waiting.Take(p, signed)
 	}
 	newOrders := false

@@ -40,6 +40,13 @@ func (n *Node) downloads(g goal, held func(plan.Digest) bool) (fetch plan.Item, 
 	f := n.fence()
 	current := n.lastKnownGood()
 	wanted := []plan.Item{g.Item, n.item(current.Version), n.item(n.fallback(current))}
+	// A rest says when to load a fallback again. If its files went meanwhile, it would count as failed for good.
+	resting := func(r plan.Release) bool {
+		return r.Since < current.Since && n.resting(r.Version) && held(n.item(r.Version).Model.Digest)
+	}
+	if i := slices.IndexFunc(f.Good(), resting); i >= 0 {
+		wanted = append(wanted, n.item(f.Good()[i].Version))
+	}
 	// Only the version that the node cannot do without may push others off a full disk.
 	if g.why != backward || n.trouble(g, held) != health.DiskFull {
 		next, _ := n.next()

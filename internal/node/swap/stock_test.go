@@ -3,7 +3,9 @@ package swap
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
@@ -83,5 +85,31 @@ func TestNodeWhoseDiskHangsLeavesAWithdrawnVersion(t *testing.T) {
 	s.serves("")
 	if s.node.Mate().Leaving {
 		t.Error("it holds up its mates' swaps")
+	}
+}
+
+func TestAFallbackThatCrashedOnceIsKeptAndLoadedAgain(t *testing.T) {
+	s := onV2(t)
+	s.node.Crashed(s.now, "v1")
+	s.step()
+	if !s.keeps("v1") {
+		t.Fatal("the node deletes its only fallback")
+	}
+	s.wait(time.Minute)
+	s.loading("v1")
+}
+
+func TestANewOrderOfTheRosterEndsTheOldFeeders(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.lacks = []plan.Version{"v2"}
+	s.rollOut("v2")
+	old := s.confirmation()
+	old.Feeders = map[plan.Version][]string{"v2": {"the mate"}}
+	s.hear(old, nil)
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = []fleet.Node{line.Nodes[1], line.Nodes[0]} })
+	s.confirm()
+	s.hear(old, nil) // from an agent that is behind
+	if feeders := s.node.Feeders("v2"); len(feeders) > 0 {
+		t.Errorf("the node still waits for %v", feeders)
 	}
 }

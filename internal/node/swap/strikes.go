@@ -33,7 +33,9 @@ func (n *Node) recallStrikes() {
 	for i, s := range n.memory.Strikes {
 		// The latest strike is last in the list, and failures keeps that order.
 		n.failedAt[s.Version] = n.now - time.Duration(len(n.memory.Strikes)-1-i)
-		n.setWorks(s.Version, false)
+		if s.Count >= failure || s.Version != n.memory.Served.Version {
+			n.setWorks(s.Version, false)
+		}
 	}
 }
 

@@ -225,3 +225,30 @@ func TestAWithdrawalThatWaitsOutlivesAPlanThatForgetsIt(t *testing.T) {
 		t.Errorf("the node has the duty %+v, and remembers %v", d, s.disk.Withdrawn)
 	}
 }
+
+func TestAVersionThatNowKillsItsNodeAtTheBootIsGivenUp(t *testing.T) {
+	s := onV2(t)
+	for range 3 {
+		s.boot()
+		s.loading("v2") // the power fails during this load
+		s.boot()
+		s.loads("v2")
+	}
+	s.boot()
+	s.boot()
+	s.loading("v2")
+	s.boot()
+	s.loads("v1")
+	s.serves("v1")
+}
+
+func TestACandidateThatIsAnOlderGoodVersionExpiresToo(t *testing.T) {
+	s := promotedOnOneSlot(t, 1)
+	s.rollOut("v1")
+	s.loads("v1")
+	s.confirm()
+	s.serves("v1")
+	s.wait(s.plan.Settings.HealthMaxAge)
+	s.loads("v2")
+	s.serves("v2")
+}

@@ -22,8 +22,10 @@ type Holdings struct {
 // It is a good version that the node has, and no newer than the one last served. Failing that, the node tries the line's
 // good versions in order, and starts again once all have failed.
 func (f Fence) LastKnownGood(h Holdings) plan.Release {
-	good := f.Good()
-	if r, ok := h.best(notAfter(good, f.Place(h.Served).Since)); ok {
+	good, served := f.Good(), f.Place(h.Served)
+	// A candidate may be an older good version too, and to stay on it would not be to give the candidate up.
+	itself := func(r plan.Release) bool { return r.Version == served.Version && r.Since != served.Since }
+	if r, ok := h.best(slices.DeleteFunc(notAfter(good, served.Since), itself)); ok {
 		return r
 	}
 	untried := slices.DeleteFunc(slices.Clone(good), among(h.Failed))

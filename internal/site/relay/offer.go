@@ -66,8 +66,7 @@ func (a *Agent) settleOffer(now time.Duration, e Exchange, c health.Confirmation
 }
 
 func sameFleet(a, b *plan.Plan) bool {
-	return a.Settings == b.Settings && a.Site.Equal(b.Site) &&
-		slices.EqualFunc(a.Lines, b.Lines, func(x, y plan.Line) bool { return slices.Equal(x.Nodes, y.Nodes) })
+	return a.Settings == b.Settings && a.Site.Equal(b.Site) && a.SameRoster(b)
 }
 
 func addsToken(old, next *plan.Plan) bool {
