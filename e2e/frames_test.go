@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -21,8 +22,9 @@ import (
 )
 
 const (
-	threeNodes = "plants:\n  - {id: p01, lines: [{id: l01, nodes: 3}]}\n"
-	flowPace   = 50 * time.Millisecond
+	threeNodes   = "plants:\n  - {id: p01, lines: [{id: l01, nodes: 3}]}\n"
+	fourNodeLine = "plants:\n  - {id: p01, lines: [{id: l01, nodes: 4}]}\n"
+	flowPace     = 50 * time.Millisecond
 )
 
 func TestSlowFrameIsOnlyLate(t *testing.T) {
@@ -45,7 +47,10 @@ func TestPoisonousFrameSparesTheLastNodeAndTheCandidate(t *testing.T) {
 		fleet   string
 		kind    byte
 		victims int
-	}{"crash, two nodes": {onePlant, poisonousFrame, 1}, "crash, three nodes": {threeNodes, poisonousFrame, 2}, "hang": {onePlant, hangingFrame, 1}} {
+	}{
+		"crash, two nodes": {onePlant, poisonousFrame, 1}, "crash, three nodes": {threeNodes, poisonousFrame, 1},
+		"crash, four nodes": {fourNodeLine, poisonousFrame, 2}, "hang": {onePlant, hangingFrame, 1},
+	} {
 		t.Run(name, func(t *testing.T) {
 			l := up(t, setup{fleet: c.fleet, model: model.folder(t)}).probeLine()
 			l.flow(plainFrame, flowPace)
@@ -62,6 +67,21 @@ func TestPoisonousFrameSparesTheLastNodeAndTheCandidate(t *testing.T) {
 			}
 			l.awaitRollout("v2", api.Running, 1)
 		})
+	}
+}
+
+func TestTwoPoisonousFramesLeaveALineOfThreeANode(t *testing.T) {
+	l := up(t, setup{fleet: threeNodes, model: probe{Loads: 8 * time.Second}.folder(t)}).probeLine()
+	l.flow(plainFrame, flowPace)
+	l.awaitVerdicts("v1")
+	for range 2 {
+		if l.goRound(poisonousFrame) == nil {
+			t.Error("the frame got a verdict")
+		}
+	}
+	l.awaitVerdicts("v1")
+	if n := l.loggedAnywhere("a frame crashed the model"); n > 2 {
+		t.Errorf("two frames crashed %d nodes", n)
 	}
 }
 
@@ -158,6 +178,47 @@ func (l *probeLine) promotePicky() {
 	l.start("v2", atOnce+heldGate)
 	l.awaitVerdicts("v2")
 	l.promote("v2")
+}
+
+func TestAnOverloadedVersionHandsNoPartToTheOneBefore(t *testing.T) {
+	l := up(t, setup{fleet: onnxOneNode, model: probe{}.folder(t)}).probeLine()
+	stop := l.flow(plainFrame, 500*time.Millisecond)
+	l.publishProbe("v2", probe{Takes: 200 * time.Millisecond})
+	l.start("v2", atOnce+heldGate)
+	l.awaitVerdicts("v2")
+	l.promote("v2")
+	stop()
+	var parts sync.WaitGroup
+	var refused atomic.Int64
+	for range 40 {
+		request, err := oip.NewRequest(l.next(plainFrame))
+		must(t, err)
+		parts.Go(func() {
+			if v, err := request.Send(t.Context(), &http.Transport{DisableKeepAlives: true}, l.urls[0]); err != nil {
+				refused.Add(1)
+			} else if v.Version != "v2" {
+				t.Errorf("%s judged a part", v.Version)
+			}
+		})
+	}
+	if parts.Wait(); refused.Load() == 0 {
+		t.Error("the node took 8 s of work at once")
+	}
+}
+
+func TestANodeThatLagsLeavesToItsMatesTheFramesThatItCannotRead(t *testing.T) {
+	l := up(t, setup{fleet: onePlant, model: probe{Size: 8}.folder(t)}).probeLine()
+	if err := l.goRound(plainFrame); !errors.Is(err, oip.ErrBadInput) {
+		t.Errorf("with one version on the line, the frame got %v", err)
+	}
+	l.publishProbe("v2", probe{Loads: time.Hour})
+	l.start("v2", atOnce+heldGate)
+	l.await(func() error {
+		if err := l.goRound(plainFrame); err == nil || errors.Is(err, oip.ErrBadInput) {
+			return fmt.Errorf("with a candidate that a mate may serve, the frame got %w", err)
+		}
+		return nil
+	})
 }
 
 func TestLineFallsBackFromAGoodVersionThatCannotReadItsFrames(t *testing.T) {

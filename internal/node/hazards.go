@@ -25,6 +25,9 @@ import (
 const (
 	// maxVictims is how many nodes one frame may cost. One may be chance.
 	maxVictims = 2
+	// spareMates is how many mates must be free before a frame may cost a second node. What harms a model, such as glare,
+	// tends to last, so the next frame may take one of them.
+	spareMates = 2
 	// hazardLife outlasts any station's retries, and maxHazards bounds the list.
 	hazardLife = time.Minute
 	maxHazards = 256
@@ -99,7 +102,7 @@ func digestOf(p oip.Part) string {
 	return hex.EncodeToString(sum.Sum(nil))
 }
 
-// screen lets an ordinary part through at once. One that is known as a hazard must wait until a mate is free to carry
+// screen lets an ordinary part through at once. One that is known as a hazard must wait until mates are free to carry
 // the line. Unless there is an error, call done when the models have finished with the part.
 func (n *node) screen(p oip.Part) (done func(), err error) {
 	n.mu.Lock()
@@ -138,14 +141,18 @@ func (n *node) awaitCover(p oip.Part) (done func(), err error) {
 		n.hazards.trying++
 		mates := n.rules.MateAddresses()
 		n.mu.Unlock()
-		if !suspect || len(h.Victims) < maxVictims && n.tell(mates, h, func() {}) {
+		needed := spareMates
+		if slices.Contains(h.Victims, n.id) {
+			needed = 1 // the frame has cost this node already
+		}
+		if !suspect || len(h.Victims) < maxVictims && n.freeMates(mates, h) >= needed {
 			return done, nil
 		}
 		done()
 		switch {
 		case len(h.Victims) >= maxVictims && h.Crashes:
 			return nil, fmt.Errorf("%w: this frame has crashed or hung the models of %v", oip.ErrBadInput, h.Victims)
-		case len(h.Victims) >= maxVictims || len(mates) == 0 || clock.Now() >= giveUp:
+		case len(h.Victims) >= maxVictims || len(mates) < needed || clock.Now() >= giveUp:
 			return nil, errLastOne
 		}
 		time.Sleep(mateTimeout/10 + rand.N(mateTimeout/5))
@@ -219,6 +226,13 @@ func (n *node) tell(mates []string, h hazard, onFree func()) bool {
 	}
 	calls.Wait()
 	return free.Load()
+}
+
+// freeMates sends a hazard to the mates, and returns how many say that they are free.
+func (n *node) freeMates(mates []string, h hazard) int {
+	var free atomic.Int64
+	n.tell(mates, h, func() { free.Add(1) })
+	return int(free.Load())
 }
 
 func (n *node) hearHazard(_ context.Context, from pki.Name, h hazard) (cover, error) {

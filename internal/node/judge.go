@@ -49,6 +49,14 @@ func (j *job) opinionOf(v plan.Version) *opinion {
 	return nil
 }
 
+// size is the memory that the job's images hold.
+func (j *job) size() (bytes int) {
+	for _, image := range j.Images {
+		bytes += len(image.Data)
+	}
+	return bytes
+}
+
 // due is when a verdict must leave in order to reach the station within the deadline.
 func (j *job) due() time.Duration { return j.arrived - j.Upload + j.duty.Deadline*15/16 }
 
@@ -98,7 +106,7 @@ func (n *node) begin(j *job) error {
 	j.first = j.ask(n.slots[j.duty.Version])
 	n.scoring.gaps.inHand++
 	// Behind a reference, a second opinion would be late through no fault of its own.
-	if s := n.slots[j.duty.Second]; s != nil && s != n.scoring.slot && n.share.admit() {
+	if s := n.slots[j.duty.Second]; s != nil && s != n.scoring.slot && n.share.admit(j.size()) {
 		j.second = j.ask(s)
 		n.background.Go(func() { n.score(j, j.second) })
 	}
@@ -148,6 +156,9 @@ func (n *node) conclude(j *job) (verdict oip.Verdict, next *opinion, fresh bool)
 			return verdict, o, false
 		case o.err == nil:
 			return n.stamp(j, o, duty), nil, false
+		case errors.Is(o.err, runtime.ErrBusy):
+			// The version can read the frame, so an older one must not judge in its place. A mate may have time.
+			return verdict, nil, false
 		}
 	}
 	return verdict, nil, false
@@ -199,7 +210,7 @@ func (n *node) giveUp(j *job) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	version, alone := j.duty.Version, len(j.opinions) == 1
-	mateMayRead := alone && (j.duty.Newer == version || n.rules.Untried(version) || n.rules.MateMayRead())
+	mateMayRead := n.rules.Lags() || alone && (j.duty.Newer == version || n.rules.Untried(version) || n.rules.MateMayRead())
 	if alone {
 		n.unjudged(j.unreadBy())
 	} else {

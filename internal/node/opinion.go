@@ -125,6 +125,7 @@ func (n *node) finish(j *job) {
 }
 
 func (n *node) settle(j *job, write func(part.Record)) {
+	size := j.size()
 	j.frame.Close()
 	n.count(j)
 	if r, ok := j.fullRecord(); ok {
@@ -136,7 +137,7 @@ func (n *node) settle(j *job, write func(part.Record)) {
 	n.scoring.gaps.took.add(clock.Now() - j.arrived)
 	n.partLeft()
 	if j.second != nil {
-		n.share.done(j.late(j.first), j.second.at < j.due())
+		n.share.done(size, j.late(j.first), j.second.at < j.due())
 	}
 	for _, o := range j.opinions {
 		if o.crashedOnIt() {

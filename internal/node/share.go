@@ -1,8 +1,11 @@
 package node
 
+import "kestrel/oip"
+
 const (
-	// maxSeconds bounds the second opinions in progress, so that a slow model cannot pile up work.
-	maxSeconds = 16
+	// maxSeconds bounds the second opinions in progress, so that a slow model cannot pile up work. maxSecondBytes bounds
+	// their frames, so that one which hangs leaves memory for the verdicts.
+	maxSeconds, maxSecondBytes = 16, oip.MaxHeld / 3
 	// runLength is how many parts in a row get a second opinion, and runLate how many late verdicts among them start a pause.
 	runLength, runLate = 20, 3
 	// maxPause leaves one part in sixteen with a second opinion under any pressure, so that evidence keeps coming.
@@ -15,7 +18,7 @@ const (
 // They come in runs so that both versions meet the same queue. Given one part in sixteen, the second version would never
 // wait, and would look faster than an equal one that serves.
 type share struct {
-	running int
+	running, bytes int
 	// seen and late count the verdicts of the current run.
 	seen, late int
 	// pause is the length of the last pause, and skip what is left of it.
@@ -25,20 +28,22 @@ type share struct {
 }
 
 // admit reports whether this part gets a second opinion. If so, call done when that has ended.
-func (s *share) admit() bool {
+func (s *share) admit(size int) bool {
 	if s.skip > 0 {
 		s.skip--
 		return false
 	}
-	if s.running >= maxSeconds {
+	if s.running >= maxSeconds || s.bytes+size > maxSecondBytes {
 		return false
 	}
 	s.running++
+	s.bytes += size
 	return true
 }
 
-func (s *share) done(verdictLate, secondInTime bool) {
+func (s *share) done(size int, verdictLate, secondInTime bool) {
 	s.running--
+	s.bytes -= size
 	s.missed -= s.missed / 8
 	if !secondInTime {
 		s.missed += 1.0 / 8

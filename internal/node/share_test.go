@@ -1,13 +1,17 @@
 package node
 
-import "testing"
+import (
+	"testing"
+
+	"kestrel/oip"
+)
 
 // seconds plays parts, and returns how many got a second opinion.
 func seconds(s *share, parts int, verdictLate, secondInTime bool) (given int) {
 	for range parts {
-		if s.admit() {
+		if s.admit(1) {
 			given++
-			s.done(verdictLate, secondInTime)
+			s.done(1, verdictLate, secondInTime)
 		}
 	}
 	return given
@@ -25,5 +29,21 @@ func TestEveryPartGetsASecondOpinionUnlessVerdictsAreLate(t *testing.T) {
 	seconds(&s, maxPause+runLength, false, true)
 	if got := seconds(&s, 1000, false, true); got != 1000 {
 		t.Errorf("afterwards, %d of 1000 parts got one", got)
+	}
+}
+
+func TestSecondOpinionsThatHangLeaveMemoryForVerdicts(t *testing.T) {
+	for _, frame := range []int{2448 * 2048 * 3, oip.MaxBody} {
+		var s share
+		held := 0
+		for s.admit(frame) {
+			held += frame
+		}
+		if held == 0 || held > oip.MaxHeld/2 {
+			t.Errorf("second opinions on frames of %d bytes hold %d", frame, held)
+		}
+		if s.done(frame, false, false); !s.admit(frame) {
+			t.Errorf("a frame of %d bytes finds no room that another has left", frame)
+		}
 	}
 }
