@@ -114,7 +114,8 @@ func TestFrozenMachineHasNoCrashedModel(t *testing.T) {
 	l := up(t, setup{fleet: onnxOneNode, model: probe{}.folder(t)}).probeLine()
 	l.publishProbe("v2", probe{Takes: 100 * time.Millisecond})
 	l.start("v2", atOnce+heldGate)
-	// Parts come as fast as they are scored, so one is in the runner when it freezes.
+	// Parts come as fast as they are scored, so one is in the runner when it freezes, and too many wait when it thaws.
+	l.overloaded = true
 	stop := l.flow(plainFrame, 100*time.Millisecond)
 	l.awaitVerdicts("v2")
 	all, err := procfs.AllProcs()

@@ -9,11 +9,13 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 	"kestrel/oip"
@@ -45,6 +47,8 @@ type probe struct {
 	MissesEvery int
 	// Log is a file that gets a line for each part scored.
 	Log string
+	// Gate is a file that holds each load up for as long as it exists. A load that waits writes into it.
+	Gate string
 	// Size is the number of bytes in a frame; 4 by default.
 	Size int
 }
@@ -60,6 +64,15 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 	var p probe
 	err := json.Unmarshal(order.Options, &p)
 	time.Sleep(p.Loads)
+	for {
+		gate, err := os.OpenFile(p.Gate, os.O_WRONLY, 0)
+		if err != nil {
+			break
+		}
+		fmt.Fprint(gate, "waiting")
+		gate.Close()
+		time.Sleep(10 * time.Millisecond)
+	}
 	return func(frame []byte) ([]float32, error) {
 		switch {
 		case frame[0] == slowFrame:
@@ -113,6 +126,8 @@ type probeLine struct {
 	*rig
 	client *station.Line
 	urls   []string
+	// overloaded lets a flow's parts be refused because too many are waiting.
+	overloaded bool
 
 	mu     sync.Mutex
 	serial int
@@ -157,7 +172,7 @@ func (l *probeLine) flow(kind byte, pace time.Duration) (stop func()) {
 	parts.Go(func() {
 		for clock.Sleep(ctx, pace) {
 			parts.Go(func() {
-				if _, err := l.judge(kind); err != nil {
+				if _, err := l.judge(kind); err != nil && (!l.overloaded || !strings.Contains(err.Error(), runtime.ErrBusy.Error())) {
 					l.t.Errorf("an ordinary part: %v", err)
 				}
 			})
