@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/rpc"
+	"kestrel/oip"
 )
 
 func (r *rig) token(name string, role plan.Role, flags ...string) string {
@@ -160,6 +162,25 @@ func TestAReplacementTakesTheNameAndTheOldKeyStopsWorking(t *testing.T) {
 		t.Errorf("a new connection gives: %v", err)
 	}
 	r.run("history").says("revoked "+node, "its fan died")
+}
+
+func TestARevokedNodeThatStillRunsMarksEveryVerdict(t *testing.T) {
+	l := up(t, setup{fleet: onePlant, model: probe{}.folder(t)}).probeLine()
+	const node = "p01/l01/n1"
+	marks := func(want bool) func() error {
+		return func() error {
+			request, err := oip.NewRequest(l.next(plainFrame))
+			must(t, err)
+			if v, err := request.Send(t.Context(), &http.Transport{DisableKeepAlives: true}, l.urls[0]); err != nil || v.Reinspect != want {
+				return fmt.Errorf("the node answers %+v: %w", v, err)
+			}
+			return nil
+		}
+	}
+	l.await(marks(false))
+	l.run("machine", "revoke", node, "--reason", "its key may have been copied")
+	l.await(marks(true))
+	l.kill(node)
 }
 
 func TestARevokedAgentIsDroppedByHQAndThePlant(t *testing.T) {

@@ -171,6 +171,8 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 		ID: j.ID, Time: time.Now(), Epoch: duty.Epoch, Version: given.slot.version,
 		Reject: given.Reject, Score: given.Score, Scored: true, Reinspect: duty.Reinspect && given.slot.version == duty.Version,
 	}
+	// No rollback reaches a revoked node. It goes on judging, since it may be its line's only one.
+	j.record.Reinspect = j.record.Reinspect || n.Revoked()
 	for _, other := range j.opinions {
 		compared := other.slot.version == duty.Version || other.slot.version == duty.Second
 		if other == given || !compared || !other.ended() || other.err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -23,6 +24,17 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 	var backoff clock.Backoff
 	var failing, answered bool
 	var retryAt time.Duration
+	// The question runs beside the polls, so that an agent which is frozen costs the next poll no time.
+	failed := make(chan struct{}, 1)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer close(failed)
+	asking.Go(func() {
+		for range failed {
+			n.AskIfRevoked(ctx, n.Config.Agents[agent])
+			clock.Sleep(ctx, poll.Window)
+		}
+	})
 	n.statement.Follow(ctx, func(ctx context.Context, seq uint64) {
 		for seq != 0 && ctx.Err() == nil {
 			if wait := retryAt - clock.Now(); wait > 0 && !clock.Sleep(ctx, wait) {
@@ -47,6 +59,10 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 			case !failing:
 				failing = true
 				slog.Warn("no answer from a site agent", "agent", n.Config.Agents[agent], "error", err)
+			}
+			select {
+			case failed <- struct{}{}:
+			default:
 			}
 			if !backoff.Wait(ctx) {
 				return

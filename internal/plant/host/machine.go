@@ -40,6 +40,8 @@ type Machine struct {
 	Boot uint64
 	// LAN carries calls within the plant, each on a connection of its own. It has no pings, so each needs a time limit.
 	LAN         *http.Client
+	anonymous   *http.Client
+	revoked     atomic.Bool
 	names       *names
 	listener    net.Listener
 	lock        io.Closer
@@ -76,6 +78,8 @@ func (m *Machine) open(ctx context.Context) error {
 	}
 	lan := rpc.NewLANClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy(), m.names.dial)
 	m.LAN = rpc.CallTrusted(id, lan)
+	m.anonymous = rpc.CallTrusted(id, rpc.NewLANClient(id.AnonymousTLS(pki.Site), cfg.LANProxy(), m.names.dial))
+	m.revoked.Store(id.IsRevoked(id.KeyID()))
 	if m.Store, err = modelstore.Open(filepath.Join(cfg.Data, "models")); err != nil {
 		return err
 	}
@@ -91,11 +95,15 @@ func (m *Machine) Close() {
 	_ = m.listener.Close() // Serve may have closed it
 	_ = m.lock.Close()
 	m.LAN.CloseIdleConnections()
+	m.anonymous.CloseIdleConnections()
 }
 
 // Serve serves the calls in mux, and the machine's models, and keeps its certificate and address current, until ctx ends.
 func (m *Machine) Serve(ctx context.Context, mux *http.ServeMux) error {
 	mux.Handle(modelstore.PathPrefix, rpc.Only(m.Store.Handler(m.paceModels), pki.Site, pki.Node))
+	if m.Identity.Name.Role == pki.Site {
+		mux.Handle("POST "+rpc.PathRevoked, rpc.Small(rpc.Handle(m.answerRevoked)))
+	}
 	var upkeep sync.WaitGroup
 	defer upkeep.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -176,6 +184,10 @@ func (m *Machine) Remember(ctx context.Context, whole any, outcome func(error)) 
 		}
 	}
 	// The saved plan has all of this too, so a failure matters only if the data folder is lost as well.
+	m.saveTrust()
+}
+
+func (m *Machine) saveTrust() {
 	if err := m.Identity.SaveTrust(); err != nil {
 		slog.Error("cannot save plan keys and revocations in the identity folder", "error", err)
 	}
