@@ -14,6 +14,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -226,4 +227,28 @@ func TestBytesDamagedOnDiskAreNeitherLoadedNorPassedOn(t *testing.T) {
 	r.boot(node)
 	r.awaitServing(node, "v1")
 	must(t, r.sound(node, "v1"))
+}
+
+func TestBytesThatChangeDuringALoadDoNotServe(t *testing.T) {
+	const node = "p01/l01/n1"
+	began := filepath.Join(t.TempDir(), "began")
+	r := up(t, setup{fleet: onePlant, model: probe{Gate: began}.folder(t)})
+	r.kill(node)
+	must(t, os.WriteFile(began, nil, 0o600))
+	r.boot(node)
+	r.await(func() error {
+		if waiting, _ := os.ReadFile(began); len(waiting) == 0 {
+			return errors.New("the load has not begun")
+		}
+		return nil
+	})
+	paths, err := filepath.Glob(filepath.Join(r.config(node).Data, "models", "*", "*", "weights"))
+	must(t, err)
+	weights, err := os.ReadFile(paths[0])
+	must(t, err)
+	weights[0] ^= 1
+	must(t, os.WriteFile(paths[0], weights, 0o644))
+	must(t, os.Remove(began))
+	r.await(func() error { return r.hasLogged(node, "the model on disk is damaged") })
+	r.awaitNodes(node, health.Current)
 }

@@ -79,7 +79,15 @@ func (n *node) verifyAndLoad(ctx context.Context, model plan.Model) (runtime.Mod
 	if !n.waitForMemory(ctx) {
 		return nil, ctx.Err()
 	}
-	return runtime.Load(ctx, n.Store.Dir(model.Digest), n.id)
+	loaded, err := runtime.Load(ctx, n.Store.Dir(model.Digest), n.id)
+	// The runner has read the files by itself, perhaps minutes after the check. What it read, or failed on, may be damage.
+	if damage := n.Store.Verify(ctx, model); damage != nil && (err == nil || errors.Is(damage, modelstore.ErrDamaged)) {
+		if err == nil {
+			_ = loaded.Close() // the damage is the error that matters
+		}
+		return nil, damage
+	}
+	return loaded, err
 }
 
 // waitForMemory waits until the models that were unloaded have really gone, since the next one needs their room.
