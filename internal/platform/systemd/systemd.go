@@ -3,8 +3,10 @@ package systemd
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
@@ -28,6 +30,9 @@ func Attend(ctx context.Context, main sync.Locker) {
 		notify(daemon.SdNotifyWatchdog)
 	}
 }
+
+// Extend asks systemd to wait for at least this long from now before it kills a role that it has told to stop.
+func Extend(by time.Duration) { notify(fmt.Sprint("EXTEND_TIMEOUT_USEC=", by.Microseconds())) }
 
 func notify(state string) {
 	if _, err := daemon.SdNotify(false, state); err != nil {
