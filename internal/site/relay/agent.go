@@ -96,11 +96,12 @@ func (a *Agent) Take(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	if a.saved.Memory.Epoch() == a.memory.Epoch() {
 		a.unsavedSince = now
 	}
-	standing := a.memory.Orders
+	standing, last := a.memory.Orders, a.memory.Plan
 	if !a.memory.Take(p, signed) {
 		return
 	}
 	a.noteSettled(standing.Without(a.memory.Orders.IDs()))
+	a.noteCancelled(last, p)
 	a.countCopies()
 	a.taken = now
 	known := slices.DeleteFunc(slices.Clone(a.memory.Known), func(v plan.Version) bool { _, again := p.Models[v]; return again })

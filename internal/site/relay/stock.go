@@ -21,6 +21,8 @@ type stock struct {
 	wanted  []plan.Version
 	changes uint64
 	trees   map[plan.Version]tree
+	// cancelled has the models of the rollouts that were cancelled last, which may be started again.
+	cancelled []plan.Item
 }
 
 // wanted returns the versions that belong in the plant's cache, most urgent first: what nodes must serve, then
@@ -104,10 +106,51 @@ func (a *Agent) TakeStock(held func(plan.Digest) bool) (fetch plan.Item, keep []
 		}
 		keep = append(keep, models[v])
 	}
+	keep = append(keep, a.mayReturn()...)
 	if fetch.Version != a.stock.fetch.Version {
 		a.stock.fetch, a.stock.pulling = health.Fetch{Version: fetch.Version}, false
 	}
 	return fetch, keep
+}
+
+// noteCancelled remembers the versions that the last plan was rolling out and the new one lacks, until another comes.
+func (a *Agent) noteCancelled(last, p *plan.Plan) {
+	if last == nil {
+		return
+	}
+	for v := range p.Models {
+		if _, known := last.Models[v]; !known {
+			a.stock.cancelled = nil
+		}
+	}
+	for _, v := range sortedKeys(last.Models) {
+		_, stays := p.Models[v]
+		offers := func(l plan.Line) bool { return l.Prefetch == v || l.Candidate != nil && l.Candidate.Version == v }
+		if !stays && slices.ContainsFunc(last.Lines, offers) {
+			a.stock.cancelled = append(a.stock.cancelled, plan.Item{Version: v, Model: last.Models[v]})
+		}
+	}
+}
+
+// mayReturn returns the models that no line may use now, and that would cross the link again if they came back: those of
+// a cancelled rollout, and those that are only suspended. They give way when room is short.
+func (a *Agent) mayReturn() (models []plan.Model) {
+	if a.stock.diskLow || a.stock.fetch.Trouble == health.DiskFull {
+		a.stock.cancelled = nil
+		return nil
+	}
+	items := slices.Clone(a.stock.cancelled)
+	for _, o := range a.memory.Orders {
+		if model, listed := a.memory.Plan.Models[o.Version]; listed && o.Kind == plan.Suspension {
+			items = append(items, plan.Item{Version: o.Version, Model: model})
+		}
+	}
+	for _, item := range items {
+		if !slices.Contains(a.memory.Withdrawn, item.Version) && !a.memory.WithdrawnHere(item.Version) {
+			models = append(models, item.Model)
+		}
+	}
+	return models
 }
 
 // Fetching reports the progress of the download.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,6 +58,38 @@ func TestAnAgentTakesOverADownloadThatStandsStill(t *testing.T) {
 		a.Fetching(health.Fetch{Version: "v1", Trouble: step.trouble})
 		if hq := a.Sources(step.now).HQ; hq != step.hq {
 			t.Errorf("at %+v, HQ as a source is %v", step, hq)
+		}
+	}
+}
+
+func TestAnAgentKeepsAModelThatMayComeBack(t *testing.T) {
+	model := func(v plan.Version) plan.Model { return plan.Model{Digest: plan.Digest{v[1]}} }
+	offer := func(a *Agent, candidate plan.Version, withdrawn ...plan.Version) {
+		p := &plan.Plan{
+			Epoch: a.Offered() + 1, Withdrawn: withdrawn, Models: map[plan.Version]plan.Model{"v1": model("v1")},
+			Lines: []plan.Line{{Good: []plan.Release{{Version: "v1", Since: 1}}}},
+		}
+		if candidate != "" {
+			p.Models[candidate], p.Lines[0].Candidate = model(candidate), &plan.Candidate{Release: plan.Release{Version: candidate, Since: p.Epoch}}
+		}
+		a.Take(0, p, &plan.Signed{})
+	}
+	suspension := plan.NewOrder(plan.Decision{Local: plan.Local{Kind: plan.Suspension, Version: "v2"}, Files: model("v2").Digest})
+	for name, c := range map[string]struct {
+		event func(*Agent)
+		kept  bool
+	}{
+		"cancelled":           {func(a *Agent) { offer(a, ""); offer(a, "") }, true},
+		"suspended":           {func(a *Agent) { a.Obey(suspension) }, true},
+		"withdrawn":           {func(a *Agent) { offer(a, "", "v2") }, false},
+		"followed by another": {func(a *Agent) { offer(a, ""); offer(a, "v3") }, false},
+		"short of room":       {func(a *Agent) { offer(a, ""); a.SetDiskLow(true) }, false},
+	} {
+		a := New(0, 1, 2, 1, Memory{})
+		offer(a, "v2")
+		c.event(a)
+		if _, keep := a.TakeStock(func(plan.Digest) bool { return true }); slices.Contains(keep, model("v2")) != c.kept {
+			t.Errorf("%s: the agent keeps %v", name, keep)
 		}
 	}
 }
