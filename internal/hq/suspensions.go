@@ -42,7 +42,7 @@ type suspensions struct {
 	mu    sync.Mutex
 	rules *rollout.ReplicaOrders
 	// obeyed says, for the plants whose agents have had an order from this replica, whether they obey it.
-	obeyed map[plan.OrderID]map[fleet.PlantID]bool
+	obeyed map[plan.OrderID]map[fleet.PlantID]obedience
 
 	saving sync.Mutex
 }
@@ -55,7 +55,7 @@ func loadSuspensions(path string) (*suspensions, error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return &suspensions{path: path, rules: rollout.NewReplicaOrders(orders), obeyed: map[plan.OrderID]map[fleet.PlantID]bool{}}, nil
+	return &suspensions{path: path, rules: rollout.NewReplicaOrders(orders), obeyed: map[plan.OrderID]map[fleet.PlantID]obedience{}}, nil
 }
 
 // announce wakes the polls that wait for an order. It needs s.mu.
@@ -68,9 +68,12 @@ func (s *suspensions) standing(state *rollout.State) plan.Orders {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	orders := s.rules.Standing(state)
-	maps.DeleteFunc(s.obeyed, func(id plan.OrderID, _ map[fleet.PlantID]bool) bool { return !orders.Has(id) })
+	maps.DeleteFunc(s.obeyed, func(id plan.OrderID, _ map[fleet.PlantID]obedience) bool { return !orders.Has(id) })
 	return orders
 }
+
+// obedience is an agent's word on an order. partly says that some of the plant's nodes cannot obey it.
+type obedience struct{ void, partly bool }
 
 // noteReached takes an agent's word on the orders that it has had.
 func (s *suspensions) noteReached(plant fleet.PlantID, req rpc.PlanRequest) {
@@ -78,9 +81,9 @@ func (s *suspensions) noteReached(plant fleet.PlantID, req rpc.PlanRequest) {
 	defer s.mu.Unlock()
 	for _, id := range req.Orders {
 		if s.obeyed[id] == nil {
-			s.obeyed[id] = map[fleet.PlantID]bool{}
+			s.obeyed[id] = map[fleet.PlantID]obedience{}
 		}
-		s.obeyed[id][plant] = !slices.Contains(req.Void, id)
+		s.obeyed[id][plant] = obedience{void: slices.Contains(req.Void, id), partly: req.FirstRelease}
 	}
 }
 
@@ -152,17 +155,19 @@ func (s *server) issue(req rollout.Request) *plan.Order {
 func (s *server) unsaved(order plan.Order) error {
 	state := s.machine.state()
 	saveErr := s.suspensions.save(state)
-	var obeying, refusing, missed []fleet.PlantID
+	var obeying, unable, refusing, missed []fleet.PlantID
 	s.suspensions.mu.Lock()
 	kept := s.suspensions.rules.WillBeDecided(state, order)
 	for _, plant := range state.Fleet.Plants {
-		switch obeys, reached := s.suspensions.obeyed[order.ID][plant.ID]; {
-		case obeys:
-			obeying = append(obeying, plant.ID)
-		case reached:
-			refusing = append(refusing, plant.ID)
-		default:
+		switch word, reached := s.suspensions.obeyed[order.ID][plant.ID]; {
+		case !reached:
 			missed = append(missed, plant.ID)
+		case word.void:
+			refusing = append(refusing, plant.ID)
+		case word.partly:
+			unable = append(unable, plant.ID)
+		default:
+			obeying = append(obeying, plant.ID)
 		}
 	}
 	s.suspensions.mu.Unlock()
@@ -173,6 +178,9 @@ func (s *server) unsaved(order plan.Order) error {
 	message := fmt.Sprintf("the rollback is not saved, but %s is suspended wherever a line has another good version. ", order.Version)
 	if len(obeying) > 0 {
 		message += fmt.Sprintf("Obeying the order: %s. ", prose.Some(obeying))
+	}
+	if len(unable) > 0 {
+		message += fmt.Sprintf("Nodes of release 1 obey no such order, so run 'kestrel plant rollback' in %s. ", prose.Some(unable))
 	}
 	if len(missed) > 0 {
 		message += fmt.Sprintf("Not reached from this replica: %s. ", prose.Some(missed))

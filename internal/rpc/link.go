@@ -25,6 +25,8 @@ type PlanRequest struct {
 	// in its plan lifts.
 	Orders []plan.OrderID `json:"orders,omitempty"`
 	Void   []plan.OrderID `json:"void,omitempty"`
+	// FirstRelease says that the plant has nodes of the first release, which obey none of the orders.
+	FirstRelease bool `json:"first_release,omitempty"`
 	// Alone says that the agent has heard no node with its own plan or an older one, so the nodes may hold a newer one.
 	Alone bool `json:"alone,omitempty"`
 }

@@ -60,3 +60,13 @@ func notice(memory fence.Memory, f fence.Fence, s poll.Statement) *poll.Notice {
 		Suspect: f.Banned(serving), Line: f.Roster(), Settings: memory.Plan.Settings,
 	}
 }
+
+// HasFirstRelease reports whether some node is of the first release. Such a node gets no suspension, which it could not lift.
+func (a *Agent) HasFirstRelease() bool {
+	for _, n := range a.nodes {
+		if n.said.Format == 0 {
+			return true
+		}
+	}
+	return false
+}
