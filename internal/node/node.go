@@ -76,7 +76,7 @@ type node struct {
 // Run runs a node until ctx ends.
 func Run(ctx context.Context, cfg config.Machine) error { return RunUntilSpared(ctx, ctx, cfg) }
 
-// RunUntilSpared is Run, and also ends once told has ended and the node's line can spare it, or it has waited long enough.
+// RunUntilSpared is Run, and also ends once told has ended and the node's line can spare it, or needs no node.
 func RunUntilSpared(ctx, told context.Context, cfg config.Machine) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -126,8 +126,10 @@ func newNode(m *host.Machine) (*node, error) {
 	n.settled.L = &n.mu
 	n.held = hold.New(filepath.Join(m.Config.Data, "held"), m.Room)
 	n.scoring.settled = make(chan struct{}, 1)
-	n.origin.recall(homeOf(m.Identity.KeyID(), m.Config.Identity))
-	var err error
+	err := n.origin.recall(homeOf(m.Identity.KeyID(), m.Config.Identity))
+	if err != nil {
+		return nil, err
+	}
 	n.journal, err = journal.Open(journal.Options{
 		Dir: filepath.Join(m.Config.Data, "journal"), Identity: m.Config.Identity, Node: n.id, Agents: m.Config.Agents, Client: m.LAN,
 	})

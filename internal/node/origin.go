@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"net"
@@ -49,11 +50,13 @@ type origin struct {
 }
 
 // recall compares this place with the one that the identity folder remembers.
-func (o *origin) recall(here home) {
+func (o *origin) recall(here home) error {
 	o.here = here
 	var last home
 	err := durable.Load(filepath.Join(here.Folder, homeFile), homeFormat, &last)
 	switch {
+	case errors.Is(err, durable.ErrNewerFormat):
+		return err
 	case err != nil || last.Key != here.Key:
 		o.settle(0)
 	case last.differs(here):
@@ -63,6 +66,7 @@ func (o *origin) recall(here home) {
 	default:
 		o.settle(last.CopiedAt)
 	}
+	return nil
 }
 
 // settle makes this place the key's home.

@@ -11,7 +11,9 @@ func TestKeyRemembersThatItCameFromAnotherMachine(t *testing.T) {
 	boot := func(want plan.Epoch, key plan.KeyID, cards ...string) *origin {
 		t.Helper()
 		o := &origin{}
-		o.recall(home{Key: key, Folder: folder, Cards: cards})
+		if err := o.recall(home{Key: key, Folder: folder, Cards: cards}); err != nil {
+			t.Fatal(err)
+		}
 		if o.epoch() != want {
 			t.Fatalf("%s on %v was copied at epoch %d, want %d", key, cards, o.epoch(), want)
 		}

@@ -30,6 +30,7 @@ import (
 	"kestrel/internal/site/ledger"
 	"kestrel/internal/site/references"
 	"kestrel/internal/site/relay"
+	"kestrel/internal/site/web"
 )
 
 type site struct {
@@ -114,6 +115,9 @@ func newSite(m *host.Machine) (*site, error) {
 		if memory.Audit, err = loadEarlierAudit(filepath.Join(cfg.Data, "audit")); err != nil {
 			return nil, err
 		}
+	}
+	if err := web.CheckFiles(m.Identity); err != nil {
+		return nil, err
 	}
 	if s.spares, err = openSpares(m.Identity); err != nil {
 		return nil, err

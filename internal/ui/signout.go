@@ -96,6 +96,14 @@ type SignOutFile struct {
 	all  SignOuts
 }
 
+// CheckSignOutFile refuses a file that a later release wrote. Without its sign-outs, ended sessions would work again.
+func CheckSignOutFile(path string) error {
+	if err := durable.Load(path, signOutsFormat, new(SignOuts)); errors.Is(err, durable.ErrNewerFormat) {
+		return err
+	}
+	return nil
+}
+
 // OpenSignOutFile returns a store that keeps its sign-outs at the path.
 func OpenSignOutFile(path string) *SignOutFile {
 	f := &SignOutFile{path: path}

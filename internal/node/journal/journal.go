@@ -122,7 +122,11 @@ func Open(o Options) (*Journal, error) {
 		return nil, err
 	}
 	j.gather.Store(int64(restPace))
-	j.previous, j.otherDisk = j.previousBoot(part.NoteStart(o.Identity, j.boot))
+	noted, err := part.NoteStart(o.Identity, j.boot)
+	if err != nil {
+		return nil, err
+	}
+	j.previous, j.otherDisk = j.previousBoot(noted)
 	for i, addr := range o.Agents {
 		j.shippers = append(j.shippers, &shipper{journal: j, agent: i, addr: addr, client: o.Client, due: newSignal(), turn: make(chan struct{}, 1)})
 	}

@@ -28,9 +28,14 @@ type sharedSignOuts struct {
 	unshared chan struct{}
 }
 
+func signOutsPath(id *pki.Identity) string { return filepath.Join(id.Dir(), "sign-outs.json") }
+
+// CheckFiles refuses an identity folder in which a later release has written the pages' files.
+func CheckFiles(id *pki.Identity) error { return ui.CheckSignOutFile(signOutsPath(id)) }
+
 func mountSignOuts(mux *http.ServeMux, agent Agent) *sharedSignOuts {
 	s := &sharedSignOuts{
-		SignOutFile: ui.OpenSignOutFile(filepath.Join(agent.Identity.Dir(), "sign-outs.json")), others: agent.Others,
+		SignOutFile: ui.OpenSignOutFile(signOutsPath(agent.Identity)), others: agent.Others,
 		client: agent.LAN, unshared: make(chan struct{}, 1),
 	}
 	if len(s.SignOuts()) > 0 {
