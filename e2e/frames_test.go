@@ -230,6 +230,35 @@ func TestLineFallsBackFromAGoodVersionThatCannotReadItsFrames(t *testing.T) {
 	l.awaitVerdicts("v1")
 }
 
+func TestAStationsRetriesOfOneFrameCountAsOnePart(t *testing.T) {
+	const fleet = "plants:\n  - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}\n"
+	l := up(t, setup{fleet: fleet, model: probe{}.folder(t)}).probeLine()
+	l.publishProbe("v2", probe{Picky: true})
+	l.start("v2", atOnce+oneSlotGate)
+	s := l.awaitStatus(func(s api.FleetView) error {
+		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause == health.WaitingForPart }) {
+			return errors.New("no node waits for its mate's first part")
+		}
+		return nil
+	})
+	onTrial := l.urls[slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause != health.WaitingForPart })]
+	send := func(request *oip.Request) (oip.Verdict, error) {
+		return request.Send(t.Context(), &http.Transport{DisableKeepAlives: true}, onTrial)
+	}
+	old, err := oip.NewRequest(l.next(oldFrame))
+	must(t, err)
+	for range 20 {
+		if v, err := send(old); err == nil {
+			t.Fatalf("%s judged the frame", v.Version)
+		}
+	}
+	plain, err := oip.NewRequest(l.next(plainFrame))
+	must(t, err)
+	if v, err := send(plain); err != nil || v.Version != "v2" {
+		t.Errorf("the next part got %+v, %v", v, err)
+	}
+}
+
 func TestCandidateWithAnotherInputSizeCostsNoPart(t *testing.T) {
 	for name, nodes := range map[string]string{"two slots": "2", "one slot": "[{id: n1, slots: 1}, {id: n2, slots: 1}]"} {
 		t.Run(name, func(t *testing.T) {

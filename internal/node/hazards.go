@@ -58,9 +58,12 @@ type cover struct {
 	Free bool `json:"free,omitempty"`
 }
 
+// frames is a short memory of frames that gave trouble.
+type frames struct{ known []hazard }
+
 // hazards is a node's knowledge of them. It needs the node's mu.
 type hazards struct {
-	known []hazard
+	frames
 	// stuck counts the parts that hold up this node's verdicts, and trying those that have held up another's.
 	stuck, trying int
 	// inHand has the id of each part that has got past the screen. A station may have hedged a frame before any warning.
@@ -69,7 +72,7 @@ type hazards struct {
 	diverting bool
 }
 
-func (all *hazards) add(now time.Duration, h hazard) hazard {
+func (all *frames) add(now time.Duration, h hazard) hazard {
 	all.known = slices.DeleteFunc(all.known, func(old hazard) bool {
 		same := old.Part == h.Part && old.Digest == h.Digest && now < old.expires
 		if same {
@@ -84,7 +87,7 @@ func (all *hazards) add(now time.Duration, h hazard) hazard {
 }
 
 // find returns the hazard with the id and digest. An empty digest fits any.
-func (all *hazards) find(now time.Duration, id, digest string) (hazard, bool) {
+func (all *frames) find(now time.Duration, id, digest string) (hazard, bool) {
 	for _, h := range all.known {
 		if h.Part == id && (digest == "" || h.Digest == digest) && now < h.expires {
 			return h, true

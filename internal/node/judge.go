@@ -38,6 +38,8 @@ type job struct {
 	// given is the opinion that became the verdict, and record is what was known of the part then.
 	given  *opinion
 	record part.Record
+	// repeated says that the node has failed on this very frame before, and a station has tried again.
+	repeated bool
 }
 
 func (j *job) opinionOf(v plan.Version) *opinion {
@@ -209,14 +211,27 @@ func (n *node) giveUp(j *job) error {
 			o.warnings.Wait()
 		}
 	}
+	var digest string
+	if j.unreadBy() != "" {
+		digest = digestOf(j.Part)
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if digest != "" {
+		_, j.repeated = n.unread.find(clock.Now(), j.ID, digest)
+		n.unread.add(clock.Now(), hazard{Part: j.ID, Digest: digest})
+	}
 	version, alone := j.duty.Version, len(j.opinions) == 1
 	mateMayRead := n.rules.Lags() || alone && (j.duty.Newer == version || n.rules.Untried(version) || n.rules.MateMayRead())
-	if alone {
-		n.unjudged(j.unreadBy())
-	} else {
+	switch {
+	case j.repeated:
+	case !alone:
 		n.unjudged("")
+	case errors.Is(j.first.err, runtime.ErrDamagedFrame):
+		n.rules.Undecoded(version)
+		n.unjudged("")
+	default:
+		n.unjudged(j.unreadBy())
 	}
 	switch err := j.first.err; {
 	case slices.ContainsFunc(j.opinions, func(o *opinion) bool { return o.ended() && o.crashedOnIt() }):

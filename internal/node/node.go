@@ -57,6 +57,8 @@ type node struct {
 	share   share
 	sampler swap.Sampler
 	hazards hazards
+	// unread has the frames that the serving version has lately failed on, so that a retry counts as no further part.
+	unread  frames
 	scoring scoring
 	// nextExcuse is when a candidate may next crash on a frame without counting as failed.
 	nextExcuse time.Duration

@@ -50,7 +50,7 @@ func (j *job) fullRecord() (part.Record, bool) {
 // incumbent cannot score either is the station's fault.
 func (j *job) failure() (part.Record, bool) {
 	d := j.duty
-	if d.Newer != d.Version || j.first.err == nil {
+	if d.Newer != d.Version || j.first.err == nil || j.repeated {
 		return part.Record{}, false
 	}
 	for _, o := range j.opinions[1:] {

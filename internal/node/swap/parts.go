@@ -75,6 +75,14 @@ func (n *Node) Unjudged(now time.Duration, failed plan.Version) bool {
 	return n.partsNews() != before
 }
 
+// Undecoded reports a frame that never reached the version's model. That is the camera's fault, so it brings the version
+// no nearer to being given up. But an untried one may read none of this camera's files, so no mate should rely on it.
+func (n *Node) Undecoded(v plan.Version) {
+	if p := &n.parts; v == n.serving && n.Untried(v) && (p.version != v || p.run == 0) {
+		p.version, p.run, p.debt, p.failing = v, 1, 0, false
+	}
+}
+
 // Untried reports whether the version has given no verdict since it took over, and the node has a good one to go back to.
 func (n *Node) Untried(v plan.Version) bool {
 	if n.memory.Judge == v {

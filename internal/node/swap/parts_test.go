@@ -212,3 +212,17 @@ func TestANodeLagsWhileAMateMayServeANewerVersion(t *testing.T) {
 	s.loads("v2")
 	lags("once it serves that", false)
 }
+
+func TestDamagedFramesDoNotCountAgainstAnUntriedVersion(t *testing.T) {
+	s := promotedOnOneSlot(t, 1)
+	for range 2 * longRun {
+		s.node.Undecoded("v2")
+		s.unjudged(1, "")
+	}
+	if s.serves("v2"); !s.node.Doubtful() {
+		t.Error("a mate may rely on a version that has read no frame")
+	}
+	if s.judged(1, "v2", ""); s.node.Doubtful() {
+		t.Error("no mate may rely on it after its first verdict")
+	}
+}

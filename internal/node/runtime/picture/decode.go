@@ -68,12 +68,12 @@ func (f format) read(file []byte, check func(width, height int) error, convert f
 	defer func() {
 		// Decoders have panicked on malformed files before, and no frame may end a node.
 		if fault := recover(); fault != nil {
-			err = unreadable("the image is damaged: %v", fault)
+			err = damaged("the image is damaged: %v", fault)
 		}
 	}()
 	config, err := f.config(bytes.NewReader(file))
 	if err != nil {
-		return nil, unreadable("the image is damaged, or of a kind that is not supported: %v", err)
+		return nil, damaged("the image is damaged, or of a kind that is not supported: %v", err)
 	}
 	if err := check(config.Width, config.Height); err != nil {
 		return nil, err
@@ -87,7 +87,7 @@ func (f format) read(file []byte, check func(width, height int) error, convert f
 	}
 	whole, err := f.decode(bytes.NewReader(file))
 	if err != nil {
-		return nil, unreadable("the image is damaged, or of a kind that is not supported: %v", err)
+		return nil, damaged("the image is damaged, or of a kind that is not supported: %v", err)
 	}
 	img, ok := whole.(opaqueImage)
 	if !ok || !img.Opaque() {
@@ -103,7 +103,7 @@ func decodeTurbo(h *helper, file []byte) (decoded, error) {
 	}
 	i := slices.IndexFunc(losslessFormats, func(f format) bool { return f.matches(file) })
 	if i < 0 {
-		return nil, unreadable("the bytes are neither a PNG nor a JPEG, BMP or TIFF; %s", sendAsBinary)
+		return nil, damaged("the bytes are neither a PNG nor a JPEG, BMP or TIFF; %s", sendAsBinary)
 	}
 	return losslessFormats[i].read(file, checkSize, pack)
 }

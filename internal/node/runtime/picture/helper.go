@@ -42,7 +42,7 @@ func (h *helper) decode(file []byte) (decoded, error) {
 		reply, err = h.ask(file)
 	}
 	if refusal, refused := errors.AsType[runner.Refusal](err); refused {
-		return nil, unreadable("%s", refusal)
+		return nil, damaged("%s", refusal)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode a JPEG: %w", err)

@@ -36,6 +36,16 @@ func unreadable(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrUnreadable, fmt.Sprintf(format, args...))
 }
 
+// ErrDamaged comes with ErrUnreadable for a file that does not decode, which is no fault of the model.
+var ErrDamaged = errors.New("the image is damaged")
+
+// damagedError keeps the words of its cause.
+type damagedError struct{ error }
+
+func (e damagedError) Unwrap() []error { return []error{e.error, ErrDamaged} }
+
+func damaged(format string, args ...any) error { return damagedError{unreadable(format, args...)} }
+
 // The orders of a pixel's colors.
 const (
 	Gray = "gray"
