@@ -1,0 +1,18 @@
+# Two damaged frames stopped a one-slot line, and sent it back
+
+**Found by.** A tester of the clients and connectors, a model that had written none of the code.
+
+**How it showed.** A line had taken a version at rest. Its first two frames were cut short, the Go client asked each node about five times, and every
+node gave the version up.
+
+**Cause.** The ten failures that end an untried version counted requests, and counted a file that no model ever saw.
+
+**Fix.** A retry of the same part and bytes counts once, and leaves one record, so it cannot use up an id's views either. A file that does not decode
+does not count. It still keeps mates from relying on the node, since its decoder may be the cause. The line's last node keeps the old version in any
+case.
+
+**Test.** `TestAStationsRetriesOfOneFrameCountAsOnePart`, `TestDamagedFramesDoNotCountAgainstAnUntriedVersion` and
+`TestOnlyAFileThatDoesNotDecodeIsDamaged`. The tester's script waited for all three idle nodes to swap, so we ran a copy that allows for the last.
+
+**Cost.** A one-slot node stays on a version whose decoder refuses all of a camera's files. It reports `no_verdicts`, and its last mate keeps the old
+version.

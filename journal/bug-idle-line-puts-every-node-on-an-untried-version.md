@@ -1,0 +1,16 @@
+# An idle line put all its one-slot nodes on a version, and then dropped it on all at once
+
+**Found by.** A tester of the core, a model that had written none of the code.
+
+**How it showed.** A wave reached a line at rest. Its first part crashed all three nodes, or its first ten broken pictures made all three give the
+version up. The line stood for a load.
+
+**Cause.** A load counted as proof, so no node kept the old version.
+
+**Fix.** The last one-slot node keeps the old version until a mate has judged with the new, and says `waiting_for_part`. A station that always asks
+that node first would have held it for ever, so it goes ahead after ten parts of its own if the mate has had none.
+
+**Test.** The scenario "an idle line keeps a node on the old version" of `TestLines` failed first. The tester's two scripts pass.
+
+**Cost.** An idle line lags by a node, and holds a wave that requires it until parts come. With a station that asks only one node, a version that
+crashes on parts can still stop the line for a load.
