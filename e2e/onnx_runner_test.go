@@ -21,6 +21,7 @@ import (
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/node/runtime/onnxfile"
 	"kestrel/internal/node/runtime/supervisor"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -102,7 +103,8 @@ func TestONNXRunnerAnswersANodeOfTheFirstRelease(t *testing.T) {
 	g.Op("y", "Identity", []string{"x"})
 	g.Output("y", "UINT8", 2)
 	order := json.RawMessage(`{"protocol":1,"file":"model.onnx","input":{"name":"x","datatype":"UINT8","shape":[2]},"output":"y","options":{}}`)
-	process, err := supervisor.Start(t.Context(), filepath.Join(filepath.Dir(binary), "kestrel-onnx"), onnxSave(t, &g, "UINT8", "[2]"), order)
+	command := supervisor.Command{Program: filepath.Join(filepath.Dir(binary), "kestrel-onnx"), Dir: onnxSave(t, &g, "UINT8", "[2]")}
+	process, err := supervisor.Start(t.Context(), command, order)
 	must(t, err)
 	defer process.Close()
 	if reply, err := process.WarmUp(t.Context(), []byte{1, 2}); err != nil || string(reply) != "\x00\x00\x80\x3f\x00\x00\x00\x40" {
@@ -128,6 +130,45 @@ func TestONNXOutputsOfEveryKind(t *testing.T) {
 			}
 		}
 	}
+}
+
+// An export that ends in a squeeze gives a list of scores, but a lone one with no dimension.
+func TestONNXOutputsMayLoseTheirDimensionForOnePart(t *testing.T) {
+	needsONNX(t)
+	if wrong := squeezedDetections(t); len(wrong) > 0 {
+		t.Error(wrong)
+	}
+}
+
+func TestONNXOutputsMayLoseADimensionThatTheirFileStates(t *testing.T) {
+	needsONNX(t)
+	wrong := squeezedDetections(t, onnxfile.Dynamic)
+	if len(wrong) > 4 {
+		t.Fatalf("parts fail that do not have exactly one detection: %v", wrong)
+	}
+	knownissue.Expect(t, len(wrong) == 0, "%v", wrong)
+}
+
+// squeezedDetections returns what goes wrong with such a model, whose file gives its scores the stated shape.
+func squeezedDetections(t *testing.T, stated ...int64) (wrong []string) {
+	g, dir := graph.Graph{}, t.TempDir()
+	g.Input("x", "UINT8", 3)
+	g.Op("keep", "Cast", []string{"x"}, graph.Int("to", int64(onnxfile.ElementType("BOOL"))))
+	g.Op("kept", "Compress", []string{"x", "keep"}, graph.Int("axis", 0))
+	g.Op("y", "Squeeze", []string{"kept"})
+	g.Output("y", "UINT8", stated...)
+	g.Op("all", "Identity", []string{"x"})
+	g.Output("all", "UINT8")
+	must(t, g.Save(dir, `{"runtime": "onnx", "file": "model.onnx", "input": {"name": "x", "datatype": "UINT8", "shape": [3]},
+			"output": {"name": "y", "reduce": "max", "reject_above": 0.5}, "return": ["all"]}`))
+	model := onnxLoad(t, dir)
+	for _, found := range [][]byte{{0, 0, 0}, {0, 7, 0}, {0, 0, 0}, {4, 0, 0}, {0, 0, 5}, {1, 2, 0}, {0, 3, 0}} {
+		got, err := model.Judge(t.Context(), "A", runtime.NewFrame(oip.Tensor{Datatype: "UINT8", Shape: []int64{3}, Data: found}))
+		if err != nil || got.Score != float32(slices.Max(found)) {
+			wrong = append(wrong, fmt.Sprintf("with %v: %+v, %v", found, got, err))
+		}
+	}
+	return wrong
 }
 
 func TestONNXNaNGivesNoVerdict(t *testing.T) {

@@ -190,6 +190,40 @@ func TestDamagedJPEGsAreRefusedAndADeadHelperIsReplaced(t *testing.T) {
 	}
 }
 
+// A station sends its driver's whole buffer, also when the transfer into it has broken off.
+func TestAJPEGThatBreaksOffInItsBufferIsRefused(t *testing.T) {
+	needsONNX(t)
+	needsJPEG(t)
+	needsPillowAndOpenCV(t)
+	// The plate before was noisier, so its file is longer. OpenCV can write restart markers.
+	const write = `import cv2, numpy, sys
+for name, noise, every in ("plate", 40, 0), ("before", 250, 0), ("restarts", 40, 2):
+    levels = numpy.random.RandomState(1).randint(0, noise, (96, 128), "uint8")
+    cv2.imwrite(f"{sys.argv[1]}/{name}.jpg", levels, [cv2.IMWRITE_JPEG_QUALITY, 50, cv2.IMWRITE_JPEG_RST_INTERVAL, every])`
+	dir := t.TempDir()
+	must(t, onnxExplain(exec.Command(debianPython, "-c", write, dir).CombinedOutput()))
+	plate, before, restarts := contentsOf(t, dir+"/plate.jpg"), contentsOf(t, dir+"/before.jpg"), contentsOf(t, dir+"/restarts.jpg")
+	for marker := byte(0xd0); marker < 0xd8; marker++ {
+		restarts = bytes.ReplaceAll(restarts, []byte{0xff, marker}, append(make([]byte, marker%4), 0xff, marker))
+	}
+	zeros, end := make([]byte, 128*96), len(plate)-2
+	for decoder, padded := range map[string][][]byte{"libjpeg-turbo": {restarts}, "go": nil} {
+		model := mirror(t, `"decoder": "`+decoder+`",`, `{"name": "x", "datatype": "UINT8", "shape": [1, 8, 8, 1], "image": {"layout": "NHWC", "colors": "gray", "resize": true}}`)
+		for i, whole := range append(padded, plate, slices.Concat(plate, zeros), slices.Concat(plate, before), slices.Concat(plate[:end], zeros[:50], plate[end:])) {
+			if _, err := seenBy(t, model, oip.Bytes(whole)); err != nil {
+				t.Errorf("%s: whole frame %d: %v", decoder, i, err)
+			}
+		}
+		for cut := len(plate) / 2; cut < len(plate)*3/4; cut += 17 {
+			for name, rest := range map[string][]byte{"zeros": zeros, "the frame before": before[cut:]} {
+				if _, err := seenBy(t, model, oip.Bytes(slices.Concat(plate[:cut], rest))); !errors.Is(err, runtime.ErrBadInput) {
+					t.Errorf("%s: %d bytes and then %s: %v", decoder, cut, name, err)
+				}
+			}
+		}
+	}
+}
+
 // The sums for a file without a decoder come from the first release's code. If a new Go, golang.org/x/image or
 // libjpeg-turbo changes a sum, keep the old code for its decoder, and give the new one another name.
 func TestPublishedVersionsKeepTheirPixels(t *testing.T) {

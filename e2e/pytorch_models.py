@@ -1,4 +1,4 @@
-"""Writes a small exported model, whose score is the mean of its first input less that of its second. Usage: pytorch_models.py DIR"""
+"""Writes the small exported models that the tests load. Usage: pytorch_models.py DIR"""
 
 import sys
 from pathlib import Path
@@ -7,6 +7,8 @@ import torch
 
 
 class Difference(torch.nn.Module):
+    """Its score is the mean of its first input less that of its second."""
+
     def __init__(self) -> None:
         super().__init__()
         self.gain = torch.nn.Parameter(torch.ones(1))
@@ -18,3 +20,15 @@ class Difference(torch.nn.Module):
 
 for name, inputs in ("one", (torch.zeros(2),)), ("two", (torch.zeros(2), torch.zeros(1, dtype=torch.uint8))):
     torch.export.save(torch.export.export(Difference(), inputs), Path(sys.argv[1]) / f"{name}.pt2")
+
+for name, layers in {
+    "dropout": torch.nn.Dropout(0.2),
+    "norm": torch.nn.Sequential(torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1)),
+    "plain": torch.nn.Sequential(torch.nn.Dropout(0), torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1, track_running_stats=False)),
+    "rows": torch.nn.Unflatten(0, (1, 3, 2)),
+    "planes": torch.nn.Unflatten(0, (1, 2, 3)),
+}.items():
+    size = 6 if name in ("rows", "planes") else 2
+    for mode in ("train", "eval") if size == 2 else ("eval",):
+        program = torch.export.export(layers.train(mode == "train"), (torch.zeros(size),))
+        torch.export.save(program, Path(sys.argv[1]) / f"{name}-{mode}.pt2")

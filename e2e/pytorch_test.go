@@ -66,3 +66,29 @@ func TestTheExamplePyTorchRunnerSpeaksBothProtocols(t *testing.T) {
 		t.Errorf("a GPU that is not there: %v", err)
 	}
 }
+
+func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testing.T) {
+	dir := t.TempDir()
+	must(t, onnxExplain(exec.Command(needsPyTorch(t), "pytorch_models.py", dir).CombinedOutput()))
+	const classes = `"classes": ["background", "scratch"],`
+	for _, c := range []struct {
+		file          string
+		size          int
+		classes, want string
+	}{
+		{"dropout-eval", 2, "", ""}, {"norm-eval", 2, "", ""}, {"plain-train", 2, "", ""}, {"rows-eval", 6, classes, ""},
+		{"dropout-train", 2, "", "call eval()"}, {"norm-train", 2, "", "call eval()"}, {"planes-eval", 6, classes, "has the shape [1 2 3]"},
+	} {
+		must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), fmt.Appendf(nil, `{"runtime": "pytorch", "file": "%s.pt2", "options": {"threads": 1},
+			"input": {"name": "x", "datatype": "FP32", "shape": [%d]}, "output": {"name": "y", %s "reduce": "max", "reject_above": 0.5}}`,
+			c.file, c.size, c.classes), 0o644))
+		model, err := runtime.LoadCandidate(t.Context(), dir, onnxNode)
+		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s as a candidate: got %v, want %q", c.file, err, c.want)
+		}
+		if err != nil {
+			model = onnxLoad(t, dir)
+		}
+		must(t, model.Close())
+	}
+}

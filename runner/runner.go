@@ -1,4 +1,4 @@
-// Package runner is the protocol between a node and the child process that runs one model. docs/models.md states it
+// Package runner is the protocol between a node and the child process that runs one model. docs/runners.md states it
 // for runners in other languages.
 package runner
 
@@ -22,6 +22,9 @@ const (
 	TensorProtocol = 2
 	// Socket is the runner's file descriptor for the protocol. Libraries print on stdout, so that would not do.
 	Socket = 3
+	// EnvCandidate is set to 1 in a runner's environment while its version is on trial. Only then may it refuse a model
+	// that an earlier runner took: a line may have nothing else to run.
+	EnvCandidate = "KESTREL_CANDIDATE"
 	// MaxFrame is the most bytes in a frame.
 	MaxFrame = 256 << 20
 )

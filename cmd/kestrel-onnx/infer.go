@@ -21,8 +21,9 @@ type model struct {
 	session *ort.DynamicAdvancedSession
 	inputs  []runner.Input
 	outputs []onnxfile.Tensor
-	// scalars is set once it has shown that the outputs without a stated shape have no dimensions.
-	scalars bool
+	// scalars marks the outputs that had no dimensions in the last run. The binding allocates any other output, but must
+	// be handed such a one. That is a guess for the next run: a squeezed list has no dimensions only when it has one item.
+	scalars []bool
 }
 
 func newInfer(session *ort.DynamicAdvancedSession, order runner.Load) (runner.InferTensors, error) {
@@ -30,7 +31,7 @@ func newInfer(session *ort.DynamicAdvancedSession, order runner.Load) (runner.In
 	if err != nil {
 		return nil, err
 	}
-	m := &model{session: session, inputs: order.Inputs}
+	m := &model{session: session, inputs: order.Inputs, scalars: make([]bool, len(order.Outputs))}
 	for _, name := range order.Outputs {
 		i := slices.IndexFunc(graph.Outputs, func(t onnxfile.Tensor) bool { return t.Name == name })
 		if i < 0 || datatypes[graph.Outputs[i].Datatype] == nil {
@@ -51,27 +52,40 @@ func (m *model) infer(data [][]byte) (outputs []oip.Tensor, err error) {
 		}
 		inputs[i] = input
 	}
-	outputs, err = m.run(inputs)
-	// A file need not state an output's shape, so it takes the first warm-up to find that it has no dimensions.
-	if errors.Is(err, ort.ZeroShapeLengthError) {
-		m.scalars = true
-		return m.run(inputs)
+	guessed := slices.Contains(m.scalars, true)
+	for {
+		outputs, err = m.run(inputs)
+		switch {
+		case errors.Is(err, errNewScalar):
+		case err != nil && guessed:
+			guessed = false
+			clear(m.scalars)
+		default:
+			return outputs, err
+		}
 	}
-	return outputs, err
 }
+
+// errNewScalar says that a run has marked one more output in scalars.
+var errNewScalar = errors.New("an output has no dimensions")
 
 func (m *model) run(inputs []ort.Value) (outputs []oip.Tensor, err error) {
 	values := make([]ort.Value, len(m.outputs))
 	defer destroy(values)
 	for i, output := range m.outputs {
-		// The binding allocates the other outputs, but cannot allocate one without dimensions.
-		if m.scalars && output.Shape == nil {
+		if m.scalars[i] {
 			if values[i], err = datatypes[output.Datatype].newScalar(); err != nil {
 				return nil, err
 			}
 		}
 	}
-	if err := m.session.Run(inputs, values); err != nil {
+	err = m.session.Run(inputs, values)
+	// The binding fills the outputs in their order, and stops at the one that it cannot.
+	if i := slices.IndexFunc(values, isMissing); i >= 0 && errors.Is(err, ort.ZeroShapeLengthError) {
+		m.scalars[i] = true
+		return nil, errNewScalar
+	}
+	if err != nil {
 		return nil, err
 	}
 	for i, output := range m.outputs {
@@ -84,10 +98,12 @@ func (m *model) run(inputs []ort.Value) (outputs []oip.Tensor, err error) {
 	return outputs, nil
 }
 
+// isMissing allows for the nil pointer that the binding may leave in the interface after a failure.
+func isMissing(v ort.Value) bool { return v == nil || reflect.ValueOf(v).IsNil() }
+
 func destroy(values []ort.Value) {
 	for _, v := range values {
-		// After a failure the binding may leave a nil pointer in the interface.
-		if v != nil && !reflect.ValueOf(v).IsNil() {
+		if !isMissing(v) {
 			_ = v.Destroy() // never fails
 		}
 	}

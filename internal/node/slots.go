@@ -39,7 +39,7 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 		return
 	}
 	began := clock.Now()
-	model, err := n.verifyAndLoad(ctx, load.Model)
+	model, err := n.verifyAndLoad(ctx, load)
 	outcome := swap.Succeeded
 	switch {
 	case err == nil:
@@ -69,19 +69,23 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 	})
 }
 
-func (n *node) verifyAndLoad(ctx context.Context, model plan.Model) (runtime.Model, error) {
+func (n *node) verifyAndLoad(ctx context.Context, load swap.Load) (runtime.Model, error) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	if err := n.Store.Verify(ctx, model); err != nil {
+	if err := n.Store.Verify(ctx, load.Model); err != nil {
 		return nil, err
 	}
 	// The check needs no room, so it has run while the last model was being freed.
 	if !n.waitForMemory(ctx) {
 		return nil, ctx.Err()
 	}
-	loaded, err := runtime.Load(ctx, n.Store.Dir(model.Digest), n.id)
+	start := runtime.Load
+	if load.Candidate {
+		start = runtime.LoadCandidate
+	}
+	loaded, err := start(ctx, n.Store.Dir(load.Model.Digest), n.id)
 	// The runner has read the files by itself, perhaps minutes after the check. What it read, or failed on, may be damage.
-	if damage := n.Store.Verify(ctx, model); damage != nil && (err == nil || errors.Is(damage, modelstore.ErrDamaged)) {
+	if damage := n.Store.Verify(ctx, load.Model); damage != nil && (err == nil || errors.Is(damage, modelstore.ErrDamaged)) {
 		if err == nil {
 			_ = loaded.Close() // the damage is the error that matters
 		}

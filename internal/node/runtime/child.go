@@ -1,6 +1,8 @@
 package runtime
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +11,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime/supervisor"
+	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 	"kestrel/runner"
 )
@@ -16,43 +19,73 @@ import (
 // warmUps covers the first run, which allocates, and the second, in which ONNX Runtime plans its memory anew.
 const warmUps = 3
 
+// replySlack is how long a runner may have to wait for a processor.
+const replySlack = 100 * time.Millisecond
+
 // child is a model that runs in a process of its own.
 type child struct {
 	exchange *exchange
 	process  *supervisor.Process
-	// decoding bounds the parts that are being made into tensors, and running gives the process one part at a time.
-	decoding, running *turns
+	// decoding bounds the parts that are being made into tensors, but for those with a huge picture, which have a queue
+	// of their own. running gives the process one part at a time.
+	decoding, decodingHuge, running *turns
+	// sampleReply is the answer to the warm-up's input.
+	sampleReply []byte
 }
 
-func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
+func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error) {
 	program, err := supervisor.Find(s.runtime)
 	if err != nil {
 		return nil, err
 	}
-	e := s.on(node)
-	process, err := supervisor.Start(ctx, program, dir, e.order)
+	command, e := supervisor.Command{Program: program, Dir: dir}, s.on(node)
+	if candidate {
+		command.Env = []string{runner.EnvCandidate + "=1"}
+	}
+	c, err := startChild(ctx, command, e)
+	if err == nil && candidate && e.needsShape(c.sampleReply) {
+		if err := c.Close(); err != nil {
+			return nil, err
+		}
+		e.useTensorProtocol()
+		c, err = startChild(ctx, command, e)
+	}
 	if err != nil {
 		return nil, err
 	}
+	return c, nil
+}
+
+func startChild(ctx context.Context, command supervisor.Command, e *exchange) (*child, error) {
+	process, err := supervisor.Start(ctx, command, e.order)
+	if err != nil {
+		return nil, err
+	}
+	c := &child{exchange: e, process: process, decoding: newTurns(goruntime.GOMAXPROCS(0), 0), decodingHuge: newTurns(1, 0)}
 	sample := e.sample()
 	fastest := maxBacklog
 	for range warmUps {
 		began := time.Now()
-		reply, err := process.WarmUp(ctx, sample...)
+		c.sampleReply, err = process.WarmUp(ctx, sample...)
 		fastest = min(fastest, time.Since(began))
 		if err == nil {
-			err = e.warmedUp(reply)
+			err = cmp.Or(process.CheckSilent(), e.warmedUp(c.sampleReply))
 		}
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("warm-up: %w", err), process.Close())
 		}
 	}
-	return &child{exchange: e, process: process, decoding: newTurns(goruntime.GOMAXPROCS(0), 0), running: newTurns(1, fastest)}, nil
+	c.running = newTurns(1, fastest)
+	return c, nil
 }
 
 func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, error) {
+	decoding := c.decoding
+	if c.exchange.isHuge(frame) {
+		decoding = c.decodingHuge
+	}
 	var request [][]byte
-	err := c.decoding.take(ctx, func() (err error) {
+	err := decoding.take(ctx, func() (err error) {
 		request, err = c.exchange.request(ctx, frame)
 		return err
 	})
@@ -60,18 +93,61 @@ func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, erro
 		return Result{}, err
 	}
 	defer c.exchange.recycle(request, frame)
-	var reply []byte
+	var result Result
 	err = c.running.take(ctx, func() (err error) {
-		reply, err = c.process.Run(ctx, request...)
-		if _, refused := errors.AsType[runner.Refusal](err); err != nil && !refused {
-			return fmt.Errorf("%w: %w", ErrCrashed, err)
-		}
+		result, err = c.run(ctx, request)
 		return err
 	})
-	if err != nil {
-		return Result{}, err
+	return result, err
+}
+
+// run needs a turn of c.running.
+func (c *child) run(ctx context.Context, request [][]byte) (result Result, _ error) {
+	reply, err := c.process.Run(ctx, request...)
+	if isFatal(err) {
+		return Result{}, fmt.Errorf("%w: %w", ErrCrashed, err)
 	}
-	return c.exchange.result(reply)
+	if err == nil {
+		result, err = c.exchange.result(reply)
+	}
+	if err == nil {
+		return result, nil
+	}
+	if death := c.checkWorks(ctx); death != nil {
+		return Result{}, fmt.Errorf("%w: %w", ErrCrashed, death)
+	}
+	return Result{}, err
+}
+
+// checkWorks gives the warm-up's input to a runner that has just failed a part, and kills one that has died of the part
+// in all but name. After a fault on a GPU, for one, a process lives on and fails every input.
+func (c *child) checkWorks(ctx context.Context) error {
+	reply, err := c.process.Run(ctx, c.exchange.sample()...)
+	if errors.Is(err, supervisor.ErrExtraReply) {
+		return fmt.Errorf("%w, %w", err, ErrMidPart)
+	}
+	if isFatal(err) || err == nil && bytes.Equal(reply, c.sampleReply) {
+		return err
+	}
+	// Noise need not give a score, even in a sound runner.
+	if _, warmUpErr := c.exchange.result(c.sampleReply); err == nil && warmUpErr == nil {
+		_, err = c.exchange.result(reply)
+	}
+	if err != nil {
+		return fmt.Errorf("%w, %w", c.process.Kill(fmt.Errorf("now fails even the warm-up's input: %w", err)), ErrMidPart)
+	}
+	// Another answer than before may be rounding, or a second reply to the part. In that case the right one is on its way.
+	clock.Sleep(ctx, 2*c.process.Usual()+replySlack)
+	if err := c.process.CheckSilent(); err != nil {
+		return fmt.Errorf("%w, %w", err, ErrMidPart)
+	}
+	return nil
+}
+
+// isFatal reports whether an error of Run means that the process is gone.
+func isFatal(err error) bool {
+	_, refused := errors.AsType[runner.Refusal](err)
+	return err != nil && !refused
 }
 
 func (c *child) Tensors() (inputs, outputs []oip.Tensor) {

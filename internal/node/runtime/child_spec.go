@@ -137,6 +137,9 @@ func (s *childSpec) files(dir string) ([]string, error) {
 	if s.runtime != onnx && strings.Trim(strings.TrimSuffix(s.runtime, "runtime"), "onx-") == "" {
 		return nil, s.fields["runtime"].Position().Errorf("there is no runtime %q; for ONNX models write %q", s.runtime, onnx)
 	}
+	if err := s.checkThresholds(); err != nil {
+		return nil, err
+	}
 	at := s.fields["file"].Position()
 	switch info, err := os.Stat(filepath.Join(dir, s.file)); {
 	case errors.Is(err, fs.ErrNotExist):

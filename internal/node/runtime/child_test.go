@@ -1,6 +1,7 @@
 package runtime
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -50,6 +51,12 @@ const (
 	babbles
 	dawdles
 	labours
+	// After these it fails every input.
+	goesOnRefusing
+	goesOnGivingNaN
+	// These add a reply.
+	refusesAndAnswers
+	answersTwice
 )
 
 // loadFake does what its options say, and leaves its process id in the model's file.
@@ -80,9 +87,23 @@ func loadFake(order runner.Load) (runner.Infer, error) {
 	return inferFake, nil
 }
 
+// lasting is the fault that the fake has been left with, if any.
+var lasting float32
+
 func inferFake(input []byte) ([]float32, error) {
 	score := math.Float32frombits(binary.LittleEndian.Uint32(input))
 	switch score {
+	case goesOnRefusing:
+		lasting = refuses
+	case goesOnGivingNaN:
+		lasting = givesNaN
+	}
+	switch score = cmp.Or(lasting, score); score {
+	case refusesAndAnswers:
+		_, _ = syscall.Write(runner.Socket, []byte("\x03\x00\x00\x00\x01no"))
+	case answersTwice:
+		const one = "\x05\x00\x00\x00\x00\x00\x00\x80\x3f"
+		_, _ = syscall.Write(runner.Socket, []byte(one+one))
 	case crashes:
 		os.Exit(7)
 	case sleeps:
@@ -173,6 +194,26 @@ func TestFailuresThatLeaveTheModelWorking(t *testing.T) {
 		if reject, next := m.Judge(t.Context(), "B", NewFrame(floats(1))); errors.Is(err, ErrCrashed) || next != nil || !reject.Reject {
 			t.Errorf("after %v: %v, %v", err, reject, next)
 		}
+	}
+}
+
+func TestARunnerThatAPartLeavesBrokenHasDiedOfIt(t *testing.T) {
+	for _, score := range []float32{goesOnRefusing, goesOnGivingNaN, refusesAndAnswers} {
+		dir := fakeFolder(t, "")
+		m := load(t, dir, node)
+		if _, err := m.Judge(t.Context(), "A", NewFrame(floats(score))); !errors.Is(err, ErrCrashed) || !errors.Is(err, ErrMidPart) {
+			t.Errorf("fault %v: got %v", score, err)
+		} else if err := m.Wait(); !errors.Is(err, ErrCrashed) || !ended(fakePID(t, dir)) {
+			t.Errorf("fault %v: the runner lives on: %v", score, err)
+		}
+	}
+}
+
+func TestAReplyThatNobodyAskedForIsNoPartsVerdict(t *testing.T) {
+	m := load(t, fakeFolder(t, ""), node)
+	_, _ = m.Judge(t.Context(), "A", NewFrame(floats(answersTwice)))
+	if got, err := m.Judge(t.Context(), "B", NewFrame(floats(0))); !errors.Is(err, ErrCrashed) || errors.Is(err, ErrMidPart) {
+		t.Errorf("the next part got %+v, %v", got, err)
 	}
 }
 

@@ -25,18 +25,27 @@ type exchange struct {
 
 func (s *childSpec) on(node fleet.NodeID) *exchange {
 	e := &exchange{childSpec: s, thresholds: s.output.thresholdsOn(node, s.overrides)}
-	e.order = runner.Load{File: s.file, Options: s.options}
 	// The first protocol is used wherever it will do, so that runners which know no other keep working. A provider needs
 	// the second, since a kestrel-onnx that knows only the first would ignore it and use the CPU.
 	if s.provider == "" && len(s.inputs) == 1 && len(s.returned) == 0 && s.output.classOutput == "" && s.output.layout == "" {
-		e.order.Protocol, e.order.Input, e.order.Output = runner.Protocol, s.inputs[0].Input, s.output.name
-		return e
-	}
-	e.order.Protocol, e.order.Outputs = runner.TensorProtocol, s.outputNames()
-	for _, in := range s.inputs {
-		e.order.Inputs = append(e.order.Inputs, in.Input)
+		e.order = runner.Load{Protocol: runner.Protocol, File: s.file, Input: s.inputs[0].Input, Output: s.output.name, Options: s.options}
+	} else {
+		e.useTensorProtocol()
 	}
 	return e
+}
+
+func (e *exchange) useTensorProtocol() {
+	e.order = runner.Load{Protocol: runner.TensorProtocol, File: e.file, Outputs: e.outputNames(), Options: e.options}
+	for _, in := range e.inputs {
+		e.order.Inputs = append(e.order.Inputs, in.Input)
+	}
+}
+
+// needsShape reports whether the first protocol's list of floats leaves open which class a score belongs to: it could be
+// rows with a score for each class, or a plane for each class, as a segmentation model gives.
+func (e *exchange) needsShape(reply []byte) bool {
+	return e.order.Protocol == runner.Protocol && e.output.width() > 1 && len(reply) != 4*e.output.width()
 }
 
 // outputNames lists each output that the node needs once, starting with the score's.
@@ -60,6 +69,14 @@ func (e *exchange) sentFor(in input, frame *Frame) *picture.Frame {
 		return frame.inputs[0]
 	}
 	return frame.named(in.Name)
+}
+
+// isHuge reports whether the frame has a picture of which the node decodes only one at a time.
+func (e *exchange) isHuge(frame *Frame) bool {
+	return slices.ContainsFunc(e.inputs, func(in input) bool {
+		sent := e.sentFor(in, frame)
+		return in.recipe != nil && sent != nil && in.recipe.IsHuge(sent.Tensor)
+	})
 }
 
 // request returns the bytes of each input. They may be those of the frame.

@@ -70,7 +70,7 @@ func TestFramesThatARecipeCannotUseAreRefusedWithTheirCause(t *testing.T) {
 		`the level 4112, which does not fit in the model's 12`:   raw("UINT16", 8, 8),
 		`does not give their order as "raw"`:                     raw("UINT8", 8, 8, 3),
 		"or a raw frame as UINT8 or UINT16 [height width] or [h": raw("UINT8", 8, 8, 4),
-		"and 65535 on a side":                                    raw("UINT8", 1, 70_000),
+		"and 65535 on a side":                                    raw("UINT8", 2, 70_000),
 		"neither a PNG nor a JPEG, BMP or TIFF":                  encoded("GIF89a"),
 		"damaged":                                                encoded("II*\x00\xff\xff\xff\x7f"),
 	} {

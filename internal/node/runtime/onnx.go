@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,11 +23,15 @@ func (s *childSpec) checkONNX(dir string) ([]string, error) {
 		return nil, at.Errorf("%q: %v", s.file, err)
 	}
 	files := []string{s.file}
+	ends := map[string]uint64{}
 	for _, data := range graph.External {
-		if err := checkExternal(filepath.Dir(path), data); err != nil {
-			return nil, at.Errorf("%q keeps weights in %.200q, %v", s.file, data.Location, err)
+		ends[data.Location] = max(ends[data.Location], data.End)
+	}
+	for _, location := range slices.Sorted(maps.Keys(ends)) {
+		if err := checkExternal(filepath.Dir(path), onnxfile.External{Location: location, End: ends[location]}); err != nil {
+			return nil, at.Errorf("%q keeps weights in %.200q, %v", s.file, location, err)
 		}
-		files = append(files, filepath.Join(filepath.Dir(s.file), data.Location))
+		files = append(files, filepath.Join(filepath.Dir(s.file), location))
 	}
 	if err := s.matchInputs(graph.Inputs); err != nil {
 		return nil, err
@@ -47,8 +52,9 @@ func checkExternal(dir string, data onnxfile.External) error {
 		return errors.New("which is not a plain file")
 	case uint64(info.Size()) < data.End:
 		return cmp.Or(checkPointerFile(filepath.Join(dir, data.Location)), fmt.Errorf("which is cut short: it has %d bytes of at least %d", info.Size(), data.End))
+	default:
+		return checkFilled(filepath.Join(dir, data.Location), info.Size())
 	}
-	return nil
 }
 
 func (s *childSpec) matchInputs(inputs []onnxfile.Tensor) error {
@@ -83,7 +89,7 @@ func (s *childSpec) matchOutputs(outputs []onnxfile.Tensor) error {
 		}
 		// A shape that the file leaves out is left to the warm-up.
 		if name == s.output.name && found.Shape != nil {
-			if err := cmp.Or(s.output.fits(found.Shape), s.checkNoBoxes(found)); err != nil {
+			if err := cmp.Or(s.output.fits(found.Shape), s.checkNoBoxes(found), s.output.checkNoPlanes(found)); err != nil {
 				return at.Errorf("%v", err)
 			}
 		}

@@ -53,7 +53,7 @@ type Model interface {
 
 // spec is a checked model.json. Each runtime has its own kind.
 type spec interface {
-	load(ctx context.Context, dir string, node fleet.NodeID) (Model, error)
+	load(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error)
 	// files checks the model's other files in dir, and returns their paths within it.
 	files(dir string) ([]string, error)
 	needs() api.ModelNeeds
@@ -62,6 +62,16 @@ type spec interface {
 // Load loads the model in dir, whose bytes the caller has verified, for the node.
 // It returns as soon as ctx ends, even if the load hangs.
 func Load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
+	return loadAs(ctx, dir, node, false)
+}
+
+// LoadCandidate is Load for a version on trial. It also refuses a model whose load shows that it would be misread, or
+// is not fit for inference. A good version is spared that, since its line may have nothing else to run.
+func LoadCandidate(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
+	return loadAs(ctx, dir, node, true)
+}
+
+func loadAs(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error) {
 	type result struct {
 		model Model
 		err   error
@@ -72,7 +82,7 @@ func Load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
 		var r result
 		var s spec
 		if s, r.err = readSpec(filepath.Join(dir, SpecFile)); r.err == nil {
-			r.model, r.err = s.load(ctx, dir, node)
+			r.model, r.err = s.load(ctx, dir, node, candidate)
 		}
 		select {
 		case done <- r:

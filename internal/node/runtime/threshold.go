@@ -28,6 +28,9 @@ type thresholdOverride struct {
 	scope fleet.Scope
 	// changes has NaN for a class that it leaves alone.
 	changes thresholds
+	// forOthers says that it has one number for all the classes that it does not name.
+	forOthers bool
+	at        yamlfile.Position
 }
 
 func (o *output) thresholdField() string {
@@ -119,7 +122,10 @@ func (o *output) readOverrides(v yamlfile.Value) (overrides []thresholdOverride)
 			f["scope"].Failf("%s has two overrides", scope)
 		}
 		seen[scope] = true
-		overrides = append(overrides, thresholdOverride{scope, o.readThresholds(f[o.thresholdField()].Required(), o.thresholds)})
+		given := f[o.thresholdField()].Required()
+		override := thresholdOverride{scope: scope, changes: o.readThresholds(given, o.thresholds), at: item.Position()}
+		override.forOthers = given.IsScalar() || slices.ContainsFunc(given.Entries(), func(e yamlfile.Entry) bool { return e.Key == otherClasses })
+		overrides = append(overrides, override)
 	}
 	return overrides
 }

@@ -11,6 +11,8 @@ import (
 type Load struct {
 	ID uint64
 	plan.Item
+	// Candidate says that the version is on trial.
+	Candidate bool
 }
 
 // Outcome is how a load ended.
@@ -123,7 +125,9 @@ func (n *Node) startLoad(g goal) {
 	urgent := g.why == backward
 	// A fallback that has only given errors here puts the node's service at no risk.
 	first := !n.proven(g.Version) && (!urgent || n.serving != "" && !n.failed(g.Version))
-	n.load = &attempt{Load: Load{ID: n.loads, Item: g.Item}, urgent: urgent, first: first, began: n.now}
+	candidate, _ := n.fence().Candidate()
+	load := Load{ID: n.loads, Item: g.Item, Candidate: candidate.Version == g.Version}
+	n.load = &attempt{Load: load, urgent: urgent, first: first, began: n.now}
 	// What has worked before a boot may kill the node after it, as with a new driver.
 	if !urgent || !n.works(g.Version) || len(n.loadTimes) == 0 {
 		n.strike(g.Version, 1, false)

@@ -10,11 +10,19 @@ import (
 // maxBuffers is enough for 40 frames a second that take 200 ms each.
 const maxBuffers = 8
 
-// Each decoder has buffers of its own, so that a version with the slow one cannot hold up a version with the fast one.
-var (
-	turboBuffers = newBuffers(min(runtime.GOMAXPROCS(0), maxBuffers), decodeTurbo)
-	goBuffers    = newBuffers(runtime.GOMAXPROCS(0), decodeGo)
-)
+// allBuffers has buffers for each decoder, so that a version with the slow one cannot hold up a version with the fast one.
+// Huge frames take turns in a single buffer, and so hold up no others.
+var allBuffers = map[bufferKind]*buffers{
+	{Turbo, false}: newBuffers(min(runtime.GOMAXPROCS(0), maxBuffers), decodeTurbo),
+	{Go, false}:    newBuffers(runtime.GOMAXPROCS(0), decodeGo),
+	{Turbo, true}:  newHugeBuffer(decodeTurbo),
+	{Go, true}:     newHugeBuffer(decodeGo),
+}
+
+type bufferKind struct {
+	decoder Decoder
+	huge    bool
+}
 
 // buffers holds the node's decoded frames, and so bounds their memory.
 //
@@ -23,6 +31,7 @@ var (
 // another frame decodes again. So does one that asks for a huge frame, which is let go with its last reader.
 type buffers struct {
 	decode func(*helper, []byte) (decoded, error)
+	huge   bool
 
 	mu  sync.Mutex
 	all []*buffer
@@ -43,6 +52,12 @@ func newBuffers(count int, decode func(*helper, []byte) (decoded, error)) *buffe
 	for range count {
 		bs.all = append(bs.all, new(buffer))
 	}
+	return bs
+}
+
+func newHugeBuffer(decode func(*helper, []byte) (decoded, error)) *buffers {
+	bs := newBuffers(1, decode)
+	bs.huge = true
 	return bs
 }
 
@@ -82,13 +97,11 @@ func (bs *buffers) tryTake(frame *Frame) (*buffer, <-chan struct{}) {
 }
 
 func (bs *buffers) giveBack(b *buffer) {
-	picture, err := b.decoded()
-	huge := err == nil && picture.bytes() > hugeBytes
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	b.readers--
 	if b.readers == 0 {
-		if huge {
+		if bs.huge {
 			b.frame, b.decoded = nil, nil
 		}
 		close(bs.freed)

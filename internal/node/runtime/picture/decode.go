@@ -2,7 +2,6 @@ package picture
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"image"
 	"image/color"
@@ -14,16 +13,15 @@ import (
 
 	"golang.org/x/image/bmp"
 	"golang.org/x/image/tiff"
-	"golang.org/x/sync/semaphore"
 
 	"kestrel/oip"
 )
 
 // format is a kind of file that a Go package reads.
 type format struct {
-	magic  string
-	config func(io.Reader) (image.Config, error)
-	decode func(io.Reader) (image.Image, error)
+	magic        string
+	decodeConfig func(io.Reader) (image.Config, error)
+	decode       func(io.Reader) (image.Image, error)
 }
 
 var (
@@ -42,20 +40,21 @@ func (f format) matches(file []byte) bool { return bytes.HasPrefix(file, []byte(
 // IsJPEG reports whether a station's tensor is a JPEG file.
 func IsJPEG(t oip.Tensor) bool { return t.Datatype == "BYTES" && jpegFormat.matches(t.Data) }
 
-// decodingMemory makes the largest frames take turns: a PNG of 300 kB can stand for 256 MB of pixels.
-var decodingMemory = semaphore.NewWeighted(MaxPixels * mostBytesPerPixel)
-
-const (
-	mostBytesPerPixel = 8
-	// hugeBytes is the size of pixels beyond which saving memory matters more than saving time.
-	hugeBytes = 64 << 20
-)
-
-func bytesPerPixel(model color.Model) int {
-	if model == color.RGBA64Model || model == color.NRGBA64Model {
-		return mostBytesPerPixel
+// config reads the file's header.
+func (f format) config(file []byte) (_ image.Config, err error) {
+	defer survive(&err)
+	config, err := f.decodeConfig(bytes.NewReader(file))
+	if err != nil {
+		return config, damaged("the image is damaged, or of a kind that is not supported: %v", err)
 	}
-	return 4
+	return config, nil
+}
+
+// survive makes a deferred refusal of a panic. Decoders have panicked on malformed files before, and no frame may end a node.
+func survive(err *error) {
+	if fault := recover(); fault != nil {
+		*err = damaged("the image is damaged: %v", fault)
+	}
 }
 
 type opaqueImage interface {
@@ -65,23 +64,15 @@ type opaqueImage interface {
 
 // read decodes and converts the file if its size passes the check.
 func (f format) read(file []byte, check func(width, height int) error, convert func(opaqueImage) decoded) (_ decoded, err error) {
-	defer func() {
-		// Decoders have panicked on malformed files before, and no frame may end a node.
-		if fault := recover(); fault != nil {
-			err = damaged("the image is damaged: %v", fault)
-		}
-	}()
-	config, err := f.config(bytes.NewReader(file))
+	defer survive(&err)
+	config, err := f.config(file)
 	if err != nil {
-		return nil, damaged("the image is damaged, or of a kind that is not supported: %v", err)
+		return nil, err
 	}
 	if err := check(config.Width, config.Height); err != nil {
 		return nil, err
 	}
-	memory := int64(config.Width * config.Height * bytesPerPixel(config.ColorModel))
-	_ = decodingMemory.Acquire(context.Background(), memory) // fails only if the context ends
-	defer decodingMemory.Release(memory)
-	if memory > hugeBytes {
+	if pixelMemory(config) > hugeBytes {
 		// The collector would otherwise let the last few such frames pile up.
 		runtime.GC()
 	}
@@ -104,6 +95,9 @@ func decodeTurbo(h *helper, file []byte) (decoded, error) {
 	i := slices.IndexFunc(losslessFormats, func(f format) bool { return f.matches(file) })
 	if i < 0 {
 		return nil, damaged("the bytes are neither a PNG nor a JPEG, BMP or TIFF; %s", sendAsBinary)
+	}
+	if err := checkTIFF(file); err != nil {
+		return nil, err
 	}
 	return losslessFormats[i].read(file, checkSize, pack)
 }
@@ -188,8 +182,10 @@ func rawShape(t oip.Tensor) (size image.Point, channels int, ok bool) {
 
 // TakesRaw reports whether the tensor is a raw frame, and the recipe's decoder takes those.
 func (r *Recipe) TakesRaw(t oip.Tensor) bool {
-	_, _, ok := rawShape(t)
-	return ok && r.Decoder != Go
+	size, _, ok := rawShape(t)
+	// A file's bytes, or a flattened frame, with a batch of one would pass for a picture of one row.
+	isList := min(size.X, size.Y) == 1 && min(r.Size.X, r.Size.Y) > 1
+	return ok && !isList && r.Decoder != Go
 }
 
 func (r *Recipe) rawPixels(t oip.Tensor) (decoded, error) {

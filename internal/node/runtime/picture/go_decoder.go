@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"image"
 	"math"
+	"strings"
 
 	"golang.org/x/image/draw"
 )
@@ -12,19 +13,23 @@ import (
 // so nothing here may be improved.
 type goPicture struct{ image.RGBA64Image }
 
-func decodeGo(_ *helper, file []byte) (decoded, error) {
+// leftOver is in the helper's refusal of a JPEG that ends in another frame's bytes.
+const leftOver = "more data than its pixels need"
+
+func decodeGo(h *helper, file []byte) (decoded, error) {
 	f := pngFormat
 	if jpegFormat.matches(file) {
 		f = jpegFormat
+		// Go's decoder skips such data without a word. Nothing else that the helper says counts: this decoder reads
+		// kinds that it refuses, and must work on a node that lacks it.
+		if _, err := h.decode(file); err != nil && strings.Contains(err.Error(), leftOver) {
+			return nil, err
+		}
 	} else if !f.matches(file) {
 		return nil, unreadable("the bytes are neither a PNG nor a JPEG, which is all that this version's decoder reads; %s", sendAsBinary)
 	}
 	check := func(width, height int) error { return checkGoSize(image.Pt(width, height), image.Pt(1, 1)) }
 	return f.read(file, check, func(img opaqueImage) decoded { return goPicture{img} })
-}
-
-func (p goPicture) bytes() int {
-	return p.Bounds().Dx() * p.Bounds().Dy() * bytesPerPixel(p.ColorModel())
 }
 
 // checkGoSize also bounds the scaler's memory, which grows with the input's width times the frame's height.

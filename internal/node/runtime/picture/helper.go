@@ -83,7 +83,8 @@ func (h *helper) start(ctx context.Context) error {
 			return fmt.Errorf("get shared memory: %w", err)
 		}
 	}
-	h.process, err = supervisor.Start(ctx, program, "/", runner.Load{Protocol: runner.Protocol, File: string(Turbo)}, h.file)
+	command := supervisor.Command{Program: program, Dir: "/", Files: []*os.File{h.file}}
+	h.process, err = supervisor.Start(ctx, command, runner.Load{Protocol: runner.Protocol, File: string(Turbo)})
 	return err
 }
 

@@ -4,6 +4,7 @@
 package picture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,8 +102,9 @@ type Frame struct {
 // Close frees the decoded picture. No call of Input may be using the frame.
 func (f *Frame) Close() {
 	if f.Datatype == "BYTES" {
-		turboBuffers.forget(f)
-		goBuffers.forget(f)
+		for _, buffers := range allBuffers {
+			buffers.forget(f)
+		}
 	}
 }
 
@@ -115,10 +117,7 @@ func (r *Recipe) Input(ctx context.Context, frame *Frame) ([]byte, error) {
 		}
 		return raw.input(r)
 	}
-	buffers := turboBuffers
-	if r.Decoder == Go {
-		buffers = goBuffers
-	}
+	buffers := allBuffers[bufferKind{cmp.Or(r.Decoder, Turbo), r.IsHuge(frame.Tensor)}]
 	b, err := buffers.take(ctx, frame)
 	if err != nil {
 		return nil, err
@@ -137,8 +136,6 @@ func (r *Recipe) Recycle(input []byte) { r.spare.Put(&input) }
 // decoded is a frame's pixels, in whichever form its decoder gives them.
 type decoded interface {
 	input(*Recipe) ([]byte, error)
-	// bytes is about how much memory the pixels take.
-	bytes() int
 }
 
 func checkSize(width, height int) error {

@@ -2,7 +2,6 @@ package picture
 
 import (
 	"cmp"
-	"encoding/binary"
 	"image"
 	"math"
 	"runtime"
@@ -26,8 +25,6 @@ type pixels[T level] struct {
 	bgr      bool
 	levels   []T
 }
-
-func (p *pixels[T]) bytes() int { return p.size.X * p.size.Y * p.channels * binary.Size(T(0)) }
 
 func (p *pixels[T]) input(r *Recipe) ([]byte, error) {
 	crop := cmp.Or(r.Crop, image.Rectangle{Max: p.size})

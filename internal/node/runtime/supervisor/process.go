@@ -30,6 +30,9 @@ const (
 // ErrMidPart is in the error of the one Run whose input the process had taken when it crashed or hung.
 var ErrMidPart = errors.New("in the middle of this part")
 
+// ErrExtraReply is why a process is killed that has written unasked.
+var ErrExtraReply = errors.New("gave more than one reply to a request, which breaks the protocol")
+
 // Process is the node's side: a runner with its model loaded. Only one call of Run may be under way at a time.
 type Process struct {
 	cmd    *exec.Cmd
@@ -50,18 +53,27 @@ type Process struct {
 	reaped bool
 }
 
-// Start runs the program in a folder, sends it the order as JSON, and returns once it has answered: a runner has then
-// loaded its model. The program inherits the files, as the descriptors after its socket.
-func Start(ctx context.Context, program, dir string, order any, files ...*os.File) (*Process, error) {
+// Command is a program to start.
+type Command struct {
+	Program, Dir string
+	// Env is added to the node's environment.
+	Env []string
+	// Files are inherited, as the descriptors after the socket.
+	Files []*os.File
+}
+
+// Start runs the command, sends it the order as JSON, and returns once it has answered: a runner has then loaded its model.
+func Start(ctx context.Context, c Command, order any) (*Process, error) {
 	message, err := json.Marshal(order)
 	if err != nil {
 		return nil, err
 	}
-	p := &Process{cmd: exec.Command(program), gone: make(chan struct{}), output: lastWords{runner: filepath.Base(program)}}
-	p.cmd.Dir, p.cmd.Stdout, p.cmd.Stderr = dir, &p.output, &p.output
+	p := &Process{cmd: exec.Command(c.Program), gone: make(chan struct{}), output: lastWords{runner: filepath.Base(c.Program)}}
+	p.cmd.Dir, p.cmd.Stdout, p.cmd.Stderr = c.Dir, &p.output, &p.output
+	p.cmd.Env = append(p.cmd.Environ(), c.Env...)
 	p.cmd.SysProcAttr, p.cmd.WaitDelay = childAttributes(), 100*time.Millisecond
-	if err := p.start(files); err != nil {
-		return nil, fmt.Errorf("start %s: %w", program, err)
+	if err := p.start(c.Files); err != nil {
+		return nil, fmt.Errorf("start %s: %w", c.Program, err)
 	}
 	if _, _, err := p.exchange(ctx, message); err != nil {
 		return nil, errors.Join(err, p.Close())
@@ -133,6 +145,9 @@ func (p *Process) WarmUp(ctx context.Context, input ...[]byte) ([]byte, error) {
 
 // Run sends the input as one frame, and returns the body of the reply. After any error but a Refusal, the process is dead or dying.
 func (p *Process) Run(ctx context.Context, input ...[]byte) ([]byte, error) {
+	if err := p.CheckSilent(); err != nil {
+		return nil, err
+	}
 	began := time.Now()
 	stop := p.watch(AlarmOf(ctx), p.usual)
 	reply, diedOnIt, err := p.exchange(ctx, input...)
@@ -143,6 +158,30 @@ func (p *Process) Run(ctx context.Context, input ...[]byte) ([]byte, error) {
 	took := min(time.Since(began), 2*p.usual+lookInterval)
 	p.usual += (took - p.usual) / 8
 	return reply, err
+}
+
+// CheckSilent kills a process that has written unasked. Each later part would get the answer for the one before it.
+func (p *Process) CheckSilent() error {
+	unread := 0
+	// A socket that is closed has nothing to read, and the next exchange says why.
+	if raw, err := p.socket.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			unread, _, _ = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		})
+	}
+	if unread > 0 {
+		return p.Kill(ErrExtraReply)
+	}
+	return nil
+}
+
+// Usual returns the time that an answer takes.
+func (p *Process) Usual() time.Duration { return p.usual }
+
+// Kill ends a process that lives and is of no more use, because of what it did. It returns the error that Wait will.
+func (p *Process) Kill(did error) error {
+	p.kill(fmt.Errorf("%s %w", p.output.runner, did))
+	return p.cause()
 }
 
 // exchange also reports whether the process took the message, and then died without an answer.

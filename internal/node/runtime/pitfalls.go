@@ -1,0 +1,76 @@
+package runtime
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/node/runtime/onnxfile"
+)
+
+// Only publishing makes the checks in this file. Such models load and pass defects without an error, but one that a line
+// serves already must keep loading, and keep its verdicts.
+
+// checkThresholds refuses thresholds that do not do what they seem to.
+func (s *childSpec) checkThresholds() error {
+	o := &s.output
+	if o.below && len(o.classes) > 1 {
+		return s.fields["output"].Position().Errorf("reject_below reads only the highest score of all classes, so a part that lacks one of them would pass; " +
+			"export the lowest of the classes' best scores as an output, and name no classes")
+	}
+	byScope := map[fleet.Scope]thresholds{}
+	for _, override := range s.overrides {
+		byScope[override.scope] = override.changes
+	}
+	for _, line := range s.overrides {
+		if line.scope.Kind() != "line" {
+			continue
+		}
+		plant := fleet.Scope(fleet.LineID(line.scope).Plant())
+		inPlant := o.thresholds.with(byScope[plant])
+		if slices.Min(inPlant.with(line.changes)) == never {
+			return line.at.Errorf("with the override of %s, no class could ever reject a part on %s", plant, line.scope)
+		}
+		for class, threshold := range inPlant {
+			if line.forOthers && threshold != never && isNaN(line.changes[class]) {
+				return line.at.Errorf(`%s turns the class %q on, and one threshold for all on %s leaves it out; give it its own here, as {%[2]q: 0.5, "*": 0.5}`,
+					plant, o.classes[class], line.scope)
+			}
+		}
+	}
+	return nil
+}
+
+// checkNoPlanes refuses an output that has its classes in another dimension than the last. Neighbouring pixels would be
+// taken for the classes.
+func (o *output) checkNoPlanes(t onnxfile.Tensor) error {
+	last := len(t.Shape) - 1
+	if o.layout != "" || o.width() == 1 || last < 2 || t.Shape[last] != onnxfile.Dynamic || !slices.Contains(t.Shape[1:last], int64(o.width())) {
+		return nil
+	}
+	return fmt.Errorf("the output %s has a plane for each class, and its classes must come last; export it as [1, any, %d]", t, o.width())
+}
+
+// checkFilled refuses weights that end in zeros. A copy from another machine may set a file's size first, and then stall.
+func checkFilled(path string, size int64) error {
+	const tail = 1 << 20
+	if size < tail {
+		return nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("which cannot be read: %w", err)
+	}
+	defer file.Close()
+	end := make([]byte, tail)
+	if _, err := file.ReadAt(end, size-tail); err != nil {
+		return fmt.Errorf("which cannot be read: %w", err)
+	}
+	if bytes.Count(end, []byte{0}) == tail {
+		return errors.New("which ends in a MiB of zeros, as a copy does that has not ended; if those are its weights, export them within the model's file")
+	}
+	return nil
+}
