@@ -254,3 +254,40 @@ func TestALineWithSecondOpinionsGoesBackWhenItIsFarUnderMinRecall(t *testing.T) 
 		}
 	}
 }
+
+// The line has had fair audits. Then a shift's defects come before its good parts.
+func TestDefectsThatComeFirstProveNoRecallUnderTheFloor(t *testing.T) {
+	alone := func(verdict Opinion, label Label) Observation { return Observation{Candidate: verdict, Label: label} }
+	lots := []lot{
+		{1000, alone(Reject, Defective)}, {100, alone(Reject, Good)}, {3, alone(Pass, Defective)}, {3000, alone(Pass, Good)}, {21000, alone(Pass, Unlabelled)},
+	}
+	l := newLine(&Watch{}, "p01/l01")
+	for window := range 60 {
+		l.judgeLots(lots...)
+		l.labelLots(1, Defective, lots...)
+		l.labelLots(float64(one(window == 0)), Good, lots...)
+		l.next.At = l.next.At.Add(windowLength)
+	}
+	if alarms := l.Check(plan.Criteria{MinRecall: new(0.95)}, 1); len(alarms) > 0 {
+		t.Errorf("got %+v", alarms[0])
+	}
+}
+
+func TestDefectsThatComeFirstDecideNothingOnASplitLine(t *testing.T) {
+	halves := func(caught, falseRejects int64) *line {
+		lots := []lot{
+			{1000, Observation{Incumbent: Reject, Label: Defective}}, {3000, Observation{Incumbent: Reject, Label: Good}}, {1e6, Observation{Incumbent: Pass}},
+			{caught, Observation{Candidate: Reject, Label: Defective}}, {falseRejects, Observation{Candidate: Reject, Label: Good}}, {1e6, Observation{Candidate: Pass}},
+		}
+		l := newLine(&Watch{}, "p01/l01")
+		l.judgeLots(lots...)
+		l.labelLots(1, Defective, lots...)
+		return l
+	}
+	if alarms := halves(1000, 300).Check(plan.DefaultCriteria(), 1); len(alarms) > 0 {
+		t.Errorf("an equal model with few false rejects: %+v", alarms[0])
+	}
+	if sums := plantTally(t, halves(200, 4000).Watch).Sums; below(sums.Split, splitPass, 0).reaches(suspicion) {
+		t.Errorf("a model that catches a fifth passes on %+v", sums.Split)
+	}
+}

@@ -101,6 +101,17 @@ func (s shares) trusting(undone float64, t tilt) shares {
 	return s
 }
 
+// between says how far weights can be trusted that set the defects of one kind of part against those of another. If either
+// has no unlabelled part and no good one, nothing can tell, and they are. defects is how many labels the weights bear on.
+func (s *scale) between(against, inFavour kind, defects float64) shares {
+	c, other := &s.Cells[against], &s.Cells[inFavour]
+	var t tilt
+	if t.goods.addGoods(c, other, defects); t.goods.ratio() == 0 || c.labels() == 0 || other.labels() == 0 {
+		return shares{sureAgainst: 1, sureFor: 1}
+	}
+	return shares{}.trusting(s.weight(inFavour, 1)/s.weight(against, 1), t)
+}
+
 // doubt marks what doubtful weights add to either side of a comparison.
 func (s shares) doubt(b *health.Balance) {
 	b.UnsureAgainst += (1 - s.sureAgainst) * (b.Against - b.UnsureAgainst)

@@ -95,6 +95,9 @@ func (w *Watch) count(before, after *Observation, n int64) *lineWindow {
 	if l == nil {
 		return nil
 	}
+	if before.Line == "" {
+		l.Busy |= 1 << (uint64(part.At.UnixMilli()/sixtieth) % 60)
+	}
 	l.count(before, -n)
 	l.count(after, n)
 	w.Tripwire.count(before, -n)

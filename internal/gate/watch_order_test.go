@@ -107,3 +107,22 @@ func TestSparseAuditsThatFindMissesCount(t *testing.T) {
 		t.Errorf("got %v: %s", d.Outcome, d.Reason)
 	}
 }
+
+// The line works for half a minute at each end of a window. Its lost defects are 100 parts apart.
+func TestABreakJoinsNoLossesIntoARun(t *testing.T) {
+	var w Watch
+	var lost []Observation
+	for i := range int64(4800) {
+		p := Observation{Line: "p01/l01", Wave: 1, Candidate: Pass, Incumbent: OpinionOf(i%100 == 0)}
+		p.At = time.Unix(0, 0).Add(time.Duration(i)*partTime/2 + time.Duration(i/2400)*9*time.Minute)
+		if w.Update(Observation{}, p); p.Incumbent == Reject {
+			lost = append(lost, p)
+		}
+	}
+	for _, p := range lost {
+		labelDefective(&w, p)
+	}
+	if w.Loss() == nil {
+		t.Error("no alarm")
+	}
+}

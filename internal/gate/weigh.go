@@ -227,6 +227,13 @@ func (s *scale) floors(sums *health.Sums, rejects, passes []kind) {
 		return
 	}
 	caught, missed := s.sample(share, rejects...), s.sample(share, passes...)
+	missed.unsure = 0
+	for _, k := range passes {
+		own := s.sample(share, k)
+		b := health.Balance{Against: own.defects, UnsureAgainst: own.unsure}
+		s.between(k, rejects[0], s.Cells[k].Found.First).doubt(&b)
+		missed.unsure += b.UnsureAgainst
+	}
 	// Nearly all passes are good, so a small share of wrong labels on them can outnumber the true misses.
 	wrong := mostWrong
 	if s.looks {
@@ -246,10 +253,12 @@ func (s *scale) split() health.Balance {
 		return health.Balance{}
 	}
 	old, now := s.sample(parts/kept, keptRejected), s.sample(parts/swapped, rejected)
-	return health.Balance{
+	b := health.Balance{
 		Against: old.defects, For: now.defects, Base: old.defects - mostWrong*old.goods,
 		Wrong: mostWrong * (old.goods - now.goods), Runs: old.defectRuns + now.defectRuns,
 	}
+	s.between(keptRejected, rejected, min(s.Cells[keptRejected].Found.First, s.Cells[rejected].Found.First)).doubt(&b)
+	return b
 }
 
 // wrongLabels bounds the share of good parts that are labelled defective. Among the parts that only the candidate

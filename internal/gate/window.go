@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"math/bits"
 	"time"
 
 	"kestrel/internal/health"
@@ -76,6 +77,8 @@ type lineWindow struct {
 	Compared int64
 	// Parts came from First to Last, in Unix milliseconds, and have had so many Views.
 	Parts, First, Last, Views int64
+	// Busy has a bit for each sixtieth of the window in which a part came.
+	Busy uint64
 	// Missed counts the labelled defects that a version passed.
 	Missed map[viewed]float64
 
@@ -177,11 +180,24 @@ func (l *lineWindow) lately() *recent {
 	return l.recent
 }
 
+// sixtieth is in milliseconds.
+const sixtieth = int64(windowLength/time.Millisecond) / 60
+
+// worked returns the milliseconds from the first part to the last, without breaks. On a slow line no gap is a break.
+func (l *lineWindow) worked() int64 {
+	const fewParts = 4
+	span, busy := l.Last-l.First, int64(bits.OnesCount64(l.Busy))
+	if busy == 0 || l.Parts < fewParts*busy {
+		return span
+	}
+	return min(span, busy*sixtieth)
+}
+
 // chain notes a newly labelled part in the runs of its cell, and returns how many more pairs of parts share a run. The
 // window's own pace says how long the gap of a run is.
 func (l *lineWindow) chain(o *Observation) (pairs int64) {
 	k, scored := o.kind()
-	at, gap := o.At.UnixMilli(), gapParts*(l.Last-l.First)/max(1, l.Parts-1)
+	at, gap := o.At.UnixMilli(), gapParts*l.worked()/max(1, l.Parts-1)
 	switch {
 	case !scored:
 	case o.Label == Defective:

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 var start = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -146,6 +147,19 @@ func TestAnAgentThatIsSlowlyRefilledCountsNothingTwice(t *testing.T) {
 		h.wait(time.Minute)
 	}
 	h.wantBatches(100)
+}
+
+func TestAnAgentThatIsSlowlyRefilledAfterRecordsHaveExpiredCountsNothingTwice(t *testing.T) {
+	h := newHQ(t)
+	h.hear(1, totals("p01", "v2", 100))
+	for n := int64(10); n <= 40; n += 10 {
+		tally := totals("p01", "v2", n)
+		tally.Recounted = true
+		h.hear(2, tally)
+		h.wait(time.Minute)
+	}
+	got, want := h.Total(h.log, "v2", "p01").Labels, totals("p01", "v2", 100).Labels
+	knownissue.Expect(t, got == want, "HQ has %d of %d labels", got, want)
 }
 
 func TestCountsStayWithTheStageInWhichTheyCame(t *testing.T) {
