@@ -108,7 +108,7 @@ func TestForceStartWithoutAReplicaThatNeverReturns(t *testing.T) {
 		}
 		return nil
 	})
-	r.exits(1, "rollback", "v2")
+	r.exits(1, "rollout", "cancel", "v2")
 
 	epoch := r.change("hq", "force-start", "--reason", "hq/3 burnt out").Epoch
 	if epoch <= before {

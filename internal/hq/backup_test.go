@@ -151,7 +151,8 @@ func TestABackupOfAnotherClientCountsOnceItIsSent(t *testing.T) {
 	req := must(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+c.addrs[leader-1]+"/v1/backup", nil))
 	req.Header.Set("Authorization", "Bearer "+c.token)
 	c.await("a backup that counts", func() bool {
-		resp := must(c.agent("p01").http.Do(req))
+		resp, err := c.agent("p01").http.Do(req)
+		must(0, err)
 		defer resp.Body.Close()
 		must(io.Copy(io.Discard, resp.Body))
 		return c.backupAge() <= time.Since(began)

@@ -100,6 +100,12 @@ func (s *server) lead(ctx context.Context) error {
 
 // step commits what is due, and waits until more may be.
 func (s *server) step(ctx context.Context, t *tenure) {
+	// A leader learns late that it has lost its followers. What it proposed meanwhile would be committed whenever they
+	// return, on reports of any age.
+	if s.barrier(ctx, api.Patience) != nil {
+		clock.Sleep(ctx, stepGap)
+		return
+	}
 	t.mu.Lock()
 	now := s.machine.current.Load()
 	t.tracker.SetWall(time.Now(), clock.Now())

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/config"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -129,5 +131,39 @@ func TestAReplicaGivesUpAConnectionToTheLeaderThatHasGoneSilent(t *testing.T) {
 	defer cancel()
 	if err := ask(ctx); ctx.Err() != nil {
 		t.Errorf("the call waited on the dead connection to its end: %v", err)
+	}
+}
+
+func TestALeaderThatHasLostItsFollowersDecidesNothingForLater(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	c.newAdmin("second")
+	c.stop(1, 2, 3)
+	// These replicas take no step by themselves.
+	var servers [3]*server
+	for i := range servers {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		c.fronts[i].pointAt(listener.Addr().String())
+		s := must(open(config.Machine{Name: pki.ReplicaName(i + 1).ID, Identity: c.identity(i + 1), Data: c.data(i + 1), Replicas: c.addrs}))
+		life, end := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		running.Go(func() { _ = s.log.Run(life) })
+		running.Go(func() { _ = rpc.Serve(life, listener, s.identity.ServerTLS(), s.handler(c.data(i+1))) })
+		servers[i], c.stops[i] = s, func() { end(); running.Wait() }
+	}
+	leader, a, b := c.leader()
+	s := servers[leader-1]
+	tenure, over := s.leading()
+	due := rollout.Ended{Tokens: map[plan.Digest]api.Token{}}
+	due.Tokens[s.machine.state().Tokens["second"].Hash] = s.machine.state().Tokens["second"]
+	s.endings.known.Store(&ended{Ended: due})
+
+	c.stop(a, b)
+	spell, cancel := clock.Until(ctx, over)
+	defer cancel()
+	s.step(spell, tenure)
+	c.start(a, b)
+	c.leader()
+	if history := c.history(); slices.Contains(history, "token second is revoked") {
+		t.Errorf("the decision was committed after the outage: %q", history)
 	}
 }

@@ -52,7 +52,7 @@ func (d *download) pullFromFar(ctx context.Context, c *call) error {
 		_, local := errors.AsType[localError](o.err)
 		switch {
 		case o.err == nil:
-			if roundEnded := c.window.observe(o.sample); roundEnded {
+			if roundEnded := c.observe(o.sample); roundEnded {
 				allowed = min(allowed+1, rpc.MaxConnections)
 			}
 		case local:
@@ -68,6 +68,16 @@ func (d *download) pullFromFar(ctx context.Context, c *call) error {
 		return errDisplaced
 	}
 	return failure
+}
+
+// observe gives the window a sample. While that is still opening, it holds the source back, whose rate then says nothing.
+func (c *call) observe(s sample) (roundEnded bool) {
+	before := c.window.bytes()
+	roundEnded = c.window.observe(s)
+	if c.window.bytes() > scaled(before, gentleStep) {
+		c.waits.Add(1)
+	}
+	return roundEnded
 }
 
 // isSourceFault reports whether the error would recur on another connection.

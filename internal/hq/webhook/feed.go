@@ -176,12 +176,12 @@ func (f Feed) nextChange(s *rollout.State) (Feed, *Event) {
 // eventsOf returns what receivers hear of one change. A rollback, for one, can also cancel other rollouts.
 func eventsOf(s *rollout.State, e *api.Entry) (events []Event) {
 	data := Data{Cluster: s.Cluster, Epoch: e.Epoch, Summary: e.Summary, Version: e.Version, By: e.By, Reason: e.Reason}
-	switch {
-	case e.Action == api.ActionPass:
+	switch e.Action {
+	case api.ActionPass:
 		events = append(events, Event{Type: Advanced, Time: e.Time, Data: data})
-	case e.Action == api.ActionLift:
+	case api.ActionLift:
 		events = append(events, Event{Type: Lifted, Time: e.Time, Data: data})
-	case e.Action == api.ActionRollback, e.Action == api.ActionMerge:
+	case api.ActionRollback, api.ActionMerge:
 		// A rollback takes the version's twins with it. One that only names a version to fall back to withdraws nothing.
 		for _, v := range slices.Sorted(maps.Keys(s.Withdrawn)) {
 			if w := s.Withdrawn[v]; w.Epoch == e.Epoch && w.Time.Equal(e.Time) {
