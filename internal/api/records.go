@@ -40,8 +40,10 @@ type ModelRecord struct {
 	Published time.Time    `json:"published"`
 	By        string       `json:"by"`
 	// From is the version whose bytes this one repeats.
-	From  plan.Version `json:"from,omitempty"`
-	Needs ModelNeeds   `json:"needs,omitzero"`
+	From plan.Version `json:"from,omitempty"`
+	// SameFolderAs is a version with the same weights, from before publishing recorded a decoder.
+	SameFolderAs plan.Version `json:"same_folder_as,omitempty"`
+	Needs        ModelNeeds   `json:"needs,omitzero"`
 	// Metadata has the publisher's free notes, such as the training run. It is no part of the model.
 	Metadata map[string]string `json:"metadata,omitempty"`
 	// Used is the Seq of the change that published it or last made it good. Clean-up takes the lowest first.

@@ -91,7 +91,7 @@ func (a *app) upload(ctx context.Context, hq *hqclient.Client, path string, v pl
 		return api.Result{}, badInput(err)
 	}
 	defer gathered.Discard()
-	model, err := chooseUpload(ctx, hq, gathered, v)
+	model, err := chooseUpload(ctx, hq, gathered, v, &req)
 	if err != nil {
 		return api.Result{}, err
 	}
@@ -100,8 +100,9 @@ func (a *app) upload(ctx context.Context, hq *hqclient.Client, path string, v pl
 }
 
 // chooseUpload leaves the decoder unrecorded if HQ knows these files from before publishing recorded one. Publishing that
-// version again then changes nothing, and the files of a withdrawn one are still recognised.
-func chooseUpload(ctx context.Context, hq *hqclient.Client, g *runtime.Gathered, v plan.Version) (*modelstore.Upload, error) {
+// version again then changes nothing, and the files of a withdrawn one are still recognised. A new version notes the old
+// one in the request.
+func chooseUpload(ctx context.Context, hq *hqclient.Client, g *runtime.Gathered, v plan.Version, req *api.PublishRequest) (*modelstore.Upload, error) {
 	if g.Upload == g.AsWritten {
 		return g.Upload, nil
 	}
@@ -109,6 +110,9 @@ func chooseUpload(ctx context.Context, hq *hqclient.Client, g *runtime.Gathered,
 	known := func(m api.Model) bool { return m.Digest == g.AsWritten.Model.Digest && (m.Version == v || m.Withdrawn) }
 	if slices.ContainsFunc(models, known) {
 		return g.AsWritten, nil
+	}
+	if i := slices.IndexFunc(models, func(m api.Model) bool { return m.Digest == g.AsWritten.Model.Digest }); i >= 0 {
+		req.SameFolderAs = models[i].Version
 	}
 	return g.Upload, err
 }

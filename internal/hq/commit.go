@@ -42,7 +42,7 @@ func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
 		}
 	}
 	for {
-		p.Time = time.Now()
+		p.Time, p.SignOn = time.Now(), s.signOn != nil
 		now := s.machine.current.Load()
 		if p.basis != nil && p.basis != now {
 			return api.Result{}, rollout.ErrStale
@@ -120,7 +120,7 @@ func (s *server) propose(ctx context.Context, e *entry) error {
 
 // preview says what a proposal would do.
 func (s *server) preview(p proposal) (api.Result, error) {
-	p.ID, p.Time = "", time.Now()
+	p.ID, p.Time, p.SignOn = "", time.Now(), s.signOn != nil
 	_, result, err := s.machine.state().Decide(p.Request)
 	return result, err
 }

@@ -33,7 +33,6 @@ func (r rest) rolloutCalls() {
 			if err != nil {
 				return api.Result{}, err
 			}
-			command.SignOn = r.signOn != nil
 			p := propose(ctx, &in.Body.Options, command)
 			if file.Settings.TwoPeople && !r.machine.state().Fleet.Settings.TwoPeople {
 				p.veto = r.refuseWithRelease1(ctx, "two_people")

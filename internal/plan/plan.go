@@ -40,6 +40,8 @@ type Plan struct {
 	Plants int `json:"plants,omitempty"`
 	// History shows which of HQ's histories the plan belongs to.
 	History History `json:"history,omitempty"`
+	// Made is when the epoch began, in Unix seconds by HQ's clock. It bounds where two histories parted, if History cannot.
+	Made int64 `json:"made,omitempty"`
 	// Models has an entry for every candidate, good and prefetched version.
 	Models map[Version]Model `json:"models"`
 	// Rollouts has an entry for every rollout with a candidate on one of the lines.

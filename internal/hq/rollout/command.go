@@ -18,6 +18,8 @@ type Publish struct {
 	Version  plan.Version
 	Model    plan.Model
 	Metadata map[string]string
+	// SameFolderAs is a version that was published from the same folder before publishing recorded a decoder.
+	SameFolderAs plan.Version `json:",omitempty"`
 }
 
 // Republish gives a published model's bytes a new name, after a false alarm. It needs a reason.
@@ -38,8 +40,6 @@ type ApplyFleet struct {
 	// Idle covers what the leader knows not to be at work, and Serving the nodes that it knows to judge parts. They are no
 	// part of the request, and may differ on a retry.
 	Idle, Serving fleet.Scopes `json:"-"`
-	// SignOn says that people can come in through an identity provider, without a token.
-	SignOn bool `json:"-"`
 }
 
 // Start starts a rollout.

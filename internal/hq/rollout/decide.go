@@ -56,8 +56,10 @@ type Request struct {
 	// Time is the leader's wall clock.
 	Time time.Time
 	// Expect, if set, is the epoch that the fleet must be at.
-	Expect  *plan.Epoch
-	Reason  string
+	Expect *plan.Epoch
+	Reason string
+	// SignOn says that people can come in through an identity provider, without a token.
+	SignOn  bool
 	Command Command
 }
 
@@ -83,7 +85,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if req.Expect != nil && *req.Expect != s.Epoch {
 		return nil, api.Result{}, refusal{ErrWrongEpoch, fmt.Errorf("the fleet is at epoch %d, not %d: look at it again first", s.Epoch, *req.Expect)}
 	}
-	d := &draft{State: *s, entry: entry}
+	d := &draft{State: *s, entry: entry, signOn: req.SignOn}
 	if err := d.checkTwoPeople(req.Command); err != nil {
 		return nil, api.Result{}, err
 	}
@@ -137,6 +139,7 @@ type draft struct {
 	patches []Patch
 	entry   api.Entry
 	raised  bool
+	signOn  bool
 }
 
 func (d *draft) put(p Patch) {

@@ -127,8 +127,10 @@ func (l layout) pickCanaries(plants []ranked, shadow bool) []fleet.Scope {
 			}
 		}
 	}
-	return first(lines, min(canaryLines, max(1, total/canaryShare)))
+	return first(lines, mostCanaries(total))
 }
+
+func mostCanaries(lines int) int { return min(canaryLines, max(1, lines/canaryShare)) }
 
 // canLead reports whether the gate could judge the line as a canary: in shadow, or else by its halves or its audits.
 func (l layout) canLead(line fleet.Line, shadow bool) bool {

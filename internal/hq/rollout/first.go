@@ -9,11 +9,7 @@ import (
 
 // noteFirst comes before a change that lets a line have the version, or withdraws it.
 func (d *draft) noteFirst(v plan.Version) {
-	switch _, noted := d.First[v]; {
-	case noted:
-	case d.Recovery != nil:
-		d.noteForgotten(v)
-	default:
+	if _, noted := d.First[v]; !noted {
 		d.lowerFirst(v, d.raise())
 	}
 }

@@ -20,7 +20,7 @@ type Pins map[fleet.LineID][]plan.Version
 func (d *draft) makeGood(r plan.Release, chosen func(fleet.LineID) bool, pins Pins) {
 	d.noteFirst(r.Version)
 	d.setGood(func(line fleet.Line) []plan.Release {
-		if !chosen(line.ID) {
+		if !chosen(line.ID) || d.Locals[line.ID.Plant()].Withdrawn(r.Version) {
 			return d.Good[line.ID]
 		}
 		earlier := without(d.Good[line.ID], func(old plan.Release) bool { return !d.isFor(old.Version, line) })

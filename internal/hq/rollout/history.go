@@ -41,12 +41,25 @@ func (s *State) Search(q api.HistoryQuery) []*api.Entry {
 		if len(page) >= q.Limit {
 			break
 		}
-		if (q.Before == 0 || e.Seq < q.Before) && (q.Version == "" || e.Version == q.Version) && mentions(e, words) {
+		if (q.Before == 0 || e.Seq < q.Before) && (q.Version == "" || s.concerns(e, q.Version)) && mentions(e, words) {
 			page = append(page, e)
 		}
 	}
 	slices.Reverse(page)
 	return page
+}
+
+// concerns reports whether the entry is about the version, or moved its rollout or withdrew it along the way.
+func (s *State) concerns(e *api.Entry, v plan.Version) bool {
+	if e.Version == v || slices.ContainsFunc(e.Moves, func(m api.Move) bool { return m.Version == v }) {
+		return true
+	}
+	w, withdrawn := s.Withdrawn[v]
+	if !withdrawn || w.Epoch != e.Epoch {
+		return false
+	}
+	i, _ := s.opening(w.Epoch)
+	return s.History[i] == e
 }
 
 func mentions(e *api.Entry, words []string) bool {

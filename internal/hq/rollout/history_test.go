@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
+
+	"kestrel/internal/plan"
 )
 
 func TestSuccessorsOfOneStateKeepHistoriesOfTheirOwn(t *testing.T) {
@@ -21,5 +23,15 @@ func BenchmarkApplyWithALongHistory(b *testing.B) {
 	s := &State{History: make([]*api.Entry, 100_000)}
 	for b.Loop() {
 		s, _ = s.Apply(&Change{After: s.Seq, Entry: &api.Entry{}})
+	}
+}
+
+func TestAVersionsHistoryHasTheEntryThatEndedIt(t *testing.T) {
+	s := commit(t, ship(t, founded(t, grid(1, 1)), "v2", "p1"), twinOf("v2", "again"), publish("v3"), startOn(t, "v3", "p1"))
+	s = commit(t, s, Rollback{Version: "again"}, publish("v4"))
+	for v, want := range map[plan.Version]bool{"v2": true, "v3": true, "v1": false} {
+		if last := s.Entries(v, 0, 1)[0]; (last.Version == "again") != want {
+			t.Errorf("the history of %s ends with %q", v, last.Summary)
+		}
 	}
 }

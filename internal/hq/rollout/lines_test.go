@@ -136,3 +136,21 @@ func TestFilesThatAPlantRolledBackDoNotReturnUnderANewName(t *testing.T) {
 	says(t, s, start(t, "version: again\nexcept: [p1]"), nil, "")
 	says(t, s, start(t, "version: cleared"), nil, "")
 }
+
+func TestFilesThatCameBackAfterAFalseAlarmStayBack(t *testing.T) {
+	old := commit(t, founded(t, grid(1, 2)), Rollback{Version: "v2"})
+	s := commit(t, old, Republish{"v2", "cleared"})
+	commit(t, s, DeleteModel{"cleared"}, twinOf("v2", "cleared"), startOn(t, "cleared", "p1"))
+
+	// A plan does not say where a version came from, so a person says it again.
+	s = mergeFrom(t, old, ship(t, s, "cleared", "p1/l1"), "p1")
+	commit(t, s, twinOf("v2", "cleared"), Republish{"v2", "cleared"}, startOn(t, "cleared", "p1"))
+}
+
+func TestARollbackNamesAVersionFromTheSameFolder(t *testing.T) {
+	again := publish("again")
+	again.SameFolderAs = "v2"
+	s := commit(t, founded(t, grid(1, 1)), again)
+	says(t, s, Rollback{Version: "v2"}, nil, "again is from the same folder")
+	says(t, s, Rollback{Version: "again"}, nil, "v2 is from the same folder")
+}

@@ -67,7 +67,10 @@ func (s *State) parting(p *plan.Plan) plan.Epoch {
 		}
 	}
 	for point := range s.pointsFrom(p.Epoch - min(p.Epoch, plan.Epoch(len(marks)))) {
-		return point.Epoch
+		// What HQ did after the plan was made cannot be in it.
+		if p.Made == 0 || s.timeOf(point.Epoch).Unix() <= p.Made {
+			return point.Epoch
+		}
 	}
 	return 0
 }

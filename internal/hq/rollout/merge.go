@@ -41,6 +41,7 @@ func (c Merge) decide(d *draft) error {
 		d.leapPast(max(p.Epoch, c.Ended.Epoch), m.parted, "found to be behind "+string(c.Plant))
 	}
 	m.takeWithdrawals()
+	d.keepRefusals(p.Refusals)
 	if clash := m.clash(); c.Superseded || clash != "" {
 		m.postpone(clash)
 		return nil
@@ -70,8 +71,20 @@ func (c Merge) decide(d *draft) error {
 func (m merger) takeWithdrawals() {
 	for _, v := range m.plan.Withdrawn {
 		if !m.IsWithdrawn(v) {
+			m.noteForgotten(v)
 			m.withdrawOnly(v, fmt.Sprintf("rolled back, as the plan of %s shows", m.plan.Plant))
 			m.detail("rolled back %s", v)
+		}
+	}
+}
+
+// keepRefusals adds the refusals of a lost history, or a replica's order for one of them would be decided anew.
+func (d *draft) keepRefusals(lost []plan.Refusal) {
+	for _, r := range lost {
+		same := func(ours plan.Refusal) bool { return ours.Token == r.Token && ours.Version == r.Version }
+		if i := slices.IndexFunc(d.Refusals, same); !d.IsWithdrawn(r.Version) && (i < 0 || d.Refusals[i].Epoch < r.Epoch) {
+			d.raise()
+			d.put(Patch{Refusals: append(without(d.Refusals, same), r)})
 		}
 	}
 }

@@ -27,7 +27,8 @@ func (m merger) takeLines(known *fleet.Plant) {
 	m.widenRollbacks()
 }
 
-// takePromotions finishes the rollouts that the plan shows to have passed.
+// takePromotions ends the rollouts that the plan shows to have passed. It promotes nothing: lines may have left such a
+// rollout since HQ last knew it, so only each plant's own plan says which of its lines have the version.
 func (m merger) takePromotions() {
 	why := fmt.Sprintf("it had passed every wave, as the plan of %s shows", m.plan.Plant)
 	for _, line := range m.plan.Lines {
@@ -37,10 +38,9 @@ func (m merger) takePromotions() {
 			}
 			switch r := m.Rollouts[good.Version]; {
 			case r == nil || !sameRun(r.Release, good):
-			case r.Phase.Active() && r.Since <= m.parted:
-				m.promote(*r, why, nil)
-			case r.Phase == api.Cancelled:
+			case r.Phase.Active() && r.Since <= m.parted, r.Phase == api.Cancelled:
 				m.end(*r, api.Done, why)
+				m.detail("the rollout of %s had passed: start its file again for any plant that was cut off by then", r.Version)
 			}
 			if model := m.Models[good.Version]; !model.Proven || model.Stopgap {
 				model.Proven, model.Stopgap = true, slices.Contains(m.plan.Stopgaps, good.Version)
@@ -50,53 +50,84 @@ func (m merger) takePromotions() {
 	}
 }
 
-// takeGood gives the plant's good versions to each line that runs one which HQ does not have there, and returns those
-// lines. On any other line only HQ has changed, so its word stands.
+// takeGood gives each line the plant's good versions, unless only HQ has changed them. It returns the lines that run
+// another than HQ thought.
 func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
-	moved, overruled := map[fleet.LineID]bool{}, map[fleet.LineID]string{}
+	copied, moved, overruled := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]string{}
 	for _, line := range m.plan.Lines {
 		theirs, ours := m.usable(m.plan.Plant, line.Good), m.Fallbacks(line.ID)
 		listed := known != nil && slices.ContainsFunc(known.Lines, func(l fleet.Line) bool { return l.ID == line.ID })
-		if len(theirs) == 0 || listed && slices.Contains(ours, theirs[0]) {
+		if listed && (slices.Equal(theirs, ours) || m.hqIsAhead(line, theirs, ours)) {
 			continue
 		}
-		moved[line.ID] = true
-		if listed && len(ours) > 0 && ours[0].Version != theirs[0].Version {
-			overruled[line.ID] = fmt.Sprintf("%s, where HQ had %s", theirs[0].Version, ours[0].Version)
+		copied[line.ID], moved[line.ID] = true, !slices.Equal(first(theirs, 1), first(ours, 1))
+		switch {
+		case len(ours) == 0:
+		case len(theirs) == 0:
+			overruled[line.ID] = fmt.Sprintf("without a good version, where HQ had %s", ours[0].Version)
+		case ours[0].Version != theirs[0].Version:
+			overruled[line.ID] = fmt.Sprintf("on %s, where HQ had %s", theirs[0].Version, ours[0].Version)
 		}
 	}
 	m.setGood(func(line fleet.Line) []plan.Release {
-		if !moved[line.ID] {
+		if !copied[line.ID] {
 			return m.Good[line.ID]
 		}
 		return m.newest(line.ID, m.plan.Line(line.ID).Good, nil)
 	})
 	for words, lines := range groupLines(m.Fleet, func(id fleet.LineID) string { return overruled[id] }) {
-		m.detail("%s stays on %s", prose.Some(lines), words)
+		m.detail("%s stays %s", prose.Some(lines), words)
 	}
 	return moved
 }
 
+// hqIsAhead reports whether HQ's list is the plant's, with versions on top that became good there too late for its plan.
+func (m merger) hqIsAhead(line plan.Line, theirs, ours []plan.Release) bool {
+	if len(ours) == 0 {
+		return false
+	}
+	unseen := func(r plan.Release) bool {
+		return r.Since > m.parted || line.Prefetch == r.Version || line.Candidate != nil && sameRun(line.Candidate.Release, r)
+	}
+	if len(theirs) == 0 {
+		namedByRollback := ours[0].Since == oldest && ours[0].Unwatched
+		return (unseen(ours[0]) || namedByRollback) && m.isFor(ours[0].Version, line.Line)
+	}
+	i := slices.Index(ours, theirs[0])
+	return i > 0 && len(without(ours[:i], unseen)) == 0
+}
+
 // catchUp brings a rollout that both histories have to where the plan shows it.
 func (m merger) catchUp(r *Rollout) {
+	t, wave, waits := m.Targets[r.Version], 0, false
 	for _, line := range m.plan.Lines {
-		_, member := m.Targets[r.Version].Lines[line.ID]
+		place, member := t.Lines[line.ID]
 		switch c := line.Candidate; {
 		case c != nil && sameRun(c.Release, r.Release):
-			if r.Spec.queues() && c.Wave > max(r.Wave(), canariesServe) && c.Wave < len(r.Spec.Waves) {
-				// The gate chose that wave's plants, and one plan does not show which.
-				m.end(*r, api.Cancelled, "cancelled because HQ had forgotten which plants it had reached: start its file again")
-				return
-			}
-			if c.Wave > r.Wave() && c.Wave <= len(r.Spec.Waves) {
-				m.begin(*r, c.Wave)
-				return
-			}
+			wave, waits = c.Wave, waits || c.Shadow && place.Live == c.Wave
 		case member && (c != nil || line.Prefetch != r.Version):
-			m.end(*r, api.Cancelled, fmt.Sprintf("it had ended, as the plan of %s shows", m.plan.Plant))
+			m.end(*r, api.Cancelled, fmt.Sprintf("cancelled because it had ended or left %s, as the plan of %s shows", line.ID, m.plan.Plant))
 			return
 		}
 	}
+	if wave < max(1, r.Wave()) || wave > len(r.Spec.Waves) {
+		return
+	}
+	next := *r
+	if wave > r.Wave() {
+		if r.Spec.queues() && wave > canariesServe && wave < len(r.Spec.Waves) {
+			// The gate chose that wave's plants, and one plan does not show which.
+			m.end(*r, api.Cancelled, "cancelled because HQ had forgotten which plants it had reached: start its file again")
+			return
+		}
+		// Any of the wave's plants may have been waiting for its window, so each waits until its own plan shows the wave.
+		next.Waiting = t.ChangedBy(&m.Fleet.Fleet, wave, len(r.Spec.Waves))
+	}
+	lacksWave := func(line plan.Line) bool { return line.Candidate == nil && t.Lines[line.ID].First == wave }
+	if !waits && !slices.ContainsFunc(m.plan.Lines, lacksWave) {
+		next.Waiting = without(next.Waiting, among([]fleet.PlantID{m.plan.Plant}))
+	}
+	m.begin(next, wave)
 }
 
 // spare takes lines out of a rollout that was started in the belief that they ran something else. If the plant's history

@@ -37,10 +37,12 @@ func (m merger) takeRoster() {
 	}
 	if m.hasNewestRoster() {
 		next.Settings = m.plan.Settings
+		// It may have been turned on in a part of the history that the plant missed, and that a restore has dropped.
+		next.Settings.TwoPeople = next.Settings.TwoPeople || m.Fleet.Settings.TwoPeople
 	}
 	if diff := m.Fleet.Diff(&next); len(diff) > 0 {
 		m.entry.Details = append(m.entry.Details, diff...)
-		m.setFleet(&next)
+		m.setRoster(&next)
 	}
 }
 

@@ -62,7 +62,7 @@ func (c PublishChecked) decide(d *draft) error {
 	if c.Needs.UnnamedDecoder && !slices.ContainsFunc(d.Catalogue(), sameFiles) {
 		return BadInput(`model.json takes pictures, and names no decoder: add "decoder": "libjpeg-turbo", as kestrel model publish does`)
 	}
-	return d.publish(api.ModelRecord{Model: c.Model, Version: c.Version, Needs: c.Needs, Metadata: c.Metadata})
+	return d.publish(api.ModelRecord{Model: c.Model, Version: c.Version, Needs: c.Needs, Metadata: c.Metadata, SameFolderAs: c.SameFolderAs})
 }
 
 func (c Republish) decide(d *draft) error {
@@ -81,6 +81,9 @@ func (d *draft) publish(m api.ModelRecord) error {
 	if _, err := plan.ParseVersion(string(v)); err != nil {
 		return BadInput("%w", err)
 	}
+	if _, known := d.Models[m.SameFolderAs]; m.SameFolderAs != "" && !known {
+		return unpublished(m.SameFolderAs)
+	}
 	if err := checkMetadata(m.Metadata); err != nil {
 		return err
 	}
@@ -90,7 +93,7 @@ func (d *draft) publish(m api.ModelRecord) error {
 		return BadInput("%s already names other files, and a version never changes: choose a new name", v)
 	case !known && d.IsWithdrawn(v):
 		return BadInput("%s was rolled back, which is for ever: choose a new name", v)
-	case known && !old.Deleted:
+	case known && !old.Deleted && (m.From == "" || old.From != "" || d.IsWithdrawn(v)):
 		d.say(api.ActionPublish, v, "%s is already published", v)
 		if d.IsWithdrawn(v) {
 			d.detail("it stays rolled back")
@@ -104,6 +107,7 @@ func (d *draft) publish(m api.ModelRecord) error {
 	}
 	m.Published, m.By, m.Used = d.entry.Time, d.entry.By, d.entry.Seq
 	m.Proven, m.Stopgap = old.Proven, old.Stopgap
+	m.From, m.SameFolderAs = cmp.Or(old.From, m.From), cmp.Or(old.SameFolderAs, m.SameFolderAs)
 	if len(old.Metadata) > 0 {
 		m.Metadata = old.Metadata
 	}

@@ -19,6 +19,7 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		Format: plan.Format, Cluster: s.Cluster, Plant: id, Epoch: s.Epoch,
 		Settings: s.Fleet.Settings, Site: plant.Site,
 		History:   s.planHistory(),
+		Made:      max(0, s.timeOf(s.Epoch).Unix()),
 		Plants:    len(s.Fleet.Plants) + s.ForgottenPlants(),
 		Lines:     make([]plan.Line, len(plant.Lines)),
 		Models:    map[plan.Version]plan.Model{},

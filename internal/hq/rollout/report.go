@@ -20,7 +20,7 @@ func (s *State) Report(progress api.RollbackStatus, figures quality.Log, now tim
 	w := s.Withdrawn[v]
 	r := api.Report{Cluster: s.Cluster, Model: s.Models[v], Made: now.UTC(), Rollback: progress, Plants: []api.PlantReport{}}
 	r.Decision = &api.Entry{Epoch: w.Epoch, Time: w.Time, By: w.By, Action: api.ActionRollback, Version: v, Reason: w.Reason}
-	if i, found := s.opening(w.Epoch); found {
+	if i, found := s.opening(w.Epoch); found && s.History[i].Time.Equal(w.Time) {
 		r.Decision = s.History[i] // it may be about another name for the same files
 	}
 	for _, e := range s.History {

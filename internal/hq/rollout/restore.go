@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -54,9 +55,13 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 	for _, v := range c.replaced.withdrawals() {
 		if !d.IsWithdrawn(v) {
 			d.withdrawOnly(v, "rolled back after the backup was taken")
+			w, was := d.Withdrawn[v], c.replaced.Withdrawn[v]
+			w.Time, w.By, w.Reason, w.To = was.Time, was.By, was.Reason, was.To
+			d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
 			d.detail("%s stays rolled back", v)
 		}
 	}
+	d.keepRefusals(c.replaced.Refusals)
 	for plant, locals := range c.replaced.Locals {
 		// A plant that has lost its disks has its own rollbacks only from HQ.
 		lost := without(d.Locals[plant].Missing(locals), func(l plan.Local) bool { return l.Kind != plan.OperatorRollback })
@@ -126,7 +131,27 @@ func (s *State) RestoreOver(current *State, restore Restore, req Request) (*Stat
 	req.Command = inherit{current, current.Continues(s.Head()), s.Epoch}
 	state, kept, err := state.Enact(req)
 	result.Epoch, result.Details = state.Epoch, slices.Concat(result.Details, kept.Details)
+	for _, e := range current.entriesBeyond(s) {
+		// The history must stay in the order of its epochs, and nothing may take these for changes that are in force.
+		note := &api.Entry{
+			Seq: state.Seq + 1, Epoch: state.Epoch, Time: e.Time, By: e.By, Action: api.ActionNote, Version: e.Version,
+			Summary: beforeRestore + strings.TrimPrefix(e.Summary, beforeRestore), Details: e.Details, Reason: e.Reason,
+		}
+		state.Seq++
+		state.addToHistory(note)
+	}
 	return state, result, err
+}
+
+const beforeRestore = "before the restore: "
+
+// entriesBeyond returns the entries that the backup does not share.
+func (s *State) entriesBeyond(backup *State) []*api.Entry {
+	shared := 0
+	for shared < min(len(s.History), len(backup.History)) && markOf(s.History[shared]) == markOf(backup.History[shared]) {
+		shared++
+	}
+	return s.History[shared:]
 }
 
 // combine returns a new map with the records of both. Of two with one key it takes the current, unless the backup's wins.

@@ -47,16 +47,16 @@ func (c Rollback) decide(d *draft) error {
 	for remedy, held := range groupLines(d.Fleet, d.Remedy) {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
 	}
-	if len(d.patches) == 0 && d.isNewReason(c.Version) {
+	if len(d.patches) == 0 && d.isNewReason(c.Version, api.ActionRollback) {
 		d.say(api.ActionNote, c.Version, "%s is already rolled back; this reason is added to its history", c.Version)
 	}
 	return nil
 }
 
-// isNewReason reports whether the request gives a reason that the version's history lacks.
-func (d *draft) isNewReason(v plan.Version) bool {
+// isNewReason reports whether the request gives a reason for the action that the version's history lacks.
+func (d *draft) isNewReason(v plan.Version, action api.Action) bool {
 	return d.entry.Reason != "" && !slices.ContainsFunc(d.History, func(e *api.Entry) bool {
-		return e.Version == v && e.By == d.entry.By && e.Reason == d.entry.Reason && (e.Action == api.ActionRollback || e.Action == api.ActionNote)
+		return e.Version == v && e.By == d.entry.By && e.Reason == d.entry.Reason && (e.Action == action || e.Action == api.ActionNote)
 	})
 }
 

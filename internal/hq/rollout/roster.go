@@ -67,8 +67,10 @@ func (d *draft) sayWhatNewLinesServe(before *State, initial plan.Version) {
 		switch {
 		case initial != "":
 			words += ", as --initial says"
-		case len(d.RetiredGood[line]) > 0:
+		case len(d.RetiredGood[line]) > 0 && d.RetiredGood[line][0] == good[0]:
 			words += ", as it did before it left the fleet"
+		case len(d.RetiredGood[line]) > 0:
+			words += fmt.Sprintf(", since %s has been rolled back", d.RetiredGood[line][0].Version)
 		default:
 			words += ", as most lines of its plant do: --initial names another"
 		}
@@ -83,10 +85,14 @@ func (d *draft) sayWhatNewLinesServe(before *State, initial plan.Version) {
 }
 
 // setFleet replaces the roster. A line that is listed again gets its own good versions back, since it may make another
-// product than its neighbours. A new one inherits those of its plant that are for its tags.
+// product than its neighbours. A new one inherits those of its plant that are for its tags. Either gets none if HQ lacks
+// the files of the newest, and with them its tags, or if that is not for the line: an older one is a person's choice.
 func (d *draft) setFleet(next *fleet.File) {
-	inherited := map[fleet.LineID][]plan.Release{}
+	inherited, listed := map[fleet.LineID][]plan.Release{}, map[fleet.LineID]bool{}
 	for _, p := range d.Fleet.Plants {
+		for _, line := range p.Lines {
+			listed[line.ID] = true
+		}
 		byTags := map[string][]plan.Release{}
 		for line := range next.Lines(fleet.Scope(p.ID)) {
 			tags := line.Tags.String()
@@ -96,24 +102,20 @@ func (d *draft) setFleet(next *fleet.File) {
 			inherited[line.ID] = byTags[tags]
 		}
 	}
-	others := map[plan.Version]map[fleet.LineID]bool{}
-	lost := func(v plan.Version, line fleet.LineID) bool {
-		if others[v] == nil {
-			others[v] = d.otherLines(v)
-		}
-		return d.stored(v) != nil || others[v][line]
-	}
 	d.setRoster(next)
-	d.setGood(func(roster fleet.Line) []plan.Release {
-		line := roster.ID
-		own := d.RetiredGood[line]
-		switch {
-		case len(d.Good[line]) > 0:
-			return d.Good[line]
-		case len(own) > 0:
-			return without(d.usable(line.Plant(), own), func(r plan.Release) bool { return lost(r.Version, line) })
+	d.setGood(func(line fleet.Line) []plan.Release {
+		if listed[line.ID] {
+			return d.Good[line.ID]
 		}
-		return inherited[line]
+		good := inherited[line.ID]
+		if own := d.RetiredGood[line.ID]; len(own) > 0 {
+			good = d.usable(line.ID.Plant(), own)
+		}
+		unfit := func(r plan.Release) bool { return d.stored(r.Version) != nil || !d.isFor(r.Version, line) }
+		if len(good) == 0 || unfit(good[0]) {
+			return nil
+		}
+		return without(good, unfit)
 	})
 }
 

@@ -49,7 +49,7 @@ func (d *draft) why(format string, args ...any) string {
 }
 
 func (d *draft) pause(r Rollout, why string) {
-	r.Phase, r.Why = api.Paused, why
+	r.Phase, r.Why, r.OwnPause = api.Paused, why, false
 	d.save(&r)
 }
 
@@ -77,8 +77,13 @@ func (c Pause) decide(d *draft) error {
 		return err
 	}
 	d.say(api.ActionPause, r.Version, "the rollout of %s is paused", r.Version)
-	if r.Phase != api.Paused {
-		d.pause(*r, d.why("paused by %s", d.entry.By))
+	own := d.Person(d.entry.By) == d.Person(d.starter(r.Version))
+	switch {
+	case r.Phase != api.Paused || r.OwnPause && !own:
+		r.Phase, r.Why, r.OwnPause = api.Paused, d.why("paused by %s", d.entry.By), own
+		d.save(r)
+	case d.isNewReason(r.Version, api.ActionPause):
+		d.say(api.ActionNote, r.Version, "the rollout of %s is already paused; this reason is added to its history", r.Version)
 	}
 	return nil
 }
@@ -94,7 +99,7 @@ func (c Resume) decide(d *draft) error {
 		r.Overruled = append(slices.Clip(r.Overruled), r.PausedOn)
 	}
 	if r.Phase != api.Running {
-		r.Phase, r.Why, r.PausedOn = api.Running, "", ""
+		r.Phase, r.Why, r.PausedOn, r.OwnPause = api.Running, "", "", false
 		d.save(r)
 	}
 	return nil

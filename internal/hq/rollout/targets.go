@@ -217,7 +217,8 @@ func (l layout) splits(line fleet.Line) bool {
 func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 	t := &Targets{Lines: map[fleet.LineID]Place{}, Takers: map[fleet.LineID][]fleet.NodeID{}}
 	for line := range l.Fleet.Lines(fleet.Everything) {
-		if l.skipped.CoversLine(line.ID) {
+		// A merge can change the tags of a line that is in the rollout.
+		if l.skipped.CoversLine(line.ID) || !l.isFor(l.rollout.Version, line) {
 			continue
 		}
 		if place, ok := old.Lines[line.ID]; ok {
@@ -287,7 +288,7 @@ func (l layout) required(t *Targets, p fleet.Plant, wave int) []fleet.NodeID {
 func (l layout) stillRequired(t *Targets, wave int, before []fleet.NodeID) []fleet.NodeID {
 	was, lines := among(before), map[fleet.LineID]bool{}
 	for _, n := range before {
-		lines[n.Line()] = !l.skipped.CoversLine(n.Line())
+		_, lines[n.Line()] = t.Lines[n.Line()]
 	}
 	var nodes []fleet.NodeID
 	for _, p := range l.Fleet.Plants {

@@ -35,6 +35,11 @@ func (d *draft) withdraw(v plan.Version, why string) {
 		exposed = append(exposed, d.Withdrawn[twin].Exposed...)
 	}
 	d.withdrawOnly(v, why)
+	for _, other := range without(slices.Sorted(maps.Keys(d.Models)), d.IsWithdrawn) {
+		if d.SameFiles(d.Models[other].SameFolderAs, v) || d.SameFiles(d.Models[v].SameFolderAs, other) {
+			d.detail("%s is from the same folder, and differs only in how it decodes pictures: roll it back too, unless that was the fault", other)
+		}
+	}
 	// Whoever waits for this rollback waits for the lines that ran a twin too.
 	if w := d.Withdrawn[v]; len(exposed) > len(w.Exposed) {
 		w.Exposed, w.Finished = joinScopes(exposed), 0

@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -17,8 +16,18 @@ import (
 // aloneFor is how long only one person must have been left before that one can turn the setting off.
 const aloneFor = 7 * 24 * time.Hour
 
-// Person returns who is behind a name in the history.
-func (s *State) Person(name string) string { return cmp.Or(s.Tokens[name].Person, name) }
+// Person returns who is behind a name in the history: a token counts as its maker, and that one as its own.
+func (s *State) Person(name string) string {
+	// A restore joins the tokens of two histories, in which two names may have made each other.
+	for range len(s.Tokens) {
+		maker := s.Tokens[name].Person
+		if maker == "" {
+			break
+		}
+		name = maker
+	}
+	return name
+}
 
 // people returns the persons who have a token that can approve.
 func (s *State) people() (people []string) {
@@ -31,25 +40,33 @@ func (s *State) people() (people []string) {
 	return slices.Compact(people)
 }
 
-// latest returns the author of the newest entry that matches, or "".
-func (s *State) latest(match func(*api.Entry) bool) string {
+// starter returns who started the version's latest rollout, or "".
+func (s *State) starter(v plan.Version) string {
 	for _, e := range slices.Backward(s.History) {
-		if match(e) {
+		if e.Action == api.ActionStart && e.Version == v {
 			return e.By
 		}
 	}
 	return ""
 }
 
-func (s *State) starter(v plan.Version) string {
-	return s.latest(func(e *api.Entry) bool { return e.Action == api.ActionStart && e.Version == v })
+// checkPerson refuses a token that can approve where people sign on, since any of them may hold it as well.
+func (d *draft) checkPerson(what string) error {
+	person := d.Person(d.entry.By)
+	if role := d.Tokens[person].Role; d.signOn && (role == plan.Operator || role == plan.Admin) {
+		return refused("two_people is on, and HQ cannot tell who holds the token %s: sign on with kestrel login to %s", person, what)
+	}
+	return nil
 }
 
 // notAlone refuses the request if it comes from the person who did what the first author did.
 func (d *draft) notAlone(first, did, what string) error {
 	by := d.entry.By
-	if first == "" || d.Person(first) != d.Person(by) {
+	if first == "" {
 		return nil
+	}
+	if d.Person(first) != d.Person(by) {
+		return d.checkPerson(what)
 	}
 	if first == by {
 		return refused("two_people is on, and %s %s: another person must %s", by, did, what)
@@ -78,11 +95,15 @@ func (d *draft) checkTwoPeople(command Command) error {
 	case Skip:
 		return notStarter(c.Version, "skip lines")
 	case Resume:
-		pauses := func(m api.Move) bool { return m.Version == c.Version && m.To == api.Paused }
-		pauser := d.latest(func(e *api.Entry) bool { return slices.ContainsFunc(e.Moves, pauses) })
-		if r := d.Rollouts[c.Version]; r != nil && r.Phase == api.Paused && d.Person(pauser) != d.Person(d.entry.By) {
-			return notStarter(c.Version, "undo the pause by "+pauser)
+		if r := d.Rollouts[c.Version]; r != nil && r.Phase == api.Paused && !r.OwnPause {
+			return notStarter(c.Version, "undo a pause that is not only the starter's")
 		}
+	case Start:
+		return d.checkPerson("start a rollout")
+	case ApproveFleet:
+		return d.checkPerson("approve a fleet file")
+	case Vouch:
+		return d.checkPerson("vouch for a token")
 	case Rollback:
 		return d.checkUngated(c.To, "name it with --to; the rollback itself needs only one")
 	}
@@ -107,8 +128,25 @@ func (s *State) Waiver(spec Spec) string {
 		return "the file loosens " + spec.Gate.Loosened()
 	case two && len(spec.Waves) > 0:
 		return "the file names its own waves"
+	case len(spec.Waves) > 0 && s.layout(&Rollout{Release: plan.Release{Version: spec.Version}, Spec: spec}).skipsCanaries():
+		return "the file's first wave that gives verdicts has more lines than the default canaries"
 	}
 	return ""
+}
+
+// skipsCanaries reports whether more lines would be the first to serve the version than in the default waves.
+func (l layout) skipsCanaries() bool {
+	wanted, live := 0, make([]int, len(l.on)+2)
+	for line := range l.Fleet.Lines(fleet.Everything) {
+		if l.wants(line.ID) {
+			wanted++
+		}
+		if place, ok := l.place(line); ok {
+			live[place.Live]++
+		}
+	}
+	i := slices.IndexFunc(live, func(lines int) bool { return lines > 0 })
+	return i >= 0 && live[i] > mostCanaries(wanted)
 }
 
 // Consent is one person's approval of a fleet file that another is to apply.
@@ -135,10 +173,10 @@ func (c ApproveFleet) decide(d *draft) error {
 // checkTwoPeople runs once the file has been applied to the draft.
 func (c ApplyFleet) checkTwoPeople(d *draft, before *State) error {
 	if !before.Fleet.Settings.TwoPeople {
-		return c.checkTurningOn(d)
+		return d.checkTurningOn()
 	}
 	if before.Models[c.Initial].Used != d.Models[c.Initial].Used {
-		was := draft{State: *before, entry: d.entry}
+		was := draft{State: *before, entry: d.entry, signOn: d.signOn}
 		if err := was.checkUngated(c.Initial, "name it with --initial"); err != nil {
 			return err
 		}
@@ -146,18 +184,18 @@ func (c ApplyFleet) checkTwoPeople(d *draft, before *State) error {
 	consent := d.Consent
 	if consent != nil && consent.By != "" {
 		d.put(Patch{Consent: &Consent{}})
-		if consent.File == fingerprint(c.File) && d.Person(consent.By) != d.Person(d.entry.By) {
+		if consent.File == fingerprint(c.File) && d.Person(consent.By) != d.Person(d.entry.By) && d.Tokens[consent.By].Revoked.IsZero() {
 			d.detail("%s has approved this file", consent.By)
-			return nil
+			return d.checkPerson("apply an approved file")
 		}
 	}
 	const remedy = "first approve the file, with kestrel fleet approve"
-	if !d.Fleet.Settings.TwoPeople && (c.SignOn || !d.longAlone()) {
+	if !d.Fleet.Settings.TwoPeople && (d.signOn || !d.longAlone()) {
 		return refused("this file turns two_people off: another person must %s", remedy)
 	}
 	for _, r := range d.Active() {
-		if d.asksLess(before, r.Version) {
-			did := fmt.Sprintf("started the rollout of %s, whose gate this file makes easier", r.Version)
+		if changes := before.Fleet.Diff(lessHarmless(before.Fleet, d.Fleet)); len(changes) > 0 {
+			did := fmt.Sprintf("started the rollout of %s, whose gate this file could make easier (%s)", r.Version, changes[0])
 			if err := d.notAlone(d.starter(r.Version), did, remedy); err != nil {
 				return err
 			}
@@ -166,13 +204,17 @@ func (c ApplyFleet) checkTwoPeople(d *draft, before *State) error {
 	return nil
 }
 
-func (c ApplyFleet) checkTurningOn(d *draft) error {
+func (d *draft) checkTurningOn() error {
 	if !d.Fleet.Settings.TwoPeople {
 		return nil
 	}
 	people := d.people()
-	if len(people) < 2 && !c.SignOn {
+	if len(people) < 2 && !d.signOn {
 		return refused("two_people needs two people who can approve: first give another person a token with the role operator")
+	}
+	if d.signOn {
+		d.detail("from now on, these tokens neither start nor approve rollouts, since whoever signs on may hold one: %s", prose.List(people, mostNamed))
+		return nil
 	}
 	d.detail("each of these tokens counts as a person of its own, so revoke any that is somebody's second: %s", prose.List(people, mostNamed))
 	return nil
@@ -189,27 +231,42 @@ func (d *draft) longAlone() bool {
 	return len(d.people()) < 2
 }
 
-// asksLess reports whether the new fleet does for a rollout what an excuse would.
-func (d *draft) asksLess(before *State, v plan.Version) bool {
-	old, next := before.Fleet.Settings, d.Fleet.Settings
-	if next.HealthMaxAge > old.HealthMaxAge || next.VerdictDeadline > old.VerdictDeadline {
-		return true
-	}
-	for i, nodes := range before.Targets[v].Required {
-		if len(without(nodes, among(d.Targets[v].Required[i]))) > 0 {
-			return true
+// lessHarmless returns the next fleet without those of its changes that can make no gate easier: caps, windows, retention,
+// what it adds, and nodes that return from maintenance. Any other field counts, also one that a later release adds.
+func lessHarmless(old, next *fleet.File) *fleet.File {
+	rest := &fleet.File{Fleet: fleet.Fleet{Settings: next.Settings}, LinkRates: old.LinkRates}
+	rest.Settings.UplinkCap, rest.Settings.TwoPeople = old.Settings.UplinkCap, old.Settings.TwoPeople
+	oldNodes := nodesOf(old)
+	for _, p := range next.Plants {
+		was := old.Plant(p.ID)
+		if was == nil {
+			continue
 		}
+		p.LinkCap, p.LANCap, p.Calendar, p.Retention = was.LinkCap, was.LANCap, was.Calendar, was.Retention
+		lines := p.Lines
+		p.Lines = nil
+		for _, line := range lines {
+			nodes := line.Nodes
+			line.Nodes = nil
+			for _, n := range nodes {
+				if before, listed := oldNodes[n.ID]; listed {
+					n.Maintenance = n.Maintenance || before.Maintenance
+					line.Nodes = append(line.Nodes, n)
+				}
+			}
+			if len(line.Nodes) > 0 {
+				p.Lines = append(p.Lines, line)
+			}
+		}
+		rest.Plants = append(rest.Plants, p)
 	}
-	return slices.ContainsFunc(d.Fleet.Plants, func(p fleet.Plant) bool {
-		was := before.Fleet.Plant(p.ID)
-		return was != nil && (p.NoLabels && !was.NoLabels || len(without(was.Classes, among(p.Classes))) > 0)
-	})
+	return rest
 }
 
 // bindToMaker makes a new token count as its maker, who has seen its secret.
 func (d *draft) bindToMaker(t *api.Token) {
 	if d.Fleet.Settings.TwoPeople && slices.Contains([]plan.Role{plan.Publisher, plan.Operator, plan.Admin}, t.Role) {
-		t.Person = d.Person(d.entry.By)
+		t.Person = d.entry.By
 		d.entry.Summary += fmt.Sprintf(", and counts as %s until another person runs kestrel token vouch %s", t.Person, t.Name)
 	}
 }
@@ -226,8 +283,8 @@ func (c Vouch) decide(d *draft) error {
 	if t.Person == "" {
 		return nil
 	}
-	if t.Person == d.Person(d.entry.By) {
-		return refused("%s made the token %s: another person must vouch for it", t.Person, t.Name)
+	if person := d.Person(t.Name); person == d.Person(d.entry.By) {
+		return refused("the token %s counts as %s: another person must vouch for it", t.Name, person)
 	}
 	t.Person = ""
 	d.saveToken(t)

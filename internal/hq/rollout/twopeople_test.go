@@ -89,8 +89,10 @@ func TestNobodyTakesTheirOwnRolloutPastAGate(t *testing.T) {
 
 func TestAWaiverInTheFileNeedsApproval(t *testing.T) {
 	for text, want := range map[string][2]bool{ // with two_people, and from a publisher without
-		"": {}, "gate: {min_soak: 1h, min_recall: 0.9}": {}, "waves: [{on: ['*']}]": {true, false},
-		"gate: {min_soak: off}": {true, true}, "gate: {min_labelled_defects: 1}": {true, true}, "gate: {confidence: 0.5}": {true, true},
+		"": {}, "gate: {min_soak: 1h, min_recall: 0.9}": {},
+		"waves: [{on: p1/l1}, {on: ['*']}]": {true, false}, "waves: [{on: ['*']}]": {true, true},
+		"waves: [{on: p1/l1, shadow: true}, {on: ['*']}]": {true, true},
+		"gate: {min_soak: off}":                           {true, true}, "gate: {min_labelled_defects: 1}": {true, true}, "gate: {confidence: 0.5}": {true, true},
 		"gate: {max_recall_drop: 0.9}": {true, true}, "gate: {max_recall_drop: off, min_recall: 0.01}": {true, true},
 		"gate: {max_false_reject_rate: off}": {true, true}, "gate: {max_false_reject_rise: off}": {true, true}, "gate: {max_late_fraction: off}": {true, true},
 	} {
@@ -140,4 +142,94 @@ func TestItTakesTwoToTurnTwoPeopleOff(t *testing.T) {
 	o.does("ann", off)
 	o.does("ann", ApplyFleet{File: fleetFile(t, twoPeople+grid(2, 2))})
 	o.mayNot("ann", off)
+}
+
+func TestTheStarterAloneMayOnlyApplyWhatIsHarmless(t *testing.T) {
+	o := newOffice(t)
+	o.does("ann", start(t, "version: v2"))
+	with := func(old, text string) ApplyFleet {
+		return ApplyFleet{File: fleetFile(t, strings.Replace(twoPeople+grid(2, 2), old, text, 1)), Retire: everything}
+	}
+	for _, c := range []Command{
+		with("id: p2\n", "id: p2\n  references: none\n"), with("id: p2\n", "id: p2\n  references: {agent_space: 1GB}\n"),
+		with("{id: l2, nodes: 5}", "{id: l2, nodes: [n1, n2, n3, n4, {id: n5, slots: 1}]}"), with("true", "true, min_serving_per_line: 4"),
+	} {
+		o.mayNot("ann", c)
+		new(*o).does("bob", c)
+	}
+	for _, c := range []Command{
+		with("id: p2\n", "id: p2\n  link_cap: 50Mbps\n  retention: 30d\n  time_zone: UTC\n  windows: ['12:00-13:00']\n"),
+		with("true", "true, uplink_cap: 1Gbps"), ApplyFleet{File: fleetFile(t, twoPeople+grid(3, 3))},
+	} {
+		new(*o).does("ann", c)
+	}
+}
+
+func TestTheStarterResumesOnlyFromHerOwnPause(t *testing.T) {
+	o := newOffice(t)
+	o.does("ann", start(t, "version: v2"))
+	o.does("ann", Pause{"v2"})
+	for by, objection := range map[string]Command{
+		"bob": Pause{"v2"}, "p1": Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}, "ann": Restore{},
+	} {
+		second := new(*o)
+		if second.does(by, objection); second.History[len(second.History)-1].By != by || second.Seq == o.Seq {
+			t.Errorf("the history lacks what %s did", by)
+		}
+		second.does("ann", Pause{"v2"})
+		second.mayNot("ann", Resume{Version: "v2"})
+	}
+	o.does("ann", Resume{Version: "v2"})
+}
+
+func TestANewcomersSecondTokenCountsAsHerOnceSheIsVouchedFor(t *testing.T) {
+	o := newOffice(t)
+	o.does("ann", token("carol", plan.Admin))
+	o.does("carol", token("laptop", plan.Operator))
+	o.does("bob", Vouch{"carol"})
+	o.does("carol", startOn(t, "v2", "p1"))
+	o.mayNot("laptop", Approve{"v2"})
+	o.mayNot("carol", Vouch{"laptop"})
+	o.does("ann", Approve{"v2"})
+}
+
+func TestAMergeDoesNotTurnTwoPeopleOff(t *testing.T) {
+	backup := commit(t, founded(t, grid(2, 1)), token("bob", plan.Admin))
+	cutOff := busy(t, backup, 1)
+	s := restoreOver(t, backup, commit(t, cutOff, ApplyFleet{File: fleetFile(t, twoPeople+grid(2, 1))}))
+	if !mergeFrom(t, s, cutOff, "p1").Fleet.Settings.TwoPeople {
+		t.Error("it is off")
+	}
+}
+
+func TestAnApprovalOfAFleetFileEndsWithItsToken(t *testing.T) {
+	o, off := newOffice(t), ApplyFleet{File: fleetFile(t, grid(2, 2))}
+	o.does("bob", ApproveFleet{off.File})
+	o.does("ann", RevokeToken{"bob"})
+	o.mayNot("ann", off)
+}
+
+func TestWithSignOnAnOperatorsTokenIsNoPerson(t *testing.T) {
+	o := newOffice(t)
+	o.does("ann", token("job", plan.Publisher))
+	o.does("dana@example.com", token("danas", plan.Operator))
+	o.does("dana@example.com", startOn(t, "v2", "p1"))
+	o.does("dana@example.com", publish("v3"))
+	off := fleetFile(t, grid(2, 2))
+	o.does("erik@example.com", ApproveFleet{off})
+	for _, c := range []struct {
+		by      string
+		command Command
+		allowed bool
+	}{
+		{"ann", Approve{"v2"}, false}, {"ann", Advance{"v2"}, false}, {"ann", Vouch{"danas"}, false},
+		{"ann", startOn(t, "v3", "p2"), false}, {"job", startOn(t, "v3", "p2"), false},
+		{"ann", ApproveFleet{off}, false}, {"ann", ApplyFleet{File: off}, false},
+		{"erik@example.com", Approve{"v2"}, true}, {"danas", startOn(t, "v3", "p2"), true},
+		{"ann", Pause{"v2"}, true}, {"ann", Rollback{Version: "v2"}, true},
+	} {
+		if _, _, err := o.Decide(Request{By: c.by, Time: o.now, Reason: "a reason", SignOn: true, Command: c.command}); (err == nil) != c.allowed {
+			t.Errorf("%s, %T: %v", c.by, c.command, err)
+		}
+	}
 }

@@ -1,0 +1,12 @@
+# A merge gave a held line another product's model
+
+**Found by.** A tester of the operator's tools, a model that had written none of the code.
+
+**How it showed.** A line had no good version left when HQ started on empty disks. The merge gave it its neighbours' model.
+
+**Cause.** The merge changed the roster as a fleet file does, in which every line without a version inherited one.
+
+**Fix.** A merge lets nothing inherit, and a line that has no version in the plant's plan stays so. While writing the test we found that the next
+fleet file did the same, so only a line that a file adds inherits now.
+
+**Test.** `TestAHeldLineGetsNoVersionFromAMergeOrALaterFleetFile`, which failed first.
