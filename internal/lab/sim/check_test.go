@@ -38,6 +38,8 @@ type witness struct {
 	// spoke is when the node made the newest report that has reached HQ, and showed the newest at which it ran each candidate.
 	spoke  time.Duration
 	showed map[plan.Version]time.Duration
+	// served has the versions that it has ever served.
+	served map[plan.Version]bool
 	// held is what it last reported to hold.
 	held []plan.Version
 	// failedAt is when it last went out of service through a fault.
@@ -59,6 +61,9 @@ type moment struct {
 func (o *witness) boot(n *node) {
 	o.loadedAt, o.newest, o.withdrawn, o.mayStop = map[plan.Version]time.Duration{}, nil, nil, false
 	o.told = nil
+	if o.served == nil {
+		o.served = map[plan.Version]bool{}
+	}
 	o.begin(n)
 }
 
@@ -154,6 +159,7 @@ func (n *node) check(before swap.Orders) {
 	n.checkVerdict(d)
 	if d.Version != was {
 		n.checkStart(d.Version, before)
+		n.witness.served[d.Version] = true
 	}
 }
 
@@ -222,7 +228,9 @@ func (n *node) checkStart(v plan.Version, before swap.Orders) {
 		return r.Since <= last.Since && !stopped(n.orders.Save.Memory.Memory, r.Version) && slices.Contains(n.witness.held, r.Version) &&
 			n.disk.has(n.witness.newest.Models[r.Version].Digest)
 	})
-	if isGood && (to.Since <= last.Since || !hasOlder) {
+	// A node may return to a good version that it has served, and has lost through a fault.
+	regained := before.Save.Memory.Lost.Version == v && n.witness.served[v]
+	if isGood && (to.Since <= last.Since || !hasOlder || regained) {
 		w.seen["fall-back"]++
 		return
 	}

@@ -145,10 +145,6 @@ func (n *Node) needsConfirmation() bool {
 	return !n.ready() || candidate || next.Version != ""
 }
 
-func (n *Node) agentHolds(v plan.Version) bool {
-	return slices.ContainsFunc(n.agents, func(a agent) bool { return slices.Contains(a.holds, v) })
-}
-
 // Sources returns the agents to download from, best first. Nodes differ in their first choice, to share the load.
 func (n *Node) Sources() []int {
 	order := make([]int, len(n.agents))

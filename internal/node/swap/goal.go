@@ -77,7 +77,7 @@ func (n *Node) leftFor(v plan.Version) bool {
 	if v == "" || n.turn.leftFor != v {
 		return false
 	}
-	if n.confirmed() && !n.resting(v) && (n.loadOrder().Version == v || n.before(n.turn.since+n.startPatience())) {
+	if (n.confirmed() || n.regains(v)) && !n.resting(v) && (n.loadOrder().Version == v || n.before(n.turn.since+n.startPatience())) {
 		return true
 	}
 	n.turn.leftFor = ""
@@ -178,7 +178,7 @@ func (n *Node) obstacle(g goal, held func(plan.Digest) bool) health.Cause {
 		return health.Loading
 	case n.resting(g.Version):
 		return health.LoadFailed
-	case g.why == forward && (!n.confirmed() || !n.synced() && !n.isLoading(g.Version)):
+	case g.why == forward && !n.regains(g.Version) && (!n.confirmed() || !n.synced() && !n.isLoading(g.Version)):
 		return health.Unconfirmed
 	}
 	return ""

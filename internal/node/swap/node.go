@@ -30,6 +30,9 @@ type Memory struct {
 	// ReplacedBefore has those that Replaced was compared with in its turn, newest first.
 	Replaced       plan.Version   `json:"replaced,omitempty"`
 	ReplacedBefore []plan.Version `json:"replaced_before,omitempty"`
+	// Lost is the good version that the node has fallen back from through a fault of its own, such as a crash. To return to
+	// it needs nobody's word, any more than to have stayed on it would.
+	Lost plan.Release `json:"lost,omitzero"`
 	// Judge is the last version that gave a verdict while it served.
 	Judge plan.Version `json:"judge,omitempty"`
 	// Works lists the plan's versions that have loaded here, and not failed since.

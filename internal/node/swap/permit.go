@@ -5,16 +5,22 @@ import "kestrel/internal/plan"
 // departure is one occasion on which the node has to leave its version. An operator's allow-stop names it, and so
 // cannot apply to a later one.
 type departure struct {
-	number    uint64
-	from      plan.Version
+	number uint64
+	from   plan.Version
+	// to is the release that a move forward is for. A fall-back may try several versions in turn.
+	to        plan.Release
 	why       motive
 	permitted bool
 }
 
-// noteDeparture begins a new departure whenever the serving version, or the reason to leave it, has changed.
+// noteDeparture begins a new departure whenever the serving version, the reason to leave it or the newer version has changed.
 func (n *Node) noteDeparture(g goal) {
-	if d := n.departure; d.from != n.serving || d.why != g.why {
-		n.departure = departure{number: d.number + 1, from: n.serving, why: g.why}
+	var to plan.Release
+	if g.why == forward {
+		to = plan.Release{Version: g.Version, Since: n.newestPlace(g.Version).Since}
+	}
+	if d := n.departure; d.from != n.serving || d.why != g.why || d.to != to {
+		n.departure = departure{number: d.number + 1, from: n.serving, to: to, why: g.why}
 	}
 }
 

@@ -19,3 +19,14 @@ func TestAnOperatorsWordAtAnAgentStartsANodeAtOnce(t *testing.T) {
 	s.hear(poll.Answer{View: view, Permit: s.node.awaits()}, nil)
 	s.serves("v1")
 }
+
+func TestAPermissionToStopCoversNoOtherVersion(t *testing.T) {
+	s := serving(t, oneSlot)
+	s.mate = &poll.Mate{}
+	s.rollOut("v2")
+	s.wait(poll.Window) // the link is cut, so the swap cannot begin
+	s.hear(poll.Answer{View: poll.View{Epoch: s.plan.Epoch}, Permit: s.node.awaits()}, nil)
+	s.rollOut("v3")
+	s.wait(askLater)
+	s.serves("v1")
+}

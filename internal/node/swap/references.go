@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 )
@@ -53,5 +52,5 @@ func (n *Node) scoresFirst(v plan.Version) bool {
 
 // OnlyNode reports whether the node's line has no other in service, so that to wait for a free mate would be to wait for ever.
 func (n *Node) OnlyNode() bool {
-	return !slices.ContainsFunc(n.fence().Roster().Nodes, func(mate fleet.Node) bool { return mate.ID != n.id && !mate.Maintenance })
+	return n.roster().Mates(n.id) == 0
 }

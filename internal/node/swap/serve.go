@@ -53,6 +53,10 @@ func (n *Node) next() (next plan.Release, shadow bool) {
 	c, onTrial := n.candidate()
 	// A node that is being sent back may have the candidate already, as an older good version.
 	arrived := onTrial && !c.Shadow && c.Version == current.Version
+	// The version that it has lost comes first. Without HQ it can take no other, even if that one has failed.
+	if lost := n.memory.Lost; n.regains(lost.Version) && lost.Since > current.Since && (!arrived && !n.failed(lost.Version) || !n.confirmed()) {
+		return f.Place(lost), false
+	}
 	for _, r := range good {
 		if r.Since > current.Since && !arrived && !n.failed(r.Version) && !n.failedOnMate(r.Version) && !n.provenWorse(r.Version) {
 			return r, false
@@ -65,6 +69,12 @@ func (n *Node) next() (next plan.Release, shadow bool) {
 		return good[0], false
 	}
 	return plan.Release{}, false
+}
+
+// regains reports whether the version is the one that the node has lost, and is still good.
+func (n *Node) regains(v plan.Version) bool {
+	f := n.fence()
+	return v != "" && v == n.memory.Lost.Version && f.IsGood(v) && f.Place(plan.Release{Version: v}).Since == n.memory.Lost.Since
 }
 
 // onCandidate reports whether the node serves its version as the line's candidate. A version that is rolled out again
@@ -114,6 +124,8 @@ func (n *Node) choose() {
 	switch {
 	case !shadow && n.notice == nil && slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version):
 		n.serve(next, n.replacing())
+	case n.notice == nil && n.regains(next.Version) && next.Since == n.memory.Lost.Since && n.isLoaded(next.Version) && n.canStamp(next.Version):
+		n.serve(next, n.replacing())
 	case n.fit():
 	case n.isLoaded(fallback.Version) && n.canStamp(fallback.Version) && (n.notice == nil || n.retire.asked || !f.MayStamp(n.serving)):
 		// Any other notice says that the newer plan allows none of the loaded versions, so the fallback is no improvement.
@@ -137,7 +149,19 @@ func (n *Node) serve(r plan.Release, replaced []plan.Version) {
 	}
 	if n.memory.Served != r || !slices.Equal(n.replaced(), replaced) {
 		n.changeFrom(n.now, n.memory.Served.Version)
+		n.noteLoss(r)
 		n.memory.Served = r
 		n.setReplaced(replaced)
+	}
+}
+
+// noteLoss keeps Memory.Lost up to date when the node is about to serve the release.
+func (n *Node) noteLoss(r plan.Release) {
+	f := n.fence()
+	switch left := f.Place(n.memory.Served); {
+	case r.Since >= max(left.Since, n.memory.Lost.Since):
+		n.memory.Lost = plan.Release{}
+	case slices.Contains(f.Good(), left) && left.Since > n.memory.Lost.Since:
+		n.memory.Lost = left
 	}
 }

@@ -51,8 +51,8 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 		n.turn.since = now
 		n.loadTimes[item.Version] = now - began
 		n.setWorks(item.Version, true)
-		if s := n.record(item.Version); s.Count > 0 && !s.Survived {
-			n.strike(item.Version, -s.Count, false) // those loads were cut short by something else
+		if n.strikes(item.Version) > 0 {
+			n.mend(item.Version)
 		}
 	case Failed:
 		delete(n.loadTimes, item.Version)

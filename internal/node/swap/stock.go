@@ -23,14 +23,18 @@ func (n *Node) takeStock(held func(plan.Digest) bool) {
 }
 
 func (n *Node) holdings() fence.Holdings {
-	return fence.Holdings{Served: n.memory.Served, Loaded: n.loaded(), Held: n.holds, Works: n.memory.Works, Failed: n.failures()}
+	h := fence.Holdings{Served: n.memory.Served, Loaded: n.loaded(), Held: n.holds, Works: n.memory.Works, Failed: n.failures()}
+	for _, a := range n.agents {
+		h.InPlant = append(h.InPlant, a.holds...)
+	}
+	return h
 }
 
 func (n *Node) lastKnownGood() plan.Release { return n.fence().LastKnownGood(n.holdings()) }
 
 // fallback returns the version that the node keeps ready in case r is rolled back, or "".
 func (n *Node) fallback(r plan.Release) plan.Version {
-	return n.fence().Fallback(r, n.holdings(), n.agentHolds).Version
+	return n.fence().Fallback(r, n.holdings()).Version
 }
 
 // downloads returns the most urgent model that is missing from the disk, and all those that belong there.

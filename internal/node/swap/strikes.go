@@ -16,6 +16,8 @@ type Strike struct {
 	Count int `json:"count"`
 	// Survived says that the node has seen the version fail, and so was not killed by it.
 	Survived bool `json:"survived,omitempty"`
+	// Mended is how many of Count came before the version last loaded. They only lengthen the rest after a further failure.
+	Mended int `json:"mended,omitempty"`
 }
 
 const (
@@ -27,16 +29,35 @@ const (
 
 // recallStrikes goes on from the disk's record at a boot.
 func (n *Node) recallStrikes() {
-	if served := n.memory.Served.Version; served != "" {
+	for _, s := range n.memory.Strikes {
+		if s.Survived && n.works(s.Version) {
+			n.mend(s.Version) // the first two releases did not
+		}
+	}
+	served := n.memory.Served.Version
+	if served != "" {
 		n.setWorks(served, true)
 	}
 	for i, s := range n.memory.Strikes {
+		// One load that was cut short does not take a node off its version.
+		if fresh := s.Count - s.Mended; !s.Survived && (fresh == 0 || fresh < failure && s.Version == served) {
+			continue
+		}
 		// The latest strike is last in the list, and failures keeps that order.
 		n.failedAt[s.Version] = n.now - time.Duration(len(n.memory.Strikes)-1-i)
-		if s.Count >= failure || s.Version != n.memory.Served.Version {
-			n.setWorks(s.Version, false)
-		}
+		n.setWorks(s.Version, false)
 	}
+}
+
+// mend notes that a version with strikes has loaded. Its loads that never ended were cut short by something else.
+func (n *Node) mend(v plan.Version) {
+	s := n.record(v)
+	if s.Survived {
+		s.Mended = s.Count
+	}
+	s.Count, s.Survived = s.Mended, false
+	n.setRecord(v, s)
+	delete(n.failedAt, v)
 }
 
 // works reports whether the version has loaded on this node, and not failed since.
@@ -87,9 +108,13 @@ func (n *Node) record(v plan.Version) Strike {
 
 func (n *Node) strike(v plan.Version, add int, survived bool) {
 	old := n.record(v)
+	n.setRecord(v, Strike{Release: n.newestPlace(v), Count: old.Count + add, Survived: old.Survived || survived, Mended: old.Mended})
+}
+
+func (n *Node) setRecord(v plan.Version, s Strike) {
 	n.memory.Strikes = slices.DeleteFunc(slices.Clone(n.memory.Strikes), func(s Strike) bool { return s.Version == v })
-	if count := old.Count + add; count > 0 {
-		n.memory.Strikes = append(n.memory.Strikes, Strike{Release: n.newestPlace(v), Count: count, Survived: old.Survived || survived})
+	if s.Count > 0 {
+		n.memory.Strikes = append(n.memory.Strikes, s)
 	}
 	n.changes++
 }

@@ -252,3 +252,73 @@ func TestACandidateThatIsAnOlderGoodVersionExpiresToo(t *testing.T) {
 	s.loads("v2")
 	s.serves("v2")
 }
+
+// bootCutOff starts the node anew, on the word of its agents alone.
+func (s *script) bootCutOff(inPlant ...plan.Version) {
+	s.node = New(s.now, self, 1, 2, s.disk)
+	s.step()
+	for agent := range 2 {
+		a := poll.Answer{View: poll.View{Epoch: s.plan.Epoch, Settled: true}, Copied: s.plan.Epoch, Holds: inPlant}
+		s.node.Answered(s.now, s.node.Poll(s.now, agent), a, nil)
+		s.step()
+	}
+}
+
+func TestAVersionThatHasLoadedAgainIsNotHeldAgainstAtLaterBoots(t *testing.T) {
+	s := onV2(t)
+	s.node.Crashed(s.now, "v2")
+	s.step()
+	s.wait(time.Minute)
+	s.confirm()
+	s.loads("v2")
+	s.confirm()
+	for range 3 {
+		s.bootCutOff()
+		s.loads("v2")
+		s.serves("v2")
+	}
+	s.node.Crashed(s.now, "v2")
+	s.step()
+	s.loads("v1")
+	s.wait(2*time.Minute - 1)
+	s.confirm()
+	s.loading("") // the earlier crash has doubled the rest
+	s.wait(1)
+	s.loading("v2")
+}
+
+func TestAStrikeThatAnEarlierReleaseKeptIsNotHeldAgainstAVersionThatWorks(t *testing.T) {
+	s := onV2(t)
+	s.disk.Strikes = []Strike{{Release: s.disk.Served, Count: failure, Survived: true}}
+	s.bootCutOff()
+	s.loading("v2")
+}
+
+func TestACutOffNodeReturnsToTheGoodVersionThatItLost(t *testing.T) {
+	s := onV2(t)
+	s.wait(s.plan.Settings.HealthMaxAge)
+	s.node.Lost("v2")
+	s.step()
+	s.serves("v1")
+	s.loads("v2")
+	s.serves("v2")
+
+	s.node.Lost("v2")
+	s.step()
+	s.hearOrder(plan.OperatorRollback, "v2")
+	s.loading("")
+	s.serves("v1")
+}
+
+func TestANodeWithNoModelFetchesOneThatItsPlantHas(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.lacks = []plan.Version{"v1", "v2"}
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Good = []plan.Release{{Version: "v2", Since: p.Epoch}, line.Good[0]}
+	})
+	s.confirm()
+	s.bootCutOff("v1")
+	if got := s.orders.Fetch.Version; got != "v1" {
+		t.Errorf("it fetches %q", got)
+	}
+}

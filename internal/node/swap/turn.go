@@ -83,7 +83,7 @@ func (n *Node) takeTurn(g goal, r request) health.Cause {
 		return health.ScoringReferences
 	}
 	// A disk that is behind would keep the load from beginning, with the node out of service.
-	if r.leave && g.why == forward && (!n.clearedByHQ(g.Version) || n.saved.Seq < n.changes) {
+	if r.leave && g.why == forward && (!n.clearedByHQ(g.Version) && !n.regains(g.Version) || n.saved.Seq < n.changes) {
 		n.giveWay()
 		return health.Unconfirmed
 	}

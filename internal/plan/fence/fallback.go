@@ -14,13 +14,15 @@ type Holdings struct {
 	Loaded, Held []plan.Version
 	// Works have loaded on it. Failed have not, and are in the order in which they last failed.
 	Works, Failed []plan.Version
+	// InPlant are on the disks of its site agents.
+	InPlant []plan.Version
 }
 
 // LastKnownGood returns the version to fall back to, which needs nobody's permission. It is zero if the line has no
 // good version left.
 //
 // It is a good version that the node has, and no newer than the one last served. Failing that, the node tries the line's
-// good versions in order, and starts again once all have failed.
+// good versions in order, those that its plant has first, and starts again once all have failed.
 func (f Fence) LastKnownGood(h Holdings) plan.Release {
 	good, served := f.Good(), f.Place(h.Served)
 	// A candidate may be an older good version too, and to stay on it would not be to give the candidate up.
@@ -33,7 +35,8 @@ func (f Fence) LastKnownGood(h Holdings) plan.Release {
 		return r
 	}
 	if len(untried) > 0 {
-		return untried[0]
+		// One that has yet to cross the link may never come.
+		return untried[max(0, slices.IndexFunc(untried, among(h.InPlant)))]
 	}
 	for _, v := range h.Failed {
 		if i := slices.IndexFunc(good, is(v)); i >= 0 {
@@ -45,13 +48,13 @@ func (f Fence) LastKnownGood(h Holdings) plan.Release {
 
 // Fallback returns the version to have ready in case r is rolled back: an older good one that the node has, or else the
 // newest that it can get and has not failed on. It is zero if there is none.
-func (f Fence) Fallback(r plan.Release, h Holdings, available func(plan.Version) bool) plan.Release {
+func (f Fence) Fallback(r plan.Release, h Holdings) plan.Release {
 	older := slices.DeleteFunc(notAfter(f.Good(), r.Since), is(r.Version))
 	if best, ok := h.best(older); ok {
 		return best
 	}
 	for _, r := range older {
-		if available(r.Version) && !slices.Contains(h.Failed, r.Version) {
+		if slices.Contains(h.InPlant, r.Version) && !slices.Contains(h.Failed, r.Version) {
 			return r
 		}
 	}
