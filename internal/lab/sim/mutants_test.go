@@ -35,7 +35,7 @@ var mutants = []mutant{
 	{"the answer to a dropped poll is not read", "node/swap/agents.go", "if q.Poll.Report.Seq != n.statement.Report.Seq {", "if false {"},
 	{"a line keeps its minimum", "node/swap/turn.go", " && cover >= settings.MinServing", ""},
 	{"a line has a cap on swaps", "node/swap/turn.go", " && c.leaving < max(settings.MaxUnavailable, n.swapsNeeded(g, c))", ""},
-	{"a node marks itself before it asks", "node/swap/mates.go", "Leaving: t.marked || ", "Leaving: "},
+	{"a node marks itself before it asks", "node/swap/mates.go", "t.marked || t.out", "t.out"},
 	{"silence counts as not serving", "node/swap/census.go", "n.countSilent(&c, node, earlier)", "c.staying++"},
 	{"the later mate gives way", "node/swap/census.go", " || earlier && m.Leaving && m.Serving", ""},
 	{"a report is as old as its beacon", "site/relay/link.go", "Beacon: r.Beacon, Counted: counted,", "Beacon: a.link.last.Beacon, Counted: a.link.last.Beacon,"},
