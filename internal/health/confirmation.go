@@ -21,6 +21,8 @@ type Confirmation struct {
 	Gap time.Duration `json:"gap,omitempty"`
 	// Groups says that the leader reads Report.Groups. One of release 1 would take grouped nodes for silent.
 	Groups bool `json:"groups,omitempty"`
+	// Witnessed is the start that HQ keeps for the plant.
+	Witnessed Start `json:"witnessed,omitzero"`
 	// WantPlan asks for the agent's newest plan, which is not in HQ's history. HQ must merge it before it issues another.
 	WantPlan bool `json:"want_plan,omitempty"`
 	// Withdrawn lists every version that HQ has rolled back, while it can give the plant no plan.

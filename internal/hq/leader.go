@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/hq/webhook"
@@ -35,8 +36,9 @@ type tenure struct {
 	ended <-chan struct{}
 	name  string
 	// urgent asks for a step at once.
-	urgent   chan struct{}
-	webhooks webhook.Dispatcher
+	urgent    chan struct{}
+	witnesses chan health.Witness
+	webhooks  webhook.Dispatcher
 
 	mu      sync.Mutex
 	tracker *tracker.Tracker
@@ -65,7 +67,7 @@ func (s *server) leading() (*tenure, <-chan struct{}) {
 		s.tenure = nil
 	case s.tenure == nil || s.tenure.ended != changed:
 		s.tenure = &tenure{
-			ended: changed, name: rand.Text()[:8], urgent: make(chan struct{}, 1),
+			ended: changed, name: rand.Text()[:8], urgent: make(chan struct{}, 1), witnesses: make(chan health.Witness, 16),
 			tracker: newTracker(clock.Now()), news: make(chan struct{}),
 		}
 	}
@@ -82,6 +84,7 @@ func (s *server) lead(ctx context.Context) error {
 		if t != nil {
 			helpers.Go(func() { s.dispatch(spell, t) })
 			helpers.Go(func() { s.saveQuality(spell, t) })
+			helpers.Go(func() { s.saveWitnesses(spell, t) })
 		}
 		for t != nil && spell.Err() == nil {
 			s.step(spell, t)

@@ -171,6 +171,7 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 	answer := t.tracker.Exchange(state, arrival, clock.Now())
 	answer.Nonce, answer.Groups = in.Nonce, true
 	answer.Gap = exchangeGap(state)
+	answer.Witnessed = s.hearWitness(t, arrival.Plant, in.Report.Agent.Witness)
 	if len(in.Report.Nodes)+len(in.Report.Groups)+len(in.Report.Tallies) > 0 {
 		t.reports++
 		close(t.news)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/quality"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/webhook"
@@ -26,7 +27,7 @@ const (
 	maxSettled = 2000
 )
 
-// entry is one entry of the log. It has a Change, a Settled, an Override, a Feed, a SignOut, a BackedUp or a Quality.
+// entry is one entry of the log. It has a Change, a Settled, an Override, a Feed, a SignOut, a BackedUp, a Quality or a Witness.
 type entry struct {
 	Format int `json:"format"`
 	// Seq and Epoch are those of the state that it was decided against, and the only one that it applies to.
@@ -41,6 +42,7 @@ type entry struct {
 	SignOut  *ui.Session     `json:"sign_out,omitempty"`
 	BackedUp time.Time       `json:"backed_up,omitzero"`
 	Quality  *quality.Update `json:"quality,omitempty"`
+	Witness  *health.Witness `json:"witness,omitempty"`
 }
 
 // settled is the answer to a request that changed nothing. It is committed like a change, because copies of the request
@@ -71,6 +73,7 @@ type snapshot struct {
 	Feeds    webhook.Feeds                 `json:"feeds,omitempty"`
 	SignOuts ui.SignOuts                   `json:"sign_outs,omitempty"`
 	BackedUp time.Time                     `json:"backed_up,omitzero"`
+	Starts   starts                        `json:"starts,omitempty"`
 }
 
 // committed is what the log has made so far. It is never modified.
@@ -81,6 +84,7 @@ type committed struct {
 	signOuts ui.SignOuts
 	// backedUp is when the last whole backup was taken.
 	backedUp time.Time
+	starts   starts
 	// signed caches the plants' plans at this epoch.
 	signed *sync.Map
 	// epochBegan is when this replica applied the epoch, by its own clock.
@@ -162,6 +166,8 @@ func (c *committed) apply(data []byte) (committed, error) {
 		next.signOuts = c.signOuts.With(*e.SignOut)
 	case !e.BackedUp.IsZero():
 		next.backedUp = e.BackedUp
+	case e.Witness != nil:
+		next.starts = c.starts.with(*e.Witness)
 	case e.Quality != nil:
 		next.State, err = c.WithQuality(*e.Quality)
 	case e.Override != nil:
@@ -189,7 +195,7 @@ func (m *machine) Snapshot() func() ([]byte, error) {
 }
 
 func (c *committed) encode() ([]byte, error) {
-	return json.Marshal(snapshot{logFormat, c.Stored(), c.settled, c.feeds, c.signOuts, c.backedUp})
+	return json.Marshal(snapshot{logFormat, c.Stored(), c.settled, c.feeds, c.signOuts, c.backedUp, c.starts})
 }
 
 // Restore implements replica.StateMachine.
@@ -209,6 +215,6 @@ func (m *machine) Restore(data []byte) error {
 	if own := m.state().Cluster; state.Cluster != own {
 		return fmt.Errorf("the data is that of cluster %s, and this replica belongs to %s", state.Cluster, own)
 	}
-	m.publish(committed{State: state, settled: snap.Settled, feeds: snap.Feeds, signOuts: snap.SignOuts, backedUp: snap.BackedUp, signed: &sync.Map{}})
+	m.publish(committed{State: state, settled: snap.Settled, feeds: snap.Feeds, signOuts: snap.SignOuts, backedUp: snap.BackedUp, starts: snap.Starts, signed: &sync.Map{}})
 	return nil
 }

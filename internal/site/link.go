@@ -150,12 +150,13 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 		headStart = leaderPatience + s.rules.RoundTrip()
 	})
 	e.Report.Agent.ClockUnix, e.Report.Agent.Build = time.Now().Unix(), health.Build(build.Version())
-	e.Report.Agent.Ledger = s.ledger.Status()
+	e.Report.Agent.Ledger, e.Report.Agent.Witness = s.ledger.Status(), s.ledger.Witness()
 
 	confirmation, leader, err := s.callLeader(ctx, leader, headStart, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders})
 	if err != nil {
 		return err
 	}
+	s.ledger.Witnessed(confirmation.Witnessed, confirmation.Epoch)
 	s.update(func(now time.Duration) {
 		s.leader = leader
 		s.rules.Confirmed(now, e, confirmation)

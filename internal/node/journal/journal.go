@@ -183,10 +183,10 @@ func (j *Journal) SetPlan(p *plan.Plan) {
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.epoch == 0 || len(p.Withdrawn) != j.withdrawn || p.Former[j.node] > j.epoch {
+	if j.epoch == 0 || len(p.Withdrawn)+len(p.Locals) != j.withdrawn || p.Former[j.node] > j.epoch {
 		j.news.raise() // so that the agents can tell which versions a gap may hide
 	}
-	j.epoch, j.withdrawn = p.Epoch, len(p.Withdrawn)
+	j.epoch, j.withdrawn = p.Epoch, len(p.Withdrawn)+len(p.Locals)
 	j.beaconDue, j.beaconPace = 0, min(idlePace, p.Settings.HealthMaxAge/8)
 }
 

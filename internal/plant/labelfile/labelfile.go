@@ -61,6 +61,8 @@ type File struct {
 	header  []string
 	body    table
 	columns map[Field]int
+	// alsoResults has the columns that have a result's name, whatever their values.
+	alsoResults []int
 	// hashed says that all values of the first column begin with #, which then marks no comment.
 	hashed bool
 	// first has the row that is sent for each part, and ahead one with each production line and each class.
@@ -72,8 +74,8 @@ type File struct {
 type key [11]byte
 
 type firstRow struct {
-	at                 int32
-	defective, classed bool
+	at      int32
+	classed bool
 }
 
 func keyOf(l part.Label) key {
@@ -147,7 +149,7 @@ func (f *File) check() (at int, _ error) {
 	var rounded rounding
 	var clash error
 	clashAt, rows := 0, 0
-	lines, classes := map[string]bool{}, map[string]bool{}
+	lines, classes, seen := map[string]bool{}, map[string]bool{}, results{}
 	for row, err := range f.all() {
 		if err != nil {
 			return row.At, err
@@ -158,13 +160,13 @@ func (f *File) check() (at int, _ error) {
 		if !row.asText {
 			rounded.add(row, repeated)
 		}
-		if repeated && earlier.defective != row.Defective && clash == nil {
-			clashAt, clash = row.At, fmt.Errorf("part %q has the opposite result on line %d of the file: keep one", row.Part, earlier.at)
+		if opposite := seen.add(row); opposite != 0 && clash == nil {
+			clashAt, clash = row.At, fmt.Errorf("part %q has the opposite result on line %d of the file: keep one", row.Part, opposite)
 		}
 		if repeated && (earlier.classed || row.Class == "") {
 			continue
 		}
-		f.first[k] = firstRow{int32(row.At), row.Defective, row.Class != ""}
+		f.first[k] = firstRow{int32(row.At), row.Class != ""}
 		newClass := row.Class != "" && !classes[row.Class] && len(classes) < maxClasses
 		if _, replaces := f.ahead[k]; replaces || newClass || !lines[row.Line] {
 			f.ahead[k], lines[row.Line], classes[row.Class] = row, true, true
@@ -258,13 +260,14 @@ func (f *File) read(cells []string) (row Row, err error) {
 		return row, err
 	}
 	plain := func(field Field) string { return f.plain(cells, field) }
-	var faults [5]error
+	var faults [6]error
 	row.Part, row.asText, faults[0] = readID(f.cell(cells, Part))
 	row.Line = cmp.Or(plain(Line), f.options.Line)
 	row.Judged, faults[1] = readJudged(plain(Judged))
 	row.Defective, faults[2] = readResult(f.header[f.columns[Result]], plain(Result))
 	row.Correction, faults[3] = readMark(Correction, plain(Correction), f.options.Correction)
 	row.SecondLook, faults[4] = readMark(SecondLook, plain(SecondLook), f.options.SecondLook)
+	faults[5] = f.checkOverruled(cells, row.Defective)
 	if row.Defective && plain(Class) != "-" {
 		row.Class = plain(Class)
 	}
@@ -272,7 +275,7 @@ func (f *File) read(cells []string) (row Row, err error) {
 }
 
 func readable(what, text string) error {
-	if utf8.ValidString(text) {
+	if !strings.ContainsRune(text, utf8.RuneError) { // which an invalid byte reads as
 		return nil
 	}
 	return fmt.Errorf("the %s %.40q is not UTF-8 text: %s", what, text, saveAsUTF8)

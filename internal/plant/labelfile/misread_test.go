@@ -22,17 +22,21 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		fmt.Fprintf(&rounded, "%d,1\n", id)
 	}
 	for name, c := range map[string]struct{ text, want string }{
-		"a review in Windows-1252":   {"Seriennummer;Ergebnis;Nachpr\xfcfung\nA;NOK;Pseudofehler\nB;NOK;best\xe4tigt\n", `f.csv:1: .* could each be the result.*CSV UTF-8`},
-		"a review in a DOS encoding": {"Seriennummer;Ergebnis;Nachpr\x81fung\nA;NOK;Pseudofehler\n", `f.csv:1: .* could each be the result`},
-		"a review and a hard space":  {"Serial;Result;Review\xa0\nA;NOK;false call\n", `f.csv:1: .* could each be the result`},
-		"a class in Windows-1252":    {"part;result;class\nA;NOK;Ri\xdf\n", `f.csv:2: the class .*CSV UTF-8`},
-		"rows above the header":      {"Audit\nknuckle-1,NOK\npart,result\nshaft-1,NOK\n", `f.csv:2: .*above the header`},
-		"the header last":            {"A,1\nB,0\npart,ok\n", `f.csv:1: .*above the header`},
-		"a row behind #":             {"date,part,result\n2026-03-02,A,NOK\n# 2026-03-02,B,OK\n", `f.csv:3: .*begins with #`},
-		"a numbered row behind #":    {"no,part,result\n1,A,NOK\n#2,B,OK\n", `f.csv:3: .*begins with #`},
-		"a part behind #":            {"part,result\nA,NOK\n# B,OK\n", `f.csv:3: .*begins with #`},
-		"another table below":        {"part,defective\nA,1\npart,good\nB,1\n", `f.csv:3: .*another header`},
-		"some ids rounded":           {"part,ok\n" + rounded.String(), `seems to have rounded`},
+		"a review in Windows-1252":    {"Seriennummer;Ergebnis;Nachpr\xfcfung\nA;NOK;Pseudofehler\nB;NOK;best\xe4tigt\n", `f.csv:1: .* could each be the result.*CSV UTF-8`},
+		"a review in a DOS encoding":  {"Seriennummer;Ergebnis;Nachpr\x81fung\nA;NOK;Pseudofehler\n", `f.csv:1: .* could each be the result`},
+		"a review and a hard space":   {"Serial;Result;Review\xa0\nA;NOK;false call\n", `f.csv:1: .* could each be the result`},
+		"a class in Windows-1252":     {"part;result;class\nA;NOK;Ri\xdf\n", `f.csv:2: the class .*CSV UTF-8`},
+		"rows above the header":       {"Audit\nknuckle-1,NOK\npart,result\nshaft-1,NOK\n", `f.csv:2: .*above the header`},
+		"the header last":             {"A,1\nB,0\npart,ok\n", `f.csv:1: .*above the header`},
+		"a row behind #":              {"date,part,result\n2026-03-02,A,NOK\n# 2026-03-02,B,OK\n", `f.csv:3: .*begins with #`},
+		"a numbered row behind #":     {"no,part,result\n1,A,NOK\n#2,B,OK\n", `f.csv:3: .*begins with #`},
+		"a part behind #":             {"part,result\nA,NOK\n# B,OK\n", `f.csv:3: .*begins with #`},
+		"another table below":         {"part,defective\nA,1\npart,good\nB,1\n", `f.csv:3: .*another header`},
+		"the inspector names defects": {"part,Result,Finding\nA,NOK,crack\nB,NOK,burr\nC,NOK,OK\n", `f.csv:4: .*"Finding".*--result-column`},
+		"a note of a false call":      {"part,Ergebnis,Notiz\nA,NOK,Riss\nB,NOK,Pseudofehler\n", `f.csv:3: .*"Notiz".*--result-column`},
+		"views with both results":     {"part,result,judged\nA,OK,2026-03-02 06:09:59\nA,NOK,2026-03-02 06:10:01\n", `f.csv:3: .*opposite result on line 2`},
+		"a line in two spellings":     {"part,line,result\nA,l01,OK\nA,L01,NOK\n", `f.csv:3: .*opposite result on line 2`},
+		"some ids rounded":            {"part,ok\n" + rounded.String(), `seems to have rounded`},
 	} {
 		if _, err := readAll(strings.NewReader(c.text), "l01"); err == nil || !regexp.MustCompile(c.want).MatchString(err.Error()) {
 			t.Errorf("%s: got %v", name, err)
@@ -48,6 +52,7 @@ func TestFilesThatOnlyLookOddGiveEveryLabel(t *testing.T) {
 		"CR CR LF":               "part,result,class\r\r\nA,NOK,crack\r\r\nB,OK,\r\r\n",
 		"numbers with #":         "ticket,part,result,class\n#1,A,NOK,crack\n,B,OK,\n",
 		"titles":                 "Audit,,\nInspector,Dana,late\n# C,OK,\npart,result,class\nA,NOK,crack\nB,OK,\n",
+		"findings that agree":    "part,result,class,finding\nA,NOK,crack,deep\nB,OK,,OK\n",
 		"the class comes later":  "part,result,class\nA,NOK,\nB,OK,\nA,NOK,crack\n",
 		"Windows-1252":           "Werkst\xfccknr;Pr\xfcfstatus;Fehlerklasse;Pr\xfcfer\nA;NOK;crack;M\xfcller\nB;OK;;\n",
 	} {

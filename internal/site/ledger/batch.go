@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -111,6 +112,10 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 	var in struct {
 		part.Label
 		Defective *bool `json:"defective"` // left out, it must not pass for a good part
+		// Other fields are ignored, but these would then change what the label means.
+		SecondLookInOneWord any `json:"secondLook"`
+		JudgedAt            any `json:"judged_at"`
+		JudgedAtInOneWord   any `json:"judgedAt"`
 	}
 	if err := json.Unmarshal(raw, &in); err != nil {
 		return part.Label{}, plainly(err)
@@ -120,6 +125,12 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 	label.Defective = in.Defective == nil || *in.Defective
 	if err := label.Check(); err != nil {
 		return part.Label{}, err
+	}
+	if strings.ContainsRune(label.Part+label.Class, utf8.RuneError) { // which is what JSON makes of such a byte
+		return part.Label{}, errors.New("the part id or the class is not UTF-8 text")
+	}
+	if in.SecondLookInOneWord != nil || in.JudgedAt != nil || in.JudgedAtInOneWord != nil {
+		return part.Label{}, errors.New(`the fields are called "second_look" and "judged"`)
 	}
 	if in.Defective == nil {
 		return part.Label{}, errors.New(`"defective" is missing`)

@@ -35,6 +35,8 @@ type history struct {
 	Expired map[plan.Version]part.Gap `json:"expired"`
 	// Gone has the boots that have left Dropped too, and that their node may still offer.
 	Gone map[fleet.NodeID][]uint64 `json:"gone,omitempty"`
+	// Missed has, by boot, the starts of nodes that HQ has named and that the records lack.
+	Missed map[uint64]missed `json:"missed,omitempty"`
 	// Released has the withdrawn versions whose passes need no longer be held.
 	Released map[plan.Version]Release `json:"releases"`
 	// Forgotten is an epoch up to which an agent of the first release could not vouch for every node, or zero.
@@ -84,7 +86,8 @@ func newHistory() *history {
 	return &history{
 		Versions: map[plan.Version]lifetime{}, Starts: map[uint64]time.Time{}, Departures: map[fleet.NodeID]departure{},
 		Dropped: coverage.Map{}, Expired: map[plan.Version]part.Gap{}, Released: map[plan.Version]Release{},
-		Gone: map[fleet.NodeID][]uint64{}, HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
+		Gone: map[fleet.NodeID][]uint64{}, Missed: map[uint64]missed{},
+		HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
 	}
 }
 
@@ -232,6 +235,11 @@ func (l *Ledger) learn(p *plan.Plan) {
 				l.state.service(v) // HQ waits for its counts, even if no plan that offered it has come here
 			}
 		}
+		// The epoch at which the plant decided will not do: a node that never got the order has that one too.
+		if p.Locals.Withdrawn(v) {
+			said.Withdrawn = p.Epoch
+			l.state.service(v)
+		}
 		news = h.noteVersion(v, said) || news
 	}
 	// No log has the epochs that bound the gaps so far. After a crash, a new version's trace would name those gaps.
@@ -280,6 +288,9 @@ func (l *Ledger) mergeHistory(other *history) {
 	}
 	for v, r := range other.Released {
 		l.noteRelease(v, r)
+	}
+	for _, m := range other.Missed {
+		l.noteMissed(m)
 	}
 	for node, gone := range h.Gone {
 		other.Dropped[node] = slices.DeleteFunc(other.Dropped[node], func(b *coverage.Boot) bool { return slices.Contains(gone, b.ID) })

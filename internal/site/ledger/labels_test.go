@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/rpc"
@@ -147,5 +148,20 @@ func TestAHugeListIsRefusedInLittleMemory(t *testing.T) {
 	})
 	if used := result.AllocedBytesPerOp(); used > 1<<20 {
 		t.Errorf("refusing it took %d bytes", used)
+	}
+}
+
+func TestALabelThatCannotMeanWhatItsSenderDidIsRefused(t *testing.T) {
+	p := &plan.Plan{Plant: "p01", Lines: []plan.Line{{Line: fleet.Line{ID: "p01/l01"}}}}
+	for fields, want := range map[string]string{
+		`"part":"Geh` + "\xe4" + `use-1"`:              "not UTF-8",
+		`"part":"A","class":"Ri` + "\xdf" + `"`:        "not UTF-8",
+		`"part":"A","secondLook":true`:                 `"second_look"`,
+		`"part":"A","judgedAt":"2026-03-02T06:00:30Z"`: `"judged"`,
+	} {
+		_, err := parseBatch([]byte(`{"labels":[{"line":"l01","defective":true,`+fields+`}]}`), p)
+		if rpc.StatusOf(err) != http.StatusBadRequest || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v", fields, err)
+		}
 	}
 }

@@ -77,6 +77,7 @@ type Ledger struct {
 	freshness       *freshness
 	evidence        evidence
 	alarms          *alarms
+	witness         witness
 	// neverCopied is the history's, for readers that do not take the turn.
 	neverCopied atomic.Bool
 	// backlogs and largeBatches each admit a few at a time.
@@ -301,6 +302,7 @@ func (l *Ledger) maintain(ctx context.Context) error {
 	p, limits := l.plan.Load(), l.limits()
 	l.age()
 	l.learn(p)
+	l.heedWitness(p)
 	l.noteHoles()
 	err := l.expire(limits)
 	l.updateStatus(p, limits)

@@ -74,6 +74,7 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 	err = l.withTurn(r.Context(), func() error {
 		p = l.plan.Load()
 		l.learn(p)
+		l.heedWitness(p)
 		// A mistyped name must not read as a version that passed nothing.
 		if _, known := l.history.Versions[t.Version]; !known && !t.OfPart() {
 			return rpc.Errorf(http.StatusNotFound, "plant %s knows of no version %s", p.Plant, t.Version)

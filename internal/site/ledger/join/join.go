@@ -17,7 +17,7 @@ import (
 
 const (
 	// Rest is how long an id must go unused before it names a new part, and how far out a label's time may be.
-	Rest = 10 * time.Minute
+	Rest = part.Rest
 	// maxViews is more than any part has. An id with more verdicts is naming one part after another.
 	maxViews = 64
 	// maxLabels bounds the labels of one part, and maxWaiting those of one id whose parts are not known.
