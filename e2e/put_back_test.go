@@ -9,8 +9,8 @@ import (
 
 // A node's two folders and both agents all go back to an orderly stop, so only HQ can know that the plant has run since.
 func TestAPlantThatIsPutBackFromImagesNamesTheGap(t *testing.T) {
-	r := up(t, setup{fleet: onePlant})
-	machines := []string{"p01/l01/n1", "p01/l01/n2", "p01/site/1", "p01/site/2"}
+	r := up(t, setup{fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: 1}, {id: l02, nodes: 1}]}\n"})
+	machines := []string{"p01/l01/n1", "p01/l02/n1", "p01/site/1", "p01/site/2"}
 	defer r.allowStall("p01")()
 	restart := func(whileOff func(home, image string), images string) {
 		for _, name := range machines {
