@@ -1,0 +1,16 @@
+# A version that passed every part was never withdrawn
+
+**Found by.** A tester of the plants' data and the gate, a model that had written none of the code.
+
+**How it showed.** With 0.15% defects and 1% false rejects, such a version was still good after a simulated week.
+
+**Cause.** It rejects nothing, so nothing measured the wrong labels, and the allowance took its cap: 20% of the false rejects that it had dropped. That was more
+than all defects.
+
+**Fix.** The cap is 0.36% with second looks. Without them it is 6% in a window that loses over half of the defects, and nothing once a line or plant has lately
+caught under 2% of them. Where only the allowance stands in the way of a proof, status lists the line and asks for second looks.
+
+**Test.** `TestFalseRejectsExcuseNoBlindVersion`, which fails without any one of the three, and `TestALossThatWrongLabelsCouldExplainIsNamed`.
+
+**Cost.** There is less room for two inspectors who err alike. A line with no defects for hours, on which the version rejects nothing and labels are wrong,
+looks blind. Without second looks a partial fall still takes hours.

@@ -1,0 +1,14 @@
+# `min_recall` passed a version that was under it
+
+**Found by.** A reader of the manual and the journal, and a tester who then ran what it listed. Both were models that had written none of the code.
+
+**How it showed.** A version with a recall of 80% passed `min_recall: 0.95` on a split line.
+
+**Cause.** The halves stood in for the audits, because one-slot fleets had to set `min_recall` and their audits seldom decide.
+
+**Fix.** A split line can be a canary without `min_recall`. If the file sets it, audits must prove it. A wave with only split lines must rule out three times
+`max_recall_drop`, where it used to take its limit from `min_recall`.
+
+**Test.** `TestDecide`. It was written with the fix, and not run without it; the tester's script was the failing case.
+
+**Cost.** A one-slot fleet that keeps `min_recall` in its file now waits for audits.
