@@ -14,3 +14,6 @@ caught under 2% of them. Where only the allowance stands in the way of a proof, 
 
 **Cost.** There is less room for two inspectors who err alike. A line with no defects for hours, on which the version rejects nothing and labels are wrong,
 looks blind. Without second looks a partial fall still takes hours.
+
+**Tried and dropped.** Asking for 50 recent defects before a plant counts as blind failed the tester's case on real processes: the cap on `reinspect` left 17
+of 100 that count. A plant needs 10 (`TestHQProvesAPlantBlindOnFewDefects`), and a line 50.

@@ -291,3 +291,13 @@ func TestDefectsThatComeFirstDecideNothingOnASplitLine(t *testing.T) {
 		t.Errorf("a model that catches a fifth passes on %+v", sums.Split)
 	}
 }
+
+// The cap on reinspect leaves a blind version few labels that count, and HQ's limit is the lowest.
+func TestHQProvesAPlantBlindOnFewDefects(t *testing.T) {
+	var hq FleetWatch
+	hq.Look(RecallByClass(), 0)
+	tally := newLine(&Watch{}, "p01/l01").shift(lot{17, lostDefect}, lot{173, droppedReject}, lot{20000, cleanPass})
+	if d := hq.Look(RecallByClass(&tally), time.Minute); d.Outcome != RollBack {
+		t.Errorf("got %+v", tally.Sums.Recall)
+	}
+}

@@ -11,6 +11,9 @@ import (
 // explain that, since it would still catch the true defects.
 const nextToNothing = 0.02
 
+// So many recent defects show that a line or a plant is blind. One line may well go a while without a true one.
+const lineBlindFrom, plantBlindFrom = 50, 10
+
 // progress is where a plant's windows so far have left its detectors. A late label changes an old window, so each
 // window keeps the progress after it, and the detectors run again from there.
 type progress struct {
@@ -26,6 +29,7 @@ type scopeProgress struct {
 	Wrong wrongLabels
 	// Defects counts the recent labelled defects, and Caught those of them that the candidate rejected.
 	Defects, Caught float64
+	Blind           bool
 	Detector        detector
 }
 
@@ -44,16 +48,17 @@ func (l *lineProgress) usualViews() int {
 // step fills in what wrong labels could explain of a window's loss, and shows the window to the detector.
 func (p *scopeProgress) step(recall, rise *health.Balance, looks bool, l level) {
 	recall.Wrong = p.Wrong.explain(recall, rise, looks)
-	if p.Defects > 0 && p.Caught+1 <= nextToNothing*p.Defects {
+	if p.Blind {
 		recall.Wrong = min(0, recall.Wrong)
 	}
 	p.Detector.step(*recall, windowLength, l)
 }
 
 // noteCatches takes a window of a line or of the plant. A class has no such counts, since all of its labels may be wrong ones.
-func (p *scopeProgress) noteCatches(recall *health.Balance) {
+func (p *scopeProgress) noteCatches(recall *health.Balance, enough float64) {
 	p.Defects = fade*p.Defects + recall.Base
 	p.Caught = fade*p.Caught + recall.Base - recall.Against
+	p.Blind = p.Defects >= enough && p.Caught <= nextToNothing*p.Defects
 }
 
 // advance works out the window's sums, and the progress after it.
@@ -86,7 +91,7 @@ func (w *window) advance(before *progress, t *terms) {
 		l.sums = s.sums(w.classes)
 		line.Habits.learn(l)
 		if l.compared() {
-			line.Own.noteCatches(&l.sums.Recall)
+			line.Own.noteCatches(&l.sums.Recall, lineBlindFrom)
 			line.Own.step(&l.sums.Recall, &l.sums.Rise, p.Looks, lineLevel.allowing(t.AllowedLoss))
 		}
 		w.sums.Add(&l.sums, 1)
@@ -94,7 +99,7 @@ func (w *window) advance(before *progress, t *terms) {
 	if w.sums == (health.Sums{}) {
 		return
 	}
-	p.Plant.noteCatches(&w.sums.Recall)
+	p.Plant.noteCatches(&w.sums.Recall, plantBlindFrom)
 	p.Plant.step(&w.sums.Recall, &w.sums.Rise, p.Looks, plantLevel.allowing(t.AllowedLoss))
 
 	for name := range p.Classes {
