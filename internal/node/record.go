@@ -1,8 +1,10 @@
 package node
 
 import (
+	"errors"
 	"time"
 
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/plant/part"
 )
 
@@ -47,10 +49,10 @@ func (j *job) fullRecord() (part.Record, bool) {
 }
 
 // failure counts a part without a verdict against the version on trial, if that alone failed on it. A frame that the
-// incumbent cannot score either is the station's fault.
+// incumbent cannot score either is the station's fault, and so is one that does not decode, if no other version could be asked.
 func (j *job) failure() (part.Record, bool) {
 	d := j.duty
-	if d.Newer != d.Version || j.first.err == nil || j.repeated {
+	if d.Newer != d.Version || j.first.err == nil || j.repeated || len(j.opinions) == 1 && errors.Is(j.first.err, runtime.ErrDamagedFrame) {
 		return part.Record{}, false
 	}
 	for _, o := range j.opinions[1:] {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
@@ -38,7 +39,8 @@ func TestRecordSaysWhatEachVersionDid(t *testing.T) {
 		"kept back": {keptBack, []*opinion{said("v1", 90, nil)}, part.Record{Version: "v1", Rollout: 5, IncumbentLate: true}},
 		"fails alone": {swap.Duty{Version: "v2", Newer: "v2", Rollout: 5}, []*opinion{said("v2", 1, failure)},
 			part.Record{Other: "v2", Candidate: part.OtherSide, Rollout: 5, Failed: true}},
-		"both fail": {serves, []*opinion{said("v2", 1, failure), said("v1", 1, failure)}, part.Record{}},
+		"a damaged frame": {swap.Duty{Version: "v2", Newer: "v2", Rollout: 5}, []*opinion{said("v2", 1, runtime.ErrDamagedFrame)}, part.Record{}},
+		"both fail":       {serves, []*opinion{said("v2", 1, failure), said("v1", 1, failure)}, part.Record{}},
 	} {
 		j := &job{duty: c.duty, opinions: c.opinions, first: c.opinions[0], record: part.Record{Version: c.want.Version}}
 		j.duty.Deadline, j.given = 80*time.Millisecond, j.opinionOf(c.want.Version)
