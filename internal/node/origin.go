@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -24,7 +23,7 @@ const (
 	homeFile   = "home.json"
 	homeFormat = 1
 	// everyEpoch is a copy's epoch until it has caught up. Any reader of JSON keeps it exact.
-	everyEpoch = plan.Epoch(math.MaxUint32)
+	everyEpoch = plan.Epoch(1<<53 - 1)
 )
 
 // home is where a key is in use.

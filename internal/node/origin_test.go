@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"kestrel/internal/plan"
 )
@@ -23,7 +24,10 @@ func TestKeyRemembersThatItCameFromAnotherMachine(t *testing.T) {
 	boot(0, "key", "a", "b")
 	boot(0, "key", "b")
 
-	boot(everyEpoch, "key", "c")
+	// A recovery of HQ leaps to the time in milliseconds.
+	if unsettled := boot(everyEpoch, "key", "c").epoch(); unsettled < plan.Epoch(time.Now().UnixMilli()) {
+		t.Errorf("a copy that has yet to catch up may confirm the rollback of a version after epoch %d", unsettled)
+	}
 	boot(everyEpoch, "key", "c").settle(7)
 	boot(7, "key", "c")
 	boot(0, "new key", "c")

@@ -93,6 +93,14 @@ var coverScenarios = map[string]func(s *shop){
 		}
 		s.awaitServing("v1", 2*time.Minute)
 	},
+	"a line that was held for long keeps its cap when it gets a version": func(s *shop) {
+		s.open(1, 1, 1, 1, 1)
+		s.must(rollout.Rollback{Version: "v1", WithoutFallback: true})
+		s.runFor(10 * time.Minute)
+		v0 := s.publish(loads)
+		s.must(rollout.Rollback{Version: "v1", To: v0})
+		s.awaitServing(v0, time.Minute)
+	},
 	"an idle line keeps a node on the old version": func(s *shop) {
 		s.open(1, 1, 1, 1)
 		s.idle = true

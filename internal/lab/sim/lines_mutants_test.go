@@ -44,6 +44,7 @@ var lineMutants = []mutant{
 	{"a silent mate that was leaving counts as out", "node/swap/census.go", "case last.Leaving &&", "case false &&"},
 	{"the last node outstays its deadline while parts arrive", "node/swap/quit.go", " && !n.lineRuns()", ""},
 	{"no swap relies on a node that is told to stop", "plant/poll/mate.go", " && !m.Quitting", ""},
+	{"a rollback's time runs only once there is a version to go to", "node/swap/node.go", " && goal.why != stranded", ""},
 	{"an agent always sends the plan", "site/relay/earlier.go", "s.Format != 0 || ", ""},
 	{"a rollback withdraws twins", "hq/rollout/twins.go", "range without(d.twins(v), d.IsWithdrawn) {", "range d.twins(v)[:0] {"},
 }

@@ -132,7 +132,7 @@ func (n *Node) wouldRiskLine(g goal) bool {
 func (n *Node) stuck(g goal, held func(plan.Digest) bool) bool {
 	self, _ := n.fence().Node(n.id)
 	// A download to a disk that hangs reports no trouble.
-	hung := !held(g.Model.Digest) && n.saved.Seq < n.tookSeq && !n.before(n.took+diskPatience)
+	hung := !held(g.Model.Digest) && n.diskHangs()
 	return hung || n.trouble(g, held) != "" || !self.OneSlot && (n.failed(g.Version) || n.deadly(g.Version))
 }
 

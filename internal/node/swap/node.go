@@ -84,7 +84,7 @@ type Node struct {
 	// switched is when the node took up its version, returned when it came into service, and rollbackBegan when it
 	// heard that the version was rolled back.
 	switched, returned, rollbackBegan time.Duration
-	// inRollback says that it had heard so by the last Step.
+	// inRollback says that it had heard so by the last Step, and had a version to go to.
 	inRollback bool
 	loadTimes  map[plan.Version]time.Duration
 	slots      []plan.Item
@@ -161,8 +161,8 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	if !n.inRollback {
 		n.rollbackBegan = now
 	}
-	n.inRollback = n.rolledBack()
 	goal := n.goal(held)
+	n.inRollback = n.rolledBack() && goal.why != stranded
 	if n.keepFallback(goal, held) {
 		return n.Step(now, held)
 	}
@@ -262,7 +262,7 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Refused, cause, g.Version
 	case cause == health.Downloading && fetch.Trouble == health.DiskFull && g.why == forward:
 		return health.Refused, health.DiskFull, g.Version
-	case n.diskFailed:
+	case n.diskFailed || n.diskHangs():
 		return health.Pending, health.DiskFull, ""
 	case !n.synced() && n.onDisk() && g.why != backward:
 		return health.Pending, health.NoCopy, ""

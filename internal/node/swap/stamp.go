@@ -117,6 +117,9 @@ func (n *Node) highest() plan.Epoch { return max(n.memory.Epoch(), n.waiting.Epo
 // onDisk reports whether the plan in force, or a later one, is on disk.
 func (n *Node) onDisk() bool { return n.saved.Memory.Epoch() >= n.memory.Epoch() }
 
+// diskHangs reports whether the newest plan or order has waited too long for the disk.
+func (n *Node) diskHangs() bool { return n.saved.Seq < n.tookSeq && !n.before(n.took+diskPatience) }
+
 // savedEpoch is the epoch that the node reports.
 func (n *Node) savedEpoch() plan.Epoch {
 	return max(min(n.saved.Memory.Epoch(), n.memory.Epoch()), n.epoch())

@@ -152,7 +152,7 @@ func (n *Node) hailFellows() {
 func (n *Node) Fellow() poll.Fellow {
 	return poll.Fellow{
 		ID: n.id, Nonce: n.boot, Epoch: n.highest(), Saved: n.saved.Memory.Epoch(),
-		DiskFailed: n.diskFailed || n.saved.Seq < n.tookSeq && n.now >= n.took+diskPatience,
+		DiskFailed: n.diskFailed || n.diskHangs(),
 		Plan:       n.toSave().Signed, Orders: n.memory.Orders,
 	}
 }

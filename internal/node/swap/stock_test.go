@@ -83,6 +83,7 @@ func TestNodeWhoseDiskHangsLeavesAWithdrawnVersion(t *testing.T) {
 	s.serves("v1")
 	s.wait(diskPatience)
 	s.serves("")
+	s.reports(health.DiskFull)
 	if s.node.Mate().Leaving {
 		t.Error("it holds up its mates' swaps")
 	}

@@ -17,6 +17,8 @@ type stock struct {
 	fetch   health.Fetch
 	pulling bool
 	diskLow bool
+	// failingSince is since when no source has given a byte, or zero.
+	failingSince time.Duration
 	// wanted is as of these changes to the agent's memory.
 	wanted  []plan.Version
 	changes uint64
@@ -179,6 +181,11 @@ func (a *Agent) Sources(now time.Duration) Sources {
 	ahead := func(holds []plan.Version, f health.Fetch) bool {
 		return slices.Contains(holds, mine.Version) || f.Version == mine.Version && f.Have > mine.Have
 	}
+	if mine.Trouble != health.SourceFailing {
+		a.stock.failingSince = 0
+	} else if a.stock.failingSince == 0 {
+		a.stock.failingSince = now
+	}
 	s := Sources{HQ: true}
 	for _, number := range sortedKeys(a.peers) {
 		p := a.peers[number]
@@ -215,7 +222,7 @@ func (a *Agent) yieldsTo(now time.Duration, number int) bool {
 	case slices.Contains(p.said.Holds, mine.Version):
 		// If the two cannot exchange bytes although they hear each other, HQ is the way round. It stays open once it works,
 		// which ends the trouble. The other agent still comes first.
-		return mine.Trouble != health.SourceFailing && !a.stock.pulling
+		return !a.stock.pulling && (mine.Trouble != health.SourceFailing || a.canWait(now))
 	case p.said.Fetch.Trouble != "" || !p.said.Connected && !p.said.Pulling:
 		return false
 	case p.said.Fetch.Version == "" && p.said.Epoch >= a.memory.Epoch():
@@ -230,6 +237,13 @@ func (a *Agent) yieldsTo(now time.Duration, number int) bool {
 		return p.said.Pulling
 	}
 	return number < a.number
+}
+
+// canWait reports whether the download should sit out the other agent's trouble, which is mostly a disk that stalls for
+// a moment. A good version does not, since a rollback may be waiting for it.
+func (a *Agent) canWait(now time.Duration) bool {
+	needed := slices.ContainsFunc(a.lines(), func(f fence.Fence) bool { return f.IsGood(a.stock.fetch.Version) })
+	return !needed && now-a.stock.failingSince < peerStall
 }
 
 // Fetch returns the download in progress.

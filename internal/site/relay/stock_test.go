@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/knownissue"
 )
 
 // lacking returns the second agent of a plant, which needs v1.
@@ -92,4 +93,47 @@ func TestAnAgentKeepsAModelThatMayComeBack(t *testing.T) {
 			t.Errorf("%s: the agent keeps %v", name, keep)
 		}
 	}
+}
+
+// lackingCandidate returns an agent that needs the candidate v2.
+func lackingCandidate(number int) *Agent {
+	a := New(0, number, 2, 1, Memory{})
+	a.Take(0, &plan.Plan{
+		Epoch: 1, Models: map[plan.Version]plan.Model{"v2": {Size: 1000}}, Lines: []plan.Line{{Candidate: &plan.Candidate{Release: plan.Release{Version: "v2"}}}},
+	}, &plan.Signed{})
+	a.TakeStock(func(plan.Digest) bool { return false })
+	return a
+}
+
+func TestAShortStallAtTheOtherAgentSendsNoCandidateOverTheLinkAgain(t *testing.T) {
+	a := lackingCandidate(2)
+	for _, step := range []struct {
+		now     time.Duration
+		trouble health.Cause
+		hq      bool
+	}{
+		{time.Second, health.SourceFailing, false},
+		{10 * time.Second, "", false},
+		{time.Minute, health.SourceFailing, false},
+		{time.Minute + peerStall, health.SourceFailing, true},
+	} {
+		a.HearPeer(step.now, 1, poll.Peer{Boot: 1, Epoch: 1, Holds: []plan.Version{"v2"}, Connected: true})
+		a.Fetching(health.Fetch{Version: "v2", Trouble: step.trouble})
+		if hq := a.Sources(step.now).HQ; hq != step.hq {
+			t.Errorf("at %+v, HQ as a source is %v", step, hq)
+		}
+	}
+}
+
+func TestAgentsThatDoNotHearEachOtherFetchAModelOnce(t *testing.T) {
+	pulling := 0
+	for number := 1; number <= 2; number++ {
+		if lackingCandidate(number).Sources(peerSilence).HQ {
+			pulling++
+		}
+	}
+	if pulling == 0 {
+		t.Fatal("neither agent fetches the model")
+	}
+	knownissue.Expect(t, pulling == 1, "%d agents fetch it from HQ", pulling)
 }

@@ -1,0 +1,17 @@
+# What a line cannot do
+
+We went through the faults of nodes and lines for which testers, who were models, saw no fix. One argument fell: a node cannot tell a restart from a
+shutdown, but it can tell [whether parts arrive](bug-last-node-quits-with-no-mate-back.md). These stand.
+
+| Fault | Why |
+|---|---|
+| A node on an old disk goes to a lower epoch if no machine with the newer plan answers in 10 s | It sees just what a sound node with a dead neighbour sees. One promise needs it to wait, and another to serve |
+| A line's only one-slot node stays on a withdrawn version | It has room for one model, and the line must keep a serving node. It marks its verdicts |
+| A plant's only running node takes no new version | Its epoch would be on one node's disk, and could fall with that disk |
+| As many different crashing frames as a line has nodes take them all | Nothing shows that a frame crashes a model until it has, and the last node must take new parts |
+| A frame that kills the whole node goes from mate to mate | A dead node warns nobody. To announce every part beforehand would cost each a round trip |
+| A pause that also stops the boot clock lengthens a candidate's life | No clock of the machine saw the pause. The next answer of an agent ends it, if there is one |
+
+One more is of our own making. The last one-slot node on the old version goes ahead once it has had ten parts and its mates none, or a station that
+always asks it first would hold the rollout for ever. It could instead send a part on with 503, to try the mate. We did not build that: it risks that
+part, and a station that knows only one node would lose them all.
