@@ -41,7 +41,7 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 	host := s.vouchFor(claim)
 	a := rollout.Applicant{
 		Name: claim.Name.ID, Role: claim.Name.Role.JoinRole(), Key: claim.Key, Token: pki.HashToken(in.Token), Certified: claim.Certified,
-		Host: host, Loopback: loopback(host),
+		Bar: claim.Bar, Host: host, Loopback: loopback(host),
 	}
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
@@ -69,6 +69,7 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 	if m.Key != a.Key {
 		return pki.Grant{}, errNotLeader // a restore has come in between
 	}
+	claim.Bar = max(claim.Bar, state.Barred[a.Name])
 	switch claim.Hosts = nil; {
 	case claim.Name.Role == pki.Node:
 		claim.Hosts = []string{pki.NodeHost}

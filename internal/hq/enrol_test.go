@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
@@ -153,5 +154,46 @@ func TestAnAgentsHostIsFixedAtEnrolmentAndIsNoOtherPlants(t *testing.T) {
 	history := string(must(json.Marshal(must(c.admin.History(t.Context(), api.HistoryQuery{})))))
 	if !strings.Contains(history, "for the host site.example") || !strings.Contains(history, "which p01/site/1 has") {
 		t.Errorf("the history says %s", history)
+	}
+}
+
+func TestAMachineThatEnrolledSinceTheBackupCanBeRevoked(t *testing.T) {
+	c, ctx, name := newFleet(t), t.Context(), pki.NodeName("p01/l01/n1")
+	enrol := func(token string) (*pki.Identity, error) {
+		dir := t.TempDir()
+		application := must(pki.Apply(must(pki.OwnKey(dir, name)), name, nil))
+		grant, err := c.submit(c.agent("p01").http, rpc.Enrolment{Application: application, Token: token})
+		if err != nil {
+			return nil, err
+		}
+		must(0, pki.Install(dir, grant))
+		return pki.Load(dir)
+	}
+	oldToken := c.joinToken()
+	backup := c.backup()
+	stolen := must(enrol(oldToken))
+	c.wipe(1, 2, 3)
+	c.start(1, 2, 3)
+	c.leader()
+	must(c.restore(backup, false))
+	leader, _, _ := c.leader()
+	must(c.admin.RevokeMachines(ctx, []string{name.ID}, api.Options{Reason: "stolen"}))
+
+	_, err := c.submit(c.agent("p01").http, rpc.Enrolment{Application: must(stolen.Reapply(nil))})
+	c.wantRefusal(err, http.StatusForbidden, "revoked")
+	c.wantRefusal(second(enrol(oldToken)), http.StatusForbidden, "make a new one")
+	token, _, err := c.admin.CreateJoinToken(ctx, "later", plan.JoinNode, "p01", time.Hour, api.Options{})
+	replacement := must(enrol(must(token, err)))
+
+	a := c.agent("p01")
+	a.catchUp(leader)
+	a.identity.Bar(a.plan.Barred)
+	spare := must(a.identity.Sponsor(replacement.Claim()))
+	for cert, trusted := range map[*x509.Certificate]bool{stolen.Certificate(): false, replacement.Certificate(): true, must(x509.ParseCertificate(spare.Certificate)): true} {
+		call, end := a.identity.WhileTrusted(ctx, &tls.ConnectionState{PeerCertificates: []*x509.Certificate{cert}})
+		if (call.Err() == nil) != trusted {
+			t.Errorf("%s from %s: %v", cert.Subject, cert.Issuer, call.Err())
+		}
+		end()
 	}
 }

@@ -2,7 +2,6 @@ package hq
 
 import (
 	"crypto/x509"
-	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -13,22 +12,6 @@ import (
 	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
-
-func TestAMachineThatEnrolledSinceTheBackupCanBeRevoked(t *testing.T) {
-	c := newFleet(t)
-	backup := c.backup()
-	must(c.apply(c.agent("p01").http, pki.NodeName("p01/l01/n1"), c.joinToken()))
-	c.wipe(1, 2, 3)
-	c.start(1, 2, 3)
-	c.leader()
-	must(c.restore(backup, false))
-	c.leader()
-	_, err := c.admin.RevokeMachines(t.Context(), []string{"p01/l01/n1"}, api.Options{Reason: "stolen"})
-	if err != nil {
-		c.wantRefusal(err, http.StatusBadRequest, "has enrolled as")
-	}
-	knownissue.Expect(t, err == nil, "machine revoke gave %v", err)
-}
 
 func TestAJoinTokenBuysNoCertificateForAHostOfItsHoldersChoice(t *testing.T) {
 	c, name := newFleet(t), pki.AgentName("p01", 1)

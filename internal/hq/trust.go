@@ -72,6 +72,7 @@ func (s *server) keepTrust(ctx context.Context) error {
 }
 
 func (s *server) noteTrust(now *committed) {
+	s.identity.Bar(now.Barred)
 	s.identity.Revoke(slices.Collect(maps.Keys(now.Revoked))...)
 	if err := errors.Join(s.identity.SaveTrust(), s.endings.note(now)); err != nil {
 		slog.Error("cannot save the revocations in the identity folder", "error", err)

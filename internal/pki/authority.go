@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -125,5 +126,8 @@ func (c Claim) template(until time.Time) *x509.Certificate {
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 	template.DNSNames, template.IPAddresses = splitHosts(c.Hosts)
+	if c.Bar > 0 {
+		template.Subject.SerialNumber = strconv.FormatUint(uint64(c.Bar), 10)
+	}
 	return template
 }

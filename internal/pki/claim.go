@@ -33,7 +33,9 @@ type Claim struct {
 	Key   plan.KeyID
 	// Certified says that this cluster has given the name to the key before.
 	Certified bool
-	key       crypto.PublicKey
+	// Bar is the epoch of the last bar on the name that the key has passed.
+	Bar plan.Epoch
+	key crypto.PublicKey
 }
 
 // Apply returns the application of a machine that has no certificate.
@@ -82,7 +84,7 @@ func examine(ca *x509.Certificate, application Application) (Claim, error) {
 	held, unreadable := x509.ParseCertificate(application.Held)
 	claim := Claim{Name: name, Hosts: joinHosts(request.DNSNames, request.IPAddresses), Key: keyID(info), key: key}
 	if unreadable == nil && binds(held, name, key) && held.CheckSignatureFrom(ca) == nil {
-		claim.Certified, claim.Hosts = true, joinHosts(held.DNSNames, held.IPAddresses)
+		claim.Certified, claim.Hosts, claim.Bar = true, joinHosts(held.DNSNames, held.IPAddresses), barOf(held)
 	}
 	return claim, nil
 }

@@ -28,6 +28,7 @@ type trust struct {
 	mu       sync.Mutex
 	planKeys Lineage
 	revoked  map[plan.KeyID]bool
+	barred   map[string]plan.Epoch
 	// reserved has the names that only one key may use. Whoever reserves them saves them.
 	reserved map[Name]plan.KeyID
 	// calls has the calls in progress with other machines.
@@ -37,16 +38,18 @@ type trust struct {
 	saving sync.Mutex
 }
 
-// peer is what a certificate says of another machine. sponsor is the key that signed a provisional one.
+// peer is what a certificate says of another machine. sponsor is the agent that signed a provisional one.
 type peer struct {
-	name         Name
-	key, sponsor plan.KeyID
+	name    Name
+	key     plan.KeyID
+	bar     plan.Epoch
+	sponsor *peer
 }
 
 func (id *Identity) peerOf(cert *x509.Certificate) peer {
-	p := peer{name: nameOf(cert.URIs), key: keyID(cert.RawSubjectPublicKeyInfo)}
+	p := peer{name: nameOf(cert.URIs), key: keyID(cert.RawSubjectPublicKeyInfo), bar: barOf(cert)}
 	if sponsor := sponsorOf(id.ca, cert); sponsor != nil {
-		p.sponsor = keyID(sponsor.RawSubjectPublicKeyInfo)
+		p.sponsor = new(id.peerOf(sponsor))
 	}
 	return p
 }
@@ -60,7 +63,8 @@ func (t *trust) trusts(p peer) bool {
 // refuses needs the lock, as does endUntrusted.
 func (t *trust) refuses(p peer) bool {
 	holder, reserved := t.reserved[p.name]
-	return t.revoked[p.key] || t.revoked[p.sponsor] || reserved && holder != p.key && !t.revoked[holder]
+	return t.revoked[p.key] || p.bar < t.barred[p.name.ID] || p.sponsor != nil && t.refuses(*p.sponsor) ||
+		reserved && holder != p.key && !t.revoked[holder]
 }
 
 func (t *trust) endUntrusted() {
@@ -77,8 +81,9 @@ type call struct {
 }
 
 type savedTrust struct {
-	PlanKeys Lineage      `json:"plan_keys"`
-	Revoked  []plan.KeyID `json:"revoked,omitempty"`
+	PlanKeys Lineage               `json:"plan_keys"`
+	Revoked  []plan.KeyID          `json:"revoked,omitempty"`
+	Barred   map[string]plan.Epoch `json:"barred,omitempty"`
 }
 
 func keyID(publicKeyInfo []byte) plan.KeyID {
@@ -103,7 +108,8 @@ func (id *Identity) loadTrust() error {
 		return err
 	}
 	id.planKeys, id.revoked, id.calls = saved.PlanKeys, map[plan.KeyID]bool{}, map[*call]bool{}
-	id.reserved = map[Name]plan.KeyID{}
+	id.reserved, id.barred = map[Name]plan.KeyID{}, map[string]plan.Epoch{}
+	maps.Copy(id.barred, saved.Barred)
 	for _, key := range saved.Revoked {
 		id.revoked[key] = true
 	}
@@ -119,7 +125,7 @@ func (id *Identity) SaveTrust() error {
 		id.mu.Unlock()
 		return nil
 	}
-	saved := savedTrust{id.planKeys, slices.Sorted(maps.Keys(id.revoked))}
+	saved := savedTrust{id.planKeys, slices.Sorted(maps.Keys(id.revoked)), maps.Clone(id.barred)}
 	id.unsaved = false
 	id.mu.Unlock()
 

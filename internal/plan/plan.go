@@ -68,6 +68,8 @@ type Plan struct {
 	Joins []Join `json:"joins,omitempty"`
 	// Revoked lists the keys of the plant's machines that have been revoked.
 	Revoked []KeyID `json:"revoked,omitempty"`
+	// Barred has, for the names that HQ has revoked without knowing their keys for sure, the epoch at which it did.
+	Barred map[string]Epoch `json:"barred,omitempty"`
 	// Ended is only kept for HQ, which learns from it what a restore has brought back.
 	Ended Ended `json:"ended,omitzero"`
 	// Key is the number of the key that signs the plan. It starts at zero, and each rotation raises it.

@@ -46,6 +46,7 @@ type Patch struct {
 	Freeze      *api.Freeze                     `json:"freeze,omitempty"`
 	Consent     *Consent                        `json:"consent,omitempty"`
 	SignedOut   map[string]plan.Epoch           `json:"signed_out,omitempty"`
+	Barred      map[string]plan.Epoch           `json:"barred,omitempty"`
 	// Refusals replaces the whole list.
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
 	// PlanKey is assigned only if it is higher.
@@ -121,6 +122,7 @@ func (s *State) assign(p Patch) {
 	s.Heard = overlay(s.Heard, p.Heard)
 	s.First = overlay(s.First, p.First)
 	s.Tokens = overlay(s.Tokens, p.Tokens)
+	s.Barred = overlay(s.Barred, p.Barred)
 	s.SignedOut = overlay(s.SignedOut, p.SignedOut)
 	s.Webhooks = overlay(s.Webhooks, p.Webhooks)
 	s.Machines = overlay(s.Machines, p.Machines)

@@ -16,7 +16,8 @@ import (
 type Ended struct {
 	Tokens   map[plan.Digest]api.Token `json:"tokens,omitempty"`
 	Machines map[plan.KeyID]Revocation `json:"machines,omitempty"`
-	// SignedOut is State.SignedOut.
+	// Barred and SignedOut are those of State.
+	Barred    map[string]plan.Epoch `json:"barred,omitempty"`
 	SignedOut map[string]plan.Epoch `json:"signed_out,omitempty"`
 	// PlanKey is the number of the oldest plan key that has not been retired.
 	PlanKey int `json:"plan_key,omitempty"`
@@ -32,15 +33,15 @@ func (e Ended) With(s *State) (_ Ended, grown bool) {
 			tokens[t.Hash] = t
 		}
 	}
-	signedOut := laterThan(s.SignedOut, e.SignedOut)
+	barred, signedOut := laterThan(s.Barred, e.Barred), laterThan(s.SignedOut, e.SignedOut)
 	next := Ended{
-		overlay(e.Tokens, tokens), overlay(e.Machines, missing(s.Revoked, e.Machines)), overlay(e.SignedOut, signedOut),
-		max(e.PlanKey, s.PlanKey), e.Epoch,
+		overlay(e.Tokens, tokens), overlay(e.Machines, missing(s.Revoked, e.Machines)), overlay(e.Barred, barred),
+		overlay(e.SignedOut, signedOut), max(e.PlanKey, s.PlanKey), e.Epoch,
 	}
 	if s.Epoch >= e.Epoch+epochStride {
 		next.Epoch = s.Epoch
 	}
-	return next, len(tokens)+len(signedOut) > 0 || len(next.Machines) > len(e.Machines) || next.PlanKey > e.PlanKey || next.Epoch > e.Epoch
+	return next, len(tokens)+len(barred)+len(signedOut) > 0 || len(next.Machines) > len(e.Machines) || next.PlanKey > e.PlanKey || next.Epoch > e.Epoch
 }
 
 // laterThan returns those of the epochs that are later than the known ones.
@@ -119,7 +120,7 @@ func (d *draft) endAgain(e Ended) {
 	if len(machines) > 0 {
 		d.detail("the revocation of %s still holds", prose.Count(len(machines), "machine"))
 	}
-	d.put(Patch{Revoked: machines, SignedOut: laterThan(e.SignedOut, d.SignedOut), PlanKey: e.PlanKey})
+	d.put(Patch{Revoked: machines, Barred: laterThan(e.Barred, d.Barred), SignedOut: laterThan(e.SignedOut, d.SignedOut), PlanKey: e.PlanKey})
 	// The caller's token comes last, so that it is the one to be spared.
 	tokens := slices.SortedFunc(maps.Values(e.Tokens), func(a, b api.Token) int {
 		return cmp.Or(trueFirst(a.Name != d.entry.By, b.Name != d.entry.By), cmp.Compare(a.Name, b.Name), slices.Compare(a.Hash[:], b.Hash[:]))

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -38,6 +39,8 @@ type Applicant struct {
 	Token plan.Digest
 	// Certified says that it shows a certificate of this cluster for the name and key.
 	Certified bool
+	// Bar is the epoch of the last bar on the name that such a certificate has passed.
+	Bar plan.Epoch
 }
 
 // Enrol records those of the applicants that Admit accepts. It changes no plan.
@@ -77,7 +80,8 @@ func (s *State) Screen(a Applicant, now time.Time) (token string, err error) {
 func (s *State) admitAmong(a Applicant, now time.Time, namesOf func(plan.KeyID) []string) (token string, err error) {
 	holder, taken := s.Machines[a.Name]
 	vacated, free := s.Revoked[holder.Key]
-	if _, revoked := s.Revoked[a.Key]; revoked {
+	barred := s.Barred[a.Name]
+	if _, revoked := s.Revoked[a.Key]; revoked || a.Certified && a.Bar < barred {
 		return "", refused("this machine was revoked as %s: to enrol it anew, empty its identity folder and give it a new join token", a.Name)
 	}
 	var t api.Token
@@ -99,7 +103,7 @@ func (s *State) admitAmong(a Applicant, now time.Time, namesOf func(plan.KeyID) 
 	case taken && !free:
 		return "", refused("another machine has enrolled as %s: if this one replaces it, run 'kestrel machine revoke %[1]s' and then make a new join token, "+
 			"or for a node 'kestrel plant replace-node' in its plant", a.Name)
-	case taken && !a.Certified && t.Since < vacated.Epoch:
+	case !a.Certified && t.Since < max(vacated.Epoch, barred):
 		// The revoked machine knows the older tokens, and could otherwise come back with a new key.
 		return "", refused("the join token %s was made before %s was revoked: make a new one for its replacement", t.Name, a.Name)
 	}
@@ -205,10 +209,13 @@ func (c RevokeMachines) decide(d *draft) error {
 		if !known && strings.HasPrefix(name, "hq/") {
 			return BadInput("a replica holds the CA's key, so revoking it would end nothing: erase a retired one's disk, and after a theft found a new cluster (docs/hq.md)")
 		}
-		if !known {
+		// HQ may have forgotten the machine, or that another has taken its place.
+		if d.Recovery != nil && (known || d.InFleet(name)) {
+			d.put(Patch{Barred: map[string]plan.Epoch{name: d.raise()}})
+		} else if !known {
 			return BadInput("no site agent or node has enrolled as %.80q: see 'kestrel machine list'", name)
 		}
-		if _, done := d.Revoked[m.Key]; !done {
+		if _, done := d.Revoked[m.Key]; known && !done {
 			if twins := without(d.namesOf(m.Key), among(c.Names)); len(twins) > 0 {
 				return refused("%s has the same key as %s, which would be revoked too: name them all, "+
 					"or give each a key of its own with 'kestrel plant replace-node'", name, prose.Some(twins))
@@ -249,4 +256,10 @@ func (s *State) revokedIn(plant fleet.PlantID) []plan.KeyID {
 	}
 	slices.Sort(keys)
 	return keys
+}
+
+func (s *State) barredIn(plant fleet.PlantID) map[string]plan.Epoch {
+	names := maps.Clone(s.Barred)
+	maps.DeleteFunc(names, func(name string, _ plan.Epoch) bool { return fleet.NodeID(name).Plant() != plant })
+	return names
 }

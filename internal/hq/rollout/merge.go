@@ -202,5 +202,5 @@ func (m merger) takeTrust() {
 			replaced[name] = record
 		}
 	}
-	m.put(Patch{Revoked: revoked, Machines: replaced, PlanKey: m.plan.Key})
+	m.put(Patch{Revoked: revoked, Barred: laterThan(m.plan.Barred, m.Barred), Machines: replaced, PlanKey: m.plan.Key})
 }

@@ -28,6 +28,7 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		Refusals:  s.Refusals,
 		Tokens:    s.plantTokens(id),
 		Revoked:   s.revokedIn(id),
+		Barred:    s.barredIn(id),
 		Ended:     s.endedForPlan(),
 		Joins:     s.joinTokens(id),
 		Key:       s.PlanKey,

@@ -93,7 +93,7 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 func (s *State) RestoreOver(current *State, restore Restore, req Request) (*State, api.Result, error) {
 	state := new(*s)
 	state.Cluster = current.Cluster // a drill may have a cluster of its own
-	state.assign(Patch{Revoked: current.Revoked, PlanKey: current.PlanKey})
+	state.assign(Patch{Revoked: missing(current.Revoked, s.Revoked), Barred: laterThan(current.Barred, s.Barred), PlanKey: current.PlanKey})
 	state.Tokens = combine(s.Tokens, current.Tokens, func(kept, now api.Token) bool { return kept.Hash == now.Hash && !kept.Revoked.IsZero() })
 	if caller, byToken := current.Tokens[req.By]; byToken && state.lastAdmin(caller) {
 		state.Tokens[req.By] = caller // each side may have revoked the other's last admin

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -138,4 +139,18 @@ func TestARestoreLeavesAnAdminWhenEachSideHasRevokedTheOthers(t *testing.T) {
 	if err != nil || !restored.Tokens[FirstAdmin].Revoked.IsZero() || restored.Tokens[second.Name].Revoked.IsZero() {
 		t.Errorf("%v, and the tokens are %+v", err, restored.Tokens)
 	}
+}
+
+func TestARestoreKeepsTheNameInARevocationThatHQHasOnlyFromAPlan(t *testing.T) {
+	backup, current := founded(t, grid(1, 1)), founded(t, grid(1, 1))
+	backup.Revoked = map[plan.KeyID]Revocation{"key": {Name: "p1/l1/n1", Plant: "p1", Epoch: 1}}
+	current.Revoked = map[plan.KeyID]Revocation{"key": {Plant: "p1", Epoch: 2}}
+	restored, _, err := backup.RestoreOver(current, Restore{}, Request{By: FirstAdmin, Reason: "why"})
+	if err != nil || restored.Revoked["key"] != backup.Revoked["key"] {
+		t.Errorf("%v, and the revocation is %+v", err, restored.Revoked)
+	}
+}
+
+func TestNoTokenHasAnEmptySecret(t *testing.T) {
+	says(t, founded(t, grid(1, 1)), CreateToken{Name: "open", Role: plan.Viewer, Hash: sha256.Sum256(nil)}, ErrBadInput, "empty secret")
 }

@@ -51,6 +51,9 @@ type State struct {
 	// Machines has each name that has been enrolled, and Revoked every key that has been ended.
 	Machines map[string]api.MachineRecord `json:"machines,omitempty"`
 	Revoked  map[plan.KeyID]Revocation    `json:"revoked,omitempty"`
+	// Barred has the epoch at which a name was last revoked, if HQ had lost a part of its history by then. That ends every
+	// key which held the name, known or not.
+	Barred map[string]plan.Epoch `json:"barred,omitempty"`
 	// PlanKey is the number of the key that signs plans.
 	PlanKey int `json:"plan_key,omitempty"`
 	// Locals has the decisions that plants have reported.

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"time"
 
@@ -52,6 +53,9 @@ func (c CreateToken) decide(d *draft) error {
 func (c CreateToken) check(s *State) error {
 	if err := fleet.CheckName(c.Name); err != nil {
 		return BadInput("token name: %w", err)
+	}
+	if c.Hash == sha256.Sum256(nil) {
+		return BadInput("that is the hash of an empty secret, which every caller has")
 	}
 	if c.Name == api.ByGate {
 		return BadInput("%q stands for HQ itself in the history: choose another name", c.Name)

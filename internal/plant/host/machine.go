@@ -145,6 +145,7 @@ func (m *Machine) openWith(open func(*plan.Signed, fleet.PlantID) (*plan.Plan, e
 	p, err := open(signed, m.Identity.Name.Plant())
 	if err == nil {
 		m.Identity.Revoke(p.Revoked...)
+		m.Identity.Bar(p.Barred)
 	}
 	return p, err
 }

@@ -1,0 +1,29 @@
+package pki
+
+import (
+	"crypto/x509"
+	"strconv"
+
+	"kestrel/internal/plan"
+)
+
+// An HQ that has lost a part of its history may not know the key that holds a name, and so bars the name from an epoch.
+// A certificate says which bar it was given after. Dates would not do, since clocks can be wrong.
+
+// barOf returns the epoch of the last bar on its name that the certificate has passed, or zero.
+func barOf(cert *x509.Certificate) plan.Epoch {
+	epoch, _ := strconv.ParseUint(cert.Subject.SerialNumber, 10, 64) // most have none
+	return plan.Epoch(epoch)
+}
+
+// Bar refuses from now on the certificates from before each name's epoch, and ends the calls with their holders.
+func (id *Identity) Bar(names map[string]plan.Epoch) {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	for name, epoch := range names {
+		if epoch > id.barred[name] {
+			id.barred[name], id.unsaved = epoch, true
+			id.endUntrusted()
+		}
+	}
+}

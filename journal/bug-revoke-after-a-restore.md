@@ -1,0 +1,15 @@
+# After a restore, `machine revoke` said "revoked" and the machine stayed trusted
+
+**Found by.** A model that tested the core, on real processes.
+
+**How it showed.** One node had been replaced since the backup, and one added. For the first the command exited 0, having looked at the old key, and for the second it exited 2. Both were plugged in again, and given the next model.
+
+**Cause.** HQ could end only a key that it had on record, and any certificate of the cluster could take a free name.
+
+**Fix.** Once HQ has lost a part of its history, a revocation also bars the name from that epoch. Plans carry the bars, machines keep them with their revocations, and each later certificate of the name states the bar that it has passed. A restore also no longer puts a revocation that HQ has from a plan, which has no name, over the backup's; a later tester had read that.
+
+**Test.** `TestAMachineThatEnrolledSinceTheBackupCanBeRevoked` and `TestARestoreKeepsTheNameInARevocationThatHQHasOnlyFromAPlan`.
+
+**Cost.** Each repeat of such a revocation begins an epoch. An HQ from snapshots bars nothing until a plant has shown it that it is behind. A machine that is only barred is shut out, but does not learn why, and so does not mark its verdicts.
+
+**What was tried or weighed, and dropped.** A plan could name the one key that may hold each such name, which needs no change to certificates. But if both agents were replaced, nodes would refuse the only machines that could bring them the new plan.
