@@ -61,12 +61,18 @@ func TestDeadLinesAndCutPlantsStopLookingWell(t *testing.T) {
 	r.kill("p01/l02", "p01/site/2")
 	r.cut("p02")
 
-	r.awaitLine("p01/l02", api.LineStopped)
+	r.awaitStatus(func(s api.FleetView) error {
+		if len(s.Stopped) != 1 || s.Stopped[0].Scope != "p01/l02" {
+			return fmt.Errorf("want an alarm for p01/l02 alone, got %+v", s.Stopped)
+		}
+		return nil
+	})
+	r.awaitLine("p01/l02", api.LineUnknown)
 	r.awaitLine("p02/l01", api.LineUnknown)
 	r.awaitLine("p03/l01", api.LineNotBuilt)
 	r.awaitNodes("p01/l01", health.Current)
 	for _, out := range []output{r.run("status"), r.inPlant("p01", 0, "status")} {
-		if first, _, _ := strings.Cut(out.says("p01/site/2").stdout, "\n"); first != "No node serves on p01/l02" {
+		if first, _, _ := strings.Cut(out.says("p01/site/2").stdout, "\n"); first != "No node is known to serve on p01/l02" {
 			t.Errorf("status begins with %q", first)
 		}
 	}
@@ -87,6 +93,17 @@ func TestLineWhosePartsGetNoVerdictsIsNamedFirst(t *testing.T) {
 			t.Errorf("status says:\n%s", out.stdout)
 		}
 	}
+}
+
+func TestAnAgentThatIsCutOffFromItsPlantDoesNotSpeakForIt(t *testing.T) {
+	r := up(t, setup{fleet: onePlant + withLAN})
+	r.trial("v2")
+	r.cut("p01/site/1")
+	r.run("rollout", "advance", "v2", "--reason", "so that agent 1 is behind")
+	r.awaitRollout("v2", api.Done, 0)
+	r.inPlant("p01", 0, "status").says("seen by p01/site/2")
+	r.inPlant("p01", 0, "rollback", "v2", "--reason", "it misses cracks")
+	r.awaitServing("*", "v1")
 }
 
 func TestClonedNodeConfirmsNothingUntilItsKeyIsReplaced(t *testing.T) {

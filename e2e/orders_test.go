@@ -184,3 +184,13 @@ func TestAPlantsRollbackTakesTwinsAndOutlivesItsKeys(t *testing.T) {
 	r.neverServed("p01", "v2", stopped)
 	r.neverServed("p01", "twin", stopped)
 }
+
+func TestAPlantsRollbackOfATwinNeedsTheFlagIfItTakesTheOnlyGoodVersion(t *testing.T) {
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}]\n"})
+	r.run("model", "publish", "--from", "v1", "--version", "twin", "--reason", "a new name")
+	r.Verdicts.Publish("twin", seeded(firstModel, "v1"))
+	r.start("twin", "waves: [{on: [p01/l01]}]\n"+heldGate)
+	r.awaitServing("p01/l01", "twin")
+	r.inPlant("p01", 1, "rollback", "twin", "--reason", "it looks odd").says("nothing was rolled back", "--without-fallback")
+	r.inPlant("p01", 0, "rollback", "twin", "--reason", "it looks odd", "--without-fallback").says("No good version is left on p01/l01", "p01/l02")
+}

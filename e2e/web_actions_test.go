@@ -249,3 +249,15 @@ func TestControlRoomTellsAMistypedPartFromASafeOne(t *testing.T) {
 		return err
 	})
 }
+
+func TestControlRoomOfAnAgentThatHearsNobodySaysSo(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant + withLAN})
+	r.trial("v2")
+	room := b.signIn(r.webLink("--config", r.PlantConfig("p01")))
+	r.cut("p01/site/1")
+	b.open(room + "/")
+	b.sees("#headline", "hears no other machine")
+	b.sees("#isolated", strings.TrimPrefix(r.process("p01/site/2").URL, "https://"))
+	b.open(room + "/nodes/p01/l01/n1")
+	b.sees("#isolated", "may be the one that is cut off")
+}

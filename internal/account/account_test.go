@@ -67,8 +67,8 @@ func TestLineState(t *testing.T) {
 	for want, lines := range map[api.LineState][][]Node{
 		api.LineServing:       {{well}, {dead, well}, {failing, judging}},
 		api.LineStalled:       {{failing}, {failing, well}, {failing, dead}},
-		api.LineStopped:       {{out}, {dead, dead}, {out, dead, resting, notBuilt}},
-		api.LineUnknown:       {{cutOff}, {awaited}, {cloned}, {out, cutOff}},
+		api.LineStopped:       {{out}, {out, resting, notBuilt}},
+		api.LineUnknown:       {{cutOff}, {awaited}, {cloned}, {out, cutOff}, {dead, dead}, {out, dead}},
 		api.LineInMaintenance: {{resting}, {resting, notBuilt}},
 		api.LineNotBuilt:      {{notBuilt}},
 	} {
@@ -77,6 +77,28 @@ func TestLineState(t *testing.T) {
 				t.Errorf("case %d is %s, want %s", i, got, want)
 			}
 		}
+	}
+}
+
+func TestALineWhoseNodesDoNotAnswerIsUnknownAndStillAnAlarm(t *testing.T) {
+	for alarms, lines := range [][][]Node{{{cutOff}, {dead, cutOff}, {dead, well}, {notBuilt}}, {{dead, dead}, {out, dead, resting, notBuilt}}} {
+		for i, nodes := range lines {
+			var view api.Account
+			(&Line{Nodes: nodes}).Add(&view, fleet.Everything)
+			if row := view.Lines[0]; len(view.Stopped) != alarms || row.Silent != (alarms == 1) || row.State == api.LineStopped {
+				t.Errorf("case %d with %d alarms: %+v and %+v", i, alarms, row, view.Stopped)
+			}
+		}
+	}
+}
+
+func TestANodeWithAFailedDiskConfirmsOnlyWhatAnotherDiskOfItsPlantHas(t *testing.T) {
+	n := node(func(n *Node) { n.Report.Unsaved, n.PlantSaved = 8, 7 })
+	if n.Left("v2", 8) {
+		t.Error("a restart of the plant would forget this rollback")
+	}
+	if n.PlantSaved = 8; !n.Left("v2", 8) {
+		t.Error("one failed disk holds a rollback open")
 	}
 }
 

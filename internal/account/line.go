@@ -20,8 +20,14 @@ type Line struct {
 
 // State returns whether the line gives verdicts.
 func (l *Line) State() api.LineState {
+	state, _ := l.state()
+	return state
+}
+
+// state also reports whether an unknown line is silent: no node that its agents hear serves, and they do not hear the rest.
+func (l *Line) state() (_ api.LineState, silent bool) {
 	var judging, failing, serving bool
-	expected, out, built := 0, 0, false
+	expected, out, down, built := 0, 0, 0, false
 	for i := range l.Nodes {
 		n := &l.Nodes[i]
 		if n.Known() {
@@ -34,23 +40,25 @@ func (l *Line) State() api.LineState {
 			continue
 		}
 		expected++
-		if n.Known() || n.Down {
+		if n.Known() {
 			out++
+		} else if n.Down {
+			down++
 		}
 	}
 	switch {
 	case expected == 0 && !serving && built:
-		return api.LineInMaintenance
+		return api.LineInMaintenance, false
 	case !built:
-		return api.LineNotBuilt
+		return api.LineNotBuilt, false
 	case failing && !judging && expected > 0:
-		return api.LineStalled
+		return api.LineStalled, false
 	case serving:
-		return api.LineServing
+		return api.LineServing, false
 	case out == expected:
-		return api.LineStopped
+		return api.LineStopped, false
 	}
-	return api.LineUnknown
+	return api.LineUnknown, out+down == expected
 }
 
 // Serves reports whether some node of the line is known to serve the version.
@@ -69,7 +77,8 @@ func (l *Line) FailsOn(v plan.Version) bool {
 
 // Status returns the row as people and their programs see it.
 func (l *Line) Status() api.LineStatus {
-	view := api.LineStatus{ID: l.ID, State: l.State(), Intended: l.Intent.Version, Age: Seconds(l.age())}
+	view := api.LineStatus{ID: l.ID, Intended: l.Intent.Version, Age: Seconds(l.age())}
+	view.State, view.Silent = l.state()
 	for i := range l.Nodes {
 		n := &l.Nodes[i]
 		if v := n.Report.Serving; n.Known() && v != "" && !slices.Contains(view.Versions, v) {
@@ -77,11 +86,15 @@ func (l *Line) Status() api.LineStatus {
 		}
 	}
 	slices.Sort(view.Versions)
-	switch view.State {
-	case api.LineStalled:
+	switch {
+	case view.State == api.LineStalled:
 		view.Reason = "parts arrive and get no verdict" + l.firstTrouble()
-	case api.LineStopped:
+	case view.State == api.LineStopped:
 		view.Reason = "no node serves" + l.firstTrouble()
+	case view.Silent && slices.ContainsFunc(l.Nodes, func(n Node) bool { return n.Known() }):
+		view.Reason = "no node serves, unless one that does not answer is only cut off" + l.firstTrouble()
+	case view.Silent:
+		view.Reason = "no node answers, so either no node serves or the line is cut off" + l.firstTrouble()
 	}
 	return view
 }
@@ -131,7 +144,7 @@ func (l *Line) firstTrouble() string {
 func (l *Line) Add(to *api.Account, scope fleet.Scope) {
 	row := l.Status()
 	to.Lines = append(to.Lines, row)
-	if row.State == api.LineStalled || row.State == api.LineStopped {
+	if row.Alarming() {
 		// Parts are passing a stalled line unjudged this very moment, so it goes first.
 		at := len(to.Stopped)
 		if row.State == api.LineStalled {

@@ -29,6 +29,8 @@ type Evidence struct {
 	Cloned bool
 	// NotBuilt says that no machine is known ever to have had the name.
 	NotBuilt bool
+	// PlantSaved is the highest epoch that is known to be on any disk of the node's plant.
+	PlantSaved plan.Epoch
 }
 
 // Node is one node's row of the account.
@@ -57,18 +59,11 @@ func (n *Node) State() health.State {
 // Serves reports whether the node is known to stamp its verdicts with the version now.
 func (n *Node) Serves(v plan.Version) bool { return n.Known() && n.Report.Serving == v }
 
-// Presumed returns the version that the node is best taken to serve: its last word, or without one, what it should serve.
-func (n *Node) Presumed() plan.Version {
-	if n.Report.ID == "" && !n.Maintenance && !n.NotBuilt {
-		return n.Intent.Version
-	}
-	return n.Report.Serving
-}
-
 // Left reports whether the node is off for good a version that was withdrawn at the epoch. Age does not matter, since no
-// node goes back on a withdrawal.
+// node goes back on a withdrawal. One whose disk has failed relies on another disk of its plant to remember that.
 func (n *Node) Left(v plan.Version, withdrawn plan.Epoch) bool {
-	return n.Report.ID != "" && !n.Cloned && max(n.Report.Epoch, n.Report.Unsaved) >= withdrawn && n.Report.Serving != v
+	saved := max(n.Report.Epoch, min(n.Report.Unsaved, n.PlantSaved))
+	return n.Report.ID != "" && !n.Cloned && saved >= withdrawn && n.Report.Serving != v
 }
 
 // CopiedSince reports whether the node's key came from another machine at or after the epoch. That machine may be cut off
@@ -101,6 +96,8 @@ func (n *Node) Trouble() string {
 		return cause.Words()
 	case n.NotBuilt:
 		return "has not enrolled yet"
+	case n.Silent() && !n.Heard:
+		return "has sent no fresh report for at least " + Roughly(n.Age)
 	case n.Silent():
 		return "has sent no fresh report for " + Roughly(n.Age)
 	case !n.Heard:

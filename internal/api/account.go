@@ -8,7 +8,7 @@ import (
 
 // Account has a row for each line and node, as HQ or a site agent sees them, and the alarms that follow from the rows.
 type Account struct {
-	// Stopped lists the lines that give no verdicts, first those at which parts arrive.
+	// Stopped lists the lines that give no verdicts, first those at which parts arrive, and the silent ones.
 	Stopped []Obstacle `json:"stopped_lines,omitempty"`
 	// Cloned lists the names under which two machines have run at once.
 	Cloned []Obstacle `json:"cloned_machines,omitempty"`
@@ -55,8 +55,15 @@ type LineStatus struct {
 	Versions []plan.Version `json:"versions,omitempty"`
 	// Age is that of the newest report from any of its nodes.
 	Age float64 `json:"age_s"`
+	// Silent marks an unknown line whose nodes do not answer their site agents. Nobody can tell off from cut off.
+	Silent bool `json:"silent,omitempty"`
 	// Reason says why it gives no verdicts.
 	Reason string `json:"reason,omitempty"`
+}
+
+// Alarming reports whether the line gives no verdicts, or may well give none.
+func (l LineStatus) Alarming() bool {
+	return l.State == LineStalled || l.State == LineStopped || l.Silent
 }
 
 // LineState says whether a line gives verdicts.
@@ -69,8 +76,13 @@ const (
 	LineServing LineState = "serving"
 	// LineStalled means that parts arrive and get no verdicts.
 	LineStalled LineState = "stalled"
-	// LineStopped means that each node is either out of service, or silent towards its site agents.
+	// LineStopped means that each node says that it is out of service.
 	LineStopped       LineState = "stopped"
 	LineInMaintenance LineState = "maintenance"
 	LineNotBuilt      LineState = "not_built"
 )
+
+// NeverHeard reports whether the node may be judging parts, with a version that this observer has no word of.
+func (n NodeStatus) NeverHeard() bool {
+	return n.State == health.Unknown && n.Epoch == 0 && !n.Maintenance && !n.NotBuilt
+}

@@ -70,6 +70,8 @@ type SiteStatus struct {
 	Connected bool         `json:"connected"`
 	HQAge     float64      `json:"hq_age_s"`
 	Fetch     health.Fetch `json:"fetch,omitzero"`
+	// Isolated says that the agent hears no node and no other agent. It may be cut off from a plant that is well.
+	Isolated bool `json:"isolated,omitempty"`
 	// Agents lists the plant's site agents. Of another one, the age is the time since it last answered this one.
 	Agents []AgentStatus `json:"agents"`
 	Account

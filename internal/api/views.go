@@ -268,7 +268,7 @@ type RollbackPreview struct {
 	Version plan.Version `json:"version"`
 	// Withdrawn says that it has been done already.
 	Withdrawn bool `json:"withdrawn"`
-	// Serving counts the nodes whose latest report, however old, shows the version, and those without one that were meant to serve it.
+	// Serving counts the nodes whose latest report, however old, shows the version. Those in Silent and Unheard may have it too.
 	Serving   int        `json:"serving"`
 	Fallbacks []Fallback `json:"fallbacks,omitempty"`
 	// Refused names the lines with a node that cannot swap, and Held covers those that would have no good version left.

@@ -52,6 +52,9 @@ func (a *app) plantStatusCommand() *cobra.Command {
 }
 
 func drawPlant(p *page, s api.SiteStatus, everyNode bool) {
+	if s.Isolated {
+		p.line(alarm.of("%s, so it cannot tell how the lines are.", words.Isolated))
+	}
 	drawAlarms(p, s.Account)
 	p.line(strong.of("Plant %s", s.Plant), plain.of("  epoch %d  seen by %s  ", s.Epoch, s.Agent), noted(words.Link(s)))
 	p.line(append([]span{plain.of("Nodes: ")}, totals(words.TakeCensus(s.Nodes))...)...)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel/internal/api"
 	"kestrel/internal/pki"
 	"kestrel/internal/rpc"
 )
@@ -55,11 +54,6 @@ func (a *app) plant() (*plantClient, error) {
 		return nil, badInput(err)
 	}
 	return &plantClient{agents: operator.Agents, token: operator.Token, client: rpc.NewClient(tlsConfig, operator.ProxyURL())}, nil
-}
-
-func (c *plantClient) status(ctx context.Context) (status api.SiteStatus, err error) {
-	err = c.call(ctx, http.MethodGet, api.PathPlantStatus, nil, &status)
-	return status, err
 }
 
 // call sends in as JSON, unless it is nil, and decodes the answer into out.

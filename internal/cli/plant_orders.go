@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -55,7 +54,7 @@ func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *
 		}
 		order.Reason = *reason
 		var entry api.Receipt
-		if err := client.call(ctx, http.MethodPost, api.PathPlantOrder, order, &entry); err != nil {
+		if err := client.order(ctx, api.PathPlantOrder, order, &entry); err != nil {
 			return err
 		}
 		return a.show(entry, func(p *page) {

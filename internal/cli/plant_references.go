@@ -19,7 +19,6 @@ import (
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/plant/reference/folder"
 	"kestrel/internal/platform/prose"
-	"kestrel/internal/rpc"
 )
 
 const (
@@ -102,8 +101,8 @@ type importResult struct {
 }
 
 func (r *importResult) send(ctx context.Context, client *plantClient, query url.Values, parts []folder.Part) error {
-	// The first agent that answers gets all batches. Hedging, as other commands do, would send each to both.
-	if _, err := client.preferAnswering(ctx, url.Values{"line": query["line"]}); err != nil {
+	// One agent gets all batches. Hedging, as other commands do, would send each to both.
+	if _, err := client.status(ctx); err != nil {
 		return err
 	}
 	for len(parts) > 0 {
@@ -116,7 +115,7 @@ func (r *importResult) send(ctx context.Context, client *plantClient, query url.
 			parts = parts[1:]
 		}
 		var added reference.Added
-		err := errors.Join(form.Close(), client.postInTurn(ctx, reference.PathReferences+"?"+query.Encode(), form.FormDataContentType(), body.Bytes(), &added))
+		err := errors.Join(form.Close(), client.postInTurn(ctx, importTimeout, reference.PathReferences+"?"+query.Encode(), form.FormDataContentType(), body.Bytes(), &added))
 		if err != nil {
 			return err
 		}
@@ -144,54 +143,27 @@ func (a *app) reportImport(r importResult) error {
 	return outcomeUnknown(r.Err())
 }
 
-// preferAnswering lists references, and puts the agent that answered first in the client's list.
-func (c *plantClient) preferAnswering(ctx context.Context, query url.Values) (listing reference.Listing, _ error) {
-	resp, err := c.do(ctx, http.MethodGet, reference.PathReferences+"?"+query.Encode(), nil)
+// listReferences returns the listing of an agent that has them all, or failing that of one that may not. It puts that agent
+// first in the client's list.
+func (c *plantClient) listReferences(ctx context.Context, query url.Values) (listing reference.Listing, err error) {
+	path := reference.PathReferences + "?" + query.Encode()
+	resp, err := c.do(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return listing, err
 	}
 	defer resp.Body.Close()
-	if i := slices.Index(c.agents, resp.Request.URL.Host); i > 0 {
-		c.agents = slices.Concat(c.agents[i:], c.agents[:i])
+	c.putFirst(resp.Request.URL.Host)
+	if err := json.NewDecoder(resp.Body).Decode(&listing); err != nil || !listing.Partial {
+		return listing, outcomeUnknown(err)
 	}
-	return listing, outcomeUnknown(json.NewDecoder(resp.Body).Decode(&listing))
-}
-
-// postInTurn asks the next agent only once the one before has failed, and leaves the one that answers first in the list.
-func (c *plantClient) postInTurn(ctx context.Context, path, contentType string, body []byte, out any) error {
-	var failures []error
-	for range c.agents {
-		err := c.post(ctx, path, contentType, body, out)
-		if status := rpc.StatusOf(err); err == nil || status != 0 && status < http.StatusInternalServerError {
-			return err
+	for _, other := range c.agents[1:] {
+		var whole reference.Listing
+		if c.only(other).call(ctx, http.MethodGet, path, nil, &whole) == nil && !whole.Partial {
+			c.putFirst(other)
+			return whole, nil
 		}
-		failures = append(failures, fmt.Errorf("%s: %w", c.agents[0], err))
-		c.agents = slices.Concat(c.agents[1:], c.agents[:1])
 	}
-	if !slices.ContainsFunc(failures, func(err error) bool { return rpc.StatusOf(err) != http.StatusInsufficientStorage }) {
-		return errors.Join(failures...)
-	}
-	return outcomeUnknown(fmt.Errorf("no site agent completed the request; it is safe to repeat:\n%w", errors.Join(failures...)))
-}
-
-func (c *plantClient) post(ctx context.Context, path, contentType string, body []byte, out any) error {
-	ctx, cancel := context.WithTimeout(ctx, importTimeout)
-	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.agents[0]+path, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	req.Header.Set("Authorization", "Bearer "+c.token)
-	req.Header.Set("Content-Type", contentType)
-	resp, err := c.client.Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return rpc.ReadError(resp)
-	}
-	return json.NewDecoder(resp.Body).Decode(out)
+	return listing, nil
 }
 
 func (a *app) referencesRemoveCommand() *cobra.Command {
@@ -211,7 +183,7 @@ that the other flags leave. No label brings a removed reference back, but you ca
 		if line == "" || all == (len(names) > 0) {
 			return badInput(fmt.Errorf("name the line, and either references or --all: %s", cmd.UseLine()))
 		}
-		listing, err := client.preferAnswering(ctx, url.Values{"line": {line}})
+		listing, err := client.listReferences(ctx, url.Values{"line": {line}})
 		if err != nil {
 			return err
 		}
@@ -221,7 +193,7 @@ that the other flags leave. No label brings a removed reference back, but you ca
 		}
 		body, _ := json.Marshal(reference.Removal{Line: line, Keys: keys}) // strings always encode
 		var removed reference.Removed
-		if err := client.postInTurn(ctx, reference.PathRemove, "application/json", body, &removed); err != nil {
+		if err := client.postInTurn(ctx, importTimeout, reference.PathRemove, "application/json", body, &removed); err != nil {
 			return err
 		}
 		err = a.print(removed, func(w io.Writer) { fmt.Fprintf(w, "Removed %s.\n", prose.Count(removed.Removed, "reference")) })

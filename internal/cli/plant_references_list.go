@@ -86,18 +86,23 @@ func (a *app) listReferences(cmd *cobra.Command, draw func(*page, reference.List
 		} else if *line == "" && slices.ContainsFunc([]string{"save", "defective", "good", "imported", "collected", "class"}, cmd.Flags().Changed) {
 			return badInput(errors.New("to choose or save references, name their line with --line"))
 		}
-		listing, err := client.preferAnswering(ctx, query)
+		listing, err := client.listReferences(ctx, query)
 		if err != nil {
 			return err
 		}
 		listing.References = slices.DeleteFunc(listing.References, func(r reference.Listed) bool { return !chosen(r) })
-		if err := a.show(listing, func(p *page) { draw(p, listing) }); err != nil || *save == "" {
+		if err := a.show(listing, func(p *page) { draw(p, listing) }); err != nil {
 			return err
 		}
-		if err := saveReferences(ctx, client, *save, listing.References); err != nil {
-			return err
+		if *save != "" {
+			if err := saveReferences(ctx, client, *save, listing.References); err != nil {
+				return err
+			}
+			a.notef("Saved the images of %s in %s.\n", prose.Count(len(listing.References), "reference"), *save)
 		}
-		a.notef("Saved the images of %s in %s.\n", prose.Count(len(listing.References), "reference"), *save)
+		if listing.Partial {
+			return outcomeUnknown(errors.New("there may be more: the site agent that answered has not heard the other since it started"))
+		}
 		return nil
 	})
 }

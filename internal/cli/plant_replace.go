@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"net/http"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +26,7 @@ The command takes up to 15 s, to be sure that the node is silent. Repeating it l
 			return err
 		}
 		var order api.Replacement
-		if err := client.call(ctx, http.MethodPost, api.PathPlantReplace, api.ReplaceRequest{Node: fleet.NodeID(id), Reason: *reason}, &order); err != nil {
+		if err := client.order(ctx, api.PathPlantReplace, api.ReplaceRequest{Node: fleet.NodeID(id), Reason: *reason}, &order); err != nil {
 			return err
 		}
 		return a.show(order, func(p *page) {

@@ -3,6 +3,7 @@ package health
 import (
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -23,8 +24,20 @@ type Confirmation struct {
 	Groups bool `json:"groups,omitempty"`
 	// Witnessed is the start that HQ keeps for the plant.
 	Witnessed Start `json:"witnessed,omitzero"`
+	// Record is what HQ has on record of the plant's nodes. It is not in the plan, since it changes with no new epoch.
+	Record *Record `json:"record,omitempty"`
+	// ClockUnix is the leader's wall clock in seconds, by which join tokens expire.
+	ClockUnix int64 `json:"clock_unix,omitempty"`
 	// WantPlan asks for the agent's newest plan, which is not in HQ's history. HQ must merge it before it issues another.
 	WantPlan bool `json:"want_plan,omitempty"`
 	// Withdrawn lists every version that HQ has rolled back, while it can give the plant no plan.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
+}
+
+// Record tells an agent what it cannot know of the nodes that it has not heard since its start.
+type Record struct {
+	// NotBuilt lists the plant's nodes that have never enrolled.
+	NotBuilt []fleet.NodeID `json:"not_built,omitempty"`
+	// Open lists the rollbacks that some node of the plant has yet to confirm. All others up to this epoch are finished there.
+	Open []plan.Version `json:"open,omitempty"`
 }

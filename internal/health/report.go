@@ -39,10 +39,20 @@ type Agent struct {
 	// Boot is random for each start of the agent.
 	Boot  uint64 `json:"boot,omitempty"`
 	Build Build  `json:"build,omitempty"`
+	// Saved is the highest epoch that it knows to be on a disk of the plant.
+	Saved plan.Epoch `json:"saved,omitempty"`
+	// Silent lists the nodes that are overdue at the agent, since a new leader cannot know that by itself.
+	Silent []Silence `json:"silent,omitempty"`
 	// Exchange counts its exchanges in this boot. It orders them even after HQ has forgotten their beacons.
 	Exchange uint64 `json:"exchange,omitempty"`
 	// RoundTrip is how long its exchanges usually take.
 	RoundTrip time.Duration `json:"round_trip,omitempty"`
+}
+
+// Silence is for how long, at least, an agent has not heard a node.
+type Silence struct {
+	Node    fleet.NodeID `json:"node"`
+	Seconds int64        `json:"seconds"`
 }
 
 // Fetch is a download in progress.

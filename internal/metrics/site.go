@@ -21,7 +21,7 @@ func (o Out) Site(s api.SiteStatus) {
 	}
 	for _, line := range s.Lines {
 		switch line.State {
-		case api.LineInMaintenance:
+		case api.LineInMaintenance, api.LineNotBuilt:
 			delete(serving, line.ID)
 		case api.LineStalled:
 			serving[line.ID] = 0

@@ -157,6 +157,9 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 		return err
 	}
 	s.ledger.Witnessed(confirmation.Witnessed, confirmation.Epoch)
+	if confirmation.ClockUnix != 0 {
+		s.hqTime.set(time.Unix(confirmation.ClockUnix, 0))
+	}
 	s.update(func(now time.Duration) {
 		s.leader = leader
 		s.rules.Confirmed(now, e, confirmation)

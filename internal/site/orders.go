@@ -84,6 +84,10 @@ func (s *site) order(ctx context.Context, who string, o api.Order) (api.Receipt,
 		}
 		return now
 	})
+	if err != nil && s.isolated() {
+		return api.Receipt{}, rpc.Errorf(http.StatusServiceUnavailable, "no node has the order: this site agent hears no other machine of its plant, "+
+			"and passes the order on once it does. Give it to the other agent, or send it again")
+	}
 	if err != nil {
 		return api.Receipt{}, rpc.Errorf(http.StatusServiceUnavailable, "the order is in force, but no second machine has saved it yet; send it again")
 	}
@@ -149,8 +153,8 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, err
 	versions := append([]plan.Version{o.Version}, receipt.Twins...)
 	var affected int
 	for _, line := range s.plan.Lines {
-		isGood := slices.ContainsFunc(line.Good, func(r plan.Release) bool { return r.Version == o.Version })
-		if !isGood && (line.Candidate == nil || line.Candidate.Version != o.Version) {
+		isGood := slices.ContainsFunc(line.Good, func(r plan.Release) bool { return slices.Contains(versions, r.Version) })
+		if !isGood && (line.Candidate == nil || !slices.Contains(versions, line.Candidate.Version)) {
 			continue
 		}
 		affected++

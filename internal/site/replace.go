@@ -48,7 +48,7 @@ func (s *site) replace(ctx context.Context, who string, in api.ReplaceRequest) (
 		}
 		return api.Replacement{}, rpc.Errorf(http.StatusConflict, "%s answers, so nothing was changed: if it is to be replaced, switch it off first", in.Node)
 	}
-	if !s.connected() && !slices.ContainsFunc(s.currentPlan().Joins, func(j plan.Join) bool { return time.Now().Before(j.Expires) }) {
+	if !s.connected() && !slices.ContainsFunc(s.currentPlan().Joins, s.inForce) {
 		return api.Replacement{}, rpc.Errorf(http.StatusConflict, "plant %s is cut off, and knows no join token that a spare could show: "+
 			"an admin at HQ makes one with 'kestrel token create NAME --role join-node --plant %[1]s --expires 720h'", p.Plant)
 	}
@@ -108,5 +108,10 @@ func (s *site) admitSpare(ctx context.Context, e rpc.Enrolment) (_ pki.Grant, ad
 // mayJoin reports whether the plan lists the join token, and it has not expired.
 func (s *site) mayJoin(ctx context.Context, token plan.Digest) bool {
 	p := s.settledPlan(ctx)
-	return p != nil && slices.ContainsFunc(p.Joins, func(j plan.Join) bool { return j.Hash == token && time.Now().Before(j.Expires) })
+	return p != nil && slices.ContainsFunc(p.Joins, func(j plan.Join) bool { return j.Hash == token && s.inForce(j) })
+}
+
+func (s *site) inForce(j plan.Join) bool {
+	now, _ := s.hqTime.now()
+	return now.Before(j.Expires)
 }

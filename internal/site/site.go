@@ -42,6 +42,7 @@ type site struct {
 	references     *references.Library
 	scores         scores
 	spares         *spares
+	hqTime         hqTime
 	cache          cache.Cache
 
 	// mu is never held across I/O.
@@ -87,6 +88,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	workers.Go(func() { s.keepWeighing(ctx) })
 	workers.Go(func() { s.keepSheets(ctx) })
 	workers.Go(func() { s.keepSpares(ctx) })
+	workers.Go(func() { s.hqTime.keepSaved(ctx, cfg.Data) })
 	for _, replica := range cfg.Replicas {
 		workers.Go(func() { s.pollPlans(ctx, replica) })
 	}
@@ -123,6 +125,7 @@ func newSite(m *host.Machine) (*site, error) {
 		return nil, err
 	}
 	s.loadSheets()
+	s.hqTime.load(cfg.Data)
 	s.references, err = references.Open(references.Options{
 		Dir: filepath.Join(cfg.Data, "references"), Agents: cfg.Agents, Number: name.Number(), Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Room: m.Room,
@@ -134,6 +137,7 @@ func newSite(m *host.Machine) (*site, error) {
 		Dir: filepath.Join(cfg.Data, "ledger"), Self: name, Agents: cfg.Agents, Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts, Withdrawn: s.withdrawn, Now: time.Now,
 		Labelled: s.references.Labelled, OthersCopied: func() bool { return s.references.Completeness() == references.Whole },
+		NotBuilt: s.notBuilt,
 	})
 	if err != nil {
 		return nil, err

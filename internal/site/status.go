@@ -30,6 +30,18 @@ func (s *site) withdrawn() []plan.Version {
 	return s.withdrawnLocked()
 }
 
+func (s *site) notBuilt(id fleet.NodeID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rules.NotBuilt(id)
+}
+
+func (s *site) isolated() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rules.Isolated(clock.Now())
+}
+
 func (s *site) withdrawnLocked() []plan.Version {
 	memory := s.rules.Memory()
 	all := slices.Clone(memory.Withdrawn)
@@ -51,7 +63,7 @@ func (s *site) status() api.SiteStatus {
 		Plant: s.plan.Plant, Agent: s.Identity.Name.ID, Epoch: s.plan.Epoch, Connected: connected, HQAge: (silence + s.silenceAtBoot).Seconds(),
 		Fetch: s.rules.Fetch(), Withdrawn: s.withdrawnLocked(), Locals: memory.Standing(), Audit: s.audit(), Ledger: s.ledger.Status(),
 	}
-	view.Scoring = s.scores.status()
+	view.Scoring, view.Isolated = s.scores.status(), s.rules.Isolated(now)
 	view.Agents, view.Warnings = s.rules.Agents(now), account.Warnings(view.Agent, view.Ledger)
 	for _, line := range s.rules.Account(now) {
 		line.Add(&view.Account, fleet.Everything)

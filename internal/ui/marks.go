@@ -188,17 +188,30 @@ func (p *Palette) Picture(nodes []api.NodeStatus, cells int) Picture {
 	return picture
 }
 
-// Choices returns the keys of the versions that could be rolled back, candidates first. A candidate is among them even
-// while it stamps no verdict.
-func (p *Palette) Choices(nodes []api.NodeStatus) []Key {
+// Choices is the versions that could be rolled back.
+type Choices struct {
+	Keys []Key
+	// Unsure says that some node has not been heard, and may serve any of them.
+	Unsure bool
+}
+
+// Choices puts candidates first. A candidate is among them even while it stamps no verdict, and so are all versions that have
+// served, while some node has not been heard.
+func (p *Palette) Choices(nodes []api.NodeStatus, served []plan.Version) Choices {
+	unsure := slices.ContainsFunc(nodes, api.NodeStatus.NeverHeard)
 	counts := map[plan.Version]int{}
 	for v, key := range p.looks {
 		if key.Meaning == onTrial {
 			counts[v] = 0
 		}
 	}
+	for _, v := range served {
+		if unsure && p.looks[v].Meaning != rolledBack {
+			counts[v] = 0
+		}
+	}
 	for _, n := range nodes {
-		if v := words.Presumed(n); v != "" && p.looks[v].Meaning != rolledBack {
+		if v := n.Version; v != "" && p.looks[v].Meaning != rolledBack {
 			counts[v]++
 		}
 	}
@@ -209,5 +222,5 @@ func (p *Palette) Choices(nodes []api.NodeStatus) []Key {
 	slices.SortFunc(keys, func(a, b Key) int {
 		return cmp.Or(cmp.Compare(b.Meaning, a.Meaning), b.Nodes-a.Nodes, cmp.Compare(a.Name, b.Name))
 	})
-	return keys
+	return Choices{keys, unsure}
 }

@@ -100,6 +100,21 @@ func TestHeadlineNamesTheWorst(t *testing.T) {
 	}
 }
 
+func TestTheChooserGuessesNoUnheardNodesVersion(t *testing.T) {
+	nodes := []api.NodeStatus{{State: health.Current, Version: "v3", Epoch: 9}, {State: health.Unknown, Intended: "v3"}}
+	choose := func(nodes []api.NodeStatus) string {
+		c := NewPalette(nodes, nil, []plan.Version{"bad"}).Choices(nodes, []plan.Version{"bad", "v2", "v3"})
+		text := fmt.Sprint(c.Unsure)
+		for _, key := range c.Keys {
+			text += fmt.Sprintf(" %s:%d", key.Name, key.Nodes)
+		}
+		return text
+	}
+	if unsure, sure := choose(nodes), choose(nodes[:1]); unsure != "true v3:1 v2:0" || sure != "false v3:1" {
+		t.Errorf("got %q and %q", unsure, sure)
+	}
+}
+
 func TestLineLongerThanARowWraps(t *testing.T) {
 	var nodes []api.NodeStatus
 	for i := range 25 {

@@ -117,9 +117,13 @@ func (f Fleet) Add(o metrics.Out) {
 // addAlarms names the lines and machines that need a person. There is no series for one that is well.
 func addAlarms(o metrics.Out, view api.FleetView) {
 	for _, line := range view.Lines {
-		if line.State == api.LineStalled || line.State == api.LineStopped {
-			o.Gauge("kestrel_line_without_verdicts", "1 for a line that is stalled, with parts arriving, or stopped.", 1,
-				"plant", string(line.ID.Plant()), "line", string(line.ID), "state", string(line.State))
+		state := line.State
+		if line.Silent {
+			state = api.LineStopped // it must raise the same alert
+		}
+		if line.Alarming() {
+			o.Gauge("kestrel_line_without_verdicts", "1 for a line that is stalled, with parts arriving, or stopped, as a silent one is taken to be.", 1,
+				"plant", string(line.ID.Plant()), "line", string(line.ID), "state", string(state))
 		}
 	}
 	for _, machine := range view.Cloned {

@@ -1,12 +1,14 @@
 package tracker
 
 import (
+	"math"
 	"reflect"
 	"slices"
 	"time"
 
 	"kestrel/internal/account"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 )
 
@@ -56,15 +58,63 @@ func (r rows) fill(row *account.Node, id fleet.NodeID, n *node) {
 	row.Evidence = account.Evidence{Contact: r.contact(s, p, n.taken, r.now), Report: n.Node}
 	// A report that is too old to be saved as a finding still confirms nothing.
 	row.Cloned = n.Cloned || n.cloned || len(p.clones) > 0 && p.cloned(s, string(id))
+	if n.Unsaved != 0 {
+		for _, g := range p.agents {
+			row.PlantSaved = max(row.PlantSaved, g.Saved)
+		}
+	}
 	if !row.Fresh() {
 		// The node's report crosses the link too, so only the time for which the link was working counts against it.
 		heard, _ := p.newest()
 		row.Down = heard != never && heard-max(n.taken, p.steadySince) >= row.Limit && r.contact(s, p, heard, r.now).Fresh()
+		if silence := r.silenceInPlant(id); !row.Heard && silence >= row.Limit {
+			row.Age, row.Down = max(row.Age, silence), true
+		}
 		row.NotBuilt = !n.enrolled && n.ID == "" && !mayHaveForgotten(s)
 	}
 	if about := row.Report.About; about != "" && s.Models[about].Version == "" {
 		row.Report.About = ""
 	}
+}
+
+// silenceInPlant returns for how long none of the plant's agents that report has heard the node, by their own word.
+func (r rows) silenceInPlant(id fleet.NodeID) (silence time.Duration) {
+	for _, g := range r.plant.agents {
+		if !r.contact(r.s, r.plant, g.taken, r.now).Fresh() {
+			continue
+		}
+		i := slices.IndexFunc(g.Silent, func(s health.Silence) bool { return s.Node == id })
+		if i < 0 {
+			return 0
+		}
+		if said := time.Duration(min(g.Silent[i].Seconds, math.MaxInt32)) * time.Second; silence == 0 || said < silence {
+			silence = said
+		}
+	}
+	return silence
+}
+
+// record returns what the state has on the nodes of a plant that has just reported.
+func (t *Tracker) record(s *rollout.State, roster *fleet.Plant) *health.Record {
+	p := t.plant(roster.ID)
+	if p.record != nil && p.recordAt == s.Seq {
+		return p.record
+	}
+	p.record, p.recordAt = &health.Record{}, s.Seq
+	for _, line := range roster.Lines {
+		for _, n := range line.Nodes {
+			if _, enrolled := s.Machines[string(n.ID)]; !enrolled && !mayHaveForgotten(s) {
+				p.record.NotBuilt = append(p.record.NotBuilt, n.ID)
+			}
+		}
+	}
+	for v, w := range s.Withdrawn {
+		if w.Finished == 0 && !slices.Contains(w.Confirmed, fleet.Scope(roster.ID)) {
+			p.record.Open = append(p.record.Open, v)
+		}
+	}
+	slices.Sort(p.record.Open)
+	return p.record
 }
 
 // intent returns the line's candidate once that is live there, and otherwise its newest good version.

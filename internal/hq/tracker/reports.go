@@ -56,6 +56,9 @@ type plant struct {
 	counted bool
 	// steadySince is the date since which the plant's reports have come without a gap.
 	steadySince time.Duration
+	// record is what its agents are told, as of the state whose Seq is recordAt.
+	record   *health.Record
+	recordAt uint64
 }
 
 type agent struct {

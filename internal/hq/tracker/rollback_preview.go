@@ -26,7 +26,7 @@ func (t *Tracker) PreviewRollback(s *rollout.State, v, to plan.Version, now time
 			continue
 		}
 		if memory := (fence.Memory{Plan: s.Plan(plant.ID), Locals: s.Locals[plant.ID]}); memory.Plan != nil {
-			preview.AddPlant(&p, memory, func(id fleet.NodeID) bool { return new(t.Node(s, id, now)).Presumed() == v })
+			preview.AddPlant(&p, memory, func(id fleet.NodeID) bool { return t.node(id).Serving == v })
 		}
 		var unheard []api.Obstacle
 		for _, line := range plant.Lines {

@@ -74,10 +74,11 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 	if !s.Knows(a.Plant, plan.Point{Epoch: a.Report.Agent.Epoch, Mark: a.Report.Agent.Mark}) {
 		return t.askForPlan(s, a, now)
 	}
-	c := health.Confirmation{Tenure: t.tenure}
+	c := health.Confirmation{Tenure: t.tenure, ClockUnix: max(0, a.Wall.Unix())}
 	if roster := s.Planned(a.Plant); roster != nil {
 		t.take(s, a, now)
 		c.Epoch, c.Starts = s.Epoch, t.starts(s, roster, a.Wall, now)
+		c.Record = t.record(s, roster)
 	} else {
 		// It gets no plan, and its nodes may be judging parts all the same.
 		c.Withdrawn = slices.Sorted(maps.Keys(s.Withdrawn))

@@ -26,9 +26,8 @@ type overview struct {
 	// Active has the rollouts that have not ended.
 	Active []api.RolloutStatus
 	// Ended has the one that ended last, and any that were rolled back or cancelled lately.
-	Ended   []api.RolloutStatus
-	Cards   []ui.Part
-	Choices []ui.Key
+	Ended []api.RolloutStatus
+	Cards []ui.Part
 	// UnwatchedLines is the sum of Unwatched.
 	UnwatchedLines int
 	palette        *ui.Palette
@@ -78,7 +77,7 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	}
 	o.palette = ui.NewPalette(nodes, candidates, withdrawn)
 	list := concerns(s, nodes)
-	o.Headline, o.Choices, o.Concerns = ui.Qualify(ui.Headline(s.Account, o.palette), list), o.palette.Choices(nodes), ui.Fold(list)
+	o.Headline, o.Concerns = ui.Qualify(ui.Headline(s.Account, o.palette), list), ui.Fold(list)
 	if o.Headline.Tone == words.Well && len(s.Rollbacks) > 0 {
 		o.Headline = words.Wary.Of("The rollback of %s is not confirmed yet", s.Rollbacks[0].Version)
 	}

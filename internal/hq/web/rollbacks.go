@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/plan"
 	"kestrel/internal/ui"
+	"kestrel/internal/ui/words"
 )
 
 func (p *pages) chooseRollback(v *ui.Visit) (ui.Page, error) {
@@ -18,7 +19,14 @@ func (p *pages) chooseRollback(v *ui.Visit) (ui.Page, error) {
 	if err != nil {
 		return ui.Page{}, err
 	}
-	return ui.Page{Template: "choose", Title: "Roll back", Data: o.Choices}, nil
+	models, _ := p.published(v) // a rollback must not wait for this list
+	var served []plan.Version
+	for _, m := range models {
+		if !m.Withdrawn && !m.Deleted && (m.Rollout != "" || m.Proven) {
+			served = append(served, m.Version)
+		}
+	}
+	return ui.Page{Template: "choose", Title: "Roll back", Data: o.palette.Choices(words.Nodes(o.Status), served)}, nil
 }
 
 // rollbackPage is what a rollback would do, or how far it has come.

@@ -30,6 +30,7 @@ type Listing struct {
 	References []Listed `json:"references,omitempty"`
 	Space      int64    `json:"space" doc:"The most bytes that all lines may take. Zero if the fleet file turns references off"`
 	Full       bool     `json:"full,omitempty" doc:"This agent's disk is too full to collect any"`
+	Partial    bool     `json:"partial,omitempty" doc:"This agent has not copied the other's references since it started, so there may be more"`
 }
 
 // Summary counts one line's references.

@@ -35,7 +35,7 @@ func (l *Ledger) unreceived(p *plan.Plan, flushed map[fleet.NodeID]bool) (nodes 
 	nodes = slices.Concat(slices.Collect(maps.Keys(l.state.Stored)), slices.Collect(maps.Keys(l.history.Departures)))
 	for id, node := range listed {
 		// A node that has been in maintenance ever since it was listed may not exist yet.
-		if !node.Maintenance || p.Former[id] != 0 {
+		if (!node.Maintenance || p.Former[id] != 0) && (l.NotBuilt == nil || !l.NotBuilt(id)) {
 			nodes = append(nodes, id)
 		}
 	}

@@ -33,6 +33,9 @@ func (lib *Library) mountAPI(mux *http.ServeMux) {
 func (lib *Library) serveList(w http.ResponseWriter, r *http.Request, _ string) error {
 	query := r.URL.Query()
 	listing, err := lib.List(r.Context(), Query{Line: query.Get("line"), MissedBy: plan.Version(query.Get("missed_by"))})
+	if err == nil && listing.Partial && lib.Completeness() == NeverCopied {
+		return rpc.Errorf(http.StatusServiceUnavailable, "this site agent has yet to copy the other's references")
+	}
 	if err == nil {
 		rpc.WriteJSON(w, http.StatusOK, listing)
 	}

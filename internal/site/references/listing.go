@@ -68,6 +68,7 @@ func (lib *Library) List(ctx context.Context, q Query) (reference.Listing, error
 	}
 	listing := reference.Listing{Full: p.Site.References.Collects() && !lib.hasRoom(p, reference.Collected, 0)}
 	if !p.Site.References.Off {
+		listing.Partial = lib.Completeness() != Whole
 		listing.Space = p.Site.References.OnAgent()
 	}
 	for _, name := range names {

@@ -14,19 +14,73 @@ import (
 	"kestrel/internal/plant/poll"
 )
 
+// nodeSilence returns when a node is overdue. No link lies between an agent and its nodes, so a live one polls again as soon
+// as its last poll is answered.
+func (a *Agent) nodeSilence() time.Duration {
+	return min(a.settings().HealthMaxAge, poll.MaxHold+poll.Window)
+}
+
+// Isolated reports whether the agent hears no other machine of its plant. It may then be the one that is cut off, so its
+// nodes' silence says nothing about them.
+func (a *Agent) Isolated(now time.Duration) bool {
+	for _, n := range a.nodes {
+		if now-n.heard < a.nodeSilence() {
+			return false
+		}
+	}
+	return len(a.SilentPeers(now)) == len(a.peers) && now-a.booted >= peerSilence
+}
+
+func (a *Agent) contact(now time.Duration, id fleet.NodeID) account.Contact {
+	if n := a.nodes[id]; n != nil {
+		return account.Contact{Heard: true, Age: now - n.heard, Limit: a.nodeSilence()}
+	}
+	return account.Contact{Age: now - a.booted, Limit: a.nodeSilence()}
+}
+
+// silences returns the nodes in service that are overdue.
+func (a *Agent) silences(now time.Duration) (all []health.Silence) {
+	if a.memory.Plan == nil || a.Isolated(now) {
+		return nil
+	}
+	for _, line := range a.memory.Plan.Lines {
+		for _, n := range line.Nodes {
+			if c := a.contact(now, n.ID); c.Silent() && !n.Maintenance && !a.NotBuilt(n.ID) {
+				all = append(all, health.Silence{Node: n.ID, Seconds: int64(c.Age / time.Second)})
+			}
+		}
+	}
+	return all
+}
+
+// takeRecord keeps what HQ has on record of the plant's nodes.
+func (a *Agent) takeRecord(c health.Confirmation) {
+	if c.Record == nil {
+		return
+	}
+	a.link.notBuilt = c.Record.NotBuilt
+	if p := a.memory.Plan; p != nil && p.Epoch <= c.Epoch {
+		a.link.finished = slices.DeleteFunc(slices.Clone(p.Withdrawn), func(v plan.Version) bool { return slices.Contains(c.Record.Open, v) })
+	}
+}
+
+// NotBuilt reports whether a node has never enrolled. One that the agent has heard has, and so has every node until HQ has spoken.
+func (a *Agent) NotBuilt(id fleet.NodeID) bool {
+	return a.nodes[id] == nil && slices.Contains(a.link.notBuilt, id)
+}
+
 // Account returns the plant's lines as this agent sees them.
 func (a *Agent) Account(now time.Duration) []account.Line {
-	// No link lies between an agent and its nodes, so a live one polls again as soon as its last poll is answered.
-	limit := min(a.settings().HealthMaxAge, poll.MaxHold+poll.Window)
+	isolated := a.Isolated(now)
 	var lines []account.Line
 	for _, f := range a.lines() {
 		line := account.Line{ID: f.Roster().ID, Intent: a.intent(f)}
 		for _, listed := range f.Roster().Nodes {
-			e := account.Evidence{Contact: account.Contact{Age: now - a.booted, Limit: limit}}
+			e := account.Evidence{Contact: a.contact(now, listed.ID), NotBuilt: a.NotBuilt(listed.ID)}
 			if n := a.nodes[listed.ID]; n != nil {
-				e.Heard, e.Age, e.Report, e.Cloned = true, now-n.heard, n.said.Report, n.said.Report.Cloned
+				e.Report, e.Cloned = n.said.Report, n.said.Report.Cloned
 			}
-			e.Down = e.Silent()
+			e.Down = e.Silent() && !isolated
 			line.Nodes = append(line.Nodes, account.Node{Node: listed, Intent: line.Intent, Evidence: e})
 		}
 		lines = append(lines, line)
@@ -63,11 +117,16 @@ func (a *Agent) Rollback(now time.Duration, v plan.Version) api.RollbackStatus {
 	first := a.firstEpoch(v)
 	for _, line := range a.Account(now) {
 		for _, n := range line.Nodes {
-			if n.Maintenance && !n.Serves(v) {
+			left := n.Report.ID != "" && !n.Cloned && !n.CopiedSince(first) && n.Report.Serving != v && a.knowsWithdrawal(a.nodes[n.ID].said, v)
+			if n.NotBuilt || a.takenOff(&n) && left {
+				continue
+			}
+			if a.takenOff(&n) {
+				r.TakenOff = append(r.TakenOff, api.Obstacle{Scope: fleet.Scope(n.ID), Reason: "is in maintenance, and has not been heard since"})
 				continue
 			}
 			r.Nodes++
-			if n.Report.ID != "" && !n.Cloned && !n.CopiedSince(first) && n.Report.Serving != v && a.knowsWithdrawal(a.nodes[n.ID].said, v) {
+			if left || n.Report.ID == "" && slices.Contains(a.link.finished, v) {
 				r.Confirmed++
 				continue
 			}
@@ -85,6 +144,12 @@ func (a *Agent) Rollback(now time.Duration, v plan.Version) api.RollbackStatus {
 	}
 	r.Done = r.Confirmed == r.Nodes
 	return r
+}
+
+// takenOff reports whether maintenance declares the node off. That ends once it is heard with the plan that put it there.
+func (a *Agent) takenOff(n *account.Node) bool {
+	heard := a.nodes[n.ID]
+	return n.Maintenance && !n.Fresh() && (heard == nil || heard.said.Epoch < a.memory.Plan.Former[n.ID])
 }
 
 // firstEpoch returns an epoch before which no node served the version.

@@ -38,6 +38,9 @@ type link struct {
 	references map[fleet.LineID]health.References
 	// counted dates the tallies that this leader has.
 	counted map[fleet.NodeID]health.Beacon
+	// notBuilt has the nodes that HQ last said have never enrolled, and finished the rollbacks that the plant has confirmed to it.
+	notBuilt []fleet.NodeID
+	finished []plan.Version
 }
 
 // Exchange is one report on its way to HQ.
@@ -67,6 +70,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 	}
 	e.Report.Agent = health.Agent{Beacon: a.link.last.Beacon, Epoch: a.memory.Epoch(), Holds: a.stock.holds, Fetch: a.stock.fetch}
 	e.Report.Agent.Boot, e.Report.Agent.Exchange, e.Report.Agent.RoundTrip = a.boot, e.number, a.RoundTrip()
+	e.Report.Agent.Saved, e.Report.Agent.Silent = max(a.saved.Memory.Epoch(), a.copies.first), a.silences(now)
 	if a.memory.Plan != nil {
 		e.Report.Agent.Mark = a.memory.Plan.Point().Mark
 	}
@@ -171,6 +175,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 	a.news++
 	a.Withdraw(c.Withdrawn)
 	a.settleOffer(now, e, c)
+	a.takeRecord(c)
 }
 
 // Pace returns the time between exchanges when HQ should hear of something at once, and when nothing has changed.

@@ -17,8 +17,9 @@ import (
 // nodePage is one node, and what can be done about it.
 type nodePage struct {
 	api.NodeStatus
-	Name   string
-	Remedy remedy
+	Name     string
+	Remedy   remedy
+	Isolated bool
 }
 
 // remedy is advice, and the order that follows it if the plant has one.
@@ -55,6 +56,8 @@ func remedyFor(n api.NodeStatus) remedy {
 		return remedy{Advice: "Free some space on its disk, or replace the disk. It then goes on by itself."}
 	case n.Cause == health.NoCopy:
 		return remedy{Advice: "Switch on another node of the plant, or put those that stay off in maintenance in the fleet file."}
+	case n.Cause == health.WorseOnReferences:
+		return remedy{Advice: "The line takes the next version that its references clear. If those are wrong or outdated, remove them, and it takes this one."}
 	case n.State == health.Refused:
 		return remedy{Advice: "No order from the plant mends this. 'kestrel doctor' on the node, and its log, say more."}
 	case n.Reason == "":
@@ -75,7 +78,7 @@ func (p *pages) findNode(v *ui.Visit) (api.NodeStatus, error) {
 // node is not live, so that its button cannot become another under the visitor's hand.
 func (p *pages) node(v *ui.Visit) (ui.Page, error) {
 	n, err := p.findNode(v)
-	return ui.Page{Template: "node", Title: string(n.ID), Section: "Plant", Data: nodePage{n, path.Base(string(n.ID)), remedyFor(n)}}, err
+	return ui.Page{Template: "node", Title: string(n.ID), Section: "Plant", Data: nodePage{n, path.Base(string(n.ID)), remedyFor(n), p.Status().Isolated}}, err
 }
 
 // resolve gives the order that the form names. The agent refuses one for which the node no longer waits.

@@ -7,6 +7,7 @@ import (
 	"embed"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"path"
@@ -211,10 +212,13 @@ func (p *pages) plant(*ui.Visit) (ui.Page, error) {
 		Legend: palette.Legend(s.Nodes), Lines: palette.Lines(s.Nodes), Concerns: ui.Fold(concerns),
 	}
 	page.AllServe = !slices.ContainsFunc(s.Lines, func(line api.LineStatus) bool {
-		return line.State != api.LineServing && line.State != api.LineInMaintenance
+		return line.State != api.LineServing && line.State != api.LineInMaintenance && line.State != api.LineNotBuilt
 	})
 	if page.Headline.Tone == words.Well && !s.Connected {
 		page.Headline = words.Wary.Of("%s, but HQ is out of reach", page.Headline.Text)
+	}
+	if s.Isolated {
+		page.Headline = words.Alarm.Of(words.Isolated)
 	}
 	if s.Fetch.Version != "" {
 		page.Download = words.Fetch(s.Fetch)
@@ -224,21 +228,27 @@ func (p *pages) plant(*ui.Visit) (ui.Page, error) {
 
 func (p *pages) chooseRollback(*ui.Visit) (ui.Page, error) {
 	s := p.Status()
-	return ui.Page{Template: "choose", Title: "Roll back", Data: p.palette(s).Choices(s.Nodes)}, nil
+	return ui.Page{Template: "choose", Title: "Roll back", Data: p.palette(s).Choices(s.Nodes, slices.Collect(maps.Keys(p.Memory().Plan.Models)))}, nil
+}
+
+// progressPage is how far a rollback has come.
+type progressPage struct {
+	api.RollbackStatus
+	Isolated bool
 }
 
 // rollback shows what a local rollback would do, or once it is made, how far it has come.
 func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 	version, s, memory := plan.Version(v.PathValue("version")), p.Status(), p.Memory()
 	if slices.Contains(s.Withdrawn, version) {
-		return ui.Page{Template: "rollback", Title: "Rollback of " + string(version), Every: time.Second / 4, Data: p.Rollback(version)}, nil
+		return ui.Page{Template: "rollback", Title: "Rollback of " + string(version), Every: time.Second / 4, Data: progressPage{p.Rollback(version), s.Isolated}}, nil
 	}
 	if _, listed := memory.Plan.Models[version]; !listed {
 		return ui.Page{}, rpc.Errorf(http.StatusNotFound, "plant %s has no version %.80q", s.Plant, version)
 	}
 	serves := map[fleet.NodeID]bool{}
 	for _, n := range s.Nodes {
-		serves[n.ID] = words.Presumed(n) == version
+		serves[n.ID] = n.Version == version
 	}
 	outcome := api.RollbackPreview{Version: version, Unheard: p.Unheard()}
 	preview.AddPlant(&outcome, memory, func(id fleet.NodeID) bool { return serves[id] })

@@ -5,19 +5,20 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/health"
-	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
 
 // Stopped says which lines give no verdicts. Nothing else matters more, so views put it first.
 func Stopped(a api.Account) Note {
-	var stalled, stopped []string
+	var stalled, stopped, silent []string
 	for _, line := range a.Lines {
-		switch line.State {
-		case api.LineStalled:
+		switch {
+		case line.State == api.LineStalled:
 			stalled = append(stalled, string(line.ID))
-		case api.LineStopped:
+		case line.State == api.LineStopped:
 			stopped = append(stopped, string(line.ID))
+		case line.Silent:
+			silent = append(silent, string(line.ID))
 		}
 	}
 	switch {
@@ -25,6 +26,8 @@ func Stopped(a api.Account) Note {
 		return Alarm.Of("Parts get no verdicts on %s", prose.List(stalled, 2))
 	case len(stopped) > 0:
 		return Alarm.Of("No node serves on %s", prose.List(stopped, 2))
+	case len(silent) > 0:
+		return Alarm.Of("No node is known to serve on %s", prose.List(silent, 2))
 	}
 	return Note{}
 }
@@ -63,13 +66,8 @@ func Agent(g api.AgentStatus) Note {
 	return Well.Of("heard %s ago", Seconds(g.Age))
 }
 
-// Presumed returns the version that a node is best taken to serve: its last word, or without one, what it should serve.
-func Presumed(n api.NodeStatus) plan.Version {
-	if n.Epoch == 0 && n.State == health.Unknown && !Resting(n) {
-		return n.Intended
-	}
-	return n.Version
-}
+// Isolated is what a site agent says of itself while it hears no other machine of its plant.
+const Isolated = "This site agent hears no other machine of its plant"
 
 // Warnings returns the site agents' warnings, as rows beside their names.
 func Warnings(a api.Account) (rows []api.Obstacle) {

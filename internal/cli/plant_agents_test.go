@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/health"
+	"kestrel/internal/pki"
+	"kestrel/internal/plant/reference"
+)
+
+// agentWith gives that status, and leaves all else to the handler.
+func agentWith(status api.SiteStatus, other http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathPlantStatus {
+			answering(status)(w, r)
+		} else {
+			other(w, r)
+		}
+	}
+}
+
+func TestOnlyTheAgentThatKnowsMostGetsAnOrder(t *testing.T) {
+	agent, rollback := pki.AgentName("p01", 1), []string{"plant", "rollback", "v2", "--reason", "x"}
+	sound := api.SiteStatus{Agent: "the-sound-one", Epoch: 7, Account: api.Account{Nodes: []api.NodeStatus{{ID: "p01/l01/n1", State: health.Current}}}}
+	var taken atomic.Bool
+	takes := func(w http.ResponseWriter, r *http.Request) {
+		taken.Store(true)
+		answering(api.Audit{By: "dana"})(w, r)
+	}
+	for _, cutOff := range []api.SiteStatus{{Epoch: 6, Isolated: true}, {Epoch: 7, Isolated: true}} {
+		taken.Store(false)
+		pretend(t, agent, agentWith(cutOff, takes), agentWith(sound, refusing(http.StatusConflict, "nothing was rolled back")))
+		kestrel(t, "plant", "status").want(t, exitDone, sound.Agent)
+		if kestrel(t, rollback...).want(t, exitFailed, "nothing was rolled back"); taken.Load() {
+			t.Error("the agent that is cut off took an order that the other refused")
+		}
+
+		pretend(t, agent, agentWith(cutOff, refusing(http.StatusBadRequest, "no such version")), agentWith(sound, takes))
+		kestrel(t, rollback...).want(t, exitDone, "Saved: dana")
+
+		pretend(t, agent, agentWith(sound, refusing(http.StatusServiceUnavailable, "on one disk")), agentWith(cutOff, refusing(http.StatusBadRequest, "no such version")))
+		kestrel(t, rollback...).want(t, exitUnknown, "on one disk", "no such version")
+	}
+}
+
+func TestAListOfReferencesThatMayLackSomeSaysSo(t *testing.T) {
+	agent := pki.AgentName("p01", 1)
+	partial := answering(reference.Listing{Partial: true, Lines: []reference.Summary{{Line: "some"}}})
+	pretend(t, agent, partial, answering(reference.Listing{Lines: []reference.Summary{{Line: "all-of-them"}}}))
+	kestrel(t, "plant", "references", "list").want(t, exitDone, "all-of-them")
+	pretend(t, agent, partial, nil)
+	kestrel(t, "plant", "references", "list").want(t, exitUnknown, "some", "there may be more")
+}

@@ -1,0 +1,63 @@
+package site
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
+)
+
+const (
+	hqTimeFile   = "hq-time.json"
+	hqTimeFormat = 1
+	// hqTimeEvery is how often it is saved, and so the most that a restart can lose of it, beyond the time switched off.
+	hqTimeEvery = time.Hour
+)
+
+// hqTime is HQ's clock at its last answer, plus the time that the agent has run since. Join tokens expire by it, so that the
+// agent's own clock, which may be wrong, neither keeps a spare out nor lets an old token in.
+type hqTime struct {
+	mu sync.Mutex
+	// wall is what HQ's clock showed when clock.Now was at.
+	wall time.Time
+	at   time.Duration
+}
+
+func (t *hqTime) set(wall time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.wall, t.at = wall, clock.Now()
+}
+
+// now is the agent's own clock until HQ's is known.
+func (t *hqTime) now() (_ time.Time, known bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.wall.IsZero() {
+		return time.Now(), false
+	}
+	return t.wall.Add(clock.Now() - t.at), true
+}
+
+func (t *hqTime) load(data string) {
+	var wall time.Time
+	if durable.Load(filepath.Join(data, hqTimeFile), hqTimeFormat, &wall) == nil {
+		t.set(wall)
+	}
+}
+
+// keepSaved runs until ctx ends.
+func (t *hqTime) keepSaved(ctx context.Context, data string) {
+	for pause := time.Second; clock.Sleep(ctx, pause); {
+		if now, known := t.now(); known {
+			pause = hqTimeEvery
+			if err := durable.Save(filepath.Join(data, hqTimeFile), hqTimeFormat, now); err != nil {
+				slog.Warn("cannot note the time at HQ", "error", err)
+			}
+		}
+	}
+}

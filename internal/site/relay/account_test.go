@@ -1,0 +1,86 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+// afterRollback returns an agent whose plan, of epoch 5, has withdrawn v2 and has a line for each node.
+// Those in maintenance went into it at epoch 3.
+func afterRollback(nodes ...fleet.Node) *Agent {
+	p := &plan.Plan{Epoch: 5, Settings: fleet.DefaultSettings(), Withdrawn: []plan.Version{"v2"}, Former: map[fleet.NodeID]plan.Epoch{}}
+	for _, n := range nodes {
+		p.Lines = append(p.Lines, plan.Line{Line: fleet.Line{ID: n.ID.Line(), Nodes: []fleet.Node{n}}})
+		if n.Maintenance {
+			p.Former[n.ID] = 3
+		}
+	}
+	a := New(0, 1, 2, 1, Memory{})
+	a.Take(0, p, &plan.Signed{})
+	return a
+}
+
+func (a *Agent) hearServing(now time.Duration, id fleet.NodeID, v plan.Version, epoch plan.Epoch) {
+	a.Hear(now, poll.Poll{Statement: poll.Statement{Epoch: epoch, Report: health.Node{ID: id, Boot: 1, Epoch: epoch, Serving: v}}})
+}
+
+func (a *Agent) view(now time.Duration) (view api.Account) {
+	for _, line := range a.Account(now) {
+		line.Add(&view, fleet.Everything)
+	}
+	return view
+}
+
+func TestAnAgentThatHearsNobodyCallsNoNodeDown(t *testing.T) {
+	a := afterRollback(fleet.Node{ID: onlyNode})
+	a.hearServing(0, onlyNode, "v1", 5)
+	if view := a.view(time.Minute); !a.Isolated(time.Minute) || len(view.Stopped) > 0 || len(a.Begin(time.Minute, nil, nil).Report.Agent.Silent) > 0 {
+		t.Errorf("while it hears nobody: %+v", view)
+	}
+	a.HearPeer(time.Minute, 2, poll.Peer{Boot: 2})
+	told := a.Begin(time.Minute, nil, nil).Report.Agent.Silent
+	if view := a.view(time.Minute); a.Isolated(time.Minute) || len(view.Stopped) != 1 || len(told) != 1 || told[0].Seconds != 60 {
+		t.Errorf("while it hears the other agent: %+v, and HQ is told %+v", view, told)
+	}
+}
+
+func TestAPlantsRollbackAwaitsOrNamesEachNodeInMaintenance(t *testing.T) {
+	const working, off, unheard = "p01/l01/n1", "p01/l02/n1", "p01/l03/n1"
+	a := afterRollback(fleet.Node{ID: working, Maintenance: true}, fleet.Node{ID: off, Maintenance: true}, fleet.Node{ID: unheard, Maintenance: true})
+	a.hearServing(0, working, "v2", 3)
+	a.hearServing(0, off, "v2", 2)
+	r := a.Rollback(time.Minute, "v2")
+	if r.Done || r.Serving != 1 || len(r.Waiting) != 1 || r.Waiting[0].Scope != working || len(r.TakenOff) != 2 {
+		t.Errorf("got %+v", r)
+	}
+}
+
+func TestOnlyHQsRecordExcusesANodeThatAnAgentHasNotHeard(t *testing.T) {
+	const built, unbuilt = "p01/l01/n1", "p01/l02/n1"
+	a := afterRollback(fleet.Node{ID: built}, fleet.Node{ID: unbuilt})
+	want := func(when string, nodes, confirmed, alarms int) {
+		t.Helper()
+		a.HearPeer(time.Minute, 2, poll.Peer{Boot: 2})
+		if r, view := a.Rollback(time.Minute, "v2"), a.view(time.Minute); r.Nodes != nodes || r.Confirmed != confirmed || len(view.Stopped) != alarms {
+			t.Errorf("%s: %+v and %+v", when, r, view.Stopped)
+		}
+	}
+	answer := func(epoch plan.Epoch, open ...plan.Version) {
+		a.Confirmed(0, a.Begin(0, nil, nil), health.Confirmation{Epoch: epoch, Record: &health.Record{NotBuilt: []fleet.NodeID{unbuilt}, Open: open}})
+	}
+	want("before HQ has spoken", 2, 0, 2)
+	answer(4)
+	want("on a word from before the rollback", 1, 0, 1)
+	answer(5, "v2")
+	want("while HQ has it open", 1, 0, 1)
+	answer(5)
+	want("once HQ has it finished", 1, 1, 1)
+	a.hearServing(0, unbuilt, "v2", 4)
+	want("once the other node has been heard", 2, 1, 2)
+}
