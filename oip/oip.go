@@ -106,7 +106,7 @@ type Description struct {
 type Inspector interface {
 	// Inspect gives the verdict on a part. An error that wraps ErrBadInput becomes a 400, and any other a 503.
 	Inspect(ctx context.Context, part Part) (Verdict, error)
-	// Refused is told of each part that the port turned away without calling Inspect, and of the status.
+	// Refused is told of each of the line's parts that the port turned away without calling Inspect, and of the status.
 	Refused(status int)
 	// Serving returns the version that would stamp a verdict now, and false if the node would answer 503.
 	Serving() (version string, ok bool)

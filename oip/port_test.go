@@ -164,3 +164,21 @@ func TestKeptImagesStayWholeAndCountTowardsTheMemory(t *testing.T) {
 		t.Errorf("after a release a part got %d, and a kept image starts with %d", got, kept[1].Images[0].Data[0])
 	}
 }
+
+// counting notes the refusals that the port reports.
+type counting struct {
+	detector
+	refusals *int
+}
+
+func (c counting) Refused(int) { *c.refusals++ }
+
+func TestAnotherLinesPartIsNotOneThatTheNodeLeftUnjudged(t *testing.T) {
+	node := counting{refusals: new(0)}
+	if w := post(node, `"parameters":{"line":"p01/l02"},`); w.Code != http.StatusServiceUnavailable || *node.refusals != 0 {
+		t.Errorf("status %d, and %d refusals", w.Code, *node.refusals)
+	}
+	if post(node, `"parameters":{"line":"p01/l01"},"outputs":[{"name":"none"}],`); *node.refusals != 1 {
+		t.Errorf("%d refusals after a bad request of its own line", *node.refusals)
+	}
+}

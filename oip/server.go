@@ -90,7 +90,10 @@ func (s *server) inspect(
 		err = s.admit(req)
 	}
 	if err != nil {
-		s.node.Refused(statusOf(err))
+		// Another line's part says nothing of this line, which would look stalled while it rests.
+		if !errors.Is(err, errOtherLine) {
+			s.node.Refused(statusOf(err))
+		}
 		return err
 	}
 	verdict, err := s.node.Inspect(r.Context(), Part{ID: req.part, Images: req.images, Upload: time.Since(began), Keep: body.keep})
@@ -111,7 +114,7 @@ func (s *server) admit(req inference) (err error) {
 	node := s.node.Describe()
 	// Not a 400: the station's other addresses may be right, and it should try them.
 	if own := lineOf(node.Node); own != "" && req.line != "" && !SameLine(own, req.line) {
-		return fmt.Errorf("this is node %s, which judges no parts of line %.70q: check the station's addresses", node.Node, req.line)
+		return fmt.Errorf("this is node %s, which judges no parts of line %.70q: %w", node.Node, req.line, errOtherLine)
 	}
 	if len(req.outputs.named) > 0 {
 		err = req.outputs.check(node.outputs())
@@ -121,6 +124,8 @@ func (s *server) admit(req inference) (err error) {
 	}
 	return err
 }
+
+var errOtherLine = errors.New("check the station's addresses")
 
 // serving returns the version in service, provided that the request names it or none.
 func (s *server) serving(named string) (string, error) {

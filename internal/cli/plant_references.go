@@ -183,6 +183,12 @@ that the other flags leave. No label brings a removed reference back, but you ca
 		if line == "" || all == (len(names) > 0) {
 			return badInput(fmt.Errorf("name the line, and either references or --all: %s", cmd.UseLine()))
 		}
+		for _, name := range filterNames {
+			// As from a script's empty variable. It would narrow nothing, and so remove more than was meant.
+			if f := cmd.Flag(name); f.Changed && f.Value.String() == f.DefValue {
+				return badInput(fmt.Errorf("--%s=%s chooses no references: name those that are to go; nothing was removed", name, f.Value))
+			}
+		}
 		listing, err := client.listReferences(ctx, url.Values{"line": {line}})
 		if err != nil {
 			return err

@@ -22,6 +22,8 @@ import (
 	"kestrel/internal/platform/prose"
 )
 
+var filterNames = []string{"defective", "good", "imported", "collected", "class"}
+
 // filterFlags adds the flags that narrow a list of references, and returns their test.
 func filterFlags(cmd *cobra.Command) func(reference.Listed) bool {
 	defective, good := truthFlags(cmd, "only defective parts", "only good parts")
@@ -83,7 +85,7 @@ func (a *app) listReferences(cmd *cobra.Command, draw func(*page, reference.List
 				return badInput(err)
 			}
 			query.Set("missed_by", args[0])
-		} else if *line == "" && slices.ContainsFunc([]string{"save", "defective", "good", "imported", "collected", "class"}, cmd.Flags().Changed) {
+		} else if *line == "" && slices.ContainsFunc(append([]string{"save"}, filterNames...), cmd.Flags().Changed) {
 			return badInput(errors.New("to choose or save references, name their line with --line"))
 		}
 		listing, err := client.listReferences(ctx, query)

@@ -46,3 +46,10 @@ func TestSavingReferencesWritesNoImageOverAnother(t *testing.T) {
 		t.Errorf("the folder has the images %q", saved)
 	}
 }
+
+func TestARemovalWithAFilterThatChoosesNothingIsRefused(t *testing.T) {
+	pretend(t, pki.AgentName("p01", 1), answering(reference.Listing{}))
+	for _, filter := range []string{"--collected=false", "--good=false", "--class="} {
+		kestrel(t, "plant", "references", "remove", "--all", "--line", "l01", filter).want(t, exitBadInput, filter, "nothing was removed")
+	}
+}

@@ -1,0 +1,15 @@
+# A rollback was confirmed although no disk of the plant had it
+
+**Found by.** A model that read the manual for what it admits, and one that then ran the case on real processes.
+
+**How it showed.** With all of a plant's disks read-only, `--wait` exited 0. After a restart without the link the version served again, unmarked.
+
+**Cause.** A node with a failed disk confirmed from memory, so that one bad disk would not hold a rollback open.
+
+**Fix.** Each agent reports the highest epoch that it knows to be on a disk of the plant, and such a node confirms only up to that.
+
+**Test.** `TestANodeWithAFailedDiskConfirmsOnlyWhatAnotherDiskOfItsPlantHas`.
+
+**Cost.** The wait exits 3 until a disk takes a write. The plant can still forget the rollback, since nothing is left to remember it, but nobody is told that it is done.
+
+**What was tried or weighed, and dropped.** Letting each agent lower the node's figure: the two know different disks, so the confirmation would come and go.
