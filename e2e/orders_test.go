@@ -185,12 +185,15 @@ func TestAPlantsRollbackTakesTwinsAndOutlivesItsKeys(t *testing.T) {
 	r.neverServed("p01", "twin", stopped)
 }
 
-func TestAPlantsRollbackOfATwinNeedsTheFlagIfItTakesTheOnlyGoodVersion(t *testing.T) {
+func TestAPlantsRollbackOfATwinNamesTheLinesThatItLeavesWithNoVersion(t *testing.T) {
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}]\n"})
+	r.publish("v2", goodModel)
+	r.start("v2", "waves: [{on: [p01/l01]}]\n"+heldGate)
+	r.awaitServing("p01/l01", "v2")
+	r.promote("v2")
 	r.run("model", "publish", "--from", "v1", "--version", "twin", "--reason", "a new name")
 	r.Verdicts.Publish("twin", seeded(firstModel, "v1"))
-	r.start("twin", "waves: [{on: [p01/l01]}]\n"+heldGate)
+	r.Verdicts.Allow("twin", r.change("rollout", "start", r.rolloutFile("twin", "waves: [{on: [p01/l01]}]\n"+heldGate), "--reason", "another try").Epoch)
 	r.awaitServing("p01/l01", "twin")
-	r.inPlant("p01", 1, "rollback", "twin", "--reason", "it looks odd").says("nothing was rolled back", "--without-fallback")
-	r.inPlant("p01", 0, "rollback", "twin", "--reason", "it looks odd", "--without-fallback").says("No good version is left on p01/l01", "p01/l02")
+	r.inPlant("p01", 0, "rollback", "twin", "--reason", "it looks odd").says("No good version is left on p01/l02")
 }

@@ -20,7 +20,8 @@ func TestPlantStartsOnReadOnlyDisksAndObeysARollback(t *testing.T) {
 
 	labels := r.file("labels.csv", "part,line,defective\nA-1,l01,true\n")
 	r.inPlant("p01", 3, "labels", labels).says("permission denied")
-	r.rollBackAndWait("v2")
+	// No disk of the plant can remember the rollback, so it is obeyed and not confirmed.
+	r.exits(3, "rollback", "v2", "--wait", "--timeout", "5s").says("cannot write to its disk")
 	r.awaitServing("*", "v1")
 	r.awaitNodes("*", health.Pending, "cannot write to its disk")
 
@@ -28,8 +29,10 @@ func TestPlantStartsOnReadOnlyDisksAndObeysARollback(t *testing.T) {
 	r.publish("v3", goodModel)
 	r.start("v3", atOnce+heldGate)
 	r.awaitParts("*", 100)
+	r.neverServed("*", "v2", since)
 	r.neverServed("*", "v3", since)
 	r.fault("make writable", r.MakeWritable, []string{"p01"})
+	r.rollBackAndWait("v2")
 	r.awaitServing("*", "v3")
 	r.inPlant("p01", 0, "labels", labels)
 }

@@ -114,7 +114,7 @@ func TestControlRoomSaysWhatItCannotSee(t *testing.T) {
 	r.cut("p02")
 	cut := time.Now()
 
-	b.sees("h1", "No node serves on p01/l02")
+	b.sees("h1", "No node is known to serve on p01/l02")
 	b.sees("#plant-p02", "no report")
 	b.look("fleet-stopped-line")
 	b.open(hq + "/rollbacks/v2")
@@ -128,7 +128,7 @@ func TestControlRoomSaysWhatItCannotSee(t *testing.T) {
 	if away, told := time.Since(cut), decode[api.SiteStatus](r.inPlant("p02", 0, "status", "-o", "json")).HQAge; told < (away - 5*time.Second).Seconds() {
 		t.Errorf("the plant has been cut off for %s, and its restarted agent says %.0f s", away, told)
 	}
-	b.sees("h1.alarm", "No node serves on p02/l02")
+	b.sees("h1.alarm", "No node is known to serve on p02/l02")
 	b.sees("#cut-off", "Not every line is known to inspect")
 	b.sees("#concerns", "p02/site/2", "silent for")
 	b.look("site-cut-off")

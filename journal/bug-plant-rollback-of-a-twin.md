@@ -8,4 +8,4 @@
 
 **Fix.** It looks at every version that the order withdraws.
 
-**Test.** `TestAPlantsRollbackOfATwinNeedsTheFlagIfItTakesTheOnlyGoodVersion`.
+**Test.** `TestAPlantsRollbackOfATwinNamesTheLinesThatItLeavesWithNoVersion`. HQ now refuses to start a twin on a line that has its files, so the test tries it on a line that has moved on.

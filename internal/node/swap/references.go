@@ -51,6 +51,4 @@ func (n *Node) scoresFirst(v plan.Version) bool {
 }
 
 // OnlyNode reports whether the node's line has no other in service, so that to wait for a free mate would be to wait for ever.
-func (n *Node) OnlyNode() bool {
-	return n.roster().Mates(n.id) == 0
-}
+func (n *Node) OnlyNode() bool { return n.fence().Roster().Mates(n.id) == 0 }

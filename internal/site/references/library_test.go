@@ -256,6 +256,18 @@ func TestMissesReachTheOtherAgent(t *testing.T) {
 	}
 }
 
+func TestAMistypedVersionIsNotOneThatMissesNothing(t *testing.T) {
+	a, _ := twoAgents(t)
+	p := testPlan()
+	p.Withdrawn = []plan.Version{"v2"}
+	a.SetPlan(p)
+	for v, want := range map[plan.Version]int{"v2": 0, "V2": http.StatusNotFound} {
+		if _, err := a.List(t.Context(), Query{MissedBy: v}); rpc.StatusOf(err) != want {
+			t.Errorf("%s: got %v", v, err)
+		}
+	}
+}
+
 func TestTheLogOfABusyCatalogStaysSmall(t *testing.T) {
 	a, _ := twoAgents(t)
 	a.add("x")

@@ -79,6 +79,10 @@ func (lib *Library) List(ctx context.Context, q Query) (reference.Listing, error
 		}
 	}
 	if q.MissedBy != "" {
+		// A mistyped name must not read as a version that misses nothing.
+		if len(listing.References) == 0 && !slices.Contains(p.Versions(), q.MissedBy) {
+			return reference.Listing{}, rpc.Errorf(http.StatusNotFound, "the plant has no version %.80q, and knows of nothing that it missed", q.MissedBy)
+		}
 		// Every line has a few misses by chance, which must not hide the one with the loss.
 		misses := map[string]int{}
 		for _, s := range listing.Lines {

@@ -89,10 +89,6 @@ func (p *pages) gallery(v *ui.Visit) (ui.Page, error) {
 	title := "References of " + page.Line
 	if page.Version != "" {
 		title = "What " + string(page.Version) + " misses"
-		// A mistyped name must not read as a version that misses nothing.
-		if _, listed := p.Memory().Plan.Models[page.Version]; !listed && !slices.Contains(p.Status().Withdrawn, page.Version) {
-			return ui.Page{}, rpc.Errorf(http.StatusNotFound, "the plant has no version %.80q", page.Version)
-		}
 	}
 	listing, err := p.References.List(v.Context(), references.Query{Line: page.Line, MissedBy: page.Version})
 	only, text := v.FormValue("only"), strings.ToLower(strings.TrimSpace(v.FormValue("text")))

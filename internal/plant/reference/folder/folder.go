@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"unicode"
 
 	"kestrel/internal/plant/labelfile"
 	"kestrel/internal/plant/reference"
@@ -120,6 +121,11 @@ func (f *Folder) walk(root string, o Options) (files []File, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	// A number is more likely a batch than a result.
+	own := filepath.Base(root)
+	if !strings.ContainsFunc(own, unicode.IsLetter) {
+		own = ""
+	}
 	seen := 0
 	err = filepath.WalkDir(resolved, func(at string, entry fs.DirEntry, err error) error {
 		name, _ := filepath.Rel(resolved, at)
@@ -141,7 +147,7 @@ func (f *Folder) walk(root string, o Options) (files []File, _ error) {
 		case entry.IsDir():
 			return nil
 		}
-		if err := checkTruth(name, o.Defective); err != nil {
+		if err := checkTruth(path.Join(own, name), o.Defective); err != nil {
 			return err
 		}
 		if file, err := look(at, name); err != nil {

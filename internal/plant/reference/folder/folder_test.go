@@ -136,3 +136,15 @@ func TestLinksPipesAndSingleFiles(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAFolderThatIsItselfNamedForTheOtherTruthIsRefused(t *testing.T) {
+	for name, refused := range map[string]bool{"good": true, "defective": false, "0": false} {
+		root := filepath.Join(t.TempDir(), "OK", name)
+		if err := errors.Join(os.MkdirAll(root, 0o750), os.WriteFile(filepath.Join(root, "a.img"), []byte("D"), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Read(root+"/", Options{Defective: true}); (err != nil) != refused {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
