@@ -8,6 +8,7 @@
 
 **Fix.** The ledger tells each watch which lines still have the version. The others are left out of every window, detector and trip, also for labels that have
 come, and the plant's sums leave again.
+HQ's detector had the same fault for a skipped plant, and leaves that out.
 
 **Test.** `TestASkippedLinesLabelsWithdrawNothing`, which was seen to fail with the fix taken out, and `TestALineThatHasLeftCountsForNothing`.
 

@@ -45,22 +45,12 @@ func TestTalliesMoveInBatches(t *testing.T) {
 				parts[key("p01")]++
 				parts[key(fleet.Scope(part.Line))]++
 			}
-			if n%4 == 1 {
-				continue
-			}
 			want := whole.Tallies(7, plan.DefaultCriteria())
-			for i, tally := range w.Tallies(7, plan.DefaultCriteria()) {
-				if tally.Wave == 0 {
-					continue
-				}
+			for i, tally := range slices.DeleteFunc(w.Tallies(7, plan.DefaultCriteria()), func(t health.Tally) bool { return t.Wave == 0 }) {
 				if tally.Counts.Parts() != parts[tally.Key]/10*10 || tally.Counts.Total().Labelled != labels[tally.Key] || tally.Counts != want[i].Counts {
 					t.Fatalf("%d parts and %d labels leave as %+v", parts[tally.Key], labels[tally.Key], tally)
 				}
-				for j, b := range tally.Sums.Balances() {
-					if other := want[i].Sums.Balances()[j]; math.Abs(b.Against-other.Against)+math.Abs(b.For-other.For)+math.Abs(b.Base-other.Base) > 0.05 {
-						t.Fatalf("got the sums %+v, want %+v", b, other)
-					}
-				}
+				wantSums(t, &tally.Sums, &want[i].Sums)
 				if before := last[tally.Key]; tally.Labels == before.Labels && (tally.Sums != before.Sums || !slices.Equal(tally.Classes, before.Classes)) {
 					t.Fatalf("the sums of %v moved without a batch of labels", tally.Key)
 				}
@@ -68,6 +58,15 @@ func TestTalliesMoveInBatches(t *testing.T) {
 			}
 		}
 	})
+}
+
+// wantSums allows for rounding.
+func wantSums(t *rapid.T, got, want *health.Sums) {
+	for i, b := range got.Balances() {
+		if other := want.Balances()[i]; math.Abs(b.Against-other.Against)+math.Abs(b.For-other.For)+math.Abs(b.Base-other.Base) > 0.05 {
+			t.Fatalf("got the sums %+v, want %+v", b, other)
+		}
+	}
 }
 
 func TestAPlantActsOnLabelsThatHaveNotLeftIt(t *testing.T) {

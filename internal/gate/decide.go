@@ -65,7 +65,7 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 		h.waits = append(h.waits, fmt.Sprintf("the counts of %s have yet to reach HQ's new leader", in.Awaited))
 	} else {
 		if in.Criteria.MaxRecallDrop != nil {
-			ev.Classes = h.hearDetectors(p.detect(&in, now))
+			ev.Classes = h.hearDetectors(p.detect(h, now))
 		}
 		h.hearCharges(&h.whole)
 	}
@@ -78,22 +78,11 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 			h.hearFloors(u)
 			h.hearReferences(u)
 			h.hearOwnLabels(u)
-			if c := h.References[fleet.LineID(scope)].Counts; 10*c.Unreadable > c.Scored()+c.Left {
-				ev.Alerts = append(ev.Alerts, fmt.Sprintf(
-					"the old version cannot score %d reference images of %s, so they are left out: import the bytes that a station sends", c.Unreadable, scope))
-			}
 		}
 		if u.level == lineLevel && u.recent.counts.Parts() > 0 {
 			ev.Lines = append(ev.Lines, ratesOf(scope, &u.recent.counts))
 		}
-		if u.level == plantLevel && u.recent.onlyFinds() {
-			ev.Alerts = append(ev.Alerts, fmt.Sprintf(
-				"no reject of %s is labelled good, and many have no label, so its counts prove little: label the parts found good too", scope))
-		}
-		if c := &u.recent.counts; u.level == plantLevel && h.labelsOnlyDefects(u.scope, c) {
-			ev.Alerts = append(ev.Alerts, fmt.Sprintf(
-				"nearly all labels on the passed parts of %s say defective, so some of its counts are left out: label the parts found good too", scope))
-		}
+		ev.Alerts = append(ev.Alerts, h.alerts(u)...)
 	}
 	slices.SortStableFunc(ev.Lines, byRecall)
 
@@ -268,6 +257,21 @@ func (h *hearing) hearCharges(u *unit) {
 		h.stop(Cancel, "", fmt.Sprintf("%s, the new version is late or fails on %s of the parts, and the old one on %s: max_late_fraction allows %s more",
 			where(u.scope), percent(late.Against/late.Base), percent(late.For/late.Base), percent(*c.MaxLateFraction)))
 	}
+}
+
+// alerts names the faults in a line's references, or in a plant's labels.
+func (h *hearing) alerts(u *unit) (alerts []string) {
+	say := func(format string, args ...any) { alerts = append(alerts, fmt.Sprintf(format, args...)) }
+	if c := h.References[u.line.ID].Counts; 10*c.Unreadable > c.Scored()+c.Left {
+		say("the old version cannot score %d reference images of %s, so they are left out: import the bytes that a station sends", c.Unreadable, u.scope)
+	}
+	if u.level == plantLevel && u.recent.onlyFinds() {
+		say("no reject of %s is labelled good, and many have no label, so its counts prove little: label the parts found good too", u.scope)
+	}
+	if u.level == plantLevel && h.labelsOnlyDefects(u.scope, &u.recent.counts) {
+		say("nearly all labels on the passed parts of %s say defective, so some of its counts are left out: label the parts found good too", u.scope)
+	}
+	return alerts
 }
 
 // labelsOnlyDefects reports whether one of a plant's lines has labels on its passed parts that are nearly all defects.

@@ -224,6 +224,9 @@ func TestDecide(t *testing.T) {
 		{"a plant without labels", with(lastWave(lines{"p01/l01": sound, "p02/l01": unlabelled}), noLabels), Advance, ""},
 		{"a silent plant without labels", with(lastWave(lines{"p01/l01": sound}), noLabels), Wait, "p02"},
 		{"late labels on an earlier wave, and a better later one", lastWave(lines{"p01/l02": compared(9000, 0, 500)}).count(1, lines{"p01/l01": compared(3000, 400, 5)}), RollBack, "lower recall"},
+		{"a skipped plant's labels are void", with(lastWave(lines{"p01/l01": sound, "p02/l01": sound, "p03/l01": compared(500, 400, 0)}), func(r *rollout) {
+			r.Lines = slices.DeleteFunc(r.Lines, func(l Line) bool { return l.ID == "p03/l01" })
+		}), Advance, ""},
 		{"late labels on an earlier wave", lastWave(lines{"p01/l01": sound}).count(1, lines{"p01/l01": compared(3000, 400, 5)}), RollBack, "lower recall"},
 
 		{"a tripwire stands without labels", with(third(unlabelled), tripped("p02/l02")), Wait, "on p02/l02, the tripwire stands"},

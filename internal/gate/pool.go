@@ -85,20 +85,18 @@ func WellFormed(t *health.Tally) bool {
 	return ok && math.Abs(t.Sums.GoodRejects) < most
 }
 
-// detect returns the fleet's detector, and then those of the classes by name.
-func (p *Pool) detect(in *Input, now time.Duration) []finding {
-	plants := slices.Clone(in.Unheard)
+// detect returns the fleet's detector, and then those of the classes by name. A plant that has left the rollout counts for nothing.
+func (p *Pool) detect(h *hearing, now time.Duration) []finding {
+	plants := slices.Clone(h.Unheard)
 	for _, t := range p.tallies {
-		if isPlant(t.Scope) {
+		if u := h.units[t.Scope]; u != nil && u.level == plantLevel {
 			plants = append(plants, t)
 		}
 	}
 	totals := RecallByClass(plants...)
-	totals.AllowedLoss = AllowedLoss(in.Criteria)
+	totals.AllowedLoss = AllowedLoss(h.Criteria)
 	return p.fleet.look(totals, now)
 }
-
-func isPlant(s fleet.Scope) bool { return s.Kind() == "plant" }
 
 // Weight returns a number that moves whenever a line's sums gain labels that can prove something of its recall.
 func Weight(s *health.Sums) float64 {

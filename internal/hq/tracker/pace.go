@@ -67,8 +67,8 @@ func (p paceWatch) tick(now time.Duration) {
 // judge a part has been idle for the wave's age.
 func (p paceWatch) standing(id fleet.LineID, age, now time.Duration) (idle, unlabelled bool) {
 	line := p[id]
-	if line == nil || line.since == never || line.last.judged == 0 {
-		return line == nil && age >= longWait, false
+	if line == nil || line.last.judged == 0 {
+		return age >= longWait, false
 	}
 	return now-line.judgedAt >= longWait, line.unlabelled >= longWait
 }
