@@ -401,6 +401,9 @@ func TestAgentDescribesItsAPI(t *testing.T) {
 	_, body := get("/v1/openapi.json")
 	must(t, json.Unmarshal(body, &doc))
 	hasFields(t, doc.Paths[reference.PathReferences], "get", "post")
+	for _, path := range []string{"/v1/trace", "/v1/orders", "/v1/release", "/v1/replacements"} {
+		hasFields(t, doc.Paths[path], "post")
+	}
 	for path, methods := range doc.Paths {
 		if status, _ := get(path); methods["get"] != nil && status != http.StatusUnauthorized {
 			t.Errorf("GET %s without a token gives %d", path, status)

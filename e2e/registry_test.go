@@ -137,3 +137,17 @@ func TestTheDocumentedUploadPublishesWithTarAndCurl(t *testing.T) {
 		t.Errorf("HQ shows %+v", m)
 	}
 }
+
+func TestModelGetSyncsItsFilesBeforeTheyGetTheirName(t *testing.T) {
+	strace, err := exec.LookPath("strace")
+	needs(t, "strace", err, "apt-get install strace")
+	r := up(t, setup{fleet: onePlant})
+	desk, log := t.TempDir(), filepath.Join(t.TempDir(), "calls")
+	get := r.Command(t.Context(), "model", "get", "v1", desk+"/kept")
+	get.Path, get.Args = strace, append([]string{strace, "-f", "-qq", "-y", "-o", log, "-e", "trace=fsync,/rename"}, get.Args...)
+	must(t, onnxExplain(get.CombinedOutput()))
+	before, after, _ := strings.Cut(string(contentsOf(t, log)), desk+`/kept"`)
+	if !strings.Contains(before, "/model.json>") || !strings.Contains(after, desk+">") {
+		t.Errorf("before the rename:\n%s\nafter it:\n%s", before, after)
+	}
+}

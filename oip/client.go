@@ -117,7 +117,8 @@ func readRefusal(resp *http.Response, text []byte) error {
 	if json.Unmarshal(text, &body) != nil || body.Error == "" {
 		return errors.New(resp.Status)
 	}
-	if resp.StatusCode == http.StatusBadRequest {
+	// The address may have passed to another server, whose 400 says nothing of the frame.
+	if resp.StatusCode == http.StatusBadRequest && strings.Contains(body.Error, ErrBadInput.Error()) {
 		return badInput("%s", strings.TrimPrefix(body.Error, ErrBadInput.Error()+": "))
 	}
 	return fmt.Errorf("%s: %s", resp.Status, body.Error)

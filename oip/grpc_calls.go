@@ -55,6 +55,11 @@ func fromProto(call *pb.Inference) (inference, error) {
 	if err := cmp.Or(checkModel(call.ModelName), checkPart(call.Id), checkCount(len(call.Inputs))); err != nil {
 		return req, err
 	}
+	if line, given := call.Parameters["line"]; given {
+		if _, isText := line.GetValue().(*pb.Parameter_Text); !isText {
+			return req, badInput("the parameter line must be a string, also for a name such as \"2\"")
+		}
+	}
 	if len(call.Outputs) > maxListed || slices.ContainsFunc(call.Inputs, func(in *pb.Tensor) bool { return len(in.Shape) > maxListed }) {
 		return req, badInput("a shape or a list of outputs may have at most %d entries", maxListed)
 	}

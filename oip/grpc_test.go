@@ -151,3 +151,12 @@ func TestACompressedBodyIsReadWithinTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestALineThatIsNoTextIsRefusedOverGRPC(t *testing.T) {
+	for _, line := range []*pb.Parameter{{Value: &pb.Parameter_Number{Number: 2}}, {}} {
+		body := framed(0, inference(func(c *pb.Inference) { c.Parameters = map[string]*pb.Parameter{"line": line} }))
+		if _, status := grpcInfer(t, detector{}, body); !strings.HasPrefix(status, "3 bad input: the parameter line") {
+			t.Errorf("%v: got %s", line, status)
+		}
+	}
+}

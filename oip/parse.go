@@ -118,7 +118,7 @@ func decodeTensors(listed []wireTensor, tail []byte) ([]Tensor, error) {
 		switch declared := in.Parameters.BinarySize; {
 		case total > MaxBody:
 			return nil, badInput("the shapes together must take at most %d bytes", MaxBody)
-		case (declared == nil) == (in.Data == nil):
+		case declared == nil && in.Data == nil, declared != nil && in.Data != nil && string(in.Data) != "null":
 			return nil, badInput("the image needs either data or parameters.binary_data_size")
 		case declared == nil:
 			t.Data, err = decodeElements(t.Datatype, in.Data, size)

@@ -182,3 +182,23 @@ func TestAnotherLinesPartIsNotOneThatTheNodeLeftUnjudged(t *testing.T) {
 		t.Errorf("%d refusals after a bad request of its own line", *node.refusals)
 	}
 }
+
+// swapping is a node that has no model for the moment.
+type swapping struct{ detector }
+
+func (swapping) Serving() (string, bool)   { return "", false }
+func (swapping) Describe() oip.Description { return oip.Description{Node: "p01/l01/n1"} }
+
+func TestANodeThatSwapsSendsOnAPartThatAsksOnlyForTheModelsOutputs(t *testing.T) {
+	wantError(t, post(swapping{}, `"outputs":[{"name":"boxes"}],`), 503, "try a line mate")
+}
+
+func TestDataThatIsNullIsNoData(t *testing.T) {
+	text := request("UINT8", "[1]", `"data":null,`+binarySize(1))
+	r := httptest.NewRequest(http.MethodPost, infer, strings.NewReader(text+"x"))
+	r.Header.Set("Inference-Header-Content-Length", fmt.Sprint(len(text)))
+	w := httptest.NewRecorder()
+	if oip.Port(detector{}).ServeHTTP(w, r); w.Code != 200 {
+		t.Errorf("got %d %s", w.Code, w.Body)
+	}
+}

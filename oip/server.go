@@ -117,7 +117,7 @@ func (s *server) admit(req inference) (err error) {
 		return fmt.Errorf("this is node %s, which judges no parts of line %.70q: %w", node.Node, req.line, errOtherLine)
 	}
 	if len(req.outputs.named) > 0 {
-		err = req.outputs.check(node.outputs())
+		err = s.checkOutputs(req.outputs)
 	}
 	if err == nil && req.version != "" {
 		_, err = s.serving(req.version)
@@ -127,11 +127,23 @@ func (s *server) admit(req inference) (err error) {
 
 var errOtherLine = errors.New("check the station's addresses")
 
+// checkOutputs blames a request for its outputs only if the node had a model all the while. One that swaps has none of them.
+func (s *server) checkOutputs(wanted selection) error {
+	_, served := s.node.Serving()
+	err := wanted.check(s.node.Describe().outputs())
+	if _, serves := s.node.Serving(); err != nil && (!served || !serves) {
+		return errNotServing
+	}
+	return err
+}
+
+var errNotServing = errors.New("this node cannot judge at the moment: try a line mate")
+
 // serving returns the version in service, provided that the request names it or none.
 func (s *server) serving(named string) (string, error) {
 	version, ok := s.node.Serving()
 	if !ok {
-		return "", errors.New("this node cannot judge at the moment: try a line mate")
+		return "", errNotServing
 	}
 	return version, checkVersion(named, version)
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -25,6 +26,9 @@ type pool struct {
 	idle []*conn
 }
 
+// errOldConnection marks a silence that may be the connection's, and not the node's.
+var errOldConnection = errors.New("no answer on a connection that had lain idle")
+
 type conn struct {
 	net.Conn
 	in  *bufio.Reader
@@ -43,11 +47,15 @@ func (p *pool) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	if c := p.take(); c != nil {
 		resp, err := p.exchange(c, req)
-		if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-			return resp, err
+		if err == nil {
+			return resp, nil
 		}
-		// The node has restarted, or closed what lay idle. Sending again is safe: a part judged twice counts once.
+		// The node has restarted or closed what lay idle, or a firewall has forgotten it. The others are no better.
 		p.close()
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, fmt.Errorf("%w: %w", errOldConnection, err)
+		}
+		// Sending again is safe: a part judged twice counts once.
 		if req.GetBody != nil {
 			if req.Body, err = req.GetBody(); err != nil {
 				return nil, err

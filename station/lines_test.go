@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"strconv"
 	"strings"
@@ -74,6 +75,13 @@ func connect(t testing.TB, options station.Options, addresses ...*address) *stat
 	return line
 }
 
+// briefly sends a part, and gives up before a patient line would, which asks again for a minute after a refusal.
+func briefly(t *testing.T, line *station.Line) (oip.Verdict, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	return line.Judge(ctx, "A", oip.Bytes([]byte("x")))
+}
+
 func wantOnlyLine1(t *testing.T, line *station.Line) {
 	t.Helper()
 	for range 12 {
@@ -90,7 +98,15 @@ func TestAnAddressThatPassesToAnotherLineGivesNoVerdicts(t *testing.T) {
 		line := connect(t, patient, stays, passes)
 		judge(t, line, 1)
 		passes.name.Store("p01/l02/n1")
-		wantOnlyLine1(t, line)
+		if !old {
+			wantOnlyLine1(t, line)
+		}
+		// An old node that has given no verdict yet has cast no vote, so its address makes a tie.
+		for range 12 {
+			if v, err := briefly(t, line); v.Line() != "p01/l01" && !errors.Is(err, station.ErrNoVerdict) {
+				t.Fatalf("got %+v, %v", v, err)
+			}
+		}
 		if !old && passes.judged.Load() > 0 {
 			t.Error("the other line's node scored and recorded a part")
 		}
@@ -190,4 +206,83 @@ func BenchmarkLateParts(b *testing.B) {
 			b.ReportMetric(float64(late.Load())/float64(b.N), "late")
 		})
 	}
+}
+
+func TestAStrangerThatWasUpFirstLosesTheLineWhenItsOwnNodeAnswers(t *testing.T) {
+	stranger, own := named("p01/l02/n1"), named("p01/l01/n2")
+	var up atomic.Bool
+	asked, answered := make(chan struct{}, 100), make(chan struct{}, 100)
+	own.describing = func() {
+		if !up.Load() {
+			asked <- struct{}{}
+			panic(http.ErrAbortHandler)
+		}
+		answered <- struct{}{}
+	}
+	line := connect(t, patient, stranger, own)
+	judge(t, line, 1)
+	<-asked
+	line.Close() // waits for the end of the first survey
+	up.Store(true)
+	for len(answered) == 0 {
+		_, _ = briefly(t, line)
+		time.Sleep(10 * time.Millisecond)
+	}
+	// The answer may have been to a part. The next survey is then due within a second.
+	for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		v, err := briefly(t, line)
+		if errors.Is(err, station.ErrNoVerdict) && strings.Contains(err.Error(), `["p01/l01" "p01/l02"]`) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("got %+v, %v", v, err)
+		}
+	}
+}
+
+func TestAnotherServersRefusalIsNotTheFramesFault(t *testing.T) {
+	stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error": "there is no model called inspect"}`, http.StatusBadRequest)
+	}))
+	defer stranger.Close()
+	own := httptest.NewServer(oip.Port(named("p01/l01/n1")))
+	defer own.Close()
+	line, err := station.New([]string{stranger.URL, own.URL}, station.Options{Line: "p01/l01", Deadline: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	wantOnlyLine1(t, line)
+}
+
+func TestConnectionsThatAFirewallHasForgottenCostNoPart(t *testing.T) {
+	var forgotten atomic.Bool
+	var early sync.Map
+	var together sync.WaitGroup
+	together.Add(2)
+	port := oip.Port(named("p01/l01/n1"))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !forgotten.Load() {
+			early.Store(r.RemoteAddr, true)
+			together.Done()
+			together.Wait()
+		} else if _, lost := early.Load(r.RemoteAddr); lost {
+			<-t.Context().Done()
+			return
+		}
+		port.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	line, err := station.New([]string{server.URL}, station.Options{Line: "p01/l01"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	var first sync.WaitGroup
+	for range 2 {
+		first.Go(func() { _, _ = line.Judge(t.Context(), "A", oip.Bytes([]byte("x"))) })
+	}
+	first.Wait()
+	forgotten.Store(true)
+	judge(t, line, 2)
 }

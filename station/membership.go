@@ -32,8 +32,6 @@ type membership struct {
 	line string
 	// settled says that nothing can change it any more.
 	settled bool
-	// opening says that the first survey is still out, so that the line is only that of whoever has answered first.
-	opening bool
 	// said has each address's first answer, which is empty if the node did not say.
 	said     map[*node]string
 	surveyed time.Time
@@ -63,8 +61,7 @@ func (l *Line) survey(ctx context.Context) <-chan struct{} {
 		close(enough)
 		return enough
 	}
-	first := m.surveyed.IsZero()
-	m.surveyed, m.opening = time.Now(), m.opening || first
+	m.surveyed = time.Now()
 	finish, out := sync.OnceFunc(func() { close(enough) }), 0
 	for _, n := range l.all {
 		if said, known := m.said[n]; known && (said == "" || m.line != "") {
@@ -78,10 +75,6 @@ func (l *Line) survey(ctx context.Context) <-chan struct{} {
 				m.hear(n, line)
 			}
 			out--
-			if first && out == 0 {
-				_, _ = m.decide() // the next part gets the error
-				m.opening = false
-			}
 			if out == 0 || m.settled {
 				finish()
 			}
@@ -111,8 +104,7 @@ func (m *membership) votes() map[string]int {
 	return votes
 }
 
-// decide needs m.mu. In a tie the line stays what it was. If it was none, or won only a race within the first survey,
-// nothing says whose verdicts are right.
+// decide needs m.mu. In a tie nothing says whose verdicts are right: either node may have been up first.
 func (m *membership) decide() (string, error) {
 	if m.settled {
 		return m.line, nil
@@ -122,7 +114,7 @@ func (m *membership) decide() (string, error) {
 	switch {
 	case len(lines) == 1 || len(lines) > 1 && votes[lines[0]] > votes[lines[1]]:
 		m.line = lines[0]
-	case len(lines) > 1 && (m.line == "" || m.opening):
+	case len(lines) > 1:
 		m.line = ""
 		slices.Sort(lines)
 		return "", fmt.Errorf("the addresses lead to nodes of the lines %q: correct them, or set Options.Line", lines)

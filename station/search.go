@@ -100,7 +100,7 @@ func (s *search) failed(got answer) {
 	s.lastErr = fmt.Errorf("%s: %w", got.node.url, got.err)
 	// A frozen node is not waited for again once the part is overdue.
 	silent := errors.Is(got.err, context.DeadlineExceeded) || errors.Is(got.err, os.ErrDeadlineExceeded)
-	if !silent || time.Since(s.start) < s.options.Deadline {
+	if !silent || errors.Is(got.err, errOldConnection) || time.Since(s.start) < s.options.Deadline {
 		s.refused = append(s.refused, got.node)
 	}
 	if got.node == s.awaited {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -110,5 +112,9 @@ func drawDetails(p *page, details []string) {
 // readFile reads a YAML file for HQ to parse.
 func readFile(path string) (api.File, error) {
 	text, err := yamlfile.Read(path)
+	// Decoding has put this character in the place of each byte that it could not read.
+	if before, _, garbled := strings.Cut(string(text), string(utf8.RuneError)); garbled && err == nil {
+		err = yamlfile.Position{File: path, Line: 1 + strings.Count(before, "\n")}.Errorf("this line has a character in another encoding; open the file, and save it as UTF-8")
+	}
 	return api.File{Name: path, Text: string(text)}, badInput(err)
 }

@@ -7,12 +7,12 @@ import (
 	"path/filepath"
 
 	"github.com/goccy/go-yaml"
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/config"
 	"kestrel/internal/hq"
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/durable"
 )
 
 // founded names the files that hq init has written.
@@ -89,5 +89,5 @@ func writeYAML(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	return durable.WriteFile(path, text)
 }

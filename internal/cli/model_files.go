@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/cli/registry"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/durable"
 	"kestrel/internal/ui/words"
 )
 
@@ -135,7 +136,7 @@ func download(ctx context.Context, hq *hqclient.Client, m api.Model, dir string)
 		err = fmt.Errorf("the files that came do not have the digest of %s: try again", m.Version)
 	}
 	if err == nil {
-		err = os.Rename(files, dir)
+		err = durable.RenameDir(files, dir)
 	}
 	if err != nil {
 		return exitWith(exitFailed, err)

@@ -38,8 +38,15 @@ func (a *app) print(v any, text func(w io.Writer)) error {
 	} else if err := json.NewEncoder(&out).Encode(v); err != nil {
 		return err
 	}
-	_, err := io.WriteString(a.stdout, inert(out.String()))
-	return err
+	return a.write(inert(out.String()))
+}
+
+// write puts a result on stdout. If that fails, the command may still have made its change, which status 1 would deny.
+func (a *app) write(result string) error {
+	if _, err := io.WriteString(a.stdout, result); err != nil {
+		return outcomeUnknown(fmt.Errorf("cannot print the result; whatever the command has changed stands: %w", err))
+	}
+	return nil
 }
 
 // printf writes text to stdout.

@@ -137,8 +137,7 @@ func (a *app) show(v any, draw func(*page)) error {
 	for _, line := range p.lines {
 		out.WriteString(screen.render(line) + "\n")
 	}
-	_, err := io.WriteString(a.stdout, out.String())
-	return err
+	return a.write(out.String())
 }
 
 // bar draws how much of a whole is done. It is full only when all is.

@@ -146,12 +146,13 @@ func (a *app) rolloutWaitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "wait VERSION",
 		Short:   "Follow a rollout until it ends",
-		Long:    "Shows what the rollout waits for. Exits 0 when it is done, 1 when it was rolled back or cancelled, and 3 at the timeout.",
+		Long:    "Shows what the rollout waits for. Exits 0 when it is done, 1 when it was rolled back or cancelled, and 3 if the wait ends first, as at the timeout.",
 		Example: "  kestrel rollout wait v2 --timeout 10m",
 		Args:    arguments(1, 1),
 	}
 	withTimeout := timeoutFlag(cmd, 0)
-	cmd.RunE = a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
+	ended := false
+	wait := a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
 		ctx, cancel := withTimeout(ctx)
 		defer cancel()
 		last, err := follow(a.stderr, hq.WatchRollout(ctx, v), rolloutViewer{}, func(r api.RolloutStatus) bool { return !r.State.Active() })
@@ -163,12 +164,21 @@ func (a *app) rolloutWaitCommand() *cobra.Command {
 		}
 		switch {
 		case err != nil:
-			return fmt.Errorf("stopped waiting for %s after %s: %w", v, words.Duration(time.Since(a.started)), err)
+			return outcomeUnknown(fmt.Errorf("stopped waiting for %s after %s: %w", v, words.Duration(time.Since(a.started)), err))
 		case last.State != api.Done:
+			ended = true
 			return errors.New(string(v) + " was " + words.Phase(last.State).Text)
 		}
 		return nil
 	})
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		err := withStatus(wait(cmd, args))
+		// A job takes status 1 for the rollout's own end, and may roll the version back for it.
+		if exit, ok := errors.AsType[*exitError](err); ok && exit.status == exitFailed && !ended {
+			return outcomeUnknown(err)
+		}
+		return err
+	}
 	return cmd
 }
 

@@ -36,6 +36,7 @@ func required(p *huma.Param) *huma.Param {
 
 func documentedCalls() []documented {
 	const (
+		operators  = "plant-operator"
 		engineers  = "plant-quality or plant-operator"
 		viewers    = "plant-viewer, " + engineers
 		inspectors = "labels, " + engineers
@@ -55,6 +56,22 @@ func documentedCalls() []documented {
 			id: "get-queue", route: "GET " + part.PathQueue, roles: inspectors, out: part.Queue{},
 			summary: "List the parts whose labels the gate needs most",
 			params:  []*huma.Param{line(), param("limit", huma.TypeInteger, "The most parts to list")},
+		},
+		{
+			id: "send-order", route: "POST " + api.PathPlantOrder, roles: operators, in: api.Order{}, out: api.Receipt{},
+			summary: "Roll a version back in this plant, let a line stop for a swap, or start a node that waits",
+		},
+		{
+			id: "replace-node", route: "POST " + api.PathPlantReplace, roles: operators, in: api.ReplaceRequest{}, out: api.Replacement{},
+			summary: "Let a spare take a silent node's name",
+		},
+		{
+			id: "trace", route: "POST " + part.PathTrace, roles: viewers, in: part.Query{}, out: "application/octet-stream",
+			summary: "Stream this agent's share of a trace, in kestrel's own blocks. 'kestrel plant trace' joins both agents' into CSV or JSON",
+		},
+		{
+			id: "release-records", route: "POST " + part.PathRelease, roles: operators, in: part.Release{}, out: struct{}{},
+			summary: "Stop holding a withdrawn version's passes beyond retention",
 		},
 		{
 			id: "list-references", route: "GET " + reference.PathReferences, roles: viewers, out: reference.Listing{},

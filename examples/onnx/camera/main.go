@@ -124,7 +124,7 @@ func run(ctx context.Context, o options) error {
 	}
 	var work sync.WaitGroup
 	for name, nodes := range o.lines {
-		line, err := station.New(nodes, station.Options{})
+		line, err := station.New(nodes, station.Options{Line: name})
 		if err != nil {
 			return err
 		}

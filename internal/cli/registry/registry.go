@@ -2,6 +2,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -13,23 +14,24 @@ import (
 
 	ocispec "github.com/opencontainers/image-spec/specs-go/v1"
 	"oras.land/oras-go/v2"
-	"oras.land/oras-go/v2/content/file"
 	"oras.land/oras-go/v2/registry/remote"
 	"oras.land/oras-go/v2/registry/remote/auth"
 	"oras.land/oras-go/v2/registry/remote/credentials"
 	"oras.land/oras-go/v2/registry/remote/retry"
 
+	"kestrel/internal/api"
 	"kestrel/internal/modelstore"
 )
 
 // Scheme begins a reference, as in oci://HOST/NAME:TAG.
 const Scheme = "oci://"
 
-// answerTimeout is how long a registry may take to begin an answer.
-const answerTimeout = time.Minute
-
 // Artifact is a model in a registry.
-type Artifact struct{ repository *remote.Repository }
+type Artifact struct {
+	repository *remote.Repository
+	// maxStall is how long the registry may send nothing.
+	maxStall time.Duration
+}
 
 // Parse reads a reference that lacks its Scheme. It calls nobody.
 func Parse(reference string) (Artifact, error) {
@@ -39,7 +41,7 @@ func Parse(reference string) (Artifact, error) {
 	}
 	host := (&url.URL{Host: repository.Reference.Registry}).Hostname()
 	repository.PlainHTTP = host == "localhost" || net.ParseIP(host).IsLoopback()
-	return Artifact{repository}, nil
+	return Artifact{repository, api.MaxStall}, nil
 }
 
 // Pull writes the artifact's files into an empty folder, and verifies each. It returns the manifest's annotations, and under
@@ -50,15 +52,19 @@ func (a Artifact) Pull(ctx context.Context, dir string) (metadata map[string]str
 		return nil, err
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.ResponseHeaderTimeout = answerTimeout
 	defer transport.CloseIdleConnections()
 	a.repository.Client = &auth.Client{
 		Client: &http.Client{Transport: retry.NewTransport(transport)}, Cache: auth.NewCache(), Credential: credentials.Credential(logins),
 	}
 
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(a.maxStall, func() { cancel(fmt.Errorf("no byte has come from the registry for %v", a.maxStall)) })
+	defer watchdog.Stop()
+
 	found, text, err := oras.FetchBytes(ctx, a.repository, a.repository.Reference.Reference, oras.DefaultFetchBytesOptions)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	var manifest ocispec.Manifest
 	if err := json.Unmarshal(text, &manifest); err != nil {
@@ -67,13 +73,8 @@ func (a Artifact) Pull(ctx context.Context, dir string) (metadata map[string]str
 	if err := checkLayers(manifest.Layers); err != nil {
 		return nil, err
 	}
-	files, err := file.New(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer files.Close()
-	if err := oras.CopyGraph(ctx, a.repository, files, found, oras.DefaultCopyGraphOptions); err != nil {
-		return nil, err
+	if err := a.fetch(ctx, manifest.Layers, dir, func() { watchdog.Reset(a.maxStall) }); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 
 	metadata = map[string]string{}

@@ -1,7 +1,6 @@
 package reference
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -202,20 +201,6 @@ func CheckID(id string) error {
 		return errors.New("the name is not UTF-8 text")
 	}
 	return nil
-}
-
-// cutShort reports whether a PNG or JPEG lacks its end, as after a copy that was interrupted.
-func cutShort(file []byte) bool {
-	switch PictureType(file) {
-	case "png":
-		return !bytes.Contains(file, []byte("IEND"))
-	case "jpeg":
-		// A thumbnail has markers of its own, so the end must come after the last start of a scan.
-		const startOfScan, endOfImage = "\xff\xda", "\xff\xd9"
-		end := bytes.LastIndex(file, []byte(endOfImage))
-		return end < 0 || end < bytes.LastIndex(file, []byte(startOfScan))
-	}
-	return false
 }
 
 // ContentType returns the content type of one of a reference's inputs.

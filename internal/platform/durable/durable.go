@@ -48,6 +48,24 @@ func MkdirAll(dir string) error {
 	return Sync(parent)
 }
 
+// RenameDir gives a folder another name. After a crash that name has all of its files whole, or does not exist; once
+// RenameDir has returned nil it has them.
+func RenameDir(from, to string) error {
+	err := filepath.WalkDir(from, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		return Sync(path)
+	})
+	if err == nil {
+		err = os.Rename(from, to)
+	}
+	if err != nil {
+		return err
+	}
+	return Sync(filepath.Dir(to))
+}
+
 // Sync flushes a file's content, or a folder's list of names, to the disk.
 func Sync(path string) error {
 	f, err := os.Open(path)
