@@ -27,6 +27,8 @@ type lineWork struct {
 	complete, after time.Duration
 	// soaked is how long the line has worked, up to soakedTo. That is never if the latest step found it idle.
 	soaked, soakedTo time.Duration
+	// stride is the time between its last two batches of parts.
+	stride time.Duration
 }
 
 // lineState is how a required line stands at one step.
@@ -53,8 +55,9 @@ func (w *waveWatch) note(id fleet.LineID, complete time.Duration) *lineWork {
 	return line
 }
 
-// longestStride is the most soak that one batch of parts earns. A longer time between two batches had a break in it.
-const longestStride = time.Minute
+// The time between two batches of parts counts as soak up to twice the time before, since more is a break. That limit is
+// kept between these.
+const shortestStride, longestStride = 5 * time.Second, time.Minute
 
 // tick counts the time between a working line's batches of parts as soak.
 func (w *waveWatch) tick(required []lineState) {
@@ -66,8 +69,9 @@ func (w *waveWatch) tick(required []lineState) {
 		case line.soakedTo == never:
 			line.soakedTo = line.complete
 		case line.after > line.soakedTo:
-			line.soaked += min(line.after-line.soakedTo, longestStride)
-			line.soakedTo = line.after
+			stride := line.after - line.soakedTo
+			line.soaked += min(stride, max(2*line.stride, shortestStride), longestStride)
+			line.soakedTo, line.stride = line.after, stride
 		}
 		if i == 0 || line.soaked < w.soaked {
 			w.soaked = line.soaked
