@@ -13,3 +13,5 @@
 **Cost.** An agent that restarts while the other is dead holds its plant's rollouts until that one is back or replaced. Rollbacks are not held.
 
 **What was tried or weighed, and dropped.** I first called a library whole when the other lacked no fewer images. An agent with a low disk would then have been copying for ever, so collected images that have no room are left out of that.
+
+The first version also waited for a dead agent's collected images. An agent that dies under load often takes its last few along, so one death would have held every later rollout. I found that by reading, and `TestCollectedImagesThatWentDownWithTheOtherAgentHoldNothing` showed it. A library that has been whole now goes on without those.

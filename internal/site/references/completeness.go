@@ -3,6 +3,8 @@ package references
 import (
 	"errors"
 	"slices"
+
+	"kestrel/internal/plant/reference"
 )
 
 // Completeness says whether a library has all that the plant's other agents have. No disk can tell that by itself: it may
@@ -47,6 +49,10 @@ func (lib *Library) peerMayHave(name string, lacking []entry) bool {
 	return len(lacking) > 0 && slices.ContainsFunc(lib.peers, func(p *peer) bool {
 		hasMore := p.lacking[name] < len(lib.catalog.lacking(name))
 		return slices.ContainsFunc(lacking, func(e entry) bool {
+			if e.Origin == reference.Collected && lib.whole && p.err != nil {
+				// An agent that dies under load takes its last few along, and the set fills up again by itself.
+				return false
+			}
 			why := p.uncopied[e.Image]
 			return why == nil || errors.Is(why, errNoRoom) && hasMore
 		})

@@ -110,3 +110,14 @@ func TestAnAgentWithNoRoomLeavesTheSetToTheOther(t *testing.T) {
 	b.is(Whole)
 	a.hasSet("live", "x")
 }
+
+func TestCollectedImagesThatWentDownWithTheOtherAgentHoldNothing(t *testing.T) {
+	a, b := twoAgents(t)
+	a.add("x")
+	b.collected("live", "D live", 1)
+	must(t, a.pull(t.Context(), a.peers[0]))
+	a.givesNoSet("while the image can be copied")
+	b.down.Store(true)
+	settle(a)
+	a.hasSet("x")
+}

@@ -26,8 +26,8 @@ func afterRollback(nodes ...fleet.Node) *Agent {
 	return a
 }
 
-func (a *Agent) hearServing(now time.Duration, id fleet.NodeID, v plan.Version, epoch plan.Epoch) {
-	a.Hear(now, poll.Poll{Statement: poll.Statement{Epoch: epoch, Report: health.Node{ID: id, Boot: 1, Epoch: epoch, Serving: v}}})
+func (a *Agent) hearServing(id fleet.NodeID, v plan.Version, epoch plan.Epoch) {
+	a.Hear(0, poll.Poll{Statement: poll.Statement{Epoch: epoch, Report: health.Node{ID: id, Boot: 1, Epoch: epoch, Serving: v}}})
 }
 
 func (a *Agent) view(now time.Duration) (view api.Account) {
@@ -39,7 +39,7 @@ func (a *Agent) view(now time.Duration) (view api.Account) {
 
 func TestAnAgentThatHearsNobodyCallsNoNodeDown(t *testing.T) {
 	a := afterRollback(fleet.Node{ID: onlyNode})
-	a.hearServing(0, onlyNode, "v1", 5)
+	a.hearServing(onlyNode, "v1", 5)
 	if view := a.view(time.Minute); !a.Isolated(time.Minute) || len(view.Stopped) > 0 || len(a.Begin(time.Minute, nil, nil).Report.Agent.Silent) > 0 {
 		t.Errorf("while it hears nobody: %+v", view)
 	}
@@ -53,8 +53,8 @@ func TestAnAgentThatHearsNobodyCallsNoNodeDown(t *testing.T) {
 func TestAPlantsRollbackAwaitsOrNamesEachNodeInMaintenance(t *testing.T) {
 	const working, off, unheard = "p01/l01/n1", "p01/l02/n1", "p01/l03/n1"
 	a := afterRollback(fleet.Node{ID: working, Maintenance: true}, fleet.Node{ID: off, Maintenance: true}, fleet.Node{ID: unheard, Maintenance: true})
-	a.hearServing(0, working, "v2", 3)
-	a.hearServing(0, off, "v2", 2)
+	a.hearServing(working, "v2", 3)
+	a.hearServing(off, "v2", 2)
 	r := a.Rollback(time.Minute, "v2")
 	if r.Done || r.Serving != 1 || len(r.Waiting) != 1 || r.Waiting[0].Scope != working || len(r.TakenOff) != 2 {
 		t.Errorf("got %+v", r)
@@ -81,6 +81,6 @@ func TestOnlyHQsRecordExcusesANodeThatAnAgentHasNotHeard(t *testing.T) {
 	want("while HQ has it open", 1, 0, 1)
 	answer(5)
 	want("once HQ has it finished", 1, 1, 1)
-	a.hearServing(0, unbuilt, "v2", 4)
+	a.hearServing(unbuilt, "v2", 4)
 	want("once the other node has been heard", 2, 1, 2)
 }

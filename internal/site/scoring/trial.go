@@ -56,6 +56,7 @@ func Trials(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) (trials []
 			if r.Compared() {
 				t := base
 				t.Candidate, t.Offered, t.Criteria = item(r.Version), plan.Candidate{Release: r}, plan.DefaultCriteria()
+				t.Criteria.MaxRecallDrop = new(*t.Criteria.MaxRecallDrop + r.AllowedLoss)
 				t.Promoted, t.Skips = true, runs > 1
 				trials = append(trials, t)
 			}

@@ -34,10 +34,11 @@ func TestALineScoresAGoodVersionThatItMissed(t *testing.T) {
 		outcome          health.ReferenceOutcome
 		worse, withdraws bool
 	}{
-		"an equal one":               {[]plan.Release{v2}, 50, health.ReferencesPassed, false, false},
-		"one in doubt":               {[]plan.Release{v2}, 20, health.ReferencesDoubt, false, false},
-		"a worse one":                {[]plan.Release{v2}, 2, health.ReferencesLoss, true, true},
-		"a worse one, after another": {[]plan.Release{v3, v2}, 2, health.ReferencesLoss, true, false},
+		"an equal one":                    {[]plan.Release{v2}, 50, health.ReferencesPassed, false, false},
+		"one in doubt":                    {[]plan.Release{v2}, 20, health.ReferencesDoubt, false, false},
+		"a worse one":                     {[]plan.Release{v2}, 2, health.ReferencesLoss, true, true},
+		"one whose file allowed the loss": {[]plan.Release{{Version: "v2", Since: 2, AllowedLoss: 0.2}}, 10, health.ReferencesPassed, false, false},
+		"a worse one, after another":      {[]plan.Release{v3, v2}, 2, health.ReferencesLoss, true, false},
 	} {
 		l, v := newLine(t), tc.good[0].Version
 		set := l.trial.Set
