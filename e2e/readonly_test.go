@@ -2,10 +2,14 @@ package e2e
 
 import (
 	"context"
+	"slices"
 	"testing"
 
+	"kestrel/internal/api"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestPlantStartsOnReadOnlyDisksAndObeysARollback(t *testing.T) {
@@ -35,4 +39,26 @@ func TestPlantStartsOnReadOnlyDisksAndObeysARollback(t *testing.T) {
 	r.rollBackAndWait("v2")
 	r.awaitServing("*", "v3")
 	r.inPlant("p01", 0, "labels", labels)
+}
+
+func TestARollbackThatNoDiskTookOutlivesThePlantsRestart(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.trial("v2")
+	r.promote("v2")
+	must(t, r.cameras.stop())
+	r.fault("restart read-only", r.RestartReadOnly, []string{"p01"})
+	t.Cleanup(func() { must(t, r.MakeWritable(context.Background(), "p01")) })
+	r.awaitPlant(func(s api.SiteStatus) bool { return slices.Equal(s.Lines[0].Versions, []plan.Version{"v2"}) })
+	r.run("rollback", "v2")
+	r.awaitPlant(func(s api.SiteStatus) bool { return slices.Equal(s.Lines[0].Versions, []plan.Version{"v1"}) })
+	r.cut("p01")
+	r.kill("p01")
+	r.fault("make writable", r.MakeWritable, []string{"p01"})
+	r.boot("p01")
+	var serves []plan.Version
+	r.awaitPlant(func(s api.SiteStatus) bool {
+		serves = s.Lines[0].Versions
+		return len(serves) > 0
+	})
+	knownissue.Expect(t, !slices.Contains(serves, "v2"), "the line serves %v", serves)
 }

@@ -10,6 +10,6 @@
 
 **Test.** `TestALineScoresAGoodVersionThatItMissed`, `TestAVersionProvenWorseHoldsUpNeitherTheNextOneNorARollback`, and `TestALineThatWasOffScoresThePromotedVersionBeforeItServesIt` on processes.
 
-**Cost.** The line lags by its scoring time. A doubt does not hold it, since no rollout is left to waive. A node on an empty disk starts on the newest good version, and its line then counts as serving that.
+**Cost.** The line lags by its scoring time. A doubt does not hold it, since no rollout is left to waive. A node on an empty disk starts on the newest good version, and its line then counts as serving that. This is open: `TestASpareDoesNotBringItsLineAVersionThatItsReferencesHold` is expected to fail. Going by the oldest version that a node serves would keep the mates back, but would also hold every node that returns from repair until it had scored a whole set.
 
 **What was tried or weighed, and dropped.** Holding alone was not enough: a node takes the newest good version before any candidate, so one bad release would have kept the line from all later ones.

@@ -10,6 +10,6 @@
 
 **Test.** `TestANodeWithAFailedDiskConfirmsOnlyWhatAnotherDiskOfItsPlantHas`.
 
-**Cost.** The wait exits 3 until a disk takes a write. The plant can still forget the rollback, since nothing is left to remember it, but nobody is told that it is done.
+**Cost.** The wait exits 3 until a disk takes a write. The plant can still forget the rollback, since nothing is left to remember it, but nobody is told that it is done. `TestARollbackThatNoDiskTookOutlivesThePlantsRestart` is expected to fail.
 
 **What was tried or weighed, and dropped.** Letting each agent lower the node's figure: the two know different disks, so the confirmation would come and go.

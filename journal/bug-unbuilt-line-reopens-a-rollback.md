@@ -6,8 +6,8 @@
 
 **Cause.** An agent knew only what it had heard since its start.
 
-**Fix.** HQ's answer to each exchange names the nodes that have never enrolled, and the rollbacks that are open in the plant. That is not in the plan, since enrolling raises no epoch. A node that the agent has heard goes by its own word.
+**Fix.** HQ's answer to each exchange names the nodes that have never enrolled, and the rollbacks that are open in the plant. That is not in the plan, since enrolling raises no epoch. A node that the agent has heard goes by its own word. Agents save who has confirmed the plant's own rollbacks.
 
-**Test.** `TestOnlyHQsRecordExcusesANodeThatAnAgentHasNotHeard`, `TestHQTellsAnAgentWhatIsNotBuiltAndWhichRollbacksAreOpen`. The trace has no test of its own.
+**Test.** `TestOnlyHQsRecordExcusesANodeThatAnAgentHasNotHeard`, `TestHQTellsAnAgentWhatIsNotBuiltAndWhichRollbacksAreOpen`, `TestWhoHasConfirmedThePlantsOwnRollbackOutlivesARestart`. The trace has no test of its own.
 
-**Cost.** An agent that restarts in a cut errs on the safe side until HQ answers. So does any restart, for the plant's own rollbacks.
+**Cost.** An agent that restarts in a cut errs on the safe side until HQ answers.

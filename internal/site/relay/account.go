@@ -117,7 +117,10 @@ func (a *Agent) Rollback(now time.Duration, v plan.Version) api.RollbackStatus {
 	first := a.firstEpoch(v)
 	for _, line := range a.Account(now) {
 		for _, n := range line.Nodes {
-			left := n.Report.ID != "" && !n.Cloned && !n.CopiedSince(first) && n.Report.Serving != v && a.knowsWithdrawal(a.nodes[n.ID].said, v)
+			left := slices.Contains(a.memory.Left[v], n.ID)
+			if heard := a.nodes[n.ID]; heard != nil {
+				left = a.confirms(heard.said, v)
+			}
 			if n.NotBuilt || a.takenOff(&n) && left {
 				continue
 			}
@@ -144,6 +147,35 @@ func (a *Agent) Rollback(now time.Duration, v plan.Version) api.RollbackStatus {
 	}
 	r.Done = r.Confirmed == r.Nodes
 	return r
+}
+
+func (a *Agent) confirms(said poll.Statement, v plan.Version) bool {
+	n := account.Node{Evidence: account.Evidence{Report: said.Report}}
+	return !said.Report.Cloned && !n.CopiedSince(a.firstEpoch(v)) && said.Report.Serving != v && a.knowsWithdrawal(said, v)
+}
+
+// noteLeft remembers which of the plant's own rollbacks a node confirms, and forgets those that no longer stand.
+func (a *Agent) noteLeft(said poll.Statement) {
+	if a.memory.Plan == nil {
+		return
+	}
+	id, standing := said.Report.ID, a.memory.Standing()
+	for _, l := range standing {
+		before := a.memory.Left[l.Version]
+		if !l.Withdraws() || slices.Contains(before, id) || !a.confirms(said, l.Version) {
+			continue
+		}
+		// A snapshot that is being saved shares the old map.
+		left := map[plan.Version][]fleet.NodeID{}
+		for v, nodes := range a.memory.Left {
+			if standing.Withdrawn(v) {
+				left[v] = nodes
+			}
+		}
+		left[l.Version] = append(slices.Clip(before), id)
+		a.memory.Left = left
+		a.stampChanges++
+	}
 }
 
 // takenOff reports whether maintenance declares the node off. That ends once it is heard with the plan that put it there.

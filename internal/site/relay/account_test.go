@@ -84,3 +84,19 @@ func TestOnlyHQsRecordExcusesANodeThatAnAgentHasNotHeard(t *testing.T) {
 	a.hearServing(unbuilt, "v2", 4)
 	want("once the other node has been heard", 2, 1, 2)
 }
+
+func TestWhoHasConfirmedThePlantsOwnRollbackOutlivesARestart(t *testing.T) {
+	const confirms, lags = "p01/l01/n1", "p01/l02/n1"
+	a := afterRollback(fleet.Node{ID: confirms}, fleet.Node{ID: lags})
+	next := *a.memory.Plan
+	next.Epoch, next.Locals = 6, plan.Locals{{Kind: plan.OperatorRollback, Version: "v3"}}
+	a.Take(0, &next, &plan.Signed{})
+	before := a.Unsaved().Seq
+	a.hearServing(confirms, "v1", 6)
+	a.hearServing(lags, "v1", 5)
+	save := a.Unsaved()
+	r := New(0, 1, 2, 2, save.Memory).Rollback(time.Minute, "v3")
+	if save.Seq == before || r.Confirmed != 1 || len(r.Waiting) != 1 || r.Waiting[0].Scope != lags {
+		t.Errorf("got %+v", r)
+	}
+}

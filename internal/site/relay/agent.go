@@ -34,6 +34,8 @@ type Memory struct {
 	auditSum uint64
 	// Stamps says what each node has stamped, so that one on an old disk can learn that it has gone back.
 	Stamps map[fleet.NodeID]Stamps `json:"stamps,omitempty"`
+	// Left has the nodes that have confirmed each of the plant's own rollbacks, of which HQ keeps no record.
+	Left map[plan.Version][]fleet.NodeID `json:"left,omitempty"`
 }
 
 // Save is a numbered snapshot of the agent's memory.
@@ -49,7 +51,7 @@ type Agent struct {
 	booted time.Duration
 
 	memory Memory
-	// changes counts the changes to memory that bear on the whole plant, and stampChanges those to one node's Stamps.
+	// changes counts the changes to memory that bear on the whole plant, and stampChanges those to one node's Stamps or Left.
 	changes, stampChanges uint64
 	saved                 Save
 	// taken is when the newest plan arrived, and unsavedSince since when a plan has waited with none reaching the disk.

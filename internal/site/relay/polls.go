@@ -77,6 +77,7 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 	}
 	a.nodes[p.Report.ID].boots = boots
 	a.noteStamp(p.Statement)
+	a.noteLeft(p.Statement)
 	a.record(notes(p.Statement)...)
 	return Held{poll: p, arrived: now, waiting: waiting, steady: now - changed, exchanges: a.link.begun}
 }
