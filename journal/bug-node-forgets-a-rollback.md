@@ -13,6 +13,7 @@ one of a withdrawal from an older agent never lapses. While there we found that 
 could wipe its withdrawal. What waits is now a whole memory, which only adds withdrawals.
 
 **Test.** The scenario "a node that has heard of a rollback needs no agent to finish it" of `TestLines` failed first, as did
-`TestAnOlderAgentsNoticeOfAWithdrawalNeverLapses` and `TestAWithdrawalThatWaitsOutlivesAPlanThatForgetsIt`. The testers' five scripts pass.
+`TestAnOlderAgentsNoticeOfAWithdrawalNeverLapses` and `TestAWithdrawalThatWaitsOutlivesAPlanThatForgetsIt`. The testers' five scripts pass. The mutant that brings the
+agent's notice back survived that scenario, since such a notice no longer lapses, so another restarts a held line without its agents.
 
 **Cost.** None found. Under agents of the first two releases a restart still loses a notice, since it is unsigned and cannot be saved as a plan.

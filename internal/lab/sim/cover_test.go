@@ -73,12 +73,25 @@ var coverScenarios = map[string]func(s *shop){
 		s.await("the other falls back", 15*time.Second, func() bool { return len(s.on(v0)) == 1 })
 	},
 	"a fallback's first load holds up no rollback past its time": func(s *shop) {
-		s.loadTime = 100 * time.Second
 		s.open(1, 2, 2)
-		s.loadTime = 3 * time.Minute
+		s.loadTime = time.Hour
 		v0 := s.publish(loads)
 		s.must(rollout.Rollback{Version: "v1", To: v0})
-		s.await("the withdrawn version is out of service", 5*time.Minute, func() bool { return len(s.on("v1")) == 0 })
+		s.runFor(10 * time.Second)
+		s.loadTime = 3 * time.Second
+		s.await("the withdrawn version is out of service", 290*time.Second, func() bool { return len(s.on("v1")) == 0 })
+	},
+	"a held line that restarts without its agents does not take its version up again": func(s *shop) {
+		s.open(1, s.anySlots()...)
+		s.must(rollout.Rollback{Version: "v1", WithoutFallback: true})
+		s.runFor(10 * time.Second)
+		for _, a := range s.plants[1].agents {
+			a.up = false
+		}
+		s.restart(false)
+		if s.runFor(time.Minute); len(s.on("v1")) > 0 {
+			s.fail("%d nodes serve the withdrawn version", len(s.on("v1")))
+		}
 	},
 	"nodes step aside from a withdrawn version, within the cap": func(s *shop) {
 		s.open(1, 2, 2, 2)

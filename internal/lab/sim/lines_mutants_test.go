@@ -28,7 +28,7 @@ var lineMutants = []mutant{
 	{"a slow rollback widens the cap", "node/swap/turn.go", "	if !n.rolledBack() {\n		return 0", "	if true {\n		return 0"},
 	{"the cap widens no more than it must", "node/swap/turn.go", "if rounds < 1 {", "if true {"},
 	{"a version that is rolled out again has two places", "plan/fence/fence.go", "(i < 0 || c.Since == r.Since)", "i < 0"},
-	{"only the replaced version gives a second opinion", "node/swap/duty.go", " && d.Fallback == watched", ""},
+	{"only the replaced version gives a second opinion", "node/swap/duty.go", "d.Fallback == watched:", "(watched == d.Fallback || true):"},
 	{"a rollback's target is not compared", "hq/rollout/redirect.go", "Since: d.raise(), Unwatched: true}", "Since: d.raise()}"},
 	{"a node stays on its candidate when its mate goes", "node/swap/serve.go", "c.Version != n.serving && !f.Roster().CanSwap", "!f.Roster().CanSwap"},
 	{"a first load needs a mate that stays", "node/swap/turn.go", "settings.MinServing = min(1, line.Mates(n.id))", "settings.MinServing = 0"},

@@ -124,6 +124,6 @@ func TestARetiredNodeThatWaitsStillRollsBack(t *testing.T) {
 	s := onV2(t)
 	s.mate = &poll.Mate{}
 	s.retire()
-	s.hearOrder(plan.OperatorRollback, "v2")
+	s.hearOrder(plan.OperatorRollback)
 	s.serves("v1")
 }

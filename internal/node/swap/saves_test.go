@@ -7,8 +7,9 @@ import (
 	"kestrel/internal/plant/poll"
 )
 
-func (s *script) hearOrder(kind plan.LocalKind, v plan.Version) {
-	order := plan.NewOrder(plan.Decision{Local: plan.Local{Kind: kind, Version: v}, Epoch: s.plan.Epoch})
+// hearOrder hands the node a stop order for v2.
+func (s *script) hearOrder(kind plan.LocalKind) {
+	order := plan.NewOrder(plan.Decision{Local: plan.Local{Kind: kind, Version: "v2"}, Epoch: s.plan.Epoch})
 	s.hear(poll.Answer{View: poll.View{Epoch: s.plan.Epoch}, Orders: plan.Orders{order}}, nil)
 }
 
@@ -18,7 +19,7 @@ func TestASuspensionAndItsPlanCostOneSync(t *testing.T) {
 	s.node.Judged(s.now, "v2", "")
 	s.step()
 	before := s.orders.Save.Seq
-	s.hearOrder(plan.Suspension, "v2")
+	s.hearOrder(plan.Suspension)
 	s.serves("v1")
 	s.node.Judged(s.now, "v1", "")
 	s.step()
@@ -35,7 +36,7 @@ func TestASuspensionAndItsPlanCostOneSync(t *testing.T) {
 func TestASuspensionThatNoPlanFollowsIsSavedWithinASecond(t *testing.T) {
 	s := serving(t, false)
 	s.try("v2")
-	s.hearOrder(plan.Suspension, "v2")
+	s.hearOrder(plan.Suspension)
 	if s.orders.Wake > s.now+saveDelay {
 		t.Fatalf("the node sleeps for %v", s.orders.Wake-s.now)
 	}
@@ -48,7 +49,7 @@ func TestASuspensionThatNoPlanFollowsIsSavedWithinASecond(t *testing.T) {
 func TestAPlantsOwnRollbackIsSavedAtOnce(t *testing.T) {
 	s := serving(t, false)
 	s.try("v2")
-	s.hearOrder(plan.OperatorRollback, "v2")
+	s.hearOrder(plan.OperatorRollback)
 	if len(s.disk.Orders) != 1 {
 		t.Fatalf("the disk has %+v", s.disk)
 	}

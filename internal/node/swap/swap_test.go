@@ -305,7 +305,7 @@ func TestACutOffNodeReturnsToTheGoodVersionThatItLost(t *testing.T) {
 
 	s.node.Lost("v2")
 	s.step()
-	s.hearOrder(plan.OperatorRollback, "v2")
+	s.hearOrder(plan.OperatorRollback)
 	s.loading("")
 	s.serves("v1")
 }
