@@ -51,6 +51,12 @@ func (l *Ledger) nodeClocks(line fleet.LineID) [2]int64 {
 	return [2]int64{earliest, cmp.Or(latest, elsewhere)}
 }
 
+// clocksAgree reports whether the line's nodes have been heard, and showed about this agent's time. It needs the turn.
+func (l *Ledger) clocksAgree(line fleet.LineID) bool {
+	clocks, now := l.nodeClocks(line), l.Now().UnixMilli()
+	return clocks[0] > now-leastStep.Milliseconds() && clocks[1] < now+leastStep.Milliseconds()
+}
+
 func beyondSlack(d time.Duration) time.Duration {
 	if d.Abs() <= clockSlack {
 		return 0

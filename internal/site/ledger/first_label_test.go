@@ -156,3 +156,18 @@ func TestAContradictedLabelLeavesNoLabelThatNobodyGave(t *testing.T) {
 		t.Errorf("the agent stores %+v", got)
 	}
 }
+
+// An idle node ships nothing, so the agent's last reading of its clock is from before the plant's clocks were set back.
+func TestAnOldReadingOfANodesClockDatesNoLabel(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	p.settle(a)
+	a.ahead.Store(int64(-3 * time.Hour))
+	n.ahead.Store(int64(-3 * time.Hour))
+	p.label(a, allDefective(0, 10, time.Time{}))
+	a.ahead.Store(0)
+	n.ahead.Store(0)
+	p.judge(0, 10, at(n.now()))
+	p.expect(10, 0, 0, a)
+}

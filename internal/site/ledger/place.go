@@ -17,14 +17,12 @@ const catchUpTimeout = time.Second
 
 // catchUp fetches the latest records of the lines on which a label might be for a part that is still on its node.
 // It returns those of them that have a node which did not answer. A label that is simply ahead of its record can wait for
-// it, and is spared the round trip unless its sender has asked for an account of each label.
+// it, and is spared the round trip unless its sender has asked for an account of each label, or the line's clocks
+// must be read again to date it.
 func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, batch part.Batch) (silent map[fleet.LineID]bool, err error) {
 	silent = map[fleet.LineID]bool{}
 	err = l.withTurn(ctx, func() error {
-		heard := map[fleet.LineID]bool{} // the lines whose clocks are known
-		for node := range l.origins {
-			heard[node.Line()] = true
-		}
+		agree := map[fleet.LineID]bool{}
 		for _, label := range batch.Labels {
 			line := l.lineOf(label)
 			if silent[line] {
@@ -36,7 +34,10 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, batch part.Batch) (s
 			if err != nil {
 				return err
 			}
-			ahead := !placed.Part.Exists() && (batch.Partial || !heard[line])
+			if _, known := agree[line]; !known {
+				agree[line] = l.clocksAgree(line)
+			}
+			ahead := !placed.Part.Exists() && (batch.Partial || !agree[line])
 			if ahead || placed.Doubt == join.NoSuchTime || mayBeForALaterPart(label, placed) || l.state.line(line).reuses() {
 				silent[line] = true
 			}
