@@ -34,6 +34,22 @@ func (s *State) addFormer(p *plan.Plan) {
 			p.Former[id] = epoch
 		}
 	}
+	// Release 1 noted only Left, and a node may enrol while it is in maintenance.
+	note := func(id fleet.NodeID) {
+		if _, enrolled := s.Machines[string(id)]; enrolled && id.Plant() == p.Plant {
+			p.Former[id] = cmp.Or(p.Former[id], s.Left[id], 1)
+		}
+	}
+	for id := range s.Left {
+		note(id)
+	}
+	for _, line := range p.Lines {
+		for _, n := range line.Nodes {
+			if n.Maintenance {
+				note(n.ID)
+			}
+		}
+	}
 	for _, r := range s.Revoked {
 		if id := fleet.NodeID(r.Name); r.Plant == p.Plant && r.Name != "" && id.Line() != fleet.LineID(p.Plant+"/site") {
 			p.Replaced[id] = min(cmp.Or(p.Replaced[id], r.Epoch), r.Epoch)

@@ -25,3 +25,14 @@ func TestAPlanNamesTheNodesThatHaveLeftOrBeenReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanNamesEveryEnrolledNodeThatIsNotAtWork(t *testing.T) {
+	const spare, retired = "p1/l1/n1", "p1/l2/n1"
+	file := fleetFile(t, grid(2, 1))
+	file.Plants[0].Lines[0].Nodes[0].Maintenance = true
+	s := *commit(t, founded(t, grid(2, 2)), enrolled(retired, "first"), ApplyFleet{File: file, Retire: everything}, enrolled(spare, "second"))
+	s.Former = nil // as after release 1
+	if p := s.Plan("p1"); p.Former[retired] != s.Left[retired] || p.Former[spare] == 0 || len(p.Former) != 2 {
+		t.Errorf("the plan has the former nodes %v", p.Former)
+	}
+}

@@ -41,19 +41,23 @@ func (seen results) add(row Row) (opposite int) {
 }
 
 // checkOverruled refuses a row on which another column says the opposite of the one that was taken for the result. That one
-// may then be the camera's, beside an inspector's whose other values are the names of defects.
+// may then be the camera's, beside an inspector's that has ticks, or the names of defects.
 func (f *File) checkOverruled(cells []string, defective bool) error {
 	if _, chosen := f.options.Columns[Result]; chosen {
 		return nil
 	}
 	const longestWord = 32
-	for i, cell := range cells[:min(len(cells), len(f.header))] {
-		if i == f.columns[Result] || i == f.columns[Part] || cell == "" || len(cell) > longestWord {
+	for i := range f.header {
+		var cell string
+		if i < len(cells) {
+			cell = cells[i]
+		}
+		if i == f.columns[Result] || i == f.columns[Part] {
 			continue
 		}
-		opposed := defective && slices.Contains(falseCallWords, squash(cell))
+		opposed := defective && len(cell) <= longestWord && slices.Contains(falseCallWords, squash(cell))
 		if slices.Contains(f.alsoResults, i) {
-			says, ok := finding(cell)
+			says, ok := suggests(f.header[i], strings.TrimSpace(cell))
 			opposed = opposed || ok && says != defective
 		}
 		if opposed {
@@ -61,4 +65,22 @@ func (f *File) checkOverruled(cells []string, defective bool) error {
 		}
 	}
 	return nil
+}
+
+// suggests is readResult for a column that has other values too. Under a name such as "defective" or "OK", any of those is a tick.
+func suggests(column, value string) (defective, ok bool) {
+	if defective, err := readResult(column, value); err == nil {
+		return defective, true
+	}
+	name, word := squash(column), squash(value)
+	ticked := word != "" && !slices.Contains(noneWords, word) && !slices.Contains(falseCallWords, word)
+	switch {
+	case name == "defect" || name == "defekt": // it may have the kind of defect only where that is known
+		return true, ticked
+	case slices.Contains(defectNames, name):
+		return ticked, true
+	case slices.Contains(goodNames, name):
+		return !ticked, true
+	}
+	return false, false
 }

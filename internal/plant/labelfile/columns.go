@@ -135,7 +135,7 @@ func (c *contents) add(value string, row int) {
 func (f *File) candidates() map[Field][]int {
 	header := f.header
 	values, rows := f.survey()
-	f.alsoResults = where(header, func(i int) bool { return namesResult(header[i]) })
+	f.alsoResults = where(header, func(i int) bool { return namesResult(header[i]) && values[i].filled > 0 })
 	f.hashed = values[0].hashed == values[0].filled
 	named := func(names []string) []int {
 		return where(header, func(i int) bool { return slices.Contains(names, squash(header[i])) })

@@ -61,7 +61,7 @@ type File struct {
 	header  []string
 	body    table
 	columns map[Field]int
-	// alsoResults has the columns that have a result's name, whatever their values.
+	// alsoResults has the columns that have a result's name, and any values.
 	alsoResults []int
 	// hashed says that all values of the first column begin with #, which then marks no comment.
 	hashed bool
@@ -332,6 +332,9 @@ func readJudged(text string) (time.Time, error) {
 		}
 	}
 	first, last, err := part.ParseRange("judged", iso, "judged", iso)
+	if errors.Is(err, part.ErrUnknownZone) {
+		return first, part.ErrUnknownZone
+	}
 	if err != nil || last.Sub(first) > time.Minute {
 		return first, fmt.Errorf("%.60q is not the time of a verdict, or is one that came twice: write 2026-03-02 06:00:30, or with its zone 2026-03-02T06:00:30+01:00", text)
 	}

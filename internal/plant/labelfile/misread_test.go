@@ -36,6 +36,11 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		"a note of a false call":      {"part,Ergebnis,Notiz\nA,NOK,Riss\nB,NOK,Pseudofehler\n", `f.csv:3: .*"Notiz".*--result-column`},
 		"views with both results":     {"part,result,judged\nA,OK,2026-03-02 06:09:59\nA,NOK,2026-03-02 06:10:01\n", `f.csv:3: .*opposite result on line 2`},
 		"a line in two spellings":     {"part,line,result\nA,l01,OK\nA,L01,NOK\n", `f.csv:3: .*opposite result on line 2`},
+		"ticks for defects":           {"part,verdict,defective\nA,pass,\nB,pass,x\n", `f.csv:3: .*"defective".*--result-column`},
+		"no tick for a reject":        {"part,verdict,defective\nA,reject,x\nB,reject,\n", `f.csv:3: .*"defective".*--result-column`},
+		"ticks for good parts":        {"part,status,OK\nA,pass,x\nB,pass,\n", `f.csv:3: .*"OK".*--result-column`},
+		"defects under NOK":           {"part,status,NOK\nA,pass,crack\n", `f.csv:2: .*"NOK".*--result-column`},
+		"a defect on a good part":     {"part,result,defect\nA,OK,crack\n", `f.csv:2: .*"defect".*--result-column`},
 		"some ids rounded":            {"part,ok\n" + rounded.String(), `seems to have rounded`},
 	} {
 		if _, err := readAll(strings.NewReader(c.text), "l01"); err == nil || !regexp.MustCompile(c.want).MatchString(err.Error()) {
@@ -53,6 +58,7 @@ func TestFilesThatOnlyLookOddGiveEveryLabel(t *testing.T) {
 		"numbers with #":         "ticket,part,result,class\n#1,A,NOK,crack\n,B,OK,\n",
 		"titles":                 "Audit,,\nInspector,Dana,late\n# C,OK,\npart,result,class\nA,NOK,crack\nB,OK,\n",
 		"findings that agree":    "part,result,class,finding\nA,NOK,crack,deep\nB,OK,,OK\n",
+		"ticks that agree":       "part,result,class,NOK,defect\nA,NOK,crack,x,\nB,OK,,,none\n",
 		"the class comes later":  "part,result,class\nA,NOK,\nB,OK,\nA,NOK,crack\n",
 		"Windows-1252":           "Werkst\xfccknr;Pr\xfcfstatus;Fehlerklasse;Pr\xfcfer\nA;NOK;crack;M\xfcller\nB;OK;;\n",
 	} {

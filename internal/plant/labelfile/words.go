@@ -36,6 +36,7 @@ var (
 	yesWords       = strings.Fields("yes y true t 1 1.0 ja j wahr oui vrai si sí")
 	noWords        = strings.Fields("no n false f 0 0.0 nein falsch non faux")
 	defectiveWords = strings.Fields("defective defect nok notok ng bad fail failed reject rejected scrap nio nichtinordnung defekt fehlerhaft ausschuss schlecht nichtbestanden")
+	noneWords      = strings.Fields("none na keine keiner kein")
 	// falseCallWords say that a reject was a good part, in whatever column.
 	falseCallWords = strings.Fields("falsecall falsealarm falsereject falsepositive nodefect nodefectfound pseudofehler pseudoausschuss fehlalarm ohnebefund keinfehler")
 	goodWords      = strings.Fields("good ok pass passed accept accepted io inordnung gut bestanden")

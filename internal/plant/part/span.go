@@ -3,17 +3,30 @@ package part
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"time"
 )
+
+// ErrUnknownZone refuses a time without a zone where the local one is not known.
+var ErrUnknownZone = errors.New("the variable TZ names no zone that kestrel knows: set it to one such as Europe/Berlin, or write times as in 2026-03-02T06:00+01:00")
+
+// localZone returns nil if Go has taken UTC in the place of a TZ that it cannot load, such as a POSIX rule.
+func localZone() *time.Location {
+	if time.Local.String() == "UTC" && !slices.Contains([]string{"", "UTC", "UTC0"}, strings.TrimPrefix(os.Getenv("TZ"), ":")) {
+		return nil
+	}
+	return time.Local
+}
 
 // ParseRange reads a query's From and To as people write them. A bound covers all of the day, minute or second that it
 // names, and is local time unless it has a zone. In the hour that comes twice when clocks go back, it covers both.
 // The fields name the texts in an error.
 func ParseRange(fromField, from, toField, to string) (first, last time.Time, _ error) {
 	var faults [2]error
-	first, _, faults[0] = parseSpan(fromField, from, time.Local)
-	_, last, faults[1] = parseSpan(toField, to, time.Local)
+	first, _, faults[0] = parseSpan(fromField, from, localZone())
+	_, last, faults[1] = parseSpan(toField, to, localZone())
 	if !last.IsZero() && last.Before(first) {
 		return first, last, fmt.Errorf("%s is before %s", toField, fromField)
 	}
@@ -44,6 +57,9 @@ func parseSpan(field, text string, zone *time.Location) (first, last time.Time, 
 // localSpan returns the first and last instant at which the zone's clocks show a time of the given length.
 // shown holds the clocks' reading as if it were UTC.
 func localSpan(shown time.Time, length time.Duration, zone *time.Location) (first, last time.Time, _ error) {
+	if zone == nil {
+		return first, last, ErrUnknownZone
+	}
 	end := shown.Add(length - 1)
 	if shown.Nanosecond() != 0 {
 		shown, end = shown.Truncate(time.Millisecond), shown

@@ -26,3 +26,19 @@ func TestALocalTimeCoversEveryInstantThatItCouldMean(t *testing.T) {
 		}
 	}
 }
+
+// Go takes UTC for the local zone if it cannot load the one that TZ names, as with a POSIX rule.
+func TestALocalTimeIsRefusedInAZoneThatIsNotKnown(t *testing.T) {
+	local := time.Local
+	defer func() { time.Local = local }()
+	time.Local = time.UTC
+	for tz, known := range map[string]bool{"CET-1CEST,M3.5.0,M10.5.0/3": false, "Europe/Berlim": false, "UTC": true, "UTC0": true, "": true} {
+		t.Setenv("TZ", tz)
+		if _, _, err := ParseRange("from", "2026-03-02 06:00", "to", ""); known != (err == nil) {
+			t.Errorf("TZ=%s: a local time gives %v", tz, err)
+		}
+		if _, _, err := ParseRange("from", "2026-03-02T06:00+01:00", "to", ""); err != nil {
+			t.Errorf("TZ=%s: a time with its zone gives %v", tz, err)
+		}
+	}
+}
