@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
@@ -96,4 +97,17 @@ func TestAFailedSendingSaysWhatWasSaved(t *testing.T) {
 			t.Errorf("got %v with %d saved, want %s", err, sent.Saved, want)
 		}
 	}
+}
+
+func TestAFewRoundedIDsOf16DigitsAreRefused(t *testing.T) {
+	text := "part,ok\n"
+	for n := range int64(200) {
+		id := 4120260302000001 + n*7919
+		if n >= 195 {
+			id -= id % 10
+		}
+		text += fmt.Sprintf("%d,1\n", id)
+	}
+	rows, err := readAll(strings.NewReader(text), "l01")
+	knownissue.Expect(t, err != nil, "%d rows import", len(rows))
 }

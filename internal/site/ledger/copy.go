@@ -71,5 +71,5 @@ func (l *Ledger) copyLabels(ctx context.Context, p *plan.Plan, labels []part.Lab
 }
 
 func (l *Ledger) serveCopy(ctx context.Context, _ pki.Name, batch part.Batch) (part.Saved, error) {
-	return part.Saved{Saved: len(batch.Labels)}, l.withTurn(ctx, func() error { return l.addLabels(batch.Labels) })
+	return part.Saved{Saved: len(batch.Labels)}, l.withTurn(ctx, func() error { return l.admitLabels(batch.Labels) })
 }

@@ -11,8 +11,8 @@ import (
 	"kestrel/internal/plant/part"
 )
 
-func allGood(from, to int, judged time.Time) []part.Label {
-	return changed(allDefective(from, to, judged), func(l *part.Label) { l.Defective = false })
+func allGood(to int, judged time.Time) []part.Label {
+	return changed(allDefective(0, to, judged), func(l *part.Label) { l.Defective = false })
 }
 
 func (p *plant) exchange() {
@@ -82,7 +82,6 @@ func TestALabelWithItsExactTimeGoesToNoOtherLap(t *testing.T) {
 	}
 }
 
-// Agent 2 even gets its label twice, before and after agent 1 gets the opposite one.
 func TestAgentsThatWereApartAgreeOnTheFirstLabel(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 2, 1)
@@ -93,7 +92,7 @@ func TestAgentsThatWereApartAgreeOnTheFirstLabel(t *testing.T) {
 	apart(true)
 	p.label(a, allDefective(0, 10, time.Time{}))
 	b.ahead.Store(int64(time.Second))
-	p.label(b, allGood(0, 10, time.Time{}))
+	p.label(b, allGood(10, time.Time{}))
 	apart(false)
 	p.exchange()
 	p.expect(10, 10, 10, a, b)
@@ -113,7 +112,7 @@ func TestAnAgentThatStartsAloneFetchesTheNodesCopiesBeforeItTakesLabels(t *testi
 	p.start(b)
 	p.inTurn(b, func(*Ledger) {})
 	defer time.AfterFunc(time.Second, func() { n.mute.Store(false) }).Stop()
-	if saved := p.label(b, allGood(0, 10, time.Time{})); saved.Contradicted != 10 {
+	if saved := p.label(b, allGood(10, time.Time{})); saved.Contradicted != 10 {
 		t.Errorf("got %+v", saved)
 	}
 }
@@ -129,13 +128,15 @@ func TestALateCopyOfACorrectionUndoesNoLaterOne(t *testing.T) {
 		req := must(http.NewRequest(http.MethodPost, "https://"+m.addr+part.PathLabels, bytes.NewReader(body)))
 		req.Header.Set("Authorization", "Bearer "+string(plan.Labels))
 		req.Header.Set("Idempotency-Key", key)
-		resp := must(p.person.Do(req))
-		if resp.Body.Close(); resp.StatusCode != http.StatusOK {
+		resp, err := p.person.Do(req)
+		p.check(err)
+		defer resp.Body.Close()
+		if resp.StatusCode != http.StatusOK {
 			t.Fatalf("got %s", resp.Status)
 		}
 	}
 	correct(b, "monday", allDefective(0, 10, time.Time{}))
-	correct(b, "tuesday", allGood(0, 10, time.Time{}))
+	correct(b, "tuesday", allGood(10, time.Time{}))
 	correct(a, "monday", allDefective(0, 10, time.Time{}))
 	p.exchange()
 	p.expect(10, 10, 0, a, b)
@@ -150,7 +151,7 @@ func TestAContradictedLabelLeavesNoLabelThatNobodyGave(t *testing.T) {
 	p.judge(0, 1)
 	p.settle(a)
 	p.label(a, allDefective(0, 1, time.Time{}))
-	p.label(a, changed(allGood(0, 1, time.Time{}), func(l *part.Label) { l.Correction = true }))
+	p.label(a, changed(allGood(1, time.Time{}), func(l *part.Label) { l.Correction = true }))
 	p.label(a, allDefective(0, 1, time.Time{}))
 	if got := storedLabels(a); len(got) != 2 {
 		t.Errorf("the agent stores %+v", got)

@@ -84,7 +84,8 @@ func (l *Ledger) awaitEarlierLabels(ctx context.Context) error {
 	if err := l.withTurn(ctx, func() error { until = l.loadedAt + firstCopyPatience; return nil }); err != nil {
 		return err
 	}
-	for l.freshness.isCopying() && clock.Now() < until && clock.Sleep(ctx, tick/50) {
+	for l.freshness.isCopying() && clock.Now() < until && ctx.Err() == nil {
+		clock.Sleep(ctx, tick/50)
 	}
 	if l.freshness.isCopying() {
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
@@ -109,12 +110,20 @@ func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, batch part.Batch)
 		if err != nil {
 			return err
 		}
-		return l.addLabels(labels)
+		return l.admitLabels(labels)
 	})
 	if err == nil && len(labels) > 0 {
 		err = l.copyLabels(ctx, p, labels)
 	}
 	return saved, err
+}
+
+// admitLabels is addLabels for labels that have not been acknowledged yet, and so can still be refused.
+func (l *Ledger) admitLabels(labels []part.Label) error {
+	if l.tooFullForLabels() {
+		return errors.New("this site agent has no room for more labels")
+	}
+	return l.addLabels(labels)
 }
 
 // addLabels syncs the labels that the log lacks, and then counts them. So a label in the index is always on disk.
@@ -126,9 +135,6 @@ func (l *Ledger) addLabels(labels []part.Label) error {
 	news, err := l.unknown(labels)
 	if err = errors.Join(err, l.checkFolder()); err != nil || len(news) == 0 {
 		return err
-	}
-	if l.tooFullForLabels() {
-		return errors.New("this site agent has no room for more labels")
 	}
 	if err := l.makeRoom(); err != nil {
 		return err

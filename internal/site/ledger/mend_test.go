@@ -67,8 +67,8 @@ func TestDamagedRecordsAreFetchedAgain(t *testing.T) {
 
 func passesOn(log *seglog.Log) (n int) {
 	var decoder part.Decoder
-	for entry := range log.Read(seglog.Position{}) {
-		_, records, _ := decoder.Decode(entry.Data)
+	for entry, err := range log.Read(seglog.Position{}) {
+		_, records, _ := decoder.Decode(must(entry, err).Data)
 		n += len(slices.DeleteFunc(records, func(r part.Record) bool { return r.Reject }))
 	}
 	return n
@@ -143,6 +143,17 @@ func TestALowDiskRefusesLabelsAndDeletesNoneNorHeldPasses(t *testing.T) {
 	p.awaitWarning(a, "takes no labels")
 	a.free.Store(900e6)
 	p.label(a, truth(100, 110))
+}
+
+func TestAnAgentThatRefusesNewLabelsStillCopiesAcknowledgedOnesAndCounts(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	b.free.Store(1 << 20)
+	p.judge(0, 100)
+	p.settle(a, b)
+	p.label(a, truth(0, 100))
+	p.expect(100, 100, 10, a, b)
 }
 
 func TestPassesStayInTheLogWhileTheyCannotBeHeld(t *testing.T) {

@@ -57,7 +57,8 @@ func readSlowly(ctx context.Context, log *seglog.Log, visit func(seglog.Entry)) 
 
 // awaitTurn is withTurn for work that can wait.
 func (l *Ledger) awaitTurn(ctx context.Context, change func()) {
-	for l.withTurn(ctx, func() error { change(); return nil }) != nil && clock.Sleep(ctx, tick) {
+	for l.withTurn(ctx, func() error { change(); return nil }) != nil && ctx.Err() == nil {
+		clock.Sleep(ctx, tick)
 	}
 }
 

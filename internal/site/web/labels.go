@@ -148,6 +148,11 @@ func place(v *ui.Visit, alsoSkipped string) url.Values {
 	return query
 }
 
+func unskipped(v *ui.Visit, parts []part.Queued) []part.Queued {
+	marks := place(v, "").Get("skipped")
+	return slices.DeleteFunc(parts, func(q part.Queued) bool { return strings.Contains(marks, markOf(q)) })
+}
+
 // queue keeps second looks apart, or whoever has just labelled a part would be asked for its second look.
 func (p *pages) queue(v *ui.Visit) (ui.Page, error) {
 	parts, second, err := p.waiting(v, v.FormValue("only"))
@@ -159,8 +164,8 @@ func (p *pages) queue(v *ui.Visit) (ui.Page, error) {
 	if page.Second {
 		parts = second
 	}
-	all, marks := len(parts), place(v, "").Get("skipped")
-	parts = slices.DeleteFunc(parts, func(q part.Queued) bool { return strings.Contains(marks, markOf(q)) })
+	all := len(parts)
+	parts = unskipped(v, parts)
 	page.Left, page.Skipped, page.Classes = len(parts), all-len(parts), p.Memory().Plan.Site.Classes
 	if page.Left > 0 {
 		page.Queued = parts[0]

@@ -12,11 +12,11 @@ import (
 	"kestrel/internal/plant/part"
 )
 
-// agent is one site agent's line. Its clock is wrong by skew, and the nodes' are all slow by slow.
+// agent is one site agent's line. Its clock is wrong by skew.
 type agent struct {
 	*counted
-	skew, slow time.Duration
-	stored     map[string]bool
+	skew   time.Duration
+	stored map[string]bool
 	// inbox has the records and copies that are on their way to it.
 	inbox []func()
 }
@@ -40,84 +40,112 @@ func (a *agent) receive(random *rand.Rand, share float64) {
 	a.inbox = a.inbox[n:]
 }
 
-// Ten ids come round every half hour, on a line whose nodes have different versions loaded. Senders give labels,
-// opposite ones, corrections and second looks to either agent, and repeat them. All else is delayed and shuffled, copies
-// are repeated, and every clock may be wrong, also by just one lap.
+// lap is how long it takes for the ids to come round.
+const lap = 30 * time.Minute
+
+// pair is a line's two agents, and the source of all that happens to them.
+type pair struct {
+	*testing.T
+	*rand.Rand
+	agents [2]*agent
+	// slow is how far the nodes' clocks are behind.
+	slow time.Duration
+}
+
+func (p *pair) wrongClock() time.Duration {
+	return []time.Duration{0, 0, lap, -lap, 30 * time.Hour, -30 * time.Hour}[p.IntN(6)]
+}
+
+// judge gives a part up to three views, on nodes that have different versions loaded.
+// Its wave is its number, so that the counts show which part a label has gone to.
+func (p *pair) judge(n int, id string, now time.Time) {
+	for view := range 1 + p.IntN(3) {
+		r := paired(id, now.Add(time.Duration(view)*time.Millisecond-p.slow), p.IntN(3) == 0, p.IntN(3) == 0)
+		r.Wave = n
+		switch p.IntN(3) {
+		case 0:
+			r.Other = ""
+		case 1:
+			r.Version, r.Other, r.Candidate = "v1", "", part.NoSide
+		}
+		for _, a := range p.agents {
+			a.inbox = append(a.inbox, func() {
+				if _, err := a.Judge(&r, p.slow+a.skew); err != nil {
+					p.Fatal(err)
+				}
+			})
+		}
+	}
+}
+
+// sendings returns a part's labels, corrections and second looks, some of them twice. undated lets them lack their time.
+func (p *pair) sendings(id string, now time.Time, undated bool) (all []part.Label) {
+	for range p.IntN(4) {
+		l := part.Label{Part: id, Line: "l01", Judged: now.Add(-p.slow), Defective: p.IntN(2) == 0}
+		l.Correction = p.IntN(3) == 0
+		l.SecondLook = !l.Correction && p.IntN(4) == 0
+		if l.Correction {
+			l.Sending = p.Uint64() >> (64 * p.IntN(2))
+		}
+		if l.Defective {
+			l.Class = []string{"", "crack", "burr"}[p.IntN(3)]
+		}
+		if undated && p.IntN(2) == 0 {
+			l.Judged = time.Time{}
+		}
+		all = append(all, slices.Repeat([]part.Label{l}, 1+p.IntN(2))...)
+	}
+	p.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
+}
+
+// send gives a label to either agent, and two copies of what that one stores to the other.
+func (p *pair) send(l part.Label, now *time.Time) {
+	i := p.IntN(2)
+	a, other := p.agents[i], p.agents[1-i]
+	a.receive(p.Rand, p.Float64())
+	*now = now.Add(time.Duration(p.IntN(2)) * time.Second) // equal times too
+	l.Received, l.Clocks = now.Add(a.skew).UnixMilli(), [2]int64{now.Add(-p.slow).UnixMilli(), now.Add(-p.slow).UnixMilli()}
+	a.Behind = true
+	placed, err := a.Place(l)
+	if err != nil || placed.Doubt != 0 && placed.Doubt != NoSuchTime {
+		p.Fatalf("%+v has the doubt %d, %v", l, placed.Doubt, err)
+	}
+	a.store(p.T, placed.Label)
+	other.inbox = append(other.inbox, slices.Repeat([]func(){func() { other.store(p.T, placed.Label) }}, 2)...)
+}
+
+// play runs four laps of ten ids, and returns the results that each part was given.
+func (p *pair) play() (given map[int][]gate.Label) {
+	p.slow, given = p.wrongClock(), map[int][]gate.Label{}
+	for i := range p.agents {
+		p.agents[i] = &agent{counted: newCounted(), skew: p.wrongClock(), stored: map[string]bool{}}
+	}
+	for n := range 40 {
+		id, now := fmt.Sprint(n%10), start.Add(time.Duration(n/10)*lap+time.Duration(n%10)*time.Second)
+		p.judge(n, id, now)
+		for _, l := range p.sendings(id, now, n < 10) {
+			p.send(l, &now)
+			if !l.SecondLook {
+				given[n] = append(given[n], gate.LabelOf(l.Defective))
+			}
+		}
+	}
+	for _, a := range p.agents {
+		a.receive(p.Rand, 1)
+	}
+	return given
+}
+
+// Records and copies are delayed, shuffled and repeated, and every clock may be wrong, also by just one lap.
 func TestBothAgentsGetOneResultFromTheSameFacts(t *testing.T) {
-	const lap = 30 * time.Minute
 	for seed := range uint64(500) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		wrong := func() time.Duration {
-			return []time.Duration{0, 0, lap, -lap, 30 * time.Hour, -30 * time.Hour}[random.IntN(6)]
+		p := &pair{T: t, Rand: rand.New(rand.NewPCG(seed, 0))}
+		given := p.play()
+		if first, second := p.agents[0].parts, p.agents[1].parts; !reflect.DeepEqual(first, second) || len(first) != 40 {
+			t.Fatalf("seed %d: the agents count\n%v and\n%v", seed, first, second)
 		}
-		slow := wrong()
-		var agents [2]*agent
-		for i := range agents {
-			agents[i] = &agent{counted: newCounted(), skew: wrong(), slow: slow, stored: map[string]bool{}}
-		}
-		// A part's wave is its number, so that the counts show which part a label has gone to.
-		given := map[int][]gate.Label{}
-		for n := range 40 {
-			id, now := fmt.Sprint(n%10), start.Add(time.Duration(n/10)*lap+time.Duration(n%10)*time.Second)
-			for view := range 1 + random.IntN(3) {
-				r := paired(id, now.Add(time.Duration(view)*time.Millisecond-slow), random.IntN(3) == 0, random.IntN(3) == 0)
-				r.Wave = n
-				switch random.IntN(3) {
-				case 0:
-					r.Other = ""
-				case 1:
-					r.Version, r.Other, r.Candidate = "v1", "", part.NoSide
-				}
-				for _, a := range agents {
-					a.inbox = append(a.inbox, func() {
-						if _, err := a.Judge(&r, slow+a.skew); err != nil {
-							t.Fatal(err)
-						}
-					})
-				}
-			}
-			var sendings []part.Label
-			for range random.IntN(4) {
-				l := part.Label{Part: id, Line: "l01", Judged: now.Add(-slow), Defective: random.IntN(2) == 0}
-				l.Correction = random.IntN(3) == 0
-				l.SecondLook = !l.Correction && random.IntN(4) == 0
-				if l.Correction {
-					l.Sending = random.Uint64() >> (64 * random.IntN(2))
-				}
-				if l.Defective {
-					l.Class = []string{"", "crack", "burr"}[random.IntN(3)]
-				}
-				if n < 10 && random.IntN(2) == 0 {
-					l.Judged = time.Time{}
-				}
-				sendings = append(sendings, slices.Repeat([]part.Label{l}, 1+random.IntN(2))...)
-			}
-			random.Shuffle(len(sendings), func(i, j int) { sendings[i], sendings[j] = sendings[j], sendings[i] })
-			for _, l := range sendings {
-				i := random.IntN(2)
-				a, other := agents[i], agents[1-i]
-				a.receive(random, random.Float64())
-				now = now.Add(time.Duration(random.IntN(2)) * time.Second) // equal times too
-				l.Received, l.Clocks = now.Add(a.skew).UnixMilli(), [2]int64{now.Add(-slow).UnixMilli(), now.Add(-slow).UnixMilli()}
-				a.Behind = true
-				placed, err := a.Place(l)
-				if err != nil || placed.Doubt != 0 && placed.Doubt != NoSuchTime {
-					t.Fatalf("seed %d: %+v has the doubt %d, %v", seed, l, placed.Doubt, err)
-				}
-				if !l.SecondLook {
-					given[n] = append(given[n], gate.LabelOf(l.Defective))
-				}
-				a.store(t, placed.Label)
-				other.inbox = append(other.inbox, slices.Repeat([]func(){func() { other.store(t, placed.Label) }}, 2)...)
-			}
-		}
-		for _, a := range agents {
-			a.receive(random, 1)
-		}
-		if !reflect.DeepEqual(agents[0].parts, agents[1].parts) || len(agents[0].parts) != 40 {
-			t.Fatalf("seed %d: the agents count\n%v and\n%v", seed, agents[0].parts, agents[1].parts)
-		}
-		for o := range agents[0].parts {
+		for o := range p.agents[0].parts {
 			if !slices.Contains(given[o.Wave], o.Label) && (o.Label != 0 || given[o.Wave] != nil) {
 				t.Fatalf("seed %d: part %d was given %v, and counts as %+v", seed, o.Wave, given[o.Wave], o)
 			}

@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"kestrel/internal/platform/knownissue"
+)
+
+func TestTheFirstLabelStandsAlthoughTheAgentsAreApartAndOneIsSlow(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	p.judge(0, 10)
+	p.exchange()
+	apart := func(apart bool) { a.deaf.Store(apart); b.deaf.Store(apart); n.mute.Store(apart) }
+	apart(true)
+	p.label(a, allDefective(0, 10, time.Time{}))
+	b.ahead.Store(int64(-time.Hour))
+	p.label(b, allGood(10, time.Time{}))
+	apart(false)
+	p.exchange()
+	first, second := p.label(a, allDefective(0, 10, time.Time{})), p.label(b, allDefective(0, 10, time.Time{}))
+	if first.Contradicted != second.Contradicted {
+		t.Fatalf("the agents disagree: %+v and %+v", first, second)
+	}
+	knownissue.Expect(t, first.Contradicted == 0, "the later label stands for %d parts", first.Contradicted)
+}
+
+func TestAPlantThatIsPutBackWhileItIsCutOffNamesTheGap(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	folders := []string{a.dir, n.dir, n.identity()}
+	p.judge(0, 100)
+	p.settle(a)
+	n.stop()
+	a.stop()
+	for _, dir := range folders {
+		p.check(os.CopyFS(dir+".image", os.DirFS(dir)))
+	}
+	p.start(a, n)
+	p.judge(100, 200)
+	p.expectTrace(a, v2, 180)
+	n.stop()
+	a.stop()
+	for _, dir := range folders {
+		p.check(os.RemoveAll(dir))
+		p.check(os.Rename(dir+".image", dir))
+	}
+	p.start(a, n)
+	ids, gaps := p.trace(a, v2)
+	knownissue.Expect(t, len(gaps) > 0, "the trace has %d of 180 parts, and the gaps %v", len(ids), gaps)
+}

@@ -1,0 +1,13 @@
+# The agents disagreed for good on which label came first
+
+**Found by.** A model that tested the plants' data and the gate, and one that checked a record of requests against the promises, on real processes.
+
+**How it showed.** Opposite labels went to the two agents while they were apart. Each let its own stand, so the gate got two different counts.
+
+**Cause.** The first label was the first to arrive at each agent. A label's key also left out its time, so an agent that had a later copy turned the earlier one away.
+
+**Fix.** Labels are a set, ordered by `received` and then by value. A repeat takes its original's time, and any other label a time after those that the agent knows. An agent that has just started holds a batch for up to 3 s to copy the other's labels, and then fetches the nodes' copies.
+
+**Test.** `TestAgentsThatWereApartAgreeOnTheFirstLabel` and `TestAnAgentThatStartsAloneFetchesTheNodesCopiesBeforeItTakesLabels`, which failed before. `TestBothAgentsGetOneResultFromTheSameFacts` shuffles, repeats and delays views, labels and corrections under wrong clocks, for 500 seeds; it was written with the fix.
+
+**Cost.** Two agents that are apart, one with a wrong clock, agree but may keep the later label. A label that both agents take is stored twice and counts once. An index from before this change keeps its old counts for parts on which the agents had disagreed.

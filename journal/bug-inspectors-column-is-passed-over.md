@@ -1,0 +1,15 @@
+# The camera's verdicts became labels beside a column of defects' names or ticks
+
+**Found by.** Two models, which tested the clients and the operator's tools, on real processes.
+
+**How it showed.** Beside the camera's `Result`, an inspector's `Finding` had OK or a defect's name; beside `verdict`, `defective` had an x or nothing. Both files imported with the camera's column.
+
+**Cause.** A column counted as a possible result only if most of its values were known words.
+
+**Fix.** A row on which another column with a result's name says the opposite refuses the file, and so does a word such as "false call" in any column of a defective row. Naming the column ends the doubt.
+
+**Test.** `TestFilesThatCouldBeMisreadAreRefused`, which failed before for this file.
+
+**Cost.** An inspector's column with an unknown name and unknown words is still passed over. So is a class on a good part.
+
+**Tried or weighed.** Making every column with a result's name a candidate would refuse files in which `Status` is open or closed, or `Defect` merely names what `Result` found.

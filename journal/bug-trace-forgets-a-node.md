@@ -1,0 +1,13 @@
+# A trace exited 0 without a node that no plan named
+
+**Found by.** A model that tested the operator's tools, on real processes.
+
+**How it showed.** A node that had been in maintenance since it was listed, or was retired under release 1, judged parts and was switched off. After both agents lost their disks, the trace lacked its passes and named no gap.
+
+**Cause.** Plans named a node only when this release took it out of work.
+
+**Fix.** They also name every enrolled node that is in maintenance, or that release 1 noted as having left.
+
+**Test.** `TestAPlanNamesEveryEnrolledNodeThatIsNotAtWork`, which failed before.
+
+**Cost.** Enrolling raises no epoch, so a node that enrols in maintenance is named only from the next change on.
