@@ -11,8 +11,8 @@ import (
 	"kestrel/internal/plant/part"
 )
 
-func allGood(to int, judged time.Time) []part.Label {
-	return changed(allDefective(0, to, judged), func(l *part.Label) { l.Defective = false })
+func allGood(to int) []part.Label {
+	return changed(allDefective(0, to, time.Time{}), func(l *part.Label) { l.Defective = false })
 }
 
 func (p *plant) exchange() {
@@ -92,7 +92,7 @@ func TestAgentsThatWereApartAgreeOnTheFirstLabel(t *testing.T) {
 	apart(true)
 	p.label(a, allDefective(0, 10, time.Time{}))
 	b.ahead.Store(int64(time.Second))
-	p.label(b, allGood(10, time.Time{}))
+	p.label(b, allGood(10))
 	apart(false)
 	p.exchange()
 	p.expect(10, 10, 10, a, b)
@@ -112,7 +112,7 @@ func TestAnAgentThatStartsAloneFetchesTheNodesCopiesBeforeItTakesLabels(t *testi
 	p.start(b)
 	p.inTurn(b, func(*Ledger) {})
 	defer time.AfterFunc(time.Second, func() { n.mute.Store(false) }).Stop()
-	if saved := p.label(b, allGood(10, time.Time{})); saved.Contradicted != 10 {
+	if saved := p.label(b, allGood(10)); saved.Contradicted != 10 {
 		t.Errorf("got %+v", saved)
 	}
 }
@@ -136,7 +136,7 @@ func TestALateCopyOfACorrectionUndoesNoLaterOne(t *testing.T) {
 		}
 	}
 	correct(b, "monday", allDefective(0, 10, time.Time{}))
-	correct(b, "tuesday", allGood(10, time.Time{}))
+	correct(b, "tuesday", allGood(10))
 	correct(a, "monday", allDefective(0, 10, time.Time{}))
 	p.exchange()
 	p.expect(10, 10, 0, a, b)
@@ -151,7 +151,7 @@ func TestAContradictedLabelLeavesNoLabelThatNobodyGave(t *testing.T) {
 	p.judge(0, 1)
 	p.settle(a)
 	p.label(a, allDefective(0, 1, time.Time{}))
-	p.label(a, changed(allGood(1, time.Time{}), func(l *part.Label) { l.Correction = true }))
+	p.label(a, changed(allGood(1), func(l *part.Label) { l.Correction = true }))
 	p.label(a, allDefective(0, 1, time.Time{}))
 	if got := storedLabels(a); len(got) != 2 {
 		t.Errorf("the agent stores %+v", got)

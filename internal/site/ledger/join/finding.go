@@ -7,6 +7,11 @@ import (
 
 // Finding returns what the part's labels say after a change, if that is news.
 func (c Change) Finding() (_ part.Finding, news bool) {
+	if len(c.After.labels) < len(c.Before.labels) { // they were for another part with its id
+		earlier, labelled := c.Before.finding(c.ID)
+		earlier.Disputed, earlier.Labels = true, earlier.Labels+1
+		return earlier, labelled
+	}
 	if c.ID == "" || len(c.After.labels) == 0 {
 		return part.Finding{}, false
 	}

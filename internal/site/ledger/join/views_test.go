@@ -77,3 +77,23 @@ func TestAFirstTrayThroughFourCamerasTakesItsLabels(t *testing.T) {
 	}
 	knownissue.Expect(t, placed.Doubt == 0, "the label has the doubt %d", placed.Doubt)
 }
+
+// A reference that was collected on the label's word must not keep it.
+func TestALabelThatIsTakenBackLeavesItsFindingDisputed(t *testing.T) {
+	c := newCounted()
+	var findings []part.Finding
+	c.Changed = func(change Change) {
+		if f, news := change.Finding(); news && f.Judged.Equal(start) {
+			findings = append(findings, f)
+		}
+	}
+	c.judge(t, 1, start)
+	next := start.Add(time.Hour)
+	if err := c.Label(part.Label{Part: "1", Line: "l01", Defective: true, Received: next.UnixMilli()}); err != nil {
+		t.Fatal(err)
+	}
+	c.judge(t, 1, next)
+	if len(findings) != 2 || !findings[1].Disputed || findings[1].Labels <= findings[0].Labels {
+		t.Errorf("the first part has the findings %+v", findings)
+	}
+}
