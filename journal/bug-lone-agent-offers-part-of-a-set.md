@@ -15,3 +15,5 @@
 **What was tried or weighed, and dropped.** I first called a library whole when the other lacked no fewer images. An agent with a low disk would then have been copying for ever, so collected images that have no room are left out of that.
 
 The first version also waited for a dead agent's collected images. An agent that dies under load often takes its last few along, so one death would have held every later rollout. I found that by reading, and `TestCollectedImagesThatWentDownWithTheOtherAgentHoldNothing` showed it. A library that has been whole now goes on without those.
+
+On processes, HQ then called a person with the wrong advice, to waive the wave, and did not name the other agent. A required line whose scoring stands still now gives its own cause: `scoring_stands_still.txtar`.

@@ -220,6 +220,7 @@ func (in *inspection) withdrew(id fleet.NodeID) bool {
 
 // stuck says why a node will not show the candidate unless a person acts, and what to do. It returns "" if it may.
 func (in *inspection) stuck(n *account.Node) string {
+	scoringWaits := in.watch(in.r).references[n.ID.Line()].Waits.Words()
 	switch id, v := n.ID, in.r.Version; {
 	case in.withdrew(id):
 		return fmt.Sprintf("%s has rolled back %s by itself: excuse the plant, or roll back everywhere", id.Plant(), v)
@@ -227,6 +228,8 @@ func (in *inspection) stuck(n *account.Node) string {
 		return fmt.Sprintf("the tripwire of %s has put %s in shadow, which none of its required nodes can run: excuse the plant, or roll back", id.Plant(), v)
 	case in.heldByDoubt(n):
 		return fmt.Sprintf("the reference images of %s leave %s in doubt, so the line does not serve it: skip the line, or advance", id.Line(), v)
+	case n.Report.Cause == health.ScoringReferences && scoringWaits != "":
+		return fmt.Sprintf("%[1]s %[2]s (to go on without the line: kestrel rollout skip %[3]s %[1]s)", id.Line(), scoringWaits, v)
 	case in.failedToLoad(n), n.Cloned, n.Report.State == health.Refused:
 		return lately(n, n.Trouble()) + ": mend that, or excuse the node"
 	}

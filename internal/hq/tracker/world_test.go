@@ -221,7 +221,7 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 		n.State, n.Cause, n.About = health.Pending, health.LoadFailed, c.Version
 	case shadow:
 		n.Second = c.Version
-	case w.faults["references-doubt"].CoversNode(n.ID) && !c.Cleared && before.Serving != c.Version:
+	case (w.faults["references-scoring"].CoversNode(n.ID) || w.faults["references-doubt"].CoversNode(n.ID) && !c.Cleared) && before.Serving != c.Version:
 		n.State, n.Cause, n.About = health.Pending, health.ScoringReferences, c.Version
 		if !roster.OneSlot {
 			n.Second = c.Version

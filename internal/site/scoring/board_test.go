@@ -284,6 +284,10 @@ func TestALineSaysWhyItsScoringStandsStill(t *testing.T) {
 	if got := l.weigh().Report.Waits; got != health.ReferencesNoModel {
 		t.Errorf("got %q", got)
 	}
+	l.trial.Loaded = loaded("v1", "v2")
+	if got := l.weigh().Report.Waits; got != "" {
+		t.Errorf("right after a long download: %q", got)
+	}
 }
 
 func TestCountsLeaveThePlantInBatches(t *testing.T) {

@@ -33,18 +33,21 @@ type runID struct {
 	rollout plan.Epoch
 }
 
-// run is what a Board remembers of one trial: how many answers both versions have given, and when that last changed.
+// run is what a Board remembers of one trial: how many answers both versions have given, whether the candidate is loaded,
+// and when it last got on.
 type run struct {
 	answered int
+	loaded   bool
 	moved    time.Duration
 }
 
-// stalled reports whether the trial has had no new answer for a while.
+// stalled reports whether the trial has had no new answer for a while, nor has its candidate just loaded.
 func (b *Board) stalled(now time.Duration, t *Trial, answered int) bool {
-	id := runID{t.Line, t.Offered.Since}
-	if r := b.runs[id]; r == nil || r.answered != answered {
-		b.runs[id] = &run{answered, now}
+	id, loaded := runID{t.Line, t.Offered.Since}, len(t.Loaded[t.Candidate.Version]) > 0
+	if r := b.runs[id]; r == nil || r.answered != answered || loaded && !r.loaded {
+		b.runs[id] = &run{answered: answered, moved: now}
 	}
+	b.runs[id].loaded = loaded
 	return now >= b.runs[id].moved+stallAfter
 }
 
