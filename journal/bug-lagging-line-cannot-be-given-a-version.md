@@ -7,7 +7,7 @@ rollout could begin there.
 
 **Cause.** `--to` took a line to be on its newest good version. Only reports show that it is not.
 
-**Fix.** The leader passes `Tracker.Stuck` along with the command: lines that have had the version, have no older one, serve no newer one, and are
+**Fix.** The leader passes `Tracker.Stuck` along with the command: lines that list or serve the version, have no older one, serve no newer one, and are
 known to fail on one. `--to` moves those as it does lines with nothing left. The nodes' rules are unchanged.
 
 **Test.** `rollback_stuck_line.txtar`, which failed first.

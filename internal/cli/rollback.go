@@ -144,7 +144,7 @@ func (w *rollbackWait) facts(r api.RollbackStatus) []fact {
 
 func (w *rollbackWait) drawReport(p *page) {
 	drawStragglers(p, w.RollbackStatus, math.MaxInt)
-	drawSection(p, wary.of("Not heard, and taken to be off. Any that is on may still judge with %s:", w.Version), w.TakenOff, math.MaxInt)
+	drawTakenOff(p, w.RollbackStatus)
 	switch {
 	case !w.Done:
 		p.line(wary.of("%s; %d did not.", w.confirmed(), w.Nodes-w.Confirmed))
@@ -158,6 +158,10 @@ func (w *rollbackWait) drawReport(p *page) {
 func drawStragglers(p *page, r api.RollbackStatus, limit int) {
 	drawSection(p, alarm.of("Refused, and still on %s:", r.Version), r.Refused, limit)
 	drawSection(p, wary.of("Not confirmed:"), r.Waiting, limit)
+}
+
+func drawTakenOff(p *page, r api.RollbackStatus) {
+	drawSection(p, wary.of("Not heard, and taken to be off. Any that is on may still judge with %s:", r.Version), r.TakenOff, math.MaxInt)
 }
 
 func obstacleFacts(limit int, lists ...[]api.Obstacle) []fact {

@@ -43,6 +43,7 @@ func drawRollbackReport(p *page, r api.Report) {
 	}
 	p.table("  ", rows)
 	drawStragglers(p, r.Rollback, math.MaxInt)
+	drawTakenOff(p, r.Rollback)
 	drawServices(p, r)
 	if len(r.Quality) > 0 {
 		p.gap()

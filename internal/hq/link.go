@@ -63,6 +63,8 @@ func whyNoPlan(state *rollout.State, booting bool, plant fleet.PlantID, req rpc.
 	case booting:
 		// Its disk may be old, and an agent that has lost its own would take an old plan for the newest.
 		return errors.New("this replica has not caught up since it started")
+	case state.AwaitsRestore(plant):
+		return errors.New("HQ is empty, and waits for its restore")
 	case req.Alone && state.LeapsOver(plant, req.Holds.Epoch):
 		return errors.New("the agent must first hear one of its nodes")
 	}

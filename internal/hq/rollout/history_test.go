@@ -27,7 +27,7 @@ func BenchmarkApplyWithALongHistory(b *testing.B) {
 }
 
 func TestAVersionsHistoryHasTheEntryThatEndedIt(t *testing.T) {
-	s := commit(t, ship(t, founded(t, grid(1, 1)), "v2", "p1"), twinOf("v2", "again"), publish("v3"), startOn(t, "v3", "p1"))
+	s := commit(t, ship(t, founded(t, grid(1, 1)), "v2", "p1"), twinOfV2("again"), publish("v3"), startOn(t, "v3", "p1"))
 	s = commit(t, s, Rollback{Version: "again"}, publish("v4"))
 	for v, want := range map[plan.Version]bool{"v2": true, "v3": true, "v1": false} {
 		if last := s.Entries(v, 0, 1)[0]; (last.Version == "again") != want {

@@ -68,7 +68,7 @@ func (c *company) fail(format string, args ...any) {
 func (c *company) publish(v plan.Version) Command {
 	switch {
 	case v == "again":
-		return twinOf("v2", v)
+		return twinOfV2(v)
 	case madeFor[v] != "":
 		return publishFor(v, madeFor[v])
 	}

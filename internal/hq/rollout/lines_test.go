@@ -140,11 +140,11 @@ func TestFilesThatAPlantRolledBackDoNotReturnUnderANewName(t *testing.T) {
 func TestFilesThatCameBackAfterAFalseAlarmStayBack(t *testing.T) {
 	old := commit(t, founded(t, grid(1, 2)), Rollback{Version: "v2"})
 	s := commit(t, old, Republish{"v2", "cleared"})
-	commit(t, s, DeleteModel{"cleared"}, twinOf("v2", "cleared"), startOn(t, "cleared", "p1"))
+	commit(t, s, DeleteModel{"cleared"}, twinOfV2("cleared"), startOn(t, "cleared", "p1"))
 
 	// A plan does not say where a version came from, so a person says it again.
 	s = mergeFrom(t, old, ship(t, s, "cleared", "p1/l1"), "p1")
-	commit(t, s, twinOf("v2", "cleared"), Republish{"v2", "cleared"}, startOn(t, "cleared", "p1"))
+	commit(t, s, twinOfV2("cleared"), Republish{"v2", "cleared"}, startOn(t, "cleared", "p1"))
 }
 
 func TestARollbackNamesAVersionFromTheSameFolder(t *testing.T) {

@@ -50,7 +50,7 @@ func (s *State) planHistory() (h plan.History) {
 // Knows reports whether HQ has all that a plant's plan at the point can tell it: the plan is from HQ's own history, or
 // HQ has merged it or a later one. HQ gives a plant no plan until that is so, since it may be HQ that is behind.
 func (s *State) Knows(plant fleet.PlantID, at plan.Point) bool {
-	if at.Epoch == 0 || s.Recovery != nil && at.Epoch <= s.Recovery.Merged[plant] {
+	if at.Epoch == 0 || s.Recovery != nil && at.Epoch <= max(s.Recovery.Merged[plant], s.Recovery.Echoed[plant]) {
 		return true
 	}
 	i, found := s.opening(at.Epoch)

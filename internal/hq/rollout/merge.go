@@ -64,6 +64,10 @@ func (c Merge) decide(d *draft) error {
 	}
 	r.Merged = overlay(r.Merged, map[fleet.PlantID]plan.Epoch{c.Plant: p.Epoch})
 	r.Clashes = overlay(r.Clashes, nil, c.Plant)
+	r.InRollout = without(r.InRollout, among([]fleet.PlantID{c.Plant}))
+	if d.Blank() && slices.ContainsFunc(p.Lines, func(l plan.Line) bool { return l.Candidate != nil || l.Prefetch != "" }) {
+		r.InRollout = append(r.InRollout, c.Plant)
+	}
 	d.put(Patch{Recovery: &r})
 	return nil
 }

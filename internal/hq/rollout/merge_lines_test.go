@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -115,5 +116,29 @@ func TestAVersionFromAfterARestoreIsNotDatedFromTheBackup(t *testing.T) {
 	s := busy(t, ways["restore"](t, founded(t, grid(2, 1))), 1)
 	if s = ship(t, s, "v3", "p1"); s.First["v3"] != s.Rollouts["v3"].Since {
 		t.Errorf("v3 began at epoch %d, and may have served from %d", s.Rollouts["v3"].Since, s.First["v3"])
+	}
+}
+
+func TestWhatAnEmptyHQToldAPlantUndoesNothingInTheBackup(t *testing.T) {
+	cutOff := founded(t, grid(2, 1))
+	backup := commit(t, cutOff, ApplyFleet{File: fleetFile(t, grid(2, 2))}, labelToken("lab", "p2"), startOn(t, "v2", "'*'"))
+	empty, _, _ := New("test", plan.Digest{1}).Enact(Request{By: "p2", Command: Merge{Plant: "p2", Plan: cutOff.Plan("p2")}})
+	s := commit(t, restoreOver(t, backup, empty), Merge{Plant: "p2", Plan: empty.Plan("p2")})
+	if p := s.Plan("p2"); len(p.Lines) != 2 || len(p.Tokens) != 1 || s.Rollouts["v2"].Phase != api.Paused {
+		t.Errorf("the plan has %d lines and the tokens %v, and the rollout is %s", len(p.Lines), p.Tokens, s.Rollouts["v2"].Phase)
+	}
+}
+
+func TestAnEmptyHQEndsNoRolloutBeforeAPersonHasActed(t *testing.T) {
+	lost := commit(t, founded(t, grid(3, 1)), start(t, "version: v2\nwaves: [{on: p1}, {on: p2}]"))
+	s := New("test", plan.Digest{1})
+	for _, plant := range []fleet.PlantID{"p1", "p2", "p3"} {
+		s, _, _ = s.Enact(Request{By: string(plant), Command: Merge{Plant: plant, Plan: lost.Plan(plant)}})
+	}
+	if !s.AwaitsRestore("p1") || !s.AwaitsRestore("p2") || s.AwaitsRestore("p3") {
+		t.Errorf("the plants that keep their plans are %v", s.Recovery.InRollout)
+	}
+	if s, _, _ = s.Enact(Request{By: FirstAdmin, Command: Rollback{Version: "v2"}}); s.AwaitsRestore("p1") {
+		t.Error("the plan with a rollback is held up")
 	}
 }

@@ -31,8 +31,6 @@ func (m merger) takeRoster() {
 	default:
 		if theirs.Lines = m.withForgottenNodes(nil, theirs.Lines); len(theirs.Lines) > 0 {
 			next.Plants = append(next.Plants, theirs)
-		} else if m.Planned(theirs.ID) == nil {
-			m.put(Patch{Closed: map[fleet.PlantID]fleet.Site{theirs.ID: theirs.Site}})
 		}
 	}
 	if m.hasNewestRoster() {
@@ -43,6 +41,12 @@ func (m merger) takeRoster() {
 	if diff := m.Fleet.Diff(&next); len(diff) > 0 {
 		m.entry.Details = append(m.entry.Details, diff...)
 		m.setRoster(&next)
+	}
+	if m.Fleet.Plant(theirs.ID) == nil {
+		// No fleet file names a closed plant's retention, so it must not fall to an older one.
+		site := theirs.Site
+		site.Retention = max(retention(site), m.Closed[theirs.ID].Retention)
+		m.put(Patch{Closed: map[fleet.PlantID]fleet.Site{theirs.ID: site}})
 	}
 }
 

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"slices"
 	"time"
 
 	"kestrel/internal/api"
@@ -22,6 +23,11 @@ type Recovery struct {
 	Epoch  plan.Epoch `json:"epoch"`
 	// Merged has the epoch of the last plan that HQ has merged from each plant.
 	Merged map[fleet.PlantID]plan.Epoch `json:"merged,omitempty"`
+	// Echoed has the last epoch that an empty HQ gave each plant whose own plan was no newer than the backup that followed.
+	// Such plans only repeat an older state.
+	Echoed map[fleet.PlantID]plan.Epoch `json:"echoed,omitempty"`
+	// InRollout lists the plants that showed an empty HQ a running rollout.
+	InRollout []fleet.PlantID `json:"in_rollout,omitempty"`
 	// Clashes has, for each plant whose merge waits for a person, the version that names other files there.
 	Clashes map[fleet.PlantID]plan.Version `json:"clashes,omitempty"`
 	// Plants is how many plants the fleet had in the newest plan that HQ has merged, unless a fleet file has been applied since.
@@ -98,6 +104,11 @@ func (c Reached) decide(d *draft) error { //nolint:unparam // Command needs the 
 		d.put(Patch{Recovery: &r})
 	}
 	return nil
+}
+
+// AwaitsRestore reports whether the plant must keep its plan for now. An empty HQ's would end a rollout that the backup has.
+func (s *State) AwaitsRestore(plant fleet.PlantID) bool {
+	return slices.Contains(s.recovery().InRollout, plant) && s.Blank()
 }
 
 // Blank reports whether nobody has changed anything at HQ. It may have learned things from its plants.

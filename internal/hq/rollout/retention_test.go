@@ -35,3 +35,14 @@ func TestAFleetFileSaysThatANewPlantKeepsRecordsForMinutes(t *testing.T) {
 	file := fleetFile(t, strings.Replace(grid(2, 1), "id: p2\n", "id: p2\n  retention: 6m\n", 1))
 	says(t, founded(t, grid(1, 1)), ApplyFleet{File: file}, nil, "p2 deletes its records and labels after only 6 minutes")
 }
+
+func TestAPlantThatWasClosedAfterTheBackupKeepsItsRetention(t *testing.T) {
+	closing := ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything}
+	longer := ApplyFleet{File: fleetFile(t, strings.Replace(grid(2, 1), "id: p2\n", "id: p2\n  retention: 365d\n", 1))}
+	open := founded(t, grid(2, 1))
+	for name, old := range map[string]*State{"open": open, "closed": commit(t, open, closing)} {
+		if got := mergeFrom(t, old, commit(t, old, longer, closing), "p2").Plan("p2").Site.Retention; got != 365*24*time.Hour {
+			t.Errorf("a plant that the backup has as %s is told to keep records for %v", name, got)
+		}
+	}
+}

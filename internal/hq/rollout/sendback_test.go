@@ -30,7 +30,7 @@ func ship(t fataler, s *State, v plan.Version, on string) *State {
 	return pass(t, commit(t, s, startOn(t, v, on)), v)
 }
 
-func twinOf(v, name plan.Version) Publish { return Publish{Version: name, Model: publish(v).Model} }
+func twinOfV2(name plan.Version) Publish { return Publish{Version: name, Model: publish("v2").Model} }
 
 func candidate(s *State, line fleet.LineID) *plan.Candidate {
 	return s.Plan(line.Plant()).Line(line).Candidate
@@ -58,7 +58,8 @@ func TestAnOldJobSendsNoLineBackWithoutAReason(t *testing.T) {
 	}{
 		"the first of two files": {twoFiles, startOn(t, "v2", "p1")},
 		"after a second run":     {pass(t, skippedAndOvertaken(t), "v2"), startOn(t, "v2", "'*'")},
-		"under a new name":       {commit(t, twoFiles, twinOf("v2", "again")), startOn(t, "again", "p1")},
+		"after a restore":        {commit(t, mergeFrom(t, founded(t, grid(2, 1)), twoFiles, "p1"), publish("v2")), startOn(t, "v2", "p1")},
+		"under a new name":       {commit(t, twoFiles, twinOfV2("again")), startOn(t, "again", "p1")},
 	} {
 		if _, _, err := c.s.Decide(Request{By: "job", Command: c.start}); !errors.Is(err, ErrRefused) {
 			t.Errorf("%s: %v", name, err)
@@ -106,7 +107,7 @@ func TestAGateWithdrawsNoVersionThatALineGoesBackToOrHasAlone(t *testing.T) {
 		"a stand-in":                    commit(t, standIn, startOn(t, "v2", "p1/l1")),
 		"off the list, after a restore": commit(t, longAgo, startOn(t, "v2", "p1/l1")),
 		"another line's only one":       commit(t, alone, startOn(t, "v2", "p1/l1")),
-		"a twin of that":                commit(t, alone, twinOf("v2", "again"), startOn(t, "again", "p1/l1")),
+		"a twin of that":                commit(t, alone, twinOfV2("again"), startOn(t, "again", "p1/l1")),
 		"the only one since the start":  commit(t, later, Rollback{Version: "v1", WithoutFallback: true}),
 	} {
 		r := s.Active()[0]
@@ -120,7 +121,7 @@ func TestAGateWithdrawsNoVersionThatALineGoesBackToOrHasAlone(t *testing.T) {
 }
 
 func TestALineThatHasTheFilesTakesNoPartInATwinsRollout(t *testing.T) {
-	s := commit(t, ship(t, founded(t, grid(1, 2)), "v2", "p1/l1"), twinOf("v2", "again"))
+	s := commit(t, ship(t, founded(t, grid(1, 2)), "v2", "p1/l1"), twinOfV2("again"))
 	says(t, s, startOn(t, "again", "p1/l1"), ErrBadInput, "already has")
 	s = ship(t, s, "again", "p1")
 	wantGood(t, s, "p1/l1", "v2", "v1")

@@ -89,10 +89,13 @@ func (t *Tracker) Stuck(s *rollout.State, v plan.Version, now time.Duration) (st
 		all := s.Good[line.ID]
 		i := slices.IndexFunc(all, func(r plan.Release) bool { return s.SameFiles(r.Version, v) })
 		others := slices.DeleteFunc(slices.Clone(s.Fallbacks(line.ID)), func(r plan.Release) bool { return s.SameFiles(r.Version, v) })
-		if i < 1 || len(others) == 0 || slices.Contains(all[i:], others[len(others)-1]) {
+		if len(others) == 0 || i >= 0 && slices.Contains(all[i:], others[len(others)-1]) {
 			continue
 		}
 		row := t.Line(s, line, now)
+		if i < 0 && !row.Serves(v) { // a promotion takes withdrawn versions off the list
+			continue
+		}
 		serves := slices.ContainsFunc(others, func(r plan.Release) bool { return row.Serves(r.Version) })
 		if !serves && slices.ContainsFunc(others, func(r plan.Release) bool { return row.FailsOn(r.Version) }) {
 			stuck = append(stuck, line.ID)

@@ -181,6 +181,9 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 		view.State, view.Awaited, view.Reason = health.Unknown, true, "it has yet to report to HQ's new leader"
 	case t.unmerged(s, roster.ID):
 		view.State, view.Reason = health.Pending, s.WhyNoPlan(roster.ID)
+	case s.AwaitsRestore(roster.ID):
+		view.State = health.Pending
+		view.Reason = "it keeps its plan, which has a rollout, while HQ is empty: restore a backup, or make any change to go on without one"
 	case s.LeapsOver(roster.ID, epoch):
 		view.State = health.Pending
 		view.Reason = fmt.Sprintf("it gets the plan of epoch %d once an agent has heard one of its nodes, which may hold changes that HQ has lost", s.Epoch)

@@ -46,11 +46,13 @@ func (t *Tracker) pins(s *rollout.State, r *rollout.Rollout, now time.Duration) 
 func (t *Tracker) Activity(s *rollout.State, now time.Duration) (idle, serving fleet.Scopes) {
 	t.follow(s)
 	idle, serving = fleet.Scopes{}, fleet.Scopes{}
+	// A plant can admit nodes by itself, and may have been cut off since its last report.
+	mayAdmit := invited(s)
 	for _, p := range s.Fleet.Plants {
 		idle[fleet.Scope(p.ID)] = t.notBuilt(s, p.ID)
 		for _, line := range p.Lines {
 			for _, n := range t.Line(s, line, now).Nodes {
-				idle[fleet.Scope(n.ID)] = n.NotBuilt || n.Known() && n.Report.Serving == ""
+				idle[fleet.Scope(n.ID)] = n.NotBuilt && !mayAdmit[p.ID] || n.Known() && n.Report.Serving == ""
 				serving[fleet.Scope(n.ID)] = n.Known() && n.Report.Serving != ""
 			}
 		}

@@ -72,7 +72,7 @@ type survey struct {
 	awaited int
 	// line is the row that is being counted.
 	line account.Line
-	// invited has the plants that have ever had a join token for nodes, once that is needed.
+	// invited is filled once it is needed.
 	invited map[fleet.PlantID]bool
 }
 
@@ -171,7 +171,7 @@ func (u *survey) countLine(roster fleet.Line) {
 }
 
 // unbuilt reports whether no machine can have the node's name. Enrolling raises no epoch, so an HQ that has been put back in
-// time cannot know that it has forgotten one. A plant that has the rollback would report such a node.
+// time cannot know that it has forgotten one, and a cut-off plant can admit one by itself. A plant that has the rollback would report such a node.
 func (u *survey) unbuilt(n *account.Node) bool {
 	if !n.NotBuilt {
 		return false
@@ -181,12 +181,20 @@ func (u *survey) unbuilt(n *account.Node) bool {
 		return true
 	}
 	if u.invited == nil {
-		u.invited = map[fleet.PlantID]bool{}
-		for _, token := range u.s.Tokens {
-			u.invited[token.Plant] = u.invited[token.Plant] || token.Role == plan.JoinNode
-		}
+		u.invited = invited(u.s)
 	}
 	return !u.invited[plant]
+}
+
+// invited returns the plants that have ever had a join token for nodes.
+func invited(s *rollout.State) map[fleet.PlantID]bool {
+	plants := map[fleet.PlantID]bool{}
+	for _, token := range s.Tokens {
+		if token.Role == plan.JoinNode {
+			plants[token.Plant] = true
+		}
+	}
+	return plants
 }
 
 // countForgotten counts one node for each plant that HQ has lost with its history, since it cannot know how many they have.
