@@ -1,6 +1,9 @@
 package plan
 
-import "math"
+import (
+	"math"
+	"reflect"
+)
 
 // Loosened returns the name of a criterion that asks for less than its default, or "".
 func (c Criteria) Loosened() string {
@@ -28,4 +31,12 @@ func (c Criteria) Loosened() string {
 		return "max_late_fraction"
 	}
 	return ""
+}
+
+// OwnLimits reports whether a limit that can withdraw a version differs from its default.
+func (c Criteria) OwnLimits() bool {
+	limits := func(c Criteria) []*float64 {
+		return []*float64{c.MaxRecallDrop, c.MinRecall, c.MaxFalseRejectRate, c.MaxLateFraction}
+	}
+	return !reflect.DeepEqual(limits(c), limits(DefaultCriteria()))
 }

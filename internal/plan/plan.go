@@ -112,7 +112,7 @@ type Release struct {
 	// Unwatched says that it is not compared with the version before it: its rollout turned that off, or a rollback chose it.
 	Unwatched bool `json:"unwatched,omitempty"`
 	// SentBack says that the line's counts never withdraw it. Of a good version it says that the line went back to it from
-	// a newer one, which may well be the stronger. Of a candidate it says that some line goes back to it, or has no other.
+	// a newer one, which may well be the stronger. Of a candidate it says that other lines rely on it, so its gate only cancels.
 	SentBack bool `json:"sent_back,omitempty"`
 	// ReinspectCap is what its rollout file set instead of DefaultMaxReinspect, or zero.
 	ReinspectCap float64 `json:"reinspect_cap,omitempty"`

@@ -11,7 +11,7 @@ import (
 )
 
 // Consequence returns what an outcome of its gate does to the rollout. One that sends a line back, or brings some line's
-// only version, is only ever cancelled.
+// only version, is only ever cancelled. So is one that holds a good version to limits of a publisher, who may not roll back.
 func (r *Rollout) Consequence(o gate.Outcome) gate.Outcome {
 	if o == gate.RollBack && r.SentBack {
 		return gate.Cancel
@@ -46,12 +46,17 @@ func (t *Targets) goingBack(f *fleet.File) []fleet.Scope {
 	return f.Cover(func(line fleet.LineID) bool { return t.Lines[line].Back })
 }
 
+// proven reports whether the files have been good on some line, under any name.
+func (s *State) proven(v plan.Version) bool {
+	return slices.ContainsFunc(s.names(v), func(name plan.Version) bool { return s.Models[name].Proven })
+}
+
 // reliedOn reports whether some line has no good version but these files.
 func (s *State) reliedOn(v plan.Version) bool {
-	names := s.names(v)
-	if !slices.ContainsFunc(names, func(name plan.Version) bool { return s.Models[name].Proven }) {
+	if !s.proven(v) {
 		return false
 	}
+	names := s.names(v)
 	other := func(r plan.Release) bool { return !slices.Contains(names, r.Version) }
 	for line := range s.Good {
 		if good := s.Fallbacks(line); len(good) > 0 && !slices.ContainsFunc(good, other) {

@@ -127,3 +127,15 @@ func TestALineThatHasTheFilesTakesNoPartInATwinsRollout(t *testing.T) {
 	wantGood(t, s, "p1/l1", "v2", "v1")
 	wantGood(t, s, "p1/l2", "again", "v1")
 }
+
+func TestAPublishersOwnLimitsWithdrawNoGoodVersion(t *testing.T) {
+	onV2 := ship(t, founded(t, grid(2, 1)), "v2", "p1")
+	for limits, withdraws := range map[string]bool{"{min_soak: 1h}": true, "{min_recall: 0.9999}": false, "{max_false_reject_rate: 0.00001}": false} {
+		c := start(t, "version: v2\nwaves: [{on: p2}]\ngate: "+limits)
+		c.Spec.ByPublisher = true
+		s := commit(t, onV2, c)
+		if s = commit(t, s, judgement(s, "v2", gate.RollBack)); s.IsWithdrawn("v2") != withdraws {
+			t.Errorf("with %s the rollout is %s", limits, s.Rollouts["v2"].Phase)
+		}
+	}
+}

@@ -90,7 +90,7 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 		}
 	}
 	r.Spec.at = nil
-	r.SentBack = len(t.goingBack(s.Fleet)) > 0 || s.reliedOn(r.Version)
+	r.SentBack = len(t.goingBack(s.Fleet)) > 0 || s.reliedOn(r.Version) || spec.ByPublisher && spec.Gate.OwnLimits() && s.proven(r.Version)
 	return r, t, s.checkVacant(r, t)
 }
 

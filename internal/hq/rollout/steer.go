@@ -193,7 +193,7 @@ func (c Judgement) decide(d *draft) error {
 		const remedy = "to roll it out all the same, set max_recall_drop to off, and a min_recall that it meets"
 		d.end(*r, api.Cancelled, d.why("cancelled by its gate in wave %d", c.Wave)+"; "+remedy)
 		d.say(api.ActionCancel, r.Version, "the rollout of %s is cancelled", r.Version)
-		d.detail("%s is not withdrawn, since a line goes back to it or has no other version: %s", r.Version, remedy)
+		d.detail("%s is not withdrawn, since lines rely on it: %s", r.Version, remedy)
 		return nil
 	case outcome == gate.RollBack:
 		d.withdraw(r.Version, d.why("rolled back by its gate in wave %d", c.Wave))
