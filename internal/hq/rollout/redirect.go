@@ -44,7 +44,7 @@ func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 // redirect makes a version the newest good one of the lines that leave another, and says what each will serve.
 // A version that no gate has passed goes only where there is nothing else, or where it is good already: otherwise a
 // rollback would be a way around the gates.
-func (c Rollback) redirect(d *draft, leaving map[fleet.LineID]bool) {
+func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]bool) {
 	from, to, stuck := c.Version, c.To, among(c.Stuck)
 	repeat := d.noteTo(from, to)
 	held, moved, whyNot := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]string{}
@@ -64,6 +64,8 @@ func (c Rollback) redirect(d *draft, leaving map[fleet.LineID]bool) {
 			held[line] = true
 		case later != nil:
 			whyNot[line] = fmt.Sprintf("the rollout of %s has started there since", later.Version)
+		case before.inShadow(line, from) && !stuck(line):
+			whyNot[line] = fmt.Sprintf("%s was only in shadow there", from)
 		case d.SameFiles(good[0].Version, to):
 			whyNot[line] = "those are the same files"
 		case stuck(line):
@@ -100,6 +102,12 @@ func (c Rollback) redirect(d *draft, leaving map[fleet.LineID]bool) {
 		d.detail("%s will serve %s until %s has loaded, since leaving %s waits for no load. If %[2]s must not serve, roll it back too",
 			prose.List(on, mostNamed), v, to, from)
 	}
+}
+
+// inShadow reports whether the files are the line's candidate, and give no verdicts there yet.
+func (s *State) inShadow(line fleet.LineID, v plan.Version) bool {
+	r, place := s.Occupant(line)
+	return r != nil && s.SameFiles(r.Version, v) && place.Live > r.WaveIn(line.Plant())
 }
 
 // noteTo records the version that a rollback names, and reports whether it had named that one already.

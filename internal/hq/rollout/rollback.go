@@ -42,7 +42,7 @@ func (c Rollback) decide(d *draft) error {
 		}
 	}
 	if c.To != "" {
-		c.redirect(d, leaving)
+		c.redirect(d, &before, leaving)
 	}
 	for remedy, held := range groupLines(d.Fleet, d.Remedy) {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)

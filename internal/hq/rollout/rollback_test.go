@@ -92,3 +92,11 @@ func TestALineKeepsItsHalvesWhenItsRosterChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestARollbackToMovesNoLineThatHadTheVersionOnlyInShadow(t *testing.T) {
+	s := commit(t, ship(t, founded(t, grid(1, 2)), "v2", "p1"), publish("v3"),
+		start(t, "version: v3\nwaves: [{on: p1, shadow: true}, {on: p1/l1}, {on: p1}]"))
+	s = says(t, pass(t, s, "v3"), Rollback{Version: "v3", To: "v1"}, nil, "p1/l2 will serve v2, not v1")
+	wantServes(t, s, "v1", "p1/l1")
+	wantServes(t, s, "v2", "p1/l2")
+}
