@@ -6,8 +6,8 @@
 
 **Cause.** Plans named a node only when this release took it out of work.
 
-**Fix.** They also name every enrolled node that is in maintenance, or that release 1 noted as having left.
+**Fix.** They also name every enrolled node that is in maintenance, or that release 1 noted as having left. Enrolling raises no epoch, so once HQ has said which nodes have enrolled, the agent goes by that.
 
-**Test.** `TestAPlanNamesEveryEnrolledNodeThatIsNotAtWork`, which failed before.
+**Test.** `TestAPlanNamesEveryEnrolledNodeThatIsNotAtWork`, which failed before, and `TestANodeThatEnrolledInMaintenanceIsAGapThoughNoPlanNamesIt`, written with its fix.
 
-**Cost.** Enrolling raises no epoch, so a node that enrols in maintenance is named only from the next change on.
+**Cost.** An agent that has not heard HQ since its start has only its plan, which may be from before the node enrolled. While HQ may have forgotten machines, as after a restore, a spare that was never built is a gap too.

@@ -30,10 +30,10 @@ func (s *site) withdrawn() []plan.Version {
 	return s.withdrawnLocked()
 }
 
-func (s *site) notBuilt(id fleet.NodeID) bool {
+func (s *site) built(id fleet.NodeID) (built, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.rules.NotBuilt(id)
+	return s.rules.Built(id)
 }
 
 func (s *site) isolated() bool {

@@ -34,8 +34,7 @@ func (l *Ledger) unreceived(p *plan.Plan, flushed map[fleet.NodeID]bool) (nodes 
 	listed := roster(p)
 	nodes = slices.Concat(slices.Collect(maps.Keys(l.state.Stored)), slices.Collect(maps.Keys(l.history.Departures)))
 	for id, node := range listed {
-		// A node that has been in maintenance ever since it was listed may not exist yet.
-		if (!node.Maintenance || p.Former[id] != 0) && (l.NotBuilt == nil || !l.NotBuilt(id)) {
+		if l.mayHaveJudged(node, p) {
 			nodes = append(nodes, id)
 		}
 	}
@@ -51,6 +50,16 @@ func (l *Ledger) unreceived(p *plan.Plan, flushed map[fleet.NodeID]bool) (nodes 
 		holes = append(holes, l.holesOf(node, p, isListed, flushed[node])...)
 	}
 	return nodes, holes
+}
+
+// mayHaveJudged goes by HQ's word. Without that, a node that has been in maintenance ever since it was listed may not exist yet.
+func (l *Ledger) mayHaveJudged(node fleet.Node, p *plan.Plan) bool {
+	if l.Built != nil {
+		if built, known := l.Built(node.ID); known {
+			return built
+		}
+	}
+	return !node.Maintenance || p.Former[node.ID] != 0
 }
 
 func (l *Ledger) holesOf(node fleet.NodeID, p *plan.Plan, listed, flushed bool) []coverage.Hole {

@@ -214,3 +214,14 @@ func TestACrashAfterAPlantsOwnRollbackIsNoGapInThatVersionsTrace(t *testing.T) {
 	p.expectTrace(a, v2, 90, part.Crashed)
 	p.expectTrace(a, part.Query{Version: "v1"}, 0, part.Crashed, part.Crashed)
 }
+
+func TestANodeThatEnrolledInMaintenanceIsAGapThoughNoPlanNamesIt(t *testing.T) {
+	spare := fleet.Node{ID: "p01/l01/n1", Maintenance: true}
+	p := &plan.Plan{Lines: []plan.Line{{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{spare}}}}}
+	for _, c := range []struct{ built, known, gap bool }{{true, true, true}, {false, true, false}, {true, false, false}} {
+		l := &Ledger{history: newHistory(), Options: Options{Built: func(fleet.NodeID) (bool, bool) { return c.built, c.known }}}
+		if _, holes := l.unreceived(p, nil); c.gap != (len(holes) > 0) {
+			t.Errorf("%+v: got the holes %v", c, holes)
+		}
+	}
+}

@@ -53,8 +53,8 @@ type Options struct {
 	NodeAddrs func() map[fleet.NodeID]string
 	// Withdrawn returns the versions that the agent knows to be rolled back, by HQ or within the plant.
 	Withdrawn func() []plan.Version
-	// NotBuilt, if set, reports whether a node has never enrolled, and so has judged nothing.
-	NotBuilt func(fleet.NodeID) bool
+	// Built, if set, reports whether a node has enrolled, and whether HQ has said which have.
+	Built func(fleet.NodeID) (built, known bool)
 	// Authorize checks that the request's token has one of the roles. Its error goes to rpc.WriteError.
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Decide takes a local decision. It may block, and may be given the same decision again after a restart.

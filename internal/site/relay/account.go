@@ -58,7 +58,7 @@ func (a *Agent) takeRecord(c health.Confirmation) {
 	if c.Record == nil {
 		return
 	}
-	a.link.notBuilt = c.Record.NotBuilt
+	a.link.notBuilt, a.link.recorded = c.Record.NotBuilt, true
 	if p := a.memory.Plan; p != nil && p.Epoch <= c.Epoch {
 		a.link.finished = slices.DeleteFunc(slices.Clone(p.Withdrawn), func(v plan.Version) bool { return slices.Contains(c.Record.Open, v) })
 	}
@@ -68,6 +68,9 @@ func (a *Agent) takeRecord(c health.Confirmation) {
 func (a *Agent) NotBuilt(id fleet.NodeID) bool {
 	return a.nodes[id] == nil && slices.Contains(a.link.notBuilt, id)
 }
+
+// Built reports whether a node has enrolled, and whether HQ has said which have.
+func (a *Agent) Built(id fleet.NodeID) (built, known bool) { return !a.NotBuilt(id), a.link.recorded }
 
 // Account returns the plant's lines as this agent sees them.
 func (a *Agent) Account(now time.Duration) []account.Line {

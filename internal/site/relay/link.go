@@ -39,6 +39,8 @@ type link struct {
 	// counted dates the tallies that this leader has.
 	counted map[fleet.NodeID]health.Beacon
 	// notBuilt has the nodes that HQ last said have never enrolled, and finished the rollbacks that the plant has confirmed to it.
+	// recorded says that HQ has given both.
+	recorded bool
 	notBuilt []fleet.NodeID
 	finished []plan.Version
 }
