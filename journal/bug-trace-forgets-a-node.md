@@ -10,4 +10,4 @@
 
 **Test.** `TestAPlanNamesEveryEnrolledNodeThatIsNotAtWork`, which failed before, and `TestANodeThatEnrolledInMaintenanceIsAGapThoughNoPlanNamesIt`, written with its fix.
 
-**Cost.** An agent that has not heard HQ since its start has only its plan, which may be from before the node enrolled. While HQ may have forgotten machines, as after a restore, a spare that was never built is a gap too.
+**Cost.** An agent that has not heard HQ since its start has only its plan, which may be from before the node enrolled. So has one whose HQ has been restored: by reading, taking every node for built would then give each trace a gap for a spare that never existed.

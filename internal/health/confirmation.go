@@ -38,6 +38,8 @@ type Confirmation struct {
 type Record struct {
 	// NotBuilt lists the plant's nodes that have never enrolled.
 	NotBuilt []fleet.NodeID `json:"not_built,omitempty"`
+	// Unsure says that HQ may have forgotten machines, and so lists none.
+	Unsure bool `json:"unsure,omitempty"`
 	// Open lists the rollbacks that some node of the plant has yet to confirm. All others up to this epoch are finished there.
 	Open []plan.Version `json:"open,omitempty"`
 }

@@ -100,7 +100,7 @@ func (t *Tracker) record(s *rollout.State, roster *fleet.Plant) *health.Record {
 	if p.record != nil && p.recordAt == s.Seq {
 		return p.record
 	}
-	p.record, p.recordAt = &health.Record{}, s.Seq
+	p.record, p.recordAt = &health.Record{Unsure: mayHaveForgotten(s)}, s.Seq
 	for _, line := range roster.Lines {
 		for _, n := range line.Nodes {
 			if _, enrolled := s.Machines[string(n.ID)]; !enrolled && !mayHaveForgotten(s) {

@@ -205,11 +205,11 @@ func TestACrashAfterAPlantsOwnRollbackIsNoGapInThatVersionsTrace(t *testing.T) {
 	a, heard, cutOff := p.agents[0], p.nodes[0], p.nodes[1]
 	p.judge(0, 100)
 	p.settle(a)
-	p.crash(cutOff)
+	p.crashOnceStarted(cutOff)
 	p.setPlan(func(next *plan.Plan) { next.Locals = plan.Locals{{Kind: plan.OperatorRollback, Version: "v2"}} })
 	p.start(cutOff)
 	p.expectTrace(a, v2, 90, part.Crashed)
-	p.crash(heard)
+	p.crashOnceStarted(heard)
 	p.start(heard)
 	p.expectTrace(a, v2, 90, part.Crashed)
 	p.expectTrace(a, part.Query{Version: "v1"}, 0, part.Crashed, part.Crashed)

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+	"encoding/binary"
 	"io"
 	"net/http"
 	"os"
@@ -11,6 +13,7 @@ import (
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/durable"
 )
 
 func (p *plant) expectTrace(a *machine, q part.Query, parts int, causes ...part.GapCause) {
@@ -19,6 +22,20 @@ func (p *plant) expectTrace(a *machine, q part.Query, parts int, causes ...part.
 	if len(ids) != parts || !slices.EqualFunc(gaps, causes, func(g part.Gap, c part.GapCause) bool { return g.Cause == c }) {
 		p.Fatalf("%+v gives %d parts and the gaps %v, want %d and %v", q, len(ids), gaps, parts, causes)
 	}
+}
+
+// crashOnceStarted lets a node's journal note its start first. A crash before that leaves a gap of another cause.
+func (p *plant) crashOnceStarted(m *machine) {
+	if m.journal != nil {
+		var boot uint64
+		p.check(durable.Load(filepath.Join(m.identity(), "last-start.json"), 1, &boot))
+		p.await("the boot's first block to be written", func() bool {
+			return slices.ContainsFunc(must(filepath.Glob(filepath.Join(m.dir, "records/*"))), func(path string) bool {
+				return bytes.Contains(must(os.ReadFile(path)), binary.AppendUvarint(nil, boot))
+			})
+		})
+	}
+	p.crash(m)
 }
 
 var v2 = part.Query{Version: "v2"}
@@ -52,7 +69,7 @@ func TestMissingRecordsShowAsGaps(t *testing.T) {
 	}{
 		"node restarts":    {func(p *plant, _, n *machine) { p.judge(100, 200); n.stop(); p.start(n) }, 180, nil},
 		"node is off":      {func(_ *plant, _, n *machine) { n.stop() }, 90, []part.GapCause{part.Unreachable}},
-		"node crashes":     {func(p *plant, _, n *machine) { p.crash(n); p.start(n) }, 90, []part.GapCause{part.Crashed}},
+		"node crashes":     {func(p *plant, _, n *machine) { p.crashOnceStarted(n); p.start(n) }, 90, []part.GapCause{part.Crashed}},
 		"node loses disk":  {func(p *plant, _, n *machine) { p.wipe(n); p.start(n) }, 90, []part.GapCause{part.Lost}},
 		"agent loses disk": {func(p *plant, a, _ *machine) { p.wipe(a); p.start(a) }, 90, nil},
 		"both lose theirs": {func(p *plant, a, n *machine) { p.wipe(n); p.wipe(a); p.start(a, n) }, 40, []part.GapCause{part.Lost}},
@@ -79,7 +96,7 @@ func TestGapsConcernOnlyTheVersionsThatCouldHaveServed(t *testing.T) {
 	p := newPlant(t, 1, 1)
 	p.judge(0, 100)
 	p.settle(p.agents...)
-	p.crash(p.nodes[0])
+	p.crashOnceStarted(p.nodes[0])
 	p.start(p.nodes[0])
 	p.expectTrace(p.agents[0], v2, 90, part.Crashed)
 	p.expectTrace(p.agents[0], part.Query{Version: "v2", To: verdict(9).Time}, 9)
@@ -104,7 +121,7 @@ func TestGapsFromBeforeAVersionStayOutAfterAPowerCut(t *testing.T) {
 	a, n := p.agents[0], p.nodes[0]
 	p.judge(0, 100)
 	p.settle(a)
-	p.crash(n)
+	p.crashOnceStarted(n)
 	p.start(n)
 	p.expectTrace(a, v2, 90, part.Crashed)
 	p.setPlan(func(next *plan.Plan) {
@@ -170,7 +187,7 @@ func TestPowerCutsLeaveNoEmptyGapAndNoneForALaterVersion(t *testing.T) {
 		p.judge(100*i, 100*i+100)
 		p.settle(p.agents...)
 		for _, m := range all {
-			p.crash(m)
+			p.crashOnceStarted(m)
 		}
 		p.start(all...)
 	}

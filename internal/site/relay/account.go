@@ -58,7 +58,7 @@ func (a *Agent) takeRecord(c health.Confirmation) {
 	if c.Record == nil {
 		return
 	}
-	a.link.notBuilt, a.link.recorded = c.Record.NotBuilt, true
+	a.link.notBuilt, a.link.recorded = c.Record.NotBuilt, !c.Record.Unsure
 	if p := a.memory.Plan; p != nil && p.Epoch <= c.Epoch {
 		a.link.finished = slices.DeleteFunc(slices.Clone(p.Withdrawn), func(v plan.Version) bool { return slices.Contains(c.Record.Open, v) })
 	}

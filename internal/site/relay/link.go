@@ -39,7 +39,7 @@ type link struct {
 	// counted dates the tallies that this leader has.
 	counted map[fleet.NodeID]health.Beacon
 	// notBuilt has the nodes that HQ last said have never enrolled, and finished the rollbacks that the plant has confirmed to it.
-	// recorded says that HQ has given both.
+	// recorded says that HQ knows which nodes have enrolled, and has said so.
 	recorded bool
 	notBuilt []fleet.NodeID
 	finished []plan.Version
