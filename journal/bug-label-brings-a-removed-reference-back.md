@@ -6,7 +6,7 @@
 
 **Cause.** A tombstone named the image, and another node held another view of the part. The list hid disputed parts, so the command could not name them.
 
-**Fix.** A person's tombstone keeps the part's id and time, and no such part is collected. Disputed parts are listed, and marked.
+**Fix.** A person's tombstone keeps the part's id and time, and no such part is collected. The time need only be within ten minutes: my first version wanted it exact, and a model that was mending the records pointed out that the two agents can date a part by different views. Disputed parts are listed, and marked.
 
 **Test.** `TestNoLabelBringsARemovedPartBack`.
 

@@ -10,6 +10,7 @@ import (
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
+	"kestrel/internal/site/ledger/join"
 )
 
 // entry is the state of one reference. The agents exchange entries, and the later one of a key replaces the other.
@@ -111,11 +112,12 @@ type line struct {
 	// unchecked has the entries whose images may not be on the disk, if the catalog's deletions is still this.
 	unchecked map[reference.Key]bool
 	deletions int
-	// collected finds the entry of a live part, and removed the tombstone of one that a person has removed.
-	collected, removed map[partKey]reference.Key
-	edits              map[Edit]uint64
-	rollouts           map[plan.Epoch]uint64
-	missed             map[plan.Version]numbered[reference.Missed]
+	// collected finds the entry of a live part, and removed, by their id, the tombstones of those that a person has removed.
+	collected map[partKey]reference.Key
+	removed   map[string][]reference.Key
+	edits     map[Edit]uint64
+	rollouts  map[plan.Epoch]uint64
+	missed    map[plan.Version]numbered[reference.Missed]
 	// rotated is what the last rotation found, and forgotAt the seq at which old tombstones last went.
 	rotated  rotation
 	forgotAt uint64
@@ -184,7 +186,7 @@ func (c *catalog) line(name string) *line {
 		c.lines[name] = &line{
 			entries: map[reference.Key]*numbered[entry]{}, collected: map[partKey]reference.Key{}, unchecked: map[reference.Key]bool{},
 			rollouts: map[plan.Epoch]uint64{}, missed: map[plan.Version]numbered[reference.Missed]{},
-			removed: map[partKey]reference.Key{}, edits: map[Edit]uint64{},
+			removed: map[string][]reference.Key{}, edits: map[Edit]uint64{},
 		}
 	}
 	return c.lines[name]
@@ -232,8 +234,8 @@ func (c *catalog) put(name string, e entry) {
 	stored.seq = c.number(change{Line: name, Entry: &stored.value})
 	l.entries[e.Key], l.unchecked[e.Key], l.seq = stored, true, stored.seq
 	if e.Removed {
-		if e.ID != "" {
-			l.removed[e.part()] = e.Key
+		if e.ID != "" && !slices.Contains(l.removed[e.ID], e.Key) {
+			l.removed[e.ID] = append(l.removed[e.ID], e.Key)
 		}
 		return
 	}
@@ -313,6 +315,14 @@ func (c *catalog) size() (n int) {
 
 // names returns the lines in order.
 func (c *catalog) names() []string { return slices.Sorted(maps.Keys(c.lines)) }
+
+// wasRemoved reports whether a person has removed a live part. The agents may date it by different views.
+func (l *line) wasRemoved(id string, judged time.Time) bool {
+	return slices.ContainsFunc(l.removed[id], func(key reference.Key) bool {
+		e := l.entries[key]
+		return e != nil && e.value.Removed && e.value.Time.Sub(judged).Abs() < join.Rest
+	})
+}
 
 // kept returns the line's entries that are not removed, in no order.
 func (l *line) kept() []entry {

@@ -85,11 +85,11 @@ func (lib *Library) Labelled(id fleet.LineID, f part.Finding) {
 
 // relabel reports whether the catalog has the part, or a person has removed it, and brings it up to date. It needs lib.mu.
 func (lib *Library) relabel(name string, f part.Finding) bool {
-	l, labelled := lib.catalog.line(name), partKey{f.ID, f.Judged.UnixMilli()}
-	if _, removed := l.removed[labelled]; removed {
+	l := lib.catalog.line(name)
+	if l.wasRemoved(f.ID, f.Judged) {
 		return true
 	}
-	key, known := l.collected[labelled]
+	key, known := l.collected[partKey{f.ID, f.Judged.UnixMilli()}]
 	if known {
 		lib.catalog.merge(change{Line: name, Entry: new(l.entries[key].value.labelled(f))})
 	}

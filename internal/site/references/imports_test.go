@@ -3,6 +3,7 @@ package references
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/plant/reference"
 	"kestrel/oip"
@@ -26,12 +27,18 @@ func TestNoLabelBringsARemovedPartBack(t *testing.T) {
 
 	twoViews.Labels, disputed.Labels, disputed.Disputed = 2, 3, false
 	for _, agent := range []*agent{a, b} {
+		// Each agent dates a part by the view that reached it first.
+		twoViews.Judged = twoViews.Judged.Add(time.Duration(agent.Number-1) * time.Second)
 		agent.Labelled(lineID, twoViews)
 		agent.Labelled(lineID, disputed)
 		agent.hasSet()
 		if n := len(agent.wanted["l01"]); n > 0 {
 			t.Errorf("agent %d would ask the nodes for other views of %d removed parts", agent.Number, n)
 		}
+	}
+	twoViews.Judged = twoViews.Judged.Add(time.Hour)
+	if a.Labelled(lineID, twoViews); len(a.wanted["l01"]) != 1 {
+		t.Error("a later part with the same id is not collected")
 	}
 }
 

@@ -229,7 +229,9 @@ func (l *line) forget() {
 	forgetOldest(l.entries, maxTombstones, func(_ reference.Key, e *numbered[entry]) (uint64, bool) {
 		return e.seq, e.value.Removed && e.value.Edits > 0
 	})
-	maps.DeleteFunc(l.removed, func(_ partKey, key reference.Key) bool { return l.entries[key] == nil })
+	maps.DeleteFunc(l.removed, func(_ string, keys []reference.Key) bool {
+		return !slices.ContainsFunc(keys, func(key reference.Key) bool { return l.entries[key] != nil })
+	})
 	forgetOldest(l.edits, maxEdits, func(e Edit, _ uint64) (uint64, bool) { return uint64(e.Time.UnixNano()), true })
 }
 
