@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
-	"kestrel/internal/site/ledger/join"
 )
 
 // entry is the state of one reference. The agents exchange entries, and the later one of a key replaces the other.
@@ -320,7 +320,7 @@ func (c *catalog) names() []string { return slices.Sorted(maps.Keys(c.lines)) }
 func (l *line) wasRemoved(id string, judged time.Time) bool {
 	return slices.ContainsFunc(l.removed[id], func(key reference.Key) bool {
 		e := l.entries[key]
-		return e != nil && e.value.Removed && e.value.Time.Sub(judged).Abs() < join.Rest
+		return e != nil && e.value.Removed && e.value.Time.Sub(judged).Abs() < part.Rest
 	})
 }
 
