@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/goccy/go-yaml"
+
 	"kestrel/internal/api"
 	"kestrel/internal/config"
 	"kestrel/internal/fleet"
@@ -299,6 +301,28 @@ func TestANodeOnEveryInterfaceFindsItsOwnAddress(t *testing.T) {
 	r.publish("v2", goodModel)
 	r.start("v2", atOnce+"gate: {min_soak: 1h, min_recall: 0.5, max_late_fraction: off}\n")
 	r.awaitServing("p01", "v2")
+}
+
+func TestTheDoctorFailsANodeThatCannotStartOrBeReached(t *testing.T) {
+	const node = "p01/l01/n1"
+	r := up(t, setup{fleet: onePlant})
+	examine := func(status int, change func(*config.Machine), words string) {
+		t.Helper()
+		c := r.config(node)
+		change(&c)
+		text, err := yaml.Marshal(c)
+		must(t, err)
+		path := filepath.Join(filepath.Dir(r.process(node).Config), "examined.yaml")
+		must(t, os.WriteFile(path, text, 0o600))
+		r.exits(status, "doctor", "--config", path).says(words)
+	}
+	examine(0, func(c *config.Machine) { c.Advertise = c.Listen }, node+" answers at")
+	examine(1, func(c *config.Machine) { c.Advertise = r.freeAddress() }, "correct `advertise`")
+	examine(1, func(c *config.Machine) { c.Advertise = r.config("p01/l01/n2").Listen }, "p01/l01/n2 answers there")
+	stopped := t.TempDir()
+	examine(1, func(c *config.Machine) { c.Data, c.Listen = stopped, r.freeAddress(); c.Camera = c.Listen }, "address already in use")
+	must(t, os.WriteFile(filepath.Join(stopped, "models"), nil, 0o600))
+	examine(1, func(c *config.Machine) { c.Data, c.Listen, c.Camera = stopped, r.freeAddress(), "127.0.0.1:0" }, "models")
 }
 
 func TestTheDoctorPassesASoundFleetAndNamesEachFault(t *testing.T) {

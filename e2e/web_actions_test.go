@@ -74,7 +74,7 @@ func TestControlRoomActsOnceAndKeepsTheRecordStraight(t *testing.T) {
 	must(t, err)
 	colleague := webClient(t, r.CA(), pki.HQ)
 	webCall(t, colleague, http.MethodPost, room+"/sign-in", url.Values{"token": {admin.Token}}).is(http.StatusOK)
-	webCall(t, colleague, http.MethodPost, page+"/approve", url.Values{"wave": {"2"}}).is(http.StatusOK, "Approve wave 3")
+	webCall(t, colleague, http.MethodPost, page+"/approve", url.Values{"wave": {"2"}}).is(http.StatusConflict, "Nothing was changed", "approved already")
 	webCall(t, colleague, http.MethodPost, page+"/approve", url.Values{"wave": {"3"}, "run": {"1"}}).is(http.StatusConflict, "started again")
 	r.run("rollout", "approve", "v2", "--wave", "2").says("approved already")
 	r.exits(2, "rollout", "approve", "v2", "--wave", "4")

@@ -42,6 +42,12 @@ type Options struct {
 	Expect *plan.Epoch `json:"expect_epoch,omitempty" doc:"Refuse the change unless the fleet is at this epoch."`
 }
 
+// ResumeRequest undoes a pause.
+type ResumeRequest struct {
+	Options
+	Seen uint64 `json:"seen_seq,omitempty" doc:"Refuse if the rollout has been paused since the history's entry with this number."`
+}
+
 // File is a YAML file. HQ parses it.
 type File struct {
 	Name string `json:"name" maxLength:"4096" doc:"The name to use in messages about the file."`

@@ -31,6 +31,7 @@ const (
 // Order is a decision by a plant's operator.
 type Order struct {
 	// Kind is OperatorRollback with a Version, AllowStop with a Line, or StartNode with a Node.
+	// AllowStop with a Version too is refused if the line waits to leave another.
 	Kind    plan.LocalKind `json:"kind"`
 	Version plan.Version   `json:"version,omitempty"`
 	Line    fleet.LineID   `json:"line,omitempty"`
@@ -59,6 +60,8 @@ type Receipt struct {
 	Twins []plan.Version `json:"twins,omitempty"`
 	// Held lists the lines that a rollback has left with no good version.
 	Held []fleet.LineID `json:"held,omitempty"`
+	// LastFallback lists the lines that keep their version, and have lost the only other good one.
+	LastFallback []fleet.LineID `json:"last_fallback_of,omitempty"`
 }
 
 // SiteStatus is one site agent's view of its plant.

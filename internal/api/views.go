@@ -266,6 +266,8 @@ type LinkPreview struct {
 // RollbackPreview is what withdrawing a version would do.
 type RollbackPreview struct {
 	Version plan.Version `json:"version"`
+	// Twins lists the other names for the same files, which would be withdrawn too. All that follows counts them in.
+	Twins []plan.Version `json:"twins,omitempty"`
 	// Withdrawn says that it has been done already.
 	Withdrawn bool `json:"withdrawn"`
 	// Serving counts the nodes whose latest report, however old, shows the version. Those in Silent and Unheard may have it too.
@@ -275,6 +277,8 @@ type RollbackPreview struct {
 	// Both would stay on the version until the line gets another node or a good version, or may stop.
 	Refused []Obstacle    `json:"refused_lines,omitempty"`
 	Held    []fleet.Scope `json:"held_lines,omitempty"`
+	// LastFallback names the lines that would keep their version, and lose the only other good one.
+	LastFallback []fleet.Scope `json:"last_fallback_of,omitempty"`
 	// Silent names the plants that may be running the version and would not hear of the rollback now.
 	Silent []Obstacle `json:"silent_plants,omitempty"`
 	// Unheard names the lines and nodes of the other plants that may be running it, and are not heard from.

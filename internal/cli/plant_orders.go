@@ -65,6 +65,9 @@ func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *
 			if len(entry.Twins) > 0 {
 				p.line(wary.of("Also withdrawn, because the files are the same: %s.", prose.Some(entry.Twins)))
 			}
+			if len(entry.LastFallback) > 0 {
+				p.line(wary.of("No version to fall back to is left on %s, should the one in service there be rolled back too.", prose.Some(entry.LastFallback)))
+			}
 			if len(entry.Held) > 0 {
 				p.line(alarm.of("No good version is left on %s. Have HQ name one with 'kestrel rollback %s --to VERSION'.", prose.Some(entry.Held), order.Version))
 			}

@@ -21,7 +21,8 @@ import (
 // mountPages adds the control room, which is one more client of the API on the same mux.
 func (s *server) mountPages(mux *http.ServeMux) {
 	others := slices.Delete(slices.Clone(s.replicas), s.number-1, s.number)
-	room := hqweb.Mount(mux, s.authority.SessionKey(), s, s.ownStatus, s.identity.Name.ID, others, noSuchCall)
+	own := hqweb.Replica{Status: s.ownStatus, Models: func() []api.Model { return listModels(s.machine.state()) }}
+	room := hqweb.Mount(mux, s.authority.SessionKey(), s, own, s.identity.Name.ID, others, noSuchCall)
 	if s.signOn != nil {
 		room.OfferSignOn(s.signOn.Pages(room.Enter))
 	}
@@ -33,7 +34,7 @@ func noSuchCall(w http.ResponseWriter, r *http.Request) {
 	rpc.WriteError(w, rpc.Errorf(http.StatusNotFound, "HQ has no call %.20s %.200q: see %s.json", r.Method, r.URL.Path, pathOpenAPI))
 }
 
-// ownStatus implements web.OwnStatus. The visitor's token has just been checked, with a majority behind it.
+// ownStatus is the Status of web.Replica. The visitor's token has just been checked, with a majority behind it.
 func (s *server) ownStatus(ctx context.Context) (api.Status, bool) {
 	view, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.FleetView, error) {
 		return t.Status(state, fleet.Everything, now)

@@ -53,7 +53,11 @@ func (r rest) rolloutCalls() {
 			})
 	}
 	steer(hqclient.Pause, "Keep a rollout from advancing", func(v plan.Version) rollout.Command { return rollout.Pause{Version: v} })
-	steer(hqclient.Resume, "Undo a pause", func(v plan.Version) rollout.Command { return rollout.Resume{Version: v} })
+	answer(r, r.operation("resume", "POST /v1/rollouts/{version}/resume", operating, "Undo a pause"),
+		func(ctx context.Context, in *onVersion[*api.ResumeRequest]) (api.Result, error) {
+			body := cmp.Or(in.Body, &api.ResumeRequest{})
+			return r.commit(ctx, propose(ctx, &body.Options, rollout.Resume{Version: in.Version, Seen: body.Seen}))
+		})
 	steer(hqclient.Approve, "Let the next wave begin", func(v plan.Version) rollout.Command { return rollout.Approve{Version: v} })
 	steer(hqclient.Cancel, "End a rollout without withdrawing its version", func(v plan.Version) rollout.Command { return rollout.Cancel{Version: v} })
 	steer(hqclient.Advance, "Waive the current wave's soak and evidence", func(v plan.Version) rollout.Command { return rollout.Advance{Version: v} })

@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/preview"
 	"kestrel/internal/plant/host"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
@@ -135,7 +136,7 @@ func (s *site) interpret(o api.Order, receipt *api.Receipt) ([]plan.Decision, er
 	case plan.OperatorRollback:
 		return s.rollBack(o, receipt)
 	case plan.AllowStop:
-		return s.allowStop(o.Line)
+		return s.allowStop(o.Line, o.Version)
 	case plan.StartNode:
 		return s.startNode(o.Node)
 	default:
@@ -158,7 +159,11 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, err
 			continue
 		}
 		affected++
-		if isGood && len(memory.Line(line.ID, versions...).Good()) == 0 {
+		after := memory.Line(line.ID, versions...).Good()
+		if preview.LosesLastFallback(memory.Line(line.ID).Good(), after) {
+			receipt.LastFallback = append(receipt.LastFallback, line.ID)
+		}
+		if isGood && len(after) == 0 {
 			receipt.Held = append(receipt.Held, line.ID)
 		}
 	}
@@ -175,13 +180,14 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, err
 }
 
 // allowStop covers only the departures that the line's nodes wait for now, so that it does not outlast its cause.
-func (s *site) allowStop(id fleet.LineID) ([]plan.Decision, error) {
+// leaving, unless empty, is the version that the operator saw a node refuse to leave.
+func (s *site) allowStop(id fleet.LineID, leaving plan.Version) ([]plan.Decision, error) {
 	line := s.plan.Line(id)
 	if line == nil {
 		return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", s.plan.Plant, id)
 	}
 	d := plan.Decision{Local: plan.Local{Kind: plan.AllowStop, Line: id}}
-	var declined plan.Version
+	var declined, other plan.Version
 	nodes := s.rules.Nodes()
 	for _, listed := range line.Nodes {
 		heard := nodes[listed.ID]
@@ -191,6 +197,9 @@ func (s *site) allowStop(id fleet.LineID) ([]plan.Decision, error) {
 			continue
 		case r.Cause == health.LineTooSmall:
 			declined = r.About
+		case leaving != "" && r.Serving != leaving && r.State == health.Refused:
+			other = r.Serving
+			continue
 		case r.State == health.Refused:
 			d.Version, d.Boot = r.Serving, heard.Awaits
 		}
@@ -200,6 +209,9 @@ func (s *site) allowStop(id fleet.LineID) ([]plan.Decision, error) {
 	}
 	if d.Version != "" {
 		return []plan.Decision{d}, nil
+	}
+	if other != "" {
+		return nil, rpc.Errorf(http.StatusConflict, "%s now waits to leave %s, and not %.80s; look at the line again", id, other, leaving)
 	}
 	if earlier, ok := s.justGiven(func(e plan.Decision) bool { return e.Kind == plan.AllowStop && e.Line == id }); ok && declined == "" {
 		return []plan.Decision{earlier}, nil

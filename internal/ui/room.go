@@ -250,6 +250,35 @@ type Problem struct {
 
 func (p *Problem) Error() string { return p.Title + ": " + p.Cause }
 
+// IsRefusal reports whether a change that ended in this error is known to have done nothing. One that failed, as on a
+// full disk, may be in force all the same.
+func IsRefusal(err error) bool {
+	if errors.Is(err, hqclient.ErrOutcomeUnknown) {
+		return false
+	}
+	refusal, ok := errors.AsType[*rpc.Error](err)
+	return errors.Is(err, hqclient.ErrUnavailable) || ok && refusal.Status < http.StatusInternalServerError
+}
+
+// LacksMajority returns the problem if HQ has none, and otherwise nil.
+func (v *Visit) LacksMajority() error {
+	cause := strings.TrimSuffix(v.NoMajority, ".")
+	switch {
+	case cause == "":
+		return nil
+	case v.Method == http.MethodPost:
+		// The answer to a form stays on show, whatever becomes of HQ.
+		return &Problem{http.StatusServiceUnavailable, "Nothing was changed", "HQ had no majority when the form was sent: " + cause + "."}
+	}
+	return NoMajority(cause)
+}
+
+// NoMajority returns the problem of a page that needs a majority of HQ.
+func NoMajority(cause string) error {
+	return &Problem{http.StatusServiceUnavailable, "HQ has no majority", "HQ cannot see the fleet or save a change: " + strings.TrimSuffix(cause, ".") +
+		". Nodes keep inspecting. A rollback still suspends its version, and each plant can roll back by itself."}
+}
+
 func problemOf(v *Visit, err error) *Problem {
 	if p, ok := errors.AsType[*Problem](err); ok {
 		return p
@@ -259,10 +288,10 @@ func problemOf(v *Visit, err error) *Problem {
 		p.Status = refusal.Status
 	}
 	switch {
-	case errors.Is(err, hqclient.ErrOutcomeUnknown):
-		p.Title = "This may or may not have been done"
-	case v.Method == http.MethodPost:
+	case v.Method == http.MethodPost && IsRefusal(err):
 		p.Title = "Nothing was changed"
+	case v.Method == http.MethodPost:
+		p.Title = "This may or may not have been done"
 	case p.Status == http.StatusNotFound:
 		p.Title = "There is no such page"
 	case p.Status < http.StatusInternalServerError:

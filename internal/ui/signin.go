@@ -50,8 +50,11 @@ func (room *Room) turnAway(w http.ResponseWriter, v *Visit, err error) {
 func (room *Room) mountSignIn() {
 	room.handle("GET "+pathSignIn, func(w http.ResponseWriter, r *http.Request) { room.askToken(w, r, http.StatusOK, signInForm{}) })
 	room.handle("POST "+pathSignIn, room.signIn)
-	// A page that is not live asks this, to learn that its session or its server has ended.
-	room.Serve("GET /pulse", func(w http.ResponseWriter, _ *Visit) error {
+	// A page that is not live asks this, to learn that its session or its server has ended, or HQ's majority.
+	room.Serve("GET /pulse", func(w http.ResponseWriter, v *Visit) error {
+		if err := v.LacksMajority(); err != nil {
+			return err
+		}
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	})

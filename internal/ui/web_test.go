@@ -7,11 +7,13 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/fstest"
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
@@ -202,5 +204,17 @@ func TestSignOutsAreBoundedAndForgetNone(t *testing.T) {
 	}
 	if len(all["ann"]) != maxSignOuts || all.Has(Session{"ann", 6*maxSignOuts - 3}) {
 		t.Errorf("the list is %v", all)
+	}
+}
+
+func TestOnlyARefusedFormIsSaidToHaveChangedNothing(t *testing.T) {
+	form := &Visit{Request: &http.Request{Method: http.MethodPost}}
+	for err, nothing := range map[error]bool{
+		rpc.Errorf(http.StatusConflict, "no"): true, hqclient.ErrUnavailable: true,
+		rpc.Errorf(http.StatusServiceUnavailable, "full"): false, syscall.ENOSPC: false, hqclient.ErrOutcomeUnknown: false,
+	} {
+		if title := problemOf(form, err).Title; (title == "Nothing was changed") != nothing {
+			t.Errorf("%v: %s", err, title)
+		}
 	}
 }

@@ -43,6 +43,11 @@ func (c *Client) ApproveWave(ctx context.Context, v plan.Version, wave int, o ap
 	return c.change(ctx, http.MethodPost, fmt.Sprintf("%s/waves/%d/approve", pathOf("rollouts", v), wave), o)
 }
 
+// ResumeAs lets a paused rollout go on.
+func (c *Client) ResumeAs(ctx context.Context, v plan.Version, req api.ResumeRequest) (api.Result, error) {
+	return c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/"+string(Resume), req)
+}
+
 type requestIDKey struct{}
 
 // WithRequestID makes the changes under the context one and the same, as when a form is sent twice. "" leaves each its own.

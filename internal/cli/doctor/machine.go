@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
 
 	"kestrel/internal/config"
 	"kestrel/internal/node/runtime/supervisor"
@@ -44,6 +45,9 @@ func (r *Report) machine(ctx context.Context, path string) error {
 	if tlsFor == nil {
 		return nil
 	}
+	if id != nil && cfg.Advertise != "" && durable.Locked(cfg.Data) {
+		r.advertised(ctx, group{role: name.Role, tls: tlsFor(name.Role), proxy: cfg.LANProxy()}, cfg.Advertise, name)
+	}
 	own := func(role pki.Role) int {
 		if role == name.Role {
 			return name.Number()
@@ -61,6 +65,19 @@ func (r *Report) machine(ctx context.Context, path string) error {
 		r.standing(ctx, cfg, id)
 	}
 	return nil
+}
+
+// advertised calls a running machine at the address that it gives to others.
+func (r *Report) advertised(ctx context.Context, g group, addr string, name pki.Name) {
+	const advice = "its neighbours call it there: correct `advertise`, or leave it out"
+	switch a := g.call(ctx, addr); {
+	case a.err != nil:
+		r.add(Fail, "reach", fmt.Sprintf("%s, which this machine advertises: %v", addr, a.err), advice)
+	case a.peer != name:
+		r.add(Fail, "reach", fmt.Sprintf("this machine advertises %s, but %s answers there", addr, a.peer), advice)
+	default:
+		r.ok("reach", "%s answers at %s, which it advertises", name, addr)
+	}
 }
 
 // identity returns the machine's identity, if it has enrolled, and how it knows others, if it can.
@@ -126,7 +143,7 @@ func (r *Report) folder(kind, dir string) {
 		at = filepath.Dir(at)
 	}
 	var disk syscall.Statfs_t
-	err := errors.Join(tryWriting(at), syscall.Statfs(at, &disk))
+	err := errors.Join(tryWriting(at), checkContents(dir), syscall.Statfs(at, &disk))
 	free := disk.Bavail * uint64(disk.Bsize)
 	switch {
 	case err != nil:
@@ -136,6 +153,18 @@ func (r *Report) folder(kind, dir string) {
 	default:
 		r.ok("disk", "the %s folder %s can be written, with %s free", kind, dir, humanize.Bytes(free))
 	}
+}
+
+// checkContents looks at the folders that a service opens as it starts, as far as they exist.
+func checkContents(dir string) error {
+	for _, name := range []string{"models", "log", "ledger", "references", "journal", "held"} {
+		// The last element makes a plain file in the folder's place an error.
+		path := filepath.Join(dir, name)
+		if err := unix.Access(path+"/.", unix.R_OK|unix.W_OK); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
 }
 
 func tryWriting(dir string) error {
@@ -178,7 +207,7 @@ func (r *Report) ports(cfg config.Machine, role pki.Role) {
 		if listener, err := net.Listen("tcp", addr); err != nil {
 			r.add(Fail, "port", err, "stop what has the port, or set another under `listen` or `camera`")
 		} else {
-			_ = listener.Close()
+			defer listener.Close() // only once the other has been tried, which may be the same port
 			r.ok("port", "%s is free", addr)
 		}
 	}

@@ -49,7 +49,11 @@ type Start struct{ Spec Spec }
 type Pause struct{ Version plan.Version }
 
 // Resume undoes a pause.
-type Resume struct{ Version plan.Version }
+type Resume struct {
+	Version plan.Version
+	// Seen, unless zero, is the last change that the person knew of. A later pause is not theirs to undo.
+	Seen uint64 `json:",omitempty"`
+}
 
 // Approve lets the next wave begin once the current one has passed.
 type Approve struct{ Version plan.Version }

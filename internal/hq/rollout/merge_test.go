@@ -115,7 +115,7 @@ func TestALineOnWhichBothSidesChangedKeepsWhatItRuns(t *testing.T) {
 			if s.Rollouts["v4"].Phase != api.Paused || len(s.Plan("p2").Tokens) != 1 {
 				t.Errorf("the rollout is %s, and the plan has the tokens %v", s.Rollouts["v4"].Phase, s.Plan("p2").Tokens)
 			}
-			s = commit(t, s, Resume{"v4"})
+			s = commit(t, s, Resume{Version: "v4"})
 			wantServes(t, commit(t, s, judgement(s, "v4", gate.Advance)), "v2", "p2/l1")
 		})
 	}

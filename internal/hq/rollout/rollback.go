@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/preview"
 	"kestrel/internal/platform/prose"
 )
 
@@ -43,6 +44,11 @@ func (c Rollback) decide(d *draft) error {
 	}
 	if c.To != "" {
 		c.redirect(d, &before, leaving)
+	}
+	if bare := d.Fleet.Cover(func(line fleet.LineID) bool {
+		return preview.LosesLastFallback(before.Fallbacks(line), d.Fallbacks(line))
+	}); len(bare) > 0 {
+		d.detail("no version to fall back to is left on %s, should the one in service there be rolled back too", prose.Some(bare))
 	}
 	for remedy, held := range groupLines(d.Fleet, d.Remedy) {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)

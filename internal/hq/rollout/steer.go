@@ -93,6 +93,9 @@ func (c Resume) decide(d *draft) error {
 	if err != nil {
 		return err
 	}
+	if pause := d.pauseAfter(r.Version, c.Seen); pause != nil && c.Seen != 0 && r.Phase == api.Paused {
+		return refused("%s has paused the rollout of %s since you looked; look again before you resume it", pause.By, r.Version)
+	}
 	d.say(api.ActionResume, r.Version, "the rollout of %s is running", r.Version)
 	if r.PausedOn != "" {
 		d.detail("the gate will not pause it again because %s %s", r.Version, r.PausedOn.Words(""))
@@ -101,6 +104,20 @@ func (c Resume) decide(d *draft) error {
 	if r.Phase != api.Running {
 		r.Phase, r.Why, r.PausedOn, r.OwnPause = api.Running, "", "", false
 		d.save(r)
+	}
+	return nil
+}
+
+// pauseAfter returns an entry after seq that paused the version's rollout, or gave another reason to keep it paused.
+func (s *State) pauseAfter(v plan.Version, seq uint64) *api.Entry {
+	for _, e := range slices.Backward(s.History) {
+		if e.Seq <= seq {
+			break
+		}
+		paused := slices.ContainsFunc(e.Moves, func(m api.Move) bool { return m.Version == v && m.To == api.Paused })
+		if paused || e.Version == v && (e.Action == api.ActionPause || e.Action == api.ActionNote) {
+			return e
+		}
 	}
 	return nil
 }

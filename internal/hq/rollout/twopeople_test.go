@@ -67,7 +67,7 @@ func TestNobodyTakesTheirOwnRolloutPastAGate(t *testing.T) {
 		}
 		new(*o).does("bob", c)
 	}
-	for _, c := range []Command{fleetWith("nodes: 5", "nodes: 6"), Pause{"v2"}, Resume{"v2"}} {
+	for _, c := range []Command{fleetWith("nodes: 5", "nodes: 6"), Pause{"v2"}, Resume{Version: "v2"}} {
 		o.does("ann", c)
 	}
 	for by, pause := range map[string]Command{"bob": Pause{"v2"}, api.ByGate: nil, "p1": Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}} {
@@ -76,8 +76,8 @@ func TestNobodyTakesTheirOwnRolloutPastAGate(t *testing.T) {
 		}
 		o.does(by, pause)
 		o.does("ann", Pause{"v2"})
-		o.mayNot("ann", Resume{"v2"})
-		o.does("bob", Resume{"v2"})
+		o.mayNot("ann", Resume{Version: "v2"})
+		o.does("bob", Resume{Version: "v2"})
 	}
 	o.mayNot("ann", Vouch{"third"})
 	o.mayNot("second", Vouch{"third"})

@@ -1,6 +1,8 @@
 package tracker
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"kestrel/internal/api"
@@ -20,13 +22,18 @@ func (t *Tracker) PreviewRollback(s *rollout.State, v, to plan.Version, now time
 		return p, err
 	}
 	p.Details = append(p.Details, t.Stranded(s, v, now)...)
+	for _, other := range slices.Sorted(maps.Keys(next.Withdrawn)) {
+		if other != v && !s.IsWithdrawn(other) {
+			p.Twins = append(p.Twins, other)
+		}
+	}
 	exposed := fleet.NewScopes(next.Withdrawn[v].Exposed...)
 	for _, plant := range s.Fleet.Plants {
 		if t.notBuilt(s, plant.ID) {
 			continue
 		}
 		if memory := (fence.Memory{Plan: s.Plan(plant.ID), Locals: s.Locals[plant.ID]}); memory.Plan != nil {
-			preview.AddPlant(&p, memory, func(id fleet.NodeID) bool { return t.node(id).Serving == v })
+			preview.AddPlant(&p, memory, func(id fleet.NodeID) api.NodeStatus { return new(t.Node(s, id, now)).Status() })
 		}
 		var unheard []api.Obstacle
 		for _, line := range plant.Lines {

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plan/preview"
@@ -26,7 +27,12 @@ func TestRollbackPreviewSortsLinesByWhatBecomesOfThem(t *testing.T) {
 	shadow := line("a/shadow", true, "v1")
 	shadow.Candidate = &plan.Candidate{Release: plan.Release{Version: "v3"}, Shadow: true}
 	elsewhere := []fleet.NodeID{"a/shadow/n1", "a/later/n1", "c/l/n1"}
-	serves := func(id fleet.NodeID) bool { return !slices.Contains(elsewhere, id) }
+	serves := func(id fleet.NodeID) api.NodeStatus {
+		if slices.Contains(elsewhere, id) {
+			return api.NodeStatus{State: health.Current}
+		}
+		return api.NodeStatus{State: health.Current, Version: "v3"}
+	}
 
 	p := api.RollbackPreview{Version: "v3"}
 	touched := []bool{

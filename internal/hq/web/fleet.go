@@ -44,7 +44,7 @@ type card struct {
 
 func (p *pages) overview(v *ui.Visit) (*overview, error) {
 	return share(p, v, "fleet", usual, func(ctx context.Context, hq *hqclient.Client) (*overview, error) {
-		s, leads := p.ownStatus(ctx)
+		s, leads := p.replica.Status(ctx)
 		var err error
 		if !leads {
 			s, err = hq.Status(ctx, fleet.Everything)
@@ -53,7 +53,7 @@ func (p *pages) overview(v *ui.Visit) (*overview, error) {
 			return nil, err
 		}
 		if s.Stale {
-			return nil, noMajority(s.HQ.Trouble)
+			return nil, ui.NoMajority(s.HQ.Trouble)
 		}
 		return p.survey(s, time.Now())
 	})

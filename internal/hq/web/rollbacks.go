@@ -1,7 +1,6 @@
 package web
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,32 +14,63 @@ import (
 )
 
 func (p *pages) chooseRollback(v *ui.Visit) (ui.Page, error) {
+	if v.NoMajority != "" {
+		return ui.Page{Template: "choose-blind", Title: "Roll back", Every: usual, Data: served(newestFirst(p.replica.Models()))}, nil
+	}
 	o, err := p.overview(v)
 	if err != nil {
 		return ui.Page{}, err
 	}
 	models, _ := p.published(v) // a rollback must not wait for this list
-	var served []plan.Version
+	return ui.Page{Template: "choose", Title: "Roll back", Data: o.palette.Choices(words.Nodes(o.Status), served(models))}, nil
+}
+
+// served returns the versions that have been in service or on trial, and are not withdrawn.
+func served(models []api.Model) (versions []plan.Version) {
 	for _, m := range models {
 		if !m.Withdrawn && !m.Deleted && (m.Rollout != "" || m.Proven) {
-			served = append(served, m.Version)
+			versions = append(versions, m.Version)
 		}
 	}
-	return ui.Page{Template: "choose", Title: "Roll back", Data: o.palette.Choices(words.Nodes(o.Status), served)}, nil
+	return versions
+}
+
+// confirmBlind offers a plain rollback while HQ has no majority, and so cannot say what it would do.
+func (p *pages) confirmBlind(v *ui.Visit, name plan.Version) (ui.Page, error) {
+	models := slices.DeleteFunc(p.replica.Models(), func(m api.Model) bool { return m.Withdrawn })
+	i := slices.IndexFunc(models, func(m api.Model) bool { return m.Version == name })
+	if i < 0 || v.FormValue("to") != "" {
+		return ui.Page{}, v.LacksMajority()
+	}
+	known := api.RollbackPreview{Version: name}
+	for _, m := range models {
+		if m.Version != name && m.Digest == models[i].Digest {
+			known.Twins = append(known.Twins, m.Version)
+		}
+	}
+	return ui.Page{Template: "confirm-blind", Title: "Roll back " + string(name) + "?", Every: usual, Data: known}, nil
 }
 
 // rollbackPage is what a rollback would do, or how far it has come.
 type rollbackPage struct {
 	Preview  api.RollbackPreview
 	Progress api.RollbackStatus
+	// Entry is what HQ answered to the latest rollback of the version that changed anything.
+	Entry *api.Entry
 	// To is the version that the visitor has named to return to, and Targets has those that could be named.
 	To      plan.Version
 	Targets ui.Folded[api.Model]
 }
 
-// Serves says what each line will serve. The history's "*" would read as a bullet.
-func (r rollbackPage) Serves() (lines []string) {
-	for _, detail := range r.Preview.Details {
+// Serves says what each line will serve.
+func (r rollbackPage) Serves() []string { return spellOut(r.Preview.Details) }
+
+// Done says what followed from the rollback.
+func (r rollbackPage) Done() []string { return spellOut(r.Entry.Details) }
+
+// spellOut replaces the history's "*", which would read as a bullet.
+func spellOut(details []string) (lines []string) {
+	for _, detail := range details {
 		if rest, all := strings.CutPrefix(detail, "* "); all {
 			detail = "Every line " + rest
 		}
@@ -54,6 +84,9 @@ func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 	name, err := version(v)
 	if err != nil {
 		return ui.Page{}, err
+	}
+	if v.NoMajority != "" {
+		return p.confirmBlind(v, name)
 	}
 	models, err := p.published(v)
 	if err != nil {
@@ -70,6 +103,17 @@ func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 	data.Progress, err = share(p, v, "rollback "+string(name), urgent, func(ctx context.Context, hq *hqclient.Client) (api.RollbackStatus, error) {
 		return hq.RollbackProgress(ctx, name)
 	})
+	if err == nil {
+		data.Entry, err = share(p, v, "rollback's entry "+string(name), usual, func(ctx context.Context, hq *hqclient.Client) (*api.Entry, error) {
+			entries, err := hq.History(ctx, api.HistoryQuery{Version: name, Brief: true})
+			for _, e := range slices.Backward(entries) {
+				if e.Action == api.ActionRollback {
+					return e, nil
+				}
+			}
+			return nil, err
+		})
+	}
 	page := ui.Page{Template: "rollback", Title: "Rollback of " + string(name), Every: urgent, Data: data}
 	if data.Progress.Done {
 		page.Every = usual
@@ -79,11 +123,11 @@ func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 
 func (p *pages) rollBack(v *ui.Visit) (next string, _ error) {
 	name, err := version(v)
-	hq, unavailable := p.client(v)
-	if err = cmp.Or(err, unavailable); err != nil {
+	if err != nil {
 		return "", err
 	}
-	_, err = hq.RollbackAs(v.Context(), name, api.RollbackRequest{
+	// This is the one call that is of use without a majority.
+	_, err = hqclient.NewLocalClient(p.api, v.Token).RollbackAs(v.Context(), name, api.RollbackRequest{
 		Options: api.Options{Reason: v.PostFormValue("reason")}, To: plan.Version(v.PostFormValue("to")), WithoutFallback: v.PostFormValue("without-fallback") != "",
 	})
 	return "/rollbacks/" + string(name), err

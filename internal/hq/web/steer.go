@@ -35,6 +35,8 @@ type steering struct {
 	Moot string
 	// Request makes the form one change, however often it is sent.
 	Request string
+	// Seen is the number of a change that is no newer than the page.
+	Seen uint64
 }
 
 // action is what a person can do to a rollout.
@@ -45,7 +47,10 @@ type action struct {
 }
 
 var actions = map[string]action{
-	"pause": {describePause, plainly}, "resume": {describeResume, plainly}, "cancel": {describeCancel, plainly},
+	"pause": {describePause, plainly}, "cancel": {describeCancel, plainly},
+	"resume": {describeResume, func(ctx context.Context, hq *hqclient.Client, s *steering, o api.Options) (api.Result, error) {
+		return hq.ResumeAs(ctx, s.Version, api.ResumeRequest{Options: o, Seen: s.Seen})
+	}},
 	"approve": {describeApproval, func(ctx context.Context, hq *hqclient.Client, s *steering, o api.Options) (api.Result, error) {
 		return hq.ApproveWave(ctx, s.Version, s.Names, o)
 	}},
@@ -165,7 +170,7 @@ func (p *pages) steered(v *ui.Visit, verb string) (*hqclient.Client, *steering, 
 	if run := v.FormValue("run"); run != "" && run != fmt.Sprint(r.Epoch) {
 		return nil, nil, rpc.Errorf(http.StatusConflict, "the rollout of %s has been started again since that page was shown", name)
 	}
-	s := &steering{RolloutStatus: r, Verb: verb, On: r.Waves[r.Wave-1].On, Request: rand.Text()}
+	s := &steering{RolloutStatus: r, Verb: verb, On: r.Waves[r.Wave-1].On, Request: rand.Text(), Seen: v.Seq}
 	s.Names, _ = strconv.Atoi(v.FormValue("wave")) // an action that needs one refuses zero
 	if text := strings.TrimSpace(v.FormValue("scope")); text != "" {
 		if s.Scope, err = fleet.ParseScope(text); err != nil {
@@ -199,6 +204,7 @@ func (p *pages) steer(v *ui.Visit, verb string) (next string, _ error) {
 		}
 		options.Expect = &v.Epoch
 	}
-	_, err = actions[verb].do(hqclient.WithRequestID(v.Context(), v.PostFormValue("request")), hq, s, options)
+	s.Seen, _ = strconv.ParseUint(v.PostFormValue("seen"), 10, 64) // zero asks for no check
+	err = checkChanged(actions[verb].do(hqclient.WithRequestID(v.Context(), v.PostFormValue("request")), hq, s, options))
 	return "/rollouts/" + string(s.Version), err
 }

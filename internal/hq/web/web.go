@@ -6,7 +6,6 @@ import (
 	"context"
 	"embed"
 	"net/http"
-	"strings"
 	"time"
 
 	"kestrel/internal/api"
@@ -28,19 +27,24 @@ const (
 
 type pages struct {
 	*ui.Room
-	api       http.Handler
-	ownStatus OwnStatus
-	views     shared
+	api     http.Handler
+	replica Replica
+	views   shared
 }
 
-// OwnStatus returns the whole fleet's status if this replica leads. It is the one view that bypasses the API, since writing
-// and reading its JSON would double what the fleet's page costs the leader.
-type OwnStatus func(context.Context) (_ api.Status, leads bool)
+// Replica has the views that bypass the API.
+type Replica struct {
+	// Status returns the whole fleet's status if this replica leads. Writing and reading its JSON would double what the
+	// fleet's page costs the leader.
+	Status func(context.Context) (_ api.Status, leads bool)
+	// Models returns the versions in this replica's own state, which is all there is to go by without a majority.
+	Models func() []api.Model
+}
 
 // Mount adds the pages to a mux that serves the API. machine is this replica's name, and others has the addresses of the rest.
 // noSuchCall answers a program that asks for an unknown address.
-func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, ownStatus OwnStatus, machine string, others []string, noSuchCall http.HandlerFunc) *ui.Room {
-	p := &pages{api: mux, ownStatus: ownStatus}
+func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, replica Replica, machine string, others []string, noSuchCall http.HandlerFunc) *ui.Room {
+	p := &pages{api: mux, replica: replica}
 	p.Room = ui.New(mux, ui.Options{
 		Key: sessionKey, SignOuts: signOuts, Machine: machine, Place: "HQ", Server: "HQ", Others: others, Templates: templates,
 		Nav: []ui.Link{
@@ -78,17 +82,18 @@ func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, ow
 
 // client returns the API as the visitor may use it. Without a majority it says so at once, where the API would wait.
 func (p *pages) client(v *ui.Visit) (*hqclient.Client, error) {
-	if v.NoMajority != "" {
-		return nil, noMajority(v.NoMajority)
+	if err := v.LacksMajority(); err != nil {
+		return nil, err
 	}
 	return hqclient.NewLocalClient(p.api, v.Token), nil
 }
 
-func noMajority(cause string) error {
-	return &ui.Problem{
-		Status: http.StatusServiceUnavailable, Title: "HQ has no majority",
-		Cause: "HQ cannot see the fleet or change anything: " + strings.TrimSuffix(cause, ".") + ". Nodes keep inspecting, and each plant can roll back by itself.",
+// checkChanged makes a page of a result that changed nothing, as when a colleague was first. The form's reason is kept nowhere.
+func checkChanged(result api.Result, err error) error {
+	if err == nil && !result.Changed {
+		return rpc.Errorf(http.StatusConflict, "it was so already: %s", result.Summary)
 	}
+	return err
 }
 
 // version returns the version in the request's path.

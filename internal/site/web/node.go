@@ -91,7 +91,8 @@ func (p *pages) resolve(v *ui.Visit) (next string, _ error) {
 	case api.ReplaceNode:
 		_, err = post[api.Replacement](p, v, api.PathPlantReplace, api.ReplaceRequest{Node: n.ID, Reason: reason})
 	case plan.AllowStop, plan.StartNode:
-		_, err = post[api.Receipt](p, v, api.PathPlantOrder, api.Order{Kind: kind, Line: n.ID.Line(), Node: n.ID, Reason: reason})
+		order := api.Order{Kind: kind, Line: n.ID.Line(), Node: n.ID, Version: plan.Version(v.PostFormValue("version")), Reason: reason}
+		_, err = post[api.Receipt](p, v, api.PathPlantOrder, order)
 	default:
 		err = rpc.Errorf(http.StatusBadRequest, "%.80q is not an order for a node", kind)
 	}

@@ -65,9 +65,12 @@ func (p *pages) addReferences(v *ui.Visit, upload *ui.Upload) (ui.Page, error) {
 	in := references.Import{By: v.Name, Line: upload.Fields.Get("line"), Defective: truth == "defective", Class: upload.Fields.Get("class")}
 	var sifted folder.Folder
 	added, err := p.References.Add(v.Context(), in, sifted.Sift(reference.ReadUploads(upload), in.Defective))
-	if err != nil {
+	switch {
+	case ui.IsRefusal(err):
 		page.Refusal = "Nothing was added: " + err.Error()
-	} else {
+	case err != nil:
+		page.Refusal = "The images may or may not have been added, and it is safe to send them again: " + err.Error()
+	default:
 		page.Added, page.Remarks = &added, sifted.Notes()
 	}
 	page.Refused = ui.Fold(slices.Concat(sifted.Refused, added.Refused))

@@ -246,17 +246,19 @@ func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 	if _, listed := memory.Plan.Models[version]; !listed {
 		return ui.Page{}, rpc.Errorf(http.StatusNotFound, "plant %s has no version %.80q", s.Plant, version)
 	}
-	serves := map[fleet.NodeID]bool{}
+	nodes := map[fleet.NodeID]api.NodeStatus{}
 	for _, n := range s.Nodes {
-		serves[n.ID] = n.Version == version
+		nodes[n.ID] = n
 	}
 	outcome := api.RollbackPreview{Version: version, Unheard: p.Unheard()}
-	preview.AddPlant(&outcome, memory, func(id fleet.NodeID) bool { return serves[id] })
+	outcome.Twins = slices.DeleteFunc(memory.Plan.Twins(version), func(twin plan.Version) bool { return slices.Contains(s.Withdrawn, twin) })
+	preview.AddPlant(&outcome, memory, func(id fleet.NodeID) api.NodeStatus { return nodes[id] })
 	return ui.Page{Template: "confirm", Title: fmt.Sprintf("Roll back %s?", version), Every: time.Second, Data: outcome}, nil
 }
 
 func (p *pages) rollBack(v *ui.Visit) (next string, _ error) {
 	order := api.Order{Kind: plan.OperatorRollback, Version: plan.Version(v.PathValue("version")), Reason: v.PostFormValue("reason")}
+	order.WithoutFallback = v.PostFormValue("without-fallback") != ""
 	_, err := post[api.Audit](p, v, api.PathPlantOrder, order)
 	if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
 		return "", &ui.Problem{Status: refusal.Status, Title: "The rollback is not safely saved yet", Cause: refusal.Message + " by reloading this page."}

@@ -139,6 +139,9 @@ async function watchSession() {
   }
 }
 
+/** @type {() => Promise<boolean>} */
+const answers = () => fetch("/static/icon.svg", { method: "HEAD", signal: AbortSignal.timeout(LOST_MS) }).then(() => true, () => false);
+
 let leaving = false;
 let cleared = false;
 
@@ -153,16 +156,25 @@ async function checkFirst(event, again) {
   event.preventDefault();
   if (leaving) return;
   leaving = true;
-  try {
-    await fetch("/static/icon.svg", { method: "HEAD", signal: AbortSignal.timeout(LOST_MS) });
-    cleared = true;
+  cleared = await answers();
+  if (cleared) {
     again();
-  } catch {
+  } else {
     lost();
     byId("notice").scrollIntoView();
-  } finally {
-    cleared = leaving = false;
   }
+  cleared = leaving = false;
+}
+
+/** Marks, for every page of this server, a sign-out that it has yet to answer. Script cannot discard the cookie. */
+const SIGNING_OUT = "signing-out";
+
+/** Hides the page, and sends the form as soon as the server answers. */
+async function signOut() {
+  localStorage.setItem(SIGNING_OUT, "yes");
+  document.body.classList.add(SIGNING_OUT);
+  while (!(await answers())) await sleep(RETRY_MS);
+  /** @type {HTMLFormElement} */ (byId("sign-out")).submit();
 }
 
 addEventListener("click", (event) => {
@@ -177,7 +189,9 @@ addEventListener("click", (event) => {
 
 addEventListener("submit", (event) => {
   const form = /** @type {HTMLFormElement} */ (event.target);
-  checkFirst(event, () => form.requestSubmit(event.submitter));
+  if (form !== byId("sign-out")) return checkFirst(event, () => form.requestSubmit(event.submitter));
+  event.preventDefault();
+  signOut();
 });
 
 /** Trades the ticket in a link's fragment for a cookie. */
@@ -192,6 +206,9 @@ function redeem() {
 // Paper has no folds.
 addEventListener("beforeprint", () => document.querySelectorAll("details").forEach((fold) => (fold.open = true)));
 if (byId("print")) Object.assign(byId("print"), { hidden: false, onclick: () => print() });
+
+if (byId("sign-in")) localStorage.removeItem(SIGNING_OUT);
+else if (byId("sign-out") && localStorage.getItem(SIGNING_OUT)) signOut();
 
 addEventListener("hashchange", redeem);
 redeem();

@@ -1,0 +1,181 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/config"
+	"kestrel/internal/health"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+)
+
+// fields returns what a form would send, with a reason.
+func (b *browser) fields(selector, reason string) url.Values {
+	b.t.Helper()
+	b.sees(selector + " button")
+	fields, err := url.ParseQuery(webEval[string](b, "new URLSearchParams(new FormData(document.querySelector(%q))).toString()", selector))
+	b.must(err)
+	fields.Set("reason", reason)
+	return fields
+}
+
+// otherTab returns a client without script that is signed in with a configuration's token.
+func (r *rig) otherTab(room, configFile string, role pki.Role) *http.Client {
+	r.t.Helper()
+	operator, err := config.LoadOperator(configFile)
+	must(r.t, err)
+	client := webClient(r.t, r.CA(), role)
+	webCall(r.t, client, http.MethodPost, room+"/sign-in", url.Values{"token": {operator.Token}}).is(http.StatusOK)
+	return client
+}
+
+func TestControlRoomConfirmsARollbackWithItsTwinsAndLostFallbacks(t *testing.T) {
+	r, b := webLab(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 1}]}]\n"})
+	folder := r.model("v2", goodModel, smallModel)
+	r.run("model", "publish", folder, "--version", "v2")
+	r.start("v2", "waves: [{on: [p01/l01]}]\n"+heldGate)
+	r.promote("v2")
+	r.awaitServing("p01/l01", "v2")
+	r.run("model", "publish", folder, "--version", "v3")
+	hq, plant := b.signIn(r.webLink()), b.signIn(r.webLink("--config", r.PlantConfig("p01")))
+
+	b.open(hq + "/rollbacks/v3")
+	b.sees("#confirm", "This also withdraws v2", "on 2 nodes", "1 line will fall back to v1")
+	b.look("confirm-twin")
+	r.start("v3", "waves: [{on: [p01/l02]}]\n"+heldGate)
+	r.awaitServing("p01/l02", "v3")
+	b.open(plant + "/rollbacks/v2")
+	b.sees("#confirm", "This also withdraws v3", "on 3 nodes", "2 lines will fall back to v1")
+	r.run("rollout", "cancel", "v3")
+	r.awaitServing("p01/l02", "v1")
+
+	for _, room := range []string{hq, plant} {
+		b.open(room + "/rollbacks/v1")
+		b.sees("#last-fallback", "p01/l01")
+	}
+	r.inPlant("p01", 0, "rollback", "v1", "--reason", "tidying up").says("No version to fall back to is left on p01/l01")
+}
+
+func TestARollbackNamesTheLinesThatLoseTheirLastFallback(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.trial("v2")
+	r.promote("v2")
+	r.run("rollback", "v1").says("no version to fall back to is left on")
+}
+
+func TestControlRoomOfAPlantWithdrawsItsOnlyVersion(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	b.open(b.signIn(r.webLink("--config", r.PlantConfig("p01"))) + "/rollbacks/v1")
+	b.enter("#without-fallback input", " ")
+	b.enter("#reason input", "passes cracked hubs\r")
+	b.sees("#progress", "Rolling back v1 here")
+}
+
+func TestControlRoomForeseesARefusedSwapAndStopsALineOnlyForTheSwapThatItShowed(t *testing.T) {
+	const lone, dead = "p01/l01/n1", "p01/l01/n2"
+	r, b := webLab(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}]\n"})
+	r.publish("v2", goodModel)
+	r.start("v2", atOnce+oneSlotGate)
+	r.awaitServing("*", "v2")
+	hq, plant := b.signIn(r.webLink()), b.signIn(r.webLink("--config", r.PlantConfig("p01")))
+	b.open(plant + "/rollbacks/v2")
+	b.sees("#confirm", "1 line will fall back to v1")
+	r.kill(dead)
+	for _, room := range []string{plant, hq} {
+		b.open(room + "/rollbacks/v2")
+		b.sees("#confirm", "1 line will refuse", lone)
+	}
+
+	r.rollBack("v2")
+	r.awaitNodes(lone, health.Refused, "min_serving_per_line")
+	b.open(plant + "/nodes/" + lone)
+	form, tab := b.fields("#node", "the belt stands"), r.otherTab(plant, r.PlantConfig("p01"), pki.Site)
+	shown := form.Get("version")
+	form.Set("version", "v0") // as from a page that was opened for an earlier swap
+	webCall(t, tab, http.MethodPost, plant+"/nodes/"+lone, form).is(http.StatusConflict, "now waits to leave v2")
+	r.allowStall("p01/l01")
+	form.Set("version", shown)
+	webCall(t, tab, http.MethodPost, plant+"/nodes/"+lone, form).is(http.StatusOK)
+	r.awaitServing(lone, "v1")
+}
+
+func TestControlRoomResumesOnlyThePauseThatItShowedAndGivesHQsAnswer(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	r.trial("v2")
+	room := b.signIn(r.webLink())
+	resume, tab := room+"/rollouts/v2/resume", r.otherTab(room, r.OperatorConfig(), pki.HQ)
+	r.run("rollout", "pause", "v2", "--reason", "lunch")
+	b.open(resume)
+	old := b.fields("#steer", "lunch is over")
+	r.run("rollout", "resume", "v2")
+	r.run("rollout", "pause", "v2", "--reason", "the lab has found missed cracks")
+	webCall(t, tab, http.MethodPost, resume, old).is(http.StatusConflict, "Nothing was changed", "since you looked")
+	r.awaitRollout("v2", api.Paused, 1)
+
+	b.open(resume)
+	second := b.fields("#steer", "so do I")
+	b.open(resume)
+	b.confirms("Resume the rollout of v2?", "the labels were wrong")
+	webCall(t, tab, http.MethodPost, resume, second).is(http.StatusConflict, "Nothing was changed", "is running")
+
+	r.publish("v9", goodModel)
+	b.open(room + "/rollbacks/v2?to=v9")
+	b.press("#decide button")
+	b.sees("#answer", "will NOT serve v9", "v1")
+	b.look("rollback-answer")
+
+	// HQ knows what it has planned, and not that no cut-off plant still judges with a version.
+	b.open(room + "/models")
+	b.sees("#model-v9 td", "published")
+}
+
+func TestControlRoomRollsBackWithoutAMajority(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	r.trial("v2")
+	r.promote("v2")
+	room := b.signIn(r.webLink())
+	b.open(room + "/rollbacks")
+	r.kill("hq/2", "hq/3")
+	b.sees(".stale #notice", "HQ has no majority")
+	b.press("#roll-back")
+	b.sees("#choose", "HQ has no majority", "v2")
+	b.press("#choose a[href$='/v2']")
+	b.sees("#confirm", "HQ has no majority")
+	b.look("confirm-no-majority")
+	b.enter("#reason input", "misses cracks\r")
+	b.sees(".stale #problem", "v2 is suspended", "p01")
+	if !webEval[bool](b, "document.querySelector('#problem').checkVisibility()") {
+		t.Error("the banner hides the answer")
+	}
+	b.look("answer-no-majority")
+	for _, node := range []string{"p01/l01/n1", "p01/l01/n2"} {
+		r.await(func() error {
+			if got := webCall(t, http.DefaultClient, http.MethodGet, r.process(node).URL+"/v2/models/inspect", nil); !strings.Contains(got.body, `"v1"`) {
+				return fmt.Errorf("%s says %s", node, got.body)
+			}
+			return nil
+		})
+	}
+	r.boot("hq/2", "hq/3")
+}
+
+func TestControlRoomKeepsASignOutThatItsServerDidNotAnswer(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	room, _ := r.signInAs(b, "lena", plan.PlantOperator)
+	b.sees("#lines")
+	r.kill("p01/site/1")
+	b.press("footer button")
+	b.sees("body.signing-out")
+	if shown := webEval[string](b, "document.body.innerText"); !strings.Contains(shown, "not signed out yet") || strings.Contains(shown, "l01") {
+		t.Errorf("the page shows %q", shown)
+	}
+	r.boot("p01/site/1")
+	b.sees("#sign-in")
+	b.open(room)
+	b.sees("#sign-in")
+}

@@ -1,0 +1,14 @@
+# An old Resume page undid a later pause
+
+**Found by.** A tester of access, a model that had written none of the code.
+
+**How it showed.** A colleague resumed, and paused again for a new reason. The page that had been left open then resumed the rollout.
+
+**Cause.** The form was tied only to the run of the rollout.
+
+**Fix.** It carries the number of the last change that its page had seen, and the leader refuses it if the history has a later pause, or a later
+reason for the pause. The check is in the decision, so no pause can slip in between. The epoch would not do, since any change to a plan raises it.
+
+**Test.** `TestControlRoomResumesOnlyThePauseThatItShowedAndGivesHQsAnswer`, in a browser. It failed on the code before the fix.
+
+**Cost.** While the leader runs an earlier release, the page's Resume is refused. The command still works.
