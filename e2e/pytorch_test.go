@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -91,4 +92,12 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 		}
 		must(t, model.Close())
 	}
+}
+
+func TestAVersionThatIsNeverACandidateIsCheckedToo(t *testing.T) {
+	dir := t.TempDir()
+	must(t, onnxExplain(exec.Command(needsPyTorch(t), "pytorch_models.py", dir).CombinedOutput()))
+	must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), []byte(`{"runtime": "pytorch", "file": "dropout-train.pt2",
+		"input": {"name": "x", "datatype": "FP32", "shape": [2]}, "output": {"name": "y", "reduce": "max", "reject_above": 0.5}}`), 0o644))
+	knownissue.Expect(t, runtime.Check(dir) != nil, "an export in training mode can be published, and then be given to lines with --initial or --to")
 }

@@ -42,6 +42,7 @@ func TestControlRoomConfirmsARollbackWithItsTwinsAndLostFallbacks(t *testing.T) 
 	r.promote("v2")
 	r.awaitServing("p01/l01", "v2")
 	r.run("model", "publish", folder, "--version", "v3")
+	r.Verdicts.Publish("v3", seeded(goodModel, "v2"))
 	hq, plant := b.signIn(r.webLink()), b.signIn(r.webLink("--config", r.PlantConfig("p01")))
 
 	b.open(hq + "/rollbacks/v3")
@@ -74,6 +75,8 @@ func TestControlRoomOfAPlantWithdrawsItsOnlyVersion(t *testing.T) {
 	b.enter("#without-fallback input", " ")
 	b.enter("#reason input", "passes cracked hubs\r")
 	b.sees("#progress", "Rolling back v1 here")
+	b.press("#roll-back")
+	b.sees("#choose", "v1 is rolled back already")
 }
 
 func TestControlRoomForeseesARefusedSwapAndStopsALineOnlyForTheSwapThatItShowed(t *testing.T) {
@@ -178,4 +181,44 @@ func TestControlRoomKeepsASignOutThatItsServerDidNotAnswer(t *testing.T) {
 	b.sees("#sign-in")
 	b.open(room)
 	b.sees("#sign-in")
+}
+
+func TestControlRoomNamesWhatARolloutLeavesOutAndWhatIsApproved(t *testing.T) {
+	const line = "lines: [{id: l01, nodes: 1}]"
+	r, b := webLab(t, setup{fleet: "plants: [{id: p01, " + line + "}, {id: p02, " + line + "}, {id: p03, " + line + "}]\n"})
+	r.publish("v2", goodModel)
+	r.start("v2", "except: [p03]\nwaves: [{on: [p01], shadow: true}, {on: ['*'], approve: true}]\n"+heldGate)
+	r.awaitShadow("p01")
+	room := b.signIn(r.webLink())
+	b.open(room + "/rollbacks/v2")
+	b.sees("#in-shadow", "1 line")
+	b.open(room + "/rollouts/v2/approve?wave=2")
+	b.sees("#left-out", "p03")
+	b.confirms("Approve wave 2 of v2?", "the lab agrees")
+	b.sees("#waves", "Wave 2 ahead · approved")
+	b.sees("#why", "Except:", "p03")
+}
+
+func TestControlRoomGetsTheDefaultWavesOfASmallFleetPastADeadCanary(t *testing.T) {
+	r, b := webLab(t, setup{fleet: twoPlants})
+	r.publish("v2", goodModel)
+	r.start("v2", "")
+	canary := decode[api.Explanation](r.run("rollout", "explain", "v2", "-o", "json")).Waves[0].On[0]
+	r.allowStall(canary)
+	r.kill(string(canary))
+	room := b.signIn(r.webLink())
+	b.open(room + "/rollouts/v2")
+	b.sees("#reason", "Waits for a person", "start it again with their lines under except")
+	b.look("dead-canary")
+	b.press("#cancel")
+	b.confirms("Cancel the rollout of v2?", "the canary is dead")
+	b.open(room + "/start/v2?" + url.Values{"file": {fmt.Sprintf("version: v2\nexcept: [%s]\n", canary)}}.Encode())
+	b.press("#go")
+	b.sees("#headline", "running")
+	again := decode[api.Explanation](r.run("rollout", "explain", "v2", "-o", "json"))
+	r.Verdicts.Allow("v2", again.Epoch)
+	b.sees("#why", "Except:", string(canary))
+	if again.Waves[0].On[0] == canary {
+		t.Errorf("the first wave is on %s again", canary)
+	}
 }

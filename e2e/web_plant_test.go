@@ -214,7 +214,7 @@ func TestControlRoomManagesReferencesAndShowsWhatAVersionMisses(t *testing.T) {
 	r.awaitRollout("v2", api.RolledBack, 1)
 	b.open(room + "/rollbacks/v2")
 	b.press("#missed")
-	b.sees("#gallery", "The version before it catches these", "m-D", "caught by v1")
+	b.sees("#gallery", "The version that it was compared with catches these", "m-D", "caught by v1")
 	b.look("plant-missed")
 	b.open(room + "/missed/v1")
 	b.sees("#gallery", "None is known")

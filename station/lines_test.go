@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 	"kestrel/station"
 )
@@ -285,4 +286,13 @@ func TestConnectionsThatAFirewallHasForgottenCostNoPart(t *testing.T) {
 	first.Wait()
 	forgotten.Store(true)
 	judge(t, line, 2)
+}
+
+func TestAStrangerThatIsUpAloneJudgesNoPartsOfAStationThatNamesNoLine(t *testing.T) {
+	own := named("p01/l01/n2")
+	own.describing = func() { panic(http.ErrAbortHandler) }
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	v, err := connect(t, patient, named("p01/l02/n1"), own).Judge(ctx, "A", oip.Bytes([]byte("x")))
+	knownissue.Expect(t, err != nil, "%s gave a verdict", v.Node)
 }

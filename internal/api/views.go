@@ -118,6 +118,8 @@ type RolloutStatus struct {
 	Waves         []WaveStatus  `json:"waves"`
 	Excused       []fleet.Scope `json:"excused,omitempty"`
 	Skipped       []fleet.Scope `json:"skipped,omitempty"`
+	// Except is what its file leaves out of every wave.
+	Except []fleet.Scope `json:"except,omitempty"`
 	// Epoch is the one at which it started.
 	Epoch   plan.Epoch `json:"epoch"`
 	Started time.Time  `json:"started"`
@@ -129,8 +131,10 @@ type WaveStatus struct {
 	On      []fleet.Scope `json:"on"`
 	Shadow  bool          `json:"shadow,omitempty"`
 	Approve bool          `json:"approve,omitempty"`
-	State   WaveState     `json:"state"`
-	Lines   int           `json:"lines"`
+	// Approved says that the approval which it needs has been given.
+	Approved bool      `json:"approved,omitempty"`
+	State    WaveState `json:"state"`
+	Lines    int       `json:"lines"`
 	// Running is how many of the wave's Required nodes have a fresh report that shows them running the candidate.
 	Required int `json:"required"`
 	Running  int `json:"running"`
@@ -273,6 +277,8 @@ type RollbackPreview struct {
 	// Serving counts the nodes whose latest report, however old, shows the version. Those in Silent and Unheard may have it too.
 	Serving   int        `json:"serving"`
 	Fallbacks []Fallback `json:"fallbacks,omitempty"`
+	// InShadow counts the lines among those that run it only in shadow, and so serve their fallback already.
+	InShadow int `json:"shadow_lines,omitempty"`
 	// Refused names the lines with a node that cannot swap, and Held covers those that would have no good version left.
 	// Both would stay on the version until the line gets another node or a good version, or may stop.
 	Refused []Obstacle    `json:"refused_lines,omitempty"`

@@ -43,6 +43,9 @@ func drawRollout(p *page, r api.RolloutStatus) {
 	if r.NeedsPerson != "" && !r.NeedsApproval {
 		p.line(wary.of("  waits for a person: %s", r.NeedsPerson))
 	}
+	if len(r.Except) > 0 {
+		p.line(faint.of("  except: %s", prose.List(r.Except, shownBlockers)))
+	}
 	if len(r.Skipped) > 0 {
 		p.line(faint.of("  skipped: %s", prose.List(r.Skipped, shownBlockers)))
 	}
@@ -65,7 +68,7 @@ func waveRow(number int, w api.WaveStatus) []span {
 	case api.WaveStopped:
 		mark = alarm.of("✘")
 	}
-	row := []span{mark, plain.of("%d", number), plain.of("%s", prose.List(w.On, 3)), faint.of("%s", words.WaveKind(w.Shadow, w.Approve))}
+	row := []span{mark, plain.of("%d", number), plain.of("%s", prose.List(w.On, 3)), faint.of("%s", words.WaveStanding(w))}
 	switch {
 	case w.Required > 0 && w.State != api.WaveAhead:
 		return append(row, mark.tone.of("%s", bar(int64(w.Running), int64(w.Required))), plain.of("%d/%d required nodes", w.Running, w.Required))

@@ -29,6 +29,7 @@ func (room *Room) funcs() template.FuncMap {
 		"order": words.Order, "nodeTone": words.NodeTone, "agent": words.Agent, "some": prose.List[fleet.Scope], "someLines": prose.List[fleet.LineID],
 		"defectsNeeded": words.DefectsNeeded, "minutes": words.Minutes, "parts": words.Parts, "reportLine": words.ReportLine, "evidenceTitle": words.EvidenceTitle,
 		"referenceScope": words.ReferenceScope, "referenceResult": words.ReferenceResult,
+		"waveStanding":  words.WaveStanding,
 		"qualityCaveat": func() string { return words.QualityCaveat },
 		"whole":         func(n float64) string { return Number(int64(math.Round(n))) },
 		"worse":         func(q api.Quality) bool { return q.Recall != nil && q.Recall.High < q.OldRecall.Low },

@@ -190,7 +190,9 @@ func (p *Palette) Picture(nodes []api.NodeStatus, cells int) Picture {
 
 // Choices is the versions that could be rolled back.
 type Choices struct {
-	Keys []Key
+	// RolledBack lists the withdrawn versions that some node serves all the same.
+	RolledBack []plan.Version
+	Keys       []Key
 	// Unsure says that some node has not been heard, and may serve any of them.
 	Unsure bool
 }
@@ -199,7 +201,7 @@ type Choices struct {
 // served, while some node has not been heard.
 func (p *Palette) Choices(nodes []api.NodeStatus, served []plan.Version) Choices {
 	unsure := slices.ContainsFunc(nodes, api.NodeStatus.NeverHeard)
-	counts := map[plan.Version]int{}
+	counts, lingering := map[plan.Version]int{}, map[plan.Version]bool{}
 	for v, key := range p.looks {
 		if key.Meaning == onTrial {
 			counts[v] = 0
@@ -211,7 +213,10 @@ func (p *Palette) Choices(nodes []api.NodeStatus, served []plan.Version) Choices
 		}
 	}
 	for _, n := range nodes {
-		if v := n.Version; v != "" && p.looks[v].Meaning != rolledBack {
+		switch v := n.Version; {
+		case p.looks[v].Meaning == rolledBack:
+			lingering[v] = true
+		case v != "":
 			counts[v]++
 		}
 	}
@@ -222,5 +227,5 @@ func (p *Palette) Choices(nodes []api.NodeStatus, served []plan.Version) Choices
 	slices.SortFunc(keys, func(a, b Key) int {
 		return cmp.Or(cmp.Compare(b.Meaning, a.Meaning), b.Nodes-a.Nodes, cmp.Compare(a.Name, b.Name))
 	})
-	return Choices{keys, unsure}
+	return Choices{slices.Sorted(maps.Keys(lingering)), keys, unsure}
 }

@@ -42,11 +42,13 @@ func (t *Tracker) rollouts(s *rollout.State, now time.Duration) []api.RolloutSta
 func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duration) api.RolloutStatus {
 	view := api.RolloutStatus{
 		Version: r.Version, State: r.Phase, Wave: max(1, r.Wave()), Reason: r.Why,
-		Excused: r.Excused, Skipped: r.Skipped, Epoch: r.Since, Started: r.Started, Ended: r.Ended,
+		Excused: r.Excused, Skipped: r.Skipped, Except: r.Spec.Except, Epoch: r.Since, Started: r.Started, Ended: r.Ended,
 	}
 	promoted := s.Promoted(r)
 	for i, w := range r.Spec.Waves {
-		view.Waves = append(view.Waves, api.WaveStatus{On: w.On, Shadow: w.Shadow, Approve: w.Approve, State: waveState(r, i+1, promoted)})
+		view.Waves = append(view.Waves, api.WaveStatus{
+			On: w.On, Shadow: w.Shadow, Approve: w.Approve, Approved: w.Approve && i < r.Approved, State: waveState(r, i+1, promoted),
+		})
 	}
 	if r.Phase == api.Done {
 		if failed := t.lag(s, r.Version, now).failed; len(failed) > 0 {

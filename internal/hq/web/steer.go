@@ -39,6 +39,14 @@ type steering struct {
 	Seen uint64
 }
 
+// LeftOut returns the plants and lines that the action does not touch, whatever its wave names.
+func (s *steering) LeftOut() []fleet.Scope {
+	if s.Scope != "" || s.Asks != "" {
+		return nil
+	}
+	return slices.Concat(s.Except, s.Skipped)
+}
+
 // action is what a person can do to a rollout.
 type action struct {
 	// describe fills in the words.
@@ -138,7 +146,7 @@ func describeWaiver(s *steering) error {
 
 func describeExcuse(s *steering) error {
 	s.describeScope("Excuse", "a plant, line or node")
-	s.Effect = fmt.Sprintf("No wave waits for these nodes any more, so no gate needs evidence from them. They still get %s, unless their plant has rolled it back.", s.Version)
+	s.Effect = fmt.Sprintf("No wave waits for these nodes any more, so no gate needs evidence from them. They still get %s once they can run it, unless their plant has rolled it back.", s.Version)
 	return nil
 }
 

@@ -57,6 +57,7 @@ const (
 	// These add a reply.
 	refusesAndAnswers
 	answersTwice
+	answersAgainLater
 )
 
 // loadFake does what its options say, and leaves its process id in the model's file.
@@ -90,8 +91,17 @@ func loadFake(order runner.Load) (runner.Infer, error) {
 // lasting is the fault that the fake has been left with, if any.
 var lasting float32
 
+// owesReply says that the fake will repeat its last verdict, once the next part has come.
+var owesReply bool
+
+const replyOfOne = "\x05\x00\x00\x00\x00\x00\x00\x80\x3f"
+
 func inferFake(input []byte) ([]float32, error) {
 	score := math.Float32frombits(binary.LittleEndian.Uint32(input))
+	if owesReply {
+		_, _ = syscall.Write(runner.Socket, []byte(replyOfOne))
+	}
+	owesReply = score == answersAgainLater
 	switch score {
 	case goesOnRefusing:
 		lasting = refuses
@@ -102,8 +112,7 @@ func inferFake(input []byte) ([]float32, error) {
 	case refusesAndAnswers:
 		_, _ = syscall.Write(runner.Socket, []byte("\x03\x00\x00\x00\x01no"))
 	case answersTwice:
-		const one = "\x05\x00\x00\x00\x00\x00\x00\x80\x3f"
-		_, _ = syscall.Write(runner.Socket, []byte(one+one))
+		_, _ = syscall.Write(runner.Socket, []byte(replyOfOne+replyOfOne))
 	case crashes:
 		os.Exit(7)
 	case sleeps:

@@ -36,6 +36,9 @@ func AddPlant(p *api.RollbackPreview, memory fence.Memory, node func(fleet.NodeI
 			p.Refused = append(p.Refused, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: fmt.Sprintf("%s %s", prose.Some(stuck), health.LineMinimum.Words())})
 			continue
 		}
+		if serving == 0 && candidate.Shadow && to != "" && to == newest(before.Good()) {
+			p.InShadow++
+		}
 		moves[to] = append(moves[to], fleet.Scope(line.ID))
 	}
 	for _, to := range slices.Sorted(maps.Keys(moves)) {

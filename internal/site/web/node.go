@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -20,6 +21,7 @@ type nodePage struct {
 	Name     string
 	Remedy   remedy
 	Isolated bool
+	Shown    time.Time
 }
 
 // remedy is advice, and the order that follows it if the plant has one.
@@ -78,7 +80,7 @@ func (p *pages) findNode(v *ui.Visit) (api.NodeStatus, error) {
 // node is not live, so that its button cannot become another under the visitor's hand.
 func (p *pages) node(v *ui.Visit) (ui.Page, error) {
 	n, err := p.findNode(v)
-	return ui.Page{Template: "node", Title: string(n.ID), Section: "Plant", Data: nodePage{n, path.Base(string(n.ID)), remedyFor(n), p.Status().Isolated}}, err
+	return ui.Page{Template: "node", Title: string(n.ID), Section: "Plant", Data: nodePage{n, path.Base(string(n.ID)), remedyFor(n), p.Status().Isolated, time.Now()}}, err
 }
 
 // resolve gives the order that the form names. The agent refuses one for which the node no longer waits.

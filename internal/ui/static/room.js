@@ -128,6 +128,7 @@ async function watchSession() {
   for (;;) {
     await sleep(PULSE_MS);
     await visible();
+    const watchdog = setTimeout(lost, LOST_MS);
     try {
       const response = await fetch("/pulse", { headers: { "Kestrel-Have": "-" }, signal: AbortSignal.timeout(GIVE_UP_MS) });
       // A reload would send a form again.
@@ -135,6 +136,8 @@ async function watchSession() {
       warn(response.ok ? "" : await response.text(), asOf);
     } catch {
       lost();
+    } finally {
+      clearTimeout(watchdog);
     }
   }
 }

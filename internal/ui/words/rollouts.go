@@ -41,6 +41,14 @@ func NextWave(r api.RolloutStatus) int {
 	return r.Wave + 1
 }
 
+// WaveStanding is WaveKind for a wave of a rollout that has started.
+func WaveStanding(w api.WaveStatus) string {
+	if w.Approved {
+		return strings.TrimPrefix(WaveKind(w.Shadow, false)+", approved", ", ")
+	}
+	return WaveKind(w.Shadow, w.Approve)
+}
+
 // WaveKind says how a wave differs from an ordinary one.
 func WaveKind(shadow, approve bool) string {
 	var kinds []string

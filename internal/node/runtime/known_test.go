@@ -1,0 +1,100 @@
+package runtime
+
+import (
+	"bytes"
+	"encoding/binary"
+	"image"
+	"image/color"
+	"image/jpeg"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"golang.org/x/image/bmp"
+
+	"kestrel/examples/onnx/graph"
+	"kestrel/internal/node/runtime/picture"
+	"kestrel/internal/node/runtime/supervisor"
+	"kestrel/internal/platform/knownissue"
+	"kestrel/oip"
+	"kestrel/runner"
+)
+
+func TestAFrameThatEndsInAnotherOfTheSameLengthIsRefused(t *testing.T) {
+	var part, before bytes.Buffer
+	_, _ = bmp.Encode(&part, plain(8, 8, color.White)), bmp.Encode(&before, plain(8, 8, color.Black))
+	in, cut := inputOf(t, grayInput+`, "resize": "bilinear"}`), part.Len()/2
+	if _, err := in.from(oip.Bytes(part.Bytes())); err != nil {
+		t.Fatal(err)
+	}
+	_, err := in.from(oip.Bytes(slices.Concat(part.Bytes()[:cut], before.Bytes()[cut:])))
+	knownissue.Expect(t, err != nil, "half of each frame was taken for a picture")
+}
+
+func TestTheDecoderGoRefusesLeftOverDataWithoutTheHelper(t *testing.T) {
+	t.Setenv("PATH", "")
+	if _, err := supervisor.Find(picture.HelperName); err == nil {
+		t.Skip("this machine has kestrel-jpeg installed")
+	}
+	var file bytes.Buffer
+	_ = jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, 16, 16)), nil)
+	in, end := inputOf(t, grayInput+`, "resize": true}`), file.Len()-2
+	if _, err := in.from(oip.Bytes(file.Bytes())); err != nil {
+		t.Fatal(err)
+	}
+	_, err := in.from(oip.Bytes(slices.Concat(file.Bytes()[:end], bytes.Repeat([]byte{0x55}, 100), file.Bytes()[end:])))
+	knownissue.Expect(t, err != nil, "100 bytes of left-over data were taken for padding")
+}
+
+// A resize in floats is linear. So a frame of half the contrast, which no step clips, shows what the full one must give.
+func TestDeepFramesAreResizedAsInFloatsAlsoAtSharpEdges(t *testing.T) {
+	const side, white = 24, 4095
+	in := inputOf(t, `"datatype": "FP32", "shape": [1, 1, 17, 17], "image": {"layout": "NCHW", "colors": "gray", "divide_by": 255, "bits": 12, "resize": "pillow-lanczos"}`)
+	resized := func(dark, bright uint16) []float32 {
+		noise, data := rand.New(rand.NewPCG(1, 1)), []byte(nil)
+		for range side * side {
+			data = binary.LittleEndian.AppendUint16(data, []uint16{dark, bright}[noise.IntN(2)])
+		}
+		input, err := in.from(oip.Tensor{Datatype: "UINT16", Shape: []int64{side, side}, Data: data})
+		if err != nil {
+			t.Fatal(err)
+		}
+		values, _ := runner.Floats(input)
+		return values
+	}
+	full, gap := resized(0, white-1), 0.0
+	for i, half := range resized(1024, 1024+white/2) {
+		gap = max(gap, math.Abs(float64(full[i]*white-min(max(2*(half*white-1024), 0), white))))
+	}
+	// Doubling the half doubles its rounding.
+	knownissue.Expect(t, gap <= 4, "a pixel is %.0f levels off", gap)
+}
+
+func TestPublishingRefusesACopyThatStallsOverOlderWeights(t *testing.T) {
+	g, dir := graph.Graph{External: true}, t.TempDir()
+	g.Input("x", "FP32", 1)
+	g.Weights("w", slices.Repeat([]float32{1}, 8), 8)
+	g.Output("y", "FP32", 1)
+	if err := g.Save(dir, `{"runtime": "onnx", "file": "model.onnx", "input": {"name": "x", `+oneNumber+`}, "output": {"name": "y", "reject_above": 0.5}}`); err != nil {
+		t.Fatal(err)
+	}
+	if err := Check(dir); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(filepath.Join(dir, graph.DataFile), floats(2, 2, 2, 2, 1, 1, 1, 1).Data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, Check(dir) != nil, "weights that are half new and half old pass")
+}
+
+func TestAnExtraReplyThatComesLateIsNoPartsVerdict(t *testing.T) {
+	m := load(t, fakeFolder(t, ""), node)
+	if got, err := m.Judge(t.Context(), "A", NewFrame(floats(answersAgainLater))); err != nil || !got.Reject {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	got, err := m.Judge(t.Context(), "B", NewFrame(floats(0)))
+	knownissue.Expect(t, err != nil || !got.Reject, "the next part got the score %v", got.Score)
+}
