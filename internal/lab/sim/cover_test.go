@@ -41,6 +41,14 @@ var coverScenarios = map[string]func(s *shop){
 			s.fail("%d nodes died, and the last is %s", len(s.killed), r.State)
 		}
 	},
+	"two nodes that reach only a third do not both rely on it": func(s *shop) {
+		s.open(2, 2, 2, 2)
+		s.line[0].firewalled, s.line[1].firewalled = true, true
+		s.start(s.publish(kills), "{on: [p2]}", "off")
+		if s.runFor(4 * time.Minute); len(s.killed) != 1 {
+			s.fail("%d nodes died", len(s.killed))
+		}
+	},
 	"a fallback that kills nodes leaves the line its minimum": func(s *shop) {
 		s.open(1, s.anySlots()...)
 		v := s.publish(kills)
