@@ -34,7 +34,7 @@ var lineMutants = []mutant{
 	{"a first load needs a mate that stays", "node/swap/turn.go", "settings.MinServing = min(1, line.Mates(n.id))", "settings.MinServing = 0"},
 	{"a mate out of reach stays on an agent's word", "node/swap/turn.go", "cover += c.relayed", "cover += 0"},
 	{"a dead mate holds up no rollback", "node/swap/turn.go", "case n.mayStop() || !r.leave && g.why == backward:", "case n.mayStop():"},
-	{"one node tries a fallback first", "node/swap/goal.go", "(g.why != backward || !self.OneSlot)", "g.why != backward"},
+	{"one node tries a fallback first", "node/swap/goal.go", "(g.why != backward || !n.oneSlot())", "g.why != backward"},
 	{"a serving node loads no fallback that has killed", "node/swap/goal.go", "if due && n.wouldRiskLine(g) {", "if false {"},
 	{"a first load holds up no rollback past its time", "node/swap/turn.go", " && (!n.rolledBack() || n.roundsLeft(g, c) >= 1)", ""},
 	{"a node steps aside from a withdrawn version", "node/swap/goal.go", "return request{leave: true, aside: true}", "return request{}"},

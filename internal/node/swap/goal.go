@@ -130,26 +130,24 @@ func (n *Node) wouldRiskLine(g goal) bool {
 
 // stuck reports whether the node cannot expect to load the goal beside its version.
 func (n *Node) stuck(g goal, held func(plan.Digest) bool) bool {
-	self, _ := n.fence().Node(n.id)
 	// A download to a disk that hangs reports no trouble.
 	hung := !held(g.Model.Digest) && n.diskHangs()
-	return hung || n.trouble(g, held) != "" || !self.OneSlot && (n.failed(g.Version) || n.deadly(g.Version))
+	return hung || n.trouble(g, held) != "" || !n.oneSlot() && (n.failed(g.Version) || n.deadly(g.Version))
 }
 
 // request returns what the node must ask its line for. due says that nothing else keeps the goal from being loaded.
 func (n *Node) request(g goal, due, stuck bool) request {
-	self, _ := n.fence().Node(n.id)
 	withdrawn := g.why == backward && n.onWithdrawn() && !n.isLoaded(g.Version)
 	// A one-slot node that falls back needs a mate that stays in any case.
-	first := !n.isLoading(g.Version) && !n.proven(g.Version) && (g.why != backward || !self.OneSlot)
+	first := !n.isLoading(g.Version) && !n.proven(g.Version) && (g.why != backward || !n.oneSlot())
 	switch {
 	case n.serving == "":
 		return request{}
 	case withdrawn && stuck:
 		return request{leave: true, stop: true}
 	case due && first:
-		return request{leave: self.OneSlot, first: g.Version}
-	case due && self.OneSlot:
+		return request{leave: n.oneSlot(), first: g.Version}
+	case due && n.oneSlot():
 		return request{leave: true}
 	case withdrawn:
 		return request{leave: true, aside: true}

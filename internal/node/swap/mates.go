@@ -63,6 +63,11 @@ func (n *Node) roster() fleet.Line {
 	return n.fence().Roster()
 }
 
+// oneSlot reports whether the newest plan gives the node one slot.
+func (n *Node) oneSlot() bool {
+	return slices.ContainsFunc(n.roster().Nodes, func(listed fleet.Node) bool { return listed.ID == n.id && listed.OneSlot })
+}
+
 // Stays reports whether the node's line can rely on it.
 func (n *Node) Stays() bool {
 	self, _ := n.fence().Node(n.id)

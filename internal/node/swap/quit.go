@@ -1,6 +1,7 @@
 package swap
 
 import (
+	"cmp"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -19,6 +20,8 @@ type quit struct {
 	// The node keeps to all of its line's limits until lenient, then to min_serving until desperate, and then needs only
 	// one mate. Without these steps, nodes that wait for a dead mate would all go at once.
 	lenient, desperate, deadline time.Duration
+	// saveBy ends the wait for the disk, once the node may go.
+	saveBy time.Duration
 }
 
 func (n *Node) beginQuit(now time.Duration) quit {
@@ -38,10 +41,17 @@ func (n *Node) ending() *quit {
 }
 
 func (n *Node) mayQuit() bool {
-	if n.quit.asked && (n.serving == "" || !n.before(n.quit.deadline) && !n.lineRuns()) {
-		n.quit.granted = true
+	q := &n.quit
+	if q.asked && (n.serving == "" || !n.before(q.deadline) && !n.lineRuns()) {
+		q.granted = true
 	}
-	return n.quit.granted
+	if !q.granted {
+		return false
+	}
+	// The strike of a load must leave the disk first, or an orderly stop would count as a death.
+	n.cancelLoad()
+	q.saveBy = cmp.Or(q.saveBy, n.now+diskPatience)
+	return n.saved.Seq >= n.changes || n.diskFailed || !n.before(q.saveBy)
 }
 
 func (n *Node) lineRuns() bool { return n.parts.judged && n.before(n.parts.last+quitPatience) }

@@ -127,3 +127,22 @@ func TestARetiredNodeThatWaitsStillRollsBack(t *testing.T) {
 	s.hearOrder(plan.OperatorRollback)
 	s.serves("v1")
 }
+
+func TestANodeThatIsStoppedInALoadIsNotTakenForKilled(t *testing.T) {
+	s := serving(t, oneSlot)
+	s.mate = &poll.Mate{ID: mate, Serving: true}
+	s.rollOut("v2")
+	s.loading("v2")
+	s.frozen = true
+	s.node.Quit(s.now)
+	if s.step(); s.orders.Quit {
+		t.Fatalf("it ends with the strikes %v on its disk", s.disk.Strikes)
+	}
+	if s.wait(diskPatience); !s.orders.Quit {
+		t.Error("a disk that hangs keeps it from ending")
+	}
+	s.frozen = false
+	if s.step(); len(s.disk.Strikes) > 0 {
+		t.Errorf("its disk has the strikes %v", s.disk.Strikes)
+	}
+}

@@ -322,3 +322,16 @@ func TestANodeWithNoModelFetchesOneThatItsPlantHas(t *testing.T) {
 		t.Errorf("it fetches %q", got)
 	}
 }
+
+func TestARefusedNodeThatIsGivenASecondSlotFallsBack(t *testing.T) {
+	s := promotedOnOneSlot(t, 1)
+	s.mate = &poll.Mate{}
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v2"}, line.Good[1:] })
+	s.confirm()
+	s.loading("")
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = []fleet.Node{{ID: self}, {ID: mate}} })
+	s.confirm()
+	s.serves("v2")
+	s.loads("v1")
+	s.serves("v1")
+}

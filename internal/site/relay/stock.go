@@ -8,7 +8,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
-	"kestrel/internal/plant/poll"
 )
 
 // stock is the state of the agent's model cache.
@@ -17,6 +16,8 @@ type stock struct {
 	fetch   health.Fetch
 	pulling bool
 	diskLow bool
+	// detour says that the download is not the most urgent one, and so may not use the link.
+	detour bool
 	// failingSince is since when no source has given a byte, or zero.
 	failingSince time.Duration
 	// wanted is as of these changes to the agent's memory.
@@ -98,21 +99,55 @@ func (a *Agent) TakeStock(held func(plan.Digest) bool) (fetch plan.Item, keep []
 	if !slices.Equal(holds, a.stock.holds) || a.stock.changes != a.changes || a.stock.wanted == nil {
 		a.stock.holds = holds
 		a.stock.wanted, a.stock.changes = a.wanted(), a.changes
-		a.stock.trees = nil
+		a.stock.trees, a.stock.detour = nil, false
 		a.news++
 		a.urgent++
 	}
 	for _, v := range a.stock.wanted {
-		if fetch.Version == "" && !slices.Contains(holds, v) {
-			fetch = plan.Item{Version: v, Model: models[v]}
-		}
 		keep = append(keep, models[v])
+	}
+	if v := a.nextFetch(); v != "" {
+		fetch = plan.Item{Version: v, Model: models[v]}
 	}
 	keep = append(keep, a.mayReturn()...)
 	if fetch.Version != a.stock.fetch.Version {
 		a.stock.fetch, a.stock.pulling = health.Fetch{Version: fetch.Version}, false
 	}
 	return fetch, keep
+}
+
+// nextFetch returns the most urgent version that is missing, or "". If that is a good one and cannot be had, as in a plant
+// that is cut off, the agent first copies what its nodes have, since a node on a new disk can get that only from an agent.
+func (a *Agent) nextFetch() plan.Version {
+	s := &a.stock
+	missing := slices.DeleteFunc(slices.Clone(s.wanted), func(v plan.Version) bool { return slices.Contains(s.holds, v) })
+	if len(missing) == 0 {
+		return ""
+	}
+	if s.detour = s.detour && s.fetch.Trouble == ""; s.detour {
+		return s.fetch.Version
+	}
+	if s.fetch.Version == missing[0] && s.fetch.Trouble == health.SourceFailing && a.isGood(missing[0]) {
+		if i := slices.IndexFunc(missing, a.nodeHolds); i > 0 {
+			s.detour = true
+			return missing[i]
+		}
+	}
+	return missing[0]
+}
+
+func (a *Agent) nodeHolds(v plan.Version) bool {
+	for _, n := range a.nodes {
+		if slices.Contains(n.said.Report.Holds, v) {
+			return true
+		}
+	}
+	return false
+}
+
+// isGood reports whether the version is good on some line of the plant.
+func (a *Agent) isGood(v plan.Version) bool {
+	return slices.ContainsFunc(a.lines(), func(f fence.Fence) bool { return f.IsGood(v) })
 }
 
 // noteCancelled remembers the versions that the last plan was rolling out and the new one lacks, until another comes.
@@ -164,86 +199,6 @@ func (a *Agent) Fetching(progress health.Fetch) {
 		a.news++
 	}
 	a.stock.fetch = progress
-}
-
-// Sources says where a download may come from, best first.
-type Sources struct {
-	// Agents are numbers, counting from 1, and Nodes are addresses.
-	Agents []int
-	Nodes  []string
-	HQ     bool
-}
-
-// Sources returns where to get the download. One copy should cross the link, so the agent uses whatever the plant
-// holds first, and leaves HQ to the other agent if that one is on the job or has the better claim.
-func (a *Agent) Sources(now time.Duration) Sources {
-	mine := a.stock.fetch
-	ahead := func(holds []plan.Version, f health.Fetch) bool {
-		return slices.Contains(holds, mine.Version) || f.Version == mine.Version && f.Have > mine.Have
-	}
-	if mine.Trouble != health.SourceFailing {
-		a.stock.failingSince = 0
-	} else if a.stock.failingSince == 0 {
-		a.stock.failingSince = now
-	}
-	s := Sources{HQ: true}
-	for _, number := range sortedKeys(a.peers) {
-		p := a.peers[number]
-		leads := a.yieldsTo(now, number)
-		if leads || p.alive(now) && ahead(p.said.Holds, p.said.Fetch) {
-			s.Agents = append(s.Agents, number)
-		}
-		s.HQ = s.HQ && !leads
-	}
-	for _, id := range sortedKeys(a.nodes) {
-		n := a.nodes[id]
-		if len(s.Nodes) < maxNodeSources && now-n.heard < 2*poll.MaxHold && ahead(n.said.Report.Holds, n.said.Report.Fetch) {
-			s.Nodes = append(s.Nodes, n.addr)
-		}
-	}
-	if s.HQ != a.stock.pulling {
-		a.stock.pulling = s.HQ
-		a.news++
-	}
-	return s
-}
-
-// maxNodeSources keeps a few dead nodes from standing between an agent and HQ for long.
-const maxNodeSources = 3
-
-// yieldsTo reports whether the other agent will bring the download into the plant.
-func (a *Agent) yieldsTo(now time.Duration, number int) bool {
-	p, mine := a.peers[number], a.stock.fetch
-	switch {
-	case !p.alive(now):
-		return false
-	case p.said.Boot == 0:
-		return true
-	case slices.Contains(p.said.Holds, mine.Version):
-		// If the two cannot exchange bytes although they hear each other, HQ is the way round. It stays open once it works,
-		// which ends the trouble. The other agent still comes first.
-		return !a.stock.pulling && (mine.Trouble != health.SourceFailing || a.canWait(now))
-	case p.said.Fetch.Trouble != "" || !p.said.Connected && !p.said.Pulling:
-		return false
-	case p.said.Fetch.Version == "" && p.said.Epoch >= a.memory.Epoch():
-		// It has all that it wants, since it keeps another fallback.
-		return false
-	case now-p.moved >= peerStall && (mine.Trouble != "" || a.stock.pulling):
-		// An agent whose disk hangs reports no trouble.
-		return false
-	case mine.Trouble != "":
-		return true
-	case p.said.Pulling != a.stock.pulling:
-		return p.said.Pulling
-	}
-	return number < a.number
-}
-
-// canWait reports whether the download should sit out the other agent's trouble, which is mostly a disk that stalls for
-// a moment. A good version does not, since a rollback may be waiting for it.
-func (a *Agent) canWait(now time.Duration) bool {
-	needed := slices.ContainsFunc(a.lines(), func(f fence.Fence) bool { return f.IsGood(a.stock.fetch.Version) })
-	return !needed && now-a.stock.failingSince < peerStall
 }
 
 // Fetch returns the download in progress.

@@ -137,3 +137,26 @@ func TestAgentsThatDoNotHearEachOtherFetchAModelOnce(t *testing.T) {
 	}
 	knownissue.Expect(t, pulling == 1, "%d agents fetch it from HQ", pulling)
 }
+
+func TestAnAgentThatCannotGetTheNewestVersionCopiesTheOneThatItsNodesHave(t *testing.T) {
+	const node = "p01/l01/n1"
+	a := New(0, 1, 1, 1, Memory{})
+	line := plan.Line{Good: []plan.Release{{Version: "v2", Since: 2}, {Version: "v1", Since: 1}}}
+	a.Take(0, &plan.Plan{Epoch: 2, Models: map[plan.Version]plan.Model{"v1": {Digest: plan.Digest{1}}, "v2": {Digest: plan.Digest{2}}}, Lines: []plan.Line{line}}, &plan.Signed{})
+	var p poll.Poll
+	p.Report = health.Node{ID: node, Boot: 1, Serving: "v1", Holds: []plan.Version{"v1"}}
+	a.Hear(0, p)
+	var has plan.Digest
+	fetches := func(want plan.Version, fromHQ bool) {
+		t.Helper()
+		if got, _ := a.TakeStock(func(d plan.Digest) bool { return d == has }); got.Version != want || a.Sources(0).HQ != fromHQ {
+			t.Fatalf("the agent fetches %q from %+v, want %q", got.Version, a.Sources(0), want)
+		}
+	}
+	fetches("v2", true)
+	a.Fetching(health.Fetch{Version: "v2", Trouble: health.SourceFailing})
+	fetches("v1", false)
+	fetches("v1", false)
+	has = plan.Digest{1}
+	fetches("v2", true)
+}

@@ -1,0 +1,89 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+// Sources says where a download may come from, best first.
+type Sources struct {
+	// Agents are numbers, counting from 1, and Nodes are addresses.
+	Agents []int
+	Nodes  []string
+	HQ     bool
+}
+
+// Sources returns where to get the download. One copy should cross the link, so the agent uses whatever the plant
+// holds first, and leaves HQ to the other agent if that one is on the job or has the better claim.
+func (a *Agent) Sources(now time.Duration) Sources {
+	mine := a.stock.fetch
+	ahead := func(holds []plan.Version, f health.Fetch) bool {
+		return slices.Contains(holds, mine.Version) || f.Version == mine.Version && f.Have > mine.Have
+	}
+	if mine.Trouble != health.SourceFailing {
+		a.stock.failingSince = 0
+	} else if a.stock.failingSince == 0 {
+		a.stock.failingSince = now
+	}
+	s := Sources{HQ: !a.stock.detour}
+	for _, number := range sortedKeys(a.peers) {
+		p := a.peers[number]
+		leads := a.yieldsTo(now, number)
+		if leads || p.alive(now) && ahead(p.said.Holds, p.said.Fetch) {
+			s.Agents = append(s.Agents, number)
+		}
+		s.HQ = s.HQ && !leads
+	}
+	for _, id := range sortedKeys(a.nodes) {
+		n := a.nodes[id]
+		if len(s.Nodes) < maxNodeSources && now-n.heard < 2*poll.MaxHold && ahead(n.said.Report.Holds, n.said.Report.Fetch) {
+			s.Nodes = append(s.Nodes, n.addr)
+		}
+	}
+	if s.HQ != a.stock.pulling {
+		a.stock.pulling = s.HQ
+		a.news++
+	}
+	return s
+}
+
+// maxNodeSources keeps a few dead nodes from standing between an agent and HQ for long.
+const maxNodeSources = 3
+
+// yieldsTo reports whether the other agent will bring the download into the plant.
+func (a *Agent) yieldsTo(now time.Duration, number int) bool {
+	p, mine := a.peers[number], a.stock.fetch
+	switch {
+	case !p.alive(now):
+		return false
+	case p.said.Boot == 0:
+		return true
+	case slices.Contains(p.said.Holds, mine.Version):
+		// If the two cannot exchange bytes although they hear each other, HQ is the way round. It stays open once it works,
+		// which ends the trouble. The other agent still comes first.
+		return !a.stock.pulling && (mine.Trouble != health.SourceFailing || a.canWait(now))
+	case p.said.Fetch.Trouble != "" || !p.said.Connected && !p.said.Pulling:
+		return false
+	case p.said.Fetch.Version == "" && p.said.Epoch >= a.memory.Epoch():
+		// It has all that it wants, since it keeps another fallback.
+		return false
+	case now-p.moved >= peerStall && (mine.Trouble != "" || a.stock.pulling):
+		// An agent whose disk hangs reports no trouble.
+		return false
+	case mine.Trouble != "":
+		return true
+	case p.said.Pulling != a.stock.pulling:
+		return p.said.Pulling
+	}
+	return number < a.number
+}
+
+// canWait reports whether the download should sit out the other agent's trouble, which is mostly a disk that stalls for
+// a moment. A good version does not, since a rollback may be waiting for it.
+func (a *Agent) canWait(now time.Duration) bool {
+	return !a.isGood(a.stock.fetch.Version) && now-a.stock.failingSince < peerStall
+}

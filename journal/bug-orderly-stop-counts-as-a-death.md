@@ -1,0 +1,11 @@
+# Two orderly restarts in a load looked like a version that kills nodes
+
+**Found by.** A tester of the core, a model that had written none of the code, as a lead. We have shown it on the rules, and not on processes.
+
+**Cause.** A node that was out of service ended at once, before the disk had lost the strike of the cancelled load.
+
+**Fix.** It waits for that write, 3 s at most.
+
+**Test.** `TestANodeThatIsStoppedInALoadIsNotTakenForKilled` failed first.
+
+**Cost.** One sync before the process ends.
