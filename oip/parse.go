@@ -94,7 +94,7 @@ func checkImages(images []Tensor) error {
 // character, which would give two parts one id.
 func checkPart(id string) error {
 	switch {
-	case strings.TrimFunc(id, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }) == "":
+	case strings.TrimFunc(id, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) || r == '\ufeff' }) == "":
 		return badInput("id is empty: it must be the part's id, by which labels and traces find the verdict")
 	case len(id) > MaxPartID:
 		return badInput("id has %d bytes, and the limit is %d", len(id), MaxPartID)

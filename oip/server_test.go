@@ -128,6 +128,7 @@ func TestBadRequestsAreRefusedWithTheirCause(t *testing.T) {
 		{"", "", "not an inference request"},
 		{good + "}", "", "not an inference request"},
 		{strings.Replace(good, `"A-1"`, `""`, 1), "", "id is empty"},
+		{strings.Replace(good, "A-1", `\ufeff`, 1), "", "id is empty"},
 		{strings.Replace(good, `"A-1"`, `7`, 1), "", "id cannot be a JSON number"},
 		{strings.Replace(good, "A-1", strings.Repeat("x", oip.MaxPartID+1), 1), "", "the limit is 1024"},
 		{strings.Replace(good, "A-1", `\u001d \r`, 1), "", "id is empty"},

@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/spreadsheet"
 )
 
 // Stage says whether a version's counts reached HQ while a rollout of it was running.
@@ -75,7 +76,7 @@ func WriteQualityCSV(w io.Writer, rows []Quality) error {
 	share := func(n float64) string { return strconv.FormatFloat(n, 'f', 6, 64) }
 	for _, r := range rows {
 		cells := []string{
-			string(r.Version), string(r.Stage), r.From.Format(time.RFC3339), r.To.Format(time.RFC3339), string(r.Scope), r.Class,
+			string(r.Version), string(r.Stage), r.From.Format(time.RFC3339), r.To.Format(time.RFC3339), string(r.Scope), spreadsheet.Disarm(r.Class),
 			count(float64(r.Parts)), count(float64(r.Labels)), count(r.Defects), count(r.Lost), count(r.Gained),
 		}
 		for _, rate := range []*gate.Interval{r.Recall, r.OldRecall, r.AuditedRecall, r.FalseRejects, r.OldFalseRejects} {

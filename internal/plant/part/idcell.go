@@ -9,10 +9,9 @@ import (
 	"sync"
 	"unicode"
 	"unicode/utf8"
-)
 
-// formulaStarts are the characters with which a spreadsheet's formula can begin.
-const formulaStarts = "=+-@"
+	"kestrel/internal/platform/spreadsheet"
+)
 
 // escapes matches the spellings that IDCell uses. Letters such as \n are not among them, since real ids have backslashes.
 var escapes = sync.OnceValue(func() *regexp.Regexp {
@@ -20,7 +19,6 @@ var escapes = sync.OnceValue(func() *regexp.Regexp {
 })
 
 // IDCell returns an id in a form that neither a terminal nor a spreadsheet obeys, and that CellID reads back.
-// A spreadsheet may also split cells at semicolons, so a formula is disarmed after those too.
 func IDCell(id string) string {
 	if strings.Contains(id, `\`) {
 		id = escapes().ReplaceAllString(id, `\x5c$1`)
@@ -28,22 +26,12 @@ func IDCell(id string) string {
 	if strings.ContainsFunc(id, func(r rune) bool { return r < ' ' || r > '~' }) {
 		id = spellOut(id)
 	}
-	return eachPiece(id, func(piece string) string {
-		if isFormula(piece) {
-			return "'" + piece
-		}
-		return piece
-	})
+	return spreadsheet.Disarm(id)
 }
 
 // CellID undoes IDCell.
 func CellID(cell string) string {
-	id := eachPiece(cell, func(piece string) string {
-		if isFormula(piece) {
-			return strings.TrimPrefix(piece, "'")
-		}
-		return piece
-	})
+	id := spreadsheet.Restore(cell)
 	if !strings.Contains(id, `\`) {
 		return id
 	}
@@ -73,21 +61,4 @@ func spellOut(id string) string {
 		}
 	}
 	return out.String()
-}
-
-func eachPiece(cell string, change func(string) string) string {
-	if !strings.Contains(cell, ";") {
-		return change(cell)
-	}
-	pieces := strings.Split(cell, ";")
-	for i, piece := range pieces {
-		pieces[i] = change(piece)
-	}
-	return strings.Join(pieces, ";")
-}
-
-// isFormula looks past apostrophes, so that an id which begins with one of its own gets another and keeps it.
-func isFormula(piece string) bool {
-	start := strings.TrimLeftFunc(piece, func(r rune) bool { return r == '"' || r == '\'' || unicode.IsSpace(r) })
-	return start != "" && strings.IndexByte(formulaStarts, start[0]) >= 0
 }
