@@ -11,3 +11,5 @@
 **Test.** `TestAnAgentThatHasHeardNoNodeGetsNoPlanFromARestoredHQ` and `TestAnAgentIsAloneUntilItHasCaughtUpWithANode`.
 
 **Cost.** A new agent in a plant whose nodes are all off has no plan until one starts. If the first node to start is on an empty disk too, the bug remains: nothing tells it from a plant that is rebuilt. An agent of release 2 never says that it is alone.
+
+**Second look.** A model that tested this fix on real processes showed the remainder: one stale node that starts with the agent is enough. **That is open** (`TestOneNodeOnAnOldDiskDoesNotVouchForThePlantsPlan`). Waiting for a majority of nodes would only move the corner, and waiting for all would let a dead node keep a plant from its plans. Not tried yet: a node whose plan is not among the marks of a leapt one shows its own for a merge before it takes that.

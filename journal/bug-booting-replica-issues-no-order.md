@@ -13,3 +13,5 @@
 **Cost.** Each refused plain rollback costs an epoch and a line of history. Before, it did so only if a replica was silent or had restarted since the version was published.
 
 **What was tried or weighed, and dropped.** Keeping the word, and only letting a booting replica issue, was rejected on reading the simulation: it delivers a late copy to a replica that has lost the refusal, and that order would have withdrawn the version after exit 1.
+
+**Second look.** A model that tested this fix on real processes found that the fix had caused a bug: a revoked token suspended a version through a booting replica, although another within reach knew of the revocation. Such a replica now asks its peers first, which takes up to a second if one is silent (`TestAReplicaThatWaitsToBootAsksItsPeersBeforeItIssuesAnOrder`).

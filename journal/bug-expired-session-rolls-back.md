@@ -13,3 +13,5 @@
 **Cost.** For four and a half days after it has expired, an operator's session can still cause a recorded refusal. Ending it with `token revoke` stops that.
 
 **What was tried or weighed, and dropped.** Testing the expiry when the order is decided would lift a true order after a long outage.
+
+**Second look.** A model that tested this fix on real processes found that the fix had caused a bug: an expired session could have a refusal recorded for any text as the version. The veto had replaced the 400 before that was looked at. The same test now covers it.

@@ -13,3 +13,5 @@
 **Cost.** With a majority of disks full there is no leader, so status is stale and candidates fall back after `health_max_age`. `model delete` cannot make room then.
 
 **What was tried or weighed, and dropped.** Treating a full disk as a stalled one, by retrying the batch, would keep the leader. It needs the header put back by hand, is wrong if the write failed after bbolt had switched roots, needs its own retry in the snapshot and the boot, and still ends at the limit of the backlog. Booting again is one path for all of those.
+
+**Second look.** A model that tested this fix on real processes found that the fix had caused a bug: a pass of the gate that no disk had taken stayed in memory, and was committed when there was room again, on old health. The replica now reads its disk again, as after a crash (`TestAnEntryThatNoDiskTookIsNotCommittedWhenThereIsRoomAgain`).

@@ -13,3 +13,5 @@
 **Cost.** A plant without a way to the leader needs two round trips for each exchange.
 
 **What was tried or weighed, and dropped.** If followers always relayed, an agent would stay with the first that answered after a failover, and HQ's own traffic would double for good.
+
+**Second look.** A model that tested this fix on real processes found that no machine could enrol in that state either. A follower now enrols machines and ratifies spares itself, since Raft forwards its entries (`TestAFollowerEnrolsAMachine`).

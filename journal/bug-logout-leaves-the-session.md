@@ -11,3 +11,5 @@
 **Test.** `TestSigningOutEndsThatSignOnAndNoOther`.
 
 **Cost.** `logout` needs a majority at HQ to exit 0.
+
+**Second look.** A model that tested this fix on real processes found that the fix had caused a worse bug: a follower that had missed the logout issued an order, the leader answered 401, and the order was then decided as a withdrawal. An order now names its session, which the leader checks, and the 401 is recorded as a refusal, for followers of release 2 (`TestTheOrderOfASessionThatWasSignedOutMeanwhileIsLifted`). The lesson: each new way to end a credential must also reach the decision on orders.

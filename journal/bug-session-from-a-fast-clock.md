@@ -6,8 +6,10 @@
 
 **Cause.** Only the expiry was tested.
 
-**Fix.** `pki.SessionInDate`, which cookies and sign-ons now share, also refuses a session with over 13 hours left.
+**Fix.** `pki.SessionInDate`, which cookies and sign-ons now share, also refuses a session with more than its life left, and some skew.
 
 **Test.** `TestASessionFromAClockThatWasAheadIsRefused`.
 
-**Cost.** A replica whose clock is over an hour behind refuses a new session for a while. Such a session still works in the 13 hours before its wrong date, unless it is ended.
+**Cost.** Such a session still works shortly before its wrong date, unless it is ended: a cookie for 13 hours, and a sign-on for 60.
+
+**Second look.** The first fix allowed an hour of skew everywhere. A model that tested this fix on real processes showed that a leader two hours behind then refused every new sign-on, also for rollbacks, while the manual allows two days. A sign-on travels between replicas, and now gets those two days. A cookie stays with its machine, and keeps the hour.

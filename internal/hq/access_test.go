@@ -70,8 +70,9 @@ func TestARollbackWithASessionThatIsOutOfDateHereIsLiftedEverywhere(t *testing.T
 		t.Errorf("the plan has the refusals %v and the withdrawals %v", a.plan.Refusals, a.plan.Withdrawn)
 	}
 
-	// No clock can take this one, so it may write nothing.
+	// No replica has an order for these, so they may write nothing.
 	before := len(c.history())
+	c.wantRefusal(second(late.Rollback(t.Context(), "never-published", "", api.Options{})), http.StatusUnauthorized, "sign-on has ended")
 	old := c.client(c.session("bob@example.com", time.Now().Add(-30*24*time.Hour)))
 	c.wantRefusal(second(old.Rollback(t.Context(), "v2", "", api.Options{})), http.StatusUnauthorized, "sign-on has ended")
 	if after := c.history(); len(after) != before {
@@ -82,6 +83,8 @@ func TestARollbackWithASessionThatIsOutOfDateHereIsLiftedEverywhere(t *testing.T
 func TestASessionFromAClockThatWasAheadIsRefused(t *testing.T) {
 	c := newCluster(t)
 	must(c.client(c.session("ann@example.com", time.Now().Add(12*time.Hour))).Tokens(t.Context()))
+	// Replicas' clocks may differ by two days.
+	must(c.client(c.session("ann@example.com", time.Now().Add(59*time.Hour))).Tokens(t.Context()))
 	c.wantLockedOut(c.session("ann@example.com", time.Now().Add(30*24*time.Hour)))
 }
 
@@ -200,4 +203,40 @@ func TestSigningOutEndsThatSignOnAndNoOther(t *testing.T) {
 	}
 	c.wantLockedOut(laptop)
 	must(c.client(desk).Tokens(t.Context()))
+}
+
+func TestTheOrderOfASessionThatWasSignedOutMeanwhileIsLifted(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	ann := c.session("ann@example.com", time.Now().Add(time.Hour))
+	leader, behind, other := c.leader()
+	c.reboot(behind)
+	c.stop(behind)
+	must(0, c.client(ann).SignOut(ctx))
+	c.stop(leader, other)
+	c.start(behind)
+	if _, err := c.client(ann, behind).Rollback(ctx, "v2", "", api.Options{}); !errors.Is(err, hqclient.ErrOutcomeUnknown) {
+		t.Fatalf("rollback: %v", err)
+	}
+	c.start(leader, other)
+	c.leader()
+	c.awaitHistory("v2, which a replica had suspended: it returns to service")
+}
+
+func TestAReplicaThatWaitsToBootAsksItsPeersBeforeItIssuesAnOrder(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	token, _, err := c.admin.CreateToken(ctx, "leaver", plan.Operator, "", api.Options{})
+	must(0, err)
+	c.reboot(1)
+	c.stop(1)
+	must(c.admin.RevokeToken(ctx, "leaver", api.Options{}))
+	c.await("hq/2 to know", func() bool {
+		return must(loadEndings(filepath.Join(c.identity(2), endedFile))).known.Load().Tokens != nil
+	})
+	c.stop(2, 3)
+	c.start(1, 2)
+	c.await("hq/2 to answer", func() bool { return second(c.client(c.token, 2).Status(ctx, "*")) == nil })
+	_, err = c.client(token, 1).Rollback(ctx, "v2", "", api.Options{})
+	if orders := c.agent("p01").orders(1); len(orders) > 0 {
+		t.Errorf("the rollback gave %v, and the orders %+v", err, orders)
+	}
 }

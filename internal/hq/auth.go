@@ -29,14 +29,14 @@ func errBadToken() error {
 	return rpc.Errorf(http.StatusUnauthorized, "the token is missing, unknown or revoked")
 }
 
-// authorize returns the name of the request's token, if it has the role or a higher one. A session that lacks nothing but
-// its date gives its name with signon.ErrOutOfDate.
+// authorize returns the name of the request's token, if it has the role or a higher one. A session that another
+// replica may take gives its name with signon.ErrEndedHere.
 func (s *server) authorize(state *rollout.State, r *http.Request, need plan.Role) (string, error) {
 	token, err := s.authenticate(state, r)
 	switch {
 	case allows(token.Role, need):
 		return token.Name, err
-	case errors.Is(err, signon.ErrOutOfDate):
+	case errors.Is(err, signon.ErrEndedHere):
 		return "", signon.ErrEnded
 	case err != nil:
 		return "", err
@@ -53,27 +53,35 @@ func (s *server) authenticate(state *rollout.State, r *http.Request) (plan.Token
 		return e != nil && e.Action == api.ActionRevokeToken && e.By == name && r.Method == http.MethodDelete && r.PathValue("name") == name
 	}
 	bearer := pki.BearerToken(r.Header)
-	ended := s.endings.known.Load()
 	if signon.IsSession(bearer) {
 		person, err := s.signOn.Open(bearer)
-		for _, name := range []string{person.Name, person.Claimed} {
-			if (state.SessionEnded(name, person.Epoch) || ended.EndsSession(name, person.Epoch)) && !revokesItself(person.Name) {
-				return plan.Token{}, signon.ErrEnded
-			}
-		}
-		if person.Name != "" && s.SignOuts().Has(signOnOf(person)) && r.Pattern != routeSignOut {
+		token := plan.Token{Name: person.Name, Role: person.Role}
+		switch {
+		case person.Name == "" || revokesItself(person.Name):
+		case state.SessionEnded(person.Name, person.Epoch):
 			return plan.Token{}, signon.ErrEnded
+		case s.sessionEnded(state, person):
+			// A replica of release 2 knows of no such end, and its order would not name the session.
+			err = signon.ErrEndedHere
 		}
-		return plan.Token{Name: person.Name, Role: person.Role}, err
+		return token, err
 	}
 	hash := pki.HashToken(bearer)
-	if token, ok := state.Authenticate(hash); ok && !ended.Ends(state, token.Name) {
+	if token, ok := state.Authenticate(hash); ok && !s.endings.known.Load().Ends(state, token.Name) {
 		return token.Token, nil
 	}
 	if token := state.Tokens[r.PathValue("name")]; token.Hash == hash && revokesItself(token.Name) {
 		return token.Token, nil
 	}
 	return plan.Token{}, errBadToken()
+}
+
+// sessionEnded reports whether somebody has ended the session, by either of its names or by signing out.
+func (s *server) sessionEnded(state *rollout.State, p signon.Person) bool {
+	ended := func(name string) bool {
+		return state.SessionEnded(name, p.Epoch) || s.endings.known.Load().EndsSession(name, p.Epoch)
+	}
+	return ended(p.Name) || ended(p.Claimed) || !p.Expires.IsZero() && s.SignOuts().Has(signOnOf(p))
 }
 
 // roleOf returns the role of an admitted request.

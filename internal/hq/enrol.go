@@ -24,8 +24,14 @@ type waiting struct {
 	done chan error
 }
 
+// knowsLeader reports whether this replica can commit. A follower enrols machines too, which may have no way to the leader.
+func (s *server) knowsLeader() bool {
+	leadership, _ := s.log.Leader()
+	return leadership.Leader != 0
+}
+
 func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment) (pki.Grant, error) {
-	if t, _ := s.leading(); t == nil {
+	if !s.knowsLeader() {
 		return pki.Grant{}, errNotLeader
 	}
 	if s.machine.state().Drill() {
@@ -81,7 +87,7 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 
 // serveRatify settles a spare that an agent has admitted. An agent is trusted with its own plant's nodes, and no others.
 func (s *server) serveRatify(ctx context.Context, from pki.Name, in rpc.Spare) (struct{}, error) {
-	if t, _ := s.leading(); t == nil {
+	if !s.knowsLeader() {
 		return struct{}{}, errNotLeader
 	}
 	claim, err := s.authority.Examine(pki.Application{Request: in.Request})

@@ -197,3 +197,12 @@ func TestAMachineThatEnrolledSinceTheBackupCanBeRevoked(t *testing.T) {
 		end()
 	}
 }
+
+func TestAFollowerEnrolsAMachine(t *testing.T) {
+	c, name := newFleet(t), pki.NodeName("p01/l01/n1")
+	_, follower, _ := c.leader()
+	e := rpc.Enrolment{Application: must(pki.Apply(must(pki.OwnKey(t.TempDir(), name)), name, nil)), Token: c.joinToken()}
+	if _, err := rpc.Call[pki.Grant](t.Context(), c.agent("p01").http, c.addrs[follower-1], rpc.PathEnrol, e); err != nil {
+		t.Error(err)
+	}
+}

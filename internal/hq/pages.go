@@ -47,9 +47,6 @@ func (s *server) SignOuts() ui.SignOuts {
 	return s.endings.known.Load().SignOuts.WithAll(s.machine.current.Load().signOuts)
 }
 
-// routeSignOut is the call of kestrel logout.
-const routeSignOut = "DELETE /v1/session"
-
 // signOnOf names a sign-on among the browsers' sessions.
 func signOnOf(p signon.Person) ui.Session {
 	return ui.Session{Name: "the sign-on of " + p.Name, Expires: p.Expires.UnixNano()}
@@ -62,7 +59,7 @@ func (s *server) SignOut(ctx context.Context, session ui.Session) error {
 
 // pageCalls adds the calls that the control room needs beyond the command line's.
 func (r rest) pageCalls() {
-	answer(r, r.operation("sign-out", routeSignOut, viewing, "End the sign-on that makes this call"),
+	answer(r, r.operation("sign-out", "DELETE /v1/session", viewing, "End the sign-on that makes this call"),
 		func(ctx context.Context, _ *struct{}) (struct{}, error) {
 			person, _ := r.signOn.Open(pki.BearerToken(callerOf(ctx).request.Header))
 			if person.Name == "" {

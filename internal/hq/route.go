@@ -58,7 +58,7 @@ type caller struct {
 	stream io.Reader
 	// anticipate, if set, takes a rollback in the place of the log.
 	anticipate func(rollout.Request)
-	// refusal is the answer to a rollback whose session is out of date by this clock. Another replica may have taken
+	// refusal is the answer to a rollback whose session has ended here. Another replica may have taken
 	// it for valid, so the refusal must be recorded.
 	refusal error
 }
@@ -212,7 +212,7 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, a access, c calle
 	}
 	var err error
 	c.name, err = s.identify(r, a.role, c.stale)
-	if a.suspends && errors.Is(err, signon.ErrOutOfDate) {
+	if a.suspends && errors.Is(err, signon.ErrEndedHere) {
 		c.refusal, err = err, nil
 	}
 	if err != nil {

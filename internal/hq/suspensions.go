@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/signon"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -124,22 +125,28 @@ func (s *suspensions) save(state *rollout.State) error {
 // so that nothing is anticipated which the leader would refuse unread.
 func (s *server) anticipate(r *http.Request, body []byte, handler http.HandlerFunc) (order *plan.Order) {
 	const longest = 8 * plan.MaxReason // no plain rollback is long
-	now := s.machine.current.Load()
-	name, err := s.authorize(now.State, r, rollingBack.role)
-	if err != nil || now.Drill() || len(body) > longest {
+	// A replica that waits to boot may have missed any number of revocations.
+	name, err := s.identify(r, rollingBack.role, s.log.Status().Booting)
+	if err != nil || s.machine.state().Drill() || len(body) > longest {
 		return nil
 	}
-	c := caller{name: name, anticipate: func(req rollout.Request) { order = s.issue(req) }}
+	person, _ := s.signOn.Open(pki.BearerToken(r.Header))
+	c := caller{name: name, anticipate: func(req rollout.Request) { order = s.issue(req, person) }}
 	c.enter(&reply{header: http.Header{}}, withBody(r.Context(), r, body), handler)
 	return order
 }
 
-func (s *server) issue(req rollout.Request) *plan.Order {
+// issue takes the zero Person for a token.
+func (s *server) issue(req rollout.Request, person signon.Person) *plan.Order {
+	sign := func(d plan.Decision) (plan.Order, error) {
+		d.Claimed, d.SessionEnds = person.Claimed, person.Expires
+		return s.identity.SignOrder(d)
+	}
 	s.suspensions.mu.Lock()
 	defer s.suspensions.mu.Unlock()
 	now := s.machine.current.Load()
 	req.Time = time.Now()
-	order, err := s.suspensions.rules.Issue(now.State, req, now.answerTo(req.ID) != nil, s.identity.SignOrder)
+	order, err := s.suspensions.rules.Issue(now.State, req, now.answerTo(req.ID) != nil, sign)
 	if err != nil {
 		slog.Error("cannot sign a stop order", "error", err)
 	}
@@ -241,6 +248,9 @@ func (s *server) settle(ctx context.Context, o plan.Order) {
 	if first := now.answerTo(o.Request); first != nil {
 		refusal = cmp.Or(first.Refusal, "its request id was used for another request")
 	}
+	if s.sessionEnded(now.State, signon.Person{Name: o.By, Claimed: o.Claimed, Epoch: o.Epoch, Expires: o.SessionEnds}) {
+		refusal = "the session has been ended"
+	}
 	req, due := now.Settle(o.Decision, refusal)
 	if !due {
 		return
@@ -257,7 +267,6 @@ func (s *server) rollBack(ctx context.Context, p proposal, v plan.Version) (api.
 	if refusal == nil || statusOf(refusal) >= http.StatusInternalServerError {
 		return result, refusal
 	}
-	refusal = cmp.Or(p.veto, refusal)
 	// Input that is bad here is bad at every replica, so only these two refusals can have an order.
 	if status := statusOf(refusal); p.Plain() && (status == http.StatusConflict || status == http.StatusUnauthorized) {
 		// The id makes one entry of all the copies of the request.
@@ -267,5 +276,5 @@ func (s *server) rollBack(ctx context.Context, p proposal, v plan.Version) (api.
 			return result, err
 		}
 	}
-	return result, refusal
+	return result, cmp.Or(p.veto, refusal)
 }

@@ -26,15 +26,11 @@ func sessionKey(private crypto.Signer) [32]byte {
 	return [32]byte(key)
 }
 
-const (
-	// SessionLife outlasts a shift. It is also how long a person keeps a role after leaving its group.
-	SessionLife = 12 * time.Hour
-	// sessionSkew is how far a clock may be behind that of the machine at which a session began.
-	sessionSkew = time.Hour
-)
+// SessionLife outlasts a shift. It is also how long a person keeps a role after leaving its group.
+const SessionLife = 12 * time.Hour
 
-// SessionInDate reports whether a session that ends at the given time may be used now. One with more than its life left
-// began on a clock that was ahead.
-func SessionInDate(expires, now time.Time) bool {
-	return now.Before(expires) && expires.Sub(now) <= SessionLife+sessionSkew
+// SessionInDate reports whether a session that ends at the given time may be used now. One with more left than its life
+// and the skew began on a clock that was ahead.
+func SessionInDate(expires, now time.Time, skew time.Duration) bool {
+	return now.Before(expires) && expires.Sub(now) <= SessionLife+skew
 }

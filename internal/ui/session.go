@@ -13,6 +13,9 @@ import (
 	"kestrel/internal/pki"
 )
 
+// clockStep is how far a machine's clock may be set back without ending its browsers' sessions.
+const clockStep = time.Hour
+
 // sessions seals tokens into cookies. A browser sends a cookie to every port of its host, so the cookie must be of no
 // use at the API. The token inside is checked at each request, so the session ends with it, or with a sign-out.
 type sessions struct {
@@ -56,7 +59,7 @@ func (s sessions) open(r *http.Request, now time.Time) (session sealed) {
 	}
 	box, _ := base64.RawURLEncoding.DecodeString(cookie.Value) // what is left of a damaged one does not open
 	plain, err := s.aead.Open(nil, nil, box, nil)
-	if err != nil || json.Unmarshal(plain, &session) != nil || !pki.SessionInDate(time.Unix(0, session.Expires), now) {
+	if err != nil || json.Unmarshal(plain, &session) != nil || !pki.SessionInDate(time.Unix(0, session.Expires), now, clockStep) {
 		return sealed{}
 	}
 	return session

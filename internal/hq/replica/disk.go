@@ -23,7 +23,7 @@ const diskFormat = 2
 
 var (
 	errDamaged = durable.ErrDamaged
-	// errDisk ends a session without ending Run. The replica boots again, and meanwhile answers from memory.
+	// errDisk ends a session without ending Run. The replica boots again, and meanwhile answers from the state in memory.
 	errDisk = errors.New("cannot write its log")
 )
 

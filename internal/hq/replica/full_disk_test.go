@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 // blockDisk keeps a replica from writing any new file of its log, as for a snapshot or a boot. Even root can neither
@@ -49,4 +50,20 @@ func TestAnElectionIsGivenTimeForTheSlowestDisks(t *testing.T) {
 			t.Fatalf("the tenth election in a row was given up after %d ticks", i)
 		}
 	}
+}
+
+func TestAnEntryThatNoDiskTookIsNotCommittedWhenThereIsRoomAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader := c.settle()
+	c.write(leader, "before")
+	for _, n := range c.all() {
+		c.must(c.at(n).disk.db.Close())
+	}
+	if _, err := c.at(leader).Propose(c.within(patience), []byte("unsaved")); err == nil {
+		t.Fatal("it was acknowledged")
+	}
+	c.await("a leader again", func() bool { return c.at(leader).Barrier(c.within(time.Second)) == nil })
+	c.write(c.settle(), "after")
+	c.expect("before", "after")
 }

@@ -203,9 +203,9 @@ func (r *Replica) live(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
-	defer r.disk.close()
 	s, err := newSession(r, *log, cancel)
 	if err != nil {
+		r.disk.close()
 		return err
 	}
 	r.mu.Lock()
@@ -214,10 +214,19 @@ func (r *Replica) live(ctx context.Context) error {
 	r.mu.Unlock()
 
 	s.run(ctx)
+	r.disk.close()
 
+	// After a failed write the replica goes on from its disk, as after a crash. An entry that no disk took would
+	// otherwise be committed whenever there is room again, however old its grounds are by then.
+	var saved image
+	if errors.Is(context.Cause(ctx), errDisk) {
+		saved, _ = r.disk.read() // if that fails too, memory has the only log
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.session, r.held = nil, s.image()
+	if r.session, r.held = nil, s.image(); saved.History == s.history {
+		r.held = saved
+	}
 	r.announce(Leadership{})
 	return context.Cause(ctx)
 }

@@ -89,7 +89,8 @@ func decide(size int, earlier, reports []report, unixMilli uint64) verdict {
 // inForce returns the reports that have a log of the history in force: the highest that a majority has joined.
 // One that an override left with a minority, by failing half-way, counts only when there is no other.
 // A majority that is running has all that was committed, so no disk counts beside it: one may be from an HQ that was
-// lost and founded again, whose terms and history look like this one's.
+// lost and founded again, whose terms and history look like this one's. Nor does one count beside a majority that has
+// the latest entry of all, since a founding takes its term from the clock and its history's number does not.
 func inForce(size int, reports []report) []report {
 	var chosen []report
 	rank := func(holders []report) []uint64 {
@@ -102,6 +103,9 @@ func inForce(size int, reports []report) []report {
 		holders := slices.DeleteFunc(slices.Clone(reports), func(o report) bool { return o.History != r.History })
 		if running := runningOf(holders); len(running) >= majority(size) {
 			return running
+		}
+		if len(holders) >= majority(size) && best(holders).used() && best(reports).History == r.History {
+			return holders
 		}
 		if r.History.Number != 0 && (chosen == nil || slices.Compare(rank(holders), rank(chosen)) > 0) {
 			chosen = holders
@@ -167,5 +171,5 @@ func nextHistory(size, self int, reports []report, lastTerm, unixMilli uint64) (
 	for _, r := range reports {
 		count = max(count, r.History.Number/stride+1)
 	}
-	return history{Number: count*stride + uint64(self), Term: max(highestTerm(reports), lastTerm) + 1}, nil
+	return history{Number: count*stride + uint64(self), Term: max(highestTerm(reports), lastTerm, unixMilli) + 1}, nil
 }

@@ -55,6 +55,8 @@ func TestBootRule(t *testing.T) {
 			[]report{holding(1, first, 9, 9, 99), leading(holding(2, first, 2, 2, 5)), following(holding(3, first, 2, 2, 4))}, adopt, 2, 9},
 		{"a running majority beats a disk of a later history", 3,
 			[]report{holding(1, second, 10, 10, 99), leading(holding(2, first, 2, 2, 5)), following(holding(3, first, 2, 2, 4))}, adopt, 2, 10},
+		{"a founding beats a restore of the HQ that was lost before it", 3,
+			[]report{holding(1, first, 90, 90, 5), holding(2, first, 90, 90, 5), holding(3, second, 10, 10, 99)}, adopt, 2, 90},
 		{"old disks do not undo a restore", 3,
 			[]report{holding(1, first, 2, 2, 9), holding(2, first, 2, 2, 9), holding(3, second, 10, 10, 3)}, stuck, 0, 10},
 	} {

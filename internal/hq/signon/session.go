@@ -43,11 +43,11 @@ func IsSession(token string) bool { return strings.HasPrefix(token, sessionPrefi
 var (
 	// ErrEnded is the refusal of a session that has expired or been revoked, or that never was one.
 	ErrEnded = rpc.Errorf(http.StatusUnauthorized, "the sign-on has ended: sign in again, on the command line with kestrel login")
-	// ErrOutOfDate is the ErrEnded of a session that a replica with another clock may still take.
-	ErrOutOfDate = fmt.Errorf("%w", ErrEnded)
+	// ErrEndedHere is the ErrEnded of a session that a replica with another clock or state may still take.
+	ErrEndedHere = fmt.Errorf("%w", ErrEnded)
 )
 
-// Open returns the person whose session this is, also with ErrOutOfDate. A nil Provider knows nobody.
+// Open returns the person whose session this is, also with ErrEndedHere. A nil Provider knows nobody.
 func (p *Provider) Open(token string) (person Person, _ error) {
 	if p == nil {
 		return Person{}, ErrEnded
@@ -55,10 +55,10 @@ func (p *Provider) Open(token string) (person Person, _ error) {
 	expires, whole := p.open("session", strings.TrimPrefix(token, sessionPrefix), &person)
 	person.Expires = expires
 	switch now := time.Now(); {
-	case whole && pki.SessionInDate(expires, now):
+	case whole && pki.SessionInDate(expires, now, pki.Backdate): // it may have begun on another replica's clock
 		return person, nil
 	case whole && expires.Sub(now).Abs() < pki.SessionLife+2*pki.Backdate:
-		return person, ErrOutOfDate
+		return person, ErrEndedHere
 	}
 	return Person{}, ErrEnded
 }
