@@ -30,7 +30,8 @@ func TestAnAgentIsAloneUntilItHasCaughtUpWithANode(t *testing.T) {
 }
 
 func TestOneNodeOnAnOldDiskDoesNotVouchForThePlantsPlan(t *testing.T) {
-	p := planAt(5)
+	p := firstPlan()
+	p.Epoch = 5
 	p.Lines[0].Nodes = append(p.Lines[0].Nodes, fleet.Node{ID: "p01/l01/n2"}, fleet.Node{ID: "p01/l01/n3"})
 	a, nodes := agentAt(1, p), p.Lines[0].Nodes
 	a.Hear(time.Hour, poll.Poll{Statement: poll.Statement{Epoch: 5, Report: health.Node{ID: nodes[0].ID, Boot: 1, Seq: 1, Epoch: 5}}})
