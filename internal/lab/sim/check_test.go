@@ -38,8 +38,9 @@ type witness struct {
 	// spoke is when the node made the newest report that has reached HQ, and showed the newest at which it ran each candidate.
 	spoke  time.Duration
 	showed map[plan.Version]time.Duration
-	// served has the versions that it has ever served.
+	// served has the versions that it has ever served, and last is the latest of them.
 	served map[plan.Version]bool
+	last   plan.Version
 	// held is what it last reported to hold.
 	held []plan.Version
 	// failedAt is when it last went out of service through a fault.
@@ -159,7 +160,7 @@ func (n *node) check(before swap.Orders) {
 	n.checkVerdict(d)
 	if d.Version != was {
 		n.checkStart(d.Version, before)
-		n.witness.served[d.Version] = true
+		n.witness.served[d.Version], n.witness.last = true, d.Version
 	}
 }
 
@@ -274,9 +275,9 @@ func (n *node) checkLeave(was plan.Version) {
 	// Power cuts during its loads count against a version as failures do.
 	failed := n.witness.unlucky || slices.ContainsFunc(n.orders.Save.Memory.Strikes, func(s swap.Strike) bool { return s.Count >= 2 })
 	spared := slices.ContainsFunc(n.plant.nodes, func(mate *node) bool {
-		served := mate.orders.Duty.Version
-		if mate.witness.failedAt >= w.now-window {
-			served = mate.disk.memory.Served.Version
+		served := mate.serving()
+		if served == "" && mate.witness.failedAt >= w.now-window {
+			served = mate.witness.last
 		}
 		killed := slices.ContainsFunc(mate.disk.memory.Strikes, func(s swap.Strike) bool { return s.Count >= 2 && !s.Survived })
 		return mate.ID.Line() == n.ID.Line() && mate != n && (killed || served != "" && served != was)
