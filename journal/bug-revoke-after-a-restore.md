@@ -10,6 +10,8 @@
 
 **Test.** `TestAMachineThatEnrolledSinceTheBackupCanBeRevoked` and `TestARestoreKeepsTheNameInARevocationThatHQHasOnlyFromAPlan`.
 
-**Cost.** Each repeat of such a revocation begins an epoch. An HQ from snapshots bars nothing until a plant has shown it that it is behind. A machine that is only barred is shut out, but does not learn why, and so does not mark its verdicts.
+**Cost.** Each repeat of such a revocation begins an epoch. An HQ from snapshots bars nothing until a plant has shown it that it is behind.
 
 **What was tried or weighed, and dropped.** A plan could name the one key that may hold each such name, which needs no change to certificates. But if both agents were replaced, nodes would refuse the only machines that could bring them the new plan.
+
+**Second look.** A model that tested the nodes' fixes showed that a node which was only barred missed the next rollback and marked nothing: it asked its agents about its key alone. It now shows its certificate (`TestAnAgentTellsANodeThatItsNameIsBarred`). The failure was seen with the tester's script, since the test needs the new question.

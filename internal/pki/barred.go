@@ -27,3 +27,14 @@ func (id *Identity) Bar(names map[string]plan.Epoch) {
 		}
 	}
 }
+
+// Ended reports whether the machine knows that the certificate's holder has been revoked, by its key or by its name.
+func (id *Identity) Ended(cert *x509.Certificate) bool {
+	p := id.peerOf(cert)
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	return id.ended(p)
+}
+
+// ended needs the lock.
+func (t *trust) ended(p peer) bool { return t.revoked[p.key] || p.bar < t.barred[p.name.ID] }

@@ -63,7 +63,7 @@ func (t *trust) trusts(p peer) bool {
 // refuses needs the lock, as does endUntrusted.
 func (t *trust) refuses(p peer) bool {
 	holder, reserved := t.reserved[p.name]
-	return t.revoked[p.key] || p.bar < t.barred[p.name.ID] || p.sponsor != nil && t.refuses(*p.sponsor) ||
+	return t.ended(p) || p.sponsor != nil && t.refuses(*p.sponsor) ||
 		reserved && holder != p.key && !t.revoked[holder]
 }
 

@@ -6,7 +6,7 @@ const (
 	PathPoll = "/lan/v1/poll"
 	// PathPeer, on a site agent, is held open by the other agent.
 	PathPeer = "/lan/v1/peer"
-	// PathRevoked, on a site agent, takes a plan.KeyID from anyone, and says whether that key is revoked.
+	// PathRevoked, on a site agent, takes a certificate from anyone, and says whether its key or name has been revoked.
 	PathRevoked = "/lan/v1/revoked"
 	// PathMate, on a node, gives a line mate its poll.Mate.
 	PathMate = "/lan/v1/mate"

@@ -2,18 +2,19 @@ package host
 
 import (
 	"context"
+	"crypto/x509"
 	"log/slog"
 
 	"kestrel/internal/pki"
-	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/rpc"
 )
 
 // A revoked machine is refused before it can be shown the plan that revokes it, so it has to ask without its certificate.
 
-func (m *Machine) answerRevoked(_ context.Context, _ pki.Name, key plan.KeyID) (bool, error) {
-	return m.Identity.IsRevoked(key), nil
+func (m *Machine) answerRevoked(_ context.Context, _ pki.Name, certificate []byte) (bool, error) {
+	cert, err := x509.ParseCertificate(certificate)
+	return err == nil && m.Identity.Ended(cert), err
 }
 
 // Revoked reports whether the machine knows its own key to be revoked.
@@ -26,12 +27,11 @@ func (m *Machine) AskIfRevoked(ctx context.Context, agent string) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, poll.Window)
 	defer cancel()
-	key := m.Identity.KeyID()
-	if revoked, err := rpc.Call[bool](ctx, m.anonymous, agent, rpc.PathRevoked, key); err != nil || !revoked {
+	if revoked, err := rpc.Call[bool](ctx, m.anonymous, agent, rpc.PathRevoked, m.Identity.Certificate().Raw); err != nil || !revoked {
 		return
 	}
 	m.revoked.Store(true)
 	slog.Error("this machine's key is revoked, so it hears of no rollback, and marks every verdict reinspect: switch it off")
-	m.Identity.Revoke(key)
+	m.Identity.Revoke(m.Identity.KeyID())
 	m.saveTrust()
 }
