@@ -146,11 +146,18 @@ func TestNodesThatCannotFallBackStopDownToTheMinimum(t *testing.T) {
 }
 
 func TestRollbackTakesTheSameFilesOutOfServiceUnderEveryName(t *testing.T) {
-	r := up(t, setup{fleet: onePlant})
-	r.trial("v2")
-	r.promote("v2")
+	r := up(t, setup{fleet: twoLines})
+	release := func(version plan.Version, line fleet.Scope) {
+		r.start(version, fmt.Sprintf("waves: [{on: [%s]}]\n%s", line, heldGate))
+		r.awaitServing(line, version)
+		r.promote(version)
+	}
+	r.publish("v2", goodModel)
+	release("v2", "p01/l01")
+	r.Verdicts.Publish("v3", seeded(goodModel, "v2"))
 	r.run("model", "publish", filepath.Join(r.Dir(), "models", "v2"), "--version", "v3").says("same files as v2")
-	r.exits(2, "rollout", "start", r.file("v3.yaml", "version: v3\n"+atOnce)).says("same files")
+	r.exits(2, "rollout", "start", r.file("same.yaml", "version: v3\nwaves: [{on: [p01/l01]}]\n")).says("same files")
+	release("v3", "p01/l02")
 	r.exits(2, "rollback", "v3", "--to", "v2").says("same files")
 	r.run("rollback", "v3", "--wait").says("v2 has the same files")
 	r.awaitServing("*", "v1")

@@ -21,5 +21,8 @@ func TestLeaderWhoseDiskFillsWaitsForRoomAndLosesNothing(t *testing.T) {
 	})
 	r.limitFiles(leader, math.MaxUint64)
 	r.awaitWhole()
+	r.kill(leader)
+	r.boot(leader)
+	r.awaitWhole()
 	r.withdrawnAt("v2")
 }

@@ -185,7 +185,8 @@ func TestAPlantsRollbackTakesTwinsAndOutlivesItsKeys(t *testing.T) {
 	r.neverServed("p01", "twin", stopped)
 }
 
-func TestAPlantsRollbackOfATwinNamesTheLinesThatItLeavesWithNoVersion(t *testing.T) {
+// twinOnTrial returns a plant whose l02 has only v1, and whose l01 has moved on to v2 and now tries v1's files as "twin".
+func twinOnTrial(t *testing.T) *rig {
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}]\n"})
 	r.publish("v2", goodModel)
 	r.start("v2", "waves: [{on: [p01/l01]}]\n"+heldGate)
@@ -195,5 +196,17 @@ func TestAPlantsRollbackOfATwinNamesTheLinesThatItLeavesWithNoVersion(t *testing
 	r.Verdicts.Publish("twin", seeded(firstModel, "v1"))
 	r.Verdicts.Allow("twin", r.change("rollout", "start", r.rolloutFile("twin", "waves: [{on: [p01/l01]}]\n"+heldGate), "--reason", "another try").Epoch)
 	r.awaitServing("p01/l01", "twin")
-	r.inPlant("p01", 0, "rollback", "twin", "--reason", "it looks odd").says("No good version is left on p01/l02")
+	return r
+}
+
+func TestAPlantsRollbackOfATwinNamesTheLinesThatItLeavesWithNoVersion(t *testing.T) {
+	twinOnTrial(t).inPlant("p01", 0, "rollback", "twin", "--reason", "it looks odd").says("No good version is left on p01/l02")
+}
+
+func TestAPlantsRollbackOfATwinNeedsTheFlagIfItTakesTheOnlyGoodVersion(t *testing.T) {
+	r := twinOnTrial(t)
+	r.cut("p01")
+	r.inPlant("p01", 0, "rollback", "v2", "--reason", "it misses cracks")
+	r.inPlant("p01", 1, "rollback", "twin", "--reason", "it looks odd").says("nothing was rolled back", "--without-fallback")
+	r.inPlant("p01", 0, "rollback", "twin", "--reason", "it looks odd", "--without-fallback").says("No good version is left on p01/l01", "p01/l02")
 }

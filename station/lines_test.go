@@ -114,6 +114,17 @@ func TestAnAddressThatPassesToAnotherLineGivesNoVerdicts(t *testing.T) {
 	}
 }
 
+func TestAnOldNodesAddressThatPassesToAnotherLineCostsNoVerdictOnceBothHaveJudged(t *testing.T) {
+	stays, passes := named("p01/l01/n1"), named("p01/l01/n2")
+	stays.old, passes.old = true, true
+	line := connect(t, patient, stays, passes)
+	if wantOnlyLine1(t, line); stays.judged.Load() == 0 || passes.judged.Load() == 0 {
+		t.Fatal("one node got all the parts")
+	}
+	passes.name.Store("p01/l02/n1")
+	wantOnlyLine1(t, line)
+}
+
 func TestAStationThatStartsLaterGoesByTheMajority(t *testing.T) {
 	wantOnlyLine1(t, connect(t, patient, named("p01/l02/n1"), named("p01/l01/n2"), named("p01/l01/n3")))
 }

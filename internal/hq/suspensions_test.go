@@ -82,6 +82,19 @@ func TestEachRefusalOfAPlainRollbackIsRecordedOnce(t *testing.T) {
 	if after := must(c.admin.Status(ctx, "*")).Epoch; after != before+1 {
 		t.Errorf("the epoch went from %d to %d", before, after)
 	}
+	refuseAnother := func(when string, want plan.Epoch) {
+		_, err := c.client(c.token).Rollback(ctx, "v1", "", api.Options{})
+		c.wantRefusal(err, http.StatusConflict, "nothing was rolled back")
+		if after := must(c.admin.Status(ctx, "*")).Epoch; after != want {
+			t.Errorf("%s, the epoch is %d, want %d", when, after, want)
+		}
+	}
+	_, a, _ := c.leader()
+	c.stop(a)
+	refuseAnother("with a replica silent", before+2)
+	c.start(a)
+	c.leader()
+	refuseAnother("after its restart", before+3)
 }
 
 func TestARollbackThatTheAPICannotReadLeavesNoOrder(t *testing.T) {

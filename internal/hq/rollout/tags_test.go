@@ -55,7 +55,7 @@ func TestAModelReachesOnlyTheLinesThatItIsFor(t *testing.T) {
 			t.Errorf("%q reaches %s", waves, lines)
 		}
 		for s.Rollouts["k2"].Phase.Active() {
-			if early := commit(t, s, Rollback{Version: "k2"}); awaits(early, "k2", "p1/l1") || awaits(early, "k2", "p3/l1") {
+			if early := commit(t, s, Rollback{Version: "k2"}); awaits(early, "k2", "p1/l1") || awaits(early, "k2", "p1/l2") || awaits(early, "k2", "p3/l1") {
 				t.Errorf("a rollback of the candidate waits for %v", early.Withdrawn["k2"].Exposed)
 			}
 			s = commit(t, s, judgement(s, "k2", gate.Advance))
@@ -64,8 +64,8 @@ func TestAModelReachesOnlyTheLinesThatItIsFor(t *testing.T) {
 		// The rollback puts no shaft model on a knuckle line.
 		s = commit(t, s, Rollback{Version: "k2", To: "s1"})
 		wantServed(t, s, "s1 s1 k1 k1 s1")
-		if !awaits(s, "k2", "p1/l3") || !awaits(s, "k2", "p2/l1") {
-			t.Errorf("the rollback concerns %s", s.Withdrawn["k2"].Exposed)
+		if exposed := fmt.Sprint(s.Withdrawn["k2"].Exposed); exposed != "[*]" {
+			t.Errorf("the rollback of a version that has been good concerns %s", exposed)
 		}
 	}
 }
