@@ -103,7 +103,7 @@ func (s *server) serveRatify(ctx context.Context, from pki.Name, in rpc.Spare) (
 		return struct{}{}, err
 	}
 	expires := time.Now().UTC().Truncate(time.Second).Add(pki.CertificateLife)
-	ratify := rollout.Ratify{Node: fleet.NodeID(claim.Name.ID), Key: claim.Key, Token: in.Token, Expires: expires}
+	ratify := rollout.Ratify{Node: fleet.NodeID(claim.Name.ID), Key: claim.Key, Token: in.Token, Bar: in.Bar, Expires: expires}
 	_, err = s.commit(ctx, proposal{Request: rollout.Request{By: string(from.Plant()), Command: ratify}})
 	if rpc.StatusOf(err) == http.StatusConflict {
 		err = rpc.Errorf(http.StatusForbidden, "%v", err)

@@ -188,7 +188,9 @@ func TestAMachineThatEnrolledSinceTheBackupCanBeRevoked(t *testing.T) {
 	a := c.agent("p01")
 	a.catchUp(leader)
 	a.identity.Bar(a.plan.Barred)
-	spare := must(a.identity.Sponsor(replacement.Claim()))
+	claim := replacement.Claim()
+	claim.Bar = a.identity.BarOn(name)
+	spare := must(a.identity.Sponsor(claim))
 	for cert, trusted := range map[*x509.Certificate]bool{stolen.Certificate(): false, replacement.Certificate(): true, must(x509.ParseCertificate(spare.Certificate)): true} {
 		call, end := a.identity.WhileTrusted(ctx, &tls.ConnectionState{PeerCertificates: []*x509.Certificate{cert}})
 		if (call.Err() == nil) != trusted {

@@ -38,3 +38,10 @@ func (id *Identity) Ended(cert *x509.Certificate) bool {
 
 // ended needs the lock.
 func (t *trust) ended(p peer) bool { return t.revoked[p.key] || p.bar < t.barred[p.name.ID] }
+
+// BarOn returns the epoch of the last bar on the name that the machine knows of, or zero.
+func (id *Identity) BarOn(name Name) plan.Epoch {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	return id.barred[name.ID]
+}

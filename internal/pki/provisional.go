@@ -18,12 +18,12 @@ var sponsorID = asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, 32473, 1}
 // Sponsor certifies a spare node with this agent's own key. Only the agent's plant accepts that, and HQ never does.
 func (id *Identity) Sponsor(c Claim) (Grant, error) {
 	own := id.Certificate()
-	id.mu.Lock()
-	defer id.mu.Unlock()
-	c.Hosts, c.Bar = []string{NodeHost}, id.barred[c.Name.ID]
+	c.Hosts = []string{NodeHost}
 	template := c.template(time.Now().Add(CertificateLife))
 	template.ExtraExtensions = []pkix.Extension{{Id: sponsorID, Value: own.Raw}}
 	cert, err := x509.CreateCertificate(rand.Reader, template, own, c.key, id.key)
+	id.mu.Lock()
+	defer id.mu.Unlock()
 	return Grant{CA: id.ca.Raw, Certificate: cert, PlanKeys: id.planKeys}, err
 }
 

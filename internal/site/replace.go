@@ -89,7 +89,7 @@ func (s *site) admitSpare(ctx context.Context, e rpc.Enrolment) (_ pki.Grant, ad
 			return pki.Grant{}, true, nil
 		}
 		_, _ = s.shareSpares(ctx, "") // the other agent may have admitted a spare, or heard the node
-		machine := spare.Spare{Key: claim.Key, Token: token, Request: base64.StdEncoding.EncodeToString(e.Request)}
+		machine := spare.Spare{Key: claim.Key, Token: token, Request: base64.StdEncoding.EncodeToString(e.Request), Bar: s.Identity.BarOn(claim.Name)}
 		admit := func(orders spare.Orders) spare.Orders { return orders.Lapsing(s.answers).Admitting(node, machine) }
 		if err := s.spares.change(admit); err != nil {
 			return pki.Grant{}, true, err
@@ -97,9 +97,11 @@ func (s *site) admitSpare(ctx context.Context, e rpc.Enrolment) (_ pki.Grant, ad
 		_, _ = s.shareSpares(ctx, "")
 	}
 	// A spare that has missed the answer asks again with the same key.
-	if holder, _ := s.spares.get().Holder(node); holder.Key != claim.Key {
+	holder, _ := s.spares.get().Holder(node)
+	if holder.Key != claim.Key {
 		return pki.Grant{}, false, nil
 	}
+	claim.Bar = holder.Bar
 	slog.Info("admitted a spare", "node", node, "key", claim.Key)
 	grant, err := s.Identity.Sponsor(claim)
 	return grant, true, err

@@ -170,7 +170,7 @@ func (s *site) reportSpares(ctx context.Context) {
 			continue
 		}
 		request, _ := base64.StdEncoding.DecodeString(o.Request) // HQ refuses a damaged one
-		_, err := enrol.Call[struct{}](ctx, enrol.UpstreamOf(s.Config, pki.Site), s.link, rpc.PathRatify, rpc.Spare{Request: request, Token: o.Token})
+		_, err := enrol.Call[struct{}](ctx, enrol.UpstreamOf(s.Config, pki.Site), s.link, rpc.PathRatify, rpc.Spare{Request: request, Token: o.Token, Bar: o.Bar})
 		if enrol.Refused(err) {
 			slog.Error("HQ will not ratify a spare", "node", o.Node, "error", err)
 		} else if err != nil {

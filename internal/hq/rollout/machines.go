@@ -3,6 +3,7 @@ package rollout
 import (
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -60,9 +61,9 @@ type RotatePlanKey struct{}
 func (s *State) InFleet(name string) bool {
 	id := fleet.NodeID(name)
 	if id.Line() == fleet.LineID(id.Plant()+"/site") {
-		return s.Fleet.Plant(id.Plant()) != nil
+		return s.Fleet.Plant(id.Plant()) != nil && slices.Contains([]string{"1", "2"}, path.Base(name))
 	}
-	return s.Fleet.Has(fleet.Scope(name))
+	return strings.Count(name, "/") == 2 && s.Fleet.Has(fleet.Scope(name))
 }
 
 // Admit returns the name of the join token that lets the applicant in, "" if it needs none, or why it is refused.

@@ -17,6 +17,8 @@ type Ratify struct {
 	Key  plan.KeyID
 	// Token is the hash of the join token that the spare showed.
 	Token plan.Digest
+	// Bar is the epoch of the last bar on the name that the plant knew of when it admitted the spare.
+	Bar plan.Epoch
 	// Expires is when its first certificate from HQ ends.
 	Expires time.Time
 }
@@ -41,6 +43,11 @@ func (c Ratify) decide(d *draft) error {
 	if !token.Revoked.IsZero() {
 		d.revokeKey(c.Key, c.Node)
 		d.say(api.ActionRevokeMachine, "", "revoked the spare that %s had admitted as %s, since its join token %s is revoked", c.Node.Plant(), name, token.Name)
+		return nil
+	}
+	if c.Bar < d.Barred[name] {
+		d.revokeKey(c.Key, c.Node)
+		d.say(api.ActionRevokeMachine, "", "revoked the spare that %s had admitted as %s before it heard that the name is revoked", c.Node.Plant(), name)
 		return nil
 	}
 	if _, revoked := d.Revoked[old.Key]; enrolled && !revoked && len(d.namesOf(old.Key)) == 1 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 var joinToken = CreateToken{Name: "join", Role: plan.JoinNode, Plant: "p1", Hash: plan.Digest{7}, Life: time.Hour}
@@ -79,4 +80,32 @@ func TestAMergeKeepsThePlantsJoinTokensAndEndsThoseThatWereRevoked(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestARestoredHQRevokesOnlyNamesOfMachines(t *testing.T) {
+	s := commit(t, founded(t, grid(1, 1)), Restore{})
+	for _, name := range []string{"*", "p1", "p1/l1", "p1/site", "p1/site/01", "p1/site/3", "p1/l1/n9"} {
+		says(t, s, RevokeMachines{[]string{name}}, ErrBadInput, "has enrolled as")
+	}
+	commit(t, s, RevokeMachines{[]string{"p1/l1/n1", "p1/site/2"}})
+}
+
+func TestASpareFromBeforeItsNameWasBarredIsRevoked(t *testing.T) {
+	const node = "p1/l1/n1"
+	s := commit(t, founded(t, grid(1, 1)), joinToken, Restore{}, RevokeMachines{[]string{node}})
+	s = commit(t, s, Ratify{Node: node, Key: "early", Token: joinToken.Hash}, Ratify{Node: node, Key: "late", Token: joinToken.Hash, Bar: s.Barred[node]})
+	_, late := s.Revoked["late"]
+	if early, revoked := s.Revoked["early"]; !revoked || early.Epoch == 0 || late || s.Machines[node].Key != "late" {
+		t.Errorf("HQ has %v, and has revoked %v", s.Machines, s.Revoked)
+	}
+	if e := s.History[len(s.History)-2]; !strings.Contains(e.Summary, "revoked the spare") {
+		t.Errorf("the first spare gave %q", e.Summary)
+	}
+}
+
+func TestASpareEndsTheKeyOfANodeThatHQHasForgotten(t *testing.T) {
+	const node = "p1/l1/n1"
+	s := commit(t, founded(t, grid(1, 1)), joinToken, Restore{}, Ratify{Node: node, Key: "spare", Token: joinToken.Hash})
+	p := s.Plan("p1")
+	knownissue.Expect(t, len(p.Revoked)+len(p.Barred) > 0, "the plan revokes %v, and bars %v", p.Revoked, p.Barred)
 }

@@ -50,6 +50,8 @@ type Spare struct {
 	// Token is the hash of the join token that it showed, and Request its signed request, in base64. Both are for HQ.
 	Token   plan.Digest `json:"token,omitzero"`
 	Request string      `json:"request,omitempty"`
+	// Bar is the epoch of the last bar on the name that the plant knew of then.
+	Bar plan.Epoch `json:"bar,omitempty"`
 }
 
 // Orders is sorted by node and number, and is never modified. Any two copies merge into the same set.
