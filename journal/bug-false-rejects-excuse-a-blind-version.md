@@ -17,3 +17,8 @@ looks blind. Without second looks a partial fall still takes hours.
 
 **Tried and dropped.** Asking for 50 recent defects before a plant counts as blind failed the tester's case on real processes: the cap on `reinspect` left 17
 of 100 that count. A plant needs 10 (`TestHQProvesAPlantBlindOnFewDefects`), and a line 50.
+
+The lower cap caused a bug of its own, which the bench found: a model with half the false rejects and 5% wrong labels was withdrawn in one run of 20. While second looks
+lag and catch up, a window's allowance rises and falls, and HQ's detector paid each fall to the gamblers who had just joined. In 120 runs of the first 40 minutes its highest
+ln E was 5.3, against a threshold of 5.8, and 0.3 before the change. A fall now gives back no more than the losses that go with it, and the highest is 0.5
+(`TestAFallingAllowanceProvesNoLoss`).

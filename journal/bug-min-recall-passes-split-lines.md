@@ -11,4 +11,5 @@
 
 **Test.** `TestDecide`. It was written with the fix, and not run without it; the tester's script was the failing case.
 
-**Cost.** A one-slot fleet that keeps `min_recall` in its file now waits for audits.
+**Cost.** A one-slot fleet that keeps `min_recall` in its file now waits for audits. Without second looks it needs a person, since wrong audits outnumber the misses
+(`TestASplitLineShowsMinRecallWithoutSecondLooks`, expected to fail). The bench at first dropped `min_recall` from its one-slot row, which hid that; a second reader, a model, caught it.

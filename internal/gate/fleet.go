@@ -79,6 +79,8 @@ func (f *fleetDetectors) look(totals FleetTotals, now time.Duration) (findings [
 	for _, name := range slices.Sorted(maps.Keys(totals.classes)) {
 		d, news := f.Stepped[name], totals.classes[name]
 		news.Add(&d.Total, -1)
+		// An allowance falls when second looks begin to count. That gives back no more than the losses that go with it.
+		news.Wrong = max(news.Wrong, min(0, news.Against-news.UnsureAgainst))
 		if name == "" {
 			news.Wrong += madeUp
 		}

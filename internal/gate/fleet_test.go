@@ -102,3 +102,16 @@ func TestABacklogIsJudgedWithTheOtherPlantsHours(t *testing.T) {
 		}
 	}
 }
+
+// Wrong labels explain all of this loss. Their allowance rises and falls as second looks lag and catch up.
+func TestAFallingAllowanceProvesNoLoss(t *testing.T) {
+	var p pooled
+	p.run(1, soundMinute)
+	for range 10 {
+		for _, news := range []health.Balance{{Against: 40, Base: 500, Wrong: 100}, {Against: -10, Base: 500, Wrong: -70}} {
+			if minute, d := p.run(1, news); minute != 0 {
+				t.Fatal(d.Reason)
+			}
+		}
+	}
+}

@@ -48,3 +48,17 @@ func TestASplitLinePassesOnceItsPlantsTripwireIsCleared(t *testing.T) {
 	}
 	knownissue.Expect(t, !basis.NeedsPerson, "the line is %s", basis.Words)
 }
+
+// The recall is 0.98, one part in 1,000 is defective, and one audit in 1,000 is wrong.
+func TestASplitLineShowsMinRecallWithoutSecondLooks(t *testing.T) {
+	r := canary(with(halves(98000, 98000), func(c *health.Counts) { c.Passed, c.KeptPassed = cellOf(1e8, 2e6, 2040), cellOf(1e8, 0, 0) }))
+	if d := r.decide(); d.Outcome != Advance {
+		t.Fatalf("without min_recall: %s", d.Reason)
+	}
+	r.Criteria.MinRecall = new(0.93)
+	d := r.decide()
+	if d.Outcome != Wait && d.Outcome != Advance {
+		t.Fatalf("%v: %s", d.Outcome, d.Reason)
+	}
+	knownissue.Expect(t, d.Outcome == Advance, "it waits: %s", d.Reason)
+}

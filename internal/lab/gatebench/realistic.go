@@ -49,6 +49,8 @@ func oneSlot(s *scenario) {
 	s.patience = week
 }
 
+func audited(s *scenario) { s.criteria.MinRecall, s.labels.passes = new(0.93), labelling{share: 0.02} }
+
 func unevenly(s *scenario) { s.uneven = true }
 
 func allWeek(s *scenario) { s.promoted, s.step = true, longStride }
@@ -122,14 +124,14 @@ func (t *table) wrongDecisions() {
 	add := func(name string, recall float64, changes []change, targets ...target) {
 		t.add("Real rollout", name, realWorld(wholeRollout, recall, changes...), targets...)
 	}
-	timed := target{minutesToPass, noTarget}
-	add("equal", 0.98, nil, kept, ships, timed)
-	add("equal, fixed delays", 0.98, []change{fixedDelays}, kept, ships, timed)
+	inAShift, inADay := target{minutesToPass, shift / minute}, t.withLooks(minutesToPass, day/minute)
+	add("equal", 0.98, nil, kept, ships, inAShift)
+	add("equal, fixed delays", 0.98, []change{fixedDelays}, kept, ships, inAShift)
 	add("half the false rejects, good parts an hour late", 0.98, []change{half, goodsAnHourLate}, kept, ships)
 	add("recall 0.96, more false rejects, good parts an hour late", 0.96, []change{rejecting(0.003), goodsAnHourLate}, stopped)
 	add("equal, a fleet's first rollout", 0.98, []change{firstRollout}, kept, ships)
 	for _, wrong := range []float64{0.01, 0.02, 0.05} {
-		add(fmt.Sprintf("half the false rejects, %g%% wrong", 100*wrong), 0.98, []change{half, wrongLabels(wrong)}, kept, ships, timed)
+		add(fmt.Sprintf("half the false rejects, %g%% wrong", 100*wrong), 0.98, []change{half, wrongLabels(wrong)}, kept, ships, inADay)
 	}
 	add("recall 0.96, more false rejects, 5% wrong", 0.96, []change{rejecting(0.003), wrongLabels(0.05)}, stopped)
 	add("one plant at 0.90, 5% wrong", 0.90, []change{onlyIn("p24"), wrongLabels(0.05)}, stopped, target{served, noTarget})
@@ -140,10 +142,11 @@ func (t *table) wrongDecisions() {
 	add("equal, false rejects drift", 0.98, []change{driftingRejects}, target{falseAlarm, 1})
 	add("equal, wrong labels vary by shift", 0.98, []change{byShift}, target{falseAlarm, 1})
 	add("equal, inspectors lean", 0.98, []change{leaning}, kept, ships)
-	add("equal, small labs, half of reinspect labelled", 0.98, []change{smallLabs, halfOfReinspect}, kept, ships, timed)
-	add("equal, small labs", 0.98, []change{smallLabs}, kept, ships, timed)
+	add("equal, small labs, half of reinspect labelled", 0.98, []change{smallLabs, halfOfReinspect}, kept, ships, inADay)
+	add("equal, small labs", 0.98, []change{smallLabs}, kept, ships, inADay)
 	add("recall 0.96, small labs, half of reinspect labelled", 0.96, []change{smallLabs, halfOfReinspect}, stopped)
 	add("equal, one slot, 0.1% wrong", 0.98, []change{oneSlot, wrongLabels(0.001)}, kept, target{notShipped, 1}, target{minutesToPass, noTarget})
+	add("equal, one slot, min_recall, 0.1% wrong", 0.98, []change{oneSlot, audited, wrongLabels(0.001)}, kept, target{notShipped, 1}, target{minutesToPass, noTarget})
 	add("equal, one slot, defects dealt unevenly", 0.98, []change{oneSlot, wrongLabels(0.001), unevenly}, kept)
 	add("one slot, one line blind", 0, []change{oneSlot, wrongLabels(0.001), onlyIn("p24/l25")}, stopped)
 	add("one line of 600 at 0.90", 0.90, []change{onlyIn("p24/l25")}, target{passed, noTarget})
@@ -152,7 +155,7 @@ func (t *table) wrongDecisions() {
 	add("one line of 600 blind, fixed delays", 0, []change{onlyIn("p24/l25"), fixedDelays}, stopped, target{served, 1})
 	add("one canary line at 0.95", 0.95, []change{badCanary}, target{passed, noTarget})
 
-	add("references, equal", 0.98, []change{imported}, kept, ships, timed)
+	add("references, equal", 0.98, []change{imported}, kept, ships, inAShift)
 	add("references, one line of 600 at 0.90", 0.90, []change{imported, onlyIn("p24/l25")}, target{served, 0})
 	add("references, one canary line at 0.95", 0.95, []change{imported, badCanary}, stopped)
 	add("references, stale, recall 0.90", 0.90, []change{imported, stale}, target{served, 1})
