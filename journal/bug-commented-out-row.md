@@ -11,3 +11,5 @@
 **Test.** `TestFilesThatCouldBeMisreadAreRefused`, which failed before for this file.
 
 **Tried or weighed.** Skipping the row would silently drop `#12`, where that is a row's number.
+
+**Second look.** A model that tested this fix on real processes had files refused for `#N/A` or one ticket `#812` in an unused first column. Without a space after it, a `#` now marks a row only if the rest has the form of another value in that column, as a date among dates has. `TestFilesThatRelease2ReadRightlyStillImport` failed before. `#4712` among numbers of four digits is still refused.

@@ -13,3 +13,5 @@
 **Cost.** An inspector's column with an unknown name and unknown words is still passed over. So is a class on a good part.
 
 **Tried or weighed.** Making every column with a result's name a candidate would refuse files in which `Status` is open or closed, or `Defect` merely names what `Result` found.
+
+**Second look.** A model that tested this fix on real processes had right files refused: `NULL`, a dash or `ohne` under `defect`, the camera's class `no_defect` on a missed defect, and a reworked part without a tick under `Ausschuss`. A list of words for nothing can never be whole, so a word also counts as one if most good parts have it and defective parts have others. "No defect" overrules only in a column of results or of notes, a camera's column never does, and nor does a missing tick for scrap. `TestFilesThatRelease2ReadRightlyStillImport` failed before. An unknown word under `defect` is still refused in a file without defective parts, where it could as well name an escape.

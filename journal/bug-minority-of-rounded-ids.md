@@ -11,3 +11,5 @@
 **Test.** `TestFilesThatCouldBeMisreadAreRefused`, which failed before for this file. We did not show it on real processes.
 
 **Cost.** A lab that samples every tenth serial number of 16 digits, among others, must now mark those as text. A few rounded ids of 16 digits still pass.
+
+**Second look.** A model that tested this fix on real processes had true ids refused that release 2 took: times from a 10 ms clock, and ids that end in a cavity's number. Last digits need not be random. The count of zeros is now compared with the file's commonest other ending, where that is above chance. `TestLongIDsThatOftenEndInZerosByTheirFormImport` failed before. True ids that end in zeros far more often than in anything else are still refused, since a partly rounded file has the same bytes.

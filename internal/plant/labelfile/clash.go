@@ -1,8 +1,6 @@
 package labelfile
 
 import (
-	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -38,49 +36,4 @@ func (seen results) add(row Row) (opposite int) {
 		}
 	}
 	return 0
-}
-
-// checkOverruled refuses a row on which another column says the opposite of the one that was taken for the result. That one
-// may then be the camera's, beside an inspector's that has ticks, or the names of defects.
-func (f *File) checkOverruled(cells []string, defective bool) error {
-	if _, chosen := f.options.Columns[Result]; chosen {
-		return nil
-	}
-	const longestWord = 32
-	for i := range f.header {
-		var cell string
-		if i < len(cells) {
-			cell = cells[i]
-		}
-		if i == f.columns[Result] || i == f.columns[Part] {
-			continue
-		}
-		opposed := defective && len(cell) <= longestWord && slices.Contains(falseCallWords, squash(cell))
-		if slices.Contains(f.alsoResults, i) {
-			says, ok := suggests(f.header[i], strings.TrimSpace(cell))
-			opposed = opposed || ok && says != defective
-		}
-		if opposed {
-			return fmt.Errorf("the columns %s disagree, and could each be the result: name the right one with --%s", f.quote([]int{f.columns[Result], i}), Result.Flag())
-		}
-	}
-	return nil
-}
-
-// suggests is readResult for a column that has other values too. Under a name such as "defective" or "OK", any of those is a tick.
-func suggests(column, value string) (defective, ok bool) {
-	if defective, err := readResult(column, value); err == nil {
-		return defective, true
-	}
-	name, word := squash(column), squash(value)
-	ticked := word != "" && !slices.Contains(noneWords, word) && !slices.Contains(falseCallWords, word)
-	switch {
-	case name == "defect" || name == "defekt": // it may have the kind of defect only where that is known
-		return true, ticked
-	case slices.Contains(defectNames, name):
-		return ticked, true
-	case slices.Contains(goodNames, name):
-		return !ticked, true
-	}
-	return false, false
 }

@@ -86,18 +86,17 @@ type contents struct {
 	measured int
 	// numbered counts the cells that hold the number of their row.
 	numbered int
-	// hashed counts the cells that are # and a word, as a ticket's number is.
-	hashed int
 }
 
 // survey stops at a faulty row, which is reported when the labels are read.
 func (f *File) survey() (columns []contents, rows int) {
-	columns = make([]contents, len(f.header))
+	columns, f.leading = make([]contents, len(f.header)), leading{forms: map[string]bool{}}
 	for cells, err := range f.cells(new(f.body)) {
 		if err != nil {
 			break
 		}
 		rows++
+		f.leading.add(strings.TrimSpace(cells[0]))
 		for i, cell := range cells[:min(len(cells), len(columns))] {
 			columns[i].add(strings.TrimSpace(cell), rows)
 		}
@@ -112,9 +111,6 @@ func (c *contents) add(value string, row int) {
 		return
 	}
 	c.filled++
-	if len(value) > 1 && value[0] == '#' && value[1] != ' ' {
-		c.hashed++
-	}
 	if c.numbered == row-1 && value == strconv.Itoa(row) {
 		c.numbered++
 	}
@@ -136,7 +132,6 @@ func (f *File) candidates() map[Field][]int {
 	header := f.header
 	values, rows := f.survey()
 	f.alsoResults = where(header, func(i int) bool { return namesResult(header[i]) && values[i].filled > 0 })
-	f.hashed = values[0].hashed == values[0].filled
 	named := func(names []string) []int {
 		return where(header, func(i int) bool { return slices.Contains(names, squash(header[i])) })
 	}

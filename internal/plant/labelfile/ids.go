@@ -45,14 +45,20 @@ func allDigits(s string) bool { return s != "" && strings.Trim(s, "0123456789") 
 // keptDigits is how many digits of a number a spreadsheet keeps. It writes zeros for the rest.
 const keptDigits = 15
 
+// maxEndings bounds the memory for counting the digits after those. A common ending comes early.
+const maxEndings = 10_000
+
 // rounding finds out whether a spreadsheet has rounded a file's long ids, each of which would then name a neighbour.
-// A true id may end in zeros too, but rounding makes far more of them do so than chance would, or makes several of them the same.
+// A true id may end in zeros too, but rounding makes far more of them do so than end in any other way, or makes several
+// of them the same. The last digits need not be random: they may be a cavity's number, or a coarse clock's.
 type rounding struct {
 	long, zeros int
-	// expected is how many would end in zeros by chance.
-	expected float64
-	repeats  bool
-	first    Row
+	// expected is how many would end in zeros by chance. endings counts the others, and commonest is its highest count.
+	expected  float64
+	endings   map[string]int
+	commonest int
+	repeats   bool
+	first     Row
 }
 
 func (r *rounding) add(row Row, repeated bool) {
@@ -62,7 +68,11 @@ func (r *rounding) add(row Row, repeated bool) {
 	}
 	r.long++
 	r.expected += math.Pow10(keptDigits - len(row.Part))
-	if strings.Trim(row.Part[keptDigits:], "0") != "" {
+	if ending := row.Part[keptDigits:]; strings.Trim(ending, "0") != "" {
+		if len(r.endings) < maxEndings || r.endings[ending] > 0 {
+			r.endings[ending]++
+			r.commonest = max(r.commonest, r.endings[ending])
+		}
 		return
 	}
 	if r.zeros == 0 {
@@ -74,7 +84,8 @@ func (r *rounding) add(row Row, repeated bool) {
 
 func (r *rounding) err() error {
 	// Chance exceeds this in under one file in 10,000.
-	likely := float64(r.zeros) <= r.expected+5*math.Sqrt(r.expected)+2
+	usual := max(r.expected, float64(r.commonest))
+	likely := float64(r.zeros) <= usual+5*math.Sqrt(usual)+2
 	if r.zeros == 0 || likely && 2*r.zeros < r.long && !r.repeats {
 		return nil
 	}

@@ -63,8 +63,9 @@ type File struct {
 	columns map[Field]int
 	// alsoResults has the columns that have a result's name, and any values.
 	alsoResults []int
-	// hashed says that all values of the first column begin with #, which then marks no comment.
-	hashed bool
+	// leading is what the first column holds, and kinds has the kind of each row below the header.
+	leading leading
+	kinds   map[rowKind]bool
 	// first has the row that is sent for each part, and ahead one with each production line and each class.
 	first map[key]firstRow
 	ahead map[key]Row
@@ -89,17 +90,17 @@ func Read(name string, r io.Reader, options Options) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	f := &File{options: options, columns: map[Field]int{}, first: map[key]firstRow{}, ahead: map[key]Row{}}
+	f := &File{options: options, columns: map[Field]int{}, kinds: map[rowKind]bool{}, first: map[key]firstRow{}, ahead: map[key]Row{}}
 	f.header, f.body, err = findHeader(text, options.Columns)
 	at := f.body.at
 	if err == nil {
 		err = f.chooseColumns()
 	}
 	if err == nil {
-		at, err = f.checkTitles(newTable(text, f.body.separator))
+		at, err = f.check()
 	}
 	if err == nil {
-		at, err = f.check()
+		at, err = f.checkTitles(newTable(text, f.body.separator))
 	}
 	switch {
 	case err == nil:
@@ -128,25 +129,9 @@ func readText(r io.Reader) (string, error) {
 	return text, err
 }
 
-// checkTitles refuses a label among the rows above the header, which are ignored.
-func (f *File) checkTitles(t table) (at int, _ error) {
-	for t.lines+1 < f.body.at {
-		cells, err := t.next()
-		if err != nil {
-			return t.at, err
-		}
-		// A sort puts ids and numbers that begin with # first, so only a space shows a comment.
-		comment := strings.HasPrefix(cells[0], "# ")
-		if !comment && f.cell(cells, Part) != "" && isResult(f.header[f.columns[Result]], f.plain(cells, Result)) {
-			return t.at, fmt.Errorf("this row has a result, and stands above the header on line %d: move the header to the top", f.body.at)
-		}
-	}
-	return 0, nil
-}
-
 // check returns the line of the file that an error is about.
 func (f *File) check() (at int, _ error) {
-	var rounded rounding
+	rounded, others := rounding{endings: map[string]int{}}, f.newOverruling()
 	var clash error
 	clashAt, rows := 0, 0
 	lines, classes, seen := map[string]bool{}, map[string]bool{}, results{}
@@ -155,12 +140,14 @@ func (f *File) check() (at int, _ error) {
 			return row.At, err
 		}
 		rows++
+		others.add(row)
+		f.kinds[kindOf(row.Part, row.Line)] = true
 		k := keyOf(row.Label)
 		earlier, repeated := f.first[k]
 		if !row.asText {
-			rounded.add(row, repeated)
+			rounded.add(row.Row, repeated)
 		}
-		if opposite := seen.add(row); opposite != 0 && clash == nil {
+		if opposite := seen.add(row.Row); opposite != 0 && clash == nil {
 			clashAt, clash = row.At, fmt.Errorf("part %q has the opposite result on line %d of the file: keep one", row.Part, opposite)
 		}
 		if repeated && (earlier.classed || row.Class == "") {
@@ -169,11 +156,14 @@ func (f *File) check() (at int, _ error) {
 		f.first[k] = firstRow{int32(row.At), row.Class != ""}
 		newClass := row.Class != "" && !classes[row.Class] && len(classes) < maxClasses
 		if _, replaces := f.ahead[k]; replaces || newClass || !lines[row.Line] {
-			f.ahead[k], lines[row.Line], classes[row.Class] = row, true, true
+			f.ahead[k], lines[row.Line], classes[row.Class] = row.Row, true, true
 		}
 		if len(lines) > maxLines {
 			return row.At, fmt.Errorf("the file names more than %d production lines: name their column with --%s", maxLines, Line.Flag())
 		}
+	}
+	if at, err := others.err(); err != nil {
+		return at, err
 	}
 	// Rounding makes parts clash, so it is the cause to name.
 	if err := rounded.err(); err != nil {
@@ -199,15 +189,21 @@ func (f *File) Rows() iter.Seq[Row] {
 			if err != nil {
 				return // Read has refused any such file
 			}
-			if k := keyOf(row.Label); f.ahead[k].At != row.At && int(f.first[k].at) == row.At && !yield(row) {
+			if k := keyOf(row.Label); f.ahead[k].At != row.At && int(f.first[k].at) == row.At && !yield(row.Row) {
 				return
 			}
 		}
 	}
 }
 
-func (f *File) all() iter.Seq2[Row, error] {
-	return func(yield func(Row, error) bool) {
+// cellRow is a label with the cells that it was read from.
+type cellRow struct {
+	Row
+	cells []string
+}
+
+func (f *File) all() iter.Seq2[cellRow, error] {
+	return func(yield func(cellRow, error) bool) {
 		body := f.body
 		for cells, err := range f.cells(&body) {
 			var row Row
@@ -215,7 +211,7 @@ func (f *File) all() iter.Seq2[Row, error] {
 				row, err = f.read(cells)
 			}
 			row.At = body.at
-			if !yield(row, err) {
+			if !yield(cellRow{row, cells}, err) {
 				return
 			}
 		}
@@ -260,14 +256,13 @@ func (f *File) read(cells []string) (row Row, err error) {
 		return row, err
 	}
 	plain := func(field Field) string { return f.plain(cells, field) }
-	var faults [6]error
+	var faults [5]error
 	row.Part, row.asText, faults[0] = readID(f.cell(cells, Part))
 	row.Line = cmp.Or(plain(Line), f.options.Line)
 	row.Judged, faults[1] = readJudged(plain(Judged))
 	row.Defective, faults[2] = readResult(f.header[f.columns[Result]], plain(Result))
 	row.Correction, faults[3] = readMark(Correction, plain(Correction), f.options.Correction)
 	row.SecondLook, faults[4] = readMark(SecondLook, plain(SecondLook), f.options.SecondLook)
-	faults[5] = f.checkOverruled(cells, row.Defective)
 	if row.Defective && plain(Class) != "-" {
 		row.Class = plain(Class)
 	}
@@ -289,8 +284,7 @@ func (f *File) checkShape(cells []string) error {
 	if i := f.columns[Part]; i < len(cells) && strings.HasPrefix(cells[i], `"`) && strings.Count(cells[i], `"`)%2 == 1 {
 		return errors.New(`extraneous or missing " around the part id`)
 	}
-	// An id may begin with #, and so may a number in a column of such numbers.
-	if first := strings.TrimSpace(cells[0]); strings.HasPrefix(first, "# ") || strings.HasPrefix(first, "#") && f.columns[Part] != 0 && !f.hashed {
+	if f.mayBeCommentedOut(cells) {
 		return errors.New("the row begins with #, and may be a comment or a label: delete the row, or the #")
 	}
 	if id := f.cell(cells, Part); (sameName(id, f.header[f.columns[Part]]) || namesPart(id)) && namesResult(f.cell(cells, Result)) {

@@ -42,6 +42,12 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		"ticks for good parts":        {"part,status,OK\nA,pass,x\nB,pass,\n", `f.csv:3: .*"OK".*--result-column`},
 		"defects under NOK":           {"part,status,NOK\nA,pass,crack\n", `f.csv:2: .*"NOK".*--result-column`},
 		"a defect on a good part":     {"part,result,defect\nA,OK,crack\n", `f.csv:2: .*"defect".*--result-column`},
+		"defects on some good parts":  {"part,result,defect\nA,OK,crack\nB,OK,crack\nC,OK,\nD,OK,\nE,NOK,burr\n", `f.csv:2: .*"defect".*--result-column`},
+		"ticks on all good parts":     {"part,verdict,defective\nA,pass,x\nB,pass,x\nC,reject,xx\n", `f.csv:2: .*"defective".*--result-column`},
+		"scrap that passed":           {"part,Ergebnis,Ausschuss\nA,OK,x\nB,OK,\n", `f.csv:2: .*"Ausschuss".*--result-column`},
+		"a finding of no defect":      {"part,Result,Finding\nA,NOK,crack\nB,NOK,no defect\n", `f.csv:3: .*"Finding".*--result-column`},
+		"a note of no defect":         {"part,Ergebnis,Bemerkung\nA,NOK,kein Fehler\n", `f.csv:2: .*"Bemerkung".*--result-column`},
+		"a date right behind #":       {"date,part,result\n2026-03-02,A,NOK\n#2026-03-03,B,OK\n", `f.csv:3: .*begins with #`},
 		"some ids rounded":            {"part,ok\n" + rounded.String(), `seems to have rounded`},
 	} {
 		if _, err := readAll(strings.NewReader(c.text), "l01"); err == nil || !regexp.MustCompile(c.want).MatchString(err.Error()) {
@@ -70,6 +76,53 @@ func TestFilesThatOnlyLookOddGiveEveryLabel(t *testing.T) {
 		}
 		if slices.Sort(got); err != nil || !slices.Equal(got, []string{"A defective crack", "B good "}) {
 			t.Errorf("%s: got %q, %v", name, got, err)
+		}
+	}
+}
+
+func TestFilesThatRelease2ReadRightlyStillImport(t *testing.T) {
+	const want = "A-1 good, A-2 defective, A-3 good"
+	defects := func(none string) string {
+		return fmt.Sprintf("part,result,defect\nA-1,OK,%s\nA-2,NOK,crack\nA-3,OK,%[1]s\n", none)
+	}
+	titled := func(title string) string {
+		return "Audit\n" + title + "\npart,defective\nA-1,no\nA-2,yes\nA-3,no\n"
+	}
+	beside := func(name, first, second, third string) string {
+		return fmt.Sprintf("%s,part,result\n%s,A-1,OK\n%s,A-2,NOK\n%s,A-3,OK\n", name, first, second, third)
+	}
+	for _, text := range []string{
+		defects("NULL"), defects("\u2013"), defects("no defects"), defects("ohne"), defects("rien"), defects("brak"),
+		beside("defect", "NULL", "", ""), beside("defect", "\u2014", "", "No defects"), beside("defect", "000", "017", ""),
+		beside("predicted_class", "crack", "no_defect", ""), beside("cnn", "crack", "no_defect", ""), beside("Röntgen", "", "ohne Befund", ""),
+		beside("Ausschuss", "", "", "") + "x,A-2,NOK\n",
+		titled("Shift,1"), titled("Lot result,PASS"), titled("Lot 4711,PASS"),
+		beside("Order", "4711", "#N/A", "4712"), beside("Order", "4711", "#812", ""), beside("Inspector", "Meier", "#NV", "#REF!"),
+		beside("Ticket", "# 1", "# 2", "# 3"),
+	} {
+		rows, err := readAll(strings.NewReader(text), "l01")
+		var got []string
+		for _, row := range rows {
+			got = append(got, row.Part+" "+row.Result())
+		}
+		if err != nil || strings.Join(got, ", ") != want {
+			t.Errorf("%q: got %q, %v", text, got, err)
+		}
+	}
+}
+
+func TestLongIDsThatOftenEndInZerosByTheirFormImport(t *testing.T) {
+	for name, id := range map[string]func(n int) string{
+		"times in steps of 10 ms": func(n int) string { return fmt.Sprint(20260302060001000 + 30*n) },
+		"a cavity from 00 to 03":  func(n int) string { return fmt.Sprintf("4711%012d%02d", n, n%4) },
+		"a station from 0 to 2":   func(n int) string { return fmt.Sprintf("4711%011d%d", n, n%3) },
+	} {
+		text := "part,result\n"
+		for n := range 200 {
+			text += id(n) + ",OK\n"
+		}
+		if rows, err := readAll(strings.NewReader(text), "l01"); len(rows) != 200 {
+			t.Errorf("%s: got %d rows, %v", name, len(rows), err)
 		}
 	}
 }

@@ -25,6 +25,9 @@ var (
 	goodNames     = strings.Fields("good isgood ok isok pass passed io gut bestanden")
 	resultNames   = slices.Concat(defectNames, goodNames, strings.Fields("label oknok okng passfail ionio status bewertung verdict prüfentscheid prüfstatus"))
 	resultEndings = strings.Fields("result finding outcome ergebnis befund resultat")
+	// Under someDefectsNames a defective part may have nothing: its kind of defect is not known, or it is reworked.
+	someDefectsNames = strings.Fields("defect defekt ausschuss")
+	noteHints        = strings.Fields("note comment remark inspector notiz kommentar bemerkung anmerkung prüfer")
 	// resultHints mark a column of yes and no that could be a result under any longer name.
 	resultHints = strings.Fields("result defect defekt fehler reject scrap confirm review overrid overturn ergebnis nok")
 	// reviewEndings mark a column in which a person may have overruled the camera, in whatever words.
@@ -36,9 +39,10 @@ var (
 	yesWords       = strings.Fields("yes y true t 1 1.0 ja j wahr oui vrai si sí")
 	noWords        = strings.Fields("no n false f 0 0.0 nein falsch non faux")
 	defectiveWords = strings.Fields("defective defect nok notok ng bad fail failed reject rejected scrap nio nichtinordnung defekt fehlerhaft ausschuss schlecht nichtbestanden")
-	noneWords      = strings.Fields("none na keine keiner kein")
-	// falseCallWords say that a reject was a good part, in whatever column.
-	falseCallWords = strings.Fields("falsecall falsealarm falsereject falsepositive nodefect nodefectfound pseudofehler pseudoausschuss fehlalarm ohnebefund keinfehler")
+	noneWords      = strings.Fields("none no null nil nan na ka nv keine keiner kein ohne nichts aucun sans ninguno sin nessuno")
+	// falseCallWords say that a reject was a good part, in whatever column. noDefectWords may also be a camera's or another test's.
+	falseCallWords = strings.Fields("falsecall falsealarm falsereject falsepositive pseudofehler pseudoausschuss fehlalarm")
+	noDefectWords  = strings.Fields("nodefect nodefects nodefectfound ohnebefund keinfehler fehlerfrei")
 	goodWords      = strings.Fields("good ok pass passed accept accepted io inordnung gut bestanden")
 )
 
@@ -80,6 +84,10 @@ func namesReview(column string) bool {
 
 func hintsAtResult(column string) bool {
 	return namesResult(column) || slices.ContainsFunc(resultHints, func(h string) bool { return strings.Contains(squash(column), h) })
+}
+
+func namesNote(column string) bool {
+	return slices.ContainsFunc(noteHints, func(h string) bool { return strings.Contains(squash(column), h) })
 }
 
 func namesMachine(column string) bool {

@@ -220,7 +220,7 @@ func TestAContradictionIsNotCopiedAsAFirstLabel(t *testing.T) {
 	p.judge(0, 10)
 	p.settle(a, b)
 	b.mute.Store(true) // it takes copies, but cannot pull
-	must(a.ledger.serveCopy(t.Context(), b.name, part.Batch{Labels: changed(truth(0, 10), func(l *part.Label) { l.Received = time.Now().UnixMilli() })}))
+	must(a.ledger.serveCopy(t.Context(), b.name, part.Batch{Labels: truth(0, 10)}))
 	p.label(a, allDefective(0, 10, time.Time{}))
 	b.mute.Store(false)
 	p.awaitLabels(10, 10, 1, b)
