@@ -11,3 +11,9 @@
 **Test.** `TestALateCopyOfACorrectionUndoesNoLaterOne`, which failed before. The form's key is shown only by the tester's script.
 
 **Cost.** A sender that gives no key is not protected. A part remembers its last 16 labels.
+
+**Second look.** A model that tested this fix on real processes found three faults.
+
+- All corrections of a batch had one hash, so of NOK, OK and NOK for one part, the third was taken for a copy of the first. The number now also counts the id's earlier corrections in the batch. `TestTheLastCorrectionOfABatchWithAKeyStands` failed before.
+- A correction without a key that equalled the standing one got 200 and was not stored, as in release 2. At an agent that had been frozen while the other took an opposite one, it was lost. That shortcut is gone, so each such copy takes room, and `plant find` lists it. `TestACorrectionCountsAtAnAgentThatHasMissedTheOneBefore` failed before. Between agents that have not heard each other, their clocks still decide which correction is the later.
+- The hash and the nodes' clocks went into the index without a new format, so release 2 started on it and read 20 of 20 parts wrongly. The catalogue now has format 5, which release 2 refuses. Dropping the old index, as earlier formats did, would have lost the counts of expired records, so format 4 opens as it is. `TestAnIndexOfFormat4OpensWholeAndItsFirstSaveKeepsRelease2Out` failed before.

@@ -38,7 +38,7 @@ type Label struct {
 	Judged time.Time `json:"judged,omitzero"`
 	// Received is when a site agent first took the label, in Unix milliseconds.
 	Received int64 `json:"received,omitempty"`
-	// Only agents set the rest. Sending is the hash of the Key of a correction's batch.
+	// Only agents set the rest. Sending comes from the Key of a correction's batch, and its place among those of its id there.
 	Sending uint64 `json:"sending,omitempty" hidden:"true"`
 	// Clocks has the earliest and the latest time that the line's nodes showed when a label without Judged was taken.
 	// If the agent had heard none of them, it has only the latest of the plant's other nodes.

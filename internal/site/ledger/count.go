@@ -78,7 +78,7 @@ func (s *state) line(id fleet.LineID) *lineState {
 // joiner returns the rules that join the line's verdicts and labels in the index, and count the result.
 func (l *Ledger) joiner(line fleet.LineID) *join.Line {
 	state := l.state.line(line)
-	joiner := &join.Line{ID: line, Store: l.index, Laps: &state.Laps, Changed: l.count, Waiting: l.countUnmatched}
+	joiner := &join.Line{ID: line, Store: l.index, Reuses: state.reuses(), Laps: &state.Laps, Changed: l.count, Waiting: l.countUnmatched}
 	if l.state.Age-state.SteppedAt <= join.Rest {
 		joiner.Stepped = state.Step
 	}
@@ -128,6 +128,7 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record) error {
 			return err
 		}
 		line.noteUse(use, r.ID, l.state.Age)
+		joiner.Reuses = line.reuses()
 	}
 	return nil
 }

@@ -96,7 +96,7 @@ func TestClocksDoNotMatterToAnIDUsedOnce(t *testing.T) {
 			p.expect(100, 50, 5, p.agents...)
 			copies := truth(50, 70) // undated, and after their records
 			for i := range copies {
-				copies[i].Received, copies[i].Clocks = time.Now().Add(off).UnixMilli(), [2]int64{time.Now().UnixMilli(), time.Now().UnixMilli()}
+				copies[i].Received = time.Now().Add(off).UnixMilli()
 			}
 			must(p.agents[0].ledger.serveCopy(t.Context(), p.agents[1].name, part.Batch{Labels: copies}))
 			p.await("the copies to count", func() bool { return total(p.agents[0]).Labelled == 70 })
@@ -116,7 +116,7 @@ func TestClocksDoNotMatterToAnIDUsedOnce(t *testing.T) {
 	}
 }
 
-func catalogueOf(a *machine) string { return filepath.Join(a.dir, "index/0000000000.v4") }
+func catalogueOf(a *machine) string { return filepath.Join(a.dir, "index/0000000000.v5") }
 
 func TestCountsSurvive(t *testing.T) {
 	t.Parallel()

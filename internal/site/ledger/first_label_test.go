@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,6 +42,25 @@ func TestAMistypedLabelGoesToNoPartThatIsMadeHoursLater(t *testing.T) {
 	}
 	p.judge(10, 20, at(n.now()))
 	p.expect(20, 20, 2, a)
+}
+
+// Release 2 stored no reading of the nodes' clocks with a label.
+func TestALabelFromASlowAgentOfRelease2FindsItsPartAndStands(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.settle(a)
+	stored := changed(allDefective(0, 10, time.Time{}), func(l *part.Label) { l.Received = time.Now().Add(-day).UnixMilli() })
+	p.inTurn(a, func(l *Ledger) { p.check(l.addLabels(stored)) })
+	if saved := p.label(a, allGood(10)); saved.Contradicted != 10 {
+		t.Errorf("got %+v", saved)
+	}
+	p.judge(0, 10, at(time.Now()))
+	p.expect(10, 10, 10, a)
+	a.stop()
+	p.check(os.RemoveAll(filepath.Join(a.dir, indexName)))
+	p.start(a)
+	p.expect(10, 10, 10, a)
 }
 
 func TestALabelThatASlowAgentTakesFindsItsPartAtBoth(t *testing.T) {
@@ -117,30 +139,63 @@ func TestAnAgentThatStartsAloneFetchesTheNodesCopiesBeforeItTakesLabels(t *testi
 	}
 }
 
+func (p *plant) correct(m *machine, key string, labels []part.Label) {
+	body := must(json.Marshal(part.Batch{Labels: changed(labels, func(l *part.Label) { l.Correction = true })}))
+	req := must(http.NewRequest(http.MethodPost, "https://"+m.addr+part.PathLabels, bytes.NewReader(body)))
+	req.Header.Set("Authorization", "Bearer "+string(plan.Labels))
+	req.Header.Set("Idempotency-Key", key)
+	resp, err := p.person.Do(req)
+	p.check(err)
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		p.Fatalf("got %s", resp.Status)
+	}
+}
+
 func TestALateCopyOfACorrectionUndoesNoLaterOne(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 2, 1)
 	a, b := p.agents[0], p.agents[1]
 	p.judge(0, 10)
 	p.exchange()
-	correct := func(m *machine, key string, labels []part.Label) {
-		body := must(json.Marshal(part.Batch{Labels: changed(labels, func(l *part.Label) { l.Correction = true })}))
-		req := must(http.NewRequest(http.MethodPost, "https://"+m.addr+part.PathLabels, bytes.NewReader(body)))
-		req.Header.Set("Authorization", "Bearer "+string(plan.Labels))
-		req.Header.Set("Idempotency-Key", key)
-		resp, err := p.person.Do(req)
-		p.check(err)
-		defer resp.Body.Close()
-		if resp.StatusCode != http.StatusOK {
-			t.Fatalf("got %s", resp.Status)
-		}
-	}
-	correct(b, "monday", allDefective(0, 10, time.Time{}))
-	correct(b, "tuesday", allGood(10))
-	correct(a, "monday", allDefective(0, 10, time.Time{}))
+	p.correct(b, "monday", allDefective(0, 10, time.Time{}))
+	p.correct(b, "tuesday", allGood(10))
+	p.correct(a, "monday", allDefective(0, 10, time.Time{}))
 	p.exchange()
 	p.expect(10, 10, 0, a, b)
-	correct(a, "wednesday", allDefective(0, 10, time.Time{}))
+	p.correct(a, "wednesday", allDefective(0, 10, time.Time{}))
+	p.expect(10, 10, 10, a, b)
+}
+
+func TestTheLastCorrectionOfABatchWithAKeyStands(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 10)
+	p.exchange()
+	backlog := slices.Concat(allDefective(0, 10, time.Time{}), allGood(10), allDefective(0, 10, time.Time{}))
+	p.correct(a, "monday", backlog)
+	p.expect(10, 10, 10, a, b)
+	p.correct(a, "tuesday", allGood(10))
+	p.correct(b, "monday", backlog)
+	p.exchange()
+	p.expect(10, 10, 0, a, b)
+}
+
+func TestACorrectionCountsAtAnAgentThatHasMissedTheOneBefore(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	p.judge(0, 10)
+	p.exchange()
+	p.correct(a, "", allDefective(0, 10, time.Time{}))
+	apart := func(apart bool) { a.deaf.Store(apart); b.deaf.Store(apart); n.mute.Store(apart) }
+	apart(true)
+	p.correct(b, "", allGood(10))
+	a.ahead.Store(int64(time.Second))
+	p.correct(a, "", allDefective(0, 10, time.Time{}))
+	apart(false)
+	p.exchange()
 	p.expect(10, 10, 10, a, b)
 }
 

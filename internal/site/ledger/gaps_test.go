@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestPlantThatHasForgottenPartsSaysSo(t *testing.T) {
@@ -209,10 +210,27 @@ func TestACrashAfterAPlantsOwnRollbackIsNoGapInThatVersionsTrace(t *testing.T) {
 	p.setPlan(func(next *plan.Plan) { next.Locals = plan.Locals{{Kind: plan.OperatorRollback, Version: "v2"}} })
 	p.start(cutOff)
 	p.expectTrace(a, v2, 90, part.Crashed)
+	heard.journal.Record(part.Record{ID: id(100), Time: time.Now(), Epoch: p.plan.Epoch, Version: "v1"})
+	p.settle(a)
 	p.crashOnceStarted(heard)
 	p.start(heard)
+	p.expectTrace(a, part.Query{Version: "v1"}, 1, part.Crashed, part.Crashed)
+	_, gaps := p.trace(a, v2)
+	knownissue.Expect(t, len(gaps) == 1, "the trace has the gaps %v", gaps)
+}
+
+// The node has no fallback yet, so it stamps the version with the epoch of the plan that carries the rollback.
+func TestACrashOnAVersionThatThePlantHasRolledBackIsAGap(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	p.setPlan(func(next *plan.Plan) { next.Locals = plan.Locals{{Kind: plan.OperatorRollback, Version: "v2"}} })
+	p.judge(0, 100, func(_ int, r *part.Record) { r.Epoch = p.plan.Epoch })
+	p.settle(a)
+	p.crashOnceStarted(n)
+	p.expectTrace(a, v2, 90, part.Unreachable)
+	p.start(n)
 	p.expectTrace(a, v2, 90, part.Crashed)
-	p.expectTrace(a, part.Query{Version: "v1"}, 0, part.Crashed, part.Crashed)
 }
 
 func TestANodeThatEnrolledInMaintenanceIsAGapThoughNoPlanNamesIt(t *testing.T) {

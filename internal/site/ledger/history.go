@@ -235,9 +235,8 @@ func (l *Ledger) learn(p *plan.Plan) {
 				l.state.service(v) // HQ waits for its counts, even if no plan that offered it has come here
 			}
 		}
-		// The epoch at which the plant decided will not do: a node that never got the order has that one too.
+		// A plant's own rollback bounds no epoch: a node takes the plan that carries it, and may judge on with the version.
 		if p.Locals.Withdrawn(v) {
-			said.Withdrawn = p.Epoch
 			l.state.service(v)
 		}
 		news = h.noteVersion(v, said) || news

@@ -159,7 +159,7 @@ func (h *history) hasLostHeld(v plan.Version) bool {
 
 // copyHeld takes blocks from another agent's hold of the version. An agent of an earlier release does not name that.
 func (l *Ledger) copyHeld(v plan.Version, blocks [][]byte) error {
-	var news, dropped [][]byte
+	var news, dropped, logged [][]byte
 	for _, block := range blocks {
 		switch h, err := part.DecodeHeader(block); {
 		case err != nil:
@@ -167,6 +167,8 @@ func (l *Ledger) copyHeld(v plan.Version, blocks [][]byte) error {
 			dropped = append(dropped, block)
 		case l.lacks(h):
 			news = append(news, block)
+		case l.state.Stored.Has(h):
+			logged = append(logged, block)
 		}
 	}
 	if hold := l.holds[v]; hold != nil && hold.mending && !l.history.isReleased(v) {
@@ -174,7 +176,7 @@ func (l *Ledger) copyHeld(v plan.Version, blocks [][]byte) error {
 			return err
 		}
 	}
-	if len(news) == 0 {
+	if len(news)+len(logged) == 0 {
 		return nil
 	}
 	p, err := l.currentPlan() // which says what to hold
@@ -182,7 +184,38 @@ func (l *Ledger) copyHeld(v plan.Version, blocks [][]byte) error {
 		return err
 	}
 	l.learn(p)
+	if _, err := plan.ParseVersion(string(v)); err == nil && !l.withdrawn()[v] && !l.history.isReleased(v) {
+		// The other agent has heard of the rollback first.
+		if err := l.hold(v, slices.Concat(news, logged)); err != nil {
+			return err
+		}
+	}
+	if err := l.holdLogged(logged); err != nil || len(news) == 0 {
+		return err
+	}
 	return l.retire(news)
+}
+
+// holdLogged holds blocks that are still in the log of records. Once the other agent's history has them as dropped, the
+// index vouches for them whatever becomes of that log.
+func (l *Ledger) holdLogged(blocks [][]byte) (err error) {
+	var decoder part.Decoder
+	withdrawn, toHold := l.withdrawn(), map[plan.Version][][]byte{}
+	for _, block := range blocks {
+		h, records, err := decoder.Decode(block)
+		if err != nil {
+			continue
+		}
+		for v := range l.passesIn(h, records) {
+			if hold := l.holds[v]; withdrawn[v] && !l.history.isReleased(v) && (hold == nil || !hold.has.Has(h)) {
+				toHold[v] = append(toHold[v], block)
+			}
+		}
+	}
+	for v, blocks := range toHold {
+		err = errors.Join(err, l.hold(v, blocks))
+	}
+	return err
 }
 
 // expireHolds drops what is too old or has been released.

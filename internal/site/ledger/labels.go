@@ -44,13 +44,11 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	if err != nil || len(labels) == 0 {
 		return part.Saved{}, err
 	}
-	now, sending := l.Now().UnixMilli(), sendingOf(cmp.Or(batch.Key, r.Header.Get("Idempotency-Key")))
+	now := l.Now().UnixMilli()
 	for i := range labels {
 		labels[i].Received = now
-		if labels[i].Correction {
-			labels[i].Sending = sending
-		}
 	}
+	markSending(labels, cmp.Or(batch.Key, r.Header.Get("Idempotency-Key")))
 	saved, err := l.takeLabels(r.Context(), p, batch)
 	if err != nil {
 		return saved, fmt.Errorf("send the batch again: %w", err)
@@ -62,13 +60,19 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	return saved, nil
 }
 
-// sendingOf returns zero for no key.
-func sendingOf(key string) uint64 {
+// markSending gives each correction a number that only its copies share, if the batch has a key.
+func markSending(labels []part.Label, key string) {
 	if key == "" {
-		return 0
+		return
 	}
-	sum := sha256.Sum256([]byte(key))
-	return binary.BigEndian.Uint64(sum[:]) | 1
+	sum, earlier := sha256.Sum256([]byte(key)), map[[2]string]uint64{}
+	for i, label := range labels {
+		if label.Correction {
+			id := [2]string{label.Line, part.NormalID(label.Part)}
+			labels[i].Sending = (binary.BigEndian.Uint64(sum[:]) + 2*earlier[id]) | 1
+			earlier[id]++
+		}
+	}
 }
 
 // firstCopyPatience is for how long after its start an agent holds labels back while it has not copied the other's.

@@ -69,7 +69,7 @@ func TestCorrectionsClassesAndSecondLooksAreKept(t *testing.T) {
 				t.Errorf("without %q the agent has %+v", lose, o)
 			}
 		})
-		if got := len(storedLabels(b)); got != 70 {
+		if got := len(storedLabels(b)); got != 90 { // without a key, each copy of a correction is a new word
 			t.Errorf("without %q the agent stores %d labels", lose, got)
 		}
 	}

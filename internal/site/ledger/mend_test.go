@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -86,6 +87,56 @@ func TestDamagedHeldPassesAreFetchedAgain(t *testing.T) {
 	p.rot(a, "held/v2/*", 0)
 	p.start(a)
 	p.awaitTrace(a, v2, 90, false)
+}
+
+// The agent that was off has the passes among its records, while the other's history says that they have left those.
+func TestAnAgentThatWasOffHoldsWhatTheOtherHolds(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	p.judge(0, 100)
+	p.settle(a, b)
+	p.setPlan(withdrawV2)
+	p.runFor(a, 0)
+	a.stop()
+	p.judge(100, 110, func(_ int, r *part.Record) { r.Version, r.Other, r.Epoch = "v1", "", p.plan.Epoch })
+	p.settle(b)
+	p.retireInOrder(n)
+	p.runFor(b, 8*day)
+	p.start(a)
+	p.awaitPull(a, b)
+	p.expectTrace(a, v2, 90)
+
+	b.stop()
+	var index uint64
+	p.inTurn(a, func(l *Ledger) { index = l.state.Name })
+	p.rot(a, "records/*", 0)
+	p.trace(a, v2)
+	p.await("a new index", func() (built bool) {
+		_ = a.ledger.withTurn(p.Context(), func() error { built = a.ledger.state.Name != index; return nil })
+		return built
+	})
+	p.expectTrace(a, v2, 90)
+}
+
+func TestPassesThatRelease2TookForDroppedAreHeld(t *testing.T) {
+	t.Parallel()
+	p := plantWithoutNodes(t, 1)
+	a := p.agents[0]
+	p.inTurn(a, func(l *Ledger) {
+		l.history.Dropped.Merge(l.state.Stored)
+		l.history.revision++
+	})
+	for range 2 {
+		a.stop()
+		p.start(a)
+		p.check(errors.Join(a.ledger.scrubHolds(p.Context()), a.ledger.scrubRecords(p.Context())))
+		p.inTurn(a, func(l *Ledger) {
+			if hold := l.holds["v2"]; hold == nil || passesOn(hold.Log) != 90 {
+				t.Error("the hold does not have each pass once")
+			}
+		})
+	}
 }
 
 func TestDamagedRecordsLeaveAGapOnceTheyHaveExpired(t *testing.T) {

@@ -30,7 +30,7 @@ const (
 // scrub reads all logs now and then, so that damage is met while another machine still has a copy.
 func (l *Ledger) scrub(ctx context.Context) {
 	for {
-		err := cmp.Or(readSlowly(ctx, l.labels, func(seglog.Entry) {}), readSlowly(ctx, l.records, func(seglog.Entry) {}), l.scrubHolds(ctx))
+		err := cmp.Or(readSlowly(ctx, l.labels, func(seglog.Entry) {}), l.scrubHolds(ctx), l.scrubRecords(ctx))
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot check the stored records and labels", "error", err)
 		}
@@ -77,6 +77,7 @@ func (l *Ledger) scrubHolds(ctx context.Context) error {
 			return err
 		}
 		l.awaitTurn(ctx, func() {
+			hold.has.Merge(readable)
 			holes := hold.noteHoles()
 			if isNew(holes, hold.mended) || !hold.mending && l.history.hasLostHeld(v) {
 				slog.Warn("held passes are damaged; fetching them again from the other agent", "version", v)
@@ -86,6 +87,29 @@ func (l *Ledger) scrubHolds(ctx context.Context) error {
 		})
 	}
 	return nil
+}
+
+// scrubRecords also holds the blocks that the history has as dropped, and that release 2 left in the log alone.
+// It comes after scrubHolds, which finds out what is held already.
+func (l *Ledger) scrubRecords(ctx context.Context) error {
+	dropped := coverage.Map{}
+	l.awaitTurn(ctx, func() { dropped.Merge(l.history.Dropped) })
+	var blocks [][]byte
+	var fault error
+	hold := func() {
+		l.awaitTurn(ctx, func() { fault = cmp.Or(fault, l.holdLogged(blocks)) })
+		blocks = nil
+	}
+	err := readSlowly(ctx, l.records, func(entry seglog.Entry) {
+		if h, err := part.DecodeHeader(entry.Data); err == nil && dropped.Has(h) {
+			blocks = append(blocks, entry.Data)
+		}
+		if len(blocks) == blocksPerTurn {
+			hold()
+		}
+	})
+	hold()
+	return cmp.Or(err, fault)
 }
 
 func isNew(holes, known []seglog.Hole) bool {

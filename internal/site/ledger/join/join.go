@@ -42,6 +42,8 @@ type Change struct {
 type Line struct {
 	ID    fleet.LineID
 	Store Store
+	// Reuses says that the line has lately given some id to a second part.
+	Reuses bool
 	// Behind says that the line may have judged parts whose verdicts have not come. Only Place needs it.
 	Behind bool
 	// Laps is what the line's verdicts have shown so far. Judge updates it.

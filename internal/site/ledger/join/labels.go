@@ -21,14 +21,20 @@ func (v *view) fits(l label, p Part) bool {
 	switch {
 	case l.judged != 0:
 		return distance(l.judged, p) <= rest || !v.head.reused && apart(l.judged, p.at) <= rest
+	case !v.head.reused && !v.dates(l):
+		return true
 	case !v.head.reused: // a mistyped id must not label the part that gets it later
-		return p.judged <= cmp.Or(latest, l.received)+rest || p.first <= l.received+rest
+		return latest != 0 && p.judged <= latest+rest || p.first <= l.received+rest
 	case earliest == 0:
 		return p.near(l.received)
 	}
 	// The label came before its part's record, and so soon after the verdict.
 	return p.judged+p.last-p.at >= earliest-rest && p.judged <= latest+exact.Milliseconds() && (latest-earliest <= exact.Milliseconds() || p.near(l.received))
 }
+
+// dates reports whether a label's arrival may keep it from its id's only part. Without a reading of the nodes' clocks,
+// as from release 2, that would rest on one agent's clock, which is the lesser risk only where ids come again.
+func (v *view) dates(l label) bool { return l.clocks[1] != 0 || v.Reuses }
 
 // exact is how far out a label's time may be, if it is within Rest of two parts.
 const exact = time.Minute
@@ -164,7 +170,7 @@ func (v *view) waitingWith(l label) []label {
 	return slices.DeleteFunc(slices.Clone(v.head.waiting), func(w label) bool {
 		switch {
 		case l.judged == 0: // one that has waited for long by every clock may have been mistyped
-			return w.judged == 0 && l.received > w.received+Rest.Milliseconds() && l.clocks[1] > w.clocks[1]+Rest.Milliseconds()
+			return w.judged == 0 && v.dates(w) && l.received > w.received+Rest.Milliseconds() && l.clocks[1] > w.clocks[1]+Rest.Milliseconds()
 		case w.judged == 0:
 			return !sameTime(cmp.Or(w.clocks[0], w.received), l.judged) && (v.head.reused || !sameTime(w.received, l.judged))
 		}
@@ -173,7 +179,8 @@ func (v *view) waitingWith(l label) []label {
 }
 
 // follow weighs the label against the earlier ones of its part. A repeat gets the time of its original, so that it is the
-// same label, and any other a time after theirs, whatever the clocks say.
+// same label, and any other a time after theirs, whatever the clocks say. A correction without a key is never a repeat,
+// even of the one that stands: the other agent may have taken another since.
 func (p *Placed) follow(earlier []label) {
 	sent := labelOf(p.Label)
 	stands, ok := standing(earlier, sent.secondLook)
@@ -182,8 +189,6 @@ func (p *Placed) follow(earlier []label) {
 	case !sent.correction && stands.defective != sent.defective:
 		p.Contradicted = true
 		p.Label.Defective, p.Label.Class, p.Label.Correction = stands.defective, stands.class, stands.correction
-		p.Label.Received, p.Label.Sending = stands.received, stands.sending
-	case sent.correction && sent.sending == 0 && stands.correction && stands.defective == sent.defective && stands.class == sent.class:
 		p.Label.Received, p.Label.Sending = stands.received, stands.sending
 	case slices.ContainsFunc(earlier, sent.repeats):
 		p.Label.Received = original(earlier, earlier[slices.IndexFunc(earlier, sent.repeats)]).received
