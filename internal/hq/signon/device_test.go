@@ -20,8 +20,8 @@ import (
 )
 
 // strictProvider takes the client's secret only in the header, or only in the form. Its person takes a moment to confirm,
-// and has an address that is not verified.
-func strictProvider(t *testing.T, inHeader bool) *Provider {
+// and has an address that is not verified. identity has the claims that say for whom the ID token is.
+func strictProvider(t *testing.T, inHeader bool, identity string) *Provider {
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
 	if err != nil {
 		t.Fatal(err)
@@ -53,8 +53,8 @@ func strictProvider(t *testing.T, inHeader bool) *Provider {
 		if !confirmed.Swap(true) {
 			return http.StatusBadRequest, map[string]string{"error": "authorization_pending"}
 		}
-		claims := fmt.Sprintf(`{"iss": %q, "aud": "kestrel", "sub": "u1", "exp": %d, "email": "ann@example.com", "email_verified": false, "groups": ["ops"]}`,
-			server.URL, time.Now().Add(time.Hour).Unix())
+		claims := fmt.Sprintf(`{"iss": %q, %s, "exp": %d, "email": "ann@example.com", "email_verified": false, "groups": ["ops"]}`,
+			server.URL, identity, time.Now().Add(time.Hour).Unix())
 		return http.StatusOK, map[string]string{"access_token": "a", "id_token": oidctest.SignIDToken(key, "k", oidc.RS256, claims)}
 	})
 	cfg := config.SignOn{
@@ -67,7 +67,7 @@ func TestTheDeviceFlowSendsTheSecretAsTheProviderWantsItAndKeepsAnUnverifiedAddr
 	for name, inHeader := range map[string]bool{"client_secret_basic": true, "client_secret_post": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := strictProvider(t, inHeader)
+			p := strictProvider(t, inHeader, `"aud": "kestrel", "azp": "kestrel", "sub": "u1"`)
 			begun, err := p.BeginDevice(t.Context(), pki.Name{}, struct{}{})
 			if err != nil {
 				t.Fatal(err)
@@ -78,6 +78,22 @@ func TestTheDeviceFlowSendsTheSecretAsTheProviderWantsItAndKeepsAnUnverifiedAddr
 			}
 			if got, err := p.Open(session.Token); err != nil || got != (Person{"u1@127.0.0.1", "ann@example.com", plan.Operator, 1, got.Expires}) {
 				t.Errorf("got %+v, %v", got, err)
+			}
+		})
+	}
+}
+
+func TestAnIDTokenForNobodyOrForAnotherClientIsRefused(t *testing.T) {
+	for _, identity := range []string{`"aud": "kestrel"`, `"aud": ["kestrel", "wiki"], "azp": "wiki", "sub": "u1"`} {
+		t.Run(identity, func(t *testing.T) {
+			t.Parallel()
+			p := strictProvider(t, true, identity)
+			begun, err := p.BeginDevice(t.Context(), pki.Name{}, struct{}{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if session, err := p.FinishDevice(t.Context(), pki.Name{}, begun.Attempt); rpc.StatusOf(err) != http.StatusForbidden {
+				t.Errorf("got %q and %v", session.Name, err)
 			}
 		})
 	}

@@ -86,6 +86,9 @@ func (p *Provider) admit(f flow, tokens *oauth2.Token, nonce string) (api.Sessio
 	if id.Nonce != nonce || id.Claims(&claims) != nil {
 		return api.Session{}, denied("the identity provider's ID token is for another sign-on")
 	}
+	if party, named := claims["azp"]; id.Subject == "" || named && party != any(p.config.ClientID) {
+		return api.Session{}, denied("the identity provider's ID token names nobody, or was issued to another client")
+	}
 	if (claims["email"] == nil || claims[p.config.GroupsClaim] == nil) && f.provider.UserInfoEndpoint() != "" {
 		info, err := f.provider.UserInfo(f.ctx, oauth2.StaticTokenSource(tokens))
 		if err != nil {
