@@ -114,8 +114,7 @@ func TestFrozenMachineHasNoCrashedModel(t *testing.T) {
 	l := up(t, setup{fleet: onnxOneNode, model: probe{}.folder(t)}).probeLine()
 	l.publishProbe("v2", probe{Takes: 100 * time.Millisecond})
 	l.start("v2", atOnce+heldGate)
-	// Parts come as fast as they are scored, so one is in the runner when it freezes, and too many wait when it thaws.
-	l.overloaded = true
+	// Parts come as fast as they are scored, so one is in the runner when it freezes.
 	stop := l.flow(plainFrame, 100*time.Millisecond)
 	l.awaitVerdicts("v2")
 	all, err := procfs.AllProcs()
@@ -125,6 +124,8 @@ func TestFrozenMachineHasNoCrashedModel(t *testing.T) {
 		stat, _ := p.Stat()
 		return stat.PPID != parent
 	})
+	// Too many will be waiting when it thaws.
+	l.overloaded.Store(true)
 	l.freeze(node)
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
 		for _, p := range runners {
@@ -137,6 +138,11 @@ func TestFrozenMachineHasNoCrashedModel(t *testing.T) {
 	l.thaw(node)
 	l.awaitVerdicts("v2")
 	stop()
+	for range 10 {
+		if v, err := l.judge(plainFrame); err != nil || v.Version != "v2" {
+			t.Errorf("once the backlog is over, a part got %+v, %v", v, err)
+		}
+	}
 	if len(runners) != 2 || l.loggedAnywhere("crashed") > 0 {
 		t.Errorf("one of %d runners was taken for dead", len(runners))
 	}
@@ -230,18 +236,48 @@ func TestLineFallsBackFromAGoodVersionThatCannotReadItsFrames(t *testing.T) {
 	l.awaitVerdicts("v1")
 }
 
+func TestALineWhoseStationAsksOneNodeFirstTriesAVersionOnTheOther(t *testing.T) {
+	const fleet = "plants:\n  - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}\n"
+	for name, kind := range map[string]byte{"it reads the frames": plainFrame, "it does not": oldFrame} {
+		t.Run(name, func(t *testing.T) {
+			l := up(t, setup{fleet: fleet, model: probe{}.folder(t)}).probeLine()
+			l.publishProbe("v2", probe{Picky: true})
+			l.start("v2", atOnce+oneSlotGate)
+			last := l.awaitLastNode()
+			l.await(func() error {
+				request, err := oip.NewRequest(l.next(kind))
+				must(t, err)
+				v, err := request.Send(t.Context(), &http.Transport{DisableKeepAlives: true}, l.urls[last])
+				if kind == oldFrame && err != nil {
+					t.Fatalf("the last node has left: %v", err)
+				}
+				if v.Version == "v2" || kind == oldFrame && l.logged(string(l.Nodes("p01/l01")[1-last]), "msg=serving version=v1") > 1 {
+					return nil
+				}
+				return errors.New("the other node has not been tried")
+			})
+		})
+	}
+}
+
+// awaitLastNode returns the place in its line of the node that waits for its mate's first part.
+func (l *probeLine) awaitLastNode() (last int) {
+	l.t.Helper()
+	l.awaitStatus(func(s api.FleetView) error {
+		if last = slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause == health.WaitingForPart }); last < 0 {
+			return errors.New("no node waits for its mate's first part")
+		}
+		return nil
+	})
+	return last
+}
+
 func TestAStationsRetriesOfOneFrameCountAsOnePart(t *testing.T) {
 	const fleet = "plants:\n  - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}\n"
 	l := up(t, setup{fleet: fleet, model: probe{}.folder(t)}).probeLine()
 	l.publishProbe("v2", probe{Picky: true})
 	l.start("v2", atOnce+oneSlotGate)
-	s := l.awaitStatus(func(s api.FleetView) error {
-		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause == health.WaitingForPart }) {
-			return errors.New("no node waits for its mate's first part")
-		}
-		return nil
-	})
-	onTrial := l.urls[slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause != health.WaitingForPart })]
+	onTrial := l.urls[1-l.awaitLastNode()]
 	send := func(request *oip.Request) (oip.Verdict, error) {
 		return request.Send(t.Context(), &http.Transport{DisableKeepAlives: true}, onTrial)
 	}

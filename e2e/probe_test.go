@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -127,7 +128,7 @@ type probeLine struct {
 	client *station.Line
 	urls   []string
 	// overloaded lets a flow's parts be refused because too many are waiting.
-	overloaded bool
+	overloaded atomic.Bool
 
 	mu     sync.Mutex
 	serial int
@@ -172,7 +173,7 @@ func (l *probeLine) flow(kind byte, pace time.Duration) (stop func()) {
 	parts.Go(func() {
 		for clock.Sleep(ctx, pace) {
 			parts.Go(func() {
-				if _, err := l.judge(kind); err != nil && (!l.overloaded || !strings.Contains(err.Error(), runtime.ErrBusy.Error())) {
+				if _, err := l.judge(kind); err != nil && (!l.overloaded.Load() || !strings.Contains(err.Error(), runtime.ErrBusy.Error())) {
 					l.t.Errorf("an ordinary part: %v", err)
 				}
 			})

@@ -16,3 +16,8 @@ case.
 
 **Cost.** A one-slot node stays on a version whose decoder refuses all of a camera's files. It reports `no_verdicts`, and its last mate keeps the old
 version.
+
+**A tester of the fix,** also a model, showed that the cost above was a new bug: a version whose decoder lacks the camera's format was never given up,
+and its line stood once the other node died. Files that do not decode now count once they have gone on for 5 s with no verdict
+(`TestAnUntriedVersionThatDecodesNothingIsGivenUp`). The tester's script passes. A camera that starts with 5 s of broken files sends an untried node
+back for a minute.

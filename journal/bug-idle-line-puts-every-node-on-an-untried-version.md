@@ -14,3 +14,8 @@ that node first would have held it for ever, so it goes ahead after ten parts of
 
 **Cost.** An idle line lags by a node, and holds a wave that requires it until parts come. With a station that asks only one node, a version that
 crashes on parts can still stop the line for a load.
+
+**A tester of the fix,** also a model, showed that going ahead after ten parts cost every line with such a station its service. Turning a part away
+would lose that part, so the node now sends the untried mate a copy of one that it has judged, and the exemption is gone. The copy leaves no record.
+`TestALineWhoseStationAsksOneNodeFirstTriesAVersionOnTheOther` holds that, and the tester's script passes with no part lost. What is said above of
+that station no longer holds.

@@ -17,3 +17,9 @@ hold that no rollback or rollout is held up. The tester's two scripts pass.
 
 **Cost.** A line with one running node takes no new version, and is shown as refused. A rollback to a version that the line has never loaded takes two
 loads on two-slot nodes.
+
+**A tester of the fix,** also a model, showed that a mate which went away while it tried the fallback left the other refused for good. One lost mate
+now holds a rollback for 20 s, and one that was told to stop not at all; two lost mates still refuse it. So a fallback that kills machines which then
+stay down can take both nodes of a line of two. The tester's script passes. The simulation's seed 2367 also found a node refused for ever on a line
+that can spare none, because one power cut had revived an old, mended failure. Mended strikes now count only after a further failure, and such a node
+may try a deadly fallback while a mate stays on a good version.

@@ -13,3 +13,7 @@ systemd for more time every 10 s.
 extension has not been run under a booted systemd.
 
 **Cost.** Stopping or shutting down every node of a running line does not end by itself. Nor does stopping a node that can reach none of its mates.
+
+**A tester of the fix,** also a model, found two new bugs in the endless wait. A node in it ignored a rollback and took no `allow-stop`: it now loads
+its fallback first, shows as refused if it cannot, and ends when the line may stop. And a revoked node, which no mate answers, never ended: it keeps
+its deadline. `TestANodeThatWaitsForADeadMateStillObeysARollback` and `TestARevokedNodeKeepsItsDeadline` hold these, and the tester's scripts pass.

@@ -9,3 +9,6 @@
 **Test.** `TestANodeThatIsStoppedInALoadIsNotTakenForKilled` failed first.
 
 **Cost.** One sync before the process ends.
+
+A tester of the fixes, also a model, then showed it on processes, on a build without this one: the strike at each boot had made it likely. That script
+passes.

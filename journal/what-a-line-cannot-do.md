@@ -11,7 +11,3 @@ shutdown, but it can tell [whether parts arrive](bug-last-node-quits-with-no-mat
 | As many different crashing frames as a line has nodes take them all | Nothing shows that a frame crashes a model until it has, and the last node must take new parts |
 | A frame that kills the whole node goes from mate to mate | A dead node warns nobody. To announce every part beforehand would cost each a round trip |
 | A pause that also stops the boot clock lengthens a candidate's life | No clock of the machine saw the pause. The next answer of an agent ends it, if there is one |
-
-One more is of our own making. The last one-slot node on the old version goes ahead once it has had ten parts and its mates none, or a station that
-always asks it first would hold the rollout for ever. It could instead send a part on with 503, to try the mate. We did not build that: it risks that
-part, and a station that knows only one node would lose them all.

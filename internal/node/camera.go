@@ -25,7 +25,7 @@ func (c cameraPort) Inspect(_ context.Context, p oip.Part) (oip.Verdict, error) 
 	}
 	defer done()
 	p.Upload += clock.Now() - arrived
-	verdict, err := c.judge(p)
+	verdict, err := c.judge(&job{Part: p, arrived: clock.Now()})
 	if err != nil {
 		c.countRefusal(statusOf(err))
 		return verdict, err

@@ -40,6 +40,8 @@ type job struct {
 	record part.Record
 	// repeated says that the node has failed on this very frame before, and a station has tried again.
 	repeated bool
+	// trial says that the part is a line mate's copy.
+	trial bool
 }
 
 func (j *job) opinionOf(v plan.Version) *opinion {
@@ -71,8 +73,7 @@ func (n *node) duty() swap.Duty {
 }
 
 // judge gives the verdict on a part, and sees to it that the part is recorded.
-func (n *node) judge(p oip.Part) (oip.Verdict, error) {
-	j := &job{Part: p, arrived: clock.Now()}
+func (n *node) judge(j *job) (oip.Verdict, error) {
 	if err := n.begin(j); err != nil {
 		return oip.Verdict{}, err
 	}
@@ -189,6 +190,7 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 	if now := clock.Now(); n.rules.Judged(now, given.slot.version, j.unreadBy()) {
 		n.step(now)
 	}
+	n.tryMates(j)
 	return oip.Verdict{
 		Part: j.ID, Version: string(j.record.Version), Epoch: uint64(duty.Epoch), Node: string(n.id),
 		Reject: given.Reject, Reinspect: j.record.Reinspect, Score: given.Score, Class: given.Class, Scored: true,
@@ -228,8 +230,10 @@ func (n *node) giveUp(j *job) error {
 	case !alone:
 		n.unjudged("")
 	case errors.Is(j.first.err, runtime.ErrDamagedFrame):
-		n.rules.Undecoded(version)
 		n.unjudged("")
+		if now := clock.Now(); n.rules.Undecoded(now, version) {
+			n.step(now)
+		}
 	default:
 		n.unjudged(j.unreadBy())
 	}

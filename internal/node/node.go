@@ -157,6 +157,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux.Handle("POST "+rpc.PathHazard, rpc.Only(rpc.Small(rpc.Handle(n.hearHazard)), pki.Node))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
 	n.held.Mount(mux)
+	n.mountTrials(mux)
 	n.MountMetrics(mux, n.settledPlan, n.report)
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -112,7 +112,7 @@ func (n *node) finish(j *job) {
 	}
 	// A trace that is made once the station has its verdict must not miss the part.
 	write := n.journal.Record
-	if j.given != nil {
+	if j.given != nil && !j.trial {
 		soFar, _ := j.fullRecord()
 		write = n.journal.RecordLater(soFar)
 	}
@@ -128,7 +128,7 @@ func (n *node) settle(j *job, write func(part.Record)) {
 	size := j.size()
 	j.frame.Close()
 	n.count(j)
-	if r, ok := j.fullRecord(); ok {
+	if r, ok := j.fullRecord(); ok && !j.trial {
 		write(r)
 		n.held.Offer(r, j.Images, j.Keep)
 	}

@@ -12,6 +12,8 @@ const (
 	PathMate = "/lan/v1/mate"
 	// PathHazard, on a node, takes a line mate's word of a frame that stalls or crashes models.
 	PathHazard = "/lan/v1/hazard"
+	// PathTrial, on a node, is the root of a camera port for a line mate's copies of parts. They leave no record.
+	PathTrial = "/lan/v1/trial"
 	// PathFellow, on a node, exchanges a poll.Fellow with a node that is booting.
 	PathFellow = "/lan/v1/fellow"
 	// PathStart, on a node, takes a poll.Start from the holder of the node's own key, and gives an api.Receipt.

@@ -17,13 +17,13 @@ const (
 )
 
 // checkLines holds the fifth promise: swaps leave each line a serving node, and no per-part data leaves a plant.
-func (r *Record) checkLines() Finding {
+func (r *Record) checkLines(t *timeline) Finding {
 	f := Finding{Promise: "lines keep serving, and parts stay in their plant"}
 	excused := 0
 	for _, part := range r.unjudged {
 		line := r.setup.Lines[slices.IndexFunc(r.setup.Lines, func(l fleet.Line) bool { return l.ID == part.Line })]
 		switch {
-		case r.excuses(line, part):
+		case r.excuses(t, line, part):
 			excused++
 		case !slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return r.wasServing(r.nodes[n.ID], part) }):
 			f.breach("%s had no serving node at %s: %s", line.ID, stamped(part.Due), part.Error)
@@ -69,8 +69,8 @@ func (r *Record) takenOut(node *seen, part traffic.Part) (since time.Duration, o
 }
 
 // excuses reports whether faults alone emptied the line. One node may be away for a swap as well, if it left while a mate's
-// word that it was serving still held. With two slots it may leave only a version whose verdicts it was marking.
-func (r *Record) excuses(line fleet.Line, part traffic.Part) bool {
+// word that it was serving still held. With two slots it may leave only a version that is rolled back.
+func (r *Record) excuses(t *timeline, line fleet.Line, part traffic.Part) bool {
 	var away []*seen
 	var lastLoss time.Duration
 	for _, n := range line.Nodes {
@@ -82,7 +82,7 @@ func (r *Record) excuses(line fleet.Line, part traffic.Part) bool {
 	}
 	if len(away) == 1 && len(line.Nodes) > 1 {
 		earlier := away[0].between(0, part.Due)
-		steppedAside := len(earlier) > 0 && earlier[len(earlier)-1].reinspect
+		steppedAside := len(earlier) > 0 && r.rolledBack(t, away[0].ID, earlier[len(earlier)-1].version.Value(), part.Due)
 		return (away[0].OneSlot || steppedAside) && len(away[0].between(lastLoss+poll.Window, part.Due)) == 0
 	}
 	return len(away) == 0

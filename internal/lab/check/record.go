@@ -174,7 +174,7 @@ func (r *Record) Findings() []Finding {
 		slices.Sort(node.refusals)
 	}
 	t := r.timeline()
-	return []Finding{r.checkChanges(), r.checkStamps(t), r.checkRollbacks(t), r.checkWaves(t), r.checkLines(), r.checkLabels()}
+	return []Finding{r.checkChanges(), r.checkStamps(t), r.checkRollbacks(t), r.checkWaves(t), r.checkLines(t), r.checkLabels()}
 }
 
 // between returns the verdicts that were asked for within the times.

@@ -55,6 +55,7 @@ type story struct {
 	unjudged   []traffic.Part
 	messages   []tap.Message
 	atHQ       string
+	twoSlots   bool
 	stored     []part.Label
 }
 
@@ -142,7 +143,7 @@ func (s *story) stall(when float64, line fleet.LineID, refusing ...fleet.NodeID)
 func (s *story) findings(t *testing.T) []Finding {
 	r := NewRecord()
 	r.Add(Event{Setup: &Setup{First: "v1", MaxAge: at(8), RollbackLimit: at(60), Lines: []fleet.Line{
-		{ID: "p01/l01", Nodes: []fleet.Node{{ID: n1, OneSlot: true}, {ID: n2, OneSlot: true}}},
+		{ID: "p01/l01", Nodes: []fleet.Node{{ID: n1, OneSlot: !s.twoSlots}, {ID: n2, OneSlot: !s.twoSlots}}},
 		{ID: "p02/l01", Nodes: []fleet.Node{{ID: lone}}},
 	}}})
 	for _, v := range []plan.Version{"v1", "v2", "v3"} {
@@ -301,6 +302,18 @@ func TestARolloutOfAnOlderVersionIsACauseToStepBack(t *testing.T) {
 		s.judge(32, n1, "v2", plan.Epoch(len(s.history)))
 		if f := s.findings(t)[stamps]; (f.Breaches == 0) != rolledOut {
 			t.Errorf("with a rollout %v: %+v", rolledOut, f)
+		}
+	}
+}
+
+func TestATwoSlotNodeMayBeAwayOnlyFromAVersionThatIsRolledBack(t *testing.T) {
+	for when, excused := range map[float64]bool{43: false, 50.5: true} {
+		s := newStory()
+		s.twoSlots = true
+		s.fault(when-0.2, when+0.2, Effect{Down: true}, n2)
+		s.stall(when, "p01/l01", n1, n2)
+		if f := s.findings(t)[lines]; (f.Breaches == 0) != excused {
+			t.Errorf("at %v s: %+v", when, f)
 		}
 	}
 }

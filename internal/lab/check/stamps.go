@@ -2,9 +2,11 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 )
 
 // checkStamps holds the second promise: a verdict's version is the one that its epoch authorises, or last-known-good.
@@ -54,21 +56,24 @@ func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from,
 	if r.isCandidate(t, to.version.Value(), node.Line(), to.epoch) {
 		return
 	}
-	withdrawal := t.withdrawn[left]
-	if withdrawal != nil && (t.earliest[withdrawal.Seq] < to.received || r.fromPlant(withdrawal)) {
-		return
-	}
-	// A replica suspends a version as soon as it is asked to roll it back, whatever HQ decides later.
-	asked := func(c Call) bool {
-		rollback := c.Action == api.ActionRollback && c.Expect == nil || c.Action == LocalRollback && c.Plant == node.Plant()
-		return rollback && c.Version == left && c.Sent < to.received
-	}
 	lost := func(x Fault) bool {
 		return x.hits(fleet.Scope(node)) && x.Began < to.received && ((x.Down || x.Unloads) && x.Ended > from.sent || x.Lossy && x.Ended > r.releases[left].Time)
 	}
-	if !slices.ContainsFunc(r.calls, asked) && !slices.ContainsFunc(r.faults, lost) {
+	if !r.rolledBack(t, node, left, to.received) && !slices.ContainsFunc(r.faults, lost) {
 		f.breach("%s left the good %s for the older %s at %s, without cause", node, left, to.version.Value(), stamped(to.sent))
 	}
+}
+
+// rolledBack reports whether the node may by then have heard that the version is to leave service.
+func (r *Record) rolledBack(t *timeline, node fleet.NodeID, v plan.Version, by time.Duration) bool {
+	if withdrawal := t.withdrawn[v]; withdrawal != nil && (t.earliest[withdrawal.Seq] < by || r.fromPlant(withdrawal)) {
+		return true
+	}
+	// A replica suspends a version as soon as it is asked to roll it back, whatever HQ decides later.
+	return slices.ContainsFunc(r.calls, func(c Call) bool {
+		rollback := c.Action == api.ActionRollback && c.Expect == nil || c.Action == LocalRollback && c.Plant == node.Plant()
+		return rollback && c.Version == v && c.Sent < by
+	})
 }
 
 // fromPlant reports whether a plant's counts made the entry, and so acted there before HQ knew.

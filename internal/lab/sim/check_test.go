@@ -279,8 +279,8 @@ func (n *node) checkLeave(was plan.Version) {
 		if served == "" && mate.witness.failedAt >= w.now-window {
 			served = mate.witness.last
 		}
-		killed := slices.ContainsFunc(mate.disk.memory.Strikes, func(s swap.Strike) bool { return s.Count >= 2 && !s.Survived })
-		return mate.ID.Line() == n.ID.Line() && mate != n && (killed || served != "" && served != was)
+		killed := slices.ContainsFunc(mate.disk.memory.Strikes, func(s swap.Strike) bool { return s.Count >= 2 && !s.Survived && s.Version != was })
+		return mate.ID.Line() == n.ID.Line() && mate != n && (killed || served != "" && served != was && !slices.Contains(n.witness.told, served))
 	})
 	if !n.OneSlot && (!rolledBack || !failed && !spared) {
 		w.fail("%s has two slots, and stopped serving", n.ID)

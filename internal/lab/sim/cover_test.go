@@ -64,14 +64,20 @@ var coverScenarios = map[string]func(s *shop){
 			s.fail("%d nodes are on the withdrawn version", len(left))
 		}
 	},
-	"a fallback that has killed a mate for good is refused": func(s *shop) {
-		s.reboot = time.Hour
+	"a mate that goes away while it tries the fallback blocks no rollback": func(s *shop) {
 		s.open(1, 2, 2)
-		s.must(rollout.Rollback{Version: "v1", To: s.publish(kills)})
-		s.runFor(10 * time.Minute)
-		if left := s.on("v1"); len(left) != 1 || left[0].report().State != health.Refused {
-			s.fail("%d nodes are on the withdrawn version", len(left))
+		s.loadTime = 10 * time.Second
+		v0 := s.publish(loads)
+		s.must(rollout.Rollback{Version: "v1", To: v0})
+		s.runFor(5 * time.Second)
+		first, limit := s.line[slices.IndexFunc(s.line, func(n *node) bool { return n.orders.Load.ID != 0 })], 35*time.Second
+		if s.chance(0.5) {
+			first.kill()
+		} else {
+			s.tellToStop(first)
+			limit = 13 * time.Second
 		}
+		s.await("the other falls back", limit, func() bool { return len(s.on(v0)) == 1 })
 	},
 	"a dead mate holds up no rollback": func(s *shop) {
 		s.open(1, 2, 2)
@@ -136,15 +142,18 @@ var coverScenarios = map[string]func(s *shop){
 			s.awaitServing(v, time.Second)
 		}
 	},
-	"a station that asks only the last node does not hold it": func(s *shop) {
+	"a station that asks only the last node neither holds nor empties its line": func(s *shop) {
 		s.open(1, 1, 1)
 		s.idle = true
-		v := s.publish(loads)
+		v := s.publish(pick(s.world, []fate{loads, crashes}))
 		s.start(v, "{on: [p2]}", "off")
 		s.runFor(time.Minute)
-		last := s.on("v1")
-		s.produce(20*time.Second, last...)
-		s.awaitServing(v, time.Second)
+		s.produce(20*time.Second, s.on("v1")...)
+		if s.fate(s.line[0], v) == loads {
+			s.awaitServing(v, time.Second)
+		} else {
+			s.awaitServing("v1", time.Second)
+		}
 	},
 	"a mate that stands still in its load counts as out": func(s *shop) {
 		s.loadTime = 6 * time.Second

@@ -439,6 +439,18 @@ var scenarios = map[string]func(s *shop){
 		s.must(rollout.Rollback{Version: "twin"})
 		s.awaitServing("v1", time.Minute)
 	},
+	"a rollback takes a twin that serves with it": func(s *shop) {
+		s.open(1, s.anySlots()...)
+		v := s.publish(loads)
+		s.start(v, `{on: [p1]}`, "0.02")
+		s.must(rollout.Advance{Version: v})
+		s.awaitPhase(v, api.Done)
+		s.must(rollout.Republish{From: v, Version: "twin"})
+		s.start("twin", `{on: [p2]}`, "off")
+		s.awaitServing("twin", 15*time.Minute)
+		s.must(rollout.Rollback{Version: v})
+		s.awaitServing("v1", time.Minute)
+	},
 }
 
 func (s *shop) cutOff(p *plant, cut bool) { p.cutUp, p.cutDown = cut, cut }

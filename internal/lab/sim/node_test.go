@@ -103,8 +103,14 @@ func (n *node) judgePart() {
 	case v == "" || s != nil && s.idle && slices.Contains(s.line, n):
 	case s != nil && s.fate(n, v) == crashes:
 		n.crash(v)
-	case n.rules.Judged(n.clock(), v, ""):
-		n.step()
+	default:
+		if n.rules.Judged(n.clock(), v, "") {
+			n.step()
+		}
+		for _, addr := range n.rules.MatesToTry() {
+			mate := n.plant.node(addr)
+			n.send(&mate.process, mate.judgePart)
+		}
 	}
 }
 

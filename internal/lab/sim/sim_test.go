@@ -233,7 +233,7 @@ func TestSchedules(t *testing.T) {
 
 // TestSeedsThatOnceBreached replays what long runs have found.
 func TestSeedsThatOnceBreached(t *testing.T) {
-	for _, seed := range []uint64{16876, 242} {
+	for _, seed := range []uint64{16876, 242, 2367} {
 		if w := run(seed, nil); w.breach != "" {
 			t.Errorf("-seed %d: %s", seed, w.breach)
 		}

@@ -19,7 +19,7 @@ const SpecFile = "model.json"
 var (
 	// ErrBadInput means that this version cannot read the frame. The model is fine, and another version may be able to.
 	ErrBadInput = picture.ErrUnreadable
-	// ErrDamagedFrame comes with ErrBadInput for a file that does not decode, whatever the model.
+	// ErrDamagedFrame comes with ErrBadInput for a file that does not decode. Another version's decoder may read it.
 	ErrDamagedFrame = picture.ErrDamaged
 	// ErrCrashed means that the model is gone, and will judge nothing more.
 	ErrCrashed = errors.New("the model has crashed")

@@ -15,6 +15,8 @@ type census struct {
 	// Of those that stay, sound ones serve a version that is not withdrawn, and tried ones would outlast a version that
 	// fails on the line's first part.
 	sound, tried int
+	// untried lists the mates that serve the goal, and have judged no part with it.
+	untried []fleet.NodeID
 	// relayed mates do not answer, and stay by an agent's word.
 	relayed int
 	// yields says that this node should let another go first.
@@ -43,6 +45,9 @@ func (n *Node) takeCensus(g goal, line fleet.Line) census {
 		if m.FallingBack && node.OneSlot {
 			c.toSwap++
 		}
+		if m.Untried && m.Version == g.Version && !m.Leaving && !node.Maintenance {
+			c.untried = append(c.untried, m.ID)
+		}
 		// A node that would stop for good must not take the place that a mate needs in order to fall back.
 		precedes := r.stop && !r.quit && m.FallingBack
 		c.yields = c.yields || precedes || m.Quitting || earlier && m.Leaving && m.Serving
@@ -53,7 +58,7 @@ func (n *Node) takeCensus(g goal, line fleet.Line) census {
 			c.leaving++
 		case m.Serving && !node.Maintenance:
 			c.coming++
-		case r.quit && !node.Maintenance:
+		case n.awaitsRestarts() && !node.Maintenance:
 			c.leaving++ // it may be restarting
 		}
 	}
@@ -76,10 +81,10 @@ func (n *Node) countSilent(c *census, node fleet.Node, earlier bool) {
 	last := n.lastWords[node.ID]
 	saysItStays := func(a agent) bool { return n.now-a.heard < poll.Window && slices.Contains(a.line.Staying, node.ID) }
 	switch {
-	case last.Leaving && n.now < last.heard+last.LoadTime+poll.Window:
+	case last.Leaving && (!last.Quitting || n.turn.request.leave) && n.now < last.heard+last.LoadTime+poll.Window:
 		c.leaving++ // a load can hold a machine up
 	case node.Maintenance:
-	case n.turn.request.quit:
+	case n.awaitsRestarts():
 		c.leaving++ // a process that has ended cannot say that it has its turn still
 	case !earlier && slices.ContainsFunc(n.agents, saysItStays):
 		// Only later mates count, or two that cannot reach each other would each rely on the other.

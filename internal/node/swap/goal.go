@@ -104,15 +104,18 @@ func (n *Node) pursue(g goal, held func(plan.Digest) bool) health.Cause {
 	r := n.request(g, due, stuck)
 	// A node that waits for its turn to stop or step aside goes on trying to load beside its version.
 	beside := r.stop || r.aside
-	if n.ending().asked && n.serving != "" {
-		due = due && g.why == backward && r.first == "" && (beside || !r.leave)
+	// It will be off its version once the load has ended, whatever the line says.
+	needsNoTurn := g.why == backward && (r.aside || r == request{})
+	// Only the first load of a fallback comes before the turn to stop, which may never come.
+	if n.ending().asked && n.serving != "" && (g.why != backward || r.leave || r == request{}) {
+		due = due && g.why == backward && (beside || !r.leave)
 		r, beside = request{leave: true, stop: true, quit: true}, true
 	}
 	waiting := n.takeTurn(g, r)
-	if r.aside {
-		waiting = "" // it will be off its version once the load has ended, whatever the line says
+	if needsNoTurn {
+		waiting = ""
 	}
-	if due && n.wouldRiskLine(g) {
+	if due && !r.risky && n.wouldRiskLine(g) {
 		due, obstacle = false, health.LoadFailed
 	}
 	if !due || waiting != "" && !beside {
@@ -123,9 +126,16 @@ func (n *Node) pursue(g goal, held func(plan.Digest) bool) health.Cause {
 	return cmp.Or(waiting, health.Loading)
 }
 
-// wouldRiskLine reports whether the node must stop serving before it loads its fallback, which is known to kill nodes.
+// wouldRiskLine reports whether the serving node is about to load a fallback that is known to kill nodes. It stops first.
+// Where that is not allowed, it needs a mate that stays on a good version.
 func (n *Node) wouldRiskLine(g goal) bool {
-	return g.why == backward && n.serving != "" && n.deadly(g.Version)
+	return g.why == backward && n.serving != "" && !n.isLoading(g.Version) && n.deadly(g.Version)
+}
+
+// cannotStop reports whether the line has too few nodes ever to spare this one.
+func (n *Node) cannotStop() bool {
+	line, settings := n.limits(goal{}, request{leave: true})
+	return line.Mates(n.id) < settings.MinServing
 }
 
 // stuck reports whether the node cannot expect to load the goal beside its version.
@@ -143,6 +153,8 @@ func (n *Node) request(g goal, due, stuck bool) request {
 	switch {
 	case n.serving == "":
 		return request{}
+	case due && !n.oneSlot() && n.wouldRiskLine(g) && (!withdrawn || n.cannotStop()):
+		return request{risky: true}
 	case withdrawn && stuck:
 		return request{leave: true, stop: true}
 	case due && first:

@@ -54,13 +54,3 @@ func TestAPlantsOnlyRunningNodeTakesANewVersion(t *testing.T) {
 	s.serves("v1")
 	knownissue.Expect(t, s.orders.Load.Version == "v2", "it reports %s", s.report().Cause)
 }
-
-func TestTheLastNodeStaysUntilItsMateHasJudgedWhicheverNodeTheStationAsks(t *testing.T) {
-	s := serving(t, oneSlot)
-	s.mate = &poll.Mate{ID: mate, Serving: true, Version: "v2", Untried: true, Works: []plan.Version{"v2"}}
-	s.rollOut("v2")
-	s.serves("v1")
-	s.judged(longRun, "v1", "")
-	s.wait(askLater)
-	knownissue.Expect(t, s.orders.Duty.Version == "v1", "it has left the line to a version that has met no part")
-}

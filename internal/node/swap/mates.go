@@ -143,6 +143,7 @@ func (n *Node) trials(v plan.Version, answers []poll.Mate) (running bool, lost i
 		silent := !slices.ContainsFunc(answers, func(m poll.Mate) bool { return m.ID == last.ID })
 		switch {
 		case !slices.Contains(last.Trying, v) && (last.Claims != v || !silent):
+		case silent && last.Quitting:
 		case silent && n.now >= last.heard+lostAfter:
 			lost++
 		default:

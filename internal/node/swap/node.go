@@ -80,6 +80,7 @@ type Node struct {
 	turn      turn
 	// quit is the wait of a node that has been told to stop, and retire that of one which the next plan no longer lists.
 	quit, retire quit
+	revoked      bool
 	serving      plan.Version
 	// switched is when the node took up its version, returned when it came into service, and rollbackBegan when it
 	// heard that the version was rolled back.

@@ -17,6 +17,8 @@ const (
 	// judgedFor and unjudgedFor are how long the last part still says something about the line.
 	judgedFor   = 10 * time.Second
 	unjudgedFor = 5 * time.Minute
+	// undecodedFor outlasts the broken frames with which a camera may start.
+	undecodedFor = 5 * time.Second
 )
 
 // parts is what has lately become of the parts that stations sent.
@@ -25,22 +27,19 @@ type parts struct {
 	judged   bool
 	last     time.Duration
 	unjudged int
-	// passedOver is zero unless the node waits for a mate's first part, and then rises with each of its own verdicts.
-	passedOver int
 	// The rest concerns one version, while it serves. run counts the parts in a row that it failed on and another version
 	// would have judged. debt rises with each such part and falls with its verdicts, and failing is set while that is high.
 	version   plan.Version
 	run, debt int
 	failing   bool
+	// firstFailed is when a run of files that did not decode began.
+	firstFailed time.Duration
 }
 
 // Judged reports a verdict, and the serving version if that had failed on the part. It returns whether a Step is due.
 func (n *Node) Judged(now time.Duration, by, failed plan.Version) bool {
 	before := n.partsNews()
 	n.parts.judged, n.parts.last, n.parts.unjudged = true, now, 0
-	if n.parts.passedOver > 0 {
-		n.parts.passedOver++
-	}
 	if failed != "" {
 		return n.failedOnPart(now, failed) || n.partsNews() != before
 	}
@@ -75,12 +74,19 @@ func (n *Node) Unjudged(now time.Duration, failed plan.Version) bool {
 	return n.partsNews() != before
 }
 
-// Undecoded reports a frame that never reached the version's model. That is the camera's fault, so it brings the version
-// no nearer to being given up. But an untried one may read none of this camera's files, so no mate should rely on it.
-func (n *Node) Undecoded(v plan.Version) {
-	if p := &n.parts; v == n.serving && n.Untried(v) && (p.version != v || p.run == 0) {
-		p.version, p.run, p.debt, p.failing = v, 1, 0, false
+// Undecoded reports a frame that never reached the version's model. A few are the camera's fault. But an untried version
+// that gets through none for undecodedFor cannot read this camera's files. It returns whether a Step is due.
+func (n *Node) Undecoded(now time.Duration, v plan.Version) bool {
+	p := &n.parts
+	if v != n.serving || !n.Untried(v) {
+		return false
 	}
+	if p.version != v || p.run == 0 {
+		p.firstFailed = now
+	} else if p.run >= longRun-1 && now < p.firstFailed+undecodedFor {
+		return false
+	}
+	return n.failedOnPart(now, v)
 }
 
 // Untried reports whether the version has given no verdict since it took over, and the node has a good one to go back to.

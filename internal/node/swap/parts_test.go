@@ -216,7 +216,7 @@ func TestANodeLagsWhileAMateMayServeANewerVersion(t *testing.T) {
 func TestDamagedFramesDoNotCountAgainstAnUntriedVersion(t *testing.T) {
 	s := promotedOnOneSlot(t, 1)
 	for range 2 * longRun {
-		s.node.Undecoded("v2")
+		s.node.Undecoded(s.now, "v2")
 		s.unjudged(1, "")
 	}
 	if s.serves("v2"); !s.node.Doubtful() {
@@ -225,4 +225,16 @@ func TestDamagedFramesDoNotCountAgainstAnUntriedVersion(t *testing.T) {
 	if s.judged(1, "v2", ""); s.node.Doubtful() {
 		t.Error("no mate may rely on it after its first verdict")
 	}
+}
+
+func TestAnUntriedVersionThatDecodesNothingIsGivenUp(t *testing.T) {
+	s := promotedOnOneSlot(t, 1)
+	for range 2 * longRun {
+		s.node.Undecoded(s.now, "v2")
+	}
+	s.wait(undecodedFor)
+	s.serves("v2")
+	s.node.Undecoded(s.now, "v2")
+	s.step()
+	s.loading("v1")
 }

@@ -42,7 +42,7 @@ func (n *Node) ending() *quit {
 
 func (n *Node) mayQuit() bool {
 	q := &n.quit
-	if q.asked && (n.serving == "" || !n.before(q.deadline) && !n.lineRuns()) {
+	if q.asked && (n.serving == "" || !n.before(q.deadline) && (n.revoked || !n.lineRuns())) {
 		q.granted = true
 	}
 	if !q.granted {
@@ -66,9 +66,15 @@ func (n *Node) mayRetire(line fleet.Line) bool {
 	return n.retire.granted || line.Mates(n.id) == 0 || !n.before(n.retire.deadline)
 }
 
+// awaitsRestarts reports whether the node counts a mate that is down as out for its turn. In a rollback it does not, so
+// that it leaves at once, or shows as refused.
+func (n *Node) awaitsRestarts() bool { return n.turn.request.quit && !n.rolledBack() }
+
+// Revoked reports that the node's key is revoked. Its mates no longer answer it, so only its deadline can end its wait to stop.
+func (n *Node) Revoked() { n.revoked = true }
+
 // limitsToQuit keeps one node serving whatever the fleet file allows, and asks for no more mates than the line has.
 func (n *Node) limitsToQuit(line fleet.Line, settings fleet.Settings) fleet.Settings {
-	// A mate that is down counts as out, and must not keep the node on a version that was rolled back.
 	if n.now >= n.ending().lenient || n.rolledBack() {
 		settings.MaxUnavailable = len(line.Nodes) + 1
 	}
@@ -76,5 +82,8 @@ func (n *Node) limitsToQuit(line fleet.Line, settings fleet.Settings) fleet.Sett
 		settings.MinServing = 1
 	}
 	settings.MinServing = min(max(1, settings.MinServing), line.Mates(n.id))
+	if n.mayStop() {
+		settings.MinServing = 0
+	}
 	return settings
 }

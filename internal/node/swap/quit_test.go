@@ -146,3 +146,39 @@ func TestANodeThatIsStoppedInALoadIsNotTakenForKilled(t *testing.T) {
 		t.Errorf("its disk has the strikes %v", s.disk.Strikes)
 	}
 }
+
+func TestANodeThatWaitsForADeadMateStillObeysARollback(t *testing.T) {
+	for _, slots := range []bool{twoSlots, oneSlot} {
+		s := serving(t, slots)
+		s.mate = &poll.Mate{}
+		s.node.Quit(s.now)
+		s.commit(func(p *plan.Plan, line *plan.Line) {
+			p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: 1}}
+		})
+		s.confirm()
+		s.wait(refuseAfter)
+		if slots == twoSlots {
+			s.reports(health.Loading)
+			s.loads("v0")
+			s.serves("v0")
+			continue
+		}
+		s.reports(health.LineMinimum)
+		s.hear(poll.Answer{View: poll.View{Epoch: s.plan.Epoch}, Permit: s.node.awaits()}, nil)
+		if s.wait(askLater); !s.orders.Quit {
+			t.Error("it does not end once the line may stop")
+		}
+	}
+}
+
+func TestARevokedNodeKeepsItsDeadline(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.mate = &poll.Mate{}
+	s.node.Revoked()
+	s.node.Quit(s.now)
+	s.wait(quitPatience - 1)
+	s.judged(1, "v1", "")
+	if s.wait(1); !s.orders.Quit {
+		t.Error("it waits for mates that cannot answer it")
+	}
+}

@@ -69,7 +69,7 @@ func (s *script) step() {
 			return !slices.ContainsFunc(s.lacks, func(v plan.Version) bool { return modelOf(v).Digest == d })
 		})
 		switch save := s.orders.Save; {
-		case s.mate != nil && s.orders.Ask.Nonce != 0:
+		case s.mate != nil && s.orders.Ask.Nonce != 0 && !s.node.quit.granted:
 			s.node.MatesAnswered(s.orders.Ask.Nonce, []poll.Mate{*s.mate})
 		case save.Seq == s.node.saved.Seq || s.frozen || s.broken && s.node.diskFailed:
 			return

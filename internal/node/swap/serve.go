@@ -141,7 +141,6 @@ func (n *Node) serve(r plan.Release, replaced []plan.Version) {
 		// The parts that it turned away meanwhile say nothing of the line from now on.
 		n.returned, n.parts.unjudged = n.now, 0
 	}
-	n.parts.passedOver = 0
 	n.serving, n.switched = r.Version, n.now
 	n.turn = turn{nonce: n.turn.nonce}
 	if r.Version == n.memory.Served.Version {

@@ -65,7 +65,7 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 // Crashed reports that a version has stopped working.
 func (n *Node) Crashed(now time.Duration, v plan.Version) {
 	n.unload(func(s plan.Item) bool { return s.Version == v })
-	n.strike(v, max(1, failure-n.strikes(v)), true)
+	n.strike(v, max(1, failure-n.record(v).Count), true)
 	n.failedAt[v] = now
 	n.setWorks(v, false)
 	n.holds = slices.DeleteFunc(slices.Clone(n.holds), func(h plan.Version) bool { return h == v })
@@ -124,7 +124,7 @@ func (n *Node) startLoad(g goal) {
 	n.loads++
 	urgent := g.why == backward
 	// A fallback that has only given errors here puts the node's service at no risk.
-	first := !n.proven(g.Version) && (!urgent || n.serving != "" && !n.failed(g.Version))
+	first := !n.proven(g.Version) && (!urgent || n.serving != "" && !n.failed(g.Version)) || n.wouldRiskLine(g)
 	candidate, _ := n.fence().Candidate()
 	load := Load{ID: n.loads, Item: g.Item, Candidate: candidate.Version == g.Version}
 	n.load = &attempt{Load: load, urgent: urgent, first: first, began: n.now}

@@ -76,11 +76,11 @@ func (n *Node) setWorks(v plan.Version, works bool) {
 
 // failed reports whether the version has failed on this node, and not loaded since.
 func (n *Node) failed(v plan.Version) bool {
-	count := n.strikes(v)
+	s := n.record(v)
 	if n.isLoading(v) && n.load.struck != 0 {
-		count--
+		s.Count--
 	}
-	return count >= failure && !n.works(v)
+	return s.standing() >= failure && !n.works(v)
 }
 
 // failures returns the versions that have failed, the one that did so longest ago first.
@@ -97,7 +97,15 @@ func (n *Node) failures() []plan.Version {
 	return failed
 }
 
-func (n *Node) strikes(v plan.Version) int { return n.record(v).Count }
+func (n *Node) strikes(v plan.Version) int { return n.record(v).standing() }
+
+// standing returns the strikes that count. The mended ones do so only after a further failure.
+func (s Strike) standing() int {
+	if fresh := s.Count - s.Mended; !s.Survived && fresh < failure {
+		return fresh
+	}
+	return s.Count
+}
 
 func (n *Node) record(v plan.Version) Strike {
 	if i := slices.IndexFunc(n.memory.Strikes, func(s Strike) bool { return s.Version == v }); i >= 0 {

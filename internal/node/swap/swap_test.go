@@ -335,3 +335,32 @@ func TestARefusedNodeThatIsGivenASecondSlotFallsBack(t *testing.T) {
 	s.loads("v1")
 	s.serves("v1")
 }
+
+func TestOnePowerCutDoesNotReviveAnOldFailure(t *testing.T) {
+	s := onV2(t)
+	s.disk.Strikes = []Strike{{Release: s.plan.Lines[0].Good[1], Count: failure + 1, Mended: failure}}
+	s.boot()
+	if m := s.node.Mate(); len(m.Failed)+len(m.Fatal) > 0 {
+		t.Errorf("the node says %+v", m)
+	}
+}
+
+func TestANodeThatMayNotStopTriesAFallbackThatKilledItOnlyBesideASoundMate(t *testing.T) {
+	s := onV2(t)
+	s.disk.Strikes = []Strike{{Release: s.plan.Lines[0].Good[1], Count: failure}}
+	s.boot()
+	s.loads("v2")
+	s.mate.Version = "v2"
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Withdrawn, line.Good, p.Settings.MinServing = []plan.Version{"v2"}, line.Good[1:], 2
+	})
+	s.confirm()
+	s.wait(fallbackRetry)
+	s.wait(refuseAfter)
+	s.loading("")
+	s.reports(health.LineMinimum)
+	s.mate.Version = "v1"
+	s.wait(askLater)
+	s.loads("v1")
+	s.serves("v1")
+}

@@ -30,6 +30,8 @@ type request struct {
 	quit bool
 	// aside goes with leave, for a node that could load its fallback while it serves, but has a withdrawn version.
 	aside bool
+	// risky asks to load, beside the serving version, a fallback that has killed a node.
+	risky bool
 	// first is a version that no node of the line has loaded yet. It may kill the node, so only one at a time tries it.
 	first plan.Version
 }
@@ -47,8 +49,9 @@ type turn struct {
 	answers          []poll.Mate
 	thin             bool
 	thinSince        time.Duration
-	// untried says that the node waits only for a mate to judge a part.
+	// untried says that the node waits for a mate to judge a part, and toTry lists those that it may send one.
 	untried bool
+	toTry   []fleet.NodeID
 	// out is set from leaving for a swap until the node serves again. leftFor is the newer version that it left for.
 	out     bool
 	leftFor plan.Version
@@ -116,6 +119,8 @@ func (n *Node) limits(g goal, r request) (fleet.Line, fleet.Settings) {
 	switch {
 	case r.quit:
 		return line, n.limitsToQuit(line, settings)
+	case r.risky && !n.mayStop():
+		settings.MinServing = 1
 	case n.mayStop() || !r.leave && g.why == backward:
 		// A dead mate must not hold up a rollback that costs the line no node.
 		settings.MinServing = 0
@@ -167,17 +172,21 @@ func (n *Node) weighAnswers(g goal, line fleet.Line, settings fleet.Settings) bo
 		cover += c.relayed
 	}
 	untried := n.awaitsFirstPart(g, c, settings)
-	needed := r.aside && (c.sound == 0 || c.toSwap > 0)
+	needed := r.aside && (c.sound == 0 || c.toSwap > 0) || r.risky && c.sound == 0 && !n.mayStop()
 	taken := first.failed || first.running || first.lost || untried || needed
 	room := !taken && cover >= settings.MinServing && c.leaving < max(settings.MaxUnavailable, n.swapsNeeded(g, c))
 	if room && t.marked && n.now-t.asked <= poll.Window {
 		return true
 	}
-	thin := !first.running && (cover+c.coming+c.leaving < settings.MinServing || first.lost && g.why == backward)
+	thin := !first.running && (cover+c.coming+c.leaving < settings.MinServing || first.lost && g.why == backward || r.risky && needed)
 	if thin && !t.thin {
 		t.thinSince = n.now
 	}
 	t.ask, t.answered, t.answers, t.thin, t.untried = Ask{}, false, nil, thin, untried
+	t.toTry = nil
+	if untried {
+		t.toTry = c.untried
+	}
 	// A node that cannot expect its turn drops its mark, so that its mates may rely on it.
 	t.yielding = !room && (c.yields || thin || taken)
 	t.marked = t.marked && !t.yielding
@@ -205,6 +214,8 @@ func (n *Node) weighFirstLoad(g goal, c census) (first firstLoad) {
 	running, lost := n.trials(v, answers)
 	if g.why == backward {
 		first.running = running && (!n.rolledBack() || n.roundsLeft(g, c) >= 1)
+		// A node that the load had killed would have restarted and said so, and one dead mate must not block a rollback.
+		lost = max(0, lost-1)
 	} else {
 		first.running, first.failed = running, n.failedOnMate(v)
 		if lost == 0 && n.outOfSight(v, answers) {
@@ -220,13 +231,17 @@ func (n *Node) weighFirstLoad(g goal, c census) (first firstLoad) {
 // awaitsFirstPart reports whether the node must keep its version because those of its mates have yet to meet a part.
 // A load shows little, and a version that fails on the line's frames would take them all at once.
 func (n *Node) awaitsFirstPart(g goal, c census, settings fleet.Settings) bool {
-	if g.why != forward || !n.turn.request.leave || settings.MinServing == 0 || c.staying == 0 || c.tried > 0 {
-		n.parts.passedOver = 0
-		return false
+	return g.why == forward && n.turn.request.leave && settings.MinServing > 0 && c.tried == 0 && c.staying+len(c.untried) > 0
+}
+
+// MatesToTry returns the addresses of the mates that are to get a copy of the part which this node has just judged, once
+// for each round of asking. A station that asks this node first would otherwise keep it waiting for ever.
+func (n *Node) MatesToTry() (addrs []string) {
+	for _, id := range n.turn.toTry {
+		addrs = append(addrs, n.mates[id])
 	}
-	n.parts.passedOver = max(n.parts.passedOver, 1)
-	// A station that asks this node first would otherwise keep it waiting for ever.
-	return n.parts.passedOver <= longRun
+	n.turn.toTry = nil
+	return addrs
 }
 
 // roundsLeft returns how many loads, one after the other, still fit in the time that a rollback may take.

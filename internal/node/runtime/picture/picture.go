@@ -37,7 +37,7 @@ func unreadable(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrUnreadable, fmt.Sprintf(format, args...))
 }
 
-// ErrDamaged comes with ErrUnreadable for a file that does not decode, which is no fault of the model.
+// ErrDamaged comes with ErrUnreadable for a file that does not decode, so that the model never sees it.
 var ErrDamaged = errors.New("the image is damaged")
 
 // damagedError keeps the words of its cause.

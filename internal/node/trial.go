@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"kestrel/internal/pki"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+	"kestrel/oip"
+)
+
+// A line's last one-slot node keeps the old version until a mate has judged a part with the new one. Stations may send
+// that mate none, so the node sends it copies of its own. No station gets those verdicts, and they leave no record.
+
+var errTried = errors.New("this node's version needs no trial")
+
+// trialPort is the node as such a mate sees it.
+type trialPort struct{ cameraPort }
+
+func (n *node) mountTrials(mux *http.ServeMux) {
+	mux.Handle("POST "+rpc.PathTrial+"/", rpc.Only(http.StripPrefix(rpc.PathTrial, oip.Port(trialPort{cameraPort{n}})), pki.Node))
+}
+
+func (t trialPort) Inspect(_ context.Context, p oip.Part) (oip.Verdict, error) {
+	t.mu.Lock()
+	untried := t.rules.Mate().Untried
+	t.mu.Unlock()
+	if !untried {
+		return oip.Verdict{}, errTried
+	}
+	return t.judge(&job{Part: p, arrived: clock.Now(), trial: true})
+}
+
+func (trialPort) Refused(int) {}
+
+// tryMates sends a copy of a part that has its verdict to the mates that the rules name. It needs n.mu.
+func (n *node) tryMates(j *job) {
+	addrs := n.rules.MatesToTry()
+	if len(addrs) == 0 {
+		return
+	}
+	release := j.Keep()
+	n.background.Go(func() {
+		request, err := oip.NewLineRequest(string(n.id.Line()), j.ID, j.Images...)
+		release()
+		if err != nil {
+			return // the next part will do
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), coverTimeout)
+		defer cancel()
+		for _, addr := range addrs {
+			_, _ = request.Send(ctx, n.LAN.Transport, "https://"+addr+rpc.PathTrial) // the next round of asking shows the outcome
+		}
+	})
+}
