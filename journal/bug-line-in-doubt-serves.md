@@ -13,3 +13,5 @@
 **Cost.** A required line in doubt now blocks its wave until labels or a person clear it.
 
 **What was tried or weighed, and dropped.** The plan had the waiver itself clear its lines. That needs a second path for labels and a third for a waived shadow wave, and would cover doubts that come up in later waves.
+
+**Second look.** A model that tested this fix found that it had caused a new bug in a mixed fleet. An agent of release 2 does not read that a line is cleared, and holds one-slot nodes until the wave changes. The new HQ changed the wave only once they served, so after a waiver each waited for the other. While a fresh agent of the plant is of release 2, a node that a doubt holds in a waived wave now need only be heard from, as it was in that release. HQ knows such an agent by its unnumbered exchanges. `doubt_in_release_2.txtar` fails without the change, and the tester's script passes. The cost is that in such a plant the waived wave passes before those nodes have served.

@@ -54,7 +54,7 @@ var words = map[Cause]string{
 	WaitingForPart:    "keeps its version until a line mate has judged a part with the new one",
 	FailedOnMate:      "keeps its version, because the model failed on a line mate",
 	ScoringReferences: "waits until the line's reference images clear the model",
-	WorseOnReferences: "keeps its version, because the line's reference images prove the newer one worse",
+	WorseOnReferences: "keeps its version, because the line's reference images prove the newer one worse, or leave it in doubt",
 	ReferencesCopying: "cannot score its reference images until its site agent has copied the other agent's: start that one, on an empty disk if its own is lost",
 	ReferencesNoModel: "cannot score its reference images, because no node has one of the two versions loaded",
 	ReferencesNoTime:  "is not getting on with its reference images: live parts leave no time, or no second node is free to carry the line",

@@ -143,7 +143,7 @@ func (r *Rollout) reached() []fleet.Scope {
 	return r.Reached
 }
 
-// sameRun reports whether two releases come from one rollout. Their SentBack may differ.
+// sameRun reports whether two releases come from one rollout. Their SentBack and DoubtCleared may differ.
 func sameRun(a, b plan.Release) bool { return byAge(a, b) == 0 }
 
 // NeedsApproval reports whether the next wave may not begin until a person approves it.

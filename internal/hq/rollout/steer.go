@@ -64,9 +64,13 @@ func (d *draft) end(r Rollout, phase api.Phase, why string) {
 func (d *draft) promote(r Rollout, why string, pins Pins) {
 	t := d.Targets[r.Version]
 	for _, back := range [...]bool{false, true} {
-		release := r.Release
-		release.SentBack = back
-		d.makeGood(release, func(line fleet.LineID) bool { return t.Lines[line] != Place{} && t.Lines[line].Back == back }, pins)
+		for _, cleared := range [...]bool{false, true} {
+			release := r.Release
+			release.SentBack, release.DoubtCleared = back, cleared
+			d.makeGood(release, func(line fleet.LineID) bool {
+				return t.Lines[line] != Place{} && t.Lines[line].Back == back && slices.Contains(r.Cleared, line) == cleared
+			}, pins)
+		}
 	}
 	d.end(r, api.Done, why)
 }

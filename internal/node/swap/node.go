@@ -33,6 +33,8 @@ type Memory struct {
 	// Lost is the good version that the node has fallen back from through a fault of its own, such as a crash. To return to
 	// it needs nobody's word, any more than to have stayed on it would.
 	Lost plan.Release `json:"lost,omitzero"`
+	// PassedOver has the good versions that the node has moved past because its line's references held them.
+	PassedOver []plan.Release `json:"passed_over,omitempty"`
 	// Judge is the last version that gave a verdict while it served.
 	Judge plan.Version `json:"judge,omitempty"`
 	// Works lists the plan's versions that have loaded here, and not failed since.
@@ -230,7 +232,7 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	n.statement = poll.Statement{
 		Format: poll.Format, Report: report, Epoch: n.highest(), Stamped: n.epoch(), Uncopied: n.copied < report.Epoch,
 		Served: n.memory.Served, Loaded: orders.Loaded,
-		Works: n.memory.Works, Failed: n.failures(),
+		Works: n.memory.Works, Failed: n.failures(), PassedOver: n.memory.PassedOver,
 		Withdrawn: n.memory.Withdrawn, Orders: n.memory.Orders.IDs(), SavedOrders: n.saved.Memory.Orders.IDs(),
 		Awaits: n.awaits(), Notes: n.memory.Notes,
 		Confirm: n.needsConfirmation(),

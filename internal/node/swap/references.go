@@ -35,12 +35,27 @@ func (n *Node) Scoring(now time.Duration) {
 // heldByReferences reports whether the line's references keep the node from starting to serve the version.
 func (n *Node) heldByReferences(v plan.Version) bool { return n.confirm.references.Holds(v) }
 
-// provenWorse reports whether some agent has found the good version worse than the one that the line runs. The node then
-// passes it over, so that the line can still take a later one.
+// provenWorse reports whether some agent has found the good version worse than the one that the line runs, or in doubt.
+// The node then passes it over, so that the line can still take a later one.
 func (n *Node) provenWorse(v plan.Version) bool {
 	return slices.ContainsFunc(n.agents, func(a agent) bool {
 		return slices.Contains(a.references.Worse, v) && n.before(a.asked+2*poll.MaxHold)
 	})
+}
+
+// notePassedOver keeps Memory.PassedOver up to date when the node is about to serve the release. No agent need be there
+// to tell it when it falls back.
+func (n *Node) notePassedOver(next plan.Release) {
+	passed := slices.DeleteFunc(slices.Clone(n.memory.PassedOver), func(r plan.Release) bool {
+		return r == next || n.newestPlace(r.Version).Since == 0
+	})
+	for _, r := range n.fence().Good() {
+		held := n.heldByReferences(r.Version) || n.provenWorse(r.Version)
+		if held && r.Since < next.Since && !slices.Contains(passed, r) {
+			passed = append(passed, r)
+		}
+	}
+	n.memory.PassedOver = passed
 }
 
 // scoresFirst reports whether a one-slot node must load the version in order to score the references, out of service. It

@@ -113,3 +113,29 @@ func TestAVersionProvenWorseHoldsUpNeitherTheNextOneNorARollback(t *testing.T) {
 	s.loads("v2")
 	s.serves("v2")
 }
+
+func TestANodeFallsBackPastAVersionThatItsReferencesHeld(t *testing.T) {
+	s := serving(t, oneSlot)
+	s.mate = &poll.Mate{ID: mate, Serving: true}
+	s.promoteUnseen("v2")
+	s.confirmWith(poll.Scoring{Unscored: []plan.Version{"v2"}, HoldGood: []plan.Version{"v2"}})
+	s.wait(poll.Window)
+	s.loads("v2")
+	worse := poll.Scoring{Worse: []plan.Version{"v2"}}
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v3", Since: p.Epoch}, Wave: 1}
+	})
+	s.confirmWith(worse)
+	s.loads("v1")
+	s.confirmWith(worse)
+	s.wait(poll.Window)
+	s.loads("v3")
+	s.confirmWith(worse)
+	s.serves("v3")
+
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Candidate = nil })
+	s.confirmWith(worse)
+	s.wait(poll.Window)
+	s.loads("v1")
+	s.serves("v1")
+}

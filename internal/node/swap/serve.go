@@ -149,6 +149,7 @@ func (n *Node) serve(r plan.Release, replaced []plan.Version) {
 	if n.memory.Served != r || !slices.Equal(n.replaced(), replaced) {
 		n.changeFrom(n.now, n.memory.Served.Version)
 		n.noteLoss(r)
+		n.notePassedOver(r)
 		n.memory.Served = r
 		n.setReplaced(replaced)
 	}

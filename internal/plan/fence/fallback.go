@@ -14,6 +14,8 @@ type Holdings struct {
 	Loaded, Held []plan.Version
 	// Works have loaded on it. Failed have not, and are in the order in which they last failed.
 	Works, Failed []plan.Version
+	// PassedOver are those that it has moved past because its line's references held them.
+	PassedOver []plan.Release
 	// InPlant are on the disks of its site agents.
 	InPlant []plan.Version
 }
@@ -61,8 +63,17 @@ func (f Fence) Fallback(r plan.Release, h Holdings) plan.Release {
 	return plan.Release{}
 }
 
-// best returns the first release that is loaded, or else is on disk and has worked, or else is on disk.
+// best returns the first release that is loaded, or else is on disk and has worked, or else is on disk. One that
+// the node has passed over counts only if it has no other.
 func (h Holdings) best(releases []plan.Release) (plan.Release, bool) {
+	passedOver := func(r plan.Release) bool { return slices.Contains(h.PassedOver, r) }
+	if r, ok := h.readiest(slices.DeleteFunc(slices.Clone(releases), passedOver)); ok {
+		return r, true
+	}
+	return h.readiest(releases)
+}
+
+func (h Holdings) readiest(releases []plan.Release) (plan.Release, bool) {
 	worked := func(r plan.Release) bool { return among(h.Held)(r) && among(h.Works)(r) }
 	for _, has := range []func(plan.Release) bool{among(h.Loaded), worked, among(h.Held)} {
 		if i := slices.IndexFunc(releases, has); i >= 0 {

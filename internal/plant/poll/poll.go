@@ -41,6 +41,8 @@ type Statement struct {
 	// Works and Failed are the versions that have loaded on the node and those that have not, the latest failure last.
 	Works  []plan.Version `json:"works,omitempty"`
 	Failed []plan.Version `json:"failed,omitempty"`
+	// PassedOver has the good versions that it has moved past because its line's references held them.
+	PassedOver []plan.Release `json:"passed_over,omitempty"`
 	// Withdrawn lists the versions withdrawn by any plan that the node has received.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
 	// Orders names the stop orders that the node holds, and SavedOrders those on its disk.
@@ -142,7 +144,7 @@ type Scoring struct {
 	// Hold is the candidate, while no node may start to serve it.
 	Hold plan.Version `json:"hold,omitempty"`
 	// HoldGood has the same for the good versions that the line has yet to serve. Worse lists those of them that its references
-	// have proven worse than the version that it runs. No node moves forward to one, but any may fall back to it.
+	// have proven worse than the version that it runs, or leave in doubt. No node moves forward to one, or falls back to it while it has another.
 	HoldGood []plan.Version `json:"hold_good,omitempty"`
 	Worse    []plan.Version `json:"worse,omitempty"`
 }

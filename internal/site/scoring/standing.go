@@ -118,15 +118,15 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 }
 
 // hold keeps nodes from starting to serve the candidate, if the outcome asks for that. A doubt does until the plan has cleared
-// the line. After the promotion nobody could, so it then holds nothing.
+// the line. After the promotion nobody can, so the line then passes the version over, as it does after a loss.
 func (s *Standing) hold(t *Trial) {
 	v, outcome := t.Candidate.Version, s.Report.Outcome
-	doubted := outcome == health.ReferencesDoubt && !t.Promoted && !t.Offered.Cleared && !t.Offered.Back
+	doubted := outcome == health.ReferencesDoubt && !t.Offered.Cleared && !t.Offered.DoubtCleared && !t.Offered.Back
 	switch {
 	case outcome != health.ReferencesScoring && outcome != health.ReferencesLoss && !doubted:
 	case !t.Promoted:
 		s.Due.Hold = v
-	case outcome == health.ReferencesLoss:
+	case outcome != health.ReferencesScoring:
 		s.Due.Worse = []plan.Version{v}
 	default:
 		s.Due.HoldGood = []plan.Version{v}

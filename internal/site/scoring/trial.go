@@ -72,18 +72,19 @@ func Trials(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) (trials []
 	return append(trials, base)
 }
 
-// running returns the place of the good version that a line runs: the newest that a node has last served. If all have
-// moved on to a candidate, it is the newest that works on any of them.
+// running returns the place of the good version that a line runs: the newest that any node runs, so that one that is off
+// or lags does not count. A node that has moved on to a candidate stands for the newest that works on it, unless it loaded
+// that one only to score it.
 func running(good []plan.Release, nodes []poll.Statement) int {
-	newest := func(has func(poll.Statement, plan.Version) bool) int {
-		return slices.IndexFunc(good, func(r plan.Release) bool {
-			return slices.ContainsFunc(nodes, func(n poll.Statement) bool { return has(n, r.Version) })
-		})
+	runs := func(n poll.Statement, r plan.Release) bool {
+		if slices.ContainsFunc(good, func(g plan.Release) bool { return g.Version == n.Served.Version }) {
+			return r.Version == n.Served.Version
+		}
+		return slices.Contains(n.Works, r.Version) && !slices.Contains(n.PassedOver, r)
 	}
-	if i := newest(func(n poll.Statement, v plan.Version) bool { return n.Served.Version == v }); i >= 0 {
-		return i
-	}
-	return max(0, newest(func(n poll.Statement, v plan.Version) bool { return slices.Contains(n.Works, v) }))
+	return max(0, slices.IndexFunc(good, func(r plan.Release) bool {
+		return slices.ContainsFunc(nodes, func(n poll.Statement) bool { return runs(n, r) })
+	}))
 }
 
 // earlier returns the versions that came before the first of the good ones, withdrawn ones too.

@@ -35,11 +35,13 @@ func TestALineScoresAGoodVersionThatItMissed(t *testing.T) {
 		outcome          health.ReferenceOutcome
 		worse, withdraws bool
 	}{
-		"an equal one":                    {[]plan.Release{v2}, 50, health.ReferencesPassed, false, false},
-		"one in doubt":                    {[]plan.Release{v2}, 20, health.ReferencesDoubt, false, false},
-		"a worse one":                     {[]plan.Release{v2}, 2, health.ReferencesLoss, true, true},
-		"one whose file allowed the loss": {[]plan.Release{{Version: "v2", Since: 2, AllowedLoss: 0.2}}, 10, health.ReferencesPassed, false, false},
-		"a worse one, after another":      {[]plan.Release{v3, v2}, 2, health.ReferencesLoss, true, false},
+		"an equal one":                        {[]plan.Release{v2}, 50, health.ReferencesPassed, false, false},
+		"one in doubt":                        {[]plan.Release{v2}, 20, health.ReferencesDoubt, true, false},
+		"one whose doubt was cleared":         {[]plan.Release{{Version: "v2", Since: 2, DoubtCleared: true}}, 20, health.ReferencesDoubt, false, false},
+		"a worse one whose doubt was cleared": {[]plan.Release{{Version: "v2", Since: 2, DoubtCleared: true}}, 2, health.ReferencesLoss, true, true},
+		"a worse one":                         {[]plan.Release{v2}, 2, health.ReferencesLoss, true, true},
+		"one whose file allowed the loss":     {[]plan.Release{{Version: "v2", Since: 2, AllowedLoss: 0.2}}, 10, health.ReferencesPassed, false, false},
+		"a worse one, after another":          {[]plan.Release{v3, v2}, 2, health.ReferencesLoss, true, false},
 	} {
 		l, v := newLine(t), tc.good[0].Version
 		set := l.trial.Set
@@ -52,6 +54,28 @@ func TestALineScoresAGoodVersionThatItMissed(t *testing.T) {
 		s := l.weigh()
 		if s.Report.Outcome != tc.outcome || s.Due.Holds(v) != tc.worse || slices.Contains(s.Due.Worse, v) != tc.worse || (s.Alarm != nil) != tc.withdraws {
 			t.Errorf("%s: %+v", name, s)
+		}
+	}
+}
+
+func TestACandidateIsComparedWithTheVersionThatItsLineLeft(t *testing.T) {
+	v1, v2, v3 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
+	line := plan.Line{
+		Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}},
+		Good: []plan.Release{v2, v1}, Candidate: &plan.Candidate{Release: v3},
+	}
+	memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}}}
+	all := []plan.Version{"v1", "v2", "v3"}
+	for name, tc := range map[string]struct {
+		nodes []poll.Statement
+		want  plan.Version
+	}{
+		"a mate is off since v1": {[]poll.Statement{{Served: v3, Works: all}, {Served: v1, Works: all[:1]}}, "v2"},
+		"v2 was only scored":     {[]poll.Statement{{Served: v3, Works: all, PassedOver: []plan.Release{v2}}}, "v1"},
+	} {
+		trials := Trials(memory, line.ID, tc.nodes)
+		if got := trials[len(trials)-1].Incumbent.Version; got != tc.want {
+			t.Errorf("%s: the incumbent is %s, want %s", name, got, tc.want)
 		}
 	}
 }
