@@ -18,3 +18,9 @@ fix, since it calls the new rule.
 
 **Tried and dropped.** Letting an empty HQ sign nothing at all, on paper only. It is one rule instead of two, but the manual promises that plants come
 back with no command.
+
+**Second look.** A tester of the fixes, a model, suspected this note across two disasters, and Go tests showed it both ways. "No newer than the backup"
+compared epochs of different histories, so a plant that was cut off through an earlier restore lost a promotion that only it knew. And after a second
+empty HQ the old plan overruled the backup again. The note is gone. An empty HQ's plan now names the plan that it repeats (`Repeats`), and an HQ that
+knows that one takes no lines or tokens from it. `TestAPlantThatWasCutOffThroughTwoDisastersKeepsWhatOnlyItKnows` and
+`TestWhatTwoEmptyHQsToldAPlantUndoesNothingInTheBackup` failed first. Neither was played on processes.

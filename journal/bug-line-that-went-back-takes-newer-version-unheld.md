@@ -10,3 +10,10 @@
 order decides.
 
 **Test.** `TestALineThatWentBackGoesForwardAgain`, which failed first for both ways.
+
+**Second look.** A tester of the fixes, a model, found three more ways to make a forward rollout count as going back: a cancelled first trial that a
+hotfix overtook, a way back under a twin's name, and an empty HQ whose folders were published again newest first. The last came with this fix.
+"The versions' own order" was a guess from when a name's first rollout began, with ties broken by the last publish. HQ now records when each version
+first became good (`FirstGood`), takes the earliest of the files' names, and puts it in plans, so that a merge need not guess.
+`TestVersionsAreOrderedByWhenTheirFilesFirstBecameGood` failed first in all six situations. A plan has one more number for each model. A version that
+became good under release 2 has no record, and counts from its first trial. An old model that `--initial` brings in late counts as new, which is a known issue.

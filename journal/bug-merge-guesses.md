@@ -15,3 +15,9 @@ later entry counts as shared. Merges and restores keep refusals.
 
 **Cost.** A plan has 18 more bytes before compression. The time is used only when the marks do not reach back, and a clock that is behind then leaves
 the old guess.
+
+**Second look.** A tester of the fixes, a model, showed that the time in the plan was worse than the guess. With an empty HQ's clock an hour behind, the
+restore that followed revived a revoked token and a retired line. The time is gone. A plan now carries the mark of its history's last fleet file: if HQ
+has that one and a later one, the histories parted before the later. `TestNoClockDecidesWhereTwoHistoriesParted` failed first, and
+`TestAMergeAfterManyEpochsUndoesNoLaterChange` passes unchanged. This covers less than a right clock did. A token made with no fleet file before it is
+revoked again, and a fleet file is undone if the lost epochs had one too. Both are named in the history, and are a known issue.

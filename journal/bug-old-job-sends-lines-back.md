@@ -12,3 +12,8 @@
 
 **Cost.** A new file that widens a version to the fleet is refused too if one line has since moved past it, until it has a reason or excepts that
 line.
+
+**Second look.** A tester of the fixes, a model, found that the old job passed again if the newer version's first trial had been cancelled, and it had
+then shipped with `max_recall_drop: off`. This fix caused that, by ordering versions by their first trials. They are now ordered by when they first
+became good. A version that a rollout brought forward also counts as newer than the rest of its line's list, compared or not, which covers state from
+release 2. `TestAnOldJobNeedsAReasonAfterACancelledTrial` failed first.

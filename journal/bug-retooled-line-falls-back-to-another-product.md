@@ -12,3 +12,10 @@ and passed parts unmarked.
 **Test.** `TestARetooledLineDoesNotFallBackToItsFormerProduct`, which failed first.
 
 **Cost.** A retooled line has no fallback and no second opinion until its next release, and a rollback there needs `--to`.
+
+**Second look.** A tester of the fixes, a model, found that this fix could stop a line. The promotion dropped the former product's version also where the
+new one had never loaded, so after a restart of each node the line judged nothing. Over an untagged version it fell back to that instead.
+A promotion now drops only what a line is heard not to need. Otherwise HQ records the line as retooling, and the leader commits `Retooled` once its
+nodes serve the new version. `TestARetooledLineKeepsItsFormerVersionUntilItServesTheNewOne` failed first. Three tests that expected the drop on an
+unheard line now say that it was heard. The cost: a rollback that comes before that report returns the line to the former product, which is a known issue.
+Dropping every unfit fallback whenever a line serves a fit version needs no record. I left that on paper, since a slip in a tag would then cost a fallback.

@@ -14,3 +14,8 @@ like any other, also if it is retired later. Every node that is only taken to be
 
 **Cost.** A node that is put in maintenance before it is switched off holds later rollbacks' waits until it is back or declared off again. The wait
 says how. A person who declares a silent node off can still be wrong, and HQ cannot know.
+
+**Second look.** A tester of the fixes, a model, found that an empty HQ "heard" a dead node, and rollbacks then waited for it. A merge left no epoch for
+a node that arrived in maintenance, so its last report from before counted. The merge now takes that epoch from the plan's `Former`, or else counts from
+itself. A restore also dropped `Heard`, as the author of the first fix had suspected, and now keeps it. `TestAMergeTakesNoOldReportForANodeAtWork` and
+`TestARestoreKeepsThatANodeWasHeardInMaintenance` failed first. The second was shown only at the level of the rules.

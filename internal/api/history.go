@@ -84,6 +84,7 @@ const (
 	ActionCloned        Action = "cloned_machine"
 	ActionConfirm       Action = "confirm_rollback"
 	ActionAtWork        Action = "node_at_work"
+	ActionRetooled      Action = "line_retooled"
 	ActionLocal         Action = "local_decision"
 	ActionMerge         Action = "merge_plan"
 	ActionEnrol         Action = "enrol"

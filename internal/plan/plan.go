@@ -40,8 +40,10 @@ type Plan struct {
 	Plants int `json:"plants,omitempty"`
 	// History shows which of HQ's histories the plan belongs to.
 	History History `json:"history,omitempty"`
-	// Made is when the epoch began, in Unix seconds by HQ's clock. It bounds where two histories parted, if History cannot.
-	Made int64 `json:"made,omitempty"`
+	// Roster is the mark of the last fleet file in that history. It bounds where two histories parted, if History cannot.
+	Roster Mark `json:"roster,omitempty"`
+	// Repeats is set by an empty HQ, which has this plan's lines and tokens only from the plant's own plan of that point.
+	Repeats Point `json:"repeats,omitzero"`
 	// Models has an entry for every candidate, good and prefetched version.
 	Models map[Version]Model `json:"models"`
 	// Rollouts has an entry for every rollout with a candidate on one of the lines.
@@ -56,6 +58,8 @@ type Plan struct {
 	// First has, for each of Versions, an epoch before which no node served it. It repeats no name, since a rollback
 	// waits for every byte. A plan of an earlier release lacks it.
 	First []Epoch `json:"first,omitempty"`
+	// FirstGood has, for each of Models by name, the epoch at which it first became good in the fleet, or zero.
+	FirstGood []Epoch `json:"first_good,omitempty"`
 	// Former has the epoch at which each enrolled node last left the roster or went into maintenance, and Replaced that
 	// at which a machine with its name was first revoked. A trace must account for their parts too.
 	Former   map[fleet.NodeID]Epoch `json:"former,omitempty"`

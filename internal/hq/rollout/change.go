@@ -33,6 +33,8 @@ type Patch struct {
 	Left        map[fleet.NodeID]plan.Epoch     `json:"left,omitempty"`
 	Heard       map[fleet.NodeID]plan.Epoch     `json:"heard,omitempty"`
 	First       map[plan.Version]plan.Epoch     `json:"first,omitempty"`
+	FirstGood   map[plan.Version]plan.Epoch     `json:"first_good,omitempty"`
+	Retooling   map[fleet.LineID]bool           `json:"retooling,omitempty"`
 	Tokens      map[string]api.Token            `json:"tokens,omitempty"`
 	Locals      map[fleet.PlantID]plan.Locals   `json:"locals,omitempty"`
 	Paces       map[fleet.LineID]Pace           `json:"paces,omitempty"`
@@ -121,6 +123,8 @@ func (s *State) assign(p Patch) {
 	s.Left = overlay(s.Left, p.Left)
 	s.Heard = overlay(s.Heard, p.Heard)
 	s.First = overlay(s.First, p.First)
+	s.FirstGood = overlay(s.FirstGood, p.FirstGood)
+	s.Retooling = overlay(s.Retooling, p.Retooling, p.Retired...)
 	s.Tokens = overlay(s.Tokens, p.Tokens)
 	s.Barred = overlay(s.Barred, p.Barred)
 	s.SignedOut = overlay(s.SignedOut, p.SignedOut)

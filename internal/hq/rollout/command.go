@@ -78,7 +78,7 @@ type Rollback struct {
 	WithoutFallback bool `json:",omitempty"`
 	// Evidence is what the gate has on the version's running rollout. It is no part of the request, and may differ on a retry.
 	Evidence *gate.Evidence `json:"-"`
-	// Stuck lists the lines that have no way off the version, since their newer ones fail there. It may differ too.
+	// Stuck lists the lines that have no way off the version, since they have no other that works. It may differ too.
 	Stuck []fleet.LineID `json:"-"`
 }
 

@@ -45,8 +45,8 @@ func (e Ended) With(s *State) (_ Ended, grown bool) {
 }
 
 // laterThan returns those of the epochs that are later than the known ones.
-func laterThan(epochs, known map[string]plan.Epoch) map[string]plan.Epoch {
-	later := map[string]plan.Epoch{}
+func laterThan[K comparable](epochs, known map[K]plan.Epoch) map[K]plan.Epoch {
+	later := map[K]plan.Epoch{}
 	for name, epoch := range epochs {
 		if epoch > known[name] {
 			later[name] = epoch

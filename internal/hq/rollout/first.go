@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -34,4 +35,20 @@ func (d *draft) lowerFirst(v plan.Version, epoch plan.Epoch) {
 	}
 	d.raise()
 	d.put(Patch{First: map[plan.Version]plan.Epoch{v: epoch}})
+}
+
+// firstGood returns the epoch at which a version first became good, or zero. An earlier release noted only its first trial.
+func (s *State) firstGood(v plan.Version) plan.Epoch {
+	if !s.Models[v].Proven {
+		return 0
+	}
+	return cmp.Or(s.FirstGood[v], s.First[v], oldest)
+}
+
+// noteGood comes before a change that makes the version good, and takes an epoch at which it was so.
+func (d *draft) noteGood(v plan.Version, epoch plan.Epoch) {
+	if first := d.firstGood(v); first == 0 || epoch < first {
+		d.raise()
+		d.put(Patch{FirstGood: map[plan.Version]plan.Epoch{v: epoch}})
+	}
 }

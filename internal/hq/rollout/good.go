@@ -16,16 +16,20 @@ const oldest plan.Epoch = 1
 type Pins map[fleet.LineID][]plan.Version
 
 // makeGood makes a release the newest good version of the chosen lines. A line that has been retooled then loses those of
-// its former product, which are no fallback.
+// its former product, which are no fallback, as soon as it is known not to need them.
 func (d *draft) makeGood(r plan.Release, chosen func(fleet.LineID) bool, pins Pins) {
 	d.noteFirst(r.Version)
+	d.noteGood(r.Version, d.raise())
 	d.setGood(func(line fleet.Line) []plan.Release {
 		if !chosen(line.ID) || d.Locals[line.ID.Plant()].Withdrawn(r.Version) {
 			return d.Good[line.ID]
 		}
-		earlier := without(d.Good[line.ID], func(old plan.Release) bool { return !d.isFor(old.Version, line) })
+		former := d.notFor(line)
+		pinned, heard := pins[line.ID]
+		earlier := without(d.Good[line.ID], func(old plan.Release) bool { return former(old) && heard && !slices.Contains(pinned, old.Version) })
 		return d.newest(line.ID, append([]plan.Release{r}, earlier...), pins)
 	})
+	d.noteRetooling(chosen)
 	m := d.Models[r.Version]
 	m.Proven, m.Stopgap, m.Used = true, false, d.entry.Seq
 	d.saveModel(m)

@@ -21,3 +21,52 @@ func TestTheWatchLeavesALineItsOnlyVersion(t *testing.T) {
 	wantGood(t, s, "p1/l1", "v1")
 	knownissue.Expect(t, !s.Held("p1/l3"), "after a loss on p1/l1, p1/l3 has the good versions %v", s.Fallbacks("p1/l3"))
 }
+
+func TestARetooledLineThatHQHasNotHeardDoesNotFallBackToItsFormerProduct(t *testing.T) {
+	s := commit(t, New("test", plan.Digest{1}), publishFor("k1", "knuckle"), publishFor("s1", "shaft"),
+		ApplyFleet{File: linesFor(t, "knuckle"), Initial: "k1"}, ApplyFleet{File: linesFor(t, "shaft")})
+	s = ship(t, s, "s1", "p1") // the line serves s1, and its report has yet to arrive
+	s = commit(t, s, Rollback{Version: "s1", WithoutFallback: true})
+	knownissue.Expect(t, s.Held("p1/l1"), "the line is to serve %s", s.serves("p1/l1"))
+}
+
+func TestAMergeAfterManyEpochsKeepsATokenThatWasMadeSince(t *testing.T) {
+	old := founded(t, grid(2, 1))
+	s := mergeFrom(t, commit(t, old, labelToken("new", "p1")), busy(t, old, 2*plan.HistoryLength), "p1")
+	knownissue.Expect(t, s.Tokens["new"].Revoked.IsZero(), "the token is %+v", s.Tokens["new"])
+}
+
+func TestAMergeKeepsAFirstVersionThatWasNamedWhileThePlantWasCutOff(t *testing.T) {
+	old := commit(t, founded(t, grid(2, 1)), Rollback{Version: "v1", WithoutFallback: true})
+	s := commit(t, ways["restore"](t, old), ApplyFleet{File: old.Fleet, Initial: "v2"})
+	wantServes(t, s, "v2", "p1/l1")
+	s = mergeFrom(t, s, busy(t, old, 1), "p1")
+	knownissue.Expect(t, s.serves("p1/l1") == "v2", "the line has the good versions %v", s.Fallbacks("p1/l1"))
+}
+
+func TestALineOnAnOldBaselineGoesForwardToTheFleetsVersion(t *testing.T) {
+	s := ship(t, founded(t, grid(1, 1)), "v2", "p1")
+	s = commit(t, s, publish("v0"), ApplyFleet{File: fleetFile(t, grid(1, 2)), Initial: "v0"}, startOn(t, "v2", "p1/l2"))
+	knownissue.Expect(t, !candidate(s, "p1/l2").Back, "the candidate is %+v", candidate(s, "p1/l2"))
+}
+
+func TestANewPlantsRetentionOfMinutesIsRefused(t *testing.T) {
+	file := fleetFile(t, grid(1, 1)+"- {id: p2, retention: 6m, lines: [{id: l1, nodes: 2}]}\n")
+	_, _, err := founded(t, grid(1, 1)).Decide(request(ApplyFleet{File: file, Initial: "v1"}))
+	knownissue.Expect(t, err != nil, "the file gives the error %v", err)
+}
+
+func TestTheFileOfAForgottenRolloutChangesNothing(t *testing.T) {
+	old := founded(t, grid(1, 1))
+	s := mergeFrom(t, ways["restore"](t, old), ship(t, old, "v2", "p1"), "p1")
+	wantServes(t, s, "v2", "p1/l1")
+	_, _, err := s.Decide(request(startOn(t, "v2", "p1")))
+	knownissue.Expect(t, err == nil, "the start gives the error %v", err)
+}
+
+func TestARollbackWithdrawsTheOtherVersionFromTheSameFolder(t *testing.T) {
+	again := publish("again")
+	again.SameFolderAs = "v2"
+	s := commit(t, founded(t, grid(1, 1)), again, Rollback{Version: "v2"})
+	knownissue.Expect(t, s.IsWithdrawn("again"), "only %v is withdrawn", s.withdrawals())
+}

@@ -179,9 +179,13 @@ func newestOf(releases []plan.Release) plan.Version {
 	return releases[0].Version
 }
 
-// checkCopied wants the line on the version that one of two histories has for it.
+// checkCopied wants the line on the version that one of two histories has for it. If the other has none left, it may have
+// the one that a person named when rolling back the newest there, which the first did not list.
 func (c *company) checkCopied(line fleet.LineID, one, other []plan.Release) {
 	got := newestOf(c.s.Fallbacks(line))
+	if len(c.s.usable(line.Plant(), other)) == 0 && got != "" && got == c.s.Withdrawn[newestOf(other)].To && !slices.ContainsFunc(one, named(newestOf(other))) {
+		return
+	}
 	if got != newestOf(c.s.usable(line.Plant(), one)) && got != newestOf(c.s.usable(line.Plant(), other)) {
 		c.fail("%s is on %q, where one side had %v and the other %v", line, got, one, other)
 	}
@@ -258,7 +262,8 @@ func (c *company) checkGood(before *State, command Command, line fleet.Line) {
 	if !allowed {
 		c.fail("%s has gone from %v to %v", line.ID, left, good)
 	}
-	for _, r := range good {
+	// It keeps a former product's versions only until it is heard on the new one.
+	for _, r := range commit(c, c.s, Retooled{[]fleet.LineID{line.ID}}).Fallbacks(line.ID) {
 		if product := madeFor[r.Version]; product != "" && product != line.Tags["product"] {
 			c.fail("%s makes %s, and has just been given %v", line.ID, line.Tags, good)
 		}

@@ -50,7 +50,7 @@ func (s *State) planHistory() (h plan.History) {
 // Knows reports whether HQ has all that a plant's plan at the point can tell it: the plan is from HQ's own history, or
 // HQ has merged it or a later one. HQ gives a plant no plan until that is so, since it may be HQ that is behind.
 func (s *State) Knows(plant fleet.PlantID, at plan.Point) bool {
-	if at.Epoch == 0 || s.Recovery != nil && at.Epoch <= max(s.Recovery.Merged[plant], s.Recovery.Echoed[plant]) {
+	if at.Epoch == 0 || s.Recovery != nil && at.Epoch <= s.Recovery.Merged[plant] {
 		return true
 	}
 	i, found := s.opening(at.Epoch)
@@ -66,14 +66,48 @@ func (s *State) parting(p *plan.Plan) plan.Epoch {
 			return point.Epoch
 		}
 	}
-	for point := range s.pointsFrom(p.Epoch - min(p.Epoch, plan.Epoch(len(marks)))) {
-		// What HQ did after the plan was made cannot be in it.
-		if p.Made == 0 || s.timeOf(point.Epoch).Unix() <= p.Made {
-			return point.Epoch
+	latest := p.Epoch - min(p.Epoch, plan.Epoch(len(marks)))
+	var next *api.Entry
+	for e := range s.fleetFiles {
+		if markOf(e) == p.Roster && next != nil {
+			// Both histories have this fleet file, and only HQ's has the next.
+			latest = min(latest, next.Epoch-1)
 		}
+		next = e
+	}
+	for point := range s.pointsFrom(latest) {
+		return point.Epoch
 	}
 	return 0
 }
+
+// fleetFiles yields the fleet files that began an epoch, newest first.
+func (s *State) fleetFiles(yield func(*api.Entry) bool) {
+	for i, e := range slices.Backward(s.History) {
+		if e.Action == api.ActionApplyFleet && (i == 0 || s.History[i-1].Epoch < e.Epoch) && !yield(e) {
+			return
+		}
+	}
+}
+
+func (s *State) rosterMark() plan.Mark {
+	for e := range s.fleetFiles {
+		return markOf(e)
+	}
+	return 0
+}
+
+// repeats returns the point of the plant's own plan, if nobody had changed anything at HQ when this epoch began.
+func (s *State) repeats(plant fleet.PlantID) plan.Point {
+	shown, merged := s.recovery().Shown[plant]
+	if i, found := s.opening(s.Epoch); merged && found && s.blankIn(s.History[:i+1]) {
+		return shown
+	}
+	return plan.Point{}
+}
+
+// isEcho reports whether the plan is an empty HQ's copy of one that this HQ knows, and so older than its epoch says.
+func (s *State) isEcho(p *plan.Plan) bool { return p.Repeats.Epoch > 0 && s.Knows(p.Plant, p.Repeats) }
 
 // Head identifies the state's last change, whether or not that began an epoch.
 func (s *State) Head() (seq uint64, mark plan.Mark) {

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -49,24 +50,29 @@ func (c Merge) decide(d *draft) error {
 	d.raise()
 	d.endAgain(c.Ended.withPlan(p))
 	d.noteForgotten(p.Versions()...)
-	known := d.Fleet.Plant(p.Plant)
-	m.takeRoster()
-	m.takeModels()
-	m.takeLines(known)
-	m.takeTokens()
+	known, echo := d.Fleet.Plant(p.Plant), d.isEcho(p)
+	if !echo {
+		m.takeRoster()
+		m.takeModels()
+		m.takeLines(known)
+		m.takeTokens()
+	}
 	m.takeTrust()
 	for _, r := range d.retarget(noLine) {
 		d.end(*r, api.Cancelled, "cancelled because none of its required nodes is left in it")
 	}
 	r := d.recovery()
-	if m.hasNewestRoster() {
+	if !echo && m.hasNewestRoster() {
 		r.Plants = p.Plants
 	}
 	r.Merged = overlay(r.Merged, map[fleet.PlantID]plan.Epoch{c.Plant: p.Epoch})
 	r.Clashes = overlay(r.Clashes, nil, c.Plant)
 	r.InRollout = without(r.InRollout, among([]fleet.PlantID{c.Plant}))
-	if d.Blank() && slices.ContainsFunc(p.Lines, func(l plan.Line) bool { return l.Candidate != nil || l.Prefetch != "" }) {
-		r.InRollout = append(r.InRollout, c.Plant)
+	if d.Blank() {
+		r.Shown = overlay(r.Shown, map[fleet.PlantID]plan.Point{c.Plant: cmp.Or(p.Repeats, p.Point())})
+		if slices.ContainsFunc(p.Lines, func(l plan.Line) bool { return l.Candidate != nil || l.Prefetch != "" }) {
+			r.InRollout = append(r.InRollout, c.Plant)
+		}
 	}
 	d.put(Patch{Recovery: &r})
 	return nil

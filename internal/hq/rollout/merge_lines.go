@@ -1,7 +1,9 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"kestrel/internal/api"
@@ -31,6 +33,10 @@ func (m merger) takeLines(known *fleet.Plant) {
 // rollout since HQ last knew it, so only each plant's own plan says which of its lines have the version.
 func (m merger) takePromotions() {
 	why := fmt.Sprintf("it had passed every wave, as the plan of %s shows", m.plan.Plant)
+	firstGood := map[plan.Version]plan.Epoch{}
+	for i, v := range first(slices.Sorted(maps.Keys(m.plan.Models)), len(m.plan.FirstGood)) {
+		firstGood[v] = m.plan.FirstGood[i]
+	}
 	for _, line := range m.plan.Lines {
 		for _, good := range line.Good {
 			if m.IsWithdrawn(good.Version) {
@@ -42,6 +48,7 @@ func (m merger) takePromotions() {
 				m.end(*r, api.Done, why)
 				m.detail("the rollout of %s had passed: start its file again for any plant that was cut off by then", r.Version)
 			}
+			m.noteGood(good.Version, cmp.Or(firstGood[good.Version], good.Since))
 			if model := m.Models[good.Version]; !model.Proven || model.Stopgap {
 				model.Proven, model.Stopgap = true, slices.Contains(m.plan.Stopgaps, good.Version)
 				m.saveModel(model)
@@ -53,11 +60,13 @@ func (m merger) takePromotions() {
 // takeGood gives each line the plant's good versions, unless only HQ has changed them. It returns the lines that run
 // another than HQ thought.
 func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
+	before := m.Good
 	copied, moved, overruled := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]string{}
 	for _, line := range m.plan.Lines {
 		theirs, ours := m.usable(m.plan.Plant, line.Good), m.Fallbacks(line.ID)
 		listed := known != nil && slices.ContainsFunc(known.Lines, func(l fleet.Line) bool { return l.ID == line.ID })
-		if listed && (slices.Equal(theirs, ours) || m.hqIsAhead(line, theirs, ours)) {
+		bothHeld := len(theirs)+len(ours) == 0
+		if listed && !bothHeld && (slices.Equal(theirs, ours) || m.hqIsAhead(line, theirs, ours)) {
 			continue
 		}
 		copied[line.ID], moved[line.ID] = true, !slices.Equal(first(theirs, 1), first(ours, 1))
@@ -73,12 +82,45 @@ func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
 		if !copied[line.ID] {
 			return m.Good[line.ID]
 		}
-		return m.newest(line.ID, m.plan.Line(line.ID).Good, nil)
+		theirs := m.plan.Line(line.ID).Good
+		if good := m.newest(line.ID, theirs, nil); len(good) > 0 {
+			return good
+		}
+		// The withdrawn ones stay listed, so that the line counts as held, and a rollback of one can name its next version.
+		ours := without(m.Good[line.ID], func(r plan.Release) bool {
+			return slices.Contains(m.Fallbacks(line.ID), r) || slices.ContainsFunc(theirs, named(r.Version))
+		})
+		return first(slices.Concat(theirs, ours), plan.MaxGood)
 	})
+	m.noteRetooling(in(moved))
+	for _, id := range m.repeatRedirects(before) {
+		delete(overruled, id)
+	}
 	for words, lines := range groupLines(m.Fleet, func(id fleet.LineID) string { return overruled[id] }) {
 		m.detail("%s stays %s", prose.Some(lines), words)
 	}
 	return moved
+}
+
+// repeatRedirects gives a held line the version that a rollback named while HQ did not know that the line had the one
+// that it withdrew. before is Good as it was before the merge. It returns those lines.
+func (m merger) repeatRedirects(before map[fleet.LineID][]plan.Release) (redirected []fleet.LineID) {
+	lines := map[plan.Version][]fleet.LineID{}
+	for line := range m.Fleet.Lines(fleet.Scope(m.plan.Plant)) {
+		if !m.Held(line.ID) {
+			continue
+		}
+		from := m.Good[line.ID][0].Version
+		to := m.Withdrawn[from].To
+		if !slices.ContainsFunc(before[line.ID], named(from)) && m.available(to) == nil && m.isFor(to, line) && !m.withdrawnIn(m.plan.Plant, to) {
+			lines[to], redirected = append(lines[to], line.ID), append(redirected, line.ID)
+		}
+	}
+	for _, to := range slices.Sorted(maps.Keys(lines)) {
+		m.standIn(plan.Release{Version: to, Since: oldest, Unwatched: true}, among(lines[to]))
+		m.detail("%s will serve %s, which a rollback has named", prose.Some(lines[to]), to)
+	}
+	return redirected
 }
 
 // hqIsAhead reports whether HQ's list is the plant's, with versions on top that became good there too late for its plan.

@@ -41,7 +41,7 @@ func TestAHeldLineGetsNoVersionFromAMergeOrALaterFleetFile(t *testing.T) {
 	old := commit(t, New("test", plan.Digest{1}), publishFor("k1", "knuckle"), publishFor("s1", "shaft"),
 		ApplyFleet{File: linesFor(t, "knuckle", "knuckle"), Initial: "k1"})
 	lost := ship(t, commit(t, old, ApplyFleet{File: linesFor(t, "knuckle", "shaft")}), "s1", "p1/l2")
-	lost = commit(t, lost, Rollback{Version: "s1", WithoutFallback: true})
+	lost = commit(t, lost, Retooled{[]fleet.LineID{"p1/l2"}}, Rollback{Version: "s1", WithoutFallback: true})
 	for _, way := range []string{"snapshots", "restore", "empty"} {
 		s := mergeFrom(t, ways[way](t, old), lost, "p1")
 		wantServes(t, s, "", "p1/l2")

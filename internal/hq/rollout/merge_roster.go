@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -12,7 +13,7 @@ import (
 // takeRoster takes the plant's lines from its plan, or the nodes that HQ has forgotten would stop judging.
 // A fleet file that was applied since the histories parted stands, but removes only nodes that HQ knew of.
 func (m merger) takeRoster() {
-	next := *m.Fleet
+	next, left := *m.Fleet, m.Left
 	next.Plants = slices.Clone(next.Plants)
 	theirs := fleet.Plant{ID: m.plan.Plant, Site: m.plan.Site}
 	for _, line := range m.plan.Lines {
@@ -42,12 +43,29 @@ func (m merger) takeRoster() {
 		m.entry.Details = append(m.entry.Details, diff...)
 		m.setRoster(&next)
 	}
+	m.takeMaintenance(left)
 	if m.Fleet.Plant(theirs.ID) == nil {
 		// No fleet file names a closed plant's retention, so it must not fall to an older one.
 		site := theirs.Site
 		site.Retention = max(retention(site), m.Closed[theirs.ID].Retention)
 		m.put(Patch{Closed: map[fleet.PlantID]fleet.Site{theirs.ID: site}})
 	}
+}
+
+// takeMaintenance dates the plan's nodes in maintenance, or their last reports from before it would show them at work.
+// before is Left as it was before the merge. A node that the plan does not date counts from now.
+func (m merger) takeMaintenance(before map[fleet.NodeID]plan.Epoch) {
+	left := map[fleet.NodeID]plan.Epoch{}
+	for _, line := range m.plan.Lines {
+		for _, n := range line.Nodes {
+			if since := m.plan.Former[n.ID]; n.Maintenance && since > 0 {
+				left[n.ID] = max(since, before[n.ID])
+			} else if n.Maintenance {
+				left[n.ID] = cmp.Or(m.Left[n.ID], m.Epoch)
+			}
+		}
+	}
+	m.put(Patch{Left: left})
 }
 
 // hasNewestRoster reports whether the plan is the latest word on what concerns the whole fleet.

@@ -19,7 +19,8 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		Format: plan.Format, Cluster: s.Cluster, Plant: id, Epoch: s.Epoch,
 		Settings: s.Fleet.Settings, Site: plant.Site,
 		History:   s.planHistory(),
-		Made:      max(0, s.timeOf(s.Epoch).Unix()),
+		Roster:    s.rosterMark(),
+		Repeats:   s.repeats(id),
 		Plants:    len(s.Fleet.Plants) + s.ForgottenPlants(),
 		Lines:     make([]plan.Line, len(plant.Lines)),
 		Models:    map[plan.Version]plan.Model{},
@@ -51,6 +52,9 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		if s.Models[v].Stopgap && !s.IsWithdrawn(v) {
 			p.Stopgaps = append(p.Stopgaps, v)
 		}
+	}
+	for _, v := range slices.Sorted(maps.Keys(p.Models)) {
+		p.FirstGood = append(p.FirstGood, s.firstGood(v))
 	}
 	return p
 }

@@ -23,9 +23,8 @@ type Recovery struct {
 	Epoch  plan.Epoch `json:"epoch"`
 	// Merged has the epoch of the last plan that HQ has merged from each plant.
 	Merged map[fleet.PlantID]plan.Epoch `json:"merged,omitempty"`
-	// Echoed has the last epoch that an empty HQ gave each plant whose own plan was no newer than the backup that followed.
-	// Such plans only repeat an older state.
-	Echoed map[fleet.PlantID]plan.Epoch `json:"echoed,omitempty"`
+	// Shown has, for each plant that has called an empty HQ, the point of the last plan that it had from a working one.
+	Shown map[fleet.PlantID]plan.Point `json:"shown,omitempty"`
 	// InRollout lists the plants that showed an empty HQ a running rollout.
 	InRollout []fleet.PlantID `json:"in_rollout,omitempty"`
 	// Clashes has, for each plant whose merge waits for a person, the version that names other files there.
@@ -112,8 +111,10 @@ func (s *State) AwaitsRestore(plant fleet.PlantID) bool {
 }
 
 // Blank reports whether nobody has changed anything at HQ. It may have learned things from its plants.
-func (s *State) Blank() bool {
-	for _, e := range s.History {
+func (s *State) Blank() bool { return s.blankIn(s.History) }
+
+func (s *State) blankIn(history []*api.Entry) bool {
+	for _, e := range history {
 		if _, byToken := s.Tokens[e.By]; (byToken || api.IsPerson(e.By)) && e.Action != api.ActionMerge || e.Action == api.ActionRestore {
 			return false
 		}

@@ -52,7 +52,8 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	interim := map[fleet.LineID]plan.Version{}
 	trusted := d.Models[to].Proven && !d.Models[to].Stopgap
 	others := d.otherLines(to)
-	for line := range leaving {
+	for l := range d.Fleet.Lines(fleet.Everything) {
+		line := l.ID
 		good := d.Fallbacks(line)
 		switch later, _ := d.Occupant(line); {
 		case !leaving[line] && !stuck(line):
@@ -80,20 +81,17 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	}
 	// The operator has chosen it over the versions in between, so it is not compared with them.
 	if len(held) > 0 {
-		d.makeGood(plan.Release{Version: to, Since: oldest, Unwatched: true}, in(held), nil)
+		d.standIn(plan.Release{Version: to, Since: oldest, Unwatched: true}, in(held))
 	}
 	if len(moved) > 0 {
-		d.makeGood(plan.Release{Version: to, Since: d.raise(), Unwatched: true}, in(moved), nil)
+		d.standIn(plan.Release{Version: to, Since: d.raise(), Unwatched: true}, in(moved))
 	}
 	if changed := d.Fleet.Cover(func(line fleet.LineID) bool { return held[line] || moved[line] }); len(changed) > 0 {
-		m := d.Models[to]
-		m.Stopgap = !trusted
-		d.saveModel(m)
 		d.entry.Summary += fmt.Sprintf("; %s is now the good version of %s", to, prose.Some(changed))
 	}
 	reached := d.reached(from)
 	hadIt := func(line fleet.LineID) bool {
-		return leaving[line] || moved[line] || reached.CoversLine(line) || slices.ContainsFunc(d.Good[line], named(from))
+		return leaving[line] || held[line] || moved[line] || reached.CoversLine(line) || slices.ContainsFunc(d.Good[line], named(from))
 	}
 	d.sayWhatServes(hadIt, to, func(line fleet.LineID) string {
 		return cmp.Or(whyNot[line], fmt.Sprintf("--to moves only lines that are on %s", from))
@@ -102,6 +100,15 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 		d.detail("%s will serve %s until %s has loaded, since leaving %s waits for no load. If %[2]s must not serve, roll it back too",
 			prose.List(on, mostNamed), v, to, from)
 	}
+}
+
+// standIn makes good a version that a rollback has named. That does not count as passing a gate.
+func (d *draft) standIn(r plan.Release, chosen func(fleet.LineID) bool) {
+	was := d.Models[r.Version]
+	d.makeGood(r, chosen, nil)
+	m := d.Models[r.Version]
+	m.Stopgap = !was.Proven || was.Stopgap
+	d.saveModel(m)
 }
 
 // inShadow reports whether the files are the line's candidate, and give no verdicts there yet.

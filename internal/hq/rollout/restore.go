@@ -62,7 +62,10 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 		}
 	}
 	d.keepRefusals(c.replaced.Refusals)
-	c.noteEchoes(d)
+	if heard := laterThan(c.replaced.Heard, d.Heard); len(heard) > 0 {
+		d.put(Patch{Heard: heard})
+		d.reopenRollbacks(slices.Collect(maps.Keys(heard)))
+	}
 	for plant, locals := range c.replaced.Locals {
 		// A plant that has lost its disks has its own rollbacks only from HQ.
 		lost := without(d.Locals[plant].Missing(locals), func(l plan.Local) bool { return l.Kind != plan.OperatorRollback })
@@ -73,7 +76,7 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 	}
 	for _, plant := range d.Fleet.Plants {
 		p := c.replaced.Plan(plant.ID)
-		if p == nil || d.Knows(plant.ID, p.Point()) {
+		if p == nil || d.Knows(plant.ID, p.Point()) || d.isEcho(p) {
 			continue
 		}
 		if !c.continues {
@@ -86,23 +89,6 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 		d.end(*r, api.Cancelled, "cancelled because none of its required nodes is left in it")
 	}
 	return nil
-}
-
-// noteEchoes finds the plants that have called an empty HQ, and told it nothing that the backup lacks.
-func (c inherit) noteEchoes(d *draft) {
-	if !c.replaced.Blank() {
-		return
-	}
-	echoed := map[fleet.PlantID]plan.Epoch{}
-	for plant, epoch := range c.replaced.recovery().Merged {
-		if epoch <= c.parted {
-			echoed[plant] = c.replaced.Epoch
-		}
-	}
-	if r := d.recovery(); len(echoed) > 0 {
-		r.Echoed = overlay(r.Echoed, echoed)
-		d.put(Patch{Recovery: &r})
-	}
 }
 
 // RestoreOver returns the state that a restore of s leaves. What HQ still knows of tokens, machines, webhooks, models and

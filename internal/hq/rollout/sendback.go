@@ -1,7 +1,7 @@
 package rollout
 
 import (
-	"cmp"
+	"math"
 	"slices"
 
 	"kestrel/internal/fleet"
@@ -27,18 +27,32 @@ func (l layout) goesBack(line fleet.LineID) bool {
 	}
 	return slices.ContainsFunc(l.names, func(v plan.Version) bool {
 		listed := slices.ContainsFunc(good, named(v))
-		// A version that was compared with the line's list came after it. Any other may have been a way back itself.
-		if listed && good[0].Compared() {
+		if listed && l.wentForward(good[0]) {
 			return true
 		}
 		passed := l.Models[v].Proven && !l.Models[v].Stopgap && !l.IsWithdrawn(v)
-		return (listed || passed) && l.older(v, good[0].Version)
+		return (listed || passed) && l.filesAge(v) < l.filesAge(good[0].Version)
 	})
 }
 
-// older reports whether lines were given a before b. A merge gives the versions that HQ had forgotten one First.
-func (s *State) older(a, b plan.Version) bool {
-	return cmp.Or(cmp.Compare(s.First[a], s.First[b]), cmp.Compare(s.Models[a].Used, s.Models[b].Used)) < 0
+// wentForward reports whether the release is known to have come after the rest of its line's list. Any other may have
+// been a way back itself.
+func (s *State) wentForward(r plan.Release) bool {
+	brought := s.Rollouts[r.Version]
+	return r.Compared() || !r.SentBack && brought != nil && sameRun(brought.Release, r)
+}
+
+// filesAge returns the epoch at which the version's files first became good, under any name that stands.
+func (l layout) filesAge(v plan.Version) plan.Epoch {
+	if _, known := l.ages[v]; !known {
+		l.ages[v] = math.MaxInt64
+		for _, name := range without(l.State.names(v), l.IsWithdrawn) {
+			if l.Models[name].Proven {
+				l.ages[v] = min(l.ages[v], l.firstGood(name))
+			}
+		}
+	}
+	return l.ages[v]
 }
 
 // goingBack covers the lines that the rollout sends back.

@@ -139,3 +139,39 @@ func TestAPublishersOwnLimitsWithdrawNoGoodVersion(t *testing.T) {
 		}
 	}
 }
+
+// afterCancelledTrial has v2 good everywhere, as a hotfix that overtook the first trial of v3.
+func afterCancelledTrial(t *testing.T) *State {
+	return ship(t, commit(t, founded(t, grid(2, 1)), publish("v3"), startOn(t, "v3", "p1"), Cancel{"v3"}), "v2", "'*'")
+}
+
+func TestVersionsAreOrderedByWhenTheirFilesFirstBecameGood(t *testing.T) {
+	onV2 := ship(t, founded(t, grid(2, 1)), "v2", "'*'")
+	inP1, inBoth := ship(t, onV2, "v3", "p1"), ship(t, onV2, "v3", "'*'")
+	relearned := func(lost *State) *State {
+		return commit(t, mergeFrom(t, New("test", plan.Digest{1}), lost, "p2", "p1"), publish("v3"), publish("v2"), publish("v1"))
+	}
+	for name, s := range map[string]*State{
+		"a cancelled trial":             ship(t, afterCancelledTrial(t), "v3", "p1"),
+		"a way back under a twin":       ship(t, commit(t, inBoth, twinOfV2("again")), "again", "p2"),
+		"an empty HQ":                   relearned(inP1),
+		"a way back, then an empty HQ":  relearned(ship(t, inBoth, "v2", "p2")),
+		"a late comer and an empty HQ":  relearned(ship(t, ship(t, ship(t, founded(t, grid(2, 2)), "v2", "p1/l1"), "v3", "p1/l2"), "v2", "p2")),
+		"a slow rollout and its hotfix": pass(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3"), startOn(t, "v3", "p1")), "v2", "p2"), "v3"),
+	} {
+		if c := candidate(commit(t, s, startOn(t, "v3", "p2")), "p2/l1"); c.Back || c.SentBack {
+			t.Errorf("after %s, going forward counts as going back", name)
+		}
+	}
+}
+
+func TestAnOldJobNeedsAReasonAfterACancelledTrial(t *testing.T) {
+	s := pass(t, commit(t, afterCancelledTrial(t), start(t, "version: v3\nwaves: [{on: '*'}]\ngate: {max_recall_drop: off, min_recall: 0.5}")), "v3")
+	fromRelease2 := *s
+	fromRelease2.FirstGood = nil
+	for _, s := range []*State{s, &fromRelease2} {
+		if _, _, err := s.Decide(Request{By: "job", Command: startOn(t, "v2", "'*'")}); !errors.Is(err, ErrRefused) {
+			t.Errorf("the start gives %v", err)
+		}
+	}
+}

@@ -42,6 +42,10 @@ type State struct {
 	Heard map[fleet.NodeID]plan.Epoch `json:"heard,omitempty"`
 	// First has an epoch before which no node served the version, by which a trace leaves out older gaps.
 	First map[plan.Version]plan.Epoch `json:"first,omitempty"`
+	// FirstGood has the epoch at which each version first became good on some line. It tells which of two is the newer.
+	FirstGood map[plan.Version]plan.Epoch `json:"first_good,omitempty"`
+	// Retooling is true for the lines that have a version for their new tags, and keep those of their former product until they serve it.
+	Retooling map[fleet.LineID]bool `json:"retooling,omitempty"`
 	// Tokens has every token by name, revoked ones too.
 	Tokens map[string]api.Token `json:"tokens"`
 	// SignedOut has, for people who sign on through the identity provider, the epoch at which their sessions were last ended.

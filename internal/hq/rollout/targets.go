@@ -162,10 +162,12 @@ type layout struct {
 	except, excused, skipped fleet.Scopes
 	// names has the version and its twins.
 	names []plan.Version
+	// ages remembers the results of filesAge, which most lines share.
+	ages map[plan.Version]plan.Epoch
 }
 
 func (s *State) layout(r *Rollout) layout {
-	l := layout{State: s, rollout: r, except: s.excepted(r.Spec), excused: fleet.NewScopes(r.Excused...)}
+	l := layout{State: s, ages: map[plan.Version]plan.Epoch{}, rollout: r, except: s.excepted(r.Spec), excused: fleet.NewScopes(r.Excused...)}
 	l.skipped, l.names = fleet.NewScopes(r.Skipped...), s.names(r.Version)
 	for _, w := range r.Spec.Waves {
 		l.on, l.require = append(l.on, s.Fleet.Select(w.On...)), append(l.require, s.Fleet.Select(w.Require...))

@@ -83,12 +83,16 @@ func (t *Tracker) Stranded(s *rollout.State, v plan.Version, now time.Duration) 
 }
 
 // Stuck returns the lines that have had the version, have no older good one, and on which the newer ones are known to fail.
+// It adds those that have no good version, and serve this one although HQ has forgotten that they had it.
 func (t *Tracker) Stuck(s *rollout.State, v plan.Version, now time.Duration) (stuck []fleet.LineID) {
 	t.follow(s)
 	for line := range s.Fleet.Lines(fleet.Everything) {
 		all := s.Good[line.ID]
 		i := slices.IndexFunc(all, func(r plan.Release) bool { return s.SameFiles(r.Version, v) })
 		others := slices.DeleteFunc(slices.Clone(s.Fallbacks(line.ID)), func(r plan.Release) bool { return s.SameFiles(r.Version, v) })
+		if i < 0 && len(s.Fallbacks(line.ID)) == 0 && new(t.Line(s, line, now)).Serves(v) {
+			stuck = append(stuck, line.ID)
+		}
 		if len(others) == 0 || i >= 0 && slices.Contains(all[i:], others[len(others)-1]) {
 			continue
 		}

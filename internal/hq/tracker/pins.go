@@ -20,14 +20,12 @@ func (t *Tracker) pins(s *rollout.State, r *rollout.Rollout, now time.Duration) 
 		if !member || !slices.ContainsFunc(row.Nodes, func(n account.Node) bool { return n.Known() && n.Report.Serving != "" }) {
 			continue
 		}
-		good := s.Fallbacks(line.ID)
 		for _, n := range row.Nodes {
 			if n.Report.Serving == "" {
 				continue
 			}
 			pins[line.ID] = append(pins[line.ID], n.Report.Serving)
-			// All of them are older than the candidate, which is not among them.
-			older := good[slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == n.Report.Serving })+1:]
+			older := s.FallbacksBehind(line, n.Report.Serving)
 			// The newest that it holds may be one that it has yet to take, and that never loads there. So two stay.
 			held := slices.DeleteFunc(slices.Clone(older), func(r plan.Release) bool { return !slices.Contains(n.Report.Holds, r.Version) })
 			if len(held) == 0 {
@@ -39,6 +37,24 @@ func (t *Tracker) pins(s *rollout.State, r *rollout.Rollout, now time.Duration) 
 		}
 	}
 	return pins
+}
+
+// retooled returns the lines that still list a former product's versions, and whose nodes have all left those for a good one.
+func (t *Tracker) retooled(s *rollout.State, now time.Duration) (lines []fleet.LineID) {
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		if !s.Retooling[line.ID] {
+			continue
+		}
+		row := t.Line(s, line, now)
+		arrived := func(r plan.Release) bool { return row.Serves(r.Version) && s.HasMovedOn(line, r.Version) }
+		lags := func(n account.Node) bool {
+			return n.Report.Serving != "" && (n.Known() || !s.DeclaredOff(n.Node)) && !s.HasMovedOn(line, n.Report.Serving)
+		}
+		if slices.ContainsFunc(s.Fallbacks(line.ID), arrived) && !slices.ContainsFunc(row.Nodes, lags) {
+			lines = append(lines, line.ID)
+		}
+	}
+	return lines
 }
 
 // Activity returns what is known not to judge parts, with the plants that never have, and the nodes that are known to.

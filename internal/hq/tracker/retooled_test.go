@@ -1,0 +1,111 @@
+package tracker
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+// shop is an HQ with one line of two nodes.
+type shop struct {
+	*testing.T
+	s       *rollout.State
+	tracker *Tracker
+	now     time.Duration
+}
+
+func newShop(t *testing.T) *shop {
+	return &shop{T: t, s: rollout.New("test", plan.Digest{}), tracker: New([32]byte{}, 0)}
+}
+
+func (h *shop) do(c rollout.Command) {
+	h.Helper()
+	var err error
+	if h.s, _, err = h.s.Enact(rollout.Request{Command: c}); err != nil {
+		h.Fatal(err)
+	}
+}
+
+func (h *shop) publish(v plan.Version, product string) {
+	model := plan.Model{Digest: plan.Digest{v[0], v[1]}}
+	h.do(rollout.PublishChecked{Publish: rollout.Publish{Version: v, Model: model}, Needs: api.ModelNeeds{Tags: fleet.TagFilter{"product": {product}}}})
+}
+
+func (h *shop) makes(product string, initial plan.Version) {
+	file, err := fleet.Parse("fleet.yaml", fmt.Appendf(nil, "plants: [{id: p01, tags: {product: %s}, lines: [{id: l01, nodes: 2}]}]", product))
+	if err != nil {
+		h.Fatal(err)
+	}
+	h.do(rollout.ApplyFleet{File: file, Initial: initial})
+}
+
+// serves has the nodes report their versions, and commits what the tracker then asks for.
+func (h *shop) serves(versions ...plan.Version) {
+	h.now += confirmationPace
+	arrival := Arrival{Plant: "p01", Agent: 1}
+	beacon := h.tracker.Exchange(h.s, arrival, h.now).Beacon
+	for i, v := range versions {
+		id := fleet.NodeID(fmt.Sprint("p01/l01/n", i+1))
+		arrival.Report.Nodes = append(arrival.Report.Nodes, health.Node{ID: id, Boot: 1, Seq: uint64(h.now), Beacon: beacon, Serving: v, Holds: []plan.Version{v}})
+	}
+	h.tracker.Exchange(h.s, arrival, h.now)
+	for _, request := range h.tracker.Step(h.s, h.now) {
+		h.do(request.Command)
+	}
+}
+
+func (h *shop) wantGood(want string) {
+	h.Helper()
+	var got []plan.Version
+	for _, r := range h.s.Fallbacks("p01/l01") {
+		got = append(got, r.Version)
+	}
+	if fmt.Sprint(got) != want {
+		h.Errorf("the line has the good versions %v, want %s", got, want)
+	}
+}
+
+func TestARetooledLineKeepsItsFormerVersionUntilItServesTheNewOne(t *testing.T) {
+	for want, atPromotion := range map[string][][]plan.Version{"[k1 s1]": {{}, {"s1", "s1"}, {"k1", "s1"}}, "[k1]": {{"k1", "k1"}}} {
+		for _, serving := range atPromotion {
+			h := newShop(t)
+			h.publish("s1", "shaft")
+			h.publish("k1", "knuckle")
+			h.makes("shaft", "s1")
+			h.makes("knuckle", "")
+			spec, err := rollout.ParseSpec("rollout.yaml", []byte("{version: k1, waves: [{on: p01}]}"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			h.do(rollout.Start{Spec: spec})
+			h.serves(serving...)
+			r := h.s.Rollouts["k1"]
+			h.do(rollout.Judgement{Rollout: r.Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}, Pins: h.tracker.pins(h.s, r, h.now)})
+			h.wantGood(want)
+			h.serves(serving...)
+			h.wantGood(want)
+			h.serves("k1", "k1")
+			h.wantGood("[k1]")
+		}
+	}
+}
+
+func TestARollbackMovesAHeldLineThatServesAVersionWhichHQHasForgotten(t *testing.T) {
+	h := newShop(t)
+	for _, v := range []plan.Version{"v1", "v2", "v3"} {
+		h.publish(v, "shaft")
+	}
+	h.makes("shaft", "v1")
+	h.do(rollout.Rollback{Version: "v1", WithoutFallback: true})
+	h.do(rollout.Rollback{Version: "v2"})
+	h.serves("v2", "v2")
+	h.do(rollout.Rollback{Version: "v2", To: "v3", Stuck: h.tracker.Stuck(h.s, "v2", h.now)})
+	h.wantGood("[v3]")
+}
