@@ -17,3 +17,16 @@ one, and heeds only this refusal.
 
 **Cost.** A camera that pads with other bytes than zeros or 0xFF, or that writes no end marker, now gets 400. The decoder `go` decodes each JPEG
 twice. A stale tail that happens to have the right length still passes: the format has no checksum.
+
+**Second look.** A tester of this fix, a model, showed that it stopped lines. Whole frames with a byte before each restart marker, 16 bytes before the
+end marker, or 1,088 coded rows for 1,080 all got 400, and release 2 had judged them. A count of left-over bytes cannot tell a camera's habit from a
+stale tail, and no threshold can: the eight spare rows were 2 kB. So the helper now walks the Huffman codes itself, with libjpeg's tables, whenever a
+frame has spare bytes or a run of zeros. Left-over data is another frame's only if it is whole MCUs that end as an encoder ends a scan, if it lies in
+one place, and if it is not the rows of a height rounded up. An encoder fills its last byte with ones, so after such a byte fewer than 256 spare bytes
+are never refused. A whole scan with zeros in place of its end marker is judged again. `TestWholeJPEGsWithSpareBytesKeepTheirPixels` failed first.
+
+Allowing any few whole rows let 3 of the first test's stale tails through, and allowing heights rounded to 64 let 2 through, so only 16 and 32 count.
+What it costs: the walk, which was not timed, for every frame of a camera that pads. Progressive and arithmetic files are not examined, so their
+left-over data passes again. Junk can be whole MCUs by chance: 12 of 2,000 frames with 300 random bytes were refused
+(`TestNoWholeJPEGIsRefusedForLongJunk`). A stale tail from a frame of nearly the same length mostly goes unseen: 155 of 258 were judged, before this
+change and after it (`TestEveryJPEGThatEndsInASlightlyLongerOneIsRefused`). All frames were made with OpenCV or Pillow; none came from a camera.

@@ -2,10 +2,13 @@
 
 // This is in C because libjpeg leaves a damaged file by longjmp, which must not cross Go's stack.
 
-#include "decode.h"
+#define _GNU_SOURCE // for memmem
+
+#include "scan.h"
 
 #include <jerror.h>
 #include <setjmp.h>
+#include <string.h>
 
 // Encoders write about ten scans. Each costs a pass over the picture, so a small file with thousands would take minutes.
 enum { max_scans = 100 };
@@ -16,8 +19,10 @@ struct job {
   struct jpeg_progress_mgr progress;
   jmp_buf leave;
   struct result *result;
-  // unchecked is where the data begins that is_padding has not seen. It is null until the first scan.
-  const unsigned char *unchecked;
+  // spare says that libjpeg has met bytes that it had no use for.
+  bool spare;
+  // may_end says that the rows are known to be whole, so that the end marker may be missing.
+  bool may_end;
 };
 
 #define REFUSE(job, ...) (snprintf((job)->result->fault, sizeof(job)->result->fault, __VA_ARGS__), longjmp((job)->leave, 1))
@@ -28,32 +33,14 @@ static void on_error(j_common_ptr jpeg) {
   REFUSE((struct job *)jpeg, "the image is damaged, or of a kind that is not supported: %s", message);
 }
 
-// is_padding reports whether so many bytes that libjpeg had no use for were zeros before markers. It may have passed
-// several markers since it last told of any, and so does not say where they were.
-static int is_padding(struct job *job, long count) {
-  const unsigned char *marker = job->jpeg.src->next_input_byte;
-  long zeros = 0;
-  for (; job->unchecked < marker; job->unchecked++) {
-    const unsigned char *at = job->unchecked;
-    if (at[0] == 0xff && at[1] != 0) {
-      count -= zeros;
-    }
-    zeros = at[0] == 0 ? zeros + 1 : 0;
-  }
-  return count <= zeros;
-}
-
 // After most warnings libjpeg goes on, and makes up the pixels that it lacks. A defect could lie among those.
 static void on_message(j_common_ptr jpeg, int level) {
   struct job *job = (struct job *)jpeg;
   int code = jpeg->err->msg_code;
-  // A transfer that breaks off leaves an earlier frame's bytes in the buffer, and they decode as well as any.
-  if (code == JWRN_EXTRANEOUS_DATA && job->unchecked && !is_padding(job, jpeg->err->msg_parm.i[0])) {
-    REFUSE(job, "the image is damaged: it has more data than its pixels need");
-  }
+  job->spare |= code == JWRN_EXTRANEOUS_DATA;
   // Cameras pad their frames and are careless with headers, which costs no pixel.
   int harmless = code == JWRN_EXTRANEOUS_DATA || code == JWRN_JFIF_MAJOR || code == JWRN_NOT_SEQUENTIAL;
-  if (level < 0 && !harmless) {
+  if (level < 0 && !harmless && !(code == JWRN_JPEG_EOF && job->may_end)) {
     on_error(jpeg);
   }
 }
@@ -65,11 +52,30 @@ static void on_progress(j_common_ptr jpeg) {
   }
 }
 
+// check_transfer comes after the last row. Most frames have neither spare bytes nor a run of zeros, and need no walk.
+static void check_transfer(struct job *job, const unsigned char *codes) {
+  static const unsigned char zeros[16];
+  const struct jpeg_source_mgr *source = job->jpeg.src;
+  const unsigned char *read = source->next_input_byte, *end = read + source->bytes_in_buffer;
+  bool at_end = job->jpeg.unread_marker == JPEG_EOI || (end - read >= 2 && read[0] == 0xff && read[1] == JPEG_EOI);
+  if (at_end && !job->spare && !memmem(codes, read - codes, zeros, sizeof zeros)) {
+    return;
+  }
+  enum scan_finding finding = examine_scan(&job->jpeg, codes, end);
+  if (finding == scan_has_hole) {
+    REFUSE(job, "the image is damaged: its transfer broke off, and zeros stand for some of its rows");
+  }
+  if (finding == scan_has_stale_tail) {
+    REFUSE(job, "the image is damaged: its transfer broke off, and it ends in another picture's data");
+  }
+  job->may_end = finding == scan_whole;
+}
+
 // read_picture leaves every setting at its default, as Pillow and OpenCV do.
 static void read_picture(struct job *job, unsigned char *pixels, size_t max_pixels) {
   struct jpeg_decompress_struct *jpeg = &job->jpeg;
   jpeg_read_header(jpeg, TRUE);
-  job->unchecked = jpeg->src->next_input_byte;
+  const unsigned char *codes = jpeg->src->next_input_byte;
   if ((size_t)jpeg->image_width * jpeg->image_height > max_pixels) {
     REFUSE(job, "the image has %ux%u pixels; the limit is %zu in all", jpeg->image_width, jpeg->image_height, max_pixels);
   }
@@ -85,7 +91,7 @@ static void read_picture(struct job *job, unsigned char *pixels, size_t max_pixe
   job->result->width = jpeg->output_width;
   job->result->height = jpeg->output_height;
   job->result->channels = jpeg->output_components;
-  // Zeros decode too, so only the end marker shows that the rows were the camera's.
+  check_transfer(job, codes);
   jpeg_finish_decompress(jpeg);
 }
 

@@ -39,14 +39,15 @@ func TestTheDecoderGoRefusesLeftOverDataWithoutTheHelper(t *testing.T) {
 	if _, err := supervisor.Find(picture.HelperName); err == nil {
 		t.Skip("this machine has kestrel-jpeg installed")
 	}
-	var file bytes.Buffer
+	var file, longer bytes.Buffer
 	_ = jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, 16, 16)), nil)
-	in, end := inputOf(t, grayInput+`, "resize": true}`), file.Len()-2
+	_ = jpeg.Encode(&longer, image.NewGray(image.Rect(0, 0, 16, 2000)), nil)
+	in, end := inputOf(t, grayInput+`, "resize": true}`), file.Len()-3
 	if _, err := in.from(oip.Bytes(file.Bytes())); err != nil {
 		t.Fatal(err)
 	}
-	_, err := in.from(oip.Bytes(slices.Concat(file.Bytes()[:end], bytes.Repeat([]byte{0x55}, 100), file.Bytes()[end:])))
-	knownissue.Expect(t, err != nil, "100 bytes of left-over data were taken for padding")
+	_, err := in.from(oip.Bytes(slices.Concat(file.Bytes()[:end], longer.Bytes()[end:])))
+	knownissue.Expect(t, err != nil, "the rest of a longer frame was taken for padding")
 }
 
 // A resize in floats is linear. So a frame of half the contrast, which no step clips, shows what the full one must give.

@@ -13,16 +13,16 @@ import (
 // so nothing here may be improved.
 type goPicture struct{ image.RGBA64Image }
 
-// leftOver is in the helper's refusal of a JPEG that ends in another frame's bytes.
-const leftOver = "more data than its pixels need"
+// brokeOff is in the helper's refusal of a JPEG that has zeros or another frame's bytes for some of its rows.
+const brokeOff = "its transfer broke off"
 
 func decodeGo(h *helper, file []byte) (decoded, error) {
 	f := pngFormat
 	if jpegFormat.matches(file) {
 		f = jpegFormat
-		// Go's decoder skips such data without a word. Nothing else that the helper says counts: this decoder reads
+		// Go's decoder takes such data without a word. Nothing else that the helper says counts: this decoder reads
 		// kinds that it refuses, and must work on a node that lacks it.
-		if _, err := h.decode(file); err != nil && strings.Contains(err.Error(), leftOver) {
+		if _, err := h.decode(file); err != nil && strings.Contains(err.Error(), brokeOff) {
 			return nil, err
 		}
 	} else if !f.matches(file) {

@@ -1,0 +1,17 @@
+# A JPEG with a hole of zeros passed a defective part
+
+**Found by.** A tester of the fix for [JPEGs that are cut short](bug-jpeg-cut-short-passes.md), a model that had written none of the code.
+
+**How it showed.** A frame broke off above a pit, the buffer had zeros from there on, and the station added the end marker. The plate was passed in 29
+of 29 such frames. Release 2 did the same.
+
+**Cause.** libjpeg decodes zeros as rows, and the helper took the remaining zeros for padding.
+
+**Fix.** The helper walks the codes of a frame that has a run of zeros. With the standard tables, zeros decode as blocks of 63 equal coefficients,
+which no picture has, and one such block refuses the frame. That also finds a lost packet in the middle. A limit on runs of zeros would not do: with
+optimized tables, zeros can be the true codes of a flat area. There the frame is refused only if the run begins within the rows and goes on after them.
+
+**Test.** `TestAJPEGWithAHoleOfZerosIsRefused`, which failed first. It has the standard tables; the rule for optimized ones has no test.
+
+**Cost.** With optimized tables in which zeros are a flat block, a hole that happens to hold the right number of blocks is not seen. Progressive files
+are not examined.
