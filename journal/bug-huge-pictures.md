@@ -14,3 +14,9 @@ as suggested, would fail every part of a model with two such cameras.
 bug.
 
 **Cost.** Progressive color JPEGs of over about seven megapixels are decoded one at a time. The one helper for them keeps its shared memory.
+
+**Second look.** A tester of this fix, a model, sent gray PNGs of 20 megapixels at 5.4 a second. 18 of 60 got 503, and none under release 2, which
+decoded three at once. Counting one byte for a gray pixel would have left color cameras as slow, and a gray PNG with a transparent level does take four.
+So huge frames now have three buffers, and share release 2's 256 MiB by their size; other frames still never wait for them.
+`TestAsManyHugeFramesAreDecodedAtOnceAsFitTheirMemory` failed first. What remains of the cost: JPEGs that need over 64 MiB, which release 2 did not
+bound, are decoded three at a time at most, and alone from 128 MiB. Three helpers may keep their shared memory.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/node/runtime/picture"
 	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/internal/platform/clock"
 	"kestrel/oip"
@@ -61,7 +62,8 @@ func startChild(ctx context.Context, command supervisor.Command, e *exchange) (*
 	if err != nil {
 		return nil, err
 	}
-	c := &child{exchange: e, process: process, decoding: newTurns(goruntime.GOMAXPROCS(0), 0), decodingHuge: newTurns(1, 0)}
+	c := &child{exchange: e, process: process, decoding: newTurns(goruntime.GOMAXPROCS(0), 0)}
+	c.decodingHuge = newTurns(min(goruntime.GOMAXPROCS(0), picture.HugeAtOnce), 0)
 	sample := e.sample()
 	fastest := maxBacklog
 	for range warmUps {

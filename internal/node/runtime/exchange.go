@@ -71,7 +71,7 @@ func (e *exchange) sentFor(in input, frame *Frame) *picture.Frame {
 	return frame.named(in.Name)
 }
 
-// isHuge reports whether the frame has a picture of which the node decodes only one at a time.
+// isHuge reports whether the frame has a picture of which the node decodes only a few at a time.
 func (e *exchange) isHuge(frame *Frame) bool {
 	return slices.ContainsFunc(e.inputs, func(in input) bool {
 		sent := e.sentFor(in, frame)

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"image/color"
 	"maps"
+	goruntime "runtime"
 	"slices"
 	"testing"
 
@@ -75,7 +76,12 @@ func TestHugePicturesWaitForEachOtherAndHoldUpNoOthers(t *testing.T) {
 	const before, size = "\xff\xd8\xff\xfe\x00\x04\xff\xc0\x00\xff", "\x00\x11\x08\x04\x00\x20\x00\x03"
 	baseline, progressive := encoded(before+"\xc0"+size), encoded(before+"\xc2"+size)
 
-	m.decodingHuge.room <- struct{}{}
+	if got, want := cap(m.decodingHuge.room), min(3, goruntime.GOMAXPROCS(0)); got != want {
+		t.Errorf("%d huge pictures may be decoded at once, want %d", got, want)
+	}
+	for range cap(m.decodingHuge.room) {
+		m.decodingHuge.room <- struct{}{}
+	}
 	for name, c := range map[string]struct {
 		file  oip.Tensor
 		waits bool

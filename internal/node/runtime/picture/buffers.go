@@ -11,12 +11,12 @@ import (
 const maxBuffers = 8
 
 // allBuffers has buffers for each decoder, so that a version with the slow one cannot hold up a version with the fast one.
-// Huge frames take turns in a single buffer, and so hold up no others.
+// Huge frames take turns in buffers of their own, and so hold up no others.
 var allBuffers = map[bufferKind]*buffers{
 	{Turbo, false}: newBuffers(min(runtime.GOMAXPROCS(0), maxBuffers), decodeTurbo),
 	{Go, false}:    newBuffers(runtime.GOMAXPROCS(0), decodeGo),
-	{Turbo, true}:  newHugeBuffer(decodeTurbo),
-	{Go, true}:     newHugeBuffer(decodeGo),
+	{Turbo, true}:  newHugeBuffers(Turbo, decodeTurbo),
+	{Go, true}:     newHugeBuffers(Go, decodeGo),
 }
 
 type bufferKind struct {
@@ -52,12 +52,6 @@ func newBuffers(count int, decode func(*helper, []byte) (decoded, error)) *buffe
 	for range count {
 		bs.all = append(bs.all, new(buffer))
 	}
-	return bs
-}
-
-func newHugeBuffer(decode func(*helper, []byte) (decoded, error)) *buffers {
-	bs := newBuffers(1, decode)
-	bs.huge = true
 	return bs
 }
 

@@ -60,7 +60,7 @@ func TestManyFramesTakeTurnsInFewBuffers(t *testing.T) {
 }
 
 func TestAHugeFrameIsNotKeptWhileItWaitsForAModel(t *testing.T) {
-	bs := newHugeBuffer(func(_ *helper, file []byte) (decoded, error) {
+	bs := newHugeBuffers(Turbo, func(_ *helper, file []byte) (decoded, error) {
 		return &pixels[uint8]{size: image.Pt(MaxPixels, 1), channels: 3, levels: file}, nil
 	})
 	read(t, bs, &Frame{oip.Bytes([]byte{1})})

@@ -1,37 +1,57 @@
 package picture
 
 import (
+	"context"
 	"encoding/binary"
 	"image"
 	"image/color"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"kestrel/oip"
 )
 
-// hugeBytes is the memory for one decoding beyond which saving it matters more than saving time. A file of 300 kB can
-// stand for 256 MB of pixels.
-const hugeBytes = 64 << 20
+const (
+	// hugeBytes is the memory for one decoding beyond which saving it matters more than saving time. A file of 300 kB can
+	// stand for 256 MB of pixels.
+	hugeBytes = 64 << 20
+	// hugeBudget is the memory for the huge frames that one decoder works on. A frame that needs more is decoded alone.
+	hugeBudget = 256 << 20
+	// HugeAtOnce is the most huge frames that fit in it.
+	HugeAtOnce = hugeBudget / (hugeBytes + 1)
+)
 
-// IsHuge reports whether a station has sent a picture's file of which the node decodes only one at a time.
+// IsHuge reports whether a station has sent a picture's file of which the node decodes only a few at a time.
 func (r *Recipe) IsHuge(t oip.Tensor) bool {
-	if t.Datatype != "BYTES" {
-		return false
-	}
-	if jpegMemory(t.Data) > hugeBytes {
-		return true
-	}
+	return t.Datatype == "BYTES" && decodingMemory(r.Decoder, t.Data) > hugeBytes
+}
+
+// decodingMemory is about what the decoder needs for the file, or zero if it has no header.
+func decodingMemory(decoder Decoder, file []byte) int {
 	formats := losslessFormats
-	if r.Decoder == Go {
+	if decoder == Go {
 		formats = []format{pngFormat, jpegFormat}
 	}
-	return slices.ContainsFunc(formats, func(f format) bool {
-		if !f.matches(t.Data) {
-			return false
+	memory := jpegMemory(file)
+	if i := slices.IndexFunc(formats, func(f format) bool { return f.matches(file) }); i >= 0 {
+		if config, err := formats[i].config(file); err == nil {
+			memory = max(memory, pixelMemory(config))
 		}
-		config, err := f.config(t.Data)
-		return err == nil && pixelMemory(config) > hugeBytes
+	}
+	return memory
+}
+
+func newHugeBuffers(decoder Decoder, decode func(*helper, []byte) (decoded, error)) *buffers {
+	budget := semaphore.NewWeighted(hugeBudget)
+	bs := newBuffers(HugeAtOnce, func(h *helper, file []byte) (decoded, error) {
+		memory := int64(min(decodingMemory(decoder, file), hugeBudget))
+		_ = budget.Acquire(context.Background(), memory) // fails only if the context ends
+		defer budget.Release(memory)
+		return decode(h, file)
 	})
+	bs.huge = true
+	return bs
 }
 
 // pixelMemory is the most that a decoder in Go needs for the picture.
