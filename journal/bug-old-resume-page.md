@@ -12,3 +12,8 @@ reason for the pause. The check is in the decision, so no pause can slip in betw
 **Test.** `TestControlRoomResumesOnlyThePauseThatItShowedAndGivesHQsAnswer`, in a browser. It failed on the code before the fix.
 
 **Cost.** While the leader runs an earlier release, the page's Resume is refused. The command still works.
+
+**Second look.** A tester of this fix, a model, met that cost in the first step of an upgrade: 422, `body.seen_seq: unexpected property`. The client now
+answers exactly that refusal with a plain resume, so a leader of release 2 resumes as it always did, without the check. A parameter in the address
+would be refused too, and a follower of release 2 would drop a header on its way to a leader that could check.
+`TestAResumeDropsItsCheckOnlyForALeaderThatDoesNotKnowIt` failed first.
