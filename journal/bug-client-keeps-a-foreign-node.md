@@ -14,3 +14,9 @@ example names its line.
 
 **Cost.** A station without `Options.Line` stops in a tie. Until its own node answers it still cannot tell: requiring the option would end that, and
 break every station that lacks it.
+
+**Second look.** A tester of this fix, a model, showed its price. With two addresses and no `Options.Line`, one node is dead at the start, and its
+address later passes to another line. 279 of 400 parts then had no verdict, and none under release 2. This is not mended. The client sees the same in
+both cases: one line's node answers, and later another's. Neither node knows which line the station is at, and the time between the answers says
+nothing. The fix stays, because the old bug was worse: another line's model judged parts for good and in silence, and now each part gets an error that
+names the remedy. `TestAStationThatNamesNoLineKeepsItsOwnNodeWhenAStrangerTakesADeadAddress` is expected to fail.

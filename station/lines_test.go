@@ -307,3 +307,18 @@ func TestAStrangerThatIsUpAloneJudgesNoPartsOfAStationThatNamesNoLine(t *testing
 	v, err := connect(t, patient, named("p01/l02/n1"), own).Judge(ctx, "A", oip.Bytes([]byte("x")))
 	knownissue.Expect(t, err != nil, "%s gave a verdict", v.Node)
 }
+
+// To the client this looks the same as a stranger that was up first.
+func TestAStationThatNamesNoLineKeepsItsOwnNodeWhenAStrangerTakesADeadAddress(t *testing.T) {
+	own, stranger := named("p01/l01/n1"), named("p01/l02/n1")
+	awake := make(chan struct{})
+	stranger.describing = func() { <-awake }
+	line := connect(t, patient, own, stranger)
+	if v := judge(t, line, 1); v.Line() != "p01/l01" {
+		t.Fatalf("%s judged a part", v.Node)
+	}
+	close(awake)
+	line.Close() // waits for the late answer
+	v, err := line.Judge(t.Context(), "A", oip.Bytes([]byte("x")))
+	knownissue.Expect(t, err == nil && v.Line() == "p01/l01", "got %+v, %v", v, err)
+}
