@@ -67,7 +67,7 @@ func TestWholeJPEGsWithSpareBytesKeepTheirPixels(t *testing.T) {
 		"progressive":             beforeTheEnd(plateJPEG(t, 1, 120, "IMWRITE_JPEG_PROGRESSIVE, 1"), junk(1, 16)),
 		"more rows with restarts": withHeight(plateJPEG(t, 1, 128, restarts), 120),
 	}
-	for size := range 250 {
+	for size := range 128 {
 		kinds[fmt.Sprint(size, " bytes of junk")] = beforeTheEnd(plate, junk(uint64(size), size))
 	}
 	for _, decoder := range []string{"go", "libjpeg-turbo"} {
@@ -121,7 +121,7 @@ func TestEveryJPEGThatEndsInASlightlyLongerOneIsRefused(t *testing.T) {
 func TestNoWholeJPEGIsRefusedForLongJunk(t *testing.T) {
 	model, plate, refused := plateMirror(t, "libjpeg-turbo"), plateJPEG(t, 1, 120, ""), 0
 	for seed := range uint64(2000) {
-		if _, err := seenBy(t, model, oip.Bytes(beforeTheEnd(plate, junk(seed, 300)))); err != nil {
+		if _, err := seenBy(t, model, oip.Bytes(beforeTheEnd(plate, junk(seed, 130)))); err != nil {
 			refused++
 		}
 	}

@@ -22,10 +22,11 @@ twice. A stale tail that happens to have the right length still passes: the form
 end marker, or 1,088 coded rows for 1,080 all got 400, and release 2 had judged them. A count of left-over bytes cannot tell a camera's habit from a
 stale tail, and no threshold can: the eight spare rows were 2 kB. So the helper now walks the Huffman codes itself, with libjpeg's tables, whenever a
 frame has spare bytes or a run of zeros. Left-over data is another frame's only if it is whole MCUs that end as an encoder ends a scan, if it lies in
-one place, and if it is not the rows of a height rounded up. An encoder fills its last byte with ones, so after such a byte fewer than 256 spare bytes
+one place, and if it is not the rows of a height rounded up. An encoder fills its last byte with ones, so after such a byte fewer than 128 spare bytes
 are never refused. A whole scan with zeros in place of its end marker is judged again. `TestWholeJPEGsWithSpareBytesKeepTheirPixels` failed first.
 
 Allowing any few whole rows let 3 of the first test's stale tails through, and allowing heights rounded to 64 let 2 through, so only 16 and 32 count.
+The 128 is a compromise and no law: with 256, 2 of the first tester's 29 stale tails passed, each with 206 spare bytes.
 What it costs: the walk, which was not timed, for every frame of a camera that pads. Progressive and arithmetic files are not examined, so their
 left-over data passes again. Junk can be whole MCUs by chance: 12 of 2,000 frames with 300 random bytes were refused
 (`TestNoWholeJPEGIsRefusedForLongJunk`). A stale tail from a frame of nearly the same length mostly goes unseen: 155 of 258 were judged, before this

@@ -11,7 +11,7 @@
 
 enum {
   // One broken frame in five happens to end like a whole one. So many spare bytes are examined even then.
-  long_spare = 256,
+  long_spare = 128,
   // Zeros decode as a block of 63 equal coefficients, unless they are the code that ends a block. No picture has one.
   zero_block_bytes = 14,
   // The bytes that a block can reach beyond its segment.
