@@ -28,6 +28,6 @@ are never refused. A whole scan with zeros in place of its end marker is judged 
 Allowing any few whole rows let 3 of the first test's stale tails through, and allowing heights rounded to 64 let 2 through, so only 16 and 32 count.
 The 128 is a compromise and no law: with 256, 2 of the first tester's 29 stale tails passed, each with 206 spare bytes.
 What it costs: the walk, which was not timed, for every frame of a camera that pads. Progressive and arithmetic files are not examined, so their
-left-over data passes again. Junk can be whole MCUs by chance: 12 of 2,000 frames with 300 random bytes were refused
+left-over data passes again. Junk can be whole MCUs by chance: 24 of 2,000 frames with 130 random bytes were refused
 (`TestNoWholeJPEGIsRefusedForLongJunk`). A stale tail from a frame of nearly the same length mostly goes unseen: 155 of 258 were judged, before this
 change and after it (`TestEveryJPEGThatEndsInASlightlyLongerOneIsRefused`). All frames were made with OpenCV or Pillow; none came from a camera.

@@ -15,3 +15,6 @@ optimized tables, zeros can be the true codes of a flat area. There the frame is
 
 **Cost.** With optimized tables in which zeros are a flat block, a hole that happens to hold the right number of blocks is not seen. Progressive files
 are not examined.
+A whole frame with such tables is refused if its last rows are flat, its codes end with a full byte, and 128 or more zeros follow, or zeros and no end
+marker: a hole gives the same bytes. In a sweep of 384 whole frames from Pillow (gray and three subsamplings, with six kinds of ending), those were the
+only 16 refused, all of one even gray. The sweep, and 15 mutations of each frame, ran without a report from the address and undefined-behaviour sanitizers.
