@@ -164,3 +164,23 @@ func TestAFewRoundedIDsOf16DigitsAreRefused(t *testing.T) {
 	rows, err := readAll(strings.NewReader(text), "l01")
 	knownissue.Expect(t, err != nil, "%d rows import", len(rows))
 }
+
+// Release 2 read these rightly. The same bytes could be a file that it misread.
+func TestRightFilesThatLookJustLikeMisreadOnesImport(t *testing.T) {
+	coarse := "part,result\n"
+	for n := range 200 {
+		coarse += fmt.Sprintf("20260302060%03d%03d,OK\n", n, n*min(n%3, 1)) // one of three stations has no milliseconds
+	}
+	var refused []error
+	for _, text := range []string{
+		coarse,
+		"Lot7,PASS\npart,result\nA1,OK\n",
+		"order,part,result\n4711,A1,OK\n#4712,A2,OK\n",
+		"part,result,defect\nA1,OK,rien\nA2,OK,rien\n",
+	} {
+		if _, err := readAll(strings.NewReader(text), "l01"); err != nil {
+			refused = append(refused, err)
+		}
+	}
+	knownissue.Expect(t, len(refused) == 0, "%d files are refused: %v", len(refused), refused)
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/knownissue"
 )
 
@@ -26,6 +27,40 @@ func TestTheFirstLabelStandsAlthoughTheAgentsAreApartAndOneIsSlow(t *testing.T) 
 		t.Fatalf("the agents disagree: %+v and %+v", first, second)
 	}
 	knownissue.Expect(t, first.Contradicted == 0, "the later label stands for %d parts", first.Contradicted)
+}
+
+func TestTheLastCorrectionStandsAlthoughTheAgentsAreApartAndOneIsSlow(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	p.judge(0, 10)
+	p.exchange()
+	apart := func(apart bool) { a.deaf.Store(apart); b.deaf.Store(apart); n.mute.Store(apart) }
+	apart(true)
+	p.correct(a, "monday", allGood(10))
+	b.ahead.Store(int64(-time.Hour))
+	p.correct(b, "tuesday", allDefective(0, 10, time.Time{}))
+	apart(false)
+	p.exchange()
+	if total(a) != total(b) || total(a).Labelled != 10 {
+		t.Fatalf("the agents count %+v and %+v", total(a), total(b))
+	}
+	knownissue.Expect(t, total(a).Defective == 10, "the last correction stands for %d of 10 parts", total(a).Defective)
+}
+
+func TestAMistypedLabelWithoutTheNodesClocksGoesToNoLaterPart(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.settle(a)
+	stored := changed(allDefective(0, 10, time.Time{}), func(l *part.Label) { l.Received = time.Now().Add(-3 * time.Hour).UnixMilli() })
+	p.inTurn(a, func(l *Ledger) { p.check(l.addLabels(stored)) })
+	p.judge(0, 10, at(time.Now()))
+	p.settle(a)
+	if total(a).Judged != 10 {
+		t.Fatalf("the agent counts %+v", total(a))
+	}
+	knownissue.Expect(t, total(a).Labelled == 0, "%d parts have a label from three hours before they were made", total(a).Labelled)
 }
 
 func TestAPlantThatIsPutBackWhileItIsCutOffNamesTheGap(t *testing.T) {
