@@ -142,6 +142,8 @@ var logged = []byte{1}
 
 // countLabels takes labels that are in the log.
 func (l *Ledger) countLabels(labels []part.Label) error {
+	l.counting.Lock()
+	defer l.counting.Unlock()
 	labels, err := l.unknown(labels)
 	for i := 0; err == nil && i < len(labels); i++ {
 		l.index.Put(join.Key(labels[i]), logged)

@@ -104,6 +104,34 @@ func TestNoRetiredNodeGetsALabelsSecondCopy(t *testing.T) {
 	}
 }
 
+func TestAnAgentDecidesNothingOnHalfOfABatch(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.settle(a)
+	p.setPlan(promote)
+	labels := p.judgePromoted()
+	p.trace(a, v2) // flushes
+	counted, looked := 0, make(chan struct{})
+	p.inTurn(a, func(l *Ledger) {
+		l.Labelled = func(fleet.LineID, part.Finding) {
+			if counted++; counted != len(labels)*3/4 {
+				return
+			}
+			go func() { p.look(a); close(looked) }()
+			select {
+			case <-looked:
+			case <-time.After(200 * time.Millisecond):
+			}
+		}
+	})
+	p.label(a, labels)
+	<-looked
+	if proof := a.ledger.alarms.proof("v2"); proof.Defects != int64(len(labels)) {
+		t.Errorf("of %d labels, it decided on %+v", len(labels), proof)
+	}
+}
+
 func TestTheQueueFollowsLabelsAndOutlivesARestart(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)

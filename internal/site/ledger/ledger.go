@@ -80,6 +80,8 @@ type Ledger struct {
 	evidence        evidence
 	alarms          *alarms
 	witness         witness
+	// counting is held while labels are counted, so that no decision rests on half of a batch.
+	counting sync.Mutex
 	// neverCopied is the history's, for readers that do not take the turn.
 	neverCopied atomic.Bool
 	// backlogs and largeBatches each admit a few at a time.

@@ -356,6 +356,8 @@ func (a *alarms) deliver(ctx context.Context, decide func(plan.Local, string)) {
 
 // check acts on the evidence. Call it about once a second. It waits for a replay or a backlog, which has yet to reach the corrections.
 func (l *Ledger) check() {
+	l.counting.Lock()
+	defer l.counting.Unlock()
 	if p := l.plan.Load(); p != nil && !l.freshness.isBehind() {
 		for _, d := range l.evidence.decisions(p) {
 			l.alarms.raise(d)
