@@ -28,6 +28,23 @@ func (s *shop) running() []*node {
 	return slices.DeleteFunc(slices.Clone(s.line), func(n *node) bool { return !n.up })
 }
 
+// fallBackToAKiller rolls v1 back to a version that kills nodes, which the line has either given up or never tried.
+func (s *shop) fallBackToAKiller(slots ...int) {
+	s.open(1, slots...)
+	v := s.publish(kills)
+	if s.chance(0.5) {
+		s.release(v, "0.02")
+		s.runFor(30 * time.Second)
+		s.must(rollout.Rollback{Version: "v1"})
+	} else {
+		s.must(rollout.Rollback{Version: "v1", To: v})
+	}
+	s.runFor(10 * time.Minute)
+	if left := s.on("v1"); len(left) != 1 || left[0].report().State != health.Refused {
+		s.fail("%d nodes are on the withdrawn version", len(left))
+	}
+}
+
 // coverScenarios show that a serving node risks its service only while a mate stays, and leaves a withdrawn version when one does.
 var coverScenarios = map[string]func(s *shop){
 	"a line's last node tries no new version": func(s *shop) {
@@ -49,21 +66,8 @@ var coverScenarios = map[string]func(s *shop){
 			s.fail("%d nodes died", len(s.killed))
 		}
 	},
-	"a fallback that kills nodes leaves the line its minimum": func(s *shop) {
-		s.open(1, s.anySlots()...)
-		v := s.publish(kills)
-		if s.chance(0.5) {
-			s.release(v, "0.02")
-			s.runFor(30 * time.Second)
-			s.must(rollout.Rollback{Version: "v1"})
-		} else {
-			s.must(rollout.Rollback{Version: "v1", To: v})
-		}
-		s.runFor(10 * time.Minute)
-		if left := s.on("v1"); len(left) != 1 || left[0].report().State != health.Refused {
-			s.fail("%d nodes are on the withdrawn version", len(left))
-		}
-	},
+	"a fallback that kills nodes leaves the line its minimum":                  func(s *shop) { s.fallBackToAKiller(s.anySlots()...) },
+	"a fallback that kills nodes is not loaded beside the last node's version": func(s *shop) { s.fallBackToAKiller(2, 2) },
 	"a mate that goes away while it tries the fallback blocks no rollback": func(s *shop) {
 		s.open(1, 2, 2)
 		s.loadTime = 10 * time.Second
