@@ -11,3 +11,6 @@
 **Test.** `TestAnOldJobSendsNoLineBackWithoutAReason`, whose new situation failed first.
 
 **Cost.** The file of the newest such version still exits 2, saying that every line has it, where a remembered one exits 0.
+
+**Second look.** Ordering versions by when they first became good brought this back, as a rerun of the tester's script showed. A restore kept the
+models of the state that it replaced, but not those epochs, so they tied. It now keeps both. `TestARestoreKeepsTheOrderOfVersionsThatTheBackupLacks` failed first.

@@ -119,6 +119,7 @@ func (s *State) RestoreOver(current *State, restore Restore, req Request) (*Stat
 	}
 	state.SignedOut = combine(s.SignedOut, current.SignedOut, func(kept, now plan.Epoch) bool { return kept > now })
 	state.Former = combine(s.Former, current.Former, func(kept, now plan.Epoch) bool { return kept > now })
+	state.FirstGood = combine(s.FirstGood, current.FirstGood, func(kept, now plan.Epoch) bool { return kept < now })
 	state.Models = combine(s.Models, current.Models, func(kept, now api.ModelRecord) bool { return !kept.Deleted || now.Deleted || kept.Digest != now.Digest })
 
 	// Neither is for one administrator to undo in passing.

@@ -175,3 +175,12 @@ func TestAnOldJobNeedsAReasonAfterACancelledTrial(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreKeepsTheOrderOfVersionsThatTheBackupLacks(t *testing.T) {
+	backup := founded(t, grid(1, 1))
+	lost := commit(t, ship(t, backup, "v4", "p1"), publish("v3"), start(t, "version: v3\nwaves: [{on: p1}]\ngate: {max_recall_drop: off, min_recall: 0.5}"))
+	s := restoreOver(t, backup, pass(t, lost, "v3"))
+	if _, _, err := s.Decide(Request{By: "job", Command: startOn(t, "v4", "p1")}); !errors.Is(err, ErrRefused) {
+		t.Errorf("the old job's start gives %v", err)
+	}
+}
