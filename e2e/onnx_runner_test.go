@@ -15,13 +15,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"kestrel/examples/onnx/graph"
 	"kestrel/examples/onnx/plate"
 	"kestrel/internal/lab"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/node/runtime/onnxfile"
 	"kestrel/internal/node/runtime/supervisor"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -142,11 +143,45 @@ func TestONNXOutputsMayLoseTheirDimensionForOnePart(t *testing.T) {
 
 func TestONNXOutputsMayLoseADimensionThatTheirFileStates(t *testing.T) {
 	needsONNX(t)
-	wrong := squeezedDetections(t, onnxfile.Dynamic)
-	if len(wrong) > 4 {
-		t.Fatalf("parts fail that do not have exactly one detection: %v", wrong)
+	if wrong := squeezedDetections(t, onnxfile.Dynamic); len(wrong) > 0 {
+		t.Error(wrong)
 	}
-	knownissue.Expect(t, len(wrong) == 0, "%v", wrong)
+}
+
+func TestONNXRunnerKeepsNoOutputsOfPartsWithOneDetection(t *testing.T) {
+	needsONNX(t)
+	const mapMiB, parts = 4, 200
+	g, dir := graph.Graph{External: true}, t.TempDir()
+	g.Input("x", "FP32", 2, 1)
+	g.Op("row", "Squeeze", []string{"x"})
+	g.Op("keep", "Cast", []string{"row"}, graph.Int("to", int64(onnxfile.ElementType("BOOL"))))
+	g.Op("kept", "Compress", []string{"row", "keep"}, graph.Int("axis", 0))
+	g.Op("y", "Squeeze", []string{"kept"})
+	g.Output("y", "FP32")
+	g.Weights("w", slices.Repeat([]float32{1}, mapMiB<<17), mapMiB<<17)
+	g.Op("map", "Mul", []string{"x", "w"})
+	g.Output("map", "FP32")
+	must(t, g.Save(dir, `{"runtime": "onnx", "file": "model.onnx", "input": {"name": "x", "datatype": "FP32", "shape": [2, 1]},
+			"output": {"name": "y", "reduce": "max", "reject_above": 0.5}, "return": ["map"]}`))
+	model := onnxLoad(t, dir)
+	for i := range parts {
+		// The first float is 0 and 2 in turn.
+		data := []byte{0, 0, 0, byte(i % 2 * 0x40), 0, 0, 0, 0}
+		if got, err := model.Judge(t.Context(), "A", runtime.NewFrame(oip.Tensor{Datatype: "FP32", Shape: []int64{2, 1}, Data: data})); err != nil || got.Reject != (i%2 == 1) {
+			t.Fatalf("part %d: %v, %v", i, got.Score, err)
+		}
+	}
+	pids := childrenNamed(os.Getpid(), "kestrel-onnx", graph.DataFile)
+	if len(pids) != 1 {
+		t.Fatalf("found the runners %v", pids)
+	}
+	process, err := procfs.NewProc(pids[0])
+	must(t, err)
+	stat, err := process.Stat()
+	must(t, err)
+	if got := stat.ResidentMemory() >> 20; got > parts/4*mapMiB {
+		t.Errorf("the runner has %d MiB after %d parts with a map of %d MiB", got, parts, mapMiB)
+	}
 }
 
 // squeezedDetections returns what goes wrong with such a model, whose file gives its scores the stated shape.

@@ -94,6 +94,31 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 	}
 }
 
+func TestThePyTorchRunnerTellsTrainingModeFromEvalMode(t *testing.T) {
+	var warnings strings.Builder
+	command := exec.Command(needsPyTorch(t), "pytorch_modes.py", "../examples/pytorch/kestrel-pytorch")
+	command.Stderr = &warnings
+	if wrong, err := command.Output(); err != nil {
+		t.Errorf("%v: %s", err, &warnings)
+	} else if len(wrong) > 0 {
+		t.Errorf("misjudged:\n%s", wrong)
+	}
+}
+
+func TestAPyTorchExportThatAddsNoiseOnlyInTrainingIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	must(t, onnxExplain(exec.Command(needsPyTorch(t), "pytorch_models.py", dir).CombinedOutput()))
+	must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), []byte(`{"runtime": "pytorch", "file": "noise-train.pt2",
+		"input": {"name": "x", "datatype": "FP32", "shape": [2]}, "output": {"name": "y", "reduce": "max", "reject_above": 0.5}}`), 0o644))
+	model, err := runtime.LoadCandidate(t.Context(), dir, onnxNode)
+	if err == nil {
+		must(t, model.Close())
+	} else if !strings.Contains(err.Error(), "call eval()") {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, err != nil, "a candidate that was exported without eval() loads, and gives random scores")
+}
+
 func TestAVersionThatIsNeverACandidateIsCheckedToo(t *testing.T) {
 	dir := t.TempDir()
 	must(t, onnxExplain(exec.Command(needsPyTorch(t), "pytorch_models.py", dir).CombinedOutput()))

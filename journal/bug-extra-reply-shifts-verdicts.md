@@ -15,3 +15,12 @@ the node waits for twice the usual time and 100 ms, and looks again.
 
 **Cost.** One system call a part. A runner whose rounding varies pauses after each part that it fails. The protocol has no numbers for its messages,
 so an extra reply that comes only after the next part has been sent is found at the first pause between parts, and not before.
+
+**Second look.** A tester of this fix, a model, showed what the pause costs. With a runner of 12 ms whose scores vary by 1e-5, and a NaN for one part in
+ten, about 260 of 270 ordinary parts were late (one quick trial): the node slept while it held the model's only turn. The pause and the comparison of
+replies are gone. The check now sends only the frame's length, waits until the kernel says that the runner has read it, and looks at the socket before
+it sends the rest. A runner that reads the next request is done with the last, so anything in the socket then is a reply too many, however late. I did
+not try a tolerance for rounding: it would pause for some runners still, and miss an extra reply that is near the warm-up's.
+`TestAFailedPartMakesTheNodePauseForNoRunnerWhoseRoundingVaries` failed first. `TestARunnerThatAPartLeavesBrokenHasDiedOfIt` has a new fault, an extra
+reply after 150 ms, which guards the new way and did not fail before. The check takes about a millisecond longer than an inference. On macOS, and with a
+runner that reads ahead in another thread, the wait shows nothing, and an extra reply is found as any late one is.

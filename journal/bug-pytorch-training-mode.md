@@ -12,3 +12,12 @@ says so in the runner's environment, since runners were written against the exac
 **Test.** `TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot`, written with the fix. Its load as a good version is the old behaviour.
 
 **Cost.** The runner must be copied to the nodes again. A version that is never a candidate is not checked.
+
+**Second look.** A tester of this fix, a model, broke it both ways. InstanceNorm in eval mode was refused after `run_decompositions()`, whose operator
+has `training=True` and no argument for running statistics at all. And stochastic depth and the dropout of attention were still served, since they have
+no argument for the mode: a defective frame passed 20 to 25 times of 100. Now a normalisation counts only if it is given running statistics. An operator
+that PyTorch tags as random counts if it is in training mode, has a rate of dropout, or draws a mask, by `bernoulli` or by uniform numbers that are
+rounded down or compared. `TestThePyTorchRunnerTellsTrainingModeFromEvalMode` exports 17 layers in both modes, plain and decomposed, and failed first on
+13 of the 68. I did not refuse all randomness, nor compare the warm-up's replies: an autoencoder may sample in eval mode and rolled out under release 2,
+a GPU's rounding varies, and three runs often draw the same mask. So a model that draws a mask on purpose in eval mode is refused, and one that only adds
+noise in training is served: `TestAPyTorchExportThatAddsNoiseOnlyInTrainingIsRefused` is expected to fail.

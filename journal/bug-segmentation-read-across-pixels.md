@@ -16,3 +16,9 @@ whose load as a good version is the old behaviour.
 
 **Cost.** Such a candidate loads twice, and needs a runner with the second protocol. A version that is never a candidate, as with `--initial`, has
 only the check at publishing.
+
+**Second look.** A tester of this fix, a model, found that a runner which knows only the first protocol, as one made with `runner.Serve` does, could no
+longer roll out a model of [1, N, C]: its refusal of the second was taken for the model's failure. Now only a shape that does not fit fails that second
+load. After any other failure the node logs a warning and loads the candidate with the first protocol again, as release 2 would have.
+`TestRowsOfClassesRollOutOnARunnerOfTheFirstProtocol` failed first. Such a runner is started three times for a candidate, and planes from it are still
+misread, since a list of floats cannot show them: `TestPlanesOfClassesAreNotMisreadFromARunnerOfTheFirstProtocol` is expected to fail.

@@ -1,27 +1,23 @@
 package runtime
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	goruntime "runtime"
 	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime/picture"
 	"kestrel/internal/node/runtime/supervisor"
-	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 	"kestrel/runner"
 )
 
 // warmUps covers the first run, which allocates, and the second, in which ONNX Runtime plans its memory anew.
 const warmUps = 3
-
-// replySlack is how long a runner may have to wait for a processor.
-const replySlack = 100 * time.Millisecond
 
 // child is a model that runs in a process of its own.
 type child struct {
@@ -48,8 +44,14 @@ func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, can
 		if err := c.Close(); err != nil {
 			return nil, err
 		}
-		e.useTensorProtocol()
-		c, err = startChild(ctx, command, e)
+		shaped := s.on(node)
+		shaped.useTensorProtocol()
+		c, err = startChild(ctx, command, shaped)
+		// The model has just loaded, so any other failure is that of a runner which knows only the first protocol.
+		if _, misfit := errors.AsType[misfitError](err); err != nil && !misfit && ctx.Err() == nil {
+			slog.Warn("the runner does not tell the output's shape, so its classes are taken to come last", "runtime", s.runtime, "error", err)
+			c, err = startChild(ctx, command, e)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -124,11 +126,11 @@ func (c *child) run(ctx context.Context, request [][]byte) (result Result, _ err
 // checkWorks gives the warm-up's input to a runner that has just failed a part, and kills one that has died of the part
 // in all but name. After a fault on a GPU, for one, a process lives on and fails every input.
 func (c *child) checkWorks(ctx context.Context) error {
-	reply, err := c.process.Run(ctx, c.exchange.sample()...)
+	reply, err := c.process.RunInStep(ctx, c.exchange.sample()...)
 	if errors.Is(err, supervisor.ErrExtraReply) {
 		return fmt.Errorf("%w, %w", err, ErrMidPart)
 	}
-	if isFatal(err) || err == nil && bytes.Equal(reply, c.sampleReply) {
+	if isFatal(err) {
 		return err
 	}
 	// Noise need not give a score, even in a sound runner.
@@ -137,11 +139,6 @@ func (c *child) checkWorks(ctx context.Context) error {
 	}
 	if err != nil {
 		return fmt.Errorf("%w, %w", c.process.Kill(fmt.Errorf("now fails even the warm-up's input: %w", err)), ErrMidPart)
-	}
-	// Another answer than before may be rounding, or a second reply to the part. In that case the right one is on its way.
-	clock.Sleep(ctx, 2*c.process.Usual()+replySlack)
-	if err := c.process.CheckSilent(); err != nil {
-		return fmt.Errorf("%w, %w", err, ErrMidPart)
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel/internal/node/runtime/supervisor"
@@ -56,6 +57,7 @@ const (
 	goesOnGivingNaN
 	// These add a reply.
 	refusesAndAnswers
+	refusesAndSoonAnswers
 	answersTwice
 	answersAgainLater
 )
@@ -84,6 +86,21 @@ func loadFake(order runner.Load) (runner.Infer, error) {
 		time.Sleep(time.Hour)
 	case "two values":
 		return func([]byte) ([]float32, error) { return []float32{0, 0}, nil }, nil
+	case "rows":
+		return func([]byte) ([]float32, error) { return []float32{0, 0, 0, 0, 0, 1}, nil }, nil
+	case "planes":
+		// Three pixels of the first class, of which the second is defective, and three of the other.
+		return func([]byte) ([]float32, error) { return []float32{0, 1, 0, 0, 0, 0}, nil }, nil
+	case "rounding varies":
+		var runs float32
+		return func(input []byte) ([]float32, error) {
+			scores, err := inferFake(input)
+			runs++
+			for i := range scores {
+				scores[i] += runs * 1e-5
+			}
+			return scores, err
+		}, nil
 	}
 	return inferFake, nil
 }
@@ -111,6 +128,9 @@ func inferFake(input []byte) ([]float32, error) {
 	switch score = cmp.Or(lasting, score); score {
 	case refusesAndAnswers:
 		_, _ = syscall.Write(runner.Socket, []byte("\x03\x00\x00\x00\x01no"))
+	case refusesAndSoonAnswers:
+		_, _ = syscall.Write(runner.Socket, []byte("\x03\x00\x00\x00\x01no"))
+		time.Sleep(150 * time.Millisecond)
 	case answersTwice:
 		_, _ = syscall.Write(runner.Socket, []byte(replyOfOne+replyOfOne))
 	case crashes:
@@ -207,7 +227,7 @@ func TestFailuresThatLeaveTheModelWorking(t *testing.T) {
 }
 
 func TestARunnerThatAPartLeavesBrokenHasDiedOfIt(t *testing.T) {
-	for _, score := range []float32{goesOnRefusing, goesOnGivingNaN, refusesAndAnswers} {
+	for _, score := range []float32{goesOnRefusing, goesOnGivingNaN, refusesAndAnswers, refusesAndSoonAnswers} {
 		dir := fakeFolder(t, "")
 		m := load(t, dir, node)
 		if _, err := m.Judge(t.Context(), "A", NewFrame(floats(score))); !errors.Is(err, ErrCrashed) || !errors.Is(err, ErrMidPart) {
@@ -215,6 +235,42 @@ func TestARunnerThatAPartLeavesBrokenHasDiedOfIt(t *testing.T) {
 		} else if err := m.Wait(); !errors.Is(err, ErrCrashed) || !ended(fakePID(t, dir)) {
 			t.Errorf("fault %v: the runner lives on: %v", score, err)
 		}
+	}
+}
+
+// The bubble's clock moves only while the node sleeps, and not while the runner works.
+func TestAFailedPartMakesTheNodePauseForNoRunnerWhoseRoundingVaries(t *testing.T) {
+	m := load(t, fakeFolder(t, "rounding varies"), node)
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		for _, fault := range []float32{givesNaN, refuses} {
+			if _, err := m.Judge(t.Context(), "A", NewFrame(floats(fault))); err == nil || errors.Is(err, ErrCrashed) {
+				t.Errorf("fault %v: got %v", fault, err)
+			}
+			if got, err := m.Judge(t.Context(), "B", NewFrame(floats(1))); err != nil || !got.Reject {
+				t.Errorf("after fault %v: got %+v, %v", fault, got, err)
+			}
+		}
+		if paused := time.Since(began); paused > 0 {
+			t.Errorf("the node paused for %s", paused)
+		}
+	})
+}
+
+// sixScores is a model of two classes whose runner knows only the first protocol.
+func sixScores(t *testing.T, load string) string {
+	return folder(t, `{"runtime": "fake", "file": "pid", "options": {"load": "`+load+`"},
+		"input": {"name": "x", `+oneNumber+`}, "output": {"name": "y", `+twoClasses+`}}`)
+}
+
+func TestRowsOfClassesRollOutOnARunnerOfTheFirstProtocol(t *testing.T) {
+	m, err := LoadCandidate(t.Context(), sixScores(t, "rows"), node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.Close()
+	if got, err := m.Judge(t.Context(), "A", NewFrame(floats(0))); err != nil || !got.Reject || got.Class != "pit" {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }
 

@@ -175,5 +175,11 @@ func (e *exchange) outputs(reply []byte) (map[string]oip.Tensor, error) {
 	for _, t := range tensors {
 		outputs[t.Name] = t
 	}
-	return outputs, e.output.fits(tensors[0].Shape)
+	if err := e.output.fits(tensors[0].Shape); err != nil {
+		return nil, misfitError{err}
+	}
+	return outputs, nil
 }
+
+// misfitError says that a reply keeps to the protocol, and that its scores do not have the shape that model.json needs.
+type misfitError struct{ error }

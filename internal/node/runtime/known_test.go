@@ -99,3 +99,16 @@ func TestAnExtraReplyThatComesLateIsNoPartsVerdict(t *testing.T) {
 	got, err := m.Judge(t.Context(), "B", NewFrame(floats(0)))
 	knownissue.Expect(t, err != nil || !got.Reject, "the next part got the score %v", got.Score)
 }
+
+func TestPlanesOfClassesAreNotMisreadFromARunnerOfTheFirstProtocol(t *testing.T) {
+	var got Result
+	m, refusal := LoadCandidate(t.Context(), sixScores(t, "planes"), node)
+	if refusal == nil {
+		defer m.Close()
+		var err error
+		if got, err = m.Judge(t.Context(), "A", NewFrame(floats(0))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	knownissue.Expect(t, refusal != nil || got.Class == "scratch", "a pixel of the plane for scratches was read as a %s", got.Class)
+}

@@ -30,9 +30,6 @@ const (
 // ErrMidPart is in the error of the one Run whose input the process had taken when it crashed or hung.
 var ErrMidPart = errors.New("in the middle of this part")
 
-// ErrExtraReply is why a process is killed that has written unasked.
-var ErrExtraReply = errors.New("gave more than one reply to a request, which breaks the protocol")
-
 // Process is the node's side: a runner with its model loaded. Only one call of Run may be under way at a time.
 type Process struct {
 	cmd    *exec.Cmd
@@ -75,7 +72,7 @@ func Start(ctx context.Context, c Command, order any) (*Process, error) {
 	if err := p.start(c.Files); err != nil {
 		return nil, fmt.Errorf("start %s: %w", c.Program, err)
 	}
-	if _, _, err := p.exchange(ctx, message); err != nil {
+	if _, _, err := p.exchange(ctx, p.socket, message); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	return p, nil
@@ -138,19 +135,23 @@ func socketPair() (ours, theirs *os.File, err error) {
 // WarmUp runs the model without watching for a hang, since a first run may take any time.
 func (p *Process) WarmUp(ctx context.Context, input ...[]byte) ([]byte, error) {
 	began := time.Now()
-	reply, _, err := p.exchange(ctx, input...)
+	reply, _, err := p.exchange(ctx, p.socket, input...)
 	p.usual = min(time.Since(began), maxUsual)
 	return reply, err
 }
 
 // Run sends the input as one frame, and returns the body of the reply. After any error but a Refusal, the process is dead or dying.
 func (p *Process) Run(ctx context.Context, input ...[]byte) ([]byte, error) {
+	return p.run(ctx, p.socket, input)
+}
+
+func (p *Process) run(ctx context.Context, to io.Writer, input [][]byte) ([]byte, error) {
 	if err := p.CheckSilent(); err != nil {
 		return nil, err
 	}
 	began := time.Now()
 	stop := p.watch(AlarmOf(ctx), p.usual)
-	reply, diedOnIt, err := p.exchange(ctx, input...)
+	reply, diedOnIt, err := p.exchange(ctx, to, input...)
 	if wasStopped := stop(); diedOnIt && !wasStopped {
 		err = fmt.Errorf("%w, %w", err, ErrMidPart)
 	}
@@ -160,24 +161,6 @@ func (p *Process) Run(ctx context.Context, input ...[]byte) ([]byte, error) {
 	return reply, err
 }
 
-// CheckSilent kills a process that has written unasked. Each later part would get the answer for the one before it.
-func (p *Process) CheckSilent() error {
-	unread := 0
-	// A socket that is closed has nothing to read, and the next exchange says why.
-	if raw, err := p.socket.(syscall.Conn).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			unread, _, _ = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-		})
-	}
-	if unread > 0 {
-		return p.Kill(ErrExtraReply)
-	}
-	return nil
-}
-
-// Usual returns the time that an answer takes.
-func (p *Process) Usual() time.Duration { return p.usual }
-
 // Kill ends a process that lives and is of no more use, because of what it did. It returns the error that Wait will.
 func (p *Process) Kill(did error) error {
 	p.kill(fmt.Errorf("%s %w", p.output.runner, did))
@@ -185,10 +168,10 @@ func (p *Process) Kill(did error) error {
 }
 
 // exchange also reports whether the process took the message, and then died without an answer.
-func (p *Process) exchange(ctx context.Context, message ...[]byte) (reply []byte, diedOnIt bool, err error) {
+func (p *Process) exchange(ctx context.Context, to io.Writer, message ...[]byte) (reply []byte, diedOnIt bool, err error) {
 	// An answer that nobody reads would be taken for that of the next part.
 	defer context.AfterFunc(ctx, func() { p.kill(ctx.Err()) })()
-	if err := runner.WriteFrame(p.socket, message...); err != nil {
+	if err := runner.WriteFrame(to, message...); err != nil {
 		return nil, false, p.explain(err)
 	}
 	reply, err = runner.ReadReply(p.socket)

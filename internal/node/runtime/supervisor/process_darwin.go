@@ -12,3 +12,6 @@ func look(int) activity { return activity{} }
 func groupsBelow(int) []int { return nil }
 
 func holdsMemory(int) bool { return false }
+
+// peerHasUnread cannot see the other end of a socket here.
+func peerHasUnread(int) bool { return false }

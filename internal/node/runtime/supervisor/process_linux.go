@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // childAttributes make even a frozen runner die with a node that is killed, and keep a terminal's Ctrl-C from it.
@@ -25,4 +26,10 @@ func look(pid int) activity {
 		}
 	}
 	return a
+}
+
+// peerHasUnread reports whether the other end of a socket has yet to read something that was sent to it.
+func peerHasUnread(fd int) bool {
+	queued, err := unix.IoctlGetUint32(fd, unix.SIOCOUTQ)
+	return err == nil && queued > 0
 }
