@@ -95,15 +95,19 @@ func (p *Process) start(files []*os.File) error {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		defer close(p.gone)
-		defer p.socket.Close()
 		err := p.cmd.Start()
 		if started <- err; err == nil {
 			_ = p.cmd.Wait() // the state says more
 			p.endWorkers()
+			// A worker that got away may hold the other end. Closing ours would lose a last reply, such as why a load failed.
+			p.withSocket(func(fd int) { _ = syscall.Shutdown(fd, syscall.SHUT_RDWR) })
 			p.end = fmt.Errorf("%s ended (%s)%s", p.output.runner, p.cmd.ProcessState, p.output.quote())
 		}
 	}()
-	return <-started
+	if err = <-started; err != nil {
+		_ = p.socket.Close()
+	}
+	return err
 }
 
 // endWorkers kills whatever the runner had started, and waits until its memory is free.
