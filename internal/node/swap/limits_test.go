@@ -54,3 +54,19 @@ func TestAPlantsOnlyRunningNodeTakesANewVersion(t *testing.T) {
 	s.serves("v1")
 	knownissue.Expect(t, s.orders.Load.Version == "v2", "it reports %s", s.report().Cause)
 }
+
+func TestALinesLastNodeDoesNotFollowAMateThatDiedOfTheFallback(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.mate = &poll.Mate{ID: mate, Serving: true, Leaving: true, Trying: []plan.Version{"v0"}}
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: 1}}
+	})
+	s.confirm()
+	s.loading("")
+	// The load has killed the mate's machine, which stays down and so cannot say why.
+	s.mate = &poll.Mate{}
+	s.wait(lostAfter)
+	s.wait(askLater)
+	s.serves("v1")
+	knownissue.Expect(t, s.orders.Load.Version == "", "it loads %s too", s.orders.Load.Version)
+}
