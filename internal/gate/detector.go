@@ -77,8 +77,7 @@ func (d *detector) step(b health.Balance, took time.Duration, l level) {
 	// At HQ a count can fall, as labels are corrected. That never speaks against the candidate here: it would pay the
 	// gamblers who joined just before the correction. The test of the totals sees what a correction uncovers.
 	against, inFavour := b.Against-b.UnsureAgainst, b.For-b.UnsureFor
-	takenBack := max(0, max(0, -against)-max(0, -inFavour))
-	wins, losses := max(0, against), max(0, inFavour)+takenBack
+	wins, losses := max(0, against), max(0, inFavour)+takenBack(b)
 	for i, gain := range bet(wins, losses, l.tolerated*max(0, b.Base), runs) {
 		wrong, lean := stakes[i]*b.Wrong/runs, stakes[i]*b.Lean/runs
 		d.Plain[i] = grow(d.Plain[i]+joining, gain)
@@ -89,6 +88,11 @@ func (d *detector) step(b health.Balance, took time.Duration, l level) {
 		d.Alarmed = true
 		d.Proven = d.Proven || d.blindEvidence() >= l.proof
 	}
+}
+
+// takenBack returns by how many more the lost defects have fallen than the gained ones.
+func takenBack(b health.Balance) float64 {
+	return max(0, max(0, b.UnsureAgainst-b.Against)-max(0, b.UnsureFor-b.For))
 }
 
 // grow keeps the wealth finite and above zero.

@@ -30,6 +30,8 @@ type standing struct {
 	Own   float64       `json:"own"`
 	Fleet float64       `json:"fleet"`
 	Ago   time.Duration `json:"ago,omitempty"`
+	// Total is the plant's as of the last step.
+	Total health.Balance `json:"total,omitzero"`
 }
 
 // excess returns by how many defects a loss is over the tolerated one.
@@ -44,16 +46,32 @@ func (f *fleetDetectors) backlogs(totals FleetTotals, took time.Duration, l leve
 	for _, plant := range slices.Sorted(maps.Keys(totals.plants)) {
 		last, own := f.Moved[plant], excess(totals.plants[plant], l)
 		if own == last.Own {
-			last.Ago += took
+			last.Ago, last.Total = last.Ago+took, totals.plants[plant]
 			moved[plant] = last
 			continue
 		}
 		if last.Ago >= windowLength {
 			madeUp += max(0, min(own-last.Own, last.Fleet-excess(f.Stepped[""].Total, l)))
 		}
-		moved[plant] = standing{Own: own, Fleet: excess(totals.classes[""], l)}
+		moved[plant] = standing{Total: totals.plants[plant], Own: own, Fleet: excess(totals.classes[""], l)}
 	}
 	return madeUp, moved
+}
+
+// unearned returns by how much the allowances in some news have fallen beyond the losses that it takes back. They fall when
+// second looks begin to count, a line is skipped, or an agent weighs its labels anew, and none of that is evidence.
+func unearned(news health.Balance) health.Balance {
+	return health.Balance{Wrong: max(0, -news.Wrong-takenBack(news)), Lean: max(0, -news.Lean)}
+}
+
+// unearnedByPlant sums that over the plants, or one's fall would cancel the allowances that the others' news needs.
+func (f *fleetDetectors) unearnedByPlant(totals FleetTotals) (sum health.Balance) {
+	for _, plant := range slices.Sorted(maps.Keys(f.Moved)) {
+		news := totals.plants[plant]
+		news.Add(new(f.Moved[plant].Total), -1)
+		sum.Add(new(unearned(news)), 1)
+	}
+	return sum
 }
 
 // finding is one of the fleet's detectors, with all that has come.
@@ -79,8 +97,10 @@ func (f *fleetDetectors) look(totals FleetTotals, now time.Duration) (findings [
 	for _, name := range slices.Sorted(maps.Keys(totals.classes)) {
 		d, news := f.Stepped[name], totals.classes[name]
 		news.Add(&d.Total, -1)
-		// An allowance falls when second looks begin to count. That gives back no more than the losses that go with it.
-		news.Wrong = max(news.Wrong, min(0, news.Against-news.UnsureAgainst))
+		if name == "" {
+			news.Add(new(f.unearnedByPlant(totals)), 1)
+		}
+		news.Add(new(unearned(news)), 1)
 		if name == "" {
 			news.Wrong += madeUp
 		}

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -111,6 +112,32 @@ func TestAFallingAllowanceProvesNoLoss(t *testing.T) {
 		for _, news := range []health.Balance{{Against: 40, Base: 500, Wrong: 100}, {Against: -10, Base: 500, Wrong: -70}} {
 			if minute, d := p.run(1, news); minute != 0 {
 				t.Fatal(d.Reason)
+			}
+		}
+	}
+}
+
+// Wrong labels explain all of p02's loss. p01's allowance vanishes, as when it is skipped or its agents weigh their labels anew.
+func TestOnePlantsFallingAllowanceCancelsNoOthers(t *testing.T) {
+	for name, after := range map[string][]*health.Tally{
+		"skipped":     nil,
+		"weighs anew": {{Key: health.Key{Scope: "p01"}, Sums: health.Sums{Recall: health.Balance{Against: 20, For: 20, Base: 900}}}},
+	} {
+		var w FleetWatch
+		w.Look(RecallByClass(), 0)
+		p01 := &health.Tally{Key: health.Key{Scope: "p01"}, Sums: health.Sums{Recall: health.Balance{Against: 20, For: 20, Base: 900, Wrong: 300, Lean: 300}}}
+		p02 := &health.Tally{Key: health.Key{Scope: "p02"}}
+		for minute := range time.Duration(30) {
+			p02.Sums.Recall.Add(&health.Balance{Against: 100, Base: 500, Wrong: 100}, 1)
+			plants := append(slices.Clone(after), p02)
+			if minute < 20 {
+				plants = []*health.Tally{p02}
+			}
+			if minute == 19 {
+				plants = append(plants, p01)
+			}
+			if d := w.Look(RecallByClass(plants...), (minute+1)*time.Minute); d.Outcome == RollBack {
+				t.Fatalf("%s: %s", name, d.Reason)
 			}
 		}
 	}

@@ -134,8 +134,8 @@ func TestAMissIsUnsureWhileItsPartLacksAView(t *testing.T) {
 		l.UpdateMany(&Observation{}, new(l.placed(Observation{Candidate: Pass, Label: Good, Views: c.usual})), 1000)
 		l.UpdateMany(&Observation{}, new(l.placed(Observation{Candidate: Pass, Label: Defective, Views: c.views})), 1000)
 		l.Check(criteria, 1)
-		l.Follow(0, func(fleet.LineID) (bool, time.Time) {
-			return true, l.next.At.Add(time.Duration(one(!c.behind)) * time.Hour)
+		l.Follow(0, func(fleet.LineID) LineTerms {
+			return LineTerms{Has: true, Complete: l.next.At.Add(time.Duration(one(!c.behind)) * time.Hour)}
 		})
 		if alarms := l.Check(criteria, 1); len(alarms) > 0 != c.alarms {
 			t.Errorf("%s: %+v", name, alarms)
@@ -151,7 +151,7 @@ func TestALineThatHasLeftCountsForNothing(t *testing.T) {
 		t.Fatal("no alarm while the line has the version")
 	}
 	plantTally(t, &w)
-	w.Follow(0, func(id fleet.LineID) (bool, time.Time) { return id != "p01/l02", time.Time{} })
+	w.Follow(0, func(id fleet.LineID) LineTerms { return LineTerms{Has: id != "p01/l02"} })
 	if tally := plantTally(t, &w); w.Loss() != nil || tally.Sums.Recall.Against != 5 {
 		t.Errorf("the alarm is %+v, and HQ gets %+v", w.Loss(), tally.Sums.Recall)
 	}
@@ -161,7 +161,7 @@ func TestAWatchToleratesTheLossThatTheFileAllows(t *testing.T) {
 	for losses, want := range map[int]bool{5: false, 20: true} {
 		l := newLine(&Watch{}, "p01/l01")
 		l.work(30, losses, 0)
-		l.Follow(AllowedLoss(plan.Criteria{MaxRecallDrop: new(0.1)}), func(fleet.LineID) (bool, time.Time) { return true, time.Time{} })
+		l.Follow(AllowedLoss(plan.Criteria{MaxRecallDrop: new(0.1)}), func(fleet.LineID) LineTerms { return LineTerms{Has: true, AllowedLoss: 0.08} })
 		if got := l.Loss(); got != nil != want {
 			t.Errorf("a loss of %d%%: %+v", losses, got)
 		}
@@ -299,5 +299,13 @@ func TestHQProvesAPlantBlindOnFewDefects(t *testing.T) {
 	tally := newLine(&Watch{}, "p01/l01").shift(lot{17, lostDefect}, lot{173, droppedReject}, lot{20000, cleanPass})
 	if d := hq.Look(RecallByClass(&tally), time.Minute); d.Outcome != RollBack {
 		t.Errorf("got %+v", tally.Sums.Recall)
+	}
+}
+
+func TestAVersionWhoseRejectsHaveNoLabelYetIsNotBlind(t *testing.T) {
+	unlabelled := with(jointReject, func(o *Observation) { o.Label = Unlabelled })
+	l := newLine(&Watch{}, "p01/l01")
+	if l.shift(lot{56, lostDefect}, lot{2744, droppedReject}, lot{3000, unlabelled}, lot{1e5, cleanPass}); l.Loss() != nil {
+		t.Error(l.Loss().Reason)
 	}
 }

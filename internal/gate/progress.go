@@ -29,8 +29,10 @@ type scopeProgress struct {
 	Wrong wrongLabels
 	// Defects counts the recent labelled defects, and Caught those of them that the candidate rejected.
 	Defects, Caught float64
-	Blind           bool
-	Detector        detector
+	// Rejects counts the recent parts that either version rejected, labelled or not, and Kept those that the candidate did.
+	Rejects, Kept float64
+	Blind         bool
+	Detector      detector
 }
 
 type lineProgress struct {
@@ -55,10 +57,15 @@ func (p *scopeProgress) step(recall, rise *health.Balance, looks bool, l level) 
 }
 
 // noteCatches takes a window of a line or of the plant. A class has no such counts, since all of its labels may be wrong ones.
-func (p *scopeProgress) noteCatches(recall *health.Balance, enough float64) {
+func (p *scopeProgress) noteCatches(recall *health.Balance, enough float64, lines ...*lineWindow) {
+	p.Rejects, p.Kept = fade*p.Rejects, fade*p.Kept
+	for _, l := range lines {
+		kept := float64(l.Cells[both].Judged + l.Cells[onlyCandidate].Judged)
+		p.Rejects, p.Kept = p.Rejects+kept+float64(l.Cells[onlyIncumbent].Judged), p.Kept+kept
+	}
 	p.Defects = fade*p.Defects + recall.Base
 	p.Caught = fade*p.Caught + recall.Base - recall.Against
-	p.Blind = p.Defects >= enough && p.Caught <= nextToNothing*p.Defects
+	p.Blind = p.Defects >= enough && p.Caught <= nextToNothing*p.Defects && p.Kept <= nextToNothing*p.Rejects
 }
 
 // advance works out the window's sums, and the progress after it.
@@ -91,15 +98,15 @@ func (w *window) advance(before *progress, t *terms) {
 		l.sums = s.sums(w.classes)
 		line.Habits.learn(l)
 		if l.compared() {
-			line.Own.noteCatches(&l.sums.Recall, lineBlindFrom)
-			line.Own.step(&l.sums.Recall, &l.sums.Rise, p.Looks, lineLevel.allowing(t.AllowedLoss))
+			line.Own.noteCatches(&l.sums.Recall, lineBlindFrom, l)
+			line.Own.step(&l.sums.Recall, &l.sums.Rise, p.Looks, lineLevel.allowing(t.AllowedLoss-t.line(i).Stricter))
 		}
 		w.sums.Add(&l.sums, 1)
 	}
 	if w.sums == (health.Sums{}) {
 		return
 	}
-	p.Plant.noteCatches(&w.sums.Recall, plantBlindFrom)
+	p.Plant.noteCatches(&w.sums.Recall, plantBlindFrom, counted...)
 	p.Plant.step(&w.sums.Recall, &w.sums.Rise, p.Looks, plantLevel.allowing(t.AllowedLoss))
 
 	for name := range p.Classes {

@@ -17,6 +17,8 @@ type terms struct {
 type lineTerms struct {
 	// Left marks a line that no longer has the version. What the version did there says nothing of the other lines.
 	Left bool
+	// Stricter is by how much less loss the line's own release allows than the most lenient one.
+	Stricter float64
 	// Awaited is the first window whose parts may still get further views.
 	Awaited int64
 }
@@ -28,16 +30,25 @@ func (t *terms) line(i int) lineTerms {
 	return lineTerms{}
 }
 
-// Follow tells the watch the version's AllowedLoss, and of each line whether it still has the version, and up to when all
-// of its nodes have sent their records. Call it before asking the watch anything.
-func (w *Watch) Follow(allowedLoss float64, line func(fleet.LineID) (has bool, complete time.Time)) {
+// LineTerms is how a line stands towards a watch's version.
+type LineTerms struct {
+	// Has says that it still has the version, and AllowedLoss is that of its release.
+	Has         bool
+	AllowedLoss float64
+	// Complete is the time up to which all of its nodes have sent their records.
+	Complete time.Time
+}
+
+// Follow tells the watch the largest AllowedLoss of the version's releases, which holds for the tests that pool lines, and
+// how each line stands. Call it before asking the watch anything.
+func (w *Watch) Follow(allowedLoss float64, line func(fleet.LineID) LineTerms) {
 	next := terms{AllowedLoss: allowedLoss}
 	changed := allowedLoss != w.Terms.AllowedLoss
 	for i, id := range w.Lines {
-		has, complete := line(id)
-		was, is := w.Terms.line(i), lineTerms{Left: !has, Awaited: max(0, windowAt(complete))}
+		own := line(id)
+		was, is := w.Terms.line(i), lineTerms{Left: !own.Has, Stricter: allowedLoss - own.AllowedLoss, Awaited: max(0, windowAt(own.Complete))}
 		next.Lines = append(next.Lines, is)
-		changed = changed || was.Left != is.Left
+		changed = changed || was.Left != is.Left || was.Stricter != is.Stricter
 		if was.Awaited == is.Awaited {
 			continue
 		}

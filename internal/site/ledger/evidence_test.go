@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 // onTrial returns a plan in which v2 is the candidate of both lines, each of which has two nodes.
@@ -83,4 +84,30 @@ func TestHQHearsOfAnUnlistedClassWithoutItsName(t *testing.T) {
 	if due := e.decisions(onTrial()); len(due) != 1 || due[0].local.Ground != plan.GroundUnlistedClass || due[0].local.Class != "" {
 		t.Errorf("got %+v", due)
 	}
+}
+
+// lenientOnOneLine has v2 good on both lines, and only the file of p01/l02 allowed a loss.
+func lenientOnOneLine(lost, caught int64) (due []decision) {
+	p := onTrial()
+	p.Rollouts = nil
+	var e evidence
+	for i := range p.Lines {
+		p.Lines[i].Candidate, p.Lines[i].Good = nil, []plan.Release{{Version: "v2", Since: 9, AllowedLoss: 0.28 * float64(i)}}
+	}
+	for candidate, n := range map[gate.Opinion]int64{gate.Pass: lost, gate.Reject: caught} {
+		o := gate.Observation{Line: "p01/l01", At: shift, Candidate: candidate, Incumbent: gate.Reject, Label: gate.Defective}
+		e.watchOf(trial{Candidate: "v2"}).UpdateMany(&gate.Observation{}, &o, n)
+	}
+	return e.decisions(p)
+}
+
+func TestOneLinesAllowedLossLoosensNoOtherLine(t *testing.T) {
+	if len(lenientOnOneLine(300, 1200)) == 0 {
+		t.Error("a loss of a fifth stands")
+	}
+}
+
+// The loss is enough for a plant's proof, and too little for a line's.
+func TestOneLinesAllowedLossLoosensNoPooledTest(t *testing.T) {
+	knownissue.Expect(t, len(lenientOnOneLine(22, 60)) > 0, "22 lost defects of 82 raise no alarm")
 }

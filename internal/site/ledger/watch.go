@@ -109,9 +109,14 @@ func (e *evidence) follow(p *plan.Plan) {
 		for _, r := range releases {
 			allowed = max(allowed, r.AllowedLoss)
 		}
-		w.Follow(allowed, func(id fleet.LineID) (bool, time.Time) {
-			line := p.Line(id)
-			return line != nil && len(t.releasesOn(line)) > 0, complete[id]
+		w.Follow(allowed, func(id fleet.LineID) gate.LineTerms {
+			terms := gate.LineTerms{Complete: complete[id]}
+			if line := p.Line(id); line != nil {
+				for _, r := range t.releasesOn(line) {
+					terms.Has, terms.AllowedLoss = true, max(terms.AllowedLoss, r.AllowedLoss)
+				}
+			}
+			return terms
 		})
 	}
 }
