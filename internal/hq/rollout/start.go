@@ -129,7 +129,7 @@ func (s *State) noCanary(r *Rollout) error {
 		return s.CheckScope(fleet.Everything)
 	}
 	if len(s.Fleet.Cover(l.wants)) == 0 {
-		return r.Spec.fault(at, "every line is excepted, or already has %s or the same files as its good version", r.Version)
+		return r.Spec.fault(at, "every line is excepted, or already has %s as its good version", s.withTwins(r.Version))
 	}
 	if r.Spec.Gate.MinRecall == nil {
 		return r.Spec.fault(at, "no line can be a canary: that takes a plant that sends labels, and a node with two slots, two nodes that can swap, or else min_recall in the gate")
@@ -158,7 +158,7 @@ func (l layout) checkLines(t *Targets, wave int) error {
 		}
 	}
 	if lines == 0 {
-		return spec.fault(on, "wave %d adds no line: all that it names is in an earlier wave, is excepted, or already has %s or the same files", wave, spec.Version)
+		return spec.fault(on, "wave %d adds no line: all that it names is in an earlier wave, is excepted, or already has %s", wave, l.withTwins(spec.Version))
 	}
 	if len(t.Required[wave-1]) == 0 {
 		return spec.fault(on, "wave %d has no node to require: each is in maintenance, can never swap, or has one slot in a shadow wave", wave)

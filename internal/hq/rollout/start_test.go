@@ -132,3 +132,10 @@ func FuzzStart(f *testing.F) {
 		}
 	})
 }
+
+func TestTheRefusedRolloutOfATwinNamesTheVersionThatTheLinesHave(t *testing.T) {
+	s := commit(t, founded(t, grid(1, 1)), Publish{Version: "again", Model: publish("v1").Model})
+	for _, file := range []string{"version: again", "version: again\nwaves: [{on: [p1]}]"} {
+		says(t, s, start(t, file), ErrBadInput, "the same files (v1)")
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // SameFiles reports whether two names stand for one model.
@@ -25,6 +26,14 @@ func (s *State) twins(v plan.Version) []plan.Version {
 
 // names returns v and its twins.
 func (s *State) names(v plan.Version) []plan.Version { return append(s.twins(v), v) }
+
+// withTwins names a version for a person, with any other names of its files.
+func (s *State) withTwins(v plan.Version) string {
+	if twins := s.twins(v); len(twins) > 0 {
+		return fmt.Sprintf("%s or the same files (%s)", v, prose.Some(twins))
+	}
+	return string(v)
+}
 
 // withdraw rolls back a version, and with it every other name for the same files.
 func (d *draft) withdraw(v plan.Version, why string) {
