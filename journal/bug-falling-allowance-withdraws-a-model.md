@@ -11,4 +11,4 @@ had made such falls common and large.
 
 **Test.** `TestOnePlantsFallingAllowanceCancelsNoOthers`, which failed first.
 
-**Cost.** Each rise of an allowance is charged and few are refunded, so HQ proves a loss a little later. The bench's figures predate the limit for each plant. Classes have only the limit on the sum.
+**Cost.** Each rise of an allowance is charged and few are refunded, so HQ proves a loss a little later. On the bench the timed stops moved by at most half a minute. Classes have only the limit on the sum.
