@@ -262,8 +262,9 @@ func (c *company) checkGood(before *State, command Command, line fleet.Line) {
 	if !allowed {
 		c.fail("%s has gone from %v to %v", line.ID, left, good)
 	}
-	// It keeps a former product's versions only until it is heard on the new one.
-	for _, r := range commit(c, c.s, Retooled{[]fleet.LineID{line.ID}}).Fallbacks(line.ID) {
+	// It keeps a former product's versions only until it is heard on the new one, and gains none.
+	gained := without(good, func(r plan.Release) bool { return slices.Contains(left, r) })
+	for _, r := range slices.Concat(gained, commit(c, c.s, Retooled{[]fleet.LineID{line.ID}}).Fallbacks(line.ID)) {
 		if product := madeFor[r.Version]; product != "" && product != line.Tags["product"] {
 			c.fail("%s makes %s, and has just been given %v", line.ID, line.Tags, good)
 		}
