@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -71,6 +72,39 @@ func TestASpareJoinsACutOffPlantAndHQRatifiesIt(t *testing.T) {
 	if history := r.run("history").says("replaced " + node + " with a spare"); strings.Contains(history.stdout, "board") {
 		t.Error("the reason has left the plant")
 	}
+}
+
+func TestASpareTakesTheNameThatARestoredHQHasBarred(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	const node = "p01/l01/n1"
+	backup := filepath.Join(r.Dir(), "backup.tar")
+	r.run("hq", "backup", backup)
+	r.wipe("hq")
+	r.boot("hq")
+	r.change("hq", "restore", backup, "--reason", "all disks lost")
+	r.awaitWhole()
+	r.kill(node)
+	r.run("machine", "revoke", node, "--reason", "stolen")
+	token := r.token("spares", plan.JoinNode, "--plant", "p01")
+	r.awaitStatus(func(s api.FleetView) error {
+		if agents := s.Plants[0].Agents; len(agents) != 2 || min(agents[0].Epoch, agents[1].Epoch) < s.Epoch {
+			return fmt.Errorf("the agents are %+v", agents)
+		}
+		return nil
+	})
+
+	r.cut("p01")
+	r.inPlant("p01", 0, "replace-node", node, "--reason", "stolen").says("may now enrol")
+	r.replace(node, token)
+	r.awaitServing("p01", "v1")
+	r.heal("p01")
+	r.await(func() error {
+		if r.identity(node).Provisional() {
+			return errors.New("the spare has no certificate from HQ")
+		}
+		return nil
+	})
+	r.awaitWhole()
 }
 
 func TestHQRevokesASpareWhoseTokenItHadRevoked(t *testing.T) {
