@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -126,4 +127,54 @@ func TestNoWholeJPEGIsRefusedForLongJunk(t *testing.T) {
 		}
 	}
 	knownissue.Expect(t, refused == 0, "%d of 2,000 were refused", refused)
+}
+
+func TestNoWholeJPEGWithAFlatLowerEdgeIsRefusedForZeros(t *testing.T) {
+	model, refused := plateMirror(t, "libjpeg-turbo"), 0
+	// With optimized tables, the black ground's blocks are coded as zeros. Some of the frames end with a full byte.
+	output, err := exec.Command(debianPython, "-c", `import cv2, numpy
+for seed in range(64):
+    levels = numpy.zeros((240, 320), "uint8")
+    levels[30:170, 40:280] = numpy.random.RandomState(seed).normal(100, 3, (140, 240))
+    print(cv2.imencode(".jpg", levels, [cv2.IMWRITE_JPEG_QUALITY, 60, cv2.IMWRITE_JPEG_OPTIMIZE, 1])[1].tobytes().hex())`).Output()
+	must(t, err)
+	for line := range bytes.FieldsSeq(output) {
+		file, err := hex.AppendDecode(nil, line)
+		must(t, err)
+		want, err := seenBy(t, model, oip.Bytes(file))
+		must(t, err)
+		if got, err := seenBy(t, model, oip.Bytes(beforeTheEnd(file, make([]byte, 256)))); err != nil || !bytes.Equal(got.Data, want.Data) {
+			refused++
+		}
+	}
+	knownissue.Expect(t, refused == 0, "%d of 64 were refused or changed", refused)
+}
+
+// judgedCuts breaks the plate's transfer off in many places, in a buffer that holds other bytes, and counts the frames that are not refused.
+func judgedCuts(t *testing.T, model runtime.Model, plate, buffer []byte) (judged int) {
+	t.Helper()
+	for cut := len(plate) / 4; cut < len(plate)*3/4; cut += 499 {
+		_, err := seenBy(t, model, oip.Bytes(slices.Concat(plate[:cut], buffer[cut:])))
+		if err == nil {
+			judged++
+		} else if !errors.Is(err, runtime.ErrBadInput) {
+			t.Fatal(err)
+		}
+	}
+	return judged
+}
+
+func TestACutJPEGWithoutAnEndMarkerIsRefused(t *testing.T) {
+	model, plate, before := plateMirror(t, "libjpeg-turbo"), plateJPEG(t, 1, 120, ""), plateJPEG(t, 2, 160, "")
+	stale, filled := judgedCuts(t, model, plate, before[:len(before)-10]), judgedCuts(t, model, plate, bytes.Repeat([]byte{0x55}, 512*120))
+	knownissue.Expect(t, stale+filled == 0, "%d were judged that end in an earlier frame, and %d that end in a fill byte", stale, filled)
+}
+
+func TestAStaleTailIsRefusedAlsoIfTheCameraWritesSpareBytes(t *testing.T) {
+	model, plate, before := plateMirror(t, "libjpeg-turbo"), plateJPEG(t, 1, 120, ""), plateJPEG(t, 2, 160, "")
+	if judged := judgedCuts(t, model, plate, before); judged > 0 {
+		t.Fatalf("%d were judged even without spare bytes", judged)
+	}
+	judged := judgedCuts(t, model, plate, beforeTheEnd(before, junk(1, 16)))
+	knownissue.Expect(t, judged == 0, "%d were judged", judged)
 }

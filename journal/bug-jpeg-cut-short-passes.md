@@ -31,3 +31,12 @@ What it costs: the walk, which was not timed, for every frame of a camera that p
 left-over data passes again. Junk can be whole MCUs by chance: 24 of 2,000 frames with 130 random bytes were refused
 (`TestNoWholeJPEGIsRefusedForLongJunk`). A stale tail from a frame of nearly the same length mostly goes unseen: 155 of 258 were judged, before this
 change and after it (`TestEveryJPEGThatEndsInASlightlyLongerOneIsRefused`). All frames were made with OpenCV or Pillow; none came from a camera.
+
+**Third look.** A tester of the walk, a model, found two kinds of broken frame that the first fix refused and the walk lets through, as release 2 did.
+Frames with no end marker, whose rest was part of a longer frame or a non-zero fill byte, got a verdict in 675 of 750 tries, and 375 passed the pitted
+plate. `walk_scan` calls a scan whole if its spare data is filler or is not whole MCUs, however long, and that excuses the missing marker. This is open
+(`TestACutJPEGWithoutAnEndMarkerIsRefused`).
+
+And if the camera writes 1 or 16 non-zero spare bytes before its end marker, a broken frame that ends in the last one, 555 bytes longer, passed the
+pitted plate in 225 of 225 tries. `spare_mcus` counts a tail only if it is whole MCUs to its very last byte. This is open
+(`TestAStaleTailIsRefusedAlsoIfTheCameraWritesSpareBytes`).

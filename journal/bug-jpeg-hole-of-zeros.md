@@ -18,3 +18,8 @@ are not examined.
 A whole frame with such tables is refused if its last rows are flat, its codes end with a full byte, and 128 or more zeros follow, or zeros and no end
 marker: a hole gives the same bytes. In a sweep of 384 whole frames from Pillow (gray and three subsamplings, with six kinds of ending), those were the
 only 16 refused, all of one even gray. The sweep, and 15 mutations of each frame, ran without a report from the address and undefined-behaviour sanitizers.
+
+**Third look.** A tester of this fix, a model, showed that the cost is not confined to frames of one even gray. Of 400 whole frames of a plate on a
+black ground, at quality 60 with optimized tables, and padded with zeros to a multiple of 512 bytes, 40 were refused. Release 2 judged them all.
+The cause, from reading `walk_scan`: the flat last rows are coded as zeros, and about one frame in eight ends with a full byte, so that no closing ones
+part the rows from the padding. This is open (`TestNoWholeJPEGWithAFlatLowerEdgeIsRefusedForZeros`). All frames were made with Pillow or OpenCV.
