@@ -167,7 +167,9 @@ func judgedCuts(t *testing.T, model runtime.Model, plate, buffer []byte) (judged
 func TestACutJPEGWithoutAnEndMarkerIsRefused(t *testing.T) {
 	model, plate, before := plateMirror(t, "libjpeg-turbo"), plateJPEG(t, 1, 120, ""), plateJPEG(t, 2, 160, "")
 	stale, filled := judgedCuts(t, model, plate, before[:len(before)-10]), judgedCuts(t, model, plate, bytes.Repeat([]byte{0x55}, 512*120))
-	knownissue.Expect(t, stale+filled == 0, "%d were judged that end in an earlier frame, and %d that end in a fill byte", stale, filled)
+	if stale+filled > 0 {
+		t.Errorf("%d were judged that end in an earlier frame, and %d that end in a fill byte", stale, filled)
+	}
 }
 
 func TestAStaleTailIsRefusedAlsoIfTheCameraWritesSpareBytes(t *testing.T) {

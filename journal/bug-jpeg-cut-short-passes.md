@@ -34,8 +34,9 @@ change and after it (`TestEveryJPEGThatEndsInASlightlyLongerOneIsRefused`). All 
 
 **Third look.** A tester of the walk, a model, found two kinds of broken frame that the first fix refused and the walk lets through, as release 2 did.
 Frames with no end marker, whose rest was part of a longer frame or a non-zero fill byte, got a verdict in 675 of 750 tries, and 375 passed the pitted
-plate. `walk_scan` calls a scan whole if its spare data is filler or is not whole MCUs, however long, and that excuses the missing marker. This is open
-(`TestACutJPEGWithoutAnEndMarkerIsRefused`).
+plate. `walk_scan` calls a scan whole if its spare data is filler or is not whole MCUs, however long, and that excuses the missing marker. Now only zeros
+after the last row excuse it. `TestACutJPEGWithoutAnEndMarkerIsRefused` failed first. The cost: a whole frame that has no end marker, and has spare rows
+or non-zero spare bytes, gets 400, though release 2 judged it. Frames with an end marker are treated as before.
 
 And if the camera writes 1 or 16 non-zero spare bytes before its end marker, a broken frame that ends in the last one, 555 bytes longer, passed the
 pitted plate in 225 of 225 tries. `spare_mcus` counts a tail only if it is whole MCUs to its very last byte. This is open

@@ -160,7 +160,11 @@ static enum scan_finding walk_scan(struct walk *w, const unsigned char *data, co
   } while (data < end && (*data++ & 0xf8) == JPEG_RST0);
   // A transfer breaks off in one place. Spare bytes before several markers are the camera's habit.
   bool stale = (inner_count == 1 && is_stale(inner)) || (is_stale(last) && !is_rounded_up(w->jpeg, last.mcus));
-  return stale ? scan_has_stale_tail : scan_whole;
+  if (stale) {
+    return scan_has_stale_tail;
+  }
+  // Other spare bytes than zeros may be the camera's or the buffer's, so they excuse no missing end marker.
+  return last.bytes > 0 ? scan_unknown : scan_whole;
 }
 
 enum scan_finding examine_scan(j_decompress_ptr jpeg, const unsigned char *data, const unsigned char *end) {
