@@ -15,3 +15,5 @@
 **Tried or weighed.** Making every column with a result's name a candidate would refuse files in which `Status` is open or closed, or `Defect` merely names what `Result` found.
 
 **Second look.** A model that tested this fix on real processes had right files refused: `NULL`, a dash or `ohne` under `defect`, the camera's class `no_defect` on a missed defect, and a reworked part without a tick under `Ausschuss`. A list of words for nothing can never be whole, so a word also counts as one if most good parts have it and defective parts have others. "No defect" overrules only in a column of results or of notes, a camera's column never does, and nor does a missing tick for scrap. `TestFilesThatRelease2ReadRightlyStillImport` failed before. An unknown word under `defect` is still refused in a file without defective parts, where it could as well name an escape.
+
+**Third look.** A model that tested the second fix on real processes had six of six files import with the camera's verdict as the label, so that the inspector's finding, sent next, was contradicted. All were refused before that fix, and release 2 imports them too. There are three causes, in `overrule.go`. `saysNothing` takes "no" and any word for an empty cell, and so `no thread`, `no_washer` and `kein Gewinde`. A defect that over half of the passed parts have, as in a list of escapes, is taken for the file's word for none. And `no defect found` overrules only in a column of results or notes, which `analysis` is not. **This is open.** `TestFilesInWhichAnInspectorOverrulesTheCameraAreRefused` is expected to fail.

@@ -2,6 +2,7 @@ package labelfile
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"regexp"
 	"slices"
@@ -183,4 +184,34 @@ func TestRightFilesThatLookJustLikeMisreadOnesImport(t *testing.T) {
 		}
 	}
 	knownissue.Expect(t, len(refused) == 0, "%d files are refused: %v", len(refused), refused)
+}
+
+func TestFilesInWhichAnInspectorOverrulesTheCameraAreRefused(t *testing.T) {
+	file := func(header string, groups ...[]string) io.Reader {
+		text := "part," + header + "\n"
+		for n, row := range slices.Concat(groups...) {
+			text += fmt.Sprintf("A-%d,%s\n", 1000+n, row)
+		}
+		return strings.NewReader(text)
+	}
+	rows := func(n int, row string) []string { return slices.Repeat([]string{row}, n) }
+	good, dents := rows(20, "OK,"), rows(3, "NOK,dent")
+	if _, err := readAll(file("result,defect", good, rows(3, "OK,scratch"), dents), "l01"); err == nil || !strings.Contains(err.Error(), "disagree") {
+		t.Fatalf("a scratch on good parts gives %v", err)
+	}
+	var imported []string
+	for name, r := range map[string]io.Reader{
+		"no thread":                file("result,defect", good, rows(3, "OK,no thread"), dents),
+		"no_washer":                file("result,defect", good, rows(3, "OK,no_washer"), dents),
+		"kein Gewinde":             file("Ergebnis,Defekt", rows(20, "i.O.,"), rows(3, "i.O.,kein Gewinde"), rows(3, "n.i.O.,Delle")),
+		"all escapes of one kind":  file("result,defect", rows(12, "OK,crack"), dents, rows(4, "NOK,burr")),
+		"most escapes of one kind": file("result,defect", rows(12, "OK,crack"), rows(8, "OK,"), dents),
+		"no defect found":          file("result,analysis", dents, rows(20, "NOK,no defect found")),
+	} {
+		if _, err := readAll(r, "l01"); err == nil {
+			imported = append(imported, name)
+		}
+	}
+	slices.Sort(imported)
+	knownissue.Expect(t, len(imported) == 0, "these files import with the camera's verdicts: %q", imported)
 }
