@@ -17,3 +17,11 @@ hotfix overtook, a way back under a twin's name, and an empty HQ whose folders w
 first became good (`FirstGood`), takes the earliest of the files' names, and puts it in plans, so that a merge need not guess.
 `TestVersionsAreOrderedByWhenTheirFilesFirstBecameGood` failed first in all six situations. A plan has one more number for each model. A version that
 became good under release 2 has no record, and counts from its first trial. An old model that `--initial` brings in late counts as new, which is a known issue.
+
+**Second look, again.** Another tester, a model, found that this order let a worse version past a line's references. A later version that was promoted
+elsewhere during an earlier one's slow trial counted as the older. So did the model of a product that a line was retagged to. One guess decided two things
+whose safe sides are opposite. `mayGoBack` is the old rule: it asks for `--reason`, and has the gate cancel instead of withdraw. `goesBack` alone spares a
+line its references. It also needs the first trials or the line's own list to agree with the first promotions, and the present version to fit the line's tags.
+`TestALineThatOnlyMayBeGoingBackIsHeldByItsReferences` failed first in all three situations. The cost: a true way back is held and watched like any rollout if the
+orders disagree, or if a restore has made the trials tie. A worse version in doubtful order is cancelled, not withdrawn. A retagged line whose present version has
+no tags is still spared, which is a known issue.

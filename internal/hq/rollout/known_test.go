@@ -70,3 +70,12 @@ func TestARollbackWithdrawsTheOtherVersionFromTheSameFolder(t *testing.T) {
 	s := commit(t, founded(t, grid(1, 1)), again, Rollback{Version: "v2"})
 	knownissue.Expect(t, s.IsWithdrawn("again"), "only %v is withdrawn", s.withdrawals())
 }
+
+func TestARetooledLineOnAnUntaggedVersionIsHeldByItsReferences(t *testing.T) {
+	s := commit(t, New("test", plan.Digest{1}), publishFor("k1", "knuckle"), publish("any"),
+		ApplyFleet{File: linesFor(t, "knuckle"), Initial: "k1"}, ApplyFleet{File: linesFor(t, "knuckle", "shaft"), Initial: "any"},
+		ApplyFleet{File: linesFor(t, "knuckle", "knuckle")})
+	wantServes(t, s, "any", "p1/l2")
+	s = commit(t, s, startOn(t, "k1", "p1/l2"))
+	knownissue.Expect(t, !candidate(s, "p1/l2").Back, "the candidate is %+v", candidate(s, "p1/l2"))
+}

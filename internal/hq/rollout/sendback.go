@@ -19,8 +19,20 @@ func (r *Rollout) Consequence(o gate.Outcome) gate.Outcome {
 	return o
 }
 
-// goesBack reports whether the version's files would take the line back from a newer version.
-func (l layout) goesBack(line fleet.LineID) bool {
+// goesBack reports whether the version's files certainly take the line back from a newer version, which spares it the hold of
+// its references. They must have become good first, and also have come first on the line's own list or in their trials.
+func (l layout) goesBack(line fleet.Line) bool {
+	if !l.mayGoBack(line.ID) {
+		return false
+	}
+	good := l.Fallbacks(line.ID)
+	offered, present := l.filesAge(l.rollout.Version), l.filesAge(good[0].Version)
+	had := slices.ContainsFunc(good, func(r plan.Release) bool { return slices.Contains(l.names, r.Version) })
+	return l.isFor(good[0].Version, line) && offered.good <= present.good && (had && l.wentForward(good[0]) || offered.tried < present.tried)
+}
+
+// mayGoBack reports whether there is a sign that the version's files would take the line back from a newer version.
+func (l layout) mayGoBack(line fleet.LineID) bool {
 	good := l.Fallbacks(line)
 	if len(good) == 0 {
 		return false
@@ -31,7 +43,7 @@ func (l layout) goesBack(line fleet.LineID) bool {
 			return true
 		}
 		passed := l.Models[v].Proven && !l.Models[v].Stopgap && !l.IsWithdrawn(v)
-		return (listed || passed) && l.filesAge(v) < l.filesAge(good[0].Version)
+		return (listed || passed) && l.filesAge(v).good < l.filesAge(good[0].Version).good
 	})
 }
 
@@ -42,22 +54,27 @@ func (s *State) wentForward(r plan.Release) bool {
 	return r.Compared() || !r.SentBack && brought != nil && sameRun(brought.Release, r)
 }
 
-// filesAge returns the epoch at which the version's files first became good, under any name that stands.
-func (l layout) filesAge(v plan.Version) plan.Epoch {
-	if _, known := l.ages[v]; !known {
-		l.ages[v] = math.MaxInt64
+// age has the epochs at which a version's files were first tried, and first became good.
+type age struct{ tried, good plan.Epoch }
+
+// filesAge returns the age of the version's files, under any name that stands and has been good.
+func (l layout) filesAge(v plan.Version) age {
+	a, known := l.ages[v]
+	if !known {
+		a = age{math.MaxInt64, math.MaxInt64}
 		for _, name := range without(l.State.names(v), l.IsWithdrawn) {
 			if l.Models[name].Proven {
-				l.ages[v] = min(l.ages[v], l.firstGood(name))
+				a = age{min(a.tried, l.First[name]), min(a.good, l.firstGood(name))}
 			}
 		}
+		l.ages[v] = a
 	}
-	return l.ages[v]
+	return a
 }
 
-// goingBack covers the lines that the rollout sends back.
-func (t *Targets) goingBack(f *fleet.File) []fleet.Scope {
-	return f.Cover(func(line fleet.LineID) bool { return t.Lines[line].Back })
+// goingBack covers the lines that a rollout which has yet to start may send back.
+func (l layout) goingBack(t *Targets) []fleet.Scope {
+	return l.Fleet.Cover(func(line fleet.LineID) bool { return t.Lines[line] != Place{} && l.mayGoBack(line) })
 }
 
 // proven reports whether the files have been good on some line, under any name.
@@ -92,8 +109,9 @@ func (d *draft) spareReliedOn() {
 }
 
 // checkSendingBack keeps a job that runs again from sending lines back.
-func (d *draft) checkSendingBack(v plan.Version, t *Targets) error {
-	back := t.goingBack(d.Fleet)
+func (d *draft) checkSendingBack(r *Rollout, t *Targets) error {
+	v, l := r.Version, d.layout(r)
+	back := l.goingBack(t)
 	if len(back) == 0 {
 		return nil
 	}
@@ -102,6 +120,14 @@ func (d *draft) checkSendingBack(v plan.Version, t *Targets) error {
 		return refused("a newer version has replaced %s on %s: to send lines back to %[1]s, start it with a --reason, or else list them under except",
 			v, prose.Some(back))
 	}
-	d.detail("this sends %s back from a newer version", prose.List(back, mostNamed))
+	if certain := d.Fleet.Cover(func(line fleet.LineID) bool { return t.Lines[line].Back }); len(certain) > 0 {
+		d.detail("this sends %s back from a newer version", prose.List(certain, mostNamed))
+	}
+	doubtful := func(line fleet.LineID) bool {
+		return t.Lines[line] != Place{} && !t.Lines[line].Back && l.mayGoBack(line)
+	}
+	if held := d.Fleet.Cover(doubtful); len(held) > 0 {
+		d.detail("this may send %s back from a newer version: the order is in doubt, so references still count there", prose.List(held, mostNamed))
+	}
 	return nil
 }

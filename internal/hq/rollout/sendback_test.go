@@ -184,3 +184,37 @@ func TestARestoreKeepsTheOrderOfVersionsThatTheBackupLacks(t *testing.T) {
 		t.Errorf("the old job's start gives %v", err)
 	}
 }
+
+func TestALineThatOnlyMayBeGoingBackIsHeldByItsReferences(t *testing.T) {
+	overtaken := pass(t, ship(t, commit(t, founded(t, grid(1, 2)), startOn(t, "v2", "p1/l2")), "v3", "p1/l1"), "v2")
+	retooled := commit(t, New("test", plan.Digest{1}), publishFor("k1", "knuckle"), publishFor("s1", "shaft"),
+		ApplyFleet{File: linesFor(t, "knuckle"), Initial: "k1"}, ApplyFleet{File: linesFor(t, "knuckle", "shaft"), Initial: "s1"},
+		ApplyFleet{File: linesFor(t, "knuckle", "knuckle")})
+	for name, c := range map[string]struct {
+		s *State
+		v plan.Version
+	}{
+		"tried later and promoted first": {overtaken, "v3"},
+		"there and back again":           {ship(t, overtaken, "v3", "p1/l2"), "v2"},
+		"a retooled line":                {retooled, "k1"},
+	} {
+		widen := startOn(t, c.v, "p1/l2")
+		if got := candidate(commit(t, c.s, widen), "p1/l2"); got.Back || !got.SentBack {
+			t.Errorf("%s: Back is %t and SentBack is %t", name, got.Back, got.SentBack)
+		}
+		if _, _, err := c.s.Decide(Request{By: "job", Command: widen}); c.s != retooled && !errors.Is(err, ErrRefused) {
+			t.Errorf("%s: a start without a reason gives %v", name, err)
+		}
+	}
+}
+
+func TestALineThatIsCertainlyGoingBackIsSparedItsReferences(t *testing.T) {
+	for name, s := range map[string]*State{
+		"by its own list": ship(t, afterCancelledTrial(t), "v3", "p2"),
+		"by both orders":  ship(t, ship(t, founded(t, grid(2, 1)), "v2", "p1"), "v3", "p2"),
+	} {
+		if c := candidate(commit(t, s, startOn(t, "v2", "p2")), "p2/l1"); !c.Back {
+			t.Errorf("%s: the candidate is %+v", name, c)
+		}
+	}
+}

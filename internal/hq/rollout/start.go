@@ -26,7 +26,7 @@ func (c Start) decide(d *draft) error {
 	if err != nil {
 		return err
 	}
-	if err := d.checkSendingBack(v, t); err != nil {
+	if err := d.checkSendingBack(r, t); err != nil {
 		return err
 	}
 	d.noteFirst(v)
@@ -90,7 +90,7 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 		}
 	}
 	r.Spec.at = nil
-	r.SentBack = len(t.goingBack(s.Fleet)) > 0 || s.reliedOn(r.Version) || spec.ByPublisher && spec.Gate.OwnLimits() && s.proven(r.Version)
+	r.SentBack = len(l.goingBack(t)) > 0 || s.reliedOn(r.Version) || spec.ByPublisher && spec.Gate.OwnLimits() && s.proven(r.Version)
 	return r, t, s.checkVacant(r, t)
 }
 

@@ -28,7 +28,7 @@ type Place struct {
 	Split bool `json:"split,omitempty"`
 	// Halved says that only half of the line's two-slot nodes run the candidate in shadow.
 	Halved bool `json:"halved,omitempty"`
-	// Back says that the line had a newer version when it joined, and so goes back to this one.
+	// Back says that the line certainly had a newer version when it joined, and so goes back to this one.
 	Back bool `json:"back,omitempty"`
 }
 
@@ -163,11 +163,11 @@ type layout struct {
 	// names has the version and its twins.
 	names []plan.Version
 	// ages remembers the results of filesAge, which most lines share.
-	ages map[plan.Version]plan.Epoch
+	ages map[plan.Version]age
 }
 
 func (s *State) layout(r *Rollout) layout {
-	l := layout{State: s, ages: map[plan.Version]plan.Epoch{}, rollout: r, except: s.excepted(r.Spec), excused: fleet.NewScopes(r.Excused...)}
+	l := layout{State: s, ages: map[plan.Version]age{}, rollout: r, except: s.excepted(r.Spec), excused: fleet.NewScopes(r.Excused...)}
 	l.skipped, l.names = fleet.NewScopes(r.Skipped...), s.names(r.Version)
 	for _, w := range r.Spec.Waves {
 		l.on, l.require = append(l.on, s.Fleet.Select(w.On...)), append(l.require, s.Fleet.Select(w.Require...))
@@ -227,7 +227,7 @@ func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 			t.Lines[line.ID] = place
 		} else if place, ok := l.place(line); ok && free(line.ID) {
 			place.Split = place.First <= len(l.on) && l.splits(line)
-			place.Back = l.goesBack(line.ID)
+			place.Back = l.goesBack(line)
 			t.Lines[line.ID] = place
 		}
 		if place := t.Lines[line.ID]; place.Split || place.Halved {
@@ -315,7 +315,7 @@ func (l layout) mayJoin(line fleet.LineID) bool {
 	other, _ := l.Occupant(line)
 	good := l.Fallbacks(line)
 	had := slices.ContainsFunc(good, func(r plan.Release) bool { return slices.Contains(l.names, r.Version) })
-	return other == nil && len(good) > 0 && good[0].Since < l.rollout.Since && !had && !l.goesBack(line) &&
+	return other == nil && len(good) > 0 && good[0].Since < l.rollout.Since && !had && !l.mayGoBack(line) &&
 		!l.withdrawnIn(line.Plant(), l.rollout.Version)
 }
 
