@@ -21,3 +21,8 @@ version.
 and its line stood once the other node died. Files that do not decode now count once they have gone on for 5 s with no verdict
 (`TestAnUntriedVersionThatDecodesNothingIsGivenUp`). The tester's script passes. A camera that starts with 5 s of broken files sends an untried node
 back for a minute.
+
+**Third look.** A model that tested that change found that it had brought the bug back for standbys. With four or five one-slot nodes, a station that
+asks them in a fixed order and one frame in 20 cut short, up to three nodes went back from a sound version after some 8 s. No whole frame lost its
+verdict. A standby gets only the frames that its mates could not read, and `Undecoded` takes ten of those over 5 s for a version that decodes nothing,
+although a mate judges with it. This is open: `TestAStandbyThatGetsOnlyBrokenFramesKeepsAVersionThatItsMateJudgesWith` is expected to fail.

@@ -19,3 +19,8 @@ crashes on parts can still stop the line for a load.
 would lose that part, so the node now sends the untried mate a copy of one that it has judged, and the exemption is gone. The copy leaves no record.
 `TestALineWhoseStationAsksOneNodeFirstTriesAVersionOnTheOther` holds that, and the tester's script passes with no part lost. What is said above of
 that station no longer holds.
+
+**Third look.** A model that tested that change found that it had caused a new bug. On a line of two one-slot nodes, a version failed to load on the
+standby alone. The busy node stayed on the old one for the 40 s that it was watched, and said that it waited for a mate. The standby has never had a
+part, so it is untried on the old version too, and `awaitsFirstPart` now waits with no limit. Copies go only to mates that serve the new version, so
+it gets none. This is open: `TestAStandbyThatCannotLoadAVersionDoesNotKeepItsMateFromIt` is expected to fail.
