@@ -95,6 +95,13 @@ func (p *Pool) detect(h *hearing, now time.Duration) []finding {
 	}
 	totals := RecallByClass(plants...)
 	totals.AllowedLoss = AllowedLoss(h.Criteria)
+	for plant := range p.fleet.Moved {
+		if _, stays := totals.plants[plant]; !stays {
+			// The fall of the totals is no news. Start again from the other plants' totals, as a new pool would.
+			p.fleet = fleetDetectors{}
+			break
+		}
+	}
 	return p.fleet.look(totals, now)
 }
 
