@@ -60,8 +60,8 @@ func (s *server) authenticate(state *rollout.State, r *http.Request) (plan.Token
 		case person.Name == "" || revokesItself(person.Name):
 		case state.SessionEnded(person.Name, person.Epoch):
 			return plan.Token{}, signon.ErrEnded
-		case s.sessionEnded(state, person):
-			// A replica of release 2 knows of no such end, and its order would not name the session.
+		case s.sessionsEnded(state, person) || s.SignOuts().Has(signOnOf(person)):
+			// A replica that is behind, or of release 2, may have issued an order that only a recorded refusal lifts.
 			err = signon.ErrEndedHere
 		}
 		return token, err
@@ -76,12 +76,12 @@ func (s *server) authenticate(state *rollout.State, r *http.Request) (plan.Token
 	return plan.Token{}, errBadToken()
 }
 
-// sessionEnded reports whether somebody has ended the session, by either of its names or by signing out.
-func (s *server) sessionEnded(state *rollout.State, p signon.Person) bool {
+// sessionsEnded reports whether an admin has ended the person's sessions, by either name.
+func (s *server) sessionsEnded(state *rollout.State, p signon.Person) bool {
 	ended := func(name string) bool {
 		return state.SessionEnded(name, p.Epoch) || s.endings.known.Load().EndsSession(name, p.Epoch)
 	}
-	return ended(p.Name) || ended(p.Claimed) || !p.Expires.IsZero() && s.SignOuts().Has(signOnOf(p))
+	return ended(p.Name) || ended(p.Claimed)
 }
 
 // roleOf returns the role of an admitted request.

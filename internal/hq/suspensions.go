@@ -139,7 +139,7 @@ func (s *server) anticipate(r *http.Request, body []byte, handler http.HandlerFu
 // issue takes the zero Person for a token.
 func (s *server) issue(req rollout.Request, person signon.Person) *plan.Order {
 	sign := func(d plan.Decision) (plan.Order, error) {
-		d.Claimed, d.SessionEnds = person.Claimed, person.Expires
+		d.Claimed = person.Claimed
 		return s.identity.SignOrder(d)
 	}
 	s.suspensions.mu.Lock()
@@ -248,7 +248,8 @@ func (s *server) settle(ctx context.Context, o plan.Order) {
 	if first := now.answerTo(o.Request); first != nil {
 		refusal = cmp.Or(first.Refusal, "its request id was used for another request")
 	}
-	if s.sessionEnded(now.State, signon.Person{Name: o.By, Claimed: o.Claimed, Epoch: o.Epoch, Expires: o.SessionEnds}) {
+	// A sign-out lifts no order: a person may well roll back and then log out.
+	if s.sessionsEnded(now.State, signon.Person{Name: o.By, Claimed: o.Claimed, Epoch: o.Epoch}) {
 		refusal = "the session has been ended"
 	}
 	req, due := now.Settle(o.Decision, refusal)

@@ -25,9 +25,8 @@ type Decision struct {
 	Reason string    `json:"reason,omitempty"`
 	// Request is the id of the request that a Suspension anticipates.
 	Request string `json:"request,omitempty"`
-	// SessionEnds and Claimed identify the sign-on, if any, with which that request was made.
-	SessionEnds time.Time `json:"session_ends,omitzero"`
-	Claimed     string    `json:"claimed,omitempty"`
+	// Claimed is the unverified address, if any, of the sign-on with which that request was made.
+	Claimed string `json:"claimed,omitempty"`
 	// Files is the digest of a Suspension's version, so that it stops a twin in a plant whose plan lacks the version itself.
 	Files Digest `json:"files,omitzero"`
 	// Node is the node that a StartNode starts.

@@ -1,0 +1,19 @@
+# Fixes that bred bugs
+
+The first pass over the 243 known bugs had a fix for nearly all within an hour. Each group of fixes then went to a model that had written
+none of it, for half an hour on real processes. Those seven testers found 47 bugs, of which the fixes had caused about two thirds. The mending of
+those went to two more testers, who found 12, again mostly caused or reopened by it. The project's own tests had passed at each stage.
+The single bugs are in the `bug-*.md` files, under "Second look" and "Third look". These are the kinds that came back.
+
+| Kind | Examples | What would have shown it |
+|---|---|---|
+| A stricter reader refuses what was right | JPEGs with spare bytes, twelve kinds of label file, a PyTorch model in eval mode, a runner of protocol 1 | Running release 2 and the new build over the same varied inputs, and comparing |
+| Two situations look alike, and each fix picks the other | A hole of zeros or padding; a logout before or after an order; a mate that was killed by a load or lost power in it | Asking first whether any fact tells them apart. If none does, choose the lesser harm once, and write the other down |
+| A total that can fall is read as evidence | A skip, a second look or a recount withdrew a better model, three times over | Testing every change that can make a plant's sums fall |
+| An order of versions is guessed | By first trial, by last use, by first promotion: each had a counterexample | Sparing a line its checks only if all orders agree |
+| One release's fix waits for the other's field | A waiver or a tripwire that old agents never answer; a page that sends a field which the old leader refuses | Playing each fix with the old release on the other side |
+| A rule that is lifted had a second job | A booting replica's silence also kept revoked tokens out; a replica's exit also dropped unsaved entries | Listing what else was true only because of the rule |
+
+Tests that were changed with a fix needed their second reader. One change hid that labels stored by release 2 no longer found their parts.
+
+The source grew, from 91,600 lines of Go outside tests to about 99,000, although the aim was to prefer fixes that delete code.
