@@ -16,4 +16,18 @@
 
 **Second look.** A model that tested this fix on real processes had right files refused: `NULL`, a dash or `ohne` under `defect`, the camera's class `no_defect` on a missed defect, and a reworked part without a tick under `Ausschuss`. A list of words for nothing can never be whole, so a word also counts as one if most good parts have it and defective parts have others. "No defect" overrules only in a column of results or of notes, a camera's column never does, and nor does a missing tick for scrap. `TestFilesThatRelease2ReadRightlyStillImport` failed before. An unknown word under `defect` is still refused in a file without defective parts, where it could as well name an escape.
 
-**Third look.** A model that tested the second fix on real processes had six of six files import with the camera's verdict as the label, so that the inspector's finding, sent next, was contradicted. All were refused before that fix, and release 2 imports them too. There are three causes, in `overrule.go`. `saysNothing` takes "no" and any word for an empty cell, and so `no thread`, `no_washer` and `kein Gewinde`. A defect that over half of the passed parts have, as in a list of escapes, is taken for the file's word for none. And `no defect found` overrules only in a column of results or notes, which `analysis` is not. **This is open.** `TestFilesInWhichAnInspectorOverrulesTheCameraAreRefused` is expected to fail.
+**Third look.** A model that tested the second fix on real processes had six of six files import with the camera's verdict as the label, so that the inspector's finding, sent next, was contradicted. All were refused before that fix, and release 2 imports them too. There are three causes, in `overrule.go`. `saysNothing` takes "no" and any word for an empty cell, and so `no thread`, `no_washer` and `kein Gewinde`. A defect that over half of the passed parts have, as in a list of escapes, is taken for the file's word for none. And `no defect found` overrules only in a column of results or notes, which `analysis` is not.
+
+**The plainer rule.** Twelve rows of `OK,crack` and twelve of `OK,rien` are the same file but for one word, and so are `OK,no thread` and `OK,no issues`. No count and no grammar tells them apart, only the word's meaning. So the counting is deleted, each row is judged alone, and the guard lists what is allowed: under a name such as `defect`, a good part may have a word for none, followed only by general words such as "issues" or "gefunden". All else is refused, and the message now quotes both cells. A refusal costs one flag, while a wrong first label stands. `analysis` and `teardown` count as notes. `TestFilesInWhichAnInspectorOverrulesTheCameraAreRefused` was expected to fail, and now passes.
+
+Three readers ran over the same generated files, whose truth is model-labelled. The model that wrote them also wrote the lists of words, so the figures flatter the new reader: it put in five expressions for a good part that the lists lack.
+
+| Files that import | Release 2 | Before | After |
+|---|---|---|---|
+| Of 3,068 right ones: 8 headers, 60 ways to say "no defect", 3 mixes of results | 2,912 | 2,466 | 2,762 |
+| Of 708 in which an inspector overrules the camera | 708 | 617 | 252 |
+| Of 283 forms in which people and spreadsheets save five samples | 225 | 225 | 225, all with the same labels |
+
+**Cost.** 70 right files that imported before now need `--result-column`. All have one of those five expressions on their good parts, such as `tadellos` or `no crack`. The wrong files that still import have free text under `finding`, `note` or `defect type`. **That is open**, and `TestFilesInWhichFreeTextOverrulesTheCameraAreRefused` is expected to fail: with `oily` for `crack` the same file is right, so refusing it would stop every lab that writes remarks on good parts.
+
+**Tried and undone.** Taking "no defect found" for a false call in any column refused the right files in which an X-ray or another test says that of a part that failed elsewhere.

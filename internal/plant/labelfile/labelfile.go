@@ -131,16 +131,18 @@ func readText(r io.Reader) (string, error) {
 
 // check returns the line of the file that an error is about.
 func (f *File) check() (at int, _ error) {
-	rounded, others := rounding{endings: map[string]int{}}, f.newOverruling()
+	rounded, others := rounding{endings: map[string]int{}}, f.otherColumns()
 	var clash error
 	clashAt, rows := 0, 0
 	lines, classes, seen := map[string]bool{}, map[string]bool{}, results{}
 	for row, err := range f.all() {
+		if err == nil {
+			err = f.checkOverruled(row, others)
+		}
 		if err != nil {
 			return row.At, err
 		}
 		rows++
-		others.add(row)
 		f.kinds[kindOf(row.Part, row.Line)] = true
 		k := keyOf(row.Label)
 		earlier, repeated := f.first[k]
@@ -161,9 +163,6 @@ func (f *File) check() (at int, _ error) {
 		if len(lines) > maxLines {
 			return row.At, fmt.Errorf("the file names more than %d production lines: name their column with --%s", maxLines, Line.Flag())
 		}
-	}
-	if at, err := others.err(); err != nil {
-		return at, err
 	}
 	// Rounding makes parts clash, so it is the cause to name.
 	if err := rounded.err(); err != nil {

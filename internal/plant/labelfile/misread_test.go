@@ -94,6 +94,9 @@ func TestFilesThatRelease2ReadRightlyStillImport(t *testing.T) {
 	}
 	for _, text := range []string{
 		defects("NULL"), defects("\u2013"), defects("no defects"), defects("ohne"), defects("rien"), defects("brak"),
+		defects("No issues found"), defects("NoError"), defects("keine Mängel"), defects("sin defecto"), defects("(blank)"), defects("conforming"),
+		beside("defect", "rien", "", ""), beside("OK", "conforming", "", "x"), beside("NOK", "", "no thread", ""),
+		beside("X-ray", "", "no defect found", ""),
 		beside("defect", "NULL", "", ""), beside("defect", "\u2014", "", "No defects"), beside("defect", "000", "017", ""),
 		beside("predicted_class", "crack", "no_defect", ""), beside("cnn", "crack", "no_defect", ""), beside("Röntgen", "", "ohne Befund", ""),
 		beside("Ausschuss", "", "", "") + "x,A-2,NOK\n",
@@ -177,7 +180,7 @@ func TestRightFilesThatLookJustLikeMisreadOnesImport(t *testing.T) {
 		coarse,
 		"Lot7,PASS\npart,result\nA1,OK\n",
 		"order,part,result\n4711,A1,OK\n#4712,A2,OK\n",
-		"part,result,defect\nA1,OK,rien\nA2,OK,rien\n",
+		"part,result,defect\nA1,OK,tadellos\nA2,NOK,Riss\n",
 	} {
 		if _, err := readAll(strings.NewReader(text), "l01"); err != nil {
 			refused = append(refused, err)
@@ -196,11 +199,9 @@ func TestFilesInWhichAnInspectorOverrulesTheCameraAreRefused(t *testing.T) {
 	}
 	rows := func(n int, row string) []string { return slices.Repeat([]string{row}, n) }
 	good, dents := rows(20, "OK,"), rows(3, "NOK,dent")
-	if _, err := readAll(file("result,defect", good, rows(3, "OK,scratch"), dents), "l01"); err == nil || !strings.Contains(err.Error(), "disagree") {
-		t.Fatalf("a scratch on good parts gives %v", err)
-	}
-	var imported []string
 	for name, r := range map[string]io.Reader{
+		"scratch":                  file("result,defect", good, rows(3, "OK,scratch"), dents),
+		"no fault found":           file("result,teardown", dents, rows(20, "NOK,No fault found")),
 		"no thread":                file("result,defect", good, rows(3, "OK,no thread"), dents),
 		"no_washer":                file("result,defect", good, rows(3, "OK,no_washer"), dents),
 		"kein Gewinde":             file("Ergebnis,Defekt", rows(20, "i.O.,"), rows(3, "i.O.,kein Gewinde"), rows(3, "n.i.O.,Delle")),
@@ -208,10 +209,23 @@ func TestFilesInWhichAnInspectorOverrulesTheCameraAreRefused(t *testing.T) {
 		"most escapes of one kind": file("result,defect", rows(12, "OK,crack"), rows(8, "OK,"), dents),
 		"no defect found":          file("result,analysis", dents, rows(20, "NOK,no defect found")),
 	} {
-		if _, err := readAll(r, "l01"); err == nil {
-			imported = append(imported, name)
+		if _, err := readAll(r, "l01"); err == nil || !strings.Contains(err.Error(), "disagree") {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
-	slices.Sort(imported)
+}
+
+// These would be right files with "oily" in the place of "crack", and "X-ray" in that of "lab".
+func TestFilesInWhichFreeTextOverrulesTheCameraAreRefused(t *testing.T) {
+	var imported []string
+	for _, text := range []string{
+		"part,result,finding\nA1,OK,\nA2,OK,crack\n",
+		"part,result,note\nA1,OK,\nA2,OK,crack\n",
+		"part,result,lab\nA1,NOK,crack\nA2,NOK,no defect\n",
+	} {
+		if _, err := readAll(strings.NewReader(text), "l01"); err == nil {
+			imported = append(imported, text)
+		}
+	}
 	knownissue.Expect(t, len(imported) == 0, "these files import with the camera's verdicts: %q", imported)
 }

@@ -2,8 +2,10 @@ package labelfile
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 )
 
@@ -27,7 +29,7 @@ var (
 	resultEndings = strings.Fields("result finding outcome ergebnis befund resultat")
 	// Under someDefectsNames a defective part may have nothing: its kind of defect is not known, or it is reworked.
 	someDefectsNames = strings.Fields("defect defekt ausschuss")
-	noteHints        = strings.Fields("note comment remark inspector notiz kommentar bemerkung anmerkung prüfer")
+	noteHints        = strings.Fields("note comment remark inspector analys teardown notiz kommentar bemerkung anmerkung prüfer")
 	// resultHints mark a column of yes and no that could be a result under any longer name.
 	resultHints = strings.Fields("result defect defekt fehler reject scrap confirm review overrid overturn ergebnis nok")
 	// reviewEndings mark a column in which a person may have overruled the camera, in whatever words.
@@ -39,12 +41,25 @@ var (
 	yesWords       = strings.Fields("yes y true t 1 1.0 ja j wahr oui vrai si sí")
 	noWords        = strings.Fields("no n false f 0 0.0 nein falsch non faux")
 	defectiveWords = strings.Fields("defective defect nok notok ng bad fail failed reject rejected scrap nio nichtinordnung defekt fehlerhaft ausschuss schlecht nichtbestanden")
-	noneWords      = strings.Fields("none no null nil nan na ka nv keine keiner kein ohne nichts aucun sans ninguno sin nessuno")
 	// falseCallWords say that a reject was a good part, in whatever column. noDefectWords may also be a camera's or another test's.
 	falseCallWords = strings.Fields("falsecall falsealarm falsereject falsepositive pseudofehler pseudoausschuss fehlalarm")
-	noDefectWords  = strings.Fields("nodefect nodefects nodefectfound ohnebefund keinfehler fehlerfrei")
-	goodWords      = strings.Fields("good ok pass passed accept accepted io inordnung gut bestanden")
+	noDefectWords  = strings.Fields("nodefect nodefects nodefectfound nofaultfound notroublefound ohnebefund keinfehler fehlerfrei")
+	// soundWords are for a good part under a name such as "defect". A byte that cannot be read is ü.
+	soundWords = strings.Fields("clean clear conform conforms conforming conforme defectfree ob unauffällig unauffüllig ras")
+	goodWords  = strings.Fields("good ok pass passed accept accepted io inordnung gut bestanden")
 )
+
+// nothing matches a word for none, which only general words may follow. "No issues" is nothing, and "no thread" is a defect.
+var nothing = sync.OnceValue(func() *regexp.Regexp {
+	anyOf := func(words string) string { return "(" + strings.Join(strings.Fields(words), "|") + ")" }
+	none := anyOf(`n no none not nothing null nil nan na blank empty
+		ka nv keine?[rs]? ohne nichts leer entf.llt aucune? sans pasde rien n.ant ning.n[oa]? sin nada
+		nenhum sem nessun[oa]? senza geen brak bez nincs yok нет 无 無 なし 없음`)
+	general := anyOf(`visible visual apparent defe[ck]t[eos]* faults? flaws? issues? problems? errors? failures? findings? remarks? damage
+		found detected seen observed noted applicable sichtbare[nr]? fehler befund m.ngel beanstandung(en)? auff.lligkeit(en)?
+		gefunden festgestellt erkannt d.fauts? defeitos? difett[oi] wady?`)
+	return regexp.MustCompile("^" + none + general + "*$")
+})
 
 // tracedOpinion is the column in which a trace gives the other version's verdict. Labs fill in their results beside it.
 const tracedOpinion = "secondopinion"
