@@ -25,3 +25,17 @@ line its references. It also needs the first trials or the line's own list to ag
 `TestALineThatOnlyMayBeGoingBackIsHeldByItsReferences` failed first in all three situations. The cost: a true way back is held and watched like any rollout if the
 orders disagree, or if a restore has made the trials tie. A worse version in doubtful order is cancelled, not withdrawn. A retagged line whose present version has
 no tags is still spared, which is a known issue.
+
+**Third look.** Three known issues were left, all of one kind: an old model that `--initial` brought in late, a retagged line on an untagged
+version, and versions that became good under release 2. In each, every order that HQ has agreed, and was wrong. Nothing records which of two models is
+the older. What is recorded is each line's own list of good versions, and in none of the three had the line ever had the files. So `goesBack` now
+requires the files on that list, and the orders can only take that away. The rule is narrower than the last, so it spares no line that was held before.
+`TestALineIsHeldByItsReferencesAgainstFilesThatItNeverHad` failed first in all four of its situations, and so did a new check in the seeded random test.
+
+Tried and dropped, on paper: the list alone, with no order. A line leaves a bad v5 for a v1 that has dropped off its list, which is an ordinary,
+compared rollout. The next rollout of v5 then finds v5 on the list, and would spare it the very references that had condemned it. I also dropped a record
+of every version that each line has ever had, since it grows for ever and `max_recall_drop: off` already lets a person say the same.
+
+The cost: a way back to a version that is more than three releases old, or that only other lines had, is now held by a proof on references, and is
+watched afterwards, unless its file turns `max_recall_drop` off. The guessed order still decides whether a start needs `--reason`, and whether its gate cancels
+or withdraws. A wrong guess there lets no version past a test.

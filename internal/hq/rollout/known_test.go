@@ -44,12 +44,6 @@ func TestAMergeKeepsAFirstVersionThatWasNamedWhileThePlantWasCutOff(t *testing.T
 	knownissue.Expect(t, s.serves("p1/l1") == "v2", "the line has the good versions %v", s.Fallbacks("p1/l1"))
 }
 
-func TestALineOnAnOldBaselineGoesForwardToTheFleetsVersion(t *testing.T) {
-	s := ship(t, founded(t, grid(1, 1)), "v2", "p1")
-	s = commit(t, s, publish("v0"), ApplyFleet{File: fleetFile(t, grid(1, 2)), Initial: "v0"}, startOn(t, "v2", "p1/l2"))
-	knownissue.Expect(t, !candidate(s, "p1/l2").Back, "the candidate is %+v", candidate(s, "p1/l2"))
-}
-
 func TestANewPlantsRetentionOfMinutesIsRefused(t *testing.T) {
 	file := fleetFile(t, grid(1, 1)+"- {id: p2, retention: 6m, lines: [{id: l1, nodes: 2}]}\n")
 	_, _, err := founded(t, grid(1, 1)).Decide(request(ApplyFleet{File: file, Initial: "v1"}))
@@ -69,13 +63,4 @@ func TestARollbackWithdrawsTheOtherVersionFromTheSameFolder(t *testing.T) {
 	again.SameFolderAs = "v2"
 	s := commit(t, founded(t, grid(1, 1)), again, Rollback{Version: "v2"})
 	knownissue.Expect(t, s.IsWithdrawn("again"), "only %v is withdrawn", s.withdrawals())
-}
-
-func TestARetooledLineOnAnUntaggedVersionIsHeldByItsReferences(t *testing.T) {
-	s := commit(t, New("test", plan.Digest{1}), publishFor("k1", "knuckle"), publish("any"),
-		ApplyFleet{File: linesFor(t, "knuckle"), Initial: "k1"}, ApplyFleet{File: linesFor(t, "knuckle", "shaft"), Initial: "any"},
-		ApplyFleet{File: linesFor(t, "knuckle", "knuckle")})
-	wantServes(t, s, "any", "p1/l2")
-	s = commit(t, s, startOn(t, "k1", "p1/l2"))
-	knownissue.Expect(t, !candidate(s, "p1/l2").Back, "the candidate is %+v", candidate(s, "p1/l2"))
 }

@@ -235,6 +235,9 @@ func (c *company) checkJoining(before *State, command Command, line fleet.LineID
 	}
 	good := c.s.Fallbacks(line)
 	had := slices.IndexFunc(good, func(old plan.Release) bool { return c.s.SameFiles(old.Version, r.Version) })
+	if _, place := c.s.Occupant(line); place.Back && had < 0 {
+		c.fail("%s, on %v, is spared its references for %s", line, good, r.Version)
+	}
 	if had == 0 || had > 0 && good[0].Compared() && before.Rollouts[r.Version] != nil && reason == "" {
 		c.fail("%s, on %v, is in a rollout of %s for the reason %q", line, good, r.Version, reason)
 	}

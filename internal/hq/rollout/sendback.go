@@ -19,17 +19,20 @@ func (r *Rollout) Consequence(o gate.Outcome) gate.Outcome {
 	return o
 }
 
-// goesBack reports whether the version's files certainly take the line back from a newer version, which spares it the hold of
-// its references. They must have become good first, and also have come first on the line's own list or in their trials.
+// goesBack reports whether the line returns to files that it had before its present ones, which spares it the hold of its
+// references. Only its own list can show that. The fleet's order of versions is a guess, and serves only to rule out
+// that the present version was itself a way back.
 func (l layout) goesBack(line fleet.Line) bool {
-	if !l.mayGoBack(line.ID) {
+	good := l.Fallbacks(line.ID)
+	if !slices.ContainsFunc(good, l.hasFiles) || !l.mayGoBack(line.ID) {
 		return false
 	}
-	good := l.Fallbacks(line.ID)
 	offered, present := l.filesAge(l.rollout.Version), l.filesAge(good[0].Version)
-	had := slices.ContainsFunc(good, func(r plan.Release) bool { return slices.Contains(l.names, r.Version) })
-	return l.isFor(good[0].Version, line) && offered.good <= present.good && (had && l.wentForward(good[0]) || offered.tried < present.tried)
+	return l.isFor(good[0].Version, line) && offered.good <= present.good && (l.wentForward(good[0]) || offered.tried < present.tried)
 }
+
+// hasFiles reports whether the release is of the rollout's version, or of a twin.
+func (l layout) hasFiles(r plan.Release) bool { return slices.Contains(l.names, r.Version) }
 
 // mayGoBack reports whether there is a sign that the version's files would take the line back from a newer version.
 func (l layout) mayGoBack(line fleet.LineID) bool {
@@ -127,7 +130,7 @@ func (d *draft) checkSendingBack(r *Rollout, t *Targets) error {
 		return t.Lines[line] != Place{} && !t.Lines[line].Back && l.mayGoBack(line)
 	}
 	if held := d.Fleet.Cover(doubtful); len(held) > 0 {
-		d.detail("this may send %s back from a newer version: the order is in doubt, so references still count there", prose.List(held, mostNamed))
+		d.detail("this may send %s back from a newer version: that is not certain, so references still count there", prose.List(held, mostNamed))
 	}
 	return nil
 }

@@ -209,12 +209,41 @@ func TestALineThatOnlyMayBeGoingBackIsHeldByItsReferences(t *testing.T) {
 }
 
 func TestALineThatIsCertainlyGoingBackIsSparedItsReferences(t *testing.T) {
-	for name, s := range map[string]*State{
-		"by its own list": ship(t, afterCancelledTrial(t), "v3", "p2"),
-		"by both orders":  ship(t, ship(t, founded(t, grid(2, 1)), "v2", "p1"), "v3", "p2"),
+	onV3 := ship(t, ship(t, founded(t, grid(2, 1)), "v2", "p2"), "v3", "p2")
+	for name, c := range map[string]struct {
+		s *State
+		v plan.Version
+	}{
+		"by its own list":    {ship(t, afterCancelledTrial(t), "v3", "p2"), "v2"},
+		"under another name": {commit(t, onV3, twinOfV2("again")), "again"},
+		"a second step back": {ship(t, onV3, "v2", "p2"), "v1"},
 	} {
-		if c := candidate(commit(t, s, startOn(t, "v2", "p2")), "p2/l1"); !c.Back {
-			t.Errorf("%s: the candidate is %+v", name, c)
+		if got := candidate(commit(t, c.s, startOn(t, c.v, "p2")), "p2/l1"); !got.Back {
+			t.Errorf("%s: the candidate is %+v", name, got)
+		}
+	}
+}
+
+func TestALineIsHeldByItsReferencesAgainstFilesThatItNeverHad(t *testing.T) {
+	baseline := commit(t, ship(t, founded(t, grid(1, 1)), "v2", "p1"), publish("v0"), ApplyFleet{File: fleetFile(t, grid(1, 2)), Initial: "v0"})
+	retagged := commit(t, New("test", plan.Digest{1}), publishFor("v2", "knuckle"), publish("any"),
+		ApplyFleet{File: linesFor(t, "knuckle"), Initial: "v2"}, ApplyFleet{File: linesFor(t, "knuckle", "shaft"), Initial: "any"},
+		ApplyFleet{File: linesFor(t, "knuckle", "knuckle")})
+	// The later v2 became good after v3, but release 2 noted only its cancelled first trial.
+	fromRelease2 := ship(t, ship(t, commit(t, founded(t, grid(1, 2)), startOn(t, "v2", "p1"), Cancel{"v2"}), "v3", "p1"), "v2", "p1/l1")
+	fromRelease2.FirstGood = nil
+	for name, s := range map[string]*State{
+		"an old first version":           baseline,
+		"new tags, and an untagged one":  retagged,
+		"versions from release 2":        fromRelease2,
+		"an older one from another line": ship(t, ship(t, founded(t, grid(1, 2)), "v2", "p1/l1"), "v3", "p1/l2"),
+	} {
+		s = commit(t, s, startOn(t, "v2", "p1/l2"))
+		if got := candidate(s, "p1/l2"); got.Back || !got.SentBack {
+			t.Errorf("with %s, Back is %t and SentBack is %t", name, got.Back, got.SentBack)
+		}
+		if got := pass(t, s, "v2").Good["p1/l2"][0]; !got.Compared() {
+			t.Errorf("with %s, the promoted %+v is not watched", name, got)
 		}
 	}
 }

@@ -28,7 +28,7 @@ type Place struct {
 	Split bool `json:"split,omitempty"`
 	// Halved says that only half of the line's two-slot nodes run the candidate in shadow.
 	Halved bool `json:"halved,omitempty"`
-	// Back says that the line certainly had a newer version when it joined, and so goes back to this one.
+	// Back says that the line had these files before the version that it had when it joined, and so goes back.
 	Back bool `json:"back,omitempty"`
 }
 
@@ -178,7 +178,7 @@ func (s *State) layout(r *Rollout) layout {
 // wants reports whether the rollout has anything to bring to the line.
 func (l layout) wants(line fleet.LineID) bool {
 	good := l.Fallbacks(line)
-	return !l.except.CoversLine(line) && (len(good) == 0 || !slices.Contains(l.names, good[0].Version))
+	return !l.except.CoversLine(line) && (len(good) == 0 || !l.hasFiles(good[0]))
 }
 
 // place finds the waves that name a line. One that joins the fleet after its wave has begun waits for the next wave that
@@ -314,7 +314,7 @@ func (s *State) Occupant(line fleet.LineID) (*Rollout, Place) {
 func (l layout) mayJoin(line fleet.LineID) bool {
 	other, _ := l.Occupant(line)
 	good := l.Fallbacks(line)
-	had := slices.ContainsFunc(good, func(r plan.Release) bool { return slices.Contains(l.names, r.Version) })
+	had := slices.ContainsFunc(good, l.hasFiles)
 	return other == nil && len(good) > 0 && good[0].Since < l.rollout.Since && !had && !l.mayGoBack(line) &&
 		!l.withdrawnIn(line.Plant(), l.rollout.Version)
 }
