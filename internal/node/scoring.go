@@ -239,7 +239,7 @@ func (n *node) scoreReference(s *slot, r fetched) reference.Answer {
 		if !errors.Is(err, runtime.ErrMidPart) {
 			return reference.Unscored
 		}
-		// The agents see to it that no model of the line gets this image again, and give up after a few such.
+		// The agents see to it that no model of the line gets this image next, and give up after a few such.
 		s.excused = true
 		slog.Warn("a model died on a reference image", "version", s.version)
 		return reference.Crashes

@@ -13,7 +13,7 @@ const (
 	Unscored Answer = iota
 	// Lost means that a node fell silent with this reference, among others, in hand.
 	Lost
-	// Crashes means that it crashed or hung the model. No model of the line is given it again.
+	// Crashes means that it crashed or hung the model. No model of the line is given it again for now.
 	Crashes
 	// Fails means that the model could not read it or gave no score, and still works.
 	Fails

@@ -55,14 +55,14 @@ func (b *Board) Hear(now time.Duration, epoch plan.Epoch, node fleet.NodeID, o r
 	for id, l := range b.leases {
 		switch {
 		case now >= l.ends || l.node == node && l.boot != o.Boot:
-			b.lose(id, l)
+			b.lose(epoch, id, l)
 		case l.node == node && len(l.keys) > 0:
 			delete(b.leases, id)
 		}
 	}
 	for key, answer := range o.Answers {
-		if answer == reference.Fails {
-			b.noteFailure(scored, key, Failure{Try: b.sheets[scored].entries[key].failure.Try + 1, Epoch: epoch, Boot: o.Boot})
+		if answer == reference.Fails || answer == reference.Crashes {
+			b.noteFailure(scored, key, Failure{Try: b.sheets[scored].failure(key).Try + 1, Epoch: epoch, Boot: o.Boot})
 		}
 		if answer == reference.Crashes {
 			// No mate takes the version up meanwhile, since the next image may be as bad.
@@ -73,10 +73,11 @@ func (b *Board) Hear(now time.Duration, epoch plan.Epoch, node fleet.NodeID, o r
 
 // lose ends the task of a node that has died or restarted, perhaps of one of its images. They are tried again singly, and
 // one that is lost a second time is taken for the cause.
-func (b *Board) lose(id SheetID, l lease) {
+func (b *Board) lose(epoch plan.Epoch, id SheetID, l lease) {
 	delete(b.leases, id)
-	if len(l.keys) == 1 && b.sheets[id].answer(l.keys[0]) == reference.Lost {
+	if s := b.sheets[id]; len(l.keys) == 1 && s.answer(l.keys[0]) != reference.Unscored {
 		b.note(id, l.keys[0], reference.Crashes)
+		b.noteFailure(id, l.keys[0], Failure{Try: max(2, s.failure(l.keys[0]).Try+1), Epoch: epoch, Boot: l.boot})
 	}
 	for _, key := range l.keys {
 		b.note(id, key, reference.Lost)
@@ -139,8 +140,15 @@ func (b *Board) next(t *Trial, side plan.Item, vettedOnly bool) (next []referenc
 	for _, r := range t.Set.References {
 		mine, theirs := own.answer(r.Key), other.answer(r.Key)
 		survived := max(mine, theirs) > reference.Crashes
-		if mine == reference.Fails && t.triesAgain(side, own.entries[r.Key].failure) {
+		if mine == reference.Fails && t.triesAgain(side, own.failure(r.Key)) {
 			mine = reference.Unscored
+		}
+		if mine == reference.Crashes && t.risksAgain(own.failure(r.Key)) {
+			mine = reference.Lost
+		}
+		if theirs == reference.Crashes && side == t.Candidate && t.risksAgain(other.failure(r.Key)) {
+			// The serving incumbent gets it only after the candidate has survived it.
+			theirs = reference.Lost
 		}
 		switch {
 		case !t.needs(side, r, mine, theirs) || vettedOnly && !survived:
@@ -162,6 +170,14 @@ func (t *Trial) triesAgain(side plan.Item, f Failure) bool {
 	return len(boots) > 0 && (f.Epoch < t.Offered.Since || !slices.Contains(boots, f.Boot))
 }
 
+// risksAgain reports whether an image that a model died on is due for another try. A fault of the node kills a model on whatever
+// image it has, so a crash too stands only for one rollout. A restart ends only the first, since the image may be what restarts
+// the node. A line's only node has no mate to carry the line through another crash.
+func (t *Trial) risksAgain(f Failure) bool {
+	restarted := len(t.Boots) > 0 && !slices.Contains(t.Boots, f.Boot)
+	return !t.OnlyNode && (f.Epoch < t.Offered.Since || restarted && f.Try < 2)
+}
+
 // needs reports whether the version has yet to score the reference, given its own answer and the other version's.
 func (t *Trial) needs(side plan.Item, r reference.Reference, mine, theirs reference.Answer) bool {
 	countsNowhere := side == t.Candidate && theirs == reference.Fails || !t.counts(r)
@@ -178,18 +194,19 @@ func (b *Board) unscored(t *Trial) (versions []plan.Version) {
 	return versions
 }
 
-// crashing returns the references of the set that have crashed the version.
+// crashing returns the references of the set that have crashed the version, and are not due for another try.
 func (b *Board) crashing(t *Trial, side plan.Item) (found []reference.Reference) {
 	s := b.sheets[t.sheet(side)]
 	for _, r := range t.Set.References {
-		if s.answer(r.Key) == reference.Crashes {
+		if s.answer(r.Key) == reference.Crashes && !t.risksAgain(s.failure(r.Key)) {
 			found = append(found, r)
 		}
 	}
 	return found
 }
 
-// gaveUp reports whether so many references have crashed a version that the line tries no more, until some are removed.
+// gaveUp reports whether so many references have crashed a version that the line tries no more, until some are removed
+// or due for another try.
 func (b *Board) gaveUp(t *Trial) bool {
 	return slices.ContainsFunc(t.sides(), func(side plan.Item) bool { return len(b.crashing(t, side)) >= maxCrashes })
 }

@@ -389,3 +389,88 @@ func TestOneNodeOfALineAtATimeScoresWithItsServingVersion(t *testing.T) {
 		t.Errorf("once its mate has ended, it gets %q", task.Version)
 	}
 }
+
+// crashThrice has a fault of the node kill the version on whatever it is given, until the line gives up.
+func (l *line) crashThrice(o reference.Offer) {
+	l.t.Helper()
+	before := l.answer
+	l.answer = func(plan.Version, int) reference.Answer { return reference.Crashes }
+	l.work("n1", o)
+	l.answer = before
+	if s := l.want(health.ReferencesScoring, "v2"); s.Report.Waits != health.ReferencesCrash || len(s.Crashing) != maxCrashes {
+		l.t.Fatalf("the line goes on: %+v", s)
+	}
+}
+
+// restart gives the line's nodes a new boot, in which they have both versions, and returns the offer of one.
+func (l *line) restart(boot uint64) reference.Offer {
+	l.trial.Boots, l.trial.Loaded = []uint64{boot}, map[plan.Version][]uint64{"v1": {boot}, "v2": {boot}}
+	o := inShadow
+	o.Boot = boot
+	return o
+}
+
+func TestCrashesInAPassingFaultDoNotEndALinesScoringForGood(t *testing.T) {
+	for name, faulty := range map[string]reference.Offer{"incumbent": unswapped, "candidate": {Others: []plan.Version{"v2"}}} {
+		for _, then := range []string{"restart", "new rollout"} {
+			t.Run(name+", "+then, func(t *testing.T) {
+				l := newLine(t)
+				l.trial.Boots = []uint64{0}
+				l.crashThrice(faulty)
+				o := l.restart(0)
+				if then == "restart" {
+					o = l.restart(1)
+				} else {
+					l.trial.Offered.Since = 9
+				}
+				l.work("n1", o)
+				if s := l.want(health.ReferencesPassed, ""); s.Report.Counts.Scored() != 1500 || s.Report.Counts.Failed != 0 || len(s.Crashing) > 0 {
+					t.Errorf("%+v", s)
+				}
+			})
+		}
+	}
+}
+
+func TestAnImageThatCrashesAModelAgainStandsForTheRollout(t *testing.T) {
+	l := newLine(t)
+	l.trial.Boots = []uint64{0}
+	l.crashThrice(unswapped)
+	l.trial.Boots, l.trial.Loaded = []uint64{1}, map[plan.Version][]uint64{"v1": {1}}
+	l.crashThrice(reference.Offer{Serving: "v1", Boot: 1})
+	l.work("n1", l.restart(2))
+	if l.asked["v1"] != 2*maxCrashes || l.asked["v2"] != 0 {
+		t.Errorf("after two restarts, the models were given %v", l.asked)
+	}
+
+	other := newLine(t)
+	other.trial = l.trial
+	sheets, _ := l.Since(0)
+	for _, sheet := range sheets {
+		other.Merge(sheet)
+	}
+	if s := other.weigh(); s.Report.Waits != health.ReferencesCrash {
+		t.Errorf("the other agent goes on: %+v", s)
+	}
+}
+
+func TestALineOfOneNodeTriesNoImageAgainThatCrashedAModel(t *testing.T) {
+	l := newLine(t)
+	l.trial.OnlyNode, l.trial.Boots = true, []uint64{0}
+	l.crashThrice(unswapped)
+	l.trial.Offered.Since = 9
+	if task := l.offer("n1", l.restart(1)); task.Version != "" {
+		t.Errorf("it was given %+v", task)
+	}
+}
+
+func TestAnImageThatFailedAndThenCrashesAModelIsNotGivenToItForEver(t *testing.T) {
+	l := newLine(t)
+	l.trial.Set.References = defects(0, 1)
+	l.answer = func(plan.Version, int) reference.Answer { return reference.Fails }
+	l.work("n1", unswapped)
+	l.answer, l.trial.Offered.Since = func(plan.Version, int) reference.Answer { return reference.Crashes }, 9
+	if task := l.offer("n1", l.do(l.offer("n1", unswapped), unswapped)); task.Version != "" || l.asked["v1"] != 2 {
+		t.Errorf("after %v, it was given %+v", l.asked, task)
+	}
+}

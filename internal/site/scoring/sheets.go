@@ -21,11 +21,11 @@ type SheetID struct {
 type Sheet struct {
 	SheetID
 	Answers map[reference.Key]reference.Answer `json:"answers"`
-	// Failures says where each answer of Fails was last given.
+	// Failures says where each answer of Fails or Crashes was last given.
 	Failures map[reference.Key]Failure `json:"failures,omitempty"`
 }
 
-// Failure is a try in which a model could not score an image.
+// Failure is a try in which a model could not score an image, or died on it.
 type Failure struct {
 	// Try counts them. Of two, the later stands.
 	Try int `json:"try"`
@@ -54,6 +54,14 @@ func (s *sheet) answer(key reference.Key) reference.Answer {
 	return s.entries[key].answer
 }
 
+// failure may be called on a nil sheet.
+func (s *sheet) failure(key reference.Key) Failure {
+	if s == nil {
+		return Failure{}
+	}
+	return s.entries[key].failure
+}
+
 // Merge takes answers from a node, another agent or the disk.
 func (b *Board) Merge(from Sheet) {
 	for key, answer := range from.Answers {
@@ -66,12 +74,13 @@ func (b *Board) Merge(from Sheet) {
 
 func (b *Board) noteFailure(id SheetID, key reference.Key, f Failure) {
 	s := b.sheets[id]
-	if s.answer(key) != reference.Fails {
+	answer := s.answer(key)
+	if answer != reference.Fails && answer != reference.Crashes {
 		return
 	}
-	if old := s.entries[key].failure; cmp.Or(cmp.Compare(f.Try, old.Try), cmp.Compare(f.Epoch, old.Epoch), cmp.Compare(f.Boot, old.Boot)) > 0 {
+	if old := s.failure(key); cmp.Or(cmp.Compare(f.Try, old.Try), cmp.Compare(f.Epoch, old.Epoch), cmp.Compare(f.Boot, old.Boot)) > 0 {
 		b.changes++
-		s.entries[key], s.changed = entry{reference.Fails, f, b.changes}, b.changes
+		s.entries[key], s.changed = entry{answer, f, b.changes}, b.changes
 	}
 }
 
