@@ -76,8 +76,14 @@ func (c *plantClient) status(ctx context.Context) (api.SiteStatus, error) {
 		return api.SiteStatus{}, errors.Join(failures...)
 	}
 	best := slices.MaxFunc(views, func(a, b answer) int {
-		return cmp.Or(cmp.Compare(a.status.Epoch, b.status.Epoch), cmp.Compare(nodesHeard(a.status), nodesHeard(b.status)),
-			cmp.Compare(slices.Index(c.agents, b.agent), slices.Index(c.agents, a.agent)))
+		heardByA, heardByB := nodesHeard(a.status), nodesHeard(b.status)
+		return cmp.Or(
+			// An agent that hears no node can pass no order on, however new its plan is.
+			cmp.Compare(min(1, heardByA), min(1, heardByB)),
+			cmp.Compare(a.status.Epoch, b.status.Epoch),
+			cmp.Compare(heardByA, heardByB),
+			cmp.Compare(slices.Index(c.agents, b.agent), slices.Index(c.agents, a.agent)),
+		)
 	})
 	c.putFirst(best.agent)
 	return best.status, nil

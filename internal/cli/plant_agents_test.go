@@ -30,7 +30,7 @@ func TestOnlyTheAgentThatKnowsMostGetsAnOrder(t *testing.T) {
 		taken.Store(true)
 		answering(api.Audit{By: "dana"})(w, r)
 	}
-	for _, cutOff := range []api.SiteStatus{{Epoch: 6, Isolated: true}, {Epoch: 7, Isolated: true}} {
+	for _, cutOff := range []api.SiteStatus{{Epoch: 6, Isolated: true}, {Epoch: 7, Isolated: true}, {Epoch: 8, Isolated: true}, {Epoch: 8}} {
 		taken.Store(false)
 		pretend(t, agent, agentWith(cutOff, takes), agentWith(sound, refusing(http.StatusConflict, "nothing was rolled back")))
 		kestrel(t, "plant", "status").want(t, exitDone, sound.Agent)
