@@ -13,3 +13,10 @@
 **Cost.** HQ shows no counts for a set of under ten. The counts of a proven loss go at once, whatever the step.
 
 **What was tried or weighed, and dropped.** Sending the exact figures at every tenth image: the two agents, or one across a restart, step at different images, and their difference is again a label. Rounding the defects alone: its step tells that the label of that moment was a defect. Rounding up: the first label would show.
+
+## Second look
+
+A model that read the fix noted that two figures still left exactly: how many images were left, at its first step, and how many were unreadable, at every step.
+Neither tells a label, but each moved with one image. Both now leave as whole tens. What is left is never under ten until it is none. The unreadable ones
+are rounded down, or up if they are enough for a doubt: HQ words the doubt from that figure, and would otherwise blame the candidate.
+`TestImagesThatAreLeftOrUnreadableLeaveThePlantInBatches` failed before the change. HQ's figures no longer add up to the set's size; the plant's own still do.

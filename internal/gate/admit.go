@@ -53,7 +53,7 @@ func doubtOnReferences(c *health.ReferenceCounts) string {
 	gained := c.Imported.Defective.OnlyCandidate + c.Earlier.Defective.OnlyCandidate
 	switch {
 	case TooManyUnreadable(c):
-		return fmt.Sprintf("%d reference images are lost, or the old version cannot score them", c.Unreadable)
+		return "over a tenth of the line's reference images are lost, or the old version cannot score them"
 	case c.Scored() == 0:
 		return "the new version misses most of the line's few reference defects"
 	case c.Failed > lost:

@@ -263,7 +263,7 @@ func (h *hearing) hearCharges(u *unit) {
 func (h *hearing) alerts(u *unit) (alerts []string) {
 	say := func(format string, args ...any) { alerts = append(alerts, fmt.Sprintf(format, args...)) }
 	if c := h.References[u.line.ID].Counts; 10*c.Unreadable > c.Scored()+c.Left {
-		say("the old version cannot score %d reference images of %s, so they are left out: import the bytes that a station sends", c.Unreadable, u.scope)
+		say("the old version cannot score about %d reference images of %s, so they are left out: import the bytes that a station sends", c.Unreadable, u.scope)
 	}
 	if u.level == plantLevel && u.recent.onlyFinds() {
 		say("no reject of %s is labelled good, and many have no label, so its counts prove little: label the parts found good too", u.scope)

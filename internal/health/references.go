@@ -46,7 +46,7 @@ type ReferenceCounts struct {
 	Imported  ReferenceGroup `json:"imported,omitzero"`
 	Earlier   ReferenceGroup `json:"earlier,omitzero"`
 	Incumbent ReferenceGroup `json:"incumbent,omitzero"`
-	// Left counts the images that have yet to be scored.
+	// Left counts the images that have yet to be scored. It and Unreadable leave the plant rounded to whole batches.
 	Left int64 `json:"left,omitempty"`
 	// Unreadable counts those that the incumbent cannot score, and imported ones whose images are lost. They count nowhere else.
 	Unreadable int64 `json:"unreadable,omitempty"`

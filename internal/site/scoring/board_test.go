@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
@@ -336,6 +337,31 @@ func TestNoSingleImageMovesWhatLeavesThePlant(t *testing.T) {
 	set.References[0].Defective = true
 	if got := l.Outgoing(l.weigh().Report); got != whole {
 		t.Errorf("one corrected label made %+v of %+v", got, whole)
+	}
+}
+
+func TestImagesThatAreLeftOrUnreadableLeaveThePlantInBatches(t *testing.T) {
+	for _, size := range []int{5, 45, 333} {
+		l := newLine(t)
+		l.trial.Set.References = defects(0, size)
+		for _, r := range l.trial.Set.References {
+			answer := reference.Rejects
+			if r.Size%4 == 1 {
+				answer = reference.Fails
+			}
+			for _, side := range l.trial.sides() {
+				l.Merge(Sheet{SheetID: l.trial.sheet(side), Answers: map[reference.Key]reference.Answer{r.Key: answer}})
+			}
+			exact := l.weigh().Report
+			sent := l.Outgoing(exact).Counts
+			if sent.Left%health.Batch != 0 || sent.Unreadable%health.Batch != 0 || (sent.Left > 0) != (exact.Counts.Left > 0) {
+				t.Fatalf("%+v left the plant as %+v", exact.Counts, sent)
+			}
+			if exact.Outcome == health.ReferencesDoubt && !gate.TooManyUnreadable(&sent) {
+				t.Errorf("HQ cannot tell the cause of the doubt from %+v", sent)
+			}
+		}
+		l.want(health.ReferencesDoubt, "v2")
 	}
 }
 

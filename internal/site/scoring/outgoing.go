@@ -1,6 +1,9 @@
 package scoring
 
-import "kestrel/internal/health"
+import (
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+)
 
 // outgoing is what has last left the plant of a line's references. It moves by whole batches, since a figure that moved with
 // one image would give that part's label away.
@@ -26,11 +29,13 @@ func (o *outgoing) follow(exact health.References) health.References {
 	case exact.Outcome == health.ReferencesLoss || !near(scored, before, health.Batch) && !nearlyDone:
 		o.Counts = counts
 	}
-	o.Counts.Unreadable = counts.Unreadable
-	if left := counts.Left + scored - o.Counts.Scored(); counts.Left == 0 {
-		o.Counts.Left = 0
-	} else if o.Counts.Left == 0 || !near(left, o.Counts.Left, health.Batch) {
-		o.Counts.Left = max(left, counts.Left)
+	o.Counts.Left, o.Counts.Unreadable = 0, wholeBatches(counts.Unreadable)
+	if counts.Left > 0 {
+		o.Counts.Left = max(health.Batch, wholeBatches(counts.Left+scored-o.Counts.Scored()))
+	}
+	if gate.TooManyUnreadable(&counts) {
+		// Rounded up, so that HQ too sees the cause of the doubt.
+		o.Counts.Unreadable = wholeBatches(counts.Unreadable + health.Batch - 1)
 	}
 	return o.References
 }
