@@ -25,4 +25,4 @@ back for a minute.
 **Third look.** A model that tested that change found that it had brought the bug back for standbys. With four or five one-slot nodes, a station that
 asks them in a fixed order and one frame in 20 cut short, up to three nodes went back from a sound version after some 8 s. No whole frame lost its
 verdict. A standby gets only the frames that its mates could not read, and `Undecoded` takes ten of those over 5 s for a version that decodes nothing,
-although a mate judges with it. This is open: `TestAStandbyThatGetsOnlyBrokenFramesKeepsAVersionThatItsMateJudgesWith` is expected to fail.
+although a mate judges with it. [That is mended](bug-standby-gets-only-broken-frames.md).

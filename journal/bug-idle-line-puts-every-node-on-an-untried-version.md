@@ -23,4 +23,5 @@ that station no longer holds.
 **Third look.** A model that tested that change found that it had caused a new bug. On a line of two one-slot nodes, a version failed to load on the
 standby alone. The busy node stayed on the old one for the 40 s that it was watched, and said that it waited for a mate. The standby has never had a
 part, so it is untried on the old version too, and `awaitsFirstPart` now waits with no limit. Copies go only to mates that serve the new version, so
-it gets none. This is open: `TestAStandbyThatCannotLoadAVersionDoesNotKeepItsMateFromIt` is expected to fail.
+it gets none. Copies now go to every mate that has judged no part with the version that it serves, whichever that is, which takes one condition
+out of `takeCensus`. `TestAStandbyThatCannotLoadAVersionDoesNotKeepItsMateFromIt` showed the bug, and now passes. On an idle line the node still waits for a part.

@@ -220,6 +220,7 @@ func (n *node) giveUp(j *job) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if digest != "" {
+		n.rules.SentOn()
 		_, j.repeated = n.unread.find(clock.Now(), j.ID, digest)
 		n.unread.add(clock.Now(), hazard{Part: j.ID, Digest: digest})
 	}

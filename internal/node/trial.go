@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 
 	"kestrel/internal/pki"
 	"kestrel/internal/platform/clock"
@@ -11,8 +12,8 @@ import (
 	"kestrel/oip"
 )
 
-// A line's last one-slot node keeps the old version until a mate has judged a part with the new one. Stations may send
-// that mate none, so the node sends it copies of its own. No station gets those verdicts, and they leave no record.
+// A version is on trial on a node until it has judged a part there. Stations may send a standby none, or only broken ones,
+// so a busy mate sends it copies of its own. No station gets those verdicts, and they leave no record.
 
 var errTried = errors.New("this node's version needs no trial")
 
@@ -50,8 +51,12 @@ func (n *node) tryMates(j *job) {
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), coverTimeout)
 		defer cancel()
+		var sends sync.WaitGroup
 		for _, addr := range addrs {
-			_, _ = request.Send(ctx, n.LAN.Transport, "https://"+addr+rpc.PathTrial) // the next round of asking shows the outcome
+			sends.Go(func() {
+				_, _ = request.Send(ctx, n.LAN.Transport, "https://"+addr+rpc.PathTrial) // a later part makes up for a lost copy
+			})
 		}
+		sends.Wait()
 	})
 }

@@ -15,7 +15,7 @@ type census struct {
 	// Of those that stay, sound ones serve a version that is not withdrawn, and tried ones would outlast a version that
 	// fails on the line's first part.
 	sound, tried int
-	// untried lists the mates that serve the goal, and have judged no part with it.
+	// untried lists the mates that have judged no part with the version that they serve.
 	untried []fleet.NodeID
 	// relayed mates do not answer, and stay by an agent's word.
 	relayed int
@@ -45,7 +45,7 @@ func (n *Node) takeCensus(g goal, line fleet.Line) census {
 		if m.FallingBack && node.OneSlot {
 			c.toSwap++
 		}
-		if m.Untried && m.Version == g.Version && !m.Leaving && !node.Maintenance {
+		if m.Untried && !m.Leaving && !node.Maintenance {
 			c.untried = append(c.untried, m.ID)
 		}
 		// A node that would stop for good must not take the place that a mate needs in order to fall back.

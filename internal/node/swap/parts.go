@@ -34,6 +34,9 @@ type parts struct {
 	failing   bool
 	// firstFailed is when a run of files that did not decode began.
 	firstFailed time.Duration
+	// sentOn says that the node has failed on a frame since it last sent all its mates a copy, and nextCopy when it may again.
+	sentOn   bool
+	nextCopy time.Duration
 }
 
 // Judged reports a verdict, and the serving version if that had failed on the part. It returns whether a Step is due.
@@ -87,6 +90,24 @@ func (n *Node) Undecoded(now time.Duration, v plan.Version) bool {
 		return false
 	}
 	return n.failedOnPart(now, v)
+}
+
+// SentOn reports that the node could not read a frame, which the station may now take to its mates.
+func (n *Node) SentOn() { n.parts.sentOn = true }
+
+// MatesToTry returns the addresses of the mates that are to get a copy of the part which this node has just judged.
+// A station that asks this node first sends them no part that it can read. So it would wait for ever for their first
+// verdict, and they would blame their version for the broken frames that it sends on.
+func (n *Node) MatesToTry() (addrs []string) {
+	for _, id := range n.turn.toTry {
+		addrs = append(addrs, n.mates[id])
+	}
+	n.turn.toTry = nil
+	if p := &n.parts; p.sentOn && p.last >= p.nextCopy {
+		p.sentOn, p.nextCopy = false, p.last+askLater
+		return n.MateAddresses()
+	}
+	return addrs
 }
 
 // Untried reports whether the version has given no verdict since it took over, and the node has a good one to go back to.

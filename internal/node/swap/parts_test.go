@@ -1,6 +1,7 @@
 package swap
 
 import (
+	"slices"
 	"testing"
 
 	"kestrel/internal/fleet"
@@ -237,4 +238,44 @@ func TestAnUntriedVersionThatDecodesNothingIsGivenUp(t *testing.T) {
 	s.node.Undecoded(s.now, "v2")
 	s.step()
 	s.loading("v1")
+}
+
+func TestAStandbyThatGetsOnlyBrokenFramesKeepsAVersionThatItsMateJudgesWith(t *testing.T) {
+	busy, standby := promotedOnOneSlot(t, 1), promotedOnOneSlot(t, 1)
+	busy.hear(poll.Answer{Mates: map[fleet.NodeID]string{mate: "standby"}}, nil)
+	if busy.judged(1, "v2", ""); len(busy.node.MatesToTry()) > 0 {
+		t.Fatal("the node sends copies although it has sent no frame on")
+	}
+	// The station asks the busy node first, so the standby gets from it only the frames that neither can read.
+	for range 2 * longRun {
+		for _, s := range []*script{busy, standby} {
+			s.node.SentOn()
+			s.unjudged(1, "")
+			s.node.Undecoded(s.now, "v2")
+			s.wait(undecodedFor / longRun)
+			s.confirm()
+		}
+		if busy.judged(1, "v2", ""); slices.Contains(busy.node.MatesToTry(), "standby") {
+			standby.judged(1, "v2", "")
+		}
+		standby.serves("v2")
+	}
+	busy.node.SentOn()
+	if busy.judged(1, "v2", ""); len(busy.node.MatesToTry()) > 0 {
+		t.Error("the node sends copies without a pause")
+	}
+}
+
+func TestAStandbyThatCannotLoadAVersionDoesNotKeepItsMateFromIt(t *testing.T) {
+	s := serving(t, oneSlot)
+	s.judged(1, "v1", "")
+	s.mate = &poll.Mate{ID: mate, Serving: true, Version: "v1", Untried: true, Works: []plan.Version{"v1"}, Failed: []plan.Version{"v2"}}
+	s.rollOut("v2")
+	s.serves("v1")
+	if s.judged(1, "v1", ""); len(s.node.MatesToTry()) != 1 {
+		t.Fatal("the node sends no part to the standby that it waits for")
+	}
+	s.mate.Untried = false
+	s.wait(askLater)
+	s.loading("v2")
 }

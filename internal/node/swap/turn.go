@@ -234,16 +234,6 @@ func (n *Node) awaitsFirstPart(g goal, c census, settings fleet.Settings) bool {
 	return g.why == forward && n.turn.request.leave && settings.MinServing > 0 && c.tried == 0 && c.staying+len(c.untried) > 0
 }
 
-// MatesToTry returns the addresses of the mates that are to get a copy of the part which this node has just judged, once
-// for each round of asking. A station that asks this node first would otherwise keep it waiting for ever.
-func (n *Node) MatesToTry() (addrs []string) {
-	for _, id := range n.turn.toTry {
-		addrs = append(addrs, n.mates[id])
-	}
-	n.turn.toTry = nil
-	return addrs
-}
-
 // roundsLeft returns how many loads, one after the other, still fit in the time that a rollback may take.
 func (n *Node) roundsLeft(g goal, c census) int {
 	load := max(n.loadTimes[g.Version], n.loadTimes[n.serving], c.loadTime, time.Millisecond)
