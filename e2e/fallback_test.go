@@ -119,8 +119,6 @@ func TestLineThatCannotLoadAPromotedVersionIsNamed(t *testing.T) {
 	r := up(t, setup{fleet: twoLines})
 	r.publish("v2", except(goodModel, runtime.Override{Scope: "p01/l02", LoadFails: new(true)}))
 	r.releaseOn("p01/l01", "v2")
-	// While a node waits for the promotion's plan to be saved, it gives that as its cause.
-	r.awaitStamp("p01/l02", "v1", r.view().Epoch)
 	r.awaitRollout("v2", api.Done, 1, "does not load or fit on p01/l02")
 	same := r.file("again.yaml", "version: v2\nwaves: [{on: ['*'], require: [p01/l01]}]\n"+heldGate)
 	r.exits(1, "rollout", "start", same).says("does not load or fit on p01/l02")

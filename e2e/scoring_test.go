@@ -201,6 +201,30 @@ func TestALineThatWasOffScoresThePromotedVersionBeforeItServesIt(t *testing.T) {
 	})
 }
 
+func TestALineOnNewDisksFallsBackPastAVersionThatItHadPassedOver(t *testing.T) {
+	r := upWithReferences(t, twoLines, "p01/l02")
+	r.publish("v2", except(usualModel, runtime.Override{Scope: "p01/l02", Recall: new(0.0)}))
+	r.publish("v3", except(usualModel, runtime.Override{Scope: "p01/l02", Recall: new(1.0)}))
+	r.allowStall("p01/l02")
+	r.kill("p01/l02")
+	for _, v := range []plan.Version{"v2", "v3"} {
+		r.start(v, atOnce+oneSlotGate)
+		r.run("rollout", "excuse", string(v), "p01/l02", "--reason", "it is off this month")
+		r.run("rollout", "advance", string(v), "--reason", "the lab is closed")
+		r.awaitRollout(v, api.Done, 0)
+	}
+	r.boot("p01/l02")
+	r.awaitServing("p01/l02", "v3")
+	r.awaitHistory("reference images have kept p01/l02 from v2")
+	r.kill("p01/l02")
+	r.wipe("p01/l02")
+	r.rollBack("v3")
+	r.awaitServing("p01/l01", "v2")
+	r.boot("p01/l02")
+	r.awaitServing("p01/l02", "v1")
+	r.neverServed("p01/l02", "v2", 0)
+}
+
 func TestALinesLastNodeGivesItsServingModelNoReference(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, model: probe{}.folder(t)})
 	r.publishProbe("v2", probe{})

@@ -10,7 +10,7 @@
 
 **Test.** `TestALineScoresAGoodVersionThatItMissed`, `TestAVersionProvenWorseHoldsUpNeitherTheNextOneNorARollback`, and `TestALineThatWasOffScoresThePromotedVersionBeforeItServesIt` on processes.
 
-**Cost.** The line lags by its scoring time. A doubt did not hold it at first: see [that bug](bug-line-that-was-off-serves-despite-a-doubt.md). A node on an empty disk starts on the newest good version, and its line then counts as serving that. This is open: `TestASpareDoesNotBringItsLineAVersionThatItsReferencesHold` is expected to fail. Going by the oldest version that a node serves would keep the mates back, but would also hold every node that returns from repair until it had scored a whole set.
+**Cost.** The line lags by its scoring time. A doubt did not hold it at first: see [that bug](bug-line-that-was-off-serves-despite-a-doubt.md). A node on an empty disk started on the newest good version, and its line then counted as serving that, until [a later fix](bug-rollback-to-a-version-that-was-passed-over.md). Going by the oldest version that a node serves would keep the mates back, but would also hold every node that returns from repair until it had scored a whole set.
 
 **What was tried or weighed, and dropped.** Holding alone was not enough: a node takes the newest good version before any candidate, so one bad release would have kept the line from all later ones.
 
@@ -18,4 +18,4 @@
 
 **Second look: a fallback to a version proven worse.** The same tester had a line pass over two bad versions, take a sound candidate, and fall back when that was cancelled or the link was cut. One-slot nodes went to the newest bad version, because loading it to score it had made it one that works. For the same reason the agent took it for the candidate's incumbent. A node now saves, with the version that it moves to, the good ones that its references held at that moment. It falls back to those last, keeps the other fallback on disk, and tells its agents. `TestANodeFallsBackPastAVersionThatItsReferencesHeld` failed before the change, and the tester's script passes in both forms. Asking the agent at the time of the fallback was dropped, since a fallback must work with no agent. The cost is a field in the node's memory and statement; without it a node behaves as before. A node that has no other version on disk still takes the bad one rather than stop. From reading, a `rollback --to` that names a passed-over version which is then the newest good one changes no plan, so the line stays on its older version and says so.
 
-**Third look: a rollback to a version that was passed over.** A model that tested the last fix found it incomplete. A line passed over a blind v2 and took v3 and v4, which were then rolled back in turn. Both nodes ended on v2 and passed defects, and status showed them as current. A new disk in one node and a single rollback did the same. From reading, only the choice among versions on disk looks at what was passed over: once v1 has left the disk, `Fallback` and `LastKnownGood` take the newest in the plant. The list is also only on each node's own disk. This is open: `TestARollbackFetchesASoundVersionBeforeOneThatWasPassedOver` is expected to fail. It shows the choice on the rules, and does not cover the new disk.
+**Third look: a rollback to a version that was passed over.** A model that tested the last fix found it incomplete. A line passed over a blind v2 and took v3 and v4, which were then rolled back in turn. Both nodes ended on v2 and passed defects, and status showed them as current. A new disk in one node and a single rollback did the same. From reading, only the choice among versions on disk looks at what was passed over: once v1 has left the disk, `Fallback` and `LastKnownGood` take the newest in the plant. The list is also only on each node's own disk. [That is mended](bug-rollback-to-a-version-that-was-passed-over.md).

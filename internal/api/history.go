@@ -85,6 +85,7 @@ const (
 	ActionConfirm       Action = "confirm_rollback"
 	ActionAtWork        Action = "node_at_work"
 	ActionRetooled      Action = "line_retooled"
+	ActionPassedOver    Action = "version_passed_over"
 	ActionLocal         Action = "local_decision"
 	ActionMerge         Action = "merge_plan"
 	ActionEnrol         Action = "enrol"

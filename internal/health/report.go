@@ -88,6 +88,10 @@ type Node struct {
 	Parts Parts `json:"parts,omitempty"`
 	// Failing is a version that keeps failing on some parts, which the previous good version then judges.
 	Failing plan.Version `json:"failing,omitempty"`
+	// FailedOn is the version that the node needs next, if that has failed there. Cause may name a passing wait, or the next try.
+	FailedOn plan.Version `json:"failed_on,omitempty"`
+	// PassedOver has the good versions that its line's references have turned it away from.
+	PassedOver []plan.Version `json:"passed_over,omitempty"`
 	// LoadMillis is how long the serving version took to load.
 	LoadMillis int64 `json:"load_ms,omitempty"`
 	// Cloned is set by an agent that has heard another machine under this name while this boot was running.

@@ -124,6 +124,22 @@ type Release struct {
 	AllowedLoss float64 `json:"allowed_loss,omitempty"`
 	// DoubtCleared says of a line's good version that its rollout had cleared the line, so a doubt on references does not hold it.
 	DoubtCleared bool `json:"doubt_cleared,omitempty"`
+	// PassedOver says of a line's good version that the line's references have kept its nodes from it. They may still move
+	// forward to it, but boot on it or fall back to it only for want of another.
+	PassedOver bool `json:"passed_over,omitempty"`
+}
+
+// Same reports whether the two are one version in one place of a line's history.
+func (r Release) Same(other Release) bool {
+	return r.Version == other.Version && r.Since == other.Since
+}
+
+// Preferred returns the releases that their line has not passed over, or all of them if it has no other.
+func Preferred(releases []Release) []Release {
+	if others := slices.DeleteFunc(slices.Clone(releases), func(r Release) bool { return r.PassedOver }); len(others) > 0 {
+		return others
+	}
+	return releases
 }
 
 // Compared reports whether a loss against the version before it counts against the release.

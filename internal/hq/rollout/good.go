@@ -49,7 +49,11 @@ func (s *State) newest(line fleet.LineID, releases []plan.Release, pins Pins) []
 	}
 	older := kept[plan.NewestGood:]
 	if pinned, known := pins[line]; known {
-		older = without(older, func(r plan.Release) bool { return !slices.Contains(pinned, r.Version) })
+		// A version that the line has passed over takes no real fallback's place.
+		preferred := first(plan.Preferred(kept), plan.NewestGood)
+		older = without(older, func(r plan.Release) bool {
+			return !slices.Contains(pinned, r.Version) && !slices.Contains(preferred, r)
+		})
 	}
 	// A line cannot move on while HQ does not hear it, so what it runs is among the oldest.
 	older = older[max(0, len(older)-(plan.MaxGood-plan.NewestGood)):]

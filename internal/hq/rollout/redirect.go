@@ -67,7 +67,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			whyNot[line] = fmt.Sprintf("the rollout of %s has started there since", later.Version)
 		case before.inShadow(line, from) && !stuck(line):
 			whyNot[line] = fmt.Sprintf("%s was only in shadow there", from)
-		case d.SameFiles(good[0].Version, to):
+		case d.SameFiles(good[0].Version, to) && !good[0].PassedOver:
 			whyNot[line] = "those are the same files"
 		case stuck(line):
 			moved[line] = true
@@ -76,8 +76,17 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 		case repeat:
 			whyNot[line] = "a repeat moves only lines that have no good version, so it needs a rollout"
 		default:
-			moved[line], interim[line] = true, good[0].Version
+			moved[line] = true
+			if v := plan.Preferred(good)[0].Version; v != to {
+				interim[line] = v
+			}
 		}
+	}
+	if overruled := d.Fleet.Cover(func(line fleet.LineID) bool {
+		return moved[line] && slices.ContainsFunc(d.Good[line], func(r plan.Release) bool { return r.PassedOver && d.SameFiles(r.Version, to) })
+	}); len(overruled) > 0 {
+		d.detail("reference images had kept %s from %s, and --to overrules them: 'kestrel plant references missed %[2]s' shows what it misses",
+			prose.List(overruled, mostNamed), to)
 	}
 	// The operator has chosen it over the versions in between, so it is not compared with them.
 	if len(held) > 0 {
@@ -165,7 +174,7 @@ func (s *State) serves(line fleet.LineID) plan.Version {
 		return r.Version
 	}
 	if good := s.Fallbacks(line); len(good) > 0 {
-		return good[0].Version
+		return plan.Preferred(good)[0].Version
 	}
 	return ""
 }

@@ -172,10 +172,11 @@ func (d *draft) withdrawOnly(v plan.Version, why string) {
 	d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
 }
 
-// newestGood reports whether v is the line's newest good version, or was until it was withdrawn.
+// newestGood reports whether v is the line's newest good version, or was until it was withdrawn. Newer ones that the line
+// has passed over do not count.
 func (s *State) newestGood(line fleet.LineID, v plan.Version) bool {
 	i := slices.IndexFunc(s.Good[line], named(v))
-	return i >= 0 && len(s.usable(line.Plant(), s.Good[line][:i])) == 0
+	return i >= 0 && len(without(s.usable(line.Plant(), s.Good[line][:i]), isPassedOver)) == 0
 }
 
 func (s *State) fallsBackTo(r *Rollout, v plan.Version) bool {

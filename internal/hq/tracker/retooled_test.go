@@ -48,12 +48,20 @@ func (h *shop) makes(product string, initial plan.Version) {
 
 // serves has the nodes report their versions, and commits what the tracker then asks for.
 func (h *shop) serves(versions ...plan.Version) {
+	var nodes []health.Node
+	for _, v := range versions {
+		nodes = append(nodes, health.Node{Serving: v, Holds: []plan.Version{v}})
+	}
+	h.reports(nodes...)
+}
+
+func (h *shop) reports(nodes ...health.Node) {
 	h.now += confirmationPace
 	arrival := Arrival{Plant: "p01", Agent: 1}
 	beacon := h.tracker.Exchange(h.s, arrival, h.now).Beacon
-	for i, v := range versions {
-		id := fleet.NodeID(fmt.Sprint("p01/l01/n", i+1))
-		arrival.Report.Nodes = append(arrival.Report.Nodes, health.Node{ID: id, Boot: 1, Seq: uint64(h.now), Beacon: beacon, Serving: v, Holds: []plan.Version{v}})
+	for i, n := range nodes {
+		n.ID, n.Boot, n.Seq, n.Beacon = fleet.NodeID(fmt.Sprint("p01/l01/n", i+1)), 1, uint64(h.now), beacon
+		arrival.Report.Nodes = append(arrival.Report.Nodes, n)
 	}
 	h.tracker.Exchange(h.s, arrival, h.now)
 	for _, request := range h.tracker.Step(h.s, h.now) {

@@ -220,7 +220,10 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	report := health.Node{
 		ID: n.id, Boot: n.boot, Seq: old.Report.Seq, Epoch: n.savedEpoch(),
 		Serving: n.serving, Second: orders.Duty.Second, Holds: n.holds, LoadMillis: n.loadTimes[n.serving].Milliseconds(),
-		Parts: n.partsReport(), Failing: n.failing(),
+		Parts: n.partsReport(), Failing: n.failing(), PassedOver: n.passedOver(),
+	}
+	if n.failed(g.Version) {
+		report.FailedOn = g.Version
 	}
 	if n.diskFailed && !n.onDisk() {
 		report.Unsaved = n.memory.Epoch()

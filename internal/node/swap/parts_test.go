@@ -3,6 +3,7 @@ package swap
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -278,4 +279,30 @@ func TestAStandbyThatCannotLoadAVersionDoesNotKeepItsMateFromIt(t *testing.T) {
 	s.mate.Untried = false
 	s.wait(askLater)
 	s.loading("v2")
+}
+
+func TestAReportNamesAFailedVersionWhateverTheNodeWaitsFor(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.promoteUnseen("v2")
+	s.confirm()
+	s.node.Loaded(s.now, s.orders.Load.ID, Failed)
+	s.step()
+	check := func(cause health.Cause) {
+		t.Helper()
+		if s.reports(cause); s.report().FailedOn != "v2" {
+			t.Errorf("as %s, the node reports a failure of %q", cause, s.report().FailedOn)
+		}
+	}
+	check(health.LoadFailed)
+	s.commit(func(*plan.Plan, *plan.Line) {})
+	uncopied := s.confirmation()
+	uncopied.Copied = 0
+	s.hear(uncopied, s.plan)
+	check(health.NoCopy)
+	s.wait(2 * time.Minute)
+	s.confirm()
+	check(health.Loading)
+	if s.loads("v2"); s.report().FailedOn != "" {
+		t.Error("the failure outlasts a load")
+	}
 }

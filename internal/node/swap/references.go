@@ -38,20 +38,50 @@ func (n *Node) heldByReferences(v plan.Version) bool { return n.confirm.referenc
 // provenWorse reports whether some agent has found the good version worse than the one that the line runs, or in doubt.
 // The node then passes it over, so that the line can still take a later one.
 func (n *Node) provenWorse(v plan.Version) bool {
+	return n.anAgentLists(v, func(s poll.Scoring) []plan.Version { return s.Worse })
+}
+
+func (n *Node) anAgentLists(v plan.Version, list func(poll.Scoring) []plan.Version) bool {
 	return slices.ContainsFunc(n.agents, func(a agent) bool {
-		return slices.Contains(a.references.Worse, v) && n.before(a.asked+2*poll.MaxHold)
+		return slices.Contains(list(a.references), v) && n.before(a.asked+2*poll.MaxHold)
 	})
+}
+
+// passesOver reports whether the line's references have turned the node away from the good version.
+func (n *Node) passesOver(r plan.Release) bool {
+	return slices.ContainsFunc(n.memory.PassedOver, r.Same) || n.provenWorse(r.Version)
+}
+
+// passedOver returns those versions, for HQ to record in the plan. The fact then outlasts this node's disk.
+func (n *Node) passedOver() (versions []plan.Version) {
+	for _, r := range n.fence().Good() {
+		if n.passesOver(r) {
+			versions = append(versions, r.Version)
+		}
+	}
+	return versions
+}
+
+// avoided returns the good versions that the node should not boot on or fall back to, beside those that the plan names.
+// A node on an empty disk thus joins its mates, and does not bring them a version that they have yet to score.
+func (n *Node) avoided() (releases []plan.Release) {
+	for _, r := range n.fence().Good() {
+		if n.passesOver(r) || n.anAgentLists(r.Version, func(s poll.Scoring) []plan.Version { return s.HoldGood }) {
+			releases = append(releases, r)
+		}
+	}
+	return releases
 }
 
 // notePassedOver keeps Memory.PassedOver up to date when the node is about to serve the release. No agent need be there
 // to tell it when it falls back.
 func (n *Node) notePassedOver(next plan.Release) {
 	passed := slices.DeleteFunc(slices.Clone(n.memory.PassedOver), func(r plan.Release) bool {
-		return r == next || n.newestPlace(r.Version).Since == 0
+		return r.Same(next) || n.newestPlace(r.Version).Since == 0
 	})
 	for _, r := range n.fence().Good() {
 		held := n.heldByReferences(r.Version) || n.provenWorse(r.Version)
-		if held && r.Since < next.Since && !slices.Contains(passed, r) {
+		if held && r.Since < next.Since && !slices.ContainsFunc(passed, r.Same) {
 			passed = append(passed, r)
 		}
 	}

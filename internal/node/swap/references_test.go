@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
 )
 
@@ -138,4 +139,60 @@ func TestANodeFallsBackPastAVersionThatItsReferencesHeld(t *testing.T) {
 	s.wait(poll.Window)
 	s.loads("v1")
 	s.serves("v1")
+}
+
+func TestARollbackFetchesASoundVersionBeforeOneThatWasPassedOver(t *testing.T) {
+	for _, knownTo := range []string{"the node", "the plan"} {
+		s := serving(t, twoSlots)
+		s.promoteUnseen("v2")
+		s.promoteUnseen("v3")
+		good, all := s.plan.Lines[0].Good, []plan.Version{"v1", "v2", "v3"}
+		h := fence.Holdings{Served: good[0], Held: all[1:], InPlant: all}
+		if knownTo == "the node" {
+			h.PassedOver = good[1:2]
+		} else {
+			good[1].PassedOver = true
+		}
+		s.confirm()
+		ready := s.node.fence().Fallback(good[0], h).Version
+		s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v3"}, good[1:] })
+		s.confirm()
+		if taken := s.node.fence().LastKnownGood(h).Version; ready != "v1" || taken != "v1" {
+			t.Errorf("%s knows that v2 was passed over, and the node keeps %q ready and falls back to %q", knownTo, ready, taken)
+		}
+		h.InPlant = all[1:]
+		if taken := s.node.fence().LastKnownGood(h).Version; taken != "v2" {
+			t.Errorf("the plant has only v2, and the node waits for %q", taken)
+		}
+	}
+}
+
+func TestASpareDoesNotBringItsLineAVersionThatItsReferencesHold(t *testing.T) {
+	for _, word := range []poll.Scoring{{Worse: []plan.Version{"v2"}}, {HoldGood: []plan.Version{"v2"}}} {
+		s := serving(t, twoSlots)
+		s.promoteUnseen("v2")
+		s.node = New(s.now, self, 2, 2, Memory{})
+		s.step()
+		s.confirmWith(word)
+		s.confirmWith(word)
+		s.loads("v1")
+		s.confirmWith(word)
+		s.serves("v1")
+		if got := s.report().PassedOver; !slices.Equal(got, word.Worse) {
+			t.Errorf("told %+v, it reports that it passes over %v", word, got)
+		}
+	}
+}
+
+func TestANodeTakesAndKeepsAPassedOverVersionOnceItsReferencesAllow(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.promoteUnseen("v2")
+	s.plan.Lines[0].Good[0].PassedOver = true
+	s.confirm()
+	s.loads("v2")
+	s.confirm()
+	s.serves("v2")
+	s.boot()
+	s.loads("v2")
+	s.serves("v2")
 }

@@ -24,7 +24,7 @@ func (n *Node) takeStock(held func(plan.Digest) bool) {
 
 func (n *Node) holdings() fence.Holdings {
 	h := fence.Holdings{Served: n.memory.Served, Loaded: n.loaded(), Held: n.holds, Works: n.memory.Works, Failed: n.failures()}
-	h.PassedOver = n.memory.PassedOver
+	h.PassedOver = n.avoided()
 	for _, a := range n.agents {
 		h.InPlant = append(h.InPlant, a.holds...)
 	}

@@ -14,7 +14,7 @@ type Holdings struct {
 	Loaded, Held []plan.Version
 	// Works have loaded on it. Failed have not, and are in the order in which they last failed.
 	Works, Failed []plan.Version
-	// PassedOver are those that it has moved past because its line's references held them.
+	// PassedOver are those that its line's references hold, or held when it moved past them. The plan may name more.
 	PassedOver []plan.Release
 	// InPlant are on the disks of its site agents.
 	InPlant []plan.Version
@@ -26,7 +26,7 @@ type Holdings struct {
 // It is a good version that the node has, and no newer than the one last served. Failing that, the node tries the line's
 // good versions in order, those that its plant has first, and starts again once all have failed.
 func (f Fence) LastKnownGood(h Holdings) plan.Release {
-	good, served := f.Good(), f.Place(h.Served)
+	good, served := h.choices(f.Good()), f.Place(h.Served)
 	// A candidate may be an older good version too, and to stay on it would not be to give the candidate up.
 	itself := func(r plan.Release) bool { return r.Version == served.Version && r.Since != served.Since }
 	if r, ok := h.best(slices.DeleteFunc(notAfter(good, served.Since), itself)); ok {
@@ -51,7 +51,7 @@ func (f Fence) LastKnownGood(h Holdings) plan.Release {
 // Fallback returns the version to have ready in case r is rolled back: an older good one that the node has, or else the
 // newest that it can get and has not failed on. It is zero if there is none.
 func (f Fence) Fallback(r plan.Release, h Holdings) plan.Release {
-	older := slices.DeleteFunc(notAfter(f.Good(), r.Since), is(r.Version))
+	older := h.choices(slices.DeleteFunc(notAfter(f.Good(), r.Since), is(r.Version)))
 	if best, ok := h.best(older); ok {
 		return best
 	}
@@ -63,17 +63,25 @@ func (f Fence) Fallback(r plan.Release, h Holdings) plan.Release {
 	return plan.Release{}
 }
 
-// best returns the first release that is loaded, or else is on disk and has worked, or else is on disk. One that
-// the node has passed over counts only if it has no other.
-func (h Holdings) best(releases []plan.Release) (plan.Release, bool) {
-	passedOver := func(r plan.Release) bool { return slices.Contains(h.PassedOver, r) }
-	if r, ok := h.readiest(slices.DeleteFunc(slices.Clone(releases), passedOver)); ok {
-		return r, true
+// choices leaves out the releases that the line has passed over, if the plant has another that may work.
+func (h Holdings) choices(releases []plan.Release) []plan.Release {
+	passedOver := func(r plan.Release) bool {
+		return r.Version != h.Served.Version && (r.PassedOver || slices.ContainsFunc(h.PassedOver, r.Same))
 	}
-	return h.readiest(releases)
+	if !slices.ContainsFunc(releases, passedOver) {
+		return releases
+	}
+	atHand := func(r plan.Release) bool {
+		return among(h.Loaded)(r) || among(h.Held)(r) || among(h.InPlant)(r) && !among(h.Failed)(r)
+	}
+	if others := slices.DeleteFunc(slices.Clone(releases), passedOver); slices.ContainsFunc(others, atHand) {
+		return others
+	}
+	return releases
 }
 
-func (h Holdings) readiest(releases []plan.Release) (plan.Release, bool) {
+// best returns the first release that is loaded, or else is on disk and has worked, or else is on disk.
+func (h Holdings) best(releases []plan.Release) (plan.Release, bool) {
 	worked := func(r plan.Release) bool { return among(h.Held)(r) && among(h.Works)(r) }
 	for _, has := range []func(plan.Release) bool{among(h.Loaded), worked, among(h.Held)} {
 		if i := slices.IndexFunc(releases, has); i >= 0 {

@@ -226,12 +226,22 @@ func (a *Agent) RoundTrip() time.Duration {
 // silenceLimit allows for two exchanges, since the silence counts from the start of the last that was answered.
 func (a *Agent) silenceLimit() time.Duration { return linkSilence + 2*a.RoundTrip() }
 
+func (a *Agent) allKnown(versions []plan.Version) (known []plan.Version) {
+	for _, v := range versions {
+		if a.known(v) != "" {
+			known = append(known, v)
+		}
+	}
+	return known
+}
+
 func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
 	c := health.Node{
 		ID: r.ID, Boot: r.Boot, Seq: r.Seq, Beacon: r.Beacon, Counted: counted, Epoch: r.Epoch,
 		Serving: a.known(r.Serving), Second: a.known(r.Second), About: a.known(r.About),
 		State: health.Pending, Cause: knownCause(r.Cause), Cloned: r.Cloned, CopiedAt: r.CopiedAt,
-		Failing: a.known(r.Failing), LoadMillis: r.LoadMillis, Unsaved: r.Unsaved,
+		Failing: a.known(r.Failing), FailedOn: a.known(r.FailedOn), LoadMillis: r.LoadMillis, Unsaved: r.Unsaved,
+		Holds: a.allKnown(r.Holds), PassedOver: a.allKnown(r.PassedOver),
 	}
 	if r.State == health.Current || r.State == health.Refused {
 		c.State = r.State
@@ -244,11 +254,6 @@ func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
 	}
 	if r.JPEG == health.JPEGReady || r.JPEG == health.JPEGMissing || r.JPEG == health.JPEGNeeded {
 		c.JPEG = r.JPEG
-	}
-	for _, v := range r.Holds {
-		if a.known(v) != "" {
-			c.Holds = append(c.Holds, v)
-		}
 	}
 	if a.known(r.Fetch.Version) != "" {
 		c.Fetch = health.Fetch{Version: r.Fetch.Version, Have: r.Fetch.Have, Trouble: knownCause(r.Fetch.Trouble)}

@@ -44,7 +44,7 @@ func (a *Agent) wanted() []plan.Version {
 			}
 			running = append(running, r.Version)
 			// A version that the plant skipped is fetched only if there would be no fallback without it.
-			if older := good[i+1:]; len(older) > 0 {
+			if older := plan.Preferred(good[i+1:]); len(older) > 0 {
 				fallbacks = append(fallbacks, older[max(0, slices.IndexFunc(older, a.holds))].Version)
 			}
 		}

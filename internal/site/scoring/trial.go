@@ -85,7 +85,7 @@ func running(good []plan.Release, nodes []poll.Statement) int {
 		if slices.ContainsFunc(good, func(g plan.Release) bool { return g.Version == n.Served.Version }) {
 			return r.Version == n.Served.Version
 		}
-		return slices.Contains(n.Works, r.Version) && !slices.Contains(n.PassedOver, r)
+		return slices.Contains(n.Works, r.Version) && !r.PassedOver && !slices.ContainsFunc(n.PassedOver, r.Same)
 	}
 	return max(0, slices.IndexFunc(good, func(r plan.Release) bool {
 		return slices.ContainsFunc(nodes, func(n poll.Statement) bool { return runs(n, r) })

@@ -11,7 +11,6 @@ import (
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/plant/reference"
-	"kestrel/internal/platform/knownissue"
 )
 
 // behind returns the trials of a line whose node last served v1, and has loaded all of the good versions.
@@ -143,16 +142,4 @@ func TestAnImageCountsByTheFilesThatChoseIt(t *testing.T) {
 			t.Errorf("caught by %s and missed by %q: %+v", tc.caughtBy, tc.missedBy, got)
 		}
 	}
-}
-
-func TestASpareDoesNotBringItsLineAVersionThatItsReferencesHold(t *testing.T) {
-	v1, v2 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
-	line := plan.Line{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}, Good: []plan.Release{v2, v1}}
-	memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}}}
-	if !Trials(memory, line.ID, []poll.Statement{{Served: v1}})[0].Promoted {
-		t.Fatal("the line would take v2 unscored")
-	}
-	// A node on an empty disk boots on the newest good version.
-	trials := Trials(memory, line.ID, []poll.Statement{{Served: v1}, {Served: v2}})
-	knownissue.Expect(t, trials[0].Promoted, "with the spare, the line has no trial of v2")
 }

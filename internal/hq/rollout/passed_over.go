@@ -1,0 +1,44 @@
+package rollout
+
+import (
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// PassedOver records that their references have kept lines from one of their good versions. With Served, it records that
+// they have taken it after all.
+type PassedOver struct {
+	Version plan.Version
+	Since   plan.Epoch
+	Lines   []fleet.LineID
+	Served  bool
+}
+
+func (c PassedOver) decide(d *draft) error { //nolint:unparam // Command needs the result
+	asked := among(c.Lines)
+	d.setGood(func(line fleet.Line) []plan.Release {
+		good := slices.Clone(d.Good[line.ID])
+		if i := slices.IndexFunc(good, plan.Release{Version: c.Version, Since: c.Since}.Same); i >= 0 && asked(line.ID) {
+			good[i].PassedOver = !c.Served
+		}
+		return good
+	})
+	words := "reference images have kept %s from %s, so it is the last fallback there"
+	if c.Served {
+		words = "%s took %s after all, so it is a fallback there like any other"
+	}
+	d.say(api.ActionPassedOver, c.Version, words, prose.Some(d.Fleet.Cover(asked)), c.Version)
+	return nil
+}
+
+func isPassedOver(r plan.Release) bool { return r.PassedOver }
+
+// equalButForPassing reports whether two releases differ at most in whether HQ had heard that their line passes them over.
+func equalButForPassing(a, b plan.Release) bool {
+	a.PassedOver = b.PassedOver
+	return a == b
+}
