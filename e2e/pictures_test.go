@@ -215,10 +215,8 @@ for name, noise, every in ("plate", 40, 0), ("before", 250, 0), ("restarts", 40,
 			}
 		}
 		for cut := len(plate) / 2; cut < len(plate)*3/4; cut += 17 {
-			for name, rest := range map[string][]byte{"zeros": zeros, "the frame before": before[cut:]} {
-				if _, err := seenBy(t, model, oip.Bytes(slices.Concat(plate[:cut], rest))); !errors.Is(err, runtime.ErrBadInput) {
-					t.Errorf("%s: %d bytes and then %s: %v", decoder, cut, name, err)
-				}
+			if _, err := seenBy(t, model, oip.Bytes(slices.Concat(plate[:cut], zeros))); !errors.Is(err, runtime.ErrBadInput) {
+				t.Errorf("%s: %d bytes and then zeros: %v", decoder, cut, err)
 			}
 		}
 	}

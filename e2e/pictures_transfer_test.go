@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"image"
+	"image/jpeg"
 	"math/rand/v2"
 	"os/exec"
 	"slices"
@@ -65,6 +67,8 @@ func TestWholeJPEGsWithSpareBytesKeepTheirPixels(t *testing.T) {
 		"stuffed filler":          beforeTheEnd(plate, bytes.Repeat([]byte{0xff, 0}, 500)),
 		"zeros":                   beforeTheEnd(plate, make([]byte, 1000)),
 		"more rows":               withHeight(plateJPEG(t, 1, 128, ""), 120),
+		"many more rows":          beforeTheEnd(withHeight(plateJPEG(t, 1, 200, ""), 120), junk(1, 300)),
+		"an earlier frame's end":  slices.Concat(plate[:len(plate)-2], plateJPEG(t, 2, 120, "")[len(plate)/2:]),
 		"progressive":             beforeTheEnd(plateJPEG(t, 1, 120, "IMWRITE_JPEG_PROGRESSIVE, 1"), junk(1, 16)),
 		"more rows with restarts": withHeight(plateJPEG(t, 1, 128, restarts), 120),
 	}
@@ -74,6 +78,8 @@ func TestWholeJPEGsWithSpareBytesKeepTheirPixels(t *testing.T) {
 	for _, decoder := range []string{"go", "libjpeg-turbo"} {
 		if decoder != "go" {
 			kinds["a byte before each restart"], kinds["zeros for the end marker"] = padded, slices.Concat(plate[:len(plate)-2], make([]byte, 100))
+			kinds["no end marker"], kinds["junk for the end marker"] = plate[:len(plate)-2], slices.Concat(plate[:len(plate)-2], junk(1, 300))
+			kinds["junk with markers"] = beforeTheEnd(plate, []byte("spare\xff\x42bytes\xff\xd8"))
 		}
 		model := plateMirror(t, decoder)
 		want, err := seenBy(t, model, oip.Bytes(plate))
@@ -104,21 +110,6 @@ func TestAJPEGWithAHoleOfZerosIsRefused(t *testing.T) {
 	}
 }
 
-func TestEveryJPEGThatEndsInASlightlyLongerOneIsRefused(t *testing.T) {
-	model, plate, before := plateMirror(t, "libjpeg-turbo"), plateJPEG(t, 1, 120, ""), plateJPEG(t, 2, 120, "")
-	if len(before) < len(plate) {
-		plate, before = before, plate
-	}
-	judged, sent := 0, 0
-	for cut := len(plate) / 4; cut < len(plate)*3/4; cut += 31 {
-		sent++
-		if _, err := seenBy(t, model, oip.Bytes(slices.Concat(plate[:cut], before[cut:]))); err == nil {
-			judged++
-		}
-	}
-	knownissue.Expect(t, judged == 0, "%d of %d were judged", judged, sent)
-}
-
 func TestNoWholeJPEGIsRefusedForLongJunk(t *testing.T) {
 	model, plate, refused := plateMirror(t, "libjpeg-turbo"), plateJPEG(t, 1, 120, ""), 0
 	for seed := range uint64(2000) {
@@ -126,7 +117,9 @@ func TestNoWholeJPEGIsRefusedForLongJunk(t *testing.T) {
 			refused++
 		}
 	}
-	knownissue.Expect(t, refused == 0, "%d of 2,000 were refused", refused)
+	if refused > 0 {
+		t.Errorf("%d of 2,000 were refused", refused)
+	}
 }
 
 func TestNoWholeJPEGWithAFlatLowerEdgeIsRefusedForZeros(t *testing.T) {
@@ -147,7 +140,9 @@ for seed in range(64):
 			refused++
 		}
 	}
-	knownissue.Expect(t, refused == 0, "%d of 64 were refused or changed", refused)
+	if refused > 0 {
+		t.Errorf("%d of 64 were refused or changed", refused)
+	}
 }
 
 // judgedCuts breaks the plate's transfer off in many places, in a buffer that holds other bytes, and counts the frames that are not refused.
@@ -164,19 +159,42 @@ func judgedCuts(t *testing.T, model runtime.Model, plate, buffer []byte) (judged
 	return judged
 }
 
-func TestACutJPEGWithoutAnEndMarkerIsRefused(t *testing.T) {
-	model, plate, before := plateMirror(t, "libjpeg-turbo"), plateJPEG(t, 1, 120, ""), plateJPEG(t, 2, 160, "")
-	stale, filled := judgedCuts(t, model, plate, before[:len(before)-10]), judgedCuts(t, model, plate, bytes.Repeat([]byte{0x55}, 512*120))
-	if stale+filled > 0 {
-		t.Errorf("%d were judged that end in an earlier frame, and %d that end in a fill byte", stale, filled)
+func TestAJPEGThatEndsInAFillByteIsRefused(t *testing.T) {
+	model, plate := plateMirror(t, "libjpeg-turbo"), plateJPEG(t, 1, 120, "")
+	for _, fill := range []byte{0x55, 0xaa, 0xcd, 0xff} {
+		if judged := judgedCuts(t, model, plate, bytes.Repeat([]byte{fill}, 512*120)); judged > 0 {
+			t.Errorf("%d were judged that end in the byte %x", judged, fill)
+		}
 	}
 }
 
-func TestAStaleTailIsRefusedAlsoIfTheCameraWritesSpareBytes(t *testing.T) {
-	model, plate, before := plateMirror(t, "libjpeg-turbo"), plateJPEG(t, 1, 120, ""), plateJPEG(t, 2, 160, "")
-	if judged := judgedCuts(t, model, plate, before); judged > 0 {
-		t.Fatalf("%d were judged even without spare bytes", judged)
+// A stale tail gives such codes in most frames.
+func TestAJPEGWhoseCodesEndInTheMiddleOfARowIsRefused(t *testing.T) {
+	// Each of its 1,024 blocks takes six bits.
+	gray := image.NewGray(image.Rect(0, 0, 512, 128))
+	copy(gray.Pix, bytes.Repeat([]byte{128}, len(gray.Pix)))
+	var whole bytes.Buffer
+	must(t, jpeg.Encode(&whole, gray, nil))
+	spareRow := withHeight(whole.Bytes(), 120)
+	// Rows of 65 blocks end after 975, within a byte, and the next would end after 1,040.
+	broken := slices.Clone(spareRow)
+	copy(broken[bytes.Index(broken, []byte{0xff, 0xc0})+7:], []byte{520 >> 8, 520 & 0xff})
+	for _, decoder := range []string{"go", "libjpeg-turbo"} {
+		model := plateMirror(t, decoder)
+		_, err := seenBy(t, model, oip.Bytes(spareRow))
+		must(t, err)
+		if _, err := seenBy(t, model, oip.Bytes(broken)); !errors.Is(err, runtime.ErrBadInput) {
+			t.Errorf("%s: %v", decoder, err)
+		}
 	}
-	judged := judgedCuts(t, model, plate, beforeTheEnd(before, junk(1, 16)))
+}
+
+// Those that are judged can be, byte for byte, a whole frame of another plate with spare bytes.
+func TestEveryJPEGThatEndsInAnEarlierFrameIsRefused(t *testing.T) {
+	model, plate, before := plateMirror(t, "libjpeg-turbo"), plateJPEG(t, 1, 120, ""), plateJPEG(t, 2, 160, "")
+	judged := 0
+	for _, buffer := range [][]byte{before, beforeTheEnd(before, junk(1, 16)), before[:len(before)-10]} {
+		judged += judgedCuts(t, model, plate, buffer)
+	}
 	knownissue.Expect(t, judged == 0, "%d were judged", judged)
 }

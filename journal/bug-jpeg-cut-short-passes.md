@@ -41,3 +41,5 @@ or non-zero spare bytes, gets 400, though release 2 judged it. Frames with an en
 And if the camera writes 1 or 16 non-zero spare bytes before its end marker, a broken frame that ends in the last one, 555 bytes longer, passed the
 pitted plate in 225 of 225 tries. `spare_mcus` counts a tail only if it is whole MCUs to its very last byte. This is open
 (`TestAStaleTailIsRefusedAlsoIfTheCameraWritesSpareBytes`).
+
+**Later** these thresholds were deleted, with the tests that are named here as open: see [whole JPEGs that were refused](bug-whole-jpegs-refused.md).

@@ -23,3 +23,5 @@ only 16 refused, all of one even gray. The sweep, and 15 mutations of each frame
 black ground, at quality 60 with optimized tables, and padded with zeros to a multiple of 512 bytes, 40 were refused. Release 2 judged them all.
 The cause, from reading `walk_scan`: the flat last rows are coded as zeros, and about one frame in eight ends with a full byte, so that no closing ones
 part the rows from the padding. This is open (`TestNoWholeJPEGWithAFlatLowerEdgeIsRefusedForZeros`). All frames were made with Pillow or OpenCV.
+
+**Later** the rule for optimized tables was deleted: see [whole JPEGs that were refused](bug-whole-jpegs-refused.md).

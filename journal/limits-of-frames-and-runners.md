@@ -6,8 +6,8 @@ Testers, all models, found these or argued that they have no fix. Each has a tes
   end with its last block. Only a checksum from the camera could show it. The argument stands.
 - **A copy that stalls over older weights,** or in a file that publishing cannot read. The bytes are a valid model. It stands too.
 - **An extra reply that comes after the next part was sent** cannot be told from that part's answer. Numbered messages would mend it, and would be a third protocol.
-- **Left-over JPEG data with the decoder `go`,** on a node without the helper. Go's decoder does not say where its scan ended. Decoding once more without the
-  last byte would show it, at about twice the time of a decoder that already takes longer than a part has. I did not try that.
+- **A hole of zeros with the decoder `go`,** on a node without the helper. Go's decoder shows no codes, so the check would be a second Huffman reader, in Go.
+  Installing the helper mends it, and I wrote none.
 - **Deep frames at sharp edges.** A tester saw 12-bit noise up to 45 levels from Pillow's resize of floats. A node clips after each direction. Published versions must
   keep their pixels, so a fix needs a new decoder, and I did not write one.
 - **A version that is never a candidate** escapes the checks that only a load can make. A node cannot tell its first load from that of a version which its line depends on.

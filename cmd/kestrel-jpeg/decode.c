@@ -19,10 +19,11 @@ struct job {
   struct jpeg_progress_mgr progress;
   jmp_buf leave;
   struct result *result;
-  // spare says that libjpeg has met bytes that it had no use for.
-  bool spare;
-  // may_end says that the rows are known to be whole, so that the end marker may be missing.
-  bool may_end;
+  // spare says that libjpeg has met bytes that it had no use for, and ended that it has met the end of the file.
+  bool spare, ended;
+  // one_scan says that the file has one Huffman-coded scan, as cameras write. If its codes end too soon, libjpeg has a
+  // warning for that, so it needs no end marker.
+  bool one_scan;
 };
 
 #define REFUSE(job, ...) (snprintf((job)->result->fault, sizeof(job)->result->fault, __VA_ARGS__), longjmp((job)->leave, 1))
@@ -38,9 +39,13 @@ static void on_message(j_common_ptr jpeg, int level) {
   struct job *job = (struct job *)jpeg;
   int code = jpeg->err->msg_code;
   job->spare |= code == JWRN_EXTRANEOUS_DATA;
+  job->ended |= code == JWRN_JPEG_EOF;
+  if (code == JWRN_HIT_MARKER && job->ended) {
+    jpeg->err->msg_code = JWRN_JPEG_EOF; // the marker is libjpeg's own, so this says more
+  }
   // Cameras pad their frames and are careless with headers, which costs no pixel.
   int harmless = code == JWRN_EXTRANEOUS_DATA || code == JWRN_JFIF_MAJOR || code == JWRN_NOT_SEQUENTIAL;
-  if (level < 0 && !harmless && !(code == JWRN_JPEG_EOF && job->may_end)) {
+  if (level < 0 && !harmless && !(code == JWRN_JPEG_EOF && job->one_scan)) {
     on_error(jpeg);
   }
 }
@@ -52,30 +57,20 @@ static void on_progress(j_common_ptr jpeg) {
   }
 }
 
-// check_transfer comes after the last row. Most frames have neither spare bytes nor a run of zeros, and need no walk.
-static void check_transfer(struct job *job, const unsigned char *codes) {
+// looks_plain says, after the last row, that the frame has neither spare bytes nor a run of zeros. Most are so, and are
+// spared the time of the walk.
+static bool looks_plain(const struct job *job, const unsigned char *codes) {
   static const unsigned char zeros[16];
-  const struct jpeg_source_mgr *source = job->jpeg.src;
-  const unsigned char *read = source->next_input_byte, *end = read + source->bytes_in_buffer;
-  bool at_end = job->jpeg.unread_marker == JPEG_EOI || (end - read >= 2 && read[0] == 0xff && read[1] == JPEG_EOI);
-  if (at_end && !job->spare && !memmem(codes, read - codes, zeros, sizeof zeros)) {
-    return;
-  }
-  enum scan_finding finding = examine_scan(&job->jpeg, codes, end);
-  if (finding == scan_has_hole) {
-    REFUSE(job, "the image is damaged: its transfer broke off, and zeros stand for some of its rows");
-  }
-  if (finding == scan_has_stale_tail) {
-    REFUSE(job, "the image is damaged: its transfer broke off, and it ends in another picture's data");
-  }
-  job->may_end = finding == scan_whole;
+  const unsigned char *read = job->jpeg.src->next_input_byte;
+  bool at_end = job->jpeg.unread_marker == JPEG_EOI || (job->jpeg.src->bytes_in_buffer >= 2 && read[0] == 0xff && read[1] == JPEG_EOI);
+  return at_end && !job->spare && !job->ended && !memmem(codes, read - codes, zeros, sizeof zeros);
 }
 
 // read_picture leaves every setting at its default, as Pillow and OpenCV do.
 static void read_picture(struct job *job, unsigned char *pixels, size_t max_pixels) {
   struct jpeg_decompress_struct *jpeg = &job->jpeg;
   jpeg_read_header(jpeg, TRUE);
-  const unsigned char *codes = jpeg->src->next_input_byte;
+  const unsigned char *codes = jpeg->src->next_input_byte, *end = codes + jpeg->src->bytes_in_buffer;
   if ((size_t)jpeg->image_width * jpeg->image_height > max_pixels) {
     REFUSE(job, "the image has %ux%u pixels; the limit is %zu in all", jpeg->image_width, jpeg->image_height, max_pixels);
   }
@@ -83,6 +78,8 @@ static void read_picture(struct job *job, unsigned char *pixels, size_t max_pixe
     REFUSE(job, "the image is neither gray nor RGB; CMYK is not supported");
   }
   jpeg_start_decompress(jpeg);
+  // A lossless scan has its predictor in Ss.
+  job->one_scan = !jpeg_has_multiple_scans(jpeg) && !jpeg->arith_code && jpeg->Ss == 0;
   size_t stride = (size_t)jpeg->output_width * jpeg->output_components;
   while (jpeg->output_scanline < jpeg->output_height) {
     JSAMPROW row = pixels + jpeg->output_scanline * stride;
@@ -91,8 +88,9 @@ static void read_picture(struct job *job, unsigned char *pixels, size_t max_pixe
   job->result->width = jpeg->output_width;
   job->result->height = jpeg->output_height;
   job->result->channels = jpeg->output_components;
-  check_transfer(job, codes);
-  jpeg_finish_decompress(jpeg);
+  if (job->one_scan && !looks_plain(job, codes) && scan_is_broken(jpeg, codes, end)) {
+    REFUSE(job, "the image is damaged: its transfer broke off, and other bytes stand for some of its rows");
+  }
 }
 
 void decode(const unsigned char *file, size_t size, unsigned char *pixels, size_t max_pixels, struct result *result) {

@@ -34,20 +34,19 @@ func TestAFrameThatEndsInAnotherOfTheSameLengthIsRefused(t *testing.T) {
 	knownissue.Expect(t, err != nil, "half of each frame was taken for a picture")
 }
 
-func TestTheDecoderGoRefusesLeftOverDataWithoutTheHelper(t *testing.T) {
+func TestTheDecoderGoRefusesAHoleOfZerosWithoutTheHelper(t *testing.T) {
 	t.Setenv("PATH", "")
 	if _, err := supervisor.Find(picture.HelperName); err == nil {
 		t.Skip("this machine has kestrel-jpeg installed")
 	}
-	var file, longer bytes.Buffer
+	var file bytes.Buffer
 	_ = jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, 16, 16)), nil)
-	_ = jpeg.Encode(&longer, image.NewGray(image.Rect(0, 0, 16, 2000)), nil)
-	in, end := inputOf(t, grayInput+`, "resize": true}`), file.Len()-3
+	in, end := inputOf(t, grayInput+`, "resize": true}`), file.Len()-4
 	if _, err := in.from(oip.Bytes(file.Bytes())); err != nil {
 		t.Fatal(err)
 	}
-	_, err := in.from(oip.Bytes(slices.Concat(file.Bytes()[:end], longer.Bytes()[end:])))
-	knownissue.Expect(t, err != nil, "the rest of a longer frame was taken for padding")
+	_, err := in.from(oip.Bytes(slices.Concat(file.Bytes()[:end], make([]byte, 1000), []byte{0xff, 0xd9})))
+	knownissue.Expect(t, err != nil, "zeros were taken for rows")
 }
 
 // A resize in floats is linear. So a frame of half the contrast, which no step clips, shows what the full one must give.
