@@ -106,14 +106,15 @@ type line struct {
 	seq uint64
 	// entries are replaced and never changed in place, so one can be read without a lock.
 	entries map[reference.Key]*numbered[entry]
-	// size counts the entries that are not removed, and collectedBytes is that of the collected ones.
+	// size counts the entries that are not removed, collectedSize the collected ones, and collectedBytes is their size.
 	size           int
+	collectedSize  int
 	collectedBytes int64
 	// unchecked has the entries whose images may not be on the disk, if the catalog's deletions is still this.
 	unchecked map[reference.Key]bool
 	deletions int
-	// collected finds the entry of a live part, and removed, by their id, the tombstones of those that a person has removed.
-	collected map[partKey]reference.Key
+	// collected has, by their id, the entries of live parts, and removed the tombstones of those that a person has removed.
+	collected map[string][]reference.Key
 	removed   map[string][]reference.Key
 	edits     map[Edit]uint64
 	rollouts  map[plan.Epoch]uint64
@@ -184,7 +185,7 @@ func (c *catalog) lacking(name string) (entries []entry) {
 func (c *catalog) line(name string) *line {
 	if c.lines[name] == nil {
 		c.lines[name] = &line{
-			entries: map[reference.Key]*numbered[entry]{}, collected: map[partKey]reference.Key{}, unchecked: map[reference.Key]bool{},
+			entries: map[reference.Key]*numbered[entry]{}, collected: map[string][]reference.Key{}, unchecked: map[reference.Key]bool{},
 			rollouts: map[plan.Epoch]uint64{}, missed: map[plan.Version]numbered[reference.Missed]{},
 			removed: map[string][]reference.Key{}, edits: map[Edit]uint64{},
 		}
@@ -227,7 +228,10 @@ func (c *catalog) number(ch change) uint64 {
 func (c *catalog) put(name string, e entry) {
 	l := c.line(name)
 	if old, known := l.entries[e.Key]; known && !old.value.Removed {
-		delete(l.collected, old.value.part())
+		id := old.value.ID
+		if l.collected[id] = slices.DeleteFunc(l.collected[id], func(key reference.Key) bool { return key == e.Key }); len(l.collected[id]) == 0 {
+			delete(l.collected, id)
+		}
 		c.count(l, old.value, -1)
 	}
 	stored := &numbered[entry]{value: e}
@@ -241,7 +245,7 @@ func (c *catalog) put(name string, e entry) {
 	}
 	c.count(l, e, 1)
 	if e.Origin == reference.Collected {
-		l.collected[e.part()] = e.Key
+		l.collected[e.ID] = append(l.collected[e.ID], e.Key)
 	}
 }
 
@@ -251,6 +255,7 @@ func (c *catalog) count(l *line, e entry, n int) {
 	if e.Origin == reference.Imported {
 		c.importedBytes += int64(n) * e.Size
 	} else {
+		l.collectedSize += n
 		l.collectedBytes += int64(n) * e.Size
 	}
 	c.users[e.Image] += n
@@ -316,12 +321,20 @@ func (c *catalog) size() (n int) {
 // names returns the lines in order.
 func (c *catalog) names() []string { return slices.Sorted(maps.Keys(c.lines)) }
 
-// wasRemoved reports whether a person has removed a live part. The agents may date it by different views.
+// ofPart returns those of an id's entries that are of the part which was judged then. Each agent dates a part by the view
+// that reached it first.
+func (l *line) ofPart(keys []reference.Key, judged time.Time) (found []entry) {
+	for _, key := range keys {
+		if e := l.entries[key]; e != nil && e.value.Time.Sub(judged).Abs() < part.Rest {
+			found = append(found, e.value)
+		}
+	}
+	return found
+}
+
+// wasRemoved reports whether a person has removed a live part.
 func (l *line) wasRemoved(id string, judged time.Time) bool {
-	return slices.ContainsFunc(l.removed[id], func(key reference.Key) bool {
-		e := l.entries[key]
-		return e != nil && e.value.Removed && e.value.Time.Sub(judged).Abs() < part.Rest
-	})
+	return slices.ContainsFunc(l.ofPart(l.removed[id], judged), func(e entry) bool { return e.Removed })
 }
 
 // kept returns the line's entries that are not removed, in no order.

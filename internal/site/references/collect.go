@@ -89,11 +89,11 @@ func (lib *Library) relabel(name string, f part.Finding) bool {
 	if l.wasRemoved(f.ID, f.Judged) {
 		return true
 	}
-	key, known := l.collected[partKey{f.ID, f.Judged.UnixMilli()}]
-	if known {
-		lib.catalog.merge(change{Line: name, Entry: new(l.entries[key].value.labelled(f))})
+	known := l.ofPart(l.collected[f.ID], f.Judged)
+	for _, e := range known {
+		lib.catalog.merge(change{Line: name, Entry: new(e.labelled(f))})
 	}
-	return known
+	return len(known) > 0
 }
 
 func (e entry) labelled(f part.Finding) entry {

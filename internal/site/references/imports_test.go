@@ -42,6 +42,29 @@ func TestNoLabelBringsARemovedPartBack(t *testing.T) {
 	}
 }
 
+func TestACorrectionFindsAPartThatTheAgentDatesByAnotherView(t *testing.T) {
+	a, b := twoAgents(t)
+	corrected := a.collected("A", "D one view", 1)
+	settle(a, b)
+
+	corrected.Judged, corrected.Labels, corrected.Defective = corrected.Judged.Add(time.Second), 2, false
+	b.Labelled(lineID, corrected)
+	later := corrected
+	later.Judged, later.Labels, later.Defective = later.Judged.Add(time.Hour), 3, true
+	b.Labelled(lineID, later)
+	settle(a, b)
+	for _, agent := range []*agent{a, b} {
+		listing, err := agent.List(t.Context(), Query{Line: "l01"})
+		must(t, err)
+		if len(listing.References) != 1 || listing.References[0].Defective {
+			t.Errorf("agent %d has %+v", agent.Number, listing.References)
+		}
+	}
+	if n := len(b.wanted["l01"]); n != 1 {
+		t.Errorf("%d parts are to be collected, want only the later one with that id", n)
+	}
+}
+
 func TestAFolderThatIsAddedUnderAnotherPathCountsOnce(t *testing.T) {
 	a, _ := twoAgents(t)
 	for _, id := range []string{"x", "masters/x"} {

@@ -180,8 +180,11 @@ func (lib *Library) FrameOfPart(ctx context.Context, lineName string, wanted ref
 	collected := func() (key reference.Key, found bool) {
 		lib.mu.Lock()
 		defer lib.mu.Unlock()
-		key, found = lib.catalog.line(name).collected[partKey{wanted.ID, wanted.Judged.UnixMilli()}]
-		return key, found
+		l := lib.catalog.line(name)
+		if entries := l.ofPart(l.collected[wanted.ID], wanted.Judged); len(entries) > 0 {
+			return entries[0].Key, true
+		}
+		return key, false
 	}
 	if key, found := collected(); found {
 		return lib.Frame(ctx, name, key)

@@ -154,7 +154,7 @@ type rotation struct {
 
 // surplus returns the collected references that must go for the line to fit in its bytes.
 func (l *line) surplus(bytes int64, rollout plan.Epoch) []entry {
-	if rollout == 0 && l.collectedBytes <= bytes-bytes/freshShare && len(l.collected) <= maxCollected {
+	if rollout == 0 && l.collectedBytes <= bytes-bytes/freshShare && l.collectedSize <= maxCollected {
 		return nil
 	}
 	fresh := func(e *entry) bool { return rollout != 0 && e.Epoch >= rollout }
