@@ -50,6 +50,8 @@ type probe struct {
 	Log string
 	// Gate is a file that holds each load up for as long as it exists. A load that waits writes into it.
 	Gate string
+	// Fault is a file that makes it refuse everything but its three warm-up inputs for as long as it exists.
+	Fault string
 	// Size is the number of bytes in a frame; 4 by default.
 	Size int
 }
@@ -74,7 +76,12 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 		gate.Close()
 		time.Sleep(10 * time.Millisecond)
 	}
+	runs := 0
 	return func(frame []byte) ([]float32, error) {
+		runs++
+		if _, err := os.Stat(p.Fault); err == nil && runs > 3 {
+			return nil, errors.New("out of memory on the device")
+		}
 		switch {
 		case frame[0] == slowFrame:
 			time.Sleep(3 * time.Second)

@@ -166,6 +166,22 @@ func TestPoisonousReferencesNeverTakeTwoMatesAndCanBeRemoved(t *testing.T) {
 	line.awaitVerdicts("v2")
 }
 
+func TestReferencesStopABlindVersionAfterAPassingFaultOfTheRunner(t *testing.T) {
+	fault := filepath.Join(t.TempDir(), "fault")
+	r := up(t, setup{fleet: onePlant, model: probe{Fault: fault}.folder(t)})
+	r.run(importFrames(t, r.Lab, defectFrame, 0, 200)...)
+	r.publishProbe("v2", probe{})
+	r.publishProbe("v3", probe{MissesEvery: 1})
+	must(t, os.WriteFile(fault, nil, 0o600))
+	r.run("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
+	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Waits == health.ReferencesCrash })
+
+	must(t, os.Remove(fault))
+	r.run("rollout", "cancel", "v2", "--reason", "a node had a fault")
+	r.run("rollout", "start", r.rolloutFile("v3", atOnce+heldGate))
+	r.awaitRollout("v3", api.RolledBack, 0, "reference")
+}
+
 func TestADoubtOnReferencesKeepsAOneSlotLineOnItsVersionUntilAPersonDecides(t *testing.T) {
 	r := up(t, setup{fleet: oneSlotPair, model: probe{}.folder(t)})
 	line := r.probeLine()

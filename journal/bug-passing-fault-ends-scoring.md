@@ -8,7 +8,7 @@
 
 **Fix.** A crash is recorded like a failure. It is tried again, singly, in each rollout, and once after its node has restarted. A loaded candidate gets the image before the serving model does. Also, an image that had failed and then crashed the model on its next try was handed out without end, since only a failure was recorded as a try.
 
-**Test.** `TestCrashesInAPassingFaultDoNotEndALinesScoringForGood`, `TestAnImageThatCrashesAModelAgainStandsForTheRollout` and `TestAnImageThatFailedAndThenCrashesAModelIsNotGivenToItForEver` failed before the fix. `TestALineOfOneNodeTriesNoImageAgainThatCrashedAModel` holds its limit.
+**Test.** `TestCrashesInAPassingFaultDoNotEndALinesScoringForGood`, `TestAnImageThatCrashesAModelAgainStandsForTheRollout` and `TestAnImageThatFailedAndThenCrashesAModelIsNotGivenToItForEver` failed before the fix. `TestALineOfOneNodeTriesNoImageAgainThatCrashedAModel` holds its limit. `TestReferencesStopABlindVersionAfterAPassingFaultOfTheRunner` has a real runner, so that the next change to the runners cannot undo this unseen.
 
 **Cost.** An image that really crashes the old version does so again in each rollout, on one node and while a mate is free, until it is removed. A line of one node tries none again, since that would stop it: there a person must still remove the three images.
 
