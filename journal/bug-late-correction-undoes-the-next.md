@@ -18,4 +18,8 @@
 - A correction without a key that equalled the standing one got 200 and was not stored, as in release 2. At an agent that had been frozen while the other took an opposite one, it was lost. That shortcut is gone, so each such copy takes room, and `plant find` lists it. `TestACorrectionCountsAtAnAgentThatHasMissedTheOneBefore` failed before. Between agents that have not heard each other, their clocks still decide which correction is the later.
 - The hash and the nodes' clocks went into the index without a new format, so release 2 started on it and read 20 of 20 parts wrongly. The catalogue now has format 5, which release 2 refuses. Dropping the old index, as earlier formats did, would have lost the counts of expired records, so format 4 opens as it is. `TestAnIndexOfFormat4OpensWholeAndItsFirstSaveKeepsRelease2Out` failed before.
 
-**Third look.** A model that tested an upgrade on real processes had a new agent take NOK with a key while the other still ran release 2. That one was then upgraded, and took OK with another key, and then a late copy of the first. For 20 of 20 parts NOK stood there, and OK at the first agent, in two of two runs. The second look's changes did not cause it. The cause, from reading: release 2 indexes the copied correction without its key's number, and the new release opens that index as it is, so `Placed.follow` sees no repeat. **This is open.** `TestALateCopyOfACorrectionThatRelease2IndexedUndoesNoLaterOne` is expected to fail. It does not run release 2, but gives one agent the correction without that number.
+**Third look.** A model that tested an upgrade on real processes had a new agent take NOK with a key while the other still ran release 2. That one was then upgraded, and took OK with another key, and then a late copy of the first. For 20 of 20 parts NOK stood there, and OK at the first agent, in two of two runs. The second look's changes did not cause it. The cause, from reading: release 2 indexes the copied correction without its key's number, and the new release opens that index as it is, so `Placed.follow` sees no repeat.
+
+The number is missing from that agent's log too, so rebuilding its index would not help, and only the other agent has it. Two things kept it from getting across. The index took the copy with the number for one that it had, so the number is now part of a label's key. That also covers a copy that a node of release 2 has held. And the agent had read past that place in the other's log, so an agent that is sent a known correction with a later time now logs the original again. `TestALateCopyOfACorrectionThatRelease2IndexedUndoesNoLaterOne` failed with the first change alone. It does not run release 2, but gives one agent the correction without the number.
+
+The late copy stands at that agent until its next pull, about a second, or for as long as the other is away. A key that was only ever sent to release 2 is lost. Reading all of the other's labels again after the upgrade was weighed, and not tried: release 2 keyed first labels without their time, so each would have been stored twice.

@@ -31,7 +31,7 @@ starvation, and have not shown it. Treat each as a fault that is still there.
 |---|---|---|
 | Six tests of `internal/hq`, one in each of seven runs | 96 to 230 | A change's outcome was unknown, or a replica heard no other. `ab07b22` fails likewise. CI now runs eight of them at a time, which avoids it and mends nothing |
 | `TestONNXExampleRollsOutTheBetterModelAndRollsBackTheWorse`, once | 230 | 3,214 of 10,637 parts had no verdict. It began as the nodes took a new candidate, so scoring references may have a share |
-| `TestPlantThatHasForgottenPartsSaysSo`, once | 230 | A trace named a gap for a node that it could not reach |
+| `TestPlantThatHasForgottenPartsSaysSo`, once | 230 | A trace named a gap for a node that it could not reach. That is right for a node that takes over 4 s. The package's tests now ask again if a trace has waited that long for a node that has no fault |
 
 ## The hang
 

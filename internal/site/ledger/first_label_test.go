@@ -227,3 +227,34 @@ func TestAnOldReadingOfANodesClockDatesNoLabel(t *testing.T) {
 	p.judge(0, 10, at(n.now()))
 	p.expect(10, 0, 0, a)
 }
+
+// Agent b is given Monday's correction as release 2 copies it: without the number that comes from its key.
+func TestALateCopyOfACorrectionThatRelease2IndexedUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 10)
+	p.exchange()
+	received := time.Now().UnixMilli()
+	monday := func() []part.Label {
+		return changed(allDefective(0, 10, time.Time{}), func(l *part.Label) { l.Correction, l.Received = true, received })
+	}
+	keyed, keyless := monday(), monday()
+	markSending(keyed, "monday")
+	p.inTurn(a, func(upgraded *Ledger) { // with both turns, so that neither copies the other's first
+		p.inTurn(b, func(old *Ledger) {
+			p.check(upgraded.addLabels(keyed))
+			p.check(old.addLabels(keyless))
+			old.state.Pulled[a.addr] = positions{Index: upgraded.state.Name, Labels: upgraded.labels.End()}
+		})
+	})
+	p.exchange()
+	p.expect(10, 10, 10, a, b)
+	p.correct(b, "tuesday", allGood(10))
+	p.exchange()
+	p.expect(10, 10, 0, a, b)
+	p.correct(b, "monday", allDefective(0, 10, time.Time{}))
+	p.exchange()
+	p.await("both agents to keep Tuesday's correction", func() bool { return total(a).Defective == 0 && total(b).Defective == 0 })
+	p.expect(10, 10, 0, a, b)
+}

@@ -88,33 +88,3 @@ func TestAPlantThatIsPutBackWhileItIsCutOffNamesTheGap(t *testing.T) {
 	ids, gaps := p.trace(a, v2)
 	knownissue.Expect(t, len(gaps) > 0, "the trace has %d of 180 parts, and the gaps %v", len(ids), gaps)
 }
-
-// Agent b is given Monday's correction as release 2 indexes it: without the number that comes from its key.
-func TestALateCopyOfACorrectionThatRelease2IndexedUndoesNoLaterOne(t *testing.T) {
-	t.Parallel()
-	p := newPlant(t, 2, 1)
-	a, b := p.agents[0], p.agents[1]
-	p.judge(0, 10)
-	p.exchange()
-	received := time.Now().UnixMilli()
-	monday := func() []part.Label {
-		return changed(allDefective(0, 10, time.Time{}), func(l *part.Label) { l.Correction, l.Received = true, received })
-	}
-	keyed, keyless := monday(), monday()
-	markSending(keyed, "monday")
-	p.inTurn(a, func(upgraded *Ledger) { // with both turns, so that neither copies the other's first
-		p.inTurn(b, func(old *Ledger) {
-			p.check(upgraded.addLabels(keyed))
-			p.check(old.addLabels(keyless))
-		})
-	})
-	p.exchange()
-	p.expect(10, 10, 10, a, b)
-	p.correct(b, "tuesday", allGood(10))
-	p.exchange()
-	p.expect(10, 10, 0, a, b)
-	p.correct(b, "monday", allDefective(0, 10, time.Time{}))
-	p.exchange()
-	atA, atB := total(a).Defective, total(b).Defective
-	knownissue.Expect(t, atA == 0 && atB == 0, "the late copy stands for %d of 10 parts at one agent, and %d at the other", atA, atB)
-}

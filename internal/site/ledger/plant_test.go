@@ -377,19 +377,28 @@ func (p *plant) openTrace(q part.Query, agents ...*machine) (*part.Trace, error)
 func (p *plant) trace(a *machine, q part.Query) (ids []string, gaps []part.Gap) {
 	p.Helper()
 	p.await("a trace", func() bool {
+		began := time.Now()
 		trace, err := p.openTrace(q, a)
 		if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
 			return false
 		}
 		p.check(err)
 		defer trace.Close()
+		ids = nil
 		p.check(trace.Each(func(_ fleet.NodeID, r *part.Record) error {
 			ids = append(ids, r.ID)
 			return nil
 		}))
 		gaps = trace.Gaps
-		return true
+		return time.Since(began) < flushTimeout || !slices.ContainsFunc(gaps, p.isOfSlowNode)
 	})
 	slices.Sort(ids)
 	return ids, gaps
+}
+
+// isOfSlowNode reports whether the gap is that of a node which did not answer in time, although no test keeps it from that.
+func (p *plant) isOfSlowNode(g part.Gap) bool {
+	return g.Cause == part.Unreachable && slices.ContainsFunc(p.nodes, func(n *machine) bool {
+		return n.node() == g.Node && n.serves.Load() != nil && !n.frozen.Load() && !n.deaf.Load() && !n.mute.Load()
+	})
 }

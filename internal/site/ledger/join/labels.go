@@ -200,8 +200,16 @@ func (p *Placed) follow(earlier []label) {
 }
 
 // Key returns a key of the store that is the same for all copies of a stored label, and is no entry's. Two agents that
-// each took a label keep both, or they could disagree on which label came first.
+// each took a label keep both, or they could disagree on which label came first. A copy that has passed through a machine
+// of release 2 has lost its Sending, and must not keep out the one that has it.
 func Key(l part.Label) string {
+	if l.Sending != 0 {
+		return fmt.Sprint(l.Sending, wording(l))
+	}
+	return wording(l)
+}
+
+func wording(l part.Label) string {
 	k := labelOf(l)
 	return fmt.Sprintf("{%d %d %t %t %t %s} %s %s", k.judged, k.received, k.defective, k.correction, k.secondLook, k.class, l.Line, part.NormalID(l.Part))
 }
@@ -211,5 +219,5 @@ func Repeats(a, b part.Label) bool {
 	if labelOf(a).repeats(labelOf(b)) {
 		a.Received = b.Received
 	}
-	return Key(a) == Key(b)
+	return wording(a) == wording(b)
 }
