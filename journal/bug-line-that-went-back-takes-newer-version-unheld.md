@@ -39,3 +39,7 @@ of every version that each line has ever had, since it grows for ever and `max_r
 The cost: a way back to a version that is more than three releases old, or that only other lines had, is now held by a proof on references, and is
 watched afterwards, unless its file turns `max_recall_drop` off. The guessed order still decides whether a start needs `--reason`, and whether its gate cancels
 or withdraws. A wrong guess there lets no version past a test.
+
+A line's list also has versions that the line never reached, because its references passed them over. Only the plant knows that, so its agent no
+longer spares a line that runs an older version than the candidate's files. I found this by reading, and
+`TestALineThatNeverReachedAVersionDoesNotGoBackToIt` failed first.

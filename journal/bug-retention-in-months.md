@@ -9,6 +9,11 @@
 **Fix.** The unit `M` is refused wherever a file states a time, and the message says how to write a month. `6m` cannot be told from six minutes, which
 labs use, so `fleet apply` names each new plant that keeps records for under a day.
 
-**Test.** `TestFaultsNameTheLine` and `TestAFleetFileSaysThatANewPlantKeepsRecordsForMinutes`, which failed first.
+**Test.** `TestFaultsNameTheLine`, and one of the remark that is now part of the test below. Both failed first.
 
 **Cost.** A file that writes minutes as `5M` is refused. The manual never showed that form.
+
+**Second look.** `6m` on a new plant was accepted with a remark, and deleted records after six minutes. A remark is no fix. `fleet apply` now refuses a new
+plant whose retention is a number and `m`, unless it has `--shorten-retention`. `6min` says what it means, and still passes. An existing plant was
+already guarded, since its retention would shrink. `TestANewPlantsRetentionOfMinutesIsRefused` was expected to fail until then.
+A lab gives the flag itself, since its records are made up.

@@ -19,3 +19,16 @@ A promotion now drops only what a line is heard not to need. Otherwise HQ record
 nodes serve the new version. `TestARetooledLineKeepsItsFormerVersionUntilItServesTheNewOne` failed first. Three tests that expected the drop on an
 unheard line now say that it was heard. The cost: a rollback that comes before that report returns the line to the former product, which is a known issue.
 Dropping every unfit fallback whenever a line serves a fit version needs no record. I left that on paper, since a slip in a tag would then cost a fallback.
+
+**Third look.** That known issue needed no cut link: one dead or lagging node keeps HQ from committing `Retooled`, and a line that was retooled under
+release 2 has no such record at all. A plan now names each line's `Former` versions: those that its tags do not fit, and that one which they do fit
+has followed. It is worked out from the line's list, with no new record. A node whose line has only such a version left marks every verdict, as on a withdrawn one.
+The rollback and status name the line, `KestrelLineHeld` fires, and `--to` moves it like a held line.
+`TestALineThatFallsBackToItsFormerProductMarksEveryVerdict`, `TestAPlanNamesTheVersionsOfALinesFormerProduct` and
+`TestARollbackNamesALineThatIsLeftWithItsFormerProductAndToMovesIt` failed first. The seeded random test checks it after each step.
+
+Tried and dropped, on paper: taking the former versions off the list at the rollback. A stop order, or a cut-off plant's own rollback, moves the nodes
+before any such plan arrives. And a line on which the new version never loaded would judge nothing after a restart, which was the second look's bug.
+
+The cost: such a line, which never left its former version, marks every verdict too once the new one is rolled back. Putting its old tags back ends that.
+Nodes of release 2 ignore the field.

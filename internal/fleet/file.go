@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unicode"
 
 	"kestrel/internal/platform/yamlfile"
 )
@@ -43,6 +44,8 @@ type File struct {
 	// LinkRates holds the speeds of the plants' links where the file states them. They serve only for estimates.
 	LinkRates map[PlantID]BitRate `json:"link_rates,omitempty"`
 	Lab       Lab                 `json:"-"`
+	// MayMeanMonths lists the plants whose retention is written as a number and m, which is minutes.
+	MayMeanMonths []PlantID `json:"-"`
 }
 
 // Parse reads a fleet file. Its errors are of type *yamlfile.Error.
@@ -115,6 +118,9 @@ func (r *reader) readPlant(v yamlfile.Value) {
 	}
 	p.Classes = readClasses(f["classes"], r.classes)
 	p.Retention = f["retention"].Duration(DefaultRetention, time.Minute, 3650*24*time.Hour)
+	if number, isM := strings.CutSuffix(strings.TrimSpace(f["retention"].Text("")), "m"); isM && !strings.ContainsFunc(number, unicode.IsLetter) {
+		r.file.MayMeanMonths = append(r.file.MayMeanMonths, p.ID)
+	}
 	p.References = readReferences(f["references"])
 	p.Calendar = readCalendar(f["time_zone"], f["windows"])
 	p.LinkCap, p.LANCap = BitRate(f["link_cap"].BitRate(0)), BitRate(f["lan_cap"].BitRate(0))

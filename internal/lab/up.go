@@ -174,7 +174,7 @@ func (l *Lab) prime(ctx context.Context, options Options, fleetText []byte) erro
 	if err != nil {
 		return err
 	}
-	request := api.FleetRequest{File: api.File{Name: options.Fleet, Text: string(fleetText)}, Initial: FirstVersion}
+	request := api.FleetRequest{File: api.File{Name: options.Fleet, Text: string(fleetText)}, Initial: FirstVersion, ShortenRetention: true}
 	if _, err := client.ApplyFleet(ctx, request); err != nil {
 		return fmt.Errorf("apply the fleet: %w", err)
 	}

@@ -101,6 +101,8 @@ type Line struct {
 	Candidate *Candidate `json:"candidate,omitempty"`
 	// Good lists the good versions that HQ has not withdrawn, newest first.
 	Good []Release `json:"good"`
+	// Former lists those of Good that are for the line's former product, and that one for its present tags has followed.
+	Former []Version `json:"former,omitempty"`
 	// Prefetch is a version that a later wave will bring here.
 	Prefetch Version `json:"prefetch,omitempty"`
 }

@@ -86,6 +86,14 @@ func goodKey(releases []plan.Release) (key [plan.MaxGood]plan.Release) {
 	return key
 }
 
+// newestOf returns the version of the first release, or "".
+func newestOf(releases []plan.Release) plan.Version {
+	if len(releases) == 0 {
+		return ""
+	}
+	return releases[0].Version
+}
+
 func named(v plan.Version) func(plan.Release) bool {
 	return func(r plan.Release) bool { return r.Version == v }
 }

@@ -22,14 +22,6 @@ func TestTheWatchLeavesALineItsOnlyVersion(t *testing.T) {
 	knownissue.Expect(t, !s.Held("p1/l3"), "after a loss on p1/l1, p1/l3 has the good versions %v", s.Fallbacks("p1/l3"))
 }
 
-func TestARetooledLineThatHQHasNotHeardDoesNotFallBackToItsFormerProduct(t *testing.T) {
-	s := commit(t, New("test", plan.Digest{1}), publishFor("k1", "knuckle"), publishFor("s1", "shaft"),
-		ApplyFleet{File: linesFor(t, "knuckle"), Initial: "k1"}, ApplyFleet{File: linesFor(t, "shaft")})
-	s = ship(t, s, "s1", "p1") // the line serves s1, and its report has yet to arrive
-	s = commit(t, s, Rollback{Version: "s1", WithoutFallback: true})
-	knownissue.Expect(t, s.Held("p1/l1"), "the line is to serve %s", s.serves("p1/l1"))
-}
-
 func TestAMergeAfterManyEpochsKeepsATokenThatWasMadeSince(t *testing.T) {
 	old := founded(t, grid(2, 1))
 	s := mergeFrom(t, commit(t, old, labelToken("new", "p1")), busy(t, old, 2*plan.HistoryLength), "p1")
@@ -42,12 +34,6 @@ func TestAMergeKeepsAFirstVersionThatWasNamedWhileThePlantWasCutOff(t *testing.T
 	wantServes(t, s, "v2", "p1/l1")
 	s = mergeFrom(t, s, busy(t, old, 1), "p1")
 	knownissue.Expect(t, s.serves("p1/l1") == "v2", "the line has the good versions %v", s.Fallbacks("p1/l1"))
-}
-
-func TestANewPlantsRetentionOfMinutesIsRefused(t *testing.T) {
-	file := fleetFile(t, grid(1, 1)+"- {id: p2, retention: 6m, lines: [{id: l1, nodes: 2}]}\n")
-	_, _, err := founded(t, grid(1, 1)).Decide(request(ApplyFleet{File: file, Initial: "v1"}))
-	knownissue.Expect(t, err != nil, "the file gives the error %v", err)
 }
 
 func TestTheFileOfAForgottenRolloutChangesNothing(t *testing.T) {

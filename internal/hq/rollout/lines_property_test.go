@@ -172,13 +172,6 @@ func versionsOf(line plan.Line) (versions []plan.Version) {
 	return versions
 }
 
-func newestOf(releases []plan.Release) plan.Version {
-	if len(releases) == 0 {
-		return ""
-	}
-	return releases[0].Version
-}
-
 // checkCopied wants the line on the version that one of two histories has for it. If the other has none left, it may have
 // the one that a person named when rolling back the newest there, which the first did not list.
 func (c *company) checkCopied(line fleet.LineID, one, other []plan.Release) {
@@ -247,6 +240,10 @@ func (c *company) checkGood(before *State, command Command, line fleet.Line) {
 	good := c.s.Fallbacks(line.ID)
 	// What the line would have if the command had only withdrawn versions.
 	left := c.s.usable(line.ID.Plant(), before.Good[line.ID])
+	if was, is := newestOf(before.Fallbacks(line.ID)), newestOf(good); was != "" && is != was && c.s.isFor(was, line) && !c.s.isFor(is, line) &&
+		!slices.Contains(c.s.Plan(line.ID.Plant()).Line(line.ID).Former, is) {
+		c.fail("%s makes %s, and falls back from %s to %s unmarked", line.ID, line.Tags, was, is)
+	}
 	if slices.Equal(good, left) {
 		return
 	}

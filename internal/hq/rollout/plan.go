@@ -35,7 +35,7 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		Key:       s.PlanKey,
 	}
 	for i, line := range plant.Lines {
-		p.Lines[i] = plan.Line{Line: line, Good: s.goodInPlan(line.ID)}
+		p.Lines[i] = plan.Line{Line: line, Good: s.goodInPlan(line.ID), Former: s.formerProduct(line)}
 		for _, r := range p.Lines[i].Good {
 			p.Models[r.Version] = s.Models[r.Version].Model
 		}

@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -11,12 +12,17 @@ import (
 )
 
 // checkRetention refuses a fleet file that would make a plant delete records that it now keeps, unless that is meant.
+// A new plant keeps none yet, but must not take "6m" for half a year.
 func (c ApplyFleet) checkRetention(s *State) error {
 	var shortened []string
 	for _, next := range c.File.Plants {
 		old, known := s.Closed[next.ID]
 		if p := s.Fleet.Plant(next.ID); p != nil {
 			old, known = p.Site, true
+		}
+		if !known && !c.ShortenRetention && slices.Contains(c.File.MayMeanMonths, next.ID) {
+			return refused("%s would delete its records and labels after %s, since m is minutes, and a month is 30d: if that is meant, write min, or add --shorten-retention",
+				next.ID, prose.Count(int(next.Retention.Minutes()), "minute"))
 		}
 		if known && retention(next.Site) < retention(old) {
 			shortened = append(shortened, fmt.Sprintf("%s from %s to %s", next.ID,

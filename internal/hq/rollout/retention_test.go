@@ -31,11 +31,6 @@ func TestAnHQThatIsBehindShortensNoRetention(t *testing.T) {
 	}
 }
 
-func TestAFleetFileSaysThatANewPlantKeepsRecordsForMinutes(t *testing.T) {
-	file := fleetFile(t, strings.Replace(grid(2, 1), "id: p2\n", "id: p2\n  retention: 6m\n", 1))
-	says(t, founded(t, grid(1, 1)), ApplyFleet{File: file}, nil, "p2 deletes its records and labels after only 6 minutes")
-}
-
 func TestAPlantThatWasClosedAfterTheBackupKeepsItsRetention(t *testing.T) {
 	closing := ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything}
 	longer := ApplyFleet{File: fleetFile(t, strings.Replace(grid(2, 1), "id: p2\n", "id: p2\n  retention: 365d\n", 1))}
@@ -45,4 +40,21 @@ func TestAPlantThatWasClosedAfterTheBackupKeepsItsRetention(t *testing.T) {
 			t.Errorf("a plant that the backup has as %s is told to keep records for %v", name, got)
 		}
 	}
+}
+
+func TestANewPlantsRetentionOfMinutesIsRefused(t *testing.T) {
+	s := founded(t, grid(1, 1))
+	apply := func(retention string) ApplyFleet {
+		return ApplyFleet{File: fleetFile(t, grid(1, 1)+"- {id: p2, retention: "+retention+", lines: [{id: l1, nodes: 2}]}\n")}
+	}
+	for _, months := range []string{"6m", "6 m", "'120m'", "1.5m"} {
+		says(t, s, apply(months), ErrRefused, "a month is 30d")
+	}
+	meant := apply("6m")
+	meant.ShortenRetention = true
+	for _, c := range []ApplyFleet{meant, apply("6 min")} {
+		says(t, s, c, nil, "p2 deletes its records and labels after only 6 minutes")
+	}
+	commit(t, s, apply("1h30m"))
+	commit(t, s, meant, apply("6m"))
 }

@@ -14,6 +14,33 @@ func (s *State) notFor(line fleet.Line) func(plan.Release) bool {
 	return func(r plan.Release) bool { return !s.isFor(r.Version, line) }
 }
 
+// formerProduct returns the line's good versions that are not for it, and that one for it has followed, even if that is
+// withdrawn by now. Without such a successor, the tags may have a slip.
+func (s *State) formerProduct(line fleet.Line) (former []plan.Version) {
+	followed := false
+	for _, r := range s.Good[line.ID] {
+		fits := s.isFor(r.Version, line)
+		if followed && !fits && !s.IsWithdrawn(r.Version) {
+			former = append(former, r.Version)
+		}
+		followed = followed || fits
+	}
+	return former
+}
+
+// LeftWithFormer reports whether a rollback has left the line with a version for its former product. Its nodes go on
+// judging, and mark every verdict.
+func (s *State) LeftWithFormer(id fleet.LineID) bool {
+	left := newestOf(s.Fallbacks(id))
+	if left == newestOf(s.Good[id]) {
+		return false
+	}
+	for line := range s.Fleet.Lines(fleet.Scope(id)) {
+		return slices.Contains(s.formerProduct(line), left)
+	}
+	return false
+}
+
 // FallbacksBehind returns the good versions that a node of the line may fall back to from the one that it serves. One that
 // has moved on to the line's present product never returns to the former.
 func (s *State) FallbacksBehind(line fleet.Line, serving plan.Version) []plan.Release {

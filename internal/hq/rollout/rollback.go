@@ -50,8 +50,11 @@ func (c Rollback) decide(d *draft) error {
 	}); len(bare) > 0 {
 		d.detail("no version to fall back to is left on %s, should the one in service there be rolled back too", prose.Some(bare))
 	}
-	for remedy, held := range groupLines(d.Fleet, d.Remedy) {
+	for remedy, held := range groupLines(d.Fleet, d.remedyIf(d.Held)) {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
+	}
+	for remedy, on := range groupLines(d.Fleet, d.remedyIf(d.LeftWithFormer)) {
+		d.detail("no version for the present product is left on %s, so every verdict there is marked: %s", prose.Some(on), remedy)
 	}
 	if len(d.patches) == 0 && d.isNewReason(c.Version, api.ActionRollback) {
 		d.say(api.ActionNote, c.Version, "%s is already rolled back; this reason is added to its history", c.Version)
@@ -137,12 +140,19 @@ func (s *State) Held(line fleet.LineID) bool {
 	return len(s.Good[line]) > 0 && len(s.Fallbacks(line)) == 0
 }
 
-// Remedy says how to give a held line a good version, and is "" for any other line. Its command names the last of the
-// line's versions that HQ withdrew, and one that only the plant has withdrawn if there is no other.
-func (s *State) Remedy(line fleet.LineID) string {
-	if !s.Held(line) {
-		return ""
+// remedyIf gives the chosen lines their Remedy, and the others "".
+func (s *State) remedyIf(chosen func(fleet.LineID) bool) func(fleet.LineID) string {
+	return func(line fleet.LineID) string {
+		if !chosen(line) {
+			return ""
+		}
+		return s.Remedy(line)
 	}
+}
+
+// Remedy says how to give a version to a line that is held, or left with its former product's. Its command names the last
+// of the line's versions that HQ withdrew, and one that only the plant has withdrawn if there is no other.
+func (s *State) Remedy(line fleet.LineID) string {
 	v := slices.MaxFunc(s.Good[line], func(a, b plan.Release) int {
 		return cmp.Compare(s.Withdrawn[a.Version].Epoch, s.Withdrawn[b.Version].Epoch)
 	}).Version

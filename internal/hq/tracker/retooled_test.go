@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,4 +117,24 @@ func TestARollbackMovesAHeldLineThatServesAVersionWhichHQHasForgotten(t *testing
 	h.serves("v2", "v2")
 	h.do(rollout.Rollback{Version: "v2", To: "v3", Stuck: h.tracker.Stuck(h.s, "v2", h.now)})
 	h.wantGood("[v3]")
+}
+
+func TestStatusNamesALineThatIsLeftWithItsFormerProduct(t *testing.T) {
+	h := newShop(t)
+	h.publish("s1", "shaft")
+	h.publish("k1", "knuckle")
+	h.makes("shaft", "s1")
+	h.makes("knuckle", "")
+	spec, err := rollout.ParseSpec("rollout.yaml", []byte("{version: k1, waves: [{on: p01}]}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.do(rollout.Start{Spec: spec})
+	h.do(rollout.Judgement{Rollout: h.s.Rollouts["k1"].Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}})
+	h.do(rollout.Rollback{Version: "k1"})
+	h.serves("s1", "s1")
+	view, err := h.tracker.Status(h.s, fleet.Everything, h.now)
+	if err != nil || len(view.Held) != 1 || !strings.Contains(view.Held[0].Reason, "kestrel rollback k1 --to") {
+		t.Errorf("the lines with no good version are %v: %v", view.Held, err)
+	}
 }

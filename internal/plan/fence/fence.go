@@ -73,6 +73,15 @@ func (f Fence) Good() []plan.Release {
 // IsGood reports whether the version is one of Good.
 func (f Fence) IsGood(v plan.Version) bool { return slices.ContainsFunc(f.Good(), is(v)) }
 
+// LeftWithFormer reports whether the version is for the line's former product, and a rollback has left it none for the present one.
+func (f Fence) LeftWithFormer(v plan.Version) bool {
+	if !slices.Contains(f.line.Former, v) {
+		return false
+	}
+	good := f.Good()
+	return len(good) > 0 && slices.Contains(f.line.Former, good[0].Version)
+}
+
 // Candidate returns the line's candidate unless it is withdrawn or suspended. A tripwire puts it in shadow.
 func (f Fence) Candidate() (plan.Candidate, bool) {
 	if f.line.Candidate == nil || f.Withdrawn(f.line.Candidate.Version) || f.Suspended(f.line.Candidate.Version) {

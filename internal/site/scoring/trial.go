@@ -56,6 +56,7 @@ func Trials(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) (trials []
 	if canTry && len(good) > 0 {
 		runs := running(good, nodes)
 		base.Incumbent, base.Models, base.Earlier = item(good[runs].Version), p.Models, earlier(p, good[runs:])
+		candidate.Back = candidate.Back && !neverReached(p, f.Good(), candidate.Version, good[runs].Version, nodes)
 		for _, r := range good[:runs] {
 			// A rollback chooses an Unwatched version, and must wait for nothing.
 			if r.Compared() {
@@ -90,6 +91,15 @@ func running(good []plan.Release, nodes []poll.Statement) int {
 	return max(0, slices.IndexFunc(good, func(r plan.Release) bool {
 		return slices.ContainsFunc(nodes, func(n poll.Statement) bool { return runs(n, r) })
 	}))
+}
+
+// neverReached reports whether the line lags behind the place that the candidate's files have among its good versions. HQ then
+// takes for a way back what is a move forward.
+func neverReached(p *plan.Plan, good []plan.Release, candidate, runs plan.Version, nodes []poll.Statement) bool {
+	same := func(v plan.Version) bool { return p.Models[v].Digest == p.Models[candidate].Digest }
+	newer := good[:slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == runs })]
+	return slices.ContainsFunc(newer, func(r plan.Release) bool { return same(r.Version) }) &&
+		!slices.ContainsFunc(nodes, func(n poll.Statement) bool { return same(n.Served.Version) })
 }
 
 // earlier returns the versions that came before the first of the good ones, withdrawn ones too.

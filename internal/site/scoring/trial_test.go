@@ -143,3 +143,20 @@ func TestAnImageCountsByTheFilesThatChoseIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALineThatNeverReachedAVersionDoesNotGoBackToIt(t *testing.T) {
+	v1, v2, v3 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
+	again := plan.Release{Version: "v2", Since: 4}
+	line := plan.Line{
+		Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}},
+		Good: []plan.Release{v3, v2, v1}, Candidate: &plan.Candidate{Release: again, Back: true},
+	}
+	memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}, Rollouts: []plan.Rollout{{Release: again}}}}
+	memory.Plan.Models = map[plan.Version]plan.Model{"v1": {Digest: plan.Digest{1}}, "v2": {Digest: plan.Digest{2}}, "v3": {Digest: plan.Digest{3}}}
+	for served, back := range map[plan.Release]bool{v1: false, v2: true, v3: true} {
+		trials := Trials(memory, line.ID, []poll.Statement{{Served: served, Works: []plan.Version{"v1", served.Version}}})
+		if got := trials[len(trials)-1].Offered; got.Release != again || got.Back != back {
+			t.Errorf("a line that runs %s is offered %+v", served.Version, got)
+		}
+	}
+}

@@ -1,0 +1,31 @@
+package swap
+
+import (
+	"testing"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+func TestALineThatFallsBackToItsFormerProductMarksEveryVerdict(t *testing.T) {
+	for name, rollBack := range map[string]func(*script){
+		"HQ": func(s *script) {
+			s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v2"}, line.Good[1:] })
+			s.confirm()
+		},
+		"the plant": func(s *script) {
+			s.hear(poll.Answer{Locals: plan.Locals{{Kind: plan.OperatorRollback, Version: "v2"}}}, nil)
+		},
+	} {
+		s := onV2(t)
+		s.commit(func(_ *plan.Plan, line *plan.Line) { line.Former = []plan.Version{"v1"} })
+		s.confirm()
+		if d := s.orders.Duty; d.Version != "v2" || d.Reinspect {
+			t.Errorf("before the rollback by %s the node has the duty %+v", name, d)
+		}
+		rollBack(s)
+		if d := s.orders.Duty; d.Version != "v1" || !d.Reinspect {
+			t.Errorf("after the rollback by %s the node has the duty %+v", name, d)
+		}
+	}
+}
