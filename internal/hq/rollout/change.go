@@ -34,6 +34,7 @@ type Patch struct {
 	Heard       map[fleet.NodeID]plan.Epoch     `json:"heard,omitempty"`
 	First       map[plan.Version]plan.Epoch     `json:"first,omitempty"`
 	FirstGood   map[plan.Version]plan.Epoch     `json:"first_good,omitempty"`
+	Initialised map[fleet.LineID]plan.Epoch     `json:"initialised,omitempty"`
 	Retooling   map[fleet.LineID]bool           `json:"retooling,omitempty"`
 	Tokens      map[string]api.Token            `json:"tokens,omitempty"`
 	Locals      map[fleet.PlantID]plan.Locals   `json:"locals,omitempty"`
@@ -124,6 +125,7 @@ func (s *State) assign(p Patch) {
 	s.Heard = overlay(s.Heard, p.Heard)
 	s.First = overlay(s.First, p.First)
 	s.FirstGood = overlay(s.FirstGood, p.FirstGood)
+	s.Initialised = overlay(s.Initialised, p.Initialised, p.Retired...)
 	s.Retooling = overlay(s.Retooling, p.Retooling, p.Retired...)
 	s.Tokens = overlay(s.Tokens, p.Tokens)
 	s.Barred = overlay(s.Barred, p.Barred)

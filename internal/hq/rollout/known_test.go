@@ -28,14 +28,6 @@ func TestAMergeAfterManyEpochsKeepsATokenThatWasMadeSince(t *testing.T) {
 	knownissue.Expect(t, s.Tokens["new"].Revoked.IsZero(), "the token is %+v", s.Tokens["new"])
 }
 
-func TestAMergeKeepsAFirstVersionThatWasNamedWhileThePlantWasCutOff(t *testing.T) {
-	old := commit(t, founded(t, grid(2, 1)), Rollback{Version: "v1", WithoutFallback: true})
-	s := commit(t, ways["restore"](t, old), ApplyFleet{File: old.Fleet, Initial: "v2"})
-	wantServes(t, s, "v2", "p1/l1")
-	s = mergeFrom(t, s, busy(t, old, 1), "p1")
-	knownissue.Expect(t, s.serves("p1/l1") == "v2", "the line has the good versions %v", s.Fallbacks("p1/l1"))
-}
-
 func TestTheFileOfAForgottenRolloutChangesNothing(t *testing.T) {
 	old := founded(t, grid(1, 1))
 	s := mergeFrom(t, ways["restore"](t, old), ship(t, old, "v2", "p1"), "p1")

@@ -133,7 +133,7 @@ func (m merger) hqIsAhead(line plan.Line, theirs, ours []plan.Release) bool {
 	}
 	if len(theirs) == 0 {
 		namedByRollback := ours[0].Since == oldest && ours[0].Unwatched
-		return (unseen(ours[0]) || namedByRollback) && m.isFor(ours[0].Version, line.Line)
+		return (unseen(ours[0]) || namedByRollback || m.Initialised[line.ID] > m.parted) && m.isFor(ours[0].Version, line.Line)
 	}
 	i := slices.IndexFunc(ours, func(r plan.Release) bool { return equalButForPassing(r, theirs[0]) })
 	return i > 0 && len(without(ours[:i], unseen)) == 0

@@ -142,3 +142,16 @@ func TestAnEmptyHQEndsNoRolloutBeforeAPersonHasActed(t *testing.T) {
 		t.Error("the plan with a rollback is held up")
 	}
 }
+
+func TestAMergeKeepsAFirstVersionThatWasNamedWhileThePlantWasCutOff(t *testing.T) {
+	old := commit(t, founded(t, grid(2, 1)), Rollback{Version: "v1", WithoutFallback: true})
+	for name, way := range map[string]func(*State) *State{
+		"snapshots": func(s *State) *State { return s },
+		"a restore": func(s *State) *State { return ways["restore"](t, s) },
+	} {
+		s := commit(t, way(old), ApplyFleet{File: old.Fleet, Initial: "v2"})
+		if s = mergeFrom(t, s, busy(t, old, 1), "p1"); s.serves("p1/l1") != "v2" {
+			t.Errorf("after %s the line has the good versions %v", name, s.Fallbacks("p1/l1"))
+		}
+	}
+}

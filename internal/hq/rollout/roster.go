@@ -182,14 +182,17 @@ func (d *draft) initialise(v plan.Version) error {
 	if left := d.Fleet.Cover(func(line fleet.LineID) bool { return bare(line) && others[line] }); len(left) > 0 {
 		d.detail("no good version on %s, since %s: apply the file again with another --initial", prose.Some(left), d.onlyFor(v))
 	}
+	given := map[fleet.LineID]plan.Epoch{}
 	for _, scope := range d.Fleet.Cover(chosen) {
 		for line := range d.Fleet.Lines(scope) {
+			given[line.ID] = d.raise()
 			if d.withdrawnIn(line.ID.Plant(), v) {
 				return BadInput("%s has no good version, and its plant has rolled back %s: name another", line.ID, v)
 			}
 		}
 	}
 	d.makeGood(plan.Release{Version: v, Since: oldest}, chosen, nil)
+	d.put(Patch{Initialised: given})
 	return nil
 }
 

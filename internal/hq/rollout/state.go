@@ -44,6 +44,8 @@ type State struct {
 	First map[plan.Version]plan.Epoch `json:"first,omitempty"`
 	// FirstGood has the epoch at which each version first became good on some line. It tells which of two is the newer.
 	FirstGood map[plan.Version]plan.Epoch `json:"first_good,omitempty"`
+	// Initialised has the epoch at which --initial last gave each line a version.
+	Initialised map[fleet.LineID]plan.Epoch `json:"initialised,omitempty"`
 	// Retooling is true for the lines that have a version for their new tags, and keep those of their former product until they serve it.
 	Retooling map[fleet.LineID]bool `json:"retooling,omitempty"`
 	// Tokens has every token by name, revoked ones too.
