@@ -12,3 +12,8 @@ references.
 **Test.** `TestAWatchToleratesTheLossThatTheFileAllows`, which was seen to fail with the fix taken out, and `TestHQsWatchToleratesTheLossThatTheFileAllows`.
 
 **Cost.** The watch is that much weaker for as long as the version serves. Under the default, a proven loss between 0.5% and 2% still withdraws.
+
+**Versions from release 2.** Their releases have no allowed loss, so the watch still held them to the default. This was a model's lead from reading. HQ does
+have the file of each version's latest rollout, so plans and HQ's watch now take it from there. A merge compared releases exactly, and would then have
+taken the plant's copy for news and undone a later promotion, so it ignores that field. `TestAVersionThatRelease2PromotedKeepsTheLossThatItsFileAllowed` failed
+first for both. I did not show it on processes. A line that got the version from an earlier rollout than its latest keeps the default, since that file is gone.

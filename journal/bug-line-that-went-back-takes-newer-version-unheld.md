@@ -40,6 +40,6 @@ The cost: a way back to a version that is more than three releases old, or that 
 watched afterwards, unless its file turns `max_recall_drop` off. The guessed order still decides whether a start needs `--reason`, and whether its gate cancels
 or withdraws. A wrong guess there lets no version past a test.
 
-A line's list also has versions that the line never reached, because its references passed them over. Only the plant knows that, so its agent no
-longer spares a line that runs an older version than the candidate's files. I found this by reading, and
+A line's list also has versions that the line never reached, because its references passed them over. One that HQ has recorded as passed over does
+not count as had. An agent also no longer spares a line that runs an older version than the candidate's files, since it may only lag. I found this by reading, and
 `TestALineThatNeverReachedAVersionDoesNotGoBackToIt` failed first.

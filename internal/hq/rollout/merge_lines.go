@@ -69,7 +69,7 @@ func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
 		if listed && !bothHeld && (slices.Equal(theirs, ours) || m.hqIsAhead(line, theirs, ours)) {
 			continue
 		}
-		copied[line.ID], moved[line.ID] = true, !slices.EqualFunc(first(theirs, 1), first(ours, 1), equalButForPassing)
+		copied[line.ID], moved[line.ID] = true, !slices.EqualFunc(first(theirs, 1), first(ours, 1), equivalent)
 		switch {
 		case len(ours) == 0:
 		case len(theirs) == 0:
@@ -135,7 +135,7 @@ func (m merger) hqIsAhead(line plan.Line, theirs, ours []plan.Release) bool {
 		namedByRollback := ours[0].Since == oldest && ours[0].Unwatched
 		return (unseen(ours[0]) || namedByRollback || m.Initialised[line.ID] > m.parted) && m.isFor(ours[0].Version, line.Line)
 	}
-	i := slices.IndexFunc(ours, func(r plan.Release) bool { return equalButForPassing(r, theirs[0]) })
+	i := slices.IndexFunc(ours, func(r plan.Release) bool { return equivalent(r, theirs[0]) })
 	return i > 0 && len(without(ours[:i], unseen)) == 0
 }
 

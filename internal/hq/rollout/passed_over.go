@@ -37,8 +37,9 @@ func (c PassedOver) decide(d *draft) error { //nolint:unparam // Command needs t
 
 func isPassedOver(r plan.Release) bool { return r.PassedOver }
 
-// equalButForPassing reports whether two releases differ at most in whether HQ had heard that their line passes them over.
-func equalButForPassing(a, b plan.Release) bool {
-	a.PassedOver = b.PassedOver
+// equivalent reports whether two releases differ at most in whether HQ had heard that their line passes them over,
+// and in the allowed loss, which a plan fills in where HQ has no record.
+func equivalent(a, b plan.Release) bool {
+	a.PassedOver, a.AllowedLoss = b.PassedOver, b.AllowedLoss
 	return a == b
 }

@@ -35,8 +35,9 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		Key:       s.PlanKey,
 	}
 	for i, line := range plant.Lines {
-		p.Lines[i] = plan.Line{Line: line, Good: s.goodInPlan(line.ID), Former: s.formerProduct(line)}
-		for _, r := range p.Lines[i].Good {
+		p.Lines[i] = plan.Line{Line: line, Good: slices.Clone(s.goodInPlan(line.ID)), Former: s.formerProduct(line)}
+		for k, r := range p.Lines[i].Good {
+			p.Lines[i].Good[k].AllowedLoss = s.AllowedLoss(r)
 			p.Models[r.Version] = s.Models[r.Version].Model
 		}
 	}

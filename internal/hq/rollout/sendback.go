@@ -24,7 +24,7 @@ func (r *Rollout) Consequence(o gate.Outcome) gate.Outcome {
 // that the present version was itself a way back.
 func (l layout) goesBack(line fleet.Line) bool {
 	good := l.Fallbacks(line.ID)
-	if !slices.ContainsFunc(good, l.hasFiles) || !l.mayGoBack(line.ID) {
+	if !slices.ContainsFunc(without(good, isPassedOver), l.hasFiles) || !l.mayGoBack(line.ID) {
 		return false
 	}
 	offered, present := l.filesAge(l.rollout.Version), l.filesAge(good[0].Version)

@@ -232,7 +232,10 @@ func TestALineIsHeldByItsReferencesAgainstFilesThatItNeverHad(t *testing.T) {
 	// The later v2 became good after v3, but release 2 noted only its cancelled first trial.
 	fromRelease2 := ship(t, ship(t, commit(t, founded(t, grid(1, 2)), startOn(t, "v2", "p1"), Cancel{"v2"}), "v3", "p1"), "v2", "p1/l1")
 	fromRelease2.FirstGood = nil
+	passedOver := ship(t, founded(t, grid(1, 2)), "v2", "p1")
+	passedOver = ship(t, commit(t, passedOver, PassedOver{Version: "v2", Since: passedOver.Rollouts["v2"].Since, Lines: []fleet.LineID{"p1/l2"}}), "v3", "p1")
 	for name, s := range map[string]*State{
+		"one that it passed over":        passedOver,
 		"an old first version":           baseline,
 		"new tags, and an untagged one":  retagged,
 		"versions from release 2":        fromRelease2,

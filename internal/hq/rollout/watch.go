@@ -24,6 +24,14 @@ func (c ProvenLoss) decide(d *draft) error {
 	return nil
 }
 
+// AllowedLoss returns the release's. Release 2 recorded none, so it then comes from the rollout's file, while HQ has that.
+func (s *State) AllowedLoss(r plan.Release) float64 {
+	if brought := s.Rollouts[r.Version]; r.AllowedLoss == 0 && brought != nil && sameRun(brought.Release, r) {
+		return gate.AllowedLoss(brought.Spec.Gate)
+	}
+	return r.AllowedLoss
+}
+
 // Counted returns the stage of each version that is a candidate or good somewhere, and whether the fleet-wide watch may
 // withdraw it. It may while any line compares the version with the one before: plants mark the counts of the others as accepted.
 func (s *State) Counted() (stages map[plan.Version]api.Stage, watched map[plan.Version]bool) {

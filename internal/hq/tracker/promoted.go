@@ -33,7 +33,7 @@ func (t *Tracker) counted(s *rollout.State) *totals {
 		c.good, c.allowed = map[plan.Version]bool{}, map[plan.Version]float64{}
 		for _, releases := range s.Good {
 			for _, r := range releases {
-				c.good[r.Version], c.allowed[r.Version] = true, max(c.allowed[r.Version], r.AllowedLoss)
+				c.good[r.Version], c.allowed[r.Version] = true, max(c.allowed[r.Version], s.AllowedLoss(r))
 			}
 		}
 	}
