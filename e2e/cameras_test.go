@@ -55,6 +55,7 @@ func (r *rig) startCameras() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running errgroup.Group
 	hangs := traffic.NewHangs()
+	hangs.Holds = r.partWaitsIn
 	running.Go(func() error { return hangs.Watch(ctx, options.Plants) })
 	running.Go(func() error {
 		return traffic.Run(ctx, options, r.cameras.observer(r.Verdicts.Observer()), hangs.Observer())

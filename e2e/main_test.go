@@ -32,6 +32,7 @@ var binary string
 func TestMain(m *testing.M) {
 	durable.FreeBytes = pretendedRoom
 	if os.Getenv(asKestrel) != "" {
+		showStacks()
 		os.Exit(cli.Main())
 	}
 	binary, _ = os.Executable()

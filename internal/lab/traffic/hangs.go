@@ -23,18 +23,23 @@ const (
 // Hangs tells a node that hangs from a machine that is starved, without asserting any speed.
 //
 // It asks each node in a loop whether it is alive. That call needs the same two processes and the same port as a part,
-// but no lock, disk or model. A starved machine slows both alike, so only a node that hangs can answer many such calls,
-// one after another, while it owes a verdict and gives none.
+// but no lock, disk or model. A starved machine slows both alike, so a node that answers many such calls, one after
+// another, while it owes a verdict and gives none, has hung, unless the machine has stopped just the one thread that had
+// the part, in the node or in the station. A page fault on a busy disk does that, and so does a core that its host takes away.
 type Hangs struct {
+	// Holds, if set, looks into the node, and says where a part waits there. If none does, the node is excused, once.
+	Holds func(fleet.NodeID) error
+
 	mu sync.Mutex
 	// pulses has the times at which a node's answered calls began, since it last answered a part.
-	pulses map[fleet.NodeID][]time.Duration
-	found  map[fleet.NodeID]error
+	pulses     map[fleet.NodeID][]time.Duration
+	found      map[fleet.NodeID]error
+	lookedInto map[fleet.NodeID]bool
 }
 
 // NewHangs returns a detector that has seen nothing yet.
 func NewHangs() *Hangs {
-	return &Hangs{pulses: map[fleet.NodeID][]time.Duration{}, found: map[fleet.NodeID]error{}}
+	return &Hangs{pulses: map[fleet.NodeID][]time.Duration{}, found: map[fleet.NodeID]error{}, lookedInto: map[fleet.NodeID]bool{}}
 }
 
 // Observer returns the observer that tells the detector of each answer.
@@ -80,16 +85,35 @@ func (h *Hangs) pulse(ctx context.Context, client *http.Client, node Node) {
 }
 
 func (h *Hangs) attempt(a Attempt) {
+	pulses, first := h.pulsesDuring(a)
+	if pulses < hungPulses {
+		return
+	}
+	var where error
+	if first && h.Holds != nil {
+		if where = h.Holds(a.Node); where == nil {
+			return
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.found[a.Node] == nil {
+		h.found[a.Node] = errors.Join(fmt.Errorf("%s hung: it answered no part while it sat on %s, but said %d times that it was alive", a.Node, a.Part, pulses), where)
+	}
+}
+
+// pulsesDuring counts the calls that a node answered, and no part, while it let this one time out. first says that it
+// has never reached hungPulses before.
+func (h *Hangs) pulsesDuring(a Attempt) (count int, first bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !TimedOut(a.Error) {
 		h.pulses[a.Node] = nil
-		return
+		return 0, false
 	}
-	pulses := h.pulses[a.Node]
-	first, _ := slices.BinarySearch(pulses, a.Sent)
-	end, _ := slices.BinarySearch(pulses, a.Received)
-	if end-first >= hungPulses {
-		h.found[a.Node] = fmt.Errorf("%s hung: it answered no part while it sat on %s, but said %d times that it was alive", a.Node, a.Part, end-first)
-	}
+	from, _ := slices.BinarySearch(h.pulses[a.Node], a.Sent)
+	to, _ := slices.BinarySearch(h.pulses[a.Node], a.Received)
+	first = !h.lookedInto[a.Node]
+	h.lookedInto[a.Node] = !first || to-from >= hungPulses
+	return to - from, first
 }
