@@ -12,4 +12,10 @@
 
 **Cost.** A new agent in a plant whose nodes are all off has no plan until one starts. If the first node to start is on an empty disk too, the bug remains: nothing tells it from a plant that is rebuilt. An agent of release 2 never says that it is alone.
 
-**Second look.** A model that tested this fix on real processes showed the remainder: one stale node that starts with the agent is enough. **That is open** (`TestOneNodeOnAnOldDiskDoesNotVouchForThePlantsPlan`). Waiting for a majority of nodes would only move the corner, and waiting for all would let a dead node keep a plant from its plans. Not tried yet: a node whose plan is not among the marks of a leapt one shows its own for a merge before it takes that.
+**Second look.** A model that tested this fix on real processes showed the remainder: one stale node that starts with the agent is enough. **That stayed open at first** (`TestOneNodeOnAnOldDiskDoesNotVouchForThePlantsPlan`). Waiting for a majority of nodes would only move the corner, and waiting for all would let a dead node keep a plant from its plans. Not tried yet: a node whose plan is not among the marks of a leapt one shows its own for a merge before it takes that.
+
+**Third look.** The remainder is mended by counting. The agent says how many nodes it has caught up with, and HQ wants half of those that have enrolled and are
+not in maintenance. The agent and half of the nodes are at least half of the plant's machines, so a minority of old disks can no longer speak for it. That is
+the bound that HQ's own promise has, and no corner. It costs availability: after a restore, a plant with most of its nodes off gets only rollbacks until they start or are put in maintenance, which
+status says. We did not build the other design, in which a node refuses a leapt plan: it needs a change to node, agent and HQ, and would hold up the rollback of a node that has long been off.
+The tests are now `TestAnAgentGetsNoPlanFromARestoredHQUntilItHasHeardHalfOfItsNodes` and `TestAnAgentCountsANodeOnceItHasCaughtUpWithIt`.

@@ -23,6 +23,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/knownissue"
+	"kestrel/internal/rpc"
 )
 
 // session returns an admin's sign-on as a replica would have sealed it, whose clock put its end at the given time.
@@ -224,21 +225,32 @@ func TestTheOrderOfASessionThatWasSignedOutMeanwhileIsLifted(t *testing.T) {
 }
 
 func TestAReplicaThatWaitsToBootAsksItsPeersBeforeItIssuesAnOrder(t *testing.T) {
-	c, ctx := newFleet(t), t.Context()
-	token, _, err := c.admin.CreateToken(ctx, "leaver", plan.Operator, "", api.Options{})
-	must(0, err)
-	c.reboot(1)
-	c.stop(1)
-	must(c.admin.RevokeToken(ctx, "leaver", api.Options{}))
-	c.await("hq/2 to know", func() bool {
-		return must(loadEndings(filepath.Join(c.identity(2), endedFile))).known.Load().Tokens != nil
-	})
-	c.stop(2, 3)
-	c.start(1, 2)
-	c.await("hq/2 to answer", func() bool { return second(c.client(c.token, 2).Status(ctx, "*")) == nil })
-	_, err = c.client(token, 1).Rollback(ctx, "v2", "", api.Options{})
-	if orders := c.agent("p01").orders(1); len(orders) > 0 {
-		t.Errorf("the rollback gave %v, and the orders %+v", err, orders)
+	for _, name := range []string{"leaver", "ann@example.com"} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := newFleet(t), t.Context()
+			secret := c.session(name, time.Now().Add(time.Hour))
+			if !api.IsPerson(name) {
+				token, _, err := c.admin.CreateToken(ctx, name, plan.Operator, "", api.Options{})
+				secret = must(token, err)
+			}
+			c.reboot(1)
+			c.stop(1)
+			must(c.admin.RevokeToken(ctx, name, api.Options{}))
+			c.await("hq/2 to know", func() bool {
+				known := must(loadEndings(filepath.Join(c.identity(2), endedFile))).known.Load()
+				return len(known.Tokens)+len(known.SignedOut) > 0
+			})
+			c.stop(2, 3)
+			c.start(1, 2)
+			// hq/2 gets only a second to answer, and a call goes ahead without it.
+			c.await("a refusal", func() bool {
+				return rpc.StatusOf(second(c.client(secret, 1).Status(ctx, "*"))) == http.StatusUnauthorized
+			})
+			_, err := c.client(secret, 1).Rollback(ctx, "v2", "", api.Options{})
+			if orders := c.agent("p01").orders(1); len(orders) > 0 {
+				t.Errorf("the rollback gave %v, and the orders %+v", err, orders)
+			}
+		})
 	}
 }
 

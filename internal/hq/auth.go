@@ -19,8 +19,12 @@ import (
 	"kestrel/internal/rpc"
 )
 
-// pathRevoked takes a token's hash from another replica, and says whether this one knows it to be revoked.
-const pathRevoked = "/peer/v1/revoked"
+const (
+	// pathRevoked takes a token's hash from another replica, and says whether this one knows it to be revoked.
+	pathRevoked = "/peer/v1/revoked"
+	// pathEnded does the same for a session.
+	pathEnded = "/peer/v1/ended"
+)
 
 // revokedPatience is how long a call without a majority waits for the other replicas to say whether its token is revoked.
 const revokedPatience = time.Second
@@ -60,7 +64,7 @@ func (s *server) authenticate(state *rollout.State, r *http.Request) (plan.Token
 		case person.Name == "" || revokesItself(person.Name):
 		case state.SessionEnded(person.Name, person.Epoch):
 			return plan.Token{}, signon.ErrEnded
-		case s.sessionsEnded(state, person) || s.SignOuts().Has(signOnOf(person)):
+		case s.sessionOver(state, person):
 			// A replica that is behind, or of release 2, may have issued an order that only a recorded refusal lifts.
 			err = signon.ErrEndedHere
 		}
@@ -82,6 +86,12 @@ func (s *server) sessionsEnded(state *rollout.State, p signon.Person) bool {
 		return state.SessionEnded(name, p.Epoch) || s.endings.known.Load().EndsSession(name, p.Epoch)
 	}
 	return ended(p.Name) || ended(p.Claimed)
+}
+
+// sessionOver is sessionsEnded, and also knows of a sign-out.
+func (s *server) sessionOver(state *rollout.State, p signon.Person) bool {
+	session := signOnOf(p)
+	return s.sessionsEnded(state, p) || s.endings.known.Load().SignOuts.Has(session) || s.machine.current.Load().signOuts.Has(session)
 }
 
 // roleOf returns the role of an admitted request.
@@ -141,7 +151,7 @@ func (s *server) identify(r *http.Request, need plan.Role, stale bool) (string, 
 	return s.authorizeWithPeers(s.machine.state(), r, need)
 }
 
-// authorizeWithPeers is authorize, and also refuses a token that any replica within reach knows to be revoked.
+// authorizeWithPeers is authorize, and also refuses a token or session that any replica within reach knows to have ended.
 func (s *server) authorizeWithPeers(state *rollout.State, r *http.Request, need plan.Role) (string, error) {
 	name, err := s.authorize(state, r, need)
 	if err != nil {
@@ -152,7 +162,11 @@ func (s *server) authorizeWithPeers(state *rollout.State, r *http.Request, need 
 	revoked := func(answers []peerAnswer[bool]) bool {
 		return slices.ContainsFunc(answers, func(a peerAnswer[bool]) bool { return a.value })
 	}
-	if revoked(askAll(ctx, s, pathRevoked, s.serveRevoked, pki.HashToken(pki.BearerToken(r.Header)), revoked)) {
+	if bearer := pki.BearerToken(r.Header); signon.IsSession(bearer) {
+		if revoked(askAll(ctx, s, pathEnded, s.serveEnded, bearer, revoked)) {
+			return "", signon.ErrEnded
+		}
+	} else if revoked(askAll(ctx, s, pathRevoked, s.serveRevoked, pki.HashToken(bearer), revoked)) {
 		return "", errBadToken()
 	}
 	return name, nil
@@ -180,4 +194,9 @@ func (s *server) serveRevoked(_ context.Context, _ pki.Name, hash plan.Digest) (
 		}
 	}
 	return false, nil
+}
+
+func (s *server) serveEnded(_ context.Context, _ pki.Name, session string) (bool, error) {
+	person, _ := s.signOn.Open(session) // its age is for the caller's clock to judge
+	return person.Name != "" && s.sessionOver(s.machine.state(), person), nil
 }

@@ -168,6 +168,7 @@ func (s *server) handler(data string) http.Handler {
 	mux.Handle("POST "+pathRelayed, rpc.Only(rpc.Handle(s.serveRelayed), pki.HQ))
 	mux.Handle("POST "+pathHold, rpc.Only(rpc.Handle(s.serveHold), pki.HQ))
 	mux.Handle("POST "+pathOrders, rpc.Only(rpc.Handle(s.serveOrders), pki.HQ))
+	mux.Handle("POST "+pathEnded, rpc.Only(rpc.Handle(s.serveEnded), pki.HQ))
 	mux.Handle("POST "+pathRevoked, rpc.Only(rpc.Handle(s.serveRevoked), pki.HQ))
 	mux.Handle("POST "+rpc.PathRatify, rpc.Only(rpc.Handle(s.serveRatify), pki.Site))
 	rpc.MountEnrol(mux, s.serveEnrol)

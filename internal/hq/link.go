@@ -65,8 +65,8 @@ func whyNoPlan(state *rollout.State, booting bool, plant fleet.PlantID, req rpc.
 		return errors.New("this replica has not caught up since it started")
 	case state.AwaitsRestore(plant):
 		return errors.New("HQ is empty, and waits for its restore")
-	case req.Alone && state.LeapsOver(plant, req.Holds.Epoch):
-		return errors.New("the agent must first hear one of its nodes")
+	case req.Abreast != nil && *req.Abreast < state.NodesToHear(plant, req.Holds.Epoch):
+		return errors.New("the agent must first hear half of its nodes")
 	}
 	return nil
 }

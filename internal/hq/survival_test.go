@@ -13,6 +13,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/config"
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/pki"
@@ -55,10 +56,18 @@ func TestACertificateFromAWrongClockIsReplacedWhileTheReplicaRuns(t *testing.T) 
 	}
 }
 
-func TestAnAgentThatHasHeardNoNodeGetsNoPlanFromARestoredHQ(t *testing.T) {
+func TestAnAgentGetsNoPlanFromARestoredHQUntilItHasHeardHalfOfItsNodes(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
 	a := c.agent("p01")
-	must(c.apply(a.http, pki.NodeName("p01/l01/n1"), c.joinToken()))
+	apply := func(nodes string) {
+		text := strings.Replace(testFleet, "nodes: 2", "nodes: "+nodes, 1)
+		must(c.admin.ApplyFleet(ctx, api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: text}}))
+	}
+	apply("3")
+	join := c.joinToken()
+	for _, node := range []fleet.NodeID{"p01/l01/n1", "p01/l01/n2", "p01/l01/n3"} {
+		must(c.apply(a.http, pki.NodeName(node), join))
+	}
 	must(c.restore(c.backup(), true))
 	c.leader()
 	must(c.admin.Rollback(ctx, "v2", "", api.Options{}))
@@ -67,14 +76,23 @@ func TestAnAgentThatHasHeardNoNodeGetsNoPlanFromARestoredHQ(t *testing.T) {
 		answer, _ := rpc.Call[rpc.PlanAnswer](ctx, a.http, c.addrs[leader-1], rpc.PathPlan, req)
 		return answer
 	}
-	if got := ask(a, rpc.PlanRequest{Alone: true, Versions: []plan.Version{"v2"}}); got.Plan != nil || len(got.Withdrawn) != 1 {
-		t.Errorf("alone, it gets a plan: %v, and the withdrawals %v", got.Plan != nil, got.Withdrawn)
+	for nodes := range 2 {
+		if got := ask(a, rpc.PlanRequest{Abreast: &nodes, Versions: []plan.Version{"v2"}}); got.Plan != nil || len(got.Withdrawn) != 1 {
+			t.Errorf("having heard %d of 3, it gets a plan: %v, and the withdrawals %v", nodes, got.Plan != nil, got.Withdrawn)
+		}
+	}
+	if ask(a, rpc.PlanRequest{Abreast: new(2)}).Plan == nil {
+		t.Error("it gets no plan after it has heard two")
 	}
 	if ask(a, rpc.PlanRequest{}).Plan == nil {
-		t.Error("it gets no plan after it has heard a node")
+		t.Error("an agent of release 2 gets no plan")
 	}
-	if ask(c.agent("p02"), rpc.PlanRequest{Alone: true}).Plan == nil {
+	if ask(c.agent("p02"), rpc.PlanRequest{Abreast: new(0)}).Plan == nil {
 		t.Error("a plant without nodes gets no plan")
+	}
+	apply("[{id: n1}, {id: n2}, {id: n3, maintenance: true}]")
+	if ask(a, rpc.PlanRequest{Abreast: new(1)}).Plan == nil {
+		t.Error("it waits for a node in maintenance")
 	}
 }
 

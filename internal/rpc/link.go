@@ -27,8 +27,9 @@ type PlanRequest struct {
 	Void   []plan.OrderID `json:"void,omitempty"`
 	// FirstRelease says that the plant has nodes of the first release, which obey none of the orders.
 	FirstRelease bool `json:"first_release,omitempty"`
-	// Alone says that the agent has heard no node with its own plan or an older one, so the nodes may hold a newer one.
-	Alone bool `json:"alone,omitempty"`
+	// Abreast counts the nodes that the agent has heard with its own plan or an older one. The others may hold a newer
+	// one. An agent of release 2 gives no count.
+	Abreast *int `json:"abreast,omitempty"`
 }
 
 // PlanAnswer is empty if nothing came within MaxHold.

@@ -35,7 +35,7 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 	for ctx.Err() == nil {
 		asking := s.nextAsking(ctx)
 		call, cancel := context.WithTimeout(ctx, rpc.MaxHold+exchangeTimeout)
-		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given), Alone: asking.Alone}
+		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given), Abreast: &asking.Abreast}
 		request.FirstRelease = s.hasFirstRelease()
 		answer, err := rpc.Call[rpc.PlanAnswer](call, s.link, replica, rpc.PathPlan, request)
 		cancel()

@@ -123,18 +123,20 @@ func (s *State) Continues(seq uint64, mark plan.Mark) bool {
 	return seq == 0 || seq <= uint64(len(s.History)) && markOf(s.History[seq-1]) == mark
 }
 
-// LeapsOver reports whether HQ's plan is so far ahead of an agent's that the plant's nodes may hold one from a history
-// that HQ has lost. They would take HQ's over it, so it must wait until the agent has heard one of them.
-func (s *State) LeapsOver(plant fleet.PlantID, agent plan.Epoch) bool {
+// NodesToHear returns how many of its nodes an agent must have caught up with before it gets HQ's plan. If that is far
+// ahead of the agent's, the nodes may hold one from a history that HQ has lost, and would take HQ's over it. Half of them
+// and the agent cannot all be behind while only a minority of the plant's disks is old.
+func (s *State) NodesToHear(plant fleet.PlantID, agent plan.Epoch) int {
 	if s.Epoch <= agent+epochStride {
-		return false
+		return 0
 	}
+	nodes := 0
 	for line := range s.Fleet.Lines(fleet.Scope(plant)) {
 		for _, node := range line.Nodes {
-			if _, enrolled := s.Machines[string(node.ID)]; enrolled {
-				return true
+			if _, enrolled := s.Machines[string(node.ID)]; enrolled && !node.Maintenance {
+				nodes++
 			}
 		}
 	}
-	return false
+	return (nodes + 1) / 2
 }

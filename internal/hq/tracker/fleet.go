@@ -187,9 +187,10 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 	case s.AwaitsRestore(roster.ID):
 		view.State = health.Pending
 		view.Reason = "it keeps its plan, which has a rollout, while HQ is empty: restore a backup, or make any change to go on without one"
-	case s.LeapsOver(roster.ID, epoch):
+	case s.NodesToHear(roster.ID, epoch) > 0:
 		view.State = health.Pending
-		view.Reason = fmt.Sprintf("it gets the plan of epoch %d once an agent has heard one of its nodes, which may hold changes that HQ has lost", s.Epoch)
+		view.Reason = fmt.Sprintf("it gets the plan of epoch %d once an agent has heard half of its nodes, which may hold changes that HQ has lost: "+
+			"start them, or put those that stay off in maintenance", s.Epoch)
 	case epoch < s.Epoch:
 		view.State, view.Reason = health.Pending, fmt.Sprintf("it does not have the plan of epoch %d yet", s.Epoch)
 	}

@@ -126,7 +126,7 @@ func (h *hq) offerPlan(a *agent) {
 		return
 	}
 	asking, ready := a.rules.Ask(a.clock())
-	if !ready || !s.Knows(a.plant.id, asking.Holds) || asking.Alone && s.LeapsOver(a.plant.id, asking.Holds.Epoch) {
+	if !ready || !s.Knows(a.plant.id, asking.Holds) || asking.Abreast < s.NodesToHear(a.plant.id, asking.Holds.Epoch) {
 		return
 	}
 	// A poll that was made before the agent got its plan elsewhere can still be answered.

@@ -15,16 +15,18 @@ type Asking struct {
 	Holds plan.Point
 	// Versions lists the plan's versions that HQ is not known to have withdrawn.
 	Versions []plan.Version
-	// Alone says that every node which the agent has heard, if any, holds a later plan than it does.
-	Alone bool
+	// Abreast counts the nodes that the agent has heard, and that hold no later plan than it does.
+	Abreast int
 }
 
 // Ask returns the agent's next poll for a plan. It is not ready while the agent has just booted and may be behind its
 // plant: an HQ that is behind too would find the old plan in its history, and overtake the plant's newest.
 func (a *Agent) Ask(now time.Duration) (_ Asking, ready bool) {
-	asking := Asking{After: a.Offered(), Holds: a.memory.Plan.Point(), Alone: true}
+	asking := Asking{After: a.Offered(), Holds: a.memory.Plan.Point()}
 	for _, n := range a.nodes {
-		asking.Alone = asking.Alone && n.said.Report.Epoch > asking.After
+		if n.said.Report.Epoch <= asking.After {
+			asking.Abreast++
+		}
 	}
 	if p := a.memory.Plan; p != nil {
 		asking.Versions = slices.DeleteFunc(sortedKeys(p.Models), func(v plan.Version) bool { return slices.Contains(a.memory.Withdrawn, v) })
