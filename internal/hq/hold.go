@@ -81,14 +81,12 @@ func countHolders(answers []peerAnswer[holding]) (n int) {
 func judgeHoldings(replicas int, answers []peerAnswer[holding]) (needs api.ModelNeeds, err error) {
 	majority, silent := replicas/2+1, 0
 	var troubles []string
-	late := false
 	for _, a := range answers {
 		if a.value.Has {
 			needs = a.value.Needs
 		}
 		if a.err != nil {
 			silent++
-			late = late || errors.Is(a.err, context.DeadlineExceeded)
 			troubles = append(troubles, fmt.Sprintf("%s does not answer", a.replica))
 		} else if a.value.Trouble != "" {
 			troubles = append(troubles, fmt.Sprintf("%s: %s", a.replica, a.value.Trouble))
@@ -97,7 +95,7 @@ func judgeHoldings(replicas int, answers []peerAnswer[holding]) (needs api.Model
 	switch held := countHolders(answers); {
 	case held >= majority:
 		return needs, nil
-	case replicas-silent < majority && late:
+	case replicas-silent < majority:
 		// The leader has just heard from a majority, so some of these are only slow. If they are gone, the next call says so.
 		return needs, rpc.Errorf(http.StatusTooEarly, "most replicas are slow to say whether they hold the model: ask again")
 	case held == 0:

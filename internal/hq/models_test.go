@@ -165,7 +165,8 @@ func TestSlowReplicasMakeAPublisherAskAgain(t *testing.T) {
 		{answers{{}, late, late}, http.StatusTooEarly},
 		{answers{{}, {}, late}, http.StatusPreconditionFailed},
 		{answers{has, full, late}, http.StatusInsufficientStorage},
-		{answers{has, down, down}, http.StatusInsufficientStorage},
+		{answers{has, full, down}, http.StatusInsufficientStorage},
+		{answers{has, down, down}, http.StatusTooEarly},
 	} {
 		if _, err := judgeHoldings(3, tc.answers); rpc.StatusOf(err) != tc.want {
 			t.Errorf("%+v: %v, want status %d", tc.answers, err, tc.want)

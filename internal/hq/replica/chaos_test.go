@@ -8,7 +8,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -82,11 +85,51 @@ func TestWitnessFindsBrokenHistories(t *testing.T) {
 }
 
 // saboteur injects any faults at all, except that at most a minority are between losing a disk and finishing a boot.
+// Any number of disks may be full.
 type saboteur struct {
 	*cluster
 	random *rand.Rand
 	disks  map[int][][]byte
 	lost   map[int]bool
+	full   []atomic.Bool
+}
+
+// failWhenFull makes the replica's writes fail while its disk is full, some after they have reached it, as a sync can.
+func (s *saboteur) failWhenFull(r *Replica) {
+	guard := r.disk.guard
+	r.disk.guard = func(write func() error) error {
+		if !s.full[r.self-1].Load() {
+			return guard(write)
+		}
+		if rand.IntN(4) == 0 && !r.Status().Booting { // a boot's write that fails closes its file
+			_ = guard(write)
+		}
+		return syscall.ENOSPC
+	}
+}
+
+// loseACluster runs a cluster through several terms and wipes it. Its disks may turn up later.
+func (s *saboteur) loseACluster() {
+	s.start(s.all()...)
+	for round := range 2 {
+		leader := s.settle()
+		s.write(leader, numbered(fmt.Sprint("lost", round, "-"), 1+s.random.IntN(20))...)
+		s.stop(leader)
+		s.settle()
+		s.start(leader)
+	}
+	s.settle()
+	s.stop(s.all()...)
+	for _, n := range s.all() {
+		s.disks[n] = [][]byte{s.copyDisk(n)}
+		s.setDisk(n, nil)
+	}
+}
+
+func (s *saboteur) makeRoom() {
+	for i := range s.full {
+		s.full[i].Store(false)
+	}
 }
 
 func (s *saboteur) crash(n int) {
@@ -104,9 +147,11 @@ func (s *saboteur) spoilDisk(n int) {
 	}
 	s.lost[n] = true
 	disk := slices.Clone(s.disks[n][s.random.IntN(len(s.disks[n]))])
-	switch s.random.IntN(4) {
+	switch s.random.IntN(5) {
 	case 0:
 		disk = nil
+	case 2:
+		disk = s.disks[n][0] // of the lost cluster
 	case 1:
 		clear(disk[len(disk)/8:])
 	}
@@ -123,6 +168,17 @@ func (s *saboteur) strike() {
 	n := 1 + s.random.IntN(len(s.addrs))
 	if p := s.at(n); p != nil && p.Status().Leader != 0 && s.random.IntN(3) == 0 {
 		n = max(1, p.Status().Leader)
+	}
+	// Disks fill up beside the other faults, and take none of their turns.
+	switch s.random.IntN(24) {
+	case 0, 1:
+		s.full[n-1].Store(true)
+	case 2:
+		for i := range s.full {
+			s.full[i].Store(true)
+		}
+	case 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14:
+		s.makeRoom()
 	}
 	switch s.random.IntN(12) {
 	case 0:
@@ -156,7 +212,12 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 		t.Run(fmt.Sprintf("%d replicas, seed %d", size, seed), func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, size)
-			c.tune = func(r *Replica) { r.tuning.snapshotEntries, r.tuning.electionTicks = 16, 12 }
+			s := &saboteur{c, rand.New(rand.NewPCG(seed, 0)), map[int][][]byte{}, map[int]bool{}, make([]atomic.Bool, size)}
+			c.tune = func(r *Replica) {
+				r.tuning.snapshotEntries, r.tuning.electionTicks = 16, 12
+				s.failWhenFull(r)
+			}
+			s.loseACluster()
 			c.start(c.all()...)
 			c.settle()
 			w := &witness{seen: map[int]string{}}
@@ -165,12 +226,12 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 			for name := range 6 {
 				clients.Go(func() { w.client(ctx, c, name) })
 			}
-			s := saboteur{c, rand.New(rand.NewPCG(seed, 0)), map[int][][]byte{}, map[int]bool{}}
 			for range 60 {
 				s.strike()
 				time.Sleep(time.Duration(s.random.ExpFloat64() * float64(100*time.Millisecond)))
 			}
 			c.heal()
+			s.makeRoom()
 			for _, n := range c.all() {
 				s.restart(n)
 			}
@@ -182,6 +243,9 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 			for _, n := range c.all() {
 				final := c.read(n)
 				w.saw(w.begin(), 0, final...)
+				if slices.ContainsFunc(final, func(item string) bool { return strings.HasPrefix(item, "lost") }) {
+					t.Errorf("hq/%d holds entries of the lost cluster", n)
+				}
 				if i := slices.IndexFunc(w.never, func(item string) bool { return slices.Contains(final, item) }); i >= 0 {
 					t.Errorf("%s was applied after ErrNotApplied", w.never[i])
 				}

@@ -28,8 +28,8 @@ var (
 )
 
 // writing runs a write, and turns its failure, or damage that it meets in the file, into errDisk.
-func writing(write func() error) error {
-	if err := boltfile.Guard(write); err != nil {
+func (d *disk) writing(write func() error) error {
+	if err := d.guard(write); err != nil {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	}
 	return nil
@@ -76,6 +76,8 @@ type disk struct {
 	size   int
 	db     *bolt.DB
 	header header
+	// guard runs each write. Tests make some fail.
+	guard func(write func() error) error
 	// next is the file that will take over from db. It holds only the snapshot at nextAt.
 	next   *bolt.DB
 	nextAt position

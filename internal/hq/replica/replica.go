@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/boltfile"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
@@ -135,7 +136,7 @@ func Open(o Options) (*Replica, error) {
 		self: name.Number(), addrs: o.Replicas, machine: o.Machine,
 		// This client gives each call a connection of its own, so giving up on a call also drops a dead connection.
 		client: rpc.NewBulkClient(o.Identity.ClientTLS(pki.HQ), o.Proxy),
-		disk:   &disk{dir: o.Dir, size: size},
+		disk:   &disk{dir: o.Dir, size: size, guard: boltfile.Guard},
 		tuning: tuning{electionTicks: 30, snapshotEntries: 1024, trialTicks: 1500},
 		nonce:  rand.Uint64(), genesis: founding(initial),
 		interrupt: func(error) {}, peerNonces: map[int]uint64{}, changed: make(chan struct{}),
@@ -198,7 +199,7 @@ func (r *Replica) live(ctx context.Context) error {
 	} else if own.contradicts(*log) {
 		aside = ".replaced"
 	}
-	for !r.noteDisk(writing(func() error { return r.disk.replace(*log, aside) })) {
+	for !r.noteDisk(r.disk.writing(func() error { return r.disk.replace(*log, aside) })) {
 		if !clock.Sleep(ctx, diskRetry) {
 			return context.Cause(ctx)
 		}

@@ -254,7 +254,7 @@ func (s *session) writeLoop(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := writing(func() error { return s.r.disk.save(batch) }); err != nil {
+		if err := s.r.disk.writing(func() error { return s.r.disk.save(batch) }); err != nil {
 			return err
 		}
 		s.locked(func() {
@@ -265,7 +265,7 @@ func (s *session) writeLoop(ctx context.Context) error {
 			}
 		})
 		if i := slices.IndexFunc(batch, func(w write) bool { return w.switched != nil }); i >= 0 {
-			if err := writing(s.r.disk.switchOver); err != nil {
+			if err := s.r.disk.writing(s.r.disk.switchOver); err != nil {
 				return err
 			}
 			close(batch[i].switched)
