@@ -13,3 +13,6 @@
 **Cost.** Some events come twice after a restore.
 
 **What was tried or weighed, and dropped.** A file of feeds in the archive would have been a new format.
+
+**Second look.** A model that tested the clients found that a rollback from *after* the backup still had no event. Another fix had given the kept withdrawal its original time, for the history, and
+the feed knew an entry's withdrawals by their time. It now knows them by the epoch that the entry began. The test has both orders.

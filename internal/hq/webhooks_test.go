@@ -99,6 +99,11 @@ func TestAModelThatNoNodeCouldLoadIsRefused(t *testing.T) {
 }
 
 func TestARestoreTellsWhatItsBackupHadNotToldAndWhatItPaused(t *testing.T) {
+	t.Run("rolled back before the backup", func(t *testing.T) { restoreTells(t, false) })
+	t.Run("rolled back after it", func(t *testing.T) { restoreTells(t, true) })
+}
+
+func restoreTells(t *testing.T, afterBackup bool) {
 	c, ctx := newFleet(t), t.Context()
 	var up atomic.Bool
 	var got sync.Map
@@ -115,14 +120,17 @@ func TestARestoreTellsWhatItsBackupHadNotToldAndWhatItPaused(t *testing.T) {
 	must(0, err)
 	c.publish("v3")
 	must(c.admin.Republish(ctx, "v3", "v3-prod", api.Options{Reason: "a twin"}))
-	must(c.admin.Rollback(ctx, "v3", "", api.Options{}))
 	c.startRollout()
 	backup := c.backup()
-	c.wipe(1, 2, 3)
+	must(c.admin.Rollback(ctx, "v3", "", api.Options{}))
+	if !afterBackup {
+		backup = c.backup()
+		c.wipe(1, 2, 3)
+		c.start(1, 2, 3)
+		c.leader()
+	}
+	must(c.restore(backup, afterBackup))
 	up.Store(true)
-	c.start(1, 2, 3)
-	c.leader()
-	must(c.restore(backup, false))
 	a := c.agent("p01")
 	for _, event := range []string{"rollout.rolled_back v3", "rollout.rolled_back v3-prod", "rollout.paused v2"} {
 		c.await(event, func() bool {

@@ -23,6 +23,12 @@ func (s *State) opening(epoch plan.Epoch) (i int, found bool) {
 	return slices.BinarySearchFunc(s.History, epoch, func(e *api.Entry, epoch plan.Epoch) int { return cmp.Compare(e.Epoch, epoch) })
 }
 
+// BeganEpoch reports whether the entry is the first of its epoch.
+func (s *State) BeganEpoch(e *api.Entry) bool {
+	i, found := s.opening(e.Epoch)
+	return found && s.History[i].Seq == e.Seq
+}
+
 // pointsFrom yields the points of the history that are no later than the epoch, newest first.
 func (s *State) pointsFrom(epoch plan.Epoch) func(yield func(plan.Point) bool) {
 	return func(yield func(plan.Point) bool) {

@@ -3,6 +3,7 @@ package signon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"time"
@@ -34,33 +35,34 @@ func (p *Provider) BeginDevice(ctx context.Context, _ pki.Name, _ struct{}) (api
 		return api.DeviceSignOn{}, rpc.Errorf(http.StatusBadGateway, "the identity provider refuses the device flow: %.300s", err)
 	}
 	return api.DeviceSignOn{
-		Link: cmp.Or(device.Response.VerificationURIComplete, device.Response.VerificationURI), Code: device.Response.UserCode,
+		Link: cmp.Or(device.VerificationURIComplete, device.VerificationURI), Code: device.UserCode,
 		Attempt: p.seal("device", device, time.Now().Add(attemptLife)),
 	}, nil
 }
 
-// deviceAttempt is what the provider has given for a command line, with the way in which it took the client's secret.
-type deviceAttempt struct {
-	Response *oauth2.DeviceAuthResponse `json:"response"`
-	Style    oauth2.AuthStyle           `json:"style"`
+// askForDevice tries both ways to send the secret, since a provider may hold a client to either. The form comes first:
+// Dex answers any request, and only later misses a secret that was not there. The library sends none here.
+func (p *Provider) askForDevice(f flow) (*oauth2.DeviceAuthResponse, error) {
+	secret := p.config.ClientSecret
+	if secret == "" {
+		return f.oauth.DeviceAuth(f.ctx)
+	}
+	if device, err := f.oauth.DeviceAuth(f.ctx, oauth2.SetAuthURLParam("client_secret", secret)); err == nil {
+		return device, nil
+	}
+	basic := &http.Client{Timeout: providerTimeout, Transport: basicAuth{p.config.ClientID, secret}}
+	return f.oauth.DeviceAuth(oidc.ClientContext(f.ctx, basic))
 }
 
-// askForDevice tries both ways to send the secret, since a provider may hold a client to either. The library sends it
-// only when it asks for tokens, and there takes "not confirmed yet" for a sign of the wrong way.
-func (p *Provider) askForDevice(f flow) (deviceAttempt, error) {
-	var options []oauth2.AuthCodeOption
-	if secret := p.config.ClientSecret; secret != "" {
-		basic := &http.Client{Timeout: providerTimeout, Transport: basicAuth{p.config.ClientID, secret}}
-		if response, err := f.oauth.DeviceAuth(oidc.ClientContext(f.ctx, basic)); err == nil {
-			return deviceAttempt{response, oauth2.AuthStyleInHeader}, nil
-		}
-		options = append(options, oauth2.SetAuthURLParam("client_secret", secret))
+// awaitTokens tries both ways too. The library would, but takes "not confirmed yet" for a sign of the wrong one.
+func awaitTokens(f flow, device *oauth2.DeviceAuthResponse) (*oauth2.Token, error) {
+	f.oauth.Endpoint.AuthStyle = oauth2.AuthStyleInParams
+	tokens, err := f.oauth.DeviceAccessToken(f.ctx, device)
+	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok && refusal.ErrorCode != "access_denied" && refusal.ErrorCode != "expired_token" {
+		f.oauth.Endpoint.AuthStyle = oauth2.AuthStyleInHeader
+		return f.oauth.DeviceAccessToken(f.ctx, device)
 	}
-	response, err := f.oauth.DeviceAuth(f.ctx, options...)
-	if err != nil {
-		return deviceAttempt{}, err
-	}
-	return deviceAttempt{response, oauth2.AuthStyleInParams}, nil
+	return tokens, err
 }
 
 // basicAuth sends a client's secret in the header, but not after a redirect.
@@ -79,8 +81,8 @@ func (p *Provider) FinishDevice(ctx context.Context, _ pki.Name, attempt string)
 	if p == nil {
 		return api.Session{}, errNoProvider
 	}
-	var device deviceAttempt
-	if !p.unseal("device", attempt, &device) || device.Response == nil {
+	var device oauth2.DeviceAuthResponse
+	if !p.unseal("device", attempt, &device) {
 		return api.Session{}, denied("this sign-on has expired")
 	}
 	select {
@@ -95,8 +97,7 @@ func (p *Provider) FinishDevice(ctx context.Context, _ pki.Name, attempt string)
 	if err != nil {
 		return api.Session{}, err
 	}
-	f.oauth.Endpoint.AuthStyle = device.Style
-	tokens, err := f.oauth.DeviceAccessToken(f.ctx, device.Response)
+	tokens, err := awaitTokens(f, &device)
 	if err != nil {
 		return api.Session{}, denied("the sign-on was not confirmed: %.300s", err)
 	}

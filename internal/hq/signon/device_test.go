@@ -19,9 +19,18 @@ import (
 	"kestrel/internal/rpc"
 )
 
-// strictProvider takes the client's secret only in the header, or only in the form. Its person takes a moment to confirm,
+// way is where a provider's endpoint takes the client's secret. With anyWay it asks for none.
+type way int
+
+const (
+	inForm way = iota
+	inHeader
+	anyWay
+)
+
+// strictProvider takes the client's secret only as each endpoint's way says. Its person takes a moment to confirm,
 // and has an address that is not verified. identity has the claims that say for whom the ID token is.
-func strictProvider(t *testing.T, inHeader bool, identity string) *Provider {
+func strictProvider(t *testing.T, device, token way, identity string) *Provider {
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
 	if err != nil {
 		t.Fatal(err)
@@ -35,21 +44,27 @@ func strictProvider(t *testing.T, inHeader bool, identity string) *Provider {
 			"issuer": server.URL, "jwks_uri": server.URL + "/keys", "token_endpoint": server.URL + "/token", "device_authorization_endpoint": server.URL + "/device",
 		})
 	})
-	forClient := func(path string, answer func() (int, any)) {
+	forClient := func(path string, takes way, answer func(*http.Request) (int, any)) {
 		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
 			_, header, _ := r.BasicAuth()
 			status, body := http.StatusUnauthorized, any(map[string]string{"error": "invalid_client"})
-			if form := r.FormValue("client_secret"); header+form == "secret" && inHeader == (form == "") {
-				status, body = answer()
+			if form := r.FormValue("client_secret"); takes == anyWay || header+form == "secret" && (takes == inHeader) == (form == "") {
+				status, body = answer(r)
 			}
 			rpc.WriteJSON(w, status, body)
 		})
 	}
-	forClient("/device", func() (int, any) {
+	// Dex answers anybody here, and checks the form's secret when the person confirms.
+	var denied atomic.Bool
+	forClient("/device", device, func(r *http.Request) (int, any) {
+		denied.Store(token == anyWay && r.FormValue("client_secret") != "secret")
 		return http.StatusOK, map[string]any{"device_code": "d", "user_code": "u", "verification_uri": server.URL, "interval": 1, "expires_in": 600}
 	})
 	var confirmed atomic.Bool
-	forClient("/token", func() (int, any) {
+	forClient("/token", token, func(*http.Request) (int, any) {
+		if denied.Load() {
+			return http.StatusBadRequest, map[string]string{"error": "expired_token"}
+		}
 		if !confirmed.Swap(true) {
 			return http.StatusBadRequest, map[string]string{"error": "authorization_pending"}
 		}
@@ -64,10 +79,13 @@ func strictProvider(t *testing.T, inHeader bool, identity string) *Provider {
 }
 
 func TestTheDeviceFlowSendsTheSecretAsTheProviderWantsItAndKeepsAnUnverifiedAddress(t *testing.T) {
-	for name, inHeader := range map[string]bool{"client_secret_basic": true, "client_secret_post": false} {
+	for name, takes := range map[string][2]way{
+		"client_secret_basic": {inHeader, inHeader}, "client_secret_post": {inForm, inForm}, "as Dex does": {anyWay, anyWay},
+		"basic, only for tokens": {anyWay, inHeader}, "post, only for tokens": {anyWay, inForm},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := strictProvider(t, inHeader, `"aud": "kestrel", "azp": "kestrel", "sub": "u1"`)
+			p := strictProvider(t, takes[0], takes[1], `"aud": "kestrel", "azp": "kestrel", "sub": "u1"`)
 			begun, err := p.BeginDevice(t.Context(), pki.Name{}, struct{}{})
 			if err != nil {
 				t.Fatal(err)
@@ -87,7 +105,7 @@ func TestAnIDTokenForNobodyOrForAnotherClientIsRefused(t *testing.T) {
 	for _, identity := range []string{`"aud": "kestrel"`, `"aud": ["kestrel", "wiki"], "azp": "wiki", "sub": "u1"`} {
 		t.Run(identity, func(t *testing.T) {
 			t.Parallel()
-			p := strictProvider(t, true, identity)
+			p := strictProvider(t, inHeader, inHeader, identity)
 			begun, err := p.BeginDevice(t.Context(), pki.Name{}, struct{}{})
 			if err != nil {
 				t.Fatal(err)

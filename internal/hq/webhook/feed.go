@@ -183,8 +183,9 @@ func eventsOf(s *rollout.State, e *api.Entry) (events []Event) {
 		events = append(events, Event{Type: Lifted, Time: e.Time, Data: data})
 	case api.ActionRollback, api.ActionMerge:
 		// A rollback takes the version's twins with it. One that only names a version to fall back to withdraws nothing.
+		// Each withdrawal begins an epoch, also one that a restore has kept, with its first time.
 		for _, v := range slices.Sorted(maps.Keys(s.Withdrawn)) {
-			if w := s.Withdrawn[v]; w.Epoch == e.Epoch && w.Time.Equal(e.Time) {
+			if s.Withdrawn[v].Epoch == e.Epoch && s.BeganEpoch(e) {
 				data.Version = v
 				events = append(events, Event{Type: RolledBack, Time: e.Time, Data: data})
 			}
