@@ -32,7 +32,7 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 	if r := s.Rollouts[v]; r != nil && r.Phase.Active() {
 		return unmet
 	}
-	_, targets, err := s.Prepare(spec)
+	r, targets, err := s.Prepare(spec)
 	if err != nil {
 		return unmet
 	}
@@ -62,6 +62,11 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 			"upgrade them, or list those lines under except", rollout.ErrRefused, prose.Some(unfit))
 		return unmet
 	}
+	if lines := t.takenForGoingBack(s, r, targets); len(lines) > 0 {
+		unmet.Refusal = fmt.Errorf("%w: other lines rely on %s or go back to it, and site agents of release 2 would not test it rightly on %s: "+
+			"upgrade them, or list those lines under except", rollout.ErrRefused, v, prose.Some(lines))
+		return unmet
+	}
 	if len(unheard) > 0 && (needs.Runner != "" || needs.JPEGHelper) {
 		unmet.Warnings = append(unmet.Warnings, fmt.Sprintf("HQ has no report from %s, and cannot tell whether they have the programs that %s needs", prose.Some(unheard), v))
 	}
@@ -72,6 +77,26 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 		t.checkJPEG(&unmet, v, reported)
 	}
 	return unmet
+}
+
+// takenForGoingBack covers the lines that go forward in a SentBack rollout, where that misleads an agent of release 2. It
+// would not hold them by their references, and after the promotion would count its other lines' way back as a loss on them.
+func (t *Tracker) takenForGoingBack(s *rollout.State, r *rollout.Rollout, targets *rollout.Targets) []fleet.Scope {
+	if !r.SentBack || r.Unwatched {
+		return nil
+	}
+	misled := map[fleet.LineID]bool{}
+	for _, p := range s.Fleet.Plants {
+		if !t.references[p.ID].fromRelease2(never) {
+			continue
+		}
+		mixed := slices.ContainsFunc(p.Lines, func(line fleet.Line) bool { return targets.Lines[line.ID].Back })
+		for _, line := range p.Lines {
+			place, reached := targets.Lines[line.ID]
+			misled[line.ID] = reached && !place.Back && (mixed || t.referenceDefects(line.ID) > 0)
+		}
+	}
+	return cover(s, misled)
 }
 
 // checkRunner only warns: a load that fails is safe, and leaves the line with its version.
