@@ -69,8 +69,20 @@ func (s *Store) ReceiveTar(ctx context.Context, r io.Reader) (plan.Model, error)
 // Unpack writes the files of a tar archive into an empty folder. What cannot be part of a model gives ErrBadModel.
 func Unpack(r io.Reader, dir string) error { return unpack(r, dir, func(int64) error { return nil }) }
 
+// endless makes the end of the input an error. An archive has its own end mark, but its reader also takes one that is
+// cut off between two files for whole.
+type endless struct{ io.Reader }
+
+func (e endless) Read(p []byte) (int, error) {
+	n, err := e.Reader.Read(p)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
+}
+
 func unpack(r io.Reader, dir string, checkRoom func(size int64) error) error {
-	archive := tar.NewReader(r)
+	archive := tar.NewReader(endless{r})
 	var total int64
 	taken := map[string]string{}
 	for range maxEntries {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"kestrel/internal/pki"
 )
@@ -63,5 +64,31 @@ func TestAnArchiveOfADamagedModelBreaksOffAndStartsTheRepair(t *testing.T) {
 	m.flipBit(2)
 	if err := m.WriteTar(io.Discard, m.r.model.Digest); !errors.Is(err, ErrDamaged) || m.Has(m.r.model.Digest) {
 		t.Errorf("got %v, and the store still has the model: %v", err, m.Has(m.r.model.Digest))
+	}
+}
+
+func TestAnArchiveThatEndsBetweenTwoFilesIsRefused(t *testing.T) {
+	var whole bytes.Buffer
+	archive := tar.NewWriter(&whole)
+	for _, name := range []string{"model.json", "weights.bin"} {
+		if err := archive.WriteHeader(&tar.Header{Name: name, Size: 2}); err != nil {
+			t.Fatal(err)
+		}
+		_, _ = archive.Write([]byte("{}")) // Close would fail
+	}
+	if err := archive.Close(); err != nil {
+		t.Fatal(err)
+	}
+	const endMark = 1024
+	for size := range whole.Len() - endMark + 1 {
+		if size%128 > 2 {
+			continue
+		}
+		if err := Unpack(bytes.NewReader(whole.Bytes()[:size]), t.TempDir()); !errors.Is(err, ErrBadModel) {
+			t.Errorf("the first %d bytes gave %v", size, err)
+		}
+	}
+	if err := Unpack(iotest.DataErrReader(&whole), t.TempDir()); err != nil {
+		t.Errorf("the whole archive gave %v", err)
 	}
 }

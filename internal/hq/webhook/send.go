@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -49,7 +50,9 @@ func Send(ctx context.Context, hook rollout.Webhook, m Message) error {
 	if errors.Is(err, context.DeadlineExceeded) {
 		return errors.New("the receiver did not answer in time")
 	} else if err != nil {
-		return err
+		// Go quotes what it cannot parse of an answer.
+		own, _, _ := strings.Cut(err.Error(), ` "`)
+		return errors.New(own)
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode/100 == 2 {

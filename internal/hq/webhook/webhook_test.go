@@ -205,6 +205,10 @@ func TestAFailureFollowsNoRedirectAndShowsNoPath(t *testing.T) {
 		"redirects are not followed": receiver(t, func(w http.ResponseWriter, r *http.Request) {
 			http.Redirect(w, r, other.URL, http.StatusTemporaryRedirect)
 		}),
+		"Location": receiver(t, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Location", r.URL.Path+"%zz")
+			w.WriteHeader(http.StatusFound)
+		}),
 		"": receiver(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }),
 	} {
 		if err := Send(t.Context(), hook, Message{}); err == nil || !strings.Contains(err.Error(), words) || strings.Contains(err.Error(), "hidden") {
