@@ -5,6 +5,8 @@ import "kestrel/internal/fleet"
 // ModelNeeds is what HQ must know of a model.json to plan a rollout.
 type ModelNeeds struct {
 	// Tags says which lines the model is for.
+	// They keep it from other products' lines; no gain was measured. A model has none by default, and is then for every
+	// line. Give them whenever the fleet's lines have tags. See journal/product-tags.md.
 	Tags fleet.TagFilter `json:"tags,omitempty"`
 	// Runner is what a node must have among its health.Runners, such as "onnx/cuda". A simulated model needs none.
 	Runner string `json:"runner,omitempty"`

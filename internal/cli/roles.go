@@ -22,6 +22,8 @@ import (
 )
 
 // hqGCPercent trades a little CPU for a lower peak of memory, which comes when a large fleet's file or snapshot is at hand.
+// GOGC replaces it. At 100 there are half as many collections, but one still fell into the busiest second, so no time was
+// gained. Set it only on a replica with memory to spare and too few cores. See journal/the-leader-at-scale.md.
 const hqGCPercent = 50
 
 func (a *app) hqCommand() *cobra.Command {

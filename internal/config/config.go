@@ -14,6 +14,8 @@ type Machine struct {
 	// Listen is the address of the machine's one TLS port.
 	Listen string `yaml:"listen"`
 	// Advertise is the address at which a node's neighbours reach that port. Without it the node finds its own.
+	// That is right unless addresses are translated within the plant, so set it only then. There is no gain to measure.
+	// See journal/lab-network.md.
 	Advertise string `yaml:"advertise,omitempty"`
 	// Camera is the address of a node's inference port.
 	Camera string `yaml:"camera,omitempty"`
@@ -24,8 +26,12 @@ type Machine struct {
 	// Proxy is the URL of an HTTP proxy for connections to HQ replicas.
 	Proxy string `yaml:"proxy,omitempty"`
 	// PlantProxy is the URL of an HTTP proxy for connections within the plant.
+	// Both are off because a proxy adds one or two round trips to each connection, and gains only the way through a firewall.
+	// Set them where that allows no direct one. See journal/slow-links.md and journal/lab-network.md.
 	PlantProxy string `yaml:"plant_proxy,omitempty"`
-	// SignOn and Pages are only for a replica.
+	// SignOn and Pages are only for a replica. With SignOn people need no tokens, and lose their access with their
+	// account. With Pages browsers need not trust the cluster's CA. Neither gain was measured. They are off because they need
+	// the company's identity provider and certificate: set them if it has those. See journal/sign-on.md.
 	SignOn *SignOn `yaml:"sign_on,omitempty"`
 	Pages  *Pages  `yaml:"pages,omitempty"`
 }
@@ -39,5 +45,6 @@ type Operator struct {
 	// Token may be left out at HQ, by someone who signs on through its identity provider.
 	Token string `yaml:"token,omitempty"`
 	// Proxy is the URL of an HTTP proxy for every connection that a command makes to those machines.
+	// It is off, and to be set, for the same reasons as a machine's Proxy. See journal/slow-links.md.
 	Proxy string `yaml:"proxy,omitempty"`
 }

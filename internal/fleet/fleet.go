@@ -23,8 +23,13 @@ type Settings struct {
 	// MaxUnavailable is how many nodes of a line may be out for a swap at once.
 	MaxUnavailable int `json:"max_unavailable_per_line"`
 	// UplinkCap is the most model bytes that a replica sends to all plants together. Zero is no limit.
+	// Under it prefetches yield to the canaries, whose plant had a model in 4.2 s, not 8.2, on a full uplink (one run).
+	// It is off because HQ cannot measure its uplink. Set it just under that if all the plants' links together are faster.
+	// See journal/relay-tree.md.
 	UplinkCap BitRate `json:"uplink_cap,omitempty"`
 	// TwoPeople keeps whoever started a rollout from taking it past a gate.
+	// It is off because it would lock out a company with one operator, and its cost in time was not measured.
+	// Turn it on once two people hold credentials. See journal/two-people.md.
 	TwoPeople bool `json:"two_people,omitempty"`
 }
 
@@ -43,16 +48,27 @@ type Plant struct {
 // Site holds the settings that differ from plant to plant.
 type Site struct {
 	// NoLabels marks a plant that sends no labels, and so gives no evidence on recall.
+	// Rollouts then do not wait for its labels; the time saved was not measured. It is off because missing labels must hold a
+	// wave. Set it only for a plant without a quality lab. See journal/evidence-from-everywhere.md.
 	NoLabels bool `json:"no_labels,omitempty"`
 	// Retention is how long the plant keeps per-part records.
 	Retention time.Duration `json:"retention,omitempty"`
 	// LinkCap is the most model bytes that HQ sends to the plant, and LANCap that any one machine sends within it.
 	// Zero is no limit.
+	// Both are off because they slow a download, and HQ knows no right value.
+	// Set LinkCap where other traffic shares a link with a short queue: at half of 100 Mbps, another download got 37 Mbps,
+	// not 2 to 14 (journal/lossy-links.md). Set LANCap where models crowd out the cameras. That gain was not measured, and
+	// a plant took 1.5 times as long as one copy at the cap (journal/relay-tree.md).
 	LinkCap BitRate `json:"link_cap,omitempty"`
 	LANCap  BitRate `json:"lan_cap,omitempty"`
 	// Classes names the kinds of defect that the plant's labels may give. No other name leaves the plant.
+	// HQ then pools each class over all plants, where each would otherwise test it alone; that gain was not measured.
+	// It is empty because a label's text must not leave unasked. List the names once the labs agree on them.
+	// See journal/one-detector.md and journal/bug-unlisted-class-holds-nothing.md.
 	Classes []string `json:"classes,omitempty"`
 	// Calendar says when waves may begin in the plant.
+	// Windows keep swaps to the hours in which someone can watch them; no gain was measured. There are none by default,
+	// because each wave then waits for them. Give them where the plant has such a rule. See journal/change-windows.md.
 	Calendar Calendar `json:"calendar,omitzero"`
 	// References bounds the images that the plant keeps.
 	References References `json:"references,omitzero"`
@@ -66,6 +82,8 @@ type Line struct {
 	ID    LineID `json:"id"`
 	Nodes []Node `json:"nodes"`
 	// Tags include those of the line's plant.
+	// They keep a model that has tags from the lines of other products; no gain was measured. There are none by default,
+	// since only the company knows its products. Give them as soon as lines need different models. See journal/product-tags.md.
 	Tags Tags `json:"tags,omitempty"`
 }
 
@@ -73,8 +91,14 @@ type Line struct {
 type Node struct {
 	ID NodeID `json:"id"`
 	// OneSlot marks a node whose memory fits only one model, so that it must leave service to swap.
+	// It halves the memory that models take. It is off because such a node has no fallback loaded and gives no second
+	// opinion: 600 such lines shipped an equal model in a median of 63 hours. Set it only if two models do not fit.
+	// See journal/lines-in-doubt.md.
 	OneSlot bool `json:"one_slot,omitempty"`
 	// Maintenance marks a node that no gate waits for and no swap counts on.
+	// It keeps a machine that is away from holding up rollouts; no gain was measured. It is off because HQ then takes
+	// the node's silence for proof that it judges nothing. Set it after switching the machine off.
+	// See journal/bug-rollback-leaves-out-maintenance.md.
 	Maintenance bool `json:"maintenance,omitempty"`
 }
 

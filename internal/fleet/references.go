@@ -18,6 +18,8 @@ const (
 // References says how a plant keeps the images on which new versions are scored. The zero value is the default.
 type References struct {
 	// Off is for a plant that stores no images, and ImportedOnly for one that stores none of live parts.
+	// Either saves disk space, and about 9 ms of a node's CPU for each megabyte that it would collect. Both are off because
+	// references stop a bad version before its first verdict. Set one where images may not be stored. See journal/keeping-references.md.
 	Off          bool `json:"off,omitempty"`
 	ImportedOnly bool `json:"imported_only,omitempty"`
 	// AgentSpace bounds the bytes of all lines' references on each agent, and NodeSpace those of the images that wait

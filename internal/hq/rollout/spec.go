@@ -36,8 +36,13 @@ type WaveSpec struct {
 	On []fleet.Scope `json:"on"`
 	// Require lists the canary lines. If it is empty, all of the wave's lines are.
 	Require []fleet.Scope `json:"require,omitempty"`
-	Approve bool          `json:"approve,omitempty"`
-	Shadow  bool          `json:"shadow,omitempty"`
+	// Approve holds the wave until a person lets it begin; no gain was measured. It is off so that a rollout needs nobody
+	// at night. Set it where a release needs a signature, as before its widest wave. See journal/acting-once.md.
+	Approve bool `json:"approve,omitempty"`
+	// Shadow has the candidate score parts without giving verdicts, so a bad one passes no defect; no gain was measured for
+	// a file's waves. It is off because such a wave ships nothing, and needs two-slot nodes. The default waves begin with
+	// it, and so should a file for a version in doubt. See journal/evidence-from-everywhere.md.
+	Shadow bool `json:"shadow,omitempty"`
 	// Probe marks the first of the default waves, if that is in shadow. No file can set it.
 	Probe bool `json:"probe,omitempty"`
 }

@@ -27,6 +27,8 @@ const (
 	// Turbo gives the pixels of Pillow and OpenCV. It reads JPEG in the helper process, and all else in this one.
 	Turbo Decoder = "libjpeg-turbo"
 	// Go reads PNG and JPEG with Go's own packages. It has no Filter, Crop, Letterbox, ResizeTo, Bits or Raw.
+	// It needs no helper, and keeps the pixels of a version that was gated on it. It is not the default because it is up to
+	// 29 levels off at color edges, and slower. Name it only for such a version. See journal/recorded-decoder.md and camera-frames.md.
 	Go Decoder = "go"
 )
 
