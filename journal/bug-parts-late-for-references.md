@@ -8,4 +8,6 @@
 
 **Why it is open.** I changed no code. The suggested rule, to begin a reference only if it ends within the shortest gap or a mate is free, leaves a lone node no time at all: a stop is a gap of unknown length. Since no waiver ends scoring, that line would never take a new version. For lines with mates, [the earlier trials](references-between-parts.md) found that sending parts on made far more of them late on two nodes than waiting did. A fix needs a station's word that the line will stand still, or a second copy of the model, and either is a feature.
 
+No rule for when to begin can do without one of those. Whenever a reference begins, a part can arrive just after it. With one model that cannot be interrupted, and no mate, that part then takes twice the model's time.
+
 **Test.** `TestTheFirstPartAfterAStopIsInTimeOnALineOfOneSlowNode` is expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** The wait exits 3 until a disk takes a write. The plant can still forget the rollback, since nothing is left to remember it, but nobody is told that it is done. `TestARollbackThatNoDiskTookOutlivesThePlantsRestart` is expected to fail.
 
 **What was tried or weighed, and dropped.** Letting each agent lower the node's figure: the two know different disks, so the confirmation would come and go.
+
+**Why the rest has no fix.** After the restart, every disk holds just what it would hold had there been no rollback, and no message arrives. A plant that then refused the version would also refuse it after every ordinary power cut without its link, where it must keep inspecting.

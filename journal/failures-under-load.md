@@ -33,6 +33,20 @@ starvation, and have not shown it. Treat each as a fault that is still there.
 | `TestONNXExampleRollsOutTheBetterModelAndRollsBackTheWorse`, once | 230 | 3,214 of 10,637 parts had no verdict. It began as the nodes took a new candidate, so scoring references may have a share |
 | `TestPlantThatHasForgottenPartsSaysSo`, once | 230 | A trace named a gap for a node that it could not reach. That is right for a node that takes over 4 s. The package's tests now ask again if a trace has waited that long for a node that has no fault |
 
+## The ONNX example's unjudged parts
+
+References are not needed for it. Each row is one run of the test under `-race`, on a machine of 32 cores with a load of 120 to 210.
+
+| The test's processes | References | Unjudged |
+|---|---|---|
+| On any core | Collected | 0 of 6,907 |
+| All stopped for 3 s, twelve times, 4 s apart | Collected | 0 of 7,494 |
+| On one core, shared with that load | Collected | 10,520 of 10,557 |
+| The same | `none` | 10,135 of 10,465 |
+
+So the test outlasts stalls, and fails when 100 pictures a second need more processor than there is. It stays as it is. In both starved runs the
+line judged next to nothing once it was behind, and not a share of the parts. The camera was on the same core; we did not find out whether nodes with cores of their own do that too.
+
 ## The hang
 
 The tests of that time had two waits without a bound. `rollout wait` and `rollback --wait` have none by design, and `httptest.Server.Close` waits for handlers,

@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/knownissue"
 )
 
 // line plays the nodes of one line against a board.
@@ -488,6 +489,16 @@ func TestALineOfOneNodeTriesNoImageAgainThatCrashedAModel(t *testing.T) {
 	if task := l.offer("n1", l.restart(1)); task.Version != "" {
 		t.Errorf("it was given %+v", task)
 	}
+}
+
+func TestALineOfOneNodeScoresAgainAfterAPassingFaultOfItsServingModel(t *testing.T) {
+	l := newLine(t)
+	l.trial.OnlyNode, l.trial.Boots = true, []uint64{0}
+	l.crashThrice(unswapped)
+	l.trial.Offered.Since = 9
+	l.work("n1", l.restart(1))
+	s := l.weigh().Report
+	knownissue.Expect(t, s.Outcome == health.ReferencesPassed, "the references say %s, with %s", s.Outcome, s.Waits)
 }
 
 func TestAnImageThatFailedAndThenCrashesAModelIsNotGivenToItForEver(t *testing.T) {
