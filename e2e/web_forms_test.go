@@ -155,6 +155,9 @@ func TestControlRoomRollsBackWithoutAMajority(t *testing.T) {
 	if !webEval[bool](b, "document.querySelector('#problem').checkVisibility()") {
 		t.Error("the banner hides the answer")
 	}
+	if shown := webEval[string](b, "document.body.innerText"); strings.Contains(shown, "Nothing was changed") {
+		t.Errorf("the page shows %q", shown)
+	}
 	b.look("answer-no-majority")
 	for _, node := range []string{"p01/l01/n1", "p01/l01/n2"} {
 		r.await(func() error {

@@ -61,7 +61,7 @@ func TestThreeReplicasOutliveOneDeathAndOneRestart(t *testing.T) {
 	c.stop(dead, leader)
 	c.start(leader)
 	_, _, err := c.admin.CreateToken(t.Context(), "reader", plan.Viewer, "", api.Options{})
-	if err != nil && !errors.Is(err, hqclient.ErrUnavailable) {
+	if err != nil && !errors.Is(err, hqclient.ErrUnavailable) && !errors.Is(err, hqclient.ErrOutcomeUnknown) {
 		t.Fatal(err)
 	}
 	knownissue.Expect(t, err == nil, "a change gave %v", err)

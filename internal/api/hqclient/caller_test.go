@@ -2,6 +2,7 @@ package hqclient
 
 import (
 	"encoding/json"
+	"errors"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -40,6 +41,15 @@ func TestAResumeDropsItsCheckOnlyForALeaderThatDoesNotKnowIt(t *testing.T) {
 		result, err := client.ResumeAs(t.Context(), "v2", api.ResumeRequest{Options: api.Options{Reason: leader}, Seen: 7})
 		if result.Changed != resumes || (err == nil) != resumes {
 			t.Errorf("under a leader of %s: %+v, %v", leader, result, err)
+		}
+	}
+}
+
+func TestAReplicasOwnPagesTellAnUnknownOutcomeFromNoChange(t *testing.T) {
+	for status, want := range map[int]error{http.StatusGatewayTimeout: ErrOutcomeUnknown, http.StatusServiceUnavailable: ErrUnavailable} {
+		hq := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { rpc.WriteError(w, rpc.Errorf(status, "no majority")) })
+		if _, err := NewLocalClient(hq, "token").Rollback(t.Context(), "v2", "", api.Options{}); !errors.Is(err, want) {
+			t.Errorf("status %d gave %q, want %q", status, err, want)
 		}
 	}
 }

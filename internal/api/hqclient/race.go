@@ -146,7 +146,7 @@ func (c *Client) send(ctx context.Context, replica int, id string, req request) 
 			err = rpc.ReadError(resp)
 		}
 	}
-	a.err, a.sent = err, sent.Load()
+	a.err, a.sent = err, sent.Load() || resp != nil // a local client has no connection
 	return a
 }
 
