@@ -22,8 +22,8 @@ type Confirmation struct {
 	Gap time.Duration `json:"gap,omitempty"`
 	// Groups says that the leader reads Report.Groups. One of release 1 would take grouped nodes for silent.
 	Groups bool `json:"groups,omitempty"`
-	// Witnessed is the start that HQ keeps for the plant.
-	Witnessed Start `json:"witnessed,omitzero"`
+	// Witnessed has the starts that HQ keeps for the plant. It is nil if the report's Witness has seen them.
+	Witnessed Starts `json:"witnessed,omitzero"`
 	// Record is what HQ has on record of the plant's nodes. It is not in the plan, since it changes with no new epoch.
 	Record *Record `json:"record,omitempty"`
 	// ClockUnix is the leader's wall clock in seconds, by which join tokens expire.

@@ -30,7 +30,7 @@ type Agent struct {
 	Holds  []plan.Version `json:"holds,omitempty"`
 	Fetch  Fetch          `json:"fetch,omitzero"`
 	Ledger Ledger         `json:"ledger,omitzero"`
-	// Witness is set after the agent's start, until HQ keeps a start of a node that the agent has heard since.
+	// Witness has HQ keep the nodes' starts.
 	Witness Witness `json:"witness,omitzero"`
 	// ClockUnix is the agent's wall clock in seconds. It serves to report skew, and decides nothing.
 	ClockUnix int64 `json:"clock_unix"`

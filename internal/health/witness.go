@@ -2,15 +2,20 @@ package health
 
 import "kestrel/internal/fleet"
 
-// Start names one start of a node by its journal's random number. HQ keeps one for each plant, from after the latest start
-// of an agent. A plant whose records lack it has been put back from images, which nothing within the plant could show.
-type Start struct {
-	Node fleet.NodeID `json:"node"`
-	Boot uint64       `json:"boot"`
+// Starts names one start of each node by its journal's random number. HQ keeps the latest. A plant whose records lack one
+// has been put back from images, which nothing within the plant could show.
+type Starts map[fleet.NodeID]uint64
+
+// Sum tells one set of starts from another. It is zero for none.
+func (s Starts) Sum() (sum uint64) {
+	for _, boot := range s {
+		sum ^= boot
+	}
+	return sum
 }
 
-// Witness asks HQ to keep a start in the place of the one that the agent has looked for in its records.
+// Witness says which of HQ's starts an agent has looked for in its records, and asks HQ to keep newer ones in their place.
 type Witness struct {
-	Start    Start `json:"start"`
-	Replaces Start `json:"replaces,omitzero"`
+	Seen   uint64 `json:"seen,omitempty"`
+	Starts Starts `json:"starts,omitempty"`
 }

@@ -11,31 +11,48 @@ import (
 	"kestrel/internal/health"
 )
 
-// starts has the health.Start of each plant.
-type starts map[fleet.PlantID]health.Start
+// starts has the health.Starts of each plant.
+type starts map[fleet.PlantID]health.Starts
 
-// with ignores a witness whose agent has not seen the start that it would replace, and so cannot have missed that.
+// with ignores a witness whose agent has not seen the starts that it would replace, and so cannot have missed those.
 func (s starts) with(w health.Witness) starts {
-	plant := w.Start.Node.Plant()
-	if s[plant] != w.Replaces {
+	var plant fleet.PlantID
+	for node := range w.Starts {
+		plant = node.Plant()
+	}
+	if s[plant].Sum() != w.Seen {
 		return s
 	}
 	next := starts{}
 	maps.Copy(next, s)
-	next[plant] = w.Start
+	next[plant] = s.of(plant)
+	maps.Copy(next[plant], w.Starts)
 	return next
 }
 
-// hearWitness queues what an agent asks HQ to keep, and returns what HQ keeps. The agent asks until it is done.
-func (s *server) hearWitness(t *tenure, plant fleet.PlantID, w health.Witness) health.Start {
+// of returns a copy, which is never nil.
+func (s starts) of(plant fleet.PlantID) health.Starts {
+	return maps.Collect(maps.All(s[plant]))
+}
+
+// hearWitness returns what HQ keeps, if the agent has not seen that, and else queues what the agent asks it to keep.
+// The agent asks until it is done.
+func (s *server) hearWitness(t *tenure, plant fleet.PlantID, w health.Witness) health.Starts {
 	now := s.machine.current.Load()
-	if node := w.Start.Node; node != "" && node.Plant() == plant && w.Replaces == now.starts[plant] && now.Fleet.Has(fleet.Scope(node)) {
+	if w.Seen != now.starts[plant].Sum() {
+		return now.starts.of(plant)
+	}
+	w.Starts = maps.Clone(w.Starts)
+	maps.DeleteFunc(w.Starts, func(node fleet.NodeID, _ uint64) bool {
+		return node.Plant() != plant || !now.Fleet.Has(fleet.Scope(node))
+	})
+	if len(w.Starts) > 0 {
 		select {
 		case t.witnesses <- w:
 		default:
 		}
 	}
-	return now.starts[plant]
+	return nil
 }
 
 // saveWitnesses commits them for as long as the tenure lasts. It runs beside the steps, so that no rollback waits for it.
@@ -48,7 +65,7 @@ func (s *server) saveWitnesses(ctx context.Context, t *tenure) {
 			bounded, cancel := context.WithTimeout(ctx, api.Patience)
 			// A replica of an earlier release passes over an entry with this Seq.
 			if err := s.propose(bounded, &entry{Format: logFormat, Seq: math.MaxUint64, Witness: &w}); err != nil {
-				slog.Debug("keep a node's start", "node", w.Start.Node, "error", err)
+				slog.Debug("keep the nodes' starts", "error", err)
 			}
 			cancel()
 		}

@@ -126,7 +126,7 @@ func Open(o Options) (*Ledger, error) {
 		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: durable.FreeBytes,
 		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), largeBatches: make(chan struct{}, maxLargeBatches),
 		holds: map[plan.Version]*hold{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{},
-		origins: map[fleet.NodeID]time.Time{},
+		origins: map[fleet.NodeID]time.Time{}, witness: witness{noted: map[uint64]bool{}},
 	}
 	for i, addr := range o.Agents {
 		if i+1 != o.Self.Number() {
