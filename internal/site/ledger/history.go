@@ -280,6 +280,7 @@ func (l *Ledger) mergeHistory(other *history) {
 	for boot, start := range other.Starts {
 		if h.Starts[boot].IsZero() {
 			set(h, h.Starts, boot, start)
+			h.newStarts = append(h.newStarts, boot)
 		}
 	}
 	for node, d := range other.Departures {
