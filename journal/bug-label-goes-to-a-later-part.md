@@ -15,3 +15,5 @@
 **Tried or weighed.** Overwriting `received` with the nodes' time needs no new field, but one fast node would then misdate labels in `plant find`, and one slow node would switch the test off. Our first fix passed our tests and failed the tester's script: an idle node ships nothing, so its reading was from before the clocks were set.
 
 **Second look.** A model that read the changed tests found that two of them had been bent to hide a loss: a label of release 2 from an agent over ten minutes slow fitted no part any more, also when an index was rebuilt, and an opposite one then stood. A label without a reading of the nodes' clocks follows release 2's rule again: its arrival counts only on a line that reuses ids. Both tests are back as they were, and `TestALabelFromASlowAgentOfRelease2FindsItsPartAndStands` failed before. A mistyped label can so still reach a later part if release 2 took it, or an agent that had heard no node since its start.
+
+That remainder has no fix in the stored label. One that is three hours older than its part is a mistyped id, or a right one from an agent that is three hours slow, and without a reading of the nodes' clocks both are the same bytes. Each rule has been tried: the first fix lost the right labels, and today's keeps the mistyped ones, which takes a typing error that hits a later id. Refusing such a label at an agent that has heard no node would give a lab 503 for as long as its plant's nodes are off. `TestAMistypedLabelWithoutTheNodesClocksGoesToNoLaterPart` stays expected to fail.

@@ -16,7 +16,7 @@ import (
 	"kestrel/internal/plant/part"
 )
 
-var queueRuns = flag.Int("queue-runs", 1, "plant-shifts for each case of TestFollowingTheQueueBiasesNothing; more than one runs all cases")
+var queueRuns = flag.Int("queue-runs", 1, "plant-shifts for each case of TestFollowingTheQueueBiasesNothing")
 
 // queueCase is a new version beside one with a recall of 0.98 and 0.25% false rejects.
 type queueCase struct {
@@ -144,13 +144,10 @@ func harm(b health.Balance) float64 { return (b.Against - b.For) / b.Base }
 // The lab labels about one reject in thirty, and disagreements several times as often as joint rejects.
 func TestFollowingTheQueueBiasesNothing(t *testing.T) {
 	t.Parallel()
-	cases := []queueCase{{"half the false rejects", 0.98, 0.00125}, {"recall 0.90", 0.90, 0.0025}}
-	if *queueRuns > 1 {
-		cases = append(cases, []queueCase{
-			{"equal", 0.98, 0.0025}, {"twice the false rejects", 0.98, 0.005}, {"recall 0.95", 0.95, 0.0025}, {"recall 0.995", 0.995, 0.0025},
-		}...)
-	}
-	for _, c := range cases {
+	for _, c := range []queueCase{
+		{"equal", 0.98, 0.0025}, {"half the false rejects", 0.98, 0.00125}, {"twice the false rejects", 0.98, 0.005},
+		{"recall 0.95", 0.95, 0.0025}, {"recall 0.90", 0.90, 0.0025}, {"recall 0.995", 0.995, 0.0025},
+	} {
 		t.Run(c.name, func(t *testing.T) {
 			var truth, weighted, raw health.Sums
 			var listed, disagreed [2]float64
