@@ -50,5 +50,6 @@ Of the 1,000 stale tails above, release 2 judges 992, the old rules 5, and these
 failed first. `TestAJPEGWhoseCodesEndInTheMiddleOfARowIsRefused` and `TestAJPEGThatEndsInAFillByteIsRefused` guard what is still refused.
 `TestEveryJPEGThatEndsInAnEarlierFrameIsRefused` is expected to fail.
 
-**Cost.** More broken frames are judged than with the guesses, and none that release 2 refused, as far as the totals show. A padded frame is still walked: 1080p of 360 kB took
-17 to 29 ms against release 2's 11, in two quick trials on a busy machine.
+**Cost.** More broken frames are judged than with the guesses, and none that release 2 refused. The comparison also ran without a report from the address and undefined-behaviour sanitizers.
+A padded frame is still walked: 1080p of 360 kB took
+17 to 29 ms against release 2's 11 (20 to 26 before), in two quick trials on a busy machine.

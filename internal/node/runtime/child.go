@@ -1,7 +1,6 @@
 package runtime
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +72,7 @@ func startChild(ctx context.Context, command supervisor.Command, e *exchange) (*
 		c.sampleReply, err = process.WarmUp(ctx, sample...)
 		fastest = min(fastest, time.Since(began))
 		if err == nil {
-			err = cmp.Or(process.CheckSilent(), e.warmedUp(c.sampleReply))
+			err = e.warmedUp(c.sampleReply)
 		}
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("warm-up: %w", err), process.Close())
@@ -126,7 +125,7 @@ func (c *child) run(ctx context.Context, request [][]byte) (result Result, _ err
 // checkWorks gives the warm-up's input to a runner that has just failed a part, and kills one that has died of the part
 // in all but name. After a fault on a GPU, for one, a process lives on and fails every input.
 func (c *child) checkWorks(ctx context.Context) error {
-	reply, err := c.process.RunInStep(ctx, c.exchange.sample()...)
+	reply, err := c.process.Run(ctx, c.exchange.sample()...)
 	if errors.Is(err, supervisor.ErrExtraReply) {
 		return fmt.Errorf("%w, %w", err, ErrMidPart)
 	}

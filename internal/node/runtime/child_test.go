@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	goruntime "runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -60,6 +61,7 @@ const (
 	refusesAndSoonAnswers
 	answersTwice
 	answersAgainLater
+	answersAgainSoon
 )
 
 // loadFake does what its options say, and leaves its process id in the model's file.
@@ -130,6 +132,9 @@ func inferFake(input []byte) ([]float32, error) {
 		_, _ = syscall.Write(runner.Socket, []byte("\x03\x00\x00\x00\x01no"))
 	case refusesAndSoonAnswers:
 		_, _ = syscall.Write(runner.Socket, []byte("\x03\x00\x00\x00\x01no"))
+		time.Sleep(150 * time.Millisecond)
+	case answersAgainSoon:
+		_, _ = syscall.Write(runner.Socket, []byte(replyOfOne))
 		time.Sleep(150 * time.Millisecond)
 	case answersTwice:
 		_, _ = syscall.Write(runner.Socket, []byte(replyOfOne+replyOfOne))
@@ -437,4 +442,17 @@ func TestARunnerDiesWithAKilledNode(t *testing.T) {
 	pid := fakePID(t, dir)
 	_, _ = parent.Process.Kill(), parent.Wait()
 	eventually(t, "the runner ends", func() bool { return ended(pid) })
+}
+
+func TestAReplyThatComesWhileTheNextPartWaitsIsNotItsVerdict(t *testing.T) {
+	if goruntime.GOOS != "linux" {
+		t.Skip("only Linux says whether a runner has read a request")
+	}
+	m := load(t, fakeFolder(t, ""), node)
+	if got, err := m.Judge(t.Context(), "A", NewFrame(floats(answersAgainSoon))); err != nil || !got.Reject {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	if got, err := m.Judge(t.Context(), "B", NewFrame(floats(0))); !errors.Is(err, supervisor.ErrExtraReply) || errors.Is(err, ErrMidPart) {
+		t.Errorf("the next part got %+v, %v", got, err)
+	}
 }

@@ -1,21 +1,27 @@
 package supervisor
 
 import (
-	"context"
 	"errors"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxPolls, of a millisecond each, ends the wait for a runner that reads nothing until a frame is whole.
-const maxPolls = 1000
+const (
+	// firstPause is about the time that an idle runner needs to wake.
+	firstPause = 20 * time.Microsecond
+	// A runner that has never read a length alone, and has left maxUnread of them for maxReadWait, reads only whole
+	// frames. That shows within the warm-up.
+	maxUnread   = 2
+	maxReadWait = time.Second
+)
 
 // ErrExtraReply is why a process is killed that has written unasked.
 var ErrExtraReply = errors.New("gave more than one reply to a request, which breaks the protocol")
 
-// CheckSilent kills a process that has written unasked. Each later part would get the answer for the one before it.
-func (p *Process) CheckSilent() error {
+// checkSilent kills a process that has written unasked. Each later part would get the answer for the one before it.
+func (p *Process) checkSilent() error {
 	unread := 0
 	p.withSocket(func(fd int) {
 		unread, _, _ = syscall.Recvfrom(fd, make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
@@ -33,13 +39,9 @@ func (p *Process) withSocket(use func(fd int)) {
 	}
 }
 
-// RunInStep is Run for a runner that may be about to answer its last request again. It sends the frame's length, and
-// the rest only when that has been read. The runner is then done with the last request, and cannot have answered this one.
-func (p *Process) RunInStep(ctx context.Context, input ...[]byte) ([]byte, error) {
-	return p.run(ctx, &inStep{process: p}, input)
-}
-
-// inStep returns from its first Write, which is a frame's length, once the runner has read it or has written something.
+// inStep writes a frame to a runner that may be about to answer its last request again. Its first Write, which is the
+// frame's length, returns once the runner has read that or has written something. The runner is then done with the last
+// request, and cannot have answered this one.
 type inStep struct {
 	process *Process
 	begun   bool
@@ -51,14 +53,29 @@ func (w *inStep) Write(data []byte) (int, error) {
 		return n, err
 	}
 	w.begun = true
-	for polls, waiting := 0, true; waiting && polls < maxPolls; polls++ {
-		waiting = false
-		w.process.withSocket(func(fd int) {
-			if peerHasUnread(fd) {
-				ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 1)
-				waiting = ready <= 0
-			}
-		})
+	return n, w.process.awaitRead()
+}
+
+// awaitRead waits until the runner has read all that was sent, and then checks that it is silent. If it hangs
+// or dies instead, its socket is closed, which ends the wait.
+func (p *Process) awaitRead() error {
+	for waited, pause := time.Duration(0), firstPause; p.readsLengths || p.unreadLengths < maxUnread; pause = min(2*pause, time.Millisecond) {
+		unread := false
+		p.withSocket(func(fd int) { unread = peerHasUnread(fd) })
+		if !unread {
+			p.readsLengths = true
+			break
+		}
+		if err := p.checkSilent(); err != nil {
+			return err
+		}
+		if waited += pause; waited > maxReadWait && !p.readsLengths {
+			p.unreadLengths++
+			break
+		}
+		// time.Sleep would round this up to a millisecond, for every part.
+		timeout := unix.NsecToTimeval(pause.Nanoseconds())
+		_, _ = unix.Select(0, nil, nil, nil, &timeout)
 	}
-	return n, w.process.CheckSilent()
+	return p.checkSilent()
 }

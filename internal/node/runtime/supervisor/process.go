@@ -40,6 +40,9 @@ type Process struct {
 	end  error
 	// usual is a moving average of the time that an answer takes.
 	usual time.Duration
+	// readsLengths says that the runner has read a frame's length before the rest came. unreadLengths counts those that it has not.
+	readsLengths  bool
+	unreadLengths int
 
 	mu sync.Mutex
 	// killed is why the process was killed, if it was.
@@ -139,23 +142,16 @@ func socketPair() (ours, theirs *os.File, err error) {
 // WarmUp runs the model without watching for a hang, since a first run may take any time.
 func (p *Process) WarmUp(ctx context.Context, input ...[]byte) ([]byte, error) {
 	began := time.Now()
-	reply, _, err := p.exchange(ctx, p.socket, input...)
+	reply, _, err := p.exchange(ctx, &inStep{process: p}, input...)
 	p.usual = min(time.Since(began), maxUsual)
 	return reply, err
 }
 
 // Run sends the input as one frame, and returns the body of the reply. After any error but a Refusal, the process is dead or dying.
 func (p *Process) Run(ctx context.Context, input ...[]byte) ([]byte, error) {
-	return p.run(ctx, p.socket, input)
-}
-
-func (p *Process) run(ctx context.Context, to io.Writer, input [][]byte) ([]byte, error) {
-	if err := p.CheckSilent(); err != nil {
-		return nil, err
-	}
 	began := time.Now()
 	stop := p.watch(AlarmOf(ctx), p.usual)
-	reply, diedOnIt, err := p.exchange(ctx, to, input...)
+	reply, diedOnIt, err := p.exchange(ctx, &inStep{process: p}, input...)
 	if wasStopped := stop(); diedOnIt && !wasStopped {
 		err = fmt.Errorf("%w, %w", err, ErrMidPart)
 	}

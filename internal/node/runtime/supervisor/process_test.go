@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -33,5 +34,27 @@ func TestARefusalIsReadThoughItsRunnerHasEnded(t *testing.T) {
 	defer p.Close()
 	if _, _, err := p.exchange(t.Context(), untilGone{p}, []byte("\n")); !errors.Is(err, runner.Refusal("no")) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestARunnerThatReadsOnlyWholeFramesIsNotWaitedForAfterItsWarmUp(t *testing.T) {
+	ours, theirs, err := socketPair()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ours.Close()
+	defer theirs.Close()
+	p := &Process{}
+	if p.socket, err = net.FileConn(ours); err != nil {
+		t.Fatal(err)
+	}
+	defer p.socket.Close()
+	for range maxUnread + 3 {
+		if err := runner.WriteFrame(&inStep{process: p}, []byte("part")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if p.unreadLengths > maxUnread {
+		t.Errorf("the node waited %d times", p.unreadLengths)
 	}
 }
