@@ -136,12 +136,15 @@ for seed in range(64):
 		must(t, err)
 		want, err := seenBy(t, model, oip.Bytes(file))
 		must(t, err)
-		if got, err := seenBy(t, model, oip.Bytes(beforeTheEnd(file, make([]byte, 256)))); err != nil || !bytes.Equal(got.Data, want.Data) {
-			refused++
+		// The second looks just like a packet that was lost above the picture's last rows.
+		for _, spare := range [][]byte{make([]byte, 256), append(make([]byte, 256), junk(1, 256)...)} {
+			if got, err := seenBy(t, model, oip.Bytes(beforeTheEnd(file, spare))); err != nil || !bytes.Equal(got.Data, want.Data) {
+				refused++
+			}
 		}
 	}
 	if refused > 0 {
-		t.Errorf("%d of 64 were refused or changed", refused)
+		t.Errorf("%d of 128 were refused or changed", refused)
 	}
 }
 

@@ -225,3 +225,33 @@ func TestControlRoomGetsTheDefaultWavesOfASmallFleetPastADeadCanary(t *testing.T
 		t.Errorf("the first wave is on %s again", canary)
 	}
 }
+
+func TestControlRoomSaysFirstThatACutOffPlantMayStillRunAWithdrawnVersion(t *testing.T) {
+	r, b := webLab(t, setup{fleet: twoPlants})
+	r.trial("v2")
+	r.promote("v2")
+	b.signIn(r.webLink())
+	b.sees("#legend", "v2")
+	r.cut("p02")
+	b.sees("#plant-p02", "no report", "was on v2")
+	r.rollBack("v2")
+	b.sees("h1.alarm", "may still be on v2, which was rolled back")
+	b.look("fleet-cut-off-in-a-rollback")
+	r.heal("p02")
+	b.sees("h1", "are current")
+}
+
+func TestControlRoomRefusesAnUnknownPlaceBeforeItAsksForAReason(t *testing.T) {
+	r, b := webLab(t, setup{fleet: twoPlants})
+	r.trial("v2")
+	room := b.signIn(r.webLink())
+	for _, verb := range []string{"excuse", "skip"} {
+		b.open(room + "/rollouts/v2/" + verb + "?scope=p99")
+		b.sees("#problem", "p99")
+		b.open(room + "/rollouts/v2/" + verb + "?scope=p02")
+		b.enter("#reason input", "  ")
+		if webEval[bool](b, "document.querySelector('#steer').checkValidity()") {
+			t.Errorf("the form to %s takes a blank reason", verb)
+		}
+	}
+}

@@ -115,7 +115,7 @@ func TestControlRoomLetsAQualityEngineerLabelAndFindParts(t *testing.T) {
 	id := b.texts("#part")[0]
 	b.choose("[name=class]", "crack")
 	b.clickTwice("[value=defective]", 0)
-	b.sees("#saved", "Saved "+id)
+	b.sees("#saved", "Saved "+id+" as defective")
 	if next := b.texts("#part")[0]; next == id || next == skipped || id == skipped {
 		t.Errorf("after skipping %s and labelling %s comes %s", skipped, id, next)
 	}
@@ -317,4 +317,19 @@ func TestControlRoomResolvesNodesFromTheirRows(t *testing.T) {
 	r.boot(waiting)
 	resolve(waiting, "has restarted", "Start "+waiting+" without waiting", "the others are in repair")
 	r.awaitServing(waiting, "v1")
+}
+
+func TestControlRoomSaysOfAPartThatItsVersionIsWithdrawnAndALabelIsForAnotherLine(t *testing.T) {
+	r, b := webLab(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}, {id: l02, nodes: 1}]}]\n"})
+	r.trial("v2")
+	r.promote("v2")
+	r.awaitServing("*", "v2")
+	room := b.signIn(r.webLink("--config", r.PlantConfig("p01")))
+	b.reloadsUntil(room+"/trace?version=v2", "#parts", "p01/l01/n1")
+	id := webEval[string](b, "[...document.querySelectorAll('#parts tr')].find(row => row.textContent.includes('p01/l01/n1')).querySelector('a').textContent")
+	r.rollBack("v2")
+	r.awaitServing("*", "v1")
+	r.inPlant("p01", 0, "labels", r.file("labels.csv", "part,line,result\n"+id+",l02,NOK\n"))
+	b.reloadsUntil(room+"/part?id="+url.QueryEscape(id), "#labels", "no verdict on this line")
+	b.sees("#verdicts", "passed by v2", "which was rolled back")
 }

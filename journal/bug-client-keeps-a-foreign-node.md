@@ -19,4 +19,9 @@ break every station that lacks it.
 address later passes to another line. 279 of 400 parts then had no verdict, and none under release 2. This is not mended. The client sees the same in
 both cases: one line's node answers, and later another's. Neither node knows which line the station is at, and the time between the answers says
 nothing. The fix stays, because the old bug was worse: another line's model judged parts for good and in silence, and now each part gets an error that
-names the remedy. `TestAStationThatNamesNoLineKeepsItsOwnNodeWhenAStrangerTakesADeadAddress` is expected to fail.
+names the remedy. `TestAStationThatNamesNoLineGetsItsOwnLinesVerdicts` plays both orders, and is expected to fail.
+
+**Why no rule in the client mends it.** Swap the two lines' names, and each history becomes the other. So a rule that keeps the first node in one keeps the stranger in the
+other, and a rule that takes no verdict from a lone stranger takes none from a line of two with a dead node. Both rules for a tie have now been run: release 2's and this one.
+A new fact could break the tie, though not help while the stranger is alone: a node could say where it last heard its mates, and only the own line would account for both
+addresses. That needs a new field in what nodes tell stations, and fails where stations use host names or another network. I did not write it.

@@ -12,6 +12,10 @@ the markers after the last row, which release 2 never did.
 encoded the pixels again with OpenCV, and compared. For 94, that whole file without its end marker was, byte for byte, the start of the broken one. So the same bytes are
 a broken frame and a whole frame with spare bytes, and the old rules refused all 94. Zeros are the same where optimized tables make them the codes of a flat block.
 
+A third tester, a model, lost a packet of 1,400 bytes in such frames, of a disc on black, and 60 of 200 defective parts passed under the old rules. It proposed to refuse a
+run of zeros that spans the end of the last row and has data after it. Those are also the bytes of a whole frame with a flat lower edge, zero padding and a trailer, or
+with an earlier such frame as its padding. So I did not add that rule.
+
 **The choice.** Where both readings are possible, the frame is judged, as in release 2. Refusing costs a camera with such a habit its line, at an upgrade, and nobody at
 the plant can change its firmware. Judging can pass a defect, but only if a transfer breaks and the station also sends bytes that it never received, which the station can stop doing.
 

@@ -11,5 +11,10 @@ Testers, all models, found these or argued that they have no fix. Each has a tes
 - **Deep frames at sharp edges.** A tester saw 12-bit noise up to 45 levels from Pillow's resize of floats. A node clips after each direction. Published versions must
   keep their pixels, so a fix needs a new decoder, and I did not write one.
 - **A version that is never a candidate** escapes the checks that only a load can make. A node cannot tell its first load from that of a version which its line depends on.
-- **A station that names no line,** while only another line's node answers, looks just like a line of two with one node down.
+  HQ could tell it, but a refusal there is no cure: after `--initial` the line has nothing else, and after `--to` it would stay on the withdrawn version. So only publishing can
+  refuse in time, and it has no runner. It would have to run a stranger's code at HQ, or read PyTorch's graph with a second copy of the example runner's rules. I tried neither.
+- **Planes of classes from a runner of protocol 1.** Its reply is a list of floats, and three pixels of two planes are the same six floats as three rows of two classes.
+  Refusing such candidates [was tried](bug-segmentation-read-across-pixels.md), and stopped every rollout of rows on those runners. The argument stands.
+- **Noise that PyTorch adds only in training.** The export keeps the operators and drops the condition, so its graph is that of a model which adds the noise on purpose.
+- **A station that names no line** [cannot tell a stranger from its own node](bug-client-keeps-a-foreign-node.md).
 - **An ONNX output that loses a dimension which its file states.** The binding, also at 1.38.1, cannot return such a value.

@@ -299,26 +299,23 @@ func TestConnectionsThatAFirewallHasForgottenCostNoPart(t *testing.T) {
 	judge(t, line, 2)
 }
 
-func TestAStrangerThatIsUpAloneJudgesNoPartsOfAStationThatNamesNoLine(t *testing.T) {
-	own := named("p01/l01/n2")
-	own.describing = func() { panic(http.ErrAbortHandler) }
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	v, err := connect(t, patient, named("p01/l02/n1"), own).Judge(ctx, "A", oip.Bytes([]byte("x")))
-	knownissue.Expect(t, err != nil, "%s gave a verdict", v.Node)
-}
-
-// To the client this looks the same as a stranger that was up first.
-func TestAStationThatNamesNoLineKeepsItsOwnNodeWhenAStrangerTakesADeadAddress(t *testing.T) {
-	own, stranger := named("p01/l01/n1"), named("p01/l02/n1")
-	awake := make(chan struct{})
-	stranger.describing = func() { <-awake }
-	line := connect(t, patient, own, stranger)
-	if v := judge(t, line, 1); v.Line() != "p01/l01" {
-		t.Fatalf("%s judged a part", v.Node)
+// One node answers, and later one of another line. The client hears the same whichever of them is its own.
+func TestAStationThatNamesNoLineGetsItsOwnLinesVerdicts(t *testing.T) {
+	const own, stranger = "p01/l01/n1", "p01/l02/n1"
+	play := func(first, second string) (early, late string) {
+		slow, awake := named(second), make(chan struct{})
+		slow.describing = func() { <-awake }
+		line := connect(t, patient, named(first), slow)
+		before, _ := line.Judge(t.Context(), "A", oip.Bytes([]byte("x")))
+		close(awake)
+		line.Close() // waits for the late answer
+		after, _ := line.Judge(t.Context(), "B", oip.Bytes([]byte("x")))
+		return before.Node, after.Node
 	}
-	close(awake)
-	line.Close() // waits for the late answer
-	v, err := line.Judge(t.Context(), "A", oip.Bytes([]byte("x")))
-	knownissue.Expect(t, err == nil && v.Line() == "p01/l01", "got %+v, %v", v, err)
+	early, late := play(own, stranger)
+	if early != own {
+		t.Fatalf("%q judged the first part", early)
+	}
+	misjudged, _ := play(stranger, own)
+	knownissue.Expect(t, late == own && misjudged != stranger, "after a stranger came, %q judged; while it was up alone, %q did", late, misjudged)
 }

@@ -58,7 +58,7 @@ same is true. With --save it writes their images into a folder, for whoever trai
 		Args:    arguments(1, 1),
 	}
 	a.listReferences(cmd, func(p *page, listing reference.Listing) {
-		p.line(strong.of("It is known to miss %s that the version before it caught.", prose.Count(len(listing.References), "defect")))
+		p.line(strong.of("It is known to miss %s that the version it was compared with caught.", prose.Count(len(listing.References), "defect")))
 		var counts []string
 		for _, s := range listing.Lines {
 			if s.Defective > 0 {

@@ -72,26 +72,25 @@ func mostFirst(c words.Census) []plan.Version {
 	return slices.SortedFunc(maps.Keys(c.Versions), func(a, b plan.Version) int { return cmp.Or(c.Versions[b]-c.Versions[a], cmp.Compare(a, b)) })
 }
 
-// Legend explains the marks of the nodes: their versions, and each way in which some differ from their version's mark.
+// Legend explains the marks of the nodes, and counts each node once. Versions come first, the commonest in front.
 func (p *Palette) Legend(nodes []api.NodeStatus) (legend []Key) {
-	census := words.TakeCensus(nodes)
-	for _, v := range mostFirst(census) {
-		legend = append(legend, Key{p.looks[v].Marks, string(v), p.looks[v].Meaning, census.Versions[v]})
-	}
-	keys := map[string]*Key{}
+	type look struct{ name, meaning string }
+	places := map[look]int{}
 	for _, n := range nodes {
-		marks, name := p.look(n)
-		if name == "" {
-			continue
+		marks, state := p.look(n)
+		l := look{name: state}
+		if n.State != health.Unknown && n.Version != "" {
+			l = look{string(n.Version), strings.Trim(p.looks[n.Version].Meaning+", "+state, ", ")}
 		}
-		if keys[name] == nil {
-			keys[name] = &Key{Marks: marks, Name: name}
+		if _, listed := places[l]; !listed {
+			places[l], legend = len(legend), append(legend, Key{Marks: marks, Name: l.name, Meaning: l.meaning})
 		}
-		keys[name].Nodes++
+		legend[places[l]].Nodes++
 	}
-	for _, name := range slices.Sorted(maps.Keys(keys)) {
-		legend = append(legend, *keys[name])
-	}
+	serving := words.TakeCensus(nodes).Versions
+	slices.SortFunc(legend, func(a, b Key) int {
+		return cmp.Or(serving[plan.Version(b.Name)]-serving[plan.Version(a.Name)], cmp.Compare(a.Name, b.Name), cmp.Compare(a.Meaning, b.Meaning))
+	})
 	return legend
 }
 
@@ -112,7 +111,7 @@ func (p *Palette) look(n api.NodeStatus) (_ []Mark, meaning string) {
 	case n.State == health.Pending:
 		return []Mark{{"pending", version.Marks[0].Shape}}, string(n.State)
 	case second.Meaning == onTrial:
-		return []Mark{version.Marks[0], {second.Marks[0].Class + " shadow", dot}}, string(n.Second) + " in shadow"
+		return []Mark{version.Marks[0], {second.Marks[0].Class + " shadow", dot}}, "with " + string(n.Second) + " in shadow"
 	}
 	return version.Marks, ""
 }

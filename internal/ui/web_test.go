@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -80,6 +81,22 @@ func TestShapeAloneTellsVersionsAndStatesApart(t *testing.T) {
 	}
 	if legend := palette.Legend(nodes); len(legend) != len(nodes) {
 		t.Errorf("the legend has %d keys for %d looks", len(legend), len(nodes))
+	}
+}
+
+func TestTheLegendCountsEachNodeOnce(t *testing.T) {
+	nodes := []api.NodeStatus{
+		{State: health.Current, Version: "v1", Second: "v3"}, {State: health.Current, Version: "v1", Second: "v3"},
+		{State: health.Pending, Version: "v2"}, {State: health.Refused, Version: "v2"}, {State: health.Current, Version: "v3"},
+		{State: health.Unknown, Version: "v1"}, {State: health.Pending},
+	}
+	var got []string
+	for _, key := range NewPalette(nodes, []plan.Version{"v3"}, []plan.Version{"v2"}).Legend(nodes) {
+		got = append(got, fmt.Sprintf("%s|%s|%d", key.Name, key.Meaning, key.Nodes))
+	}
+	want := []string{"v1|with v3 in shadow|2", "v2|rolled back, pending|1", "v2|rolled back, refused|1", "v3|candidate|1", "not serving||1", "unknown||1"}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
 	}
 }
 

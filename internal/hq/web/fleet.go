@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 	"kestrel/internal/rpc"
 	"kestrel/internal/ui"
 	"kestrel/internal/ui/words"
@@ -78,6 +79,9 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	o.palette = ui.NewPalette(nodes, candidates, withdrawn)
 	list := concerns(s, nodes)
 	o.Headline, o.Concerns = ui.Qualify(ui.Headline(s.Account, o.palette), list), ui.Fold(list)
+	if unseen := unseenExposure(s); unseen.Text != "" && words.Stopped(s.Account).Text == "" {
+		o.Headline = unseen
+	}
 	if o.Headline.Tone == words.Well && len(s.Rollbacks) > 0 {
 		o.Headline = words.Wary.Of("The rollback of %s is not confirmed yet", s.Rollbacks[0].Version)
 	}
@@ -99,13 +103,40 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	for _, plant := range s.Plants {
 		own := o.nodes[string(plant.ID)]
 		part, err := p.Part("plant-"+string(plant.ID), "card",
-			card{plant.ID, words.TakeCensus(own).Serving(), cardNote(plant, own, lines[plant.ID]), o.palette.Picture(own, cells)})
+			card{plant.ID, cardServing(own), cardNote(plant, own, lines[plant.ID]), o.palette.Picture(own, cells)})
 		if err != nil {
 			return nil, err
 		}
 		o.Cards = append(o.Cards, part)
 	}
 	return o, nil
+}
+
+// unseenExposure names a withdrawn version that must be taken to serve on more nodes than HQ hears on it.
+func unseenExposure(s api.Status) words.Note {
+	for _, r := range s.Rollbacks {
+		if !r.Awaited && r.Serving > words.TakeCensus(s.Nodes).Versions[r.Version] {
+			return words.Alarm.Of("%s may still be on %s, which was rolled back", ui.Count(r.Serving, "node"), r.Version)
+		}
+	}
+	return words.Note{}
+}
+
+// cardServing says what a plant's nodes serve, or if none is heard, what they last did.
+func cardServing(nodes []api.NodeStatus) string {
+	if serving := words.TakeCensus(nodes).Serving(); serving != "" {
+		return serving
+	}
+	var last []plan.Version
+	for _, n := range nodes {
+		if n.Version != "" && !slices.Contains(last, n.Version) {
+			last = append(last, n.Version)
+		}
+	}
+	if len(last) == 0 {
+		return ""
+	}
+	return "was on " + prose.Some(last)
 }
 
 // lately returns the rollout that ended last, and those that failed within a day, so that no later one hides them.

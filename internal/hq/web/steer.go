@@ -189,7 +189,11 @@ func (p *pages) steered(v *ui.Visit, verb string) (*hqclient.Client, *steering, 
 }
 
 func (p *pages) confirmSteering(v *ui.Visit, verb string) (ui.Page, error) {
-	_, s, err := p.steered(v, verb)
+	hq, s, err := p.steered(v, verb)
+	if err == nil && s.Scope != "" {
+		// HQ refuses a place that the fleet lacks, and should do so before the reason is typed.
+		_, err = hq.Status(v.Context(), s.Scope)
+	}
 	if err != nil {
 		return ui.Page{}, err
 	}

@@ -120,9 +120,9 @@ type queuePage struct {
 	Skipped    int
 	Pictures   []picture
 	Classes    []string
-	// Saved is the id that has just been labelled. Contradicted says that its earlier label stands, and Unmatched that the
-	// label fits no part.
-	Saved                   string
+	// Saved is the id that has just been labelled with Result. Contradicted says that its earlier label stands, and
+	// Unmatched that the label fits no part.
+	Saved, Result           string
 	Contradicted, Unmatched bool
 }
 
@@ -160,7 +160,7 @@ func (p *pages) queue(v *ui.Visit) (ui.Page, error) {
 		return ui.Page{}, err
 	}
 	page := queuePage{Second: v.FormValue("second") != "", Saved: v.FormValue("saved"), Contradicted: v.FormValue("contradicted") != ""}
-	page.Unmatched = v.FormValue("unmatched") != ""
+	page.Result, page.Unmatched = v.FormValue("as"), v.FormValue("unmatched") != ""
 	if page.Second {
 		parts = second
 	}
@@ -203,6 +203,7 @@ func (p *pages) label(v *ui.Visit) (next string, _ error) {
 	}
 	query := place(v, "")
 	query.Set("saved", label.Part)
+	query.Set("as", result)
 	if saved.Contradicted > 0 {
 		query.Set("contradicted", "yes")
 	}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -170,7 +171,17 @@ func (page *tracePage) fill(v *ui.Visit, q part.Query, trace *part.Trace) error 
 // partPage is all that the plant knows of an id.
 type partPage struct {
 	part.History
-	Gaps ui.Folded[part.Gap]
+	Gaps      ui.Folded[part.Gap]
+	withdrawn []plan.Version
+}
+
+// Withdrawn reports whether HQ or the plant has rolled the version back.
+func (page partPage) Withdrawn(v plan.Version) bool { return slices.Contains(page.withdrawn, v) }
+
+// Stray reports whether the id is known to have verdicts only on other lines than the label's.
+func (page partPage) Stray(l part.Label) bool {
+	onItsLine := func(v part.Verdict) bool { return path.Base(string(v.Node.Line())) == path.Base(l.Line) }
+	return !page.More && len(page.History.Gaps) == 0 && !slices.ContainsFunc(page.Verdicts, onItsLine)
 }
 
 func (p *pages) part(v *ui.Visit) (ui.Page, error) {
@@ -187,7 +198,7 @@ func (p *pages) part(v *ui.Visit) (ui.Page, error) {
 		page.History, err = trace.History(labels)
 		return err
 	})
-	page.Gaps = ui.Fold(page.History.Gaps)
+	page.Gaps, page.withdrawn = ui.Fold(page.History.Gaps), p.Status().Withdrawn
 	return ui.Page{Template: "part", Title: "Find a part", Section: "Part", Data: page}, err
 }
 

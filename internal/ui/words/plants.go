@@ -93,7 +93,8 @@ func Order(o api.Order) string {
 // Link says whether a site agent hears from HQ.
 func Link(s api.SiteStatus) Note {
 	if !s.Connected {
-		return Alarm.Of("CUT OFF: no answer from HQ for %s", Seconds(s.HQAge))
+		// An agent on an empty disk knows only of the time since it started.
+		return Alarm.Of("CUT OFF: no answer from HQ for at least %s", Seconds(s.HQAge))
 	}
 	return Well.Of("HQ answered %s ago", Seconds(s.HQAge))
 }

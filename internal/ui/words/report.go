@@ -114,7 +114,7 @@ func Grounds(r api.Report, when func(time.Time) string) (sentences []string) {
 			of = " of the class " + p.Class
 		}
 		sentences = append(sentences, fmt.Sprintf("The plant's own counts proved a loss on %s: of %s labelled defects%s, %s missed %s that the version before it caught, and caught %s that it missed. "+
-			"These counts are weighted down to the kind of part that has the smallest share labelled.",
+			"These are the counts at the proof, which scoring may have passed since. Those from labels are weighted down to the kind of part that has the smallest share labelled.",
 			p.Scope, humanize.Comma(p.Defects), of, r.Version(), humanize.Comma(p.Lost), humanize.Comma(p.Gained)))
 	}
 	switch {
