@@ -40,10 +40,10 @@ func beforeTheEnd(file, spare []byte) []byte {
 	return slices.Concat(file[:len(file)-2], spare, file[len(file)-2:])
 }
 
-// withHeight changes only the header, so that the rows below are left over.
-func withHeight(file []byte, rows byte) []byte {
+// with120Rows changes only the header, so that the rows below are left over.
+func with120Rows(file []byte) []byte {
 	file = slices.Clone(file)
-	copy(file[bytes.Index(file, []byte{0xff, 0xc0})+5:], []byte{0, rows})
+	copy(file[bytes.Index(file, []byte{0xff, 0xc0})+5:], []byte{0, 120})
 	return file
 }
 
@@ -66,11 +66,11 @@ func TestWholeJPEGsWithSpareBytesKeepTheirPixels(t *testing.T) {
 		"filler":                  beforeTheEnd(plate, bytes.Repeat([]byte{0x55}, 1000)),
 		"stuffed filler":          beforeTheEnd(plate, bytes.Repeat([]byte{0xff, 0}, 500)),
 		"zeros":                   beforeTheEnd(plate, make([]byte, 1000)),
-		"more rows":               withHeight(plateJPEG(t, 1, 128, ""), 120),
-		"many more rows":          beforeTheEnd(withHeight(plateJPEG(t, 1, 200, ""), 120), junk(1, 300)),
+		"more rows":               with120Rows(plateJPEG(t, 1, 128, "")),
+		"many more rows":          beforeTheEnd(with120Rows(plateJPEG(t, 1, 200, "")), junk(1, 300)),
 		"an earlier frame's end":  slices.Concat(plate[:len(plate)-2], plateJPEG(t, 2, 120, "")[len(plate)/2:]),
 		"progressive":             beforeTheEnd(plateJPEG(t, 1, 120, "IMWRITE_JPEG_PROGRESSIVE, 1"), junk(1, 16)),
-		"more rows with restarts": withHeight(plateJPEG(t, 1, 128, restarts), 120),
+		"more rows with restarts": with120Rows(plateJPEG(t, 1, 128, restarts)),
 	}
 	for size := range 128 {
 		kinds[fmt.Sprint(size, " bytes of junk")] = beforeTheEnd(plate, junk(uint64(size), size))
@@ -178,7 +178,7 @@ func TestAJPEGWhoseCodesEndInTheMiddleOfARowIsRefused(t *testing.T) {
 	copy(gray.Pix, bytes.Repeat([]byte{128}, len(gray.Pix)))
 	var whole bytes.Buffer
 	must(t, jpeg.Encode(&whole, gray, nil))
-	spareRow := withHeight(whole.Bytes(), 120)
+	spareRow := with120Rows(whole.Bytes())
 	// Rows of 65 blocks end after 975, within a byte, and the next would end after 1,040.
 	broken := slices.Clone(spareRow)
 	copy(broken[bytes.Index(broken, []byte{0xff, 0xc0})+7:], []byte{520 >> 8, 520 & 0xff})
