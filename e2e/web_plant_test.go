@@ -325,11 +325,25 @@ func TestControlRoomSaysOfAPartThatItsVersionIsWithdrawnAndALabelIsForAnotherLin
 	r.promote("v2")
 	r.awaitServing("*", "v2")
 	room := b.signIn(r.webLink("--config", r.PlantConfig("p01")))
-	b.reloadsUntil(room+"/trace?version=v2", "#parts", "p01/l01/n1")
-	id := webEval[string](b, "[...document.querySelectorAll('#parts tr')].find(row => row.textContent.includes('p01/l01/n1')).querySelector('a').textContent")
+	b.reloadsUntil(room+"/trace?version=v2", "#parts", "/n1")
+	id, other := b.texts("#parts tbody a")[0], "l01"
+	if strings.Contains(b.texts("#parts tbody .name")[0], other) {
+		other = "l02"
+	}
 	r.rollBack("v2")
 	r.awaitServing("*", "v1")
-	r.inPlant("p01", 0, "labels", r.file("labels.csv", "part,line,result\n"+id+",l02,NOK\n"))
+	r.inPlant("p01", 0, "labels", r.file("labels.csv", "part,line,result\n"+id+","+other+",NOK\n"))
 	b.reloadsUntil(room+"/part?id="+url.QueryEscape(id), "#labels", "no verdict on this line")
 	b.sees("#verdicts", "passed by v2", "which was rolled back")
+}
+
+func TestControlRoomSaysThatAGalleryMayLackWhatTheOtherAgentHas(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	r.kill("p01/site")
+	r.boot("p01/site/1")
+	room := b.signIn(r.webLink("--config", r.PlantConfig("p01")))
+	for _, path := range []string{"/references/l01", "/missed/v1"} {
+		b.open(room + path)
+		b.sees("#gallery", "has not copied the other's references")
+	}
 }

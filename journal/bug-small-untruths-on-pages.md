@@ -21,7 +21,7 @@ the fixes. The date, the banner's delay and the gallery's words have no test.
 (`TestTheLegendCountsEachNodeOnce`). With a plant cut off in a rollback, Fleet said only that nodes need attention, and the plant's card had no version
 (`TestControlRoomSaysFirstThatACutOffPlantMayStillRunAWithdrawnVersion`). Excuse and Skip promised an effect on a plant that does not exist, and took a blank reason
 (`TestControlRoomRefusesAnUnknownPlaceBeforeItAsksForAReason`). A part's page did not say that its version was withdrawn, or that a label was for another line
-(`TestControlRoomSaysOfAPartThatItsVersionIsWithdrawnAndALabelIsForAnotherLine`). The queue now names the result that it saved. Three changes of wording have no test: a cut lasts
+(`TestControlRoomSaysOfAPartThatItsVersionIsWithdrawnAndALabelIsForAnotherLine`). These four tests failed first. The queue now names the result that it saved. Three changes of wording have no test: a cut lasts
 "at least" so long, a report's proof has the counts of its moment, and `references missed` no longer calls the other version the one before.
 
 Left as they are, since they say nothing untrue: the axis of "Over time" is that of its whole periods, an approval of one's own rollout is refused only when it is sent, and

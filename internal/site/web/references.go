@@ -85,6 +85,8 @@ type galleryPage struct {
 	Lines []reference.Summary
 	Shown []reference.Listed
 	Pager pager
+	// Notes say, among other things, that the agent may lack some.
+	Notes []string
 }
 
 func (p *pages) gallery(v *ui.Visit) (ui.Page, error) {
@@ -101,7 +103,7 @@ func (p *pages) gallery(v *ui.Visit) (ui.Page, error) {
 	if len(found) > 0 && found[0].Line != found[len(found)-1].Line {
 		page.Lines = listing.Lines
 	}
-	page.Pager = pagerOf(v, shownReferences, len(found), len(found))
+	page.Pager, page.Notes = pagerOf(v, shownReferences, len(found), len(found)), listing.Notes()
 	page.Shown = found[page.Pager.From:page.Pager.To]
 	return ui.Page{Template: "gallery", Title: title, Section: "References", Data: page}, err
 }
