@@ -90,7 +90,7 @@ type contents struct {
 
 // survey stops at a faulty row, which is reported when the labels are read.
 func (f *File) survey() (columns []contents, rows int) {
-	columns, f.leading = make([]contents, len(f.header)), leading{forms: map[string]bool{}}
+	columns, f.leading = make([]contents, len(f.header)), leading{}
 	for cells, err := range f.cells(new(f.body)) {
 		if err != nil {
 			break

@@ -2,13 +2,15 @@ package labelfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"slices"
+	"regexp"
 	"strings"
+	"sync"
 	"unicode"
 )
 
-// Titles and comments are no labels. Where a row could be either, the file's other rows show which it is like.
+// Titles, comments and further headers are no labels. Where a row could be either, the file is refused.
 
 // rowKind tells a label from a title such as "Shift,1" or "Lot 4711,PASS".
 type rowKind struct{ idHasDigit, idHasSpace, hasLine bool }
@@ -37,43 +39,20 @@ func (f *File) checkTitles(t table) (at int, _ error) {
 // leading sums up the first column.
 type leading struct {
 	rows, spaced int
-	// forms has those of the values that do not begin with #.
-	forms map[string]bool
+	// unmarked says that one of its values does not begin with #.
+	unmarked bool
 }
 
 func (l *leading) add(value string) {
-	const maxForms = 1000
 	l.rows++
 	if strings.HasPrefix(value, "# ") {
 		l.spaced++
 	}
-	if value != "" && value[0] != '#' && len(l.forms) < maxForms {
-		l.forms[formOf(value)] = true
-	}
+	l.unmarked = l.unmarked || value != "" && value[0] != '#'
 }
 
-// formOf keeps the number of digits and capitals in a value's start, but not the length of its words.
-func formOf(value string) string {
-	const longest = 32
-	var form []rune
-	for _, r := range value[:min(len(value), longest)] {
-		switch {
-		case unicode.IsDigit(r):
-			r = '9'
-		case unicode.IsUpper(r):
-			r = 'A'
-		case unicode.IsLetter(r):
-			r = 'a'
-		}
-		if r != 'a' || len(form) == 0 || form[len(form)-1] != 'a' {
-			form = append(form, r)
-		}
-	}
-	return string(form)
-}
-
-// mayBeCommentedOut reports whether a # seems to have been put before the row. An id may begin with one, and so may a
-// ticket's number or a spreadsheet's #N/A. Those are unlike the column's other values once it is taken away.
+// mayBeCommentedOut reports whether a # may have been put before the row. Only these begin with one by themselves: an id,
+// a spreadsheet's error, and the values of a column in which all do.
 func (f *File) mayBeCommentedOut(cells []string) bool {
 	rest, marked := strings.CutPrefix(strings.TrimSpace(cells[0]), "#")
 	switch l := f.leading; {
@@ -81,8 +60,30 @@ func (f *File) mayBeCommentedOut(cells []string) bool {
 		return false
 	case strings.HasPrefix(rest, " "):
 		return f.columns[Part] == 0 || l.rows == 1 || l.spaced < l.rows
-	case f.columns[Part] == 0:
+	case f.columns[Part] == 0 || spreadsheetError().MatchString(rest):
 		return false
 	}
-	return rest == "" || f.leading.forms[formOf(rest)] && !slices.Contains([]string{"N/A", "NV"}, rest)
+	return rest == "" || f.leading.unmarked
 }
+
+// spreadsheetError matches what follows the # in #N/A, #REF! or the #### of a narrow column, also in other languages.
+var spreadsheetError = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(N/?[A-Z]|[^a-z ]+[!?]|#+)$`) })
+
+// otherHeader finds a second header that reads as a label, such as "Workpiece,OK". It would turn round each yes and no below it.
+type otherHeader struct{ at int }
+
+// check returns an error about the line h.at.
+func (h *otherHeader) check(row Row, result string) error {
+	if !strings.ContainsFunc(row.Part, unicode.IsDigit) {
+		if namesResult(result) {
+			h.at = row.At
+		}
+		return nil
+	}
+	if _, ok := yesOrNo(result); ok && h.at != 0 {
+		return errOtherHeader
+	}
+	return nil
+}
+
+var errOtherHeader = errors.New("the row seems to be another header: send each table in a file of its own")

@@ -133,6 +133,7 @@ func readText(r io.Reader) (string, error) {
 func (f *File) check() (at int, _ error) {
 	rounded, others := rounding{endings: map[string]int{}}, f.otherColumns()
 	var clash error
+	var header otherHeader
 	clashAt, rows := 0, 0
 	lines, classes, seen := map[string]bool{}, map[string]bool{}, results{}
 	for row, err := range f.all() {
@@ -141,6 +142,9 @@ func (f *File) check() (at int, _ error) {
 		}
 		if err != nil {
 			return row.At, err
+		}
+		if err := header.check(row.Row, f.plain(row.cells, Result)); err != nil {
+			return header.at, err
 		}
 		rows++
 		f.kinds[kindOf(row.Part, row.Line)] = true
@@ -287,7 +291,7 @@ func (f *File) checkShape(cells []string) error {
 		return errors.New("the row begins with #, and may be a comment or a label: delete the row, or the #")
 	}
 	if id := f.cell(cells, Part); (sameName(id, f.header[f.columns[Part]]) || namesPart(id)) && namesResult(f.cell(cells, Result)) {
-		return errors.New("the row seems to be another header: send each table in a file of its own")
+		return errOtherHeader
 	}
 	// Two stray quotes make one cell of all the rows between them.
 	for _, cell := range cells {

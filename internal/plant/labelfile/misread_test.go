@@ -49,6 +49,9 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		"a finding of no defect":      {"part,Result,Finding\nA,NOK,crack\nB,NOK,no defect\n", `f.csv:3: .*"Finding".*--result-column`},
 		"a note of no defect":         {"part,Ergebnis,Bemerkung\nA,NOK,kein Fehler\n", `f.csv:2: .*"Bemerkung".*--result-column`},
 		"a date right behind #":       {"date,part,result\n2026-03-02,A,NOK\n#2026-03-03,B,OK\n", `f.csv:3: .*begins with #`},
+		"a longer number behind #":    {"no,part,result\n9,A,NOK\n#10,B,OK\n", `f.csv:3: .*begins with #`},
+		"an unusual name behind #":    {"inspector,part,result\nSmith,A,NOK\n#McKay,B,OK\n", `f.csv:3: .*begins with #`},
+		"a table of unknown ids":      {"part,NOK\nA-1,1\nWorkpiece,OK\nA-2,1\n", `f.csv:3: .*another header`},
 		"some ids rounded":            {"part,ok\n" + rounded.String(), `seems to have rounded`},
 	} {
 		if _, err := readAll(strings.NewReader(c.text), "l01"); err == nil || !regexp.MustCompile(c.want).MatchString(err.Error()) {
@@ -67,6 +70,7 @@ func TestFilesThatOnlyLookOddGiveEveryLabel(t *testing.T) {
 		"titles":                 "Audit,,\nInspector,Dana,late\n# C,OK,\npart,result,class\nA,NOK,crack\nB,OK,\n",
 		"findings that agree":    "part,result,class,finding\nA,NOK,crack,deep\nB,OK,,OK\n",
 		"ticks that agree":       "part,result,class,NOK,defect\nA,NOK,crack,x,\nB,OK,,,none\n",
+		"words and numbers":      "part,NOK,class\nA,NOK,crack\nB,0,\n",
 		"the class comes later":  "part,result,class\nA,NOK,\nB,OK,\nA,NOK,crack\n",
 		"Windows-1252":           "Werkst\xfccknr;Pr\xfcfstatus;Fehlerklasse;Pr\xfcfer\nA;NOK;crack;M\xfcller\nB;OK;;\n",
 	} {
@@ -101,7 +105,8 @@ func TestFilesThatRelease2ReadRightlyStillImport(t *testing.T) {
 		beside("predicted_class", "crack", "no_defect", ""), beside("cnn", "crack", "no_defect", ""), beside("Röntgen", "", "ohne Befund", ""),
 		beside("Ausschuss", "", "", "") + "x,A-2,NOK\n",
 		titled("Shift,1"), titled("Lot result,PASS"), titled("Lot 4711,PASS"),
-		beside("Order", "4711", "#N/A", "4712"), beside("Order", "4711", "#812", ""), beside("Inspector", "Meier", "#NV", "#REF!"),
+		beside("Order", "4711", "#N/A", "4712"), beside("Order", "4711", "####", ""), beside("Inspector", "Meier", "#NV", "#REF!"),
+		beside("class", "crack", "", ""),
 		beside("Ticket", "# 1", "# 2", "# 3"),
 	} {
 		rows, err := readAll(strings.NewReader(text), "l01")
@@ -180,6 +185,7 @@ func TestRightFilesThatLookJustLikeMisreadOnesImport(t *testing.T) {
 		coarse,
 		"Lot7,PASS\npart,result\nA1,OK\n",
 		"order,part,result\n4711,A1,OK\n#4712,A2,OK\n",
+		"order,part,result\n4711,A1,OK\n#812,A2,OK\n",
 		"part,result,defect\nA1,OK,tadellos\nA2,NOK,Riss\n",
 	} {
 		if _, err := readAll(strings.NewReader(text), "l01"); err != nil {
@@ -215,12 +221,14 @@ func TestFilesInWhichAnInspectorOverrulesTheCameraAreRefused(t *testing.T) {
 	}
 }
 
-// These would be right files with "oily" in the place of "crack", and "X-ray" in that of "lab".
+// These would be right files with "oily" in the place of "crack", and "X-ray" in that of "lab". A class may be what
+// the camera suspected of a false reject.
 func TestFilesInWhichFreeTextOverrulesTheCameraAreRefused(t *testing.T) {
 	var imported []string
 	for _, text := range []string{
 		"part,result,finding\nA1,OK,\nA2,OK,crack\n",
 		"part,result,note\nA1,OK,\nA2,OK,crack\n",
+		"part,result,class\nA1,OK,\nA2,OK,crack\n",
 		"part,result,lab\nA1,NOK,crack\nA2,NOK,no defect\n",
 	} {
 		if _, err := readAll(strings.NewReader(text), "l01"); err == nil {
