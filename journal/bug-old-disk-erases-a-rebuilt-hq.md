@@ -15,3 +15,6 @@
 **What was tried or weighed, and dropped.** The plan was to *join* whenever a majority runs, which waits for a leader. Two running replicas that cannot reach each other have none, and the third would then wait although it could be their bridge. Adopting the best running log needs no leader and is as safe.
 
 **Second look.** A model that tested this fix on real processes found the same with a disk of an HQ that had once been restored. Its history had the higher number, so after a power cut two current replicas were "stuck", and the `force-start` that they advised lost their changes. Now a majority's history also counts if it has the latest entry of all, and a restore takes its term from the clock too. Ranking all histories by term was dropped: a restore by release 2 onto empty disks has a low one. `TestBootRule` has the case.
+
+**Random faults.** `TestRandomFaultsLoseNothing` now begins with a cluster that is then lost, whose disks turn up among the old ones. Any number of disks also fill up, and some of the failing writes reach the disk
+all the same. 120 schedules passed under the race detector, so these draws found nothing new.

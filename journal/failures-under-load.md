@@ -47,6 +47,23 @@ References are not needed for it. Each row is one run of the test under `-race`,
 So the test outlasts stalls, and fails when 100 pictures a second need more processor than there is. It stays as it is. In both starved runs the
 line judged next to nothing once it was behind, and not a share of the parts. The camera was on the same core; we did not find out whether nodes with cores of their own do that too.
 
+## The tests of `internal/hq`, looked into
+
+The package takes about 500 CPU-seconds under the race detector, of which the profile gives 44% to the detector itself and 10% to TLS handshakes, and shows no busy loop.
+Each test runs three replicas, and one process ran 32 tests at once. HQ gives a call 10 s, and then rightly answers that the outcome is unknown, which the tests take for a failure.
+
+| Run, all with `-race`, on a machine with a load of 100 to 200 from other work | Result |
+|---|---|
+| 32 at once, pinned to two cores | The first failure ended the process: a publish got 507, "a majority of replicas cannot store the model: hq/1 does not answer" |
+| 8 at once, not pinned | All passed |
+| After the fix below: each test in a process of its own, 16 at once, pinned to four cores | 80 of 81 passed |
+
+The first was a fault of the product. A peer that failed to answer counted as slow only if the call's own deadline had passed, and as unable to store if, say, its handshake timed out. The leader has just heard
+a majority, so a silent majority now always means "ask again" (`TestSlowReplicasMakeAPublisherAskAgain`). We did not see which error that run had.
+The one of 81 was a fault of its test, which did not allow for "unknown" on a kept connection to a stopped replica.
+
+So one cause is found and mended, and the rest did not come back. The logs of the six old failures were not kept, so we cannot show that they had this cause. CI still runs eight at a time.
+
 ## The hang
 
 The tests of that time had two waits without a bound. `rollout wait` and `rollback --wait` have none by design, and `httptest.Server.Close` waits for handlers,

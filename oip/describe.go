@@ -1,9 +1,9 @@
 package oip
 
 import (
-	"runtime/debug"
 	"strings"
-	"sync"
+
+	"kestrel/internal/platform/build"
 
 	pb "kestrel/oip/internal/inferencepb"
 )
@@ -11,16 +11,9 @@ import (
 // platform is the name of the server, and of what runs its model.
 const platform = "kestrel"
 
-var buildVersion = sync.OnceValue(func() string {
-	if build, ok := debug.ReadBuildInfo(); ok {
-		return build.Main.Version
-	}
-	return "unknown"
-})
-
 func (s *server) serverMetadata() serverMetadata {
 	extensions := []string{"binary_tensor_data", "model_configuration"}
-	return serverMetadata{Name: platform, Version: buildVersion(), Extensions: extensions, Node: s.node.Describe().Node}
+	return serverMetadata{Name: platform, Version: build.Version(), Extensions: extensions, Node: s.node.Describe().Node}
 }
 
 // config describes the model as Triton does, whose tools ask for that before their first request.
