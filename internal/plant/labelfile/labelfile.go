@@ -156,7 +156,8 @@ func (f *File) check() (at int, _ error) {
 		if opposite := seen.add(row.Row); opposite != 0 && clash == nil {
 			clashAt, clash = row.At, fmt.Errorf("part %q has the opposite result on line %d of the file: keep one", row.Part, opposite)
 		}
-		if repeated && (earlier.classed || row.Class == "") {
+		// As at an agent, a repeat may add the class, and a later correction may change it.
+		if repeated && (earlier.classed && !row.Correction || row.Class == "") {
 			continue
 		}
 		f.first[k] = firstRow{int32(row.At), row.Class != ""}

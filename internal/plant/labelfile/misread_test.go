@@ -52,6 +52,7 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		"a longer number behind #":    {"no,part,result\n9,A,NOK\n#10,B,OK\n", `f.csv:3: .*begins with #`},
 		"an unusual name behind #":    {"inspector,part,result\nSmith,A,NOK\n#McKay,B,OK\n", `f.csv:3: .*begins with #`},
 		"a table of unknown ids":      {"part,NOK\nA-1,1\nWorkpiece,OK\nA-2,1\n", `f.csv:3: .*another header`},
+		"a result in doubt":           {"part,result\nA,OK\nB,OK?\n", `f.csv:3: cannot tell`},
 		"some ids rounded":            {"part,ok\n" + rounded.String(), `seems to have rounded`},
 	} {
 		if _, err := readAll(strings.NewReader(c.text), "l01"); err == nil || !regexp.MustCompile(c.want).MatchString(err.Error()) {
@@ -71,6 +72,7 @@ func TestFilesThatOnlyLookOddGiveEveryLabel(t *testing.T) {
 		"findings that agree":    "part,result,class,finding\nA,NOK,crack,deep\nB,OK,,OK\n",
 		"ticks that agree":       "part,result,class,NOK,defect\nA,NOK,crack,x,\nB,OK,,,none\n",
 		"words and numbers":      "part,NOK,class\nA,NOK,crack\nB,0,\n",
+		"a corrected class":      "part,result,class,correction\nA,NOK,burr,yes\nB,OK,,\nA,NOK,crack,yes\n",
 		"the class comes later":  "part,result,class\nA,NOK,\nB,OK,\nA,NOK,crack\n",
 		"Windows-1252":           "Werkst\xfccknr;Pr\xfcfstatus;Fehlerklasse;Pr\xfcfer\nA;NOK;crack;M\xfcller\nB;OK;;\n",
 	} {

@@ -112,8 +112,11 @@ func namesMachine(column string) bool {
 	})
 }
 
-// finding reads a word such as OK or NOK.
+// finding reads a word such as OK or NOK. Whoever writes "OK?" has not decided.
 func finding(value string) (defective, ok bool) {
+	if strings.HasSuffix(value, "?") {
+		return false, false
+	}
 	word := squash(value)
 	defective = slices.Contains(defectiveWords, word)
 	return defective, defective || slices.Contains(goodWords, word)
