@@ -18,6 +18,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/health"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -83,6 +84,30 @@ func TestTwoPoisonousFramesLeaveALineOfThreeANode(t *testing.T) {
 	if n := l.loggedAnywhere("a frame crashed the model"); n > 2 {
 		t.Errorf("two frames crashed %d nodes", n)
 	}
+}
+
+func TestALineOutlastsAsManyPoisonousFramesAsItHasNodes(t *testing.T) {
+	gate := filepath.Join(t.TempDir(), "gate")
+	l := up(t, setup{fleet: onePlant, model: probe{Gate: gate}.folder(t)}).probeLine()
+	must(t, l.goRound(plainFrame))
+	must(t, os.WriteFile(gate, nil, 0o600)) // no crashed model comes back
+	for range l.urls {
+		if l.goRound(poisonousFrame) == nil {
+			t.Fatal("the frame got a verdict")
+		}
+	}
+	err := l.goRound(plainFrame)
+	knownissue.Expect(t, err == nil, "the next part: %v", err)
+}
+
+func TestAFrameThatKillsANodeSparesItsMate(t *testing.T) {
+	l := up(t, setup{fleet: onePlant, model: probe{}.folder(t)}).probeLine()
+	must(t, l.goRound(plainFrame))
+	if l.goRound(deadlyFrame) == nil {
+		t.Fatal("the frame got a verdict")
+	}
+	err := l.goRound(plainFrame)
+	knownissue.Expect(t, err == nil, "the next part: %v", err)
 }
 
 // The station asks a second node while the first is still working, and the third as soon as the first has crashed.

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -36,6 +37,8 @@ const (
 	oldFrame
 	// defectFrame is rejected, unless the probe misses it.
 	defectFrame
+	// deadlyFrame kills the probe's node, as running out of memory would.
+	deadlyFrame
 )
 
 const probeRunner = "kestrel-e2e-probe"
@@ -65,6 +68,7 @@ func init() {
 
 func loadProbe(order runner.Load) (runner.Infer, error) {
 	var p probe
+	node := os.Getppid()
 	err := json.Unmarshal(order.Options, &p)
 	time.Sleep(p.Loads)
 	for {
@@ -86,6 +90,9 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 		case frame[0] == slowFrame:
 			time.Sleep(3 * time.Second)
 		case frame[0] == poisonousFrame:
+			os.Exit(1)
+		case frame[0] == deadlyFrame:
+			_ = syscall.Kill(node, syscall.SIGKILL)
 			os.Exit(1)
 		case frame[0] == slowPoison:
 			time.Sleep(600 * time.Millisecond)

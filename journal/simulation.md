@@ -18,7 +18,7 @@ the loops around the rules are written a second time in the test, so their fault
 | 1 in 12,000 | A booting node gave its disk up after 2 s, and stamped an epoch that it had not saved. The shortcut was removed. |
 | 7 in 2,500 | A wave passed with no required node of a plant in shadow running the candidate. The checker had excused this, until a review. |
 | 1 in 4,600 | A node that had been cloned raised the alarm for an old disk, because its copy had stamped a higher epoch. |
-| 1 in 100,000 | A wave passed on a node that still served the candidate but was falling back from it. Seed 16876 is now a test. |
+| 1 in 100,000 | A wave passed on a node that still served the candidate but was falling back from it. Seed 16876 was made a test, but no longer reaches that moment. `TestANodeThatIsFallingBackFromTheCandidateHoldsItsWave` fails without the rule. |
 
 With those fixed, seeds 1 to 100,000 passed at `42da2d6`, in 94 minutes of CPU: 1.9 million faults, 200 six-hour cuts, 293,004 rollbacks and 147,483 passed waves.
 

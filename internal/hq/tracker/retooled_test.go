@@ -29,7 +29,7 @@ func newShop(t *testing.T) *shop {
 func (h *shop) do(c rollout.Command) {
 	h.Helper()
 	var err error
-	if h.s, _, err = h.s.Enact(rollout.Request{Command: c}); err != nil {
+	if h.s, _, err = h.s.Enact(rollout.Request{Command: c, Reason: "test"}); err != nil {
 		h.Fatal(err)
 	}
 }
@@ -61,7 +61,7 @@ func (h *shop) reports(nodes ...health.Node) {
 	arrival := Arrival{Plant: "p01", Agent: 1}
 	beacon := h.tracker.Exchange(h.s, arrival, h.now).Beacon
 	for i, n := range nodes {
-		n.ID, n.Boot, n.Seq, n.Beacon = fleet.NodeID(fmt.Sprint("p01/l01/n", i+1)), 1, uint64(h.now), beacon
+		n.ID, n.Boot, n.Seq, n.Beacon, n.Counted = fleet.NodeID(fmt.Sprint("p01/l01/n", i+1)), 1, uint64(h.now), beacon, beacon
 		arrival.Report.Nodes = append(arrival.Report.Nodes, n)
 	}
 	h.tracker.Exchange(h.s, arrival, h.now)

@@ -82,7 +82,7 @@ func (r *Record) excuses(t *timeline, line fleet.Line, part traffic.Part) bool {
 	}
 	if len(away) == 1 && len(line.Nodes) > 1 {
 		earlier := away[0].between(0, part.Due)
-		steppedAside := len(earlier) > 0 && r.rolledBack(t, away[0].ID, earlier[len(earlier)-1].version.Value(), part.Due)
+		steppedAside := len(earlier) > 0 && r.rolledBack(t, away[0].ID, earlier[len(earlier)-1], part.Due)
 		return (away[0].OneSlot || steppedAside) && len(away[0].between(lastLoss+poll.Window, part.Due)) == 0
 	}
 	return len(away) == 0

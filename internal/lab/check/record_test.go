@@ -306,6 +306,24 @@ func TestARolloutOfAnOlderVersionIsACauseToStepBack(t *testing.T) {
 	}
 }
 
+func TestARefusedRollbackIsACauseToStepBackOnlyUntilTheNodeKnows(t *testing.T) {
+	for stamped, excused := range map[plan.Epoch]bool{4: true, 6: false} {
+		s := &story{}
+		s.commit(1, api.ActionApplyFleet, "", "admin")
+		s.commit(10, api.ActionStart, "v2", "admin")
+		s.commit(12, api.ActionPass, "v2", api.ByGate)
+		s.commit(14, api.ActionPass, "v2", api.ByGate)
+		s.commit(20, api.ActionRefuse, "v2", "admin")
+		s.call("change 5").Action = api.ActionRollback
+		s.commit(25, api.ActionApplyFleet, "", "admin")
+		s.judge(30, n1, "v2", stamped)
+		s.judge(32, n1, "v1", stamped)
+		if f := s.findings(t)[stamps]; (f.Breaches == 0) != excused {
+			t.Errorf("at epoch %d: %+v", stamped, f)
+		}
+	}
+}
+
 func TestATwoSlotNodeMayBeAwayOnlyFromAVersionThatIsRolledBack(t *testing.T) {
 	for when, excused := range map[float64]bool{43: false, 50.5: true} {
 		s := newStory()

@@ -6,7 +6,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/plan"
 )
 
 // checkStamps holds the second promise: a verdict's version is the one that its epoch authorises, or last-known-good.
@@ -59,20 +58,24 @@ func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from,
 	lost := func(x Fault) bool {
 		return x.hits(fleet.Scope(node)) && x.Began < to.received && ((x.Down || x.Unloads) && x.Ended > from.sent || x.Lossy && x.Ended > r.releases[left].Time)
 	}
-	if !r.rolledBack(t, node, left, to.received) && !slices.ContainsFunc(r.faults, lost) {
+	if !r.rolledBack(t, node, from, to.received) && !slices.ContainsFunc(r.faults, lost) {
 		f.breach("%s left the good %s for the older %s at %s, without cause", node, left, to.version.Value(), stamped(to.sent))
 	}
 }
 
-// rolledBack reports whether the node may by then have heard that the version is to leave service.
-func (r *Record) rolledBack(t *timeline, node fleet.NodeID, v plan.Version, by time.Duration) bool {
+// rolledBack reports whether the node may by then have heard that the version of its last verdict is to leave service.
+func (r *Record) rolledBack(t *timeline, node fleet.NodeID, last judged, by time.Duration) bool {
+	v := last.version.Value()
 	if withdrawal := t.withdrawn[v]; withdrawal != nil && (t.earliest[withdrawal.Seq] < by || r.fromPlant(withdrawal)) {
 		return true
 	}
-	// A replica suspends a version as soon as it is asked to roll it back, whatever HQ decides later.
+	// A replica suspends a version as soon as it is asked to roll it back, whatever HQ decides later. That ends for a node
+	// once the call is over and the node has a plan from after HQ's refusal.
 	return slices.ContainsFunc(r.calls, func(c Call) bool {
 		rollback := c.Action == api.ActionRollback && c.Expect == nil || c.Action == LocalRollback && c.Plant == node.Plant()
-		return rollback && c.Version == v && c.Sent < by
+		refusal := t.refused[c.ID]
+		lifted := refusal != nil && last.epoch > refusal.Epoch && c.Received < last.sent
+		return rollback && c.Version == v && c.Sent < by && !lifted
 	})
 }
 

@@ -20,6 +20,8 @@ type timeline struct {
 	passes    []pass
 	promoted  map[plan.Version]plan.Epoch
 	withdrawn map[plan.Version]*api.Entry
+	// refused has, by a call's id, the last entry that lifted its suspensions.
+	refused map[string]*api.Entry
 	// earliest and latest bound when each entry was committed, by what the operators saw. Leaders' clocks may be wrong.
 	earliest, latest map[uint64]time.Duration
 }
@@ -37,7 +39,7 @@ type pass struct {
 }
 
 func (r *Record) timeline() *timeline {
-	t := &timeline{promoted: map[plan.Version]plan.Epoch{r.setup.First: 1}, withdrawn: map[plan.Version]*api.Entry{}}
+	t := &timeline{promoted: map[plan.Version]plan.Epoch{r.setup.First: 1}, withdrawn: map[plan.Version]*api.Entry{}, refused: map[string]*api.Entry{}}
 	running := map[plan.Version]wave{}
 	end := func(v plan.Version, at plan.Epoch) {
 		if w, ok := running[v]; ok {
@@ -57,6 +59,8 @@ func (r *Record) timeline() *timeline {
 			} else if t.promoted[e.Version] == 0 {
 				t.promoted[e.Version] = e.Epoch
 			}
+		case api.ActionRefuse, api.ActionLift:
+			t.refused[e.Reason] = e
 		case api.ActionCancel:
 			end(e.Version, e.Epoch)
 		case api.ActionRollback:

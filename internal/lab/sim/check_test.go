@@ -273,7 +273,10 @@ func (n *node) checkLeave(was plan.Version) {
 	// A two-slot node gives up a version that was rolled back if a mate judges with another, or its fallback has failed.
 	rolledBack := w.hq.state().IsWithdrawn(was) || n.orders.Save.Memory.WithdrawnHere(was)
 	// Power cuts during its loads count against a version as failures do.
-	failed := n.witness.unlucky || slices.ContainsFunc(n.orders.Save.Memory.Strikes, func(s swap.Strike) bool { return s.Count >= 2 })
+	failed := slices.ContainsFunc(n.orders.Save.Memory.Strikes, func(s swap.Strike) bool {
+		_, isGood := good(n.orders.Save.Memory.Plan.Line(n.ID.Line()), s.Version)
+		return s.Count >= 2 && s.Version != was && isGood
+	})
 	spared := slices.ContainsFunc(n.plant.nodes, func(mate *node) bool {
 		served := mate.serving()
 		if served == "" && mate.witness.failedAt >= w.now-window {

@@ -159,6 +159,38 @@ var coverScenarios = map[string]func(s *shop){
 			s.awaitServing("v1", time.Second)
 		}
 	},
+	"a standby that cannot load a version does not hold its mate": func(s *shop) {
+		s.idle = true
+		s.open(1, 1, 1)
+		busy, v := s.line[0], s.hq.publish()
+		s.produce(time.Second, busy)
+		s.idle = true
+		s.fates[v] = func(n *node) fate {
+			if n == busy {
+				return loads
+			}
+			return fails
+		}
+		s.start(v, "{on: [p2]}", "off")
+		s.runFor(30 * time.Second)
+		s.produce(20*time.Second, busy)
+		if busy.serving() != v {
+			s.fail("the busy node serves %q", busy.serving())
+		}
+	},
+	"a line waits, and serves, while its first node and an agent are dead": func(s *shop) {
+		s.open(2, 2, 2, 2)
+		s.line[0].kill()
+		s.plants[1].agents[0].up = false
+		v := s.publish(loads)
+		s.start(v, "{on: [p2]}", "off")
+		s.runFor(10 * time.Minute)
+		if r := s.line[1].report(); len(s.on("v1")) != 2 || r.Cause != health.WaitingForMate {
+			s.fail("%d nodes serve v1, and the first of them is %s as %s", len(s.on("v1")), r.State, r.Cause)
+		}
+		s.plants[1].agents[0].revive()
+		s.await("the two take it", 2*time.Minute, func() bool { return len(s.on(v)) == 2 })
+	},
 	"a mate that stands still in its load counts as out": func(s *shop) {
 		s.loadTime = 6 * time.Second
 		s.open(1, 1, 1, 1, 1)

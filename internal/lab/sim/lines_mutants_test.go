@@ -41,6 +41,7 @@ var lineMutants = []mutant{
 	{"a node steps aside only for a sound mate", "node/swap/turn.go", "(c.sound == 0 || c.toSwap > 0)", "c.toSwap > 0"},
 	{"the last one-slot node waits for a mate's verdict", "node/swap/turn.go", " && c.tried == 0", " && false"},
 	{"it tries a mate that gets no parts", "node/swap/turn.go", "t.toTry = c.untried", "t.toTry = nil"},
+	{"it also tries a mate on the old version", "node/swap/census.go", "m.Untried && !m.Leaving", "m.Untried && m.Version == g.Version && !m.Leaving"},
 	{"a mate that dies in its trial blocks no rollback", "node/swap/turn.go", "lost = max(0, lost-1)", ""},
 	{"a silent mate that was leaving counts as out", "node/swap/census.go", "case last.Leaving &&", "case false &&"},
 	{"the last node outstays its deadline while parts arrive", "node/swap/quit.go", "(n.revoked || !n.lineRuns())", "true"},

@@ -56,6 +56,15 @@ type shop struct {
 	slow []*node
 }
 
+func newShop(seed uint64, log func(string, ...any)) *shop {
+	s := &shop{
+		world: &world{Rand: rand.New(rand.NewPCG(seed, 1)), log: log, seen: map[string]int{}}, loadTime: 3 * time.Second, reboot: 2 * time.Second,
+		fates: map[plan.Version]func(*node) fate{}, killed: map[*node]bool{}, servingSince: map[*node]time.Duration{}, switches: map[*node]int{},
+	}
+	s.shop = s
+	return s
+}
+
 // open starts a fleet on v1 whose subject line has nodes with so many slots.
 func (s *shop) open(minServing int, slots ...int) {
 	var nodes []string
@@ -469,11 +478,7 @@ func TestLines(t *testing.T) {
 				first, last, log = *oneSeed, *oneSeed, t.Logf
 			}
 			for seed := first; seed <= last; seed++ {
-				s := &shop{
-					world: &world{Rand: rand.New(rand.NewPCG(seed, 1)), log: log, seen: map[string]int{}}, loadTime: 3 * time.Second, reboot: 2 * time.Second,
-					fates: map[plan.Version]func(*node) fate{}, killed: map[*node]bool{}, servingSince: map[*node]time.Duration{}, switches: map[*node]int{},
-				}
-				s.shop = s
+				s := newShop(seed, log)
 				if play(s); s.breach != "" {
 					t.Fatalf("breach in -seed %d of %q: %s", seed, name, s.breach)
 				}
