@@ -27,6 +27,9 @@ expected to fail. The second moved from the agent's rules to the node's, since t
 the sound version from an agent, and marks its verdicts meanwhile. If the plant has only the passed-over version, a node still takes it, because
 a download may never come.
 
+**Still open.** A spare that starts before the agents have heard any mate, on a line that has yet to pass the version over, looks like the first node
+of a new line. It takes the newest good version unscored (`TestASpareThatStartsAloneBringsItsLineNoUnscoredVersion`). The second idea below would end that.
+
 **Weighed, and not built.**
 - Dropping the version from the line's list needs no new field. But a node also moves past versions that it has merely not scored yet, and
   a line whose older version is then withdrawn would have none.

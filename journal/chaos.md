@@ -90,9 +90,9 @@ The new faults changed each seed's storms, and two runs of 3 minutes then failed
 | 2 | HQ went back to a snapshot from between the finding of a clone and its revocation, and took the replacement for a clone | A plan that revokes the key clears the mark |
 | 3 | A line ran v14, could load neither v17 nor v18, and took the candidate v26. The promotion pinned the newest good version on its disks, v18, and dropped v14. After the rollback of v26 it had nothing that loads | The two newest on a node's disk are pinned. Pinning all that it holds kept seven on the agents after quick releases, since nodes delete theirs a little later |
 
-## Two runs that fail
+## Two runs that failed
 
-At `133faf8` the short run passes, and both of those seeds fail with `--duration 3m`, side by side on a quiet machine. Neither is mended.
+At `133faf8` the short run passes, and both of those seeds fail with `--duration 3m`, side by side on a quiet machine. Both causes have since been mended, and CI runs both seeds.
 
 | Seed | The breach | What the logs show |
 |---|---|---|

@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/plant/reference"
 )
 
@@ -159,4 +160,15 @@ func TestALineThatNeverReachedAVersionDoesNotGoBackToIt(t *testing.T) {
 			t.Errorf("a line that runs %s is offered %+v", served.Version, got)
 		}
 	}
+}
+
+func TestASpareThatStartsAloneBringsItsLineNoUnscoredVersion(t *testing.T) {
+	v1, v2 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
+	line := plan.Line{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}, Good: []plan.Release{v2, v1}}
+	memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}}}
+	spare := poll.Statement{}
+	if !Trials(memory, line.ID, []poll.Statement{spare, {Served: v1}})[0].Promoted {
+		t.Fatal("the spare would take v2 unscored although its mate is heard")
+	}
+	knownissue.Expect(t, Trials(memory, line.ID, []poll.Statement{spare})[0].Promoted, "the line has no trial of v2")
 }
