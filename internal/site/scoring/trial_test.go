@@ -10,8 +10,8 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/knownissue"
 )
 
 // behind returns the trials of a line whose node last served v1, and has loaded all of the good versions.
