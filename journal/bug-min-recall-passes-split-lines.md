@@ -13,3 +13,6 @@
 
 **Cost.** A one-slot fleet that keeps `min_recall` in its file now waits for audits. Without second looks it needs a person, since wrong audits outnumber the misses
 (`TestASplitLineShowsMinRecallWithoutSecondLooks`, expected to fail). The bench at first dropped `min_recall` from its one-slot row, which hid that; a second reader, a model, caught it.
+
+**No fix for audits without second looks.** In `TestASplitLineShowsMinRecallWithoutSecondLooks` a model catches 98,000 defects, and 2,040 of 2 million audited passes, out of 100 million, are labelled defective.
+That is what a recall of 0.98 gives if one audit in 1,000 is wrong. It is also just what a recall of 0.49 gives if none is. A gate that passes the one passes the other, and only a second look tells them apart.

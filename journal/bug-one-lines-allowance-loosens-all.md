@@ -11,3 +11,10 @@
 **Test.** `TestOneLinesAllowedLossLoosensNoOtherLine`, which failed first. `TestOneLinesAllowedLossLoosensNoPooledTest` is expected to fail.
 
 **Cost.** None.
+
+**The pooled tests.** The largest allowance is not needed for a pool: if each line keeps within its own, the pool keeps within their mean, weighted by defects. A plant now works that out for each
+window and class, and HQ for each step from each plant's most lenient file. The test above is now an ordinary one, beside `TestAPlantsTestsAllowEachLineItsOwnLoss`.
+HQ gets no totals by line after a promotion, so it stays lenient within a plant that has had both files, and for classes: `TestOneLinesAllowedLossLoosensNoFleetsTestOfItsPlant` is expected to fail.
+
+**The same mistake the other way.** HQ took the allowance only from releases that were good somewhere. While a lenient file widened a version that a strict one had promoted, the watch withdrew it for the
+loss that the new file allowed. It now takes running rollouts too. `TestHQsWatchAllowsEachPlantTheLossOfItsOwnFile` has both.

@@ -17,3 +17,10 @@ profiled bench run.
 
 **Tried and dropped.** Two ways were dropped on paper. Weighing at every tenth label would make a rebuild take far too long. Not counting labels until their
 batch is whole would blind the plant's own watch to 225 labels.
+
+**Why another order stays open.** This is an argument, and nothing was built. Two agents share nine labels, lose each other, and each takes a tenth. Neither can tell that from its fellow's death,
+after which it must go on sending, or no loss would reach HQ. So both send ten, and the difference is that of two labels. A common order, or one sender, fails in just that case.
+Either would make it rarer. But a common order must hold each batch back until no earlier label can come, and a second agent that sends no totals could not vouch for its nodes' counts.
+
+**Why a batch of ten stays open.** Any exact count tells each label when all ten agree, and so does the difference of two running totals at any batch size. Only noise hides that, and the gate's bets would have
+to allow for it. `TestABatchDoesNotTellWhatEachOfItsLabelsSaid` is expected to fail.

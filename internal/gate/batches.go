@@ -100,8 +100,10 @@ func (w *Watch) release() {
 	for _, wave := range w.Waves {
 		w.Doubts.Labels += wave.Plant.Labels
 		wave.Plant.release(wave.classes)
+		wave.Plant.Out.Left = 0
 		for i := range wave.Lines {
 			wave.Lines[i].release(nil)
+			wave.Plant.Out.Left += one(w.Terms.line(i).Left && wave.Lines[i].Labels > 0)
 		}
 	}
 	for i := range w.Tripwire.Trips {

@@ -31,3 +31,23 @@ func TestABetWinsByChanceNoMoreOftenThanItsThresholdSays(t *testing.T) {
 		t.Errorf("of %d runs, %d passed and %d failed", runs, passed, failed)
 	}
 }
+
+// The values were worked out apart from this code, by the formulas in docs/gate.md.
+func TestBetsHaveTheDocumentedValues(t *testing.T) {
+	b := health.Balance{Against: 30, For: 10, Base: 1000}
+	inRuns := with(b, func(b *health.Balance) { b.Runs, b.Wrong = 40, 3 })
+	for name, c := range map[string]struct {
+		got  wealth
+		want float64
+	}{
+		"above":                       {above(b, 0.005), 1.932406},
+		"above, in runs, some wrong":  {above(inRuns, 0.005), 0.372694},
+		"below":                       {below(b, 0.05, 0), 6.651744},
+		"below, in runs, some hidden": {below(inRuns, 0.05, 4), 2.113334},
+		"no evidence":                 {above(health.Balance{}, 0.005), 0},
+	} {
+		if got := c.got.lnE(); math.Abs(got-c.want) > 1e-6 {
+			t.Errorf("%s: ln E is %.6f, want %.6f", name, got, c.want)
+		}
+	}
+}

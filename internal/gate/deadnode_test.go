@@ -1,10 +1,10 @@
 package gate
 
 import (
+	"slices"
 	"testing"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/platform/knownissue"
 )
 
 // The line has two cameras, and the second sends its frames to one node only.
@@ -22,14 +22,17 @@ func TestALineThatADeadNodeBlindsIsNotCalledWatched(t *testing.T) {
 	}
 	work(2, lot{20000, cleanPass}, lot{200, caughtDefect})
 	died := l.next.At
-	work(1, lot{20000, cleanPass}, lot{100, caughtDefect}, lot{100, lostDefect})
 	l.Follow(0, func(fleet.LineID) LineTerms { return LineTerms{Has: true, Complete: died} })
-	tally := VersionTally("p01", "v2", l.Watch)
-	noticed := l.Loss() != nil || len(tally.Labelled) == 0 || len(tally.Unclear) > 0
+	if tally := VersionTally("p01", "v2", l.Watch); len(tally.Unclear) > 0 {
+		t.Fatalf("before the node died: %+v", tally)
+	}
+	work(1, lot{20000, cleanPass}, lot{100, caughtDefect}, lot{100, lostDefect})
+	if tally := VersionTally("p01", "v2", l.Watch); l.Loss() != nil || !slices.Contains(tally.Unclear, "p01/l01") {
+		t.Errorf("3,000 of 6,000 labelled defects lack a view and seem lost: the alarm is %+v, and HQ gets %+v", l.Loss(), tally)
+	}
 
 	l.Follow(0, func(fleet.LineID) LineTerms { return LineTerms{Has: true, Complete: l.next.At} })
 	if l.Loss() == nil {
 		t.Fatal("the loss is not found once the node is in maintenance")
 	}
-	knownissue.Expect(t, noticed, "3,000 of 6,000 labelled defects are lost, no loss is found, and %v counts as watched", tally.Labelled)
 }

@@ -41,6 +41,15 @@ func AllowedLoss(c plan.Criteria) float64 {
 	return max(0, math.Round(1e6*(*c.MaxRecallDrop-*plan.DefaultCriteria().MaxRecallDrop))/1e6)
 }
 
+// pooledLoss returns the allowed loss of some defects from several lines, each of which counts with that of its own release.
+// most is the largest of those, and stricter by how many defects the others allow less.
+func pooledLoss(most, stricter, defects float64) float64 {
+	if defects <= 0 {
+		return most
+	}
+	return max(0, most-stricter/defects)
+}
+
 // suspicion is the ln E at which a wave waits for more labels.
 var suspicion = math.Log(20)
 

@@ -30,8 +30,20 @@ type standing struct {
 	Own   float64       `json:"own"`
 	Fleet float64       `json:"fleet"`
 	Ago   time.Duration `json:"ago,omitempty"`
-	// Total is the plant's as of the last step.
+	// Total and Left are the plant's as of the last step.
 	Total health.Balance `json:"total,omitzero"`
+	Left  int64          `json:"left,omitempty"`
+}
+
+// lostLabels reports whether a plant or a line has taken its labels out of the totals since the last step. That is no
+// news: its gains would cancel those that others have brought meanwhile, and its losses would hide theirs.
+func (f *fleetDetectors) lostLabels(totals FleetTotals) bool {
+	for plant, last := range f.Moved {
+		if _, stays := totals.plants[plant]; !stays || totals.left[plant] != last.Left {
+			return true
+		}
+	}
+	return false
 }
 
 // excess returns by how many defects a loss is over the tolerated one.
@@ -46,14 +58,14 @@ func (f *fleetDetectors) backlogs(totals FleetTotals, took time.Duration, l leve
 	for _, plant := range slices.Sorted(maps.Keys(totals.plants)) {
 		last, own := f.Moved[plant], excess(totals.plants[plant], l)
 		if own == last.Own {
-			last.Ago, last.Total = last.Ago+took, totals.plants[plant]
+			last.Ago, last.Total, last.Left = last.Ago+took, totals.plants[plant], totals.left[plant]
 			moved[plant] = last
 			continue
 		}
 		if last.Ago >= windowLength {
 			madeUp += max(0, min(own-last.Own, last.Fleet-excess(f.Stepped[""].Total, l)))
 		}
-		moved[plant] = standing{Total: totals.plants[plant], Own: own, Fleet: excess(totals.classes[""], l)}
+		moved[plant] = standing{Total: totals.plants[plant], Left: totals.left[plant], Own: own, Fleet: excess(totals.classes[""], l)}
 	}
 	return madeUp, moved
 }
@@ -72,6 +84,19 @@ func (f *fleetDetectors) unearnedByPlant(totals FleetTotals) (sum health.Balance
 		sum.Add(new(unearned(news)), 1)
 	}
 	return sum
+}
+
+// allowedLoss returns that of the defects which have come since the last step.
+func (f *fleetDetectors) allowedLoss(totals FleetTotals) float64 {
+	var stricter, defects float64
+	for _, plant := range slices.Sorted(maps.Keys(totals.plants)) {
+		news := max(0, totals.plants[plant].Base-f.Moved[plant].Total.Base)
+		defects += news
+		if own, known := totals.Allowed[fleet.PlantID(plant)]; known {
+			stricter += news * (totals.AllowedLoss - own)
+		}
+	}
+	return pooledLoss(totals.AllowedLoss, stricter, defects)
 }
 
 // finding is one of the fleet's detectors, with all that has come.
@@ -101,10 +126,12 @@ func (f *fleetDetectors) look(totals FleetTotals, now time.Duration) (findings [
 			news.Add(new(f.unearnedByPlant(totals)), 1)
 		}
 		news.Add(new(unearned(news)), 1)
+		l := totals.level(name)
 		if name == "" {
 			news.Wrong += madeUp
+			l = fleetLevel.allowing(f.allowedLoss(totals))
 		}
-		d.step(news, took, totals.level(name))
+		d.step(news, took, l)
 		d.Total = totals.classes[name]
 		findings = append(findings, finding{name, d})
 	}
@@ -128,11 +155,14 @@ type FleetWatch struct {
 
 // FleetTotals is the running totals of all plants.
 type FleetTotals struct {
-	// AllowedLoss is the version's.
+	// AllowedLoss is the largest of the version's releases. Allowed has the largest in each plant, where that is known.
 	AllowedLoss float64
+	Allowed     map[fleet.PlantID]float64
 	// classes has Recall under the name "", and that of each class under its own. plants has each plant's share of the first.
 	classes map[string]health.Balance
 	plants  map[fleet.Scope]health.Balance
+	// left has each plant's Tally.Left.
+	left map[fleet.Scope]int64
 }
 
 // Class returns the fleet's Recall of one class, or of all defects if the name is empty.
@@ -140,8 +170,9 @@ func (t FleetTotals) Class(name string) health.Balance { return t.classes[name] 
 
 // RecallByClass sums plants' tallies. It leaves out what is accepted.
 func RecallByClass(tallies ...*health.Tally) FleetTotals {
-	totals := FleetTotals{classes: map[string]health.Balance{"": {}}, plants: map[fleet.Scope]health.Balance{}}
+	totals := FleetTotals{classes: map[string]health.Balance{"": {}}, plants: map[fleet.Scope]health.Balance{}, left: map[fleet.Scope]int64{}}
 	for _, t := range tallies {
+		totals.left[t.Scope] += t.Left
 		add := func(name string, b *health.Balance, times float64) {
 			sum := totals.classes[name]
 			sum.Add(b, times)
@@ -163,15 +194,12 @@ func RecallByClass(tallies ...*health.Tally) FleetTotals {
 }
 
 // Look takes the fleet's running totals, as RecallByClass gives them, and decides to wait or to roll back.
-// The totals at its first look are those that the rollout has passed on, and count for nothing.
+// The totals at its first look are those that the rollout has passed on, and count for nothing. Nor does a step in which
+// a line has left.
 // now may be on any clock that does not step.
 func (w *FleetWatch) Look(totals FleetTotals, now time.Duration) Decision {
-	if w.Stepped == nil {
-		w.Stepped, w.Soundest = map[string]detector{}, totals.classes
-		_, w.Moved = w.backlogs(totals, 0, totals.level(""))
-		for name, b := range totals.classes {
-			w.Stepped[name] = detector{Total: b}
-		}
+	if w.Stepped == nil || w.lostLabels(totals) {
+		w.skipTo(totals)
 	}
 	findings := w.look(totals, now)
 	w.noteSoundest(totals)
@@ -181,6 +209,20 @@ func (w *FleetWatch) Look(totals FleetTotals, now time.Duration) Decision {
 		}
 	}
 	return Decision{Reason: "the labels prove no loss"}
+}
+
+// skipTo takes the totals as the last step's, and leaves the detectors' evidence as it is.
+func (w *FleetWatch) skipTo(totals FleetTotals) {
+	stepped, soundest := map[string]detector{}, map[string]health.Balance{}
+	for name, total := range totals.classes {
+		d := w.Stepped[name]
+		since := w.sinceSoundest(name, d.Total)
+		d.Total = total
+		total.Add(&since, -1)
+		stepped[name], soundest[name] = d, total
+	}
+	w.Stepped, w.Soundest = stepped, soundest
+	_, w.Moved = w.backlogs(totals, 0, totals.level(""))
 }
 
 // sinceSoundest returns what has come since the version looked best.

@@ -2,7 +2,9 @@ package gate
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -23,17 +25,56 @@ func TestTwoAgentsTotalsHideLabelsThatCameInAnotherOrder(t *testing.T) {
 	knownissue.Expect(t, defects[0] == defects[1], "the agents' totals at ten labels have %v defects", defects)
 }
 
-func TestLabelsCountAfterEightDays(t *testing.T) {
-	l := newLine(&Watch{}, "p01/l01")
-	lots, first := []lot{{100, caughtDefect}, {80, lostDefect}}, l.next
-	l.judgeLots(lots...)
-	for range 8 * dayOfWindows {
-		l.next.At = l.next.At.Add(windowLength)
-		l.quiet(1)
+func TestLabelsCountAfterFiveWeeks(t *testing.T) {
+	knownissue.Expect(t, lateLabelsCount(90, 35), "80 lost defects of 180 raise no alarm")
+}
+
+// One plant has a line whose file allowed a loss of 30%, and another that loses 0.8% of its defects. That is too little
+// for the plant's own watch.
+func TestOneLinesAllowedLossLoosensNoFleetsTestOfItsPlant(t *testing.T) {
+	var w FleetWatch
+	look := func(b health.Balance, now time.Duration) Decision {
+		totals := RecallByClass(&health.Tally{Key: health.Key{Scope: "p01"}, Sums: health.Sums{Recall: b}})
+		totals.AllowedLoss, totals.Allowed = 0.28, map[fleet.PlantID]float64{"p01": 0.28}
+		return w.Look(totals, now)
 	}
-	l.next = first
-	l.labelLots(1, Defective, lots...)
-	knownissue.Expect(t, l.Loss() != nil, "80 lost defects of 180 raise no alarm")
+	look(health.Balance{}, 0)
+	d := look(health.Balance{Against: 800, Base: 100_000}, poolStep)
+	knownissue.Expect(t, d.Outcome == RollBack, "%s", d.Reason)
+}
+
+func TestABatchDoesNotTellWhatEachOfItsLabelsSaid(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	l.add(health.Batch, 400, with(caughtDefect, func(o *Observation) { o.Class = "crack" }))
+	got := plantTally(t, l.Watch)
+	if got.Labels != health.Batch {
+		t.Fatalf("got %+v", got)
+	}
+	knownissue.Expect(t, got.Counts.Both.Defective != got.Labels, "HQ learns that all ten said defective, and the classes %+v", got.Classes)
+}
+
+// The line's recall has fallen from 0.98 to 0.90, and it has had 50 labelled defects.
+func TestALossOfAFewPointsOnOneLineHoldsItsWave(t *testing.T) {
+	d := lastWave(lines{"p01/l01": sound, "p02/l01": sound, "p02/l02": compared(45, 5, 1)}).decide()
+	knownissue.Expect(t, d.Outcome != Advance, "%s", d.Reason)
+}
+
+// An agent of release 2 reports the trip, and never that it is cleared.
+func TestLabelsClearTheTripwireOfAgentsOfRelease2(t *testing.T) {
+	decide := func(cleared bool) Decision {
+		r := canary(sound)
+		trip := health.Doubt{Ground: plan.GroundPassesRejects, Wave: 1, Cleared: cleared}
+		r.tallies = append(r.tallies, health.Tally{Key: health.Key{Scope: "p01", Rollout: 7}, Labels: 1 << 20, Doubts: []health.Doubt{trip}})
+		return r.decide()
+	}
+	if d := decide(true); d.Outcome != Advance {
+		t.Fatalf("with upgraded agents: %s", d.Reason)
+	}
+	d := decide(false)
+	if d.Outcome != Advance && !strings.Contains(d.Reason, "upgraded site agent") {
+		t.Fatalf("the wait does not name the upgrade: %s", d.Reason)
+	}
+	knownissue.Expect(t, d.Outcome == Advance, "%s", d.Reason)
 }
 
 func TestASplitLinePassesOnceItsPlantsTripwireIsCleared(t *testing.T) {

@@ -240,6 +240,48 @@ func TestLabelsCountAfterSixDays(t *testing.T) {
 	}
 }
 
+// lateLabelsCount reports whether labels prove a loss when they come so many days after their parts.
+func lateLabelsCount(retentionDays time.Duration, days int) bool {
+	l := newLine(&Watch{}, "p01/l01")
+	l.Retain(retentionDays*24*time.Hour, l.next.At)
+	lots, first := []lot{{100, caughtDefect}, {80, lostDefect}}, l.next
+	l.judgeLots(lots...)
+	for range days * dayOfWindows {
+		l.next.At = l.next.At.Add(windowLength)
+		l.quiet(1)
+	}
+	l.next = first
+	l.labelLots(1, Defective, lots...)
+	return l.Loss() != nil
+}
+
+func TestLabelsCountAfterEightDays(t *testing.T) {
+	if !lateLabelsCount(30, 8) || !lateLabelsCount(90, 29) {
+		t.Error("80 lost defects of 180 raise no alarm")
+	}
+}
+
+func TestAWatchLetsGoOfWindowsThatTheRetentionNoLongerCovers(t *testing.T) {
+	const month = 30 * 24 * time.Hour
+	l := newLine(&Watch{}, "p01/l01")
+	l.Retain(month, l.next.At)
+	for range 8 * dayOfWindows {
+		l.next.At = l.next.At.Add(windowLength)
+		l.add(health.Batch, 400, caughtDefect)
+	}
+	want := plantTally(t, l.Watch).Sums
+	if l.Retain(month, l.next.At.Add(month/2)); len(l.Windows) < 8*dayOfWindows {
+		t.Fatalf("half a month after the last part, %d windows are left", len(l.Windows))
+	}
+	l.Retain(month, l.next.At.Add(month))
+	if saved, err := l.MarshalBinary(); err != nil || l.UnmarshalBinary(saved) != nil {
+		t.Fatalf("cannot restore the watch: %v", err)
+	}
+	if l.refresh(); len(l.Windows) != keptWindows || l.Waves[1].Plant.sums.Rounded() != want {
+		t.Errorf("%d windows are left, with the sums %+v", len(l.Windows), l.Waves[1].Plant.sums)
+	}
+}
+
 // The old version is under the floor too, so the comparison proves nothing, and the audits are too few to withdraw.
 func TestALineWithSecondOpinionsGoesBackWhenItIsFarUnderMinRecall(t *testing.T) {
 	missed := with(cleanPass, func(o *Observation) { o.Label = Defective })

@@ -85,7 +85,7 @@ func WellFormed(t *health.Tally) bool {
 	return ok && math.Abs(t.Sums.GoodRejects) < most
 }
 
-// detect returns the fleet's detector, and then those of the classes by name. A plant that has left the rollout counts for nothing.
+// detect returns the fleet's detector, and then those of the classes by name. A plant or line that has left the rollout counts for nothing.
 func (p *Pool) detect(h *hearing, now time.Duration) []finding {
 	plants := slices.Clone(h.Unheard)
 	for _, t := range p.tallies {
@@ -95,12 +95,9 @@ func (p *Pool) detect(h *hearing, now time.Duration) []finding {
 	}
 	totals := RecallByClass(plants...)
 	totals.AllowedLoss = AllowedLoss(h.Criteria)
-	for plant := range p.fleet.Moved {
-		if _, stays := totals.plants[plant]; !stays {
-			// The fall of the totals is no news. Start again from the other plants' totals, as a new pool would.
-			p.fleet = fleetDetectors{}
-			break
-		}
+	if p.fleet.lostLabels(totals) {
+		// Start again from the totals that are left, as a new pool would.
+		p.fleet = fleetDetectors{}
 	}
 	return p.fleet.look(totals, now)
 }

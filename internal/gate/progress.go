@@ -40,6 +40,8 @@ type lineProgress struct {
 	Habits habits
 	// Parts counts the line's parts so far, and Views their views.
 	Parts, Views int64
+	// Unviewed counts the lost defects, net, that prove nothing because records with further views of them may still come.
+	Unviewed float64
 }
 
 // usualViews returns how many views a part of the line gets. Up to one part in ten may get one more, as when it is reworked.
@@ -85,6 +87,9 @@ func (w *window) advance(before *progress, t *terms) {
 
 	w.sums, w.classes = health.Sums{}, map[string]health.Balance{}
 	tilt := tiltOf(counted...)
+	// stricter has by how many defects the lines' own releases allow less loss than the most lenient one: in all under
+	// the name "", and for each class.
+	stricter := map[string]float64{}
 	for i := range w.Lines {
 		l, line := &w.Lines[i], &p.Lines[i]
 		if l.sums = (health.Sums{}); l.Parts <= 0 || t.line(i).Left {
@@ -95,7 +100,17 @@ func (w *window) advance(before *progress, t *terms) {
 		if w.Number >= t.line(i).Awaited {
 			s.views = line.usualViews()
 		}
+		for views := 1; views < s.views; views++ {
+			line.Unviewed += l.Missed[viewed{onlyIncumbent, views}] - l.Missed[viewed{onlyCandidate, views}]
+		}
 		l.sums = s.sums(w.classes)
+		if less := t.line(i).Stricter; less > 0 {
+			own := map[string]health.Balance{"": l.sums.Recall}
+			s.sums(own)
+			for name, b := range own {
+				stricter[name] += less * b.Base
+			}
+		}
 		line.Habits.learn(l)
 		if l.compared() {
 			line.Own.noteCatches(&l.sums.Recall, lineBlindFrom, l)
@@ -107,7 +122,7 @@ func (w *window) advance(before *progress, t *terms) {
 		return
 	}
 	p.Plant.noteCatches(&w.sums.Recall, plantBlindFrom, counted...)
-	p.Plant.step(&w.sums.Recall, &w.sums.Rise, p.Looks, plantLevel.allowing(t.AllowedLoss))
+	p.Plant.step(&w.sums.Recall, &w.sums.Rise, p.Looks, plantLevel.allowing(pooledLoss(t.AllowedLoss, stricter[""], w.sums.Recall.Base)))
 
 	for name := range p.Classes {
 		if _, named := w.classes[name]; !named { // its detector still takes the step
@@ -121,7 +136,7 @@ func (w *window) advance(before *progress, t *terms) {
 		class := p.Classes[name]
 		// Any of the plant's wrong labels may name this class.
 		recall.Lean = w.sums.Recall.Lean
-		class.step(&recall, &w.sums.Rise, p.Looks, plantClassLevel.allowing(t.AllowedLoss))
+		class.step(&recall, &w.sums.Rise, p.Looks, plantClassLevel.allowing(pooledLoss(t.AllowedLoss, stricter[name], recall.Base)))
 		p.Classes[name], w.classes[name] = class, recall
 	}
 }

@@ -39,8 +39,8 @@ type LineTerms struct {
 	Complete time.Time
 }
 
-// Follow tells the watch the largest AllowedLoss of the version's releases, which holds for the tests that pool lines, and
-// how each line stands. Call it before asking the watch anything.
+// Follow tells the watch the largest AllowedLoss of the version's releases, and how each line stands.
+// Call it before asking the watch anything.
 func (w *Watch) Follow(allowedLoss float64, line func(fleet.LineID) LineTerms) {
 	next := terms{AllowedLoss: allowedLoss}
 	changed := allowedLoss != w.Terms.AllowedLoss

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -43,6 +44,9 @@ type trip struct {
 	// Seen counts those parts by kind, and Worse is a wire whose limits lie above what they have shown.
 	Seen  [neither + 1]float64
 	Worse wire
+	// Kept is the largest share of rejects that the candidate has been shown not to lose, net, and Spared that of all parts
+	// which it does not add to them. Neither ever falls, or a version that gets worse would take its limits along.
+	Kept, Spared float64
 }
 
 // worsens returns the ground on which the parts show a disagreement beyond the one that tripped, if they do.
@@ -50,7 +54,15 @@ func (t *trip) worsens(k kind, n int64) plan.Ground {
 	t.Seen[k] += float64(n)
 	rejects := t.Seen[both] + t.Seen[onlyIncumbent] + t.Seen[onlyCandidate]
 	lost := t.Seen[onlyIncumbent] - t.Seen[onlyCandidate]
-	return t.Worse.step(k, n, max(0, lost)/max(1, rejects), max(0, -lost)/max(1, rejects+t.Seen[neither]))
+	t.Kept = max(t.Kept, 1-atMost(lost, rejects))
+	t.Spared = max(t.Spared, 1-atMost(-lost, rejects+t.Seen[neither]))
+	return t.Worse.step(k, n, 1-t.Kept, 1-t.Spared)
+}
+
+// atMost returns the share that some parts are of n, raised by what chance could hide of it.
+func atMost(some, n float64) float64 {
+	n = max(1, n)
+	return max(0, some)/n + 1/math.Sqrt(n)
 }
 
 func (t *trip) cleared(c plan.Criteria) bool { return t.Clearance >= passThreshold(c) }

@@ -104,3 +104,29 @@ func TestAClearedTripStaysSoUntilTheDisagreementGrows(t *testing.T) {
 		t.Errorf("old labels clear a version that has gone blind: %+v", doubts(l.Watch))
 	}
 }
+
+// The parts after the trip are few when labels clear it, so they must not drag its limit along as the version gets worse.
+func TestAClearedTripGoesOffAgainHoweverSoonOrSlowlyTheVersionGoesBlind(t *testing.T) {
+	for name, roundsAtEach := range map[string]int{"at once": 0, "slowly": 20} {
+		l := newLine(&Watch{}, "p01/l01")
+		work := func(rounds, dropped int, label Label) {
+			for range rounds {
+				l.add(dropped, 100, with(droppedReject, func(o *Observation) { o.Label = label }))
+				l.add(10-dropped, 100, with(jointReject, func(o *Observation) { o.Label = label }))
+			}
+		}
+		cleared := func() bool { return doubts(l.Watch)[0].Cleared }
+		for len(l.Tripwire.Trips) == 0 {
+			work(1, 5, Unlabelled)
+		}
+		if work(16, 5, Good); !cleared() {
+			t.Fatalf("%s: labels have not cleared %+v", name, doubts(l.Watch))
+		}
+		for dropped := 6; dropped < 10; dropped++ {
+			work(roundsAtEach, dropped, Unlabelled)
+		}
+		if work(40, 10, Unlabelled); cleared() || len(l.Check(plan.DefaultCriteria(), 1)) != 1 {
+			t.Errorf("%s: the version passes every part, and serves on", name)
+		}
+	}
+}

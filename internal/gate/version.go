@@ -47,10 +47,12 @@ func (w *Watch) labelledLines() (lines []fleet.LineID) {
 	return lines
 }
 
-// unclearLines returns the lines on which only the allowance for wrong labels keeps a loss from being proven, there or in the plant.
+// unclearLines returns the lines on which only the allowance for wrong labels keeps a loss from being proven, there or in
+// the plant, and those on which a batch of lost defects waits for the views of a node.
 func (w *Watch) unclearLines(p *progress) (lines []fleet.LineID) {
 	for i := range p.Lines {
-		if !w.Terms.line(i).Left && (p.Lines[i].Own.Detector.unclear(lineLevel) || p.Plant.Detector.unclear(plantLevel)) {
+		line := &p.Lines[i]
+		if !w.Terms.line(i).Left && (line.Own.Detector.unclear(lineLevel) || p.Plant.Detector.unclear(plantLevel) || line.Unviewed >= health.Batch) {
 			lines = append(lines, w.Lines[i])
 		}
 	}

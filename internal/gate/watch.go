@@ -5,14 +5,16 @@ import (
 	"encoding/gob"
 	"maps"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 )
 
 const (
-	// keptWindows is a week of production, which is a plant's usual retention. A label on an older part counts for nothing.
-	keptWindows = 1008
+	// keptWindows is a week of production, which is a plant's usual retention. With a longer one a watch keeps more, up to
+	// mostWindows, since each takes memory and room in every checkpoint. A label on an older part counts for nothing.
+	keptWindows, mostWindows = 7 * dayOfWindows, 30 * dayOfWindows
 	// quietWindows is the age at which a window gives up what it needs only while it changes.
 	quietWindows = 6
 )
@@ -43,6 +45,19 @@ type saved struct {
 	// Due says that the totals which may leave the plant have yet to take in a batch of labels.
 	Due   bool
 	Terms terms
+	// Retained is how many windows the plant's retention may still cover.
+	Retained int
+}
+
+// Retain tells the watch for how long the plant keeps its records, and so can take labels on them. The time since its
+// last part counts against that, or each of a line's former versions would keep a month of windows.
+func (w *Watch) Retain(retention time.Duration, now time.Time) {
+	retained := min(int64(retention/windowLength), mostWindows)
+	if len(w.Windows) > 0 {
+		retained -= max(0, windowAt(now)-w.Windows[len(w.Windows)-1].Number)
+	}
+	w.Retained = int(max(0, retained))
+	w.dropBeyond(max(keptWindows, w.Retained))
 }
 
 // Update takes a change to one part. before is the zero Observation for a new part, and after for one that no longer counts.
@@ -142,9 +157,9 @@ func (w *Watch) lineWindow(o *Observation, isNew bool) *lineWindow {
 	return &found.Lines[line]
 }
 
-// begin adds a window, and drops the oldest if there are too many.
-func (w *Watch) begin(next *window) {
-	if len(w.Windows) >= keptWindows {
+// dropBeyond drops the oldest windows until so many are left.
+func (w *Watch) dropBeyond(most int) {
+	for len(w.Windows) > most {
 		if w.current == 0 {
 			w.refresh()
 		}
@@ -153,6 +168,11 @@ func (w *Watch) begin(next *window) {
 		w.wave(oldest.Wave).keep(oldest)
 		w.Windows, w.current = slices.Delete(w.Windows, 0, 1), w.current-1
 	}
+}
+
+// begin adds a window, and drops the oldest if there are too many.
+func (w *Watch) begin(next *window) {
+	w.dropBeyond(max(keptWindows, w.Retained) - 1)
 	for _, old := range w.Windows {
 		if old.age++; old.age == quietWindows {
 			for i := range old.Lines {

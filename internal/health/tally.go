@@ -24,13 +24,18 @@ type Tally struct {
 	Doubts  []Doubt     `json:"doubts,omitempty"`
 	// Labelled is only in a version's tally. It lists the lines that have lately had a batch of labels that count, since its promotion.
 	Labelled []fleet.LineID `json:"labelled,omitempty"`
-	// Unclear is only in a version's tally. It lists the lines whose labels would prove a loss, if none could be wrong.
+	// Unclear is only in a version's tally. It lists the lines whose labels would prove a loss, if none could be wrong
+	// and no view were missing.
 	Unclear []fleet.LineID `json:"unclear,omitempty"`
 	// Accepted is only in a version's tally. It has the part of Classes, and under the name "" that of Sums.Recall, which is
 	// from rollouts that a person ran without a comparison. No watch holds that against the version.
 	Accepted []ClassSums `json:"accepted,omitempty"`
-	// Recounted is only in a version's tally. It says that the agent has counted again after some of the records had expired.
+	// Recounted is only in a version's tally. It says that the agent has counted again after some of the records had expired,
+	// and that no node is still sending it a backlog.
 	Recounted bool `json:"recounted,omitempty"`
+	// Left counts the lines that no longer have the version and whose labels have been taken out of Sums, once for each wave.
+	// When it changes, the move of the sums is no news.
+	Left int64 `json:"left,omitempty"`
 	// Served and Proof are all that a withdrawn version's tally has.
 	Served []Served `json:"served,omitempty"`
 	Proof  Proof    `json:"proof,omitzero"`
@@ -53,7 +58,7 @@ type Key struct {
 
 // Equal reports whether two tallies say the same.
 func (t *Tally) Equal(other *Tally) bool {
-	return t.Key == other.Key && t.Labels == other.Labels && t.Recounted == other.Recounted && t.Counts == other.Counts && t.Sums == other.Sums &&
+	return t.Key == other.Key && t.Labels == other.Labels && t.Recounted == other.Recounted && t.Left == other.Left && t.Counts == other.Counts && t.Sums == other.Sums &&
 		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts) && slices.Equal(t.Accepted, other.Accepted) &&
 		slices.Equal(t.Labelled, other.Labelled) && slices.Equal(t.Unclear, other.Unclear) && slices.Equal(t.Served, other.Served) && t.Proof == other.Proof
 }
@@ -71,6 +76,7 @@ func (t *Tally) Fuller(other *Tally) bool {
 // Add adds another tally's counts, sums and classes so many times. It changes no list that t shares with a copy.
 func (t *Tally) Add(other *Tally, times int64) {
 	t.Labels += times * other.Labels
+	t.Left += times * other.Left
 	t.Counts.add(&other.Counts, times)
 	t.Sums.Add(&other.Sums, float64(times))
 	t.Sums = t.Sums.Rounded()

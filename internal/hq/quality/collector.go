@@ -70,6 +70,7 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 	total := plant.restore(agent, t)
 	if plant.Total.Fuller(&total) {
 		if !t.Recounted {
+			delete(v.trailing[id], agent)
 			return // what it lacks is still to come, from the nodes or the other agent
 		}
 		first, trails := v.trailing[id][agent]
@@ -122,7 +123,8 @@ func (p *Plant) forget(agent int, t *health.Tally) {
 }
 
 // Watch returns the fleet-wide watch's decision on a promoted version. It looks at most once a second.
-func (c *Collector) Watch(log Log, version plan.Version, allowedLoss float64, now time.Duration) gate.Decision {
+// allowed has the most loss that the version's files allow in each plant.
+func (c *Collector) Watch(log Log, version plan.Version, allowed map[fleet.PlantID]float64, now time.Duration) gate.Decision {
 	v := c.version(log, version)
 	if !v.unseen || now < v.lookedAt+time.Second || v.decision.Outcome == gate.RollBack {
 		return v.decision
@@ -132,7 +134,10 @@ func (c *Collector) Watch(log Log, version plan.Version, allowedLoss float64, no
 		tallies = append(tallies, new(v.Plants[id].Total))
 	}
 	totals := gate.RecallByClass(tallies...)
-	totals.AllowedLoss = allowedLoss
+	totals.Allowed = allowed
+	for _, loss := range allowed {
+		totals.AllowedLoss = max(totals.AllowedLoss, loss)
+	}
 	v.decision = v.Watch.Look(totals, now)
 	v.unseen, v.lookedAt = false, now
 	return v.decision

@@ -12,7 +12,6 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 var start = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -149,17 +148,23 @@ func TestAnAgentThatIsSlowlyRefilledCountsNothingTwice(t *testing.T) {
 	h.wantBatches(100)
 }
 
+// The agent says that it has counted again before its nodes have found it, and once they have sent all.
 func TestAnAgentThatIsSlowlyRefilledAfterRecordsHaveExpiredCountsNothingTwice(t *testing.T) {
 	h := newHQ(t)
 	h.hear(1, totals("p01", "v2", 100))
-	for n := int64(10); n <= 40; n += 10 {
+	hear := func(n int64, recounted bool) {
 		tally := totals("p01", "v2", n)
-		tally.Recounted = true
+		tally.Recounted = recounted
 		h.hear(2, tally)
 		h.wait(time.Minute)
 	}
-	got, want := h.Total(h.log, "v2", "p01").Labels, totals("p01", "v2", 100).Labels
-	knownissue.Expect(t, got == want, "HQ has %d of %d labels", got, want)
+	for n := int64(10); n <= 40; n += 10 {
+		hear(n, n == 10 || n == 40)
+	}
+	hear(40, true)
+	h.wantBatches(100)
+	hear(43, true)
+	h.wantBatches(103)
 }
 
 func TestCountsStayWithTheStageInWhichTheyCame(t *testing.T) {
@@ -186,7 +191,7 @@ func TestWatchOutlivesItsLeaders(t *testing.T) {
 	minute := func(b health.Balance) gate.Outcome {
 		total.Add(&health.Tally{Labels: 10, Sums: health.Sums{Recall: b}}, 1)
 		h.hear(1, total)
-		outcome := h.Watch(h.log, "v2", 0, h.now).Outcome
+		outcome := h.Watch(h.log, "v2", nil, h.now).Outcome
 		h.wait(time.Minute)
 		return outcome
 	}
@@ -266,7 +271,7 @@ func BenchmarkLeader(b *testing.B) {
 				h.hear(2, t)
 			}
 			h.now += time.Second
-			h.Watch(h.log, "v2", 0, h.now)
+			h.Watch(h.log, "v2", nil, h.now)
 		}
 		u, _ := h.Due(h.log, h.stages, time.Minute, h.now)
 		u.Time = start.Add(h.now)

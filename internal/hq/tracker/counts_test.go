@@ -2,6 +2,7 @@ package tracker_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -136,6 +137,48 @@ func TestHQsWatchToleratesTheLossThatTheFileAllows(t *testing.T) {
 		if err := s.run(2 * time.Second); err != nil || s.state.IsWithdrawn("v2") != want {
 			t.Errorf("%v of 10,000 defects lost: withdrawn is %t, %v", lost, !want, err)
 		}
+	}
+}
+
+// v2 loses 5% of a plant's defects. Only its rollout to p02, which runs or has ended, allows that.
+func TestHQsWatchAllowsEachPlantTheLossOfItsOwnFile(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		for plant, want := range map[fleet.PlantID]bool{"p01": true, "p02": false} {
+			s := promoted(t, strings.Replace(standardFleet, "id: p02,", "id: p04,", 1), "{}")
+			files := map[string]string{
+				"fleet.yaml": standardFleet + "  - {id: p04, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}\n",
+				"v2.yaml":    "version: v2\nwaves: [{on: p02}]\ngate: {max_recall_drop: 0.1}",
+			}
+			s.read = func(name string) string { return files[name] }
+			s.play(t, "hq apply fleet.yaml v1", "sim run 10s", "hq start v2.yaml", "sim run 10s")
+			if ended {
+				s.play(t, "hq advance v2", "sim run 10s")
+			}
+			if phase := s.state.Rollouts["v2"].Phase; phase.Active() == ended {
+				t.Fatalf("v2 is %s", phase)
+			}
+			tally := health.Tally{Key: health.Key{Scope: fleet.Scope(plant), Version: "v2"}, Labels: 10000}
+			tally.Sums.Recall = health.Balance{Against: 500, Base: 10000}
+			s.send(plant, 1, health.Report{Tallies: []health.Tally{tally}})
+			if err := s.run(2 * time.Second); err != nil || s.state.IsWithdrawn("v2") != want {
+				t.Errorf("a loss in %s, when the rollout has ended is %t: withdrawn is %t, %v", plant, ended, !want, err)
+			}
+		}
+	}
+}
+
+func TestStatusNamesADeadNodeThatKeepsALossFromBeingProven(t *testing.T) {
+	s := promoted(t, standardFleet, "{}")
+	s.play(t, "sim fault silent p01/l01/n2", "sim run 10m")
+	n := *s.plants["p01"].nodes["p01/l01/n1"]
+	n.Seq, n.Second = n.Seq+1, "v1"
+	line := []fleet.LineID{"p01/l01"}
+	s.send("p01", 1, health.Report{Nodes: []health.Node{n}, Tallies: []health.Tally{
+		{Key: health.Key{Scope: "p01", Version: "v2"}, Labels: 100, Labelled: line, Unclear: line},
+	}})
+	got := must[api.FleetView](t)(s.tracker.Status(s.state, fleet.Everything, s.now)).Unwatched
+	if !slices.ContainsFunc(got, func(u api.Unwatched) bool { return u.Lines == 1 && strings.Contains(u.Reason, "maintenance") }) {
+		t.Errorf("got %+v", got)
 	}
 }
 

@@ -21,23 +21,37 @@ type totals struct {
 	seq     uint64
 	stages  map[plan.Version]api.Stage
 	watched map[plan.Version]bool
-	// good has the versions that are good on some line, and allowed the most loss that any of their files allows.
+	// good has the versions that are good on some line, and allowed the most loss that a version's files allow in each plant.
 	good    map[plan.Version]bool
-	allowed map[plan.Version]float64
+	allowed map[plan.Version]map[fleet.PlantID]float64
 }
 
 func (t *Tracker) counted(s *rollout.State) *totals {
 	if c := &t.totals; c.stages == nil || c.seq < s.Seq {
 		c.seq = s.Seq
 		c.stages, c.watched = s.Counted()
-		c.good, c.allowed = map[plan.Version]bool{}, map[plan.Version]float64{}
-		for _, releases := range s.Good {
+		c.good, c.allowed = map[plan.Version]bool{}, map[plan.Version]map[fleet.PlantID]float64{}
+		for line, releases := range s.Good {
 			for _, r := range releases {
-				c.good[r.Version], c.allowed[r.Version] = true, max(c.allowed[r.Version], s.AllowedLoss(r))
+				c.good[r.Version] = true
+				c.allow(r.Version, line.Plant(), s.AllowedLoss(r))
+			}
+		}
+		// A version that is good elsewhere is watched, and its totals hold those of its running rollout too.
+		for _, r := range s.Active() {
+			for line := range s.Targets[r.Version].Lines {
+				c.allow(r.Version, line.Plant(), gate.AllowedLoss(r.Spec.Gate))
 			}
 		}
 	}
 	return &t.totals
+}
+
+func (c *totals) allow(v plan.Version, plant fleet.PlantID, loss float64) {
+	if c.allowed[v] == nil {
+		c.allowed[v] = map[fleet.PlantID]float64{}
+	}
+	c.allowed[v][plant] = max(c.allowed[v][plant], loss)
 }
 
 // takeTotals keeps those of a plant's tallies that are its own totals of a version.

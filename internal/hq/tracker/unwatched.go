@@ -30,6 +30,7 @@ const (
 	notHeard      = "there is no fresh report, so HQ cannot tell: a plant that is cut off watches alone"
 	tooFewLabels  = "fewer than ten labels that count have come in the last day of production since %s was promoted: label the parts that either version rejects, good ones too"
 	unclear       = "labels say that %s loses defects, but wrong labels could explain that: give second looks (kestrel plant queue)"
+	viewsMissing  = "labels say that %s loses defects, but a node that is silent may have other views of those parts: bring it back, or put it in maintenance"
 	notServingYet = "no node serves %s"
 )
 
@@ -64,6 +65,9 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 		return blindSpot{words: oneSlot}
 	case some(func(n *account.Node) bool { return n.Serves(release.Version) && n.Report.Second != "" }):
 		total := t.totals.Total(s.Quality, release.Version, p.ID)
+		if slices.Contains(total.Unclear, line.ID) && some(func(n *account.Node) bool { return n.Down }) {
+			return blindSpot{viewsMissing, release.Version}
+		}
 		if slices.Contains(total.Unclear, line.ID) {
 			return blindSpot{unclear, release.Version}
 		}

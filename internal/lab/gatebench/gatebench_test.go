@@ -66,12 +66,16 @@ func TestThresholdGateMissesOneBadLine(t *testing.T) {
 	}
 }
 
+// A run has one goroutine, so this is the only test of the package that CI also gives to the race detector.
+// Runs of the realistic fleet share its first state.
 func TestWorkersDoNotChangeTheFigures(t *testing.T) {
-	o := Options{Seed: 42, Runs: 16, Workers: 1, Match: "Recall 0.50"}
-	one := measure(t, o)
-	o.Workers = 4
-	if four := measure(t, o); !reflect.DeepEqual(one, four) {
-		t.Errorf("one worker: %v labels, four: %v", *one[0].Paired, *four[0].Paired)
+	for match, runs := range map[string]int{"Recall 0.50": 16, "Time, second looks: stop 0.90 in one plant, references": 2} {
+		o := Options{Seed: 42, Runs: runs, Workers: 1, Match: match}
+		one := measure(t, o)
+		o.Workers = 4
+		if four := measure(t, o); !reflect.DeepEqual(one, four) {
+			t.Errorf("%s: one worker gives %v, and four %v", match, *one[0].Paired, *four[0].Paired)
+		}
 	}
 }
 

@@ -9,7 +9,8 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
 )
 
 // onTrial returns a plan in which v2 is the candidate of both lines, each of which has two nodes.
@@ -109,5 +110,41 @@ func TestOneLinesAllowedLossLoosensNoOtherLine(t *testing.T) {
 
 // The loss is enough for a plant's proof, and too little for a line's.
 func TestOneLinesAllowedLossLoosensNoPooledTest(t *testing.T) {
-	knownissue.Expect(t, len(lenientOnOneLine(22, 60)) > 0, "22 lost defects of 82 raise no alarm")
+	if len(lenientOnOneLine(22, 60)) == 0 {
+		t.Error("22 lost defects of 82 raise no alarm")
+	}
+}
+
+func TestAWatchKeepsItsWindowsForThePlantsRetention(t *testing.T) {
+	var e evidence
+	e.defects(1, gate.Reject, func(*gate.Observation) {})
+	p := onTrial()
+	p.Site.Retention = 10 * day
+	e.decisions(p)
+	if got := e.watchOf(trial{Rollout: 9}).Retained; got != 1440 {
+		t.Errorf("it keeps %d windows of ten minutes", got)
+	}
+}
+
+func TestAnAgentSaysThatItHasCountedAgainOnlyOnceItIsRefilled(t *testing.T) {
+	now := shift
+	l := &Ledger{freshness: newFreshness()}
+	l.Now = func() time.Time { return now }
+	l.state.Held = map[fleet.NodeID]seglog.Position{}
+	l.freshness.setBehind(replaying, false)
+	l.SetPlan(onTrial())
+	l.evidence.defects(100, gate.Reject, func(*gate.Observation) {})
+	l.evidence.uncounted = []plan.Version{"v2"}
+	recounted := func() bool { return slices.ContainsFunc(l.Tallies(), func(t health.Tally) bool { return t.Recounted }) }
+	for range 3 {
+		if err := l.take("p01/l01/n1", part.Shipment{}); err != nil {
+			t.Fatal(err)
+		}
+		if now = now.Add(backlogPause - time.Second); recounted() {
+			t.Fatal("it says so while a node has more to send")
+		}
+	}
+	if now = now.Add(time.Second); !recounted() {
+		t.Error("it does not say so once no more comes")
+	}
 }

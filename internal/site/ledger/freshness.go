@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"sync"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -22,6 +23,24 @@ type freshness struct {
 	uncopied map[string]bool
 	// starting has the agents from which no pull has ended since this run began.
 	starting map[string]bool
+	// backlogAt is when a node last sent a part of a backlog.
+	backlogAt time.Time
+}
+
+// backlogPause is the longest that a node takes between two shipments of a backlog, unless it has died.
+const backlogPause = 30 * time.Second
+
+func (f *freshness) noteBacklog(now time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.backlogAt = now
+}
+
+// isRefilling reports whether a node is still sending a backlog.
+func (f *freshness) isRefilling(now time.Time) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return now.Sub(f.backlogAt).Abs() < backlogPause
 }
 
 func newFreshness() *freshness {

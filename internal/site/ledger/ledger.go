@@ -184,6 +184,12 @@ func (l *Ledger) Tallies() []health.Tally {
 		return nil
 	}
 	tallies := l.evidence.tallies(p)
+	if l.freshness.isRefilling(l.Now()) {
+		// HQ would take all that the totals lack for lost, and count it again as it comes.
+		for i := range tallies {
+			tallies[i].Recounted = false
+		}
+	}
 	if services := l.services.Load(); services != nil {
 		tallies = append(tallies, *services...)
 	}

@@ -101,6 +101,8 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 		l.live[node] = s.Boot
 		l.freshness.setCurrent(node, s.Beacon)
 		l.evidence.noteShipped(node, l.Now().Add(-flushTimeout))
+	} else {
+		l.freshness.noteBacklog(l.Now())
 	}
 	return nil
 }

@@ -100,7 +100,14 @@ func (e *evidence) follow(p *plan.Plan) {
 			complete[line.ID] = e.shipped[slices.MinFunc(working, byTime).ID]
 		}
 	}
+	var latest time.Time
+	for _, until := range e.shipped {
+		if until.After(latest) {
+			latest = until
+		}
+	}
 	for t, w := range e.watches {
+		w.Retain(p.Site.Retention, latest)
 		releases := t.releases(p)
 		if len(releases) == 0 {
 			continue // it is over, or this agent's plan is behind its nodes'
