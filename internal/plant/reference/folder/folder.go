@@ -121,9 +121,9 @@ func (f *Folder) walk(root string, o Options) (files []File, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	// A number is more likely a batch than a result.
+	// A number is more likely a batch than a result. A verdict says what a camera did, as with defects that it has passed.
 	own := filepath.Base(root)
-	if !strings.ContainsFunc(own, unicode.IsLetter) {
+	if !strings.ContainsFunc(own, unicode.IsLetter) || slices.Contains([]string{"passed", "accepted", "rejected"}, strings.ToLower(own)) {
 		own = ""
 	}
 	seen := 0

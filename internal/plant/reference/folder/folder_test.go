@@ -138,7 +138,7 @@ func TestLinksPipesAndSingleFiles(t *testing.T) {
 }
 
 func TestAFolderThatIsItselfNamedForTheOtherTruthIsRefused(t *testing.T) {
-	for name, refused := range map[string]bool{"good": true, "defective": false, "0": false} {
+	for name, refused := range map[string]bool{"good": true, "defective": false, "0": false, "Passed": false} {
 		root := filepath.Join(t.TempDir(), "OK", name)
 		if err := errors.Join(os.MkdirAll(root, 0o750), os.WriteFile(filepath.Join(root, "a.img"), []byte("D"), 0o600)); err != nil {
 			t.Fatal(err)
