@@ -117,11 +117,8 @@ func TestONNXExampleRollsOutTheBetterModelAndRollsBackTheWorse(t *testing.T) {
 	must(t, camera.Start())
 
 	start := func(version plan.Version) {
-		text, err := os.ReadFile(onnxExample + string(version) + ".yaml")
-		must(t, err)
 		r.onnxPublish(version)
-		// On a loaded machine, lateness says nothing about a model.
-		r.run("rollout", "start", r.file("rollout.yaml", strings.Replace(string(text), "gate: {", "gate: {max_late_fraction: off, ", 1)))
+		r.run("rollout", "start", onnxExample+string(version)+".yaml")
 	}
 	start("v2")
 	r.awaitRollout("v2", api.Done, 0)

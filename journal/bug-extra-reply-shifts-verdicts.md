@@ -28,5 +28,6 @@ runner that reads ahead in another thread, the wait shows nothing, and an extra 
 **Third look.** An extra reply after a part that had not failed still became the next part's verdict, if that part was sent first. Now every request is sent in two
 steps, which deletes the special call for failed parts. The wait is in pauses from 20 µs, since Go's own sleep would add a millisecond to each part. A runner that reads
 nothing until a frame is whole shows that in its warm-up, which takes it 2 s longer, and is not waited for again.
+The median of `BenchmarkONNXVerdict/example` rose from 230-286 µs to 356-430 µs, in three alternate runs on a busy machine.
 `TestAReplyThatComesWhileTheNextPartWaitsIsNotItsVerdict` failed first. What is left has no fix in these protocols: a runner that reads a part and then writes an old
 reply has sent the same bytes as one that gives that part the old score. It is killed at the next part, so one verdict is wrong.

@@ -63,6 +63,8 @@ a majority, so a silent majority now always means "ask again" (`TestSlowReplicas
 The one of 81 was a fault of its test, which did not allow for "unknown" on a kept connection to a stopped replica.
 
 So one cause is found and mended, and the rest did not come back. The logs of the six old failures were not kept, so we cannot show that they had this cause. CI still runs eight at a time.
+The ONNX example's test has its files' own gate again, with lateness. It then passed five times of five, without the race detector, at loads of about 80 to 200.
+The old failure did not come back, so its cause is still unknown.
 
 ## The hang
 
