@@ -101,8 +101,12 @@ func TestControlRoomForeseesARefusedSwapAndStopsALineOnlyForTheSwapThatItShowed(
 	shown := form.Get("version")
 	form.Set("version", "v0") // as from a page that was opened for an earlier swap
 	webCall(t, tab, http.MethodPost, plant+"/nodes/"+lone, form).is(http.StatusConflict, "now waits to leave v2")
-	r.allowStall("p01/l01")
 	form.Set("version", shown)
+	intended := form.Get("intended")
+	form.Set("intended", "v3") // as from one for a swap from the same version to another
+	webCall(t, tab, http.MethodPost, plant+"/nodes/"+lone, form).is(http.StatusConflict, "now waits to take v1")
+	r.allowStall("p01/l01")
+	form.Set("intended", intended)
 	webCall(t, tab, http.MethodPost, plant+"/nodes/"+lone, form).is(http.StatusOK)
 	r.awaitServing(lone, "v1")
 }

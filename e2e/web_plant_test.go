@@ -347,3 +347,22 @@ func TestControlRoomSaysThatAGalleryMayLackWhatTheOtherAgentHas(t *testing.T) {
 		b.sees("#gallery", "has not copied the other's references")
 	}
 }
+
+func TestControlRoomTakesNoFileForCorrectionsAfterGoingBack(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	room, _ := r.signInAs(b, "quentin", plan.PlantQuality)
+	b.open(room + "/labels")
+	b.attach("#upload [type=file]", r.file("audit.csv", "part,line,result\nA-1,l01,OK\n"))
+	b.choose("#upload [name=kind]", "correction")
+	b.press("#upload button")
+	b.sees("#sent, #refusal")
+	webEval[bool](b, "(setTimeout(() => history.back()), true)")
+	b.sees("main:not(:has(#sent, #refusal)) #upload")
+	b.attach("#upload [type=file]", r.file("next.csv", "part,line,result\nA-2,l01,OK\n"))
+	b.press("#upload button")
+	b.sees("#sent, #refusal")
+	b.reloadsUntil(room+"/part?id=A-2", "#labels", "1 label")
+	if shown := b.texts("#labels")[0]; strings.Contains(shown, "correction") {
+		t.Errorf("the next file gave %s", shown)
+	}
+}

@@ -13,3 +13,7 @@ still name no boot: their pages would read the same for the later wait.
 tester's script has shown this half failing.
 
 **Cost.** None.
+
+**Second look.** A tester, a model, sent a form that was opened for the swap from v1 to v2 while the node waited to go from v1 to v3, and 41 parts had no verdict. The form named only
+the version that is left. It now also names the one that the plan wants, and is refused if that has changed. The same test has that step, which failed first.
+The button that starts a waiting node still names no boot, so an old form starts a later boot that waits for the same reason. That is from reading.

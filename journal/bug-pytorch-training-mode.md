@@ -21,3 +21,5 @@ rounded down or compared. `TestThePyTorchRunnerTellsTrainingModeFromEvalMode` ex
 13 of the 68. I did not refuse all randomness, nor compare the warm-up's replies: an autoencoder may sample in eval mode and rolled out under release 2,
 a GPU's rounding varies, and three runs often draw the same mask. So a model that draws a mask on purpose in eval mode is refused, and one that only adds
 noise in training is served: `TestAPyTorchExportThatAddsNoiseOnlyInTrainingIsRefused` is expected to fail.
+
+A later lead was an LSTM with dropout, exported in training mode and decomposed, which the runner takes. That is right: decomposing drops the dropout, and 20 runs gave one result.

@@ -12,3 +12,6 @@ colors in planes, a predictor without compression, and several samples with one 
 **Test.** `TestTIFFsThatWouldGiveWrongPixelsAreRefused`, which failed first for all five.
 
 **Cost.** A camera that sets the orientation must be told not to, before the upgrade.
+
+**Second look.** A tester, a model, found that Pillow's `group3` and `group4` files reach the model as their negative: Go's reader takes a fax's white runs for white, whatever
+the tag Photometric says. They are refused now, as is a predictor for floats. Decoding them rightly would change a published version's pixels. The test's two new rows failed first.

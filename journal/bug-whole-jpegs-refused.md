@@ -14,7 +14,7 @@ a broken frame and a whole frame with spare bytes, and the old rules refused all
 
 A third tester, a model, lost a packet of 1,400 bytes in such frames, of a disc on black, and 60 of 200 defective parts passed under the old rules. It proposed to refuse a
 run of zeros that spans the end of the last row and has data after it. Those are also the bytes of a whole frame with a flat lower edge, zero padding and a trailer, or
-with an earlier such frame as its padding. So I did not add that rule.
+with an earlier such frame as its padding. So I did not add that rule, and 143 of its 200 now pass. That is the highest price of this choice that I know of.
 
 **The choice.** Where both readings are possible, the frame is judged, as in release 2. Refusing costs a camera with such a habit its line, at an upgrade, and nobody at
 the plant can change its firmware. Judging can pass a defect, but only if a transfer breaks and the station also sends bytes that it never received, which the station can stop doing.

@@ -44,8 +44,10 @@ References are not needed for it. Each row is one run of the test under `-race`,
 | On one core, shared with that load | Collected | 10,520 of 10,557 |
 | The same | `none` | 10,135 of 10,465 |
 
-So the test outlasts stalls, and fails when 100 pictures a second need more processor than there is. It stays as it is. In both starved runs the
+So the test outlasts stalls, and fails when 100 pictures a second need more processor than there is. Its rate stays as it is. In both starved runs the
 line judged next to nothing once it was behind, and not a share of the parts. The camera was on the same core; we did not find out whether nodes with cores of their own do that too.
+
+The test has its files' own gate again, with lateness. So it passed five times of five without the race detector, at loads of about 80 to 200, and once with it.
 
 ## The tests of `internal/hq`, looked into
 
@@ -63,8 +65,6 @@ a majority, so a silent majority now always means "ask again" (`TestSlowReplicas
 The one of 81 was a fault of its test, which did not allow for "unknown" on a kept connection to a stopped replica.
 
 So one cause is found and mended, and the rest did not come back. The logs of the six old failures were not kept, so we cannot show that they had this cause. CI still runs eight at a time.
-The ONNX example's test has its files' own gate again, with lateness. It then passed five times of five, without the race detector, at loads of about 80 to 200.
-The old failure did not come back, so its cause is still unknown.
 
 ## The hang
 

@@ -44,6 +44,8 @@ func TestTIFFsThatWouldGiveWrongPixelsAreRefused(t *testing.T) {
 		"PlanarConfiguration": {262: {2}, 277: {3}, 258: {8, 8, 8}, 284: {2}},
 		"Predictor":           {317: {2}},
 		"SamplesPerPixel":     {277: {2}},
+		"as its negative":     {259: {4}, 262: {1}, 258: {1}},
+		"tag Predictor":       {317: {3}, 259: {5}},
 	} {
 		_, err := in.from(tiffOf(odd))
 		if wantError(t, err, want); !errors.Is(err, ErrBadInput) {

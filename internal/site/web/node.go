@@ -89,7 +89,11 @@ func (p *pages) resolve(v *ui.Visit) (next string, _ error) {
 	if err != nil {
 		return "", err
 	}
-	switch kind, reason := plan.LocalKind(v.PostFormValue("kind")), v.PostFormValue("reason"); kind {
+	kind, reason := plan.LocalKind(v.PostFormValue("kind")), v.PostFormValue("reason")
+	if kind == plan.AllowStop && string(n.Intended) != v.PostFormValue("intended") {
+		return "", rpc.Errorf(http.StatusConflict, "%s now waits to take %s, which that page did not show; look at the line again", n.ID.Line(), n.Intended)
+	}
+	switch kind {
 	case api.ReplaceNode:
 		_, err = post[api.Replacement](p, v, api.PathPlantReplace, api.ReplaceRequest{Node: n.ID, Reason: reason})
 	case plan.AllowStop, plan.StartNode:

@@ -9,7 +9,8 @@ import (
 // checkTIFF refuses a TIFF for which Go's decoder would give other pixels than Pillow and OpenCV, and no error.
 // It passes any other file.
 func checkTIFF(file []byte) error {
-	const rgb, lzw, deflate, oldDeflate = 2, 5, 8, 32946
+	const blackIsZero, rgb, differences = 1, 2, 2
+	const group3, group4, lzw, deflate, oldDeflate = 3, 4, 5, 8, 32946
 	tags, _ := tifftags.Read(file)
 	value := func(tag uint16) int { return tags[tag].At(0) }
 	var odd string
@@ -24,6 +25,10 @@ func checkTIFF(file []byte) error {
 		odd = "SamplesPerPixel does not fit its colors or its BitsPerSample"
 	case value(tifftags.Predictor) > 1 && !slices.Contains([]int{lzw, deflate, oldDeflate}, value(tifftags.Compression)):
 		odd = "Predictor does not go with its compression"
+	case value(tifftags.Predictor) > differences:
+		odd = "Predictor is not one for whole numbers"
+	case value(tifftags.Photometric) == blackIsZero && slices.Contains([]int{group3, group4}, value(tifftags.Compression)):
+		odd = "Compression is a fax's and black is zero, so it would be read as its negative"
 	default:
 		return nil
 	}
