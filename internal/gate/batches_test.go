@@ -93,3 +93,21 @@ func TestAHeldLabelFollowsItsPartThroughARestartAndAFurtherView(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+// Labels come after their window has been dropped, a late record begins it again, and the labels are corrected.
+func TestCorrectionsOfLabelsThatNeverCountedSpoilNoTally(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	old := l.placed(with(lostDefect, func(o *Observation) { o.Label = Unlabelled }))
+	defective, good := old.labelledAs(&lostDefect), old.labelledAs(&droppedReject)
+	l.UpdateMany(&Observation{}, &old, health.Batch)
+	for range keptWindows {
+		l.next.At = l.next.At.Add(windowLength)
+		l.quiet(1)
+	}
+	l.UpdateMany(&old, &defective, health.Batch)
+	l.UpdateMany(&Observation{}, &old, 1)
+	l.UpdateMany(&defective, &good, health.Batch)
+	if tally := plantTally(t, l.Watch); !WellFormed(&tally) {
+		t.Errorf("HQ would drop %+v", tally)
+	}
+}

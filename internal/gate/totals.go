@@ -123,7 +123,9 @@ func (t *totals) update(before, after *Observation, n int64) {
 func copyLabels(to, from *health.Counts) {
 	source := from.Cells()
 	for i, c := range to.Cells() {
-		c.Labelled, c.Defective = source[i].Labelled, source[i].Defective
+		// A correction can take back a label that came too late to count, and HQ drops a tally with a negative count.
+		c.Labelled = max(0, source[i].Labelled)
+		c.Defective = max(0, min(c.Labelled, source[i].Defective))
 	}
 }
 

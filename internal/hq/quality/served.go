@@ -59,12 +59,13 @@ func most(known, news []health.Served) []health.Served {
 	for _, line := range news {
 		i := slices.IndexFunc(lines, func(l health.Served) bool { return l.Line == line.Line })
 		switch {
+		case line.Line == "" && retiredSince(known, news):
 		case i >= 0:
 			l := &lines[i]
 			l.Epoch, l.Minutes = cmp.Or(min(l.Epoch, line.Epoch), l.Epoch, line.Epoch), max(l.Minutes, line.Minutes)
 			l.Passed, l.Suspect = max(l.Passed, line.Passed), max(l.Suspect, line.Suspect)
 			l.Whole = l.Whole || line.Whole
-		case line.Line != "" || !retiredSince(known, news):
+		default:
 			lines = append(lines, line)
 		}
 	}

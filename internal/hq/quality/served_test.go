@@ -62,3 +62,15 @@ func TestALineIsWholeOnceEitherAgentSaysSoAndAProofIsKept(t *testing.T) {
 		t.Errorf("the log has %+v", got)
 	}
 }
+
+func TestASecondLineThatLosesItsNameIsNotCountedTwice(t *testing.T) {
+	h := newHQ(t)
+	named, unnamed := health.Served{Line: "p01/l01", Epoch: 7, Minutes: 90, Passed: 900}, health.Served{Epoch: 7, Minutes: 5, Passed: 40}
+	h.hearServed("v3", 12, named, unnamed)
+	h.wait(time.Minute)
+	h.hearServed("v3", 12, health.Served{Epoch: 7, Minutes: 95, Passed: 940})
+	h.wait(time.Minute)
+	if got := h.log.Served("v3")["p01"]; !slices.Equal(got, []health.Served{named, unnamed}) {
+		t.Errorf("940 parts were passed, and the lines are %+v", got)
+	}
+}
