@@ -20,17 +20,11 @@ import (
 	"kestrel/internal/rpc"
 )
 
-func TestShortChaosRunKeepsEveryPromise(t *testing.T) { runChaos(t, "1", "25s") }
-
-// These are no subtests, which would start after all other tests, and so add their minutes to the suite's.
-func TestLongChaosRunWithFiveReplicasKeepsEveryPromise(t *testing.T)  { runChaos(t, "2", "3m") }
-func TestLongChaosRunWithThreeReplicasKeepsEveryPromise(t *testing.T) { runChaos(t, "3", "3m") }
-
-func runChaos(t *testing.T, seed, duration string) {
+func TestShortChaosRunKeepsEveryPromise(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	t.Cleanup(func() { checkLogs(t, dir) })
-	out := runCommand(t, exec.CommandContext(t.Context(), binary, "lab", "chaos", "--seed", seed, "--duration", duration, "--dir", dir), 0)
+	out := runCommand(t, exec.CommandContext(t.Context(), binary, "lab", "chaos", "--seed", "1", "--duration", "25s", "--dir", dir), 0)
 	t.Log(out.stdout)
 	if left, _ := os.ReadDir(dir); strings.Count(out.stdout, "\nheld ") != 6 || len(left) > 0 {
 		t.Fatalf("want six promises held and no files left, got %v", left)

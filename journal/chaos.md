@@ -92,12 +92,24 @@ The new faults changed each seed's storms, and two runs of 3 minutes then failed
 
 ## Two runs that failed
 
-At `133faf8` the short run passes, and both of those seeds fail with `--duration 3m`, side by side on a quiet machine. Both causes have since been mended, and CI runs both seeds.
+At `133faf8` the short run passes, and both of those seeds fail with `--duration 3m`, side by side on a quiet machine. Neither breach showed in that form in [later runs](#the-same-two-seeds-later).
 
 | Seed | The breach | What the logs show |
 |---|---|---|
 | 2 | Waves 3 and 4 passed with no fresh report of the candidate from four required nodes | Both passed within 5 ms of a waiver, and at least two of the nodes had not yet loaded it. Perhaps the rule that a waiver overrules a doubt of references, under which a held node need only be heard from. We have not confirmed that |
 | 3 | Four nodes left the good v3 for v2 without cause | A racing operator started a rollout of v2 just after v3's promotion, and the nodes obeyed it until it was cancelled. The checker knows no such cause, so it is probably the one at fault |
+
+## The same two seeds, later
+
+Seeds 2 and 3 ran side by side for three minutes, three times, on a busy machine. Both passed without the race detector, and once with it. The third time,
+with it and at `2b99b25`, both failed. They were in CI for some minutes, and were taken out again because none of the three causes is known. The test's folder
+was deleted with the record in it, so run the command itself, which keeps it.
+
+| Seed | What it said | What is known |
+|---|---|---|
+| 2 | With HQ on its snapshots, `p03/l02/n1` left v16 for v1 | That storm sent the line a poisonous frame. A node whose model crashes serves its fallback meanwhile, so the check may be at fault |
+| 3 | `p01/l02/n1` left the good v10 for v9 without cause | It was about when a storm with a rollback at a deposed leader ended. The check had just stopped excusing a step back after a refused rollback |
+| 3 | With HQ on empty disks, it never had a leader again: two of three replicas lacked their log | That storm also put `hq/1` on an old disk, 7 s after all were emptied. If HQ had not been founded again by then, the boot rule is right to wait |
 
 ## Not covered
 
