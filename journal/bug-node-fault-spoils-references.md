@@ -13,3 +13,5 @@
 **Cost.** An image that no model can read is tried once more in each rollout. A runner that restarts within a running node brings no new try.
 
 **What was tried or weighed, and dropped.** The plan was to forget failures unless the input was bad. But sheets merge by the greater answer, so the other agent would bring them back, and a line that has moved on could not score the incumbent again. A retry needs no forgetting, since a verdict outranks a failure. My first version deadlocked, and the new test caught it: the incumbent waited for the candidate to survive the image, and the candidate skips what the incumbent fails on.
+
+**Tried later, on processes, once.** With 100 JPEG masters and no `kestrel-jpeg` on the nodes, all were unreadable, the outcome was a doubt, and a blind version gave no verdict.
