@@ -11,3 +11,5 @@
 **Test.** `TestAMachineRefusesANewerFileInItsIdentityFolder`.
 
 **Cost.** None found.
+
+**Second look.** A model that checked the promises on real processes found the same for the agent's `hq-time.json`, and reading showed it for `cut-off.json`. Both now stop the start (`TestAnAgentRefusesNewerNotesOfTime`, written with the fix; the tester's script failed before).

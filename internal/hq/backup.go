@@ -21,6 +21,9 @@ const (
 	labelFile   = "backup.json"
 	stateFile   = "state.json"
 	modelPrefix = "models/"
+	// sumFile has the hash of the models' entries, with those parts of their manifests that nothing else checks.
+	// Backups of releases 1 and 2 lack it.
+	sumFile = "models.sha256"
 
 	backupFormat = 1
 	maxLabel     = 1 << 10
@@ -68,6 +71,7 @@ func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, models 
 	if err := add(stateFile, int64(len(encoded)), bytes.NewReader(encoded)); err != nil {
 		return err
 	}
+	sum := sha256.New()
 	for _, model := range state.Keep() {
 		upload, err := modelstore.Scan(models.Dir(model.Digest))
 		if err != nil || upload.Model.Digest != model.Digest {
@@ -75,9 +79,12 @@ func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, models 
 			return errors.Join(fmt.Errorf("model %s: %w", model.Digest, modelstore.ErrDamaged), err, models.Verify(ctx, model))
 		}
 		content := upload.Open()
-		if err := errors.Join(add(modelPrefix+model.Digest.String(), upload.Len(), content), content.Close()); err != nil {
+		if err := errors.Join(add(modelPrefix+model.Digest.String(), upload.Len(), io.TeeReader(content, sum)), content.Close()); err != nil {
 			return err
 		}
+	}
+	if err := add(sumFile, sha256.Size, bytes.NewReader(sum.Sum(nil))); err != nil {
+		return err
 	}
 	return archive.Close()
 }
@@ -89,12 +96,13 @@ func readBackupState(archive *tar.Reader) (label backupLabel, _ *rollout.State, 
 		return label, nil, err
 	}
 	err = json.Unmarshal(raw, &label)
+	written, _ := json.Marshal(label) // a damaged name of a field leaves it out, and the decoder ignores case
 	switch {
 	case label.Format > backupFormat:
 		return label, nil, rollout.BadInput("the backup has format %d: %w", label.Format, rollout.ErrNewerFormat)
 	case err != nil:
 		return label, nil, badBackup(err)
-	case label.Sum != plan.Digest{} && label.Sum != label.sum():
+	case !bytes.Equal(raw, written), label.Sum != plan.Digest{} && label.Sum != label.sum():
 		return label, nil, badBackup(fmt.Errorf("%s does not match its checksum", labelFile))
 	}
 	if raw, err = readNext(archive, stateFile, maxState); err != nil {
@@ -115,11 +123,12 @@ func readBackupState(archive *tar.Reader) (label backupLabel, _ *rollout.State, 
 
 // readBackupModels hands the rest of a backup to receive. It must be exactly the models that the state names.
 func readBackupModels(ctx context.Context, archive *tar.Reader, state *rollout.State, receive func(context.Context, io.Reader) (plan.Model, error)) error {
+	sum := sha256.New()
 	for _, want := range state.Keep() {
 		if _, err := archive.Next(); err != nil {
 			return badBackup(err)
 		}
-		got, err := receive(ctx, archive)
+		got, err := receive(ctx, io.TeeReader(archive, sum))
 		switch {
 		case errors.Is(err, modelstore.ErrBadModel):
 			return badBackup(err)
@@ -128,6 +137,13 @@ func readBackupModels(ctx context.Context, archive *tar.Reader, state *rollout.S
 		case got.Digest != want.Digest:
 			return badBackup(fmt.Errorf("model %s is missing", want.Digest))
 		}
+	}
+	switch want, err := readNext(archive, sumFile, sha256.Size); {
+	case errors.Is(err, io.EOF):
+	case err != nil:
+		return err
+	case !bytes.Equal(want, sum.Sum(nil)):
+		return badBackup(fmt.Errorf("its models do not match %s", sumFile))
 	}
 	return nil
 }

@@ -1,12 +1,12 @@
 package hq
 
 import (
+	"archive/tar"
 	"bytes"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
-	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
@@ -113,17 +114,24 @@ func TestVerifyFindsDamageAnywhereInABackup(t *testing.T) {
 	}
 }
 
-func TestEveryFlippedBitInABackupsLabelIsFoundOrHarmless(t *testing.T) {
+func TestEveryFlippedBitInABackupsLabelAndManifestsIsFound(t *testing.T) {
 	c := newCluster(t)
-	c.newAdmin("second") // an empty HQ gives no backup
+	dir := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(dir, "weights.bin"), []byte("weights"), 0o600))
+	must(c.admin.Publish(t.Context(), "v1", must(modelstore.Scan(dir)), api.Options{}, nil))
 	whole := c.backup()
-	want := must(VerifyBackup(t.Context(), bytes.NewReader(whole)))
-	start := bytes.Index(whole, []byte(`{"format"`))
-	for at := start; whole[at] != 0; at++ {
-		damaged := bytes.Clone(whole)
-		damaged[at] ^= 1
-		if got, err := VerifyBackup(t.Context(), bytes.NewReader(damaged)); err == nil && !reflect.DeepEqual(got, want) {
-			t.Fatalf("with byte %d flipped, it vouches for %+v", at-start, got)
+	must(VerifyBackup(t.Context(), bytes.NewReader(whole)))
+	rest := bytes.NewReader(whole)
+	archive := tar.NewReader(rest)
+	for header, err := archive.Next(); err == nil; header, err = archive.Next() {
+		for at := 0; at < int(header.Size) && header.Name != stateFile; at++ {
+			for _, bit := range []byte{1, 32} { // the second changes a letter's case
+				damaged := bytes.Clone(whole)
+				damaged[len(whole)-rest.Len()+at] ^= bit
+				if _, err := VerifyBackup(t.Context(), bytes.NewReader(damaged)); err == nil {
+					t.Fatalf("byte %d of %s is damaged, and it passes", at, header.Name)
+				}
+			}
 		}
 	}
 }

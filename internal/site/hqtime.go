@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -43,11 +44,23 @@ func (t *hqTime) now() (_ time.Time, known bool) {
 	return t.wall.Add(clock.Now() - t.at), true
 }
 
-func (t *hqTime) load(data string) {
-	var wall time.Time
-	if durable.Load(filepath.Join(data, hqTimeFile), hqTimeFormat, &wall) == nil {
-		t.set(wall)
+// loadTimes reads what the agent has noted of HQ's clock and of its silence.
+func (s *site) loadTimes(data string) error {
+	atHQ, err := loadTime(filepath.Join(data, hqTimeFile), hqTimeFormat)
+	s.hqTime.set(atHQ)
+	cutOff, cutOffErr := loadTime(filepath.Join(data, cutOffFile), cutOffFormat)
+	if !cutOff.IsZero() {
+		s.silenceAtBoot = max(0, time.Since(cutOff))
 	}
+	return errors.Join(err, cutOffErr)
+}
+
+// loadTime gives the zero time for a file that is missing or unreadable. Only a newer format is an error.
+func loadTime(path string, format int) (t time.Time, _ error) {
+	if err := durable.Load(path, format, &t); errors.Is(err, durable.ErrNewerFormat) {
+		return t, err
+	}
+	return t, nil
 }
 
 // keepSaved runs until ctx ends.

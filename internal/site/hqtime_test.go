@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/durable"
 )
 
 func TestJoinTokensExpireByHQsClockAlsoAfterARestart(t *testing.T) {
@@ -24,10 +26,28 @@ func TestJoinTokensExpireByHQsClockAlsoAfterARestart(t *testing.T) {
 	}
 	stop()
 	saving.Wait()
-	restarted.hqTime.load(data)
+	if err := restarted.loadTimes(data); err != nil {
+		t.Fatal(err)
+	}
 	for _, agent := range []*site{&s, &restarted} {
 		if !agent.inForce(plan.Join{Expires: atHQ.AddDate(0, 0, 30)}) || agent.inForce(plan.Join{Expires: atHQ.Add(-time.Second)}) {
 			t.Error("a join token goes by the agent's own clock")
 		}
+	}
+}
+
+func TestAnAgentRefusesNewerNotesOfTime(t *testing.T) {
+	data := t.TempDir()
+	for _, name := range []string{hqTimeFile, cutOffFile} {
+		if err := durable.Save(filepath.Join(data, name), 99, time.Now()); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := loadTime(filepath.Join(data, name), 1); !errors.Is(err, durable.ErrNewerFormat) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	var s site
+	if err := s.loadTimes(data); !errors.Is(err, durable.ErrNewerFormat) {
+		t.Errorf("the agent's start gives %v", err)
 	}
 }

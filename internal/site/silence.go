@@ -19,15 +19,6 @@ const (
 	cutOffFormat = 1
 )
 
-// earlierSilence returns for how long HQ had not answered when the agent booted.
-func earlierSilence(data string) time.Duration {
-	var since time.Time
-	if durable.Load(filepath.Join(data, cutOffFile), cutOffFormat, &since) != nil {
-		return 0
-	}
-	return max(0, time.Since(since))
-}
-
 // noteLink records that HQ has stopped answering, or answers again.
 func (s *site) noteLink(answers bool) {
 	path := filepath.Join(s.Config.Data, cutOffFile)

@@ -108,7 +108,7 @@ func newSite(m *host.Machine) (*site, error) {
 		return nil, err
 	}
 	s := &site{
-		Machine: m, booted: clock.Now(), silenceAtBoot: earlierSilence(cfg.Data),
+		Machine: m, booted: clock.Now(),
 		link:     rpc.Compressing(rpc.NewLinkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy())),
 		bulkLink: rpc.NewFarClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 	}
@@ -125,7 +125,9 @@ func newSite(m *host.Machine) (*site, error) {
 		return nil, err
 	}
 	s.loadSheets()
-	s.hqTime.load(cfg.Data)
+	if err := s.loadTimes(cfg.Data); err != nil {
+		return nil, err
+	}
 	s.references, err = references.Open(references.Options{
 		Dir: filepath.Join(cfg.Data, "references"), Agents: cfg.Agents, Number: name.Number(), Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Room: m.Room,
