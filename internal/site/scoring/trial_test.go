@@ -80,6 +80,18 @@ func TestACandidateIsComparedWithTheVersionThatItsLineLeft(t *testing.T) {
 	}
 }
 
+func TestNoReferencesHoldALinesReturnFromACancelledOlderVersion(t *testing.T) {
+	v1, v2 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
+	line := plan.Line{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}}}, Good: []plan.Release{v2, v1}}
+	memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}}}
+	// The node left v2 for the rollout of v1 that began at epoch 9, and the agent has not heard the other since its start.
+	node := poll.Statement{Served: plan.Release{Version: "v1", Since: 9}, Works: []plan.Version{"v1", "v2"}}
+	trial := Trials(memory, line.ID, []poll.Statement{node})[0]
+	trial.Partial = true
+	due := New().Weigh(0, &trial).Due
+	knownissue.Expect(t, !due.Holds("v2"), "the references ask for %+v", due)
+}
+
 func TestAVersionThatARollbackChoseIsNotScored(t *testing.T) {
 	if trials := behind(plan.Release{Version: "v0", Since: 9, Unwatched: true}); len(trials) != 1 || trials[0].Candidate.Version != "" {
 		t.Errorf("got %+v", trials)
