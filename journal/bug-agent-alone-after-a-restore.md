@@ -19,3 +19,5 @@ not in maintenance. The agent and half of the nodes are at least half of the pla
 the bound that HQ's own promise has, and no corner. It costs availability: after a restore, a plant with most of its nodes off gets only rollbacks until they start or are put in maintenance, which
 status says. We did not build the other design, in which a node refuses a leapt plan: it needs a change to node, agent and HQ, and would hold up the rollback of a node that has long been off.
 The tests are now `TestAnAgentGetsNoPlanFromARestoredHQUntilItHasHeardHalfOfItsNodes` and `TestAnAgentCountsANodeOnceItHasCaughtUpWithIt`.
+A tester then noted that past epoch 500 the rule also held the new agents of a plant that had lost every machine, with no restore at all. It now applies only to an agent from before a leap, and
+counts no revoked node (`TestAnAgentWaitsOnlyForNodesThatMayHoldALostHistory`).

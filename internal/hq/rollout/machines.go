@@ -82,6 +82,9 @@ func (s *State) admitAmong(a Applicant, now time.Time, namesOf func(plan.KeyID) 
 	holder, taken := s.Machines[a.Name]
 	vacated, free := s.Revoked[holder.Key]
 	barred := s.Barred[a.Name]
+	if holder.Key == a.Key {
+		a.Bar = max(a.Bar, s.Tokens[holder.Token].Since)
+	}
 	if _, revoked := s.Revoked[a.Key]; revoked || a.Certified && a.Bar < barred {
 		return "", refused("this machine was revoked as %s: to enrol it anew, empty its identity folder and give it a new join token", a.Name)
 	}

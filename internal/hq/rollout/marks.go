@@ -133,13 +133,14 @@ func (s *State) Continues(seq uint64, mark plan.Mark) bool {
 // ahead of the agent's, the nodes may hold one from a history that HQ has lost, and would take HQ's over it. Half of them
 // and the agent cannot all be behind while only a minority of the plant's disks is old.
 func (s *State) NodesToHear(plant fleet.PlantID, agent plan.Epoch) int {
-	if s.Epoch <= agent+epochStride {
+	if s.Epoch <= agent+epochStride || agent >= s.recovery().Epoch {
 		return 0
 	}
 	nodes := 0
 	for line := range s.Fleet.Lines(fleet.Scope(plant)) {
 		for _, node := range line.Nodes {
-			if _, enrolled := s.Machines[string(node.ID)]; enrolled && !node.Maintenance {
+			m, enrolled := s.Machines[string(node.ID)]
+			if _, revoked := s.Revoked[m.Key]; enrolled && !revoked && !node.Maintenance {
 				nodes++
 			}
 		}

@@ -45,7 +45,8 @@ func (c Ratify) decide(d *draft) error {
 		d.say(api.ActionRevokeMachine, "", "revoked the spare that %s had admitted as %s, since its join token %s is revoked", c.Node.Plant(), name, token.Name)
 		return nil
 	}
-	if c.Bar < d.Barred[name] {
+	// An agent of release 2 names no bar, but a token from after one shows as much.
+	if max(c.Bar, token.Since) < d.Barred[name] {
 		d.revokeKey(c.Key, c.Node)
 		d.say(api.ActionRevokeMachine, "", "revoked the spare that %s had admitted as %s before it heard that the name is revoked", c.Node.Plant(), name)
 		return nil

@@ -109,3 +109,29 @@ func TestASpareEndsTheKeyOfANodeThatHQHasForgotten(t *testing.T) {
 	p := s.Plan("p1")
 	knownissue.Expect(t, len(p.Revoked)+len(p.Barred) > 0, "the plan revokes %v, and bars %v", p.Revoked, p.Barred)
 }
+
+func TestASpareWithATokenFromAfterTheBarStandsAlthoughItsAgentNamesNoBar(t *testing.T) {
+	const node = "p1/l1/n1"
+	s := commit(t, founded(t, grid(1, 1)), Restore{}, RevokeMachines{[]string{node}}, joinToken, Ratify{Node: node, Key: "spare", Token: joinToken.Hash})
+	for key, admitted := range map[plan.KeyID]bool{"spare": true, "forgotten": false} {
+		if _, err := s.Admit(Applicant{Name: node, Role: plan.JoinNode, Key: key, Certified: true}, time.Time{}); (err == nil) != admitted {
+			t.Errorf("the key %s gives %v", key, err)
+		}
+	}
+}
+
+func TestAnAgentWaitsOnlyForNodesThatMayHoldALostHistory(t *testing.T) {
+	const node = "p1/l1/n1"
+	s := commit(t, founded(t, grid(1, 1)), joinToken, Ratify{Node: node, Key: "key", Token: joinToken.Hash})
+	old := new(*s)
+	old.Epoch += 2 * epochStride
+	restored := commit(t, s, Restore{})
+	for name, test := range map[string]struct {
+		*State
+		want int
+	}{"restored": {restored, 1}, "never restored": {old, 0}, "its node is revoked": {commit(t, restored, RevokeMachines{[]string{node}}), 0}} {
+		if got := test.NodesToHear("p1", 0); got != test.want {
+			t.Errorf("%s: it waits for %d nodes", name, got)
+		}
+	}
+}
