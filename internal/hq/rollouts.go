@@ -125,13 +125,15 @@ func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest })
 	if err != nil {
 		return api.Result{}, err
 	}
+	command := rollout.Start{Spec: spec}
 	unmet, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, _ time.Duration) (tracker.Unmet, error) {
+		command.Reached = t.Reached(state)
 		return t.Unmet(state, spec), nil
 	})
 	if err != nil {
 		return api.Result{}, err
 	}
-	p := propose(ctx, &in.Body.Options, rollout.Start{Spec: spec})
+	p := propose(ctx, &in.Body.Options, command)
 	p.veto = unmet.Refusal
 	result, err := s.commit(ctx, p)
 	result.Details = slices.Concat(result.Details, unmet.Warnings)

@@ -43,7 +43,11 @@ type ApplyFleet struct {
 }
 
 // Start starts a rollout.
-type Start struct{ Spec Spec }
+type Start struct {
+	Spec Spec
+	// Reached is an epoch that the leader has heard every plant to have, or zero.
+	Reached plan.Epoch
+}
 
 // Pause keeps a rollout from advancing. Its gate can still roll it back.
 type Pause struct{ Version plan.Version }

@@ -128,7 +128,11 @@ func (c *company) goBack(backup *State) {
 	c.s = next
 	clear(c.given)
 	for line := range next.Fleet.Lines(fleet.Everything) {
-		c.checkCopied(line.ID, backup.Good[line.ID], current.Good[line.ID])
+		last := current.Good[line.ID]
+		if !current.Fleet.Has(fleet.Scope(line.ID)) {
+			last = current.RetiredGood[line.ID]
+		}
+		c.checkCopied(line.ID, backup.Good[line.ID], last)
 	}
 }
 

@@ -74,6 +74,9 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 			d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{plant: slices.Concat(d.Locals[plant], lost)}})
 		}
 	}
+	if c.continues {
+		c.keepRetired(d)
+	}
 	for _, plant := range d.Fleet.Plants {
 		p := c.replaced.Plan(plant.ID)
 		if p == nil || d.Knows(plant.ID, p.Point()) || d.isEcho(p) {
@@ -89,6 +92,26 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 		d.end(*r, api.Cancelled, "cancelled because none of its required nodes is left in it")
 	}
 	return nil
+}
+
+// keepRetired takes over what lines had when they left the fleet, which no plan shows. One that the backup still lists gets
+// those versions at once, since the merge that retires it again records what it has then.
+func (c inherit) keepRetired(d *draft) {
+	d.put(Patch{RetiredGood: c.replaced.RetiredGood})
+	d.setGood(func(line fleet.Line) []plan.Release {
+		if had := c.replaced.RetiredGood[line.ID]; len(had) > 0 && !c.replaced.Fleet.Has(fleet.Scope(line.ID)) {
+			return had
+		}
+		return d.Good[line.ID]
+	})
+	for _, line := range slices.Sorted(maps.Keys(d.RetiredGood)) {
+		for _, r := range d.RetiredGood[line] {
+			if model, was := d.Models[r.Version], c.replaced.Models[r.Version]; was.Proven && !model.Proven {
+				model.Proven, model.Stopgap = true, was.Stopgap
+				d.saveModel(model)
+			}
+		}
+	}
 }
 
 // RestoreOver returns the state that a restore of s leaves. What HQ still knows of tokens, machines, webhooks, models and

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 )
@@ -153,4 +154,35 @@ func TestARestoreKeepsTheNameInARevocationThatHQHasOnlyFromAPlan(t *testing.T) {
 
 func TestNoTokenHasAnEmptySecret(t *testing.T) {
 	says(t, founded(t, grid(1, 1)), CreateToken{Name: "open", Role: plan.Viewer, Hash: sha256.Sum256(nil)}, ErrBadInput, "empty secret")
+}
+
+func TestARollbackAwaitsAPlantThatWasUnheardSinceARestoreWhenTheRolloutStarted(t *testing.T) {
+	backup := founded(t, grid(2, 1))
+	s := ways["restore"](t, backup)
+	for reached, awaited := range map[plan.Epoch]bool{0: true, backup.Epoch: true, s.Epoch: false} {
+		c := startOn(t, "v2", "p1")
+		c.Reached = reached
+		exposed := commit(t, s, c, Rollback{Version: "v2"}).Withdrawn["v2"].Exposed
+		if fleet.NewScopes(exposed...).CoversLine("p2/l1") != awaited {
+			t.Errorf("with every plant heard at epoch %d, the rollback awaits %v", reached, exposed)
+		}
+	}
+}
+
+func TestALineThatLeftAfterTheBackupReturnsWithTheVersionThatItLeftOn(t *testing.T) {
+	both := ApplyFleet{File: fleetFile(t, grid(1, 2))}
+	leave := ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: []fleet.Scope{"p1/l2"}}
+	for name, backup := range map[string]*State{"listed in the backup": founded(t, grid(1, 2)), "added later": founded(t, grid(1, 1))} {
+		t.Run(name, func(t *testing.T) {
+			current := commit(t, ship(t, commit(t, backup, both), "v2", "p1/l2"), leave)
+			s := says(t, mergeFrom(t, restoreOver(t, backup, current), current, "p1"), both, nil, "p1/l2 will serve v2, as it did before")
+			wantGood(t, s, "p1/l2", "v2", "v1")
+			wantGood(t, s, "p1/l1", "v1")
+			if !s.Models["v2"].Proven {
+				t.Error("v2 counts as never having been good, so its rollback would await no line")
+			}
+			// An old disk knows less than the backup.
+			wantGood(t, commit(t, restoreOver(t, current, commit(t, backup, leave)), both), "p1/l2", "v2", "v1")
+		})
+	}
 }

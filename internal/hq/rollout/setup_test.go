@@ -44,7 +44,7 @@ func start(t fataler, text string) Start {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Start{spec}
+	return Start{Spec: spec}
 }
 
 func fleetFile(t fataler, text string) *fleet.File {

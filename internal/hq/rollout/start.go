@@ -30,7 +30,7 @@ func (c Start) decide(d *draft) error {
 		return err
 	}
 	d.noteFirst(v)
-	r.Since, r.Started, r.Again = d.raise(), d.entry.Time, old != nil
+	r.Since, r.Started, r.Again = d.raise(), d.entry.Time, old != nil || c.Reached < d.recovery().Epoch
 	d.save(r)
 	d.saveTargets(v, t)
 	if why := d.Waiver(c.Spec); why != "" {

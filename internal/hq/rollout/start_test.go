@@ -73,7 +73,7 @@ func TestFaultsInARolloutFileNameTheLine(t *testing.T) {
 	} {
 		spec, err := ParseSpec("rollout.yaml", []byte(text))
 		if err == nil {
-			if _, _, err = s.Decide(request(Start{spec})); !errors.Is(err, ErrBadInput) {
+			if _, _, err = s.Decide(request(Start{Spec: spec})); !errors.Is(err, ErrBadInput) {
 				t.Errorf("%q gives %v, which is not bad input", text, err)
 			}
 		}

@@ -106,7 +106,7 @@ type Rollout struct {
 	Phase api.Phase   `json:"phase"`
 	// DefaultWaves says that the file named no waves.
 	DefaultWaves bool `json:"default_waves,omitempty"`
-	// Again says that the version had a rollout before this one.
+	// Again says that the version had a rollout before this one, or may have had one that HQ has forgotten.
 	Again bool `json:"again,omitempty"`
 	// Why says why it is paused or has ended.
 	Why string `json:"why,omitempty"`

@@ -42,3 +42,17 @@ func (t *Tracker) unmerged(s *rollout.State, id fleet.PlantID) bool {
 	}
 	return !s.Knows(id, newest)
 }
+
+// Reached returns an epoch that every plant is known to have, or zero. Until that is from after a restore, some plant may
+// have a version that HQ has forgotten giving it.
+func (t *Tracker) Reached(s *rollout.State) plan.Epoch {
+	if s.ForgottenPlants() > 0 {
+		return 0
+	}
+	reached := s.Epoch
+	for _, p := range s.Fleet.Plants {
+		_, epoch := t.plant(p.ID).newest()
+		reached = min(reached, epoch)
+	}
+	return reached
+}

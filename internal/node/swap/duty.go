@@ -34,7 +34,7 @@ func (n *Node) duty() Duty {
 	}
 	f := n.fence()
 	d := Duty{Version: n.serving, Epoch: n.epoch(), Deadline: n.memory.Plan.Settings.VerdictDeadline}
-	d.Reinspect = !n.fit() || f.LeftWithFormer(n.serving) || n.notice != nil && (n.notice.Suspect || !f.IsGood(n.serving))
+	d.Reinspect = !n.fit() || f.LeftWithFormer(n.serving, n.memory.PassedOver) || n.notice != nil && (n.notice.Suspect || !f.IsGood(n.serving))
 	served := f.Place(n.memory.Served)
 	if fallback := n.fallback(served); n.isLoaded(fallback) {
 		d.Fallback = fallback

@@ -74,12 +74,16 @@ func (f Fence) Good() []plan.Release {
 func (f Fence) IsGood(v plan.Version) bool { return slices.ContainsFunc(f.Good(), is(v)) }
 
 // LeftWithFormer reports whether the version is for the line's former product, and a rollback has left it none for the present one.
-func (f Fence) LeftWithFormer(v plan.Version) bool {
+// A release that the line has passed over does not count: the plan names those, and the node may know of more.
+func (f Fence) LeftWithFormer(v plan.Version, passedOver []plan.Release) bool {
 	if !slices.Contains(f.line.Former, v) {
 		return false
 	}
 	good := f.Good()
-	return len(good) > 0 && slices.Contains(f.line.Former, good[0].Version)
+	i := slices.IndexFunc(good, func(r plan.Release) bool {
+		return r.Version == v || !r.PassedOver && !slices.ContainsFunc(passedOver, r.Same)
+	})
+	return i >= 0 && slices.Contains(f.line.Former, good[i].Version)
 }
 
 // Candidate returns the line's candidate unless it is withdrawn or suspended. A tripwire puts it in shadow.

@@ -1,0 +1,17 @@
+# A line that was listed again after a restore got the backup's version
+
+**Found by** a tester, a model, on processes.
+
+**How it showed.** After the backup a line got v2 and left the fleet file. The backup was restored over the working HQ. Listed again, the line served v1,
+"as it did before it left the fleet".
+
+**Cause.** A restore takes what the replaced state knows of lines from its plans, and no plan has a retired line. The merge then retired the line a second
+time, and recorded the backup's versions as its last.
+
+**Fix.** If the replaced state continues the backup, the restore keeps its record of retired lines, and gives those versions at once to such a line that
+the backup still lists. They also count as having been good, or their rollback would await too few lines.
+
+**Test.** `TestALineThatLeftAfterTheBackupReturnsWithTheVersionThatItLeftOn`, which failed first. The checker of `TestLinesChangeOnlyWhenTheyShould` had the same blind
+spot: it took a retired line to have no version in the replaced history, and so failed on the fix. It now reads what the line left on.
+
+**What is left.** After a restore to empty disks nothing records what the line left on, and it gets the backup's version. The answer names that version.
