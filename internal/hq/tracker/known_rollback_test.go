@@ -29,25 +29,3 @@ func TestARollbackWaitsForANodeThatWasWronglyDeclaredOff(t *testing.T) {
 	}
 	knownissue.Expect(t, !r.Done, "the rollback is done, and only names %v", r.TakenOff)
 }
-
-func TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion(t *testing.T) {
-	s := &script{world: newWorld(), read: func(string) string { return "version: v2\nwaves: [{on: '*'}]\ngate: {min_soak: 1m}" }, out: io.Discard}
-	play := func(lines ...string) {
-		for _, line := range lines {
-			args := strings.Fields(line)
-			if err := map[string]func(words) error{"hq": s.hq, "sim": s.sim}[args[0]](args[1:]); err != nil {
-				t.Fatal(err)
-			}
-		}
-	}
-	if err := s.found(); err != nil {
-		t.Fatal(err)
-	}
-	play("sim fault cut p02", "hq start v2.yaml", "hq excuse v2 p02", "sim run 5m")
-	node := s.plants["p02"].nodes["p02/l01/n1"]
-	if phase := s.state.Rollouts["v2"].Phase; phase.Active() || node.Serving != "v1" {
-		t.Fatalf("the rollout is %s, and the cut-off plant serves %q", phase, node.Serving)
-	}
-	play("hq freeze", "sim heal cut", "sim run 30s")
-	knownissue.Expect(t, node.Serving == "v1", "in the freeze the plant has begun to serve %s", node.Serving)
-}

@@ -35,6 +35,7 @@ type confirmation struct {
 	roundTrip time.Duration
 	epoch     plan.Epoch
 	starts    []plan.Version
+	deferred  []plan.Version
 	// loaded lists the versions that were in memory when the node asked, and have been ever since.
 	loaded []plan.Version
 	// references is the word of the agent that passed the confirmation on.
@@ -102,7 +103,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()
 	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
 	if confirmed && q.asked >= n.confirm.asked {
-		n.confirm = confirmation{asked: q.asked, roundTrip: a.RoundTrip, epoch: a.Confirmed, starts: a.Starts, loaded: q.Poll.Loaded, references: a.References}
+		n.confirm = confirmation{asked: q.asked, roundTrip: a.RoundTrip, epoch: a.Confirmed, starts: a.Starts, deferred: a.Deferred, loaded: q.Poll.Loaded, references: a.References}
 	}
 	if confirmed && now-q.asked <= n.confirm.life() || n.allAgentsVouch(now) {
 		n.start.vouched = true
@@ -136,7 +137,7 @@ func (n *Node) cleared(v plan.Version) bool { return n.clearedByHQ(v) && !n.held
 // clearedByHQ reports whether HQ has said, just now and of this very plan, that the version may start.
 func (n *Node) clearedByHQ(v plan.Version) bool {
 	return n.confirm.epoch == n.memory.Epoch() && n.synced() && n.confirmed() && n.before(n.confirm.asked+n.confirm.life()) &&
-		(n.fence().IsGood(v) || slices.Contains(n.confirm.starts, v))
+		(n.fence().IsGood(v) && !slices.Contains(n.confirm.deferred, v) || slices.Contains(n.confirm.starts, v))
 }
 
 func (n *Node) needsConfirmation() bool {

@@ -46,3 +46,28 @@ func TestALineThatFallsBackPastAVersionToItsFormerProductMarksEveryVerdict(t *te
 		}
 	}
 }
+
+func TestADeferredVersionWaitsUnlessTheNodeMustFallBackToIt(t *testing.T) {
+	confirmDeferred := func(s *script) {
+		a := s.confirmation()
+		a.Deferred = []plan.Version{"v2"}
+		s.hear(a, s.plan)
+	}
+	waiting := func() *script {
+		s := serving(t, twoSlots)
+		s.promoteUnseen("v2")
+		confirmDeferred(s)
+		s.loads("v2")
+		confirmDeferred(s)
+		s.serves("v1")
+		return s
+	}
+	s := waiting()
+	s.confirm()
+	s.serves("v2")
+
+	s = waiting()
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v1"}, line.Good[:1] })
+	confirmDeferred(s)
+	s.serves("v2")
+}

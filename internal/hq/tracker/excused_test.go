@@ -1,0 +1,77 @@
+package tracker_test
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+// missedPromotion has v2 promoted on a Monday at noon, while p02 was cut off and excused.
+func missedPromotion(t *testing.T, calendar string) (s *script, play func(lines ...string), want func(plan.Version, string)) {
+	files := map[string]string{
+		"v2.yaml":    "version: v2\nwaves: [{on: '*'}]\ngate: {min_soak: 1m}",
+		"fleet.yaml": "plants: [{id: p01, lines: [{id: l01, nodes: 2}]}, {id: p02, " + calendar + "lines: [{id: l01, nodes: 2}]}]",
+	}
+	s = &script{world: newWorld(), read: func(name string) string { return files[name] }, out: io.Discard}
+	play = func(lines ...string) {
+		t.Helper()
+		for _, line := range lines {
+			args := strings.Fields(line)
+			if err := map[string]func(words) error{"hq": s.hq, "sim": s.sim}[args[0]](args[1:]); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	want = func(v plan.Version, reason string) {
+		t.Helper()
+		view, err := s.tracker.Status(s.state, fleet.Scope("p02"), s.now)
+		if err != nil {
+			t.Fatal(err)
+		}
+		serving, said := s.plants["p02"].nodes["p02/l01/n1"].Serving, view.Plants[0].Reason
+		if serving != v || !strings.Contains(said, reason) || reason == "" && strings.Contains(said, "missed") {
+			t.Fatalf("p02 serves %s, and status says %q; want %s and %q", serving, said, v, reason)
+		}
+	}
+	if err := s.found(); err != nil {
+		t.Fatal(err)
+	}
+	play("sim set-hq-clock 2027-01-04T12:00:00Z", "hq apply fleet.yaml", "sim run 10s", "sim fault cut p02", "hq start v2.yaml", "hq excuse v2 p02", "sim run 5m")
+	if phase := s.state.Rollouts["v2"].Phase; phase.Active() {
+		t.Fatalf("the rollout is %s", phase)
+	}
+	want("v1", "")
+	return s, play, want
+}
+
+func TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion(t *testing.T) {
+	_, play, want := missedPromotion(t, "")
+	play("hq freeze", "sim heal cut", "sim run 30s")
+	want("v1", "waits for kestrel fleet unfreeze")
+	play("sim failover", "sim run 30s")
+	want("v1", "waits for kestrel fleet unfreeze")
+	play("hq unfreeze", "sim run 30s", "hq freeze", "sim run 30s")
+	want("v2", "")
+}
+
+func TestAnExcusedPlantTakesThePromotedVersionInItsNextWindow(t *testing.T) {
+	_, play, want := missedPromotion(t, `time_zone: UTC, windows: ["Mon 12:00-12:02", "Mon 18:00-19:00"], `)
+	play("sim heal cut", "sim run 30s")
+	want("v1", "waits for its change window, which opens Mon")
+	play("sim step-hq-clock 6h", "sim run 30s")
+	want("v2", "")
+}
+
+func TestAFreezeDefersNoVersionThatARollbackNames(t *testing.T) {
+	s, play, want := missedPromotion(t, "")
+	play("hq freeze", "sim heal cut", "sim run 30s")
+	if _, err := s.commit(rollout.Request{Command: rollout.Rollback{Version: "v3", To: "v2"}}); err != nil {
+		t.Fatal(err)
+	}
+	play("sim run 30s")
+	want("v2", "")
+}
