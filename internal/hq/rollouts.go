@@ -25,9 +25,11 @@ func (r rest) rolloutCalls() {
 			if err != nil {
 				return api.Result{}, err
 			}
+			var warnings []string
 			command, _, err := look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, now time.Duration) (rollout.ApplyFleet, error) {
 				c := rollout.ApplyFleet{File: file, Initial: in.Body.Initial, Retire: in.Body.Retire, ShortenRetention: in.Body.ShortenRetention}
 				c.Idle, c.Serving = t.Activity(s, now)
+				warnings = t.CannotRunInitial(s, c)
 				return c, nil
 			})
 			if err != nil {
@@ -37,7 +39,9 @@ func (r rest) rolloutCalls() {
 			if file.Settings.TwoPeople && !r.machine.state().Fleet.Settings.TwoPeople {
 				p.veto = r.refuseWithRelease1(ctx, "two_people")
 			}
-			return decide(ctx, p)
+			result, err := decide(ctx, p)
+			result.Details = slices.Concat(result.Details, warnings)
+			return result, err
 		})
 	}
 	fleetCall(r.operation("apply-fleet", "PUT /v1/fleet", operating, "Replace the roster"), r.commit)
@@ -89,7 +93,7 @@ func (r rest) rolloutCalls() {
 			}
 			// The rollback is saved, so it has succeeded even if this replica no longer leads.
 			stranded, _, _ := look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, now time.Duration) ([]string, error) {
-				return t.Stranded(s, in.Version, now), nil
+				return append(t.Stranded(s, in.Version, now), t.CannotRunTo(s, command.To)...), nil
 			})
 			result.Details = slices.Concat(result.Details, stranded)
 			return result, nil

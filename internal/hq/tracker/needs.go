@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
@@ -67,16 +68,65 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 			"upgrade them, or list those lines under except", rollout.ErrRefused, v, prose.Some(lines))
 		return unmet
 	}
+	t.checkPrograms(&unmet, v, needs, reported, unheard, ", or list those lines under except")
+	return unmet
+}
+
+// cannotRun warns of the nodes that lack a program which the version needs, on the chosen lines of a roster. It is for a
+// version that comes without a rollout: to lines that have none, or in a rollback, which nothing may hold up.
+func (t *Tracker) cannotRun(s *rollout.State, v plan.Version, roster *fleet.File, chosen func(fleet.LineID) bool) []string {
+	needs := s.Models[v].Needs
+	if needs.Runner == "" && !needs.JPEGHelper {
+		return nil
+	}
+	var reported, unheard []fleet.NodeID
+	for line := range roster.Lines(fleet.Everything) {
+		if !chosen(line.ID) || !needs.Tags.Fits(line.Tags) {
+			continue
+		}
+		for _, n := range line.Nodes {
+			switch {
+			case n.Maintenance:
+			case t.node(n.ID).taken == never:
+				unheard = append(unheard, n.ID)
+			default:
+				reported = append(reported, n.ID)
+			}
+		}
+	}
+	var unmet Unmet
+	t.checkPrograms(&unmet, v, needs, reported, unheard, "")
+	if unmet.Refusal != nil {
+		return append(unmet.Warnings, strings.TrimPrefix(unmet.Refusal.Error(), rollout.ErrRefused.Error()+": "))
+	}
+	return unmet.Warnings
+}
+
+// CannotRunInitial is cannotRun for the lines to which a fleet file gives their first version.
+func (t *Tracker) CannotRunInitial(s *rollout.State, c rollout.ApplyFleet) []string {
+	return t.cannotRun(s, c.Initial, c.File, func(line fleet.LineID) bool { return len(s.Fallbacks(line)) == 0 })
+}
+
+// CannotRunTo is cannotRun for the lines whose newest good version is the one that a rollback names.
+// after is the state with that rollback.
+func (t *Tracker) CannotRunTo(after *rollout.State, to plan.Version) []string {
+	return t.cannotRun(after, to, after.Fleet, func(line fleet.LineID) bool {
+		good := after.Fallbacks(line)
+		return len(good) > 0 && good[0].Version == to
+	})
+}
+
+// checkPrograms ends each remedy with otherwise.
+func (t *Tracker) checkPrograms(unmet *Unmet, v plan.Version, needs api.ModelNeeds, reported, unheard []fleet.NodeID, otherwise string) {
 	if len(unheard) > 0 && (needs.Runner != "" || needs.JPEGHelper) {
 		unmet.Warnings = append(unmet.Warnings, fmt.Sprintf("HQ has no report from %s, and cannot tell whether they have the programs that %s needs", prose.Some(unheard), v))
 	}
 	if needs.Runner != "" {
-		t.checkRunner(&unmet, v, needs.Runner, reported)
+		t.checkRunner(unmet, v, needs.Runner, reported, otherwise)
 	}
 	if needs.JPEGHelper {
-		t.checkJPEG(&unmet, v, reported)
+		t.checkJPEG(unmet, v, reported, otherwise)
 	}
-	return unmet
 }
 
 // takenForGoingBack covers the lines that go forward in a SentBack rollout, where that misleads an agent of release 2. It
@@ -100,7 +150,7 @@ func (t *Tracker) takenForGoingBack(s *rollout.State, r *rollout.Rollout, target
 }
 
 // checkRunner only warns: a load that fails is safe, and leaves the line with its version.
-func (t *Tracker) checkRunner(unmet *Unmet, v plan.Version, runner string, nodes []fleet.NodeID) {
+func (t *Tracker) checkRunner(unmet *Unmet, v plan.Version, runner string, nodes []fleet.NodeID, otherwise string) {
 	var lacking []fleet.NodeID
 	var lines []fleet.LineID
 	for _, id := range nodes {
@@ -116,10 +166,10 @@ func (t *Tracker) checkRunner(unmet *Unmet, v plan.Version, runner string, nodes
 	lines = slices.Compact(lines)
 	program := "kestrel-" + strings.Replace(runner, "/", " with the provider ", 1)
 	unmet.Warnings = append(unmet.Warnings, fmt.Sprintf("%s cannot run on %s: %s. It needs a working %s, which is missing on %s: "+
-		"install it there, or list those lines under except", v, prose.Count(len(lines), "line"), prose.List(lines, maxLinesNamed), program, prose.Some(lacking)))
+		"install it there%s", v, prose.Count(len(lines), "line"), prose.List(lines, maxLinesNamed), program, prose.Some(lacking), otherwise))
 }
 
-func (t *Tracker) checkJPEG(unmet *Unmet, v plan.Version, reported []fleet.NodeID) {
+func (t *Tracker) checkJPEG(unmet *Unmet, v plan.Version, reported []fleet.NodeID, otherwise string) {
 	nodes := map[health.JPEG][]fleet.NodeID{}
 	for _, id := range reported {
 		state := t.node(id).JPEG
@@ -131,9 +181,9 @@ func (t *Tracker) checkJPEG(unmet *Unmet, v plan.Version, reported []fleet.NodeI
 	}
 	if needed := nodes[health.JPEGNeeded]; len(needed) > 0 {
 		unmet.Refusal = fmt.Errorf("%w: %s needs kestrel-jpeg for the JPEG frames that stations send, and it is missing on %s: "+
-			"install it there, or list those lines under except", rollout.ErrRefused, v, prose.Some(needed))
+			"install it there%s", rollout.ErrRefused, v, prose.Some(needed), otherwise)
 	} else if older := nodes[""]; len(older) > 0 {
 		unmet.Refusal = fmt.Errorf("%w: %s needs the decoder libjpeg-turbo, and %s or their agents run a release without it: "+
-			"upgrade them, or list those lines under except", rollout.ErrRefused, v, prose.Some(older))
+			"upgrade them%s", rollout.ErrRefused, v, prose.Some(older), otherwise)
 	}
 }

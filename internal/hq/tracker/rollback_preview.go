@@ -22,6 +22,7 @@ func (t *Tracker) PreviewRollback(s *rollout.State, v, to plan.Version, now time
 		return p, err
 	}
 	p.Details = append(p.Details, t.Stranded(s, v, now)...)
+	p.Details = append(p.Details, t.CannotRunTo(next, to)...)
 	for _, other := range slices.Sorted(maps.Keys(next.Withdrawn)) {
 		if other != v && !s.IsWithdrawn(other) {
 			p.Twins = append(p.Twins, other)
