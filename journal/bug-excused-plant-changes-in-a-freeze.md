@@ -10,6 +10,10 @@
 changes now. HQ derives that at each exchange, and stores nothing. A node asks only before it moves forward, so no fall back waits, nor a boot, nor the return to a version
 that it has lost. A version that a rollback has named with `--to` is never deferred. The plant's status says what it waits for.
 
+A second tester, a model, showed the same in a running rollout whose candidate is an older good version: the node took it for good, and did not look for it in the list of
+candidates. It now does, which also makes such a wave wait for fresh reports from the earlier ones (`TestACandidateThatIsAnOlderGoodVersionStartsOnlyWhenHQSays`, which failed first).
+That tester also saw a returning plant begin a wave of a paused rollout. We left that: the wave had begun, and a pause only keeps a rollout from advancing.
+
 **Ways without a new field,** weighed on paper and not built:
 
 | Way | Why not |

@@ -155,3 +155,31 @@ func TestAMergeKeepsAFirstVersionThatWasNamedWhileThePlantWasCutOff(t *testing.T
 		}
 	}
 }
+
+func TestAMergeWithdrawsFilesUnderTheNamesThatOnlyOneSideKnew(t *testing.T) {
+	old := founded(t, grid(2, 1))
+	withTwin := ship(t, commit(t, old, twinOfV2("v2b")), "v2b", "p2")
+	rolledBack := commit(t, old, Rollback{Version: "v2"})
+	for name, s := range map[string]*State{
+		"the plant has the twin": mergeFrom(t, rolledBack, withTwin, "p2"),
+		"HQ has the twin":        mergeFrom(t, withTwin, rolledBack, "p1"),
+	} {
+		if !s.IsWithdrawn("v2b") {
+			t.Errorf("where %s, only %v is withdrawn", name, s.withdrawals())
+		}
+		wantServes(t, s, "v1", "p2/l1")
+		if w := s.Withdrawn["v2"]; w.Finished != 0 || !fleet.NewScopes(w.Exposed...).CoversLine("p2/l1") {
+			t.Errorf("where %s, the rollback of v2 does not await its line: %+v", name, w)
+		}
+	}
+}
+
+func TestAMergeLeavesFilesThatWereBroughtBackAfterTheirRollback(t *testing.T) {
+	old := founded(t, grid(2, 1))
+	rolledBack := commit(t, old, Rollback{Version: "v2"})
+	lost := ship(t, commit(t, rolledBack, Republish{Version: "v2b", From: "v2"}), "v2b", "p2")
+	for _, s := range []*State{old, rolledBack} {
+		wantServes(t, mergeFrom(t, s, lost, "p1", "p2"), "v2b", "p2/l1")
+		wantServes(t, mergeFrom(t, s, lost, "p2", "p1"), "v2b", "p2/l1")
+	}
+}

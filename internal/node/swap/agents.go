@@ -136,8 +136,11 @@ func (n *Node) cleared(v plan.Version) bool { return n.clearedByHQ(v) && !n.held
 
 // clearedByHQ reports whether HQ has said, just now and of this very plan, that the version may start.
 func (n *Node) clearedByHQ(v plan.Version) bool {
+	// A candidate may be an older good version too, and must wait for its wave like any other.
+	c, onTrial := n.candidate()
+	promoted := n.fence().IsGood(v) && (!onTrial || c.Version != v) && !slices.Contains(n.confirm.deferred, v)
 	return n.confirm.epoch == n.memory.Epoch() && n.synced() && n.confirmed() && n.before(n.confirm.asked+n.confirm.life()) &&
-		(n.fence().IsGood(v) && !slices.Contains(n.confirm.deferred, v) || slices.Contains(n.confirm.starts, v))
+		(promoted || slices.Contains(n.confirm.starts, v))
 }
 
 func (n *Node) needsConfirmation() bool {

@@ -71,3 +71,18 @@ func TestADeferredVersionWaitsUnlessTheNodeMustFallBackToIt(t *testing.T) {
 	confirmDeferred(s)
 	s.serves("v2")
 }
+
+func TestACandidateThatIsAnOlderGoodVersionStartsOnlyWhenHQSays(t *testing.T) {
+	s := onV2(t)
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v1", Since: p.Epoch}, Wave: 1, Back: true}
+	})
+	for range 2 {
+		a := s.confirmation()
+		a.Starts = nil
+		s.hear(a, s.plan)
+	}
+	s.serves("v2")
+	s.confirm()
+	s.serves("v1")
+}
