@@ -20,3 +20,10 @@ A later owner, also a model, went over the open ones again. All of this was on p
 | A promotion reaches an excused, cut-off plant in a freeze or outside its window | A tester, a model, showed it on processes. A node needs only a confirmed epoch to start a good version. Withholding that would also end other lines' candidates and hold up fleet files. A list of good versions that must wait would need a new field through HQ, agents and nodes, and must spare fallbacks, `--to` and a node's return to a version that it lost. The next owner [built that list](bug-excused-plant-changes-in-a-freeze.md), and it was small |
 | A leader of release 2 refuses `same_folder_as` | It takes a new command before HQ's upgrade, against the manual's order, and nothing is changed |
 | `Resume` knows an old leader by the text of its error | Release 2's text cannot change, and any other text is passed on as an error, which is the safe side |
+
+A third owner, a model too, built the two obvious fixes in HQ's rules, and ran them there, not on processes. Each made its known issue's test pass, and each was dropped.
+
+| Fix | What it did |
+|---|---|
+| The watch takes a version that some line has alone off the other lines, and withdraws nothing | The lone line went on with a version that was proven worse, unmarked. With no withdrawal there was no rollback to await, alert on or trace, and the version could be started again on the very line where it had lost. Today's marks cost re-inspection, and give no wrong verdict unmarked |
+| A rollback also withdraws the version from the same folder | Rolling back a canary with the new decoder took every line off the old one, for ever. Rolling back the old one after the new had been promoted took the fleet off both. Where the old one was the lines' only version, the canary's rollback was refused. A fault in the weights gives the same state and the same command, so only the operator can tell them apart |
