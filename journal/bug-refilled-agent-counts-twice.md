@@ -16,4 +16,5 @@ says so and is also refilled slowly is expected to fail.
 **The twin.** HQ cannot tell a refill from new parts, but the agent can: a node marks the shipment that ends its backlog. The agent now says that it has counted again only once no backlog has come for 30 s,
 and HQ starts its own 30 s again whenever it does not say so. The old test gave HQ the same tallies for a refill as `TestNothingIsCountedTwiceOrLost` gives for new parts, so no HQ could pass both.
 It now has what an agent sends, and `TestAnAgentSaysThatItHasCountedAgainOnlyOnceItIsRefilled` has the agent's half. The parts judged during such a refill are missing from HQ's figures.
+The first form took every incomplete shipment for a backlog. But nodes send held labels that way for as long as one agent is away, so HQ's totals would have stood still: only records count.
 A node that first returns a minute after all others can still have its backlog counted twice there, as far as the lost totals had it.

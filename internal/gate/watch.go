@@ -2,6 +2,7 @@ package gate
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"maps"
 	"slices"
@@ -54,7 +55,8 @@ type saved struct {
 func (w *Watch) Retain(retention time.Duration, now time.Time) {
 	retained := min(int64(retention/windowLength), mostWindows)
 	if len(w.Windows) > 0 {
-		retained -= max(0, windowAt(now)-w.Windows[len(w.Windows)-1].Number)
+		newest := slices.MaxFunc(w.Windows, func(a, b *window) int { return cmp.Compare(a.Number, b.Number) })
+		retained -= max(0, windowAt(now)-newest.Number)
 	}
 	w.Retained = int(max(0, retained))
 	w.dropBeyond(max(keptWindows, w.Retained))

@@ -10,7 +10,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/plant/part/seglog"
 )
 
 // onTrial returns a plan in which v2 is the candidate of both lines, each of which has two nodes.
@@ -37,7 +36,7 @@ func (e *evidence) defects(n int, candidate gate.Opinion, change func(*gate.Obse
 }
 
 func (e *evidence) watchOf(t trial) *gate.Watch {
-	if e.watches == nil {
+	if len(e.watches) == 0 {
 		e.watches = map[trial]*gate.Watch{t: {}}
 	}
 	return e.watches[t]
@@ -127,24 +126,28 @@ func TestAWatchKeepsItsWindowsForThePlantsRetention(t *testing.T) {
 }
 
 func TestAnAgentSaysThatItHasCountedAgainOnlyOnceItIsRefilled(t *testing.T) {
-	now := shift
-	l := &Ledger{freshness: newFreshness()}
-	l.Now = func() time.Time { return now }
-	l.state.Held = map[fleet.NodeID]seglog.Position{}
-	l.freshness.setBehind(replaying, false)
-	l.SetPlan(onTrial())
-	l.evidence.defects(100, gate.Reject, func(*gate.Observation) {})
-	l.evidence.uncounted = []plan.Version{"v2"}
-	recounted := func() bool { return slices.ContainsFunc(l.Tallies(), func(t health.Tally) bool { return t.Recounted }) }
-	for range 3 {
-		if err := l.take("p01/l01/n1", part.Shipment{}); err != nil {
-			t.Fatal(err)
+	t.Parallel()
+	p := newPlant(t, 1, 0)
+	const node = "p01/l01/n1"
+	p.await("the end of the replay", func() bool { return !p.agents[0].ledger.freshness.isBehind() })
+	p.inTurn(p.agents[0], func(l *Ledger) {
+		l.evidence.mu.Lock()
+		l.evidence.defects(100, gate.Reject, func(*gate.Observation) {})
+		l.evidence.uncounted = []plan.Version{"v2"}
+		l.evidence.mu.Unlock()
+		l.SetPlan(onTrial())
+		recounted := func() bool { return slices.ContainsFunc(l.Tallies(), func(t health.Tally) bool { return t.Recounted }) }
+		if p.check(l.take(node, part.Shipment{})); !recounted() {
+			t.Error("it takes a shipment of held labels for a refill")
 		}
-		if now = now.Add(backlogPause - time.Second); recounted() {
-			t.Fatal("it says so while a node has more to send")
+		block := part.EncodeBlock(part.Header{Node: node, Boot: 1, Sealed: shift}, []part.Record{verdict(1)})
+		p.check(l.take(node, part.Shipment{Boot: 1, Blocks: [][]byte{block}}))
+		at := l.freshness.backlogAt
+		if !l.freshness.isRefilling(at.Add(backlogPause-time.Second)) || l.freshness.isRefilling(at.Add(backlogPause)) || at.IsZero() {
+			t.Errorf("the backlog is dated %v", at)
 		}
-	}
-	if now = now.Add(time.Second); !recounted() {
-		t.Error("it does not say so once no more comes")
-	}
+		if l.freshness.noteBacklog(l.Now()); recounted() {
+			t.Error("it says so while a node has more to send")
+		}
+	})
 }

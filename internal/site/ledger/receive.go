@@ -101,7 +101,7 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 		l.live[node] = s.Boot
 		l.freshness.setCurrent(node, s.Beacon)
 		l.evidence.noteShipped(node, l.Now().Add(-flushTimeout))
-	} else {
+	} else if len(s.Blocks) > 0 { // held labels come by themselves, for as long as the other agent is away
 		l.freshness.noteBacklog(l.Now())
 	}
 	return nil
