@@ -271,3 +271,19 @@ func TestTripwireAddsUpAPlantsLines(t *testing.T) {
 		t.Errorf("got %+v, want one alarm for the plant", alarms)
 	}
 }
+
+// The gained defects are of another class, and in another cell, so their runs cannot be the cracks'.
+func TestRunsOfGainedDefectsHideNoLostClass(t *testing.T) {
+	for apart, want := range map[int64]bool{400: true, 3: false} {
+		l := newLine(&Watch{}, "p01/l01")
+		for range 10 {
+			l.quiet(200)
+			l.add(7, 3, gainedDefect)
+		}
+		l.quiet(200)
+		l.add(20, apart, with(lostDefect, func(o *Observation) { o.Class = "crack" }))
+		if got := slices.Contains(doubts(l.Watch), health.Doubt{Class: "crack", Ground: plan.GroundRecall}); got != want {
+			t.Errorf("20 lost cracks, %d parts apart: the doubts are %+v", apart, doubts(l.Watch))
+		}
+	}
+}

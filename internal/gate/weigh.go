@@ -207,8 +207,9 @@ func (s *scale) compare(sums *health.Sums, classes map[string]health.Balance) {
 		shares.doubt(&b)
 		caught, _ := s.found(found[both], s.weight(both, share))
 		b.Base = b.Against + b.For + caught
-		// Runs are not followed by class. Any of the window's runs may be this class's.
-		b.Runs = min(max(0, sums.Recall.Runs), (b.Against+b.For)*max(0, b.Against+b.For-1))
+		// Runs are not followed by class. Any of a cell's runs may be this class's, if it has the defects for them there.
+		own := func(runs, defects float64) float64 { return max(0, min(runs, defects*(defects-1))) }
+		b.Runs = own(dropped.defectRuns, b.Against) + own(added.defectRuns, b.For)
 		b.Add(new(classes[name]), 1)
 		classes[name] = b
 	}
