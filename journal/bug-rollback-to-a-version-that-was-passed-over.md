@@ -27,6 +27,10 @@ expected to fail. The second moved from the agent's rules to the node's, since t
 the sound version from an agent, and marks its verdicts meanwhile. If the plant has only the passed-over version, a node still takes it, because
 a download may never come.
 
+**A rollout of the line's own version.** Another model found that sending the fleet back to v1 put such a line on v2, in the shadow wave. Agents leave the
+candidate out of the good versions, so they took v2 for the line's and held nothing. The node now obeys the plan's mark by itself in that case
+(`TestARolloutOfALinesOwnVersionBringsItNoneThatItPassedOver`). That needs HQ to have heard of the passing before the rollout reaches the line.
+
 **Still open.** A spare that starts before the agents have heard any mate, on a line that has yet to pass the version over, looks like the first node
 of a new line. It takes the newest good version unscored (`TestASpareThatStartsAloneBringsItsLineNoUnscoredVersion`). The second idea below would end that.
 

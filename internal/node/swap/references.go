@@ -33,12 +33,22 @@ func (n *Node) Scoring(now time.Duration) {
 }
 
 // heldByReferences reports whether the line's references keep the node from starting to serve the version.
-func (n *Node) heldByReferences(v plan.Version) bool { return n.confirm.references.Holds(v) }
+func (n *Node) heldByReferences(v plan.Version) bool {
+	return n.confirm.references.Holds(v) || n.staysPassedOver(v)
+}
+
+// staysPassedOver reports whether the plan alone keeps the node from a version that its line has passed over. While the
+// line's own version is rolled out again, the agents have nothing to compare that one with, and so do not hold it.
+func (n *Node) staysPassedOver(v plan.Version) bool {
+	f := n.fence()
+	c, offered := f.Candidate()
+	return offered && c.Version == n.memory.Served.Version && c.Version != v && f.Place(plan.Release{Version: v}).PassedOver
+}
 
 // provenWorse reports whether some agent has found the good version worse than the one that the line runs, or in doubt.
 // The node then passes it over, so that the line can still take a later one.
 func (n *Node) provenWorse(v plan.Version) bool {
-	return n.anAgentLists(v, func(s poll.Scoring) []plan.Version { return s.Worse })
+	return n.staysPassedOver(v) || n.anAgentLists(v, func(s poll.Scoring) []plan.Version { return s.Worse })
 }
 
 func (n *Node) anAgentLists(v plan.Version, list func(poll.Scoring) []plan.Version) bool {

@@ -196,3 +196,18 @@ func TestANodeTakesAndKeepsAPassedOverVersionOnceItsReferencesAllow(t *testing.T
 	s.loads("v2")
 	s.serves("v2")
 }
+
+func TestARolloutOfALinesOwnVersionBringsItNoneThatItPassedOver(t *testing.T) {
+	for _, slots := range []bool{twoSlots, oneSlot} {
+		s := serving(t, slots)
+		s.mate = &poll.Mate{ID: mate, Serving: true}
+		s.promoteUnseen("v2")
+		s.commit(func(p *plan.Plan, line *plan.Line) {
+			line.Good[0].PassedOver = true
+			line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v1", Since: p.Epoch}, Wave: 1, Shadow: true}
+		})
+		s.confirm()
+		s.serves("v1")
+		s.loading("")
+	}
+}
