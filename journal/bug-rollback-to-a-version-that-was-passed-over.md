@@ -31,6 +31,10 @@ a download may never come.
 candidate out of the good versions, so they took v2 for the line's and held nothing. The node now obeys the plan's mark by itself in that case
 (`TestARolloutOfALinesOwnVersionBringsItNoneThatItPassedOver`). That needs HQ to have heard of the passing before the rollout reaches the line.
 
+The same model had three more ways onto such a version. The mark alone closed two, a dead node's last statement and a damaged file. In the third,
+`rollback v1 --to` a version that had passed no gate left the line out, since v2 counted as its way off. Such a line now counts as stuck
+(`TestARollbackBringsANewVersionToALineThatHasPassedOverAllOthers`, which failed before).
+
 **Still open.** A spare that starts before the agents have heard any mate, on a line that has yet to pass the version over, looks like the first node
 of a new line. It takes the newest good version unscored (`TestASpareThatStartsAloneBringsItsLineNoUnscoredVersion`). The second idea below would end that.
 

@@ -107,7 +107,7 @@ was deleted with the record in it, so run the command itself, which keeps it.
 
 | Seed | What it said | What is known |
 |---|---|---|
-| 2 | With HQ on its snapshots, `p03/l02/n1` left v16 for v1 | That storm sent the line a poisonous frame. A node whose model crashes serves its fallback meanwhile, so the check may be at fault |
+| 2 | With HQ on its snapshots, `p03/l02/n1` left v16 for v1 | A poisonous frame crashed both of that node's models, and its log ends on v16. The fallback may judge a part in hand meanwhile, so the check may be at fault |
 | 3 | `p01/l02/n1` left the good v10 for v9 without cause | It was about when a storm with a rollback at a deposed leader ended. The check had just stopped excusing a step back after a refused rollback |
 | 3 | With HQ on empty disks, it never had a leader again: two of three replicas lacked their log | That storm also put `hq/1` on an old disk, 7 s after all were emptied. If HQ had not been founded again by then, the boot rule is right to wait |
 

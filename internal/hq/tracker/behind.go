@@ -82,7 +82,8 @@ func (t *Tracker) Stranded(s *rollout.State, v plan.Version, now time.Duration) 
 	return details
 }
 
-// Stuck returns the lines that have had the version, have no older good one, and on which the newer ones are known to fail.
+// Stuck returns the lines that have had the version, have no older good one, and on which the newer ones are known to fail,
+// or have been passed over.
 // It adds those that have no good version, and serve this one although HQ has forgotten that they had it.
 func (t *Tracker) Stuck(s *rollout.State, v plan.Version, now time.Duration) (stuck []fleet.LineID) {
 	t.follow(s)
@@ -101,7 +102,7 @@ func (t *Tracker) Stuck(s *rollout.State, v plan.Version, now time.Duration) (st
 			continue
 		}
 		serves := slices.ContainsFunc(others, func(r plan.Release) bool { return row.Serves(r.Version) })
-		if !serves && slices.ContainsFunc(others, func(r plan.Release) bool { return row.FailsOn(r.Version) }) {
+		if !serves && slices.ContainsFunc(others, func(r plan.Release) bool { return r.PassedOver || row.FailsOn(r.Version) }) {
 			stuck = append(stuck, line.ID)
 		}
 	}

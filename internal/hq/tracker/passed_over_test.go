@@ -98,3 +98,10 @@ func TestALineIsStuckAlsoWhileItsNodesWaitForSomethingElse(t *testing.T) {
 		t.Errorf("the stuck lines are %v", stuck)
 	}
 }
+
+func TestARollbackBringsANewVersionToALineThatHasPassedOverAllOthers(t *testing.T) {
+	h, _ := passingOverV2(t)
+	h.publish("f1", "shaft")
+	h.do(rollout.Rollback{Version: "v1", To: "f1", Stuck: h.tracker.Stuck(h.s, "v1", h.now)})
+	h.wantGood("[f1 v2]")
+}

@@ -80,10 +80,10 @@ func Trials(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) (trials []
 
 // running returns the place of the good version that a line runs: the newest that any node runs, so that one that is off
 // or lags does not count. A node that has moved on to a candidate stands for the newest that works on it, unless it loaded
-// that one only to score it.
+// that one only to score it. That holds too for a candidate that is an older good version, and has been cancelled.
 func running(good []plan.Release, nodes []poll.Statement) int {
 	runs := func(n poll.Statement, r plan.Release) bool {
-		if slices.ContainsFunc(good, func(g plan.Release) bool { return g.Version == n.Served.Version }) {
+		if slices.ContainsFunc(good, func(g plan.Release) bool { return g.Version == n.Served.Version && g.Since >= n.Served.Since }) {
 			return r.Version == n.Served.Version
 		}
 		return slices.Contains(n.Works, r.Version) && !r.PassedOver && !slices.ContainsFunc(n.PassedOver, r.Same)

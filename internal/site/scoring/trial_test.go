@@ -184,3 +184,17 @@ func TestASpareThatStartsAloneBringsItsLineNoUnscoredVersion(t *testing.T) {
 	}
 	knownissue.Expect(t, Trials(memory, line.ID, []poll.Statement{spare})[0].Promoted, "the line has no trial of v2")
 }
+
+func TestTheWayBackFromACancelledOlderVersionIsNotHeld(t *testing.T) {
+	v1, v2 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
+	line := plan.Line{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}, Good: []plan.Release{v2, v1}}
+	memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}}}
+	onCancelled := poll.Statement{Served: plan.Release{Version: "v1", Since: 3}, Works: []plan.Version{"v1", "v2"}}
+	if Trials(memory, line.ID, []poll.Statement{onCancelled})[0].Promoted {
+		t.Error("the line must score the version that it ran before the rollout")
+	}
+	onCancelled.PassedOver = []plan.Release{v2}
+	if !Trials(memory, line.ID, []poll.Statement{onCancelled})[0].Promoted {
+		t.Error("the line would take a version that it had passed over")
+	}
+}

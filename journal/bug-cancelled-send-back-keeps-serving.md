@@ -1,0 +1,16 @@
+# A cancelled rollout of an older version went on serving
+
+**Found by.** A model that tested the core on real processes.
+
+**How it showed.** A line on v2 was being sent back to v1, with one agent dead and the other restarted. The rollout was cancelled, and 30 s later the
+line still served v1, as `scoring_references`.
+
+**Cause.** The agent went by the name of the version that nodes served, and so took v1 for the line's good version. The way back to v2 then looked like
+a promotion that the line had missed, which an agent holds until it has heard the other.
+
+**Fix.** A node's statement says as which release it serves a version. One that is later than the good release is a candidate, and such a node stands for
+the newest good version that has worked on it and that it has not passed over, as on any other candidate.
+
+**Test.** `TestTheWayBackFromACancelledOlderVersionIsNotHeld`, which failed before.
+
+**Cost.** None known. From reading, the return still needs HQ's confirmation, and is still held if all of the line's disks are newer than the rollout.
