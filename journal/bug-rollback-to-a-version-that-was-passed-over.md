@@ -33,7 +33,10 @@ candidate out of the good versions, so they took v2 for the line's and held noth
 
 The same model had three more ways onto such a version. The mark alone closed two, a dead node's last statement and a damaged file. In the third,
 `rollback v1 --to` a version that had passed no gate left the line out, since v2 counted as its way off. Such a line now counts as stuck
-(`TestARollbackBringsANewVersionToALineThatHasPassedOverAllOthers`, which failed before).
+(`TestARollbackBringsANewVersionToALineThatHasPassedOverAllOthers`, which failed before). That did not pass the tester's script, which
+rolls back as soon as status shows the passing. Committing the mark at HQ's next step, and not within 2 s, did not either, and was undone. Now the
+reports count too, and a node saves an agent's word as soon as it has it, since the rollback ends the trial. A node that still has a version waits for
+the named one, marking its verdicts (`TestANodeWaitsForTheVersionThatARollbackNamedBeforeItTakesOneThatWasPassedOver`).
 
 **Still open.** A spare that starts before the agents have heard any mate, on a line that has yet to pass the version over, looks like the first node
 of a new line. It takes the newest good version unscored (`TestASpareThatStartsAloneBringsItsLineNoUnscoredVersion`). The second idea below would end that.

@@ -102,7 +102,7 @@ func (t *Tracker) Stuck(s *rollout.State, v plan.Version, now time.Duration) (st
 			continue
 		}
 		serves := slices.ContainsFunc(others, func(r plan.Release) bool { return row.Serves(r.Version) })
-		if !serves && slices.ContainsFunc(others, func(r plan.Release) bool { return r.PassedOver || row.FailsOn(r.Version) }) {
+		if !serves && slices.ContainsFunc(others, func(r plan.Release) bool { return r.PassedOver || passesOver(&row, r) || row.FailsOn(r.Version) }) {
 			stuck = append(stuck, line.ID)
 		}
 	}

@@ -22,11 +22,7 @@ func (t *Tracker) passingsDue(s *rollout.State, now time.Duration) (due []rollou
 		}
 		row := t.Line(s, line, now)
 		for _, r := range s.Fallbacks(line.ID) {
-			// A report from before the release is about an earlier place of its version.
-			passed := r.Compared() && slices.ContainsFunc(row.Nodes, func(n account.Node) bool {
-				return n.Known() && n.Report.Epoch >= r.Since && slices.Contains(n.Report.PassedOver, r.Version)
-			})
-			served := row.Serves(r.Version)
+			passed, served := passesOver(&row, r), row.Serves(r.Version)
 			if passed == served || passed == r.PassedOver {
 				continue
 			}
@@ -43,4 +39,12 @@ func (t *Tracker) passingsDue(s *rollout.State, now time.Duration) (due []rollou
 		due = append(due, rollout.Request{By: api.ByNodes, Command: c})
 	}
 	return due
+}
+
+// passesOver reports whether a node of the line says that it does. A report from before the release is about an earlier
+// place of its version.
+func passesOver(row *account.Line, r plan.Release) bool {
+	return r.Compared() && slices.ContainsFunc(row.Nodes, func(n account.Node) bool {
+		return n.Known() && n.Report.Epoch >= r.Since && slices.Contains(n.Report.PassedOver, r.Version)
+	})
 }

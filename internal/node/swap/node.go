@@ -33,7 +33,7 @@ type Memory struct {
 	// Lost is the good version that the node has fallen back from through a fault of its own, such as a crash. To return to
 	// it needs nobody's word, any more than to have stayed on it would.
 	Lost plan.Release `json:"lost,omitzero"`
-	// PassedOver has the good versions that the node has moved past because its line's references held them.
+	// PassedOver has the good versions that its line's references have turned it away from, or held when it moved past them.
 	PassedOver []plan.Release `json:"passed_over,omitempty"`
 	// Judge is the last version that gave a verdict while it served.
 	Judge plan.Version `json:"judge,omitempty"`
@@ -152,6 +152,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 		n.notice = nil
 	}
 	n.weighNextPlan()
+	n.noteWorse()
 	n.tryToStart()
 	n.advanceStamp()
 	// The plan was weighed against the holdings of the last Step, so the switch must use those too.

@@ -59,7 +59,17 @@ func (n *Node) anAgentLists(v plan.Version, list func(poll.Scoring) []plan.Versi
 
 // passesOver reports whether the line's references have turned the node away from the good version.
 func (n *Node) passesOver(r plan.Release) bool {
-	return slices.ContainsFunc(n.memory.PassedOver, r.Same) || n.provenWorse(r.Version)
+	return slices.ContainsFunc(n.memory.PassedOver, r.Same)
+}
+
+// noteWorse remembers the versions that an agent has turned the node away from. A rollback can end that trial, and its word.
+func (n *Node) noteWorse() {
+	for _, r := range n.fence().Good() {
+		if r.Compared() && r.Version != n.memory.Served.Version && !n.passesOver(r) && n.provenWorse(r.Version) {
+			n.memory.PassedOver = append(slices.Clip(n.memory.PassedOver), r)
+			n.changes++
+		}
+	}
 }
 
 // passedOver returns those versions, for HQ to record in the plan. The fact then outlasts this node's disk.

@@ -211,3 +211,22 @@ func TestARolloutOfALinesOwnVersionBringsItNoneThatItPassedOver(t *testing.T) {
 		s.loading("")
 	}
 }
+
+func TestANodeWaitsForTheVersionThatARollbackNamedBeforeItTakesOneThatWasPassedOver(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.lacks, s.mate = []plan.Version{"f1"}, &poll.Mate{ID: mate, Serving: true, Version: "v1", FallingBack: true}
+	s.promoteUnseen("v2")
+	s.confirmWith(poll.Scoring{Worse: []plan.Version{"v2"}})
+	// Neither the plan nor the agent's next answer says that it was passed over.
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Withdrawn = []plan.Version{"v1"}
+		line.Good = []plan.Release{{Version: "f1", Since: 3, Unwatched: true}, {Version: "v2", Since: 2}}
+	})
+	s.confirm()
+	if s.loading(""); s.orders.Fetch.Version != "f1" || !s.orders.Duty.Reinspect {
+		t.Errorf("the node fetches %q, with the duty %+v", s.orders.Fetch.Version, s.orders.Duty)
+	}
+	// With nothing to judge with, it must not wait for the link.
+	s.boot()
+	s.loading("v2")
+}

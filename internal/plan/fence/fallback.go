@@ -72,7 +72,9 @@ func (h Holdings) choices(releases []plan.Release) []plan.Release {
 		return releases
 	}
 	atHand := func(r plan.Release) bool {
-		return among(h.Loaded)(r) || among(h.Held)(r) || among(h.InPlant)(r) && !among(h.Failed)(r)
+		// A node that has a version to go on with can wait for the one that a rollback has named.
+		coming := among(h.InPlant)(r) || r.Unwatched && len(h.Loaded) > 0
+		return among(h.Loaded)(r) || among(h.Held)(r) || coming && !among(h.Failed)(r)
 	}
 	if others := slices.DeleteFunc(slices.Clone(releases), passedOver); slices.ContainsFunc(others, atHand) {
 		return others

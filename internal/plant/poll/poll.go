@@ -41,7 +41,7 @@ type Statement struct {
 	// Works and Failed are the versions that have loaded on the node and those that have not, the latest failure last.
 	Works  []plan.Version `json:"works,omitempty"`
 	Failed []plan.Version `json:"failed,omitempty"`
-	// PassedOver has the good versions that it has moved past because its line's references held them.
+	// PassedOver has the good versions that its line's references have turned it away from, or held when it moved past them.
 	PassedOver []plan.Release `json:"passed_over,omitempty"`
 	// Withdrawn lists the versions withdrawn by any plan that the node has received.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
