@@ -11,6 +11,8 @@ a promotion that the line had missed, which an agent holds until it has heard th
 **Fix.** A node's statement says as which release it serves a version. One that is later than the good release is a candidate, and such a node stands for
 the newest good version that has worked on it and that it has not passed over, as on any other candidate.
 
-**Test.** `TestTheWayBackFromACancelledOlderVersionIsNotHeld`, which failed before.
+**Test.** `TestTheWayBackFromACancelledOlderVersionIsNotHeld`, and `TestNoReferencesHoldALinesReturnFromACancelledOlderVersion`, which both failed before. The tester's script passes.
 
 **Cost.** None known. From reading, the return still needs HQ's confirmation, and is still held if all of the line's disks are newer than the rollout.
+
+**What was tried or weighed, and dropped.** No fix was tried. `running` in site/scoring/trial.go compares what a node served by name alone, and could take a later `Since` for a sign of a cancelled candidate. But from reading, the node replaces that with the good release's `Since` once the candidate is gone, so it would have to remember more. A fix must also check that no merge or second promotion gives the same picture, since a wrong guess would let a version serve unscored.

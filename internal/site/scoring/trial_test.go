@@ -89,7 +89,9 @@ func TestNoReferencesHoldALinesReturnFromACancelledOlderVersion(t *testing.T) {
 	trial := Trials(memory, line.ID, []poll.Statement{node})[0]
 	trial.Partial = true
 	due := New().Weigh(0, &trial).Due
-	knownissue.Expect(t, !due.Holds("v2"), "the references ask for %+v", due)
+	if due.Holds("v2") {
+		t.Errorf("the references ask for %+v", due)
+	}
 }
 
 func TestAVersionThatARollbackChoseIsNotScored(t *testing.T) {
