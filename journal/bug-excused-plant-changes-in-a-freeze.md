@@ -14,6 +14,9 @@ A second tester, a model, showed the same in a running rollout whose candidate i
 candidates. It now does, which also makes such a wave wait for fresh reports from the earlier ones (`TestACandidateThatIsAnOlderGoodVersionStartsOnlyWhenHQSays`, which failed first).
 That tester also saw a returning plant begin a wave of a paused rollout. We left that: the wave had begun, and a pause only keeps a rollout from advancing.
 
+The first tester suspected the same of a plant that its tripwire holds in shadow until the promotion. It showed in the tracker's tests, and such a plant now waits too
+(`TestAPlantThatItsTripwireHeldTakesThePromotedVersionInItsNextWindow`, which failed first).
+
 **Ways without a new field,** weighed on paper and not built:
 
 | Way | Why not |

@@ -250,3 +250,15 @@ func TestALineIsHeldByItsReferencesAgainstFilesThatItNeverHad(t *testing.T) {
 		}
 	}
 }
+
+func TestAWayBackThatRelease2StartedIsNotWatchedAfterItsPromotion(t *testing.T) {
+	s := commit(t, ship(t, ship(t, founded(t, grid(1, 2)), "v2", "p1/l1"), "v3", "p1/l1"), startOn(t, "v2", "p1"))
+	// Release 2 marked the whole rollout, and no line.
+	place := s.Targets["v2"].Lines["p1/l1"]
+	place.Back = false
+	s.Targets["v2"].Lines["p1/l1"] = place
+	s = pass(t, s, "v2")
+	if back, forward := s.Good["p1/l1"][0], s.Good["p1/l2"][0]; back.Version != "v2" || back.Compared() || !forward.Compared() {
+		t.Errorf("the line that went back has %+v, and the other %+v", back, forward)
+	}
+}

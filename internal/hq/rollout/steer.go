@@ -62,13 +62,18 @@ func (d *draft) end(r Rollout, phase api.Phase, why string) {
 
 // promote makes the candidate good on all of the rollout's lines.
 func (d *draft) promote(r Rollout, why string, pins Pins) {
-	t := d.Targets[r.Version]
+	t, l := d.Targets[r.Version], d.layout(&r)
+	wentBack := map[fleet.LineID]bool{}
+	for line := range d.Fleet.Lines(fleet.Everything) {
+		// A leader of release 2 marked the whole rollout, and no line.
+		wentBack[line.ID] = t.Lines[line.ID].Back || r.SentBack && l.goesBack(line)
+	}
 	for _, back := range [...]bool{false, true} {
 		for _, cleared := range [...]bool{false, true} {
 			release := r.Release
 			release.SentBack, release.DoubtCleared = back, cleared
 			d.makeGood(release, func(line fleet.LineID) bool {
-				return t.Lines[line] != Place{} && t.Lines[line].Back == back && slices.Contains(r.Cleared, line) == cleared
+				return t.Lines[line] != Place{} && wentBack[line] == back && slices.Contains(r.Cleared, line) == cleared
 			}, pins)
 		}
 	}

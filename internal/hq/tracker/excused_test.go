@@ -10,8 +10,12 @@ import (
 	"kestrel/internal/plan"
 )
 
-// missedPromotion has v2 promoted on a Monday at noon, while p02 was cut off and excused.
-func missedPromotion(t *testing.T, calendar string) (s *script, play func(lines ...string), want func(plan.Version, string)) {
+var excused = []string{"sim fault cut p02", "hq start v2.yaml", "hq excuse v2 p02"}
+
+const twoWindows = `time_zone: UTC, windows: ["Mon 12:00-12:02", "Mon 18:00-19:00"], `
+
+// missedPromotion has v2 promoted on a Monday at noon, after steps that start its rollout and keep it from p02.
+func missedPromotion(t *testing.T, calendar string, steps ...string) (s *script, play func(lines ...string), want func(plan.Version, string)) {
 	files := map[string]string{
 		"v2.yaml":    "version: v2\nwaves: [{on: '*'}]\ngate: {min_soak: 1m}",
 		"fleet.yaml": "plants: [{id: p01, lines: [{id: l01, nodes: 2}]}, {id: p02, " + calendar + "lines: [{id: l01, nodes: 2}]}]",
@@ -40,16 +44,17 @@ func missedPromotion(t *testing.T, calendar string) (s *script, play func(lines 
 	if err := s.found(); err != nil {
 		t.Fatal(err)
 	}
-	play("sim set-hq-clock 2027-01-04T12:00:00Z", "hq apply fleet.yaml", "sim run 10s", "sim fault cut p02", "hq start v2.yaml", "hq excuse v2 p02", "sim run 5m")
+	play("sim set-hq-clock 2027-01-04T12:00:00Z", "hq apply fleet.yaml", "sim run 10s")
+	play(steps...)
+	play("sim run 5m")
 	if phase := s.state.Rollouts["v2"].Phase; phase.Active() {
 		t.Fatalf("the rollout is %s", phase)
 	}
-	want("v1", "")
 	return s, play, want
 }
 
 func TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion(t *testing.T) {
-	_, play, want := missedPromotion(t, "")
+	_, play, want := missedPromotion(t, "", excused...)
 	play("hq freeze", "sim heal cut", "sim run 30s")
 	want("v1", "waits for kestrel fleet unfreeze")
 	play("sim failover", "sim run 30s")
@@ -59,7 +64,7 @@ func TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion(t *testing.T) {
 }
 
 func TestAnExcusedPlantTakesThePromotedVersionInItsNextWindow(t *testing.T) {
-	_, play, want := missedPromotion(t, `time_zone: UTC, windows: ["Mon 12:00-12:02", "Mon 18:00-19:00"], `)
+	_, play, want := missedPromotion(t, twoWindows, excused...)
 	play("sim heal cut", "sim run 30s")
 	want("v1", "waits for its change window, which opens Mon")
 	play("sim step-hq-clock 6h", "sim run 30s")
@@ -67,11 +72,18 @@ func TestAnExcusedPlantTakesThePromotedVersionInItsNextWindow(t *testing.T) {
 }
 
 func TestAFreezeDefersNoVersionThatARollbackNames(t *testing.T) {
-	s, play, want := missedPromotion(t, "")
+	s, play, want := missedPromotion(t, "", excused...)
 	play("hq freeze", "sim heal cut", "sim run 30s")
 	if _, err := s.commit(rollout.Request{Command: rollout.Rollback{Version: "v3", To: "v2"}}); err != nil {
 		t.Fatal(err)
 	}
 	play("sim run 30s")
+	want("v2", "")
+}
+
+func TestAPlantThatItsTripwireHeldTakesThePromotedVersionInItsNextWindow(t *testing.T) {
+	_, play, want := missedPromotion(t, twoWindows, "hq start v2.yaml", "sim local p02 tripwire v2", "hq pause v2", "sim run 3m", "hq resume v2")
+	want("v1", "waits for its change window")
+	play("sim step-hq-clock 6h", "sim run 30s")
 	want("v2", "")
 }

@@ -44,8 +44,9 @@ func (t *Tracker) closedTo(s *rollout.State, r *rollout.Rollout, p *fleet.Plant,
 		p.ID, r.Version, p.Calendar.In(opens).Format(api.WindowTime))
 }
 
-// deferred returns the versions that were promoted while the plant was excused, and that it has not begun to serve, if it
-// takes no changes now. A node asks nobody before it falls back, and a version that a rollback names is never deferred.
+// deferred returns the versions that were promoted while the plant was excused or held by its tripwire, and that it has not
+// begun to serve, if it takes no changes now. A node asks nobody before it falls back, and a version that a rollback names
+// is never deferred.
 func (t *Tracker) deferred(s *rollout.State, p *fleet.Plant, wall time.Time) (versions []plan.Version) {
 	if s.Frozen() == nil && p.Calendar.Opens(wall).Equal(wall) {
 		return nil
@@ -55,10 +56,10 @@ func (t *Tracker) deferred(s *rollout.State, p *fleet.Plant, wall time.Time) (ve
 	for _, line := range p.Lines {
 		good := s.Fallbacks(line.ID)
 		for i, release := range good {
-			if r := s.Rollouts[release.Version]; r == nil || !r.Same(release) || !slices.ContainsFunc(r.Excused, inPlant) {
-				continue
+			r := s.Rollouts[release.Version]
+			if r != nil && r.Same(release) && (slices.ContainsFunc(r.Excused, inPlant) || s.Tripped(r, p.ID)) {
+				begun[r.Version] = begun[r.Version] || t.servesAny(s, line, good[:i+1])
 			}
-			begun[release.Version] = begun[release.Version] || t.servesAny(s, line, good[:i+1])
 		}
 	}
 	for _, w := range s.Withdrawn {
