@@ -15,4 +15,5 @@ the newest good version that has worked on it and that it has not passed over, a
 
 **Cost.** None known. From reading, the return still needs HQ's confirmation, and is still held if all of the line's disks are newer than the rollout.
 
-**What was tried or weighed, and dropped.** No fix was tried. `running` in site/scoring/trial.go compares what a node served by name alone, and could take a later `Since` for a sign of a cancelled candidate. But from reading, the node replaces that with the good release's `Since` once the candidate is gone, so it would have to remember more. A fix must also check that no merge or second promotion gives the same picture, since a wrong guess would let a version serve unscored.
+**Doubts, from reading.** A node that restarts after the cancellation serves the version as the good release, and is then held as before. If a merge
+gave a served version an earlier place, its node would stand for a newer one that it had loaded only to score. Neither was tried.
