@@ -66,6 +66,8 @@ type run struct {
 	processes []lab.Process
 	record    *recorder
 	desk      *desk
+	// hqEmptied is set in a last act that has emptied every replica's disk.
+	hqEmptied bool
 
 	mu     sync.Mutex
 	busy   map[string]bool

@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
+	"kestrel/internal/pki"
 	"kestrel/internal/platform/clock"
 )
 
@@ -165,6 +166,12 @@ func (r *run) inflict(ctx context.Context, f fault) (err error) {
 	b := blow{Lab: r.lab, ctx: ctx, target: f.target, desk: r.desk, dice: f.dice, random: rand.New(rand.NewPCG(f.dice, 0))}
 	if f.target == lab.LeaderName {
 		b.target = r.leader(ctx)
+	}
+	// Until all have joined again, a majority may still lack a log. With an old disk beside them, HQ must then wait for a person.
+	if r.hqEmptied && f.Lossy && siteOf(b.target) == string(pki.HQ) {
+		if err := r.lab.AwaitReplicas(ctx); err != nil {
+			return err
+		}
 	}
 	if b.names, err = r.lab.Resolve(ctx, b.target); err != nil {
 		return err

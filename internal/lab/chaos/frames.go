@@ -64,7 +64,7 @@ func (b blow) sendPoisonousFrame() error {
 	if err := errors.Join(err, requestErr); err != nil {
 		return err
 	}
-	effect := check.Effect{Down: true}
+	effect := check.Effect{Down: true, Unloads: true}
 	for i := range 2 * len(urls) {
 		ctx, cancel := context.WithTimeout(b.ctx, frameTimeout)
 		began := clock.Now()

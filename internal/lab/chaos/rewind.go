@@ -109,7 +109,7 @@ func (r *run) loseHQ(ctx context.Context, cut string, promises *recorder) error 
 		}
 	}
 	disks, lose := "their snapshots", r.lab.Rewind
-	if r.emptiesHQ() {
+	if r.hqEmptied = r.emptiesHQ(); r.hqEmptied {
 		disks, lose = "empty disks", r.lab.Wipe
 	}
 	r.Logf("all replicas go back to %s, while %s is cut off", disks, cut)

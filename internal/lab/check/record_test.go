@@ -140,7 +140,9 @@ func (s *story) stall(when float64, line fleet.LineID, refusing ...fleet.NodeID)
 	}
 }
 
-func (s *story) findings(t *testing.T) []Finding {
+func (s *story) findings(t *testing.T) []Finding { return s.record(t).Findings() }
+
+func (s *story) record(t *testing.T) *Record {
 	r := NewRecord()
 	r.Add(Event{Setup: &Setup{First: "v1", MaxAge: at(8), RollbackLimit: at(60), Lines: []fleet.Line{
 		{ID: "p01/l01", Nodes: []fleet.Node{{ID: n1, OneSlot: !s.twoSlots}, {ID: n2, OneSlot: !s.twoSlots}}},
@@ -164,7 +166,7 @@ func (s *story) findings(t *testing.T) []Finding {
 			t.Fatal(err)
 		}
 	}
-	return r.Findings()
+	return r
 }
 
 func add[T any](r *Record, all []T, event func(*T) Event) {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -9,7 +10,7 @@ import (
 )
 
 // Stayed returns an error if, after the given time, a node that is not exempt gave a verdict with another version, or
-// any node moved to a lower epoch.
+// any node moved to a lower epoch. A node whose model a frame has crashed may use its fallback until that model is back.
 func (r *Record) Stayed(after time.Duration, v plan.Version, exempt func(fleet.NodeID) bool) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -18,8 +19,14 @@ func (r *Record) Stayed(after time.Duration, v plan.Version, exempt func(fleet.N
 		if node.checkEpochs(&epochs); epochs.Breaches > 0 {
 			return fmt.Errorf("%s", epochs.Examples[0])
 		}
+		back := after // when the last part was sent that the node has judged with the version
 		for _, verdict := range node.verdicts {
-			if verdict.sent > after && verdict.version.Value() != v && !exempt(id) {
+			crashed := func(f Fault) bool {
+				return f.Unloads && f.hits(fleet.Scope(id)) && f.Began < verdict.received && f.Ended > back
+			}
+			if verdict.version.Value() == v {
+				back = verdict.sent
+			} else if verdict.sent > after && !exempt(id) && !slices.ContainsFunc(r.faults, crashed) {
 				return fmt.Errorf("%s left %s for %s, at epoch %d", id, v, verdict.version.Value(), verdict.epoch)
 			}
 		}
