@@ -21,3 +21,8 @@ status says. We did not build the other design, in which a node refuses a leapt 
 The tests are now `TestAnAgentGetsNoPlanFromARestoredHQUntilItHasHeardHalfOfItsNodes` and `TestAnAgentCountsANodeOnceItHasCaughtUpWithIt`.
 A tester then noted that past epoch 500 the rule also held the new agents of a plant that had lost every machine, with no restore at all. It now applies only to an agent from before a leap, and
 counts no revoked node (`TestAnAgentWaitsOnlyForNodesThatMayHoldALostHistory`).
+
+**Fourth look.** A model that tested the count on real processes found two bugs. The count held up `rollback --to` in a plant with most of its lines off, since only a plan names the next version: one node is now enough
+while such a rollback is unfinished there. That gives the old corner back for that time, as the lesser harm. And HQ left nodes in maintenance out of the total, while the agent counted them among those that it had heard, so
+the stalest node of all vouched for it. They are now in the total, and only cap what is asked for (`TestHalfOfAPlantsNodesVouchForItsPlanUnlessALineWaitsForARollback`, which failed first).
+Sending the nodes' names would be exact, but would put 200 of them into every poll.

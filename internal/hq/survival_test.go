@@ -90,7 +90,7 @@ func TestAnAgentGetsNoPlanFromARestoredHQUntilItHasHeardHalfOfItsNodes(t *testin
 	if ask(c.agent("p02"), rpc.PlanRequest{Abreast: new(0)}).Plan == nil {
 		t.Error("a plant without nodes gets no plan")
 	}
-	apply("[{id: n1}, {id: n2}, {id: n3, maintenance: true}]")
+	apply("[{id: n1}, {id: n2, maintenance: true}, {id: n3, maintenance: true}]")
 	if ask(a, rpc.PlanRequest{Abreast: new(1)}).Plan == nil {
 		t.Error("it waits for a node in maintenance")
 	}

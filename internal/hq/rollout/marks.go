@@ -129,21 +129,30 @@ func (s *State) Continues(seq uint64, mark plan.Mark) bool {
 	return seq == 0 || seq <= uint64(len(s.History)) && markOf(s.History[seq-1]) == mark
 }
 
-// NodesToHear returns how many of its nodes an agent must have caught up with before it gets HQ's plan. If that is far
-// ahead of the agent's, the nodes may hold one from a history that HQ has lost, and would take HQ's over it. Half of them
+// NodesToHear returns how many of its nodes an agent must have caught up with before it gets HQ's plan. If that has leapt
+// over the agent's, the nodes may hold one from a history that HQ has lost, and would take HQ's over it. Half of them
 // and the agent cannot all be behind while only a minority of the plant's disks is old.
 func (s *State) NodesToHear(plant fleet.PlantID, agent plan.Epoch) int {
 	if s.Epoch <= agent+epochStride || agent >= s.recovery().Epoch {
 		return 0
 	}
-	nodes := 0
+	// A node in maintenance is not waited for, but may be among those that the agent has heard.
+	nodes, expected := 0, 0
 	for line := range s.Fleet.Lines(fleet.Scope(plant)) {
 		for _, node := range line.Nodes {
 			m, enrolled := s.Machines[string(node.ID)]
-			if _, revoked := s.Revoked[m.Key]; enrolled && !revoked && !node.Maintenance {
-				nodes++
+			if _, revoked := s.Revoked[m.Key]; enrolled && !revoked {
+				if nodes++; !node.Maintenance {
+					expected++
+				}
 			}
 		}
 	}
-	return (nodes + 1) / 2
+	// Only a plan can name a line's next version, and a rollback must not wait for nodes that are off.
+	for _, w := range s.Withdrawn {
+		if w.To != "" && w.Finished == 0 && slices.ContainsFunc(w.Exposed, func(on fleet.Scope) bool { return on.Touches(string(plant)) }) {
+			return min(expected, 1)
+		}
+	}
+	return min(expected, (nodes+1)/2)
 }

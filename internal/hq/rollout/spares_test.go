@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/knownissue"
 )
@@ -131,6 +132,28 @@ func TestAnAgentWaitsOnlyForNodesThatMayHoldALostHistory(t *testing.T) {
 		want int
 	}{"restored": {restored, 1}, "never restored": {old, 0}, "its node is revoked": {commit(t, restored, RevokeMachines{[]string{node}}), 0}} {
 		if got := test.NodesToHear("p1", 0); got != test.want {
+			t.Errorf("%s: it waits for %d nodes", name, got)
+		}
+	}
+}
+
+func TestHalfOfAPlantsNodesVouchForItsPlanUnlessALineWaitsForARollback(t *testing.T) {
+	file := func(third string) Command {
+		return ApplyFleet{File: fleetFile(t, "plants: [{id: p1, lines: [{id: l1, nodes: [n1, n2, "+third+"]}]}]")}
+	}
+	s := commit(t, founded(t, "plants: [{id: p1, lines: [{id: l1, nodes: 3}]}]"), joinToken)
+	for _, node := range []fleet.NodeID{"p1/l1/n1", "p1/l1/n2", "p1/l1/n3"} {
+		s = commit(t, s, Ratify{Node: node, Key: plan.KeyID(node), Token: joinToken.Hash})
+	}
+	s = commit(t, s, Restore{})
+	for name, test := range map[string]struct {
+		Command
+		want int
+	}{
+		"the agent may have heard a node in maintenance": {file("{id: n3, maintenance: true}"), 2},
+		"a rollback names the next version":              {Rollback{Version: "v1", To: "v2"}, 1},
+	} {
+		if got := commit(t, s, test.Command).NodesToHear("p1", 0); got != test.want {
 			t.Errorf("%s: it waits for %d nodes", name, got)
 		}
 	}
