@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"errors"
+	"io"
 	"syscall"
 	"time"
 
@@ -21,11 +22,15 @@ const (
 var ErrExtraReply = errors.New("gave more than one reply to a request, which breaks the protocol")
 
 // checkSilent kills a process that has written unasked. Each later part would get the answer for the one before it.
+// It returns io.EOF if no answer can come any more.
 func (p *Process) checkSilent() error {
-	unread := 0
+	unread := -1
 	p.withSocket(func(fd int) {
 		unread, _, _ = syscall.Recvfrom(fd, make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
 	})
+	if unread == 0 {
+		return io.EOF
+	}
 	if unread > 0 {
 		return p.Kill(ErrExtraReply)
 	}
@@ -57,7 +62,7 @@ func (w *inStep) Write(data []byte) (int, error) {
 }
 
 // awaitRead waits until the runner has read all that was sent, and then checks that it is silent. If it hangs
-// or dies instead, its socket is closed, which ends the wait.
+// or dies instead, its socket is closed or shut down, which ends the wait even if a worker still holds the other end.
 func (p *Process) awaitRead() error {
 	for waited, pause := time.Duration(0), firstPause; p.readsLengths || p.unreadLengths < maxUnread; pause = min(2*pause, time.Millisecond) {
 		unread := false
@@ -73,9 +78,17 @@ func (p *Process) awaitRead() error {
 			p.unreadLengths++
 			break
 		}
-		// time.Sleep would round this up to a millisecond, for every part.
-		timeout := unix.NsecToTimeval(pause.Nanoseconds())
-		_, _ = unix.Select(0, nil, nil, nil, &timeout)
+		sleep(pause)
 	}
 	return p.checkSilent()
+}
+
+// sleep blocks its thread only for a pause that time.Sleep would round up to a millisecond, which every part would pay.
+func sleep(pause time.Duration) {
+	if pause >= time.Millisecond {
+		time.Sleep(pause)
+		return
+	}
+	timeout := unix.NsecToTimeval(pause.Nanoseconds())
+	_, _ = unix.Select(0, nil, nil, nil, &timeout)
 }

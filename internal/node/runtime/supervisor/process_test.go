@@ -2,10 +2,13 @@ package supervisor
 
 import (
 	"errors"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"kestrel/runner"
 )
@@ -37,18 +40,24 @@ func TestARefusalIsReadThoughItsRunnerHasEnded(t *testing.T) {
 	}
 }
 
-func TestARunnerThatReadsOnlyWholeFramesIsNotWaitedForAfterItsWarmUp(t *testing.T) {
+// withoutRunner returns a process that has only its socket, and the other end of that.
+func withoutRunner(t *testing.T) (*Process, *os.File) {
+	t.Helper()
 	ours, theirs, err := socketPair()
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer ours.Close()
-	defer theirs.Close()
 	p := &Process{}
 	if p.socket, err = net.FileConn(ours); err != nil {
 		t.Fatal(err)
 	}
-	defer p.socket.Close()
+	t.Cleanup(func() { _, _ = p.socket.Close(), theirs.Close() })
+	return p, theirs
+}
+
+func TestARunnerThatReadsOnlyWholeFramesIsNotWaitedForAfterItsWarmUp(t *testing.T) {
+	p, _ := withoutRunner(t)
 	for range maxUnread + 3 {
 		if err := runner.WriteFrame(&inStep{process: p}, []byte("part")); err != nil {
 			t.Fatal(err)
@@ -56,5 +65,32 @@ func TestARunnerThatReadsOnlyWholeFramesIsNotWaitedForAfterItsWarmUp(t *testing.
 	}
 	if p.unreadLengths > maxUnread {
 		t.Errorf("the node waited %d times", p.unreadLengths)
+	}
+}
+
+// The test holds the runner's end of the socket and reads nothing, as a worker does that has outlived its runner.
+func TestNoPartWaitsForASocketThatIsShutDown(t *testing.T) {
+	for _, by := range []string{"the node", "the runner"} {
+		p, theirs := withoutRunner(t)
+		p.readsLengths = true
+		if _, err := p.socket.Write([]byte("size")); err != nil {
+			t.Fatal(err)
+		}
+		shutDown := func(fd int) { _ = syscall.Shutdown(fd, syscall.SHUT_RDWR) }
+		if by == "the node" {
+			p.withSocket(shutDown)
+		} else {
+			shutDown(int(theirs.Fd()))
+		}
+		ended := make(chan error, 1)
+		go func() { ended <- p.awaitRead() }()
+		select {
+		case err := <-ended:
+			if !errors.Is(err, io.EOF) {
+				t.Errorf("shut down by %s: got %v", by, err)
+			}
+		case <-time.After(time.Minute):
+			t.Fatalf("shut down by %s: the part still waits", by)
+		}
 	}
 }
