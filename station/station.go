@@ -27,6 +27,11 @@ const lineConnections = 16
 type Options struct {
 	// Line is the line's name, such as "p01/l01". No node of another line then judges its parts, even at one of the
 	// addresses given. By default it is the line that most of those addresses lead to when they first answer.
+	//
+	// Set it wherever the station knows its line. Without it, a node of another line that has taken over an address
+	// judges the parts while it alone answers, and no part gets a verdict while the two lines tie: 279 of 400 had none
+	// in one trial of that. The gain with it set was not measured. It is off by default because the client cannot know
+	// the name, and requiring it would break every station that gives none. See journal/bug-client-keeps-a-foreign-node.md.
 	Line string
 	// Deadline is the time within which a verdict is wanted; 80 ms by default. Hedges and retries are paced to fit it.
 	Deadline time.Duration
