@@ -34,6 +34,17 @@ func TestAFrameThatEndsInAnotherOfTheSameLengthIsRefused(t *testing.T) {
 	knownissue.Expect(t, err != nil, "half of each frame was taken for a picture")
 }
 
+// Pillow gives the stored levels, as does OpenCV if it keeps the depth.
+func TestAModelThatWasTrainedOnStoredLevelsGetsNoNegativeOfADeepTIFF(t *testing.T) {
+	in := inputOf(t, grayInput+`, "bits": 16}`)
+	stored, err := in.from(tiffOf(map[uint16][]uint16{258: {16}}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	got, err := in.from(tiffOf(map[uint16][]uint16{258: {16}, 262: {0}}))
+	knownissue.Expect(t, err != nil || bytes.Equal(got, stored), "the model got %v for %v", got, stored)
+}
+
 func TestTheDecoderGoRefusesAHoleOfZerosWithoutTheHelper(t *testing.T) {
 	t.Setenv("PATH", "")
 	if _, err := supervisor.Find(picture.HelperName); err == nil {

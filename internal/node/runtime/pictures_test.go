@@ -15,11 +15,12 @@ import (
 	"kestrel/oip"
 )
 
-// tiffOf returns a gray TIFF of 3x2 pixels, with some tags changed. It has data enough for three colors.
+// tiffOf returns a gray TIFF of 3x2 pixels, with some tags changed, or left out if nil. It has data enough for three colors.
 func tiffOf(changes map[uint16][]uint16) oip.Tensor {
 	const size, data = 18, 16
 	tags := map[uint16][]uint16{256: {3}, 257: {2}, 258: {8}, 259: {1}, 262: {1}, 273: {data}, 278: {2}, 279: {size}}
 	maps.Copy(tags, changes)
+	maps.DeleteFunc(tags, func(_ uint16, values []uint16) bool { return values == nil })
 	order := binary.LittleEndian
 	// A list of over two values lies outside its entry. The only one is that of three times eight bits.
 	file := append(order.AppendUint32([]byte("II*\x00"), data+size), 8, 0, 8, 0, 8, 0, 0, 0)
@@ -46,10 +47,25 @@ func TestTIFFsThatWouldGiveWrongPixelsAreRefused(t *testing.T) {
 		"SamplesPerPixel":     {277: {2}},
 		"as its negative":     {259: {4}, 262: {1}, 258: {1}},
 		"tag Predictor":       {317: {3}, 259: {5}},
+		"is missing":          {258: {16}, 262: nil},
 	} {
 		_, err := in.from(tiffOf(odd))
 		if wantError(t, err, want); !errors.Is(err, ErrBadInput) {
 			t.Errorf("%v does not blame the frame", err)
+		}
+	}
+}
+
+// Pillow inverts both files of 8 bits too, and cv2.imread by default the one of 16.
+func TestPublishedVersionsKeepThePixelsOfATIFFWhoseWhiteIsZero(t *testing.T) {
+	in := inputOf(t, grayInput+`, "resize": "bilinear"}`)
+	want, err := in.from(asPNG(plain(3, 2, color.Gray{Y: 254})))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, tags := range []map[uint16][]uint16{{262: {0}}, {262: nil}, {262: {0}, 258: {16}}} {
+		if got, err := in.from(tiffOf(tags)); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%v: got %v, %v, want %v", tags, got, err, want)
 		}
 	}
 }

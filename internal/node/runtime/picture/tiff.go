@@ -29,6 +29,9 @@ func checkTIFF(file []byte) error {
 		odd = "Predictor is not one for whole numbers"
 	case value(tifftags.Photometric) == blackIsZero && slices.Contains([]int{group3, group4}, value(tifftags.Compression)):
 		odd = "Compression is a fax's and black is zero, so it would be read as its negative"
+	case tags[tifftags.Photometric].Count == 0 && value(tifftags.BitsPerSample) == 16:
+		// One that says that white is zero must pass: cv2.imread inverts it too, unless it is told to keep the depth.
+		odd = "Photometric is missing, so its 16 bits would be read as their negative"
 	default:
 		return nil
 	}
