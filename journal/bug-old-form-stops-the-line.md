@@ -16,4 +16,7 @@ tester's script has shown this half failing.
 
 **Second look.** A tester, a model, sent a form that was opened for the swap from v1 to v2 while the node waited to go from v1 to v3, and 41 parts had no verdict. The form named only
 the version that is left. It now also names the one that the plan wants, and is refused if that has changed. The same test has that step, which failed first.
-The button that starts a waiting node still names no boot, so an old form starts a later boot that waits for the same reason. That is from reading.
+
+**Third look.** From reading, by a model: the button that starts a waiting node named no boot, so an old form vouched for a later boot, which may have missed another rollback. The form now
+names the boot, and is refused if the agent has heard another since. `TestAFormStartsOnlyTheBootThatItsPageShowed` failed without that check. It uses a stand-in for the agent, since a real
+node that an agent answers waits for only 10 s, and a test that had to act within them would fail on a slow machine.

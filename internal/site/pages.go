@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/clock"
@@ -31,6 +32,11 @@ func (s *site) mountPages(mux *http.ServeMux) func(context.Context) {
 				list = append(list, line.Unheard()...)
 			}
 			return list
+		},
+		Boot: func(id fleet.NodeID) uint64 {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.rules.Nodes()[id].Report.Boot
 		},
 		Memory: func() fence.Memory {
 			s.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strconv"
 	"time"
 
 	"kestrel/internal/api"
@@ -19,6 +20,7 @@ import (
 type nodePage struct {
 	api.NodeStatus
 	Name     string
+	Boot     uint64
 	Remedy   remedy
 	Isolated bool
 	Shown    time.Time
@@ -80,7 +82,8 @@ func (p *pages) findNode(v *ui.Visit) (api.NodeStatus, error) {
 // node is not live, so that its button cannot become another under the visitor's hand.
 func (p *pages) node(v *ui.Visit) (ui.Page, error) {
 	n, err := p.findNode(v)
-	return ui.Page{Template: "node", Title: string(n.ID), Section: "Plant", Data: nodePage{n, path.Base(string(n.ID)), remedyFor(n), p.Status().Isolated, time.Now()}}, err
+	page := nodePage{n, path.Base(string(n.ID)), p.Boot(n.ID), remedyFor(n), p.Status().Isolated, time.Now()}
+	return ui.Page{Template: "node", Title: string(n.ID), Section: "Plant", Data: page}, err
 }
 
 // resolve gives the order that the form names. The agent refuses one for which the node no longer waits.
@@ -92,6 +95,9 @@ func (p *pages) resolve(v *ui.Visit) (next string, _ error) {
 	kind, reason := plan.LocalKind(v.PostFormValue("kind")), v.PostFormValue("reason")
 	if kind == plan.AllowStop && string(n.Intended) != v.PostFormValue("intended") {
 		return "", rpc.Errorf(http.StatusConflict, "%s now waits to take %s, which that page did not show; look at the line again", n.ID.Line(), n.Intended)
+	}
+	if kind == plan.StartNode && strconv.FormatUint(p.Boot(n.ID), 10) != v.PostFormValue("boot") {
+		return "", rpc.Errorf(http.StatusConflict, "%s has restarted since that page was opened; look at the node again", n.ID)
 	}
 	switch kind {
 	case api.ReplaceNode:

@@ -44,6 +44,8 @@ type Agent struct {
 	// Status and Memory are called only once a token has been accepted, and so once there is a plan.
 	Status func() api.SiteStatus
 	Memory func() fence.Memory
+	// Boot returns the number of the boot in which a node was last heard.
+	Boot func(fleet.NodeID) uint64
 	// Rollback says how far the plant has come in leaving a version, and Unheard what could not hear of a rollback now.
 	Rollback func(plan.Version) api.RollbackStatus
 	Unheard  func() []api.Obstacle
