@@ -9,6 +9,8 @@
 **Fix.** HQ and the node leave out passed-over versions when they ask. Such a version also no longer counts as a successor, or a line that has never left
 k1 would begin to mark every verdict.
 
+The node has since [stopped asking](bug-former-product-unmarked-after-to-or-a-restore.md), and marks every such version.
+
 **Tests.** `TestAVersionThatALinePassedOverDoesNotStandBetweenItAndItsFormerProduct` and `TestALineThatFallsBackPastAVersionToItsFormerProductMarksEveryVerdict`. Both failed first.
 
 A tester, a model, had shown a line falling back unmarked after it was retagged while on a version without tags. The marking had already mended that: its script passes.

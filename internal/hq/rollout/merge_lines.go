@@ -92,6 +92,7 @@ func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
 		})
 		return first(slices.Concat(theirs, ours), plan.MaxGood)
 	})
+	m.keepFormer()
 	m.noteRetooling(in(moved))
 	for _, id := range m.repeatRedirects(before) {
 		delete(overruled, id)
@@ -100,6 +101,26 @@ func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
 		m.detail("%s stays %s", prose.Some(lines), words)
 	}
 	return moved
+}
+
+// keepFormer lists a withdrawn successor again on the plant's lines that are left with a former product's version, since
+// the marks on its verdicts follow from that. If the plan's line names none, the last to be tried stands for it.
+func (m merger) keepFormer() {
+	m.setGood(func(line fleet.Line) []plan.Release {
+		good, theirs, left := m.Good[line.ID], m.plan.Line(line.ID), newestOf(plan.Preferred(m.Fallbacks(line.ID)))
+		if theirs == nil || !slices.Contains(theirs.Former, left) || m.isFor(left, line) || slices.Contains(m.formerProduct(line), left) {
+			return good
+		}
+		var tried []plan.Release
+		for i, v := range first(m.plan.Withdrawn, len(m.plan.First)) {
+			tried = append(tried, plan.Release{Version: v, Since: m.plan.First[i]})
+		}
+		slices.SortFunc(tried, func(a, b plan.Release) int { return byAge(b, a) })
+		successors := without(slices.Concat(without(theirs.Good, among(m.usable(m.plan.Plant, theirs.Good))), tried), func(r plan.Release) bool {
+			return !m.isFor(r.Version, line) || r.PassedOver || slices.ContainsFunc(good, named(r.Version))
+		})
+		return first(slices.Concat(first(successors, 1), good), plan.MaxGood)
+	})
 }
 
 // repeatRedirects gives a held line the version that a rollback named while HQ did not know that the line had the one

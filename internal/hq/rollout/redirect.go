@@ -69,8 +69,10 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			whyNot[line] = fmt.Sprintf("%s was only in shadow there", from)
 		case d.SameFiles(good[0].Version, to) && !good[0].PassedOver:
 			whyNot[line] = "those are the same files"
-		case stuck(line), d.LeftWithFormer(line):
+		case stuck(line):
 			moved[line] = true
+		case d.LeftWithFormer(line):
+			moved[line], interim[line] = true, plan.Preferred(good)[0].Version
 		case !trusted && !slices.ContainsFunc(good, named(to)):
 			whyNot[line] = "it has passed no gate, so it needs a rollout ('kestrel rollout advance' hurries one)"
 		case repeat:

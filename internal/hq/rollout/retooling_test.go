@@ -54,3 +54,22 @@ func TestAVersionThatALinePassedOverDoesNotStandBetweenItAndItsFormerProduct(t *
 	wantServes(t, s, "k1", "p1/l1")
 	wantServes(t, commit(t, s, Rollback{Version: "s2", To: "s1"}), "s1", "p1/l1")
 }
+
+func TestARollbackSaysThatAFormerProductsVersionServesUntilItsToHasLoaded(t *testing.T) {
+	says(t, retooledUnheard(t), Rollback{Version: "s1", To: "s2"}, nil, "will serve k1 until s2 has loaded")
+}
+
+func TestAMergeKeepsTheMarksOnAFormerProductsVersion(t *testing.T) {
+	backup := commit(t, New("test", plan.Digest{1}), publishFor("k1", "knuckle"), publishFor("s2", "shaft"), ApplyFleet{File: linesFor(t, "knuckle"), Initial: "k1"})
+	promoted := ship(t, commit(t, backup, publishFor("s1", "shaft"), ApplyFleet{File: linesFor(t, "shaft")}), "s1", "p1")
+	restored := ways["restore"](t, backup)
+	for name, s := range map[string]*State{
+		"the plant has the rollback": mergeFrom(t, restored, commit(t, promoted, Rollback{Version: "s1"}), "p1"),
+		"only HQ has it":             mergeFrom(t, commit(t, restored, publishFor("s1", "shaft"), Rollback{Version: "s1"}), promoted, "p1"),
+	} {
+		if former := fmt.Sprint(s.Plan("p1").Lines[0].Former); former != "[k1]" || !s.LeftWithFormer("p1/l1") {
+			t.Errorf("where %s, the line is to mark the verdicts of %s", name, former)
+		}
+		wantServes(t, commit(t, s, Rollback{Version: "s1", To: "s2"}), "s2", "p1/l1")
+	}
+}

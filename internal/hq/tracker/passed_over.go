@@ -44,7 +44,7 @@ func (t *Tracker) passingsDue(s *rollout.State, now time.Duration) (due []rollou
 // passesOver reports whether a node of the line says that it does. A report from before the release is about an earlier
 // place of its version.
 func passesOver(row *account.Line, r plan.Release) bool {
-	return r.Compared() && slices.ContainsFunc(row.Nodes, func(n account.Node) bool {
+	return !r.Unwatched && slices.ContainsFunc(row.Nodes, func(n account.Node) bool {
 		return n.Known() && n.Report.Epoch >= r.Since && slices.Contains(n.Report.PassedOver, r.Version)
 	})
 }

@@ -11,7 +11,7 @@ type Duty struct {
 	// Version gives the verdict. While it is empty the node answers 503.
 	Version plan.Version
 	Epoch   plan.Epoch
-	// Reinspect marks every verdict, because the node is about to fall back from Version, or has only a former product's.
+	// Reinspect marks every verdict, because the node is about to fall back from Version, or that is for a former product.
 	Reinspect bool
 	// Fallback is an older good version that is loaded too. It may judge a frame that Version cannot read.
 	Fallback plan.Version
@@ -34,7 +34,7 @@ func (n *Node) duty() Duty {
 	}
 	f := n.fence()
 	d := Duty{Version: n.serving, Epoch: n.epoch(), Deadline: n.memory.Plan.Settings.VerdictDeadline}
-	d.Reinspect = !n.fit() || f.LeftWithFormer(n.serving, n.memory.PassedOver) || n.notice != nil && (n.notice.Suspect || !f.IsGood(n.serving))
+	d.Reinspect = !n.fit() || f.IsFormer(n.serving) || n.notice != nil && (n.notice.Suspect || !f.IsGood(n.serving))
 	served := f.Place(n.memory.Served)
 	if fallback := n.fallback(served); n.isLoaded(fallback) {
 		d.Fallback = fallback

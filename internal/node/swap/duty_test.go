@@ -86,3 +86,15 @@ func TestACandidateThatIsAnOlderGoodVersionStartsOnlyWhenHQSays(t *testing.T) {
 	s.confirm()
 	s.serves("v1")
 }
+
+func TestAFormerProductsVersionIsMarkedWhileTheNextOneLoads(t *testing.T) {
+	s := onV2(t)
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		to := plan.Release{Version: "v3", Since: p.Epoch, Unwatched: true}
+		p.Withdrawn, line.Good, line.Former = []plan.Version{"v2"}, []plan.Release{to, line.Good[1]}, []plan.Version{"v1"}
+	})
+	s.confirm()
+	if d := s.orders.Duty; d.Version != "v1" || !d.Reinspect {
+		t.Errorf("the node has the duty %+v", d)
+	}
+}

@@ -65,7 +65,7 @@ func (n *Node) passesOver(r plan.Release) bool {
 // noteWorse remembers the versions that an agent has turned the node away from. A rollback can end that trial, and its word.
 func (n *Node) noteWorse() {
 	for _, r := range n.fence().Good() {
-		if r.Compared() && r.Version != n.memory.Served.Version && !n.passesOver(r) && n.provenWorse(r.Version) {
+		if !r.Unwatched && r.Version != n.memory.Served.Version && !n.passesOver(r) && n.provenWorse(r.Version) {
 			n.memory.PassedOver = append(slices.Clip(n.memory.PassedOver), r)
 			n.changes++
 		}

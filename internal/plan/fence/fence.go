@@ -73,18 +73,8 @@ func (f Fence) Good() []plan.Release {
 // IsGood reports whether the version is one of Good.
 func (f Fence) IsGood(v plan.Version) bool { return slices.ContainsFunc(f.Good(), is(v)) }
 
-// LeftWithFormer reports whether the version is for the line's former product, and a rollback has left it none for the present one.
-// A release that the line has passed over does not count: the plan names those, and the node may know of more.
-func (f Fence) LeftWithFormer(v plan.Version, passedOver []plan.Release) bool {
-	if !slices.Contains(f.line.Former, v) {
-		return false
-	}
-	good := f.Good()
-	i := slices.IndexFunc(good, func(r plan.Release) bool {
-		return r.Version == v || !r.PassedOver && !slices.ContainsFunc(passedOver, r.Same)
-	})
-	return i >= 0 && slices.Contains(f.line.Former, good[i].Version)
-}
+// IsFormer reports whether the version is for the line's former product, and one for the present product has followed it.
+func (f Fence) IsFormer(v plan.Version) bool { return slices.Contains(f.line.Former, v) }
 
 // Candidate returns the line's candidate unless it is withdrawn or suspended. A tripwire puts it in shadow.
 func (f Fence) Candidate() (plan.Candidate, bool) {

@@ -1,6 +1,8 @@
 package scoring
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"kestrel/internal/fleet"
@@ -59,7 +61,7 @@ func Trials(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) (trials []
 		candidate.Back = candidate.Back && !neverReached(p, f.Good(), candidate.Version, good[runs].Version, nodes)
 		for _, r := range good[:runs] {
 			// A rollback chooses an Unwatched version, and must wait for nothing.
-			if r.Compared() {
+			if r.Compared() || !r.Unwatched && missedFirstTime(p, r, good[runs].Version, nodes) {
 				t := base
 				t.Candidate, t.Offered, t.Criteria = item(r.Version), plan.Candidate{Release: r}, plan.DefaultCriteria()
 				t.Criteria.MaxRecallDrop = new(*t.Criteria.MaxRecallDrop + r.AllowedLoss)
@@ -100,6 +102,21 @@ func neverReached(p *plan.Plan, good []plan.Release, candidate, runs plan.Versio
 	newer := good[:slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == runs })]
 	return slices.ContainsFunc(newer, func(r plan.Release) bool { return same(r.Version) }) &&
 		!slices.ContainsFunc(nodes, func(n poll.Statement) bool { return same(n.Served.Version) })
+}
+
+// missedFirstTime reports whether a line never had the good version that it was sent back to in its absence: it runs files
+// that became good before those, or has passed the version over since.
+func missedFirstTime(p *plan.Plan, r plan.Release, runs plan.Version, nodes []poll.Statement) bool {
+	if r.PassedOver || slices.ContainsFunc(nodes, func(n poll.Statement) bool { return slices.ContainsFunc(n.PassedOver, r.Same) }) {
+		return true
+	}
+	firstGood := map[plan.Digest]plan.Epoch{}
+	for i, v := range slices.Sorted(maps.Keys(p.Models)) {
+		if files := p.Models[v].Digest; i < len(p.FirstGood) && p.FirstGood[i] != 0 {
+			firstGood[files] = min(p.FirstGood[i], cmp.Or(firstGood[files], p.FirstGood[i]))
+		}
+	}
+	return firstGood[p.Models[runs].Digest] < firstGood[p.Models[r.Version].Digest]
 }
 
 // earlier returns the versions that came before the first of the good ones, withdrawn ones too.

@@ -200,3 +200,30 @@ func TestTheWayBackFromACancelledOlderVersionIsNotHeld(t *testing.T) {
 		t.Error("the line would take a version that it had passed over")
 	}
 }
+
+func TestAPromotedWayBackIsTriedOnALineThatNeverReachedItsVersion(t *testing.T) {
+	v1, v3, back := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v3", Since: 6}, plan.Release{Version: "v2", Since: 9, SentBack: true}
+	roster := fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}
+	for name, c := range map[string]struct {
+		node          poll.Statement
+		inPlan, tried bool
+	}{
+		"it has stayed on v1":               {node: poll.Statement{Served: v1}, tried: true},
+		"it has yet to come back from v3":   {node: poll.Statement{Served: v3}},
+		"it has passed v2 over for v3":      {node: poll.Statement{Served: v3, PassedOver: []plan.Release{back}}, tried: true},
+		"the plan says that it has done so": {node: poll.Statement{Served: v3}, inPlan: true, tried: true},
+	} {
+		listed := back
+		listed.PassedOver = c.inPlan
+		p := &plan.Plan{
+			Lines:  []plan.Line{{Line: roster, Good: []plan.Release{listed, v3, v1}}},
+			Models: map[plan.Version]plan.Model{"v1": {Digest: plan.Digest{1}}, "v2": {Digest: plan.Digest{2}}, "v3": {Digest: plan.Digest{3}}},
+
+			FirstGood: []plan.Epoch{1, 5, 8},
+		}
+		trials := Trials(&fence.Memory{Plan: p}, roster.ID, []poll.Statement{c.node})
+		if tried := trials[0].Candidate.Version == "v2"; tried != c.tried {
+			t.Errorf("where %s, the first trial is of %q", name, trials[0].Candidate.Version)
+		}
+	}
+}
