@@ -125,6 +125,27 @@ func TestAnOldNodesAddressThatPassesToAnotherLineCostsNoVerdictOnceBothHaveJudge
 	wantOnlyLine1(t, line)
 }
 
+func TestATieOfOldNodesOutlastsAskingThemAgain(t *testing.T) {
+	var asked atomic.Int64
+	own, stranger := named("p01/l01/n1"), named("p01/l02/n1")
+	for _, a := range []*address{own, stranger} {
+		a.old, a.describing = true, func() { asked.Add(1) }
+	}
+	line := connect(t, patient, own, stranger)
+	isTie := func(_ oip.Verdict, err error) bool {
+		return errors.Is(err, station.ErrNoVerdict) && strings.Contains(err.Error(), `["p01/l01" "p01/l02"]`)
+	}
+	for !isTie(briefly(t, line)) {
+		time.Sleep(time.Millisecond)
+	}
+	// Both are asked once a second, so by the third round the answers of the first have had time to count.
+	for enough := asked.Load() + 6; asked.Load() < enough; time.Sleep(time.Millisecond) {
+		if v, err := briefly(t, line); !isTie(v, err) {
+			t.Fatalf("got %+v, %v", v, err)
+		}
+	}
+}
+
 func TestAStationThatStartsLaterGoesByTheMajority(t *testing.T) {
 	wantOnlyLine1(t, connect(t, patient, named("p01/l02/n1"), named("p01/l01/n2"), named("p01/l01/n3")))
 }

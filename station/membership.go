@@ -85,7 +85,9 @@ func (l *Line) survey(ctx context.Context) <-chan struct{} {
 
 // hear needs m.mu.
 func (m *membership) hear(n *node, line string) {
-	if m.settled || m.said[n] != "" && m.line != "" {
+	// Only a tie lets an address change its vote. A node of release 1 names its line only in verdicts, so an answer
+	// without a name takes no vote back.
+	if m.settled || m.said[n] != "" && (m.line != "" || line == "") {
 		return
 	}
 	m.said[n] = line
