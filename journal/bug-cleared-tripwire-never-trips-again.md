@@ -13,4 +13,4 @@ fall, the limit rose as fast as the disagreement.
 unlabelled parts thinned the weights until the clearance lapsed.
 
 **Cost.** A share of false rejects that drifts upwards trips again sooner, and needs new labels. In nine runs of the bench each, a model with half the false rejects shipped in a median of
-724 minutes before and 802 after, which so few runs cannot tell apart.
+724 minutes before and 802 after, which so few runs cannot tell apart. On an unused seed, 60 runs gave 706, where 100 earlier ones on another had given 654. None needed a person.

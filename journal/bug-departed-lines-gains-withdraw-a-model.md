@@ -1,6 +1,6 @@
 # A line that left took the other lines' gains with it
 
-**Found by.** The gate's owner, a model, from reading. It was then shown in a test of the gate, and not on processes.
+**Found by.** The gate's owner, a model, from reading. It was then shown in a test of the gate. On processes, one run before the fix withdrew a version 2 s after a `rollout skip`, and one after it did not.
 
 **How it showed.** A version gained 200 defects on a line that was then skipped. In the same minute another line's labels came, with 100 lost and 200 gained. HQ withdrew
 the version, on the words "missed 100 that the old one caught, and caught 200 that the old one missed". A line that was retired after the promotion did the same.

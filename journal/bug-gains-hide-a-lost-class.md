@@ -9,6 +9,6 @@ thinned the few cracks. That this caused the run on processes is likely, and was
 
 **Fix.** Runs are counted within a cell, so a class bears those of each cell only as far as it has defects there.
 
-**Test.** `TestRunsOfGainedDefectsHideNoLostClass`, which failed first. It also holds that cracks in one run prove nothing.
+**Test.** `TestRunsOfGainedDefectsHideNoLostClass`, which failed first. It also holds that cracks in one run prove nothing. The tester's case then passed three times of three.
 
 **Cost.** None.
