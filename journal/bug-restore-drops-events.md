@@ -16,3 +16,4 @@
 
 **Second look.** A model that tested the clients found that a rollback from *after* the backup still had no event. Another fix had given the kept withdrawal its original time, for the history, and
 the feed knew an entry's withdrawals by their time. It now knows them by the epoch that the entry began. The test has both orders.
+The next tester found that this event named the restorer, with the restore's reason. It now has the withdrawal's own author, reason and time.

@@ -19,6 +19,8 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/signon"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -298,4 +300,30 @@ func TestASignedOutSessionWritesNothingToTheHistory(t *testing.T) {
 	c.wantRefusal(second(ann.Rollback(ctx, "v2", "", api.Options{})), http.StatusUnauthorized, "sign-on has ended")
 	after := c.history()
 	knownissue.Expect(t, len(after) == before, "the history is now %q", after)
+}
+
+func TestARollbackOfANewSessionStandsAlthoughItsReplicaMissedTheEndOfTheOld(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	c.reboot(1)
+	c.stop(1)
+	must(c.admin.RevokeToken(ctx, "ann@example.com", api.Options{}))
+	ann := c.session("ann@example.com", time.Now().Add(time.Hour))
+	c.stop(2, 3)
+	c.start(1)
+	if _, err := c.client(ann, 1).Rollback(ctx, "v2", "", api.Options{}); !errors.Is(err, hqclient.ErrOutcomeUnknown) {
+		t.Fatalf("rollback: %v", err)
+	}
+	c.start(2, 3)
+	c.leader()
+	if action := c.awaitDecision("v2"); action != api.ActionRollback {
+		t.Errorf("the order ended in %s", action)
+	}
+}
+
+func TestASessionThatBeginsAtAnEmptyHQIsPastEveryEnding(t *testing.T) {
+	s := &server{machine: newMachine(rollout.New("test", plan.Digest{1})), endings: &endings{}}
+	s.endings.known.Store(&ended{Ended: rollout.Ended{SignedOut: map[string]plan.Epoch{"ann@example.com": 7}}})
+	if ann := (signon.Person{Name: "ann@example.com", Epoch: s.signOnEpoch()}); s.sessionsEnded(s.machine.state(), ann) {
+		t.Errorf("a session of epoch %d has ended before it began", ann.Epoch)
+	}
 }

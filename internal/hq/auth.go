@@ -88,6 +88,15 @@ func (s *server) sessionsEnded(state *rollout.State, p signon.Person) bool {
 	return ended(p.Name) || ended(p.Claimed)
 }
 
+// signOnEpoch is that of a session which begins now. The state may be from before an ending that the identity folder knows.
+func (s *server) signOnEpoch() plan.Epoch {
+	epoch := s.machine.state().Epoch
+	for _, ended := range s.endings.known.Load().SignedOut {
+		epoch = max(epoch, ended)
+	}
+	return epoch
+}
+
 // sessionOver is sessionsEnded, and also knows of a sign-out.
 func (s *server) sessionOver(state *rollout.State, p signon.Person) bool {
 	session := signOnOf(p)

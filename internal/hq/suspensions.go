@@ -145,7 +145,7 @@ func (s *server) issue(req rollout.Request, person signon.Person) *plan.Order {
 	s.suspensions.mu.Lock()
 	defer s.suspensions.mu.Unlock()
 	now := s.machine.current.Load()
-	req.Time = time.Now()
+	req.Time, req.SignedOn = time.Now(), person.Epoch
 	order, err := s.suspensions.rules.Issue(now.State, req, now.answerTo(req.ID) != nil, sign)
 	if err != nil {
 		slog.Error("cannot sign a stop order", "error", err)

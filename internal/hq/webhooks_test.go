@@ -113,7 +113,7 @@ func restoreTells(t *testing.T, afterBackup bool) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
-		got.Store(fmt.Sprint(e.Type, " ", e.Data.Version), true)
+		got.Store(fmt.Sprint(e.Type, " ", e.Data.Version), e.Data.Reason)
 	}))
 	defer receiver.Close()
 	_, _, err := c.admin.AddWebhook(ctx, "on-call", receiver.URL, api.Options{})
@@ -122,7 +122,7 @@ func restoreTells(t *testing.T, afterBackup bool) {
 	must(c.admin.Republish(ctx, "v3", "v3-prod", api.Options{Reason: "a twin"}))
 	c.startRollout()
 	backup := c.backup()
-	must(c.admin.Rollback(ctx, "v3", "", api.Options{}))
+	must(c.admin.Rollback(ctx, "v3", "", api.Options{Reason: "misses cracks"}))
 	if !afterBackup {
 		backup = c.backup()
 		c.wipe(1, 2, 3)
@@ -138,5 +138,8 @@ func restoreTells(t *testing.T, afterBackup bool) {
 			_, told := got.Load(event)
 			return told
 		})
+	}
+	if reason, _ := got.Load("rollout.rolled_back v3"); reason != "misses cracks" {
+		t.Errorf("the rollback's reason is %q", reason)
 	}
 }

@@ -61,6 +61,9 @@ type Request struct {
 	// SignOn says that people can come in through an identity provider, without a token.
 	SignOn  bool
 	Command Command
+	// SignedOn is the epoch at which the caller's session began. A replica that is behind gives its order that one, or HQ
+	// would take the order for an earlier session's.
+	SignedOn plan.Epoch
 }
 
 // Decide works out what a request does. The result holds once the change has been applied. A nil change means that

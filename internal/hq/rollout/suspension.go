@@ -41,7 +41,7 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 	}
 	d := plan.Decision{
 		Local: plan.Local{Kind: plan.Suspension, Version: v}, Files: s.Models[v].Digest,
-		Epoch: s.Epoch, By: req.By, Time: req.Time.UTC(), Reason: req.Reason, Request: req.ID,
+		Epoch: max(s.Epoch, req.SignedOn), By: req.By, Time: req.Time.UTC(), Reason: req.Reason, Request: req.ID,
 	}
 	// After a restore, a refusal may cover epochs that are still to come.
 	return d, !s.Settles(d)

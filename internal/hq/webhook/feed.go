@@ -185,9 +185,10 @@ func eventsOf(s *rollout.State, e *api.Entry) (events []Event) {
 		// A rollback takes the version's twins with it. One that only names a version to fall back to withdraws nothing.
 		// Each withdrawal begins an epoch, also one that a restore has kept, with its first time.
 		for _, v := range slices.Sorted(maps.Keys(s.Withdrawn)) {
-			if s.Withdrawn[v].Epoch == e.Epoch && s.BeganEpoch(e) {
-				data.Version = v
-				events = append(events, Event{Type: RolledBack, Time: e.Time, Data: data})
+			if w := s.Withdrawn[v]; w.Epoch == e.Epoch && s.BeganEpoch(e) {
+				told := data
+				told.Version, told.By, told.Reason = v, w.By, w.Reason
+				events = append(events, Event{Type: RolledBack, Time: w.Time, Data: told})
 			}
 		}
 	}

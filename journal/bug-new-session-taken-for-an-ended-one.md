@@ -1,0 +1,13 @@
+# A new session was taken for one that had been ended
+
+**Found by.** A model that tested the fixes of access, on real processes.
+
+**How it showed.** In two ways, after `token revoke` of a person who then signed on again. A replica that had missed the revocation took her rollback without a majority, and HQ later lifted it, so the bad version served again. And at an HQ on empty disks `kestrel login` exited 0 with a session that every call refused.
+
+**Cause.** Both compared the ending with an epoch that was older than the session: the order had the replica's, and the session the empty HQ's.
+
+**Fix.** An order has at least its session's epoch, which needs no new field. A session begins no earlier than the latest ending that the identity folder knows.
+
+**Test.** `TestARollbackOfANewSessionStandsAlthoughItsReplicaMissedTheEndOfTheOld` and `TestASessionThatBeginsAtAnEmptyHQIsPastEveryEnding`. Both failed first.
+
+**Cost.** None was seen.
