@@ -111,6 +111,16 @@ was deleted with the record in it, so run the command itself, which keeps it.
 | 3 | `p01/l02/n1` left the good v10 for v9 without cause | It was about when a storm with a rollback at a deposed leader ended. The check had just stopped excusing a step back after a refused rollback |
 | 3 | With HQ on empty disks, it never had a leader again: two of three replicas lacked their log | That storm also put `hq/1` on an old disk, 7 s after all were emptied. If HQ had not been founded again by then, the boot rule is right to wait |
 
+Four more runs under the race detector, kept this time, repeated the first and the last of these. Both were faults of the harness:
+
+- **The poisonous frame.** The record has one verdict of v1, on a part that was in the node when the frame crashed its model, and v15 again 0.6 s later. That is the stand-in which
+  the manual promises, and the main check allows it. The last act's check now does too, from the crash until the node's next verdict with the version (`TestANodeThatMustStayUsesItsFallbackOnlyWhileItsCrashedModelIsAway`).
+- **The emptied HQ,** in both runs of seed 3. The storm split the replicas within a second of their start, and their logs show that they never founded a cluster. One then got an old disk. With two
+  empty replicas and one that has a past, the boot rule must wait for a person. A fault that costs a replica its disk now waits until all have joined, as it does in every other storm.
+
+With those changes one run of seed 2 and three of seed 3 passed, without the detector. The step back from v10 to v9 has not come again in five runs of seed 3, so its cause is still unknown.
+Our guess is a rollout of the older version that was cancelled while the one-slot node loaded it.
+
 ## Not covered
 
 Killed processes lose no unsynced write. Full disks, restores, excuses, roster changes and messages replayed within a plant are not among
