@@ -38,6 +38,12 @@ rolls back as soon as status shows the passing. Committing the mark at HQ's next
 reports count too, and a node saves an agent's word as soon as it has it, since the rollback ends the trial. A node that still has a version waits for
 the named one, marking its verdicts (`TestANodeWaitsForTheVersionThatARollbackNamedBeforeItTakesOneThatWasPassedOver`).
 
+**One node still ended the trial,** as two more models showed. A node that lost power twice in its load gave v1 up and booted on v2, and its mates followed.
+It now keeps trying a version that works on a running mate, and a node on a marked version no longer stands for its line while another is not on one. And a
+node whose version was withdrawn while it scored a newer one stood for that one. It now stands for none that is newer than what it served.
+`TestANodeWhoseVersionWorksOnAMateTakesNoneThatWasPassedOver` and `TestOneNodeDoesNotEndItsLinesTrialOfAMissedVersion` failed before, and the scripts pass.
+The cost is that a node on which the line's version never loads stays out of service while a mate runs.
+
 **Still open.** A spare that starts before the agents have heard any mate, on a line that has yet to pass the version over, looks like the first node
 of a new line. It takes the newest good version unscored (`TestASpareThatStartsAloneBringsItsLineNoUnscoredVersion`). The second idea below would end that.
 

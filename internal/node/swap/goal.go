@@ -150,6 +150,7 @@ func (n *Node) request(g goal, due, stuck bool) request {
 	withdrawn := g.why == backward && n.onWithdrawn() && !n.isLoaded(g.Version)
 	// A one-slot node that falls back needs a mate that stays in any case.
 	first := !n.isLoading(g.Version) && !n.proven(g.Version) && (g.why != backward || !n.oneSlot())
+	first = first || !n.isLoading(g.Version) && n.firstBeside(g)
 	switch {
 	case n.serving == "":
 		return request{}

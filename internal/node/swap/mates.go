@@ -68,6 +68,14 @@ func (n *Node) oneSlot() bool {
 	return slices.ContainsFunc(n.roster().Nodes, func(listed fleet.Node) bool { return listed.ID == n.id && listed.OneSlot })
 }
 
+// firstBeside reports whether the node would be the first of its line to load the version beside another. Its mates have
+// one slot, and what has loaded alone there may still kill this node.
+func (n *Node) firstBeside(g goal) bool {
+	twoSlots := func(mate fleet.Node) bool { return mate.ID != n.id && !mate.Maintenance && !mate.OneSlot }
+	return g.why == forward && n.serving != "" && !n.oneSlot() && !slices.Contains(n.passed(), g.Version) &&
+		!slices.ContainsFunc(n.roster().Nodes, twoSlots)
+}
+
 // Stays reports whether the node's line can rely on it.
 func (n *Node) Stays() bool {
 	self, _ := n.fence().Node(n.id)

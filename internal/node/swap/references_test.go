@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
@@ -229,4 +230,36 @@ func TestANodeWaitsForTheVersionThatARollbackNamedBeforeItTakesOneThatWasPassedO
 	// With nothing to judge with, it must not wait for the link.
 	s.boot()
 	s.loading("v2")
+}
+
+func TestANodeWhoseVersionWorksOnAMateTakesNoneThatWasPassedOver(t *testing.T) {
+	for want, onMates := range map[plan.Version][]plan.Version{"v1": {"v1"}, "v2": nil} {
+		s := serving(t, twoSlots)
+		s.promoteUnseen("v2")
+		s.plan.Lines[0].Good[0].PassedOver = true
+		a := s.confirmation()
+		a.References.Worse, a.Line.Works = []plan.Version{"v2"}, onMates
+		s.hear(a, s.plan)
+		s.node.Crashed(s.now, "v1")
+		s.step()
+		s.wait(2 * poll.Window)
+		s.loading(want)
+	}
+}
+
+func TestTheOnlyServingNodeLoadsNothingNewWhileItsMateIsOut(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.commit(func(_ *plan.Plan, line *plan.Line) {
+		line.Nodes = []fleet.Node{{ID: self}, {ID: mate, OneSlot: true}}
+	})
+	s.confirm()
+	s.mate = &poll.Mate{ID: mate, Leaving: true, Works: []plan.Version{"v1", "v2"}}
+	s.node.Asked(s.now, *s.mate)
+	s.rollOut("v2")
+	s.loading("")
+	s.mate = &poll.Mate{ID: mate, Serving: true, Version: "v2", Works: s.mate.Works}
+	s.wait(askLater)
+	if s.loading("v2"); s.node.Stays() {
+		t.Error("its mate may leave again during the load")
+	}
 }

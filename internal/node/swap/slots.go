@@ -124,7 +124,7 @@ func (n *Node) startLoad(g goal) {
 	n.loads++
 	urgent := g.why == backward
 	// A fallback that has only given errors here puts the node's service at no risk.
-	first := !n.proven(g.Version) && (!urgent || n.serving != "" && !n.failed(g.Version)) || n.wouldRiskLine(g)
+	first := !n.proven(g.Version) && (!urgent || n.serving != "" && !n.failed(g.Version)) || n.wouldRiskLine(g) || n.firstBeside(g)
 	candidate, _ := n.fence().Candidate()
 	load := Load{ID: n.loads, Item: g.Item, Candidate: candidate.Version == g.Version}
 	n.load = &attempt{Load: load, urgent: urgent, first: first, began: n.now}

@@ -6,6 +6,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
+	"kestrel/internal/plant/poll"
 )
 
 // takeStock lists the plan's versions that are on disk and worth loading.
@@ -27,6 +28,9 @@ func (n *Node) holdings() fence.Holdings {
 	h.PassedOver = n.avoided()
 	for _, a := range n.agents {
 		h.InPlant = append(h.InPlant, a.holds...)
+		if n.now-a.heard < 2*poll.MaxHold {
+			h.OnMates = append(h.OnMates, a.line.Works...)
+		}
 	}
 	return h
 }

@@ -18,6 +18,8 @@ type Holdings struct {
 	PassedOver []plan.Release
 	// InPlant are on the disks of its site agents.
 	InPlant []plan.Version
+	// OnMates have loaded on a line mate that is running.
+	OnMates []plan.Version
 }
 
 // LastKnownGood returns the version to fall back to, which needs nobody's permission. It is zero if the line has no
@@ -74,7 +76,7 @@ func (h Holdings) choices(releases []plan.Release) []plan.Release {
 	atHand := func(r plan.Release) bool {
 		// A node that has a version to go on with can wait for the one that a rollback has named.
 		coming := among(h.InPlant)(r) || r.Unwatched && len(h.Loaded) > 0
-		return among(h.Loaded)(r) || among(h.Held)(r) || coming && !among(h.Failed)(r)
+		return among(h.Loaded)(r) || among(h.Held)(r) || coming && !among(h.Failed)(r) || among(h.OnMates)(r)
 	}
 	if others := slices.DeleteFunc(slices.Clone(releases), passedOver); slices.ContainsFunc(others, atHand) {
 		return others

@@ -88,11 +88,16 @@ func running(good []plan.Release, nodes []poll.Statement) int {
 		if slices.ContainsFunc(good, func(g plan.Release) bool { return g.Version == n.Served.Version && g.Since >= n.Served.Since }) {
 			return r.Version == n.Served.Version
 		}
-		return slices.Contains(n.Works, r.Version) && !r.PassedOver && !slices.ContainsFunc(n.PassedOver, r.Same)
+		return r.Since <= n.Served.Since && slices.Contains(n.Works, r.Version) && !r.PassedOver && !slices.ContainsFunc(n.PassedOver, r.Same)
 	}
-	return max(0, slices.IndexFunc(good, func(r plan.Release) bool {
+	inUse := func(r plan.Release) bool {
 		return slices.ContainsFunc(nodes, func(n poll.Statement) bool { return runs(n, r) })
-	}))
+	}
+	// A node may be on a version that the line has passed over for want of another. Its mates must not follow.
+	if i := slices.IndexFunc(good, func(r plan.Release) bool { return !r.PassedOver && inUse(r) }); i >= 0 {
+		return i
+	}
+	return max(0, slices.IndexFunc(good, inUse))
 }
 
 // neverReached reports whether the line lags behind the place that the candidate's files have among its good versions. HQ then

@@ -227,3 +227,24 @@ func TestAPromotedWayBackIsTriedOnALineThatNeverReachedItsVersion(t *testing.T) 
 		}
 	}
 }
+
+func TestOneNodeDoesNotEndItsLinesTrialOfAMissedVersion(t *testing.T) {
+	v1, v2, v3 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
+	passed := v3
+	passed.PassedOver = true
+	for name, tc := range map[string]struct {
+		newest plan.Release
+		nodes  []poll.Statement
+		trial  bool
+	}{
+		"it was scoring when v2 was withdrawn": {v3, []poll.Statement{{Served: v2, Works: []plan.Version{"v1", "v2", "v3"}}}, true},
+		"it had nothing else":                  {passed, []poll.Statement{{Served: passed}, {Served: v1}}, true},
+		"all have taken it":                    {passed, []poll.Statement{{Served: passed}, {Served: passed}}, false},
+	} {
+		line := plan.Line{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}, Good: []plan.Release{tc.newest, v1}}
+		memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}}}
+		if got := Trials(memory, line.ID, tc.nodes)[0].Promoted; got != tc.trial {
+			t.Errorf("%s: v3 is on trial: %v", name, got)
+		}
+	}
+}

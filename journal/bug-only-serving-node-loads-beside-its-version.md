@@ -1,0 +1,17 @@
+# A line's only serving node loaded a version that killed it, while its mate was out
+
+**Found by.** A model that tested the core on real processes.
+
+**How it showed.** A one-slot node left service, loaded v2 and stayed out to score references. Its two-slot mate took v2 for proven, loaded it with
+no turn, and died. The line had no verdict for 9 s.
+
+**Cause.** A load on any node proved a version for all. But one that fits alone may not fit beside another.
+
+**Fix.** A two-slot node whose mates all have one slot treats its own first load as the line's first: it needs a mate that stays, and none may leave meanwhile.
+
+**Test.** `TestTheOnlyServingNodeLoadsNothingNewWhileItsMateIsOut`, which failed before.
+
+**Cost.** Such a node waits for its mate's swap, and is refused while it has no running mate. A mate that is out to score comes back first. From reading,
+a line with several two-slot nodes is not covered: all may load at once what a one-slot mate has proven.
+
+**Tried.** Asking for a turn only while the mate was out still left a gap of 5 s in the tester's script. We take it that the mate left again during the load.
