@@ -231,7 +231,7 @@ func TestALineOnNewDisksFallsBackPastAVersionThatItHadPassedOver(t *testing.T) {
 	}
 	r.boot("p01/l02")
 	r.awaitServing("p01/l02", "v3")
-	r.awaitHistory("reference images have kept p01/l02 from v2")
+	r.awaitHistory("p01/l02 passed over v2")
 	r.kill("p01/l02")
 	r.wipe("p01/l02")
 	r.rollBack("v3")

@@ -44,6 +44,9 @@ node whose version was withdrawn while it scored a newer one stood for that one.
 `TestANodeWhoseVersionWorksOnAMateTakesNoneThatWasPassedOver` and `TestOneNodeDoesNotEndItsLinesTrialOfAMissedVersion` failed before, and the scripts pass.
 The cost is that a node on which the line's version never loads stays out of service while a mate runs.
 
+**The history blamed references for a version that was only skipped,** a tester of this fix found. The mark is right there, since an unscored version may
+be blind. Only the words changed, to "unscored or fell short". HQ cannot tell which.
+
 **Still open.** A spare that starts before the agents have heard any mate, on a line that has yet to pass the version over, looks like the first node
 of a new line. It takes the newest good version unscored (`TestASpareThatStartsAloneBringsItsLineNoUnscoredVersion`). The second idea below would end that.
 

@@ -27,7 +27,7 @@ func (c PassedOver) decide(d *draft) error { //nolint:unparam // Command needs t
 		}
 		return good
 	})
-	words := "reference images have kept %s from %s, so it is the last fallback there"
+	words := "%s passed over %s, which is unscored or fell short on the reference images there, and is now the last fallback"
 	if c.Served {
 		words = "%s took %s after all, so it is a fallback there like any other"
 	}

@@ -87,7 +87,8 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	if overruled := d.Fleet.Cover(func(line fleet.LineID) bool {
 		return moved[line] && slices.ContainsFunc(d.Good[line], func(r plan.Release) bool { return r.PassedOver && d.SameFiles(r.Version, to) })
 	}); len(overruled) > 0 {
-		d.detail("reference images had kept %s from %s, and --to overrules them: 'kestrel plant references missed %[2]s' shows what it misses",
+		d.detail("%s had passed over %s, which is unscored or fell short on the reference images there, and --to does not wait for them: "+
+			"'kestrel plant references missed %[2]s' shows any known misses",
 			prose.List(overruled, mostNamed), to)
 	}
 	// The operator has chosen it over the versions in between, so it is not compared with them.

@@ -306,3 +306,15 @@ func TestAReportNamesAFailedVersionWhateverTheNodeWaitsFor(t *testing.T) {
 		t.Error("the failure outlasts a load")
 	}
 }
+
+func TestAOneSlotNodeDoesNotServeAnOlderCandidateThatWasCancelledAsItLoaded(t *testing.T) {
+	s := promotedOnOneSlot(t, 1)
+	s.rollOut("v1")
+	s.loads("v1")
+	s.serves("")
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Candidate = nil })
+	s.confirm()
+	s.serves("")
+	s.loads("v2")
+	s.serves("v2")
+}
