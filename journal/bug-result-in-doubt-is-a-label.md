@@ -6,7 +6,7 @@
 
 **Cause.** Results were read without punctuation, as the names of columns are. And rows for one part were merged by the rule for first labels.
 
-**Fix.** A result that ends in a question mark is refused. A later correction's class replaces an earlier one's, as in the API.
+**Fix.** A result with a question mark after its word is refused. At first only one at the very end was, and another model had `OK (?)` saved as good. A later correction's class replaces an earlier one's, as in the API.
 
 **Test.** `TestFilesThatCouldBeMisreadAreRefused` and `TestFilesThatOnlyLookOddGiveEveryLabel`, which failed before. Neither was run on real processes.
 

@@ -39,8 +39,8 @@ func (f *File) checkTitles(t table) (at int, _ error) {
 // leading sums up the first column.
 type leading struct {
 	rows, spaced int
-	// unmarked says that one of its values does not begin with #.
-	unmarked bool
+	// unmarked says that one of its values does not begin with #, and sparse that a row has none.
+	unmarked, sparse bool
 }
 
 func (l *leading) add(value string) {
@@ -49,10 +49,11 @@ func (l *leading) add(value string) {
 		l.spaced++
 	}
 	l.unmarked = l.unmarked || value != "" && value[0] != '#'
+	l.sparse = l.sparse || value == ""
 }
 
 // mayBeCommentedOut reports whether a # may have been put before the row. Only these begin with one by themselves: an id,
-// a spreadsheet's error, and the values of a column in which all do.
+// a spreadsheet's error, and the values of a column in which all do. If some rows have none, those must be numbers.
 func (f *File) mayBeCommentedOut(cells []string) bool {
 	rest, marked := strings.CutPrefix(strings.TrimSpace(cells[0]), "#")
 	switch l := f.leading; {
@@ -60,21 +61,21 @@ func (f *File) mayBeCommentedOut(cells []string) bool {
 		return false
 	case strings.HasPrefix(rest, " "):
 		return f.columns[Part] == 0 || l.rows == 1 || l.spaced < l.rows
-	case f.columns[Part] == 0 || spreadsheetError().MatchString(rest):
+	case f.columns[Part] == 0 || f.columns[Result] != 0 && spreadsheetError().MatchString(rest):
 		return false
 	}
-	return rest == "" || f.leading.unmarked
+	return rest == "" || f.leading.unmarked || f.leading.sparse && !strings.ContainsFunc(rest, unicode.IsDigit)
 }
 
 // spreadsheetError matches what follows the # in #N/A, #REF! or the #### of a narrow column, also in other languages.
-var spreadsheetError = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(N/?[A-Z]|[^a-z ]+[!?]|#+)$`) })
+var spreadsheetError = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(N/[A-Z]|NV|[^a-z ]+[!?]|#+)$`) })
 
 // otherHeader finds a second header that reads as a label, such as "Workpiece,OK". It would turn round each yes and no below it.
 type otherHeader struct{ at int }
 
 // check returns an error about the line h.at.
 func (h *otherHeader) check(row Row, result string) error {
-	if !strings.ContainsFunc(row.Part, unicode.IsDigit) {
+	if kind := kindOf(row.Part, ""); !kind.idHasDigit || kind.idHasSpace {
 		if namesResult(result) {
 			h.at = row.At
 		}

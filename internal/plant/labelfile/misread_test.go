@@ -53,6 +53,18 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		"an unusual name behind #":    {"inspector,part,result\nSmith,A,NOK\n#McKay,B,OK\n", `f.csv:3: .*begins with #`},
 		"a table of unknown ids":      {"part,NOK\nA-1,1\nWorkpiece,OK\nA-2,1\n", `f.csv:3: .*another header`},
 		"a result in doubt":           {"part,result\nA,OK\nB,OK?\n", `f.csv:3: cannot tell`},
+		"a doubt in brackets":         {"part,result\nA,OK (?)\n", `f.csv:2: cannot tell`},
+		"the inspector has doubts":    {"part,result,finding\nA,OK,\nB,NOK,crack\nC,OK,NOK?\n", `f.csv:4: .*disagree`},
+		"a finding and its reason":    {"part,result,finding\nA,NOK,crack\nB,OK,NOK - crack\n", `f.csv:3: .*disagree`},
+		"not passed, and why":         {"part,result,passed\nA,OK,x\nB,NOK,\nC,OK,no - crack\n", `f.csv:4: .*disagree`},
+		"a defect under passed":       {"part,result,passed\nA,OK,x\nB,NOK,\nC,OK,kein Gewinde\n", `f.csv:4: .*disagree`},
+		"not defective, and why":      {"part,result,defective\nA,NOK,crack\nB,OK,\nC,NOK,no - only dust\n", `f.csv:4: .*disagree`},
+		"a defect called empty":       {"part,result,defect\nA,OK,\nB,NOK,crack\nC,OK,empty\n", `f.csv:4: .*disagree`},
+		"initials behind #":           {"inspector,part,result\nAB,A,OK\n#NB,B,NOK\n", `f.csv:3: .*begins with #`},
+		"a result behind #":           {"result,part\nOK,A\n#NG,B\n", `f.csv:3: .*begins with #`},
+		"a loud result behind #":      {"result,part\nOK,A\n#NOK!,B\n", `f.csv:3: `},
+		"the only remark behind #":    {"remark,part,result\n,A,OK\n#retest,B,NOK\n", `f.csv:3: .*begins with #`},
+		"a header with a digit":       {"part,NOK\nA-1,1\n2D code,OK\nA-2,1\n", `f.csv:3: .*another header`},
 		"some ids rounded":            {"part,ok\n" + rounded.String(), `seems to have rounded`},
 	} {
 		if _, err := readAll(strings.NewReader(c.text), "l01"); err == nil || !regexp.MustCompile(c.want).MatchString(err.Error()) {
@@ -109,6 +121,8 @@ func TestFilesThatRelease2ReadRightlyStillImport(t *testing.T) {
 		titled("Shift,1"), titled("Lot result,PASS"), titled("Lot 4711,PASS"),
 		beside("Order", "4711", "#N/A", "4712"), beside("Order", "4711", "####", ""), beside("Inspector", "Meier", "#NV", "#REF!"),
 		beside("class", "crack", "", ""),
+		beside("defect", "", "no thread", ""), beside("defect", "", "no-fill", "<empty>"), beside("finding", "OK - checked twice", "NOK (crack)", "OK?"),
+		beside("Ticket", "", "#812", ""), "part,result\nA-1,? OK\nA-2,? NOK\nA-3,? OK\n",
 		beside("Ticket", "# 1", "# 2", "# 3"),
 	} {
 		rows, err := readAll(strings.NewReader(text), "l01")

@@ -2,8 +2,10 @@ package labelfile
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 )
 
@@ -54,9 +56,31 @@ func (c otherColumn) opposes(name, cell string, defective bool) bool {
 	if !c.isResult {
 		return false
 	}
+	if says, ok := opensWith(name, cell); ok && says != defective {
+		return true
+	}
 	says, ok := suggests(name, cell)
 	return ok && says != defective
 }
+
+// opensWith reads an answer that a reason or a doubt follows, as in "no - crack" or "NOK?". Only under a name such as
+// "passed" does a space end it, since "no thread" is a defect.
+func opensWith(column, value string) (defective, ok bool) {
+	rest := strings.TrimLeftFunc(value, unicode.IsLetter)
+	word := strings.TrimSuffix(value, rest)
+	switch {
+	case word == "":
+	case strings.HasPrefix(rest, " ") && slices.Contains(goodNames, squash(column)) && saysNothing(word):
+		return true, true
+	case endOfAnswer().MatchString(rest):
+		defective, err := readResult(column, word)
+		return defective, err == nil
+	}
+	return false, false
+}
+
+// endOfAnswer matches a mark that sets a reason off. The hyphen in "no-fill" does not.
+var endOfAnswer = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^( *[,;:(?]| +\pP|\pP )`) })
 
 // suggests is readResult for a column that has other values too. Under a name such as "defective" or "OK", any of those is a tick.
 func suggests(column, value string) (defective, ok bool) {
@@ -78,5 +102,6 @@ func suggests(column, value string) (defective, ok bool) {
 // saysNothing knows the usual ways to leave a cell empty: a dash, zeros, NULL or "no issues".
 func saysNothing(value string) bool {
 	word := strings.TrimFunc(squash(value), func(r rune) bool { return strings.ContainsRune(`0,<>[]\`, r) || unicode.Is(unicode.Dash, r) })
-	return word == "" || nothing().MatchString(word) || slices.Contains(noDefectWords, word) || slices.Contains(falseCallWords, word)
+	return word == "" || emptyCell().MatchString(value) ||
+		nothing().MatchString(word) || slices.Contains(noDefectWords, word) || slices.Contains(falseCallWords, word)
 }

@@ -52,14 +52,17 @@ var (
 // nothing matches a word for none, which only general words may follow. "No issues" is nothing, and "no thread" is a defect.
 var nothing = sync.OnceValue(func() *regexp.Regexp {
 	anyOf := func(words string) string { return "(" + strings.Join(strings.Fields(words), "|") + ")" }
-	none := anyOf(`n no none not nothing null nil nan na blank empty
-		ka nv keine?[rs]? ohne nichts leer entf.llt aucune? sans pasde rien n.ant ning.n[oa]? sin nada
+	none := anyOf(`n no none not nothing null nil nan na
+		ka nv keine?[rs]? ohne nichts entf.llt aucune? sans pasde rien n.ant ning.n[oa]? sin nada
 		nenhum sem nessun[oa]? senza geen brak bez nincs yok нет 无 無 なし 없음`)
 	general := anyOf(`visible visual apparent defe[ck]t[eos]* faults? flaws? issues? problems? errors? failures? findings? remarks? damage
 		found detected seen observed noted applicable sichtbare[nr]? fehler befund m.ngel beanstandung(en)? auff.lligkeit(en)?
 		gefunden festgestellt erkannt d.fauts? defeitos? difett[oi] wady?`)
 	return regexp.MustCompile("^" + none + general + "*$")
 })
+
+// emptyCell matches what a pivot table or an export writes for one. Without the brackets, these words name defects.
+var emptyCell = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)^[(<\[](blank|empty|leer)[)>\]]$`) })
 
 // tracedOpinion is the column in which a trace gives the other version's verdict. Labs fill in their results beside it.
 const tracedOpinion = "secondopinion"
@@ -112,9 +115,9 @@ func namesMachine(column string) bool {
 	})
 }
 
-// finding reads a word such as OK or NOK. Whoever writes "OK?" has not decided.
+// finding reads a word such as OK or NOK. Whoever writes "OK?" has not decided. A "?" in front is a symbol that a CSV has lost.
 func finding(value string) (defective, ok bool) {
-	if strings.HasSuffix(value, "?") {
+	if strings.Contains(strings.TrimLeft(value, "?"), "?") {
 		return false, false
 	}
 	word := squash(value)
