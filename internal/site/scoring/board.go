@@ -75,12 +75,20 @@ func (b *Board) Hear(now time.Duration, epoch plan.Epoch, node fleet.NodeID, o r
 // one that is lost a second time is taken for the cause.
 func (b *Board) lose(epoch plan.Epoch, id SheetID, l lease) {
 	delete(b.leases, id)
-	if s := b.sheets[id]; len(l.keys) == 1 && s.answer(l.keys[0]) != reference.Unscored {
-		b.note(id, l.keys[0], reference.Crashes)
-		b.noteFailure(id, l.keys[0], Failure{Try: max(2, s.failure(l.keys[0]).Try+1), Epoch: epoch, Boot: l.boot})
-	}
+	s := b.sheets[id]
 	for _, key := range l.keys {
-		b.note(id, key, reference.Lost)
+		last := s.failure(key)
+		try := Failure{Try: max(2, last.Try+1), Epoch: epoch, Boot: l.boot}
+		switch answer := s.answer(key); {
+		case answer == reference.Fails:
+			try.Lost = last.Lost + 1
+			b.noteFailure(id, key, try)
+		case answer != reference.Unscored && len(l.keys) == 1:
+			b.note(id, key, reference.Crashes)
+			b.noteFailure(id, key, try)
+		default:
+			b.note(id, key, reference.Lost)
+		}
 	}
 }
 
@@ -140,8 +148,12 @@ func (b *Board) next(t *Trial, side plan.Item, vettedOnly bool) (next []referenc
 	for _, r := range t.Set.References {
 		mine, theirs := own.answer(r.Key), other.answer(r.Key)
 		survived := max(mine, theirs) > reference.Crashes
-		if mine == reference.Fails && t.triesAgain(side, own.failure(r.Key)) {
+		switch f := own.failure(r.Key); {
+		case mine != reference.Fails:
+		case f.Lost == 0 && t.triesAgain(side, f):
 			mine = reference.Unscored
+		case f.Lost == 1 || f.Lost > 1 && t.risksAgain(f):
+			mine = reference.Lost
 		}
 		if mine == reference.Crashes && t.risksAgain(own.failure(r.Key)) {
 			mine = reference.Lost

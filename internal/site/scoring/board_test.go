@@ -511,3 +511,36 @@ func TestAnImageThatFailedAndThenCrashesAModelIsNotGivenToItForEver(t *testing.T
 		t.Errorf("after %v, it was given %+v", l.asked, task)
 	}
 }
+
+func TestAnImageThatFailedAndThenKillsItsNodeIsNotTriedAfterEachRestart(t *testing.T) {
+	l := newLine(t)
+	l.trial.Set.References = defects(0, 3)
+	fatal := l.trial.Set.References[1].Key
+	sound := l.answer
+	l.answer = func(plan.Version, int) reference.Answer { return reference.Fails }
+	l.work("n1", unswapped)
+	l.answer = sound
+	var boot uint64
+	// deaths restarts the node until it gets through its tasks.
+	deaths := func() (n int) {
+		for ; n < 10; n++ {
+			boot++
+			o := unswapped
+			o.Boot = l.restart(boot).Boot
+			task := l.offer("n1", o)
+			for task.Version != "" && !slices.ContainsFunc(task.References, func(r reference.Reference) bool { return r.Key == fatal }) {
+				task = l.offer("n1", l.do(task, o))
+			}
+			if task.Version == "" {
+				break
+			}
+		}
+		return n
+	}
+	if n := deaths(); n != 2 || l.asked["v1"] != 3+2 {
+		t.Errorf("the node died %d times, and scored %v", n, l.asked)
+	}
+	if n := deaths(); n != 0 {
+		t.Errorf("after another restart, it died %d times", n)
+	}
+}

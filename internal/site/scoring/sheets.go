@@ -32,6 +32,8 @@ type Failure struct {
 	// Epoch is that of the agent's plan then, and Boot that of the node.
 	Epoch plan.Epoch `json:"epoch"`
 	Boot  uint64     `json:"boot"`
+	// Lost counts the tries in a row that were lost with their node since an answer of Fails, which no lesser answer replaces.
+	Lost int `json:"lost,omitempty"`
 }
 
 type sheet struct {
@@ -78,7 +80,7 @@ func (b *Board) noteFailure(id SheetID, key reference.Key, f Failure) {
 	if answer != reference.Fails && answer != reference.Crashes {
 		return
 	}
-	if old := s.failure(key); cmp.Or(cmp.Compare(f.Try, old.Try), cmp.Compare(f.Epoch, old.Epoch), cmp.Compare(f.Boot, old.Boot)) > 0 {
+	if old := s.failure(key); cmp.Or(cmp.Compare(f.Try, old.Try), cmp.Compare(f.Epoch, old.Epoch), cmp.Compare(f.Boot, old.Boot), f.Lost-old.Lost) > 0 {
 		b.changes++
 		s.entries[key], s.changed = entry{answer, f, b.changes}, b.changes
 	}
