@@ -17,3 +17,9 @@
 **Second look.** One node's start said nothing of the others. If that node kept its disk, it shipped its records again, and the trace exited 0 without those of a node that had gone back with the agents. HQ now keeps the latest start of every node. An agent reports a sum of the starts that it has looked for, and gets the list only when that differs, so an idle link carries one number. `TestAPlantNamesTheGapIfOnlyOneNodeIsPutBackWithItsAgents` runs real processes, and failed before. The cost is a commit at HQ for each exchange that brings new starts, and the plant's list on the link after it. An agent that lacks a start for another reason, as when both agents have new disks and that node is off, names the gap for all nodes until the records come.
 
 **What no fix can show.** Take a plant that is stopped in good order, stays off for a day, and starts while it is cut off. Take another that is imaged at that stop, runs for the day, is put back, and starts at the same time. Every disk, clock and message in the two is the same, so their traces are too. One of them could only exit 3 if every cut-off plant did so after any orderly restart, which would take the whole trace from the plants that have nothing else. And if the day's run was cut off too, HQ is the same in both, and nothing ever tells them apart. `TestAPlantThatIsPutBackWhileItIsCutOffNamesTheGap` stays expected to fail.
+
+**Third look.** A model that tested the second fix on real processes found two more traces that exited 0, with 300 and 148 passes missing. HQ forgot a missed start as soon as one agent had it replaced, so an agent that started later, and could not hear the first, vouched for the plant. And an agent looked only for the starts of nodes on the roster, so a retired node that was put back handed over its old records as if they were all.
+
+An agent now sends all the starts that it misses with each new one, and HQ keeps them beside the latest. So the agent need no longer save its history before it asks. It looks for every start that HQ names, and a retired node's gap ends at its departure. `TestAnAgentThatStartsLateNamesTheGapOfAPlantThatWasPutBack` and `TestANodeThatWasRetiredAndPutBackLeavesAGap` were written after the fix, and fail with their part of it taken out. They play HQ, whose half is `TestHQKeepsAStartThatAnAgentHasMissedAndReplaced`. The tester's script passes in both forms.
+
+Two other ways were weighed. If a missed start were never replaced, a second putting back would go unseen. If HQ kept every start that the next does not descend from, each replaced machine would leave one, and it would become a false gap once the agents had forgotten so old a boot.

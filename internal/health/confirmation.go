@@ -25,7 +25,7 @@ type Confirmation struct {
 	// Groups says that the leader reads Report.Groups. One of release 1 would take grouped nodes for silent.
 	Groups bool `json:"groups,omitempty"`
 	// Witnessed has the starts that HQ keeps for the plant. It is nil if the report's Witness has seen them.
-	Witnessed Starts `json:"witnessed,omitzero"`
+	Witnessed *Witnessed `json:"witnessed,omitzero"`
 	// Record is what HQ has on record of the plant's nodes. It is not in the plan, since it changes with no new epoch.
 	Record *Record `json:"record,omitempty"`
 	// ClockUnix is the leader's wall clock in seconds, by which join tokens expire.

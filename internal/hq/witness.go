@@ -5,14 +5,15 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"slices"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 )
 
-// starts has the health.Starts of each plant.
-type starts map[fleet.PlantID]health.Starts
+// starts has what HQ keeps for each plant.
+type starts map[fleet.PlantID]health.Witnessed
 
 // with ignores a witness whose agent has not seen the starts that it would replace, and so cannot have missed those.
 func (s starts) with(w health.Witness) starts {
@@ -25,25 +26,22 @@ func (s starts) with(w health.Witness) starts {
 	}
 	next := starts{}
 	maps.Copy(next, s)
-	next[plant] = s.of(plant)
-	maps.Copy(next[plant], w.Starts)
+	latest := maps.Collect(maps.All(s[plant].Latest))
+	maps.Copy(latest, w.Starts)
+	next[plant] = health.Witnessed{Latest: latest, Missed: w.Missed}
 	return next
-}
-
-// of returns a copy, which is never nil.
-func (s starts) of(plant fleet.PlantID) health.Starts {
-	return maps.Collect(maps.All(s[plant]))
 }
 
 // hearWitness returns what HQ keeps, if the agent has not seen that, and else queues what the agent asks it to keep.
 // The agent asks until it is done.
-func (s *server) hearWitness(t *tenure, plant fleet.PlantID, w health.Witness) health.Starts {
+func (s *server) hearWitness(t *tenure, plant fleet.PlantID, w health.Witness) *health.Witnessed {
 	now := s.machine.current.Load()
-	if w.Seen != now.starts[plant].Sum() {
-		return now.starts.of(plant)
+	if kept := now.starts[plant]; w.Seen != kept.Sum() {
+		return &kept
 	}
+	w.Missed = slices.DeleteFunc(slices.Clone(w.Missed), func(m health.MissedStart) bool { return m.Node.Plant() != plant })
 	w.Starts = maps.Clone(w.Starts)
-	maps.DeleteFunc(w.Starts, func(node fleet.NodeID, _ uint64) bool {
+	maps.DeleteFunc(w.Starts, func(node fleet.NodeID, _ health.Start) bool {
 		return node.Plant() != plant || !now.Fleet.Has(fleet.Scope(node))
 	})
 	if len(w.Starts) > 0 {

@@ -3,16 +3,18 @@ package hq
 import (
 	"encoding/json"
 	"maps"
+	"slices"
 	"testing"
 
 	"kestrel/internal/health"
 )
 
 func TestAStartIsReplacedOnlyByAnAgentThatHasLookedForIt(t *testing.T) {
-	first := starts{}.with(health.Witness{Starts: health.Starts{"p01/l01/n1": 1, "p01/l01/n2": 2}})
-	unseen := first.with(health.Witness{Starts: health.Starts{"p01/l01/n2": 4}})
-	seen := first.with(health.Witness{Seen: first["p01"].Sum(), Starts: health.Starts{"p01/l01/n2": 4}})
-	if first["p01"]["p01/l01/n2"] != 2 || !maps.Equal(unseen["p01"], first["p01"]) || !maps.Equal(seen["p01"], health.Starts{"p01/l01/n1": 1, "p01/l01/n2": 4}) {
+	first := starts{}.with(health.Witness{Starts: health.Starts{"p01/l01/n1": {Boot: 1}, "p01/l01/n2": {Boot: 2}}})
+	unseen := first.with(health.Witness{Starts: health.Starts{"p01/l01/n2": {Boot: 4}}})
+	seen := first.with(health.Witness{Seen: first["p01"].Sum(), Starts: health.Starts{"p01/l01/n2": {Boot: 4}}})
+	if first["p01"].Latest["p01/l01/n2"].Boot != 2 || !maps.Equal(unseen["p01"].Latest, first["p01"].Latest) ||
+		!maps.Equal(seen["p01"].Latest, health.Starts{"p01/l01/n1": {Boot: 1}, "p01/l01/n2": {Boot: 4}}) {
 		t.Errorf("HQ keeps %v at first, %v if the agent has not seen that, and %v if it has", first, unseen, seen)
 	}
 }
@@ -20,8 +22,18 @@ func TestAStartIsReplacedOnlyByAnAgentThatHasLookedForIt(t *testing.T) {
 // After a restore, an agent must learn that HQ keeps none, or it would never be heard again.
 func TestNoStartsAreNewsToAnAgent(t *testing.T) {
 	var got health.Confirmation
-	data, err := json.Marshal(health.Confirmation{Witnessed: starts(nil).of("p01")})
+	data, err := json.Marshal(health.Confirmation{Witnessed: &health.Witnessed{}})
 	if err != nil || json.Unmarshal(data, &got) != nil || got.Witnessed == nil {
 		t.Errorf("the agent gets %s: %v", data, err)
+	}
+}
+
+func TestHQKeepsAStartThatAnAgentHasMissedAndReplaced(t *testing.T) {
+	const node = "p01/l01/n1"
+	first := starts{}.with(health.Witness{Starts: health.Starts{node: {Boot: 1}}})
+	missed := []health.MissedStart{{Start: health.Start{Boot: 1}, Node: node, By: 7}}
+	next := first.with(health.Witness{Seen: first["p01"].Sum(), Starts: health.Starts{node: {Boot: 2}}, Missed: missed})
+	if got := next["p01"]; got.Latest[node].Boot != 2 || !slices.Equal(got.Missed, missed) {
+		t.Errorf("HQ keeps %v", got)
 	}
 }

@@ -44,7 +44,7 @@ func (l *Ledger) unreceived(p *plan.Plan, flushed map[fleet.NodeID]bool) (nodes 
 	if l.history.Forgotten != 0 {
 		holes = append(holes, coverage.Hole{Gap: part.Gap{Cause: part.Forgotten}, Before: l.history.Forgotten})
 	}
-	holes = append(holes, l.history.missedHoles()...)
+	holes = append(holes, l.missedHoles()...)
 	for _, node := range nodes {
 		_, isListed := listed[node]
 		holes = append(holes, l.holesOf(node, p, isListed, flushed[node])...)

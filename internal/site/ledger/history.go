@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
@@ -36,7 +37,7 @@ type history struct {
 	// Gone has the boots that have left Dropped too, and that their node may still offer.
 	Gone map[fleet.NodeID][]uint64 `json:"gone,omitempty"`
 	// Missed has, by boot, the starts of nodes that HQ has named and that the records lack.
-	Missed map[uint64]missed `json:"missed,omitempty"`
+	Missed map[uint64]health.MissedStart `json:"missed,omitempty"`
 	// Released has the withdrawn versions whose passes need no longer be held.
 	Released map[plan.Version]Release `json:"releases"`
 	// Forgotten is an epoch up to which an agent of the first release could not vouch for every node, or zero.
@@ -86,7 +87,7 @@ func newHistory() *history {
 	return &history{
 		Versions: map[plan.Version]lifetime{}, Starts: map[uint64]time.Time{}, Departures: map[fleet.NodeID]departure{},
 		Dropped: coverage.Map{}, Expired: map[plan.Version]part.Gap{}, Released: map[plan.Version]Release{},
-		Gone: map[fleet.NodeID][]uint64{}, Missed: map[uint64]missed{},
+		Gone: map[fleet.NodeID][]uint64{}, Missed: map[uint64]health.MissedStart{},
 		HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
 	}
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -27,21 +28,14 @@ type witness struct {
 
 // witnessed is the starts that HQ keeps, and its epoch when it named them.
 type witnessed struct {
-	starts health.Starts
+	starts health.Witnessed
 	epoch  plan.Epoch
 }
 
-// missed is a start that HQ has named and the records lack, with HQ's epoch then.
-type missed struct {
-	Node fleet.NodeID `json:"node"`
-	Boot uint64       `json:"boot"`
-	By   plan.Epoch   `json:"by"`
-}
-
 // Witnessed takes the starts that HQ keeps, or nil for no news, and HQ's epoch. It never waits for the disk.
-func (l *Ledger) Witnessed(starts health.Starts, epoch plan.Epoch) {
+func (l *Ledger) Witnessed(starts *health.Witnessed, epoch plan.Epoch) {
 	if starts != nil && epoch != 0 {
-		l.witness.told.Store(&witnessed{starts, epoch})
+		l.witness.told.Store(&witnessed{*starts, epoch})
 	}
 }
 
@@ -54,16 +48,31 @@ func (l *Ledger) Witness() health.Witness {
 }
 
 // noteMissed keeps a start for as long as the records lack it. It needs the turn.
-func (l *Ledger) noteMissed(m missed) {
-	if _, known := l.history.Missed[m.Boot]; !known && !l.knows(m) {
+func (l *Ledger) noteMissed(m health.MissedStart) {
+	if old, known := l.history.Missed[m.Boot]; (!known || old.Reached < m.Reached) && !l.knows(m) {
 		set(l.history, l.history.Missed, m.Boot, m)
 	}
 }
 
-// knows is content with a start that the next one names. The node's records then have a hole there.
-func (l *Ledger) knows(m missed) bool {
-	return slices.Contains(l.history.Gone[m.Node], m.Boot) ||
-		slices.ContainsFunc(l.state.Stored[m.Node], func(b *coverage.Boot) bool { return b.ID == m.Boot || b.Previous == m.Boot })
+// knows reports whether the records follow the start as far as HQ does. It is content with a hole that goes so far.
+func (l *Ledger) knows(m health.MissedStart) bool {
+	return slices.Contains(l.history.Gone[m.Node], m.Boot) || slices.ContainsFunc(l.state.Stored[m.Node], func(b *coverage.Boot) bool {
+		opening := b.Runs[0].Opening
+		return b.ID == m.Boot && (b.Closed || b.Closing() >= m.Reached) || b.Previous == m.Boot && (opening == 0 || opening >= m.Reached)
+	})
+}
+
+// running returns the node's running start, or zero. It changes with each version, not each epoch, since HQ commits it.
+func (l *Ledger) running(node fleet.NodeID) health.Start {
+	s := health.Start{Boot: l.live[node]}
+	if b := l.state.Stored.Boot(node, s.Boot); b != nil {
+		for _, v := range l.history.Versions {
+			if v.First <= b.Closing() {
+				s.Reached = max(s.Reached, v.First)
+			}
+		}
+	}
+	return s
 }
 
 // heedWitness takes in HQ's last word. It needs the turn.
@@ -81,32 +90,49 @@ func (l *Ledger) heedWitness(p *plan.Plan) {
 	if last := l.witness.told.Load(); last != nil {
 		told = *last
 	}
-	asking := health.Witness{Seen: told.starts.Sum(), Starts: health.Starts{}}
-	for node := range roster(p) {
-		kept, live := told.starts[node], l.live[node]
-		if kept != 0 {
-			l.noteMissed(missed{node, kept, told.epoch})
+	listed := roster(p)
+	for node, start := range told.starts.Latest {
+		m := health.MissedStart{Start: start, Node: node, By: told.epoch}
+		if _, ok := listed[node]; !ok {
+			m.By = coverage.Earlier(m.By, p.Former[node])
 		}
+		l.noteMissed(m)
+	}
+	for _, m := range told.starts.Missed {
+		l.noteMissed(m)
+	}
+	asking := health.Witness{Seen: told.starts.Sum(), Starts: health.Starts{}}
+	for node := range listed {
+		kept, live := told.starts.Latest[node], l.running(node)
 		switch {
-		case live == 0 || kept != 0 && l.witness.noted[live]:
-		case kept == live:
+		case live.Boot == 0:
+		case kept.Boot == live.Boot && kept.Reached < live.Reached:
+			asking.Starts[node] = live
+		case kept.Boot != 0 && l.witness.noted[live.Boot]:
+		case kept.Boot == live.Boot:
 			slog.Info("HQ has noted a node's start", "node", node)
-			l.witness.noted[live] = true
+			l.witness.noted[live.Boot] = true
 		default:
 			asking.Starts[node] = live
 		}
 	}
-	// Once HQ has forgotten a start that is missed, only the history knows of it.
-	if len(asking.Starts) == 0 || l.saveHistory() != nil {
+	if len(asking.Starts) == 0 {
 		asking.Starts = nil
+	} else {
+		asking.Missed = slices.Collect(maps.Values(l.history.Missed))
 	}
 	l.witness.asking.Store(&asking)
 }
 
 // missedHoles returns a hole for each start that is missed. Nothing says how old the images were, nor which other nodes
 // went back with a start that HQ had not heard of.
-func (h *history) missedHoles() (holes []coverage.Hole) {
-	for _, m := range h.Missed {
+func (l *Ledger) missedHoles() (holes []coverage.Hole) {
+	for _, m := range l.history.Missed {
+		// Until the node starts again, its own gap has no end.
+		followed := slices.ContainsFunc(l.state.Stored[m.Node], func(b *coverage.Boot) bool { return b.Previous == m.Boot })
+		if !followed && l.state.Stored.Boot(m.Node, m.Boot) != nil {
+			continue
+		}
 		holes = append(holes, coverage.Hole{Gap: part.Gap{Cause: part.Lost}, Before: m.By})
 	}
 	return holes

@@ -182,6 +182,9 @@ func (b *Boot) Next() uint64 {
 	return b.Shipped
 }
 
+// Closing returns the highest epoch at which the boot is known to have stood.
+func (b *Boot) Closing() plan.Epoch { return b.Runs[len(b.Runs)-1].Closing }
+
 // Reach notes that the node has shipped all it had, and stood at the epoch then. It reports whether that is news.
 func (b *Boot) Reach(epoch plan.Epoch) bool {
 	last := &b.Runs[len(b.Runs)-1]

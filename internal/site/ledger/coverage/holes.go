@@ -158,7 +158,11 @@ func (s *series) add(b *Boot, momentOf func(Point) moment) {
 			hole.To, hole.Cause = to, cause
 			s.holes = append(s.holes, hole)
 		}
-		s.bound(to, run.Opening)
+		before := run.Opening
+		if before != 0 { // a node that was put back from an image opens below the epoch that it had reached
+			before = max(before, s.end.After)
+		}
+		s.bound(to, before)
 		s.opening = Earlier(s.opening, run.Opening)
 		s.ended = momentOf(run.Last)
 		// A record waits for its second opinion, so it can be older than the last block.

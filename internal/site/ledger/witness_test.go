@@ -1,0 +1,146 @@
+package ledger
+
+import (
+	"maps"
+	"os"
+	"slices"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+)
+
+// tellHQ plays HQ, which keeps kept, until it has the node's running start and the agent asks for nothing more.
+func (p *plant) tellHQ(kept *health.Witnessed, a, n *machine) {
+	p.Helper()
+	p.await("HQ to note the start", func() bool {
+		a.ledger.Witnessed(&health.Witnessed{Latest: maps.Clone(kept.Latest), Missed: kept.Missed}, p.plan.Epoch)
+		flushed := a.ledger.flush(p.Context(), part.Flush{}, func(id fleet.NodeID) bool { return id == n.node() })[n.node()]
+		p.check(a.ledger.withTurn(p.Context(), func() error {
+			a.ledger.learn(p.plan)
+			a.ledger.heedWitness(p.plan)
+			return nil
+		}))
+		w := a.ledger.Witness()
+		if len(w.Starts) > 0 {
+			*kept = health.Witnessed{Latest: w.Starts, Missed: w.Missed}
+		}
+		return flushed && len(w.Starts) == 0
+	})
+}
+
+// image copies the machines' disks, and returns a function that stops them and puts those back.
+func (p *plant) image(machines ...*machine) (putBack func()) {
+	for _, m := range machines {
+		p.copyDisk(m, m.dir+".image")
+		p.check(os.CopyFS(m.identity()+".image", os.DirFS(m.identity())))
+	}
+	return func() {
+		for _, m := range machines {
+			m.mute.Store(true)
+			m.serves.Store(nil)
+		}
+		for _, m := range machines {
+			p.wipe(m)
+			p.check(os.RemoveAll(m.identity()))
+			p.check(os.Rename(m.dir+".image", m.dir))
+			p.check(os.Rename(m.identity()+".image", m.identity()))
+		}
+	}
+}
+
+// imagedAtAStop returns a plant of one node that has run on since its images were taken, and what HQ keeps of it.
+func imagedAtAStop(t *testing.T, agents int) (p *plant, kept *health.Witnessed, putBack func()) {
+	p, kept = newPlant(t, agents, 1), &health.Witnessed{}
+	all := slices.Concat(p.nodes, p.agents)
+	p.judge(0, 100)
+	p.settle(p.agents...)
+	for _, m := range all {
+		m.stop()
+	}
+	putBack = p.image(all...)
+	p.start(all...)
+	p.judge(100, 200)
+	p.tellHQ(kept, p.agents[0], p.nodes[0])
+	p.expectTrace(p.agents[0], v2, 180)
+	return p, kept, putBack
+}
+
+func (p *plant) expectGap(a *machine, q part.Query) {
+	p.Helper()
+	ids, gaps := p.trace(a, q)
+	if !slices.ContainsFunc(gaps, func(g part.Gap) bool { return g.Cause == part.Lost && g.Node == "" }) {
+		p.Errorf("%s gives %d parts and the gaps %v", a.name, len(ids), gaps)
+	}
+}
+
+func (p *plant) release(v plan.Version) {
+	p.setPlan(func(next *plan.Plan) {
+		next.Models, next.First = with(next.Models, v, plan.Model{}), append(slices.Clone(next.First), next.Epoch)
+	})
+}
+
+func TestAnAgentThatStartsLateNamesTheGapOfAPlantThatWasPutBack(t *testing.T) {
+	t.Parallel()
+	p, kept, putBack := imagedAtAStop(t, 2)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	putBack()
+	p.start(a, n)
+	p.tellHQ(kept, a, n)
+	p.expectGap(a, v2)
+	a.stop()
+	p.start(b)
+	p.tellHQ(kept, b, n)
+	p.expectGap(b, v2)
+}
+
+func TestANodeThatWasRetiredAndPutBackLeavesAGap(t *testing.T) {
+	t.Parallel()
+	p, kept, putBack := imagedAtAStop(t, 1)
+	a, n := p.agents[0], p.nodes[0]
+	p.retire(n)
+	p.release("v3")
+	putBack()
+	p.start(a, n)
+	p.tellHQ(kept, a, n)
+	p.expectGap(a, v2)
+	p.expectTrace(a, part.Query{Version: "v3"}, 0)
+}
+
+// The node starts with the plan of its image, so its crash seems to have come before the version.
+func TestAnImageOfARunningPlantHidesNoLaterVersion(t *testing.T) {
+	t.Parallel()
+	for name, withAgent := range map[string]bool{"with its agent": true, "alone": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, kept := newPlant(t, 1, 1), &health.Witnessed{}
+			a, n, old := p.agents[0], p.nodes[0], p.plan
+			p.judge(0, 100)
+			p.tellHQ(kept, a, n)
+			back := []*machine{n}
+			if withAgent {
+				back = append(back, a)
+			}
+			putBack := p.image(back...)
+			p.release("v3")
+			p.tellHQ(kept, a, n)
+			putBack()
+			current := p.plan
+			p.plan = old
+			p.start(back...)
+			p.await("the node's new start", func() bool {
+				return a.ledger.flush(p.Context(), part.Flush{}, func(fleet.NodeID) bool { return true })[n.node()]
+			})
+			p.plan = current
+			p.setPlan(func(*plan.Plan) {})
+			p.tellHQ(kept, a, n)
+			if _, gaps := p.trace(a, part.Query{Version: "v3"}); len(gaps) == 0 {
+				t.Error("the trace of the later version names no gap")
+			}
+			p.release("v4")
+			p.expectTrace(a, part.Query{Version: "v4"}, 0)
+		})
+	}
+}
