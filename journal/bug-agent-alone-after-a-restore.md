@@ -26,3 +26,4 @@ counts no revoked node (`TestAnAgentWaitsOnlyForNodesThatMayHoldALostHistory`).
 while such a rollback is unfinished there. That gives the old corner back for that time, as the lesser harm. And HQ left nodes in maintenance out of the total, while the agent counted them among those that it had heard, so
 the stalest node of all vouched for it. They are now in the total, and only cap what is asked for (`TestHalfOfAPlantsNodesVouchForItsPlanUnlessALineWaitsForARollback`, which failed first).
 Sending the nodes' names would be exact, but would put 200 of them into every poll.
+The next tester found the same mistake for revoked nodes, which a stale agent still takes, and they are now treated alike. HQ still counts by the fleet that it knows, so a plant that has grown since the backup is asked for fewer than half.

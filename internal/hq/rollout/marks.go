@@ -136,13 +136,13 @@ func (s *State) NodesToHear(plant fleet.PlantID, agent plan.Epoch) int {
 	if s.Epoch <= agent+epochStride || agent >= s.recovery().Epoch {
 		return 0
 	}
-	// A node in maintenance is not waited for, but may be among those that the agent has heard.
+	// A node that is revoked or in maintenance is not waited for, but may be among those that the agent has heard.
 	nodes, expected := 0, 0
 	for line := range s.Fleet.Lines(fleet.Scope(plant)) {
 		for _, node := range line.Nodes {
-			m, enrolled := s.Machines[string(node.ID)]
-			if _, revoked := s.Revoked[m.Key]; enrolled && !revoked {
-				if nodes++; !node.Maintenance {
+			if m, enrolled := s.Machines[string(node.ID)]; enrolled {
+				nodes++
+				if _, revoked := s.Revoked[m.Key]; !revoked && !node.Maintenance {
 					expected++
 				}
 			}

@@ -151,6 +151,7 @@ func TestHalfOfAPlantsNodesVouchForItsPlanUnlessALineWaitsForARollback(t *testin
 		want int
 	}{
 		"the agent may have heard a node in maintenance": {file("{id: n3, maintenance: true}"), 2},
+		"or one that is revoked":                         {RevokeMachines{[]string{"p1/l1/n3"}}, 2},
 		"a rollback names the next version":              {Rollback{Version: "v1", To: "v2"}, 1},
 	} {
 		if got := commit(t, s, test.Command).NodesToHear("p1", 0); got != test.want {
