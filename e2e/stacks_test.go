@@ -49,6 +49,7 @@ func showStacks() {
 var goroutineHead = regexp.MustCompile(`^goroutine (\d+) .*?\[(running|runnable)?`)
 
 // partWaitsIn returns nil only if the node has no part in hand that waits for something, or that is still there at a second look.
+// A request that has not reached its handler may be a liveness call, so it counts only if both looks find it.
 func (r *rig) partWaitsIn(node fleet.NodeID) error {
 	var working []string
 	for look := range 2 {
@@ -58,9 +59,11 @@ func (r *rig) partWaitsIn(node fleet.NodeID) error {
 		}
 		for stack := range strings.SplitSeq(stacks, "\n\n") {
 			head := goroutineHead.FindStringSubmatch(stack)
+			isPart := strings.Contains(stack, "kestrel/oip.(*server).infer")
+			atPort := strings.Contains(stack, ".afterThaw.") && !strings.Contains(stack, "kestrel/oip.(*server).")
 			switch {
-			case !strings.Contains(stack, "kestrel/oip.(*server).infer"):
-			case head == nil || look == 0 && head[2] == "" || look == 1 && slices.Contains(working, head[1]):
+			case !isPart && !atPort:
+			case head == nil || look == 0 && isPart && head[2] == "" || look == 1 && slices.Contains(working, head[1]):
 				return fmt.Errorf("a part is here:\n%s", stack)
 			case look == 0:
 				working = append(working, head[1])
@@ -71,7 +74,7 @@ func (r *rig) partWaitsIn(node fleet.NodeID) error {
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
-	r.t.Logf("%s let a part time out, and has none in hand: a thread must have stood still", node)
+	r.t.Logf("%s has no part in hand: if it owes one, a thread must have stood still", node)
 	return nil
 }
 

@@ -16,8 +16,10 @@ and so does a core that the host takes away. The test machines are virtual, recl
 
 **The change is to the test.** When a part times out in this way, the rig now reads the node's stacks. A part that waits for anything there,
 or is still running at a second look, fails the test as before, now with its stack. So does a node that cannot be looked into, and any second
-such part of the same node, wherever it is. Only this is excused: one part a node, which the node provably does not hold. A hang in the node that ends between
-the station's timeout and the look, a few milliseconds, would be excused too, and so would a single hang in the station's client.
+such part of the same node, wherever it is. Only this is excused: one part a node, which the node provably does not hold. A single hang in the station's client would be excused too.
+
+**The second reader**, a model, planted hangs in a node. Those in the part's handler were found. One before the handler was excused, and so was a node that held
+every part until its station hung up, since the look came after that. So the rig now also looks while the station still waits, and at the whole camera port.
 
 **Weighed, and dropped.** Asking for two timeouts would hide a part that is caught in a swap, which happens once. A longer timeout or more
 liveness calls would only move the limit.

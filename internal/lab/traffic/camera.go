@@ -112,6 +112,11 @@ func (c *camera) finish(part Part, verdict oip.Verdict, err error) {
 
 func (c *camera) trace(part, url string) func(oip.Verdict, error) {
 	sent := clock.Now()
+	for _, o := range c.observers {
+		if o.Sending != nil {
+			o.Sending(c.nodes[url], part)
+		}
+	}
 	return func(verdict oip.Verdict, err error) {
 		attempt := Attempt{
 			Part: part, Node: c.nodes[url], Sent: sent, Received: clock.Now(),

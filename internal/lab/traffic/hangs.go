@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ const (
 // the part, in the node or in the station. A page fault on a busy disk does that, and so does a core that its host takes away.
 type Hangs struct {
 	// Holds, if set, looks into the node, and says where a part waits there. If none does, the node is excused, once.
+	// It is asked after the timeout and also before, since a wait in the node may end when the station hangs up.
 	Holds func(fleet.NodeID) error
 
 	mu sync.Mutex
@@ -35,15 +37,27 @@ type Hangs struct {
 	pulses     map[fleet.NodeID][]time.Duration
 	found      map[fleet.NodeID]error
 	lookedInto map[fleet.NodeID]bool
+	open       map[fleet.NodeID]map[string]*request
+	looks      sync.WaitGroup
+}
+
+// request is a part that a node has not answered yet.
+type request struct {
+	sent time.Duration
+	// look gives what Holds said while the station still waited. It is nil until then.
+	look chan error
 }
 
 // NewHangs returns a detector that has seen nothing yet.
 func NewHangs() *Hangs {
-	return &Hangs{pulses: map[fleet.NodeID][]time.Duration{}, found: map[fleet.NodeID]error{}, lookedInto: map[fleet.NodeID]bool{}}
+	return &Hangs{
+		pulses: map[fleet.NodeID][]time.Duration{}, found: map[fleet.NodeID]error{},
+		lookedInto: map[fleet.NodeID]bool{}, open: map[fleet.NodeID]map[string]*request{},
+	}
 }
 
-// Observer returns the observer that tells the detector of each answer.
-func (h *Hangs) Observer() Observer { return Observer{Attempt: h.attempt} }
+// Observer returns the observer that tells the detector of each request and answer.
+func (h *Hangs) Observer() Observer { return Observer{Sending: h.sending, Attempt: h.attempt} }
 
 // Watch takes the pulse of every node until ctx ends, and returns the hangs.
 func (h *Hangs) Watch(ctx context.Context, plants []Plant) (err error) {
@@ -62,6 +76,7 @@ func (h *Hangs) Watch(ctx context.Context, plants []Plant) (err error) {
 		}
 	}
 	nodes.Wait()
+	h.looks.Wait()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, hang := range h.found {
@@ -82,16 +97,44 @@ func (h *Hangs) pulse(ctx context.Context, client *http.Client, node Node) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.pulses[node.ID] = append(h.pulses[node.ID], began)
+	for _, r := range h.open[node.ID] {
+		from, _ := slices.BinarySearch(h.pulses[node.ID], r.sent)
+		if h.Holds != nil && r.look == nil && len(h.pulses[node.ID])-from >= hungPulses/2 {
+			r.look = make(chan error, 1)
+			h.looks.Go(func() { r.look <- h.Holds(node.ID) })
+		}
+	}
+}
+
+func (h *Hangs) sending(node fleet.NodeID, part string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.open[node] == nil {
+		h.open[node] = map[string]*request{}
+	}
+	h.open[node][part] = &request{sent: clock.Now()}
+}
+
+// ended forgets a request, and returns the look that was taken while it was open, if any.
+func (h *Hangs) ended(a Attempt) (look <-chan error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r := h.open[a.Node][a.Part]; r != nil {
+		look = r.look
+	}
+	delete(h.open[a.Node], a.Part)
+	return look
 }
 
 func (h *Hangs) attempt(a Attempt) {
+	early := h.ended(a)
 	pulses, first := h.pulsesDuring(a)
 	if pulses < hungPulses {
 		return
 	}
 	var where error
-	if first && h.Holds != nil {
-		if where = h.Holds(a.Node); where == nil {
+	if first && early != nil {
+		if where = cmp.Or(h.Holds(a.Node), <-early); where == nil {
 			return
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"kestrel/internal/fleet"
@@ -16,6 +17,13 @@ func TestHangIsToldFromAStarvedMachine(t *testing.T) {
 	defer server.Close()
 	node := Node{ID: "p01/l01/n1", URL: server.URL}
 	waits, empty := func(fleet.NodeID) error { return errors.New("on a lock") }, func(fleet.NodeID) error { return nil }
+	var hungUp atomic.Bool
+	untilHungUp := func(node fleet.NodeID) error {
+		if hungUp.Load() {
+			return nil
+		}
+		return waits(node)
+	}
 	for name, test := range map[string]struct {
 		before, during int
 		answersOthers  bool
@@ -26,6 +34,7 @@ func TestHangIsToldFromAStarvedMachine(t *testing.T) {
 	}{
 		"alive, and sits on the part":    {during: hungPulses, hung: true},
 		"the part waits in the node":     {during: hungPulses, holds: waits, hung: true},
+		"until the station hangs up":     {during: hungPulses, holds: untilHungUp, hung: true},
 		"one thread stood still":         {during: hungPulses, holds: empty},
 		"twice, wherever the part is":    {during: hungPulses, holds: empty, again: true, hung: true},
 		"slow to answer anything":        {before: hungPulses, during: 2},
@@ -41,7 +50,11 @@ func TestHangIsToldFromAStarvedMachine(t *testing.T) {
 		}
 		pulse(test.before)
 		sent := clock.Now()
+		hungUp.Store(false)
+		h.sending(node.ID, "")
 		pulse(test.during)
+		h.looks.Wait()
+		hungUp.Store(true)
 		if test.answersOthers {
 			h.attempt(Attempt{Node: node.ID})
 		}

@@ -11,6 +11,8 @@ import (
 // Observer hears what happens. Any of its functions may be nil. They are called from many goroutines at once,
 // on the path of the parts, so they must be quick. All times are readings of clock.Now.
 type Observer struct {
+	// Sending hears of every request to a node as it begins.
+	Sending func(node fleet.NodeID, part string)
 	// Attempt hears of every request to a node, those that failed or lost a race included.
 	Attempt func(Attempt)
 	// Part hears once of every part, when its station has a verdict or has given up.
