@@ -115,6 +115,16 @@ var owesReply bool
 
 const replyOfOne = "\x05\x00\x00\x00\x00\x00\x00\x80\x3f"
 
+// awaitNextPart returns once the node has begun to send a part, and reads none of it.
+func awaitNextPart() {
+	for {
+		if _, _, err := syscall.Recvfrom(runner.Socket, make([]byte, 1), syscall.MSG_PEEK); err != syscall.EINTR && err != syscall.EAGAIN {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func inferFake(input []byte) ([]float32, error) {
 	score := math.Float32frombits(binary.LittleEndian.Uint32(input))
 	if owesReply {
@@ -135,7 +145,7 @@ func inferFake(input []byte) ([]float32, error) {
 		time.Sleep(150 * time.Millisecond)
 	case answersAgainSoon:
 		_, _ = syscall.Write(runner.Socket, []byte(replyOfOne))
-		time.Sleep(150 * time.Millisecond)
+		awaitNextPart()
 	case answersTwice:
 		_, _ = syscall.Write(runner.Socket, []byte(replyOfOne+replyOfOne))
 	case crashes:
