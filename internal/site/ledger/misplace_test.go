@@ -45,3 +45,25 @@ func TestTheLabelsOfACountersFirstNewLapGoToNoEarlierPart(t *testing.T) {
 		})
 	}
 }
+
+func TestALabelGoesToNoEarlierPartWhileItsOwnAwaitsASecondOpinion(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 100, at(time.Now().Add(-27*time.Minute)))
+	p.settle(a)
+	var finish []func()
+	for n := range 100 {
+		again := verdict(n)
+		at(time.Now())(n, &again)
+		outsideARollout(n, &again)
+		whole := p.nodes[0].journal.RecordLater(again)
+		finish = append(finish, func() { whole(again) })
+	}
+	p.tryLabels(a, allDefective(0, 100, time.Time{}))
+	for _, f := range finish {
+		f()
+	}
+	p.judge(100, 200, at(time.Now())) // so that the counts move
+	p.expect(200, 0, 0, a)
+}
