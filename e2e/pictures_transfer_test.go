@@ -199,5 +199,9 @@ func TestEveryJPEGThatEndsInAnEarlierFrameIsRefused(t *testing.T) {
 	for _, buffer := range [][]byte{before, beforeTheEnd(before, junk(1, 16)), before[:len(before)-10]} {
 		judged += judgedCuts(t, model, plate, buffer)
 	}
+	// 24 of these 51 are judged, and without the rules that are left nearly all would be.
+	if judged > 30 {
+		t.Fatalf("%d were judged, which is more than the known issue explains", judged)
+	}
 	knownissue.Expect(t, judged == 0, "%d were judged", judged)
 }

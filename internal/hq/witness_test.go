@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
 )
 
 func TestAStartIsReplacedOnlyByAnAgentThatHasLookedForIt(t *testing.T) {
@@ -22,7 +24,9 @@ func TestAStartIsReplacedOnlyByAnAgentThatHasLookedForIt(t *testing.T) {
 // After a restore, an agent must learn that HQ keeps none, or it would never be heard again.
 func TestNoStartsAreNewsToAnAgent(t *testing.T) {
 	var got health.Confirmation
-	data, err := json.Marshal(health.Confirmation{Witnessed: &health.Witnessed{}})
+	s := &server{machine: newMachine(rollout.New("test", plan.Digest{1}))}
+	before := health.Witnessed{Latest: health.Starts{"p01/l01/n1": {Boot: 1}}}
+	data, err := json.Marshal(health.Confirmation{Witnessed: s.hearWitness(nil, "p01", health.Witness{Seen: before.Sum()})})
 	if err != nil || json.Unmarshal(data, &got) != nil || got.Witnessed == nil {
 		t.Errorf("the agent gets %s: %v", data, err)
 	}
