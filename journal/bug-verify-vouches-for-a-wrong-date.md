@@ -16,4 +16,4 @@
 
 **Second look.** A model that checked the promises on real processes found that 2 bytes of the label and 17 of the models' manifests still passed. None changes what a restore gives, but the promise is any byte.
 The label must now be exactly what its fields encode to, and the archive ends with a hash of the models' entries. Comparing the manifests' chunks with new ones would have tied old backups to today's way of cutting.
-The test is now `TestEveryFlippedBitInABackupsLabelAndManifestsIsFound`, which failed first. A backup that has lost just that last file passes, like one of release 2, and is whole.
+The test is now `TestEveryFlippedBitInABackupsLabelAndManifestsIsFound`, which failed first. A backup that ends right after its models passes, like one of release 2, and is whole.

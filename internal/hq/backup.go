@@ -21,9 +21,10 @@ const (
 	labelFile   = "backup.json"
 	stateFile   = "state.json"
 	modelPrefix = "models/"
-	// sumFile has the hash of the models' entries, with those parts of their manifests that nothing else checks.
-	// Backups of releases 1 and 2 lack it.
-	sumFile = "models.sha256"
+	// Backups of releases 1 and 2 end there. sumFile has the hash of the starts, and of the models' entries, with those
+	// parts of their manifests that nothing else checks.
+	startsFile = "starts.json"
+	sumFile    = "rest.sha256"
 
 	backupFormat = 1
 	maxLabel     = 1 << 10
@@ -45,7 +46,7 @@ func (l backupLabel) sum() plan.Digest {
 	return sha256.Sum256(fmt.Appendf(nil, "%d %d %d", l.Format, l.Epoch, l.Time.UnixNano()))
 }
 
-func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, models *modelstore.Store) error {
+func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, kept starts, models *modelstore.Store) error {
 	encoded, err := state.Encode()
 	if err != nil {
 		return err
@@ -82,6 +83,12 @@ func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, models 
 		if err := errors.Join(add(modelPrefix+model.Digest.String(), upload.Len(), io.TeeReader(content, sum)), content.Close()); err != nil {
 			return err
 		}
+	}
+	if encoded, err = json.Marshal(kept); err != nil {
+		return err
+	}
+	if err := add(startsFile, int64(len(encoded)), io.TeeReader(bytes.NewReader(encoded), sum)); err != nil {
+		return err
 	}
 	if err := add(sumFile, sha256.Size, bytes.NewReader(sum.Sum(nil))); err != nil {
 		return err
@@ -121,45 +128,53 @@ func readBackupState(archive *tar.Reader) (label backupLabel, _ *rollout.State, 
 	return label, state, nil
 }
 
-// readBackupModels hands the rest of a backup to receive. It must be exactly the models that the state names.
-func readBackupModels(ctx context.Context, archive *tar.Reader, state *rollout.State, receive func(context.Context, io.Reader) (plan.Model, error)) error {
+// readBackupRest hands a backup's models to receive, and returns its starts. They must be exactly the models that the state names.
+func readBackupRest(ctx context.Context, archive *tar.Reader, state *rollout.State, receive func(context.Context, io.Reader) (plan.Model, error)) (kept starts, _ error) {
 	sum := sha256.New()
 	for _, want := range state.Keep() {
 		if _, err := archive.Next(); err != nil {
-			return badBackup(err)
+			return nil, badBackup(err)
 		}
 		got, err := receive(ctx, io.TeeReader(archive, sum))
 		switch {
 		case errors.Is(err, modelstore.ErrBadModel):
-			return badBackup(err)
+			return nil, badBackup(err)
 		case err != nil:
-			return err
+			return nil, err
 		case got.Digest != want.Digest:
-			return badBackup(fmt.Errorf("model %s is missing", want.Digest))
+			return nil, badBackup(fmt.Errorf("model %s is missing", want.Digest))
 		}
 	}
-	switch want, err := readNext(archive, sumFile, sha256.Size); {
-	case errors.Is(err, io.EOF):
-	case err != nil:
-		return err
-	case !bytes.Equal(want, sum.Sum(nil)):
-		return badBackup(fmt.Errorf("its models do not match %s", sumFile))
+	raw, err := readNext(archive, startsFile, maxState)
+	if errors.Is(err, io.EOF) {
+		return starts{}, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return nil
+	sum.Write(raw)
+	want, err := readNext(archive, sumFile, sha256.Size)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(want, sum.Sum(nil)) || json.Unmarshal(raw, &kept) != nil {
+		return nil, badBackup(fmt.Errorf("its models or %s do not match %s", startsFile, sumFile))
+	}
+	return kept, nil
 }
 
-// storeBackupModels stores and pins the models of a backup.
-func storeBackupModels(ctx context.Context, archive *tar.Reader, state *rollout.State, shelf *shelf) error {
+// storeBackupRest stores and pins the models of a backup, and returns its starts.
+func storeBackupRest(ctx context.Context, archive *tar.Reader, state *rollout.State, shelf *shelf) (starts, error) {
 	// No state names these models yet, so a clean-up would remove them.
 	shelf.receiving.RLock()
 	defer shelf.receiving.RUnlock()
-	if err := readBackupModels(ctx, archive, state, shelf.store.Receive); err != nil {
-		return err
+	kept, err := readBackupRest(ctx, archive, state, shelf.store.Receive)
+	if err != nil {
+		return nil, err
 	}
 	for _, model := range state.Keep() {
 		shelf.pinHeld(model)
 	}
-	return nil
+	return kept, nil
 }
 
 func readNext(archive *tar.Reader, name string, limit int64) ([]byte, error) {

@@ -56,7 +56,7 @@ func (s *server) backup(ctx context.Context, in *api.BackupQuery) (*huma.StreamR
 	}
 	return &huma.StreamResponse{Body: func(out huma.Context) {
 		out.SetHeader("Content-Type", "application/x-tar")
-		if err := writeBackup(ctx, s.whileAuthorized(ctx, plan.Backup, out.BodyWriter()), state, s.shelf.store); err != nil {
+		if err := writeBackup(ctx, s.whileAuthorized(ctx, plan.Backup, out.BodyWriter()), state, now.starts, s.shelf.store); err != nil {
 			slog.Error("backup failed", "error", err)
 			// The status has been sent. This breaks the stream, so that no client takes it for whole.
 			panic(http.ErrAbortHandler)
@@ -124,7 +124,8 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 	if err := checkReplace(in, c, s.machine.state(), backup); err != nil {
 		return api.Result{}, err
 	}
-	if err := storeBackupModels(ctx, archive, backup, s.shelf); err != nil {
+	kept, err := storeBackupRest(ctx, archive, backup, s.shelf)
+	if err != nil {
 		return api.Result{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
@@ -144,7 +145,8 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 		if err != nil {
 			return nil, nil, err
 		}
-		if snapshot, err = (&committed{State: state, signOuts: past.current.Load().signOuts, backedUp: label.Time}).encode(); err != nil {
+		replaced := past.current.Load()
+		if snapshot, err = (&committed{State: state, signOuts: replaced.signOuts, backedUp: label.Time, starts: kept.under(replaced.starts)}).encode(); err != nil {
 			return nil, nil, err
 		}
 		slog.Warn("restoring HQ from a backup", "by", c.name, "backup_epoch", backup.Epoch, "replaced_epoch", current.Epoch)

@@ -43,7 +43,8 @@ func VerifyBackup(ctx context.Context, r io.Reader) (BackupContents, error) {
 			contents.Models = append(contents.Models, m.Version)
 		}
 	}
-	return contents, readBackupModels(ctx, archive, state, modelstore.CheckUpload)
+	_, err = readBackupRest(ctx, archive, state, modelstore.CheckUpload)
+	return contents, err
 }
 
 // VerifyIdentity checks that a replica of the cluster could start with the identity folder.

@@ -32,6 +32,14 @@ func (s starts) with(w health.Witness) starts {
 	return next
 }
 
+// under returns the later starts, and these for the plants that have none there.
+func (s starts) under(later starts) starts {
+	both := starts{}
+	maps.Copy(both, s)
+	maps.Copy(both, later)
+	return both
+}
+
 // hearWitness returns what HQ keeps, if the agent has not seen that, and else queues what the agent asks it to keep.
 // The agent asks until it is done.
 func (s *server) hearWitness(t *tenure, plant fleet.PlantID, w health.Witness) *health.Witnessed {

@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
 )
 
 func TestAStartIsReplacedOnlyByAnAgentThatHasLookedForIt(t *testing.T) {
@@ -39,5 +40,31 @@ func TestHQKeepsAStartThatAnAgentHasMissedAndReplaced(t *testing.T) {
 	next := first.with(health.Witness{Seen: first["p01"].Sum(), Starts: health.Starts{node: {Boot: 2}}, Missed: missed})
 	if got := next["p01"]; got.Latest[node].Boot != 2 || !slices.Equal(got.Missed, missed) {
 		t.Errorf("HQ keeps %v", got)
+	}
+}
+
+func TestARestoreKeepsTheStarts(t *testing.T) {
+	for name, fromBackup := range map[string]bool{"of the backup": true, "of the HQ that it replaces": false} {
+		t.Run(name, func(t *testing.T) {
+			const node = "p01/l01/n1"
+			c := newFleet(t)
+			a, backup := c.agent("p01"), c.backup()
+			kept := func(w health.Witness) func() bool {
+				return func() bool {
+					exchange := rpc.Exchange{Relay: true, Report: health.Report{Agent: health.Agent{Witness: w}}}
+					got, _ := rpc.Call[health.Confirmation](t.Context(), a.http, c.addrs[0], rpc.PathExchange, exchange)
+					return got.Witnessed != nil && got.Witnessed.Latest[node].Boot == 7
+				}
+			}
+			c.await("HQ to keep the start", kept(health.Witness{Starts: health.Starts{node: {Boot: 7}}}))
+			if fromBackup {
+				backup = c.backup()
+				c.wipe(1, 2, 3)
+				c.start(1, 2, 3)
+				c.leader()
+			}
+			must(c.restore(backup, true))
+			c.await("the restored HQ to name it", kept(health.Witness{}))
+		})
 	}
 }
