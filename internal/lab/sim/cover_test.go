@@ -74,7 +74,12 @@ var coverScenarios = map[string]func(s *shop){
 		v0 := s.publish(loads)
 		s.must(rollout.Rollback{Version: "v1", To: v0})
 		s.runFor(5 * time.Second)
-		first, limit := s.line[slices.IndexFunc(s.line, func(n *node) bool { return n.orders.Load.ID != 0 })], 35*time.Second
+		loading := slices.IndexFunc(s.line, func(n *node) bool { return n.orders.Load.ID != 0 })
+		if loading < 0 {
+			s.fail("no node loads the fallback")
+			return
+		}
+		first, limit := s.line[loading], 35*time.Second
 		if s.chance(0.5) {
 			first.kill()
 		} else {

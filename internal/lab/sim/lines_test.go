@@ -479,10 +479,20 @@ func TestLines(t *testing.T) {
 			}
 			for seed := first; seed <= last; seed++ {
 				s := newShop(seed, log)
-				if play(s); s.breach != "" {
+				if s.run(play); s.breach != "" {
 					t.Fatalf("breach in -seed %d of %q: %s", seed, name, s.breach)
 				}
 			}
 		})
 	}
+}
+
+// run plays a scenario. One that goes on after a breach may not find what it expects, which must not hide the breach.
+func (s *shop) run(play func(*shop)) {
+	defer func() {
+		if s.breach != "" {
+			_ = recover()
+		}
+	}()
+	play(s)
 }
