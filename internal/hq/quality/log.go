@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -77,7 +78,12 @@ func (l Log) With(u Update) Log {
 		maps.Copy(plants, before.Plants)
 		for id, plant := range totals.Plants {
 			gain := plant.Total
-			gain.Add(new(before.Plants[id].Total), -1)
+			was, known := before.Plants[id]
+			gain.Add(&was.Total, -1)
+			if known && gain.Left != 0 {
+				// A line has taken all its labels out of the sums, or brought them back. They belong to earlier periods.
+				gain.Sums, gain.Classes = health.Sums{}, nil
+			}
 			if figures := figuresOf(&gain); figures.All != (Counts{}) {
 				gained.Plants[id] = figures
 			}
