@@ -23,3 +23,7 @@
 The number is missing from that agent's log too, so rebuilding its index would not help, and only the other agent has it. Two things kept it from getting across. The index took the copy with the number for one that it had, so the number is now part of a label's key. That also covers a copy that a node of release 2 has held. And the agent had read past that place in the other's log, so an agent that is sent a known correction with a later time now logs the original again. `TestALateCopyOfACorrectionThatRelease2IndexedUndoesNoLaterOne` failed with the first change alone. It does not run release 2, but gives one agent the correction without the number.
 
 The late copy stands at that agent until its next pull, about a second, or for as long as the other is away. A key that was only ever sent to release 2 is lost. Reading all of the other's labels again after the upgrade was weighed, and not tried: release 2 keyed first labels without their time, so each would have been stored twice.
+
+**Fourth look.** A model that tested that fix in a real upgrade found the late copy still listed as the latest word at one agent, although the right label stood. The list merged a label only with its first repeat, which was the copy without the number. It now merges all, and `TestALateCopyOfACorrectionIsNotListedAsTheLatest` failed before.
+
+The same tester replaced the first agent's disk before the late copy came, and the copy then undid the later correction at both. **That is open, and no fix was tried.** Until a late copy comes, the key's number is on one disk only. What is left to try: after its upgrade, an agent reads the other's labels once more, and takes only the corrections that have a number. `TestACorrectionsKeyOutlivesTheOnlyUpgradedAgentThatHadIt` is expected to fail.

@@ -23,3 +23,5 @@
 An agent now sends all the starts that it misses with each new one, and HQ keeps them beside the latest. So the agent need no longer save its history before it asks. It looks for every start that HQ names, and a retired node's gap ends at its departure. `TestAnAgentThatStartsLateNamesTheGapOfAPlantThatWasPutBack` and `TestANodeThatWasRetiredAndPutBackLeavesAGap` were written after the fix, and fail with their part of it taken out. They play HQ, whose half is `TestHQKeepsAStartThatAnAgentHasMissedAndReplaced`. The tester's script passes in both forms.
 
 Two other ways were weighed. If a missed start were never replaced, a second putting back would go unseen. If HQ kept every start that the next does not descend from, each replaced machine would leave one, and it would become a false gap once the agents had forgotten so old a boot.
+
+The tester also left two leads. An agent never asked twice for one start, so an HQ that was itself put back kept an old one. It now asks again if HQ's start is known to be over, and `TestAnHQThatWasPutBackLearnsTheRunningStartAgain` failed before. And the command takes the account with the least doubt, which during an upgrade can be that of an agent of release 2. That is open, and was only read. Keeping the other's gap for all nodes would also keep the passing one of an agent that is still copying.

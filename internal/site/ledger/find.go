@@ -68,9 +68,12 @@ func (l *Ledger) LabelsOf(ctx context.Context, text string) (part.Labels, error)
 
 // withListed lists a label once, although both agents may have taken it, and the log may have it twice after damage.
 func withListed(listed []part.Label, label part.Label) []part.Label {
-	if i := slices.IndexFunc(listed, func(other part.Label) bool { return join.Repeats(other, label) }); i >= 0 {
-		listed[i].Received = min(listed[i].Received, label.Received)
-		return listed
+	repeats := func(other part.Label) bool { return join.Repeats(other, label) }
+	if i := slices.IndexFunc(listed, repeats); i >= 0 {
+		// A correction can repeat both its copy from release 2, which lacks the Sending, and a late copy, which has it.
+		first := &listed[i]
+		first.Received, first.Sending = min(first.Received, label.Received), cmp.Or(first.Sending, label.Sending)
+		return append(listed[:i+1], slices.DeleteFunc(listed[i+1:], repeats)...)
 	}
 	return append(listed[max(0, len(listed)+1-part.MaxOthers):], label)
 }

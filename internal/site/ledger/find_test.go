@@ -91,3 +91,20 @@ func TestAnAgentThatHasNeverCopiedDoesNotSayThatAPartHasNoLabel(t *testing.T) {
 		t.Errorf("once it has copied, and is alone, it gives %d, %+v", status, found)
 	}
 }
+
+// Release 2 copies a correction without its key's number, and the original is logged again once a late copy has come.
+func TestALateCopyOfACorrectionIsNotListedAsTheLatest(t *testing.T) {
+	keyless := part.Label{Part: "A", Line: "l01", Correction: true, Received: 1}
+	original, late, next := keyless, keyless, keyless
+	original.Sending, late.Sending, late.Received = 7, 7, 3
+	next.Defective, next.Received = true, 2
+	for _, log := range [][]part.Label{{keyless, next, late, original}, {keyless, next, original, late}, {original, next, keyless, late}} {
+		var listed []part.Label
+		for _, label := range log {
+			listed = withListed(listed, label)
+		}
+		if len(listed) != 2 || listed[0].Received != 1 || listed[1].Received != 2 {
+			t.Errorf("%v is listed as %v", log, listed)
+		}
+	}
+}

@@ -62,6 +62,11 @@ func (l *Ledger) knows(m health.MissedStart) bool {
 	})
 }
 
+// followed reports whether the records have the node's next start after that one.
+func (l *Ledger) followed(node fleet.NodeID, boot uint64) bool {
+	return slices.ContainsFunc(l.state.Stored[node], func(b *coverage.Boot) bool { return b.Previous == boot })
+}
+
 // running returns the node's running start, or zero. It changes with each version, not each epoch, since HQ commits it.
 func (l *Ledger) running(node fleet.NodeID) health.Start {
 	s := health.Start{Boot: l.live[node]}
@@ -108,7 +113,8 @@ func (l *Ledger) heedWitness(p *plan.Plan) {
 		case live.Boot == 0:
 		case kept.Boot == live.Boot && kept.Reached < live.Reached:
 			asking.Starts[node] = live
-		case kept.Boot != 0 && l.witness.noted[live.Boot]:
+		case kept.Boot != 0 && l.witness.noted[live.Boot] && (!l.followed(node, kept.Boot) || l.followed(node, live.Boot)):
+			// HQ may have a later start. One that is known to be over shows that HQ has been put back.
 		case kept.Boot == live.Boot:
 			slog.Info("HQ has noted a node's start", "node", node)
 			l.witness.noted[live.Boot] = true
@@ -129,8 +135,7 @@ func (l *Ledger) heedWitness(p *plan.Plan) {
 func (l *Ledger) missedHoles() (holes []coverage.Hole) {
 	for _, m := range l.history.Missed {
 		// Until the node starts again, its own gap has no end.
-		followed := slices.ContainsFunc(l.state.Stored[m.Node], func(b *coverage.Boot) bool { return b.Previous == m.Boot })
-		if !followed && l.state.Stored.Boot(m.Node, m.Boot) != nil {
+		if !l.followed(m.Node, m.Boot) && l.state.Stored.Boot(m.Node, m.Boot) != nil {
 			continue
 		}
 		holes = append(holes, coverage.Hole{Gap: part.Gap{Cause: part.Lost}, Before: m.By})

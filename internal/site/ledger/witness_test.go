@@ -144,3 +144,18 @@ func TestAnImageOfARunningPlantHidesNoLaterVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestAnHQThatWasPutBackLearnsTheRunningStartAgain(t *testing.T) {
+	t.Parallel()
+	p, kept := newPlant(t, 1, 1), &health.Witnessed{}
+	a, n := p.agents[0], p.nodes[0]
+	p.tellHQ(kept, a, n)
+	image := *kept
+	n.stop()
+	p.start(n)
+	p.tellHQ(kept, a, n)
+	p.tellHQ(&image, a, n)
+	if !maps.Equal(image.Latest, kept.Latest) {
+		t.Errorf("HQ keeps %v, and the node runs %v", image.Latest, kept.Latest)
+	}
+}
