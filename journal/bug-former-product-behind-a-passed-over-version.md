@@ -7,7 +7,7 @@
 **Cause.** The mark asked whether the newest remaining version is a former product's. A node falls back to the newest that it has not passed over.
 
 **Fix.** HQ and the node leave out passed-over versions when they ask. Such a version also no longer counts as a successor, or a line that has never left
-k1 would begin to mark every verdict.
+k1 would begin to mark every verdict. That half was [undone](bug-former-product-stands-in-unmarked.md).
 
 The node has since [stopped asking](bug-former-product-unmarked-after-to-or-a-restore.md), and marks every such version.
 

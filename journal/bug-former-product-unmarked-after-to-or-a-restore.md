@@ -19,4 +19,4 @@ stands for it; a wrong guess changes only which rollback status recommends for `
 
 **Cost.** A retagged node that has yet to take the promoted version, or cannot load it, now marks every verdict too.
 
-**What is left.** An HQ that knows the former version only from a plan lacks its tags, and marks nothing until its files are published again.
+**What is left.** An HQ that knows the former version only from a plan lacks its tags, and marks nothing until its files are published again (`TestAnEmptyHQKeepsTheMarksOnAFormerProductsVersion`).

@@ -13,4 +13,8 @@ false alarm, so those stay.
 
 **Tests.** `TestAMergeWithdrawsFilesUnderTheNamesThatOnlyOneSideKnew`, which failed first, and `TestAMergeLeavesFilesThatWereBroughtBackAfterTheirRollback`.
 
-**What is left.** A plan names its withdrawn versions without their digests, so HQ cannot match one that it has never known.
+**A restore had the same fault,** the next tester, a model, showed on processes. A backup that was newer than HQ's state brought a twin of a withdrawn version back, and no merge
+followed, since HQ knew that plant's plan. A restore now withdraws the names that the replaced state never knew, unless they were published to bring the files back.
+`TestARestoreWithdrawsFilesUnderTheNamesThatOnlyOneSideKnew` failed first.
+
+**What is left.** A plan names its withdrawn versions without their digests, so HQ cannot match one that it has never known (`TestAMergeWithdrawsTheFilesOfAVersionThatHQNeverKnew`).

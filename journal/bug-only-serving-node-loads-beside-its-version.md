@@ -11,7 +11,7 @@ no turn, and died. The line had no verdict for 9 s.
 
 **Test.** `TestTheOnlyServingNodeLoadsNothingNewWhileItsMateIsOut`, which failed before.
 
-**Cost.** Such a node waits for its mate's swap, and is refused while it has no running mate. A mate that is out to score comes back first. From reading,
-a line with several two-slot nodes is not covered: all may load at once what a one-slot mate has proven.
+**Cost.** Such a node waits for its mate's swap, and is refused while it has no running mate. A mate that is out to score comes back first.
+A line with several two-slot nodes is not covered: all may load at once what a one-slot mate has proven (`TestTwoSlotNodesDoNotAllLoadWhatOnlyAOneSlotMateHasLoaded`).
 
 **Tried.** Asking for a turn only while the mate was out still left a gap of 5 s in the tester's script. We take it that the mate left again during the load.

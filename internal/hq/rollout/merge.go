@@ -112,12 +112,12 @@ func (m merger) withdrawTheirTwins() {
 }
 
 // withdrawTwin adds another name of its files to the rollback of v, which then awaits every line again.
-func (m merger) withdrawTwin(twin, v plan.Version) {
-	m.withdrawOnly(twin, fmt.Sprintf("it has the same files as %s, which was rolled back", v))
-	m.detail("%s has the same files as %s, so it is rolled back too", twin, v)
-	w, added := m.Withdrawn[v], m.Withdrawn[twin]
+func (d *draft) withdrawTwin(twin, v plan.Version) {
+	d.withdrawOnly(twin, fmt.Sprintf("it has the same files as %s, which was rolled back", v))
+	d.detail("%s has the same files as %s, so it is rolled back too", twin, v)
+	w, added := d.Withdrawn[v], d.Withdrawn[twin]
 	w.Exposed, w.Confirmed, w.Finished, added.To = []fleet.Scope{fleet.Everything}, nil, 0, w.To
-	m.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w, twin: added}})
+	d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w, twin: added}})
 }
 
 // keepRefusals adds the refusals of a lost history, or a replica's order for one of them would be decided anew.

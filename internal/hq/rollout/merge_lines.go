@@ -117,7 +117,7 @@ func (m merger) keepFormer() {
 		}
 		slices.SortFunc(tried, func(a, b plan.Release) int { return byAge(b, a) })
 		successors := without(slices.Concat(without(theirs.Good, among(m.usable(m.plan.Plant, theirs.Good))), tried), func(r plan.Release) bool {
-			return !m.isFor(r.Version, line) || r.PassedOver || slices.ContainsFunc(good, named(r.Version))
+			return !m.isFor(r.Version, line) || slices.ContainsFunc(good, named(r.Version))
 		})
 		return first(slices.Concat(first(successors, 1), good), plan.MaxGood)
 	})

@@ -183,3 +183,19 @@ func TestAMergeLeavesFilesThatWereBroughtBackAfterTheirRollback(t *testing.T) {
 		wantServes(t, mergeFrom(t, s, lost, "p2", "p1"), "v2b", "p2/l1")
 	}
 }
+
+func TestARestoreWithdrawsFilesUnderTheNamesThatOnlyOneSideKnew(t *testing.T) {
+	old := founded(t, grid(2, 1))
+	withTwin := ship(t, commit(t, old, twinOfV2("v2b")), "v2b", "p2")
+	rolledBack := commit(t, old, Rollback{Version: "v2"})
+	s := restoreOver(t, withTwin, rolledBack)
+	wantServes(t, s, "v1", "p2/l1")
+	if w := s.Withdrawn["v2"]; !s.IsWithdrawn("v2b") || w.Finished != 0 || !fleet.NewScopes(w.Exposed...).CoversLine("p2/l1") {
+		t.Errorf("%v is withdrawn, and the rollback of v2 is %+v", s.withdrawals(), w)
+	}
+	wantServes(t, mergeFrom(t, restoreOver(t, rolledBack, withTwin), withTwin, "p2"), "v1", "p2/l1")
+
+	broughtBack := ship(t, commit(t, rolledBack, Republish{Version: "v2b", From: "v2"}), "v2b", "p2")
+	wantServes(t, restoreOver(t, old, broughtBack), "v2b", "p2/l1")
+	wantServes(t, restoreOver(t, broughtBack, rolledBack), "v2b", "p2/l1")
+}

@@ -52,15 +52,7 @@ type inherit struct {
 
 func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the result
 	d.say(api.ActionMerge, "", "kept what HQ had decided since the backup")
-	for _, v := range c.replaced.withdrawals() {
-		if !d.IsWithdrawn(v) {
-			d.withdrawOnly(v, "rolled back after the backup was taken")
-			w, was := d.Withdrawn[v], c.replaced.Withdrawn[v]
-			w.Time, w.By, w.Reason, w.To = was.Time, was.By, was.Reason, was.To
-			d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
-			d.detail("%s stays rolled back", v)
-		}
-	}
+	c.keepWithdrawals(d)
 	d.keepRefusals(c.replaced.Refusals)
 	if heard := laterThan(c.replaced.Heard, d.Heard); len(heard) > 0 {
 		d.put(Patch{Heard: heard})
@@ -92,6 +84,25 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 		d.end(*r, api.Cancelled, "cancelled because none of its required nodes is left in it")
 	}
 	return nil
+}
+
+// keepWithdrawals repeats the rollbacks that the backup lacks, also for names of the same files that only the backup has.
+func (c inherit) keepWithdrawals(d *draft) {
+	lacking := without(c.replaced.withdrawals(), d.IsWithdrawn)
+	for _, v := range lacking {
+		d.withdrawOnly(v, "rolled back after the backup was taken")
+		w, was := d.Withdrawn[v], c.replaced.Withdrawn[v]
+		w.Time, w.By, w.Reason, w.To = was.Time, was.By, was.Reason, was.To
+		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
+		d.detail("%s stays rolled back", v)
+	}
+	for _, v := range lacking {
+		for _, twin := range without(d.twins(v), d.IsWithdrawn) {
+			if _, known := c.replaced.Models[twin]; !known && d.Models[twin].From == "" {
+				d.withdrawTwin(twin, v)
+			}
+		}
+	}
 }
 
 // keepRetired takes over what lines had when they left the fleet, which no plan shows. One that the backup still lists gets

@@ -15,7 +15,7 @@ func (s *State) notFor(line fleet.Line) func(plan.Release) bool {
 }
 
 // formerProduct returns the line's good versions that are not for it, and that one for it has followed, even if that is
-// withdrawn by now. Without such a successor, the tags may have a slip. One that the line has passed over is none.
+// withdrawn by now. Without such a successor, the tags may have a slip.
 func (s *State) formerProduct(line fleet.Line) (former []plan.Version) {
 	followed := false
 	for _, r := range s.Good[line.ID] {
@@ -23,7 +23,7 @@ func (s *State) formerProduct(line fleet.Line) (former []plan.Version) {
 		if followed && !fits && !s.IsWithdrawn(r.Version) {
 			former = append(former, r.Version)
 		}
-		followed = followed || fits && !r.PassedOver
+		followed = followed || fits
 	}
 	return former
 }
@@ -32,7 +32,7 @@ func (s *State) formerProduct(line fleet.Line) (former []plan.Version) {
 // judging, and mark every verdict.
 func (s *State) LeftWithFormer(id fleet.LineID) bool {
 	left := newestOf(plan.Preferred(s.Fallbacks(id)))
-	if left == newestOf(s.Good[id]) {
+	if left == newestOf(s.Good[id]) || len(s.Fallbacks(id)) == len(s.Good[id]) {
 		return false
 	}
 	for line := range s.Fleet.Lines(fleet.Scope(id)) {

@@ -38,7 +38,7 @@ func TestAPlanNamesTheVersionsOfALinesFormerProduct(t *testing.T) {
 
 func TestARollbackNamesALineThatIsLeftWithItsFormerProductAndToMovesIt(t *testing.T) {
 	s := retooledUnheard(t)
-	says(t, s, Rollback{Version: "s1"}, nil, "every verdict there is marked: name one with kestrel rollback s1 --to VERSION")
+	says(t, s, Rollback{Version: "s1"}, nil, "its verdicts are marked, except on nodes of release 2 or older: name one with kestrel rollback s1 --to VERSION")
 	to := Rollback{Version: "s1", To: "s2"}
 	wantServes(t, commit(t, s, to), "s2", "p1/l1")
 	wantServes(t, commit(t, s, Rollback{Version: "s1"}, to), "s2", "p1/l1")
@@ -47,10 +47,10 @@ func TestARollbackNamesALineThatIsLeftWithItsFormerProductAndToMovesIt(t *testin
 func TestAVersionThatALinePassedOverDoesNotStandBetweenItAndItsFormerProduct(t *testing.T) {
 	s := retooledUnheard(t)
 	s = commit(t, s, PassedOver{Version: "s1", Since: s.Good["p1/l1"][0].Since, Lines: []fleet.LineID{"p1/l1"}})
-	if former := s.Plan("p1").Lines[0].Former; len(former) > 0 || s.LeftWithFormer("p1/l1") {
-		t.Errorf("a line that never left k1 is to mark the verdicts of %v", former)
+	if former := s.Plan("p1").Lines[0].Former; fmt.Sprint(former) != "[k1]" || s.LeftWithFormer("p1/l1") {
+		t.Errorf("a line that its references keep on k1 is to mark the verdicts of %v", former)
 	}
-	s = says(t, ship(t, s, "s2", "p1"), Rollback{Version: "s2"}, nil, "every verdict there is marked: name one with kestrel rollback s2 --to VERSION")
+	s = says(t, ship(t, s, "s2", "p1"), Rollback{Version: "s2"}, nil, "its verdicts are marked, except on nodes of release 2 or older: name one with kestrel rollback s2 --to VERSION")
 	wantServes(t, s, "k1", "p1/l1")
 	wantServes(t, commit(t, s, Rollback{Version: "s2", To: "s1"}), "s1", "p1/l1")
 }

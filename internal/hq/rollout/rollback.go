@@ -54,7 +54,8 @@ func (c Rollback) decide(d *draft) error {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
 	}
 	for remedy, on := range groupLines(d.Fleet, d.remedyIf(d.LeftWithFormer)) {
-		d.detail("no version for the present product is left on %s, so every verdict there is marked: %s", prose.Some(on), remedy)
+		d.detail("no version for the present product is left on %s, so its verdicts are marked, except on nodes of release 2 or older: %s",
+			prose.Some(on), remedy)
 	}
 	if len(d.patches) == 0 && d.isNewReason(c.Version, api.ActionRollback) {
 		d.say(api.ActionNote, c.Version, "%s is already rolled back; this reason is added to its history", c.Version)

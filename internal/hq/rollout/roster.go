@@ -150,7 +150,11 @@ func (s *State) commonGood(p fleet.Plant, newcomer fleet.Line) []plan.Release {
 		if len(good) == 0 || !s.isFor(good[0].Version, newcomer) {
 			continue
 		}
-		good = without(good, func(r plan.Release) bool { return !s.isFor(r.Version, newcomer) })
+		good = slices.DeleteFunc(slices.Clone(good), s.notFor(newcomer))
+		for i := range good {
+			// These are about the neighbour's own references.
+			good[i].PassedOver, good[i].DoubtCleared = false, false
+		}
 		votes[goodKey(good)]++
 		lead := votes[goodKey(good)] - votes[goodKey(best)]
 		if lead > 0 || lead == 0 && good[0].Since < best[0].Since {

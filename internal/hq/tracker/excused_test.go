@@ -7,7 +7,9 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 var excused = []string{"sim fault cut p02", "hq start v2.yaml", "hq excuse v2 p02"}
@@ -86,4 +88,62 @@ func TestAPlantThatItsTripwireHeldTakesThePromotedVersionInItsNextWindow(t *test
 	want("v1", "waits for its change window")
 	play("sim step-hq-clock 6h", "sim run 30s")
 	want("v2", "")
+}
+
+func startWithReason(t *testing.T, s *script, file string) {
+	t.Helper()
+	spec, err := rollout.ParseSpec("rollout.yaml", []byte(file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.commit(rollout.Request{Reason: "a reason", Command: rollout.Start{Spec: spec}}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAWayBackThatHasNotBegunEndsNoWaitForAFreeze(t *testing.T) {
+	s, play, want := missedPromotion(t, "", excused...)
+	play("hq freeze", "sim heal cut", "sim run 30s")
+	startWithReason(t, s, "version: v1\nwaves: [{on: '*'}]")
+	play("sim run 30s")
+	want("v1", "waits for kestrel fleet unfreeze")
+}
+
+func TestARollbackOfTheVersionThatAPlantWaitsOnEndsItsWait(t *testing.T) {
+	s, play, want := missedPromotion(t, "", excused...)
+	play("hq freeze", "sim heal cut", "sim run 30s")
+	if _, err := s.commit(rollout.Request{Command: rollout.Rollback{Version: "v1"}}); err != nil {
+		t.Fatal(err)
+	}
+	if deferred := s.tracker.Exchange(s.state, tracker.Arrival{Plant: "p02", Agent: 1}, s.now).Deferred; len(deferred) > 0 {
+		t.Errorf("%v is deferred", deferred)
+	}
+	play("sim run 30s")
+	want("v2", "")
+}
+
+func TestAnExcusedPlantStillWaitsAfterASecondRolloutOfTheVersion(t *testing.T) {
+	s, play, _ := missedPromotion(t, "", excused...)
+	startWithReason(t, s, "version: v1\nwaves: [{on: p01}]\ngate: {min_soak: 1m}")
+	play("sim run 5m")
+	startWithReason(t, s, "version: v2\nwaves: [{on: p01}]\ngate: {min_soak: 1m}")
+	play("sim run 5m", "hq freeze", "sim heal cut", "sim run 30s")
+	serving := s.plants["p02"].nodes["p02/l01/n1"].Serving
+	knownissue.Expect(t, serving == "v1", "p02 changes to %s in the freeze", serving)
+}
+
+func TestAPlantThatMissedARolloutWithoutAnExcuseWaitsForTheEndOfAFreeze(t *testing.T) {
+	s, play, _ := missedPromotion(t, "", "hq start v2.yaml")
+	s.read = func(string) string {
+		return "plants: [{id: p01, lines: [{id: l01, nodes: 2}]}, {id: p02, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}]"
+	}
+	play("hq apply two-lines.yaml", "sim run 30s", "sim fault cut p02")
+	startWithReason(t, s, "version: v3\nwaves: [{on: '*', require: [p01/l01, p02/l02]}]\ngate: {min_soak: 1m}")
+	play("hq skip v3 p02/l02", "sim run 5m")
+	if phase := s.state.Rollouts["v3"].Phase; phase.Active() {
+		t.Fatalf("the rollout is %s", phase)
+	}
+	play("hq freeze", "sim heal cut", "sim run 30s")
+	serving := s.plants["p02"].nodes["p02/l01/n1"].Serving
+	knownissue.Expect(t, serving == "v2", "p02 changes to %s in the freeze", serving)
 }

@@ -58,7 +58,7 @@ func (t *Tracker) deferred(s *rollout.State, p *fleet.Plant, wall time.Time) (ve
 		for i, release := range good {
 			r := s.Rollouts[release.Version]
 			if r != nil && r.Same(release) && (slices.ContainsFunc(r.Excused, inPlant) || s.Tripped(r, p.ID)) {
-				begun[r.Version] = begun[r.Version] || t.servesAny(s, line, good[:i+1])
+				begun[r.Version] = begun[r.Version] || t.servesAny(s, line, good[:i+1]) || followsWithdrawn(s, line.ID, release)
 			}
 		}
 	}
@@ -74,12 +74,20 @@ func (t *Tracker) deferred(s *rollout.State, p *fleet.Plant, wall time.Time) (ve
 	return versions
 }
 
-// servesAny reports whether some node of the line last served one of the releases, or the line's candidate.
+// followsWithdrawn reports whether the line's version before the release has been rolled back. The rollback's answer has
+// then named the release, and a plant that waited would drop to a version that nobody chose.
+func followsWithdrawn(s *rollout.State, line fleet.LineID, release plan.Release) bool {
+	older := s.Good[line][slices.IndexFunc(s.Good[line], release.Same)+1:]
+	return len(older) > 0 && s.IsWithdrawn(older[0].Version)
+}
+
+// servesAny reports whether some node of the line last served one of the releases, or a candidate that has reached the line.
 func (t *Tracker) servesAny(s *rollout.State, line fleet.Line, releases []plan.Release) bool {
-	candidate, _ := s.Occupant(line.ID)
+	candidate, place := s.Occupant(line.ID)
+	live := candidate != nil && place.Live <= candidate.WaveIn(line.ID.Plant())
 	return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool {
 		serving := t.node(n.ID).Serving
-		return candidate != nil && candidate.Version == serving || slices.ContainsFunc(releases, func(r plan.Release) bool { return r.Version == serving })
+		return live && candidate.Version == serving || slices.ContainsFunc(releases, func(r plan.Release) bool { return r.Version == serving })
 	})
 }
 

@@ -138,9 +138,15 @@ func (n *Node) cleared(v plan.Version) bool { return n.clearedByHQ(v) && !n.held
 func (n *Node) clearedByHQ(v plan.Version) bool {
 	// A candidate may be an older good version too, and must wait for its wave like any other.
 	c, onTrial := n.candidate()
-	promoted := n.fence().IsGood(v) && (!onTrial || c.Version != v) && !slices.Contains(n.confirm.deferred, v)
+	promoted := n.fence().IsGood(v) && (!onTrial || c.Version != v) && !n.deferred(v)
 	return n.confirm.epoch == n.memory.Epoch() && n.synced() && n.confirmed() && n.before(n.confirm.asked+n.confirm.life()) &&
 		(promoted || slices.Contains(n.confirm.starts, v))
+}
+
+// deferred reports whether the good version must wait for the plant's change window, or the end of a freeze. A node that
+// returns to it from a later rollout, which was cancelled, does not wait.
+func (n *Node) deferred(v plan.Version) bool {
+	return slices.Contains(n.confirm.deferred, v) && n.memory.Served.Since < n.fence().Place(plan.Release{Version: v}).Since
 }
 
 func (n *Node) needsConfirmation() bool {

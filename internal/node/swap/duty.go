@@ -13,7 +13,7 @@ type Duty struct {
 	Epoch   plan.Epoch
 	// Reinspect marks every verdict, because the node is about to fall back from Version, or that is for a former product.
 	Reinspect bool
-	// Fallback is an older good version that is loaded too. It may judge a frame that Version cannot read.
+	// Fallback is an older good version that is loaded too, and not for a former product. It may judge a frame that Version cannot read.
 	Fallback plan.Version
 	// Second gives the second opinion, if there is one.
 	Second plan.Version
@@ -36,8 +36,12 @@ func (n *Node) duty() Duty {
 	d := Duty{Version: n.serving, Epoch: n.epoch(), Deadline: n.memory.Plan.Settings.VerdictDeadline}
 	d.Reinspect = !n.fit() || f.IsFormer(n.serving) || n.notice != nil && (n.notice.Suspect || !f.IsGood(n.serving))
 	served := f.Place(n.memory.Served)
-	if fallback := n.fallback(served); n.isLoaded(fallback) {
-		d.Fallback = fallback
+	older := n.fallback(served)
+	if !n.isLoaded(older) {
+		older = ""
+	}
+	if !f.IsFormer(older) {
+		d.Fallback = older
 	}
 	c, takesPart := n.candidate()
 	onTrial := takesPart && n.confirmed() && n.isLoaded(c.Version)
@@ -47,7 +51,7 @@ func (n *Node) duty() Duty {
 	case onTrial:
 		d.Newer, d.Rollout, d.Wave, d.Second = c.Version, c.Since, c.Wave, c.Version
 		if c.Version == n.serving {
-			d.Second = d.Fallback
+			d.Second = older
 		}
 		if c.Unwatched {
 			d.ReinspectCap = c.MaxReinspect()

@@ -48,17 +48,12 @@ func TestALineThatFallsBackPastAVersionToItsFormerProductMarksEveryVerdict(t *te
 }
 
 func TestADeferredVersionWaitsUnlessTheNodeMustFallBackToIt(t *testing.T) {
-	confirmDeferred := func(s *script) {
-		a := s.confirmation()
-		a.Deferred = []plan.Version{"v2"}
-		s.hear(a, s.plan)
-	}
 	waiting := func() *script {
 		s := serving(t, twoSlots)
 		s.promoteUnseen("v2")
-		confirmDeferred(s)
+		s.confirmDeferringV2()
 		s.loads("v2")
-		confirmDeferred(s)
+		s.confirmDeferringV2()
 		s.serves("v1")
 		return s
 	}
@@ -68,7 +63,7 @@ func TestADeferredVersionWaitsUnlessTheNodeMustFallBackToIt(t *testing.T) {
 
 	s = waiting()
 	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v1"}, line.Good[:1] })
-	confirmDeferred(s)
+	s.confirmDeferringV2()
 	s.serves("v2")
 }
 
@@ -97,4 +92,34 @@ func TestAFormerProductsVersionIsMarkedWhileTheNextOneLoads(t *testing.T) {
 	if d := s.orders.Duty; d.Version != "v1" || !d.Reinspect {
 		t.Errorf("the node has the duty %+v", d)
 	}
+}
+
+func TestAFormerProductsVersionNeitherStandsInNorGivesSecondOpinions(t *testing.T) {
+	s := onV2(t)
+	if d := s.orders.Duty; d.Fallback != "v1" || d.Second != "v1" {
+		t.Fatalf("with one product the node has the duty %+v", d)
+	}
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Former = []plan.Version{"v1"} })
+	s.confirm()
+	if d := s.orders.Duty; d.Version != "v2" || d.Fallback != "" || d.Second != "" {
+		t.Errorf("the node has the duty %+v", d)
+	}
+}
+
+// confirmDeferringV2 is confirm, with HQ's word that v2 must wait.
+func (s *script) confirmDeferringV2() {
+	a := s.confirmation()
+	a.Deferred = []plan.Version{"v2"}
+	s.hear(a, s.plan)
+}
+
+func TestTheReturnFromACancelledOlderVersionIsNotDeferred(t *testing.T) {
+	s := onV2(t)
+	s.rollOut("v1")
+	s.confirm()
+	s.serves("v1")
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Candidate = nil })
+	s.confirmDeferringV2()
+	s.confirmDeferringV2()
+	s.serves("v2")
 }

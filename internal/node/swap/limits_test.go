@@ -1,9 +1,12 @@
 package swap
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/knownissue"
@@ -69,4 +72,68 @@ func TestALinesLastNodeDoesNotFollowAMateThatDiedOfTheFallback(t *testing.T) {
 	s.wait(askLater)
 	s.serves("v1")
 	knownissue.Expect(t, s.orders.Load.Version == "", "it loads %s too", s.orders.Load.Version)
+}
+
+func TestANodeTellsAVersionThatItSkippedFromOneThatFellShort(t *testing.T) {
+	onV3 := func(references poll.Scoring) health.Node {
+		s := serving(t, twoSlots)
+		s.promoteUnseen("v2")
+		s.promoteUnseen("v3")
+		s.confirmWith(references)
+		s.loads("v3")
+		s.confirmWith(references)
+		s.serves("v3")
+		return s.report()
+	}
+	v2 := []plan.Version{"v2"}
+	skipped, refused := onV3(poll.Scoring{HoldGood: v2}), onV3(poll.Scoring{Worse: v2})
+	refused.Seq = skipped.Seq
+	knownissue.Expect(t, !reflect.DeepEqual(skipped, refused), "either way it reports %+v", skipped)
+}
+
+func TestTwoSlotNodesDoNotAllLoadWhatOnlyAOneSlotMateHasLoaded(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.commit(func(_ *plan.Plan, line *plan.Line) {
+		line.Nodes = []fleet.Node{{ID: self}, {ID: mate, OneSlot: true}, {ID: "p01/l01/n3"}}
+	})
+	s.confirm()
+	// No mate is known to stay: n3 may be loading it too.
+	s.mate = &poll.Mate{ID: mate, Leaving: true, Works: []plan.Version{"v1", "v2"}}
+	s.node.Asked(s.now, *s.mate)
+	s.rollOut("v2")
+	knownissue.Expect(t, s.orders.Load.Version == "", "it loads %s with no turn", s.orders.Load.Version)
+}
+
+func TestALineThatIsLeftWithAVersionThatItPassedOverMarksItsVerdicts(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.promoteUnseen("v2")
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		passed := line.Good[0]
+		passed.PassedOver = true
+		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{passed}
+	})
+	s.confirm()
+	s.loads("v2")
+	s.serves("v2")
+	knownissue.Expect(t, s.orders.Duty.Reinspect, "it has the duty %+v", s.orders.Duty)
+}
+
+func TestANodeSaysThatItsNextVersionIsDeferred(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.promoteUnseen("v2")
+	s.confirmDeferringV2()
+	s.loads("v2")
+	s.confirmDeferringV2()
+	s.serves("v1")
+	cause := s.report().Cause
+	knownissue.Expect(t, cause != health.Unconfirmed, "it %s", cause.Words())
+}
+
+func TestANodeOnAnEmptyDiskDoesNotBootOnADeferredVersion(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.promoteUnseen("v2")
+	s.node = New(s.now, self, 2, 2, Memory{})
+	s.step()
+	s.confirmDeferringV2()
+	knownissue.Expect(t, s.orders.Load.Version == "v1", "it loads %q", s.orders.Load.Version)
 }

@@ -96,9 +96,10 @@ func addMove(p *api.RollbackPreview, to plan.Version, lines int, on []fleet.Scop
 	}
 }
 
+// newest returns the version that a line serves of these, or "".
 func newest(good []plan.Release) plan.Version {
 	if len(good) == 0 {
 		return ""
 	}
-	return good[0].Version
+	return plan.Preferred(good)[0].Version
 }

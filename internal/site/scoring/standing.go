@@ -97,7 +97,7 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 			// A person has sent the line back to a version that may well be the weaker.
 			s.Report.Outcome = health.ReferencesDoubt
 		}
-		if t.Offered.SentBack || t.Skips {
+		if t.Offered.SentBack || t.ReliedOn || t.Skips {
 			// Other lines rely on a version that some are sent back to, and a loss over several releases may be any one's.
 			s.Alarm = nil
 		}

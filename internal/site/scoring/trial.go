@@ -28,6 +28,8 @@ type Trial struct {
 	// Promoted says that Candidate has become good before the line served it. Skips says that the incumbent is not the
 	// version just before it, or that a newer one has followed it.
 	Promoted, Skips bool
+	// ReliedOn says that some line of the plant has no good version but the promoted one's files.
+	ReliedOn bool
 	// Loaded has, for each version that nodes of the line have in memory, the boots of those nodes.
 	Loaded map[plan.Version][]uint64
 	// Boots has the boot in which each node of the line was last heard. OnlyNode says that no second one is in service.
@@ -59,13 +61,18 @@ func Trials(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) (trials []
 		runs := running(good, nodes)
 		base.Incumbent, base.Models, base.Earlier = item(good[runs].Version), p.Models, earlier(p, good[runs:])
 		candidate.Back = candidate.Back && !neverReached(p, f.Good(), candidate.Version, good[runs].Version, nodes)
+		if at := running(f.Good(), nodes); f.Good()[at].Version == candidate.Version {
+			// The line lags on the version that is being rolled out again, and has yet to try those after it.
+			good, runs = f.Good(), at
+		}
 		for _, r := range good[:runs] {
 			// A rollback chooses an Unwatched version, and must wait for nothing.
 			if r.Compared() || !r.Unwatched && missedFirstTime(p, r, good[runs].Version, nodes) {
 				t := base
+				t.Incumbent, t.Earlier = item(good[runs].Version), earlier(p, good[runs:])
 				t.Candidate, t.Offered, t.Criteria = item(r.Version), plan.Candidate{Release: r}, plan.DefaultCriteria()
 				t.Criteria.MaxRecallDrop = new(*t.Criteria.MaxRecallDrop + r.AllowedLoss)
-				t.Promoted, t.Skips = true, runs > 1
+				t.Promoted, t.Skips, t.ReliedOn = true, runs > 1, reliedOn(m, r.Version)
 				trials = append(trials, t)
 			}
 		}
@@ -78,6 +85,15 @@ func Trials(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) (trials []
 		base.Incumbent = plan.Item{}
 	}
 	return append(trials, base)
+}
+
+// reliedOn reports whether some line of the plant has no good version but these files.
+func reliedOn(m *fence.Memory, v plan.Version) bool {
+	other := func(r plan.Release) bool { return m.Plan.Models[r.Version].Digest != m.Plan.Models[v].Digest }
+	return slices.ContainsFunc(m.Plan.Lines, func(line plan.Line) bool {
+		good := m.Line(line.ID).Good()
+		return len(good) > 0 && !slices.ContainsFunc(good, other)
+	})
 }
 
 // running returns the place of the good version that a line runs: the newest that any node runs, so that one that is off

@@ -248,3 +248,51 @@ func TestOneNodeDoesNotEndItsLinesTrialOfAMissedVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestAMissedVersionIsTriedWhileTheLinesOwnIsRolledOutAgain(t *testing.T) {
+	v1, v2, again := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v1", Since: 3}
+	line := plan.Line{
+		Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}},
+		Good: []plan.Release{v2, v1}, Candidate: &plan.Candidate{Release: again, Shadow: true, Back: true},
+	}
+	memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}, Rollouts: []plan.Rollout{{Release: again}}}}
+	for served, want := range map[plan.Release]bool{v1: true, v2: false, again: false} {
+		first := Trials(memory, line.ID, []poll.Statement{{Served: served, Works: []plan.Version{"v1", "v2"}}})[0]
+		if tried := first.Promoted && first.Candidate.Version == "v2" && first.Incumbent.Version == "v1"; tried != want {
+			t.Errorf("a line that serves %+v first tries %q against %q", served, first.Candidate.Version, first.Incumbent.Version)
+		}
+	}
+}
+
+func TestAReturningLinesReferencesWithdrawNoOtherLinesOnlyVersion(t *testing.T) {
+	v1, v2 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
+	p := &plan.Plan{Settings: fleet.DefaultSettings(), Models: map[plan.Version]plan.Model{"v1": item("v1").Model, "v2": item("v2").Model}}
+	p.Lines = []plan.Line{
+		{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}}}, Good: []plan.Release{v2, v1}},
+		{Line: fleet.Line{ID: "p01/l02", Nodes: []fleet.Node{{ID: "p01/l02/n1"}}}, Good: []plan.Release{v2}},
+	}
+	l := newLine(t)
+	set := l.trial.Set
+	l.trial = Trials(&fence.Memory{Plan: p}, "p01/l01", []poll.Statement{{Served: v1, Loaded: []plan.Version{"v1", "v2"}}})[0]
+	l.trial.Set, l.answer = set, missesEvery(2)
+	l.weigh()
+	l.work("n1", reference.Offer{Serving: "v1", Others: []plan.Version{"v2"}})
+	if s := l.weigh(); !slices.Contains(s.Due.Worse, "v2") || s.Alarm != nil {
+		t.Errorf("got %+v", s)
+	}
+}
+
+func TestAPromotedWayBackIsTriedOnALineThatGotItsVersionsInAnotherOrder(t *testing.T) {
+	// The fleet had v2 before v3. The line had v3 first, and was off for both of its rollouts of v2.
+	v3, back := plan.Release{Version: "v3", Since: 6}, plan.Release{Version: "v2", Since: 12, SentBack: true}
+	roster := fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}
+	p := &plan.Plan{
+		Lines:  []plan.Line{{Line: roster, Good: []plan.Release{back, {Version: "v4", Since: 10}, v3}}},
+		Models: map[plan.Version]plan.Model{"v2": {Digest: plan.Digest{2}}, "v3": {Digest: plan.Digest{3}}, "v4": {Digest: plan.Digest{4}}},
+
+		FirstGood: []plan.Epoch{5, 7, 11},
+	}
+	trials := Trials(&fence.Memory{Plan: p}, roster.ID, []poll.Statement{{Served: v3, Works: []plan.Version{"v3"}}})
+	tried := slices.ContainsFunc(trials, func(t Trial) bool { return t.Candidate.Version == "v2" })
+	knownissue.Expect(t, tried, "the line has no trial of v2, which it never had")
+}
