@@ -205,3 +205,33 @@ func TestEveryJPEGThatEndsInAnEarlierFrameIsRefused(t *testing.T) {
 	}
 	knownissue.Expect(t, judged == 0, "%d were judged", judged)
 }
+
+// With optimized tables, zeros can be the codes of a flat block.
+func TestAJPEGThatHasLostAPacketIsRefusedWhateverItsTables(t *testing.T) {
+	model := plateMirror(t, "libjpeg-turbo")
+	judgedHoles := func(optimized int) (judged int) {
+		needsPillowAndOpenCV(t)
+		file, err := exec.Command(debianPython, "-c", fmt.Sprintf(`import numpy, sys
+from PIL import Image
+y, x = numpy.mgrid[:480, :640]
+levels = numpy.where(numpy.hypot(x - 320, y - 240) < 170, numpy.random.RandomState(1).normal(100, 4, x.shape), 0)
+Image.fromarray(numpy.dstack([levels, levels * 0.9, levels * 0.8]).astype("uint8")).save(sys.stdout.buffer, "JPEG", optimize=%d == 1)`, optimized)).Output()
+		must(t, err)
+		const packet = 1400
+		for at := 2000; at+2*packet < len(file); at += packet / 4 {
+			broken := slices.Clone(file)
+			clear(broken[at : at+packet])
+			if _, err := seenBy(t, model, oip.Bytes(broken)); err == nil {
+				judged++
+			} else if !errors.Is(err, runtime.ErrBadInput) {
+				t.Fatal(err)
+			}
+		}
+		return judged
+	}
+	if judged := judgedHoles(0); judged > 0 {
+		t.Fatalf("%d were judged with the standard tables", judged)
+	}
+	judged := judgedHoles(1)
+	knownissue.Expect(t, judged == 0, "%d were judged with optimized tables", judged)
+}
