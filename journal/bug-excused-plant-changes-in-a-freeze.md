@@ -1,6 +1,6 @@
 # An excused plant took a promoted version in a freeze, or outside its window
 
-**Found by** a tester, a model, on processes.
+**Found by** a tester, a model, on processes. **It is open:** the fix below was built, and [undone](#why-it-was-undone).
 
 **How it showed.** A plant was cut off when its wave began, and was excused. The version was promoted. The link returned in a freeze, and the whole plant swapped at once.
 
@@ -25,7 +25,21 @@ The first tester suspected the same of a plant that its tripwire holds in shadow
 | Confirm no epoch to such a plant | That ends its other candidates, and holds up its fleet files and `--to` |
 | Promote without the plant's lines, and give them the version later | It changes every excuse, also in fleets that never freeze: status would call the lines current, a repeat of the file would start a second rollout, and a rollback of their old version could leave them none |
 
-**Tests.** `TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion`, which had been expected to fail, the two beside it, and `TestADeferredVersionWaitsUnlessTheNodeMustFallBackToIt`.
+## Why it was undone
 
-**Cost.** One optional field in HQ's answer and in the agent's. Agents and nodes of release 2 ignore it, and behave as before. HQ keeps only a version's latest rollout, so a
-second one forgets the excuse.
+A third tester, a model, tried the deferral on processes.
+
+| What it showed | Cause |
+|---|---|
+| One node had been excused in v2's rollout, long ago. A rollout back to v1 was cancelled in a freeze, and the whole plant stayed on v1, unmarked | HQ took "no node serves v2" for "has not begun", and the way off an older candidate is a move forward |
+| A plant waited on v2 for v3. The rollback of v2 said that it would serve v3, and it dropped to v1 | The rollback's rules knew nothing of the wait |
+| The waiting nodes said that they waited for HQ | They had no cause of their own for it |
+| The wait ended with the start of a rollout back, a restore, or one node's empty disk, and never began for a plant that had needed no excuse | It was derived from a rollout's record and from what nodes serve |
+
+The deferral had caused the first three. We first patched it. Three further rules made the scripts of the cancel, the rollback and the rollout back pass. A fourth, by which a booting node
+avoids a deferred version, passed its unit test and failed the script; we did not find out why. From reading, a restart just after the cancel, or a lifted stop order, could still leave
+a plant waiting. A cancel that waits is worse than a promoted version that comes in a freeze, so the field and all of its rules went. A way back still waits for HQ's word like any wave.
+
+A next attempt should record, at the promotion, which plants have not begun, and clear that for good once they have.
+
+**Tests.** `TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion` and `TestAPlantThatItsTripwireHeldTakesThePromotedVersionInItsNextWindow` are expected to fail.

@@ -15,3 +15,5 @@ the backup still lists. They also count as having been good, or their rollback w
 spot: it took a retired line to have no version in the replaced history, and so failed on the fix. It now reads what the line left on.
 
 **What is left.** After a restore to empty disks nothing records what the line left on, and it gets the backup's version. The answer names that version.
+Another tester, a model, showed the same after HQ went back to snapshots. Dropping the record in a merge would not do: the line would then inherit its neighbours' version, which
+may be another product's. That was on paper. `TestALineThatLeftAfterTheBackupReturnsWithItsVersionAfterARestoreToEmptyDisks` is expected to fail.

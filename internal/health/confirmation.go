@@ -18,8 +18,6 @@ type Confirmation struct {
 	Tenure uint64 `json:"tenure"`
 	// Starts lists the candidates that nodes may start to serve: those whose earlier waves' required nodes are fresh.
 	Starts []plan.Version `json:"starts,omitempty"`
-	// Deferred lists the good versions that nodes may not move forward to yet: the plant missed their rollouts, and takes no changes now.
-	Deferred []plan.Version `json:"deferred,omitempty"`
 	// Gap is the least time that HQ wants between an agent's exchanges, however much changes in the plant.
 	Gap time.Duration `json:"gap,omitempty"`
 	// Groups says that the leader reads Report.Groups. One of release 1 would take grouped nodes for silent.

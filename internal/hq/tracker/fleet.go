@@ -193,8 +193,6 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 			"start them, or put those that stay off in maintenance", s.Epoch)
 	case epoch < s.Epoch:
 		view.State, view.Reason = health.Pending, fmt.Sprintf("it does not have the plan of epoch %d yet", s.Epoch)
-	case view.Reason == "":
-		view.Reason = t.whyDeferred(s, &roster, t.wall(now))
 	}
 	for _, r := range s.Active() {
 		if d := t.delivery(s, r, roster); d.Nodes > 0 {

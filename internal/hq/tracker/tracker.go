@@ -78,7 +78,6 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 	if roster := s.Planned(a.Plant); roster != nil {
 		t.take(s, a, now)
 		c.Epoch, c.Starts = s.Epoch, t.starts(s, roster, a.Wall, now)
-		c.Deferred = t.deferred(s, roster, a.Wall)
 		c.Record = t.record(s, roster)
 	} else {
 		// It gets no plan, and its nodes may be judging parts all the same.

@@ -9,8 +9,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/hq/rollout"
-	"kestrel/internal/plan"
-	"kestrel/internal/platform/prose"
 )
 
 // SetWall gives the tracker a reading of the leader's wall clock. Only change windows go by it.
@@ -42,66 +40,6 @@ func (t *Tracker) closedTo(s *rollout.State, r *rollout.Rollout, p *fleet.Plant,
 	}
 	return fmt.Sprintf("%s did not begin to serve %s in its change window, and waits for the next, which opens %s",
 		p.ID, r.Version, p.Calendar.In(opens).Format(api.WindowTime))
-}
-
-// deferred returns the versions that were promoted while the plant was excused or held by its tripwire, and that it has not
-// begun to serve, if it takes no changes now. A node asks nobody before it falls back, and a version that a rollback names
-// is never deferred.
-func (t *Tracker) deferred(s *rollout.State, p *fleet.Plant, wall time.Time) (versions []plan.Version) {
-	if s.Frozen() == nil && p.Calendar.Opens(wall).Equal(wall) {
-		return nil
-	}
-	inPlant := func(scope fleet.Scope) bool { return fleet.Scope(p.ID).Covers(string(scope)) }
-	begun := map[plan.Version]bool{}
-	for _, line := range p.Lines {
-		good := s.Fallbacks(line.ID)
-		for i, release := range good {
-			r := s.Rollouts[release.Version]
-			if r != nil && r.Same(release) && (slices.ContainsFunc(r.Excused, inPlant) || s.Tripped(r, p.ID)) {
-				begun[r.Version] = begun[r.Version] || t.servesAny(s, line, good[:i+1]) || followsWithdrawn(s, line.ID, release)
-			}
-		}
-	}
-	for _, w := range s.Withdrawn {
-		delete(begun, w.To)
-	}
-	for v := range begun {
-		if !begun[v] {
-			versions = append(versions, v)
-		}
-	}
-	slices.Sort(versions)
-	return versions
-}
-
-// followsWithdrawn reports whether the line's version before the release has been rolled back. The rollback's answer has
-// then named the release, and a plant that waited would drop to a version that nobody chose.
-func followsWithdrawn(s *rollout.State, line fleet.LineID, release plan.Release) bool {
-	older := s.Good[line][slices.IndexFunc(s.Good[line], release.Same)+1:]
-	return len(older) > 0 && s.IsWithdrawn(older[0].Version)
-}
-
-// servesAny reports whether some node of the line last served one of the releases, or a candidate that has reached the line.
-func (t *Tracker) servesAny(s *rollout.State, line fleet.Line, releases []plan.Release) bool {
-	candidate, place := s.Occupant(line.ID)
-	live := candidate != nil && place.Live <= candidate.WaveIn(line.ID.Plant())
-	return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool {
-		serving := t.node(n.ID).Serving
-		return live && candidate.Version == serving || slices.ContainsFunc(releases, func(r plan.Release) bool { return r.Version == serving })
-	})
-}
-
-// whyDeferred says what the plant's deferred versions wait for, or returns "".
-func (t *Tracker) whyDeferred(s *rollout.State, p *fleet.Plant, wall time.Time) string {
-	versions := t.deferred(s, p, wall)
-	switch {
-	case len(versions) == 0:
-		return ""
-	case s.Frozen() != nil:
-		return fmt.Sprintf("it missed the rollout of %s, and waits for kestrel fleet unfreeze", prose.Some(versions))
-	}
-	opens := p.Calendar.In(p.Calendar.Opens(wall)).Format(api.WindowTime)
-	return fmt.Sprintf("it missed the rollout of %s, and waits for its change window, which opens %s", prose.Some(versions), opens)
 }
 
 // heldAtWindow says why the plants whose window has opened may not begin the wave, or returns "". They may have waited for

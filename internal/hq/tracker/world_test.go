@@ -208,10 +208,6 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 	case w.faults["never-loads-"+string(good[0].Version)].CoversNode(n.ID):
 		n.Epoch, n.State, n.Cause, n.About = p.plan.Epoch, health.Pending, health.LoadFailed, good[0].Version
 		return false
-	case n.Serving != good[0].Version && (p.confirmed.Epoch != p.plan.Epoch || slices.Contains(p.confirmed.Deferred, good[0].Version)) &&
-		slices.ContainsFunc(good, func(r plan.Release) bool { return r.Version == n.Serving }):
-		n.Epoch, n.State, n.Cause, n.About = p.plan.Epoch, health.Pending, health.Unconfirmed, good[0].Version
-		return false
 	}
 	c, before := line.Candidate, *n
 	n.Epoch, n.Serving, n.Second, n.State, n.Cause, n.About = p.plan.Epoch, good[0].Version, "", health.Current, "", ""

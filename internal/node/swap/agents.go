@@ -35,7 +35,6 @@ type confirmation struct {
 	roundTrip time.Duration
 	epoch     plan.Epoch
 	starts    []plan.Version
-	deferred  []plan.Version
 	// loaded lists the versions that were in memory when the node asked, and have been ever since.
 	loaded []plan.Version
 	// references is the word of the agent that passed the confirmation on.
@@ -103,7 +102,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()
 	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
 	if confirmed && q.asked >= n.confirm.asked {
-		n.confirm = confirmation{asked: q.asked, roundTrip: a.RoundTrip, epoch: a.Confirmed, starts: a.Starts, deferred: a.Deferred, loaded: q.Poll.Loaded, references: a.References}
+		n.confirm = confirmation{asked: q.asked, roundTrip: a.RoundTrip, epoch: a.Confirmed, starts: a.Starts, loaded: q.Poll.Loaded, references: a.References}
 	}
 	if confirmed && now-q.asked <= n.confirm.life() || n.allAgentsVouch(now) {
 		n.start.vouched = true
@@ -138,15 +137,9 @@ func (n *Node) cleared(v plan.Version) bool { return n.clearedByHQ(v) && !n.held
 func (n *Node) clearedByHQ(v plan.Version) bool {
 	// A candidate may be an older good version too, and must wait for its wave like any other.
 	c, onTrial := n.candidate()
-	promoted := n.fence().IsGood(v) && (!onTrial || c.Version != v) && !n.deferred(v)
+	promoted := n.fence().IsGood(v) && (!onTrial || c.Version != v)
 	return n.confirm.epoch == n.memory.Epoch() && n.synced() && n.confirmed() && n.before(n.confirm.asked+n.confirm.life()) &&
 		(promoted || slices.Contains(n.confirm.starts, v))
-}
-
-// deferred reports whether the good version must wait for the plant's change window, or the end of a freeze. A node that
-// returns to it from a later rollout, which was cancelled, does not wait.
-func (n *Node) deferred(v plan.Version) bool {
-	return slices.Contains(n.confirm.deferred, v) && n.memory.Served.Since < n.fence().Place(plan.Release{Version: v}).Since
 }
 
 func (n *Node) needsConfirmation() bool {

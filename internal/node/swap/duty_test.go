@@ -47,26 +47,6 @@ func TestALineThatFallsBackPastAVersionToItsFormerProductMarksEveryVerdict(t *te
 	}
 }
 
-func TestADeferredVersionWaitsUnlessTheNodeMustFallBackToIt(t *testing.T) {
-	waiting := func() *script {
-		s := serving(t, twoSlots)
-		s.promoteUnseen("v2")
-		s.confirmDeferringV2()
-		s.loads("v2")
-		s.confirmDeferringV2()
-		s.serves("v1")
-		return s
-	}
-	s := waiting()
-	s.confirm()
-	s.serves("v2")
-
-	s = waiting()
-	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v1"}, line.Good[:1] })
-	s.confirmDeferringV2()
-	s.serves("v2")
-}
-
 func TestACandidateThatIsAnOlderGoodVersionStartsOnlyWhenHQSays(t *testing.T) {
 	s := onV2(t)
 	s.commit(func(p *plan.Plan, line *plan.Line) {
@@ -106,20 +86,13 @@ func TestAFormerProductsVersionNeitherStandsInNorGivesSecondOpinions(t *testing.
 	}
 }
 
-// confirmDeferringV2 is confirm, with HQ's word that v2 must wait.
-func (s *script) confirmDeferringV2() {
-	a := s.confirmation()
-	a.Deferred = []plan.Version{"v2"}
-	s.hear(a, s.plan)
-}
-
-func TestTheReturnFromACancelledOlderVersionIsNotDeferred(t *testing.T) {
+func TestTheReturnFromACancelledOlderVersionWaitsForNoWave(t *testing.T) {
 	s := onV2(t)
 	s.rollOut("v1")
 	s.confirm()
 	s.serves("v1")
 	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Candidate = nil })
-	s.confirmDeferringV2()
-	s.confirmDeferringV2()
+	s.confirm()
+	s.confirm()
 	s.serves("v2")
 }

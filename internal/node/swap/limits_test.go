@@ -117,23 +117,3 @@ func TestALineThatIsLeftWithAVersionThatItPassedOverMarksItsVerdicts(t *testing.
 	s.serves("v2")
 	knownissue.Expect(t, s.orders.Duty.Reinspect, "it has the duty %+v", s.orders.Duty)
 }
-
-func TestANodeSaysThatItsNextVersionIsDeferred(t *testing.T) {
-	s := serving(t, twoSlots)
-	s.promoteUnseen("v2")
-	s.confirmDeferringV2()
-	s.loads("v2")
-	s.confirmDeferringV2()
-	s.serves("v1")
-	cause := s.report().Cause
-	knownissue.Expect(t, cause != health.Unconfirmed, "it %s", cause.Words())
-}
-
-func TestANodeOnAnEmptyDiskDoesNotBootOnADeferredVersion(t *testing.T) {
-	s := serving(t, twoSlots)
-	s.promoteUnseen("v2")
-	s.node = New(s.now, self, 2, 2, Memory{})
-	s.step()
-	s.confirmDeferringV2()
-	knownissue.Expect(t, s.orders.Load.Version == "v1", "it loads %q", s.orders.Load.Version)
-}

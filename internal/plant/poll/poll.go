@@ -123,8 +123,6 @@ type Answer struct {
 	// Confirmed is an epoch that was current at HQ after the poll arrived, and Starts the candidates that HQ let start then.
 	Confirmed plan.Epoch     `json:"confirmed,omitempty"`
 	Starts    []plan.Version `json:"starts,omitempty"`
-	// Deferred lists the good versions that HQ did not let start then.
-	Deferred []plan.Version `json:"deferred,omitempty"`
 	// RoundTrip is the usual one of the plant's link. It says how old a confirmation may be.
 	RoundTrip time.Duration `json:"round_trip,omitempty"`
 	// Holds lists the versions on the agent's disk.

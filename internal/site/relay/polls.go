@@ -115,7 +115,6 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	confirmed := a.link.answered > h.exchanges
 	if confirmed {
 		answer.Confirmed, answer.Starts, answer.RoundTrip = a.link.last.Epoch, a.link.last.Starts, a.RoundTrip()
-		answer.Deferred = a.link.last.Deferred
 	}
 	news := answer.Plan != nil || answer.View != p.Seen || answer.View.Epoch < p.Epoch && p.Plan == nil
 	switch {
