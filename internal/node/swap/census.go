@@ -86,8 +86,9 @@ func (n *Node) countSilent(c *census, node fleet.Node, earlier bool) {
 	case node.Maintenance:
 	case n.awaitsRestarts():
 		c.leaving++ // a process that has ended cannot say that it has its turn still
-	case !earlier && slices.ContainsFunc(n.agents, saysItStays):
-		// Only later mates count, or two that cannot reach each other would each rely on the other.
+	case (!earlier || node.OneSlot && n.proven(n.turn.request.first)) && slices.ContainsFunc(n.agents, saysItStays):
+		// Only later mates count, or two that cannot reach each other would each rely on the other. One with one slot
+		// never relies on an agent's word, so it counts too once the line has loaded the version.
 		c.relayed++
 	}
 }

@@ -238,7 +238,8 @@ func TestANodeWhoseVersionWorksOnAMateTakesNoneThatWasPassedOver(t *testing.T) {
 		s.promoteUnseen("v2")
 		s.plan.Lines[0].Good[0].PassedOver = true
 		a := s.confirmation()
-		a.References.Worse, a.Line.Works = []plan.Version{"v2"}, onMates
+		// That v1 once loaded on a mate does not say that it still does.
+		a.References.Worse, a.Line = []plan.Version{"v2"}, poll.LineNews{Works: []plan.Version{"v1"}, Loaded: onMates}
 		s.hear(a, s.plan)
 		s.node.Crashed(s.now, "v1")
 		s.step()
@@ -262,4 +263,24 @@ func TestTheOnlyServingNodeLoadsNothingNewWhileItsMateIsOut(t *testing.T) {
 	if s.loading("v2"); s.node.Stays() {
 		t.Error("its mate may leave again during the load")
 	}
+}
+
+func TestANodeFollowsAOneSlotMateThatItCannotCall(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.commit(func(_ *plan.Plan, line *plan.Line) {
+		line.Nodes = []fleet.Node{{ID: mate, OneSlot: true}, {ID: self}}
+	})
+	s.confirm()
+	s.mate = &poll.Mate{}
+	s.rollOut("v2")
+	for _, staying := range [][]fleet.NodeID{nil, {mate}} {
+		s.loading("")
+		for range 3 {
+			a := s.confirmation()
+			a.Line = poll.LineNews{Works: []plan.Version{"v1", "v2"}, Staying: staying}
+			s.hear(a, s.plan)
+			s.wait(askLater)
+		}
+	}
+	s.loading("v2")
 }

@@ -34,7 +34,7 @@ func (n *Node) holdings() fence.Holdings {
 	for _, a := range n.agents {
 		h.InPlant = append(h.InPlant, a.holds...)
 		if n.now-a.heard < 2*poll.MaxHold {
-			h.OnMates = append(h.OnMates, a.line.Works...)
+			h.OnMates = append(h.OnMates, a.line.Loaded...)
 		}
 	}
 	return h

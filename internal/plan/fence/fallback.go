@@ -18,7 +18,7 @@ type Holdings struct {
 	PassedOver []plan.Release
 	// InPlant are on the disks of its site agents.
 	InPlant []plan.Version
-	// OnMates have loaded on a line mate that is running.
+	// OnMates are in the memory of a line mate that is running.
 	OnMates []plan.Version
 }
 

@@ -167,6 +167,8 @@ type LineNews struct {
 	// Works lists the versions that have loaded on any of them, and Moving the mates that may be about to load one.
 	Works  []plan.Version `json:"works,omitempty"`
 	Moving []fleet.NodeID `json:"moving,omitempty"`
+	// Loaded lists the versions that any of them has in memory now.
+	Loaded []plan.Version `json:"loaded,omitempty"`
 	// Staying lists those that have just said that they serve, and that they load no new version before an earlier mate has.
 	Staying []fleet.NodeID `json:"staying,omitempty"`
 }

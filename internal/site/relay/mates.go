@@ -18,6 +18,7 @@ func (a *Agent) lineNews(now time.Duration, f fence.Fence, id fleet.NodeID) (new
 			continue
 		}
 		news.Works = append(news.Works, n.said.Works...)
+		news.Loaded = append(news.Loaded, n.said.Loaded...)
 		r := n.said.Report
 		// A two-slot node that lacks a mate goes ahead as soon as it finds one.
 		staysPut := r.State == health.Current || r.Cause == health.LineTooSmall || r.Cause == health.LineMinimum && mate.OneSlot
@@ -31,5 +32,6 @@ func (a *Agent) lineNews(now time.Duration, f fence.Fence, id fleet.NodeID) (new
 	}
 	slices.Sort(news.Works)
 	news.Works = slices.Compact(news.Works)
+	news.Loaded = slices.Compact(slices.Sorted(slices.Values(news.Loaded)))
 	return news
 }
