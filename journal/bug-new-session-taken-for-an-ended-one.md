@@ -11,3 +11,7 @@
 **Test.** `TestARollbackOfANewSessionStandsAlthoughItsReplicaMissedTheEndOfTheOld` and `TestASessionThatBeginsAtAnEmptyHQIsPastEveryEnding`. Both failed first.
 
 **Cost.** None was seen.
+
+**Second look.** The next tester, a model, showed that the second half had caused a worse bug: at an empty HQ, `token revoke` recorded the state's low epoch, and so ended none of the sessions that had begun there with a higher one.
+An ending is now past the epoch that a new session would get (`TestRevokingAtAnEmptyHQEndsTheSessionsThatBeganThere`, which failed first). We had seen this corner while making the fix, and took it for too narrow to matter. It took the tester minutes.
+One remains, as a known issue: until an HQ that has gone back has leapt, a revocation misses a session from the history that it has lost.

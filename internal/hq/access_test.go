@@ -30,8 +30,12 @@ import (
 
 // session returns an admin's sign-on as a replica would have sealed it, whose clock put its end at the given time.
 func (c *cluster) session(name string, expires time.Time) string {
+	return c.sessionAt(name, must(c.admin.Status(c.Context(), "*")).Epoch, expires)
+}
+
+func (c *cluster) sessionAt(name string, epoch plan.Epoch, expires time.Time) string {
 	key := must(pki.LoadAuthority(filepath.Join(c.dir, "hq1"))).SessionKey()
-	person := map[string]any{"name": name, "claimed": "unverified." + name, "role": plan.Admin, "epoch": must(c.admin.Status(c.Context(), "*")).Epoch}
+	person := map[string]any{"name": name, "claimed": "unverified." + name, "role": plan.Admin, "epoch": epoch}
 	plain := must(json.Marshal(map[string]any{"value": person, "expires": expires.Unix()}))
 	box := must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(key[:])))).Seal(nil, nil, plain, []byte("session"))
 	return "kso_" + base64.RawURLEncoding.EncodeToString(box)
@@ -326,4 +330,17 @@ func TestASessionThatBeginsAtAnEmptyHQIsPastEveryEnding(t *testing.T) {
 	if ann := (signon.Person{Name: "ann@example.com", Epoch: s.signOnEpoch()}); s.sessionsEnded(s.machine.state(), ann) {
 		t.Errorf("a session of epoch %d has ended before it began", ann.Epoch)
 	}
+}
+
+func TestRevokingAtAnEmptyHQEndsTheSessionsThatBeganThere(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	ended := must(c.admin.RevokeToken(ctx, "bob@example.com", api.Options{})).Epoch
+	c.reboot(1, 2, 3)
+	c.wipe(1, 2, 3)
+	c.start(1, 2, 3)
+	c.leader()
+	ann := c.sessionAt("ann@example.com", ended, time.Now().Add(time.Hour))
+	must(c.client(ann).Tokens(ctx))
+	must(c.admin.RevokeToken(ctx, "ann@example.com", api.Options{}))
+	c.wantLockedOut(ann)
 }

@@ -90,9 +90,12 @@ func (s *server) sessionsEnded(state *rollout.State, p signon.Person) bool {
 
 // signOnEpoch is that of a session which begins now. The state may be from before an ending that the identity folder knows.
 func (s *server) signOnEpoch() plan.Epoch {
-	epoch := s.machine.state().Epoch
-	for _, ended := range s.endings.known.Load().SignedOut {
-		epoch = max(epoch, ended)
+	state := s.machine.state()
+	epoch := state.Epoch
+	for _, endings := range []map[string]plan.Epoch{state.SignedOut, s.endings.known.Load().SignedOut} {
+		for _, ended := range endings {
+			epoch = max(epoch, ended)
+		}
 	}
 	return epoch
 }

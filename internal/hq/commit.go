@@ -42,7 +42,7 @@ func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
 		}
 	}
 	for {
-		p.Time, p.SignOn = time.Now(), s.signOn != nil
+		p.Time, p.SignOn, p.NewSession = time.Now(), s.signOn != nil, s.signOnEpoch()
 		now := s.machine.current.Load()
 		if p.basis != nil && p.basis != now {
 			return api.Result{}, rollout.ErrStale
