@@ -257,7 +257,9 @@ func TestTheOnlyServingNodeLoadsNothingNewWhileItsMateIsOut(t *testing.T) {
 	s.mate = &poll.Mate{ID: mate, Leaving: true, Works: []plan.Version{"v1", "v2"}}
 	s.node.Asked(s.now, *s.mate)
 	s.rollOut("v2")
-	s.loading("")
+	if s.loading(""); s.node.Mate().Leaving {
+		t.Error("its mate cannot rely on it, and must break off its scoring")
+	}
 	s.mate = &poll.Mate{ID: mate, Serving: true, Version: "v2", Works: s.mate.Works}
 	s.wait(askLater)
 	if s.loading("v2"); s.node.Stays() {
