@@ -47,6 +47,8 @@ type probe struct {
 	// Takes is the time for a part, and Loads that for the load.
 	Takes, Loads time.Duration
 	Picky        bool
+	// Hardy makes it survive a poisonousFrame.
+	Hardy bool
 	// MissesEvery makes it pass the defects whose number is a multiple of this.
 	MissesEvery int
 	// Log is a file that gets a line for each part scored.
@@ -89,7 +91,7 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 		switch {
 		case frame[0] == slowFrame:
 			time.Sleep(3 * time.Second)
-		case frame[0] == poisonousFrame:
+		case frame[0] == poisonousFrame && !p.Hardy:
 			os.Exit(1)
 		case frame[0] == deadlyFrame:
 			_ = syscall.Kill(node, syscall.SIGKILL)

@@ -23,6 +23,7 @@ import (
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -258,6 +259,20 @@ func TestALinesLastNodeGivesItsServingModelNoReference(t *testing.T) {
 	}
 	r.boot("p01/l01/n2")
 	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Counts.Scored() == 50 })
+}
+
+func TestALineOfOneNodeJudgesOnAfterAReferenceThatCrashesItsServingModel(t *testing.T) {
+	gate := filepath.Join(t.TempDir(), "gate")
+	r := up(t, setup{fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: 1}]}\n", model: probe{Gate: gate}.folder(t)})
+	line := r.probeLine()
+	r.await(func() error { return line.goRound(plainFrame) })
+	must(t, os.WriteFile(gate, nil, 0o600)) // no crashed model comes back
+	r.run(importFrames(t, r.Lab, poisonousFrame, 0, 1)...)
+	r.publishProbe("v2", probe{Hardy: true})
+	r.run("rollout", "start", r.rolloutFile("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate))
+	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return len(s.Crashing) > 0 })
+	err := line.goRound(plainFrame)
+	knownissue.Expect(t, err == nil, "the next part: %v", err)
 }
 
 func TestAPartThatMeetsASlowReferenceGoesToAMate(t *testing.T) {

@@ -10,4 +10,4 @@
 
 **Test.** `TestALinesLastNodeGivesItsServingModelNoReference`.
 
-**Cost.** Scoring waits for a dead mate, until it is back or in maintenance, and says so after 30 s. A line of one node keeps the risk.
+**Cost.** Scoring waits for a dead mate, until it is back or in maintenance, and says so after 30 s. A line of one node keeps the risk, so `TestALineOfOneNodeJudgesOnAfterAReferenceThatCrashesItsServingModel` is expected to fail.

@@ -9,3 +9,5 @@
 **Fix.** A row that names a part and a result as a header does refuses the file.
 
 **Test.** `TestFilesThatCouldBeMisreadAreRefused`, which failed before for this file.
+
+**Second look.** To find a header such as `2D code,OK`, a fix let every id with a space pass for a header's, and checked such a row no further. A model that tested it on real processes had `Workpiece,OK` among ids like `LOT7 0012` turn the labels below it round. A row is now checked first, and only then noted as a possible header. Two more files in the same test failed before. The cost is that a right file is refused if its ids have a space and a `1` or `yes` follows an `OK`, since that row looks just like such a header. `TestRightFilesThatLookJustLikeMisreadOnesImport` has that file.

@@ -75,14 +75,12 @@ type otherHeader struct{ at int }
 
 // check returns an error about the line h.at.
 func (h *otherHeader) check(row Row, result string) error {
-	if kind := kindOf(row.Part, ""); !kind.idHasDigit || kind.idHasSpace {
-		if namesResult(result) {
-			h.at = row.At
-		}
-		return nil
-	}
-	if _, ok := yesOrNo(result); ok && h.at != 0 {
+	kind := kindOf(row.Part, "")
+	if _, ok := yesOrNo(result); ok && kind.idHasDigit && h.at != 0 {
 		return errOtherHeader
+	}
+	if (!kind.idHasDigit || kind.idHasSpace) && namesResult(result) {
+		h.at = row.At
 	}
 	return nil
 }

@@ -65,6 +65,8 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		"a loud result behind #":      {"result,part\nOK,A\n#NOK!,B\n", `f.csv:3: `},
 		"the only remark behind #":    {"remark,part,result\n,A,OK\n#retest,B,NOK\n", `f.csv:3: .*begins with #`},
 		"a header with a digit":       {"part,NOK\nA-1,1\n2D code,OK\nA-2,1\n", `f.csv:3: .*another header`},
+		"a header among spaced ids":   {"part,NOK\nL7 11,1\nWorkpiece,OK\nL7 12,1\n", `f.csv:3: .*another header`},
+		"one that is like those ids":  {"part,NOK\nL7 11,1\n2D code,OK\nL7 12,1\n", `f.csv:3: .*another header`},
 		"some ids rounded":            {"part,ok\n" + rounded.String(), `seems to have rounded`},
 	} {
 		if _, err := readAll(strings.NewReader(c.text), "l01"); err == nil || !regexp.MustCompile(c.want).MatchString(err.Error()) {
@@ -200,6 +202,7 @@ func TestRightFilesThatLookJustLikeMisreadOnesImport(t *testing.T) {
 	for _, text := range []string{
 		coarse,
 		"Lot7,PASS\npart,result\nA1,OK\n",
+		"part,ok\nL7 11,OK\nL7 12,1\n",
 		"order,part,result\n4711,A1,OK\n#4712,A2,OK\n",
 		"order,part,result\n4711,A1,OK\n#812,A2,OK\n",
 		"part,result,defect\nA1,OK,tadellos\nA2,NOK,Riss\n",

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestTraceHasEveryAgentsPartsAndTheGapsOfTheOneThatVouchesForMost(t *testing.T) {
@@ -78,4 +79,14 @@ func TestAnAgentThatKnowsNothingOfANodeDoesNotHideItsGap(t *testing.T) {
 	if !slices.Equal(trace.Gaps, []Gap{lost}) || len(trace.Vouched) != 1 {
 		t.Errorf("got the gaps %v, and %v vouched for", trace.Gaps, trace.Vouched)
 	}
+}
+
+// Only an upgraded agent hears from HQ that the plant was put back. One of release 2 vouches for the records of its image.
+func TestAnAgentOfRelease2DoesNotHideThatThePlantWasPutBack(t *testing.T) {
+	old := Account{Nodes: []fleet.NodeID{"a"}, At: time.Unix(100, 0)}
+	upgraded := old
+	upgraded.Gaps = []Gap{{Cause: Lost}}
+	trace := Trace{}
+	trace.adopt([]*traceReader{{Account: upgraded}, {Account: old}})
+	knownissue.Expect(t, len(trace.Gaps) > 0, "the trace names no gap, and vouches for %v", trace.Vouched)
 }

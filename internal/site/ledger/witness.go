@@ -138,7 +138,12 @@ func (l *Ledger) missedHoles() (holes []coverage.Hole) {
 		if !l.followed(m.Node, m.Boot) && l.state.Stored.Boot(m.Node, m.Boot) != nil {
 			continue
 		}
-		holes = append(holes, coverage.Hole{Gap: part.Gap{Cause: part.Lost}, Before: m.By})
+		hole := coverage.Hole{Gap: part.Gap{Cause: part.Lost}, Before: m.By}
+		// A departure that is older than the start's last epoch is from an earlier time on the roster.
+		if left := l.history.Departures[m.Node]; left.Epoch >= m.By {
+			hole.To = left.By
+		}
+		holes = append(holes, hole)
 	}
 	return holes
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -107,6 +108,19 @@ func TestANodeThatWasRetiredAndPutBackLeavesAGap(t *testing.T) {
 	p.tellHQ(kept, a, n)
 	p.expectGap(a, v2)
 	p.expectTrace(a, part.Query{Version: "v3"}, 0)
+}
+
+func TestTheGapOfARetiredNodesMissedStartEnds(t *testing.T) {
+	t.Parallel()
+	p, kept := newPlant(t, 1, 2), &health.Witnessed{}
+	a, retired := p.agents[0], p.nodes[1]
+	p.tellHQ(kept, a, retired)
+	p.retireInOrder(retired)
+	p.wipe(a)
+	p.start(a)
+	p.tellHQ(kept, a, p.nodes[0])
+	p.expectGap(a, v2)
+	p.expectTrace(a, part.Query{Version: "v2", From: time.Now().Add(time.Hour)}, 0)
 }
 
 // The node starts with the plan of its image, so its crash seems to have come before the version.

@@ -501,6 +501,27 @@ func TestALineOfOneNodeScoresAgainAfterAPassingFaultOfItsServingModel(t *testing
 	knownissue.Expect(t, s.Outcome == health.ReferencesPassed, "the references say %s, with %s", s.Outcome, s.Waits)
 }
 
+func TestALineWaitsForTheNextTryOfAnImageThatCrashedAModel(t *testing.T) {
+	l := newLine(t)
+	l.trial.Boots = []uint64{0}
+	sound := l.answer
+	l.answer = func(v plan.Version, i int) reference.Answer {
+		if v == "v1" && i == 100 {
+			return reference.Crashes
+		}
+		return sound(v, i)
+	}
+	l.work("n1", inShadow)
+	l.want(health.ReferencesPassed, "")
+	l.trial.Candidate, l.trial.Offered.Version, l.trial.Offered.Since = item("v3"), "v3", 9
+	l.work("n2", reference.Offer{Others: []plan.Version{"v3"}})
+	s := l.weigh()
+	if !slices.Equal(s.Due.Unscored, []plan.Version{"v1"}) {
+		t.Fatalf("unscored: %v", s.Due.Unscored)
+	}
+	knownissue.Expect(t, s.Report.Outcome == health.ReferencesScoring, "the references say %s, with %d unreadable", s.Report.Outcome, s.Report.Counts.Unreadable)
+}
+
 func TestAnImageThatFailedAndThenCrashesAModelIsNotGivenToItForEver(t *testing.T) {
 	l := newLine(t)
 	l.trial.Set.References = defects(0, 1)
