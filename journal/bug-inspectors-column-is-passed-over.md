@@ -33,3 +33,5 @@ Three readers ran over the same generated files, whose truth is model-labelled. 
 **Tried and undone.** Taking "no defect found" for a false call in any column refused the right files in which an X-ray or another test says that of a part that failed elsewhere. And a model that tested the clients had `OK,crack` saved as good under `result,class`. Refusing that as under `defect` failed `TestBetterModelThatIsBlindToOneClassIsRolledBack`, whose lab re-inspects rejects and leaves the suspected class on the good ones. That file is right and has the same rows, so this is open with the free text.
 
 **Fourth look.** A model that tested these fixes on real processes had four files import that their parent refused: `NOK?` under `finding`, `no - crack` under `passed`, `no - only dust` under `defective`, and the defect `empty`. Each fix had made a reader stricter about what counts as an answer, and in another column what is no answer opposes nothing. A cell is now read both whole and by the answer that it opens with, and either reading can refuse the row. That also refuses `NOK - crack` on a passed part. `empty`, `blank` and `leer` mean none only in brackets, as a pivot table writes them. `TestFilesThatCouldBeMisreadAreRefused` failed before for each. The cost is that a good part with a bare `blank` under `defect` needs `--result-column`. `no only dust`, with no mark, is still a defect like `no thread`. The comparison above was not run again.
+
+**Fifth look.** The next tester, also a model, suspected that `n. a.` and `No. 3` under `defect` on a reject were now read as "no", which refused right files. They were, and are now taken for abbreviations. `TestFilesThatRelease2ReadRightlyStillImport` failed before for both. The tester also showed on real processes that only the first run of letters counts as the answer, so `not OK - crack` and `n.i.O.?` overrule nothing. That is open, and no fix was tried: each wider reading so far has refused right files. `TestAnAnswerOfSeveralWordsOverrulesTheCameraAlsoWithAReason` is expected to fail.

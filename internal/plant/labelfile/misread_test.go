@@ -59,6 +59,7 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		"not passed, and why":         {"part,result,passed\nA,OK,x\nB,NOK,\nC,OK,no - crack\n", `f.csv:4: .*disagree`},
 		"a defect under passed":       {"part,result,passed\nA,OK,x\nB,NOK,\nC,OK,kein Gewinde\n", `f.csv:4: .*disagree`},
 		"not defective, and why":      {"part,result,defective\nA,NOK,crack\nB,OK,\nC,NOK,no - only dust\n", `f.csv:4: .*disagree`},
+		"a reason after a full stop":  {"part,result,defective\nA,NOK,crack\nB,NOK,No. Only dust\n", `f.csv:3: .*disagree`},
 		"a defect called empty":       {"part,result,defect\nA,OK,\nB,NOK,crack\nC,OK,empty\n", `f.csv:4: .*disagree`},
 		"initials behind #":           {"inspector,part,result\nAB,A,OK\n#NB,B,NOK\n", `f.csv:3: .*begins with #`},
 		"a result behind #":           {"result,part\nOK,A\n#NG,B\n", `f.csv:3: .*begins with #`},
@@ -124,6 +125,7 @@ func TestFilesThatRelease2ReadRightlyStillImport(t *testing.T) {
 		beside("Order", "4711", "#N/A", "4712"), beside("Order", "4711", "####", ""), beside("Inspector", "Meier", "#NV", "#REF!"),
 		beside("class", "crack", "", ""),
 		beside("defect", "", "no thread", ""), beside("defect", "", "no-fill", "<empty>"), beside("finding", "OK - checked twice", "NOK (crack)", "OK?"),
+		beside("defect", "", "n. a.", ""), beside("defect", "", "No. 3", ""),
 		beside("Ticket", "", "#812", ""), "part,result\nA-1,? OK\nA-2,? NOK\nA-3,? OK\n",
 		beside("Ticket", "# 1", "# 2", "# 3"),
 	} {
@@ -255,4 +257,21 @@ func TestFilesInWhichFreeTextOverrulesTheCameraAreRefused(t *testing.T) {
 		}
 	}
 	knownissue.Expect(t, len(imported) == 0, "these files import with the camera's verdicts: %q", imported)
+}
+
+func TestAnAnswerOfSeveralWordsOverrulesTheCameraAlsoWithAReason(t *testing.T) {
+	var taken []string
+	for _, c := range []struct{ column, result, answer, reason string }{
+		{"Befund", "OK", "n.i.O.", "?"}, {"finding", "OK", "not OK", " - crack"},
+		{"passed", "OK", "0", " - crack"}, {"finding", "NOK", "false call", " - dust"},
+	} {
+		file := fmt.Sprintf("part,result,%s\nA-1,%s,%s", c.column, c.result, c.answer)
+		if _, err := readAll(strings.NewReader(file+"\n"), "l01"); err == nil {
+			t.Fatalf("the bare %q overrules nothing", c.answer)
+		}
+		if _, err := readAll(strings.NewReader(file+c.reason+"\n"), "l01"); err == nil {
+			taken = append(taken, c.answer+c.reason)
+		}
+	}
+	knownissue.Expect(t, len(taken) == 0, "the camera's result is taken beside %q", taken)
 }

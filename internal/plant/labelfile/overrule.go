@@ -69,7 +69,7 @@ func opensWith(column, value string) (defective, ok bool) {
 	rest := strings.TrimLeftFunc(value, unicode.IsLetter)
 	word := strings.TrimSuffix(value, rest)
 	switch {
-	case word == "":
+	case word == "" || abbreviation().MatchString(value):
 	case strings.HasPrefix(rest, " ") && slices.Contains(goodNames, squash(column)) && saysNothing(word):
 		return true, true
 	case endOfAnswer().MatchString(rest):
@@ -78,6 +78,9 @@ func opensWith(column, value string) (defective, ok bool) {
 	}
 	return false, false
 }
+
+// abbreviation matches the start of "n. a." or "No. 3", neither of which says no.
+var abbreviation = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(?i:n\. \pL\.|no\. \d)`) })
 
 // endOfAnswer matches a mark that sets a reason off. The hyphen in "no-fill" does not.
 var endOfAnswer = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^( *[,;:(?]| +\pP|\pP )`) })
