@@ -10,3 +10,6 @@
 **Tests.** `TestAFormerProductsVersionNeitherStandsInNorGivesSecondOpinions`, and `TestAVersionThatALinePassedOverDoesNotStandBetweenItAndItsFormerProduct`, which had expected no marks. Both failed first.
 
 **Cost.** A retagged line that its references keep on the old version marks every verdict. Status shows it as `refused`, and does not name the marks.
+
+**A third way,** which another owner, a model, found by reading: a part that was in flight when the node left the former product's version got that one's verdict, under the
+new one's duty and so unmarked. The new version now scores it again. `TestAFormerProductsVersionStampsNoPartOnceTheNodeHasLeftIt` failed first. It was not shown on processes.

@@ -96,3 +96,15 @@ func TestTheReturnFromACancelledOlderVersionWaitsForNoWave(t *testing.T) {
 	s.confirm()
 	s.serves("v2")
 }
+
+func TestAFormerProductsVersionStampsNoPartOnceTheNodeHasLeftIt(t *testing.T) {
+	s := onV2(t)
+	if s.node.EpochFor("v1") == 0 {
+		t.Fatal("with one product, v1 may not stamp a part that it had begun")
+	}
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Former = []plan.Version{"v1"} })
+	s.confirm()
+	if epoch := s.node.EpochFor("v1"); epoch != 0 {
+		t.Errorf("v1 may stamp under epoch %d", epoch)
+	}
+}
