@@ -1,9 +1,8 @@
 package oip
 
 import (
+	"cmp"
 	"strings"
-
-	"kestrel/internal/platform/build"
 
 	pb "kestrel/oip/internal/inferencepb"
 )
@@ -13,7 +12,8 @@ const platform = "kestrel"
 
 func (s *server) serverMetadata() serverMetadata {
 	extensions := []string{"binary_tensor_data", "model_configuration"}
-	return serverMetadata{Name: platform, Version: build.Version(), Extensions: extensions, Node: s.node.Describe().Node}
+	node := s.node.Describe()
+	return serverMetadata{Name: platform, Version: cmp.Or(node.Build, "unknown"), Extensions: extensions, Node: node.Node}
 }
 
 // config describes the model as Triton does, whose tools ask for that before their first request.

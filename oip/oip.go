@@ -98,6 +98,8 @@ type Part struct {
 type Description struct {
 	// Node is its name, such as "p01/l01/n1".
 	Node string
+	// Build is the version of its program.
+	Build string
 	// Inputs and Outputs describe, without data, what the version in service takes, and gives besides its verdict.
 	Inputs, Outputs []Tensor
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 
+	"kestrel/internal/platform/build"
 	"kestrel/internal/platform/clock"
 	"kestrel/oip"
 )
@@ -61,7 +62,7 @@ func (c cameraPort) Serving() (string, bool) {
 func (c cameraPort) Describe() oip.Description {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	d := oip.Description{Node: string(c.id)}
+	d := oip.Description{Node: string(c.id), Build: build.Version()}
 	if s := c.slots[c.orders.Duty.Version]; s != nil {
 		d.Inputs, d.Outputs = s.inputs, s.outputs
 	}

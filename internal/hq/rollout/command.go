@@ -46,7 +46,7 @@ type ApplyFleet struct {
 type Start struct {
 	Spec Spec
 	// Reached is an epoch that the leader has heard every plant to have, or zero.
-	Reached plan.Epoch
+	Reached plan.Epoch `json:"-"`
 }
 
 // Pause keeps a rollout from advancing. Its gate can still roll it back.
