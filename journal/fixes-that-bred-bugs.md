@@ -14,6 +14,17 @@ The single bugs are in the `bug-*.md` files, under "Second look" and "Third look
 | One release's fix waits for the other's field | A waiver or a tripwire that old agents never answer; a page that sends a field which the old leader refuses | Playing each fix with the old release on the other side |
 | A rule that is lifted had a second job | A booting replica's silence also kept revoked tokens out; a replica's exit also dropped unsaved entries | Listing what else was true only because of the rule |
 
+A second pass, over what was left and what three new testers had found, went the same way. Its five testers of fixes, all models, found 40 bugs. Most were corners that a fix had
+left open, and about a third were new. These kinds were added.
+
+| Kind | Examples | What would have shown it |
+|---|---|---|
+| A new hold also holds a way back | Waiting for half of a plant's nodes held up `rollback --to`. Deferring a promotion in a freeze held up a cancel, and was undone. Waiting for a mate held up a fallback | For each new wait, a test of every kind of rollback during it |
+| Two sides count different things | HQ left nodes in maintenance, and then revoked ones, out of a total that the agent counted them into | Sending names, or letting one side do all the counting |
+| The leader's own facts enter a command | An epoch that it had heard changed the hash by which a retry is known | A test that repeats every command after a plant's report |
+| A corner that the author saw, and thought too narrow | A session that began at an empty HQ could not be revoked there | Writing its test at once: the tester needed minutes |
+| A test's detector is made gentler | The first repair of the hang detector excused three of five planted hangs | Planting faults before and after, as its second reader did |
+
 Tests that were changed with a fix needed their second reader. One change hid that labels stored by release 2 no longer found their parts.
 
-The source grew, from 91,600 lines of Go outside tests to about 99,000, although the aim was to prefer fixes that delete code.
+The source grew, from 91,600 lines of Go outside tests to about 100,000, although the aim was to prefer fixes that delete code.
