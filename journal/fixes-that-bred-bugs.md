@@ -14,8 +14,8 @@ The single bugs are in the `bug-*.md` files, under "Second look" and "Third look
 | One release's fix waits for the other's field | A waiver or a tripwire that old agents never answer; a page that sends a field which the old leader refuses | Playing each fix with the old release on the other side |
 | A rule that is lifted had a second job | A booting replica's silence also kept revoked tokens out; a replica's exit also dropped unsaved entries | Listing what else was true only because of the rule |
 
-A second pass, over what was left and what three new testers had found, went the same way. Its five testers of fixes, all models, found 40 bugs. Most were corners that a fix had
-left open, and about a third were new. These kinds were added.
+A second pass, over what was left and what three new testers had found, went the same way. Its five testers of fixes, all models, found 40 bugs. Over half were corners that a fix had
+left open, and nearly half were new. These kinds were added.
 
 | Kind | Examples | What would have shown it |
 |---|---|---|
