@@ -84,7 +84,8 @@ func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 	r.awaitUnwatched("*", "v1 has no earlier version")
 	// With the first model's seed, it rejects nothing that the first passes.
 	r.publish("v2", runtime.Sim{Seed: "v1", Recall: 0.6, FalseRejectRate: firstModel.FalseRejectRate})
-	r.start("v2", atOnce+heldGate)
+	// Under a cap the marked parts have weights by chance, and ten such labels can be worth fewer than six.
+	r.start("v2", atOnce+heldGate+"max_reinspect_share: off\n")
 	r.promote("v2")
 	promoted := r.view().Epoch
 	r.awaitUnwatched("*", "fewer than ten labels")
