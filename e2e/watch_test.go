@@ -74,7 +74,7 @@ func (r *rig) awaitUnwatched(scope fleet.Scope, words string) {
 	})
 }
 
-// A plant needs 18 lost defects for proof, and the fleet 13. Each plant here finds twelve, and no leader hears both plants.
+// A plant needs 18 lost defects for proof, and the fleet 13. Each plant here finds twelve and reports ten, and no leader hears both plants.
 func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 	const plants = "plants:\n  - {id: p01, classes: [crack], lines: [{id: l01, nodes: 2}]}\n  - {id: p02, classes: [crack], lines: [{id: l01, nodes: 2}]}\n"
 	r := up(t, setup{fleet: plants, traffic: func(o *traffic.Options) {

@@ -2,8 +2,8 @@
 
 `TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts` failed in a full run: HQ never withdrew the version. Of 36 further runs, with the state printed, 3 failed.
 
-The test labels twelve marked parts in each of two plants, and counts on the fleet's needing 13. But under the default cap the nodes mark only a sample of the disagreements, each with a weight that chance
-gives it, and labels with unequal weights count for fewer. In the failing run that we read, the first plant's batch of ten counted for 5.79. We did not see the second plant's figure, which had not been saved.
+The test labels twelve marked parts in each of two plants, of which a batch of ten leaves each, and counts on the fleet's needing 13. But under the default cap the nodes mark only a sample of the disagreements, each with a weight that chance
+gives it, and labels with unequal weights count for fewer. In the three failures the first plant's batch counted for 5.24 to 5.79, and in two passes for about 9. The second plant's figure had not been saved, so the shortfall is inferred.
 
-Only marked parts are labelled here, so the weights are needed, and the test's arithmetic was wrong. It now turns the cap off, so that each label counts for one. Its faults, waits and checks are unchanged. It no longer
+Only marked parts are labelled here, so the weights are needed, and the test's arithmetic was wrong. It now turns the cap off, so that each label counts for one. Its faults, waits and checks are unchanged, and 40 of 40 runs passed. It no longer
 takes weighted labels through HQ's pooling on real processes. Where every part is labelled the same weights are a fault of the product, which is [a known issue](bug-far-under-min-recall-keeps-serving.md).
