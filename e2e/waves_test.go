@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -31,7 +32,16 @@ func TestDefaultWavesShadowEveryLineAndKeepItsFallbackLoaded(t *testing.T) {
 	})
 	r.neverServed("*", "v3", 0)
 
+	// The canary is the busier line, which is a matter of chance once v2's rollout has measured them.
+	hq, err := r.HQ()
+	must(t, err)
+	started, err := hq.Rollout(t.Context(), "v3")
+	must(t, err)
+	canary, other := fleet.Scope("p01/l01"), fleet.Scope("p02/l01")
+	if started.Waves[0].On[0] == other {
+		canary, other = other, canary
+	}
 	r.advance("v3")
-	r.awaitServing("p01/l01", "v3")
-	r.neverServed("p02", "v3", 0)
+	r.awaitServing(canary, "v3")
+	r.neverServed(other, "v3", 0)
 }
