@@ -105,7 +105,7 @@ func (c *cluster) start(numbers ...int) {
 // needWeights stands in for the runtimes' check of a model.
 func needWeights(dir string) (api.ModelNeeds, error) {
 	_, err := os.Stat(filepath.Join(dir, "weights.bin"))
-	return api.ModelNeeds{}, err
+	return api.ModelNeeds{Runner: "onnx/cpu"}, err
 }
 
 func (c *cluster) stop(numbers ...int) {

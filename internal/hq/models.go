@@ -46,8 +46,11 @@ func (r rest) modelCalls() {
 			if ctx.Err() != nil {
 				return api.Result{}, ctx.Err()
 			}
-			p.Command = rollout.PublishChecked{Publish: p.Command.(rollout.Publish), Needs: needs}
-			p.veto = err
+			// A retry is known by its command's hash, which takes in the needs. The replicas may no longer be able to read them.
+			if state := r.machine.state(); state.MadeBy(p.ID) != nil {
+				needs = state.Models[in.Version].Needs
+			}
+			p.Command, p.veto = rollout.PublishChecked{Publish: p.Command.(rollout.Publish), Needs: needs}, err
 			return r.commit(ctx, p)
 		})
 	answer(r, r.operation("republish", "POST /v1/models/{version}/republish", operating, "Give a published model's bytes a new name"),

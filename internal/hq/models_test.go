@@ -58,6 +58,29 @@ func TestAPublishedModelOutlivesAnyOneReplica(t *testing.T) {
 	must(0, must(modelstore.Open(t.TempDir())).Fetch(ctx, upload.Model, modelstore.FetchOptions{Sources: func() []modelstore.Source { return []modelstore.Source{source} }}))
 }
 
+func TestARepeatedPublishGetsItsFirstAnswerWhateverTheReplicasHoldNow(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	upload := c.model("v1")
+	must(c.admin.Publish(ctx, "v1", upload, api.Options{}, nil))
+	leader, _, _ := c.leader()
+	publish := func() (int, string) {
+		return c.raw(leader, http.MethodPut, "/v1/models/v2", "job-7", jsonBody(api.PublishRequest{Model: upload.Model}))
+	}
+	status, first := publish()
+	if status != http.StatusOK {
+		t.Fatalf("publishing gave %d %s", status, first)
+	}
+	c.stop(1, 2, 3)
+	for n := 1; n <= 3; n++ {
+		must(0, os.RemoveAll(filepath.Join(c.data(n), "models")))
+	}
+	c.start(1, 2, 3)
+	leader, _, _ = c.leader()
+	if status, again := publish(); status != http.StatusOK || again != first {
+		t.Errorf("the repeat gave %d %s, and the first %s", status, again, first)
+	}
+}
+
 func TestAnUploadCutShortPublishesNothing(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()
 	upload := c.model("v1")
