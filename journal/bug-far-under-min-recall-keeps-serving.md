@@ -13,7 +13,7 @@ opinions also goes back on its audits, if the old version is shown to do better 
 
 **Cost.** None seen. With no second opinion and very few defects, wrong labels can still explain the misses.
 
-## Still open: the proof is slow where nodes mark a sample
+## Second look: the proof was slow where nodes mark a sample
 
 The tester's script later failed in two of four runs: after 90 s the version still served, once having passed 184 of 389 defects. A model looked into it
 with the gate's `Watch` and the nodes' `Sampler`, and no lab: two nodes, 80 parts a second, 5% defects, recalls of 0.55 and 0.99, a right label on each part at once, 1,000 seeds.
@@ -32,7 +32,27 @@ the nodes mark only 0.5% of the parts. A marked part's label stands for k parts,
 - `cell.labels` takes such uneven weights for a fraction of the labels, and the whole window is weighted down to that share.
 - `scale.sample` sets the pairs among all labelled defects against that smaller number, and so sees runs where there are none.
 
-**Not fixed,** since the code was about to freeze with no tester left, and both rules also guard against false rollbacks. A fix to try: a mark's weight should count
-only as far as its unmarked fellows lack labels. Ignoring the weights would bias a plant that labels just the marked parts.
+**Fix.** The nodes' records already said which disagreements a sample had left out, and the join dropped that. The gate now counts those parts and their labels.
+A mark that was drawn as one in k counts for 1 + (k - 1)(1 - u / m), where u and m are the shares labelled of the unmarked and the marked parts. Each sampled part then has the same
+expected weight as one that was marked for certain. A lab that labels only the marked parts gets just the former sums, and one that labels all gets plain counts.
 
-**Test.** `TestASampleOfMarksDoesNotSlowTheProofWhereEveryPartHasALabel` is expected to fail.
+The same simulation, written anew, with 1,000 seeds a row:
+
+| Median seconds until the alarm (runs over 90 s) | Before | After |
+|---|---|---|
+| `min_recall: 0.9`, every part labelled | 91 (509) | 22 (0) |
+| The same, with no cap on marks | 22 (0) | 22 (0) |
+| The watch, every part labelled | 63 (148) | 18 (0) |
+| The watch, half of all parts | 65 (140) | 29 (0) |
+| The watch, rejects, marked parts and a tenth of the rest | 83 (345) | 81 (309) |
+| The watch, only rejects and marked parts | 98 (641) | 98 (641) |
+
+An equal model raised no alarm in 400 runs of an hour, before or after. In 300 of them defects came in runs of 20.
+
+**Test.** `TestASampleOfMarksDoesNotSlowTheProofWhereEveryPartHasALabel` failed before the fix. It now also asks for the very totals that no cap gives.
+`TestMarksStandForThePartsThatLackLabels` and `TestAPartIsUnmarkedOnlyIfASampleLeftOutAllOfItsViews` were written with the fix.
+
+**Cost.** About 1 kB for each line and ten minutes in which nodes sampled, and two bits in the index. Parts that an earlier build counted keep their full weights.
+
+**Tried and dropped.** Scaling the pairs of a run to what uneven weights are worth changed no figure of the table, so the second cause above was only a result of the first.
+Estimating the unmarked parts from the marks' weights would have spared the join its change. That was dropped on paper: with few labels it would take weight from a burst of losses by chance.

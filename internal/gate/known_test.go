@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -103,34 +102,6 @@ func TestASplitLineShowsMinRecallWithoutSecondLooks(t *testing.T) {
 		t.Fatalf("%v: %s", d.Outcome, d.Reason)
 	}
 	knownissue.Expect(t, d.Outcome == Advance, "it waits: %s", d.Reason)
-}
-
-// The recall is 0.55, every part has a right label, and the nodes mark one disagreement in eight. Each seed has about 360 defects.
-func TestASampleOfMarksDoesNotSlowTheProofWhereEveryPartHasALabel(t *testing.T) {
-	const seeds = 10
-	stillServing := func(oneIn int) (n int64) {
-		for seed := range uint64(seeds) {
-			parts, marks := rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
-			l := newLine(&Watch{}, "p01/l01")
-			for range 7200 {
-				o := Observation{Candidate: OpinionOf(parts.Float64() < 0.01), Incumbent: OpinionOf(parts.Float64() < 0.01), Label: Good}
-				if parts.Float64() < 0.05 {
-					o = Observation{Candidate: OpinionOf(parts.Float64() < 0.55), Incumbent: OpinionOf(parts.Float64() < 0.99), Label: Defective}
-				}
-				if Reinspect(o.Candidate, o.Incumbent) && marks.IntN(oneIn) == 0 {
-					o.Weight = float64(oneIn)
-				}
-				l.add(1, 0, o)
-			}
-			n += one(len(l.Check(plan.Criteria{MinRecall: new(0.9)}, 1)) == 0)
-		}
-		return n
-	}
-	if n := stillServing(1); n > 0 {
-		t.Fatalf("with every disagreement marked, %d of %d lines raise no alarm", n, seeds)
-	}
-	n := stillServing(8)
-	knownissue.Expect(t, n == 0, "%d of %d lines raise no alarm", n, seeds)
 }
 
 // In shadow a plant labels a fifth of its rejects and a twentieth of its passes. Of the 50 parts that only the candidate

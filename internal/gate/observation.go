@@ -45,6 +45,8 @@ type Observation struct {
 	Views int
 	// Weight is k for a part that carried reinspect because it was drawn with a chance of one in k. Otherwise it is zero.
 	Weight float64
+	// Unmarked says that it carried no reinspect because it was not drawn.
+	Unmarked bool
 
 	// Label is the first label, or its latest correction, and SecondLook that of another inspector.
 	Label, SecondLook Label

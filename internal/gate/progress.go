@@ -77,10 +77,11 @@ func (w *window) advance(before *progress, t *terms) {
 	*p = *before
 	p.Lines = append(lines, make([]lineProgress, max(0, len(w.Lines)-len(lines)))...)
 	p.Classes = maps.Clone(before.Classes)
-	var counted []*lineWindow
+	weighed, counted := make([]*lineWindow, len(w.Lines)), make([]*lineWindow, 0, len(w.Lines))
 	for i := range w.Lines {
 		if !t.line(i).Left {
-			counted = append(counted, &w.Lines[i])
+			weighed[i] = w.Lines[i].weighed()
+			counted = append(counted, weighed[i])
 		}
 	}
 	p.noteLooks(counted)
@@ -96,12 +97,12 @@ func (w *window) advance(before *progress, t *terms) {
 			continue
 		}
 		line.Parts, line.Views = line.Parts+l.Parts, line.Views+l.Views
-		s := scale{lineWindow: l, habits: &line.Habits, looks: p.Looks, tilt: tilt}
+		s := scale{lineWindow: weighed[i], habits: &line.Habits, looks: p.Looks, tilt: tilt}
 		if w.Number >= t.line(i).Awaited {
 			s.views = line.usualViews()
 		}
 		for views := 1; views < s.views; views++ {
-			line.Unviewed += l.Missed[viewed{onlyIncumbent, views}] - l.Missed[viewed{onlyCandidate, views}]
+			line.Unviewed += s.Missed[viewed{onlyIncumbent, views}] - s.Missed[viewed{onlyCandidate, views}]
 		}
 		l.sums = s.sums(w.classes)
 		if less := t.line(i).Stricter; less > 0 {
@@ -111,7 +112,7 @@ func (w *window) advance(before *progress, t *terms) {
 				stricter[name] += less * b.Base
 			}
 		}
-		line.Habits.learn(l)
+		line.Habits.learn(weighed[i])
 		if l.compared() {
 			line.Own.noteCatches(&l.sums.Recall, lineBlindFrom, l)
 			line.Own.step(&l.sums.Recall, &l.sums.Rise, p.Looks, lineLevel.allowing(t.AllowedLoss-t.line(i).Stricter))

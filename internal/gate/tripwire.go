@@ -137,7 +137,7 @@ func (w *Watch) weighTrip(t *trip, looks bool) {
 	var since record
 	for i, id := range w.Lines {
 		if l := t.Since[id]; l != nil && !w.Terms.line(i).Left {
-			s := scale{lineWindow: l, habits: &habits{}, looks: looks}
+			s := scale{lineWindow: l.weighed(), habits: &habits{}, looks: looks}
 			since.sums.Add(new(s.sums(map[string]health.Balance{})), 1)
 		}
 	}

@@ -81,6 +81,8 @@ type lineWindow struct {
 	Busy uint64
 	// Missed counts the labelled defects that a version passed.
 	Missed map[viewed]float64
+	// Marks is nil while every disagreement has been marked. The counts above have each mark's full weight.
+	Marks *marks
 
 	recent *recent
 	sums   health.Sums
@@ -133,8 +135,8 @@ func (l *lineWindow) count(o *Observation, n int64) {
 	}
 	l.Parts, l.First, l.Last = l.Parts+n, min(l.First, at), max(l.Last, at)
 	l.Views += n * int64(o.Views)
-	c := &l.Cells[k]
-	c.Judged += n
+	l.Cells[k].Judged += n
+	l.countMarks(o, k, n)
 	if k == onlyIncumbent && o.Shadow {
 		l.Shadowed += n
 	}
@@ -142,8 +144,12 @@ func (l *lineWindow) count(o *Observation, n int64) {
 		return
 	}
 	l.Compared += n * one(k < neither)
-	each := max(1, o.Weight)
-	weight := each * float64(n)
+	l.countLabels(o, k, n, max(1, o.Weight))
+}
+
+// countLabels adds the labels of n parts like o, each with the given weight.
+func (l *lineWindow) countLabels(o *Observation, k kind, n int64, each float64) {
+	c, weight := &l.Cells[k], each*float64(n)
 	c.Labelled += weight
 	c.Squares += weight * each
 	if o.Label != Defective {

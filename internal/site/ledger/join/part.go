@@ -42,6 +42,8 @@ type judgement struct {
 	candidate, incumbent                gate.Opinion
 	shadow, late, failed, incumbentLate bool
 	weight                              uint32
+	// marked says that a view carried reinspect, and undrawn that a sample of the disagreements left one out.
+	marked, undrawn bool
 }
 
 // partOf returns the part that has only this view. behind is how far the node's clock was behind the plant's.
@@ -65,6 +67,7 @@ func partOf(r *part.Record, behind time.Duration) Part {
 	default:
 		j.incumbent = verdict
 	}
+	j.marked, j.undrawn = r.Reinspect, !r.Reinspect && r.Weight > 0
 	if r.Reinspect {
 		j.weight = r.Weight
 	}
@@ -142,6 +145,7 @@ func (j judgement) with(view judgement, id string) judgement {
 	merged.failed = j.failed || view.failed
 	merged.incumbentLate = j.incumbentLate || view.incumbentLate
 	merged.weight = max(j.weight, view.weight)
+	merged.marked, merged.undrawn = j.marked || view.marked, j.undrawn || view.undrawn
 	return merged
 }
 
@@ -180,6 +184,7 @@ func (p Part) Observation(line fleet.LineID) gate.Observation {
 	o := gate.Observation{
 		Line: line, Wave: p.wave, At: time.UnixMilli(p.at), Shadow: p.shadow, Candidate: p.candidate, Incumbent: p.incumbent,
 		Late: p.late, Failed: p.failed, IncumbentLate: p.incumbentLate, Weight: float64(p.weight), Views: p.Views,
+		Unmarked: p.undrawn && !p.marked && p.weight == 0,
 	}
 	if p.Overrun() {
 		return o
