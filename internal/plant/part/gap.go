@@ -16,6 +16,8 @@ type Account struct {
 	Gaps  []Gap          `json:"gaps"`
 	// Withdrawn has the versions that the agent knows to be rolled back.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
+	// Witnessed says that the agent has looked in its records for the starts of nodes that HQ keeps. Release 2 does not.
+	Witnessed bool `json:"witnessed,omitempty"`
 }
 
 // Gap is a stretch whose records a trace may lack.
@@ -106,6 +108,17 @@ func (a Account) withNodesOf(other Account) Account {
 	for _, g := range other.Gaps {
 		if slices.Contains(unknown, g.Node) {
 			a.Gaps = append(a.Gaps, g)
+		}
+	}
+	return a
+}
+
+// withMissedStartsOf adds the other account's lost gaps of all nodes, which say that the plant was put back from images.
+// Only HQ's word shows that, so an agent that has not had it cannot vouch against them.
+func (a Account) withMissedStartsOf(other Account) Account {
+	for _, g := range other.Gaps {
+		if !a.Witnessed && g.Node == "" && g.Cause == Lost && !slices.Contains(a.Gaps, g) {
+			a.Gaps = append(slices.Clip(a.Gaps), g)
 		}
 	}
 	return a

@@ -97,7 +97,7 @@ func (t *Trace) adopt(agents []*traceReader) {
 	slices.SortStableFunc(agents, func(a, b *traceReader) int { return cmp.Compare(a.doubt(), b.doubt()) })
 	account := agents[0].Account
 	for _, other := range agents[1:] {
-		account = account.withNodesOf(other.Account)
+		account = account.withNodesOf(other.Account).withMissedStartsOf(other.Account)
 	}
 	t.Gaps, t.Vouched = account.Gaps, account.vouched(&t.query)
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestTraceHasEveryAgentsPartsAndTheGapsOfTheOneThatVouchesForMost(t *testing.T) {
@@ -85,8 +84,10 @@ func TestAnAgentThatKnowsNothingOfANodeDoesNotHideItsGap(t *testing.T) {
 func TestAnAgentOfRelease2DoesNotHideThatThePlantWasPutBack(t *testing.T) {
 	old := Account{Nodes: []fleet.NodeID{"a"}, At: time.Unix(100, 0)}
 	upgraded := old
-	upgraded.Gaps = []Gap{{Cause: Lost}}
+	upgraded.Gaps, upgraded.Witnessed = []Gap{{Cause: Lost}, {Node: "a", Cause: Unreachable}}, true
 	trace := Trace{}
 	trace.adopt([]*traceReader{{Account: upgraded}, {Account: old}})
-	knownissue.Expect(t, len(trace.Gaps) > 0, "the trace names no gap, and vouches for %v", trace.Vouched)
+	if !slices.Equal(trace.Gaps, []Gap{{Cause: Lost}}) || len(trace.Vouched) > 0 {
+		t.Errorf("got the gaps %v, and %v vouched for", trace.Gaps, trace.Vouched)
+	}
 }

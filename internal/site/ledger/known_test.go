@@ -89,31 +89,17 @@ func TestAPlantThatIsPutBackWhileItIsCutOffNamesTheGap(t *testing.T) {
 	knownissue.Expect(t, len(gaps) > 0, "the trace has %d of 180 parts, and the gaps %v", len(ids), gaps)
 }
 
-// Agent b has copied the correction under release 2, so only a's disk had its key.
-func TestACorrectionsKeyOutlivesTheOnlyUpgradedAgentThatHadIt(t *testing.T) {
+// Release 2 drops the key, so until b's upgrade only a's disk has it.
+func TestACorrectionsKeyOutlivesAnAgentThatIsLostBeforeTheOthersUpgrade(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 2, 1)
 	a, b := p.agents[0], p.agents[1]
 	p.judge(0, 10)
 	p.exchange()
-	received := time.Now().UnixMilli()
-	monday := func() []part.Label {
-		return changed(allDefective(0, 10, time.Time{}), func(l *part.Label) { l.Correction, l.Received = true, received })
-	}
-	keyed := monday()
-	markSending(keyed, "monday")
-	p.inTurn(a, func(upgraded *Ledger) {
-		p.inTurn(b, func(old *Ledger) {
-			p.check(upgraded.addLabels(keyed))
-			p.check(old.addLabels(monday()))
-			old.state.Pulled[a.addr] = positions{Index: upgraded.state.Name, Labels: upgraded.labels.End()}
-		})
-	})
-	p.exchange()
-	p.correct(b, "tuesday", allGood(10))
-	p.exchange()
 	p.wipe(a)
+	p.inTurn(b, func(old *Ledger) { p.check(old.addLabels(corrections(time.Now()))) })
 	p.start(a)
+	p.correct(b, "tuesday", allGood(10))
 	p.exchange()
 	p.expect(10, 10, 0, a, b)
 	p.correct(b, "monday", allDefective(0, 10, time.Time{}))

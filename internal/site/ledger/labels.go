@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"slices"
 	"time"
 
 	"kestrel/internal/plan"
@@ -141,11 +140,10 @@ func (l *Ledger) addLabels(labels []part.Label) error {
 	if err = errors.Join(err, l.checkFolder()); err != nil || len(news) == 0 {
 		return err
 	}
-	originals, err := l.originalsOf(news)
-	if err = errors.Join(err, l.makeRoom()); err != nil {
+	if err := l.makeRoom(); err != nil {
 		return err
 	}
-	if err := part.SaveLabels(l.labels, slices.Concat(news, originals)); err != nil {
+	if err := part.SaveLabels(l.labels, news); err != nil {
 		return err
 	}
 	if err := l.countLabels(news); err != nil {
@@ -153,25 +151,6 @@ func (l *Ledger) addLabels(labels []part.Label) error {
 	}
 	l.state.Labels = l.labels.End()
 	return nil
-}
-
-// originalsOf returns the first copies of the corrections that another agent has taken for new ones. They go into the log
-// again, since that agent may have passed them while it ran release 2, which drops their Sending.
-func (l *Ledger) originalsOf(labels []part.Label) (originals []part.Label, _ error) {
-	for _, label := range labels {
-		if label.Sending == 0 {
-			continue
-		}
-		placed, err := l.joiner(l.lineOf(label)).Place(label)
-		if err != nil {
-			return nil, err
-		}
-		if placed.Label.Received < label.Received {
-			label.Received = placed.Label.Received
-			originals = append(originals, label)
-		}
-	}
-	return originals, nil
 }
 
 // checkFolder fails if a disk has been mounted over the ledger's folder. The open files would take labels that no later

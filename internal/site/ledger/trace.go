@@ -74,6 +74,7 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 	err = l.withTurn(r.Context(), func() error {
 		p = l.plan.Load()
 		l.learn(p)
+		witnessed := l.witness.told.Load() != nil
 		l.heedWitness(p)
 		// A mistyped name must not read as a version that passed nothing.
 		if _, known := l.history.Versions[t.Version]; !known && !t.OfPart() {
@@ -81,6 +82,7 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 		}
 		t.account = l.account(t.Query, p, flushed)
 		t.account.At, t.account.Withdrawn = began.UTC(), slices.Sorted(maps.Keys(l.withdrawn()))
+		t.account.Witnessed = witnessed
 		// Records of any age may have an id. A part that is found is taken for the one that is meant.
 		if t.OfPart() && len(l.history.Dropped) > 0 {
 			t.ifNone = []part.Gap{{Cause: part.Expired}}

@@ -97,6 +97,42 @@ func TestAnAgentThatStartsLateNamesTheGapOfAPlantThatWasPutBack(t *testing.T) {
 	p.expectGap(b, v2)
 }
 
+// gapsOfBoth returns the gaps of the trace that the command makes of both agents' answers.
+func (p *plant) gapsOfBoth() []part.Gap {
+	for _, a := range p.agents {
+		p.trace(a, v2) // until it answers
+	}
+	trace := must(p.openTrace(v2, p.agents...))
+	defer trace.Close()
+	p.check(trace.Each(func(fleet.NodeID, *part.Record) error { return nil }))
+	return trace.Gaps
+}
+
+func TestAnAgentThatHasNotHeardHQDoesNotHideThatThePlantWasPutBack(t *testing.T) {
+	t.Parallel()
+	p, kept, putBack := imagedAtAStop(t, 2)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	putBack()
+	a.deaf.Store(true)
+	p.start(a, b, n)
+	p.tellHQ(kept, a, n)
+	p.await("the gap", func() bool { return slices.Contains(p.gapsOfBoth(), part.Gap{Cause: part.Lost}) })
+}
+
+func TestAnAgentThatHasFoundHQsStartsAnswersForOneThatLacksThem(t *testing.T) {
+	t.Parallel()
+	p, kept := newPlant(t, 2, 2), &health.Witnessed{}
+	a, b, retired := p.agents[0], p.agents[1], p.nodes[1]
+	p.tellHQ(kept, a, retired)
+	p.retireInOrder(retired)
+	a.deaf.Store(true)
+	p.wipe(b)
+	p.start(b)
+	p.tellHQ(kept, b, p.nodes[0])
+	p.expectGap(b, v2)
+	p.await("a trace without gaps", func() bool { return len(p.gapsOfBoth()) == 0 })
+}
+
 func TestANodeThatWasRetiredAndPutBackLeavesAGap(t *testing.T) {
 	t.Parallel()
 	p, kept, putBack := imagedAtAStop(t, 1)
