@@ -18,7 +18,7 @@ import (
 type Plant struct {
 	Total health.Tally `json:"total"`
 	// Forgotten has, by agent, what its tallies lack for good: after the loss of a disk, it has counted again from only
-	// the records that the plant still keeps.
+	// the records that the plant still keeps. Those from release 2 are not Recounted, which its agents never say.
 	Forgotten map[int]health.Tally `json:"forgotten,omitempty"`
 }
 
@@ -67,6 +67,12 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 	v, id := c.version(log, t.Version), fleet.PlantID(t.Scope)
 	v.Stage = cmp.Or(v.Stage, stage)
 	plant := v.Plants[id]
+	// A backlog may bring back some of what the agent had forgotten, so that is measured again afterwards.
+	if plant.Forgotten[agent].Recounted && !t.Recounted {
+		plant.Forgotten = maps.Clone(plant.Forgotten)
+		delete(plant.Forgotten, agent)
+		v.Plants[id] = plant
+	}
 	total := plant.restore(agent, t)
 	if plant.Total.Fuller(&total) {
 		if !t.Recounted {
@@ -114,7 +120,7 @@ func (p *Plant) restore(agent int, t *health.Tally) health.Tally {
 func (p *Plant) forget(agent int, t *health.Tally) {
 	forgotten := p.Total
 	forgotten.Add(t, -1)
-	forgotten.Labelled, forgotten.Unclear = nil, nil
+	forgotten.Labelled, forgotten.Unclear, forgotten.Recounted = nil, nil, true
 	p.Forgotten = maps.Clone(p.Forgotten)
 	if p.Forgotten == nil {
 		p.Forgotten = map[int]health.Tally{}

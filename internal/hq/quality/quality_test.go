@@ -167,6 +167,27 @@ func TestAnAgentThatIsSlowlyRefilledAfterRecordsHaveExpiredCountsNothingTwice(t 
 	h.wantBatches(103)
 }
 
+// HQ has made up for all that the agent lacked, and then a node returns with 20 batches of that.
+func TestTheBacklogOfANodeThatReturnsLateCountsOnce(t *testing.T) {
+	h := newHQ(t)
+	h.hear(1, totals("p01", "v2", 100))
+	hear := func(n int64, recounted bool) {
+		tally := totals("p01", "v2", n)
+		tally.Recounted = recounted
+		h.hear(2, tally)
+		h.wait(time.Minute)
+	}
+	hear(40, true)
+	hear(41, true)
+	h.wantBatches(101)
+	h.failOver()
+	hear(61, false)
+	hear(61, true)
+	h.wantBatches(101)
+	hear(63, true)
+	h.wantBatches(103)
+}
+
 func TestCountsStayWithTheStageInWhichTheyCame(t *testing.T) {
 	h := newHQ(t)
 	h.stages["v2"] = api.StageRollout

@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/knownissue"
 )
 
 // onTrial returns a plan in which v2 is the candidate of both lines, each of which has two nodes.
@@ -125,29 +126,61 @@ func TestAWatchKeepsItsWindowsForThePlantsRetention(t *testing.T) {
 	}
 }
 
-func TestAnAgentSaysThatItHasCountedAgainOnlyOnceItIsRefilled(t *testing.T) {
-	t.Parallel()
+// countedAgain returns an agent some of whose records of v2 expired before it could count them.
+func countedAgain(t *testing.T) (*plant, *machine) {
 	p := newPlant(t, 1, 0)
-	const node = "p01/l01/n1"
-	p.await("the end of the replay", func() bool { return !p.agents[0].ledger.freshness.isBehind() })
-	p.inTurn(p.agents[0], func(l *Ledger) {
+	a := p.agents[0]
+	p.await("the end of the replay", func() bool { return !a.ledger.freshness.isBehind() })
+	p.inTurn(a, func(l *Ledger) {
 		l.evidence.mu.Lock()
 		l.evidence.defects(100, gate.Reject, func(*gate.Observation) {})
-		l.evidence.uncounted = []plan.Version{"v2"}
 		l.evidence.mu.Unlock()
+		l.state.service("v2").Uncounted = true
+		l.evidence.noteUncounted(l.state.Services)
 		l.SetPlan(onTrial())
-		recounted := func() bool { return slices.ContainsFunc(l.Tallies(), func(t health.Tally) bool { return t.Recounted }) }
-		if p.check(l.take(node, part.Shipment{})); !recounted() {
-			t.Error("it takes a shipment of held labels for a refill")
-		}
-		block := part.EncodeBlock(part.Header{Node: node, Boot: 1, Sealed: shift}, []part.Record{verdict(1)})
-		p.check(l.take(node, part.Shipment{Boot: 1, Blocks: [][]byte{block}}))
-		at := l.freshness.backlogAt
-		if !l.freshness.isRefilling(at.Add(backlogPause-time.Second)) || l.freshness.isRefilling(at.Add(backlogPause)) || at.IsZero() {
-			t.Errorf("the backlog is dated %v", at)
-		}
-		if l.freshness.noteBacklog(l.Now()); recounted() {
-			t.Error("it says so while a node has more to send")
-		}
 	})
+	return p, a
+}
+
+func (p *plant) shipBlock(a *machine, seq uint64, age time.Duration) {
+	h := part.Header{Node: "p01/l01/n1", Boot: 1, Seq: seq, Sealed: a.now().Add(-age)}
+	s := part.Shipment{Boot: 1, Blocks: [][]byte{part.EncodeBlock(h, []part.Record{verdict(int(seq))})}, Complete: true}
+	p.inTurn(a, func(l *Ledger) { p.check(l.take(h.Node, s)) })
+}
+
+func recounted(a *machine) bool {
+	return slices.ContainsFunc(a.ledger.Tallies(), func(t health.Tally) bool { return t.Recounted })
+}
+
+func TestAnAgentSaysThatItHasCountedAgainOnlyOnceItIsRefilled(t *testing.T) {
+	t.Parallel()
+	p, a := countedAgain(t)
+	shipLabel := func(l *Ledger) { p.check(l.take("p01/l01/n1", part.Shipment{Labels: truth(0, 1)})) }
+	if p.shipBlock(a, 1, -time.Hour); !recounted(a) {
+		t.Error("it takes new records for a refill")
+	}
+	if p.shipBlock(a, 0, backlogPause); recounted(a) {
+		t.Error("it says so while a node is sending old records")
+	}
+	f := a.ledger.freshness
+	if at := f.backlogAt; !f.isRefilling(at.Add(backlogPause-time.Second)) || f.isRefilling(at.Add(backlogPause)) {
+		t.Errorf("the backlog is dated %v", at)
+	}
+	a.ahead.Add(int64(backlogPause))
+	if p.inTurn(a, shipLabel); recounted(a) {
+		t.Error("it says so while a node is sending labels that it had lost")
+	}
+	a.ahead.Add(int64(backlogPause))
+	if p.inTurn(a, shipLabel); !recounted(a) {
+		t.Error("it takes a node's copy of its own labels for a refill")
+	}
+}
+
+// HQ makes up for what such an agent lacks, so it must hear of every backlog.
+func TestHQHearsOfABacklogThatCameWhileThePlantWasCutOff(t *testing.T) {
+	t.Parallel()
+	p, a := countedAgain(t)
+	p.shipBlock(a, 0, time.Hour)
+	a.ahead.Add(int64(time.Minute))
+	knownissue.Expect(t, !recounted(a), "the first report after the cut passes the backlog off as new parts")
 }

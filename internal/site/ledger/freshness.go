@@ -23,11 +23,12 @@ type freshness struct {
 	uncopied map[string]bool
 	// starting has the agents from which no pull has ended since this run began.
 	starting map[string]bool
-	// backlogAt is when a node last sent a part of a backlog.
+	// backlogAt is when records or labels last came that the plant's totals at HQ may have had before.
 	backlogAt time.Time
 }
 
-// backlogPause is the longest that a node takes between two shipments of a backlog, unless it has died.
+// backlogPause is the least age of a backlog's records, and the longest that a node takes between two shipments of them.
+// HQ waits as long before it makes up for what an agent lacks, so newer records are never among that.
 const backlogPause = 30 * time.Second
 
 func (f *freshness) noteBacklog(now time.Time) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/rpc"
+	"kestrel/internal/site/ledger/coverage"
 )
 
 const (
@@ -70,7 +72,11 @@ func size(blocks [][]byte) (bytes int) {
 }
 
 func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
-	if err := l.addLabels(s.Labels); err != nil {
+	labels, err := l.unknown(s.Labels)
+	if len(labels) > 0 {
+		l.freshness.noteBacklog(l.Now())
+	}
+	if err := errors.Join(err, l.addLabels(labels)); err != nil {
 		return err
 	}
 	l.state.Held[node] = s.LabelsTo
@@ -101,8 +107,6 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 		l.live[node] = s.Boot
 		l.freshness.setCurrent(node, s.Beacon)
 		l.evidence.noteShipped(node, l.Now().Add(-flushTimeout))
-	} else if len(s.Blocks) > 0 { // held labels come by themselves, for as long as the other agent is away
-		l.freshness.noteBacklog(l.Now())
 	}
 	return nil
 }
@@ -126,6 +130,9 @@ func (l *Ledger) addBlock(block []byte) error {
 	}
 	if err := l.records.Append(block); err != nil {
 		return err
+	}
+	if now, wrong := l.Now(), l.clockError(h.Node, h.Boot, coverage.PointOf(h)); now.Sub(h.Sealed.Add(wrong.Behind)) >= backlogPause {
+		l.freshness.noteBacklog(now)
 	}
 	if err := l.countBlock(h, records); err != nil {
 		return err
