@@ -34,4 +34,6 @@ Three readers ran over the same generated files, whose truth is model-labelled. 
 
 **Fourth look.** A model that tested these fixes on real processes had four files import that their parent refused: `NOK?` under `finding`, `no - crack` under `passed`, `no - only dust` under `defective`, and the defect `empty`. Each fix had made a reader stricter about what counts as an answer, and in another column what is no answer opposes nothing. A cell is now read both whole and by the answer that it opens with, and either reading can refuse the row. That also refuses `NOK - crack` on a passed part. `empty`, `blank` and `leer` mean none only in brackets, as a pivot table writes them. `TestFilesThatCouldBeMisreadAreRefused` failed before for each. The cost is that a good part with a bare `blank` under `defect` needs `--result-column`. `no only dust`, with no mark, is still a defect like `no thread`. The comparison above was not run again.
 
-**Fifth look.** The next tester, also a model, suspected that `n. a.` and `No. 3` under `defect` on a reject were now read as "no", which refused right files. They were, and are now taken for abbreviations. `TestFilesThatRelease2ReadRightlyStillImport` failed before for both. The tester also showed on real processes that only the first run of letters counts as the answer, so `not OK - crack` and `n.i.O.?` overrule nothing. That is open, and no fix was tried: each wider reading so far has refused right files. `TestAnAnswerOfSeveralWordsOverrulesTheCameraAlsoWithAReason` is expected to fail.
+**Fifth look.** The next tester, also a model, suspected that `n. a.` and `No. 3` under `defect` on a reject were now read as "no", which refused right files. They were, and are now taken for abbreviations. `TestFilesThatRelease2ReadRightlyStillImport` failed before for both. The tester also showed on real processes that only the first run of letters counts as the answer, so `not OK - crack` and `n.i.O.?` overrule nothing.
+
+**One reading of a cell.** In a column with a result's name, the answer is now all that comes before the first mark, and is read as a whole cell would be. Only a cell without an answer, or with a doubt, is still taken for a tick. Reading each cell both ways had also refused right files that release 2 took, such as `no - crack` under `passed` on a reject, and `no - only dust` under `defective` on a good part. `TestAnAnswerOfSeveralWordsOverrulesTheCameraAlsoWithAReason` and `TestFilesThatRelease2ReadRightlyStillImport` failed before. The old and new reader ran over 2,100 generated files (5 columns, 2 results, 21 answers, 10 endings), and the model that made the change read every difference: the newly refused ones open with an answer against the result, or with `N/A` under `passed` on a good part. The cost is that `0 - other`, as a code under `defect` on a reject, needs `--result-column`, as a bare `0` does. Notes are not cut at a mark, since `no defect - but it leaks` is a right remark on a reject.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"unicode"
@@ -73,13 +74,13 @@ var spreadsheetError = sync.OnceValue(func() *regexp.Regexp { return regexp.Must
 // otherHeader finds a second header that reads as a label, such as "Workpiece,OK". It would turn round each yes and no below it.
 type otherHeader struct{ at int }
 
-// check returns an error about the line h.at.
-func (h *otherHeader) check(row Row, result string) error {
+// check takes a row, and its cell in the named column of results. It returns an error about the line h.at.
+func (h *otherHeader) check(row Row, column, result string) error {
 	kind := kindOf(row.Part, "")
 	if _, ok := yesOrNo(result); ok && kind.idHasDigit && h.at != 0 {
 		return errOtherHeader
 	}
-	if (!kind.idHasDigit || kind.idHasSpace) && namesResult(result) {
+	if (!kind.idHasDigit || kind.idHasSpace) && namesResult(result) && slices.Contains(goodNames, squash(result)) != slices.Contains(goodNames, squash(column)) {
 		h.at = row.At
 	}
 	return nil

@@ -143,7 +143,7 @@ func (f *File) check() (at int, _ error) {
 		if err != nil {
 			return row.At, err
 		}
-		if err := header.check(row.Row, f.plain(row.cells, Result)); err != nil {
+		if err := header.check(row.Row, f.header[f.columns[Result]], f.plain(row.cells, Result)); err != nil {
 			return header.at, err
 		}
 		rows++

@@ -60,6 +60,7 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		"a defect under passed":       {"part,result,passed\nA,OK,x\nB,NOK,\nC,OK,kein Gewinde\n", `f.csv:4: .*disagree`},
 		"not defective, and why":      {"part,result,defective\nA,NOK,crack\nB,OK,\nC,NOK,no - only dust\n", `f.csv:4: .*disagree`},
 		"a reason after a full stop":  {"part,result,defective\nA,NOK,crack\nB,NOK,No. Only dust\n", `f.csv:3: .*disagree`},
+		"a doubt about no defect":     {"part,result,defect\nA,OK,\nB,NOK,crack\nC,OK,no? scratch\n", `f.csv:4: .*disagree`},
 		"a defect called empty":       {"part,result,defect\nA,OK,\nB,NOK,crack\nC,OK,empty\n", `f.csv:4: .*disagree`},
 		"initials behind #":           {"inspector,part,result\nAB,A,OK\n#NB,B,NOK\n", `f.csv:3: .*begins with #`},
 		"a result behind #":           {"result,part\nOK,A\n#NG,B\n", `f.csv:3: .*begins with #`},
@@ -128,6 +129,9 @@ func TestFilesThatRelease2ReadRightlyStillImport(t *testing.T) {
 		beside("defect", "", "n. a.", ""), beside("defect", "", "No. 3", ""),
 		beside("Ticket", "", "#812", ""), "part,result\nA-1,? OK\nA-2,? NOK\nA-3,? OK\n",
 		beside("Ticket", "# 1", "# 2", "# 3"),
+		beside("passed", "x", "no - crack", "x"), beside("passed", "x", "0 - crack", "x"), beside("passed", "x", "kein Gewinde", "x"),
+		beside("defective", "no - only dust", "crack", ""), beside("defect", "", `"0,5 mm"`, ""), beside("defect", "", "0 - 2 mm", ""),
+		beside("note", "", "no defect - but it leaks", ""),
 	} {
 		rows, err := readAll(strings.NewReader(text), "l01")
 		var got []string
@@ -137,6 +141,14 @@ func TestFilesThatRelease2ReadRightlyStillImport(t *testing.T) {
 		if err != nil || strings.Join(got, ", ") != want {
 			t.Errorf("%q: got %q, %v", text, got, err)
 		}
+	}
+}
+
+// If the first row were a header, the second would still mean the same.
+func TestIDsWithASpaceImportWhereNoHeaderCouldTurnTheirResultsRound(t *testing.T) {
+	rows, err := readAll(strings.NewReader("part,ok\nL7 11,OK\nL7 12,0\n"), "l01")
+	if err != nil || len(rows) != 2 || rows[0].Defective || !rows[1].Defective {
+		t.Errorf("got %v, %v", rows, err)
 	}
 }
 
@@ -204,7 +216,7 @@ func TestRightFilesThatLookJustLikeMisreadOnesImport(t *testing.T) {
 	for _, text := range []string{
 		coarse,
 		"Lot7,PASS\npart,result\nA1,OK\n",
-		"part,ok\nL7 11,OK\nL7 12,1\n",
+		"part,ok\nL7 11,NOK\nL7 12,1\n",
 		"order,part,result\n4711,A1,OK\n#4712,A2,OK\n",
 		"order,part,result\n4711,A1,OK\n#812,A2,OK\n",
 		"part,result,defect\nA1,OK,tadellos\nA2,NOK,Riss\n",
@@ -251,6 +263,7 @@ func TestFilesInWhichFreeTextOverrulesTheCameraAreRefused(t *testing.T) {
 		"part,result,note\nA1,OK,\nA2,OK,crack\n",
 		"part,result,class\nA1,OK,\nA2,OK,crack\n",
 		"part,result,lab\nA1,NOK,crack\nA2,NOK,no defect\n",
+		"part,result,note\nA1,NOK,crack\nA2,NOK,no defect - only dust\n",
 	} {
 		if _, err := readAll(strings.NewReader(text), "l01"); err == nil {
 			imported = append(imported, text)
@@ -264,6 +277,7 @@ func TestAnAnswerOfSeveralWordsOverrulesTheCameraAlsoWithAReason(t *testing.T) {
 	for _, c := range []struct{ column, result, answer, reason string }{
 		{"Befund", "OK", "n.i.O.", "?"}, {"finding", "OK", "not OK", " - crack"},
 		{"passed", "OK", "0", " - crack"}, {"finding", "NOK", "false call", " - dust"},
+		{"Befund", "OK", "n. i. O.", " - Riss"}, {"finding", "NOK", "no defect", " (dust)"}, {"finding", "OK", "NOK", ". 3 cracks"},
 	} {
 		file := fmt.Sprintf("part,result,%s\nA-1,%s,%s", c.column, c.result, c.answer)
 		if _, err := readAll(strings.NewReader(file+"\n"), "l01"); err == nil {
@@ -273,5 +287,7 @@ func TestAnAnswerOfSeveralWordsOverrulesTheCameraAlsoWithAReason(t *testing.T) {
 			taken = append(taken, c.answer+c.reason)
 		}
 	}
-	knownissue.Expect(t, len(taken) == 0, "the camera's result is taken beside %q", taken)
+	if len(taken) > 0 {
+		t.Errorf("the camera's result is taken beside %q", taken)
+	}
 }

@@ -47,8 +47,12 @@ func (f *File) checkOverruled(row cellRow, others []otherColumn) error {
 
 func (c otherColumn) opposes(name, cell string, defective bool) bool {
 	const longestWord = 32
-	if defective && len(cell) <= longestWord {
-		word := squash(cell)
+	answer := cell
+	if c.isResult && !isResult(name, cell) {
+		answer = answerIn(cell)
+	}
+	if defective && len(answer) <= longestWord {
+		word := squash(answer)
 		if slices.Contains(falseCallWords, word) || (c.isResult || c.isNote) && slices.Contains(noDefectWords, word) {
 			return true
 		}
@@ -56,40 +60,31 @@ func (c otherColumn) opposes(name, cell string, defective bool) bool {
 	if !c.isResult {
 		return false
 	}
-	if says, ok := opensWith(name, cell); ok && says != defective {
-		return true
+	// An answer that agrees, but with a doubt, does not excuse the rest of the cell.
+	if says, err := readResult(name, answer); err == nil && (says != defective || !strings.HasPrefix(cell[len(answer):], "?")) {
+		return says != defective
 	}
 	says, ok := suggests(name, cell)
 	return ok && says != defective
 }
 
-// opensWith reads an answer that a reason or a doubt follows, as in "no - crack" or "NOK?". Only under a name such as
-// "passed" does a space end it, since "no thread" is a defect.
-func opensWith(column, value string) (defective, ok bool) {
-	rest := strings.TrimLeftFunc(value, unicode.IsLetter)
-	word := strings.TrimSuffix(value, rest)
-	switch {
-	case word == "" || abbreviation().MatchString(value):
-	case strings.HasPrefix(rest, " ") && slices.Contains(goodNames, squash(column)) && saysNothing(word):
-		return true, true
-	case endOfAnswer().MatchString(rest):
-		defective, err := readResult(column, word)
-		return defective, err == nil
+// answerIn returns what comes before a reason or a doubt, as in "not OK - crack" or "n.i.O.?".
+func answerIn(cell string) string {
+	from := len(unbroken().FindString(cell))
+	if mark := endOfAnswer().FindStringIndex(cell[from:]); mark != nil {
+		return cell[:from+mark[0]]
 	}
-	return false, false
+	return cell
 }
 
-// abbreviation matches the start of "n. a." or "No. 3", neither of which says no.
-var abbreviation = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(?i:n\. \pL\.|no\. \d)`) })
+// unbroken matches the start of "n. a.", "No. 3" or "0,5", none of which says no.
+var unbroken = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(?i:n\. \pL\.|no\. \d|\d *\pP *\d)`) })
 
-// endOfAnswer matches a mark that sets a reason off. The hyphen in "no-fill" does not.
-var endOfAnswer = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^( *[,;:(?]| +\pP|\pP )`) })
+// endOfAnswer matches a mark that sets a reason off. The hyphen in "no-fill" does not, nor the space in "no thread".
+var endOfAnswer = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`[,;:(?]| \pP|\pP `) })
 
-// suggests is readResult for a column that has other values too. Under a name such as "defective" or "OK", any of those is a tick.
+// suggests reads a cell that has no answer. Under a name such as "defective" or "OK" it is a tick, unless it denies that.
 func suggests(column, value string) (defective, ok bool) {
-	if defective, err := readResult(column, value); err == nil {
-		return defective, true
-	}
 	namesDefect := func() bool { return !saysNothing(value) && !slices.Contains(soundWords, squash(value)) }
 	switch name := squash(column); {
 	case slices.Contains(someDefectsNames, name):
@@ -97,7 +92,8 @@ func suggests(column, value string) (defective, ok bool) {
 	case slices.Contains(defectNames, name):
 		return namesDefect(), true
 	case slices.Contains(goodNames, name):
-		return saysNothing(value), true
+		first, _, _ := strings.Cut(value, " ")
+		return saysNothing(value) || nothing().MatchString(squash(first)), true
 	}
 	return false, false
 }
