@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -48,6 +49,23 @@ func TestWavesWaitForWindowsAndFreezesAndARollbackDoesNot(t *testing.T) {
 	r.run("fleet", "apply", closed)
 	r.run("fleet", "freeze", "--reason", "customer audit")
 	r.rollBackAndWait("v2")
+}
+
+func TestAPlantThatMissedAPromotionWaitsForTheEndOfAFreeze(t *testing.T) {
+	r := up(t, setup{fleet: twoPlants})
+	r.publish("v2", goodModel)
+	r.cut("p02")
+	r.start("v2", atOnce+heldGate)
+	r.run("rollout", "excuse", "v2", "p02", "--reason", "its link is down")
+	r.advance("v2")
+	r.run("rollout", "wait", "v2")
+	r.run("fleet", "freeze", "--reason", "customer audit")
+	r.heal("p02")
+	r.awaitNodes("p02", health.Pending, "end of a freeze")
+	r.neverServed("p02", "v2", 0)
+
+	r.run("fleet", "unfreeze")
+	r.awaitServing("*", "v2")
 }
 
 func TestAPublisherStartsAndTwoPeopleDecide(t *testing.T) {

@@ -1,12 +1,12 @@
 # An excused plant took a promoted version in a freeze, or outside its window
 
-**Found by** a tester, a model, on processes. **It is open:** the fix below was built, and [undone](#why-it-was-undone).
+**Found by** a tester, a model, on processes. The first fix was [undone](#why-it-was-undone), and [a second](#the-second-fix) stands.
 
 **How it showed.** A plant was cut off when its wave began, and was excused. The version was promoted. The link returned in a freeze, and the whole plant swapped at once.
 
 **Cause.** HQ's confirmation lists the candidates that may start. For a good version a node needed only a confirmed epoch.
 
-**Fix.** The confirmation also lists the good versions that are deferred: their rollout excused some of the plant, none of its nodes serves them, and it takes no
+**First fix.** The confirmation also lists the good versions that are deferred: their rollout excused some of the plant, none of its nodes serves them, and it takes no
 changes now. HQ derives that at each exchange, and stores nothing. A node asks only before it moves forward, so no fall back waits, nor a boot, nor the return to a version
 that it has lost. A version that a rollback has named with `--to` is never deferred. The plant's status says what it waits for.
 
@@ -40,6 +40,21 @@ The deferral had caused the first three. We first patched it. Three further rule
 avoids a deferred version, passed its unit test and failed the script; we did not find out why. From reading, a restart just after the cancel, or a lifted stop order, could still leave
 a plant waiting. A cancel that waits is worse than a promoted version that comes in a freeze, so the field and all of its rules went. A way back still waits for HQ's word like any wave.
 
-A next attempt should record, at the promotion, which plants have not begun, and clear that for good once they have.
+## The second fix
 
-**Tests.** `TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion` and `TestAPlantThatItsTripwireHeldTakesThePromotedVersionInItsNextWindow` are expected to fail.
+The first fix derived the wait at each exchange, from an excuse and from what nodes serve. Neither says that a plant has never begun. The second records that once.
+
+| Part | Rule |
+|---|---|
+| The promotion | Marks the version as `Missed` in the lines' lists, in each plant where no node is known to serve it or to be free to begin. It does not ask why, so maintenance and a skipped canary are covered |
+| The node | Does not move forward to a marked version. It takes any unmarked one below it, so a version that `--to` had named earlier is not held. No way back looks at the mark, but for the first choice of a node on an empty disk |
+| The leader | Takes the mark off for good once a node of the plant serves the version, or has its files in an open window. That is a change like the opening of a wave |
+| Every change | Takes all marks off a line if it withdraws another of the line's good versions, or ends a rollout back to one. This is done once, after each command, so no kind of rollback can be forgotten |
+
+So after a rollback or a cancel that can move a line, that line's plan is what it would have been without this fix. The mark is in the plan, so it outlives a restore, and agents and confirmations are unchanged.
+
+**Cost.** A plant that returns takes the version a few seconds later, and that begins an epoch. A rollback of a mere fallback ends the wait too: HQ cannot know which version a cut-off line
+runs, and a version that comes in a freeze is the lesser harm. Nodes of release 2 ignore the mark.
+
+**Tests.** `TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion` and `TestAPlantThatItsTripwireHeldTakesThePromotedVersionInItsNextWindow` showed the bug before. `TestNoRollbackOrCancelWaitsForAPlantsWindow`,
+the node's tests in `missed_test.go` and, on processes, `TestAPlantThatMissedAPromotionWaitsForTheEndOfAFreeze` were written with the fix.

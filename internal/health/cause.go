@@ -5,23 +5,24 @@ type Cause string
 
 // The causes. Words gives each in plain words.
 const (
-	NoPlan         Cause = "no_plan"
-	NotInRoster    Cause = "not_in_roster"
-	CatchingUp     Cause = "catching_up"
-	NoCopy         Cause = "no_copy"
-	Downloading    Cause = "downloading"
-	Loading        Cause = "loading"
-	LoadFailed     Cause = "load_failed"
-	Unconfirmed    Cause = "unconfirmed"
-	WaitingForTurn Cause = "waiting_for_turn"
-	LineMinimum    Cause = "line_minimum"
-	LineTooSmall   Cause = "line_too_small"
-	NoGoodVersion  Cause = "no_good_version"
-	DiskFull       Cause = "disk_full"
-	SourceFailing  Cause = "source_failing"
-	WaitingForMate Cause = "waiting_for_mate"
-	WaitingForPart Cause = "waiting_for_part"
-	FailedOnMate   Cause = "failed_on_mate"
+	NoPlan           Cause = "no_plan"
+	NotInRoster      Cause = "not_in_roster"
+	CatchingUp       Cause = "catching_up"
+	NoCopy           Cause = "no_copy"
+	Downloading      Cause = "downloading"
+	Loading          Cause = "loading"
+	LoadFailed       Cause = "load_failed"
+	Unconfirmed      Cause = "unconfirmed"
+	WaitingForTurn   Cause = "waiting_for_turn"
+	LineMinimum      Cause = "line_minimum"
+	LineTooSmall     Cause = "line_too_small"
+	NoGoodVersion    Cause = "no_good_version"
+	DiskFull         Cause = "disk_full"
+	SourceFailing    Cause = "source_failing"
+	WaitingForMate   Cause = "waiting_for_mate"
+	WaitingForPart   Cause = "waiting_for_part"
+	FailedOnMate     Cause = "failed_on_mate"
+	WaitingForWindow Cause = "waiting_for_window"
 	// ScoringReferences and WorseOnReferences are a node's causes, and the four after them say why a line's scoring stands still.
 	ScoringReferences Cause = "scoring_references"
 	WorseOnReferences Cause = "worse_on_references"
@@ -53,6 +54,7 @@ var words = map[Cause]string{
 	WaitingForMate:    "waits for a line mate to load the model first",
 	WaitingForPart:    "keeps its version until a line mate has judged a part with the new one",
 	FailedOnMate:      "keeps its version, because the model failed on a line mate",
+	WaitingForWindow:  "missed the rollout, and waits for its plant's change window or the end of a freeze",
 	ScoringReferences: "waits until the line's reference images clear the model",
 	WorseOnReferences: "keeps its version, because the line's reference images prove the newer one worse, or leave it in doubt",
 	ReferencesCopying: "cannot score its reference images until its site agent has copied the other agent's: start that one, on an empty disk if its own is lost",

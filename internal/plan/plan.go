@@ -129,6 +129,9 @@ type Release struct {
 	// PassedOver says of a line's good version that the line's references have kept its nodes from it. They may still move
 	// forward to it, but boot on it or fall back to it only for want of another.
 	PassedOver bool `json:"passed_over,omitempty"`
+	// Missed says of a line's good version that its plant had not begun to serve it at the promotion, and has had no change
+	// window since. Its nodes do not move forward to it. They may fall back to it.
+	Missed bool `json:"missed,omitempty"`
 }
 
 // Same reports whether the two are one version in one place of a line's history.

@@ -120,6 +120,8 @@ type Judgement struct {
 	Paces map[fleet.LineID]Pace
 	// Pins is what the lines still need, for the last wave.
 	Pins Pins
+	// Missed lists, for the last wave, the plants that have not begun to serve the version, and cannot begin now.
+	Missed []fleet.PlantID
 }
 
 // Heard brings in a plant's local decision.

@@ -99,6 +99,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	}
 	if d.raised {
 		d.spareReliedOn()
+		d.endWaits(s)
 	}
 	d.entry.Epoch, d.entry.Moves = d.Epoch, s.movesTo(&d.State)
 	result := d.entry.Result()

@@ -37,9 +37,9 @@ func (c PassedOver) decide(d *draft) error { //nolint:unparam // Command needs t
 
 func isPassedOver(r plan.Release) bool { return r.PassedOver }
 
-// equivalent reports whether two releases differ at most in whether HQ had heard that their line passes them over,
-// and in the allowed loss, which a plan fills in where HQ has no record.
+// equivalent reports whether two releases differ at most in whether HQ had heard that their line passes them over, in whether it
+// still waits for a window, and in the allowed loss, which a plan fills in where HQ has no record.
 func equivalent(a, b plan.Release) bool {
-	a.PassedOver, a.AllowedLoss = b.PassedOver, b.AllowedLoss
+	a.PassedOver, a.Missed, a.AllowedLoss = b.PassedOver, b.Missed, b.AllowedLoss
 	return a == b
 }

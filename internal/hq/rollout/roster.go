@@ -150,7 +150,7 @@ func (s *State) commonGood(p fleet.Plant, newcomer fleet.Line) []plan.Release {
 		if len(good) == 0 || !s.isFor(good[0].Version, newcomer) {
 			continue
 		}
-		good = slices.DeleteFunc(slices.Clone(good), s.notFor(newcomer))
+		good = slices.DeleteFunc(withoutWaits(good), s.notFor(newcomer))
 		for i := range good {
 			// These are about the neighbour's own references.
 			good[i].PassedOver, good[i].DoubtCleared = false, false

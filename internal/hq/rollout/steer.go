@@ -256,6 +256,7 @@ func (c Judgement) decide(d *draft) error {
 	}
 	if c.Wave == len(r.Spec.Waves) {
 		d.promote(*r, r.howItPassed(), c.Pins)
+		d.noteMissed(r.Release, c.Missed)
 		d.say(api.ActionPass, r.Version, "the last wave of %s passed, so it is now good", r.Version)
 		return nil
 	}

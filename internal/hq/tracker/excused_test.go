@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 var excused = []string{"sim fault cut p02", "hq start v2.yaml", "hq excuse v2 p02"}
@@ -41,16 +40,31 @@ func missedPromotion(t *testing.T, calendar string, steps ...string) (play func(
 	return play, func() plan.Version { return s.plants["p02"].nodes["p02/l01/n1"].Serving }
 }
 
+func wantServing(t *testing.T, serving func() plan.Version, want plan.Version, when string) {
+	t.Helper()
+	if got := serving(); got != want {
+		t.Fatalf("%s the plant serves %q, want %s", when, got, want)
+	}
+}
+
 func TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion(t *testing.T) {
 	play, serving := missedPromotion(t, "", excused...)
-	if serving() != "v1" {
-		t.Fatalf("the cut-off plant serves %q", serving())
-	}
+	wantServing(t, serving, "v1", "while cut off")
 	play("hq freeze", "sim heal cut", "sim run 30s")
-	knownissue.Expect(t, serving() == "v1", "in the freeze the plant has begun to serve %s", serving())
+	wantServing(t, serving, "v1", "in the freeze")
+	play("hq unfreeze", "sim run 10s")
+	wantServing(t, serving, "v2", "after the freeze")
 }
 
 func TestAPlantThatItsTripwireHeldTakesThePromotedVersionInItsNextWindow(t *testing.T) {
-	_, serving := missedPromotion(t, twoWindows, "hq start v2.yaml", "sim local p02 tripwire v2", "hq pause v2", "sim run 3m", "hq resume v2")
-	knownissue.Expect(t, serving() == "v1", "outside its window the plant has begun to serve %s", serving())
+	play, serving := missedPromotion(t, twoWindows, "hq start v2.yaml", "sim local p02 tripwire v2", "hq pause v2", "sim run 3m", "hq resume v2")
+	wantServing(t, serving, "v1", "outside its window")
+	play("sim set-hq-clock 2027-01-04T18:00:00Z", "sim run 10s")
+	wantServing(t, serving, "v2", "in its next window")
+}
+
+func TestAWindowInWhichOnlyAPlantsAgentsAreHeardDoesNotEndItsWait(t *testing.T) {
+	play, serving := missedPromotion(t, "", "sim fault silent p02", "hq start v2.yaml", "hq excuse v2 p02")
+	play("sim run 1m", "hq freeze", "sim heal silent", "sim run 30s")
+	wantServing(t, serving, "v1", "in the freeze")
 }

@@ -198,6 +198,10 @@ func (w *world) liveLine(p *plant, line plan.Line) (reports []health.Node) {
 // obey moves a node to where its plan wants it, and reports whether it runs the candidate.
 func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node) bool {
 	good := slices.DeleteFunc(slices.Clone(line.Good), func(r plan.Release) bool { return p.locals.Withdrawn(r.Version) })
+	n.Holds = nil
+	for len(good) > 1 && good[0].Missed && n.Serving != good[0].Version {
+		n.Holds, good = append(n.Holds, good[0].Version), good[1:]
+	}
 	switch {
 	case len(good) == 0:
 		n.State, n.Cause = health.Refused, health.NoGoodVersion

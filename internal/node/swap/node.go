@@ -5,8 +5,10 @@
 package swap
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -253,7 +255,7 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 // standing says how the node stands towards its plan, and why.
 func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.State, health.Cause, plan.Version) {
 	_, listed := n.fence().Node(n.id)
-	declined := n.declined()
+	declined, missed := n.declined(), n.missed()
 	switch {
 	case n.memory.Plan == nil:
 		return health.Pending, health.NoPlan, ""
@@ -275,6 +277,10 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Pending, health.NoCopy, ""
 	case g.why == idle && declined != "":
 		return health.Refused, health.LineTooSmall, declined
+	case (g.why == idle || g.why == spare) && missed != "" && slices.Contains(n.holds, missed):
+		return health.Pending, health.WaitingForWindow, missed
+	case (g.why == idle || g.why == spare) && missed != "":
+		return health.Pending, cmp.Or(fetch.Trouble, health.Downloading), missed
 	case g.why == idle || g.why == spare:
 		return health.Current, "", ""
 	case cause == health.Downloading && fetch.Trouble != "":

@@ -83,10 +83,10 @@ func (n *Node) passedOver() (versions []plan.Version) {
 }
 
 // avoided returns the good versions that the node should not boot on or fall back to, beside those that the plan names.
-// A node on an empty disk thus joins its mates, and does not bring them a version that they have yet to score.
+// A node on an empty disk thus joins its mates, and does not bring them a version that they have yet to score, or wait for.
 func (n *Node) avoided() (releases []plan.Release) {
 	for _, r := range n.fence().Good() {
-		if n.passesOver(r) || n.anAgentLists(r.Version, func(s poll.Scoring) []plan.Version { return s.HoldGood }) {
+		if n.passesOver(r) || r.Missed && n.memory.Served.Version == "" || n.anAgentLists(r.Version, func(s poll.Scoring) []plan.Version { return s.HoldGood }) {
 			releases = append(releases, r)
 		}
 	}

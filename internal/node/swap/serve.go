@@ -45,30 +45,55 @@ func (n *Node) declined() plan.Version {
 // version that works on its line, since that is the incumbent that the candidate must be compared with.
 func (n *Node) next() (next plan.Release, shadow bool) {
 	f := n.fence()
-	current := n.lastKnownGood()
-	if n.fit() {
-		current = f.Place(n.memory.Served)
-	}
-	good := f.Good()
+	current, good := n.current(), f.Good()
 	c, onTrial := n.candidate()
-	// A node that is being sent back may have the candidate already, as an older good version.
-	arrived := onTrial && !c.Shadow && c.Version == current.Version
+	arrived := n.arrived(current)
 	// The version that it has lost comes first. Without HQ it can take no other, even if that one has failed.
 	if lost := n.memory.Lost; n.regains(lost.Version) && lost.Since > current.Since && (!arrived && !n.failed(lost.Version) || !n.confirmed()) {
 		return f.Place(lost), false
 	}
 	for _, r := range good {
-		if r.Since > current.Since && !arrived && !n.failed(r.Version) && !n.failedOnMate(r.Version) && !n.provenWorse(r.Version) {
+		if !r.Missed && n.worthTaking(r, current) {
 			return r, false
 		}
 	}
+	newest := slices.IndexFunc(good, func(r plan.Release) bool { return !r.Missed })
 	switch {
-	case onTrial && (!n.onCandidate() || !n.fit()):
+	case onTrial && (!n.onCandidate() || !n.fit()) && n.missed() == "":
 		return c.Release, c.Shadow
-	case len(good) > 0 && good[0].Since > current.Since:
-		return good[0], false
+	case newest >= 0 && good[newest].Since > current.Since:
+		return good[newest], false
 	}
 	return plan.Release{}, false
+}
+
+// current returns the release that the node serves, or is falling back to.
+func (n *Node) current() plan.Release {
+	if n.fit() {
+		return n.fence().Place(n.memory.Served)
+	}
+	return n.lastKnownGood()
+}
+
+// arrived reports whether a node that is being sent back has the candidate already, as an older good version.
+func (n *Node) arrived(current plan.Release) bool {
+	c, onTrial := n.candidate()
+	return onTrial && !c.Shadow && c.Version == current.Version
+}
+
+// worthTaking reports whether the good version is newer than the node's, and nothing shows that it does not work on the line.
+func (n *Node) worthTaking(r, current plan.Release) bool {
+	return r.Since > current.Since && !n.arrived(current) && !n.failed(r.Version) && !n.failedOnMate(r.Version) && !n.provenWorse(r.Version)
+}
+
+// missed returns the good version that the node would move to if its plant had not missed the promotion, or "".
+func (n *Node) missed() plan.Version {
+	for _, r := range n.fence().Good() {
+		if r.Missed && n.worthTaking(r, n.current()) {
+			return r.Version
+		}
+	}
+	return ""
 }
 
 // regains reports whether the version is the one that the node has lost, and is still good.

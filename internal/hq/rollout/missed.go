@@ -1,0 +1,81 @@
+package rollout
+
+import (
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// A promotion makes a version good also in plants that are cut off, shut down or held by a tripwire. They could begin to
+// serve it at any hour, so their plans mark it as missed until HQ has seen them in a change window.
+
+// noteMissed marks a release that has just become good in the plants. A line that has nothing else for its product does not wait.
+func (d *draft) noteMissed(r plan.Release, plants []fleet.PlantID) {
+	d.setGood(func(line fleet.Line) []plan.Release {
+		good := slices.Clone(d.Good[line.ID])
+		if slices.Contains(plants, line.ID.Plant()) && len(good) > 1 && good[0].Same(r) && d.isFor(good[1].Version, line) {
+			good[0].Missed = true
+		}
+		return good
+	})
+	if on := d.Fleet.Cover(func(line fleet.LineID) bool { return slices.ContainsFunc(first(d.Good[line], 1), missed(r)) }); len(on) > 0 {
+		d.detail("%s will take %s once HQ hears its nodes while it may change", prose.Some(on), r.Version)
+	}
+}
+
+// CatchUp lets a plant take a version whose promotion it has missed, and those before it.
+type CatchUp struct {
+	Plant   fleet.PlantID
+	Release plan.Release
+}
+
+func (c CatchUp) decide(d *draft) error { //nolint:unparam // Command needs the result
+	d.setGood(func(line fleet.Line) []plan.Release {
+		good := d.Good[line.ID]
+		if i := slices.IndexFunc(good, missed(c.Release)); i >= 0 && line.ID.Plant() == c.Plant {
+			return slices.Concat(good[:i], withoutWaits(good[i:]))
+		}
+		return good
+	})
+	d.say(api.ActionOpen, c.Release.Version, "%s goes to %s, which had missed its promotion", c.Release.Version, c.Plant)
+	return nil
+}
+
+// endWaits follows each change to a plan. The way on from a rollback or a cancel can be a move forward, so it takes all
+// marks off the lines that it may move.
+func (d *draft) endWaits(before *State) {
+	d.setGood(func(line fleet.Line) []plan.Release {
+		if slices.ContainsFunc(d.Good[line.ID], isMissed) && d.takesOff(before, line.ID) {
+			return withoutWaits(d.Good[line.ID])
+		}
+		return d.Good[line.ID]
+	})
+}
+
+// takesOff reports whether the change takes the line off a good version that it may be serving: by a rollback, or by
+// ending a rollout back to it.
+func (d *draft) takesOff(before *State, line fleet.LineID) bool {
+	candidate, _ := before.Occupant(line)
+	return slices.ContainsFunc(before.Fallbacks(line), func(r plan.Release) bool {
+		withdrawn := d.IsWithdrawn(r.Version) || d.Locals[line.Plant()].Withdrawn(r.Version)
+		wayBack := candidate != nil && candidate.Version == r.Version && before.serves(line) == r.Version
+		return withdrawn && !r.Missed || wayBack && d.serves(line) != r.Version
+	})
+}
+
+func isMissed(r plan.Release) bool { return r.Missed }
+
+func missed(r plan.Release) func(plan.Release) bool {
+	return func(other plan.Release) bool { return other.Missed && other.Same(r) }
+}
+
+func withoutWaits(releases []plan.Release) []plan.Release {
+	releases = slices.Clone(releases)
+	for i := range releases {
+		releases[i].Missed = false
+	}
+	return releases
+}

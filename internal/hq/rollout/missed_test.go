@@ -1,0 +1,75 @@
+package rollout
+
+import (
+	"slices"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+)
+
+// shipWithoutP2 promotes the version everywhere, while p2 has not begun to serve it.
+func shipWithoutP2(t *testing.T, s *State, v plan.Version) *State {
+	t.Helper()
+	s = commit(t, s, startOn(t, v, "'*'"))
+	last := judgement(s, v, gate.Advance)
+	last.Missed = []fleet.PlantID{"p2"}
+	return commit(t, s, last)
+}
+
+func wantMissed(t *testing.T, s *State, plant fleet.PlantID, when string, want ...plan.Version) {
+	t.Helper()
+	var got []plan.Version
+	for _, r := range s.Plan(plant).Lines[0].Good {
+		if r.Missed {
+			got = append(got, r.Version)
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("%s: %s waits for %v, want %v", when, plant, got, want)
+	}
+}
+
+func TestNoRollbackOrCancelWaitsForAPlantsWindow(t *testing.T) {
+	waiting := shipWithoutP2(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3"), publish("v4")), "v2", "'*'"), "v3")
+	wantMissed(t, waiting, "p1", "after the promotion")
+	wantMissed(t, waiting, "p2", "after the promotion", "v3")
+	back := startOn(t, "v2", "'*'")
+	for name, commands := range map[string][]Command{
+		"a rollback":                    {Rollback{Version: "v2"}},
+		"a rollback with --to":          {Rollback{Version: "v2", To: "v4"}},
+		"a rollback of a fallback":      {Rollback{Version: "v1"}},
+		"the watch's rollback":          {ProvenLoss{Version: "v2"}},
+		"the plant's own rollback":      {Heard{Plant: "p2", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}},
+		"the cancel of a way back":      {back, Cancel{Version: "v2"}},
+		"a skip of the plant on that":   {back, Skip{Version: "v2", Scope: "p2"}},
+		"the plant's own change window": {CatchUp{Plant: "p2", Release: waiting.Good["p2/l1"][0]}},
+	} {
+		wantMissed(t, commit(t, waiting, commands...), "p2", "after "+name)
+	}
+	for name, commands := range map[string][]Command{
+		"a later rollout's cancel":   {startOn(t, "v4", "'*'"), Cancel{Version: "v4"}},
+		"a later rollout's rollback": {startOn(t, "v4", "'*'"), Rollback{Version: "v4"}},
+		"a way back that is frozen":  {Freeze{}, back, Cancel{Version: "v2"}},
+		"another plant's rollback":   {Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}},
+	} {
+		wantMissed(t, commit(t, waiting, commands...), "p2", "after "+name, "v3")
+	}
+}
+
+func TestAPlantThatMissedTwoPromotionsWaitsForBoth(t *testing.T) {
+	s := shipWithoutP2(t, shipWithoutP2(t, commit(t, founded(t, grid(2, 1)), publish("v3")), "v2"), "v3")
+	wantMissed(t, s, "p2", "at first", "v3", "v2")
+	wantMissed(t, commit(t, s, Rollback{Version: "v3"}), "p2", "after the newer one's rollback", "v2")
+	wantMissed(t, commit(t, s, CatchUp{Plant: "p2", Release: s.Good["p2/l1"][0]}), "p2", "after its window")
+}
+
+func TestAPlantGoesOnWaitingAfterHQHasGoneBack(t *testing.T) {
+	old := founded(t, grid(2, 1))
+	lost := shipWithoutP2(t, old, "v2")
+	for name, goBack := range ways {
+		wantMissed(t, mergeFrom(t, goBack(t, old), lost, "p1", "p2"), "p2", name, "v2")
+	}
+	wantMissed(t, restoreOver(t, old, lost), "p2", "restore over HQ", "v2")
+}

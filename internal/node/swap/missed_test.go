@@ -1,0 +1,74 @@
+package swap
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// miss makes the version the line's newest good one, in a plant that has missed its promotion.
+func (s *script) miss(v plan.Version) {
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Good = slices.Concat([]plan.Release{{Version: v, Since: p.Epoch, Missed: true}}, line.Good)
+	})
+}
+
+func TestANodeTakesAMissedVersionOnlyOnceItsPlanSaysSo(t *testing.T) {
+	for _, slots := range []bool{twoSlots, oneSlot} {
+		s := serving(t, slots)
+		s.lacks = []plan.Version{"v2"}
+		s.miss("v2")
+		s.confirm()
+		if s.reports(health.Downloading); s.orders.Fetch.Version != "v2" {
+			t.Errorf("it downloads %q", s.orders.Fetch.Version)
+		}
+		s.lacks = nil
+		s.rollOut("v3")
+		s.wait(time.Minute)
+		s.confirm()
+		s.serves("v1")
+		s.loading("")
+		s.reports(health.WaitingForWindow)
+
+		s.commit(func(_ *plan.Plan, line *plan.Line) { line.Good[0].Missed = false })
+		s.confirm()
+		if about := s.report().About; about != "v2" || s.report().Cause == health.WaitingForWindow {
+			t.Errorf("in its window the node reports %+v", s.report())
+		}
+	}
+}
+
+func TestAMissedVersionHoldsUpNoVersionThatARollbackHasNamed(t *testing.T) {
+	s := onV2(t)
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Withdrawn, line.Good = []plan.Version{"v2"}, []plan.Release{{Version: "fix", Since: p.Epoch, Unwatched: true}, line.Good[1]}
+	})
+	s.miss("v3")
+	s.confirm()
+	s.serves("v1")
+	s.loads("fix")
+	s.confirm()
+	s.serves("fix")
+}
+
+func TestANodeFallsBackToAMissedVersionForWantOfAnother(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.miss("v2")
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v1"}, line.Good[:1] })
+	s.confirm()
+	s.loads("v2")
+	s.serves("v2")
+}
+
+func TestANodeOnAnEmptyDiskJoinsMatesThatWaitForAMissedVersion(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.miss("v2")
+	s.node = New(s.now, self, 2, 2, Memory{})
+	s.confirm()
+	s.loads("v1")
+	s.confirm()
+	s.serves("v1")
+}
