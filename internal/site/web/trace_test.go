@@ -69,7 +69,7 @@ func TestATraceGoesOnWithoutAnAgentThatFreezes(t *testing.T) {
 	defer cancel()
 	serving.Go(func() {
 		_ = rpc.Serve(ctx, other, ids[1].ServerTLS(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			_ = errors.Join(part.TraceWriter{W: w}.Begin(part.Account{}), http.NewResponseController(w).Flush())
+			_ = errors.Join(part.TraceWriter{W: w}.Begin(part.Account{Witnessed: true}), http.NewResponseController(w).Flush())
 			<-r.Context().Done()
 		}))
 	})
