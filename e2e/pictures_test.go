@@ -125,18 +125,20 @@ func TestModelsSeeThePixelsOfPillowAndOpenCV(t *testing.T) {
 	must(t, json.Unmarshal(listed, &models))
 	compared := 0
 	for _, m := range models {
-		model := mirror(t, "", string(m.Input))
+		model, strict := mirror(t, "", string(m.Input)), mirror(t, `"decoder": "strict",`, string(m.Input))
 		for _, c := range m.Cases {
 			c.Data = contentsOf(t, c.Frame)
-			got, err := seenBy(t, model, c.Tensor)
-			if err != nil {
-				t.Errorf("%s as %s: %v", filepath.Base(c.Frame), m.Input, err)
-			} else if gap := largestGap(t, got, contentsOf(t, c.Want)); !(gap <= c.Allowed) {
-				t.Errorf("%s as %s is off by %g, and may be by %g", filepath.Base(c.Frame), m.Input, gap, c.Allowed)
+			for decoder, model := range map[string]runtime.Model{"libjpeg-turbo": model, "strict": strict} {
+				got, err := seenBy(t, model, c.Tensor)
+				if err != nil {
+					t.Errorf("%s: %s as %s: %v", decoder, filepath.Base(c.Frame), m.Input, err)
+				} else if gap := largestGap(t, got, contentsOf(t, c.Want)); !(gap <= c.Allowed) {
+					t.Errorf("%s: %s as %s is off by %g, and may be by %g", decoder, filepath.Base(c.Frame), m.Input, gap, c.Allowed)
+				}
 			}
 			compared++
 		}
-		must(t, model.Close())
+		must(t, errors.Join(model.Close(), strict.Close()))
 	}
 	if t.Logf("compared %d tensors", compared); compared < 200 {
 		t.Error("the reference made too few cases")
@@ -235,6 +237,7 @@ func TestPublishedVersionsKeepTheirPixels(t *testing.T) {
 		``:                            "27bf2fac7d746bc05be462bfadfd15c7ccf8476f9e0577782af4ed126e08c483",
 		`"decoder": "go",`:            "27bf2fac7d746bc05be462bfadfd15c7ccf8476f9e0577782af4ed126e08c483",
 		`"decoder": "libjpeg-turbo",`: "86086311855d603b3122f741eb82484fe9319654501b6814e5fe1a44b57b29e3",
+		`"decoder": "strict",`:        "86086311855d603b3122f741eb82484fe9319654501b6814e5fe1a44b57b29e3",
 	} {
 		sum := sha256.New()
 		for _, input := range []string{

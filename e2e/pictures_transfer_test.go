@@ -192,46 +192,60 @@ func TestAJPEGWhoseCodesEndInTheMiddleOfARowIsRefused(t *testing.T) {
 	}
 }
 
-// Those that are judged can be, byte for byte, a whole frame of another plate with spare bytes.
-func TestEveryJPEGThatEndsInAnEarlierFrameIsRefused(t *testing.T) {
-	model, plate, before := plateMirror(t, "libjpeg-turbo"), plateJPEG(t, 1, 120, ""), plateJPEG(t, 2, 160, "")
-	judged := 0
+// judgedStaleTails counts the frames that are judged, of 51 that end in a longer frame's bytes.
+func judgedStaleTails(t *testing.T, decoder string) (judged int) {
+	t.Helper()
+	model, plate, before := plateMirror(t, decoder), plateJPEG(t, 1, 120, ""), plateJPEG(t, 2, 160, "")
 	for _, buffer := range [][]byte{before, beforeTheEnd(before, junk(1, 16)), before[:len(before)-10]} {
 		judged += judgedCuts(t, model, plate, buffer)
 	}
-	// 24 of these 51 are judged, and without the rules that are left nearly all would be.
+	return judged
+}
+
+// Those that are judged can be, byte for byte, a whole frame of another plate with spare bytes.
+func TestEveryJPEGThatEndsInAnEarlierFrameIsRefused(t *testing.T) {
+	judged := judgedStaleTails(t, "libjpeg-turbo")
+	// 24 are judged, and without the rules for impossible codes nearly all would be.
 	if judged > 30 {
 		t.Fatalf("%d were judged, which is more than the known issue explains", judged)
 	}
 	knownissue.Expect(t, judged == 0, "%d were judged", judged)
 }
 
-// With optimized tables, zeros can be the codes of a flat block.
-func TestAJPEGThatHasLostAPacketIsRefusedWhateverItsTables(t *testing.T) {
-	model := plateMirror(t, "libjpeg-turbo")
-	judgedHoles := func(optimized int) (judged int) {
-		needsPillowAndOpenCV(t)
-		file, err := exec.Command(debianPython, "-c", fmt.Sprintf(`import numpy, sys
+// discJPEG returns Pillow's file of a noisy disc on black. With optimized tables, zeros are the codes of a black block.
+func discJPEG(t *testing.T, optimized bool) []byte {
+	t.Helper()
+	needsPillowAndOpenCV(t)
+	file, err := exec.Command(debianPython, "-c", fmt.Sprintf(`import numpy, sys
 from PIL import Image
 y, x = numpy.mgrid[:480, :640]
 levels = numpy.where(numpy.hypot(x - 320, y - 240) < 170, numpy.random.RandomState(1).normal(100, 4, x.shape), 0)
-Image.fromarray(numpy.dstack([levels, levels * 0.9, levels * 0.8]).astype("uint8")).save(sys.stdout.buffer, "JPEG", optimize=%d == 1)`, optimized)).Output()
-		must(t, err)
-		const packet = 1400
-		for at := 2000; at+2*packet < len(file); at += packet / 4 {
-			broken := slices.Clone(file)
-			clear(broken[at : at+packet])
-			if _, err := seenBy(t, model, oip.Bytes(broken)); err == nil {
-				judged++
-			} else if !errors.Is(err, runtime.ErrBadInput) {
-				t.Fatal(err)
-			}
+Image.fromarray(numpy.dstack([levels, levels * 0.9, levels * 0.8]).astype("uint8")).save(sys.stdout.buffer, "JPEG", optimize="%t" == "true")`, optimized)).Output()
+	must(t, err)
+	return file
+}
+
+// judgedHoles loses a packet of the file in many places, and counts the frames that are not refused.
+func judgedHoles(t *testing.T, model runtime.Model, file []byte) (judged int) {
+	t.Helper()
+	const packet = 1400
+	for at := 2000; at+2*packet < len(file); at += packet / 4 {
+		broken := slices.Clone(file)
+		clear(broken[at : at+packet])
+		if _, err := seenBy(t, model, oip.Bytes(broken)); err == nil {
+			judged++
+		} else if !errors.Is(err, runtime.ErrBadInput) {
+			t.Fatal(err)
 		}
-		return judged
 	}
-	if judged := judgedHoles(0); judged > 0 {
+	return judged
+}
+
+func TestAJPEGThatHasLostAPacketIsRefusedWhateverItsTables(t *testing.T) {
+	model := plateMirror(t, "libjpeg-turbo")
+	if judged := judgedHoles(t, model, discJPEG(t, false)); judged > 0 {
 		t.Fatalf("%d were judged with the standard tables", judged)
 	}
-	judged := judgedHoles(1)
+	judged := judgedHoles(t, model, discJPEG(t, true))
 	knownissue.Expect(t, judged == 0, "%d were judged with optimized tables", judged)
 }

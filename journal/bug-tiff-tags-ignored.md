@@ -33,3 +33,5 @@ right today: a refusal would stop its line, and the stored levels would make it 
 resizes with Pillow, nor does `"bits": 16`, which is the default. So published versions have no fix. New ones could have one, which I did not try: a new decoder's name or field that refuses the file or
 says which reading is meant. Nodes of release 2 would refuse to load every version that had it, so rollouts would also need to know which nodes can.
 `TestPublishedVersionsKeepThePixelsOfATIFFWhoseWhiteIsZero` guards the first version, and `TestAModelThatWasTrainedOnStoredLevelsGetsNoNegativeOfADeepTIFF` is expected to fail.
+
+**Later** new versions got [such a decoder](bug-broken-jpegs-are-judged.md), which refuses the third file (`TestTheStrictDecoderRefusesADeepTIFFWhoseWhiteIsZero`).

@@ -57,3 +57,5 @@ failed first. `TestAJPEGWhoseCodesEndInTheMiddleOfARowIsRefused` and `TestAJPEGT
 **Cost.** More broken frames are judged than with the guesses, and none that release 2 refused. The comparison also ran without a report from the address and undefined-behaviour sanitizers.
 A padded frame is still walked: 1080p of 360 kB took
 17 to 29 ms against release 2's 11 (20 to 26 before), in two quick trials on a busy machine.
+
+**Later** new versions got [a stricter decoder](bug-broken-jpegs-are-judged.md). This file still describes `libjpeg-turbo`.

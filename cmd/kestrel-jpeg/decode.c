@@ -70,6 +70,7 @@ static bool looks_plain(const struct job *job, const unsigned char *codes) {
 static void read_picture(struct job *job, unsigned char *pixels, size_t max_pixels) {
   struct jpeg_decompress_struct *jpeg = &job->jpeg;
   jpeg_read_header(jpeg, TRUE);
+  job->spare = false; // bytes between headers are no part of a scan
   const unsigned char *codes = jpeg->src->next_input_byte, *end = codes + jpeg->src->bytes_in_buffer;
   if ((size_t)jpeg->image_width * jpeg->image_height > max_pixels) {
     REFUSE(job, "the image has %ux%u pixels; the limit is %zu in all", jpeg->image_width, jpeg->image_height, max_pixels);
@@ -88,9 +89,14 @@ static void read_picture(struct job *job, unsigned char *pixels, size_t max_pixe
   job->result->width = jpeg->output_width;
   job->result->height = jpeg->output_height;
   job->result->channels = jpeg->output_components;
-  if (job->one_scan && !looks_plain(job, codes) && scan_is_broken(jpeg, codes, end)) {
+  enum scan scan = job->spare ? scan_doubtful : scan_whole;
+  if (job->one_scan && !looks_plain(job, codes)) {
+    scan = walk_scan(jpeg, codes, end);
+  }
+  if (scan == scan_broken) {
     REFUSE(job, "the image is damaged: its transfer broke off, and other bytes stand for some of its rows");
   }
+  job->result->doubtful = scan == scan_doubtful;
 }
 
 void decode(const unsigned char *file, size_t size, unsigned char *pixels, size_t max_pixels, struct result *result) {

@@ -1,3 +1,4 @@
+#include <stdbool.h>
 #include <stdio.h>
 
 #include <jpeglib.h>
@@ -8,6 +9,8 @@
 
 struct result {
   unsigned width, height, channels;
+  // doubtful says that the picture is followed by bytes which a broken transfer would leave too.
+  bool doubtful;
   // fault is empty if the whole picture was decoded.
   char fault[JMSG_LENGTH_MAX + 100];
 };

@@ -1,8 +1,8 @@
 //go:build cgo
 
 // A transfer that breaks off leaves zeros, a fill byte or an earlier frame's bytes in the buffer, and libjpeg makes rows of
-// them without a word. A frame is refused only for codes that no encoder writes. The count and the kind of spare bytes
-// prove nothing: cameras write spare rows and any bytes after whole pictures (journal/bug-whole-jpegs-refused.md).
+// them without a word. A frame is broken only if it has codes that no encoder writes. Spare bytes make it doubtful and prove
+// nothing: some cameras write spare rows or any bytes after whole pictures (journal/bug-broken-jpegs-are-judged.md).
 
 #include "scan.h"
 
@@ -17,6 +17,8 @@ enum {
   full_block_bytes = 14,
   // An encoder may write out all of its last word of bits, whatever the rest of that holds.
   word_bytes = 8,
+  // With the standard tables, a picture's codes do not end in so many zeros.
+  filler_lead_bytes = 4,
   // The bytes that a block can reach beyond its segment.
   slack = 512,
 };
@@ -149,25 +151,45 @@ static bool runs_on(struct walk *w, long done) {
   }
 }
 
-static bool is_broken(struct walk *w, const unsigned char *data, const unsigned char *end) {
+// ends_cleanly reports whether the codes that have been read are followed by no more than a word, and then one byte over
+// and over. A filler that begins within the codes may stand for lost rows.
+static bool ends_cleanly(const struct walk *w) {
+  size_t used = (w->at + 7) / 8, filler = w->size;
+  if (w->size - used <= word_bytes) {
+    return true;
+  }
+  while (filler > 0 && w->bytes[filler - 1] == w->bytes[w->size - 1]) {
+    filler--;
+  }
+  return filler <= used + word_bytes && filler + filler_lead_bytes > used;
+}
+
+static enum scan walk_segments(struct walk *w, const unsigned char *data, const unsigned char *end) {
+  bool clean = true;
   for (long done = 0; done < w->mcus;) {
     data = read_segment(w, data, end);
     do {
       if (!read_mcu(w)) {
-        return true;
+        return scan_broken;
       }
     } while (++done < w->mcus && done % w->interval != 0);
+    clean &= ends_cleanly(w);
     if (runs_on(w, done)) {
-      return true;
+      return scan_broken;
     }
   }
-  return false;
+  if (data[-1] >= JPEG_RST0 && data[-1] < JPEG_RST0 + 8) {
+    // An encoder may close its last interval with a marker too. Another interval's codes are left over.
+    read_segment(w, data, end);
+    clean &= w->size <= word_bytes;
+  }
+  return clean ? scan_whole : scan_doubtful;
 }
 
-bool scan_is_broken(j_decompress_ptr jpeg, const unsigned char *data, const unsigned char *end) {
+enum scan walk_scan(j_decompress_ptr jpeg, const unsigned char *data, const unsigned char *end) {
   struct walk *w = calloc(1, sizeof *w + (end - data) + slack);
   if (!w) {
-    return false;
+    return scan_doubtful;
   }
   w->jpeg = jpeg;
   w->mcus = (long)jpeg->MCUs_per_row * jpeg->MCU_rows_in_scan;
@@ -176,7 +198,7 @@ bool scan_is_broken(j_decompress_ptr jpeg, const unsigned char *data, const unsi
     fill(w->dc[i], jpeg->dc_huff_tbl_ptrs[jpeg->cur_comp_info[i]->dc_tbl_no]);
     fill(w->ac[i], jpeg->ac_huff_tbl_ptrs[jpeg->cur_comp_info[i]->ac_tbl_no]);
   }
-  bool broken = is_broken(w, data, end);
+  enum scan scan = walk_segments(w, data, end);
   free(w);
-  return broken;
+  return scan;
 }

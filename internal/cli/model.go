@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,22 +100,33 @@ func (a *app) upload(ctx context.Context, hq *hqclient.Client, path string, v pl
 	return hq.PublishAs(ctx, v, model, req, sent.Store)
 }
 
-// chooseUpload leaves the decoder unrecorded if HQ knows these files from before publishing recorded one. Publishing that
+// chooseUpload takes an earlier release's form of the files if HQ knows that under this name, or as withdrawn. Publishing that
 // version again then changes nothing, and the files of a withdrawn one are still recognised. A new version notes the old
 // one in the request.
 func chooseUpload(ctx context.Context, hq *hqclient.Client, g *runtime.Gathered, v plan.Version, req *api.PublishRequest) (*modelstore.Upload, error) {
-	if g.Upload == g.AsWritten {
+	if len(g.Earlier) == 0 {
 		return g.Upload, nil
 	}
 	models, err := hq.Models(ctx)
-	known := func(m api.Model) bool { return m.Digest == g.AsWritten.Model.Digest && (m.Version == v || m.Withdrawn) }
-	if slices.ContainsFunc(models, known) {
-		return g.AsWritten, nil
+	if err != nil {
+		return nil, err
 	}
-	if i := slices.IndexFunc(models, func(m api.Model) bool { return m.Digest == g.AsWritten.Model.Digest }); i >= 0 {
-		req.SameFolderAs = models[i].Version
+	chosen := g.Upload
+	for _, form := range append(slices.Clone(g.Earlier), g.Upload) {
+		for _, m := range models {
+			switch {
+			case m.Digest != form.Model.Digest:
+			case m.Version == v:
+				req.SameFolderAs = ""
+				return form, nil
+			case m.Withdrawn:
+				chosen = form
+			case form != g.Upload:
+				req.SameFolderAs = cmp.Or(req.SameFolderAs, m.Version)
+			}
+		}
 	}
-	return g.Upload, err
+	return chosen, nil
 }
 
 func uploadStage(sent, size int64) string {

@@ -176,6 +176,8 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 	}
 	// No rollback reaches a revoked node. It goes on judging, since it may be its line's only one.
 	j.record.Reinspect = j.record.Reinspect || n.Revoked()
+	// An older version has stood in on a frame that may be broken, so its pass may not be of this part.
+	j.record.Reinspect = j.record.Reinspect || errors.Is(j.first.err, runtime.ErrDoubtfulFrame)
 	for _, other := range j.opinions {
 		compared := other.slot.version == duty.Version || other.slot.version == duty.Second
 		if other == given || !compared || !other.ended() || other.err != nil {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -78,6 +79,10 @@ func (n *node) score(j *job, o *opinion) {
 		o.slot.proven = true
 	} else if errors.Is(o.err, runtime.ErrCrashed) {
 		n.died(o.slot, o.err)
+	} else if errors.Is(o.err, runtime.ErrDoubtfulFrame) && !o.slot.doubted {
+		// The station may get another version's verdict, and then never sees why this one fails.
+		o.slot.doubted = true
+		slog.Warn("a version refuses frames that may be broken", "version", o.slot.version, "error", o.err)
 	}
 	// A candidate that has never judged a part says nothing about the frame that it dies on.
 	if forVerdict && o.crashedOnIt() && (o.slot.proven || !j.isCandidate(o)) {

@@ -40,7 +40,9 @@ func TestRecordSaysWhatEachVersionDid(t *testing.T) {
 		"fails alone": {swap.Duty{Version: "v2", Newer: "v2", Rollout: 5}, []*opinion{said("v2", 1, failure)},
 			part.Record{Other: "v2", Candidate: part.OtherSide, Rollout: 5, Failed: true}},
 		"a damaged frame": {swap.Duty{Version: "v2", Newer: "v2", Rollout: 5}, []*opinion{said("v2", 1, runtime.ErrDamagedFrame)}, part.Record{}},
-		"both fail":       {serves, []*opinion{said("v2", 1, failure), said("v1", 1, failure)}, part.Record{}},
+		"a doubtful frame": {swap.Duty{Version: "v2", Newer: "v2", Rollout: 5}, []*opinion{said("v2", 1, runtime.ErrDoubtfulFrame)},
+			part.Record{Other: "v2", Candidate: part.OtherSide, Rollout: 5, Failed: true}},
+		"both fail": {serves, []*opinion{said("v2", 1, failure), said("v1", 1, failure)}, part.Record{}},
 	} {
 		j := &job{duty: c.duty, opinions: c.opinions, first: c.opinions[0], record: part.Record{Version: c.want.Version}}
 		j.duty.Deadline, j.given = 80*time.Millisecond, j.opinionOf(c.want.Version)

@@ -29,6 +29,8 @@ type slot struct {
 	users int
 	// proven says that the model has judged a part.
 	proven bool
+	// doubted says that the node has logged the model's refusal of a frame that may be broken.
+	doubted bool
 	// death is why the model has stopped working, and excused says that a frame was to blame.
 	death   error
 	excused bool

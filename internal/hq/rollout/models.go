@@ -60,7 +60,7 @@ func (c PublishChecked) decide(d *draft) error {
 	}
 	sameFiles := func(m api.ModelRecord) bool { return m.Digest == c.Model.Digest }
 	if c.Needs.UnnamedDecoder && !slices.ContainsFunc(d.Catalogue(), sameFiles) {
-		return BadInput(`model.json takes pictures, and names no decoder: add "decoder": "libjpeg-turbo", as kestrel model publish does`)
+		return BadInput(`model.json takes pictures, and names no decoder: add "decoder": "strict", as kestrel model publish does`)
 	}
 	return d.publish(api.ModelRecord{Model: c.Model, Version: c.Version, Needs: c.Needs, Metadata: c.Metadata, SameFolderAs: c.SameFolderAs})
 }

@@ -72,7 +72,7 @@ func (s *childSpec) readDecoder(v yamlfile.Value) {
 	if newer >= 0 {
 		decoder = picture.Turbo
 	}
-	decoder = picture.Decoder(v.OneOf(string(decoder), string(picture.Turbo), string(picture.Go)))
+	decoder = picture.Decoder(v.OneOf(string(decoder), string(picture.Strict), string(picture.Turbo), string(picture.Go)))
 	if decoder == picture.Go && newer >= 0 {
 		v.Failf("the decoder %q has no %s; leave decoder out", decoder, s.inputs[newer].needsTurbo)
 	}
@@ -81,6 +81,11 @@ func (s *childSpec) readDecoder(v yamlfile.Value) {
 			in.recipe.Decoder = decoder
 		}
 	}
+}
+
+// decodesWith reports whether the model takes pictures, and has that decoder.
+func (s *childSpec) decodesWith(decoder picture.Decoder) bool {
+	return slices.ContainsFunc(s.inputs, func(in input) bool { return in.recipe != nil && in.recipe.Decoder == decoder })
 }
 
 // lacksDecoder reports whether the model takes pictures, and its file names no decoder.
@@ -124,7 +129,8 @@ func (s *childSpec) readOptions(v yamlfile.Value) {
 
 func (s *childSpec) needs() api.ModelNeeds {
 	needs := api.ModelNeeds{Tags: s.tags, Runner: path.Join(s.runtime, s.provider)}
-	needs.JPEGHelper = slices.ContainsFunc(s.inputs, func(in input) bool { return in.recipe != nil && in.recipe.Decoder == picture.Turbo })
+	needs.StrictDecoder = s.decodesWith(picture.Strict)
+	needs.JPEGHelper = needs.StrictDecoder || s.decodesWith(picture.Turbo)
 	needs.UnnamedDecoder = s.lacksDecoder()
 	for _, o := range s.overrides {
 		needs.Thresholds = append(needs.Thresholds, o.scope)

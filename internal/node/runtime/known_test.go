@@ -2,12 +2,9 @@ package runtime
 
 import (
 	"bytes"
-	"encoding/binary"
 	"image"
 	"image/color"
 	"image/jpeg"
-	"math"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,7 +17,6 @@ import (
 	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
-	"kestrel/runner"
 )
 
 func TestAFrameThatEndsInAnotherOfTheSameLengthIsRefused(t *testing.T) {
@@ -60,27 +56,8 @@ func TestTheDecoderGoRefusesAHoleOfZerosWithoutTheHelper(t *testing.T) {
 	knownissue.Expect(t, err != nil, "zeros were taken for rows")
 }
 
-// A resize in floats is linear. So a frame of half the contrast, which no step clips, shows what the full one must give.
 func TestDeepFramesAreResizedAsInFloatsAlsoAtSharpEdges(t *testing.T) {
-	const side, white = 24, 4095
-	in := inputOf(t, `"datatype": "FP32", "shape": [1, 1, 17, 17], "image": {"layout": "NCHW", "colors": "gray", "divide_by": 255, "bits": 12, "resize": "pillow-lanczos"}`)
-	resized := func(dark, bright uint16) []float32 {
-		noise, data := rand.New(rand.NewPCG(1, 1)), []byte(nil)
-		for range side * side {
-			data = binary.LittleEndian.AppendUint16(data, []uint16{dark, bright}[noise.IntN(2)])
-		}
-		input, err := in.from(oip.Tensor{Datatype: "UINT16", Shape: []int64{side, side}, Data: data})
-		if err != nil {
-			t.Fatal(err)
-		}
-		values, _ := runner.Floats(input)
-		return values
-	}
-	full, gap := resized(0, white-1), 0.0
-	for i, half := range resized(1024, 1024+white/2) {
-		gap = max(gap, math.Abs(float64(full[i]*white-min(max(2*(half*white-1024), 0), white))))
-	}
-	// Doubling the half doubles its rounding.
+	gap := gapToFloats(t, inputOf(t, deepInput+`"pillow-lanczos"}`))
 	knownissue.Expect(t, gap <= 4, "a pixel is %.0f levels off", gap)
 }
 

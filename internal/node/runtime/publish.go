@@ -37,9 +37,10 @@ func Needs(dir string) (api.ModelNeeds, error) {
 // Gathered is a model that is ready to be uploaded, until Discard is called.
 type Gathered struct {
 	// Upload has the decoder recorded in its model.json, so that no later release changes the pixels that it sees.
-	// AsWritten is the same without that record, as the first release would have uploaded it.
-	Upload, AsWritten *modelstore.Upload
-	copied            string
+	Upload *modelstore.Upload
+	// Earlier has the same model as releases 2 and 1 would have uploaded it, if that differs.
+	Earlier []*modelstore.Upload
+	copied  string
 }
 
 // Discard removes what Gather has copied.
@@ -86,15 +87,23 @@ func (g *Gathered) read(s *source) (err error) {
 			}
 		}
 	}
-	if g.AsWritten, err = modelstore.Scan(cmp.Or(g.copied, s.dir)); err != nil {
+	asWritten, err := modelstore.Scan(cmp.Or(g.copied, s.dir))
+	child, ok := s.spec.(*childSpec)
+	if err != nil || !ok || !child.lacksDecoder() {
+		g.Upload = asWritten
 		return err
 	}
-	g.Upload = g.AsWritten
-	if child, ok := s.spec.(*childSpec); ok && child.lacksDecoder() {
+	with := func(decoder picture.Decoder) (*modelstore.Upload, error) {
 		// The field goes on the line of the opening brace, so that errors name the lines of the user's own file.
-		field := fmt.Appendf(nil, `{"decoder": %q, `, picture.Turbo)
-		g.Upload, err = g.AsWritten.With(SpecFile, bytes.Replace(child.text, []byte("{"), field, 1))
+		field := fmt.Appendf(nil, `{"decoder": %q, `, decoder)
+		return asWritten.With(SpecFile, bytes.Replace(child.text, []byte("{"), field, 1))
 	}
+	turbo, err := with(picture.Turbo)
+	if err != nil {
+		return err
+	}
+	g.Earlier = []*modelstore.Upload{turbo, asWritten}
+	g.Upload, err = with(picture.Strict)
 	return err
 }
 

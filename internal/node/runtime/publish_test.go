@@ -81,7 +81,11 @@ func TestAFileStandsForItsModelAndNothingElse(t *testing.T) {
 			t.Fatal(err)
 		}
 		g.Discard()
-		if whole, err := modelstore.Scan(dir); err != nil || whole.Model != g.AsWritten.Model || len(contents(t, dir)) != len(want)+1 {
+		asWritten := g.Upload
+		if len(g.Earlier) > 0 {
+			asWritten = g.Earlier[len(g.Earlier)-1]
+		}
+		if whole, err := modelstore.Scan(dir); err != nil || whole.Model != asWritten.Model || len(contents(t, dir)) != len(want)+1 {
 			t.Errorf("the folder is not taken whole and left alone: %v", err)
 		}
 	}

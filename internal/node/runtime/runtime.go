@@ -21,6 +21,8 @@ var (
 	ErrBadInput = picture.ErrUnreadable
 	// ErrDamagedFrame comes with ErrBadInput for a file that does not decode. Another version's decoder may read it.
 	ErrDamagedFrame = picture.ErrDamaged
+	// ErrDoubtfulFrame comes with ErrBadInput for a file that may be damaged, and that an earlier version's decoder reads.
+	ErrDoubtfulFrame = picture.ErrDoubtful
 	// ErrCrashed means that the model is gone, and will judge nothing more.
 	ErrCrashed = errors.New("the model has crashed")
 )

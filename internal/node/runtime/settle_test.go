@@ -100,7 +100,7 @@ func TestPublishingRecordsTheDecoder(t *testing.T) {
 	tensorsOnly := strings.Replace(onnxSpec, `,
   "image": {"layout": "NCHW", "colors": "RGB", "divide_by": 255, "std": [1, 1, 1]}`, "", 1)
 	for written, want := range map[string]string{
-		"\ufeff" + onnxSpec: `{"decoder": "libjpeg-turbo", ` + onnxSpec[1:], stated: stated, tensorsOnly: tensorsOnly,
+		"\ufeff" + onnxSpec: `{"decoder": "strict", ` + onnxSpec[1:], stated: stated, tensorsOnly: tensorsOnly,
 	} {
 		dir := onnxFolder(t, written)
 		age(t, dir)

@@ -36,10 +36,10 @@ type installed struct {
 	jpegHelper bool
 }
 
-// NewSurvey lists the programs. Until Run has asked kestrel-onnx, that counts as working on the CPU.
+// NewSurvey lists the programs. Until Run has asked them, kestrel-onnx counts as working on the CPU, and kestrel-jpeg as of this release.
 func NewSurvey() *Survey {
 	s := &Survey{}
-	s.store(supervisor.List())
+	s.store(supervisor.List(), true)
 	return s
 }
 
@@ -70,7 +70,7 @@ func (s *Survey) Run(ctx context.Context) {
 			if i := slices.Index(programs, onnx); i >= 0 {
 				programs = slices.Replace(programs, i, i+1, probeONNX(ctx)...)
 			}
-			s.store(programs)
+			s.store(programs, !helperIsOld(ctx))
 		}
 		if !clock.Sleep(ctx, surveyInterval) {
 			return
@@ -78,10 +78,10 @@ func (s *Survey) Run(ctx context.Context) {
 	}
 }
 
-func (s *Survey) store(programs []string) {
+func (s *Survey) store(programs []string, strict bool) {
 	found := &installed{}
 	var runners []string
-	room := health.MaxRunners
+	room := health.MaxRunners - len(health.StrictDecoder)
 	for _, name := range programs {
 		runtime, _, _ := strings.Cut(name, "/")
 		switch {
@@ -92,8 +92,30 @@ func (s *Survey) store(programs []string) {
 			room -= len(name) + len(",")
 		}
 	}
+	if strict {
+		runners = append(runners, health.StrictDecoder)
+	}
 	found.runners = health.Runners(strings.Join(runners, ","))
 	s.installed.Store(found)
+}
+
+func askVersion(ctx context.Context, program string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	probe := exec.CommandContext(ctx, program, "--version")
+	probe.WaitDelay = time.Second
+	said, err := probe.CombinedOutput()
+	return string(said), err
+}
+
+// helperIsOld reports whether the node has a kestrel-jpeg of release 2. That comes in another package than the node.
+func helperIsOld(ctx context.Context) bool {
+	program, err := supervisor.Find(picture.HelperName)
+	if err != nil {
+		return false
+	}
+	said, err := askVersion(ctx, program)
+	return err == nil && !strings.Contains(said, picture.HelperIsStrict)
 }
 
 // probeONNX returns the names under which kestrel-onnx is reported: none if it lacks its library.
@@ -102,20 +124,16 @@ func probeONNX(ctx context.Context) []string {
 	if err != nil {
 		return nil
 	}
-	limited, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	probe := exec.CommandContext(limited, program, "--version")
-	probe.WaitDelay = time.Second
-	said, err := probe.CombinedOutput()
+	said, err := askVersion(ctx, program)
 	if err != nil {
 		if ctx.Err() == nil {
-			slog.Warn("kestrel-onnx is installed, but cannot run a model", "error", err, "output", string(said))
+			slog.Warn("kestrel-onnx is installed, but cannot run a model", "error", err, "output", said)
 		}
 		return nil
 	}
 	names := []string{onnx}
 	for _, provider := range onnxfile.Accelerators {
-		if strings.Contains(string(said), "\n"+provider+": ready\n") {
+		if strings.Contains(said, "\n"+provider+": ready\n") {
 			names = append(names, onnx+"/"+provider)
 		}
 	}

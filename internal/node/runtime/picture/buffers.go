@@ -10,19 +10,16 @@ import (
 // maxBuffers is enough for 40 frames a second that take 200 ms each.
 const maxBuffers = 8
 
-// allBuffers has buffers for each decoder, so that a version with the slow one cannot hold up a version with the fast one.
+// allBuffers has buffers for the decoder Go and for the others, so that a version with the slow one cannot hold up one with a fast one.
 // Huge frames take turns in buffers of their own, and so hold up no others.
 var allBuffers = map[bufferKind]*buffers{
-	{Turbo, false}: newBuffers(min(runtime.GOMAXPROCS(0), maxBuffers), decodeTurbo),
-	{Go, false}:    newBuffers(runtime.GOMAXPROCS(0), decodeGo),
-	{Turbo, true}:  newHugeBuffers(Turbo, decodeTurbo),
-	{Go, true}:     newHugeBuffers(Go, decodeGo),
+	{}:                       newBuffers(min(runtime.GOMAXPROCS(0), maxBuffers), decodeTurbo),
+	{slow: true}:             newBuffers(runtime.GOMAXPROCS(0), decodeGo),
+	{huge: true}:             newHugeBuffers(Turbo, decodeTurbo),
+	{slow: true, huge: true}: newHugeBuffers(Go, decodeGo),
 }
 
-type bufferKind struct {
-	decoder Decoder
-	huge    bool
-}
+type bufferKind struct{ slow, huge bool }
 
 // buffers holds the node's decoded frames, and so bounds their memory.
 //

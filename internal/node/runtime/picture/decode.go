@@ -99,7 +99,11 @@ func decodeTurbo(h *helper, file []byte) (decoded, error) {
 	if err := checkTIFF(file); err != nil {
 		return nil, err
 	}
-	return losslessFormats[i].read(file, checkSize, pack)
+	p, err := losslessFormats[i].read(file, checkSize, pack)
+	if err == nil && isDeepNegative(file) {
+		return doubted{p, errDeepNegative}, nil
+	}
+	return p, err
 }
 
 // pack takes the pixels of an image that a decoder has just made, whose rows therefore have no gaps.

@@ -23,6 +23,11 @@ const (
 	// picture has touched are real.
 	SharedFile = runner.Socket + 1
 	SharedSize = 3 * MaxPixels
+	// AskForDoubt is the order's options. The helper then adds a fourth number to its output, which is 1 for a JPEG that may
+	// be broken. A node of release 2 would refuse that number, and a helper of release 2 gives none.
+	AskForDoubt = `{"doubt":true}`
+	// HelperIsStrict is a line in the output of --version, from a helper that gives the number.
+	HelperIsStrict = "decoder " + string(Strict) + ": ready"
 	// helperTimeout is far above the second that the largest progressive JPEG takes.
 	helperTimeout = 5 * time.Second
 )
@@ -48,11 +53,18 @@ func (h *helper) decode(file []byte) (decoded, error) {
 		return nil, fmt.Errorf("decode a JPEG: %w", err)
 	}
 	shape, err := runner.Floats(reply)
-	if err != nil || len(shape) != 3 || shape[2] != 1 && shape[2] != 3 {
+	if err != nil || len(shape) < 3 || shape[2] != 1 && shape[2] != 3 {
 		return nil, fmt.Errorf("kestrel-%s gave no picture's shape", HelperName)
 	}
 	p := &pixels[uint8]{size: image.Pt(int(shape[1]), int(shape[0])), channels: int(shape[2]), levels: h.shared}
-	return p, checkSize(p.size.X, p.size.Y)
+	err = checkSize(p.size.X, p.size.Y)
+	switch {
+	case len(shape) == 3:
+		return doubted{p, errOldHelper}, err
+	case shape[3] != 0:
+		return doubted{p, errLeftOver}, err
+	}
+	return p, err
 }
 
 func (h *helper) ask(file []byte) ([]byte, error) {
@@ -76,7 +88,7 @@ func (h *helper) ask(file []byte) ([]byte, error) {
 func (h *helper) start(ctx context.Context) error {
 	program, err := supervisor.Find(HelperName)
 	if err != nil {
-		return fmt.Errorf("the decoder %s needs the program kestrel-%s; install it on this node", Turbo, HelperName)
+		return fmt.Errorf("this version's decoder needs the program kestrel-%s; install it on this node", HelperName)
 	}
 	if h.shared == nil {
 		if err := h.share(); err != nil {
@@ -84,7 +96,7 @@ func (h *helper) start(ctx context.Context) error {
 		}
 	}
 	command := supervisor.Command{Program: program, Dir: "/", Files: []*os.File{h.file}}
-	h.process, err = supervisor.Start(ctx, command, runner.Load{Protocol: runner.Protocol, File: string(Turbo)})
+	h.process, err = supervisor.Start(ctx, command, runner.Load{Protocol: runner.Protocol, File: string(Turbo), Options: []byte(AskForDoubt)})
 	return err
 }
 

@@ -4,7 +4,6 @@
 package picture
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +23,12 @@ const (
 type Decoder string
 
 const (
-	// Turbo gives the pixels of Pillow and OpenCV. It reads JPEG in the helper process, and all else in this one.
+	// Strict gives the pixels of Pillow and OpenCV, and refuses a file that leaves them in doubt. It reads JPEG in the helper
+	// process, and all else in this one. Publishing records it.
+	Strict Decoder = "strict"
+	// Turbo is Strict, but judges doubtful files, and clips where a filter overshoots a deep frame's range. It takes JPEGs
+	// with any spare bytes. It is not the default because it also takes many whose transfer broke off, which can pass a
+	// defect. Name it only for a camera whose whole frames Strict refuses. See journal/bug-broken-jpegs-are-judged.md.
 	Turbo Decoder = "libjpeg-turbo"
 	// Go reads PNG and JPEG with Go's own packages. It has no Filter, Crop, Letterbox, ResizeTo, Bits or Raw.
 	// It needs no helper, and keeps the pixels of a version that was gated on it. It is not the default because it is up to
@@ -42,12 +46,17 @@ func unreadable(format string, args ...any) error {
 // ErrDamaged comes with ErrUnreadable for a file that does not decode, so that the model never sees it.
 var ErrDamaged = errors.New("the image is damaged")
 
-// damagedError keeps the words of its cause.
-type damagedError struct{ error }
+// causeError marks an error with a cause, and keeps its words.
+type causeError struct {
+	error
+	cause error
+}
 
-func (e damagedError) Unwrap() []error { return []error{e.error, ErrDamaged} }
+func (e causeError) Unwrap() []error { return []error{e.error, e.cause} }
 
-func damaged(format string, args ...any) error { return damagedError{unreadable(format, args...)} }
+func damaged(format string, args ...any) error {
+	return causeError{unreadable(format, args...), ErrDamaged}
+}
 
 // The orders of a pixel's colors.
 const (
@@ -119,7 +128,7 @@ func (r *Recipe) Input(ctx context.Context, frame *Frame) ([]byte, error) {
 		}
 		return raw.input(r)
 	}
-	buffers := allBuffers[bufferKind{cmp.Or(r.Decoder, Turbo), r.IsHuge(frame.Tensor)}]
+	buffers := allBuffers[bufferKind{r.Decoder == Go, r.IsHuge(frame.Tensor)}]
 	b, err := buffers.take(ctx, frame)
 	if err != nil {
 		return nil, err

@@ -40,7 +40,14 @@ func (p *pixels[T]) input(r *Recipe) ([]byte, error) {
 	}
 	channels := min(p.channels, r.Channels())
 	s := newScaling(cmp.Or(r.Filter, PillowBilinear), crop.Size(), r.place(crop.Size()), r.Size, channels, white)
-	w := r.newWriter(channels, p.bgr, white)
+	// Pillow resizes a deep frame in floats, where two of its filters overshoot black and white at a sharp edge.
+	if r.Decoder == Strict && ^T(0) > math.MaxUint8 && (r.Filter == PillowBicubic || r.Filter == PillowLanczos) {
+		s.between = unbounded
+		if r.Float {
+			s.last = bounds{-white, 2 * white} // beyond any overshoot
+		}
+	}
+	w := r.newWriter(channels, p.bgr, white, s.last)
 	bands := 1
 	// OpenCV's filter reads so few pixels that waking other threads costs more than it saves.
 	if r.Filter != OpenCVBilinear {

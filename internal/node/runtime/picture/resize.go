@@ -14,10 +14,16 @@ type scaling struct {
 	// shown is the part of the model's input that the picture covers. across and down have the taps of its columns and rows.
 	shown        image.Rectangle
 	across, down []taps
-	white        int
+	// between bounds the levels after the pass across, and last those after the pass down.
+	between, last bounds
 	// openCV selects OpenCV's arithmetic for 8 bits. Where a library drops bits decides the last level.
 	openCV bool
 }
+
+// bounds has the lowest and the highest level.
+type bounds struct{ low, high int }
+
+var unbounded = bounds{math.MinInt32, math.MaxInt32}
 
 // The bits behind the point in each library's weights. For deeper pictures both use floats, which Pillow's bits follow to
 // within one level of 65,535.
@@ -27,7 +33,8 @@ const (
 )
 
 func newScaling(f Filter, from image.Point, place image.Rectangle, input image.Point, channels, white int) *scaling {
-	s := &scaling{from: from, channels: channels, white: white, shown: place.Intersect(image.Rectangle{Max: input})}
+	s := &scaling{from: from, channels: channels, shown: place.Intersect(image.Rectangle{Max: input})}
+	s.between, s.last = bounds{0, white}, bounds{0, white}
 	s.openCV = f == OpenCVBilinear && white == math.MaxUint8 && from.X > 1
 	bits := pillowBits
 	if s.openCV {
@@ -89,7 +96,7 @@ func (b *band[T]) scaleRow(row []int32, y int) {
 		}
 	}
 	for i, sum := range sums {
-		row[i] = rounded(sum, b.white)
+		row[i] = rounded(sum, b.last)
 	}
 }
 
@@ -105,9 +112,9 @@ func (b *band[T]) narrowed(y int) []int32 {
 	case b.openCV:
 		openCVAcross(row.levels, b.source(y), b.across, b.channels)
 	case b.channels == 1:
-		grayAcross(row.levels, b.source(y), b.across, b.white)
+		grayAcross(row.levels, b.source(y), b.across, b.between)
 	default:
-		colorsAcross(row.levels, b.source(y), b.across, b.white)
+		colorsAcross(row.levels, b.source(y), b.across, b.between)
 	}
 	return row.levels
 }
@@ -141,26 +148,26 @@ func openCVDown(to, upper, lower []int32, upperWeight, lowerWeight int32) {
 }
 
 // rounded takes a sum of levels with Pillow's weights back to a level.
-func rounded(sum, white int) int32 {
-	return int32(min(max(0, (sum+1<<(pillowBits-1))>>pillowBits), white))
+func rounded(sum int, within bounds) int32 {
+	return int32(min(max(within.low, (sum+1<<(pillowBits-1))>>pillowBits), within.high))
 }
 
 //go:noinline
-func grayAcross[T level](to []int32, from []T, across []taps, white int) {
+func grayAcross[T level](to []int32, from []T, across []taps, within bounds) {
 	for x, t := range across {
 		sum := 0
 		for k, level := range from[t.first:][:len(t.weights)] {
 			sum += int(t.weights[k]) * int(level)
 		}
-		to[x] = rounded(sum, white)
+		to[x] = rounded(sum, within)
 	}
 }
 
-func colorsAcross[T level](to []int32, from []T, across []taps, white int) {
+func colorsAcross[T level](to []int32, from []T, across []taps, within bounds) {
 	for x, t := range across {
 		first, second, third := weigh(from[3*t.first:], t.weights)
 		pixel := (*[3]int32)(to[3*x:])
-		pixel[0], pixel[1], pixel[2] = rounded(first, white), rounded(second, white), rounded(third, white)
+		pixel[0], pixel[1], pixel[2] = rounded(first, within), rounded(second, within), rounded(third, within)
 	}
 }
 

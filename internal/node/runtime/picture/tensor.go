@@ -41,28 +41,30 @@ type writer struct {
 	float bool
 	// channels is the number of levels for each pixel of a row.
 	channels int
-	colors   []colorSource
+	// low is the lowest level that a row may have.
+	low    int32
+	colors []colorSource
 }
 
 // colorSource says how to get one of the model's colors.
 type colorSource struct {
 	channel int
-	// values has the bits of the model's value for each level.
+	// values has the bits of the model's value for each level, from the lowest.
 	values []uint32
 }
 
-// newWriter prepares for rows with levels from 0 to white.
-func (r *Recipe) newWriter(channels int, bgr bool, white int) *writer {
-	w := &writer{tensor: r.newTensor(), float: r.Float, channels: channels}
+// newWriter prepares for rows with levels within the bounds, of which white stands for 255.
+func (r *Recipe) newWriter(channels int, bgr bool, white int, within bounds) *writer {
+	w := &writer{tensor: r.newTensor(), float: r.Float, channels: channels, low: int32(within.low)}
 	for color := range r.Channels() {
-		source := colorSource{channel: color, values: make([]uint32, white+1)}
+		source := colorSource{channel: color, values: make([]uint32, within.high-within.low+1)}
 		if channels == 1 {
 			source.channel = 0
 		} else if bgr != (r.Colors == BGR) {
 			source.channel = 2 - color
 		}
 		for i := range source.values {
-			level := float32(float64(i) * 255 / float64(white))
+			level := float32(float64(within.low+i) * 255 / float64(white))
 			if r.Float {
 				source.values[i] = math.Float32bits(r.scaled(level, color))
 			} else {
@@ -80,18 +82,18 @@ func (w *writer) writeRow(y int, row []int32) {
 	for color, source := range w.colors {
 		to := w.data[y*width*w.pixelStep+color*w.colorStep:]
 		if w.float {
-			writeFloats(to, w.pixelStep, row[source.channel:], w.channels, source.values)
+			writeFloats(to, w.pixelStep, row[source.channel:], w.channels, source.values, w.low)
 			continue
 		}
 		for x := range width {
-			to[x*w.pixelStep] = byte(source.values[row[x*w.channels+source.channel]])
+			to[x*w.pixelStep] = byte(source.values[row[x*w.channels+source.channel]-w.low])
 		}
 	}
 }
 
 //go:noinline
-func writeFloats(to []byte, toStep int, levels []int32, step int, values []uint32) {
+func writeFloats(to []byte, toStep int, levels []int32, step int, values []uint32, low int32) {
 	for i, at := 0, 0; i < len(levels); i, at = i+step, at+toStep {
-		binary.LittleEndian.PutUint32(to[at:at+4:at+4], values[levels[i]])
+		binary.LittleEndian.PutUint32(to[at:at+4:at+4], values[levels[i]-low])
 	}
 }

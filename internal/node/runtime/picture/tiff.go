@@ -37,3 +37,11 @@ func checkTIFF(file []byte) error {
 	}
 	return damaged("the TIFF's tag %s, which is not supported; have the camera write a plain TIFF, or another format", odd)
 }
+
+// isDeepNegative reports whether the file is a TIFF of 16 bits whose white is zero. Go's decoder and a plain cv2.imread invert
+// it. Pillow does not, nor does OpenCV if it keeps the depth.
+func isDeepNegative(file []byte) bool {
+	const whiteIsZero = 0
+	tags, _ := tifftags.Read(file)
+	return tags[tifftags.BitsPerSample].At(0) == 16 && tags[tifftags.Photometric].At(0) == whiteIsZero
+}

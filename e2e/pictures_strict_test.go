@@ -1,0 +1,165 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"image"
+	"image/jpeg"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+	"kestrel/oip"
+)
+
+func TestTheStrictDecoderRefusesBrokenTransfers(t *testing.T) {
+	if judged := judgedStaleTails(t, "strict"); judged > 0 {
+		t.Errorf("%d were judged that end in an earlier frame", judged)
+	}
+	model, disc := plateMirror(t, "strict"), discJPEG(t, true)
+	if judged := judgedHoles(t, model, disc); judged > 0 {
+		t.Errorf("%d were judged that have lost a packet", judged)
+	}
+	zeros := make([]byte, 640*480)
+	for _, buffer := range [][]byte{zeros, slices.Concat(zeros, []byte{0xff, 0xd9})} {
+		if judged := judgedCuts(t, model, disc, buffer); judged > 0 {
+			t.Errorf("%d were judged that end in zeros", judged)
+		}
+	}
+}
+
+func TestTheStrictDecoderTakesPaddingAndDoubtsOtherSpareBytes(t *testing.T) {
+	const restarts, progressive = "IMWRITE_JPEG_RST_INTERVAL, 64", "IMWRITE_JPEG_PROGRESSIVE, 1"
+	plate, padded := plateJPEG(t, 1, 120, ""), plateJPEG(t, 1, 120, restarts)
+	for marker := byte(0xd0); marker < 0xd8; marker++ {
+		padded = bytes.ReplaceAll(padded, []byte{0xff, marker}, []byte{0x55, 0x12, 0xff, marker})
+	}
+	model := plateMirror(t, "strict")
+	want, err := seenBy(t, plateMirror(t, "libjpeg-turbo"), oip.Bytes(plate))
+	must(t, err)
+	for name, file := range map[string][]byte{
+		"plain":                     plate,
+		"progressive":               plateJPEG(t, 1, 120, progressive),
+		"bytes after its end":       slices.Concat(plate, junk(1, 1000)),
+		"bytes between its headers": slices.Concat(plate[:20], junk(1, 30), plate[20:]),
+		"zeros":                     beforeTheEnd(plate, make([]byte, 1000)),
+		"filler":                    beforeTheEnd(plate, bytes.Repeat([]byte{0x55}, 1000)),
+		"fill bytes":                beforeTheEnd(plate, bytes.Repeat([]byte{0xff}, 1000)),
+		"a word of junk":            beforeTheEnd(plate, junk(1, 8)),
+		"a word of junk and zeros":  beforeTheEnd(plate, append(junk(1, 8), make([]byte, 100)...)),
+		"bytes before each restart": padded,
+		"a restart before its end":  beforeTheEnd(padded, []byte{0xff, 0xd6}),
+		"no end marker":             plate[:len(plate)-2],
+		"zeros for the end marker":  slices.Concat(plate[:len(plate)-2], make([]byte, 100)),
+	} {
+		if got, err := seenBy(t, model, oip.Bytes(file)); err != nil || !bytes.Equal(got.Data, want.Data) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	for name, file := range map[string][]byte{
+		"junk":                    beforeTheEnd(plate, junk(1, 16)),
+		"progressive, with junk":  beforeTheEnd(plateJPEG(t, 1, 120, progressive), junk(1, 32)),
+		"more rows":               with120Rows(plateJPEG(t, 1, 128, "")),
+		"more rows with restarts": with120Rows(plateJPEG(t, 1, 128, restarts)),
+	} {
+		if _, err := seenBy(t, model, oip.Bytes(file)); !errors.Is(err, runtime.ErrDoubtfulFrame) || !strings.Contains(err.Error(), `"decoder": "libjpeg-turbo"`) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// pictureProbe writes a probe that takes pictures. fields go at the start of its model.json, as publishing puts them.
+func pictureProbe(t *testing.T, weights, fields string) string {
+	t.Helper()
+	needsJPEG(t)
+	dir := t.TempDir()
+	spec := `{` + fields + `"runtime": "e2e-probe", "file": "weights", "output": {"name": "y", "reject_above": 0.5},
+		"input": {"name": "x", "datatype": "UINT8", "shape": [1, 2, 2, 1], "image": {"layout": "NHWC", "colors": "gray", "resize": true}}}`
+	must(t, errors.Join(installProbe(),
+		os.WriteFile(filepath.Join(dir, runtime.SpecFile), []byte(spec), 0o644), os.WriteFile(filepath.Join(dir, "weights"), []byte(weights), 0o644)))
+	return dir
+}
+
+const asInRelease2 = `"decoder": "libjpeg-turbo", `
+
+// blackJPEGs returns a frame that a probe passes, and the same with junk before its end marker.
+func blackJPEGs(t *testing.T) (plain, withJunk oip.Tensor) {
+	t.Helper()
+	var file bytes.Buffer
+	must(t, jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, 64, 48)), nil))
+	return oip.Bytes(file.Bytes()), oip.Bytes(beforeTheEnd(file.Bytes(), junk(1, 100)))
+}
+
+func (l *probeLine) send(frame oip.Tensor) (oip.Verdict, error) {
+	part, _ := l.next(plainFrame)
+	return l.client.Judge(l.t.Context(), part, frame)
+}
+
+func TestAStrictCandidateIsCancelledWhereACameraWritesJunkAndCostsNoPart(t *testing.T) {
+	for name, nodes := range map[string]string{"two slots": "2", "one slot": "[{id: n1, slots: 1}, {id: n2, slots: 1}]"} {
+		t.Run(name, func(t *testing.T) {
+			_, withJunk := blackJPEGs(t)
+			l := up(t, setup{fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: " + nodes + "}]}\n", model: pictureProbe(t, "1", asInRelease2)}).probeLine()
+			l.run("model", "publish", pictureProbe(t, "2", ""), "--version", "v2")
+			l.start("v2", atOnce+oneSlotGate)
+			l.awaitStatus(func(s api.FleetView) error {
+				for range 5 {
+					if v, err := l.send(withJunk); err != nil || v.Version != "v1" {
+						t.Fatalf("a part got %+v, %v", v, err)
+					}
+				}
+				if got := rolloutOf(s, "v2"); got.State != api.Cancelled {
+					return fmt.Errorf("v2 is %s: %s", got.State, got.Reason)
+				}
+				return nil
+			})
+			if l.loggedAnywhere("data left over after its last row") == 0 {
+				t.Error("no node has logged the cause")
+			}
+		})
+	}
+}
+
+func TestAnOlderVersionThatStandsInOnADoubtfulFrameMarksItsVerdict(t *testing.T) {
+	plain, withJunk := blackJPEGs(t)
+	l := up(t, setup{fleet: onnxOneNode, model: pictureProbe(t, "1", asInRelease2)}).probeLine()
+	if v, err := l.send(withJunk); err != nil || v.Reinspect {
+		t.Fatalf("before the rollout the frame got %+v, %v", v, err)
+	}
+	l.run("model", "publish", pictureProbe(t, "2", ""), "--version", "v2")
+	l.start("v2", atOnce+heldGate)
+	l.await(func() error {
+		if v, err := l.send(plain); err != nil || v.Version != "v2" || v.Reinspect {
+			return fmt.Errorf("a plain frame got %+v, %w", v, err)
+		}
+		return nil
+	})
+	if v, err := l.send(withJunk); err != nil || v.Version != "v1" || !v.Reinspect {
+		t.Errorf("the frame got %+v, %v", v, err)
+	}
+}
+
+func TestAFolderThatRelease2HasPublishedIsStillKnown(t *testing.T) {
+	r := up(t, setup{fleet: onnxOneNode, model: pictureProbe(t, "1", asInRelease2)})
+	publish := func(exit int, weights, fields string, v plan.Version, want string) {
+		t.Helper()
+		got := r.exits(exit, "model", "publish", pictureProbe(t, weights, fields), "--version", string(v))
+		if said := strings.Join(strings.Fields(got.stdout+got.stderr), " "); !strings.Contains(said, want) {
+			t.Errorf("publishing %s said %q, want %q", v, said, want)
+		}
+	}
+	publish(0, "2", asInRelease2, "v2", "v2")
+	publish(0, "2", "", "v2", "already published")
+	publish(0, "2", "", "v3", "v3")
+	if said := r.run("rollback", "v2").stdout; !strings.Contains(strings.Join(strings.Fields(said), " "), "v3 is from the same folder") {
+		t.Errorf("the rollback said %s", said)
+	}
+	publish(0, "2", "", "v3", "already published")
+	publish(1, "2", "", "v4", "the files of v2, which was rolled back")
+}
