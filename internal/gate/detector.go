@@ -53,6 +53,9 @@ func pooledLoss(most, stricter, defects float64) float64 {
 // suspicion is the ln E at which a wave waits for more labels.
 var suspicion = math.Log(20)
 
+// windowProof is the ln E at which one window of one line proves a loss by itself.
+var windowProof = lineLevel.proof + math.Log(float64(week/windowLength))
+
 const week = 7 * 24 * time.Hour
 
 // detector looks for a moment since which the candidate has been losing defects. It is the one test of recall that can

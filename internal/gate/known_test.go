@@ -103,24 +103,3 @@ func TestASplitLineShowsMinRecallWithoutSecondLooks(t *testing.T) {
 	}
 	knownissue.Expect(t, d.Outcome == Advance, "it waits: %s", d.Reason)
 }
-
-// In shadow a plant labels a fifth of its rejects and a twentieth of its passes. Of the 50 parts that only the candidate
-// rejects, that leaves none or one with a label in one case of four. Even if all 50 were defects, the loss would be 10%.
-func TestAClearLossIsProvenWithOneLabelOnTheCandidatesOwnRejects(t *testing.T) {
-	decide := func(labels int64) Decision {
-		return canary(health.Counts{
-			Both: cellOf(4000, 800, 800), OnlyIncumbent: cellOf(600, 120, 110), OnlyCandidate: cellOf(50, labels, 0), Neither: cellOf(4500, 225, 0),
-		}).decide()
-	}
-	if d := decide(3); d.Outcome != RollBack {
-		t.Fatalf("with three labels: %s", d.Reason)
-	}
-	if d := decide(0); d.Outcome == Advance {
-		t.Fatalf("with no label: %s", d.Reason)
-	}
-	d := decide(1)
-	if d.Outcome == Advance {
-		t.Fatalf("with one label: %s", d.Reason)
-	}
-	knownissue.Expect(t, d.Outcome == RollBack, "it waits: %s", d.Reason)
-}

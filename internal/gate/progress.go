@@ -97,7 +97,8 @@ func (w *window) advance(before *progress, t *terms) {
 			continue
 		}
 		line.Parts, line.Views = line.Parts+l.Parts, line.Views+l.Views
-		s := scale{lineWindow: weighed[i], habits: &line.Habits, looks: p.Looks, tilt: tilt}
+		level := lineLevel.allowing(t.AllowedLoss - t.line(i).Stricter)
+		s := scale{lineWindow: weighed[i], habits: &line.Habits, looks: p.Looks, tilt: tilt, tolerated: level.tolerated}
 		if w.Number >= t.line(i).Awaited {
 			s.views = line.usualViews()
 		}
@@ -115,7 +116,7 @@ func (w *window) advance(before *progress, t *terms) {
 		line.Habits.learn(weighed[i])
 		if l.compared() {
 			line.Own.noteCatches(&l.sums.Recall, lineBlindFrom, l)
-			line.Own.step(&l.sums.Recall, &l.sums.Rise, p.Looks, lineLevel.allowing(t.AllowedLoss-t.line(i).Stricter))
+			line.Own.step(&l.sums.Recall, &l.sums.Rise, p.Looks, level)
 		}
 		w.sums.Add(&l.sums, 1)
 	}

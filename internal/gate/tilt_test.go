@@ -33,3 +33,28 @@ func TestFewLabelsTakeThePlantsTilt(t *testing.T) {
 		}
 	}
 }
+
+// In shadow a plant labels a fifth of its rejects and a twentieth of its passes. Of the 50 parts that only the candidate
+// rejects, that leaves none or one with a label in one case of four. Even if all 50 were defects, the loss would be 10%.
+func TestAClearLossIsProvenWithOneLabelOnTheCandidatesOwnRejects(t *testing.T) {
+	for labels := range int64(4) {
+		d := canary(health.Counts{
+			Both: cellOf(4000, 800, 800), OnlyIncumbent: cellOf(600, 120, 110), OnlyCandidate: cellOf(50, labels, 0), Neither: cellOf(4500, 225, 0),
+		}).decide()
+		if d.Outcome != RollBack {
+			t.Errorf("with %d labels: %s", labels, d.Reason)
+		}
+	}
+}
+
+func TestUnlabelledGainsLeaveNoSoundModelWithALoss(t *testing.T) {
+	for name, c := range map[string]health.Counts{
+		"the lab has sent only its defects": {Both: cellOf(250000, 58000, 58000), OnlyIncumbent: cellOf(12900, 910, 900), OnlyCandidate: cellOf(1200, 0, 0)},
+		"one label in twenty is wrong":      {Both: cellOf(4000, 4000, 3800), OnlyIncumbent: cellOf(5000, 5000, 250), OnlyCandidate: cellOf(5, 0, 0)},
+		"chance has favoured the old model": {Both: cellOf(1000, 1000, 1000), OnlyIncumbent: cellOf(25, 25, 25), OnlyCandidate: cellOf(3, 0, 0)},
+	} {
+		if got := Summarize(7, 1, lines{"p01/l01": c})[0].Sums.Recall; got != (health.Balance{}) {
+			t.Errorf("%s: the window counts as %+v", name, got)
+		}
+	}
+}

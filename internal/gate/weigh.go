@@ -60,6 +60,8 @@ type scale struct {
 	tilt tilt
 	// views is how many views a part needs for a pass to be final. It is zero once no more records are awaited.
 	views int
+	// tolerated is the loss that the line's detector lets pass.
+	tolerated float64
 }
 
 // coverage returns the lowest share labelled among the kinds. An empty cell has its usual share: otherwise the windows
@@ -179,12 +181,7 @@ func (s *scale) sums(classes map[string]health.Balance) (sums health.Sums) {
 func (s *scale) compare(sums *health.Sums, classes map[string]health.Balance) {
 	shares := s.shares()
 	share := shares.joint
-	dropped, added, joint := s.sample(shares.dropped, onlyIncumbent), s.sample(shares.added, onlyCandidate), s.sample(share, both)
-	if usual := s.habits.Labelled[both]; s.Cells[both].labels() == 0 && usual > tiny {
-		all := share * s.judged(both)
-		joint.defects = all * s.habits.Defective[both] / usual
-		joint.goods = all - joint.defects
-	}
+	dropped, added, joint := s.sample(shares.dropped, onlyIncumbent), s.sample(shares.added, onlyCandidate), s.joint(share)
 	defects := dropped.defects + added.defects + joint.defects
 	sums.Recall = health.Balance{
 		Against: dropped.defects, For: added.defects, Base: defects, UnsureAgainst: dropped.unsure, UnsureFor: added.unsure,
@@ -193,6 +190,9 @@ func (s *scale) compare(sums *health.Sums, classes map[string]health.Balance) {
 	shares.doubt(&sums.Recall)
 	if !s.looks && s.Shadowed > 0 {
 		sums.Recall.Lean = mostLean * dropped.goods * float64(s.Shadowed) / max(1, s.judged(onlyIncumbent))
+	}
+	if b, clear := s.clearLoss(); clear && above(b, s.tolerated).lnE() > above(sums.Recall, s.tolerated).lnE() {
+		sums.Recall = b
 	}
 	sums.Rise = health.Balance{
 		Against: added.goods, For: dropped.goods, Base: max(0, share*s.judged(both, onlyIncumbent, onlyCandidate, neither)-defects),
@@ -213,6 +213,45 @@ func (s *scale) compare(sums *health.Sums, classes map[string]health.Balance) {
 		b.Add(new(classes[name]), 1)
 		classes[name] = b
 	}
+}
+
+// joint is the sample of the parts that both versions rejected. Where none has a label, they are taken to be as usual.
+func (s *scale) joint(share float64) sample {
+	joint := s.sample(share, both)
+	if usual := s.habits.Labelled[both]; s.Cells[both].labels() == 0 && usual > tiny {
+		all := share * s.judged(both)
+		joint.defects = all * s.habits.Defective[both] / usual
+		joint.goods = all - joint.defects
+	}
+	return joint
+}
+
+// clearLoss returns the balance of recall if every part that only the candidate rejected is a defect, unless a label says
+// good. That needs no label on those parts, where the weights would leave next to nothing.
+//
+// Only windows with a loss count this way, so each must be proof by itself, in any of a week's windows. And since a lab
+// may have sent its defects first, the labelled losses must also outnumber all of those parts, with no weights.
+func (s *scale) clearLoss() (_ health.Balance, clear bool) {
+	share := s.coverage(onlyIncumbent)
+	// No lost defect adds as much as one to a bet's ln E.
+	if s.Cells[onlyIncumbent].Found.First < windowProof || s.judged(onlyCandidate) == 0 || s.coverage(onlyCandidate) >= share {
+		return health.Balance{}, false
+	}
+	dropped, seen := s.sample(share, onlyIncumbent), s.sample(s.coverage(onlyCandidate), onlyCandidate)
+	wrong := mostWrongMeasured
+	if s.looks {
+		wrong = mostWrongTwice
+	}
+	against := func(gained float64) health.Balance {
+		return health.Balance{
+			Against: dropped.defects, UnsureAgainst: min(dropped.defects, dropped.unsure+wrong*dropped.goods),
+			For: gained, SkewedFor: gained, Base: dropped.defects + gained + s.joint(share).defects,
+			Runs: dropped.defectRuns * (1 + gained/max(1, dropped.defects)),
+		}
+	}
+	most := s.judged(onlyCandidate) - seen.goods
+	b := against(max(seen.defects, share*most))
+	return b, above(b, s.tolerated).reaches(windowProof) && above(against(most), 0).reaches(suspicion)
 }
 
 // floors adds to the balances of the candidate by itself, given the kinds that it rejects and passes.
