@@ -9,5 +9,5 @@ Only marked parts are labelled here, so the weights are needed, and the test's a
 takes weighted labels through HQ's pooling on real processes. Where every part is labelled the same weights were [a fault of the product](bug-far-under-min-recall-keeps-serving.md).
 
 **The cap stays off.** Mending that fault changes nothing for this test: it labels only marked parts, and for those the weights are right. A variant under the default cap labelled one marked part and
-eleven unmarked ones, which it found by the simulated model's own rule. It was dropped on reading. Only a mark shows a station that a part had a second opinion, and a busy node skips some.
+eleven unmarked ones, which it found by the simulated model's own rule. It failed two of three runs on a busy machine, and was dropped. The sums were not saved, so the cause is not known. One heavy mark among ten labels may still outweigh them. And only a mark shows a station that a part had a second opinion, and a busy node skips some.
 One such part among the eleven is a passed part whose only label says defective, and then its whole window counts for nothing. `TestHQPoolsLabelsOnASampleOfMarks` takes weighted labels through HQ's watch instead, with no processes.

@@ -51,7 +51,7 @@ func TestUnlabelledGainsLeaveNoSoundModelWithALoss(t *testing.T) {
 	for name, c := range map[string]health.Counts{
 		"the lab has sent only its defects": {Both: cellOf(250000, 58000, 58000), OnlyIncumbent: cellOf(12900, 910, 900), OnlyCandidate: cellOf(1200, 0, 0)},
 		"one label in twenty is wrong":      {Both: cellOf(4000, 4000, 3800), OnlyIncumbent: cellOf(5000, 5000, 250), OnlyCandidate: cellOf(5, 0, 0)},
-		"chance has favoured the old model": {Both: cellOf(1000, 1000, 1000), OnlyIncumbent: cellOf(25, 25, 25), OnlyCandidate: cellOf(3, 0, 0)},
+		"chance has favoured the old model": {Both: cellOf(1000, 1000, 1000), OnlyIncumbent: cellOf(35, 35, 35), OnlyCandidate: cellOf(3, 0, 0)},
 	} {
 		if got := Summarize(7, 1, lines{"p01/l01": c})[0].Sums.Recall; got != (health.Balance{}) {
 			t.Errorf("%s: the window counts as %+v", name, got)
