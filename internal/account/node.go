@@ -144,3 +144,10 @@ func (n *Node) Status() api.NodeStatus {
 
 // Seconds returns a duration as the views give it.
 func Seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }
+
+// CountRetiring adds to a rollback a node that has left the fleet file, and is heard to serve the version.
+func CountRetiring(r *api.RollbackStatus, id fleet.NodeID) {
+	r.Nodes++
+	r.Serving++
+	r.Waiting = append(r.Waiting, api.Obstacle{Scope: fleet.Scope(id), Reason: "has left the fleet file, and judges parts until its turn to stop"})
+}

@@ -43,6 +43,8 @@ type Agent struct {
 	Saved plan.Epoch `json:"saved,omitempty"`
 	// Silent lists the nodes that are overdue at the agent, since a new leader cannot know that by itself.
 	Silent []Silence `json:"silent,omitempty"`
+	// Retiring lists the nodes that its plan no longer has, and that still serve while they wait for their turn to stop.
+	Retiring []Retiring `json:"retiring,omitempty"`
 	// Exchange counts its exchanges in this boot. It orders them even after HQ has forgotten their beacons.
 	Exchange uint64 `json:"exchange,omitempty"`
 	// RoundTrip is how long its exchanges usually take.
@@ -53,6 +55,12 @@ type Agent struct {
 type Silence struct {
 	Node    fleet.NodeID `json:"node"`
 	Seconds int64        `json:"seconds"`
+}
+
+// Retiring is a node that has left the roster, and the version that it serves.
+type Retiring struct {
+	Node    fleet.NodeID `json:"node"`
+	Serving plan.Version `json:"serving"`
 }
 
 // Fetch is a download in progress.

@@ -88,7 +88,7 @@ func (u *survey) cleared() (on []fleet.Scope, grown bool) {
 		}
 		var inPlant []fleet.Scope
 		// A node that has left the roster is spoken for only as part of its plant.
-		whole := len(u.stillRunning(u.s, p.ID)) == 0
+		whole := len(u.stillRunning(u.s, p.ID)) == 0 && !slices.ContainsFunc(u.enrolment(u.s).unlisted[p.ID], u.retiresWithIt)
 		for _, line := range p.Lines {
 			var inLine []fleet.Scope
 			exposed := u.exposed.CoversLine(line.ID)

@@ -2,7 +2,6 @@ package tracker_test
 
 import (
 	"io"
-	"strings"
 	"testing"
 
 	"kestrel/internal/plan"
@@ -21,12 +20,7 @@ func missedPromotion(t *testing.T, calendar string, steps ...string) (play func(
 	s := &script{world: newWorld(), read: func(name string) string { return files[name] }, out: io.Discard}
 	play = func(lines ...string) {
 		t.Helper()
-		for _, line := range lines {
-			args := strings.Fields(line)
-			if err := map[string]func(words) error{"hq": s.hq, "sim": s.sim}[args[0]](args[1:]); err != nil {
-				t.Fatal(err)
-			}
-		}
+		s.play(t, lines...)
 	}
 	if err := s.found(); err != nil {
 		t.Fatal(err)

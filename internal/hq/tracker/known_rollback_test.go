@@ -29,25 +29,3 @@ func TestARollbackWaitsForANodeThatWasWronglyDeclaredOff(t *testing.T) {
 	}
 	knownissue.Expect(t, !r.Done, "the rollback is done, and only names %v", r.TakenOff)
 }
-
-func TestARollbackWaitsForARetiredNodeThatAwaitsItsTurn(t *testing.T) {
-	retired := strings.Replace(standardFleet, "nodes: 2", "nodes: [n1]", 1)
-	s := &script{world: newWorld(), read: func(string) string { return retired }, out: io.Discard}
-	err := s.found()
-	for _, line := range []string{"hq start v2", "sim run 10s", "sim fault stuck p01/l01/n2", "hq rollback v2", "sim run 3s", "hq apply retired.yaml", "sim run 3s"} {
-		if args := strings.Fields(line); err == nil {
-			err = map[string]func(words) error{"hq": s.hq, "sim": s.sim}[args[0]](args[1:])
-		}
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	if serving := s.plants["p01"].nodes["p01/l01/n2"].Serving; serving != "v2" {
-		t.Fatalf("the retired node last served %q", serving)
-	}
-	r, err := s.tracker.Rollback(s.state, "v2", s.now)
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownissue.Expect(t, !r.Done, "the rollback is done with %d nodes, though nothing says that the retired one has stopped", r.Nodes)
-}

@@ -222,6 +222,10 @@ func (u *survey) countUnlisted(plant fleet.PlantID) {
 		if left, known := u.s.Left[id]; known && left < u.s.First[u.Version] {
 			continue
 		}
+		if u.retiresWithIt(id) {
+			account.CountRetiring(&u.RollbackStatus, id)
+			continue
+		}
 		if !slices.Contains(running, id) {
 			if u.exposed.CoversLine(id.Line()) {
 				u.TakenOff = append(u.TakenOff, api.Obstacle{Scope: fleet.Scope(id), Reason: "has left the fleet file, and stops when it hears of that"})
@@ -233,6 +237,17 @@ func (u *survey) countUnlisted(plant fleet.PlantID) {
 		u.Unheard++
 		u.Waiting = append(u.Waiting, api.Obstacle{Scope: fleet.Scope(id), Reason: unlistedReason(u.s, plant)})
 	}
+}
+
+// retiresWithIt reports whether an agent hears the unlisted node serve the version. A silent agent's word stands until
+// another has a newer one.
+func (u *survey) retiresWithIt(id fleet.NodeID) bool {
+	p := u.plant(id.Plant())
+	newest, _ := p.newest()
+	return slices.ContainsFunc(p.agents, func(g *agent) bool {
+		serves := slices.ContainsFunc(g.Retiring, func(n health.Retiring) bool { return n.Node == id && u.s.SameFiles(n.Serving, u.Version) })
+		return serves && (g.taken == newest || u.contact(u.s, p, g.taken, u.now).Fresh())
+	})
 }
 
 // overtaken reports whether a mate has come into service since the node, which refuses to swap, last asked around.

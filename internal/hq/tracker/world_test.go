@@ -118,6 +118,12 @@ func (w *world) live(id fleet.PlantID) {
 			a.Report.References = append(a.Report.References, w.references(line))
 		}
 	}
+	for id, n := range p.nodes {
+		// A node that is stuck gets no turn to stop either.
+		if w.faults["stuck"].CoversNode(id) && !slices.ContainsFunc(a.Report.Nodes, func(r health.Node) bool { return r.ID == id }) && !w.faults["silent"].CoversNode(id) {
+			a.Report.Agent.Retiring = append(a.Report.Agent.Retiring, health.Retiring{Node: id, Serving: n.Serving})
+		}
+	}
 	for key, lines := range p.counts {
 		a.Report.Tallies = append(a.Report.Tallies, gate.Summarize(key.Rollout, key.Wave, lines)...)
 	}

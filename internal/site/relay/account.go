@@ -53,6 +53,22 @@ func (a *Agent) silences(now time.Duration) (all []health.Silence) {
 	return all
 }
 
+// retiring returns the nodes that the plan has retired, and that are heard to serve.
+func (a *Agent) retiring(now time.Duration) (all []health.Retiring) {
+	if a.memory.Plan == nil {
+		return nil
+	}
+	for _, id := range sortedKeys(a.memory.Plan.Former) {
+		if _, listed := a.memory.Line(id.Line()).Node(id); listed || !a.contact(now, id).Fresh() {
+			continue
+		}
+		if v := a.known(a.nodes[id].said.Report.Serving); v != "" {
+			all = append(all, health.Retiring{Node: id, Serving: v})
+		}
+	}
+	return all
+}
+
 // takeRecord keeps what HQ has on record of the plant's nodes.
 func (a *Agent) takeRecord(c health.Confirmation) {
 	if c.Record == nil {
@@ -146,6 +162,11 @@ func (a *Agent) Rollback(now time.Duration, v plan.Version) api.RollbackStatus {
 			} else {
 				r.Waiting = append(r.Waiting, obstacle)
 			}
+		}
+	}
+	for _, n := range a.retiring(now) {
+		if n.Serving == v {
+			account.CountRetiring(&r, n.Node)
 		}
 	}
 	r.Done = r.Confirmed == r.Nodes

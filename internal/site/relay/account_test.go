@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -99,4 +100,23 @@ func TestWhoHasConfirmedThePlantsOwnRollbackOutlivesARestart(t *testing.T) {
 	if save.Seq == before || r.Confirmed != 1 || len(r.Waiting) != 1 || r.Waiting[0].Scope != lags {
 		t.Errorf("got %+v", r)
 	}
+}
+
+func TestAnAgentNamesARetiredNodeWhileItHearsItServe(t *testing.T) {
+	const retired, unheard = "p01/l01/n2", "p01/l01/n3"
+	a := afterRollback(fleet.Node{ID: onlyNode, Maintenance: true})
+	a.memory.Plan.Former[retired], a.memory.Plan.Former[unheard] = 5, 5
+	want := func(when string, now time.Duration, retiring ...health.Retiring) {
+		t.Helper()
+		told, r := a.Begin(now, nil, nil).Report.Agent.Retiring, a.Rollback(now, "v2")
+		if waits := slices.ContainsFunc(r.Waiting, func(o api.Obstacle) bool { return o.Scope == retired }); !slices.Equal(told, retiring) || waits != (len(told) > 0) {
+			t.Errorf("%s: HQ is told %v, and the rollback is %+v", when, told, r)
+		}
+	}
+	a.hearServing(onlyNode, "v2", 4)
+	a.hearServing(retired, "v2", 4)
+	want("while it serves", 0, health.Retiring{Node: retired, Serving: "v2"})
+	want("once it is silent", time.Minute)
+	a.hearServing(retired, "", 5)
+	want("once it has stopped", 0)
 }
