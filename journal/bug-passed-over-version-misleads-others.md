@@ -10,5 +10,9 @@
 
 **Cost.** In the last case the version stays in service on the other lines, and only status and the history tell of the loss.
 
-**What is left.** A plan does not show other plants' lines, so those can still lose their only version. And a line that is left with only a passed-over version serves it
-unmarked: the mark may mean no more than unscored, and HQ clears it once the line serves the version. Both have tests that are expected to fail.
+**Second look.** A plan does not show other plants' lines, so those still lost their only version. HQ, which sees them all, now leaves such a rollback in its plant, like an operator's,
+and the alert for those calls a person (`TestAReturningLinesReferencesLeaveAnotherPlantsLineItsOnlyVersion`, which failed first; in the rules only). That plant's other lines lose the version, and no webhook
+tells of it. Naming such versions in every plan would spare them. We weighed that on paper: it takes a pass over the fleet for each plan, or one more field in the state.
+
+**What is left.** A line that is left with only a passed-over version serves it
+unmarked: the mark may mean no more than unscored, and HQ clears it once the line serves the version. It has a test that is expected to fail.

@@ -17,3 +17,7 @@
 **Second look.** A model that tested the clients found that a rollback from *after* the backup still had no event. Another fix had given the kept withdrawal its original time, for the history, and
 the feed knew an entry's withdrawals by their time. It now knows them by the epoch that the entry began. The test has both orders.
 The next tester found that this event named the restorer, with the restore's reason. It now has the withdrawal's own author, reason and time.
+
+**Third look.** A tester, a model, once saw pause and cancel events from after the backup go missing. An event came from the difference between two states, and a restore's difference is from the backup.
+So a receiver that had been told of a resume, or of a newer rollout, was never told that the one was paused again and the other cancelled. The restore and the merge now record those moves too
+(`TestARestoreSaysWhatBecameOfEachRollout`: four of its five cases failed first, in the rules). A pause or resume that a later move has overtaken is not told again.

@@ -19,4 +19,5 @@
 **Third look.** A model that tested the fleet's fixes found two more. The fix had made `machine revoke p01/l01` say "revoked" and end nothing, since `InFleet` took any scope for a machine (`TestARestoredHQRevokesOnlyNamesOfMachines`). And a spare that a plant had admitted before the bar was ratified afterwards. The order now records the bar that the plant knew, and HQ revokes a spare from before it (`TestASpareFromBeforeItsNameWasBarredIsRevoked`), also one that was meant as the replacement. **Open:** ratifying a spare does not bar the forgotten key that it replaces (`TestASpareEndsTheKeyOfANodeThatHQHasForgotten`). A bar at that moment would also shut out the spare's provisional certificate, and with it perhaps a line's only node.
 
 **Fourth look.** A model that tested the upgrade showed that the bar revoked a rightful spare of a plant on release 2, whose agents name none. A join token that was made after the bar now proves as much, both when HQ
-ratifies the spare and when it gives it a certificate (`TestASpareWithATokenFromAfterTheBarStandsAlthoughItsAgentNamesNoBar`, which failed first). With an older token such a spare is still revoked, and the history says why.
+ratifies the spare and when it gives it a certificate (`TestASpareWithATokenFromAfterTheBarStandsAlthoughItsAgentNamesNoBar`, which failed first). With an older token such a spare is still revoked, and the history says why: such an agent sends only the spare's request and the token's hash,
+which are the same bytes whether it admitted the spare before or after it heard of the bar (`TestASpareOfAPlantOnRelease2StandsWithATokenFromBeforeTheBar`, which is expected to fail).

@@ -42,7 +42,8 @@ type LocalKind string
 const (
 	// OperatorRollback withdraws the version in this plant. HQ holds its rollout.
 	OperatorRollback LocalKind = "operator_rollback"
-	// CountsRollback withdraws the version in this plant on a proven loss. HQ rolls back the fleet.
+	// CountsRollback withdraws the version in this plant on a proven loss. HQ rolls back the fleet, unless the proof
+	// is from references and some line has no other version.
 	CountsRollback LocalKind = "counts_rollback"
 	// Remembered withdraws a version that some plan withdrew and the one in force does not. HQ rolls back the fleet, unless it has.
 	Remembered LocalKind = "remembered"

@@ -42,6 +42,8 @@ type Plan struct {
 	History History `json:"history,omitempty"`
 	// Roster is the mark of the last fleet file in that history. It bounds where two histories parted, if History cannot.
 	Roster Mark `json:"roster,omitempty"`
+	// Latest is the latest time of any change in that history, in Unix milliseconds. A change with a later one is not in it.
+	Latest int64 `json:"latest,omitempty"`
 	// Repeats is set by an empty HQ, which has this plan's lines and tokens only from the plant's own plan of that point.
 	Repeats Point `json:"repeats,omitzero"`
 	// Models has an entry for every candidate, good and prefetched version.

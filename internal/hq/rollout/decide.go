@@ -101,7 +101,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 		d.spareReliedOn()
 		d.endWaits(s)
 	}
-	d.entry.Epoch, d.entry.Moves = d.Epoch, s.movesTo(&d.State)
+	d.entry.Epoch, d.entry.Moves = d.Epoch, append(d.entry.Moves, s.movesTo(&d.State)...)
 	result := d.entry.Result()
 	if result.Changed = len(d.patches) > 0; !result.Changed && d.entry.Action != api.ActionNote {
 		return nil, result, nil
@@ -118,11 +118,13 @@ func (s *State) movesTo(next *State) (moves []api.Move) {
 	for _, before := range s.Active() {
 		after := next.Rollouts[before.Version]
 		if after.Phase != before.Phase && (after.Phase.Active() || after.Phase == api.Cancelled) {
-			moves = append(moves, api.Move{Version: after.Version, To: after.Phase, Why: after.Why})
+			moves = append(moves, after.move())
 		}
 	}
 	return moves
 }
+
+func (r *Rollout) move() api.Move { return api.Move{Version: r.Version, To: r.Phase, Why: r.Why} }
 
 // Enact decides a request and applies it in one step, outside the log.
 func (s *State) Enact(req Request) (*State, api.Result, error) {
@@ -172,6 +174,9 @@ func (d *draft) say(action api.Action, v plan.Version, format string, args ...an
 func (d *draft) detail(format string, args ...any) {
 	d.entry.Details = append(d.entry.Details, fmt.Sprintf(format, args...))
 }
+
+// retell records a move that the state does not show, for those who have followed a history that HQ has lost.
+func (d *draft) retell(r *Rollout) { d.entry.Moves = append(d.entry.Moves, r.move()) }
 
 func (d *draft) needReason() error {
 	if d.entry.Reason == "" {

@@ -22,12 +22,6 @@ func TestTheWatchLeavesALineItsOnlyVersion(t *testing.T) {
 	knownissue.Expect(t, !s.Held("p1/l3"), "after a loss on p1/l1, p1/l3 has the good versions %v", s.Fallbacks("p1/l3"))
 }
 
-func TestAMergeAfterManyEpochsKeepsATokenThatWasMadeSince(t *testing.T) {
-	old := founded(t, grid(2, 1))
-	s := mergeFrom(t, commit(t, old, labelToken("new", "p1")), busy(t, old, 2*plan.HistoryLength), "p1")
-	knownissue.Expect(t, s.Tokens["new"].Revoked.IsZero(), "the token is %+v", s.Tokens["new"])
-}
-
 func TestTheFileOfAForgottenRolloutChangesNothing(t *testing.T) {
 	old := founded(t, grid(1, 1))
 	s := mergeFrom(t, ways["restore"](t, old), ship(t, old, "v2", "p1"), "p1")
@@ -84,9 +78,10 @@ func TestAPlantGetsWhatItsPlanOfRelease2Lacks(t *testing.T) {
 	knownissue.Expect(t, s.Epoch > old.Epoch, "the plant keeps the plan of epoch %d, which names no former product", old.Epoch)
 }
 
-func TestAReturningLinesReferencesLeaveAnotherPlantsLineItsOnlyVersion(t *testing.T) {
-	s := commit(t, ship(t, founded(t, grid(1, 1)), "v2", "p1"), ApplyFleet{File: fleetFile(t, grid(2, 1)), Initial: "v2"})
-	s = commit(t, s, Heard{Plant: "p1", Local: plan.Local{Kind: plan.CountsRollback, Version: "v2", Line: "p1/l1"}})
-	wantServes(t, s, "v1", "p1/l1")
-	knownissue.Expect(t, !s.Held("p2/l1"), "p2/l1 has no good version left")
+func TestASpareOfAPlantOnRelease2StandsWithATokenFromBeforeTheBar(t *testing.T) {
+	const node = "p1/l1/n1"
+	// The plant has heard of the bar, and an agent of release 2 cannot say so.
+	s := commit(t, founded(t, grid(1, 1)), joinToken, Restore{}, RevokeMachines{[]string{node}}, Ratify{Node: node, Key: "spare", Token: joinToken.Hash})
+	_, revoked := s.Revoked["spare"]
+	knownissue.Expect(t, !revoked, "HQ has revoked the spare")
 }

@@ -83,9 +83,11 @@ func (c Heard) decide(d *draft) error {
 		return nil
 	}
 	r := d.Rollouts[l.Version]
+	// One line's references take no other plant's line off its only version.
+	staysLocal := l.Kind == plan.OperatorRollback || l.Kind == plan.CountsRollback && l.Ground == plan.GroundReferences && d.reliedOn(l.Version)
 	switch {
 	case !l.Withdraws() || d.IsWithdrawn(l.Version):
-	case l.Kind != plan.OperatorRollback:
+	case !staysLocal:
 		d.entry.Reason = words
 		if c.Evidence != nil {
 			d.keepEvidence(*c.Evidence)
@@ -108,20 +110,20 @@ func (c Heard) decide(d *draft) error {
 		kept = slices.Delete(kept, i, i+1)
 	}
 	d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{c.Plant: append(kept, l)}})
-	if l.Kind == plan.OperatorRollback && d.Planned(c.Plant) != nil {
-		return d.rollBackTwinsIn(c.Plant, l.Version)
+	if staysLocal && d.Planned(c.Plant) != nil {
+		return d.rollBackTwinsIn(c.Plant, l)
 	}
 	return nil
 }
 
 // rollBackTwinsIn extends a plant's rollback to the twins that HQ has given it meanwhile, which its agent could not know.
-func (d *draft) rollBackTwinsIn(plant fleet.PlantID, v plan.Version) error {
+func (d *draft) rollBackTwinsIn(plant fleet.PlantID, l plan.Local) error {
 	entry := d.entry
-	for _, twin := range d.twins(v) {
+	for _, twin := range d.twins(l.Version) {
 		if _, listed := d.Plan(plant).Models[twin]; !listed || d.Models[twin].From != "" || d.Locals[plant].Withdrawn(twin) {
 			continue
 		}
-		if err := (Heard{Plant: plant, Local: plan.Local{Kind: plan.OperatorRollback, Version: twin}}).decide(d); err != nil {
+		if err := (Heard{Plant: plant, Local: plan.Local{Kind: l.Kind, Version: twin, Line: l.Line, Ground: l.Ground}}).decide(d); err != nil {
 			return err
 		}
 		d.detail("%s has the same files, so it is rolled back there too", twin)

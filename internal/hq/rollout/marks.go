@@ -81,10 +81,28 @@ func (s *State) parting(p *plan.Plan) plan.Epoch {
 		}
 		next = e
 	}
+	// The entries' times are compared only as records, so a wrong clock can weaken this bound, and never falsify it.
+	switch i := slices.IndexFunc(s.History, func(e *api.Entry) bool { return e.Time.UnixMilli() > p.Latest }); {
+	case p.Latest == 0 || i < 0:
+	case i == 0:
+		return 0
+	default:
+		latest = min(latest, s.History[i-1].Epoch)
+	}
 	for point := range s.pointsFrom(latest) {
 		return point.Epoch
 	}
 	return 0
+}
+
+// latestChange returns the plans' Latest. Changes that came after this epoch began do not count, since they alter no plan.
+func (s *State) latestChange() int64 {
+	latest := s.recovery().Latest
+	i, _ := s.opening(s.Epoch)
+	for _, e := range first(s.History, i+1) {
+		latest = max(latest, e.Time.UnixMilli())
+	}
+	return latest
 }
 
 // fleetFiles yields the fleet files that began an epoch, newest first.

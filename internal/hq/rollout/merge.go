@@ -54,7 +54,7 @@ func (c Merge) decide(d *draft) error {
 	if !echo {
 		m.takeRoster()
 		m.takeModels()
-		m.withdrawTheirTwins()
+		m.extendWithdrawals()
 		m.takeLines(known)
 		m.takeTokens()
 	}
@@ -67,6 +67,7 @@ func (c Merge) decide(d *draft) error {
 		r.Plants = p.Plants
 	}
 	r.Merged = overlay(r.Merged, map[fleet.PlantID]plan.Epoch{c.Plant: p.Epoch})
+	r.Latest = max(r.Latest, p.Latest)
 	r.Clashes = overlay(r.Clashes, nil, c.Plant)
 	r.InRollout = without(r.InRollout, among([]fleet.PlantID{c.Plant}))
 	if d.Blank() {
@@ -85,40 +86,19 @@ func (m merger) takeWithdrawals() {
 			m.noteForgotten(v)
 			m.withdrawOnly(v, fmt.Sprintf("rolled back, as the plan of %s shows", m.plan.Plant))
 			m.detail("rolled back %s", v)
-			m.withdrawOurTwins(v)
+			m.withdrawTwins(v, m.lists)
 		}
 	}
 }
 
-// withdrawOurTwins follows a rollback in the plan's history, which cannot have known the names that HQ has given the files since.
-func (m merger) withdrawOurTwins(v plan.Version) {
-	for _, twin := range without(m.twins(v), m.IsWithdrawn) {
-		if _, kept := m.plan.Models[twin]; !kept && m.Models[twin].From == "" && !slices.Contains(m.plan.Withdrawn, twin) {
-			m.withdrawTwin(twin, v)
-		}
+// extendWithdrawals withdraws the plan's own names for the files of the rollbacks that it has missed.
+func (m merger) extendWithdrawals() {
+	for _, v := range without(m.withdrawals(), among(m.plan.Withdrawn)) {
+		m.withdrawTwins(v, func(twin plan.Version) bool { return !m.lists(twin) })
 	}
 }
 
-// withdrawTheirTwins extends the rollbacks that the plan has missed to its own names for those files. If it has a rollback
-// and the files too, a person has brought them back.
-func (m merger) withdrawTheirTwins() {
-	for _, v := range without(slices.Sorted(maps.Keys(m.plan.Models)), m.IsWithdrawn) {
-		missed := func(twin plan.Version) bool { return m.IsWithdrawn(twin) && !slices.Contains(m.plan.Withdrawn, twin) }
-		twins := m.twins(v)
-		if i := slices.IndexFunc(twins, missed); i >= 0 && m.Models[v].From == "" {
-			m.withdrawTwin(v, twins[i])
-		}
-	}
-}
-
-// withdrawTwin adds another name of its files to the rollback of v, which then awaits every line again.
-func (d *draft) withdrawTwin(twin, v plan.Version) {
-	d.withdrawOnly(twin, fmt.Sprintf("it has the same files as %s, which was rolled back", v))
-	d.detail("%s has the same files as %s, so it is rolled back too", twin, v)
-	w, added := d.Withdrawn[v], d.Withdrawn[twin]
-	w.Exposed, w.Confirmed, w.Finished, added.To = []fleet.Scope{fleet.Everything}, nil, 0, w.To
-	d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w, twin: added}})
-}
+func (m merger) lists(v plan.Version) bool { return slices.Contains(m.plan.Versions(), v) }
 
 // keepRefusals adds the refusals of a lost history, or a replica's order for one of them would be decided anew.
 func (d *draft) keepRefusals(lost []plan.Refusal) {

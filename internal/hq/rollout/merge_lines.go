@@ -237,6 +237,7 @@ func (m merger) cancelForgotten(theirs plan.Rollout) {
 			Phase: api.Cancelled, Why: "cancelled because HQ had forgotten it: start its file again",
 			Again: true, Began: []plan.Epoch{m.Epoch}, Started: m.entry.Time, Ended: m.entry.Time,
 		})
+		m.retell(m.Rollouts[theirs.Version])
 	}
 	m.detail("cancelled the rollout of %s that %s was in, which HQ had forgotten", theirs.Version, m.plan.Plant)
 }

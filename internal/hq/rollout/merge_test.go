@@ -217,3 +217,36 @@ func TestHQKnowsThatItHasForgottenAPlantUntilItCallsOrAFleetFileComes(t *testing
 		}
 	}
 }
+
+// commitAt is commit, on a clock that is off by so much from the usual time.
+func commitAt(t *testing.T, s *State, later time.Duration, c Command) *State {
+	t.Helper()
+	req := request(c)
+	req.Time = req.Time.Add(later)
+	s, _, err := s.Enact(req)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestAMergeAfterManyEpochsKeepsATokenThatWasMadeSince(t *testing.T) {
+	// HQ's clock was a day fast when it made the first token, which the lost history revokes.
+	for _, fast := range []time.Duration{0, 24 * time.Hour} {
+		old := commitAt(t, founded(t, grid(2, 1)), fast, labelToken("old", "p1"))
+		lost := busy(t, commit(t, old, RevokeToken{Name: "old"}), 2*plan.HistoryLength)
+		s := mergeFrom(t, commitAt(t, old, fast+time.Hour, labelToken("new", "p1")), lost, "p2", "p1")
+		if !s.Tokens["new"].Revoked.IsZero() || s.Tokens["old"].Revoked.IsZero() {
+			t.Errorf("the tokens are %+v and %+v", s.Tokens["new"], s.Tokens["old"])
+		}
+	}
+}
+
+func TestAMergeAfterManyEpochsAndAFleetFileKeepsAFleetFileFromSince(t *testing.T) {
+	old := founded(t, grid(2, 1))
+	lost := busy(t, commit(t, old, ApplyFleet{File: fleetFile(t, grid(3, 1)), Initial: "v1"}), 2*plan.HistoryLength)
+	s := mergeFrom(t, commitAt(t, old, time.Hour, ApplyFleet{File: fleetFile(t, grid(2, 2))}), lost, "p1")
+	if !s.Fleet.Has("p1/l2") {
+		t.Error("the merge has retired the new line")
+	}
+}

@@ -20,6 +20,7 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		Settings: s.Fleet.Settings, Site: plant.Site,
 		History:   s.planHistory(),
 		Roster:    s.rosterMark(),
+		Latest:    s.latestChange(),
 		Repeats:   s.repeats(id),
 		Plants:    len(s.Fleet.Plants) + s.ForgottenPlants(),
 		Lines:     make([]plan.Line, len(plant.Lines)),

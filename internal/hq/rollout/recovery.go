@@ -23,6 +23,8 @@ type Recovery struct {
 	Epoch  plan.Epoch `json:"epoch"`
 	// Merged has the epoch of the last plan that HQ has merged from each plant.
 	Merged map[fleet.PlantID]plan.Epoch `json:"merged,omitempty"`
+	// Latest is the highest Latest of those plans. What HQ has taken from them comes from changes that its own history lacks.
+	Latest int64 `json:"latest,omitempty"`
 	// Shown has, for each plant that has called an empty HQ, the point of the last plan that it had from a working one.
 	Shown map[fleet.PlantID]plan.Point `json:"shown,omitempty"`
 	// InRollout lists the plants that showed an empty HQ a running rollout.
@@ -90,6 +92,9 @@ func (d *draft) leapPast(highest, parted plan.Epoch, what string) {
 	for _, r := range d.Active() {
 		d.pause(*r, "paused because HQ was "+what)
 		d.detail("paused the rollout of %s", r.Version)
+		if r.Phase == api.Paused {
+			d.retell(d.Rollouts[r.Version])
+		}
 	}
 }
 

@@ -60,7 +60,7 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 	}
 	for plant, locals := range c.replaced.Locals {
 		// A plant that has lost its disks has its own rollbacks only from HQ.
-		lost := without(d.Locals[plant].Missing(locals), func(l plan.Local) bool { return l.Kind != plan.OperatorRollback })
+		lost := without(d.Locals[plant].Missing(locals), func(l plan.Local) bool { return !l.Withdraws() })
 		if len(lost) > 0 {
 			d.raise()
 			d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{plant: slices.Concat(d.Locals[plant], lost)}})
@@ -68,6 +68,11 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 	}
 	if c.continues {
 		c.keepRetired(d)
+		for _, r := range slices.SortedFunc(maps.Values(c.replaced.Rollouts), ByStart) {
+			if r.Since > c.parted && r.Phase == api.Cancelled {
+				d.retell(r)
+			}
+		}
 	}
 	for _, plant := range d.Fleet.Plants {
 		p := c.replaced.Plan(plant.ID)
@@ -97,11 +102,10 @@ func (c inherit) keepWithdrawals(d *draft) {
 		d.detail("%s stays rolled back", v)
 	}
 	for _, v := range lacking {
-		for _, twin := range without(d.twins(v), d.IsWithdrawn) {
-			if _, known := c.replaced.Models[twin]; !known && d.Models[twin].From == "" {
-				d.withdrawTwin(twin, v)
-			}
-		}
+		d.withdrawTwins(v, func(twin plan.Version) bool {
+			_, known := c.replaced.Models[twin]
+			return known
+		})
 	}
 }
 

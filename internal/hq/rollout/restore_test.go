@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 	"time"
 
@@ -184,5 +185,31 @@ func TestALineThatLeftAfterTheBackupReturnsWithTheVersionThatItLeftOn(t *testing
 			// An old disk knows less than the backup.
 			wantGood(t, commit(t, restoreOver(t, current, commit(t, backup, leave)), both), "p1/l2", "v2", "v1")
 		})
+	}
+}
+
+func TestARestoreSaysWhatBecameOfEachRollout(t *testing.T) {
+	old := founded(t, grid(1, 1))
+	running := commit(t, old, startOn(t, "v2", "p1"))
+	paused := commit(t, running, Pause{Version: "v2"})
+	for name, test := range map[string]struct {
+		backup, current *State
+		want            api.Phase
+	}{
+		"resumed since the backup":    {paused, commit(t, paused, Resume{Version: "v2"}), api.Paused},
+		"cancelled since":             {running, commit(t, running, Cancel{Version: "v2"}), api.Cancelled},
+		"started since":               {old, running, api.Cancelled},
+		"started and paused since":    {old, paused, api.Cancelled},
+		"started and cancelled since": {old, commit(t, running, Cancel{Version: "v2"}), api.Cancelled},
+	} {
+		var told []api.Phase
+		for _, e := range restoreOver(t, test.backup, test.current).History[test.backup.Seq:] {
+			for _, move := range e.Moves {
+				told = append(told, move.To)
+			}
+		}
+		if i := slices.Index(told, test.want); i < 0 || i != len(told)-1 {
+			t.Errorf("%s: the restore's moves are %v, and should end in one %s", name, told, test.want)
+		}
 	}
 }

@@ -56,6 +56,22 @@ func (d *draft) withdraw(v plan.Version, why string) {
 	}
 }
 
+// withdrawTwins follows the joining of two histories, one of which has rolled back v. It adds the other's names for those
+// files to that rollback, which then awaits every line again. spared tells the names that the first may have known:
+// where it has left one in service, a person has brought the files back.
+func (d *draft) withdrawTwins(v plan.Version, spared func(plan.Version) bool) {
+	for _, twin := range without(d.twins(v), d.IsWithdrawn) {
+		if spared(twin) || d.Models[twin].From != "" {
+			continue
+		}
+		d.withdrawOnly(twin, fmt.Sprintf("it has the same files as %s, which was rolled back", v))
+		d.detail("%s has the same files as %s, so it is rolled back too", twin, v)
+		w, added := d.Withdrawn[v], d.Withdrawn[twin]
+		w.Exposed, w.Confirmed, w.Finished, added.To = []fleet.Scope{fleet.Everything}, nil, 0, w.To
+		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w, twin: added}})
+	}
+}
+
 // withdrawnTwin returns a version that was rolled back and has the same files as v, unless a person has brought those
 // files back as v. Only a rollback of an earlier release can have left one.
 func (s *State) withdrawnTwin(v plan.Version) (plan.Version, bool) {

@@ -184,8 +184,11 @@ func eventsOf(s *rollout.State, e *api.Entry) (events []Event) {
 	case api.ActionRollback, api.ActionMerge:
 		// A rollback takes the version's twins with it. One that only names a version to fall back to withdraws nothing.
 		// Each withdrawal begins an epoch, also one that a restore has kept, with its first time.
+		if !s.BeganEpoch(e) {
+			break
+		}
 		for _, v := range slices.Sorted(maps.Keys(s.Withdrawn)) {
-			if w := s.Withdrawn[v]; w.Epoch == e.Epoch && s.BeganEpoch(e) {
+			if w := s.Withdrawn[v]; w.Epoch == e.Epoch {
 				told := data
 				told.Version, told.By, told.Reason = v, w.By, w.Reason
 				events = append(events, Event{Type: RolledBack, Time: w.Time, Data: told})
