@@ -146,7 +146,7 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 			return nil, nil, err
 		}
 		replaced := past.current.Load()
-		if snapshot, err = (&committed{State: state, signOuts: replaced.signOuts, backedUp: label.Time, starts: kept.under(replaced.starts)}).encode(); err != nil {
+		if snapshot, err = (&committed{State: state, signOuts: replaced.signOuts, backedUp: label.Time, starts: kept.over(replaced.starts, state.Epoch)}).encode(); err != nil {
 			return nil, nil, err
 		}
 		slog.Warn("restoring HQ from a backup", "by", c.name, "backup_epoch", backup.Epoch, "replaced_epoch", current.Epoch)

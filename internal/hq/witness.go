@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 )
 
 // starts has what HQ keeps for each plant.
@@ -32,11 +33,27 @@ func (s starts) with(w health.Witness) starts {
 	return next
 }
 
-// under returns the later starts, and these for the plants that have none there.
-func (s starts) under(later starts) starts {
+// over returns a backup's starts together with those of the state that it replaces at the epoch. Either may be the later,
+// so the backup's others count as missed, until an agent finds them in its records.
+func (s starts) over(replaced starts, epoch plan.Epoch) starts {
 	both := starts{}
-	maps.Copy(both, s)
-	maps.Copy(both, later)
+	maps.Copy(both, replaced)
+	for plant, backup := range s {
+		kept := health.Witnessed{Latest: maps.Collect(maps.All(backup.Latest)), Missed: slices.Clone(replaced[plant].Missed)}
+		maps.Copy(kept.Latest, replaced[plant].Latest)
+		others := slices.Clone(backup.Missed)
+		for _, node := range slices.Sorted(maps.Keys(backup.Latest)) {
+			if start := backup.Latest[node]; start != kept.Latest[node] {
+				others = append(others, health.MissedStart{Start: start, Node: node, By: epoch})
+			}
+		}
+		for _, m := range others {
+			if !slices.ContainsFunc(kept.Missed, func(k health.MissedStart) bool { return k.Start == m.Start }) {
+				kept.Missed = append(kept.Missed, m)
+			}
+		}
+		both[plant] = kept
+	}
 	return both
 }
 

@@ -1,11 +1,13 @@
 package hq
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
 	"testing"
 
+	"kestrel/internal/api"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
@@ -66,5 +68,39 @@ func TestARestoreKeepsTheStarts(t *testing.T) {
 			must(c.restore(backup, true))
 			c.await("the restored HQ to name it", kept(health.Witness{}))
 		})
+	}
+}
+
+func TestARestoreOverOlderStartsKeepsThoseOfTheBackupToo(t *testing.T) {
+	const node = "p01/l01/n1"
+	c := newFleet(t)
+	a := c.agent("p01")
+	told := func(w health.Witness) health.Witnessed {
+		exchange := rpc.Exchange{Relay: true, Report: health.Report{Agent: health.Agent{Witness: w}}}
+		got, _ := rpc.Call[health.Confirmation](t.Context(), a.http, c.addrs[0], rpc.PathExchange, exchange)
+		return *cmp.Or(got.Witnessed, &health.Witnessed{})
+	}
+	starts := func(boot uint64) {
+		c.await("HQ to keep the start", func() bool {
+			return told(health.Witness{Starts: health.Starts{node: {Boot: boot}}}).Latest[node].Boot == boot
+		})
+	}
+	starts(7)
+	backup := c.backup()
+	c.wipe(1, 2, 3)
+	c.start(1, 2, 3)
+	c.leader()
+	must(c.admin.Publish(t.Context(), "v1", c.model("v1"), api.Options{}, nil))
+	must(c.admin.ApplyFleet(t.Context(), api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: testFleet}, Initial: "v1"}))
+	starts(3)
+	restored := must(c.restore(backup, true))
+	var kept health.Witnessed
+	c.await("the restored HQ to answer", func() bool {
+		kept = told(health.Witness{})
+		return len(kept.Latest) > 0
+	})
+	want := []health.MissedStart{{Start: health.Start{Boot: 7}, Node: node, By: restored.Epoch}}
+	if kept.Latest[node].Boot != 3 || !slices.Equal(kept.Missed, want) {
+		t.Errorf("HQ keeps %+v", kept)
 	}
 }
