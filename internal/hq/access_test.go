@@ -120,6 +120,27 @@ func TestOldDataFoldersLetNobodyBackIn(t *testing.T) {
 	c.awaitHistory("token leaver is revoked")
 }
 
+func TestOldDataFoldersReviveNoTokenOfAPlant(t *testing.T) {
+	c, ctx, agent := newFleet(t), t.Context(), pki.AgentName("p01", 1)
+	secret, _, err := c.admin.CreateJoinToken(ctx, "agents", plan.JoinSite, "p01", time.Hour, api.Options{})
+	token := must(pki.ParseJoinToken(must(secret, err)))
+	_, _, err = c.admin.CreateToken(ctx, "lab", plan.Labels, "p01", api.Options{})
+	must(0, err)
+	putBack := c.copyFolders(c.data)
+	must(c.admin.RevokeToken(ctx, "agents", api.Options{}))
+	must(c.admin.RevokeToken(ctx, "lab", api.Options{}))
+	c.reboot(1, 2, 3)
+	c.stop(1, 2, 3)
+	putBack()
+	c.start(1, 2, 3)
+
+	client := rpc.NewClient(token.TLS(agent, pki.HQ), nil)
+	defer client.CloseIdleConnections()
+	c.wantRefusal(second(c.apply(client, agent, secret)), http.StatusForbidden, "revoked")
+	c.awaitHistory("token agents is revoked")
+	c.awaitHistory("token lab is revoked")
+}
+
 func TestThePlantsKeepRevocationsForAnHQThatHasLostItsIdentityFolders(t *testing.T) {
 	for name, plantFirst := range map[string]bool{"restored first": false, "the plant calls first": true} {
 		t.Run(name, func(t *testing.T) {

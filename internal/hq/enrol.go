@@ -2,6 +2,7 @@ package hq
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -126,9 +127,12 @@ func (s *server) checkRoute(claim pki.Claim, from pki.Name) error {
 
 func (s *server) admitted(a rollout.Applicant, check func(*rollout.State, rollout.Applicant, time.Time) (string, error)) (*rollout.State, error) {
 	state := s.machine.state()
-	_, err := check(state, a, time.Now())
+	token, err := check(state, a, time.Now())
+	// The identity folder knows of revocations that the state may have lost.
 	if err == nil && s.identity.IsRevoked(a.Key) {
-		err = pki.ErrRevoked // after the backup that HQ was restored from
+		err = pki.ErrRevoked
+	} else if err == nil && token != "" && s.endings.known.Load().Ends(state, token) {
+		err = fmt.Errorf("the join token %s is revoked", token)
 	}
 	if err != nil {
 		return nil, rpc.Errorf(http.StatusForbidden, "%v", err)

@@ -96,3 +96,11 @@ func TestARestoreKeepsTheVersionThatARollbackNamedForALineThatTheBackupLacks(t *
 	current := commit(t, cutOff, Rollback{Version: "v2", To: "v3"})
 	wantServes(t, mergeFrom(t, restoreOver(t, backup, current), cutOff, "p1"), "v3", "p1/l2")
 }
+
+func TestAPlantTellsARestoredHQThatAnAgentsJoinTokenWasRevoked(t *testing.T) {
+	backup := commit(t, founded(t, grid(1, 1)), CreateToken{Name: "agents", Role: plan.JoinSite, Plant: "p1", Hash: plan.Digest{9}, Life: time.Hour})
+	lost := commit(t, backup, RevokeToken{"agents"})
+	if merged := mergeFrom(t, ways["restore"](t, backup), lost, "p1"); merged.Tokens["agents"].Revoked.IsZero() {
+		t.Error("the token is in force again")
+	}
+}

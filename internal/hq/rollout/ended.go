@@ -63,14 +63,14 @@ func (e Ended) EndsSession(person string, at plan.Epoch) bool {
 // Due returns the requests that revoke again the tokens which the state has got back from an old disk.
 func (e Ended) Due(s *State) (due []Request) {
 	for _, t := range e.Tokens {
-		if held := s.Tokens[t.Name]; t.Plant == "" && held.Hash == t.Hash && held.Revoked.IsZero() && !s.lastAdmin(held) {
+		if held := s.Tokens[t.Name]; held.Hash == t.Hash && held.Revoked.IsZero() && !s.lastAdmin(held) {
 			due = append(due, Request{By: api.ByGate, Reason: "it was revoked in a part of the history that HQ has lost", Command: RevokeToken{Name: t.Name}})
 		}
 	}
 	return due
 }
 
-// maxEndedInPlan bounds what a plan says of HQ's own tokens and sessions. A backup has the older ones.
+// maxEndedInPlan bounds what a plan says of the tokens that only HQ takes, and of sessions. A backup has the older ones.
 const maxEndedInPlan = 100
 
 // endedForPlan returns the latest of HQ's revoked tokens and ended sessions. The plants keep them for an HQ that has lost
@@ -78,7 +78,7 @@ const maxEndedInPlan = 100
 func (s *State) endedForPlan() (ended plan.Ended) {
 	var tokens []api.Token
 	for _, t := range s.Tokens {
-		if t.Plant == "" && !t.Revoked.IsZero() {
+		if !inPlans(t) && !t.Revoked.IsZero() {
 			tokens = append(tokens, t)
 		}
 	}

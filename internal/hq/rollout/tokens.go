@@ -114,12 +114,14 @@ func (d *draft) revoke(t api.Token) {
 }
 
 func (d *draft) saveToken(t api.Token) {
-	// Plans have their plant's tokens, and those of HQ's that are revoked.
-	if t.Plant != "" && t.Role != plan.JoinSite || t.Plant == "" && !t.Revoked.IsZero() {
+	if inPlans(t) || !t.Revoked.IsZero() {
 		d.raise()
 	}
 	d.put(Patch{Tokens: map[string]api.Token{t.Name: t}})
 }
+
+// inPlans reports whether a plant's plans have the token while it is in force. They name any other once it is revoked.
+func inPlans(t api.Token) bool { return t.Plant != "" && t.Role != plan.JoinSite }
 
 // MaxJoinLife is the longest that a join token may last.
 const MaxJoinLife = 30 * 24 * time.Hour
