@@ -102,8 +102,7 @@ func (s *server) signOnEpoch() plan.Epoch {
 
 // sessionOver is sessionsEnded, and also knows of a sign-out.
 func (s *server) sessionOver(state *rollout.State, p signon.Person) bool {
-	session := signOnOf(p)
-	return s.sessionsEnded(state, p) || s.endings.known.Load().SignOuts.Has(session) || s.machine.current.Load().signOuts.Has(session)
+	return s.sessionsEnded(state, p) || s.SignOuts().Has(signOnOf(p))
 }
 
 // roleOf returns the role of an admitted request.

@@ -129,7 +129,7 @@ func readBackupState(archive *tar.Reader) (label backupLabel, _ *rollout.State, 
 }
 
 // readBackupRest hands a backup's models to receive, and returns its starts. They must be exactly the models that the state names.
-func readBackupRest(ctx context.Context, archive *tar.Reader, state *rollout.State, receive func(context.Context, io.Reader) (plan.Model, error)) (kept starts, _ error) {
+func readBackupRest(ctx context.Context, archive *tar.Reader, label backupLabel, state *rollout.State, receive func(context.Context, io.Reader) (plan.Model, error)) (kept starts, _ error) {
 	sum := sha256.New()
 	for _, want := range state.Keep() {
 		if _, err := archive.Next(); err != nil {
@@ -145,10 +145,11 @@ func readBackupRest(ctx context.Context, archive *tar.Reader, state *rollout.Sta
 			return nil, badBackup(fmt.Errorf("model %s is missing", want.Digest))
 		}
 	}
+	if label.Sum == (plan.Digest{}) {
+		return starts{}, nil // a backup of release 1 or 2
+	}
 	raw, err := readNext(archive, startsFile, maxState)
-	if errors.Is(err, io.EOF) {
-		return starts{}, nil
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	sum.Write(raw)
@@ -163,11 +164,11 @@ func readBackupRest(ctx context.Context, archive *tar.Reader, state *rollout.Sta
 }
 
 // storeBackupRest stores and pins the models of a backup, and returns its starts.
-func storeBackupRest(ctx context.Context, archive *tar.Reader, state *rollout.State, shelf *shelf) (starts, error) {
+func storeBackupRest(ctx context.Context, archive *tar.Reader, label backupLabel, state *rollout.State, shelf *shelf) (starts, error) {
 	// No state names these models yet, so a clean-up would remove them.
 	shelf.receiving.RLock()
 	defer shelf.receiving.RUnlock()
-	kept, err := readBackupRest(ctx, archive, state, shelf.store.Receive)
+	kept, err := readBackupRest(ctx, archive, label, state, shelf.store.Receive)
 	if err != nil {
 		return nil, err
 	}

@@ -114,6 +114,16 @@ func TestVerifyFindsDamageAnywhereInABackup(t *testing.T) {
 	}
 }
 
+func TestABackupThatEndsAfterItsModelsIsNotWhole(t *testing.T) {
+	backup := newFleet(t).backup()
+	cut := backup[:bytes.LastIndex(backup, []byte(startsFile))]
+	for name, bad := range map[string][]byte{"cut": cut, "zeros": slices.Concat(cut, make([]byte, len(backup)-len(cut)))} {
+		if _, err := VerifyBackup(t.Context(), bytes.NewReader(bad)); err == nil || !strings.Contains(err.Error(), "not a whole, undamaged backup") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestEveryFlippedBitInABackupsLabelAndManifestsIsFound(t *testing.T) {
 	c := newCluster(t)
 	dir := t.TempDir()

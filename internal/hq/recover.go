@@ -124,7 +124,7 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 	if err := checkReplace(in, c, s.machine.state(), backup); err != nil {
 		return api.Result{}, err
 	}
-	kept, err := storeBackupRest(ctx, archive, backup, s.shelf)
+	kept, err := storeBackupRest(ctx, archive, label, backup, s.shelf)
 	if err != nil {
 		return api.Result{}, err
 	}

@@ -43,7 +43,7 @@ func VerifyBackup(ctx context.Context, r io.Reader) (BackupContents, error) {
 			contents.Models = append(contents.Models, m.Version)
 		}
 	}
-	_, err = readBackupRest(ctx, archive, state, modelstore.CheckUpload)
+	_, err = readBackupRest(ctx, archive, label, state, modelstore.CheckUpload)
 	return contents, err
 }
 

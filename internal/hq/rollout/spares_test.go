@@ -159,3 +159,20 @@ func TestHalfOfAPlantsNodesVouchForItsPlanUnlessALineWaitsForARollback(t *testin
 		}
 	}
 }
+
+func TestAnAgentWaitsForHalfOfThePlantsNodesAlsoIfTheBackupLacksSome(t *testing.T) {
+	enrol := func(s *State, nodes ...fleet.NodeID) *State {
+		for _, node := range nodes {
+			s = commit(t, s, Ratify{Node: node, Key: plan.KeyID(node), Token: joinToken.Hash})
+		}
+		return s
+	}
+	backup := enrol(commit(t, founded(t, "plants: [{id: p1, lines: [{id: l1, nodes: 2}]}]"), joinToken), "p1/l1/n1", "p1/l1/n2")
+	grown := enrol(commit(t, backup, ApplyFleet{File: fleetFile(t, "plants: [{id: p1, lines: [{id: l1, nodes: 4}]}]")}), "p1/l1/n3", "p1/l1/n4")
+	want := commit(t, grown, Restore{}).NodesToHear("p1", backup.Epoch)
+	if want != 2 {
+		t.Fatalf("with a backup that has all four, it waits for %d nodes", want)
+	}
+	got := commit(t, backup, Restore{}).NodesToHear("p1", backup.Epoch)
+	knownissue.Expect(t, got == want, "it waits for %d of four nodes", got)
+}
