@@ -242,6 +242,41 @@ func TestALineOnNewDisksFallsBackPastAVersionThatItHadPassedOver(t *testing.T) {
 	r.neverServed("p01/l02", "v2", 0)
 }
 
+func TestASpareThatStartsAloneScoresWhatItsLineMissedAndMarksItsLastResort(t *testing.T) {
+	r := upWithReferences(t, twoLines, "p01/l02")
+	r.publish("v2", except(usualModel, runtime.Override{Scope: "p01/l02", Recall: new(0.0)}))
+	r.publish("v3", except(usualModel, runtime.Override{Scope: "p01/l02", Recall: new(0.0)}))
+	r.allowStall("p01/l02")
+	r.kill("p01/l02")
+	for _, v := range []plan.Version{"v2", "v3"} {
+		r.start(v, atOnce+oneSlotGate)
+		r.run("rollout", "excuse", string(v), "p01/l02", "--reason", "it is off this month")
+		r.run("rollout", "advance", string(v), "--reason", "the lab is closed")
+		r.awaitRollout(v, api.Done, 0)
+	}
+	r.kill("p01/site")
+	r.wipe("p01/l02")
+	r.boot("p01/site")
+	r.boot("p01/l02")
+	r.awaitHistory("p01/l02 passed over v2")
+	r.awaitHistory("p01/l02 passed over v3")
+	r.awaitServing("p01/l02", "v1")
+	r.neverServed("p01/l02", "v3", 0)
+
+	marked := func(v traffic.Attempt) bool { return v.Reinspect }
+	unmarked := func(v traffic.Attempt) bool { return !v.Reinspect }
+	r.run("rollback", "v1", "--reason", "it is bad too").says("its verdicts are marked", "kestrel rollback v1 --to")
+	r.awaitServing("p01/l02", "v3")
+	if slices.ContainsFunc(r.awaitParts("p01/l02", 200), unmarked) {
+		t.Error("a verdict of the version that the line had passed over is not marked")
+	}
+	epoch := r.change("rollback", "v1", "--to", "v3", "--reason", "the references are of another part").Epoch
+	r.awaitStamp("p01/l02", "v3", epoch)
+	if slices.ContainsFunc(r.awaitParts("p01/l02", 40), marked) {
+		t.Error("the marks outlast a rollback that names the version")
+	}
+}
+
 func TestALinesLastNodeGivesItsServingModelNoReference(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, model: probe{}.folder(t)})
 	r.publishProbe("v2", probe{})

@@ -11,4 +11,4 @@ the trial also stays while a node or the plan records the passing. Nodes and HQ 
 
 **Test.** `TestAPromotedWayBackIsTriedOnALineThatNeverReachedItsVersion`, which failed first.
 
-**What is left.** The promotion replaces the version's earlier place in the list, so this goes by the fleet's order. A line that got its versions in another order is still spared.
+**What is left.** The promotion replaces the version's earlier place in the list, so this goes by the fleet's order. A line that got its versions in another order was still spared, which was [mended later](bug-way-back-in-another-order-is-not-scored.md).

@@ -12,7 +12,7 @@ no turn, and died. The line had no verdict for 9 s.
 **Test.** `TestTheOnlyServingNodeLoadsNothingNewWhileItsMateIsOut`, which failed before.
 
 **Cost.** Such a node waits for its mate's swap, and is refused while it has no running mate. A mate that is out to score finishes first.
-A line with several two-slot nodes is not covered: all may load at once what a one-slot mate has proven (`TestTwoSlotNodesDoNotAllLoadWhatOnlyAOneSlotMateHasLoaded`).
+A line with several two-slot nodes was [mended later](bug-two-slot-nodes-load-at-once.md).
 
 **The fix bred a bug,** which another model found. A two-slot node that could not call its earlier one-slot mate was refused for good, since only later mates
 counted on an agent's word. A one-slot mate never relies on such a word itself, so it now counts too, once the line has loaded the version.

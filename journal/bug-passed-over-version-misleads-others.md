@@ -14,5 +14,5 @@
 and the alert for those calls a person (`TestAReturningLinesReferencesLeaveAnotherPlantsLineItsOnlyVersion`, which failed first; in the rules only). That plant's other lines lose the version, and no webhook
 tells of it. Naming such versions in every plan would spare them. We weighed that on paper: it takes a pass over the fleet for each plan, or one more field in the state.
 
-**What is left.** A line that is left with only a passed-over version serves it
-unmarked: the mark may mean no more than unscored, and HQ clears it once the line serves the version. It has a test that is expected to fail.
+**What was left.** A line that was left with only a passed-over version served it
+unmarked: the mark may mean no more than unscored, and HQ clears it once the line serves the version. That was [mended later](bug-last-resort-is-not-marked.md).

@@ -49,6 +49,7 @@ be blind. Only the words changed, to "unscored or fell short". HQ cannot tell wh
 
 **Still open.** A spare that starts before the agents have heard any mate, on a line that has yet to pass the version over, looks like the first node
 of a new line. It takes the newest good version unscored (`TestASpareThatStartsAloneBringsItsLineNoUnscoredVersion`). The second idea below would end that.
+The agents now [remember what each line ran](bug-lone-spare-takes-an-unscored-version.md), which leaves only agents that have lost that too.
 
 **Weighed, and not built.**
 - Dropping the version from the line's list needs no new field. But a node also moves past versions that it has merely not scored yet, and

@@ -122,6 +122,9 @@ type Release struct {
 	// SentBack says that the line's counts never withdraw it. Of a good version it says that the line went back to it from
 	// a newer one, which may well be the stronger. Of a candidate it says that other lines rely on it, so its gate only cancels.
 	SentBack bool `json:"sent_back,omitempty"`
+	// Before is, for a good version that its line had listed already, the Since with which its files first came there.
+	// A line that has stayed on a version which came earlier has never had them.
+	Before Epoch `json:"before,omitempty"`
 	// ReinspectCap is what its rollout file set instead of DefaultMaxReinspect, or zero.
 	ReinspectCap float64 `json:"reinspect_cap,omitempty"`
 	// AllowedLoss is by how much its rollout file raised max_recall_drop above the default. Its watches tolerate so much more.
@@ -141,12 +144,23 @@ func (r Release) Same(other Release) bool {
 	return r.Version == other.Version && r.Since == other.Since
 }
 
+// FirstPlace returns the Since with which the release's files first came to its line.
+func (r Release) FirstPlace() Epoch { return cmp.Or(r.Before, r.Since) }
+
 // Preferred returns the releases that their line has not passed over, or all of them if it has no other.
 func Preferred(releases []Release) []Release {
 	if others := slices.DeleteFunc(slices.Clone(releases), func(r Release) bool { return r.PassedOver }); len(others) > 0 {
 		return others
 	}
 	return releases
+}
+
+// Serving returns the version that a line serves of these good ones, or "".
+func Serving(good []Release) Version {
+	if len(good) == 0 {
+		return ""
+	}
+	return Preferred(good)[0].Version
 }
 
 // Compared reports whether a loss against the version before it counts against the release.

@@ -27,7 +27,7 @@ func (d *draft) makeGood(r plan.Release, chosen func(fleet.LineID) bool, pins Pi
 		former := d.notFor(line)
 		pinned, heard := pins[line.ID]
 		earlier := without(d.Good[line.ID], func(old plan.Release) bool { return former(old) && heard && !slices.Contains(pinned, old.Version) })
-		return d.newest(line.ID, append([]plan.Release{r}, earlier...), pins)
+		return d.newest(line.ID, append([]plan.Release{d.withBefore(r, line.ID)}, earlier...), pins)
 	})
 	d.noteRetooling(chosen)
 	m := d.Models[r.Version]

@@ -107,7 +107,7 @@ func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
 // the marks on its verdicts follow from that. If the plan's line names none, the last to be tried stands for it.
 func (m merger) keepFormer() {
 	m.setGood(func(line fleet.Line) []plan.Release {
-		good, theirs, left := m.Good[line.ID], m.plan.Line(line.ID), newestOf(plan.Preferred(m.Fallbacks(line.ID)))
+		good, theirs, left := m.Good[line.ID], m.plan.Line(line.ID), plan.Serving(m.Fallbacks(line.ID))
 		if theirs == nil || !slices.Contains(theirs.Former, left) || m.isFor(left, line) || slices.Contains(m.formerProduct(line), left) {
 			return good
 		}

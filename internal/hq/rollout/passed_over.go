@@ -35,11 +35,18 @@ func (c PassedOver) decide(d *draft) error { //nolint:unparam // Command needs t
 	return nil
 }
 
+// LeftWithPassedOver reports whether the line has passed over all of its good versions that are left. Its nodes go on
+// judging, and mark every verdict.
+func (s *State) LeftWithPassedOver(line fleet.LineID) bool {
+	good := s.Fallbacks(line)
+	return len(good) > 0 && !slices.ContainsFunc(good, func(r plan.Release) bool { return !r.PassedOver })
+}
+
 func isPassedOver(r plan.Release) bool { return r.PassedOver }
 
 // equivalent reports whether two releases differ at most in whether HQ had heard that their line passes them over, in whether it
-// still waits for a window, and in the allowed loss, which a plan fills in where HQ has no record.
+// still waits for a window, in the allowed loss, which a plan fills in where HQ has no record, and in Before, which release 2 drops.
 func equivalent(a, b plan.Release) bool {
-	a.PassedOver, a.Missed, a.AllowedLoss = b.PassedOver, b.Missed, b.AllowedLoss
+	a.PassedOver, a.Missed, a.AllowedLoss, a.Before = b.PassedOver, b.Missed, b.AllowedLoss, b.Before
 	return a == b
 }

@@ -71,15 +71,15 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			whyNot[line] = "those are the same files"
 		case stuck(line):
 			moved[line] = true
-		case d.LeftWithFormer(line):
-			moved[line], interim[line] = true, plan.Preferred(good)[0].Version
+		case d.LeftWithFormer(line) || d.LeftWithPassedOver(line):
+			moved[line], interim[line] = true, plan.Serving(good)
 		case !trusted && !slices.ContainsFunc(good, named(to)):
 			whyNot[line] = "it has passed no gate, so it needs a rollout ('kestrel rollout advance' hurries one)"
 		case repeat:
 			whyNot[line] = "a repeat moves only lines that have no good version, so it needs a rollout"
 		default:
 			moved[line] = true
-			if v := plan.Preferred(good)[0].Version; v != to {
+			if v := plan.Serving(good); v != to {
 				interim[line] = v
 			}
 		}
@@ -176,10 +176,7 @@ func (s *State) serves(line fleet.LineID) plan.Version {
 	if r, place := s.Occupant(line); r != nil && place.Live <= r.WaveIn(line.Plant()) {
 		return r.Version
 	}
-	if good := s.Fallbacks(line); len(good) > 0 {
-		return plan.Preferred(good)[0].Version
-	}
-	return ""
+	return plan.Serving(s.Fallbacks(line))
 }
 
 // groupLines asks once for each line's kind, and yields each kind but "" with the scopes that cover its lines.

@@ -31,7 +31,7 @@ func (s *State) formerProduct(line fleet.Line) (former []plan.Version) {
 // LeftWithFormer reports whether a rollback has left the line with a version for its former product. Its nodes go on
 // judging, and mark every verdict.
 func (s *State) LeftWithFormer(id fleet.LineID) bool {
-	left := newestOf(plan.Preferred(s.Fallbacks(id)))
+	left := plan.Serving(s.Fallbacks(id))
 	if left == newestOf(s.Good[id]) || len(s.Fallbacks(id)) == len(s.Good[id]) {
 		return false
 	}

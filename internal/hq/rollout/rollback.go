@@ -57,6 +57,10 @@ func (c Rollback) decide(d *draft) error {
 		d.detail("no version for the present product is left on %s, so its verdicts are marked, except on nodes of release 2 or older: %s",
 			prose.Some(on), remedy)
 	}
+	for remedy, on := range groupLines(d.Fleet, d.remedyIf(d.LeftWithPassedOver)) {
+		d.detail("%s had passed over each version that is left there, so its verdicts are marked, except on nodes of release 2 or older: %s",
+			prose.Some(on), remedy)
+	}
 	if len(d.patches) == 0 && d.isNewReason(c.Version, api.ActionRollback) {
 		d.say(api.ActionNote, c.Version, "%s is already rolled back; this reason is added to its history", c.Version)
 	}
@@ -151,7 +155,7 @@ func (s *State) remedyIf(chosen func(fleet.LineID) bool) func(fleet.LineID) stri
 	}
 }
 
-// Remedy says how to give a version to a line that is held, or left with its former product's. Its command names the last
+// Remedy says how to give a version to a line that is held, or left with one whose verdicts are marked. Its command names the last
 // of the line's versions that HQ withdrew, and one that only the plant has withdrawn if there is no other.
 func (s *State) Remedy(line fleet.LineID) string {
 	v := slices.MaxFunc(s.Good[line], func(a, b plan.Release) int {

@@ -153,7 +153,7 @@ func (s *State) commonGood(p fleet.Plant, newcomer fleet.Line) []plan.Release {
 		good = slices.DeleteFunc(withoutWaits(good), s.notFor(newcomer))
 		for i := range good {
 			// These are about the neighbour's own references.
-			good[i].PassedOver, good[i].DoubtCleared = false, false
+			good[i].PassedOver, good[i].DoubtCleared, good[i].Before = false, false, 0
 		}
 		votes[goodKey(good)]++
 		lead := votes[goodKey(good)] - votes[goodKey(best)]

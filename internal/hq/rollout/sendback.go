@@ -31,6 +31,16 @@ func (l layout) goesBack(line fleet.Line) bool {
 	return l.isFor(good[0].Version, line) && offered.good <= present.good && (l.wentForward(good[0]) || offered.tried < present.tried)
 }
 
+// withBefore notes, in a line's new good release, the earlier place of its files, which is about to leave the list.
+func (s *State) withBefore(r plan.Release, line fleet.LineID) plan.Release {
+	for _, old := range s.Good[line] {
+		if s.SameFiles(old.Version, r.Version) && !old.PassedOver && old.FirstPlace() < r.FirstPlace() {
+			r.Before = old.FirstPlace()
+		}
+	}
+	return r
+}
+
 // hasFiles reports whether the release is of the rollout's version, or of a twin.
 func (l layout) hasFiles(r plan.Release) bool { return slices.Contains(l.names, r.Version) }
 

@@ -79,6 +79,19 @@ func TestOnlyTheLinesThatGoBackAreSparedTheirProofs(t *testing.T) {
 	}
 }
 
+func TestAPromotedWayBackSaysWhenItsLineFirstListedTheFiles(t *testing.T) {
+	s := ship(t, founded(t, grid(2, 1)), "v2", "p1")
+	first := s.Good["p1/l1"][0].Since
+	s = ship(t, ship(t, s, "v3", "p1"), "v2", "'*'")
+	if back, forward := s.Good["p1/l1"][0], s.Good["p2/l1"][0]; back.Before != first || forward.Before != 0 {
+		t.Errorf("v2 first came at epoch %d, and the lines have %+v and %+v", first, back, forward)
+	}
+	s = ship(t, commit(t, ship(t, s, "v4", "p1"), twinOfV2("again")), "again", "p1")
+	if back := s.Plan("p1").Lines[0].Good[0]; back.Before != first {
+		t.Errorf("v2 first came at epoch %d, and a second way back has %+v", first, back)
+	}
+}
+
 func TestALineThatWentBackGoesForwardAgain(t *testing.T) {
 	onV2 := ship(t, founded(t, grid(1, 1)), "v2", "p1")
 	for name, s := range map[string]*State{

@@ -22,7 +22,7 @@ func (t *Tracker) passingsDue(s *rollout.State, now time.Duration) (due []rollou
 		}
 		row := t.Line(s, line, now)
 		for _, r := range s.Fallbacks(line.ID) {
-			passed, served := passesOver(&row, r), row.Serves(r.Version)
+			passed, served := passesOver(&row, r), row.Serves(r.Version) && !resortsTo(&row, r.Version)
 			if passed == served || passed == r.PassedOver {
 				continue
 			}
@@ -47,4 +47,9 @@ func passesOver(row *account.Line, r plan.Release) bool {
 	return !r.Unwatched && slices.ContainsFunc(row.Nodes, func(n account.Node) bool {
 		return n.Known() && n.Report.Epoch >= r.Since && slices.Contains(n.Report.PassedOver, r.Version)
 	})
+}
+
+// resortsTo reports whether a node of the line serves the version only because it has no other.
+func resortsTo(row *account.Line, v plan.Version) bool {
+	return slices.ContainsFunc(row.Nodes, func(n account.Node) bool { return n.Serves(v) && slices.Contains(n.Report.PassedOver, v) })
 }

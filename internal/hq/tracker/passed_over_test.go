@@ -3,8 +3,10 @@ package tracker
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
@@ -104,4 +106,33 @@ func TestARollbackBringsANewVersionToALineThatHasPassedOverAllOthers(t *testing.
 	h.publish("f1", "shaft")
 	h.do(rollout.Rollback{Version: "v1", To: "f1", Stuck: h.tracker.Stuck(h.s, "v1", h.now)})
 	h.wantGood("[f1 v2]")
+}
+
+func TestAVersionThatALineIsLeftWithStaysPassedOverUntilARollbackNamesIt(t *testing.T) {
+	for _, heardBefore := range []bool{true, false} {
+		for _, to := range []plan.Version{"v2", "f1"} {
+			h := newShop(t)
+			h.publish("v1", "shaft")
+			h.publish("f1", "shaft")
+			h.makes("shaft", "v1")
+			h.promotes("v2", "v1", "v1")
+			report := health.Node{Epoch: h.s.Epoch, Serving: "v1", PassedOver: []plan.Version{"v2"}}
+			if heardBefore {
+				h.reports(report, report)
+			}
+			h.do(rollout.Rollback{Version: "v1"})
+			report.Serving = "v2"
+			h.reports(report, report)
+			h.wantPassedOver("v2")
+			status, err := h.tracker.Status(h.s, fleet.Everything, h.now)
+			if held := status.Held; err != nil || len(held) != 1 || !strings.Contains(held[0].Reason, "kestrel rollback v1 --to") {
+				t.Errorf("status holds %+v", held)
+			}
+			h.do(rollout.Rollback{Version: "v1", To: to, Stuck: h.tracker.Stuck(h.s, "v1", h.now)})
+			h.reports(report, report)
+			if newest := h.s.Fallbacks("p01/l01")[0]; newest.Version != to || newest.PassedOver || h.s.LeftWithPassedOver("p01/l01") {
+				t.Errorf("--to %s leaves the line with %+v", to, newest)
+			}
+		}
+	}
 }

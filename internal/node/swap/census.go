@@ -12,6 +12,8 @@ import (
 type census struct {
 	// staying mates can be relied on. coming ones soon can, and leaving ones have their turn or ask for it.
 	staying, coming, leaving int
+	// asking is how many of the leaving ones still serve.
+	asking int
 	// Of those that stay, sound ones serve a version that is not withdrawn, and tried ones would outlast a version that
 	// fails on the line's first part.
 	sound, tried int
@@ -54,6 +56,9 @@ func (n *Node) takeCensus(g goal, line fleet.Line) census {
 		switch {
 		case m.Stays(node) && !precedes:
 			n.countStaying(&c, g, m)
+		case m.Leaving && m.Serving:
+			c.leaving++
+			c.asking++
 		case m.Leaving:
 			c.leaving++
 		case m.Serving && !node.Maintenance:

@@ -11,7 +11,8 @@ type Duty struct {
 	// Version gives the verdict. While it is empty the node answers 503.
 	Version plan.Version
 	Epoch   plan.Epoch
-	// Reinspect marks every verdict, because the node is about to fall back from Version, or that is for a former product.
+	// Reinspect marks every verdict, because the node is about to fall back from Version, that is for a former product,
+	// or the line has passed it over.
 	Reinspect bool
 	// Fallback is an older good version that is loaded too, and not for a former product. It may judge a frame that Version cannot read.
 	Fallback plan.Version
@@ -34,8 +35,9 @@ func (n *Node) duty() Duty {
 	}
 	f := n.fence()
 	d := Duty{Version: n.serving, Epoch: n.epoch(), Deadline: n.memory.Plan.Settings.VerdictDeadline}
-	d.Reinspect = !n.fit() || f.IsFormer(n.serving) || n.notice != nil && (n.notice.Suspect || !f.IsGood(n.serving))
 	served := f.Place(n.memory.Served)
+	passedOver := !n.onCandidate() && (n.passesOver(served) || n.lastResort(n.serving))
+	d.Reinspect = !n.fit() || f.IsFormer(n.serving) || passedOver || n.notice != nil && (n.notice.Suspect || !f.IsGood(n.serving))
 	older := n.fallback(served)
 	if !n.isLoaded(older) {
 		older = ""

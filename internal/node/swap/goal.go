@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
@@ -32,8 +33,7 @@ const (
 )
 
 func (n *Node) goal(held func(plan.Digest) bool) goal {
-	f := n.fence()
-	self, listed := f.Node(n.id)
+	self, listed := n.fence().Node(n.id)
 	next, shadow := n.next()
 	switch {
 	case !listed || n.retire.asked:
@@ -44,12 +44,23 @@ func (n *Node) goal(held func(plan.Digest) bool) goal {
 		return goal{why: stranded}
 	case !n.fit() && !n.leftFor(next.Version):
 		return n.wayBack(held)
-	case next.Version != "":
-		return goal{Item: n.item(next.Version), why: forward, shadow: shadow}
-	case self.OneSlot || n.before(n.switched+spareDelay):
+	case next.Version == "":
+		return n.spareFor(self)
+	case n.provenWorse(next.Version):
+		// The line may stay where it is for weeks, and the version has no more use for a slot.
+		if g := n.spareFor(self); g.why == spare && !n.isLoaded(g.Version) {
+			return g
+		}
+	}
+	return goal{Item: n.item(next.Version), why: forward, shadow: shadow}
+}
+
+// spareFor returns the goal of a node that has no newer version to load.
+func (n *Node) spareFor(self fleet.Node) goal {
+	if self.OneSlot || n.before(n.switched+spareDelay) {
 		return goal{}
 	}
-	if v := n.fallback(f.Place(n.memory.Served)); n.isLoaded(v) || slices.Contains(n.holds, v) {
+	if v := n.fallback(n.fence().Place(n.memory.Served)); n.isLoaded(v) || slices.Contains(n.holds, v) {
 		return goal{Item: n.item(v), why: spare}
 	}
 	return goal{}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
@@ -89,31 +88,4 @@ func TestANodeTellsAVersionThatItSkippedFromOneThatFellShort(t *testing.T) {
 	skipped, refused := onV3(poll.Scoring{HoldGood: v2}), onV3(poll.Scoring{Worse: v2})
 	refused.Seq = skipped.Seq
 	knownissue.Expect(t, !reflect.DeepEqual(skipped, refused), "either way it reports %+v", skipped)
-}
-
-func TestTwoSlotNodesDoNotAllLoadWhatOnlyAOneSlotMateHasLoaded(t *testing.T) {
-	s := serving(t, twoSlots)
-	s.commit(func(_ *plan.Plan, line *plan.Line) {
-		line.Nodes = []fleet.Node{{ID: self}, {ID: mate, OneSlot: true}, {ID: "p01/l01/n3"}}
-	})
-	s.confirm()
-	// No mate is known to stay: n3 may be loading it too.
-	s.mate = &poll.Mate{ID: mate, Leaving: true, Works: []plan.Version{"v1", "v2"}}
-	s.node.Asked(s.now, *s.mate)
-	s.rollOut("v2")
-	knownissue.Expect(t, s.orders.Load.Version == "", "it loads %s with no turn", s.orders.Load.Version)
-}
-
-func TestALineThatIsLeftWithAVersionThatItPassedOverMarksItsVerdicts(t *testing.T) {
-	s := serving(t, twoSlots)
-	s.promoteUnseen("v2")
-	s.commit(func(p *plan.Plan, line *plan.Line) {
-		passed := line.Good[0]
-		passed.PassedOver = true
-		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{passed}
-	})
-	s.confirm()
-	s.loads("v2")
-	s.serves("v2")
-	knownissue.Expect(t, s.orders.Duty.Reinspect, "it has the duty %+v", s.orders.Duty)
 }

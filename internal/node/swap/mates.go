@@ -68,12 +68,15 @@ func (n *Node) oneSlot() bool {
 	return slices.ContainsFunc(n.roster().Nodes, func(listed fleet.Node) bool { return listed.ID == n.id && listed.OneSlot })
 }
 
-// firstBeside reports whether the node would be the first of its line to load the version beside another. Its mates have
-// one slot, and what has loaded alone there may still kill this node.
+// firstBeside reports whether the node may be the first of its line to load the version beside another. What has loaded
+// alone on a mate with one slot may still kill this node.
 func (n *Node) firstBeside(g goal) bool {
-	twoSlots := func(mate fleet.Node) bool { return mate.ID != n.id && !mate.Maintenance && !mate.OneSlot }
+	oneSlot := func(mate fleet.Node) bool { return mate.OneSlot }
+	proof := func(mate fleet.Node) bool {
+		return !mate.OneSlot && slices.Contains(n.lastWords[mate.ID].Works, g.Version)
+	}
 	return g.why == forward && n.serving != "" && !n.oneSlot() && !slices.Contains(n.passed(), g.Version) &&
-		!slices.ContainsFunc(n.roster().Nodes, twoSlots)
+		slices.ContainsFunc(n.roster().Nodes, oneSlot) && !slices.ContainsFunc(n.roster().Nodes, proof)
 }
 
 // Stays reports whether the node's line can rely on it.

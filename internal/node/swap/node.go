@@ -256,6 +256,7 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.State, health.Cause, plan.Version) {
 	_, listed := n.fence().Node(n.id)
 	declined, missed := n.declined(), n.missed()
+	next, _ := n.next()
 	switch {
 	case n.memory.Plan == nil:
 		return health.Pending, health.NoPlan, ""
@@ -269,6 +270,8 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Pending, health.WaitingForTurn, ""
 	case cause == health.LineMinimum && g.why != spare || cause == health.WorseOnReferences || cause == health.FailedOnMate && g.why == forward:
 		return health.Refused, cause, g.Version
+	case g.why == spare && next.Version != "":
+		return health.Refused, health.WorseOnReferences, next.Version
 	case cause == health.Downloading && fetch.Trouble == health.DiskFull && g.why == forward:
 		return health.Refused, health.DiskFull, g.Version
 	case n.diskFailed || n.diskHangs():

@@ -204,11 +204,11 @@ func (n *Node) keepFallback(g goal, held func(plan.Digest) bool) bool {
 
 // EpochFor returns the epoch under which a version that does not serve may stamp one part all the same, or zero. It must be
 // good, and no newer than the one served last: the fallback, or the version that the node is moving forward from.
-// A former product's may not, since that verdict would lack its mark.
+// A former product's may not, nor a last resort, since that verdict would lack its mark.
 func (n *Node) EpochFor(v plan.Version) plan.Epoch {
 	f := n.fence()
 	_, listed := f.Node(n.id)
-	if !listed || !n.ready() || n.notice != nil || !f.IsGood(v) || f.IsFormer(v) || n.failed(v) || !n.allows(n.stamped, v) {
+	if !listed || !n.ready() || n.notice != nil || !f.IsGood(v) || f.IsFormer(v) || n.lastResort(v) || n.failed(v) || !n.allows(n.stamped, v) {
 		return 0
 	}
 	if f.Place(plan.Release{Version: v}).Since > f.Place(n.memory.Served).Since {

@@ -62,6 +62,14 @@ func (n *Node) passesOver(r plan.Release) bool {
 	return slices.ContainsFunc(n.memory.PassedOver, r.Same)
 }
 
+// lastResort reports whether the line has passed over the good version and all before it, as when a rollback has taken
+// the one that it stayed on. Nothing vouches for its verdicts.
+func (n *Node) lastResort(v plan.Version) bool {
+	good := n.fence().Good()
+	i := slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == v })
+	return i >= 0 && !slices.ContainsFunc(good[i:], func(r plan.Release) bool { return !r.PassedOver && !n.passesOver(r) })
+}
+
 // noteWorse remembers the versions that an agent has turned the node away from. A rollback can end that trial, and its word.
 func (n *Node) noteWorse() {
 	for _, r := range n.fence().Good() {
@@ -94,14 +102,14 @@ func (n *Node) avoided() (releases []plan.Release) {
 }
 
 // notePassedOver keeps Memory.PassedOver up to date when the node is about to serve the release. No agent need be there
-// to tell it when it falls back.
+// to tell it when it falls back. A last resort stays listed, or HQ would take it that the line has accepted it after all.
 func (n *Node) notePassedOver(next plan.Release) {
 	passed := slices.DeleteFunc(slices.Clone(n.memory.PassedOver), func(r plan.Release) bool {
 		return r.Same(next) || n.newestPlace(r.Version).Since == 0
 	})
 	for _, r := range n.fence().Good() {
 		held := n.heldByReferences(r.Version) || n.provenWorse(r.Version)
-		if held && r.Since < next.Since && !slices.ContainsFunc(passed, r.Same) {
+		if (held && r.Since < next.Since || r.Same(next) && n.lastResort(r.Version)) && !slices.ContainsFunc(passed, r.Same) {
 			passed = append(passed, r)
 		}
 	}

@@ -3,6 +3,7 @@ package swap
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -262,7 +263,7 @@ func TestTheOnlyServingNodeLoadsNothingNewWhileItsMateIsOut(t *testing.T) {
 	}
 	s.mate = &poll.Mate{ID: mate, Serving: true, Version: "v2", Works: s.mate.Works}
 	s.wait(askLater)
-	if s.loading("v2"); s.node.Stays() {
+	if s.loading("v2"); !s.node.Mate().Leaving {
 		t.Error("its mate may leave again during the load")
 	}
 }
@@ -285,4 +286,106 @@ func TestANodeFollowsAOneSlotMateThatItCannotCall(t *testing.T) {
 		}
 	}
 	s.loading("v2")
+}
+
+func TestTwoSlotNodesDoNotAllLoadWhatOnlyAOneSlotMateHasLoaded(t *testing.T) {
+	const third = "p01/l01/n3"
+	s := serving(t, twoSlots)
+	s.commit(func(_ *plan.Plan, line *plan.Line) {
+		line.Nodes = []fleet.Node{{ID: self}, {ID: mate, OneSlot: true}, {ID: third}}
+	})
+	s.confirm()
+	// No mate is known to stay: the third may be loading it too.
+	s.mate = &poll.Mate{ID: mate, Leaving: true, Works: []plan.Version{"v1", "v2"}}
+	s.node.Asked(s.now, *s.mate)
+	s.rollOut("v2")
+	s.loading("")
+	s.node.Asked(s.now, poll.Mate{ID: third, Serving: true, Works: s.mate.Works})
+	s.step()
+	if s.loading("v2"); s.node.Mate().Leaving {
+		t.Error("it takes a turn for a version that has loaded beside another")
+	}
+}
+
+func TestTheEarlierOfTwoSlotNodesThatAskAtOnceKeepsItsClaim(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.commit(func(_ *plan.Plan, line *plan.Line) {
+		line.Nodes = []fleet.Node{{ID: self}, {ID: mate}, {ID: "p01/l01/n3", OneSlot: true}}
+	})
+	s.confirm()
+	s.node.Asked(s.now, poll.Mate{ID: "p01/l01/n3", Serving: true, Works: []plan.Version{"v1", "v2"}})
+	s.mate = &poll.Mate{ID: mate, Serving: true, Leaving: true, Claims: "v2"}
+	s.rollOut("v2")
+	if s.loading(""); s.node.Mate().Claims != "v2" {
+		t.Error("both give way, and will both ask again")
+	}
+}
+
+func TestALineThatIsLeftWithAVersionThatItPassedOverMarksItsVerdicts(t *testing.T) {
+	for _, knownTo := range []string{"the node", "the plan"} {
+		s := serving(t, twoSlots)
+		s.promoteUnseen("v2")
+		if knownTo == "the node" {
+			s.confirmWith(poll.Scoring{Worse: []plan.Version{"v2"}})
+		}
+		s.commit(func(p *plan.Plan, line *plan.Line) {
+			passed := line.Good[0]
+			passed.PassedOver = knownTo == "the plan"
+			p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{passed}
+		})
+		s.confirm()
+		for range 2 {
+			s.loads("v2")
+			if s.serves("v2"); !s.orders.Duty.Reinspect || len(s.report().PassedOver) == 0 || s.node.EpochFor("v2") != 0 {
+				t.Errorf("%s knows: it has the duty %+v, and reports %+v", knownTo, s.orders.Duty, s.report())
+			}
+			s.wait(time.Minute)
+			s.boot()
+		}
+		s.loads("v2")
+		s.commit(func(p *plan.Plan, line *plan.Line) {
+			line.Good = []plan.Release{{Version: "v2", Since: p.Epoch, Unwatched: true}}
+		})
+		s.confirm()
+		if s.serves("v2"); s.orders.Duty.Reinspect || len(s.report().PassedOver) > 0 {
+			t.Errorf("%s knew: the marks outlast a rollback that names the version", knownTo)
+		}
+	}
+}
+
+func TestAVersionThatALineTookAfterAllIsNotMarkedWhenTheOneBeforeGoes(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.promoteUnseen("v2")
+	s.confirmWith(poll.Scoring{Worse: []plan.Version{"v2"}})
+	s.confirm()
+	s.loads("v2")
+	s.confirm()
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v1"}, line.Good[:1] })
+	s.confirm()
+	if s.serves("v2"); s.orders.Duty.Reinspect {
+		t.Error("its verdicts are marked")
+	}
+}
+
+func TestANodeThatPassesAVersionOverLoadsItsFallbackAgain(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.try("v2")
+	s.commit(func(_ *plan.Plan, line *plan.Line) {
+		line.Good, line.Candidate = []plan.Release{line.Candidate.Release, line.Good[0]}, nil
+	})
+	s.promoteUnseen("v3")
+	s.confirmWith(poll.Scoring{HoldGood: []plan.Version{"v3"}})
+	s.loads("v3")
+	worse := poll.Scoring{Worse: []plan.Version{"v3"}}
+	s.confirmWith(worse)
+	s.wait(spareDelay)
+	s.reports(health.WorseOnReferences)
+	s.loads("v1")
+	s.reports(health.WorseOnReferences)
+	if d := s.orders.Duty; d.Version != "v2" || d.Fallback != "v1" || d.Second != "v1" {
+		t.Errorf("it has the duty %+v", d)
+	}
+	// The references are removed.
+	s.confirm()
+	s.loading("v3")
 }

@@ -190,7 +190,7 @@ func (n *Node) weighAnswers(g goal, line fleet.Line, settings fleet.Settings) bo
 	// A node that cannot expect its turn drops its mark, so that its mates may rely on it. A mate that has loaded the
 	// version may need that, to stay out and score references.
 	t.yielding = !room && (c.yields || thin || taken)
-	t.yielding = t.yielding || !room && c.leaving > 0 && n.proven(r.first)
+	t.yielding = t.yielding || !room && c.leaving > c.asking && n.proven(r.first)
 	t.marked = t.marked && !t.yielding
 	switch {
 	case room:

@@ -27,16 +27,16 @@ func AddPlant(p *api.RollbackPreview, memory fence.Memory, node func(fleet.NodeI
 		}
 		serving, stuck := servers(line.Line, plant.Settings, names, node)
 		candidate, _ := before.Candidate()
-		if serving == 0 && !slices.Contains(names, candidate.Version) && !slices.Contains(names, newest(before.Good())) {
+		if serving == 0 && !slices.Contains(names, candidate.Version) && !slices.Contains(names, plan.Serving(before.Good())) {
 			continue
 		}
 		p.Serving += serving
-		to := newest(after.Good())
+		to := plan.Serving(after.Good())
 		if to != "" && len(stuck) > 0 {
 			p.Refused = append(p.Refused, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: fmt.Sprintf("%s %s", prose.Some(stuck), health.LineMinimum.Words())})
 			continue
 		}
-		if serving == 0 && candidate.Shadow && to != "" && to == newest(before.Good()) {
+		if serving == 0 && candidate.Shadow && to != "" && to == plan.Serving(before.Good()) {
 			p.InShadow++
 		}
 		moves[to] = append(moves[to], fleet.Scope(line.ID))
@@ -54,7 +54,7 @@ func AddPlant(p *api.RollbackPreview, memory fence.Memory, node func(fleet.NodeI
 // LosesLastFallback reports, from a line's good versions before and after a rollback, whether it keeps its version and
 // has nothing left to fall back to. No node swaps, so nothing else shows that the next rollback would hold the line.
 func LosesLastFallback(before, after []plan.Release) bool {
-	return len(before) > 1 && len(after) == 1 && newest(before) == newest(after)
+	return len(before) > 1 && len(after) == 1 && plan.Serving(before) == plan.Serving(after)
 }
 
 // servers counts the line's nodes that serve one of the versions, and lists those that could not swap.
@@ -94,12 +94,4 @@ func addMove(p *api.RollbackPreview, to plan.Version, lines int, on []fleet.Scop
 		f := &p.Fallbacks[i]
 		f.Lines, f.On = f.Lines+lines, append(f.On, on...)
 	}
-}
-
-// newest returns the version that a line serves of these, or "".
-func newest(good []plan.Release) plan.Version {
-	if len(good) == 0 {
-		return ""
-	}
-	return plan.Preferred(good)[0].Version
 }

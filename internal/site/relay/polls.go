@@ -68,6 +68,9 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 			a.addressChanges++
 			a.news++
 		}
+		if !known || old.said.Served != p.Served {
+			a.noteRan(p.Statement)
+		}
 		a.noteNeeds(p.Report)
 		a.link.revision++
 		a.nodes[p.Report.ID] = &node{said: p.Statement, addr: p.Addr, heard: now, changed: changed, waiting: waiting, revision: a.link.revision, tenure: p.Seen.Tenure}

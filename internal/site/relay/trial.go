@@ -1,13 +1,37 @@
 package relay
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 )
 
-// Statements returns what a line's nodes have last said. One that has fallen silent has nothing loaded.
+// Ran is what the node of a line that last took up a version said then.
+type Ran struct {
+	Served     plan.Release   `json:"served"`
+	Works      []plan.Version `json:"works,omitempty"`
+	PassedOver []plan.Release `json:"passed_over,omitempty"`
+}
+
+// noteRan takes a statement whose Served is news.
+func (a *Agent) noteRan(s poll.Statement) {
+	line := s.Report.ID.Line()
+	if s.Served.Version == "" || s.Served.Same(a.memory.Ran[line].Served) {
+		return
+	}
+	ran := map[fleet.LineID]Ran{}
+	maps.Copy(ran, a.memory.Ran)
+	ran[line] = Ran{Served: s.Served, Works: s.Works, PassedOver: s.PassedOver}
+	a.memory.Ran = ran
+	a.stampChanges++
+}
+
+// Statements returns what a line's nodes have last said. One that has fallen silent has nothing loaded. If only nodes on
+// new disks have spoken, a statement without a report adds what the line ran before, or it would pass for a new line.
 func (a *Agent) Statements(now time.Duration, id fleet.LineID) (all []poll.Statement) {
 	for _, listed := range a.memory.Line(id).Roster().Nodes {
 		n := a.nodes[listed.ID]
@@ -19,6 +43,9 @@ func (a *Agent) Statements(now time.Duration, id fleet.LineID) (all []poll.State
 			said.Loaded = nil
 		}
 		all = append(all, said)
+	}
+	if ran, known := a.memory.Ran[id]; known && !slices.ContainsFunc(all, func(s poll.Statement) bool { return s.Served.Version != "" }) {
+		all = append(all, poll.Statement{Served: ran.Served, Works: ran.Works, PassedOver: ran.PassedOver})
 	}
 	return all
 }

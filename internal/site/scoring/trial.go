@@ -1,8 +1,6 @@
 package scoring
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"kestrel/internal/fleet"
@@ -19,7 +17,7 @@ type Trial struct {
 	// Set is the line's references. Partial says instead that another agent may have more of them.
 	Set     reference.Set
 	Partial bool
-	// Incumbent is the good version that the line runs. It is zero if the line has none, or no node can try a candidate.
+	// Incumbent is the good version that the line runs. It is zero if the line has none but the candidate, or no node can try one.
 	Incumbent plan.Item
 	// Candidate is zero while a rollout has yet to reach the line. The incumbent's answers are then got ahead of time.
 	Candidate plan.Item
@@ -50,7 +48,9 @@ func Trials(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) (trials []
 	base := Trial{Line: id, Loaded: map[plan.Version][]uint64{}}
 	base.OnlyNode = slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return f.Roster().Mates(n.ID) == 0 })
 	for _, n := range nodes {
-		base.Boots = append(base.Boots, n.Report.Boot)
+		if n.Report.Boot != 0 {
+			base.Boots = append(base.Boots, n.Report.Boot)
+		}
 		for _, v := range n.Loaded {
 			base.Loaded[v] = append(base.Loaded[v], n.Report.Boot)
 		}
@@ -64,10 +64,13 @@ func Trials(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) (trials []
 		if at := running(f.Good(), nodes); f.Good()[at].Version == candidate.Version {
 			// The line lags on the version that is being rolled out again, and has yet to try those after it.
 			good, runs = f.Good(), at
+			if slices.ContainsFunc(nodes, func(n poll.Statement) bool { return n.Served.Version == candidate.Version }) {
+				base.Incumbent = plan.Item{} // the candidate changes nothing there
+			}
 		}
 		for _, r := range good[:runs] {
 			// A rollback chooses an Unwatched version, and must wait for nothing.
-			if r.Compared() || !r.Unwatched && missedFirstTime(p, r, good[runs].Version, nodes) {
+			if r.Compared() || !r.Unwatched && missedFirstTime(r, good[runs], nodes) {
 				t := base
 				t.Incumbent, t.Earlier = item(good[runs].Version), earlier(p, good[runs:])
 				t.Candidate, t.Offered, t.Criteria = item(r.Version), plan.Candidate{Release: r}, plan.DefaultCriteria()
@@ -125,19 +128,11 @@ func neverReached(p *plan.Plan, good []plan.Release, candidate, runs plan.Versio
 		!slices.ContainsFunc(nodes, func(n poll.Statement) bool { return same(n.Served.Version) })
 }
 
-// missedFirstTime reports whether a line never had the good version that it was sent back to in its absence: it runs files
-// that became good before those, or has passed the version over since.
-func missedFirstTime(p *plan.Plan, r plan.Release, runs plan.Version, nodes []poll.Statement) bool {
-	if r.PassedOver || slices.ContainsFunc(nodes, func(n poll.Statement) bool { return slices.ContainsFunc(n.PassedOver, r.Same) }) {
-		return true
-	}
-	firstGood := map[plan.Digest]plan.Epoch{}
-	for i, v := range slices.Sorted(maps.Keys(p.Models)) {
-		if files := p.Models[v].Digest; i < len(p.FirstGood) && p.FirstGood[i] != 0 {
-			firstGood[files] = min(p.FirstGood[i], cmp.Or(firstGood[files], p.FirstGood[i]))
-		}
-	}
-	return firstGood[p.Models[runs].Digest] < firstGood[p.Models[r.Version].Digest]
+// missedFirstTime reports whether a line never had the good version that it was sent back to in its absence: it runs one
+// from before that version's earlier place, or has passed the version over since.
+func missedFirstTime(r, runs plan.Release, nodes []poll.Statement) bool {
+	return runs.FirstPlace() < r.Before || r.PassedOver ||
+		slices.ContainsFunc(nodes, func(n poll.Statement) bool { return slices.ContainsFunc(n.PassedOver, r.Same) })
 }
 
 // earlier returns the versions that came before the first of the good ones, withdrawn ones too.

@@ -202,7 +202,7 @@ func TestTheWayBackFromACancelledOlderVersionIsNotHeld(t *testing.T) {
 }
 
 func TestAPromotedWayBackIsTriedOnALineThatNeverReachedItsVersion(t *testing.T) {
-	v1, v3, back := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v3", Since: 6}, plan.Release{Version: "v2", Since: 9, SentBack: true}
+	v1, v3, back := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v3", Since: 6}, plan.Release{Version: "v2", Since: 9, SentBack: true, Before: 4}
 	roster := fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}
 	for name, c := range map[string]struct {
 		node          poll.Statement
@@ -218,8 +218,6 @@ func TestAPromotedWayBackIsTriedOnALineThatNeverReachedItsVersion(t *testing.T) 
 		p := &plan.Plan{
 			Lines:  []plan.Line{{Line: roster, Good: []plan.Release{listed, v3, v1}}},
 			Models: map[plan.Version]plan.Model{"v1": {Digest: plan.Digest{1}}, "v2": {Digest: plan.Digest{2}}, "v3": {Digest: plan.Digest{3}}},
-
-			FirstGood: []plan.Epoch{1, 5, 8},
 		}
 		trials := Trials(&fence.Memory{Plan: p}, roster.ID, []poll.Statement{c.node})
 		if tried := trials[0].Candidate.Version == "v2"; tried != c.tried {
@@ -284,15 +282,42 @@ func TestAReturningLinesReferencesWithdrawNoOtherLinesOnlyVersion(t *testing.T) 
 
 func TestAPromotedWayBackIsTriedOnALineThatGotItsVersionsInAnotherOrder(t *testing.T) {
 	// The fleet had v2 before v3. The line had v3 first, and was off for both of its rollouts of v2.
-	v3, back := plan.Release{Version: "v3", Since: 6}, plan.Release{Version: "v2", Since: 12, SentBack: true}
+	v3, back := plan.Release{Version: "v3", Since: 6}, plan.Release{Version: "v2", Since: 12, SentBack: true, Before: 8}
 	roster := fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}
 	p := &plan.Plan{
 		Lines:  []plan.Line{{Line: roster, Good: []plan.Release{back, {Version: "v4", Since: 10}, v3}}},
 		Models: map[plan.Version]plan.Model{"v2": {Digest: plan.Digest{2}}, "v3": {Digest: plan.Digest{3}}, "v4": {Digest: plan.Digest{4}}},
-
-		FirstGood: []plan.Epoch{5, 7, 11},
 	}
 	trials := Trials(&fence.Memory{Plan: p}, roster.ID, []poll.Statement{{Served: v3, Works: []plan.Version{"v3"}}})
-	tried := slices.ContainsFunc(trials, func(t Trial) bool { return t.Candidate.Version == "v2" })
-	knownissue.Expect(t, tried, "the line has no trial of v2, which it never had")
+	if !slices.ContainsFunc(trials, func(t Trial) bool { return t.Candidate.Version == "v2" }) {
+		t.Error("the line has no trial of v2, which it never had")
+	}
+}
+
+func TestALineThatLagsOnAVersionHasNothingToScoreWhenThatIsRolledOutAgain(t *testing.T) {
+	v1, v2, again := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v1", Since: 3}
+	line := plan.Line{
+		Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}},
+		Good: []plan.Release{v2, v1}, Candidate: &plan.Candidate{Release: again, Back: true},
+	}
+	p := &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}, Rollouts: []plan.Rollout{{Release: again, Criteria: plan.DefaultCriteria()}}}
+	p.Models = map[plan.Version]plan.Model{"v1": item("v1").Model, "v2": item("v2").Model}
+	for name, c := range map[string]struct {
+		nodes []poll.Statement
+		held  bool
+	}{
+		"v2 does not load there":           {nodes: []poll.Statement{{Served: v1, Works: []plan.Version{"v1"}}}},
+		"it serves v1 as the candidate":    {nodes: []poll.Statement{{Served: again, Works: []plan.Version{"v1"}}}},
+		"it is on its way back from v2":    {nodes: []poll.Statement{{Served: again, Works: []plan.Version{"v1", "v2"}}}, held: true},
+		"one node lags, and one is on v2":  {nodes: []poll.Statement{{Served: v1}, {Served: v2}}, held: true},
+		"none of its nodes has been heard": {held: true},
+	} {
+		l := newLine(t)
+		set, trials := l.trial.Set, Trials(&fence.Memory{Plan: p}, line.ID, c.nodes)
+		l.trial = trials[len(trials)-1]
+		l.trial.Set = set
+		if s := l.weigh(); s.Due.Holds("v1") != c.held || (s.Report.Outcome == health.ReferencesScoring) != c.held {
+			t.Errorf("where %s: %+v", name, s)
+		}
+	}
 }

@@ -1,0 +1,25 @@
+# A line that was left with a version that it had passed over marked no verdict
+
+**Found by** an owner of the area, a model, by reading. It was then shown in a node's rules.
+
+**How it showed.** A line's references keep it on v1 and off a blind v2, and v1 is rolled back. The line served v2 unmarked, status called it current, and HQ
+wrote that it "took v2 after all".
+
+**Cause.** Serving a version erased the fact that it had been passed over, on the node and then at HQ, whether the line had moved forward to it or had nothing else.
+
+**Fix.** One fact tells the two apart: a line can only move forward from an older version that it has not passed over. With none, the version is a last resort.
+The node marks every verdict, and keeps the version in the list that it reports. HQ does not count such a node as having taken it, so the plan keeps its mark, or gets it if the
+rollback came first. The rollback's answer and status name the line and the remedy, as for a former product's version. `--to` ends the marks, since it gives the version a new place.
+
+**Tests.** `TestALineThatIsLeftWithAVersionThatItPassedOverMarksItsVerdicts` was expected to fail. `TestAVersionThatALineIsLeftWithStaysPassedOverUntilARollbackNamesIt`
+and, on processes, `TestASpareThatStartsAloneScoresWhatItsLineMissedAndMarksItsLastResort` were written with the fix.
+
+**Cost.** Such a line sets every part aside until a person acts, also if the version was only unscored. Two rare cases err on that side too, from reading. A node that was off
+while its line took the version after all has the whole line marked, if it returns after the older version's rollback. And a node that took its last resort under a suspension
+stays on it and marks its verdicts after that is lifted, and status does not say why.
+
+**Weighed, and not built.** To mark by the plan alone leaves a gap where the rollback comes before HQ has heard of the passing, which a tester's script did at once. To mark every version
+that the plan calls passed over would mark each line that takes one after all, until HQ has heard. To send the node back as soon as an older version is at hand would take a line from
+a cancelled way back to an even older version.
+
+**Not covered.** A node that takes such a version because the line's own no longer loads, on it or any running mate, marks nothing.
