@@ -66,6 +66,25 @@ var coverScenarios = map[string]func(s *shop){
 			s.fail("%d nodes died", len(s.killed))
 		}
 	},
+	"two-slot nodes try in turn what only a one-slot mate has loaded": func(s *shop) {
+		s.open(1, 1, 2, 2)
+		v, fits := s.hq.publish(), s.chance(0.5)
+		s.fates[v] = func(n *node) fate {
+			if n.OneSlot || fits {
+				return loads
+			}
+			return kills
+		}
+		s.start(v, "{on: [p2]}", "off")
+		for range 120 {
+			if s.runFor(time.Second); !fits && !slices.ContainsFunc(s.line[1:], func(n *node) bool { return !n.up || n.orders.Load.Version != v }) {
+				s.fail("both load %s at once", v)
+			}
+		}
+		if fits {
+			s.awaitServing(v, time.Second)
+		}
+	},
 	"a fallback that kills nodes leaves the line its minimum":                  func(s *shop) { s.fallBackToAKiller(s.anySlots()...) },
 	"a fallback that kills nodes is not loaded beside the last node's version": func(s *shop) { s.fallBackToAKiller(2, 2) },
 	"a mate that goes away while it tries the fallback blocks no rollback": func(s *shop) {

@@ -32,6 +32,7 @@ var lineMutants = []mutant{
 	{"a rollback's target is not compared", "hq/rollout/redirect.go", "Since: d.raise(), Unwatched: true}", "Since: d.raise()}"},
 	{"a node stays on its candidate when its mate goes", "node/swap/serve.go", "c.Version != n.serving && !f.Roster().CanSwap", "!f.Roster().CanSwap"},
 	{"a first load needs a mate that stays", "node/swap/turn.go", "settings.MinServing = min(1, line.Mates(n.id))", "settings.MinServing = 0"},
+	{"a load on a one-slot node proves nothing for the others", "node/swap/mates.go", "return !mate.OneSlot && slices.Contains(n.lastWords", "return slices.Contains(n.lastWords"},
 	{"a mate out of reach stays on an agent's word", "node/swap/turn.go", "cover += c.relayed", "cover += 0"},
 	{"a dead mate holds up no rollback", "node/swap/turn.go", "case n.mayStop() || !r.leave && g.why == backward:", "case n.mayStop():"},
 	{"one node tries a fallback first", "node/swap/goal.go", "(g.why != backward || !n.oneSlot())", "g.why != backward"},
