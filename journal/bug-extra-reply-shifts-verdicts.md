@@ -31,3 +31,11 @@ nothing until a frame is whole shows that in its warm-up, which takes it 2 s lon
 The median of `BenchmarkONNXVerdict/example` rose from 230-286 µs to 356-430 µs, in three alternate runs on a busy machine.
 `TestAReplyThatComesWhileTheNextPartWaitsIsNotItsVerdict` failed first. What is left has no fix in these protocols: a runner that reads a part and then writes an old
 reply has sent the same bytes as one that gives that part the old score. It is killed at the next part, so one verdict is wrong.
+
+**Fourth look.** That proof was too quick: the bytes are the same only until the true answer follows. A reply that equals the one before is now held until the runner has read the next frame's length,
+which the node can send ahead because all of a model's parts have one size. A runner that still owes an answer writes it first, and is killed, and the part goes elsewhere.
+`TestAnExtraReplyThatComesLateIsNoPartsVerdict` failed first. The wait that the next part would have had moves before this verdict, so whatever a runner does after such a reply now makes
+it later. That is why other replies are not held. A runner that reads ahead in another thread, or only whole frames, is still not covered, and nothing is on macOS.
+
+`TestAFailedPartMakesTheNodePauseForNoRunnerWhoseRoundingVaries` failed once in 450 runs with three of them on one core. From reading, a runner that took over a millisecond to wake made the node
+use Go's sleep, which that test counts. The wait now uses one kind of pause throughout.

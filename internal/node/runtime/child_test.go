@@ -138,6 +138,8 @@ func inferFake(input []byte) ([]float32, error) {
 		lasting = givesNaN
 	}
 	switch score = cmp.Or(lasting, score); score {
+	case answersAgainLater:
+		score = 1
 	case refusesAndAnswers:
 		_, _ = syscall.Write(runner.Socket, []byte("\x03\x00\x00\x00\x01no"))
 	case refusesAndSoonAnswers:
@@ -463,6 +465,21 @@ func TestAReplyThatComesWhileTheNextPartWaitsIsNotItsVerdict(t *testing.T) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 	if got, err := m.Judge(t.Context(), "B", NewFrame(floats(0))); !errors.Is(err, supervisor.ErrExtraReply) || errors.Is(err, ErrMidPart) {
+		t.Errorf("the next part got %+v, %v", got, err)
+	}
+}
+
+func TestAnExtraReplyThatComesLateIsNoPartsVerdict(t *testing.T) {
+	if goruntime.GOOS != "linux" {
+		t.Skip("only Linux says whether a runner has read a request")
+	}
+	m := load(t, fakeFolder(t, ""), node)
+	for _, score := range []float32{1, 1, 1, 0, 0, answersAgainLater} {
+		if got, err := m.Judge(t.Context(), "A", NewFrame(floats(score))); err != nil || got.Reject != (score > 0) {
+			t.Fatalf("got %+v, %v", got, err)
+		}
+	}
+	if got, err := m.Judge(t.Context(), "B", NewFrame(floats(0))); !errors.Is(err, supervisor.ErrExtraReply) || !errors.Is(err, ErrCrashed) {
 		t.Errorf("the next part got %+v, %v", got, err)
 	}
 }
