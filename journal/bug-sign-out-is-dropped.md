@@ -12,3 +12,7 @@ later page of that server finish the sign-out.
 **Test.** `TestControlRoomKeepsASignOutThatItsServerDidNotAnswer`, in a browser. It failed on the code before the fix.
 
 **Cost.** None.
+
+**Second look.** A tester, a model, opened `/sign-in` or a used link as the later page. That shows the sign-in form also to a browser with a session, and the script took the form for proof of the
+sign-out and dropped its mark. The page now has a hidden sign-out form if a session came with the request, and the mark stays until a page has none. A new link's ticket survives the
+detour. `TestControlRoomSendsAWaitingSignOutFromTheSignInPageToo` failed first, in a browser.

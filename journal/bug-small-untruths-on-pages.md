@@ -26,3 +26,7 @@ the fixes. The date, the banner's delay and the gallery's words have no test.
 
 Left as they are, since they say nothing untrue: the axis of "Over time" is that of its whole periods, an approval of one's own rollout is refused only when it is sent, and
 going back in the queue shows the next part, under its own id.
+
+**Checked again,** by a model, in a browser. These were right and had no test, and now have one: the banner of a frozen agent on a page that is not live
+(`TestControlRoomSaysOnAPageThatIsNotLiveThatItsAgentIsFrozen`), a label file that saves nothing (`TestControlRoomGivesOneAnswerToALabelFileThatSavesNothing`), and a node's date, Cancel with a skipped plant and a
+form without a majority (`TestControlRoomDatesWhatItDoesNotUpdate`). An agent that was thawed after some 17 s did not say "No node serves" in its first 50 pages, in one trial.

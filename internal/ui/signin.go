@@ -29,7 +29,11 @@ func refusesEntry(err error) bool {
 }
 
 // signInForm is the data of the sign-in page.
-type signInForm struct{ Next, Refusal string }
+type signInForm struct {
+	Next, Refusal string
+	// HasSession says that the browser has a session all the same, which a sign-out may be waiting to end.
+	HasSession bool
+}
 
 func (room *Room) askToken(w http.ResponseWriter, r *http.Request, status int, form signInForm) {
 	room.render(w, &Visit{Request: r}, status, Page{Template: "sign-in", Title: "Sign in", Data: form})
@@ -48,7 +52,9 @@ func (room *Room) turnAway(w http.ResponseWriter, v *Visit, err error) {
 }
 
 func (room *Room) mountSignIn() {
-	room.handle("GET "+pathSignIn, func(w http.ResponseWriter, r *http.Request) { room.askToken(w, r, http.StatusOK, signInForm{}) })
+	room.handle("GET "+pathSignIn, func(w http.ResponseWriter, r *http.Request) {
+		room.askToken(w, r, http.StatusOK, signInForm{HasSession: room.sessions.open(r, time.Now()).Token != ""})
+	})
 	room.handle("POST "+pathSignIn, room.signIn)
 	// A page that is not live asks this, to learn that its session or its server has ended, or HQ's majority.
 	room.Serve("GET /pulse", func(w http.ResponseWriter, v *Visit) error {

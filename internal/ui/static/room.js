@@ -177,7 +177,10 @@ async function signOut() {
   localStorage.setItem(SIGNING_OUT, "yes");
   document.body.classList.add(SIGNING_OUT);
   while (!(await answers())) await sleep(RETRY_MS);
-  /** @type {HTMLFormElement} */ (byId("sign-out")).submit();
+  const form = /** @type {HTMLFormElement} */ (byId("sign-out"));
+  // The redirect keeps a link's ticket, which is redeemed afterwards.
+  if (byId("sign-in")) form.action += location.hash;
+  form.submit();
 }
 
 addEventListener("click", (event) => {
@@ -210,9 +213,11 @@ function redeem() {
 addEventListener("beforeprint", () => document.querySelectorAll("details").forEach((fold) => (fold.open = true)));
 if (byId("print")) Object.assign(byId("print"), { hidden: false, onclick: () => print() });
 
-if (byId("sign-in")) localStorage.removeItem(SIGNING_OUT);
-else if (byId("sign-out") && localStorage.getItem(SIGNING_OUT)) signOut();
-
-addEventListener("hashchange", redeem);
-redeem();
+if (byId("sign-out") && localStorage.getItem(SIGNING_OUT)) {
+  signOut();
+} else {
+  if (byId("sign-in")) localStorage.removeItem(SIGNING_OUT);
+  addEventListener("hashchange", redeem);
+  redeem();
+}
 follow(byId("main"));
