@@ -142,5 +142,5 @@ Of seeds 2 to 23, at 25 s each on a loaded machine, three failed:
 | Seed | What it said | Cause | Now |
 |---|---|---|---|
 | 16 | A line had no serving node | A cloned node went on judging until its revocation came through, and the checks took that for its return. So its replacement had no excuse | It is stopped before the fault counts as in force. The checks are unchanged |
-| 21 | A clone could not be replaced | An HQ on empty disks reports the clone and advises `machine revoke`, but knows no machine for up to 90 minutes | That pair is not drawn. The limit is real, and is in the manual |
+| 21 | A clone could not be replaced | An HQ on empty disks reports the clone and advises `machine revoke`, but knows no machine for up to 90 minutes | [Mended later](bug-revoke-after-a-restore.md), and that pair is drawn again. Seeds 21 and 24 passed once each, with a build that forced it |
 | 23 | A node "still stamps" a withdrawn version | That was its last verdict. It had lost its memory, fell back to a version whose load kills it, and in the last act nothing started it again | Killed nodes are started again in that act too |

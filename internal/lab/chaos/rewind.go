@@ -67,10 +67,9 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	s := newWeather(random, r.processes).next()
 	s.ambush = ""
 	// A cloned node is enrolled anew before its fault ends. That needs its link, and this plant's stays cut until the storm is over.
-	// It also needs a revocation, and an HQ on empty disks can revoke no machine until that has called it: see docs/hq.md.
 	s.faults = slices.DeleteFunc(s.faults, func(f fault) bool {
 		rollsBack := f.kind == &deposedLeader || f.kind == &staleReplica // and no line may change its version
-		return rollsBack || f.kind == &clonedDisk && (strings.HasPrefix(f.target, cut+"/") || r.emptiesHQ())
+		return rollsBack || f.kind == &clonedDisk && strings.HasPrefix(f.target, cut+"/")
 	})
 	wires := []string{"the wires of " + cut}
 	r.claim(wires)
@@ -96,9 +95,6 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	return r.awaitJudging(ctx, func(v plan.Version, _ plan.Epoch) bool { return v != kept.Version })
 }
 
-// emptiesHQ reports whether the replicas go back to empty disks, and not to their snapshots.
-func (r *run) emptiesHQ() bool { return r.Seed%3 == 0 }
-
 // loseHQ cuts a plant off, and starts every replica on its last snapshot or on an empty disk.
 func (r *run) loseHQ(ctx context.Context, cut string, promises *recorder) error {
 	const replicas = string(pki.HQ)
@@ -109,7 +105,7 @@ func (r *run) loseHQ(ctx context.Context, cut string, promises *recorder) error 
 		}
 	}
 	disks, lose := "their snapshots", r.lab.Rewind
-	if r.hqEmptied = r.emptiesHQ(); r.hqEmptied {
+	if r.hqEmptied = r.Seed%3 == 0; r.hqEmptied {
 		disks, lose = "empty disks", r.lab.Wipe
 	}
 	r.Logf("all replicas go back to %s, while %s is cut off", disks, cut)
