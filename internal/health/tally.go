@@ -36,6 +36,10 @@ type Tally struct {
 	// Left counts the lines that no longer have the version and whose labels have been taken out of Sums, once for each wave.
 	// When it changes, the move of the sums is no news.
 	Left int64 `json:"left,omitempty"`
+	// Rollouts is only in a version's tally. It lists those of the version that some line still has in the plan of the epoch
+	// AsOf. The totals fall when one goes, as when it is cancelled.
+	Rollouts []plan.Epoch `json:"rollouts,omitempty"`
+	AsOf     plan.Epoch   `json:"as_of,omitempty"`
 	// Served and Proof are all that a withdrawn version's tally has.
 	Served []Served `json:"served,omitempty"`
 	Proof  Proof    `json:"proof,omitzero"`
@@ -59,7 +63,7 @@ type Key struct {
 // Equal reports whether two tallies say the same.
 func (t *Tally) Equal(other *Tally) bool {
 	return t.Key == other.Key && t.Labels == other.Labels && t.Recounted == other.Recounted && t.Left == other.Left && t.Counts == other.Counts && t.Sums == other.Sums &&
-		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts) && slices.Equal(t.Accepted, other.Accepted) &&
+		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts) && slices.Equal(t.Accepted, other.Accepted) && slices.Equal(t.Rollouts, other.Rollouts) &&
 		slices.Equal(t.Labelled, other.Labelled) && slices.Equal(t.Unclear, other.Unclear) && slices.Equal(t.Served, other.Served) && t.Proof == other.Proof
 }
 

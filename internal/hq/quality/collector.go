@@ -20,6 +20,13 @@ type Plant struct {
 	// Forgotten has, by agent, what its tallies lack for good: after the loss of a disk, it has counted again from only
 	// the records that the plant still keeps. Those from release 2 are not Recounted, which its agents never say.
 	Forgotten map[int]health.Tally `json:"forgotten,omitempty"`
+	// Restarted is the epoch at which the totals last lost a rollout, and with it all that the plant had counted of that.
+	Restarted plan.Epoch `json:"restarted,omitempty"`
+}
+
+// losesRollout reports whether the tally is from a plan that has ended one of the rollouts in the totals.
+func (p *Plant) losesRollout(t *health.Tally) bool {
+	return t.AsOf > p.Total.AsOf && slices.ContainsFunc(p.Total.Rollouts, func(r plan.Epoch) bool { return !slices.Contains(t.Rollouts, r) })
 }
 
 // trailingLimit is how long the totals may stand still while those of an agent that has counted again move, before that
@@ -67,6 +74,14 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 	v, id := c.version(log, t.Version), fleet.PlantID(t.Scope)
 	v.Stage = cmp.Or(v.Stage, stage)
 	plant := v.Plants[id]
+	switch {
+	case t.AsOf != 0 && t.AsOf < plant.Restarted:
+		return // this agent has yet to get that plan
+	case plant.losesRollout(t):
+		v.Plants[id], v.unseen = Plant{Total: *t, Restarted: t.AsOf}, true
+		delete(v.trailing, id)
+		return
+	}
 	// A backlog may bring back some of what the agent had forgotten, so that is measured again afterwards.
 	if plant.Forgotten[agent].Recounted && !t.Recounted {
 		plant.Forgotten = maps.Clone(plant.Forgotten)
@@ -137,7 +152,10 @@ func (c *Collector) Watch(log Log, version plan.Version, allowed map[fleet.Plant
 	}
 	var tallies []*health.Tally
 	for _, id := range slices.Sorted(maps.Keys(v.Plants)) {
-		tallies = append(tallies, new(v.Plants[id].Total))
+		total := v.Plants[id].Total
+		// Like a line that leaves, a restart makes the move of the sums no news. No count of lines can offset it.
+		total.Left += int64(v.Plants[id].Restarted) << 16
+		tallies = append(tallies, &total)
 	}
 	totals := gate.RecallByClass(tallies...)
 	totals.Allowed = allowed

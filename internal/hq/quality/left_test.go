@@ -2,8 +2,10 @@ package quality
 
 import (
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
@@ -23,5 +25,33 @@ func TestALineThatLeavesOrReturnsMovesNoPeriodsFigures(t *testing.T) {
 		if got.All[defects] != step.want || got.Classes["crack"][defects] != step.want {
 			t.Errorf("after %+v the figures are %v", step, got)
 		}
+	}
+}
+
+// v2 is good on one line since epoch 5, and equals the old version there. The rollout of epoch 7 takes it to another,
+// where it gains 100 defects, and is cancelled at epoch 8.
+func TestACancelledRolloutTakesNoGainsFromTheWatch(t *testing.T) {
+	h := newHQ(t)
+	hear := func(agent int, asOf plan.Epoch, labels int64, b health.Balance, rollouts ...plan.Epoch) gate.Decision {
+		tally := health.Tally{Key: health.Key{Scope: "p01", Version: "v2"}, Labels: labels, Rollouts: rollouts, AsOf: asOf}
+		tally.Sums.Recall = b
+		h.hear(agent, &tally)
+		d := h.Watch(h.log, "v2", nil, h.now)
+		h.wait(time.Minute)
+		return d
+	}
+	hear(1, 6, 10, health.Balance{Base: 10}, 5)
+	widened := health.Balance{For: 100, Base: 1010}
+	hear(1, 7, 1010, widened, 5, 7)
+	hear(1, 8, 10, health.Balance{Base: 10}, 5)
+	hear(2, 7, 1010, widened, 5, 7) // the other agent has yet to get the plan
+	if d := hear(1, 8, 1110, health.Balance{Against: 100, For: 100, Base: 1110}, 5); d.Outcome == gate.RollBack {
+		t.Fatal(d.Reason)
+	}
+	if got := join(h.log.Series[0].Periods, whole)[0].Plants["p01"].All[defects]; got != 2110 {
+		t.Errorf("the figures have %v defects of 2,110", got)
+	}
+	if d := hear(1, 8, 1310, health.Balance{Against: 200, For: 100, Base: 1310}, 5); d.Outcome != gate.RollBack {
+		t.Errorf("after a true loss: %s", d.Reason)
 	}
 }

@@ -84,6 +84,9 @@ func (l Log) With(u Update) Log {
 				// A line has taken all its labels out of the sums, or brought them back. They belong to earlier periods.
 				gain.Sums, gain.Classes = health.Sums{}, nil
 			}
+			if known && plant.Restarted != was.Restarted {
+				gain = health.Tally{}
+			}
 			if figures := figuresOf(&gain); figures.All != (Counts{}) {
 				gained.Plants[id] = figures
 			}

@@ -184,3 +184,14 @@ func TestHQHearsOfABacklogThatCameWhileThePlantWasCutOff(t *testing.T) {
 	a.ahead.Add(int64(time.Minute))
 	knownissue.Expect(t, !recounted(a), "the first report after the cut passes the backlog off as new parts")
 }
+
+func TestAVersionsTotalsNameTheRolloutsThatTheyHold(t *testing.T) {
+	var e evidence
+	e.defects(10, gate.Reject, func(*gate.Observation) {})
+	p := onTrial()
+	p.Lines[1].Candidate, p.Lines[1].Good = nil, []plan.Release{{Version: "v2", Since: 5}, {Version: "v1", Since: 1}}
+	tallies := e.tallies(p)
+	if got := tallies[len(tallies)-1]; got.Version != "v2" || got.AsOf != 9 || !slices.Equal(got.Rollouts, []plan.Epoch{5, 9}) {
+		t.Errorf("got %+v", got)
+	}
+}

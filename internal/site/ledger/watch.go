@@ -204,6 +204,7 @@ func (e *evidence) versionTallies(p *plan.Plan) (tallies []health.Tally) {
 	for _, v := range slices.Sorted(maps.Keys(watches)) {
 		t := gate.VersionTally(p.Plant, v, watches[v]...)
 		t.Recounted = slices.Contains(e.uncounted, v)
+		t.Rollouts, t.AsOf = rolloutsOf(p, v), p.Epoch
 		if len(accepted[v]) > 0 {
 			rollouts := gate.VersionTally(p.Plant, v, accepted[v]...)
 			t.Accepted = append([]health.ClassSums{{Recall: rollouts.Sums.Recall}}, rollouts.Classes...)
@@ -213,6 +214,15 @@ func (e *evidence) versionTallies(p *plan.Plan) (tallies []health.Tally) {
 		}
 	}
 	return tallies
+}
+
+// rolloutsOf returns the rollouts by which the plant's lines have the version, in order.
+func rolloutsOf(p *plan.Plan, v plan.Version) (rollouts []plan.Epoch) {
+	for _, r := range (trial{Candidate: v}).releases(p) {
+		rollouts = append(rollouts, r.Since)
+	}
+	slices.Sort(rollouts)
+	return slices.Compact(rollouts)
 }
 
 // withListedClass returns the doubt without the name of its class, unless the plan has that. It is a lab's free text.

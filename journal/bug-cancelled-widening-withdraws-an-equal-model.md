@@ -1,0 +1,19 @@
+# Cancelling a rollout made HQ's watch withdraw an equal model
+
+**Found by.** The gate's owner, a model, who followed a lead about retired lines in the code.
+
+**How it showed.** A version was good on one line, and equalled the old one there. A second rollout took it to another line, where it was better, and was cancelled. When the first line's labels came, HQ withdrew
+the version: "of 38 labelled defects it missed 111 that the old one caught, and caught -26 that the old one missed". `kestrel quality` gave it a recall of 0%. A smaller run had the wrong figure, and no withdrawal.
+
+**Cause.** A plant's totals of a version are the sum of its watches, and a rollout's watch goes whole once no line has that rollout. HQ ignored the smaller totals until they had as many labels again,
+and then took the difference between two unrelated samples for news. Meanwhile its watch was deaf to that plant. Skipping or retiring a rollout's last line in a plant did the same. This is the fourth bug in which a total that can fall was read as evidence.
+
+**Fix.** The totals name the rollouts that the plant's lines have the version by, and the epoch of that plan. When one is gone, HQ starts that plant's totals again, passes over that step as it does
+when a line leaves, and ignores an agent that still has an older plan.
+
+**Test.** `TestACancelledRolloutTakesNoGainsFromTheWatch` fails with the restart taken out. `TestAVersionsTotalsNameTheRolloutsThatTheyHold` was written with the fix. A script on real processes failed before and passed after, one run each.
+
+**Cost.** Each such restart takes up to a minute of all plants' labels from HQ's watch, and that plant's minute from `kestrel quality`. Agents of release 2 name no rollouts, so their totals are taken as before.
+
+**Tried and dropped,** on paper. A count of ended rollouts, kept by each agent, differs between two agents once one has been rebuilt, and HQ would then pass over nearly every step.
+The rule for an agent that has lost its disk waits 30 s, and one large label file is faster.
