@@ -43,7 +43,7 @@ func (m merger) takePromotions() {
 				continue
 			}
 			switch r := m.Rollouts[good.Version]; {
-			case r == nil || !sameRun(r.Release, good):
+			case r == nil || !sameRun(r.Release, good) && !m.passedLater(r, good):
 			case r.Phase.Active() && r.Since <= m.parted, r.Phase == api.Cancelled:
 				m.end(*r, api.Done, why)
 				m.detail("the rollout of %s had passed: start its file again for any plant that was cut off by then", r.Version)
@@ -55,6 +55,13 @@ func (m merger) takePromotions() {
 			}
 		}
 	}
+}
+
+// passedLater reports whether the plan's release is from a later run than the one that HQ has. One that a rollback has
+// named is from none.
+func (m merger) passedLater(r *Rollout, good plan.Release) bool {
+	named := slices.Contains(m.plan.Stopgaps, good.Version) || good.Unwatched && !r.Unwatched
+	return r.Since <= m.parted && good.Since > m.parted && !named
 }
 
 // takeGood gives each line the plant's good versions, unless only HQ has changed them. It returns the lines that run

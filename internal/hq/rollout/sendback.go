@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
@@ -121,10 +122,18 @@ func (d *draft) spareReliedOn() {
 	}
 }
 
+// overtaken reports whether the version's last rollout was cancelled, and a later one has brought the line its present version.
+func (l layout) overtaken(line fleet.LineID) bool {
+	last, good := l.Rollouts[l.rollout.Version], l.Fallbacks(line)
+	return last != nil && last.Phase == api.Cancelled && len(good) > 0 && good[0].Since > last.Since && l.wentForward(good[0])
+}
+
 // checkSendingBack keeps a job that runs again from sending lines back.
 func (d *draft) checkSendingBack(r *Rollout, t *Targets) error {
 	v, l := r.Version, d.layout(r)
-	back := l.goingBack(t)
+	back := d.Fleet.Cover(func(line fleet.LineID) bool {
+		return t.Lines[line] != Place{} && (l.mayGoBack(line) || l.overtaken(line))
+	})
 	if len(back) == 0 {
 		return nil
 	}

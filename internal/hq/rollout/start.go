@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"kestrel/internal/api"
@@ -9,13 +10,14 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
+	"kestrel/internal/platform/yamlfile"
 )
 
 func (c Start) decide(d *draft) error {
 	v := c.Spec.Version
 	old := d.Rollouts[v]
 	repeated := old != nil && old.File == fingerprint(c.Spec) && (old.Phase.Active() || old.Phase == api.Done) && !d.IsWithdrawn(v)
-	if repeated && (old.Phase.Active() || !d.layout(old).lacking()) {
+	if repeated && (old.Phase.Active() || !d.lacking(*old, c.Spec)) {
 		d.say(api.ActionStart, v, "the rollout of %s is already %s", v, old.Phase)
 		return nil
 	}
@@ -49,8 +51,12 @@ func (c Start) decide(d *draft) error {
 	return nil
 }
 
-// lacking reports whether the rollout's waves name a line that has another good version.
-func (l layout) lacking() bool {
+// lacking reports whether the file of a finished rollout names a line that has another good version.
+func (s *State) lacking(r Rollout, file Spec) bool {
+	if len(file.Waves) > 0 {
+		r.Spec.Waves = file.Waves // a second run may have left some out
+	}
+	l := s.layout(&r)
 	for line := range l.Fleet.Lines(fleet.Everything) {
 		if _, wanted := l.place(line); wanted {
 			return true
@@ -76,6 +82,9 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 			return nil, nil, s.noCanary(r)
 		}
 	}
+	if old := s.Rollouts[spec.Version]; old != nil && old.File == r.File && s.Models[spec.Version].Proven && !r.DefaultWaves {
+		s.dropFinishedWaves(r)
+	}
 	if s.Waiver(spec) != "" {
 		r.Spec.Waves = slices.Clone(r.Spec.Waves)
 		r.Spec.Waves[0].Approve = true
@@ -92,6 +101,25 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 	r.Spec.at = nil
 	r.SentBack = len(l.goingBack(t)) > 0 || s.reliedOn(r.Version) || spec.ByPublisher && spec.Gate.OwnLimits() && s.proven(r.Version)
 	return r, t, s.checkVacant(r, t)
+}
+
+// dropFinishedWaves leaves out of a file that runs again the waves whose lines all have the version, unless no other is left.
+// The approval that one of them asks for passes to the next that stays.
+func (s *State) dropFinishedWaves(r *Rollout) {
+	places := slices.Collect(maps.Values(s.layout(r).targets(&Targets{}, func(fleet.LineID) bool { return true }).Lines))
+	var waves []WaveSpec
+	approve := false
+	for i, w := range r.Spec.Waves {
+		approve = approve || w.Approve
+		if slices.ContainsFunc(places, func(p Place) bool { return p.In(i + 1) }) {
+			w.Approve = approve
+			waves, approve = append(waves, w), false
+		}
+	}
+	if 0 < len(waves) && len(waves) < len(r.Spec.Waves) {
+		// The file's lines no longer go with the waves' numbers.
+		r.Spec.Waves, r.Spec.at = waves, map[mention]yamlfile.Position{{field: "version"}: r.Spec.at[mention{field: "version"}]}
+	}
 }
 
 func (s *State) checkScopes(spec Spec) error {

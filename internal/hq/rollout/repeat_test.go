@@ -1,0 +1,73 @@
+package rollout
+
+import (
+	"errors"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/gate"
+)
+
+func TestAFinishedFileReachesTheLinesThatItsLaterWavesLeftOut(t *testing.T) {
+	file := start(t, "version: v2\nwaves: [{on: p1/l1}, {on: p1}, {on: p2/l1}, {on: '*'}]")
+	s := commit(t, founded(t, grid(2, 2)), file, Skip{Version: "v2", Scope: "p2/l2"})
+	for s.Rollouts["v2"].Phase.Active() {
+		s = commit(t, s, judgement(s, "v2", gate.Advance))
+	}
+	says(t, s, start(t, "version: v2\nwaves: [{on: p1}, {on: '*'}]"), ErrBadInput, "wave 1 adds no line")
+	for _, s := range []*State{s, commit(t, s, file, Cancel{Version: "v2"})} {
+		s = commit(t, s, file)
+		if waves := s.Rollouts["v2"].Spec.Waves; len(waves) != 1 || candidate(s, "p2/l2") == nil || candidate(s, "p1/l1") != nil {
+			t.Errorf("the second run has the waves %v, and the lines %v", waves, s.Targets["v2"].Lines)
+		}
+	}
+}
+
+func TestAFinishedWavesApprovalPassesToTheNextInASecondRun(t *testing.T) {
+	file := start(t, "version: v2\nwaves: [{on: p1, approve: true}, {on: p2}]")
+	s := commit(t, founded(t, grid(2, 2)), file, Approve{Version: "v2"}, Skip{Version: "v2", Scope: "p2/l2"})
+	for s.Rollouts["v2"].Phase.Active() {
+		s = commit(t, s, judgement(s, "v2", gate.Advance))
+	}
+	if r := commit(t, s, file).Rollouts["v2"]; !r.NeedsApproval() {
+		t.Errorf("the second run is in wave %d of %v", r.Wave(), r.Spec.Waves)
+	}
+}
+
+func TestTheJobOfACancelledRolloutReplacesNoLaterVersionWithoutAReason(t *testing.T) {
+	job := Request{By: "job", Command: startOn(t, "v2", "'*'")}
+	cancelled := commit(t, founded(t, grid(1, 1)), job.Command, Cancel{Version: "v2"})
+	overtaken := ship(t, cancelled, "v3", "'*'")
+	if _, _, err := overtaken.Decide(job); !errors.Is(err, ErrRefused) {
+		t.Errorf("after v3 the start gives %v", err)
+	}
+	if c := candidate(commit(t, overtaken, job.Command), "p1/l1"); c.Back || c.SentBack {
+		t.Errorf("with a reason the version is spared its tests: %+v", c)
+	}
+	for name, s := range map[string]*State{
+		"the cancel":                  cancelled,
+		"v3's rollback":               commit(t, overtaken, Rollback{Version: "v3"}),
+		"a stand-in for its fallback": commit(t, cancelled, publish("v3"), Rollback{Version: "v1", To: "v3"}),
+	} {
+		if _, _, err := s.Decide(job); err != nil {
+			t.Errorf("after %s the start gives %v", name, err)
+		}
+	}
+}
+
+func TestAMergeShowsAsDoneAVersionWhoseLaterRolloutPassed(t *testing.T) {
+	running := commit(t, founded(t, grid(2, 1)), startOn(t, "v2", "'*'"))
+	cancelled := commit(t, running, Cancel{Version: "v2"})
+	for _, backup := range []*State{running, cancelled} {
+		for want, lost := range map[api.Phase]*State{
+			api.Done:      ship(t, cancelled, "v2", "'*'"),
+			api.Cancelled: commit(t, cancelled, Rollback{Version: "v1", To: "v2"}),
+		} {
+			for _, s := range []*State{mergeFrom(t, ways["restore"](t, backup), lost, "p1", "p2"), restoreOver(t, backup, lost)} {
+				if r := s.Rollouts["v2"]; r.Phase != want {
+					t.Errorf("from a backup with the rollout %s, it is %s, not %s: %s", backup.Rollouts["v2"].Phase, r.Phase, want, r.Why)
+				}
+			}
+		}
+	}
+}
