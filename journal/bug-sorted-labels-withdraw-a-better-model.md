@@ -18,3 +18,8 @@ neither proven nor passed.
 
 **Tried and dropped.** Trusting only the plain counts was dropped on paper: a lab that labels a tenth of the `reinspect` parts could then never prove a fall to
 0.90. Confirming the tilt by the joint rejects' good labels failed on the bench, where the versions share few false rejects.
+
+**Still open: both habits at once.** The gate's owner, a model, found this by reading. In shadow a lab labels all of the station's rejects and a fifth of the parts that carry `reinspect`, and sends its defects first.
+A version with far fewer false rejects has lost 900 defects and gained 1,200, of which 240 have a label. It is withdrawn. No rule can mend that alone: a lab that inspects everything and reports only its finds gives the very same
+counts for a version that has lost 900 and gained 240. Waiting for good labels would spare both, and so leave such a lab with no proof of a loss smaller than the version's own false rejects.
+`TestALabThatPicksByVerdictAndSendsItsDefectsFirstWithdrawsNoBetterModel` is expected to fail.

@@ -18,9 +18,27 @@ profiled bench run.
 **Tried and dropped.** Two ways were dropped on paper. Weighing at every tenth label would make a rebuild take far too long. Not counting labels until their
 batch is whole would blind the plant's own watch to 225 labels.
 
-**Why another order stays open.** This is an argument, and nothing was built. Two agents share nine labels, lose each other, and each takes a tenth. Neither can tell that from its fellow's death,
-after which it must go on sending, or no loss would reach HQ. So both send ten, and the difference is that of two labels. A common order, or one sender, fails in just that case.
-Either would make it rarer. But a common order must hold each batch back until no earlier label can come, and a second agent that sends no totals could not vouch for its nodes' counts.
+## Another order: an attempt, and why no fix is whole
 
-**Why a batch of ten stays open.** Any exact count tells each label when all ten agree, and so does the difference of two running totals at any batch size. Only noise hides that, and the gate's bets would have
-to allow for it. `TestABatchDoesNotTellWhatEachOfItsLabelsSaid` is expected to fail.
+An earlier argument here said that two agents which share nine labels, and then take one each, must both send ten. That is wrong: they could cut their batches by the agent that first took a label.
+So that was built, in a scratch copy of the gate. Each line then holds labels back for each of the two origins. In 200 runs of 100 labels, posted to either agent and copied three labels later,
+these many had two totals that differed by one to nine labels:
+
+| Labels | Batches by arrival | Batches by origin |
+|---|---|---|
+| Two senders | 200 | 0 |
+| The same, and one record in 20 reaches an agent after its label | 200 | 200 |
+| The same as the first, and one label in 20 is posted to both agents | 200 | 200 |
+
+It was not kept. It mends one of three ways, needs the origin in every stored label and in the index, and keeps up to 18 labels of a line from HQ, not nine.
+
+**No rule by which each agent cuts its own batches mends all three.** Let an agent whose fellow is dead first report at N labels of a line. It must at some N, or no loss reaches HQ. Now cut the two agents apart, and let a sender that
+retries give both the same N - 1 labels. Then give each a different one. Each has seen just what a lone survivor sees, so both report, and the two totals differ by one label for another.
+HQ could name one sender, but must name the other when that one falls silent, and the case is then the same. Telling the second how many labels HQ has heard of would make that rarer, and was not tried.
+
+HQ learns less than that sounds. It cannot see by how many labels two totals differ, nor which parts they are.
+
+## Why a batch of ten stays open
+
+Totals are exact, so the difference of two is the exact count of the labels between them. If that is zero or all, it tells each label, at any batch size. Holding a batch back until it is mixed would keep from HQ
+just the labels of a version that misses every defect. Noise would have to hide a count of ten, and the fleet's proof of such a version rests on 13. `TestABatchDoesNotTellWhatEachOfItsLabelsSaid` is expected to fail.

@@ -103,3 +103,86 @@ func TestASplitLineShowsMinRecallWithoutSecondLooks(t *testing.T) {
 	}
 	knownissue.Expect(t, d.Outcome == Advance, "it waits: %s", d.Reason)
 }
+
+// judgeFast judges 2,000 parts in one second on five nodes, whose clocks are so far apart in all, and labels the defects.
+func (l *line) judgeFast(skew time.Duration, like func(place int) Observation) {
+	var labelled []Observation
+	for i := range 2000 {
+		part := l.placed(like(i))
+		part.At = part.At.Add(time.Duration(i)*time.Second/2000 + time.Duration(i%5)*skew/4)
+		l.Update(Observation{}, part.labelledAs(&Observation{}))
+		if part.Label != Unlabelled {
+			labelled = append(labelled, part)
+		}
+	}
+	for _, part := range labelled {
+		l.Update(part.labelledAs(&Observation{}), part)
+	}
+}
+
+// One part in 50 is defective, and the version loses two defects in five.
+func TestALossInBurstsIsProvenAsSoonAsAtASteadyPace(t *testing.T) {
+	proven := func(period time.Duration) bool {
+		l := newLine(&Watch{}, "p01/l01")
+		for range 5 {
+			l.judgeFast(0, func(place int) Observation {
+				switch {
+				case place%50 != 0:
+					return cleanPass
+				case place%250 == 0 || place%250 == 100:
+					return lostDefect
+				}
+				return caughtDefect
+			})
+			l.next.At = l.next.At.Add(period)
+		}
+		return l.Loss() != nil
+	}
+	if !proven(time.Second) {
+		t.Fatal("at a steady pace 80 lost defects of 200 raise no alarm")
+	}
+	knownissue.Expect(t, proven(50*time.Second), "with breaks between the bursts they raise none")
+}
+
+// By chance the version loses six runs of 20 defects, and gains none.
+func TestClocksThatDifferCutNoRunOfAFastLine(t *testing.T) {
+	proven := func(skew time.Duration) bool {
+		l := newLine(&Watch{}, "p01/l01")
+		for range 6 {
+			l.judgeFast(skew, func(place int) Observation {
+				if place < 20 {
+					return lostDefect
+				}
+				return cleanPass
+			})
+			l.next.At = l.next.At.Add(time.Second)
+		}
+		return l.Loss() != nil
+	}
+	if proven(0) {
+		t.Fatal("with equal clocks six runs are taken for proof")
+	}
+	knownissue.Expect(t, !proven(800*time.Millisecond), "six runs are taken for proof")
+}
+
+// In shadow the lab has sent the defects among the station's rejects, and among a fifth of the parts that carry reinspect.
+func TestALabThatPicksByVerdictAndSendsItsDefectsFirstWithdrawsNoBetterModel(t *testing.T) {
+	proven := func(says ...Label) bool {
+		l := newLine(&Watch{}, "p01/l01")
+		for _, each := range versions(900, 1200, 12000, 2000) {
+			share := 1.0
+			if each.like.Incumbent == Pass {
+				share = 0.2
+			}
+			l.judgeLots(each)
+			for _, label := range says {
+				l.labelLots(share, label, each)
+			}
+		}
+		return l.Loss() != nil
+	}
+	if proven(Defective, Good) {
+		t.Fatal("with the good parts too, the version is withdrawn")
+	}
+	knownissue.Expect(t, !proven(Defective), "a version that loses 900 defects and gains 1,200 is withdrawn")
+}

@@ -191,7 +191,7 @@ func (s *scale) compare(sums *health.Sums, classes map[string]health.Balance) {
 	if !s.looks && s.Shadowed > 0 {
 		sums.Recall.Lean = mostLean * dropped.goods * float64(s.Shadowed) / max(1, s.judged(onlyIncumbent))
 	}
-	if b, clear := s.clearLoss(); clear && above(b, s.tolerated).lnE() > above(sums.Recall, s.tolerated).lnE() {
+	if b, ok := s.clearLoss(); ok && above(b, s.tolerated).lnE() > above(sums.Recall, s.tolerated).lnE() {
 		sums.Recall = b
 	}
 	sums.Rise = health.Balance{
@@ -231,7 +231,7 @@ func (s *scale) joint(share float64) sample {
 //
 // Only windows with a loss count this way, so each must be proof by itself, in any of a week's windows. And since a lab
 // may have sent its defects first, the labelled losses must also outnumber all of those parts, with no weights.
-func (s *scale) clearLoss() (_ health.Balance, clear bool) {
+func (s *scale) clearLoss() (_ health.Balance, ok bool) {
 	share := s.coverage(onlyIncumbent)
 	// No lost defect adds as much as one to a bet's ln E.
 	if s.Cells[onlyIncumbent].Found.First < windowProof || s.judged(onlyCandidate) == 0 || s.coverage(onlyCandidate) >= share {

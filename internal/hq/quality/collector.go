@@ -22,6 +22,9 @@ type Plant struct {
 	Forgotten map[int]health.Tally `json:"forgotten,omitempty"`
 	// Restarted is the epoch at which the totals last lost a rollout, and with it all that the plant had counted of that.
 	Restarted plan.Epoch `json:"restarted,omitempty"`
+	// Breaks counts the times at which the totals were replaced by ones that may cover other parts. The difference is then
+	// that of two samples, and no evidence.
+	Breaks int64 `json:"breaks,omitempty"`
 }
 
 // losesRollout reports whether the tally is from a plan that has ended one of the rollouts in the totals.
@@ -45,11 +48,15 @@ type collected struct {
 	Totals
 	// trailing has each agent's first tally that did not reach its plant's totals, since they last moved.
 	trailing map[fleet.PlantID]map[int]trailer
+	// short has, for the same stretch, when each agent was first and last heard with fewer labels.
+	short map[fleet.PlantID]map[int]span
 	// unseen says that the watch has not seen the latest totals, and lookedAt when it last looked.
 	unseen   bool
 	lookedAt time.Duration
 	decision gate.Decision
 }
+
+type span struct{ first, last time.Duration }
 
 type trailer struct {
 	tally health.Tally
@@ -64,7 +71,7 @@ func (c *Collector) version(log Log, v plan.Version) *collected {
 		saved := log.Versions[v]
 		totals := Totals{Plants: map[fleet.PlantID]Plant{}, Watch: saved.Watch}
 		maps.Copy(totals.Plants, saved.Plants)
-		c.versions[v] = &collected{Totals: totals, trailing: map[fleet.PlantID]map[int]trailer{}, unseen: true}
+		c.versions[v] = &collected{Totals: totals, trailing: map[fleet.PlantID]map[int]trailer{}, short: map[fleet.PlantID]map[int]span{}, unseen: true}
 	}
 	return c.versions[v]
 }
@@ -78,8 +85,9 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 	case t.AsOf != 0 && t.AsOf < plant.Restarted:
 		return // this agent has yet to get that plan
 	case plant.losesRollout(t):
-		v.Plants[id], v.unseen = Plant{Total: *t, Restarted: t.AsOf}, true
+		v.Plants[id], v.unseen = Plant{Total: *t, Restarted: t.AsOf, Breaks: plant.Breaks + 1}, true
 		delete(v.trailing, id)
+		delete(v.short, id)
 		return
 	}
 	// A backlog may bring back some of what the agent had forgotten, so that is measured again afterwards.
@@ -89,7 +97,13 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 		v.Plants[id] = plant
 	}
 	total := plant.restore(agent, t)
+	short := v.short[id][agent]
+	// An agent that has long had fewer labels may have lost some for good, and have caught up with new ones.
+	replaces := short.last-short.first >= trailingLimit
 	if plant.Total.Fuller(&total) {
+		if total.Labels < plant.Total.Labels {
+			v.noteShort(id, agent, now)
+		}
 		if !t.Recounted {
 			delete(v.trailing[id], agent)
 			return // what it lacks is still to come, from the nodes or the other agent
@@ -102,13 +116,28 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 			return
 		}
 		plant.forget(agent, &first.tally)
-		v.Plants[id], total = plant, plant.restore(agent, t)
+		v.Plants[id], total, replaces = plant, plant.restore(agent, t), false
 	}
 	delete(v.trailing, id)
+	delete(v.short, id)
 	if total.Fuller(&plant.Total) {
+		if replaces {
+			plant.Breaks++
+		}
 		plant.Total = total
 		v.Plants[id], v.unseen = plant, true
 	}
+}
+
+func (v *collected) noteShort(id fleet.PlantID, agent int, now time.Duration) {
+	if v.short[id] == nil {
+		v.short[id] = map[int]span{}
+	}
+	short, known := v.short[id][agent]
+	if !known {
+		short.first = now
+	}
+	v.short[id][agent] = span{short.first, now}
 }
 
 func (v *collected) trail(id fleet.PlantID, agent int, t trailer) {
@@ -153,8 +182,8 @@ func (c *Collector) Watch(log Log, version plan.Version, allowed map[fleet.Plant
 	var tallies []*health.Tally
 	for _, id := range slices.Sorted(maps.Keys(v.Plants)) {
 		total := v.Plants[id].Total
-		// Like a line that leaves, a restart makes the move of the sums no news. No count of lines can offset it.
-		total.Left += int64(v.Plants[id].Restarted) << 16
+		// Like a line that leaves, a break makes the move of the sums no news. No count of lines can offset it.
+		total.Left += v.Plants[id].Breaks << 16
 		tallies = append(tallies, &total)
 	}
 	totals := gate.RecallByClass(tallies...)

@@ -55,3 +55,27 @@ func TestACancelledRolloutTakesNoGainsFromTheWatch(t *testing.T) {
 		t.Errorf("after a true loss: %s", d.Reason)
 	}
 }
+
+// The plant's only agent loses its disk, and the records with it. An equal model has lost and gained 400 defects
+// before, and by chance 440 and 390 in as many labels afterwards.
+func TestTotalsThatHaveCaughtUpAfterTheLossOfAllRecordsAreNoNews(t *testing.T) {
+	h := newHQ(t)
+	hear := func(labels int64, lost, gained float64) gate.Decision {
+		tally := health.Tally{Key: health.Key{Scope: "p01", Version: "v2"}, Labels: labels}
+		tally.Sums.Recall = health.Balance{Against: lost, For: gained, Base: float64(labels)}
+		h.hear(1, &tally)
+		d := h.Watch(h.log, "v2", nil, h.now)
+		h.wait(time.Minute)
+		return d
+	}
+	hear(10, 0, 0)
+	hear(20_000, 400, 400)
+	hear(10, 0, 0)
+	hear(10_000, 220, 195)
+	if d := hear(20_010, 440, 390); d.Outcome == gate.RollBack {
+		t.Fatal(d.Reason)
+	}
+	if d := hear(20_210, 540, 390); d.Outcome != gate.RollBack {
+		t.Errorf("after a true loss: %s", d.Reason)
+	}
+}

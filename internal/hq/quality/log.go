@@ -84,7 +84,7 @@ func (l Log) With(u Update) Log {
 				// A line has taken all its labels out of the sums, or brought them back. They belong to earlier periods.
 				gain.Sums, gain.Classes = health.Sums{}, nil
 			}
-			if known && plant.Restarted != was.Restarted {
+			if known && plant.Breaks != was.Breaks {
 				gain = health.Tally{}
 			}
 			if figures := figuresOf(&gain); figures.All != (Counts{}) {
