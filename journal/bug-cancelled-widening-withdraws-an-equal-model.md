@@ -18,6 +18,6 @@ when a line leaves, and ignores an agent that still has an older plan.
 **Tried and dropped,** on paper. A count of ended rollouts, kept by each agent, differs between two agents once one has been rebuilt, and HQ would then pass over nearly every step.
 The rule for an agent that has lost its disk waits 30 s, and one large label file is faster.
 
-**The same mistake elsewhere.** Totals also fall when a plant loses all of its records, or when a rebuild keeps only seven days of a longer retention. They too caught up with other labels, and the difference was news.
+**The same mistake elsewhere.** Totals also fall when a plant loses all of its records. They too caught up with other labels, and the difference was news.
 HQ now passes over the step in which an agent overtakes the totals after 30 s or more with fewer labels. `TestTotalsThatHaveCaughtUpAfterTheLossOfAllRecordsAreNoNews` failed first; this was not shown on processes.
 An agent that catches up within 30 s of a fall, or of a new leader's start, is still taken at its word. A slow refill now costs the watch that one step.

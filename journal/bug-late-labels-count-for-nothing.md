@@ -16,3 +16,6 @@ fail.
 **A longer retention.** A watch now keeps its windows for the plant's retention, up to 30 days, and the test of eight days is an ordinary one. With 25 busy lines, seven days took 46 MB and 0.1 s of each checkpoint,
 and 30 days 199 MB and 0.46 s (one run on a busy machine). The first try kept that for each of a line's nine former versions, so the time since a watch's last part now counts against it.
 At that rate 180 days would take 1.2 GB, so the limit stays: `TestLabelsCountAfterFiveWeeks` is expected to fail. Counting older labels would need the windows on disk.
+
+**A rebuild kept only seven days.** It counts all records and then all labels before it asks the plan for the retention, so the older labels found no window. A new watch now keeps the most until it is told.
+The records that it replays are within the retention anyway. `TestARebuildCountsTheLabelsOfALongRetention` failed first; this was a lead from reading, and was not shown on processes.

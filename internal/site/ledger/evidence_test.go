@@ -195,3 +195,22 @@ func TestAVersionsTotalsNameTheRolloutsThatTheyHold(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+// A rebuild counts all records and then all labels, before anything asks the plan for the retention.
+func TestARebuildCountsTheLabelsOfALongRetention(t *testing.T) {
+	var e evidence
+	lost := func(at time.Duration, label gate.Label) gate.Observation {
+		return gate.Observation{Line: "p01/l01", Wave: 1, At: shift.Add(at), Candidate: gate.Pass, Incumbent: gate.Reject, Label: label}
+	}
+	for at := time.Duration(0); at < 9*day; at += 10 * time.Minute {
+		e.update(trial{Rollout: 9}, gate.Observation{}, lost(at, gate.Unlabelled))
+	}
+	for at := time.Duration(0); at < day; at += 10 * time.Minute {
+		e.update(trial{Rollout: 9}, lost(at, gate.Unlabelled), lost(at, gate.Defective))
+	}
+	p := onTrial()
+	p.Site.Retention = 10 * day
+	if got := e.tallies(p)[0].Labels; got != 140 {
+		t.Errorf("%d labels count, of the first day's 144", got)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -144,6 +145,8 @@ func (e *evidence) update(t trial, before, after gate.Observation) {
 			e.watches = map[trial]*gate.Watch{}
 		}
 		w = &gate.Watch{}
+		// A rebuild counts all records before the plan is asked, and their labels must still find them.
+		w.Retain(math.MaxInt64, time.Time{})
 		e.watches[t.key()] = w
 	}
 	w.Update(before, after)
