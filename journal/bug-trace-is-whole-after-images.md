@@ -26,4 +26,4 @@ Two other ways were weighed. If a missed start were never replaced, a second put
 
 The tester also left two leads. An agent never asked twice for one start, so an HQ that was itself put back kept an old one. It now asks again if HQ's start is known to be over, and `TestAnHQThatWasPutBackLearnsTheRunningStartAgain` failed before. And the command takes the account with the least doubt, which during an upgrade can be that of an agent of release 2.
 
-**Fourth look.** The same held for an upgraded agent that heard neither HQ nor the other agent. Always keeping the other's gap for all nodes would also keep the passing one of an agent that is still copying. So an account now says whether its agent has looked for HQ's starts, and only one that has can overrule that gap. `TestAnAgentOfRelease2DoesNotHideThatThePlantWasPutBack` and `TestAnAgentThatHasNotHeardHQDoesNotHideThatThePlantWasPutBack` failed before. The cost is an exit 3 while an upgraded agent on a new disk copies from one of release 2.
+**Fourth look.** The same held for an upgraded agent that heard neither HQ nor the other agent. Always keeping the other's gap for all nodes would also keep the passing one of an agent that is still copying. So an account now says whether its agent has looked for HQ's starts, and only one that has can overrule that gap. `TestAnAgentOfRelease2DoesNotHideThatThePlantWasPutBack` and `TestAnAgentThatHasNotHeardHQDoesNotHideThatThePlantWasPutBack` failed before. On real processes, with one agent of release 2, the trace exited 0 without 143 passes before, and 3 afterwards (one run each). The cost is an exit 3 while an upgraded agent on a new disk copies from one of release 2.
