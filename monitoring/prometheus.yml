@@ -21,7 +21,7 @@ scrape_configs:
     tls_config: {ca_file: ca.pem}
     authorization: {credentials_file: plant.token}
     static_configs:
-      - targets: [site1.p01.example.com:7400, site2.p01.example.com:7400]
+      - targets: [site1.p01.example.com:7401, site2.p01.example.com:7401]
 
   - job_name: kestrel-node
     scheme: https
@@ -29,4 +29,4 @@ scrape_configs:
     tls_config: {ca_file: ca.pem, server_name: node.kestrel.invalid}
     authorization: {credentials_file: plant.token}
     static_configs:
-      - targets: [l01-n1.p01.example.com:7400, l01-n2.p01.example.com:7400]
+      - targets: [l01-n1.p01.example.com:7402, l01-n2.p01.example.com:7402]

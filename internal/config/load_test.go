@@ -80,3 +80,10 @@ func TestFaultsNameTheLine(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErrorRepeatsNoSecretThatBeginsWithAStar(t *testing.T) {
+	_, err := LoadMachine(write(t, "name: hq/1\nsign_on:\n  client_secret: *s3cret\n"))
+	if err == nil || !strings.Contains(err.Error(), ":3: ") || strings.Contains(err.Error(), "s3cret") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -96,6 +96,15 @@ func TestASessionFromAClockThatWasAheadIsRefused(t *testing.T) {
 	c.wantLockedOut(c.session("ann@example.com", time.Now().Add(30*24*time.Hour)))
 }
 
+const foundBehind = "HQ was found to be behind its identity folders"
+
+// awaitRevoked waits until HQ's state, and not only the identity folders, has the token as revoked.
+func (c *cluster) awaitRevoked(name string) {
+	c.await("the revocation of "+name, func() bool {
+		return slices.ContainsFunc(must(c.admin.Tokens(c.Context())), func(t api.Token) bool { return t.Name == name && !t.Revoked.IsZero() })
+	})
+}
+
 func TestOldDataFoldersLetNobodyBackIn(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
 	token, _, err := c.admin.CreateToken(ctx, "leaver", plan.Admin, "", api.Options{})
@@ -117,7 +126,7 @@ func TestOldDataFoldersLetNobodyBackIn(t *testing.T) {
 	if status, _ := c.browse(1, http.MethodGet, "/history", cookies); status == http.StatusOK {
 		t.Error("a cookie that was signed out works again")
 	}
-	c.awaitHistory("token leaver is revoked")
+	c.awaitRevoked("leaver")
 }
 
 func TestOldDataFoldersReviveNoTokenOfAPlant(t *testing.T) {
@@ -137,8 +146,26 @@ func TestOldDataFoldersReviveNoTokenOfAPlant(t *testing.T) {
 	client := rpc.NewClient(token.TLS(agent, pki.HQ), nil)
 	defer client.CloseIdleConnections()
 	c.wantRefusal(second(c.apply(client, agent, secret)), http.StatusForbidden, "revoked")
-	c.awaitHistory("token agents is revoked")
-	c.awaitHistory("token lab is revoked")
+	c.awaitRevoked("agents")
+	c.awaitRevoked("lab")
+}
+
+func TestAPlantThatMissedARevocationGetsItFromOldDataFolders(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	must(c.apply(c.agent("p01").http, pki.NodeName("p01/l01/n1"), c.joinToken()))
+	putBack := c.copyFolders(c.data)
+	must(c.admin.RevokeMachines(ctx, []string{"p01/l01/n1"}, api.Options{Reason: "stolen"}))
+	lost := must(c.admin.RotatePlanKey(ctx, api.Options{Reason: "yearly"})).Epoch
+	c.reboot(1, 2, 3)
+	c.stop(1, 2, 3)
+	putBack()
+	c.start(1, 2, 3)
+
+	c.awaitHistory(foundBehind)
+	a := c.agent("p01")
+	if a.catchUp(1); len(a.plan.Revoked) != 1 || a.plan.Key != 1 || a.plan.Epoch <= lost {
+		t.Errorf("the plan of epoch %d has key %d, and revokes %v", a.plan.Epoch, a.plan.Key, a.plan.Revoked)
+	}
 }
 
 func TestThePlantsKeepRevocationsForAnHQThatHasLostItsIdentityFolders(t *testing.T) {

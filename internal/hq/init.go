@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"kestrel/internal/pki"
 	"kestrel/internal/platform/durable"
@@ -59,6 +60,9 @@ func hostsOf(replicas []string) ([]string, error) {
 		host, _, err := net.SplitHostPort(addr)
 		if err != nil {
 			return nil, fmt.Errorf("replica %d: %w", i+1, err)
+		}
+		if slices.Contains(replicas[:i], addr) {
+			return nil, fmt.Errorf("%s is listed twice, and each replica needs an address of its own", addr)
 		}
 		hosts[i] = host
 	}

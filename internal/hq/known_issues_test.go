@@ -28,13 +28,14 @@ func TestAJoinTokenBuysNoCertificateForAHostOfItsHoldersChoice(t *testing.T) {
 
 func TestAnHQFromImagesOfAllItsDisksGivesNoEpochTwice(t *testing.T) {
 	c := newFleet(t)
-	putBack := c.copyFolders(c.data)
+	putDataBack, putIdentitiesBack := c.copyFolders(c.data), c.copyFolders(c.identity)
 	rotate := func() plan.Epoch {
 		return must(c.admin.RotatePlanKey(t.Context(), api.Options{Reason: "yearly"})).Epoch
 	}
 	lost := rotate()
 	c.stop(1, 2, 3)
-	putBack()
+	putDataBack()
+	putIdentitiesBack()
 	c.start(1, 2, 3)
 	c.leader()
 	again := rotate()

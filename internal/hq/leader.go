@@ -114,7 +114,7 @@ func (s *server) step(ctx context.Context, t *tenure) {
 	t.tracker.SetWall(time.Now(), clock.Now())
 	due := t.tracker.Step(now.State, clock.Now())
 	t.mu.Unlock()
-	for _, req := range append(due, s.endings.known.Load().Due(now.State)...) {
+	for _, req := range append(s.endings.known.Load().Due(now.State), due...) {
 		if merge, ok := req.Command.(rollout.Merge); ok {
 			merge.Ended = s.endings.known.Load().Ended
 			req.Command = merge

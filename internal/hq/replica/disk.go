@@ -107,7 +107,7 @@ func (d *disk) readLog(tx *bolt.Tx) (image, error) {
 	}
 	if h.Size != d.size {
 		return image{}, fmt.Errorf("it belongs to a cluster of %d replicas, and %d are listed; "+
-			"to change the number, restore a backup on empty data folders", h.Size, d.size)
+			"correct the list, since the number is fixed when a cluster is founded", h.Size, d.size)
 	}
 	state, err := get(tx, snapshotRecord)
 	if err != nil {

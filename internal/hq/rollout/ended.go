@@ -60,14 +60,37 @@ func (e Ended) EndsSession(person string, at plan.Epoch) bool {
 	return at < e.SignedOut[strings.ToLower(person)]
 }
 
-// Due returns the requests that revoke again the tokens which the state has got back from an old disk.
-func (e Ended) Due(s *State) (due []Request) {
+// Due returns the request, if any, by which a state from an old disk catches up with the endings. An empty one waits for
+// its restore or its plants.
+func (e Ended) Due(s *State) []Request {
+	if !e.beyond(s) || s.Blank() {
+		return nil
+	}
+	return []Request{{By: api.ByGate, Command: remember{e}}}
+}
+
+// beyond reports whether the state trusts something that has been ended, and so has lost a part of its history.
+func (e Ended) beyond(s *State) bool {
 	for _, t := range e.Tokens {
 		if held := s.Tokens[t.Name]; held.Hash == t.Hash && held.Revoked.IsZero() && !s.lastAdmin(held) {
-			due = append(due, Request{By: api.ByGate, Reason: "it was revoked in a part of the history that HQ has lost", Command: RevokeToken{Name: t.Name}})
+			return true
 		}
 	}
-	return due
+	return e.PlanKey > s.PlanKey || len(missing(e.Machines, s.Revoked))+len(laterThan(e.Barred, s.Barred))+len(laterThan(e.SignedOut, s.SignedOut)) > 0
+}
+
+// remember goes on as after a restore. No plant may ever show HQ that it is behind: all may have missed the lost epochs.
+type remember struct{ Ended Ended }
+
+func (c remember) decide(d *draft) error { //nolint:unparam // Command needs the result
+	const what = "found to be behind its identity folders"
+	d.say(api.ActionMerge, "", "HQ was %s at epoch %d", what, d.Epoch)
+	if c.Ended.beyond(&d.State) {
+		d.leapPast(c.Ended.Epoch, d.Epoch, what)
+		d.noteRestore()
+		d.endAgain(c.Ended)
+	}
+	return nil
 }
 
 // maxEndedInPlan bounds what a plan says of the tokens that only HQ takes, and of sessions. A backup has the older ones.

@@ -45,9 +45,9 @@ func (d *document) value(name string, line int, n ast.Node) Value {
 		case *ast.TagNode:
 			n = wrapper.Value
 		case *ast.AliasNode:
-			anchor := wrapper.Value.GetToken().Value
-			if n = d.anchors[anchor]; n == nil {
-				d.fail(line, "there is no anchor %.80q%s", anchor, quoteStar)
+			if n = d.anchors[wrapper.Value.GetToken().Value]; n == nil {
+				// The text is not repeated, since it may be a secret.
+				d.fail(line, "a value that begins with * names an anchor, and there is none of that name: put it in quotes%s", quoteStar)
 			}
 		default:
 			return Value{d, name, line, n}
