@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -190,7 +189,7 @@ func (s *server) commitTrust(ctx context.Context, p proposal) (api.Result, error
 	if err != nil {
 		return result, err
 	}
-	if err := s.propose(ctx, &entry{Format: logFormat, Seq: math.MaxUint64}); !errors.Is(err, rollout.ErrStale) {
+	if err := s.commitNothing(ctx); err != nil {
 		return result, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
 	}
 	return result, nil

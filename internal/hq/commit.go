@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"time"
 
@@ -116,6 +117,14 @@ func (s *server) propose(ctx context.Context, e *entry) error {
 		return fmt.Errorf("%w: %w", replica.ErrUnknown, err)
 	}
 	return err
+}
+
+// commitNothing returns once a majority has written an entry that every release passes over.
+func (s *server) commitNothing(ctx context.Context) error {
+	if err := s.propose(ctx, &entry{Format: logFormat, Seq: math.MaxUint64}); !errors.Is(err, rollout.ErrStale) {
+		return err
+	}
+	return nil
 }
 
 // preview says what a proposal would do.

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
@@ -109,24 +111,27 @@ func (s *server) step(ctx context.Context, t *tenure) {
 		clock.Sleep(ctx, stepGap)
 		return
 	}
-	t.mu.Lock()
-	now := s.machine.current.Load()
-	t.tracker.SetWall(time.Now(), clock.Now())
-	due := t.tracker.Step(now.State, clock.Now())
-	t.mu.Unlock()
-	for _, req := range append(s.endings.known.Load().Due(now.State), due...) {
+	var now *committed
+	decide := func() []rollout.Request {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		now = s.machine.current.Load()
+		t.tracker.SetWall(time.Now(), clock.Now())
+		return append(s.endings.known.Load().Due(now.State), t.tracker.Step(now.State, clock.Now())...)
+	}
+	write := func() error {
+		bounded, cancel := context.WithTimeout(ctx, api.Patience)
+		defer cancel()
+		return s.commitNothing(bounded)
+	}
+	for _, req := range dueAfterWrite(decide, write) {
 		if merge, ok := req.Command.(rollout.Merge); ok {
 			merge.Ended = s.endings.known.Load().Ended
 			req.Command = merge
 		}
 		bounded, cancel := context.WithTimeout(ctx, api.Patience)
 		if _, err := s.commit(bounded, proposal{Request: req}); err != nil {
-			// A refusal only means that another change came first. Anything else may be holding up a rollback.
-			level := slog.LevelWarn
-			if rpc.StatusOf(err) == http.StatusConflict {
-				level = slog.LevelDebug
-			}
-			slog.Log(ctx, level, "a decision of HQ's own was not saved; it is taken again if it is still due", "command", fmt.Sprintf("%T", req.Command), "error", err)
+			logUnsaved(req, err)
 		}
 		cancel()
 	}
@@ -137,6 +142,34 @@ func (s *server) step(ctx context.Context, t *tenure) {
 	case <-t.urgent:
 	case <-time.After(stepInterval):
 	}
+}
+
+// dueAfterWrite returns what is due. A barrier needs no disk, and an entry waits in the log for as long as a majority's disks
+// hang. So a wave passes only by a decision that is taken just after they have written something.
+func dueAfterWrite(decide func() []rollout.Request, write func() error) []rollout.Request {
+	passesWave := func(req rollout.Request) bool {
+		j, ok := req.Command.(rollout.Judgement)
+		return ok && j.Decision.Outcome == gate.Advance
+	}
+	due := decide()
+	i := slices.IndexFunc(due, passesWave)
+	if i < 0 {
+		return due
+	}
+	if err := write(); err != nil {
+		logUnsaved(due[i], err)
+		return slices.DeleteFunc(due, passesWave)
+	}
+	return decide()
+}
+
+func logUnsaved(req rollout.Request, err error) {
+	// A refusal only means that another change came first. Anything else may be holding up a rollback.
+	level := slog.LevelWarn
+	if rpc.StatusOf(err) == http.StatusConflict {
+		level = slog.LevelDebug
+	}
+	slog.Log(context.Background(), level, "a decision of HQ's own was not saved; it is taken again if it is still due", "command", fmt.Sprintf("%T", req.Command), "error", err)
 }
 
 // nudge wakes the reader of a channel that has room for one.
