@@ -92,6 +92,40 @@ func (r *rig) awaitTurns() (out, waiting string) {
 	return out, waiting
 }
 
+func TestALineThatWaitsBehindADeadNodeKeepsServingAndCallsAPerson(t *testing.T) {
+	const dead = "p01/l01/n1"
+	for name, c := range map[string]struct {
+		fleet, settings, alsoDead, waits string
+		cause                            health.Cause
+	}{
+		"an agent that might hear it is dead too": {
+			fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 3}]}]\n", settings: "min_serving_per_line: 2",
+			alsoDead: "p01/site/1", waits: "a line mate", cause: health.WaitingForMate,
+		},
+		"its plant has only one other node": {fleet: onePlant, waits: "another node of the plant", cause: health.NoCopy},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := up(t, setup{fleet: c.fleet, settings: c.settings, maxAge: shortAge})
+			r.publish("v2", goodModel)
+			victims := strings.Fields(dead + " " + c.alsoDead)
+			r.kill(victims...)
+			r.start("v2", atOnce+heldGate)
+			r.run("rollout", "excuse", "v2", dead, "--reason", "it is being repaired")
+			r.awaitStatus(func(s api.FleetView) error {
+				waiting := slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause == c.cause })
+				if got := rolloutOf(s, "v2"); !waiting || !hasAll(got.NeedsPerson, []string{c.waits, dead + " is silent"}) {
+					return fmt.Errorf("the rollout is %+v, and the nodes are %+v", got, s.Nodes)
+				}
+				return nil
+			})
+			r.awaitParts("p01/l01", 200)
+			r.neverServed("*", "v2", 0)
+			r.boot(victims...)
+			r.awaitServing("*", "v2")
+		})
+	}
+}
+
 func TestRollbackPreemptsALoadThatHangs(t *testing.T) {
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}, {id: l02, nodes: 1}]}]\n"})
 	r.publish("v2", loading(goodModel, forever))
