@@ -10,5 +10,5 @@ shutdown, but it can tell [whether parts arrive](bug-last-node-quits-with-no-mat
 | A plant's only running node takes no new version | Its epoch would be on one node's disk, and could fall with that disk |
 | A fallback that has never loaded on a line of two, and keeps the machines that load it down for over 20 s, takes both | The last node sees just what it would if its mate had lost power in that load. We first had it refuse, and a dead mate then blocked the rollback |
 | As many different crashing frames as a line has nodes take them all | Nothing shows that a frame crashes a model until it has, and the last node must take new parts |
-| A frame that kills the whole node goes from mate to mate | A dead node warns nobody. To announce every part beforehand would cost each a round trip |
+| A frame that kills the whole node goes from mate to mate | A dead node warns nobody. To announce every part beforehand would cost each a round trip. [A rule in the client](open-line.md#a-frame-that-kills-a-node) was tried |
 | A pause that also stops the boot clock lengthens a candidate's life | No clock of the machine saw the pause. The next answer of an agent ends it, if there is one |

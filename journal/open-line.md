@@ -1,0 +1,48 @@
+# What is still open on nodes and lines
+
+Each known issue, and how far we got. The reasoning is a model's.
+
+| Issue | State |
+|---|---|
+| A node on an old disk goes to a lower epoch | [No fix is possible](what-a-line-cannot-do.md): it sees what a sound node with a dead neighbour sees |
+| A line's only one-slot node stays on a withdrawn version | [No fix is possible](what-a-line-cannot-do.md) that keeps a serving node |
+| A plant's only running node takes no new version | [No fix is possible](what-a-line-cannot-do.md) that keeps its epoch from falling with one disk |
+| A fallback that keeps machines down takes a line of two | [Tried, and undone](what-a-line-cannot-do.md): a dead mate then blocked the rollback |
+| As many crashing frames as nodes | [No fix is possible](what-a-line-cannot-do.md): the last node must take new parts. [Knowing frames by their bytes](one-frame-many-nodes.md#what-a-second-look-found) was weighed |
+| A pause that stops the boot clock | [No fix is possible](what-a-line-cannot-do.md): no clock saw it |
+| A lone spare, under agents that have never heard its line | [Mended but for that case](bug-lone-spare-takes-an-unscored-version.md), in which no running machine of the plant has the fact. HQ could record it, which we [weighed and did not build](bug-rollback-to-a-version-that-was-passed-over.md) |
+| A frame that kills a node | Tried, and not kept: see below |
+| Agents that do not hear each other both fetch | Partly impossible, and the rest not attempted: see below |
+| The same words for a skipped version and a weaker one | Not attempted. The words are true, and both kinds are treated alike. To tell them apart takes a second list on nodes and in reports, and a second mark in plans |
+
+## A frame that kills a node
+
+A dead node warns nobody, but the station sees its connection break. We gave the Go client the nodes' own rule: it gives a part up once two nodes have died with it. The second had
+to break a connection that was made for that part, since an idle one may have been dead for long. One run each, on processes, on a busy machine:
+
+| | The client as it is | With the rule |
+|---|---|---|
+| Nodes of five that one such frame killed | 5 | 2 |
+| Parts without a verdict, when two nodes of three were killed together 40 times under 40 parts a second | 0 of 912 | 1 of 908 |
+
+Two nodes that die of a frame look just like two that are killed with a part in hand. So the rule makes an ordinary fault cost a verdict that a live mate could have given, to guard against one
+that we can only stage: our test's runner sends its node a signal. Models run in other processes, decoders' panics are caught, and the memory for frames is bounded.
+The rule also does nothing for other clients, or for a line of two, where it would have to give up the part of every node that dies. We did not keep it.
+
+To have nodes announce each part to their mates would reach every client, and meets the same doubt. We did not build that.
+
+## Two agents that both fetch
+
+If no machine reaches both agents, each side needs a copy, and two must cross the link. A frozen agent looks like a dead one, and to wait for it would let a death hold up a rollback's download.
+
+That leaves two agents that both reach the nodes and not each other. HQ could give the download to one, and the other could copy from nodes. We made no attempt: it needs a lease
+across replicas, and saves one copy of a model.
+
+## Two scenarios of the simulation, on other seeds
+
+`TestLines` runs two seeds. With 40, two scenarios fail once each, as they did before this work.
+
+| Scenario | Seed | Cause |
+|---|---|---|
+| A line's last node tries no new version | 11 | The scenario's: it kills the mate after the node has had its turn and begun to load |
+| A mate that goes away while it tries the fallback blocks no rollback | 21 | The node waited for a mate that had stopped in order, as it does for 20 s for a dead one. From reading, a late answer had replaced the mate's word that it was stopping. That delays the rollback within its five minutes, and is not mended |
