@@ -19,4 +19,6 @@ stands for it; a wrong guess changes only which rollback status recommends for `
 
 **Cost.** A retagged node that has yet to take the promoted version, or cannot load it, now marks every verdict too.
 
-**What is left.** An HQ that knows the former version only from a plan lacks its tags, and marks nothing until its files are published again (`TestAnEmptyHQKeepsTheMarksOnAFormerProductsVersion`).
+**Second look.** An HQ that knew the former version only from a plan lacked its tags, and marked nothing. The merge now notes the plan's word in the line's list, and HQ goes by that
+until it has the files. Publishing those again began no epoch, although their tags can change a plan; it now does. `TestAnEmptyHQKeepsTheMarksOnAFormerProductsVersion` failed first on both, in the rules.
+A first try made a fleet file panic: two places had taken "its tags fit" and "it is no former product's" for one thing. Until the files are back, giving the line its old tags does not end the marks.

@@ -14,6 +14,10 @@ the backup still lists. They also count as having been good, or their rollback w
 **Test.** `TestALineThatLeftAfterTheBackupReturnsWithTheVersionThatItLeftOn`, which failed first. The checker of `TestLinesChangeOnlyWhenTheyShould` had the same blind
 spot: it took a retired line to have no version in the replaced history, and so failed on the fix. It now reads what the line left on.
 
-**What is left.** After a restore to empty disks nothing records what the line left on, and it gets the backup's version. The answer names that version.
+**Second look.** After a restore to empty disks nothing recorded what the line left on, and it got the backup's version.
 Another tester, a model, showed the same after HQ went back to snapshots. Dropping the record in a merge would not do: the line would then inherit its neighbours' version, which
-may be another product's. That was on paper. `TestALineThatLeftAfterTheBackupReturnsWithItsVersionAfterARestoreToEmptyDisks` is expected to fail.
+may be another product's. That was on paper.
+
+A plant's plan now carries that record, as it does its former nodes, and a merge takes it unless a fleet file has been applied since. The plan has no digests for it, so the line gets the version
+back only if HQ knows that the files of that name have been good. Otherwise it gets none, and the answer asks for `--initial`. Plans grow by one list of versions for each retired line.
+`TestALineThatLeftAfterTheBackupReturnsWithItsVersionAfterARestoreToEmptyDisks` failed first, in the rules.

@@ -36,6 +36,8 @@ type Agent struct {
 	ClockUnix int64 `json:"clock_unix"`
 	// Mark tells which history the plan of that epoch belongs to.
 	Mark plan.Mark `json:"mark,omitempty"`
+	// EarlierPlan says that an earlier release of HQ has made that plan.
+	EarlierPlan bool `json:"earlier_plan,omitempty"`
 	// Boot is random for each start of the agent.
 	Boot  uint64 `json:"boot,omitempty"`
 	Build Build  `json:"build,omitempty"`

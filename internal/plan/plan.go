@@ -66,6 +66,8 @@ type Plan struct {
 	// at which a machine with its name was first revoked. A trace must account for their parts too.
 	Former   map[fleet.NodeID]Epoch `json:"former,omitempty"`
 	Replaced map[fleet.NodeID]Epoch `json:"replaced,omitempty"`
+	// Retired has the good versions with which lines left the roster. It is only kept for an HQ that has forgotten them.
+	Retired map[fleet.LineID][]Release `json:"retired,omitempty"`
 	// Stopgaps lists those of Models that became good without a gate, so that a restored HQ does not take them for proven.
 	Stopgaps []Version `json:"stopgaps,omitempty"`
 	// Tokens are the plant's own tokens that are in force.
@@ -137,6 +139,8 @@ type Release struct {
 	// Missed says of a line's good version that its plant had not begun to serve it at the promotion, and has had no change
 	// window since. Its nodes do not move forward to it. They may fall back to it.
 	Missed bool `json:"missed,omitempty"`
+	// Former says that a plan has named it as a former product's. HQ goes by that while it lacks the files, and so the tags.
+	Former bool `json:"former,omitempty"`
 }
 
 // Same reports whether the two are one version in one place of a line's history.

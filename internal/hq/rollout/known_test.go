@@ -44,13 +44,6 @@ func TestReferencesHoldALineOfRelease2InARolloutThatALineComesToRelyOn(t *testin
 	knownissue.Expect(t, c == nil || !c.SentBack, "the line that goes forward has the candidate %+v", c)
 }
 
-func TestALineThatLeftAfterTheBackupReturnsWithItsVersionAfterARestoreToEmptyDisks(t *testing.T) {
-	backup := founded(t, grid(1, 2))
-	lost := commit(t, ship(t, backup, "v2", "p1/l2"), ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything})
-	s := commit(t, mergeFrom(t, ways["restore"](t, backup), lost, "p1"), ApplyFleet{File: backup.Fleet})
-	knownissue.Expect(t, s.serves("p1/l2") != "v1", "the line left on v2, and returns on v1")
-}
-
 func TestAMergeWithdrawsTheFilesOfAVersionThatHQNeverKnew(t *testing.T) {
 	old := founded(t, grid(2, 1))
 	lost := commit(t, old, publish("v3"), Rollback{Version: "v3"})
@@ -60,22 +53,6 @@ func TestAMergeWithdrawsTheFilesOfAVersionThatHQNeverKnew(t *testing.T) {
 		t.Fatal("the merge has not taken the rollback")
 	}
 	knownissue.Expect(t, s.IsWithdrawn("again"), "p2/l1 goes on with %s", s.serves("p2/l1"))
-}
-
-func TestAnEmptyHQKeepsTheMarksOnAFormerProductsVersion(t *testing.T) {
-	lost := commit(t, retooledUnheard(t), Rollback{Version: "s1"})
-	s := mergeFrom(t, ways["empty"](t, lost), lost, "p1")
-	wantServes(t, s, "k1", "p1/l1")
-	knownissue.Expect(t, len(s.Plan("p1").Lines[0].Former) > 0, "the new plan does not name k1")
-}
-
-func TestAPlantGetsWhatItsPlanOfRelease2Lacks(t *testing.T) {
-	s := retooledUnheard(t)
-	old := s.Plan("p1")
-	old.Lines[0].Former = nil
-	// A plant fetches a plan only if its epoch is higher.
-	s = commit(t, s, Merge{Plant: "p1", Plan: old})
-	knownissue.Expect(t, s.Epoch > old.Epoch, "the plant keeps the plan of epoch %d, which names no former product", old.Epoch)
 }
 
 func TestASpareOfAPlantOnRelease2StandsWithATokenFromBeforeTheBar(t *testing.T) {

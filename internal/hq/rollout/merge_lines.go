@@ -99,6 +99,7 @@ func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
 		})
 		return first(slices.Concat(theirs, ours), plan.MaxGood)
 	})
+	m.noteFormerProducts()
 	m.keepFormer()
 	m.noteRetooling(in(moved))
 	for _, id := range m.repeatRedirects(before) {
@@ -110,12 +111,26 @@ func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
 	return moved
 }
 
+// noteFormerProducts takes the plan's word on the versions whose files HQ lacks.
+func (m merger) noteFormerProducts() {
+	m.setGood(func(line fleet.Line) []plan.Release {
+		good, theirs := slices.Clone(m.Good[line.ID]), m.plan.Line(line.ID)
+		for i, r := range good {
+			if theirs != nil && slices.Contains(theirs.Former, r.Version) && m.Models[r.Version].Deleted {
+				good[i].Former = true
+			}
+		}
+		return good
+	})
+}
+
 // keepFormer lists a withdrawn successor again on the plant's lines that are left with a former product's version, since
 // the marks on its verdicts follow from that. If the plan's line names none, the last to be tried stands for it.
 func (m merger) keepFormer() {
 	m.setGood(func(line fleet.Line) []plan.Release {
 		good, theirs, left := m.Good[line.ID], m.plan.Line(line.ID), plan.Serving(m.Fallbacks(line.ID))
-		if theirs == nil || !slices.Contains(theirs.Former, left) || m.isFor(left, line) || slices.Contains(m.formerProduct(line), left) {
+		fits := slices.ContainsFunc(without(good, m.notFor(line)), named(left))
+		if theirs == nil || !slices.Contains(theirs.Former, left) || fits || slices.Contains(m.formerProduct(line), left) {
 			return good
 		}
 		var tried []plan.Release

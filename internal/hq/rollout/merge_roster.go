@@ -44,6 +44,9 @@ func (m merger) takeRoster() {
 		m.setRoster(&next)
 	}
 	m.takeMaintenance(left)
+	if !applied {
+		m.put(Patch{RetiredGood: m.plan.Retired})
+	}
 	if m.Fleet.Plant(theirs.ID) == nil {
 		// No fleet file names a closed plant's retention, so it must not fall to an older one.
 		site := theirs.Site

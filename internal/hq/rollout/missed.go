@@ -16,7 +16,7 @@ import (
 func (d *draft) noteMissed(r plan.Release, plants []fleet.PlantID) {
 	d.setGood(func(line fleet.Line) []plan.Release {
 		good := slices.Clone(d.Good[line.ID])
-		if slices.Contains(plants, line.ID.Plant()) && len(good) > 1 && good[0].Same(r) && d.isFor(good[1].Version, line) {
+		if slices.Contains(plants, line.ID.Plant()) && len(good) > 1 && good[0].Same(r) && !d.notFor(line)(good[1]) {
 			good[0].Missed = true
 		}
 		return good

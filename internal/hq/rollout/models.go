@@ -102,8 +102,8 @@ func (d *draft) publish(m api.ModelRecord) error {
 			d.detail("it keeps the metadata that it was published with")
 		}
 		return nil
-	case known && old.Model != m.Model:
-		d.raise() // plans may name it, and its chunks are now cut differently
+	case known && (old.Model != m.Model || old.Proven && !maps.EqualFunc(old.Needs.Tags, m.Needs.Tags, slices.Equal)):
+		d.raise() // plans may name it, and its chunks are now cut differently, or its tags show it to be a former product's
 	}
 	m.Published, m.By, m.Used = d.entry.Time, d.entry.By, d.entry.Seq
 	m.Proven, m.Stopgap = old.Proven, old.Stopgap

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
@@ -33,6 +34,7 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		Barred:    s.barredIn(id),
 		Ended:     s.endedForPlan(),
 		Joins:     s.joinTokens(id),
+		Retired:   s.retiredIn(plant),
 		Key:       s.PlanKey,
 	}
 	for i, line := range plant.Lines {
@@ -105,4 +107,24 @@ func (s *State) plantTokens(id fleet.PlantID) []plan.Token {
 	}
 	slices.SortFunc(tokens, func(a, b plan.Token) int { return cmp.Compare(a.Name, b.Name) })
 	return tokens
+}
+
+// OutdatesRelease2 reports whether the plant's plan says something of its lines that one of release 2 lacks at the same epoch.
+func (s *State) OutdatesRelease2(plant fleet.PlantID) bool {
+	p := s.Plan(plant)
+	return p != nil && slices.ContainsFunc(p.Lines, func(line plan.Line) bool {
+		return len(line.Former) > 0 || slices.ContainsFunc(line.Good, func(r plan.Release) bool { return r.AllowedLoss > 0 })
+	})
+}
+
+// Renew ends an epoch whose plans an earlier release has made, since a plant takes a plan only if its epoch is higher.
+type Renew struct{ Epoch plan.Epoch }
+
+func (c Renew) decide(d *draft) error { //nolint:unparam // Command needs the result
+	d.say(api.ActionMerge, "", "made new plans in the place of those from before the upgrade")
+	if c.Epoch == d.Epoch {
+		d.raise()
+		d.put(Patch{})
+	}
+	return nil
 }

@@ -114,7 +114,8 @@ func (c inherit) keepWithdrawals(d *draft) {
 func (c inherit) keepRetired(d *draft) {
 	d.put(Patch{RetiredGood: c.replaced.RetiredGood})
 	d.setGood(func(line fleet.Line) []plan.Release {
-		if had := c.replaced.RetiredGood[line.ID]; len(had) > 0 && !c.replaced.Fleet.Has(fleet.Scope(line.ID)) {
+		had := without(c.replaced.RetiredGood[line.ID], func(r plan.Release) bool { return !c.replaced.Models[r.Version].Proven })
+		if len(had) > 0 && !c.replaced.Fleet.Has(fleet.Scope(line.ID)) {
 			return had
 		}
 		return d.Good[line.ID]

@@ -213,3 +213,17 @@ func TestARestoreSaysWhatBecameOfEachRollout(t *testing.T) {
 		}
 	}
 }
+
+func TestALineThatLeftAfterTheBackupReturnsWithItsVersionAfterARestoreToEmptyDisks(t *testing.T) {
+	backup := founded(t, grid(1, 2))
+	// Where no other line has v2, HQ cannot know that its own files of that name are those that passed.
+	for on, want := range map[string]plan.Version{"p1": "v2", "p1/l2": ""} {
+		lost := commit(t, ship(t, backup, "v2", on), ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything})
+		for _, way := range []string{"restore", "snapshots"} {
+			s := commit(t, mergeFrom(t, ways[way](t, backup), lost, "p1"), ApplyFleet{File: backup.Fleet})
+			if got := s.serves("p1/l2"); got != want {
+				t.Errorf("%s: after v2 on %s, the line returns on %q, not %q", way, on, got, want)
+			}
+		}
+	}
+}

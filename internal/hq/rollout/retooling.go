@@ -11,7 +11,7 @@ import (
 
 // notFor tells the releases that the line's tags do not fit.
 func (s *State) notFor(line fleet.Line) func(plan.Release) bool {
-	return func(r plan.Release) bool { return !s.isFor(r.Version, line) }
+	return func(r plan.Release) bool { return !s.isFor(r.Version, line) || r.Former && s.Models[r.Version].Deleted }
 }
 
 // formerProduct returns the line's good versions that are not for it, and that one for it has followed, even if that is
@@ -19,7 +19,7 @@ func (s *State) notFor(line fleet.Line) func(plan.Release) bool {
 func (s *State) formerProduct(line fleet.Line) (former []plan.Version) {
 	followed := false
 	for _, r := range s.Good[line.ID] {
-		fits := s.isFor(r.Version, line)
+		fits := !s.notFor(line)(r)
 		if followed && !fits && !s.IsWithdrawn(r.Version) {
 			former = append(former, r.Version)
 		}
@@ -85,7 +85,7 @@ func (c Retooled) decide(d *draft) error { //nolint:unparam // Command needs the
 	d.setGood(func(line fleet.Line) []plan.Release {
 		good := d.Fallbacks(line.ID)
 		// A rollback or a fleet file may have come since the line was heard.
-		if !asked(line.ID) || !d.Retooling[line.ID] || len(good) == 0 || !d.isFor(good[0].Version, line) {
+		if !asked(line.ID) || !d.Retooling[line.ID] || len(good) == 0 || d.notFor(line)(good[0]) {
 			return d.Good[line.ID]
 		}
 		done[line.ID] = false

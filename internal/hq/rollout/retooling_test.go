@@ -73,3 +73,23 @@ func TestAMergeKeepsTheMarksOnAFormerProductsVersion(t *testing.T) {
 		wantServes(t, commit(t, s, Rollback{Version: "s1", To: "s2"}), "s2", "p1/l1")
 	}
 }
+
+func TestAnEmptyHQKeepsTheMarksOnAFormerProductsVersion(t *testing.T) {
+	promoted := retooledUnheard(t)
+	for _, lost := range []*State{promoted, commit(t, promoted, Rollback{Version: "s1"})} {
+		s := mergeFrom(t, ways["empty"](t, lost), lost, "p1")
+		wantServes(t, s, lost.serves("p1/l1"), "p1/l1")
+		again := mergeFrom(t, ways["empty"](t, s), s, "p1")
+		for _, s := range []*State{s, again, commit(t, s, publishFor("k1", "knuckle"))} {
+			if got := fmt.Sprint(s.Plan("p1").Lines[0].Former); got != "[k1]" {
+				t.Errorf("the line serves %s, and its former product's versions are %s", s.serves("p1/l1"), got)
+			}
+		}
+		// Only its files can show that the version is for the old tags.
+		oldTags := commit(t, s, ApplyFleet{File: linesFor(t, "knuckle")})
+		published := commit(t, oldTags, publishFor("k1", "knuckle"))
+		if former := published.Plan("p1").Lines[0].Former; len(former) > 0 || published.Epoch == oldTags.Epoch {
+			t.Errorf("with the old tags and the files, the plan of epoch %d, after %d, names %v", published.Epoch, oldTags.Epoch, former)
+		}
+	}
+}

@@ -111,7 +111,10 @@ func (d *draft) setFleet(next *fleet.File) {
 		if own := d.RetiredGood[line.ID]; len(own) > 0 {
 			good = d.usable(line.ID.Plant(), own)
 		}
-		unfit := func(r plan.Release) bool { return d.stored(r.Version) != nil || !d.isFor(r.Version, line) }
+		unfit := func(r plan.Release) bool {
+			// A merge can bring a name that has since been given to files which have passed no gate.
+			return d.stored(r.Version) != nil || !d.isFor(r.Version, line) || !d.Models[r.Version].Proven
+		}
 		if len(good) == 0 || unfit(good[0]) {
 			return nil
 		}
@@ -147,7 +150,7 @@ func (s *State) commonGood(p fleet.Plant, newcomer fleet.Line) []plan.Release {
 	var best []plan.Release
 	for _, line := range p.Lines {
 		good := s.Fallbacks(line.ID)
-		if len(good) == 0 || !s.isFor(good[0].Version, newcomer) {
+		if len(good) == 0 || s.notFor(newcomer)(good[0]) {
 			continue
 		}
 		good = slices.DeleteFunc(withoutWaits(good), s.notFor(newcomer))

@@ -164,10 +164,8 @@ func (a *Agent) Rollback(now time.Duration, v plan.Version) api.RollbackStatus {
 			}
 		}
 	}
-	for _, n := range a.retiring(now) {
-		if n.Serving == v {
-			account.CountRetiring(&r, n.Node)
-		}
+	for _, n := range slices.DeleteFunc(a.retiring(now), func(n health.Retiring) bool { return n.Serving != v }) {
+		account.CountRetiring(&r, n.Node)
 	}
 	r.Done = r.Confirmed == r.Nodes
 	return r

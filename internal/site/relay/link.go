@@ -75,7 +75,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 	e.Report.Agent.Saved, e.Report.Agent.Silent = max(a.saved.Memory.Epoch(), a.copies.first), a.silences(now)
 	e.Report.Agent.Retiring = a.retiring(now)
 	if a.memory.Plan != nil {
-		e.Report.Agent.Mark = a.memory.Plan.Point().Mark
+		e.Report.Agent.Mark, e.Report.Agent.EarlierPlan = a.memory.Plan.Point().Mark, a.memory.Plan.Latest == 0
 	}
 	for _, f := range a.lines() {
 		for _, listed := range f.Roster().Nodes {
