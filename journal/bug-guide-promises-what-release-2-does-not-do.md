@@ -8,6 +8,7 @@
 
 **Fix.** The guide gives the one-at-a-time loop for release 2 too. No code can change a process that is running already.
 
-**Test.** None in the project, since the fault is in a released program. The tester's script accepts the new wording, and does not run the loop.
+**Test.** `TestTheUpgradeGuidesLoopKeepsALineServing` takes the loop from the guide and runs it on a line under traffic, with a kill for each restart. It fails if the loop's wait is
+taken out. It runs today's nodes, and no test reads which releases the guide's words name.
 
 **Cost.** This upgrade takes a loop for each line.
