@@ -71,6 +71,12 @@ func TestDeadLinesAndCutPlantsStopLookingWell(t *testing.T) {
 	r.awaitLine("p02/l01", api.LineUnknown)
 	r.awaitLine("p03/l01", api.LineNotBuilt)
 	r.awaitNodes("p01/l01", health.Current)
+	r.await(func() error { // an agent may be silent for longer than a node before HQ says so
+		if said := r.run("status").stdout; !strings.Contains(said, "p01/site/2") {
+			return fmt.Errorf("want p01/site/2 in:\n%s", said)
+		}
+		return nil
+	})
 	for _, out := range []output{r.run("status"), r.inPlant("p01", 0, "status")} {
 		if first, _, _ := strings.Cut(out.says("p01/site/2").stdout, "\n"); first != "No node is known to serve on p01/l02" {
 			t.Errorf("status begins with %q", first)

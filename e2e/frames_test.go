@@ -177,7 +177,7 @@ func TestNoVersionScoresAPartTwiceInASwap(t *testing.T) {
 	logs := []string{filepath.Join(t.TempDir(), "v1"), filepath.Join(t.TempDir(), "v2")}
 	const takes = 100 * time.Millisecond
 	l := up(t, setup{fleet: onnxOneNode, model: probe{Takes: takes, Log: logs[0]}.folder(t)}).probeLine()
-	stop := l.flow(plainFrame, takes)
+	stop := l.keepBusy()
 	l.publishProbe("v2", probe{Takes: takes, Log: logs[1]})
 	l.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate)
 	l.await(func() error {

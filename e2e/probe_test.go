@@ -203,6 +203,28 @@ func (l *probeLine) flow(kind byte, pace time.Duration) (stop func()) {
 	return stop
 }
 
+// keepBusy is a flow that always has two parts under way. A flow at the model's own pace would pile up after any stall.
+func (l *probeLine) keepBusy() (stop func()) {
+	ctx, cancel := context.WithCancel(l.t.Context())
+	var stations sync.WaitGroup
+	for range 2 {
+		stations.Go(func() {
+			for ctx.Err() == nil {
+				if _, err := l.judge(plainFrame); err != nil {
+					l.t.Errorf("an ordinary part: %v", err)
+					return
+				}
+			}
+		})
+	}
+	stop = func() {
+		cancel()
+		stations.Wait()
+	}
+	l.t.Cleanup(stop)
+	return stop
+}
+
 // awaitVerdicts waits until each node has stamped a further part of the flow with the version.
 func (l *probeLine) awaitVerdicts(version string) {
 	l.t.Helper()

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	goruntime "runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -68,7 +69,12 @@ type setup struct {
 	binary string
 	// alone keeps other labs from running beside this one.
 	alone bool
+	// browser says that the test starts one.
+	browser bool
 }
+
+// browsers has a place for each core. A browser needs one, where a lab needs a third.
+var browsers = make(chan struct{}, goruntime.GOMAXPROCS(0))
 
 // rig is a running lab under traffic. Its methods fail the test instead of returning an error.
 type rig struct {
@@ -85,6 +91,10 @@ func up(t *testing.T, s setup) *rig {
 	t.Helper()
 	if !s.alone {
 		t.Parallel()
+	}
+	if s.browser {
+		browsers <- struct{}{}
+		t.Cleanup(func() { <-browsers })
 	}
 	dir := t.TempDir()
 	r := &rig{t: t, setup: s, began: time.Now(), started: map[plan.Version]bool{}}

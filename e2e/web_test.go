@@ -28,7 +28,7 @@ const download = `(b => fetch(b.formAction + "?" + new URLSearchParams(new FormD
 // webLab starts a lab on default settings, and a browser.
 func webLab(t *testing.T, s setup) (*rig, *browser) {
 	chromium(t)
-	s.defaults = true
+	s.defaults, s.browser = true, true
 	return up(t, s), newBrowser(t)
 }
 

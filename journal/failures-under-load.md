@@ -75,3 +75,16 @@ three, without knowing which it was.
 We built that commit's parent, and ran the three tests that have those waits in four processes at once on a busy machine, 22 times in each. None took over 3.4 s.
 (One failed each time, on a message's wording that the next commit mends, and so never reached its last case.) Sixty runs of today's package under `-race` on two
 contended cores did not hang either. So the cause is unproven. A recurrence would now end after two minutes, and print the command and its output.
+
+## The README's command on two cores
+
+I (a model) ran `go test -timeout 30m ./...` once under `taskset` on two cores, which a busy machine's other work could use too. It took 34 minutes, and 53 of processor time. Every package passed but `e2e`,
+which ran out of time with only browser tests left, after four failures. None showed a fault of the product.
+
+| Test | Cause | Change |
+|---|---|---|
+| The time limit | The simulation and the gate's bench ran beside `e2e` for 18 minutes. The browser tests come last, and six ran at once; one had taken 8 minutes | The command has `-p 1` and 90 minutes, and `webLab` allows one browser a core |
+| `TestControlRoomShowsQualityRollsBackToANamedVersionAndReports` | The browser did not answer in two minutes | The same |
+| `TestCutOffPlantRollsBackByItsOwnCountsAfterPromotion` | Overload, as far as its log shows: its uploads of labels came 12 to 31 s apart | None of its own |
+| `TestDeadLinesAndCutPlantsStopLookingWell` | It read status for a dead agent without waiting for that. The next status had it | It waits |
+| `TestNoVersionScoresAPartTwiceInASwap` | It sent parts exactly as fast as the model scores them, so every stall added to a backlog, until the node refused parts as it should | It keeps two parts under way |
