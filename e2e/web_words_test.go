@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
 )
 
@@ -85,4 +86,29 @@ func TestControlRoomDatesWhatItDoesNotUpdate(t *testing.T) {
 	if shown := webEval[string](b, "document.body.innerText"); strings.Contains(shown, "has no majority") {
 		t.Errorf("the page shows %q", shown)
 	}
+}
+
+func TestControlRoomForeseesARefusedSwapToANamedVersion(t *testing.T) {
+	r, b := webLab(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}]}]}]\n"})
+	r.publish("v2", goodModel)
+	b.open(b.signIn(r.webLink()) + "/rollbacks/v1?to=v2")
+	b.sees("#confirm", "These lines will refuse the swap", "p01/l01/n1")
+}
+
+func TestControlRoomPromisesNoFallbackThatHasFailedOnTheLine(t *testing.T) {
+	r, b := webLab(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}]\n"})
+	r.publish("v2", except(goodModel, runtime.Override{Scope: "p01/l02", LoadFails: new(true)}))
+	r.start("v2", atOnce+heldGate)
+	r.run("rollout", "excuse", "v2", "p01/l02", "--reason", "it does not load there")
+	r.awaitServing("p01/l01", "v2")
+	r.advance("v2")
+	r.run("rollout", "wait", "v2")
+	hq, plant := b.signIn(r.webLink()), b.signIn(r.webLink("--config", r.PlantConfig("p01")))
+	for _, room := range []string{plant, hq} {
+		b.reloadsUntil(room+"/rollbacks/v1", "#unfit", "p01/l02", "v2", "has failed there")
+		if shown := webEval[string](b, "document.body.innerText"); strings.Contains(shown, "will fall back to v2") {
+			t.Errorf("the page shows %q", shown)
+		}
+	}
+	b.look("confirm-unfit")
 }

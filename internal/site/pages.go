@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -25,13 +26,10 @@ func (s *site) mountPages(mux *http.ServeMux) func(context.Context) {
 			defer s.mu.Unlock()
 			return s.rules.Rollback(clock.Now(), v)
 		},
-		Unheard: func() (list []api.Obstacle) {
+		Account: func() []account.Line {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			for _, line := range s.rules.Account(clock.Now()) {
-				list = append(list, line.Unheard()...)
-			}
-			return list
+			return s.rules.Account(clock.Now())
 		},
 		Boot: func(id fleet.NodeID) uint64 {
 			s.mu.Lock()

@@ -3,6 +3,7 @@ package rollout
 import (
 	"testing"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -19,7 +20,8 @@ func TestARollbacksPreviewAndAnswerGoPastAVersionThatTheLinePassedOver(t *testin
 	s = ship(t, commit(t, s, passOver(s, "v2", "p1/l1"), publish("new")), "v3", "p1")
 	says(t, s, Rollback{Version: "v3", To: "new"}, nil, "will serve v1, not new")
 	p := api.RollbackPreview{Version: "v3"}
-	preview.AddPlant(&p, fence.Memory{Plan: s.Plan("p1")}, func(fleet.NodeID) api.NodeStatus { return api.NodeStatus{} })
+	memory := fence.Memory{Plan: s.Plan("p1")}
+	preview.AddPlant(&p, memory, memory, func(fleet.Line) account.Line { return account.Line{} })
 	if len(p.Fallbacks) != 1 || p.Fallbacks[0].To != "v1" {
 		t.Errorf("the preview has the fallbacks %+v", p.Fallbacks)
 	}

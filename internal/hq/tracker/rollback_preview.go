@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
@@ -34,7 +35,8 @@ func (t *Tracker) PreviewRollback(s *rollout.State, v, to plan.Version, now time
 			continue
 		}
 		if memory := (fence.Memory{Plan: s.Plan(plant.ID), Locals: s.Locals[plant.ID]}); memory.Plan != nil {
-			preview.AddPlant(&p, memory, func(id fleet.NodeID) api.NodeStatus { return new(t.Node(s, id, now)).Status() })
+			after := fence.Memory{Plan: next.Plan(plant.ID), Locals: memory.Locals}
+			preview.AddPlant(&p, memory, after, func(line fleet.Line) account.Line { return t.Line(s, line, now) })
 		}
 		var unheard []api.Obstacle
 		for _, line := range plant.Lines {

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -27,23 +29,26 @@ func TestRollbackPreviewSortsLinesByWhatBecomesOfThem(t *testing.T) {
 	shadow := line("a/shadow", true, "v1")
 	shadow.Candidate = &plan.Candidate{Release: plan.Release{Version: "v3"}, Shadow: true}
 	elsewhere := []fleet.NodeID{"a/shadow/n1", "a/later/n1", "c/l/n1"}
-	serves := func(id fleet.NodeID) api.NodeStatus {
-		if slices.Contains(elsewhere, id) {
-			return api.NodeStatus{State: health.Current}
+	rowOf := func(line fleet.Line) account.Line {
+		heard := account.Evidence{Contact: account.Contact{Heard: true, Limit: time.Minute}, Report: health.Node{ID: line.Nodes[0].ID, State: health.Current}}
+		if !slices.Contains(elsewhere, line.Nodes[0].ID) {
+			heard.Report.Serving = "v3"
 		}
-		return api.NodeStatus{State: health.Current, Version: "v3"}
+		return account.Line{Nodes: []account.Node{{Node: line.Nodes[0], Evidence: heard}}}
 	}
 
 	p := api.RollbackPreview{Version: "v3"}
-	touched := []bool{
-		preview.AddPlant(&p, plant("a", nil,
+	for _, memory := range []fence.Memory{
+		plant("a", nil,
 			line("a/plain", false, "v3", "v2"), line("a/lone", true, "v3", "v2"),
-			line("a/held", false, "v3"), line("a/later", false, "v4", "v3"), shadow), serves),
-		preview.AddPlant(&p, plant("b", plan.Locals{{Kind: plan.OperatorRollback, Version: "v2"}}, line("b/l", false, "v3", "v2", "v1")), serves),
-		preview.AddPlant(&p, plant("c", nil, line("c/l", false, "v2")), serves),
+			line("a/held", false, "v3"), line("a/later", false, "v4", "v3"), shadow),
+		plant("b", plan.Locals{{Kind: plan.OperatorRollback, Version: "v2"}}, line("b/l", false, "v3", "v2", "v1")),
+		plant("c", nil, line("c/l", false, "v2")),
+	} {
+		preview.AddPlant(&p, memory, memory, rowOf)
 	}
-	got := fmt.Sprint(touched, p.Serving, p.Fallbacks, p.Held, p.Refused)
-	want := "[true true false] 4 [{v1 2 [a/shadow b]} {v2 1 [a/plain]}] [a/held] " +
+	got := fmt.Sprint(p.Serving, p.Fallbacks, p.Held, p.Refused)
+	want := "4 [{v1 2 [a/shadow b]} {v2 1 [a/plain]}] [a/held] " +
 		"[{a/lone a/lone/n1 cannot swap without taking its line below min_serving_per_line}]"
 	if got != want {
 		t.Errorf("got  %s\nwant %s", got, want)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -14,24 +15,32 @@ import (
 	"kestrel/internal/platform/prose"
 )
 
-// AddPlant adds the lines of a plant's plan, and reports whether any of them would have to leave the version or one of
-// its twins, which the preview must list already. node gives what was last heard of a node.
-func AddPlant(p *api.RollbackPreview, memory fence.Memory, node func(fleet.NodeID) api.NodeStatus) bool {
-	plant, refused, names := memory.Plan, len(p.Refused), append([]plan.Version{p.Version}, p.Twins...)
+// AddPlant adds the lines of a plant that would have to leave the version or one of its twins, which the preview must list
+// already. next is the plant's memory with any version that the rollback names in its place, and rowOf gives what was last heard of a line.
+func AddPlant(p *api.RollbackPreview, memory, next fence.Memory, rowOf func(fleet.Line) account.Line) {
+	plant, names := memory.Plan, append([]plan.Version{p.Version}, p.Twins...)
 	// The lines that would be held are listed under no version.
 	moves := map[plan.Version][]fleet.Scope{}
 	for _, line := range plant.Lines {
-		before, after := memory.Line(line.ID), memory.Line(line.ID, names...)
-		if LosesLastFallback(before.Good(), after.Good()) {
+		before, after := memory.Line(line.ID), next.Line(line.ID, names...)
+		row := rowOf(line.Line)
+		working := func(f fence.Fence) []plan.Release {
+			return slices.DeleteFunc(slices.Clone(f.Good()), func(r plan.Release) bool { return row.FailsOn(r.Version) })
+		}
+		if LosesLastFallback(working(before), working(after)) {
 			p.LastFallback = append(p.LastFallback, fleet.Scope(line.ID))
 		}
-		serving, stuck := servers(line.Line, plant.Settings, names, node)
+		serving, stuck := servers(line.Line, &row, plant.Settings, names)
 		candidate, _ := before.Candidate()
 		if serving == 0 && !slices.Contains(names, candidate.Version) && !slices.Contains(names, plan.Serving(before.Good())) {
 			continue
 		}
 		p.Serving += serving
-		to := plan.Serving(after.Good())
+		if why := unfit(after.Good(), working(after), &row); why != "" {
+			p.Unfit = append(p.Unfit, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: why})
+			continue
+		}
+		to := plan.Serving(working(after))
 		if to != "" && len(stuck) > 0 {
 			p.Refused = append(p.Refused, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: fmt.Sprintf("%s %s", prose.Some(stuck), health.LineMinimum.Words())})
 			continue
@@ -48,21 +57,33 @@ func AddPlant(p *api.RollbackPreview, memory fence.Memory, node func(fleet.NodeI
 		}
 		addMove(p, to, len(moves[to]), on)
 	}
-	return len(moves) > 0 || len(p.Refused) > refused
+}
+
+// unfit says why a line cannot count on any of the good versions that it has left, or returns "". working lacks those that have failed there.
+func unfit(left, working []plan.Release, row *account.Line) string {
+	switch to := plan.Serving(working); {
+	case len(left) > 0 && to == "":
+		return fmt.Sprintf("would fall back to %s, which has failed there", plan.Serving(left))
+	case to != "" && plan.Preferred(working)[0].PassedOver && !row.Serves(to):
+		return fmt.Sprintf("would fall back to %s, which it has passed over", to)
+	}
+	return ""
 }
 
 // LosesLastFallback reports, from a line's good versions before and after a rollback, whether it keeps its version and
 // has nothing left to fall back to. No node swaps, so nothing else shows that the next rollback would hold the line.
 func LosesLastFallback(before, after []plan.Release) bool {
-	return len(before) > 1 && len(after) == 1 && plan.Serving(before) == plan.Serving(after)
+	loses := func(before, after []plan.Release) bool { return len(before) > 1 && len(after) == 1 }
+	// A version that the line has passed over is only a last resort.
+	return plan.Serving(before) == plan.Serving(after) && (loses(before, after) || loses(plan.Preferred(before), plan.Preferred(after)))
 }
 
 // servers counts the line's nodes that serve one of the versions, and lists those that could not swap.
-func servers(line fleet.Line, settings fleet.Settings, versions []plan.Version, node func(fleet.NodeID) api.NodeStatus) (count int, stuck []fleet.NodeID) {
+func servers(line fleet.Line, row *account.Line, settings fleet.Settings, versions []plan.Version) (count int, stuck []fleet.NodeID) {
 	var heard fleet.Line
 	var serving []fleet.Node
-	for _, n := range line.Nodes {
-		status := node(n.ID)
+	for i := range row.Nodes {
+		n, status := row.Nodes[i].Node, row.Nodes[i].Status()
 		if status.State != health.Unknown || status.Awaited {
 			heard.Nodes = append(heard.Nodes, n)
 		}

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
@@ -46,9 +47,9 @@ type Agent struct {
 	Memory func() fence.Memory
 	// Boot returns the number of the boot in which a node was last heard.
 	Boot func(fleet.NodeID) uint64
-	// Rollback says how far the plant has come in leaving a version, and Unheard what could not hear of a rollback now.
+	// Rollback says how far the plant has come in leaving a version, and Account what was last heard of each line.
 	Rollback func(plan.Version) api.RollbackStatus
-	Unheard  func() []api.Obstacle
+	Account  func() []account.Line
 	// Ledger and References check no token, so a page that changes them must.
 	Ledger     *ledger.Ledger
 	References *references.Library
@@ -248,13 +249,13 @@ func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 	if _, listed := memory.Plan.Models[version]; !listed {
 		return ui.Page{}, rpc.Errorf(http.StatusNotFound, "plant %s has no version %.80q", s.Plant, version)
 	}
-	nodes := map[fleet.NodeID]api.NodeStatus{}
-	for _, n := range s.Nodes {
-		nodes[n.ID] = n
+	outcome, rows := api.RollbackPreview{Version: version}, map[fleet.LineID]account.Line{}
+	for _, row := range p.Account() {
+		rows[row.ID] = row
+		outcome.Unheard = append(outcome.Unheard, row.Unheard()...)
 	}
-	outcome := api.RollbackPreview{Version: version, Unheard: p.Unheard()}
 	outcome.Twins = slices.DeleteFunc(memory.Plan.Twins(version), func(twin plan.Version) bool { return slices.Contains(s.Withdrawn, twin) })
-	preview.AddPlant(&outcome, memory, func(id fleet.NodeID) api.NodeStatus { return nodes[id] })
+	preview.AddPlant(&outcome, memory, memory, func(line fleet.Line) account.Line { return rows[line.ID] })
 	return ui.Page{Template: "confirm", Title: fmt.Sprintf("Roll back %s?", version), Every: time.Second, Data: outcome}, nil
 }
 

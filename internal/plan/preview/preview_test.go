@@ -1,0 +1,34 @@
+package preview
+
+import (
+	"testing"
+
+	"kestrel/internal/account"
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
+)
+
+func TestAVersionThatALineHasPassedOverIsNoFallbackToCountOn(t *testing.T) {
+	previewOf := func(v plan.Version, good ...plan.Release) api.RollbackPreview {
+		memory := fence.Memory{Plan: &plan.Plan{Plant: "p01", Lines: []plan.Line{{Line: fleet.Line{ID: "p01/l01"}, Good: good}}}}
+		p := api.RollbackPreview{Version: v}
+		AddPlant(&p, memory, memory, func(fleet.Line) account.Line { return account.Line{} })
+		return p
+	}
+	v1, v2, v3 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
+	if p := previewOf("v1", v3, v2, v1); len(p.LastFallback) > 0 {
+		t.Errorf("with v2 left: %+v", p)
+	}
+	v2.PassedOver = true
+	if p := previewOf("v1", v3, v2, v1); len(p.LastFallback) != 1 {
+		t.Errorf("with only v2 left to fall back to: %+v", p)
+	}
+	if p := previewOf("v3", v3, v2, v1); len(p.Unfit) > 0 || len(p.Fallbacks) != 1 || p.Fallbacks[0].To != "v1" {
+		t.Errorf("with v1 left: %+v", p)
+	}
+	if p := previewOf("v3", v3, v2); len(p.Unfit) != 1 || len(p.Fallbacks) > 0 {
+		t.Errorf("with only v2 left: %+v", p)
+	}
+}
