@@ -1,6 +1,7 @@
 package tracker_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -146,4 +147,19 @@ plants:
 
 	s = promoted(t, standardFleet, "{max_recall_drop: off, min_recall: 0.5}")
 	want(map[string]string{"[*]": "v2 was chosen without a comparison"})
+}
+
+func TestANewLeaderHasNoEvidenceForARollbackUntilItHasHeardThePlants(t *testing.T) {
+	s := promoted(t, standardFleet, "{}")
+	s.read = func(string) string { return "version: v3\nwaves: [{on: p03}, {on: '*'}]" }
+	if err := errors.Join(s.hq(words{"start", "v3.yaml"}), s.run(time.Minute)); err != nil || s.tracker.LatestEvidence("v3") == nil {
+		t.Fatalf("the first leader has no evidence: %v", err)
+	}
+	s.failOver()
+	if err := s.step(); err != nil || s.tracker.LatestEvidence("v3") != nil {
+		t.Errorf("the new leader has %+v: %v", s.tracker.LatestEvidence("v3"), err)
+	}
+	if err := s.run(time.Minute); err != nil || s.tracker.LatestEvidence("v3") == nil {
+		t.Errorf("after a minute it has none: %v", err)
+	}
 }

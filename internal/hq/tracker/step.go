@@ -51,7 +51,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 			t.renew(s, r, now)
 			decision = t.judge(s, r, a, now)
 		}
-		if r.Wave() > 0 {
+		if r.Wave() > 0 && !w.gate.unheard {
 			evidence[r.Version] = &decision.Evidence
 		}
 		chores = append(chores, t.doubtsToClear(s, r)...)

@@ -28,6 +28,8 @@ type watch struct {
 		seq      uint64
 		outdated bool
 		next     time.Duration
+		// unheard says that this leader has yet to get counts that the plants have, so its evidence would deny their parts.
+		unheard bool
 	}
 	// oldest has, for each wave, the date at which the first report runs out among the required nodes of the waves before it.
 	oldest struct {
@@ -104,6 +106,7 @@ func (t *Tracker) renew(s *rollout.State, r *rollout.Rollout, now time.Duration)
 	w.gate.Decision = w.pool.Decide(in, now)
 	w.gate.Evidence.References = gate.ReferencesFound(in)
 	w.gate.seq, w.gate.outdated = s.Seq, false
+	w.gate.unheard = in.Awaited != "" || len(in.Unheard) > 0 && w.pool.Len() == 0
 	w.gate.next = now + min(time.Duration(w.pool.Len())*pausePerTally, longestPause)
 }
 
