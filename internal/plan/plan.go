@@ -44,6 +44,8 @@ type Plan struct {
 	Roster Mark `json:"roster,omitempty"`
 	// Latest is the latest time of any change in that history, in Unix milliseconds. A change with a later one is not in it.
 	Latest int64 `json:"latest,omitempty"`
+	// Merged is the epoch of the last plan that HQ has merged from the plant. This one has what that did, though not its marks.
+	Merged Epoch `json:"merged,omitempty"`
 	// Repeats is set by an empty HQ, which has this plan's lines and tokens only from the plant's own plan of that point.
 	Repeats Point `json:"repeats,omitzero"`
 	// Models has an entry for every candidate, good and prefetched version.
@@ -84,7 +86,7 @@ type Plan struct {
 	Key int `json:"key,omitempty"`
 }
 
-// Ended has the latest of HQ's own tokens that are revoked, and the epochs at which people's sessions were last ended.
+// Ended has the latest of HQ's tokens and of the plant's that are revoked, and the epochs at which people's sessions were last ended.
 type Ended struct {
 	Tokens    []EndedToken     `json:"tokens,omitempty"`
 	SignedOut map[string]Epoch `json:"signed_out,omitempty"`
@@ -93,7 +95,8 @@ type Ended struct {
 // EndedToken is a token with the time of its revocation.
 type EndedToken struct {
 	Token
-	Revoked time.Time `json:"revoked"`
+	Plant   fleet.PlantID `json:"plant,omitempty"`
+	Revoked time.Time     `json:"revoked"`
 }
 
 // KeyID is the hash of a machine's public key, which stays the same when its certificate is renewed.

@@ -104,3 +104,23 @@ func TestAPlantTellsARestoredHQThatAnAgentsJoinTokenWasRevoked(t *testing.T) {
 		t.Error("the token is in force again")
 	}
 }
+
+func TestANewerBackupUndoesNothingThatAMergeHasBroughtBack(t *testing.T) {
+	both := ApplyFleet{File: fleetFile(t, grid(2, 2))}
+	monday := founded(t, grid(2, 2))
+	tuesday := commit(t, monday, ApplyFleet{File: fleetFile(t, grid(2, 1)), Retire: everything}, labelToken("leaver", "p1"), labelToken("lab", "p2"))
+	wednesday := commit(t, tuesday, both, RevokeToken{"leaver"})
+	for _, epochs := range []int{0, 2 * plan.HistoryLength} {
+		merged := mergeFrom(t, monday, wednesday, "p1")
+		for name, newer := range map[string]*State{"backup": restoreOver(t, tuesday, merged), "snapshots": tuesday} {
+			s := mergeFrom(t, newer, busy(t, merged, epochs), "p1")
+			if p := s.Plan("p1"); len(p.Lines) != 2 || len(p.Tokens) > 0 {
+				t.Errorf("after %d epochs and the newer %s, p1 has %d lines and the tokens %v", epochs, name, len(p.Lines), p.Tokens)
+			}
+			// p2 has been cut off since Monday, so to it Tuesday's changes are news.
+			if p := mergeFrom(t, s, merged, "p2").Plan("p2"); len(p.Lines) != 1 || len(p.Tokens) != 1 {
+				t.Errorf("after %d epochs and the newer %s, p2 has %d lines and the tokens %v", epochs, name, len(p.Lines), p.Tokens)
+			}
+		}
+	}
+}

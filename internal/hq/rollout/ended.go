@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
@@ -96,19 +97,28 @@ func (c remember) decide(d *draft) error { //nolint:unparam // Command needs the
 // maxEndedInPlan bounds what a plan says of the tokens that only HQ takes, and of sessions. A backup has the older ones.
 const maxEndedInPlan = 100
 
-// endedForPlan returns the latest of HQ's revoked tokens and ended sessions. The plants keep them for an HQ that has lost
-// its identity folders too.
-func (s *State) endedForPlan() (ended plan.Ended) {
+// lastRevoked returns the latest of the chosen tokens that are revoked.
+func (s *State) lastRevoked(chosen func(api.Token) bool) (ended []plan.EndedToken) {
 	var tokens []api.Token
 	for _, t := range s.Tokens {
-		if !inPlans(t) && !t.Revoked.IsZero() {
+		if chosen(t) && !t.Revoked.IsZero() {
 			tokens = append(tokens, t)
 		}
 	}
 	slices.SortFunc(tokens, func(a, b api.Token) int { return cmp.Or(b.Revoked.Compare(a.Revoked), cmp.Compare(a.Name, b.Name)) })
-	for _, t := range tokens[:min(len(tokens), maxEndedInPlan)] {
-		ended.Tokens = append(ended.Tokens, plan.EndedToken{Token: t.Token, Revoked: t.Revoked})
+	for _, t := range first(tokens, maxEndedInPlan) {
+		ended = append(ended, plan.EndedToken{Token: t.Token, Plant: t.Plant, Revoked: t.Revoked})
 	}
+	return ended
+}
+
+// endedForPlan returns the latest of HQ's revoked tokens, of the plant's, and of the ended sessions. The plants keep them
+// for an HQ that has lost its identity folders too.
+func (s *State) endedForPlan(plant fleet.PlantID) (ended plan.Ended) {
+	ended.Tokens = slices.Concat(
+		s.lastRevoked(func(t api.Token) bool { return !inPlans(t) }),
+		s.lastRevoked(func(t api.Token) bool { return inPlans(t) && t.Plant == plant }),
+	)
 	people := slices.SortedFunc(maps.Keys(s.SignedOut), func(a, b string) int {
 		return cmp.Or(cmp.Compare(s.SignedOut[b], s.SignedOut[a]), cmp.Compare(a, b))
 	})
@@ -123,7 +133,7 @@ func (s *State) endedForPlan() (ended plan.Ended) {
 func (e Ended) withPlan(p *plan.Plan) Ended {
 	tokens := map[plan.Digest]api.Token{}
 	for _, t := range p.Ended.Tokens {
-		tokens[t.Hash] = api.Token{Token: t.Token, Revoked: t.Revoked}
+		tokens[t.Hash] = api.Token{Token: t.Token, Plant: t.Plant, Revoked: t.Revoked}
 	}
 	e.Tokens, e.SignedOut = overlay(tokens, e.Tokens), overlay(e.SignedOut, laterThan(p.Ended.SignedOut, e.SignedOut))
 	return e

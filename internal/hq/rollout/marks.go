@@ -63,9 +63,28 @@ func (s *State) Knows(plant fleet.PlantID, at plan.Point) bool {
 	return found && (at.Mark == 0 || at.Mark == markOf(s.History[i]))
 }
 
-// parting returns the last epoch that the plan's history shares with HQ's. If the plan's marks do not reach back that
-// far, it returns the latest that could be shared. That errs towards ending tokens and rollouts, not keeping them.
+// parting returns the last epoch of HQ's history whose changes the plan has: those that its own history shares, and those
+// that a merge has brought into it. Where that is not certain, it returns the latest that the plan could have. That errs
+// towards ending tokens and rollouts, not keeping them.
 func (s *State) parting(p *plan.Plan) plan.Epoch {
+	latest := max(s.lastShared(p), p.Merged)
+	// The entries' times are compared only as records, so a wrong clock can weaken this bound, and never falsify it.
+	switch i := slices.IndexFunc(s.History, func(e *api.Entry) bool { return e.Time.UnixMilli() > p.Latest }); {
+	case p.Latest == 0 || i < 0:
+	case i == 0:
+		return 0
+	default:
+		latest = min(latest, s.History[i-1].Epoch)
+	}
+	for point := range s.pointsFrom(latest) {
+		return point.Epoch
+	}
+	return 0
+}
+
+// lastShared returns the last epoch that the plan's history shares with HQ's, or a bound on it if the plan's marks do not
+// reach back that far.
+func (s *State) lastShared(p *plan.Plan) plan.Epoch {
 	marks := slices.Collect(p.History.Marks())
 	for point := range s.pointsFrom(p.Epoch) {
 		if slices.Contains(marks, point.Mark) {
@@ -81,18 +100,7 @@ func (s *State) parting(p *plan.Plan) plan.Epoch {
 		}
 		next = e
 	}
-	// The entries' times are compared only as records, so a wrong clock can weaken this bound, and never falsify it.
-	switch i := slices.IndexFunc(s.History, func(e *api.Entry) bool { return e.Time.UnixMilli() > p.Latest }); {
-	case p.Latest == 0 || i < 0:
-	case i == 0:
-		return 0
-	default:
-		latest = min(latest, s.History[i-1].Epoch)
-	}
-	for point := range s.pointsFrom(latest) {
-		return point.Epoch
-	}
-	return 0
+	return latest
 }
 
 // latestChange returns the plans' Latest. Changes that came after this epoch began do not count, since they alter no plan.
