@@ -22,3 +22,6 @@ stands for it; a wrong guess changes only which rollback status recommends for `
 **Second look.** An HQ that knew the former version only from a plan lacked its tags, and marked nothing. The merge now notes the plan's word in the line's list, and HQ goes by that
 until it has the files. Publishing those again began no epoch, although their tags can change a plan; it now does. `TestAnEmptyHQKeepsTheMarksOnAFormerProductsVersion` failed first on both, in the rules.
 A first try made a fleet file panic: two places had taken "its tags fit" and "it is no former product's" for one thing. Until the files are back, giving the line its old tags does not end the marks.
+
+**Third look.** A tester of the pages, a model, saw both confirmations promise a fall back to the former product's version in green. They now list such a line among those that may be left with nothing that works
+(`TestAFormerProductsVersionIsNoFallbackToCountOn`, written with the fix). The rollback still needs no `--without-fallback`: the line goes on judging, marked, and a refusal would hold up a rollback that release 2 took.

@@ -17,4 +17,11 @@ false alarm, so those stay.
 followed, since HQ knew that plant's plan. A restore now withdraws the names that the replaced state never knew, unless they were published to bring the files back.
 `TestARestoreWithdrawsFilesUnderTheNamesThatOnlyOneSideKnew` failed first.
 
+**A merge forgot `--from`,** a tester, a model, read. Files that had been brought back in the lost history stayed on their lines, and no `--to` or rollout could take them further. The merge now records
+that they were brought back (`TestFilesThatWereBroughtBackInALostHistoryCanGoToMoreLines`, which failed first, in the rules).
+
 **What is left.** A plan names its withdrawn versions without their digests, so HQ cannot match one that it has never known (`TestAMergeWithdrawsTheFilesOfAVersionThatHQNeverKnew`).
+
+We put the digests into plans, and had the merge record them. That test then passed, and a scratch test of a false alarm showed two new faults. The lost history had brought the files back under a new name, and shipped them
+to one plant. If a job published that name again before the other plant called, that plant's merge withdrew it for ever. If the job came after the merges, no rollout of it could start. The second is the forgotten `--from` above. In the first,
+HQ sees just what it sees in the known issue: only the plant that runs the files could tell the two apart, and it may be cut off. Files that return by this fault pass the gates anew, or are named by a person, so the change was dropped.

@@ -283,7 +283,7 @@ type RollbackPreview struct {
 	// Both would stay on the version until the line gets another node or a good version, or may stop.
 	Refused []Obstacle    `json:"refused_lines,omitempty"`
 	Held    []fleet.Scope `json:"held_lines,omitempty"`
-	// Unfit names the lines on which each good version that would be left has failed, or has been passed over.
+	// Unfit names the lines on which each good version that would be left has failed, has been passed over, or is for a former product.
 	Unfit []Obstacle `json:"unfit_lines,omitempty"`
 	// LastFallback names the lines that would keep their version, and lose the only other good one.
 	LastFallback []fleet.Scope `json:"last_fallback_of,omitempty"`

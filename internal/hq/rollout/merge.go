@@ -55,6 +55,7 @@ func (c Merge) decide(d *draft) error {
 		m.takeRoster()
 		m.takeModels()
 		m.extendWithdrawals()
+		m.noteBroughtBack()
 		m.takeLines(known)
 		m.takeTokens()
 	}
@@ -95,6 +96,18 @@ func (m merger) takeWithdrawals() {
 func (m merger) extendWithdrawals() {
 	for _, v := range without(m.withdrawals(), among(m.plan.Withdrawn)) {
 		m.withdrawTwins(v, func(twin plan.Version) bool { return !m.lists(twin) })
+	}
+}
+
+// noteBroughtBack records that a person has brought back the files of a rollback, if the plan has both, and HQ has given
+// that name to no line.
+func (m merger) noteBroughtBack() {
+	for _, v := range without(slices.Sorted(maps.Keys(m.plan.Models)), m.IsWithdrawn) {
+		if twin, found := m.withdrawnTwin(v); found && !m.Models[v].Proven && m.Rollouts[v] == nil {
+			model := m.Models[v]
+			model.From = twin
+			m.saveModel(model)
+		}
 	}
 }
 

@@ -184,6 +184,13 @@ func TestAMergeLeavesFilesThatWereBroughtBackAfterTheirRollback(t *testing.T) {
 	}
 }
 
+func TestFilesThatWereBroughtBackInALostHistoryCanGoToMoreLines(t *testing.T) {
+	old := founded(t, grid(2, 1))
+	lost := ship(t, commit(t, old, Rollback{Version: "v2"}, Republish{Version: "v2b", From: "v2"}), "v2b", "p2")
+	s := commit(t, mergeFrom(t, old, lost, "p1", "p2"), twinOfV2("v2b"))
+	wantServes(t, commit(t, s, Rollback{Version: "v1", To: "v2b"}), "v2b", "p1/l1")
+}
+
 func TestARestoreWithdrawsFilesUnderTheNamesThatOnlyOneSideKnew(t *testing.T) {
 	old := founded(t, grid(2, 1))
 	withTwin := ship(t, commit(t, old, twinOfV2("v2b")), "v2b", "p2")

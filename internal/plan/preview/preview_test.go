@@ -32,3 +32,11 @@ func TestAVersionThatALineHasPassedOverIsNoFallbackToCountOn(t *testing.T) {
 		t.Errorf("with only v2 left: %+v", p)
 	}
 }
+
+func TestAFormerProductsVersionIsNoFallbackToCountOn(t *testing.T) {
+	line := plan.Line{Line: fleet.Line{ID: "p01/l01"}, Good: []plan.Release{{Version: "v2", Since: 2}, {Version: "v1", Since: 1}}, Former: []plan.Version{"v1"}}
+	memory, p := fence.Memory{Plan: &plan.Plan{Plant: "p01", Lines: []plan.Line{line}}}, api.RollbackPreview{Version: "v2"}
+	if AddPlant(&p, memory, memory, func(fleet.Line) account.Line { return account.Line{} }); len(p.Unfit) != 1 || len(p.Fallbacks) > 0 {
+		t.Errorf("the preview is %+v", p)
+	}
+}
