@@ -13,8 +13,11 @@ A plain way back still starts, and so does any file with `max_recall_drop: off`.
 
 **Test.** `TestNoRolloutStartsThatAnAgentOfRelease2WouldTakeForAWayBack`, which failed first.
 
-**Cost.** Those rollouts wait for the agents' upgrade. HQ goes by the agents' last reports, so it misses a plant that this leader has not heard, and a rollout
-that some line comes to rely on after its start.
+**Cost.** Those rollouts wait for the agents' upgrade.
+
+**Second look.** The refusal missed a plant that the leader had not heard, and a rollout that some line came to rely on after its start. HQ now asks the same at each exchange, and does not let such a plant start
+the candidate. The rollout names the upgrade. No rollback or cancel asks for that word. `TestReferencesHoldALineOfRelease2InARolloutThatALineComesToRelyOn` fails without it, in HQ's rules; no real agent of release 2 was run.
+From reading, a new leader's first answer comes before it knows a line's references, so a leader change in the first wave can still let the line through.
 
 **Tried and dropped.** Sending `SentBack` only to the lines that go back, with a new field for the rest, on paper. An old agent would then withdraw the version
 on a forward line's proof, from under the lines that rely on it.

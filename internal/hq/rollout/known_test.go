@@ -37,13 +37,6 @@ func TestARollbackWithdrawsTheOtherVersionFromTheSameFolder(t *testing.T) {
 	knownissue.Expect(t, s.IsWithdrawn("again"), "only %v is withdrawn", s.withdrawals())
 }
 
-func TestReferencesHoldALineOfRelease2InARolloutThatALineComesToRelyOn(t *testing.T) {
-	s := commit(t, founded(t, grid(1, 1)), startOn(t, "v2", "p1"), ApplyFleet{File: fleetFile(t, grid(2, 1)), Initial: "v2"})
-	// An agent of release 2 holds no line whose candidate is SentBack.
-	c := candidate(s, "p1/l1")
-	knownissue.Expect(t, c == nil || !c.SentBack, "the line that goes forward has the candidate %+v", c)
-}
-
 func TestAMergeWithdrawsTheFilesOfAVersionThatHQNeverKnew(t *testing.T) {
 	old := founded(t, grid(2, 1))
 	lost := commit(t, old, publish("v3"), Rollback{Version: "v3"})

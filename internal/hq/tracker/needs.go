@@ -63,7 +63,13 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 			"upgrade them, or list those lines under except", rollout.ErrRefused, prose.Some(unfit))
 		return unmet
 	}
-	if lines := t.takenForGoingBack(s, r, targets); len(lines) > 0 {
+	misled := map[fleet.LineID]bool{}
+	for _, p := range s.Fleet.Plants {
+		for _, line := range t.takenForGoingBack(&p, r, targets) {
+			misled[line] = true
+		}
+	}
+	if lines := cover(s, misled); len(lines) > 0 {
 		unmet.Refusal = fmt.Errorf("%w: other lines rely on %s or go back to it, and site agents of release 2 would not test it rightly on %s: "+
 			"upgrade them, or list those lines under except", rollout.ErrRefused, v, prose.Some(lines))
 		return unmet
@@ -132,24 +138,30 @@ func (t *Tracker) checkPrograms(unmet *Unmet, v plan.Version, needs api.ModelNee
 	}
 }
 
-// takenForGoingBack covers the lines that go forward in a SentBack rollout, where that misleads an agent of release 2. It
-// would not hold them by their references, and after the promotion would count its other lines' way back as a loss on them.
-func (t *Tracker) takenForGoingBack(s *rollout.State, r *rollout.Rollout, targets *rollout.Targets) []fleet.Scope {
-	if !r.SentBack || r.Unwatched {
+// takenForGoingBack returns the plant's lines that go forward in a SentBack rollout, where that misleads an agent of release 2.
+// It would not hold them by their references, and after the promotion would count its other lines' way back as a loss on them.
+func (t *Tracker) takenForGoingBack(p *fleet.Plant, r *rollout.Rollout, targets *rollout.Targets) (misled []fleet.LineID) {
+	if !r.SentBack || r.Unwatched || !t.references[p.ID].fromRelease2(never) {
 		return nil
 	}
-	misled := map[fleet.LineID]bool{}
-	for _, p := range s.Fleet.Plants {
-		if !t.references[p.ID].fromRelease2(never) {
-			continue
-		}
-		mixed := slices.ContainsFunc(p.Lines, func(line fleet.Line) bool { return targets.Lines[line.ID].Back })
-		for _, line := range p.Lines {
-			place, reached := targets.Lines[line.ID]
-			misled[line.ID] = reached && !place.Back && (mixed || t.referenceDefects(line.ID) > 0)
+	mixed := slices.ContainsFunc(p.Lines, func(line fleet.Line) bool { return targets.Lines[line.ID].Back })
+	for _, line := range p.Lines {
+		if place, reached := targets.Lines[line.ID]; reached && !place.Back && (mixed || t.referenceDefects(line.ID) > 0) {
+			misled = append(misled, line.ID)
 		}
 	}
-	return cover(s, misled)
+	return misled
+}
+
+// awaitsAgents returns a line that keeps its plant from starting to serve a running rollout, for the same reason, or "".
+// A leader of release 2 did not record which lines go back, so one that lists the version does not count.
+func (t *Tracker) awaitsAgents(s *rollout.State, r *rollout.Rollout, p *fleet.Plant) fleet.LineID {
+	for _, line := range t.takenForGoingBack(p, r, s.Targets[r.Version]) {
+		if !slices.ContainsFunc(s.Fallbacks(line), func(good plan.Release) bool { return s.SameFiles(good.Version, r.Version) }) {
+			return line
+		}
+	}
+	return ""
 }
 
 // checkRunner only warns: a load that fails is safe, and leaves the line with its version.

@@ -240,6 +240,9 @@ func (in *inspection) stuck(n *account.Node) string {
 	case in.failedToLoad(n), n.Cloned, n.Report.State == health.Refused:
 		return lately(n, n.Trouble()) + ": mend that, or excuse the node"
 	}
+	if line := in.awaitsAgents(in.s, in.r, in.s.Fleet.Plant(n.ID.Plant())); line != "" && n.Report.Cause == health.Unconfirmed {
+		return fmt.Sprintf("other lines rely on %s or go back to it, and site agents of release 2 would not test it rightly on %s: upgrade them, or skip the line", in.r.Version, line)
+	}
 	if mate := in.silentMate(n); mate != "" {
 		return fmt.Sprintf("%s, and %s is silent: bring that back, or put it in maintenance in the fleet file", lately(n, n.Trouble()), mate)
 	}

@@ -144,7 +144,7 @@ func (t *Tracker) starts(s *rollout.State, p *fleet.Plant, wall time.Time, now t
 				}
 			}
 		}
-		if wave > 0 && t.freshBefore(s, r, wave, now) && t.closedTo(s, r, p, wall) == "" {
+		if wave > 0 && t.freshBefore(s, r, wave, now) && t.closedTo(s, r, p, wall) == "" && t.awaitsAgents(s, r, p) == "" {
 			starts = append(starts, r.Version)
 		}
 	}

@@ -1,8 +1,12 @@
 package tracker_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 )
 
@@ -19,5 +23,27 @@ func TestAPlantGetsWhatItsPlanOfRelease2Lacks(t *testing.T) {
 		if got := s.state.Epoch - before; got != want {
 			t.Errorf("with the gate {%s}, HQ has begun %d epochs, not %d", gate, got, want)
 		}
+	}
+}
+
+func TestReferencesHoldALineOfRelease2InARolloutThatALineComesToRelyOn(t *testing.T) {
+	s := &script{world: newWorld(), read: func(string) string { return "{version: v2, waves: [{on: p01/l01}]}" }}
+	if err := s.found(); err != nil {
+		t.Fatal(err)
+	}
+	s.play(t, "sim fault release-2 p01", "sim fault references-scoring p01", "hq start v2.yaml", "sim run 10s")
+	file := *s.state.Fleet
+	file.Plants = append(slices.Clip(file.Plants), fleet.Plant{ID: "p09", Lines: []fleet.Line{{ID: "p09/l01", Nodes: []fleet.Node{{ID: "p09/l01/n1"}}}}})
+	if _, err := s.commit(rollout.Request{By: "ann", Command: rollout.ApplyFleet{File: &file, Initial: "v2"}}); err != nil {
+		t.Fatal(err)
+	}
+	// Such an agent lets the line go once its references are scored, whatever they show.
+	s.play(t, "sim run 3s", "sim heal references-scoring", "sim fault references-passed p01", "sim run 10s")
+	node := s.plants["p01"].nodes["p01/l01/n1"]
+	if status := s.play(t, "show rollout v2"); node.Serving != "v1" || !strings.Contains(status, "upgrade them, or skip") {
+		t.Errorf("the line serves %s, and the rollout says %s", node.Serving, status)
+	}
+	if s.play(t, "sim heal release-2", "sim run 10s"); node.Serving != "v2" {
+		t.Errorf("after the upgrade the line serves %s", node.Serving)
 	}
 }

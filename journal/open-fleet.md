@@ -1,0 +1,19 @@
+# Open faults of rollouts and rollbacks
+
+Each has a line in the README, and a test that is expected to fail. Models did all of this work, and ran the attempts in HQ's rules, not on processes.
+
+| Fault | Why it stays |
+|---|---|
+| A node that is wrongly declared off goes on judging after `--wait` | No fix: a dead node and a cut-off one [send the same nothing](limits-of-rollbacks-and-two-people.md) |
+| Whoever sets off a CI job can waive its gates | No fix: the job's request is [the same whoever caused it](limits-of-rollbacks-and-two-people.md) |
+| A rightful spare of a plant on release 2 is revoked | No fix: such an agent sends [the same bytes](bug-revoke-after-a-restore.md) for a spare from before the revocation, which must go |
+| The watch withdraws a line's only version | [Built and dropped](limits-of-rollbacks-and-two-people.md): the line went on unmarked with a version that was proven worse |
+| A version from the same folder outlives a rollback | [Built and dropped](limits-of-rollbacks-and-two-people.md): a decoder's rollback took the fleet off its fallback |
+| Files stay in service if HQ has lost their version and its rollback | [Built and dropped](bug-merge-keeps-withdrawn-files-under-another-name.md): it withdrew files that a person had brought back |
+| The file of a forgotten rollout exits 2 | Built and dropped, as below |
+
+## The file of a forgotten rollout
+
+We let `rollout start` succeed, and change nothing, if HQ may have forgotten the rollout and all lines of the file have the version. The test passed. From reading what a job does next, that only moves the failure:
+`rollout wait` finds no rollout, and exits 2. The check by which a repeat fails if the version does not load on some line needs the rollout's record too, so the start would have reported success for such lines.
+A made-up record would claim waves and evidence that HQ does not have. Today's message is true, and nothing is changed.
