@@ -60,8 +60,8 @@ func (d *draft) withdraw(v plan.Version, why string) {
 // files to that rollback, which then awaits every line again. spared tells the names that the first may have known:
 // where it has left one in service, a person has brought the files back.
 func (d *draft) withdrawTwins(v plan.Version, spared func(plan.Version) bool) {
-	for _, twin := range without(d.twins(v), d.IsWithdrawn) {
-		if spared(twin) || d.Models[twin].From != "" {
+	for _, twin := range d.twins(v) {
+		if d.IsWithdrawn(twin) || spared(twin) || d.Models[twin].From != "" {
 			continue
 		}
 		d.withdrawOnly(twin, fmt.Sprintf("it has the same files as %s, which was rolled back", v))
