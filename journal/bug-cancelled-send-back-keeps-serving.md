@@ -17,7 +17,7 @@ the newest good version that has worked on it and that it has not passed over, a
 
 **A one-slot node had a way of its own.** If the cancellation came between its load and its start, it served the older version, since a fallback that is
 loaded comes first. It now reloads its own, as after any other cancelled candidate. `TestAOneSlotNodeDoesNotServeAnOlderCandidateThatWasCancelledAsItLoaded`
-failed before. We took this for the cause of a step back that [chaos](chaos.md) once found. It [probably was not](bug-chaos-blames-a-node-that-was-sent-back.md).
+failed before. We took this for the cause of a step back that [chaos](chaos.md) once found. It [probably was not](bug-cancelled-way-back-is-taken-for-good.md).
 
 **Doubts, from reading.** A node that restarts after the cancellation serves the version as the good release, and is then held as before. If a merge
 gave a served version an earlier place, its node would stand for a newer one that it had loaded only to score. Neither was tried.

@@ -119,7 +119,7 @@ Four more runs under the race detector, kept this time, repeated the first and t
   empty replicas and one that has a past, the boot rule must wait for a person. A fault that costs a replica its disk now waits until all have joined, as it does in every other storm.
 
 With those changes one run of seed 2 and three of seed 3 passed, without the detector. The step back from v10 to v9 has not come again in five runs of seed 3, so its cause is still unknown.
-Our guess is a rollout of the older version that was cancelled while the one-slot node loaded it. A test of the rules showed that such a node did then serve it, which is mended. After that, one run of seed 2 and two of seed 3 passed with the detector. The failure was too rare for those to confirm the cause, and [the guess was only half right](bug-chaos-blames-a-node-that-was-sent-back.md):
+Our guess is a rollout of the older version that was cancelled while the one-slot node loaded it. A test of the rules showed that such a node did then serve it, which is mended. After that, one run of seed 2 and two of seed 3 passed with the detector. The failure was too rare for those to confirm the cause, and [the guess was only half right](bug-cancelled-way-back-is-taken-for-good.md):
 aimed at that moment, the same breach came in half of the tries, with that fix or without.
 
 ## Not covered

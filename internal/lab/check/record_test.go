@@ -308,41 +308,6 @@ func TestARolloutOfAnOlderVersionIsACauseToStepBack(t *testing.T) {
 	}
 }
 
-func TestACancelledRolloutIsACauseToStepBackOnlyUntilTheNodeKnows(t *testing.T) {
-	// v3 is good from epoch 7, the rollout of v2 starts at 8, and 9 cancels it.
-	for name, c := range map[string]struct {
-		lastStamp plan.Epoch
-		report    health.Node
-		excused   bool
-	}{
-		"it left before the rollout":            {lastStamp: 7, excused: true},
-		"it was loading during the rollout":     {8, health.Node{Epoch: 8}, true},
-		"it had started v2 when it heard":       {8, health.Node{Epoch: 9, Serving: "v2"}, true},
-		"it was still loading when it heard":    {8, health.Node{Epoch: 9}, false},
-		"it was still on v3 when it heard":      {8, health.Node{Epoch: 9, Serving: "v3"}, false},
-		"it has stamped the cancellation on v3": {lastStamp: 9},
-	} {
-		s := &story{}
-		s.commit(1, api.ActionApplyFleet, "", "admin")
-		for i, v := range []plan.Version{"v2", "v3"} {
-			at := float64(10 * (i + 1))
-			s.commit(at, api.ActionStart, v, "admin")
-			s.commit(at+2, api.ActionPass, v, api.ByGate)
-			s.commit(at+4, api.ActionPass, v, api.ByGate)
-		}
-		s.commit(30, api.ActionStart, "v2", "admin")
-		s.commit(32, api.ActionCancel, "v2", "admin")
-		s.judge(33, n1, "v3", c.lastStamp)
-		c.report.ID = n1
-		up, _ := json.Marshal(rpc.Exchange{Report: health.Report{Nodes: []health.Node{c.report}}})
-		s.messages = append(s.messages, tap.Message{Time: at(34), Path: rpc.PathExchange, ToHQ: true, Body: up})
-		s.judge(35, n1, "v2", 9)
-		if f := s.findings(t)[stamps]; (f.Breaches == 0) != c.excused {
-			t.Errorf("where %s: %+v", name, f)
-		}
-	}
-}
-
 func TestARefusedRollbackIsACauseToStepBackOnlyUntilTheNodeKnows(t *testing.T) {
 	for stamped, excused := range map[plan.Epoch]bool{4: true, 6: false} {
 		s := &story{}

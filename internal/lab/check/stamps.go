@@ -52,7 +52,7 @@ func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from,
 	if to.sent <= from.received || !t.isGood(left, from.epoch) || !t.isGood(to.version.Value(), t.promoted[left]) {
 		return
 	}
-	if r.sentBack(t, node, from, to) {
+	if r.isCandidate(t, to.version.Value(), node.Line(), to.epoch) {
 		return
 	}
 	lost := func(x Fault) bool {
@@ -61,24 +61,6 @@ func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from,
 	if !r.rolledBack(t, node, from, to.received) && !slices.ContainsFunc(r.faults, lost) {
 		f.breach("%s left the good %s for the older %s at %s, without cause", node, left, to.version.Value(), stamped(to.sent))
 	}
-}
-
-// sentBack reports whether the node may have taken the later verdict's version as its line's candidate. Stations avoid a node
-// that has just swapped, so its first verdict can come after the rollout is cancelled. That is no excuse if a verdict or
-// a report shows that it knew of the cancellation before it served the version.
-func (r *Record) sentBack(t *timeline, node fleet.NodeID, from, to judged) bool {
-	without := from.epoch
-	for _, x := range r.nodes[node].reports {
-		if x.arrived < to.sent && x.serving != to.version {
-			without = max(without, x.epoch)
-		}
-	}
-	for epoch := min(without, to.epoch); epoch <= to.epoch; epoch++ {
-		if r.isCandidate(t, to.version.Value(), node.Line(), epoch) {
-			return true
-		}
-	}
-	return false
 }
 
 // rolledBack reports whether the node may by then have heard that the version of its last verdict is to leave service.

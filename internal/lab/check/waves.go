@@ -18,7 +18,6 @@ import (
 // report is a node's report as it passed the tap.
 type report struct {
 	arrived         time.Duration
-	epoch           plan.Epoch
 	beacon, counted health.Beacon
 	serving, second unique.Handle[plan.Version]
 }
@@ -32,7 +31,7 @@ func (r *Record) addMessage(m tap.Message) {
 		err = json.Unmarshal(m.Body, &exchange)
 		for n := range exchange.Report.AllNodes() {
 			if node := r.nodes[n.ID]; node != nil {
-				node.reports = append(node.reports, report{m.Time, n.Epoch, n.Beacon, n.Counted, unique.Make(n.Serving), unique.Make(n.Second)})
+				node.reports = append(node.reports, report{m.Time, n.Beacon, n.Counted, unique.Make(n.Serving), unique.Make(n.Second)})
 			}
 		}
 	case strings.HasPrefix(m.Head, "200"):

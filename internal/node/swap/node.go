@@ -35,6 +35,8 @@ type Memory struct {
 	// Lost is the good version that the node has fallen back from through a fault of its own, such as a crash. To return to
 	// it needs nobody's word, any more than to have stayed on it would.
 	Lost plan.Release `json:"lost,omitzero"`
+	// Left is the good version that the node had when it took Served as a candidate, if Served was a good version too.
+	Left plan.Release `json:"left,omitzero"`
 	// PassedOver has the good versions that its line's references have turned it away from, or held when it moved past them.
 	PassedOver []plan.Release `json:"passed_over,omitempty"`
 	// Judge is the last version that gave a verdict while it served.

@@ -115,7 +115,14 @@ func (n *Node) fit() bool {
 		c, _ := n.candidate()
 		return !c.Shadow && n.confirmed()
 	}
-	return n.fence().IsGood(n.serving)
+	return n.fence().IsGood(n.serving) && !n.tookAgain()
+}
+
+// tookAgain reports whether the node took its version as a candidate that is an earlier good one too, and that rollout has not
+// been promoted. The earlier place is no reason to go on with it: it ends like any other candidate.
+func (n *Node) tookAgain() bool {
+	f, served := n.fence(), n.memory.Served
+	return n.memory.Left.Version != "" && f.IsGood(served.Version) && f.Place(plan.Release{Version: served.Version}).Since < served.Since
 }
 
 // onWithdrawn reports whether the serving version is withdrawn, by the node's plan or one that it has notice of.
@@ -162,6 +169,10 @@ func (n *Node) choose() {
 
 // serve switches to the release, which is to be compared with the first of replaced that is not withdrawn.
 func (n *Node) serve(r plan.Release, replaced []plan.Version) {
+	var left plan.Release
+	if n.fence().Place(plan.Release{Version: r.Version}).Since < r.Since {
+		left = n.current()
+	}
 	if n.serving == "" {
 		// The parts that it turned away meanwhile say nothing of the line from now on.
 		n.returned, n.parts.unjudged = n.now, 0
@@ -175,7 +186,7 @@ func (n *Node) serve(r plan.Release, replaced []plan.Version) {
 		n.changeFrom(n.now, n.memory.Served.Version)
 		n.noteLoss(r)
 		n.notePassedOver(r)
-		n.memory.Served = r
+		n.memory.Served, n.memory.Left = r, left
 		n.setReplaced(replaced)
 	}
 }

@@ -72,7 +72,9 @@ func (n *Node) weighNextPlan() {
 	after.memory = n.toSave()
 	f, fallback := after.fence(), after.lastKnownGood().Version
 	_, listed := f.Node(n.id)
-	canObey := !n.isLoaded(n.serving) || listed && (f.MayStamp(n.serving) || n.isLoaded(fallback) && after.canStamp(fallback))
+	ended := after.tookAgain() && f.Place(n.memory.Served).Since < n.memory.Served.Since
+	mayStay := f.MayStamp(n.serving) && !ended
+	canObey := !n.isLoaded(n.serving) || listed && (mayStay || n.isLoaded(fallback) && after.canStamp(fallback))
 	n.wake = after.wake
 	canObey = canObey || !listed && n.mayRetire(f.Roster())
 	if canObey || listed {

@@ -26,6 +26,9 @@ func (n *Node) takeStock(held func(plan.Digest) bool) {
 func (n *Node) holdings() fence.Holdings {
 	h := fence.Holdings{Served: n.memory.Served, Loaded: n.loaded(), Held: n.holds, Works: n.memory.Works, Failed: n.failures()}
 	h.PassedOver = n.avoided()
+	if n.tookAgain() {
+		h.Left = n.memory.Left
+	}
 	// A one-slot node that is out may have loaded an older good version as a candidate. That is no reason to fall back to it.
 	own := h.Served.Version
 	if n.serving == "" && n.oneSlot() && !n.isLoaded(own) && n.fence().IsGood(own) && slices.Contains(n.holds, own) && !n.failed(own) {

@@ -34,13 +34,12 @@ func (n *Node) recallStrikes() {
 			n.mend(s.Version) // the first two releases did not
 		}
 	}
-	served := n.memory.Served.Version
-	if served != "" {
+	if served := n.memory.Served.Version; served != "" {
 		n.setWorks(served, true)
 	}
 	for i, s := range n.memory.Strikes {
-		// One load that was cut short does not take a node off its version.
-		if fresh := s.Count - s.Mended; !s.Survived && (fresh == 0 || fresh < failure && s.Version == served) {
+		// One load that was cut short is not held against a version that has worked here.
+		if fresh := s.Count - s.Mended; !s.Survived && (fresh == 0 || fresh < failure && n.works(s.Version)) {
 			continue
 		}
 		// The latest strike is last in the list, and failures keeps that order.

@@ -8,8 +8,9 @@ import (
 
 // Holdings is what one node has of its line's versions.
 type Holdings struct {
-	// Served is the version that it served last.
-	Served plan.Release
+	// Served is the version that it served last. If it took that as a candidate although it is a good one too, Left is
+	// the good version that it had then.
+	Served, Left plan.Release
 	// Loaded are in memory, and Held on disk.
 	Loaded, Held []plan.Version
 	// Works have loaded on it. Failed have not, and are in the order in which they last failed.
@@ -29,9 +30,15 @@ type Holdings struct {
 // good versions in order, those that its plant has first, and starts again once all have failed.
 func (f Fence) LastKnownGood(h Holdings) plan.Release {
 	good, served := h.choices(f.Good()), f.Place(h.Served)
+	if i := slices.IndexFunc(f.line.Good, is(served.Version)); i >= 0 {
+		served = f.line.Good[i]
+	}
 	// A candidate may be an older good version too, and to stay on it would not be to give the candidate up.
-	itself := func(r plan.Release) bool { return r.Version == served.Version && r.Since != served.Since }
-	if r, ok := h.best(slices.DeleteFunc(notAfter(good, served.Since), itself)); ok {
+	noReturn := func(r plan.Release) bool { return r.Since <= served.Since && r.Version != h.Left.Version }
+	if r, ok := h.best(slices.DeleteFunc(notAfter(good, h.Left.Since), noReturn)); ok {
+		return r
+	}
+	if r, ok := h.best(notAfter(good, served.Since)); ok {
 		return r
 	}
 	untried := slices.DeleteFunc(slices.Clone(good), among(h.Failed))
