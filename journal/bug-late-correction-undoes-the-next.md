@@ -31,3 +31,5 @@ The same tester replaced the first agent's disk before the late copy came, and t
 An agent's place in the other's log now says whether it was reached with the numbers. If not, the agent reads the other's labels once more, takes only the corrections that have one, and counts as copying meanwhile. That replaces the third look's logging of the original, which is deleted. `TestACorrectionsKeyOutlivesTheOnlyUpgradedAgentThatHadIt` failed before, and the tester's script passes in a real upgrade. The cost is one pass over the other's labels after the upgrade, during which this agent's counts decide nothing.
 
 **What no fix can show.** If the first agent loses its disk while the other still runs release 2, no disk has the number: release 2 drops a field that it does not know, at an agent and at a node. A late copy is then the same request, on the same stored bytes, as a new correction with a new key, which must stand. Refusing keys until both agents are upgraded would refuse every correction that the command or the page sends meanwhile. `TestACorrectionsKeyOutlivesAnAgentThatIsLostBeforeTheOthersUpgrade` is expected to fail.
+
+**Fifth look.** Two finds of a model that tested the clients. A correction that came before its part's record, and again afterwards, was listed twice, since only the repeat has the verdict's time. `TestALabelThatIsRepeatedAfterItsRecordHasComeIsListedOnce` failed before. And a part keeps 16 labels, so after 16 later ones a late copy passed for a new correction. The index now has the time of each keyed correction's first copy under a key of its own, at the cost of one more entry. `TestALateCopyOfACorrectionUndoesNoneOfManyLaterOnes` failed before; that one was not run on processes.

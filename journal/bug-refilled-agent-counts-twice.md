@@ -19,9 +19,10 @@ It now has what an agent sends, and `TestAnAgentSaysThatItHasCountedAgainOnlyOnc
 The first form took every incomplete shipment for a backlog. But nodes send held labels that way for as long as one agent is away, so HQ's totals would have stood still: only records count.
 
 **A node that returns late.** One that first returned a minute after all others still had its backlog counted twice, since HQ had made up for it by then and went on doing so. That was a model's lead from reading.
-`TestTheBacklogOfANodeThatReturnsLateCountsOnce` showed 121 batches for 101; it was not run on processes. HQ now drops what it had made up for when the agent says that a backlog is coming, and measures it again afterwards.
+`TestTheBacklogOfANodeThatReturnsLateCountsOnce` showed 121 batches for 101. On real processes, with a minute's retention and both agents' records deleted while one of two nodes was off, HQ had 13,920 of 13,150 parts. HQ now drops what it had made up for when the agent says that a backlog is coming, and measures it again afterwards.
 The agent knows a backlog by its age, over 30 s, and no longer by the shipment: that missed records from a node's memory or from the other agent. A label that only a node had counts too.
 The cost falls on a plant whose fuller agent has counted again: any such backlog, also one that HQ never had, is missing from HQ's figures, with the parts of the next 30 s.
+The same run then had 8,830 of 13,151: two backlogs cost 30 s each, and since under a minute's parts were left to make up for, HQ took the agent to have got those back.
 
 Two other ways were weighed. Waiting for every node before saying "counted again" would let one dead node stop the plant's figures after a plain rebuild of the index, where no backlog can count twice.
 Keeping the word until HQ has heard it would close what is left: a backlog that comes while HQ hears nothing for 30 s, or just before its leader changes. But then one late block during a cut of six hours would cost HQ's watch all six,

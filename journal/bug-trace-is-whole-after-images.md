@@ -27,3 +27,5 @@ Two other ways were weighed. If a missed start were never replaced, a second put
 The tester also left two leads. An agent never asked twice for one start, so an HQ that was itself put back kept an old one. It now asks again if HQ's start is known to be over, and `TestAnHQThatWasPutBackLearnsTheRunningStartAgain` failed before. And the command takes the account with the least doubt, which during an upgrade can be that of an agent of release 2.
 
 **Fourth look.** The same held for an upgraded agent that heard neither HQ nor the other agent. Always keeping the other's gap for all nodes would also keep the passing one of an agent that is still copying. So an account now says whether its agent has looked for HQ's starts, and only one that has can overrule that gap. `TestAnAgentOfRelease2DoesNotHideThatThePlantWasPutBack` and `TestAnAgentThatHasNotHeardHQDoesNotHideThatThePlantWasPutBack` failed before. On real processes, with one agent of release 2, the trace exited 0 without 143 passes before, and 3 afterwards (one run each). The cost is an exit 3 while an upgraded agent on a new disk copies from one of release 2.
+
+A tester, also a model, left two leads on gaps too many. A new agent did not take over the boots that the other had forgotten, so it missed such a start when HQ named it after a restore from an old backup. It now does, and `TestANewAgentDoesNotMissAStartThatTheOtherHasForgotten` failed before. And a trace exits 3 after a spare has replaced a node that had stopped in good order. That is meant, since the old machine may have started again unheard. `TestASpareLeavesAGapOnlyForTheVersionsOfItsChangeover` shows that versions from before and after have no gap.

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"testing"
+	"time"
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
@@ -106,5 +107,25 @@ func TestALateCopyOfACorrectionIsNotListedAsTheLatest(t *testing.T) {
 		if len(listed) != 2 || listed[0].Received != 1 || listed[1].Received != 2 {
 			t.Errorf("%v is listed as %v", log, listed)
 		}
+	}
+}
+
+// Only the repeat has its part's time.
+func TestALabelThatIsRepeatedAfterItsRecordHasComeIsListedOnce(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.settle(a)
+	send := func() {
+		p.label(a, allGood(1))
+		p.correct(a, "monday", allDefective(0, 1, time.Time{}))
+	}
+	send()
+	p.judge(0, 1, at(time.Now()))
+	p.settle(a)
+	send()
+	found, _ := p.labelsOf(a, url.Values{"part": {id(0)}})
+	if len(found.Labels) != 2 || found.Labels[0].Correction || !found.Labels[1].Correction {
+		t.Errorf("got %+v", found.Labels)
 	}
 }

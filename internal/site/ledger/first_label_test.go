@@ -281,3 +281,19 @@ func TestALateCopyOfACorrectionThatRelease2IndexedUndoesNoLaterOne(t *testing.T)
 	p.await("both agents to keep Tuesday's correction", func() bool { return total(a).Defective == 0 && total(b).Defective == 0 })
 	p.expect(10, 10, 0, a, b)
 }
+
+func TestALateCopyOfACorrectionUndoesNoneOfManyLaterOnes(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 5, at(time.Now()))
+	p.settle(a)
+	p.correct(a, "monday", allDefective(0, 10, time.Time{})) // half of them come before their records
+	p.judge(5, 10, at(time.Now()))
+	p.settle(a)
+	for n := range 20 {
+		p.correct(a, id(n), allGood(10))
+	}
+	p.correct(a, "monday", allDefective(0, 10, time.Time{}))
+	p.expect(10, 10, 0, a)
+}

@@ -243,3 +243,22 @@ func TestANodeThatEnrolledInMaintenanceIsAGapThoughNoPlanNamesIt(t *testing.T) {
 		}
 	}
 }
+
+// The old machine may have started again where no agent heard it, so its orderly stop vouches for nothing afterwards.
+func TestASpareLeavesAGapOnlyForTheVersionsOfItsChangeover(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	p.judge(0, 100)
+	p.setPlan(withdrawV2)
+	p.expectTrace(a, v2, 90)
+	n.stop()
+	p.wipe(n)
+	p.check(os.Remove(filepath.Join(n.identity(), "last-start.json")))
+	p.setPlan(func(next *plan.Plan) { next.Replaced = with(nil, n.node(), next.Epoch) })
+	p.start(n)
+	p.expectTrace(a, part.Query{Version: "v1"}, 0, part.Lost)
+	p.expectTrace(a, v2, 90)
+	p.release("v3")
+	p.expectTrace(a, part.Query{Version: "v3"}, 0)
+}

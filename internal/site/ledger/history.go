@@ -212,9 +212,14 @@ func (l *Ledger) forgetOldBoots() {
 			dropped.Forget(node, old.ID)
 			l.state.Stored.Forget(node, old.ID)
 			delete(l.history.Starts, old.ID)
-			gone := l.history.Gone[node]
-			l.history.Gone[node] = append(gone[max(0, len(gone)+1-part.MaxBoots):], old.ID)
+			l.history.noteGone(node, old.ID)
 		}
+	}
+}
+
+func (h *history) noteGone(node fleet.NodeID, boot uint64) {
+	if gone := h.Gone[node]; !slices.Contains(gone, boot) {
+		h.Gone[node] = append(gone[max(0, len(gone)+1-part.MaxBoots):], boot)
 	}
 }
 
@@ -301,6 +306,13 @@ func (l *Ledger) mergeHistory(other *history) {
 		h.Dropped.Merge(other.Dropped)
 		for v, gap := range other.Expired {
 			h.noteExpired(v, gap.From, gap.To)
+		}
+		for node, gone := range other.Gone {
+			for _, boot := range gone {
+				if l.state.Stored.Boot(node, boot) == nil {
+					h.noteGone(node, boot)
+				}
+			}
 		}
 		h.revision = rand.Uint64()
 		l.noteUncounted()

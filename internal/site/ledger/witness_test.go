@@ -26,7 +26,9 @@ func (p *plant) tellHQ(kept *health.Witnessed, a, n *machine) {
 		}))
 		w := a.ledger.Witness()
 		if len(w.Starts) > 0 {
-			*kept = health.Witnessed{Latest: w.Starts, Missed: w.Missed}
+			latest := maps.Collect(maps.All(kept.Latest))
+			maps.Copy(latest, w.Starts)
+			*kept = health.Witnessed{Latest: latest, Missed: w.Missed}
 		}
 		return flushed && len(w.Starts) == 0
 	})
@@ -207,5 +209,30 @@ func TestAnHQThatWasPutBackLearnsTheRunningStartAgain(t *testing.T) {
 	p.tellHQ(&image, a, n)
 	if !maps.Equal(image.Latest, kept.Latest) {
 		t.Errorf("HQ keeps %v, and the node runs %v", image.Latest, kept.Latest)
+	}
+}
+
+// HQ names an old start after a restore from an old backup.
+func TestANewAgentDoesNotMissAStartThatTheOtherHasForgotten(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b, node := p.agents[0], p.agents[1], fleet.NodeID("p01/l09/n1")
+	p.wipe(b)
+	p.inTurn(a, func(l *Ledger) {
+		for boot := range uint64(2 * keptBoots) {
+			h := part.Header{Node: node, Boot: boot + 1, Previous: boot, Last: true, Sealed: shift}
+			p.check(l.addBlock(part.EncodeBlock(h, []part.Record{verdict(int(boot))})))
+		}
+	})
+	p.runFor(a, 8*day)
+	p.start(b)
+	p.awaitPull(b, a)
+	for _, agent := range p.agents {
+		p.inTurn(agent, func(l *Ledger) {
+			l.noteMissed(health.MissedStart{Start: health.Start{Boot: 1}, Node: node, By: p.plan.Epoch})
+			if holes := l.missedHoles(); len(holes) > 0 {
+				t.Errorf("%s has the holes %v", agent.name, holes)
+			}
+		})
 	}
 }

@@ -2,6 +2,7 @@ package join
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -59,6 +60,9 @@ func (l *Line) Label(stored part.Label) error {
 	}
 	found := labelOf(stored)
 	p, _, err := v.partFor(found)
+	if err == nil && stored.Sending != 0 {
+		err = l.noteCopy(stored)
+	}
 	if err != nil {
 		return err
 	}
@@ -124,8 +128,41 @@ func (l *Line) Place(sent part.Label) (Placed, error) {
 	case p != nil:
 		placed.Part, placed.Label.Judged, earlier = *p, p.Judged(), p.labels
 	}
+	// A first copy that came before its part's record was stored as it was sent.
+	for _, form := range [...]part.Label{placed.Label, sent} {
+		if err == nil && sent.Sending != 0 {
+			var first []label
+			first, err = l.firstCopy(form)
+			earlier = slices.Concat(earlier, first)
+		}
+	}
 	placed.follow(earlier)
 	return placed, err
+}
+
+// firstCopyKey is the same for all copies of a correction with a Sending, whenever they came. It outlasts the correction's
+// place among its part's labels.
+func firstCopyKey(l part.Label) string {
+	l.Received = 0
+	return "first " + Key(l)
+}
+
+// firstCopy returns the earliest stored copy of such a correction, or none.
+func (l *Line) firstCopy(correction part.Label) ([]label, error) {
+	value, err := l.Store.Get(firstCopyKey(correction))
+	if err != nil || value == nil {
+		return nil, err
+	}
+	correction.Received, _ = binary.Varint(value)
+	return []label{labelOf(correction)}, nil
+}
+
+func (l *Line) noteCopy(correction part.Label) error {
+	first, err := l.firstCopy(correction)
+	if err == nil && (first == nil || correction.Received < first[0].received) {
+		l.Store.Put(firstCopyKey(correction), binary.AppendVarint(nil, correction.Received))
+	}
+	return err
 }
 
 // partMeant is partFor for a sender, who may have dated the label by the plant's clock and not by the node's.
@@ -217,6 +254,10 @@ func wording(l part.Label) string {
 // Repeats reports whether two stored labels say the same of one part, and so count as one.
 func Repeats(a, b part.Label) bool {
 	if labelOf(a).repeats(labelOf(b)) {
+		// A label that came before its record has no time of a verdict, and its repeat afterwards has one.
+		if (a.Judged.IsZero() || b.Judged.IsZero()) && (a.Received == b.Received || a.Sending != 0) {
+			a.Judged = b.Judged
+		}
 		a.Received = b.Received
 	}
 	return wording(a) == wording(b)
