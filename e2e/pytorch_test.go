@@ -94,6 +94,27 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 	}
 }
 
+func TestAVersionWithTheStrictDecoderIsCheckedAtEveryLoad(t *testing.T) {
+	dir := t.TempDir()
+	must(t, onnxExplain(exec.Command(needsPyTorch(t), "pytorch_models.py", dir).CombinedOutput()))
+	for _, c := range []struct{ file, classes, want string }{
+		{"picture-dropout", "", "call eval()"}, {"picture-planes", `"classes": ["background", "scratch"],`, "has the shape [1 2 3]"},
+	} {
+		for _, decoder := range []string{"libjpeg-turbo", "strict"} {
+			must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), fmt.Appendf(nil, `{"runtime": "pytorch", "file": "%s.pt2", "decoder": %q, "options": {"threads": 1},
+				"input": {"name": "x", "datatype": "FP32", "shape": [1, 1, 2, 3], "image": {"layout": "NCHW", "colors": "gray", "divide_by": 255}},
+				"output": {"name": "y", %s "reduce": "max", "reject_above": 0.5}}`, c.file, decoder, c.classes), 0o644))
+			model, err := runtime.Load(t.Context(), dir, onnxNode)
+			if err == nil {
+				must(t, model.Close())
+			}
+			if (err != nil) != (decoder == "strict") || err != nil && !strings.Contains(err.Error(), c.want) {
+				t.Errorf("%s with %s: %v", c.file, decoder, err)
+			}
+		}
+	}
+}
+
 func TestThePyTorchRunnerTellsTrainingModeFromEvalMode(t *testing.T) {
 	var warnings strings.Builder
 	command := exec.Command(needsPyTorch(t), "pytorch_modes.py", "../examples/pytorch/kestrel-pytorch")

@@ -25,6 +25,9 @@ const (
 	// EnvCandidate is set to 1 in a runner's environment while its version is on trial. Only then may it refuse a model
 	// that an earlier runner took: a line may have nothing else to run.
 	EnvCandidate = "KESTREL_CANDIDATE"
+	// EnvStrict is set to 1 at every load of a version with the decoder "strict". A check that a runner makes from its first
+	// such version on may always be made then.
+	EnvStrict = "KESTREL_STRICT"
 	// MaxFrame is the most bytes in a frame.
 	MaxFrame = 256 << 20
 )

@@ -38,8 +38,13 @@ func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, can
 	if candidate {
 		command.Env = []string{runner.EnvCandidate + "=1"}
 	}
+	// No version with this decoder served before these checks, so they hold also where it comes without a rollout.
+	strict := s.decodesWith(picture.Strict)
+	if strict {
+		command.Env = append(command.Env, runner.EnvStrict+"=1")
+	}
 	c, err := startChild(ctx, command, e)
-	if err == nil && candidate && e.needsShape(c.sampleReply) {
+	if err == nil && (candidate || strict) && e.needsShape(c.sampleReply) {
 		if err := c.Close(); err != nil {
 			return nil, err
 		}

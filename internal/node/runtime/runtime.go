@@ -68,7 +68,7 @@ func Load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
 }
 
 // LoadCandidate is Load for a version on trial. It also refuses a model whose load shows that it would be misread, or
-// is not fit for inference. A good version is spared that, since its line may have nothing else to run.
+// is not fit for inference. A good version from before these checks is spared them, since its line may have nothing else to run.
 func LoadCandidate(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
 	return loadAs(ctx, dir, node, true)
 }
