@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -111,4 +112,26 @@ func TestControlRoomPromisesNoFallbackThatHasFailedOnTheLine(t *testing.T) {
 		}
 	}
 	b.look("confirm-unfit")
+}
+
+func TestControlRoomTakesDefectsFromAFolderCalledPassed(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	room, _ := r.signInAs(b, "quentin", plan.PlantQuality)
+	b.open(room + "/references")
+	b.attach("#folder", filepath.Join(folderOf(t, map[string]string{"passed/a.png": platePNG(99)}), "passed"))
+	b.choose("#add [name=line]", "l01")
+	b.choose("#add [name=truth]", "defective")
+	b.press("#add button")
+	b.sees("#added", "Added 1 reference")
+}
+
+func TestControlRoomBlamesNoSoundServerAfterAFailedDownload(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	room := b.signIn(r.webLink())
+	r.kill("hq/2", "hq/3")
+	b.sees(".stale #notice", "HQ has no majority")
+	b.open(room + "/quality/v1/csv")
+	b.sees(".stale #notice", "HQ has no majority")
+	r.boot("hq/2", "hq/3")
+	b.sees("body:not(.stale) #problem", "The file could not be made", "Reload")
 }

@@ -11,3 +11,6 @@
 **Test.** `TestAFolderThatIsItselfNamedForTheOtherTruthIsRefused`, whose new row failed before the fix.
 
 **Cost.** Good parts in a folder called `passed` are taken as defects if a person says `--defective`, as in release 2.
+
+**Second look.** A tester, a model, found that the page still refused such a folder: the exception was in the command's walk. It is now in the check that both use
+(`TestControlRoomTakesDefectsFromAFolderCalledPassed`, in a browser).

@@ -18,3 +18,5 @@ Testers, all models, found these or argued that they have no fix. Each has a tes
 - **Noise that PyTorch adds only in training.** The export keeps the operators and drops the condition, so its graph is that of a model which adds the noise on purpose.
 - **A station that names no line** [cannot tell a stranger from its own node](bug-client-keeps-a-foreign-node.md).
 - **An ONNX output that loses a dimension which its file states.** The binding, also at 1.38.1, cannot return such a value.
+
+**Later** the extra reply, deep frames and the version that is never a candidate were mended, wholly or for new versions. [What is open now](open-edges.md).

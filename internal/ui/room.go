@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -70,6 +71,8 @@ type Room struct {
 	templates func() *template.Template
 	tickets   tickets
 	sessions  sessions
+	// files has the patterns that serve no page.
+	files []string
 }
 
 // New mounts a room's sign-in and static files.
@@ -228,6 +231,12 @@ func (room *Room) Show(path string, show func(*Visit) (Page, error)) {
 	})
 }
 
+// Offer adds a file, such as a download or a picture.
+func (room *Room) Offer(path string, serve func(http.ResponseWriter, *Visit) error) {
+	room.files = append(room.files, "GET "+path)
+	room.Serve("GET "+path, serve)
+}
+
 // Act adds a form's action, which returns the path to go on to.
 func (room *Room) Act(path string, act func(*Visit) (next string, err error)) {
 	room.Serve("POST "+path, func(w http.ResponseWriter, v *Visit) error {
@@ -303,9 +312,15 @@ func problemOf(v *Visit, err error) *Problem {
 func (room *Room) fail(w http.ResponseWriter, v *Visit, err error) {
 	problem := problemOf(v, err)
 	page := Page{Template: "problem", Title: problem.Title, Data: problem}
-	if v.Live {
+	switch {
+	case v.Live:
 		page.Template = "banner"
-	} else if v.Method == http.MethodGet && problem.Status >= http.StatusInternalServerError {
+	case v.Method != http.MethodGet || problem.Status < http.StatusInternalServerError:
+	case slices.Contains(room.files, v.Pattern):
+		// The script cannot put a file in this page's place, so the page stays, and must not speak of the present.
+		page.Title = "The file could not be made"
+		page.Data = &Problem{problem.Status, page.Title, "Reload this page to try again. The answer was: " + problem.Cause}
+	default:
 		page.Every = time.Second
 	}
 	room.render(w, v, problem.Status, page)

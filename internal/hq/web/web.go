@@ -67,7 +67,7 @@ func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, re
 	p.Show("/history/{seq}", p.decision)
 	p.Show("/rollbacks/{version}/report", p.report)
 	p.Show("/quality", p.quality)
-	p.Serve("GET /quality/{version}/csv", p.downloadQuality)
+	p.Offer("/quality/{version}/csv", p.downloadQuality)
 	p.Show("/start", p.chooseStart)
 	p.Show("/start/{version}", p.plan)
 	p.Act("/start/{version}", p.start)

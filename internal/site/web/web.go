@@ -79,7 +79,7 @@ func Mount(mux *http.ServeMux, agent Agent) (run func(context.Context)) {
 	room.Show("/rollbacks/{version}", p.rollback)
 	room.Act("/rollbacks/{version}", p.rollBack)
 	room.Show("/trace", p.trace)
-	room.Serve("GET /trace.csv", p.download)
+	room.Offer("/trace.csv", p.download)
 	room.Show("/nodes/{node...}", p.node)
 	room.Act("/nodes/{node...}", p.resolve)
 	room.Show("/part", p.part)
@@ -87,14 +87,14 @@ func Mount(mux *http.ServeMux, agent Agent) (run func(context.Context)) {
 	room.Receive("/labels", p.uploadLabels)
 	room.Show("/queue", p.queue)
 	room.Act("/queue", p.label)
-	room.Serve("GET /queue/picture", p.partPicture)
+	room.Offer("/queue/picture", p.partPicture)
 	room.Show("/references", p.references)
 	room.Receive("/references", p.addReferences)
 	room.Show("/references/{line}", p.gallery)
 	room.Show("/missed/{version}", p.gallery)
 	room.Show("/reference/{line}/{key}", p.reference)
 	room.Act("/reference/{line}/{key}", p.removeReference)
-	room.Serve("GET /reference/{line}/{key}/picture", p.referencePicture)
+	room.Offer("/reference/{line}/{key}/picture", p.referencePicture)
 	room.Otherwise(func(w http.ResponseWriter, r *http.Request) {
 		status := http.StatusNotFound
 		if allowed := methodsAt(mux, r); len(allowed) > 0 {

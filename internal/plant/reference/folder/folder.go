@@ -121,11 +121,6 @@ func (f *Folder) walk(root string, o Options) (files []File, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	// A number is more likely a batch than a result. A verdict says what a camera did, as with defects that it has passed.
-	own := filepath.Base(root)
-	if !strings.ContainsFunc(own, unicode.IsLetter) || slices.Contains([]string{"passed", "accepted", "rejected"}, strings.ToLower(own)) {
-		own = ""
-	}
 	seen := 0
 	err = filepath.WalkDir(resolved, func(at string, entry fs.DirEntry, err error) error {
 		name, _ := filepath.Rel(resolved, at)
@@ -147,7 +142,7 @@ func (f *Folder) walk(root string, o Options) (files []File, _ error) {
 		case entry.IsDir():
 			return nil
 		}
-		if err := checkTruth(path.Join(own, name), o.Defective); err != nil {
+		if err := checkTruth(filepath.Base(root)+"/"+name, o.Defective); err != nil {
 			return err
 		}
 		if file, err := look(at, name); err != nil {
@@ -161,7 +156,13 @@ func (f *Folder) walk(root string, o Options) (files []File, _ error) {
 }
 
 // checkTruth refuses a file that lies in a folder named for the other truth, as when all of a data set is given at once.
+// The name begins with the folder that was chosen.
 func checkTruth(name string, defective bool) error {
+	// There a number is more likely a batch than a result. A verdict says what a camera did, as with defects that it has passed.
+	own, below, _ := strings.Cut(name, "/")
+	if !strings.ContainsFunc(own, unicode.IsLetter) || slices.Contains([]string{"passed", "accepted", "rejected"}, strings.ToLower(own)) {
+		name = below
+	}
 	for dir := range strings.SplitSeq(path.Dir(name), "/") {
 		if says, ok := labelfile.Finding(dir); ok && says != defective {
 			return fmt.Errorf("%q is in the folder %q, which says the opposite of what you gave: add the good and the defective images apart", name, dir)
