@@ -135,3 +135,20 @@ func TestControlRoomBlamesNoSoundServerAfterAFailedDownload(t *testing.T) {
 	r.boot("hq/2", "hq/3")
 	b.sees("body:not(.stale) #problem", "The file could not be made", "Reload")
 }
+
+func TestControlRoomStartsNoRolloutAgainFromAnOldPlanAndSaysWhatGoesBack(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	r.publish("v2", goodModel)
+	room := b.signIn(r.webLink())
+	b.open(room + "/start/v2")
+	b.sees("#go")
+	r.start("v2", atOnce+heldGate)
+	r.run("rollout", "cancel", "v2")
+	b.press("#go")
+	b.sees("#problem", "Nothing was changed", "has been cancelled since")
+
+	r.start("v2", atOnce+heldGate)
+	r.promote("v2")
+	b.open(room + "/start/v1")
+	b.sees("#warnings", "back from a newer version")
+}

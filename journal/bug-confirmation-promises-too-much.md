@@ -15,3 +15,6 @@ A version that was passed over no longer hides that a line loses its last fallba
 `TestAVersionThatALineHasPassedOverIsNoFallbackToCountOn` was written with the fix.
 
 **Cost.** None. No rollback is refused for this, since the version may load at the next try. `kestrel plant rollback` has no forecast, and its answer does not name such a line.
+
+**A lead of the same tester** was true too: while HQ had suspended v2, a plant's page for v1 promised that fallback, since a suspension does not count against a line's last version. It is an alarm now
+(`TestASuspendedVersionIsNoFallbackToCountOn`, which failed first).

@@ -128,12 +128,17 @@ func (l layout) overtaken(line fleet.LineID) bool {
 	return last != nil && last.Phase == api.Cancelled && len(good) > 0 && good[0].Since > last.Since && l.wentForward(good[0])
 }
 
-// checkSendingBack keeps a job that runs again from sending lines back.
-func (d *draft) checkSendingBack(r *Rollout, t *Targets) error {
-	v, l := r.Version, d.layout(r)
-	back := d.Fleet.Cover(func(line fleet.LineID) bool {
+// MaySendBack covers the rollout's lines on which a newer version has replaced its own.
+func (s *State) MaySendBack(r *Rollout, t *Targets) []fleet.Scope {
+	l := s.layout(r)
+	return s.Fleet.Cover(func(line fleet.LineID) bool {
 		return t.Lines[line] != Place{} && (l.mayGoBack(line) || l.overtaken(line))
 	})
+}
+
+// checkSendingBack keeps a job that runs again from sending lines back.
+func (d *draft) checkSendingBack(r *Rollout, t *Targets) error {
+	v, l, back := r.Version, d.layout(r), d.MaySendBack(r, t)
 	if len(back) == 0 {
 		return nil
 	}

@@ -59,6 +59,9 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 		}
 	}
 	t.warnOfSlowLines(&f)
+	if back := s.MaySendBack(r, targets); len(back) > 0 {
+		f.warn("this may send %s back from a newer version, which needs a reason if %s has had a rollout", prose.Some(back), r.Version)
+	}
 	if why := s.Waiver(spec); why != "" {
 		f.warn("wave 1 would wait for another person's approval, since %s", why)
 	}

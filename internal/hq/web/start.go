@@ -48,6 +48,8 @@ type startPage struct {
 	Refusal string
 	// Planned is the hash of File, by which a form shows that its sender has seen the plan of what it starts.
 	Planned, Request string
+	// Ended is the epoch of the version's latest rollout if that had ended, or zero.
+	Ended plan.Epoch
 }
 
 type planView struct {
@@ -66,6 +68,15 @@ func rolloutFile(v *ui.Visit, name plan.Version) (file api.File, hash string) {
 	return api.File{Name: "rollout.yaml", Text: text}, hex.EncodeToString(sum[:8])
 }
 
+// endedRollout returns the version's latest rollout if that has ended, and otherwise the zero value.
+func endedRollout(ctx context.Context, hq *hqclient.Client, name plan.Version) (api.RolloutStatus, error) {
+	r, err := hq.Rollout(ctx, name)
+	if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status < http.StatusInternalServerError || err == nil && r.State.Active() {
+		return api.RolloutStatus{}, nil
+	}
+	return r, err
+}
+
 func (p *pages) plan(v *ui.Visit) (ui.Page, error) {
 	name, err := version(v)
 	hq, unavailable := p.client(v)
@@ -74,6 +85,11 @@ func (p *pages) plan(v *ui.Visit) (ui.Page, error) {
 	}
 	file, hash := rolloutFile(v, name)
 	page := startPage{Version: name, File: file.Text, Planned: hash, Request: rand.Text()}
+	last, err := endedRollout(v.Context(), hq, name)
+	if err != nil {
+		return ui.Page{}, err
+	}
+	page.Ended = last.Epoch
 	preview, err := hq.Preview(v.Context(), file)
 	refusal, refused := errors.AsType[*rpc.Error](err)
 	switch {
@@ -99,6 +115,13 @@ func (p *pages) start(v *ui.Visit) (next string, _ error) {
 	file, hash := rolloutFile(v, name)
 	if reason := v.PostFormValue("reason"); hash != v.PostFormValue("planned") {
 		return "/start/" + string(name) + "?" + url.Values{"file": {file.Text}, "reason": {reason}, "edited": {"yes"}}.Encode(), nil
+	}
+	last, err := endedRollout(v.Context(), hq, name)
+	if err != nil {
+		return "", &ui.Problem{Status: http.StatusServiceUnavailable, Title: "Nothing was changed", Cause: err.Error()}
+	}
+	if seen := v.PostFormValue("ended"); last.Epoch != 0 && seen != "" && seen != fmt.Sprint(last.Epoch) {
+		return "", rpc.Errorf(http.StatusConflict, "a rollout of %s has been %s since that plan was shown: look at it before you start another", name, last.State)
 	}
 	result, err := hq.Start(hqclient.WithRequestID(v.Context(), v.PostFormValue("request")), file, api.Options{Reason: v.PostFormValue("reason")})
 	return "/rollouts/" + string(cmp.Or(result.Version, name)), err

@@ -36,7 +36,7 @@ func AddPlant(p *api.RollbackPreview, memory, next fence.Memory, rowOf func(flee
 			continue
 		}
 		p.Serving += serving
-		if why := unfit(after, working(after), &row); why != "" {
+		if why := unfit(before, after, working(after), &row); why != "" {
 			p.Unfit = append(p.Unfit, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: why})
 			continue
 		}
@@ -60,8 +60,10 @@ func AddPlant(p *api.RollbackPreview, memory, next fence.Memory, rowOf func(flee
 }
 
 // unfit says why a line cannot count on any of the good versions that it has left, or returns "". working lacks those that have failed there.
-func unfit(after fence.Fence, working []plan.Release, row *account.Line) string {
+func unfit(before, after fence.Fence, working []plan.Release, row *account.Line) string {
 	switch left, to := after.Good(), plan.Serving(working); {
+	case to != "" && before.Suspended(to):
+		return fmt.Sprintf("would fall back to %s, which HQ has suspended", to)
 	case after.IsFormer(to):
 		return fmt.Sprintf("would fall back to %s, which is for its former product, and mark every verdict", to)
 	case len(left) > 0 && to == "":

@@ -40,3 +40,17 @@ func TestAFormerProductsVersionIsNoFallbackToCountOn(t *testing.T) {
 		t.Errorf("the preview is %+v", p)
 	}
 }
+
+func TestASuspendedVersionIsNoFallbackToCountOn(t *testing.T) {
+	models := map[plan.Version]plan.Model{"v1": {Digest: plan.Digest{1}}, "v2": {Digest: plan.Digest{2}}}
+	good := []plan.Release{{Version: "v2", Since: 2}, {Version: "v1", Since: 1}}
+	memory := fence.Memory{
+		Plan:   &plan.Plan{Plant: "p01", Models: models, Lines: []plan.Line{{Line: fleet.Line{ID: "p01/l01"}, Good: good}}},
+		Orders: plan.Orders{{Decision: plan.Decision{Local: plan.Local{Kind: plan.Suspension, Version: "v2"}}}},
+	}
+	p := api.RollbackPreview{Version: "v1"}
+	AddPlant(&p, memory, memory, func(fleet.Line) account.Line { return account.Line{} })
+	if len(p.Unfit) != 1 || len(p.Fallbacks) > 0 {
+		t.Errorf("got %+v", p)
+	}
+}
