@@ -28,6 +28,7 @@ var lineMutants = []mutant{
 	{"a slow rollback widens the cap", "node/swap/turn.go", "	if !n.rolledBack() {\n		return 0", "	if true {\n		return 0"},
 	{"the cap widens no more than it must", "node/swap/turn.go", "if rounds < 1 {", "if true {"},
 	{"a version that is rolled out again has two places", "plan/fence/fence.go", "(i < 0 || c.Since == r.Since)", "i < 0"},
+	{"a node remembers what it left for an earlier version", "node/swap/serve.go", "n.memory.Left = r, left", "n.memory.Left, _ = r, plan.Release{}, left"},
 	{"only the replaced version gives a second opinion", "node/swap/duty.go", "d.Fallback == watched:", "(watched == d.Fallback || true):"},
 	{"a rollback's target is not compared", "hq/rollout/redirect.go", "Since: d.raise(), Unwatched: true}", "Since: d.raise()}"},
 	{"a node stays on its candidate when its mate goes", "node/swap/serve.go", "c.Version != n.serving && !f.Roster().CanSwap", "!f.Roster().CanSwap"},

@@ -382,6 +382,23 @@ var scenarios = map[string]func(s *shop){
 			s.fail("%d nodes with loads of %s were out at once", s.mostOut, s.loadTime)
 		}
 	},
+	"a line that was off at the end of a way back returns without HQ": func(s *shop) {
+		s.open(1, s.anySlots()...)
+		v := s.ship()
+		s.start("v1", "{on: [p2]}", "off")
+		s.awaitServing("v1", time.Minute)
+		s.mayEmpty = true
+		for _, n := range s.line {
+			n.kill()
+		}
+		s.must(rollout.Cancel{Version: "v1"})
+		s.runFor(10 * time.Second)
+		s.plants[1].cutUp, s.plants[1].cutDown = true, true
+		for _, n := range s.line {
+			n.revive()
+		}
+		s.awaitServing(v, time.Minute)
+	},
 	"a rollout of the previous version sends a line back": func(s *shop) {
 		s.open(1, s.anySlots()...)
 		s.ship()

@@ -55,6 +55,9 @@ func (n *Node) duty() Duty {
 		if c.Version == n.serving {
 			d.Second = older
 		}
+		if c.Version == n.serving && n.failedFallback().Version != "" {
+			d.Second = "" // the gate would take a stand-in for the incumbent
+		}
 		if c.Unwatched {
 			d.ReinspectCap = c.MaxReinspect()
 		}

@@ -194,7 +194,11 @@ func (n *Node) serve(r plan.Release, replaced []plan.Version) {
 // noteLoss keeps Memory.Lost up to date when the node is about to serve the release.
 func (n *Node) noteLoss(r plan.Release) {
 	f := n.fence()
-	switch left := f.Place(n.memory.Served); {
+	left := f.Place(n.memory.Served)
+	if !slices.Contains(f.Good(), left) && n.failedFallback().Version != "" {
+		left = n.failedFallback()
+	}
+	switch {
 	case r.Since >= max(left.Since, n.memory.Lost.Since):
 		n.memory.Lost = plan.Release{}
 	case slices.Contains(f.Good(), left) && left.Since > n.memory.Lost.Since:

@@ -50,6 +50,18 @@ func (n *Node) fallback(r plan.Release) plan.Version {
 	return n.fence().Fallback(r, n.holdings()).Version
 }
 
+// failedFallback returns the good version that the node came from, if that has failed here since. An older one stands in
+// while it rests, and does not take its place.
+func (n *Node) failedFallback() plan.Release {
+	f, replaced := n.fence(), n.replaced()
+	if i := slices.IndexFunc(replaced, f.IsGood); i >= 0 && n.failed(replaced[i]) {
+		if r := f.Place(plan.Release{Version: replaced[i]}); r.Since < n.memory.Served.Since {
+			return r
+		}
+	}
+	return plan.Release{}
+}
+
 // downloads returns the most urgent model that is missing from the disk, and all those that belong there.
 //
 // The good version that the node runs and one fallback are pinned: no newer version takes their room.
@@ -72,6 +84,7 @@ func (n *Node) downloads(g goal, held func(plan.Digest) bool) (fetch plan.Item, 
 			candidate = c
 		}
 		wanted = append(wanted, n.item(next.Version), n.item(n.missed()), n.item(candidate.Version), n.item(f.Prefetch()))
+		wanted = append(wanted, n.item(n.failedFallback().Version))
 		for _, r := range f.Good() {
 			// A node that is falling back may have to try each of them.
 			if item := n.item(r.Version); held(item.Model.Digest) && (g.why == backward || r.Version == n.memory.Served.Version) {

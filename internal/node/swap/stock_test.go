@@ -114,3 +114,41 @@ func TestANewOrderOfTheRosterEndsTheOldFeeders(t *testing.T) {
 		t.Errorf("the node still waits for %v", feeders)
 	}
 }
+
+func TestANodeKeepsTheVersionThatItCameFromThroughOneCrash(t *testing.T) {
+	crashed := func(promoted bool) *script {
+		s := onV2(t)
+		s.try("v3")
+		if promoted {
+			s.commit(func(_ *plan.Plan, line *plan.Line) {
+				line.Good, line.Candidate = slices.Insert(slices.Clone(line.Good), 0, line.Candidate.Release), nil
+			})
+			s.confirm()
+		}
+		s.node.Crashed(s.now, "v2")
+		s.wait(spareDelay)
+		s.loads("v1")
+		if d := s.orders.Duty; !slices.Contains(s.orders.Keep, modelOf("v2")) || d.Second != "" || d.Fallback != "v1" {
+			t.Errorf("promoted %v: while v2 rests, the node keeps %d models, with the duty %+v", promoted, len(s.orders.Keep), d)
+		}
+		return s
+	}
+	for _, promoted := range []bool{false, true} {
+		s := crashed(promoted)
+		s.wait(time.Minute)
+		s.loads("v2")
+		if d := s.orders.Duty; d.Version != "v3" || d.Second != "v2" {
+			t.Errorf("promoted %v: after the rest it has the duty %+v", promoted, d)
+		}
+
+		s = crashed(promoted)
+		s.commit(func(p *plan.Plan, line *plan.Line) {
+			p.Withdrawn, line.Good, line.Candidate = []plan.Version{"v3"}, line.Good[len(line.Good)-2:], nil
+		})
+		s.hearCutOff()
+		s.serves("v1")
+		s.wait(s.plan.Settings.HealthMaxAge)
+		s.loads("v2")
+		s.serves("v2")
+	}
+}

@@ -1,0 +1,19 @@
+# One crash of the good version's runner made a node drop that version
+
+**Found by** a model that tested the core on real processes.
+
+**How it showed.** While the candidate v3 served, the runner of the good v2 was killed once. The node deleted v2, gave v1's opinions as the incumbent's, and went to v1 in a rollback. After a promotion
+it also stayed with v1, and gave no second opinions.
+
+**Cause.** While v2 rests, the node's fallback is v1. An earlier fix kept the files only of a resting version that is older than the fallback. And once v1 was loaded, nothing asked for v2 again,
+since a loaded fallback comes first.
+
+**Fix.** The node already saves which version it came from. If that one has failed, it keeps the files, and loads them again when the rest is over. Meanwhile the older one may stand in, but gives
+no opinion on a candidate. A rollback during the rest counts the version as lost, so the node returns to it without HQ.
+
+**Test.** `TestANodeKeepsTheVersionThatItCameFromThroughOneCrash`, which failed first. The tester's script passes in a rollout. After a promotion it found 2 marks where it wants 3: the node
+had saved up only two under `max_reinspect_share` since the load.
+
+**Cost.** For the minute of rest, that node marks no disagreement. A version that keeps failing costs the stand-in's slot at each retry, and one more model's room on the disk.
+
+**Not covered.** A node that has never served the version, as on a new disk, still settles on the older one. So does one that it has killed twice.
