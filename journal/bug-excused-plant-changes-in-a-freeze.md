@@ -12,7 +12,8 @@ that it has lost. A version that a rollback has named with `--to` is never defer
 
 A second tester, a model, showed the same in a running rollout whose candidate is an older good version: the node took it for good, and did not look for it in the list of
 candidates. It now does, which also makes such a wave wait for fresh reports from the earlier ones (`TestACandidateThatIsAnOlderGoodVersionStartsOnlyWhenHQSays`, which failed first).
-That tester also saw a returning plant begin a wave of a paused rollout. We left that: the wave had begun, and a pause only keeps a rollout from advancing.
+That tester also saw a returning plant begin a wave of a paused rollout. We left that at first, since the wave had begun. A later tester, a model, showed it after another plant's own rollback had
+paused the rollout. A pause now holds such a plant by the rule of a freeze (`TestAPlantDoesNotBeginToServeAPausedRollout`, written with the fix). One that gave the candidate up while cut off waits for the resume too.
 
 The first tester suspected the same of a plant that its tripwire holds in shadow until the promotion. It showed in the tracker's tests, and such a plant now waits too
 (`TestAPlantThatItsTripwireHeldTakesThePromotedVersionInItsNextWindow`, which failed first).

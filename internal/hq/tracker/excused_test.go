@@ -4,6 +4,7 @@ import (
 	"io"
 	"testing"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -61,4 +62,16 @@ func TestAWindowInWhichOnlyAPlantsAgentsAreHeardDoesNotEndItsWait(t *testing.T) 
 	play, serving := missedPromotion(t, "", "sim fault silent p02", "hq start v2.yaml", "hq excuse v2 p02")
 	play("sim run 1m", "hq freeze", "sim heal silent", "sim run 30s")
 	wantServing(t, serving, "v1", "in the freeze")
+}
+
+func TestAPlantDoesNotBeginToServeAPausedRollout(t *testing.T) {
+	s := begun(t, "waves: [{on: '*'}]")
+	serving := func(node fleet.NodeID) func() plan.Version {
+		return func() plan.Version { return s.plants[node.Plant()].nodes[node].Serving }
+	}
+	s.play(t, "sim fault waits-for-mate p01/l01/n2 p02", "sim run 10s", "hq pause v2", "sim run 2s", "sim heal waits-for-mate", "sim run 30s")
+	wantServing(t, serving("p01/l01/n2"), "v2", "having begun before the pause,")
+	wantServing(t, serving("p02/l01/n1"), "v1", "in the pause")
+	s.play(t, "hq resume v2", "sim run 10s")
+	wantServing(t, serving("p02/l01/n1"), "v2", "after the pause")
 }

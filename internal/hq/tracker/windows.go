@@ -21,7 +21,7 @@ func (t *Tracker) wall(now time.Duration) time.Time { return t.wallAtZero.Add(no
 // downloading, or returns "". Once one of its nodes has begun, the others follow.
 func (t *Tracker) closedTo(s *rollout.State, r *rollout.Rollout, p *fleet.Plant, wall time.Time) string {
 	opens, freeze := p.Calendar.Opens(wall), s.Frozen()
-	if freeze == nil && opens.Equal(wall) {
+	if freeze == nil && opens.Equal(wall) && r.Phase != api.Paused {
 		return ""
 	}
 	latest, begun := 0, true
@@ -36,6 +36,8 @@ func (t *Tracker) closedTo(s *rollout.State, r *rollout.Rollout, p *fleet.Plant,
 	switch {
 	case begun:
 		return ""
+	case r.Phase == api.Paused:
+		return fmt.Sprintf("%s did not begin to serve %s before the pause, and waits for kestrel rollout resume", p.ID, r.Version)
 	case freeze != nil:
 		return fmt.Sprintf("%s did not begin to serve %s before the freeze, and waits for kestrel fleet unfreeze", p.ID, r.Version)
 	}
