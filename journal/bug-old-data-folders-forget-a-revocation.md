@@ -13,3 +13,6 @@
 **Cost.** Rollouts are now paused in that case, and plants hear half of their nodes first. A plain restart never sets it off.
 
 **What was tried or weighed, and dropped.** Repeating the revocations without a leap. Each has the epoch of the lost history, so the join token for a replacement would count as made before it, and be refused.
+
+**Second look.** A model that tested the fix on real processes found that it had caused a small bug. A restore spares the last admin token and asks for another. Once that was made, HQ took the spared one for proof of a
+new loss, leapt again and paused its rollouts. After a leap, an admin's token alone is now only revoked (`TestTheAdminTokenThatARestoreSparedEndsWithNoSecondLeap`, which failed first).

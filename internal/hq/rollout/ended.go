@@ -64,20 +64,22 @@ func (e Ended) EndsSession(person string, at plan.Epoch) bool {
 // Due returns the request, if any, by which a state from an old disk catches up with the endings. An empty one waits for
 // its restore or its plants.
 func (e Ended) Due(s *State) []Request {
-	if !e.beyond(s) || s.Blank() {
+	if due, _ := e.beyond(s); !due || s.Blank() {
 		return nil
 	}
 	return []Request{{By: api.ByGate, Command: remember{e}}}
 }
 
-// beyond reports whether the state trusts something that has been ended, and so has lost a part of its history.
-func (e Ended) beyond(s *State) bool {
+// beyond reports whether the state trusts something that has been ended, and whether it must thus have lost a part of its history.
+func (e Ended) beyond(s *State) (due, lost bool) {
+	lost = e.PlanKey > s.PlanKey || len(missing(e.Machines, s.Revoked))+len(laterThan(e.Barred, s.Barred))+len(laterThan(e.SignedOut, s.SignedOut)) > 0
 	for _, t := range e.Tokens {
 		if held := s.Tokens[t.Name]; held.Hash == t.Hash && held.Revoked.IsZero() && !s.lastAdmin(held) {
-			return true
+			// A restore may have spared an admin's, as the last.
+			due, lost = true, lost || held.Role != plan.Admin || s.Recovery == nil
 		}
 	}
-	return e.PlanKey > s.PlanKey || len(missing(e.Machines, s.Revoked))+len(laterThan(e.Barred, s.Barred))+len(laterThan(e.SignedOut, s.SignedOut)) > 0
+	return due || lost, lost
 }
 
 // remember goes on as after a restore. No plant may ever show HQ that it is behind: all may have missed the lost epochs.
@@ -85,10 +87,14 @@ type remember struct{ Ended Ended }
 
 func (c remember) decide(d *draft) error { //nolint:unparam // Command needs the result
 	const what = "found to be behind its identity folders"
-	d.say(api.ActionMerge, "", "HQ was %s at epoch %d", what, d.Epoch)
-	if c.Ended.beyond(&d.State) {
+	d.say(api.ActionRevokeToken, "", "repeated a revocation from a part of the history that HQ has lost")
+	due, lost := c.Ended.beyond(&d.State)
+	if lost {
+		d.say(api.ActionMerge, "", "HQ was %s at epoch %d", what, d.Epoch)
 		d.leapPast(c.Ended.Epoch, d.Epoch, what)
 		d.noteRestore()
+	}
+	if due {
 		d.endAgain(c.Ended)
 	}
 	return nil

@@ -227,3 +227,19 @@ func TestALineThatLeftAfterTheBackupReturnsWithItsVersionAfterARestoreToEmptyDis
 		}
 	}
 }
+
+func TestTheAdminTokenThatARestoreSparedEndsWithNoSecondLeap(t *testing.T) {
+	backup, second := founded(t, grid(1, 1)), CreateToken{Name: "second", Role: plan.Admin, Hash: plan.Digest{9}}
+	ended, _ := Ended{}.With(commit(t, backup, second, RevokeToken{FirstAdmin}))
+	restored := commit(t, backup, Restore{Ended: ended})
+	if len(ended.Due(restored)) > 0 {
+		t.Fatal("the last admin token is to be revoked")
+	}
+	s := commit(t, restored, second)
+	for _, req := range ended.Due(s) {
+		s = commit(t, s, req.Command)
+	}
+	if s.Tokens[FirstAdmin].Revoked.IsZero() || s.Recovery.Epoch != restored.Recovery.Epoch || len(ended.Due(s)) > 0 {
+		t.Errorf("the token is %+v, and HQ last leapt to epoch %d, not %d", s.Tokens[FirstAdmin], s.Recovery.Epoch, restored.Recovery.Epoch)
+	}
+}
