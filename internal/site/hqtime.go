@@ -49,8 +49,9 @@ func (s *site) loadTimes(data string) error {
 	atHQ, err := loadTime(filepath.Join(data, hqTimeFile), hqTimeFormat)
 	s.hqTime.set(atHQ)
 	cutOff, cutOffErr := loadTime(filepath.Join(data, cutOffFile), cutOffFormat)
-	if !cutOff.IsZero() {
-		s.silenceAtBoot = max(0, time.Since(cutOff))
+	if silence := time.Since(cutOff); !cutOff.IsZero() && silence > 0 {
+		s.silenceAtBoot = silence
+		s.cutOff.Set(cutOff)
 	}
 	return errors.Join(err, cutOffErr)
 }

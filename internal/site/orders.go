@@ -90,7 +90,7 @@ func (s *site) order(ctx context.Context, who string, o api.Order) (api.Receipt,
 			"and passes the order on once it does. Give it to the other agent, or send it again")
 	}
 	if err != nil {
-		return api.Receipt{}, rpc.Errorf(http.StatusServiceUnavailable, "the order is in force, but no second machine has saved it yet; send it again")
+		return api.Receipt{}, rpc.Errorf(http.StatusServiceUnavailable, "the order is in force, but two disks have yet to save it; send it again, and if this lasts, see to the plant's disks")
 	}
 	receipt.AuditDisks = s.awaitAudit(ctx, decisions[0])
 	return receipt, nil

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -19,23 +20,31 @@ const (
 	cutOffFormat = 1
 )
 
-// noteLink records that HQ has stopped answering, or answers again.
+// noteLink records that HQ has stopped answering, or answers again. It waits for no disk, since reports wait for it.
 func (s *site) noteLink(answers bool) {
-	path := filepath.Join(s.Config.Data, cutOffFile)
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	if answers {
 		s.silenceAtBoot = 0
+		s.cutOff.Set(time.Time{})
+		return
 	}
 	silence, _ := s.rules.Link(clock.Now())
-	silence += s.silenceAtBoot
-	s.mu.Unlock()
-	var err error
-	if answers {
-		err = os.Remove(path)
-	} else {
-		err = durable.Save(path, cutOffFormat, time.Now().Add(-silence))
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("cannot note since when HQ has been out of reach", "error", err)
-	}
+	s.cutOff.Set(time.Now().Add(-silence - s.silenceAtBoot))
+}
+
+// keepCutOffSaved runs until ctx ends.
+func (s *site) keepCutOffSaved(ctx context.Context, data string) {
+	path := filepath.Join(data, cutOffFile)
+	s.cutOff.Follow(ctx, func(_ context.Context, since time.Time) {
+		var err error
+		if since.IsZero() {
+			err = os.Remove(path)
+		} else {
+			err = durable.Save(path, cutOffFormat, since)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			slog.Warn("cannot note since when HQ has been out of reach", "error", err)
+		}
+	})
 }

@@ -56,6 +56,8 @@ type site struct {
 
 	news, urgent, save watch.Value[uint64]
 	complete           watch.Value[plan.Epoch]
+	// cutOff is the time of HQ's last answer, or zero while it answers.
+	cutOff watch.Value[time.Time]
 }
 
 // Run runs a site agent until ctx ends.
@@ -89,6 +91,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	workers.Go(func() { s.keepSheets(ctx) })
 	workers.Go(func() { s.keepSpares(ctx) })
 	workers.Go(func() { s.hqTime.keepSaved(ctx, cfg.Data) })
+	workers.Go(func() { s.keepCutOffSaved(ctx, cfg.Data) })
 	for _, replica := range cfg.Replicas {
 		workers.Go(func() { s.pollPlans(ctx, replica) })
 	}
