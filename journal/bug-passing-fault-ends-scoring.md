@@ -10,6 +10,14 @@
 
 **Test.** `TestCrashesInAPassingFaultDoNotEndALinesScoringForGood`, `TestAnImageThatCrashesAModelAgainStandsForTheRollout` and `TestAnImageThatFailedAndThenCrashesAModelIsNotGivenToItForEver` failed before the fix. `TestALineOfOneNodeTriesNoImageAgainThatCrashedAModel` holds its limit. `TestReferencesStopABlindVersionAfterAPassingFaultOfTheRunner` has a real runner, so that the next change to the runners cannot undo this unseen.
 
-**Cost.** An image that really crashes the old version does so again in each rollout, on one node and while a mate is free, until it is removed. A line of one node tries none again, since that would stop it: there a person must still remove the three images. Only another try tells such a fault from a bad image, so `TestALineOfOneNodeScoresAgainAfterAPassingFaultOfItsServingModel` is expected to fail.
+**Cost.** An image that really crashes the old version does so again in each rollout, on one node and while a mate is free, until it is removed. A line of one node tries none again, since that would stop it, and at first a person had to remove the three images there.
 
 **What was tried or weighed, and dropped.** These were only weighed. Calling such a death a failure: the image would count as survived, and go to a line's last model. Giving the runner its warm-up input before each image: that halves the pace, and still blames the image in hand when the fault begins. Trying again after every restart: an image that takes the node down would do so for ever.
+
+## A line of one node
+
+Only another try tells such a fault from a bad image, but the line need not know. In the next rollout it leaves the three images out, and goes on with the others until one more crashes.
+After a passing fault it thus gets through its set, and `TestALineOfOneNodeScoresAgainAfterAPassingFaultOfItsServingModel`, which was expected to fail, passes. That was shown in Go tests only.
+
+It costs a line whose set really is full of such images one more crash in each rollout, until somebody removes them. Removing only the three that are named, which was the way on before, risks three more.
+`TestALineOfOneNodeTriesNoImageAgainThatCrashedAModel` holds that bound.

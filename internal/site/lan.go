@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/relay"
+	"kestrel/internal/site/scoring"
 )
 
 func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll.Answer, error) {
@@ -28,12 +29,20 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll
 	s.takeProof(p.Proof)
 	var held relay.Held
 	s.update(func(now time.Duration) { held = s.rules.Hear(now, p) })
+	var trials []scoring.Trial
 	err := s.await(ctx, func(now time.Duration) (due time.Duration) {
 		answer, due = s.rules.Answer(now, held)
+		if due <= now {
+			// Under the same lock, since a plan or order that came a moment later could end the trial and so its hold.
+			trials = s.trialsLocked(now, p.Report.ID.Line())
+		}
 		return due
 	})
-	answer.References = s.scoringDue(p.Statement)
-	return answer, err
+	if err != nil {
+		return answer, err
+	}
+	answer.References = s.scoringDue(p.Statement, trials)
+	return answer, nil
 }
 
 // takeProof takes what a node can prove to be stopped. What fails its check is dropped, and the node is still answered.

@@ -77,7 +77,11 @@ func (all *scores) status() (lines []api.Scoring) {
 func (s *site) trials(id fleet.LineID) []scoring.Trial {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return scoring.Trials(new(s.rules.Memory()), id, s.rules.Statements(clock.Now(), id))
+	return s.trialsLocked(clock.Now(), id)
+}
+
+func (s *site) trialsLocked(now time.Duration, id fleet.LineID) []scoring.Trial {
+	return scoring.Trials(new(s.rules.Memory()), id, s.rules.Statements(now, id))
 }
 
 // weigh gives a line's trials their set, brings its standing up to date, and acts on it. The agent must have a plan.
@@ -130,9 +134,9 @@ func (s *site) withdrawOnReferences(v plan.Version, a gate.Alarm) {
 
 // scoringDue returns what a line's references ask of one of its nodes. A new trial is weighed at once, or a node could start
 // to serve its version first. Nothing else is, since the answer may be a rollback's.
-func (s *site) scoringDue(node poll.Statement) (due poll.Scoring) {
+func (s *site) scoringDue(node poll.Statement, trials []scoring.Trial) (due poll.Scoring) {
 	id := node.Report.ID.Line()
-	known, trials := s.scores.of(id), s.trials(id)
+	known := s.scores.of(id)
 	if slices.ContainsFunc(trials, func(t scoring.Trial) bool { return !known.covers(t) }) {
 		known = s.weigh(id, trials)
 	}
@@ -141,7 +145,7 @@ func (s *site) scoringDue(node poll.Statement) (due poll.Scoring) {
 	}
 	due.Unscored = slices.DeleteFunc(due.Unscored, func(v plan.Version) bool {
 		// If a mate can score a held version, a node with one slot need not leave service for that.
-		return due.Holds(v) && len(trials[0].Loaded[v]) > 0 && !slices.Contains(node.Loaded, v)
+		return due.Holds(v) && trials[0].Loaded[v] && !slices.Contains(node.Loaded, v)
 	})
 	return due
 }

@@ -30,8 +30,8 @@ func (a *Agent) noteRan(s poll.Statement) {
 	a.stampChanges++
 }
 
-// Statements returns what a line's nodes have last said. One that has fallen silent has nothing loaded. If only nodes on
-// new disks have spoken, a statement without a report adds what the line ran before, or it would pass for a new line.
+// Statements returns what a line's nodes have last said. One that has fallen silent has no boot and nothing loaded. If only
+// nodes on new disks have spoken, a statement without a report adds what the line ran before, or it would pass for a new line.
 func (a *Agent) Statements(now time.Duration, id fleet.LineID) (all []poll.Statement) {
 	for _, listed := range a.memory.Line(id).Roster().Nodes {
 		n := a.nodes[listed.ID]
@@ -40,7 +40,7 @@ func (a *Agent) Statements(now time.Duration, id fleet.LineID) (all []poll.State
 		}
 		said := n.said
 		if now-n.heard >= poll.MaxHold+poll.Window {
-			said.Loaded = nil
+			said.Loaded, said.Report.Boot = nil, 0
 		}
 		all = append(all, said)
 	}

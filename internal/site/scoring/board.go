@@ -114,7 +114,7 @@ func (b *Board) Assign(now time.Duration, t *Trial, node fleet.NodeID, o referen
 				continue
 			}
 			// A bad image should meet a candidate in shadow first, and never two nodes at once.
-			follows := o.Alone || side == t.Incumbent && len(t.Loaded[t.Candidate.Version]) > 0
+			follows := o.Alone || side == t.Incumbent && t.Loaded[t.Candidate.Version]
 			next := b.next(t, side, follows && v == o.Serving)
 			if len(next) == 0 {
 				continue
@@ -144,56 +144,21 @@ func (b *Board) mateScoresInService(node fleet.NodeID) bool {
 // next returns the first references that the version has yet to score, in the set's own order. With vettedOnly, it takes
 // only those that a version has survived.
 func (b *Board) next(t *Trial, side plan.Item, vettedOnly bool) (next []reference.Reference) {
-	own, other := b.sheets[t.sheet(side)], b.sheets[t.sheet(t.other(side))]
+	own, other := b.answers(t, side), b.answers(t, t.other(side))
 	for _, r := range t.Set.References {
-		mine, theirs := own.answer(r.Key), other.answer(r.Key)
-		survived := max(mine, theirs) > reference.Crashes
-		switch f := own.failure(r.Key); {
-		case mine != reference.Fails:
-		case f.Lost == 0 && t.triesAgain(side, f):
-			mine = reference.Unscored
-		case f.Lost == 1 || f.Lost > 1 && t.risksAgain(f):
-			mine = reference.Lost
-		}
-		if mine == reference.Crashes && t.risksAgain(own.failure(r.Key)) {
-			mine = reference.Lost
-		}
-		if theirs == reference.Crashes && side == t.Candidate && t.risksAgain(other.failure(r.Key)) {
-			// The serving incumbent gets it only after the candidate has survived it.
-			theirs = reference.Lost
-		}
+		survived := max(own.answer(r.Key), other.answer(r.Key)) > reference.Crashes
+		singly := own.standing(r.Key) == reference.Lost
 		switch {
-		case !t.needs(side, r, mine, theirs) || vettedOnly && !survived:
-		case mine == reference.Lost && len(next) == 0:
+		case !own.needs(r, other) || vettedOnly && !survived:
+		case singly && len(next) == 0:
 			return []reference.Reference{r}
-		case mine == reference.Lost || len(next) == taskSize:
+		case singly || len(next) == taskSize:
 			return next
 		default:
 			next = append(next, r)
 		}
 	}
 	return next
-}
-
-// triesAgain reports whether an image that a version has failed on is due for another try. The fault may have been the node's,
-// so a failure stands only for one rollout, and while that node has not restarted.
-func (t *Trial) triesAgain(side plan.Item, f Failure) bool {
-	boots := t.Loaded[side.Version]
-	return len(boots) > 0 && (f.Epoch < t.Offered.Since || !slices.Contains(boots, f.Boot))
-}
-
-// risksAgain reports whether an image that a model died on is due for another try. A fault of the node kills a model on whatever
-// image it has, so a crash too stands only for one rollout. A restart ends only the first, since the image may be what restarts
-// the node. A line's only node has no mate to carry the line through another crash.
-func (t *Trial) risksAgain(f Failure) bool {
-	restarted := len(t.Boots) > 0 && !slices.Contains(t.Boots, f.Boot)
-	return !t.OnlyNode && (f.Epoch < t.Offered.Since || restarted && f.Try < 2)
-}
-
-// needs reports whether the version has yet to score the reference, given its own answer and the other version's.
-func (t *Trial) needs(side plan.Item, r reference.Reference, mine, theirs reference.Answer) bool {
-	countsNowhere := side == t.Candidate && theirs == reference.Fails || !t.counts(r)
-	return mine <= reference.Lost && theirs != reference.Crashes && !countsNowhere
 }
 
 // unscored returns the versions that have references left.
@@ -208,9 +173,9 @@ func (b *Board) unscored(t *Trial) (versions []plan.Version) {
 
 // crashing returns the references of the set that have crashed the version, and are not due for another try.
 func (b *Board) crashing(t *Trial, side plan.Item) (found []reference.Reference) {
-	s := b.sheets[t.sheet(side)]
+	own := b.answers(t, side)
 	for _, r := range t.Set.References {
-		if s.answer(r.Key) == reference.Crashes && !t.risksAgain(s.failure(r.Key)) {
+		if own.standing(r.Key) == reference.Crashes {
 			found = append(found, r)
 		}
 	}
@@ -218,7 +183,11 @@ func (b *Board) crashing(t *Trial, side plan.Item) (found []reference.Reference)
 }
 
 // gaveUp reports whether so many references have crashed a version that the line tries no more, until some are removed
-// or due for another try.
+// or due for another try. A line of one node tries none again, so in a later rollout it goes on with the others until one more crashes.
 func (b *Board) gaveUp(t *Trial) bool {
-	return slices.ContainsFunc(t.sides(), func(side plan.Item) bool { return len(b.crashing(t, side)) >= maxCrashes })
+	return slices.ContainsFunc(t.sides(), func(side plan.Item) bool {
+		crashing, s := b.crashing(t, side), b.sheets[t.sheet(side)]
+		inThisRollout := func(r reference.Reference) bool { return s.failure(r.Key).Epoch >= t.Offered.Since }
+		return len(crashing) >= maxCrashes && slices.ContainsFunc(crashing, inThisRollout)
+	})
 }

@@ -11,7 +11,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
-	"kestrel/internal/platform/knownissue"
 )
 
 // line plays the nodes of one line against a board.
@@ -48,13 +47,12 @@ func newLine(t *testing.T) *line {
 	return l
 }
 
-// loaded puts the versions on a node in the boot that offers have by default.
-func loaded(versions ...plan.Version) map[plan.Version][]uint64 {
-	boots := map[plan.Version][]uint64{}
+func loaded(versions ...plan.Version) map[plan.Version]bool {
+	set := map[plan.Version]bool{}
 	for _, v := range versions {
-		boots[v] = []uint64{0}
+		set[v] = true
 	}
-	return boots
+	return set
 }
 
 func missesEvery(n int) func(plan.Version, int) reference.Answer {
@@ -351,7 +349,7 @@ func TestImagesThatAreLeftOrUnreadableLeaveThePlantInBatches(t *testing.T) {
 				answer = reference.Fails
 			}
 			for _, side := range l.trial.sides() {
-				l.Merge(Sheet{SheetID: l.trial.sheet(side), Answers: map[reference.Key]reference.Answer{r.Key: answer}})
+				l.Hear(l.now, l.trial.Offered.Since, "p01/l01/n1", reference.Offer{Scored: side.Model.Digest, Answers: map[reference.Key]reference.Answer{r.Key: answer}})
 			}
 			exact := l.weigh().Report
 			sent := l.Outgoing(exact).Counts
@@ -382,8 +380,7 @@ func TestAFailureIsTriedAgainAfterARestartAndInEachRollout(t *testing.T) {
 		}
 		return sound(v, i)
 	}
-	restarted := inShadow
-	restarted.Boot, l.trial.Loaded = 1, map[plan.Version][]uint64{"v1": {1}, "v2": {1}}
+	restarted := l.restart(1)
 	l.work("n1", restarted)
 	if s := l.want(health.ReferencesPassed, ""); s.Report.Counts.Unreadable != 1 || len(s.Due.Unscored) > 0 {
 		t.Fatalf("after a restart: %+v", s)
@@ -431,7 +428,7 @@ func (l *line) crashThrice(o reference.Offer) {
 
 // restart gives the line's nodes a new boot, in which they have both versions, and returns the offer of one.
 func (l *line) restart(boot uint64) reference.Offer {
-	l.trial.Boots, l.trial.Loaded = []uint64{boot}, map[plan.Version][]uint64{"v1": {boot}, "v2": {boot}}
+	l.trial.Boots, l.trial.Loaded = []uint64{boot}, loaded("v1", "v2")
 	o := inShadow
 	o.Boot = boot
 	return o
@@ -463,7 +460,7 @@ func TestAnImageThatCrashesAModelAgainStandsForTheRollout(t *testing.T) {
 	l := newLine(t)
 	l.trial.Boots = []uint64{0}
 	l.crashThrice(unswapped)
-	l.trial.Boots, l.trial.Loaded = []uint64{1}, map[plan.Version][]uint64{"v1": {1}}
+	l.trial.Boots, l.trial.Loaded = []uint64{1}, loaded("v1")
 	l.crashThrice(reference.Offer{Serving: "v1", Boot: 1})
 	l.work("n1", l.restart(2))
 	if l.asked["v1"] != 2*maxCrashes || l.asked["v2"] != 0 {
@@ -485,9 +482,27 @@ func TestALineOfOneNodeTriesNoImageAgainThatCrashedAModel(t *testing.T) {
 	l := newLine(t)
 	l.trial.OnlyNode, l.trial.Boots = true, []uint64{0}
 	l.crashThrice(unswapped)
-	l.trial.Offered.Since = 9
 	if task := l.offer("n1", l.restart(1)); task.Version != "" {
-		t.Errorf("it was given %+v", task)
+		t.Errorf("after a restart it was given %+v", task)
+	}
+
+	// The whole set is poisonous, and nobody removes it.
+	l.answer = func(v plan.Version, i int) reference.Answer {
+		if i < maxCrashes {
+			t.Errorf("%s got image %d again", v, i)
+		}
+		if v == "v1" {
+			return reference.Crashes
+		}
+		return reference.Rejects
+	}
+	for rollouts := 1; rollouts <= 3; rollouts++ {
+		l.trial.Offered.Since++
+		l.work("n1", l.restart(1))
+		l.work("n1", l.restart(2))
+		if s := l.want(health.ReferencesScoring, "v2"); l.asked["v1"] != maxCrashes+rollouts || s.Report.Waits != health.ReferencesCrash {
+			t.Errorf("after %d more rollouts and %d crashes: %+v", rollouts, l.asked["v1"], s)
+		}
 	}
 }
 
@@ -498,7 +513,9 @@ func TestALineOfOneNodeScoresAgainAfterAPassingFaultOfItsServingModel(t *testing
 	l.trial.Offered.Since = 9
 	l.work("n1", l.restart(1))
 	s := l.weigh().Report
-	knownissue.Expect(t, s.Outcome == health.ReferencesPassed, "the references say %s, with %s", s.Outcome, s.Waits)
+	if s.Outcome != health.ReferencesPassed || s.Counts.Unreadable != maxCrashes {
+		t.Errorf("the references say %+v", s)
+	}
 }
 
 func TestALineWaitsForTheNextTryOfAnImageThatCrashedAModel(t *testing.T) {
@@ -515,11 +532,78 @@ func TestALineWaitsForTheNextTryOfAnImageThatCrashedAModel(t *testing.T) {
 	l.want(health.ReferencesPassed, "")
 	l.trial.Candidate, l.trial.Offered.Version, l.trial.Offered.Since = item("v3"), "v3", 9
 	l.work("n2", reference.Offer{Others: []plan.Version{"v3"}})
-	s := l.weigh()
-	if !slices.Equal(s.Due.Unscored, []plan.Version{"v1"}) {
+	if s := l.want(health.ReferencesScoring, "v3"); !slices.Equal(s.Due.Unscored, []plan.Version{"v1"}) {
 		t.Fatalf("unscored: %v", s.Due.Unscored)
 	}
-	knownissue.Expect(t, s.Report.Outcome == health.ReferencesScoring, "the references say %s, with %d unreadable", s.Report.Outcome, s.Report.Counts.Unreadable)
+	l.answer = sound
+	l.work("n1", unswapped)
+	if s := l.want(health.ReferencesPassed, ""); s.Report.Counts.Scored() != 1500 {
+		t.Errorf("%+v", s)
+	}
+}
+
+// Whatever each version has made of an image, and wherever they are loaded, the line waits just as long as there is a task.
+func TestALineWaitsForEveryTryThatIsDueAndForNoOther(t *testing.T) {
+	answers := []reference.Answer{reference.Unscored, reference.Lost, reference.Crashes, reference.Fails, reference.Rejects}
+	var pasts []entry
+	for _, a := range answers {
+		for _, f := range []Failure{{Try: 1, Epoch: 7, Boot: 1}, {Try: 1, Epoch: 7, Boot: 9}, {Try: 2, Epoch: 7, Boot: 9, Lost: 1}, {Try: 3, Epoch: 6, Boot: 1, Lost: 2}, {Try: 1, Epoch: 6, Boot: 1}} {
+			pasts = append(pasts, entry{answer: a, failure: f})
+		}
+	}
+	for _, old := range pasts {
+		for _, next := range pasts {
+			for _, onlyNode := range []bool{false, true} {
+				l := newLine(t)
+				l.trial.Set.References, l.trial.OnlyNode = defects(0, 1), onlyNode
+				o := l.restart(1)
+				o.Alone = onlyNode
+				for v, e := range map[plan.Version]entry{"v1": old, "v2": next} {
+					l.Merge(Sheet{l.trial.sheet(item(v)), map[reference.Key]reference.Answer{"0": e.answer}, map[reference.Key]Failure{"0": e.failure}})
+				}
+				waited := l.weigh().Report.Outcome == health.ReferencesScoring
+				l.work("n1", o)
+				if s := l.weigh(); waited != (len(l.asked) > 0) || s.Report.Outcome == health.ReferencesScoring {
+					t.Fatalf("after %+v and %+v, alone %v: waited %v, scored %v, and ended with %+v", old, next, onlyNode, waited, l.asked, s.Report)
+				}
+			}
+		}
+	}
+}
+
+func TestALineOfOneSlotNodesGetsThroughItsTriesAgain(t *testing.T) {
+	l := newLine(t)
+	sound := l.answer
+	l.trial.Boots = []uint64{1, 2}
+	l.answer = func(v plan.Version, i int) reference.Answer {
+		if v == "v2" || i == 3 {
+			return reference.Fails
+		}
+		return sound(v, i)
+	}
+	due := func(when string, want ...plan.Version) {
+		t.Helper()
+		if got := l.weigh().Due.Unscored; !slices.Equal(got, want) {
+			t.Errorf("%s, the line has %v to score, want %v", when, got, want)
+		}
+	}
+	l.trial.Loaded = loaded("v1")
+	l.work("n1", reference.Offer{Serving: "v1", Boot: 1})
+	l.trial.Loaded = loaded("v1", "v2")
+	due("once the node that failed on an image has left to score the candidate", "v2")
+	swapped := reference.Offer{Others: []plan.Version{"v2"}, Boot: 1}
+	l.work("n1", swapped)
+	l.trial.Loaded = loaded("v1")
+	due("once it has come back in doubt")
+
+	l.trial.Offered.Since = 9
+	due("in the next rollout", "v1", "v2")
+	l.work("n1", reference.Offer{Serving: "v1", Boot: 1})
+	l.answer = sound
+	l.work("n1", swapped)
+	l.trial.Boots, l.trial.Loaded = []uint64{3, 2}, loaded("v2")
+	due("after a restart, when no node has the incumbent any more")
+	l.want(health.ReferencesPassed, "")
 }
 
 func TestAnImageThatFailedAndThenCrashesAModelIsNotGivenToItForEver(t *testing.T) {

@@ -43,7 +43,7 @@ type run struct {
 
 // stalled reports whether the trial has had no new answer for a while, nor has its candidate just loaded.
 func (b *Board) stalled(now time.Duration, t *Trial, answered int) bool {
-	id, loaded := runID{t.Line, t.Offered.Since}, len(t.Loaded[t.Candidate.Version]) > 0
+	id, loaded := runID{t.Line, t.Offered.Since}, t.Loaded[t.Candidate.Version]
 	if r := b.runs[id]; r == nil || r.answered != answered || loaded && !r.loaded {
 		b.runs[id] = &run{answered: answered, moved: now}
 	}
@@ -104,7 +104,7 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 	}
 	s.hold(t)
 	stalled := b.stalled(now, t, answered)
-	switch unloaded := func(v plan.Version) bool { return len(t.Loaded[v]) == 0 }; {
+	switch unloaded := func(v plan.Version) bool { return !t.Loaded[v] }; {
 	case s.Report.Outcome != health.ReferencesScoring:
 	case gaveUp:
 		s.Report.Waits = health.ReferencesCrash
@@ -158,15 +158,19 @@ func (b *Board) takeVerdicts(t *Trial) {
 
 // count sorts the set by what the two versions said. answered is how many answers they have given.
 func (b *Board) count(t *Trial) (test gate.ReferenceTest, missed []reference.Key, answered int) {
-	candidate, incumbent := b.sheets[t.sheet(t.Candidate)], b.sheets[t.sheet(t.Incumbent)]
+	candidate, incumbent := b.answers(t, t.Candidate), b.answers(t, t.Incumbent)
 	test.Uses, test.FalseRejects, test.Unreadable = t.Set.Uses, t.Set.FalseRejects, t.Set.Lost
 	for _, r := range t.Set.References {
-		ours, theirs := candidate.answer(r.Key), incumbent.answer(r.Key)
-		for _, a := range [...]reference.Answer{ours, theirs} {
-			if a > reference.Lost {
+		for _, side := range [...]answers{candidate, incumbent} {
+			if side.standing(r.Key) > reference.Lost {
 				answered++
 			}
 		}
+		if candidate.needs(r, incumbent) || incumbent.needs(r, candidate) {
+			test.Left++
+			continue
+		}
+		ours, theirs := candidate.answer(r.Key), incumbent.answer(r.Key)
 		if t.counts(r) && (theirs == reference.Fails || theirs == reference.Crashes) {
 			test.Unreadable++
 			continue

@@ -28,9 +28,9 @@ type Trial struct {
 	Promoted, Skips bool
 	// ReliedOn says that some line of the plant has no good version but the promoted one's files.
 	ReliedOn bool
-	// Loaded has, for each version that nodes of the line have in memory, the boots of those nodes.
-	Loaded map[plan.Version][]uint64
-	// Boots has the boot in which each node of the line was last heard. OnlyNode says that no second one is in service.
+	// Loaded has the versions that nodes of the line have in memory.
+	Loaded map[plan.Version]bool
+	// Boots has the boot of each node of the line that is heard. OnlyNode says that no second one is in service.
 	Boots    []uint64
 	OnlyNode bool
 	// Models is the plan's, and Earlier lists the versions from before the incumbent.
@@ -45,14 +45,14 @@ func Trials(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) (trials []
 	f, p := m.Line(id), m.Plan
 	candidate, offered := f.Candidate()
 	good := slices.DeleteFunc(slices.Clone(f.Good()), func(r plan.Release) bool { return r.Version == candidate.Version })
-	base := Trial{Line: id, Loaded: map[plan.Version][]uint64{}}
+	base := Trial{Line: id, Loaded: map[plan.Version]bool{}}
 	base.OnlyNode = slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return f.Roster().Mates(n.ID) == 0 })
 	for _, n := range nodes {
 		if n.Report.Boot != 0 {
 			base.Boots = append(base.Boots, n.Report.Boot)
 		}
 		for _, v := range n.Loaded {
-			base.Loaded[v] = append(base.Loaded[v], n.Report.Boot)
+			base.Loaded[v] = true
 		}
 	}
 	canTry := slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return f.Roster().CanSwap(n, p.Settings) })

@@ -1,0 +1,25 @@
+# What is still open on references
+
+Each known issue, and how far we got. The reasoning is a model's.
+
+| Issue | State |
+|---|---|
+| On a line of one slow node, the first part after a stop can be late | [No rule for when to score can prevent it](bug-parts-late-for-references.md). A second copy of the model could: see below |
+| On a line of one node, a reference can crash the serving model | No choice of images can prevent it, and a second copy could: see below |
+| A rollback that no disk took | [No fix is possible](bug-rollback-confirmed-on-no-disk.md): the plant then sees just what it sees after an ordinary power cut |
+
+## A line of one node
+
+The comparison needs the incumbent's answer on each imported image, and only the incumbent can give it. Whether an image crashes a model is known only once that model has had it: the candidate's survival, which the line already waits for,
+says nothing certain of other weights. So while the node has one copy of the incumbent, either it never scores, and the line takes every version untested or none at all, or some image can take that copy away for the time of a load.
+
+These were weighed, and none was built or run.
+
+| Way out | Why not |
+|---|---|
+| A third model in memory, only for references | `slots` is what the machine has room for. Running out of memory would stop the line in every rollout, and not only on a rare image |
+| The second copy in the second slot, before the candidate | This would mend both issues, if the machine can run two models at once. But the swap's rules, the reports and the simulation all know a slot by its version, so it is a new kind of load, and a feature |
+| Scoring while the previous version is loaded, to stand in | A line may have none, the images would not have met the candidate first, and the parts would get an older model's verdicts |
+| Scoring only while the line stands still | A busy line would never take a version, and a stopped one can start during the load |
+
+A second node on the line ends both issues.
