@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"image"
+	"image/jpeg"
 	"net/http"
 	"os"
 	"os/exec"
@@ -369,4 +371,42 @@ func TestONNXExampleIsJudgedOnItsMasterImagesWithNoLabels(t *testing.T) {
 	start("equal", "v2", "0.5")
 	r.awaitScoring("p01/l02", passed)
 	r.awaitRollout("equal", api.Running, 2, "label")
+}
+
+func TestALineOfOneSlotNodesScoresPastImagesThatItsVersionCannotRead(t *testing.T) {
+	r := up(t, setup{fleet: oneSlotPair, model: probe{Picky: true}.folder(t)})
+	line := r.probeLine()
+	line.flow(plainFrame, 25*time.Millisecond)
+	r.run(importFrames(t, r.Lab, defectFrame, 0, 570)...)
+	r.run(importFrames(t, r.Lab, oldFrame, 570, 30)...)
+	r.publishProbe("v2", probe{Takes: 5 * time.Millisecond})
+	r.run("rollout", "start", r.rolloutFile("v2", atOnce+oneSlotGate))
+	line.awaitVerdicts("v2")
+	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Counts.Scored() == 570 && s.Counts.Unreadable == 30 })
+}
+
+// importJPEGs gives p01/l01 so many defects, which differ in what follows their end marker.
+func (r *rig) importJPEGs(file []byte, count int) {
+	dir := r.t.TempDir()
+	for i := range count {
+		must(r.t, os.WriteFile(filepath.Join(dir, fmt.Sprintf("%d.jpg", i)), fmt.Append(slices.Clip(file), i), 0o644))
+	}
+	r.inPlant("p01", 0, "references", "add", dir, "--line", "l01", "--defective")
+}
+
+func TestAStrictCandidateThatRefusesALinesFewMasterImagesIsInDoubt(t *testing.T) {
+	r := up(t, setup{fleet: onePlant, model: pictureProbe(t, "1", asInRelease2)})
+	var file bytes.Buffer
+	must(t, jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, 64, 48)), nil))
+	r.importJPEGs(beforeTheEnd(file.Bytes(), junk(1, 100)), 8)
+	r.run("model", "publish", pictureProbe(t, "2", ""), "--version", "v2")
+	r.start("v2", atOnce+heldGate)
+	if s := r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Counts.Failed == 8 }); s.Outcome != health.ReferencesDoubt {
+		t.Fatalf("the references say %s", s.Outcome)
+	}
+	r.awaitRollout("v2", api.Running, 1, "in doubt")
+	r.inPlant("p01", 0, "status").says("the new version cannot score 8")
+	if r.probeLine().loggedAnywhere("data left over after its last row") == 0 {
+		t.Error("no node has logged the cause")
+	}
 }

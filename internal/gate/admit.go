@@ -55,7 +55,7 @@ func doubtOnReferences(c *health.ReferenceCounts) string {
 	case TooManyUnreadable(c):
 		return "over a tenth of the line's reference images are lost, or the old version cannot score them"
 	case c.Scored() == 0:
-		return "the new version misses most of the line's few reference defects"
+		return "the new version misses most of the line's few reference defects, or cannot score several images"
 	case c.Failed > lost:
 		return fmt.Sprintf("the new version fails to score %d of %d reference images", c.Failed, c.Scored())
 	}

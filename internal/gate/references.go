@@ -19,6 +19,8 @@ const (
 	grossReferenceLoss = 0.1
 	// ampleReferences is the number of defects on which an equal candidate all but always passes.
 	ampleReferences = 1500
+	// fewestFailures is how many images a candidate must fail on for a doubt. So many misses are one too, if they are the whole set.
+	fewestFailures = 3
 )
 
 // Origin is how an image came into a reference set, as seen from one candidate.
@@ -115,7 +117,7 @@ func (t *ReferenceTest) Judge(line fleet.LineID, c plan.Criteria) (health.Refere
 		return health.ReferencesDoubt, nil
 	case t.passes(c, imported, fair, fair.plus(own)):
 		return health.ReferencesPassed, nil
-	case imported.doubts(), fair.doubts(), t.Failed >= health.Batch && 10*t.Failed > t.Scored():
+	case imported.doubts(), fair.doubts(), t.Failed >= fewestFailures && 10*t.Failed > t.Scored():
 		return health.ReferencesDoubt, nil
 	}
 	return health.ReferencesTooFew, nil

@@ -75,6 +75,13 @@ func TestReferenceOutcomes(t *testing.T) {
 			images(r, master, 1750, 15, 120)
 			images(r, Reference{Origin: Imported, Defective: true, Class: "crack"}, 0, 93, 0)
 		}, health.ReferencesLoss},
+		"a candidate that fails on two of nine images": {func(r *ReferenceTest) {
+			images(r, master, 7, 0, 0)
+			r.Count(Reference{Origin: Imported, Defective: true, Incumbent: Reject, Failed: true}, 2)
+		}, health.ReferencesTooFew},
+		"a candidate that fails on all of three": {func(r *ReferenceTest) {
+			r.Count(Reference{Origin: Imported, Defective: true, Incumbent: Reject, Failed: true}, 3)
+		}, health.ReferencesDoubt},
 		"a candidate that fails on many images": {func(r *ReferenceTest) {
 			images(r, master, 1000, 10, 10)
 			r.Count(Reference{Origin: Imported, Defective: true, Incumbent: Reject, Failed: true}, 500)

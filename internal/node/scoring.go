@@ -140,6 +140,7 @@ func (n *node) work(ctx context.Context, agent string, task reference.Task) refe
 		}
 	}()
 	var ends time.Duration
+	var logged bool
 	for r := range images {
 		if ends == 0 {
 			ends = clock.Now() + taskTime
@@ -148,7 +149,12 @@ func (n *node) work(ctx context.Context, agent string, task reference.Task) refe
 		if s == nil {
 			break
 		}
-		answer := n.scoreReference(s, r)
+		answer, err := n.scoreReference(s, r)
+		if answer == reference.Fails && !logged {
+			// The agents get only the answer. One cause a task is enough, since a whole set may fail alike.
+			logged = true
+			slog.Warn("a version cannot score a reference image", "version", task.Version, "error", err)
+		}
 		if answer != reference.Unscored {
 			done.Answers[r.Key] = answer
 		}
@@ -220,8 +226,8 @@ func (n *node) takeGap(v plan.Version) (s *slot, possible bool) {
 	return s, true
 }
 
-// scoreReference gives a reference to the model that takeGap took, and lets go of that.
-func (n *node) scoreReference(s *slot, r fetched) reference.Answer {
+// scoreReference gives a reference to the model that takeGap took, and lets go of that. The error is the model's.
+func (n *node) scoreReference(s *slot, r fetched) (reference.Answer, error) {
 	frame := runtime.NewFrame(r.images...)
 	// A model that is interrupted is killed, so only its supervisor limits the time.
 	result, err := s.model.Judge(context.Background(), r.ID, frame)
@@ -237,23 +243,23 @@ func (n *node) scoreReference(s *slot, r fetched) reference.Answer {
 	case errors.Is(err, runtime.ErrCrashed):
 		n.died(s, err)
 		if !errors.Is(err, runtime.ErrMidPart) {
-			return reference.Unscored
+			return reference.Unscored, err
 		}
 		// The agents see to it that no model of the line gets this image next, and give up after a few such.
 		s.excused = true
 		slog.Warn("a model died on a reference image", "version", s.version)
-		return reference.Crashes
+		return reference.Crashes, err
 	case errors.Is(err, runtime.ErrBusy):
-		return reference.Unscored
+		return reference.Unscored, err
 	}
 	n.counters.References.Add(1)
 	switch {
 	case err != nil:
-		return reference.Fails
+		return reference.Fails, err
 	case result.Reject:
-		return reference.Rejects
+		return reference.Rejects, nil
 	}
-	return reference.Passes
+	return reference.Passes, nil
 }
 
 // passReference lets a live part through at once, unless the serving model has a reference in hand, as when the line has
