@@ -204,7 +204,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: The gate of {{ $labels.version }} leaves counts out, because only defects are being labelled.
+          summary: The gate of {{ $labels.version }} leaves evidence out, most often because only defects are being labelled.
           runbook: runbooks.md#kestrelonlydefectslabelled
       - alert: KestrelRolledBack
         expr: min by (version) (min_over_time(kestrel_rollback_age_seconds[1m])) < 3600

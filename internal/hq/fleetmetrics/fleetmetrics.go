@@ -245,7 +245,7 @@ func addRollout(o metrics.Out, e api.Explanation, wall time.Time) {
 
 func addEvidence(o metrics.Out, v plan.Version, e *gate.Evidence) {
 	version := string(v)
-	o.Gauge("kestrel_rollout_label_faults", "Lines or plants in which only defects are being labelled.", float64(len(e.Alerts)), "version", version)
+	o.Gauge("kestrel_rollout_label_faults", "Plants that label only defects, and lines many of whose references the old version cannot score.", float64(len(e.Alerts)), "version", version)
 	for model, p := range map[string]gate.Performance{"candidate": e.Whole.Candidate, "incumbent": e.Whole.Incumbent} {
 		if p.Recall != nil {
 			o.Gauge("kestrel_wave_recall_ratio", "The estimate of recall in the current wave.", p.Recall.Value, "version", version, "model", model)

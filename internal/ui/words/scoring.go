@@ -46,7 +46,7 @@ func Scoring(s api.Scoring) string {
 	case "":
 		return text + "; " + scoringOutcomes[s.Outcome]
 	case health.ReferencesCrash:
-		return text + "; the scoring goes on once those are removed, or in the next rollout if the line has a second node"
+		return text + "; the scoring goes on once those are removed, or in the next rollout"
 	default:
 		return text + "; the line " + s.Waits.Words()
 	}
