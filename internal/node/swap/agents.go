@@ -99,7 +99,8 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 		n.memory.Notes = nil
 		n.changes++
 	}
-	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()
+	// An agent with another plan cannot tell what the line's references hold under this one.
+	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch() && a.View.Epoch == a.Confirmed
 	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
 	if confirmed && q.asked >= n.confirm.asked {
 		n.confirm = confirmation{asked: q.asked, roundTrip: a.RoundTrip, epoch: a.Confirmed, starts: a.Starts, loaded: q.Poll.Loaded, references: a.References}

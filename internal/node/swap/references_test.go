@@ -389,3 +389,18 @@ func TestANodeThatPassesAVersionOverLoadsItsFallbackAgain(t *testing.T) {
 	s.confirm()
 	s.loading("v3")
 }
+
+func TestAnAgentWithAnotherPlanConfirmsNoStart(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.rollOut("v2")
+	s.loads("v2")
+	s.confirmWith(poll.Scoring{Hold: "v2"})
+	for _, agentHas := range []plan.Epoch{s.plan.Epoch - 1, s.plan.Epoch + 1} {
+		a := s.confirmation()
+		a.View.Epoch, a.Plan = agentHas, nil
+		s.hear(a, nil)
+		s.serves("v1")
+	}
+	s.confirm()
+	s.serves("v2")
+}

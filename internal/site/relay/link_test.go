@@ -113,19 +113,3 @@ func TestAnOutcomeThatTheLeaderMayLackNeverWaits(t *testing.T) {
 		t.Errorf("the exchanges had %v entries, want %v", got, want)
 	}
 }
-
-// The answer also says what the line's references hold, and an agent can tell that only of its own plan.
-func TestAnAgentConfirmsOnlyThePlanThatItHas(t *testing.T) {
-	a := reporting(1, health.Confirmation{Epoch: 1})
-	p := poll.Poll{Statement: poll.Statement{Format: poll.Format, Epoch: 2, Confirm: true, Report: health.Node{ID: onlyNode, Boot: 1}}}
-	held := a.Hear(0, p)
-	a.Confirmed(0, a.Begin(0, nil, nil), health.Confirmation{Epoch: 2, Starts: []plan.Version{"v2"}})
-	for epoch, want := range []plan.Epoch{0, 0, 2, 0} {
-		next := *a.Memory().Plan
-		next.Epoch = plan.Epoch(epoch)
-		a.Take(0, &next, &plan.Signed{})
-		if answer, _ := a.Answer(0, held); answer.Confirmed != want {
-			t.Errorf("with the plan of epoch %d it confirms epoch %d, want %d", a.memory.Epoch(), answer.Confirmed, want)
-		}
-	}
-}

@@ -115,8 +115,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 			answer.View.Notice = answer.Notice.Load
 		}
 	}
-	// A node acts on a confirmation together with the agent's word on references, which is about the agent's own plan.
-	confirmed := a.link.answered > h.exchanges && a.Current()
+	confirmed := a.link.answered > h.exchanges
 	if confirmed {
 		answer.Confirmed, answer.Starts, answer.RoundTrip = a.link.last.Epoch, a.link.last.Starts, a.RoundTrip()
 	}
