@@ -60,8 +60,8 @@ func (h *hearing) hearTrip(u *unit, ground plan.Ground, cleared bool) {
 	case ground == plan.GroundPassesRejects && h.probes():
 		// In shadow only extra rejects do harm, by flooding the lab.
 	case h.Criteria.MaxRecallDrop != nil && (!cleared || !u.recent.clearance().reaches(passThreshold(h.Criteria))):
-		h.hold(u, hold{why: "the tripwire stands, because the new version " + ground.Words("") + ": labels on the parts since then must show that it loses no defects, " +
-			"which only an upgraded site agent can tell"})
+		h.hold(u, hold{why: "the tripwire stands, because the new version " + ground.Words("") + ": labels on the parts since then must show that it loses no defects; " +
+			"in a plant that still runs release 2, that takes an upgraded site agent"})
 	}
 }
 
