@@ -47,12 +47,22 @@ The first fix derived the wait at each exchange, from an excuse and from what no
 
 | Part | Rule |
 |---|---|
-| The promotion | Marks the version as `Missed` in the lines' lists, in each plant where no node is known to serve it or to be free to begin. It does not ask why, so maintenance and a skipped canary are covered |
+| The promotion | Marks the version as `Missed` in the lines' lists, in each plant where no node is known to serve it. It does not ask why, so maintenance and a skipped canary are covered |
 | The node | Does not move forward to a marked version. It takes any unmarked one below it, so a version that `--to` had named earlier is not held. No way back looks at the mark, but for the first choice of a node on an empty disk |
-| The leader | Takes the mark off for good once a node of the plant serves the version, or has its files in an open window. That is a change like the opening of a wave |
+| The leader | Takes the mark off for good once a node of those lines has the current plan and the files, in an open window. That is a change like the opening of a wave |
 | Every change | Takes all marks off a line if it withdraws another of the line's good versions, or ends a rollout back to one. This is done once, after each command, so no kind of rollback can be forgotten |
 
 So after a rollback or a cancel that can move a line, that line's plan is what it would have been without this fix. The mark is in the plan, so it outlives a restore, and agents and confirmations are unchanged.
+
+A tester of this fix, a model, showed three corners on processes, and read of two more. Each test failed first.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| A new line, which does not wait, served the version, and so released its plant in a freeze | A node that serves the version no longer ends the wait. Only a window does | `TestANewLineDoesNotEndItsPlantsWait` |
+| So would a node that had fallen back to it | The same | `TestANodeThatFallsBackToAMissedVersionTakesNoMateAlong` |
+| A plant that had the files, and was cut off seconds before the promotion, still seemed free to begin, and got no mark | Every plant that has not begun gets one, and only a report with the marked plan ends it | `TestAPlantThatIsCutOffJustBeforeAPromotionWaitsToo` |
+| A line that was retagged while it waited stayed on its former product's version | The rule for such lines runs after every change, and not only at the promotion | `TestALineThatIsRetaggedWhileItWaitsTakesTheVersionForItsProduct` |
+| An empty HQ, which knew of no freeze, ended the wait before the restore | It ends none until a person has acted | `TestAnEmptyHQEndsNoWaitBeforeAPersonHasActed` |
 
 **Cost.** A plant that returns takes the version a few seconds later, and that begins an epoch. A rollback of a mere fallback ends the wait too: HQ cannot know which version a cut-off line
 runs, and a version that comes in a freeze is the lesser harm. Nodes of release 2 ignore the mark.

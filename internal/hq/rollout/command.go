@@ -120,7 +120,7 @@ type Judgement struct {
 	Paces map[fleet.LineID]Pace
 	// Pins is what the lines still need, for the last wave.
 	Pins Pins
-	// Missed lists, for the last wave, the plants that have not begun to serve the version, and cannot begin now.
+	// Missed lists, for the last wave, the plants that have not begun to serve the version.
 	Missed []fleet.PlantID
 }
 

@@ -16,7 +16,7 @@ import (
 func (d *draft) noteMissed(r plan.Release, plants []fleet.PlantID) {
 	d.setGood(func(line fleet.Line) []plan.Release {
 		good := slices.Clone(d.Good[line.ID])
-		if slices.Contains(plants, line.ID.Plant()) && len(good) > 1 && good[0].Same(r) && !d.notFor(line)(good[1]) {
+		if slices.Contains(plants, line.ID.Plant()) && len(good) > 1 && good[0].Same(r) && !d.lacksOwnProduct(line, good[0], good[1:]) {
 			good[0].Missed = true
 		}
 		return good
@@ -45,14 +45,22 @@ func (c CatchUp) decide(d *draft) error { //nolint:unparam // Command needs the 
 }
 
 // endWaits follows each change to a plan. The way on from a rollback or a cancel can be a move forward, so it takes all
-// marks off the lines that it may move.
+// marks off the lines that it may move. So does a change of product.
 func (d *draft) endWaits(before *State) {
 	d.setGood(func(line fleet.Line) []plan.Release {
-		if slices.ContainsFunc(d.Good[line.ID], isMissed) && d.takesOff(before, line.ID) {
-			return withoutWaits(d.Good[line.ID])
+		good := d.Good[line.ID]
+		i := slices.IndexFunc(good, isMissed)
+		if i >= 0 && (d.takesOff(before, line.ID) || d.lacksOwnProduct(line, good[i], good)) {
+			return withoutWaits(good)
 		}
-		return d.Good[line.ID]
+		return good
 	})
+}
+
+// lacksOwnProduct reports whether the missed release is for the line, and the one of the others that it would wait on is not.
+func (s *State) lacksOwnProduct(line fleet.Line, missed plan.Release, others []plan.Release) bool {
+	meanwhile := without(s.usable(line.ID.Plant(), others), isMissed)
+	return len(meanwhile) > 0 && s.notFor(line)(meanwhile[0]) && !s.notFor(line)(missed)
 }
 
 // takesOff reports whether the change takes the line off a good version that it may be serving: by a rollback, or by
@@ -79,3 +87,6 @@ func withoutWaits(releases []plan.Release) []plan.Release {
 	}
 	return releases
 }
+
+// MayHaveForgottenFreeze reports whether HQ knows the fleet only from its plants' plans, which do not show a freeze.
+func (s *State) MayHaveForgottenFreeze() bool { return len(s.recovery().Shown) > 0 && s.Blank() }

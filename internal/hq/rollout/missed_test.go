@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
@@ -72,4 +73,14 @@ func TestAPlantGoesOnWaitingAfterHQHasGoneBack(t *testing.T) {
 		wantMissed(t, mergeFrom(t, goBack(t, old), lost, "p1", "p2"), "p2", name, "v2")
 	}
 	wantMissed(t, restoreOver(t, old, lost), "p2", "restore over HQ", "v2")
+}
+
+func TestALineThatIsRetaggedWhileItWaitsTakesTheVersionForItsProduct(t *testing.T) {
+	both := PublishChecked{Publish: publish("both"), Needs: api.ModelNeeds{Tags: fleet.TagFilter{"product": {"shaft", "knuckle"}}}}
+	s := commit(t, New("test", plan.Digest{1}), publishFor("s1", "shaft"), both, ApplyFleet{File: linesFor(t, "shaft"), Initial: "s1"}, startOn(t, "both", "p1"))
+	last := judgement(s, "both", gate.Advance)
+	last.Missed = []fleet.PlantID{"p1"}
+	s = commit(t, s, last)
+	wantMissed(t, commit(t, s, ApplyFleet{File: linesFor(t, "shaf")}), "p1", "after a slip in its tag", "both")
+	wantMissed(t, commit(t, s, ApplyFleet{File: linesFor(t, "knuckle")}), "p1", "as a knuckle line")
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 )
 
@@ -12,27 +13,29 @@ var excused = []string{"sim fault cut p02", "hq start v2.yaml", "hq excuse v2 p0
 
 const twoWindows = `time_zone: UTC, windows: ["Mon 12:00-12:02", "Mon 18:00-19:00"], `
 
-// missedPromotion has v2 promoted on a Monday at noon, after steps that start its rollout and keep it from p02.
-func missedPromotion(t *testing.T, calendar string, steps ...string) (play func(lines ...string), serving func() plan.Version) {
+// waitingPlant has v2 promoted on a Monday at noon, after steps that start its rollout and keep it from p02.
+func waitingPlant(t *testing.T, calendar string, steps ...string) *script {
 	files := map[string]string{
 		"v2.yaml":    "version: v2\nwaves: [{on: '*'}]\ngate: {min_soak: 1m}",
+		"grown.yaml": "plants: [{id: p01, lines: [{id: l01, nodes: 2}]}, {id: p02, lines: [{id: l01, nodes: 2}, {id: l09, nodes: 2}]}]",
 		"fleet.yaml": "plants: [{id: p01, lines: [{id: l01, nodes: 2}]}, {id: p02, " + calendar + "lines: [{id: l01, nodes: 2}]}]",
 	}
 	s := &script{world: newWorld(), read: func(name string) string { return files[name] }, out: io.Discard}
-	play = func(lines ...string) {
-		t.Helper()
-		s.play(t, lines...)
-	}
 	if err := s.found(); err != nil {
 		t.Fatal(err)
 	}
-	play("sim set-hq-clock 2027-01-04T12:00:00Z", "hq apply fleet.yaml", "sim run 10s")
-	play(steps...)
-	play("sim run 5m")
+	s.play(t, "sim set-hq-clock 2027-01-04T12:00:00Z", "hq apply fleet.yaml", "sim run 10s")
+	s.play(t, steps...)
+	s.play(t, "sim run 5m")
 	if phase := s.state.Rollouts["v2"].Phase; phase.Active() {
 		t.Fatalf("the rollout is %s", phase)
 	}
-	return play, func() plan.Version { return s.plants["p02"].nodes["p02/l01/n1"].Serving }
+	return s
+}
+
+func missedPromotion(t *testing.T, calendar string, steps ...string) (play func(lines ...string), serving func() plan.Version) {
+	s := waitingPlant(t, calendar, steps...)
+	return func(lines ...string) { s.play(t, lines...) }, func() plan.Version { return s.plants["p02"].nodes["p02/l01/n1"].Serving }
 }
 
 func wantServing(t *testing.T, serving func() plan.Version, want plan.Version, when string) {
@@ -74,4 +77,46 @@ func TestAPlantDoesNotBeginToServeAPausedRollout(t *testing.T) {
 	wantServing(t, serving("p02/l01/n1"), "v1", "in the pause")
 	s.play(t, "hq resume v2", "sim run 10s")
 	wantServing(t, serving("p02/l01/n1"), "v2", "after the pause")
+}
+
+func TestANewLineDoesNotEndItsPlantsWait(t *testing.T) {
+	play, serving := missedPromotion(t, "", excused...)
+	play("hq freeze", "sim heal cut", "sim run 10s", "hq apply grown.yaml", "sim enrol p02/l09", "sim run 30s")
+	wantServing(t, serving, "v1", "in the freeze")
+}
+
+func TestAnEmptyHQEndsNoWaitBeforeAPersonHasActed(t *testing.T) {
+	s := waitingPlant(t, "", excused...)
+	s.play(t, "hq freeze", "sim heal cut", "sim run 10s")
+	serving := func() plan.Version { return s.plants["p02"].nodes["p02/l01/n1"].Serving }
+	s.state = rollout.New("test", plan.Digest{1})
+	s.failOver()
+	s.play(t, "sim run 1m")
+	if s.plants["p02"].plan.Epoch != s.state.Epoch {
+		t.Fatal("the plant lacks the empty HQ's plan")
+	}
+	wantServing(t, serving, "v1", "with an empty HQ")
+	if _, err := s.commit(rollout.Request{By: rollout.FirstAdmin, Command: rollout.Publish{Version: "v9", Model: plan.Model{Digest: plan.Digest{9}}}}); err != nil {
+		t.Fatal(err)
+	}
+	s.play(t, "sim run 10s")
+	wantServing(t, serving, "v2", "after a person's change")
+}
+
+func TestAPlantThatIsCutOffJustBeforeAPromotionWaitsToo(t *testing.T) {
+	s := begun(t, "waves: [{on: '*'}]")
+	s.play(t, "sim fault waits-for-mate p02", "sim fault holds-candidate p02", "sim run 10s", "sim fault cut p02", "hq excuse v2 p02", "hq advance v2", "sim run 8s")
+	if phase := s.state.Rollouts["v2"].Phase; phase.Active() {
+		t.Fatalf("the rollout is %s", phase)
+	}
+	s.play(t, "hq freeze", "sim heal cut", "sim run 30s")
+	wantServing(t, func() plan.Version { return s.plants["p02"].nodes["p02/l01/n1"].Serving }, "v1", "in the freeze")
+}
+
+func TestANodeThatFallsBackToAMissedVersionTakesNoMateAlong(t *testing.T) {
+	s := waitingPlant(t, "", excused...)
+	s.play(t, "hq freeze", "sim heal cut", "sim run 10s")
+	s.plants["p02"].nodes["p02/l01/n2"].Serving = "v2"
+	s.play(t, "sim run 30s")
+	wantServing(t, func() plan.Version { return s.plants["p02"].nodes["p02/l01/n1"].Serving }, "v1", "in the freeze")
 }

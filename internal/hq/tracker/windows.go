@@ -45,23 +45,13 @@ func (t *Tracker) closedTo(s *rollout.State, r *rollout.Rollout, p *fleet.Plant,
 		p.ID, r.Version, p.Calendar.In(opens).Format(api.WindowTime))
 }
 
-// mayTake reports whether the chosen lines of a plant may take a version that is good, or is about to be: one of their nodes
-// serves it, or has its files while the plant takes changes.
-func (t *Tracker) mayTake(s *rollout.State, p fleet.Plant, v plan.Version, chosen func(fleet.LineID) bool, now time.Duration) bool {
-	open := s.Frozen() == nil && p.Calendar.Opens(t.wall(now)).Equal(t.wall(now))
-	return slices.ContainsFunc(p.Lines, func(line fleet.Line) bool {
-		return chosen(line.ID) && slices.ContainsFunc(line.Nodes, func(listed fleet.Node) bool {
-			n := t.Node(s, listed.ID, now)
-			return n.Known() && (n.Report.Serving == v || open && slices.Contains(n.Report.Holds, v))
-		})
-	})
-}
-
-// missedBy returns the plants that would miss the rollout's promotion.
+// missedBy returns the plants in which no node is known to serve the rollout's version.
 func (t *Tracker) missedBy(s *rollout.State, r *rollout.Rollout, now time.Duration) (plants []fleet.PlantID) {
-	member := func(line fleet.LineID) bool { return s.Targets[r.Version].Lines[line] != rollout.Place{} }
 	for _, p := range s.Fleet.Plants {
-		if !t.mayTake(s, p, r.Version, member, now) {
+		begun := slices.ContainsFunc(p.Lines, func(line fleet.Line) bool {
+			return s.Targets[r.Version].Lines[line.ID] != rollout.Place{} && new(t.Line(s, line, now)).Serves(r.Version)
+		})
+		if !begun {
 			plants = append(plants, p.ID)
 		}
 	}
@@ -71,20 +61,28 @@ func (t *Tracker) missedBy(s *rollout.State, r *rollout.Rollout, now time.Durati
 // catchUpsDue returns the changes that let plants take the versions whose promotion they have missed.
 func (t *Tracker) catchUpsDue(s *rollout.State, now time.Duration) (due []rollout.Request) {
 	for _, p := range s.Fleet.Plants {
-		var seen []plan.Release
+		var ready []plan.Release
 		for _, line := range p.Lines {
 			for _, r := range s.Good[line.ID] {
-				if !r.Missed || s.IsWithdrawn(r.Version) || slices.ContainsFunc(seen, r.Same) {
-					continue
-				}
-				seen = append(seen, r)
-				if t.mayTake(s, p, r.Version, func(id fleet.LineID) bool { return slices.ContainsFunc(s.Good[id], r.Same) }, now) {
+				if r.Missed && !slices.ContainsFunc(ready, r.Same) && t.readyFor(s, &p, line, r.Version, now) {
+					ready = append(ready, r)
 					due = append(due, rollout.Request{By: api.ByGate, Command: rollout.CatchUp{Plant: p.ID, Release: r}})
 				}
 			}
 		}
 	}
 	return due
+}
+
+// readyFor reports whether the plant takes changes, and a node of the line has the current plan and the version's files.
+func (t *Tracker) readyFor(s *rollout.State, p *fleet.Plant, line fleet.Line, v plan.Version, now time.Duration) bool {
+	if wall := t.wall(now); s.Frozen() != nil || !p.Calendar.Opens(wall).Equal(wall) || s.IsWithdrawn(v) || s.MayHaveForgottenFreeze() {
+		return false
+	}
+	return slices.ContainsFunc(line.Nodes, func(listed fleet.Node) bool {
+		n := t.Node(s, listed.ID, now)
+		return n.Known() && n.Report.Epoch == s.Epoch && (n.Report.Serving == v || slices.Contains(n.Report.Holds, v))
+	})
 }
 
 // heldAtWindow says why the plants whose window has opened may not begin the wave, or returns "". They may have waited for

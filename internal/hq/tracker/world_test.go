@@ -206,6 +206,9 @@ func (w *world) liveLine(p *plant, line plan.Line) (reports []health.Node) {
 func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node) bool {
 	good := slices.DeleteFunc(slices.Clone(line.Good), func(r plan.Release) bool { return p.locals.Withdrawn(r.Version) })
 	n.Holds = nil
+	if line.Candidate != nil && w.faults["holds-candidate"].CoversNode(n.ID) {
+		n.Holds = []plan.Version{line.Candidate.Version}
+	}
 	for len(good) > 1 && good[0].Missed && n.Serving != good[0].Version {
 		n.Holds, good = append(n.Holds, good[0].Version), good[1:]
 	}
