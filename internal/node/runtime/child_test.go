@@ -61,6 +61,7 @@ const (
 	refusesAndSoonAnswers
 	answersTwice
 	answersAgainLater
+	answersOtherwiseLater
 	answersAgainSoon
 )
 
@@ -110,7 +111,7 @@ func loadFake(order runner.Load) (runner.Infer, error) {
 // lasting is the fault that the fake has been left with, if any.
 var lasting float32
 
-// owesReply says that the fake will repeat its last verdict, once the next part has come.
+// owesReply says that the fake will add a reply of 1, once the next part has come.
 var owesReply bool
 
 const replyOfOne = "\x05\x00\x00\x00\x00\x00\x00\x80\x3f"
@@ -130,7 +131,7 @@ func inferFake(input []byte) ([]float32, error) {
 	if owesReply {
 		_, _ = syscall.Write(runner.Socket, []byte(replyOfOne))
 	}
-	owesReply = score == answersAgainLater
+	owesReply = score == answersAgainLater || score == answersOtherwiseLater
 	switch score {
 	case goesOnRefusing:
 		lasting = refuses

@@ -78,6 +78,15 @@ func TestPublishingRefusesACopyThatStallsOverOlderWeights(t *testing.T) {
 	knownissue.Expect(t, Check(dir) != nil, "weights that are half new and half old pass")
 }
 
+func TestALateExtraReplyThatDiffersFromTheLastIsNoPartsVerdict(t *testing.T) {
+	m := load(t, fakeFolder(t, ""), node)
+	if got, err := m.Judge(t.Context(), "A", NewFrame(floats(answersOtherwiseLater))); err != nil || !got.Reject {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	got, err := m.Judge(t.Context(), "B", NewFrame(floats(0)))
+	knownissue.Expect(t, err != nil || !got.Reject, "the next part got the score %v", got.Score)
+}
+
 func TestPlanesOfClassesAreNotMisreadFromARunnerOfTheFirstProtocol(t *testing.T) {
 	var got Result
 	m, refusal := LoadCandidate(t.Context(), sixScores(t, "planes"), node)
