@@ -15,6 +15,8 @@ then went to a copy from when it was in force, it came back. Plans now list thei
 **Weighed on paper, and dropped.** The tester suggested counting only what was changed after the restore. A plant that was cut off since Monday would then never get Tuesday's fleet file, and would
 have Tuesday's tokens revoked. Nor would it cover newer snapshots in the place of a backup.
 
-**What is left,** from reading. For a plant that never got the backup's fleet file, that file also beats one that was applied between the snapshots and the restore. The manual's last step applies the current file.
+**What is left.** For a plant that never got the backup's fleet file, that file also beats one that was applied between the snapshots and the restore. The manual's last step applies the current file.
+We tried letting a plan win outright if its history has leapt and has a fleet file that HQ lacks. `TestANewerBackupUndoesNoLaterFleetFileInAPlantThatNeverGotItsOwn` then passed, but in a scratch test the plant lost a token and
+a promotion that only the backup had. One epoch of parting cannot say that the plan is newer in its roster and older in the rest. The change was dropped, and the test is expected to fail.
 
 **Tests.** `TestANewerBackupUndoesNothingThatAMergeHasBroughtBack`, and `TestNoPlantGoesBackToAReplacedFleetFileOrARevokedToken`, which plays backups, snapshots, fleet files and tokens in random order. Both fail without the fix.

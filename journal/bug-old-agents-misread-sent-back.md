@@ -17,7 +17,7 @@ A plain way back still starts, and so does any file with `max_recall_drop: off`.
 
 **Second look.** The refusal missed a plant that the leader had not heard, and a rollout that some line came to rely on after its start. HQ now asks the same at each exchange, and does not let such a plant start
 the candidate. The rollout names the upgrade. No rollback or cancel asks for that word. `TestReferencesHoldALineOfRelease2InARolloutThatALineComesToRelyOn` fails without it, in HQ's rules; no real agent of release 2 was run.
-From reading, a new leader's first answer comes before it knows a line's references, so a leader change in the first wave can still let the line through.
+A new leader's first answer came before it knew the plant, and let the line through. That answer now starts no such rollout (`TestANewLeadersFirstAnswerLetsNoPlantOfRelease2StartWhatItMustNot`, which failed first).
 
 **Tried and dropped.** Sending `SentBack` only to the lines that go back, with a new field for the rest, on paper. An old agent would then withdraw the version
 on a forward line's proof, from under the lines that rely on it.

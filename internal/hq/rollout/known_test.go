@@ -55,3 +55,17 @@ func TestASpareOfAPlantOnRelease2StandsWithATokenFromBeforeTheBar(t *testing.T) 
 	_, revoked := s.Revoked["spare"]
 	knownissue.Expect(t, !revoked, "HQ has revoked the spare")
 }
+
+func TestANewerBackupUndoesNoLaterFleetFileInAPlantThatNeverGotItsOwn(t *testing.T) {
+	monday := founded(t, grid(2, 2))
+	tuesday := commit(t, monday, ApplyFleet{File: fleetFile(t, grid(2, 1)), Retire: everything})
+	since := commit(t, mergeFrom(t, monday, tuesday, "p1"), ApplyFleet{File: fleetFile(t, "classes: [crack]\n"+grid(2, 2))})
+	p := mergeFrom(t, restoreOver(t, tuesday, since), since, "p2").Plan("p2")
+	knownissue.Expect(t, len(p.Lines) == 2, "p2 is left with %d of its lines", len(p.Lines))
+}
+
+func TestAMergeAfterManyEpochsKeepsANewTokenAlthoughHQsClockWentBackToo(t *testing.T) {
+	old := founded(t, grid(2, 1))
+	s := mergeFrom(t, commit(t, old, labelToken("new", "p1")), busy(t, old, 2*plan.HistoryLength), "p1")
+	knownissue.Expect(t, s.Tokens["new"].Revoked.IsZero(), "the token is %+v", s.Tokens["new"])
+}

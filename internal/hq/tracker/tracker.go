@@ -78,6 +78,10 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 	if roster := s.Planned(a.Plant); roster != nil {
 		t.take(s, a, now)
 		c.Epoch, c.Starts = s.Epoch, t.starts(s, roster, a.Wall, now)
+		if a.Report.Agent.Exchange == 0 && t.beacons.date(a.Report.Agent.Beacon) == never {
+			// An agent of release 2 has yet to send this leader the references that awaitsAgents goes by.
+			c.Starts = slices.DeleteFunc(c.Starts, func(v plan.Version) bool { return s.Rollouts[v].SentBack })
+		}
 		c.Record = t.record(s, roster)
 	} else {
 		// It gets no plan, and its nodes may be judging parts all the same.
