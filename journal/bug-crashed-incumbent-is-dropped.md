@@ -12,7 +12,7 @@ since a loaded fallback comes first.
 no opinion on a candidate. A rollback during the rest counts the version as lost, so the node returns to it without HQ.
 
 **Test.** `TestANodeKeepsTheVersionThatItCameFromThroughOneCrash`, which failed first. The tester's script passes in a rollout. After a promotion it found 2 marks where it wants 3: the node
-had saved up only two under `max_reinspect_share` since the load.
+had saved up only two under `max_reinspect_share` since the load. With 30 s more it passes.
 
 **Cost.** For the minute of rest, that node marks no disagreement. A version that keeps failing costs the stand-in's slot at each retry, and one more model's room on the disk.
 

@@ -182,3 +182,12 @@ func TestARevokedNodeKeepsItsDeadline(t *testing.T) {
 		t.Error("it waits for mates that cannot answer it")
 	}
 }
+
+func TestARetiredNodeStopsInTheStepThatGivesItItsTurn(t *testing.T) {
+	s := serving(t, oneSlot)
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = line.Nodes[1:] })
+	s.confirm()
+	s.serves("v1")
+	s.mateAnswers()
+	s.serves("")
+}

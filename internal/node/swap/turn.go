@@ -137,6 +137,9 @@ func (n *Node) useTurn(g goal, r request) {
 	if r.quit {
 		n.ending().granted = true
 		n.weighNextPlan()
+		if _, listed := n.fence().Node(n.id); !listed {
+			n.serving = "" // no further Step may come until an agent answers
+		}
 		return
 	}
 	n.turn = turn{nonce: n.turn.nonce, out: r.leave && !r.stop, since: n.now}
