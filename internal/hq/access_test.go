@@ -127,6 +127,11 @@ func TestOldDataFoldersLetNobodyBackIn(t *testing.T) {
 		t.Error("a cookie that was signed out works again")
 	}
 	c.awaitRevoked("leaver")
+	c.await("the history to name the token", func() bool {
+		return slices.ContainsFunc(must(c.admin.History(ctx, api.HistoryQuery{})), func(e *api.Entry) bool {
+			return strings.Contains(e.Summary, foundBehind) && slices.Contains(e.Details, "token leaver stays revoked")
+		})
+	})
 }
 
 func TestOldDataFoldersReviveNoTokenOfAPlant(t *testing.T) {

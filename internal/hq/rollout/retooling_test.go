@@ -93,3 +93,18 @@ func TestAnEmptyHQKeepsTheMarksOnAFormerProductsVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanOfRelease2IsOutdatedByAFormerProductAlone(t *testing.T) {
+	s := retooledUnheard(t)
+	if !s.OutdatesRelease2("p1") {
+		t.Error("the plant would keep a plan that names no former product")
+	}
+	if commit(t, s, Rollback{Version: "s1"}, ApplyFleet{File: linesFor(t, "knuckle")}).OutdatesRelease2("p1") {
+		t.Error("with the old tags again, the plant would get a new plan for nothing")
+	}
+	for _, r := range s.Plan("p1").Lines[0].Good {
+		if r.AllowedLoss > 0 {
+			t.Errorf("%s has an allowed loss, which outdates the plan by itself", r.Version)
+		}
+	}
+}
