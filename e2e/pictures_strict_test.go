@@ -140,8 +140,14 @@ func TestAnOlderVersionThatStandsInOnADoubtfulFrameMarksItsVerdict(t *testing.T)
 		}
 		return nil
 	})
-	if v, err := l.send(withJunk); err != nil || v.Version != "v1" || !v.Reinspect {
-		t.Errorf("the frame got %+v, %v", v, err)
+	// A loose cable gives a run of them, which is no fault of the version.
+	for i := range 40 {
+		if v, err := l.send(withJunk); err != nil || v.Version != "v1" || !v.Reinspect {
+			t.Fatalf("frame %d got %+v, %v", i, v, err)
+		}
+	}
+	if v, err := l.send(plain); err != nil || v.Version != "v2" {
+		t.Errorf("the next whole frame got %+v, %v", v, err)
 	}
 }
 
@@ -162,4 +168,6 @@ func TestAFolderThatRelease2HasPublishedIsStillKnown(t *testing.T) {
 	}
 	publish(0, "2", "", "v3", "already published")
 	publish(1, "2", "", "v4", "the files of v2, which was rolled back")
+	r.run("model", "publish", "--from", "v2", "--version", "v5", "--reason", "a false alarm")
+	publish(0, "2", "", "v4", "v4 has the same files as v3")
 }

@@ -21,6 +21,10 @@ ten, about 260 of 270 ordinary parts were late (one quick trial): the node slept
 replies are gone. The check now sends only the frame's length, waits until the kernel says that the runner has read it, and looks at the socket before
 it sends the rest. A runner that reads the next request is done with the last, so anything in the socket then is a reply too many, however late. I did
 not try a tolerance for rounding: it would pause for some runners still, and miss an extra reply that is near the warm-up's.
+**Undone.** A model that tested this on real processes wrote a detector's runner that replies at once, and then tidies up for 150 ms, as release 2's manual allows. Every good part has the same reply, an empty list.
+29 of 30 parts were late, against none with release 2, and no gate tries a version that already serves. Making a rightful runner late is worse than one wrong verdict from a runner that breaks the protocol, so the hold is gone,
+and its test is expected to fail again. A bound on the hold was weighed: it would cost such a line that time on every part, and cover only some extra replies.
+
 `TestAFailedPartMakesTheNodePauseForNoRunnerWhoseRoundingVaries` failed first. `TestARunnerThatAPartLeavesBrokenHasDiedOfIt` has a new fault, an extra
 reply after 150 ms, which guards the new way and did not fail before. The check takes about a millisecond longer than an inference. On macOS, and with a
 runner that reads ahead in another thread, the wait shows nothing, and an extra reply is found as any late one is.

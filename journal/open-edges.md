@@ -10,7 +10,7 @@ Each has a line in the README's known issues, and a test that is expected to fai
 | A copy that stalls over older weights | No fix is possible | The folder is then a valid model that nothing is writing on this machine. Someone who meant to publish just those bytes would show the command the same. Only a checksum from the exporter could differ, and [exports have none](bug-stalled-copy-is-published.md) |
 | The same in another runner's file, ending in zeros | Argued, not tried | Kestrel does not know the format, so zeros may be its padding. ONNX has a way round a false refusal, and these have none |
 | A version without pictures that is never a candidate | [Fixed for models with pictures](bug-first-version-is-not-checked.md); the rest was weighed, and not built | It has no decoder to show that it is newer than the checks |
-| A late extra reply that differs from the last | [A repeated one is fixed](bug-extra-reply-shifts-verdicts.md); the rest was weighed, and not built | Holding every reply would mend it. But each verdict would then wait for whatever its runner does after replying, which could make a serving line late at the upgrade |
+| A late extra reply | [A fix was built, and undone](bug-extra-reply-shifts-verdicts.md) | A verdict that is held until the runner reads on waits for whatever the runner does after replying, which makes a serving line late at the upgrade |
 | A station that names no line | [Both rules were tried, and no rule in the client can work](bug-client-keeps-a-foreign-node.md) | Swap the lines' names, and each history becomes the other |
 | Planes of classes from a runner of protocol 1 | [Tried, and no fix is possible](bug-segmentation-read-across-pixels.md) | A list of floats has no shape. Refusing all such models stopped the right ones |
 | Noise that PyTorch adds only in training | [No fix is possible](bug-pytorch-training-mode.md) | The export is that of a model which adds the noise on purpose |

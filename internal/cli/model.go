@@ -100,7 +100,7 @@ func (a *app) upload(ctx context.Context, hq *hqclient.Client, path string, v pl
 	return hq.PublishAs(ctx, v, model, req, sent.Store)
 }
 
-// chooseUpload takes an earlier release's form of the files if HQ knows that under this name, or as withdrawn. Publishing that
+// chooseUpload takes an earlier release's form of the files if HQ knows that under this name, or only as withdrawn. Publishing that
 // version again then changes nothing, and the files of a withdrawn one are still recognised. A new version notes the old
 // one in the request.
 func chooseUpload(ctx context.Context, hq *hqclient.Client, g *runtime.Gathered, v plan.Version, req *api.PublishRequest) (*modelstore.Upload, error) {
@@ -120,7 +120,10 @@ func chooseUpload(ctx context.Context, hq *hqclient.Client, g *runtime.Gathered,
 				req.SameFolderAs = ""
 				return form, nil
 			case m.Withdrawn:
-				chosen = form
+				broughtBack := func(other api.Model) bool { return other.Digest == m.Digest && !other.Withdrawn }
+				if !slices.ContainsFunc(models, broughtBack) {
+					chosen = form
+				}
 			case form != g.Upload:
 				req.SameFolderAs = cmp.Or(req.SameFolderAs, m.Version)
 			}

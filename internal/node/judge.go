@@ -177,7 +177,8 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 	// No rollback reaches a revoked node. It goes on judging, since it may be its line's only one.
 	j.record.Reinspect = j.record.Reinspect || n.Revoked()
 	// An older version has stood in on a frame that may be broken, so its pass may not be of this part.
-	j.record.Reinspect = j.record.Reinspect || errors.Is(j.first.err, runtime.ErrDoubtfulFrame)
+	doubtful := errors.Is(j.first.err, runtime.ErrDoubtfulFrame)
+	j.record.Reinspect = j.record.Reinspect || doubtful
 	for _, other := range j.opinions {
 		compared := other.slot.version == duty.Version || other.slot.version == duty.Second
 		if other == given || !compared || !other.ended() || other.err != nil {
@@ -189,7 +190,11 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 			j.record.Reinspect, j.record.Weight = mark, uint32(weight)
 		}
 	}
-	if now := clock.Now(); n.rules.Judged(now, given.slot.version, j.unreadBy()) {
+	failed := j.unreadBy()
+	if doubtful && !n.rules.Untried(failed) {
+		failed = "" // the version reads this camera's whole frames
+	}
+	if now := clock.Now(); n.rules.Judged(now, given.slot.version, failed) {
 		n.step(now)
 	}
 	n.tryMates(j)

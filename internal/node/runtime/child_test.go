@@ -61,7 +61,6 @@ const (
 	refusesAndSoonAnswers
 	answersTwice
 	answersAgainLater
-	answersOtherwiseLater
 	answersAgainSoon
 )
 
@@ -111,7 +110,7 @@ func loadFake(order runner.Load) (runner.Infer, error) {
 // lasting is the fault that the fake has been left with, if any.
 var lasting float32
 
-// owesReply says that the fake will add a reply of 1, once the next part has come.
+// owesReply says that the fake will repeat its last verdict, once the next part has come.
 var owesReply bool
 
 const replyOfOne = "\x05\x00\x00\x00\x00\x00\x00\x80\x3f"
@@ -131,7 +130,7 @@ func inferFake(input []byte) ([]float32, error) {
 	if owesReply {
 		_, _ = syscall.Write(runner.Socket, []byte(replyOfOne))
 	}
-	owesReply = score == answersAgainLater || score == answersOtherwiseLater
+	owesReply = score == answersAgainLater
 	switch score {
 	case goesOnRefusing:
 		lasting = refuses
@@ -139,8 +138,6 @@ func inferFake(input []byte) ([]float32, error) {
 		lasting = givesNaN
 	}
 	switch score = cmp.Or(lasting, score); score {
-	case answersAgainLater:
-		score = 1
 	case refusesAndAnswers:
 		_, _ = syscall.Write(runner.Socket, []byte("\x03\x00\x00\x00\x01no"))
 	case refusesAndSoonAnswers:
@@ -466,21 +463,6 @@ func TestAReplyThatComesWhileTheNextPartWaitsIsNotItsVerdict(t *testing.T) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 	if got, err := m.Judge(t.Context(), "B", NewFrame(floats(0))); !errors.Is(err, supervisor.ErrExtraReply) || errors.Is(err, ErrMidPart) {
-		t.Errorf("the next part got %+v, %v", got, err)
-	}
-}
-
-func TestAnExtraReplyThatComesLateIsNoPartsVerdict(t *testing.T) {
-	if goruntime.GOOS != "linux" {
-		t.Skip("only Linux says whether a runner has read a request")
-	}
-	m := load(t, fakeFolder(t, ""), node)
-	for _, score := range []float32{1, 1, 1, 0, 0, answersAgainLater} {
-		if got, err := m.Judge(t.Context(), "A", NewFrame(floats(score))); err != nil || got.Reject != (score > 0) {
-			t.Fatalf("got %+v, %v", got, err)
-		}
-	}
-	if got, err := m.Judge(t.Context(), "B", NewFrame(floats(0))); !errors.Is(err, supervisor.ErrExtraReply) || !errors.Is(err, ErrCrashed) {
 		t.Errorf("the next part got %+v, %v", got, err)
 	}
 }

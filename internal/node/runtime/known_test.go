@@ -78,9 +78,9 @@ func TestPublishingRefusesACopyThatStallsOverOlderWeights(t *testing.T) {
 	knownissue.Expect(t, Check(dir) != nil, "weights that are half new and half old pass")
 }
 
-func TestALateExtraReplyThatDiffersFromTheLastIsNoPartsVerdict(t *testing.T) {
+func TestAnExtraReplyThatComesLateIsNoPartsVerdict(t *testing.T) {
 	m := load(t, fakeFolder(t, ""), node)
-	if got, err := m.Judge(t.Context(), "A", NewFrame(floats(answersOtherwiseLater))); err != nil || !got.Reject {
+	if got, err := m.Judge(t.Context(), "A", NewFrame(floats(answersAgainLater))); err != nil || !got.Reject {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 	got, err := m.Judge(t.Context(), "B", NewFrame(floats(0)))

@@ -1,9 +1,7 @@
 package supervisor
 
 import (
-	"encoding/binary"
 	"errors"
-	"hash/maphash"
 	"io"
 	"syscall"
 	"time"
@@ -19,8 +17,6 @@ const (
 	maxUnread   = 2
 	maxReadWait = time.Second
 )
-
-var replySeed = maphash.MakeSeed()
 
 // ErrExtraReply is why a process is killed that has written unasked.
 var ErrExtraReply = errors.New("gave more than one reply to a request, which breaks the protocol")
@@ -57,39 +53,12 @@ type inStep struct {
 }
 
 func (w *inStep) Write(data []byte) (int, error) {
-	p := w.process
-	if w.begun {
-		return p.socket.Write(data)
+	n, err := w.process.socket.Write(data)
+	if w.begun || err != nil {
+		return n, err
 	}
 	w.begun = true
-	if !p.lengthSent {
-		if n, err := p.socket.Write(data); err != nil {
-			return n, err
-		}
-	}
-	p.lengthSent = false
-	return len(data), p.awaitRead()
-}
-
-// repeats notes a reply, and reports whether the one before was the same.
-func (p *Process) repeats(reply []byte) bool {
-	before := p.lastReply
-	p.lastReply = maphash.Bytes(replySeed, reply)
-	return p.lastReply == before
-}
-
-// confirmReply makes sure that a reply which equals the one before was not that one again, with the true answer still to
-// come. It sends the next frame's length ahead, which is the same for all of a model's parts.
-func (p *Process) confirmReply(input [][]byte) error {
-	size := 0
-	for _, part := range input {
-		size += len(part)
-	}
-	if err := binary.Write(&inStep{process: p}, binary.LittleEndian, uint32(size)); err != nil {
-		return p.explain(err)
-	}
-	p.lengthSent = true
-	return p.cause() // a kill ends the wait too
+	return n, w.process.awaitRead()
 }
 
 // awaitRead waits until the runner has read all that was sent, and then checks that it is silent. If it hangs

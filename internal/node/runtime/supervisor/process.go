@@ -43,9 +43,6 @@ type Process struct {
 	// readsLengths says that the runner has read a frame's length before the rest came. unreadLengths counts those that it has not.
 	readsLengths  bool
 	unreadLengths int
-	// lastReply is a hash of the latest reply. lengthSent says that the runner has the next frame's length already.
-	lastReply  uint64
-	lengthSent bool
 
 	mu sync.Mutex
 	// killed is why the process was killed, if it was.
@@ -150,15 +147,11 @@ func (p *Process) WarmUp(ctx context.Context, input ...[]byte) ([]byte, error) {
 	return reply, err
 }
 
-// Run sends the input as one frame, and returns the body of the reply. Every later input must have the same size.
-// After any error but a Refusal, the process is dead or dying.
+// Run sends the input as one frame, and returns the body of the reply. After any error but a Refusal, the process is dead or dying.
 func (p *Process) Run(ctx context.Context, input ...[]byte) ([]byte, error) {
 	began := time.Now()
 	stop := p.watch(AlarmOf(ctx), p.usual)
 	reply, diedOnIt, err := p.exchange(ctx, &inStep{process: p}, input...)
-	if err == nil && p.repeats(reply) && p.readsLengths {
-		err = p.confirmReply(input)
-	}
 	if wasStopped := stop(); diedOnIt && !wasStopped {
 		err = fmt.Errorf("%w, %w", err, ErrMidPart)
 	}
