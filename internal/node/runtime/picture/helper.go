@@ -35,8 +35,11 @@ const (
 // helper is one process of kestrel-jpeg. It starts with its first JPEG, and ends with the node.
 type helper struct {
 	process *supervisor.Process
-	file    *os.File
-	shared  []byte
+	// program is the process's file, and installed what that was at its start.
+	program   string
+	installed os.FileInfo
+	file      *os.File
+	shared    []byte
 }
 
 // decode returns pixels that are valid until its next call.
@@ -59,12 +62,23 @@ func (h *helper) decode(file []byte) (decoded, error) {
 	p := &pixels[uint8]{size: image.Pt(int(shape[1]), int(shape[0])), channels: int(shape[2]), levels: h.shared}
 	err = checkSize(p.size.X, p.size.Y)
 	switch {
+	case len(shape) == 3 && h.replaced():
+		// The node reports the helper on its disk, so HQ may give it a version that needs that one.
+		_ = h.process.Close() // it has answered, and is of no more use
+		h.process = nil
+		return h.decode(file)
 	case len(shape) == 3:
 		return doubted{p, errOldHelper}, err
 	case shape[3] != 0:
 		return doubted{p, errLeftOver}, err
 	}
 	return p, err
+}
+
+// replaced reports whether another program has been installed in the place of the running one.
+func (h *helper) replaced() bool {
+	now, err := os.Stat(h.program)
+	return err == nil && (!os.SameFile(now, h.installed) || !now.ModTime().Equal(h.installed.ModTime()))
 }
 
 func (h *helper) ask(file []byte) ([]byte, error) {
@@ -89,6 +103,10 @@ func (h *helper) start(ctx context.Context) error {
 	program, err := supervisor.Find(HelperName)
 	if err != nil {
 		return fmt.Errorf("this version's decoder needs the program kestrel-%s; install it on this node", HelperName)
+	}
+	h.program = program
+	if h.installed, err = os.Stat(program); err != nil {
+		return err
 	}
 	if h.shared == nil {
 		if err := h.share(); err != nil {
