@@ -107,6 +107,11 @@ var coverScenarios = map[string]func(s *shop){
 		}
 		s.await("the other falls back", limit, func() bool { return len(s.on(v0)) == 1 })
 	},
+	"nodes that all ask at once take turns": func(s *shop) {
+		s.open(1, 1, 1, 1, 1, 1, 1)
+		s.must(rollout.Rollback{Version: s.ship()})
+		s.awaitServing("v1", time.Minute)
+	},
 	"a dead mate holds up no rollback": func(s *shop) {
 		s.open(1, 2, 2)
 		s.line[0].kill()

@@ -23,6 +23,7 @@ var lineMutants = []mutant{
 	{"agents fetch what their nodes need", "site/relay/stock.go", "i == 0 || a.inUse(f, r.Version)", "i == 0"},
 	{"a node that cannot fall back stops", "node/swap/goal.go", "case withdrawn && stuck:", "case withdrawn && stuck && false:"},
 	{"a node that stops lets its mates fall back first", "node/swap/census.go", "precedes := r.stop && !r.quit && m.FallingBack", "precedes := false"},
+	{"the later mate gives way", "node/swap/census.go", " || earlier && m.Leaving && m.Serving", ""},
 	{"a refused node drops its mark", "node/swap/turn.go", "(c.yields || thin || taken)", "(c.yields || taken)"},
 	{"a mate that has just returned is not relied on", "node/swap/mates.go", "const handover = 300 * time.Millisecond", "const handover = 0"},
 	{"a slow rollback widens the cap", "node/swap/turn.go", "	if !n.rolledBack() {\n		return 0", "	if true {\n		return 0"},

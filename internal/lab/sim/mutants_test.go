@@ -37,7 +37,6 @@ var mutants = []mutant{
 	{"a line has a cap on swaps", "node/swap/turn.go", " && c.leaving < max(settings.MaxUnavailable, n.swapsNeeded(g, c))", ""},
 	{"a node marks itself before it asks", "node/swap/mates.go", "t.marked || t.out", "t.out"},
 	{"silence counts as not serving", "node/swap/census.go", "n.countSilent(&c, node, earlier)", "c.staying++"},
-	{"the later mate gives way", "node/swap/census.go", " || earlier && m.Leaving && m.Serving", ""},
 	{"a report is as old as its beacon", "site/relay/link.go", "Beacon: r.Beacon, Counted: counted,", "Beacon: a.link.last.Beacon, Counted: a.link.last.Beacon,"},
 	{"a tripped plant must still run the candidate", "hq/tracker/required.go", " && in.hasStandIn(n.ID.Plant())", ""},
 	{"a cloned node confirms no rollback", "account/node.go", `n.Report.ID != "" && !n.Cloned && `, `n.Report.ID != "" && `},
