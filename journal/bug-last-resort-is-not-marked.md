@@ -14,9 +14,12 @@ rollback came first. The rollback's answer and status name the line and the reme
 **Tests.** `TestALineThatIsLeftWithAVersionThatItPassedOverMarksItsVerdicts` was expected to fail. `TestAVersionThatALineIsLeftWithStaysPassedOverUntilARollbackNamesIt`
 and, on processes, `TestASpareThatStartsAloneScoresWhatItsLineMissedAndMarksItsLastResort` were written with the fix.
 
-**Cost.** Such a line sets every part aside until a person acts, also if the version was only unscored. Two rare cases err on that side too, from reading. A node that was off
-while its line took the version after all has the whole line marked, if it returns after the older version's rollback. And a node that took its last resort under a suspension
+**Cost.** Such a line sets every part aside until a person acts, also if the version was only unscored. From reading, a node that took its last resort under a suspension
 stays on it and marks its verdicts after that is lifted, and status does not say why.
+
+**The fix bred a bug,** which we had seen and thought too rare, and a tester, a model, showed within the hour. A node that was off while its line took the version after all returned with its old list, and had
+the whole line marked. A node now notes that a plan has marked the version, and so knows what it means when the mark is gone (`TestANodeThatWasOffWhileItsLineTookAVersionAfterAllMarksNothing`, which failed first).
+That leaves a node that went off in the seconds before the mark.
 
 **Weighed, and not built.** To mark by the plan alone leaves a gap where the rollback comes before HQ has heard of the passing, which a tester's script did at once. To mark every version
 that the plan calls passed over would mark each line that takes one after all, until HQ has heard. To send the node back as soon as an older version is at hand would take a line from

@@ -55,7 +55,7 @@ func (n *Node) duty() Duty {
 		if c.Version == n.serving {
 			d.Second = older
 		}
-		if c.Version == n.serving && n.failedFallback().Version != "" {
+		if c.Version == n.serving && n.failedOnce(n.failedFallback().Version) {
 			d.Second = "" // the gate would take a stand-in for the incumbent
 		}
 		if c.Unwatched {

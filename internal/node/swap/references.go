@@ -67,14 +67,23 @@ func (n *Node) passesOver(r plan.Release) bool {
 func (n *Node) lastResort(v plan.Version) bool {
 	good := n.fence().Good()
 	i := slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == v })
-	return i >= 0 && !slices.ContainsFunc(good[i:], func(r plan.Release) bool { return !r.PassedOver && !n.passesOver(r) })
+	// A mark that the node has seen in a plan, and that has since come off, means that its mates took the version after all.
+	unreported := func(r plan.Release) bool {
+		return slices.ContainsFunc(n.memory.PassedOver, func(own plan.Release) bool { return own.Same(r) && !own.PassedOver })
+	}
+	return i >= 0 && !slices.ContainsFunc(good[i:], func(r plan.Release) bool { return !r.PassedOver && !unreported(r) })
 }
 
 // noteWorse remembers the versions that an agent has turned the node away from. A rollback can end that trial, and its word.
+// It also notes which of them a plan has marked.
 func (n *Node) noteWorse() {
 	for _, r := range n.fence().Good() {
 		if !r.Unwatched && r.Version != n.memory.Served.Version && !n.passesOver(r) && n.provenWorse(r.Version) {
 			n.memory.PassedOver = append(slices.Clip(n.memory.PassedOver), r)
+			n.changes++
+		}
+		if i := slices.IndexFunc(n.memory.PassedOver, r.Same); i >= 0 && r.PassedOver && !n.memory.PassedOver[i].PassedOver {
+			n.memory.PassedOver = slices.Replace(slices.Clone(n.memory.PassedOver), i, i+1, r)
 			n.changes++
 		}
 	}

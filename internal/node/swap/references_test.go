@@ -404,3 +404,21 @@ func TestAnAgentWithAnotherPlanConfirmsNoStart(t *testing.T) {
 	s.confirm()
 	s.serves("v2")
 }
+
+func TestANodeThatWasOffWhileItsLineTookAVersionAfterAllMarksNothing(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.promoteUnseen("v2")
+	worse := poll.Scoring{Worse: []plan.Version{"v2"}}
+	s.confirmWith(worse)
+	v2, v1 := s.plan.Lines[0].Good[0], s.plan.Lines[0].Good[1]
+	marked := v2
+	marked.PassedOver = true
+	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Good = []plan.Release{marked, v1} })
+	s.confirmWith(worse)
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{v2} })
+	s.boot()
+	s.loads("v2")
+	if s.serves("v2"); s.orders.Duty.Reinspect || len(s.report().PassedOver) > 0 {
+		t.Errorf("it has the duty %+v, and passes over %v", s.orders.Duty, s.report().PassedOver)
+	}
+}

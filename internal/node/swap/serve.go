@@ -49,7 +49,10 @@ func (n *Node) next() (next plan.Release, shadow bool) {
 	c, onTrial := n.candidate()
 	arrived := n.arrived(current)
 	// The version that it has lost comes first. Without HQ it can take no other, even if that one has failed.
-	if lost := n.memory.Lost; n.regains(lost.Version) && lost.Since > current.Since && (!arrived && !n.failed(lost.Version) || !n.confirmed()) {
+	// A shadow would be compared with the stand-in, so it waits for one more try.
+	lost := n.memory.Lost
+	hopeful := !n.failed(lost.Version) || onTrial && c.Shadow && n.failedOnce(lost.Version)
+	if n.regains(lost.Version) && lost.Since > current.Since && (!arrived && hopeful || !n.confirmed()) {
 		return f.Place(lost), false
 	}
 	for _, r := range good {
@@ -155,9 +158,9 @@ func (n *Node) choose() {
 	fallback := n.lastKnownGood()
 	switch {
 	case !shadow && n.notice == nil && slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version):
-		n.serve(next, n.replacing())
+		n.serve(next, n.replacing(next))
 	case n.notice == nil && n.regains(next.Version) && next.Since == n.memory.Lost.Since && n.isLoaded(next.Version) && n.canStamp(next.Version):
-		n.serve(next, n.replacing())
+		n.serve(next, n.replacing(next))
 	case n.fit():
 	case n.isLoaded(fallback.Version) && n.canStamp(fallback.Version) && (n.notice == nil || n.retire.asked || !f.MayStamp(n.serving)):
 		// Any other notice says that the newer plan allows none of the loaded versions, so the fallback is no improvement.
@@ -195,7 +198,7 @@ func (n *Node) serve(r plan.Release, replaced []plan.Version) {
 func (n *Node) noteLoss(r plan.Release) {
 	f := n.fence()
 	left := f.Place(n.memory.Served)
-	if !slices.Contains(f.Good(), left) && n.failedFallback().Version != "" {
+	if (!slices.Contains(f.Good(), left) || n.tookAgain()) && n.failedFallback().Version != "" {
 		left = n.failedFallback()
 	}
 	switch {

@@ -152,3 +152,43 @@ func TestANodeKeepsTheVersionThatItCameFromThroughOneCrash(t *testing.T) {
 		s.serves("v2")
 	}
 }
+
+func TestAStandInIsNotTheIncumbentOfTheNextCandidate(t *testing.T) {
+	onV1 := func(shadow bool) *script {
+		s := onV2(t)
+		s.node.Crashed(s.now, "v2")
+		s.step()
+		s.serves("v1")
+		s.commit(func(p *plan.Plan, line *plan.Line) {
+			line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v3", Since: p.Epoch}, Wave: 1, Shadow: shadow}
+		})
+		s.confirm()
+		return s
+	}
+	for retry, second := range map[Outcome]plan.Version{Succeeded: "v2", Failed: "v1"} {
+		s := onV1(false)
+		s.loads("v3")
+		s.confirm()
+		if s.serves("v3"); s.orders.Duty.Second != "" || !slices.Contains(s.orders.Keep, modelOf("v2")) {
+			t.Errorf("while v2 rests, the node has the orders %+v", s.orders)
+		}
+		s.wait(time.Minute)
+		s.loading("v2")
+		s.node.Loaded(s.now, s.orders.Load.ID, retry)
+		if s.step(); retry == Failed {
+			s.loads("v1") // a version that keeps failing must not leave the next one untested
+		}
+		if got := s.orders.Duty.Second; got != second {
+			t.Errorf("after the retry %q gives the second opinion, want %s", got, second)
+		}
+
+		s = onV1(true)
+		s.loading("")
+		s.wait(time.Minute)
+		s.loading("v2")
+		s.node.Loaded(s.now, s.orders.Load.ID, retry)
+		s.step()
+		s.loads("v3")
+		s.serves(second)
+	}
+}

@@ -24,7 +24,11 @@ func (n *Node) setReplaced(versions []plan.Version) {
 }
 
 // replacing returns what replaced will be after a move forward. A version that was accepted as weaker ends the chain.
-func (n *Node) replacing() []plan.Version {
+// One that only stands in for a lost version does not take that one's place.
+func (n *Node) replacing(next plan.Release) []plan.Version {
+	if lost := n.memory.Lost; n.regains(lost.Version) && lost.Since < next.Since && lost.Version != next.Version {
+		return []plan.Version{lost.Version}
+	}
 	served := n.fence().Place(n.memory.Served)
 	if !served.Compared() {
 		return []plan.Version{served.Version}

@@ -115,3 +115,16 @@ func TestOneInterruptedBootInARolloutKeepsTheGoodVersion(t *testing.T) {
 	s.bootCutOff()
 	s.loading("v1")
 }
+
+func TestACancelledWayBackEndsWithoutHQAlsoAfterACrashOfTheVersionThatItLeft(t *testing.T) {
+	s := onV2(t)
+	s.rollOut("v1")
+	s.confirm()
+	s.node.Crashed(s.now, "v2")
+	s.cancel()
+	s.hearCutOff()
+	s.serves("v1")
+	s.wait(s.plan.Settings.HealthMaxAge)
+	s.loads("v2")
+	s.serves("v2")
+}
