@@ -120,3 +120,16 @@ func TestANodeThatFallsBackToAMissedVersionTakesNoMateAlong(t *testing.T) {
 	s.play(t, "sim run 30s")
 	wantServing(t, func() plan.Version { return s.plants["p02"].nodes["p02/l01/n1"].Serving }, "v1", "in the freeze")
 }
+
+func TestADeadNodesLastReportLetsNoPlantBeginInAPause(t *testing.T) {
+	s := begun(t, "waves: [{on: '*'}]")
+	serving := func() plan.Version { return s.plants["p02"].nodes["p02/l01/n1"].Serving }
+	s.play(t, "sim run 10s")
+	wantServing(t, serving, "v2", "before the pause")
+	s.play(t, "sim fault silent p02/l01/n2", "sim fault waits-for-mate p02", "hq pause v2", "sim run 1m")
+	wantServing(t, serving, "v1", "having given the candidate up,")
+	s.play(t, "sim heal waits-for-mate", "sim run 30s")
+	wantServing(t, serving, "v1", "in the pause")
+	s.play(t, "hq resume v2", "sim run 10s")
+	wantServing(t, serving, "v2", "after the pause")
+}

@@ -279,7 +279,7 @@ func (in *inspection) whyNot(n *account.Node, runs bool, counted time.Duration) 
 		return fmt.Sprintf("no complete counts from %s for %s", n.ID, roughly(in.age(counted, in.now)))
 	}
 	return cmp.Or(
-		in.closedTo(in.s, in.r, in.s.Fleet.Plant(n.ID.Plant()), in.wall(in.now)),
+		in.closedTo(in.s, in.r, in.s.Fleet.Plant(n.ID.Plant()), in.now),
 		lately(n, cmp.Or(n.Trouble(), fmt.Sprintf("is not running %s yet", in.r.Version))),
 	)
 }

@@ -77,7 +77,7 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 	c := health.Confirmation{Tenure: t.tenure, ClockUnix: max(0, a.Wall.Unix())}
 	if roster := s.Planned(a.Plant); roster != nil {
 		t.take(s, a, now)
-		c.Epoch, c.Starts = s.Epoch, t.starts(s, roster, a.Wall, now)
+		c.Epoch, c.Starts = s.Epoch, t.starts(s, roster, now)
 		if a.Report.Agent.Exchange == 0 && t.beacons.date(a.Report.Agent.Beacon) == never {
 			// An agent of release 2 has yet to send this leader the references that awaitsAgents goes by.
 			c.Starts = slices.DeleteFunc(c.Starts, func(v plan.Version) bool { return s.Rollouts[v].SentBack })
@@ -136,7 +136,7 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 
 // starts returns the candidates that the plant's nodes may start. An advance can commit long after it was decided, so
 // the required nodes of the waves before the plant's own must be fresh now as well.
-func (t *Tracker) starts(s *rollout.State, p *fleet.Plant, wall time.Time, now time.Duration) []plan.Version {
+func (t *Tracker) starts(s *rollout.State, p *fleet.Plant, now time.Duration) []plan.Version {
 	var starts []plan.Version
 	for _, r := range s.Active() {
 		wave := 0
@@ -148,7 +148,7 @@ func (t *Tracker) starts(s *rollout.State, p *fleet.Plant, wall time.Time, now t
 				}
 			}
 		}
-		if wave > 0 && t.freshBefore(s, r, wave, now) && t.closedTo(s, r, p, wall) == "" && t.awaitsAgents(s, r, p) == "" {
+		if wave > 0 && t.freshBefore(s, r, wave, now) && t.closedTo(s, r, p, now) == "" && t.awaitsAgents(s, r, p) == "" {
 			starts = append(starts, r.Version)
 		}
 	}

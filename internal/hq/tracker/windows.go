@@ -19,7 +19,8 @@ func (t *Tracker) wall(now time.Duration) time.Time { return t.wallAtZero.Add(no
 
 // closedTo says what keeps a plant from beginning to serve a wave that it was given while it was cut off or still
 // downloading, or returns "". Once one of its nodes has begun, the others follow.
-func (t *Tracker) closedTo(s *rollout.State, r *rollout.Rollout, p *fleet.Plant, wall time.Time) string {
+func (t *Tracker) closedTo(s *rollout.State, r *rollout.Rollout, p *fleet.Plant, now time.Duration) string {
+	wall := t.wall(now)
 	opens, freeze := p.Calendar.Opens(wall), s.Frozen()
 	if freeze == nil && opens.Equal(wall) && r.Phase != api.Paused {
 		return ""
@@ -30,7 +31,9 @@ func (t *Tracker) closedTo(s *rollout.State, r *rollout.Rollout, p *fleet.Plant,
 		if live > r.WaveIn(p.ID) || live < max(1, latest) {
 			continue
 		}
-		serves := slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return t.node(n.ID).Serving == r.Version })
+		serves := slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool {
+			return t.node(n.ID).Serving == r.Version && new(t.Node(s, n.ID, now)).Known()
+		})
 		latest, begun = live, serves || begun && live == latest
 	}
 	switch {
