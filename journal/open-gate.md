@@ -1,0 +1,20 @@
+# The gate's open bugs, and what was tried
+
+| Known issue | State |
+|---|---|
+| Two agents' totals differ by single labels | [An attempt, and an argument](bug-totals-give-single-labels-away.md#another-order-an-attempt-and-why-no-fix-is-whole) that no rule for cutting batches mends it whole. Batches by origin mended one of three ways |
+| Ten like labels tell each | [No fix with exact counts](bug-totals-give-single-labels-away.md#why-a-batch-of-ten-stays-open) |
+| A lab picks by verdict and sends its defects first | [Two situations give the same counts](bug-sorted-labels-withdraw-a-better-model.md) |
+| `min_recall` without second looks | [Two situations give the same counts](bug-min-recall-passes-split-lines.md) |
+| Bursts slow a proof; clocks cut a fast line's runs | [An attempt](bug-bursts-and-runs.md), which mended the first and made the second worse |
+| Labels after 30 days | [Mended from 3 days to 30](bug-late-labels-count-for-nothing.md). More needs the windows on disk, which was not tried |
+| One line's allowance loosens HQ's watch of its plant | [Mended in the plants, and by plant at HQ](bug-one-lines-allowance-loosens-all.md). The rest was not tried |
+| A new trip in the last wave strands a split line | [Mended for a repeated trip](bug-tripwire-strands-a-split-line.md). Lifting an order within its wave was not built |
+| A loss of a few points on one line passes | An attempt, below |
+| No label clears the tripwire of release 2's agents | No attempt, below |
+
+**A few points on one line.** A scratch build asked each line's own labels to rule out a loss of 6%, not of half. On seed 62417 a line at 0.90 then passed in none of 20 runs, against 14. But an equal model
+took a median of 1,022 minutes to ship in six runs, against 226, with labs that label every reject. The target is 480. It was not kept, and small labs were not tried. Imported references stop such a line in every run.
+
+**Release 2's tripwire.** Only an agent can tell which labels are on parts from after a trip, and totals without that [promoted a blind version](bug-old-labels-clear-a-tripwire.md).
+HQ could bound it from the counts that it had at the trip. That would be a second rule, only for agents that the upgrade guide says to upgrade between rollouts. The wait is safe, and names the upgrade.
