@@ -16,3 +16,6 @@
 
 **Second look.** A model that tested the fix on real processes found that it had caused a small bug. A restore spares the last admin token and asks for another. Once that was made, HQ took the spared one for proof of a
 new loss, leapt again and paused its rollouts. After a leap, an admin's token alone is now only revoked (`TestTheAdminTokenThatARestoreSparedEndsWithNoSecondLeap`, which failed first).
+
+**Third look.** The next tester, a model, showed that this guess had its own hole: an HQ that had ever been restored took every admin's token for the spared one, did not leap, and ran a cancelled rollout.
+HQ now records which token it has spared, as the first tester had suggested (`TestAnyOtherAdminTokenShowsARestoredHQThatItIsBehindAgain`, which failed first). We had chosen the guess to save a field.

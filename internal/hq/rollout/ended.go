@@ -75,8 +75,7 @@ func (e Ended) beyond(s *State) (due, lost bool) {
 	lost = e.PlanKey > s.PlanKey || len(missing(e.Machines, s.Revoked))+len(laterThan(e.Barred, s.Barred))+len(laterThan(e.SignedOut, s.SignedOut)) > 0
 	for _, t := range e.Tokens {
 		if held := s.Tokens[t.Name]; held.Hash == t.Hash && held.Revoked.IsZero() && !s.lastAdmin(held) {
-			// A restore may have spared an admin's, as the last.
-			due, lost = true, lost || held.Role != plan.Admin || s.Recovery == nil
+			due, lost = true, lost || t.Hash != s.recovery().Spared
 		}
 	}
 	return due || lost, lost
@@ -171,6 +170,9 @@ func (d *draft) endAgain(e Ended) {
 			unknown[t.Name] = t // or the plan of a plant that was cut off would bring it back
 		case held.Hash != t.Hash || !held.Revoked.IsZero():
 		case d.lastAdmin(held):
+			r := d.recovery()
+			r.Spared = t.Hash
+			d.put(Patch{Recovery: &r})
 			d.detail("token %s had been revoked, but is the last admin token: create another, and revoke it again", t.Name)
 		default:
 			held.Revoked = t.Revoked

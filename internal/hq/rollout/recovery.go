@@ -33,6 +33,8 @@ type Recovery struct {
 	Clashes map[fleet.PlantID]plan.Version `json:"clashes,omitempty"`
 	// Plants is how many plants the fleet had in the newest plan that HQ has merged, unless a fleet file has been applied since.
 	Plants int `json:"plants,omitempty"`
+	// Spared is the hash of a revoked token that HQ has left in force as the last admin's. It shows no further loss.
+	Spared plan.Digest `json:"spared,omitzero"`
 	// Isolated says that no plant has reached HQ since its restore. It may be a copy on a spare machine.
 	Isolated bool `json:"isolated,omitempty"`
 	// Drill says that HQ was restored for practice, and must have no effect outside itself.

@@ -243,3 +243,12 @@ func TestTheAdminTokenThatARestoreSparedEndsWithNoSecondLeap(t *testing.T) {
 		t.Errorf("the token is %+v, and HQ last leapt to epoch %d, not %d", s.Tokens[FirstAdmin], s.Recovery.Epoch, restored.Recovery.Epoch)
 	}
 }
+
+func TestAnyOtherAdminTokenShowsARestoredHQThatItIsBehindAgain(t *testing.T) {
+	old := commit(t, founded(t, grid(1, 1)), Restore{}, CreateToken{Name: "leaver", Role: plan.Admin, Hash: plan.Digest{9}})
+	lost := commit(t, old, RevokeToken{"leaver"})
+	ended, _ := Ended{}.With(lost)
+	if s := commit(t, old, ended.Due(old)[0].Command); s.Recovery.Epoch <= lost.Epoch {
+		t.Errorf("HQ is at epoch %d, and has not leapt past %d", s.Epoch, lost.Epoch)
+	}
+}
