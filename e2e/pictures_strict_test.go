@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -170,4 +171,25 @@ func TestAFolderThatRelease2HasPublishedIsStillKnown(t *testing.T) {
 	publish(1, "2", "", "v4", "the files of v2, which was rolled back")
 	r.run("model", "publish", "--from", "v2", "--version", "v5", "--reason", "a false alarm")
 	publish(0, "2", "", "v4", "v4 has the same files as v3")
+}
+
+// Release 2's command sends the same files as a folder that states its decoder.
+func TestARollbackNamesAVersionThatRelease2PublishedLaterFromTheSameFolder(t *testing.T) {
+	r := up(t, setup{fleet: onnxOneNode, model: pictureProbe(t, "1", asInRelease2)})
+	r.run("model", "publish", pictureProbe(t, "2", ""), "--version", "v2")
+	r.run("model", "publish", pictureProbe(t, "2", asInRelease2), "--version", "v3")
+	said := strings.Join(strings.Fields(r.run("rollback", "v2").stdout), " ")
+	knownissue.Expect(t, strings.Contains(said, "v3 is from the same folder"), "the rollback said %q", said)
+}
+
+func TestTheStrictDecoderTakesPaddingAfterALastRestartMarker(t *testing.T) {
+	model, plate := plateMirror(t, "strict"), plateJPEG(t, 1, 120, "IMWRITE_JPEG_RST_INTERVAL, 64")
+	closed := beforeTheEnd(plate, []byte{0xff, 0xd6})
+	padded := beforeTheEnd(closed, make([]byte, 100))
+	_, err := seenBy(t, model, oip.Bytes(closed))
+	must(t, err)
+	_, err = seenBy(t, plateMirror(t, "libjpeg-turbo"), oip.Bytes(padded))
+	must(t, err)
+	_, err = seenBy(t, model, oip.Bytes(padded))
+	knownissue.Expect(t, err == nil, "%v", err)
 }

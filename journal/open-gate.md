@@ -8,6 +8,7 @@
 | `min_recall` without second looks | [Two situations give the same counts](bug-min-recall-passes-split-lines.md) |
 | Bursts slow a proof; clocks cut a fast line's runs | [An attempt](bug-bursts-and-runs.md), which mended the first and made the second worse |
 | Labels after 30 days | [Mended from 3 days to 30](bug-late-labels-count-for-nothing.md). More needs the windows on disk, which was not tried |
+| Totals that catch up within 30 s of a loss of all records | [Mended for a slower catch-up](bug-cancelled-widening-withdraws-an-equal-model.md). No attempt at the rest |
 | One line's allowance loosens HQ's watch of its plant | [Mended in the plants, and by plant at HQ](bug-one-lines-allowance-loosens-all.md). The rest was not tried |
 | A new trip in the last wave strands a split line | [Mended for a repeated trip](bug-tripwire-strands-a-split-line.md). Lifting an order within its wave was not built |
 | A loss of a few points on one line passes | An attempt, below |

@@ -220,6 +220,7 @@ func TestRightFilesThatLookJustLikeMisreadOnesImport(t *testing.T) {
 		"order,part,result\n4711,A1,OK\n#4712,A2,OK\n",
 		"order,part,result\n4711,A1,OK\n#812,A2,OK\n",
 		"part,result,defect\nA1,OK,tadellos\nA2,NOK,Riss\n",
+		"part,result,defect\nA1,OK,\nA2,NOK,0: crack\n",
 	} {
 		if _, err := readAll(strings.NewReader(text), "l01"); err != nil {
 			refused = append(refused, err)
@@ -255,7 +256,7 @@ func TestFilesInWhichAnInspectorOverrulesTheCameraAreRefused(t *testing.T) {
 }
 
 // These would be right files with "oily" in the place of "crack", and "X-ray" in that of "lab". A class may be what
-// the camera suspected of a false reject.
+// the camera suspected of a false reject. The last three have an answer with a reason, which is taken for free text.
 func TestFilesInWhichFreeTextOverrulesTheCameraAreRefused(t *testing.T) {
 	var imported []string
 	for _, text := range []string{
@@ -264,6 +265,9 @@ func TestFilesInWhichFreeTextOverrulesTheCameraAreRefused(t *testing.T) {
 		"part,result,class\nA1,OK,\nA2,OK,crack\n",
 		"part,result,lab\nA1,NOK,crack\nA2,NOK,no defect\n",
 		"part,result,note\nA1,NOK,crack\nA2,NOK,no defect - only dust\n",
+		"part,result,status\nA1,OK,OK\nA2,OK,NOK-crack\n",
+		"part,result,status\nA1,OK,OK\nA2,OK,NOK/crack\n",
+		"part,result,inspector\nA1,OK,OK\nA2,OK,not OK - crack\n",
 	} {
 		if _, err := readAll(strings.NewReader(text), "l01"); err == nil {
 			imported = append(imported, text)
