@@ -48,3 +48,8 @@ across replicas, and saves one copy of a model.
 |---|---|---|
 | A line's last node tries no new version | 11 | The scenario's: it kills the mate after the node has had its turn and begun to load |
 | A mate that goes away while it tries the fallback blocks no rollback | 21 | The node waited for a mate that had stopped in order, as it does for 20 s for a dead one. From reading, a late answer had replaced the mate's word that it was stopping. That delays the rollback within its five minutes, and is not mended |
+
+## Mutants that random schedules found late
+
+Every change to the rules moves the schedules, and CI once ran out of time on one mutant. We ran 79 of the schedules' mutants, and 74 were caught within 400 seeds. Two more took 479 and 572.
+The other three took 1,082, 1,556 and longer than we waited. Those three, and the one from CI, now have scenarios, and are caught at the first seed.

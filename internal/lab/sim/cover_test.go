@@ -112,6 +112,29 @@ var coverScenarios = map[string]func(s *shop){
 		s.must(rollout.Rollback{Version: s.ship()})
 		s.awaitServing("v1", time.Minute)
 	},
+	"a rollback's version that loads before its plan is saved waits for the disk": func(s *shop) {
+		s.open(1, 1, 1, 2)
+		v0 := s.publish(loads)
+		s.start(v0, "{on: [p2], shadow: true}, {on: [p2]}", "0.02")
+		s.runFor(20 * time.Second)
+		s.loadTime = 10 * time.Millisecond
+		for _, n := range s.line {
+			n.witness.slowDisk = true
+		}
+		s.must(rollout.Rollback{Version: "v1", To: v0})
+		s.awaitServing(v0, time.Minute)
+	},
+	"a node starts no version on answers that come late": func(s *shop) {
+		s.open(1, 2, 2)
+		v, late := s.publish(loads), s.line[1]
+		late.slowAnswers = window + time.Second
+		s.start(v, "{on: [p2]}", "off")
+		if s.runFor(time.Minute); late.serving() == v || !slices.Contains(late.orders.Loaded, v) {
+			s.fail("it serves %s, with %v loaded", late.serving(), late.orders.Loaded)
+		}
+		late.slowAnswers = 0
+		s.awaitServing(v, time.Minute)
+	},
 	"a dead mate holds up no rollback": func(s *shop) {
 		s.open(1, 2, 2)
 		s.line[0].kill()

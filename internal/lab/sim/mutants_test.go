@@ -23,7 +23,6 @@ var mutants = []mutant{
 	{"a start needs a confirmation", "node/swap/serve.go", "slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version)",
 		"slices.Contains(n.loaded(), next.Version) && n.confirmed()"},
 	{"the confirmation is asked for after the load", "node/swap/serve.go", "slices.Contains(n.confirm.loaded, next.Version)", "slices.Contains(n.loaded(), next.Version)"},
-	{"a confirmation ages from the asking", "node/swap/agents.go", "n.agents[q.Agent] = agent{", "q.asked = now\n\tn.agents[q.Agent] = agent{"},
 	{"a confirmation is for the node's own plan", "node/swap/agents.go", "confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()",
 		"a.Confirmed = min(a.Confirmed, n.memory.Epoch())\n\tconfirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch()"},
 	{"an agent shares a confirmation only with earlier polls", "site/relay/polls.go", "a.link.answered > h.exchanges", "a.link.answered > 0"},

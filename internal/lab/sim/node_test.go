@@ -15,6 +15,8 @@ type node struct {
 	process
 	// firewalled keeps its line mates' questions from it.
 	firewalled bool
+	// slowAnswers is added to the way of each answer from an agent.
+	slowAnswers time.Duration
 	fleet.Node
 	disk   disk[swap.Memory]
 	rules  *swap.Node
@@ -138,7 +140,14 @@ func (n *node) poll(i int) {
 	n.witness.reported(n, q.Poll)
 	reply := a.replyTo(&n.process)
 	n.send(&a.process, func() {
-		a.hearNode(q.Poll, func(answer poll.Answer) { reply(func() { n.answered(q, number, answer) }) })
+		a.hearNode(q.Poll, func(answer poll.Answer) {
+			arrive := func() { n.answered(q, number, answer) }
+			if n.slowAnswers > 0 {
+				reply(func() { n.after(n.slowAnswers, arrive) })
+			} else {
+				reply(arrive)
+			}
+		})
 	})
 	patience := poll.MaxHold + poll.Window
 	if !a.up {

@@ -10,8 +10,6 @@ var coldStartMutants = []mutant{
 	{"an epoch is on an agent's disk before it is stamped", "site/relay/agent.go", "syncPatience = 2 * time.Second", "syncPatience = 0"},
 	{"the copy is skipped if no version is in both plans", "node/swap/stamp.go", "return n.allows(p, v) && p.Epoch > n.epoch()",
 		"return n.allows(p, v) && p.Epoch > n.epoch() && n.copied >= p.Epoch"},
-	{"a version is stamped with an epoch that allows it", "node/swap/serve.go", " && n.canStamp(fallback.Version)", ""},
-	{"a plan that brings the fallback is saved before it is obeyed", "node/swap/stamp.go", " && after.canStamp(fallback)", ""},
 	{"a booted node catches up first", "node/swap/start.go", "case s.permitted:", "case true:"},
 	{"a booted node asks the other nodes", "node/swap/start.go", "	n.hailFellows()\n", ""},
 	{"a node remembers the others' addresses", "node/swap/start.go", "n.memory.Addresses = addresses", "_ = addresses"},
