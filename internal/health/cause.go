@@ -54,7 +54,7 @@ var words = map[Cause]string{
 	WaitingForMate:    "waits for a line mate to load the model first",
 	WaitingForPart:    "keeps its version until a line mate has judged a part with the new one",
 	FailedOnMate:      "keeps its version, because the model failed on a line mate",
-	WaitingForWindow:  "missed the rollout, and waits for its plant's change window or the end of a freeze",
+	WaitingForWindow:  "missed the rollout, and waits for its plant's change window or the end of a freeze, or for an empty HQ's restore or first change",
 	ScoringReferences: "waits until the line's reference images clear the model",
 	WorseOnReferences: "keeps its version, because the line's reference images prove the newer one worse, or leave it in doubt",
 	ReferencesCopying: "cannot score its reference images until its site agent has copied the other agent's: start that one, on an empty disk if its own is lost",

@@ -133,3 +133,18 @@ func TestADeadNodesLastReportLetsNoPlantBeginInAPause(t *testing.T) {
 	s.play(t, "hq resume v2", "sim run 10s")
 	wantServing(t, serving, "v2", "after the pause")
 }
+
+func TestTheLastWaveWaitsForALineThatAFreezeHasKeptFromStarting(t *testing.T) {
+	s := begun(t, "waves: [{on: [p01, p02/l02, p03]}, {on: '*', require: [p02/l02]}], gate: {min_soak: 1m}")
+	s.play(t, "sim fault waits-for-mate p02/l01", "sim run 90s")
+	if r := s.state.Rollouts["v2"]; r.Wave() != 2 || !r.Phase.Active() {
+		t.Fatalf("the rollout is %s in wave %d", r.Phase, r.Wave())
+	}
+	s.play(t, "hq freeze", "sim run 2s", "sim heal waits-for-mate", "sim run 10m", "hq unfreeze", "sim run 30s")
+	if r := s.state.Rollouts["v2"]; !r.Phase.Active() {
+		t.Fatalf("the rollout is %s before p02/l01 has had the time of a soak", r.Phase)
+	}
+	if s.play(t, "sim run 1m"); s.state.Rollouts["v2"].Phase.Active() {
+		t.Error("the rollout still waits")
+	}
+}

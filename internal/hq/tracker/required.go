@@ -100,6 +100,9 @@ func (t *Tracker) assess(s *rollout.State, r *rollout.Rollout, now time.Duration
 		in.person = "no required node is left: cancel the rollout"
 		in.block(&in.others, string(fleet.Everything), func() string { return in.person })
 	}
+	if r.Wave() == len(r.Spec.Waves) && r.Waived != r.Wave() {
+		in.checkKeptLines()
+	}
 	return in.assessment
 }
 
@@ -241,7 +244,7 @@ func (in *inspection) stuck(n *account.Node) string {
 		return lately(n, n.Trouble()) + ": mend that, or excuse the node"
 	}
 	if line := in.awaitsAgents(in.s, in.r, in.s.Fleet.Plant(n.ID.Plant())); line != "" && n.Report.Cause == health.Unconfirmed {
-		return fmt.Sprintf("other lines rely on %s or go back to it, and site agents of release 2 would not test it rightly on %s: upgrade them, or skip the line", in.r.Version, line)
+		return in.upgradeAgents(line)
 	}
 	if mate := in.silentMate(n); mate != "" {
 		return fmt.Sprintf("%s, and %s is silent: bring that back, or put it in maintenance in the fleet file", lately(n, n.Trouble()), mate)

@@ -17,6 +17,8 @@ type waveWatch struct {
 	lines map[fleet.LineID]*lineWork
 	// soaked is the least that a required line has soaked.
 	soaked time.Duration
+	// kept has when this leader last saw each line wait for a start that HQ withheld.
+	kept map[fleet.LineID]time.Duration
 }
 
 // lineWork dates a line's latest parts. Counts that grow may have waited hours behind a cut link, so their arrival says
