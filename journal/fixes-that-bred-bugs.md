@@ -25,6 +25,16 @@ left open, and nearly half were new. These kinds were added.
 | A corner that the author saw, and thought too narrow | A session that began at an empty HQ could not be revoked there | Writing its test at once: the tester needed minutes |
 | A test's detector is made gentler | The first repair of the hang detector excused three of five planted hangs | Planting faults before and after, as its second reader did |
 
+In a third pass, three new testers found 21 bugs, and the first four testers of the fixes found 18, about two thirds of them caused by a fix. All were models.
+
+| Kind | Examples | What would have shown it |
+|---|---|---|
+| A new kind of failure meets an old count of failures | A doubtful JPEG counted against the version that refused it, so the node went back to one that passes it | Following each new error to every place that counts errors |
+| A new hold hides a line from the gate | A line that a freeze kept from starting looked like one that is off, and got the version at the promotion | Asking, for each hold, what the gate concludes from the silence |
+| A guard against a broken peer costs a rightful one | Holding a runner's repeated reply made a detector's every good part late, and was undone | Running the guard against the slowest peer that the last release's manual allows |
+| A guess saves a field | Any admin's token was taken for the one that a restore had spared | Recording the fact, as the tester had suggested |
+| A checker is blamed | Chaos's step back was first taken for a false alarm, and its check loosened. A tester then showed the same bug by hand | Aiming the fault, to see the breach often, before touching the check |
+
 Tests that were changed with a fix needed their second reader. One change hid that labels stored by release 2 no longer found their parts.
 
-The source grew, from 91,600 lines of Go outside tests to about 100,000, although the aim was to prefer fixes that delete code.
+The source grew, from 91,600 lines of Go outside tests to about 102,000, although the aim was to prefer fixes that delete code.
