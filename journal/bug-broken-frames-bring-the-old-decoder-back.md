@@ -10,4 +10,4 @@
 
 **Test.** `TestAnOlderVersionThatStandsInOnADoubtfulFrameMarksItsVerdict` now sends 40 in a row. It failed first, at the eleventh.
 
-**Cost.** If a camera that always writes junk is fitted later, its nodes no longer go back to the older version, and every verdict is marked until a person acts.
+**Cost.** If a camera that always writes junk is fitted later, its nodes no longer go back to the older version, and every verdict is marked until a person acts. This fix [caused a worse bug](bug-shadow-evicts-the-version-that-reads.md), and such frames now count at a tenth.

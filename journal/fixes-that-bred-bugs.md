@@ -25,7 +25,7 @@ left open, and nearly half were new. These kinds were added.
 | A corner that the author saw, and thought too narrow | A session that began at an empty HQ could not be revoked there | Writing its test at once: the tester needed minutes |
 | A test's detector is made gentler | The first repair of the hang detector excused three of five planted hangs | Planting faults before and after, as its second reader did |
 
-In a third pass, three new testers found 21 bugs, and the first four testers of the fixes found 18, about two thirds of them caused by a fix. All were models.
+In a third pass, three new testers found 21 bugs, and five testers of the fixes found 22, over half of them caused by a fix. All were models.
 
 | Kind | Examples | What would have shown it |
 |---|---|---|

@@ -190,11 +190,11 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 			j.record.Reinspect, j.record.Weight = mark, uint32(weight)
 		}
 	}
-	failed := j.unreadBy()
+	failed, due := j.unreadBy(), false
 	if doubtful && !n.rules.Untried(failed) {
-		failed = "" // the version reads this camera's whole frames
+		failed, due = "", n.rules.Doubted(failed)
 	}
-	if now := clock.Now(); n.rules.Judged(now, given.slot.version, failed) {
+	if now := clock.Now(); n.rules.Judged(now, given.slot.version, failed) || due {
 		n.step(now)
 	}
 	n.tryMates(j)

@@ -14,6 +14,8 @@ const (
 	longRun = 10
 	// partsPerPardon is how many verdicts make up for one part that a version left to its fallback.
 	partsPerPardon = 1000
+	// partsPerDoubt is the same for a doubtful frame, of which a loose cable can give a run.
+	partsPerDoubt = 100
 	// judgedFor and unjudgedFor are how long the last part still says something about the line.
 	judgedFor   = 10 * time.Second
 	unjudgedFor = 5 * time.Minute
@@ -32,6 +34,8 @@ type parts struct {
 	version   plan.Version
 	run, debt int
 	failing   bool
+	// givenUp is the last version that the node has left for failing on parts.
+	givenUp plan.Version
 	// firstFailed is when a run of files that did not decode began.
 	firstFailed time.Duration
 	// sentOn says that the node has failed on a frame since it last sent all its mates a copy, and nextCopy when it may again.
@@ -145,24 +149,42 @@ func (n *Node) Doubtful() bool {
 	return n.parts.version == n.serving && n.parts.run > 0 && n.Untried(n.serving)
 }
 
+// Doubted reports a frame that the version has refused as doubtful, although it has judged others. Many are a camera's
+// habit, and the node then needs its fallback. It returns whether a Step is due.
+func (n *Node) Doubted(v plan.Version) bool {
+	before := n.partsNews()
+	if v == n.serving {
+		n.parts.owe(v, partsPerDoubt)
+	}
+	return n.partsNews() != before
+}
+
+// owe adds to the debt of the serving version.
+func (p *parts) owe(v plan.Version, verdicts int) {
+	if p.version != v {
+		p.version, p.run, p.debt, p.failing = v, 0, 0, false
+	}
+	p.debt = min(p.debt+verdicts, 2*longRun*partsPerPardon)
+	p.failing = p.failing || p.debt >= longRun*partsPerPardon
+}
+
 // failedOnPart reports whether the node has given the version up.
 func (n *Node) failedOnPart(now time.Duration, v plan.Version) bool {
 	if v != n.serving {
 		return false
 	}
-	p := &n.parts
-	if p.version != v {
-		p.version, p.run, p.debt, p.failing = v, 0, 0, false
-	}
-	p.run++
-	p.debt = min(p.debt+partsPerPardon, 2*longRun*partsPerPardon)
-	p.failing = p.failing || p.debt >= longRun*partsPerPardon
-	if p.run < longRun {
+	n.parts.owe(v, partsPerPardon)
+	if n.parts.run++; n.parts.run < longRun {
 		return false
 	}
-	p.version = ""
-	n.Crashed(now, v)
+	n.giveUpOnParts(now)
 	return true
+}
+
+// giveUpOnParts takes the serving version for crashed. That was no chance, so no candidate waits for another try of it.
+func (n *Node) giveUpOnParts(now time.Duration) {
+	n.parts.version, n.parts.givenUp = "", n.serving
+	n.Crashed(now, n.serving)
 }
 
 // failing returns the serving version if it leaves many parts to its fallback, or "".
@@ -197,8 +219,7 @@ func (n *Node) keepFallback(g goal, held func(plan.Digest) bool) bool {
 	if n.failing() == "" || g.why != forward || n.isLoaded(g.Version) || n.obstacle(g, held) != "" {
 		return false
 	}
-	n.parts.version = ""
-	n.Crashed(n.now, n.serving)
+	n.giveUpOnParts(n.now)
 	return true
 }
 

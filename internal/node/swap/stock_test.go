@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/knownissue"
 )
 
 // fill has the node find that a version does not fit on its disk.
@@ -159,10 +160,7 @@ func TestAStandInIsNotTheIncumbentOfTheNextCandidate(t *testing.T) {
 		s.node.Crashed(s.now, "v2")
 		s.step()
 		s.serves("v1")
-		s.commit(func(p *plan.Plan, line *plan.Line) {
-			line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v3", Since: p.Epoch}, Wave: 1, Shadow: shadow}
-		})
-		s.confirm()
+		s.offerV3(shadow)
 		return s
 	}
 	for retry, second := range map[Outcome]plan.Version{Succeeded: "v2", Failed: "v1"} {
@@ -191,4 +189,74 @@ func TestAStandInIsNotTheIncumbentOfTheNextCandidate(t *testing.T) {
 		s.loads("v3")
 		s.serves(second)
 	}
+}
+
+func (s *script) offerV3(shadow bool) {
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v3", Since: p.Epoch}, Wave: 1, Shadow: shadow}
+	})
+	s.confirm()
+}
+
+func TestAShadowKeepsTheVersionThatReadsTheLinesFrames(t *testing.T) {
+	for name, part := range map[string]func(*script){
+		"a fifth fail": func(s *script) {
+			s.node.Judged(s.now, "v1", "v2")
+			for range 4 {
+				s.node.Judged(s.now, "v2", "")
+			}
+		},
+		"all are doubtful": func(s *script) {
+			s.node.Doubted("v2")
+			s.node.Judged(s.now, "v1", "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := onV2(t)
+			for range 100 {
+				part(s)
+			}
+			s.step()
+			s.serves("v2")
+			s.offerV3(true)
+			s.loads("v3")
+			s.confirm()
+			s.wait(time.Minute)
+			s.confirm()
+			s.loading("")
+			s.serves("v1")
+		})
+	}
+}
+
+func TestAStandInGivesTheSecondOpinionIfTheLostVersionWillHaveNoTry(t *testing.T) {
+	s := onV2(t)
+	s.node.Crashed(s.now, "v2")
+	s.node.setRecord("v2", Strike{Release: s.node.newestPlace("v2"), Count: failure}) // as after two boots that were cut short
+	s.step()
+	s.offerV3(false)
+	s.loads("v3")
+	s.confirm()
+	if s.serves("v3"); s.orders.Duty.Second != "v1" {
+		t.Errorf("the second opinion is that of %q", s.orders.Duty.Second)
+	}
+}
+
+func TestAStandInIsNotTheIncumbentAfterASecondCrashEither(t *testing.T) {
+	s := onV2(t)
+	s.node.Crashed(s.now, "v2")
+	s.step()
+	s.wait(time.Minute)
+	s.confirm()
+	s.loads("v2")
+	s.confirm()
+	s.serves("v2")
+	s.node.Crashed(s.now, "v2")
+	s.step()
+	s.serves("v1")
+	s.offerV3(false)
+	s.loads("v3")
+	s.confirm()
+	s.serves("v3")
+	knownissue.Expect(t, s.orders.Duty.Second != "v1", "v3 is compared with %s", s.orders.Duty.Second)
 }

@@ -82,9 +82,9 @@ func (n *Node) failed(v plan.Version) bool {
 	return s.standing() >= failure && !n.works(v)
 }
 
-// failedOnce reports whether the version has failed here, and has had no further try. The fault may have been chance.
+// failedOnce reports whether the node has seen the version crash or fail to load, and has not tried it since. The fault may have been chance.
 func (n *Node) failedOnce(v plan.Version) bool {
-	return n.failed(v) && (n.strikes(v) == failure || n.isLoading(v) && n.strikes(v) == failure+1)
+	return n.failed(v) && n.record(v).Survived && v != n.parts.givenUp && (n.strikes(v) == failure || n.isLoading(v) && n.strikes(v) == failure+1)
 }
 
 // failures returns the versions that have failed, the one that did so longest ago first.
