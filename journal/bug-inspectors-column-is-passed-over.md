@@ -37,3 +37,22 @@ Three readers ran over the same generated files, whose truth is model-labelled. 
 **Fifth look.** The next tester, also a model, suspected that `n. a.` and `No. 3` under `defect` on a reject were now read as "no", which refused right files. They were, and are now taken for abbreviations. `TestFilesThatRelease2ReadRightlyStillImport` failed before for both. The tester also showed on real processes that only the first run of letters counts as the answer, so `not OK - crack` and `n.i.O.?` overrule nothing.
 
 **One reading of a cell.** In a column with a result's name, the answer is now all that comes before the first mark, and is read as a whole cell would be. Only a cell without an answer, or with a doubt, is still taken for a tick. Reading each cell both ways had also refused right files that release 2 took, such as `no - crack` under `passed` on a reject, and `no - only dust` under `defective` on a good part. `TestAnAnswerOfSeveralWordsOverrulesTheCameraAlsoWithAReason` and `TestFilesThatRelease2ReadRightlyStillImport` failed before. The old and new reader ran over 2,100 generated files (5 columns, 2 results, 21 answers, 10 endings), and the model that made the change read every difference: the newly refused ones open with an answer against the result, or with `N/A` under `passed` on a good part. The cost is that `0 - other`, as a code under `defect` on a reject, needs `--result-column`, as a bare `0` does. Notes are not cut at a mark, since `no defect - but it leaks` is a right remark on a reject.
+
+**A reason without a space, and the inspector's column.** A tester, a model, had `NOK-crack` and `NOK/crack` under `status`, and `not OK - crack` under `inspector`, import with the camera's result. A mark ended an answer only beside a space,
+and `inspector` was read as a note. Now a slash ends any word for a defective part, and a hyphen or underscore ends those that begin no compound, unless the rest takes the answer back, as in `NOK/OK` or `NOK-reworked`.
+A column `inspector` is read as a result's if most of its values open with an answer that is no surname. Both tests in `answers_test.go` failed before.
+
+Three readers ran over generated files, whose truth is model-labelled by the author of the fix: 18 columns, about 470 cells, both results and 5 sets of other rows.
+
+| Files that import | Release 2 | Before | After |
+|---|---|---|---|
+| Of 42,232 right ones | 40,362 | 34,824 | 35,310, with all of the 34,824 |
+| Of 42,120 in which the cell overrules the camera, many under names that are never read | 40,266 | 25,828 | 20,686, all among the 25,828 |
+
+Four samples, in the forms in which people and spreadsheets save them, gave the same answers before and after, and release 2's labels wherever it took them.
+The cost is outside those files: a good part with `NOK-` and an unknown word for a repair needs `--result-column`, as it did with a space, and so does a file whose inspectors are mostly `OK/AB` by their initials.
+
+**Built and dropped.** Cutting `OK/dust` in the same way refused 94 right files, most with `OK/leaks` or `OK-Lehre klemmt` on a reject, and let 36 wrong ones in.
+And `0: crack` under `defect` was read as a defect's code if the column also had a code above 1, the 0 always had the same text, that was no word for none, and no good part had it. That took lists such as `0: crack`, `1: dent`, `2: burr`.
+But it also saved a false call as defective where the list began with `0: tadellos` or `0 - only dust` and the inspector had looked only at rejects. The two files differ in one word's meaning, and a refusal costs one flag.
+`TestFilesThatCouldBeMisreadAreRefused` now has the second.

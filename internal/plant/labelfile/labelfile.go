@@ -244,8 +244,15 @@ func blank(cells []string) bool {
 }
 
 func (f *File) cell(cells []string, field Field) string {
-	if i, ok := f.columns[field]; ok && i < len(cells) {
-		return strings.TrimSpace(cells[i])
+	if i, ok := f.columns[field]; ok {
+		return cellAt(cells, i)
+	}
+	return ""
+}
+
+func cellAt(cells []string, column int) string {
+	if column < len(cells) {
+		return strings.TrimSpace(cells[column])
 	}
 	return ""
 }

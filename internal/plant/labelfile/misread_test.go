@@ -61,6 +61,7 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		"not defective, and why":      {"part,result,defective\nA,NOK,crack\nB,OK,\nC,NOK,no - only dust\n", `f.csv:4: .*disagree`},
 		"a reason after a full stop":  {"part,result,defective\nA,NOK,crack\nB,NOK,No. Only dust\n", `f.csv:3: .*disagree`},
 		"a doubt about no defect":     {"part,result,defect\nA,OK,\nB,NOK,crack\nC,OK,no? scratch\n", `f.csv:4: .*disagree`},
+		"no defect, as code 0":        {"part,result,defect\nA,OK,\nB,NOK,2: burr\nC,NOK,0: tadellos\n", `f.csv:4: .*disagree`},
 		"a defect called empty":       {"part,result,defect\nA,OK,\nB,NOK,crack\nC,OK,empty\n", `f.csv:4: .*disagree`},
 		"initials behind #":           {"inspector,part,result\nAB,A,OK\n#NB,B,NOK\n", `f.csv:3: .*begins with #`},
 		"a result behind #":           {"result,part\nOK,A\n#NG,B\n", `f.csv:3: .*begins with #`},
@@ -256,7 +257,7 @@ func TestFilesInWhichAnInspectorOverrulesTheCameraAreRefused(t *testing.T) {
 }
 
 // These would be right files with "oily" in the place of "crack", and "X-ray" in that of "lab". A class may be what
-// the camera suspected of a false reject. The last three have an answer with a reason, which is taken for free text.
+// the camera suspected of a false reject. The last three are built like "NOK at first", "fail-safe" and "OK/leaks".
 func TestFilesInWhichFreeTextOverrulesTheCameraAreRefused(t *testing.T) {
 	var imported []string
 	for _, text := range []string{
@@ -265,9 +266,9 @@ func TestFilesInWhichFreeTextOverrulesTheCameraAreRefused(t *testing.T) {
 		"part,result,class\nA1,OK,\nA2,OK,crack\n",
 		"part,result,lab\nA1,NOK,crack\nA2,NOK,no defect\n",
 		"part,result,note\nA1,NOK,crack\nA2,NOK,no defect - only dust\n",
-		"part,result,status\nA1,OK,OK\nA2,OK,NOK-crack\n",
-		"part,result,status\nA1,OK,OK\nA2,OK,NOK/crack\n",
-		"part,result,inspector\nA1,OK,OK\nA2,OK,not OK - crack\n",
+		"part,result,status\nA1,OK,OK\nA2,OK,NOK crack\n",
+		"part,result,status\nA1,OK,OK\nA2,OK,fail-crack\n",
+		"part,result,status\nA1,OK,OK\nA2,NOK,OK/dust\n",
 	} {
 		if _, err := readAll(strings.NewReader(text), "l01"); err == nil {
 			imported = append(imported, text)

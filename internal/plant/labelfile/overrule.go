@@ -1,6 +1,7 @@
 package labelfile
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -15,7 +16,7 @@ import (
 // otherColumn is one that could overrule the result.
 type otherColumn struct {
 	index int
-	// isResult says that it has a result's name, and isNote that it has a name for a person's remarks.
+	// isResult says that it has a result's name or an inspector's answers, and isNote that it has a name for a person's remarks.
 	isResult, isNote bool
 }
 
@@ -24,19 +25,37 @@ func (f *File) otherColumns() (others []otherColumn) {
 	_, chosen := f.options.Columns[Result]
 	for i, name := range f.header {
 		if !chosen && i != f.columns[Result] && i != f.columns[Part] && !namesMachine(name) {
-			others = append(others, otherColumn{i, slices.Contains(f.alsoResults, i), namesNote(name)})
+			isResult := slices.Contains(f.alsoResults, i) || endsWith(squash(name), inspectorEndings) && f.holdsAnswers(i)
+			others = append(others, otherColumn{i, isResult, namesNote(name)})
 		}
 	}
 	return others
 }
 
+// holdsAnswers reports whether most of a column's values open with an answer, and so are not people's names.
+func (f *File) holdsAnswers(column int) bool {
+	answers, filled := 0, 0
+	for cells, err := range f.cells(new(f.body)) {
+		if err != nil {
+			break // it is reported when the labels are read
+		}
+		cell := cellAt(cells, column)
+		if cell == "" || cell == "-" {
+			continue
+		}
+		filled++
+		answer := answerIn(cell)
+		if _, ok := finding(answer); ok && !slices.Contains(surnames, squash(answer)) && !slices.Contains(surnames, answer) {
+			answers++
+		}
+	}
+	return 2*answers > filled
+}
+
 // checkOverruled refuses a row on which another column says the opposite of the result.
 func (f *File) checkOverruled(row cellRow, others []otherColumn) error {
 	for _, c := range others {
-		var cell string
-		if c.index < len(row.cells) {
-			cell = strings.TrimSpace(row.cells[c.index])
-		}
+		cell := cellAt(row.cells, c.index)
 		if c.opposes(f.header[c.index], cell, row.Defective) {
 			return fmt.Errorf("the columns %s disagree, with %.40q and %.40q: correct the row, or name the column that counts with --%s",
 				f.quote([]int{f.columns[Result], c.index}), f.cell(row.cells, Result), cell, Result.Flag())
@@ -70,12 +89,37 @@ func (c otherColumn) opposes(name, cell string, defective bool) bool {
 
 // answerIn returns what comes before a reason or a doubt, as in "not OK - crack" or "n.i.O.?".
 func answerIn(cell string) string {
+	if answer, ok := joinedAnswer(cell); ok {
+		return answer
+	}
 	from := len(unbroken().FindString(cell))
 	if mark := endOfAnswer().FindStringIndex(cell[from:]); mark != nil {
 		return cell[:from+mark[0]]
 	}
 	return cell
 }
+
+// joinedAnswer finds the answer in "NOK-crack" or "fail/crack", unless the rest takes it back, as in "NOK/OK" or "NOK-reworked".
+// It finds none for a good part, since "OK/leaks" may well describe a reject.
+func joinedAnswer(cell string) (answer string, ok bool) {
+	match := joined().FindStringSubmatch(cell)
+	if match == nil {
+		return "", false
+	}
+	answer = cmp.Or(match[1], match[2])
+	rest := cell[len(answer):]
+	for word := range strings.FieldsFuncSeq(rest, func(r rune) bool { return !unicode.IsLetter(r) && r != '.' }) {
+		if slices.Contains(goodWords, squash(word)) || slices.Contains(mendedWords, squash(word)) {
+			return "", false
+		}
+	}
+	return answer, slices.Contains(defectiveWords, squash(answer)) && namesDefect(rest)
+}
+
+// joined matches any word before a slash, and before a hyphen those that begin no compound such as "defect-free" or "fail-safe".
+var joined = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^(?i:(n(?:ot[ _-]?)?ok|ng|n\.? ?i\.? ?o\.?|failed|rejected)[_\p{Pd}]|([\pL. ]+)/)`)
+})
 
 // unbroken matches the start of "n. a.", "No. 3" or "0,5", none of which says no.
 var unbroken = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(?i:n\. \pL\.|no\. \d|\d *\pP *\d)`) })
@@ -85,17 +129,20 @@ var endOfAnswer = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompi
 
 // suggests reads a cell that has no answer. Under a name such as "defective" or "OK" it is a tick, unless it denies that.
 func suggests(column, value string) (defective, ok bool) {
-	namesDefect := func() bool { return !saysNothing(value) && !slices.Contains(soundWords, squash(value)) }
 	switch name := squash(column); {
 	case slices.Contains(someDefectsNames, name):
-		return true, namesDefect()
+		return true, namesDefect(value)
 	case slices.Contains(defectNames, name):
-		return namesDefect(), true
+		return namesDefect(value), true
 	case slices.Contains(goodNames, name):
 		first, _, _ := strings.Cut(value, " ")
 		return saysNothing(value) || nothing().MatchString(squash(first)), true
 	}
 	return false, false
+}
+
+func namesDefect(value string) bool {
+	return !saysNothing(value) && !slices.Contains(soundWords, squash(value))
 }
 
 // saysNothing knows the usual ways to leave a cell empty: a dash, zeros, NULL or "no issues".

@@ -30,6 +30,9 @@ var (
 	// Under someDefectsNames a defective part may have nothing: its kind of defect is not known, or it is reworked.
 	someDefectsNames = strings.Fields("defect defekt ausschuss")
 	noteHints        = strings.Fields("note comment remark inspector analys teardown notiz kommentar bemerkung anmerkung prüfer")
+	// Under inspectorEndings stands either who looked or what they found. surnames could be both, those with a capital only as written.
+	inspectorEndings = strings.Fields("inspector prüfer")
+	surnames         = strings.Fields("ng good gut bad schlecht Ok Nok")
 	// resultHints mark a column of yes and no that could be a result under any longer name.
 	resultHints = strings.Fields("result defect defekt fehler reject scrap confirm review overrid overturn ergebnis nok")
 	// reviewEndings mark a column in which a person may have overruled the camera, in whatever words.
@@ -44,6 +47,8 @@ var (
 	// falseCallWords say that a reject was a good part, in whatever column. noDefectWords may also be a camera's or another test's.
 	falseCallWords = strings.Fields("falsecall falsealarm falsereject falsepositive pseudofehler pseudoausschuss fehlalarm")
 	noDefectWords  = strings.Fields("nodefect nodefects nodefectfound nofaultfound notroublefound ohnebefund keinfehler fehlerfrei")
+	// mendedWords say that an answer before them is out of date.
+	mendedWords = strings.Fields("reworked repaired retested done nachgearbeitet repariert")
 	// soundWords are for a good part under a name such as "defect". A byte that cannot be read is ü.
 	soundWords = strings.Fields("clean clear conform conforms conforming conforme defectfree ob unauffällig unauffüllig ras")
 	goodWords  = strings.Fields("good ok pass passed accept accepted io inordnung gut bestanden")
