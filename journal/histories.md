@@ -55,7 +55,7 @@ is wrong once epochs have been used twice: a version that the line never ran cou
 ## How we know
 
 A quarter of the simulation's schedules end with HQ on a random earlier state, or none. Four mutants each breach within the first 110 seeds: no marks, no
-withdrawals in a merge, HQ's good versions in place of the plant's, and no wait after an agent's boot. The check of a held poll's answer has no mutant.
+withdrawals in a merge, HQ's good versions in place of the plant's, and no wait after an agent's boot. The check of a held poll's answer has no mutant in the simulation. `TestTheAnswerToAHeldPollMustFollowFromThePlanThatTheAgentHoldsByThen` holds it, and fails if every answer is taken.
 
 ## What is given up
 

@@ -26,3 +26,32 @@ func TestAnAgentCountsANodeOnceItHasCaughtUpWithIt(t *testing.T) {
 	a.Take(time.Hour, planAt(9), &plan.Signed{})
 	want("with the node's plan", 1)
 }
+
+// HQ holds a poll for long, and has compared only the plan that it named with its own history.
+func TestTheAnswerToAHeldPollMustFollowFromThePlanThatTheAgentHoldsByThen(t *testing.T) {
+	withMarks := func(epoch plan.Epoch, newestFirst ...plan.Mark) *plan.Plan {
+		p := planAt(epoch)
+		for _, mark := range newestFirst {
+			p.History = p.History.With(mark)
+		}
+		return p
+	}
+	fromAMate := withMarks(6, 60, 50)
+	for name, c := range map[string]struct {
+		meanwhile, answer *plan.Plan
+		want              plan.Epoch
+	}{
+		"the plan is still the one that was named": {nil, withMarks(90, 900), 90},
+		"the answer follows from the mate's plan":  {fromAMate, withMarks(7, 70, 60, 50), 7},
+		"HQ has lost the mate's plan":              {fromAMate, withMarks(7, 71, 61, 50), 6},
+	} {
+		a := agentAt(1, withMarks(5, 50))
+		asked, _ := a.Ask(time.Hour)
+		if c.meanwhile != nil {
+			a.Take(time.Hour, c.meanwhile, &plan.Signed{})
+		}
+		if a.Answered(time.Hour, asked, c.answer, &plan.Signed{}); a.Offered() != c.want {
+			t.Errorf("%s: the agent has epoch %d, want %d", name, a.Offered(), c.want)
+		}
+	}
+}
