@@ -15,7 +15,6 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -179,17 +178,26 @@ func TestARollbackNamesAVersionThatRelease2PublishedLaterFromTheSameFolder(t *te
 	r.run("model", "publish", pictureProbe(t, "2", ""), "--version", "v2")
 	r.run("model", "publish", pictureProbe(t, "2", asInRelease2), "--version", "v3")
 	said := strings.Join(strings.Fields(r.run("rollback", "v2").stdout), " ")
-	knownissue.Expect(t, strings.Contains(said, "v3 is from the same folder"), "the rollback said %q", said)
+	if !strings.Contains(said, "v3 is from the same folder") || strings.Contains(said, "v1 is from") {
+		t.Errorf("the rollback said %q", said)
+	}
 }
 
 func TestTheStrictDecoderTakesPaddingAfterALastRestartMarker(t *testing.T) {
 	model, plate := plateMirror(t, "strict"), plateJPEG(t, 1, 120, "IMWRITE_JPEG_RST_INTERVAL, 64")
 	closed := beforeTheEnd(plate, []byte{0xff, 0xd6})
-	padded := beforeTheEnd(closed, make([]byte, 100))
-	_, err := seenBy(t, model, oip.Bytes(closed))
+	want, err := seenBy(t, plateMirror(t, "libjpeg-turbo"), oip.Bytes(closed))
 	must(t, err)
-	_, err = seenBy(t, plateMirror(t, "libjpeg-turbo"), oip.Bytes(padded))
-	must(t, err)
-	_, err = seenBy(t, model, oip.Bytes(padded))
-	knownissue.Expect(t, err == nil, "%v", err)
+	for name, padding := range map[string][]byte{
+		"none": nil, "zeros": make([]byte, 100), "filler": bytes.Repeat([]byte{0x55}, 1000), "a word of junk and zeros": append(junk(1, 8), make([]byte, 100)...),
+	} {
+		if got, err := seenBy(t, model, oip.Bytes(beforeTheEnd(closed, padding))); err != nil || !bytes.Equal(got.Data, want.Data) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	for name, spare := range map[string][]byte{"junk": junk(1, 16), "junk and zeros": append(junk(1, 16), make([]byte, 100)...)} {
+		if _, err := seenBy(t, model, oip.Bytes(beforeTheEnd(closed, spare))); !errors.Is(err, runtime.ErrDoubtfulFrame) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }

@@ -112,6 +112,7 @@ func TestControlRoomPromisesNoFallbackThatHasFailedOnTheLine(t *testing.T) {
 		}
 	}
 	b.look("confirm-unfit")
+	r.inPlant("p01", 0, "rollback", "v1", "--reason", "a drill").says("p01/l02 would fall back to v2, which has failed there", "kestrel rollback v1 --to")
 }
 
 func TestControlRoomTakesDefectsFromAFolderCalledPassed(t *testing.T) {

@@ -61,3 +61,7 @@ tail had just as many blocks as were lost. In another run of the first row, 99 o
   end, as under a fixed caption. A verdict would also depend on what else the node had seen.
 - Learning each camera's habit from its last frames has the same dependence, and a request does not name its camera.
 - Marking doubtful frames `reinspect` in place of refusing them hides the camera's habit from the gate, so every part of such a line would be set aside after the promotion.
+
+**Second look.** A model found, from reading, that `strict` refused a whole frame whose camera closes the last interval with a restart marker and then pads it. That place had a
+rule of its own, of 8 bytes at most. It now has the rule of every other: a word, and then a filler. All rows have been read by then, so no filler there can stand for one.
+`TestTheStrictDecoderTakesPaddingAfterALastRestartMarker` failed first. Junk and spare rows in that place are still doubtful.

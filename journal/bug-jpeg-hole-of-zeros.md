@@ -25,3 +25,17 @@ The cause, from reading `walk_scan`: the flat last rows are coded as zeros, and 
 part the rows from the padding. This is open (`TestNoWholeJPEGWithAFlatLowerEdgeIsRefusedForZeros`). All frames were made with Pillow or OpenCV.
 
 **Later** the rule for optimized tables was deleted: see [whole JPEGs that were refused](bug-whole-jpegs-refused.md).
+
+**Without the helper.** The decoder `go` must work on a node that lacks `kestrel-jpeg`, and there it still judged such frames. It needed no second reader of the codes after all.
+Where the tables make zeros a block whose coefficients are all alike, the node overwrites a few bytes, two blocks into each long run of zeros, with bits that are no code. Go's decoder skips
+them in padding, and fails on them in a row. `TestTheDecoderGoRefusesAHoleOfZerosWithoutTheHelper` failed first. It costs a search of the file, and a copy of one that has such a run.
+
+I (a model) compared the decoder with and without this on 1,500 made-up pictures from Pillow and OpenCV, each with ten kinds of padding. None came from a camera. All 14,647 frames that
+decoded before have the same pixels, and 6,760 of them were overwritten somewhere.
+
+| Broken frames judged, before and after | Standard tables (of 347) | Optimized (of 268) | Progressive (of 63) |
+|---|---|---|---|
+| A packet of 1,400 zeros | 105, 0 | 74, 24 | 4, 4 |
+| Zeros to the end, and an end marker | 221, 0 | 172, 41 | 25, 25 |
+
+The rest is [what no earlier decoder can refuse](bug-whole-jpegs-refused.md), with the helper or without.

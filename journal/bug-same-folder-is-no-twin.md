@@ -14,3 +14,9 @@
 
 **Tried and dropped.** Making them twins, on paper only. They may give other verdicts, the decoder may be the very fault, and a rollout between twins
 is refused.
+
+**Second look.** That link was one name, which only the new command sent, and only for a version that HQ already had. So a rollback left out a version that release 2's command
+published later, and one of two earlier ones. Now HQ works out, when it checks an upload, the digest that each release gives its folder, and keeps them as `folder_digests`.
+A rollback names every version that some record lists beside its own. The order no longer matters, nor who uploaded, and the request has lost the field that a leader of release 2 refused.
+A stored `same_folder_as` is still read. `TestARollbackNamesAVersionThatRelease2PublishedLaterFromTheSameFolder` failed first, and `TestNeedsListsTheDigestsThatEachReleaseGivesAFolder`
+holds HQ's digests against the command's. Only `model.json` is hashed again. Two versions that an HQ of release 1 or 2 took are still unlinked, until their folder is published once more.

@@ -18,7 +18,6 @@ A later owner, also a model, went over the open ones again. All of this was on p
 | A version from the same folder outlives a rollback | A fault in the weights and one in the decoder are the same command. Withdrawing both would, for a decoder's fault, take the version that the lines are to fall back to, for ever. A gate that compares the two has even shown that they differ. The rollback names the other |
 | A merge after over 32 lost epochs revokes a token that was made since | A plan's marks no longer show where the histories parted. A token that its plant's plan lacks was then either made since, or revoked in the lost part, and plans list no revoked tokens of a plant. Reviving a revoked one is the greater harm. It has [since been mended](bug-merge-after-many-epochs-undoes-a-change.md) |
 | A promotion reaches an excused, cut-off plant in a freeze or outside its window | A tester, a model, showed it on processes. A node needs only a confirmed epoch to start a good version. Withholding that would also end other lines' candidates and hold up fleet files. A list of good versions that must wait would need a new field through HQ, agents and nodes, and must spare fallbacks, `--to` and a node's return to a version that it lost. The next owner [built that list](bug-excused-plant-changes-in-a-freeze.md), and it was small. It held up a cancel, and was undone. A mark in the plan has since mended the fault |
-| A leader of release 2 refuses `same_folder_as` | It takes a new command before HQ's upgrade, against the manual's order, and nothing is changed |
 | `Resume` knows an old leader by the text of its error | Release 2's text cannot change, and any other text is passed on as an error, which is the safe side |
 
 A third owner, a model too, built the two obvious fixes in HQ's rules, and ran them there, not on processes. Each made its known issue's test pass, and each was dropped.

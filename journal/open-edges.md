@@ -6,13 +6,8 @@ Each has a line in the README's known issues, and a test that is expected to fai
 |---|---|---|
 | Other bytes that fit, in a frame without a checksum | No fix is possible from one frame | Any bytes of the right count are a BMP or a raw frame. [Of the broken JPEGs that `strict` judges](bug-broken-jpegs-are-judged.md), many are byte for byte what an encoder writes. Comparing with earlier frames would catch a part of them; it was weighed there, and not built |
 | Broken JPEGs, white as zero and clipped resizes, in versions with an earlier decoder | No fix is possible for them; fixed for new ones | [The same bytes](bug-whole-jpegs-refused.md) are whole frames, or [right pixels](bug-tiff-tags-ignored.md), for another line that serves today, and a published version must keep its pixels. Publishing the folder again takes it through a gate |
-| A hole of zeros with the decoder `go`, without the helper | No attempt | It needs a second reader of Huffman codes, in Go, for versions of release 1 only. Installing the helper, or publishing again, ends it |
-| Padding after a restart marker that closes the last interval is doubtful | No attempt | Found by a model, from reading, and then shown by the test. After that marker the helper allows 8 bytes, and does not look for a filler |
-| A rollback does not name each version from the same folder | No attempt | `SameFolderAs` holds one version, and only this release's command sets it. The test shows `strict` followed by release 2's form. That three forms are not all linked is from reading |
-| `plant rollback` does not name a line whose fallback has failed | No attempt | The pages were mended. The command's answer is made from the plan alone, without the nodes' reports |
-| A reference with `"` in its name is added twice | No attempt | A tester, a model, saw a browser send it as `%22`; the test writes that form itself. Pictures and raw frames are known by their bytes, so only other files are doubled |
 | A copy that stalls over older weights | No fix is possible | The folder is then a valid model that nothing is writing on this machine. Someone who meant to publish just those bytes would show the command the same. Only a checksum from the exporter could differ, and [exports have none](bug-stalled-copy-is-published.md) |
-| The same in another runner's file, ending in zeros | Argued, not tried | Kestrel does not know the format, so zeros may be its padding. ONNX has a way round a false refusal, and these have none |
+| The same, with zeros that are not a file's last MiB, or in another runner's file on a disk that shows no holes | [Fixed where the disk shows the hole](bug-stalled-copy-is-published.md); no fix is possible for the rest | The bytes are then those of a whole model with padding, or with pruned weights |
 | A version without pictures that is never a candidate | [Fixed for models with pictures](bug-first-version-is-not-checked.md); the rest was weighed, and not built | It has no decoder to show that it is newer than the checks |
 | A late extra reply | [A fix was built, and undone](bug-extra-reply-shifts-verdicts.md) | A verdict that is held until the runner reads on waits for whatever the runner does after replying, which makes a serving line late at the upgrade |
 | A station that names no line | [Both rules were tried, and no rule in the client can work](bug-client-keeps-a-foreign-node.md) | Swap the lines' names, and each history becomes the other |

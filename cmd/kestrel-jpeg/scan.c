@@ -181,7 +181,7 @@ static enum scan walk_segments(struct walk *w, const unsigned char *data, const 
   if (data[-1] >= JPEG_RST0 && data[-1] < JPEG_RST0 + 8) {
     // An encoder may close its last interval with a marker too. Another interval's codes are left over.
     read_segment(w, data, end);
-    clean &= w->size <= word_bytes;
+    clean &= ends_cleanly(w);
   }
   return clean ? scan_whole : scan_doubtful;
 }

@@ -86,9 +86,8 @@ type RollbackRequest struct {
 // PublishRequest gives a version's name to bytes that have been uploaded.
 type PublishRequest struct {
 	Options
-	Model        plan.Model        `json:"model" doc:"What the upload returned."`
-	Metadata     map[string]string `json:"metadata,omitempty" doc:"Free notes, such as the training run. At most 64 keys and 16 KiB."`
-	SameFolderAs plan.Version      `json:"same_folder_as,omitempty" doc:"A version from the same folder that has no recorded decoder. A rollback of either names the other."`
+	Model    plan.Model        `json:"model" doc:"What the upload returned."`
+	Metadata map[string]string `json:"metadata,omitempty" doc:"Free notes, such as the training run. At most 64 keys and 16 KiB."`
 }
 
 // RepublishRequest gives a published model's bytes a new name.

@@ -1,6 +1,9 @@
 package api
 
-import "kestrel/internal/fleet"
+import (
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
 
 // ModelNeeds is what HQ must know of a model.json to plan a rollout.
 type ModelNeeds struct {
@@ -16,6 +19,9 @@ type ModelNeeds struct {
 	StrictDecoder bool `json:"strict_decoder,omitempty"`
 	// UnnamedDecoder is set if the model takes pictures, and its file names no decoder.
 	UnnamedDecoder bool `json:"unnamed_decoder,omitempty"`
+	// FolderDigests has the digest that each release's command gives the model's folder, if publishing has recorded a
+	// decoder in it. Versions with these digests differ only in that.
+	FolderDigests []plan.Digest `json:"folder_digests,omitempty"`
 	// Thresholds lists the plants and lines that have a threshold of their own.
 	Thresholds []fleet.Scope `json:"thresholds,omitempty"`
 }

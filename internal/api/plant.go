@@ -60,6 +60,8 @@ type Receipt struct {
 	Twins []plan.Version `json:"twins,omitempty"`
 	// Held lists the lines that a rollback has left with no good version.
 	Held []fleet.LineID `json:"held,omitempty"`
+	// Unfit names the lines whose remaining good versions have failed there, were passed over, are suspended, or are for a former product.
+	Unfit []Obstacle `json:"unfit_lines,omitempty"`
 	// LastFallback lists the lines that keep their version, and have lost the only other good one.
 	LastFallback []fleet.LineID `json:"last_fallback_of,omitempty"`
 }

@@ -41,7 +41,8 @@ type ModelRecord struct {
 	By        string       `json:"by"`
 	// From is the version whose bytes this one repeats.
 	From plan.Version `json:"from,omitempty"`
-	// SameFolderAs is a version with the same weights, from before publishing recorded a decoder.
+	// SameFolderAs is a version with the same weights, from before publishing recorded a decoder. Only records from
+	// before Needs.FolderDigests have it.
 	SameFolderAs plan.Version `json:"same_folder_as,omitempty"`
 	Needs        ModelNeeds   `json:"needs,omitzero"`
 	// Metadata has the publisher's free notes, such as the training run. It is no part of the model.

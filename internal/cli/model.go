@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +91,7 @@ func (a *app) upload(ctx context.Context, hq *hqclient.Client, path string, v pl
 		return api.Result{}, badInput(err)
 	}
 	defer gathered.Discard()
-	model, err := chooseUpload(ctx, hq, gathered, v, &req)
+	model, err := chooseUpload(ctx, hq, gathered, v)
 	if err != nil {
 		return api.Result{}, err
 	}
@@ -101,9 +100,8 @@ func (a *app) upload(ctx context.Context, hq *hqclient.Client, path string, v pl
 }
 
 // chooseUpload takes an earlier release's form of the files if HQ knows that under this name, or only as withdrawn. Publishing that
-// version again then changes nothing, and the files of a withdrawn one are still recognised. A new version notes the old
-// one in the request.
-func chooseUpload(ctx context.Context, hq *hqclient.Client, g *runtime.Gathered, v plan.Version, req *api.PublishRequest) (*modelstore.Upload, error) {
+// version again then changes nothing, and the files of a withdrawn one are still recognised.
+func chooseUpload(ctx context.Context, hq *hqclient.Client, g *runtime.Gathered, v plan.Version) (*modelstore.Upload, error) {
 	if len(g.Earlier) == 0 {
 		return g.Upload, nil
 	}
@@ -117,15 +115,12 @@ func chooseUpload(ctx context.Context, hq *hqclient.Client, g *runtime.Gathered,
 			switch {
 			case m.Digest != form.Model.Digest:
 			case m.Version == v:
-				req.SameFolderAs = ""
 				return form, nil
 			case m.Withdrawn:
 				broughtBack := func(other api.Model) bool { return other.Digest == m.Digest && !other.Withdrawn }
 				if !slices.ContainsFunc(models, broughtBack) {
 					chosen = form
 				}
-			case form != g.Upload:
-				req.SameFolderAs = cmp.Or(req.SameFolderAs, m.Version)
 			}
 		}
 	}

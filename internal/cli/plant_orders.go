@@ -68,6 +68,13 @@ func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *
 			if len(entry.LastFallback) > 0 {
 				p.line(wary.of("No version to fall back to is left on %s, should the one in service there be rolled back too.", prose.Some(entry.LastFallback)))
 			}
+			for _, line := range entry.Unfit {
+				p.line(alarm.of("%s %s.", line.Scope, line.Reason))
+			}
+			if len(entry.Unfit) > 0 {
+				p.line(alarm.of("That may leave %s with no version that works. Have HQ name one with 'kestrel rollback %s --to VERSION'.",
+					prose.Count(len(entry.Unfit), "line"), order.Version))
+			}
 			if len(entry.Held) > 0 {
 				p.line(alarm.of("No good version is left on %s. Have HQ name one with 'kestrel rollback %s --to VERSION'.", prose.Some(entry.Held), order.Version))
 			}

@@ -103,8 +103,8 @@ func (c *cluster) start(numbers ...int) {
 }
 
 // needWeights stands in for the runtimes' check of a model.
-func needWeights(dir string) (api.ModelNeeds, error) {
-	_, err := os.Stat(filepath.Join(dir, "weights.bin"))
+func needWeights(files *modelstore.Upload) (api.ModelNeeds, error) {
+	_, err := os.Stat(filepath.Join(files.Dir(), "weights.bin"))
 	return api.ModelNeeds{Runner: "onnx/cpu"}, err
 }
 

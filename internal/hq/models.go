@@ -33,7 +33,7 @@ func (r rest) modelCalls() {
 		"An uncompressed tar archive of the model's files, with model.json at its top.")
 
 	publish := func(ctx context.Context, in *onVersion[api.PublishRequest]) proposal {
-		return propose(ctx, &in.Body.Options, rollout.Publish{Version: in.Version, Model: in.Body.Model, Metadata: in.Body.Metadata, SameFolderAs: in.Body.SameFolderAs})
+		return propose(ctx, &in.Body.Options, rollout.Publish{Version: in.Version, Model: in.Body.Model, Metadata: in.Body.Metadata})
 	}
 	answer(r, r.operation("preview-publish", "POST /v1/previews/models/{version}", access{role: plan.Publisher}, "Say what publishing would do"),
 		func(ctx context.Context, in *onVersion[api.PublishRequest]) (api.Result, error) {

@@ -27,8 +27,8 @@ const (
 	scrubInterval  = 6 * time.Hour
 )
 
-// ModelChecker returns the needs of the model in a folder, or says why no node could load it.
-type ModelChecker func(dir string) (api.ModelNeeds, error)
+// ModelChecker returns the needs of a stored model, or says why no node could load it.
+type ModelChecker func(*modelstore.Upload) (api.ModelNeeds, error)
 
 // shelf keeps this replica's store in step with the models that HQ must hold.
 type shelf struct {
@@ -101,9 +101,13 @@ func (s *shelf) matches(model plan.Model) bool {
 
 // check returns a stored model's needs, or says why no node could load it.
 func (s *shelf) check(model plan.Model) (api.ModelNeeds, error) {
-	dir := s.store.Dir(model.Digest)
-	needs, err := s.checkModel(dir)
+	files, err := s.store.Scanned(model.Digest)
 	if err != nil {
+		return api.ModelNeeds{}, err
+	}
+	needs, err := s.checkModel(files)
+	if err != nil {
+		dir := files.Dir()
 		text := strings.NewReplacer(dir+string(filepath.Separator), "", dir, "the upload").Replace(err.Error())
 		return needs, fmt.Errorf("%w: %s", modelstore.ErrBadModel, text)
 	}

@@ -54,6 +54,19 @@ func scan(path string, c cuts) (*Upload, error) {
 	return &Upload{Model: m.model, dir: dir, m: m}, nil
 }
 
+// Scanned returns what Scan would for a model that the store holds, without reading its files.
+func (s *Store) Scanned(digest plan.Digest) (*Upload, error) {
+	if e := s.lookup(digest); e != nil {
+		if m := e.manifest(); m != nil {
+			return &Upload{Model: m.model, dir: s.Dir(digest), m: m}, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: its manifest is missing or wrong", ErrDamaged)
+}
+
+// Dir returns the folder that was scanned.
+func (u *Upload) Dir() string { return u.dir }
+
 // With returns the model with other contents in one of its files. The folder is left as it is.
 func (u *Upload) With(path string, contents []byte) (*Upload, error) {
 	files := slices.Clone(u.m.files)

@@ -159,11 +159,7 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, err
 			continue
 		}
 		affected++
-		after := memory.Line(line.ID, versions...).Good()
-		if preview.LosesLastFallback(memory.Line(line.ID).Good(), after) {
-			receipt.LastFallback = append(receipt.LastFallback, line.ID)
-		}
-		if isGood && len(after) == 0 {
+		if isGood && len(memory.Line(line.ID, versions...).Good()) == 0 {
 			receipt.Held = append(receipt.Held, line.ID)
 		}
 	}
@@ -171,6 +167,11 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, err
 		return nil, rpc.Errorf(http.StatusConflict,
 			"nothing was rolled back: no line of %s has another good version. To go back to %s, roll back the version that replaced it; "+
 				"to withdraw %[2]s all the same, give --without-fallback", s.plan.Plant, o.Version)
+	}
+	outcome := preview.InPlant(o.Version, receipt.Twins, memory, s.rules.Account(clock.Now()))
+	receipt.Unfit = outcome.Unfit
+	for _, line := range outcome.LastFallback {
+		receipt.LastFallback = append(receipt.LastFallback, fleet.LineID(line))
 	}
 	var decisions []plan.Decision
 	for _, v := range versions {

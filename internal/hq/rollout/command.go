@@ -18,8 +18,6 @@ type Publish struct {
 	Version  plan.Version
 	Model    plan.Model
 	Metadata map[string]string
-	// SameFolderAs is a version that was published from the same folder before publishing recorded a decoder.
-	SameFolderAs plan.Version `json:",omitempty"`
 }
 
 // Republish gives a published model's bytes a new name, after a false alarm. It needs a reason.

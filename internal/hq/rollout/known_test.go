@@ -31,9 +31,7 @@ func TestTheFileOfAForgottenRolloutChangesNothing(t *testing.T) {
 }
 
 func TestARollbackWithdrawsTheOtherVersionFromTheSameFolder(t *testing.T) {
-	again := publish("again")
-	again.SameFolderAs = "v2"
-	s := commit(t, founded(t, grid(1, 1)), again, Rollback{Version: "v2"})
+	s := commit(t, founded(t, grid(1, 1)), fromFolderOf("again", "v2"), Rollback{Version: "v2"})
 	knownissue.Expect(t, s.IsWithdrawn("again"), "only %v is withdrawn", s.withdrawals())
 }
 

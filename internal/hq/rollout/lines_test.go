@@ -147,10 +147,35 @@ func TestFilesThatCameBackAfterAFalseAlarmStayBack(t *testing.T) {
 	commit(t, s, twinOfV2("cleared"), Republish{"v2", "cleared"}, startOn(t, "cleared", "p1"))
 }
 
+// fromFolderOf publishes a version whose folder is that of the others.
+func fromFolderOf(v plan.Version, others ...plan.Version) PublishChecked {
+	c := PublishChecked{Publish: publish(v)}
+	for _, each := range append(others, v) {
+		c.Needs.FolderDigests = append(c.Needs.FolderDigests, publish(each).Model.Digest)
+	}
+	return c
+}
+
 func TestARollbackNamesAVersionFromTheSameFolder(t *testing.T) {
-	again := publish("again")
-	again.SameFolderAs = "v2"
-	s := commit(t, founded(t, grid(1, 1)), again)
+	s := commit(t, founded(t, grid(1, 1)), fromFolderOf("again", "v2", "later"), publish("later"))
+	all := []plan.Version{"v2", "again", "later"}
+	for _, v := range all {
+		for _, other := range all {
+			if other != v {
+				says(t, s, Rollback{Version: v}, nil, string(other)+" is from the same folder")
+			}
+		}
+	}
+	if got := s.fromSameFolder("v1"); len(got) > 0 {
+		t.Errorf("v1 is taken to share its folder with %v", got)
+	}
+}
+
+func TestARollbackNamesAVersionThatAStoredRecordLinksByName(t *testing.T) {
+	s := commit(t, founded(t, grid(1, 1)), publish("again"))
+	stored := s.Models["again"]
+	stored.SameFolderAs = "v2"
+	s.Models["again"] = stored
 	says(t, s, Rollback{Version: "v2"}, nil, "again is from the same folder")
 	says(t, s, Rollback{Version: "again"}, nil, "v2 is from the same folder")
 }

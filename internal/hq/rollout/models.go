@@ -62,7 +62,7 @@ func (c PublishChecked) decide(d *draft) error {
 	if c.Needs.UnnamedDecoder && !slices.ContainsFunc(d.Catalogue(), sameFiles) {
 		return BadInput(`model.json takes pictures, and names no decoder: add "decoder": "strict", as kestrel model publish does`)
 	}
-	return d.publish(api.ModelRecord{Model: c.Model, Version: c.Version, Needs: c.Needs, Metadata: c.Metadata, SameFolderAs: c.SameFolderAs})
+	return d.publish(api.ModelRecord{Model: c.Model, Version: c.Version, Needs: c.Needs, Metadata: c.Metadata})
 }
 
 func (c Republish) decide(d *draft) error {
@@ -80,9 +80,6 @@ func (d *draft) publish(m api.ModelRecord) error {
 	v := m.Version
 	if _, err := plan.ParseVersion(string(v)); err != nil {
 		return BadInput("%w", err)
-	}
-	if _, known := d.Models[m.SameFolderAs]; m.SameFolderAs != "" && !known {
-		return unpublished(m.SameFolderAs)
 	}
 	if err := checkMetadata(m.Metadata); err != nil {
 		return err
@@ -107,7 +104,7 @@ func (d *draft) publish(m api.ModelRecord) error {
 	}
 	m.Published, m.By, m.Used = d.entry.Time, d.entry.By, d.entry.Seq
 	m.Proven, m.Stopgap = old.Proven, old.Stopgap
-	m.From, m.SameFolderAs = cmp.Or(old.From, m.From), cmp.Or(old.SameFolderAs, m.SameFolderAs)
+	m.From, m.SameFolderAs = cmp.Or(old.From, m.From), old.SameFolderAs
 	if len(old.Metadata) > 0 {
 		m.Metadata = old.Metadata
 	}

@@ -27,6 +27,25 @@ func (s *State) twins(v plan.Version) []plan.Version {
 // names returns v and its twins.
 func (s *State) names(v plan.Version) []plan.Version { return append(s.twins(v), v) }
 
+// fromSameFolder returns the versions whose files differ from v's only in the decoder that publishing recorded, by name.
+// An earlier release's record does not know its folder's other digests, so any record that lists v's speaks for it.
+func (s *State) fromSameFolder(v plan.Version) []plan.Version {
+	own := s.Models[v].Digest
+	var linked []plan.Digest
+	for _, m := range s.Models {
+		digests := m.Needs.FolderDigests
+		if earlier, ok := s.Models[m.SameFolderAs]; ok {
+			digests = append([]plan.Digest{m.Digest, earlier.Digest}, digests...)
+		}
+		if slices.Contains(digests, own) {
+			linked = append(linked, digests...)
+		}
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Models)), func(other plan.Version) bool {
+		return s.SameFiles(v, other) || !slices.Contains(linked, s.Models[other].Digest)
+	})
+}
+
 // withTwins names a version for a person, with any other names of its files.
 func (s *State) withTwins(v plan.Version) string {
 	if twins := s.twins(v); len(twins) > 0 {
@@ -44,10 +63,8 @@ func (d *draft) withdraw(v plan.Version, why string) {
 		exposed = append(exposed, d.Withdrawn[twin].Exposed...)
 	}
 	d.withdrawOnly(v, why)
-	for _, other := range without(slices.Sorted(maps.Keys(d.Models)), d.IsWithdrawn) {
-		if d.SameFiles(d.Models[other].SameFolderAs, v) || d.SameFiles(d.Models[v].SameFolderAs, other) {
-			d.detail("%s is from the same folder, and differs only in how it decodes pictures: roll it back too, unless that was the fault", other)
-		}
+	for _, other := range without(d.fromSameFolder(v), d.IsWithdrawn) {
+		d.detail("%s is from the same folder, and differs only in how it decodes pictures: roll it back too, unless that was the fault", other)
 	}
 	// Whoever waits for this rollback waits for the lines that ran a twin too.
 	if w := d.Withdrawn[v]; len(exposed) > len(w.Exposed) {

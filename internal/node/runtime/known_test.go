@@ -2,9 +2,7 @@ package runtime
 
 import (
 	"bytes"
-	"image"
 	"image/color"
-	"image/jpeg"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,8 +11,6 @@ import (
 	"golang.org/x/image/bmp"
 
 	"kestrel/examples/onnx/graph"
-	"kestrel/internal/node/runtime/picture"
-	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
@@ -39,21 +35,6 @@ func TestAModelThatWasTrainedOnStoredLevelsGetsNoNegativeOfADeepTIFF(t *testing.
 	}
 	got, err := in.from(tiffOf(map[uint16][]uint16{258: {16}, 262: {0}}))
 	knownissue.Expect(t, err != nil || bytes.Equal(got, stored), "the model got %v for %v", got, stored)
-}
-
-func TestTheDecoderGoRefusesAHoleOfZerosWithoutTheHelper(t *testing.T) {
-	t.Setenv("PATH", "")
-	if _, err := supervisor.Find(picture.HelperName); err == nil {
-		t.Skip("this machine has kestrel-jpeg installed")
-	}
-	var file bytes.Buffer
-	_ = jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, 16, 16)), nil)
-	in, end := inputOf(t, grayInput+`, "resize": true}`), file.Len()-4
-	if _, err := in.from(oip.Bytes(file.Bytes())); err != nil {
-		t.Fatal(err)
-	}
-	_, err := in.from(oip.Bytes(slices.Concat(file.Bytes()[:end], make([]byte, 1000), []byte{0xff, 0xd9})))
-	knownissue.Expect(t, err != nil, "zeros were taken for rows")
 }
 
 func TestDeepFramesAreResizedAsInFloatsAlsoAtSharpEdges(t *testing.T) {

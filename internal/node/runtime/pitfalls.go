@@ -54,10 +54,12 @@ func (o *output) checkNoPlanes(t onnxfile.Tensor) error {
 	return fmt.Errorf("the output %s has a plane for each class, and its classes must come last; export it as [1, any, %d]", t, o.width())
 }
 
+// unfilledTail is how much of a file's end must be empty for that to count as a copy that has stalled.
+const unfilledTail = 1 << 20
+
 // checkFilled refuses weights that end in zeros. A copy from another machine may set a file's size first, and then stall.
 func checkFilled(path string, size int64) error {
-	const tail = 1 << 20
-	if size < tail {
+	if size < unfilledTail {
 		return nil
 	}
 	file, err := os.Open(path)
@@ -65,11 +67,11 @@ func checkFilled(path string, size int64) error {
 		return fmt.Errorf("which cannot be read: %w", err)
 	}
 	defer file.Close()
-	end := make([]byte, tail)
-	if _, err := file.ReadAt(end, size-tail); err != nil {
+	end := make([]byte, unfilledTail)
+	if _, err := file.ReadAt(end, size-unfilledTail); err != nil {
 		return fmt.Errorf("which cannot be read: %w", err)
 	}
-	if bytes.Count(end, []byte{0}) == tail {
+	if bytes.Count(end, []byte{0}) == unfilledTail {
 		return errors.New("which ends in a MiB of zeros, as a copy does that has not ended; if those are its weights, export them within the model's file")
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/modelstore"
 	"kestrel/internal/node/runtime/onnxfile"
 	"kestrel/internal/node/runtime/picture"
+	"kestrel/internal/plan"
 )
 
 // Check reports why no node could load the model at path, as far as that shows without loading it.
@@ -25,14 +26,46 @@ func Check(path string) error {
 	return err
 }
 
-// Needs checks the model in dir, and returns what HQ must know of it.
-func Needs(dir string) (api.ModelNeeds, error) {
-	s, err := inspect(dir)
+// Needs checks a model, and returns what HQ must know of it.
+func Needs(files *modelstore.Upload) (api.ModelNeeds, error) {
+	s, err := inspect(files.Dir())
 	if err != nil {
 		return api.ModelNeeds{}, err
 	}
-	return s.spec.needs(), nil
+	needs := s.spec.needs()
+	if child, ok := s.spec.(*childSpec); ok {
+		needs.FolderDigests, err = folderDigests(files, child.text)
+	}
+	return needs, err
 }
+
+// folderDigests returns the digest that each release gives the folder from which the files were published, or none if
+// publishing has recorded no decoder in their model.json.
+func folderDigests(files *modelstore.Upload, text []byte) (digests []plan.Digest, _ error) {
+	for _, recorded := range []picture.Decoder{picture.Strict, picture.Turbo} {
+		written := bytes.Replace(text, opening(recorded), []byte("{"), 1)
+		if !bytes.Equal(withDecoder(written, recorded), text) {
+			continue
+		}
+		// Recording a decoder drops a byte order mark.
+		marked := append([]byte("\ufeff"), written...)
+		for _, form := range [][]byte{written, marked, withDecoder(written, picture.Turbo), withDecoder(written, picture.Strict)} {
+			other, err := files.With(SpecFile, form)
+			if err != nil {
+				return nil, err
+			}
+			digests = append(digests, other.Model.Digest)
+		}
+	}
+	return digests, nil
+}
+
+// withDecoder puts the field on the line of the opening brace, so that errors name the lines of the user's own file.
+func withDecoder(text []byte, decoder picture.Decoder) []byte {
+	return bytes.Replace(text, []byte("{"), opening(decoder), 1)
+}
+
+func opening(decoder picture.Decoder) []byte { return fmt.Appendf(nil, `{"decoder": %q, `, decoder) }
 
 // Gathered is a model that is ready to be uploaded, until Discard is called.
 type Gathered struct {
@@ -61,6 +94,11 @@ func Gather(ctx context.Context, path string) (*Gathered, error) {
 	}
 	if err := s.listing.settle(ctx); err != nil {
 		return nil, err
+	}
+	if _, byRunner := s.spec.(*childSpec); byRunner {
+		if err := s.listing.checkWritten(); err != nil {
+			return nil, err
+		}
 	}
 	g := &Gathered{}
 	readErr := g.read(s)
@@ -93,17 +131,12 @@ func (g *Gathered) read(s *source) (err error) {
 		g.Upload = asWritten
 		return err
 	}
-	with := func(decoder picture.Decoder) (*modelstore.Upload, error) {
-		// The field goes on the line of the opening brace, so that errors name the lines of the user's own file.
-		field := fmt.Appendf(nil, `{"decoder": %q, `, decoder)
-		return asWritten.With(SpecFile, bytes.Replace(child.text, []byte("{"), field, 1))
-	}
-	turbo, err := with(picture.Turbo)
+	turbo, err := asWritten.With(SpecFile, withDecoder(child.text, picture.Turbo))
 	if err != nil {
 		return err
 	}
 	g.Earlier = []*modelstore.Upload{turbo, asWritten}
-	g.Upload, err = with(picture.Strict)
+	g.Upload, err = asWritten.With(SpecFile, withDecoder(child.text, picture.Strict))
 	return err
 }
 

@@ -2,11 +2,14 @@ package runtime
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"kestrel/internal/modelstore"
 	"kestrel/internal/platform/clock"
@@ -53,6 +56,28 @@ func (l listing) settle(ctx context.Context) error {
 	// A file from a machine whose clock is ahead costs no longer a wait than a new one.
 	if wait > 0 && !clock.Sleep(ctx, min(wait, settleTime)) {
 		return ctx.Err()
+	}
+	return nil
+}
+
+// checkWritten refuses a file whose end has never been written, as when a copy from another machine sets the size first and
+// then stalls. A runner's own format may end in zeros, but the file system tells those from a hole. It comes before any
+// reading, after which room that was only reserved can count as data.
+func (l listing) checkWritten() error {
+	for path, info := range l {
+		if info.Size() < unfilledTail {
+			continue
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		_, err = file.Seek(info.Size()-unfilledTail, unix.SEEK_DATA)
+		_ = file.Close() // nothing was written
+		if errors.Is(err, unix.ENXIO) {
+			return fmt.Errorf("%s ends in a MiB that was never written, as a copy does that has not ended; "+
+				"if it is whole, publish a copy without holes, as 'cp --sparse=never' makes on a disk that does not compress", path)
+		}
 	}
 	return nil
 }

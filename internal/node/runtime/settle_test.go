@@ -5,11 +5,16 @@ import (
 	"os"
 	"path/filepath"
 	goruntime "runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"kestrel/examples/onnx/graph"
+	"kestrel/internal/modelstore"
+	"kestrel/internal/node/runtime/picture"
 )
 
 func write(t *testing.T, path, text string) {
@@ -81,6 +86,63 @@ func TestACopyThatHasStalledIsRefused(t *testing.T) {
 	weights.Close()
 	if _, err := Gather(t.Context(), dir); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestPublishingTellsAStalledCopyFromZerosInAnotherRunnersFile(t *testing.T) {
+	const size = 4 * unfilledTail
+	dir := otherRunnersFolder(t)
+	shard := filepath.Join(dir, "shard")
+	write(t, shard, "weights")
+	if err := os.Truncate(shard, size); err != nil {
+		t.Fatal(err)
+	}
+	stalled := endsInHole(t, shard)
+	age(t, dir)
+	_, refusal := Gather(t.Context(), dir)
+	write(t, shard, "weights"+string(make([]byte, size)))
+	if !stalled || endsInHole(t, shard) {
+		t.Skip("this file system does not tell a hole from zeros")
+	}
+	wantError(t, refusal, "shard ends in a MiB that was never written")
+	age(t, dir)
+	if _, err := Gather(t.Context(), dir); err != nil {
+		t.Errorf("a file that was written to its end, with zeros: %v", err)
+	}
+}
+
+func endsInHole(t *testing.T, path string) bool {
+	t.Helper()
+	file, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	hole, err := file.Seek(0, unix.SEEK_HOLE)
+	return err == nil && hole <= unfilledTail
+}
+
+func TestNeedsListsTheDigestsThatEachReleaseGivesAFolder(t *testing.T) {
+	for _, written := range []string{onnxSpec, "\ufeff" + onnxSpec, "\n " + onnxSpec} {
+		dir := onnxFolder(t, written)
+		age(t, dir)
+		g, err := Gather(t.Context(), dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, decoder := range []picture.Decoder{picture.Strict, picture.Turbo} {
+			write(t, filepath.Join(dir, SpecFile), string(withDecoder([]byte(strings.TrimPrefix(written, "\ufeff")), decoder)))
+			stored, err := modelstore.Scan(dir)
+			if err != nil {
+				t.Fatal(err)
+			}
+			needs, err := Needs(stored)
+			for i, form := range append(g.Earlier, g.Upload) {
+				if err != nil || !slices.Contains(needs.FolderDigests, form.Model.Digest) {
+					t.Errorf("%.5q with %s lacks form %d: %v", written, decoder, i, err)
+				}
+			}
+		}
 	}
 }
 

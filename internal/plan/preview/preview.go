@@ -15,6 +15,17 @@ import (
 	"kestrel/internal/platform/prose"
 )
 
+// InPlant returns what a plant's own rollback would do, by the rows of its site agent.
+func InPlant(v plan.Version, twins []plan.Version, memory fence.Memory, rows []account.Line) api.RollbackPreview {
+	p, byLine := api.RollbackPreview{Version: v, Twins: twins}, map[fleet.LineID]account.Line{}
+	for _, row := range rows {
+		byLine[row.ID] = row
+		p.Unheard = append(p.Unheard, row.Unheard()...)
+	}
+	AddPlant(&p, memory, memory, func(line fleet.Line) account.Line { return byLine[line.ID] })
+	return p
+}
+
 // AddPlant adds the lines of a plant that would have to leave the version or one of its twins, which the preview must list
 // already. next is the plant's memory with any version that the rollback names in its place, and rowOf gives what was last heard of a line.
 func AddPlant(p *api.RollbackPreview, memory, next fence.Memory, rowOf func(fleet.Line) account.Line) {

@@ -51,7 +51,10 @@ type file struct {
 	image plan.Digest
 }
 
-func (e entry) file() file { return file{path.Base(e.ID), e.Image} }
+// asInBrowser writes a name as a browser sends it. That cannot be undone, since a browser leaves a percent sign as it is.
+var asInBrowser = strings.NewReplacer(`"`, "%22", "\r", "%0D", "\n", "%0A")
+
+func (e entry) file() file { return file{asInBrowser.Replace(path.Base(e.ID)), e.Image} }
 
 // Add imports references. Unless it fails, all that it does not refuse are saved.
 func (lib *Library) Add(ctx context.Context, in Import, uploads iter.Seq2[reference.Upload, error]) (reference.Added, error) {

@@ -249,13 +249,8 @@ func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 	if _, listed := memory.Plan.Models[version]; !listed {
 		return ui.Page{}, rpc.Errorf(http.StatusNotFound, "plant %s has no version %.80q", s.Plant, version)
 	}
-	outcome, rows := api.RollbackPreview{Version: version}, map[fleet.LineID]account.Line{}
-	for _, row := range p.Account() {
-		rows[row.ID] = row
-		outcome.Unheard = append(outcome.Unheard, row.Unheard()...)
-	}
-	outcome.Twins = slices.DeleteFunc(memory.Plan.Twins(version), func(twin plan.Version) bool { return slices.Contains(s.Withdrawn, twin) })
-	preview.AddPlant(&outcome, memory, memory, func(line fleet.Line) account.Line { return rows[line.ID] })
+	twins := slices.DeleteFunc(memory.Plan.Twins(version), func(twin plan.Version) bool { return slices.Contains(s.Withdrawn, twin) })
+	outcome := preview.InPlant(version, twins, memory, p.Account())
 	return ui.Page{Template: "confirm", Title: fmt.Sprintf("Roll back %s?", version), Every: time.Second, Data: outcome}, nil
 }
 

@@ -2,6 +2,8 @@ package picture
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"image"
 	"math"
 	"strings"
@@ -17,7 +19,7 @@ type goPicture struct{ image.RGBA64Image }
 const brokeOff = "its transfer broke off"
 
 func decodeGo(h *helper, file []byte) (decoded, error) {
-	f := pngFormat
+	f, marked := pngFormat, false
 	if jpegFormat.matches(file) {
 		f = jpegFormat
 		// Go's decoder takes such data without a word. Nothing else that the helper says counts: this decoder reads
@@ -25,11 +27,16 @@ func decodeGo(h *helper, file []byte) (decoded, error) {
 		if _, err := h.decode(file); err != nil && strings.Contains(err.Error(), brokeOff) {
 			return nil, err
 		}
+		file, marked = markHoles(file)
 	} else if !f.matches(file) {
 		return nil, unreadable("the bytes are neither a PNG nor a JPEG, which is all that this version's decoder reads; %s", sendAsBinary)
 	}
 	check := func(width, height int) error { return checkGoSize(image.Pt(width, height), image.Pt(1, 1)) }
-	return f.read(file, check, func(img opaqueImage) decoded { return goPicture{img} })
+	p, err := f.read(file, check, func(img opaqueImage) decoded { return goPicture{img} })
+	if marked && errors.Is(err, ErrDamaged) {
+		err = fmt.Errorf("%w; it has a long run of zeros, as when a transfer breaks off", err)
+	}
+	return p, err
 }
 
 // checkGoSize also bounds the scaler's memory, which grows with the input's width times the frame's height.

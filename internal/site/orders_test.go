@@ -1,7 +1,6 @@
 package site
 
 import (
-	"encoding/json"
 	"strings"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/site/relay"
 )
 
@@ -32,9 +30,7 @@ func TestAPlantsRollbackNamesALineWhoseFallbackHasFailed(t *testing.T) {
 	if _, err := s.rollBack(api.Order{Kind: plan.OperatorRollback, Version: "v2", WithoutFallback: true}, &receipt); err != nil {
 		t.Fatal(err)
 	}
-	answer, err := json.Marshal(receipt)
-	if err != nil {
-		t.Fatal(err)
+	if got := receipt.Unfit; len(got) != 1 || got[0].Scope != line || !strings.Contains(got[0].Reason, "v1, which has failed there") {
+		t.Errorf("the answer is %+v", receipt)
 	}
-	knownissue.Expect(t, strings.Contains(string(answer), line), "the answer is %s", answer)
 }

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"kestrel/internal/plant/reference"
-	"kestrel/internal/platform/knownissue"
 )
 
 // A browser sends a quotation mark in a file's name as %22, and the command sends it as it is.
@@ -21,7 +20,7 @@ func TestAFileWithAQuotationMarkInItsNameIsAddedOnceByPageAndCommand(t *testing.
 		fromCommand, fromPage := multipart.NewWriter(&command), multipart.NewWriter(&page)
 		must(t, reference.WriteInput(fromCommand, name, reference.DefaultInput, reference.Raw{}, strings.NewReader(content)))
 		file, err := fromPage.CreatePart(textproto.MIMEHeader{
-			"Content-Disposition": {`form-data; name="image"; filename="` + strings.ReplaceAll(name, `"`, "%22") + `"`},
+			"Content-Disposition": {`form-data; name="image"; filename="` + strings.NewReplacer(`"`, "%22", "\r", "%0D", "\n", "%0A").Replace(name) + `"`},
 		})
 		must(t, err)
 		_, err = io.WriteString(file, content)
@@ -36,6 +35,9 @@ func TestAFileWithAQuotationMarkInItsNameIsAddedOnceByPageAndCommand(t *testing.
 	if plain, picture := addBothWays("pipe.bin", "D 1"), addBothWays(`pipe 2".png`, "\x89PNG\r\n\x1a\n...IEND"); plain != 1 || picture != 1 {
 		t.Fatalf("a file with a plain name is added %d times, and a picture %d times", plain, picture)
 	}
-	added := addBothWays(`pipe 2".bin`, "D 2")
-	knownissue.Expect(t, added == 1, "it is added %d times", added)
+	for _, name := range []string{`pipe 2".bin`, "pipe%222.bin", `größe 2".bin`, "two\r\nlines.bin"} {
+		if added := addBothWays(name, "D "+name); added != 1 {
+			t.Errorf("%q is added %d times", name, added)
+		}
+	}
 }
