@@ -141,6 +141,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		anyHope = anyHope || runs || !failed && n.State() == health.Pending
 	}
 	if deciding {
+		in.checkOtherHalf(line)
 		in.deciding++
 		if anyFailed && !anyHope {
 			in.failed = append(in.failed, line)
@@ -162,6 +163,23 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 			}
 			return fmt.Sprintf("%s has judged no parts with %s for %s", line, r.Version, roughly(in.age(after, in.now)))
 		})
+	}
+}
+
+// checkOtherHalf names the nodes of a split line that should judge with the incumbent and cannot. They are not required,
+// and the gate would only ask for more labels.
+func (in *inspection) checkOtherHalf(id fleet.LineID) {
+	targets := in.s.Targets[in.r.Version]
+	if !targets.Lines[id].Split {
+		return
+	}
+	for line := range in.s.Fleet.Lines(fleet.Scope(id)) {
+		for _, kept := range targets.Kept(line) {
+			n := in.Node(in.s, kept, in.now)
+			if n.Known() && n.Report.Cause == health.NoIncumbent && !fleet.NewScopes(in.r.Excused...).CoversNode(kept) {
+				in.checkNode(&n, false, never)
+			}
+		}
 	}
 }
 
@@ -240,6 +258,8 @@ func (in *inspection) stuck(n *account.Node) string {
 		return fmt.Sprintf("the reference images of %s leave %s in doubt, so the line does not serve it: skip the line, or advance", id.Line(), v)
 	case n.Report.Cause == health.ScoringReferences && scoringWaits != "":
 		return fmt.Sprintf("%[1]s %[2]s (to go on without the line: kestrel rollout skip %[3]s %[1]s)", id.Line(), scoringWaits, v)
+	case n.Report.Cause == health.NoIncumbent:
+		return fmt.Sprintf("%s: if its next try fails too, mend that, excuse the node, or roll %s back", lately(n, n.Trouble()), n.Report.About)
 	case in.failedToLoad(n), n.Cloned, n.Report.State == health.Refused:
 		return lately(n, n.Trouble()) + ": mend that, or excuse the node"
 	}

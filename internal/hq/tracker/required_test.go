@@ -50,3 +50,33 @@ func TestANodeThatIsFallingBackFromTheCandidateHoldsItsWave(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeWithoutItsIncumbentCallsAPersonUntilItIsExcused(t *testing.T) {
+	for _, split := range []bool{false, true} {
+		h := tryingV2(t)
+		targets := h.s.Targets["v2"]
+		if split {
+			place := targets.Lines["p01/l01"]
+			place.Split = true
+			targets.Lines["p01/l01"], targets.Required[0] = place, targets.Required[0][:1]
+		}
+		needs := func() string {
+			for range 5 {
+				h.reports(health.Node{Epoch: h.s.Epoch, Serving: "v2", State: health.Current},
+					health.Node{Epoch: h.s.Epoch, Serving: "v0", State: health.Pending, Cause: health.NoIncumbent, About: "v1"})
+			}
+			view, err := h.tracker.Rollout(h.s, "v2", h.now)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return view.NeedsPerson
+		}
+		if got := needs(); !strings.Contains(got, "p01/l01/n2 cannot compare") || !strings.Contains(got, "roll v1 back") {
+			t.Errorf("split %v: the rollout needs a person for %q", split, got)
+		}
+		h.do(rollout.Excuse{Version: "v2", Scope: "p01/l01/n2"})
+		if got := needs(); got != "" {
+			t.Errorf("split %v: after the excuse it needs a person for %q", split, got)
+		}
+	}
+}

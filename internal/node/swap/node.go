@@ -259,6 +259,10 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 	_, listed := n.fence().Node(n.id)
 	declined, missed := n.declined(), n.missed()
 	next, _ := n.next()
+	var lacked plan.Version
+	if c, _ := n.offered(); g.why != backward && (c.Shadow || n.onCandidate()) {
+		lacked = n.lackedIncumbent().Version
+	}
 	switch {
 	case n.memory.Plan == nil:
 		return health.Pending, health.NoPlan, ""
@@ -280,6 +284,10 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Pending, health.DiskFull, ""
 	case !n.synced() && n.onDisk() && g.why != backward:
 		return health.Pending, health.NoCopy, ""
+	case n.failed(lacked):
+		return health.Pending, health.NoIncumbent, lacked
+	case lacked != "" && g.why != forward && !slices.Contains(n.holds, lacked):
+		return health.Pending, cmp.Or(fetch.Trouble, health.Downloading), lacked
 	case g.why == idle && declined != "":
 		return health.Refused, health.LineTooSmall, declined
 	case (g.why == idle || g.why == spare) && missed != "" && slices.Contains(n.holds, missed):

@@ -9,7 +9,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
-	"kestrel/internal/platform/knownissue"
 )
 
 // fill has the node find that a version does not fit on its disk.
@@ -163,7 +162,7 @@ func TestAStandInIsNotTheIncumbentOfTheNextCandidate(t *testing.T) {
 		s.offerV3(shadow)
 		return s
 	}
-	for retry, second := range map[Outcome]plan.Version{Succeeded: "v2", Failed: "v1"} {
+	for retry, second := range map[Outcome]plan.Version{Succeeded: "v2", Failed: ""} {
 		s := onV1(false)
 		s.loads("v3")
 		s.confirm()
@@ -174,10 +173,11 @@ func TestAStandInIsNotTheIncumbentOfTheNextCandidate(t *testing.T) {
 		s.loading("v2")
 		s.node.Loaded(s.now, s.orders.Load.ID, retry)
 		if s.step(); retry == Failed {
-			s.loads("v1") // a version that keeps failing must not leave the next one untested
+			s.loads("v1")
+			s.reports(health.NoIncumbent)
 		}
 		if got := s.orders.Duty.Second; got != second {
-			t.Errorf("after the retry %q gives the second opinion, want %s", got, second)
+			t.Errorf("after the retry %q gives the second opinion, want %q", got, second)
 		}
 
 		s = onV1(true)
@@ -185,9 +185,13 @@ func TestAStandInIsNotTheIncumbentOfTheNextCandidate(t *testing.T) {
 		s.wait(time.Minute)
 		s.loading("v2")
 		s.node.Loaded(s.now, s.orders.Load.ID, retry)
-		s.step()
+		if s.step(); retry == Failed {
+			s.loading("")
+			s.reports(health.NoIncumbent)
+			continue
+		}
 		s.loads("v3")
-		s.serves(second)
+		s.serves("v2")
 	}
 }
 
@@ -227,36 +231,4 @@ func TestAShadowKeepsTheVersionThatReadsTheLinesFrames(t *testing.T) {
 			s.serves("v1")
 		})
 	}
-}
-
-func TestAStandInGivesTheSecondOpinionIfTheLostVersionWillHaveNoTry(t *testing.T) {
-	s := onV2(t)
-	s.node.Crashed(s.now, "v2")
-	s.node.setRecord("v2", Strike{Release: s.node.newestPlace("v2"), Count: failure}) // as after two boots that were cut short
-	s.step()
-	s.offerV3(false)
-	s.loads("v3")
-	s.confirm()
-	if s.serves("v3"); s.orders.Duty.Second != "v1" {
-		t.Errorf("the second opinion is that of %q", s.orders.Duty.Second)
-	}
-}
-
-func TestAStandInIsNotTheIncumbentAfterASecondCrashEither(t *testing.T) {
-	s := onV2(t)
-	s.node.Crashed(s.now, "v2")
-	s.step()
-	s.wait(time.Minute)
-	s.confirm()
-	s.loads("v2")
-	s.confirm()
-	s.serves("v2")
-	s.node.Crashed(s.now, "v2")
-	s.step()
-	s.serves("v1")
-	s.offerV3(false)
-	s.loads("v3")
-	s.confirm()
-	s.serves("v3")
-	knownissue.Expect(t, s.orders.Duty.Second != "v1", "v3 is compared with %s", s.orders.Duty.Second)
 }

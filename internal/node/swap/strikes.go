@@ -18,6 +18,9 @@ type Strike struct {
 	Survived bool `json:"survived,omitempty"`
 	// Mended is how many of Count came before the version last loaded. They only lengthen the rest after a further failure.
 	Mended int `json:"mended,omitempty"`
+	// Worked says that it has loaded here before, and GivenUp that the node has since left it for failing on parts.
+	Worked  bool `json:"worked,omitempty"`
+	GivenUp bool `json:"given_up,omitempty"`
 }
 
 const (
@@ -54,7 +57,7 @@ func (n *Node) mend(v plan.Version) {
 	if s.Survived {
 		s.Mended = s.Count
 	}
-	s.Count, s.Survived = s.Mended, false
+	s.Count, s.Survived, s.GivenUp = s.Mended, false, false
 	n.setRecord(v, s)
 	delete(n.failedAt, v)
 }
@@ -80,11 +83,6 @@ func (n *Node) failed(v plan.Version) bool {
 		s.Count--
 	}
 	return s.standing() >= failure && !n.works(v)
-}
-
-// failedOnce reports whether the node has seen the version crash or fail to load, and has not tried it since. The fault may have been chance.
-func (n *Node) failedOnce(v plan.Version) bool {
-	return n.failed(v) && n.record(v).Survived && v != n.parts.givenUp && (n.strikes(v) == failure || n.isLoading(v) && n.strikes(v) == failure+1)
 }
 
 // failures returns the versions that have failed, the one that did so longest ago first.
@@ -119,8 +117,10 @@ func (n *Node) record(v plan.Version) Strike {
 }
 
 func (n *Node) strike(v plan.Version, add int, survived bool) {
-	old := n.record(v)
-	n.setRecord(v, Strike{Release: n.newestPlace(v), Count: old.Count + add, Survived: old.Survived || survived, Mended: old.Mended})
+	s := n.record(v)
+	s.Release, s.Count = n.newestPlace(v), s.Count+add
+	s.Survived, s.Worked = s.Survived || survived, s.Worked || n.works(v)
+	n.setRecord(v, s)
 }
 
 func (n *Node) setRecord(v plan.Version, s Strike) {
