@@ -41,6 +41,25 @@ func TestPlantStartsOnReadOnlyDisksAndObeysARollback(t *testing.T) {
 	r.inPlant("p01", 0, "labels", labels)
 }
 
+func TestANodeThatStampsAPlanFromMemoryConfirmsNoRollback(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.trial("v2")
+	r.promote("v2")
+	must(t, r.cameras.stop())
+	r.fault("restart read-only", r.RestartReadOnly, []string{"p01"})
+	t.Cleanup(func() { must(t, r.MakeWritable(context.Background(), "p01")) })
+	r.run("rollback", "v2")
+	r.awaitPlant(func(s api.SiteStatus) bool { return slices.Equal(s.Lines[0].Versions, []plan.Version{"v1"}) })
+	// A node that boots now stamps the newest epoch, which is on no disk of the plant.
+	r.fault("restart read-only", r.RestartReadOnly, []string{"p01"})
+	r.awaitPlant(func(s api.SiteStatus) bool {
+		return !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Version != "v1" })
+	})
+	r.exits(3, "rollback", "v2", "--wait", "--timeout", "5s")
+	r.fault("make writable", r.MakeWritable, []string{"p01"})
+	r.run("rollback", "v2", "--wait")
+}
+
 func TestARollbackThatNoDiskTookOutlivesThePlantsRestart(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")

@@ -66,8 +66,8 @@ func (t *Tracker) confirmationsDue(s *rollout.State, now time.Duration) (due []r
 func (t *Tracker) heardInMaintenance(s *rollout.State) map[fleet.NodeID]plan.Epoch {
 	heard := map[fleet.NodeID]plan.Epoch{}
 	for id, n := range t.nodes {
-		if s.DeclaredOff(n.roster) && s.ShowsAtWork(id, n.Epoch) {
-			heard[id] = n.Epoch
+		if epoch := max(n.Epoch, n.Unsaved); s.DeclaredOff(n.roster) && s.ShowsAtWork(id, epoch) {
+			heard[id] = epoch
 		}
 	}
 	return heard
@@ -75,7 +75,7 @@ func (t *Tracker) heardInMaintenance(s *rollout.State) map[fleet.NodeID]plan.Epo
 
 // takenOff reports whether a fleet file has declared the node off, and neither the state nor its report says otherwise.
 func takenOff(s *rollout.State, n *account.Node) bool {
-	return s.DeclaredOff(n.Node) && !s.ShowsAtWork(n.ID, n.Report.Epoch)
+	return s.DeclaredOff(n.Node) && !s.ShowsAtWork(n.ID, max(n.Report.Epoch, n.Report.Unsaved))
 }
 
 // cleared covers the nodes that have confirmed or never had the version, and says whether the state lacks a confirmation.

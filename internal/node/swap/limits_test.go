@@ -117,15 +117,3 @@ func TestANodeOnANewDiskReturnsToAFallbackThatHasCrashedOnce(t *testing.T) {
 	s.wait(time.Hour)
 	knownissue.Expect(t, s.orders.Load.Version == "v2", "it keeps %s as its fallback", s.orders.Duty.Fallback)
 }
-
-func TestANodeWhoseDiskHasFailedDoesNotReportARollbackAsSaved(t *testing.T) {
-	s := serving(t, twoSlots)
-	s.broken = true
-	s.commit(func(p *plan.Plan, line *plan.Line) {
-		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: p.Epoch}}
-	})
-	s.hear(poll.Answer{Plan: &plan.Signed{}}, s.plan)
-	s.loads("v0")
-	s.serves("v0")
-	knownissue.Expect(t, s.report().Epoch == s.disk.Epoch(), "it reports epoch %d, and its disk has %d", s.report().Epoch, s.disk.Epoch())
-}

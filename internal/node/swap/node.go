@@ -232,6 +232,8 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	}
 	if n.diskFailed && !n.onDisk() {
 		report.Unsaved = n.memory.Epoch()
+	} else if n.epoch() > report.Epoch {
+		report.Unsaved = n.epoch() // its disk hangs
 	}
 	if n.fetch.Version == orders.Fetch.Version {
 		report.Fetch = n.fetch

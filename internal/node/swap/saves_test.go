@@ -54,3 +54,28 @@ func TestAPlantsOwnRollbackIsSavedAtOnce(t *testing.T) {
 		t.Fatalf("the disk has %+v", s.disk)
 	}
 }
+
+func TestANodeWhoseDiskHasFailedDoesNotReportARollbackAsSaved(t *testing.T) {
+	for _, how := range []string{"fails", "hangs", "fails, and the node restarts"} {
+		s := serving(t, twoSlots)
+		s.broken, s.frozen = how != "hangs", how == "hangs"
+		s.commit(func(p *plan.Plan, line *plan.Line) {
+			p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: p.Epoch}}
+		})
+		if how == "fails, and the node restarts" {
+			s.boot()
+		}
+		s.confirm()
+		s.wait(diskPatience)
+		s.loads("v0")
+		s.serves("v0")
+		if r := s.report(); r.Epoch != s.disk.Epoch() || r.Unsaved != s.plan.Epoch || s.orders.Duty.Epoch != s.plan.Epoch {
+			t.Errorf("%s: the disk has epoch %d, the node stamps %d, and reports %+v", how, s.disk.Epoch(), s.orders.Duty.Epoch, r)
+		}
+		s.broken, s.frozen = false, false
+		s.step()
+		if r := s.report(); r.Epoch != s.plan.Epoch || r.Unsaved != 0 {
+			t.Errorf("%s: with its disk mended it reports %+v", how, r)
+		}
+	}
+}

@@ -122,10 +122,8 @@ func (n *Node) onDisk() bool { return n.saved.Memory.Epoch() >= n.memory.Epoch()
 // diskHangs reports whether the newest plan or order has waited too long for the disk.
 func (n *Node) diskHangs() bool { return n.saved.Seq < n.tookSeq && !n.before(n.took+diskPatience) }
 
-// savedEpoch is the epoch that the node reports.
-func (n *Node) savedEpoch() plan.Epoch {
-	return max(min(n.saved.Memory.Epoch(), n.memory.Epoch()), n.epoch())
-}
+// savedEpoch is the epoch that the node reports. Others count it as a copy of the plan, so a stamp does not raise it.
+func (n *Node) savedEpoch() plan.Epoch { return min(n.saved.Memory.Epoch(), n.memory.Epoch()) }
 
 // epoch is the epoch that the node stamps, or zero until it has started.
 func (n *Node) epoch() plan.Epoch {

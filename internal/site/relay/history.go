@@ -24,7 +24,7 @@ type Asking struct {
 func (a *Agent) Ask(now time.Duration) (_ Asking, ready bool) {
 	asking := Asking{After: a.Offered(), Holds: a.memory.Plan.Point()}
 	for _, n := range a.nodes {
-		if n.said.Report.Epoch <= asking.After {
+		if max(n.said.Report.Epoch, n.said.Stamped) <= asking.After {
 			asking.Abreast++
 		}
 	}
@@ -36,7 +36,7 @@ func (a *Agent) Ask(now time.Duration) (_ Asking, ready bool) {
 	}
 	heard, newest := len(a.nodes) > 0, plan.Epoch(0)
 	for _, n := range a.nodes {
-		newest = max(newest, n.said.Report.Epoch)
+		newest = max(newest, n.said.Report.Epoch, n.said.Stamped)
 	}
 	for _, p := range a.peers {
 		heard, newest = heard || p.said.Epoch > 0, max(newest, p.said.Epoch)
