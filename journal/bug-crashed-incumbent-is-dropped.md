@@ -24,4 +24,7 @@ had saved up only two under `max_reinspect_share` since the load. With 30 s more
 
 Both tests failed first.
 
-**Not covered.** A node that has never served the version, as on a new disk, still settles on the older one. So does one that it has killed twice.
+**Third look.** A node on a new disk came from no version, and so settled on the older one. A strike now records that its version had loaded there, and such a node tries that fallback again
+(`TestANodeOnANewDiskReturnsToAFallbackThatHasCrashedOnce`, which was expected to fail). A fallback that has never loaded on the node is not tried again, since each try costs the working one its slot.
+
+**Not covered.** A fallback that has killed the node twice is not loaded beside a serving version.

@@ -25,4 +25,11 @@ That leaves a node that went off in the seconds before the mark.
 that the plan calls passed over would mark each line that takes one after all, until HQ has heard. To send the node back as soon as an older version is at hand would take a line from
 a cancelled way back to an even older version.
 
-**Not covered.** A node that takes such a version because the line's own no longer loads, on it or any running mate, marks nothing.
+**Third look.** A node also took such a version when the line's own had failed on it and on every running mate. One crash on a line of one was enough: it served the blind version unmarked, for good,
+and HQ took the mark off. The same rule now covers that: a node that falls back to such a version keeps it in its list, which marks its verdicts. It shows `load_failed` for its own version,
+and goes back to that after each rest, with no need of HQ. The agents go on with the trial meanwhile, so no mate follows. That also ends the marks after a lifted suspension.
+Our first draft went back and at once forward again, for two reasons: the node counted the passed-over version as lost, and as the next to take.
+The tests are in `node/swap/displaced_test.go`, and `TestANodeWhoseOwnVersionFailsMarksOneThatItsLinePassedOver` was expected to fail.
+
+It costs such a node's parts a second inspection for at least the minute of rest. If its own version never loads again, or has killed it, the marks last until a rollout or `rollback --to` gives it a version.
+A line's only one-slot node needs `plant allow-stop` to go back, as for any swap.

@@ -11,8 +11,6 @@ Each known issue, and how far we got. The reasoning is a model's.
 | As many crashing frames as nodes | [No fix is possible](what-a-line-cannot-do.md): the last node must take new parts. [Knowing frames by their bytes](one-frame-many-nodes.md#what-a-second-look-found) was weighed |
 | A pause that stops the boot clock | [No fix is possible](what-a-line-cannot-do.md): no clock saw it |
 | A lone spare, under agents that have never heard its line | [Mended but for that case](bug-lone-spare-takes-an-unscored-version.md), in which no running machine of the plant has the fact. HQ could record it, which we [weighed and did not build](bug-rollback-to-a-version-that-was-passed-over.md) |
-| A passed-over version is unmarked where the line's own has failed | What is left of [a fix](bug-last-resort-is-not-marked.md), and not attempted. Marks would need a way to end, and a word in status, while the line still has a good version |
-| A new disk settles on an older fallback after a crash | What is left of [a fix](bug-crashed-incumbent-is-dropped.md), and not attempted. That goes by the version that the node came from, and such a node has none |
 | A frame that kills a node | Tried, and not kept: see below |
 | Agents that do not hear each other both fetch | Partly impossible, and the rest not attempted: see below |
 | The same words for a skipped version and a weaker one | Not attempted. The words are true, and both kinds are treated alike. To tell them apart takes a second list on nodes and in reports, and a second mark in plans |

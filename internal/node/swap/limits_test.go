@@ -89,31 +89,3 @@ func TestANodeTellsAVersionThatItSkippedFromOneThatFellShort(t *testing.T) {
 	refused.Seq = skipped.Seq
 	knownissue.Expect(t, !reflect.DeepEqual(skipped, refused), "either way it reports %+v", skipped)
 }
-
-func TestANodeWhoseOwnVersionFailsMarksOneThatItsLinePassedOver(t *testing.T) {
-	s := serving(t, twoSlots)
-	s.promoteUnseen("v2")
-	s.confirmWith(poll.Scoring{Worse: []plan.Version{"v2"}})
-	s.node.Crashed(s.now, "v1")
-	s.step()
-	s.loads("v2")
-	s.serves("v2")
-	knownissue.Expect(t, s.orders.Duty.Reinspect, "it has the duty %+v", s.orders.Duty)
-}
-
-func TestANodeOnANewDiskReturnsToAFallbackThatHasCrashedOnce(t *testing.T) {
-	s := serving(t, twoSlots)
-	s.promoteUnseen("v2")
-	s.promoteUnseen("v3")
-	s.node = New(s.now, self, 2, 2, Memory{})
-	s.confirm()
-	s.loads("v3")
-	s.confirm()
-	s.wait(spareDelay)
-	s.loads("v2")
-	s.node.Crashed(s.now, "v2")
-	s.step()
-	s.loads("v1")
-	s.wait(time.Hour)
-	knownissue.Expect(t, s.orders.Load.Version == "v2", "it keeps %s as its fallback", s.orders.Duty.Fallback)
-}

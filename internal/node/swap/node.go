@@ -261,6 +261,7 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 	_, listed := n.fence().Node(n.id)
 	declined, missed := n.declined(), n.missed()
 	next, _ := n.next()
+	displaced, _ := n.displaced()
 	var lacked plan.Version
 	if c, _ := n.offered(); g.why != backward && (c.Shadow || n.onCandidate()) {
 		lacked = n.lackedIncumbent().Version
@@ -290,6 +291,8 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Pending, health.NoIncumbent, lacked
 	case lacked != "" && g.why != forward && !slices.Contains(n.holds, lacked):
 		return health.Pending, cmp.Or(fetch.Trouble, health.Downloading), lacked
+	case g.why != forward && n.failed(displaced.Version):
+		return health.Pending, health.LoadFailed, displaced.Version
 	case g.why == idle && declined != "":
 		return health.Refused, health.LineTooSmall, declined
 	case (g.why == idle || g.why == spare) && missed != "" && slices.Contains(n.holds, missed):

@@ -1,6 +1,7 @@
 package swap
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -67,11 +68,33 @@ func (n *Node) passesOver(r plan.Release) bool {
 func (n *Node) lastResort(v plan.Version) bool {
 	good := n.fence().Good()
 	i := slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == v })
-	// A mark that the node has seen in a plan, and that has since come off, means that its mates took the version after all.
-	unreported := func(r plan.Release) bool {
-		return slices.ContainsFunc(n.memory.PassedOver, func(own plan.Release) bool { return own.Same(r) && !own.PassedOver })
+	return i >= 0 && !slices.ContainsFunc(good[i:], func(r plan.Release) bool { return !n.linePassedOver(r) })
+}
+
+// linePassedOver reports whether the plan says so of the good version, or has yet to. A mark that the node has seen in a plan,
+// and that has since come off, means that its mates took the version after all.
+func (n *Node) linePassedOver(r plan.Release) bool {
+	return r.PassedOver || slices.ContainsFunc(n.memory.PassedOver, func(own plan.Release) bool { return own.Same(r) && !own.PassedOver })
+}
+
+// displaced returns the older good version that the node should run, if it has fallen back to one that its line has passed
+// over. One that it can load now comes first.
+func (n *Node) displaced() (r plan.Release, atHand bool) {
+	f := n.fence()
+	served := f.Place(n.memory.Served)
+	if !n.passesOver(served) || !f.IsGood(served.Version) {
+		return plan.Release{}, false
 	}
-	return i >= 0 && !slices.ContainsFunc(good[i:], func(r plan.Release) bool { return !r.PassedOver && !unreported(r) })
+	for _, own := range f.Good() {
+		switch {
+		case own.Since >= served.Since || n.linePassedOver(own) || f.IsFormer(own.Version):
+		case slices.Contains(n.holds, own.Version) && !n.deadly(own.Version):
+			return own, true
+		default:
+			r = cmp.Or(r, own)
+		}
+	}
+	return r, false
 }
 
 // noteWorse remembers the versions that an agent has turned the node away from. A rollback can end that trial, and its word.
@@ -111,14 +134,19 @@ func (n *Node) avoided() (releases []plan.Release) {
 }
 
 // notePassedOver keeps Memory.PassedOver up to date when the node is about to serve the release. No agent need be there
-// to tell it when it falls back. A last resort stays listed, or HQ would take it that the line has accepted it after all.
-func (n *Node) notePassedOver(next plan.Release) {
+// to tell it when it falls back. One that it serves for want of another stays listed, or HQ would take it that the line has accepted it after all.
+func (n *Node) notePassedOver(next plan.Release, fallsBack bool) {
+	failed := func(r plan.Release) bool { return n.failed(r.Version) }
+	forced := fallsBack && n.linePassedOver(next) && slices.ContainsFunc(n.fence().Good(), failed)
+	if next.Version == n.memory.Served.Version {
+		forced = fallsBack && n.passesOver(next)
+	}
 	passed := slices.DeleteFunc(slices.Clone(n.memory.PassedOver), func(r plan.Release) bool {
 		return r.Same(next) || n.newestPlace(r.Version).Since == 0
 	})
 	for _, r := range n.fence().Good() {
 		held := n.heldByReferences(r.Version) || n.provenWorse(r.Version)
-		if (held && r.Since < next.Since || r.Same(next) && n.lastResort(r.Version)) && !slices.ContainsFunc(passed, r.Same) {
+		if (held && r.Since < next.Since || r.Same(next) && (forced || n.lastResort(r.Version))) && !slices.ContainsFunc(passed, r.Same) {
 			passed = append(passed, r)
 		}
 	}

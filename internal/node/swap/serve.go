@@ -72,9 +72,10 @@ func (n *Node) next() (next plan.Release, shadow bool) {
 	return plan.Release{}, false
 }
 
-// current returns the release that the node serves, or is falling back to.
+// current returns the release that the node serves, or is falling back to. One that it leaves as passed over
+// still counts, or it would be the next to take.
 func (n *Node) current() plan.Release {
-	if n.fit() {
+	if _, returns := n.displaced(); n.fit() || returns {
 		return n.fence().Place(n.memory.Served)
 	}
 	return n.lastKnownGood()
@@ -120,7 +121,8 @@ func (n *Node) fit() bool {
 		c, _ := n.candidate()
 		return !c.Shadow && n.confirmed()
 	}
-	return n.fence().IsGood(n.serving) && !n.tookAgain()
+	_, canReturn := n.displaced()
+	return n.fence().IsGood(n.serving) && !n.tookAgain() && !canReturn
 }
 
 // tookAgain reports whether the node took its version as a candidate that is an earlier good one too, and that rollout has not
@@ -160,20 +162,28 @@ func (n *Node) choose() {
 	fallback := n.lastKnownGood()
 	switch {
 	case !shadow && n.notice == nil && slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version):
-		n.serve(next, n.replacing(next))
+		n.serve(next, false)
 	case n.notice == nil && n.regains(next.Version) && next.Since == n.memory.Lost.Since && n.isLoaded(next.Version) && n.canStamp(next.Version):
-		n.serve(next, n.replacing(next))
+		n.serve(next, false)
 	case n.fit():
 	case n.isLoaded(fallback.Version) && n.canStamp(fallback.Version) && (n.notice == nil || n.retire.asked || !f.MayStamp(n.serving)):
 		// Any other notice says that the newer plan allows none of the loaded versions, so the fallback is no improvement.
-		n.serve(fallback, n.returningTo(fallback))
+		n.serve(fallback, true)
 	case !f.MayStamp(n.serving):
 		n.serving = ""
 	}
 }
 
-// serve switches to the release, which is to be compared with the first of replaced that is not withdrawn.
-func (n *Node) serve(r plan.Release, replaced []plan.Version) {
+// serve switches to the release.
+func (n *Node) serve(r plan.Release, fallsBack bool) {
+	replaced := n.replacing(r)
+	if fallsBack {
+		replaced = n.returningTo(r)
+	}
+	if n.passesOver(n.memory.Served) {
+		// An agent that took the line to run that version has not held it.
+		n.confirm.loaded = nil
+	}
 	var left plan.Release
 	if n.fence().Place(plan.Release{Version: r.Version}).Since < r.Since {
 		left = n.current()
@@ -190,7 +200,7 @@ func (n *Node) serve(r plan.Release, replaced []plan.Version) {
 	if n.memory.Served != r || !slices.Equal(n.replaced(), replaced) {
 		n.changeFrom(n.now, n.memory.Served.Version)
 		n.noteLoss(r)
-		n.notePassedOver(r)
+		n.notePassedOver(r, fallsBack)
 		n.memory.Served, n.memory.Left = r, left
 		n.setReplaced(replaced)
 	}
@@ -206,7 +216,7 @@ func (n *Node) noteLoss(r plan.Release) {
 	switch {
 	case r.Since >= max(left.Since, n.memory.Lost.Since):
 		n.memory.Lost = plan.Release{}
-	case slices.Contains(f.Good(), left) && left.Since > n.memory.Lost.Since:
+	case slices.Contains(f.Good(), left) && left.Since > n.memory.Lost.Since && !n.passesOver(left):
 		n.memory.Lost = left
 	}
 }

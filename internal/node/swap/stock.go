@@ -26,6 +26,9 @@ func (n *Node) takeStock(held func(plan.Digest) bool) {
 func (n *Node) holdings() fence.Holdings {
 	h := fence.Holdings{Served: n.memory.Served, Loaded: n.loaded(), Held: n.holds, Works: n.memory.Works, Failed: n.failures()}
 	h.PassedOver = n.avoided()
+	if own, atHand := n.displaced(); atHand {
+		h.Served = own
+	}
 	if n.tookAgain() {
 		h.Left = n.memory.Left
 	}
@@ -50,14 +53,23 @@ func (n *Node) fallback(r plan.Release) plan.Version {
 	return n.fence().Fallback(r, n.holdings()).Version
 }
 
-// failedFallback returns the good version that the node came from, if that has failed here since. An older one stands in
-// while it rests, and does not take its place.
+// failedFallback returns the good version that the node came from, or on a new disk the fallback that it has had, if that has
+// failed here since. An older one stands in while it rests, and does not take its place.
 func (n *Node) failedFallback() plan.Release {
 	f, replaced := n.fence(), n.replaced()
-	if i := slices.IndexFunc(replaced, f.IsGood); i >= 0 && n.failed(replaced[i]) {
-		if r := f.Place(plan.Release{Version: replaced[i]}); r.Since < n.memory.Served.Since {
+	older := func(r plan.Release) bool {
+		return r.Since < n.memory.Served.Since && r.Version != n.memory.Served.Version
+	}
+	if i := slices.IndexFunc(replaced, f.IsGood); i >= 0 {
+		if r := f.Place(plan.Release{Version: replaced[i]}); n.failed(r.Version) && r.Since < n.memory.Served.Since {
 			return r
 		}
+		return plan.Release{}
+	}
+	good := f.Good()
+	i := slices.IndexFunc(good, func(r plan.Release) bool { return older(r) && !r.PassedOver && !n.passesOver(r) })
+	if i >= 0 && n.failed(good[i].Version) && n.record(good[i].Version).Worked {
+		return good[i]
 	}
 	return plan.Release{}
 }

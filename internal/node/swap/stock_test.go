@@ -232,3 +232,33 @@ func TestAShadowKeepsTheVersionThatReadsTheLinesFrames(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeOnANewDiskReturnsToAFallbackThatHasCrashedOnce(t *testing.T) {
+	crashed := func() *script {
+		s := serving(t, twoSlots)
+		s.promoteUnseen("v2")
+		s.promoteUnseen("v3")
+		s.node = New(s.now, self, 2, 2, Memory{})
+		s.confirm()
+		s.loads("v3")
+		s.confirm()
+		s.wait(spareDelay)
+		s.loads("v2")
+		s.crash("v2")
+		s.loads("v1")
+		return s
+	}
+	s := crashed()
+	s.wait(time.Minute)
+	if s.loads("v2"); s.orders.Duty.Fallback != "v2" {
+		t.Errorf("it keeps %s as its fallback", s.orders.Duty.Fallback)
+	}
+
+	s = crashed()
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v3"}, line.Good[1:] })
+	s.hearCutOff()
+	s.serves("v1")
+	s.wait(s.plan.Settings.HealthMaxAge)
+	s.loads("v2")
+	s.serves("v2")
+}

@@ -104,6 +104,13 @@ func reliedOn(m *fence.Memory, v plan.Version) bool {
 // that one only to score it. That holds too for a candidate that is an older good version, and has been cancelled.
 func running(good []plan.Release, nodes []poll.Statement) int {
 	runs := func(n poll.Statement, r plan.Release) bool {
+		// A node that serves a version which it still passes over does so only while its own has failed.
+		own := func(g plan.Release) bool {
+			return g.Since < n.Served.Since && !g.PassedOver && !slices.ContainsFunc(n.PassedOver, g.Same)
+		}
+		if i := slices.IndexFunc(good, own); i >= 0 && slices.ContainsFunc(n.PassedOver, n.Served.Same) {
+			return r.Same(good[i])
+		}
 		if slices.ContainsFunc(good, func(g plan.Release) bool { return g.Version == n.Served.Version && g.Since >= n.Served.Since }) {
 			return r.Version == n.Served.Version
 		}

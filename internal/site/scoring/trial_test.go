@@ -237,6 +237,7 @@ func TestOneNodeDoesNotEndItsLinesTrialOfAMissedVersion(t *testing.T) {
 	}{
 		"it was scoring when v2 was withdrawn": {v3, []poll.Statement{{Served: v2, Works: []plan.Version{"v1", "v2", "v3"}}}, true},
 		"it had nothing else":                  {passed, []poll.Statement{{Served: passed}, {Served: v1}}, true},
+		"its own version has failed":           {v3, []poll.Statement{{Served: v3, PassedOver: []plan.Release{v3}}}, true},
 		"all have taken it":                    {passed, []poll.Statement{{Served: passed}, {Served: passed}}, false},
 	} {
 		line := plan.Line{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}, Good: []plan.Release{tc.newest, v1}}
