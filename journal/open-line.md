@@ -38,14 +38,9 @@ If no machine reaches both agents, each side needs a copy, and two must cross th
 That leaves two agents that both reach the nodes and not each other. HQ could give the download to one, and the other could copy from nodes. We made no attempt: it needs a lease
 across replicas, and saves one copy of a model.
 
-## Two scenarios of the simulation, on other seeds
+## A scenario of the simulation, on other seeds
 
-`TestLines` runs two seeds. With 40, two scenarios fail once each, as they did before this work.
-
-| Scenario | Seed | Cause |
-|---|---|---|
-| A line's last node tries no new version | 11 | The scenario's: it kills the mate after the node has had its turn and begun to load |
-| A mate that goes away while it tries the fallback blocks no rollback | 21 | The node waited for a mate that had stopped in order, as it does for 20 s for a dead one. From reading, a late answer had replaced the mate's word that it was stopping. That delays the rollback within its five minutes, and is not mended |
+`TestLines` runs two seeds. With 40, "a line's last node tries no new version" fails at seed 11. The fault is the scenario's: it kills the mate after the node has had its turn and begun to load.
 
 ## Mutants that random schedules found late
 

@@ -50,6 +50,10 @@ func (n *Node) MatesAnswered(nonce uint64, answers []poll.Mate) {
 }
 
 func (n *Node) hearMate(m poll.Mate) {
+	// Questions and answers overtake each other, and what a mate said last decides what its silence means.
+	if last := n.lastWords[m.ID]; last.Boot == m.Boot && last.Said > m.Said {
+		return
+	}
 	if m.ID != n.id && slices.ContainsFunc(n.roster().Nodes, func(mate fleet.Node) bool { return mate.ID == m.ID }) {
 		n.lastWords[m.ID] = lastWord{m, n.now}
 	}
@@ -89,7 +93,7 @@ func (n *Node) Stays() bool {
 func (n *Node) Mate() poll.Mate {
 	t := n.turn
 	m := poll.Mate{
-		ID: n.id, Serving: n.serving != "", Version: n.serving,
+		ID: n.id, Boot: n.boot, Said: n.now, Serving: n.serving != "", Version: n.serving,
 		Leaving:  t.marked || t.out || n.quit.granted || n.load != nil && n.load.first,
 		Quitting: n.ending().asked, Untried: n.serving != "" && n.serving != n.memory.Judge && len(n.slots) == 1,
 		FallingBack: n.rolledBack() && !t.request.stop, LoadTime: n.loadTimes[n.serving],

@@ -191,3 +191,25 @@ func TestARetiredNodeStopsInTheStepThatGivesItItsTurn(t *testing.T) {
 	s.mateAnswers()
 	s.serves("")
 }
+
+func TestALateWordDoesNotHideThatAMateHasStoppedInOrder(t *testing.T) {
+	trying := poll.Mate{ID: mate, Boot: 7, Said: time.Hour, Serving: true, Leaving: true, Trying: []plan.Version{"v0"}}
+	stopping, rebooted := trying, trying
+	stopping.Said, stopping.Quitting = trying.Said+time.Millisecond, true
+	rebooted.Boot, rebooted.Said = 8, time.Second
+	for last, loads := range map[*poll.Mate]plan.Version{&trying: "v0", &rebooted: ""} {
+		s := serving(t, twoSlots)
+		s.mate = &trying
+		s.commit(func(p *plan.Plan, line *plan.Line) {
+			p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: 1}}
+		})
+		s.confirm()
+		s.loading("")
+		s.node.Asked(s.now, stopping)
+		s.node.Asked(s.now, *last)
+		s.mate = &poll.Mate{}
+		s.wait(askLater)
+		s.wait(askLater)
+		s.loading(loads)
+	}
+}
