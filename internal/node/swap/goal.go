@@ -60,7 +60,11 @@ func (n *Node) spareFor(self fleet.Node) goal {
 	if self.OneSlot || n.before(n.switched+spareDelay) {
 		return goal{}
 	}
-	if v := cmp.Or(n.lackedIncumbent(), n.failedFallback()).Version; slices.Contains(n.holds, v) && !n.deadly(v) {
+	// The wave waits for it, so it has its tries even if it seems to have killed the node: that may have been two power cuts.
+	if v := n.lackedIncumbent().Version; slices.Contains(n.holds, v) {
+		return goal{Item: n.item(v), why: spare}
+	}
+	if v := n.failedFallback().Version; slices.Contains(n.holds, v) && !n.deadly(v) {
 		return goal{Item: n.item(v), why: spare}
 	}
 	if v := n.fallback(n.fence().Place(n.memory.Served)); n.isLoaded(v) || slices.Contains(n.holds, v) {

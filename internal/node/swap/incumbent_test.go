@@ -94,6 +94,9 @@ func TestAStandInIsNotTheIncumbentOfAVersionThatHasKilledTheNode(t *testing.T) {
 	s.confirm()
 	s.compares("v3", "")
 	s.reports(health.NoIncumbent)
+	s.wait(time.Minute)
+	s.loads("v2")
+	s.compares("v3", "v2")
 }
 
 func TestAVersionThatHasNeverLoadedOnANodeIsItsIncumbentOnlyIfAMateRunsIt(t *testing.T) {

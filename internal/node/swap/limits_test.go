@@ -89,3 +89,16 @@ func TestANodeTellsAVersionThatItSkippedFromOneThatFellShort(t *testing.T) {
 	refused.Seq = skipped.Seq
 	knownissue.Expect(t, !reflect.DeepEqual(skipped, refused), "either way it reports %+v", skipped)
 }
+
+func TestAShadowWaitsForAVersionThatWasGivenUpOverAPassingFault(t *testing.T) {
+	s := onV2(t)
+	for range longRun {
+		s.node.Judged(s.now, "v1", "v2")
+	}
+	s.step()
+	s.offerV3(true)
+	s.loads("v3")
+	s.wait(2 * time.Minute)
+	s.confirm()
+	knownissue.Expect(t, s.orders.Load.Version == "v2", "v3 is compared with %s", s.orders.Duty.Version)
+}
