@@ -2,6 +2,7 @@ package e2e
 
 import (
 	bin "encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -140,10 +141,47 @@ func TestAPyTorchExportThatAddsNoiseOnlyInTrainingIsRefused(t *testing.T) {
 	knownissue.Expect(t, err != nil, "a candidate that was exported without eval() loads, and gives random scores")
 }
 
+// tensorExports returns a function that makes a model's folder of one of pytorch_models.py's files.
+func tensorExports(t *testing.T) func(file string, size int, output string) string {
+	t.Helper()
+	exports := t.TempDir()
+	must(t, onnxExplain(exec.Command(needsPyTorch(t), "pytorch_models.py", exports).CombinedOutput()))
+	return func(file string, size int, output string) string {
+		weights, err := os.ReadFile(filepath.Join(exports, file))
+		must(t, err)
+		return folderOf(t, map[string]string{file: string(weights), runtime.SpecFile: fmt.Sprintf(`{"runtime": "pytorch", "file": %q, "options": {"threads": 1},
+			"input": {"name": "x", "datatype": "FP32", "shape": [%d]}, "output": {"name": "y", %s "reduce": "max", "reject_above": 0.5}}`, file, size, output)})
+	}
+}
+
 func TestAVersionThatIsNeverACandidateIsCheckedToo(t *testing.T) {
-	dir := t.TempDir()
-	must(t, onnxExplain(exec.Command(needsPyTorch(t), "pytorch_models.py", dir).CombinedOutput()))
-	must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), []byte(`{"runtime": "pytorch", "file": "dropout-train.pt2",
-		"input": {"name": "x", "datatype": "FP32", "shape": [2]}, "output": {"name": "y", "reduce": "max", "reject_above": 0.5}}`), 0o644))
-	knownissue.Expect(t, runtime.Check(dir) != nil, "an export in training mode can be published, and then be given to lines with --initial or --to")
+	export := tensorExports(t)
+	if _, err := runtime.LoadChecked(t.Context(), export("planes-eval.pt2", 6, `"classes": ["background", "scratch"],`), onnxNode); err == nil {
+		t.Error("a model with a plane for each class loads")
+	}
+	r := up(t, setup{fleet: onnxOneNode, model: export("dropout-eval.pt2", 2, "")})
+	r.run("model", "publish", export("dropout-train.pt2", 2, ""), "--version", "v2")
+	r.run("model", "publish", export("plain-train.pt2", 2, ""), "--version", "v3")
+	r.run("rollback", "v1", "--to", "v2", "--reason", "a drill")
+	r.await(func() error {
+		if r.logged("p01/l01/n1", "call eval()") == 0 {
+			return errors.New("no node has refused v2")
+		}
+		return nil
+	})
+	r.run("rollback", "v1", "--to", "v3", "--reason", "v2 does not load")
+	r.await(func() error {
+		if r.logged("p01/l01/n1", "msg=serving version=v3 was=v1") == 0 {
+			return errors.New("the node has not gone from v1 straight to v3")
+		}
+		return nil
+	})
+}
+
+func TestAVersionOfAnEarlierReleaseThatIsNeverACandidateIsCheckedToo(t *testing.T) {
+	model, err := runtime.Load(t.Context(), tensorExports(t)("dropout-train.pt2", 2, ""), onnxNode)
+	if err == nil {
+		must(t, model.Close())
+	}
+	knownissue.Expect(t, err != nil, "an export in training mode loads, and gives random scores")
 }

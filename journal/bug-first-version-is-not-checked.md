@@ -14,5 +14,14 @@ I did not reuse `KESTREL_CANDIDATE`, since runners may add any new check under t
 **Cost.** A line whose first model has such a fault gets no verdicts, where it got wrong ones. A model that gives rows of several classes on protocol 1 loads twice each time, also in a rollback.
 If such a version began to serve under an older runner, a newer runner refuses it, so the changelog says to copy the runner first.
 
-**Left.** A model that takes only tensors has no decoder. Marking those too would change every model's digest, and keep all new models from nodes of release 2, for a rare fault.
-`TestAVersionThatIsNeverACandidateIsCheckedToo` still shows that.
+**Models without pictures** have no decoder. Marking their `model.json` would give one folder two digests, so that a rollback no longer withdrew both. So HQ records the
+fact instead: files that are new to it are `checked`, and plans list them. A node checks such a version until it has loaded on some node of the line. One that has loaded is spared, since a
+node of release 2, or an older runner, may have taken it, and it may be all that the line has. That also keeps the second load out of an ordinary rollback.
+
+My first try read the plan in force, and changed nothing for `--to`: a node loads that version while the plan that names it still waits. `TestAVersionThatIsNeverACandidateIsCheckedToo` showed
+that on real processes. `TestOnlyFilesThatAreNewerThanTheChecksAreChecked` and `TestAVersionWithoutATrialIsCheckedUntilItHasLoadedOnItsLine` hold the two rules.
+
+It costs a few names in each plan. A line that `--to` gives a faulty model stays on the withdrawn one, and marks its verdicts, until a repeat names another.
+A record that HQ has lost, and learned again from a plant, is not checked, and neither is a version that an agent of release 2 names in a notice.
+
+**Left.** Files from before release 3. `TestAVersionOfAnEarlierReleaseThatIsNeverACandidateIsCheckedToo` shows that.

@@ -8,7 +8,7 @@ Each has a line in the README's known issues, and a test that is expected to fai
 | Broken JPEGs, white as zero and clipped resizes, in versions with an earlier decoder | No fix is possible for them; fixed for new ones | [The same bytes](bug-whole-jpegs-refused.md) are whole frames, or [right pixels](bug-tiff-tags-ignored.md), for another line that serves today, and a published version must keep its pixels. Publishing the folder again takes it through a gate |
 | A copy that stalls over older weights | No fix is possible | The folder is then a valid model that nothing is writing on this machine. Someone who meant to publish just those bytes would show the command the same. Only a checksum from the exporter could differ, and [exports have none](bug-stalled-copy-is-published.md) |
 | The same, with zeros that are not a file's last MiB, or in another runner's file on a disk that shows no holes | [Fixed where the disk shows the hole](bug-stalled-copy-is-published.md); no fix is possible for the rest | The bytes are then those of a whole model with padding, or with pruned weights |
-| A version without pictures that is never a candidate | [Fixed for models with pictures](bug-first-version-is-not-checked.md); the rest was weighed, and not built | It has no decoder to show that it is newer than the checks |
+| A version from before release 3 that is never a candidate | [Fixed for new ones](bug-first-version-is-not-checked.md); no fix is possible for these | The checks also refuse a model that draws a mask on purpose. Release 2 served that, and a line may need it as its fallback, or as its first model |
 | A late extra reply | [A fix was built, and undone](bug-extra-reply-shifts-verdicts.md) | A verdict that is held until the runner reads on waits for whatever the runner does after replying, which makes a serving line late at the upgrade |
 | A station that names no line | [Both rules were tried, and no rule in the client can work](bug-client-keeps-a-foreign-node.md) | Swap the lines' names, and each history becomes the other |
 | Planes of classes from a runner of protocol 1 | [Tried, and no fix is possible](bug-segmentation-read-across-pixels.md) | A list of floats has no shape. Refusing all such models stopped the right ones |

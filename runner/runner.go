@@ -25,8 +25,8 @@ const (
 	// EnvCandidate is set to 1 in a runner's environment while its version is on trial. Only then may it refuse a model
 	// that an earlier runner took: a line may have nothing else to run.
 	EnvCandidate = "KESTREL_CANDIDATE"
-	// EnvStrict is set to 1 at every load of a version with the decoder "strict". A check that a runner makes from its first
-	// such version on may always be made then.
+	// EnvStrict is set to 1 at every load of a version with the decoder "strict", and at a line's first load of any other
+	// that was published since release 3 and is not on trial. A check that a runner has made since then may always be made.
 	EnvStrict = "KESTREL_STRICT"
 	// MaxFrame is the most bytes in a frame.
 	MaxFrame = 256 << 20

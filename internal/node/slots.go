@@ -82,8 +82,11 @@ func (n *node) verifyAndLoad(ctx context.Context, load swap.Load) (runtime.Model
 		return nil, ctx.Err()
 	}
 	start := runtime.Load
-	if load.Candidate {
+	switch {
+	case load.Candidate:
 		start = runtime.LoadCandidate
+	case load.Checked:
+		start = runtime.LoadChecked
 	}
 	loaded, err := start(ctx, n.Store.Dir(load.Model.Digest), n.id)
 	// The runner has read the files by itself, perhaps minutes after the check. What it read, or failed on, may be damage.

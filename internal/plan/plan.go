@@ -72,6 +72,9 @@ type Plan struct {
 	Retired map[fleet.LineID][]Release `json:"retired,omitempty"`
 	// Stopgaps lists those of Models that became good without a gate, so that a restored HQ does not take them for proven.
 	Stopgaps []Version `json:"stopgaps,omitempty"`
+	// Checked lists those of Models whose files are newer than the checks that a candidate's load makes. Failing one
+	// takes no model from a line that had it before an upgrade.
+	Checked []Version `json:"checked,omitempty"`
 	// Tokens are the plant's own tokens that are in force.
 	Tokens []Token `json:"tokens,omitempty"`
 	// Joins are the join tokens with which the plant's agents may admit a spare node.

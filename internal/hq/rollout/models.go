@@ -104,6 +104,8 @@ func (d *draft) publish(m api.ModelRecord) error {
 	}
 	m.Published, m.By, m.Used = d.entry.Time, d.entry.By, d.entry.Seq
 	m.Proven, m.Stopgap = old.Proven, old.Stopgap
+	unchecked := func(other api.ModelRecord) bool { return other.Digest == m.Digest && !other.Checked }
+	m.Checked = m.Needs.Runner != "" && !slices.ContainsFunc(d.Catalogue(), unchecked)
 	m.From, m.SameFolderAs = cmp.Or(old.From, m.From), old.SameFolderAs
 	if len(old.Metadata) > 0 {
 		m.Metadata = old.Metadata

@@ -60,6 +60,9 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 	}
 	for _, v := range slices.Sorted(maps.Keys(p.Models)) {
 		p.FirstGood = append(p.FirstGood, s.firstGood(v))
+		if s.Models[v].Checked {
+			p.Checked = append(p.Checked, v)
+		}
 	}
 	return p
 }

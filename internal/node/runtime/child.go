@@ -29,17 +29,18 @@ type child struct {
 	sampleReply []byte
 }
 
-func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error) {
+func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, checks checks) (Model, error) {
 	program, err := supervisor.Find(s.runtime)
 	if err != nil {
 		return nil, err
 	}
 	command, e := supervisor.Command{Program: program, Dir: dir}, s.on(node)
+	candidate := checks == allChecks
 	if candidate {
 		command.Env = []string{runner.EnvCandidate + "=1"}
 	}
 	// No version with this decoder served before these checks, so they hold also where it comes without a rollout.
-	strict := s.decodesWith(picture.Strict)
+	strict := checks == strictChecks || s.decodesWith(picture.Strict)
 	if strict {
 		command.Env = append(command.Env, runner.EnvStrict+"=1")
 	}

@@ -55,25 +55,41 @@ type Model interface {
 
 // spec is a checked model.json. Each runtime has its own kind.
 type spec interface {
-	load(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error)
+	load(ctx context.Context, dir string, node fleet.NodeID, c checks) (Model, error)
 	// files checks the model's other files in dir, and returns their paths within it.
 	files(dir string) ([]string, error)
 	needs() api.ModelNeeds
 }
 
+// checks says what a load may refuse a model for, beyond not running.
+type checks int
+
+const (
+	noChecks checks = iota
+	// strictChecks are those that nodes and runners have made since release 3.
+	strictChecks
+	// allChecks include any that a later runner adds.
+	allChecks
+)
+
 // Load loads the model in dir, whose bytes the caller has verified, for the node.
 // It returns as soon as ctx ends, even if the load hangs.
 func Load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
-	return loadAs(ctx, dir, node, false)
+	return loadAs(ctx, dir, node, noChecks)
 }
 
 // LoadCandidate is Load for a version on trial. It also refuses a model whose load shows that it would be misread, or
 // is not fit for inference. A good version from before these checks is spared them, since its line may have nothing else to run.
 func LoadCandidate(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
-	return loadAs(ctx, dir, node, true)
+	return loadAs(ctx, dir, node, allChecks)
 }
 
-func loadAs(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error) {
+// LoadChecked is LoadCandidate for a version that is newer than those checks, and comes without a trial.
+func LoadChecked(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
+	return loadAs(ctx, dir, node, strictChecks)
+}
+
+func loadAs(ctx context.Context, dir string, node fleet.NodeID, c checks) (Model, error) {
 	type result struct {
 		model Model
 		err   error
@@ -84,7 +100,7 @@ func loadAs(ctx context.Context, dir string, node fleet.NodeID, candidate bool) 
 		var r result
 		var s spec
 		if s, r.err = readSpec(filepath.Join(dir, SpecFile)); r.err == nil {
-			r.model, r.err = s.load(ctx, dir, node, candidate)
+			r.model, r.err = s.load(ctx, dir, node, c)
 		}
 		select {
 		case done <- r:

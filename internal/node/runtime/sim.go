@@ -46,7 +46,7 @@ func (Sim) files(dir string) ([]string, error) {
 	return nil, nil
 }
 
-func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID, _ bool) (Model, error) {
+func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID, _ checks) (Model, error) {
 	m := &simModel{behaviour: s.on(node)}
 	if (m.loadKills || m.judgeCrashes || m.oddFrames) && os.Getenv(LabVariable) == "" {
 		return nil, errOutsideLab

@@ -13,6 +13,9 @@ type Load struct {
 	plan.Item
 	// Candidate says that the version is on trial.
 	Candidate bool
+	// Checked says that it is to be checked although it may not be on trial: it is newer than the checks, and has yet to
+	// load on this line. One that has may be all that the line can run.
+	Checked bool
 }
 
 // Outcome is how a load ended.
@@ -127,6 +130,8 @@ func (n *Node) startLoad(g goal) {
 	first := !n.proven(g.Version) && (!urgent || n.serving != "" && !n.failed(g.Version)) || n.wouldRiskLine(g) || n.firstBeside(g)
 	candidate, _ := n.fence().Candidate()
 	load := Load{ID: n.loads, Item: g.Item, Candidate: candidate.Version == g.Version}
+	// A version that a rollback names is loaded before its plan comes into force.
+	load.Checked = slices.Contains(n.toSave().Plan.Checked, g.Version) && !n.proven(g.Version)
 	n.load = &attempt{Load: load, urgent: urgent, first: first, began: n.now}
 	// What has worked before a boot may kill the node after it, as with a new driver.
 	if !urgent || !n.works(g.Version) || len(n.loadTimes) == 0 {
