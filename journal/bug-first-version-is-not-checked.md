@@ -22,6 +22,7 @@ My first try read the plan in force, and changed nothing for `--to`: a node load
 that on real processes. `TestOnlyFilesThatAreNewerThanTheChecksAreChecked` and `TestAVersionWithoutATrialIsCheckedUntilItHasLoadedOnItsLine` hold the two rules.
 
 It costs a few names in each plan. A line that `--to` gives a faulty model stays on the withdrawn one, and marks its verdicts, until a repeat names another.
+To a new cluster all files are new, so a model that draws a mask on purpose, and served in the old one since release 2, fails its load there under the example runner.
 A record that HQ has lost, and learned again from a plant, is not checked, and neither is a version that an agent of release 2 names in a notice.
 
 **Left.** Files from before release 3. `TestAVersionOfAnEarlierReleaseThatIsNeverACandidateIsCheckedToo` shows that.
