@@ -4,7 +4,7 @@ Each known issue of the README's "Records and labels", with what was tried or sh
 
 | Issue | Rank | Why it stays |
 |---|---|---|
-| A first tray through four cameras | 2 | [No fix at the time of the label](bug-guess-at-a-parts-views.md): it has the same records as a counter in its fourth lap. Taking the decision back later was weighed, and not built |
+| A first tray through four cameras | 2 | [No fix at the time of the label](bug-guess-at-a-parts-views.md): it has the same records as a counter in its fourth lap. Three fixes were built, among them taking the decision back later, and each let a counter's labels count for other parts |
 | Opposite labels, or two corrections, at agents that are apart, one with a slow clock | 2 | [No fix is possible](bug-agents-disagree-on-the-first-label.md): both orders leave the same bytes |
 | A plant that is put back from images while it is cut off | 2 | [No fix is possible](bug-trace-is-whole-after-images.md) that spares a plant which was only switched off. Three fixes have narrowed it |
 | A crash after a plant's own rollback is a gap | 3 | [A fix was tried and undone](bug-later-crash-is-a-gap.md), since it hid real gaps |
