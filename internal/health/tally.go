@@ -33,6 +33,9 @@ type Tally struct {
 	// Recounted is only in a version's tally. It says that the agent has counted again after some of the records had expired,
 	// and that no node is still sending it a backlog.
 	Recounted bool `json:"recounted,omitempty"`
+	// RefillMark goes with Recounted. It changes when the agent gets records or labels from before it counted again, so that HQ
+	// learns of a backlog however late it next hears the plant.
+	RefillMark int64 `json:"refill_mark,omitempty"`
 	// Left counts the lines that no longer have the version and whose labels have been taken out of Sums, once for each wave.
 	// When it changes, the move of the sums is no news.
 	Left int64 `json:"left,omitempty"`

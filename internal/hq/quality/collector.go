@@ -91,7 +91,7 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 		return
 	}
 	// A backlog may bring back some of what the agent had forgotten, so that is measured again afterwards.
-	if plant.Forgotten[agent].Recounted && !t.Recounted {
+	if forgotten := plant.Forgotten[agent]; forgotten.Recounted && (!t.Recounted || t.RefillMark != forgotten.RefillMark) {
 		plant.Forgotten = maps.Clone(plant.Forgotten)
 		delete(plant.Forgotten, agent)
 		v.Plants[id] = plant
@@ -109,6 +109,7 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 			return // what it lacks is still to come, from the nodes or the other agent
 		}
 		first, trails := v.trailing[id][agent]
+		trails = trails && first.tally.RefillMark == t.RefillMark
 		if !trails {
 			v.trail(id, agent, trailer{*t, now})
 		}
@@ -165,6 +166,7 @@ func (p *Plant) forget(agent int, t *health.Tally) {
 	forgotten := p.Total
 	forgotten.Add(t, -1)
 	forgotten.Labelled, forgotten.Unclear, forgotten.Recounted = nil, nil, true
+	forgotten.RefillMark = t.RefillMark
 	p.Forgotten = maps.Clone(p.Forgotten)
 	if p.Forgotten == nil {
 		p.Forgotten = map[int]health.Tally{}

@@ -188,6 +188,33 @@ func TestTheBacklogOfANodeThatReturnsLateCountsOnce(t *testing.T) {
 	h.wantBatches(103)
 }
 
+// HQ hears nothing while a node brings back 20 batches, before or after it has made up for what the agent lacked.
+func TestABacklogThatCameWhileThePlantWasCutOffCountsOnce(t *testing.T) {
+	for _, reportsBefore := range []int{1, 2} {
+		for _, newLeader := range []bool{false, true} {
+			h := newHQ(t)
+			h.hear(1, totals("p01", "v2", 100))
+			hear := func(n, refillMark int64) {
+				tally := totals("p01", "v2", n)
+				tally.Recounted, tally.RefillMark = true, refillMark
+				h.hear(2, tally)
+				h.wait(time.Minute)
+			}
+			for range reportsBefore {
+				hear(40, 3)
+			}
+			if newLeader {
+				h.failOver()
+			}
+			hear(60, 9)
+			hear(60, 9)
+			h.wantBatches(100)
+			hear(62, 9)
+			h.wantBatches(102)
+		}
+	}
+}
+
 func TestCountsStayWithTheStageInWhichTheyCame(t *testing.T) {
 	h := newHQ(t)
 	h.stages["v2"] = api.StageRollout

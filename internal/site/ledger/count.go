@@ -117,6 +117,7 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record) error {
 	l.state.Stored.Add(h, records)
 	line, joiner := l.state.line(h.Node.Line()), l.joiner(h.Node.Line())
 	behind := l.clockError(h.Node, h.Boot, coverage.PointOf(h)).Behind
+	l.noteRefill(h.Sealed.Add(behind))
 	l.state.countVerdicts(h.Node.Line(), records, behind)
 	for i := range records {
 		r := &records[i]
@@ -146,6 +147,7 @@ func (l *Ledger) countLabels(labels []part.Label) error {
 	defer l.counting.Unlock()
 	labels, err := l.unknown(labels)
 	for i := 0; err == nil && i < len(labels); i++ {
+		l.noteRefill(time.UnixMilli(labels[i].Received))
 		l.index.Put(join.Key(labels[i]), logged)
 		err = l.joiner(l.lineOf(labels[i])).Label(labels[i])
 	}

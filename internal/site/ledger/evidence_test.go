@@ -10,7 +10,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/platform/knownissue"
 )
 
 // onTrial returns a plan in which v2 is the candidate of both lines, each of which has two nodes.
@@ -135,7 +134,8 @@ func countedAgain(t *testing.T) (*plant, *machine) {
 		l.evidence.mu.Lock()
 		l.evidence.defects(100, gate.Reject, func(*gate.Observation) {})
 		l.evidence.mu.Unlock()
-		l.state.service("v2").Uncounted = true
+		l.history.noteExpired("v2", shift, shift)
+		l.noteUncounted()
 		l.evidence.noteUncounted(l.state.Services)
 		l.SetPlan(onTrial())
 	})
@@ -180,9 +180,43 @@ func TestAnAgentSaysThatItHasCountedAgainOnlyOnceItIsRefilled(t *testing.T) {
 func TestHQHearsOfABacklogThatCameWhileThePlantWasCutOff(t *testing.T) {
 	t.Parallel()
 	p, a := countedAgain(t)
-	p.shipBlock(a, 0, time.Hour)
+	afterACut := func(ship func()) int64 {
+		a.ahead.Add(int64(time.Hour))
+		ship()
+		a.ahead.Add(int64(time.Minute))
+		tallies := a.ledger.Tallies()
+		i := slices.IndexFunc(tallies, func(t health.Tally) bool { return t.Recounted })
+		if i < 0 {
+			t.Fatal("the agent no longer says that it has counted again")
+		}
+		return tallies[i].RefillMark
+	}
+	if afterACut(func() { p.shipBlock(a, 1, 30*time.Minute) }) != 0 {
+		t.Error("a late block that HQ cannot have made up for would cost it the parts of the whole cut")
+	}
+	records := afterACut(func() { p.shipBlock(a, 0, day) })
+	if records == 0 {
+		t.Error("the first report after the cut passes the backlog off as new parts")
+	}
+	old := truth(0, 1)
+	old[0].Received = a.now().Add(-day).UnixMilli()
+	shipLabel := func(l *Ledger) { p.check(l.take("p01/l01/n1", part.Shipment{Labels: old})) }
+	if afterACut(func() { p.inTurn(a, shipLabel) }) == records {
+		t.Error("it passes a label that only a node had off as a new one")
+	}
+}
+
+func TestAClockThatIsSetBackAfterARecountMakesNoBacklogOfNewRecords(t *testing.T) {
+	t.Parallel()
+	p, a := countedAgain(t)
+	a.ahead.Add(-int64(day))
+	p.shipBlock(a, 0, time.Second)
+	mark := a.ledger.refillMark.Load()
 	a.ahead.Add(int64(time.Minute))
-	knownissue.Expect(t, !recounted(a), "the first report after the cut passes the backlog off as new parts")
+	p.shipBlock(a, 1, time.Second)
+	if a.ledger.refillMark.Load() != mark {
+		t.Error("HQ would never make up for what the agent has forgotten")
+	}
 }
 
 func TestAVersionsTotalsNameTheRolloutsThatTheyHold(t *testing.T) {

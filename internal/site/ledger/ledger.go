@@ -84,6 +84,8 @@ type Ledger struct {
 	counting sync.Mutex
 	// neverCopied is the history's, for readers that do not take the turn.
 	neverCopied atomic.Bool
+	// refillMark is the state's, likewise.
+	refillMark atomic.Int64
 	// backlogs and largeBatches each admit a few at a time.
 	backlogs, largeBatches chan struct{}
 
@@ -184,10 +186,13 @@ func (l *Ledger) Tallies() []health.Tally {
 		return nil
 	}
 	tallies := l.evidence.tallies(p)
-	if l.freshness.isRefilling(l.Now()) {
-		// HQ would take all that the totals lack for lost, and count it again as it comes.
-		for i := range tallies {
-			tallies[i].Recounted = false
+	// During a refill HQ would take all that the totals lack for lost, and count it again as it comes.
+	refilling := l.freshness.isRefilling(l.Now())
+	for i := range tallies {
+		t := &tallies[i]
+		t.Recounted = t.Recounted && !refilling
+		if t.Recounted {
+			t.RefillMark = l.refillMark.Load()
 		}
 	}
 	if services := l.services.Load(); services != nil {

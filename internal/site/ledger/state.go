@@ -43,6 +43,10 @@ type state struct {
 	Lines  map[fleet.LineID]*lineState      `json:"lines"`
 	// Services has what each version has done, for the report on its rollback.
 	Services map[plan.Version]*service `json:"services,omitempty"`
+	// RecountedAt is when the index last learnt of blocks that expired before it could count them. RefillMark is drawn anew for
+	// each block or label from before then. A count would tell HQ of single parts.
+	RecountedAt time.Time `json:"recounted_at,omitzero"`
+	RefillMark  int64     `json:"refill_mark,omitempty"`
 	// Unmatched counts the labels that fit no part, by the Unix minute in which they came.
 	Unmatched map[int64]int `json:"unmatched"`
 	// Age is the agent's running time, summed over its restarts. Ended has its value at the end of each segment.
@@ -133,6 +137,7 @@ func (l *Ledger) readCheckpoint() error {
 		return fmt.Errorf("%w: %w", index.ErrDamaged, err)
 	}
 	l.state = saved.state
+	l.refillMark.Store(l.state.RefillMark)
 	return nil
 }
 
