@@ -26,4 +26,12 @@ The same run then had 8,830 of 13,151: two backlogs cost 30 s each, and since un
 
 Two other ways were weighed. Waiting for every node before saying "counted again" would let one dead node stop the plant's figures after a plain rebuild of the index, where no backlog can count twice.
 Keeping the word until HQ has heard it would close what is left: a backlog that comes while HQ hears nothing for 30 s, or just before its leader changes. But then one late block during a cut of six hours would cost HQ's watch all six,
-in a plant that has lost no record. The double count needs records that both agents lost, so it is the rarer harm. `TestHQHearsOfABacklogThatCameWhileThePlantWasCutOff` is expected to fail.
+in a plant that has lost no record. The double count needs records that both agents lost, so it is the rarer harm.
+
+**A backlog during a cut.** That objection falls once the agent tells two kinds of backlog apart. HQ can have made up only for records from before the agent counted again, and a late block is hardly ever that old.
+The agent notes when it counted again, and draws a new random mark for each block or label from before then. Its totals carry the mark. HQ keeps it with what it makes up for, and measures again when it differs, whichever leader next hears the plant.
+A count would do as well, but would tell HQ of single parts. A clock that is set back takes the noted time with it, or every new block would pass for an old one.
+
+On real processes, with a minute's retention, both agents' records deleted, and a node that brought 2,000 back during a cut of 45 s, HQ had 22,460 of 20,630 parts before and 20,270 after, one run each. It counted all of the next 500.
+`TestABacklogThatCameWhileThePlantWasCutOffCountsOnce` fails with HQ's half taken out. `TestHQHearsOfABacklogThatCameWhileThePlantWasCutOff` was expected to fail, and now looks at the mark.
+The cost is that the parts of such a cut are missing from HQ's figures and watch, though not from the plant's own watch. An agent that counted again before this change has no noted time until it next does.
