@@ -301,17 +301,31 @@ func (f *File) checkShape(cells []string) error {
 	if id := f.cell(cells, Part); (sameName(id, f.header[f.columns[Part]]) || namesPart(id)) && namesResult(f.cell(cells, Result)) {
 		return errOtherHeader
 	}
-	// Two stray quotes make one cell of all the rows between them.
-	for _, cell := range cells {
-		_, below, _ := strings.Cut(cell, "\n")
-		for line := range strings.Lines(below) {
-			inner, i := strings.Split(line, string(f.body.separator)), f.columns[Result]
-			if len(inner) > 1 && i < len(inner) && isResult(f.header[i], inner[i]) || len(inner) >= max(3, len(f.header)) {
-				return errors.New(`a " opens a cell that seems to take in the rows below: remove it, or close it on this line`)
-			}
+	for column, cell := range cells {
+		if f.swallowsRows(column, cell) {
+			return errors.New(`a " opens a cell that seems to take in the rows below: remove it, or close it on this line`)
 		}
 	}
 	return nil
+}
+
+// swallowsRows finds the cell that two stray quotes make of the end of one row, the start of another, and all between.
+func (f *File) swallowsRows(column int, cell string) bool {
+	first, below, broken := strings.Cut(cell, "\n")
+	if !broken {
+		return false
+	}
+	separator, result := string(f.body.separator), f.columns[Result]
+	var inner []string
+	for line := range strings.Lines(below) {
+		inner = strings.Split(line, separator)
+		if len(inner) > 1 && result < len(inner) && isResult(f.header[result], inner[result]) || len(inner) >= max(3, len(f.header)) {
+			return true
+		}
+	}
+	// Left of the result, the cell has its own row's result, and the next row's cells as far as the quote.
+	end, at := strings.Split(first, separator), result-column
+	return at > 0 && at < len(end) && (isResult(f.header[result], end[at]) || blank(end)) && max(1, len(inner)) > column
 }
 
 func isResult(column, value string) bool {

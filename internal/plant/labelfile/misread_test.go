@@ -62,6 +62,10 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		"a reason after a full stop":  {"part,result,defective\nA,NOK,crack\nB,NOK,No. Only dust\n", `f.csv:3: .*disagree`},
 		"a doubt about no defect":     {"part,result,defect\nA,OK,\nB,NOK,crack\nC,OK,no? scratch\n", `f.csv:4: .*disagree`},
 		"no defect, as code 0":        {"part,result,defect\nA,OK,\nB,NOK,2: burr\nC,NOK,0: tadellos\n", `f.csv:4: .*disagree`},
+		"ditto marks":                 {"part,line,note,result\nA,l01,Meier,OK\nB,l01,\",OK\nC,l01,\",NOK\n", `f.csv:3: .*take in the rows below`},
+		"a quote and an inch mark":    {"part,note,result\r\nA,\"burr? see photo,OK\r\nB,scratch 2\",NOK\r\n", `f.csv:2: .*take in the rows below`},
+		"ditto marks in front":        {"by,part,result\nMeier,A,OK\n\",B,OK\n\",C,NOK\n", `f.csv:3: .*take in the rows below`},
+		"ditto, and no result":        {"part,note,result\nA,\",\nB,\",NOK\n", `f.csv:2: .*take in the rows below`},
 		"a defect called empty":       {"part,result,defect\nA,OK,\nB,NOK,crack\nC,OK,empty\n", `f.csv:4: .*disagree`},
 		"initials behind #":           {"inspector,part,result\nAB,A,OK\n#NB,B,NOK\n", `f.csv:3: .*begins with #`},
 		"a result behind #":           {"result,part\nOK,A\n#NG,B\n", `f.csv:3: .*begins with #`},
@@ -132,7 +136,8 @@ func TestFilesThatRelease2ReadRightlyStillImport(t *testing.T) {
 		beside("Ticket", "# 1", "# 2", "# 3"),
 		beside("passed", "x", "no - crack", "x"), beside("passed", "x", "0 - crack", "x"), beside("passed", "x", "kein Gewinde", "x"),
 		beside("defective", "no - only dust", "crack", ""), beside("defect", "", `"0,5 mm"`, ""), beside("defect", "", "0 - 2 mm", ""),
-		beside("note", "", "no defect - but it leaks", ""),
+		beside("note", "", "no defect - but it leaks", ""), beside("note", "", "\"deep, long,\nand wide\"", ""),
+		"part,note,result\nA-1,\"looked twice, OK\nMeier\",OK\nA-2,\"deep,\nlong, wide\",NOK\nA-3,,OK\n",
 	} {
 		rows, err := readAll(strings.NewReader(text), "l01")
 		var got []string

@@ -1,0 +1,13 @@
+# Stray quotes in two neighbouring rows gave one part the other's result
+
+**Found by.** A model that tested the clients, on real processes.
+
+**How it showed.** `A-2,l01,",OK` above `A-3,l01,",NOK` imported with exit 0. A-2 was saved as defective, and A-3 got no label.
+
+**Cause.** By CSV's rules the two rows are one. The check for that looked for a whole row or a result in the cell's later lines. Left of the result, the cell has only the end of one row and the start of the next.
+
+**Fix.** A cell is also refused if its first line has a result just where its row's would be, or nothing but separators, and its last line has the cells that would come before it.
+
+**Test.** `TestFilesThatCouldBeMisreadAreRefused` failed before for four such files. `TestFilesThatRelease2ReadRightlyStillImport` has notes of two lines with commas and `OK` in them. The tester's script passes.
+
+**Cost.** A true note of two lines is refused if both lines have that shape.
