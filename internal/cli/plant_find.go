@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
-	"net/url"
 
 	"github.com/spf13/cobra"
 
@@ -44,21 +44,14 @@ as when it finds none and some have expired, and otherwise with 1 if there is no
 }
 
 func (c *plantClient) history(ctx context.Context, id string) (part.History, error) {
-	var found part.Labels
-	path := part.PathLabels + "?" + url.Values{"part": {id}}.Encode()
-	err := c.call(ctx, http.MethodGet, path, nil, &found)
-	if err != nil { // no agent that answers has all labels
-		err = c.call(ctx, http.MethodGet, path+"&partial=true", nil, &found)
-	}
-	if err != nil {
-		return part.History{}, err
-	}
 	trace, err := c.trace(ctx, part.QueryOfPart(id))
 	if err != nil {
 		return part.History{}, err
 	}
 	defer trace.Close()
-	history, err := trace.History(found)
+	history, err := trace.History(func(agent, path string) (io.ReadCloser, error) {
+		return c.open(ctx, agent, http.MethodGet, path, nil)
+	})
 	return history, outcomeUnknown(err)
 }
 

@@ -121,18 +121,23 @@ func (c *plantClient) trace(ctx context.Context, q part.Query) (*part.Trace, err
 		return nil, err
 	}
 	trace, err := part.OpenTrace(ctx, q, c.agents, func(ctx context.Context, agent string) (io.ReadCloser, error) {
-		one := *c
-		one.agents = []string{agent}
-		resp, err := one.do(ctx, http.MethodPost, part.PathTrace, body)
-		if err != nil {
-			return nil, err
-		}
-		return resp.Body, nil
+		return c.open(ctx, agent, http.MethodPost, part.PathTrace, body)
 	})
 	if errors.Is(err, part.ErrCutShort) {
 		err = outcomeUnknown(err)
 	}
 	return trace, err
+}
+
+// open returns the body of one agent's answer.
+func (c *plantClient) open(ctx context.Context, agent, method, path string, body []byte) (io.ReadCloser, error) {
+	one := *c
+	one.agents = []string{agent}
+	resp, err := one.do(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	return resp.Body, nil
 }
 
 // writeTraceJSON streams {"parts": [...], "vouched": [...], "gaps": [...]}. A trace that is cut short leaves it unfinished.

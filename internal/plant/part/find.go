@@ -1,7 +1,12 @@
 package part
 
 import (
+	"cmp"
+	"encoding/json"
+	"io"
+	"net/url"
 	"slices"
+	"sync"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -47,9 +52,14 @@ type Verdict struct {
 	Second string       `json:"second_opinion,omitempty"`
 }
 
-// History reads a trace of a QueryOfPart to its end.
-func (t *Trace) History(labels Labels) (History, error) {
+// History reads a trace of a QueryOfPart to its end, and then has get fetch the labels of each agent that gave it. Those
+// agents have by then heard the nodes, which hold a label's second copy while an agent is away.
+func (t *Trace) History(get func(agent, path string) (io.ReadCloser, error)) (History, error) {
 	if err := t.Each(func(fleet.NodeID, *Record) error { return nil }); err != nil {
+		return History{}, err
+	}
+	labels, err := t.labels(get)
+	if err != nil {
 		return History{}, err
 	}
 	h := History{Part: t.query.Part, Verdicts: []Verdict{}, More: t.MoreOthers, Labels: labels.Labels, Gaps: append([]Gap{}, t.Gaps...)}
@@ -74,6 +84,57 @@ func (t *Trace) History(labels Labels) (History, error) {
 		h.Verdicts = append(h.Verdicts, v)
 	}
 	return h, nil
+}
+
+// labels is Partial if an agent fails: the trace's account may be that one's, and holds for no other's labels.
+func (t *Trace) labels(get func(agent, path string) (io.ReadCloser, error)) (Labels, error) {
+	path := PathLabels + "?" + url.Values{"part": {t.query.Part}, "partial": {"true"}}.Encode()
+	answers, faults := make([]Labels, len(t.agents)), make([]error, len(t.agents))
+	var calls sync.WaitGroup
+	for i, reader := range t.agents {
+		calls.Go(func() {
+			body, err := get(reader.agent, path)
+			if err == nil {
+				defer body.Close()
+				err = json.NewDecoder(body).Decode(&answers[i])
+			}
+			faults[i] = err
+		})
+	}
+	calls.Wait()
+	if !slices.Contains(faults, nil) {
+		return Labels{}, cmp.Or(faults...)
+	}
+	all, copied := []Label{}, false
+	for _, answer := range answers {
+		all = union(all, answer.Labels)
+		copied = copied || !answer.Partial
+	}
+	slices.SortStableFunc(all, func(a, b Label) int { return cmp.Compare(a.Received, b.Received) })
+	return Labels{Labels: all[max(0, len(all)-MaxOthers):], Partial: !copied || cmp.Or(faults...) != nil}, nil
+}
+
+// union adds another agent's labels to a list.
+func union(listed, others []Label) []Label {
+	all := slices.Clone(listed)
+	for _, other := range others {
+		if i := slices.IndexFunc(listed, other.isCopyOf); i >= 0 {
+			all[i].Received = min(all[i].Received, other.Received)
+		} else {
+			all = append(all, other)
+		}
+	}
+	return all
+}
+
+// isCopyOf allows that each agent took a label itself, and that one did so before the part's record came. Two corrections
+// that came at different times are two.
+func (l Label) isCopyOf(other Label) bool {
+	together := l.Received == other.Received
+	samePart := l.Line == other.Line && NormalID(l.Part) == NormalID(other.Part) &&
+		(l.Judged.Equal(other.Judged) || together && (l.Judged.IsZero() || other.Judged.IsZero()))
+	return samePart && l.Defective == other.Defective && l.Class == other.Class && l.SecondLook == other.SecondLook &&
+		l.Correction == other.Correction && (together || !l.Correction)
 }
 
 // MaxOthers bounds a trace's Others.

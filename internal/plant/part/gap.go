@@ -63,7 +63,7 @@ func (c GapCause) words() string {
 	case Damaged:
 		return "records on a site agent's disk are damaged"
 	case Uncopied:
-		return "labels may be missing, since the site agent that gave them has yet to copy the other's"
+		return "labels may be missing, since a site agent did not give its own, or has yet to copy the other's"
 	case Forgotten:
 		return "the site agents had lost their disks before they were upgraded"
 	}

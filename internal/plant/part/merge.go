@@ -74,6 +74,7 @@ func OpenTrace(ctx context.Context, q Query, agents []string, ask func(ctx conte
 			waiting = 0
 		case got := <-answers:
 			if faults[got.index] = got.err; got.err == nil {
+				got.reader.agent = agents[got.index]
 				readers[got.index], grace = got.reader, time.After(traceGrace)
 			}
 		}
@@ -136,6 +137,7 @@ func (t *Trace) Each(visit func(fleet.NodeID, *Record) error) error {
 	if len(whole) == 0 {
 		return fault
 	}
+	t.agents = whole
 	t.adopt(whole)
 	return nil
 }

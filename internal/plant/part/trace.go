@@ -52,6 +52,7 @@ func (t TraceWriter) frame(head, body []byte) error {
 type traceReader struct {
 	// The account's gaps are complete once next has returned false and err is nil.
 	Account
+	agent string
 	block []byte
 	wrong ClockError
 	err   error

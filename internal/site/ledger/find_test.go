@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,10 +25,17 @@ func (p *plant) labelsOf(a *machine, query url.Values) (found part.Labels, statu
 
 func (p *plant) find(a *machine, id string) part.History {
 	p.inTurn(a, func(*Ledger) {})
-	found, _ := p.labelsOf(a, url.Values{"part": {id}})
-	trace := must(p.openTrace(part.QueryOfPart(id), a))
+	return p.findAt(id, a)
+}
+
+func (p *plant) findAt(id string, agents ...*machine) part.History {
+	trace := must(p.openTrace(part.QueryOfPart(id), agents...))
 	defer trace.Close()
-	return must(trace.History(found))
+	return must(trace.History(func(addr, path string) (io.ReadCloser, error) {
+		a := agents[slices.IndexFunc(agents, func(a *machine) bool { return a.addr == addr })]
+		found, _ := p.labelsOf(a, must(url.Parse(path)).Query())
+		return io.NopCloser(bytes.NewReader(must(json.Marshal(found)))), nil
+	}))
 }
 
 func TestAnIDIsFoundAsItIsAndAsATraceSpellsIt(t *testing.T) {

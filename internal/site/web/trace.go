@@ -79,10 +79,13 @@ func (p *pages) read(v *ui.Visit, use func(part.Query, *part.Trace) error) error
 	if err != nil {
 		return err
 	}
-	return p.ask(v, q, use)
+	return p.ask(v, q, func(trace *part.Trace, _ agentCall) error { return use(q, trace) })
 }
 
-func (p *pages) ask(v *ui.Visit, q part.Query, use func(part.Query, *part.Trace) error) error {
+// agentCall returns the body of one agent's answer.
+type agentCall func(ctx context.Context, agent, method, path string, body []byte) (io.ReadCloser, error)
+
+func (p *pages) ask(v *ui.Visit, q part.Query, use func(*part.Trace, agentCall) error) error {
 	body, err := json.Marshal(q)
 	if err != nil {
 		return err
@@ -91,8 +94,8 @@ func (p *pages) ask(v *ui.Visit, q part.Query, use func(part.Query, *part.Trace)
 	others := rpc.CallTrusted(p.Identity, rpc.NewCommandClient(p.Identity.ClientTLS(pki.Site), p.Proxy))
 	defer others.CloseIdleConnections()
 	const self = "agent"
-	trace, err := part.OpenTrace(v.Context(), q, append([]string{self}, p.Others...), func(ctx context.Context, agent string) (io.ReadCloser, error) {
-		req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+agent+part.PathTrace, bytes.NewReader(body))
+	call := func(ctx context.Context, agent, method, path string, body []byte) (io.ReadCloser, error) {
+		req, err := http.NewRequestWithContext(ctx, method, "https://"+agent+path, bytes.NewReader(body))
 		if err != nil {
 			return nil, err
 		}
@@ -110,12 +113,15 @@ func (p *pages) ask(v *ui.Visit, q part.Query, use func(part.Query, *part.Trace)
 			return nil, rpc.ReadError(resp)
 		}
 		return resp.Body, nil
+	}
+	trace, err := part.OpenTrace(v.Context(), q, append([]string{self}, p.Others...), func(ctx context.Context, agent string) (io.ReadCloser, error) {
+		return call(ctx, agent, http.MethodPost, part.PathTrace, body)
 	})
 	if err != nil {
 		return err
 	}
 	defer trace.Close()
-	return use(q, trace)
+	return use(trace, call)
 }
 
 func (p *pages) trace(v *ui.Visit) (ui.Page, error) {
@@ -190,12 +196,10 @@ func (p *pages) part(v *ui.Visit) (ui.Page, error) {
 	if id == "" {
 		return ui.Page{Template: "part", Title: "Find a part", Section: "Part", Data: page}, nil
 	}
-	labels, err := p.Ledger.LabelsOf(v.Context(), id)
-	if err != nil {
-		return ui.Page{}, err
-	}
-	err = p.ask(v, part.QueryOfPart(id), func(_ part.Query, trace *part.Trace) (err error) {
-		page.History, err = trace.History(labels)
+	err := p.ask(v, part.QueryOfPart(id), func(trace *part.Trace, call agentCall) (err error) {
+		page.History, err = trace.History(func(agent, path string) (io.ReadCloser, error) {
+			return call(v.Context(), agent, http.MethodGet, path, nil)
+		})
 		return err
 	})
 	page.Gaps, page.withdrawn = ui.Fold(page.History.Gaps), p.Status().Withdrawn
