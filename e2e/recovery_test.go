@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"kestrel/internal/api"
@@ -48,6 +50,34 @@ func TestHQFromSnapshotsSendsNoLineBack(t *testing.T) {
 
 	r.rollBackAndWait("v2")
 	r.awaitServing("*", "v1")
+}
+
+func TestAnEmptyHQAndOneAgentOnAnOldDiskSendNoLineBack(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	must(t, r.Snapshot(t.Context(), "p01/site/1"))
+	r.trial("v2")
+	r.promote("v2")
+	r.awaitServing("*", "v2")
+	promoted := clock.Now()
+
+	r.step("HQ has lost its list of machines, and that agent starts before its plant")
+	r.allowStall("p01")
+	r.kill("p01")
+	r.wipe("hq")
+	must(t, r.Rewind(t.Context(), "p01/site/1"))
+	r.boot("hq", "p01/site/1")
+	r.awaitHistory("caught up with")
+	r.awaitStatus(func(s api.FleetView) error {
+		p := s.Plants[0]
+		if !strings.Contains(p.Reason, "half of its nodes") && !slices.ContainsFunc(p.Agents, func(a api.AgentStatus) bool { return a.Epoch == s.Epoch }) {
+			return fmt.Errorf("the agent neither waits nor has the plan: %+v", p)
+		}
+		return nil
+	})
+	r.boot("p01")
+	r.awaitWhole()
+	r.awaitStamp("*", "v2", r.view().Epoch)
+	r.neverServed("*", "v1", promoted)
 }
 
 func TestHQFoundedAgainSendsNoLineBackAndSpoilsNoBackup(t *testing.T) {

@@ -127,11 +127,24 @@ func (p person) login(b *browser, account string) string {
 	return string(rest)
 }
 
-func TestPeopleSignOnThroughTheCompanysProvider(t *testing.T) {
+func needsProvider(t *testing.T) {
+	t.Helper()
 	_, missing := os.Stat(filepath.Join(providerInstalled(), ".installed"))
 	_, noNode := exec.LookPath("node")
 	needs(t, "Node.js and npm's oidc-provider", errors.Join(missing, noNode), "run .ci/install-oidc")
 	chromium(t)
+}
+
+// signOnAt adds the provider to a replica's configuration. more has the client's keys, and may go on with others.
+func (r *rig) signOnAt(replica, issuer, more string) {
+	r.t.Helper()
+	text, err := os.ReadFile(r.process(replica).Config)
+	text = fmt.Appendf(text, "sign_on:\n  issuer: %s\n  groups: {viewer: staff, operator: [release, quality]}\n%s", issuer, more)
+	must(r.t, errors.Join(err, os.WriteFile(r.process(replica).Config, text, 0o600)))
+}
+
+func TestPeopleSignOnThroughTheCompanysProvider(t *testing.T) {
+	needsProvider(t)
 	r := up(t, setup{fleet: onePlant})
 	b, dana, erik := newBrowser(t), person{r, t.TempDir()}, person{r, t.TempDir()}
 	dana.exits(2, "login").says("no identity provider")
@@ -149,9 +162,7 @@ func TestPeopleSignOnThroughTheCompanysProvider(t *testing.T) {
 		"hq/2": "  client_id: confidential\n  client_secret: a secret\n",
 		"hq/3": "  client_id: confidential\n  client_secret: a secret\n",
 	} {
-		text, err := os.ReadFile(r.process(name).Config)
-		text = fmt.Appendf(text, "sign_on:\n  issuer: %s\n  groups: {viewer: staff, operator: [release, quality]}\n%s", issuer, more)
-		must(t, errors.Join(err, os.WriteFile(r.process(name).Config, text, 0o600)))
+		r.signOnAt(name, issuer, more)
 	}
 	must(t, free.Close())
 	r.boot("hq")
@@ -223,4 +234,36 @@ func TestPeopleSignOnThroughTheCompanysProvider(t *testing.T) {
 	}
 	dana.exits(0, "logout")
 	dana.exits(2, "status").says("kestrel login")
+}
+
+func TestRevokingAtAnEmptyHQEndsASessionFromBefore(t *testing.T) {
+	needsProvider(t)
+	r := up(t, setup{fleet: onePlant})
+	b, dana, erik := newBrowser(t), person{r, t.TempDir()}, person{r, t.TempDir()}
+	issuer, _ := startProvider(t, "https://"+r.config("hq/1").Replicas[0]+"/sign-on/callback")
+	r.kill("hq")
+	for _, name := range []string{"hq/1", "hq/2", "hq/3"} {
+		r.signOnAt(name, issuer, "  client_id: public\n")
+	}
+	r.boot("hq")
+	r.leader()
+	dana.login(b, "dana+release")
+	erik.login(b, "erik+quality")
+
+	r.cut("p01")
+	r.wipe("hq")
+	r.boot("hq")
+	r.answers()
+	dana.exits(0, "history")
+	r.run("token", "revoke", "dana@kestrel.example", "--reason", "left")
+	dana.exits(1, "history").says("kestrel login")
+	erik.exits(0, "history")
+
+	r.step("she may sign on again, and that session outlives the leap")
+	dana.login(b, "dana+release")
+	r.heal("p01")
+	r.awaitHistory("caught up with")
+	dana.exits(0, "history")
+	r.run("token", "revoke", "dana@kestrel.example", "--reason", "left again")
+	dana.exits(1, "history").says("kestrel login")
 }

@@ -27,3 +27,9 @@ while such a rollback is unfinished there. That gives the old corner back for th
 the stalest node of all vouched for it. They are now in the total, and only cap what is asked for (`TestHalfOfAPlantsNodesVouchForItsPlanUnlessALineWaitsForARollback`, which failed first).
 Sending the nodes' names would be exact, but would put 200 of them into every poll.
 The next tester found the same mistake for revoked nodes, which a stale agent still takes, and they are now treated alike. HQ still counts by the fleet that it knows, so a plant that has grown since the backup is asked for fewer than half.
+
+**Fifth look.** The area's next owner, a model, read that remainder again, and found that it was wider than the README said. HQ counted only nodes that it knew to have enrolled, and an empty HQ knows of none.
+On real processes, an empty HQ and a single agent on an old disk took the line from v2 back to v1 (`TestAnEmptyHQAndOneAgentOnAnOldDiskSendNoLineBack`). The same held for a backup from before the nodes enrolled, and for a roster
+that HQ had only from the agent's plan (`TestAnAgentWaitsForNodesWhoseEnrolmentHQMayHaveForgotten`). Both tests failed first. Every node of the roster now counts. It costs availability: after a restore, a plant of which
+over half is listed and not built gets only rollbacks until those nodes are put in maintenance, which status says. An agent with no plan at all waits for no node that HQ does not know, or a new plant could never start.
+[What is left](limits-of-hq.md) has no fix before the line moves.

@@ -14,4 +14,7 @@
 
 **Second look.** The next tester, a model, showed that the second half had caused a worse bug: at an empty HQ, `token revoke` recorded the state's low epoch, and so ended none of the sessions that had begun there with a higher one.
 An ending is now past the epoch that a new session would get (`TestRevokingAtAnEmptyHQEndsTheSessionsThatBeganThere`, which failed first). We had seen this corner while making the fix, and took it for too narrow to matter. It took the tester minutes.
-One remains, as a known issue: until an HQ that has gone back has leapt, a revocation misses a session from the history that it has lost.
+One remained: until an HQ that had gone back had leapt, a revocation missed a session from the history that it had lost.
+
+**Third look.** The next owner, a model, mended that. A session had carried HQ's epoch, which an empty HQ cannot get past. It needs only the epoch of its person's last ending, which is mostly zero, so it now carries that.
+`TestRevokingAtAnEmptyHQEndsASessionFromBefore` signs on at a real provider, and failed first. The cost: if HQ learns of an old ending only after the person has signed on, they must sign on again. [Two cases are left](limits-of-hq.md).

@@ -30,13 +30,16 @@ makes such a token would then leave its agents without a host, and their label s
 [tried, and undone](bug-logout-leaves-the-session.md). Having the logout collect the session's orders first cannot reach the replica that is cut off, which is the case that matters.
 `TestTheOrderOfASessionThatWasSignedOutMeanwhileIsLifted`.
 
-**Each refused rollback of such a session is in the history.** One refusal would do if every replica that has it also knew of the sign-out. One of release 2 does not, and issues a new order each time,
-which only a new refusal lifts. Not built. `TestASignedOutSessionWritesNothingToTheHistory`.
+**The first refused rollback of such a session is in the history.** The leader cannot know that no replica which missed the sign-out has issued an order for it, and only a refusal in the plans voids that order.
+Without it, a command that exited 1 could withdraw a version. [Later tries add nothing](bug-logout-leaves-the-session.md). `TestASignedOutSessionWritesNothingToTheHistory`.
 
-**Revoking a person at an HQ that is behind misses a session of the lost history.** Such an HQ does not know the session's epoch. An ending at the clock's epoch would pass it, but a new session must then begin there too,
-its orders would carry that epoch, and no ordinary refusal would lift them. [Two rounds of mending](bug-new-session-taken-for-an-ended-one.md) led here, and a third was not built. `TestRevokingAtAnEmptyHQEndsASessionFromBefore`.
+**Revoking a person a second time can miss, if every folder is from before the first time.** [The fix](bug-new-session-taken-for-an-ended-one.md) leaves this: the session has passed an ending that nothing at HQ knows of.
+A session of release 2 has the lost history's epoch in any case, for its 12 hours. An ending at the clock's epoch would pass both, but a new session must then begin there too,
+its orders would carry that epoch, and no ordinary refusal would lift them. `TestRevokingAgainEndsASessionAlthoughNoFolderKnowsOfTheFirstTime`.
 
-**Half of a plant's nodes are counted by the backup's fleet.** If the plant has grown since, an agent on an old disk, with half of the old nodes on old disks too and all others off, takes the restored HQ's plan.
-No machine that is running knows that there are more. This is from reading. `TestAnAgentWaitsForHalfOfThePlantsNodesAlsoIfTheBackupLacksSome`.
+**Half of a plant's nodes are counted by the fleet that the running machines know.** [Forgotten enrolments now count](bug-agent-alone-after-a-restore.md). What is left needs HQ, the running agents and half of the old nodes all to be from before the plant grew, and all others off.
+Take a second run, in which the plant never grew and nothing was promoted. Every running machine has the same disk in both, and gets the same messages, so the agent gets the plan in both or in neither. In neither means that one dead node of two keeps a plant from
+every plan. An empty agent whose nodes HQ has never heard of looks just like a new plant's, in the same way. The line could only be put right afterwards, by merging the plan of a node that returns, after it has served the older version.
+That needs the node to keep a plan that it has replaced, and was not built. `TestAnAgentWaitsForHalfOfThePlantsNodesAlsoIfTheBackupLacksSome`.
 
 **A download opens its window slowly on a link of seconds.** [It no longer starts over](bug-long-link-download-starts-over.md). The rest is speed, and was not attempted.

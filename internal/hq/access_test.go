@@ -29,6 +29,7 @@ import (
 )
 
 // session returns an admin's sign-on as a replica would have sealed it, whose clock put its end at the given time.
+// It has HQ's epoch, as in release 2, which is past every ending so far.
 func (c *cluster) session(name string, expires time.Time) string {
 	return c.sessionAt(name, must(c.admin.Status(c.Context(), "*")).Epoch, expires)
 }
@@ -359,6 +360,23 @@ func TestASignedOutSessionWritesNothingToTheHistory(t *testing.T) {
 	knownissue.Expect(t, len(after) == before, "the history is now %q", after)
 }
 
+func TestASignedOutSessionThatTriesAgainAddsNothingToTheHistory(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	for _, life := range []time.Duration{time.Hour, 2 * time.Hour} {
+		ann := c.client(c.session("ann@example.com", time.Now().Add(life)))
+		must(0, ann.SignOut(ctx))
+		// Every replica must know of it, or one would issue an order.
+		c.reboot(1, 2, 3)
+		before := len(c.history())
+		for try := range 3 {
+			c.wantRefusal(second(ann.Rollback(ctx, "v2", "", api.Options{Reason: fmt.Sprint("try ", try)})), http.StatusUnauthorized, "sign-on has ended")
+		}
+		if added := c.history()[before:]; len(added) != 1 {
+			t.Errorf("three tries added %q", added)
+		}
+	}
+}
+
 func TestARollbackOfANewSessionStandsAlthoughItsReplicaMissedTheEndOfTheOld(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
 	c.reboot(1)
@@ -380,7 +398,7 @@ func TestARollbackOfANewSessionStandsAlthoughItsReplicaMissedTheEndOfTheOld(t *t
 func TestASessionThatBeginsAtAnEmptyHQIsPastEveryEnding(t *testing.T) {
 	s := &server{machine: newMachine(rollout.New("test", plan.Digest{1})), endings: &endings{}}
 	s.endings.known.Store(&ended{Ended: rollout.Ended{SignedOut: map[string]plan.Epoch{"ann@example.com": 7}}})
-	if ann := (signon.Person{Name: "ann@example.com", Epoch: s.signOnEpoch()}); s.sessionsEnded(s.machine.state(), ann) {
+	if ann := (signon.Person{Name: "ann@example.com", Epoch: s.lastEnding("Ann@example.com")}); s.sessionsEnded(s.machine.state(), ann) {
 		t.Errorf("a session of epoch %d has ended before it began", ann.Epoch)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel/internal/api"
@@ -87,13 +88,14 @@ func (s *server) sessionsEnded(state *rollout.State, p signon.Person) bool {
 	return ended(p.Name) || ended(p.Claimed)
 }
 
-// signOnEpoch is that of a session which begins now. The state may be from before an ending that the identity folder knows.
-func (s *server) signOnEpoch() plan.Epoch {
-	state := s.machine.state()
-	epoch := state.Epoch
-	for _, endings := range []map[string]plan.Epoch{state.SignedOut, s.endings.known.Load().SignedOut} {
-		for _, ended := range endings {
-			epoch = max(epoch, ended)
+// lastEnding returns the latest epoch at which the sessions of one of the names were ended, or with no names, anybody's.
+// The state may be from before an ending that the identity folder knows.
+func (s *server) lastEnding(names ...string) (epoch plan.Epoch) {
+	for _, endings := range []map[string]plan.Epoch{s.machine.state().SignedOut, s.endings.known.Load().SignedOut} {
+		for person, ended := range endings {
+			if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return strings.ToLower(name) == person }) {
+				epoch = max(epoch, ended)
+			}
 		}
 	}
 	return epoch

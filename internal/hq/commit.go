@@ -43,7 +43,7 @@ func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
 		}
 	}
 	for {
-		p.Time, p.SignOn, p.NewSession = time.Now(), s.signOn != nil, s.signOnEpoch()
+		p.Time, p.SignOn, p.LastEnding = time.Now(), s.signOn != nil, s.lastEnding()
 		now := s.machine.current.Load()
 		if p.basis != nil && p.basis != now {
 			return api.Result{}, rollout.ErrStale

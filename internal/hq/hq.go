@@ -145,7 +145,7 @@ func open(cfg config.Machine) (*server, error) {
 		turn: make(chan struct{}, 1), applicants: make(chan waiting, rollout.MaxApplicants), leaderless: clock.Now(),
 	}
 	if cfg.SignOn != nil {
-		s.signOn = signon.New(*cfg.SignOn, authority.SessionKey(), s.signOnEpoch)
+		s.signOn = signon.New(*cfg.SignOn, authority.SessionKey(), s.lastEnding)
 	}
 	var sources []modelstore.Source
 	bulk := rpc.NewFarClient(identity.ClientTLS(pki.HQ), cfg.HQProxy())

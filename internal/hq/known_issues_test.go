@@ -68,10 +68,13 @@ func TestThreeReplicasOutliveOneDeathAndOneRestart(t *testing.T) {
 	knownissue.Expect(t, err == nil, "a change gave %v", err)
 }
 
-func TestRevokingAtAnEmptyHQEndsASessionFromBefore(t *testing.T) {
+func TestRevokingAgainEndsASessionAlthoughNoFolderKnowsOfTheFirstTime(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
-	ann := c.session("ann@example.com", time.Now().Add(time.Hour))
+	putIdentitiesBack := c.copyFolders(c.identity)
+	ended := must(c.admin.RevokeToken(ctx, "ann@example.com", api.Options{})).Epoch
+	ann := c.sessionAt("ann@example.com", ended, time.Now().Add(time.Hour))
 	c.wipe(1, 2, 3)
+	putIdentitiesBack()
 	c.start(1, 2, 3)
 	c.leader()
 	must(c.admin.RevokeToken(ctx, "ann@example.com", api.Options{}))

@@ -61,11 +61,11 @@ type Request struct {
 	// SignOn says that people can come in through an identity provider, without a token.
 	SignOn  bool
 	Command Command
-	// SignedOn is the epoch at which the caller's session began. A replica that is behind gives its order that one, or HQ
+	// SignedOn is the epoch of the caller's session. A replica that is behind gives its order that one, or HQ
 	// would take the order for an earlier session's.
 	SignedOn plan.Epoch
-	// NewSession is the epoch that a session which begins now would have. At an HQ that is behind, that is ahead of the state's.
-	NewSession plan.Epoch
+	// LastEnding is the latest epoch at which anybody's sessions were ended. At an HQ that is behind, that is ahead of the state's.
+	LastEnding plan.Epoch
 }
 
 // Decide works out what a request does. The result holds once the change has been applied. A nil change means that
@@ -90,7 +90,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if req.Expect != nil && *req.Expect != s.Epoch {
 		return nil, api.Result{}, refusal{ErrWrongEpoch, fmt.Errorf("the fleet is at epoch %d, not %d: look at it again first", s.Epoch, *req.Expect)}
 	}
-	d := &draft{State: *s, entry: entry, signOn: req.SignOn, newSession: req.NewSession}
+	d := &draft{State: *s, entry: entry, signOn: req.SignOn, lastEnding: req.LastEnding}
 	if err := d.checkTwoPeople(req.Command); err != nil {
 		return nil, api.Result{}, err
 	}
@@ -148,8 +148,8 @@ type draft struct {
 	entry   api.Entry
 	raised  bool
 	signOn  bool
-	// newSession is that of the Request.
-	newSession plan.Epoch
+	// lastEnding is that of the Request.
+	lastEnding plan.Epoch
 }
 
 func (d *draft) put(p Patch) {

@@ -166,11 +166,13 @@ func (s *State) NodesToHear(plant fleet.PlantID, agent plan.Epoch) int {
 	nodes, expected := 0, 0
 	for line := range s.Fleet.Lines(fleet.Scope(plant)) {
 		for _, node := range line.Nodes {
-			if m, enrolled := s.Machines[string(node.ID)]; enrolled {
-				nodes++
-				if _, revoked := s.Revoked[m.Key]; !revoked && !node.Maintenance {
-					expected++
-				}
+			m, enrolled := s.Machines[string(node.ID)]
+			_, revoked := s.Revoked[m.Key]
+			// HQ may have forgotten an enrolment too. But an agent without any plan may be a new plant's, whose nodes need one.
+			mayRun := enrolled && !revoked || !enrolled && agent > 0 && s.Barred[string(node.ID)] == 0
+			nodes++
+			if mayRun && !node.Maintenance {
+				expected++
 			}
 		}
 	}

@@ -11,7 +11,7 @@ func (d *draft) endSessions(person string) error {
 	if len(person) > api.MaxPersonName {
 		return BadInput("a person's name has at most %d bytes", api.MaxPersonName)
 	}
-	d.put(Patch{SignedOut: map[string]plan.Epoch{strings.ToLower(person): max(d.raise(), d.newSession+1)}})
+	d.put(Patch{SignedOut: map[string]plan.Epoch{strings.ToLower(person): max(d.raise(), d.lastEnding+1)}})
 	d.say(api.ActionRevokeToken, "", "any sessions of %s are ended: take them out of their groups at the identity provider, or they can sign on again", person)
 	return nil
 }

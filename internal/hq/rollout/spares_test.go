@@ -106,9 +106,26 @@ func TestASpareFromBeforeItsNameWasBarredIsRevoked(t *testing.T) {
 
 func TestASpareEndsTheKeyOfANodeThatHQHasForgotten(t *testing.T) {
 	const node = "p1/l1/n1"
-	s := commit(t, founded(t, grid(1, 1)), joinToken, Restore{}, Ratify{Node: node, Key: "spare", Token: joinToken.Hash})
-	p := s.Plan("p1")
-	knownissue.Expect(t, len(p.Revoked)+len(p.Barred) > 0, "the plan revokes %v, and bars %v", p.Revoked, p.Barred)
+	s := commit(t, founded(t, grid(1, 1)), joinToken)
+	admitted := s.Epoch
+	s = commit(t, s, Restore{})
+	before := s.Epoch
+	s = commit(t, s, Ratify{Node: node, Key: "spare", Token: joinToken.Hash, Bar: admitted})
+	// A higher bar would also end the spare's provisional certificate.
+	if p := s.Plan("p1"); p.Barred[node] != admitted || p.Epoch == before {
+		t.Errorf("the spare is from epoch %d, and the plan of epoch %d bars %v", admitted, p.Epoch, p.Barred)
+	}
+	if _, err := s.Admit(Applicant{Name: node, Role: plan.JoinNode, Key: "spare"}, time.Time{}); err != nil {
+		t.Errorf("the spare gets no certificate: %v", err)
+	}
+}
+
+func TestASpareBarsNoNameFromAnEpochThatIsStillToCome(t *testing.T) {
+	const node = "p1/l1/n1"
+	s := commit(t, founded(t, grid(1, 1)), joinToken, Restore{})
+	if s = commit(t, s, Ratify{Node: node, Key: "spare", Token: joinToken.Hash, Bar: s.Epoch + 100}); len(s.Barred) > 0 {
+		t.Errorf("HQ bars %v at epoch %d, which no join token passes", s.Barred, s.Epoch)
+	}
 }
 
 func TestASpareWithATokenFromAfterTheBarStandsAlthoughItsAgentNamesNoBar(t *testing.T) {
@@ -156,6 +173,29 @@ func TestHalfOfAPlantsNodesVouchForItsPlanUnlessALineWaitsForARollback(t *testin
 	} {
 		if got := commit(t, s, test.Command).NodesToHear("p1", 0); got != test.want {
 			t.Errorf("%s: it waits for %d nodes", name, got)
+		}
+	}
+}
+
+func TestAnAgentWaitsForNodesWhoseEnrolmentHQMayHaveForgotten(t *testing.T) {
+	file := func(nodes string) string { return "plants: [{id: p1, lines: [{id: l1, nodes: " + nodes + "}]}]" }
+	small := commit(t, founded(t, file("2")), joinToken, applying("one", "p1/l1/n1"), applying("two", "p1/l1/n2"))
+	grown := commit(t, small, ApplyFleet{File: fleetFile(t, file("6"))})
+	unbuilt := commit(t, founded(t, file("[n1, {id: n2, maintenance: true}, {id: n3, maintenance: true}]")), joinToken)
+	for name, test := range map[string]struct {
+		*State
+		agent plan.Epoch
+		want  int
+	}{
+		"the backup is from before they enrolled":     {commit(t, grown, Restore{}), grown.Epoch, 3},
+		"only the agent's plan lists them":            {mergeFrom(t, commit(t, small, Restore{}), grown, "p1"), grown.Epoch, 3},
+		"HQ is empty":                                 {mergeFrom(t, New(small.Cluster, plan.Digest{1}), grown, "p1"), grown.Epoch, 3},
+		"those that are not built are in maintenance": {commit(t, unbuilt, Restore{}), unbuilt.Epoch, 1},
+		"a person has revoked them":                   {commit(t, unbuilt, Restore{}, RevokeMachines{[]string{"p1/l1/n1"}}), unbuilt.Epoch, 0},
+		"a new plant needs a plan to start with":      {commit(t, unbuilt, Restore{}), 0, 0},
+	} {
+		if got := test.NodesToHear("p1", test.agent); got != test.want {
+			t.Errorf("%s: it waits for %d nodes, and not %d", name, got, test.want)
 		}
 	}
 }

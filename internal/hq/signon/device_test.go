@@ -75,7 +75,7 @@ func strictProvider(t *testing.T, device, token way, identity string) *Provider 
 	cfg := config.SignOn{
 		Issuer: server.URL, ClientID: "kestrel", ClientSecret: "secret", GroupsClaim: "groups", Groups: map[plan.Role][]string{plan.Operator: {"ops"}},
 	}
-	return New(cfg, [32]byte{1}, func() plan.Epoch { return 1 })
+	return New(cfg, [32]byte{1}, func(...string) plan.Epoch { return 1 })
 }
 
 func TestTheDeviceFlowSendsTheSecretAsTheProviderWantsItAndKeepsAnUnverifiedAddress(t *testing.T) {

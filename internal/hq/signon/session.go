@@ -25,7 +25,8 @@ type Person struct {
 	// Claimed is an address that the provider has not verified. It names nobody, but ending its sessions ends this one.
 	Claimed string    `json:"claimed,omitempty"`
 	Role    plan.Role `json:"role"`
-	// Epoch is the one at which the person signed on. HQ ends their sessions by naming a later one.
+	// Epoch is that of the last ending of the person's sessions before this one began. HQ ends it by naming a later one.
+	// HQ's own epoch would not do: an HQ that has lost its disks could not get past it.
 	Epoch plan.Epoch `json:"epoch"`
 	// Expires tells the person's sessions apart.
 	Expires time.Time `json:"-"`
@@ -34,7 +35,8 @@ type Person struct {
 func (p *Provider) begin(name, claimed string, role plan.Role) api.Session {
 	slog.Info("signed on", "name", name, "role", role)
 	expires := time.Now().Add(pki.SessionLife).Truncate(time.Second)
-	return api.Session{Name: name, Role: role, Expires: expires, Token: sessionPrefix + p.seal("session", Person{Name: name, Claimed: claimed, Role: role, Epoch: p.epoch()}, expires)}
+	person := Person{Name: name, Claimed: claimed, Role: role, Epoch: p.lastEnding(name, claimed)}
+	return api.Session{Name: name, Role: role, Expires: expires, Token: sessionPrefix + p.seal("session", person, expires)}
 }
 
 // IsSession reports whether a bearer token has the form of a session.
