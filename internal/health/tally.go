@@ -43,6 +43,10 @@ type Tally struct {
 	// AsOf. The totals fall when one goes, as when it is cancelled.
 	Rollouts []plan.Epoch `json:"rollouts,omitempty"`
 	AsOf     plan.Epoch   `json:"as_of,omitempty"`
+	// Run is only in a version's tally. It is random for each start of the agent and each rebuild of its counts, and
+	// Resumed is the Labels that this run began with. They show a loss of records, also if HQ never heard the totals fall.
+	Run     uint64 `json:"run,omitempty"`
+	Resumed int64  `json:"resumed,omitempty"`
 	// Served and Proof are all that a withdrawn version's tally has.
 	Served []Served `json:"served,omitempty"`
 	Proof  Proof    `json:"proof,omitzero"`
@@ -66,6 +70,7 @@ type Key struct {
 // Equal reports whether two tallies say the same.
 func (t *Tally) Equal(other *Tally) bool {
 	return t.Key == other.Key && t.Labels == other.Labels && t.Recounted == other.Recounted && t.Left == other.Left && t.Counts == other.Counts && t.Sums == other.Sums &&
+		t.Run == other.Run && t.Resumed == other.Resumed &&
 		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts) && slices.Equal(t.Accepted, other.Accepted) && slices.Equal(t.Rollouts, other.Rollouts) &&
 		slices.Equal(t.Labelled, other.Labelled) && slices.Equal(t.Unclear, other.Unclear) && slices.Equal(t.Served, other.Served) && t.Proof == other.Proof
 }

@@ -25,6 +25,30 @@ type Plant struct {
 	// Breaks counts the times at which the totals were replaced by ones that may cover other parts. The difference is then
 	// that of two samples, and no evidence.
 	Breaks int64 `json:"breaks,omitempty"`
+	// Runs has each agent's latest run that is known to count the same labels as the totals.
+	Runs map[int]Run `json:"runs,omitempty"`
+}
+
+// Run is a health.Tally's, with the labels that it last had.
+type Run struct {
+	ID     uint64 `json:"id"`
+	Labels int64  `json:"labels,omitempty"`
+}
+
+// continues reports whether an agent's totals go on from the plant's. A new run that began with fewer labels may have lost
+// some for good. It need not have had the other agent's very latest, only its own and the committed ones.
+func (p *Plant) continues(agent int, total *health.Tally, committed int64) bool {
+	last := p.Runs[agent]
+	same := total.Labels == p.Total.Labels && total.Sums.Recall == p.Total.Sums.Recall
+	return total.Run == 0 || total.Run == last.ID || total.Resumed >= max(last.Labels, committed) || same
+}
+
+func (p *Plant) noteRun(agent int, total *health.Tally) {
+	if run := (Run{total.Run, total.Labels}); run.ID != 0 && run != p.Runs[agent] {
+		runs := map[int]Run{}
+		maps.Copy(runs, p.Runs)
+		runs[agent], p.Runs = run, runs
+	}
 }
 
 // losesRollout reports whether the tally is from a plan that has ended one of the rollouts in the totals.
@@ -85,7 +109,9 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 	case t.AsOf != 0 && t.AsOf < plant.Restarted:
 		return // this agent has yet to get that plan
 	case plant.losesRollout(t):
-		v.Plants[id], v.unseen = Plant{Total: *t, Restarted: t.AsOf, Breaks: plant.Breaks + 1}, true
+		plant = Plant{Total: *t, Restarted: t.AsOf, Breaks: plant.Breaks + 1, Runs: plant.Runs}
+		plant.noteRun(agent, t)
+		v.Plants[id], v.unseen = plant, true
 		delete(v.trailing, id)
 		delete(v.short, id)
 		return
@@ -97,9 +123,14 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 		v.Plants[id] = plant
 	}
 	total := plant.restore(agent, t)
+	continues := plant.continues(agent, &total, log.Versions[t.Version].Plants[id].Total.Labels)
+	if continues {
+		plant.noteRun(agent, &total)
+		v.Plants[id] = plant
+	}
 	short := v.short[id][agent]
-	// An agent that has long had fewer labels may have lost some for good, and have caught up with new ones.
-	replaces := short.last-short.first >= trailingLimit
+	// An agent that has long had fewer labels may also have lost some for good, and have caught up with new ones.
+	replaces := !continues || short.last-short.first >= trailingLimit
 	if plant.Total.Fuller(&total) {
 		if total.Labels < plant.Total.Labels {
 			v.noteShort(id, agent, now)
@@ -117,7 +148,8 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 			return
 		}
 		plant.forget(agent, &first.tally)
-		v.Plants[id], total, replaces = plant, plant.restore(agent, t), false
+		total, replaces = plant.restore(agent, t), false
+		plant.noteRun(agent, &total)
 	}
 	delete(v.trailing, id)
 	delete(v.short, id)
@@ -125,9 +157,10 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 		if replaces {
 			plant.Breaks++
 		}
-		plant.Total = total
-		v.Plants[id], v.unseen = plant, true
+		plant.Total, v.unseen = total, true
+		plant.noteRun(agent, &total)
 	}
+	v.Plants[id] = plant
 }
 
 func (v *collected) noteShort(id fleet.PlantID, agent int, now time.Duration) {
@@ -157,6 +190,7 @@ func (p *Plant) restore(agent int, t *health.Tally) health.Tally {
 	}
 	if 2*lacks > lacked {
 		total.Add(&forgotten, 1)
+		total.Resumed += forgotten.Labels
 	}
 	return total
 }

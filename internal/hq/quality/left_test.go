@@ -8,7 +8,6 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestALineThatLeavesOrReturnsMovesNoPeriodsFigures(t *testing.T) {
@@ -81,26 +80,83 @@ func TestTotalsThatHaveCaughtUpAfterTheLossOfAllRecordsAreNoNews(t *testing.T) {
 	}
 }
 
+// ofRun returns the totals of an agent's run that began with so many labels.
+func ofRun(run uint64, resumed, labels int64, lost, gained float64) *health.Tally {
+	tally := &health.Tally{Key: health.Key{Scope: "p01", Version: "v2"}, Labels: labels, Run: run, Resumed: resumed}
+	tally.Sums.Recall = health.Balance{Against: lost, For: gained, Base: float64(labels)}
+	return tally
+}
+
 // The same plant and model, but one large label file brings the totals back.
 func TestTotalsThatCatchUpWithinSecondsAreNoNews(t *testing.T) {
-	catchUp := func(shortFor time.Duration) gate.Decision {
+	for name, c := range map[string]struct {
+		agent     int
+		resumed   int64
+		meanwhile func(*hq)
+	}{
+		"HQ hears them fall": {1, 0, func(h *hq) {
+			h.wait(time.Minute)
+			h.hear(1, ofRun(2, 0, 10, 0, 0))
+			h.wait(20 * time.Second)
+			h.hear(1, ofRun(2, 0, 10_000, 220, 195))
+		}},
+		"the plant is cut off":         {1, 0, func(h *hq) { h.wait(time.Hour) }},
+		"the leader changes":           {1, 0, func(h *hq) { h.wait(time.Minute); h.failOver() }},
+		"the labels are not committed": {1, 0, func(h *hq) { h.wait(time.Second) }},
+		"it goes back to a backup":     {1, 15_000, func(h *hq) { h.wait(time.Hour) }},
+		"another agent takes over":     {2, 0, func(h *hq) { h.wait(time.Hour) }},
+	} {
 		h := newHQ(t)
-		hear := func(labels int64, lost, gained float64, pause time.Duration) gate.Decision {
-			tally := health.Tally{Key: health.Key{Scope: "p01", Version: "v2"}, Labels: labels}
-			tally.Sums.Recall = health.Balance{Against: lost, For: gained, Base: float64(labels)}
-			h.hear(1, &tally)
-			h.wait(pause)
-			return h.Watch(h.log, "v2", nil, h.now)
+		look := func() gate.Decision { h.wait(time.Minute); return h.Watch(h.log, "v2", nil, h.now) }
+		h.hear(1, ofRun(1, 0, 10, 0, 0))
+		look()
+		h.hear(1, ofRun(1, 0, 20_000, 400, 400))
+		h.Watch(h.log, "v2", nil, h.now)
+		if name != "the labels are not committed" {
+			look()
 		}
-		hear(10, 0, 0, time.Minute)
-		hear(20_000, 400, 400, time.Minute)
-		hear(10, 0, 0, shortFor)
-		hear(10_000, 220, 195, time.Second)
-		return hear(20_010, 440, 390, time.Minute)
+		c.meanwhile(h)
+		h.hear(c.agent, ofRun(2, c.resumed, 20_010, 440, 390))
+		if d := look(); d.Outcome == gate.RollBack {
+			t.Errorf("%s: %s", name, d.Reason)
+		}
+		if got := h.log.Versions["v2"].Plants["p01"].Breaks; got != 1 {
+			t.Errorf("%s: the totals have had %d breaks", name, got)
+		}
+		h.hear(c.agent, ofRun(2, c.resumed, 20_210, 540, 390))
+		if d := look(); d.Outcome != gate.RollBack {
+			t.Errorf("%s, after a true loss: %s", name, d.Reason)
+		}
 	}
-	if d := catchUp(trailingLimit); d.Outcome == gate.RollBack {
-		t.Fatalf("after a slow catch-up: %s", d.Reason)
+}
+
+func TestARestartThatLosesNoLabelCostsTheWatchNothing(t *testing.T) {
+	for name, restart := range map[string]func(*hq){
+		"during a cut": func(h *hq) { h.hear(2, ofRun(3, 1000, 1200, 100, 0)) },
+		"behind the other agent's latest": func(h *hq) {
+			h.hear(1, ofRun(1, 0, 1020, 10, 0))
+			h.hear(2, ofRun(3, 1010, 1010, 5, 0))
+			h.wait(time.Minute)
+			h.failOver()
+			h.hear(2, ofRun(3, 1010, 1200, 100, 0))
+		},
+		"refilled by its nodes": func(h *hq) {
+			h.hear(2, ofRun(3, 900, 900, 0, 0))
+			h.hear(2, ofRun(3, 900, 1000, 0, 0))
+			h.hear(2, ofRun(3, 900, 1200, 100, 0))
+		},
+	} {
+		h := newHQ(t)
+		for _, labels := range []int64{0, 1000} {
+			h.hear(1, ofRun(1, 0, labels, 0, 0))
+			h.hear(2, ofRun(2, 0, labels, 0, 0))
+			h.wait(time.Minute)
+			h.Watch(h.log, "v2", nil, h.now)
+		}
+		restart(h)
+		h.wait(time.Minute)
+		if d := h.Watch(h.log, "v2", nil, h.now); d.Outcome != gate.RollBack {
+			t.Errorf("%s: %s", name, d.Reason)
+		}
 	}
-	d := catchUp(20 * time.Second)
-	knownissue.Expect(t, d.Outcome != gate.RollBack, "%s", d.Reason)
 }

@@ -248,3 +248,41 @@ func TestARebuildCountsTheLabelsOfALongRetention(t *testing.T) {
 		t.Errorf("%d labels count, of the first day's 144", got)
 	}
 }
+
+func TestAVersionsTotalsSayWithHowManyLabelsTheirRunBegan(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	runs := map[uint64]bool{0: true}
+	begins := func(when string, want int64) {
+		t.Helper()
+		p.settle(a, b)
+		tallies := a.ledger.Tallies()
+		got := tallies[slices.IndexFunc(tallies, func(t health.Tally) bool { return t.Version == "v2" })]
+		if runs[got.Run] || got.Resumed != want || got.Labels != 100 {
+			t.Errorf("%s the run %d began with %d of %d labels", when, got.Run, got.Resumed, got.Labels)
+		}
+		runs[got.Run] = true
+	}
+	produce := func(from int) {
+		p.settle(a, b)
+		a.ledger.Tallies()
+		p.judge(from, from+100)
+		p.settle(a, b)
+		p.label(a, truth(from, from+100))
+	}
+	produce(0)
+	begins("at first", 0)
+	p.crash(a)
+	p.start(a)
+	begins("after a crash", 100)
+	p.wipe(a)
+	p.start(a)
+	begins("on a new disk", 100)
+	for _, m := range []*machine{p.nodes[0], a, b} {
+		p.wipe(m)
+	}
+	p.start(a, b, p.nodes[0])
+	produce(100)
+	begins("after the loss of all records", 0)
+}

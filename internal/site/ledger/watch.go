@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -75,6 +76,9 @@ type evidence struct {
 	shipped map[fleet.NodeID]time.Time
 	// uncounted has the versions some of whose records expired before they could be counted.
 	uncounted []plan.Version
+	// run names the counts since they were last loaded, and resumed has the labels that each version had at first.
+	run     uint64
+	resumed map[plan.Version]int64
 }
 
 func (e *evidence) noteUncounted(services map[plan.Version]*service) {
@@ -216,7 +220,25 @@ func (e *evidence) versionTallies(p *plan.Plan) (tallies []health.Tally) {
 			tallies = append(tallies, t)
 		}
 	}
+	e.markRun(p, tallies)
 	return tallies
+}
+
+// markRun says in each version's tally what this run began with. It needs the lock.
+func (e *evidence) markRun(p *plan.Plan, tallies []health.Tally) {
+	resumed := map[plan.Version]int64{}
+	for _, v := range p.Versions() {
+		resumed[v] = e.resumed[v]
+	}
+	for i := range tallies {
+		t := &tallies[i]
+		labels, known := e.resumed[t.Version]
+		if !known {
+			labels = t.Labels
+		}
+		t.Run, t.Resumed, resumed[t.Version] = e.run, labels, labels
+	}
+	e.resumed = resumed
 }
 
 // rolloutsOf returns the rollouts by which the plant's lines have the version, in order.
@@ -320,7 +342,7 @@ func (e *evidence) UnmarshalJSON(data []byte) error {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.watches = watches
+	e.watches, e.run, e.resumed = watches, rand.Uint64(), nil
 	return nil
 }
 
