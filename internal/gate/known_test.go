@@ -43,6 +43,21 @@ func TestOneLinesAllowedLossLoosensNoFleetsTestOfItsPlant(t *testing.T) {
 	knownissue.Expect(t, d.Outcome == RollBack, "%s", d.Reason)
 }
 
+// The line has 0.01% defects, and 2% of labels are wrong. The versions agree on the plant's other line, so nothing measures that.
+// A faultless version gives the same counts on a line without defects, if 6% are wrong.
+func TestABlindLineIsStoppedWhereNothingMeasuresWrongLabels(t *testing.T) {
+	w := &Watch{}
+	blind, busy := newLine(w, "p01/l01"), newLine(w, "p01/l02")
+	for i := range int64(7 * dayOfWindows) {
+		blind.shift(lot{3 + i%2, lostDefect}, lot{59, droppedReject}, lot{24000, cleanPass})
+		busy.shift(lot{100, caughtDefect}, lot{60, jointReject}, lot{24000, cleanPass})
+	}
+	if w.Loss() == nil && !slices.Contains(VersionTally("p01", "v2", w).Unclear, "p01/l01") {
+		t.Fatal("status does not ask for second looks")
+	}
+	knownissue.Expect(t, w.Loss() != nil, "the version is in service after a week")
+}
+
 func TestABatchDoesNotTellWhatEachOfItsLabelsSaid(t *testing.T) {
 	l := newLine(&Watch{}, "p01/l01")
 	l.add(health.Batch, 400, with(caughtDefect, func(o *Observation) { o.Class = "crack" }))

@@ -50,8 +50,9 @@ func (l *lineProgress) usualViews() int {
 }
 
 // step fills in what wrong labels could explain of a window's loss, and shows the window to the detector.
-func (p *scopeProgress) step(recall, rise *health.Balance, looks bool, l level) {
-	recall.Wrong = p.Wrong.explain(recall, rise, looks)
+// most bounds their share.
+func (p *scopeProgress) step(recall, rise *health.Balance, looks bool, most float64, l level) {
+	recall.Wrong = p.Wrong.explain(recall, rise, looks, most)
 	if p.Blind {
 		recall.Wrong = min(0, recall.Wrong)
 	}
@@ -67,8 +68,10 @@ func (p *scopeProgress) noteCatches(recall *health.Balance, enough float64, line
 	}
 	p.Defects = fade*p.Defects + recall.Base
 	p.Caught = fade*p.Caught + recall.Base - recall.Against
-	p.Blind = p.Defects >= enough && p.Caught <= nextToNothing*p.Defects && p.Kept <= nextToNothing*p.Rejects
+	p.Blind = p.Defects >= enough && p.Caught <= nextToNothing*p.Defects && p.rejectsNothing()
 }
+
+func (p *scopeProgress) rejectsNothing() bool { return p.Kept <= nextToNothing*p.Rejects }
 
 // advance works out the window's sums, and the progress after it.
 func (w *window) advance(before *progress, t *terms) {
@@ -116,7 +119,12 @@ func (w *window) advance(before *progress, t *terms) {
 		line.Habits.learn(weighed[i])
 		if l.compared() {
 			line.Own.noteCatches(&l.sums.Recall, lineBlindFrom, l)
-			line.Own.step(&l.sums.Recall, &l.sums.Rise, p.Looks, level)
+			most := 1.0
+			if line.Own.rejectsNothing() {
+				// Nothing on the line measures its wrong labels then, and the usual cap may excuse all of its few defects.
+				most = p.Plant.Wrong.share()
+			}
+			line.Own.step(&l.sums.Recall, &l.sums.Rise, p.Looks, most, level)
 		}
 		w.sums.Add(&l.sums, 1)
 	}
@@ -124,7 +132,7 @@ func (w *window) advance(before *progress, t *terms) {
 		return
 	}
 	p.Plant.noteCatches(&w.sums.Recall, plantBlindFrom, counted...)
-	p.Plant.step(&w.sums.Recall, &w.sums.Rise, p.Looks, plantLevel.allowing(pooledLoss(t.AllowedLoss, stricter[""], w.sums.Recall.Base)))
+	p.Plant.step(&w.sums.Recall, &w.sums.Rise, p.Looks, 1, plantLevel.allowing(pooledLoss(t.AllowedLoss, stricter[""], w.sums.Recall.Base)))
 
 	for name := range p.Classes {
 		if _, named := w.classes[name]; !named { // its detector still takes the step
@@ -138,7 +146,7 @@ func (w *window) advance(before *progress, t *terms) {
 		class := p.Classes[name]
 		// Any of the plant's wrong labels may name this class.
 		recall.Lean = w.sums.Recall.Lean
-		class.step(&recall, &w.sums.Rise, p.Looks, plantClassLevel.allowing(pooledLoss(t.AllowedLoss, stricter[name], recall.Base)))
+		class.step(&recall, &w.sums.Rise, p.Looks, 1, plantClassLevel.allowing(pooledLoss(t.AllowedLoss, stricter[name], recall.Base)))
 		p.Classes[name], w.classes[name] = class, recall
 	}
 }

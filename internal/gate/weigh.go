@@ -305,16 +305,21 @@ func (s *scale) split() health.Balance {
 // rejects, every labelled defect may be such a part.
 type wrongLabels struct{ Defects, Goods float64 }
 
+// share returns the bound, which is loose while few such parts have labels.
+func (w *wrongLabels) share() float64 {
+	return (w.Defects + 1 + 2*math.Sqrt(w.Defects+1)) / (w.Goods + 1)
+}
+
 // explain returns how many of a window's lost defects, net, wrong labels could be. A candidate that rejects fewer good
 // parts seems to lose all those that are wrongly labelled.
-func (w *wrongLabels) explain(recall, rise *health.Balance, looks bool) float64 {
+func (w *wrongLabels) explain(recall, rise *health.Balance, looks bool, most float64) float64 {
 	w.Defects = fade*w.Defects + recall.For
 	w.Goods = fade*w.Goods + rise.Against
-	share := (w.Defects + 1 + 2*math.Sqrt(w.Defects+1)) / (w.Goods + 1)
+	share := w.share()
 	fewer := rise.For - rise.Against
 	if fewer > 0 {
 		// The past says too little just after a careless shift has begun.
-		share = max(share, recall.For/(rise.Against+1))
+		share = min(most, max(share, recall.For/(rise.Against+1)))
 	}
 	switch {
 	case looks:

@@ -174,6 +174,7 @@ func (t *table) wrongDecisions() {
 
 	t.add("Real week", "equal, drift, shifts and idle nights", realWorld(fleetWeek, 0.98, allWeek, driftingRejects, byShift, resting), kept)
 	t.add("Real week", "half the false rejects, wrong labels vary by shift", realWorld(fleetWeek, 0.98, allWeek, half, byShift), kept)
+	t.add("Real week", "no false rejects, 5% wrong", realWorld(fleetWeek, 0.98, allWeek, rejecting(0), wrongLabels(0.05)), kept)
 }
 
 func (t *table) times() {

@@ -1,0 +1,39 @@
+package gatebench
+
+import (
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"kestrel/internal/gate"
+)
+
+// In this run the line has 0.012% defects, which is fewer than wrong labels could be if nothing measured those. Its plant
+// draws first, so it has the same week without the other plants, which take most of the time.
+func TestALineThatPassesEveryPartIsStoppedWithinAWeekWithoutSecondLooks(t *testing.T) {
+	const name, seed, run = "Time, no second looks: one line comes to pass every part", 62417, 9
+	rows := realisticRows()
+	s := rows[slices.IndexFunc(rows, func(r row) bool { return r.name == name })].scenario
+	w := newWorld(s, rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(name)))<<32+run)))
+	w.plants = w.plants[len(w.plants)-1:]
+	if s.trial(w).paired.outcome != gate.RollBack {
+		t.Error("the version is in service after a week")
+	}
+}
+
+func TestAVersionWithNoFalseRejectsStaysOnALineWithNoDefects(t *testing.T) {
+	for name, changes := range map[string][]change{
+		"on all lines":       {rejecting(0)},
+		"only on that line":  {onlyIn("p24/l25"), keepingRejects(0)},
+		"with more mistakes": {onlyIn("p24/l25"), keepingRejects(0), byShift},
+	} {
+		s := realWorld(fleetWeek, incumbentRecall, append(changes, allWeek)...)
+		w := newWorld(s, rand.New(rand.NewPCG(1, 1)))
+		w.plants = w.plants[len(w.plants)-1:]
+		w.plants[0].lines[linesPerPlant-1].defectRate = 0
+		if s.trial(w).paired.outcome == gate.RollBack {
+			t.Errorf("%s: it is withdrawn", name)
+		}
+	}
+}
