@@ -21,3 +21,11 @@ The rule for an agent that has lost its disk waits 30 s, and one large label fil
 **The same mistake elsewhere.** Totals also fall when a plant loses all of its records. They too caught up with other labels, and the difference was news.
 HQ now passes over the step in which an agent overtakes the totals after 30 s or more with fewer labels. `TestTotalsThatHaveCaughtUpAfterTheLossOfAllRecordsAreNoNews` failed first; this was not shown on processes.
 An agent that catches up within 30 s of a fall, or of a new leader's start, is still taken at its word. A slow refill now costs the watch that one step.
+
+**A catch-up that HQ does not hear.** The 30 s missed a fast catch-up, a new leader, and a plant that was cut off all the while. Each start of an agent, and each rebuild of its counts, is now a run with a random name,
+and a version's totals say with how many labels the run began. If that is fewer than the agent last had, or than HQ has committed, HQ passes over the step in which the run overtakes the totals. It does not if the run
+first comes to the very same labels and sums, as after a refill. `TestTotalsThatCatchUpWithinSecondsAreNoNews` has six ways, `TestARestartThatLosesNoLabelCostsTheWatchNothing` the opposite, and
+`TestAVersionsTotalsSayWithHowManyLabelsTheirRunBegan` the agent's half. The 30 s stay, for agents of release 2 and for two agents that do not hear each other.
+
+The cost: an agent that starts behind, without its fellow, can cost the watch and `kestrel quality` one step. If the plant is cut off then, that step is its whole backlog. The plant's own watch has it.
+A name for the plant's records, kept in the ledger's history, was weighed first. A restored backup would have brought the name back with it.

@@ -22,3 +22,22 @@ The lower cap caused a bug of its own, which the bench found: a model with half 
 lag and catch up, a window's allowance rises and falls, and HQ's detector paid each fall to the gamblers who had just joined. In 120 runs of the first 40 minutes its highest
 ln E was 5.3, against a threshold of 5.8, and 0.3 before the change. A fall now gives back no more than the losses that go with it, and the highest is 0.5
 (`TestAFallingAllowanceProvesNoLoss`).
+
+## A line with few defects
+
+One run of the bench left a blind line in service for a week. The gate's owner, a model, found why. The line had 0.012% defects, so about four labelled ones in ten minutes, wrong labels included.
+Those fade before there are 50, so the line never counted as blind. And 6% of its 60 dropped false rejects is 3.6, which excused nearly all four.
+
+| Tried, without second looks | Blind at 0.01% defects, stopped within a week | Faultless on a line without defects, withdrawn |
+|---|---|---|
+| Before | 7 of 20 in a plant of 4 lines, 0 of 20 in one of 25 | 0 of 20 in either |
+| Keep the last 50 defects however old. **Dropped** | 20 of 20 with 4 lines | 20 of 20 with 4 lines |
+| Take the plant's measure of wrong labels. **Kept** | 11 of 20 with 4 lines, 20 of 20 with 25 | 0 of 20 in either |
+
+These are scratch runs of one plant on seed 90731, with 2% of labels wrong. The plant's other lines have parts that only the new version rejects, and those bound its wrong labels. A line that rejects next to nothing now uses that bound.
+`TestALineThatPassesEveryPartIsStoppedWithinAWeekWithoutSecondLooks` is the run that showed it, and `TestAVersionWithNoFalseRejectsStaysOnALineWithNoDefects` has what the first try broke.
+
+**Cost.** The gate takes such a line's inspectors to err no more than the plant's others. That matters only if the version rejects under a fiftieth of what the old one did there.
+
+**What no fix can reach.** A blind version on a line with 0.01% defects and 2% wrong labels gives the same counts as a faultless one on a line with none and 6% wrong. Where no other line measures the wrong labels,
+only second looks tell them apart, and status asks for those. `TestABlindLineIsStoppedWhereNothingMeasuresWrongLabels` is expected to fail.

@@ -6,8 +6,10 @@
 
 **Cause.** The next leader settled the stop order before any plant had reported to it, and stored its empty evidence with the rollback.
 
-**Fix.** A leader offers no evidence while it awaits a plant's counts, or has none although labels were committed. Once its 20 s are over, the lines of a plant that stays cut off still show as having judged nothing.
+**Fix.** A leader offers no evidence while it awaits a plant's counts, or has none although labels were committed. After its 20 s, the evidence says of a silent plant and its lines that their counts
+have not reached the leader. Only the words change, and no decision. The evidence's totals leave that plant out.
 
-**Test.** `TestANewLeaderHasNoEvidenceForARollbackUntilItHasHeardThePlants` failed first.
+**Test.** `TestANewLeaderHasNoEvidenceForARollbackUntilItHasHeardThePlants` failed first, and so did
+`TestANewLeadersEvidenceDeniesNoPartsOfAPlantThatStaysCutOff`.
 
 **Cost.** Such a rollback's report has no evidence.

@@ -8,12 +8,9 @@
 | `min_recall` without second looks | [Two situations give the same counts](bug-min-recall-passes-split-lines.md) |
 | Bursts slow a proof; clocks cut a fast line's runs | [An attempt](bug-bursts-and-runs.md), which mended the first and made the second worse |
 | Labels after 30 days | [Mended from 3 days to 30](bug-late-labels-count-for-nothing.md). More needs the windows on disk, which was not tried |
-| Totals that catch up within 30 s of a loss of all records | [Mended for a slower catch-up](bug-cancelled-widening-withdraws-an-equal-model.md). No attempt at the rest |
-| One line's allowance loosens HQ's watch of its plant | [Mended in the plants, and by plant at HQ](bug-one-lines-allowance-loosens-all.md). The rest was not tried |
 | A new trip in the last wave strands a split line | [Mended for a repeated trip](bug-tripwire-strands-a-split-line.md). Lifting an order within its wave was not built |
 | A loss of a few points on one line passes | An attempt, below |
-| Without second looks, a line that passes every part can last a week | No attempt, and the cause was not examined. It is run 9, counted from 0, of the 15 on seed 62417. The whole run took 39 s on a busy machine, so the test keeps only the line's plant |
-| A new leader's evidence denies the parts of a plant that stays cut off | [Mended for the leader's first 20 s](bug-new-leaders-evidence-denies-parts.md). No attempt at the rest |
+| Without second looks, a blind line with few defects can last a week | [Mended where the plant's other lines measure wrong labels](bug-false-rejects-excuse-a-blind-version.md#a-line-with-few-defects). Elsewhere two situations give the same counts |
 | No label clears the tripwire of release 2's agents | No attempt, below |
 
 **A few points on one line.** A scratch build asked each line's own labels to rule out a loss of 6%, not of half. On seed 62417 a line at 0.90 then passed in none of 20 runs, against 14. But an equal model

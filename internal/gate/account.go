@@ -120,6 +120,8 @@ func (h *hearing) ownLabels(u *unit) string {
 func (h *hearing) blindness(line Line, u *unit) string {
 	c := &u.all.counts
 	switch {
+	case line.Unheard:
+		return "; its counts have not reached HQ's leader"
 	case c.Total().Judged == 0:
 		return "; it has judged no part with the new version"
 	case line.Split:

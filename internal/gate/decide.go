@@ -28,6 +28,8 @@ type unit struct {
 	doubts []health.Doubt
 	// shadow and queued say that all of its lines are so, and split that one of them is.
 	shadow, queued, split bool
+	// unheard is Line.Unheard, for a line or a plant.
+	unheard bool
 }
 
 // hearing is one look at a rollout.
@@ -162,11 +164,11 @@ func newHearing(in Input, tallies []*health.Tally) *hearing {
 
 // addLine makes the line's unit, and notes it in those of its plant and of the whole.
 func (h *hearing) addLine(line Line) {
-	h.units[fleet.Scope(line.ID)] = &unit{scope: fleet.Scope(line.ID), level: lineLevel, line: line, since: 1, shadow: line.Shadow, queued: line.Queued, split: line.Split}
+	h.units[fleet.Scope(line.ID)] = &unit{scope: fleet.Scope(line.ID), level: lineLevel, line: line, since: 1, shadow: line.Shadow, queued: line.Queued, split: line.Split, unheard: line.Unheard}
 	scope := fleet.Scope(line.ID.Plant())
 	plant := h.units[scope]
 	if plant == nil {
-		plant = &unit{scope: scope, level: plantLevel, since: 1, doubts: slices.Clone(h.Trips[line.ID.Plant()]), shadow: true, queued: true}
+		plant = &unit{scope: scope, level: plantLevel, since: 1, doubts: slices.Clone(h.Trips[line.ID.Plant()]), shadow: true, queued: true, unheard: line.Unheard}
 		h.units[scope] = plant
 	}
 	plant.shadow = plant.shadow && line.Shadow

@@ -42,12 +42,12 @@ func AllowedLoss(c plan.Criteria) float64 {
 }
 
 // pooledLoss returns the allowed loss of some defects from several lines, each of which counts with that of its own release.
-// most is the largest of those, and stricter by how many defects the others allow less.
-func pooledLoss(most, stricter, defects float64) float64 {
-	if defects <= 0 {
+// most is the largest of those.
+func pooledLoss(b health.Balance, most float64) float64 {
+	if b.Base <= 0 {
 		return most
 	}
-	return max(0, most-stricter/defects)
+	return max(0, min(most, b.Allowed/b.Base))
 }
 
 // suspicion is the ln E at which a wave waits for more labels.

@@ -49,6 +49,9 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 			math.Floor(defects), h.Criteria.MinLabelledDefects))
 	}
 	f.Passed = f.Lacks == ""
+	if !f.Passed && u.unheard {
+		f.Lacks = "has yet to get its counts to HQ's leader"
+	}
 	return f
 }
 

@@ -86,17 +86,18 @@ func (f *fleetDetectors) unearnedByPlant(totals FleetTotals) (sum health.Balance
 	return sum
 }
 
-// allowedLoss returns that of the defects which have come since the last step.
-func (f *fleetDetectors) allowedLoss(totals FleetTotals) float64 {
-	var stricter, defects float64
-	for _, plant := range slices.Sorted(maps.Keys(totals.plants)) {
-		news := max(0, totals.plants[plant].Base-f.Moved[plant].Total.Base)
-		defects += news
-		if own, known := totals.Allowed[fleet.PlantID(plant)]; known {
-			stricter += news * (totals.AllowedLoss - own)
+// allowedLoss returns that of some defects which have come since the last step. A plant's allowance that has fallen, as when
+// a file no longer applies, would cancel what the others' news needs. Such a step gets the largest.
+func (f *fleetDetectors) allowedLoss(totals FleetTotals, news health.Balance) float64 {
+	if !totals.byLine {
+		return totals.AllowedLoss
+	}
+	for plant, last := range f.Moved {
+		if totals.plants[plant].Allowed < last.Total.Allowed {
+			return totals.AllowedLoss
 		}
 	}
-	return pooledLoss(totals.AllowedLoss, stricter, defects)
+	return pooledLoss(news, totals.AllowedLoss)
 }
 
 // finding is one of the fleet's detectors, with all that has come.
@@ -105,12 +106,14 @@ type finding struct {
 	detector
 }
 
-func (t FleetTotals) level(class string) level {
+func levelOf(class string) level {
 	if class == "" {
-		return fleetLevel.allowing(t.AllowedLoss)
+		return fleetLevel
 	}
-	return fleetClassLevel.allowing(t.AllowedLoss)
+	return fleetClassLevel
 }
+
+func (t FleetTotals) level(class string) level { return levelOf(class).allowing(t.AllowedLoss) }
 
 // look returns the fleet's detector, and then those of the classes by name, after what totals have gained since the last step.
 func (f *fleetDetectors) look(totals FleetTotals, now time.Duration) (findings []finding) {
@@ -126,12 +129,10 @@ func (f *fleetDetectors) look(totals FleetTotals, now time.Duration) (findings [
 			news.Add(new(f.unearnedByPlant(totals)), 1)
 		}
 		news.Add(new(unearned(news)), 1)
-		l := totals.level(name)
 		if name == "" {
 			news.Wrong += madeUp
-			l = fleetLevel.allowing(f.allowedLoss(totals))
 		}
-		d.step(news, took, l)
+		d.step(news, took, levelOf(name).allowing(f.allowedLoss(totals, news)))
 		d.Total = totals.classes[name]
 		findings = append(findings, finding{name, d})
 	}
@@ -155,9 +156,9 @@ type FleetWatch struct {
 
 // FleetTotals is the running totals of all plants.
 type FleetTotals struct {
-	// AllowedLoss is the largest of the version's releases. Allowed has the largest in each plant, where that is known.
+	// AllowedLoss is the largest of the version's releases. byLine says that each balance's Allowed is to count instead.
 	AllowedLoss float64
-	Allowed     map[fleet.PlantID]float64
+	byLine      bool
 	// classes has Recall under the name "", and that of each class under its own. plants has each plant's share of the first.
 	classes map[string]health.Balance
 	plants  map[fleet.Scope]health.Balance
@@ -191,6 +192,38 @@ func RecallByClass(tallies ...*health.Tally) FleetTotals {
 		}
 	}
 	return totals
+}
+
+// PromotedTotals is RecallByClass for a version whose files may differ. allowed has the largest AllowedLoss in each plant.
+// That stands for all of a plant's lines if its agent is of release 2, which names no run and counts no allowance.
+func PromotedTotals(allowed map[fleet.PlantID]float64, tallies ...health.Tally) FleetTotals {
+	var most float64
+	for _, loss := range allowed {
+		most = max(most, loss)
+	}
+	all := make([]*health.Tally, len(tallies))
+	for i, t := range tallies {
+		if all[i] = &t; t.Run != 0 {
+			continue
+		}
+		own, known := allowed[fleet.PlantID(t.Scope)]
+		if !known {
+			own = most
+		}
+		t.Sums.Recall.Allowed = own * t.Sums.Recall.Base
+		t.Classes, t.Accepted = allowing(own, t.Classes), allowing(own, t.Accepted)
+	}
+	totals := RecallByClass(all...)
+	totals.AllowedLoss, totals.byLine = most, true
+	return totals
+}
+
+func allowing(loss float64, classes []health.ClassSums) []health.ClassSums {
+	classes = slices.Clone(classes)
+	for i := range classes {
+		classes[i].Recall.Allowed = loss * classes[i].Recall.Base
+	}
+	return classes
 }
 
 // Look takes the fleet's running totals, as RecallByClass gives them, and decides to wait or to roll back.

@@ -94,6 +94,8 @@ type Line struct {
 	Cleared bool
 	// Idle marks a line that has long judged no part, and Unlabelled one that has long worked without a label that counts.
 	Idle, Unlabelled bool
+	// Unheard says that HQ's leader has no counts of its plant, and cannot tell whether there are any.
+	Unheard bool
 }
 
 // Wave says who must give evidence in a wave.

@@ -29,20 +29,6 @@ func TestLabelsCountAfterFiveWeeks(t *testing.T) {
 	knownissue.Expect(t, lateLabelsCount(90, 35), "80 lost defects of 180 raise no alarm")
 }
 
-// One plant has a line whose file allowed a loss of 30%, and another that loses 0.8% of its defects. That is too little
-// for the plant's own watch.
-func TestOneLinesAllowedLossLoosensNoFleetsTestOfItsPlant(t *testing.T) {
-	var w FleetWatch
-	look := func(b health.Balance, now time.Duration) Decision {
-		totals := RecallByClass(&health.Tally{Key: health.Key{Scope: "p01"}, Sums: health.Sums{Recall: b}})
-		totals.AllowedLoss, totals.Allowed = 0.28, map[fleet.PlantID]float64{"p01": 0.28}
-		return w.Look(totals, now)
-	}
-	look(health.Balance{}, 0)
-	d := look(health.Balance{Against: 800, Base: 100_000}, poolStep)
-	knownissue.Expect(t, d.Outcome == RollBack, "%s", d.Reason)
-}
-
 // The line has 0.01% defects, and 2% of labels are wrong. The versions agree on the plant's other line, so nothing measures that.
 // A faultless version gives the same counts on a line without defects, if 6% are wrong.
 func TestABlindLineIsStoppedWhereNothingMeasuresWrongLabels(t *testing.T) {

@@ -74,7 +74,7 @@ func WellFormed(t *health.Tally) bool {
 	}
 	fits := func(b *health.Balance) bool {
 		return min(b.Against, b.For, b.UnsureAgainst, b.UnsureFor, b.SkewedFor) >= 0 &&
-			max(b.Against, b.For, math.Abs(b.Base), b.UnsureAgainst, b.UnsureFor, b.SkewedFor, math.Abs(b.Wrong), math.Abs(b.Lean), math.Abs(b.Runs), math.Abs(b.BaseRuns)) < most
+			max(b.Against, b.For, math.Abs(b.Base), b.UnsureAgainst, b.UnsureFor, b.SkewedFor, math.Abs(b.Wrong), math.Abs(b.Lean), math.Abs(b.Runs), math.Abs(b.BaseRuns), math.Abs(b.Allowed)) < most
 	}
 	for _, b := range t.Sums.Balances() {
 		ok = ok && fits(b)

@@ -91,17 +91,13 @@ func (w *window) advance(before *progress, t *terms) {
 
 	w.sums, w.classes = health.Sums{}, map[string]health.Balance{}
 	tilt := tiltOf(counted...)
-	// stricter has by how many defects the lines' own releases allow less loss than the most lenient one: in all under
-	// the name "", and for each class.
-	stricter := map[string]float64{}
 	for i := range w.Lines {
 		l, line := &w.Lines[i], &p.Lines[i]
 		if l.sums = (health.Sums{}); l.Parts <= 0 || t.line(i).Left {
 			continue
 		}
 		line.Parts, line.Views = line.Parts+l.Parts, line.Views+l.Views
-		level := lineLevel.allowing(t.AllowedLoss - t.line(i).Stricter)
-		s := scale{lineWindow: weighed[i], habits: &line.Habits, looks: p.Looks, tilt: tilt, tolerated: level.tolerated}
+		s := scale{lineWindow: weighed[i], habits: &line.Habits, looks: p.Looks, tilt: tilt, allowed: t.AllowedLoss - t.line(i).Stricter}
 		if w.Number >= t.line(i).Awaited {
 			s.views = line.usualViews()
 		}
@@ -109,13 +105,6 @@ func (w *window) advance(before *progress, t *terms) {
 			line.Unviewed += s.Missed[viewed{onlyIncumbent, views}] - s.Missed[viewed{onlyCandidate, views}]
 		}
 		l.sums = s.sums(w.classes)
-		if less := t.line(i).Stricter; less > 0 {
-			own := map[string]health.Balance{"": l.sums.Recall}
-			s.sums(own)
-			for name, b := range own {
-				stricter[name] += less * b.Base
-			}
-		}
 		line.Habits.learn(weighed[i])
 		if l.compared() {
 			line.Own.noteCatches(&l.sums.Recall, lineBlindFrom, l)
@@ -124,7 +113,7 @@ func (w *window) advance(before *progress, t *terms) {
 				// Nothing on the line measures its wrong labels then, and the usual cap may excuse all of its few defects.
 				most = p.Plant.Wrong.share()
 			}
-			line.Own.step(&l.sums.Recall, &l.sums.Rise, p.Looks, most, level)
+			line.Own.step(&l.sums.Recall, &l.sums.Rise, p.Looks, most, lineLevel.allowing(s.allowed))
 		}
 		w.sums.Add(&l.sums, 1)
 	}
@@ -132,7 +121,7 @@ func (w *window) advance(before *progress, t *terms) {
 		return
 	}
 	p.Plant.noteCatches(&w.sums.Recall, plantBlindFrom, counted...)
-	p.Plant.step(&w.sums.Recall, &w.sums.Rise, p.Looks, 1, plantLevel.allowing(pooledLoss(t.AllowedLoss, stricter[""], w.sums.Recall.Base)))
+	p.Plant.step(&w.sums.Recall, &w.sums.Rise, p.Looks, 1, plantLevel.allowing(pooledLoss(w.sums.Recall, t.AllowedLoss)))
 
 	for name := range p.Classes {
 		if _, named := w.classes[name]; !named { // its detector still takes the step
@@ -146,7 +135,7 @@ func (w *window) advance(before *progress, t *terms) {
 		class := p.Classes[name]
 		// Any of the plant's wrong labels may name this class.
 		recall.Lean = w.sums.Recall.Lean
-		class.step(&recall, &w.sums.Rise, p.Looks, 1, plantClassLevel.allowing(pooledLoss(t.AllowedLoss, stricter[name], recall.Base)))
+		class.step(&recall, &w.sums.Rise, p.Looks, 1, plantClassLevel.allowing(pooledLoss(recall, t.AllowedLoss)))
 		p.Classes[name], w.classes[name] = class, recall
 	}
 }

@@ -60,9 +60,12 @@ type scale struct {
 	tilt tilt
 	// views is how many views a part needs for a pass to be final. It is zero once no more records are awaited.
 	views int
-	// tolerated is the loss that the line's detector lets pass.
-	tolerated float64
+	// allowed is the AllowedLoss of the line's release.
+	allowed float64
 }
+
+// tolerated returns the loss that the line's detector lets pass.
+func (s *scale) tolerated() float64 { return lineLevel.allowing(s.allowed).tolerated }
 
 // coverage returns the lowest share labelled among the kinds. An empty cell has its usual share: otherwise the windows
 // in which the candidate happened to lose nothing would weigh more than the others.
@@ -191,9 +194,10 @@ func (s *scale) compare(sums *health.Sums, classes map[string]health.Balance) {
 	if !s.looks && s.Shadowed > 0 {
 		sums.Recall.Lean = mostLean * dropped.goods * float64(s.Shadowed) / max(1, s.judged(onlyIncumbent))
 	}
-	if b, ok := s.clearLoss(); ok && above(b, s.tolerated).lnE() > above(sums.Recall, s.tolerated).lnE() {
+	if b, ok := s.clearLoss(); ok && above(b, s.tolerated()).lnE() > above(sums.Recall, s.tolerated()).lnE() {
 		sums.Recall = b
 	}
+	sums.Recall.Allowed = s.allowed * sums.Recall.Base
 	sums.Rise = health.Balance{
 		Against: added.goods, For: dropped.goods, Base: max(0, share*s.judged(both, onlyIncumbent, onlyCandidate, neither)-defects),
 		Wrong: mostWrong * (added.defects - dropped.defects), Runs: added.goodRuns + dropped.goodRuns,
@@ -207,6 +211,7 @@ func (s *scale) compare(sums *health.Sums, classes map[string]health.Balance) {
 		shares.doubt(&b)
 		caught, _ := s.found(found[both], s.weight(both, share))
 		b.Base = b.Against + b.For + caught
+		b.Allowed = s.allowed * b.Base
 		// Runs are not followed by class. Any of a cell's runs may be this class's, if it has the defects for them there.
 		own := func(runs, defects float64) float64 { return max(0, min(runs, defects*(defects-1))) }
 		b.Runs = own(dropped.defectRuns, b.Against) + own(added.defectRuns, b.For)
@@ -251,7 +256,7 @@ func (s *scale) clearLoss() (_ health.Balance, ok bool) {
 	}
 	most := s.judged(onlyCandidate) - seen.goods
 	b := against(max(seen.defects, share*most))
-	return b, above(b, s.tolerated).reaches(windowProof) && above(against(most), 0).reaches(suspicion)
+	return b, above(b, s.tolerated()).reaches(windowProof) && above(against(most), 0).reaches(suspicion)
 }
 
 // floors adds to the balances of the candidate by itself, given the kinds that it rejects and passes.

@@ -42,6 +42,8 @@ type Balance struct {
 	// Runs is the variance that runs of like parts add to Against + For, and BaseRuns that which they add to Base.
 	Runs     float64 `json:"runs,omitempty"`
 	BaseRuns float64 `json:"base_runs,omitempty"`
+	// Allowed is how many of Base the version may lose because its lines' files raised max_recall_drop.
+	Allowed float64 `json:"allowed,omitempty"`
 }
 
 // Add adds other so many times.
@@ -56,11 +58,12 @@ func (b *Balance) Add(other *Balance, times float64) {
 	b.Lean += times * other.Lean
 	b.Runs += times * other.Runs
 	b.BaseRuns += times * other.BaseRuns
+	b.Allowed += times * other.Allowed
 }
 
 // Rounded returns the balance to a hundredth of a part, which keeps reports short.
 func (b Balance) Rounded() Balance {
-	for _, x := range [...]*float64{&b.Against, &b.For, &b.Base, &b.UnsureAgainst, &b.UnsureFor, &b.SkewedFor, &b.Wrong, &b.Lean, &b.Runs, &b.BaseRuns} {
+	for _, x := range [...]*float64{&b.Against, &b.For, &b.Base, &b.UnsureAgainst, &b.UnsureFor, &b.SkewedFor, &b.Wrong, &b.Lean, &b.Runs, &b.BaseRuns, &b.Allowed} {
 		*x = round(*x)
 	}
 	return b

@@ -215,19 +215,14 @@ func (c *Collector) Watch(log Log, version plan.Version, allowed map[fleet.Plant
 	if !v.unseen || now < v.lookedAt+time.Second || v.decision.Outcome == gate.RollBack {
 		return v.decision
 	}
-	var tallies []*health.Tally
+	var tallies []health.Tally
 	for _, id := range slices.Sorted(maps.Keys(v.Plants)) {
 		total := v.Plants[id].Total
 		// Like a line that leaves, a break makes the move of the sums no news. No count of lines can offset it.
 		total.Left += v.Plants[id].Breaks << 16
-		tallies = append(tallies, &total)
+		tallies = append(tallies, total)
 	}
-	totals := gate.RecallByClass(tallies...)
-	totals.Allowed = allowed
-	for _, loss := range allowed {
-		totals.AllowedLoss = max(totals.AllowedLoss, loss)
-	}
-	v.decision = v.Watch.Look(totals, now)
+	v.decision = v.Watch.Look(gate.PromotedTotals(allowed, tallies...), now)
 	v.unseen, v.lookedAt = false, now
 	return v.decision
 }

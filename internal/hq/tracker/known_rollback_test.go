@@ -1,13 +1,10 @@
 package tracker_test
 
 import (
-	"errors"
 	"io"
 	"strings"
 	"testing"
-	"time"
 
-	"kestrel/internal/fleet"
 	"kestrel/internal/platform/knownissue"
 )
 
@@ -31,30 +28,4 @@ func TestARollbackWaitsForANodeThatWasWronglyDeclaredOff(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownissue.Expect(t, !r.Done, "the rollback is done, and only names %v", r.TakenOff)
-}
-
-func TestANewLeadersEvidenceDeniesNoPartsOfAPlantThatStaysCutOff(t *testing.T) {
-	s := &script{world: newWorld(), out: io.Discard}
-	s.read = func(string) string { return "version: v2\nwaves: [{on: '*'}]\ngate: {min_soak: 1h}" }
-	denied := func() (lines []fleet.LineID) {
-		if e := s.tracker.LatestEvidence("v2"); e != nil {
-			for _, b := range e.Bases {
-				if strings.Contains(b.Words, "judged no part") {
-					lines = append(lines, b.Lines...)
-				}
-			}
-		}
-		return lines
-	}
-	if err := errors.Join(s.found(), s.hq(words{"start", "v2.yaml"}), s.run(time.Minute), s.sim(words{"fault", "cut", "p03"}), s.run(time.Minute)); err != nil {
-		t.Fatal(err)
-	}
-	if s.tracker.LatestEvidence("v2") == nil || len(denied()) > 0 {
-		t.Fatalf("the first leader has %+v", s.tracker.LatestEvidence("v2"))
-	}
-	s.failOver()
-	if err := s.run(time.Minute); err != nil {
-		t.Fatal(err)
-	}
-	knownissue.Expect(t, len(denied()) == 0, "it says that %v judged no part", denied())
 }

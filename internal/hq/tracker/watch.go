@@ -124,6 +124,7 @@ func (t *Tracker) gateInput(s *rollout.State, r *rollout.Rollout, now time.Durat
 		line.Loaded = w.references[line.ID].Outcome == health.ReferencesScoring && t.hasLoaded(s, line.ID, r.Version, now)
 		line.Idle, line.Unlabelled = w.pace.standing(line.ID, w.wave.age(now), now)
 		if line.First <= r.Wave() {
+			line.Unheard = !w.pooled[line.ID.Plant()] && !t.hasCounts(s, line.ID.Plant(), now)
 			plants = append(plants, line.ID.Plant())
 		}
 	}
@@ -144,6 +145,13 @@ func (t *Tracker) gateInput(s *rollout.State, r *rollout.Rollout, now time.Durat
 func (t *Tracker) awaitsCounts(s *rollout.State, plant fleet.PlantID, now time.Duration) bool {
 	p := t.plant(plant)
 	return !p.counted && now-t.born < account.SilenceLimit(s.Fleet.Settings, p.roundTrip())
+}
+
+// hasCounts reports whether this leader would have had the plant's tallies, if it had any.
+func (t *Tracker) hasCounts(s *rollout.State, plant fleet.PlantID, now time.Duration) bool {
+	p := t.plant(plant)
+	taken, _ := p.newest()
+	return !t.awaitsCounts(s, plant, now) && t.contact(s, p, taken, now).Fresh()
 }
 
 // LatestEvidence returns what the gate had on a version's running rollout at the last step, or nil. Unlike the other
