@@ -19,7 +19,7 @@ The second had been in memory only, and outlived a later load.
 
 **Tests.** Those in `node/swap/incumbent_test.go`, and `TestANodeWithoutItsIncumbentCallsAPersonUntilItIsExcused`. Two older tests expected the stand-in's opinion, and now expect none.
 
-**Cost.** A crash of the incumbent on a required node holds the wave for the rest: a minute, and twice as long for each further crash. A version that never loads again holds it until a person acts.
+**Cost.** A crash of the incumbent on a required node holds the wave for the rest: a minute, and twice as long for each further crash. A version that never loads again, or crashes on every part, holds it until a person acts.
 A node that serves the candidate meanwhile marks no disagreement. An agent of release 2 drops the cause, so HQ then says only that the node is not running the candidate yet.
 
 **Weighed, and not built.**
