@@ -1,15 +1,21 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"kestrel/internal/config"
 	"kestrel/internal/fleet"
+	"kestrel/internal/lab/keeper"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/reference"
 )
 
 // TestFleetMovesToANewClusterWithoutStoppingALine follows docs/hq.md for a stolen replica.
@@ -17,6 +23,9 @@ func TestFleetMovesToANewClusterWithoutStoppingALine(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, traffic: func(o *traffic.Options) { o.Rejects.Share, o.Passes.Share = 0, 0 }})
 	r.exits(2, "machine", "revoke", "hq/2", "--reason", "stolen").says("found a new cluster")
 	stolen := r.identity("hq/2")
+	masters, saved := t.TempDir(), t.TempDir()
+	must(t, traffic.WriteReferences(masters, "m", 3, true))
+	r.references(0, "add", masters, "--defective")
 
 	cluster := filepath.Join(r.Dir(), "new-cluster")
 	r.run("hq", "init", cluster, "--replicas", strings.Join(r.config("hq/1").Replicas, ","))
@@ -38,10 +47,19 @@ func TestFleetMovesToANewClusterWithoutStoppingALine(t *testing.T) {
 	nodes := admin("token", "create", "nodes", "--role", string(plan.JoinNode), "--plant", "p01")
 	// Epochs start again, and the checker knows of one cluster only. These take the new one's as far as the old one's.
 	admin("token", "create", "lab", "--role", string(plan.Labels), "--plant", "p01")
-	admin("token", "create", "shift", "--role", string(plan.PlantOperator), "--plant", "p01")
+	shift := admin("token", "create", "shift", "--role", string(plan.PlantOperator), "--plant", "p01")
 
+	r.references(0, "list", "--save", saved)
 	r.replace("p01/site/2", agents)
 	for _, node := range []string{"p01/l01/n1", "p01/l01/n2"} {
+		// The last node needs a second signal, since it cannot hear its mate.
+		pid := r.process(node).PID
+		r.await(func() error {
+			if r.process(node).State != keeper.Running {
+				return nil
+			}
+			return errors.Join(errors.New(node+" still runs"), syscall.Kill(pid, syscall.SIGTERM))
+		})
 		r.replace(node, nodes)
 		r.awaitServing(fleet.Scope(node), "v1")
 	}
@@ -55,6 +73,15 @@ func TestFleetMovesToANewClusterWithoutStoppingALine(t *testing.T) {
 		if r.identity(name).Cluster() == stolen.Cluster() {
 			t.Errorf("%s still trusts the stolen replica", name)
 		}
+	}
+	plant := filepath.Join(cluster, "p01.yaml")
+	must(t, os.WriteFile(plant, fmt.Appendf(nil, "agents: [%s]\nca: ca.pem\ntoken: %s\n", strings.Join(r.config("p01/site/1").Agents, ", "), shift), 0o600))
+	r.await(func() error {
+		_, err := r.Run(t.Context(), "plant", "references", "add", filepath.Join(saved, "l01", "defective"), "--defective", "--line", "l01", "--config", plant)
+		return err
+	})
+	if got := decode[reference.Listing](r.run("plant", "references", "list", "--line", "l01", "-o", "json", "--config", plant)).References; len(got) != 3 {
+		t.Errorf("the line has %d of its 3 references", len(got))
 	}
 	admin("model", "publish", r.model("v2", goodModel, smallModel), "--version", "v2")
 	r.Verdicts.Allow("v2", 1)
