@@ -40,8 +40,10 @@ func TestMovesOnFromABadSource(t *testing.T) {
 		"dead":   {func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) }, "no source"},
 		"frozen": {frozen, "silent"},
 		"frozen in mid-stream": {func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+			// Over a link each request may be one write, so the stream is that of the model, and not of a request.
+			resumed := r.URL.Query().Get("from") != "0" || r.URL.Query().Get("skip") != "0"
 			tapped(func(at int, data []byte) []byte {
-				if at > 0 && len(data) > 100 {
+				if (at > 0 || resumed) && len(data) > 100 {
 					<-r.Context().Done()
 				}
 				return data
