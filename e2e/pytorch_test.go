@@ -169,7 +169,7 @@ func TestAVersionThatIsNeverACandidateIsCheckedToo(t *testing.T) {
 		}
 		return nil
 	})
-	r.run("rollback", "v1", "--to", "v3", "--reason", "v2 does not load")
+	r.run("rollback", "v1", "--to", "v3", "--reason", "v2 does not load", "--wait")
 	r.await(func() error {
 		if r.logged("p01/l01/n1", "msg=serving version=v3 was=v1") == 0 {
 			return errors.New("the node has not gone from v1 straight to v3")

@@ -11,7 +11,9 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/durable"
 	"kestrel/internal/rpc"
+	"kestrel/internal/site/spare"
 )
 
 // shutOut waits until both agents of p01 refuse the identity.
@@ -139,4 +141,51 @@ func TestHQRevokesASpareWhoseTokenItHadRevoked(t *testing.T) {
 	r.heal("p01")
 	r.shutOut(r.identity(node))
 	r.run("history").says("revoked the spare")
+}
+
+func TestASpareThatHQHasForgottenCanBeReplacedThroughHQ(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	const node = "p01/l01/n1"
+	backup, token := filepath.Join(r.Dir(), "backup.tar"), r.token("spares", plan.JoinNode, "--plant", "p01")
+	r.awaitStamp("*", "v1", r.view().Epoch)
+	r.run("hq", "backup", backup)
+	r.spareJoins(node, token)
+	r.awaitHistory("with a spare")
+	r.awaitWhole()
+	r.kill(node)
+	r.wipe("hq")
+	r.boot("hq")
+	r.change("hq", "restore", backup, "--reason", "all disks lost")
+
+	r.run("machine", "revoke", node, "--reason", "its board died")
+	r.replace(node, r.token("next", plan.JoinNode, "--plant", "p01"))
+	r.awaitWhole()
+}
+
+func TestAnAgentThatMissedASecondSpareDoesNotEndIt(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	const node = "p01/l01/n1"
+	token := r.token("spares", plan.JoinNode, "--plant", "p01")
+	r.awaitStamp("*", "v1", r.view().Epoch)
+	r.cut("p01")
+	r.spareJoins(node, token)
+	r.kill("p01/site/2")
+	r.spareJoins(node, token)
+	r.heal("p01")
+	r.awaitHistory("with a spare")
+	r.kill("p01/site/1")
+	r.boot("p01/site/2")
+	r.await(func() error {
+		var orders spare.Orders
+		must(t, durable.Load(filepath.Join(r.config("p01/site/2").Identity, "spares.json"), 1, &orders))
+		if orders[0].Stage != spare.Reported {
+			return errors.New("site/2 has yet to report the first spare")
+		}
+		return nil
+	})
+	if m := decode[[]api.Machine](r.run("machine", "list", node, "-o", "json"))[0]; m.Key != r.identity(node).KeyID() || !m.Revoked.IsZero() {
+		t.Fatalf("HQ lists %+v", m)
+	}
+	r.boot("p01/site/1")
+	r.awaitWhole()
 }

@@ -69,3 +69,12 @@ runs, and a version that comes in a freeze is the lesser harm. Nodes of release 
 
 **Tests.** `TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion` and `TestAPlantThatItsTripwireHeldTakesThePromotedVersionInItsNextWindow` showed the bug before. `TestNoRollbackOrCancelWaitsForAPlantsWindow`,
 the node's tests in `missed_test.go` and, on processes, `TestAPlantThatMissedAPromotionWaitsForTheEndOfAFreeze` were written with the fix.
+
+## What a rollback says of a waiting plant
+
+A later tester, a model, showed two more on processes. Each test failed first.
+
+| How it showed | What was done | Test |
+|---|---|---|
+| `rollback v3 --to v2` said that every line would serve v2, while a frozen plant that had missed both stayed on v1 | The answer names the lines that still wait. They had nothing to leave, so the wait stands | `TestARollbackSaysThatAPlantStillWaitsForTheVersionThatItNames` |
+| `rollback v1`, of a fallback that no node served, moved a plant from v2 to v3 in a freeze, and said nothing of it | The answer now names those lines. The move is the cost above, and [stays open](open-fleet.md) | `TestARollbackOfAFallbackSaysThatItEndsAPlantsWait` |

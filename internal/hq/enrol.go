@@ -105,6 +105,11 @@ func (s *server) serveRatify(ctx context.Context, from pki.Name, in rpc.Spare) (
 	}
 	expires := time.Now().UTC().Truncate(time.Second).Add(pki.CertificateLife)
 	ratify := rollout.Ratify{Node: fleet.NodeID(claim.Name.ID), Key: claim.Key, Token: in.Token, Bar: in.Bar, Expires: expires}
+	for _, request := range in.Superseded {
+		if earlier, err := s.authority.Examine(pki.Application{Request: request}); err == nil && earlier.Name == claim.Name {
+			ratify.Superseded = append(ratify.Superseded, earlier.Key)
+		}
+	}
 	_, err = s.commit(ctx, proposal{Request: rollout.Request{By: string(from.Plant()), Command: ratify}})
 	if rpc.StatusOf(err) == http.StatusConflict {
 		err = rpc.Errorf(http.StatusForbidden, "%v", err)

@@ -141,11 +141,11 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 		}
 		var state *rollout.State
 		restore := rollout.Restore{Drill: in.Drill, Ended: s.endings.known.Load().Ended}
-		state, result, err = backup.RestoreOver(current, restore, rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
+		replaced := past.current.Load()
+		state, result, err = backup.RestoreOver(replaced.feeds.Mark(current), restore, rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
 		if err != nil {
 			return nil, nil, err
 		}
-		replaced := past.current.Load()
 		if snapshot, err = (&committed{State: state, signOuts: replaced.signOuts, backedUp: label.Time, starts: kept.over(replaced.starts, state.Epoch)}).encode(); err != nil {
 			return nil, nil, err
 		}

@@ -48,10 +48,10 @@ func sponsorOf(ca, cert *x509.Certificate) *x509.Certificate {
 func (id *Identity) Provisional() bool { return sponsorOf(id.ca, id.Certificate()) != nil }
 
 // Reserve refuses every other key under the name, and ends the calls of their holders. It lasts until the key is revoked,
-// or the program ends.
-func (id *Identity) Reserve(name Name, key plan.KeyID) {
+// the name gets a later bar than the key has passed, or the program ends.
+func (id *Identity) Reserve(name Name, key plan.KeyID, bar plan.Epoch) {
 	id.mu.Lock()
 	defer id.mu.Unlock()
-	id.reserved[name] = key
+	id.reserved[name] = peer{name: name, key: key, bar: bar}
 	id.endUntrusted()
 }

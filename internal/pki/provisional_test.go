@@ -39,7 +39,7 @@ func TestAnAgentsWordForASpareCountsOnlyInItsPlant(t *testing.T) {
 	}
 
 	key := keyID(spare.RawSubjectPublicKeyInfo)
-	agent.Reserve(name, key)
+	agent.Reserve(name, key, 0)
 	if admits(agent, old.Certificate()) == nil || admits(agent, spare) != nil {
 		t.Error("the name is not the spare's alone")
 	}

@@ -30,7 +30,7 @@ type trust struct {
 	revoked  map[plan.KeyID]bool
 	barred   map[string]plan.Epoch
 	// reserved has the names that only one key may use. Whoever reserves them saves them.
-	reserved map[Name]plan.KeyID
+	reserved map[Name]peer
 	// calls has the calls in progress with other machines.
 	calls   map[*call]bool
 	unsaved bool
@@ -64,7 +64,7 @@ func (t *trust) trusts(p peer) bool {
 func (t *trust) refuses(p peer) bool {
 	holder, reserved := t.reserved[p.name]
 	return t.ended(p) || p.sponsor != nil && t.refuses(*p.sponsor) ||
-		reserved && holder != p.key && !t.revoked[holder]
+		reserved && holder.key != p.key && !t.ended(holder)
 }
 
 func (t *trust) endUntrusted() {
@@ -108,7 +108,7 @@ func (id *Identity) loadTrust() error {
 		return err
 	}
 	id.planKeys, id.revoked, id.calls = saved.PlanKeys, map[plan.KeyID]bool{}, map[*call]bool{}
-	id.reserved, id.barred = map[Name]plan.KeyID{}, map[string]plan.Epoch{}
+	id.reserved, id.barred = map[Name]peer{}, map[string]plan.Epoch{}
 	maps.Copy(id.barred, saved.Barred)
 	for _, key := range saved.Revoked {
 		id.revoked[key] = true

@@ -24,6 +24,8 @@ type Spare struct {
 	Bar plan.Epoch `json:"bar,omitempty"`
 	// Request is the machine's own signed request, so that an agent cannot name another machine's key.
 	Request []byte `json:"request"`
+	// Superseded has the requests of earlier spares for the name, which HQ may not have heard of.
+	Superseded [][]byte `json:"superseded,omitempty"`
 	// Token is the hash of the join token that it showed.
 	Token plan.Digest `json:"token"`
 }

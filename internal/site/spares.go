@@ -73,7 +73,7 @@ func (s *spares) enforce(orders spare.Orders) {
 		switch holder, _ := orders.Holder(o.Node); o.Key {
 		case "":
 		case holder.Key:
-			s.identity.Reserve(pki.NodeName(o.Node), o.Key)
+			s.identity.Reserve(pki.NodeName(o.Node), o.Key, o.Bar)
 		default:
 			s.identity.Revoke(o.Key) // an earlier spare, of which HQ may never hear
 		}
@@ -169,8 +169,7 @@ func (s *site) reportSpares(ctx context.Context) {
 		if holder, _ := orders.Holder(o.Node); o.Stage != spare.Admitted || o != holder || !s.connected() {
 			continue
 		}
-		request, _ := base64.StdEncoding.DecodeString(o.Request) // HQ refuses a damaged one
-		_, err := enrol.Call[struct{}](ctx, enrol.UpstreamOf(s.Config, pki.Site), s.link, rpc.PathRatify, rpc.Spare{Request: request, Token: o.Token, Bar: o.Bar})
+		_, err := enrol.Call[struct{}](ctx, enrol.UpstreamOf(s.Config, pki.Site), s.link, rpc.PathRatify, reportOf(o, orders))
 		if enrol.Refused(err) {
 			slog.Error("HQ will not ratify a spare", "node", o.Node, "error", err)
 		} else if err != nil {
@@ -179,6 +178,21 @@ func (s *site) reportSpares(ctx context.Context) {
 		o.Stage = spare.Reported
 		_ = s.spares.change(func(orders spare.Orders) spare.Orders { return orders.With(o) }) // if this fails, HQ hears it again
 	}
+}
+
+// reportOf names the spares that the holder has superseded too, or an agent that has missed the holder would report one later.
+func reportOf(holder spare.Order, orders spare.Orders) rpc.Spare {
+	requestOf := func(o spare.Order) []byte {
+		request, _ := base64.StdEncoding.DecodeString(o.Request) // HQ takes no damaged one
+		return request
+	}
+	report := rpc.Spare{Request: requestOf(holder), Token: holder.Token, Bar: holder.Bar}
+	for _, o := range orders {
+		if o.Node == holder.Node && o.Stage == spare.Admitted && o.Key != holder.Key {
+			report.Superseded = append(report.Superseded, requestOf(o))
+		}
+	}
+	return report
 }
 
 func (s *site) connected() bool {

@@ -214,7 +214,7 @@ func (c RevokeMachines) decide(d *draft) error {
 			return BadInput("a replica holds the CA's key, so revoking it would end nothing: erase a retired one's disk, and after a theft found a new cluster (docs/hq.md)")
 		}
 		// HQ may have forgotten the machine, or that another has taken its place.
-		if d.Recovery != nil && (known || d.InFleet(name)) {
+		if d.Recovery != nil && (known || d.InFleet(name) || d.Left[fleet.NodeID(name)] > 0) {
 			d.put(Patch{Barred: map[string]plan.Epoch{name: d.raise()}})
 		} else if !known {
 			return BadInput("no site agent or node has enrolled as %.80q: see 'kestrel machine list'", name)

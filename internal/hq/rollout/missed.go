@@ -47,14 +47,24 @@ func (c CatchUp) decide(d *draft) error { //nolint:unparam // Command needs the 
 // endWaits follows each change to a plan. The way on from a rollback or a cancel can be a move forward, so it takes all
 // marks off the lines that it may move. So does a change of product.
 func (d *draft) endWaits(before *State) {
+	freed := map[fleet.LineID]string{}
 	d.setGood(func(line fleet.Line) []plan.Release {
 		good := d.Good[line.ID]
 		i := slices.IndexFunc(good, isMissed)
 		if i >= 0 && (d.takesOff(before, line.ID) || d.lacksOwnProduct(line, good[i], good)) {
+			if v := plan.Serving(d.Fallbacks(line.ID)); slices.ContainsFunc(good, func(r plan.Release) bool { return r.Missed && r.Version == v }) {
+				freed[line.ID] = string(v)
+			}
 			return withoutWaits(good)
 		}
 		return good
 	})
+	if len(freed) == 0 {
+		return
+	}
+	for v, on := range groupLines(d.Fleet, func(line fleet.LineID) string { return freed[line] }) {
+		d.detail("%s may now take %s, whose promotion it had missed, also in a freeze or outside its window", prose.Some(on), v)
+	}
 }
 
 // lacksOwnProduct reports whether the missed release is for the line, and the one of the others that it would wait on is not.

@@ -84,3 +84,14 @@ func TestALineThatIsRetaggedWhileItWaitsTakesTheVersionForItsProduct(t *testing.
 	wantMissed(t, commit(t, s, ApplyFleet{File: linesFor(t, "shaf")}), "p1", "after a slip in its tag", "both")
 	wantMissed(t, commit(t, s, ApplyFleet{File: linesFor(t, "knuckle")}), "p1", "as a knuckle line")
 }
+
+func TestARollbackSaysThatAPlantStillWaitsForTheVersionThatItNames(t *testing.T) {
+	s := shipWithoutP2(t, shipWithoutP2(t, commit(t, founded(t, grid(2, 1)), publish("v3")), "v2"), "v3")
+	s = says(t, s, Rollback{Version: "v3", To: "v2"}, nil, "p2 will serve v2 once HQ hears its nodes while it may change")
+	wantMissed(t, s, "p2", "after the rollback", "v2")
+}
+
+func TestARollbackOfAFallbackSaysThatItEndsAPlantsWait(t *testing.T) {
+	s := shipWithoutP2(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3")), "v2", "'*'"), "v3")
+	says(t, s, Rollback{Version: "v1"}, nil, "p2 may now take v3, whose promotion it had missed, also in a freeze")
+}

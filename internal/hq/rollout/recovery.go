@@ -75,6 +75,14 @@ func (s *State) mayHaveForgotten(v plan.Version) bool {
 	return s.Recovery != nil && (r == nil || r.Since < s.Recovery.Epoch)
 }
 
+// MayHaveForgottenRetired reports whether a node that has left the fleet file since HQ's last leap may run with a key
+// that HQ lacks: it has no key in force, and nobody has revoked its name since.
+func (s *State) MayHaveForgottenRetired(id fleet.NodeID) bool {
+	m, enrolled := s.Machines[string(id)]
+	_, revoked := s.Revoked[m.Key]
+	return s.Recovery != nil && s.Left[id] > s.Recovery.Epoch && (!enrolled || revoked) && s.Barred[string(id)] < s.Recovery.Epoch
+}
+
 // leap returns an epoch above any that HQ can have issued. That is the time in milliseconds wherever it will do, since
 // an epoch that runs ahead of the clock is safe only while some disk remembers it.
 func leap(known plan.Epoch, now time.Time) plan.Epoch {

@@ -101,6 +101,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	if changed := d.Fleet.Cover(func(line fleet.LineID) bool { return held[line] || moved[line] }); len(changed) > 0 {
 		d.entry.Summary += fmt.Sprintf("; %s is now the good version of %s", to, prose.Some(changed))
 	}
+	d.endWaits(before) // so that the answer names only the waits that last
 	reached := d.reached(from)
 	hadIt := func(line fleet.LineID) bool {
 		return leaving[line] || held[line] || moved[line] || reached.CoversLine(line) || slices.ContainsFunc(d.Good[line], named(from))
@@ -151,6 +152,9 @@ func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version
 		}
 		lines++
 		v := d.serves(line)
+		if v == asked && slices.ContainsFunc(d.Good[line], func(r plan.Release) bool { return r.Missed && r.Version == v }) {
+			return fmt.Sprintf("will serve %s once HQ hears its nodes while it may change, since it has missed that promotion", v)
+		}
 		if v == asked {
 			return fmt.Sprintf("will serve %s", v)
 		}

@@ -146,13 +146,18 @@ func (s *State) RestoreOver(current *State, restore Restore, req Request) (*Stat
 		_, revoked := state.Revoked[kept.Key]
 		return replaced && !revoked || kept.Key == now.Key && kept.Expires.After(now.Expires)
 	})
+	for name, m := range state.Machines {
+		found := func(r api.MachineRecord) bool { return r.Cloned && r.Key == m.Key }
+		m.Cloned = found(s.Machines[name]) || found(current.Machines[name])
+		state.Machines[name] = m
+	}
 	state.Webhooks = combine(s.Webhooks, current.Webhooks, func(kept, now Webhook) bool {
 		return kept.Created.After(now.Created) || kept.Created.Equal(now.Created) && kept.Removed
 	})
 	for name, w := range state.Webhooks {
 		w.Since = min(w.Since, s.Seq+1) // the later numbers will be given out again
 		if w.Told = 0; s.Webhooks[name].Created.Equal(w.Created) {
-			w.Told = s.Webhooks[name].Told
+			w.Told, w.Alarms = s.Webhooks[name].Told, w.Alarms.With(s.Webhooks[name].Alarms)
 		}
 		state.Webhooks[name] = w
 	}

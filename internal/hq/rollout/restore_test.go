@@ -252,3 +252,15 @@ func TestAnyOtherAdminTokenShowsARestoredHQThatItIsBehindAgain(t *testing.T) {
 		t.Errorf("HQ is at epoch %d, and has not leapt past %d", s.Epoch, lost.Epoch)
 	}
 }
+
+func TestARestoreKeepsACloneThatEitherSideHasFound(t *testing.T) {
+	const node = "p1/l1/n1"
+	old := commit(t, founded(t, grid(1, 1)), enrolled(node, "first"))
+	found := commit(t, old, Cloned{node, "first"})
+	if !restoreOver(t, found, old).Machines[node].Cloned || !restoreOver(t, old, found).Machines[node].Cloned {
+		t.Error("the finding is lost")
+	}
+	if replaced := commit(t, found, RevokeMachines{[]string{node}}, enrolled(node, "second")); restoreOver(t, found, replaced).Machines[node].Cloned {
+		t.Error("the finding has passed to the next key")
+	}
+}

@@ -19,6 +19,8 @@ type Ratify struct {
 	Token plan.Digest
 	// Bar is the plant's epoch when it admitted the spare, whose certificate passes every bar up to that.
 	Bar plan.Epoch
+	// Superseded has the keys of the name's earlier spares, which the plant has ended.
+	Superseded []plan.KeyID
 	// Expires is when its first certificate from HQ ends.
 	Expires time.Time
 }
@@ -27,6 +29,13 @@ func (c Ratify) decide(d *draft) error {
 	name := string(c.Node)
 	old, enrolled := d.Machines[name]
 	d.say(api.ActionEnrol, "", "the operator of %s replaced %s with a spare", c.Node.Plant(), name)
+	for _, key := range c.Superseded {
+		// One that has the key of another machine, as from a disk image, must not end that.
+		if _, revoked := d.Revoked[key]; !revoked && key != c.Key && len(d.namesOf(key)) == 0 {
+			d.revokeKey(key, c.Node)
+			d.detail("revoked the key %s of an earlier spare", key)
+		}
+	}
 	if _, revoked := d.Revoked[c.Key]; revoked || old.Key == c.Key {
 		return nil
 	}

@@ -120,6 +120,18 @@ func TestASpareEndsTheKeyOfANodeThatHQHasForgotten(t *testing.T) {
 	}
 }
 
+func TestALateReportOfAnEarlierSpareChangesNothing(t *testing.T) {
+	const node, mate = "p1/l1/n1", "p1/l1/n2"
+	first := Ratify{Node: node, Key: "first", Token: joinToken.Hash}
+	second := Ratify{Node: node, Key: "second", Token: joinToken.Hash, Superseded: []plan.KeyID{"first", "the mate's"}}
+	for _, reports := range [][]Command{{first, second}, {second, first}} {
+		s := commit(t, commit(t, founded(t, grid(1, 1)), joinToken, enrolled(mate, "the mate's")), reports...)
+		if revoked := s.Plan("p1").Revoked; s.Machines[node].Key != "second" || !slices.Equal(revoked, []plan.KeyID{"first"}) {
+			t.Errorf("the name is held by %s, and the plan revokes %v", s.Machines[node].Key, revoked)
+		}
+	}
+}
+
 func TestASpareBarsNoNameFromAnEpochThatIsStillToCome(t *testing.T) {
 	const node = "p1/l1/n1"
 	s := commit(t, founded(t, grid(1, 1)), joinToken, Restore{})

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 )
 
 const (
@@ -28,8 +30,29 @@ type Webhook struct {
 	Created time.Time `json:"created"`
 	// Told is the Seq of the last change that the receiver had been told of when a backup was taken. Only backups set it.
 	Told uint64 `json:"told,omitempty"`
+	// Alarms has those that stood at the receiver then, or in the state that the backup replaced.
+	Alarms Alarms `json:"alarms,omitzero"`
 	// Removed marks a record that is kept only so that restoring an older backup does not bring the webhook back.
 	Removed bool `json:"removed,omitempty"`
+}
+
+// Alarms are the troubles that a receiver has been told of, and has yet to hear the end of. They are never modified.
+type Alarms struct {
+	Blocked []plan.Version  `json:"blocked,omitempty"`
+	Silent  []fleet.PlantID `json:"silent,omitempty"`
+	// Warned has the warnings that stand, without their reasons, whose numbers change.
+	Warned []api.Warning `json:"warned,omitempty"`
+}
+
+// Without returns those that the others lack.
+func (a Alarms) Without(others Alarms) Alarms {
+	return Alarms{without(a.Blocked, among(others.Blocked)), without(a.Silent, among(others.Silent)), without(a.Warned, among(others.Warned))}
+}
+
+// With returns those of both.
+func (a Alarms) With(others Alarms) Alarms {
+	more := others.Without(a)
+	return Alarms{slices.Concat(a.Blocked, more.Blocked), slices.Concat(a.Silent, more.Silent), slices.Concat(a.Warned, more.Warned)}
 }
 
 // Origin returns the part of the URL that may be shown.

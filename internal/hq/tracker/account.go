@@ -168,7 +168,8 @@ func sameMap[K comparable, V any](a, b map[K]V) bool {
 }
 
 func (t *Tracker) enrolment(s *rollout.State) *enrolment {
-	if e := t.enrolled; e != nil && e.of.Fleet == s.Fleet && sameMap(e.of.Machines, s.Machines) && sameMap(e.of.Revoked, s.Revoked) {
+	if e := t.enrolled; e != nil && e.of.Fleet == s.Fleet && e.of.Recovery == s.Recovery &&
+		sameMap(e.of.Machines, s.Machines) && sameMap(e.of.Revoked, s.Revoked) && sameMap(e.of.Barred, s.Barred) {
 		return e
 	}
 	e := &enrolment{of: s, built: map[fleet.PlantID]bool{}, agents: map[fleet.PlantID][]int{}, unlisted: map[fleet.PlantID][]fleet.NodeID{}}
@@ -185,9 +186,16 @@ func (t *Tracker) enrolment(s *rollout.State) *enrolment {
 			e.unlisted[plant] = append(e.unlisted[plant], id)
 		}
 	}
-	for plant := range e.built {
-		slices.Sort(e.agents[plant])
-		slices.Sort(e.unlisted[plant])
+	for id := range s.Left {
+		if t.nodes[id] == nil && s.MayHaveForgottenRetired(id) {
+			e.unlisted[id.Plant()] = append(e.unlisted[id.Plant()], id)
+		}
+	}
+	for _, numbers := range e.agents {
+		slices.Sort(numbers)
+	}
+	for _, nodes := range e.unlisted {
+		slices.Sort(nodes)
 	}
 	t.enrolled = e
 	return e

@@ -156,7 +156,7 @@ func (u *survey) countLine(roster fleet.Line) {
 		switch {
 		case reported && u.s.Held(line.ID):
 			refusal = heldReason(u.s, line.ID)
-		case reported && n.State() == health.Refused && n.Report.Cause == health.LineMinimum && !u.overtaken(roster, n.Node):
+		case reported && n.State() == health.Refused && n.Report.Cause == health.LineMinimum && !u.overtaken(roster, n.Node) && !u.outdated(n):
 			refusal = lately(n, n.Trouble())
 		default:
 			waiting = append(waiting, n)
@@ -261,12 +261,21 @@ func (u *survey) overtaken(line fleet.Line, refuser fleet.Node) bool {
 	})
 }
 
+// outdated reports whether the node's refusal may be from before a later --to, since it is about another version than that.
+// Its epoch cannot tell: a node that refuses goes on reporting the one from before the rollback.
+func (u *survey) outdated(n *account.Node) bool {
+	good := u.s.Fallbacks(n.ID.Line())
+	return len(good) > 0 && good[0].Since > u.Epoch && n.Report.About != "" && n.Report.About != good[0].Version
+}
+
 func (u *survey) why(n *account.Node) string {
 	switch {
 	case n.Cloned:
 		return account.ClonedAlarm(string(n.ID)).Reason
 	case n.CopiedSince(u.s.First[u.Version]):
 		return n.CopyTrouble()
+	case n.Serves(u.Version) && n.Report.Cause == health.LineMinimum && u.outdated(n):
+		return lately(n, n.Trouble())
 	case n.Serves(u.Version) && n.Report.Cause == health.LineMinimum:
 		return "has yet to notice that a line mate is back"
 	case n.Known() && n.Report.State == health.Pending && n.Report.Cause.Words() != "":

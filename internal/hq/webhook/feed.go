@@ -75,12 +75,12 @@ type Feed struct {
 	// Seen is the Seq of the last entry of the history that is dealt with.
 	Seen uint64 `json:"seen"`
 	// Told is how many events of the entry after that have been told.
-	Told    int             `json:"told,omitempty"`
-	Blocked []plan.Version  `json:"blocked,omitempty"`
-	Silent  []fleet.PlantID `json:"silent,omitempty"`
-	// Warned has the warnings that stand, without their reasons, whose numbers change.
-	Warned  []api.Warning `json:"warned,omitempty"`
-	Pending *Message      `json:"pending,omitempty"`
+	Told int `json:"told,omitempty"`
+	rollout.Alarms
+	// Earlier has the alarms from before a restore. The receiver may or may not have heard their end, so it is told of
+	// each again: that it has ended, or that it stands.
+	Earlier rollout.Alarms `json:"earlier,omitzero"`
+	Pending *Message       `json:"pending,omitempty"`
 	// Gone says that the receiver has answered 410, and so gets nothing more.
 	Gone bool `json:"gone,omitempty"`
 }
@@ -114,7 +114,7 @@ func (f Feeds) Mark(s *rollout.State) *rollout.State {
 		if feed.Webhook != hook.Since {
 			feed = begin(s, hook)
 		}
-		hook.Told = feed.Seen
+		hook.Told, hook.Alarms = feed.Seen, feed.With(feed.Earlier)
 		switch {
 		case feed.Gone:
 			hook.Told = 0
@@ -131,7 +131,7 @@ func begin(s *rollout.State, hook rollout.Webhook) Feed {
 	for _, e := range slices.Backward(s.History) {
 		switch {
 		case e.Action == api.ActionRestore:
-			return Feed{Webhook: hook.Since, Seen: cmp.Or(hook.Told, e.Seq-1)}
+			return Feed{Webhook: hook.Since, Seen: cmp.Or(hook.Told, e.Seq-1), Earlier: hook.Alarms}
 		case e.Action == api.ActionAddWebhook && e.Seq == hook.Since:
 			return Feed{Webhook: hook.Since, Seen: e.Seq}
 		}
@@ -145,14 +145,26 @@ func (f Feed) next(s *rollout.State, c conditions, wall time.Time) (Feed, *Event
 	if e != nil {
 		return f, e
 	}
-	if f, e = f.nextPlants(c); e == nil {
+	if f, e = f.nextAlarm(s, c); e == nil {
+		// The feed's own alarms are up to date, so this can only end an earlier one.
+		all := Feed{Alarms: f.With(f.Earlier)}
+		all, e = all.nextAlarm(s, c)
+		f.Earlier = all.Alarms
+	}
+	f.Earlier = f.Earlier.Without(f.Alarms)
+	if e != nil {
+		e.Time, e.Data.Cluster, e.Data.Epoch = wall.UTC(), s.Cluster, s.Epoch
+	}
+	return f, e
+}
+
+func (f Feed) nextAlarm(s *rollout.State, c conditions) (Feed, *Event) {
+	f, e := f.nextPlants(c)
+	if e == nil {
 		f, e = f.nextBlock(s, c)
 	}
 	if e == nil {
 		f, e = f.nextWarning(c)
-	}
-	if e != nil {
-		e.Time, e.Data.Cluster, e.Data.Epoch = wall.UTC(), s.Cluster, s.Epoch
 	}
 	return f, e
 }

@@ -23,6 +23,7 @@ import (
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 var testKey = []byte("twenty-four bytes of key")
@@ -163,6 +164,48 @@ func TestAFeedBeginsAtItsWebhookOrAtARestore(t *testing.T) {
 			t.Errorf("the feed of the webhook of change %d begins after %d, want %d", since, got, want)
 		}
 	}
+}
+
+// restores gives the audience the feed with which HQ goes on after a restore of the backup.
+func (a *audience) restores(backup *rollout.State) {
+	a.t.Helper()
+	replaced := Feeds{"chat": a.feed}.Mark(a.state)
+	var err error
+	if a.state, _, err = backup.RestoreOver(replaced, rollout.Restore{}, rollout.Request{}); err != nil {
+		a.t.Fatal(err)
+	}
+	a.feed, a.watch = begin(a.state, a.state.Webhooks["chat"]), watch{}
+}
+
+func newChat(t *testing.T) *audience {
+	a := newAudience(t)
+	a.state.Webhooks = map[string]rollout.Webhook{"chat": {URL: "https://chat.example"}}
+	return a
+}
+
+func TestAfterARestoreEachEarlierAlarmEndsOrIsToldAgain(t *testing.T) {
+	a := newChat(t)
+	a.sees(plants(2, tracker.Silent), time.Minute, "plant.silent 2")
+	backup := Feeds{"chat": a.feed}.Mark(a.state)
+	a.sees(plants(0, tracker.Silent), time.Minute, "plant.silence_ended 2")
+	later := plants(0, tracker.Silent)
+	later.Contacts["p23"] = tracker.Silent
+	a.sees(later, time.Minute, "plant.silent 1")
+
+	a.restores(backup)
+	a.sees(plants(24, tracker.Undecided), time.Minute)
+	a.sees(plants(1, tracker.Silent), time.Hour, "plant.silent 1", "plant.silence_ended 2")
+	a.sees(plants(0, tracker.Silent), time.Hour, "plant.silence_ended 1")
+}
+
+func TestAnAlarmThatCameAfterTheBackupEndsAlthoughHQHasLostItsDisks(t *testing.T) {
+	a := newChat(t)
+	backup := Feeds{"chat": a.feed}.Mark(a.state)
+	a.sees(plants(1, tracker.Silent), time.Minute, "plant.silent 1")
+	a.feed = Feed{}
+	a.restores(backup)
+	_, e := a.feed.next(a.state, conditions{contacts: plants(0, tracker.Silent).Contacts}, time.Time{})
+	knownissue.Expect(t, e != nil && e.Type == SilenceEnded, "the receiver is told %v", e)
 }
 
 func TestAnUpdateFromAnOldLeaderIsRefused(t *testing.T) {

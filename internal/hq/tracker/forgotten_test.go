@@ -1,0 +1,35 @@
+package tracker
+
+import (
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+)
+
+func TestARollbackWaitsForARetiredNodeWhoseKeyHQHasForgotten(t *testing.T) {
+	nodes := []string{"p01/l01/n1", "p01/l01/n2"}
+	h := newShop(t)
+	h.publish("v1", "shaft")
+	h.makes("shaft", "v1")
+	// The backup has n1's revocation and not its replacement, and lacks n2.
+	h.do(rollout.Enrol{Applicants: []rollout.Applicant{{Name: nodes[0], Key: "old", Certified: true}}})
+	h.do(rollout.RevokeMachines{Names: nodes[:1]})
+	h.do(rollout.Restore{})
+	other, err := fleet.Parse("fleet.yaml", []byte("plants: [{id: p02, lines: [{id: l01, nodes: [{id: n1, maintenance: true}]}]}]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.do(rollout.ApplyFleet{File: other, Retire: []fleet.Scope{"p01"}})
+	h.do(rollout.Rollback{Version: "v1", WithoutFallback: true})
+	for len(nodes) > 0 {
+		if r, err := h.tracker.Rollback(h.s, "v1", h.now); err != nil || r.Done || r.Nodes != len(nodes) {
+			t.Fatalf("while %v may run, the rollback is %+v: %v", nodes, r, err)
+		}
+		h.do(rollout.RevokeMachines{Names: nodes[:1]})
+		nodes = nodes[1:]
+	}
+	if r, err := h.tracker.Rollback(h.s, "v1", h.now); err != nil || !r.Done {
+		t.Errorf("once both are revoked, the rollback is %+v: %v", r, err)
+	}
+}

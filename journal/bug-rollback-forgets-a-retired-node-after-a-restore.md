@@ -1,0 +1,13 @@
+# After a restore, `rollback --wait` passed over a retired plant that still judged
+
+**Found by.** A model that tested the operator's tools, on real processes.
+
+**How it showed.** A plant's nodes had been replaced since the backup. Before their next check-in, the plant was cut off and retired. `rollback --wait` exited 0, and named nobody, while those nodes judged with the version.
+
+**Cause.** HQ looked for retired nodes among its keys in force, and had only their predecessors' revoked ones.
+
+**Fix.** A node that leaves the fleet file after HQ has lost a part of its history counts whatever HQ knows of its key, until its plant has the plan or a person revokes the name. `machine revoke` now takes such a name.
+
+**Test.** `TestARollbackWaitsForARetiredNodeWhoseKeyHQHasForgotten`, which fails without the fix.
+
+**Cost.** Once HQ has been restored, retiring a plant that was never built makes rollbacks wait until its nodes' names are revoked. The wait says so. Nodes that left before the restore do not count, or every plant that was ever closed would come back.
