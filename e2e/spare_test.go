@@ -145,7 +145,7 @@ func TestHQRevokesASpareWhoseTokenItHadRevoked(t *testing.T) {
 
 func TestASpareThatHQHasForgottenCanBeReplacedThroughHQ(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
-	const node = "p01/l01/n1"
+	const node = "p01/l01/n2"
 	backup, token := filepath.Join(r.Dir(), "backup.tar"), r.token("spares", plan.JoinNode, "--plant", "p01")
 	r.awaitStamp("*", "v1", r.view().Epoch)
 	r.run("hq", "backup", backup)
