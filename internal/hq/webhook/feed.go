@@ -164,7 +164,7 @@ func (f Feed) nextAlarm(s *rollout.State, c conditions) (Feed, *Event) {
 		f, e = f.nextBlock(s, c)
 	}
 	if e == nil {
-		f, e = f.nextWarning(c)
+		f, e = f.nextWarning(s, c)
 	}
 	return f, e
 }
@@ -264,13 +264,13 @@ func (f Feed) nextBlock(s *rollout.State, c conditions) (Feed, *Event) {
 	return f, nil
 }
 
-func (f Feed) nextWarning(c conditions) (Feed, *Event) {
+func (f Feed) nextWarning(s *rollout.State, c conditions) (Feed, *Event) {
 	plants := func(w api.Warning) []fleet.PlantID { return []fleet.PlantID{fleet.NodeID(w.Scope).Plant()} }
 	like := func(w api.Warning) func(api.Warning) bool {
 		return func(other api.Warning) bool { return other.Scope == w.Scope && other.Kind == w.Kind }
 	}
 	for i, w := range f.Warned {
-		if slices.Contains(c.heard, w.Scope) && !slices.ContainsFunc(c.warnings, like(w)) {
+		if (slices.Contains(c.heard, w.Scope) || removed(s, string(w.Scope))) && !slices.ContainsFunc(c.warnings, like(w)) {
 			f.Warned = slices.Concat(f.Warned[:i], f.Warned[i+1:])
 			return f, &Event{Type: WarningEnded, Data: Data{Plants: plants(w), Summary: fmt.Sprintf("%s no longer warns of %s", w.Scope, w.Kind)}}
 		}
@@ -284,4 +284,11 @@ func (f Feed) nextWarning(c conditions) (Feed, *Event) {
 		}
 	}
 	return f, nil
+}
+
+// removed reports whether a site agent has been revoked, or its plant has left the fleet. It will never end its warnings itself.
+func removed(s *rollout.State, agent string) bool {
+	m, enrolled := s.Machines[agent]
+	_, revoked := s.Revoked[m.Key]
+	return enrolled && revoked || !s.InFleet(agent)
 }

@@ -145,6 +145,7 @@ func TestEveryPauseResumeAndCancellationIsTold(t *testing.T) {
 
 func TestAWarningIsToldOnceAndEndsOnlyOnItsAgentsWord(t *testing.T) {
 	a, agent := newAudience(t), []fleet.Scope{"p01/site/1"}
+	a.state.Fleet = onePlant()
 	low := func(freeMB int64) Sight {
 		return Sight{Heard: agent, Warnings: account.Warnings("p01/site/1", health.Ledger{DiskLow: true, FreeMB: freeMB})}
 	}
@@ -152,6 +153,30 @@ func TestAWarningIsToldOnceAndEndsOnlyOnItsAgentsWord(t *testing.T) {
 	a.sees(low(2500), time.Minute)
 	a.sees(Sight{}, time.Minute)
 	a.sees(Sight{Heard: agent}, time.Minute, "plant.warning_ended 1")
+}
+
+func TestAWarningEndsWithItsAgent(t *testing.T) {
+	const agent = "p01/site/1"
+	low := Sight{Heard: []fleet.Scope{agent}, Warnings: account.Warnings(agent, health.Ledger{DiskLow: true})}
+	for name, remove := range map[string]func(*rollout.State){
+		"revoked":       func(s *rollout.State) { s.Revoked = map[plan.KeyID]rollout.Revocation{s.Machines[agent].Key: {}} },
+		"plant removed": func(s *rollout.State) { s.Fleet = &fleet.File{} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newAudience(t)
+			a.state.Fleet, a.state.Machines = onePlant(), map[string]api.MachineRecord{agent: {Name: agent}}
+			a.sees(low, time.Minute, "plant.warning 1")
+			remove(a.state)
+			a.sees(low, time.Minute) // its last report is still fresh
+			a.sees(Sight{}, time.Hour, "plant.warning_ended 1")
+		})
+	}
+}
+
+func onePlant() *fleet.File {
+	file := &fleet.File{}
+	file.Plants = []fleet.Plant{{ID: "p01"}}
+	return file
 }
 
 func TestAFeedBeginsAtItsWebhookOrAtARestore(t *testing.T) {
