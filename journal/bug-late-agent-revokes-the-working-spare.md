@@ -15,3 +15,7 @@ HQ revoked the working machine, which missed the next rollback, and trusted the 
 
 **Weighed, and dropped.** Comparing the orders' numbers at HQ: they begin again if a plant loses both agents' identity folders, and HQ would then revoke a rightful spare. Reporting each spare in turn: if the other agent runs release 2 and has reported the second, the first would end it.
 Reporting only after a word with the other agent: a dead agent would keep a spare from its certificate.
+
+**A lead of the same tester** was true in the agents' rules. If each admits a spare while the other is down, the orders get one number, and the lower key won, which could be the dead one. The later order now wins
+(`TestOfTwoOrdersAtAgentsThatAlternateTheLaterStands`, which failed first). An agent of release 2 keeps the old rule. **Open:** if both report to HQ before they hear each other, the last report wins
+(`TestALateReportOfASpareThatTheOtherAgentNeverKnewChangesNothing`). Neither report names the other, and both have one epoch. Only the agents' clocks could order them at HQ, and that was not built.

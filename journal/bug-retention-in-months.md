@@ -17,3 +17,5 @@ labs use, so `fleet apply` names each new plant that keeps records for under a d
 plant whose retention is a number and `m`, unless it has `--shorten-retention`. `6min` says what it means, and still passes. An existing plant was
 already guarded, since its retention would shrink. `TestANewPlantsRetentionOfMinutesIsRefused` was expected to fail until then.
 A lab gives the flag itself, since its records are made up.
+
+**The same mistake in rates.** A later tester, a model, read that `10MBps` was taken for 10 Mbps. It is refused now. Reading it as bytes would have raised a plant's cap eightfold at the next `fleet apply`, without a word.

@@ -73,3 +73,10 @@ func TestARollbackOfAFallbackMovesNoWaitingPlantInAFreeze(t *testing.T) {
 	newest := commit(t, s, Freeze{}, Rollback{Version: "v1"}).Plan("p2").Lines[0].Good[0]
 	knownissue.Expect(t, newest.Missed, "p2 may take %s", newest.Version)
 }
+
+func TestALateReportOfASpareThatTheOtherAgentNeverKnewChangesNothing(t *testing.T) {
+	const node = "p1/l1/n1"
+	s := commit(t, founded(t, grid(1, 1)), joinToken)
+	s = commit(t, s, Ratify{Node: node, Key: "working", Token: joinToken.Hash, Bar: s.Epoch}, Ratify{Node: node, Key: "dead", Token: joinToken.Hash, Bar: s.Epoch})
+	knownissue.Expect(t, s.Machines[node].Key == "working", "HQ has revoked %v", s.Plan("p1").Revoked)
+}

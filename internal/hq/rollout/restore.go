@@ -81,7 +81,7 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 		}
 		if !c.continues {
 			// That HQ was itself behind, so its word counts only where a line would have nothing.
-			p.Lines, p.Rollouts = slices.DeleteFunc(p.Lines, func(l plan.Line) bool { return !d.Held(l.ID) }), nil
+			p.Lines, p.Rollouts = slices.DeleteFunc(p.Lines, func(l plan.Line) bool { return !d.Held(l.ID) || !c.hasNews(d, l) }), nil
 		}
 		merger{d, p, c.parted}.takeLines(&plant)
 	}
@@ -89,6 +89,14 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 		d.end(*r, api.Cancelled, "cancelled because none of its required nodes is left in it")
 	}
 	return nil
+}
+
+// hasNews reports whether the replaced state has given a held line a version since the backup, or by a rollback's --to.
+// Any other is one that the line has lost, and may be for its former product.
+func (c inherit) hasNews(d *draft, line plan.Line) bool {
+	return slices.ContainsFunc(first(d.usable(line.ID.Plant(), line.Good), 1), func(r plan.Release) bool {
+		return r.Since > c.parted || slices.ContainsFunc(d.Good[line.ID], func(left plan.Release) bool { return c.replaced.Withdrawn[left.Version].To == r.Version })
+	})
 }
 
 // keepWithdrawals repeats the rollbacks that the backup lacks, also for names of the same files that only the backup has.

@@ -264,3 +264,17 @@ func TestARestoreKeepsACloneThatEitherSideHasFound(t *testing.T) {
 		t.Error("the finding has passed to the next key")
 	}
 }
+
+func TestARestoreOverSnapshotsGivesAHeldLineOnlyAVersionThatWasNamedForIt(t *testing.T) {
+	snapshot := commit(t, New("test", plan.Digest{1}), publishFor("s1", "shaft"), publishFor("k1", "knuckle"), publishFor("k2", "knuckle"),
+		ApplyFleet{File: linesFor(t, "shaft"), Initial: "s1"})
+	retooled := commit(t, snapshot, ApplyFleet{File: linesFor(t, "knuckle")}, startOn(t, "k1", "p1"))
+	last := judgement(retooled, "k1", gate.Advance)
+	last.Pins = Pins{"p1/l1": {"k1"}}
+	retooled = commit(t, retooled, last)
+	backup := commit(t, retooled, Rollback{Version: "k1", WithoutFallback: true})
+
+	wantGood(t, restoreOver(t, backup, commit(t, snapshot, labelToken("since", "p1"))), "p1/l1")
+	named := commit(t, retooled, labelToken("since", "p1"), Rollback{Version: "k1", To: "k2"})
+	wantGood(t, restoreOver(t, backup, named), "p1/l1", "k2")
+}

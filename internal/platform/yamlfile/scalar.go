@@ -110,7 +110,7 @@ func ParseDuration(text string) (time.Duration, bool) {
 
 // BitRate reads a rate such as 100Mbps, 1 Gbit/s or 12.5MB/s, and returns it in bits a second.
 func (v Value) BitRate(absent int64) int64 {
-	return scalar(v, absent, "a rate such as 100Mbps, from 1kbps to 1000Gbps", func(text string) (int64, bool) {
+	return scalar(v, absent, "a rate such as 100Mbps or 12.5MB/s, from 1kbps to 1000Gbps", func(text string) (int64, bool) {
 		n, ok := quantity(text, rateUnit)
 		return n, ok && 1e3 <= n && n <= 1e12
 	})
@@ -170,6 +170,9 @@ func rateUnit(name string) int64 {
 	}
 	if name == "B/s" {
 		return 8 * scale
+	}
+	if name == "Bps" {
+		return 0 // it says bytes, and earlier releases read it as bits
 	}
 	switch strings.ToLower(name) {
 	case "bps", "b/s", "bit", "bit/s", "bits/s":

@@ -61,12 +61,12 @@ func byPlace(a, b Order) int {
 	return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Number, b.Number))
 }
 
-// With merges orders in. If each agent has admitted a spare of its own, the lower key wins at both.
+// With merges orders in. If each agent has admitted a spare of its own, the later order wins at both, and of one order the lower key.
 func (s Orders) With(orders ...Order) Orders {
 	all := slices.Concat(s, orders)
 	slices.SortFunc(all, func(a, b Order) int {
 		if a.Key != "" && b.Key != "" && a.Key != b.Key {
-			return cmp.Or(byPlace(a, b), cmp.Compare(a.Key, b.Key))
+			return cmp.Or(byPlace(a, b), b.Time.Compare(a.Time), cmp.Compare(a.Key, b.Key))
 		}
 		return cmp.Or(byPlace(a, b), cmp.Compare(b.Stage, a.Stage), a.Time.Compare(b.Time))
 	})

@@ -3,6 +3,7 @@ package spare
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -43,5 +44,13 @@ func TestAgentsAgreeWhateverEachDidAlone(t *testing.T) {
 		if here, there := a.With(other...), other.With(a...); !slices.Equal(here, there) || holder(here) != "a" {
 			t.Errorf("one agent has %+v, and the other %+v", here, there)
 		}
+	}
+}
+
+func TestOfTwoOrdersAtAgentsThatAlternateTheLaterStands(t *testing.T) {
+	dead := Orders{}.Opening(Order{Node: node, Time: time.Unix(100, 0)}).Admitting(node, Spare{Key: "a"})
+	working := Orders{}.Opening(Order{Node: node, Time: time.Unix(900, 0)}).Admitting(node, Spare{Key: "b"})
+	if here, there := dead.With(working...), working.With(dead...); !slices.Equal(here, there) || holder(here) != "b" {
+		t.Errorf("one agent has %+v, and the other %+v", here, there)
 	}
 }
