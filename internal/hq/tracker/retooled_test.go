@@ -29,7 +29,7 @@ func newShop(t *testing.T) *shop {
 func (h *shop) do(c rollout.Command) {
 	h.Helper()
 	var err error
-	if h.s, _, err = h.s.Enact(rollout.Request{Command: c, Reason: "test"}); err != nil {
+	if h.s, _, err = h.s.Enact(rollout.Request{By: rollout.FirstAdmin, Command: c, Reason: "test"}); err != nil {
 		h.Fatal(err)
 	}
 }

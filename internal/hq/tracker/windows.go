@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 )
@@ -78,13 +79,15 @@ func (t *Tracker) catchUpsDue(s *rollout.State, now time.Duration) (due []rollou
 }
 
 // readyFor reports whether the plant takes changes, and a node of the line has the current plan and the version's files.
+// One that the version has failed on may have deleted those, and tries again only once the wait is over.
 func (t *Tracker) readyFor(s *rollout.State, p *fleet.Plant, line fleet.Line, v plan.Version, now time.Duration) bool {
 	if wall := t.wall(now); s.Frozen() != nil || !p.Calendar.Opens(wall).Equal(wall) || s.IsWithdrawn(v) || s.MayHaveForgottenFreeze() {
 		return false
 	}
 	return slices.ContainsFunc(line.Nodes, func(listed fleet.Node) bool {
 		n := t.Node(s, listed.ID, now)
-		return n.Known() && n.Report.Epoch == s.Epoch && (n.Report.Serving == v || slices.Contains(n.Report.Holds, v))
+		failed := n.Report.About == v && (n.Report.Cause == health.LoadFailed || n.Report.Cause == health.FailedOnMate)
+		return n.Known() && n.Report.Epoch == s.Epoch && (n.Report.Serving == v || slices.Contains(n.Report.Holds, v) || failed)
 	})
 }
 

@@ -72,3 +72,19 @@ func TestANodeOnAnEmptyDiskJoinsMatesThatWaitForAMissedVersion(t *testing.T) {
 	s.confirm()
 	s.serves("v1")
 }
+
+func TestANodeStillReportsAFailureOnceItsPlantHasMissedThatVersion(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.rollOut("v2")
+	s.confirm()
+	s.failsToLoad("v2")
+	s.commit(func(_ *plan.Plan, line *plan.Line) {
+		promoted := line.Candidate.Release
+		promoted.Missed = true
+		line.Candidate, line.Good = nil, slices.Concat([]plan.Release{promoted}, line.Good)
+	})
+	s.confirm()
+	if r := s.report(); r.State != health.Pending || r.Cause != health.LoadFailed || r.About != "v2" {
+		t.Errorf("the node reports %+v", r)
+	}
+}

@@ -260,6 +260,7 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.State, health.Cause, plan.Version) {
 	_, listed := n.fence().Node(n.id)
 	declined, missed := n.declined(), n.missed()
+	failed, how := n.failedMissed()
 	next, _ := n.next()
 	displaced, _ := n.displaced()
 	var lacked plan.Version
@@ -299,6 +300,8 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Pending, health.WaitingForWindow, missed
 	case (g.why == idle || g.why == spare) && missed != "":
 		return health.Pending, cmp.Or(fetch.Trouble, health.Downloading), missed
+	case (g.why == idle || g.why == spare) && failed != "":
+		return health.Pending, how, failed
 	case g.why == idle || g.why == spare:
 		return health.Current, "", ""
 	case cause == health.Downloading && fetch.Trouble != "":

@@ -3,6 +3,7 @@ package swap
 import (
 	"slices"
 
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -100,6 +101,19 @@ func (n *Node) missed() plan.Version {
 		}
 	}
 	return ""
+}
+
+// failedMissed returns the newest good version, if the plant has missed its promotion and it has failed on the line, and how.
+func (n *Node) failedMissed() (plan.Version, health.Cause) {
+	good := n.fence().Good()
+	switch {
+	case len(good) == 0 || !good[0].Missed || good[0].Since <= n.current().Since:
+	case n.failed(good[0].Version):
+		return good[0].Version, health.LoadFailed
+	case n.failedOnMate(good[0].Version):
+		return good[0].Version, health.FailedOnMate
+	}
+	return "", ""
 }
 
 // regains reports whether the version is the one that the node has lost, and is still good.

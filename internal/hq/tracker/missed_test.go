@@ -1,0 +1,35 @@
+package tracker
+
+import (
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+func TestAPlantOnWhichAMissedVersionHasFailedWaitsOnlyForItsWindow(t *testing.T) {
+	h := newShop(t)
+	h.publish("v1", "shaft")
+	h.makes("shaft", "v1")
+	h.publish("v2", "shaft")
+	spec, err := rollout.ParseSpec("rollout.yaml", []byte("{version: v2, waves: [{on: p01}]}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.do(rollout.Start{Spec: spec})
+	h.do(rollout.Judgement{Rollout: h.s.Rollouts["v2"].Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}, Missed: []fleet.PlantID{"p01"}})
+	for _, step := range []struct {
+		rollout.Command
+		waits bool
+	}{{rollout.Freeze{}, true}, {rollout.Unfreeze{}, false}} {
+		h.do(step.Command)
+		failed := health.Node{Epoch: h.s.Epoch, Serving: "v1", Holds: []plan.Version{"v1"}, Cause: health.LoadFailed, About: "v2"}
+		h.reports(failed, failed)
+		if waits := h.s.Good["p01/l01"][0].Missed; waits != step.waits {
+			t.Errorf("after %T the plant waits: %v", step.Command, waits)
+		}
+	}
+}
