@@ -1,0 +1,47 @@
+package gate
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+)
+
+// Of 200 lost defects 30 get their second look some minutes late, and so do 30 of the gained ones, if there are any.
+func TestLateSecondLooksAreNoNewLossAtHQ(t *testing.T) {
+	confirmed := func(o Observation) Observation { o.SecondLook = Defective; return o }
+	for name, c := range map[string]struct {
+		allowed float64
+		lots    []lot
+		looks   []Observation
+		want    Outcome
+	}{
+		"a loss that the file allows": {0.28, []lot{{1800, caughtDefect}}, []Observation{lostDefect}, Wait},
+		"equal, the lost ones first":  {0, []lot{{170, confirmed(gainedDefect)}, {30, gainedDefect}}, []Observation{lostDefect, gainedDefect}, Wait},
+		"equal, the lost ones last":   {0, []lot{{170, confirmed(gainedDefect)}, {30, gainedDefect}}, []Observation{gainedDefect, lostDefect}, Wait},
+		"a true loss of those 30":     {0, []lot{{170, confirmed(gainedDefect)}}, []Observation{lostDefect}, RollBack},
+	} {
+		var w Watch
+		var hq FleetWatch
+		var now time.Duration
+		l := newLine(&w, "p01/l01")
+		look := func() Decision {
+			w.Follow(c.allowed, func(fleet.LineID) LineTerms { return LineTerms{Has: true, AllowedLoss: c.allowed} })
+			now += poolStep
+			return hq.Look(PromotedTotals(map[fleet.PlantID]float64{"p01": c.allowed}, VersionTally("p01", "v2", &w)), now)
+		}
+		look()
+		began := l.next.At
+		l.shift(append(c.lots, lot{170, confirmed(lostDefect)}, lot{30, lostDefect})...)
+		l.next.At = began
+		if look(); look().Outcome != Wait {
+			t.Fatalf("%s: it is withdrawn before the second looks", name)
+		}
+		for _, part := range c.looks {
+			w.UpdateMany(new(l.placed(part)), new(l.placed(confirmed(part))), 30)
+			if d := look(); d.Outcome != c.want {
+				t.Errorf("%s: %s", name, d.Reason)
+			}
+		}
+	}
+}
