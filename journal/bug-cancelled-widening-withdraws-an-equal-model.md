@@ -29,3 +29,7 @@ first comes to the very same labels and sums, as after a refill. `TestTotalsThat
 
 The cost: an agent that starts behind, without its fellow, can cost the watch and `kestrel quality` one step. If the plant is cut off then, that step is its whole backlog. The plant's own watch has it.
 A name for the plant's records, kept in the ledger's history, was weighed first. A restored backup would have brought the name back with it.
+
+**A cancel during a cut.** The owner of the records, a model, tried the first fix on real processes. If the plant was cut off at the cancel, the step that HQ passed over was the whole cut, and `kestrel quality` had 1,150 of 2,150 labels.
+A version's totals now carry the running rollout's share. When that rollout goes, HQ keeps its share and adds it to all later totals, so nothing falls and no step is passed over. Starting again is left for a rollout that had ended.
+`TestARolloutThatIsCancelledDuringACutTakesNoLabelsOfOtherLinesAlong` was written with the fix. A line that leaves during a cut still costs the backlog: `TestALineThatLeavesDuringACutTakesNoDefectsOfOtherLinesAlong` is expected to fail.

@@ -7,6 +7,7 @@
 | A lab picks by verdict and sends its defects first | [Two situations give the same counts](bug-sorted-labels-withdraw-a-better-model.md) |
 | `min_recall` without second looks | [Two situations give the same counts](bug-min-recall-passes-split-lines.md) |
 | Bursts slow a proof; clocks cut a fast line's runs | [An attempt](bug-bursts-and-runs.md), which mended the first and made the second worse |
+| A line that leaves during a cut takes the plant's backlog from HQ's figures | [Mended for a cancelled rollout](bug-cancelled-widening-withdraws-an-equal-model.md). For a line, HQ would need its share of the plant's sums, which the plant weighs together. That was not built |
 | Labels after 30 days | [Mended from 3 days to 30](bug-late-labels-count-for-nothing.md). More needs the windows on disk, which was not tried |
 | A new trip in the last wave strands a split line | [Mended for a repeated trip](bug-tripwire-strands-a-split-line.md). Lifting an order within its wave was not built |
 | A loss of a few points on one line passes | An attempt, below |

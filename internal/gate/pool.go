@@ -82,7 +82,7 @@ func WellFormed(t *health.Tally) bool {
 	for i := range t.Classes {
 		ok = ok && t.Classes[i].Class != "" && fits(&t.Classes[i].Recall)
 	}
-	return ok && math.Abs(t.Sums.GoodRejects) < most
+	return ok && math.Abs(t.Sums.GoodRejects) < most && (t.Trial == nil || t.Trial.Trial == nil && WellFormed(t.Trial))
 }
 
 // detect returns the fleet's detector, and then those of the classes by name. A plant or line that has left the rollout counts for nothing.

@@ -43,6 +43,9 @@ type Tally struct {
 	// AsOf. The totals fall when one goes, as when it is cancelled.
 	Rollouts []plan.Epoch `json:"rollouts,omitempty"`
 	AsOf     plan.Epoch   `json:"as_of,omitempty"`
+	// Trial is only in the tally of a version that the plant has by a running rollout and by an earlier one. It is the
+	// running one's share, and has its epoch.
+	Trial *Tally `json:"trial,omitempty"`
 	// Run is only in a version's tally. It is random for each start of the agent and each rebuild of its counts, and
 	// Resumed is the Labels that this run began with. They show a loss of records, also if HQ never heard the totals fall.
 	Run     uint64 `json:"run,omitempty"`

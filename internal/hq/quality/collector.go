@@ -22,6 +22,8 @@ type Plant struct {
 	Forgotten map[int]health.Tally `json:"forgotten,omitempty"`
 	// Restarted is the epoch at which the totals last lost a rollout, and with it all that the plant had counted of that.
 	Restarted plan.Epoch `json:"restarted,omitempty"`
+	// Cancelled is the sum of the trials that the agents have dropped since. It stays in the totals, so that those do not fall.
+	Cancelled *health.Tally `json:"cancelled,omitempty"`
 	// Breaks counts the times at which the totals were replaced by ones that may cover other parts. The difference is then
 	// that of two samples, and no evidence.
 	Breaks int64 `json:"breaks,omitempty"`
@@ -54,6 +56,26 @@ func (p *Plant) noteRun(agent int, total *health.Tally) {
 // losesRollout reports whether the tally is from a plan that has ended one of the rollouts in the totals.
 func (p *Plant) losesRollout(t *health.Tally) bool {
 	return t.AsOf > p.Total.AsOf && slices.ContainsFunc(p.Total.Rollouts, func(r plan.Epoch) bool { return !slices.Contains(t.Rollouts, r) })
+}
+
+// keepTrial reports whether the running rollout is the only one that the tally has lost, and if so keeps its counts.
+func (p *Plant) keepTrial(t *health.Tally) bool {
+	trial := p.Total.Trial
+	if trial == nil || slices.ContainsFunc(p.Total.Rollouts, func(r plan.Epoch) bool { return r != trial.Rollout && !slices.Contains(t.Rollouts, r) }) {
+		return false
+	}
+	p.Cancelled, p.Restarted = new(p.withCancelled(trial)), t.AsOf
+	p.Total.Trial, p.Total.Rollouts, p.Total.AsOf = nil, t.Rollouts, t.AsOf
+	return true
+}
+
+func (p *Plant) withCancelled(t *health.Tally) health.Tally {
+	total := *t
+	if p.Cancelled != nil {
+		total.Add(p.Cancelled, 1)
+		total.Resumed += p.Cancelled.Labels
+	}
+	return total
 }
 
 // trailingLimit is how long the totals may stand still while those of an agent that has counted again move, before that
@@ -108,7 +130,11 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 	switch {
 	case t.AsOf != 0 && t.AsOf < plant.Restarted:
 		return // this agent has yet to get that plan
-	case plant.losesRollout(t):
+	case !plant.losesRollout(t):
+	case plant.keepTrial(t):
+		v.Plants[id] = plant
+		delete(v.trailing, id)
+	default:
 		plant = Plant{Total: *t, Restarted: t.AsOf, Breaks: plant.Breaks + 1, Runs: plant.Runs}
 		plant.noteRun(agent, t)
 		v.Plants[id], v.unseen = plant, true
@@ -116,6 +142,7 @@ func (c *Collector) Take(log Log, stage api.Stage, agent int, t *health.Tally, n
 		delete(v.short, id)
 		return
 	}
+	t = new(plant.withCancelled(t))
 	// A backlog may bring back some of what the agent had forgotten, so that is measured again afterwards.
 	if forgotten := plant.Forgotten[agent]; forgotten.Recounted && (!t.Recounted || t.RefillMark != forgotten.RefillMark) {
 		plant.Forgotten = maps.Clone(plant.Forgotten)

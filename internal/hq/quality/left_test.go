@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestALineThatLeavesOrReturnsMovesNoPeriodsFigures(t *testing.T) {
@@ -159,4 +160,58 @@ func TestARestartThatLosesNoLabelCostsTheWatchNothing(t *testing.T) {
 			t.Errorf("%s: %s", name, d.Reason)
 		}
 	}
+}
+
+// As in the cancelled rollout above, but the plant is cut off meanwhile, and brings 1,100 labels when it returns.
+func TestARolloutThatIsCancelledDuringACutTakesNoLabelsOfOtherLinesAlong(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost float64
+		want gate.Outcome
+	}{"an equal version": {100, gate.Wait}, "a worse one": {250, gate.RollBack}} {
+		h := newHQ(t)
+		hear := func(agent int, asOf plan.Epoch, t *health.Tally, trial *health.Tally) gate.Decision {
+			t.AsOf, t.Rollouts, t.Trial = asOf, []plan.Epoch{5}, trial
+			if trial != nil {
+				trial.Rollout, t.Rollouts = asOf, []plan.Epoch{5, asOf}
+				t.Add(trial, 1)
+			}
+			h.hear(agent, t)
+			h.wait(time.Minute)
+			return h.Watch(h.log, "v2", nil, h.now)
+		}
+		wantLabels := func(want float64) {
+			if got := join(h.log.Series[0].Periods, whole)[0].Plants["p01"].All[labels]; got != want {
+				t.Errorf("%s: the figures have %v labels of %v", name, got, want)
+			}
+		}
+		hear(1, 6, ofRun(1, 0, 10, 0, 0), nil)
+		hear(1, 7, ofRun(1, 0, 10, 0, 0), ofRun(0, 0, 1000, 0, 100))
+		if d := hear(1, 8, ofRun(1, 0, 1110, c.lost, 100), nil); d.Outcome != c.want {
+			t.Errorf("%s: %s", name, d.Reason)
+		}
+		wantLabels(2110)
+
+		h.failOver()
+		hear(2, 7, ofRun(2, 1110, 1110, c.lost, 100), ofRun(0, 0, 1000, 0, 100)) // it has yet to get the plan
+		hear(1, 9, ofRun(1, 0, 1110, c.lost, 100), ofRun(0, 0, 500, 0, 0))
+		hear(2, 10, ofRun(2, 1110, 1100, c.lost, 100), nil)
+		hear(2, 10, ofRun(2, 1110, 1200, c.lost, 100), nil)
+		wantLabels(2700)
+	}
+}
+
+// A line with 100 defects is skipped during a cut, in which the plant's other line gets 1,000.
+func TestALineThatLeavesDuringACutTakesNoDefectsOfOtherLinesAlong(t *testing.T) {
+	h := newHQ(t)
+	h.hear(1, ofRun(1, 0, 100, 0, 0))
+	h.wait(time.Hour)
+	back := ofRun(1, 0, 1100, 0, 0)
+	back.Left, back.Sums.Recall.Base = 1, 1000
+	h.hear(1, back)
+	h.wait(time.Minute)
+	got := join(h.log.Series[0].Periods, whole)[0].Plants["p01"].All
+	if got[labels] != 1100 {
+		t.Fatalf("the figures are %v", got)
+	}
+	knownissue.Expect(t, got[defects] == 1100, "the figures have %v defects of 1,100", got[defects])
 }

@@ -86,7 +86,8 @@ func (t *Tracker) takeTallies(s *rollout.State, a Arrival, now time.Duration) {
 // knownClasses reports whether the fleet file names each of the tally's classes.
 func knownClasses(p *fleet.Plant, t *health.Tally) bool {
 	unknown := func(class string) bool { return p == nil || !slices.Contains(p.Classes, class) }
-	return !slices.ContainsFunc(t.Classes, func(c health.ClassSums) bool { return unknown(c.Class) }) &&
+	return (t.Trial == nil || knownClasses(p, t.Trial)) &&
+		!slices.ContainsFunc(t.Classes, func(c health.ClassSums) bool { return unknown(c.Class) }) &&
 		!slices.ContainsFunc(t.Accepted, func(c health.ClassSums) bool { return c.Class != "" && unknown(c.Class) }) &&
 		!slices.ContainsFunc(t.Doubts, func(d health.Doubt) bool { return d.Class != "" && unknown(d.Class) })
 }

@@ -221,12 +221,15 @@ func TestAClockThatIsSetBackAfterARecountMakesNoBacklogOfNewRecords(t *testing.T
 
 func TestAVersionsTotalsNameTheRolloutsThatTheyHold(t *testing.T) {
 	var e evidence
-	e.defects(10, gate.Reject, func(*gate.Observation) {})
+	e.defects(10, gate.Reject, func(o *gate.Observation) { o.Class = "unlisted" })
 	p := onTrial()
 	p.Lines[1].Candidate, p.Lines[1].Good = nil, []plan.Release{{Version: "v2", Since: 5}, {Version: "v1", Since: 1}}
 	tallies := e.tallies(p)
 	if got := tallies[len(tallies)-1]; got.Version != "v2" || got.AsOf != 9 || !slices.Equal(got.Rollouts, []plan.Epoch{5, 9}) {
 		t.Errorf("got %+v", got)
+	}
+	if got := tallies[len(tallies)-1].Trial; got == nil || got.Rollout != 9 || got.Labels != 10 || len(got.Classes) > 0 {
+		t.Errorf("the running rollout's share is %+v", got)
 	}
 }
 

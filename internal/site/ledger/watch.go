@@ -180,8 +180,7 @@ func (e *evidence) tallies(p *plan.Plan) (all []health.Tally) {
 		if t.Scope != fleet.Scope(p.Plant) && p.Line(fleet.LineID(t.Scope)) == nil {
 			continue
 		}
-		t.Classes = slices.DeleteFunc(slices.Clone(t.Classes), func(c health.ClassSums) bool { return !slices.Contains(p.Site.Classes, c.Class) })
-		t.Accepted = slices.DeleteFunc(t.Accepted, func(c health.ClassSums) bool { return c.Class != "" && !slices.Contains(p.Site.Classes, c.Class) })
+		dropUnlistedClasses(p, &t)
 		unlisted := func(line fleet.LineID) bool { return p.Line(line) == nil }
 		t.Doubts = slices.DeleteFunc(slices.Clone(t.Doubts), func(d health.Doubt) bool { return d.Line != "" && unlisted(d.Line) })
 		for i, d := range t.Doubts {
@@ -191,6 +190,14 @@ func (e *evidence) tallies(p *plan.Plan) (all []health.Tally) {
 		all = append(all, t)
 	}
 	return all
+}
+
+func dropUnlistedClasses(p *plan.Plan, t *health.Tally) {
+	t.Classes = slices.DeleteFunc(slices.Clone(t.Classes), func(c health.ClassSums) bool { return !slices.Contains(p.Site.Classes, c.Class) })
+	t.Accepted = slices.DeleteFunc(t.Accepted, func(c health.ClassSums) bool { return c.Class != "" && !slices.Contains(p.Site.Classes, c.Class) })
+	if t.Trial != nil {
+		dropUnlistedClasses(p, t.Trial)
+	}
 }
 
 // versionTallies needs the lock. A rollout's watch counts for its version after the promotion too, as late labels come.
@@ -209,12 +216,15 @@ func (e *evidence) versionTallies(p *plan.Plan) (tallies []health.Tally) {
 		}
 	}
 	for _, v := range slices.Sorted(maps.Keys(watches)) {
-		t := gate.VersionTally(p.Plant, v, watches[v]...)
+		t := versionTally(p.Plant, v, watches[v], accepted[v])
 		t.Recounted = slices.Contains(e.uncounted, v)
 		t.Rollouts, t.AsOf = rolloutsOf(p, v), p.Epoch
-		if len(accepted[v]) > 0 {
-			rollouts := gate.VersionTally(p.Plant, v, accepted[v]...)
-			t.Accepted = append([]health.ClassSums{{Recall: rollouts.Sums.Recall}}, rollouts.Classes...)
+		for _, r := range p.Rollouts {
+			if w := e.watches[trial{Rollout: r.Since}]; r.Version == v && len(t.Rollouts) > 1 && slices.Contains(watches[v], w) {
+				others := func(other *gate.Watch) bool { return other != w }
+				t.Trial = new(versionTally(p.Plant, v, []*gate.Watch{w}, slices.DeleteFunc(accepted[v], others)))
+				t.Trial.Rollout = r.Since
+			}
 		}
 		if t.Labels+t.Counts.Parts() > 0 {
 			tallies = append(tallies, t)
@@ -222,6 +232,16 @@ func (e *evidence) versionTallies(p *plan.Plan) (tallies []health.Tally) {
 	}
 	e.markRun(p, tallies)
 	return tallies
+}
+
+// versionTally sums the watches, of which some are accepted.
+func versionTally(plant fleet.PlantID, v plan.Version, watches, accepted []*gate.Watch) health.Tally {
+	t := gate.VersionTally(plant, v, watches...)
+	if len(accepted) > 0 {
+		rollouts := gate.VersionTally(plant, v, accepted...)
+		t.Accepted = append([]health.ClassSums{{Recall: rollouts.Sums.Recall}}, rollouts.Classes...)
+	}
+	return t
 }
 
 // markRun says in each version's tally what this run began with. It needs the lock.
