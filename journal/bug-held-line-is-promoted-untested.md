@@ -13,3 +13,6 @@
 **Cost.** Such a rollout ends one soak later, or after the plant's next change window.
 
 **What was tried or weighed, and dropped.** Waiting only while the start is withheld. The line must load and judge before it holds the wave by itself, and the promotion would come first.
+
+**A third reason.** Another tester, a model, found on real processes that HQ also withholds a start while a required node of an earlier wave is silent. When that node returned, a blind version was promoted onto a line that had never tried it.
+The fix had listed the reasons again, and left that one out. One function now says whether a plant may start, for the plants and for this wait. `TestTheLastWaveWaitsForALineThatASilentCanaryHasKeptFromStarting` failed first, for a return and for an excuse.

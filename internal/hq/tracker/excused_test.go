@@ -148,3 +148,23 @@ func TestTheLastWaveWaitsForALineThatAFreezeHasKeptFromStarting(t *testing.T) {
 		t.Error("the rollout still waits")
 	}
 }
+
+func TestTheLastWaveWaitsForALineThatASilentCanaryHasKeptFromStarting(t *testing.T) {
+	for _, end := range []string{"sim heal silent", "hq excuse v2 p01/l01/n1"} {
+		s := begun(t, "waves: [{on: [p01, p02/l02, p03]}, {on: '*', require: [p02/l02]}], gate: {min_soak: 1m}")
+		s.play(t, "sim fault waits-for-mate p02/l01", "sim run 90s")
+		if r := s.state.Rollouts["v2"]; r.Wave() != 2 || !r.Phase.Active() {
+			t.Fatalf("the rollout is %s in wave %d", r.Phase, r.Wave())
+		}
+		s.play(t, "sim fault silent p01/l01/n1", "sim run 25s", "sim heal waits-for-mate", "sim run 4m")
+		if serving := s.plants["p02"].nodes["p02/l01/n1"].Serving; serving != "v1" {
+			t.Fatalf("p02/l01 has begun to serve %s", serving)
+		}
+		if s.play(t, end, "sim run 30s"); !s.state.Rollouts["v2"].Phase.Active() {
+			t.Fatalf("%s: the rollout is over before p02/l01 has had the time of a soak", end)
+		}
+		if s.play(t, "sim run 1m"); s.state.Rollouts["v2"].Phase.Active() {
+			t.Errorf("%s: the rollout still waits", end)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,13 +23,16 @@ func (in *inspection) checkKeptLines() {
 	}
 	why := map[fleet.PlantID]string{}
 	for _, p := range in.s.Fleet.Plants {
-		why[p.ID] = in.closedTo(in.s, in.r, &p, in.now)
+		if in.mayStart(in.s, in.r, &p, in.now) {
+			continue
+		}
+		why[p.ID] = cmp.Or(in.closedTo(in.s, in.r, &p, in.now), fmt.Sprintf("%s may not begin to serve %s until the earlier waves' required nodes are heard", p.ID, in.r.Version))
 		misled := in.awaitsAgents(in.s, in.r, &p)
 		if misled != "" {
 			why[p.ID] = in.upgradeAgents(misled)
 		}
 		for _, line := range p.Lines {
-			if why[p.ID] != "" && slices.ContainsFunc(line.Nodes, waits) {
+			if slices.ContainsFunc(line.Nodes, waits) {
 				kept[line.ID] = in.now
 				if misled != "" && in.person == "" {
 					in.person = why[p.ID]
@@ -46,7 +50,7 @@ func (in *inspection) checkKeptLines() {
 			delete(kept, id)
 		} else if !named[id] {
 			in.block(&in.others, string(id), func() string {
-				if kept[id] == in.now {
+				if kept[id] == in.now && why[id.Plant()] != "" {
 					return why[id.Plant()]
 				}
 				return fmt.Sprintf("%s could not begin to serve %s until %s ago, and gets the time of a soak", id, in.r.Version, roughly(in.now-kept[id]))

@@ -134,25 +134,30 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 	t.noteClones(s, a, now)
 }
 
-// starts returns the candidates that the plant's nodes may start. An advance can commit long after it was decided, so
-// the required nodes of the waves before the plant's own must be fresh now as well.
+// starts returns the candidates that the plant's nodes may start.
 func (t *Tracker) starts(s *rollout.State, p *fleet.Plant, now time.Duration) []plan.Version {
 	var starts []plan.Version
 	for _, r := range s.Active() {
-		wave := 0
-		for _, line := range p.Lines {
-			place := s.Targets[r.Version].Lines[line.ID]
-			for _, w := range [...]int{place.First, place.Live} {
-				if w <= r.WaveIn(p.ID) {
-					wave = max(wave, min(w, r.Wave()))
-				}
-			}
-		}
-		if wave > 0 && t.freshBefore(s, r, wave, now) && t.closedTo(s, r, p, now) == "" && t.awaitsAgents(s, r, p) == "" {
+		if t.mayStart(s, r, p, now) {
 			starts = append(starts, r.Version)
 		}
 	}
 	return starts
+}
+
+// mayStart is starts for one rollout. An advance can commit long after it was decided, so the required nodes of the
+// waves before the plant's own must be fresh now as well.
+func (t *Tracker) mayStart(s *rollout.State, r *rollout.Rollout, p *fleet.Plant, now time.Duration) bool {
+	wave := 0
+	for _, line := range p.Lines {
+		place := s.Targets[r.Version].Lines[line.ID]
+		for _, w := range [...]int{place.First, place.Live} {
+			if w <= r.WaveIn(p.ID) {
+				wave = max(wave, min(w, r.Wave()))
+			}
+		}
+	}
+	return wave > 0 && t.freshBefore(s, r, wave, now) && t.closedTo(s, r, p, now) == "" && t.awaitsAgents(s, r, p) == ""
 }
 
 // freshBefore reports whether the required nodes of all waves before the given one are known. Reports only get newer, so
