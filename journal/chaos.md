@@ -122,6 +122,8 @@ With those changes one run of seed 2 and three of seed 3 passed, without the det
 Our guess is a rollout of the older version that was cancelled while the one-slot node loaded it. A test of the rules showed that such a node did then serve it, which is mended. After that, one run of seed 2 and two of seed 3 passed with the detector. The failure was too rare for those to confirm the cause, and [the guess was only half right](bug-cancelled-way-back-is-taken-for-good.md):
 aimed at that moment, the same breach came in half of the tries, with that fix or without.
 
+After that bug's fix the two seeds passed 20 of 20 runs, and 8 of 8 on the next day at loads of up to 300, all without the race detector. They are now in CI, one after the other.
+
 ## Not covered
 
 Killed processes lose no unsynced write. Full disks, restores, excuses, roster changes and messages replayed within a plant are not among
