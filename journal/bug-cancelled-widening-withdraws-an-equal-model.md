@@ -33,3 +33,6 @@ A name for the plant's records, kept in the ledger's history, was weighed first.
 **A cancel during a cut.** The owner of the records, a model, tried the first fix on real processes. If the plant was cut off at the cancel, the step that HQ passed over was the whole cut, and `kestrel quality` had 1,150 of 2,150 labels.
 A version's totals now carry the running rollout's share. When that rollout goes, HQ keeps its share and adds it to all later totals, so nothing falls and no step is passed over. Starting again is left for a rollout that had ended.
 `TestARolloutThatIsCancelledDuringACutTakesNoLabelsOfOtherLinesAlong` was written with the fix. A line that leaves during a cut still costs the backlog: `TestALineThatLeavesDuringACutTakesNoDefectsOfOtherLinesAlong` is expected to fail.
+
+**On real processes,** one run each. A plant lost all of its records during a cut, and came back with ten more labels than before. The earlier build counted 40 more lost defects for those ten, and the new one none.
+Neither withdrew the version, since the script's defects came in bursts and counted as runs. So the wrong withdrawal itself was shown only in the tests.

@@ -12,4 +12,5 @@ had joined since won on them, and had paid for none of the gains or the tolerate
 
 **Test.** `TestLateSecondLooksAreNoNewLossAtHQ` failed first in its three cases of a sound version. Its fourth is a true loss, which is still proven.
 
-**Cost.** Earlier gamblers pay twice for those gains, so the detector's evidence can only be lower than it was.
+**Cost.** Earlier gamblers pay twice for those gains, so the detector's evidence can only be lower than it was. On the bench, with second looks, HQ now stops a fleet that falls to 0.90 in 12.5 minutes, not 11.5.
+With small labs it takes 48.5, not 44.5, which misses the target of 45, and 106, not 100, if those label half of `reinspect`. The other times to a stop in the realistic fleet did not move.
