@@ -41,7 +41,7 @@ type Label struct {
 	// Only agents set the rest. Sending comes from the Key of a correction's batch, and its place among those of its id there.
 	Sending uint64 `json:"sending,omitempty" hidden:"true"`
 	// Clocks has the earliest and the latest time that the line's nodes showed when a label without Judged was taken.
-	// If the agent had heard none of them, it has only the latest of the plant's other nodes.
+	// If the agent had heard none of them, it has only the latest of the plant's other nodes. The first is -1 if the id had a part already.
 	Clocks [2]int64 `json:"clocks,omitzero" hidden:"true"`
 }
 

@@ -95,9 +95,9 @@ func (l *Ledger) place(labels []part.Label, silent map[fleet.LineID]bool) (kept 
 			saved.Refused = append(saved.Refused, part.Refusal{Label: i + 1, Why: fmt.Sprintf("the id %.80q on line %s %s", label.Part, label.Line, why)})
 			continue
 		}
-		// Without its part's time, the label is taken back if the missing records have the id again.
+		// Without its part's time, the label is taken back if the missing records have the id again. It could then be for either part.
 		if line.Behind && mayBeForALaterPart(label, placed) && !placed.Contradicted {
-			placed.Label.Judged = time.Time{}
+			placed.Label.Judged, placed.Label.Clocks[0] = time.Time{}, join.OnlyPart
 		}
 		if !placed.Label.Judged.IsZero() {
 			placed.Label.Clocks = [2]int64{}

@@ -15,6 +15,10 @@ func distance(judged int64, p Part) int64 {
 	return min(apart(judged, p.judged), apart(judged, cmp.Or(p.otherJudged, p.judged)))
 }
 
+// OnlyPart takes the place of the first of a label's Clocks if its id had a part already. That label cannot be known to be
+// ahead of a later part's record, so it fits no part of an id that has several.
+const OnlyPart = -1
+
 // fits reports whether a stored label can be for the part. An id's only part may fit by any clock. Among several parts,
 // the nodes' clocks decide where they can: every agent reads those alike, and its own may be out by just one lap.
 func (v *view) fits(l label, p Part) bool {
@@ -26,6 +30,8 @@ func (v *view) fits(l label, p Part) bool {
 		return true
 	case !v.head.reused: // a mistyped id must not label the part that gets it later
 		return latest != 0 && p.judged <= latest+rest || p.first <= l.received+rest
+	case earliest == OnlyPart:
+		return false
 	case earliest == 0:
 		return p.near(l.received)
 	}
