@@ -285,6 +285,14 @@ func TestControlRoomAdmitsByRoleAndNeverForAnotherSite(t *testing.T) {
 		webCall(t, stranger, http.MethodGet, plant+path, nil).is(http.StatusUnauthorized, "Sign in")
 	}
 	post(stranger, plant+"/rollbacks/v2").is(http.StatusUnauthorized)
+	operator := signIn(plant, pki.Site, local, http.StatusOK)
+	r.await(func() error { // a node that is slow to answer leaves a gap, and the file then warns by its name
+		got := webCall(t, operator, http.MethodGet, plant+"/trace.csv?version=v1&part=mistyped", nil)
+		if got.status != http.StatusNotFound || !strings.Contains(got.body, "does not make the part safe") {
+			return fmt.Errorf("the download for a mistyped id gets %d", got.status)
+		}
+		return nil
+	})
 	post(signIn(plant, pki.Site, local, http.StatusOK), plant+"/rollbacks/v2", "Sec-Fetch-Site", "same-site").is(http.StatusForbidden)
 
 	// A link works once, and leaves nothing in the address. Another port of the same host is the same site, and gets

@@ -2,12 +2,16 @@ package cli
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
+	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
 )
 
@@ -43,6 +47,35 @@ func TestOnlyTheAgentThatKnowsMostGetsAnOrder(t *testing.T) {
 
 		pretend(t, agent, agentWith(sound, refusing(http.StatusServiceUnavailable, "on one disk")), agentWith(cutOff, refusing(http.StatusBadRequest, "no such version")))
 		kestrel(t, rollback...).want(t, exitUnknown, "on one disk", "no such version")
+	}
+}
+
+func TestTheQueueAndLabelsGoToTheAgentThatKnowsMost(t *testing.T) {
+	agent, stale, sound := pki.AgentName("p01", 1), api.SiteStatus{Epoch: 6, Isolated: true}, api.SiteStatus{Epoch: 7}
+	pretend(t, agent, agentWith(stale, answering(part.Queue{})), agentWith(sound, answering(part.Queue{Parts: []part.Queued{{Part: "A-1"}}})))
+	kestrel(t, "plant", "queue").want(t, exitDone, "A-1")
+
+	path := filepath.Join(t.TempDir(), "audit.csv")
+	mustSucceed(t, os.WriteFile(path, []byte("part,line,result,class\nA-1,l01,NOK,pit\n"), 0o600))
+	saves := answering(part.Saved{Saved: 1})
+	savesOnANode := func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(2 * agentHedge)
+		saves(w, r)
+	}
+	noStatus := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathPlantStatus {
+			refusing(http.StatusForbidden, "a lab's token")(w, r)
+		} else {
+			saves(w, r)
+		}
+	}
+	for _, agents := range [][]http.HandlerFunc{
+		{agentWith(stale, refusing(http.StatusBadRequest, "no class pit")), agentWith(sound, savesOnANode)},
+		{agentWith(stale, saves), agentWith(sound, refusing(http.StatusServiceUnavailable, "no room"))},
+		{nil, noStatus},
+	} {
+		pretend(t, agent, agents...)
+		kestrel(t, "plant", "labels", path).want(t, exitDone)
 	}
 }
 

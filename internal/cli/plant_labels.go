@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -39,8 +40,12 @@ If two columns could be the part or the result, it sends nothing until a flag na
 			if err != nil {
 				return err
 			}
+			agent, err := client.soundAgent(cmd.Context())
+			if err != nil {
+				return err
+			}
 			result, err := file.Send(args[0], func(batch part.Batch) (saved part.Saved, err error) {
-				err = client.call(cmd.Context(), http.MethodPost, part.PathLabels, batch, &saved)
+				err = agent.call(cmd.Context(), http.MethodPost, part.PathLabels, batch, &saved)
 				return saved, err
 			})
 			if err != nil {
@@ -63,6 +68,31 @@ If two columns could be the part or the result, it sends nothing until a flag na
 		cmd.Flags().String(field.Flag(), "", fmt.Sprintf("the `name` of the column to read as %q", field))
 	}
 	return cmd
+}
+
+// soundAgent calls the agent that knows most, since one that has just been cut off does not know that yet. It calls whichever
+// answers once that one has failed, or if the token may not read the status.
+type soundAgent struct {
+	client *plantClient
+	chosen bool
+}
+
+func (c *plantClient) soundAgent(ctx context.Context) (*soundAgent, error) {
+	_, err := c.status(ctx)
+	if err != nil && !isRefusal(err) {
+		return nil, err
+	}
+	return &soundAgent{c, err == nil && len(c.agents) > 1}, nil
+}
+
+func (s *soundAgent) call(ctx context.Context, method, path string, in, out any) error {
+	if s.chosen {
+		if err := s.client.only(s.client.agents[0]).call(ctx, method, path, in, out); err == nil || isRefusal(err) {
+			return err
+		}
+		s.chosen = false
+	}
+	return s.client.call(ctx, method, path, in, out)
 }
 
 func readLabelFile(path string, options labelfile.Options) (*labelfile.File, error) {

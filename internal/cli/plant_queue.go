@@ -30,9 +30,13 @@ only where the first label was "defective".`,
 	cmd.Flags().StringVar(&q.Line, "line", "", "only this production line")
 	cmd.Flags().IntVar(&q.Limit, "limit", part.DefaultQueue, fmt.Sprintf("the most parts to list, up to %d", part.MaxQueue))
 	cmd.RunE = a.inPlant(func(ctx context.Context, client *plantClient, _ []string) error {
+		agent, err := client.soundAgent(ctx)
+		if err != nil {
+			return err
+		}
 		var queue part.Queue
 		query := url.Values{"line": {q.Line}, "limit": {strconv.Itoa(q.Limit)}}
-		if err := client.call(ctx, http.MethodGet, part.PathQueue+"?"+query.Encode(), nil, &queue); err != nil {
+		if err := agent.call(ctx, http.MethodGet, part.PathQueue+"?"+query.Encode(), nil, &queue); err != nil {
 			return err
 		}
 		return a.print(queue, func(w io.Writer) { writeQueue(w, queue) })

@@ -63,6 +63,8 @@ type Options struct {
 	Labelled func(fleet.LineID, part.Finding)
 	// OthersCopied, if set, reports whether the agent has copied all else that the other agents keep. It must not wait.
 	OthersCopied func() bool
+	// Isolated, if set, reports whether the agent hears no other machine of its plant.
+	Isolated func() bool
 	// Now is the plant's wall clock, by which the nodes' clocks are measured.
 	Now func() time.Time
 }
@@ -170,13 +172,25 @@ func (l *Ledger) currentPlan() (*plan.Plan, error) {
 
 // Mount adds the ledger's calls: those for people, and all under /parts/.
 func (l *Ledger) Mount(mux *http.ServeMux) {
-	mux.HandleFunc("POST "+part.PathLabels, l.serveLabels)
-	mux.HandleFunc("GET "+part.PathQueue, l.serveQueue)
+	mux.HandleFunc("POST "+part.PathLabels, l.unlessIsolated(l.serveLabels))
+	mux.HandleFunc("GET "+part.PathQueue, l.unlessIsolated(l.serveQueue))
 	mux.HandleFunc("POST "+part.PathTrace, l.serveTrace)
 	mux.HandleFunc("POST "+part.PathRelease, l.serveRelease)
 	mux.Handle("POST "+part.PathShip, rpc.Only(rpc.Handle(l.receive), pki.Node))
 	mux.Handle("POST "+pathCopy, rpc.Only(rpc.Handle(l.serveCopy), pki.Site))
 	mux.Handle("POST "+pathPull, rpc.Only(rpc.Handle(l.servePull), pki.Site))
+}
+
+// unlessIsolated sends a lab on to the other agent. One that is cut off would refuse new tokens, lines and classes by its
+// old plan, list an old queue, and keep labels that it can neither place rightly nor acknowledge.
+func (l *Ledger) unlessIsolated(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if l.Isolated != nil && l.Isolated() {
+			rpc.WriteError(w, errors.New("this site agent hears no other machine of its plant: ask the other agent, or start a node"))
+			return
+		}
+		serve(w, r)
+	}
 }
 
 // Tallies returns the counts of running rollouts and of versions, fit to leave the plant. It never waits for the disk.

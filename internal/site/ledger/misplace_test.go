@@ -1,8 +1,12 @@
 package ledger
 
 import (
+	"net/http"
 	"testing"
 	"time"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
 )
 
 func TestAStepOfAnAgentsClockMakesNoSecondPart(t *testing.T) {
@@ -43,6 +47,55 @@ func TestTheLabelsOfACountersFirstNewLapGoToNoEarlierPart(t *testing.T) {
 			p.judge(100, 200, at(time.Now())) // so that the counts move
 			p.expect(200, 0, 0, a)
 		})
+	}
+}
+
+// The agents get the labels before the later parts, and a new disk gets them afterwards.
+func TestTheLabelsOfAnIDsFirstPartGoToNoLaterOneThatASilentNodeHas(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 100, at(time.Now().Add(-27*time.Minute)))
+	p.settle(a)
+	p.nodes[0].mute.Store(true)
+	second := time.Now()
+	p.judge(0, 100, at(second))
+	p.label(a, allDefective(0, 100, time.Time{}))
+	p.nodes[0].mute.Store(false)
+	p.judge(100, 200, at(time.Now())) // so that the counts move
+	p.expect(300, 0, 0, a, b)
+	p.wipe(b)
+	p.start(b)
+	p.expect(300, 0, 0, b)
+	if saved, _ := p.tryLabels(b, judgedAt(allGood(100), second)); saved.Saved != 100 || saved.Contradicted != 0 {
+		t.Errorf("the later parts' own labels get %+v", saved)
+	}
+	p.expect(300, 100, 0, a, b)
+}
+
+func TestAnAgentThatHearsNobodySendsTheLabOnToTheOther(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 1)
+	p.settle(a)
+	queue := func() int {
+		req := must(http.NewRequest(http.MethodGet, "https://"+a.addr+part.PathQueue, nil))
+		req.Header.Set("Authorization", "Bearer "+string(plan.Labels))
+		resp, err := p.person.Do(req)
+		p.check(err)
+		defer resp.Body.Close()
+		return resp.StatusCode
+	}
+	a.isolated.Store(true)
+	_, known := p.tryLabels(a, truth(0, 1))
+	_, unknown := p.tryLabels(a, []part.Label{{Part: id(0), Line: "new"}})
+	if got := [...]int{queue(), known, unknown}; got != [...]int{503, 503, 503} {
+		t.Errorf("the queue, a label and one for a new line get %v", got)
+	}
+	a.isolated.Store(false)
+	if h := p.find(a, id(0)); len(h.Labels) != 0 || queue() != http.StatusOK {
+		t.Errorf("afterwards it has %+v, and the queue gets %d", h.Labels, queue())
 	}
 }
 

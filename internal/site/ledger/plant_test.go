@@ -49,6 +49,7 @@ type machine struct {
 	serves atomic.Pointer[http.Handler]
 	// frozen holds requests unanswered, deaf refuses those of agents, and mute fails those that it sends.
 	frozen, deaf, mute atomic.Bool
+	isolated           atomic.Bool
 	stop               func()
 	// ahead is the error of its wall clock, and free the room on its disk.
 	ahead, free atomic.Int64
@@ -163,7 +164,7 @@ func (p *plant) start(machines ...*machine) {
 		} else {
 			m.ledger = must(Open(Options{
 				Dir: m.dir, Self: m.name, Agents: agents, Client: m.client(), NodeAddrs: p.nodeAddrs, Authorize: authorize, Decide: p.decide,
-				Now: m.now, Withdrawn: func() []plan.Version { return nil },
+				Now: m.now, Withdrawn: func() []plan.Version { return nil }, Isolated: m.isolated.Load,
 			}))
 			m.ledger.SetPlan(p.plan)
 			m.ledger.free = func(string) int64 { return m.free.Load() }

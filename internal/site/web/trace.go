@@ -219,7 +219,14 @@ func (p *pages) download(w http.ResponseWriter, v *ui.Visit) error {
 		w.Header().Set("Content-Type", "text/csv; charset=utf-8")
 		w.Header().Set("Content-Disposition", `attachment; filename="`+name+`.csv"`)
 		table := part.NewTraceCSV(w)
-		if cmp.Or(trace.Each(table.Write), table.Flush()) != nil || known == 0 && len(trace.Gaps) > 0 {
+		listed := false
+		err := trace.Each(func(node fleet.NodeID, r *part.Record) error { listed = true; return table.Write(node, r) })
+		// Without a row nothing has been sent yet. A file with gaps warns by its name.
+		if err == nil && q.Part != "" && !listed && len(trace.Others)+len(trace.Gaps) == 0 {
+			w.Header().Del("Content-Disposition")
+			return rpc.Errorf(http.StatusNotFound, "the plant has no verdict on %.80q, which does not make the part safe: check the id", q.Part)
+		}
+		if cmp.Or(err, table.Flush()) != nil || known == 0 && len(trace.Gaps) > 0 {
 			// The name has been sent, so only a failed download keeps this file from passing for whole. The agent
 			// remembers damage that it found, and the next try names it at the start.
 			panic(http.ErrAbortHandler)
