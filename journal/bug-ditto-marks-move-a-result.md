@@ -11,3 +11,7 @@
 **Test.** `TestFilesThatCouldBeMisreadAreRefused` failed before for four such files. `TestFilesThatRelease2ReadRightlyStillImport` has notes of two lines with commas and `OK` in them. The tester's script passes.
 
 **Cost.** A true note of two lines is refused if both lines have that shape.
+
+**Second look.** A model that tested this fix had `"burr, see photo,OK` import as before, since the note's comma moves the result. And the fix refused right notes such as `cleaned, ok` above `remeasured, in spec`.
+The result may now come at any later place, and the cell must also have an id where the swallowed one would be: text that has a digit and a space just if its row's id has. Both tests failed before for these files.
+Two rows whose ids differ in that way are joined, as in release 2.

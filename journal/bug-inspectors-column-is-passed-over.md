@@ -56,3 +56,6 @@ The cost is outside those files: a good part with `NOK-` and an unknown word for
 And `0: crack` under `defect` was read as a defect's code if the column also had a code above 1, the 0 always had the same text, that was no word for none, and no good part had it. That took lists such as `0: crack`, `1: dent`, `2: burr`.
 But it also saved a false call as defective where the list began with `0: tadellos` or `0 - only dust` and the inspector had looked only at rejects. The two files differ in one word's meaning, and a refusal costs one flag.
 `TestFilesThatCouldBeMisreadAreRefused` now has the second.
+
+The next tester, a model, had `NG - crack` under `inspector` taken for a surname, and `n/a` on the rows that nobody had inspected for names. A surname must now be spelt like one, or be followed by a comma or slash,
+and words for nothing count as empty cells. `TestAnInspectorsAnswerOverrulesTheCameraAlsoWithAReason` failed before. In the comparison above, every right file still imports that did before.

@@ -19,3 +19,6 @@ At that rate 180 days would take 1.2 GB, so the limit stays: `TestLabelsCountAft
 
 **A rebuild kept only seven days.** It counts all records and then all labels before it asks the plan for the retention, so the older labels found no window. A new watch now keeps the most until it is told.
 The records that it replays are within the retention anyway. `TestARebuildCountsTheLabelsOfALongRetention` failed first; this was a lead from reading, and was not shown on processes.
+
+Another model then tried, with 1,250 steps of the lab's clocks over 17 days and a retention of 30. Labels on the oldest parts counted before and after both indexes were rebuilt, but did so without the fix too, one run each.
+From reading, a replay dates all of a boot's records by its start and uptime, which no step of a clock stretches. So the fix does no harm there, and only its unit test shows that it helps.

@@ -48,9 +48,10 @@ func TestAnAnswerOverrulesTheCameraWithNoSpaceBeforeItsReason(t *testing.T) {
 func TestAnInspectorsAnswerOverrulesTheCameraAlsoWithAReason(t *testing.T) {
 	checkOverruled(t, []string{
 		"result,inspector|OK,OK|OK,not OK - crack", "result,inspector|OK,|OK,|OK,NOK/crack", "result,Prüfer|NOK,i.O. (Staub)",
-		"result,QC inspector|OK,OK - clean|OK,OK - clean|OK,NG",
+		"result,QC inspector|OK,OK - clean|OK,OK - clean|OK,NG", "result,inspector|OK,NG - crack", "result,inspector|OK,NG-crack",
+		"result,inspector|OK,n/a|OK,n/a|OK,NOK - crack", "result,Prüfer|OK,schlecht: Riss",
 	}, []string{
 		"result,inspector|OK,OK - clean|NOK,not OK - crack", `result,inspector|OK,"Ng, Kim"`, `result,inspector|NOK,"Good, John"`,
-		"result,inspector|NOK,Ok-Hee Kim", "result,inspector|OK,AB/CD|OK,CD/AB|OK,NG/AB", "result,note|OK,NOK - reworked", "result,X-ray|NOK,OK - no pores",
+		"result,inspector|NOK,Ok-Hee Kim", `result,inspector|OK,"NG, KIM"`, "result,inspector|OK,NG/AB", "result,inspector|OK,Ng (late shift)", "result,inspector|OK,AB/CD|OK,CD/AB|OK,NG/AB", "result,note|OK,NOK - reworked", "result,X-ray|NOK,OK - no pores",
 	})
 }

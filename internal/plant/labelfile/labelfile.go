@@ -301,8 +301,8 @@ func (f *File) checkShape(cells []string) error {
 	if id := f.cell(cells, Part); (sameName(id, f.header[f.columns[Part]]) || namesPart(id)) && namesResult(f.cell(cells, Result)) {
 		return errOtherHeader
 	}
-	for column, cell := range cells {
-		if f.swallowsRows(column, cell) {
+	for column := range cells {
+		if f.swallowsRows(cells, column) {
 			return errors.New(`a " opens a cell that seems to take in the rows below: remove it, or close it on this line`)
 		}
 	}
@@ -310,8 +310,8 @@ func (f *File) checkShape(cells []string) error {
 }
 
 // swallowsRows finds the cell that two stray quotes make of the end of one row, the start of another, and all between.
-func (f *File) swallowsRows(column int, cell string) bool {
-	first, below, broken := strings.Cut(cell, "\n")
+func (f *File) swallowsRows(cells []string, column int) bool {
+	first, below, broken := strings.Cut(cells[column], "\n")
 	if !broken {
 		return false
 	}
@@ -323,9 +323,21 @@ func (f *File) swallowsRows(column int, cell string) bool {
 			return true
 		}
 	}
-	// Left of the result, the cell has its own row's result, and the next row's cells as far as the quote.
-	end, at := strings.Split(first, separator), result-column
-	return at > 0 && at < len(end) && (isResult(f.header[result], end[at]) || blank(end)) && max(1, len(inner)) > column
+	// Left of the result, the cell has its own row's result, and the next row's cells as far as the quote. So it has an id,
+	// which a note of two lines lacks. A separator in the first row's note moves the cells after it.
+	end, id := strings.Split(first, separator), f.columns[Part]
+	for at := result - column; at > 0 && at < len(end) && max(1, len(inner)) > column; at++ {
+		var swallowed string
+		if id < column {
+			swallowed = cellAt(inner, id)
+		} else {
+			swallowed = cellAt(end, at+id-result)
+		}
+		if (isResult(f.header[result], end[at]) || blank(end)) && kindOf(swallowed, "") == kindOf(f.cell(cells, Part), "") {
+			return true
+		}
+	}
+	return false
 }
 
 func isResult(column, value string) bool {

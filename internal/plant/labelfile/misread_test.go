@@ -66,6 +66,8 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		"a quote and an inch mark":    {"part,note,result\r\nA,\"burr? see photo,OK\r\nB,scratch 2\",NOK\r\n", `f.csv:2: .*take in the rows below`},
 		"ditto marks in front":        {"by,part,result\nMeier,A,OK\n\",B,OK\n\",C,NOK\n", `f.csv:3: .*take in the rows below`},
 		"ditto, and no result":        {"part,note,result\nA,\",\nB,\",NOK\n", `f.csv:2: .*take in the rows below`},
+		"an open note with a comma":   {"part,note,result\nA-1,\"burr, see photo,OK\nA-2,scratch 2\",NOK\n", `f.csv:2: .*take in the rows below`},
+		"one in front of the id":      {"note,part,result\n\"burr, see photo,A-1,OK\nscratch 2\",A-2,NOK\n", `f.csv:2: .*take in the rows below`},
 		"a defect called empty":       {"part,result,defect\nA,OK,\nB,NOK,crack\nC,OK,empty\n", `f.csv:4: .*disagree`},
 		"initials behind #":           {"inspector,part,result\nAB,A,OK\n#NB,B,NOK\n", `f.csv:3: .*begins with #`},
 		"a result behind #":           {"result,part\nOK,A\n#NG,B\n", `f.csv:3: .*begins with #`},
@@ -137,6 +139,8 @@ func TestFilesThatRelease2ReadRightlyStillImport(t *testing.T) {
 		beside("passed", "x", "no - crack", "x"), beside("passed", "x", "0 - crack", "x"), beside("passed", "x", "kein Gewinde", "x"),
 		beside("defective", "no - only dust", "crack", ""), beside("defect", "", `"0,5 mm"`, ""), beside("defect", "", "0 - 2 mm", ""),
 		beside("note", "", "no defect - but it leaks", ""), beside("note", "", "\"deep, long,\nand wide\"", ""),
+		"part,note,result\nA-1,\"cleaned, ok\nremeasured, in spec\",OK\nA-2,,NOK\nA-3,,OK\n",
+		"part,note,defective\nA-1,,no\nA-2,\"burr 0,1\ndepth 0,3\",yes\nA-3,,no\n", beside("note", "\"cleaned, measured, ok\nMeier\"", "", ""),
 		"part,note,result\nA-1,\"looked twice, OK\nMeier\",OK\nA-2,\"deep,\nlong, wide\",NOK\nA-3,,OK\n",
 	} {
 		rows, err := readAll(strings.NewReader(text), "l01")
@@ -225,6 +229,7 @@ func TestRightFilesThatLookJustLikeMisreadOnesImport(t *testing.T) {
 		"part,ok\nL7 11,NOK\nL7 12,1\n",
 		"order,part,result\n4711,A1,OK\n#4712,A2,OK\n",
 		"order,part,result\n4711,A1,OK\n#812,A2,OK\n",
+		"part,note,result\nA1,\"cleaned,ok\nM8,in spec\",OK\n",
 		"part,result,defect\nA1,OK,tadellos\nA2,NOK,Riss\n",
 		"part,result,defect\nA1,OK,\nA2,NOK,0: crack\n",
 	} {

@@ -40,16 +40,22 @@ func (f *File) holdsAnswers(column int) bool {
 			break // it is reported when the labels are read
 		}
 		cell := cellAt(cells, column)
-		if cell == "" || cell == "-" {
+		if saysNothing(cell) {
 			continue
 		}
 		filled++
 		answer := answerIn(cell)
-		if _, ok := finding(answer); ok && !slices.Contains(surnames, squash(answer)) && !slices.Contains(surnames, answer) {
+		if _, ok := finding(answer); ok && !isSurname(answer, cell[len(answer):]) {
 			answers++
 		}
 	}
 	return 2*answers > filled
+}
+
+// isSurname knows one by its spelling, or by the first name or second inspector that follows it.
+func isSurname(word, rest string) bool {
+	alike := slices.ContainsFunc(surnames, func(name string) bool { return strings.EqualFold(name, word) })
+	return slices.Contains(surnames, word) || alike && strings.IndexAny(rest, ",/") == 0 && !strings.HasSuffix(word, "OK")
 }
 
 // checkOverruled refuses a row on which another column says the opposite of the result.

@@ -30,9 +30,9 @@ var (
 	// Under someDefectsNames a defective part may have nothing: its kind of defect is not known, or it is reworked.
 	someDefectsNames = strings.Fields("defect defekt ausschuss")
 	noteHints        = strings.Fields("note comment remark inspector analys teardown notiz kommentar bemerkung anmerkung prüfer")
-	// Under inspectorEndings stands either who looked or what they found. surnames could be both, those with a capital only as written.
+	// Under inspectorEndings stands either who looked or what they found. surnames could be both.
 	inspectorEndings = strings.Fields("inspector prüfer")
-	surnames         = strings.Fields("ng good gut bad schlecht Ok Nok")
+	surnames         = strings.Fields("Ng Good Gut Bad Schlecht Ok Nok")
 	// resultHints mark a column of yes and no that could be a result under any longer name.
 	resultHints = strings.Fields("result defect defekt fehler reject scrap confirm review overrid overturn ergebnis nok")
 	// reviewEndings mark a column in which a person may have overruled the camera, in whatever words.
