@@ -109,27 +109,6 @@ func TestASpareTakesTheNameThatARestoredHQHasBarred(t *testing.T) {
 	r.awaitWhole()
 }
 
-func TestLineMatesRefuseAForgottenNodeOnceASpareHasItsName(t *testing.T) {
-	r := up(t, setup{fleet: onePlant})
-	const node = "p01/l01/n1"
-	old, token := r.identity(node), r.token("spares", plan.JoinNode, "--plant", "p01")
-	r.awaitStamp("*", "v1", r.view().Epoch)
-	r.kill(node)
-	r.wipe("hq")
-	r.boot("hq")
-	r.awaitHistory("caught up with")
-	r.inPlant("p01", 0, "replace-node", node, "--reason", "stolen").says("may now enrol")
-	r.replace(node, token)
-	r.awaitWhole()
-	r.await(func() error {
-		spare, mate := r.identity(node), r.identity("p01/l01/n2")
-		if spare.Provisional() || mate.Ended(spare.Certificate()) || !mate.Ended(old.Certificate()) {
-			return fmt.Errorf("the spare is provisional: %v, and its mate refuses the old key: %v", spare.Provisional(), mate.Ended(old.Certificate()))
-		}
-		return nil
-	})
-}
-
 func TestHQRevokesASpareWhoseTokenItHadRevoked(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	const node = "p01/l01/n1"

@@ -18,4 +18,4 @@ Reporting only after a word with the other agent: a dead agent would keep a spar
 
 **A lead of the same tester** was true in the agents' rules. If each admits a spare while the other is down, the orders get one number, and the lower key won, which could be the dead one. The later order now wins
 (`TestOfTwoOrdersAtAgentsThatAlternateTheLaterStands`, which failed first). An agent of release 2 keeps the old rule. **Open:** if both report to HQ before they hear each other, the last report wins
-(`TestALateReportOfASpareThatTheOtherAgentNeverKnewChangesNothing`). Neither report names the other, and both have one epoch. Only the agents' clocks could order them at HQ, and that was not built.
+(`TestALateReportOfASpareThatTheOtherAgentNeverKnewChangesNothing`). Neither report names the other. Only the agents' clocks could order them at HQ, and that was not built.

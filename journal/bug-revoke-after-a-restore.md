@@ -16,12 +16,19 @@
 
 **Second look.** A model that tested the nodes' fixes showed that a node which was only barred missed the next rollback and marked nothing: it asked its agents about its key alone. It now shows its certificate (`TestAnAgentTellsANodeThatItsNameIsBarred`). The failure was seen with the tester's script, since the test needs the new question.
 
-**Third look.** A model that tested the fleet's fixes found two more. The fix had made `machine revoke p01/l01` say "revoked" and end nothing, since `InFleet` took any scope for a machine (`TestARestoredHQRevokesOnlyNamesOfMachines`). And a spare that a plant had admitted before the bar was ratified afterwards. The order now records the bar that the plant knew, and HQ revokes a spare from before it (`TestASpareFromBeforeItsNameWasBarredIsRevoked`), also one that was meant as the replacement. Ratifying a spare did not bar the forgotten key that it replaces, and that stayed open at first. A bar at that moment would also shut out the spare's provisional certificate, and with it perhaps a line's only node.
+**Third look.** A model that tested the fleet's fixes found two more. The fix had made `machine revoke p01/l01` say "revoked" and end nothing, since `InFleet` took any scope for a machine (`TestARestoredHQRevokesOnlyNamesOfMachines`). And a spare that a plant had admitted before the bar was ratified afterwards. The order now records the bar that the plant knew, and HQ revokes a spare from before it (`TestASpareFromBeforeItsNameWasBarredIsRevoked`), also one that was meant as the replacement. **Open:** ratifying a spare does not bar the forgotten key that it replaces (`TestASpareEndsTheKeyOfANodeThatHQHasForgotten`). A bar at that moment would also shut out the spare's provisional certificate, and with it perhaps a line's only node.
 
 **Fourth look.** A model that tested the upgrade showed that the bar revoked a rightful spare of a plant on release 2, whose agents name none. A join token that was made after the bar now proves as much, both when HQ
 ratifies the spare and when it gives it a certificate (`TestASpareWithATokenFromAfterTheBarStandsAlthoughItsAgentNamesNoBar`, which failed first). With an older token such a spare is still revoked, and the history says why: such an agent sends only the spare's request and the token's hash,
 which are the same bytes whether it admitted the spare before or after it heard of the bar (`TestASpareOfAPlantOnRelease2StandsWithATokenFromBeforeTheBar`, which is expected to fail).
 
-**Fifth look.** The next owner, a model, mended the forgotten key. A bar need not have the epoch at which it is made. The agent now writes the plant's epoch into the spare's provisional certificate, and HQ bars the name
-at that epoch, which the spare passes and the old machine does not (`TestLineMatesRefuseAForgottenNodeOnceASpareHasItsName` on real processes, and `TestASpareEndsTheKeyOfANodeThatHQHasForgotten`; both failed first).
-It needs no new field. An agent of release 2 names no epoch, so its spare bars nothing. One more than the last known bar was weighed, and dropped: two revocations in consecutive epochs would have let a spare through.
+**Fifth look: a fix for the forgotten key was built, and undone.** A bar need not have the epoch at which it is made. The next owner, a model, had the agent write the plant's epoch into the spare's provisional certificate, and HQ bar the name
+at that epoch. On real processes the line mates then refused the old machine, and took the spare. Within half an hour a tester, also a model, showed two bugs on processes that this had caused:
+
+| How it showed | Cause |
+|---|---|
+| HQ had certified a spare, and was restored to before that. An agent that had been off reported the spare again, and HQ barred it. It missed the next rollback, while `machine list` said `trusted` | Its ordinary certificate had no bar, since the name had none when HQ made it |
+| At an HQ on old images, `machine revoke` missed a spare that a cut-off plant had admitted | The plant's epoch was above the one that HQ gave out again for the bar |
+
+The first could be mended by keeping the spare's epoch in HQ's record, but not for a certificate from a replica of release 2. The second needs merges to move bars. A working node that misses a rollback is worse than a replaced one
+that only its line mates still take, and revoking the name first avoids that (`TestARepeatedReportAfterARestoreShutsOutNoWorkingSpare` guards against a return).

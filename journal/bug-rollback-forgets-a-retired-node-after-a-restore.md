@@ -11,3 +11,5 @@
 **Test.** `TestARollbackWaitsForARetiredNodeWhoseKeyHQHasForgotten`, which fails without the fix.
 
 **Cost.** Once HQ has been restored, retiring a plant that was never built makes rollbacks wait until its nodes' names are revoked. The wait says so. Nodes that left before the restore do not count, or every plant that was ever closed would come back.
+
+**Second look.** A model that tested this fix on real processes showed that a second restore ended the wait, since HQ went by its last leap. It now keeps the first one too. The test has that step, which failed first.

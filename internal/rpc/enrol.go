@@ -20,7 +20,7 @@ const PathSpares = "/lan/v1/spares"
 
 // Spare is a machine that a plant's agents have admitted under a node's name.
 type Spare struct {
-	// Bar is the plant's epoch when it admitted the spare, whose certificate passes every bar up to that.
+	// Bar is the epoch of the last bar on the name that the agent knew of when it admitted the spare.
 	Bar plan.Epoch `json:"bar,omitempty"`
 	// Request is the machine's own signed request, so that an agent cannot name another machine's key.
 	Request []byte `json:"request"`

@@ -89,9 +89,7 @@ func (s *site) admitSpare(ctx context.Context, e rpc.Enrolment) (_ pki.Grant, ad
 			return pki.Grant{}, true, nil
 		}
 		_, _ = s.shareSpares(ctx, "") // the other agent may have admitted a spare, or heard the node
-		machine := spare.Spare{Key: claim.Key, Token: token, Request: base64.StdEncoding.EncodeToString(e.Request)}
-		// The identity folder may know of a later bar than a plan from an old data folder.
-		machine.Bar = max(s.currentPlan().Epoch, s.Identity.BarOn(claim.Name))
+		machine := spare.Spare{Key: claim.Key, Token: token, Request: base64.StdEncoding.EncodeToString(e.Request), Bar: s.Identity.BarOn(claim.Name)}
 		admit := func(orders spare.Orders) spare.Orders { return orders.Lapsing(s.answers).Admitting(node, machine) }
 		if err := s.spares.change(admit); err != nil {
 			return pki.Grant{}, true, err

@@ -77,6 +77,6 @@ func TestARollbackOfAFallbackMovesNoWaitingPlantInAFreeze(t *testing.T) {
 func TestALateReportOfASpareThatTheOtherAgentNeverKnewChangesNothing(t *testing.T) {
 	const node = "p1/l1/n1"
 	s := commit(t, founded(t, grid(1, 1)), joinToken)
-	s = commit(t, s, Ratify{Node: node, Key: "working", Token: joinToken.Hash, Bar: s.Epoch}, Ratify{Node: node, Key: "dead", Token: joinToken.Hash, Bar: s.Epoch})
+	s = commit(t, s, Ratify{Node: node, Key: "working", Token: joinToken.Hash}, Ratify{Node: node, Key: "dead", Token: joinToken.Hash})
 	knownissue.Expect(t, s.Machines[node].Key == "working", "HQ has revoked %v", s.Plan("p1").Revoked)
 }

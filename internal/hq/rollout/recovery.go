@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ type Recovery struct {
 	// Backup is the last epoch before the part that was lost, and Epoch the one that HQ then leapt to.
 	Backup plan.Epoch `json:"backup"`
 	Epoch  plan.Epoch `json:"epoch"`
+	// First is the epoch of the first such leap, if there has been more than one.
+	First plan.Epoch `json:"first,omitempty"`
 	// Merged has the epoch of the last plan that HQ has merged from each plant.
 	Merged map[fleet.PlantID]plan.Epoch `json:"merged,omitempty"`
 	// Latest is the highest Latest of those plans. What HQ has taken from them comes from changes that its own history lacks.
@@ -75,12 +78,13 @@ func (s *State) mayHaveForgotten(v plan.Version) bool {
 	return s.Recovery != nil && (r == nil || r.Since < s.Recovery.Epoch)
 }
 
-// MayHaveForgottenRetired reports whether a node that has left the fleet file since HQ's last leap may run with a key
-// that HQ lacks: it has no key in force, and nobody has revoked its name since.
+// MayHaveForgottenRetired reports whether a node that has left the fleet file since HQ's first leap may run with a key
+// that HQ lacks: it has no key in force, and nobody has revoked its name since it left, or since the last leap.
 func (s *State) MayHaveForgottenRetired(id fleet.NodeID) bool {
 	m, enrolled := s.Machines[string(id)]
 	_, revoked := s.Revoked[m.Key]
-	return s.Recovery != nil && s.Left[id] > s.Recovery.Epoch && (!enrolled || revoked) && s.Barred[string(id)] < s.Recovery.Epoch
+	r, left := s.recovery(), s.Left[id]
+	return left > cmp.Or(r.First, r.Epoch) && (!enrolled || revoked) && s.Barred[string(id)] < min(left, r.Epoch)
 }
 
 // leap returns an epoch above any that HQ can have issued. That is the time in milliseconds wherever it will do, since
@@ -97,7 +101,7 @@ func leap(known plan.Epoch, now time.Time) plan.Epoch {
 func (d *draft) leapPast(highest, parted plan.Epoch, what string) {
 	d.Epoch, d.raised = leap(max(d.Epoch, highest), d.entry.Time), true
 	r := d.recovery()
-	r.Backup, r.Epoch = parted, d.Epoch
+	r.First, r.Backup, r.Epoch = cmp.Or(r.First, r.Epoch), parted, d.Epoch
 	d.put(Patch{Recovery: &r})
 	for _, r := range d.Active() {
 		d.pause(*r, "paused because HQ was "+what)

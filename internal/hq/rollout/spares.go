@@ -17,7 +17,7 @@ type Ratify struct {
 	Key  plan.KeyID
 	// Token is the hash of the join token that the spare showed.
 	Token plan.Digest
-	// Bar is the plant's epoch when it admitted the spare, whose certificate passes every bar up to that.
+	// Bar is the epoch of the last bar on the name that the plant knew of when it admitted the spare.
 	Bar plan.Epoch
 	// Superseded has the keys of the name's earlier spares, which the plant has ended.
 	Superseded []plan.KeyID
@@ -63,11 +63,6 @@ func (c Ratify) decide(d *draft) error {
 	if _, revoked := d.Revoked[old.Key]; enrolled && !revoked && len(d.namesOf(old.Key)) == 1 {
 		d.revokeKey(old.Key, c.Node)
 		d.detail("revoked the old key %s", old.Key)
-	}
-	// HQ may have forgotten the key that held the name. Only the spare's certificate passes this bar.
-	if d.Recovery != nil && d.Barred[name] < c.Bar && c.Bar <= d.Epoch {
-		d.raise()
-		d.put(Patch{Barred: map[string]plan.Epoch{name: c.Bar}})
 	}
 	spare := api.MachineRecord{Name: name, Key: c.Key, Token: token.Name, Enrolled: d.entry.Time, Expires: c.Expires}
 	d.put(Patch{Machines: map[string]api.MachineRecord{name: spare}})

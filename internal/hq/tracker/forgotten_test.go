@@ -21,6 +21,7 @@ func TestARollbackWaitsForARetiredNodeWhoseKeyHQHasForgotten(t *testing.T) {
 		t.Fatal(err)
 	}
 	h.do(rollout.ApplyFleet{File: other, Retire: []fleet.Scope{"p01"}})
+	h.do(rollout.Restore{}) // a second loss ends no doubt
 	h.do(rollout.Rollback{Version: "v1", WithoutFallback: true})
 	for len(nodes) > 0 {
 		if r, err := h.tracker.Rollback(h.s, "v1", h.now); err != nil || r.Done || r.Nodes != len(nodes) {
@@ -29,6 +30,7 @@ func TestARollbackWaitsForARetiredNodeWhoseKeyHQHasForgotten(t *testing.T) {
 		h.do(rollout.RevokeMachines{Names: nodes[:1]})
 		nodes = nodes[1:]
 	}
+	h.do(rollout.Restore{}) // and a third revives none
 	if r, err := h.tracker.Rollback(h.s, "v1", h.now); err != nil || !r.Done {
 		t.Errorf("once both are revoked, the rollback is %+v: %v", r, err)
 	}

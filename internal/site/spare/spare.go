@@ -50,7 +50,7 @@ type Spare struct {
 	// Token is the hash of the join token that it showed, and Request its signed request, in base64. Both are for HQ.
 	Token   plan.Digest `json:"token,omitzero"`
 	Request string      `json:"request,omitempty"`
-	// Bar is the plant's epoch then. The spare's certificate passes every bar on the name up to that.
+	// Bar is the epoch of the last bar on the name that the plant knew of then.
 	Bar plan.Epoch `json:"bar,omitempty"`
 }
 
