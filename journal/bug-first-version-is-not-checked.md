@@ -23,6 +23,11 @@ that on real processes. `TestOnlyFilesThatAreNewerThanTheChecksAreChecked` and `
 
 It costs a few names in each plan. A line that `--to` gives a faulty model stays on the withdrawn one, and marks its verdicts, until a repeat names another.
 To a new cluster all files are new, so a model that draws a mask on purpose, and served in the old one since release 2, fails its load there under the example runner.
-A record that HQ has lost, and learned again from a plant, is not checked, and neither is a version that an agent of release 2 names in a notice.
+A version that an agent of release 2 names in a notice is not checked.
+
+**Second look.** A tester of that fix, a model, found two faults on real processes. A merge dropped the mark, so after HQ had lost its disks a refused model served: it now copies the mark from the
+plan (`TestAMergeKeepsAVersionChecked`). The other was caused by the fix. One load that failed by chance made a node forget that the version had ever loaded, and a newer runner then refused a
+line's only model for good. The node now also asks its strikes, and what it last served (`TestAVersionThatHasLoadedIsStillSparedAfterALoadThatFailsByChance`). Both tests failed first.
+A line whose nodes all get new disks has no such memory, and checks the version again.
 
 **Left.** Files from before release 3. `TestAVersionOfAnEarlierReleaseThatIsNeverACandidateIsCheckedToo` shows that.

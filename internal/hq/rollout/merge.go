@@ -163,7 +163,10 @@ func (m merger) takeModels() {
 		if ours, known := m.Models[v]; known && (ours.Digest == theirs.Digest || m.IsWithdrawn(v)) {
 			continue
 		}
-		m.saveModel(api.ModelRecord{Model: theirs, Version: v, Published: m.entry.Time, By: string(m.plan.Plant), Used: m.entry.Seq, Deleted: true})
+		m.saveModel(api.ModelRecord{
+			Model: theirs, Version: v, Published: m.entry.Time, By: string(m.plan.Plant), Used: m.entry.Seq, Deleted: true,
+			Checked: slices.Contains(m.plan.Checked, v),
+		})
 		m.detail("learned of %s: publish its files again, so that HQ can send them to new machines", v)
 	}
 }

@@ -29,3 +29,21 @@ func TestAVersionWithoutATrialIsCheckedUntilItHasLoadedOnItsLine(t *testing.T) {
 		}
 	}
 }
+
+func TestAVersionThatHasLoadedIsStillSparedAfterALoadThatFailsByChance(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.commit(func(p *plan.Plan, _ *plan.Line) { p.Checked = []plan.Version{"v1"} })
+	s.confirm()
+	for range 2 {
+		s.boot()
+		for range 3 {
+			s.confirm()
+			s.wait(fallbackRetry)
+			s.loading("v1")
+			if s.orders.Load.Checked {
+				t.Fatal("the line's only version is checked")
+			}
+			s.failsToLoad("v1")
+		}
+	}
+}

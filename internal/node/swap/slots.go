@@ -130,8 +130,10 @@ func (n *Node) startLoad(g goal) {
 	first := !n.proven(g.Version) && (!urgent || n.serving != "" && !n.failed(g.Version)) || n.wouldRiskLine(g) || n.firstBeside(g)
 	candidate, _ := n.fence().Candidate()
 	load := Load{ID: n.loads, Item: g.Item, Candidate: candidate.Version == g.Version}
+	// A load that fails by chance makes a version unproven, and must not end its sparing.
+	hasLoaded := n.proven(g.Version) || n.record(g.Version).Worked || n.memory.Served.Version == g.Version
 	// A version that a rollback names is loaded before its plan comes into force.
-	load.Checked = slices.Contains(n.toSave().Plan.Checked, g.Version) && !n.proven(g.Version)
+	load.Checked = slices.Contains(n.toSave().Plan.Checked, g.Version) && !hasLoaded
 	n.load = &attempt{Load: load, urgent: urgent, first: first, began: n.now}
 	// What has worked before a boot may kill the node after it, as with a new driver.
 	if !urgent || !n.works(g.Version) || len(n.loadTimes) == 0 {
