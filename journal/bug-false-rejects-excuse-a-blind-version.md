@@ -32,12 +32,15 @@ Those fade before there are 50, so the line never counted as blind. And 6% of it
 |---|---|---|
 | Before | 7 of 20 in a plant of 4 lines, 0 of 20 in one of 25 | 0 of 20 in either |
 | Keep the last 50 defects however old. **Dropped** | 20 of 20 with 4 lines | 20 of 20 with 4 lines |
-| Take the plant's measure of wrong labels. **Kept** | 11 of 20 with 4 lines, 20 of 20 with 25 | 0 of 20 in either |
+| Take the plant's measure of wrong labels. **Kept** | 16 of 20 with 4 lines, 20 of 20 with 25 | 0 of 20 in either |
 
-These are scratch runs of one plant on seed 90731, with 2% of labels wrong. The plant's other lines have parts that only the new version rejects, and those bound its wrong labels. A line that rejects next to nothing now uses that bound.
+These are scratch runs of one plant on seed 90731, with 2% of labels wrong. The plant's other lines have parts that only the new version rejects, and those bound its wrong labels. A line that rejects and catches next to nothing now uses that bound.
 `TestALineThatPassesEveryPartIsStoppedWithinAWeekWithoutSecondLooks` is the run that showed it, and `TestAVersionWithNoFalseRejectsStaysOnALineWithNoDefects` has what the first try broke.
 
-**Cost.** The gate takes such a line's inspectors to err no more than the plant's others. That matters only if the version rejects under a fiftieth of what the old one did there.
+**Cost.** The gate takes such a line's inspectors to err no more than the plant's others. The first form did so wherever the version rejected under a fiftieth of what the old one did. A tester, a model, then had a better version
+withdrawn on real processes: it had cured a line's false rejects and caught all of its defects, and that line's labels were wrong eight times as often as the other's. The version must now also catch next to nothing
+(`TestALineThatCatchesItsDefectsIsNotHeldToOtherLinesInspectors`, which failed first). On a line with no true defect for hours it can still be withdrawn. That is new, and was chosen as the lesser harm, since a blind version
+gives the same counts. The plant's pooled test had the same weakness before. `TestOneLinesCarelessInspectorWithdrawsNoBetterVersion` has both, and is expected to fail.
 
 **What no fix can reach.** A blind version on a line with 0.01% defects and 2% wrong labels gives the same counts as a faultless one on a line with none and 6% wrong. Where no other line measures the wrong labels,
 only second looks tell them apart, and status asks for those. `TestABlindLineIsStoppedWhereNothingMeasuresWrongLabels` is expected to fail.

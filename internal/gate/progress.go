@@ -68,10 +68,12 @@ func (p *scopeProgress) noteCatches(recall *health.Balance, enough float64, line
 	}
 	p.Defects = fade*p.Defects + recall.Base
 	p.Caught = fade*p.Caught + recall.Base - recall.Against
-	p.Blind = p.Defects >= enough && p.Caught <= nextToNothing*p.Defects && p.rejectsNothing()
+	p.Blind = p.Defects >= enough && p.catchesNothing()
 }
 
-func (p *scopeProgress) rejectsNothing() bool { return p.Kept <= nextToNothing*p.Rejects }
+func (p *scopeProgress) catchesNothing() bool {
+	return p.Caught <= nextToNothing*p.Defects && p.Kept <= nextToNothing*p.Rejects
+}
 
 // advance works out the window's sums, and the progress after it.
 func (w *window) advance(before *progress, t *terms) {
@@ -109,7 +111,7 @@ func (w *window) advance(before *progress, t *terms) {
 		if l.compared() {
 			line.Own.noteCatches(&l.sums.Recall, lineBlindFrom, l)
 			most := 1.0
-			if line.Own.rejectsNothing() {
+			if line.Own.catchesNothing() {
 				// Nothing on the line measures its wrong labels then, and the usual cap may excuse all of its few defects.
 				most = p.Plant.Wrong.share()
 			}

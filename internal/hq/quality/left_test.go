@@ -215,3 +215,15 @@ func TestALineThatLeavesDuringACutTakesNoDefectsOfOtherLinesAlong(t *testing.T) 
 	}
 	knownissue.Expect(t, got[defects] == 1100, "the figures have %v defects of 1,100", got[defects])
 }
+
+// The run that began with no label ends before HQ hears it.
+func TestARestartDuringTheSameCutHidesNoLossOfRecords(t *testing.T) {
+	h := newHQ(t)
+	var d gate.Decision
+	for _, tally := range []*health.Tally{ofRun(1, 0, 10, 0, 0), ofRun(1, 0, 20_000, 400, 400), ofRun(3, 20_010, 20_010, 440, 390)} {
+		h.hear(1, tally)
+		h.wait(time.Minute)
+		d = h.Watch(h.log, "v2", nil, h.now)
+	}
+	knownissue.Expect(t, d.Outcome != gate.RollBack, "%s", d.Reason)
+}
