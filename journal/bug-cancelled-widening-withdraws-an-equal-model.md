@@ -37,5 +37,5 @@ A version's totals now carry the running rollout's share. When that rollout goes
 **On real processes,** one run each. A plant lost all of its records during a cut, and came back with ten more labels than before. The earlier build counted 40 more lost defects for those ten, and the new one none.
 Neither withdrew the version, since the script's defects came in bursts and counted as runs. So the wrong withdrawal itself was shown only in the tests.
 
-**A second try on real processes.** Another model sent 2,150 labels across such a cancel, one run for each case. `kestrel quality` had 1,350 without the restart. With it, it had all of them: with no fault, with one agent paused over the cancel,
+**The first fix on real processes,** before the share was kept. Another model sent 2,150 labels across such a cancel, one run for each case. `kestrel quality` had 1,350 without the restart. With it, it had all of them: with no fault, with one agent paused over the cancel,
 with HQ's leader killed five seconds after it, and with the rollout started again. Where the plant was cut off at the cancel it had 1,150, since the restart also dropped the labels of the cut. No run withdrew the version.

@@ -14,4 +14,5 @@
 
 **Second look.** A model that tested this fix had `"burr, see photo,OK` import as before, since the note's comma moves the result. And the fix refused right notes such as `cleaned, ok` above `remeasured, in spec`.
 The result may now come at any later place, and the cell must also have an id where the swallowed one would be: text that has a digit and a space just if its row's id has. Both tests failed before for these files.
-Two rows whose ids differ in that way are joined, as in release 2.
+That let random ids through of which only one has a digit, and quotes in the ids themselves, as the same tester showed. Text of the id's length now counts as an id too, and so does the id's own cell.
+Two rows whose ids differ both in kind and in length are still joined, as in release 2: they have the shape of a right note. `TestJoinedRowsWithUnlikeIDsAreRefused` is expected to fail.

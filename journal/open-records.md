@@ -13,5 +13,6 @@ Each known issue of the README's "Records and labels", with what was tried or sh
 | A few rounded ids of 16 digits | 2 | No fix is possible from the file. Rounding `…4713` gives `…4710`, which is the true id of a neighbour, so the file is byte for byte one in which the lab inspected that neighbour. [Counting the zeros](bug-minority-of-rounded-ids.md) finds only what exceeds chance |
 | Right files that look like misread ones | 3 | Each has the bytes of a file that release 2 misread: [ids](bug-minority-of-rounded-ids.md), [titles](bug-rows-above-the-header.md), [headers](bug-second-table.md), [`#`](bug-commented-out-row.md), [notes](bug-ditto-marks-move-a-result.md), [words](bug-inspectors-column-is-passed-over.md). Both choices have been tried for `#` and words. A refusal names its remedy, while a wrong first label stands |
 | Among those, `0: crack` under `defect` on a reject | 3 | [A fix was built and dropped](bug-inspectors-column-is-passed-over.md), since it took a false call's `0: tadellos` for a defect. Release 2 reads the one file rightly and the other wrongly |
+| Two rows that stray quotes have joined, with unlike ids | 2 | [Both choices were tried](bug-ditto-marks-move-a-result.md): refusing them refused right notes of two lines |
 | Free text that overrules the camera | 2 | [Two fixes were tried and undone](bug-inspectors-column-is-passed-over.md), since they refused right files |
 | Among that, `NOK crack`, `fail-crack` and `OK/dust` under `status` | 2 | Right files have `NOK at first`, `fail-safe` and `OK/leaks` there. [A fix for the last was built and dropped](bug-inspectors-column-is-passed-over.md), since it refused those |

@@ -333,7 +333,9 @@ func (f *File) swallowsRows(cells []string, column int) bool {
 		} else {
 			swallowed = cellAt(end, at+id-result)
 		}
-		if (isResult(f.header[result], end[at]) || blank(end)) && kindOf(swallowed, "") == kindOf(f.cell(cells, Part), "") {
+		own := f.cell(cells, Part)
+		hasID := id == column || len(swallowed) == len(own) || kindOf(swallowed, "") == kindOf(own, "")
+		if hasID && (isResult(f.header[result], end[at]) || blank(end)) {
 			return true
 		}
 	}

@@ -68,6 +68,8 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		"ditto, and no result":        {"part,note,result\nA,\",\nB,\",NOK\n", `f.csv:2: .*take in the rows below`},
 		"an open note with a comma":   {"part,note,result\nA-1,\"burr, see photo,OK\nA-2,scratch 2\",NOK\n", `f.csv:2: .*take in the rows below`},
 		"one in front of the id":      {"note,part,result\n\"burr, see photo,A-1,OK\nscratch 2\",A-2,NOK\n", `f.csv:2: .*take in the rows below`},
+		"ditto, and random ids":       {"part,note,result\nM7RDVC4A,\",OK\nKXQWZPHT,\",NOK\n", `f.csv:2: .*take in the rows below`},
+		"stray quotes in the ids":     {"part,result\n\"B-1,OK\nB-2\",NOK\n", `f.csv:2: .*take in the rows below`},
 		"a defect called empty":       {"part,result,defect\nA,OK,\nB,NOK,crack\nC,OK,empty\n", `f.csv:4: .*disagree`},
 		"initials behind #":           {"inspector,part,result\nAB,A,OK\n#NB,B,NOK\n", `f.csv:3: .*begins with #`},
 		"a result behind #":           {"result,part\nOK,A\n#NG,B\n", `f.csv:3: .*begins with #`},
@@ -305,4 +307,10 @@ func TestAnAnswerOfSeveralWordsOverrulesTheCameraAlsoWithAReason(t *testing.T) {
 	if len(taken) > 0 {
 		t.Errorf("the camera's result is taken beside %q", taken)
 	}
+}
+
+// With "remeasured" in the place of the second id, this would be one row with a note of two lines.
+func TestJoinedRowsWithUnlikeIDsAreRefused(t *testing.T) {
+	_, err := readAll(strings.NewReader("part,note,result\nA-1,\"cleaned,OK\nMASTER,scratch 2\",NOK\n"), "l01")
+	knownissue.Expect(t, err != nil, "the first part gets the second's result")
 }
