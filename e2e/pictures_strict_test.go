@@ -188,6 +188,8 @@ func TestTheStrictDecoderTakesPaddingAfterALastRestartMarker(t *testing.T) {
 	closed := beforeTheEnd(plate, []byte{0xff, 0xd6})
 	want, err := seenBy(t, plateMirror(t, "libjpeg-turbo"), oip.Bytes(closed))
 	must(t, err)
+	_, err = seenBy(t, plateMirror(t, "libjpeg-turbo"), oip.Bytes(beforeTheEnd(closed, make([]byte, 100))))
+	must(t, err)
 	for name, padding := range map[string][]byte{
 		"none": nil, "zeros": make([]byte, 100), "filler": bytes.Repeat([]byte{0x55}, 1000), "a word of junk and zeros": append(junk(1, 8), make([]byte, 100)...),
 	} {

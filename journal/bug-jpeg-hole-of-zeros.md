@@ -39,3 +39,6 @@ decoded before have the same pixels, and 6,760 of them were overwritten somewher
 | Zeros to the end, and an end marker | 221, 0 | 172, 41 | 25, 25 |
 
 The rest is [what no earlier decoder can refuse](bug-whole-jpegs-refused.md), with the helper or without.
+
+A second reader, a model, ran the earlier test's own frame against the fix, and it is still judged. Its zeros stand for the last blocks only, so the decoder ends before the overwritten bytes.
+`TestTheDecoderGoRefusesZerosForTheLastBlocksWithoutTheHelper` is that test, and is expected to fail.

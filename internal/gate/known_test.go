@@ -187,3 +187,16 @@ func TestALabThatPicksByVerdictAndSendsItsDefectsFirstWithdrawsNoBetterModel(t *
 	}
 	knownissue.Expect(t, !proven(Defective), "a version that loses 900 defects and gains 1,200 is withdrawn")
 }
+
+// One plant has a line whose file allowed a loss of 30%, and another that loses 0.8% of its defects. That is too little
+// for the plant's own watch.
+func TestOneLinesAllowedLossLoosensNoFleetsTestOfAPlantOnRelease2(t *testing.T) {
+	var w FleetWatch
+	look := func(b health.Balance, now time.Duration) Decision {
+		tally := health.Tally{Key: health.Key{Scope: "p01"}, Sums: health.Sums{Recall: b}}
+		return w.Look(PromotedTotals(map[fleet.PlantID]float64{"p01": 0.28}, tally), now)
+	}
+	look(health.Balance{}, 0)
+	d := look(health.Balance{Against: 800, Base: 100_000}, poolStep)
+	knownissue.Expect(t, d.Outcome == RollBack, "%s", d.Reason)
+}

@@ -227,3 +227,27 @@ func TestARestartDuringTheSameCutHidesNoLossOfRecords(t *testing.T) {
 	}
 	knownissue.Expect(t, d.Outcome != gate.RollBack, "%s", d.Reason)
 }
+
+// An agent of release 2 names no run.
+func TestTotalsOfRelease2ThatCatchUpWithinSecondsAreNoNews(t *testing.T) {
+	catchUp := func(shortFor time.Duration) gate.Decision {
+		h := newHQ(t)
+		hear := func(labels int64, lost, gained float64, pause time.Duration) gate.Decision {
+			tally := health.Tally{Key: health.Key{Scope: "p01", Version: "v2"}, Labels: labels}
+			tally.Sums.Recall = health.Balance{Against: lost, For: gained, Base: float64(labels)}
+			h.hear(1, &tally)
+			h.wait(pause)
+			return h.Watch(h.log, "v2", nil, h.now)
+		}
+		hear(10, 0, 0, time.Minute)
+		hear(20_000, 400, 400, time.Minute)
+		hear(10, 0, 0, shortFor)
+		hear(10_000, 220, 195, time.Second)
+		return hear(20_010, 440, 390, time.Minute)
+	}
+	if d := catchUp(trailingLimit); d.Outcome == gate.RollBack {
+		t.Fatalf("after a slow catch-up: %s", d.Reason)
+	}
+	d := catchUp(20 * time.Second)
+	knownissue.Expect(t, d.Outcome != gate.RollBack, "%s", d.Reason)
+}

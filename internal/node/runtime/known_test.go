@@ -2,7 +2,9 @@ package runtime
 
 import (
 	"bytes"
+	"image"
 	"image/color"
+	"image/jpeg"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +13,8 @@ import (
 	"golang.org/x/image/bmp"
 
 	"kestrel/examples/onnx/graph"
+	"kestrel/internal/node/runtime/picture"
+	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
@@ -79,4 +83,19 @@ func TestPlanesOfClassesAreNotMisreadFromARunnerOfTheFirstProtocol(t *testing.T)
 		}
 	}
 	knownissue.Expect(t, refusal != nil || got.Class == "scratch", "a pixel of the plane for scratches was read as a %s", got.Class)
+}
+
+func TestTheDecoderGoRefusesZerosForTheLastBlocksWithoutTheHelper(t *testing.T) {
+	t.Setenv("PATH", "")
+	if _, err := supervisor.Find(picture.HelperName); err == nil {
+		t.Skip("this machine has kestrel-jpeg installed")
+	}
+	var file bytes.Buffer
+	_ = jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, 16, 16)), nil)
+	in, end := inputOf(t, grayInput+`, "resize": true}`), file.Len()-4
+	if _, err := in.from(oip.Bytes(file.Bytes())); err != nil {
+		t.Fatal(err)
+	}
+	_, err := in.from(oip.Bytes(slices.Concat(file.Bytes()[:end], make([]byte, 1000), []byte{0xff, 0xd9})))
+	knownissue.Expect(t, err != nil, "zeros were taken for rows")
 }
