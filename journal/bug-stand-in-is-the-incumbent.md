@@ -5,26 +5,31 @@
 **How it showed.** The runner of the good v2 crashed for the second time, and a wave of v3 began while it rested. The gate compared v3 with v1, and promoted it although it was worse than v2.
 
 **Cause.** Records do not tell the gate which version was the incumbent, so only the node can keep a stand-in out. It did so for one failure, so that a version which keeps crashing
-would not hold up its own fix. It also compared with a stand-in:
+would not hold up its own fix, and counted failures from long before. It also compared with a stand-in:
 
-- after v2 had killed it, or failed its next try;
-- if v2 had never loaded on it, although its mates ran v2;
+- after two boots had been cut short in v2's load;
 - as the old half of a split line;
 - for the rest of a rollout, once a suspension of v2 had given the slot to v1.
 
-**Fix.** One function, `lackedIncumbent`, in the place of `failedOnce`. It names the newest good version that has worked on the line, if the node has an older one or none in its place.
-The node then gives no comparison, fetches and tries that version, and reports `no_incumbent`. The wave's blocker names the node, the version and the three ways on.
-A version that has loaded nowhere on the line, or that the node gave up for failing on parts, is not the line's, and holds up nothing. Both facts are now saved with the strikes.
-The second had been in memory only, and outlived a later load.
+**Fix.** One function, `lackedIncumbent`, in the place of `failedOnce`. It names a newer good version that has worked on the node and has not proven hopeless. The node then gives no comparison,
+starts no candidate, and reports `no_incumbent`, for which HQ holds the wave. That version's rest is cut to a minute, so the wait ends by itself. A version is hopeless if its tries fail to load it,
+if it has crashed three times in a row soon after its load, or if the node gave it up for failing on parts. These facts are saved with the strikes. The last had been in memory only, and outlived a later load.
 
-**Tests.** Those in `node/swap/incumbent_test.go`, and `TestANodeWithoutItsIncumbentCallsAPersonUntilItIsExcused`. Two older tests expected the stand-in's opinion, and now expect none.
+**Tests.** Those in `node/swap/incumbent_test.go`, `TestANodeWithoutItsIncumbentHoldsItsWaveAlsoIfItIsNotRequired`, and the simulation's "no candidate is compared with a stand-in", with its mutant.
 
-**Cost.** A crash of the incumbent on a required node holds the wave for the rest: a minute, and twice as long for each further crash. A version that never loads again, or crashes on every part, holds it until a person acts.
-A node that serves the candidate meanwhile marks no disagreement. An agent of release 2 drops the cause, so HQ then says only that the node is not running the candidate yet.
+**Cost.** Each crash of the incumbent, on any node of a wave, holds that wave for a minute. A node that serves the candidate already marks no disagreement in that minute. During a rollout, a version that crashes
+less often than once a minute is reloaded without ever longer rests. An agent of release 2 drops the cause, so only required nodes hold the wave there.
 
-**Weighed, and not built.**
-- To count only the strikes since the last load leaves the other four ways.
-- To keep such a node off the candidate altogether would hide its line from the gate until the promotion.
-- To report `refused` would make `plant allow-stop` and the alert for refused swaps apply to a wait that they cannot end.
+## Our first fix bred three bugs
 
-**Not covered.** A node on which the version has never loaded knows of its mates only while an agent hears them. With all of those off, it compares with its own version, which is then what the line runs.
+It never compared with a stand-in if the good version had loaded anywhere on the line, and called a person. A model that tested it on real processes needed minutes:
+
+- On a line where v2 crashes on every part, v3 got no second opinion. A blind v3 passed over 400 defects unmarked in a minute, with no tripwire.
+- Only required nodes held the wave, so a v3 with a recall of 0.8 on such a line was promoted.
+- A version that a plant had loaded only in shadow, and whose promotion it had missed, counted as its own. A shadow wave made it serve that in a freeze.
+
+The stand-in's opinion had a second job: it guards the candidate's verdicts. So the wait must be short, and where the good version does not work, the older one is the right measure.
+Our next draft knew a hopeless version by a crash with its first part in hand. The tester's model crashes otherwise, and the wave waited for ever. The rule now counts early failures of any kind.
+
+**Weighed, and not built.** To report `refused` would make `plant allow-stop` and the alert for refused swaps apply to a wait that they cannot end.
+To keep a node with a hopeless version out of the trial leaves its line untested if the station asks only that node.

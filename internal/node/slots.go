@@ -178,7 +178,11 @@ func (n *node) clearAway() {
 			n.rules.Lost(s.version)
 		} else {
 			slog.Error("the model crashed", "version", s.version, "error", s.death)
-			n.rules.Crashed(now, s.version)
+			if s.proven {
+				n.rules.Crashed(now, s.version)
+			} else {
+				n.rules.CrashedUnused(now, s.version)
+			}
 		}
 	}
 	if some {

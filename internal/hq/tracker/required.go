@@ -100,6 +100,9 @@ func (t *Tracker) assess(s *rollout.State, r *rollout.Rollout, now time.Duration
 		in.person = "no required node is left: cancel the rollout"
 		in.block(&in.others, string(fleet.Everything), func() string { return in.person })
 	}
+	if r.Waived != r.Wave() {
+		in.checkIncumbents()
+	}
 	if r.Wave() == len(r.Spec.Waves) && r.Waived != r.Wave() {
 		in.checkKeptLines()
 	}
@@ -141,7 +144,6 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		anyHope = anyHope || runs || !failed && n.State() == health.Pending
 	}
 	if deciding {
-		in.checkOtherHalf(line)
 		in.deciding++
 		if anyFailed && !anyHope {
 			in.failed = append(in.failed, line)
@@ -166,19 +168,23 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	}
 }
 
-// checkOtherHalf names the nodes of a split line that should judge with the incumbent and cannot. They are not required,
-// and the gate would only ask for more labels.
-func (in *inspection) checkOtherHalf(id fleet.LineID) {
-	targets := in.s.Targets[in.r.Version]
-	if !targets.Lines[id].Split {
-		return
+// checkIncumbents holds the wave while any of its nodes, required or not, waits for a try of its incumbent. That takes
+// about a minute, in which its line could pass with no comparison.
+func (in *inspection) checkIncumbents() {
+	var waiting []fleet.NodeID
+	for id, n := range in.nodes {
+		if n.Cause == health.NoIncumbent {
+			waiting = append(waiting, id)
+		}
 	}
-	for line := range in.s.Fleet.Lines(fleet.Scope(id)) {
-		for _, kept := range targets.Kept(line) {
-			n := in.Node(in.s, kept, in.now)
-			if n.Known() && n.Report.Cause == health.NoIncumbent && !fleet.NewScopes(in.r.Excused...).CoversNode(kept) {
-				in.checkNode(&n, false, never)
-			}
+	slices.Sort(waiting)
+	for _, id := range waiting {
+		place, reached := in.s.Targets[in.r.Version].Lines[id.Line()]
+		if !reached || place.First > in.r.WaveIn(id.Plant()) || fleet.NewScopes(in.r.Excused...).CoversNode(id) {
+			continue
+		}
+		if n := in.Node(in.s, id, in.now); n.Known() && !n.Maintenance {
+			in.checkNode(&n, false, never)
 		}
 	}
 }
@@ -258,8 +264,6 @@ func (in *inspection) stuck(n *account.Node) string {
 		return fmt.Sprintf("the reference images of %s leave %s in doubt, so the line does not serve it: skip the line, or advance", id.Line(), v)
 	case n.Report.Cause == health.ScoringReferences && scoringWaits != "":
 		return fmt.Sprintf("%[1]s %[2]s (to go on without the line: kestrel rollout skip %[3]s %[1]s)", id.Line(), scoringWaits, v)
-	case n.Report.Cause == health.NoIncumbent:
-		return fmt.Sprintf("%s: if its next try fails too, mend that, excuse the node, or roll %s back", lately(n, n.Trouble()), n.Report.About)
 	case in.failedToLoad(n), n.Cloned, n.Report.State == health.Refused:
 		return lately(n, n.Trouble()) + ": mend that, or excuse the node"
 	}

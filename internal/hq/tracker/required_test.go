@@ -1,10 +1,12 @@
 package tracker
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 )
@@ -51,32 +53,36 @@ func TestANodeThatIsFallingBackFromTheCandidateHoldsItsWave(t *testing.T) {
 	}
 }
 
-func TestANodeWithoutItsIncumbentCallsAPersonUntilItIsExcused(t *testing.T) {
-	for _, split := range []bool{false, true} {
-		h := tryingV2(t)
-		targets := h.s.Targets["v2"]
-		if split {
-			place := targets.Lines["p01/l01"]
-			place.Split = true
-			targets.Lines["p01/l01"], targets.Required[0] = place, targets.Required[0][:1]
+func TestANodeWithoutItsIncumbentHoldsItsWaveAlsoIfItIsNotRequired(t *testing.T) {
+	for _, required := range []bool{false, true} {
+		h := newShop(t)
+		h.publish("v1", "shaft")
+		h.publish("v2", "shaft")
+		h.makes("shaft", "v1")
+		spec, err := rollout.ParseSpec("rollout.yaml", []byte("{version: v2, waves: [{on: p01}]}"))
+		if err != nil {
+			t.Fatal(err)
 		}
-		needs := func() string {
+		h.do(rollout.Start{Spec: spec})
+		if targets := h.s.Targets["v2"]; !required {
+			targets.Required[0] = targets.Required[0][:1]
+		}
+		holds := func() bool {
 			for range 5 {
 				h.reports(health.Node{Epoch: h.s.Epoch, Serving: "v2", State: health.Current},
-					health.Node{Epoch: h.s.Epoch, Serving: "v0", State: health.Pending, Cause: health.NoIncumbent, About: "v1"})
+					health.Node{Epoch: h.s.Epoch, Serving: "v2", State: health.Pending, Cause: health.NoIncumbent, About: "v1"})
 			}
 			view, err := h.tracker.Rollout(h.s, "v2", h.now)
 			if err != nil {
 				t.Fatal(err)
 			}
-			return view.NeedsPerson
+			return slices.ContainsFunc(view.Blockers, func(o api.Obstacle) bool { return strings.Contains(o.Reason, "p01/l01/n2 cannot compare") })
 		}
-		if got := needs(); !strings.Contains(got, "p01/l01/n2 cannot compare") || !strings.Contains(got, "roll v1 back") {
-			t.Errorf("split %v: the rollout needs a person for %q", split, got)
+		if !holds() {
+			t.Errorf("required %v: the wave does not wait for it", required)
 		}
-		h.do(rollout.Excuse{Version: "v2", Scope: "p01/l01/n2"})
-		if got := needs(); got != "" {
-			t.Errorf("split %v: after the excuse it needs a person for %q", split, got)
+		if h.do(rollout.Excuse{Version: "v2", Scope: "p01/l01/n2"}); holds() {
+			t.Errorf("required %v: the wave waits for it after the excuse", required)
 		}
 	}
 }

@@ -70,19 +70,15 @@ func TestANodeDoesNotTakeAPassedOverVersionOnTheWordFromWhileItStoodIn(t *testin
 }
 
 func TestAPassedOverVersionIsNotTheIncumbent(t *testing.T) {
-	s := onPassedOver(t, twoSlots)
-	s.offerV3(true)
-	s.loading("")
-	s.reports(health.NoIncumbent)
-
-	s = onPassedOver(t, twoSlots)
-	s.offerV3(false)
-	s.loads("v3")
-	s.confirm()
-	s.compares("v3", "")
-	s.wait(time.Minute)
-	s.loads("v1")
-	s.compares("v3", "v1")
+	for _, shadow := range []bool{false, true} {
+		s := onPassedOver(t, twoSlots)
+		s.offerV3(shadow)
+		s.loading("")
+		s.reports(health.NoIncumbent)
+		s.wait(time.Minute)
+		s.loads("v1")
+		s.serves("v1")
+	}
 }
 
 func TestARollbackToAPassedOverVersionEndsItsMarks(t *testing.T) {

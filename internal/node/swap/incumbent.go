@@ -7,7 +7,8 @@ import (
 )
 
 // The gate takes whatever a candidate is compared with for the version that the line runs. A node that has another in its
-// place gives no comparison, or a candidate could pass by being no worse than an older version.
+// place gives no comparison, or a candidate could pass by being no worse than an older version. That must not last, since
+// the candidate goes untested there meanwhile. So the node soon tries its own version, and if that keeps failing, the stand-in is what it runs.
 
 // lackedIncumbent returns the good version that the candidate should be compared with, if the node has a stand-in for it or none.
 func (n *Node) lackedIncumbent() plan.Release {
@@ -27,17 +28,28 @@ func (n *Node) lackedIncumbent() plan.Release {
 		has = plan.Release{}
 	}
 	for _, r := range f.Good() {
-		if r.Since > has.Since && r.Since < c.Since && r.Version != c.Version && n.isLinesOwn(r) {
+		if r.Since > has.Since && r.Since < c.Since && r.Version != c.Version && n.returnsTo(r) {
 			return r
 		}
 	}
 	return plan.Release{}
 }
 
-// isLinesOwn reports whether the good version has worked on the line, and is still wanted there. One that has never loaded, or
-// cannot read the line's frames, is no measure for the version that is to mend that.
-func (n *Node) isLinesOwn(r plan.Release) bool {
-	record := n.record(r.Version)
-	worked := n.proven(r.Version) || record.Worked || n.regains(r.Version) || slices.Contains(n.replaced(), r.Version)
-	return worked && !record.GivenUp && !r.PassedOver && !n.provenWorse(r.Version) && !slices.ContainsFunc(n.avoided(), r.Same)
+// returnsTo reports whether the good version has worked on the node, and no further try has shown that it no longer does.
+func (n *Node) returnsTo(r plan.Release) bool {
+	s := n.record(r.Version)
+	if n.isLoading(r.Version) && n.load.struck != 0 {
+		s.Count--
+	}
+	worked := s.Worked || n.regains(r.Version) || slices.Contains(n.replaced(), r.Version)
+	hopeless := s.GivenUp || s.Brief > failure || s.Count-s.Mended > failure
+	unwanted := r.Missed || r.PassedOver || n.provenWorse(r.Version) || slices.ContainsFunc(n.avoided(), r.Same)
+	return worked && !hopeless && !unwanted
+}
+
+// awaited reports whether a candidate may be waiting for the next try of the version.
+func (n *Node) awaited(v plan.Version) bool {
+	c, offered := n.offered()
+	f := n.fence()
+	return offered && !c.Unwatched && c.Version != v && f.IsGood(v) && n.returnsTo(f.Place(plan.Release{Version: v}))
 }

@@ -30,14 +30,7 @@ func (s *script) compares(verdict, second plan.Version) {
 	}
 }
 
-// confirmWithMate is confirm, with an agent's word on what works on the line.
-func (s *script) confirmWithMate(works ...plan.Version) {
-	a := s.confirmation()
-	a.Line.Works = works
-	s.hear(a, s.plan)
-}
-
-// crashedTwice returns a node on which v1 stands in for v2, which rests for two minutes.
+// crashedTwice returns a node on which v1 stands in for v2.
 func crashedTwice(t *testing.T) *script {
 	s := onV2(t)
 	s.crash("v2")
@@ -58,20 +51,16 @@ func TestAStandInIsNotTheIncumbentAfterASecondCrashEither(t *testing.T) {
 				s.boot()
 				s.loads("v1")
 			}
-			if s.offerV3(shadow); shadow {
-				s.loading("")
-				s.compares("v1", "")
-			} else {
-				s.loads("v3")
-				s.confirm()
-				s.compares("v3", "")
-			}
+			s.offerV3(shadow)
+			s.loading("")
+			s.compares("v1", "")
 			s.reports(health.NoIncumbent)
 
-			s.wait(2 * time.Minute)
+			s.wait(time.Minute)
 			s.confirm()
-			if s.loads("v2"); shadow {
-				s.loads("v3")
+			s.loads("v2")
+			s.loads("v3")
+			if s.confirm(); shadow {
 				s.compares("v2", "v3")
 			} else {
 				s.compares("v3", "v2")
@@ -90,34 +79,95 @@ func TestAStandInIsNotTheIncumbentOfAVersionThatHasKilledTheNode(t *testing.T) {
 	s.boot()
 	s.loads("v1")
 	s.offerV3(false)
-	s.loads("v3")
-	s.confirm()
-	s.compares("v3", "")
 	s.reports(health.NoIncumbent)
 	s.wait(time.Minute)
 	s.loads("v2")
+	s.loads("v3")
+	s.confirm()
 	s.compares("v3", "v2")
 }
 
-func TestAVersionThatHasNeverLoadedOnANodeIsItsIncumbentOnlyIfAMateRunsIt(t *testing.T) {
-	onV3 := func(works ...plan.Version) *script {
-		s := serving(t, twoSlots)
-		s.promoteUnseen("v2")
-		s.confirm()
-		s.failsToLoad("v2")
-		s.offerV3(false)
-		s.loads("v3")
-		s.confirmWithMate(works...)
-		return s
+func TestACandidateIsComparedWithWhatANodeRunsOnceTheGoodVersionHasFailedItsTry(t *testing.T) {
+	for name, fail := range map[string]func(*script){
+		"it does not load": func(s *script) { s.failsToLoad("v2") },
+		"it kills the node": func(s *script) {
+			s.loading("v2")
+			s.boot()
+			s.loads("v1")
+		},
+		"it keeps crashing soon after its load": func(s *script) {
+			s.loads("v2")
+			s.crash("v2")
+			s.loads("v1")
+			s.reports(health.NoIncumbent)
+			s.wait(time.Minute)
+			s.confirm()
+			s.loads("v2")
+			s.crash("v2")
+			s.loads("v1")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := onV2(t)
+			s.crash("v2")
+			s.offerV3(true)
+			s.reports(health.NoIncumbent)
+			s.wait(time.Minute)
+			s.confirm()
+			fail(s)
+			s.loads("v3")
+			s.compares("v1", "v3")
+			s.reports("")
+		})
 	}
-	onV3("v1").compares("v3", "v1")
+}
 
-	s := onV3("v1", "v2")
-	s.compares("v3", "")
-	s.reports(health.NoIncumbent)
-	s.wait(time.Minute)
+func TestANodeThatServesTheCandidateDoesWithoutASecondOpinionOnlyForTwoRests(t *testing.T) {
+	for _, scores := range []bool{false, true} {
+		s := onV2(t)
+		s.try("v3")
+		for i := range 3 {
+			s.wait(2 * time.Minute)
+			s.confirm()
+			if i > 0 {
+				s.loads("v2")
+			}
+			s.compares("v3", "v2")
+			if s.wait(time.Minute); scores {
+				s.crash("v2")
+			} else {
+				s.node.CrashedUnused(s.now, "v2")
+				s.step()
+			}
+			if s.loads("v1"); scores || i < 2 {
+				s.compares("v3", "")
+			} else {
+				s.compares("v3", "v1")
+			}
+		}
+	}
+}
+
+func TestAShadowBringsANodeNoVersionThatItsPlantHasMissed(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v2", Since: p.Epoch}, Wave: 1, Shadow: true}
+	})
+	s.confirm()
 	s.loads("v2")
-	s.compares("v3", "v2")
+	s.crash("v2")
+	s.commit(func(_ *plan.Plan, line *plan.Line) {
+		missed := line.Candidate.Release
+		missed.Missed = true
+		line.Good = []plan.Release{missed, line.Good[0]}
+	})
+	s.offerV3(true)
+	s.wait(time.Minute)
+	s.confirm()
+	s.serves("v1")
+	if s.orders.Load.Version == "v2" {
+		t.Error("it loads v2")
+	}
 }
 
 func TestAVersionThatCannotReadTheFramesHoldsUpNoShadowAfterARestartEither(t *testing.T) {
@@ -198,10 +248,12 @@ func TestAMissingIncumbentHoldsUpNoWayOut(t *testing.T) {
 		}, "v3", "v1"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := crashedTwice(t)
-			s.offerV3(false)
-			s.loads("v3")
-			s.confirm()
+			s := onV2(t)
+			s.try("v3")
+			s.crash("v2")
+			s.wait(spareDelay)
+			s.loads("v1")
+			s.reports(health.NoIncumbent)
 			s.commit(way.change)
 			s.confirm()
 			s.compares(way.verdict, way.second)

@@ -102,3 +102,18 @@ func TestAShadowWaitsForAVersionThatWasGivenUpOverAPassingFault(t *testing.T) {
 	s.confirm()
 	knownissue.Expect(t, s.orders.Load.Version == "v2", "v3 is compared with %s", s.orders.Duty.Version)
 }
+
+func TestNoCandidateIsComparedWithAnOlderVersionThanTheMatesRun(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.promoteUnseen("v2")
+	s.confirm()
+	s.failsToLoad("v2")
+	s.mate.Version, s.mate.Works = "v2", []plan.Version{"v2"}
+	s.offerV3(false)
+	s.loads("v3")
+	a := s.confirmation()
+	a.Line.Works, a.Line.Loaded = s.mate.Works, s.mate.Works
+	s.hear(a, s.plan)
+	s.serves("v3")
+	knownissue.Expect(t, s.orders.Duty.Second != "v1", "v3 is compared with %s", s.orders.Duty.Second)
+}

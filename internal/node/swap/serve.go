@@ -59,8 +59,8 @@ func (n *Node) next() (next plan.Release, shadow bool) {
 			return r, false
 		}
 	}
-	// A shadow is compared with the serving version, so it has nothing to show beside a stand-in.
-	if lacked := n.lackedIncumbent(); onTrial && c.Shadow && lacked.Version != "" {
+	// Beside a stand-in a shadow has nothing to show, and a candidate would serve with no second opinion.
+	if lacked := n.lackedIncumbent(); onTrial && !n.oneSlot() && !arrived && !n.onCandidate() && lacked.Version != "" {
 		return lacked, false
 	}
 	newest := slices.IndexFunc(good, func(r plan.Release) bool { return !r.Missed })

@@ -162,36 +162,21 @@ func TestAStandInIsNotTheIncumbentOfTheNextCandidate(t *testing.T) {
 		s.offerV3(shadow)
 		return s
 	}
-	for retry, second := range map[Outcome]plan.Version{Succeeded: "v2", Failed: ""} {
-		s := onV1(false)
-		s.loads("v3")
-		s.confirm()
-		if s.serves("v3"); s.orders.Duty.Second != "" || !slices.Contains(s.orders.Keep, modelOf("v2")) {
-			t.Errorf("while v2 rests, the node has the orders %+v", s.orders)
-		}
-		s.wait(time.Minute)
-		s.loading("v2")
-		s.node.Loaded(s.now, s.orders.Load.ID, retry)
-		if s.step(); retry == Failed {
-			s.loads("v1")
-			s.reports(health.NoIncumbent)
-		}
-		if got := s.orders.Duty.Second; got != second {
-			t.Errorf("after the retry %q gives the second opinion, want %q", got, second)
-		}
-
-		s = onV1(true)
-		s.loading("")
-		s.wait(time.Minute)
-		s.loading("v2")
-		s.node.Loaded(s.now, s.orders.Load.ID, retry)
-		if s.step(); retry == Failed {
+	for retry, second := range map[Outcome]plan.Version{Succeeded: "v2", Failed: "v1"} {
+		for _, shadow := range []bool{false, true} {
+			s := onV1(shadow)
 			s.loading("")
-			s.reports(health.NoIncumbent)
-			continue
+			s.wait(time.Minute)
+			s.loading("v2")
+			s.node.Loaded(s.now, s.orders.Load.ID, retry)
+			s.step()
+			s.loads("v3") // a version that keeps failing must not leave the next one untested
+			if s.confirm(); shadow {
+				s.compares(second, "v3")
+			} else {
+				s.compares("v3", second)
+			}
 		}
-		s.loads("v3")
-		s.serves("v2")
 	}
 }
 

@@ -21,11 +21,15 @@ type Strike struct {
 	// Worked says that it has loaded here before, and GivenUp that the node has since left it for failing on parts.
 	Worked  bool `json:"worked,omitempty"`
 	GivenUp bool `json:"given_up,omitempty"`
+	// Brief counts the failures in a row that came before it had scored a part, or had run for as long as it then rests.
+	Brief int `json:"brief,omitempty"`
 }
 
 const (
 	// failure is the number of strikes from which the node reports one. A failed load or a crash reaches it at once.
 	failure = 2
+	// firstRest is the pause after a first failure.
+	firstRest = time.Minute
 	// fallbackRetry is the pause between attempts to load a version that the node cannot do without.
 	fallbackRetry = 2 * time.Second
 )
@@ -143,6 +147,7 @@ func (n *Node) newestPlace(v plan.Version) plan.Release {
 func (n *Node) forgetOldStrikes() {
 	gone := func(v plan.Version) bool { return n.newestPlace(v).Since == 0 && !n.isLoaded(v) }
 	n.memory.Works = slices.DeleteFunc(slices.Clone(n.memory.Works), gone)
+	maps.DeleteFunc(n.loadedAt, func(v plan.Version, _ time.Duration) bool { return gone(v) })
 	maps.DeleteFunc(n.loadTimes, func(v plan.Version, _ time.Duration) bool { return gone(v) })
 	n.memory.Strikes = slices.DeleteFunc(slices.Clone(n.memory.Strikes), func(s Strike) bool {
 		return n.newestPlace(s.Version).Since != s.Since || s.Since == 0
@@ -152,6 +157,7 @@ func (n *Node) forgetOldStrikes() {
 
 // resting reports whether the version's strikes still keep it from being tried again:
 // for five seconds after one, for a minute after two, and twice as long for each further one, up to 17 hours.
+// A wave does not wait that long for its incumbent.
 func (n *Node) resting(v plan.Version) bool {
 	at, failed := n.failedAt[v]
 	if !failed || n.isLoading(v) || n.isLoaded(v) {
@@ -159,7 +165,10 @@ func (n *Node) resting(v plan.Version) bool {
 	}
 	rest := 5 * time.Second
 	if count := n.strikes(v); count >= failure {
-		rest = time.Minute << min(count-failure, 10)
+		rest = firstRest << min(count-failure, 10)
+	}
+	if rest > firstRest && n.awaited(v) {
+		rest = firstRest
 	}
 	return n.before(at + rest)
 }
