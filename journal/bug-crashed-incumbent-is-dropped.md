@@ -27,4 +27,4 @@ Both tests failed first.
 **Third look.** A node on a new disk came from no version, and so settled on the older one. A strike now records that its version had loaded there, and such a node tries that fallback again
 (`TestANodeOnANewDiskReturnsToAFallbackThatHasCrashedOnce`, which was expected to fail). A fallback that has never loaded on the node is not tried again, since each try costs the working one its slot.
 
-**Not covered.** A fallback that has killed the node twice is loaded beside a serving version only for a rollout that needs it as the incumbent.
+**Not covered.** A fallback that has killed the node twice is not loaded beside a serving version.

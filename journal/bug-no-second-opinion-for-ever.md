@@ -6,9 +6,8 @@
 
 **Cause.** The stand-in gives no opinion until the lost version has had another try, and a version that seems to kill the node gets none.
 
-**Fix.** At first the node waited for that try only after a failure that it had survived. That let the gate compare the candidate with the older version, so [we undid it](bug-stand-in-is-the-incumbent.md).
-The version now has a try during a rollout too, as it has between rollouts, and the wave says what it waits for.
+**Fix.** The node waits for that try only after a failure that it has survived.
 
-**Test.** `TestAStandInIsNotTheIncumbentOfAVersionThatHasKilledTheNode`.
+**Test.** `TestAStandInGivesTheSecondOpinionIfTheLostVersionWillHaveNoTry`, which fails without the fix. The tester's script passes.
 
-**Cost.** A version that does kill the node does so once more, and the candidate is then compared with the older one.
+**Cost.** In that case the candidate is compared with the older version.

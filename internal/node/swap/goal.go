@@ -60,7 +60,6 @@ func (n *Node) spareFor(self fleet.Node) goal {
 	if self.OneSlot || n.before(n.switched+spareDelay) {
 		return goal{}
 	}
-	// The wave waits for it, so it has its tries even if it seems to have killed the node: that may have been two power cuts.
 	if v := n.lackedIncumbent().Version; slices.Contains(n.holds, v) {
 		return goal{Item: n.item(v), why: spare}
 	}

@@ -42,7 +42,7 @@ func (n *Node) returnsTo(r plan.Release) bool {
 		s.Count--
 	}
 	worked := s.Worked || n.regains(r.Version) || slices.Contains(n.replaced(), r.Version)
-	hopeless := s.GivenUp || s.Brief > failure || s.Count-s.Mended > failure
+	hopeless := s.GivenUp || s.Brief > failure || s.Count-s.Mended > failure || n.deadly(r.Version)
 	unwanted := r.Missed || r.PassedOver || n.provenWorse(r.Version) || slices.ContainsFunc(n.avoided(), r.Same)
 	return worked && !hopeless && !unwanted
 }

@@ -70,31 +70,9 @@ func TestAStandInIsNotTheIncumbentAfterASecondCrashEither(t *testing.T) {
 	}
 }
 
-func TestAStandInIsNotTheIncumbentOfAVersionThatHasKilledTheNode(t *testing.T) {
-	s := onV2(t)
-	for range failure {
-		s.boot()
-		s.loading("v2")
-	}
-	s.boot()
-	s.loads("v1")
-	s.offerV3(false)
-	s.reports(health.NoIncumbent)
-	s.wait(time.Minute)
-	s.loads("v2")
-	s.loads("v3")
-	s.confirm()
-	s.compares("v3", "v2")
-}
-
 func TestACandidateIsComparedWithWhatANodeRunsOnceTheGoodVersionHasFailedItsTry(t *testing.T) {
 	for name, fail := range map[string]func(*script){
 		"it does not load": func(s *script) { s.failsToLoad("v2") },
-		"it kills the node": func(s *script) {
-			s.loading("v2")
-			s.boot()
-			s.loads("v1")
-		},
 		"it keeps crashing soon after its load": func(s *script) {
 			s.loads("v2")
 			s.crash("v2")

@@ -247,3 +247,18 @@ func TestANodeOnANewDiskReturnsToAFallbackThatHasCrashedOnce(t *testing.T) {
 	s.loads("v2")
 	s.serves("v2")
 }
+
+func TestAStandInGivesTheSecondOpinionIfTheLostVersionWillHaveNoTry(t *testing.T) {
+	s := onV2(t)
+	s.node.Crashed(s.now, "v2")
+	s.node.setRecord("v2", Strike{Release: s.node.newestPlace("v2"), Count: failure}) // as after two boots that were cut short
+	s.step()
+	s.offerV3(false)
+	s.loads("v3")
+	s.confirm()
+	if s.serves("v3"); s.orders.Duty.Second != "v1" {
+		t.Errorf("the second opinion is that of %q", s.orders.Duty.Second)
+	}
+	s.wait(2 * time.Minute)
+	s.loading("") // it may be the line's last node
+}
