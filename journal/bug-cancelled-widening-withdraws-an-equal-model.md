@@ -39,3 +39,5 @@ Neither withdrew the version, since the script's defects came in bursts and coun
 
 **The first fix on real processes,** before the share was kept. Another model sent 2,150 labels across such a cancel, one run for each case. `kestrel quality` had 1,350 without the restart. With it, it had all of them: with no fault, with one agent paused over the cancel,
 with HQ's leader killed five seconds after it, and with the rollout started again. Where the plant was cut off at the cancel it had 1,150, since the restart also dropped the labels of the cut. No run withdrew the version.
+A tester, a model, then showed it on real processes in the one way that is left: the agents restart once more before the cut heals, so HQ never hears the run that began with nothing. Without that restart the same script passes.
+`TestARestartDuringTheSameCutHidesNoLossOfRecords` is expected to fail.
