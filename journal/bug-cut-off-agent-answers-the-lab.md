@@ -12,6 +12,8 @@ Merely asking it first failed too: it waits for its cut-off fellow before a node
 
 **Test.** `TestAnAgentThatHearsNobodySendsTheLabOnToTheOther` and `TestTheQueueAndLabelsGoToTheAgentThatKnowsMost`, both written with the fix.
 
-**Cost.** A plant's only running machine lists no queue, but on its page. In the first seconds of a cut, a sender that may not read the status can still get the old answer. An agent that freezes after its status holds the command up for 30 s.
+**Cost.** An agent whose fellow and nodes are all off lists no queue, but on its page. In the first seconds of a cut, a sender that may not read the status can still get the old answer. An agent that freezes after its status holds the command up for 30 s.
 
 **Also.** The page's download for a mistyped id was an empty file with an ordinary name, which the same tester gave as a lead. It is now refused in the words of `plant find`. `TestControlRoomAdmitsByRoleAndNeverForAnotherSite` asks for one.
+
+**Second look.** A model that tested this fix had a plant's only agent refuse the queue while its nodes were off. With no other agent to ask, it now answers as before. `TestAPlantsOnlyAgentListsItsQueueWhileItsNodesAreOff` failed before.

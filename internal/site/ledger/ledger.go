@@ -181,11 +181,11 @@ func (l *Ledger) Mount(mux *http.ServeMux) {
 	mux.Handle("POST "+pathPull, rpc.Only(rpc.Handle(l.servePull), pki.Site))
 }
 
-// unlessIsolated sends a lab on to the other agent. One that is cut off would refuse new tokens, lines and classes by its
+// unlessIsolated sends a lab on to the other agent, if any. One that is cut off would refuse new tokens, lines and classes by its
 // old plan, list an old queue, and keep labels that it can neither place rightly nor acknowledge.
 func (l *Ledger) unlessIsolated(serve http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if l.Isolated != nil && l.Isolated() {
+		if len(l.peers) > 0 && l.Isolated != nil && l.Isolated() {
 			rpc.WriteError(w, errors.New("this site agent hears no other machine of its plant: ask the other agent, or start a node"))
 			return
 		}

@@ -73,29 +73,41 @@ func TestTheLabelsOfAnIDsFirstPartGoToNoLaterOneThatASilentNodeHas(t *testing.T)
 	p.expect(300, 100, 0, a, b)
 }
 
-func TestAnAgentThatHearsNobodySendsTheLabOnToTheOther(t *testing.T) {
+func (p *plant) queueStatus(a *machine) int {
+	req := must(http.NewRequest(http.MethodGet, "https://"+a.addr+part.PathQueue, nil))
+	req.Header.Set("Authorization", "Bearer "+string(plan.Labels))
+	resp, err := p.person.Do(req)
+	p.check(err)
+	defer resp.Body.Close()
+	return resp.StatusCode
+}
+
+func TestAPlantsOnlyAgentListsItsQueueWhileItsNodesAreOff(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
 	a := p.agents[0]
+	p.settle(a)
+	a.isolated.Store(true)
+	if status := p.queueStatus(a); status != http.StatusOK {
+		t.Errorf("got %d", status)
+	}
+}
+
+func TestAnAgentThatHearsNobodySendsTheLabOnToTheOther(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a := p.agents[0]
 	p.judge(0, 1)
 	p.settle(a)
-	queue := func() int {
-		req := must(http.NewRequest(http.MethodGet, "https://"+a.addr+part.PathQueue, nil))
-		req.Header.Set("Authorization", "Bearer "+string(plan.Labels))
-		resp, err := p.person.Do(req)
-		p.check(err)
-		defer resp.Body.Close()
-		return resp.StatusCode
-	}
 	a.isolated.Store(true)
 	_, known := p.tryLabels(a, truth(0, 1))
 	_, unknown := p.tryLabels(a, []part.Label{{Part: id(0), Line: "new"}})
-	if got := [...]int{queue(), known, unknown}; got != [...]int{503, 503, 503} {
+	if got := [...]int{p.queueStatus(a), known, unknown}; got != [...]int{503, 503, 503} {
 		t.Errorf("the queue, a label and one for a new line get %v", got)
 	}
 	a.isolated.Store(false)
-	if h := p.find(a, id(0)); len(h.Labels) != 0 || queue() != http.StatusOK {
-		t.Errorf("afterwards it has %+v, and the queue gets %d", h.Labels, queue())
+	if h := p.find(a, id(0)); len(h.Labels) != 0 || p.queueStatus(a) != http.StatusOK {
+		t.Errorf("afterwards it has %+v, and the queue gets %d", h.Labels, p.queueStatus(a))
 	}
 }
 
