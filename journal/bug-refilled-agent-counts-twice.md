@@ -28,10 +28,13 @@ Two other ways were weighed. Waiting for every node before saying "counted again
 Keeping the word until HQ has heard it would close what is left: a backlog that comes while HQ hears nothing for 30 s, or just before its leader changes. But then one late block during a cut of six hours would cost HQ's watch all six,
 in a plant that has lost no record. The double count needs records that both agents lost, so it is the rarer harm.
 
-**A backlog during a cut.** That objection falls once the agent tells two kinds of backlog apart. HQ can have made up only for records from before the agent counted again, and a late block is hardly ever that old.
+**A backlog during a cut.** That objection falls once the agent tells two kinds of backlog apart. What HQ makes up for is nearly always from before the agent counted again, and a late block is hardly ever that old.
 The agent notes when it counted again, and draws a new random mark for each block or label from before then. Its totals carry the mark. HQ keeps it with what it makes up for, and measures again when it differs, whichever leader next hears the plant.
 A count would do as well, but would tell HQ of single parts. A clock that is set back takes the noted time with it, or every new block would pass for an old one.
 
 On real processes, with a minute's retention, both agents' records deleted, and a node that brought 2,000 back during a cut of 45 s, HQ had 22,460 of 20,630 parts before and 20,270 after, one run each. It counted all of the next 500.
 `TestABacklogThatCameWhileThePlantWasCutOffCountsOnce` fails with HQ's half taken out. `TestHQHearsOfABacklogThatCameWhileThePlantWasCutOff` was expected to fail, and now looks at the mark.
 The cost is that the parts of such a cut are missing from HQ's figures and watch, though not from the plant's own watch. An agent that counted again before this change has no noted time until it next does.
+
+**What is left.** A model that tested the fix saw that agents on old disks can lose records from after their recount, which then get no mark. Its script on real processes counted nothing twice, so only the agent's half is shown,
+by `TestHQHearsOfABacklogThatAnOldDiskLostAfterARecount`, which is expected to fail. Noting the time at every start might close it, and has not been tried.

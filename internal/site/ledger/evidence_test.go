@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/knownissue"
 )
 
 // onTrial returns a plan in which v2 is the candidate of both lines, each of which has two nodes.
@@ -204,6 +205,17 @@ func TestHQHearsOfABacklogThatCameWhileThePlantWasCutOff(t *testing.T) {
 	if afterACut(func() { p.inTurn(a, shipLabel) }) == records {
 		t.Error("it passes a label that only a node had off as a new one")
 	}
+}
+
+// The agent starts on a disk that has its recount, and lacks a later block, as an old disk would.
+func TestHQHearsOfABacklogThatAnOldDiskLostAfterARecount(t *testing.T) {
+	t.Parallel()
+	p, a := countedAgain(t)
+	a.stop()
+	a.ahead.Add(int64(2 * time.Hour))
+	p.start(a)
+	p.shipBlock(a, 0, time.Hour)
+	knownissue.Expect(t, a.ledger.refillMark.Load() != 0, "after a cut, nothing would tell HQ of the backlog")
 }
 
 func TestAClockThatIsSetBackAfterARecountMakesNoBacklogOfNewRecords(t *testing.T) {
