@@ -78,6 +78,14 @@ func TestAPassedOverVersionIsNotTheIncumbent(t *testing.T) {
 		s.wait(time.Minute)
 		s.loads("v1")
 		s.serves("v1")
+		passedOver := poll.Scoring{Worse: []plan.Version{"v2"}}
+		s.confirmWith(passedOver)
+		s.loads("v3")
+		if s.confirmWith(passedOver); shadow {
+			s.compares("v1", "v3")
+		} else {
+			s.compares("v3", "v1")
+		}
 	}
 }
 

@@ -166,6 +166,9 @@ func TestAStandInIsNotTheIncumbentOfTheNextCandidate(t *testing.T) {
 		for _, shadow := range []bool{false, true} {
 			s := onV1(shadow)
 			s.loading("")
+			if s.orders.Duty.Second != "" || !s.keeps("v2") {
+				t.Errorf("while v2 rests, the node has the orders %+v", s.orders)
+			}
 			s.wait(time.Minute)
 			s.loading("v2")
 			s.node.Loaded(s.now, s.orders.Load.ID, retry)
