@@ -50,7 +50,7 @@ The first fix derived the wait at each exchange, from an excuse and from what no
 | The promotion | Marks the version as `Missed` in the lines' lists, in each plant where no node is known to serve it. It does not ask why, so maintenance and a skipped canary are covered |
 | The node | Does not move forward to a marked version. It takes any unmarked one below it, so a version that `--to` had named earlier is not held. No way back looks at the mark, but for the first choice of a node on an empty disk |
 | The leader | Takes the mark off for good once a node of those lines has the current plan and the files, in an open window. That is a change like the opening of a wave |
-| Every change | Takes all marks off a line if it withdraws another of the line's good versions, or ends a rollout back to one. This is done once, after each command, so no kind of rollback can be forgotten |
+| Every change | Takes all marks off a line if it withdraws the version that the line waits on, or ends a rollout back to an earlier one. This is done once, after each command, so no kind of rollback can be forgotten |
 
 So after a rollback or a cancel that can move a line, that line's plan is what it would have been without this fix. The mark is in the plan, so it outlives a restore, and agents and confirmations are unchanged.
 
@@ -64,8 +64,7 @@ A tester of this fix, a model, showed three corners on processes, and read of tw
 | A line that was retagged while it waited stayed on its former product's version | The rule for such lines runs after every change, and not only at the promotion | `TestALineThatIsRetaggedWhileItWaitsTakesTheVersionForItsProduct` |
 | An empty HQ, which knew of no freeze, ended the wait before the restore | It ends none until a person has acted | `TestAnEmptyHQEndsNoWaitBeforeAPersonHasActed` |
 
-**Cost.** A plant that returns takes the version a few seconds later, and that begins an epoch. A rollback of a mere fallback ends the wait too: HQ cannot know which version a cut-off line
-runs, and a version that comes in a freeze is the lesser harm. Nodes of release 2 ignore the mark.
+**Cost.** A plant that returns takes the version a few seconds later, and that begins an epoch. Nodes of release 2 ignore the mark.
 
 **Tests.** `TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion` and `TestAPlantThatItsTripwireHeldTakesThePromotedVersionInItsNextWindow` showed the bug before. `TestNoRollbackOrCancelWaitsForAPlantsWindow`,
 the node's tests in `missed_test.go` and, on processes, `TestAPlantThatMissedAPromotionWaitsForTheEndOfAFreeze` were written with the fix.
@@ -77,4 +76,11 @@ A later tester, a model, showed two more on processes. Each test failed first.
 | How it showed | What was done | Test |
 |---|---|---|
 | `rollback v3 --to v2` said that every line would serve v2, while a frozen plant that had missed both stayed on v1 | The answer names the lines that still wait. They had nothing to leave, so the wait stands | `TestARollbackSaysThatAPlantStillWaitsForTheVersionThatItNames` |
-| `rollback v1`, of a fallback that no node served, moved a plant from v2 to v3 in a freeze, and said nothing of it | The answer now names those lines. The move is the cost above, and [stays open](open-fleet.md) | `TestARollbackOfAFallbackSaysThatItEndsAPlantsWait` |
+| `rollback v1`, of a fallback that no node served, moved a plant from v2 to v3 in a freeze, and said nothing of it | The answer names the lines whose wait a rollback ends, and this one ends none: see below | `TestARollbackSaysThatItEndsAPlantsWait` |
+
+**A rollback of a mere fallback** at first ended the wait on purpose. HQ cannot know whether a line is on that fallback because its own version has failed there, and we feared that the wait would then hold up the rollback.
+It does not: no way back looks at the mark, so such a node leaves by itself. Only a rollback of the version that the line waits on now ends the wait.
+`TestNoRollbackOrCancelWaitsForAPlantsWindow` has the case, which was an expected failure before, and `TestANodeLeavesAWithdrawnFallbackForAMissedVersionIfItsOwnHasFailed` has the feared one.
+
+On processes the tester's script passes. The feared case ran once each with one and two slots, and with the plant connected and cut off: `--wait` ended within 0.7 s, no part went unjudged, and only the line on the fallback moved.
+The cost is that such a node takes a still older version, if it has one, until its window.

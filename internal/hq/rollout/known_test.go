@@ -68,12 +68,6 @@ func TestAMergeAfterManyEpochsKeepsANewTokenAlthoughHQsClockWentBackToo(t *testi
 	knownissue.Expect(t, s.Tokens["new"].Revoked.IsZero(), "the token is %+v", s.Tokens["new"])
 }
 
-func TestARollbackOfAFallbackMovesNoWaitingPlantInAFreeze(t *testing.T) {
-	s := shipWithoutP2(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3")), "v2", "'*'"), "v3")
-	newest := commit(t, s, Freeze{}, Rollback{Version: "v1"}).Plan("p2").Lines[0].Good[0]
-	knownissue.Expect(t, newest.Missed, "p2 may take %s", newest.Version)
-}
-
 func TestALateReportOfASpareThatTheOtherAgentNeverKnewChangesNothing(t *testing.T) {
 	const node = "p1/l1/n1"
 	s := commit(t, founded(t, grid(1, 1)), joinToken)

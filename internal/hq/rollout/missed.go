@@ -73,14 +73,15 @@ func (s *State) lacksOwnProduct(line fleet.Line, missed plan.Release, others []p
 	return len(meanwhile) > 0 && s.notFor(line)(meanwhile[0]) && !s.notFor(line)(missed)
 }
 
-// takesOff reports whether the change takes the line off a good version that it may be serving: by a rollback, or by
-// ending a rollout back to it.
+// takesOff reports whether the change takes the line off the good version that it waits on, or ends a rollout back to an
+// earlier one. A node that is on a mere fallback leaves that without this, since no way back looks at the mark.
 func (d *draft) takesOff(before *State, line fleet.LineID) bool {
 	candidate, _ := before.Occupant(line)
+	waitsOn := plan.Serving(without(before.Fallbacks(line), isMissed))
 	return slices.ContainsFunc(before.Fallbacks(line), func(r plan.Release) bool {
 		withdrawn := d.IsWithdrawn(r.Version) || d.Locals[line.Plant()].Withdrawn(r.Version)
 		wayBack := candidate != nil && candidate.Version == r.Version && before.serves(line) == r.Version
-		return withdrawn && !r.Missed || wayBack && d.serves(line) != r.Version
+		return withdrawn && r.Version == waitsOn || wayBack && d.serves(line) != r.Version
 	})
 }
 

@@ -40,7 +40,6 @@ func TestNoRollbackOrCancelWaitsForAPlantsWindow(t *testing.T) {
 	for name, commands := range map[string][]Command{
 		"a rollback":                    {Rollback{Version: "v2"}},
 		"a rollback with --to":          {Rollback{Version: "v2", To: "v4"}},
-		"a rollback of a fallback":      {Rollback{Version: "v1"}},
 		"the watch's rollback":          {ProvenLoss{Version: "v2"}},
 		"the plant's own rollback":      {Heard{Plant: "p2", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}},
 		"the cancel of a way back":      {back, Cancel{Version: "v2"}},
@@ -50,6 +49,7 @@ func TestNoRollbackOrCancelWaitsForAPlantsWindow(t *testing.T) {
 		wantMissed(t, commit(t, waiting, commands...), "p2", "after "+name)
 	}
 	for name, commands := range map[string][]Command{
+		"a rollback of a fallback":   {Rollback{Version: "v1"}},
 		"a later rollout's cancel":   {startOn(t, "v4", "'*'"), Cancel{Version: "v4"}},
 		"a later rollout's rollback": {startOn(t, "v4", "'*'"), Rollback{Version: "v4"}},
 		"a way back that is frozen":  {Freeze{}, back, Cancel{Version: "v2"}},
@@ -91,7 +91,7 @@ func TestARollbackSaysThatAPlantStillWaitsForTheVersionThatItNames(t *testing.T)
 	wantMissed(t, s, "p2", "after the rollback", "v2")
 }
 
-func TestARollbackOfAFallbackSaysThatItEndsAPlantsWait(t *testing.T) {
+func TestARollbackSaysThatItEndsAPlantsWait(t *testing.T) {
 	s := shipWithoutP2(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3")), "v2", "'*'"), "v3")
-	says(t, s, Rollback{Version: "v1"}, nil, "p2 may now take v3, whose promotion it had missed, also in a freeze")
+	says(t, s, Rollback{Version: "v2"}, nil, "p2 may now take v3, whose promotion it had missed, also in a freeze")
 }

@@ -63,6 +63,17 @@ func TestANodeFallsBackToAMissedVersionForWantOfAnother(t *testing.T) {
 	s.serves("v2")
 }
 
+func TestANodeLeavesAWithdrawnFallbackForAMissedVersionIfItsOwnHasFailed(t *testing.T) {
+	s := onV2(t)
+	s.crash("v2")
+	s.serves("v1")
+	s.miss("v3")
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v1"}, line.Good[:2] })
+	s.confirm()
+	s.loads("v3")
+	s.serves("v3")
+}
+
 func TestANodeOnAnEmptyDiskJoinsMatesThatWaitForAMissedVersion(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.miss("v2")
