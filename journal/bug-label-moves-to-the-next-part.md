@@ -16,3 +16,5 @@ An agent that [hears nobody](bug-cut-off-agent-answers-the-lab.md) also keeps no
 A machine of release 2 drops the mark from a label that it passes on.
 
 **Weighed.** Barring a label at the moment that it is taken back would leave it to the second part at an agent that has both records first.
+
+**On real processes** the tester's script failed before and passes now. In the first seconds of a cut the agent still keeps a label that the other refuses, so `plant find` lists it. It counts for neither part.
