@@ -18,11 +18,11 @@ had saved up only two under `max_reinspect_share` since the load. With 30 s more
 
 **Second look.** A model that tested this fix on real processes found two more ways.
 - v2 crashed while it served, and the wave began during its rest. The node then came to v3 from the stand-in v1, and the gate promoted a model that was worse than v2. A lost version now counts as the one
-  that the node came from. A shadow, which is compared with the serving version, waits for the lost one's next try. If that try fails too, the stand-in is the incumbent after all, by a rule that we
-  [later replaced](bug-stand-in-is-the-incumbent.md) (`TestAStandInIsNotTheIncumbentOfTheNextCandidate`).
+  that the node came from. A shadow, which is compared with the serving version, waits for the lost one's next try. If that try fails too, the stand-in is the incumbent after all, or a version that
+  keeps crashing would leave its own fix untested (`TestAStandInIsNotTheIncumbentOfTheNextCandidate`).
 - After a cancelled way back, the crashed version did not count as lost, so the return to it needed HQ (`TestACancelledWayBackEndsWithoutHQAlsoAfterACrashOfTheVersionThatItLeft`).
 
-Both tests failed first.
+Both tests failed first. A version's second failure on a node, however long after the first, counts as that further try.
 
 **Third look.** A node on a new disk came from no version, and so settled on the older one. A strike now records that its version had loaded there, and such a node tries that fallback again
 (`TestANodeOnANewDiskReturnsToAFallbackThatHasCrashedOnce`, which was expected to fail). A fallback that has never loaded on the node is not tried again, since each try costs the working one its slot.

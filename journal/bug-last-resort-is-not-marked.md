@@ -33,3 +33,4 @@ The tests are in `node/swap/displaced_test.go`, and `TestANodeWhoseOwnVersionFai
 
 It costs such a node's parts a second inspection for at least the minute of rest. If its own version never loads again, or has killed it, the marks last until a rollout or `rollback --to` gives it a version.
 A line's only one-slot node needs `plant allow-stop` to go back, as for any swap.
+A tester, a model, showed that the marks also outlast the removal of the references, while the own version stays broken. They are on the safe side, and we left that.

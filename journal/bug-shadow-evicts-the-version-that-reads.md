@@ -10,4 +10,4 @@
 
 **Test.** `TestAShadowKeepsTheVersionThatReadsTheLinesFrames`. Each of its cases fails without its part of the fix, and both of the tester's scripts pass.
 
-**Cost.** If over one transfer in 100 is broken, the next rollout puts the line on the older decoder, which passes such frames unmarked. Status shows `fails_on_parts` beforehand.
+**Cost.** If over one transfer in 100 is broken, the next rollout puts the line on the older decoder, which passes such frames unmarked. Status shows `fails_on_parts` beforehand. The node forgets at a restart why it gave a version up.

@@ -12,7 +12,6 @@ const (
 	Downloading      Cause = "downloading"
 	Loading          Cause = "loading"
 	LoadFailed       Cause = "load_failed"
-	NoIncumbent      Cause = "no_incumbent"
 	Unconfirmed      Cause = "unconfirmed"
 	WaitingForTurn   Cause = "waiting_for_turn"
 	LineMinimum      Cause = "line_minimum"
@@ -45,7 +44,6 @@ var words = map[Cause]string{
 	Downloading:       "is downloading the model",
 	Loading:           "is loading the model",
 	LoadFailed:        "failed to load or run the model",
-	NoIncumbent:       "cannot compare the new version until it has tried the good one again, which has failed there",
 	Unconfirmed:       "waits for HQ to confirm its plan",
 	WaitingForTurn:    "waits for its turn to leave the line",
 	LineMinimum:       "cannot swap without taking its line below min_serving_per_line",

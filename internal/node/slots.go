@@ -178,11 +178,7 @@ func (n *node) clearAway() {
 			n.rules.Lost(s.version)
 		} else {
 			slog.Error("the model crashed", "version", s.version, "error", s.death)
-			if s.proven {
-				n.rules.Crashed(now, s.version)
-			} else {
-				n.rules.CrashedUnused(now, s.version)
-			}
+			n.rules.Crashed(now, s.version)
 		}
 	}
 	if some {

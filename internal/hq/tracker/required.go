@@ -100,9 +100,6 @@ func (t *Tracker) assess(s *rollout.State, r *rollout.Rollout, now time.Duration
 		in.person = "no required node is left: cancel the rollout"
 		in.block(&in.others, string(fleet.Everything), func() string { return in.person })
 	}
-	if r.Waived != r.Wave() {
-		in.checkIncumbents()
-	}
 	if r.Wave() == len(r.Spec.Waves) && r.Waived != r.Wave() {
 		in.checkKeptLines()
 	}
@@ -165,27 +162,6 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 			}
 			return fmt.Sprintf("%s has judged no parts with %s for %s", line, r.Version, roughly(in.age(after, in.now)))
 		})
-	}
-}
-
-// checkIncumbents holds the wave while any of its nodes, required or not, waits for a try of its incumbent. That takes
-// about a minute, in which its line could pass with no comparison.
-func (in *inspection) checkIncumbents() {
-	var waiting []fleet.NodeID
-	for id, n := range in.nodes {
-		if n.Cause == health.NoIncumbent {
-			waiting = append(waiting, id)
-		}
-	}
-	slices.Sort(waiting)
-	for _, id := range waiting {
-		place, reached := in.s.Targets[in.r.Version].Lines[id.Line()]
-		if !reached || place.First > in.r.WaveIn(id.Plant()) || fleet.NewScopes(in.r.Excused...).CoversNode(id) {
-			continue
-		}
-		if n := in.Node(in.s, id, in.now); n.Known() && !n.Maintenance {
-			in.checkNode(&n, false, never)
-		}
 	}
 }
 

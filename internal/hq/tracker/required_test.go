@@ -1,12 +1,10 @@
 package tracker
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"kestrel/internal/api"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 )
@@ -49,40 +47,6 @@ func TestANodeThatIsFallingBackFromTheCandidateHoldsItsWave(t *testing.T) {
 		view, err := h.tracker.Rollout(h.s, "v2", h.now)
 		if err != nil || strings.Contains(view.Reason, "p01/l01/n2") != holds {
 			t.Errorf("with a node that is %s, the rollout is %+v: %v", state, view, err)
-		}
-	}
-}
-
-func TestANodeWithoutItsIncumbentHoldsItsWaveAlsoIfItIsNotRequired(t *testing.T) {
-	for _, required := range []bool{false, true} {
-		h := newShop(t)
-		h.publish("v1", "shaft")
-		h.publish("v2", "shaft")
-		h.makes("shaft", "v1")
-		spec, err := rollout.ParseSpec("rollout.yaml", []byte("{version: v2, waves: [{on: p01}]}"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		h.do(rollout.Start{Spec: spec})
-		if targets := h.s.Targets["v2"]; !required {
-			targets.Required[0] = targets.Required[0][:1]
-		}
-		holds := func() bool {
-			for range 5 {
-				h.reports(health.Node{Epoch: h.s.Epoch, Serving: "v2", State: health.Current},
-					health.Node{Epoch: h.s.Epoch, Serving: "v2", State: health.Pending, Cause: health.NoIncumbent, About: "v1"})
-			}
-			view, err := h.tracker.Rollout(h.s, "v2", h.now)
-			if err != nil {
-				t.Fatal(err)
-			}
-			return slices.ContainsFunc(view.Blockers, func(o api.Obstacle) bool { return strings.Contains(o.Reason, "p01/l01/n2 cannot compare") })
-		}
-		if !holds() {
-			t.Errorf("required %v: the wave does not wait for it", required)
-		}
-		if h.do(rollout.Excuse{Version: "v2", Scope: "p01/l01/n2"}); holds() {
-			t.Errorf("required %v: the wave waits for it after the excuse", required)
 		}
 	}
 }

@@ -58,19 +58,6 @@ var coverScenarios = map[string]func(s *shop){
 			s.fail("%d nodes died, and the last is %s", len(s.killed), r.State)
 		}
 	},
-	"no candidate is compared with a stand-in": func(s *shop) {
-		s.open(1, 2, 2)
-		good, n := s.ship(), s.line[0]
-		n.crash(good)
-		s.awaitServing(good, 2*time.Minute)
-		n.crash(good)
-		v := s.publish(loads)
-		s.start(v, pick(s.world, []string{"{on: [p2]}", "{on: [p2], shadow: true}, {on: [p2]}"}), "0.02")
-		s.await("the node compares", 3*time.Minute, func() bool { return n.orders.Duty.Newer == v && n.orders.Duty.Second != "" })
-		if d := n.orders.Duty; d.Version != good && d.Second != good {
-			s.fail("%s is compared with %s", d.Version, d.Second)
-		}
-	},
 	"two nodes that reach only a third do not both rely on it": func(s *shop) {
 		s.open(2, 2, 2, 2)
 		s.line[0].firewalled, s.line[1].firewalled = true, true

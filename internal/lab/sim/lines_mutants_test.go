@@ -34,7 +34,6 @@ var lineMutants = []mutant{
 	{"a version that is rolled out again has two places", "plan/fence/fence.go", "(i < 0 || c.Since == r.Since)", "i < 0"},
 	{"a node remembers what it left for an earlier version", "node/swap/serve.go", "n.memory.Left = r, left", "n.memory.Left, _ = r, plan.Release{}, left"},
 	{"only the replaced version gives a second opinion", "node/swap/duty.go", "d.Fallback == watched:", "(watched == d.Fallback || true):"},
-	{"a stand-in is no incumbent", "node/swap/incumbent.go", " && n.returnsTo(r)", " && false"},
 	{"a rollback's target is not compared", "hq/rollout/redirect.go", "Since: d.raise(), Unwatched: true}", "Since: d.raise()}"},
 	{"a node stays on its candidate when its mate goes", "node/swap/serve.go", "c.Version != n.serving && !f.Roster().CanSwap", "!f.Roster().CanSwap"},
 	{"a first load needs a mate that stays", "node/swap/turn.go", "settings.MinServing = min(1, line.Mates(n.id))", "settings.MinServing = 0"},

@@ -69,26 +69,6 @@ func TestANodeDoesNotTakeAPassedOverVersionOnTheWordFromWhileItStoodIn(t *testin
 	s.marks("v1", false)
 }
 
-func TestAPassedOverVersionIsNotTheIncumbent(t *testing.T) {
-	for _, shadow := range []bool{false, true} {
-		s := onPassedOver(t, twoSlots)
-		s.offerV3(shadow)
-		s.loading("")
-		s.reports(health.NoIncumbent)
-		s.wait(time.Minute)
-		s.loads("v1")
-		s.serves("v1")
-		passedOver := poll.Scoring{Worse: []plan.Version{"v2"}}
-		s.confirmWith(passedOver)
-		s.loads("v3")
-		if s.confirmWith(passedOver); shadow {
-			s.compares("v1", "v3")
-		} else {
-			s.compares("v3", "v1")
-		}
-	}
-}
-
 func TestARollbackToAPassedOverVersionEndsItsMarks(t *testing.T) {
 	s := onPassedOver(t, twoSlots)
 	s.commit(func(p *plan.Plan, line *plan.Line) {

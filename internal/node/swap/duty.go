@@ -49,16 +49,14 @@ func (n *Node) duty() Duty {
 	onTrial := takesPart && n.confirmed() && n.isLoaded(c.Version)
 	offered, isOffered := n.offered()
 	watched, untested := n.watchedAgainst()
-	standsIn := n.lackedIncumbent().Version != ""
 	switch {
-	case standsIn && offered.Version != n.serving:
 	case onTrial:
 		d.Newer, d.Rollout, d.Wave, d.Second = c.Version, c.Since, c.Wave, c.Version
 		if c.Version == n.serving {
 			d.Second = older
 		}
-		if standsIn {
-			d.Second = ""
+		if c.Version == n.serving && n.failedOnce(n.failedFallback().Version) {
+			d.Second = "" // the gate would take a stand-in for the incumbent
 		}
 		if c.Unwatched {
 			d.ReinspectCap = c.MaxReinspect()

@@ -60,9 +60,6 @@ func (n *Node) spareFor(self fleet.Node) goal {
 	if self.OneSlot || n.before(n.switched+spareDelay) {
 		return goal{}
 	}
-	if v := n.lackedIncumbent().Version; slices.Contains(n.holds, v) {
-		return goal{Item: n.item(v), why: spare}
-	}
 	if v := n.failedFallback().Version; slices.Contains(n.holds, v) && !n.deadly(v) {
 		return goal{Item: n.item(v), why: spare}
 	}

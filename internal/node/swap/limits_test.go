@@ -117,3 +117,32 @@ func TestNoCandidateIsComparedWithAnOlderVersionThanTheMatesRun(t *testing.T) {
 	s.serves("v3")
 	knownissue.Expect(t, s.orders.Duty.Second != "v1", "v3 is compared with %s", s.orders.Duty.Second)
 }
+
+func TestAStandInIsNotTheIncumbentAfterASecondCrashEither(t *testing.T) {
+	s := onV2(t)
+	s.node.Crashed(s.now, "v2")
+	s.step()
+	s.wait(time.Minute)
+	s.confirm()
+	s.loads("v2")
+	s.confirm()
+	s.serves("v2")
+	s.node.Crashed(s.now, "v2")
+	s.step()
+	s.serves("v1")
+	s.offerV3(false)
+	s.loads("v3")
+	s.confirm()
+	s.serves("v3")
+	knownissue.Expect(t, s.orders.Duty.Second != "v1", "v3 is compared with %s", s.orders.Duty.Second)
+}
+
+func TestAStandInsMarksEndWhenItsLineTakesTheVersionAfterAll(t *testing.T) {
+	s := onPassedOver(t, twoSlots)
+	s.mate.Version = "v2"
+	s.wait(time.Minute)
+	s.failsToLoad("v1")
+	s.confirm()
+	s.serves("v2")
+	knownissue.Expect(t, !s.orders.Duty.Reinspect, "it has the duty %+v", s.orders.Duty)
+}

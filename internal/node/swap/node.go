@@ -94,7 +94,6 @@ type Node struct {
 	// inRollback says that it had heard so by the last Step, and had a version to go to.
 	inRollback bool
 	loadTimes  map[plan.Version]time.Duration
-	loadedAt   map[plan.Version]time.Duration
 	slots      []plan.Item
 	load       *attempt
 	loads      uint64
@@ -142,7 +141,7 @@ func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Mem
 	n := &Node{
 		id: id, boot: boot, booted: now, now: now, memory: memory, saved: Save{Memory: memory}, switched: now,
 		agents: make([]agent, agents), mates: map[fleet.NodeID]string{}, failedAt: map[plan.Version]time.Duration{},
-		lastWords: map[fleet.NodeID]lastWord{}, loadTimes: map[plan.Version]time.Duration{}, loadedAt: map[plan.Version]time.Duration{},
+		lastWords: map[fleet.NodeID]lastWord{}, loadTimes: map[plan.Version]time.Duration{},
 	}
 	n.start = start{empty: memory.Plan == nil, fellows: map[fleet.NodeID]fellow{}}
 	maps.Copy(n.mates, memory.Addresses)
@@ -264,10 +263,6 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 	failed, how := n.failedMissed()
 	next, _ := n.next()
 	displaced, _ := n.displaced()
-	var lacked plan.Version
-	if c, _ := n.offered(); g.why != backward && (c.Shadow || !n.oneSlot()) {
-		lacked = n.lackedIncumbent().Version
-	}
 	switch {
 	case n.memory.Plan == nil:
 		return health.Pending, health.NoPlan, ""
@@ -289,10 +284,6 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Pending, health.DiskFull, ""
 	case !n.synced() && n.onDisk() && g.why != backward:
 		return health.Pending, health.NoCopy, ""
-	case lacked != "" && fetch.Trouble != "":
-		return health.Pending, fetch.Trouble, lacked
-	case n.failed(lacked):
-		return health.Pending, health.NoIncumbent, lacked
 	case g.why != forward && n.failed(displaced.Version):
 		return health.Pending, health.LoadFailed, displaced.Version
 	case g.why == idle && declined != "":

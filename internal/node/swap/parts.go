@@ -34,6 +34,8 @@ type parts struct {
 	version   plan.Version
 	run, debt int
 	failing   bool
+	// givenUp is the last version that the node has left for failing on parts.
+	givenUp plan.Version
 	// firstFailed is when a run of files that did not decode began.
 	firstFailed time.Duration
 	// sentOn says that the node has failed on a frame since it last sent all its mates a copy, and nextCopy when it may again.
@@ -181,11 +183,8 @@ func (n *Node) failedOnPart(now time.Duration, v plan.Version) bool {
 
 // giveUpOnParts takes the serving version for crashed. That was no chance, so no candidate waits for another try of it.
 func (n *Node) giveUpOnParts(now time.Duration) {
-	n.parts.version = ""
+	n.parts.version, n.parts.givenUp = "", n.serving
 	n.Crashed(now, n.serving)
-	s := n.record(n.serving)
-	s.GivenUp = true
-	n.setRecord(n.serving, s)
 }
 
 // failing returns the serving version if it leaves many parts to its fallback, or "".

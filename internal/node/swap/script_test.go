@@ -167,3 +167,15 @@ func (s *script) reports(cause health.Cause) {
 		s.Fatalf("the node reports %q, want %q", got, cause)
 	}
 }
+
+func (s *script) crash(v plan.Version) {
+	s.node.Crashed(s.now, v)
+	s.step()
+}
+
+func (s *script) failsToLoad(v plan.Version) {
+	s.Helper()
+	s.loading(v)
+	s.node.Loaded(s.now, s.orders.Load.ID, Failed)
+	s.step()
+}

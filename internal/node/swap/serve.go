@@ -50,18 +50,16 @@ func (n *Node) next() (next plan.Release, shadow bool) {
 	c, onTrial := n.candidate()
 	arrived := n.arrived(current)
 	// The version that it has lost comes first. Without HQ it can take no other, even if that one has failed.
+	// A shadow would be compared with the stand-in, so it waits for one more try.
 	lost := n.memory.Lost
-	if n.regains(lost.Version) && lost.Since > current.Since && (!arrived && !n.failed(lost.Version) || !n.confirmed()) {
+	hopeful := !n.failed(lost.Version) || onTrial && c.Shadow && n.failedOnce(lost.Version)
+	if n.regains(lost.Version) && lost.Since > current.Since && (!arrived && hopeful || !n.confirmed()) {
 		return f.Place(lost), false
 	}
 	for _, r := range good {
 		if !r.Missed && n.worthTaking(r, current) {
 			return r, false
 		}
-	}
-	// Beside a stand-in a shadow has nothing to show, and a candidate would serve with no second opinion.
-	if lacked := n.lackedIncumbent(); onTrial && !n.oneSlot() && !arrived && !n.onCandidate() && lacked.Version != "" {
-		return lacked, false
 	}
 	newest := slices.IndexFunc(good, func(r plan.Release) bool { return !r.Missed })
 	switch {

@@ -51,7 +51,7 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 	switch outcome {
 	case Succeeded:
 		n.slots = append(n.slots, item)
-		n.turn.since, n.loadedAt[item.Version] = now, now
+		n.turn.since = now
 		n.loadTimes[item.Version] = now - began
 		n.setWorks(item.Version, true)
 		if n.strikes(item.Version) > 0 {
@@ -69,14 +69,6 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 func (n *Node) Crashed(now time.Duration, v plan.Version) {
 	n.unload(func(s plan.Item) bool { return s.Version == v })
 	n.strike(v, max(1, failure-n.record(v).Count), true)
-	s := n.record(v)
-	if at, used := n.loadedAt[v]; used && now >= at+firstRest {
-		s.Brief = 0
-	} else {
-		s.Brief++
-	}
-	n.setRecord(v, s)
-	delete(n.loadedAt, v)
 	n.failedAt[v] = now
 	n.setWorks(v, false)
 	n.holds = slices.DeleteFunc(slices.Clone(n.holds), func(h plan.Version) bool { return h == v })
@@ -84,12 +76,6 @@ func (n *Node) Crashed(now time.Duration, v plan.Version) {
 		// A node that cannot get back into service must not hold up its line's other swaps.
 		n.turn.out = false
 	}
-}
-
-// CrashedUnused is Crashed for a version that has scored no part since its load.
-func (n *Node) CrashedUnused(now time.Duration, v plan.Version) {
-	delete(n.loadedAt, v)
-	n.Crashed(now, v)
 }
 
 func (n *Node) loaded() []plan.Version {

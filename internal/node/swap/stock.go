@@ -96,7 +96,7 @@ func (n *Node) downloads(g goal, held func(plan.Digest) bool) (fetch plan.Item, 
 			candidate = c
 		}
 		wanted = append(wanted, n.item(next.Version), n.item(n.missed()), n.item(candidate.Version), n.item(f.Prefetch()))
-		wanted = append(wanted, n.item(n.lackedIncumbent().Version), n.item(n.failedFallback().Version))
+		wanted = append(wanted, n.item(n.failedFallback().Version))
 		for _, r := range f.Good() {
 			// A node that is falling back may have to try each of them.
 			if item := n.item(r.Version); held(item.Model.Digest) && (g.why == backward || r.Version == n.memory.Served.Version) {

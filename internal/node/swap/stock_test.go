@@ -163,23 +163,30 @@ func TestAStandInIsNotTheIncumbentOfTheNextCandidate(t *testing.T) {
 		return s
 	}
 	for retry, second := range map[Outcome]plan.Version{Succeeded: "v2", Failed: "v1"} {
-		for _, shadow := range []bool{false, true} {
-			s := onV1(shadow)
-			s.loading("")
-			if s.orders.Duty.Second != "" || !s.keeps("v2") {
-				t.Errorf("while v2 rests, the node has the orders %+v", s.orders)
-			}
-			s.wait(time.Minute)
-			s.loading("v2")
-			s.node.Loaded(s.now, s.orders.Load.ID, retry)
-			s.step()
-			s.loads("v3") // a version that keeps failing must not leave the next one untested
-			if s.confirm(); shadow {
-				s.compares(second, "v3")
-			} else {
-				s.compares("v3", second)
-			}
+		s := onV1(false)
+		s.loads("v3")
+		s.confirm()
+		if s.serves("v3"); s.orders.Duty.Second != "" || !slices.Contains(s.orders.Keep, modelOf("v2")) {
+			t.Errorf("while v2 rests, the node has the orders %+v", s.orders)
 		}
+		s.wait(time.Minute)
+		s.loading("v2")
+		s.node.Loaded(s.now, s.orders.Load.ID, retry)
+		if s.step(); retry == Failed {
+			s.loads("v1") // a version that keeps failing must not leave the next one untested
+		}
+		if got := s.orders.Duty.Second; got != second {
+			t.Errorf("after the retry %q gives the second opinion, want %s", got, second)
+		}
+
+		s = onV1(true)
+		s.loading("")
+		s.wait(time.Minute)
+		s.loading("v2")
+		s.node.Loaded(s.now, s.orders.Load.ID, retry)
+		s.step()
+		s.loads("v3")
+		s.serves(second)
 	}
 }
 

@@ -18,18 +18,13 @@ type Strike struct {
 	Survived bool `json:"survived,omitempty"`
 	// Mended is how many of Count came before the version last loaded. They only lengthen the rest after a further failure.
 	Mended int `json:"mended,omitempty"`
-	// Worked says that it has loaded here before, and GivenUp that the node has since left it for failing on parts.
-	Worked  bool `json:"worked,omitempty"`
-	GivenUp bool `json:"given_up,omitempty"`
-	// Brief counts the failures in a row that came before it had scored a part, or had run for as long as it then rests.
-	Brief int `json:"brief,omitempty"`
+	// Worked says that it has loaded here before.
+	Worked bool `json:"worked,omitempty"`
 }
 
 const (
 	// failure is the number of strikes from which the node reports one. A failed load or a crash reaches it at once.
 	failure = 2
-	// firstRest is the pause after a first failure.
-	firstRest = time.Minute
 	// fallbackRetry is the pause between attempts to load a version that the node cannot do without.
 	fallbackRetry = 2 * time.Second
 )
@@ -61,7 +56,7 @@ func (n *Node) mend(v plan.Version) {
 	if s.Survived {
 		s.Mended = s.Count
 	}
-	s.Count, s.Survived, s.GivenUp = s.Mended, false, false
+	s.Count, s.Survived = s.Mended, false
 	n.setRecord(v, s)
 	delete(n.failedAt, v)
 }
@@ -87,6 +82,11 @@ func (n *Node) failed(v plan.Version) bool {
 		s.Count--
 	}
 	return s.standing() >= failure && !n.works(v)
+}
+
+// failedOnce reports whether the node has seen the version crash or fail to load, and has not tried it since. The fault may have been chance.
+func (n *Node) failedOnce(v plan.Version) bool {
+	return n.failed(v) && n.record(v).Survived && v != n.parts.givenUp && (n.strikes(v) == failure || n.isLoading(v) && n.strikes(v) == failure+1)
 }
 
 // failures returns the versions that have failed, the one that did so longest ago first.
@@ -147,7 +147,6 @@ func (n *Node) newestPlace(v plan.Version) plan.Release {
 func (n *Node) forgetOldStrikes() {
 	gone := func(v plan.Version) bool { return n.newestPlace(v).Since == 0 && !n.isLoaded(v) }
 	n.memory.Works = slices.DeleteFunc(slices.Clone(n.memory.Works), gone)
-	maps.DeleteFunc(n.loadedAt, func(v plan.Version, _ time.Duration) bool { return gone(v) })
 	maps.DeleteFunc(n.loadTimes, func(v plan.Version, _ time.Duration) bool { return gone(v) })
 	n.memory.Strikes = slices.DeleteFunc(slices.Clone(n.memory.Strikes), func(s Strike) bool {
 		return n.newestPlace(s.Version).Since != s.Since || s.Since == 0
@@ -157,7 +156,6 @@ func (n *Node) forgetOldStrikes() {
 
 // resting reports whether the version's strikes still keep it from being tried again:
 // for five seconds after one, for a minute after two, and twice as long for each further one, up to 17 hours.
-// A wave does not wait that long for its incumbent.
 func (n *Node) resting(v plan.Version) bool {
 	at, failed := n.failedAt[v]
 	if !failed || n.isLoading(v) || n.isLoaded(v) {
@@ -165,10 +163,7 @@ func (n *Node) resting(v plan.Version) bool {
 	}
 	rest := 5 * time.Second
 	if count := n.strikes(v); count >= failure {
-		rest = firstRest << min(count-failure, 10)
-	}
-	if rest > firstRest && n.awaited(v) {
-		rest = firstRest
+		rest = time.Minute << min(count-failure, 10)
 	}
 	return n.before(at + rest)
 }
