@@ -8,9 +8,8 @@ So it did with a version that lost a tenth of the defects where its file allowed
 **Cause.** A defect that waits for a second look counts only once it has it. A plant then runs its detector again from that part's window. HQ has only the totals, and took the 30 for news: the gamblers who
 had joined since won on them, and had paid for none of the gains or the tolerated loss that came with them.
 
-**Fix.** HQ notes how many of the waiting losses were made up for while they waited. Losses that a step only confirms are excused up to that, plus the gains that still wait. The same holds for those that waited for a node's views.
+**Tried and undone.** HQ noted how many of the waiting losses had been made up for while they waited. It excused losses that a step only confirmed up to that, plus the gains that still waited. The test passed, and on the bench
+the watch was up to 9% slower. But a tester, a model, found on real processes that gains which never get their second look wait for ever, and so excused new losses at every step. HQ kept a version with 90 confirmed losses and no gain,
+which it had withdrawn in 4 s before. That needs no fault, so it is worse than the bug. The bench had not shown it, since there every second look comes. Letting each waiting gain excuse a loss only once was not tried.
 
-**Test.** `TestLateSecondLooksAreNoNewLossAtHQ` failed first in its three cases of a sound version. Its fourth is a true loss, which is still proven.
-
-**Cost.** Earlier gamblers pay twice for those gains, so the detector's evidence can only be lower than it was. On the bench, with second looks, HQ now stops a fleet that falls to 0.90 in 12.5 minutes, not 11.5.
-With small labs it takes 48.5, not 44.5, which misses the target of 45, and 106, not 100, if those label half of `reinspect`. The other times to a stop in the realistic fleet did not move.
+**Test.** `TestLateSecondLooksAreNoNewLossAtHQ` is expected to fail.

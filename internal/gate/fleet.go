@@ -17,12 +17,10 @@ const poolStep = time.Minute
 // fleetDetectors runs the detector on the fleet's running totals. The zero value is ready.
 type fleetDetectors struct {
 	// Stepped has the fleet's detector under the name "", and one for each class, as they stood at steppedAt.
-	// A step replaces the maps, so a copy of this value stays as it was.
+	// A step replaces both maps, so a copy of this value stays as it was.
 	Stepped map[string]detector `json:"detectors,omitempty"`
 	// Moved has each plant's standing at the last step in which its totals moved.
-	Moved map[fleet.Scope]standing `json:"moved,omitempty"`
-	// Covered has, by the same names, how many of the unsure losses have been made up for while they waited.
-	Covered   map[string]float64 `json:"covered,omitempty"`
+	Moved     map[fleet.Scope]standing `json:"moved,omitempty"`
 	steppedAt time.Duration
 	running   bool
 }
@@ -88,12 +86,6 @@ func (f *fleetDetectors) unearnedByPlant(totals FleetTotals) (sum health.Balance
 	return sum
 }
 
-// confirmed returns how many of the losses in some news are earlier ones that are no longer unsure. Gamblers who have
-// joined since would win on those, and not have paid for the gains and the tolerated loss that came with them.
-func confirmed(news health.Balance) float64 {
-	return max(0, min(-news.UnsureAgainst, news.Against-news.UnsureAgainst))
-}
-
 // allowedLoss returns that of some defects which have come since the last step. A plant's allowance that has fallen, as when
 // a file no longer applies, would cancel what the others' news needs. Such a step gets the largest.
 func (f *fleetDetectors) allowedLoss(totals FleetTotals, news health.Balance) float64 {
@@ -130,10 +122,8 @@ func (f *fleetDetectors) look(totals FleetTotals, now time.Duration) (findings [
 	}
 	took := max(0, now-f.steppedAt)
 	madeUp, moved := f.backlogs(totals, took, totals.level(""))
-	covered := map[string]float64{}
 	for _, name := range slices.Sorted(maps.Keys(totals.classes)) {
-		d, total := f.Stepped[name], totals.classes[name]
-		news := total
+		d, news := f.Stepped[name], totals.classes[name]
 		news.Add(&d.Total, -1)
 		if name == "" {
 			news.Add(new(f.unearnedByPlant(totals)), 1)
@@ -142,17 +132,12 @@ func (f *fleetDetectors) look(totals FleetTotals, now time.Duration) (findings [
 		if name == "" {
 			news.Wrong += madeUp
 		}
-		l := levelOf(name).allowing(f.allowedLoss(totals, news))
-		if spare := min(total.UnsureAgainst, f.Covered[name]-excess(news, l)); spare > 0 {
-			covered[name] = spare
-		}
-		news.Wrong += min(confirmed(news), f.Covered[name]+total.UnsureFor)
-		d.step(news, took, l)
-		d.Total = total
+		d.step(news, took, levelOf(name).allowing(f.allowedLoss(totals, news)))
+		d.Total = totals.classes[name]
 		findings = append(findings, finding{name, d})
 	}
 	if took >= poolStep {
-		f.Stepped, f.Moved, f.Covered, f.steppedAt = map[string]detector{}, moved, covered, now
+		f.Stepped, f.Moved, f.steppedAt = map[string]detector{}, moved, now
 		for _, found := range findings {
 			f.Stepped[found.class] = found.detector
 		}
