@@ -84,3 +84,8 @@ It does not: no way back looks at the mark, so such a node leaves by itself. Onl
 
 On processes the tester's script passes. The feared case ran once each with one and two slots, and with the plant connected and cut off: `--wait` ended within 0.7 s, no part went unjudged, and only the line on the fallback moved.
 The cost is that such a node takes a still older version, if it has one, until its window.
+
+A further tester, a model, tried that on processes, and showed two things.
+
+- `rollback v1 --to v2` said that the waiting plant would serve v3. The fix had made that untrue. The answer now names the version that the plant waits on (`TestARollbackOfAFallbackNamesTheVersionThatAPlantWaitsOn`, which failed first).
+- A node that had been off since v1 left it for the missed v3, and not for its mates' v2. That is what is left of the bug, for one node in place of a plant, and is [open](open-line.md).

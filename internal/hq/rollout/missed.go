@@ -77,12 +77,17 @@ func (s *State) lacksOwnProduct(line fleet.Line, missed plan.Release, others []p
 // earlier one. A node that is on a mere fallback leaves that without this, since no way back looks at the mark.
 func (d *draft) takesOff(before *State, line fleet.LineID) bool {
 	candidate, _ := before.Occupant(line)
-	waitsOn := plan.Serving(without(before.Fallbacks(line), isMissed))
+	waitsOn := before.waitsOn(line)
 	return slices.ContainsFunc(before.Fallbacks(line), func(r plan.Release) bool {
 		withdrawn := d.IsWithdrawn(r.Version) || d.Locals[line.Plant()].Withdrawn(r.Version)
 		wayBack := candidate != nil && candidate.Version == r.Version && before.serves(line) == r.Version
 		return withdrawn && r.Version == waitsOn || wayBack && d.serves(line) != r.Version
 	})
+}
+
+// waitsOn returns the good version that the line serves while it may not take those that it has missed, or "".
+func (s *State) waitsOn(line fleet.LineID) plan.Version {
+	return plan.Serving(without(s.Fallbacks(line), isMissed))
 }
 
 func isMissed(r plan.Release) bool { return r.Missed }

@@ -91,6 +91,11 @@ func TestARollbackSaysThatAPlantStillWaitsForTheVersionThatItNames(t *testing.T)
 	wantMissed(t, s, "p2", "after the rollback", "v2")
 }
 
+func TestARollbackOfAFallbackNamesTheVersionThatAPlantWaitsOn(t *testing.T) {
+	s := shipWithoutP2(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3")), "v2", "'*'"), "v3")
+	says(t, s, Rollback{Version: "v1", To: "v2"}, nil, "p2 will serve v2")
+}
+
 func TestARollbackSaysThatItEndsAPlantsWait(t *testing.T) {
 	s := shipWithoutP2(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3")), "v2", "'*'"), "v3")
 	says(t, s, Rollback{Version: "v2"}, nil, "p2 may now take v3, whose promotion it had missed, also in a freeze")

@@ -152,8 +152,11 @@ func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version
 		}
 		lines++
 		v := d.serves(line)
-		if v == asked && slices.ContainsFunc(d.Good[line], func(r plan.Release) bool { return r.Missed && r.Version == v }) {
-			return fmt.Sprintf("will serve %s once HQ hears its nodes while it may change, since it has missed that promotion", v)
+		if slices.ContainsFunc(d.Good[line], func(r plan.Release) bool { return r.Missed && r.Version == v }) {
+			if v == asked {
+				return fmt.Sprintf("will serve %s once HQ hears its nodes while it may change, since it has missed that promotion", v)
+			}
+			v = cmp.Or(d.waitsOn(line), v)
 		}
 		if v == asked {
 			return fmt.Sprintf("will serve %s", v)

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 // miss makes the version the line's newest good one, in a plant that has missed its promotion.
@@ -72,6 +73,20 @@ func TestANodeLeavesAWithdrawnFallbackForAMissedVersionIfItsOwnHasFailed(t *test
 	s.confirm()
 	s.loads("v3")
 	s.serves("v3")
+}
+
+func TestANodeThatWasOffLeavesAWithdrawnFallbackForTheVersionThatItsPlantWaitsOn(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v2", Since: p.Epoch}}
+	})
+	s.miss("v3")
+	s.confirm()
+	loads := s.orders.Load.Version
+	if loads != "v2" && loads != "v3" {
+		t.Fatalf("it loads %q", loads)
+	}
+	knownissue.Expect(t, loads == "v2", "it loads %s, whose promotion its plant has missed", loads)
 }
 
 func TestANodeOnAnEmptyDiskJoinsMatesThatWaitForAMissedVersion(t *testing.T) {
