@@ -16,3 +16,4 @@
 The result may now come at any later place, and the cell must also have an id where the swallowed one would be: text that has a digit and a space just if its row's id has. Both tests failed before for these files.
 That let random ids through of which only one has a digit, and quotes in the ids themselves, as the same tester showed. Text of the id's length now counts as an id too, and so does the id's own cell.
 Two rows whose ids differ both in kind and in length are still joined, as in release 2: they have the shape of a right note. `TestJoinedRowsWithUnlikeIDsAreRefused` is expected to fail.
+The length has a cost, which another tester showed: a right note such as `cleaned, ok` above `burr, left side` is refused beside the id `1001`. It stays, since the other choice saves a wrong label.

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/knownissue"
 )
 
 // agentWith gives that status, and leaves all else to the handler.
@@ -86,4 +88,19 @@ func TestAListOfReferencesThatMayLackSomeSaysSo(t *testing.T) {
 	kestrel(t, "plant", "references", "list").want(t, exitDone, "all-of-them")
 	pretend(t, agent, partial, nil)
 	kestrel(t, "plant", "references", "list").want(t, exitUnknown, "some", "there may be more")
+}
+
+func TestTheQueueOfASplitPlantHasTheLinesOfBothSides(t *testing.T) {
+	// Only the first agent has a status, so that a busy machine cannot make the command choose the other.
+	first := api.SiteStatus{Epoch: 7}
+	queued := part.Queue{Parts: []part.Queued{{Part: "B-1", Line: "l02"}}}
+	pretend(t, pki.AgentName("p01", 1), agentWith(first, answering(part.Queue{})), func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == part.PathQueue {
+			answering(queued)(w, r)
+		} else {
+			refusing(http.StatusServiceUnavailable, "busy")(w, r)
+		}
+	})
+	got := kestrel(t, "plant", "queue", "--line", "l02")
+	knownissue.Expect(t, strings.Contains(got.stdout, "B-1"), "the queue is %q", got.stdout)
 }

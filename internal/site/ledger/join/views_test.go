@@ -128,3 +128,15 @@ func TestAPartIsUnmarkedOnlyIfASampleLeftOutAllOfItsViews(t *testing.T) {
 		}
 	}
 }
+
+// An agent stores a label so while a node of the line is silent.
+func TestALabelOutlastsAPartThatGetsItsIDLater(t *testing.T) {
+	c := newCounted()
+	c.judge(t, 1, start)
+	taken := start.Add(time.Hour).UnixMilli()
+	if err := c.Label(part.Label{Part: "1", Line: "l01", Received: taken, Clocks: [2]int64{OnlyPart, taken}}); err != nil {
+		t.Fatal(err)
+	}
+	c.judge(t, 1, start.Add(24*time.Hour))
+	knownissue.Expect(t, c.waiting == 0, "the first part has lost its label")
+}
