@@ -35,6 +35,17 @@ In a third pass, three new testers found 21 bugs, and five testers of the fixes 
 | A guess saves a field | Any admin's token was taken for the one that a restore had spared | Recording the fact, as the tester had suggested |
 | A checker is blamed | Chaos's step back was first taken for a false alarm, and its check loosened. A tester then showed the same bug by hand | Aiming the fault, to see the breach often, before touching the check |
 
+A fourth pass went after the known issues that had had no real attempt. Three new testers found 14 other bugs, and six testers of the fixes about 28, most of them caused by a fix. All were models.
+Three fixes were undone because they did more harm than their bug: [the stand-in](bug-stand-in-is-the-incumbent.md), twice, late second looks at HQ, and a spare's bar on its name.
+
+| Kind | Examples | What would have shown it |
+|---|---|---|
+| Evidence that is withheld was also a guard | A stand-in's opinion misled the gate, but also marked a blind candidate's passes and set off its tripwire | Listing every reader of a value before taking it away |
+| A short wait for each node is a long one for a fleet | A minute's hold after any crash never ended while some node crashed each minute | Playing the wait with the fault recurring |
+| An allowance is spent more than once | Gains that lacked a second look excused new losses at every step | A run in which some of the awaited labels never come |
+| An argument stood in for an attempt | A freeze was broken on purpose, lest a rollback wait. The feared wait did not exist | Building the two lines, and running the feared case |
+| A fixed known issue loses its own input | Four expected failures became passing tests with other inputs. The old inputs still showed the bugs | Their second reader, who ran the old inputs |
+
 Tests that were changed with a fix needed their second reader. One change hid that labels stored by release 2 no longer found their parts.
 
 The source grew, from 91,600 lines of Go outside tests to about 102,000, although the aim was to prefer fixes that delete code.
