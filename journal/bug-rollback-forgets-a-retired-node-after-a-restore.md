@@ -13,3 +13,7 @@
 **Cost.** Once HQ has been restored, retiring a plant that was never built makes rollbacks wait until its nodes' names are revoked. The wait says so. Nodes that left before the restore do not count, or every plant that was ever closed would come back.
 
 **Second look.** A model that tested this fix on real processes showed that a second restore ended the wait, since HQ went by its last leap. It now keeps the first one too. The test has that step, which failed first.
+
+**What it leaves.** A further tester, a model, showed that a second restore makes rollbacks wait for nodes that were revoked just before their retirement. Such a revocation is good if it came after the leap
+before the retirement, but HQ keeps only the first leap and the last. Keeping more was not built. The wait names its remedy, and the false exit 0 was worse, so the fix stays
+(`TestASecondRestoreRevivesNoNodeThatWasRevokedAndThenRetired`, expected to fail).
