@@ -146,3 +146,12 @@ func TestAStandInsMarksEndWhenItsLineTakesTheVersionAfterAll(t *testing.T) {
 	s.serves("v2")
 	knownissue.Expect(t, !s.orders.Duty.Reinspect, "it has the duty %+v", s.orders.Duty)
 }
+
+func TestAPassedOverVersionIsNotTheIncumbent(t *testing.T) {
+	s := onPassedOver(t, twoSlots)
+	if s.offerV3(false); s.orders.Load.Version == "v3" {
+		s.loads("v3")
+	}
+	s.confirmWith(poll.Scoring{Worse: []plan.Version{"v2"}})
+	knownissue.Expect(t, s.orders.Duty.Second != "v2", "v3 is compared with %s", s.orders.Duty.Second)
+}
