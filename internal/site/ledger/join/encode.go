@@ -46,6 +46,9 @@ func (e *entry) encode() []byte {
 	if len(e.waiting) > 0 {
 		buf = appendLabels(buf, e.waiting)
 	}
+	if e.reused {
+		buf = appendNumbers(buf, e.first, e.again-e.first)
+	}
 	return buf
 }
 
@@ -100,6 +103,10 @@ func decode(value []byte) (e entry, _ error) {
 	}
 	if head&2 != 0 {
 		e.waiting = r.labels()
+	}
+	if e.reused && len(r.buf) > 0 {
+		e.first = r.number()
+		e.again = e.first + r.number()
 	}
 	if r.short {
 		return entry{}, fmt.Errorf("%w: an entry of the index is cut short", durable.ErrDamaged)

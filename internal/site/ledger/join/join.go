@@ -7,6 +7,7 @@
 package join
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -62,6 +63,9 @@ type entry struct {
 	parts   []Part
 	waiting []label
 	reused  bool
+	// first is when the earliest part of a reused id was judged, and again when any other began, by the nodes' clocks.
+	// Both stay zero if an earlier release saw the id come again.
+	first, again int64
 }
 
 // view is the entries of one id, as far as they have been read. The parts in it can be changed in place.
@@ -174,6 +178,11 @@ func (l *Line) Judge(r *part.Record, behind time.Duration) (Use, error) {
 	for _, p := range parts {
 		if view := p.onOwnClock(judged, l.Stepped); p.near(view.at) {
 			use := v.addView(p, view)
+			if p.judged != v.head.first {
+				if err := v.noteReuse(*p); err != nil {
+					return 0, err
+				}
+			}
 			v.save()
 			return use, nil
 		}
@@ -209,8 +218,10 @@ func (v *view) addView(p *Part, judged Part) Use {
 func (v *view) addPart(judged Part) error {
 	if earlier := v.latest(); earlier != nil {
 		if !v.head.reused {
-			v.head.reused = true
-			v.recall(earlier)
+			v.head.reused, v.head.first, v.head.again = true, earlier.judged, math.MaxInt64
+		}
+		if err := v.noteReuse(judged); err != nil {
+			return err
 		}
 		e, err := v.period(periodOf(earlier.judged))
 		if err != nil {
@@ -239,6 +250,21 @@ func (v *view) adopt(p Part) []label {
 	}
 	v.head.waiting = left
 	return p.labels
+}
+
+// noteReuse takes a part other than the one that has been the id's first so far. It may be the earlier of the two.
+func (v *view) noteReuse(other Part) error {
+	if !v.head.reused || other.began() >= v.head.again {
+		return nil
+	}
+	parts, err := v.around(v.head.first)
+	i := slices.IndexFunc(parts, func(p *Part) bool { return p.judged == v.head.first })
+	if i < 0 { // it has expired, or cannot be read
+		return err
+	}
+	v.head.first, v.head.again = min(v.head.first, other.judged), max(parts[i].began(), other.began())
+	v.recall(parts[i])
+	return nil
 }
 
 // recall takes back from an id's first part the labels that it had only because it was the only one.

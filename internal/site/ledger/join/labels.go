@@ -15,8 +15,8 @@ func distance(judged int64, p Part) int64 {
 	return min(apart(judged, p.judged), apart(judged, cmp.Or(p.otherJudged, p.judged)))
 }
 
-// OnlyPart takes the place of the first of a label's Clocks if its id had a part already. That label cannot be known to be
-// ahead of a later part's record, so it fits no part of an id that has several.
+// OnlyPart takes the place of the first of a label's Clocks if its id had a part already. That label is for the id's first
+// part, unless records that come afterwards show that a second had been judged by then. It then fits neither.
 const OnlyPart = -1
 
 // fits reports whether a stored label can be for the part. An id's only part may fit by any clock. Among several parts,
@@ -30,8 +30,9 @@ func (v *view) fits(l label, p Part) bool {
 		return true
 	case !v.head.reused: // a mistyped id must not label the part that gets it later
 		return latest != 0 && p.judged <= latest+rest || p.first <= l.received+rest
-	case earliest == OnlyPart:
-		return false
+	case earliest == OnlyPart: // a second part must be later by either clock, or it may have been meant
+		taken := max(latest, l.received) + exact.Milliseconds()
+		return p.judged == v.head.first && p.began() <= taken && taken < v.head.again
 	case earliest == 0:
 		return p.near(l.received)
 	}
@@ -49,6 +50,9 @@ const exact = time.Minute
 // partFor returns the part that fits a stored label best, or nil. guessed says that another could as well be meant.
 func (v *view) partFor(l label) (_ *Part, guessed bool, _ error) {
 	at := cmp.Or(l.judged, l.clocks[0], l.received)
+	if at == OnlyPart {
+		at = v.head.first
+	}
 	parts, err := v.around(at)
 	parts = slices.DeleteFunc(parts, func(p *Part) bool { return !v.fits(l, *p) })
 	if len(parts) == 0 {

@@ -81,6 +81,9 @@ func (p Part) Exists() bool { return p.Views > 0 }
 // Judged returns the time of the part's verdict by its node's clock, as a trace shows it.
 func (p Part) Judged() time.Time { return time.UnixMilli(p.judged).UTC() }
 
+// began returns the time of the part's earliest view, by the clock that gave judged.
+func (p Part) began() int64 { return p.judged + p.first - p.at }
+
 // Overrun reports whether the id has not rested in time, and so must have named several parts.
 func (p Part) Overrun() bool {
 	return p.lapped || p.Views > maxViews || p.last-p.first > Rest.Milliseconds()

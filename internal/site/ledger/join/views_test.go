@@ -2,6 +2,8 @@ package join
 
 import (
 	"fmt"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -138,5 +140,76 @@ func TestALabelOutlastsAPartThatGetsItsIDLater(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.judge(t, 1, start.Add(24*time.Hour))
-	knownissue.Expect(t, c.waiting == 0, "the first part has lost its label")
+	if c.waiting != 0 {
+		t.Error("the first part has lost its label")
+	}
+}
+
+// The label is taken at minute 100. Each part's wave is the minute of its first view, by the nodes' clocks.
+func TestALabelForAnIDsOnlyPartHasOneFateInAnyOrder(t *testing.T) {
+	minute := func(n int) time.Time { return start.Add(time.Duration(n) * time.Minute) }
+	for name, c := range map[string]struct {
+		parts    [][]int
+		nodes    int64
+		received int
+		want     []int
+	}{
+		"later parts":                     {[][]int{{20, 21}, {102, 104}, {2000}}, minute(100).UnixMilli(), 100, []int{20}},
+		"no node was heard":               {[][]int{{20}, {102}, {2000}}, 0, 100, []int{20}},
+		"a silent node had a second":      {[][]int{{20}, {99}, {2000}, {3000}}, minute(100).UnixMilli(), 100, nil},
+		"a silent node had the first":     {[][]int{{1}, {50}, {2000}, {3000}}, minute(100).UnixMilli(), 100, nil},
+		"a second was between two views":  {[][]int{{20}, {98, 105}, {2000}}, minute(100).UnixMilli(), 100, nil},
+		"the first's record is lost":      {[][]int{{200}, {2000}}, minute(100).UnixMilli(), 100, nil},
+		"the node that was heard is slow": {[][]int{{20}, {90}, {2000}}, minute(40).UnixMilli(), 100, nil},
+		"the agent is slow":               {[][]int{{20}, {90}, {2000}}, minute(100).UnixMilli(), 40, nil},
+	} {
+		events := []func(*counted) error{func(line *counted) error {
+			return line.Label(part.Label{Part: "1", Line: "l01", Received: minute(c.received).UnixMilli(), Clocks: [2]int64{OnlyPart, c.nodes}})
+		}}
+		for _, views := range c.parts {
+			for _, at := range views {
+				r := paired("1", minute(at), false, false)
+				r.Wave = views[0]
+				events = append(events, func(line *counted) error { _, err := line.Judge(&r, 0); return err })
+			}
+		}
+		for _, order := range orders(len(events)) {
+			line := newCounted()
+			for _, i := range order {
+				if err := events[i](line); err != nil {
+					t.Fatal(err)
+				}
+			}
+			var labelled []int
+			for o := range line.parts {
+				if o.Label != 0 {
+					labelled = append(labelled, o.Wave)
+				}
+			}
+			if !slices.Equal(labelled, c.want) || line.waiting != 1-len(c.want) || len(line.parts) != len(c.parts) {
+				t.Fatalf("%s, in the order %v: %v have the label, and %d wait", name, order, labelled, line.waiting)
+			}
+		}
+	}
+}
+
+// orders returns every order of the numbers below n.
+func orders(n int) (all [][]int) {
+	if n == 0 {
+		return [][]int{nil}
+	}
+	for _, order := range orders(n - 1) {
+		for i := range n {
+			all = append(all, slices.Insert(slices.Clone(order), i, n-1))
+		}
+	}
+	return all
+}
+
+func TestAReusedIDsEntryOfRelease2IsRead(t *testing.T) {
+	want := entry{reused: true, parts: []Part{{Views: 1, at: 7, first: 7, last: 7, judged: 7}}}
+	value := want.encode()
+	if got, err := decode(value[:len(value)-2]); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
 }
