@@ -259,3 +259,48 @@ func TestControlRoomRefusesAnUnknownPlaceBeforeItAsksForAReason(t *testing.T) {
 		}
 	}
 }
+
+func TestControlRoomOffersNoWayOutThatHQRefuses(t *testing.T) {
+	r, b := webLab(t, setup{fleet: twoPlants})
+	r.publish("v2", goodModel)
+	r.allowStall("p01")
+	r.kill("p01/l01/n2")
+	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+heldGate)
+	room := b.signIn(r.webLink())
+	refuses := func(action, why string) {
+		t.Helper()
+		b.open(room + "/rollouts/v2/" + action)
+		b.sees("#steer")
+		if said := b.texts("#steer")[0]; !strings.Contains(said, why) || b.count("#reason input") > 0 {
+			t.Errorf("the page for %s asks for a reason, or lacks HQ's refusal: %s", action, said)
+		}
+	}
+	const way = "[id='way-p01/l01/n2']"
+	offers := func(buttons int, why string) {
+		t.Helper()
+		b.open(room + "/rollouts/v2")
+		b.sees(way)
+		if said := b.texts(way)[0]; !strings.Contains(said, why) || b.count(way+" .button") != buttons {
+			t.Errorf("want %d buttons and %q, got: %s", buttons, why, said)
+		}
+	}
+
+	r.step("the wave has only one line")
+	offers(1, "skipping p01/l01 would leave no required node")
+	refuses("skip?scope=p01/l01", "would leave no required node")
+	refuses("excuse?scope=p01", "would leave no required node")
+	refuses("skip?scope=p02/l01/n1", "skip takes a plant or a line")
+
+	r.step("the visitor has started the rollout, and may not ease it alone")
+	colleague := r.webToken("omar", plan.Operator, "")
+	r.run("fleet", "apply", r.file("two.yaml", "settings: {two_people: true}\n"+twoPlants))
+	offers(0, "another person must")
+	b.look("refused-ways")
+	refuses("excuse?scope=p01/l01/n2", "another person must")
+	refuses("advance?wave=1", "another person must")
+
+	b.signIn(r.webLink("--config", r.configWith(r.OperatorConfig(), colleague)))
+	offers(1, "would leave no required node")
+	b.press(way + " .excuse")
+	b.confirms("Excuse p01/l01/n2 in the rollout of v2?", "its fan broke")
+}

@@ -21,7 +21,13 @@ import (
 // mountPages adds the control room, which is one more client of the API on the same mux.
 func (s *server) mountPages(mux *http.ServeMux) {
 	others := slices.Delete(slices.Clone(s.replicas), s.number-1, s.number)
-	own := hqweb.Replica{Status: s.ownStatus, Models: func() []api.Model { return listModels(s.machine.state()) }}
+	own := hqweb.Replica{
+		Status: s.ownStatus,
+		Models: func() []api.Model { return listModels(s.machine.state()) },
+		Preview: func(by string, command rollout.Command) (api.Result, error) {
+			return s.preview(proposal{Request: rollout.Request{By: by, Reason: "yet to be typed", Command: command}})
+		},
+	}
 	room := hqweb.Mount(mux, s.authority.SessionKey(), s, own, s.identity.Name.ID, others, noSuchCall)
 	if s.signOn != nil {
 		room.OfferSignOn(s.signOn.Pages(room.Enter))

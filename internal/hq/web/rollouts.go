@@ -56,6 +56,10 @@ func (p *pages) rollout(v *ui.Visit) (ui.Page, error) {
 			return ui.Page{}, err
 		}
 		page.Deliveries, page.Ways = deliveries(o, name), ui.Fold(waysOut(page.Explanation, o.Plants))
+		if v.Operates() {
+			p.dropRefused(v, name, page.Ways.First)
+			p.dropRefused(v, name, page.Ways.Rest)
+		}
 	}
 	page.Stages, err = p.charts(v, name)
 	return ui.Page{Template: "rollout", Title: "Rollout " + string(name), Section: "Rollouts", Every: usual, Data: page}, err

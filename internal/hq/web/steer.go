@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/rpc"
 	"kestrel/internal/ui"
 	"kestrel/internal/ui/words"
@@ -33,6 +34,9 @@ type steering struct {
 	NeedsReason bool
 	// Moot says why there is nothing to do, if there is not.
 	Moot string
+	// command is what HQ is asked about before the form is offered. Refusal is its answer, if it would not take that.
+	command rollout.Command
+	Refusal string
 	// Request makes the form one change, however often it is sent.
 	Request string
 	// Seen is the number of a change that is no newer than the page.
@@ -87,6 +91,7 @@ func describePause(s *steering) error {
 func describeResume(s *steering) error {
 	s.Button = fmt.Sprintf("Resume the rollout of %s", s.Version)
 	s.Effect = fmt.Sprintf("If the gate has paused it, this accepts what the gate found. It goes on once wave %d has passed. That wave is on:", s.Wave)
+	s.command = rollout.Resume{Version: s.Version}
 	if s.State == api.Running {
 		s.Moot = "It is running already."
 	}
@@ -127,6 +132,7 @@ func describeApproval(s *steering) error {
 	w, err := s.wave()
 	s.Button, s.On = fmt.Sprintf("Approve wave %d of %s", s.Names, s.Version), w.On
 	s.Effect = fmt.Sprintf("Once the waves before it have passed their gates, %s goes to:", s.Version)
+	s.command = rollout.ApproveWave{Version: s.Version, Wave: s.Names}
 	if !s.NeedsApproval || words.NextWave(s.RolloutStatus) != s.Names {
 		s.Moot = fmt.Sprintf("Wave %d does not wait for approval now.", s.Names)
 	}
@@ -138,6 +144,7 @@ func describeWaiver(s *steering) error {
 	s.Button, s.On, s.NeedsReason = fmt.Sprintf("Waive the gate of wave %d of %s", s.Names, s.Version), w.On, true
 	s.Effect = "The wave passes without its soak and evidence, and lines that are in doubt get the version too. " +
 		"It still needs fresh reports from its required nodes, and the gate can still roll it back. The wave is on:"
+	s.command = rollout.Advance{Version: s.Version}
 	if w.State != api.WaveCurrent {
 		s.Moot = fmt.Sprintf("Wave %d is not under way now.", s.Names)
 	}
@@ -145,23 +152,24 @@ func describeWaiver(s *steering) error {
 }
 
 func describeExcuse(s *steering) error {
-	s.describeScope("Excuse", "a plant, line or node")
+	s.describeScope("Excuse", "a plant, line or node", rollout.Excuse{Version: s.Version, Scope: s.Scope})
 	s.Effect = fmt.Sprintf("No wave waits for these nodes any more, so no gate needs evidence from them. They still get %s once they can run it, unless their plant has rolled it back.", s.Version)
 	return nil
 }
 
 func describeSkip(s *steering) error {
-	s.describeScope("Skip", "a plant or line")
+	s.describeScope("Skip", "a plant or line", rollout.Skip{Version: s.Version, Scope: s.Scope})
 	s.Effect = fmt.Sprintf("These lines stay on their good version, or go back to it, also when %s is promoted. They are then free for another rollout.", s.Version)
 	return nil
 }
 
-func (s *steering) describeScope(verb, kinds string) {
+func (s *steering) describeScope(verb, kinds string, command rollout.Command) {
 	s.Button, s.NeedsReason = fmt.Sprintf("%s %s in the rollout of %s", verb, cmp.Or(string(s.Scope), kinds), s.Version), true
-	s.On = []fleet.Scope{s.Scope}
 	if s.Scope == "" {
 		s.On, s.Asks = nil, kinds
+		return
 	}
+	s.On, s.command = []fleet.Scope{s.Scope}, command
 }
 
 // steered returns the action that the visit names. A page that was made for an earlier run of the version is refused.
@@ -199,6 +207,9 @@ func (p *pages) confirmSteering(v *ui.Visit, verb string) (ui.Page, error) {
 	}
 	if !s.State.Active() {
 		s.Moot = "The rollout has ended."
+	}
+	if s.command != nil {
+		s.Refusal = p.refusal(v, s.command)
 	}
 	return ui.Page{Template: "steer", Title: s.Button + "?", Section: "Rollouts", Data: s}, nil
 }

@@ -6,6 +6,8 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
 	"kestrel/internal/ui"
 	"kestrel/internal/ui/words"
 )
@@ -14,6 +16,25 @@ import (
 type wayOut struct {
 	ui.Concern
 	Excuse, Skip fleet.Scope
+	// Refusals has HQ's reasons for the ways that are not offered.
+	Refusals []string
+}
+
+// dropRefused takes out the ways that HQ would refuse the visitor.
+func (p *pages) dropRefused(v *ui.Visit, name plan.Version, ways []wayOut) {
+	for i := range ways {
+		way := &ways[i]
+		ask := func(scope *fleet.Scope, command rollout.Command) {
+			if *scope == "" {
+				return
+			}
+			if why := p.refusal(v, command); why != "" {
+				*scope, way.Refusals = "", append(way.Refusals, why)
+			}
+		}
+		ask(&way.Excuse, rollout.Excuse{Version: name, Scope: way.Excuse})
+		ask(&way.Skip, rollout.Skip{Version: name, Scope: way.Skip})
+	}
 }
 
 // waysOut lists a running wave's blockers, and the lines that its gate holds back. A plant that is silent stands for its nodes.

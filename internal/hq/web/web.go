@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
 	"kestrel/internal/ui"
@@ -39,6 +40,9 @@ type Replica struct {
 	Status func(context.Context) (_ api.Status, leads bool)
 	// Models returns the versions in this replica's own state, which is all there is to go by without a majority.
 	Models func() []api.Model
+	// Preview gives the answer that HQ's rules would give to a person's command, and changes nothing. The replica has
+	// caught up with the log to check the visitor's token.
+	Preview func(by string, command rollout.Command) (api.Result, error)
 }
 
 // Mount adds the pages to a mux that serves the API. machine is this replica's name, and others has the addresses of the rest.
@@ -94,6 +98,14 @@ func checkChanged(result api.Result, err error) error {
 		return rpc.Errorf(http.StatusConflict, "it was so already: %s", result.Summary)
 	}
 	return err
+}
+
+// refusal says why HQ would not take the visitor's command, or returns "".
+func (p *pages) refusal(v *ui.Visit, command rollout.Command) string {
+	if err := checkChanged(p.replica.Preview(v.Name, command)); err != nil {
+		return err.Error()
+	}
+	return ""
 }
 
 // version returns the version in the request's path.
