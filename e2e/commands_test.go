@@ -182,6 +182,36 @@ func TestRevokedTokensStopWorkingAtHQAndInThePlant(t *testing.T) {
 	r.exits(1, "plant", "status", "--config", local).says("revoked")
 }
 
+func TestCommandsTakeNoRevokedTokenToAnAgentThatIsCutOff(t *testing.T) {
+	r := up(t, setup{fleet: onePlant + withLAN})
+	const stale = "p01/site/1"
+	token := r.token("ben", plan.PlantOperator, "--plant", "p01")
+	leaver := r.operatorFile("ben", "p01", token)
+	alone := r.file("alone.yaml", fmt.Sprintf("agents: [%s]\nca: %s\ntoken: %s\n", r.config(stale).Agents[0], r.CA(), token))
+	awaitStale := func(isolated bool) {
+		r.await(func() error {
+			out, err := r.Run(t.Context(), "plant", "status", "-o", "json", "--config", alone)
+			if err == nil && decode[api.SiteStatus](output{t: t, stdout: string(out)}).Isolated != isolated {
+				return fmt.Errorf("%s says %s", stale, out)
+			}
+			return err
+		})
+	}
+	r.trial("v2")
+	awaitStale(false)
+	r.cut(stale)
+	newcomer := r.operatorFile("cleo", "p01", r.token("cleo", plan.PlantOperator, "--plant", "p01"))
+	revokedAt := r.change("token", "revoke", "ben").Epoch
+	r.awaitPlant(func(s api.SiteStatus) bool { return s.Epoch >= revokedAt })
+	awaitStale(true)
+
+	r.exits(1, "plant", "rollback", "v2", "--reason", "my last day", "--config", leaver).says("revoked")
+	r.exits(1, "plant", "status", "--config", leaver).says("revoked")
+	r.exits(1, "plant", "queue", "--config", leaver).says("revoked")
+	// An agent that has merely not heard of a token has no such say.
+	r.run("plant", "status", "--config", newcomer)
+}
+
 func TestStatusHasItsDocumentedFields(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	watch := r.Command(t.Context(), "status", "--watch", "-o", "json")

@@ -18,6 +18,10 @@ const (
 	PathPlantOrder = "/v1/orders"
 )
 
+// TokenRevoked is the text of the 401 from a plant's machine that knows of the token's revocation. Any other 401 may come from
+// one that has yet to hear of the token.
+const TokenRevoked = "the token has been revoked"
+
 // ReleaseRecords is the kind of the audit entry that says who ended the hold of a withdrawn version's passes.
 const ReleaseRecords plan.LocalKind = "release_records"
 

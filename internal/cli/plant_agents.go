@@ -58,6 +58,8 @@ func (c *plantClient) status(ctx context.Context) (api.SiteStatus, error) {
 			waiting = false
 		case got := <-answers:
 			switch {
+			case isRevoked(got.err):
+				return api.SiteStatus{}, got.err
 			case got.err == nil && !got.status.Isolated:
 				enough = time.After(agentHedge)
 			case enough == nil && (got.err == nil || isRefusal(got.err)):
@@ -101,6 +103,12 @@ func nodesHeard(s api.SiteStatus) (n int) {
 func isRefusal(err error) bool {
 	status := rpc.StatusOf(err)
 	return status != 0 && status < http.StatusInternalServerError
+}
+
+// isRevoked reports whether an agent knows that the token is revoked. That is for ever, so an agent that takes it is behind.
+func isRevoked(err error) bool {
+	refusal, ok := errors.AsType[*rpc.Error](err)
+	return ok && refusal.Message == api.TokenRevoked
 }
 
 // order gives a decision to the agent that knows most. Its refusal is final, or a stale agent could take what a sound one has refused.

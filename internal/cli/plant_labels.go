@@ -79,7 +79,7 @@ type soundAgent struct {
 
 func (c *plantClient) soundAgent(ctx context.Context) (*soundAgent, error) {
 	_, err := c.status(ctx)
-	if err != nil && !isRefusal(err) {
+	if err != nil && !isRefusal(err) || isRevoked(err) {
 		return nil, err
 	}
 	return &soundAgent{c, err == nil && len(c.agents) > 1}, nil

@@ -131,9 +131,7 @@ func (c *plantClient) trace(ctx context.Context, q part.Query) (*part.Trace, err
 
 // open returns the body of one agent's answer.
 func (c *plantClient) open(ctx context.Context, agent, method, path string, body []byte) (io.ReadCloser, error) {
-	one := *c
-	one.agents = []string{agent}
-	resp, err := one.do(ctx, method, path, body)
+	resp, err := c.only(agent).do(ctx, method, path, body)
 	if err != nil {
 		return nil, err
 	}

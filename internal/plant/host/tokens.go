@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 
+	"kestrel/internal/api"
 	"kestrel/internal/metrics"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -19,6 +20,9 @@ func Authorize(p *plan.Plan, r *http.Request, roles ...plan.Role) (string, error
 	secret := pki.BearerToken(r.Header)
 	hash := pki.HashToken(secret)
 	i := slices.IndexFunc(p.Tokens, func(t plan.Token) bool { return t.Hash == hash })
+	if i < 0 && slices.ContainsFunc(p.Ended.Tokens, func(t plan.EndedToken) bool { return t.Hash == hash && t.Plant == p.Plant }) {
+		return "", rpc.Errorf(http.StatusUnauthorized, api.TokenRevoked)
+	}
 	// A script whose variable for the secret was empty has made a token that every caller has.
 	if i < 0 || secret == "" {
 		return "", rpc.Errorf(http.StatusUnauthorized, "the token is not one of plant %s, or has been revoked", p.Plant)
