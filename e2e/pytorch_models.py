@@ -23,12 +23,20 @@ class Noise(torch.nn.Module):
         return x + torch.randn_like(x) if self.training else x + 0
 
 
+class Mask(torch.nn.Module):
+    """Hides some of its input in either mode, as a masked autoencoder does."""
+
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        return x * (torch.rand(2) < 0.8)
+
+
 for name, inputs in ("one", (torch.zeros(2),)), ("two", (torch.zeros(2), torch.zeros(1, dtype=torch.uint8))):
     torch.export.save(torch.export.export(Difference(), inputs), Path(sys.argv[1]) / f"{name}.pt2")
 
 for name, layers in {
     "dropout": torch.nn.Dropout(0.2),
     "noise": Noise(),
+    "mask": Mask(),
     "norm": torch.nn.Sequential(torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1)),
     "plain": torch.nn.Sequential(torch.nn.Dropout(0), torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1, track_running_stats=False)),
     "rows": torch.nn.Unflatten(0, (1, 3, 2)),

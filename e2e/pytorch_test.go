@@ -185,3 +185,15 @@ func TestAVersionOfAnEarlierReleaseThatIsNeverACandidateIsCheckedToo(t *testing.
 	}
 	knownissue.Expect(t, err != nil, "an export in training mode loads, and gives random scores")
 }
+
+func TestAPyTorchModelThatDrawsAMaskOnPurposeLoadsInANewCluster(t *testing.T) {
+	dir := tensorExports(t)("mask-eval.pt2", 2, "")
+	onnxLoad(t, dir) // as in the cluster to which release 2 published it
+	model, err := runtime.LoadChecked(t.Context(), dir, onnxNode)
+	if err == nil {
+		must(t, model.Close())
+	} else if !strings.Contains(err.Error(), "call eval()") {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, err == nil, "an export in eval mode fails its load: %v", err)
+}

@@ -14,3 +14,4 @@ Each has a line in the README's known issues, and a test that is expected to fai
 | A station that names no line | [Both rules were tried, and no rule in the client can work](bug-client-keeps-a-foreign-node.md) | Swap the lines' names, and each history becomes the other |
 | Planes of classes from a runner of protocol 1 | [Tried, and no fix is possible](bug-segmentation-read-across-pixels.md) | A list of floats has no shape. Refusing all such models stopped the right ones |
 | Noise that PyTorch adds only in training | [No fix is possible](bug-pytorch-training-mode.md) | The export is that of a model which adds the noise on purpose |
+| A mask that PyTorch draws on purpose | [No fix is possible](bug-mask-on-purpose-is-refused.md) without serving stochastic depth again | The export is that of a model in training mode, and a new cluster has no record of what served before |
