@@ -70,10 +70,13 @@ type Key struct {
 	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
-// Equal reports whether two tallies say the same.
+// Equal reports whether two tallies say the same, as of whatever epoch. Either may be nil.
 func (t *Tally) Equal(other *Tally) bool {
+	if t == nil || other == nil {
+		return t == other
+	}
 	return t.Key == other.Key && t.Labels == other.Labels && t.Recounted == other.Recounted && t.Left == other.Left && t.Counts == other.Counts && t.Sums == other.Sums &&
-		t.Run == other.Run && t.Resumed == other.Resumed &&
+		t.Run == other.Run && t.Resumed == other.Resumed && t.RefillMark == other.RefillMark && t.Trial.Equal(other.Trial) &&
 		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts) && slices.Equal(t.Accepted, other.Accepted) && slices.Equal(t.Rollouts, other.Rollouts) &&
 		slices.Equal(t.Labelled, other.Labelled) && slices.Equal(t.Unclear, other.Unclear) && slices.Equal(t.Served, other.Served) && t.Proof == other.Proof
 }

@@ -215,6 +215,28 @@ func TestABacklogThatCameWhileThePlantWasCutOffCountsOnce(t *testing.T) {
 	}
 }
 
+// An old record that moves no total reaches the agent of an idle line. An hour later 20 new batches come at once.
+func TestNewsAfterABacklogThatMovedNoTotalAreNotTakenForIt(t *testing.T) {
+	h := newHQ(t)
+	h.hear(1, totals("p01", "v2", 100))
+	var sent health.Tally
+	report := func(n, refillMark int64) {
+		tally := totals("p01", "v2", n)
+		if tally.Recounted, tally.RefillMark = true, refillMark; !sent.Equal(tally) {
+			h.hear(2, tally)
+		}
+		sent = *tally
+		h.wait(time.Hour)
+	}
+	report(40, 3)
+	report(41, 3)
+	h.wantBatches(101)
+	report(41, 9)
+	report(61, 9)
+	report(62, 9)
+	h.wantBatches(122)
+}
+
 func TestCountsStayWithTheStageInWhichTheyCame(t *testing.T) {
 	h := newHQ(t)
 	h.stages["v2"] = api.StageRollout
