@@ -11,6 +11,7 @@
 | One line's careless inspector | [On the line, two situations give the same counts](bug-false-rejects-excuse-a-blind-version.md#a-line-with-few-defects). No attempt at the plant's pooled test |
 | A restart hides a loss of records during the same cut | [Mended without the restart](bug-cancelled-widening-withdraws-an-equal-model.md). The agent would have to save a run until HQ has heard it, which was not built |
 | A late batch of second looks | [An attempt](bug-late-second-looks-withdraw-an-equal-model.md), which hid true losses from HQ's watch and was undone |
+| Corrections overstate a period's false rejects | [Totals do not say which period a correction belongs to](bug-quality-counts-negative-defects.md#corrections) |
 | Labels after 30 days | [Mended from 3 days to 30](bug-late-labels-count-for-nothing.md). An attempt at more, below. Windows on disk were not tried |
 | A new trip in the last wave strands a split line | [Mended for a repeated trip](bug-tripwire-strands-a-split-line.md). An attempt at the rest, below |
 | A loss of a few points on one line passes | An attempt, below |

@@ -24,7 +24,7 @@ type Figures struct {
 	Classes map[string][3]float64 `json:"classes,omitempty"`
 }
 
-// Counts is a list, and not an object, because a log has very many. A correction can make any of them negative.
+// Counts is a list, and not an object, because a log has very many. A correction can make any of them negative, until they are settled.
 type Counts [numCounts]float64
 
 // The places in Counts, which are part of the format. All but parts and labels are weighted, as health.Sums are.

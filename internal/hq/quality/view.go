@@ -25,10 +25,8 @@ func (l Log) Rows(q api.QualityQuery) ([]api.Quality, error) {
 		return nil, err
 	}
 	rows := []api.Quality{}
-	for _, s := range l.Series {
-		if q.Version != "" && s.Version != q.Version {
-			continue
-		}
+	asked := slices.DeleteFunc(slices.Clone(l.Series), func(s Series) bool { return q.Version != "" && s.Version != q.Version })
+	for _, s := range settled(asked) {
 		if q.Every == api.EveryEven {
 			step = evenStep(s.Periods)
 		}
