@@ -89,3 +89,10 @@ A further tester, a model, tried that on processes, and showed two things.
 
 - `rollback v1 --to v2` said that the waiting plant would serve v3. The fix had made that untrue. The answer now names the version that the plant waits on (`TestARollbackOfAFallbackNamesTheVersionThatAPlantWaitsOn`, which failed first).
 - A node that had been off since v1 left it for the missed v3, and not for its mates' v2. That is what is left of the bug, for one node in place of a plant, and is [open](open-line.md).
+
+Two more came from reading, by models. Each test failed first.
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| A frozen plant had missed v3, and was on v1 since v2 did not load. `rollback v1 --to v3` said that it would wait, and it served v3 within a second. Shown on processes, before and after | The answer looked only at the mark, which no fallback does. It now leaves out the lines that HQ knows to be stuck. No plan changes | `TestARollbackDoesNotSayThatAStuckLineWaits` |
+| A line that was retagged while it waited stayed on its former product's version, if it had passed over a newer one that is for both. Shown only in HQ's rules | Two functions said what a line waits on, and one forgot passed-over versions. They now share one | `TestARetaggedLineDoesNotWaitOnAFormerProductBehindAPassedOverVersion` |

@@ -52,7 +52,7 @@ func (d *draft) endWaits(before *State) {
 		good := d.Good[line.ID]
 		i := slices.IndexFunc(good, isMissed)
 		if i >= 0 && (d.takesOff(before, line.ID) || d.lacksOwnProduct(line, good[i], good)) {
-			if v := plan.Serving(d.Fallbacks(line.ID)); slices.ContainsFunc(good, func(r plan.Release) bool { return r.Missed && r.Version == v }) {
+			if v := plan.Serving(d.Fallbacks(line.ID)); d.hasMissed(line.ID, v) {
 				freed[line.ID] = string(v)
 			}
 			return withoutWaits(good)
@@ -69,7 +69,7 @@ func (d *draft) endWaits(before *State) {
 
 // lacksOwnProduct reports whether the missed release is for the line, and the one of the others that it would wait on is not.
 func (s *State) lacksOwnProduct(line fleet.Line, missed plan.Release, others []plan.Release) bool {
-	meanwhile := without(s.usable(line.ID.Plant(), others), isMissed)
+	meanwhile := s.meanwhile(line.ID, others)
 	return len(meanwhile) > 0 && s.notFor(line)(meanwhile[0]) && !s.notFor(line)(missed)
 }
 
@@ -87,7 +87,16 @@ func (d *draft) takesOff(before *State, line fleet.LineID) bool {
 
 // waitsOn returns the good version that the line serves while it may not take those that it has missed, or "".
 func (s *State) waitsOn(line fleet.LineID) plan.Version {
-	return plan.Serving(without(s.Fallbacks(line), isMissed))
+	return newestOf(s.meanwhile(line, s.Good[line]))
+}
+
+// meanwhile returns those of the releases that the line may serve while it waits, the one that it does serve first.
+func (s *State) meanwhile(line fleet.LineID, releases []plan.Release) []plan.Release {
+	return plan.Preferred(without(s.usable(line.Plant(), releases), isMissed))
+}
+
+func (s *State) hasMissed(line fleet.LineID, v plan.Version) bool {
+	return slices.ContainsFunc(s.Good[line], func(r plan.Release) bool { return r.Missed && r.Version == v })
 }
 
 func isMissed(r plan.Release) bool { return r.Missed }

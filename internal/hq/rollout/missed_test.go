@@ -100,3 +100,27 @@ func TestARollbackSaysThatItEndsAPlantsWait(t *testing.T) {
 	s := shipWithoutP2(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3")), "v2", "'*'"), "v3")
 	says(t, s, Rollback{Version: "v2"}, nil, "p2 may now take v3, whose promotion it had missed, also in a freeze")
 }
+
+func TestARollbackDoesNotSayThatAStuckLineWaits(t *testing.T) {
+	s := shipWithoutP2(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3")), "v2", "'*'"), "v3")
+	says(t, s, Rollback{Version: "v1", To: "v3"}, nil, "p2 will serve v3 once HQ hears")
+	// v2 does not load there, so its nodes fall back to v3 at once.
+	_, result, err := s.Enact(request(Rollback{Version: "v1", To: "v3", Stuck: []fleet.LineID{"p2/l1"}}))
+	if err != nil || !slices.Contains(result.Details, "* will serve v3") {
+		t.Errorf("the rollback gives %v and %q", err, result.Details)
+	}
+}
+
+func TestARetaggedLineDoesNotWaitOnAFormerProductBehindAPassedOverVersion(t *testing.T) {
+	forBoth := func(v plan.Version) Command {
+		return PublishChecked{Publish: publish(v), Needs: api.ModelNeeds{Tags: fleet.TagFilter{"product": {"shaft", "knuckle"}}}}
+	}
+	s := commit(t, New("test", plan.Digest{1}), publishFor("s1", "shaft"), forBoth("weak"), forBoth("both"), ApplyFleet{File: linesFor(t, "shaft"), Initial: "s1"})
+	s = ship(t, s, "weak", "p1")
+	s = commit(t, s, PassedOver{Version: "weak", Since: s.Good["p1/l1"][0].Since, Lines: []fleet.LineID{"p1/l1"}}, startOn(t, "both", "p1"))
+	last := judgement(s, "both", gate.Advance)
+	last.Missed = []fleet.PlantID{"p1"}
+	s = commit(t, s, last)
+	wantMissed(t, s, "p1", "as a shaft line", "both")
+	wantMissed(t, commit(t, s, ApplyFleet{File: linesFor(t, "knuckle")}), "p1", "as a knuckle line")
+}

@@ -106,7 +106,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	hadIt := func(line fleet.LineID) bool {
 		return leaving[line] || held[line] || moved[line] || reached.CoversLine(line) || slices.ContainsFunc(d.Good[line], named(from))
 	}
-	d.sayWhatServes(hadIt, to, func(line fleet.LineID) string {
+	d.sayWhatServes(hadIt, stuck, to, func(line fleet.LineID) string {
 		return cmp.Or(whyNot[line], fmt.Sprintf("--to moves only lines that are on %s", from))
 	})
 	for v, on := range groupLines(d.Fleet, func(line fleet.LineID) string { return string(interim[line]) }) {
@@ -144,7 +144,8 @@ func (d *draft) noteTo(from, to plan.Version) (repeat bool) {
 }
 
 // sayWhatServes names the version of each chosen line, and the reason wherever that is not the one asked for.
-func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version, whyNot func(fleet.LineID) string) {
+// A stuck line waits for no window, since its nodes fall back.
+func (d *draft) sayWhatServes(chosen, stuck func(fleet.LineID) bool, asked plan.Version, whyNot func(fleet.LineID) string) {
 	lines, missed := 0, 0
 	outcome := func(line fleet.LineID) string {
 		if !chosen(line) {
@@ -152,7 +153,7 @@ func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version
 		}
 		lines++
 		v := d.serves(line)
-		if slices.ContainsFunc(d.Good[line], func(r plan.Release) bool { return r.Missed && r.Version == v }) {
+		if d.hasMissed(line, v) && !stuck(line) {
 			if v == asked {
 				return fmt.Sprintf("will serve %s once HQ hears its nodes while it may change, since it has missed that promotion", v)
 			}
