@@ -37,6 +37,10 @@ Without it, a command that exited 1 could withdraw a version. [Later tries add n
 A session of release 2 has the lost history's epoch in any case, for its 12 hours. An ending at the clock's epoch would pass both, but a new session must then begin there too,
 its orders would carry that epoch, and no ordinary refusal would lift them. `TestRevokingAgainEndsASessionAlthoughNoFolderKnowsOfTheFirstTime`.
 
+**An old revocation that a plant brings back ends a new session. A fix was built, and dropped.** A model showed it on processes, with a real provider. The session from before the revocation and the one from after the restore
+both carry the epoch of the last ending that HQ knew, which is the same. So a session was made to begin at HQ's last leap. The new one then stood. But once HQ had lost its folders again, `token revoke` said that it was ended,
+and it went on working. That is worse than signing on once more. `TestALatePlantsOldRevocationEndsNoNewSession`.
+
 **Half of a plant's nodes are counted by the fleet that the running machines know.** [Forgotten enrolments now count](bug-agent-alone-after-a-restore.md). What is left needs HQ, the running agents and half of the old nodes all to be from before the plant grew, and all others off.
 Take a second run, in which the plant never grew and nothing was promoted. Every running machine has the same disk in both, and gets the same messages, so the agent gets the plan in both or in neither. In neither means that one dead node of two keeps a plant from
 every plan. An empty agent whose nodes HQ has never heard of looks just like a new plant's, in the same way. The line could only be put right afterwards, by merging the plan of a node that returns, after it has served the older version.

@@ -74,3 +74,16 @@ func TestALateReportOfASpareThatTheOtherAgentNeverKnewChangesNothing(t *testing.
 	s = commit(t, s, Ratify{Node: node, Key: "working", Token: joinToken.Hash}, Ratify{Node: node, Key: "dead", Token: joinToken.Hash})
 	knownissue.Expect(t, s.Machines[node].Key == "working", "HQ has revoked %v", s.Plan("p1").Revoked)
 }
+
+func TestALatePlantsOldRevocationEndsNoNewSession(t *testing.T) {
+	const ann = "ann@example.com"
+	backup := founded(t, grid(1, 1))
+	lost := commit(t, backup, RevokeToken{ann})
+	s := commit(t, backup, Restore{})
+	session := s.SignedOut[ann] // she signs on
+	s = mergeFrom(t, s, lost, "p1")
+	if !s.SessionEnded(ann, backup.SignedOut[ann]) {
+		t.Fatal("her session from before the revocation works")
+	}
+	knownissue.Expect(t, !s.SessionEnded(ann, session), "her new session has ended too")
+}

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 const node = "p1/l1/n1"
@@ -53,4 +54,12 @@ func TestOfTwoOrdersAtAgentsThatAlternateTheLaterStands(t *testing.T) {
 	if here, there := dead.With(working...), working.With(dead...); !slices.Equal(here, there) || holder(here) != "b" {
 		t.Errorf("one agent has %+v, and the other %+v", here, there)
 	}
+}
+
+func TestTheLaterSpareStandsAlthoughTheOtherAgentHadMoreOrders(t *testing.T) {
+	lapsed := Orders{}.Opening(Order{Node: node, Time: time.Unix(50, 0)}).Lapsing(everyNode)
+	dead := lapsed.Opening(Order{Node: node, Time: time.Unix(100, 0)}).Admitting(node, Spare{Key: "dead"})
+	working := Orders{}.Opening(Order{Node: node, Time: time.Unix(900, 0)}).Admitting(node, Spare{Key: "working"})
+	both := dead.With(working...)
+	knownissue.Expect(t, holder(both) == "working", "the name is held by %q", holder(both))
 }
