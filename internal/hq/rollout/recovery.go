@@ -84,7 +84,7 @@ func (s *State) MayHaveForgottenRetired(id fleet.NodeID) bool {
 	m, enrolled := s.Machines[string(id)]
 	_, revoked := s.Revoked[m.Key]
 	r, left, bar := s.recovery(), s.Left[id], s.Barred[string(id)]
-	return left > cmp.Or(r.First, r.Epoch) && (!enrolled || revoked) && (bar == 0 || !s.hasEpochs(bar, left))
+	return r.Epoch > 0 && left > cmp.Or(r.First, r.Epoch) && (!enrolled || revoked) && (bar == 0 || !s.hasEpochs(bar, left))
 }
 
 // leap returns an epoch above any that HQ can have issued. That is the time in milliseconds wherever it will do, since
