@@ -17,3 +17,8 @@ The result may now come at any later place, and the cell must also have an id wh
 That let random ids through of which only one has a digit, and quotes in the ids themselves, as the same tester showed. Text of the id's length now counts as an id too, and so does the id's own cell.
 Two rows whose ids differ both in kind and in length are still joined, as in release 2: they have the shape of a right note. `TestJoinedRowsWithUnlikeIDsAreRefused` is expected to fail.
 The length has a cost, which another tester showed: a right note such as `cleaned, ok` above `burr, left side` is refused beside the id `1001`. It stays, since the other choice saves a wrong label.
+
+**A row that ends at its quote.** A tester, a model, had `F-1,"` above `F-2,",NOK` import as one row, with F-1 defective. The first row has no result, so nothing had the shape of a row's end.
+A cell is now also refused if its first line is empty, its last is just the cells before the quote, and the id among those is numbered like the row's own. `TestFilesThatCouldBeMisreadAreRefused` failed before for two such files.
+The test for an id is narrower than the one above, since this shape is weaker evidence: notes such as `M8,` or `cleaned,` after an empty line still import. A note that is only an empty line, a neighbour's id and a comma has the same bytes as the two rows, and is refused.
+Any other short first row has the bytes of a right note, and stays under the known issue.

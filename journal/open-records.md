@@ -18,3 +18,4 @@ Each known issue of the README's "Records and labels", with what was tried or sh
 | Two rows that stray quotes have joined, with unlike ids | 2 | [Both choices were tried](bug-ditto-marks-move-a-result.md): refusing them refused right notes of two lines |
 | Free text that overrules the camera | 2 | [Two fixes were tried and undone](bug-inspectors-column-is-passed-over.md), since they refused right files |
 | Among that, `NOK crack`, `fail-crack` and `OK/dust` under `status` | 2 | Right files have `NOK at first`, `fail-safe` and `OK/leaks` there. [A fix for the last was built and dropped](bug-inspectors-column-is-passed-over.md), since it refused those |
+| An id with the text `\x1d` in a label file | 3 | [No fix is possible from the file](bug-spelled-out-id-in-a-label-file.md), and one at the agent was weighed and not built |

@@ -325,7 +325,11 @@ func (f *File) swallowsRows(cells []string, column int) bool {
 	}
 	// Left of the result, the cell has its own row's result, and the next row's cells as far as the quote. So it has an id,
 	// which a note of two lines lacks. A separator in the first row's note moves the cells after it.
-	end, id := strings.Split(first, separator), f.columns[Part]
+	end, id, own := strings.Split(first, separator), f.columns[Part], f.cell(cells, Part)
+	// A row that ends at its quote has no result to go by. The cell must then be just the next row's start, with a twin id.
+	if blank(end) && id < column && len(inner) == column+1 && blank(inner[column:]) && twins(cellAt(inner, id), own) {
+		return true
+	}
 	for at := result - column; at > 0 && at < len(end) && max(1, len(inner)) > column; at++ {
 		var swallowed string
 		if id < column {
@@ -333,13 +337,18 @@ func (f *File) swallowsRows(cells []string, column int) bool {
 		} else {
 			swallowed = cellAt(end, at+id-result)
 		}
-		own := f.cell(cells, Part)
 		hasID := id == column || len(swallowed) == len(own) || kindOf(swallowed, "") == kindOf(own, "")
 		if hasID && (isResult(f.header[result], end[at]) || blank(end)) {
 			return true
 		}
 	}
 	return false
+}
+
+// twins reports whether two ids are the same but for a running number, or have digits and the same length.
+func twins(a, b string) bool {
+	const digits = "0123456789"
+	return kindOf(a, "").idHasDigit && kindOf(a, "") == kindOf(b, "") && (len(a) == len(b) || strings.TrimRight(a, digits) == strings.TrimRight(b, digits))
 }
 
 func isResult(column, value string) bool {

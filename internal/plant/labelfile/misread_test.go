@@ -66,6 +66,8 @@ func TestFilesThatCouldBeMisreadAreRefused(t *testing.T) {
 		"a quote and an inch mark":    {"part,note,result\r\nA,\"burr? see photo,OK\r\nB,scratch 2\",NOK\r\n", `f.csv:2: .*take in the rows below`},
 		"ditto marks in front":        {"by,part,result\nMeier,A,OK\n\",B,OK\n\",C,NOK\n", `f.csv:3: .*take in the rows below`},
 		"ditto, and no result":        {"part,note,result\nA,\",\nB,\",NOK\n", `f.csv:2: .*take in the rows below`},
+		"a row that ends at a ditto":  {"part,note,result\nF-1,\"\nF-2,\",NOK\n", `f.csv:2: .*take in the rows below`},
+		"the same, with more columns": {"part;line;note;result\r\nF-9;l01;\"\r\nF-10;l01;\";NOK\r\n", `f.csv:2: .*take in the rows below`},
 		"an open note with a comma":   {"part,note,result\nA-1,\"burr, see photo,OK\nA-2,scratch 2\",NOK\n", `f.csv:2: .*take in the rows below`},
 		"one in front of the id":      {"note,part,result\n\"burr, see photo,A-1,OK\nscratch 2\",A-2,NOK\n", `f.csv:2: .*take in the rows below`},
 		"ditto, and random ids":       {"part,note,result\nM7RDVC4A,\",OK\nKXQWZPHT,\",NOK\n", `f.csv:2: .*take in the rows below`},
@@ -143,6 +145,8 @@ func TestFilesThatRelease2ReadRightlyStillImport(t *testing.T) {
 		beside("note", "", "no defect - but it leaks", ""), beside("note", "", "\"deep, long,\nand wide\"", ""),
 		"part,note,result\nA-1,\"cleaned, ok\nremeasured, in spec\",OK\nA-2,,NOK\nA-3,,OK\n",
 		"part,note,defective\nA-1,,no\nA-2,\"burr 0,1\ndepth 0,3\",yes\nA-3,,no\n", beside("note", "\"cleaned, measured, ok\nMeier\"", "", ""),
+		"part,note,result\nA-1,\"\ncleaned,\",OK\nA-2,\"\nM8,\",NOK\nA-3,\"\nA-2, but clean\",OK\n",
+		"part,note,result\nA-1,\"like\nA-3,\",OK\nA-2,\"\n\",NOK\nA-3,\"\nA-1\",OK\n",
 		"part,note,result\nA-1,\"looked twice, OK\nMeier\",OK\nA-2,\"deep,\nlong, wide\",NOK\nA-3,,OK\n",
 	} {
 		rows, err := readAll(strings.NewReader(text), "l01")
@@ -312,5 +316,22 @@ func TestAnAnswerOfSeveralWordsOverrulesTheCameraAlsoWithAReason(t *testing.T) {
 // With "remeasured" in the place of the second id, this would be one row with a note of two lines.
 func TestJoinedRowsWithUnlikeIDsAreRefused(t *testing.T) {
 	_, err := readAll(strings.NewReader("part,note,result\nA-1,\"cleaned,OK\nMASTER,scratch 2\",NOK\n"), "l01")
-	knownissue.Expect(t, err != nil, "the first part gets the second's result")
+	_, short := readAll(strings.NewReader("part,note,result\nA-1,\"\nMASTER,\",NOK\n"), "l01")
+	knownissue.Expect(t, err != nil && short != nil, "the first part gets the second's result")
+}
+
+// Some scanners spell a separator out, just as a trace does for an id that has the separator itself.
+func TestAnIDThatLooksSpelledOutIsLabelledAsTheStationSentIt(t *testing.T) {
+	const id = `10LOT\x1d21`
+	read := func(cell string) string {
+		rows, err := readAll(strings.NewReader("part,result\n"+cell+",NOK\n"), "l01")
+		if err != nil || len(rows) != 1 {
+			t.Fatalf("got %v, %v", rows, err)
+		}
+		return rows[0].Part
+	}
+	if got := read(part.IDCell(id)); got != id {
+		t.Fatalf("as a trace gives it, the id is %q", got)
+	}
+	knownissue.Expect(t, read(id) == id, "the label is for %q", read(id))
 }
