@@ -110,8 +110,24 @@ func (t *Trace) labels(get func(agent, path string) (io.ReadCloser, error)) (Lab
 		all = union(all, answer.Labels)
 		copied = copied || !answer.Partial
 	}
-	slices.SortStableFunc(all, func(a, b Label) int { return cmp.Compare(a.Received, b.Received) })
+	all = InOrder(all)
 	return Labels{Labels: all[max(0, len(all)-MaxOthers):], Partial: !copied || cmp.Or(faults...) != nil}, nil
+}
+
+// InOrder returns labels in the order in which they came. An agent that lacks a part's record stores its label without
+// the verdict's time, so such a label is left out if the other agent, which had the record, took it at about the same time.
+func InOrder(labels []Label) []Label {
+	listed := slices.DeleteFunc(slices.Clone(labels), func(l Label) bool { return slices.ContainsFunc(labels, l.isDatedAs) })
+	slices.SortStableFunc(listed, func(a, b Label) int { return cmp.Compare(a.Received, b.Received) })
+	return listed
+}
+
+func (l Label) isDatedAs(other Label) bool {
+	if !l.Judged.IsZero() || other.Judged.IsZero() || other.Judged.After(l.ReceivedAt()) {
+		return false
+	}
+	l.Judged = other.Judged
+	return l.isCopyOf(other) && l.ReceivedAt().Sub(other.ReceivedAt()).Abs() <= Rest
 }
 
 // union adds another agent's labels to a list.

@@ -62,7 +62,7 @@ func (l *Ledger) LabelsOf(ctx context.Context, text string) (part.Labels, error)
 	for i := range found.Labels {
 		found.Labels[i].Sending, found.Labels[i].Clocks = 0, [2]int64{}
 	}
-	slices.SortStableFunc(found.Labels, func(a, b part.Label) int { return cmp.Compare(a.Received, b.Received) })
+	found.Labels = part.InOrder(found.Labels)
 	return found, nil
 }
 

@@ -139,3 +139,29 @@ func TestALabelThatIsRepeatedAfterItsRecordHasComeIsListedOnce(t *testing.T) {
 		t.Errorf("got %+v", found.Labels)
 	}
 }
+
+// The first agent lacks the part's record, as when it has just been cut off. The lab then goes on to the second.
+func TestALabelThatBothAgentsTookIsListedOnceAlthoughOneLackedItsPart(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.settle(a)
+	for n, c := range []struct {
+		judged, received time.Duration
+		want             int
+	}{
+		{-time.Second, 5 * time.Second, 1},
+		{-time.Hour, -5 * time.Second, 1},
+		{time.Minute, 2 * time.Minute, 2}, // a later part's
+		{-day, -day + time.Minute, 2},     // an earlier part's
+	} {
+		undated := part.Label{Part: id(n), Line: "l01", Defective: true, Received: shift.UnixMilli()}
+		dated := undated
+		dated.Judged, dated.Received = shift.Add(c.judged), shift.Add(c.received).UnixMilli()
+		p.inTurn(a, func(l *Ledger) { p.check(l.addLabels([]part.Label{undated, dated})) })
+		found, _ := p.labelsOf(a, url.Values{"part": {id(n)}})
+		if len(found.Labels) != c.want || !slices.ContainsFunc(found.Labels, func(l part.Label) bool { return !l.Judged.IsZero() }) {
+			t.Errorf("case %d: got %+v", n, found.Labels)
+		}
+	}
+}

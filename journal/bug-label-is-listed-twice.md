@@ -1,0 +1,13 @@
+# `plant find` listed one label twice
+
+**Found by.** A tester, a model, saw it once. It then repeated on real processes.
+
+**How it showed.** An agent was cut off just before a part was judged. It stored the part's label, found no second disk and answered 503, and the lab sent the label to the other agent. `plant find` listed two labels, 5 s apart, also after the cut. The gate counted one.
+
+**Cause.** Only the second agent had the record, so only its copy has the verdict's time. Such copies passed for one only if they had come in the same millisecond.
+
+**Fix.** A list leaves out a label without that time if one with the same words came within ten minutes of it, for a part that had been judged by then. No label with a time is ever left out, and corrections that came at different times are still two.
+
+**Test.** `TestALabelThatBothAgentsTookIsListedOnceAlthoughOneLackedItsPart`. On real processes the list had two labels before and has one now, during the cut and after it.
+
+**Cost.** The list has the time of the sending that found its part, which may be the later one. Sendings that are further apart are each listed.
