@@ -37,4 +37,8 @@ On real processes, with a minute's retention, both agents' records deleted, and 
 The cost is that the parts of such a cut are missing from HQ's figures and watch, though not from the plant's own watch. An agent that counted again before this change has no noted time until it next does.
 
 **What is left.** A model that tested the fix saw that agents on old disks can lose records from after their recount, which then get no mark. Its script on real processes counted nothing twice, so only the agent's half is shown,
-by `TestHQHearsOfABacklogThatAnOldDiskLostAfterARecount`, which is expected to fail. Noting the time at every start might close it, and has not been tried.
+by `TestHQHearsOfABacklogThatAnOldDiskLostAfterARecount`, which is expected to fail.
+
+Noting the time at every start was tried and undone. That test then passed, and its twin `TestAPlainRestartAfterARecountCostsHQNoPartsOfACut` failed: after any restart, the blocks that the nodes had kept meanwhile drew a mark.
+Both agents restarting during a cut would then cost HQ's figures and watch every part of that cut, which is far likelier than two old disks. The two tests differ only in the block's age, and an agent on an old disk has the same bytes as one that was off since then.
+Only the node could tell, by remembering that the agent once had the block, and a node that returns late has restarted and does not.

@@ -218,6 +218,18 @@ func TestHQHearsOfABacklogThatAnOldDiskLostAfterARecount(t *testing.T) {
 	knownissue.Expect(t, a.ledger.refillMark.Load() != 0, "after a cut, nothing would tell HQ of the backlog")
 }
 
+// The twin of the test above: the agent was only off, so HQ has never had the block.
+func TestAPlainRestartAfterARecountCostsHQNoPartsOfACut(t *testing.T) {
+	t.Parallel()
+	p, a := countedAgain(t)
+	a.stop()
+	a.ahead.Add(int64(2 * time.Hour))
+	p.start(a)
+	if p.shipBlock(a, 0, time.Minute); a.ledger.refillMark.Load() != 0 {
+		t.Error("HQ would take all parts since it last heard the plant for a backlog")
+	}
+}
+
 func TestAClockThatIsSetBackAfterARecountMakesNoBacklogOfNewRecords(t *testing.T) {
 	t.Parallel()
 	p, a := countedAgain(t)
