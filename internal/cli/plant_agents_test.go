@@ -14,7 +14,6 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
-	"kestrel/internal/platform/knownissue"
 )
 
 // agentWith gives that status, and leaves all else to the handler.
@@ -90,17 +89,52 @@ func TestAListOfReferencesThatMayLackSomeSaysSo(t *testing.T) {
 	kestrel(t, "plant", "references", "list").want(t, exitUnknown, "some", "there may be more")
 }
 
-func TestTheQueueOfASplitPlantHasTheLinesOfBothSides(t *testing.T) {
-	// Only the first agent has a status, so that a busy machine cannot make the command choose the other.
-	first := api.SiteStatus{Epoch: 7}
-	queued := part.Queue{Parts: []part.Queued{{Part: "B-1", Line: "l02"}}}
-	pretend(t, pki.AgentName("p01", 1), agentWith(first, answering(part.Queue{})), func(w http.ResponseWriter, r *http.Request) {
+// withoutStatus is for the second agent, so that a busy machine cannot make the command choose it.
+func withoutStatus(queue http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == part.PathQueue {
-			answering(queued)(w, r)
+			queue(w, r)
 		} else {
 			refusing(http.StatusServiceUnavailable, "busy")(w, r)
 		}
-	})
-	got := kestrel(t, "plant", "queue", "--line", "l02")
-	knownissue.Expect(t, strings.Contains(got.stdout, "B-1"), "the queue is %q", got.stdout)
+	}
+}
+
+func TestTheQueueOfASplitPlantHasTheLinesOfBothSides(t *testing.T) {
+	near, far := part.Queue{Parts: []part.Queued{}, Partial: true}, part.Queue{Parts: []part.Queued{{Part: "B-1", Line: "l02"}}, Partial: true}
+	pretend(t, pki.AgentName("p01", 1), agentWith(api.SiteStatus{Epoch: 7}, answering(near)), withoutStatus(answering(far)))
+	kestrel(t, "plant", "queue", "--line", "l02").want(t, exitDone, "B-1")
+}
+
+func TestAPartialQueueIsCompletedOrSaysSo(t *testing.T) {
+	agentOf := func(partial bool, ids ...string) http.HandlerFunc {
+		queue := part.Queue{Partial: partial}
+		for _, id := range ids {
+			queue.Parts = append(queue.Parts, part.Queued{Part: id, Judged: time.Unix(0, 0).UTC()})
+		}
+		return withoutStatus(answering(queue))
+	}
+	for name, c := range map[string]struct {
+		agents []http.HandlerFunc
+		exit   int
+		want   string
+	}{
+		"two sides":           {[]http.HandlerFunc{agentOf(true, "old", "A1", "A2"), agentOf(true, "old", "B1", "B2")}, exitDone, "old A1 B1 A2"},
+		"one is of release 2": {[]http.HandlerFunc{agentOf(true, "A1"), agentOf(false, "B1")}, exitDone, "A1 B1"},
+		"the other is off":    {[]http.HandlerFunc{agentOf(true, "A1"), nil}, exitUnknown, "A1"},
+		"the other not named": {[]http.HandlerFunc{agentOf(true, "A1")}, exitUnknown, "A1"},
+	} {
+		c.agents[0] = agentWith(api.SiteStatus{Epoch: 7}, c.agents[0])
+		pretend(t, pki.AgentName("p01", 1), c.agents...)
+		got := kestrel(t, "plant", "queue", "--limit", "4")
+		got.want(t, c.exit)
+		var ids []string
+		for _, row := range strings.Fields(got.stdout)[1:] {
+			id, _, _ := strings.Cut(row, ",")
+			ids = append(ids, id)
+		}
+		if strings.Join(ids, " ") != c.want {
+			t.Errorf("%s: got %v", name, ids)
+		}
+	}
 }

@@ -3,11 +3,14 @@ package cli
 import (
 	"context"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,7 +26,7 @@ func (a *app) plantQueueCommand() *cobra.Command {
 		Long: `Prints CSV with the parts to inspect, the most useful first. It shows no verdict, which would sway the inspector.
 Fill in the column "result" and send the file with 'kestrel plant labels'. Give a second look to another inspector
 than the one who first labelled the part, among other parts and without the column "second_look": it is asked for
-only where the first label was "defective".`,
+only where the first label was "defective". It exits with status 3 if a site agent that does not answer may have more.`,
 		Example: "  kestrel plant queue --limit 50 > inspect.csv",
 		Args:    arguments(0, 0),
 	}
@@ -36,12 +39,45 @@ only where the first label was "defective".`,
 		}
 		var queue part.Queue
 		query := url.Values{"line": {q.Line}, "limit": {strconv.Itoa(q.Limit)}}
-		if err := agent.call(ctx, http.MethodGet, part.PathQueue+"?"+query.Encode(), nil, &queue); err != nil {
+		path := part.PathQueue + "?" + query.Encode()
+		if err := agent.call(ctx, http.MethodGet, path, nil, &queue); err != nil {
 			return err
 		}
-		return a.print(queue, func(w io.Writer) { writeQueue(w, queue) })
+		if queue.Partial {
+			queue = client.completeQueue(ctx, path, queue)
+			queue.Parts = queue.Parts[:min(len(queue.Parts), q.Limit)]
+		}
+		if err := a.print(queue, func(w io.Writer) { writeQueue(w, queue) }); err != nil || !queue.Partial {
+			return err
+		}
+		return outcomeUnknown(errors.New("more parts may wait: one site agent gave no queue, and the other does not hear every node"))
 	})
 	return cmd
+}
+
+// completeQueue mixes the queues of all agents, if all give theirs. It takes none for the whole, since release 2 marks none as partial.
+func (c *plantClient) completeQueue(ctx context.Context, path string, first part.Queue) part.Queue {
+	ctx, cancel := context.WithTimeout(ctx, isolatedHedge)
+	defer cancel()
+	queues := make([]part.Queue, len(c.agents))
+	var calls sync.WaitGroup
+	for i, agent := range c.agents {
+		calls.Go(func() { _ = c.only(agent).call(ctx, http.MethodGet, path, nil, &queues[i]) }) // a failure leaves no Parts
+	}
+	calls.Wait()
+	queues = slices.DeleteFunc(queues, func(q part.Queue) bool { return q.Parts == nil })
+	if len(queues) < max(2, len(c.agents)) {
+		return first
+	}
+	mixed, listed := []part.Queued{}, map[part.Queued]bool{}
+	for place := range part.MaxQueue {
+		for _, q := range queues {
+			if place < len(q.Parts) && !listed[q.Parts[place]] {
+				mixed, listed[q.Parts[place]] = append(mixed, q.Parts[place]), true
+			}
+		}
+	}
+	return part.Queue{Parts: mixed}
 }
 
 func writeQueue(w io.Writer, queue part.Queue) {

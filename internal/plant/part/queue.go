@@ -14,6 +14,8 @@ const (
 // Queue is the parts to inspect, the most useful first.
 type Queue struct {
 	Parts []Queued `json:"parts"`
+	// Partial says that the agent hears neither the other agent nor every node of the lines, so the other may have more.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // QueueQuery asks for the parts whose labels would tell the gate most.

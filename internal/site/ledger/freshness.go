@@ -23,6 +23,8 @@ type freshness struct {
 	uncopied map[string]bool
 	// starting has the agents from which no pull has ended since this run began.
 	starting map[string]bool
+	// silent has the agents from which the last pull failed.
+	silent map[string]bool
 	// backlogAt is when records or labels last came that the plant's totals at HQ may have had before.
 	backlogAt time.Time
 }
@@ -47,7 +49,7 @@ func (f *freshness) isRefilling(now time.Time) bool {
 func newFreshness() *freshness {
 	return &freshness{
 		current: map[fleet.NodeID]health.Beacon{}, behind: map[string]bool{replaying: true},
-		uncopied: map[string]bool{}, starting: map[string]bool{},
+		uncopied: map[string]bool{}, starting: map[string]bool{}, silent: map[string]bool{},
 	}
 }
 
@@ -67,6 +69,7 @@ func (f *freshness) unanswered(peer string) {
 	defer f.mu.Unlock()
 	delete(f.behind, peer)
 	delete(f.starting, peer)
+	f.silent[peer] = true
 }
 
 func (f *freshness) isStarting(peer string) bool {
@@ -80,6 +83,7 @@ func (f *freshness) isStarting(peer string) bool {
 func (f *freshness) pulled(peer string, more, news bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	delete(f.silent, peer)
 	if !more {
 		delete(f.uncopied, peer)
 		delete(f.starting, peer)
@@ -95,6 +99,13 @@ func (f *freshness) isCopying() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return len(f.uncopied) > 0
+}
+
+// isApart reports whether another agent may have records that will not be here within a tick.
+func (f *freshness) isApart() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.uncopied)+len(f.silent) > 0
 }
 
 func (f *freshness) setBehind(reason string, behind bool) {

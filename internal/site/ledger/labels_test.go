@@ -139,13 +139,13 @@ func TestTheQueueFollowsLabelsAndOutlivesARestart(t *testing.T) {
 	p.judge(0, 100, func(n int, r *part.Record) { r.OtherReject = r.Reject != (n < 5) })
 	p.settle(a)
 	queue := func() (ids []string) {
-		var queued []part.Queued
+		var queued part.Queue
 		p.await("the queue", func() bool {
 			var err error
 			queued, err = a.ledger.Queue(t.Context(), part.QueueQuery{Limit: 100})
 			return err == nil
 		})
-		for _, q := range queued {
+		for _, q := range queued.Parts {
 			ids = append(ids, q.Part+map[bool]string{true: " again"}[q.SecondLook])
 		}
 		return ids

@@ -132,3 +132,23 @@ func TestALabelGoesToNoEarlierPartWhileItsOwnAwaitsASecondOpinion(t *testing.T) 
 	p.judge(100, 200, at(time.Now())) // so that the counts move
 	p.expect(200, 0, 0, a)
 }
+
+func TestAQueueIsPartialWhileTheOtherAgentAndANodeOfItsLinesAreUnheard(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 9)
+	a, b, onSecondLine := p.agents[0], p.agents[1], p.nodes[8]
+	expect := func(what, line string, partial bool) {
+		p.await(what, func() bool {
+			queue, err := a.ledger.Queue(t.Context(), part.QueueQuery{Line: line, Limit: 1})
+			return err == nil && queue.Partial == partial
+		})
+	}
+	onSecondLine.deaf.Store(true)
+	expect("a whole queue while the other agent is heard", "", false)
+	b.deaf.Store(true)
+	expect("a partial queue", "", true)
+	expect("a partial queue of the far line", "l02", true)
+	expect("a whole queue of the near line", "l01", false)
+	b.deaf.Store(false)
+	expect("a whole queue after the split", "", false)
+}

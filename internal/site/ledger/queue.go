@@ -64,50 +64,64 @@ func (s *lineState) enqueue(w wanted, want gate.Want) {
 }
 
 func (l *Ledger) serveQueue(w http.ResponseWriter, r *http.Request) {
-	parts, err := l.askedQueue(r)
+	queue, err := l.askedQueue(r)
 	if err != nil {
 		rpc.WriteError(w, err)
 		return
 	}
-	rpc.WriteJSON(w, http.StatusOK, part.Queue{Parts: parts})
+	rpc.WriteJSON(w, http.StatusOK, queue)
 }
 
-func (l *Ledger) askedQueue(r *http.Request) ([]part.Queued, error) {
+func (l *Ledger) askedQueue(r *http.Request) (part.Queue, error) {
 	if _, err := l.Authorize(r, plan.Labels, plan.PlantOperator); err != nil {
-		return nil, err
+		return part.Queue{}, err
 	}
 	query := r.URL.Query()
 	limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(part.DefaultQueue)))
 	if err != nil || limit < 1 || limit > part.MaxQueue {
-		return nil, rpc.Errorf(http.StatusBadRequest, "the limit must be a whole number from 1 to %d", part.MaxQueue)
+		return part.Queue{}, rpc.Errorf(http.StatusBadRequest, "the limit must be a whole number from 1 to %d", part.MaxQueue)
 	}
 	return l.Queue(r.Context(), part.QueueQuery{Line: query.Get("line"), Limit: limit})
 }
 
 // Queue returns the parts whose labels would tell the gate most, in the order in which to inspect them.
-func (l *Ledger) Queue(ctx context.Context, q part.QueueQuery) ([]part.Queued, error) {
+func (l *Ledger) Queue(ctx context.Context, q part.QueueQuery) (part.Queue, error) {
 	p, err := l.currentPlan()
 	if err != nil {
-		return nil, err
+		return part.Queue{}, err
 	}
 	only := findLine(p, q.Line)
 	if q.Line != "" && only == "" {
-		return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", p.Plant, q.Line)
+		return part.Queue{}, rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", p.Plant, q.Line)
 	}
+	asked := func(line fleet.LineID) bool { return p.Line(line) != nil && (only == "" || only == shortName(line)) }
+	queue := part.Queue{Parts: []part.Queued{}, Partial: l.freshness.isApart() && !l.nodesAnswer(ctx, p, asked)}
 	var waiting []gate.Waiting[part.Queued]
 	err = l.withTurn(ctx, func() error {
 		for _, line := range slices.Sorted(maps.Keys(l.state.Lines)) {
-			if p.Line(line) != nil && (only == "" || only == shortName(line)) {
+			if asked(line) {
 				waiting = append(waiting, l.state.Lines[line].waiting(line, p)...)
 			}
 		}
 		return nil
 	})
-	queue := []part.Queued{}
 	for _, w := range gate.Queue(waiting, q.Limit) {
-		queue = append(queue, w.Part)
+		queue.Parts = append(queue.Parts, w.Part)
 	}
 	return queue, err
+}
+
+// nodesAnswer fetches the latest records of the chosen lines, and reports whether all of their nodes in service gave them.
+func (l *Ledger) nodesAnswer(ctx context.Context, p *plan.Plan, chosen func(fleet.LineID) bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	nodes := roster(p)
+	maps.DeleteFunc(nodes, func(id fleet.NodeID, n fleet.Node) bool {
+		return !chosen(id.Line()) || n.Maintenance || !l.mayHaveJudged(n, p)
+	})
+	flushed := l.flush(ctx, part.Flush{}, func(id fleet.NodeID) bool { _, ok := nodes[id]; return ok })
+	maps.DeleteFunc(nodes, func(id fleet.NodeID, _ fleet.Node) bool { return flushed[id] })
+	return len(nodes) == 0
 }
 
 // waiting returns the line's wanted parts, but for those of trials that are over.

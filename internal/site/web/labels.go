@@ -26,6 +26,7 @@ type labelsPage struct {
 	Lines []string
 	// First and Second count the parts in the queue that want a first label, and a second look.
 	First, Second int
+	Partial       bool
 	// Fields are those of the form that was sent, if one was.
 	Fields        url.Values
 	File, Refusal string
@@ -37,27 +38,27 @@ type labelsPage struct {
 }
 
 // waiting returns the queue's parts that want a first label, or a second look.
-func (p *pages) waiting(v *ui.Visit, line string) (first, second []part.Queued, _ error) {
+func (p *pages) waiting(v *ui.Visit, line string) (first, second []part.Queued, partial bool, _ error) {
 	queue, err := p.Ledger.Queue(v.Context(), part.QueueQuery{Line: line, Limit: part.MaxQueue})
-	for _, q := range queue {
+	for _, q := range queue.Parts {
 		if q.SecondLook {
 			second = append(second, q)
 		} else {
 			first = append(first, q)
 		}
 	}
-	return first, second, err
+	return first, second, queue.Partial, err
 }
 
 func (p *pages) labels(v *ui.Visit) (ui.Page, error) { return p.showLabels(v, labelsPage{}) }
 
 func (p *pages) showLabels(v *ui.Visit, page labelsPage) (ui.Page, error) {
-	first, second, err := p.waiting(v, "")
+	first, second, partial, err := p.waiting(v, "")
 	if page.Fields != nil {
 		err = nil // the outcome of the upload matters more than the counts
 	}
 	page.Lines, page.First, page.Second = p.lineNames(), len(first), len(second)
-	page.Key = rand.Text()
+	page.Partial, page.Key = partial, rand.Text()
 	return ui.Page{Template: "labels", Title: "Labels", Section: "Labels", Data: page}, err
 }
 
@@ -116,6 +117,7 @@ type queuePage struct {
 	// Here is the address of this place in the queue, and Skip that of the next.
 	Here, Skip string
 	Second     bool
+	Partial    bool
 	Left       int
 	Skipped    int
 	Pictures   []picture
@@ -155,12 +157,12 @@ func unskipped(v *ui.Visit, parts []part.Queued) []part.Queued {
 
 // queue keeps second looks apart, or whoever has just labelled a part would be asked for its second look.
 func (p *pages) queue(v *ui.Visit) (ui.Page, error) {
-	parts, second, err := p.waiting(v, v.FormValue("only"))
+	parts, second, partial, err := p.waiting(v, v.FormValue("only"))
 	if err != nil {
 		return ui.Page{}, err
 	}
 	page := queuePage{Second: v.FormValue("second") != "", Saved: v.FormValue("saved"), Contradicted: v.FormValue("contradicted") != ""}
-	page.Result, page.Unmatched = v.FormValue("as"), v.FormValue("unmatched") != ""
+	page.Result, page.Unmatched, page.Partial = v.FormValue("as"), v.FormValue("unmatched") != "", partial
 	if page.Second {
 		parts = second
 	}
