@@ -42,3 +42,14 @@ The rest is [what no earlier decoder can refuse](bug-whole-jpegs-refused.md), wi
 
 A second reader, a model, ran the earlier test's own frame against the fix, and it is still judged. Its zeros stand for the last blocks only, so the decoder ends before the overwritten bytes.
 `TestTheDecoderGoRefusesZerosForTheLastBlocksWithoutTheHelper` is that test, and is expected to fail.
+
+**A closer mark was tried,** and not kept. With the standard tables a block of zeros is 24 bytes. The table counts the frames still judged when the last 1 to 399 bytes of one noisy frame become zeros.
+The whole frame was made bit by bit: two blocks, neither of them all alike, with 47 bytes of zeros across their border. No camera is likely to write it.
+
+| The mark lies | Broken frames judged | The test's frame | The whole frame |
+|---|---|---|---|
+| 64 bytes into the run, as now | 92 | Judged | Judged |
+| 48 bytes | 72 | Judged | Judged |
+| 24 bytes | 38 | Refused | Refused |
+
+So the mark that passes the test takes a verdict from a whole frame of a published version, and still leaves the fault for shorter holes. The mark at 48 bytes gains less than one block of 8 by 8 pixels, in the frame's last corner.

@@ -13,4 +13,5 @@ no rule of their own for it. Pause and Cancel are not asked about, so that nothi
 **Test.** `TestControlRoomOffersNoWayOutThatHQRefuses`, in Chromium, which failed first at each of its checks.
 
 **Cost.** Each row costs a decision to skip, for each operator who watches and at each update: 1 ms with 3,000 nodes and 22 ms with 30,000, outside the leader's lock.
+While the leader runs release 2, a page goes by the rules of its own replica, which may be stricter.
 A page has 300 rows at most. A row does not foresee what a colleague does after it was drawn, so the form can still be refused.

@@ -6,7 +6,7 @@ Each has a line in the README's known issues, and a test that is expected to fai
 |---|---|---|
 | Other bytes that fit, in a frame without a checksum | No fix is possible from one frame | Any bytes of the right count are a BMP or a raw frame. [Of the broken JPEGs that `strict` judges](bug-broken-jpegs-are-judged.md), many are byte for byte what an encoder writes. Comparing with earlier frames would catch a part of them; it was weighed there, and not built |
 | Broken JPEGs, white as zero and clipped resizes, in versions with an earlier decoder | No fix is possible for them; fixed for new ones | [The same bytes](bug-whole-jpegs-refused.md) are whole frames, or [right pixels](bug-tiff-tags-ignored.md), for another line that serves today, and a published version must keep its pixels. Publishing the folder again takes it through a gate |
-| Zeros for only the last blocks, with the decoder `go` and no helper | [Fixed for longer holes](bug-jpeg-hole-of-zeros.md); the rest was not built | The decoder stops before it reaches the mark, which lies two blocks into the run so that no whole frame meets it. Only a second reader of the codes could look closer. The helper is one |
+| Zeros for only the last blocks, with the decoder `go` and no helper | [Fixed for longer holes; a closer mark was tried](bug-jpeg-hole-of-zeros.md) | The decoder stops before it reaches the mark, which lies two blocks into the run. One block in, it refused a whole frame that is judged today. Only a second reader of the codes could look closer. The helper is one |
 | A copy that stalls over older weights | No fix is possible | The folder is then a valid model that nothing is writing on this machine. Someone who meant to publish just those bytes would show the command the same. Only a checksum from the exporter could differ, and [exports have none](bug-stalled-copy-is-published.md) |
 | The same, with zeros that are not a file's last MiB, or in another runner's file on a disk that shows no holes | [Fixed where the disk shows the hole](bug-stalled-copy-is-published.md); no fix is possible for the rest | The bytes are then those of a whole model with padding, or with pruned weights |
 | A version from before release 3 that is never a candidate | [Fixed for new ones](bug-first-version-is-not-checked.md); no fix is possible for these | The checks also refuse a model that draws a mask on purpose. Release 2 served that, and a line may need it as its fallback, or as its first model |
