@@ -25,8 +25,9 @@ func (a *app) plantQueueCommand() *cobra.Command {
 		Short: "List the parts whose labels the gate needs most",
 		Long: `Prints CSV with the parts to inspect, the most useful first. It shows no verdict, which would sway the inspector.
 Fill in the column "result" and send the file with 'kestrel plant labels'. Give a second look to another inspector
-than the one who first labelled the part, among other parts and without the column "second_look": it is asked for
-only where the first label was "defective". It exits with status 3 if a site agent that does not answer may have more.`,
+than the one who first labelled the part. Second looks mix parts that were labelled defective with parts that were
+labelled good, so that the inspector cannot know the first label.
+It exits with status 3 if a site agent that does not answer may have more.`,
 		Example: "  kestrel plant queue --limit 50 > inspect.csv",
 		Args:    arguments(0, 0),
 	}
