@@ -1,10 +1,12 @@
 package gate
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/platform/knownissue"
 )
 
@@ -51,4 +53,31 @@ func TestLateSecondLooksAreNoNewLossAtHQ(t *testing.T) {
 		}
 	}
 	knownissue.Expect(t, len(withdrawn) == 0, "a sound version is withdrawn: %q", withdrawn)
+}
+
+// An excuse for late second looks must not keep these versions, each of which truly loses defects.
+func TestSecondLooksThatWaitHideNoTrueLossFromHQ(t *testing.T) {
+	type b = health.Balance
+	twiceAsMany := b{Against: 20, UnsureAgainst: 20, For: 10, UnsureFor: 10, Base: 400}
+	for name, minutes := range map[string][]b{
+		"100 old gains never get theirs": slices.Concat(
+			[]b{{Against: 1000, For: 1000, UnsureAgainst: 100, UnsureFor: 100, Base: 100_000}}, slices.Repeat([]b{{Base: 10}}, 600),
+			slices.Repeat([]b{{Against: 30, UnsureAgainst: 30, Base: 60}, {UnsureAgainst: -30}}, 3)),
+		"those at lost defects come first":   slices.Repeat([]b{twiceAsMany, {UnsureAgainst: -20}, {UnsureFor: -10}}, 20),
+		"those at gained defects come first": slices.Repeat([]b{twiceAsMany, {UnsureFor: -10}, {UnsureAgainst: -20}}, 20),
+		"they refute every gain": slices.Repeat([]b{
+			{Against: 10, UnsureAgainst: 10, For: 12, UnsureFor: 12, Base: 200}, {UnsureAgainst: -10, For: -12, UnsureFor: -12, Base: -12},
+		}, 20),
+	} {
+		var hq FleetWatch
+		tally := health.Tally{Key: health.Key{Scope: "p01"}}
+		d := hq.Look(RecallByClass(&tally), 0)
+		for i := range minutes {
+			tally.Sums.Recall.Add(&minutes[i], 1)
+			d = hq.Look(RecallByClass(&tally), time.Duration(i+1)*poolStep)
+		}
+		if d.Outcome != RollBack {
+			t.Errorf("%s: %s", name, d.Reason)
+		}
+	}
 }
