@@ -14,7 +14,6 @@ Each known issue, and how far we got. The reasoning is a model's.
 | A stand-in is the incumbent after a second crash | [Two fixes were built, and undone](bug-stand-in-is-the-incumbent.md): each bred wrong promotions |
 | A node on which the good version keeps failing compares with an older one | [Tried, and undone](bug-stand-in-is-the-incumbent.md): with no second opinion, a blind candidate served unmarked. The gate would have to keep such comparisons apart, and count them only against the candidate |
 | A version that was given up on parts is not the incumbent | To wait for its next try was [built and undone](bug-shadow-evicts-the-version-that-reads.md): a shadow takes the fallback's slot, so the frames that it cannot read got no verdict. No fact tells a passing fault from a camera's habit before that |
-| A node that was off takes a missed version when its own is rolled back | What is left of [a fix](bug-excused-plant-changes-in-a-freeze.md), and not attempted. `avoided` could list a missed version whenever the one last served is no longer good. It must then not keep a node on an unmarked version that has failed |
 | A frame that kills a node | Tried, and not kept: see below |
 | Agents that do not hear each other both fetch | Partly impossible, and the rest not attempted: see below |
 | The same words for a skipped version and a weaker one | Not attempted. The words are true, and both kinds are treated alike. To tell them apart takes a second list on nodes and in reports, and a second mark in plans |
