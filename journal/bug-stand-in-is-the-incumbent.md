@@ -4,7 +4,7 @@
 
 **How it shows.** The runner of the good v2 crashes for the second time, and a wave of v3 begins while it rests. The gate compares v3 with v1, and can promote it although it is worse than v2.
 `TestAStandInIsNotTheIncumbentAfterASecondCrashEither` is expected to fail. From reading, an older version also stands for the incumbent as the old half of a split line, and after a lifted suspension,
-and so does a passed-over one that stands in.
+and so does [a passed-over one that stands in](bug-passed-over-stand-in-is-the-incumbent.md) after a second failure.
 
 **Cause.** Records do not tell the gate which version was the incumbent, so only the node can keep a stand-in out. It does so for one failure, so that a version which keeps crashing does not hold up its own cure.
 
@@ -26,3 +26,6 @@ Each was worse than the bug, so we undid both.
 
 **What we learned.** The stand-in's opinion has a second job: it guards the candidate's verdicts, and keeps its line in the gate's sight. Any rule that withholds it needs a hold at HQ, and that hold
 needs a soak after it and an end. A fix should leave the opinion, and have records say that it is a stand-in's, so that the gate counts it only against the candidate. That changes records, tallies and the gate, and we did not try it.
+
+**A hold at HQ alone,** weighed on paper by a later model and not built. Reports name each node's two versions, so HQ could hold a wave and call a person while some node compares with another than its line's good one.
+That leaves the opinion in place. But the gains that were counted meanwhile stay in the tallies when the node recovers, so the wrong promotion only comes later. And with one crash a minute the hold never ends, as in the second fix.

@@ -14,6 +14,8 @@ Each known issue, and how far we got. The reasoning is a model's.
 | A stand-in is the incumbent after a second crash | [Two fixes were built, and undone](bug-stand-in-is-the-incumbent.md): each bred wrong promotions |
 | A node on which the good version keeps failing compares with an older one | [Tried, and undone](bug-stand-in-is-the-incumbent.md): with no second opinion, a blind candidate served unmarked. The gate would have to keep such comparisons apart, and count them only against the candidate |
 | A version that was given up on parts is not the incumbent | To wait for its next try was [built and undone](bug-shadow-evicts-the-version-that-reads.md): a shadow takes the fallback's slot, so the frames that it cannot read got no verdict. No fact tells a passing fault from a camera's habit before that |
+| A passed-over stand-in is the incumbent | [Mended for a first failure](bug-passed-over-stand-in-is-the-incumbent.md). The rest is the bug above that was undone twice |
+| A stand-in's marks outlast the references' hold | Tried, and undone: see below |
 | A frame that kills a node | Tried, and not kept: see below |
 | Agents that do not hear each other both fetch | Partly impossible, and the rest not attempted: see below |
 | The same words for a skipped version and a weaker one | Not attempted. The words are true, and both kinds are treated alike. To tell them apart takes a second list on nodes and in reports, and a second mark in plans |
@@ -33,6 +35,22 @@ that we can only stage: our test's runner sends its node a signal. Models run in
 The rule also does nothing for other clients, or for a line of two, where it would have to give up the part of every node that dies. We did not keep it.
 
 To have nodes announce each part to their mates would reach every client, and meets the same doubt. We did not build that.
+
+## A stand-in's marks
+
+We let a node that stands in with a passed-over version drop its marks on the word on which its mates would take that version: a fresh confirmation that does not hold it. In the node's rules the known issue's test then passed,
+and `TestANodeDoesNotTakeAPassedOverVersionOnTheWordFromWhileItStoodIn` failed: the node stayed on the blind version, unmarked, although its own had loaded again.
+
+An agent's silence is no clearance. From reading, one of release 2 holds no good version, and none holds any on a line that can spare no node for a trial. A mate on that version is no sign either,
+since it may be standing in too. A fix needs a new word from the agent that the version has passed. Marks too many are the safe side, so we undid ours and built no other.
+
+## A rollback that waits for a hung disk
+
+A model once saw `rollback --wait` time out for a node that had left the version. We reproduced it on processes, with one of three nodes' writes held up. The node served the fallback, and no part went unjudged.
+The command exited 3, and it, `status` and `plant status` all named the node with "cannot write to its disk". It exited 0 once the writes went on.
+
+That is no bug: the node's disk still has the version as good, and the manual says that it may not confirm. `TestANodeWhoseWriteHangsLeavesAVersionAndSaysWhyItDoesNotConfirm` holds it.
+A disk that returns errors is [treated more leniently](bug-rollback-confirmed-on-no-disk.md). We did not extend that, since every disk that is merely slow would then confirm a rollback that a power cut can take from it.
 
 ## Two agents that both fetch
 

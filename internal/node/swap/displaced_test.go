@@ -78,3 +78,53 @@ func TestARollbackToAPassedOverVersionEndsItsMarks(t *testing.T) {
 	s.marks("v2", false)
 	s.reports("")
 }
+
+func TestAPassedOverVersionIsNotTheIncumbent(t *testing.T) {
+	worse := poll.Scoring{Worse: []plan.Version{"v2"}}
+	for _, shadow := range []bool{false, true} {
+		s := onPassedOver(t, twoSlots)
+		s.offerV3(shadow)
+		s.confirmWith(worse)
+		s.loading("")
+		s.marks("v2", true)
+		if r := s.report(); r.Second != "" || r.Cause != health.LoadFailed || r.About != "v1" {
+			t.Errorf("while its own version rests it reports %+v", r)
+		}
+		s.wait(time.Minute)
+		s.loads("v1")
+		s.confirmWith(worse)
+		s.loads("v3")
+		s.confirmWith(worse)
+		if d := s.orders.Duty; d.Newer != "v3" || d.Version != "v1" && d.Second != "v1" {
+			t.Errorf("it has the duty %+v", d)
+		}
+	}
+}
+
+func TestACandidateWaitsOnlyForOneRestOfTheVersionThatAPassedOverOneStandsInFor(t *testing.T) {
+	for _, filesGone := range []bool{false, true} {
+		s := onPassedOver(t, twoSlots)
+		if filesGone {
+			s.lacks = []plan.Version{"v1"}
+		}
+		s.offerV3(false)
+		if s.wait(time.Minute); !filesGone {
+			s.failsToLoad("v1")
+		}
+		s.confirm()
+		s.loads("v3")
+		s.confirm()
+		s.serves("v3")
+	}
+}
+
+func TestAWaveNamesTheRestingVersionAlthoughTheLineHasPassedOverANewerOneToo(t *testing.T) {
+	s := onPassedOver(t, twoSlots)
+	s.promoteUnseen("v2b")
+	s.confirmWith(poll.Scoring{Worse: []plan.Version{"v2", "v2b"}})
+	s.offerV3(false)
+	s.confirmWith(poll.Scoring{Worse: []plan.Version{"v2", "v2b"}})
+	if r := s.report(); r.State != health.Pending || r.Cause != health.LoadFailed || r.About != "v1" {
+		t.Errorf("the node reports %+v", r)
+	}
+}

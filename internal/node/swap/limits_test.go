@@ -147,8 +147,10 @@ func TestAStandInsMarksEndWhenItsLineTakesTheVersionAfterAll(t *testing.T) {
 	knownissue.Expect(t, !s.orders.Duty.Reinspect, "it has the duty %+v", s.orders.Duty)
 }
 
-func TestAPassedOverVersionIsNotTheIncumbent(t *testing.T) {
+func TestAPassedOverVersionIsNotTheIncumbentAfterASecondFailureEither(t *testing.T) {
 	s := onPassedOver(t, twoSlots)
+	s.wait(time.Minute)
+	s.failsToLoad("v1")
 	if s.offerV3(false); s.orders.Load.Version == "v3" {
 		s.loads("v3")
 	}

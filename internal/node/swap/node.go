@@ -274,6 +274,8 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Refused, health.NoGoodVersion, n.serving
 	case n.retire.asked:
 		return health.Pending, health.WaitingForTurn, ""
+	case n.awaitsDisplaced():
+		return health.Pending, health.LoadFailed, displaced.Version
 	case cause == health.LineMinimum && g.why != spare || cause == health.WorseOnReferences || cause == health.FailedOnMate && g.why == forward:
 		return health.Refused, cause, g.Version
 	case g.why == spare && next.Version != "":

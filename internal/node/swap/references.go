@@ -97,6 +97,13 @@ func (n *Node) displaced() (r plan.Release, atHand bool) {
 	return r, false
 }
 
+// awaitsDisplaced reports whether that version rests after its first failure. A candidate waits for that minute, or the gate
+// would compare it with the passed-over one.
+func (n *Node) awaitsDisplaced() bool {
+	own, _ := n.displaced()
+	return n.failedOnce(own.Version) && n.resting(own.Version)
+}
+
 // noteWorse remembers the versions that an agent has turned the node away from. A rollback can end that trial, and its word.
 // It also notes which of them a plan has marked.
 func (n *Node) noteWorse() {

@@ -3,6 +3,7 @@ package swap
 import (
 	"testing"
 
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 )
@@ -77,5 +78,23 @@ func TestANodeWhoseDiskHasFailedDoesNotReportARollbackAsSaved(t *testing.T) {
 		if r := s.report(); r.Epoch != s.plan.Epoch || r.Unsaved != 0 {
 			t.Errorf("%s: with its disk mended it reports %+v", how, r)
 		}
+	}
+}
+
+func TestANodeWhoseWriteHangsLeavesAVersionAndSaysWhyItDoesNotConfirm(t *testing.T) {
+	s := onV2(t)
+	s.frozen = true
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v2"}, line.Good[1:] })
+	s.confirm()
+	s.serves("v1")
+	s.wait(diskPatience)
+	s.reports(health.DiskFull)
+	if r := s.report(); max(r.Epoch, r.Unsaved) >= s.plan.Epoch {
+		t.Errorf("its disk still has v2 as good, and it reports %+v", r)
+	}
+	s.frozen = false
+	s.confirm()
+	if r := s.report(); r.Epoch != s.plan.Epoch {
+		t.Errorf("once the write has ended it reports %+v", r)
 	}
 }

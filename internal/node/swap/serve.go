@@ -63,7 +63,7 @@ func (n *Node) next() (next plan.Release, shadow bool) {
 	}
 	newest := slices.IndexFunc(good, func(r plan.Release) bool { return !r.Missed })
 	switch {
-	case onTrial && (!n.onCandidate() || !n.fit()) && n.missed() == "":
+	case onTrial && (!n.onCandidate() || !n.fit()) && n.missed() == "" && !n.awaitsDisplaced():
 		return c.Release, c.Shadow
 	case newest >= 0 && good[newest].Since > current.Since:
 		return good[newest], false
