@@ -348,6 +348,27 @@ func TestControlRoomSaysThatAGalleryMayLackWhatTheOtherAgentHas(t *testing.T) {
 	}
 }
 
+func TestControlRoomCarriesNoColumnOverToTheNextFile(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	room, _ := r.signInAs(b, "quentin", plan.PlantQuality)
+	overruled := r.file("overruled.csv", "part,line,result,inspector result\nB-1,l01,OK,NOK\n")
+	b.open(room + "/labels")
+	b.attach("#upload [type=file]", overruled)
+	b.press("#upload button")
+	b.sees("#refusal", "--result-column")
+	b.enter("#upload [name=result-column]", "result")
+	b.attach("#upload [type=file]", r.file("plain.csv", "part,line,result\nA-1,l01,OK\n"))
+	b.press("#upload button")
+	b.sees("#sent", "plain.csv")
+
+	b.attach("#upload [type=file]", overruled)
+	b.press("#upload button")
+	b.sees("#sent, #refusal", "overruled.csv")
+	if b.count("#refusal") == 0 {
+		t.Errorf("the camera's verdict became a label: %q", b.texts("#sent"))
+	}
+}
+
 func TestControlRoomTakesNoFileForCorrectionsAfterGoingBack(t *testing.T) {
 	r, b := webLab(t, setup{fleet: onePlant})
 	room, _ := r.signInAs(b, "quentin", plan.PlantQuality)
