@@ -40,3 +40,34 @@ The rows for an equal model on one-slot nodes were not compared, since release 2
 
 Two times are poor, and were so before the last changes. A line that falls to 0.50 in a small lab took a median of 1,020 minutes in ten runs, and 1,010 in release 2, where another seed had given 540.
 Without second looks, a line that came to pass every part stayed for the whole week in one run of 15. That run was not looked into.
+
+## The final rules, on a fresh seed
+
+The gate's owner, a model, ran the final rules on seed 73901, which nobody had used. The manual's tables have the figures. It was a build that picks a row by its exact name, with no rule changed.
+
+| Case | With second looks | Without |
+|---|---|---|
+| Equal model rolled back | 0 of 200 | 0 of 200 |
+| Recall 0.995, allowed by its file, rolled back | 0 of 200 | Not run |
+| Half the false rejects rolled back | 0 of 200 | Not run |
+| One blind line of 600 passed | 0 of 200 | 0 of 200 |
+| The same, on one-slot nodes | 0 of 200 | 0 of 200 |
+
+Every row of the uniform lines had 200 runs. Of the realistic fleet's other rows, most of those with a worse model had 200, and those with an equal or better one 10 to 40, for want of time. The cells that the manual marks †
+rest on seed 62417 alone, but for five rows that also had 10 or 40 runs here. They are from before the last changes to the rules, which concern a blind line without second looks and files that allow a loss.
+
+These are all the rows with a wrong decision on this seed:
+
+| Case | Release 2 | Now |
+|---|---|---|
+| One canary line at 0.95 passed, with references | 2 of 200 | 1 of 200 |
+| Recall 0.96 passed, runs of 5 | 2 of 200 | 2 of 200 |
+| Recall 0.96 passed, slow labels, biased, fourfold | 1 of 200 | 1 of 200 |
+| One line of 6 at 0.95 passed | 150 of 200 | 150 of 200 |
+| One line of 600 at 0.90 passed | 91%, by its manual | 22 of 40 |
+| It gave verdicts there, with only the old version's catches | 96%, by its manual | 28 of 40 |
+| One canary line at 0.95 passed | 97%, by its manual | 12 of 40 |
+| One line of 600 at 0.50 passed | No such row; 27% of blind lines passed | 1 of 40 |
+
+The last is at the very limit of what a line's own labels must rule out, and the manual now lists it under what gets through. The four figures that the undo of the excuse for late second looks had restored were
+measured again on seed 62417, and were right: 11.5, 44.5 and 100 minutes, and 31.6 escaped defects.
