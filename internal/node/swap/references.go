@@ -46,6 +46,13 @@ func (n *Node) staysPassedOver(v plan.Version) bool {
 	return offered && c.Version == n.memory.Served.Version && c.Version != v && f.Place(plan.Release{Version: v}).PassedOver
 }
 
+// leftBehind reports whether the line has passed over the good version, and may run a newer one. The agents try only those
+// after the one that it runs, so their silence does not clear it.
+func (n *Node) leftBehind(r plan.Release) bool {
+	mayRun := func(newer plan.Release) bool { return newer.Since > r.Since && !newer.PassedOver }
+	return n.linePassedOver(r) && slices.ContainsFunc(n.fence().Good(), mayRun)
+}
+
 // provenWorse reports whether some agent has found the good version worse than the one that the line runs, or in doubt.
 // The node then passes it over, so that the line can still take a later one.
 func (n *Node) provenWorse(v plan.Version) bool {

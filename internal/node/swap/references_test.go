@@ -422,3 +422,62 @@ func TestANodeThatWasOffWhileItsLineTookAVersionAfterAllMarksNothing(t *testing.
 		t.Errorf("it has the duty %+v, and passes over %v", s.orders.Duty, s.report().PassedOver)
 	}
 }
+
+// pastAPassedOverVersion returns a node that has gone from v1 to v3. Its line has passed v2 over, and no agent says so any more.
+func pastAPassedOverVersion(t *testing.T, inPlan bool) *script {
+	s := serving(t, twoSlots)
+	s.promoteUnseen("v2")
+	worse := poll.Scoring{Worse: []plan.Version{"v2"}}
+	s.confirmWith(worse)
+	s.promoteUnseen("v3")
+	s.plan.Lines[0].Good[1].PassedOver = inPlan
+	s.confirmWith(worse)
+	s.loads("v3")
+	s.confirmWith(worse)
+	s.serves("v3")
+	s.confirm()
+	return s
+}
+
+func TestANodeWhoseVersionCrashesDoesNotMoveForwardToOneThatWasPassedOver(t *testing.T) {
+	for _, inPlan := range []bool{true, false} {
+		s := pastAPassedOverVersion(t, inPlan)
+		s.crash("v3")
+		s.confirm()
+		s.serves("v1")
+		s.loading("")
+		s.wait(2 * time.Minute)
+		s.confirm()
+		s.loads("v3")
+		s.confirm()
+		s.serves("v3")
+	}
+}
+
+func TestARollbackMayNameAVersionThatTheLineHasGonePast(t *testing.T) {
+	s := pastAPassedOverVersion(t, true)
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Withdrawn, line.Good = []plan.Version{"v3"}, []plan.Release{{Version: "v2", Since: p.Epoch, Unwatched: true}, line.Good[2]}
+	})
+	s.confirm()
+	s.serves("v1")
+	s.loads("v2")
+	s.confirm()
+	if s.serves("v2"); s.orders.Duty.Reinspect {
+		t.Error("its verdicts are marked")
+	}
+}
+
+func TestANodeTakesTheOlderOfTwoPassedOverVersionsOnceItsReferencesAllow(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.promoteUnseen("v2")
+	s.promoteUnseen("v3")
+	s.plan.Lines[0].Good[0].PassedOver, s.plan.Lines[0].Good[1].PassedOver = true, true
+	s.confirmWith(poll.Scoring{Worse: []plan.Version{"v2", "v3"}})
+	s.loading("")
+	worse := poll.Scoring{Worse: []plan.Version{"v3"}}
+	s.confirmWith(worse)
+	s.loads("v2")
+	s.confirmWith(worse)
+	s.serves("v2")
+}

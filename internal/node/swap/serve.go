@@ -88,7 +88,8 @@ func (n *Node) arrived(current plan.Release) bool {
 
 // worthTaking reports whether the good version is newer than the node's, and nothing shows that it does not work on the line.
 func (n *Node) worthTaking(r, current plan.Release) bool {
-	return r.Since > current.Since && !n.arrived(current) && !n.failed(r.Version) && !n.failedOnMate(r.Version) && !n.provenWorse(r.Version)
+	return r.Since > current.Since && !n.arrived(current) && !n.failed(r.Version) && !n.failedOnMate(r.Version) &&
+		!n.provenWorse(r.Version) && !n.leftBehind(r)
 }
 
 // missed returns the good version that the node would move to if its plant had not missed the promotion, or "".
