@@ -77,12 +77,12 @@ func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
 			continue
 		}
 		copied[line.ID], moved[line.ID] = true, !slices.EqualFunc(first(theirs, 1), first(ours, 1), equivalent)
-		switch {
-		case len(ours) == 0:
-		case len(theirs) == 0:
-			overruled[line.ID] = fmt.Sprintf("without a good version, where HQ had %s", ours[0].Version)
-		case ours[0].Version != theirs[0].Version:
-			overruled[line.ID] = fmt.Sprintf("on %s, where HQ had %s", theirs[0].Version, ours[0].Version)
+		switch has, had := newestTaken(theirs), newestTaken(ours); {
+		case had == "":
+		case has == "":
+			overruled[line.ID] = fmt.Sprintf("without a good version, where HQ had %s", had)
+		case has != had:
+			overruled[line.ID] = fmt.Sprintf("on %s, where HQ had %s", has, had)
 		}
 	}
 	m.setGood(func(line fleet.Line) []plan.Release {

@@ -45,13 +45,14 @@ func (c CatchUp) decide(d *draft) error { //nolint:unparam // Command needs the 
 }
 
 // endWaits follows each change to a plan. The way on from a rollback or a cancel can be a move forward, so it takes all
-// marks off the lines that it may move. So does a change of product.
+// marks off the lines that it may move. So does a change of product. A wait that a restore or a merge brings is later than
+// the rollbacks that come with it, and stays.
 func (d *draft) endWaits(before *State) {
 	freed := map[fleet.LineID]string{}
 	d.setGood(func(line fleet.Line) []plan.Release {
 		good := d.Good[line.ID]
 		i := slices.IndexFunc(good, isMissed)
-		if i >= 0 && (d.takesOff(before, line.ID) || d.lacksOwnProduct(line, good[i], good)) {
+		if i >= 0 && (before.hasMissed(line.ID, good[i].Version) && d.takesOff(before, line.ID) || d.lacksOwnProduct(line, good[i], good)) {
 			if v := plan.Serving(d.Fallbacks(line.ID)); d.hasMissed(line.ID, v) {
 				freed[line.ID] = string(v)
 			}
@@ -93,6 +94,11 @@ func (s *State) waitsOn(line fleet.LineID) plan.Version {
 // meanwhile returns those of the releases that the line may serve while it waits, the one that it does serve first.
 func (s *State) meanwhile(line fleet.LineID, releases []plan.Release) []plan.Release {
 	return plan.Preferred(without(s.usable(line.Plant(), releases), isMissed))
+}
+
+// newestTaken returns the newest of a line's releases that it does not wait for, or "" if it has none at all.
+func newestTaken(releases []plan.Release) plan.Version {
+	return newestOf(slices.Concat(without(releases, isMissed), releases))
 }
 
 func (s *State) hasMissed(line fleet.LineID, v plan.Version) bool {

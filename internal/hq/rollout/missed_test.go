@@ -124,3 +124,28 @@ func TestARetaggedLineDoesNotWaitOnAFormerProductBehindAPassedOverVersion(t *tes
 	wantMissed(t, s, "p1", "as a shaft line", "both")
 	wantMissed(t, commit(t, s, ApplyFleet{File: linesFor(t, "knuckle")}), "p1", "as a knuckle line")
 }
+
+func TestARollbackThatHQLearnsAgainEndsNoLaterWait(t *testing.T) {
+	fresh := commit(t, founded(t, grid(2, 1)), publish("v3"), publish("v4"))
+	served := ship(t, fresh, "v2", "'*'")
+	for when, old := range map[string]*State{"no wait": served, "an earlier wait": shipWithoutP2(t, served, "v3")} {
+		lost := shipWithoutP2(t, commit(t, old, Rollback{Version: "v2"}), "v4")
+		for name, goBack := range ways {
+			wantMissed(t, mergeFrom(t, goBack(t, old), lost, "p2", "p1"), "p2", when+", "+name, "v4")
+		}
+		wantMissed(t, restoreOver(t, old, lost), "p2", when+", restore over HQ", "v4")
+	}
+}
+
+func TestARollbackThatHQLearnsAgainEndsTheWaitThatItHadEnded(t *testing.T) {
+	old := shipWithoutP2(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3")), "v2", "'*'"), "v3")
+	lost := commit(t, old, Rollback{Version: "v2"})
+	wantMissed(t, mergeFrom(t, old, lost, "p1"), "p2", "after another plant's merge")
+	wantMissed(t, restoreOver(t, old, lost), "p2", "after a restore over HQ")
+}
+
+func TestAMergeDoesNotSayThatAPlantIsOnTheVersionThatItWaitsFor(t *testing.T) {
+	old := ship(t, commit(t, founded(t, grid(2, 1)), publish("v3"), publish("v4")), "v2", "'*'")
+	lost := shipWithoutP2(t, ship(t, old, "v3", "'*'"), "v4")
+	says(t, old, Merge{Plant: "p2", Plan: lost.Plan("p2")}, nil, "p2 stays on v3, where HQ had v2")
+}
