@@ -152,6 +152,17 @@ func (e Ended) Ends(s *State, name string) bool {
 	return revoked && !s.lastAdmin(t)
 }
 
+// leavesNoOtherAdmin reports whether t is the state's last admin token once the endings have been repeated.
+func (e Ended) leavesNoOtherAdmin(s *State, t api.Token) bool {
+	left := State{Tokens: maps.Clone(s.Tokens)}
+	for _, ended := range e.Tokens {
+		if left.Tokens[ended.Name].Hash == ended.Hash {
+			delete(left.Tokens, ended.Name)
+		}
+	}
+	return left.lastAdmin(t)
+}
+
 // endAgain repeats the revocations and rotations that the state has lost.
 func (d *draft) endAgain(e Ended) {
 	machines := missing(e.Machines, d.Revoked)

@@ -95,3 +95,12 @@ func TestALatePlantsOldRevocationEndsNoNewSession(t *testing.T) {
 	}
 	knownissue.Expect(t, !s.SessionEnded(ann, session), "her new session has ended too")
 }
+
+func TestAMergeEndsTheBackupsOnlyAdminTokenAfterARestoreWithTheSafeCopies(t *testing.T) {
+	backup, lost := handOver(t)
+	s := mergeFrom(t, restoreWithFirstToken(t, backup, Ended{}), lost, "p1")
+	if len(adminsOf(s)) == 0 {
+		t.Fatal("HQ has no admin")
+	}
+	knownissue.Expect(t, !s.Tokens["dana"].Revoked.IsZero(), "the admins are %v", adminsOf(s))
+}

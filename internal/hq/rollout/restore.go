@@ -146,7 +146,7 @@ func (s *State) RestoreOver(current *State, restore Restore, req Request) (*Stat
 	state.Cluster = current.Cluster // a drill may have a cluster of its own
 	state.assign(Patch{Revoked: missing(current.Revoked, s.Revoked), Barred: laterThan(current.Barred, s.Barred), PlanKey: current.PlanKey})
 	state.Tokens = combine(s.Tokens, current.Tokens, func(kept, now api.Token) bool { return kept.Hash == now.Hash && !kept.Revoked.IsZero() })
-	if caller, byToken := current.Tokens[req.By]; byToken && state.lastAdmin(caller) {
+	if caller, byToken := current.Tokens[req.By]; byToken && restore.Ended.leavesNoOtherAdmin(state, caller) {
 		state.Tokens[req.By] = caller // each side may have revoked the other's last admin
 	}
 	state.Machines = combine(s.Machines, current.Machines, func(kept, now api.MachineRecord) bool {

@@ -278,3 +278,41 @@ func TestARestoreOverSnapshotsGivesAHeldLineOnlyAVersionThatWasNamedForIt(t *tes
 	named := commit(t, retooled, labelToken("since", "p1"), Rollback{Version: "k1", To: "k2"})
 	wantGood(t, restoreOver(t, backup, named), "p1/l1", "k2")
 }
+
+// handOver returns a backup whose only admin is dana, and a later state in which eve has taken over from her.
+func handOver(t *testing.T) (backup, lost *State) {
+	t.Helper()
+	backup = commit(t, founded(t, grid(1, 1)), CreateToken{Name: "dana", Role: plan.Admin, Hash: plan.Digest{8}}, RevokeToken{FirstAdmin})
+	return backup, commit(t, backup, CreateToken{Name: "eve", Role: plan.Admin, Hash: plan.Digest{9}}, RevokeToken{"dana"})
+}
+
+func restoreWithFirstToken(t *testing.T, backup *State, ended Ended) *State {
+	t.Helper()
+	req := request(nil)
+	req.By = FirstAdmin
+	s, _, err := backup.RestoreOver(New(backup.Cluster, backup.Tokens[FirstAdmin].Hash), Restore{Ended: ended}, req)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func adminsOf(s *State) (names []string) {
+	for name, token := range s.Tokens {
+		if token.Role == plan.Admin && token.Revoked.IsZero() {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func TestARestoreSparesTheCallersTokenAndNotOneThatWasRevokedSinceTheBackup(t *testing.T) {
+	backup, lost := handOver(t)
+	for want, last := range map[string]*State{FirstAdmin: lost, "dana": backup} {
+		ended, _ := Ended{}.With(last)
+		s := commit(t, restoreWithFirstToken(t, backup, ended), Merge{Plant: "p1", Plan: last.Plan("p1"), Ended: ended})
+		if got := adminsOf(s); !slices.Equal(got, []string{want}) || ended.Ends(s, want) || len(ended.Due(s)) > 0 {
+			t.Errorf("the admins are %v, want %s to stay the only one", got, want)
+		}
+	}
+}
