@@ -1,0 +1,15 @@
+# A restore let a plant change its model in a freeze
+
+**Found by** a model that tested the operator's tools on real processes. The fix is a model's too.
+
+**How it showed.** After the backup, v3 was rolled back, a cut-off plant missed v4's promotion, and the fleet was frozen. After `hq restore --replace`, the plant swapped to v4 as soon as it returned.
+The tester suspected the same of a merge, and a Go test showed it there, after snapshots and after a restore to empty disks.
+
+**Cause.** Both take the old rollback and the plant's lines in one change. `endWaits` looked at the state before it, in which the plant served v3, and took the rollback for one of the version that the plant waits on.
+
+**Fix.** A rollback or a cancel ends a wait only if HQ had that wait before the change. The answer also said that the plant "stays on v4": it now names the newest version that the plant does not wait for.
+
+**Tests.** `TestARollbackThatHQLearnsAgainEndsNoLaterWait` and `TestAMergeDoesNotSayThatAPlantIsOnTheVersionThatItWaitsFor` failed first. `TestARollbackThatHQLearnsAgainEndsTheWaitThatItHadEnded` guards the other side.
+The tester's script passes on processes. The merge ran only in Go tests.
+
+**Cost.** None known. A mark holds up no rollback, since a node's way back does not wait for it.
