@@ -17,7 +17,7 @@
 and v2 after it, with one slot and with two, and no part went unjudged.
 
 **Cost.** A node that has only the missed version on its disk, as after damage to its own, now copies a model over the LAN before it loads one. It marks its verdicts or steps aside meanwhile.
-From reading, one that boots in that state begins the missed version's load before an agent has told it what the plant has, and keeps it.
+One that boots in that state begins the missed version's load before an agent has told it what the plant has, and keeps it. That is [open](open-line.md), and shown only in a Go test.
 
 **Weighed, and not built.** To list missed versions among those that the line has passed over is one line. But a node with a full disk would then wait for ever for a version that an agent
 has, and one that had only a missed and a passed-over version could take the one that fell short.

@@ -7,6 +7,8 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/knownissue"
 )
 
 // miss makes the version the line's newest good one, in a plant that has missed its promotion.
@@ -168,4 +170,32 @@ func TestANodeStillReportsAFailureOnceItsPlantHasMissedThatVersion(t *testing.T)
 	if r := s.report(); r.State != health.Pending || r.Cause != health.LoadFailed || r.About != "v2" {
 		t.Errorf("the node reports %+v", r)
 	}
+}
+
+func TestANodeShowsThatItRefusesAMissedVersion(t *testing.T) {
+	for _, slots := range []bool{twoSlots, oneSlot} {
+		s := serving(t, slots)
+		s.lacks = []plan.Version{"v2"}
+		s.miss("v2")
+		s.confirmWith(poll.Scoring{Worse: []plan.Version{"v2"}})
+		if r := s.report(); r.State != health.Refused || r.Cause != health.WorseOnReferences || r.About != "v2" {
+			t.Errorf("it reports %+v", r)
+		}
+		// The references are removed.
+		s.confirm()
+		s.reports(health.Downloading)
+	}
+}
+
+func TestANodeThatBootsWithOnlyAMissedVersionCopiesTheOneThatItsPlantWaitsOn(t *testing.T) {
+	s := behindAWaitingPlant(t, "v2")
+	s.confirmHolding("v2", "v3")
+	s.node = New(s.now, self, 2, 2, s.disk)
+	s.step()
+	s.confirmHolding("v2", "v3")
+	s.confirmHolding("v2", "v3")
+	if s.orders.Fetch.Version != "v2" && s.orders.Load.Version != "v3" {
+		t.Fatalf("it has the orders %+v", s.orders)
+	}
+	knownissue.Expect(t, s.orders.Load.Version == "", "it loads %s, whose promotion its plant has missed", s.orders.Load.Version)
 }

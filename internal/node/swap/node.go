@@ -294,6 +294,8 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Pending, health.WaitingForWindow, missed
 	case (g.why == idle || g.why == spare) && missed != "":
 		return health.Pending, cmp.Or(fetch.Trouble, health.Downloading), missed
+	case (g.why == idle || g.why == spare) && how == health.WorseOnReferences:
+		return health.Refused, how, failed
 	case (g.why == idle || g.why == spare) && failed != "":
 		return health.Pending, how, failed
 	case g.why == idle || g.why == spare:

@@ -102,11 +102,14 @@ func (n *Node) missed() plan.Version {
 	return ""
 }
 
-// failedMissed returns the newest good version, if the plant has missed its promotion and it has failed on the line, and how.
+// failedMissed returns the newest good version, if the plant has missed its promotion and it has failed on the line or on its
+// references, and how.
 func (n *Node) failedMissed() (plan.Version, health.Cause) {
 	good := n.fence().Good()
 	switch {
 	case len(good) == 0 || !good[0].Missed || good[0].Since <= n.current().Since:
+	case n.provenWorse(good[0].Version):
+		return good[0].Version, health.WorseOnReferences
 	case n.failed(good[0].Version):
 		return good[0].Version, health.LoadFailed
 	case n.failedOnMate(good[0].Version):

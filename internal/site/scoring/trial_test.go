@@ -322,3 +322,21 @@ func TestALineThatLagsOnAVersionHasNothingToScoreWhenThatIsRolledOutAgain(t *tes
 		}
 	}
 }
+
+func TestALineWhoseLastVersionIsRolledBackVouchesForNoneThatItMissed(t *testing.T) {
+	v1, v2 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
+	held := func(withdrawn []plan.Version, good ...plan.Release) bool {
+		line := plan.Line{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}}}, Good: good}
+		p := &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}, Withdrawn: withdrawn}
+		p.Models = map[plan.Version]plan.Model{"v1": item("v1").Model, "v2": item("v2").Model}
+		l := newLine(t)
+		set := l.trial.Set
+		l.trial = Trials(&fence.Memory{Plan: p}, line.ID, []poll.Statement{{Served: v1, Works: []plan.Version{"v1"}}})[0]
+		l.trial.Set = set
+		return l.weigh().Due.Holds("v2")
+	}
+	if !held(nil, v2, v1) {
+		t.Fatal("the references do not hold v2 while v1 is good")
+	}
+	knownissue.Expect(t, held([]plan.Version{"v1"}, v2), "no node is told that v2 is unscored")
+}
