@@ -25,6 +25,8 @@ const historyFormat = 1
 // history is what a trace needs that the logs do not hold. It has a file of its own, so it outlives a rebuilt index, and
 // agents merge each other's, so it outlives a replaced agent. Without it traces only have more gaps.
 type history struct {
+	// Name is random, and tells this history from one that a backup has put in its place.
+	Name     uint64                    `json:"name,omitempty"`
 	Versions map[plan.Version]lifetime `json:"versions"`
 	// Starts has when each boot of a node began, by the clock of an agent that heard from it.
 	Starts map[uint64]time.Time `json:"starts"`
@@ -96,7 +98,13 @@ func (l *Ledger) historyPath() string { return filepath.Join(l.Dir, "history") }
 
 func (l *Ledger) loadHistory() error {
 	l.history = newHistory()
-	switch err := durable.Load(l.historyPath(), historyFormat, l.history); {
+	err := durable.Load(l.historyPath(), historyFormat, l.history)
+	if l.history.Name == 0 {
+		l.history.Name = rand.Uint64() | 1
+	} else if err == nil {
+		l.history.saved = l.history.revision
+	}
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		l.history.takeOverFirstRelease(l.Dir)
 		l.history.NeverCopied = len(l.peers) > 0 && len(l.records.Segments()) == 0
@@ -112,7 +120,6 @@ func (l *Ledger) loadHistory() error {
 	case err != nil:
 		return err
 	default:
-		l.history.saved = l.history.revision
 		l.checkHolds()
 	}
 	return nil

@@ -63,6 +63,8 @@ type checkpoint struct {
 	LabelEnds  []seglog.Position `json:"label_ends,omitempty"`
 	RecordEnds []seglog.Position `json:"record_ends,omitempty"`
 	Evidence   json.RawMessage   `json:"evidence"`
+	// History names the history that knows what was in the blocks that Stored has and the log no longer does.
+	History uint64 `json:"history,omitempty"`
 }
 
 func newCheckpoint() checkpoint {
@@ -126,6 +128,9 @@ func (l *Ledger) readCheckpoint() error {
 		}
 	} else if err := json.Unmarshal(data, &saved); err != nil {
 		return fmt.Errorf("%w: %w", index.ErrDamaged, err)
+	}
+	if saved.History != 0 && saved.History != l.history.Name {
+		return fmt.Errorf("%w: the history has been replaced, as by a backup's", index.ErrDamaged)
 	}
 	if !l.logsHold(saved) {
 		return fmt.Errorf("%w: it covers more than the logs hold", index.ErrDamaged)
@@ -231,7 +236,7 @@ func (l *Ledger) save() error {
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(checkpoint{state: l.state, LabelEnds: ends(l.labels), RecordEnds: ends(l.records), Evidence: evidence})
+	data, err := json.Marshal(checkpoint{state: l.state, LabelEnds: ends(l.labels), RecordEnds: ends(l.records), Evidence: evidence, History: l.history.Name})
 	if err != nil {
 		return err
 	}
