@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/image/bmp"
 	"golang.org/x/image/tiff"
+
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestAPictureOfAnyFormatThatIsCutShortIsNoticed(t *testing.T) {
@@ -39,4 +41,16 @@ func TestAPictureOfAnyFormatThatIsCutShortIsNoticed(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAWholeJPEGWithoutAnEndMarkerIsNotCutShort(t *testing.T) {
+	var file bytes.Buffer
+	if err := jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, 37, 50)), nil); err != nil {
+		t.Fatal(err)
+	}
+	frame, found := bytes.CutSuffix(file.Bytes(), []byte("\xff\xd9"))
+	if !found {
+		t.Fatal("the encoder wrote no end marker")
+	}
+	knownissue.Expect(t, !cutShort(frame), "a frame with all of its rows is refused")
 }

@@ -213,3 +213,21 @@ func TestAReusedIDsEntryOfRelease2IsRead(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
+
+// Every id rests for an hour between its parts, so no new one comes that could teach the line its new number of views.
+func TestALineOfCarriersTakesItsLabelsAfterGainingCameras(t *testing.T) {
+	c, last := newCounted(), start
+	for lap, cameras := range []int{1, 4, 4} {
+		for id := range 45 {
+			last = start.Add(time.Duration(lap)*time.Hour + time.Duration(id)*5*time.Second)
+			for camera := range cameras {
+				c.judge(t, id, last.Add(time.Duration(camera)*800*time.Millisecond))
+			}
+		}
+	}
+	placed, err := c.Place(part.Label{Part: "44", Line: "l01", Judged: last})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, placed.Doubt == 0, "the label has the doubt %d", placed.Doubt)
+}
