@@ -3,6 +3,7 @@ package station
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +19,7 @@ import (
 // http.Transport keeps two goroutines for each connection, and in a process that feeds thousands of nodes,
 // collecting garbage among their stacks makes parts late. A pool heeds a request's deadline, but not its cancellation.
 type pool struct {
-	addr string
+	dial func(context.Context) (net.Conn, error)
 	// busy holds a token for each part under way.
 	busy chan struct{}
 
@@ -62,7 +63,7 @@ func (p *pool) RoundTrip(req *http.Request) (*http.Response, error) {
 			}
 		}
 	}
-	socket, err := new(net.Dialer).DialContext(req.Context(), "tcp", p.addr)
+	socket, err := p.dial(req.Context())
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,21 @@ type node struct {
 	out int
 	// avoidUntil is set while it refuses or is silent, and slowUntil after a verdict that came past the deadline.
 	avoidUntil, slowUntil time.Time
+	// silentSince is when a part first lost patience with it, if it has answered nothing since, not even a probe.
+	// No such probe is sent before nextProbe.
+	silentSince, nextProbe time.Time
 }
+
+func (n *node) silent() bool { return !n.silentSince.IsZero() }
+
+func (n *node) silentFor(now time.Time) time.Duration {
+	if !n.silent() {
+		return 0
+	}
+	return now.Sub(n.silentSince)
+}
+
+func (n *node) usable(now time.Time) bool { return !n.silent() && !n.avoidUntil.After(now) }
 
 // order returns every node in the order in which to try them, and how long to wait for one before asking the next too.
 func (r *roster) order(now time.Time) (nodes []*node, patience time.Duration) {
@@ -48,10 +62,12 @@ func (r *roster) order(now time.Time) (nodes []*node, patience time.Duration) {
 	// A slow node is passed over only while the others can take its parts in time. On a line that is short of capacity,
 	// one late verdict would otherwise overload the rest.
 	spare := slices.ContainsFunc(nodes, func(n *node) bool {
-		return !n.avoidUntil.After(now) && !n.slowUntil.After(now) && time.Duration(n.out+1)*r.typical <= r.deadline
+		return n.usable(now) && !n.slowUntil.After(now) && time.Duration(n.out+1)*r.typical <= r.deadline
 	})
 	place := func(n *node) time.Duration {
 		switch {
+		case n.silent():
+			return 2 * avoidSilent // the same for all, so that a line that is silent all over still takes turns
 		case n.avoidUntil.After(now):
 			return 1 + n.avoidUntil.Sub(now)
 		case spare && n.slowUntil.After(now):
@@ -77,12 +93,48 @@ func (r *roster) mayHedge() bool {
 	return true
 }
 
-func (r *roster) avoid(n *node, until time.Time) {
+func (r *roster) silentFor(n *node, now time.Time) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if until.After(n.avoidUntil) {
+	return n.silentFor(now)
+}
+
+// anyKeepsUp reports whether one of the nodes is neither slow, nor silent for longer than a probe may take.
+func (r *roster) anyKeepsUp(nodes []*node, now time.Time, patience time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(nodes, func(n *node) bool { return n.silentFor(now) < patience && !n.slowUntil.After(now) })
+}
+
+// avoid notes that a part has lost patience with the node.
+func (r *roster) avoid(n *node, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if until := now.Add(avoidSilent); until.After(n.avoidUntil) {
 		n.avoidUntil = until
 	}
+	if !n.silent() {
+		n.silentSince = now
+	}
+}
+
+// toProbe returns the silent nodes that are due for a probe. A lone node gets every part anyway.
+func (r *roster) toProbe(now time.Time) (due []*node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, n := range r.nodes {
+		if len(r.nodes) > 1 && n.silent() && !n.nextProbe.After(now) {
+			n.nextProbe, due = now.Add(surveyEvery), append(due, n)
+		}
+	}
+	return due
+}
+
+// alive notes that the node has answered a probe. Its model may still be stuck, so avoidUntil stands.
+func (r *roster) alive(n *node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n.silentSince, n.nextProbe = time.Time{}, time.Time{}
 }
 
 // usable counts those of the nodes that are neither refusing nor silent.
@@ -90,7 +142,7 @@ func (r *roster) usable(nodes []*node, now time.Time) (count int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, n := range nodes {
-		if !n.avoidUntil.After(now) {
+		if n.usable(now) {
 			count++
 		}
 	}
@@ -117,6 +169,9 @@ func (r *roster) answered(n *node, now time.Time, took time.Duration, works bool
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	n.out--
+	if works {
+		n.silentSince = time.Time{}
+	}
 	switch until := now.Add(avoidRefusing); {
 	case works && took <= r.deadline:
 		n.avoidUntil, n.slowUntil = time.Time{}, time.Time{}

@@ -29,6 +29,8 @@ type search struct {
 	alive     *atomic.Int32
 	lastErr   error
 	lastRound bool
+	// stalled says that the part has once found every mate silent or slow too.
+	stalled bool
 }
 
 func (s *search) run(ctx context.Context) (oip.Verdict, error) {
@@ -53,7 +55,7 @@ func (s *search) run(ctx context.Context) (oip.Verdict, error) {
 			if s.probeDue {
 				s.probeHolders(ctx)
 				timer.Reset(s.patience / 4)
-			} else if again := s.losePatience(now); again > 0 {
+			} else if again := s.losePatience(ctx, now); again > 0 {
 				timer.Reset(again)
 			}
 		case <-ctx.Done():
@@ -109,16 +111,17 @@ func (s *search) failed(got answer) {
 }
 
 // losePatience lets the next node be asked. It returns when to look again, or zero if only an answer can change anything.
-func (s *search) losePatience(now time.Time) (again time.Duration) {
+func (s *search) losePatience(ctx context.Context, now time.Time) (again time.Duration) {
 	overdue := now.Sub(s.start) - s.options.Deadline
 	if s.awaited != nil {
-		s.roster.avoid(s.awaited, now.Add(avoidSilent))
+		s.roster.avoid(s.awaited, now)
+		s.probeSilent(ctx)
 		// The frame itself may be slow. If so, the nodes that have it will have warned their mates by this time.
 		warned := s.start.Add(max(2*s.options.Deadline, 3*s.patience))
 		if s.alive != nil && now.Before(warned) && s.holdBack(int(s.alive.Load()), now) {
 			return warned.Sub(now)
 		}
-		if len(s.queue) > 0 && !s.roster.mayHedge() {
+		if len(s.queue) > 0 && !s.stranded(now) && !s.roster.mayHedge() {
 			// Parts that are overdue look ever less often, or a backlog would spend the CPU that could clear it.
 			return max(s.patience, 2*overdue)
 		}
@@ -130,6 +133,14 @@ func (s *search) losePatience(now time.Time) (again time.Duration) {
 	// A node that refused may be back: two that swap in turn can each be caught out of service.
 	s.queue, s.refused = append(s.queue, s.refused...), nil
 	return s.patience
+}
+
+// stranded reports whether the awaited node answers not even a probe, while a mate keeps up. Leaving it then moves load
+// and adds none, so it needs no budget. After a stall of the whole line it does, or the first node back would get
+// the backlog.
+func (s *search) stranded(now time.Time) bool {
+	s.stalled = s.stalled || !s.roster.anyKeepsUp(s.queue, now, s.patience)
+	return !s.stalled && s.roster.silentFor(s.awaited, now) >= 2*s.patience
 }
 
 // hopeless reports whether to give up. The first time that nobody is left to ask in time, it queues those who refused

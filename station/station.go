@@ -67,8 +67,9 @@ func New(nodes []string, options Options) (*Line, error) {
 		if err != nil || u.Scheme != "http" || u.Host == "" {
 			return nil, fmt.Errorf("node %q: want a URL such as http://10.1.2.3:8000", address)
 		}
+		addr := net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80"))
 		line.all = append(line.all, &node{url: strings.TrimSuffix(address, "/"), pool: &pool{
-			addr: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80")),
+			dial: func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", addr) },
 			busy: make(chan struct{}, max(2, lineConnections/len(nodes))),
 		}})
 	}
@@ -111,6 +112,7 @@ func (l *Line) JudgeImages(ctx context.Context, part string, images ...oip.Tenso
 	if err != nil {
 		return oip.Verdict{}, err
 	}
+	l.probeSilent(ctx)
 	s := &search{Line: l, part: part, req: req, start: start}
 	s.queue, s.patience = l.roster.order(time.Now())
 	return s.run(ctx)
@@ -137,6 +139,18 @@ func (l *Line) ask(ctx context.Context, part string, req *oip.Request, n *node, 
 		l.roster.answered(n, now, now.Sub(sent), err == nil || errors.Is(err, oip.ErrBadInput))
 		answers <- answer{n, now.Sub(sent), verdict, err}
 	})
+}
+
+// probeSilent finds out whether silent nodes are back, without risking a part on them.
+func (l *Line) probeSilent(ctx context.Context) {
+	for _, n := range l.roster.toProbe(time.Now()) {
+		l.probe(ctx, n, func(_ string, err error) {
+			// A refusal is an answer too.
+			if _, unreached := errors.AsType[net.Error](err); !unreached {
+				l.roster.alive(n)
+			}
+		})
+	}
 }
 
 // probe asks a node for its line, and calls heard on another goroutine.
