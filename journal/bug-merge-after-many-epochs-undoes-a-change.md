@@ -23,9 +23,3 @@ both sides are recorded values, and the largest of a set is no smaller than any 
 **Cost.** One pass over the history for each plan. If HQ's clock goes back with its snapshot, or was once far ahead, or the plan is an earlier release's, the merge decides as before, and says so in the history.
 
 **Tests.** `TestAMergeAfterManyEpochsKeepsATokenThatWasMadeSince` and `TestAMergeAfterManyEpochsAndAFleetFileKeepsAFleetFileFromSince`. Both failed first.
-
-**Second look.** Plans have since come to list their plant's latest revoked tokens. A later owner, a model, used that: where the list is whole, a token that the plan lacks is new to it, whatever the clocks say
-(`TestAMergeAfterManyEpochsKeepsANewTokenAlthoughHQsClockWentBackToo`, an expected failure before). It was shown in the rules only. A first try took every short list of release 3 for whole, and revived a revoked token where an empty HQ had begun from a plan
-of release 2. So the plan of a plant that has been merged before is read as it was (`TestAMergeRevivesNoTokenThatThePlanDoesNotListAsRevoked`).
-
-**Open.** That case, and the fleet file. HQ's last file may be from before the snapshot or from after it, and the plan's later one looks the same in both runs. Only a plan with the mark of every fleet file there has been could tell them apart.

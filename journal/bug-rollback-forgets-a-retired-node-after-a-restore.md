@@ -14,6 +14,6 @@
 
 **Second look.** A model that tested this fix on real processes showed that a second restore ended the wait, since HQ went by its last leap. It now keeps the first one too. The test has that step, which failed first.
 
-**Third look.** A further tester, a model, showed that a second restore made rollbacks wait for nodes that were revoked just before their retirement. Such a revocation is good unless HQ lost a part of its history
-between the two, and HQ compared it with its last leap only. The history has every leap as a gap in its epochs, so HQ now looks there, and stores nothing new. An epoch that it has only from a plan or an identity folder
-is not in the history, and leaves the doubt. `TestASecondRestoreRevivesNoNodeThatWasRevokedAndThenRetired` failed first, and `TestARollbackWaitsForARetiredNodeThatWasRevokedBeforeALaterRestore` guards the other side.
+**What it leaves.** A further tester, a model, showed that a second restore makes rollbacks wait for nodes that were revoked just before their retirement. Such a revocation is good if it came after the leap
+before the retirement, but HQ keeps only the first leap and the last. Keeping more was not built. The wait names its remedy, and the false exit 0 was worse, so the fix stays
+(`TestASecondRestoreRevivesNoNodeThatWasRevokedAndThenRetired`, expected to fail).

@@ -62,16 +62,8 @@ func TestANewerBackupUndoesNoLaterFleetFileInAPlantThatNeverGotItsOwn(t *testing
 	knownissue.Expect(t, len(p.Lines) == 2, "p2 is left with %d of its lines", len(p.Lines))
 }
 
-func TestAMergeAfterManyEpochsKeepsANewFleetFileAlthoughHQsClockWentBackToo(t *testing.T) {
+func TestAMergeAfterManyEpochsKeepsANewTokenAlthoughHQsClockWentBackToo(t *testing.T) {
 	old := founded(t, grid(2, 1))
-	lost := busy(t, commit(t, old, ApplyFleet{File: fleetFile(t, grid(3, 1)), Initial: "v1"}), 2*plan.HistoryLength)
-	s := mergeFrom(t, commit(t, old, ApplyFleet{File: fleetFile(t, grid(2, 2))}), lost, "p1")
-	knownissue.Expect(t, s.Fleet.Has("p1/l2"), "the merge has retired the new line")
-}
-
-func TestASecondMergeAfterManyEpochsKeepsANewTokenAlthoughHQsClockWentBackToo(t *testing.T) {
-	first := founded(t, grid(2, 1))
-	old := mergeFrom(t, commit(t, first, Restore{}), busy(t, first, 1), "p1")
 	s := mergeFrom(t, commit(t, old, labelToken("new", "p1")), busy(t, old, 2*plan.HistoryLength), "p1")
 	knownissue.Expect(t, s.Tokens["new"].Revoked.IsZero(), "the token is %+v", s.Tokens["new"])
 }

@@ -23,16 +23,6 @@ func (s *State) opening(epoch plan.Epoch) (i int, found bool) {
 	return slices.BinarySearchFunc(s.History, epoch, func(e *api.Entry, epoch plan.Epoch) int { return cmp.Compare(e.Epoch, epoch) })
 }
 
-// hasEpochs reports whether the history has each epoch from the first to the last, so that no leap lies between them.
-func (s *State) hasEpochs(first, last plan.Epoch) bool {
-	for epoch := first; epoch <= last; epoch++ {
-		if _, found := s.opening(epoch); !found {
-			return false
-		}
-	}
-	return true
-}
-
 // BeganEpoch reports whether the entry is the first of its epoch.
 func (s *State) BeganEpoch(e *api.Entry) bool {
 	i, found := s.opening(e.Epoch)

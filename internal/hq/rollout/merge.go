@@ -176,7 +176,7 @@ func (m merger) takeTokens() {
 	theirs := m.tokensOfPlan()
 	for _, ours := range m.tokensForPlan() {
 		listed := slices.ContainsFunc(theirs, func(t api.Token) bool { return t.Token == ours.Token })
-		if !m.listsAllRevoked() && ours.Since < m.plan.Epoch && !m.madeSinceParting(ours) && !listed {
+		if ours.Since < m.plan.Epoch && !m.madeSinceParting(ours) && !listed {
 			m.revoke(ours)
 			m.detail("token %s had been revoked", ours.Name)
 		}
@@ -188,12 +188,6 @@ func (m merger) takeTokens() {
 			m.detail("the token %s that %s had no longer works, since HQ has made another of that name", t.Name, m.plan.Plant)
 		}
 	}
-}
-
-// listsAllRevoked reports whether the plan names each token that its history has revoked, so that one which it lacks is
-// merely new to it. A plan of release 2 has no Latest and names none, and an HQ that has merged may have begun from such a one.
-func (m merger) listsAllRevoked() bool {
-	return m.plan.Latest != 0 && m.plan.Merged == 0 && len(m.plan.Ended.Tokens) < maxEndedInPlan
 }
 
 // tokensOfPlan returns the plan's tokens, as HQ would record them.

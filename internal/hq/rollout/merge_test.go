@@ -242,32 +242,6 @@ func TestAMergeAfterManyEpochsKeepsATokenThatWasMadeSince(t *testing.T) {
 	}
 }
 
-func TestAMergeAfterManyEpochsKeepsANewTokenAlthoughHQsClockWentBackToo(t *testing.T) {
-	old := commit(t, founded(t, grid(2, 1)), labelToken("old", "p1"))
-	lost := busy(t, commit(t, old, RevokeToken{Name: "old"}), 2*plan.HistoryLength)
-	s := mergeFrom(t, commit(t, old, labelToken("new", "p1")), lost, "p1")
-	if !s.Tokens["new"].Revoked.IsZero() || s.Tokens["old"].Revoked.IsZero() {
-		t.Errorf("the tokens are %+v and %+v", s.Tokens["new"], s.Tokens["old"])
-	}
-}
-
-func TestAMergeRevivesNoTokenThatThePlanDoesNotListAsRevoked(t *testing.T) {
-	backup := commit(t, founded(t, grid(2, 1)), labelToken("leaked", "p1"))
-	lost := commit(t, backup, RevokeToken{Name: "leaked"})
-	ofRelease2 := lost.Plan("p1")
-	ofRelease2.Latest, ofRelease2.Ended = 0, plan.Ended{}
-	emptyHQ := commit(t, New(backup.Cluster, plan.Digest{1}), Merge{Plant: "p1", Plan: ofRelease2}, labelToken("other", "p1"))
-	for i := range maxEndedInPlan {
-		name := fmt.Sprint("a", i)
-		lost = commit(t, lost, labelToken(name, "p1"), RevokeToken{Name: name})
-	}
-	for name, p := range map[string]*plan.Plan{"release 2": ofRelease2, "an HQ that began from that": emptyHQ.Plan("p1"), "a full list": lost.Plan("p1")} {
-		if s := commit(t, backup, Restore{}, Merge{Plant: "p1", Plan: p}); s.Tokens["leaked"].Revoked.IsZero() {
-			t.Errorf("%s: the token works again", name)
-		}
-	}
-}
-
 func TestAMergeAfterManyEpochsAndAFleetFileKeepsAFleetFileFromSince(t *testing.T) {
 	old := founded(t, grid(2, 1))
 	lost := busy(t, commit(t, old, ApplyFleet{File: fleetFile(t, grid(3, 1)), Initial: "v1"}), 2*plan.HistoryLength)

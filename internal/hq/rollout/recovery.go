@@ -79,12 +79,12 @@ func (s *State) mayHaveForgotten(v plan.Version) bool {
 }
 
 // MayHaveForgottenRetired reports whether a node that has left the fleet file since HQ's first leap may run with a key
-// that HQ lacks: it has no key in force, and nobody has revoked its name, or HQ has lost a part of its history between that and its leaving.
+// that HQ lacks: it has no key in force, and nobody has revoked its name since it left, or since the last leap.
 func (s *State) MayHaveForgottenRetired(id fleet.NodeID) bool {
 	m, enrolled := s.Machines[string(id)]
 	_, revoked := s.Revoked[m.Key]
-	r, left, bar := s.recovery(), s.Left[id], s.Barred[string(id)]
-	return r.Epoch > 0 && left > cmp.Or(r.First, r.Epoch) && (!enrolled || revoked) && (bar == 0 || !s.hasEpochs(bar, left))
+	r, left := s.recovery(), s.Left[id]
+	return left > cmp.Or(r.First, r.Epoch) && (!enrolled || revoked) && s.Barred[string(id)] < min(left, r.Epoch)
 }
 
 // leap returns an epoch above any that HQ can have issued. That is the time in milliseconds wherever it will do, since
