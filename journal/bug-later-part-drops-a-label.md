@@ -17,3 +17,10 @@ Both are minima, so the order of arrival has no say. The stored label is as it w
 
 **Weighed.** The tester's idea was to look at the new part in `recall` alone. An agent that gets both parts before the label would then not find the first, and a silent node's part that arrives after a later one would take nothing back.
 By the nodes' clocks alone, one slow node would make a silent mate's earlier part pass for a later one.
+
+**Second look.** A tester of the fix, a model, showed on real processes that it misplaced labels. A node that was cut off, with a fast clock, had judged the second part before the label came. By that clock the part was later, so all 20 labels stayed on the first parts,
+and those parts' own labels lost to them. A second part must now be later by the plant's clock too, which an agent works out from the node's uptime. None of the 20 is misplaced since, and the plain case still keeps its labels.
+`TestAFastNodesSecondPartLeavesALabelToNeither` failed first.
+
+**Open.** The same tester showed the cost above with a node that was an hour fast, and with one that was two hours slow: the label is dropped, as before the fix. To go by the plant's clock alone would mend both, but an agent whose clock was slow when it took the label
+would then misplace it ("the agent is slow" among the eight cases). That was not built. A label that counts for nothing is the lesser harm. `TestALabelOutlastsALaterPartAlthoughANodesClockIsWrong` is expected to fail.

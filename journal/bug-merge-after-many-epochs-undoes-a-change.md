@@ -23,3 +23,9 @@ both sides are recorded values, and the largest of a set is no smaller than any 
 **Cost.** One pass over the history for each plan. If HQ's clock goes back with its snapshot, or was once far ahead, or the plan is an earlier release's, the merge decides as before, and says so in the history.
 
 **Tests.** `TestAMergeAfterManyEpochsKeepsATokenThatWasMadeSince` and `TestAMergeAfterManyEpochsAndAFleetFileKeepsAFleetFileFromSince`. Both failed first.
+
+**A further fix, undone.** Plans have since come to list their plant's latest revoked tokens. An owner, a model, let a merge keep any token that the plan lacks if that list is whole. A first try took every short list of release 3 for whole, and revived
+a revoked token where an empty HQ had begun from a plan of release 2. The second also asked that the plant had never been merged, and the pinned test passed. A tester, a model, then showed on real processes that such a list can still lack a token:
+a restore keys tokens by name, so a new token of the same name pushes the backup's revoked one out. After a third setback both agents took the revoked secret. A new token that is revoked shows in the history and is made again, while a revoked one that works shows nowhere, so the fix was undone.
+
+The fleet file had no attempt. HQ's last file may be from before the snapshot or from after it, and the plan's later one looks the same in both runs. Only a plan with the mark of every fleet file could tell them apart.

@@ -17,3 +17,7 @@
 **What it leaves.** A further tester, a model, showed that a second restore makes rollbacks wait for nodes that were revoked just before their retirement. Such a revocation is good if it came after the leap
 before the retirement, but HQ keeps only the first leap and the last. Keeping more was not built. The wait names its remedy, and the false exit 0 was worse, so the fix stays
 (`TestASecondRestoreRevivesNoNodeThatWasRevokedAndThenRetired`, expected to fail).
+
+**A fix for that, undone.** An owner, a model, took a history with no gap in its epochs between the revocation and the retirement for proof that nothing was lost there. A tester, a model, showed on real processes that snapshots leave no gap: the epochs go on,
+and the leap comes only when a plant calls, which can be after the retirement. `rollback --wait` then exited 0, and named nobody, while two spares that HQ had forgotten judged with the version. To doubt also wherever the last parting lies between the two would mend that run, but not one
+with a further restore, since HQ keeps only the last parting. A needless wait is the lesser harm.

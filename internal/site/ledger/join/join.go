@@ -63,7 +63,7 @@ type entry struct {
 	parts   []Part
 	waiting []label
 	reused  bool
-	// first is when the earliest part of a reused id was judged, and again when any other began, by the nodes' clocks.
+	// first is when the earliest part of a reused id was judged, by its node's clock, and again the soonest that any other began.
 	// Both stay zero if an earlier release saw the id come again.
 	first, again int64
 }
@@ -254,7 +254,7 @@ func (v *view) adopt(p Part) []label {
 
 // noteReuse takes a part other than the one that has been the id's first so far. It may be the earlier of the two.
 func (v *view) noteReuse(other Part) error {
-	if !v.head.reused || other.began() >= v.head.again {
+	if !v.head.reused || other.judged >= v.head.first && other.soonest() >= v.head.again {
 		return nil
 	}
 	parts, err := v.around(v.head.first)
@@ -262,7 +262,10 @@ func (v *view) noteReuse(other Part) error {
 	if i < 0 { // it has expired, or cannot be read
 		return err
 	}
-	v.head.first, v.head.again = min(v.head.first, other.judged), max(parts[i].began(), other.began())
+	if other.judged < v.head.first {
+		v.head.first, other = other.judged, *parts[i]
+	}
+	v.head.again = min(v.head.again, other.soonest())
 	v.recall(parts[i])
 	return nil
 }

@@ -84,6 +84,9 @@ func (p Part) Judged() time.Time { return time.UnixMilli(p.judged).UTC() }
 // began returns the time of the part's earliest view, by the clock that gave judged.
 func (p Part) began() int64 { return p.judged + p.first - p.at }
 
+// soonest returns that time by its node's clock or the plant's, whichever is earlier.
+func (p Part) soonest() int64 { return min(p.began(), p.first) }
+
 // Overrun reports whether the id has not rested in time, and so must have named several parts.
 func (p Part) Overrun() bool {
 	return p.lapped || p.Views > maxViews || p.last-p.first > Rest.Milliseconds()

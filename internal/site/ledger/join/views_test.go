@@ -193,6 +193,42 @@ func TestALabelForAnIDsOnlyPartHasOneFateInAnyOrder(t *testing.T) {
 	}
 }
 
+// The label is taken at minute 100, while the node that has judged a second part at minute 90 is silent, and an hour fast.
+func TestAFastNodesSecondPartLeavesALabelToNeither(t *testing.T) {
+	minute := func(n int) time.Time { return start.Add(time.Duration(n) * time.Minute) }
+	judge := func(at int, ahead time.Duration) func(*counted) error {
+		r := paired("1", minute(at).Add(ahead), false, false)
+		return func(line *counted) error { _, err := line.Judge(&r, -ahead); return err }
+	}
+	events := []func(*counted) error{judge(20, 0), judge(90, time.Hour), judge(120, 0), func(line *counted) error {
+		taken := minute(100).UnixMilli()
+		return line.Label(part.Label{Part: "1", Line: "l01", Received: taken, Clocks: [2]int64{OnlyPart, taken}})
+	}}
+	for _, order := range orders(len(events)) {
+		line := newCounted()
+		for _, i := range order {
+			if err := events[i](line); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if line.waiting != 1 {
+			t.Fatalf("in the order %v a part has the label", order)
+		}
+	}
+}
+
+// The label is taken at minute 100, when a node that has judged neither part was last heard with a clock an hour fast.
+func TestALabelOutlastsALaterPartAlthoughANodesClockIsWrong(t *testing.T) {
+	c, taken := newCounted(), start.Add(100*time.Minute)
+	c.judge(t, 1, start)
+	label := part.Label{Part: "1", Line: "l01", Received: taken.UnixMilli(), Clocks: [2]int64{OnlyPart, taken.Add(time.Hour).UnixMilli()}}
+	if err := c.Label(label); err != nil {
+		t.Fatal(err)
+	}
+	c.judge(t, 1, taken.Add(30*time.Minute))
+	knownissue.Expect(t, c.waiting == 0, "the first part has lost its label")
+}
+
 // orders returns every order of the numbers below n.
 func orders(n int) (all [][]int) {
 	if n == 0 {
