@@ -208,6 +208,7 @@ func TestCommandsTakeNoRevokedTokenToAnAgentThatIsCutOff(t *testing.T) {
 	r.exits(1, "plant", "rollback", "v2", "--reason", "my last day", "--config", leaver).says("revoked")
 	r.exits(1, "plant", "status", "--config", leaver).says("revoked")
 	r.exits(1, "plant", "queue", "--config", leaver).says("revoked")
+	r.exits(1, "plant", "references", "remove", "--all", "--line", "l01", "--config", leaver).says("revoked")
 	// An agent that has merely not heard of a token has no such say.
 	r.run("plant", "status", "--config", newcomer)
 }

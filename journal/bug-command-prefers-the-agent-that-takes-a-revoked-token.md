@@ -15,3 +15,6 @@ which answered that it would pass it on once it heard its plant.
 **Left.** This keeps a forgotten job from acting, and is no guard: whoever holds the token can call the stale agent alone. That is the known issue of a replica or plant that is cut off.
 `find`, `trace`, `release-records`, and listing or removing references do not ask for the status first, and are as they were. So is any command if the sound agent runs release 2,
 or answers over 250 ms after a stale one that does not yet know that it is cut off.
+
+**Second look.** A tester of the fix, a model, removed a line's references for good with the revoked token, since that command went to the first agent. It now asks both for their status first, and the test above failed without that.
+Traces, `find` and the list of references still go to a cut-off agent, which also refuses a token that it has not heard of.

@@ -12,4 +12,5 @@ for what to commit: HQ replaces a plant's totals only when their counts or rollo
 
 **Test.** `TestNewsAfterABacklogThatMovedNoTotalAreNotTakenForIt` failed first. So did `TestTalliesThatDifferInAnyFieldButTheirEpochAreNotEqual`, which will also catch a field that is added later.
 
-**Cost.** One more tally after such a record, and after the promotion of a second rollout. If the plant is cut off between the record and the news, HQ still takes the news for backlog.
+**Cost.** One more tally after such a record, and after the promotion of a second rollout. If the plant is cut off between the record and the news, HQ still takes the news for backlog
+(`TestNewsDuringACutAreNotTakenForABacklogThatMovedNoTotal`, expected to fail). Totals do not say how much of a rise came with the mark, and no fix was attempted.

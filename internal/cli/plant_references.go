@@ -189,6 +189,9 @@ that the other flags leave. No label brings a removed reference back, but you ca
 				return badInput(fmt.Errorf("--%s=%s chooses no references: name those that are to go; nothing was removed", name, f.Value))
 			}
 		}
+		if _, err := client.status(ctx); isRevoked(err) {
+			return err
+		}
 		listing, err := client.listReferences(ctx, url.Values{"line": {line}})
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 var start = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -235,6 +236,23 @@ func TestNewsAfterABacklogThatMovedNoTotalAreNotTakenForIt(t *testing.T) {
 	report(61, 9)
 	report(62, 9)
 	h.wantBatches(122)
+}
+
+// The same, but the plant is cut off from the old record until the new batches have come.
+func TestNewsDuringACutAreNotTakenForABacklogThatMovedNoTotal(t *testing.T) {
+	h := newHQ(t)
+	h.hear(1, totals("p01", "v2", 100))
+	for _, heard := range [][2]int64{{40, 3}, {41, 3}, {61, 9}, {62, 9}} {
+		tally := totals("p01", "v2", heard[0])
+		tally.Recounted, tally.RefillMark = true, heard[1]
+		h.hear(2, tally)
+		h.wait(time.Hour)
+	}
+	rows := h.rows(api.QualityQuery{Every: api.EveryAll})
+	if len(rows) != 1 {
+		t.Fatalf("got %+v", rows)
+	}
+	knownissue.Expect(t, rows[0].Parts == 122_000, "HQ has %d parts", rows[0].Parts)
 }
 
 func TestCountsStayWithTheStageInWhichTheyCame(t *testing.T) {
