@@ -340,3 +340,27 @@ func TestAStationThatNamesNoLineGetsItsOwnLinesVerdicts(t *testing.T) {
 	misjudged, _ := play(stranger, own)
 	knownissue.Expect(t, late == own && misjudged != stranger, "after a stranger came, %q judged; while it was up alone, %q did", late, misjudged)
 }
+
+// masking is a node whose version returns more than an answer may hold.
+type masking struct{ *address }
+
+func (m masking) Inspect(ctx context.Context, part oip.Part) (oip.Verdict, error) {
+	v, err := m.address.Inspect(ctx, part)
+	masks := oip.Tensor{Name: "masks", Datatype: "UINT8", Shape: []int64{oip.MaxBody}, Data: make([]byte, oip.MaxBody)}
+	return v.WithOutputs(masks), err
+}
+
+func TestAVersionWithHugeOutputsStopsNoGoStation(t *testing.T) {
+	server := httptest.NewServer(oip.Port(masking{named("p01/l01/n1")}))
+	defer server.Close()
+	line, err := station.New([]string{server.URL}, station.Options{Line: "p01/l01", Timeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	_, err = line.Judge(t.Context(), "A", oip.Bytes([]byte("x")))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); err != nil && !tooLarge {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, err == nil, "%v", err)
+}

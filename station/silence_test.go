@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -190,4 +191,41 @@ func TestTheBudgetHoldsOnALineThatIsOverloadedOrSilentAllOver(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTheFirstNodeBackFromAStallDoesNotGetTheWholeBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const parts = 40
+		b := newBench(t, 2, time.Millisecond, 0)
+		b.line.options.Timeout = time.Minute
+		for _, m := range b.machines {
+			m.cut.Store(true)
+		}
+		var backlog sync.WaitGroup
+		backlog.Go(func() { b.send(1, parts, 0) })
+		time.Sleep(500 * time.Millisecond)
+		b.machines[1].cut.Store(false)
+		time.Sleep(time.Second)
+		b.line.probeSilent(t.Context())
+		time.Sleep(10 * time.Second)
+		if sent := b.sent.Load(); sent > parts*5/4 {
+			t.Errorf("%d parts took %d requests", parts, sent)
+		}
+		backlog.Wait()
+	})
+}
+
+func TestATrayLeavesASilentNodeForAMateThatIsLate(t *testing.T) {
+	var waited time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, 2, 10*time.Millisecond, 0)
+		if b.send(2, 40, time.Second) == 0 {
+			t.Fatal("the line keeps up with the trays")
+		}
+		b.machines[0].cut.Store(true)
+		began := time.Now()
+		b.send(1, 40, 0)
+		waited = time.Since(began)
+	})
+	knownissue.Expect(t, waited < time.Second, "a tray that the mate judges in 400 ms took %v", waited)
 }

@@ -1,0 +1,32 @@
+# The Go client kept giving parts to a silent node, and could not afford to leave it
+
+**Found by.** A tester of the clients, a model, on real processes.
+
+**How it showed.** One of two nodes was paused, and its mate was idle. At a part every 3 s, 13 of 30 parts waited the whole 2 s, or with 500 ms on `ctx`
+10 of 30 had no verdict. In trays of 40 a second, 161 of 1,200 had none. Single parts at 40 a second lost nothing.
+
+**Cause.** A silent node was forgiven after 2 s, although it had not answered, and each part that then left it was charged to the hedge budget. That
+is refilled by parts, so a slow station never earned it back, and it holds four hedges, so a tray outran it.
+
+**Fix.** The tester's idea. A node with which a part loses patience is probed, and stays last until it answers a probe or gives a verdict. It is still
+asked when its mates refuse or are silent. Once it has answered nothing for twice a part's patience, leaving it is free, provided that the part has
+never found all mates silent or late too. The tester's two scripts then showed no part over 400 ms and none without a verdict.
+
+**Tests.** `TestASilentNodeMakesNoPartLateAtAnyPace` failed first, in 7 of its 10 cases. The others in `station/silence_test.go` guard recovery, the last
+resort, the budget and the backlog after a stall. All run on a virtual clock.
+
+**Tried, and failed.** Counts are requests for 400 parts on a virtual clock, on five nodes that answer everything 1.9 s late. The old client made 490.
+
+| Rule | Requests |
+|---|---|
+| The node that has been silent longest goes last, and any mate that answers makes a hedge free | 928 to 975 |
+| The same order, and no free hedge once a part has found its mates silent or late | 540 to 574 |
+| As landed: silent nodes take turns, so that a line that is silent all over does not pile its parts on one | 490 |
+
+**Cost.** One `GET /v2` when a part loses patience, one at a time for each node, and one a second to a dead node. A line that is so overloaded that parts
+reach `Timeout` makes about a tenth more requests (660 for 600, on two nodes). Probes leave idle connections, and a part that times out on one is sent
+again: without that retry, old and new made the same number. The budget has never covered parts that move on after `Timeout`.
+
+**Still open.** Where the mates' verdicts are late too, the parts that a node holds when it falls silent still depend on the budget:
+`TestATrayLeavesASilentNodeForAMateThatIsLate`, seen only in that test. Free hedges there would look the same as those of an overloaded line. A node that
+answers probes while its model is stuck is tried again every 2 s, as before. That was not tried on a slow station.
