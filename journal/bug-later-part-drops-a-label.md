@@ -24,3 +24,6 @@ and those parts' own labels lost to them. A second part must now be later by the
 
 **Open.** The same tester showed the cost above with a node that was an hour fast, and with one that was two hours slow: the label is dropped, as before the fix. To go by the plant's clock alone would mend both, but an agent whose clock was slow when it took the label
 would then misplace it ("the agent is slow" among the eight cases). That was not built. A label that counts for nothing is the lesser harm. `TestALabelOutlastsALaterPartAlthoughANodesClockIsWrong` is expected to fail.
+
+**Third look.** The plant's clock is each agent's own. A further tester, a model, showed that an agent that is an hour slow now drops a label which the other keeps, so that the two disagree. Before either change both dropped it. That is still less harm than a label on the wrong part,
+so the change stays. `TestALabelOutlastsALaterPartAlthoughTheOtherAgentIsSlow` is expected to fail.

@@ -16,3 +16,6 @@ The way back does not use this rule, so it leaves no node without a version and 
 **Cost.** If the newer version loads on no node of the line, removing the references no longer moves the line to the passed-over one. Rolling the newer one back does.
 
 **Weighed, and not built.** The tester's rule refused every passed-over version but the newest. A line that has passed over two could then never take the older, although the agents still try it.
+
+**Second look.** A tester of the fix, a model, showed that cost on real processes, and that a rollback of the line's own version then has every verdict marked. The old bug was worse, so the fix stays.
+Untried: a newer version that has failed here, has never worked here and is on no mate could count for none. `TestALineOnWhichTheNewestVersionNeverLoadsTakesOneThatItsReferencesHaveCleared` is expected to fail.

@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/knownissue"
 )
 
 // offerHeld starts a rollout of v2, which the line's references hold.
@@ -480,4 +481,19 @@ func TestANodeTakesTheOlderOfTwoPassedOverVersionsOnceItsReferencesAllow(t *test
 	s.loads("v2")
 	s.confirmWith(worse)
 	s.serves("v2")
+}
+
+func TestALineOnWhichTheNewestVersionNeverLoadsTakesOneThatItsReferencesHaveCleared(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.promoteUnseen("v2")
+	s.promoteUnseen("v3")
+	s.plan.Lines[0].Good[1].PassedOver = true
+	worse := poll.Scoring{Worse: []plan.Version{"v2"}}
+	s.confirmWith(worse)
+	s.failsToLoad("v3")
+	s.confirmWith(worse)
+	s.serves("v1")
+	s.confirm()
+	s.confirm()
+	knownissue.Expect(t, s.orders.Load.Version == "v2", "it loads %q", s.orders.Load.Version)
 }

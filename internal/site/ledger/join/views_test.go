@@ -229,6 +229,23 @@ func TestALabelOutlastsALaterPartAlthoughANodesClockIsWrong(t *testing.T) {
 	knownissue.Expect(t, c.waiting == 0, "the first part has lost its label")
 }
 
+// The label is taken at minute 100 by an agent with the right time. This one is an hour slow.
+func TestALabelOutlastsALaterPartAlthoughTheOtherAgentIsSlow(t *testing.T) {
+	c, taken := newCounted(), start.Add(100*time.Minute)
+	judge := func(at time.Time) {
+		r := paired("1", at, false, false)
+		if _, err := c.Judge(&r, -time.Hour); err != nil {
+			t.Fatal(err)
+		}
+	}
+	judge(start)
+	if err := c.Label(part.Label{Part: "1", Line: "l01", Received: taken.UnixMilli(), Clocks: [2]int64{OnlyPart, taken.UnixMilli()}}); err != nil {
+		t.Fatal(err)
+	}
+	judge(taken.Add(30 * time.Minute))
+	knownissue.Expect(t, c.waiting == 0, "the first part has lost its label")
+}
+
 // orders returns every order of the numbers below n.
 func orders(n int) (all [][]int) {
 	if n == 0 {
