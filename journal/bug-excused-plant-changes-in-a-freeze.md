@@ -88,7 +88,7 @@ The cost is that such a node takes a still older version, if it has one, until i
 A further tester, a model, tried that on processes, and showed two things.
 
 - `rollback v1 --to v2` said that the waiting plant would serve v3. The fix had made that untrue. The answer now names the version that the plant waits on (`TestARollbackOfAFallbackNamesTheVersionThatAPlantWaitsOn`, which failed first).
-- A node that had been off since v1 left it for the missed v3, and not for its mates' v2. That is what is left of the bug, for one node in place of a plant, and was [mended later](bug-node-that-was-off-takes-a-missed-version.md).
+- A node that had been off since v1 left it for the missed v3, and not for its mates' v2. That is what is left of the bug, for one node in place of a plant, and is [open](open-line.md).
 
 Two more came from reading, by models. Each test failed first.
 

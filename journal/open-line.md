@@ -16,7 +16,7 @@ Each known issue, and how far we got. The reasoning is a model's.
 | A version that was given up on parts is not the incumbent | To wait for its next try was [built and undone](bug-shadow-evicts-the-version-that-reads.md): a shadow takes the fallback's slot, so the frames that it cannot read got no verdict. No fact tells a passing fault from a camera's habit before that |
 | A passed-over stand-in is the incumbent | [Mended for a first failure](bug-passed-over-stand-in-is-the-incumbent.md). The rest is the bug above that was undone twice |
 | A stand-in's marks outlast the references' hold | Tried, and undone: see below |
-| A node that boots with only a missed version takes it | What is left of [a fix](bug-node-that-was-off-takes-a-missed-version.md), and not attempted. The node would have to wait for an agent with no model, or cancel a load that it has begun, and either can hold up a rollback |
+| A node that was off takes a missed version when its own is rolled back | [Built, and undone](bug-node-that-was-off-takes-a-missed-version.md): a full disk then held up a rollback |
 | A frame that kills a node | Tried, and not kept: see below |
 | Agents that do not hear each other both fetch | Partly impossible, and the rest not attempted: see below |
 | The same words for a skipped version and a weaker one | Not attempted. The words are true, and both kinds are treated alike. To tell them apart takes a second list on nodes and in reports, and a second mark in plans |

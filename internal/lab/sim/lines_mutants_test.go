@@ -54,8 +54,6 @@ var lineMutants = []mutant{
 	{"no swap relies on a node that is told to stop", "plant/poll/mate.go", " && !m.Quitting", ""},
 	{"a rollback's time runs only once there is a version to go to", "node/swap/node.go", " && goal.why != stranded", ""},
 	{"an agent always sends the plan", "site/relay/earlier.go", "s.Format != 0 || ", ""},
-	{"a node does not move forward to a missed version", "node/swap/serve.go", "!r.Missed && n.worthTaking(r, current)", "n.worthTaking(r, current)"},
-	{"a missed version yields to the one that its plant waits on", "plan/fence/fallback.go", "if !r.Missed || i < 0", "if true || i < 0"},
 	{"a stand-in gives no opinion", "node/swap/duty.go", "c.Version == n.serving && n.failedOnce(n.failedFallback().Version)", "false"},
 	{"a stand-in does not take a lost version's place", "node/swap/watch.go", "n.regains(lost.Version) && lost.Since < next.Since", "false"},
 	{"a rollback withdraws twins", "hq/rollout/twins.go", "range without(d.twins(v), d.IsWithdrawn) {", "range d.twins(v)[:0] {"},

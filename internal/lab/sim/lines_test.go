@@ -459,24 +459,6 @@ var scenarios = map[string]func(s *shop){
 			return len(s.on("v1")) == len(s.line)
 		})
 	},
-	"a node that was off joins mates that wait for the end of a freeze": func(s *shop) {
-		s.open(1, 2, 2, 1+s.IntN(2))
-		s.line[2].kill()
-		own := s.publish(loads)
-		s.release(own, "0.02")
-		s.await("the mates serve it", time.Minute, func() bool { return len(s.on(own)) == 2 })
-		s.cutOff(s.plants[1], true)
-		missed := s.publish(loads)
-		s.release(missed, "0.02")
-		s.must(rollout.Freeze{})
-		s.cutOff(s.plants[1], false)
-		s.runFor(time.Minute)
-		s.must(rollout.Rollback{Version: "v1"})
-		s.line[2].revive()
-		s.awaitServing(own, time.Minute)
-		s.must(rollout.Unfreeze{})
-		s.awaitServing(missed, 2*time.Minute)
-	},
 	"a stand-in gives no opinion on a candidate": func(s *shop) {
 		s.open(1, 2, 2)
 		incumbent, v, n := s.ship(), s.publish(loads), s.line[0]

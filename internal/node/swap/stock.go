@@ -25,7 +25,7 @@ func (n *Node) takeStock(held func(plan.Digest) bool) {
 
 func (n *Node) holdings() fence.Holdings {
 	h := fence.Holdings{Served: n.memory.Served, Loaded: n.loaded(), Held: n.holds, Works: n.memory.Works, Failed: n.failures()}
-	h.PassedOver, h.CannotWait = n.avoided(), n.cannotWait()
+	h.PassedOver = n.avoided()
 	if own, atHand := n.displaced(); atHand {
 		h.Served = own
 	}
@@ -44,14 +44,6 @@ func (n *Node) holdings() fence.Holdings {
 		}
 	}
 	return h
-}
-
-// cannotWait reports whether a download of a good version may never end, or the node has already turned to a missed one.
-// A download that fails now and then would otherwise cancel that load again and again.
-func (n *Node) cannotWait() bool {
-	f := n.fence()
-	begun := func(r plan.Release) bool { return r.Missed && (n.isLoading(r.Version) || n.isLoaded(r.Version)) }
-	return n.diskFailed || n.diskHangs() || n.fetch.Trouble != "" && f.IsGood(n.fetch.Version) || slices.ContainsFunc(f.Good(), begun)
 }
 
 func (n *Node) lastKnownGood() plan.Release { return n.fence().LastKnownGood(n.holdings()) }

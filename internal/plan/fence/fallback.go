@@ -21,8 +21,6 @@ type Holdings struct {
 	InPlant []plan.Version
 	// OnMates are in the memory of a line mate that is running.
 	OnMates []plan.Version
-	// CannotWait says that it should not wait for a download while it has a version on its disk.
-	CannotWait bool
 }
 
 // LastKnownGood returns the version to fall back to, which needs nobody's permission. It is zero if the line has no
@@ -44,8 +42,12 @@ func (f Fence) LastKnownGood(h Holdings) plan.Release {
 		return r
 	}
 	untried := slices.DeleteFunc(slices.Clone(good), among(h.Failed))
+	if r, ok := h.best(untried); ok {
+		return r
+	}
 	if len(untried) > 0 {
-		return h.firstTry(untried, good)
+		// One that has yet to cross the link may never come.
+		return untried[max(0, slices.IndexFunc(untried, among(h.InPlant)))]
 	}
 	for _, v := range h.Failed {
 		if i := slices.IndexFunc(good, is(v)); i >= 0 {
@@ -53,29 +55,6 @@ func (f Fence) LastKnownGood(h Holdings) plan.Release {
 		}
 	}
 	return plan.Release{}
-}
-
-// firstTry returns the untried release that is nearest to hand. One whose promotion the plant has missed yields to the good
-// version that the plant waits on, unless that has failed, or to get it could hold up a rollback.
-func (h Holdings) firstTry(untried, good []plan.Release) plan.Release {
-	r, onDisk := h.best(untried)
-	inPlant := among(h.InPlant)
-	if !onDisk {
-		// One that has yet to cross the link may never come.
-		r = untried[max(0, slices.IndexFunc(untried, inPlant))]
-	}
-	i := slices.IndexFunc(good, func(r plan.Release) bool { return !r.Missed })
-	if !r.Missed || i < 0 || among(h.Failed)(good[i]) {
-		return r
-	}
-	waitedOn := good[i]
-	switch _, has := h.best(good[i : i+1]); {
-	case has, !onDisk && !inPlant(r):
-		return waitedOn
-	case inPlant(waitedOn) && (!onDisk || !h.CannotWait):
-		return waitedOn
-	}
-	return r
 }
 
 // Fallback returns the version to have ready in case r is rolled back: an older good one that the node has, or else the
