@@ -30,3 +30,6 @@ again: without that retry, old and new made the same number. The budget has neve
 **Still open.** Where the mates' verdicts are late too, the parts that a node holds when it falls silent still depend on the budget:
 `TestATrayLeavesASilentNodeForAMateThatIsLate`, seen only in that test. Free hedges there would look the same as those of an overloaded line. A node that
 answers probes while its model is stuck is tried again every 2 s, as before. That was not tried on a slow station.
+
+**Second look.** A tester of the fix, a model, found the new client about equal or better in 18 scenarios on real nodes. On two mock servers at 109% of their capacity it sent four times the probes, since a busy node that answers one is soon called silent again.
+Of 437 parts, a mean of 73 got no verdict there, against 46, but seven runs of each ranged from 4 to 110 and from 9 to 66. That was not followed up.

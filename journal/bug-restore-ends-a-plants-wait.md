@@ -13,3 +13,6 @@ The tester suspected the same of a merge, and a Go test showed it there, after s
 The tester's script passes on processes. The merge ran only in Go tests.
 
 **Cost.** None known. A mark holds up no rollback, since a node's way back does not wait for it.
+
+**Open.** A tester of the fix, a model, showed an older fault on real processes, once with the fix and once without. A restored HQ that has forgotten a plant's wait takes a `rollback --to` the missed version. The merge then copies the plant's list over it, with the mark,
+so the plant leaves the withdrawn version for an older one, and waits. It was found too late for an attempt. `TestAMergeBringsNoWaitForTheVersionThatARollbackHasNamedSince` is expected to fail.

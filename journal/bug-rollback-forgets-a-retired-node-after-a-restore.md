@@ -21,3 +21,6 @@ before the retirement, but HQ keeps only the first leap and the last. Keeping mo
 **A fix for that, undone.** An owner, a model, took a history with no gap in its epochs between the revocation and the retirement for proof that nothing was lost there. A tester, a model, showed on real processes that snapshots leave no gap: the epochs go on,
 and the leap comes only when a plant calls, which can be after the retirement. `rollback --wait` then exited 0, and named nobody, while two spares that HQ had forgotten judged with the version. To doubt also wherever the last parting lies between the two would mend that run, but not one
 with a further restore, since HQ keeps only the last parting. A needless wait is the lesser harm.
+
+**Also open.** The same run exits 0 with or without that fix if HQ has never been restored before: the retirement is then from before HQ's first leap, and raises no doubt. It would have to count from where the histories parted. That was found too late for an attempt.
+`TestARetirementBeforeAnyPlantHasCalledLeavesForgottenSparesInDoubt` is expected to fail.

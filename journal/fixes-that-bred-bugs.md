@@ -46,6 +46,15 @@ Three fixes were undone because they did more harm than their bug: [the stand-in
 | An argument stood in for an attempt | A freeze was broken on purpose, lest a rollback wait. The feared wait did not exist | Building the two lines, and running the feared case |
 | A fixed known issue loses its own input | Four expected failures became passing tests with other inputs. The old inputs still showed the bugs | Their second reader, who ran the old inputs |
 
+In the last pass three new testers found 13 bugs. Four testers of the fixes, all models, found 12 more, seven of them caused by a fix. Three fixes were undone, and each had been made for a mild known issue:
+[a node that was off](bug-node-that-was-off-takes-a-missed-version.md), [a second restore](bug-rollback-forgets-a-retired-node-after-a-restore.md) and [a new token in a merge](bug-merge-after-many-epochs-undoes-a-change.md).
+
+| Kind | Examples | What would have shown it |
+|---|---|---|
+| A fault on the safe side is mended towards the other | A needless wait became a false exit 0, a needless revocation a revived token, and an early good version a rollback that waited | Asking what the new rule does when its one fact is wrong, and whether that is worse than the bug |
+| An absence is taken for proof | No gap in the epochs, and no entry in a list of revoked tokens | Trying snapshots as well as restores: they leave no trace until a plant calls |
+| Two clocks are compared | A silent node's raw time against the agent's, and then one agent's against the other's | Running each case with every machine's clock wrong in turn, in both directions |
+
 Tests that were changed with a fix needed their second reader. One change hid that labels stored by release 2 no longer found their parts.
 
-The source grew, from 91,600 lines of Go outside tests to about 102,000, although the aim was to prefer fixes that delete code.
+The source grew, from 91,600 lines of Go outside tests to about 103,000, although the aim was to prefer fixes that delete code.

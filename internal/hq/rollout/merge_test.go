@@ -250,3 +250,20 @@ func TestAMergeAfterManyEpochsAndAFleetFileKeepsAFleetFileFromSince(t *testing.T
 		t.Error("the merge has retired the new line")
 	}
 }
+
+func TestAMergeRevivesNoTokenThatThePlanDoesNotListAsRevoked(t *testing.T) {
+	backup := commit(t, founded(t, grid(2, 1)), labelToken("leaked", "p1"))
+	lost := commit(t, backup, RevokeToken{Name: "leaked"})
+	ofRelease2 := lost.Plan("p1")
+	ofRelease2.Latest, ofRelease2.Ended = 0, plan.Ended{}
+	emptyHQ := commit(t, New(backup.Cluster, plan.Digest{1}), Merge{Plant: "p1", Plan: ofRelease2}, labelToken("other", "p1"))
+	for i := range maxEndedInPlan {
+		name := fmt.Sprint("a", i)
+		lost = commit(t, lost, labelToken(name, "p1"), RevokeToken{Name: name})
+	}
+	for name, p := range map[string]*plan.Plan{"release 2": ofRelease2, "an HQ that began from that": emptyHQ.Plan("p1"), "a full list": lost.Plan("p1")} {
+		if s := commit(t, backup, Restore{}, Merge{Plant: "p1", Plan: p}); s.Tokens["leaked"].Revoked.IsZero() {
+			t.Errorf("%s: the token works again", name)
+		}
+	}
+}

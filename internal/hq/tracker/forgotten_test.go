@@ -59,3 +59,20 @@ func TestASecondRestoreRevivesNoNodeThatWasRevokedAndThenRetired(t *testing.T) {
 	}
 	knownissue.Expect(t, r.Done, "the rollback waits for %d nodes", r.Nodes)
 }
+
+func TestARollbackWaitsForARetiredNodeThatWasRevokedBeforeALaterRestore(t *testing.T) {
+	h := newShop(t)
+	h.publish("v1", "shaft")
+	h.makes("shaft", "v1")
+	h.do(rollout.Restore{})
+	h.do(rollout.RevokeMachines{Names: []string{"p01/l01/n1", "p01/l01/n2"}})
+	h.do(rollout.Restore{}) // this backup lacks their replacements
+	h.do(retireP01(t))
+	h.do(rollout.Rollback{Version: "v1", WithoutFallback: true})
+	for restores := 2; restores <= 3; restores++ {
+		if r, err := h.tracker.Rollback(h.s, "v1", h.now); err != nil || r.Done || r.Nodes != 2 {
+			t.Errorf("after %d restores, the rollback is %+v: %v", restores, r, err)
+		}
+		h.do(rollout.Restore{})
+	}
+}
