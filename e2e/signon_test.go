@@ -205,15 +205,25 @@ func TestPeopleSignOnThroughTheCompanysProvider(t *testing.T) {
 	r.Verdicts.Allow("v2", r.view().Epoch+1)
 	dana.exits(0, "rollout", "start", r.rolloutFile("v2", atOnce+heldGate)).says("waits for approval")
 	dana.exits(1, "rollout", "approve", "v2").says("dana@kestrel.example started")
-	for _, c := range [][2]string{{"dana+release", "another person must approve it"}, {"erik+quality", "wave 1 of v2 is approved"}} {
+	openApproval := func(account string) {
 		b.forgetCookies()
 		b.open(pages + "/rollouts/v2/approve?wave=1")
 		b.press("#sign-on")
-		b.atProvider(c[0])
+		b.atProvider(account)
 		b.sees("footer", "Signed in as")
-		b.press("main form button")
-		b.sees("main", c[1])
 	}
+	openApproval("erik+quality")
+	b.sees("#decide button")
+	form := webEval[string](b, "document.querySelector('#steer').innerHTML")
+	openApproval("dana+release")
+	b.sees("#refusal", "another person must approve it")
+	// Her page has no button, so she sends the form that he got.
+	webEval[bool](b, "(document.querySelector('#steer').innerHTML = %q, true)", form)
+	b.press("main form button")
+	b.sees("#problem", "another person must approve it")
+	openApproval("erik+quality")
+	b.press("main form button")
+	b.sees("main", "wave 1 of v2 is approved")
 	r.awaitServing("*", "v2")
 
 	r.step("without the provider, and then without a majority")

@@ -15,3 +15,5 @@ no rule of their own for it. Pause and Cancel are not asked about, so that nothi
 **Cost.** Each row costs a decision to skip, for each operator who watches and at each update: 1 ms with 3,000 nodes and 22 ms with 30,000, outside the leader's lock.
 While the leader runs release 2, a page goes by the rules of its own replica, which may be stricter.
 A page has 300 rows at most. A row does not foresee what a colleague does after it was drawn, so the form can still be refused.
+
+**A test that expected the button.** The whole suite then failed in `TestPeopleSignOnThroughTheCompanysProvider`, where a rollout's starter pressed Approve to be refused. It now expects the refusal on her page, and has her send the form that the other person got, which must be refused too.
