@@ -110,10 +110,13 @@ func TestARetirementBeforeAnyPlantHasCalledLeavesForgottenSparesInDoubt(t *testi
 }
 
 func TestAMergeBringsNoWaitForTheVersionThatARollbackHasNamedSince(t *testing.T) {
-	old := ship(t, commit(t, founded(t, grid(2, 1)), publish("v3")), "v2", "'*'")
+	old := ship(t, ship(t, founded(t, grid(2, 1)), "v2", "'*'"), "v3", "p1")
 	lost := shipWithoutP2(t, old, "v3")
 	back := Rollback{Version: "v2", To: "v3"}
 	wantMissed(t, commit(t, lost, back), "p2", "without a restore")
-	s := mergeFrom(t, commit(t, ways["restore"](t, old), back), lost, "p2")
+	s := commit(t, ways["restore"](t, old), back)
+	wantServes(t, s, "v3", "p2/l1")
+	wantMissed(t, s, "p2", "before the merge")
+	s = mergeFrom(t, s, lost, "p2")
 	knownissue.Expect(t, !s.hasMissed("p2/l1", "v3"), "p2 waits for its window")
 }
