@@ -156,6 +156,21 @@ func (r *rig) awaitParts(scope fleet.Scope, n int) (found []traffic.Attempt) {
 	return found
 }
 
+// awaitWithin waits until check passes, and fails if the line has judged more than most parts by then. It is for a gate,
+// which decides on counts: how long those take is up to the cameras and the machine.
+func (r *rig) awaitWithin(line fleet.Scope, most int, check func() error) {
+	r.t.Helper()
+	for since := clock.Now(); ; r.awaitParts(line, 20) {
+		judged, err := len(r.verdicts(line, since)), check()
+		if err == nil {
+			return
+		}
+		if judged > most {
+			r.t.Fatalf("after %d parts on %s: %v", judged, line, err)
+		}
+	}
+}
+
 // awaitServing waits until each node in the scope stamps a new part with the version.
 func (r *rig) awaitServing(scope fleet.Scope, version plan.Version) {
 	r.t.Helper()

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,14 +25,22 @@ func (r *rig) hasLogged(name, text string) error {
 	return nil
 }
 
-func (r *rig) awaitHistory(text string) {
-	r.t.Helper()
-	r.await(func() error {
-		if history := r.run("history").stdout; !strings.Contains(history, text) {
+// historyHas returns a check of HQ's history. It logs no step, since one for each look would bury a failure.
+func (r *rig) historyHas(text string) func() error {
+	return func() error {
+		ctx, cancel := context.WithTimeout(r.t.Context(), patience)
+		defer cancel()
+		if history := runCommand(r.t, r.Command(ctx, "history"), 0).stdout; !strings.Contains(history, text) {
 			return fmt.Errorf("the history lacks %q:\n%s", text, history)
 		}
 		return nil
-	})
+	}
+}
+
+func (r *rig) awaitHistory(text string) {
+	r.t.Helper()
+	r.await(r.historyHas(text))
+	r.step("the history has %q", text)
 }
 
 func TestRollbackWithoutAMajorityTakesEffectAndIsDecidedLater(t *testing.T) {
