@@ -33,7 +33,7 @@ type importer struct {
 	reference.Added
 	// template is what the import's entries have in common.
 	template entry
-	// known has the line's entries, and opposed the imported ones that have the other truth.
+	// known has the line's entries, and opposed the undisputed ones that have the other truth.
 	known   map[reference.Key]entry
 	opposed map[plan.Digest]entry
 	// files has the keys of the imported ones.
@@ -65,7 +65,7 @@ func (lib *Library) Add(ctx context.Context, in Import, uploads iter.Seq2[refere
 		return reference.Added{}, ctx.Err()
 	}
 	lib.catchUp(ctx)
-	p, name, err := lib.findLine(in.Line)
+	p, name, err := lib.findLineInAnyCase(in.Line) // no set would have what is added under a former spelling
 	if err != nil {
 		return reference.Added{}, err
 	}
@@ -114,13 +114,15 @@ func (lib *Library) newImporter(p *plan.Plan, name string, in Import) (*importer
 	for key, stored := range lib.catalog.line(name).entries {
 		e := stored.value
 		im.known[key] = e
-		if e.Removed || e.Origin != reference.Imported {
+		if e.Removed || e.Disputed {
 			continue
 		}
-		im.count--
-		im.files[e.file()] = key
 		if e.Defective != in.Defective {
 			im.opposed[e.Image] = e
+		}
+		if e.Origin == reference.Imported {
+			im.count--
+			im.files[e.file()] = key
 		}
 	}
 	return im, nil

@@ -93,3 +93,50 @@ func TestWhoAddedAndRemovedReferencesOutlivesADisk(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestALineThatIsRenamedInCaseKeepsItsReferencesApartFromTheOldNames(t *testing.T) {
+	a, b := twoAgents(t)
+	before := testPlan()
+	before.Lines[0].ID = "p01/L01"
+	a.SetPlan(before)
+	a.add("old")
+	a.SetPlan(testPlan())
+	// A job that still spells the line the old way adds to the one in service.
+	_, err := a.Add(t.Context(), Import{Line: "L01", Defective: true}, uploads("new"))
+	must(t, err)
+	// The removal is repeated, as after exit status 3, when the old name has nothing left.
+	for i, name := range []string{"L01", "L01", " P01/L01"} {
+		listing, err := a.List(t.Context(), Query{Line: name})
+		must(t, err)
+		if got := listing.References; len(got) != max(0, 1-i) || i == 0 && got[0].ID != "old" {
+			t.Errorf("round %d: %q has %+v", i, name, got)
+		}
+		_, err = a.Remove(t.Context(), "", reference.Removal{Line: name, IDs: []string{"old", "new"}})
+		must(t, err)
+		a.crash()
+		settle(a, b)
+		a.hasSet("new")
+	}
+}
+
+func TestAnImportOverturnsNoCollectedPartUnlessItIsDisputed(t *testing.T) {
+	a, _ := twoAgents(t)
+	a.collected("sure", "D sure", 1)
+	disputed := a.collected("unsure", "D unsure", 2)
+	disputed.Labels, disputed.Disputed = 2, true
+	a.Labelled(lineID, disputed)
+	added, err := a.Add(t.Context(), Import{Line: "l01"}, uploads("sure", "unsure"))
+	must(t, err)
+	if len(added.Refused) != 1 || added.Refused[0].ID != "sure" {
+		t.Errorf("got %+v", added)
+	}
+	for _, r := range a.hasSet("sure", "unsure").References {
+		if r.Defective != (r.ID == "sure") {
+			t.Errorf("the set has %+v", r)
+		}
+	}
+	a.remove("sure")
+	if added, err = a.Add(t.Context(), Import{Line: "l01"}, uploads("sure")); err != nil || added.Added != 1 {
+		t.Errorf("after its removal: %+v, %v", added, err)
+	}
+}

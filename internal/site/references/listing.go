@@ -21,15 +21,37 @@ type Query struct {
 	MissedBy plan.Version
 }
 
-// findLine returns the plan, and the name within the plant of the line that a person means. A line that has left the
-// fleet file keeps its references, so it can be named too.
+// findLine returns the plan, and the name within the plant of the line whose references a person means. A line that has
+// left the fleet file keeps them. Its exact name means no other line even once they are removed, since a removal may be repeated.
 func (lib *Library) findLine(name string) (*plan.Plan, string, error) {
+	if p := lib.plan.Load(); p != nil && lib.hasHadReferences(withoutPlant(p, name)) {
+		return p, withoutPlant(p, name), nil
+	}
+	return lib.findLineInAnyCase(name)
+}
+
+func withoutPlant(p *plan.Plan, name string) string {
+	name = strings.TrimSpace(name)
+	if plant, short, ok := strings.Cut(name, "/"); ok && strings.EqualFold(plant, string(p.Plant)) {
+		return short
+	}
+	return name
+}
+
+func (lib *Library) hasHadReferences(name string) bool {
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	l := lib.catalog.lines[name]
+	return l != nil && len(l.entries) > 0
+}
+
+// findLineInAnyCase prefers a line in service to one that has left the fleet file.
+func (lib *Library) findLineInAnyCase(name string) (*plan.Plan, string, error) {
 	p := lib.plan.Load()
 	if p == nil {
 		return nil, "", errNoPlan
 	}
-	names := lib.lineNames(p)
-	short := strings.TrimPrefix(strings.ToLower(strings.TrimSpace(name)), strings.ToLower(string(p.Plant))+"/")
+	names, short := lib.lineNames(p), withoutPlant(p, name)
 	if i := slices.IndexFunc(names, func(known string) bool { return strings.EqualFold(known, short) }); i >= 0 {
 		return p, names[i], nil
 	}
