@@ -35,12 +35,15 @@ func (e *entry) encode() []byte {
 	buf := appendNumbers(make([]byte, 0, 32), int64(flags(e.reused, len(e.waiting) > 0))|int64(len(e.parts))<<2)
 	for i := range e.parts {
 		p := &e.parts[i]
-		bits := flags(p.shadow, p.late, p.failed, p.incumbentLate, p.lapped, p.otherJudged != 0, p.marked, p.undrawn)<<4 | uint64(p.candidate)<<2 | uint64(p.incumbent)
+		bits := flags(p.shadow, p.late, p.failed, p.incumbentLate, p.lapped, p.otherJudged != 0, p.marked, p.undrawn, p.dropped != 0)<<4 | uint64(p.candidate)<<2 | uint64(p.incumbent)
 		buf = appendNumbers(buf, int64(bits), int64(p.Views), p.at, p.first-p.at, p.last-p.at, p.judged-p.at)
 		buf = appendNumbers(buf, int64(p.epoch), int64(p.Rollout), int64(p.wave), int64(p.weight))
 		buf = appendLabels(appendText(buf, string(p.Candidate)), p.labels)
 		if p.otherJudged != 0 {
 			buf = appendNumbers(buf, p.otherJudged)
+		}
+		if p.dropped != 0 {
+			buf = appendNumbers(buf, int64(p.dropped))
 		}
 	}
 	if len(e.waiting) > 0 {
@@ -125,6 +128,9 @@ func (r *reader) part() (p Part) {
 	p.lapped, p.marked, p.undrawn = bits&256 != 0, bits&1024 != 0, bits&2048 != 0
 	if bits&512 != 0 {
 		p.otherJudged = r.number()
+	}
+	if bits&4096 != 0 {
+		p.dropped = int(r.number())
 	}
 	return p
 }

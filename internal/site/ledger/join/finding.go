@@ -25,7 +25,7 @@ func (p Part) finding(id string) (_ part.Finding, labelled bool) {
 	second, lookedAgain := standing(p.labels, true)
 	return part.Finding{
 		ID: id, Judged: p.Judged(), Rejected: p.candidate == gate.Reject || p.incumbent == gate.Reject,
-		Defective: first.defective, Class: first.class, Labels: len(p.labels),
+		Defective: first.defective, Class: first.class, Labels: len(p.labels) + p.dropped,
 		Confirmed: lookedAgain && second.defective == first.defective,
 		Disputed:  lookedAgain && second.defective != first.defective || p.Overrun(),
 	}, labelled

@@ -200,8 +200,7 @@ func (l *Line) Judge(r *part.Record, behind time.Duration) (Use, error) {
 }
 
 func (v *view) addView(p *Part, judged Part) Use {
-	merged := p.with(judged, v.id)
-	merged.labels = v.adopt(merged)
+	merged := v.adopt(p.with(judged, v.id))
 	if v.Laps.noteView(v.id, merged.Views, judged.at) {
 		merged.lapped = true
 	}
@@ -229,27 +228,27 @@ func (v *view) addPart(judged Part) error {
 		}
 		e.parts = append(e.parts, *earlier)
 	}
-	judged.labels = v.adopt(judged)
+	judged = v.adopt(judged)
 	v.head.parts = []Part{judged}
 	v.Changed(Change{Line: v.ID, ID: v.id, After: judged})
 	return nil
 }
 
-// adopt returns the part's labels with the waiting ones that fit it, which then wait no more.
-func (v *view) adopt(p Part) []label {
+// adopt returns the part with the waiting labels that fit it, which then wait no more.
+func (v *view) adopt(p Part) Part {
 	var left []label
 	for i, l := range v.head.waiting {
 		if !v.fits(l, p) {
 			left = append(left, l)
 			continue
 		}
-		p.labels = withLabel(p.labels, l)
+		p = p.withLabel(l)
 		if !slices.ContainsFunc(v.head.waiting[:i], l.sameWait) {
 			v.Waiting(time.UnixMilli(l.received), -1)
 		}
 	}
 	v.head.waiting = left
-	return p.labels
+	return p
 }
 
 // noteReuse takes a part other than the one that has been the id's first so far. It may be the earlier of the two.

@@ -79,9 +79,7 @@ func (l *Line) Label(stored part.Label) error {
 	if p == nil {
 		v.wait(found)
 	} else {
-		after := *p
-		after.labels = withLabel(p.labels, found)
-		v.change(p, after)
+		v.change(p, p.withLabel(found))
 	}
 	v.save()
 	return nil

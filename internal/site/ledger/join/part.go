@@ -32,6 +32,8 @@ type Part struct {
 	// lapped says that its id has come again on a line whose counter comes round too soon.
 	lapped bool
 	labels []label
+	// dropped counts the labels that have given way to later ones.
+	dropped int
 }
 
 // judgement is what the versions said of a part.

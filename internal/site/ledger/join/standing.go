@@ -82,18 +82,20 @@ func standing(labels []label, secondLook bool) (found label, ok bool) {
 	return found, ok
 }
 
-// withLabel leaves the old list as it was. Beyond maxLabels it drops the oldest that makes no difference.
-func withLabel(labels []label, l label) []label {
-	if slices.Contains(labels, l) {
-		return labels
+// withLabel leaves the old part's list as it was. Beyond maxLabels it drops the oldest that makes no difference.
+func (p Part) withLabel(l label) Part {
+	if slices.Contains(p.labels, l) {
+		return p
 	}
-	labels = append(slices.Clone(labels), l)
+	labels := append(slices.Clone(p.labels), l)
 	for i := 0; len(labels) > maxLabels; i++ {
 		fewer := slices.Delete(slices.Clone(labels), i, i+1)
 		before, _ := standing(labels, labels[i].secondLook)
 		if after, _ := standing(fewer, labels[i].secondLook); after == before {
-			return fewer
+			labels = fewer
+			p.dropped++
 		}
 	}
-	return labels
+	p.labels = labels
+	return p
 }

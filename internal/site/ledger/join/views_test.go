@@ -284,3 +284,28 @@ func TestALineOfCarriersTakesItsLabelsAfterGainingCameras(t *testing.T) {
 	}
 	knownissue.Expect(t, placed.Doubt == 0, "the label has the doubt %d", placed.Doubt)
 }
+
+// The references tell a later finding from an earlier one by its count, and a lab may send one correction every day.
+func TestAFindingCountsMoreLabelsThanItsPartKeeps(t *testing.T) {
+	for _, waited := range []int{0, maxLabels + 2} {
+		c := newCounted()
+		var last part.Finding
+		c.Changed = func(change Change) {
+			if f, news := change.Finding(); news {
+				last = f
+			}
+		}
+		for n := range 3 * maxLabels {
+			if n == waited {
+				c.judge(t, 1, start)
+			}
+			l := part.Label{Part: "1", Line: "l01", Judged: start, Correction: true, Defective: n%2 == 0, Received: start.UnixMilli() + int64(n)}
+			if err := c.Label(l); err != nil {
+				t.Fatal(err)
+			}
+			if n >= waited && (last.Labels != n+1 || last.Defective != l.Defective) {
+				t.Fatalf("label %d, of which %d came before the record, gives %+v", n+1, waited, last)
+			}
+		}
+	}
+}
