@@ -26,8 +26,6 @@ const (
 	importBatch = 32 << 20
 	// importTimeout lets a batch reach both agents at 10 Mbps.
 	importTimeout = 3 * time.Minute
-	// namesShown is how many files a message names.
-	namesShown = 20
 )
 
 func (a *app) plantReferencesCommand() *cobra.Command {
@@ -134,7 +132,7 @@ func (a *app) reportImport(r importResult) error {
 	if err != nil {
 		return err
 	}
-	for _, refusal := range r.Refused[:min(len(r.Refused), namesShown)] {
+	for _, refusal := range r.Refused {
 		a.notef("%q: %s\n", refusal.ID, refusal.Why)
 	}
 	if len(r.Refused) > 0 {

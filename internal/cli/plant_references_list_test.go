@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
+	"kestrel/internal/api"
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/rpc"
@@ -52,4 +55,17 @@ func TestARemovalWithAFilterThatChoosesNothingIsRefused(t *testing.T) {
 	for _, filter := range []string{"--collected=false", "--good=false", "--class="} {
 		kestrel(t, "plant", "references", "remove", "--all", "--line", "l01", filter).want(t, exitBadInput, filter, "nothing was removed")
 	}
+}
+
+func TestAnImportNamesEveryFileThatItDidNotSave(t *testing.T) {
+	var added reference.Added
+	var names []string
+	for i := range 50 {
+		names = append(names, fmt.Sprintf("cut-%02d.png", i))
+		added.Refused = append(added.Refused, reference.Refusal{ID: names[i], Why: "it is cut short"})
+	}
+	dir := t.TempDir()
+	mustSucceed(t, os.WriteFile(filepath.Join(dir, "x"), []byte("D x"), 0o600))
+	pretend(t, pki.AgentName("p01", 1), agentWith(api.SiteStatus{}, answering(added)))
+	kestrel(t, "plant", "references", "add", dir, "--line", "l01", "--defective").want(t, exitBadInput, names...)
 }
