@@ -1,6 +1,7 @@
 package swap
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -211,5 +212,31 @@ func TestALateWordDoesNotHideThatAMateHasStoppedInOrder(t *testing.T) {
 		s.wait(askLater)
 		s.wait(askLater)
 		s.loading(loads)
+	}
+}
+
+func TestAVersionThatANodeMayNotStartDoesNotKeepItFromStopping(t *testing.T) {
+	for name, offer := range map[string]func(*script){
+		"the references hold it": func(s *script) { s.offerHeld("v1", "v2") },
+		"the references prove it worse": func(s *script) {
+			s.promoteUnseen("v2")
+			s.confirmWith(poll.Scoring{HoldGood: []plan.Version{"v2"}, Worse: []plan.Version{"v2"}})
+		},
+		"HQ is not heard": func(s *script) {
+			s.lacks = []plan.Version{"v2"}
+			s.rollOut("v2")
+			s.wait(time.Hour)
+		},
+	} {
+		for _, slots := range []bool{twoSlots, oneSlot} {
+			t.Run(fmt.Sprint(name, ", one slot: ", slots), func(t *testing.T) {
+				s := serving(t, slots)
+				s.mate = nil
+				offer(s)
+				if got := s.quitsAfter(poll.Mate{ID: mate, Serving: true}); got != 0 {
+					t.Errorf("it stops after %v, although its mate serves", got)
+				}
+			})
+		}
 	}
 }

@@ -81,12 +81,14 @@ func (n *Node) takeTurn(g goal, r request) health.Cause {
 		n.giveWay()
 		return health.LineMinimum
 	}
-	if r.leave && g.why == forward && n.heldByReferences(g.Version) && !n.scoresFirst(g.Version) {
+	// A node that stops starts no newer version, so nothing that holds that version holds the node.
+	swaps := r.leave && !r.quit && g.why == forward
+	if swaps && n.heldByReferences(g.Version) && !n.scoresFirst(g.Version) {
 		n.giveWay()
 		return health.ScoringReferences
 	}
 	// A disk that is behind would keep the load from beginning, with the node out of service.
-	if r.leave && g.why == forward && (!n.clearedByHQ(g.Version) && !n.regains(g.Version) || n.saved.Seq < n.changes) {
+	if swaps && (!n.clearedByHQ(g.Version) && !n.regains(g.Version) || n.saved.Seq < n.changes) {
 		n.giveWay()
 		return health.Unconfirmed
 	}
