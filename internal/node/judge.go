@@ -232,7 +232,9 @@ func (n *node) giveUp(j *job) error {
 		n.unread.add(clock.Now(), hazard{Part: j.ID, Digest: digest})
 	}
 	version, alone := j.duty.Version, len(j.opinions) == 1
-	mateMayRead := n.rules.Lags() || alone && (j.duty.Newer == version || n.rules.Untried(version) || n.rules.MateMayRead())
+	// A candidate in shadow gives an opinion too, and has the slot in which a mate may keep the fallback.
+	noFallback := j.opinionOf(j.duty.Fallback) == nil
+	mateMayRead := n.rules.Lags() || noFallback && (j.duty.Newer == version || n.rules.Untried(version) || n.rules.MateMayRead())
 	switch {
 	case j.repeated:
 	case !alone:
