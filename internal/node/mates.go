@@ -18,6 +18,10 @@ func (n *node) answerMate(_ context.Context, caller pki.Name, from poll.Mate) (a
 	}
 	n.update(func(now time.Duration) {
 		answer = n.rules.Asked(now, from)
+		if from.Leaving {
+			// It may go on this answer, so the scoring of references must ask anew who is free.
+			n.scoring.freeMates = 0
+		}
 		// While a frame holds this node up, no mate may count on it.
 		answer.Returned = answer.Returned || answer.Serving && !n.dependable()
 	})

@@ -36,7 +36,7 @@ type scoring struct {
 	done chan struct{}
 	// began is when it was given that.
 	began time.Duration
-	// freeMates counts the line mates that were free when the task began.
+	// freeMates counts the line mates that were free when the task began. It is zero once one has asked to leave.
 	freeMates int
 	// settled is signalled when the node has no live part left.
 	settled chan struct{}
@@ -95,6 +95,7 @@ func (n *node) offer(ctx context.Context, agent int, o reference.Offer) (referen
 		}
 	}
 	mates, onlyNode := n.rules.MateAddresses(), n.rules.OnlyNode()
+	n.scoring.freeMates = len(mates) // a mate may ask to leave just after it has said that it is free
 	n.mu.Unlock()
 	var free atomic.Int64
 	covered := n.tell(mates, hazard{}, func() { free.Add(1) })
@@ -106,7 +107,7 @@ func (n *node) offer(ctx context.Context, agent int, o reference.Offer) (referen
 	task, err := n.sendOffer(context.WithoutCancel(ctx), agent, o)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.scoring.freeMates = int(free.Load())
+	n.scoring.freeMates = min(n.scoring.freeMates, int(free.Load()))
 	if covered && task.Version != "" {
 		n.rules.Scoring(clock.Now())
 	}
@@ -215,7 +216,7 @@ func (n *node) takeGap(v plan.Version) (s *slot, possible bool) {
 	inShadow := v != duty.Version && v == duty.Newer && n.scoring.gaps.usual() <= duty.Deadline*7/8
 	now := clock.Now()
 	if v == duty.Version && n.scoring.freeMates == 0 && !n.rules.OnlyNode() {
-		// The node has begun to serve the version since it took the task.
+		// Since the node took the task, it has begun to serve the version or a mate has asked to leave.
 		return nil, false
 	}
 	if duty.Version != "" && !inShadow && !n.scoring.gaps.open(now, duty.Deadline, n.scoring.freeMates) {
@@ -273,7 +274,7 @@ func (n *node) passReference(upload time.Duration) error {
 		n.mu.Unlock()
 		return nil
 	}
-	done, covered := s.done, s.freeMates > 0
+	done := s.done
 	patience := s.gaps.patience(now-s.began, duty.Deadline-upload)
 	n.mu.Unlock()
 	timer := time.NewTimer(patience)
@@ -281,7 +282,9 @@ func (n *node) passReference(upload time.Duration) error {
 	select {
 	case <-done:
 	case <-timer.C:
-		if covered {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if s.freeMates > 0 {
 			n.counters.SentOn.Add(1)
 			return errScoring
 		}

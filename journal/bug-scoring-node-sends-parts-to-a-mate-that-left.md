@@ -1,0 +1,15 @@
+# A node that scored references sent parts to a mate that it had let go
+
+**Found by.** A tester of the core, a model, on real processes.
+
+**How it showed.** On a line of two, one node scored references and the other got SIGTERM. For up to a second, the last node answered "try another node" to parts that met a reference.
+
+**Cause.** A node counts its free mates once for each task. It then told a mate that it stays, and went on with the old count.
+
+**Fix.** A mate's request for its turn sets the count to zero. No further reference goes to the serving model until the node has asked anew, and a part waits for the one in hand.
+
+**Test.** `TestANodeThatScoresSendsNoPartToAMateThatItLetsGo`, which failed first.
+
+**Weighed.** The node could say that it does not stay while it has a reference in hand. On a line of three it nearly always has one, so a mate's rollback could wait for the whole set.
+
+**Cost.** A part can be late by the rest of that one reference, which may also still crash the model. A mate that is killed gives no word, so parts are still sent on until the task's second is over. The Go client asks the node again.
