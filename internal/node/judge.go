@@ -74,13 +74,20 @@ func (n *node) duty() swap.Duty {
 
 // judge gives the verdict on a part, and sees to it that the part is recorded.
 func (n *node) judge(j *job) (oip.Verdict, error) {
+	n.awaitThaw()
 	if err := n.begin(j); err != nil {
 		return oip.Verdict{}, err
 	}
 	defer n.finish(j)
 	n.score(j, j.first)
 	n.awaitSecond(j)
+	return n.decide(j)
+}
+
+// decide makes a verdict of the job's opinions, and gets any more that this takes.
+func (n *node) decide(j *job) (oip.Verdict, error) {
 	for range maxTurns {
+		n.awaitThaw()
 		verdict, next, fresh := n.conclude(j)
 		switch {
 		case j.given != nil:

@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
@@ -51,6 +53,35 @@ func TestANodeInShadowLeavesToItsMatesTheFramesThatItCannotRead(t *testing.T) {
 			if err := onALineOfTwo(c.good...).giveUp(j); err == nil || errors.Is(err, oip.ErrBadInput) != c.badInput {
 				t.Errorf("the station gets %v", err)
 			}
+		})
+	}
+}
+
+func TestAPartThatWasInHandAtAFreezeWaitsForTheAgentsWord(t *testing.T) {
+	before := swap.Duty{Version: "v2", Epoch: 3, Fallback: "v1", Second: "v1"}
+	for name, after := range map[string]swap.Duty{
+		"nothing has changed":         before,
+		"the version was rolled back": {Version: "v1", Epoch: 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n, j := onALineOfTwo(plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v1", Since: 1}), &job{duty: before}
+				j.first, j.second = j.ask(&slot{version: "v2"}), j.ask(&slot{version: "v1"})
+				close(j.first.done)
+				close(j.second.done)
+				n.orders = swap.Orders{Thawing: true, Wake: swap.Never}
+				n.thawing.Set(true)
+				go func() {
+					synctest.Wait()
+					n.update(func(time.Duration) {
+						n.orders = swap.Orders{Duty: after, Wake: swap.Never}
+						n.thawing.Set(false)
+					})
+				}()
+				if v, err := n.decide(j); err != nil || v.Version != string(after.Version) || v.Epoch != uint64(after.Epoch) {
+					t.Errorf("the part gets %+v, %v", v, err)
+				}
+			})
 		})
 	}
 }

@@ -256,6 +256,7 @@ func (n *node) sources() []modelstore.Source {
 func (n *node) shutDown() {
 	n.mu.Lock()
 	n.timer.Stop()
+	n.thawing.Set(false)
 	n.unloadAllBut(nil)
 	n.slots, n.orders = nil, swap.Orders{Wake: swap.Never}
 	n.mu.Unlock()

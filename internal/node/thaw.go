@@ -60,18 +60,18 @@ func (n *node) isThawing() bool {
 	return thawing
 }
 
-// afterThaw makes a part wait out the moment in which a thawed node asks its agents. If the whole line was frozen
-// together, no mate could take it.
+// awaitThaw waits out the moment in which a thawed node asks its agents. A part needs that wherever the freeze has caught it:
+// its version may have been rolled back, and if the whole line was frozen together, no mate could take it.
+func (n *node) awaitThaw() {
+	n.lookForFreeze()
+	if thawing, lasts := n.thawing.Get(); thawing {
+		<-lasts.Done()
+	}
+}
+
 func (n *node) afterThaw(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		n.lookForFreeze()
-		if thawing, lasts := n.thawing.Get(); thawing {
-			select {
-			case <-lasts.Done():
-			case <-r.Context().Done():
-				return
-			}
-		}
+		n.awaitThaw()
 		next.ServeHTTP(w, r)
 	})
 }
