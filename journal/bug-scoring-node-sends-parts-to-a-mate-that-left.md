@@ -8,8 +8,11 @@
 
 **Fix.** A mate's request for its turn sets the count to zero. No further reference goes to the serving model until the node has asked anew, and a part waits for the one in hand.
 
-**Test.** `TestANodeThatScoresSendsNoPartToAMateThatItLetsGo`, which failed first.
+With only that, the tester's script still lost 4 parts in 9 restarts. They had been sent on just before the mate asked, and a process that ends drops the parts in its hand.
+So a node that has sent a part to its only mate does not stay for the next 0.3 s, like one that has just come back into service. The script then lost none of 2,280, in one run.
+
+**Tests.** `TestANodeThatScoresSendsNoPartToAMateThatItLetsGo`, which failed first, and `TestAnOnlyMateStaysForThePartThatAScoringNodeHasSentIt`, which was written with the second rule.
 
 **Weighed.** The node could say that it does not stay while it has a reference in hand. On a line of three it nearly always has one, so a mate's rollback could wait for the whole set.
 
-**Cost.** A part can be late by the rest of that one reference, which may also still crash the model. A mate that is killed gives no word, so parts are still sent on until the task's second is over. The Go client asks the node again.
+**Cost.** On a line of two, a turn can come 0.3 s later. A part can be late by the rest of that one reference, which may also still crash the model. A mate that is killed gives no word, so parts are still sent on until the task's second is over. The Go client asks the node again.

@@ -286,6 +286,7 @@ func (n *node) passReference(upload time.Duration) error {
 		defer n.mu.Unlock()
 		if s.freeMates > 0 {
 			n.counters.SentOn.Add(1)
+			n.rules.SentToMate(clock.Now())
 			return errScoring
 		}
 	}

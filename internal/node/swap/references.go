@@ -33,6 +33,14 @@ func (n *Node) Scoring(now time.Duration) {
 	}
 }
 
+// SentToMate reports that the node has turned a part away for a reference. An only mate must judge that before it leaves.
+// On a longer line the station has another to ask, and steady scoring would keep a mate from its turn.
+func (n *Node) SentToMate(now time.Duration) {
+	if n.fence().Roster().Mates(n.id) == 1 {
+		n.returned = now
+	}
+}
+
 // heldByReferences reports whether the line's references keep the node from starting to serve the version.
 func (n *Node) heldByReferences(v plan.Version) bool {
 	return n.confirm.references.Holds(v) || n.staysPassedOver(v)

@@ -497,3 +497,21 @@ func TestALineOnWhichTheNewestVersionNeverLoadsTakesOneThatItsReferencesHaveClea
 	s.confirm()
 	knownissue.Expect(t, s.orders.Load.Version == "v2", "it loads %q", s.orders.Load.Version)
 }
+
+func TestAnOnlyMateStaysForThePartThatAScoringNodeHasSentIt(t *testing.T) {
+	for mates, relied := range map[int]bool{1: false, 2: true} {
+		s := serving(t, twoSlots)
+		s.commit(func(_ *plan.Plan, line *plan.Line) {
+			line.Nodes = []fleet.Node{{ID: self}, {ID: mate}, {ID: third}}[:1+mates]
+		})
+		s.confirm()
+		s.wait(handover)
+		s.node.SentToMate(s.now)
+		if s.wait(handover - 1); s.node.Stays() != relied {
+			t.Errorf("%d mates: one may leave: %v", mates, !relied)
+		}
+		if s.wait(1); !s.node.Stays() {
+			t.Errorf("%d mates: none may leave after the handover", mates)
+		}
+	}
+}
