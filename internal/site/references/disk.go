@@ -72,6 +72,7 @@ func (lib *Library) load() (err error) {
 			_ = os.Remove(filepath.Join(lib.imagesDir(), file.Name())) // a write that a crash cut short
 		}
 	}
+	lib.unnamed = maps.Clone(lib.catalog.unused)
 	return nil
 }
 
@@ -167,8 +168,10 @@ func (lib *Library) deleteImage(image plan.Digest) {
 	_ = os.Remove(lib.imagePath(image)) // what a read-only disk keeps is swept away after the next start
 }
 
-// sweep deletes the images that no reference has.
+// sweep deletes the images that no reference has. Those that had none at the start wait until the library is whole: its
+// catalog may be damaged or old, and the other agent may yet name them.
 func (lib *Library) sweep() {
+	whole := lib.Completeness() == Whole
 	if !lib.adding.TryLock() {
 		return
 	}
@@ -177,7 +180,9 @@ func (lib *Library) sweep() {
 	unused := slices.Collect(maps.Keys(lib.catalog.unused))
 	lib.mu.Unlock()
 	for _, image := range unused {
-		lib.deleteImage(image)
+		if whole || !lib.unnamed[image] {
+			lib.deleteImage(image)
+		}
 	}
 }
 

@@ -59,6 +59,8 @@ type Library struct {
 	plan  atomic.Pointer[plan.Plan]
 	boot  uint64
 	peers []*peer
+	// unnamed has the images that were on the disk at the start, and that the catalog did not name.
+	unnamed map[plan.Digest]bool
 	// importing admits one import at a time, which bounds their memory.
 	importing chan struct{}
 	// adding is held for reading by whoever has written an image that the catalog does not name yet.
@@ -151,10 +153,7 @@ func (lib *Library) maintain(p *plan.Plan) error {
 	lib.giveWay(p)
 	lib.scrub()
 	err := lib.save()
-	// After damage to the catalog, the other agent may yet name the images that look unused.
-	if lib.Completeness() == Whole {
-		lib.sweep()
-	}
+	lib.sweep()
 	return err
 }
 

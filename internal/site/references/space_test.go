@@ -2,6 +2,7 @@ package references
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -51,4 +52,23 @@ func TestImagesThatAreGoneTakeNoPlaceInASet(t *testing.T) {
 	a.collected("new", "D new", 1)
 	settle(b, a)
 	a.hasSet("new")
+}
+
+func TestAnAgentThatStartsAloneDeletesTheImagesOfReferencesThatGo(t *testing.T) {
+	a, b := twoAgents(t)
+	a.add("kept", "removed")
+	a.collected("before the start", "D before", 1)
+	settle(a, b)
+	b.down.Store(true)
+	a.crash()
+	a.collected("since the start", "D since", 2)
+	a.remove("removed")
+	p := testPlan()
+	p.Site.References.ImportedOnly = true
+	a.SetPlan(p)
+	settle(a)
+	a.is(Unheard)
+	if files, _ := os.ReadDir(a.imagesDir()); len(files) != 1 {
+		t.Errorf("one reference is left, and %d images", len(files))
+	}
 }
