@@ -114,23 +114,35 @@ type referencePage struct {
 	Pictures []picture
 }
 
-func (p *pages) reference(v *ui.Visit) (ui.Page, error) {
+func (p *pages) findReference(v *ui.Visit) (reference.Listed, error) {
 	listing, err := p.References.List(v.Context(), references.Query{Line: v.PathValue("line")})
 	if err != nil {
-		return ui.Page{}, err
+		return reference.Listed{}, err
 	}
 	i := slices.IndexFunc(listing.References, func(r reference.Listed) bool { return string(r.Key) == v.PathValue("key") })
 	if i < 0 {
-		return ui.Page{}, rpc.Errorf(http.StatusNotFound, "the line has no such reference: it may have been removed")
+		return reference.Listed{}, rpc.Errorf(http.StatusNotFound, "the line has no such reference: it may have been removed")
 	}
-	page := referencePage{Listed: listing.References[i]}
+	return listing.References[i], nil
+}
+
+func (p *pages) reference(v *ui.Visit) (ui.Page, error) {
+	listed, err := p.findReference(v)
+	if err != nil {
+		return ui.Page{}, err
+	}
+	page := referencePage{Listed: listed}
 	frame, _ := p.References.Frame(v.Context(), page.Line, page.Key) // one without its image can still be removed
 	page.Pictures = picturesOf(frame, v.URL.Path+"/picture?")
 	return ui.Page{Template: "reference", Title: "A reference of " + page.Line, Section: "References", Data: page}, nil
 }
 
 func (p *pages) removeReference(v *ui.Visit) (next string, _ error) {
-	line := v.PathValue("line")
+	line, shown := v.PathValue("line"), v.PostFormValue("truth")
+	// A key names only the picture. One that has gone is removed again, since that may not have reached the other agent.
+	if now, err := p.findReference(v); err == nil && shown != "" && shown != now.Truth() {
+		return "", rpc.Errorf(http.StatusConflict, "the reference has become %s since its page was opened: look at it again", now.Truth())
+	}
 	removed, err := post[reference.Removed](p, v, reference.PathRemove, reference.Removal{Line: line, Keys: []reference.Key{reference.Key(v.PathValue("key"))}})
 	if err == nil && removed.Err() != nil {
 		return "", &ui.Problem{Status: http.StatusAccepted, Title: "Removed, at one agent so far", Cause: removed.Err().Error()}
