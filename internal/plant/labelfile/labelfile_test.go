@@ -177,3 +177,12 @@ func TestMarksAndGermanTimes(t *testing.T) {
 		t.Errorf("got %v, %v", rows, err)
 	}
 }
+
+func TestAnIDsOwnApostropheComesBackFromATraceOrAQueue(t *testing.T) {
+	for _, id := range []string{"'123", "'1041.0", "'1.2E+11", "''123", "'A1", "'=A", "'1;=A", "'", `\u0027123`} {
+		rows, err := readAll(strings.NewReader("part,ok\n"+part.IDCell(id)+",1\n"), "l01")
+		if err != nil || rows[0].Part != id {
+			t.Errorf("%s is written as %s, and read as %v, %v", id, part.IDCell(id), rows, err)
+		}
+	}
+}

@@ -26,6 +26,10 @@ func IDCell(id string) string {
 	if strings.ContainsFunc(id, func(r rune) bool { return r < ' ' || r > '~' }) {
 		id = spellOut(id)
 	}
+	// A label file takes an apostrophe before a number for the mark that keeps it as text.
+	if len(id) > 1 && id[0] == '\'' && id[1] >= '0' && id[1] <= '9' {
+		id = `\u0027` + id[1:]
+	}
 	return spreadsheet.Disarm(id)
 }
 
