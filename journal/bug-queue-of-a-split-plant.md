@@ -19,4 +19,7 @@ On real processes the split plant's queue had 51 and 0 parts of the two lines be
 **Not a bug.** A tester reported that an agent whose fellow and nodes are all off answers 503 for the queue. It cannot tell that from being cut off, and a sender that knows nothing of `partial` must go on to the other agent, so that stays. Its pages list what it has, as partial.
 
 **Open.** A tester of the fix, a model, still got one side with exit 0 on real processes: for the 3 s until a pull times out, and throughout from an agent of release 2. To mix both agents' queues always would mend that, but an agent that lags would then
-bring back parts that have their label. It was not built. `TestTheQueueHasBothSidesAlthoughItsAgentDoesNotKnowOfTheSplit` is expected to fail. Seen once: where the split parts a line's two cameras, the mixed queue lists a part twice.
+bring back parts that have their label. It was not built. `TestTheQueueHasBothSidesAlthoughItsAgentDoesNotKnowOfTheSplit` is expected to fail.
+
+**Two cameras.** Where the split parted a line's two cameras, the same tester saw each part twice, since each agent dates a part by its own view. The mix now takes an id's entries within ten minutes for one part.
+`TestAMixedQueueListsAPartOnceAlthoughTheSplitPartsItsCameras` failed first.

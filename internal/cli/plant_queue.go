@@ -70,11 +70,21 @@ func (c *plantClient) completeQueue(ctx context.Context, path string, first part
 	if len(queues) < max(2, len(c.agents)) {
 		return first
 	}
-	mixed, listed := []part.Queued{}, map[part.Queued]bool{}
+	return mixQueues(queues)
+}
+
+// mixQueues takes the queues' parts in turn, and each once, although each agent dates a part by the view that reached it first.
+func mixQueues(queues []part.Queue) part.Queue {
+	mixed, listed := []part.Queued{}, map[part.Queued][]time.Time{}
 	for place := range part.MaxQueue {
 		for _, q := range queues {
-			if place < len(q.Parts) && !listed[q.Parts[place]] {
-				mixed, listed[q.Parts[place]] = append(mixed, q.Parts[place]), true
+			if place >= len(q.Parts) {
+				continue
+			}
+			next := q.Parts[place]
+			undated := part.Queued{Part: next.Part, Line: next.Line, SecondLook: next.SecondLook}
+			if !slices.ContainsFunc(listed[undated], func(judged time.Time) bool { return judged.Sub(next.Judged).Abs() < part.Rest }) {
+				mixed, listed[undated] = append(mixed, next), append(listed[undated], next.Judged)
 			}
 		}
 	}
