@@ -13,8 +13,10 @@ which answered that it would pass it on once it heard its plant.
 **Test.** `TestCommandsTakeNoRevokedTokenToAnAgentThatIsCutOff`, which failed first. It also holds that a new token works past the stale agent.
 
 **Left.** This keeps a forgotten job from acting, and is no guard: whoever holds the token can call the stale agent alone. That is the known issue of a replica or plant that is cut off.
-`find`, `trace`, `release-records`, and listing or removing references do not ask for the status first, and are as they were. So is any command if the sound agent runs release 2,
+Any command is as it was if the sound agent runs release 2,
 or answers over 250 ms after a stale one that does not yet know that it is cut off.
 
 **Second look.** A tester of the fix, a model, removed a line's references for good with the revoked token, since that command went to the first agent. It now asks both for their status first, and the test above failed without that.
-Traces, `find` and the list of references still go to a cut-off agent, which also refuses a token that it has not heard of.
+
+**Third look.** Traces, `find`, `release-records` and the lists of references still went to a cut-off agent. They now ask for the status first too, through `checkToken`, which costs them 250 ms while an agent hangs.
+`TestNoCommandTakesARevokedTokenToAnAgentThatHasNotHeardOfThat` failed first. The check is not in `inPlant`: a rollback asks for the status itself, and would have waited twice. The refusal is still known by its text, a constant that both sides share.

@@ -111,6 +111,15 @@ func isRevoked(err error) bool {
 	return ok && refusal.Message == api.TokenRevoked
 }
 
+// checkToken fails if an agent knows that the token is revoked, and puts the one that knows most first. It leaves any other
+// failure to the call that follows, which may need neither the status nor its role.
+func (c *plantClient) checkToken(ctx context.Context) error {
+	if _, err := c.status(ctx); isRevoked(err) {
+		return err
+	}
+	return nil
+}
+
 // order gives a decision to the agent that knows most. Its refusal is final, or a stale agent could take what a sound one has refused.
 func (c *plantClient) order(ctx context.Context, path string, in, out any) error {
 	body, err := json.Marshal(in)

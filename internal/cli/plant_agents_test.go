@@ -147,3 +147,36 @@ func TestAPartialQueueIsCompletedOrSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestNoCommandTakesARevokedTokenToAnAgentThatHasNotHeardOfThat(t *testing.T) {
+	stale := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != api.PathPlantStatus {
+			t.Errorf("the stale agent was asked for %s", r.URL.Path)
+		}
+		refusing(http.StatusServiceUnavailable, "busy")(w, r) // a status would start a race with the other's answer
+	}
+	pretend(t, pki.AgentName("p01", 1), stale, refusing(http.StatusUnauthorized, api.TokenRevoked))
+	for _, command := range []string{
+		"status", "queue", "trace v2", "find A-1", "release-records v2", "rollback v2 --reason x",
+		"references list", "references missed v2", "references remove --all --line l01",
+	} {
+		kestrel(t, strings.Fields("plant "+command)...).want(t, exitFailed, api.TokenRevoked)
+	}
+}
+
+// Each agent dates a part by the view that reached it first.
+func TestAMixedQueueListsAPartOnceAlthoughTheSplitPartsItsCameras(t *testing.T) {
+	side := func(after ...time.Duration) http.HandlerFunc {
+		queue := part.Queue{Partial: true}
+		for _, d := range after {
+			queue.Parts = append(queue.Parts, part.Queued{Part: "A-1", Line: "l01", Judged: time.Unix(0, 0).Add(d)})
+		}
+		return answering(queue)
+	}
+	pretend(t, pki.AgentName("p01", 1), agentWith(api.SiteStatus{Epoch: 7}, side(0)), withoutStatus(side(2*time.Second, time.Hour)))
+	got := kestrel(t, "plant", "queue")
+	got.want(t, exitDone, "T00:00:00Z", "T01:00:00Z")
+	if strings.Count(got.stdout, "A-1") != 2 {
+		t.Errorf("the part and a later one with its id are listed as %q", got.stdout)
+	}
+}

@@ -144,6 +144,9 @@ func (a *app) reportImport(r importResult) error {
 // listReferences returns the listing of an agent that has them all, or failing that of one that may not. It puts that agent
 // first in the client's list.
 func (c *plantClient) listReferences(ctx context.Context, query url.Values) (listing reference.Listing, err error) {
+	if err := c.checkToken(ctx); err != nil {
+		return listing, err
+	}
 	path := reference.PathReferences + "?" + query.Encode()
 	resp, err := c.do(ctx, http.MethodGet, path, nil)
 	if err != nil {
@@ -186,9 +189,6 @@ that the other flags leave. No label brings a removed reference back, but you ca
 			if f := cmd.Flag(name); f.Changed && f.Value.String() == f.DefValue {
 				return badInput(fmt.Errorf("--%s=%s chooses no references: name those that are to go; nothing was removed", name, f.Value))
 			}
-		}
-		if _, err := client.status(ctx); isRevoked(err) {
-			return err
 		}
 		listing, err := client.listReferences(ctx, url.Values{"line": {line}})
 		if err != nil {

@@ -70,6 +70,9 @@ func (a *app) releaseRecords(ctx context.Context, version plan.Version) error {
 	if err != nil {
 		return err
 	}
+	if err := client.checkToken(ctx); err != nil {
+		return err
+	}
 	release := part.Release{Version: version}
 	if err := client.call(ctx, http.MethodPost, part.PathRelease, release, &struct{}{}); err != nil {
 		return err
@@ -118,6 +121,9 @@ func (a *app) trace(ctx context.Context, q part.Query, scores bool) error {
 func (c *plantClient) trace(ctx context.Context, q part.Query) (*part.Trace, error) {
 	body, err := json.Marshal(q)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.checkToken(ctx); err != nil {
 		return nil, err
 	}
 	trace, err := part.OpenTrace(ctx, q, c.agents, func(ctx context.Context, agent string) (io.ReadCloser, error) {
