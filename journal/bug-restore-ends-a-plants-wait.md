@@ -14,5 +14,6 @@ The tester's script passes on processes. The merge ran only in Go tests.
 
 **Cost.** None known. A mark holds up no rollback, since a node's way back does not wait for it.
 
-**Open.** A tester of the fix, a model, showed an older fault on real processes, once with the fix and once without. A restored HQ that has forgotten a plant's wait takes a `rollback --to` the missed version. The merge then copies the plant's list over it, with the mark,
-so the plant leaves the withdrawn version for an older one, and waits. It was found too late for an attempt. `TestAMergeBringsNoWaitForTheVersionThatARollbackHasNamedSince` is expected to fail.
+**Second look.** A tester of the fix, a model, showed an older fault on real processes, once with the fix and once without. A restored HQ that has forgotten a plant's wait takes a `rollback --to` the missed version. The merge then copies the plant's list over it, with the mark,
+so the plant leaves the withdrawn version for an older one, and waits. A later owner, a model, fixed it. If a plan still lists the version that the line waits on, it has missed that version's rollback, so the merge drops the mark
+of the version that the rollback names. `TestAMergeBringsNoWaitForTheVersionThatARollbackHasNamedSince` failed first. The fix ran only in Go tests. A rollback without `--to` leaves the wait: its answer had not said that the plant may move forward in a freeze.

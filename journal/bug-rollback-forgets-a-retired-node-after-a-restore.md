@@ -22,5 +22,5 @@ before the retirement, but HQ keeps only the first leap and the last. Keeping mo
 and the leap comes only when a plant calls, which can be after the retirement. `rollback --wait` then exited 0, and named nobody, while two spares that HQ had forgotten judged with the version. To doubt also wherever the last parting lies between the two would mend that run, but not one
 with a further restore, since HQ keeps only the last parting. A needless wait is the lesser harm.
 
-**Also open.** The same run exits 0 with or without that fix if HQ has never been restored before: the retirement is then from before HQ's first leap, and raises no doubt. It would have to count from where the histories parted. That was found too late for an attempt.
-`TestARetirementBeforeAnyPlantHasCalledLeavesForgottenSparesInDoubt` is expected to fail.
+**Third look.** The same run exited 0 with or without that fix if HQ had never been restored before: the retirement was then from before HQ's first leap, and raised no doubt. It now counts from where the histories first parted.
+`TestARetirementBeforeAnyPlantHasCalledLeavesForgottenSparesInDoubt` failed first. Until a plant has called, [HQ cannot know](bug-changes-before-hq-knows-it-is-behind.md).

@@ -47,3 +47,7 @@ every plan. An empty agent whose nodes HQ has never heard of looks just like a n
 That needs the node to keep a plan that it has replaced, and was not built. `TestAnAgentWaitsForHalfOfThePlantsNodesAlsoIfTheBackupLacksSome`.
 
 **A download opens its window slowly on a link of seconds.** [It no longer starts over](bug-long-link-download-starts-over.md). The rest is speed, and was not attempted.
+
+**A replica of release 2 drops the fields that it does not know from its snapshots.** A model listed the state's new fields, and read what their absence does. This was not run on processes.
+A starting replica copies the leader's log, so a field is lost only if an upgraded leader sets it, an old replica takes a snapshot, and that one then leads while another starts. None of those that decide what a line serves or whom a rollback awaits
+is then less safe than in release 2. Most are set only by rollouts, which the upgrade guide has end first. A lost bar is repeated from an upgraded replica's identity folder, and a node at work in maintenance is recorded again when it is next heard.

@@ -13,8 +13,8 @@ Each has a line in the README, and a test that is expected to fail. Models did a
 | A newer backup's fleet file beats a later one in a plant that never got it | [Built and dropped](bug-newer-backup-undoes-a-merge.md): the plant lost the backup's tokens and promotions |
 | A merge after many epochs undoes a new change if HQ's clock went back too | What [the fix](bug-merge-after-many-epochs-undoes-a-change.md) leaves: neither marks nor times then show which side is later. A fix for tokens revived a revoked one, and was undone |
 | A second restore revives the wait for revoked and retired nodes | What [a fix](bug-rollback-forgets-a-retired-node-after-a-restore.md) leaves. A fix for it let a wait end too soon, and was undone |
-| A retirement before any plant has called ends the wait for forgotten spares | [Not attempted](bug-rollback-forgets-a-retired-node-after-a-restore.md) |
-| A merge brings back a wait for the version that a rollback has named | [Not attempted](bug-restore-ends-a-plants-wait.md) |
+| Before a plant has shown an HQ from snapshots that it is behind, `--wait` goes by the snapshots | [No fix](bug-changes-before-hq-knows-it-is-behind.md) but to hold up every canary's rollback for any plant that is cut off |
+| Such an HQ forgets a fleet file or a revocation that changes nothing | [Weighed, not built](bug-changes-before-hq-knows-it-is-behind.md): every repeat would begin an epoch |
 | The file of a forgotten rollout exits 2 | Built and dropped, as below |
 
 ## The file of a forgotten rollout

@@ -96,27 +96,3 @@ func TestAMergeEndsTheBackupsOnlyAdminTokenAfterARestoreWithTheSafeCopies(t *tes
 	}
 	knownissue.Expect(t, !s.Tokens["dana"].Revoked.IsZero(), "the admins are %v", adminsOf(s))
 }
-
-func TestARetirementBeforeAnyPlantHasCalledLeavesForgottenSparesInDoubt(t *testing.T) {
-	const node = "p2/l1/n1"
-	snapshot := commit(t, founded(t, grid(2, 1)), Enrol{Applicants: []Applicant{{Name: node, Key: "old", Certified: true}}}, RevokeMachines{Names: []string{node}})
-	lost := commit(t, snapshot, Enrol{Applicants: []Applicant{{Name: node, Key: "spare", Certified: true}}}, labelToken("lab", "p1"))
-	retire := ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything}
-	if s := commit(t, mergeFrom(t, snapshot, lost, "p1"), retire); !s.MayHaveForgottenRetired(node) {
-		t.Fatal("a retirement after a plant has called leaves no doubt")
-	}
-	s := mergeFrom(t, commit(t, snapshot, retire), lost, "p1")
-	knownissue.Expect(t, s.MayHaveForgottenRetired(node), "no rollback waits for the spare")
-}
-
-func TestAMergeBringsNoWaitForTheVersionThatARollbackHasNamedSince(t *testing.T) {
-	old := ship(t, ship(t, founded(t, grid(2, 1)), "v2", "'*'"), "v3", "p1")
-	lost := shipWithoutP2(t, old, "v3")
-	back := Rollback{Version: "v2", To: "v3"}
-	wantMissed(t, commit(t, lost, back), "p2", "without a restore")
-	s := commit(t, ways["restore"](t, old), back)
-	wantServes(t, s, "v3", "p2/l1")
-	wantMissed(t, s, "p2", "before the merge")
-	s = mergeFrom(t, s, lost, "p2")
-	knownissue.Expect(t, !s.hasMissed("p2/l1", "v3"), "p2 waits for its window")
-}

@@ -40,6 +40,8 @@ func (c Merge) decide(d *draft) error {
 	if p.Epoch >= d.recovery().Epoch {
 		// No earlier leap has allowed for this history, of which other plants may hold later epochs still.
 		d.leapPast(max(p.Epoch, c.Ended.Epoch), m.parted, "found to be behind "+string(c.Plant))
+		m.doubtRollbacks()
+		m.repeatRevocations()
 	}
 	m.takeWithdrawals()
 	d.keepRefusals(p.Refusals)
@@ -79,6 +81,40 @@ func (c Merge) decide(d *draft) error {
 	}
 	d.put(Patch{Recovery: &r})
 	return nil
+}
+
+// doubtRollbacks makes the rollbacks since the parting await every line: HQ did not know then that it was behind.
+func (m merger) doubtRollbacks() {
+	for _, v := range m.withdrawals() {
+		if w := m.Withdrawn[v]; w.Epoch > m.parted && !slices.Contains(w.Exposed, fleet.Everything) {
+			w.Exposed, w.Confirmed, w.Finished = []fleet.Scope{fleet.Everything}, nil, 0
+			m.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
+			m.noteForgotten(v)
+			m.detail("the rollback of %s now awaits every line, since HQ may have forgotten where it ran", v)
+		}
+	}
+}
+
+// repeatRevocations bars the names that a person has revoked since the lost history, in which other keys may have come
+// to hold them. It leaves a name whose replacement HQ has let in since, since a bar would end that too.
+func (m merger) repeatRevocations() {
+	for _, key := range slices.Sorted(maps.Keys(m.Revoked)) {
+		r := m.Revoked[key]
+		i, found := m.opening(r.Epoch)
+		byPerson := found && m.History[i].Time.Equal(r.Time) && m.History[i].By != string(r.Plant)
+		if !byPerson || r.Name == "" || r.Epoch <= m.parted || r.Time.UnixMilli() < m.plan.Latest || m.Barred[r.Name] == m.Epoch {
+			continue
+		}
+		holder := m.Machines[r.Name]
+		if _, revoked := m.Revoked[holder.Key]; !revoked {
+			if holder.Token != "" {
+				continue
+			}
+			m.revokeKey(holder.Key, fleet.NodeID(r.Name)) // it is known again by its certificate
+		}
+		m.put(Patch{Barred: map[string]plan.Epoch{r.Name: m.Epoch}})
+		m.detail("the revocation of %s now ends every key that has held the name: make a new join token for its replacement", r.Name)
+	}
 }
 
 func (m merger) takeWithdrawals() {

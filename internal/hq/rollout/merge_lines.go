@@ -70,7 +70,7 @@ func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
 	before := m.Good
 	copied, moved, overruled := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]string{}
 	for _, line := range m.plan.Lines {
-		theirs, ours := m.usable(m.plan.Plant, line.Good), m.Fallbacks(line.ID)
+		theirs, ours := m.usable(m.plan.Plant, m.withoutOverruledWaits(line.Good)), m.Fallbacks(line.ID)
 		listed := known != nil && slices.ContainsFunc(known.Lines, func(l fleet.Line) bool { return l.ID == line.ID })
 		bothHeld := len(theirs)+len(ours) == 0
 		if listed && !bothHeld && (slices.Equal(theirs, ours) || m.hqIsAhead(line, theirs, ours)) {
@@ -89,7 +89,7 @@ func (m merger) takeGood(known *fleet.Plant) map[fleet.LineID]bool {
 		if !copied[line.ID] {
 			return m.Good[line.ID]
 		}
-		theirs := m.plan.Line(line.ID).Good
+		theirs := m.withoutOverruledWaits(m.plan.Line(line.ID).Good)
 		if good := m.newest(line.ID, theirs, nil); len(good) > 0 {
 			return good
 		}

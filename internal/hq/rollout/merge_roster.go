@@ -77,9 +77,11 @@ func (m merger) hasNewestRoster() bool {
 	return !m.fleetAppliedSinceParting() && !slices.ContainsFunc(slices.Collect(maps.Values(m.recovery().Merged)), later)
 }
 
-func (m merger) fleetAppliedSinceParting() bool {
-	since, _ := m.opening(m.parted + 1)
-	return slices.ContainsFunc(m.History[since:], func(e *api.Entry) bool { return e.Action == api.ActionApplyFleet })
+func (m merger) fleetAppliedSinceParting() bool { return m.fleetAppliedFrom(m.parted + 1) }
+
+func (s *State) fleetAppliedFrom(epoch plan.Epoch) bool {
+	since, _ := s.opening(epoch)
+	return slices.ContainsFunc(s.History[since:], func(e *api.Entry) bool { return e.Action == api.ActionApplyFleet })
 }
 
 // withForgottenNodes returns our lines with those of their nodes added that nobody has retired since the parting.

@@ -183,7 +183,15 @@ func TestARollbackWaitsForAPlantThatTurnsOutToHaveTheVersion(t *testing.T) {
 	old := founded(t, grid(2, 1))
 	lost := release(t, old, "v2", gate.Evidence{})
 	s := mergeFrom(t, commit(t, old, Rollback{Version: "v2"}), lost, "p2")
-	if w := s.Withdrawn["v2"]; w.Finished != 0 || !slices.Equal(w.Exposed, []fleet.Scope{"p2"}) {
+	if w := s.Withdrawn["v2"]; w.Finished != 0 || !slices.Equal(w.Exposed, []fleet.Scope{fleet.Everything}) {
+		t.Errorf("the rollback from before the leap is %+v", w)
+	}
+	// p2 has reported a plan from after the leap, and then shows one of the lost history.
+	s = ways["restore"](t, old)
+	canary := startOn(t, "v2", "p1")
+	canary.Reached = s.Epoch
+	s = mergeFrom(t, commit(t, s, canary, Rollback{Version: "v2"}), lost, "p2")
+	if w := s.Withdrawn["v2"]; w.Finished != 0 || !slices.Equal(w.Exposed, []fleet.Scope{"p1", "p2"}) {
 		t.Errorf("the rollback is %+v", w)
 	}
 }

@@ -68,6 +68,16 @@ func (d *draft) endWaits(before *State) {
 	}
 }
 
+// withoutOverruledWaits takes a line's releases from a plan that has missed the rollback of the one that it waits on.
+// The line does not wait for the version which that rollback has named.
+func (s *State) withoutOverruledWaits(releases []plan.Release) []plan.Release {
+	waitsOn := newestOf(plan.Preferred(without(releases, isMissed)))
+	if i := slices.IndexFunc(releases, named(s.Withdrawn[waitsOn].To)); i >= 0 {
+		return slices.Concat(releases[:i], withoutWaits(releases[i:]))
+	}
+	return releases
+}
+
 // lacksOwnProduct reports whether the missed release is for the line, and the one of the others that it would wait on is not.
 func (s *State) lacksOwnProduct(line fleet.Line, missed plan.Release, others []plan.Release) bool {
 	meanwhile := s.meanwhile(line.ID, others)

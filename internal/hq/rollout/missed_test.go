@@ -149,3 +149,17 @@ func TestAMergeDoesNotSayThatAPlantIsOnTheVersionThatItWaitsFor(t *testing.T) {
 	lost := shipWithoutP2(t, ship(t, old, "v3", "'*'"), "v4")
 	says(t, old, Merge{Plant: "p2", Plan: lost.Plan("p2")}, nil, "p2 stays on v3, where HQ had v2")
 }
+
+func TestAMergeBringsNoWaitForTheVersionThatARollbackHasNamedSince(t *testing.T) {
+	old := ship(t, ship(t, founded(t, grid(2, 1)), "v2", "'*'"), "v3", "p1")
+	lost := shipWithoutP2(t, old, "v3")
+	back := Rollback{Version: "v2", To: "v3"}
+	wantMissed(t, commit(t, lost, back), "p2", "without a restore")
+	s := commit(t, ways["restore"](t, old), back)
+	wantServes(t, s, "v3", "p2/l1")
+	wantMissed(t, s, "p2", "before the merge")
+	wantMissed(t, mergeFrom(t, s, lost, "p2"), "p2", "after the merge")
+
+	s = commit(t, ways["restore"](t, old), Rollback{Version: "v1", To: "v3"})
+	wantMissed(t, mergeFrom(t, s, lost, "p2"), "p2", "after the rollback of a mere fallback", "v3")
+}

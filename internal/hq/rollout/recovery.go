@@ -22,7 +22,7 @@ type Recovery struct {
 	// Backup is the last epoch before the part that was lost, and Epoch the one that HQ then leapt to.
 	Backup plan.Epoch `json:"backup"`
 	Epoch  plan.Epoch `json:"epoch"`
-	// First is the epoch of the first such leap, if there has been more than one.
+	// First is the first Backup, or the first Epoch where that was zero or an earlier release did not keep it.
 	First plan.Epoch `json:"first,omitempty"`
 	// Merged has the epoch of the last plan that HQ has merged from each plant.
 	Merged map[fleet.PlantID]plan.Epoch `json:"merged,omitempty"`
@@ -66,6 +66,12 @@ func (d *draft) trustRoster() {
 	}
 }
 
+// awaitsFleetFile reports whether a merge could still put a plant's roster in the place of HQ's: nobody has applied a
+// fleet file since the last leap. An empty HQ awaits its restore instead.
+func (s *State) awaitsFleetFile() bool {
+	return s.Recovery != nil && !s.Blank() && !s.fleetAppliedFrom(s.Recovery.Epoch)
+}
+
 // Drill reports whether HQ was restored for practice. It then signs no plan and no certificate.
 func (s *State) Drill() bool { return s.recovery().Drill }
 
@@ -78,7 +84,7 @@ func (s *State) mayHaveForgotten(v plan.Version) bool {
 	return s.Recovery != nil && (r == nil || r.Since < s.Recovery.Epoch)
 }
 
-// MayHaveForgottenRetired reports whether a node that has left the fleet file since HQ's first leap may run with a key
+// MayHaveForgottenRetired reports whether a node that has left the fleet file since HQ's first loss may run with a key
 // that HQ lacks: it has no key in force, and nobody has revoked its name since it left, or since the last leap.
 func (s *State) MayHaveForgottenRetired(id fleet.NodeID) bool {
 	m, enrolled := s.Machines[string(id)]
@@ -101,7 +107,7 @@ func leap(known plan.Epoch, now time.Time) plan.Epoch {
 func (d *draft) leapPast(highest, parted plan.Epoch, what string) {
 	d.Epoch, d.raised = leap(max(d.Epoch, highest), d.entry.Time), true
 	r := d.recovery()
-	r.First, r.Backup, r.Epoch = cmp.Or(r.First, r.Epoch), parted, d.Epoch
+	r.First, r.Backup, r.Epoch = cmp.Or(r.First, r.Epoch, parted), parted, d.Epoch
 	d.put(Patch{Recovery: &r})
 	for _, r := range d.Active() {
 		d.pause(*r, "paused because HQ was "+what)

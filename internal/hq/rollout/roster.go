@@ -38,6 +38,11 @@ func (c ApplyFleet) decide(d *draft) error {
 	}
 	if len(d.patches) == 0 {
 		d.say(api.ActionApplyFleet, "", "the fleet is already as the file says")
+		if d.awaitsFleetFile() {
+			d.raise()
+			d.put(Patch{})
+			d.detail("HQ has lost a part of its history, so it records the file: no plant's older one replaces it now")
+		}
 		return nil
 	}
 	if orphans := d.retarget(func(line fleet.LineID) bool { return len(before.Good[line]) == 0 }); len(orphans) > 0 {

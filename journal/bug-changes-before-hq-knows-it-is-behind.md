@@ -1,0 +1,26 @@
+# Rollbacks and revocations at an HQ from snapshots went by the snapshots for good
+
+**Found by** a model that tested the operator's tools on real processes. The fixes are a model's too.
+
+**How it showed.** All of HQ came back from snapshots, and took a command before any plant had called.
+
+- The snapshots had v2 in its first wave, and it had since been promoted. `rollback v2 --wait` exited 0 while a cut-off plant judged with it, and so did a repeat after another plant's merge.
+- A node had been replaced since the snapshots. `machine revoke` ended its predecessor's key, and the machine stayed trusted.
+
+**Cause.** HQ doubts its own records only once it knows that it has lost some. When it learned that, it did not look again at what it had decided meanwhile.
+
+**Fix.** The merge that shows HQ that it is behind treats the commands since the parting as if they were given now. Rollbacks await every line, and revoked names are barred. A name is left alone if its replacement has enrolled with a token since.
+So is one whose revocation is older than the plan's latest change: HQ may have gone back twice, and the machine under that name be the rightful replacement.
+
+**Tests.** `TestARollbackFromBeforeHQKnewThatItWasBehindAwaitsEveryLine` and `TestARevocationFromBeforeHQKnewThatItWasBehindEndsTheForgottenKey` failed first. `TestAMergeEndsNoReplacementOfARevokedMachine` guards the other side.
+The tester's scripts pass on processes, but for the first wait with snapshots from before the rollout.
+
+**Cost.** A join token from between the revocation and the merge no longer enrols that name, and a spare that the plant admitted meanwhile is revoked, as after a restore. The history says so.
+
+## What stays open
+
+**A wait that ends before the merge.** A plain restart of HQ with a plant cut off gives HQ the same disks and messages. To be right after snapshots, every canary's rollback would have to await every plant.
+`TestARollbackAwaitsAForgottenRolloutBeforeAnyPlantHasCalled` is expected to fail.
+
+**A command that changes nothing by the snapshots** leaves no record for the merge to find. Recording each would make every repeat begin an epoch, where the manual promises that it changes nothing, and a repeated revocation would void the replacement's join token.
+That was weighed, and not built. `TestAFleetFileThatChangesNothingStandsBeforeAnyPlantHasCalled` and `TestRevokingANameAgainEndsAForgottenKeyBeforeAnyPlantHasCalled` are expected to fail.
