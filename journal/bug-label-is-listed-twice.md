@@ -11,3 +11,6 @@
 **Test.** `TestALabelThatBothAgentsTookIsListedOnceAlthoughOneLackedItsPart`. On real processes the list had two labels before and has one now, during the cut and after it.
 
 **Cost.** The list has the time of the sending that found its part, which may be the later one. Sendings that are further apart are each listed.
+
+**Open.** A tester of the fix, a model, saw two labels again where the node's clock was fast. The copy without a time then seems to have come before its part was judged, which is also what the label of an earlier part with that id looks like.
+To drop that condition would hide such a label, and fails the case of a later part in the test above. A line too many is the lesser harm. `TestALabelThatBothAgentsTookIsListedOnceAlthoughItsNodesClockIsFast` is expected to fail.

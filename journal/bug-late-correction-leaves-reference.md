@@ -1,12 +1,17 @@
-# A correction does not reach a reference that is older than the retention (open)
+# A correction did not reach a reference that was older than the retention (partly open)
 
 **Found by.** A model that tested the clients, on real processes.
 
-**How it showed.** A good part was labelled defective and collected. After the retention, its correction exited 0 as fitting no part so far, and the reference stayed defective.
+**How it showed.** A good part was labelled defective and collected. After the retention, its correction exited 0 as fitting no part so far, and the reference stayed defective, in every later set.
 
-**Cause.** The library hears of labels only as findings of a part in the ledger's index, and that entry has expired.
+**Cause.** The library heard of labels only as findings of a part in the ledger's index, and that entry had expired.
 
-**Not attempted.** A finding sums up all of a part's labels, and the catalog keeps their number with it. The earlier labels have expired too, so the library would need
-rules of its own for single labels, which give both agents one result in any order and at every replay. That is a new mechanism, with no time left to test it. `plant references remove` takes the reference out.
+**Fix.** It also hears of a label that fits no part. A correction or second look marks a reference as disputed if it disagrees with it, and the part is older than the retention.
+That gives one result in any order and at every replay. It leaves the count of labels alone, so a true finding still overrules it: from an agent whose index has the part, or once a record has come.
 
-**Test.** `TestACorrectionReachesAReferenceThatIsOlderThanTheRetention` is expected to fail. Within the retention, its correction arrives.
+**Test.** `TestACorrectionReachesAReferenceThatIsOlderThanTheRetention` has the ledger's half, and was expected to fail. `TestALabelAfterTheRetentionDisputesAReferenceThatSaysOtherwise` has the library's. The tester's script passes, with and without `judged`.
+
+**Cost.** A sound reference goes out of use if a lab sends an outdated correction again after the retention, or one without `judged` for a new part with that id whose record has yet to come. A set fills up again by itself.
+
+**Open.** The reference does not get the corrected truth. `TestACorrectionAfterTheRetentionGivesItsReferenceTheRightTruth` is expected to fail. This was weighed, and not built: the correction would have to outrank the reference's count of labels, which has no known bound.
+Its time of arrival would do, but on a node whose clock is days slow, a correction that is merely ahead of its record would then outrank every later label and second look. Without `judged` it may also be another part's, and would put a wrong truth into use.

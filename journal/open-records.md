@@ -11,6 +11,7 @@ Each known issue of the README's "Records and labels", with what was tried or sh
 | A correction's key, if its agent is lost before the other's upgrade | 3 | [No fix is possible](bug-late-correction-undoes-the-next.md): release 2 stores no key |
 | A backlog during a cut, of records that both agents lost to old disks after a recount | 3 | [A fix was tried and undone](bug-refilled-agent-counts-twice.md): an old disk looks like a plain restart, which would then cost HQ the parts of a whole cut. Not shown on processes |
 | A label without `judged` that is dropped when its id comes again, under a node's wrong clock | 2 | What [the fix](bug-later-part-drops-a-label.md) leaves. Its first form trusted a node's clock further, and misplaced labels |
+| A label that `plant find` lists twice under a fast clock | 3 | [The fix was tried](bug-label-is-listed-twice.md), and hides an earlier part's label |
 | A mistyped label without the nodes' clocks | 2 | [Both rules were tried](bug-label-goes-to-a-later-part.md), and the stored label cannot tell the cases apart |
 | A few rounded ids of 16 digits | 2 | No fix is possible from the file. Rounding `…4713` gives `…4710`, which is the true id of a neighbour, so the file is byte for byte one in which the lab inspected that neighbour. [Counting the zeros](bug-minority-of-rounded-ids.md) finds only what exceeds chance |
 | Right files that look like misread ones | 3 | Each has the bytes of a file that release 2 misread: [ids](bug-minority-of-rounded-ids.md), [titles](bug-rows-above-the-header.md), [headers](bug-second-table.md), [`#`](bug-commented-out-row.md), [notes](bug-ditto-marks-move-a-result.md), [words](bug-inspectors-column-is-passed-over.md). Both choices have been tried for `#` and words. A refusal names its remedy, while a wrong first label stands |

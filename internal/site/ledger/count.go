@@ -149,7 +149,9 @@ func (l *Ledger) countLabels(labels []part.Label) error {
 	for i := 0; err == nil && i < len(labels); i++ {
 		l.noteRefill(time.UnixMilli(labels[i].Received))
 		l.index.Put(join.Key(labels[i]), logged)
-		err = l.joiner(l.lineOf(labels[i])).Label(labels[i])
+		joiner := l.joiner(l.lineOf(labels[i]))
+		joiner.Unmatched = l.Unmatched
+		err = joiner.Label(labels[i])
 	}
 	return err
 }
