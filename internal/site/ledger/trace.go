@@ -77,7 +77,7 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 		witnessed := l.witness.told.Load() != nil
 		l.heedWitness(p)
 		// A mistyped name must not read as a version that passed nothing.
-		if _, known := l.history.Versions[t.Version]; !known && !t.OfPart() {
+		if _, known := l.history.Versions[t.Version]; !known && !l.withdrawn()[t.Version] && !t.OfPart() {
 			return rpc.Errorf(http.StatusNotFound, "plant %s knows of no version %s", p.Plant, t.Version)
 		}
 		t.account = l.account(t.Query, p, flushed)

@@ -60,6 +60,21 @@ func TestTraceSelectsAndIsUpToDate(t *testing.T) {
 	}
 }
 
+// The plan has lost the version, which HQ never withdrew, and only the plant's own order still names it.
+func TestAVersionThatThePlantRolledBackHasATraceAfterItsRecordsAreLost(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n, recalled := p.agents[0], p.nodes[0], part.Query{Version: "v0"}
+	p.judge(0, 10, func(_ int, r *part.Record) { r.Version = recalled.Version })
+	p.settle(a)
+	p.wipe(n)
+	p.wipe(a)
+	p.start(a, n)
+	p.inTurn(a, func(l *Ledger) { l.Withdrawn = func() []plan.Version { return []plan.Version{recalled.Version} } })
+	p.settle(a)
+	p.expectTrace(a, recalled, 0, part.Lost)
+}
+
 func TestMissingRecordsShowAsGaps(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
