@@ -17,3 +17,6 @@ reason for the pause. The check is in the decision, so no pause can slip in betw
 answers exactly that refusal with a plain resume, so a leader of release 2 resumes as it always did, without the check. A parameter in the address
 would be refused too, and a follower of release 2 would drop a header on its way to a leader that could check.
 `TestAResumeDropsItsCheckOnlyForALeaderThatDoesNotKnowIt` failed first.
+
+**Third look.** A tester, a model, showed on processes that the page still undid a plant's rollback, and a colleague's pause without a reason, if the rollout had been paused already: neither left a pause in the history.
+The first is now recorded as a move, and the second as a note, unless it only repeats the last pause, by the same name and with the same reason. `TestAResumeUndoesNoLaterPauseOfARolloutThatWasPausedAlready` failed first. Webhooks get a second `rollout.paused`, with the plant's reason.

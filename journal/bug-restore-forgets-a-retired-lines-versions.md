@@ -21,3 +21,10 @@ may be another product's. That was on paper.
 A plant's plan now carries that record, as it does its former nodes, and a merge takes it unless a fleet file has been applied since. The plan has no digests for it, so the line gets the version
 back only if HQ knows that the files of that name have been good. Otherwise it gets none, and the answer asks for `--initial`. Plans grow by one list of versions for each retired line.
 `TestALineThatLeftAfterTheBackupReturnsWithItsVersionAfterARestoreToEmptyDisks` failed first, in the rules.
+
+**Third look.** A further tester, a model, showed on processes that the manual's own order defeated this: the current fleet file, applied before the plant had called, recorded the backup's version, and the merge kept that.
+A file at HQ says nothing of what the line ran, so the merge now always takes the plan's record. It does so also for a line that the plan still lists, unless HQ is only ahead of it.
+`TestALineThatAFileRetiresAfterARestoreReturnsWithTheVersionThatItsPlantHadForIt` failed first, and the tester's script passes.
+
+**Open.** If the file lists the line before the plant has called, the line has the backup's version, and the merge leaves it. To replace it would need files for which the plan has no digest, so that was not attempted.
+`TestALineThatIsListedBeforeItsPlantReturnsGetsTheVersionThatItLeftOn` is expected to fail.

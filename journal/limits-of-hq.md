@@ -51,3 +51,6 @@ That needs the node to keep a plan that it has replaced, and was not built. `Tes
 **A replica of release 2 drops the fields that it does not know from its snapshots.** A model listed the state's new fields, and read what their absence does. This was not run on processes.
 A starting replica copies the leader's log, so a field is lost only if an upgraded leader sets it, an old replica takes a snapshot, and that one then leads while another starts. None of those that decide what a line serves or whom a rollback awaits
 is then less safe than in release 2. Most are set only by rollouts, which the upgrade guide has end first. A lost bar is repeated from an upgraded replica's identity folder, and a node at work in maintenance is recorded again when it is next heard.
+
+**Publishing again does not find damage that is on every replica. Nothing was built.** A model showed it on processes. A replica answers from its last check, at most six hours old. To read gigabytes first would not fit in the 3 s that the call has,
+so it needs a check in the background and a wait for it. The first download finds the damage, no node takes the bytes, and a publish then mends it. `TestPublishingAgainMendsFilesThatAreDamagedOnEveryReplica`.

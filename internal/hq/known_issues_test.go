@@ -4,6 +4,8 @@ import (
 	"crypto/x509"
 	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -97,4 +99,19 @@ func TestRevokingAtAnEmptyHQEndsASessionOfRelease2(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownissue.Expect(t, err != nil, "her session still works")
+}
+
+func TestPublishingAgainMendsFilesThatAreDamagedOnEveryReplica(t *testing.T) {
+	c := newCluster(t)
+	leader, other, down := c.leader()
+	c.stop(down) // so no copy is under way when the publish returns
+	c.publish("v1")
+	for _, n := range []int{leader, other} {
+		weights := must(filepath.Glob(filepath.Join(c.data(n), "models", "*", "*", "weights.bin")))[0]
+		damaged := must(os.ReadFile(weights))
+		damaged[len(damaged)/2] ^= 1
+		must(0, os.WriteFile(weights, damaged, 0o600))
+	}
+	c.publish("v1")
+	knownissue.Expect(t, c.holds(leader, c.model("v1").Model), "the publish has succeeded, and HQ has no sound copy")
 }

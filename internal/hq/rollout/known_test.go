@@ -96,3 +96,11 @@ func TestAMergeEndsTheBackupsOnlyAdminTokenAfterARestoreWithTheSafeCopies(t *tes
 	}
 	knownissue.Expect(t, !s.Tokens["dana"].Revoked.IsZero(), "the admins are %v", adminsOf(s))
 }
+
+func TestALineThatIsListedBeforeItsPlantReturnsGetsTheVersionThatItLeftOn(t *testing.T) {
+	backup := founded(t, grid(1, 2))
+	lost := commit(t, ship(t, backup, "v2", "'*'"), ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything})
+	s := mergeFrom(t, commit(t, ways["restore"](t, backup), ApplyFleet{File: fleetFile(t, grid(1, 2))}), lost, "p1")
+	wantServes(t, s, "v2", "p1/l1")
+	knownissue.Expect(t, s.serves("p1/l2") == "v2", "the line serves %s", s.serves("p1/l2"))
+}

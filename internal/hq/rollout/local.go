@@ -100,6 +100,9 @@ func (c Heard) decide(d *draft) error {
 		d.say(api.ActionRollback, l.Version, "rolled back %s everywhere", l.Version)
 	case r != nil && r.Phase.Active():
 		d.pause(*r, "held because "+words)
+		if r.Phase == api.Paused {
+			d.retell(d.Rollouts[r.Version])
+		}
 		d.detail("its rollout is paused: roll it back everywhere, or excuse %s and resume", c.Plant)
 	}
 	if d.stands(l) {

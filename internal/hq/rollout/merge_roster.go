@@ -44,15 +44,24 @@ func (m merger) takeRoster() {
 		m.setRoster(&next)
 	}
 	m.takeMaintenance(left)
-	if !applied {
-		m.put(Patch{RetiredGood: m.plan.Retired})
-	}
+	m.takeRetired()
 	if m.Fleet.Plant(theirs.ID) == nil {
 		// No fleet file names a closed plant's retention, so it must not fall to an older one.
 		site := theirs.Site
 		site.Retention = max(retention(site), m.Closed[theirs.ID].Retention)
 		m.put(Patch{Closed: map[fleet.PlantID]fleet.Site{theirs.ID: site}})
 	}
+}
+
+// takeRetired takes the plan's word on what its lines had when they left, also if it is HQ that has retired them since.
+func (m merger) takeRetired() {
+	had := map[fleet.LineID][]plan.Release{}
+	for _, line := range m.plan.Lines {
+		if len(line.Good) > 0 && !m.Fleet.Has(fleet.Scope(line.ID)) && !m.hqIsAhead(line, line.Good, m.RetiredGood[line.ID]) {
+			had[line.ID] = line.Good
+		}
+	}
+	m.put(Patch{RetiredGood: overlay(m.plan.Retired, had)})
 }
 
 // takeMaintenance dates the plan's nodes in maintenance, or their last reports from before it would show them at work.

@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/gate"
+	"kestrel/internal/plan"
 )
 
 func TestAFinishedFileReachesTheLinesThatItsLaterWavesLeftOut(t *testing.T) {
@@ -69,5 +70,24 @@ func TestAMergeShowsAsDoneAVersionWhoseLaterRolloutPassed(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAResumeUndoesNoLaterPauseOfARolloutThatWasPausedAlready(t *testing.T) {
+	paused := commit(t, founded(t, grid(2, 1)), startOn(t, "v2", "'*'"), Pause{"v2"})
+	resume := Resume{Version: "v2", Seen: paused.Seq}
+	commit(t, paused, Pause{"v2"}, resume) // a repeat is no later pause
+
+	held := commit(t, paused, Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}})
+	says(t, held, resume, ErrRefused, "since you looked")
+
+	withoutReason, _, _ := paused.Enact(Request{By: "ann", Command: Pause{"v2"}}) // colleagues may share a token
+	says(t, withoutReason, resume, ErrRefused, "ann has paused")
+
+	colleague := Request{By: "bob", Command: Pause{"v2"}}
+	s, _, _ := paused.Enact(colleague)
+	says(t, s, resume, ErrRefused, "bob has paused")
+	if change, _, err := s.Decide(colleague); change != nil || err != nil {
+		t.Errorf("a repeat gives %v, %v", change, err)
 	}
 }

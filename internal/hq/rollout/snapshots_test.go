@@ -91,29 +91,32 @@ func TestRevokingANameAgainEndsAForgottenKeyBeforeAnyPlantHasCalled(t *testing.T
 	knownissue.Expect(t, !admits(mergeFrom(t, commit(t, snapshot, revoke), lost, "p1"), "stolen"), "HQ takes the replacement")
 }
 
-func TestTheFirstFleetFileAfterALossStandsAlthoughItChangesNothing(t *testing.T) {
-	byAdmin := func(s *State, c Command) *State {
-		req := request(c)
-		req.By = FirstAdmin
-		s, _, err := s.Enact(req)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return s
+// byAdmin is commit with a real token, after which HQ is not Blank.
+func byAdmin(t *testing.T, s *State, c Command) *State {
+	t.Helper()
+	req := request(c)
+	req.By = FirstAdmin
+	s, _, err := s.Enact(req)
+	if err != nil {
+		t.Fatal(err)
 	}
-	old := byAdmin(founded(t, grid(2, 2)), publish("v3"))
+	return s
+}
+
+func TestTheFirstFleetFileAfterALossStandsAlthoughItChangesNothing(t *testing.T) {
+	old := byAdmin(t, founded(t, grid(2, 2)), publish("v3"))
 	lost := commit(t, old, ApplyFleet{File: fleetFile(t, grid(2, 1)), Retire: everything})
 	same := ApplyFleet{File: fleetFile(t, grid(2, 2))}
 	otherPlant := commit(t, old, labelToken("lab", "p1"))
 	for name, s := range map[string]*State{"restore": ways["restore"](t, old), "snapshots": mergeFrom(t, old, otherPlant, "p1")} {
-		s = byAdmin(s, same)
+		s = byAdmin(t, s, same)
 		if change, _, err := s.Decide(request(same)); change != nil || err != nil {
 			t.Errorf("%s: the second time, the file gives %v, %v", name, change, err)
 		}
 		wantServes(t, mergeFrom(t, s, lost, "p2"), "v1", "p2/l1", "p2/l2")
 	}
 	empty := mergeFrom(t, ways["empty"](t, old), old, "p1", "p2")
-	if !byAdmin(empty, same).Blank() {
+	if !byAdmin(t, empty, same).Blank() {
 		t.Error("the file has ended an empty HQ's wait for its restore")
 	}
 }

@@ -87,12 +87,14 @@ func (c Pause) decide(d *draft) error {
 	}
 	d.say(api.ActionPause, r.Version, "the rollout of %s is paused", r.Version)
 	own := d.Person(d.entry.By) == d.Person(d.starter(r.Version))
-	switch {
+	switch last := d.pauseAfter(r.Version, 0); {
 	case r.Phase != api.Paused || r.OwnPause && !own:
 		r.Phase, r.Why, r.OwnPause = api.Paused, d.why("paused by %s", d.entry.By), own
 		d.save(r)
 	case d.isNewReason(r.Version, api.ActionPause):
 		d.say(api.ActionNote, r.Version, "the rollout of %s is already paused; this reason is added to its history", r.Version)
+	case last != nil && (last.By != d.entry.By || last.Reason != d.entry.Reason): // or an older Resume page would undo it
+		d.say(api.ActionNote, r.Version, "the rollout of %s is already paused; this pause is added to its history", r.Version)
 	}
 	return nil
 }
