@@ -62,6 +62,9 @@ func parseBatch(body []byte, p *plan.Plan) (part.Batch, error) {
 		Labels  labelList `json:"labels"`
 		Partial bool      `json:"partial"`
 		Key     string    `json:"key"`
+		// Other fields are ignored, but these would then leave every label a first one.
+		Correction any `json:"correction"`
+		SecondLook any `json:"second_look"`
 	}{Labels: labelList{plan: p}}
 	err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), &batch) // .NET sends a byte-order mark
 	if _, refused := errors.AsType[*rpc.Error](err); refused {
@@ -70,6 +73,9 @@ func parseBatch(body []byte, p *plan.Plan) (part.Batch, error) {
 	if err != nil || batch.Labels.labels == nil {
 		const form = `{"labels": [{"part": "A-1041", "line": "l01", "defective": true}]}`
 		return part.Batch{}, rpc.Errorf(http.StatusBadRequest, "the body must be JSON like %s: %v", form, cmp.Or(plainly(err), errors.New(`"labels" is missing`)))
+	}
+	if batch.Correction == true || batch.SecondLook == true {
+		return part.Batch{}, rpc.Errorf(http.StatusBadRequest, `"correction" and "second_look" belong in each label%s`, part.NothingSaved)
 	}
 	return part.Batch{Labels: batch.Labels.labels, Partial: batch.Partial, Key: batch.Key}, nil
 }
@@ -114,6 +120,7 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 		Defective *bool `json:"defective"` // left out, it must not pass for a good part
 		// Other fields are ignored, but these would then change what the label means.
 		SecondLookInOneWord any `json:"secondLook"`
+		SecondLookAsAFlag   any `json:"second-look"`
 		JudgedAt            any `json:"judged_at"`
 		JudgedAtInOneWord   any `json:"judgedAt"`
 	}
@@ -129,7 +136,7 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 	if strings.ContainsRune(label.Part+label.Class, utf8.RuneError) { // which is what JSON makes of such a byte
 		return part.Label{}, errors.New("the part id or the class is not UTF-8 text")
 	}
-	if in.SecondLookInOneWord != nil || in.JudgedAt != nil || in.JudgedAtInOneWord != nil {
+	if in.SecondLookInOneWord != nil || in.SecondLookAsAFlag == true || in.JudgedAt != nil || in.JudgedAtInOneWord != nil {
 		return part.Label{}, errors.New(`the fields are called "second_look" and "judged"`)
 	}
 	if in.Defective == nil {

@@ -221,3 +221,21 @@ func TestACorrectionReachesAReferenceThatIsOlderThanTheRetention(t *testing.T) {
 		t.Errorf("the references were told %+v", got)
 	}
 }
+
+func TestAMisplacedOrMisspeltKindOfLabelIsRefused(t *testing.T) {
+	p := &plan.Plan{Lines: []plan.Line{{Line: fleet.Line{ID: "p01/l01"}}}}
+	for _, c := range []struct {
+		batch, label string
+		refused      bool
+	}{
+		{batch: `"correction":true,`, refused: true},
+		{batch: `"second_look":true,`, refused: true},
+		{label: `"second-look":true,`, refused: true},
+		{batch: `"correction":false,"second_look":"never",`, label: `"second-look":false,`},
+	} {
+		_, err := parseBatch([]byte(`{`+c.batch+`"labels":[{`+c.label+`"part":"A","line":"l01","defective":true}]}`), p)
+		if (err != nil) != c.refused || c.refused && rpc.StatusOf(err) != http.StatusBadRequest {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
