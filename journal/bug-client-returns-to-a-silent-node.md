@@ -29,7 +29,12 @@ again: without that retry, old and new made the same number. The budget has neve
 
 **Still open.** Where the mates' verdicts are late too, the parts that a node holds when it falls silent still depend on the budget:
 `TestATrayLeavesASilentNodeForAMateThatIsLate`, seen only in that test. Free hedges there would look the same as those of an overloaded line. A node that
-answers probes while its model is stuck is tried again every 2 s, as before. That was not tried on a slow station.
+answers probes while its model is stuck is tried again every 2 s, as before.
+
+That was a lead for a slow station, and did not show on real nodes: they send parts away while a model is held up, and soon end its runner. We stopped one node's runner
+whenever it had come back. At a part every 1 s and every 3 s, all 20 parts had a verdict, the slowest after 164 and 325 ms. A server of another kind that answers probes and hangs on every part does make a slow station's parts late.
 
 **Second look.** A tester of the fix, a model, found the new client about equal or better in 18 scenarios on real nodes. On two mock servers at 109% of their capacity it sent four times the probes, since a busy node that answers one is soon called silent again.
-Of 437 parts, a mean of 73 got no verdict there, against 46, but seven runs of each ranged from 4 to 110 and from 9 to 66. That was not followed up.
+Of 437 parts, a mean of 73 got no verdict there, against 46, but seven runs of each ranged from 4 to 110 and from 9 to 66. 
+The cause was that an answered probe also lifted the limit of one a second. It no longer does. In four runs of the tester's script, probes fell from about 1,800 to 459, and 7 or 8 parts had no verdict, against 3 to 23.
+Eight scenarios of dead, stuttering and stalled mock servers came out alike. `TestAnOverloadedLineGetsAboutOneProbeAPart` failed first. The cost is that a node which falls silent twice within a second stays last for the rest of it, or until its next verdict.

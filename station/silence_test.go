@@ -54,8 +54,8 @@ func (m *machine) Inspect(_ context.Context, part oip.Part) (oip.Verdict, error)
 type bench struct {
 	line     *Line
 	machines []*machine
-	// sent counts the requests for verdicts.
-	sent atomic.Int64
+	// sent counts the requests for verdicts, and probes the others.
+	sent, probes atomic.Int64
 }
 
 func newBench(t *testing.T, size int, takes, lag time.Duration) *bench {
@@ -76,6 +76,9 @@ func newBench(t *testing.T, size int, takes, lag time.Duration) *bench {
 		m := &machine{conns: make(chan net.Conn), turn: make(chan struct{}, 1), takes: takes, lag: lag}
 		port := oip.Port(m)
 		server := &http.Server{ReadHeaderTimeout: time.Hour, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				b.probes.Add(1)
+			}
 			if m.cut.Load() {
 				<-t.Context().Done()
 				return
@@ -228,4 +231,17 @@ func TestATrayLeavesASilentNodeForAMateThatIsLate(t *testing.T) {
 		waited = time.Since(began)
 	})
 	knownissue.Expect(t, waited < time.Second, "a tray that the mate judges in 400 ms took %v", waited)
+}
+
+func TestAnOverloadedLineGetsAboutOneProbeAPart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const parts = 400
+		b := newBench(t, 2, 55*time.Millisecond, 0)
+		b.line.options.Timeout = time.Minute
+		b.send(parts, 1, 25*time.Millisecond)
+		// Each part checks once that its node is alive, before it goes to the last one.
+		if probes := b.probes.Load(); probes > parts*3/2 {
+			t.Errorf("%d parts took %d probes", parts, probes)
+		}
+	})
 }
