@@ -17,9 +17,17 @@ Each known issue, and how far we got. The reasoning is a model's.
 | A passed-over stand-in is the incumbent | [Mended for a first failure](bug-passed-over-stand-in-is-the-incumbent.md). The rest is the bug above that was undone twice |
 | A stand-in's marks outlast the references' hold | Tried, and undone: see below |
 | A node that was off takes a missed version when its own is rolled back | [Built, and undone](bug-node-that-was-off-takes-a-missed-version.md): a full disk then held up a rollback |
+| A plant that is cut off just before a promotion swaps in a freeze | Not attempted: see below |
 | A frame that kills a node | Tried, and not kept: see below |
 | Agents that do not hear each other both fetch | Partly impossible, and the rest not attempted: see below |
 | The same words for a skipped version and a weaker one | Not attempted. The words are true, and both kinds are treated alike. To tell them apart takes a second list on nodes and in reports, and a second mark in plans |
+
+## A cut just before a promotion
+
+A model read of this, and we showed it on processes: a plant served v2 as a candidate, was cut off and excused, and v2 was promoted 3 s later. The plant went back to v1 for want of HQ's word, returned in a freeze, and served v2.
+
+HQ [marks a promotion as missed](bug-excused-plant-changes-in-a-freeze.md#the-second-fix) only where it knows of no node on the version, and this plant's last reports were fresh. No report can show that the link will carry the next plan.
+A fix would mark every plant at every promotion, or have nodes ask before each move forward to a good version. The first would mark the very version that nodes serve, and the second was built once, and held up a cancel. The plant does get a version that it has served, and that has passed its gate.
 
 ## A frame that kills a node
 

@@ -7,6 +7,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 var excused = []string{"sim fault cut p02", "hq start v2.yaml", "hq excuse v2 p02"}
@@ -167,4 +168,21 @@ func TestTheLastWaveWaitsForALineThatASilentCanaryHasKeptFromStarting(t *testing
 			t.Errorf("%s: the rollout still waits", end)
 		}
 	}
+}
+
+func TestAPlantThatGivesTheCandidateUpInACutAtItsPromotionWaitsToo(t *testing.T) {
+	s := begun(t, "waves: [{on: '*'}]")
+	serving := func() plan.Version { return s.plants["p02"].nodes["p02/l01/n1"].Serving }
+	s.play(t, "sim run 10s")
+	wantServing(t, serving, "v2", "before the cut")
+	s.play(t, "sim fault cut p02", "hq advance v2", "sim run 8s")
+	if phase := s.state.Rollouts["v2"].Phase; phase.Active() {
+		t.Fatalf("the rollout is %s", phase)
+	}
+	s.play(t, "sim run 1h")
+	for _, n := range s.plants["p02"].nodes {
+		n.Serving = "v1" // a candidate does not outlive HQ's word
+	}
+	s.play(t, "hq freeze", "sim heal cut", "sim run 30s")
+	knownissue.Expect(t, serving() == "v1", "in the freeze the plant serves %s", serving())
 }
