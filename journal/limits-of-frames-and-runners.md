@@ -3,7 +3,7 @@
 Testers, all models, found these or argued that they have no fix. Each has a test that is expected to fail.
 
 - **Damage that keeps a frame's length.** BMP, raw and plain TIFF frames are any bytes of the right count, and so is a JPEG whose tail happens to
-  end with its last block. Only a checksum from the camera could show it. The argument stands.
+  end with its last block. A tester, a model, showed the same of TIFFs with LZW or PackBits. With Deflate, 300 of 300 frames with a hole of zeros were refused. Only a checksum from the camera could show it. The argument stands.
 - **A copy that stalls over older weights,** or in a file that publishing cannot read. The bytes are a valid model. It stands too.
 - **An extra reply that comes after the runner has read the next part** cannot be told from that part's answer. Numbered messages would mend it, and would be a third protocol.
 - **A hole of zeros with the decoder `go`,** on a node without the helper. Go's decoder shows no codes, so the check would be a second Huffman reader, in Go.
