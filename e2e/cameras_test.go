@@ -157,7 +157,7 @@ func (r *rig) awaitParts(scope fleet.Scope, n int) (found []traffic.Attempt) {
 }
 
 // awaitWithin waits until check passes, and fails if the line has judged more than most parts by then. It is for a gate,
-// which decides on counts: how long those take is up to the cameras and the machine.
+// which decides on counts.
 func (r *rig) awaitWithin(line fleet.Scope, most int, check func() error) {
 	r.t.Helper()
 	for since := clock.Now(); ; r.awaitParts(line, 20) {

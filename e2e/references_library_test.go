@@ -291,10 +291,12 @@ func TestReferencesGiveWayOnAFullDiskAndObeyTheFleetFile(t *testing.T) {
 }
 
 func TestAFullSetRotatesAlikeAtBothAgents(t *testing.T) {
-	const imageSize, space = 50_000, 1_000_000
+	// A node needs room for the rejects of several seconds, or only chance leaves any for the agents' next round.
+	const imageSize, space, nodeSpace = 50_000, 1_000_000, 3_000_000
 	machines := []string{"p01/site/1", "p01/site/2", "p01/l01/n1", "p01/l01/n2"}
-	small := strings.Replace(onePlant, "id: p01,", "id: p01, references: {agent_space: 1MB, node_space: 1MB},", 1)
+	small := strings.Replace(onePlant, "id: p01,", "id: p01, references: {agent_space: 1MB, node_space: 3MB},", 1)
 	r := up(t, setup{fleet: small, traffic: func(o *traffic.Options) {
+		o.Rejects.Share = 0.5 // the others fill the nodes
 		o.Image = func(defective bool) oip.Tensor {
 			data := make([]byte, imageSize)
 			_, _ = rand.Read(data)
@@ -313,10 +315,11 @@ func TestAFullSetRotatesAlikeAtBothAgents(t *testing.T) {
 		}
 		return nil
 	})
+	r.awaitParts("*", 1000) // each node's unlabelled rejects are then about one and a half times its space
 	must(t, r.cameras.stop())
 
 	for _, name := range machines {
-		r.awaitFiles("held", func(n int) bool { return n*imageSize <= space }, name)
+		r.awaitFiles("held", func(n int) bool { return n*imageSize <= nodeSpace }, name)
 	}
 	r.await(func() error {
 		var kept [2][]string
