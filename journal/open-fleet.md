@@ -15,6 +15,7 @@ Each has a line in the README, and a test that is expected to fail. Models did a
 | A second restore revives the wait for revoked and retired nodes | What [a fix](bug-rollback-forgets-a-retired-node-after-a-restore.md) leaves. A fix for it let a wait end too soon, and was undone |
 | Before a plant has shown an HQ from snapshots that it is behind, `--wait` goes by the snapshots | [No fix](bug-changes-before-hq-knows-it-is-behind.md) but to hold up every canary's rollback for any plant that is cut off |
 | Such an HQ forgets a fleet file or a revocation that changes nothing | [Weighed, not built](bug-changes-before-hq-knows-it-is-behind.md): every repeat would begin an epoch |
+| A newer backup undoes the revocation of a replacement that an HQ from snapshots had forgotten | [Not attempted](bug-changes-before-hq-knows-it-is-behind.md) |
 | A line that is listed again before its plant has called a restored HQ gets the backup's version | [Not attempted](bug-restore-forgets-a-retired-lines-versions.md): a plan has no digests for a retired line |
 | The file of a forgotten rollout exits 2 | Built and dropped, as below |
 

@@ -41,7 +41,6 @@ func (c Merge) decide(d *draft) error {
 		// No earlier leap has allowed for this history, of which other plants may hold later epochs still.
 		d.leapPast(max(p.Epoch, c.Ended.Epoch), m.parted, "found to be behind "+string(c.Plant))
 		m.doubtRollbacks()
-		m.repeatRevocations()
 	}
 	m.takeWithdrawals()
 	d.keepRefusals(p.Refusals)
@@ -50,6 +49,7 @@ func (c Merge) decide(d *draft) error {
 		return nil
 	}
 	d.raise()
+	m.repeatRevocations()
 	d.endAgain(c.Ended.withPlan(p))
 	d.noteForgotten(p.Versions()...)
 	known, echo := d.Fleet.Plant(p.Plant), d.isEcho(p)
@@ -95,14 +95,14 @@ func (m merger) doubtRollbacks() {
 	}
 }
 
-// repeatRevocations bars the names that a person has revoked since the lost history, in which other keys may have come
-// to hold them. It leaves a name whose replacement HQ has let in since, since a bar would end that too.
+// repeatRevocations bars a name if a person's revocation has hit a key that the lost history had ended already: another may
+// hold the name by now. It leaves one whose replacement HQ has let in since, which a bar would end too.
 func (m merger) repeatRevocations() {
-	for _, key := range slices.Sorted(maps.Keys(m.Revoked)) {
+	for _, key := range m.plan.Revoked {
 		r := m.Revoked[key]
 		i, found := m.opening(r.Epoch)
 		byPerson := found && m.History[i].Time.Equal(r.Time) && m.History[i].By != string(r.Plant)
-		if !byPerson || r.Name == "" || r.Epoch <= m.parted || r.Time.UnixMilli() < m.plan.Latest || m.Barred[r.Name] == m.Epoch {
+		if !byPerson || r.Name == "" || r.Epoch <= m.parted || r.Time.UnixMilli() < m.plan.Latest || m.Barred[r.Name] >= m.recovery().Epoch {
 			continue
 		}
 		holder := m.Machines[r.Name]

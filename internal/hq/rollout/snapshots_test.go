@@ -45,10 +45,10 @@ func admits(s *State, key plan.KeyID) bool {
 
 func TestARevocationFromBeforeHQKnewThatItWasBehindEndsTheForgottenKey(t *testing.T) {
 	revoke := RevokeMachines{[]string{replacedNode}}
-	snapshot := commit(t, founded(t, grid(1, 1)), enrolled(replacedNode, "old"))
+	snapshot := commit(t, founded(t, grid(2, 1)), enrolled(replacedNode, "old"))
 	lost := commit(t, snapshot, labelToken("lab", "p1"), revoke, joinToken, applying("stolen", replacedNode))
 	for name, since := range map[string][]Command{"unheard": {revoke}, "it checks in first": {revoke, enrolled(replacedNode, "stolen")}} {
-		s := mergeFrom(t, commit(t, snapshot, since...), lost, "p1")
+		s := mergeFrom(t, commit(t, snapshot, since...), lost, "p2", "p1")
 		if admits(s, "stolen") || s.Plan("p1").Barred[replacedNode] <= lost.Epoch {
 			t.Errorf("%s: HQ has %v, and bars %v", name, s.Machines, s.Barred)
 		}
@@ -58,7 +58,7 @@ func TestARevocationFromBeforeHQKnewThatItWasBehindEndsTheForgottenKey(t *testin
 func TestAMergeEndsNoReplacementOfARevokedMachine(t *testing.T) {
 	revoke := RevokeMachines{[]string{replacedNode}}
 	old := commit(t, founded(t, grid(1, 1)), enrolled(replacedNode, "old"))
-	revoked, lost := commit(t, old, revoke), commit(t, old, labelToken("lab", "p1"))
+	revoked, lost := commit(t, old, revoke), commit(t, old, labelToken("lab", "p1"), revoke)
 	later := request(labelToken("lab", "p1"))
 	later.Time = later.Time.Add(time.Hour)
 	otherBranch, _, _ := old.Enact(later)
@@ -70,7 +70,7 @@ func TestAMergeEndsNoReplacementOfARevokedMachine(t *testing.T) {
 	}
 	for name, c := range map[string]struct{ hq, lost *State }{
 		"replaced in the lost history": {revoked, commit(t, revoked, joinToken, applying("new", replacedNode))},
-		"HQ had gone back before that": {revoked, commit(t, otherBranch, labelToken("lab2", "p1"))},
+		"HQ had gone back before that": {revoked, commit(t, otherBranch, revoke)},
 		"replaced since":               {commit(t, revoked, joinToken, applying("new", replacedNode)), lost},
 		"a spare since":                {ratified(old, "new"), lost},
 		"a refused spare since":        {ratified(commit(t, founded(t, grid(1, 1)), enrolled(replacedNode, "new"), joinToken, RevokeToken{"join"}), "spare"), lost},
@@ -79,6 +79,24 @@ func TestAMergeEndsNoReplacementOfARevokedMachine(t *testing.T) {
 			t.Errorf("%s: HQ has %v, and bars %v", name, s.Machines, s.Barred)
 		}
 	}
+}
+
+func TestAMergeEndsNoSpareForAMachineThatTheLostHistoryHadNotReplaced(t *testing.T) {
+	snapshot := commit(t, founded(t, grid(2, 1)), joinToken, enrolled(replacedNode, "old"))
+	s := mergeFrom(t, commit(t, snapshot, RevokeMachines{[]string{replacedNode}}), commit(t, snapshot, labelToken("lab", "p2")), "p2", "p1")
+	if s = commit(t, s, Ratify{Node: replacedNode, Key: "spare", Token: joinToken.Hash}); !admits(s, "spare") {
+		t.Errorf("HQ has revoked %v, and bars %v", s.Revoked, s.Barred)
+	}
+}
+
+func TestARevocationAtAnHQFromSnapshotsOutlivesARestoreOfANewerBackup(t *testing.T) {
+	revoke := RevokeMachines{[]string{replacedNode}}
+	snapshot := commit(t, founded(t, grid(1, 1)), enrolled(replacedNode, "old"))
+	backup := commit(t, snapshot, labelToken("lab", "p1"), revoke, joinToken, applying("stolen", replacedNode))
+	if admits(commit(t, restoreOver(t, backup, snapshot), revoke), "stolen") {
+		t.Fatal("a revocation after the restore ends nothing")
+	}
+	knownissue.Expect(t, !admits(restoreOver(t, backup, commit(t, snapshot, revoke)), "stolen"), "HQ takes the replacement")
 }
 
 func TestRevokingANameAgainEndsAForgottenKeyBeforeAnyPlantHasCalled(t *testing.T) {
