@@ -11,6 +11,9 @@ shadow answered 400, so the Go client gave up half of a two-node line's parts, w
 
 **Test.** `TestANodeInShadowLeavesToItsMatesTheFramesThatItCannotRead`, which failed first.
 
+**Partly undone.** A tester of the fix, a model, cut one frame in 41 short on a busy line of two. Each 503 made the Go client pass the node over for 200 ms, and 30 of 800 parts were late.
+So a file that does not decode gets 400 in shadow, as before. If only the fallback's decoder reads it, the bug stands: `TestANodeInShadowLeavesToItsMatesAFileThatOnlyTheirFallbackDecodes`.
+
 **Left as it is.** Such a frame does not count against the serving version there, so the node stays in shadow and shows `no_verdicts`. To count it would let broken frames give the shadow an older incumbent.
 
-**Cost.** On a line with an older good version, a frame that nothing reads gets 503 from a node in shadow, as it does from one with one slot. If all nodes are in shadow, the Go client gives `ErrNoVerdict` for it, not `ErrBadInput`.
+**Cost.** On a line with an older good version, a frame that decodes, and that no version reads, gets 503 from a node in shadow, as it does from one with one slot. If all nodes are in shadow, the Go client gives `ErrNoVerdict` for it, not `ErrBadInput`.

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/host"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -31,30 +32,45 @@ func onALineOfTwo(good ...plan.Release) *node {
 	return n
 }
 
+var (
+	v1, v2   = plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
+	inShadow = swap.Duty{Version: "v2", Second: "v3", Newer: "v3", Rollout: 3}
+)
+
+// failedTwice returns a job on which both of the duty's versions have failed.
+func failedTwice(duty swap.Duty, err error) *job {
+	j := &job{duty: duty}
+	j.first, j.second = j.ask(&slot{version: duty.Version}), j.ask(&slot{version: duty.Second})
+	for _, o := range j.opinions {
+		o.err = err
+		close(o.done)
+	}
+	return j
+}
+
 func TestANodeInShadowLeavesToItsMatesTheFramesThatItCannotRead(t *testing.T) {
-	v1, v2 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
-	shadow := swap.Duty{Version: "v2", Second: "v3", Newer: "v3", Rollout: 3}
 	for name, c := range map[string]struct {
 		good     []plan.Release
 		duty     swap.Duty
 		badInput bool
 	}{
-		"the shadow has the fallback's slot": {[]plan.Release{v2, v1}, shadow, false},
-		"the line has no older version":      {[]plan.Release{v2}, shadow, true},
+		"the shadow has the fallback's slot": {[]plan.Release{v2, v1}, inShadow, false},
+		"the line has no older version":      {[]plan.Release{v2}, inShadow, true},
 		"the fallback has failed too":        {[]plan.Release{v2, v1}, swap.Duty{Version: "v2", Fallback: "v1", Second: "v1", Newer: "v2"}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			j := &job{duty: c.duty}
-			j.first, j.second = j.ask(&slot{version: c.duty.Version}), j.ask(&slot{version: c.duty.Second})
-			for _, o := range j.opinions {
-				o.err = runtime.ErrBadInput
-				close(o.done)
-			}
-			if err := onALineOfTwo(c.good...).giveUp(j); err == nil || errors.Is(err, oip.ErrBadInput) != c.badInput {
+			err := onALineOfTwo(c.good...).giveUp(failedTwice(c.duty, runtime.ErrBadInput))
+			if err == nil || errors.Is(err, oip.ErrBadInput) != c.badInput {
 				t.Errorf("the station gets %v", err)
 			}
 		})
 	}
+}
+
+// The node cannot tell such a file from a broken one, for which 400 is right.
+func TestANodeInShadowLeavesToItsMatesAFileThatOnlyTheirFallbackDecodes(t *testing.T) {
+	err := onALineOfTwo(v2, v1).giveUp(failedTwice(inShadow, errors.Join(runtime.ErrBadInput, runtime.ErrDamagedFrame)))
+	knownissue.Expect(t, !errors.Is(err, oip.ErrBadInput), "the station gets %q", err)
 }
 
 func TestAPartThatWasInHandAtAFreezeWaitsForTheAgentsWord(t *testing.T) {
@@ -65,7 +81,7 @@ func TestAPartThatWasInHandAtAFreezeWaitsForTheAgentsWord(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				n, j := onALineOfTwo(plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v1", Since: 1}), &job{duty: before}
+				n, j := onALineOfTwo(v2, v1), &job{duty: before}
 				j.first, j.second = j.ask(&slot{version: "v2"}), j.ask(&slot{version: "v1"})
 				close(j.first.done)
 				close(j.second.done)
