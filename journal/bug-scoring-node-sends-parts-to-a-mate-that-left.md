@@ -9,10 +9,15 @@
 **Fix.** A mate's request for its turn sets the count to zero. No further reference goes to the serving model until the node has asked anew, and a part waits for the one in hand.
 
 With only that, the tester's script still lost 4 parts in 9 restarts. They had been sent on just before the mate asked, and a process that ends drops the parts in its hand.
-So a node that has sent a part to its only mate does not stay for the next 0.3 s, like one that has just come back into service. The script then lost none of 2,280, in one run.
+So a node that has sent a part on does not stay for the next 0.3 s, like one that has just come back into service. The script then lost none of 2,280, in one run.
 
-**Tests.** `TestANodeThatScoresSendsNoPartToAMateThatItLetsGo`, which failed first, and `TestAnOnlyMateStaysForThePartThatAScoringNodeHasSentIt`, which was written with the second rule.
+That rule first held only on lines of two, lest steady scoring keep a mate from its turn. A tester of the fix, a model, tried a line of three with a dead node. The rule now holds on every line, and parts that are sent on while a mate is asking do not renew it.
+
+**Tests.** `TestANodeThatScoresSendsNoPartToAMateThatItLetsGo`, which failed first, and `TestAMateStaysForThePartThatAScoringNodeHasSentIt`, which was written with the second rule.
 
 **Weighed.** The node could say that it does not stay while it has a reference in hand. On a line of three it nearly always has one, so a mate's rollback could wait for the whole set.
 
-**Cost.** On a line of two, a turn can come 0.3 s later. A part can be late by the rest of that one reference, which may also still crash the model. A mate that is killed gives no word, so parts are still sent on until the task's second is over. The Go client asks the node again.
+**Cost.** A turn can come 0.3 s later. A part can be late by the rest of that one reference, which may also still crash the model.
+
+**Still open.** A mate that is killed gives no word, so parts are sent on until the task's second is over: `TestANodeThatScoresSendsNoPartToAMateThatHasDied`. The Go client asks the node again.
+The node could ask its mates before each refusal. We did not build that: it adds a call to a part that is short of time, and the mate can still die with the part in hand.

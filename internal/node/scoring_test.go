@@ -9,13 +9,13 @@ import (
 	"kestrel/internal/metrics"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/pki"
-	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/knownissue"
 )
 
 // scoringWithAFreeMate returns a node whose serving model has a reference in hand, for longer than a part can wait.
 func scoringWithAFreeMate() *node {
-	n := onALineOfTwo(plan.Release{Version: "v1", Since: 1})
+	n := onALineOfTwo(v1)
 	n.counters = metrics.NewNode()
 	n.orders = swap.Orders{Duty: swap.Duty{Version: "v1", Deadline: deadline}, Wake: swap.Never}
 	n.scoring = scoring{slot: &slot{version: "v1"}, done: make(chan struct{}), freeMates: 1}
@@ -52,4 +52,13 @@ func TestANodeThatScoresSendsNoPartToAMateThatItLetsGo(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANodeThatScoresSendsNoPartToAMateThatHasDied(t *testing.T) {
+	n := scoringWithAFreeMate()
+	if mates := n.rules.MateAddresses(); len(mates) > 0 {
+		t.Fatalf("the node could reach %v", mates)
+	}
+	err := n.passReference(0)
+	knownissue.Expect(t, err == nil, "the part gets %q", err)
 }

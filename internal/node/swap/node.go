@@ -88,8 +88,8 @@ type Node struct {
 	quit, retire quit
 	revoked      bool
 	serving      plan.Version
-	// switched is when the node took up its version, returned when it came into service or last left a part to its
-	// only mate, and rollbackBegan when it heard that the version was rolled back.
+	// switched is when the node took up its version, returned when it came into service or last left a part to a
+	// mate, and rollbackBegan when it heard that the version was rolled back.
 	switched, returned, rollbackBegan time.Duration
 	// inRollback says that it had heard so by the last Step, and had a version to go to.
 	inRollback bool

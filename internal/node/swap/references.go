@@ -33,12 +33,15 @@ func (n *Node) Scoring(now time.Duration) {
 	}
 }
 
-// SentToMate reports that the node has turned a part away for a reference. An only mate must judge that before it leaves.
-// On a longer line the station has another to ask, and steady scoring would keep a mate from its turn.
+// SentToMate reports that the node has turned a part away for a reference. The mate that gets it must judge it before it leaves.
+// One that is asking for its turn already is not the one that the node counted on, and steady scoring must not keep it waiting.
 func (n *Node) SentToMate(now time.Duration) {
-	if n.fence().Roster().Mates(n.id) == 1 {
-		n.returned = now
+	for _, last := range n.lastWords {
+		if last.Leaving && now < last.heard+askLater+AskTimeout {
+			return
+		}
 	}
+	n.returned = now
 }
 
 // heldByReferences reports whether the line's references keep the node from starting to serve the version.

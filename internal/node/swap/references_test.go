@@ -498,8 +498,8 @@ func TestALineOnWhichTheNewestVersionNeverLoadsTakesOneThatItsReferencesHaveClea
 	knownissue.Expect(t, s.orders.Load.Version == "v2", "it loads %q", s.orders.Load.Version)
 }
 
-func TestAnOnlyMateStaysForThePartThatAScoringNodeHasSentIt(t *testing.T) {
-	for mates, relied := range map[int]bool{1: false, 2: true} {
+func TestAMateStaysForThePartThatAScoringNodeHasSentIt(t *testing.T) {
+	for mates := 1; mates <= 2; mates++ {
 		s := serving(t, twoSlots)
 		s.commit(func(_ *plan.Plan, line *plan.Line) {
 			line.Nodes = []fleet.Node{{ID: self}, {ID: mate}, {ID: third}}[:1+mates]
@@ -507,11 +507,13 @@ func TestAnOnlyMateStaysForThePartThatAScoringNodeHasSentIt(t *testing.T) {
 		s.confirm()
 		s.wait(handover)
 		s.node.SentToMate(s.now)
-		if s.wait(handover - 1); s.node.Stays() != relied {
-			t.Errorf("%d mates: one may leave: %v", mates, !relied)
+		s.wait(handover - 1)
+		if s.node.Asked(s.now, poll.Mate{ID: mate, Serving: true, Leaving: true}).Stays(fleet.Node{}) {
+			t.Errorf("%d mates: one may leave with the part in hand", mates)
 		}
+		s.node.SentToMate(s.now)
 		if s.wait(1); !s.node.Stays() {
-			t.Errorf("%d mates: none may leave after the handover", mates)
+			t.Errorf("%d mates: a later part keeps it waiting", mates)
 		}
 	}
 }
