@@ -58,6 +58,7 @@ func TestValuesAsPeopleTypeThem(t *testing.T) {
 		"rate: 100MBPS": "100000000", "rate: 100MBit/s": "100000000",
 		"list: a": "a", "list: [a, b,]": "a,b", "list:\n- a\n- b": "a,b", "list: [&x [a], *x]": "a,a", "list:": "",
 		"sub:\n  <<: {a: 1}\n  b: 2": "1", "sub:\n  a: 2\n  <<: {a: 1}": "2",
+		"sub:\n  <<: [{b: 2}, {a: 1}, {a: 3}]": "1", "sub:\n  <<: [&x {a: 1}, *x]\n  a: 2": "2",
 		"\ufefftext: a": "a", "# note\r\ntext: a # why\r\n": "a", utf16: "größe", "---\ntext: a\n...\n": "a", "%YAML 1.2\n---\ntext: a\n---\n": "a",
 		"sub: {b: 2,\ta:\t1}\t# why": "1", "{\n\t\"text\": \"a\"\n}": "a", "# gr\xf6\xdfe\ntext: a": "a",
 	} {
@@ -101,6 +102,7 @@ func TestFaultsNameTheLine(t *testing.T) {
 		{"list:\n  - *\n", `write "*"`},
 		{"list: &x *x", "f.yaml:1: "},
 		{"sub: &x\n  <<: *x", "merged into itself"},
+		{"sub: &x\n  <<: [*x, *x]", "merged into itself"},
 		{"\"\\e[2J\": 1", `unknown field "\x1b[2J"`},
 		{"# only a comment\n", "f.yaml: the file is empty"},
 		{"- a", "f.yaml:1: the file must hold fields"},

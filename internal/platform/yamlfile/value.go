@@ -1,7 +1,6 @@
 package yamlfile
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/goccy/go-yaml/ast"
@@ -149,7 +148,14 @@ func (v Value) entries(depth int) []Entry {
 	for _, pair := range mapping.Values {
 		line := lineOf(pair.Key)
 		if pair.Key.IsMergeKey() {
-			merged = v.doc.value(v.name, line, pair.Value).entries(depth + 1)
+			sources := []Value{v.doc.value(v.name, line, pair.Value)}
+			if _, isList := sources[0].node.(*ast.SequenceNode); isList {
+				sources = sources[0].List()
+			}
+			merged = nil
+			for _, source := range sources {
+				merged = append(merged, source.entries(depth+1)...)
+			}
 			continue
 		}
 		key := v.doc.value("a field's name", line, pair.Key).Text("")
@@ -162,7 +168,12 @@ func (v Value) entries(depth int) []Entry {
 			return nil
 		}
 	}
-	return append(own, slices.DeleteFunc(merged, func(e Entry) bool { return seen[e.Key] })...)
+	for _, e := range merged {
+		if !seen[e.Key] {
+			seen[e.Key], own = true, append(own, e)
+		}
+	}
+	return own
 }
 
 // Fields returns a value, present or absent, for each of the names. A mapping with any other key is a fault.
