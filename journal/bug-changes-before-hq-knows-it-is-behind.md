@@ -20,6 +20,10 @@ The tester's scripts pass on processes, but for the first wait with snapshots fr
 **Second look.** The first fix barred every name that had been revoked since the parting. A tester, a model, showed on processes that this revoked the rightful spare of a dead node which had never been replaced before, so its line missed a rollback.
 The bar now needs the plan's evidence. `TestAMergeEndsNoSpareForAMachineThatTheLostHistoryHadNotReplaced` failed first.
 
+**Third look.** The same tester showed two more false exits of 0 on processes, which the fix had missed. If an identity folder had made HQ leap before any plant called, no merge doubted the rollback. Every merge now doubts those from before the last leap that its plan lacks
+(`TestAMergeDoubtsARollbackThatTheLostHistoryLacksWhoeverHasLeapt`). And only a restore allowed for any version having served in the lost history, so after snapshots a rollback passed over a plant that was retired before it. Every leap now does
+(`TestAfterSnapshotsAnyVersionMayHaveServedOnANodeThatIsRetiredLater`). Both tests failed first.
+
 ## What stays open
 
 **A wait that ends before the merge.** A plain restart of HQ with a plant cut off gives HQ the same disks and messages. To be right after snapshots, every canary's rollback would have to await every plant.

@@ -26,5 +26,7 @@ back only if HQ knows that the files of that name have been good. Otherwise it g
 A file at HQ says nothing of what the line ran, so the merge now always takes the plan's record. It does so also for a line that the plan still lists, unless HQ is only ahead of it.
 `TestALineThatAFileRetiresAfterARestoreReturnsWithTheVersionThatItsPlantHadForIt` failed first, and the tester's script passes.
 
-**Open.** If the file lists the line before the plant has called, the line has the backup's version, and the merge leaves it. To replace it would need files for which the plan has no digest, so that was not attempted.
+**Open.** If the file lists the line before the plant has called, the line has the backup's version, and the merge leaves it. Since [a file that changes nothing counts](bug-unchanged-fleet-file-is-undone.md), that holds for such a file too, where the merge used to stop the line.
+We let the merge give the line the plan's record, if HQ knew those versions to have been good and nobody had chosen another since. The pinned test passed, but `TestLinesChangeOnlyWhenTheyShould` failed: a line moved to a version that neither side's roster had for it.
+That may be the checker's blind spot, but there was no time to have it replaced and read, so the change was undone.
 `TestALineThatIsListedBeforeItsPlantReturnsGetsTheVersionThatItLeftOn` is expected to fail.

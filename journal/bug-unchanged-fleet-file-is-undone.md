@@ -11,4 +11,4 @@ The plant returned, and the merge retired the line again and went on deleting re
 
 **Test.** `TestTheFirstFleetFileAfterALossStandsAlthoughItChangesNothing` failed first. The tester's script passes on processes.
 
-**Cost.** One epoch, and until then `--dry-run` reports a change. After snapshots, it holds only [once a plant has called](bug-changes-before-hq-knows-it-is-behind.md).
+**Cost.** One epoch, and until then `--dry-run` reports a change. A line that the plant had retired now runs on [the backup's version](bug-restore-forgets-a-retired-lines-versions.md), which may be older than the one that it left on. After snapshots, it holds only [once a plant has called](bug-changes-before-hq-knows-it-is-behind.md).

@@ -91,7 +91,6 @@ func (c remember) decide(d *draft) error { //nolint:unparam // Command needs the
 	if lost {
 		d.say(api.ActionMerge, "", "HQ was %s at epoch %d", what, d.Epoch)
 		d.leapPast(c.Ended.Epoch, d.Epoch, what)
-		d.noteRestore()
 	}
 	if due {
 		d.endAgain(c.Ended)

@@ -104,3 +104,10 @@ func TestALineThatIsListedBeforeItsPlantReturnsGetsTheVersionThatItLeftOn(t *tes
 	wantServes(t, s, "v2", "p1/l1")
 	knownissue.Expect(t, s.serves("p1/l2") == "v2", "the line serves %s", s.serves("p1/l2"))
 }
+
+func TestAPlantsRollbackTakesATwinThatWasMadeWithFromBeforeIt(t *testing.T) {
+	s := ship(t, commit(t, ship(t, founded(t, grid(1, 2)), "v2", "p1/l1"), Republish{From: "v2", Version: "v2b"}), "v2b", "p1/l2")
+	s = commit(t, s, Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}})
+	wantServes(t, s, "v1", "p1/l1")
+	knownissue.Expect(t, s.serves("p1/l2") == "v1", "the other line serves %s", s.serves("p1/l2"))
+}

@@ -40,8 +40,8 @@ func (c Merge) decide(d *draft) error {
 	if p.Epoch >= d.recovery().Epoch {
 		// No earlier leap has allowed for this history, of which other plants may hold later epochs still.
 		d.leapPast(max(p.Epoch, c.Ended.Epoch), m.parted, "found to be behind "+string(c.Plant))
-		m.doubtRollbacks()
 	}
+	m.doubtRollbacks()
 	m.takeWithdrawals()
 	d.keepRefusals(p.Refusals)
 	if clash := m.clash(); c.Superseded || clash != "" {
@@ -83,13 +83,16 @@ func (c Merge) decide(d *draft) error {
 	return nil
 }
 
-// doubtRollbacks makes the rollbacks since the parting await every line: HQ did not know then that it was behind.
+// doubtRollbacks makes a rollback await every line if HQ made it before it knew that it was behind. The plan then lacks it,
+// unless the lost history had one too. For those, only the merge that leaps goes by the parting, which may be far too early later.
 func (m merger) doubtRollbacks() {
+	leap, leaps := m.recovery().Epoch, m.raised
 	for _, v := range m.withdrawals() {
-		if w := m.Withdrawn[v]; w.Epoch > m.parted && !slices.Contains(w.Exposed, fleet.Everything) {
+		w := m.Withdrawn[v]
+		unshared := !slices.Contains(m.plan.Withdrawn, v) || leaps && w.Epoch > m.parted
+		if unshared && w.Epoch < leap && !slices.Contains(w.Exposed, fleet.Everything) {
 			w.Exposed, w.Confirmed, w.Finished = []fleet.Scope{fleet.Everything}, nil, 0
 			m.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
-			m.noteForgotten(v)
 			m.detail("the rollback of %s now awaits every line, since HQ may have forgotten where it ran", v)
 		}
 	}

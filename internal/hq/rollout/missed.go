@@ -32,7 +32,10 @@ type CatchUp struct {
 	Release plan.Release
 }
 
-func (c CatchUp) decide(d *draft) error { //nolint:unparam // Command needs the result
+func (c CatchUp) decide(d *draft) error {
+	if d.Frozen() != nil {
+		return refused("the fleet has been frozen since %s was found ready for %s", c.Plant, c.Release.Version)
+	}
 	d.setGood(func(line fleet.Line) []plan.Release {
 		good := d.Good[line.ID]
 		if i := slices.IndexFunc(good, missed(c.Release)); i >= 0 && line.ID.Plant() == c.Plant {

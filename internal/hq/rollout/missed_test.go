@@ -163,3 +163,8 @@ func TestAMergeBringsNoWaitForTheVersionThatARollbackHasNamedSince(t *testing.T)
 	s = commit(t, ways["restore"](t, old), Rollback{Version: "v1", To: "v3"})
 	wantMissed(t, mergeFrom(t, s, lost, "p2"), "p2", "after the rollback of a mere fallback", "v3")
 }
+
+func TestAFreezeThatOvertakesAPlantsCatchUpHoldsIt(t *testing.T) {
+	s := shipWithoutP2(t, commit(t, founded(t, grid(2, 1)), publish("v3")), "v3")
+	says(t, commit(t, s, Freeze{}), CatchUp{Plant: "p2", Release: s.Good["p2/l1"][0]}, ErrRefused, "frozen")
+}

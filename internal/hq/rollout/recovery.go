@@ -109,6 +109,7 @@ func (d *draft) leapPast(highest, parted plan.Epoch, what string) {
 	r := d.recovery()
 	r.First, r.Backup, r.Epoch = cmp.Or(r.First, r.Epoch, parted), parted, d.Epoch
 	d.put(Patch{Recovery: &r})
+	d.noteRestore()
 	for _, r := range d.Active() {
 		d.pause(*r, "paused because HQ was "+what)
 		d.detail("paused the rollout of %s", r.Version)

@@ -37,7 +37,6 @@ func (c Restore) decide(d *draft) error { //nolint:unparam // Command needs the 
 		r.Drill, r.Isolated = c.Drill, len(d.LiveWebhooks()) > 0
 		d.put(Patch{Recovery: &r})
 	}
-	d.noteRestore()
 	d.endAgain(c.Ended)
 	d.say(api.ActionRestore, "", "HQ was %s at epoch %d", what, backup)
 	return nil

@@ -162,3 +162,24 @@ func TestARetirementBeforeAnyPlantHasCalledLeavesForgottenSparesInDoubt(t *testi
 		t.Error("a retirement that both histories have is in doubt")
 	}
 }
+
+func TestAMergeDoubtsARollbackThatTheLostHistoryLacksWhoeverHasLeapt(t *testing.T) {
+	snapshot := founded(t, grid(2, 1))
+	lost, back := ship(t, snapshot, "v2", "'*'"), commit(t, snapshot, Rollback{Version: "v2"})
+	s := commit(t, byAdmin(t, back, publish("v3")), remember{Ended{PlanKey: 1}})
+	if w := mergeFrom(t, s, lost, "p1").Withdrawn["v2"]; !slices.Contains(w.Exposed, fleet.Everything) {
+		t.Errorf("after the leap for an identity folder, the rollback is %+v", w)
+	}
+	if w := mergeFrom(t, back, commit(t, lost, Rollback{Version: "v2"}), "p1").Withdrawn["v2"]; !slices.Contains(w.Exposed, fleet.Everything) {
+		t.Errorf("the rollback that both sides have made is %+v", w)
+	}
+}
+
+func TestAfterSnapshotsAnyVersionMayHaveServedOnANodeThatIsRetiredLater(t *testing.T) {
+	snapshot := founded(t, grid(2, 1))
+	s := mergeFrom(t, snapshot, ship(t, snapshot, "v2", "p2"), "p1")
+	s = commit(t, s, ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything}, Rollback{Version: "v2"})
+	if left := s.Left["p2/l1/n1"]; left < s.First["v2"] {
+		t.Errorf("the node left at epoch %d, and v2 counts as unused until %d", left, s.First["v2"])
+	}
+}
