@@ -19,5 +19,9 @@ That rule first held only on lines of two, lest steady scoring keep a mate from 
 
 **Cost.** A turn can come 0.3 s later. A part can be late by the rest of that one reference, which may also still crash the model.
 
-**Still open.** A mate that is killed gives no word, so parts are sent on until the task's second is over: `TestANodeThatScoresSendsNoPartToAMateThatHasDied`. The Go client asks the node again.
-The node could ask its mates before each refusal. We did not build that: it adds a call to a part that is short of time, and the mate can still die with the part in hand.
+## A mate that is killed
+
+The same tester killed the mate, which gives no word. A station that asked each node once lost 45 parts in 8 kills. The node now asks its mates before each such refusal, and takes the first that is free.
+If none is, the part waits, and the task ends. `TestANodeThatScoresSendsNoPartToAMateThatHasDied` was an expected failure before. The cost is one call in the plant for each part that is sent on.
+
+The script then lost 7 parts in 7 kills. It kills within 20 ms of a refusal, so the mate has that part in hand. No node can foresee that, after any 503: the station must ask again, as the Go client does.

@@ -27,6 +27,7 @@ func onALineOfTwo(good ...plan.Release) *node {
 		p.Models[r.Version] = plan.Model{}
 	}
 	memory := swap.Memory{Memory: fence.Memory{Plan: p}, Served: good[0], Judge: good[0].Version}
+	memory.Addresses = map[fleet.NodeID]string{mate: "mate"}
 	n := &node{Machine: &host.Machine{}, id: self, rules: swap.New(0, self, 1, 2, memory)}
 	n.rules.Step(0, func(plan.Digest) bool { return true })
 	return n

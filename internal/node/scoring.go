@@ -36,7 +36,7 @@ type scoring struct {
 	done chan struct{}
 	// began is when it was given that.
 	began time.Duration
-	// freeMates counts the line mates that were free when the task began. It is zero once one has asked to leave.
+	// freeMates counts the line mates that were free when the task began. It is zero once one has asked to leave, or none answers.
 	freeMates int
 	// settled is signalled when the node has no live part left.
 	settled chan struct{}
@@ -216,7 +216,7 @@ func (n *node) takeGap(v plan.Version) (s *slot, possible bool) {
 	inShadow := v != duty.Version && v == duty.Newer && n.scoring.gaps.usual() <= duty.Deadline*7/8
 	now := clock.Now()
 	if v == duty.Version && n.scoring.freeMates == 0 && !n.rules.OnlyNode() {
-		// Since the node took the task, it has begun to serve the version or a mate has asked to leave.
+		// Since the node took the task, it has begun to serve the version or can no longer count on its mates.
 		return nil, false
 	}
 	if duty.Version != "" && !inShadow && !n.scoring.gaps.open(now, duty.Deadline, n.scoring.freeMates) {
@@ -282,15 +282,40 @@ func (n *node) passReference(upload time.Duration) error {
 	select {
 	case <-done:
 	case <-timer.C:
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		if s.freeMates > 0 {
+		if n.leaveToMate(done) {
 			n.counters.SentOn.Add(1)
-			n.rules.SentToMate(clock.Now())
 			return errScoring
 		}
 	}
 	return nil
+}
+
+// leaveToMate reports whether a mate says that it is free before the reference is done. One that was may have died since.
+func (n *node) leaveToMate(done <-chan struct{}) bool {
+	n.mu.Lock()
+	mates, covered := n.rules.MateAddresses(), n.scoring.freeMates > 0
+	n.mu.Unlock()
+	if !covered {
+		return false
+	}
+	// The first answer decides, since a silent mate takes longer than the part has.
+	answers := make(chan bool, len(mates)+1)
+	n.background.Go(func() { answers <- n.tell(mates, hazard{}, func() { answers <- true }) })
+	select {
+	case <-done:
+		return false
+	case covered = <-answers:
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !covered {
+		n.scoring.freeMates = 0
+	}
+	if n.scoring.freeMates == 0 {
+		return false
+	}
+	n.rules.SentToMate(clock.Now())
+	return true
 }
 
 // leavePort ends what passReference began.

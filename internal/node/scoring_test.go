@@ -2,6 +2,10 @@ package node
 
 import (
 	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,13 +14,22 @@ import (
 	"kestrel/internal/node/swap"
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/poll"
-	"kestrel/internal/platform/knownissue"
 )
+
+// mateAt is the way to a mate that says that it is free, unless there is an error.
+type mateAt struct{ err error }
+
+func (m mateAt) RoundTrip(*http.Request) (*http.Response, error) {
+	if m.err != nil {
+		return nil, m.err
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"free": true}`))}, nil
+}
 
 // scoringWithAFreeMate returns a node whose serving model has a reference in hand, for longer than a part can wait.
 func scoringWithAFreeMate() *node {
 	n := onALineOfTwo(v1)
-	n.counters = metrics.NewNode()
+	n.counters, n.LAN = metrics.NewNode(), &http.Client{Transport: mateAt{}}
 	n.orders = swap.Orders{Duty: swap.Duty{Version: "v1", Deadline: deadline}, Wake: swap.Never}
 	n.scoring = scoring{slot: &slot{version: "v1"}, done: make(chan struct{}), freeMates: 1}
 	return n
@@ -55,10 +68,11 @@ func TestANodeThatScoresSendsNoPartToAMateThatItLetsGo(t *testing.T) {
 }
 
 func TestANodeThatScoresSendsNoPartToAMateThatHasDied(t *testing.T) {
-	n := scoringWithAFreeMate()
-	if mates := n.rules.MateAddresses(); len(mates) > 0 {
-		t.Fatalf("the node could reach %v", mates)
-	}
-	err := n.passReference(0)
-	knownissue.Expect(t, err == nil, "the part gets %q", err)
+	synctest.Test(t, func(t *testing.T) {
+		n := scoringWithAFreeMate()
+		n.LAN.Transport = mateAt{err: net.ErrClosed}
+		if err := n.passReference(0); err != nil || n.scoring.freeMates > 0 {
+			t.Errorf("the part gets %v, and the node counts on %d mates", err, n.scoring.freeMates)
+		}
+	})
 }
