@@ -20,6 +20,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/platform/prose"
+	"kestrel/internal/rpc"
 )
 
 var filterNames = []string{"defective", "good", "imported", "collected", "class"}
@@ -133,7 +134,8 @@ func referenceTable(p *page, references []reference.Listed) {
 	p.table("", rows)
 }
 
-// saveReferences writes each reference's images, named so that 'references add' reads them back.
+// saveReferences writes each reference's images, named so that 'references add' reads them back. One that is lost fails it
+// only once the others are saved.
 func saveReferences(ctx context.Context, client *plantClient, dir string, references []reference.Listed) error {
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return badInput(err)
@@ -148,14 +150,15 @@ func saveReferences(ctx context.Context, client *plantClient, dir string, refere
 	for _, r := range references {
 		taken[strings.ToLower(folderOf(r))] = true
 	}
+	var lost []error
 	for _, r := range references {
-		files := map[string][]byte{}
-		for _, input := range r.Inputs {
-			suffix, data, err := fetchInput(ctx, client, r, input)
-			if err != nil {
-				return fmt.Errorf("save %q: %w", r.ID, err)
-			}
-			files[suffix] = data
+		files, err := fetchInputs(ctx, client, r)
+		if rpc.StatusOf(err) == http.StatusNotFound {
+			lost = append(lost, err)
+			continue
+		}
+		if err != nil {
+			return err
 		}
 		if err := root.MkdirAll(folderOf(r), 0o750); err != nil {
 			return err
@@ -167,7 +170,7 @@ func saveReferences(ctx context.Context, client *plantClient, dir string, refere
 			}
 		}
 	}
-	return nil
+	return errors.Join(lost...)
 }
 
 // freeStem returns how the paths of a reference's files begin, and marks them as taken. A file system may ignore case.
@@ -195,6 +198,19 @@ func safeName(id string) string {
 		return "_" + name
 	}
 	return name
+}
+
+// fetchInputs returns a reference's images, by what follows the id in their files' names.
+func fetchInputs(ctx context.Context, client *plantClient, r reference.Listed) (map[string][]byte, error) {
+	files := map[string][]byte{}
+	for _, input := range r.Inputs {
+		suffix, data, err := fetchInput(ctx, client, r, input)
+		if err != nil {
+			return nil, fmt.Errorf("save %q: %w", r.ID, err)
+		}
+		files[suffix] = data
+	}
+	return files, nil
 }
 
 // fetchInput returns one of a reference's images, and what follows the id in its file's name.

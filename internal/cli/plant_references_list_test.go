@@ -69,3 +69,27 @@ func TestAnImportNamesEveryFileThatItDidNotSave(t *testing.T) {
 	pretend(t, pki.AgentName("p01", 1), agentWith(api.SiteStatus{}, answering(added)))
 	kestrel(t, "plant", "references", "add", dir, "--line", "l01", "--defective").want(t, exitBadInput, names...)
 }
+
+func TestSavingReferencesGoesOnPastAnImageThatIsLost(t *testing.T) {
+	var listing reference.Listing
+	for _, id := range []string{"a-lost", "b", "c-lost"} {
+		r := reference.Reference{Key: reference.Key(id), ID: id, Origin: reference.Imported}
+		listing.References = append(listing.References, reference.Listed{Line: "l01", Reference: r, Inputs: []string{reference.DefaultInput}})
+	}
+	pretend(t, pki.AgentName("p01", 1), func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path != reference.PathFile:
+			answering(listing)(w, r)
+		case r.FormValue("key") == "b":
+			_, _ = w.Write([]byte("G b"))
+		default:
+			refusing(http.StatusNotFound, "no image")(w, r)
+		}
+	})
+	dir := t.TempDir()
+	got := kestrel(t, "plant", "references", "list", "--line", "l01", "--save", dir)
+	if saved, _ := filepath.Glob(filepath.Join(dir, "*", "*", "*")); len(saved) != 1 || filepath.Base(saved[0]) != "b" {
+		t.Errorf("saved %v", saved)
+	}
+	got.want(t, exitBadInput, `save "a-lost"`, `save "c-lost"`)
+}
