@@ -1,17 +1,22 @@
-# A correction did not reach a reference that was older than the retention (partly open)
+# A correction does not reach a reference that is older than the retention (open)
 
 **Found by.** A model that tested the clients, on real processes.
 
-**How it showed.** A good part was labelled defective and collected. After the retention, its correction exited 0 as fitting no part so far, and the reference stayed defective, in every later set.
+**How it showed.** A good part was labelled defective and collected. After the retention, its correction exited 0 as fitting no part so far, and the reference stayed defective.
 
-**Cause.** The library heard of labels only as findings of a part in the ledger's index, and that entry had expired.
+**Cause.** The library hears of labels only as findings of a part in the ledger's index, and that entry has expired.
 
-**Fix.** It also hears of a label that fits no part. A correction or second look marks a reference as disputed if it disagrees with it, and the part is older than the retention.
-That gives one result in any order and at every replay. It leaves the count of labels alone, so a true finding still overrules it: from an agent whose index has the part, or once a record has come.
+**Tried, and undone.** The ledger told the library of each label that fitted no part. A correction or second look then marked a reference as disputed if it disagreed, and the part was older than the retention.
+The finder's script passed. A tester of the fix, a model, then took sound references out of use for good, on real processes:
 
-**Test.** `TestACorrectionReachesAReferenceThatIsOlderThanTheRetention` has the ledger's half, and was expected to fail. `TestALabelAfterTheRetentionDisputesAReferenceThatSaysOtherwise` has the library's. The tester's script passes, with and without `judged`.
+| Trigger | Why |
+|---|---|
+| A late repeat of a keyed correction that a later one had replaced | The key had expired with the record |
+| A second look without `judged` for a new part with a reused id, ahead of its record | It passed for the old part's |
+| An agent on a new disk, after a wrong correction had been undone. With a node's clock eight days slow, nothing need have expired | It copies labels before their records, and each then counted alone |
 
-**Cost.** A sound reference goes out of use if a lab sends an outdated correction again after the retention, or one without `judged` for a new part with that id whose record has yet to come. A set fills up again by itself.
+Once the retention was raised, the old bug came back too. Requiring `judged` would mend only the second row. A label that fits no part cannot tell an expired record from one that is still to come, nor whether a later label has replaced it.
+To give the reference the corrected truth has the same faults, and would put wrong truths into use. A fix needs a reference to keep its part's labels, which is a new format.
+`plant references remove` takes the reference out.
 
-**Open.** The reference does not get the corrected truth. `TestACorrectionAfterTheRetentionGivesItsReferenceTheRightTruth` is expected to fail. This was weighed, and not built: the correction would have to outrank the reference's count of labels, which has no known bound.
-Its time of arrival would do, but on a node whose clock is days slow, a correction that is merely ahead of its record would then outrank every later label and second look. Without `judged` it may also be another part's, and would put a wrong truth into use.
+**Test.** `TestACorrectionReachesAReferenceThatIsOlderThanTheRetention` is expected to fail. Within the retention, its correction arrives.

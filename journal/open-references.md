@@ -7,7 +7,7 @@ Each known issue, and how far we got. The reasoning is a model's.
 | On a line of one slow node, the first part after a stop can be late | [No rule for when to score can prevent it](bug-parts-late-for-references.md). A second copy of the model could: see below |
 | On a line of one node, a reference can crash the serving model | No choice of images can prevent it, and a second copy could: see below |
 | A missed version serves unscored once the line's last one is rolled back | [Tried, and undone](bug-missed-version-serves-unscored-after-a-rollback.md): lines with a sound version marked every verdict |
-| A correction after the retention only takes its reference out of use | [Mended that far](bug-late-correction-leaves-reference.md). To give it the new truth was weighed, and not built |
+| A correction after the retention leaves its reference | [Tried, and undone](bug-late-correction-leaves-reference.md): repeats, reused ids and new disks took sound references out of use |
 | A rollback that no disk took | [No fix is possible](bug-rollback-confirmed-on-no-disk.md): the plant then sees just what it sees after an ordinary power cut |
 
 ## A line of one node

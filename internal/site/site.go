@@ -141,9 +141,8 @@ func newSite(m *host.Machine) (*site, error) {
 	s.ledger, err = ledger.Open(ledger.Options{
 		Dir: filepath.Join(cfg.Data, "ledger"), Self: name, Agents: cfg.Agents, Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts, Withdrawn: s.withdrawn, Now: time.Now,
-		Labelled: s.references.Labelled, Unmatched: s.references.Unmatched,
-		OthersCopied: func() bool { return s.references.Completeness() == references.Whole },
-		Built:        s.built, Isolated: s.isolated,
+		Labelled: s.references.Labelled, OthersCopied: func() bool { return s.references.Completeness() == references.Whole },
+		Built: s.built, Isolated: s.isolated,
 	})
 	if err != nil {
 		return nil, err

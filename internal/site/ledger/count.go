@@ -149,9 +149,7 @@ func (l *Ledger) countLabels(labels []part.Label) error {
 	for i := 0; err == nil && i < len(labels); i++ {
 		l.noteRefill(time.UnixMilli(labels[i].Received))
 		l.index.Put(join.Key(labels[i]), logged)
-		joiner := l.joiner(l.lineOf(labels[i]))
-		joiner.Unmatched = l.Unmatched
-		err = joiner.Label(labels[i])
+		err = l.joiner(l.lineOf(labels[i])).Label(labels[i])
 	}
 	return err
 }

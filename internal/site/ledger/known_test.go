@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/knownissue"
 )
@@ -105,6 +107,27 @@ func TestACorrectionsKeyOutlivesAnAgentThatIsLostBeforeTheOthersUpgrade(t *testi
 	p.correct(b, "monday", allDefective(0, 10, time.Time{}))
 	p.exchange()
 	knownissue.Expect(t, total(b).Defective == 0, "the late copy has undone %d of Tuesday's corrections", total(b).Defective)
+}
+
+// A collected reference outlives its part's record, and hears of labels only through Labelled.
+func TestACorrectionReachesAReferenceThatIsOlderThanTheRetention(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 1)
+	p.settle(a)
+	var told atomic.Pointer[part.Finding]
+	p.inTurn(a, func(l *Ledger) { l.Labelled = func(_ fleet.LineID, f part.Finding) { told.Store(&f) } })
+	p.label(a, allDefective(0, 1, shift))
+	if f := told.Load(); f == nil || !f.Defective {
+		t.Fatalf("the first label gave the finding %+v", f)
+	}
+	for range 2 { // the index starts a new table, and then drops the old one
+		p.inTurn(a, func(l *Ledger) { p.check(l.save()) })
+		p.runFor(a, 8*day)
+	}
+	p.correct(a, "monday", changed(allGood(1), func(l *part.Label) { l.Judged = shift }))
+	knownissue.Expect(t, !told.Load().Defective, "the references were last told %+v", told.Load())
 }
 
 // The copy without a time came before its part was judged, by the node's clock, and so may be for an earlier part.

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -192,33 +191,6 @@ func TestALabelThatCannotMeanWhatItsSenderDidIsRefused(t *testing.T) {
 		if rpc.StatusOf(err) != http.StatusBadRequest || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v", fields, err)
 		}
-	}
-}
-
-// A collected reference outlives its part's record, and must still hear of its labels.
-func TestACorrectionReachesAReferenceThatIsOlderThanTheRetention(t *testing.T) {
-	t.Parallel()
-	p := newPlant(t, 1, 1)
-	a := p.agents[0]
-	p.judge(0, 1)
-	p.settle(a)
-	var told atomic.Pointer[part.Finding]
-	var unmatched atomic.Pointer[part.Label]
-	p.inTurn(a, func(l *Ledger) {
-		l.Labelled = func(_ fleet.LineID, f part.Finding) { told.Store(&f) }
-		l.Unmatched = func(_ fleet.LineID, label part.Label) { unmatched.Store(&label) }
-	})
-	p.label(a, allDefective(0, 1, shift))
-	if f := told.Load(); f == nil || !f.Defective || unmatched.Load() != nil {
-		t.Fatalf("the first label gave the finding %+v", f)
-	}
-	for range 2 { // the index starts a new table, and then drops the old one
-		p.inTurn(a, func(l *Ledger) { p.check(l.save()) })
-		p.runFor(a, 8*day)
-	}
-	p.correct(a, "monday", changed(allGood(1), func(l *part.Label) { l.Judged = shift }))
-	if got := unmatched.Load(); got == nil || got.Part != id(0) || got.Defective || !got.Correction {
-		t.Errorf("the references were told %+v", got)
 	}
 }
 

@@ -61,8 +61,6 @@ type Options struct {
 	Decide func(l plan.Local, evidence string)
 	// Labelled, if set, is told what a part's labels say whenever that changes, and again when they are replayed. It must not wait.
 	Labelled func(fleet.LineID, part.Finding)
-	// Unmatched is told in the same way of a label that fits no part, since a reference outlives its part's record.
-	Unmatched func(fleet.LineID, part.Label)
 	// OthersCopied, if set, reports whether the agent has copied all else that the other agents keep. It must not wait.
 	OthersCopied func() bool
 	// Isolated, if set, reports whether the agent hears no other machine of its plant.

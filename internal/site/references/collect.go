@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -82,27 +81,6 @@ func (lib *Library) Labelled(id fleet.LineID, f part.Finding) {
 		delete(wanted, other)
 	}
 	wanted[key] = &want{Finding: f, since: now, due: now + time.Duration(lib.Number-1)*headStart}
-}
-
-// Unmatched takes a label that fits no part. If it is a correction or a second look for a part whose record has expired, it
-// disputes a reference that says otherwise. Without the part's other labels, nothing can say which of them stands.
-func (lib *Library) Unmatched(id fleet.LineID, label part.Label) {
-	p := lib.plan.Load()
-	if p == nil || !label.Correction && !label.SecondLook {
-		return
-	}
-	expired := label.ReceivedAt().Add(-cmp.Or(p.Site.Retention, fleet.DefaultRetention))
-	lib.mu.Lock()
-	defer lib.mu.Unlock()
-	l := lib.catalog.line(shortName(id))
-	for _, key := range slices.Clone(l.collected[part.NormalID(label.Part)]) {
-		e := l.entries[key].value
-		meant := label.Judged.IsZero() || e.Time.Sub(label.Judged).Abs() < part.Rest
-		if meant && e.Time.Before(expired) && e.Defective != label.Defective {
-			e.Confirmed, e.Disputed = false, true
-			lib.catalog.merge(change{Line: shortName(id), Entry: &e})
-		}
-	}
 }
 
 // relabel reports whether the catalog has the part, or a person has removed it, and brings it up to date. It needs lib.mu.

@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -141,50 +139,4 @@ func TestAnImportOverturnsNoCollectedPartUnlessItIsDisputed(t *testing.T) {
 	if added, err = a.Add(t.Context(), Import{Line: "l01"}, uploads("sure")); err != nil || added.Added != 1 {
 		t.Errorf("after its removal: %+v, %v", added, err)
 	}
-}
-
-func TestALabelAfterTheRetentionDisputesAReferenceThatSaysOtherwise(t *testing.T) {
-	const day = 24 * time.Hour
-	a, b := twoAgents(t)
-	for id, c := range map[string]struct {
-		label      part.Label
-		after, off time.Duration
-	}{
-		"corrected":          {label: part.Label{Correction: true}, after: 8 * day, off: time.Second},
-		"corrected, undated": {label: part.Label{Correction: true}, after: 8 * day},
-		"looked at again":    {label: part.Label{SecondLook: true}, after: 8 * day},
-		"agreed":             {label: part.Label{SecondLook: true, Defective: true}, after: 8 * day},
-		"a first label":      {after: 8 * day},
-		"a later part":       {label: part.Label{Correction: true}, after: 8 * day, off: day},
-		"before its record":  {label: part.Label{Correction: true}, after: 6 * day},
-	} {
-		judged := a.collected(id, "D "+id, len(a.catalog.line("l01").entries)).Judged
-		settle(b)
-		c.label.Part, c.label.Received = id, judged.Add(c.after).UnixMilli()
-		if c.off != 0 {
-			c.label.Judged = judged.Add(c.off)
-		}
-		b.Unmatched(lineID, c.label)
-	}
-	settle(b, a)
-	a.crash()
-	settle(a)
-	a.hasSet("a first label", "a later part", "agreed", "before its record")
-
-	// A node's clock may be so slow that a label which is only ahead of its record looks late.
-	slow := a.collected("slow", "D slow", 60)
-	a.Unmatched(lineID, part.Label{Part: "slow", Correction: true, Received: slow.Judged.Add(8 * day).UnixMilli()})
-	slow.Defective, slow.Labels = false, 2
-	a.Labelled(lineID, slow)
-	a.hasSet("a first label", "a later part", "agreed", "before its record", "slow")
-}
-
-func TestACorrectionAfterTheRetentionGivesItsReferenceTheRightTruth(t *testing.T) {
-	a, _ := twoAgents(t)
-	judged := a.collected("A", "D one view", 1).Judged
-	a.Unmatched(lineID, part.Label{Part: "A", Judged: judged, Correction: true, Received: judged.AddDate(0, 0, 8).UnixMilli()})
-	listing, err := a.List(t.Context(), Query{Line: "l01"})
-	must(t, err)
-	truth := listing.References[0].Truth()
-	knownissue.Expect(t, truth == "good", "the reference is %s", truth)
 }

@@ -55,8 +55,6 @@ type Line struct {
 	Changed func(Change)
 	// Waiting is called with 1 for a label that fits no part, and with -1 once it does. It gets the label's arrival.
 	Waiting func(received time.Time, n int)
-	// Unmatched, if set, is called with each stored label that fits no part when it comes.
-	Unmatched func(fleet.LineID, part.Label)
 }
 
 // entry is a value in the store. Under an id's own key it has the part that came last, and the labels that fit none.

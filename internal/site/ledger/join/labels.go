@@ -78,9 +78,6 @@ func (l *Line) Label(stored part.Label) error {
 	}
 	if p == nil {
 		v.wait(found)
-		if l.Unmatched != nil {
-			l.Unmatched(l.ID, stored)
-		}
 	} else {
 		v.change(p, p.withLabel(found))
 	}
