@@ -12,3 +12,7 @@ The plant returned, and the merge retired the line again and went on deleting re
 **Test.** `TestTheFirstFleetFileAfterALossStandsAlthoughItChangesNothing` failed first. The tester's script passes on processes.
 
 **Cost.** One epoch, and until then `--dry-run` reports a change. A line that the plant had retired now runs on [the backup's version](bug-restore-forgets-a-retired-lines-versions.md), which may be older than the one that it left on. After snapshots, it holds only [once a plant has called](bug-changes-before-hq-knows-it-is-behind.md).
+
+**Second look.** A tester of the fix, a model, showed on processes that the backup's own, stale file now hid `two_people` and a forgotten plant from the merge. Such a file now counts only for the plant's own part of the roster
+(`TestAnOldFileThatChangesNothingHidesNeitherTwoPeopleNorAPlant`, which failed first). So fleet-wide settings still come from the plan, as before the fix: HQ cannot tell a stale file from a current one that equals it.
+`TestAFileThatChangesNothingAfterARestoreKeepsItsSettings` is expected to fail.

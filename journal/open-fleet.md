@@ -16,6 +16,7 @@ Each has a line in the README, and a test that is expected to fail. Models did a
 | Before a plant has shown an HQ from snapshots that it is behind, `--wait` goes by the snapshots | [No fix](bug-changes-before-hq-knows-it-is-behind.md) but to hold up every canary's rollback for any plant that is cut off |
 | Such an HQ forgets a fleet file or a revocation that changes nothing | [Weighed, not built](bug-changes-before-hq-knows-it-is-behind.md): every repeat would begin an epoch |
 | A newer backup undoes the revocation of a replacement that an HQ from snapshots had forgotten | [Not attempted](bug-changes-before-hq-knows-it-is-behind.md) |
+| A returning plant's fleet-wide settings replace those of a file that changed nothing | [Built and dropped](bug-unchanged-fleet-file-is-undone.md): a stale file hid `two_people` and a forgotten plant |
 | A line that is listed again before its plant has called a restored HQ gets the backup's version | [Built and dropped](bug-restore-forgets-a-retired-lines-versions.md): a property test failed |
 | A plant's rollback spares a twin that was made with `--from` before it | Not attempted, and found by reading. HQ may hear of the rollback late, so it cannot tell such a twin from one that answers a false alarm |
 | The file of a forgotten rollout exits 2 | Built and dropped, as below |

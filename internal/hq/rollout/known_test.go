@@ -111,3 +111,10 @@ func TestAPlantsRollbackTakesATwinThatWasMadeWithFromBeforeIt(t *testing.T) {
 	wantServes(t, s, "v1", "p1/l1")
 	knownissue.Expect(t, s.serves("p1/l2") == "v1", "the other line serves %s", s.serves("p1/l2"))
 }
+
+func TestAFileThatChangesNothingAfterARestoreKeepsItsSettings(t *testing.T) {
+	backup, same := founded(t, grid(1, 1)), ApplyFleet{File: fleetFile(t, grid(1, 1))}
+	lost := commit(t, backup, ApplyFleet{File: fleetFile(t, "settings: {health_max_age: 7m}\n"+grid(1, 1))})
+	s := mergeFrom(t, commit(t, ways["restore"](t, backup), same), lost, "p1")
+	knownissue.Expect(t, len(s.Fleet.Diff(same.File)) == 0, "the file would change %v", s.Fleet.Diff(same.File))
+}

@@ -19,7 +19,7 @@ func (m merger) takeRoster() {
 	for _, line := range m.plan.Lines {
 		theirs.Lines = append(theirs.Lines, line.Line)
 	}
-	ours, applied := next.Plant(theirs.ID), m.fleetAppliedSinceParting()
+	ours, applied := next.Plant(theirs.ID), m.fleetAppliedFrom(m.parted+1)
 	switch {
 	case ours != nil && applied:
 		ours.Lines = m.withForgottenNodes(ours.Lines, theirs.Lines)
@@ -80,13 +80,14 @@ func (m merger) takeMaintenance(before map[fleet.NodeID]plan.Epoch) {
 	m.put(Patch{Left: left})
 }
 
-// hasNewestRoster reports whether the plan is the latest word on what concerns the whole fleet.
+// hasNewestRoster reports whether the plan is the latest word on what concerns the whole fleet. A file that changed nothing
+// may be the backup's own, so it must hide neither two_people nor a forgotten plant.
 func (m merger) hasNewestRoster() bool {
 	later := func(e plan.Epoch) bool { return e > m.plan.Epoch }
-	return !m.fleetAppliedSinceParting() && !slices.ContainsFunc(slices.Collect(maps.Values(m.recovery().Merged)), later)
+	since, _ := m.opening(m.parted + 1)
+	changed := func(e *api.Entry) bool { return e.Action == api.ActionApplyFleet && e.Summary != sameFleet }
+	return !slices.ContainsFunc(m.History[since:], changed) && !slices.ContainsFunc(slices.Collect(maps.Values(m.recovery().Merged)), later)
 }
-
-func (m merger) fleetAppliedSinceParting() bool { return m.fleetAppliedFrom(m.parted + 1) }
 
 func (s *State) fleetAppliedFrom(epoch plan.Epoch) bool {
 	since, _ := s.opening(epoch)

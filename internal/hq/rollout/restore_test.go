@@ -346,3 +346,12 @@ func TestALineThatAFileRetiresAfterARestoreReturnsWithTheVersionThatItsPlantHadF
 		})
 	}
 }
+
+func TestAnOldFileThatChangesNothingHidesNeitherTwoPeopleNorAPlant(t *testing.T) {
+	backup := commit(t, founded(t, grid(1, 1)), token("bob", plan.Admin))
+	lost := commit(t, backup, ApplyFleet{File: fleetFile(t, twoPeople+grid(2, 1)), Initial: "v1"})
+	s := mergeFrom(t, commit(t, ways["restore"](t, backup), ApplyFleet{File: fleetFile(t, grid(1, 1))}), lost, "p1")
+	if !s.Fleet.Settings.TwoPeople || s.ForgottenPlants() != 1 {
+		t.Errorf("two_people is %v, and HQ misses %d plants", s.Fleet.Settings.TwoPeople, s.ForgottenPlants())
+	}
+}

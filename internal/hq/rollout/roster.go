@@ -11,6 +11,9 @@ import (
 	"kestrel/internal/platform/prose"
 )
 
+// sameFleet is the summary of a fleet file that changes nothing. Merges know such an entry by it.
+const sameFleet = "the fleet is already as the file says"
+
 func (c ApplyFleet) decide(d *draft) error {
 	if _, known := d.Models[c.Initial]; c.Initial != "" && !known {
 		return unpublished(c.Initial)
@@ -37,11 +40,11 @@ func (c ApplyFleet) decide(d *draft) error {
 		d.trustRoster()
 	}
 	if len(d.patches) == 0 {
-		d.say(api.ActionApplyFleet, "", "the fleet is already as the file says")
+		d.say(api.ActionApplyFleet, "", sameFleet)
 		if d.awaitsFleetFile() {
 			d.raise()
 			d.put(Patch{})
-			d.detail("HQ has lost a part of its history, so it records the file: no plant's older one replaces it now")
+			d.detail("HQ has lost a part of its history, so it records the file: no plant's plan takes its lines or nodes away now")
 		}
 		return nil
 	}
