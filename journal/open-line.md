@@ -19,6 +19,7 @@ Each known issue, and how far we got. The reasoning is a model's.
 | A node that was off takes a missed version when its own is rolled back | [Built, and undone](bug-node-that-was-off-takes-a-missed-version.md): a full disk then held up a rollback |
 | A plant that is cut off just before a promotion swaps in a freeze | Not attempted: see below |
 | A node in shadow answers 400 to a file that only a mate decodes | [Built, and undone](bug-shadow-node-answers-400.md): broken frames then made other parts late |
+| A node stops on the word of a mate that reads no frame | Not attempted: see below |
 | A frame that kills a node | Tried, and not kept: see below |
 | Agents that do not hear each other both fetch | Partly impossible, and the rest not attempted: see below |
 | The same words for a skipped version and a weaker one | Not attempted. The words are true, and both kinds are treated alike. To tell them apart takes a second list on nodes and in reports, and a second mark in plans |
@@ -29,6 +30,14 @@ A model read of this, and we showed it on processes: a plant served v2 as a cand
 
 HQ [marks a promotion as missed](bug-excused-plant-changes-in-a-freeze.md#the-second-fix) only where it knows of no node on the version, and this plant's last reports were fresh. No report can show that the link will carry the next plan.
 A fix would mark every plant at every promotion, or have nodes ask before each move forward to a good version. The first would mark the very version that nodes serve, and the second was built once, and held up a cancel. The plant does get a version that it has served, and that has passed its gate.
+
+## A mate that reads no frame
+
+A tester, a model, showed it on processes. A camera changed during a shadow wave, and one node of two went back to the version that read its frames. The other kept the shadow, and [sent every part on](bug-shadow-node-answers-400.md).
+The first then got SIGTERM, and ended at once: 120 of 400 parts had no verdict.
+
+We weighed two rules, and built neither. If ten parts without a verdict made a node no cover, a line that reads nothing could swap no one-slot node, and a standby that gets only broken frames would keep its mate from ever stopping.
+If they made it give its version up, broken frames would give the shadow an older incumbent.
 
 ## A frame that kills a node
 

@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/knownissue"
 )
 
 func (s *script) report() health.Node { return s.node.Poll(s.now, 0).Poll.Report }
@@ -317,4 +318,15 @@ func TestAOneSlotNodeDoesNotServeAnOlderCandidateThatWasCancelledAsItLoaded(t *t
 	s.serves("")
 	s.loads("v2")
 	s.serves("v2")
+}
+
+func TestNoMateStopsOnTheWordOfANodeThatReadsNoFrame(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.judged(1, "v1", "")
+	if s.wait(handover); !s.node.Stays() {
+		t.Fatal("the node does not stay although it judges")
+	}
+	s.unjudged(2*longRun, "")
+	answer := s.node.Asked(s.now, poll.Mate{ID: mate, Serving: true, Leaving: true, Quitting: true})
+	knownissue.Expect(t, !answer.Stays(fleet.Node{}), "it says that it stays, and reports %q", s.report().Parts)
 }
