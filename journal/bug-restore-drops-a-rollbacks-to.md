@@ -7,9 +7,10 @@ The plant returned, and served v2 for good. A repeat of the rollback moved nothi
 
 **Cause.** A restore takes the lines of an HQ that was itself behind only where they would have nothing. It kept the record of the `--to`, which made the next one a repeat.
 
-**Fix.** It gives the named version to each line that the rollback had moved, and that the backup too has on the withdrawn version. Copying the replaced state's whole list would bring back what
+**Tried and undone.** The restore gave the named version to each line that had it in the replaced state, and that the backup had on the withdrawn version. That
+[sent other lines back](bug-restore-applies-a-to-that-moved-nothing.md). Copying the replaced state's whole list would bring back what
 [the line has long lost](bug-restore-gives-a-held-line-its-former-product.md).
 
-**Test.** `TestARestoreOverAnHQThatWasBehindKeepsTheVersionThatARollbackNamed` failed first. The tester's script passes on processes.
+A further tester, a model, showed on processes two forms that the attempt had missed: a second rollback, of the version that the first had named, and a `--to` for a rollback that the backup has without one. Nothing was tried for those.
 
-**Cost.** None known.
+**Open.** `TestARestoreOverAnHQThatWasBehindKeepsTheVersionThatARollbackNamed` and `TestARestoreOverAnHQThatWasBehindKeepsTheVersionThatASecondRollbackNamed` are expected to fail.

@@ -23,8 +23,8 @@ back only if HQ knows that the files of that name have been good. Otherwise it g
 `TestALineThatLeftAfterTheBackupReturnsWithItsVersionAfterARestoreToEmptyDisks` failed first, in the rules.
 
 **Third look.** A further tester, a model, showed on processes that the manual's own order defeated this: the current fleet file, applied before the plant had called, recorded the backup's version, and the merge kept that.
-A file at HQ says nothing of what the line ran, so the merge now always takes the plan's record. It does so also for a line that the plan still lists, unless HQ is only ahead of it.
-`TestALineThatAFileRetiresAfterARestoreReturnsWithTheVersionThatItsPlantHadForIt` failed first, and the tester's script passes.
+We let the merge always take the plan's record, also for a line that the plan still lists, unless HQ was only ahead of it. That [lost a rollback's `--to`](bug-merge-drops-a-retired-lines-to.md), and was undone.
+`TestALineThatAFileRetiresAfterARestoreReturnsWithTheVersionThatItsPlantHadForIt` is expected to fail.
 
 **Open.** If the file lists the line before the plant has called, the line has the backup's version, and the merge leaves it. Since [a file that changes nothing counts](bug-unchanged-fleet-file-is-undone.md), that holds for such a file too, where the merge used to stop the line.
 We let the merge give the line the plan's record, if HQ knew those versions to have been good and nobody had chosen another since. The pinned test passed, but `TestLinesChangeOnlyWhenTheyShould` failed: a line moved to a version that neither side's roster had for it.

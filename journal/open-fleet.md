@@ -18,6 +18,8 @@ Each has a line in the README, and a test that is expected to fail. Models did a
 | A newer backup undoes the revocation of a replacement that an HQ from snapshots had forgotten | [Not attempted](bug-changes-before-hq-knows-it-is-behind.md) |
 | A returning plant's fleet-wide settings replace those of a file that changed nothing | [Built and dropped](bug-unchanged-fleet-file-is-undone.md): a stale file hid `two_people` and a forgotten plant |
 | A line that is listed again before its plant has called a restored HQ gets the backup's version | [Built and dropped](bug-restore-forgets-a-retired-lines-versions.md): a property test failed |
+| A line that a fleet file leaves out before its plant has called a restored HQ returns with the backup's version | [Built and undone](bug-merge-drops-a-retired-lines-to.md): the merge took a rollback's `--to` from a retired line |
+| A restore over an HQ that was behind drops a rollback's `--to` | [Built and undone](bug-restore-applies-a-to-that-moved-nothing.md): it sent lines back for a `--to` that had moved none |
 | A plant's rollback spares a twin that was made with `--from` before it | Not attempted, and found by reading. HQ may hear of the rollback late, so it cannot tell such a twin from one that answers a false alarm |
 | The file of a forgotten rollout exits 2 | Built and dropped, as below |
 

@@ -118,3 +118,47 @@ func TestAFileThatChangesNothingAfterARestoreKeepsItsSettings(t *testing.T) {
 	s := mergeFrom(t, commit(t, ways["restore"](t, backup), same), lost, "p1")
 	knownissue.Expect(t, len(s.Fleet.Diff(same.File)) == 0, "the file would change %v", s.Fleet.Diff(same.File))
 }
+
+func TestARestoreOverAnHQThatWasBehindKeepsTheVersionThatARollbackNamed(t *testing.T) {
+	old := ship(t, ship(t, founded(t, grid(2, 1)), "v2", "'*'"), "v3", "'*'")
+	backup := ship(t, old, "v4", "p2")
+	back := Rollback{Version: "v3", To: "v1"}
+	for name, behind := range map[string]*State{
+		"snapshots": commit(t, old, labelToken("lab", "p1")),
+		"empty":     byAdmin(t, mergeFrom(t, ways["empty"](t, old), old, "p1", "p2"), publish("v1")),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := restoreOver(t, backup, commit(t, behind, back))
+			wantServes(t, s, "v4", "p2/l1") // it had moved on
+			wantServes(t, mergeFrom(t, s, ship(t, commit(t, behind, back), "v5", "p1"), "p1"), "v5", "p1/l1")
+			restored, merged := s.serves("p1/l1"), mergeFrom(t, s, behind, "p1").serves("p1/l1")
+			knownissue.Expect(t, restored == "v1" && merged == "v1", "the line has %s after the restore, and %s after the merge", restored, merged)
+		})
+	}
+}
+
+func TestARestoreOverAnHQThatWasBehindKeepsTheVersionThatASecondRollbackNamed(t *testing.T) {
+	old := ship(t, ship(t, ship(t, founded(t, grid(1, 1)), "v2", "'*'"), "v3", "'*'"), "v4", "'*'")
+	for name, c := range map[string]struct{ backup, behind *State }{
+		"of the next version": {commit(t, old, labelToken("lab", "p1")), commit(t, old, Rollback{Version: "v4", To: "v2"}, Rollback{Version: "v2", To: "v1"})},
+		"of the same version": {commit(t, old, Rollback{Version: "v4"}), commit(t, old, Rollback{Version: "v4", To: "v1"})},
+	} {
+		t.Run(name, func(t *testing.T) {
+			wantServes(t, c.behind, "v1", "p1/l1")
+			s := restoreOver(t, c.backup, c.behind)
+			knownissue.Expect(t, s.serves("p1/l1") == "v1", "the line serves %s", s.serves("p1/l1"))
+		})
+	}
+}
+
+func TestALineThatAFileRetiresAfterARestoreReturnsWithTheVersionThatItsPlantHadForIt(t *testing.T) {
+	backup := founded(t, grid(1, 2))
+	retire, list := ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything}, ApplyFleet{File: fleetFile(t, grid(1, 2))}
+	promoted := ship(t, backup, "v2", "'*'")
+	for name, lost := range map[string]*State{"it had left": commit(t, promoted, retire), "it was listed": promoted} {
+		t.Run(name, func(t *testing.T) {
+			s := commit(t, mergeFrom(t, commit(t, ways["restore"](t, backup), retire), lost, "p1"), list)
+			knownissue.Expect(t, s.serves("p1/l2") == "v2", "the line serves %s", s.serves("p1/l2"))
+		})
+	}
+}

@@ -44,24 +44,15 @@ func (m merger) takeRoster() {
 		m.setRoster(&next)
 	}
 	m.takeMaintenance(left)
-	m.takeRetired()
+	if !m.fleetChangedSinceParting() {
+		m.put(Patch{RetiredGood: m.plan.Retired})
+	}
 	if m.Fleet.Plant(theirs.ID) == nil {
 		// No fleet file names a closed plant's retention, so it must not fall to an older one.
 		site := theirs.Site
 		site.Retention = max(retention(site), m.Closed[theirs.ID].Retention)
 		m.put(Patch{Closed: map[fleet.PlantID]fleet.Site{theirs.ID: site}})
 	}
-}
-
-// takeRetired takes the plan's word on what its lines had when they left, also if it is HQ that has retired them since.
-func (m merger) takeRetired() {
-	had := map[fleet.LineID][]plan.Release{}
-	for _, line := range m.plan.Lines {
-		if len(line.Good) > 0 && !m.Fleet.Has(fleet.Scope(line.ID)) && !m.hqIsAhead(line, line.Good, m.RetiredGood[line.ID]) {
-			had[line.ID] = line.Good
-		}
-	}
-	m.put(Patch{RetiredGood: overlay(m.plan.Retired, had)})
 }
 
 // takeMaintenance dates the plan's nodes in maintenance, or their last reports from before it would show them at work.
@@ -84,9 +75,12 @@ func (m merger) takeMaintenance(before map[fleet.NodeID]plan.Epoch) {
 // may be the backup's own, so it must hide neither two_people nor a forgotten plant.
 func (m merger) hasNewestRoster() bool {
 	later := func(e plan.Epoch) bool { return e > m.plan.Epoch }
+	return !m.fleetChangedSinceParting() && !slices.ContainsFunc(slices.Collect(maps.Values(m.recovery().Merged)), later)
+}
+
+func (m merger) fleetChangedSinceParting() bool {
 	since, _ := m.opening(m.parted + 1)
-	changed := func(e *api.Entry) bool { return e.Action == api.ActionApplyFleet && e.Summary != sameFleet }
-	return !slices.ContainsFunc(m.History[since:], changed) && !slices.ContainsFunc(slices.Collect(maps.Values(m.recovery().Merged)), later)
+	return slices.ContainsFunc(m.History[since:], func(e *api.Entry) bool { return e.Action == api.ActionApplyFleet && e.Summary != sameFleet })
 }
 
 func (s *State) fleetAppliedFrom(epoch plan.Epoch) bool {

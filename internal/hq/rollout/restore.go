@@ -9,7 +9,6 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/prose"
 )
 
 // Restore must be the first change to a state that comes from a backup. It leaps to an epoch that HQ cannot have
@@ -52,7 +51,6 @@ type inherit struct {
 
 func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the result
 	d.say(api.ActionMerge, "", "kept what HQ had decided since the backup")
-	backup := d.State
 	c.keepWithdrawals(d)
 	d.keepRefusals(c.replaced.Refusals)
 	if heard := laterThan(c.replaced.Heard, d.Heard); len(heard) > 0 {
@@ -74,8 +72,6 @@ func (c inherit) decide(d *draft) error { //nolint:unparam // Command needs the 
 				d.retell(r)
 			}
 		}
-	} else {
-		c.keepRedirects(d, &backup)
 	}
 	for _, plant := range d.Fleet.Plants {
 		p := c.replaced.Plan(plant.ID)
@@ -117,25 +113,6 @@ func (c inherit) keepWithdrawals(d *draft) {
 			_, known := c.replaced.Models[twin]
 			return known
 		})
-	}
-}
-
-// keepRedirects repeats a --to for the lines that it had moved, if the backup too has them on the version that they left.
-func (c inherit) keepRedirects(d *draft, backup *State) {
-	for _, from := range without(c.replaced.withdrawals(), backup.IsWithdrawn) {
-		to := c.replaced.Withdrawn[from].To
-		if d.available(to) != nil {
-			continue
-		}
-		leaving, others := backup.running(from), d.otherLines(to)
-		moved := func(line fleet.LineID) bool {
-			fits := !others[line] && !d.withdrawnIn(line.Plant(), to)
-			return leaving[line] && fits && !d.Held(line) && d.serves(line) != to && newestOf(c.replaced.Fallbacks(line)) == to
-		}
-		if on := d.Fleet.Cover(moved); len(on) > 0 {
-			d.standIn(plan.Release{Version: to, Since: d.raise(), Unwatched: true}, fleet.NewScopes(on...).CoversLine)
-			d.detail("%s will serve %s, which the rollback of %s has named", prose.Some(on), to, from)
-		}
 	}
 }
 

@@ -317,34 +317,26 @@ func TestARestoreSparesTheCallersTokenAndNotOneThatWasRevokedSinceTheBackup(t *t
 	}
 }
 
-func TestARestoreOverAnHQThatWasBehindKeepsTheVersionThatARollbackNamed(t *testing.T) {
-	old := ship(t, ship(t, founded(t, grid(2, 1)), "v2", "'*'"), "v3", "'*'")
-	backup := ship(t, old, "v4", "p2")
-	back := Rollback{Version: "v3", To: "v1"}
-	for name, behind := range map[string]*State{
-		"snapshots": commit(t, old, labelToken("lab", "p1")),
-		"empty":     byAdmin(t, mergeFrom(t, ways["empty"](t, old), old, "p1", "p2"), publish("v1")),
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := restoreOver(t, backup, commit(t, behind, back))
-			wantServes(t, s, "v1", "p1/l1")
-			wantServes(t, s, "v4", "p2/l1") // it had moved on
-			wantServes(t, mergeFrom(t, s, behind, "p1"), "v1", "p1/l1")
-			wantServes(t, mergeFrom(t, s, ship(t, commit(t, behind, back), "v5", "p1"), "p1"), "v5", "p1/l1")
-		})
-	}
+func TestARestoreMovesNoLineForARollbackThatHadMovedNone(t *testing.T) {
+	old := commit(t, founded(t, grid(1, 1)), publish("v3"))
+	backup := commit(t, ship(t, old, "v2", "'*'"), start(t, "version: v3\nwaves: [{on: '*', shadow: true}, {on: '*'}]"))
+	s := restoreOver(t, backup, commit(t, old, Rollback{Version: "v3", To: "v1"}))
+	wantServes(t, s, "v2", "p1/l1")
 }
 
-func TestALineThatAFileRetiresAfterARestoreReturnsWithTheVersionThatItsPlantHadForIt(t *testing.T) {
-	backup := founded(t, grid(1, 2))
+func TestAMergeLeavesARetiredLineTheVersionThatARollbackNamed(t *testing.T) {
+	backup := ship(t, ship(t, founded(t, grid(1, 2)), "v2", "'*'"), "v3", "'*'")
+	s := commit(t, ways["restore"](t, backup), Rollback{Version: "v3", To: "v1"}, ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything})
+	s = mergeFrom(t, s, commit(t, backup, labelToken("lab", "p1")), "p1")
+	wantServes(t, commit(t, s, ApplyFleet{File: backup.Fleet}), "v1", "p1/l1", "p1/l2")
+}
+
+func TestAFleetFileThatChangesNothingHidesNoRetiredLinesVersion(t *testing.T) {
 	retire, list := ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything}, ApplyFleet{File: fleetFile(t, grid(1, 2))}
-	promoted := ship(t, backup, "v2", "'*'")
-	for name, lost := range map[string]*State{"it had left": commit(t, promoted, retire), "it was listed": promoted} {
-		t.Run(name, func(t *testing.T) {
-			s := mergeFrom(t, commit(t, ways["restore"](t, backup), retire), lost, "p1")
-			wantServes(t, commit(t, s, list), "v2", "p1/l2")
-		})
-	}
+	backup := commit(t, founded(t, grid(1, 2)), retire)
+	lost := commit(t, ship(t, commit(t, backup, list), "v2", "'*'"), retire)
+	s := mergeFrom(t, commit(t, ways["restore"](t, backup), retire), lost, "p1")
+	wantServes(t, commit(t, s, list), "v2", "p1/l2")
 }
 
 func TestAnOldFileThatChangesNothingHidesNeitherTwoPeopleNorAPlant(t *testing.T) {
