@@ -183,3 +183,16 @@ func TestAfterSnapshotsAnyVersionMayHaveServedOnANodeThatIsRetiredLater(t *testi
 		t.Errorf("the node left at epoch %d, and v2 counts as unused until %d", left, s.First["v2"])
 	}
 }
+
+func TestAMergeEndsNoSpareThatWasAdmittedAfterASecondRevocation(t *testing.T) {
+	revoke := RevokeMachines{[]string{replacedNode}}
+	snapshot := commit(t, founded(t, grid(1, 1)), enrolled(replacedNode, "old"))
+	lost := commit(t, snapshot, labelToken("lab", "p1"), revoke, joinToken, applying("second", replacedNode))
+	revoked, spare := commit(t, snapshot, revoke), Ratify{Node: replacedNode, Key: "spare", Token: joinToken.Hash}
+	for name, s := range map[string]*State{
+		"it is reported after the merge":  commit(t, mergeFrom(t, revoked, lost, "p1"), spare),
+		"it is reported before the merge": mergeFrom(t, commit(t, revoked, spare), lost, "p1"),
+	} {
+		t.Run(name, func(t *testing.T) { knownissue.Expect(t, admits(s, "spare"), "HQ has revoked the spare") })
+	}
+}

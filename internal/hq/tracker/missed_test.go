@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestAPlantOnWhichAMissedVersionHasFailedWaitsOnlyForItsWindow(t *testing.T) {
@@ -32,4 +33,28 @@ func TestAPlantOnWhichAMissedVersionHasFailedWaitsOnlyForItsWindow(t *testing.T)
 			t.Errorf("after %T the plant waits: %v", step.Command, waits)
 		}
 	}
+}
+
+func TestAFreezeHoldsAPlantThatHasAMissedVersionsFilesAndHasYetToServeIt(t *testing.T) {
+	h := newShop(t)
+	h.publish("v1", "shaft")
+	h.makes("shaft", "v1")
+	h.publish("v2", "shaft")
+	spec, err := rollout.ParseSpec("rollout.yaml", []byte("{version: v2, waves: [{on: p01}]}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.do(rollout.Start{Spec: spec})
+	h.do(rollout.Judgement{Rollout: h.s.Rollouts["v2"].Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}, Missed: []fleet.PlantID{"p01"}})
+	if !h.s.Good["p01/l01"][0].Missed {
+		t.Fatal("the plant has not missed the promotion")
+	}
+	reportHeld := func() {
+		held := health.Node{Epoch: h.s.Epoch, Serving: "v1", Holds: []plan.Version{"v1", "v2"}}
+		h.reports(held, held)
+	}
+	reportHeld()
+	h.do(rollout.Freeze{})
+	reportHeld()
+	knownissue.Expect(t, h.s.Good["p01/l01"][0].Missed, "in the freeze, the plan lets the line begin to serve v2")
 }
