@@ -12,6 +12,6 @@ The plant returned, and served v2 for good. A repeat of the rollback moved nothi
 [the line has long lost](bug-restore-gives-a-held-line-its-former-product.md).
 
 A further tester, a model, showed on processes three forms that the attempt had missed: a second rollback, of the version that the first had named; a `--to` for a rollback that the backup has without one; and a plant that the empty HQ had never heard.
-Nothing was tried for those. The tester suggests deciding each `--to` again on the backup's lines, by the rollback's own rules. That needs the rollbacks in their order, and was too large a change to have tested in the time left.
+Nothing was tried for those. The tester suggests deciding each `--to` again on the backup's lines, by the rollback's own rules. That needs the rollbacks in their order, and we were to make only small and sure changes.
 
 **Open.** `TestARestoreOverAnHQThatWasBehindKeepsTheVersionThatARollbackNamed`, `TestARestoreOverAnHQThatWasBehindKeepsTheVersionThatASecondRollbackNamed` and `TestARollbackAtAnEmptyHQNamesTheVersionOfAPlantThatOnlyTheBackupHas` are expected to fail.

@@ -7,6 +7,6 @@
 **Cause.** A plan lists at most nine good versions. For a line that it does not hear at a promotion, HQ keeps the newest three and the oldest six, since such a line cannot have moved on. But it can between two promotions, and HQ records what a line runs only at one.
 
 **Weighed, not built.** Keeping the version beneath the missed ones must drop another that the line may need, and helps no line that is off in a plant which is not. Trimming the list when the plant catches up has that gap too.
-A whole fix records what a line runs whenever it is heard. That is a new change to plans, which merges compare, and there was no time to have it tested.
+A whole fix records what a line runs whenever it is heard. That is a new change to plans, which merges compare, and we were to make only small and sure changes.
 
 **Test.** `TestALineThatIsUnheardAtSevenPromotionsKeepsTheVersionThatItTookBetweenThem` is expected to fail.

@@ -23,6 +23,7 @@ Each has a line in the README, and a test that is expected to fail. Models did a
 | A merge revokes a rightful spare of a node that had been replaced since the snapshots | [Built in part, and dropped](bug-merge-revokes-a-rightful-spare.md). It is the price of a fix for a worse bug |
 | A line that is unheard at many promotions loses the version that it runs | [Weighed, not built](bug-unheard-line-loses-the-version-that-it-runs.md) |
 | A plant that has a missed version's files swaps in a later freeze | [Weighed, not built](bug-missed-version-is-taken-in-a-later-freeze.md) |
+| A new run includes a plant that has rolled the version back | [Mended only for a repeated file](bug-repeated-file-starts-a-run-that-cannot-end.md) |
 | A plant's rollback spares a twin that was made with `--from` before it | Not attempted, and found by reading. HQ may hear of the rollback late, so it cannot tell such a twin from one that answers a false alarm |
 | The file of a forgotten rollout exits 2 | Built and dropped, as below |
 

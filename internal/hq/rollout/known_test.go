@@ -184,3 +184,14 @@ func TestALineThatIsUnheardAtSevenPromotionsKeepsTheVersionThatItTookBetweenThem
 	}
 	knownissue.Expect(t, s.waitsOn("p2/l1") == "v7", "the line is to wait on %s", s.waitsOn("p2/l1"))
 }
+
+func TestARolloutRequiresNoPlantThatHasRolledTheVersionBack(t *testing.T) {
+	own := Heard{Plant: "p2", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}
+	s := commit(t, ship(t, founded(t, grid(2, 1)), "v2", "p2"), own)
+	s, _, err := s.Enact(request(startOn(t, "v2", "'*'")))
+	included := false
+	if err == nil {
+		_, included = s.Targets["v2"].Lines["p2/l1"]
+	}
+	knownissue.Expect(t, !included, "the rollout waits for p2/l1, which will never take v2")
+}

@@ -91,3 +91,11 @@ func TestAResumeUndoesNoLaterPauseOfARolloutThatWasPausedAlready(t *testing.T) {
 		t.Errorf("a repeat gives %v, %v", change, err)
 	}
 }
+
+func TestAFinishedFileStartsNoRunForAPlantThatHasRolledTheVersionBack(t *testing.T) {
+	own := Heard{Plant: "p2", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}
+	s := commit(t, ship(t, founded(t, grid(2, 1)), "v2", "'*'"), own)
+	if change, _, err := s.Decide(request(startOn(t, "v2", "'*'"))); change != nil || err != nil {
+		t.Errorf("the repeat gives %v, %v", change, err)
+	}
+}

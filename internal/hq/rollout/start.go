@@ -51,14 +51,14 @@ func (c Start) decide(d *draft) error {
 	return nil
 }
 
-// lacking reports whether the file of a finished rollout names a line that has another good version.
+// lacking reports whether the file of a finished rollout names a line that has another good version, and could take this one.
 func (s *State) lacking(r Rollout, file Spec) bool {
 	if len(file.Waves) > 0 {
 		r.Spec.Waves = file.Waves // a second run may have left some out
 	}
 	l := s.layout(&r)
 	for line := range l.Fleet.Lines(fleet.Everything) {
-		if _, wanted := l.place(line); wanted {
+		if _, wanted := l.place(line); wanted && !s.Locals[line.ID.Plant()].Withdrawn(r.Version) {
 			return true
 		}
 	}
