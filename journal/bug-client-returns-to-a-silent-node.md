@@ -36,5 +36,11 @@ whenever it had come back. At a part every 1 s and every 3 s, all 20 parts had a
 
 **Second look.** A tester of the fix, a model, found the new client about equal or better in 18 scenarios on real nodes. On two mock servers at 109% of their capacity it sent four times the probes, since a busy node that answers one is soon called silent again.
 Of 437 parts, a mean of 73 got no verdict there, against 46, but seven runs of each ranged from 4 to 110 and from 9 to 66. 
-The cause was that an answered probe also lifted the limit of one a second. It no longer does. In four runs of the tester's script, probes fell from about 1,800 to 459, and 7 or 8 parts had no verdict, against 3 to 23.
-Eight scenarios of dead, stuttering and stalled mock servers came out alike. `TestAnOverloadedLineGetsAboutOneProbeAPart` failed first. The cost is that a node which falls silent twice within a second stays last for the rest of it, or until its next verdict.
+The cause is that an answered probe also lifts the limit of one a second.
+
+**Tried, and undone.** With the limit kept, probes fell from about 1,800 to 459 in four runs of the tester's script, and 7 or 8 parts had no verdict, against 3 to 23.
+But a node that fell silent twice within a second stayed so until its next verdict. The next tester, a model, froze one node of two and gave the other uneven frames: 46 and 60 of 684 parts were late, against 26 before.
+`TestANodeThatIsOftenSlowIsProbedEachTime` failed with the limit. The probes are an open bug again: `TestAnOverloadedLineGetsAboutOneProbeAPart`.
+
+The milder form is older, and open too. All silent nodes have the same place, so until its probe is answered a node on a slow frame takes turns with one that is frozen: `TestANodeOnASlowFrameComesBeforeOneThatHasLongBeenSilent`.
+To put the longer silence last was not tried. A line that is silent all over must still take turns.

@@ -134,7 +134,7 @@ func (r *roster) toProbe(now time.Time) (due []*node) {
 func (r *roster) alive(n *node) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	n.silentSince = time.Time{}
+	n.silentSince, n.nextProbe = time.Time{}, time.Time{}
 }
 
 // usable counts those of the nodes that are neither refusing nor silent.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -234,14 +235,44 @@ func TestATrayLeavesASilentNodeForAMateThatIsLate(t *testing.T) {
 }
 
 func TestAnOverloadedLineGetsAboutOneProbeAPart(t *testing.T) {
+	const parts = 400
+	var probes int64
 	synctest.Test(t, func(t *testing.T) {
-		const parts = 400
 		b := newBench(t, 2, 55*time.Millisecond, 0)
 		b.line.options.Timeout = time.Minute
 		b.send(parts, 1, 25*time.Millisecond)
-		// Each part checks once that its node is alive, before it goes to the last one.
-		if probes := b.probes.Load(); probes > parts*3/2 {
-			t.Errorf("%d parts took %d probes", parts, probes)
-		}
+		probes = b.probes.Load()
 	})
+	// Each part checks once that its node is alive, before it goes to the last one.
+	knownissue.Expect(t, probes <= parts*3/2, "%d parts took %d probes", parts, probes)
+}
+
+// besideAFrozenNode returns a roster of two, of which one has been silent for a minute and has just been probed.
+func besideAFrozenNode(now time.Time) (r *roster, live *node) {
+	live, frozen := &node{url: "live"}, &node{url: "frozen"}
+	r = &roster{deadline: 80 * time.Millisecond, nodes: []*node{frozen, live}}
+	r.avoid(frozen, now.Add(-time.Minute))
+	r.toProbe(now)
+	return r, live
+}
+
+func TestANodeThatIsOftenSlowIsProbedEachTime(t *testing.T) {
+	now := time.Now()
+	r, live := besideAFrozenNode(now)
+	for frame := range 3 {
+		now = now.Add(100 * time.Millisecond)
+		r.avoid(live, now)
+		if !slices.Contains(r.toProbe(now), live) {
+			t.Fatalf("slow frame %d leaves the node as silent as its frozen mate", frame)
+		}
+		r.alive(live)
+	}
+}
+
+func TestANodeOnASlowFrameComesBeforeOneThatHasLongBeenSilent(t *testing.T) {
+	now := time.Now()
+	r, live := besideAFrozenNode(now)
+	r.avoid(live, now)
+	nodes, _ := r.order(now.Add(5 * time.Millisecond))
+	knownissue.Expect(t, nodes[0] == live, "the next part goes to the %s node first", nodes[0].url)
 }
