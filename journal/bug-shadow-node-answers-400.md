@@ -7,13 +7,11 @@ shadow answered 400, so the Go client gave up half of a two-node line's parts, w
 
 **Cause.** A node thought of its mates only if it had asked a single version. The shadow's opinion made two, although it is no fallback.
 
-**Fix.** It thinks of them whenever it has asked no fallback.
+**Tried, and undone.** It thought of them whenever it had asked no fallback, and so answered 503. A tester of the fix, a model, cut one frame in 41 short on a busy line of two.
+Each 503 made the Go client pass the node over for 200 ms, and 30 of 800 parts were late. So a file that does not decode got 400 again.
+The next tester, also a model, sent a whole frame of the wrong size instead: 24 and 44 of 977 sound parts were late, against none before the fix. All nodes were in shadow, so none had the fallback.
+An odd frame is far more common than a camera that only the older version reads, so the rest is undone too.
 
-**Test.** `TestANodeInShadowLeavesToItsMatesTheFramesThatItCannotRead`, which failed first.
+**Tests.** `TestAFrameThatNoVersionOfTheLineReadsIsBadInput` failed with the fix. The bug stands: `TestANodeInShadowLeavesToItsMatesAFrameThatOnlyTheirFallbackReads`.
 
-**Partly undone.** A tester of the fix, a model, cut one frame in 41 short on a busy line of two. Each 503 made the Go client pass the node over for 200 ms, and 30 of 800 parts were late.
-So a file that does not decode gets 400 in shadow, as before. If only the fallback's decoder reads it, the bug stands: `TestANodeInShadowLeavesToItsMatesAFileThatOnlyTheirFallbackDecodes`.
-
-**Left as it is.** Such a frame does not count against the serving version there, so the node stays in shadow and shows `no_verdicts`. To count it would let broken frames give the shadow an older incumbent.
-
-**Cost.** On a line with an older good version, a frame that decodes, and that no version reads, gets 503 from a node in shadow, as it does from one with one slot. If all nodes are in shadow, the Go client gives `ErrNoVerdict` for it, not `ErrBadInput`.
+**Not tried.** To answer 503 only if a mate says that it has the fallback loaded. Even then, odd frames would make parts late while only some nodes are in shadow.

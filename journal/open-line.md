@@ -18,7 +18,7 @@ Each known issue, and how far we got. The reasoning is a model's.
 | A stand-in's marks outlast the references' hold | Tried, and undone: see below |
 | A node that was off takes a missed version when its own is rolled back | [Built, and undone](bug-node-that-was-off-takes-a-missed-version.md): a full disk then held up a rollback |
 | A plant that is cut off just before a promotion swaps in a freeze | Not attempted: see below |
-| A node in shadow answers 400 to a file that only a mate decodes | [Built, and undone](bug-shadow-node-answers-400.md): broken frames then made other parts late |
+| A node in shadow answers 400 to a frame that only a mate reads | [Built, and undone](bug-shadow-node-answers-400.md): broken frames then made other parts late |
 | A node stops on the word of a mate that reads no frame | Not attempted: see below |
 | A frame that kills a node | Tried, and not kept: see below |
 | Agents that do not hear each other both fetch | Partly impossible, and the rest not attempted: see below |

@@ -239,10 +239,7 @@ func (n *node) giveUp(j *job) error {
 		n.unread.add(clock.Now(), hazard{Part: j.ID, Digest: digest})
 	}
 	version, alone := j.duty.Version, len(j.opinions) == 1
-	// A candidate in shadow gives an opinion too, and has the slot in which a mate may keep the fallback.
-	// But a file that does not decode is nearly always broken, and a 503 makes stations pass the node over for a moment.
-	noFallback := j.opinionOf(j.duty.Fallback) == nil && !errors.Is(j.first.err, runtime.ErrDamagedFrame)
-	mateMayRead := n.rules.Lags() || (alone || noFallback) && (j.duty.Newer == version || n.rules.Untried(version) || n.rules.MateMayRead())
+	mateMayRead := n.rules.Lags() || alone && (j.duty.Newer == version || n.rules.Untried(version) || n.rules.MateMayRead())
 	switch {
 	case j.repeated:
 	case !alone:

@@ -49,28 +49,28 @@ func failedTwice(duty swap.Duty, err error) *job {
 	return j
 }
 
-func TestANodeInShadowLeavesToItsMatesTheFramesThatItCannotRead(t *testing.T) {
+// A 503 would make stations pass the node over for a moment, and other parts late.
+func TestAFrameThatNoVersionOfTheLineReadsIsBadInput(t *testing.T) {
 	for name, c := range map[string]struct {
-		good     []plan.Release
-		duty     swap.Duty
-		badInput bool
+		good []plan.Release
+		duty swap.Duty
 	}{
-		"the shadow has the fallback's slot": {[]plan.Release{v2, v1}, inShadow, false},
-		"the line has no older version":      {[]plan.Release{v2}, inShadow, true},
-		"the fallback has failed too":        {[]plan.Release{v2, v1}, swap.Duty{Version: "v2", Fallback: "v1", Second: "v1", Newer: "v2"}, true},
+		"the shadow has the fallback's slot": {[]plan.Release{v2, v1}, inShadow},
+		"the line has no older version":      {[]plan.Release{v2}, inShadow},
+		"the fallback has failed too":        {[]plan.Release{v2, v1}, swap.Duty{Version: "v2", Fallback: "v1", Second: "v1", Newer: "v2"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			err := onALineOfTwo(c.good...).giveUp(failedTwice(c.duty, runtime.ErrBadInput))
-			if err == nil || errors.Is(err, oip.ErrBadInput) != c.badInput {
+			if !errors.Is(err, oip.ErrBadInput) {
 				t.Errorf("the station gets %v", err)
 			}
 		})
 	}
 }
 
-// The node cannot tell such a file from a broken one, for which 400 is right.
-func TestANodeInShadowLeavesToItsMatesAFileThatOnlyTheirFallbackDecodes(t *testing.T) {
-	err := onALineOfTwo(v2, v1).giveUp(failedTwice(inShadow, errors.Join(runtime.ErrBadInput, runtime.ErrDamagedFrame)))
+// The node does not know whether a mate has the fallback loaded, so it cannot tell such a frame from a broken one.
+func TestANodeInShadowLeavesToItsMatesAFrameThatOnlyTheirFallbackReads(t *testing.T) {
+	err := onALineOfTwo(v2, v1).giveUp(failedTwice(inShadow, runtime.ErrBadInput))
 	knownissue.Expect(t, !errors.Is(err, oip.ErrBadInput), "the station gets %q", err)
 }
 
