@@ -35,7 +35,10 @@ type Ask struct {
 func (n *Node) Asked(now time.Duration, from poll.Mate) poll.Mate {
 	n.now = now
 	n.hearMate(from)
-	return n.Mate()
+	answer := n.Mate()
+	// This only keeps the mate from leaving. The node is still free for the parts of a mate that is held up.
+	answer.Returned = answer.Returned || answer.Serving && now < n.keepMatesUntil
+	return answer
 }
 
 // MatesAnswered hands over the answers to an Ask.

@@ -88,9 +88,11 @@ type Node struct {
 	quit, retire quit
 	revoked      bool
 	serving      plan.Version
-	// switched is when the node took up its version, returned when it came into service or last left a part to a
-	// mate, and rollbackBegan when it heard that the version was rolled back.
+	// switched is when the node took up its version, returned when it came into service, and rollbackBegan when it
+	// heard that the version was rolled back.
 	switched, returned, rollbackBegan time.Duration
+	// keepMatesUntil is when a part that the node has left to a mate will have been judged.
+	keepMatesUntil time.Duration
 	// inRollback says that it had heard so by the last Step, and had a version to go to.
 	inRollback bool
 	loadTimes  map[plan.Version]time.Duration

@@ -41,7 +41,7 @@ func (n *Node) SentToMate(now time.Duration) {
 			return
 		}
 	}
-	n.returned = now
+	n.keepMatesUntil = now + handover
 }
 
 // heldByReferences reports whether the line's references keep the node from starting to serve the version.

@@ -512,8 +512,17 @@ func TestAMateStaysForThePartThatAScoringNodeHasSentIt(t *testing.T) {
 			t.Errorf("%d mates: one may leave with the part in hand", mates)
 		}
 		s.node.SentToMate(s.now)
-		if s.wait(1); !s.node.Stays() {
+		if s.wait(1); !s.node.Asked(s.now, poll.Mate{ID: mate, Serving: true, Leaving: true}).Stays(fleet.Node{}) {
 			t.Errorf("%d mates: a later part keeps it waiting", mates)
 		}
+	}
+}
+
+func TestANodeThatHasSentAPartOnStillTakesThoseOfAMateThatIsHeldUp(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.wait(handover)
+	s.node.SentToMate(s.now)
+	if !s.node.Stays() {
+		t.Error("it says that it is not free")
 	}
 }
