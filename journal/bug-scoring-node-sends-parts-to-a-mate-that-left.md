@@ -25,3 +25,5 @@ The same tester killed the mate, which gives no word. A station that asked each 
 If none is, the part waits, and the task ends. `TestANodeThatScoresSendsNoPartToAMateThatHasDied` was an expected failure before. The cost is one call in the plant for each part that is sent on.
 
 The script then lost 7 parts in 7 kills. It kills within 20 ms of a refusal, so the mate has that part in hand. No node can foresee that, after any 503: the station must ask again, as the Go client does.
+
+That question alone now decides where a part goes. Before, one mate's request to leave kept the part waiting although another was free, as the tester suspected: `TestAMateThatLeavesEndsTheTaskButKeepsNoPartFromAFreeOne`.

@@ -293,29 +293,24 @@ func (n *node) passReference(upload time.Duration) error {
 // leaveToMate reports whether a mate says that it is free before the reference is done. One that was may have died since.
 func (n *node) leaveToMate(done <-chan struct{}) bool {
 	n.mu.Lock()
-	mates, covered := n.rules.MateAddresses(), n.scoring.freeMates > 0
+	// The mark comes before the question, so a mate that says yes gets no turn to leave with the part in hand.
+	n.rules.SentToMate(clock.Now())
+	mates := n.rules.MateAddresses()
 	n.mu.Unlock()
-	if !covered {
-		return false
-	}
 	// The first answer decides, since a silent mate takes longer than the part has.
 	answers := make(chan bool, len(mates)+1)
 	n.background.Go(func() { answers <- n.tell(mates, hazard{}, func() { answers <- true }) })
 	select {
 	case <-done:
 		return false
-	case covered = <-answers:
+	case free := <-answers:
+		if !free {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.scoring.freeMates = 0
+		}
+		return free
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if !covered {
-		n.scoring.freeMates = 0
-	}
-	if n.scoring.freeMates == 0 {
-		return false
-	}
-	n.rules.SentToMate(clock.Now())
-	return true
 }
 
 // leavePort ends what passReference began.
