@@ -248,7 +248,7 @@ func (n *node) hearHazard(_ context.Context, from pki.Name, h hazard) (cover, er
 	if h.Part != "" && len(h.Part) <= oip.MaxPartID && len(h.Digest) == 2*sha256.Size && len(h.Victims) <= maxHazards {
 		n.hazards.add(clock.Now(), h)
 	}
-	return cover{Free: n.dependable() && n.rules.Stays() && !slices.Contains(n.hazards.inHand, h.Part)}, nil
+	return cover{Free: n.dependable() && n.rules.Stays(clock.Now()) && !slices.Contains(n.hazards.inHand, h.Part)}, nil
 }
 
 // dependable reports whether the node can judge parts now, and has none in hand that may change that. It needs n.mu.

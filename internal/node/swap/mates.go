@@ -87,9 +87,11 @@ func (n *Node) firstBeside(g goal) bool {
 }
 
 // Stays reports whether the node's line can rely on it.
-func (n *Node) Stays() bool {
+func (n *Node) Stays(now time.Duration) bool {
 	self, _ := n.fence().Node(n.id)
-	return n.Mate().Stays(self)
+	m := n.Mate()
+	m.Returned = m.Returned && now < n.returned+handover // the last Step may be seconds ago
+	return m.Stays(self)
 }
 
 // Mate returns what the node says of itself to its line mates.

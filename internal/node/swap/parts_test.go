@@ -323,7 +323,7 @@ func TestAOneSlotNodeDoesNotServeAnOlderCandidateThatWasCancelledAsItLoaded(t *t
 func TestNoMateStopsOnTheWordOfANodeThatReadsNoFrame(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.judged(1, "v1", "")
-	if s.wait(handover); !s.node.Stays() {
+	if s.wait(handover); !s.node.Stays(s.now) {
 		t.Fatal("the node does not stay although it judges")
 	}
 	s.unjudged(2*longRun, "")

@@ -522,7 +522,15 @@ func TestANodeThatHasSentAPartOnStillTakesThoseOfAMateThatIsHeldUp(t *testing.T)
 	s := serving(t, twoSlots)
 	s.wait(handover)
 	s.node.SentToMate(s.now)
-	if !s.node.Stays() {
+	if !s.node.Stays(s.now) {
 		t.Error("it says that it is not free")
+	}
+}
+
+func TestANodeIsFreeAfterTheHandoverAlthoughNothingHasHappenedSince(t *testing.T) {
+	s := serving(t, oneSlot)
+	s.node.returned = s.now
+	if s.node.Stays(s.now+handover-1) || !s.node.Stays(s.now+handover) {
+		t.Error("the answer does not change at the end of the handover")
 	}
 }

@@ -22,7 +22,7 @@ type Mate struct {
 	Quitting bool `json:"quitting,omitempty"`
 	// Untried says that it has judged no part with its serving version, and has no other loaded.
 	Untried bool `json:"untried,omitempty"`
-	// Returned says that it has only just begun to serve, so a station may have been turned away by it a moment ago.
+	// Returned says that it has only just begun to serve or sent a part on, so a station may have been turned away by it a moment ago.
 	Returned bool `json:"returned,omitempty"`
 	// FallingBack says that it serves a version that was rolled back, and has not given up on loading another.
 	FallingBack bool `json:"falling_back,omitempty"`
