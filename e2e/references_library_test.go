@@ -222,7 +222,7 @@ func TestLabelsMakeChangeAndWithdrawReferences(t *testing.T) {
 	}
 	saved := t.TempDir()
 	r.references(0, "list", "--save", saved)
-	if file, err := os.ReadFile(filepath.Join(saved, "l01", "defective", "crack", defect+".bin")); !bytes.Equal(file, sent) {
+	if file, err := os.ReadFile(filepath.Join(saved, "l01", "defective", "crack", defect+found[0].NameTag()+".bin")); !bytes.Equal(file, sent) {
 		t.Errorf("the reference is %q, not what the station sent: %v", file, err)
 	}
 	r.await(func() error {

@@ -175,7 +175,9 @@ func saveReferences(ctx context.Context, client *plantClient, dir string, refere
 
 // freeStem returns how the paths of a reference's files begin, and marks them as taken. A file system may ignore case.
 func freeStem(taken map[string]bool, folder string, r reference.Listed, suffixes []string) string {
-	name := safeName(r.ID)
+	const longestStem = 200
+	id, tag := safeName(r.ID), r.NameTag()
+	name := safeName(id[max(0, len(id)+len(tag)-longestStem):]) + tag
 	for slices.ContainsFunc(suffixes, func(s string) bool { return taken[strings.ToLower(path.Join(folder, name)+s)] }) {
 		name = string(r.Key) + "-" + name
 	}
@@ -224,7 +226,7 @@ func fetchInput(ctx context.Context, client *plantClient, r reference.Listed, in
 	if len(r.Inputs) > 1 {
 		suffix = "_" + safeName(input)
 	}
-	if r.Origin == reference.Collected || len(r.Inputs) > 1 {
+	if r.Live() || len(r.Inputs) > 1 {
 		suffix += reference.Ending(resp.Header.Get("Content-Type"))
 	}
 	data, err = io.ReadAll(io.LimitReader(resp.Body, reference.MaxFrame))

@@ -7,11 +7,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/pki"
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
+	"kestrel/internal/plant/reference/folder"
 	"kestrel/internal/rpc"
 )
 
@@ -92,4 +96,36 @@ func TestSavingReferencesGoesOnPastAnImageThatIsLost(t *testing.T) {
 		t.Errorf("saved %v", saved)
 	}
 	got.want(t, exitBadInput, `save "a-lost"`, `save "c-lost"`)
+}
+
+func TestASavedFolderSaysWhichVersionChoseEachPart(t *testing.T) {
+	longest := plan.Version(strings.Repeat("v", 64))
+	for _, tc := range []struct {
+		id                 string
+		origin             reference.Origin
+		caughtBy, missedBy plan.Version
+		inputs             []string
+	}{
+		{"A.17", reference.Collected, "v1.2", "", []string{"input"}},
+		{"A17", reference.Imported, "v1", "v2", []string{"top", "side"}},
+		{strings.Repeat("é", 200), reference.Collected, longest, longest, []string{"image"}},
+	} {
+		r := reference.Listed{Line: "l01", Inputs: tc.inputs, FalseRejects: 7}
+		r.ID, r.Origin, r.CaughtBy, r.MissedBy, r.Time = tc.id, tc.origin, tc.caughtBy, tc.missedBy, time.UnixMilli(1799336589123)
+		pretend(t, pki.AgentName("p01", 1), func(w http.ResponseWriter, req *http.Request) {
+			if req.URL.Path != reference.PathFile {
+				answering(reference.Listing{References: []reference.Listed{r}})(w, req)
+				return
+			}
+			_, _ = w.Write([]byte("G"))
+		})
+		dir := t.TempDir()
+		kestrel(t, "plant", "references", "list", "--line", "l01", "--save", dir).want(t, exitDone)
+		found, err := folder.Read(filepath.Join(dir, "l01"), folder.Options{Inputs: tc.inputs})
+		mustSucceed(t, err)
+		got, ok := reference.ParseSavedName(found.Parts[0].ID)
+		if !ok || got.NameTag() != r.NameTag() || !strings.HasSuffix(r.ID, got.ID) {
+			t.Errorf("%q is read back as %+v", found.Parts[0].ID, got)
+		}
+	}
 }

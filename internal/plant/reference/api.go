@@ -49,9 +49,10 @@ type Summary struct {
 type Listed struct {
 	Line string `json:"line"`
 	Reference
-	Inputs   []string `json:"inputs" doc:"The names of its images"`
-	Lacking  bool     `json:"lacking,omitempty" doc:"Its image is not on this agent's disk"`
-	Disputed bool     `json:"disputed,omitempty" doc:"Its labels disagree, so it is in no set and no count"`
+	Inputs       []string `json:"inputs" doc:"The names of its images"`
+	Lacking      bool     `json:"lacking,omitempty" doc:"Its image is not on this agent's disk"`
+	Disputed     bool     `json:"disputed,omitempty" doc:"Its labels disagree, so it is in no set and no count"`
+	FalseRejects int64    `json:"false_rejects,omitempty" doc:"How many of the line's rejects were labelled good for every hundred labelled defective, when it was collected"`
 }
 
 // Added acknowledges an import.

@@ -52,6 +52,27 @@ func (f Frame) Input(name string) (oip.Tensor, error) {
 	return f[i], nil
 }
 
+// SentAs returns the frames by which a station that gives its inputs these names, in this order, could send the same images:
+// in their own shapes, and as a batch of one.
+func (f Frame) SentAs(names []string) []Frame {
+	if len(names) != len(f) {
+		return nil
+	}
+	var plain, batch Frame
+	for _, name := range names {
+		i := slices.IndexFunc(f, func(in oip.Tensor) bool { return len(f) == 1 || in.Name == name })
+		if i < 0 {
+			return nil
+		}
+		in := f[i]
+		in.Name = name
+		plain = append(plain, in)
+		in.Shape = slices.Concat([]int64{1}, in.Shape)
+		batch = append(batch, in)
+	}
+	return []Frame{plain, batch}
+}
+
 // Encode returns the frame as it is stored and sent. The result shares no memory with it.
 func (f Frame) Encode() []byte {
 	header := frameHeader{Format: frameFormat}

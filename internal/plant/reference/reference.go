@@ -19,7 +19,7 @@ type Origin string
 
 // The origins.
 const (
-	// Imported is for a master image that a person added. No version chose it.
+	// Imported is for what a person added, which stays until a person removes it. It is a master image unless it is Live.
 	Imported Origin = "imported"
 	// Collected is for a live part that a node held and an inspector labelled. Its label may be wrong.
 	Collected Origin = "collected"
@@ -42,9 +42,12 @@ type Reference struct {
 	MissedBy plan.Version `json:"missed_by,omitempty" doc:"A version that passed a collected part"`
 	// Confirmed says that a second look agreed with a collected part's label.
 	Confirmed bool      `json:"confirmed,omitempty" doc:"A second look agreed with the label"`
-	Time      time.Time `json:"time" doc:"When it was imported, or its part was judged"`
+	Time      time.Time `json:"time" doc:"When its part was judged, or a master image was imported"`
 	Uses      int       `json:"uses,omitempty" doc:"For how many earlier rollouts it has been scored. A much used set must pass a higher bar"`
 }
+
+// Live reports whether a version's verdict chose the reference, also if a person has saved it and added it again.
+func (r Reference) Live() bool { return r.Origin == Collected || r.CaughtBy != "" || r.MissedBy != "" }
 
 // MaxUses is how many rollouts a reference serves before it is worn. It then gives way to any that is not.
 const MaxUses = 6

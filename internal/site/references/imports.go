@@ -36,8 +36,11 @@ type importer struct {
 	// known has the line's entries, and opposed the undisputed ones that have the other truth.
 	known   map[reference.Key]entry
 	opposed map[plan.Digest]entry
-	// files has the keys of the imported ones.
+	// files has the keys of the entries, by the names under which they may be uploaded.
 	files map[file]reference.Key
+	// images has those of the line's entries, and inputs the ways in which its live parts name their inputs.
+	images map[plan.Digest]bool
+	inputs [][]string
 	// count and bytes are how much more may be imported.
 	count   int
 	bytes   int64
@@ -106,7 +109,7 @@ func (lib *Library) newImporter(p *plan.Plan, name string, in Import) (*importer
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
 	im := &importer{
-		known: map[reference.Key]entry{}, opposed: map[plan.Digest]entry{}, files: map[file]reference.Key{},
+		known: map[reference.Key]entry{}, opposed: map[plan.Digest]entry{}, files: map[file]reference.Key{}, images: map[plan.Digest]bool{},
 		count: reference.MaxImported, bytes: p.Site.References.OnAgent() - lib.catalog.importedBytes,
 	}
 	im.template.Reference = reference.Reference{Defective: in.Defective, Class: class, Origin: reference.Imported, Time: time.Now().UTC().Truncate(time.Second)}
@@ -114,7 +117,11 @@ func (lib *Library) newImporter(p *plan.Plan, name string, in Import) (*importer
 	for key, stored := range lib.catalog.line(name).entries {
 		e := stored.value
 		im.known[key] = e
-		if e.Removed || e.Disputed {
+		if e.Removed {
+			continue
+		}
+		im.noteImage(e)
+		if e.Disputed {
 			continue
 		}
 		if e.Defective != in.Defective {
@@ -126,6 +133,44 @@ func (lib *Library) newImporter(p *plan.Plan, name string, in Import) (*importer
 		}
 	}
 	return im, nil
+}
+
+// maxNamings bounds the work on each upload if stations name their inputs in ever new ways.
+const maxNamings = 8
+
+// noteImage lets an upload be matched with an entry of the line.
+func (im *importer) noteImage(e entry) {
+	im.images[e.Image] = true
+	if !e.Live() {
+		return
+	}
+	// Release 2 saved a live part's opaque bytes under this name.
+	im.files[file{e.file().name + reference.Ending(""), e.Image}] = e.Key
+	if len(im.inputs) < maxNamings && !slices.ContainsFunc(im.inputs, func(names []string) bool { return slices.Equal(names, e.Inputs) }) {
+		im.inputs = append(im.inputs, e.Inputs)
+	}
+}
+
+// describe returns an upload's entry and its encoded frame. An image's hash covers the names, order and shapes of its inputs,
+// so images that the line has collected are encoded as their station sent them.
+func (im *importer) describe(upload reference.Upload) (entry, []byte) {
+	e, id := im.template, upload.ID
+	if saved, ok := reference.ParseSavedName(id); ok {
+		id, e.CaughtBy, e.MissedBy, e.Time, e.FalseRejects = saved.ID, saved.CaughtBy, saved.MissedBy, saved.Time, saved.FalseRejects
+	}
+	encoded := upload.Frame.Encode()
+	uploaded := e.describing(id, upload.Frame, encoded)
+	if im.images[uploaded.Image] {
+		return uploaded, encoded
+	}
+	for _, names := range im.inputs {
+		for _, frame := range upload.Frame.SentAs(names) {
+			if sent := frame.Encode(); im.images[reference.DigestOf(sent)] {
+				return e.describing(id, frame, sent), sent
+			}
+		}
+	}
+	return uploaded, encoded
 }
 
 // writeUploads puts the images on the disk, several at a time, since each waits for a sync.
@@ -145,8 +190,7 @@ func (lib *Library) writeUploads(p *plan.Plan, im *importer, uploads iter.Seq2[r
 			im.refuse(upload.ID, upload.Flaw.Error())
 			continue
 		}
-		encoded := upload.Frame.Encode()
-		e := im.template.describing(upload.ID, upload.Frame, encoded)
+		e, encoded := im.describe(upload)
 		switch {
 		case !im.take(e):
 			continue
@@ -198,7 +242,8 @@ func (im *importer) take(e entry) bool {
 		im.Added.Added++
 	case old.Origin == reference.Collected:
 		// It stays what a version caught, however it came back.
-		e.CaughtBy, e.Epoch = old.CaughtBy, old.Epoch
+		e.ID, e.Time, e.Epoch = old.ID, old.Time, old.Epoch
+		e.CaughtBy, e.MissedBy, e.FalseRejects = old.CaughtBy, old.MissedBy, old.FalseRejects
 		im.Changed++
 	case e.Class != "" && e.Class != old.Class:
 		old.Class, old.Edits = e.Class, e.Edits

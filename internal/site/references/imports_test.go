@@ -1,6 +1,7 @@
 package references
 
 import (
+	"iter"
 	"slices"
 	"testing"
 	"time"
@@ -138,5 +139,107 @@ func TestAnImportOverturnsNoCollectedPartUnlessItIsDisputed(t *testing.T) {
 	a.remove("sure")
 	if added, err = a.Add(t.Context(), Import{Line: "l01"}, uploads("sure")); err != nil || added.Added != 1 {
 		t.Errorf("after its removal: %+v, %v", added, err)
+	}
+}
+
+func upload(id string, frame ...oip.Tensor) iter.Seq2[reference.Upload, error] {
+	return func(yield func(reference.Upload, error) bool) { yield(reference.Upload{ID: id, Frame: frame}, nil) }
+}
+
+func picture(input, content string) oip.Tensor {
+	return oip.Tensor{Name: input, Datatype: "BYTES", Shape: []int64{1}, Data: []byte("\x89PNG\r\n\x1a\n" + content)}
+}
+
+// caught adds a defect that v1 rejected and v2 passed, as a station sent it.
+func (a *agent) caught(id string, second int64, frame ...oip.Tensor) {
+	encoded := reference.Frame(frame).Encode()
+	e := entry{Epoch: 1, FalseRejects: 7}.describing(id, frame, encoded)
+	e.Origin, e.Defective, e.CaughtBy, e.MissedBy, e.Time = reference.Collected, true, "v1", "v2", time.Unix(second, 0)
+	must(a.t, a.writeImage(e.Image, encoded))
+	a.edit("l01", []entry{e})
+}
+
+func TestASavedPartThatIsAddedAgainStaysWhatAVersionCaught(t *testing.T) {
+	tagged := func(r reference.Listed) string { return "crack/" + r.ID + r.NameTag() + ".png" }
+	opaque := func(_, content string) oip.Tensor { return oip.Bytes([]byte(content)) }
+	for name, tc := range map[string]struct {
+		image func(input, content string) oip.Tensor
+		name  func(reference.Listed) string
+		lost  bool
+	}{
+		"the line has it":            {picture, tagged, false},
+		"the line has lost it":       {picture, tagged, true},
+		"opaque bytes":               {opaque, tagged, false},
+		"saved by release 2":         {picture, func(r reference.Listed) string { return r.ID + ".png" }, false},
+		"opaque, saved by release 2": {opaque, func(r reference.Listed) string { return r.ID + ".bin" }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, _ := twoAgents(t)
+			for id, second := range map[string]int64{"A": 60, "in a run with A": 61, "B": 120} {
+				a.caught(id, second, tc.image("image", id))
+			}
+			saved, err := a.List(t.Context(), Query{Line: "l01"})
+			must(t, err)
+			if tc.lost {
+				a, _ = twoAgents(t)
+			}
+			for _, r := range slices.Concat(saved.References, saved.References) {
+				_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true}, upload(tc.name(r), tc.image("image", r.ID)))
+				must(t, err)
+			}
+			a.add("master")
+			a.crash()
+			settle(a)
+			set := a.hasSet("A", "B", "master")
+			for _, r := range set.References {
+				if r.Origin != reference.Imported || (r.CaughtBy == "v1" && r.MissedBy == "v2") == (r.ID == "master") {
+					t.Errorf("the set has %+v", r)
+				}
+			}
+			if set.FalseRejects != 7 {
+				t.Errorf("the set allows for %d false rejects, want 7", set.FalseRejects)
+			}
+		})
+	}
+}
+
+func TestAMasterImageStaysOneWhenItIsSavedAsAMissAndAddedAgain(t *testing.T) {
+	a, _ := twoAgents(t)
+	a.add("master")
+	a.NoteMissed(lineID, reference.Missed{Version: "v2", Against: "v1", Keys: []reference.Key{a.hasSet("master").References[0].Key}})
+	missed, err := a.List(t.Context(), Query{MissedBy: "v2"})
+	must(t, err)
+	name := "master" + missed.References[0].NameTag() + ".bin"
+	_, err = a.Add(t.Context(), Import{Line: "l01", Defective: true}, upload(name, oip.Bytes([]byte("D master"))))
+	must(t, err)
+	if r := a.hasSet("master").References[0]; r.Live() {
+		t.Errorf("the set has %+v", r)
+	}
+}
+
+func TestAnImportKnowsACollectedPictureHoweverItsStationSentIt(t *testing.T) {
+	raw := func(input string, shape ...int64) oip.Tensor {
+		return oip.Tensor{Name: input, Datatype: "UINT8", Shape: shape, Data: []byte("123456")}
+	}
+	for name, tc := range map[string]struct{ sent, imported reference.Frame }{
+		"under another name": {reference.Frame{picture("input", "x")}, reference.Frame{picture("image", "x")}},
+		"in another order":   {reference.Frame{picture("top", "x"), picture("side", "y")}, reference.Frame{picture("side", "y"), picture("top", "x")}},
+		"as a batch of one":  {reference.Frame{raw("images", 1, 2, 3)}, reference.Frame{raw("image", 2, 3)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, _ := twoAgents(t)
+			a.caught("A", 60, tc.sent...)
+			added, err := a.Add(t.Context(), Import{Line: "l01"}, upload("m", tc.imported...))
+			if err != nil || len(added.Refused) != 1 {
+				t.Errorf("with the other truth: %+v, %v", added, err)
+			}
+			for range 2 {
+				added, err = a.Add(t.Context(), Import{Line: "l01", Defective: true}, upload("m", tc.imported...))
+				if err != nil || added.Added != 0 {
+					t.Errorf("with the same truth: %+v, %v", added, err)
+				}
+			}
+			a.hasSet("A")
+		})
 	}
 }

@@ -130,7 +130,9 @@ func (lib *Library) listLine(name string, missedBy plan.Version) (listed []refer
 		if missedInSet {
 			e.CaughtBy, e.MissedBy = scored.Against, missedBy
 		}
-		listed = append(listed, reference.Listed{Line: name, Reference: e.Reference, Inputs: e.Inputs, Disputed: e.Disputed, Lacking: !lib.catalog.stored[e.Image]})
+		listed = append(listed, reference.Listed{
+			Line: name, Reference: e.Reference, Inputs: e.Inputs, Disputed: e.Disputed, Lacking: !lib.catalog.stored[e.Image], FalseRejects: e.FalseRejects,
+		})
 	}
 	slices.SortFunc(listed, func(a, b reference.Listed) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Key, b.Key)) })
 	return listed

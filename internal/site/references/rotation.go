@@ -39,7 +39,7 @@ func (l *line) withUses(rollout plan.Epoch) []entry {
 	entries := l.kept()
 	imported := map[bool]int{}
 	for _, e := range entries {
-		if e.Origin == reference.Imported {
+		if !e.Live() {
 			imported[e.Defective]++
 		}
 	}
@@ -48,7 +48,7 @@ func (l *line) withUses(rollout plan.Epoch) []entry {
 	for i, e := range entries {
 		first, _ := slices.BinarySearch(rollouts, e.Epoch+1)
 		uses := before - first
-		if size := setSize(e.Defective); e.Origin == reference.Imported && imported[e.Defective] > size {
+		if size := setSize(e.Defective); !e.Live() && imported[e.Defective] > size {
 			uses = uses * size / imported[e.Defective] // each rollout has drawn only this share of them
 		}
 		entries[i].Uses = max(0, uses)
@@ -57,7 +57,7 @@ func (l *line) withUses(rollout plan.Epoch) []entry {
 }
 
 // set chooses the references for a rollout, in the order of their keys. Where there are more than a set takes, it prefers
-// those that are not worn; among them imported ones, then those that an earlier version than the incumbent caught; and
+// those that are not worn; among them master images, then those that an earlier version than the incumbent caught; and
 // otherwise draws anew for each rollout.
 func (l *line) set(rollout plan.Epoch, incumbent plan.Version, hasImage func(entry) bool) []entry {
 	type ticket struct {
@@ -74,7 +74,7 @@ func (l *line) set(rollout plan.Epoch, incumbent plan.Version, hasImage func(ent
 	slices.SortFunc(tickets, func(a, b ticket) int {
 		return cmp.Or(
 			compareBool(a.Worn(), b.Worn()),
-			compareBool(a.Origin == reference.Collected, b.Origin == reference.Collected),
+			compareBool(a.Live(), b.Live()),
 			compareBool(a.CaughtBy == incumbent, b.CaughtBy == incumbent),
 			cmp.Compare(a.draw, b.draw))
 	})
@@ -99,7 +99,7 @@ func withoutRuns(entries []entry) (kept []entry) {
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Key, b.Key)) })
 	var last time.Time
 	for _, e := range entries {
-		if e.Origin == reference.Collected && e.Defective {
+		if e.Live() && e.Defective {
 			if e.Time.Sub(last) < runGap {
 				continue
 			}
@@ -116,7 +116,7 @@ func setOf(entries []entry) reference.Set {
 	var falseRejects, collected int64
 	for _, e := range entries {
 		references = append(references, e.Reference)
-		if e.Origin == reference.Collected && e.Defective {
+		if e.Live() && e.Defective {
 			falseRejects += e.FalseRejects
 			collected++
 		}

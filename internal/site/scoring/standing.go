@@ -146,6 +146,9 @@ func (b *Board) Outgoing(exact health.References) health.References {
 func (b *Board) takeVerdicts(t *Trial) {
 	for _, side := range t.sides() {
 		for _, r := range t.Set.References {
+			if r.Origin != reference.Collected {
+				continue // a saved part may be from another line or cluster, where that name judged otherwise
+			}
 			switch side.Version {
 			case r.CaughtBy:
 				b.note(t.sheet(side), r.Key, reference.Rejects)

@@ -180,7 +180,7 @@ func (t *Trial) is(v plan.Version, side plan.Item) bool {
 
 func (t *Trial) origin(r reference.Reference) gate.Origin {
 	switch {
-	case r.Origin == reference.Imported:
+	case !r.Live():
 		return gate.Imported
 	case t.is(r.CaughtBy, t.Incumbent):
 		return gate.CaughtByIncumbent
@@ -189,6 +189,9 @@ func (t *Trial) origin(r reference.Reference) gate.Origin {
 	case t.is(r.MissedBy, t.Incumbent) && !slices.Contains(t.Earlier, r.CaughtBy):
 		// What a cancelled candidate caught is credited to it only where the incumbent missed it. Any version gains on those.
 		return gate.CaughtByCandidate
+	case r.Origin == reference.Imported && !slices.Contains(t.Earlier, r.CaughtBy):
+		// It may have been saved in another cluster, which had the incumbent under that name.
+		return gate.CaughtByIncumbent
 	}
 	return gate.CaughtEarlier
 }

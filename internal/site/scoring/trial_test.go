@@ -159,6 +159,22 @@ func TestAnImageCountsByTheFilesThatChoseIt(t *testing.T) {
 	}
 }
 
+func TestASavedPartThatIsAddedAgainIsNoMasterImage(t *testing.T) {
+	caught := health.ReferenceGroup{Defective: health.Opinions{Both: 1}}
+	for caughtBy, want := range map[plan.Version]health.ReferenceCounts{
+		"": {Imported: caught}, "v0": {Earlier: caught}, "v1": {Incumbent: caught}, "v2": {}, "of-another-cluster": {Incumbent: caught},
+	} {
+		l := newLine(t)
+		l.trial.Earlier = []plan.Version{"v0"}
+		l.trial.Set.References = []reference.Reference{{Key: "0", Defective: true, Origin: reference.Imported, CaughtBy: caughtBy}}
+		l.weigh()
+		l.work("n1", inShadow)
+		if got := l.weigh().Report.Counts; !reflect.DeepEqual(got, want) {
+			t.Errorf("caught by %q: %+v", caughtBy, got)
+		}
+	}
+}
+
 func TestALineThatNeverReachedAVersionDoesNotGoBackToIt(t *testing.T) {
 	v1, v2, v3 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
 	again := plan.Release{Version: "v2", Since: 4}
