@@ -304,6 +304,8 @@ func TestAFullSetRotatesAlikeAtBothAgents(t *testing.T) {
 			return oip.Bytes(data)
 		}
 	}})
+	// The set must rotate while the nodes are full: their unlabelled rejects are then about one and a half times their space.
+	r.awaitParts("*", 1000)
 	var early []reference.Listed
 	r.await(func() error {
 		now := r.listed()
@@ -315,7 +317,6 @@ func TestAFullSetRotatesAlikeAtBothAgents(t *testing.T) {
 		}
 		return nil
 	})
-	r.awaitParts("*", 1000) // each node's unlabelled rejects are then about one and a half times its space
 	must(t, r.cameras.stop())
 
 	for _, name := range machines {

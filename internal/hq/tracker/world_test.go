@@ -271,6 +271,14 @@ func (w *world) judgeParts(p *plant, line plan.Line) {
 		counts = health.Counts{Passed: health.Cell{Judged: 500}, KeptPassed: health.Cell{Judged: 500}}
 	case has("unlabelled"):
 		counts = health.Counts{Both: health.Cell{Judged: 100}, Neither: health.Cell{Judged: 900}}
+	case has("flood"): // a second of e2e's canary in shadow, with its better model
+		counts = health.Counts{Both: defects(6), OnlyCandidate: defects(1), OnlyIncumbent: health.Cell{Judged: 1, Labelled: 1},
+			Neither: health.Cell{Judged: 12, Labelled: 12, Defective: 1}}
+		if p.counts[key][line.ID].Both.Judged%12 == 0 {
+			counts.OnlyIncumbent.Defective, counts.Neither.Defective = 1, 0
+			counts.OnlyCandidate = defects(2)
+			counts.Neither.Judged, counts.Neither.Labelled = 11, 11
+		}
 	case has("errors"):
 		counts = health.Counts{Errors: 1000, LateSeconds: 25}
 	case has("stricter"):

@@ -70,7 +70,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			if slices.Contains(replicaMutants, m) {
 				run = []string{"-run", "TestReplicas", ".", "-schedules", "2000"}
 			}
-			out, _ := exec.Command("go", append([]string{"test", "-vet=off", "-overlay", overlay}, run...)...).CombinedOutput()
+			out, _ := exec.Command("go", append([]string{"test", "-vet=off", "-timeout", "60m", "-overlay", overlay}, run...)...).CombinedOutput()
 			breach := regexp.MustCompile(`breach in .*`).Find(out)
 			if breach == nil {
 				t.Fatalf("no schedule missed the rule:\n%s", out)
