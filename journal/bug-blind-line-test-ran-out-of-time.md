@@ -35,6 +35,7 @@ A wait for the history no longer logs each look. Of 36 runs, 12 of them across a
 
 **The first replacement was weaker.** A second reader (a model) showed that it passed with loads that took 40 s more, and with a soak of 75 s more,
 both of which the old test caught. The second point above is that reader's mend.
+A third reader, also a model, showed that it still passed if HQ's tracker wanted 3,000 labels in wave 2. Its `TestHQTakesABetterVersionThroughThreeDefaultWavesAtTheGatesPace` catches that, in virtual time.
 
 **Not done.** The gate could set a new window's runs against the line's earlier windows. That would only be faster, and would change its
 error rates, which are measured. Passing the first waves by `rollout advance` would have tested less.
@@ -46,9 +47,13 @@ We timed every wait of one whole run of `e2e`, and repeated the longest.
 **`TestAFullSetRotatesAlikeAtBothAgents`** took a median of 16 s, but over a minute in 2 of about 170 runs. Its nodes had room for 2.5 s of rejects, and an
 agent collects every 3 s. So a round found anything from none to 16 images, as the two paces drifted against each other, and one run got none for 24 s.
 The nodes now have three times the room, and half of the rejects get no label, so that they still overflow. 40 runs took 36 to 45 s.
+That form was weaker too: the set could rotate before any node was full, so a hold that hung at its first eviction passed in 4 of 4 runs. The third reader moved the wait for 1,000 parts before the rotation, which catches it.
+
+**One mutant of the simulation** (a version that is rolled out again has one place) makes two scenarios spin, and takes 176 s alone on a busy machine. At a load of 400 it ran into the ten minutes that `go test` allows by default.
+Each mutant now has the hour that the whole run has. It must still show a breach.
 
 A wrong guess came first: that a node's queue of images, which is written in order, makes every image too late on a slow disk. A unit test shows that it
 can, for a lab that labels within seconds. But the slow runs' ids showed no backlog, and a node promises no image, so we dropped the fix (newest first).
 
-**Left as they are,** since none has failed: `TestGoodModelGoesToCanariesThenPlantByPlant` has three waves behind one wait (55 to 89 s for the whole test in 42 runs), and
+**Left as they are,** since none has failed: `TestGoodModelGoesToCanariesThenPlantByPlant` has three waves behind one wait (55 to 89 s for the whole test in 48 runs), and
 `TestModelThatIsBadInOneLatePlantIsWithdrawnEverywhere` has two (71 s in the one run). A window's end at the worst moment could fail either.

@@ -2,6 +2,8 @@ package site
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"net/http"
 	"slices"
 	"time"
@@ -90,12 +92,17 @@ type peerQuestion struct {
 func (s *site) pollPeer(ctx context.Context, number int) {
 	var backoff clock.Backoff
 	var q peerQuestion
+	var warned bool
 	for ctx.Err() == nil {
 		s.update(func(now time.Duration) { q.Peer = s.rules.Tell(now, number) })
 		call, cancel := context.WithTimeout(ctx, 2*relay.PeerHold)
 		answer, err := rpc.Call[poll.Peer](call, s.LAN, s.Config.Agents[number-1], rpc.PathPeer, q)
 		cancel()
 		if err != nil {
+			if errors.Is(err, pki.ErrStranger) && !warned {
+				warned = true
+				slog.Warn("`agents` must have the address of site/1 and then that of site/2", "place", number, "error", err)
+			}
 			s.update(func(time.Duration) { s.rules.LostPeer(number) })
 			backoff.Wait(ctx)
 			continue
@@ -118,6 +125,7 @@ func (s *site) hearPeer(number int, said poll.Peer) error {
 
 func (s *site) answerPeer(ctx context.Context, from pki.Name, q peerQuestion) (poll.Peer, error) {
 	var answer poll.Peer
+	s.unlisted.hear(clock.Now(), from, s.Config.Agents)
 	if err := s.hearPeer(from.Number(), q.Peer); err != nil {
 		return answer, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}

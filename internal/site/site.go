@@ -44,6 +44,7 @@ type site struct {
 	spares         *spares
 	hqTime         hqTime
 	cache          cache.Cache
+	unlisted       unlisted
 
 	// mu is never held across I/O.
 	mu    sync.Mutex
@@ -141,7 +142,7 @@ func newSite(m *host.Machine) (*site, error) {
 	s.ledger, err = ledger.Open(ledger.Options{
 		Dir: filepath.Join(cfg.Data, "ledger"), Self: name, Agents: cfg.Agents, Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts, Withdrawn: s.withdrawn, Now: time.Now,
-		Labelled: s.references.Labelled, OthersCopied: func() bool { return s.references.Completeness() == references.Whole },
+		Labelled: s.references.Labelled, OthersCopied: s.othersCopied,
 		Built: s.built, Isolated: s.isolated,
 	})
 	if err != nil {

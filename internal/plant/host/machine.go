@@ -76,7 +76,7 @@ func (m *Machine) open(ctx context.Context) error {
 	if m.names, err = loadNames(filepath.Join(cfg.Data, "names")); err != nil {
 		return err
 	}
-	lan := rpc.NewLANClient(id.ClientTLS(pki.Site, pki.Node), cfg.LANProxy(), m.names.dial)
+	lan := rpc.NewLANClient(id.PlantTLS(), cfg.LANProxy(), m.names.dial)
 	m.LAN = rpc.CallTrusted(id, lan)
 	m.anonymous = rpc.CallTrusted(id, rpc.NewLANClient(id.AnonymousTLS(pki.Site), cfg.LANProxy(), m.names.dial))
 	m.revoked.Store(id.IsRevoked(id.KeyID()))
