@@ -86,6 +86,7 @@ const (
 	ActionAtWork        Action = "node_at_work"
 	ActionRetooled      Action = "line_retooled"
 	ActionPassedOver    Action = "version_passed_over"
+	ActionTrim          Action = "versions_dropped"
 	ActionLocal         Action = "local_decision"
 	ActionMerge         Action = "merge_plan"
 	ActionEnrol         Action = "enrol"

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // oldest is the Since of a version given to a line that had no good one. Whatever else turns out to be meant for the line
@@ -55,9 +57,48 @@ func (s *State) newest(line fleet.LineID, releases []plan.Release, pins Pins) []
 			return !slices.Contains(pinned, r.Version) && !slices.Contains(preferred, r)
 		})
 	}
-	// A line cannot move on while HQ does not hear it, so what it runs is among the oldest.
+	// A line cannot move on while HQ does not hear it, and Trim follows when it does, so what it runs is among the oldest.
 	older = older[max(0, len(older)-(plan.MaxGood-plan.NewestGood)):]
 	return slices.Concat(kept[:plan.NewestGood], older)
+}
+
+// Trim drops the good versions that a promotion would have dropped if HQ had heard their lines then. Such a line may have
+// moved on since, and the versions that it has left would crowd out the one that it runs.
+type Trim struct {
+	Pins Pins
+	// Epoch is the one at which the pins were taken.
+	Epoch plan.Epoch
+}
+
+func (c Trim) decide(d *draft) error {
+	if c.Epoch != d.Epoch {
+		return refused("the plans have changed since the lines were heard")
+	}
+	heard := func(line fleet.LineID) bool { return len(c.Pins[line]) > 0 }
+	d.setGood(func(line fleet.Line) []plan.Release {
+		if !heard(line.ID) {
+			return d.Good[line.ID]
+		}
+		return without(d.Good[line.ID], among(d.Surplus(line.ID, c.Pins[line.ID])))
+	})
+	d.say(api.ActionTrim, "", "older versions that no node needs are no longer fallbacks on %s", prose.Some(d.Fleet.Cover(heard)))
+	return nil
+}
+
+// MayTrim reports whether the line has more good versions than it is sure to keep while unheard. A change of product, a
+// rollout back and an empty HQ that awaits its restore each go by the whole list, so it stays during those.
+func (s *State) MayTrim(line fleet.LineID) bool {
+	if len(s.Good[line]) <= plan.MaxGood-plan.NewestGood || s.Retooling[line] || s.MayHaveForgottenFreeze() {
+		return false
+	}
+	r, _ := s.Occupant(line)
+	return r == nil || !slices.ContainsFunc(s.Good[line], func(good plan.Release) bool { return s.SameFiles(good.Version, r.Version) })
+}
+
+// Surplus returns the line's fallbacks that it can do without, given those that its nodes need.
+func (s *State) Surplus(line fleet.LineID, needed []plan.Version) []plan.Release {
+	pins := Pins{line: append(slices.Clip(needed), s.waitsOn(line))}
+	return without(s.Fallbacks(line), among(s.newest(line, s.Good[line], pins)))
 }
 
 // setGood gives each line the good versions that pick returns for it.

@@ -170,21 +170,6 @@ func TestARollbackAtAnEmptyHQNamesTheVersionOfAPlantThatOnlyTheBackupHas(t *test
 	knownissue.Expect(t, s.serves("p2/l1") == "v1", "the line serves %s", s.serves("p2/l1"))
 }
 
-func TestALineThatIsUnheardAtSevenPromotionsKeepsTheVersionThatItTookBetweenThem(t *testing.T) {
-	s := ship(t, ship(t, founded(t, grid(2, 1)), "v2", "'*'"), "v3", "'*'")
-	for _, v := range []plan.Version{"v4", "v5", "v6", "v7"} {
-		s = shipWithoutP2(t, commit(t, s, publish(v)), v)
-	}
-	s = commit(t, s, CatchUp{Plant: "p2", Release: s.Good["p2/l1"][0]})
-	for _, v := range []plan.Version{"v8", "v9", "v10"} {
-		if waitsOn := s.waitsOn("p2/l1"); waitsOn != "v7" {
-			t.Fatalf("before the promotion of %s, the line is on %s", v, waitsOn)
-		}
-		s = shipWithoutP2(t, commit(t, s, publish(v)), v)
-	}
-	knownissue.Expect(t, s.waitsOn("p2/l1") == "v7", "the line is to wait on %s", s.waitsOn("p2/l1"))
-}
-
 func TestARolloutRequiresNoPlantThatHasRolledTheVersionBack(t *testing.T) {
 	own := Heard{Plant: "p2", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}
 	s := commit(t, ship(t, founded(t, grid(2, 1)), "v2", "p2"), own)

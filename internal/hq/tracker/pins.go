@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/internal/account"
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
@@ -15,28 +16,59 @@ import (
 func (t *Tracker) pins(s *rollout.State, r *rollout.Rollout, now time.Duration) rollout.Pins {
 	pins := rollout.Pins{}
 	for line := range s.Fleet.Lines(fleet.Everything) {
-		row := t.Line(s, line, now)
 		_, member := s.Targets[r.Version].Lines[line.ID]
-		if !member || !slices.ContainsFunc(row.Nodes, func(n account.Node) bool { return n.Known() && n.Report.Serving != "" }) {
-			continue
-		}
-		for _, n := range row.Nodes {
-			if n.Report.Serving == "" {
-				continue
-			}
-			pins[line.ID] = append(pins[line.ID], n.Report.Serving)
-			older := s.FallbacksBehind(line, n.Report.Serving)
-			// The newest that it holds may be one that it has yet to take, and that never loads there. So two stay.
-			held := slices.DeleteFunc(slices.Clone(older), func(r plan.Release) bool { return !slices.Contains(n.Report.Holds, r.Version) })
-			if len(held) == 0 {
-				held = older[:min(1, len(older))]
-			}
-			for _, r := range held[:min(2, len(held))] {
-				pins[line.ID] = append(pins[line.ID], r.Version)
-			}
+		if nodes := t.Line(s, line, now).Nodes; member && slices.ContainsFunc(nodes, knownToServe) {
+			pins[line.ID] = neededBy(s, line, nodes)
 		}
 	}
 	return pins
+}
+
+func knownToServe(n account.Node) bool { return n.Known() && n.Report.Serving != "" }
+
+// neededBy returns the versions that the nodes run or would fall back to. One that serves none, as during a load, may
+// come back on any that it holds.
+func neededBy(s *rollout.State, line fleet.Line, nodes []account.Node) (needed []plan.Version) {
+	for _, n := range nodes {
+		if n.Report.Serving == "" {
+			needed = append(needed, n.Report.Holds...)
+			continue
+		}
+		needed = append(needed, n.Report.Serving)
+		older := s.FallbacksBehind(line, n.Report.Serving)
+		// The newest that it holds may be one that it has yet to take, and that never loads there. So two stay.
+		held := slices.DeleteFunc(slices.Clone(older), func(r plan.Release) bool { return !slices.Contains(n.Report.Holds, r.Version) })
+		if len(held) == 0 {
+			held = older[:min(1, len(older))]
+		}
+		for _, r := range held[:min(2, len(held))] {
+			needed = append(needed, r.Version)
+		}
+	}
+	return needed
+}
+
+// trimsDue returns the change that shortens the long lists of lines which HQ hears again. It asks for none that would
+// change nothing, since no wave passes while a chore is due.
+func (t *Tracker) trimsDue(s *rollout.State, now time.Duration) []rollout.Request {
+	pins := rollout.Pins{}
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		if !s.MayTrim(line.ID) {
+			continue
+		}
+		nodes := t.Line(s, line, now).Nodes
+		unaccounted := func(n account.Node) bool { return n.Report.Serving == "" && !n.NotBuilt }
+		if !slices.ContainsFunc(nodes, knownToServe) || slices.ContainsFunc(nodes, unaccounted) {
+			continue
+		}
+		if needed := neededBy(s, line, nodes); len(s.Surplus(line.ID, needed)) > 0 {
+			pins[line.ID] = needed
+		}
+	}
+	if len(pins) == 0 {
+		return nil
+	}
+	return []rollout.Request{{By: api.ByNodes, Command: rollout.Trim{Pins: pins, Epoch: s.Epoch}}}
 }
 
 // retooled returns the lines that still list a former product's versions, and whose nodes have all left those for a good one.

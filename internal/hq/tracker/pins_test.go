@@ -2,46 +2,88 @@ package tracker
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
-	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
-func TestALaggingLineOnACandidateKeepsTheVersionThatItRanBefore(t *testing.T) {
-	s := rollout.New("test", plan.Digest{})
-	enact := func(c rollout.Command, err error) {
-		t.Helper()
-		if err == nil {
-			s, _, err = s.Enact(rollout.Request{Command: c})
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
+func shopOnV1(t *testing.T) *shop {
+	h := newShop(t)
+	h.publish("v1", "shaft")
+	h.makes("shaft", "v1")
+	return h
+}
+
+func (h *shop) starts(v plan.Version) *rollout.Rollout {
+	h.Helper()
+	h.publish(v, "shaft")
+	spec, err := rollout.ParseSpec("rollout.yaml", fmt.Appendf(nil, "{version: %s, waves: [{on: p01}]}", v))
+	if err != nil {
+		h.Fatal(err)
 	}
-	enact(rollout.Publish{Version: "v1", Model: plan.Model{Digest: plan.Digest{1}}}, nil)
-	file, err := fleet.Parse("fleet.yaml", []byte("plants: [{id: p01, lines: [{id: l01, nodes: 1}]}]"))
-	enact(rollout.ApplyFleet{File: file, Initial: "v1"}, err)
-	for i := byte(2); i <= 4; i++ {
-		v := plan.Version(fmt.Sprint("v", i))
-		enact(rollout.Publish{Version: v, Model: plan.Model{Digest: plan.Digest{i}}}, nil)
-		spec, err := rollout.ParseSpec("rollout.yaml", fmt.Appendf(nil, "{version: %s, waves: [{on: p01}]}", v))
-		enact(rollout.Start{Spec: spec}, err)
-		if i < 4 {
-			enact(rollout.Judgement{Rollout: s.Rollouts[v].Release, Wave: 1, Seq: s.Seq, Decision: gate.Decision{Outcome: gate.Advance}}, nil)
-		}
+	h.do(rollout.Start{Spec: spec})
+	return h.s.Rollouts[v]
+}
+
+func (h *shop) promotesUnheard(versions ...plan.Version) {
+	h.Helper()
+	for _, v := range versions {
+		r := h.starts(v)
+		h.do(rollout.Judgement{Rollout: r.Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}})
 	}
-	// Neither v2 nor v3 loads on the node, which has v3 on its disk to try again.
-	tracker := New([32]byte{}, 0)
-	arrival := Arrival{Plant: "p01", Agent: 1}
-	beacon := tracker.Exchange(s, arrival, 0).Beacon
-	arrival.Report.Nodes = []health.Node{{ID: "p01/l01/n1", Boot: 1, Seq: 1, Beacon: beacon, Serving: "v4", Holds: []plan.Version{"v1", "v3", "v4"}}}
-	tracker.Exchange(s, arrival, 0)
-	if pinned := tracker.pins(s, s.Rollouts["v4"], 0)["p01/l01"]; !slices.Contains(pinned, "v1") {
-		t.Errorf("the promotion would keep only %v", pinned)
+}
+
+func TestALineThatIsUnheardAtEveryPromotionKeepsTheVersionThatItTookBetweenThem(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2", "v3", "v4", "v5", "v6", "v7")
+	h.serves("v7", "v7")
+	h.promotesUnheard("v8", "v9", "w1", "w2", "w3", "w4", "w5", "w6")
+	h.wantGood("[w6 w5 w4 w1 v9 v8 v7 v6 v5]")
+}
+
+func TestALineLosesGoodVersionsBetweenPromotionsOnlyIfItHasManyAndNoNodeMayNeedThem(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2", "v3", "v4", "v5", "v6")
+	h.serves("v6", "v6")
+	h.wantGood("[v6 v5 v4 v3 v2 v1]")
+	h.promotesUnheard("v7")
+	h.serves("v7", "")
+	h.wantGood("[v7 v6 v5 v4 v3 v2 v1]")
+	h.serves("v7", "v3")
+	h.wantGood("[v7 v6 v5 v3 v2]")
+}
+
+func TestAListThatItsNodesNeedInFullGivesNoChore(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2", "v3", "v4", "v5", "v6", "v7")
+	h.reports(health.Node{Serving: "v4", Holds: []plan.Version{"v2", "v3", "v4"}}, health.Node{Serving: "v1"})
+	h.wantGood("[v7 v6 v5 v4 v3 v2 v1]")
+	if due := h.tracker.trimsDue(h.s, h.now); len(due) > 0 {
+		t.Errorf("%+v is due, and would hold up every wave", due)
 	}
+}
+
+func TestAPromotionKeepsTheVersionsOfANodeThatIsLoading(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2", "v3")
+	r := h.starts("v4")
+	h.reports(health.Node{Serving: "v4"}, health.Node{Holds: []plan.Version{"v1", "v4"}})
+	h.do(rollout.Judgement{Rollout: r.Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}, Pins: h.tracker.pins(h.s, r, h.now)})
+	h.wantGood("[v4 v3 v2 v1]")
+}
+
+func TestAPromotionKeepsTheVersionOfANodeThatANewLeaderHasNotHeard(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2", "v3")
+	r := h.starts("v4")
+	h.serves("v4", "v1")
+	h.tracker = New([32]byte{1}, h.now)
+	h.serves("v4")
+	h.do(rollout.Judgement{Rollout: r.Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}, Pins: h.tracker.pins(h.s, r, h.now)})
+	good := h.s.Fallbacks("p01/l01")
+	knownissue.Expect(t, good[len(good)-1].Version == "v1", "the line has the good versions %v", good)
 }
