@@ -8,7 +8,8 @@
 
 **Fix.** It keeps every listed version that such a node holds. To keep the whole list instead would make it [grow too long](bug-unheard-line-loses-the-version-that-it-runs.md) on any line with a dead node.
 
-**Test.** `TestAPromotionKeepsTheVersionsOfANodeThatIsLoading` failed first. The tester's script passes, also with one slot.
+**Test.** `TestAPromotionKeepsTheVersionsOfANodeThatIsLoading` failed first. The tester's script passes.
+With one slot it still exits 1: the node is back on v1, but the script samples during its next try of v4, a minute after the first. A copy that samples 25 s later passes.
 
 **Cost.** A line may keep a few more versions until the next promotion.
 

@@ -21,7 +21,7 @@ Each has a line in the README, and a test that is expected to fail. Models did a
 | A line that a fleet file leaves out before its plant has called a restored HQ returns with the backup's version | [Built and undone](bug-merge-drops-a-retired-lines-to.md): the merge took a rollback's `--to` from a retired line |
 | A restore over an HQ that was behind drops a rollback's `--to` | [Built and undone](bug-restore-applies-a-to-that-moved-nothing.md): it sent lines back for a `--to` that had moved none |
 | A merge revokes a rightful spare of a node that had been replaced since the snapshots | [Built in part, and dropped](bug-merge-revokes-a-rightful-spare.md). It is the price of a fix for a worse bug |
-| A plant that has a missed version's files swaps in a later freeze | [Weighed, not built](bug-missed-version-is-taken-in-a-later-freeze.md) |
+| A plant that has a missed version's files swaps in a later freeze | [Built and dropped](bug-missed-version-is-taken-in-a-later-freeze.md): a cancel and a rollback then waited too |
 | A new run includes a plant that has rolled the version back | [Mended only for a repeated file](bug-repeated-file-starts-a-run-that-cannot-end.md) |
 | A promotion drops the version of a node that the leader has never heard | [Not attempted](bug-loading-node-loses-its-version-at-a-promotion.md), and found by reading |
 | A plant's rollback spares a twin that was made with `--from` before it | Not attempted, and found by reading. HQ may hear of the rollback late, so it cannot tell such a twin from one that answers a false alarm |
