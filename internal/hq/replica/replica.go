@@ -117,6 +117,9 @@ type tuning struct {
 // errNewHistory ends a boot or a session without ending Run.
 var errNewHistory = errors.New("the cluster has moved to another history")
 
+// errTooFew ends a replica that would otherwise be a second HQ, with a majority of its own.
+var errTooFew = errors.New("`replicas` lists too few: list them all, and start this one on an empty data folder")
+
 // Open reads the disk and loads its stale state into the machine.
 func Open(o Options) (*Replica, error) {
 	size, name := len(o.Replicas), o.Identity.Name
@@ -155,7 +158,7 @@ func Open(o Options) (*Replica, error) {
 	return r, nil
 }
 
-// Run takes part in the cluster until ctx ends (nil), or the log has an entry that cannot be applied.
+// Run takes part in the cluster until ctx ends (nil), the log has an entry that cannot be applied, or its list proves too short.
 func (r *Replica) Run(ctx context.Context) error {
 	defer r.client.CloseIdleConnections()
 	for {

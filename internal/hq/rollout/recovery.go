@@ -141,7 +141,8 @@ func (s *State) Blank() bool { return s.blankIn(s.History) }
 
 func (s *State) blankIn(history []*api.Entry) bool {
 	for _, e := range history {
-		if _, byToken := s.Tokens[e.By]; (byToken || api.IsPerson(e.By)) && e.Action != api.ActionMerge || e.Action == api.ActionRestore {
+		// A plant's token changes nothing at HQ, and may have the name under which that plant reports.
+		if t, known := s.Tokens[e.By]; (known && t.Plant == "" || api.IsPerson(e.By)) && e.Action != api.ActionMerge || e.Action == api.ActionRestore {
 			return false
 		}
 	}

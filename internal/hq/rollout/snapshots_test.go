@@ -196,3 +196,15 @@ func TestAMergeEndsNoSpareThatWasAdmittedAfterASecondRevocation(t *testing.T) {
 		t.Run(name, func(t *testing.T) { knownissue.Expect(t, admits(s, "spare"), "HQ has revoked the spare") })
 	}
 }
+
+func TestATokenThatIsNamedLikeItsPlantEndsNoEmptyHQsWaitForItsRestore(t *testing.T) {
+	old := founded(t, grid(2, 1))
+	empty := mergeFrom(t, ways["empty"](t, old), commit(t, old, labelToken("p1", "p1")), "p1")
+	s, _, err := empty.Enact(Request{By: "p1", Command: Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v1"}}})
+	if _, learned := empty.Tokens["p1"]; err != nil || !learned || s.Seq == empty.Seq {
+		t.Fatalf("HQ has not heard of the token and the rollback: %v", err)
+	}
+	if !s.Blank() {
+		t.Error("the plant's report counts as a person's change")
+	}
+}

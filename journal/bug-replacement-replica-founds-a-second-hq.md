@@ -1,0 +1,20 @@
+# A replacement replica that listed only itself became a second HQ
+
+**Found by** a tester of the operator's tools, a model, on real processes.
+
+**How it showed.** `hq/1` of three was replaced on an empty disk, and its new file had only its own address. It led a cluster of one, with the real keys. A freeze and tokens that it acknowledged were lost
+once the file was mended. The plants took plans from both, and in one run the two HQs leapt past each other without end.
+
+**Cause.** Only the log records the number of replicas, and a replacement has none.
+
+**Fix.** A call from `hq/N` proves that the cluster was founded with at least N replicas, since only `hq init` makes such certificates. A replica whose list is shorter exits, and says what to do.
+The number that a caller states proves nothing: one wrong file of five addresses would then end three sound replicas.
+
+**Weighed.** The tester suggested to record the number in the identity folder. But a copy of that folder that lists only itself is how a drill on a spare machine runs, which release 2 allows and
+`TestADrillGivesPlantsNothing` uses. The two differ only in whether the others call that address.
+
+**Open.** Until that call, or while the others are down, the replica leads alone. `TestAReplicaThatListsOnlyItselfSavesNothingWhileNoOtherReachesIt` is expected to fail.
+
+**Test.** `TestAReplicaEndsWhenOneThatItsListLacksCallsIt` failed first.
+
+**Cost.** None for a right list.
