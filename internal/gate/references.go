@@ -14,8 +14,9 @@ import (
 const (
 	// referenceDrops times max_recall_drop is the loss that a line's references must rule out.
 	referenceDrops = 1.5
-	// grossReferenceLoss is the loss that the incumbent's own catches must prove. An equal candidate misses some of those,
-	// and gets no credit for the defects that the incumbent missed, since they were never collected.
+	// grossReferenceLoss is the loss that collected catches must prove. An equal candidate misses some of those, and gets no
+	// credit for the defects that the incumbent missed, since they were never collected. An earlier version's catches flatter
+	// the incumbent too, as far as the two share their misses, and no count shows how far that is.
 	grossReferenceLoss = 0.1
 	// ampleReferences is the number of defects on which an equal candidate all but always passes.
 	ampleReferences = 1500
@@ -97,27 +98,32 @@ func (t *ReferenceTest) Judge(line fleet.LineID, c plan.Criteria) (health.Refere
 	switch {
 	case imported.loses(lineLevel.tolerated+allowed, lineLevel.proof):
 		return health.ReferencesLoss, referenceAlarm(line, "", imported)
-	case fair.loses(lineLevel.tolerated+allowed, lineLevel.proof):
-		return health.ReferencesLoss, referenceAlarm(line, "", fair)
+	case earlier.loses(grossReferenceLoss+allowed, lineLevel.proof):
+		return health.ReferencesLoss, referenceAlarm(line, "", earlier)
 	case own.loses(grossReferenceLoss+allowed, lineLevel.proof):
 		return health.ReferencesLoss, referenceAlarm(line, "", own)
 	}
+	// Earlier catches of which the incumbent misses none are as good as its own, as after a release that kept the weights.
+	likeOwn := t.Earlier.Defective.OnlyCandidate+t.Earlier.Defective.Neither == 0
+	suspect := !likeOwn && fair.loses(lineLevel.tolerated+allowed, lineLevel.proof)
 	for _, name := range slices.Sorted(maps.Keys(t.classes)) {
-		class := t.weigh(t.classes[name].Imported, false).plus(t.weigh(t.classes[name].Earlier, false))
+		masters := t.weigh(t.classes[name].Imported, false)
+		if masters.loses(lineClassLevel.tolerated+allowed, lineClassLevel.proof) {
+			return health.ReferencesLoss, referenceAlarm(line, name, masters)
+		}
+		class := masters.plus(t.weigh(t.classes[name].Earlier, false))
 		// Any of the wrongly labelled images may name this class.
 		class.Wrong = earlier.Wrong
-		if class.loses(lineClassLevel.tolerated+allowed, lineClassLevel.proof) {
-			return health.ReferencesLoss, referenceAlarm(line, name, class)
-		}
+		suspect = suspect || class.loses(lineClassLevel.tolerated+allowed, lineClassLevel.proof)
 	}
 	switch {
 	case t.Left > 0:
 		return health.ReferencesScoring, nil
-	case TooManyUnreadable(&t.ReferenceCounts), imported.losesMost():
+	case TooManyUnreadable(&t.ReferenceCounts), imported.losesMost(), suspect:
 		return health.ReferencesDoubt, nil
 	case t.passes(c, imported, fair, fair.plus(own)):
 		return health.ReferencesPassed, nil
-	case imported.doubts(), fair.doubts(), t.Failed >= fewestFailures && 10*t.Failed > t.Scored():
+	case imported.doubts(), !likeOwn && fair.doubts(), t.Failed >= fewestFailures && 10*t.Failed > t.Scored():
 		return health.ReferencesDoubt, nil
 	}
 	return health.ReferencesTooFew, nil

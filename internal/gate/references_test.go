@@ -63,7 +63,26 @@ func TestReferenceOutcomes(t *testing.T) {
 			r.FalseRejects = 50
 			images(r, earlier, 1500, 250, 80)
 			images(r, Reference{Origin: CaughtEarlier}, 60, 190, 60)
+		}, health.ReferencesDoubt},
+		"earlier catches that the incumbent all shares are like its own": {func(r *ReferenceTest) { images(r, earlier, 336, 30, 0) }, health.ReferencesTooFew},
+		"the same beside a few master images": {func(r *ReferenceTest) {
+			images(r, earlier, 336, 30, 0)
+			images(r, master, 40, 4, 4)
+		}, health.ReferencesTooFew},
+		"they do not hide a doubt on master images": {func(r *ReferenceTest) {
+			images(r, earlier, 366, 0, 0)
+			images(r, master, 100, 18, 0)
+		}, health.ReferencesDoubt},
+		"earlier catches that it nearly all shares only hold the line": {func(r *ReferenceTest) { images(r, earlier, 1820, 160, 18) }, health.ReferencesDoubt},
+		"earlier catches prove a gross loss":                           {func(r *ReferenceTest) { images(r, earlier, 1600, 400, 0) }, health.ReferencesLoss},
+		"master images do not drown that": {func(r *ReferenceTest) {
+			images(r, earlier, 100, 100, 0)
+			images(r, master, 1440, 30, 30)
 		}, health.ReferencesLoss},
+		"a hard class among earlier catches only holds the line": {func(r *ReferenceTest) {
+			images(r, earlier, 1700, 0, 0)
+			images(r, Reference{Origin: CaughtEarlier, Defective: true, Class: "crack"}, 180, 120, 0)
+		}, health.ReferencesDoubt},
 		"a marginal model on a fresh set": {func(r *ReferenceTest) { images(r, master, 1925, 50, 20) }, health.ReferencesPassed},
 		"a marginal model on a worn set": {func(r *ReferenceTest) {
 			r.Uses = 52
