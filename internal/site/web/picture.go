@@ -47,7 +47,7 @@ func servePicture(w http.ResponseWriter, v *ui.Visit, frame reference.Frame) err
 	if err != nil {
 		return err
 	}
-	if kind := reference.ContentType(in); slices.Contains([]string{"image/png", "image/jpeg", "image/bmp"}, kind) {
+	if kind := reference.ContentType(in); slices.Contains([]string{"image/png", "image/jpeg", "image/bmp"}, kind) && !deepPNG(in.Data) {
 		w.Header().Set("Content-Type", kind)
 		_, _ = w.Write(in.Data) // a browser that has gone away will ask again
 		return nil
@@ -69,7 +69,17 @@ func servePicture(w http.ResponseWriter, v *ui.Visit, frame reference.Frame) err
 	return nil
 }
 
-// convert makes a PNG of a TIFF or a raw frame.
+// deepPNG reports whether a file is a PNG of 16 bits that is small enough to be converted.
+func deepPNG(file []byte) bool {
+	config, err := png.DecodeConfig(bytes.NewReader(file))
+	return err == nil && deep(config.ColorModel) && int64(config.Width)*int64(config.Height) <= maxPixels
+}
+
+func deep(m color.Model) bool {
+	return m == color.Gray16Model || m == color.RGBA64Model || m == color.NRGBA64Model
+}
+
+// convert makes a PNG of 8 bits of a picture or a raw frame.
 func convert(in oip.Tensor) (_ []byte, err error) {
 	defer func() {
 		if fault := recover(); fault != nil { // decoders have panicked on malformed files
@@ -78,7 +88,7 @@ func convert(in oip.Tensor) (_ []byte, err error) {
 	}()
 	draw := drawRaw
 	if in.Datatype == "BYTES" {
-		draw = drawTIFF
+		draw = drawFile
 	}
 	drawn, err := draw(in)
 	if err != nil {
@@ -89,15 +99,39 @@ func convert(in oip.Tensor) (_ []byte, err error) {
 	return file.Bytes(), err
 }
 
-func drawTIFF(in oip.Tensor) (image.Image, error) {
-	config, err := tiff.DecodeConfig(bytes.NewReader(in.Data))
+// drawFile draws a TIFF or a PNG.
+func drawFile(in oip.Tensor) (image.Image, error) {
+	decodeConfig, decode := tiff.DecodeConfig, tiff.Decode
+	if reference.PictureType(in.Data) == "png" {
+		decodeConfig, decode = png.DecodeConfig, png.Decode
+	}
+	config, err := decodeConfig(bytes.NewReader(in.Data))
 	if err != nil {
 		return nil, err
 	}
 	if int64(config.Width)*int64(config.Height) > maxPixels {
 		return nil, image.ErrFormat
 	}
-	return tiff.Decode(bytes.NewReader(in.Data))
+	decoded, err := decode(bytes.NewReader(in.Data))
+	if err != nil || !deep(decoded.ColorModel()) || min(config.Width, config.Height) < 2 { // drawRaw drops a dimension of 1
+		return decoded, err
+	}
+	return drawRaw(asRaw(decoded))
+}
+
+// asRaw returns a picture of 16 bits as a raw frame.
+func asRaw(picture image.Image) oip.Tensor {
+	size := picture.Bounds().Size()
+	data := make([]byte, 0, 6*size.X*size.Y)
+	for y := range size.Y {
+		for x := range size.X {
+			r, g, b, _ := picture.At(x, y).RGBA()
+			for _, level := range [...]uint32{r, g, b} {
+				data = binary.LittleEndian.AppendUint16(data, uint16(level))
+			}
+		}
+	}
+	return oip.Tensor{Datatype: "UINT16", Shape: []int64{int64(size.Y), int64(size.X), 3}, Data: data}
 }
 
 // elements reads one element of each datatype that can be drawn.

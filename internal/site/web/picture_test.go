@@ -2,13 +2,19 @@ package web
 
 import (
 	"bytes"
+	"errors"
 	"image"
 	"image/color"
+	"image/draw"
 	"image/png"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"golang.org/x/image/tiff"
 
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/ui"
 	"kestrel/oip"
 )
 
@@ -47,6 +53,30 @@ func TestFramesAreDrawnForBrowsers(t *testing.T) {
 		}
 		if got != c.last {
 			t.Errorf("%s: got %v, want %v", name, got, c.last)
+		}
+	}
+}
+
+func TestPicturesOfOverEightBitsAreSpreadFromBlackToWhite(t *testing.T) {
+	for _, deep := range []draw.Image{image.NewGray16(image.Rect(0, 0, 2, 2)), image.NewRGBA64(image.Rect(0, 0, 2, 2))} {
+		draw.Draw(deep, deep.Bounds(), image.NewUniform(color.Gray16{1500}), image.Point{}, draw.Src)
+		deep.Set(1, 0, color.Gray16{4000})
+		var asPNG, asTIFF bytes.Buffer
+		if err := errors.Join(png.Encode(&asPNG, deep), tiff.Encode(&asTIFF, deep, nil)); err != nil {
+			t.Fatal(err)
+		}
+		for kind, file := range map[string][]byte{"PNG": asPNG.Bytes(), "TIFF": asTIFF.Bytes()} {
+			w, visit := httptest.NewRecorder(), &ui.Visit{Request: httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)}
+			if err := servePicture(w, visit, reference.Frame{oip.Bytes(file)}); err != nil {
+				t.Fatal(err)
+			}
+			shown, err := png.Decode(w.Body)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if dark, light := color.GrayModel.Convert(shown.At(0, 0)), color.GrayModel.Convert(shown.At(1, 0)); dark != (color.Gray{0}) || light != (color.Gray{255}) {
+				t.Errorf("a %s of %T is shown as %v and %v", kind, deep, dark, light)
+			}
 		}
 	}
 }
