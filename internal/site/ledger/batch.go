@@ -63,8 +63,10 @@ func parseBatch(body []byte, p *plan.Plan) (part.Batch, error) {
 		Partial bool      `json:"partial"`
 		Key     string    `json:"key"`
 		// Other fields are ignored, but these would then leave every label a first one.
-		Correction any `json:"correction"`
-		SecondLook any `json:"second_look"`
+		Correction          any `json:"correction"`
+		SecondLook          any `json:"second_look"`
+		SecondLookInOneWord any `json:"secondLook"`
+		SecondLookAsAFlag   any `json:"second-look"`
 	}{Labels: labelList{plan: p}}
 	err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), &batch) // .NET sends a byte-order mark
 	if _, refused := errors.AsType[*rpc.Error](err); refused {
@@ -74,10 +76,16 @@ func parseBatch(body []byte, p *plan.Plan) (part.Batch, error) {
 		const form = `{"labels": [{"part": "A-1041", "line": "l01", "defective": true}]}`
 		return part.Batch{}, rpc.Errorf(http.StatusBadRequest, "the body must be JSON like %s: %v", form, cmp.Or(plainly(err), errors.New(`"labels" is missing`)))
 	}
-	if batch.Correction == true || batch.SecondLook == true {
+	if saysYes(batch.Correction) || saysYes(batch.SecondLook) || saysYes(batch.SecondLookInOneWord) || saysYes(batch.SecondLookAsAFlag) {
 		return part.Batch{}, rpc.Errorf(http.StatusBadRequest, `"correction" and "second_look" belong in each label%s`, part.NothingSaved)
 	}
 	return part.Batch{Labels: batch.Labels.labels, Partial: batch.Partial, Key: batch.Key}, nil
+}
+
+// saysYes reports whether a JSON value is one of the ways in which programs write true.
+func saysYes(value any) bool {
+	text, _ := value.(string)
+	return value == true || value == 1.0 || text == "1" || strings.EqualFold(text, "true") || strings.EqualFold(text, "yes")
 }
 
 // labelList decodes one label at a time, so that a list of millions is refused before it takes any memory.
@@ -136,7 +144,7 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 	if strings.ContainsRune(label.Part+label.Class, utf8.RuneError) { // which is what JSON makes of such a byte
 		return part.Label{}, errors.New("the part id or the class is not UTF-8 text")
 	}
-	if in.SecondLookInOneWord != nil || in.SecondLookAsAFlag == true || in.JudgedAt != nil || in.JudgedAtInOneWord != nil {
+	if in.SecondLookInOneWord != nil || saysYes(in.SecondLookAsAFlag) || in.JudgedAt != nil || in.JudgedAtInOneWord != nil {
 		return part.Label{}, errors.New(`the fields are called "second_look" and "judged"`)
 	}
 	if in.Defective == nil {

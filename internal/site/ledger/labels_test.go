@@ -203,6 +203,12 @@ func TestAMisplacedOrMisspeltKindOfLabelIsRefused(t *testing.T) {
 		{batch: `"correction":true,`, refused: true},
 		{batch: `"second_look":true,`, refused: true},
 		{label: `"second-look":true,`, refused: true},
+		{batch: `"correction":"True",`, refused: true},
+		{batch: `"correction":1,`, refused: true},
+		{batch: `"secondLook":true,`, refused: true},
+		{batch: `"second-look":true,`, refused: true},
+		{label: `"second-look":"true",`, refused: true},
+		{batch: `"correction":0,"secondLook":{"by":"ann"},`},
 		{batch: `"correction":false,"second_look":"never",`, label: `"second-look":false,`},
 	} {
 		_, err := parseBatch([]byte(`{`+c.batch+`"labels":[{`+c.label+`"part":"A","line":"l01","defective":true}]}`), p)
