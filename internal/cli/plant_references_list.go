@@ -153,12 +153,16 @@ func saveReferences(ctx context.Context, client *plantClient, dir string, refere
 	var lost []error
 	for _, r := range references {
 		files, err := fetchInputs(ctx, client, r)
-		if rpc.StatusOf(err) == http.StatusNotFound {
-			lost = append(lost, err)
-			continue
-		}
 		if err != nil {
-			return err
+			lost = append(lost, err)
+			if rpc.StatusOf(err) == http.StatusNotFound {
+				continue
+			}
+			// While an agent answers, the fault is with this image alone, which may be on the other.
+			if _, err := client.status(ctx); err != nil {
+				break
+			}
+			continue
 		}
 		if err := root.MkdirAll(folderOf(r), 0o750); err != nil {
 			return err

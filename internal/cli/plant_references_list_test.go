@@ -129,3 +129,27 @@ func TestASavedFolderSaysWhichVersionChoseEachPart(t *testing.T) {
 		}
 	}
 }
+
+func TestSavingReferencesGoesOnPastAnImageThatOnlyADeadAgentHas(t *testing.T) {
+	var listing reference.Listing
+	for _, id := range []string{"a-away", "b", "c-away"} {
+		r := reference.Reference{Key: reference.Key(id), ID: id, Origin: reference.Imported}
+		listing.References = append(listing.References, reference.Listed{Line: "l01", Reference: r, Inputs: []string{reference.DefaultInput}})
+	}
+	pretend(t, pki.AgentName("p01", 1), agentWith(api.SiteStatus{}, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path != reference.PathFile:
+			answering(listing)(w, r)
+		case r.FormValue("key") == "b":
+			_, _ = w.Write([]byte("G b"))
+		default:
+			refusing(http.StatusInternalServerError, "connection refused")(w, r)
+		}
+	}))
+	dir := t.TempDir()
+	got := kestrel(t, "plant", "references", "list", "--line", "l01", "--save", dir)
+	if saved, _ := filepath.Glob(filepath.Join(dir, "*", "*", "*")); len(saved) != 1 || filepath.Base(saved[0]) != "b" {
+		t.Errorf("saved %v", saved)
+	}
+	got.want(t, exitUnknown, `save "a-away"`, `save "c-away"`)
+}

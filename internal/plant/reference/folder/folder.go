@@ -305,11 +305,18 @@ func (p Part) check(inputs []string) error {
 func splitInput(name string, inputs []string) (id, input string) {
 	stem := strings.TrimSuffix(name, path.Ext(name))
 	// The longest name goes first, so that "left_top" is not taken for "top".
-	for _, input := range slices.SortedStableFunc(slices.Values(inputs), func(a, b string) int { return len(b) - len(a) }) {
-		for _, separator := range []string{"/", "_", "-", ".", " "} {
+	inputs = slices.SortedStableFunc(slices.Values(inputs), func(a, b string) int { return len(b) - len(a) })
+	separators := []string{"/", "_", "-", ".", " "}
+	// The end goes first: a saved file names its input there, and its part's id may begin like another.
+	for _, input := range inputs {
+		for _, separator := range separators {
 			if id, ok := strings.CutSuffix(stem, separator+input); ok {
 				return id, input
 			}
+		}
+	}
+	for _, input := range inputs {
+		for _, separator := range separators {
 			if before, after, ok := strings.Cut("/"+stem, "/"+input+separator); ok {
 				return strings.TrimPrefix(before+"/"+after, "/"), input
 			}

@@ -148,3 +148,11 @@ func TestAFolderThatIsItselfNamedForTheOtherTruthIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartsIDMayBeginWithTheNameOfAnInput(t *testing.T) {
+	for _, want := range []string{"top", "side"} {
+		if id, input := splitInput("side-17_"+want+".png", []string{"top", "side"}); id != "side-17" || input != want {
+			t.Errorf("the file of %s is read as %q, of the part %q", want, input, id)
+		}
+	}
+}
